@@ -1,0 +1,115 @@
+// Package plan is the vocabulary that every part of Kestrel shares: ladder, report, grant, plan and epoch.
+package plan
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+)
+
+const (
+	// Slot is the time between two plans, and the period of a link's byte budget.
+	Slot = 500 * time.Millisecond
+	// GrantLife is how long a grant holds, counted from just before its plan was solved.
+	GrantLife = 4 * Slot
+	// SegmentTime is how long one segment plays.
+	SegmentTime = 2 * time.Second
+	// MaxPaths is the most links that one viewer may use at once.
+	MaxPaths = 4
+	// MaxRungs is the longest ladder.
+	MaxRungs = 16
+)
+
+// Kbps is a rate in kbit/s.
+type Kbps int
+
+// Bytes is what the rate carries in d.
+func (k Kbps) Bytes(d time.Duration) int { return int(int64(k) * d.Microseconds() / 8000) }
+
+// Time is how long the rate takes to carry bytes. A rate under 1 kbit/s counts as 1.
+func (k Kbps) Time(bytes int) time.Duration {
+	return time.Duration(int64(bytes) * 8_000_000 / int64(max(k, 1)))
+}
+
+// RateOf is the rate that carries bytes in d.
+func RateOf(bytes int, d time.Duration) Kbps {
+	return Kbps(int64(bytes) * 8000 / max(d.Microseconds(), 1))
+}
+
+// Payload is the part of a rate on the wire that is left for video after the headers of Ethernet, IP, TCP and TLS.
+func (k Kbps) Payload() Kbps { return k * 95 / 100 }
+
+// Rung is an index into a Ladder. Rung 0 is the lowest.
+type Rung int
+
+// Ladder is the bitrates on offer, in rising order.
+type Ladder []Kbps
+
+// Top is the highest rung.
+func (l Ladder) Top() Rung { return Rung(len(l) - 1) }
+
+// ViewerID names a viewer. It comes from the viewer's ticket.
+type ViewerID uint64
+
+// LinkID names a link. It comes from the link's certificate.
+type LinkID uint16
+
+// Epoch counts leaders, from 1. Zero means none.
+type Epoch uint64
+
+// ID names a plan. Plans are ordered by epoch, then by slot. The zero ID means no plan.
+type ID struct {
+	Epoch Epoch
+	Slot  uint64
+}
+
+// Before tells whether a is older than b.
+func (a ID) Before(b ID) bool { return a.Epoch < b.Epoch || a.Epoch == b.Epoch && a.Slot < b.Slot }
+
+func (a ID) String() string { return fmt.Sprintf("%d.%d", a.Epoch, a.Slot) }
+
+// Share is a rate on one link.
+type Share struct {
+	Link LinkID
+	Kbps Kbps
+}
+
+// Grant is what a plan gives one viewer.
+type Grant struct {
+	Viewer ViewerID
+	Rung   Rung
+	// Base is the rung that all of this viewer's equals reached. Where it is under Rung, the viewer holds the odd
+	// rung, and is the first to give it up when its links run late.
+	Base Rung
+	// Waiting means that not even the lowest rung fits. Rung is then 0 and Split is empty.
+	Waiting bool
+	// Split adds up to the rung's bitrate. It has no zero shares.
+	Split []Share
+}
+
+// On is the grant's share of one link.
+func (g Grant) On(link LinkID) Kbps {
+	for _, s := range g.Split {
+		if s.Link == link {
+			return s.Kbps
+		}
+	}
+	return 0
+}
+
+// Plan is the controller's decision for one slot.
+type Plan struct {
+	ID ID
+	// Grants is sorted by viewer, with one grant for each viewer that is watching.
+	Grants []Grant
+}
+
+// Grant finds one viewer's grant.
+func (p Plan) Grant(viewer ViewerID) (Grant, bool) {
+	i, ok := slices.BinarySearchFunc(p.Grants, viewer, func(g Grant, v ViewerID) int { return cmp.Compare(g.Viewer, v) })
+	if !ok {
+		return Grant{}, false
+	}
+	return p.Grants[i], true
+}

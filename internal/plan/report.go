@@ -1,0 +1,79 @@
+package plan
+
+// Phase is what a viewer is doing.
+type Phase uint8
+
+const (
+	// Idle viewers want nothing. A viewer says so once, which takes it out of the plan.
+	Idle Phase = iota
+	// Starting viewers have tapped and were not playing just before. Under overload they are the ones to wait.
+	Starting
+	// Playing viewers are watching, or were until a moment ago: they have changed feed, or their replay has ended.
+	Playing
+)
+
+// Report is what a viewer tells the controller every slot.
+type Report struct {
+	Viewer  ViewerID
+	Phase   Phase
+	MaxRung Rung // the most that its screen wants
+	// Held is the rung of the grant in hand, and 0 if there is none or it has expired.
+	Held     Rung
+	BufferMs int
+	// WaitedMs is the time since the last report in which the fan wanted video and nothing played.
+	WaitedMs int
+	Paths    []Path
+}
+
+// PathState is whether a path can be used.
+type PathState uint8
+
+const (
+	// Up paths answer.
+	Up PathState = iota
+	// Down paths are not connected, or have fallen silent.
+	Down
+	// Corrupt paths have lately served a piece that failed its check.
+	Corrupt
+)
+
+// Path is what a viewer knows of its way to one link.
+type Path struct {
+	Link  LinkID
+	State PathState
+	// SignalKbps is the rate on the wire that the radio's signal allows. Zero means that the phone cannot read it.
+	SignalKbps Kbps
+	// MeasuredKbps is the payload that the path was measured to carry. Zero means not measured.
+	MeasuredKbps Kbps
+}
+
+// Unlimited is the ceiling of a path of which nothing is known.
+const Unlimited Kbps = 1_000_000
+
+// Ceiling is the most payload that a plan may put on the path.
+func (p Path) Ceiling() Kbps {
+	if p.State != Up {
+		return 0
+	}
+	ceiling := Unlimited
+	if p.SignalKbps > 0 {
+		ceiling = min(ceiling, p.SignalKbps.Payload())
+	}
+	if p.MeasuredKbps > 0 {
+		ceiling = min(ceiling, p.MeasuredKbps)
+	}
+	return ceiling
+}
+
+// Status is what a link says of itself every slot.
+type Status struct {
+	Link LinkID
+	// BookableKbps is the most that a plan may grant on the link, with the link's own slack already taken off.
+	BookableKbps Kbps
+	// DeclaredKbps is its byte budget, GrantedKbps the sum of the grants in force, SentKbps its last slot's payload.
+	DeclaredKbps, GrantedKbps, SentKbps Kbps
+	// Accepted is the newest plan that it has accepted since it started.
+	Accepted ID
+	Phones   int
+	Draining bool
+}

@@ -1,0 +1,125 @@
+package record
+
+import "github.com/kestrel-fabric/kestrel/internal/plan"
+
+// Start is the scenario's time 0.
+type Start struct {
+	T float64 `json:"t"`
+}
+
+// Ev implements Line.
+func (Start) Ev() string { return "start" }
+
+// Fault says that the runner applied one of the scenario's events to a node.
+type Fault struct {
+	T     float64 `json:"t"`
+	Event int     `json:"event"`
+	Node  string  `json:"node"`
+}
+
+// Ev implements Line.
+func (Fault) Ev() string { return "fault" }
+
+// Wire is the kernel's running count of the bytes that a link's shaped interface has sent.
+type Wire struct {
+	T     float64 `json:"t"`
+	Link  string  `json:"link"`
+	Bytes int64   `json:"bytes"`
+}
+
+// Ev implements Line.
+func (Wire) Ev() string { return "wire" }
+
+// Published says that an origin has published a segment.
+type Published struct {
+	T      float64   `json:"t"`
+	Node   string    `json:"node"`
+	Feed   string    `json:"feed"`
+	Seq    int       `json:"seq"`
+	Rung   plan.Rung `json:"rung"`
+	Bytes  int       `json:"bytes"`
+	SHA256 string    `json:"sha256"`
+}
+
+// Ev implements Line.
+func (Published) Ev() string { return "published" }
+
+// Takeover names a new leader, and the newest plan that it read back from the store.
+type Takeover struct {
+	T          float64    `json:"t"`
+	Node       string     `json:"node"`
+	Epoch      plan.Epoch `json:"epoch"`
+	FromEpoch  plan.Epoch `json:"from_epoch"`
+	FromSlot   uint64     `json:"from_slot"`
+	FromDigest string     `json:"from_digest"`
+}
+
+// Ev implements Line.
+func (Takeover) Ev() string { return "takeover" }
+
+// Plan is written after a plan is acknowledged, before any of its grants leaves.
+type Plan struct {
+	T       float64    `json:"t"`
+	Node    string     `json:"node"`
+	Epoch   plan.Epoch `json:"epoch"`
+	Slot    uint64     `json:"slot"`
+	Digest  string     `json:"digest"`
+	SolveMs float64    `json:"solve_ms"`
+	Reports int        `json:"reports"`
+}
+
+// Ev implements Line.
+func (Plan) Ev() string { return "plan" }
+
+// Grants is the whole of one plan in ten.
+type Grants struct {
+	Epoch  plan.Epoch `json:"epoch"`
+	Slot   uint64     `json:"slot"`
+	Grants []Grant    `json:"grants"`
+}
+
+// Ev implements Line.
+func (Grants) Ev() string { return "grants" }
+
+// Grant is one viewer's part of a plan, with its links by name.
+type Grant struct {
+	Viewer    plan.ViewerID        `json:"viewer"`
+	Rung      plan.Rung            `json:"rung"`
+	SplitKbps map[string]plan.Kbps `json:"split_kbps"`
+}
+
+// Slot is one slot of one link, written at its end.
+type Slot struct {
+	T            float64    `json:"t"`
+	Link         string     `json:"link"`
+	Epoch        plan.Epoch `json:"epoch"`
+	Slot         uint64     `json:"slot"`
+	DeclaredKbps plan.Kbps  `json:"declared_kbps"`
+	GrantedKbps  plan.Kbps  `json:"granted_kbps"`
+	SentBytes    int        `json:"sent_bytes"`
+}
+
+// Ev implements Line.
+func (Slot) Ev() string { return "slot" }
+
+// Segment says that a segment began to play.
+type Segment struct {
+	Viewer      plan.ViewerID  `json:"viewer"`
+	Watch       int            `json:"watch"`
+	Feed        string         `json:"feed"`
+	Seq         int            `json:"seq"`
+	Rung        plan.Rung      `json:"rung"`
+	Bytes       int            `json:"bytes"`
+	SHA256      string         `json:"sha256"`
+	Requested   float64        `json:"requested"`
+	Done        float64        `json:"done"`
+	Played      float64        `json:"played"`
+	Epoch       plan.Epoch     `json:"epoch"`
+	Slot        uint64         `json:"slot"`
+	GrantedRung plan.Rung      `json:"granted_rung"`
+	Links       map[string]int `json:"links"`
+	Wasted      int            `json:"wasted"`
+}
+
+// Ev implements Line.
+func (Segment) Ev() string { return "segment" }

@@ -1,0 +1,113 @@
+// Package segment names segments, cuts them into pieces, signs their manifests and rejoins them.
+package segment
+
+import (
+	"fmt"
+	"math/bits"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+)
+
+// MaxBytes is the largest segment.
+const MaxBytes = 32 << 20
+
+// Ref names one segment at one rung.
+type Ref struct {
+	Feed string
+	Seq  int
+	Rung plan.Rung
+}
+
+func (r Ref) String() string { return fmt.Sprintf("%s/%d/%d", r.Feed, r.Seq, r.Rung) }
+
+// Kind is the kind of a feed. Zero means that there is no such feed.
+type Kind uint8
+
+const (
+	// Live feeds gain a segment every 2 s.
+	Live Kind = iota + 1
+	// Replay feeds have a fixed number of segments, from seq 0.
+	Replay
+)
+
+// Entry says that a feed's seq is published, at every rung.
+type Entry struct {
+	Seq   int
+	Age   time.Duration // since it was published
+	Sizes []int         // in bytes, by rung
+}
+
+// Listing is what is published of one feed.
+type Listing struct {
+	Feed string
+	Kind Kind
+	// Length is the number of segments that a replay has when all are published, and 0 for a live feed.
+	Length int
+	// Entries is sorted by seq. A live feed's may have gaps.
+	Entries []Entry
+}
+
+// Whole is a segment's bytes with the manifest that they were checked against. Neither is ever changed.
+type Whole struct {
+	Manifest Manifest
+	Signed   []byte // the manifest as the origin encoded and signed it
+	Bytes    []byte
+}
+
+const (
+	maxPieces     = 32
+	minPieceBytes = 2048
+)
+
+// Pieces is a set of a segment's pieces: bit i stands for piece i.
+type Pieces uint32
+
+// Len counts the pieces.
+func (p Pieces) Len() int { return bits.OnesCount32(uint32(p)) }
+
+// First is the lowest index in the set, which must not be empty.
+func (p Pieces) First() int { return bits.TrailingZeros32(uint32(p)) }
+
+// Last is the highest index in the set, which must not be empty.
+func (p Pieces) Last() int { return bits.Len32(uint32(p)) - 1 }
+
+// Has tells whether piece i is in the set.
+func (p Pieces) Has(i int) bool { return p&(1<<i) != 0 }
+
+// Head is the set's lowest n pieces.
+func (p Pieces) Head(n int) Pieces {
+	rest := p
+	for ; n > 0 && rest != 0; n-- {
+		rest &= rest - 1
+	}
+	return p &^ rest
+}
+
+// Cut is how a segment of this many bytes falls into pieces. It follows from the length alone, so a phone can
+// split its requests before it has the manifest.
+type Cut int
+
+// PieceBytes is the length of every piece but the last.
+func (c Cut) PieceBytes() int { return max(minPieceBytes, (int(c)+maxPieces-1)/maxPieces) }
+
+// Count is the number of pieces.
+func (c Cut) Count() int { return (int(c) + c.PieceBytes() - 1) / c.PieceBytes() }
+
+// All is the set of all pieces.
+func (c Cut) All() Pieces { return Pieces(uint64(1)<<c.Count() - 1) }
+
+// Span is where piece i starts and ends.
+func (c Cut) Span(i int) (from, to int) {
+	return i * c.PieceBytes(), min((i+1)*c.PieceBytes(), int(c))
+}
+
+// Bytes is the length of the given pieces together.
+func (c Cut) Bytes(p Pieces) int {
+	p &= c.All()
+	bytes := p.Len() * c.PieceBytes()
+	if p != 0 && p.Last() == c.Count()-1 {
+		bytes -= c.Count()*c.PieceBytes() - int(c)
+	}
+	return bytes
+}
