@@ -1,0 +1,45 @@
+// Builds dist/, which is committed so that `go build` needs no Node. With --check it only says whether dist/ is fresh.
+//
+// Every folder with a main.ts is a bundle: dist/FOLDER/ gets main.js, and the folder's HTML, CSS and SVG files.
+import { existsSync, mkdirSync, readFileSync, readdirSync, rmSync, statSync, writeFileSync } from "node:fs";
+import { dirname, join, relative } from "node:path";
+import { buildSync } from "esbuild";
+
+function bundle(folder) {
+  const assets = readdirSync(folder).filter((name) => /\.(html|css|svg)$/.test(name));
+  const { outputFiles } = buildSync({
+    entryPoints: ["main.ts", ...assets].map((name) => join(folder, name)),
+    outdir: join("dist", folder),
+    loader: { ".html": "copy", ".svg": "copy" },
+    bundle: true,
+    minify: true,
+    format: "esm",
+    target: ["es2022", "safari16"],
+    write: false,
+  });
+  return outputFiles.map((file) => [relative(".", file.path), file.contents]);
+}
+
+function stale(built) {
+  const present = readdirSync("dist", { recursive: true })
+    .map((name) => join("dist", name))
+    .filter((path) => statSync(path).isFile());
+  const fresh = (path) => built.has(path) && existsSync(path) && readFileSync(path).equals(built.get(path));
+  return [...new Set([...present, ...built.keys()])].filter((path) => !fresh(path));
+}
+
+const folders = readdirSync(".").filter((name) => existsSync(join(name, "main.ts")));
+const built = new Map(folders.flatMap(bundle));
+
+if (process.argv.includes("--check")) {
+  for (const path of stale(built)) {
+    console.error(`web/${path} is stale: run "npm run build" in web/`);
+    process.exitCode = 1;
+  }
+} else {
+  rmSync("dist", { recursive: true, force: true });
+  for (const [path, contents] of built) {
+    mkdirSync(dirname(path), { recursive: true });
+    writeFileSync(path, contents);
+  }
+}

@@ -1,0 +1,1 @@
+var o=500;export{o as SLOT};
