@@ -1,0 +1,29 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
+)
+
+// nodeFlags are the flags of every node's subcommand.
+type nodeFlags struct {
+	Dir     string `required:"" type:"existingdir" help:"The node's folder, as made by kestrel init."`
+	Records string `placeholder:"DIR" help:"Write records there for kestrel check."`
+}
+
+func (f *nodeFlags) run(ctx context.Context, want trust.Role, role func(context.Context, *node.Node) error) error {
+	slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, nil)))
+	n, err := node.Open(f.Dir, f.Records)
+	if err != nil {
+		return err
+	}
+	if got := n.Keys.Identity().Role; got != want {
+		return fmt.Errorf("%s is the folder of a %s, not of a %s", f.Dir, got, want)
+	}
+	return n.Run(ctx, role)
+}

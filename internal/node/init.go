@@ -1,0 +1,103 @@
+package node
+
+import (
+	"errors"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-fabric/kestrel/internal/atomicfile"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+)
+
+// The folders that Init makes beside the nodes'. The operator's and the encoder's are laid out like a node's.
+const (
+	AuthorityFolder = "authority"
+	OperatorFolder  = "operator"
+	EncoderFolder   = "encoder"
+)
+
+// Init fills out with the authority, and with a folder for each node, for the operator and for an encoder.
+//
+// The first Init of a folder founds the venue: it makes the authority, and leaves each controller a FoundingMark.
+// A later one keeps the authority, leaves no mark and touches no data. It gives every node, new or old, the new venue
+// file and fresh certificates.
+func Init(v *venue.Venue, out string) (*trust.Authority, error) {
+	text, err := v.Text()
+	if err != nil {
+		return nil, err
+	}
+	if _, err := venue.Parse(text); err != nil {
+		return nil, err
+	}
+	authority, err := trust.OpenAuthority(filepath.Join(out, AuthorityFolder))
+	founding := errors.Is(err, fs.ErrNotExist)
+	if founding {
+		authority, err = trust.NewAuthority(filepath.Join(out, AuthorityFolder))
+	}
+	if err != nil {
+		return nil, err
+	}
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for _, m := range members(v) {
+		group.Go(func() error { return m.fill(filepath.Join(out, m.Name), authority, text, founding) })
+	}
+	return authority, group.Wait()
+}
+
+// member is a holder of a certificate.
+type member struct {
+	trust.Identity
+	addresses []string
+	ops       string
+}
+
+func members(v *venue.Venue) []member {
+	all := []member{
+		{Identity: trust.Identity{Role: trust.Operator, Name: OperatorFolder}},
+		{Identity: trust.Identity{Role: trust.Encoder, Name: EncoderFolder}},
+	}
+	for _, c := range v.Controllers {
+		all = append(all, member{trust.Identity{Role: trust.Controller, Name: c.Name}, []string{c.Address, c.Peer, c.Console}, c.Ops})
+	}
+	for _, o := range v.Origins {
+		all = append(all, member{trust.Identity{Role: trust.Origin, Name: o.Name}, []string{o.Address}, o.Ops})
+	}
+	for _, l := range v.Links {
+		all = append(all, member{trust.Identity{Role: trust.Link, Name: l.Name, Link: l.ID}, []string{l.Public, l.Address}, l.Ops})
+	}
+	return all
+}
+
+func (m member) fill(dir string, authority *trust.Authority, venueText []byte, founding bool) error {
+	if err := authority.Issue(filepath.Join(dir, KeysFolder), m.Identity, m.hosts()...); err != nil {
+		return err
+	}
+	if err := atomicfile.Write(filepath.Join(dir, VenueFile), venueText); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Join(dir, DataFolder), 0o700); err != nil {
+		return err
+	}
+	if founding && m.Role == trust.Controller {
+		return atomicfile.Write(filepath.Join(dir, DataFolder, FoundingMark), nil)
+	}
+	return nil
+}
+
+func (m member) hosts() []string {
+	var hosts []string
+	for _, address := range m.addresses {
+		if host, _, err := net.SplitHostPort(address); err == nil && !slices.Contains(hosts, host) {
+			hosts = append(hosts, host)
+		}
+	}
+	return hosts
+}

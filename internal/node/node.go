@@ -1,0 +1,165 @@
+// Package node is what every node's process has: its folder, the venue, its keys, metrics, health, and reloading.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/kestrel-fabric/kestrel/internal/record"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+)
+
+// What a node's folder holds.
+const (
+	VenueFile  = "venue.yaml"
+	KeysFolder = "keys"
+	DataFolder = "data"
+	// FoundingMark is a file in a controller's data folder that lets it found the cluster. The controller removes it,
+	// so that an empty disk never passes for a new cluster.
+	FoundingMark = "found"
+)
+
+// Node is one open folder.
+type Node struct {
+	Name    string
+	DataDir string
+	Keys    *trust.Keys
+	Records *record.Writer // nil outside drills
+	Metrics *prometheus.Registry
+
+	dir   string
+	venue atomic.Pointer[venue.Venue]
+
+	mu    sync.Mutex // guards ready
+	ready []func() error
+}
+
+// Open reads a folder that Init has filled. With a recordsDir, the node writes its records there.
+func Open(dir, recordsDir string) (*Node, error) {
+	keys, err := trust.Load(filepath.Join(dir, KeysFolder))
+	if err != nil {
+		return nil, fmt.Errorf("%s is not a folder made by kestrel init: %w", dir, err)
+	}
+	n := &Node{Name: keys.Identity().Name, DataDir: filepath.Join(dir, DataFolder), Keys: keys, dir: dir}
+	if err := n.loadVenue(); err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(n.DataDir, 0o700); err != nil {
+		return nil, err
+	}
+	n.Metrics = n.newRegistry()
+	if n.Records, err = record.Create(recordsDir, n.Name); err != nil {
+		return nil, err
+	}
+	return n, nil
+}
+
+// Venue is the newest venue file. It always lists this node, and must not be changed.
+func (n *Node) Venue() *venue.Venue { return n.venue.Load() }
+
+// Reload reads the venue file and the keys again, as SIGHUP does. Whichever fails stays as it was.
+func (n *Node) Reload() error { return errors.Join(n.loadVenue(), n.Keys.Reload()) }
+
+func (n *Node) loadVenue() error {
+	v, err := venue.Load(filepath.Join(n.dir, VenueFile))
+	if err != nil {
+		return err
+	}
+	if _, ok := n.entryIn(v); !ok {
+		return fmt.Errorf("the venue file does not list %s as its certificate has it: %+v", n.Name, n.Keys.Identity())
+	}
+	if old := n.Venue(); old != nil && !slices.Equal(old.Ladder, v.Ladder) {
+		return fmt.Errorf("ladder_kbps: is %v, was %v, and cannot change while the node runs", v.Ladder, old.Ladder)
+	}
+	n.venue.Store(v)
+	return nil
+}
+
+func (n *Node) entryIn(v *venue.Venue) (member, bool) {
+	for _, m := range members(v) {
+		if m.Identity == n.Keys.Identity() {
+			return m, true
+		}
+	}
+	return member{}, false
+}
+
+// ReadyWhen adds a condition of readiness. Its error says what the node is waiting for. The watchdog calls it too,
+// and takes a call that never returns for a hung node.
+func (n *Node) ReadyWhen(condition func() error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.ready = append(n.ready, condition)
+}
+
+// Ready is nil once the role has set its conditions, and while they all hold.
+func (n *Node) Ready() error {
+	n.mu.Lock()
+	conditions := n.ready
+	n.mu.Unlock()
+	if len(conditions) == 0 {
+		return errors.New("starting")
+	}
+	var unmet []error
+	for _, condition := range conditions {
+		unmet = append(unmet, condition())
+	}
+	return errors.Join(unmet...)
+}
+
+// Run runs a role until it returns, with the ops endpoint, reloading on SIGHUP and word to systemd around it. The role
+// should wind down when ctx ends.
+func (n *Node) Run(ctx context.Context, role func(context.Context, *Node) error) error {
+	defer n.Records.Close()
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	defer signal.Stop(hangups)
+
+	stopOps, err := n.serveOps(ctx)
+	if err != nil {
+		return err
+	}
+	defer stopOps()
+
+	// These outlive ctx, since a node that is draining must go on feeding the watchdog.
+	helping, stop := context.WithCancel(context.WithoutCancel(ctx))
+	var helpers sync.WaitGroup
+	defer helpers.Wait()
+	defer stop()
+	helpers.Go(func() { n.reloadOn(helping, hangups) })
+	helpers.Go(func() { n.tellSystemd(helping, ctx.Done()) })
+
+	slog.Info("starting", "node", n.Name, "role", n.Keys.Identity().Role)
+	if err := role(ctx, n); err != nil && (ctx.Err() == nil || !errors.Is(err, context.Canceled)) {
+		return err
+	}
+	slog.Info("stopped", "node", n.Name)
+	return nil
+}
+
+func (n *Node) reloadOn(ctx context.Context, hangups <-chan os.Signal) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-hangups:
+			if err := n.Reload(); err != nil {
+				slog.Error("cannot reload", "node", n.Name, "error", err)
+			} else {
+				slog.Info("reloaded", "node", n.Name)
+			}
+		}
+	}
+}

@@ -1,0 +1,81 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/net/netutil"
+
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+)
+
+// maxOpsConnections keeps the endpoint, which has no sign-in, from using up the node's files.
+const maxOpsConnections = 64
+
+func (n *Node) newRegistry() *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(
+		collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "kestrel_ready", Help: "1 while the node is ready.",
+			ConstLabels: prometheus.Labels{"node": n.Name, "role": string(n.Keys.Identity().Role)},
+		}, func() float64 {
+			if n.Ready() != nil {
+				return 0
+			}
+			return 1
+		}),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "kestrel_certificate_expiry_timestamp_seconds", Help: "When the first of the node's certificates runs out.",
+		}, func() float64 { return float64(n.Keys.Expires().Unix()) }),
+	)
+	return registry
+}
+
+// serveOps serves metrics, health and profiles until stop is called. The node is not ready once ctx has ended.
+func (n *Node) serveOps(ctx context.Context) (stop func(), err error) {
+	self, _ := n.entryIn(n.Venue())
+	if self.ops == "" {
+		return func() {}, nil
+	}
+	listener, err := net.Listen("tcp", venue.ListenOn(self.ops))
+	if err != nil {
+		return nil, fmt.Errorf("ops: %w", err)
+	}
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{}))
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+		if ctx.Err() != nil {
+			http.Error(w, "stopping", http.StatusServiceUnavailable)
+		} else if err := n.Ready(); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		} else {
+			fmt.Fprintln(w, "ready")
+		}
+	})
+	mux.HandleFunc("GET /debug/pprof/", n.whileProfiling(pprof.Index))
+	mux.HandleFunc("GET /debug/pprof/profile", n.whileProfiling(pprof.Profile))
+	mux.HandleFunc("GET /debug/pprof/trace", n.whileProfiling(pprof.Trace))
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: 5 * time.Second, IdleTimeout: time.Minute, WriteTimeout: 30 * time.Second}
+	go func() { _ = server.Serve(netutil.LimitListener(listener, maxOpsConnections)) }()
+	return func() { _ = server.Close() }, nil
+}
+
+func (n *Node) whileProfiling(serve http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if !n.Venue().Profiling {
+			http.Error(w, "set profiling: true in the venue file, and reload", http.StatusNotFound)
+			return
+		}
+		serve(w, r)
+	}
+}

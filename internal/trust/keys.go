@@ -1,0 +1,169 @@
+package trust
+
+import (
+	"crypto"
+	"crypto/ed25519"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+// Keys is one node's folder of keys. It is safe for concurrent use, and the TLS configurations that it hands out
+// follow Reload.
+type Keys struct {
+	dir     string
+	current atomic.Pointer[keyring]
+}
+
+// keyring is one reading of the folder. It is never changed.
+type keyring struct {
+	identity     Identity
+	node, public *tls.Certificate // public is nil for roles that no browser meets
+	roots        *x509.CertPool
+	manifestKey  ed25519.PrivateKey
+	manifestKeys []ed25519.PublicKey
+	ticketKeys   []crypto.PublicKey
+}
+
+// Load reads a folder that Authority.Issue has filled.
+func Load(dir string) (*Keys, error) {
+	k := &Keys{dir: dir}
+	if err := k.Reload(); err != nil {
+		return nil, err
+	}
+	return k, nil
+}
+
+// Reload reads the folder again. Open connections stay, and new ones use the new keys. On an error the old keys stay.
+func (k *Keys) Reload() error {
+	ring, err := readKeyring(k.dir)
+	if err != nil {
+		return err
+	}
+	if old := k.current.Load(); old != nil && old.identity != ring.identity {
+		return fmt.Errorf("the new certificate is for %v, and this node is %v", ring.identity, old.identity)
+	}
+	k.current.Store(ring)
+	return nil
+}
+
+func readKeyring(dir string) (*keyring, error) {
+	var ring keyring
+	var err error
+	if ring.node, err = readCertificate(filepath.Join(dir, nodeFile)); err != nil {
+		return nil, err
+	}
+	if ring.identity, err = identityOf(ring.node.Leaf); err != nil {
+		return nil, err
+	}
+	if ring.roots, err = readRoots(filepath.Join(dir, rootsFile)); err != nil {
+		return nil, err
+	}
+	if ring.ticketKeys, err = readPublicKeys(filepath.Join(dir, ticketsFile)); err != nil {
+		return nil, err
+	}
+	manifestKeys, err := readPublicKeys(filepath.Join(dir, manifestsFile))
+	if err != nil {
+		return nil, err
+	}
+	for _, key := range manifestKeys {
+		if key, ok := key.(ed25519.PublicKey); ok {
+			ring.manifestKeys = append(ring.manifestKeys, key)
+		}
+	}
+	switch ring.identity.Role {
+	case Link, Controller:
+		ring.public, err = readCertificate(filepath.Join(dir, publicFile))
+	case Origin:
+		ring.manifestKey, err = readSigningKey(filepath.Join(dir, manifestFile))
+	}
+	return &ring, err
+}
+
+func readCertificate(path string) (*tls.Certificate, error) {
+	text, err := readPrivate(path)
+	if err != nil {
+		return nil, err
+	}
+	cert, err := tls.X509KeyPair(text, text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return &cert, nil
+}
+
+// Identity is who this node is.
+func (k *Keys) Identity() Identity { return k.current.Load().identity }
+
+// Expires is when the first of the node's certificates runs out.
+func (k *Keys) Expires() time.Time {
+	ring := k.current.Load()
+	if ring.public != nil && ring.public.Leaf.NotAfter.Before(ring.node.Leaf.NotAfter) {
+		return ring.public.Leaf.NotAfter
+	}
+	return ring.node.Leaf.NotAfter
+}
+
+// ServerTLS admits only clients that have one of the allowed roles.
+func (k *Keys) ServerTLS(allow ...Role) *tls.Config {
+	return &tls.Config{
+		MinVersion:       tls.VersionTLS13,
+		ClientAuth:       tls.RequireAnyClientCert,
+		GetCertificate:   func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return k.current.Load().node, nil },
+		VerifyConnection: func(state tls.ConnectionState) error { return k.verify(state, allow...) },
+	}
+}
+
+// ClientTLS talks only to a server of the wanted role, under whatever host name it is reached.
+func (k *Keys) ClientTLS(want Role) *tls.Config {
+	return &tls.Config{
+		MinVersion:           tls.VersionTLS13,
+		InsecureSkipVerify:   true, // the stock check wants a host name and fixed roots; VerifyConnection takes its place
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return k.current.Load().node, nil },
+		VerifyConnection:     func(state tls.ConnectionState) error { return k.verify(state, want) },
+	}
+}
+
+func (k *Keys) verify(state tls.ConnectionState, allow ...Role) error {
+	peer, err := PeerOf(state)
+	if err != nil {
+		return err
+	}
+	if _, err := state.PeerCertificates[0].Verify(x509.VerifyOptions{Roots: k.current.Load().roots}); err != nil {
+		return err
+	}
+	if !slices.Contains(allow, peer.Role) {
+		return fmt.Errorf("%s has the role %s, want %v", peer.Name, peer.Role, allow)
+	}
+	return nil
+}
+
+// PhoneTLS is what phones see of a link, and browsers of a console.
+func (k *Keys) PhoneTLS() *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS12,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+			if cert := k.current.Load().public; cert != nil {
+				return cert, nil
+			}
+			return nil, errors.New("this node has no public certificate")
+		},
+	}
+}
+
+// Files names a controller's certificate, key and roots for etcd. etcd knows nothing of roles, so these roots vouch
+// for controllers and for no one else.
+func (k *Keys) Files() (cert, key, ca string) {
+	return filepath.Join(k.dir, nodeFile), filepath.Join(k.dir, nodeFile), filepath.Join(k.dir, storeRootsFile)
+}
+
+// ManifestKey signs manifests. All origins have the same, and other nodes have none.
+func (k *Keys) ManifestKey() ed25519.PrivateKey { return k.current.Load().manifestKey }
+
+// ManifestKeys check manifests.
+func (k *Keys) ManifestKeys() []ed25519.PublicKey { return k.current.Load().manifestKeys }

@@ -1,0 +1,168 @@
+package venue
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"go.yaml.in/yaml/v3"
+
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+)
+
+// Validate reports every mistake at once, each with its key and its value.
+func (v *Venue) Validate() error {
+	var m mistakes
+	m.checkLadder(v.Ladder)
+	m.checkNodes(v)
+	m.checkFeeds(v.Feeds)
+	return errors.Join(m...)
+}
+
+type mistakes []error
+
+func (m *mistakes) add(key, format string, args ...any) {
+	*m = append(*m, fmt.Errorf("%s: %s", key, fmt.Sprintf(format, args...)))
+}
+
+// maxKbps is 400 Gbit/s. It keeps every product of a rate and a time far from overflow.
+const maxKbps = 400_000_000
+
+func (m *mistakes) checkLadder(ladder plan.Ladder) {
+	if len(ladder) < 1 || len(ladder) > plan.MaxRungs {
+		m.add("ladder_kbps", "has %d rungs, want 1 to %d", len(ladder), plan.MaxRungs)
+	}
+	var below plan.Kbps
+	for i, kbps := range ladder {
+		if kbps <= below || kbps > plan.Unlimited {
+			m.add(fmt.Sprintf("ladder_kbps[%d]", i), "is %d, want more than %d and at most %d", kbps, below, plan.Unlimited)
+		}
+		below = max(below, kbps)
+	}
+}
+
+func (m *mistakes) checkNodes(v *Venue) {
+	// Each node gets a folder of its name, beside these.
+	names := taken{"authority": "a folder of kestrel init", "operator": "a folder of kestrel init", "encoder": "a folder of kestrel init"}
+	addresses, ids := taken{}, taken{}
+	if len(v.Controllers)%2 == 0 {
+		m.add("controllers", "has %d, want an odd number: 3 survive the loss of one, 5 the loss of two", len(v.Controllers))
+	}
+	for i, c := range v.Controllers {
+		key := fmt.Sprintf("controllers[%d].", i)
+		m.checkName(key+"name", c.Name, names)
+		m.checkAddress(key+"address", c.Address, addresses)
+		m.checkOptionalAddress(key+"peer", c.Peer, addresses)
+		m.checkOptionalAddress(key+"console", c.Console, addresses)
+		m.checkOptionalAddress(key+"ops", c.Ops, addresses)
+	}
+	if len(v.Origins) == 0 {
+		m.add("origins", "has none, want at least one")
+	}
+	for i, o := range v.Origins {
+		key := fmt.Sprintf("origins[%d].", i)
+		m.checkName(key+"name", o.Name, names)
+		m.checkAddress(key+"address", o.Address, addresses)
+		m.checkOptionalAddress(key+"ops", o.Ops, addresses)
+	}
+	if len(v.Links) == 0 {
+		m.add("links", "has none, want at least one")
+	}
+	for i, l := range v.Links {
+		key := fmt.Sprintf("links[%d].", i)
+		m.checkName(key+"name", l.Name, names)
+		m.claim(key+"id", strconv.Itoa(int(l.ID)), ids)
+		if l.Kbps < 0 || l.Kbps > maxKbps {
+			m.add(key+"kbps", "is %d, want 0 to %d", l.Kbps, maxKbps)
+		}
+		m.checkAddress(key+"public", l.Public, addresses)
+		m.checkOptionalAddress(key+"address", l.Address, addresses)
+		m.checkOptionalAddress(key+"ops", l.Ops, addresses)
+	}
+}
+
+func (m *mistakes) checkFeeds(feeds []Feed) {
+	names := taken{}
+	for i, f := range feeds {
+		m.checkName(fmt.Sprintf("feeds[%d].name", i), f.Name, names)
+	}
+}
+
+// taken maps a value that must be unique to the key that has it.
+type taken map[string]string
+
+func (m *mistakes) claim(key, value string, t taken) {
+	if other, ok := t[value]; ok {
+		m.add(key, "is %q, and so is %s", value, other)
+		return
+	}
+	t[value] = key
+}
+
+var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,62}$`)
+
+func (m *mistakes) checkName(key, name string, names taken) {
+	if !validName.MatchString(name) {
+		m.add(key, "is %q, want 1 to 63 letters, digits, '.', '-' or '_', starting with a letter or a digit", name)
+		return
+	}
+	m.claim(key, name, names)
+}
+
+func (m *mistakes) checkAddress(key, address string, addresses taken) {
+	host, port, _ := net.SplitHostPort(address)
+	if n, err := strconv.ParseUint(port, 10, 16); host == "" || err != nil || n == 0 {
+		m.add(key, "is %q, want host:port", address)
+		return
+	}
+	m.claim(key, address, addresses)
+}
+
+func (m *mistakes) checkOptionalAddress(key, address string, addresses taken) {
+	if address != "" {
+		m.checkAddress(key, address, addresses)
+	}
+}
+
+var (
+	unknownField = regexp.MustCompile(`^line (\d+): field (.*) not found in type`)
+	wrongType    = regexp.MustCompile("^line (\\d+): cannot unmarshal \\S+(?: `(.*?)(?:\\.\\.\\.)?`)? into")
+)
+
+// addMistyped rewords the decoder's complaints, which name lines and Go types, so that they name keys.
+func (m *mistakes) addMistyped(text []byte, mistyped *yaml.TypeError) {
+	var root yaml.Node
+	_ = yaml.Unmarshal(text, &root) // it has just been decoded once
+	for _, complaint := range mistyped.Errors {
+		if found := unknownField.FindStringSubmatch(complaint); found != nil {
+			m.add(keyOf(&root, "", found[1], found[2]), "no such key (line %s)", found[1])
+		} else if found := wrongType.FindStringSubmatch(complaint); found != nil {
+			m.add(keyOf(&root, "", found[1], found[2]), "cannot be %q (line %s)", found[2], found[1])
+		} else {
+			*m = append(*m, errors.New(complaint))
+		}
+	}
+}
+
+// keyOf is the key of the first node under n, on the given line, whose text starts with prefix.
+func keyOf(n *yaml.Node, key, line, prefix string) string {
+	if key != "" && strconv.Itoa(n.Line) == line && strings.HasPrefix(n.Value, prefix) {
+		return strings.TrimPrefix(key, ".")
+	}
+	for i, child := range n.Content {
+		childKey := key
+		switch n.Kind {
+		case yaml.MappingNode:
+			childKey += "." + n.Content[i&^1].Value
+		case yaml.SequenceNode:
+			childKey += fmt.Sprintf("[%d]", i)
+		}
+		if found := keyOf(child, childKey, line, prefix); found != "" {
+			return found
+		}
+	}
+	return ""
+}

@@ -1,0 +1,145 @@
+// Package venue is the one configuration file: the ladder, the nodes and the feeds. deploy/venue.yaml explains every key.
+//
+// A key with a default is tagged omitempty and set in Default, so that a Venue built in code, saved and loaded again
+// has the defaults wherever it had zeros.
+package venue
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"slices"
+
+	"go.yaml.in/yaml/v3"
+
+	"github.com/kestrel-fabric/kestrel/internal/atomicfile"
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+)
+
+// Venue is the whole file. Addresses are host:port: others dial the host, and the node listens on the port on all
+// interfaces. An empty Ops turns that node's metrics and health endpoint off.
+type Venue struct {
+	Name        string       `yaml:"name,omitempty"`
+	Ladder      plan.Ladder  `yaml:"ladder_kbps,omitempty,flow"`
+	Controllers []Controller `yaml:"controllers"`
+	Origins     []Origin     `yaml:"origins"`
+	Links       []Link       `yaml:"links"`
+	Feeds       []Feed       `yaml:"feeds,omitempty"`
+
+	// Profiling serves Go's profiles under /debug/pprof/ on every Ops endpoint.
+	Profiling bool `yaml:"profiling,omitempty"`
+}
+
+// Default is the value of every key that the file may leave out.
+func Default() *Venue {
+	return &Venue{
+		Name:   "Kestrel Hall",
+		Ladder: plan.Ladder{800, 1400, 2400, 4000, 7000, 12000},
+	}
+}
+
+// Controller is one replica.
+type Controller struct {
+	Name    string `yaml:"name"`
+	Address string `yaml:"address"`           // links dial it
+	Peer    string `yaml:"peer,omitempty"`    // the other replicas dial it
+	Console string `yaml:"console,omitempty"` // operators dial it; empty is off
+	Ops     string `yaml:"ops,omitempty"`
+}
+
+// Origin is one holder of all segments.
+type Origin struct {
+	Name    string `yaml:"name"`
+	Address string `yaml:"address"` // links, encoders and operators dial it
+	Ops     string `yaml:"ops,omitempty"`
+}
+
+// Link is one edge node.
+type Link struct {
+	Name    string      `yaml:"name"`
+	ID      plan.LinkID `yaml:"id"`
+	Kbps    plan.Kbps   `yaml:"kbps"`              // on the wire
+	Public  string      `yaml:"public"`            // phones dial it
+	Address string      `yaml:"address,omitempty"` // other links dial it
+	Ops     string      `yaml:"ops,omitempty"`
+}
+
+// Feed is one camera.
+type Feed struct {
+	Name string `yaml:"name"`
+}
+
+// Controller finds a controller by name.
+func (v *Venue) Controller(name string) (Controller, bool) {
+	return find(v.Controllers, func(c Controller) bool { return c.Name == name })
+}
+
+// Origin finds an origin by name.
+func (v *Venue) Origin(name string) (Origin, bool) {
+	return find(v.Origins, func(o Origin) bool { return o.Name == name })
+}
+
+// Link finds a link by name.
+func (v *Venue) Link(name string) (Link, bool) {
+	return find(v.Links, func(l Link) bool { return l.Name == name })
+}
+
+func find[T any](all []T, wanted func(T) bool) (found T, ok bool) {
+	if i := slices.IndexFunc(all, wanted); i >= 0 {
+		return all[i], true
+	}
+	return found, false
+}
+
+// ListenOn is where a node listens for an address in the file: the same port, on all interfaces.
+func ListenOn(address string) string {
+	_, port, _ := net.SplitHostPort(address)
+	return ":" + port
+}
+
+// Load reads and validates a venue file.
+func Load(path string) (*Venue, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	v, err := Parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s:\n%w", path, err)
+	}
+	return v, nil
+}
+
+// Parse decodes a venue file and fills in the defaults. Its error lists every mistake, one a line.
+func Parse(text []byte) (*Venue, error) {
+	v := Default()
+	decoder := yaml.NewDecoder(bytes.NewReader(text))
+	decoder.KnownFields(true)
+	var m mistakes
+	var mistyped *yaml.TypeError
+	switch err := decoder.Decode(v); {
+	case errors.As(err, &mistyped):
+		m.addMistyped(text, mistyped)
+	case err != nil && !errors.Is(err, io.EOF):
+		return nil, err
+	}
+	if err := errors.Join(append(m, v.Validate())...); err != nil {
+		return nil, err
+	}
+	return v, nil
+}
+
+// Text is the venue as a file.
+func (v *Venue) Text() ([]byte, error) { return yaml.Marshal(v) }
+
+// Save replaces the file at path in one step, so a node that is reloading reads the old venue or the new.
+func (v *Venue) Save(path string) error {
+	text, err := v.Text()
+	if err != nil {
+		return err
+	}
+	return atomicfile.Write(path, text)
+}
