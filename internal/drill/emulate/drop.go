@@ -1,0 +1,98 @@
+package emulate
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net/netip"
+
+	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netlink/nl"
+	"golang.org/x/net/bpf"
+	"golang.org/x/sys/unix"
+)
+
+// Traffic picks out the packets of a device that are to or from one of Peers, or one of this end's Ports.
+type Traffic struct {
+	Peers []netip.Addr
+	Ports []uint16
+	// OutOnly spares the packets that come in.
+	OutOnly bool
+}
+
+// Offsets into an IPv4 packet that has no options.
+const (
+	sourceAt, destinationAt = 12, 16
+	portsAt                 = 20
+)
+
+// Drop loses the traffic until restore is called. The sender is told nothing, as when a wire is cut.
+func (d *Device) Drop(t Traffic) (restore func() error, err error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if err := d.space.netlink.QdiscReplace(d.hooks()); err != nil {
+		return nil, fmt.Errorf("add a clsact qdisc: %w", err)
+	}
+	d.drops++
+	out := netlink.FilterAttrs{LinkIndex: d.index, Parent: netlink.HANDLE_MIN_EGRESS, Priority: d.drops, Protocol: unix.ETH_P_IP}
+	in := out
+	in.Parent = netlink.HANDLE_MIN_INGRESS
+	remove := func(at netlink.FilterAttrs) error {
+		return d.space.netlink.FilterDel(&netlink.GenericFilter{FilterAttrs: at, FilterType: "bpf"})
+	}
+	if err := d.filter(out, t.program(destinationAt, portsAt)); err != nil || t.OutOnly {
+		return func() error { return remove(out) }, err
+	}
+	return func() error { return errors.Join(remove(out), remove(in)) }, d.filter(in, t.program(sourceAt, portsAt+2))
+}
+
+func (d *Device) hooks() netlink.Qdisc {
+	return &netlink.Clsact{QdiscAttrs: netlink.QdiscAttrs{
+		LinkIndex: d.index, Parent: netlink.HANDLE_CLSACT, Handle: netlink.MakeHandle(0xffff, 0),
+	}}
+}
+
+// program is a classic BPF filter, since many kernels have neither nftables nor tc's own drop action. It says
+// "stolen", because the kernel reports "shot" to the sending socket.
+func (t Traffic) program(peerAt, portAt uint32) []bpf.Instruction {
+	const ipHeader = 1<<32 - 0x100000 // SKF_NET_OFF: the device may have no Ethernet header
+	const next = 1<<32 - 1            // TC_ACT_UNSPEC
+	var p []bpf.Instruction
+	stealIf := func(value uint32) {
+		p = append(p, bpf.JumpIf{Cond: bpf.JumpEqual, Val: value, SkipFalse: 1}, bpf.RetConstant{Val: uint32(netlink.TC_ACT_STOLEN)})
+	}
+	p = append(p, bpf.LoadAbsolute{Off: ipHeader + peerAt, Size: 4})
+	for _, peer := range t.Peers {
+		stealIf(number(peer))
+	}
+	p = append(p, bpf.LoadAbsolute{Off: ipHeader + portAt, Size: 2})
+	for _, port := range t.Ports {
+		stealIf(uint32(port))
+	}
+	return append(p, bpf.RetConstant{Val: next})
+}
+
+func (d *Device) filter(at netlink.FilterAttrs, program []bpf.Instruction) error {
+	raw, err := bpf.Assemble(program)
+	if err != nil {
+		return err
+	}
+	code, err := binary.Append(nil, binary.NativeEndian, raw)
+	if err != nil {
+		return err
+	}
+	options := nl.NewRtAttr(nl.TCA_OPTIONS, nil)
+	options.AddRtAttr(nl.TCA_BPF_OPS_LEN, nl.Uint16Attr(uint16(len(raw))))
+	options.AddRtAttr(nl.TCA_BPF_OPS, code)
+	options.AddRtAttr(nl.TCA_BPF_FLAGS, nl.Uint32Attr(nl.TCA_BPF_FLAG_ACT_DIRECT))
+	r := d.space.request(unix.RTM_NEWTFILTER, unix.NLM_F_CREATE|unix.NLM_F_EXCL|unix.NLM_F_ACK)
+	r.AddData(&nl.TcMsg{Ifindex: int32(d.index), Parent: at.Parent, Info: netlink.MakeHandle(at.Priority, nl.Swap16(at.Protocol))})
+	r.AddData(nl.NewRtAttr(nl.TCA_KIND, nl.ZeroTerminated("bpf")))
+	r.AddData(options)
+	if _, err := r.Execute(unix.NETLINK_ROUTE, 0); err != nil {
+		return fmt.Errorf("add a bpf filter: %w", err)
+	}
+	return nil
+}
+
+func number(address netip.Addr) uint32 { return binary.BigEndian.Uint32(address.AsSlice()) }

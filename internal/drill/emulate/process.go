@@ -1,0 +1,103 @@
+package emulate
+
+import (
+	"os/exec"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+// Process is a child that cannot outlive this process.
+type Process struct {
+	cmd   *exec.Cmd
+	ended chan struct{}
+	err   error // set before ended is closed
+}
+
+// Start runs cmd inside the namespace, in a process group of its own so that Ctrl-C reaches only the runner. A
+// program that forks should be given CLONE_NEWPID, which ends its children with it.
+func (s *Space) Start(cmd *exec.Cmd) (*Process, error) {
+	if cmd.SysProcAttr == nil {
+		cmd.SysProcAttr = &syscall.SysProcAttr{}
+	}
+	cmd.SysProcAttr.Pdeathsig, cmd.SysProcAttr.Setpgid = syscall.SIGKILL, true
+	p := &Process{cmd: cmd, ended: make(chan struct{})}
+	started := make(chan error, 1)
+	go func() {
+		// Pdeathsig fires when the thread that forked ends, so that thread is the one to wait.
+		err := s.Do(func() error {
+			if err := cmd.Start(); err != nil {
+				return err
+			}
+			started <- nil
+			p.err = cmd.Wait()
+			close(p.ended)
+			return nil
+		})
+		if err != nil {
+			started <- err
+		}
+	}()
+	if err := <-started; err != nil {
+		return nil, err
+	}
+	return p, nil
+}
+
+// Signal signals the process's whole group, if it still runs.
+func (p *Process) Signal(signal syscall.Signal) {
+	select {
+	case <-p.ended:
+	default:
+		_ = syscall.Kill(-p.cmd.Process.Pid, signal)
+	}
+}
+
+// Ended is closed when the process has ended.
+func (p *Process) Ended() <-chan struct{} { return p.ended }
+
+// Wait waits for the process to end, and tells how it did.
+func (p *Process) Wait() error {
+	<-p.ended
+	return p.err
+}
+
+// Stop asks the process to end, and kills it if it has not done so within grace.
+func (p *Process) Stop(grace time.Duration) {
+	p.Signal(syscall.SIGTERM)
+	select {
+	case <-p.ended:
+	case <-time.After(grace):
+		p.Signal(syscall.SIGKILL)
+		<-p.ended
+	}
+}
+
+// Usage is what a process costs.
+type Usage struct {
+	CPU                    time.Duration // since it started, in the kernel too
+	MemoryBytes, PeakBytes int64         // resident
+	Files                  int
+}
+
+// Usage reads what the process costs now. It fails once the process has ended.
+func (p *Process) Usage() (Usage, error) {
+	proc, err := procfs.NewProc(p.cmd.Process.Pid)
+	if err != nil {
+		return Usage{}, err
+	}
+	stat, err := proc.Stat()
+	if err != nil {
+		return Usage{}, err
+	}
+	status, err := proc.NewStatus()
+	if err != nil {
+		return Usage{}, err
+	}
+	files, err := proc.FileDescriptorsLen()
+	return Usage{
+		CPU:         time.Duration(stat.CPUTime() * float64(time.Second)),
+		MemoryBytes: int64(status.VmRSS), PeakBytes: int64(status.VmHWM), Files: files,
+	}, err
+}

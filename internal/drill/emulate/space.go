@@ -1,0 +1,137 @@
+// Package emulate builds a venue's network out of the Linux kernel's parts: a namespace for each node, veth wires
+// between them, a shaper for each link and path, and filters that lose packets.
+//
+// No namespace has a name. Each is held only by this process and its children, and the children die with it, so
+// nothing is left behind however it ends.
+package emulate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"runtime"
+
+	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netlink/nl"
+	"golang.org/x/sys/unix"
+)
+
+// Space is a network namespace.
+type Space struct {
+	file    *os.File // nil for the machine's own
+	netlink *netlink.Handle
+	raw     *nl.SocketHandle // for the requests that the library has no call for
+}
+
+// Machine is the namespace that this process runs in.
+func Machine() (*Space, error) {
+	s := &Space{}
+	return s, s.connect()
+}
+
+// NewSpace makes a namespace that has only a loopback device.
+func NewSpace() (*Space, error) {
+	s := &Space{}
+	err := onSpareThread(func() (err error) {
+		if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
+			return fmt.Errorf("make a network namespace: %w", err)
+		}
+		if s.file, err = os.Open("/proc/thread-self/ns/net"); err != nil {
+			return err
+		}
+		if err := s.connect(); err != nil {
+			return err
+		}
+		// A kernel may have no IPv6 to turn off.
+		_ = sysctl("ipv6/conf/default/disable_ipv6", "1")
+		return errors.Join(
+			// A path is idle between segments, and must not start from nothing for each.
+			sysctl("ipv4/tcp_slow_start_after_idle", "0"),
+			sysctl("ipv4/ip_forward", "0"),
+			s.netlink.LinkSetUp(loopback),
+		)
+	})
+	if err != nil {
+		s.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+var loopback = &netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: 1}}
+
+func sysctl(key, value string) error { return os.WriteFile("/proc/sys/net/"+key, []byte(value), 0) }
+
+// connect opens the netlink sockets, which stay tied to the calling thread's namespace.
+func (s *Space) connect() (err error) {
+	if s.netlink, err = netlink.NewHandle(unix.NETLINK_ROUTE); err != nil {
+		return err
+	}
+	socket, err := nl.Subscribe(unix.NETLINK_ROUTE)
+	if err == nil {
+		s.raw = &nl.SocketHandle{Socket: socket}
+	}
+	return err
+}
+
+func (s *Space) request(kind, flags int) *nl.NetlinkRequest {
+	r := nl.NewNetlinkRequest(kind, flags)
+	r.Sockets = map[int]*nl.SocketHandle{unix.NETLINK_ROUTE: s.raw}
+	return r
+}
+
+// onSpareThread runs f on a thread that is thrown away afterwards, so f may move it to another namespace.
+func onSpareThread(f func() error) error {
+	result := make(chan error)
+	go func() {
+		runtime.LockOSThread()
+		if unix.Gettid() == unix.Getpid() { // the runtime cannot throw the first thread away
+			defer runtime.UnlockOSThread()
+			result <- onSpareThread(f)
+			return
+		}
+		result <- f()
+	}()
+	return <-result
+}
+
+// Do runs f inside the namespace. Sockets that it opens stay there; goroutines that it starts do not.
+func (s *Space) Do(f func() error) error {
+	return onSpareThread(func() error {
+		if s.file != nil {
+			if err := unix.Setns(int(s.file.Fd()), unix.CLONE_NEWNET); err != nil {
+				return fmt.Errorf("enter a network namespace: %w", err)
+			}
+		}
+		return f()
+	})
+}
+
+// Dial opens a TCP connection from inside the namespace. The address is numeric, and from may be the zero Addr.
+func (s *Space) Dial(ctx context.Context, from netip.Addr, address string) (conn net.Conn, err error) {
+	var dialer net.Dialer
+	if from.IsValid() {
+		dialer.LocalAddr = &net.TCPAddr{IP: from.AsSlice()}
+	}
+	err = s.Do(func() (err error) {
+		conn, err = dialer.DialContext(ctx, "tcp4", address)
+		return err
+	})
+	return conn, err
+}
+
+// Close lets go of the namespace. The kernel removes it with its last process and socket.
+func (s *Space) Close() {
+	if s.netlink != nil {
+		s.netlink.Close()
+	}
+	if s.raw != nil {
+		s.raw.Close()
+	}
+	if s.file != nil {
+		_ = s.file.Close()
+	}
+}
