@@ -79,7 +79,8 @@ func (m *Watch) code(c *coder) {
 	count(c, &m.SignalKbps)
 }
 
-// Request asks for some pieces of a segment. The link answers at once with Queued or Refused.
+// Request asks for some pieces of a segment, or adds pieces to the open request with the same ID. The link answers
+// at once with Queued or Refused.
 type Request struct {
 	ID       int
 	Seq      int
@@ -133,9 +134,11 @@ type Tick struct {
 	Draining bool
 	// PathKbps is the payload that the path was measured to carry, and 0 if that is no less than its signal says.
 	PathKbps plan.Kbps
-	// SpareKbps is the part of the link that start-ups have lately left free: the most that one more can expect.
+	// SpareKbps is the part of the link that start-ups leave free: the most that one more can expect.
 	SpareKbps plan.Kbps
-	// Slack is by how much the link expects to beat its tightest deadline, start-ups aside.
+	// Backlog is how long the link needs for all that it has been asked for.
+	Backlog time.Duration
+	// Slack is by how much it expects to beat the tightest deadline of those that wait long in that backlog.
 	Slack time.Duration
 }
 
@@ -145,6 +148,7 @@ func (m *Tick) code(c *coder) {
 	flag(c, &m.Draining)
 	count(c, &m.PathKbps)
 	count(c, &m.SpareKbps)
+	millis(c, &m.Backlog)
 	millis(c, &m.Slack)
 }
 
@@ -199,7 +203,7 @@ func (m *Manifest) code(c *coder) {
 	blob(c, &m.Signed, 1024)
 }
 
-// Chunk carries a run of a segment's bytes, which may start and end inside a piece. A request's bytes come in order.
+// Chunk carries a run of a segment's bytes, which may start and end inside a piece. A piece's bytes come in order.
 type Chunk struct {
 	ID     int
 	Offset int

@@ -1,0 +1,99 @@
+package phone
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/segment"
+)
+
+const (
+	// horizon is the earliest that a segment is asked for before it plays. What is in the buffer at a tap is lost.
+	horizon = 3500 * time.Millisecond
+	// startWithin is the most that a fan who is waiting is made to wait for a rung above the lowest.
+	startWithin = 70 * time.Millisecond
+	// grantBy is the least time left at which a phone still waits for a grant that is on its way.
+	grantBy = 1100 * time.Millisecond
+	// margin is how long before it plays a segment should be in hand.
+	margin = 400 * time.Millisecond
+	// staleListing is the age at which a live feed's second newest segment shows that a link has fallen behind.
+	staleListing = 2*plan.SegmentTime + 300*time.Millisecond
+
+	// As the slack of its links falls under each of these, a phone gives up: its odd rung; one more; all the rest.
+	slackForOddRung  = 900 * time.Millisecond
+	slackForBaseRung = 400 * time.Millisecond
+	slackForAnyRung  = -200 * time.Millisecond
+)
+
+// begin starts on the next segment, if it is time.
+func (p *Phone) begin() {
+	v := &p.viewing
+	e, ok := v.upcoming(p.now)
+	id, grant := p.grant()
+	if !ok || len(p.usable(0)) == 0 || p.awaitsListing(e) {
+		return
+	}
+	if grant.Waiting && !p.admitted {
+		return
+	}
+	from := v.due - horizon
+	if id.Epoch == 0 && len(p.usable(1)) > 0 {
+		from = v.due - grantBy
+	}
+	if p.now < from {
+		p.wakeAt(from)
+		return
+	}
+	p.start(e, p.choose(e))
+}
+
+// awaitsListing holds a live viewing's start while the only listing is old and another link has yet to answer.
+func (p *Phone) awaitsListing(e entry) bool {
+	return p.viewing.kind == segment.Live && p.viewing.played == 0 && p.now-e.published > staleListing &&
+		slices.ContainsFunc(p.usable(0), func(a *path) bool { return a.asked != never })
+}
+
+// choose picks the highest rung that the grant allows, the links can afford, and the paths can bring in time.
+func (p *Phone) choose(e entry) plan.Rung {
+	rung := p.affordable()
+	allowed := max(startWithin, p.viewing.due-p.now-margin)
+	for rung > 0 && p.speed(rung).Time(e.sizes[rung]) > allowed {
+		rung--
+	}
+	return rung
+}
+
+// affordable is the granted rung, less what the phone gives up because its links are running late. Deadline order
+// cannot make bytes: when a link has been asked for too many, those who ask next must ask for fewer.
+func (p *Phone) affordable() plan.Rung {
+	_, grant := p.grant()
+	var slack time.Duration
+	var shares plan.Kbps
+	for _, a := range p.usable(grant.Rung) {
+		share := max(1, grant.On(a.Link))
+		slack += a.tick.Slack.Truncate(time.Millisecond) / time.Millisecond * time.Duration(share)
+		shares += share
+	}
+	rung := grant.Rung
+	switch slack = slack / time.Duration(max(1, shares)) * time.Millisecond; {
+	case shares == 0 || slack < slackForAnyRung:
+		rung = 0
+	case slack < slackForBaseRung:
+		rung = max(0, min(rung, grant.Base)-1)
+	case slack < slackForOddRung:
+		rung = max(rung-1, min(rung, grant.Base))
+	}
+	return min(rung, p.topRung())
+}
+
+// speed is the rate of all the paths that can bring a segment of this rung.
+func (p *Phone) speed(rung plan.Rung) (kbps plan.Kbps) {
+	for _, a := range p.usable(rung) {
+		kbps += a.speed()
+	}
+	return kbps
+}
+
+// speed is the path's rate, or less if the link has less to give.
+func (a *path) speed() plan.Kbps { return max(1, min(a.kbps(), a.tick.SpareKbps)) }

@@ -1,0 +1,243 @@
+package phone
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/segment"
+	"github.com/kestrel-fabric/kestrel/internal/wire"
+)
+
+// retryAfter is how long a link that could not get a segment is left alone about it.
+const retryAfter = 300 * time.Millisecond
+
+// fetch is one segment at one rung on its way.
+//
+// Invariants: a piece belongs to at most one lane, and only that lane's bytes are written to it. When it changes
+// hands, what had arrived of it is dropped, so a piece is one link's work and a bad one has one culprit.
+type fetch struct {
+	entry
+	rung        plan.Rung
+	cut         segment.Cut
+	room        []byte
+	joiner      *segment.Joiner
+	lanes       []*lane
+	requested   time.Duration
+	plan        plan.ID
+	grantedRung plan.Rung
+}
+
+// lane is one path's part in a fetch.
+type lane struct {
+	path     *path
+	id       int            // of its request; 0 while the link knows of none
+	pieces   segment.Pieces // arrived or not
+	asked    segment.Pieces // what the link was last told of them
+	manifest bool           // it has been asked for the manifest
+	// turn is when its next bytes are expected.
+	turn    time.Duration
+	refused time.Duration // until when it is not asked again
+}
+
+// missing is the lane's pieces that have not arrived.
+func (f *fetch) missing(l *lane) segment.Pieces { return l.pieces &^ f.joiner.Full() }
+
+// start replaces any fetch with one of this rung. It deals the pieces as the grant says, unless the fan is waiting:
+// then rescue deals them by speed alone.
+func (p *Phone) start(e entry, rung plan.Rung) {
+	p.abandon()
+	id, grant := p.grant()
+	f := &fetch{entry: e, rung: rung, cut: segment.Cut(e.sizes[rung]), requested: p.now, plan: id, grantedRung: grant.Rung}
+	f.room = p.config.Alloc(e.sizes[rung])
+	f.joiner = segment.NewJoiner(f.room)
+	p.fetch = f
+
+	paths := p.usable(rung)
+	var total, sum plan.Kbps
+	for _, a := range paths {
+		total += grant.On(a.Link)
+	}
+	if total == 0 || p.now >= p.viewing.due {
+		return
+	}
+	var dealt segment.Pieces
+	for _, a := range paths {
+		sum += grant.On(a.Link)
+		upTo := f.cut.All().Head(int((2*sum*plan.Kbps(f.cut.Count()) + total) / (2 * total)))
+		p.lane(a).pieces, dealt = upTo&^dealt, upTo
+	}
+}
+
+// abandon gives up the fetch, if there is one.
+func (p *Phone) abandon() {
+	f := p.fetch
+	if f == nil {
+		return
+	}
+	for _, l := range f.lanes {
+		if open := l.asked &^ f.joiner.Full(); open != 0 {
+			p.send(l.path, &wire.Cancel{ID: l.id, Pieces: open})
+		}
+	}
+	p.wasted += f.joiner.Holds(f.cut.All())
+	p.config.Free(f.room)
+	p.fetch = nil
+}
+
+// lane returns the path's lane in the fetch, which it adds if need be.
+func (p *Phone) lane(a *path) *lane {
+	f := p.fetch
+	if i := slices.IndexFunc(f.lanes, func(l *lane) bool { return l.path == a }); i >= 0 {
+		return f.lanes[i]
+	}
+	f.lanes = append(f.lanes, &lane{path: a})
+	return f.lanes[len(f.lanes)-1]
+}
+
+// laneOf finds the lane that a link's message is about, and nil if that request is over.
+func (p *Phone) laneOf(from *path, id int) *lane {
+	if p.fetch != nil && id != 0 {
+		for _, l := range p.fetch.lanes {
+			if l.path == from && l.id == id {
+				return l
+			}
+		}
+	}
+	return nil
+}
+
+// ask tells each link how its lane has changed.
+func (p *Phone) ask() {
+	f := p.fetch
+	everyLink := p.now >= p.viewing.due-margin // brings a manifest, when one that is late would hold up the fan
+	var manifestAsked bool
+	for _, l := range f.lanes {
+		if gone := l.asked &^ l.pieces; gone != 0 {
+			p.send(l.path, &wire.Cancel{ID: l.id, Pieces: gone})
+		}
+		if more := f.missing(l) &^ l.asked; more != 0 {
+			if l.asked&f.missing(l) == 0 {
+				l.turn = p.now + l.path.rtt + l.path.wait(p.viewing.due-p.now)
+			}
+			if l.id == 0 {
+				p.lastID++
+				l.id = p.lastID
+			}
+			manifest := !f.joiner.Described() && !l.manifest && (everyLink || !manifestAsked)
+			l.manifest, manifestAsked = l.manifest || manifest, manifestAsked || manifest
+			// The deadline is the latest time to start, so that a weak path is served ahead of a strong one.
+			due := p.viewing.due - p.now - l.path.kbps().Time(f.cut.Bytes(f.missing(l)))
+			p.send(l.path, &wire.Request{ID: l.id, Seq: f.seq, Rung: f.rung, Pieces: more, Due: due, Manifest: manifest})
+			l.path.question(p.now)
+			p.wakeAt(l.path.expected + patience)
+		}
+		l.asked = l.pieces
+	}
+}
+
+func (p *Phone) queued(from *path, m *wire.Queued) {
+	if l := p.laneOf(from, m.ID); l != nil {
+		l.turn = p.now + max(0, m.Wait)
+	}
+}
+
+func (p *Phone) refused(from *path, m *wire.Refused) {
+	if m.Reason == wire.NoPlan {
+		from.tick.Planned = false
+	}
+	if l := p.laneOf(from, m.ID); l != nil {
+		p.closeLane(l)
+		l.refused = p.now + retryAfter
+	}
+}
+
+// closeLane takes from a lane all that has not been accepted, when its link has forgotten the request or must.
+func (p *Phone) closeLane(l *lane) {
+	joiner := p.fetch.joiner
+	if open := l.asked &^ joiner.Full(); open != 0 {
+		p.send(l.path, &wire.Cancel{ID: l.id, Pieces: open})
+	}
+	p.wasted += joiner.Drop(l.pieces)
+	*l = lane{path: l.path, pieces: l.pieces & joiner.Checked(), refused: l.refused}
+	l.asked = l.pieces
+}
+
+func (p *Phone) described(from *path, m *wire.Manifest) {
+	l, f := p.laneOf(from, m.ID), p.fetch
+	if l == nil || f.joiner.Described() {
+		return
+	}
+	manifest, err := segment.Open(m.Signed, p.config.ManifestKeys)
+	if err != nil || manifest.Ref != (segment.Ref{Feed: p.viewing.feed, Seq: f.seq, Rung: f.rung}) {
+		p.shun(l)
+		return
+	}
+	if manifest.Bytes != int(f.cut) { // the listing was wrong, and only the manifest is signed
+		f.sizes[f.rung] = manifest.Bytes
+		p.abandon()
+		return
+	}
+	f.joiner.Describe(&manifest)
+	p.check()
+}
+
+func (p *Phone) arrived(from *path, m *wire.Chunk) {
+	l := p.laneOf(from, m.ID)
+	taken := 0
+	if l != nil && l.manifest && !p.fetch.joiner.Described() { // the manifest comes first
+		p.shun(l)
+	} else if l != nil {
+		if taken = p.fetch.joiner.Write(m.Offset, m.Bytes, l.pieces); taken > 0 {
+			l.turn = p.now
+		}
+		p.check()
+	}
+	if m.ID >= p.viewing.firstID {
+		p.wasted += len(m.Bytes) - taken
+	}
+}
+
+func (p *Phone) check() {
+	bad := p.fetch.joiner.Check()
+	for _, l := range p.fetch.lanes {
+		if l.pieces&bad != 0 {
+			p.shun(l)
+		}
+	}
+}
+
+func (p *Phone) shun(l *lane) {
+	l.path.shunned = p.now + shunFor
+	p.closeLane(l)
+}
+
+// finish hands over the segment if it is whole.
+func (p *Phone) finish() {
+	f, v := p.fetch, &p.viewing
+	if f == nil || f.joiner.Checked() != f.cut.All() {
+		return
+	}
+	bytes, digest, err := f.joiner.Whole()
+	if err != nil { // the manifest contradicts itself, so no link can do better
+		p.abandon()
+		v.pass(f.seq)
+		return
+	}
+	s := Segment{
+		Viewing: v.number, Ref: segment.Ref{Feed: v.feed, Seq: f.seq, Rung: f.rung}, Bytes: bytes, Digest: digest,
+		Requested: f.requested, Done: p.now, Plays: max(p.now, v.due), Plan: f.plan, GrantedRung: f.grantedRung,
+		Links: map[plan.LinkID]int{}, Wasted: p.wasted,
+	}
+	for _, l := range f.lanes {
+		if l.pieces != 0 {
+			s.Links[l.path.Link] += f.cut.Bytes(l.pieces)
+		}
+	}
+	p.out.Segments = append(p.out.Segments, s)
+	p.waited += p.waiting()
+	p.admitted = p.admitted || v.played > 0 && len(p.usable(1)) == 0 // with no controller, playing is enough
+	p.fetch, p.wasted = nil, 0
+	v.due, v.played = s.Plays+plan.SegmentTime, v.played+1
+	v.pass(f.seq)
+}

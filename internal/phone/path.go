@@ -1,0 +1,183 @@
+package phone
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/wire"
+)
+
+const (
+	// tickGap is the longest that a live link stays quiet.
+	tickGap = time.Second
+	// patience is how much longer than expected a link may stay quiet before its path counts as down.
+	patience = 400 * time.Millisecond
+	// hangupAfter is the silence after which TCP's own retries have grown too rare to wait for.
+	hangupAfter = 3 * time.Second
+	// shunFor is how long a link is avoided after it has served bad bytes.
+	shunFor = 4 * time.Second
+	// guessKbps is assumed of a path that has neither a signal nor a measurement.
+	guessKbps plan.Kbps = 20_000
+)
+
+// Reach says that the phone reaches a link. A SignalKbps of zero means that it cannot read the signal.
+type Reach struct {
+	Link       plan.LinkID
+	SignalKbps plan.Kbps
+}
+
+type path struct {
+	Reach
+	connected bool
+	tick      wire.Tick     // the last one
+	heard     time.Duration // when the last message came
+	expected  time.Duration // when the next is due
+	asked     time.Duration // when a question left that has not been answered; never if none
+	rtt       time.Duration
+	shunned   time.Duration // until when
+	told      plan.PathState
+}
+
+func (a *path) hear(now time.Duration) {
+	if a.asked != never {
+		// Answers wait behind video now and then, so follow a shorter round trip faster than a longer one.
+		if sample := now - a.asked; sample < a.rtt {
+			a.rtt = (a.rtt + sample) / 2
+		} else {
+			a.rtt += min(sample-a.rtt, 50*time.Millisecond) / 4
+		}
+	}
+	a.heard, a.expected, a.asked = now, now+tickGap, never
+}
+
+// question notes that the link owes an answer.
+func (a *path) question(now time.Duration) {
+	a.asked, a.expected = min(a.asked, now), min(a.expected, now+a.rtt)
+}
+
+func (a *path) state(now time.Duration) plan.PathState {
+	switch {
+	case now < a.shunned:
+		return plan.Corrupt
+	case !a.connected || now >= a.expected+patience:
+		return plan.Down
+	}
+	return plan.Up
+}
+
+// kbps is the payload that the path carries while it has the link's attention.
+func (a *path) kbps() plan.Kbps {
+	if a.SignalKbps == 0 && a.tick.PathKbps == 0 {
+		return guessKbps
+	}
+	return max(1, plan.Path{SignalKbps: a.SignalKbps, MeasuredKbps: a.tick.PathKbps}.Ceiling())
+}
+
+// wait guesses how long the link would keep a request waiting that is due in left.
+func (a *path) wait(left time.Duration) time.Duration {
+	return max(0, min(a.tick.Backlog, left-max(a.tick.Slack, 0)))
+}
+
+func (p *Phone) path(link plan.LinkID) *path {
+	for _, a := range p.paths {
+		if a.Link == link {
+			return a
+		}
+	}
+	return nil
+}
+
+// Move replaces the links that the phone reaches. Pieces that were to come over the others are asked for again.
+func (p *Phone) Move(now time.Duration, reach []Reach) {
+	p.now = now
+	var paths []*path
+	for _, r := range reach[:min(len(reach), plan.MaxPaths)] {
+		a := p.path(r.Link)
+		if a == nil {
+			a = &path{Reach: r, asked: never, told: plan.Down}
+		} else if a.Reach != r {
+			a.Reach, a.tick.PathKbps = r, 0
+			p.sendWatch(a)
+		}
+		paths = append(paths, a)
+	}
+	for _, a := range p.paths {
+		a.connected = a.connected && slices.Contains(paths, a)
+	}
+	p.paths = paths
+	p.Advance(now)
+}
+
+// Lost says that the connection to a link has ended. The path is back when a new one brings a Welcome.
+func (p *Phone) Lost(now time.Duration, link plan.LinkID) {
+	if a := p.path(link); a != nil {
+		a.connected = false
+	}
+	p.Advance(now)
+}
+
+func (p *Phone) welcomed(a *path, m *wire.Welcome) {
+	if a.connected || m.Link != a.Link || len(m.Ladder) == 0 || p.ladder != nil && !slices.Equal(m.Ladder, p.ladder) {
+		p.hangUp(a)
+		return
+	}
+	p.ladder, a.connected, a.asked, a.tick = m.Ladder, true, never, wire.Tick{}
+	a.hear(p.now)
+	p.sendWatch(a)
+}
+
+func (p *Phone) hangUp(a *path) {
+	a.connected = false
+	p.out.Hangups = append(p.out.Hangups, a.Link)
+}
+
+func (p *Phone) sendWatch(to *path) {
+	p.send(to, &wire.Watch{Stamp: p.now, Viewing: p.viewing.number, Feed: p.viewing.feed, SignalKbps: to.SignalKbps})
+	to.question(p.now)
+}
+
+// watchPaths hangs up on silent links, and brings the next report forward when a path's state has changed.
+func (p *Phone) watchPaths() {
+	for _, a := range p.paths {
+		if a.connected && p.now >= a.heard+hangupAfter {
+			p.hangUp(a)
+		}
+		state := a.state(p.now)
+		if state != a.told {
+			a.told, p.reportAt = state, min(p.reportAt, p.now+reportSoon)
+		}
+		switch {
+		case state == plan.Corrupt:
+			p.wakeAt(a.shunned)
+		case state == plan.Up:
+			p.wakeAt(a.expected + patience)
+		case a.connected:
+			p.wakeAt(a.heard + hangupAfter)
+		}
+	}
+}
+
+// usable lists the paths that can bring a segment of this rung, leaving out draining links if there are others.
+func (p *Phone) usable(rung plan.Rung) []*path {
+	paths := make([]*path, 0, plan.MaxPaths)
+	for _, draining := range []bool{false, true} {
+		for _, a := range p.paths {
+			if a.state(p.now) == plan.Up && (rung == 0 || a.tick.Planned) && a.tick.Draining == draining {
+				paths = append(paths, a)
+			}
+		}
+		if len(paths) > 0 {
+			break
+		}
+	}
+	return paths
+}
+
+func (p *Phone) describePaths() []plan.Path {
+	paths := make([]plan.Path, len(p.paths))
+	for i, a := range p.paths {
+		paths[i] = plan.Path{Link: a.Link, State: a.state(p.now), SignalKbps: a.SignalKbps, MeasuredKbps: a.tick.PathKbps}
+	}
+	return paths
+}

@@ -1,0 +1,204 @@
+// Package phone is a viewer's logic, with no I/O: taps, messages and the time go in; messages and whole segments come out.
+//
+// A phone fetches one segment at a time. It picks the rung (choose.go), deals the pieces out to its paths (fetch.go),
+// and from then on keeps one estimate of when each path will be done. Everything that it does about a slow, dead or
+// lying link follows from that estimate (rescue.go).
+//
+// Times are readings of one monotonic clock. After each input, the caller takes the Output and calls Advance no
+// later than Output.Wake.
+package phone
+
+import (
+	"crypto/ed25519"
+	"math"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/segment"
+	"github.com/kestrel-fabric/kestrel/internal/wire"
+)
+
+const never = time.Duration(math.MaxInt64 / 4)
+
+// Config is what a phone needs to know besides its paths.
+type Config struct {
+	ManifestKeys []ed25519.PublicKey
+	// Rungs is how many of the lowest rungs the screen wants. Zero means all.
+	Rungs int
+	// Alloc returns room for a segment, and Free takes back room that no Segment came of. Both are optional.
+	Alloc func(bytes int) []byte
+	Free  func([]byte)
+}
+
+// Send is a message for one link.
+type Send struct {
+	Link    plan.LinkID
+	Message wire.Message
+}
+
+// Segment is a whole, checked segment.
+type Segment struct {
+	Viewing int
+	Ref     segment.Ref
+	Bytes   []byte
+	Digest  segment.Digest
+	// Plays is the later of Done and the end of the viewing's previous segment.
+	Requested, Done, Plays time.Duration
+	// Plan and GrantedRung are of the grant held at Requested, and zero if there was none.
+	Plan        plan.ID
+	GrantedRung plan.Rung
+	Links       map[plan.LinkID]int // the bytes kept from each link
+	Wasted      int                 // bytes dropped since the last Segment, but for those that a tap made useless
+}
+
+// Output is the work that a phone hands its caller.
+type Output struct {
+	Sends    []Send
+	Segments []Segment
+	// Hangups are links that have been silent so long that a new connection is the sooner way back.
+	Hangups []plan.LinkID
+	Wake    time.Duration
+}
+
+// Phone is one viewer. It is not safe for concurrent use.
+type Phone struct {
+	config Config
+	ladder plan.Ladder // from the first link to welcome it
+	paths  []*path
+	now    time.Duration
+	out    Output
+
+	granted wire.Granted // the newest heard of, fresh or not
+	viewing viewing
+	fetch   *fetch // nil between segments
+	lastID  int    // of requests
+	wasted  int
+	reporter
+}
+
+// New returns a phone with no paths, which is not watching.
+func New(config Config) *Phone {
+	if config.Alloc == nil {
+		config.Alloc = func(bytes int) []byte { return make([]byte, bytes) }
+	}
+	if config.Free == nil {
+		config.Free = func([]byte) {}
+	}
+	return &Phone{config: config, out: Output{Wake: never}}
+}
+
+// Take returns the work that has come up since the last call. Its slices are valid until the next input.
+func (p *Phone) Take() Output {
+	out := p.out
+	p.out = Output{Sends: out.Sends[:0], Segments: out.Segments[:0], Hangups: out.Hangups[:0], Wake: out.Wake}
+	return out
+}
+
+// Receive takes in one message from a link. It only notes what the message says: call Advance after each frame.
+func (p *Phone) Receive(now time.Duration, link plan.LinkID, message wire.Message) {
+	p.now = now
+	from := p.path(link)
+	if from == nil {
+		return
+	}
+	if m, ok := message.(*wire.Welcome); ok {
+		p.welcomed(from, m)
+	}
+	if !from.connected {
+		return
+	}
+	from.hear(now)
+	switch m := message.(type) {
+	case *wire.Tick:
+		from.tick = *m
+	case *wire.Granted:
+		p.takeGrant(m)
+	case *wire.Listed:
+		if m.Viewing == p.viewing.number {
+			p.viewing.list(now, m.Listing, len(p.ladder))
+		}
+	case *wire.Queued:
+		p.queued(from, m)
+	case *wire.Manifest:
+		p.described(from, m)
+	case *wire.Chunk:
+		p.arrived(from, m)
+	case *wire.Refused:
+		p.refused(from, m)
+	}
+}
+
+// Advance does whatever is due.
+func (p *Phone) Advance(now time.Duration) {
+	p.now, p.out.Wake = now, never
+	p.finish()
+	p.watchPaths()
+	if p.fetch == nil {
+		p.begin()
+	}
+	if p.fetch != nil {
+		p.rescue()
+	}
+	if p.fetch != nil {
+		p.ask()
+	}
+	p.report()
+}
+
+func (p *Phone) wakeAt(t time.Duration) { p.out.Wake = min(p.out.Wake, t) }
+
+func (p *Phone) send(to *path, m wire.Message) {
+	if to.connected {
+		p.out.Sends = append(p.out.Sends, Send{to.Link, m})
+	}
+}
+
+func (p *Phone) takeGrant(m *wire.Granted) {
+	born := min(m.Born, p.now)
+	if m.Plan == p.granted.Plan {
+		p.granted.Born = max(p.granted.Born, born) // both are lower bounds
+	} else if p.granted.Plan.Before(m.Plan) && m.Grant.Rung <= p.ladder.Top() {
+		p.granted = wire.Granted{Plan: m.Plan, Born: born, Grant: m.Grant}
+		p.admitted = p.admitted || !m.Grant.Waiting && p.wants()
+	}
+}
+
+// grant returns the grant in hand, or zeros if there is none or it has expired.
+func (p *Phone) grant() (plan.ID, plan.Grant) {
+	if p.granted.Plan.Epoch == 0 || p.now >= p.granted.Born+plan.GrantLife {
+		return plan.ID{}, plan.Grant{}
+	}
+	return p.granted.Plan, p.granted.Grant
+}
+
+func (p *Phone) topRung() plan.Rung {
+	if p.config.Rungs > 0 {
+		return min(p.ladder.Top(), plan.Rung(p.config.Rungs-1))
+	}
+	return p.ladder.Top()
+}
+
+// Status is what a phone can tell its fan.
+type Status struct {
+	Ladder plan.Ladder
+	// Plan and Grant are zero while no fresh grant is in hand.
+	Plan   plan.ID
+	Grant  plan.Grant
+	Paths  []plan.Path
+	Buffer time.Duration
+	// Waiting means that the fan has to wait for capacity.
+	Waiting bool
+	// Kind is the watched feed's, and 0 while no link has listed it.
+	Kind segment.Kind
+	// Ended means that the last segment of a replay has been handed over.
+	Ended bool
+}
+
+// Status describes the phone as of its last input.
+func (p *Phone) Status() Status {
+	id, grant := p.grant()
+	return Status{
+		Ladder: p.ladder, Plan: id, Grant: grant, Paths: p.describePaths(), Buffer: p.buffer(),
+		Waiting: grant.Waiting && p.buffer() == 0 && p.viewing.feed != "", Kind: p.viewing.kind, Ended: p.viewing.ended(),
+	}
+}

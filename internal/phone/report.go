@@ -1,0 +1,85 @@
+package phone
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/wire"
+)
+
+const (
+	// linger is how long a fan keeps a place in the plan after a replay has ended. Most tap again within it, and
+	// then start on a grant, while their neighbours are spared a climb and a drop.
+	linger = 4 * time.Second
+	// reportSoon gathers changes that come together into one early report.
+	reportSoon = 10 * time.Millisecond
+)
+
+// reporter is the state of a phone's reports.
+type reporter struct {
+	home     *path // takes the reports, and brings the grants
+	reportAt time.Duration
+	reported time.Duration // when the last one left
+	inPlan   bool          // the last one was not Idle
+	admitted bool          // the fan counts as already watching
+	waited   time.Duration // in waits that have ended since the last one
+}
+
+// wants tells whether the phone wants a place in the plan.
+func (p *Phone) wants() bool {
+	return p.viewing.feed != "" && (!p.viewing.ended() || p.now < p.viewing.due+linger)
+}
+
+// waiting is for how long since the last report the fan has been waiting.
+func (p *Phone) waiting() time.Duration {
+	if p.viewing.feed == "" || p.viewing.ended() {
+		return 0
+	}
+	return max(0, p.now-max(p.viewing.due, p.reported))
+}
+
+func (p *Phone) report() {
+	wants := p.wants()
+	p.admitted = p.admitted && wants
+	if !wants && !p.inPlan {
+		return
+	}
+	if p.now >= p.reportAt || wants != p.inPlan {
+		if p.chooseHome(); p.home == nil {
+			return
+		}
+		_, grant := p.grant()
+		r := plan.Report{
+			MaxRung: p.topRung(), Held: grant.Rung, Paths: p.describePaths(),
+			BufferMs: int(p.buffer().Milliseconds()), WaitedMs: int((p.waited + p.waiting()).Milliseconds()),
+		}
+		if p.admitted {
+			r.Phase = plan.Playing
+		} else if wants {
+			r.Phase = plan.Starting
+		}
+		p.send(p.home, &wire.Report{Stamp: p.now, Report: r})
+		p.inPlan, p.waited, p.reported = wants, 0, p.now
+		if p.reportAt += plan.Slot; p.reportAt <= p.now || p.reportAt > p.now+plan.Slot {
+			p.reportAt = p.now + plan.Slot
+		}
+	}
+	p.wakeAt(p.reportAt)
+}
+
+// chooseHome stays with a link that hears from the controller. If no link does, the reports go to each in turn.
+func (p *Phone) chooseHome() {
+	if planned := p.usable(1); len(planned) > 0 {
+		if !slices.Contains(planned, p.home) {
+			p.home = slices.MaxFunc(planned, func(a, b *path) int { return int(a.kbps() - b.kbps()) })
+		}
+		return
+	}
+	connected := slices.DeleteFunc(slices.Clone(p.paths), func(a *path) bool { return !a.connected })
+	if len(connected) == 0 {
+		p.home = nil
+		return
+	}
+	p.home = connected[(slices.Index(connected, p.home)+1)%len(connected)]
+}

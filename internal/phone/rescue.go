@@ -1,0 +1,218 @@
+package phone
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/segment"
+)
+
+const (
+	// A move or a fresh start must bring the segment this much sooner, or it only makes duplicates.
+	moveGain    = 15 * time.Millisecond
+	restartGain = 80 * time.Millisecond
+	// chunkGap and chunkBytes give the longest quiet between two chunks of a healthy lane.
+	chunkGap   = 30 * time.Millisecond
+	chunkBytes = 4096
+	// lookEvery is how often a late fetch is looked at again when no message comes.
+	lookEvery = 10 * time.Millisecond
+)
+
+// forecast is when a lane will be done with the pieces that it is to bring.
+type forecast struct {
+	lane   *lane
+	pieces segment.Pieces
+	ready  time.Duration // when it could start on a first piece
+	done   time.Duration
+}
+
+// rescue keeps the fetch on course. It finds lanes for pieces that have none; and if the segment is going to be
+// late it moves pieces to sooner paths, or starts again at a lower rung if that is sooner still.
+func (p *Phone) rescue() {
+	f, due := p.fetch, p.viewing.due
+	if rung := p.affordable(); rung < f.rung && p.now < due && f.joiner.Holds(f.cut.All()) == 0 && p.holdsGrant() {
+		p.start(f.entry, rung) // costs nothing yet, and lets the links catch up
+		f = p.fetch
+	}
+	lanes := p.forecasts()
+	if len(lanes) == 0 {
+		p.stranded()
+		return
+	}
+	p.adopt(lanes)
+	done := latest(lanes).done
+	if done > due-margin {
+		done = p.balance(lanes, done)
+	}
+	if done > due-margin/4 {
+		if rung, sooner := p.sooner(lanes); sooner < done-restartGain {
+			p.start(f.entry, rung)
+			p.rescue()
+			return
+		}
+	}
+	// While a lane is silent, its forecast slips by twice the time that passes.
+	p.wakeAt(p.now + max(lookEvery, (due-margin-done)/2))
+}
+
+func (p *Phone) holdsGrant() bool {
+	id, _ := p.grant()
+	return id.Epoch != 0
+}
+
+// stranded is for a fetch that no path can go on with just now.
+func (p *Phone) stranded() {
+	f, v := p.fetch, &p.viewing
+	switch {
+	case f.rung > 0 && len(p.usable(f.rung)) == 0 && len(p.usable(0)) > 0:
+		p.start(f.entry, 0)
+		p.rescue()
+	case v.kind == segment.Live && len(v.entries) > 0 && v.entries[0].seq > f.seq: // the feed has moved on
+		p.abandon()
+		p.wakeAt(p.now)
+	default:
+		p.wakeAt(p.now + retryAfter)
+	}
+}
+
+// forecasts closes the lanes of lost paths, and forecasts those that can go on.
+func (p *Phone) forecasts() []forecast {
+	f, usable := p.fetch, p.usable(p.fetch.rung)
+	for _, a := range usable {
+		p.lane(a)
+	}
+	lanes := make([]forecast, 0, plan.MaxPaths)
+	for _, l := range f.lanes {
+		missing := f.missing(l)
+		open := missing&l.asked != 0
+		if open {
+			l.path.expected = min(l.path.expected, max(l.turn, l.path.heard))
+		}
+		// A link that has lost its plan, or is draining, still finishes what it has taken on.
+		if l.path.state(p.now) != plan.Up || !open && (p.now < l.refused || !slices.Contains(usable, l.path)) {
+			if missing != 0 || l.id != 0 && !l.path.connected {
+				p.closeLane(l)
+			}
+			continue
+		}
+		ready := p.now + l.path.rtt + l.path.wait(p.viewing.due-p.now)
+		if open {
+			overdue := p.now - l.turn - l.path.rtt - chunkGap - l.path.speed().Time(chunkBytes)
+			ready = max(p.now, l.turn) + 2*max(0, overdue)
+			p.wakeAt(l.path.expected + patience)
+		}
+		c := forecast{lane: l, ready: ready}
+		p.assign(&c, missing)
+		lanes = append(lanes, c)
+	}
+	return lanes
+}
+
+func (p *Phone) assign(c *forecast, pieces segment.Pieces) {
+	c.pieces, c.done = pieces, 0
+	if pieces != 0 {
+		left := p.fetch.cut.Bytes(pieces) - p.fetch.joiner.Holds(pieces&c.lane.pieces)
+		c.done = c.ready + c.lane.path.speed().Time(left)
+	}
+}
+
+func latest(lanes []forecast) *forecast {
+	last := &lanes[0]
+	for i := range lanes {
+		if lanes[i].done > last.done {
+			last = &lanes[i]
+		}
+	}
+	return last
+}
+
+// soonest returns the lane that would be done first if it had piece i too, and when that would be.
+func (p *Phone) soonest(lanes []forecast, i int, except *forecast) (best *forecast, done time.Duration) {
+	done = never
+	for k := range lanes {
+		c := lanes[k]
+		if p.assign(&c, c.pieces|1<<i); &lanes[k] != except && c.done < done {
+			best, done = &lanes[k], c.done
+		}
+	}
+	return best, done
+}
+
+// adopt shares out the pieces that no lane has, by speed, and in runs, so that each link sends few chunks.
+func (p *Phone) adopt(lanes []forecast) {
+	orphans := p.fetch.cut.All()
+	for _, l := range p.fetch.lanes {
+		orphans &^= l.pieces
+	}
+	if orphans == 0 {
+		return
+	}
+	for rest := orphans; rest != 0; rest &= rest - 1 {
+		c, _ := p.soonest(lanes, rest.First(), nil)
+		p.assign(c, c.pieces|1<<rest.First())
+	}
+	rest := orphans
+	for i := range lanes {
+		c := &lanes[i]
+		run := rest.Head((c.pieces & orphans).Len())
+		c.lane.pieces, rest = c.lane.pieces|run, rest&^run
+		p.assign(c, c.pieces&^orphans|run)
+	}
+}
+
+// balance moves pieces from the end of the latest lane to sooner ones, if that is worth it, and returns when the
+// segment will then be done. It moves no more than it takes to be well in time.
+func (p *Phone) balance(lanes []forecast, done time.Duration) time.Duration {
+	trial := slices.Clone(lanes)
+	for range 2 * p.fetch.cut.Count() {
+		from := latest(trial)
+		if from.pieces == 0 || from.done <= p.viewing.due-2*margin {
+			break
+		}
+		i := from.pieces.Last()
+		to, then := p.soonest(trial, i, from)
+		if then >= from.done {
+			break
+		}
+		p.assign(from, from.pieces&^(1<<i))
+		p.assign(to, to.pieces|1<<i)
+	}
+	balanced := latest(trial).done
+	if balanced > done-moveGain-max(0, p.viewing.due-p.now)/10 {
+		return done
+	}
+	for i, c := range trial {
+		gone := lanes[i].pieces &^ c.pieces
+		p.wasted += p.fetch.joiner.Drop(gone)
+		c.lane.pieces = c.lane.pieces&^gone | c.pieces
+	}
+	return balanced
+}
+
+// sooner returns the highest lower rung that would be in time, or else the lowest, and when it would be done.
+func (p *Phone) sooner(lanes []forecast) (rung plan.Rung, done time.Duration) {
+	f := p.fetch
+	_, grant := p.grant()
+	done = never
+	for r := min(f.rung-1, grant.Rung); r >= 0 && done > p.viewing.due-margin/4; r-- {
+		rung, done = r, together(lanes, f.sizes[r])+latest(lanes).lane.path.rtt
+	}
+	return rung, done
+}
+
+// together is when the lanes would be done with so many bytes, each starting as soon as it is ready.
+func together(lanes []forecast, bytes int) time.Duration {
+	lanes = slices.Clone(lanes)
+	slices.SortStableFunc(lanes, func(a, b forecast) int { return int(a.ready - b.ready) })
+	var kbps plan.Kbps
+	for i, c := range lanes[:len(lanes)-1] {
+		kbps += c.lane.path.speed()
+		if done := c.ready + kbps.Time(bytes); done <= lanes[i+1].ready {
+			return done
+		}
+		bytes -= kbps.Bytes(lanes[i+1].ready - c.ready)
+	}
+	last := lanes[len(lanes)-1]
+	return last.ready + (kbps + last.lane.path.speed()).Time(bytes)
+}

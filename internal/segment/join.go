@@ -1,0 +1,97 @@
+package segment
+
+import (
+	"crypto/sha256"
+	"errors"
+)
+
+// Joiner puts one segment together from runs of bytes.
+//
+// Invariants: a piece is written only from its start onwards and never past its end; once it is full, nothing more
+// is written to it unless it fails its check; only pieces that match the manifest are ever in checked.
+type Joiner struct {
+	cut      Cut
+	bytes    []byte
+	manifest *Manifest // nil until it has arrived; full pieces wait for it
+	filled   [maxPieces]int
+	full     Pieces
+	checked  Pieces
+}
+
+// NewJoiner joins a segment of len(into) bytes in into.
+func NewJoiner(into []byte) *Joiner { return &Joiner{cut: Cut(len(into)), bytes: into} }
+
+// Write takes from a run of bytes those that continue one of the allowed pieces. It returns how many it took.
+func (j *Joiner) Write(offset int, run []byte, allowed Pieces) (taken int) {
+	end := min(offset+len(run), len(j.bytes))
+	for i := offset / j.cut.PieceBytes(); i*j.cut.PieceBytes() < end; i++ {
+		from, to := j.cut.Span(i)
+		next := from + j.filled[i]
+		if !allowed.Has(i) || next < offset || next >= min(to, end) {
+			continue
+		}
+		n := copy(j.bytes[next:to], run[next-offset:])
+		j.filled[i] += n
+		taken += n
+		if next+n == to {
+			j.full |= 1 << i
+		}
+	}
+	return taken
+}
+
+// Describe gives the joiner its manifest, which must be for a segment of its length.
+func (j *Joiner) Describe(m *Manifest) { j.manifest = m }
+
+// Described tells whether the manifest has arrived.
+func (j *Joiner) Described() bool { return j.manifest != nil }
+
+// Check checks the full pieces that have not been checked, and returns those that failed. The caller drops them.
+func (j *Joiner) Check() (bad Pieces) {
+	for rest := j.full &^ j.checked; rest != 0 && j.manifest != nil; rest &= rest - 1 {
+		i := rest.First()
+		if from, to := j.cut.Span(i); j.manifest.MatchesPiece(i, j.bytes[from:to]) {
+			j.checked |= 1 << i
+		} else {
+			bad |= 1 << i
+		}
+	}
+	return bad
+}
+
+// Drop forgets what has arrived of the given pieces, unless they have passed their check, and returns its length.
+func (j *Joiner) Drop(pieces Pieces) (bytes int) {
+	pieces &^= j.checked
+	bytes = j.Holds(pieces)
+	j.full &^= pieces
+	for ; pieces != 0; pieces &= pieces - 1 {
+		j.filled[pieces.First()] = 0
+	}
+	return bytes
+}
+
+// Holds is the number of bytes that have arrived of the given pieces.
+func (j *Joiner) Holds(pieces Pieces) (bytes int) {
+	for ; pieces != 0; pieces &= pieces - 1 {
+		bytes += j.filled[pieces.First()]
+	}
+	return bytes
+}
+
+// Full is the pieces whose bytes have all arrived.
+func (j *Joiner) Full() Pieces { return j.full }
+
+// Checked is the pieces that have been accepted.
+func (j *Joiner) Checked() Pieces { return j.checked }
+
+// ErrNotWhole means that the joined bytes are not the manifest's segment.
+var ErrNotWhole = errors.New("the joined bytes do not match the segment's digest")
+
+// Whole returns the segment and the digest of its joined bytes, once every piece has been accepted.
+func (j *Joiner) Whole() ([]byte, Digest, error) {
+	digest := Digest(sha256.Sum256(j.bytes))
+	if j.checked != j.cut.All() || digest != j.manifest.Digest {
+		return nil, Digest{}, ErrNotWhole
+	}
+	return j.bytes, digest, nil
+}
