@@ -1,0 +1,155 @@
+package solver
+
+// graph has an arc from one link to another where some viewer has a path to both. Moving such a viewer's share along
+// the arc moves room the other way. The graph is built at a solve's first search.
+type graph struct {
+	built  bool
+	nodes  []node // by link
+	arcs   []arc
+	movers []mover // grouped by arc
+	shut   int     // how many nodes have a shut arc
+
+	search  uint32   // counts searches
+	visited []uint16 // the links that the last search reached, nearest first
+	scratch []mover
+}
+
+type node struct {
+	firstArc, endArc int32
+	seen             uint32 // the last search that reached it
+	via              int32  // the arc by which that search came, or -1 where it began
+	shut             int32  // how many of its arcs are shut to gentle moves
+}
+
+type arc struct {
+	from, to uint16
+	// shutTo is the number of efforts for which no mover can move. It may be too low, never too high: an arc is
+	// taken to be open until a move along it falls short.
+	shutTo effort
+	// Its movers are movers[first:end]. They take turns, starting with next.
+	first, next, end int32
+}
+
+// mover is a viewer on an arc.
+type mover struct {
+	viewer   int32
+	toLink   uint16
+	from, to uint8 // paths
+}
+
+func (n *network) buildGraph() {
+	g := &n.graph
+	if g.built {
+		return
+	}
+	g.built, g.shut, g.search = true, 0, 0
+	g.nodes, g.arcs = resize(g.nodes, len(n.links)), g.arcs[:0]
+	ends := n.listMovers()
+	arcTo := make([]int32, len(n.links))
+	var first int32
+	for l, end := range ends {
+		g.addArcs(uint16(l), first, end, arcTo)
+		first = end
+	}
+}
+
+// listMovers sorts all movers by the link that they can leave, and returns where each link's movers end.
+func (n *network) listMovers() []int32 {
+	next := make([]int32, len(n.links))
+	for i := range n.viewers {
+		v := &n.viewers[i]
+		for p := range v.paths {
+			next[v.link[p]] += int32(v.paths - 1)
+		}
+	}
+	var total int32
+	for l, count := range next {
+		next[l], total = total, total+count
+	}
+	movers := resize(n.graph.movers, int(total))
+	for i := range n.viewers {
+		v := &n.viewers[i]
+		for from := range v.paths {
+			at := next[v.link[from]]
+			for to := range v.paths {
+				if to != from {
+					movers[at] = mover{int32(i), v.link[to], from, to}
+					at++
+				}
+			}
+			next[v.link[from]] = at
+		}
+	}
+	n.graph.movers = movers
+	return next
+}
+
+// addArcs groups one link's movers into arcs. arcTo is scratch space by link, all zero before and after.
+func (g *graph) addArcs(from uint16, first, end int32, arcTo []int32) {
+	g.scratch = append(g.scratch[:0], g.movers[first:end]...)
+	firstArc := len(g.arcs)
+	for _, m := range g.scratch {
+		if arcTo[m.toLink] == 0 {
+			g.arcs = append(g.arcs, arc{from: from, to: m.toLink})
+		}
+		arcTo[m.toLink]++
+	}
+	arcs := g.arcs[firstArc:]
+	for i := range arcs {
+		a := &arcs[i]
+		a.first, a.next, a.end = first, first, first+arcTo[a.to]
+		arcTo[a.to], first = first, a.end
+	}
+	for _, m := range g.scratch {
+		g.movers[arcTo[m.toLink]] = m
+		arcTo[m.toLink]++
+	}
+	for _, a := range arcs {
+		arcTo[a.to] = 0
+	}
+	g.nodes[from] = node{firstArc: int32(firstArc), endArc: int32(len(g.arcs))}
+}
+
+func (g *graph) setShut(a *arc, to effort) {
+	node := &g.nodes[a.from]
+	switch {
+	case a.shutTo == 0 && to > 0:
+		if node.shut++; node.shut == 1 {
+			g.shut++
+		}
+	case a.shutTo > 0 && to == 0:
+		if node.shut--; node.shut == 0 {
+			g.shut--
+		}
+	}
+	a.shutTo = to
+}
+
+// forgetShut takes all arcs to be open again, which spares the next rung's raises the work of reopening them.
+func (g *graph) forgetShut() {
+	for i := 0; g.built && g.shut > 0; i++ {
+		g.setShut(&g.arcs[i], 0)
+	}
+}
+
+// reopen opens the shut arcs along which the viewer can move, now that its shares have changed.
+func (n *network) reopen(v *viewer) {
+	g := &n.graph
+	if !g.built || g.shut == 0 {
+		return
+	}
+	for from := range v.paths {
+		node := &g.nodes[v.link[from]]
+		if node.shut == 0 || v.share[from] == 0 {
+			continue
+		}
+		for i := node.firstArc; i < node.endArc; i++ {
+			a := &g.arcs[i]
+			for to := uint8(0); a.shutTo > 0 && to < v.paths; to++ {
+				for v.link[to] == a.to && a.shutTo > 0 && n.movable(v, from, to, a.shutTo-1) > 0 {
+					g.setShut(a, a.shutTo-1)
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,156 @@
+package solver
+
+import (
+	"math"
+
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+)
+
+type (
+	// kbps is a rate on one path or of one viewer. Ceilings are at most plan.Unlimited, so it cannot overflow.
+	kbps = int32
+	// rung is a plan.Rung, or none.
+	rung = int8
+	// split is a rate for each of a viewer's paths.
+	split = [plan.MaxPaths]kbps
+)
+
+const (
+	none  rung = -1
+	never rung = math.MaxInt8
+)
+
+// effort is how far a split may be bent to make room for someone.
+type effort uint8
+
+const (
+	// gentle leaves every path a spare share, and loads none past half of its ceiling.
+	gentle effort = iota
+	// strained respects only the ceilings.
+	strained
+	efforts
+)
+
+// viewer fills one cache line, since a solve is mostly passes over all viewers.
+type viewer struct {
+	link    [plan.MaxPaths]uint16 // indices into network.links, all different
+	ceiling split                 // positive, and at most the link's capacity
+	share   split                 // at most ceiling; adds up to the rate of rung, except during a raise
+	wish    split                 // the last plan's split, mended to fit the ceilings; adds up to the rate of kept
+	paths   uint8                 // how many of the above are in use
+
+	rung rung // what it has been given so far
+	kept rung // what it held in the last plan, and at most top
+	top  rung // the most that it may be given in this plan
+
+	playing bool
+	paced   bool // what it gains over kept counts against its links' climbKbps
+}
+
+// spare is the least that a gentle move leaves on a path: a few pieces of each segment.
+func spare(rate kbps) kbps { return rate / 12 }
+
+// limit is the most that a move may load path p to.
+func (v *viewer) limit(p uint8, e effort) kbps {
+	if e == gentle {
+		return v.ceiling[p] / 2
+	}
+	return v.ceiling[p]
+}
+
+type link struct {
+	roomKbps     int64 // capacity less the viewers' shares; never negative
+	capacityKbps int64
+	climbKbps    int64 // how much more may go to climbing viewers in this plan
+	id           plan.LinkID
+	// closedAt is the rung at which a search found that no more room can be brought to this link, or never.
+	closedAt [efforts]rung
+}
+
+// network is a plan in the making.
+type network struct {
+	rate    [plan.MaxRungs]kbps // by rung
+	viewers []viewer            // in the order of their claim to the odd rung
+	paths   int                 // of all viewers together
+	links   []link              // those that have capacity
+	index   [1 << 16]int32      // by LinkID: 1 + the index into links, or 0
+	graph   graph
+	changes []change // since the raise in hand began
+	late    lateness
+}
+
+// change is an amount that was added to one path of one viewer.
+type change struct {
+	viewer int32
+	path   uint8
+	amount kbps
+}
+
+func (n *network) reset(ladder plan.Ladder, late func() bool) {
+	for r, rate := range ladder {
+		n.rate[r] = kbps(min(rate, math.MaxInt32))
+	}
+	for _, l := range n.links {
+		n.index[l.id] = 0
+	}
+	n.links, n.paths, n.graph.built, n.late = n.links[:0], 0, false, lateness{ask: late}
+}
+
+// add puts amount, which may be negative, on one path.
+func (n *network) add(v *viewer, p uint8, amount kbps) {
+	v.share[p] += amount
+	n.links[v.link[p]].roomKbps -= int64(amount)
+}
+
+// try is an add that undo can take back.
+func (n *network) try(viewer int32, p uint8, amount kbps) {
+	n.add(&n.viewers[viewer], p, amount)
+	n.changes = append(n.changes, change{viewer, p, amount})
+}
+
+func (n *network) undo() {
+	for _, c := range n.changes {
+		n.add(&n.viewers[c.viewer], c.path, -c.amount)
+	}
+	for _, c := range n.changes {
+		n.reopen(&n.viewers[c.viewer])
+	}
+	n.changes = n.changes[:0]
+}
+
+// fits is as much of amount as the link of path p has room for.
+func (n *network) fits(v *viewer, p uint8, amount kbps) kbps {
+	return kbps(min(int64(amount), n.links[v.link[p]].roomKbps))
+}
+
+// movable is how much of the viewer's share may go from one of its paths to another. It may be negative.
+func (n *network) movable(v *viewer, from, to uint8, e effort) kbps {
+	amount := v.share[from]
+	if e == gentle {
+		amount -= spare(n.rate[max(v.rung, 0)])
+	}
+	return min(amount, v.limit(to, e)-v.share[to])
+}
+
+// lateness asks the caller, at the first search and then seldom enough to cost nothing, whether time is up.
+type lateness struct {
+	ask      func() bool
+	searches int
+	yes      bool
+}
+
+func (l *lateness) now() bool {
+	if !l.yes && l.ask != nil && l.searches%64 == 0 {
+		l.yes = l.ask()
+	}
+	l.searches++
+	return l.yes
+}
+
+// resize returns a slice of length n with arbitrary content, in the memory of s if that is enough.
+func resize[T any](s []T, n int) []T {
+	if n > cap(s) {
+		return make([]T, n, n+n/8)
+	}
+	return s[:n]
+}

@@ -1,0 +1,92 @@
+// Package solver turns reports, link capacities and the last plan into the next plan. It is pure.
+//
+// # Fairness
+//
+// A viewer's fair rate is its rate at the point that maximises the sum of log(rate) under every link's capacity and
+// every path's ceiling. Those limits form a polymatroid, so that point is also the max-min fair one, and it is
+// reached by raising everyone together. A viewer's fair rung is the highest rung at or under its fair rate. The
+// solver gives every viewer at least its fair rung. What is left over buys some viewers one rung more, the odd rung,
+// which they hold in turns.
+//
+// # Method
+//
+// Every solve builds the plan from nothing, one rung at a time (fill.go). Those who held a rung in the last plan go
+// first and ask for the split that they had, so a venue in which nothing changed gets the same plan without a search.
+// Nobody ever has to be evicted: a higher rung is only handed out from what the lower ones left. When a viewer's
+// links are full, room is brought to them by moving other viewers along a route in the small graph of links
+// (graph.go). The plan is feasible after every step, so a late solve can simply stop searching.
+package solver
+
+import "github.com/kestrel-fabric/kestrel/internal/plan"
+
+// Solver makes one plan after another. It is not safe for concurrent use.
+//
+// Between plans it remembers only what damps them, so a new Solver can go on from any last plan.
+type Solver struct {
+	// Late, if set, is asked now and then during a solve. Once it says yes, viewers only get the room that their own
+	// links have. The plan is still feasible, and the next solve makes up for what it lacks in fairness.
+	Late func() bool
+
+	ladder  plan.Ladder
+	history history
+
+	// The rest is one solve's, and is kept only to save allocations.
+	network
+	wheel  wheel
+	queues queues
+}
+
+// New returns a solver for a ladder of 1 to plan.MaxRungs rising, positive bitrates.
+func New(ladder plan.Ladder) *Solver {
+	return &Solver{ladder: ladder}
+}
+
+// Next makes the plan that follows last, which is the zero Plan for a solve from cold.
+//
+// The reports are sorted by viewer, one for each viewer that is watching. A link that is not among links has no
+// capacity. Next neither keeps nor changes its arguments, and the plan shares no memory with them.
+func (s *Solver) Next(id plan.ID, reports []plan.Report, links []plan.Status, last plan.Plan) plan.Plan {
+	s.network.reset(s.ladder, s.Late)
+	s.readLinks(links)
+	s.wheel.arrange(id.Slot, reports)
+	s.readViewers(reports, last.Grants)
+	s.fill()
+	s.spread(id.Slot, len(last.Grants) == 0)
+	return plan.Plan{ID: id, Grants: s.grants(reports)}
+}
+
+func (s *Solver) grants(reports []plan.Report) []plan.Grant {
+	grants := make([]plan.Grant, len(reports))
+	shares := make([]plan.Share, 0, s.paths)
+	for i := range grants {
+		g, v := &grants[i], &s.viewers[s.wheel.place[i]]
+		g.Viewer = reports[i].Viewer
+		if v.rung == none {
+			g.Waiting = true
+			continue
+		}
+		first := len(shares)
+		for p := range v.paths {
+			if v.share[p] > 0 {
+				shares = append(shares, plan.Share{Link: s.links[v.link[p]].id, Kbps: plan.Kbps(v.share[p])})
+			}
+		}
+		g.Rung, g.Base, g.Split = plan.Rung(v.rung), plan.Rung(s.base(v)), shares[first:len(shares):len(shares)]
+	}
+	return grants
+}
+
+// base is the rung that all of the viewer's equals reached: one under its own, if it leans on links that could not
+// give that rung to everyone.
+func (s *Solver) base(v *viewer) rung {
+	var elsewhere kbps
+	for p := range v.paths {
+		if s.links[v.link[p]].closedAt[strained] > v.rung {
+			elsewhere += v.ceiling[p]
+		}
+	}
+	if elsewhere >= s.rate[v.rung] {
+		return v.rung
+	}
+	return max(v.rung-1, 0)
+}
