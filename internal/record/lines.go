@@ -123,3 +123,11 @@ type Segment struct {
 
 // Ev implements Line.
 func (Segment) Ev() string { return "segment" }
+
+// Baseline marks a run with no controller, in which stock players chose their own bitrate.
+type Baseline struct {
+	Players string `json:"players"`
+}
+
+// Ev implements Line.
+func (Baseline) Ev() string { return "baseline" }

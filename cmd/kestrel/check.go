@@ -1,0 +1,47 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"os"
+
+	"github.com/kestrel-fabric/kestrel/internal/drill/judge"
+)
+
+func init() {
+	command("check", "Drill", "Measure a drill, and hold its records against each promise.", &checkCmd{})
+}
+
+type checkCmd struct {
+	Dir     string `arg:"" type:"existingdir" help:"The drill's folder."`
+	JSON    bool   `help:"Print the measures and the verdicts as JSON." xor:"slowest,viewer,losses"`
+	Slowest int    `placeholder:"N" help:"Tell the story of the N slowest viewings." xor:"slowest"`
+	Viewer  []int  `placeholder:"ID" help:"List every segment that these viewers played." xor:"viewer"`
+	Losses  bool   `help:"Show where quality was lost, by cause and by time." xor:"losses"`
+}
+
+func (c *checkCmd) Run() error {
+	run, err := judge.Load(c.Dir)
+	if err != nil {
+		return err
+	}
+	verdict := run.Judge()
+	if c.Slowest > 0 {
+		verdict.PrintSlowest(os.Stdout, c.Slowest)
+	}
+	for _, viewer := range c.Viewer {
+		verdict.PrintViewer(os.Stdout, viewer)
+	}
+	if c.Losses {
+		verdict.PrintLosses(os.Stdout)
+	}
+	if c.JSON {
+		err = json.NewEncoder(os.Stdout).Encode(verdict)
+	} else {
+		verdict.Print(os.Stdout)
+	}
+	if !verdict.Held() {
+		return errors.New("a promise or a rule was broken")
+	}
+	return err
+}
