@@ -1,0 +1,145 @@
+// Package uplink is a link's side of the talk with the controllers.
+//
+// A link keeps a connection to every controller and sends each the same batch. So a standby is as well informed as the
+// leader, and no link has to find out who leads: it takes plans from whoever sends them, and its ledger judges them.
+package uplink
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/wire"
+)
+
+const (
+	// batchLead is how long before the leader's next solve a batch is sent.
+	batchLead = 50 * time.Millisecond
+	// starvedAfter is how long a link goes without a plan before it tells the standbys.
+	starvedAfter = plan.Slot * 3 / 2
+)
+
+// Link is what the uplink needs of a link. Fence, Accept and Drain are called one at a time.
+type Link interface {
+	// Batch is the link's status, and the newest report of each viewer since the last call.
+	Batch() (plan.Status, []plan.Report)
+	// Fence gives the epoch learned from a majority since this process started. It comes once, before any Accept.
+	Fence(epoch plan.Epoch)
+	// Accept offers the link's whole table of grants, which the link may keep. born is on this process's monotonic
+	// clock, and before the plan's solve.
+	Accept(id plan.ID, born time.Time, grants []plan.Grant) error
+	// Drain tells of a change in an operator's wish.
+	Drain(on bool)
+}
+
+type uplink struct {
+	node    *node.Node
+	link    Link
+	started time.Time     // the zero of the clock that batches carry
+	planned chan struct{} // wakes the batch loop when born changes
+
+	mu       sync.Mutex // guards the rest, and is held while the link is told anything
+	epoch    plan.Epoch // 0 until fenced
+	newest   plan.ID    // the newest plan that arrived, accepted or not
+	born     time.Time  // of newest
+	arrived  time.Time  // of newest
+	draining bool
+}
+
+// Run talks to the venue's controllers until ctx ends.
+func Run(ctx context.Context, n *node.Node, link Link) error {
+	u := &uplink{node: n, link: link, started: time.Now(), planned: make(chan struct{}, 1)}
+	lines := lines{uplink: u, open: map[string]*line{}}
+	defer lines.close()
+	lines.follow(ctx)
+	for last := u.started; u.waitForBatch(ctx, last); {
+		last = time.Now()
+		lines.send(wire.AppendControl(nil, u.batch()))
+		lines.follow(ctx)
+	}
+	return nil
+}
+
+// waitForBatch returns when the batch after the one at last is due, or false when ctx ends.
+func (u *uplink) waitForBatch(ctx context.Context, last time.Time) bool {
+	for {
+		u.mu.Lock()
+		due := nextBatch(last, u.born)
+		u.mu.Unlock()
+		select {
+		case <-ctx.Done():
+			return false
+		case <-u.planned:
+		case <-time.After(time.Until(due)):
+			return true
+		}
+	}
+}
+
+// nextBatch is just ahead of one of the leader's solves, which come a slot apart from born. While the link falls into
+// step with a new leader, batches come sooner than a slot apart, never much later.
+func nextBatch(last, born time.Time) time.Time {
+	if born.IsZero() {
+		return last.Add(plan.Slot)
+	}
+	earliest := last.Add(batchLead)
+	return earliest.Add((born.Add(-batchLead).Sub(earliest)%plan.Slot + plan.Slot) % plan.Slot)
+}
+
+func (u *uplink) batch() *wire.Batch {
+	clock := time.Since(u.started)
+	status, reports := u.link.Batch()
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return &wire.Batch{
+		Clock:   clock,
+		Epoch:   max(u.epoch, status.Accepted.Epoch),
+		Starved: time.Since(u.arrived) > starvedAfter,
+		Status:  status,
+		Reports: reports,
+	}
+}
+
+func (u *uplink) join() *wire.Join {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return &wire.Join{Version: wire.Version, Clock: time.Since(u.started), WantsFence: u.epoch == 0}
+}
+
+func (u *uplink) receive(m wire.Message) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	switch m := m.(type) {
+	case *wire.Fence:
+		if u.epoch == 0 && m.Epoch > 0 {
+			u.epoch = m.Epoch
+			u.link.Fence(m.Epoch)
+		}
+	case *wire.Part:
+		if u.epoch > 0 {
+			u.offer(m)
+		}
+	}
+}
+
+func (u *uplink) offer(part *wire.Part) {
+	born := u.started.Add(min(part.Born, time.Since(u.started)))
+	if err := u.link.Accept(part.ID, born, part.Grants); err != nil {
+		slog.Warn("refused a plan", "plan", part.ID, "error", err)
+	}
+	if part.ID.Epoch < u.epoch || !u.newest.Before(part.ID) {
+		return
+	}
+	u.newest, u.born, u.arrived = part.ID, born, time.Now()
+	if part.Drain != u.draining {
+		u.draining = part.Drain
+		u.link.Drain(part.Drain)
+	}
+	select {
+	case u.planned <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,139 @@
+package wire
+
+import (
+	"encoding/binary"
+	"io"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+)
+
+// The messages between a link and a controller. They travel on a plain stream, in frames that follow their length.
+
+const (
+	// MaxViewersPerLink is the most reports in a Batch, and the most grants in a Part.
+	MaxViewersPerLink = 1 << 17
+	// MaxControlFrame holds the longest Batch or Part.
+	MaxControlFrame = 16 << 20
+	// ControlSilence is how long either side waits to hear from the other before it closes the connection. Dialling
+	// again is faster than waiting out TCP's backoff.
+	ControlSilence = 3 * plan.Slot
+)
+
+func init() {
+	register[Join]()
+	register[Batch]()
+	register[Heard]()
+	register[Fence]()
+	register[Part]()
+}
+
+// Join is a link's first message to a controller.
+type Join struct {
+	Version int
+	// Clock is a reading of the link's monotonic clock.
+	Clock time.Duration
+	// WantsFence asks for a Fence.
+	WantsFence bool
+}
+
+func (*Join) kind() byte { return 32 }
+func (m *Join) code(c *coder) {
+	count(c, &m.Version)
+	millis(c, &m.Clock)
+	flag(c, &m.WantsFence)
+}
+
+// Batch is what a link tells every controller every slot.
+type Batch struct {
+	Clock time.Duration
+	// Epoch is the highest that the link has been fenced at or has accepted.
+	Epoch plan.Epoch
+	// Starved says that the link's next plan is overdue.
+	Starved bool
+	// Status travels without its Link, which the controller knows from the certificate.
+	Status  plan.Status
+	Reports []plan.Report
+}
+
+func (*Batch) kind() byte { return 33 }
+func (m *Batch) code(c *coder) {
+	millis(c, &m.Clock)
+	upTo(c, &m.Epoch, math.MaxUint64)
+	flag(c, &m.Starved)
+	count(c, &m.Status.BookableKbps)
+	count(c, &m.Status.DeclaredKbps)
+	count(c, &m.Status.GrantedKbps)
+	count(c, &m.Status.SentKbps)
+	planID(c, &m.Status.Accepted)
+	count(c, &m.Status.Phones)
+	flag(c, &m.Status.Draining)
+	list(c, &m.Reports, MaxViewersPerLink, func(c *coder, r *plan.Report) {
+		upTo(c, &r.Viewer, math.MaxUint64)
+		report(c, r)
+	})
+}
+
+// Heard is every controller's answer to a Batch. It shows the link that the connection works.
+type Heard struct{}
+
+func (*Heard) kind() byte  { return 48 }
+func (*Heard) code(*coder) {}
+
+// Fence is the epoch that a majority of replicas confirmed after the Join arrived.
+type Fence struct{ Epoch plan.Epoch }
+
+func (*Fence) kind() byte      { return 49 }
+func (m *Fence) code(c *coder) { upTo(c, &m.Epoch, math.MaxUint64) }
+
+// Part is one link's part of an acknowledged plan.
+type Part struct {
+	ID plan.ID
+	// Born is a time on the link's own clock at which the plan's solve had not begun.
+	Born   time.Duration
+	Drain  bool
+	Grants []plan.Grant
+}
+
+func (*Part) kind() byte { return 50 }
+func (m *Part) code(c *coder) {
+	planID(c, &m.ID)
+	millis(c, &m.Born)
+	flag(c, &m.Drain)
+	list(c, &m.Grants, MaxViewersPerLink, func(c *coder, g *plan.Grant) {
+		upTo(c, &g.Viewer, math.MaxUint64)
+		grant(c, g)
+	})
+}
+
+// AppendControl adds m to a stream's bytes, as a frame of its own.
+func AppendControl(stream []byte, m Message) []byte {
+	start := len(stream)
+	stream = Append(append(stream, 0, 0, 0, 0), m)
+	binary.BigEndian.PutUint32(stream[start:], uint32(len(stream)-start-4))
+	return stream
+}
+
+// ReadControl calls handle for every message of a stream that AppendControl made, until the first error.
+func ReadControl(stream io.Reader, handle func(Message) error) error {
+	var prefix [4]byte
+	var frame []byte
+	for {
+		if _, err := io.ReadFull(stream, prefix[:]); err != nil {
+			return err
+		}
+		length := binary.BigEndian.Uint32(prefix[:])
+		if length > MaxControlFrame {
+			return ErrMalformed
+		}
+		frame = slices.Grow(frame[:0], int(length))[:length]
+		if _, err := io.ReadFull(stream, frame); err != nil {
+			return err
+		}
+		if err := Each(frame, handle); err != nil {
+			return err
+		}
+	}
+}
