@@ -1,0 +1,44 @@
+# `make help` lists the targets. Each installs what it lacks, as root or through sudo.
+
+export PATH := $(PATH):/usr/sbin:/sbin:/usr/local/go/bin
+
+FUZZTIME ?= 5m
+FUZZ ?= .
+
+.PHONY: build test lint fuzz web deps help
+
+build: ## Build bin/kestrel
+	@tools/install go
+	go build -o bin/kestrel ./cmd/kestrel
+
+test: lint ## Run the linters, then every test with the race detector
+	cd web && npm test
+	go test -race ./...
+
+lint: deps bin/golangci-lint ## Run the linters
+	bin/golangci-lint run
+
+fuzz: ## Run each fuzz target that matches FUZZ for FUZZTIME
+	@tools/install go
+	tools/fuzz '$(FUZZTIME)' '$(FUZZ)'
+
+web: web/node_modules ## Rebuild web/dist, which is committed
+	cd web && npm run build
+
+help: ## List the targets
+	@sed -n 's/^\([a-z-]*\):.*## /\1\t/p' Makefile | expand -t 12
+
+deps: web/node_modules
+	@tools/install go gcc ip tc nft ffmpeg chromium
+
+# The linter has a module of its own, so that its dependencies stay out of the product's.
+bin/golangci-lint: tools/go.mod | deps
+	go build -C tools -buildvcs=false -ldflags=-w -o ../$@ github.com/golangci/golangci-lint/v2/cmd/golangci-lint
+
+bin/promtool:
+	tools/promtool
+
+web/node_modules: web/package-lock.json
+	@tools/install node npm
+	cd web && npm ci --no-audit --no-fund
+	@touch $@
