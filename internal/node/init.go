@@ -36,11 +36,11 @@ func Init(v *venue.Venue, out string) (*trust.Authority, error) {
 	if _, err := venue.Parse(text); err != nil {
 		return nil, err
 	}
-	authority, err := trust.OpenAuthority(filepath.Join(out, AuthorityFolder))
-	founding := errors.Is(err, fs.ErrNotExist)
+	open, founding := trust.OpenAuthority, !Founded(out)
 	if founding {
-		authority, err = trust.NewAuthority(filepath.Join(out, AuthorityFolder))
+		open = trust.NewAuthority
 	}
+	authority, err := open(filepath.Join(out, AuthorityFolder))
 	if err != nil {
 		return nil, err
 	}
@@ -50,6 +50,15 @@ func Init(v *venue.Venue, out string) (*trust.Authority, error) {
 		group.Go(func() error { return m.fill(filepath.Join(out, m.Name), authority, text, founding) })
 	}
 	return authority, group.Wait()
+}
+
+// Founded tells whether Init has been run on out before. Any trace counts, so that an authority that was put away
+// for safety is missed and not replaced.
+func Founded(out string) bool {
+	return slices.ContainsFunc([]string{AuthorityFolder, OperatorFolder, EncoderFolder}, func(folder string) bool {
+		_, err := os.Stat(filepath.Join(out, folder))
+		return !errors.Is(err, fs.ErrNotExist)
+	})
 }
 
 // member is a holder of a certificate.

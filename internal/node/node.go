@@ -84,6 +84,7 @@ func (n *Node) loadVenue() error {
 		return fmt.Errorf("ladder_kbps: is %v, was %v, and cannot change while the node runs", v.Ladder, old.Ladder)
 	}
 	n.venue.Store(v)
+	n.Keys.Revoke(v.Revoked)
 	return nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"crypto/x509/pkix"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"net/url"
 	"os"
@@ -20,12 +21,16 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/atomicfile"
 )
 
-// The files of the authority's folder, besides manifestFile, ticketsFile and publicRootsFile.
+// The files of the authority's folder, besides manifestFile and passwordFile.
 const (
 	nodeRootFile       = "node-root.pem"
 	controllerRootFile = "controller-root.pem"
 	publicRootFile     = "public-root.pem"
 	ticketFile         = "ticket-key.pem"
+	// Every public key in this folder may sign tickets: ticketFile's, those before it, and the venue's own.
+	ticketKeysFolder = "ticket-keys"
+	// If the venue puts its own certificate, chain and key in this file, browsers see that.
+	ownPublicFile = "own-certificate.pem"
 )
 
 const (
@@ -38,12 +43,12 @@ const (
 
 // Authority holds a venue's root keys. It is safe for concurrent use.
 type Authority struct {
-	dir string
 	// Controllers have a root of their own, the only one that etcd trusts. What browsers see has a third, so that the
 	// key that a link shows to strangers is no good between nodes.
 	nodeRoot, controllerRoot, publicRoot *tls.Certificate
 	manifestKey, ticketKey               ed25519.PrivateKey
-	ticketKeys                           []byte // as PEM: ticketKey's, those before it, and the venue's own
+	ticketKeys, ownPublic                []byte // as PEM
+	password                             []byte
 }
 
 // NewAuthority makes new root keys in dir, which must not hold any.
@@ -51,12 +56,7 @@ func NewAuthority(dir string) (*Authority, error) {
 	if _, err := os.Stat(filepath.Join(dir, nodeRootFile)); err == nil {
 		return nil, fmt.Errorf("%s already holds an authority", dir)
 	}
-	ticketKey := newSigningKey()
-	files := map[string][]byte{
-		manifestFile: encodePrivate(newSigningKey()),
-		ticketFile:   encodePrivate(ticketKey),
-		ticketsFile:  encodePublic(ticketKey.Public()),
-	}
+	files := map[string][]byte{manifestFile: encodePrivate(newSigningKey())}
 	for file, name := range map[string]string{nodeRootFile: "nodes", controllerRootFile: "controllers", publicRootFile: "public"} {
 		var err error
 		files[file], err = certify(&x509.Certificate{
@@ -70,13 +70,27 @@ func NewAuthority(dir string) (*Authority, error) {
 	if err := writeFiles(dir, files); err != nil {
 		return nil, err
 	}
+	if err := errors.Join(RotateTicketKey(dir), RotatePassword(dir)); err != nil {
+		return nil, err
+	}
 	return OpenAuthority(dir)
+}
+
+// RotateTicketKey gives the authority in dir a new key to sign tickets with. Tickets of the old key stay good for as
+// long as its file stays in the folder ticket-keys.
+func RotateTicketKey(dir string) error {
+	key := newSigningKey()
+	name := "kestrel-" + time.Now().UTC().Format("2006-01-02T150405.000000") + ".pem"
+	if err := writeFiles(filepath.Join(dir, ticketKeysFolder), map[string][]byte{name: encodePublic(key.Public())}); err != nil {
+		return err
+	}
+	return writeFiles(dir, map[string][]byte{ticketFile: encodePrivate(key)})
 }
 
 // OpenAuthority reads a folder that NewAuthority has filled.
 func OpenAuthority(dir string) (*Authority, error) {
-	a := &Authority{dir: dir}
-	var errs [7]error
+	a := new(Authority)
+	var errs [8]error
 	if a.nodeRoot, errs[0] = readCertificate(filepath.Join(dir, nodeRootFile)); errs[0] != nil {
 		return nil, errs[0]
 	}
@@ -84,12 +98,43 @@ func OpenAuthority(dir string) (*Authority, error) {
 	a.publicRoot, errs[2] = readCertificate(filepath.Join(dir, publicRootFile))
 	a.manifestKey, errs[3] = readSigningKey(filepath.Join(dir, manifestFile))
 	a.ticketKey, errs[4] = readSigningKey(filepath.Join(dir, ticketFile))
-	a.ticketKeys, errs[5] = os.ReadFile(filepath.Join(dir, ticketsFile))
-	_, errs[6] = readPublicKeys(filepath.Join(dir, ticketsFile))
+	a.ticketKeys, errs[5] = readTicketKeys(filepath.Join(dir, ticketKeysFolder))
+	a.ownPublic, errs[6] = readOwnPublic(filepath.Join(dir, ownPublicFile))
+	a.password, errs[7] = readPrivate(filepath.Join(dir, passwordFile))
 	if err := errors.Join(errs[:]...); err != nil {
 		return nil, err
 	}
 	return a, nil
+}
+
+func readTicketKeys(folder string) ([]byte, error) {
+	files, err := os.ReadDir(folder)
+	if err != nil {
+		return nil, err
+	}
+	var all []byte
+	for _, file := range files {
+		keys, err := readPublicKeys(filepath.Join(folder, file.Name()))
+		if err != nil {
+			return nil, err
+		}
+		for _, key := range keys {
+			all = append(all, encodePublic(key)...)
+		}
+	}
+	if all == nil {
+		return nil, fmt.Errorf("%s holds no key, so no ticket would be good", folder)
+	}
+	return all, nil
+}
+
+func readOwnPublic(path string) ([]byte, error) {
+	if _, err := readCertificate(path); errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return os.ReadFile(path)
 }
 
 // Issue fills dir with fresh certificates for id, valid for the given host names and addresses, and with the other
@@ -106,11 +151,14 @@ func (a *Authority) Issue(dir string, id Identity, hosts ...string) (err error) 
 	case Controller:
 		root = a.controllerRoot
 		files[storeRootsFile] = encodeCert(root.Leaf.Raw)
+		files[signInFile] = signInKey(string(a.password))
+	case Operator:
+		files[passwordFile] = a.password
 	case Origin:
 		files[manifestFile] = encodePrivate(a.manifestKey)
 	}
 	if id.Role == Link || id.Role == Controller {
-		if files[publicFile], err = certify(leaf(id.Name, hosts), a.publicRoot); err != nil {
+		if files[publicFile], err = a.publicCertificate(id.Name, hosts); err != nil {
 			return err
 		}
 	}
@@ -121,6 +169,13 @@ func (a *Authority) Issue(dir string, id Identity, hosts ...string) (err error) 
 		return err
 	}
 	return writeFiles(dir, files)
+}
+
+func (a *Authority) publicCertificate(name string, hosts []string) ([]byte, error) {
+	if a.ownPublic != nil {
+		return a.ownPublic, nil
+	}
+	return certify(leaf(name, hosts), a.publicRoot)
 }
 
 // PhoneRoots vouches for what PhoneTLS shows, unless the venue has put in its own certificate.

@@ -18,6 +18,7 @@ import (
 type Keys struct {
 	dir     string
 	current atomic.Pointer[keyring]
+	revoked atomic.Pointer[[]string]
 }
 
 // keyring is one reading of the folder. It is never changed.
@@ -28,6 +29,7 @@ type keyring struct {
 	manifestKey  ed25519.PrivateKey
 	manifestKeys []ed25519.PublicKey
 	ticketKeys   []crypto.PublicKey
+	signInKey    []byte
 }
 
 // Load reads a folder that Authority.Issue has filled.
@@ -77,7 +79,12 @@ func readKeyring(dir string) (*keyring, error) {
 		}
 	}
 	switch ring.identity.Role {
-	case Link, Controller:
+	case Controller:
+		if ring.signInKey, err = readPrivate(filepath.Join(dir, signInFile)); err != nil {
+			return nil, err
+		}
+		fallthrough
+	case Link:
 		ring.public, err = readCertificate(filepath.Join(dir, publicFile))
 	case Origin:
 		ring.manifestKey, err = readSigningKey(filepath.Join(dir, manifestFile))
@@ -129,6 +136,9 @@ func (k *Keys) ClientTLS(want Role) *tls.Config {
 	}
 }
 
+// Revoke refuses new connections to and from the named nodes, in place of those named before.
+func (k *Keys) Revoke(names []string) { k.revoked.Store(&names) }
+
 func (k *Keys) verify(state tls.ConnectionState, allow ...Role) error {
 	peer, err := PeerOf(state)
 	if err != nil {
@@ -136,6 +146,9 @@ func (k *Keys) verify(state tls.ConnectionState, allow ...Role) error {
 	}
 	if _, err := state.PeerCertificates[0].Verify(x509.VerifyOptions{Roots: k.current.Load().roots}); err != nil {
 		return err
+	}
+	if revoked := k.revoked.Load(); revoked != nil && slices.Contains(*revoked, peer.Name) {
+		return fmt.Errorf("%s is revoked", peer.Name)
 	}
 	if !slices.Contains(allow, peer.Role) {
 		return fmt.Errorf("%s has the role %s, want %v", peer.Name, peer.Role, allow)

@@ -13,7 +13,7 @@ func encodeCert(der []byte) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})
 }
 
-// encodePrivate and encodePublic are given only keys that this package made, which always marshal.
+// encodePrivate and encodePublic are given only keys that were made or parsed here, which always marshal.
 func encodePrivate(key crypto.Signer) []byte {
 	der, _ := x509.MarshalPKCS8PrivateKey(key)
 	return pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der})

@@ -69,4 +69,6 @@ const (
 	manifestFile    = "manifest-key.pem"  // origins
 	manifestsFile   = "manifest-keys.pem" // the public keys of manifests
 	ticketsFile     = "ticket-keys.pem"   // the public keys of tickets
+	passwordFile    = "password"          // the operator's, for the console
+	signInFile      = "sign-in-key"       // controllers: the password's hash
 )

@@ -48,6 +48,9 @@ func (m *mistakes) checkNodes(v *Venue) {
 	// Each node gets a folder of its name, beside these.
 	names := taken{"authority": "a folder of kestrel init", "operator": "a folder of kestrel init", "encoder": "a folder of kestrel init"}
 	addresses, ids := taken{}, taken{}
+	for i, name := range v.Revoked {
+		m.checkName(fmt.Sprintf("revoked[%d]", i), name, names)
+	}
 	if len(v.Controllers)%2 == 0 {
 		m.add("controllers", "has %d, want an odd number: 3 survive the loss of one, 5 the loss of two", len(v.Controllers))
 	}

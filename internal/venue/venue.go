@@ -29,6 +29,9 @@ type Venue struct {
 	Links       []Link       `yaml:"links"`
 	Feeds       []Feed       `yaml:"feeds,omitempty"`
 
+	// Revoked names nodes that were lost or stolen. No other node connects with them.
+	Revoked []string `yaml:"revoked,omitempty"`
+	Demo    Demo     `yaml:"demo,omitempty"`
 	// Profiling serves Go's profiles under /debug/pprof/ on every Ops endpoint.
 	Profiling bool `yaml:"profiling,omitempty"`
 }
@@ -39,6 +42,13 @@ func Default() *Venue {
 		Name:   "Kestrel Hall",
 		Ladder: plan.Ladder{800, 1400, 2400, 4000, 7000, 12000},
 	}
+}
+
+// Demo is set by `kestrel up`, and has no place in a real venue.
+type Demo struct {
+	// Faults is the URL of a server that kills nodes: POST /kill/leader and /kill/link/NAME. It gives the console its
+	// kill buttons.
+	Faults string `yaml:"faults,omitempty"`
 }
 
 // Controller is one replica.

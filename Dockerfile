@@ -1,0 +1,22 @@
+# docker build -t kestrel .
+# docker run --network host --user "$(id -u)" --stop-timeout 30 -v "$PWD/hall/north-1:/node" kestrel link --dir /node
+#
+# Cameras need ffmpeg: docker build --target camera -t kestrel-camera .
+
+FROM golang:1.26-bookworm AS build
+WORKDIR /src
+COPY go.mod go.sum ./
+RUN go mod download
+COPY . .
+RUN CGO_ENABLED=0 go build -trimpath -o /kestrel ./cmd/kestrel
+
+FROM debian:bookworm-slim AS camera
+RUN apt-get update && apt-get install -y --no-install-recommends ffmpeg && rm -rf /var/lib/apt/lists/*
+COPY --from=build /kestrel /usr/local/bin/kestrel
+USER 65532
+ENTRYPOINT ["kestrel"]
+
+FROM scratch
+COPY --from=build /kestrel /usr/local/bin/kestrel
+USER 65532
+ENTRYPOINT ["/usr/local/bin/kestrel"]

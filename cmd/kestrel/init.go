@@ -1,0 +1,68 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/kestrel-fabric/kestrel/deploy"
+	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+)
+
+func init() {
+	command("venue", "Operate", "Print an annotated venue file to start from.", &venueCmd{})
+	command("init", "Operate", "Make each node's keys and configuration from the venue file. Run it again after any change.", &initCmd{})
+}
+
+type venueCmd struct{}
+
+func (*venueCmd) Run() error {
+	_, err := os.Stdout.Write(deploy.VenueFile)
+	return err
+}
+
+type initCmd struct {
+	Venue        string `arg:"" type:"existingfile" help:"The venue file."`
+	Out          string `required:"" placeholder:"DIR" help:"Where the authority and the nodes' folders go. Keep it private."`
+	NewTicketKey bool   `help:"Sign tickets with a new key from now on. Older tickets stay good."`
+	NewPassword  bool   `help:"Replace the console's password."`
+}
+
+func (c *initCmd) Run() error {
+	v, err := venue.Load(c.Venue)
+	if err != nil {
+		return err
+	}
+	founded := node.Founded(c.Out)
+	if founded {
+		if err := c.rotate(filepath.Join(c.Out, node.AuthorityFolder)); err != nil {
+			return err
+		}
+	}
+	if _, err := node.Init(v, c.Out); err != nil {
+		return err
+	}
+	fmt.Printf("%s: %d controllers, %d origins and %d links, each with a folder in %s.\n",
+		v.Name, len(v.Controllers), len(v.Origins), len(v.Links), c.Out)
+	if founded {
+		fmt.Println("The authority is the same. Copy venue.yaml and keys/ to each node, never data/, and reload it.")
+		return nil
+	}
+	fmt.Printf("Move each node's folder to its machine. Keep %s off the network.\nThe console's password is in %s.\n",
+		filepath.Join(c.Out, node.AuthorityFolder), filepath.Join(c.Out, node.OperatorFolder, node.KeysFolder, "password"))
+	return nil
+}
+
+func (c *initCmd) rotate(authority string) error {
+	if c.NewTicketKey {
+		if err := trust.RotateTicketKey(authority); err != nil {
+			return err
+		}
+	}
+	if c.NewPassword {
+		return trust.RotatePassword(authority)
+	}
+	return nil
+}

@@ -1,0 +1,9 @@
+// Package deploy is what a venue installs: the annotated venue file, systemd units, alert rules and a dashboard.
+package deploy
+
+import _ "embed"
+
+// VenueFile is the annotated venue file.
+//
+//go:embed venue.yaml
+var VenueFile []byte

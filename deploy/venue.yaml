@@ -1,0 +1,52 @@
+# A venue. `kestrel init venue.yaml --out DIR` checks this file and makes each node's folder from it.
+# Outside the lists of nodes and feeds, every value shown is the default.
+#
+# An address is host:port. Others dial the host, and the node listens on the port on all its interfaces.
+# Only a link's `public` port should be open to fans. `ops` has no sign-in; leave it out to turn it off.
+
+# What fans and operators see.
+name: Kestrel Hall
+
+# The bitrates on offer, rising, 1 to 16 of them. Changing them takes a restart of every node.
+ladder_kbps: [800, 1400, 2400, 4000, 7000, 12000]
+
+# Three survive the loss of one, and five the loss of two. Give each its own machine and disk.
+controllers:
+  - name: c0
+    address: c0.hall.example:7100 # links dial it
+    peer: c0.hall.example:7101 # the other controllers dial it
+    console: c0.hall.example:7102 # the console and the operator's API, by HTTPS; leave it out to turn it off
+    ops: c0.hall.example:7109 # /metrics, /healthz and /readyz, by HTTP
+  - { name: c1, address: c1.hall.example:7100, peer: c1.hall.example:7101, console: c1.hall.example:7102, ops: c1.hall.example:7109 }
+  - { name: c2, address: c2.hall.example:7100, peer: c2.hall.example:7101, console: c2.hall.example:7102, ops: c2.hall.example:7109 }
+
+# Each holds every segment. Two survive the loss of one.
+origins:
+  - name: o0
+    address: o0.hall.example:7200 # links, encoders and the other origins dial it
+    ops: o0.hall.example:7209
+  - { name: o1, address: o1.hall.example:7200, ops: o1.hall.example:7209 }
+
+# One for each edge link. The console lays them out in this order.
+links:
+  - name: north-1
+    id: 0 # 0 to 65535; plans name the link by it, so it never changes
+    kbps: 300000 # the rate on the wire towards the phones; a reload applies a change
+    public: north-1.hall.example:443 # phones dial it, and the certificate that they see must name this host
+    address: north-1.hall.example:7300 # other links fetch segments from it
+    ops: north-1.hall.example:7309
+  - { name: north-2, id: 1, kbps: 300000, public: north-2.hall.example:443, address: north-2.hall.example:7300, ops: north-2.hall.example:7309 }
+
+# The cameras.
+feeds:
+  - name: main
+
+# The names of nodes that were lost or stolen. No other node connects with them. Give the replacement a new name.
+revoked: []
+
+# Serves Go's profiles under /debug/pprof/ on every `ops` port. A reload applies a change.
+profiling: false
+
+# Set by `make up`, and never in a real venue.
+demo:
+  faults: "" # a server that kills nodes, which gives the console its kill buttons

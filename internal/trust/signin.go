@@ -1,0 +1,46 @@
+package trust
+
+import (
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"strings"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+)
+
+// Browsers cannot be handed a certificate easily, so operators sign in to the console with a password. It is always
+// 128 random bits, which is why a plain hash guards it and guessing needs no limit.
+
+// RotatePassword gives the authority in dir a new password for operators. It ends all sessions once controllers have it.
+func RotatePassword(dir string) error {
+	return writeFiles(dir, map[string][]byte{passwordFile: []byte(rand.Text() + "\n")})
+}
+
+// Password is what operators sign in with.
+func (a *Authority) Password() string { return strings.TrimSpace(string(a.password)) }
+
+func signInKey(password string) []byte {
+	sum := sha256.Sum256([]byte(strings.TrimSpace(password)))
+	return sum[:]
+}
+
+// CheckPassword tells whether password is the operators'. Only controllers know.
+func (k *Keys) CheckPassword(password string) bool {
+	return hmac.Equal(signInKey(password), k.current.Load().signInKey)
+}
+
+// Session makes a token that stands for a sign-in, on every controller and across restarts.
+func (k *Keys) Session(until time.Time) (string, error) {
+	claims := jwt.RegisteredClaims{ExpiresAt: jwt.NewNumericDate(until)}
+	return jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString(k.current.Load().signInKey)
+}
+
+// CheckSession tells whether Session made the token, and it has not run out.
+func (k *Keys) CheckSession(token string, now time.Time) bool {
+	key := k.current.Load().signInKey
+	_, err := jwt.Parse(token, func(*jwt.Token) (any, error) { return key, nil },
+		jwt.WithValidMethods([]string{"HS256"}), jwt.WithExpirationRequired(), jwt.WithTimeFunc(func() time.Time { return now }))
+	return err == nil && len(key) > 0
+}

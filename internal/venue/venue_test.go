@@ -1,0 +1,89 @@
+package venue
+
+import (
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+)
+
+const smallest = `
+controllers: [{name: c0, address: "c0:1", peer: "c0:2"}]
+origins: [{name: o0, address: "o0:1"}]
+links: [{name: L0, kbps: 300000, public: "[::1]:443"}]
+`
+
+func TestZerosComeBackAsDefaults(t *testing.T) {
+	want, err := Parse([]byte(smallest))
+	if err != nil {
+		t.Fatal(err)
+	}
+	path := filepath.Join(t.TempDir(), "venue.yaml")
+	if err := (&Venue{Controllers: want.Controllers, Origins: want.Origins, Links: want.Links}).Save(path); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := Load(path); err != nil || !reflect.DeepEqual(got, want) || len(got.Ladder) != 6 {
+		t.Errorf("loaded %+v, %v, want %+v", got, err, want)
+	}
+}
+
+func TestEveryMistakeIsReportedByKey(t *testing.T) {
+	_, err := Parse([]byte(`
+ladder_kbps: [800, 700]
+colour: red
+revoked: [L1]
+controllers:
+  - {name: c0, address: "c0:1", peer: "c0:1"}
+  - {name: operator, address: c1, peer: "c1:2"}
+links:
+  - {name: ../L0, id: 4, kbps: fast, public: "l:99999"}
+  - {name: L1, id: 4, kbps: -1, public: "l:1", rate: 5}
+  - name: L2
+    id: 70000
+    public: "l:2"
+feeds: [{name: main}, {name: main}]
+`))
+	if err == nil {
+		t.Fatal("no error")
+	}
+	for _, want := range []string{
+		`ladder_kbps[1]: is 700`,
+		`colour: no such key (line 3)`,
+		`controllers: has 2`,
+		`controllers[0].peer: is "c0:1", and so is controllers[0].address`,
+		`controllers[1].name: is "operator"`,
+		`controllers[1].address: is "c1", want host:port`,
+		`origins: has none`,
+		`links[0].name: is "../L0"`,
+		`links[0].kbps: cannot be "fast"`,
+		`links[0].public: is "l:99999"`,
+		`links[1].name: is "L1", and so is revoked[0]`,
+		`links[1].id: is "4", and so is links[0].id`,
+		`links[1].kbps: is -1`,
+		`links[1].rate: no such key`,
+		`links[2].id: cannot be "70000"`,
+		`feeds[1].name: is "main"`,
+	} {
+		if !strings.Contains("\n"+err.Error(), "\n"+want) {
+			t.Errorf("no line starts with %q in:\n%v", want, err)
+		}
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add([]byte(smallest))
+	f.Add([]byte(smallest + "name: &a x\nrevoked: [*a]\nladder_kbps: [1, two]\ndemo: {<<: {faults: y}, z: 1}"))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		v, err := Parse(text)
+		if err != nil {
+			return
+		}
+		saved, err := v.Text()
+		if err == nil {
+			_, err = Parse(saved)
+		}
+		if err != nil {
+			t.Errorf("a good venue went bad when saved: %v\n%s", err, saved)
+		}
+	})
+}
