@@ -19,6 +19,9 @@ func (v *Venue) Validate() error {
 	m.checkLadder(v.Ladder)
 	m.checkNodes(v)
 	m.checkFeeds(v.Feeds)
+	if v.BookPercent != 0 && (v.BookPercent < 50 || v.BookPercent > 100) {
+		m.add("book_percent", "is %d, want 50 to 100", v.BookPercent)
+	}
 	return errors.Join(m...)
 }
 

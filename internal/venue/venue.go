@@ -29,6 +29,9 @@ type Venue struct {
 	Links       []Link       `yaml:"links"`
 	Feeds       []Feed       `yaml:"feeds,omitempty"`
 
+	// BookPercent is how much of each link's payload a plan may grant. The rest is for start-ups and rescues.
+	BookPercent int `yaml:"book_percent,omitempty"`
+
 	// Revoked names nodes that were lost or stolen. No other node connects with them.
 	Revoked []string `yaml:"revoked,omitempty"`
 	Demo    Demo     `yaml:"demo,omitempty"`
@@ -39,8 +42,9 @@ type Venue struct {
 // Default is the value of every key that the file may leave out.
 func Default() *Venue {
 	return &Venue{
-		Name:   "Kestrel Hall",
-		Ladder: plan.Ladder{800, 1400, 2400, 4000, 7000, 12000},
+		Name:        "Kestrel Hall",
+		Ladder:      plan.Ladder{800, 1400, 2400, 4000, 7000, 12000},
+		BookPercent: 98,
 	}
 }
 

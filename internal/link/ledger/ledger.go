@@ -125,7 +125,7 @@ func (l *Ledger) Declared() plan.Kbps { return l.declared }
 func (l *Ledger) TurnsAway(now time.Duration) bool { return l.waiting && l.Fresh(now) }
 
 // Budget is the payload that may still be sent in this slot. Call Turn first.
-func (l *Ledger) Budget() int { return max(0, l.declared.Bytes(plan.Slot)-l.slot.SentBytes) }
+func (l *Ledger) Budget() int { return l.slot.DeclaredKbps.Bytes(plan.Slot) - l.slot.SentBytes }
 
 // Spend counts payload against the budget, which must cover it.
 func (l *Ledger) Spend(bytes int) { l.slot.SentBytes += bytes }

@@ -1,0 +1,154 @@
+// Package queue decides whose bytes a link sends next.
+//
+// A grant is an entitlement, not a speed limit. Among the requests of viewers who are within their entitlement, the
+// earliest deadline goes first. A viewer who is beyond it is served only with capacity that nobody else can use,
+// so a false deadline wins no more than the grant.
+//
+// Times are readings of the link's monotonic clock.
+package queue
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+)
+
+// Entitlement is how much one viewer may take from a link: a rate, and how much of it can be saved up.
+type Entitlement struct {
+	Kbps       plan.Kbps
+	BurstBytes int
+}
+
+// Entitle works out an entitlement from a viewer's share of the link and its whole bitrate. The rate allows for
+// heavy segments and for refilling a buffer after a tap. The burst allows for taking over from a link that has died.
+func Entitle(share, bitrate, lowest plan.Kbps) Entitlement {
+	return Entitlement{Kbps: share*5/4 + lowest/2, BurstBytes: bitrate.Bytes(3 * plan.SegmentTime)}
+}
+
+// Account is one viewer's use of its entitlement, over all of its connections. The zero Account is entitled to nothing.
+type Account struct {
+	entitlement Entitlement
+	used        int // of the burst; the rate pays it back
+	at          time.Duration
+	claimed     int // scratch for Survey
+}
+
+// Entitle changes the entitlement from now on.
+func (a *Account) Entitle(now time.Duration, e Entitlement) {
+	a.left(now)
+	a.entitlement = e
+}
+
+// left is what the viewer may take now. One chunk can take it below zero.
+func (a *Account) left(now time.Duration) int {
+	if back := a.entitlement.Kbps.Bytes(now - a.at); back > 0 || a.entitlement.Kbps == 0 {
+		a.used, a.at = max(0, a.used-back), now
+	}
+	return a.entitlement.BurstBytes - a.used
+}
+
+// Within tells whether the viewer is within its entitlement.
+func (a *Account) Within(now time.Duration) bool { return a.left(now) > 0 }
+
+// Rested tells whether the account is as good as new.
+func (a *Account) Rested(now time.Duration) bool {
+	return a.left(now) == a.entitlement.BurstBytes || a.entitlement.Kbps == 0
+}
+
+// Item is one request in a queue.
+type Item[T any] struct {
+	Value   T
+	Account *Account
+	Bytes   int // still to be sent
+	due     time.Duration
+}
+
+// Due is the item's deadline.
+func (it *Item[T]) Due() time.Duration { return it.due }
+
+// Queue holds a link's open requests. The zero Queue is empty. It is not safe for concurrent use.
+type Queue[T any] struct {
+	items []*Item[T] // by deadline, then by arrival
+}
+
+// Add puts an item that is not in the queue into it.
+func (q *Queue[T]) Add(it *Item[T], due time.Duration) {
+	it.due = due
+	q.items = slices.Insert(q.items, sort.Search(len(q.items), func(i int) bool { return q.items[i].due > due }), it)
+}
+
+// Remove takes an item out, if it is in.
+func (q *Queue[T]) Remove(it *Item[T]) {
+	if i := slices.Index(q.items, it); i >= 0 {
+		q.items = slices.Delete(q.items, i, i+1)
+	}
+}
+
+// Items lists the queue by deadline. The list is valid until the queue changes.
+func (q *Queue[T]) Items() []*Item[T] { return q.items }
+
+// Next returns the item to send from, among those that are ready, or nil.
+func (q *Queue[T]) Next(now time.Duration, ready func(T) bool) *Item[T] {
+	var beyond *Item[T]
+	for _, it := range q.items {
+		switch {
+		case !ready(it.Value):
+		case it.Account.Within(now):
+			return it
+		case beyond == nil:
+			beyond = it
+		}
+	}
+	return beyond
+}
+
+// Sent counts bytes of an item as sent. Those beyond the entitlement were nobody else's, and are free.
+func (q *Queue[T]) Sent(now time.Duration, it *Item[T], bytes int) {
+	if it.Bytes -= bytes; it.Account.Within(now) {
+		it.Account.used += bytes
+	}
+}
+
+const (
+	// longWait is the wait that shows a busy link. A tight deadline at the head of a short queue does not.
+	longWait = 250 * time.Millisecond
+	// MostSlack is the slack of a link at which nobody waits long.
+	MostSlack = 4 * time.Second
+)
+
+// Load is how busy a link is.
+type Load struct {
+	// Backlog is the time that it takes to send all that is within entitlements.
+	Backlog time.Duration
+	// Slack is the least time between turn and deadline among the items that wait long.
+	Slack time.Duration
+}
+
+// Survey plays the queue forward at the link's rate, and tells visit how long each item will wait for its turn.
+func (q *Queue[T]) Survey(now time.Duration, kbps plan.Kbps, visit func(it *Item[T], wait time.Duration)) Load {
+	for _, it := range q.items {
+		it.Account.claimed = 0
+	}
+	load, ahead := Load{Slack: MostSlack}, 0
+	var beyond []*Item[T]
+	for _, it := range q.items {
+		a := it.Account
+		entitled := min(it.Bytes, a.left(now)+a.entitlement.Kbps.Bytes(load.Backlog)-a.claimed)
+		if entitled <= 0 {
+			beyond = append(beyond, it)
+			continue
+		}
+		if visit(it, load.Backlog); load.Backlog >= longWait {
+			load.Slack = min(load.Slack, it.due-now-load.Backlog)
+		}
+		a.claimed, ahead = a.claimed+entitled, ahead+entitled
+		load.Backlog = kbps.Time(ahead)
+	}
+	for _, it := range beyond {
+		a := it.Account
+		visit(it, min(load.Backlog, a.entitlement.Kbps.Time(max(0, a.claimed+it.Bytes-a.left(now)))))
+	}
+	return load
+}

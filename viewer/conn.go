@@ -1,0 +1,150 @@
+package viewer
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/gorilla/websocket"
+
+	"github.com/kestrel-fabric/kestrel/internal/phone"
+	"github.com/kestrel-fabric/kestrel/internal/wire"
+)
+
+const (
+	// connectWithin is short, so that a link that comes back is found sooner than by TCP's own retries.
+	connectWithin = 1500 * time.Millisecond
+	greetWithin   = 8 * time.Second
+	writeWithin   = time.Second
+	// The pause between two tries doubles from the first of these to the second.
+	firstPause, longestPause = 100 * time.Millisecond, time.Second
+)
+
+// conn keeps one path connected. The Viewer's lock guards ws and err.
+type conn struct {
+	viewer *Viewer
+	path   Path
+	cancel context.CancelFunc
+	ws     *websocket.Conn // nil between connections
+	err    error           // of the last try
+}
+
+func (v *Viewer) connect(path Path) *conn {
+	ctx, cancel := context.WithCancel(context.Background())
+	c := &conn{viewer: v, path: path, cancel: cancel}
+	go c.keep(ctx)
+	return c
+}
+
+func (c *conn) stop() {
+	c.cancel()
+	c.hangUp()
+}
+
+func (c *conn) hangUp() {
+	if c.ws != nil {
+		_ = c.ws.SetReadDeadline(time.Now()) // the reader closes it, outside the lock
+		c.ws = nil
+	}
+}
+
+func (c *conn) keep(ctx context.Context) {
+	for pause := firstPause; ; pause = min(2*pause, longestPause) {
+		began := time.Now()
+		err := c.serve(ctx)
+		c.viewer.do(func(now time.Duration) {
+			if c.ws, c.err = nil, fmt.Errorf("link %d: %w", c.path.Link, err); ctx.Err() == nil {
+				c.viewer.phone.Lost(now, c.path.Link)
+			}
+		})
+		if time.Since(began) > longestPause {
+			pause = firstPause
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(pause/2 + rand.N(pause)):
+		}
+	}
+}
+
+// serve makes one connection, and reads from it until it fails.
+func (c *conn) serve(ctx context.Context) error {
+	v := c.viewer
+	dialer := net.Dialer{Timeout: connectWithin, KeepAlive: -1, Control: c.path.bind}
+	if c.path.LocalAddress.IsValid() {
+		dialer.LocalAddr = &net.TCPAddr{IP: c.path.LocalAddress.AsSlice()}
+	}
+	ws, response, err := (&websocket.Dialer{
+		NetDialContext: dialer.DialContext, TLSClientConfig: v.config.TLS, HandshakeTimeout: greetWithin,
+		ReadBufferSize: 1024, WriteBufferSize: 512,
+	}).DialContext(ctx, "wss://"+c.path.Address+wire.PathURL, nil)
+	if err != nil {
+		return err
+	}
+	_ = response.Body.Close()
+	defer ws.Close()
+	ws.SetReadLimit(wire.MaxLinkFrame)
+	_ = ws.SetReadDeadline(time.Now().Add(greetWithin))
+	hello := &wire.Hello{Version: wire.Version, Ticket: v.config.Ticket, Stamp: time.Since(v.started)}
+	if err := ws.WriteMessage(websocket.BinaryMessage, wire.Append(nil, hello)); err != nil {
+		return err
+	}
+	for first := true; err == nil; first = false {
+		err = c.read(ctx, ws, first)
+	}
+	return err
+}
+
+// frames holds read buffers, since few of a process's paths are in the middle of a frame at one time.
+var frames = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+// read hands the phone one frame. The first one makes ws the path's connection.
+func (c *conn) read(ctx context.Context, ws *websocket.Conn, first bool) error {
+	_, reader, err := ws.NextReader()
+	if err != nil {
+		return err
+	}
+	frame := frames.Get().(*bytes.Buffer)
+	defer frames.Put(frame)
+	frame.Reset()
+	if _, err := frame.ReadFrom(reader); err != nil {
+		return err
+	}
+	v := c.viewer
+	err = net.ErrClosed
+	v.do(func(now time.Duration) {
+		if first && ctx.Err() == nil {
+			c.ws, c.err = ws, ws.SetReadDeadline(time.Time{})
+		}
+		if c.ws != ws {
+			return
+		}
+		err = wire.Each(frame.Bytes(), func(m wire.Message) error {
+			v.phone.Receive(now, c.path.Link, m)
+			return nil
+		})
+		v.phone.Advance(now)
+	})
+	return err
+}
+
+// send writes this link's part of the phone's messages as one frame, and returns the buffer that it used.
+func (c *conn) send(sends []phone.Send, frame []byte) []byte {
+	for _, s := range sends {
+		if s.Link == c.path.Link {
+			frame = wire.Append(frame, s.Message)
+		}
+	}
+	if len(frame) > 0 && c.ws != nil {
+		_ = c.ws.SetWriteDeadline(time.Now().Add(writeWithin))
+		if c.ws.WriteMessage(websocket.BinaryMessage, frame) != nil {
+			c.hangUp()
+		}
+	}
+	return frame
+}

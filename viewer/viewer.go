@@ -1,0 +1,214 @@
+// Package viewer is Kestrel's client: one fan's phone.
+//
+// A Viewer keeps a connection to each link that it reaches, reports every slot, fetches each segment in pieces over
+// those links as its grant says, checks the pieces, and hands over whole segments in the order that they play.
+//
+//	v, err := viewer.Open(viewer.Config{Ticket: ticket, ManifestKeys: keys, Paths: paths, OnSegment: play})
+//	...
+//	v.Watch("main")
+package viewer
+
+import (
+	"crypto/ed25519"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/phone"
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+)
+
+// The fabric's vocabulary.
+type (
+	// LinkID names a link, as in the venue file.
+	LinkID = plan.LinkID
+	// Kbps is a rate in kbit/s.
+	Kbps = plan.Kbps
+	// Rung is an index into the ladder of bitrates. Rung 0 is the lowest.
+	Rung = plan.Rung
+	// PlanID names a plan by its epoch and slot.
+	PlanID = plan.ID
+)
+
+// Path is the way to one link.
+type Path struct {
+	Link    LinkID
+	Address string // host:port
+	// SignalKbps is the rate that the radio's signal allows. Zero means that it cannot be read.
+	SignalKbps Kbps
+	// LocalAddress and Interface, if set, bind the path to one of the phone's radios.
+	LocalAddress netip.Addr
+	Interface    string
+}
+
+// Config is what Open needs.
+type Config struct {
+	Ticket string
+	// TLS says which links to trust. Nil means the system's roots.
+	TLS *tls.Config
+	// ManifestKeys are the origins' public keys.
+	ManifestKeys []ed25519.PublicKey
+	// Rungs is how many of the lowest rungs the screen wants. Zero means all.
+	Rungs int
+	Paths []Path
+	// OnSegment gets each segment when it is whole and checked, in order. It must not block, or call the Viewer.
+	OnSegment func(*Segment)
+}
+
+// Viewer is one phone. Its methods are safe for concurrent use.
+type Viewer struct {
+	config  Config
+	started time.Time // the zero of the phone's clock
+
+	mu      sync.Mutex // guards everything below, and the connections' sockets for writing
+	phone   *phone.Phone
+	conns   []*conn
+	timer   *time.Timer
+	timerAt time.Duration // 0 while the timer is not set
+	closed  bool
+	frame   []byte // scratch
+}
+
+// Open starts a viewer. It connects in the background, and goes on trying for as long as it is open.
+func Open(config Config) (*Viewer, error) {
+	switch {
+	case config.Ticket == "":
+		return nil, errors.New("viewer: no Ticket")
+	case len(config.ManifestKeys) == 0:
+		return nil, errors.New("viewer: no ManifestKeys")
+	case config.OnSegment == nil:
+		return nil, errors.New("viewer: no OnSegment")
+	}
+	for _, key := range config.ManifestKeys {
+		if len(key) != ed25519.PublicKeySize {
+			return nil, fmt.Errorf("viewer: a manifest key has %d bytes, not %d", len(key), ed25519.PublicKeySize)
+		}
+	}
+	v := &Viewer{
+		config: config, started: time.Now(),
+		phone: phone.New(phone.Config{ManifestKeys: config.ManifestKeys, Rungs: config.Rungs, Alloc: alloc, Free: free}),
+	}
+	v.timer = time.AfterFunc(time.Hour, func() {
+		v.do(func(now time.Duration) {
+			v.timerAt = 0
+			v.phone.Advance(now)
+		})
+	})
+	v.Move(config.Paths)
+	return v, nil
+}
+
+// Watch ends the last viewing and starts one of feed at once. It returns the number that its segments will carry.
+func (v *Viewer) Watch(feed string) (viewing int) {
+	v.do(func(now time.Duration) { viewing = v.phone.Watch(now, feed) })
+	return viewing
+}
+
+// Leave stops watching, and keeps the connections.
+func (v *Viewer) Leave() { v.Watch("") }
+
+// Move replaces the paths, as when the fan walks. It uses the first four, one for each link.
+func (v *Viewer) Move(paths []Path) {
+	v.do(func(now time.Duration) {
+		var conns []*conn
+		var reach []phone.Reach
+		for _, p := range paths {
+			if len(conns) == plan.MaxPaths || slices.ContainsFunc(conns, func(c *conn) bool { return c.path.Link == p.Link }) {
+				continue
+			}
+			reach = append(reach, phone.Reach{Link: p.Link, SignalKbps: p.SignalKbps})
+			p.SignalKbps = 0
+			if c := v.conn(p.Link); c != nil && c.path == p {
+				conns = append(conns, c)
+			} else {
+				conns = append(conns, v.connect(p))
+			}
+		}
+		for _, c := range v.conns {
+			if !slices.Contains(conns, c) {
+				c.stop()
+				v.phone.Lost(now, c.path.Link)
+			}
+		}
+		v.conns = conns
+		v.phone.Move(now, reach)
+	})
+}
+
+// Status is what a viewer can tell its fan.
+type Status struct {
+	phone.Status
+	// Connected counts the paths that answer.
+	Connected int
+	// Err is why a path last failed, such as a refused ticket, while no path answers.
+	Err error
+}
+
+// Status describes the viewer now.
+func (v *Viewer) Status() (s Status) {
+	v.do(func(now time.Duration) {
+		v.phone.Advance(now)
+		s.Status = v.phone.Status()
+		for _, p := range s.Paths {
+			if p.State == plan.Up {
+				s.Connected++
+			}
+		}
+		for _, c := range v.conns {
+			if s.Connected == 0 && c.err != nil {
+				s.Err = c.err
+			}
+		}
+	})
+	return s
+}
+
+// Close leaves, and closes the connections. OnSegment is not called after it returns.
+func (v *Viewer) Close() {
+	v.Leave()
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.closed = true
+	v.timer.Stop()
+	for _, c := range v.conns {
+		c.stop()
+	}
+}
+
+func (v *Viewer) conn(link LinkID) *conn {
+	for _, c := range v.conns {
+		if c.path.Link == link {
+			return c
+		}
+	}
+	return nil
+}
+
+// do gives the phone one input, and carries out the work that comes of it.
+func (v *Viewer) do(input func(now time.Duration)) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.closed {
+		return
+	}
+	now := time.Since(v.started)
+	input(now)
+	out := v.phone.Take()
+	for _, c := range v.conns {
+		v.frame = c.send(out.Sends, v.frame[:0])
+		if slices.Contains(out.Hangups, c.path.Link) {
+			c.hangUp()
+		}
+	}
+	for _, s := range out.Segments {
+		v.config.OnSegment(v.segment(s))
+	}
+	if v.timerAt == 0 || out.Wake < v.timerAt { // a wake-up that comes too early does no harm
+		v.timerAt = max(1, out.Wake)
+		v.timer.Reset(out.Wake - now)
+	}
+}
