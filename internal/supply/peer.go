@@ -1,0 +1,125 @@
+package supply
+
+import (
+	"bufio"
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// patience is how long a peer that owes an answer may be silent, round trips aside, before another is asked.
+	patience = 40 * time.Millisecond
+	// dialTime bounds one attempt to connect. A lost SYN is then replaced by a new attempt, not by TCP's back-off.
+	dialTime = 2 * time.Second
+	// redial is the mean pause between two attempts.
+	redial = 200 * time.Millisecond
+)
+
+// Peer is the fetching side of the connection to one node. Set its public fields, then call Run.
+type Peer struct {
+	Name, Address string
+	TLS           *tls.Config
+	ManifestKeys  func() []ed25519.PublicKey
+	// Subscribe, unless nil, is called for each new connection and returns who hears that origin's news.
+	Subscribe func() Subscriber
+	// Lost, unless nil, is called when a connection, or an attempt at one, has ended.
+	Lost func()
+
+	session atomic.Pointer[session] // nil while there is no connection
+	shunned atomic.Pointer[time.Time]
+}
+
+// Run keeps the peer connected until ctx ends.
+func (p *Peer) Run(ctx context.Context) {
+	for logged := false; ; {
+		s, err := p.connect(ctx)
+		if err == nil {
+			logged, err = false, p.use(ctx, s)
+		}
+		if !logged && ctx.Err() == nil {
+			slog.Info("no segments from a peer", "peer", p.Name, "error", err)
+			logged = true
+		}
+		if p.Lost != nil {
+			p.Lost()
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(redial/2 + rand.N(redial)):
+		}
+	}
+}
+
+func (p *Peer) use(ctx context.Context, s *session) error {
+	defer context.AfterFunc(ctx, func() { s.conn.Close() })()
+	if p.Subscribe != nil {
+		s.subscribe(p.Subscribe())
+	}
+	p.session.Store(s)
+	defer p.session.Store(nil)
+	return s.run()
+}
+
+func (p *Peer) connect(ctx context.Context) (*session, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTime)
+	defer cancel()
+	start := time.Now()
+	tcp, err := new(net.Dialer).DialContext(ctx, "tcp", p.Address)
+	if err != nil {
+		return nil, err
+	}
+	roundTrip := min(time.Since(start), 100*time.Millisecond)
+	defer context.AfterFunc(ctx, func() { tcp.Close() })()
+	conn := tls.Client(&socket{Conn: tcp, in: bufio.NewReaderSize(tcp, stretchBytes)}, p.TLS)
+	in := bufio.NewReaderSize(conn, 1024)
+	if err := upgrade(conn, in); err != nil {
+		tcp.Close()
+		return nil, err
+	}
+	return newSession(conn, in, p.ManifestKeys, patience+roundTrip), nil
+}
+
+func upgrade(w io.Writer, in *bufio.Reader) error {
+	const request = "GET %s HTTP/1.1\r\nHost: kestrel\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n"
+	if _, err := fmt.Fprintf(w, request, URL, protocol); err != nil {
+		return err
+	}
+	response, err := http.ReadResponse(in, nil)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusSwitchingProtocols {
+		why, _ := io.ReadAll(io.LimitReader(response.Body, 256))
+		return errors.New(response.Status + ": " + string(why))
+	}
+	return nil
+}
+
+// Healthy tells whether the peer is connected, and has lately been neither silent, slow nor wrong.
+func (p *Peer) Healthy() bool {
+	until := p.shunned.Load()
+	return !p.silent() && (until == nil || time.Now().After(*until))
+}
+
+func (p *Peer) silent() bool {
+	s := p.session.Load()
+	return s == nil || s.silent()
+}
+
+// shun puts the peer last for a while.
+func (p *Peer) shun() {
+	until := time.Now().Add(5 * time.Second)
+	p.shunned.Store(&until)
+}

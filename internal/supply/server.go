@@ -1,0 +1,247 @@
+package supply
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/segment"
+	"github.com/kestrel-fabric/kestrel/internal/wire"
+)
+
+// Announcement says that a seq is published, at every rung.
+type Announcement struct {
+	Feed   string
+	Seq    int
+	Born   time.Time // when it was published, on this process's monotonic clock
+	Sizes  []int
+	Digest segment.Digest // of every rung's digest, in order
+}
+
+// Subscriber hears all that an origin has published, then CaughtUp, and then each change. It must not block.
+type Subscriber interface {
+	Describe(segment.Description)
+	Announce(Announcement)
+	CaughtUp()
+}
+
+// Server is the serving side of supply connections. Each lasts until its request's context ends.
+type Server struct {
+	// Get may take its time, and must return when ctx ends.
+	Get func(ctx context.Context, ref segment.Ref) (*segment.Whole, error)
+	// Subscribe is nil on a link, which has no news of its own.
+	Subscribe func(Subscriber) (cancel func())
+	// SentBytes counts the segments' bytes that have left.
+	SentBytes atomic.Int64
+}
+
+// maxOpenFetches bounds the goroutines that one connection can start.
+const maxOpenFetches = 1024
+
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if got := r.Header.Get("Upgrade"); got != protocol {
+		http.Error(w, fmt.Sprintf("this node speaks %s, not %q", protocol, got), http.StatusUpgradeRequired)
+		return
+	}
+	conn, buffered, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	c := &client{server: s, conn: conn.(*tls.Conn), start: time.Now(), wake: make(chan struct{}, 1), open: map[int]*answer{}}
+	c.socket = c.conn.NetConn().(*socket)
+	c.socket.corked.Store(true)
+	c.conn.SetDeadline(time.Time{})
+	c.frames = fmt.Appendf(nil, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", protocol)
+
+	ctx, cancel := context.WithCancel(r.Context())
+	context.AfterFunc(ctx, func() { c.socket.Close() })
+	var writer sync.WaitGroup
+	writer.Go(func() { c.write(ctx); cancel() })
+	c.read(ctx, buffered.Reader)
+	cancel()
+	writer.Wait()
+}
+
+// client is what a Server keeps for one connection.
+type client struct {
+	server *Server
+	conn   *tls.Conn
+	socket *socket
+	start  time.Time
+	wake   chan struct{}
+
+	mu     sync.Mutex // guards frames and open
+	frames []byte     // waiting to be sent; they go before any stretch
+	open   map[int]*answer
+}
+
+type answer struct {
+	cancel context.CancelFunc
+	rest   []byte // still to be sent; nil until the segment is here
+}
+
+func (c *client) read(ctx context.Context, r *bufio.Reader) {
+	var unsubscribe func()
+	handle := func(m wire.Message) error {
+		switch m := m.(type) {
+		case *wire.Subscribe:
+			if c.server.Subscribe == nil || unsubscribe != nil {
+				return errors.New("unexpected subscription")
+			}
+			unsubscribe = c.server.Subscribe(c)
+		case *wire.Fetch:
+			return c.fetch(ctx, m)
+		case *wire.Abandon:
+			c.abandon(m.ID)
+		}
+		return nil
+	}
+	for readFrame(r, handle) == nil {
+	}
+	if unsubscribe != nil {
+		unsubscribe()
+	}
+}
+
+func (c *client) fetch(ctx context.Context, m *wire.Fetch) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.open[m.ID] != nil || len(c.open) >= maxOpenFetches {
+		return errors.New("too many fetches")
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	a := &answer{cancel: cancel}
+	c.open[m.ID] = a
+	signal(c.wake)
+	go func() {
+		defer cancel()
+		whole, err := c.server.Get(ctx, m.Ref)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if err != nil {
+			delete(c.open, m.ID)
+			c.frames = appendFrame(c.frames, &wire.Missing{ID: m.ID})
+		} else {
+			a.rest = whole.Bytes
+			c.frames = appendFrame(c.frames, &wire.Found{ID: m.ID, Signed: whole.Signed})
+		}
+		signal(c.wake)
+	}()
+	return nil
+}
+
+func (c *client) abandon(id int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if a := c.open[id]; a != nil {
+		a.cancel()
+		delete(c.open, id)
+	}
+}
+
+func (c *client) send(m wire.Message) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.frames = appendFrame(c.frames, m)
+	signal(c.wake)
+}
+
+// Describe implements Subscriber.
+func (c *client) Describe(d segment.Description) { c.send(&wire.Described{Description: d}) }
+
+// Announce implements Subscriber.
+func (c *client) Announce(a Announcement) {
+	c.send(&wire.Announced{Feed: a.Feed, Seq: a.Seq, Born: a.Born.Sub(c.start), Sizes: a.Sizes, Digest: a.Digest[:]})
+}
+
+// CaughtUp implements Subscriber.
+func (c *client) CaughtUp() { c.send(&wire.CaughtUp{}) }
+
+// next takes what is to be sent now: the waiting frames, and a stretch of the segment that is nearest to its end.
+// Shortest first puts the low rungs, which start-ups wait for, in front of the high ones.
+func (c *client) next() (frames, stretch []byte, owing bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	frames, c.frames = c.frames, nil
+	var first *answer
+	var firstID int
+	for id, a := range c.open {
+		if a.rest != nil && (first == nil || len(a.rest) < len(first.rest)) {
+			first, firstID = a, id
+		}
+	}
+	if first != nil {
+		n := min(stretchBytes, len(first.rest))
+		stretch, first.rest = first.rest[:n], first.rest[n:]
+		frames = appendFrame(frames, &wire.Stretch{ID: firstID, Bytes: n})
+		if len(first.rest) == 0 {
+			delete(c.open, firstID)
+		}
+	}
+	return frames, stretch, len(c.open) > 0
+}
+
+func (c *client) write(ctx context.Context) {
+	idle, busy := time.NewTicker(idlePulse), time.NewTimer(0)
+	defer idle.Stop()
+	sent := time.Now()
+	for {
+		frames, stretch, owing := c.next()
+		if len(frames) > 0 {
+			// The socket is corked, so only the flush can fail.
+			c.conn.Write(frames)
+			c.conn.Write(stretch)
+			if c.socket.flush() != nil {
+				return
+			}
+			c.server.SentBytes.Add(int64(len(stretch)))
+			sent = time.Now()
+			continue
+		}
+		if busy.Stop(); owing {
+			busy.Reset(busyPulse - time.Since(sent))
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.wake:
+			continue
+		case <-idle.C:
+		case <-busy.C:
+		}
+		c.send(&wire.Pulse{Now: time.Since(c.start)})
+	}
+}
+
+// Serve runs an HTTP server on a listener from Listen until ctx ends, and then ends its supply connections too.
+func Serve(ctx context.Context, l net.Listener, handler http.Handler) error {
+	server := &http.Server{
+		Handler:           handler,
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ReadHeaderTimeout: 10 * time.Second,
+		ReadTimeout:       30 * time.Second,
+		IdleTimeout:       2 * time.Minute,
+		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+	}
+	defer context.AfterFunc(ctx, func() { server.Close() })()
+	if err := server.Serve(l); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

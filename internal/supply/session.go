@@ -1,0 +1,258 @@
+package supply
+
+import (
+	"bufio"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/segment"
+	"github.com/kestrel-fabric/kestrel/internal/wire"
+)
+
+var (
+	// ErrMissing means that no peer has the segment.
+	ErrMissing = errors.New("no such segment")
+	errLost    = errors.New("no connection")
+	errAltered = errors.New("the segment is not what its origin signed")
+)
+
+// session is one connection of a Peer.
+type session struct {
+	conn     net.Conn
+	in       *bufio.Reader
+	keys     func() []ed25519.PublicKey
+	patience time.Duration
+	news     Subscriber // nil unless subscribed
+	clock    remoteClock
+	wake     chan struct{}
+
+	mu      sync.Mutex // guards the rest
+	frames  []byte     // waiting to be sent
+	fetches map[int]*fetch
+	lastID  int
+	ended   bool
+	heard   time.Time // of the last frame
+	asked   time.Time // of the first Fetch since then; zero if there was none
+}
+
+type fetch struct {
+	ref   segment.Ref
+	whole segment.Whole // Bytes grows to its capacity; only the reader touches it until done
+	done  chan error
+}
+
+func newSession(conn net.Conn, in *bufio.Reader, keys func() []ed25519.PublicKey, patience time.Duration) *session {
+	now := time.Now()
+	return &session{
+		conn: conn, in: in, keys: keys, patience: patience, clock: remoteClock{zero: now, set: now},
+		wake: make(chan struct{}, 1), fetches: map[int]*fetch{}, heard: now,
+	}
+}
+
+func (s *session) subscribe(news Subscriber) {
+	s.news = news
+	s.queue(&wire.Subscribe{})
+}
+
+// queue needs the lock once the session runs.
+func (s *session) queue(m wire.Message) {
+	s.frames = appendFrame(s.frames, m)
+	signal(s.wake)
+}
+
+// silent tells whether the peer should have said something by now.
+func (s *session) silent() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	quiet := time.Since(s.heard)
+	if !s.asked.IsZero() {
+		return time.Since(s.asked) > s.patience
+	}
+	return len(s.fetches) > 0 && quiet > s.patience || quiet > idlePulse+4*s.patience
+}
+
+// get fetches a segment and checks it.
+func (s *session) get(ctx context.Context, ref segment.Ref) (*segment.Whole, error) {
+	f := &fetch{ref: ref, done: make(chan error, 1)}
+	s.mu.Lock()
+	if s.ended {
+		s.mu.Unlock()
+		return nil, errLost
+	}
+	if len(s.fetches) == 0 && s.asked.IsZero() {
+		s.asked = time.Now()
+	}
+	s.lastID++
+	id := s.lastID
+	s.fetches[id] = f
+	s.queue(&wire.Fetch{ID: id, Ref: ref})
+	s.mu.Unlock()
+
+	select {
+	case err := <-f.done:
+		if err != nil {
+			return nil, err
+		}
+		if !f.whole.Manifest.Matches(f.whole.Bytes) {
+			return nil, errAltered
+		}
+		return &f.whole, nil
+	case <-ctx.Done():
+		s.abandon(id, ctx.Err())
+		return nil, ctx.Err()
+	}
+}
+
+func (s *session) abandon(id int, why error) {
+	if s.finish(id, why) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.queue(&wire.Abandon{ID: id})
+	}
+}
+
+// finish ends a fetch, and tells whether it was still open.
+func (s *session) finish(id int, err error) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	f := s.fetches[id]
+	if f != nil {
+		delete(s.fetches, id)
+		f.done <- err
+	}
+	return f != nil
+}
+
+func (s *session) find(id int) *fetch {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.fetches[id]
+}
+
+// run reads until the connection fails, and then fails every open fetch.
+func (s *session) run() (err error) {
+	stop := make(chan struct{})
+	go s.write(stop)
+	for err == nil {
+		s.conn.SetReadDeadline(time.Now().Add(deadAfter))
+		err = readFrame(s.in, s.handle)
+	}
+	close(stop)
+	s.mu.Lock()
+	s.ended = true
+	for _, f := range s.fetches {
+		f.done <- errLost
+	}
+	clear(s.fetches)
+	s.mu.Unlock()
+	s.conn.Close()
+	return err
+}
+
+func (s *session) write(stop chan struct{}) {
+	for {
+		select {
+		case <-stop:
+			return
+		case <-s.wake:
+		}
+		s.mu.Lock()
+		frames := s.frames
+		s.frames = nil
+		s.mu.Unlock()
+		s.conn.SetWriteDeadline(time.Now().Add(deadAfter))
+		if _, err := s.conn.Write(frames); err != nil {
+			s.conn.Close()
+			return
+		}
+	}
+}
+
+func (s *session) handle(m wire.Message) error {
+	now := time.Now()
+	s.mu.Lock()
+	s.heard, s.asked = now, time.Time{}
+	s.mu.Unlock()
+	switch m := m.(type) {
+	case *wire.Pulse:
+		s.clock.observe(m.Now, now)
+	case *wire.Missing:
+		s.finish(m.ID, ErrMissing)
+	case *wire.Found:
+		s.found(m)
+	case *wire.Stretch:
+		return s.stretch(m)
+	default:
+		if s.news != nil {
+			s.hear(m, now)
+		}
+	}
+	return nil
+}
+
+func (s *session) found(m *wire.Found) {
+	f := s.find(m.ID)
+	if f == nil {
+		return
+	}
+	manifest, err := segment.Open(m.Signed, s.keys())
+	if err != nil || manifest.Ref != f.ref {
+		s.abandon(m.ID, errAltered)
+		return
+	}
+	f.whole = segment.Whole{Manifest: manifest, Signed: m.Signed, Bytes: make([]byte, 0, manifest.Bytes)}
+}
+
+func (s *session) stretch(m *wire.Stretch) error {
+	f := s.find(m.ID)
+	if f == nil {
+		_, err := s.in.Discard(m.Bytes)
+		return err
+	}
+	b := f.whole.Bytes
+	if m.Bytes == 0 || m.Bytes > cap(b)-len(b) {
+		return wire.ErrMalformed
+	}
+	f.whole.Bytes = b[:len(b)+m.Bytes]
+	if _, err := io.ReadFull(s.in, f.whole.Bytes[len(b):]); err != nil {
+		return err
+	}
+	if len(f.whole.Bytes) == cap(b) {
+		s.finish(m.ID, nil)
+	}
+	return nil
+}
+
+func (s *session) hear(m wire.Message, now time.Time) {
+	switch m := m.(type) {
+	case *wire.Described:
+		s.news.Describe(m.Description)
+	case *wire.Announced:
+		s.clock.observe(m.Born, now)
+		a := Announcement{Feed: m.Feed, Seq: m.Seq, Born: s.clock.zero.Add(m.Born), Sizes: m.Sizes}
+		copy(a.Digest[:], m.Digest)
+		s.news.Announce(a)
+	case *wire.CaughtUp:
+		s.news.CaughtUp()
+	}
+}
+
+// remoteClock places the serving side's clock on this one's. A reading arrives no sooner than it was taken, so the
+// one that came quickest is the best, and news that lay in a socket while this process was paused keeps its age.
+type remoteClock struct {
+	zero time.Time // when the remote clock read 0, at the latest
+	set  time.Time
+}
+
+func (c *remoteClock) observe(reading time.Duration, now time.Time) {
+	const drift = 5000 // two quartz clocks stretch by less than one in this many
+	c.zero, c.set = c.zero.Add(now.Sub(c.set)/drift), now
+	if latest := now.Add(-reading); latest.Before(c.zero) {
+		c.zero = latest
+	}
+}

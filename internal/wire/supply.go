@@ -1,0 +1,140 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/segment"
+)
+
+// The messages that carry segments from origins to links, between links, and between origins. Their times are
+// readings of the serving side's monotonic clock, counted from the start of the connection. Kinds 64 to 95 belong here.
+
+// MaxInitBytes is the longest CMAF header.
+const MaxInitBytes = 8 << 10
+
+func init() {
+	register[Subscribe]()
+	register[Fetch]()
+	register[Abandon]()
+	register[Pulse]()
+	register[Described]()
+	register[Announced]()
+	register[CaughtUp]()
+	register[Found]()
+	register[Stretch]()
+	register[Missing]()
+}
+
+// Subscribe asks an origin for all that it has published, then CaughtUp, and then each change.
+type Subscribe struct{}
+
+func (*Subscribe) kind() byte  { return 64 }
+func (*Subscribe) code(*coder) {}
+
+// Fetch asks for a whole segment. The answer is Missing, or Found and then every Stretch in order.
+type Fetch struct {
+	ID  int
+	Ref segment.Ref
+}
+
+func (*Fetch) kind() byte { return 65 }
+func (m *Fetch) code(c *coder) {
+	upTo(c, &m.ID, maxSeq)
+	text(c, &m.Ref.Feed, maxNameBytes)
+	upTo(c, &m.Ref.Seq, maxSeq)
+	rung(c, &m.Ref.Rung)
+}
+
+// Abandon ends a Fetch early.
+type Abandon struct{ ID int }
+
+func (*Abandon) kind() byte      { return 66 }
+func (m *Abandon) code(c *coder) { upTo(c, &m.ID, maxSeq) }
+
+// Pulse shows that the serving side is alive, and what its clock reads.
+type Pulse struct{ Now time.Duration }
+
+func (*Pulse) kind() byte      { return 80 }
+func (m *Pulse) code(c *coder) { millis(c, &m.Now) }
+
+// Described tells of a feed, before any of its segments.
+type Described struct{ Description segment.Description }
+
+func (*Described) kind() byte { return 81 }
+func (m *Described) code(c *coder) {
+	d := &m.Description
+	text(c, &d.Feed, maxNameBytes)
+	text(c, &d.Title, 1024)
+	upTo(c, &d.Kind, segment.Replay)
+	upTo(c, &d.Length, maxEntries)
+	text(c, &d.Source, 2*maxNameBytes)
+	created := d.Created.UnixMilli()
+	if upTo(c, &created, 1<<48); c.reading {
+		d.Created = time.UnixMilli(created)
+	}
+	flag(c, &d.Withdrawn)
+	list(c, &d.Renditions, plan.MaxRungs, func(c *coder, r *segment.Rendition) {
+		blob(c, &r.Init, MaxInitBytes)
+		blob(c, &r.Signed, 1024)
+		text(c, &r.Codecs, maxNameBytes)
+		count(c, &r.Width)
+		count(c, &r.Height)
+	})
+}
+
+// Announced says that a seq is published, at every rung.
+type Announced struct {
+	Feed  string
+	Seq   int
+	Born  time.Duration
+	Sizes []int
+	// Digest covers every rung. With it an origin can refuse bytes that differ from the other's before it has them.
+	Digest []byte
+}
+
+func (*Announced) kind() byte { return 82 }
+func (m *Announced) code(c *coder) {
+	text(c, &m.Feed, maxNameBytes)
+	upTo(c, &m.Seq, maxSeq)
+	millis(c, &m.Born)
+	list(c, &m.Sizes, plan.MaxRungs, func(c *coder, size *int) { upTo(c, size, segment.MaxBytes) })
+	blob(c, &m.Digest, len(segment.Digest{}))
+}
+
+// CaughtUp ends the first answer to Subscribe.
+type CaughtUp struct{}
+
+func (*CaughtUp) kind() byte  { return 83 }
+func (*CaughtUp) code(*coder) {}
+
+// Found carries the signed manifest of a fetched segment.
+type Found struct {
+	ID     int
+	Signed []byte
+}
+
+func (*Found) kind() byte { return 84 }
+func (m *Found) code(c *coder) {
+	upTo(c, &m.ID, maxSeq)
+	blob(c, &m.Signed, 1024)
+}
+
+// Stretch is the last message of its frame. The segment's next Bytes bytes follow the frame bare, so that neither side
+// has to copy them.
+type Stretch struct {
+	ID    int
+	Bytes int
+}
+
+func (*Stretch) kind() byte { return 85 }
+func (m *Stretch) code(c *coder) {
+	upTo(c, &m.ID, maxSeq)
+	upTo(c, &m.Bytes, segment.MaxBytes)
+}
+
+// Missing says that the serving side cannot get the segment.
+type Missing struct{ ID int }
+
+func (*Missing) kind() byte      { return 86 }
+func (m *Missing) code(c *coder) { upTo(c, &m.ID, maxSeq) }
