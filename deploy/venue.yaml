@@ -41,6 +41,16 @@ links:
 feeds:
   - name: main
 
+# How much of each live feed an origin holds, and so the longest replay that can be cut. It is held in memory: with
+# this ladder, 3.5 MB a second for each feed.
+window_seconds: 30
+
+# How many replays an origin keeps on disk, at 3.5 MB for each second. One more withdraws the oldest.
+max_replays: 200
+
+# The most that a link holds of segments, in memory.
+cache_mb: 80
+
 # The names of nodes that were lost or stolen. No other node connects with them. Give the replacement a new name.
 revoked: []
 

@@ -33,6 +33,7 @@ var layers = map[string]int{
 	"internal/phone":       pure,
 	"internal/link/ledger": pure,
 	"internal/link/queue":  pure,
+	"internal/cmaf":        pure,
 
 	"internal/controller": nodes,
 	"internal/link":       nodes,

@@ -22,6 +22,9 @@ func (v *Venue) Validate() error {
 	if v.BookPercent != 0 && (v.BookPercent < 50 || v.BookPercent > 100) {
 		m.add("book_percent", "is %d, want 50 to 100", v.BookPercent)
 	}
+	m.checkRange("window_seconds", v.WindowSeconds, 8, 600)
+	m.checkRange("max_replays", v.MaxReplays, 1, 10_000)
+	m.checkRange("cache_mb", v.CacheMB, 1, 1<<20)
 	return errors.Join(m...)
 }
 
@@ -29,6 +32,12 @@ type mistakes []error
 
 func (m *mistakes) add(key, format string, args ...any) {
 	*m = append(*m, fmt.Errorf("%s: %s", key, fmt.Sprintf(format, args...)))
+}
+
+func (m *mistakes) checkRange(key string, value, least, most int) {
+	if value < least || value > most {
+		m.add(key, "is %d, want %d to %d", value, least, most)
+	}
 }
 
 // maxKbps is 400 Gbit/s. It keeps every product of a rate and a time far from overflow.

@@ -31,6 +31,12 @@ type Venue struct {
 
 	// BookPercent is how much of each link's payload a plan may grant. The rest is for start-ups and rescues.
 	BookPercent int `yaml:"book_percent,omitempty"`
+	// WindowSeconds is how much of each live feed an origin holds in memory, and so the longest replay that can be cut.
+	WindowSeconds int `yaml:"window_seconds,omitempty"`
+	// MaxReplays is how many replays an origin keeps. One more withdraws the oldest.
+	MaxReplays int `yaml:"max_replays,omitempty"`
+	// CacheMB bounds the segments that a link holds in memory.
+	CacheMB int `yaml:"cache_mb,omitempty"`
 
 	// Revoked names nodes that were lost or stolen. No other node connects with them.
 	Revoked []string `yaml:"revoked,omitempty"`
@@ -42,9 +48,12 @@ type Venue struct {
 // Default is the value of every key that the file may leave out.
 func Default() *Venue {
 	return &Venue{
-		Name:        "Kestrel Hall",
-		Ladder:      plan.Ladder{800, 1400, 2400, 4000, 7000, 12000},
-		BookPercent: 98,
+		Name:          "Kestrel Hall",
+		Ladder:        plan.Ladder{800, 1400, 2400, 4000, 7000, 12000},
+		BookPercent:   98,
+		WindowSeconds: 30,
+		MaxReplays:    200,
+		CacheMB:       80,
 	}
 }
 
