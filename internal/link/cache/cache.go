@@ -1,0 +1,238 @@
+// Package cache is all that a link knows of origins and of other links' caches: what is published, and the segments
+// that its phones want or are about to.
+//
+// News comes from every origin directly, and the first to tell wins. Bytes come down a tree of links, so that the
+// origins' traffic does not grow with the venue. A segment is fetched once however many ask, and is checked against
+// its origin's signature whoever sent it.
+package cache
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/segment"
+	"github.com/kestrel-fabric/kestrel/internal/supply"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+)
+
+const (
+	tidyEvery = 250 * time.Millisecond
+	// maxGuesses bounds the fetches of segments that no origin has announced. A phone may hear of one from another
+	// link first, and may also make one up.
+	maxGuesses = 64
+)
+
+// Cache is safe for concurrent use.
+type Cache struct {
+	node      *node.Node
+	onPublish func(feed string)
+	life      context.Context // of all fetches and connections
+	end       context.CancelFunc
+	work      sync.WaitGroup
+	server    supply.Server
+	fetched   *prometheus.CounterVec
+	misses    prometheus.Counter
+
+	mu      sync.Mutex // guards the rest
+	store   *store
+	flights map[segment.Ref]*flight
+	guesses int
+	sources sources
+}
+
+// flight is a fetch under way.
+type flight struct {
+	done  chan struct{} // closed once whole and err are set
+	whole *segment.Whole
+	err   error
+}
+
+// New makes an empty cache. It calls onPublish, with no lock held, whenever a feed's listing has changed.
+func New(n *node.Node, onPublish func(feed string)) *Cache {
+	c := &Cache{node: n, onPublish: onPublish, store: newStore(n.Venue().Ladder), flights: map[segment.Ref]*flight{}}
+	c.store.maxBytes = n.Venue().CacheMB << 20
+	c.life, c.end = context.WithCancel(context.Background())
+	c.server.Get = func(ctx context.Context, ref segment.Ref) (*segment.Whole, error) { return c.get(ctx, ref, false) }
+
+	metrics := promauto.With(n.Metrics)
+	c.fetched = metrics.NewCounterVec(prometheus.CounterOpts{Name: "kestrel_cache_fetched_bytes_total",
+		Help: "Bytes of segments fetched, from an origin or from a link."}, []string{"from"})
+	c.misses = metrics.NewCounter(prometheus.CounterOpts{Name: "kestrel_cache_misses_total",
+		Help: "Segments that a phone asked for before their fetch had begun."})
+	metrics.NewCounterFunc(prometheus.CounterOpts{Name: "kestrel_cache_relayed_bytes_total", Help: "Bytes of segments sent to other links."},
+		func() float64 { return float64(c.server.SentBytes.Load()) })
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "kestrel_cache_bytes", Help: "Bytes of segments held."}, func() float64 {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		return float64(c.store.bytes)
+	})
+	return c
+}
+
+// Run follows the origins and serves other links until ctx ends. It may be called once.
+func (c *Cache) Run(ctx context.Context) error {
+	defer c.stop()
+	failed := make(chan error, 1)
+	if self, _ := c.node.Venue().Link(c.node.Name); self.Address != "" {
+		listener, err := supply.Listen(venue.ListenOn(self.Address), c.node.Keys.ServerTLS(trust.Link))
+		if err != nil {
+			return err
+		}
+		mux := http.NewServeMux()
+		mux.Handle("GET "+supply.URL, &c.server)
+		c.work.Go(func() { failed <- supply.Serve(c.life, listener, mux) })
+	}
+	tick := time.NewTicker(tidyEvery)
+	defer tick.Stop()
+	for {
+		c.tidy()
+		select {
+		case <-ctx.Done():
+			return nil
+		case err := <-failed:
+			return err
+		case <-tick.C:
+		}
+	}
+}
+
+func (c *Cache) stop() {
+	c.mu.Lock()
+	c.end() // under the lock, so that no fetch starts during the wait
+	c.mu.Unlock()
+	c.work.Wait()
+}
+
+func (c *Cache) tidy() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if v := c.node.Venue(); v != c.sources.venue {
+		c.store.maxBytes = v.CacheMB << 20
+		c.connect(v)
+	}
+	c.prefetch(c.store.tidy(time.Now()))
+}
+
+// Listing is what is published of a feed: a live feed's newest seqs, or all of a replay's so far. Its Kind is 0 if
+// there is no such feed. The entries' Sizes must not be changed.
+func (c *Cache) Listing(feed string) segment.Listing {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if f := c.store.feeds[feed]; f != nil {
+		return f.listing(time.Now())
+	}
+	return segment.Listing{Feed: feed}
+}
+
+// Feeds lists every feed: the live ones by name, and then the replays, the newest first.
+func (c *Cache) Feeds() []segment.Listing {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var listings []segment.Listing
+	for _, f := range c.store.sorted() {
+		listings = append(listings, f.listing(time.Now()))
+	}
+	return listings
+}
+
+// Describe returns what a player must know of a feed. It must not be changed.
+func (c *Cache) Describe(feed string) (segment.Description, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if f := c.store.feeds[feed]; f != nil {
+		return f.Description, true
+	}
+	return segment.Description{}, false
+}
+
+// Peek returns a segment that a phone wants, or nil if it is not here. It never waits.
+func (c *Cache) Peek(ref segment.Ref) *segment.Whole {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.peek(ref, true)
+}
+
+// peek needs the lock.
+func (c *Cache) peek(ref segment.Ref, forPhone bool) *segment.Whole {
+	now := time.Now()
+	if forPhone {
+		if next, ok := c.store.noteDemand(ref, now); ok {
+			c.prefetch([]segment.Ref{next})
+		}
+	}
+	return c.store.use(ref, forPhone, now)
+}
+
+// Get returns a segment that a phone wants, and fetches it if need be. The fetch outlives ctx.
+func (c *Cache) Get(ctx context.Context, ref segment.Ref) (*segment.Whole, error) {
+	return c.get(ctx, ref, true)
+}
+
+func (c *Cache) get(ctx context.Context, ref segment.Ref, forPhone bool) (*segment.Whole, error) {
+	c.mu.Lock()
+	if whole := c.peek(ref, forPhone); whole != nil {
+		c.mu.Unlock()
+		return whole, nil
+	}
+	if forPhone && c.flights[ref] == nil {
+		c.misses.Inc()
+	}
+	f := c.fetch(ref)
+	c.mu.Unlock()
+	if f == nil {
+		return nil, supply.ErrMissing
+	}
+	select {
+	case <-f.done:
+		return f.whole, f.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// prefetch needs the lock.
+func (c *Cache) prefetch(refs []segment.Ref) {
+	for _, ref := range refs {
+		if c.store.items[ref] == nil {
+			c.fetch(ref)
+		}
+	}
+}
+
+// fetch starts or joins a flight, and returns nil if there can be none. It needs the lock.
+func (c *Cache) fetch(ref segment.Ref) *flight {
+	if f := c.flights[ref]; f != nil {
+		return f
+	}
+	bytes, announced := c.store.size(ref)
+	if bytes == 0 || c.life.Err() != nil || !announced && c.guesses >= maxGuesses {
+		return nil
+	}
+	if !announced {
+		c.guesses++
+	}
+	f, peers := &flight{done: make(chan struct{})}, c.sources.of(ref)
+	c.flights[ref] = f
+	c.work.Go(func() {
+		defer close(f.done)
+		var from *supply.Peer
+		f.whole, from, f.err = supply.Fetch(c.life, ref, bytes, peers)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if delete(c.flights, ref); !announced {
+			c.guesses--
+		}
+		if f.err == nil {
+			c.fetched.WithLabelValues(c.sources.role(from)).Add(float64(len(f.whole.Bytes)))
+			c.store.add(f.whole, time.Now())
+		}
+	})
+	return f
+}

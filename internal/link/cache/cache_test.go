@@ -1,0 +1,165 @@
+package cache_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/drill/rig"
+	"github.com/kestrel-fabric/kestrel/internal/ingest"
+	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/origin"
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/segment"
+	"github.com/kestrel-fabric/kestrel/internal/supply"
+)
+
+var live = ingest.Feed{Name: "main", Title: "Main"}
+
+func waitListed(t testing.TB, l rig.Link, feed string, seq int) (found segment.Entry) {
+	t.Helper()
+	rig.Eventually(t, func() error {
+		for _, found = range l.Listing(feed).Entries {
+			if found.Seq == seq {
+				return nil
+			}
+		}
+		return fmt.Errorf("%s does not list %s/%d", l.Node.Name, feed, seq)
+	})
+	return found
+}
+
+func waitHeld(t testing.TB, l rig.Link, ref segment.Ref) {
+	t.Helper()
+	rig.Eventually(t, func() error {
+		if !l.Holds(ref) {
+			return fmt.Errorf("%s does not hold %v", l.Node.Name, ref)
+		}
+		return nil
+	})
+}
+
+func wantSegment(t testing.TB, r *rig.Rig, l rig.Link, ref segment.Ref) {
+	t.Helper()
+	whole, err := l.Get(t.Context(), ref)
+	if err != nil || !bytes.Equal(whole.Bytes, r.Rungs(ref.Seq, 0)[ref.Rung]) {
+		t.Errorf("%s did not get the bytes of %v: %v", l.Node.Name, ref, err)
+	}
+}
+
+func TestNewsIsPushedAndSegmentsAreFetchedOnce(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 1, nil)
+	r.StartOrigins()
+	news := make(chan string, 100)
+	l := r.StartLink(0, func(feed string) { news <- feed })
+	rig.Must(t, r.Client(node.EncoderFolder).Put(t.Context(), live, 7, r.Rungs(7, 0)))
+	for len(l.Listing(<-news).Entries) == 0 {
+	}
+	if d, _ := l.Describe("main"); d.Title != "Main" || d.Kind != segment.Live || len(l.Feeds()) != 1 {
+		t.Errorf("described as %+v, among %+v", d, l.Feeds())
+	}
+	waitHeld(t, l, segment.Ref{Feed: "main", Seq: 7, Rung: 0})
+	waitHeld(t, l, segment.Ref{Feed: "main", Seq: 7, Rung: 1})
+	top := segment.Ref{Feed: "main", Seq: 7, Rung: 2}
+	if l.Holds(top) {
+		t.Error("it fetched a rung that nobody wants")
+	}
+	var phones sync.WaitGroup
+	for range 50 {
+		phones.Go(func() { wantSegment(t, r, l, top) })
+	}
+	phones.Wait()
+	if got, want := rig.Metric(t, l.Node, "kestrel_cache_fetched_bytes_total", ""), len(bytes.Join(r.Rungs(7, 0), nil)); got != want {
+		t.Errorf("fetched %d bytes, want %d", got, want)
+	}
+	for _, ref := range []segment.Ref{{Feed: "main", Seq: 8}, {Feed: "other"}, {Feed: "main", Seq: 7, Rung: 3}} {
+		if _, err := l.Get(t.Context(), ref); !errors.Is(err, supply.ErrMissing) {
+			t.Errorf("%v: got %v", ref, err)
+		}
+	}
+}
+
+func TestAgeCountsFromPublishingNotFromHearing(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 2, nil)
+	r.Start("o0", origin.Run)
+	early := r.StartLink(0, nil)
+	encoder := r.Client(node.EncoderFolder, "o0")
+	rig.Must(t, encoder.Put(t.Context(), live, 0, r.Rungs(0, 0)))
+	published := time.Now()
+	waitListed(t, early, "main", 0)
+	time.Sleep(500 * time.Millisecond)
+
+	// The late link hears of it only from an origin that has itself copied it late.
+	r.Start("o1", origin.Run)
+	rig.Eventually(t, func() error {
+		if all, _ := r.Client(node.EncoderFolder, "o1").Feeds(t.Context()); len(all) == 0 || len(all[0].Seqs) == 0 {
+			return errors.New("o1 has not copied it")
+		}
+		return nil
+	})
+	r.Stop("o0")
+	late := r.StartLink(1, nil)
+	rig.Eventually(t, func() error {
+		least := time.Since(published) - 250*time.Millisecond
+		if age := waitListed(t, late, "main", 0).Age; age < least {
+			return fmt.Errorf("its age is %v, want at least %v", age, least)
+		}
+		return nil
+	})
+}
+
+// Each fault is met by the very next fetch, while the link still takes the node for healthy.
+func TestLosingAnOriginOrAParentLosesNoSegment(t *testing.T) {
+	t.Parallel()
+	for _, victim := range []string{"o0", "o1", "L1"} {
+		for fault, strike := range map[string]func(*rig.Rig){
+			"killed": func(r *rig.Rig) { r.Stop(victim) },
+			"frozen": func(r *rig.Rig) { r.Gates[victim].Shut() },
+		} {
+			t.Run(victim+" "+fault, func(t *testing.T) {
+				t.Parallel()
+				r := rig.New(t, 2, nil)
+				r.StartOrigins()
+				l, encoder := r.StartLink(0, nil), r.Client(node.EncoderFolder)
+				r.StartLink(1, nil)
+				rig.Eventually(t, l.Connected)
+				strike(r)
+				for seq := range 8 { // every stripe
+					rig.Must(t, encoder.Put(t.Context(), live, seq, r.Rungs(seq, 0)))
+					waitListed(t, l, "main", seq)
+					for rung := range plan.Rung(3) {
+						wantSegment(t, r, l, segment.Ref{Feed: "main", Seq: seq, Rung: rung})
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestAnOriginThatComesBackEmptyTakesNoFeedAway(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 1, nil)
+	r.StartOrigins()
+	l := r.StartLink(0, nil)
+	rig.Eventually(t, l.Connected)
+	rig.Must(t, r.Client(node.EncoderFolder).Put(t.Context(), ingest.Feed{Name: "goal", Length: 1}, 0, r.Rungs(0, 0)))
+	waitListed(t, l, "goal", 0)
+	r.Stop("o0")
+	r.Wipe("o0")
+	r.Start("o0", origin.Run)
+	rig.Eventually(t, l.Connected)
+	wantSegment(t, r, l, segment.Ref{Feed: "goal", Rung: 2})
+
+	rig.Must(t, r.Client(node.OperatorFolder).Withdraw(t.Context(), "goal"))
+	rig.Eventually(t, func() error {
+		if l.Listing("goal").Kind != 0 || l.Holds(segment.Ref{Feed: "goal", Rung: 2}) {
+			return errors.New("the link still has the withdrawn replay")
+		}
+		return nil
+	})
+}

@@ -1,0 +1,104 @@
+package cache
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/segment"
+)
+
+const (
+	// demandLife is how long a request counts as a sign that the same rung will be wanted again.
+	demandLife = plan.SegmentTime + 3*plan.Slot
+	// newReplay is how long a replay counts as one that the whole house may tap.
+	newReplay = time.Minute
+	// readyShare is the part of the cache that may be held ready: one in this many bytes.
+	readyShare = 3
+	// startRungs is how many of the lowest rungs are held ready where a viewing can start.
+	startRungs = 2
+)
+
+// demand is when phones last asked for each rung.
+type demand [plan.MaxRungs]time.Time
+
+func (d *demand) has(rung plan.Rung, now time.Time) bool { return now.Sub(d[rung]) < demandLife }
+
+// noteDemand remembers that a phone asked for a segment, and returns the one that it will want next, if that exists.
+func (s *store) noteDemand(ref segment.Ref, now time.Time) (next segment.Ref, ok bool) {
+	if _, announced := s.size(ref); !announced {
+		return next, false
+	}
+	s.feeds[ref.Feed].asked[ref.Rung] = now
+	next = segment.Ref{Feed: ref.Feed, Seq: ref.Seq + 1, Rung: ref.Rung}
+	_, ok = s.size(next)
+	return next, ok
+}
+
+// wantedNow lists what to fetch when a seq is announced: whatever is now to be held ready and, of a live feed's newest
+// seq, the rungs that its viewers on this link are playing.
+func (s *store) wantedNow(name string, seq int, now time.Time) []segment.Ref {
+	f := s.feeds[name]
+	if i, _ := f.search(seq); now.Sub(f.entries[i].Born) > demandLife {
+		return nil // old news, as on connecting: the next tidy sees to it
+	}
+	refs := s.chooseReady(now)
+	if f.Kind == segment.Live && seq == f.entries[len(f.entries)-1].Seq {
+		for rung := range plan.Rung(len(s.ladder)) {
+			if f.asked.has(rung, now) {
+				refs = append(refs, segment.Ref{Feed: name, Seq: seq, Rung: rung})
+			}
+		}
+	}
+	return refs
+}
+
+// chooseReady picks the segments that a tap would ask for first, the likeliest first, as many as fit their share.
+func (s *store) chooseReady(now time.Time) (refs []segment.Ref) {
+	s.ready = map[segment.Ref]bool{}
+	room := s.maxBytes / readyShare
+	hold := func(f *feed, seq int, rung plan.Rung) {
+		ref := segment.Ref{Feed: f.Feed, Seq: seq, Rung: rung}
+		if bytes, announced := s.size(ref); announced && bytes <= room && !s.ready[ref] {
+			refs, room, s.ready[ref] = append(refs, ref), room-bytes, true
+		}
+	}
+	var live, fresh, old []*feed
+	for _, f := range s.sorted() {
+		switch {
+		case len(f.entries) == 0:
+		case f.Kind == segment.Live:
+			live = append(live, f)
+		case now.Sub(f.entries[0].Born) < newReplay:
+			fresh = append(fresh, f)
+		default:
+			old = append(old, f)
+		}
+	}
+	for rung := range plan.Rung(startRungs) {
+		for _, f := range fresh {
+			hold(f, 0, rung)
+			hold(f, 1, rung)
+		}
+		for _, f := range live {
+			for _, a := range f.entries[max(0, len(f.entries)-2):] {
+				hold(f, a.Seq, rung)
+			}
+		}
+	}
+	// Those who tap a new replay bring their grants with them, so it starts at the rungs that are playing here.
+	for rung := plan.Rung(startRungs); rung <= s.ladder.Top() && len(fresh) > 0; rung++ {
+		if s.playing(rung, now) {
+			hold(fresh[0], 0, rung)
+		}
+	}
+	for _, f := range old[:min(len(old), 8)] {
+		hold(f, 0, 0)
+	}
+	return refs
+}
+
+// playing tells whether a phone has lately asked for a rung of any feed.
+func (s *store) playing(rung plan.Rung, now time.Time) bool {
+	return slices.ContainsFunc(s.sorted(), func(f *feed) bool { return f.asked.has(rung, now) })
+}

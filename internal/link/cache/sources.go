@@ -1,0 +1,135 @@
+package cache
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/segment"
+	"github.com/kestrel-fabric/kestrel/internal/supply"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+)
+
+// sources is the nodes that a link keeps connections to, so that a miss never waits for a handshake.
+type sources struct {
+	venue   *venue.Venue // that they were chosen from
+	origins []*supply.Peer
+	parents [stripes]*supply.Peer // nil where the stripe comes from the origins
+	running map[target]connection
+}
+
+type target struct {
+	role          trust.Role
+	name, address string
+}
+
+type connection struct {
+	peer *supply.Peer
+	stop context.CancelFunc
+}
+
+// of lists whom to ask for a segment, in order. Origins stand in for a parent that fails.
+func (s *sources) of(ref segment.Ref) (peers []*supply.Peer) {
+	stripe := stripeOf(ref)
+	if s.parents[stripe] != nil {
+		peers = append(peers, s.parents[stripe])
+	}
+	for i := range s.origins {
+		peers = append(peers, s.origins[(stripe+i)%len(s.origins)])
+	}
+	return peers
+}
+
+func (s *sources) role(peer *supply.Peer) string {
+	if slices.Contains(s.origins, peer) {
+		return string(trust.Origin)
+	}
+	return string(trust.Link)
+}
+
+// connect finds this link's place in a venue, and keeps the connections that it still needs. It needs the lock.
+func (c *Cache) connect(v *venue.Venue) {
+	old := c.sources.running
+	c.sources = sources{venue: v, running: map[target]connection{}}
+	keep := func(t target) *supply.Peer {
+		if _, ok := c.sources.running[t]; !ok {
+			if c.sources.running[t], ok = old[t]; !ok {
+				c.sources.running[t] = c.dial(t)
+			}
+			delete(old, t)
+		}
+		return c.sources.running[t].peer
+	}
+	for _, o := range v.Origins {
+		c.sources.origins = append(c.sources.origins, keep(target{trust.Origin, o.Name, o.Address}))
+	}
+	// A link with no address for other links stays out of the tree.
+	tree := slices.DeleteFunc(slices.Clone(v.Links), func(l venue.Link) bool { return l.Address == "" })
+	slices.SortFunc(tree, func(a, b venue.Link) int { return cmp.Compare(a.ID, b.ID) })
+	if place := slices.IndexFunc(tree, func(l venue.Link) bool { return l.Name == c.node.Name }); place >= 0 {
+		for stripe := range stripes {
+			if parent, ok := parentOf(place, len(tree), stripe); ok {
+				c.sources.parents[stripe] = keep(target{trust.Link, tree[parent].Name, tree[parent].Address})
+			}
+		}
+	}
+	for _, unused := range old {
+		unused.stop()
+	}
+}
+
+func (c *Cache) dial(t target) connection {
+	peer := &supply.Peer{Name: t.name, Address: t.address, TLS: c.node.Keys.ClientTLS(t.role), ManifestKeys: c.node.Keys.ManifestKeys}
+	if t.role == trust.Origin {
+		peer.Subscribe = func() supply.Subscriber { return &news{cache: c, origin: t.name, agreed: map[string]bool{}} }
+	}
+	ctx, stop := context.WithCancel(c.life)
+	c.work.Go(func() { peer.Run(ctx) })
+	return connection{peer, stop}
+}
+
+// news hears one connection to an origin.
+type news struct {
+	cache  *Cache
+	origin string
+	// agreed has every feed that the origin described, and whether as this link knows it.
+	agreed map[string]bool
+}
+
+func (n *news) Describe(d segment.Description) {
+	c := n.cache
+	c.mu.Lock()
+	changed, agreed := c.store.describe(d, n.origin)
+	c.mu.Unlock()
+	if n.agreed[d.Feed] = agreed; d.Withdrawn {
+		delete(n.agreed, d.Feed)
+	}
+	if changed {
+		c.onPublish(d.Feed)
+	}
+}
+
+func (n *news) Announce(a supply.Announcement) {
+	c := n.cache
+	c.mu.Lock()
+	fresh := n.agreed[a.Feed] && c.store.announce(a)
+	if fresh {
+		c.prefetch(c.store.wantedNow(a.Feed, a.Seq, time.Now()))
+	}
+	c.mu.Unlock()
+	if fresh {
+		c.onPublish(a.Feed)
+	}
+}
+
+func (n *news) CaughtUp() {
+	c := n.cache
+	c.mu.Lock()
+	gone := c.store.sweep(n.origin, n.agreed)
+	c.mu.Unlock()
+	for _, feed := range gone {
+		c.onPublish(feed)
+	}
+}
