@@ -1,0 +1,14 @@
+package main
+
+import (
+	"context"
+
+	"github.com/kestrel-fabric/kestrel/internal/link"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
+)
+
+func init() { command("link", "Nodes", "Run a link, which serves phones.", &linkCmd{}) }
+
+type linkCmd struct{ nodeFlags }
+
+func (c *linkCmd) Run(ctx context.Context) error { return c.run(ctx, trust.Link, link.Run) }

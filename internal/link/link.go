@@ -1,0 +1,236 @@
+// Package link is the edge node. It serves pieces to phones, passes their reports up and their grants down, and
+// holds the plan to its wire.
+//
+// One lock guards all of it, and nothing blocks while holding it: a write to a phone only ever hands bytes to the
+// kernel. The decisions are made in ledger (what may be sent), queue (to whom next) and meter (how fast).
+package link
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-fabric/kestrel/internal/link/cache"
+	"github.com/kestrel-fabric/kestrel/internal/link/ledger"
+	"github.com/kestrel-fabric/kestrel/internal/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/link/queue"
+	"github.com/kestrel-fabric/kestrel/internal/link/uplink"
+	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/record"
+	"github.com/kestrel-fabric/kestrel/internal/segment"
+)
+
+// drainTime is how long a link that has been told to stop goes on serving, so that phones and plan can leave it.
+const drainTime = 2 * time.Second
+
+// Options are for drills.
+type Options struct {
+	// Alter, if set, may change the bytes of every chunk before it is sent.
+	Alter func(chunk []byte)
+}
+
+// supply is where a link gets its segments.
+type supply interface {
+	Listing(feed string) segment.Listing
+	Peek(segment.Ref) *segment.Whole
+	Get(context.Context, segment.Ref) (*segment.Whole, error)
+}
+
+type link struct {
+	node    *node.Node
+	id      plan.LinkID
+	ladder  plan.Ladder
+	supply  supply
+	options Options
+	started time.Time // the zero of the link's clock
+
+	mu       sync.Mutex // guards everything below, and all sessions, viewers and requests
+	ledger   *ledger.Ledger
+	wire     *meter.Wire
+	queue    queue.Queue[*request]
+	load     queue.Load // as of the last survey
+	sessions map[*session]struct{}
+	viewers  map[plan.ViewerID]*viewer
+	inFlight []*session // those with video that is not yet acknowledged
+	drained  int        // bytes acknowledged since the wire's meter last heard
+	reports  map[plan.ViewerID]plan.Report
+	booking  booking
+	lastSlot ledger.Slot
+	// An operator drains a link for a while; stopping drains it for good.
+	draining, stopping bool
+
+	timer    *time.Timer // runs the pump
+	timerAt  time.Duration
+	choresAt time.Duration
+	frame    []byte // scratch
+}
+
+// Run runs a link until ctx ends and it has drained.
+func Run(ctx context.Context, n *node.Node) error { return RunWith(ctx, n, Options{}) }
+
+// RunWith is Run with options.
+func RunWith(ctx context.Context, n *node.Node, options Options) error {
+	l := newLink(n, options)
+	segments := cache.New(n, l.published)
+	l.supply = segments
+	n.ReadyWhen(l.ready)
+
+	running, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	group, running := errgroup.WithContext(running)
+	group.Go(func() error { return segments.Run(running) })
+	group.Go(func() error { return uplink.Run(running, n, l) })
+	group.Go(func() error { return l.serve(running) })
+	group.Go(func() error { l.run(running); return nil })
+	select {
+	case <-running.Done():
+	case <-ctx.Done():
+		l.drainForGood()
+		stop()
+	}
+	if err := group.Wait(); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}
+
+func newLink(n *node.Node, options Options) *link {
+	l := &link{
+		node: n, id: n.Keys.Identity().Link, ladder: n.Venue().Ladder, options: options, started: time.Now(),
+		sessions: map[*session]struct{}{}, viewers: map[plan.ViewerID]*viewer{}, reports: map[plan.ViewerID]plan.Report{},
+		load: queue.Load{Slack: queue.MostSlack}, timer: time.NewTimer(0),
+	}
+	l.wire = meter.NewWire(0, l.told())
+	l.ledger = ledger.New(l.id, 0, l.declarable())
+	return l
+}
+
+func (l *link) now() time.Duration { return time.Since(l.started) }
+
+// lock takes the lock, and returns the time with the ledger's slot brought up to it.
+func (l *link) lock() time.Duration {
+	l.mu.Lock()
+	now := l.now()
+	if slot, ended := l.ledger.Turn(now); ended {
+		l.endSlot(now, slot)
+	}
+	return now
+}
+
+func (l *link) told() plan.Kbps {
+	me, _ := l.node.Venue().Link(l.node.Name)
+	return me.Kbps
+}
+
+// declarable is the payload that fits the pace, with room for one burst in a slot.
+func (l *link) declarable() plan.Kbps { return l.wire.Pace() * 97 / 100 }
+
+func (l *link) endSlot(now time.Duration, slot ledger.Slot) {
+	l.lastSlot = slot
+	l.node.Records.Write(record.Slot{
+		T: record.Seconds(time.Now().Add(slot.End - now)), Link: l.node.Name,
+		Epoch: slot.Accepted.Epoch, Slot: slot.Accepted.Slot,
+		DeclaredKbps: slot.DeclaredKbps, GrantedKbps: slot.GrantedKbps, SentBytes: slot.SentBytes,
+	})
+	l.booking.endSlot()
+	for id, v := range l.viewers {
+		if len(v.sessions) == 0 && v.account.Rested(now) {
+			delete(l.viewers, id)
+		} else {
+			l.entitle(now, v) // its grant may have expired
+		}
+	}
+}
+
+func (l *link) ready() error {
+	now := l.lock()
+	defer l.mu.Unlock()
+	if id, _ := l.ledger.Accepted(); !l.ledger.Fresh(now) {
+		return fmt.Errorf("no fresh plan (the last was %v): serving the lowest rung", id)
+	}
+	return nil
+}
+
+// Batch implements uplink.Link.
+func (l *link) Batch() (plan.Status, []plan.Report) {
+	now := l.lock()
+	defer l.mu.Unlock()
+	reports := make([]plan.Report, 0, len(l.reports))
+	for _, r := range l.reports {
+		reports = append(reports, r)
+	}
+	clear(l.reports)
+	return l.status(now), reports
+}
+
+func (l *link) status(now time.Duration) plan.Status {
+	s := plan.Status{
+		Link: l.id, DeclaredKbps: l.ledger.Declared(), GrantedKbps: l.ledger.Granted(now),
+		SentKbps: plan.RateOf(l.lastSlot.SentBytes, plan.Slot), Phones: len(l.sessions), Draining: l.draining || l.stopping,
+	}
+	if s.Accepted, _ = l.ledger.Accepted(); !s.Draining {
+		s.BookableKbps = l.booking.bookable(l.wire.Carried(), l.node.Venue().BookPercent)
+	}
+	return s
+}
+
+// Fence implements uplink.Link.
+func (l *link) Fence(epoch plan.Epoch) {
+	l.lock()
+	defer l.mu.Unlock()
+	l.ledger.Fence(epoch)
+}
+
+// Accept implements uplink.Link.
+func (l *link) Accept(id plan.ID, born time.Time, grants []plan.Grant) error {
+	now := l.lock()
+	defer l.mu.Unlock()
+	if err := l.ledger.Accept(now, born.Sub(l.started), plan.Plan{ID: id, Grants: grants}); err != nil {
+		return err
+	}
+	for _, v := range l.viewers {
+		l.entitle(now, v)
+		for _, s := range v.sessions {
+			s.hurryGrant(now)
+		}
+	}
+	return nil
+}
+
+// Drain implements uplink.Link.
+func (l *link) Drain(on bool) {
+	l.lock()
+	defer l.mu.Unlock()
+	l.draining = on
+}
+
+func (l *link) drainForGood() {
+	now := l.lock()
+	l.stopping = true
+	for s := range l.sessions {
+		s.tickSoon(now)
+	}
+	phones := len(l.sessions)
+	l.mu.Unlock()
+	if phones > 0 {
+		time.Sleep(drainTime)
+	}
+}
+
+// published has the phones that watch a feed hear of its new segment.
+func (l *link) published(feed string) {
+	now := l.lock()
+	defer l.mu.Unlock()
+	for s := range l.sessions {
+		if s.feed == feed {
+			if s.unlisted = true; s.home(now) || s.listed < 0 {
+				s.tickSoon(now)
+			}
+		}
+	}
+}

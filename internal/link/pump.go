@@ -1,0 +1,188 @@
+package link
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/link/queue"
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/wire"
+)
+
+const (
+	// maxChunkBytes fills four TLS records, with room for the headers.
+	maxChunkBytes = 64<<10 - 256
+	// choresEvery is how often ticks and changed forecasts leave.
+	choresEvery = 20 * time.Millisecond
+	// leastSleep makes each run of the pump worth its wake-up.
+	leastSleep = 2 * time.Millisecond
+	// urgentWithin is the deadline under which a request has a fan waiting, or nearly so.
+	urgentWithin = 100 * time.Millisecond
+)
+
+// run drives the link by its timer until ctx ends.
+func (l *link) run(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			l.lock()
+			defer l.mu.Unlock()
+			for s := range l.sessions {
+				s.close()
+			}
+			return
+		case <-l.timer.C:
+		}
+		now := l.lock()
+		l.timerAt = 0
+		if now >= l.choresAt {
+			l.choresAt = now + choresEvery
+			l.chores(now)
+		}
+		l.pump(now)
+		l.mu.Unlock()
+	}
+}
+
+// pump sends video for as long as the wire's pace, the slot's budget and the paths' windows allow.
+func (l *link) pump(now time.Duration) {
+	l.observe(now)
+	wake := l.choresAt
+	for {
+		if l.ledger.Budget() <= 0 {
+			wake = min(wake, l.ledger.SlotEnd())
+			break
+		}
+		if !l.wire.Open(now) {
+			wake = min(wake, now+l.wire.OpensIn())
+			break
+		}
+		it := l.queue.Next(now, (*request).ready)
+		if it == nil {
+			break
+		}
+		l.send(now, it.Value)
+	}
+	for _, s := range l.inFlight {
+		if len(s.requests) > 0 {
+			wake = min(wake, s.path.NextPoll())
+		}
+	}
+	if wake = max(wake, now+leastSleep); l.timerAt == 0 || wake < l.timerAt {
+		l.timerAt = wake
+		l.timer.Reset(wake - l.now())
+	}
+}
+
+func (r *request) ready() bool { return r.whole != nil && r.session.path.Room() > 0 }
+
+// observe polls the paths that are due, and tells the wire's meter what it found.
+func (l *link) observe(now time.Duration) {
+	var flight meter.Flight
+	l.inFlight = slices.DeleteFunc(l.inFlight, func(s *session) bool {
+		if !s.closed && now >= s.path.NextPoll() {
+			s.poll(now)
+		}
+		if s.inFlight = !s.closed && (s.path.InFlight() > 0 || s.path.Room() == 0); s.inFlight {
+			flight.Add(&s.path)
+		}
+		return !s.inFlight
+	})
+	l.wire.Observe(now, l.drained, flight)
+	l.drained = 0
+	l.ledger.Declare(now, l.declarable())
+}
+
+// send writes one frame of a request's bytes.
+func (l *link) send(now time.Duration, r *request) {
+	s := r.session
+	most := min(s.path.Room(), l.ledger.Budget(), l.wire.MostBytes(), maxChunkBytes)
+	frame, bytes := l.frame[:0], 0
+	for r.pieces != 0 && bytes < most {
+		offset, run := r.take(most - bytes)
+		if frame = wire.Append(frame, &wire.Chunk{ID: r.id, Offset: offset, Bytes: run}); l.options.Alter != nil {
+			l.options.Alter(frame[len(frame)-len(run):])
+		}
+		bytes += len(run)
+	}
+	l.ledger.Spend(bytes)
+	l.queue.Sent(now, &r.item, bytes)
+	l.booking.realBytes += bytes
+	l.booking.nominalBytes += bytes * int(r.nominal()) / r.whole.Manifest.Bytes
+	if r.turn = now; r.pieces == 0 {
+		r.drop()
+	}
+	l.wire.Spend(s.write(now, frame))
+	s.watchFlight()
+}
+
+func (s *session) watchFlight() {
+	if !s.inFlight && !s.closed {
+		s.inFlight = true
+		s.link.inFlight = append(s.link.inFlight, s)
+	}
+}
+
+// chatter counts bytes on the wire that carry no video.
+func (l *link) chatter(cost int) {
+	l.wire.Spend(cost)
+	l.booking.chatterBytes += cost
+}
+
+// chores sends the ticks that are due, and tells phones whose turn has slipped.
+func (l *link) chores(now time.Duration) {
+	l.wire.Tell(l.told())
+	var slipped []*request
+	l.load = l.queue.Survey(now, l.wire.Pace().Payload(), func(it *queue.Item[*request], wait time.Duration) {
+		if it.Value.slipped(now, wait) {
+			slipped = append(slipped, it.Value)
+		}
+	})
+	for _, r := range slipped {
+		s := r.session
+		s.say(now, s.news(now, wire.Append(l.frame[:0], &wire.Queued{ID: r.id, Wait: r.turn - now})))
+	}
+	for s := range l.sessions {
+		if now >= s.tickAt {
+			s.say(now, s.news(now, l.frame[:0]))
+		}
+		if len(s.requests) > 0 && s.path.Room() == 0 { // as after a long listing
+			s.watchFlight()
+		}
+	}
+}
+
+// slipped tells whether the phone must hear of a later turn, and if so notes that turn. A request that waits looks
+// just like a dead link, so the phone hears when its turn passes, and ahead of that if its deadline is in danger.
+func (r *request) slipped(now, wait time.Duration) bool {
+	const grace, notable, danger = 100 * time.Millisecond, 200 * time.Millisecond, 500 * time.Millisecond
+	if r.session.path.Room() == 0 { // it waits for its own path, and the phone can see that
+		r.turn = max(r.turn, now)
+		return false
+	}
+	if r.whole == nil {
+		wait += now - r.asked
+	}
+	if now < r.turn+grace && (now+wait < r.turn+notable || now+wait < r.item.Due()-danger) {
+		return false
+	}
+	r.turn = now + wait
+	return true
+}
+
+// spare is the rate that one session can expect for an urgent request: what the other urgent ones leave, or an equal share.
+func (l *link) spare(now time.Duration, of *session) plan.Kbps {
+	pace, sharers := l.wire.Pace().Payload(), 1
+	left := pace
+	for _, it := range l.queue.Items() {
+		if it.Due() > now+urgentWithin {
+			break
+		}
+		if s := it.Value.session; s != of && it.Account.Within(now) {
+			left, sharers = left-s.path.Kbps(), sharers+1
+		}
+	}
+	return max(left, pace/plan.Kbps(sharers))
+}

@@ -1,0 +1,120 @@
+package link
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/gorilla/websocket"
+
+	"github.com/kestrel-fabric/kestrel/internal/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+	"github.com/kestrel-fabric/kestrel/internal/wire"
+)
+
+// helloWithin is how long a connection may take to show its ticket.
+const helloWithin = 10 * time.Second
+
+// serve accepts phones until ctx ends.
+func (l *link) serve(ctx context.Context) error {
+	me, _ := l.node.Venue().Link(l.node.Name)
+	// Ticks find dead phones sooner than TCP's keep-alives would.
+	listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(ctx, "tcp", venue.ListenOn(me.Public))
+	if err != nil {
+		return fmt.Errorf("listening for phones: %w", err)
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET "+wire.PathURL, l.servePath)
+	server := &http.Server{
+		Handler: mux, ReadHeaderTimeout: helloWithin, IdleTimeout: time.Minute, MaxHeaderBytes: 16 << 10,
+		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+	}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	config := l.node.Keys.PhoneTLS().Clone()
+	config.DynamicRecordSizingDisabled = true
+	if err := server.Serve(tls.NewListener(sockets{listener}, config)); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+var upgrader = websocket.Upgrader{
+	ReadBufferSize: 512, WriteBufferSize: 1024, HandshakeTimeout: helloWithin,
+	// A page from one link opens paths to the others. The ticket is in no cookie, so another site has none to ride on.
+	CheckOrigin: func(*http.Request) bool { return true },
+}
+
+func (l *link) servePath(w http.ResponseWriter, r *http.Request) {
+	ws, err := upgrader.Upgrade(w, r, nil)
+	if err != nil {
+		return // Upgrade has answered
+	}
+	go l.readPath(ws) // so that the HTTP server lets go of its buffers
+}
+
+func (l *link) readPath(ws *websocket.Conn) {
+	out := &path{ws: ws, socket: ws.NetConn().(*tls.Conn).NetConn().(*socket)}
+	defer out.Close()
+	ws.SetReadLimit(wire.MaxPhoneFrame)
+	id, stamp, err := l.greet(ws)
+	if err != nil {
+		reason := err.Error()
+		_ = ws.WriteControl(websocket.CloseMessage,
+			websocket.FormatCloseMessage(websocket.ClosePolicyViolation, reason[:min(len(reason), 120)]), time.Now().Add(time.Second))
+		return
+	}
+	out.socket.stopBlocking()
+	s := l.open(id, stamp, out)
+	defer s.end()
+	for {
+		_, frame, err := ws.ReadMessage()
+		if err != nil || s.receive(frame) != nil {
+			return
+		}
+	}
+}
+
+// greet reads a phone's Hello and checks its ticket.
+func (l *link) greet(ws *websocket.Conn) (id plan.ViewerID, stamp time.Duration, err error) {
+	_ = ws.SetReadDeadline(time.Now().Add(helloWithin))
+	_, frame, err := ws.ReadMessage()
+	if err != nil {
+		return 0, 0, err
+	}
+	var hello *wire.Hello
+	_ = wire.Each(frame, func(m wire.Message) error {
+		hello, _ = m.(*wire.Hello)
+		return io.EOF
+	})
+	if hello == nil || hello.Version != wire.Version {
+		return 0, 0, fmt.Errorf("this link speaks version %d", wire.Version)
+	}
+	if id, err = l.node.Keys.VerifyTicket(hello.Ticket, time.Now()); err != nil {
+		return 0, 0, err
+	}
+	return id, hello.Stamp, ws.SetReadDeadline(time.Time{})
+}
+
+// path is the outlet to a phone at the end of a WebSocket.
+type path struct {
+	ws     *websocket.Conn
+	socket *socket
+}
+
+func (p *path) Send(frame []byte) (int, error) {
+	if err := p.ws.WriteMessage(websocket.BinaryMessage, frame); err != nil {
+		return 0, err
+	}
+	return p.socket.flush()
+}
+
+func (p *path) Poll() (meter.Reading, error) { return p.socket.poll() }
+
+func (p *path) Close() { p.socket.abort() }

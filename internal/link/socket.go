@@ -1,0 +1,137 @@
+package link
+
+import (
+	"errors"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-fabric/kestrel/internal/link/meter"
+)
+
+// maxHeldBytes is the most that a socket holds because the kernel would not take it. It is more than a path's window.
+const maxHeldBytes = 2 << 20
+
+var errNotReading = errors.New("the phone is not reading")
+
+// sockets is a listener whose connections are sockets.
+type sockets struct{ net.Listener }
+
+func (l sockets) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	tcp := conn.(*net.TCPConn)
+	raw, err := tcp.SyscallConn()
+	return &socket{TCPConn: tcp, raw: raw}, err
+}
+
+// socket is a TCP connection under TLS that can stop blocking. Writes then gather until flush, which makes all the
+// records of a frame one system call, and which leaves with the socket whatever the kernel has no room for.
+type socket struct {
+	*net.TCPConn
+	raw syscall.RawConn
+
+	mu        sync.Mutex // guards what follows: the reader's goroutine writes too, to answer pings
+	gathering bool
+	held      *[]byte // nil when there is nothing
+	unflushed int     // of held, written since the last flush
+	written   uint64  // all that the kernel has taken
+}
+
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func (s *socket) stopBlocking() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.gathering = true
+}
+
+func (s *socket) Write(b []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.gathering {
+		n, err := s.TCPConn.Write(b)
+		s.written += uint64(n)
+		return n, err
+	}
+	if s.held == nil {
+		s.held = buffers.Get().(*[]byte)
+	}
+	if len(*s.held)+len(b) > maxHeldBytes {
+		return 0, errNotReading
+	}
+	*s.held = append(*s.held, b...)
+	s.unflushed += len(b)
+	return len(b), nil
+}
+
+// flush hands the kernel what it will take, and returns the bytes written since the last flush.
+func (s *socket) flush() (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	bytes := s.unflushed
+	s.unflushed = 0
+	return bytes, s.push()
+}
+
+func (s *socket) push() error {
+	if s.held == nil {
+		return nil
+	}
+	var n int
+	var failed error
+	if err := s.raw.Control(func(fd uintptr) {
+		n, failed = unix.SendmsgN(int(fd), *s.held, nil, nil, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)
+	}); err != nil {
+		return err
+	}
+	if errors.Is(failed, unix.EAGAIN) || errors.Is(failed, unix.EINTR) {
+		return nil
+	} else if failed != nil {
+		return failed
+	}
+	s.written += uint64(n)
+	if *s.held = (*s.held)[:copy(*s.held, (*s.held)[n:])]; len(*s.held) == 0 {
+		buffers.Put(s.held)
+		s.held = nil
+	}
+	return nil
+}
+
+func (s *socket) poll() (meter.Reading, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var info *unix.TCPInfo
+	failed := s.push()
+	if failed != nil {
+		return meter.Reading{}, failed
+	}
+	err := s.raw.Control(func(fd uintptr) { info, failed = unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO) })
+	if err = errors.Join(err, failed); err != nil {
+		return meter.Reading{}, err
+	}
+	r := meter.Reading{
+		Unacked: max(0, int(int64(s.written-info.Bytes_acked))),
+		RTT:     min(time.Duration(info.Min_rtt)*time.Microsecond, time.Second),
+		Choked:  info.Notsent_bytes > 0 && info.Snd_wnd < 2*min(info.Snd_mss, 1500),
+	}
+	if s.held != nil {
+		r.Unacked += len(*s.held)
+	}
+	return r, nil
+}
+
+// abort closes the connection. Video still in the kernel is dropped, as it would take wire time that no budget covers.
+func (s *socket) abort() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.gathering {
+		_ = s.SetLinger(0)
+	}
+	_ = s.Close()
+}
