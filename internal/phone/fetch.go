@@ -35,8 +35,10 @@ type lane struct {
 	pieces   segment.Pieces // arrived or not
 	asked    segment.Pieces // what the link was last told of them
 	manifest bool           // it has been asked for the manifest
-	// turn is when its next bytes are expected.
-	turn    time.Duration
+	// turn is when its next bytes are expected. It falls behind the clock while they come slower than they should.
+	turn time.Duration
+	// doubt is how much later than planned it is taken to be done. It outlasts the pieces that it was about.
+	doubt   time.Duration
 	refused time.Duration // until when it is not asked again
 }
 
@@ -189,7 +191,7 @@ func (p *Phone) arrived(from *path, m *wire.Chunk) {
 		p.shun(l)
 	} else if l != nil {
 		if taken = p.fetch.joiner.Write(m.Offset, m.Bytes, l.pieces); taken > 0 {
-			l.turn = p.now
+			l.turn = min(p.now, l.turn+from.speed().Time(taken))
 		}
 		p.check()
 	}

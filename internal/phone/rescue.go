@@ -99,10 +99,10 @@ func (p *Phone) forecasts() []forecast {
 		ready := p.now + l.path.rtt + l.path.wait(p.viewing.due-p.now)
 		if open {
 			overdue := p.now - l.turn - l.path.rtt - chunkGap - l.path.speed().Time(chunkBytes)
-			ready = max(p.now, l.turn) + 2*max(0, overdue)
+			ready, l.doubt = max(p.now, l.turn), 2*max(0, overdue)
 			p.wakeAt(l.path.expected + patience)
 		}
-		c := forecast{lane: l, ready: ready}
+		c := forecast{lane: l, ready: ready + l.doubt}
 		p.assign(&c, missing)
 		lanes = append(lanes, c)
 	}

@@ -52,7 +52,7 @@ func (v *viewing) ended() bool { return v.kind == segment.Replay && v.next >= v.
 
 // list merges what one link knows of the feed into what the others have said.
 func (v *viewing) list(now time.Duration, l segment.Listing, rungs int) {
-	if l.Kind == 0 || l.Feed != v.feed {
+	if l.Kind == 0 || l.Feed != v.feed || v.feed == "" {
 		return
 	}
 	v.kind, v.length = l.Kind, l.Length
