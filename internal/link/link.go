@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -75,6 +76,7 @@ func Run(ctx context.Context, n *node.Node) error { return RunWith(ctx, n, Optio
 
 // RunWith is Run with options.
 func RunWith(ctx context.Context, n *node.Node, options Options) error {
+	debug.SetGCPercent(30) // the heap is mostly segments, which are large and cost nothing to scan
 	l := newLink(n, options)
 	segments := cache.New(n, l.published)
 	l.supply = segments
