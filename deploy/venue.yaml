@@ -54,6 +54,15 @@ cache_mb: 80
 # The names of nodes that were lost or stolen. No other node connects with them. Give the replacement a new name.
 revoked: []
 
+# An existing etcd cluster to use instead of the one that the controllers embed. Give Kestrel a cluster of its own:
+# the leader compacts its history every few seconds. A change needs a restart of the controllers.
+etcd:
+  endpoints: [] # such as https://etcd-1.hall.example:2379; none means the embedded store
+  prefix: /kestrel/
+  ca: "" # PEM files on the controllers' machines, for TLS and for a client certificate
+  cert: ""
+  key: ""
+
 # Serves Go's profiles under /debug/pprof/ on every `ops` port. A reload applies a change.
 profiling: false
 

@@ -35,6 +35,11 @@ var layers = map[string]int{
 	"internal/link/queue":  pure,
 	"internal/cmaf":        pure,
 
+	"internal/controller/intake":       pure,
+	"internal/controller/leadership":   pure,
+	"internal/controller/store/delta":  pure,
+	"internal/controller/store/muster": pure,
+
 	"internal/controller": nodes,
 	"internal/link":       nodes,
 	"internal/origin":     nodes,

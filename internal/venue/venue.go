@@ -41,6 +41,9 @@ type Venue struct {
 	// Revoked names nodes that were lost or stolen. No other node connects with them.
 	Revoked []string `yaml:"revoked,omitempty"`
 	Demo    Demo     `yaml:"demo,omitempty"`
+	// Etcd, if it has endpoints, is the controllers' store instead of the one that they embed.
+	Etcd Etcd `yaml:"etcd,omitempty"`
+
 	// Profiling serves Go's profiles under /debug/pprof/ on every Ops endpoint.
 	Profiling bool `yaml:"profiling,omitempty"`
 }
@@ -50,6 +53,7 @@ func Default() *Venue {
 	return &Venue{
 		Name:          "Kestrel Hall",
 		Ladder:        plan.Ladder{800, 1400, 2400, 4000, 7000, 12000},
+		Etcd:          Etcd{Prefix: "/kestrel/"},
 		BookPercent:   98,
 		WindowSeconds: 30,
 		MaxReplays:    200,
@@ -71,6 +75,16 @@ type Controller struct {
 	Peer    string `yaml:"peer,omitempty"`    // the other replicas dial it
 	Console string `yaml:"console,omitempty"` // operators dial it; empty is off
 	Ops     string `yaml:"ops,omitempty"`
+}
+
+// Etcd is an existing etcd cluster.
+type Etcd struct {
+	Endpoints []string `yaml:"endpoints,omitempty,flow"` // URLs
+	Prefix    string   `yaml:"prefix,omitempty"`         // of every key
+	// CA, Cert and Key are paths of PEM files on the controllers' machines.
+	CA   string `yaml:"ca,omitempty"`
+	Cert string `yaml:"cert,omitempty"`
+	Key  string `yaml:"key,omitempty"`
 }
 
 // Origin is one holder of all segments.

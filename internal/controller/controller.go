@@ -1,0 +1,137 @@
+// Package controller is the replicated controller: it takes in the links' batches, and while it leads it solves a plan
+// every slot, commits it, and only then sends each link its part.
+//
+// The decisions are in pure packages: leadership (when to claim, solve, commit and send), intake (what the links have
+// said) and store/muster (how a replica comes back). This package gives them sockets, a clock and the store.
+package controller
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-fabric/kestrel/internal/controller/intake"
+	"github.com/kestrel-fabric/kestrel/internal/controller/peer"
+	"github.com/kestrel-fabric/kestrel/internal/controller/store"
+	"github.com/kestrel-fabric/kestrel/internal/controller/store/muster"
+	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+)
+
+// Controller is one replica.
+type Controller struct {
+	node    *node.Node
+	peers   *peer.Peers
+	store   *store.Store
+	metrics metrics
+	started time.Time // the zero of the controller's monotonic clock
+
+	mu       sync.Mutex // guards the rest
+	intake   intake.Intake
+	sessions map[plan.LinkID]*session // the connections that are open
+	names    map[plan.LinkID]string   // from the certificates of all links that ever connected
+	leading  bool
+	slot     Slot      // the last that this controller led
+	plan     plan.Plan // the newest that it made or read
+	others   []Replica // what the other controllers last said of themselves
+}
+
+// Run runs a controller until ctx ends.
+func Run(ctx context.Context, n *node.Node) error {
+	c, err := New(n)
+	if err != nil {
+		return err
+	}
+	return c.Run(ctx)
+}
+
+// New makes a controller that does nothing until Run.
+func New(n *node.Node) (*Controller, error) {
+	c := &Controller{
+		node: n, peers: peer.New(n), metrics: newMetrics(n.Metrics), started: time.Now(),
+		sessions: map[plan.LinkID]*session{}, names: map[plan.LinkID]string{},
+	}
+	peer.Handle(c.peers, replicaPath, func(context.Context, string) (Replica, error) { return c.replica(), nil })
+	n.ReadyWhen(c.waiting)
+	if etcd := n.Venue().Etcd; len(etcd.Endpoints) > 0 {
+		var err error
+		c.store, err = store.External(etcd)
+		return c, err
+	}
+	for i, other := range n.Venue().Controllers {
+		if other.Peer == "" {
+			return nil, fmt.Errorf("controllers[%d].peer: is empty, but the embedded store needs it", i)
+		}
+	}
+	c.store = store.Embedded(n.DataDir, c.peers, c.witness)
+	return c, nil
+}
+
+// Run returns when ctx has ended and the controller has handed over, or when a part of it cannot start.
+func (c *Controller) Run(ctx context.Context) error {
+	// The hand-over needs the store, and the store needs the peer port, so each outlives the one before.
+	lasting, stopPeers := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopPeers()
+	storing, stopStore := context.WithCancel(lasting)
+	defer stopStore()
+	parts, ctx := errgroup.WithContext(ctx)
+	parts.Go(func() error { return c.peers.Serve(lasting) })
+	parts.Go(func() error { defer stopPeers(); return c.store.Run(storing) })
+	parts.Go(func() error { defer stopStore(); c.lead(ctx); return nil })
+	parts.Go(func() error { return c.serveLinks(ctx) })
+	parts.Go(func() error { c.store.Compact(ctx, c.isLeading); return nil })
+	parts.Go(func() error { c.keepHouse(ctx); return nil })
+	return parts.Wait()
+}
+
+func (c *Controller) now() time.Duration { return time.Since(c.started) }
+
+func (c *Controller) isLeading() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.leading
+}
+
+// waiting is nil while this controller could lead, given links.
+func (c *Controller) waiting() error {
+	_, err := c.store.State()
+	return err
+}
+
+// witness is the links' word on which plans have been acknowledged.
+func (c *Controller) witness() muster.Witness {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	links := c.intake.Links()
+	w := muster.Witness{Heard: len(links), Listed: len(c.node.Venue().Links), Patient: c.now() > 2*plan.Slot}
+	for _, l := range links {
+		if w.Accepted.Before(l.Accepted) {
+			w.Accepted = l.Accepted
+		}
+	}
+	return w
+}
+
+// keepHouse does what a standby needs done too, once a second.
+func (c *Controller) keepHouse(ctx context.Context) {
+	for sleep(ctx, time.Second) {
+		others := peer.AskAll[Replica](ctx, c.peers, replicaPath, time.Second)
+		c.mu.Lock()
+		if c.others = others; !c.leading {
+			c.intake.Sweep(c.now())
+		}
+		c.mu.Unlock()
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}

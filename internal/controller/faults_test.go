@@ -1,0 +1,165 @@
+package controller_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/controller/store"
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+)
+
+func smallHall(t *testing.T, controllers int) *hall {
+	t.Parallel()
+	return newHall(t, controllers, 3, 30)
+}
+
+// wantNoPlans fails if any link accepts a plan in the next while. It cannot fail for slowness.
+func (h *hall) wantNoPlans(while time.Duration) {
+	h.t.Helper()
+	since := time.Now()
+	time.Sleep(while)
+	for _, l := range h.links {
+		if s := l.state(); s.born.After(since) {
+			h.t.Fatalf("link %d accepted plan %v", l.id, s.table.ID)
+		}
+	}
+}
+
+func TestAnotherLeadsWhenTheLeaderIsKilledPausedOrStopped(t *testing.T) {
+	h := smallHall(t, 3).open()
+	wantFullPlans := func() {
+		t.Helper()
+		h.awaitPlans()
+		if got := len(h.links[0].state().table.Grants); got < len(h.crowd.seats[0]) {
+			t.Errorf("link 0 has %d grants, fewer than its own seats", got)
+		}
+	}
+
+	killed := h.leader()
+	h.kill(killed)
+	wantFullPlans()
+	h.start(killed)
+	h.awaitReady(killed)
+
+	paused := h.leader()
+	h.signal(syscall.SIGSTOP, paused)
+	h.await("another leads", func() bool { return h.leader() != paused })
+	wantFullPlans()
+	h.signal(syscall.SIGCONT, paused)
+	wantFullPlans()
+
+	stopped := h.leader()
+	h.signal(syscall.SIGTERM, stopped)
+	h.must(h.reap(stopped))
+	wantFullPlans()
+}
+
+func TestFiveSurviveLosingTwoWithTheirDisks(t *testing.T) {
+	h := smallHall(t, 5).open()
+	lost := []string{h.leader(), h.names(h.leader())[0]}
+	h.kill(lost...)
+	h.awaitPlans()
+	h.wipe(lost...)
+	h.start(lost...)
+	h.awaitReady(lost...)
+
+	h.kill(h.names(lost...)[:2]...) // now the two that rejoined must be voters
+	h.awaitPlans()
+}
+
+// The worst order: the only good copy is down, the third replica is behind, and the bad disk starts first.
+func TestABadDiskNeverOutvotesThePlans(t *testing.T) {
+	for _, disk := range []string{"empty", "founding mark", "old"} {
+		t.Run(disk, func(t *testing.T) {
+			h := smallHall(t, 3)
+			const good, behind, bad = "c1", "c2", "c0"
+			spoil := func() { h.wipe(bad) }
+			if disk == "founding mark" {
+				spoil = h.copyDisk(bad)
+			}
+			if h.open(); disk == "old" {
+				spoil = h.copyDisk(bad)
+			}
+			h.kill(behind)
+			h.awaitPlans()
+			h.awaitPlans()
+			h.kill(good, bad)
+			spoil()
+
+			h.start(bad, behind)
+			h.awaitWaiting(bad, "no answer from "+good)
+			h.awaitWaiting(behind, "a link has accepted plan")
+			h.wantNoPlans(2 * time.Second)
+
+			h.start(good)
+			h.awaitReady(h.names()...)
+			h.awaitPlans()
+		})
+	}
+}
+
+func TestKeptDisksResumeTogetherOrAsAMajority(t *testing.T) {
+	h := smallHall(t, 3).open()
+	h.kill(h.names()...)
+	h.open()
+
+	away := h.names(h.leader())[0]
+	h.kill(h.names()...)
+	h.start(h.names(away)...)
+	h.awaitPlans()
+}
+
+func TestFoundingAgainStartsAboveTheLinks(t *testing.T) {
+	h := smallHall(t, 3)
+	var restore []func()
+	for _, name := range h.names() {
+		restore = append(restore, h.copyDisk(name))
+	}
+	h.open()
+	if store.FoundAgain(h.dataDir("c0")) == nil {
+		t.Fatal("marked a controller that is running")
+	}
+	h.kill(h.names()...)
+	lost := h.links[0].state().table.ID
+	h.must(os.RemoveAll(filepath.Join(h.dir, "records"))) // promise 3 ends with the last store
+
+	for _, restore := range restore {
+		restore()
+	}
+	h.start(h.names()...)
+	h.awaitWaiting("c0", "kestrel found")
+	h.kill(h.names()...)
+
+	for _, name := range h.names() {
+		h.must(store.FoundAgain(h.dataDir(name)))
+	}
+	h.open()
+	if got := h.links[0].state().table.ID; got.Epoch <= lost.Epoch {
+		t.Errorf("the new cluster plans %v, and the old one had reached %v", got, lost)
+	}
+}
+
+func TestALinkLearnsTheEpochOnlyFromAMajority(t *testing.T) {
+	h := smallHall(t, 3).open()
+	h.links[0].stop()
+	h.await("the plan leaves the dead link", func() bool {
+		return !slices.ContainsFunc(h.links[2].state().table.Grants, func(g plan.Grant) bool { return g.On(0) > 0 })
+	})
+
+	others := h.names(h.leader())
+	h.signal(syscall.SIGSTOP, others...)
+	for _, name := range others { // a signal takes a moment to stop every thread
+		h.await(name+" has stopped", func() bool { status, _ := h.get(name, "/readyz"); return status == 0 })
+	}
+	h.links[0] = startLink(t, filepath.Join(h.dir, "L0"), h.crowd)
+	h.wantNoPlans(time.Second)
+	if fence := h.links[0].state().fence; fence != 0 {
+		t.Fatalf("one replica of three fenced the link at %d", fence)
+	}
+	h.signal(syscall.SIGCONT, others...)
+	h.awaitPlans()
+}

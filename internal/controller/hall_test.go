@@ -1,0 +1,262 @@
+package controller_test
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/controller"
+	"github.com/kestrel-fabric/kestrel/internal/drill/rig"
+	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/record"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+)
+
+// patience is how long anything that must happen may take on a slow machine.
+const patience = 60 * time.Second
+
+// TestMain lets this binary stand in for `kestrel controller`, so that faults are real signals to real processes.
+func TestMain(m *testing.M) {
+	if len(os.Args) != 4 || os.Args[1] != "controller" {
+		slog.SetDefault(slog.New(slog.DiscardHandler))
+		os.Exit(m.Run())
+	}
+	ctx, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+	slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, nil)))
+	n, err := node.Open(os.Args[2], os.Args[3])
+	if err == nil {
+		err = n.Run(ctx, controller.Run)
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+// hall is real controllers, each a process, and synthetic links in this one.
+type hall struct {
+	t         testing.TB
+	dir       string
+	venue     *venue.Venue
+	processes map[string]*exec.Cmd
+	links     []*syntheticLink
+	crowd     *crowd
+}
+
+// newHall starts the links, but no controller. When the test ends it holds the records against promise 3.
+func newHall(t testing.TB, controllers, links, viewers int, edits ...func(*venue.Venue)) *hall {
+	h := &hall{t: t, dir: t.TempDir(), venue: venue.Default(), processes: map[string]*exec.Cmd{}, crowd: newCrowd(links, viewers)}
+	h.venue.Origins = []venue.Origin{{Name: "o0", Address: "unused:1"}}
+	for i := range controllers {
+		h.venue.Controllers = append(h.venue.Controllers,
+			venue.Controller{Name: fmt.Sprint("c", i), Address: rig.FreeAddress(t), Peer: rig.FreeAddress(t), Ops: rig.FreeAddress(t)})
+	}
+	for i := range links {
+		h.venue.Links = append(h.venue.Links, venue.Link{Name: fmt.Sprint("L", i), ID: plan.LinkID(i), Kbps: linkKbps, Public: fmt.Sprint("unused:", 2+i)})
+	}
+	for _, edit := range edits {
+		edit(h.venue)
+	}
+	if _, err := node.Init(h.venue, h.dir); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(h.close)
+	for _, l := range h.venue.Links {
+		h.links = append(h.links, startLink(t, filepath.Join(h.dir, l.Name), h.crowd))
+	}
+	return h
+}
+
+func (h *hall) close() {
+	for name := range h.processes {
+		h.kill(name)
+	}
+	h.checkDurability()
+	for _, name := range h.names() {
+		log, _ := os.ReadFile(h.logFile(name))
+		if bytes.Contains(log, []byte("DATA RACE")) || bytes.Contains(log, []byte("panic")) {
+			h.t.Errorf("%s raced or panicked", name)
+		}
+		if h.t.Failed() {
+			h.t.Logf("%s's log:\n%s", name, log[max(len(log)-8000, 0):])
+		}
+	}
+}
+
+func (h *hall) must(err error) {
+	h.t.Helper()
+	if err != nil {
+		h.t.Fatal(err)
+	}
+}
+
+// names lists the controllers but for the given ones.
+func (h *hall) names(but ...string) (names []string) {
+	for _, c := range h.venue.Controllers {
+		if !slices.Contains(but, c.Name) {
+			names = append(names, c.Name)
+		}
+	}
+	return names
+}
+
+func (h *hall) logFile(name string) string { return filepath.Join(h.dir, name+".log") }
+func (h *hall) dataDir(name string) string { return filepath.Join(h.dir, name, node.DataFolder) }
+
+func (h *hall) start(names ...string) {
+	for _, name := range names {
+		h.spawn(name, os.Args[0], "controller", filepath.Join(h.dir, name), filepath.Join(h.dir, "records"))
+	}
+}
+
+func (h *hall) spawn(name, program string, args ...string) {
+	log, err := os.OpenFile(h.logFile(name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	h.must(err)
+	defer log.Close()
+	cmd := exec.Command(program, args...)
+	cmd.Stderr, cmd.SysProcAttr = log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	h.must(cmd.Start())
+	h.processes[name] = cmd
+}
+
+// open starts every controller, and waits until all have caught up and plans flow.
+func (h *hall) open() *hall {
+	h.start(h.names()...)
+	h.awaitReady(h.names()...)
+	h.awaitPlans()
+	return h
+}
+
+func (h *hall) signal(s syscall.Signal, names ...string) {
+	for _, name := range names {
+		h.must(h.processes[name].Process.Signal(s))
+	}
+}
+
+func (h *hall) kill(names ...string) {
+	h.signal(syscall.SIGKILL, names...)
+	for _, name := range names {
+		_ = h.reap(name)
+	}
+}
+
+func (h *hall) reap(name string) error {
+	defer delete(h.processes, name)
+	return h.processes[name].Wait()
+}
+
+func (h *hall) wipe(names ...string) {
+	for _, name := range names {
+		h.must(os.RemoveAll(h.dataDir(name)))
+	}
+}
+
+// copyDisk copies a controller's disk as it is now, and returns a function that puts the copy back.
+func (h *hall) copyDisk(name string) (restore func()) {
+	if h.processes[name] != nil {
+		h.kill(name)
+		defer h.awaitReady(name)
+		defer h.start(name)
+	}
+	copied := h.t.TempDir()
+	h.must(os.CopyFS(copied, os.DirFS(h.dataDir(name))))
+	return func() {
+		h.wipe(name)
+		h.must(os.CopyFS(h.dataDir(name), os.DirFS(copied)))
+	}
+}
+
+func (h *hall) await(what string, holds func() bool) {
+	h.t.Helper()
+	for began := time.Now(); !holds(); time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > patience {
+			h.t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+func (h *hall) get(name, path string) (status int, body string) {
+	c, _ := h.venue.Controller(name)
+	response, err := (&http.Client{Timeout: 2 * time.Second}).Get("http://" + c.Ops + path)
+	if err != nil {
+		return 0, ""
+	}
+	defer response.Body.Close()
+	text, _ := io.ReadAll(response.Body)
+	return response.StatusCode, string(text)
+}
+
+func (h *hall) awaitReady(names ...string) {
+	h.t.Helper()
+	for _, name := range names {
+		h.await(name+" is ready", func() bool { status, _ := h.get(name, "/readyz"); return status == http.StatusOK })
+	}
+}
+
+// awaitWaiting returns once a controller gives this reason for not being ready.
+func (h *hall) awaitWaiting(name, why string) {
+	h.t.Helper()
+	h.await(fmt.Sprintf("%s says %q", name, why), func() bool { _, body := h.get(name, "/readyz"); return strings.Contains(body, why) })
+}
+
+// awaitPlans returns once every link that is running has accepted a plan that was solved after the call.
+func (h *hall) awaitPlans() {
+	h.t.Helper()
+	since := time.Now()
+	h.await("plans flow", func() bool {
+		return !slices.ContainsFunc(h.links, func(l *syntheticLink) bool { return !l.state().born.After(since) && !l.state().stopped })
+	})
+}
+
+// records reads every line of one kind.
+func records[L record.Line](h *hall) (lines []L) {
+	files, _ := filepath.Glob(filepath.Join(h.dir, "records", "*.jsonl"))
+	for _, file := range files {
+		text, err := os.ReadFile(file)
+		h.must(err)
+		for raw := range bytes.Lines(text) {
+			var line L
+			if bytes.HasPrefix(raw, fmt.Appendf(nil, `{"ev":%q`, line.Ev())) && json.Unmarshal(raw, &line) == nil {
+				lines = append(lines, line)
+			}
+		}
+	}
+	return lines
+}
+
+func (h *hall) newestTakeover() record.Takeover {
+	return slices.MaxFunc(records[record.Takeover](h), func(a, b record.Takeover) int { return cmp.Compare(a.Epoch, b.Epoch) })
+}
+
+func (h *hall) leader() string { return h.newestTakeover().Node }
+
+func (h *hall) checkDurability() {
+	plans, leaders := records[record.Plan](h), map[plan.Epoch]string{}
+	for _, takeover := range records[record.Takeover](h) {
+		if leaders[takeover.Epoch] != "" {
+			h.t.Errorf("epoch %d has two leaders", takeover.Epoch)
+		}
+		leaders[takeover.Epoch] = takeover.Node
+		found := plan.ID{Epoch: takeover.FromEpoch, Slot: takeover.FromSlot}
+		for _, p := range plans {
+			if id := (plan.ID{Epoch: p.Epoch, Slot: p.Slot}); id.Epoch < takeover.Epoch && found.Before(id) || id == found && p.Digest != takeover.FromDigest {
+				h.t.Errorf("epoch %d found plan %v, but %v was acknowledged", takeover.Epoch, found, id)
+			}
+		}
+	}
+}

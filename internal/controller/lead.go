@@ -1,0 +1,195 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/controller/leadership"
+	"github.com/kestrel-fabric/kestrel/internal/controller/store"
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/record"
+	"github.com/kestrel-fabric/kestrel/internal/solver"
+)
+
+const (
+	tickEvery = 10 * time.Millisecond
+	// searchTime is when the solver stops looking for better, and settles for a plan that fits.
+	searchTime = 150 * time.Millisecond
+	// wholeEvery is how often a whole plan is written to the records.
+	wholeEvery = 10
+)
+
+// leader carries out the steps of the leadership machine, one at a time.
+type leader struct {
+	*Controller
+	machine *leadership.Machine
+
+	// These are set by a claim, and last as long as its epoch.
+	reign  *store.Reign
+	solver *solver.Solver
+
+	draft     draft
+	counted   int // the intake's count of reports at the last plan
+	sent      int // plans, in this life
+	recording sync.WaitGroup
+}
+
+// draft is the plan under way.
+type draft struct {
+	plan    plan.Plan
+	parts   func() parts // ready by the time that the commit is
+	taken   int
+	receipt store.Receipt
+	// solved and committed are on the controller's clock.
+	solved, committed time.Duration
+}
+
+func (c *Controller) lead(ctx context.Context) {
+	l := &leader{Controller: c, machine: leadership.New(c.node.Name, c.now())}
+	defer l.recording.Wait()
+	// A step that has begun is finished, so that a leader that is told to stop leaves no commit in doubt.
+	finishing := context.WithoutCancel(ctx)
+	for sleep(ctx, l.pause()) {
+		view := l.view()
+		for step := l.machine.Tick(c.now(), view); step.Action != leadership.Wait; {
+			step = l.do(finishing, step)
+		}
+		l.noteLeading()
+	}
+	if mine, leading := l.machine.Leading(); leading {
+		ctx, cancel := context.WithTimeout(finishing, leadership.CallTime)
+		defer cancel()
+		slog.Info("handing over", "epoch", mine.Epoch, "error", c.store.Resign(ctx, mine))
+	}
+}
+
+func (l *leader) pause() time.Duration {
+	if untilDue := l.machine.Due() - l.now(); untilDue > -time.Millisecond {
+		return min(untilDue, tickEvery)
+	}
+	return tickEvery
+}
+
+func (l *leader) view() leadership.View {
+	state, err := l.store.State()
+	v := leadership.View{StoreReady: err == nil, Head: state.Head, WonTerm: l.store.WonTerm()}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	v.Links = l.intake.Summary(l.now(), len(l.node.Venue().Links))
+	return v
+}
+
+func (l *leader) noteLeading() {
+	mine, leading := l.machine.Leading()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.leading && !leading {
+		slog.Info("no longer leading", "epoch", mine.Epoch)
+		l.reign, l.solver, l.draft = nil, nil, draft{}
+	}
+	l.leading = leading
+	l.metrics.setLeading(leading)
+}
+
+func (l *leader) do(ctx context.Context, step leadership.Step) (next leadership.Step) {
+	ctx, cancel := context.WithTimeout(ctx, leadership.CallTime)
+	defer cancel()
+	switch step.Action {
+	case leadership.Claim:
+		err := l.claim(ctx, step)
+		l.machine.Claimed(l.now(), outcome("claim", err))
+	case leadership.Solve:
+		l.solve(step.Head.Plan)
+		next = l.machine.Solved()
+	case leadership.Commit:
+		var err error
+		l.draft.receipt, err = l.reign.Commit(ctx, step.Head, l.draft.plan)
+		l.draft.committed = l.now()
+		next = l.machine.Committed(l.draft.committed, outcome("commit", err))
+	case leadership.Send:
+		l.send(step.Born)
+	}
+	return next
+}
+
+func outcome(call string, err error) leadership.Outcome {
+	switch {
+	case err == nil:
+		return leadership.Acknowledged
+	case errors.Is(err, store.ErrRefused):
+		return leadership.Refused
+	}
+	slog.Warn("the store did not answer", "call", call, "error", err)
+	return leadership.Unknown
+}
+
+func (l *leader) claim(ctx context.Context, step leadership.Step) error {
+	reign, err := l.store.Claim(ctx, step.Over, step.Head)
+	if err != nil {
+		return err
+	}
+	l.reign, l.solver = reign, solver.New(l.node.Venue().Ladder)
+	l.mu.Lock()
+	l.counted = l.intake.Taken() - l.intake.Viewers() // the earlier ones were the last leader's to count
+	l.mu.Unlock()
+	found := reign.Last()
+	l.node.Records.Write(record.Takeover{
+		T: record.Seconds(time.Now()), Node: l.node.Name, Epoch: step.Head.Epoch,
+		FromEpoch: found.ID.Epoch, FromSlot: found.ID.Slot, FromDigest: store.Digest(found),
+	})
+	l.metrics.takeovers.Inc()
+	slog.Info("leading", "epoch", step.Head.Epoch, "from", found.ID.String(), "why", step.Why)
+	return nil
+}
+
+func (l *leader) solve(id plan.ID) {
+	l.mu.Lock()
+	began := l.now()
+	reports, links, taken := l.intake.Reports(began), l.intake.Statuses(began), l.intake.Taken()
+	l.mu.Unlock()
+	l.solver.Late = func() bool { return l.now()-began > searchTime }
+	p := l.solver.Next(id, reports, links, l.reign.Last())
+	l.draft = draft{plan: p, taken: taken, solved: l.now(), parts: sync.OnceValue(func() parts { return divide(p, reports) })}
+	go l.draft.parts()
+}
+
+func (l *leader) send(born time.Duration) {
+	d := l.draft
+	slot := Slot{Plan: d.plan.ID, Solve: d.solved - born, Commit: d.committed - d.solved, CommitBytes: d.receipt.Bytes, Reports: d.taken - l.counted}
+	l.counted = d.taken
+	l.node.Records.Write(record.Plan{
+		T: record.Seconds(time.Now().Add(d.committed - l.now())), Node: l.node.Name, Epoch: slot.Plan.Epoch, Slot: slot.Plan.Slot,
+		Digest: d.receipt.Digest, SolveMs: slot.Solve.Seconds() * 1000, Reports: slot.Reports,
+	})
+	parts := d.parts()
+	state, _ := l.store.State()
+
+	l.mu.Lock()
+	for link, s := range l.sessions {
+		s.offer(part{plan: d.plan, grants: parts.of(link), born: s.clock.OnLink(born), drain: state.Draining[link]})
+	}
+	slot.Whole = l.now() - born
+	l.slot, l.plan = slot, d.plan
+	l.mu.Unlock()
+
+	l.metrics.observe(slot, d.plan)
+	if l.sent++; l.sent%wholeEvery == 1 && l.node.Records != nil {
+		l.recording.Go(func() { l.recordWhole(d.plan) })
+	}
+}
+
+func (c *Controller) recordWhole(p plan.Plan) {
+	names := c.linkNames()
+	line := record.Grants{Epoch: p.ID.Epoch, Slot: p.ID.Slot, Grants: make([]record.Grant, len(p.Grants))}
+	for i, g := range p.Grants {
+		split := make(map[string]plan.Kbps, len(g.Split))
+		for _, s := range g.Split {
+			split[names[s.Link]] = s.Kbps
+		}
+		line.Grants[i] = record.Grant{Viewer: g.Viewer, Rung: g.Rung, SplitKbps: split}
+	}
+	c.node.Records.Write(line)
+}

@@ -1,0 +1,68 @@
+package controller
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+)
+
+type metrics struct {
+	leading, epoch, links, viewers, waiting prometheus.Gauge
+	takeovers, reports, commitBytes         prometheus.Counter
+	solve, commit, slot                     prometheus.Histogram
+}
+
+func newMetrics(registry prometheus.Registerer) metrics {
+	const prefix = "kestrel_controller_"
+	with := promauto.With(registry)
+	gauge := func(name, help string) prometheus.Gauge {
+		return with.NewGauge(prometheus.GaugeOpts{Name: prefix + name, Help: help})
+	}
+	counter := func(name, help string) prometheus.Counter {
+		return with.NewCounter(prometheus.CounterOpts{Name: prefix + name, Help: help})
+	}
+	seconds := func(name, help string) prometheus.Histogram {
+		buckets := []float64{0.002, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1}
+		return with.NewHistogram(prometheus.HistogramOpts{Name: prefix + name, Help: help, Buckets: buckets})
+	}
+	return metrics{
+		leading:     gauge("leading", "1 while this controller believes that it leads."),
+		epoch:       gauge("epoch", "The epoch of the last plan that this controller sent."),
+		links:       gauge("links", "Links connected to this controller."),
+		viewers:     gauge("viewers", "Viewers in the last plan; 0 on a standby."),
+		waiting:     gauge("waiting_viewers", "Viewers that the last plan told to wait for capacity; 0 on a standby."),
+		takeovers:   counter("takeovers_total", "Epochs that this controller has claimed."),
+		reports:     counter("reports_total", "Viewers' reports taken in."),
+		commitBytes: counter("commit_bytes_total", "Bytes of plans committed."),
+		solve:       seconds("solve_seconds", "Time to solve a plan."),
+		commit:      seconds("commit_seconds", "Time for the store to acknowledge a plan."),
+		slot:        seconds("slot_seconds", "Time from the start of a solve until its plan is on its way to every link."),
+	}
+}
+
+func (m metrics) setLeading(leading bool) {
+	if leading {
+		m.leading.Set(1)
+		return
+	}
+	m.leading.Set(0)
+	m.viewers.Set(0)
+	m.waiting.Set(0)
+}
+
+func (m metrics) observe(slot Slot, p plan.Plan) {
+	waiting := 0
+	for _, g := range p.Grants {
+		if g.Waiting {
+			waiting++
+		}
+	}
+	m.epoch.Set(float64(p.ID.Epoch))
+	m.viewers.Set(float64(len(p.Grants)))
+	m.waiting.Set(float64(waiting))
+	m.commitBytes.Add(float64(slot.CommitBytes))
+	m.solve.Observe(slot.Solve.Seconds())
+	m.commit.Observe(slot.Commit.Seconds())
+	m.slot.Observe(slot.Whole.Seconds())
+}

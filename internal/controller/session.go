@@ -1,0 +1,185 @@
+package controller
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/controller/intake"
+	"github.com/kestrel-fabric/kestrel/internal/controller/leadership"
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+	"github.com/kestrel-fabric/kestrel/internal/wire"
+)
+
+const handshakeTime = 5 * time.Second
+
+// session is one connection of one link. Each has a writer of its own, so a stuck link holds up nobody else.
+type session struct {
+	link trust.Identity
+	conn *tls.Conn
+	end  context.CancelFunc
+
+	clock   intake.Clock // guarded by the Controller's mu
+	parts   chan part    // holds the newest only
+	answers chan wire.Message
+}
+
+func (c *Controller) serveLinks(ctx context.Context) error {
+	self, _ := c.node.Venue().Controller(c.node.Name)
+	listener, err := net.Listen("tcp", venue.ListenOn(self.Address))
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, func() { listener.Close() })
+	var sessions sync.WaitGroup
+	defer sessions.Wait()
+	for {
+		socket, err := listener.Accept()
+		if err == nil {
+			sessions.Go(func() { c.serveLink(ctx, socket) })
+		} else if !sleep(ctx, 50*time.Millisecond) { // out of files, most likely, which passes
+			return nil
+		}
+	}
+}
+
+func (c *Controller) serveLink(ctx context.Context, socket net.Conn) {
+	ctx, end := context.WithCancel(ctx)
+	var helpers sync.WaitGroup
+	defer helpers.Wait()
+	defer end()
+	context.AfterFunc(ctx, func() { socket.Close() })
+
+	s := &session{conn: tls.Server(socket, c.node.Keys.ServerTLS(trust.Link)), end: end, parts: make(chan part, 1), answers: make(chan wire.Message, 2)}
+	err := s.handshake()
+	if err != nil {
+		slog.Debug("refused a connection", "from", socket.RemoteAddr().String(), "error", err)
+		return
+	}
+	defer c.leave(s)
+	helpers.Go(func() { s.write(ctx) })
+	joined := false
+	err = wire.ReadControl(s.conn, func(m wire.Message) error {
+		switch m := m.(type) {
+		case *wire.Join:
+			if joined || m.Version != wire.Version {
+				return fmt.Errorf("it joined twice, or has version %d and not %d", m.Version, wire.Version)
+			}
+			joined = true
+			if c.join(s, m); m.WantsFence {
+				helpers.Go(func() { c.fence(ctx, s) })
+			}
+		case *wire.Batch:
+			if !joined {
+				return errors.New("it sent a batch before it joined")
+			}
+			c.take(s, m)
+		}
+		return s.conn.SetReadDeadline(time.Now().Add(wire.ControlSilence))
+	})
+	if ctx.Err() == nil {
+		slog.Info("lost a link", "link", s.link.Name, "error", err)
+	}
+}
+
+func (s *session) handshake() (err error) {
+	if err := errors.Join(s.conn.SetDeadline(time.Now().Add(handshakeTime)), s.conn.Handshake()); err != nil {
+		return err
+	}
+	s.link, err = trust.PeerOf(s.conn.ConnectionState())
+	return err
+}
+
+func (c *Controller) join(s *session, m *wire.Join) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if old := c.sessions[s.link.Link]; old != nil {
+		old.end()
+	}
+	s.clock.Observe(c.now(), m.Clock)
+	c.sessions[s.link.Link], c.names[s.link.Link] = s, s.link.Name
+	c.metrics.links.Set(float64(len(c.sessions)))
+}
+
+func (c *Controller) leave(s *session) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.sessions[s.link.Link] == s {
+		delete(c.sessions, s.link.Link)
+		c.intake.Drop(s.link.Link)
+		c.metrics.links.Set(float64(len(c.sessions)))
+	}
+}
+
+func (c *Controller) take(s *session, b *wire.Batch) {
+	select {
+	case s.answers <- &wire.Heard{}:
+	default:
+	}
+	b.Status.Link = s.link.Link
+	c.metrics.reports.Add(float64(len(b.Reports)))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.sessions[s.link.Link] == s {
+		now := c.now()
+		c.intake.Take(now, intake.Link{Status: b.Status, Sent: s.clock.Observe(now, b.Clock), Epoch: b.Epoch, Starved: b.Starved}, b.Reports)
+	}
+}
+
+// fence tells a link that has just started the epoch, as soon as there is one and a majority confirms it.
+func (c *Controller) fence(ctx context.Context, s *session) {
+	for ok := true; ok; ok = sleep(ctx, 20*time.Millisecond) {
+		if state, err := c.store.State(); err != nil || state.Head.Epoch == 0 {
+			continue
+		}
+		reading, cancel := context.WithTimeout(ctx, leadership.CallTime)
+		epoch, err := c.store.Epoch(reading)
+		cancel()
+		if err == nil {
+			select {
+			case s.answers <- &wire.Fence{Epoch: epoch}:
+			case <-ctx.Done():
+			}
+			return
+		}
+	}
+}
+
+// offer replaces any part that the link has not been sent yet. Only the leader's loop calls it.
+func (s *session) offer(p part) {
+	select {
+	case <-s.parts:
+	default:
+	}
+	s.parts <- p
+}
+
+func (s *session) write(ctx context.Context) {
+	defer s.end()
+	var frame []byte
+	var grants []plan.Grant
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case m := <-s.answers:
+			frame = wire.AppendControl(frame[:0], m)
+		case p := <-s.parts:
+			grants = p.gather(grants[:0])
+			frame = wire.AppendControl(frame[:0], &wire.Part{ID: p.plan.ID, Born: p.born, Drain: p.drain, Grants: grants})
+		}
+		if s.conn.SetWriteDeadline(time.Now().Add(wire.ControlSilence)) != nil {
+			return
+		}
+		if _, err := s.conn.Write(frame); err != nil {
+			return
+		}
+	}
+}

@@ -1,0 +1,145 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/controller/leadership"
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+)
+
+const replicaPath = "/kestrel/replica"
+
+// Snapshot is what one controller knows, whether it leads or not. Its plan and its reports' paths are shared, and must
+// not be changed.
+type Snapshot struct {
+	Epoch plan.Epoch
+	// Leader holds the epoch. It may have died since: see Replicas.
+	Leader string
+	// Slot is the leader's last, and zero if the leader does not answer.
+	Slot Slot
+	// Waiting says why this controller could not lead now, and is empty if it could.
+	Waiting  string
+	Replicas []Replica
+	// Links has all that are in the venue file or have ever connected, sorted by ID.
+	Links []Link
+	// Reports is sorted by viewer, with one for each viewer that is watching.
+	Reports []plan.Report
+	Plan    plan.Plan
+}
+
+// Slot is how one slot went.
+type Slot struct {
+	Plan plan.ID
+	// Whole runs from the start of the solve until every link's part was handed to its writer.
+	Solve, Commit, Whole time.Duration
+	CommitBytes, Reports int
+}
+
+// Replica is one controller's word on itself, at most about a second old.
+type Replica struct {
+	Name string
+	// Answers is false for a controller that is down or out of reach. The rest is then zero.
+	Answers bool
+	Leading bool
+	// Waiting says why it could not lead now, and is empty if it could.
+	Waiting string
+	// Links counts those connected to it.
+	Links int
+	Slot  Slot
+}
+
+// Link is one link as the controller sees it.
+type Link struct {
+	Name string
+	// Status is its last word, which has only Link set if it has never spoken.
+	Status plan.Status
+	// Alive says that plans may use it.
+	Alive bool
+	// Drain is the operators' wish. Status.Draining says that the link has heard it.
+	Drain bool
+}
+
+// Snapshot copies the reports, and on a standby reads the plan from its replica if there is a newer one.
+func (c *Controller) Snapshot(ctx context.Context) Snapshot {
+	state, _ := c.store.State()
+	self := c.replica()
+	s := Snapshot{Epoch: state.Head.Epoch, Leader: state.Head.Leader, Waiting: self.Waiting, Plan: c.newestPlan(ctx, state.Head.Plan)}
+	links := map[plan.LinkID]Link{}
+	for id, name := range c.linkNames() {
+		links[id] = Link{Name: name, Status: plan.Status{Link: id}, Drain: state.Draining[id]}
+	}
+
+	c.mu.Lock()
+	now := c.now()
+	s.Reports = c.intake.Reports(now)
+	for _, l := range c.intake.Links() {
+		links[l.Link] = Link{Name: c.names[l.Link], Status: l.Status, Alive: l.Alive(now), Drain: state.Draining[l.Link]}
+	}
+	answers := append([]Replica{self}, c.others...)
+	c.mu.Unlock()
+
+	s.Links = slices.SortedFunc(maps.Values(links), func(a, b Link) int { return cmp.Compare(a.Status.Link, b.Status.Link) })
+	for _, name := range c.peers.Names() {
+		r := Replica{Name: name}
+		if i := slices.IndexFunc(answers, func(r Replica) bool { return r.Name == name }); i >= 0 {
+			r = answers[i]
+		}
+		if s.Replicas = append(s.Replicas, r); name == s.Leader {
+			s.Slot = r.Slot
+		}
+	}
+	return s
+}
+
+// Drain asks a link to shed its viewers, or to take them again. A nil error means that a majority has stored the wish.
+func (c *Controller) Drain(ctx context.Context, link plan.LinkID, on bool) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*leadership.CallTime)
+	defer cancel()
+	return c.store.Drain(ctx, link, on)
+}
+
+func (c *Controller) replica() Replica {
+	err := c.waiting()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	r := Replica{Name: c.node.Name, Answers: true, Leading: c.leading && err == nil, Links: len(c.sessions), Slot: c.slot}
+	if err != nil {
+		r.Waiting = err.Error()
+	} else if !c.intake.Summary(c.now(), 0).Settled {
+		r.Waiting = "waiting to hear from the links"
+	}
+	return r
+}
+
+// newestPlan falls back on the last one known if the store does not answer.
+func (c *Controller) newestPlan(ctx context.Context, stored plan.ID) plan.Plan {
+	c.mu.Lock()
+	known, leading := c.plan, c.leading
+	c.mu.Unlock()
+	if leading || !known.ID.Before(stored) {
+		return known
+	}
+	ctx, cancel := context.WithTimeout(ctx, plan.Slot)
+	defer cancel()
+	read, err := c.store.Plan(ctx)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if err == nil && c.plan.ID.Before(read.ID) {
+		c.plan = read
+	}
+	return c.plan
+}
+
+func (c *Controller) linkNames() map[plan.LinkID]string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	names := maps.Clone(c.names)
+	for _, l := range c.node.Venue().Links {
+		names[l.ID] = l.Name
+	}
+	return names
+}

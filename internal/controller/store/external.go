@@ -1,0 +1,79 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+)
+
+// external is an etcd cluster that someone else runs, and whose disks are theirs to look after.
+//
+// etcd's client spreads calls over all endpoints, a paused one too, so every third call would time out. This keeps a
+// client for each endpoint instead, and stays with one until a call to it fails.
+type external struct {
+	clients []*clientv3.Client
+	turn    atomic.Uint64
+}
+
+// External uses an existing etcd cluster.
+func External(config venue.Etcd) (*Store, error) {
+	shared := clientv3.Config{
+		Logger: zap.NewNop(),
+		DialOptions: []grpc.DialOption{grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: 100 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: time.Second},
+			MinConnectTimeout: 2 * time.Second,
+		})},
+		MaxCallSendMsgSize: 2 * partBytes,
+	}
+	if config.CA != "" || config.Cert != "" {
+		var err error
+		if shared.TLS, err = (transport.TLSInfo{TrustedCAFile: config.CA, CertFile: config.Cert, KeyFile: config.Key}).ClientConfig(); err != nil {
+			return nil, fmt.Errorf("etcd: %w", err)
+		}
+	}
+	e := &external{}
+	for _, endpoint := range config.Endpoints {
+		shared.Endpoints = []string{endpoint}
+		client, err := clientv3.New(shared)
+		if err != nil {
+			e.close()
+			return nil, fmt.Errorf("etcd.endpoints: %s: %w", endpoint, err)
+		}
+		e.clients = append(e.clients, client)
+	}
+	return newStore(e, config.Prefix), nil
+}
+
+func (e *external) run(ctx context.Context) error {
+	<-ctx.Done()
+	e.close()
+	return nil
+}
+
+func (e *external) close() {
+	for _, client := range e.clients {
+		client.Close()
+	}
+}
+
+func (e *external) call(ctx context.Context, f func(context.Context, clientv3.KV) error) error {
+	turn := e.turn.Load()
+	err := f(clientv3.WithRequireLeader(ctx), e.clients[turn%uint64(len(e.clients))])
+	if err != nil {
+		e.turn.CompareAndSwap(turn, turn+1)
+	}
+	return err
+}
+
+func (*external) waiting() error        { return nil }
+func (*external) wonTerm() uint64       { return 0 }
+func (*external) yield(context.Context) {}

@@ -1,0 +1,307 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"os"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/kestrel-fabric/kestrel/internal/controller/peer"
+	"github.com/kestrel-fabric/kestrel/internal/controller/store/muster"
+)
+
+const (
+	embeddedPrefix = "/kestrel/"
+
+	askTime     = 500 * time.Millisecond
+	musterEvery = 100 * time.Millisecond
+	admitTime   = 2 * time.Second
+	// A member that has not caught up in this time is stopped, and the muster begins again. A learner has more to copy.
+	resumeTime, rejoinTime = 3 * time.Second, 20 * time.Second
+
+	standingPath = "/kestrel/standing"
+	admitPath    = "/kestrel/admit"
+)
+
+var errNoRaftLeader = errors.New("the store has no leader: this replica does not reach a majority")
+
+// replica runs the embedded member as package muster decides, and answers for it only once it has caught up.
+type replica struct {
+	name, address string
+	disk          disk
+	peers         *peer.Peers
+	witness       func() muster.Witness
+
+	admitting sync.Mutex // Raft takes one change of members at a time
+
+	mu      sync.Mutex // guards the rest
+	member  *member    // nil while none is running
+	cluster string     // set while the member may vote
+	why     error      // nil once the member has caught up
+}
+
+// Embedded runs one replica in this process, on the disk at dataDir. It adds its handlers to peers.
+func Embedded(dataDir string, peers *peer.Peers, witness func() muster.Witness) *Store {
+	r := &replica{
+		name: peers.Self(), address: peers.Address(peers.Self()), disk: disk(dataDir), peers: peers, witness: witness,
+		why: errors.New("asking the other replicas where they stand"),
+	}
+	peer.Handle(peers, standingPath, func(context.Context, string) (muster.Standing, error) { return r.standing() })
+	peer.Handle(peers, admitPath, r.admit)
+	peers.Mux.HandleFunc("/", r.serveRaft)
+	return newStore(r, embeddedPrefix)
+}
+
+func (r *replica) run(ctx context.Context) error {
+	lock, err := r.disk.lock()
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	for {
+		if err := r.takePart(ctx); ctx.Err() == nil {
+			r.waitFor(err)
+		}
+		if !sleep(ctx, musterEvery) {
+			return nil
+		}
+	}
+}
+
+// takePart holds one muster and, if that lets a member start, runs it until it stops. Its error says why none runs.
+func (r *replica) takePart(ctx context.Context) error {
+	self, err := r.standing()
+	if err != nil {
+		return err
+	}
+	present := append(peer.AskAll[muster.Standing](ctx, r.peers, standingPath, askTime), self)
+	slices.SortFunc(present, func(a, b muster.Standing) int { return cmp.Compare(a.Name, b.Name) })
+	switch d := muster.Decide(self, r.peers.Names(), present, r.witness()); d.Action {
+	case muster.Found:
+		return r.found(ctx, cmp.Or(d.Cluster, rand.Text()))
+	case muster.Resume:
+		return r.resume(ctx, self.Log.Cluster, d.Trusted)
+	case muster.Rejoin:
+		return r.rejoin(ctx, d.Through)
+	default:
+		return errors.New(d.Why)
+	}
+}
+
+func (r *replica) found(ctx context.Context, cluster string) error {
+	r.waitFor(errors.New("founding the cluster"))
+	config := r.config()
+	config.NewCluster, config.InitialClusterToken, config.InitialPeerURLsMap = true, cluster, types.URLsMap{}
+	for _, name := range r.peers.Names() {
+		config.InitialPeerURLsMap[name] = types.MustNewURLs([]string{peerURL(r.peers.Address(name))})
+	}
+	if err := errors.Join(r.disk.wipe(), os.Mkdir(r.disk.etcdDir(), 0o700), r.disk.takeSeat(cluster)); err != nil {
+		return err
+	}
+	m, err := startMember(config, nil)
+	if err != nil {
+		return err
+	}
+	return r.serve(ctx, m, cluster, false)
+}
+
+func (r *replica) resume(ctx context.Context, cluster string, trusted []string) error {
+	r.waitFor(errors.New("resuming from the disk, and waiting for the holder of the best log to be elected"))
+	var muted []string
+	for _, name := range r.peers.Names() {
+		if len(trusted) > 0 && !slices.Contains(trusted, name) {
+			muted = append(muted, peerURL(r.peers.Address(name)))
+		}
+	}
+	m, err := startMember(r.config(), muted)
+	if err != nil {
+		return err
+	}
+	return r.serve(ctx, m, cluster, false)
+}
+
+// admission is the Raft leader's answer to a replica that asks to rejoin.
+type admission struct {
+	Cluster string
+	Members []string
+}
+
+func (r *replica) rejoin(ctx context.Context, through string) error {
+	r.waitFor(fmt.Errorf("rejoining as a learner through %s, and catching up", through))
+	admitted, err := peer.Ask[admission](ctx, r.peers, through, admitPath, 2*admitTime)
+	if err != nil {
+		return fmt.Errorf("asking %s to rejoin: %w", through, err)
+	}
+	config := r.config()
+	config.InitialPeerURLsMap = types.URLsMap{}
+	for i, url := range admitted.Members {
+		name := "#" + strconv.Itoa(i) // etcd goes by the URLs, and only needs to find its own name
+		if url == peerURL(r.address) {
+			name = r.name
+		}
+		if config.InitialPeerURLsMap[name], err = types.NewURLs([]string{url}); err != nil {
+			return err
+		}
+	}
+	// etcd asks any one member for the list again, which may not have heard of the change yet.
+	for tries := 1; ; tries++ {
+		if err := r.disk.wipe(); err != nil {
+			return err
+		}
+		m, err := startMember(config, nil)
+		if err == nil {
+			return r.serve(ctx, m, admitted.Cluster, true)
+		}
+		if tries == 10 || !sleep(ctx, 30*time.Millisecond) {
+			return err
+		}
+	}
+}
+
+func (r *replica) admit(ctx context.Context, name string) (admitted admission, err error) {
+	r.admitting.Lock()
+	defer r.admitting.Unlock()
+	m, cluster := r.voter()
+	if m == nil || !m.leads() {
+		return admission{}, errors.New("this replica does not lead the store")
+	}
+	address := r.peers.Address(name)
+	if address == "" || name == r.name {
+		return admission{}, fmt.Errorf("%s's venue file does not list another controller named %s", r.name, name)
+	}
+	ctx, cancel := context.WithTimeout(ctx, admitTime)
+	defer cancel()
+	admitted.Cluster = cluster
+	err = m.use(ctx, func(ctx context.Context) (err error) {
+		admitted.Members, err = m.admit(ctx, name, peerURL(address))
+		return err
+	})
+	return admitted, err
+}
+
+// serve lets a member that has started catch up, and then answer, until it stops.
+func (r *replica) serve(ctx context.Context, m *member, cluster string, learner bool) error {
+	defer m.stop()
+	defer r.set(func() { r.member, r.cluster, r.why = nil, "", cmp.Or(r.why, errStopped) })
+	limit := rejoinTime
+	r.set(func() {
+		if r.member = m; !learner {
+			r.cluster, limit = cluster, resumeTime
+		}
+	})
+	catching, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	if err := m.catchUp(catching); err != nil {
+		return fmt.Errorf("the replica did not catch up: %w", err)
+	}
+	m.unmute()
+	if err := errors.Join(r.disk.takeSeat(cluster), r.disk.removeMark()); err != nil {
+		return err
+	}
+	r.set(func() { r.cluster, r.why = cluster, nil })
+	slog.Info("the store's replica has caught up")
+	select {
+	case <-ctx.Done():
+		m.yield(context.WithoutCancel(ctx))
+	case <-m.server.StoppingNotify():
+	}
+	return errStopped
+}
+
+func (r *replica) set(change func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	change()
+}
+
+func (r *replica) waitFor(why error) {
+	r.set(func() {
+		if r.why == nil || r.why.Error() != why.Error() {
+			slog.Info("the store's replica waits", "why", why.Error())
+		}
+		r.why = why
+	})
+}
+
+// voter is the member, if it is running and may vote.
+func (r *replica) voter() (*member, string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.cluster == "" {
+		return nil, ""
+	}
+	return r.member, r.cluster
+}
+
+// caughtUp is the member, if it may answer.
+func (r *replica) caughtUp() (*member, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.member, r.why
+}
+
+func (r *replica) standing() (muster.Standing, error) {
+	s := muster.Standing{Name: r.name, Mark: r.disk.mark()}
+	m, _ := r.voter()
+	if m != nil && m.led() {
+		s.Led, s.Leads = true, m.leads()
+		return s, nil
+	}
+	log, err := r.disk.log()
+	if err != nil && m != nil {
+		return s, err
+	} else if err != nil { // a damaged disk is an empty one
+		slog.Error("cannot read the store's log", "error", err)
+	}
+	s.Log = log
+	return s, nil
+}
+
+func (r *replica) serveRaft(w http.ResponseWriter, request *http.Request) {
+	m, _ := r.caughtUp()
+	if m == nil {
+		http.Error(w, errStopped.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	m.handler.ServeHTTP(w, request)
+}
+
+func (r *replica) call(ctx context.Context, f func(context.Context, clientv3.KV) error) error {
+	m, err := r.caughtUp()
+	if err != nil {
+		return err
+	}
+	return m.use(ctx, func(ctx context.Context) error { return f(ctx, m.client) })
+}
+
+func (r *replica) waiting() error {
+	m, err := r.caughtUp()
+	if err == nil && !m.led() {
+		return errNoRaftLeader
+	}
+	return err
+}
+
+func (r *replica) wonTerm() uint64 {
+	if m, err := r.caughtUp(); err == nil && m.leads() {
+		return m.server.Term()
+	}
+	return 0
+}
+
+func (r *replica) yield(ctx context.Context) {
+	if m, err := r.caughtUp(); err == nil {
+		m.yield(ctx)
+	}
+}

@@ -1,0 +1,130 @@
+package controller_test
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/link/ledger"
+	"github.com/kestrel-fabric/kestrel/internal/link/uplink"
+	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+)
+
+const linkKbps = 300_000
+
+// crowd is viewers seated round a ring of links. Each reaches its own link, the next, and half of them a third.
+type crowd struct {
+	seats [][]plan.Report // by the link that they report through
+	// watchingPercent of each link's seats are watching.
+	watchingPercent atomic.Int64
+}
+
+func newCrowd(links, viewers int) *crowd {
+	c, random := &crowd{seats: make([][]plan.Report, links)}, rand.New(rand.NewPCG(1, 1))
+	c.watchingPercent.Store(100)
+	for viewer := range viewers {
+		home := viewer * links / viewers
+		r := plan.Report{Viewer: plan.ViewerID(viewer), Phase: plan.Playing, MaxRung: plan.Rung(3 + random.IntN(3)), BufferMs: 3000}
+		for _, step := range []int{0, 1, 2 + random.IntN(20)}[:min(2+random.IntN(2), links)] {
+			if link := plan.LinkID((home + step) % links); step < 2 || int(link) != home && link != r.Paths[1].Link {
+				r.Paths = append(r.Paths, plan.Path{Link: link, SignalKbps: plan.Kbps(4000 + random.IntN(40_000))})
+			}
+		}
+		c.seats[home] = append(c.seats[home], r)
+	}
+	return c
+}
+
+// syntheticLink is a real uplink and a real ledger, with made-up reports and no phones.
+type syntheticLink struct {
+	id      plan.LinkID
+	crowd   *crowd
+	started time.Time
+	stop    func()
+
+	mu     sync.Mutex
+	ledger *ledger.Ledger
+	seen   linkState
+}
+
+type linkState struct {
+	fence             plan.Epoch
+	table             plan.Plan
+	born              time.Time
+	draining, stopped bool
+	arrivals          []arrival
+}
+
+type arrival struct {
+	id plan.ID
+	// batched is when the last batch before the plan's solve was made, and at when the link held the grants.
+	batched, born, at time.Time
+}
+
+func startLink(t testing.TB, dir string, crowd *crowd) *syntheticLink {
+	n, err := node.Open(dir, "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	l := &syntheticLink{id: n.Keys.Identity().Link, crowd: crowd, started: time.Now()}
+	l.ledger = ledger.New(l.id, 0, linkKbps)
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { _ = uplink.Run(ctx, n, l) })
+	l.stop = func() {
+		cancel()
+		running.Wait()
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.seen.stopped = true
+	}
+	t.Cleanup(l.stop)
+	return l
+}
+
+func (l *syntheticLink) state() linkState {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.seen
+}
+
+func (l *syntheticLink) Batch() (plan.Status, []plan.Report) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	seats := l.crowd.seats[l.id]
+	reports := seats[:len(seats)*int(l.crowd.watchingPercent.Load())/100]
+	for i := range reports {
+		g, _ := l.seen.table.Grant(reports[i].Viewer)
+		reports[i].Held = g.Rung
+	}
+	return plan.Status{BookableKbps: plan.Kbps(linkKbps).Payload(), DeclaredKbps: linkKbps, Accepted: l.seen.table.ID, Draining: l.seen.draining}, reports
+}
+
+func (l *syntheticLink) Fence(epoch plan.Epoch) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.seen.fence = epoch
+	l.ledger.Fence(epoch)
+}
+
+func (l *syntheticLink) Accept(id plan.ID, born time.Time, grants []plan.Grant) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	table := plan.Plan{ID: id, Grants: grants}
+	err := l.ledger.Accept(time.Since(l.started), born.Sub(l.started), table)
+	if err == nil {
+		l.seen.table, l.seen.born = table, born
+		l.seen.arrivals = append(l.seen.arrivals, arrival{id: id, born: born, at: time.Now()})
+	}
+	return err
+}
+
+func (l *syntheticLink) Drain(on bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.seen.draining = on
+}
