@@ -2,19 +2,68 @@
 package web
 
 import (
+	"bytes"
+	"cmp"
+	"compress/gzip"
+	"crypto/sha256"
 	"embed"
-	"io/fs"
+	"fmt"
+	"mime"
 	"net/http"
+	"path"
+	"strings"
+	"sync"
+	"time"
 )
 
 //go:embed dist
 var dist embed.FS
 
 // Bundle serves what was built from one folder of web/, such as "fan", at the root of the request's path.
+//
+// A full house loads the page over the links that carry the video. So each file is compressed, once, and a phone
+// that has it already is told so.
 func Bundle(folder string) http.Handler {
-	files, err := fs.Sub(dist, "dist/"+folder)
+	entries, err := dist.ReadDir("dist/" + folder)
 	if err != nil {
 		panic(err) // folder is a constant
 	}
-	return http.FileServerFS(files)
+	files := map[string]func() file{}
+	for _, entry := range entries {
+		files[entry.Name()] = sync.OnceValue(func() file { return load(path.Join("dist", folder, entry.Name())) })
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		name := cmp.Or(strings.TrimPrefix(r.URL.Path, "/"), "index.html")
+		if files[name] == nil {
+			http.NotFound(w, r)
+			return
+		}
+		f := files[name]()
+		w.Header().Set("Content-Type", mime.TypeByExtension(path.Ext(name)))
+		w.Header().Set("Cache-Control", "no-cache")
+		w.Header().Set("ETag", f.etag)
+		w.Header().Set("Vary", "Accept-Encoding")
+		body := f.plain
+		if strings.Contains(r.Header.Get("Accept-Encoding"), "gzip") {
+			w.Header().Set("Content-Encoding", "gzip")
+			body = f.zipped
+		}
+		http.ServeContent(w, r, name, time.Time{}, bytes.NewReader(body))
+	})
+}
+
+type file struct {
+	plain, zipped []byte
+	etag          string
+}
+
+// load cannot fail: it reads an embedded file and writes to memory.
+func load(name string) file {
+	plain, _ := dist.ReadFile(name)
+	var zipped bytes.Buffer
+	zipper := gzip.NewWriter(&zipped)
+	_, _ = zipper.Write(plain)
+	_ = zipper.Close()
+	sum := sha256.Sum256(plain)
+	return file{plain, zipped.Bytes(), fmt.Sprintf(`W/"%x"`, sum[:8])}
 }

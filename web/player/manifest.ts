@@ -23,11 +23,11 @@ export class Manifest {
   /** Decodes a manifest that one of the keys has signed. Anything else gives undefined. */
   static open(signed: Uint8Array, keys: Uint8Array[]): Manifest | undefined {
     if (signed.length < HEADER_BYTES + SIGNATURE_BYTES || signed[0] !== FORMAT) return undefined;
-    const body = signed.slice(0, -SIGNATURE_BYTES);
+    const body = signed.subarray(0, -SIGNATURE_BYTES);
     const signature = signed.subarray(-SIGNATURE_BYTES);
     if (!keys.some((key) => ed25519.verify(signature, body, key, { zip215: false }))) return undefined;
 
-    const view = new DataView(body.buffer);
+    const view = new DataView(body.buffer, body.byteOffset);
     const seq = Number(view.getBigInt64(1));
     const cut = new Cut(view.getUint32(10));
     const feedAt = HEADER_BYTES + cut.count * PIECE_DIGEST_BYTES;

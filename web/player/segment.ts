@@ -42,13 +42,15 @@ export const common = (a: Pieces, b: Pieces): Pieces => (a & b) >>> 0;
 export const without = (a: Pieces, b: Pieces): Pieces => (a & ~b) >>> 0;
 export const has = (set: Pieces, i: number) => (set & (1 << i)) !== 0;
 export const last = (set: Pieces) => 31 - Math.clz32(set);
-export const first = (set: Pieces) => last(set & -set);
 
-export function size(set: Pieces): number {
-  let n = 0;
-  for (; set !== 0; set = common(set, set - 1)) n++;
-  return n;
+/** The set's indexes, in rising order. */
+export function indexes(set: Pieces): number[] {
+  const all = [];
+  for (; set !== 0; set = common(set, set - 1)) all.push(last(set & -set));
+  return all;
 }
+
+export const size = (set: Pieces) => indexes(set).length;
 
 /** The set's lowest n pieces. */
 export function head(set: Pieces, n: number): Pieces {

@@ -23,7 +23,15 @@ export type FromPhone =
 
 export type FromLink =
   | { type: "welcome"; version: number; link: LinkID; ladder: Kbps[] }
-  | { type: "tick"; planned: boolean; draining: boolean; pathKbps: Kbps; spareKbps: Kbps; slack: Duration }
+  | {
+      type: "tick";
+      planned: boolean;
+      draining: boolean;
+      pathKbps: Kbps;
+      spareKbps: Kbps;
+      backlog: Duration;
+      slack: Duration;
+    }
   | { type: "granted"; plan: PlanID; born: Duration; grant: Grant }
   | { type: "listed"; viewing: number; listing: Listing }
   | { type: "queued"; id: number; wait: Duration }
@@ -98,7 +106,7 @@ function writeReport(w: Writer, report: Report): void {
 
 /** Yields a frame's messages, whose bytes point into the frame. It skips unknown kinds, and throws Malformed. */
 export function* decode(frame: Uint8Array): Generator<FromLink> {
-  for (const r = new Reader(frame); r.left > 0; ) {
+  for (const r = new Reader(frame); r.left > 0;) {
     const [kind] = r.take(1);
     const message = readBody(new Reader(r.blob(frame.length)), kind);
     if (message) yield message;
@@ -109,11 +117,29 @@ export function* decode(frame: Uint8Array): Generator<FromLink> {
 function readBody(r: Reader, kind: number): FromLink | undefined {
   switch (kind) {
     case 16:
-      return { type: "welcome", version: r.count(), link: r.upTo(MAX_LINK), ladder: r.list(MAX_RUNGS, () => r.count()) };
+      return {
+        type: "welcome",
+        version: r.count(),
+        link: r.upTo(MAX_LINK),
+        ladder: r.list(MAX_RUNGS, () => r.count()),
+      };
     case 17:
-      return { type: "tick", planned: r.flag(), draining: r.flag(), pathKbps: r.count(), spareKbps: r.count(), slack: r.millis() };
+      return {
+        type: "tick",
+        planned: r.flag(),
+        draining: r.flag(),
+        pathKbps: r.count(),
+        spareKbps: r.count(),
+        backlog: r.millis(),
+        slack: r.millis(),
+      };
     case 18:
-      return { type: "granted", plan: { epoch: r.upTo(2 ** 64), slot: r.upTo(2 ** 64) }, born: r.millis(), grant: readGrant(r) };
+      return {
+        type: "granted",
+        plan: { epoch: r.upTo(2 ** 64), slot: r.upTo(2 ** 64) },
+        born: r.millis(),
+        grant: readGrant(r),
+      };
     case 19:
       return { type: "listed", viewing: r.count(), listing: readListing(r) };
     case 20:

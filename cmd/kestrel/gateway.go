@@ -1,0 +1,40 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+
+	"github.com/kestrel-fabric/kestrel/internal/gateway"
+)
+
+func init() {
+	command("gateway", "Operate", "Give any HLS player the multipath client, on a local address.", &gatewayCmd{})
+}
+
+type gatewayCmd struct {
+	URL    string   `arg:"" help:"Any link, as https://HOST:PORT."`
+	Ticket string   `required:"" help:"A fan's ticket."`
+	Roots  []byte   `type:"filecontent" placeholder:"FILE" help:"Trust these certificates instead of the system's."`
+	Links  []string `placeholder:"NAME[%INTERFACE]" help:"The links to use. The default is URL's link and its two neighbours."`
+	Listen string   `default:"127.0.0.1:8000" help:"Where players connect."`
+}
+
+func (c *gatewayCmd) Run(ctx context.Context) error {
+	config := gateway.Config{URL: c.URL, Ticket: c.Ticket, Links: c.Links, TLS: &tls.Config{}}
+	if c.Roots != nil {
+		config.TLS.RootCAs = x509.NewCertPool()
+		if !config.TLS.RootCAs.AppendCertsFromPEM(c.Roots) {
+			return errors.New("--roots holds no certificate")
+		}
+	}
+	listener, err := net.Listen("tcp", c.Listen)
+	if err != nil {
+		return err
+	}
+	fmt.Printf("The feeds are listed at http://%s/\n", listener.Addr())
+	return gateway.Serve(ctx, listener, config)
+}

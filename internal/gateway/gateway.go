@@ -1,0 +1,246 @@
+// Package gateway gives any HLS player the whole multipath client: it is one viewer, and serves what that viewer
+// has fetched and checked on a local address.
+package gateway
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/guide"
+	"github.com/kestrel-fabric/kestrel/internal/hls"
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/viewer"
+)
+
+// patience is how long the gateway waits for a link's answer, and how long it watches on after its player has gone.
+const patience = 15 * time.Second
+
+// Config says how to reach a venue.
+type Config struct {
+	// URL is that of any link.
+	URL    string
+	Ticket string
+	TLS    *tls.Config
+	// Links names the links to use, each as NAME or NAME%INTERFACE. Empty means URL's link and its neighbours.
+	Links []string
+}
+
+type gateway struct {
+	viewer *viewer.Viewer
+	guide  guide.Client
+	keys   []ed25519.PublicKey
+
+	mu      sync.Mutex // guards current, and keeps it in step with the viewer
+	current *viewing   // nil when no player is watching
+}
+
+// Serve answers players on listener until ctx ends. GET / lists the feeds, and GET /FEED/index.m3u8 plays one.
+func Serve(ctx context.Context, listener net.Listener, config Config) error {
+	client := &http.Client{Transport: &http.Transport{TLSClientConfig: config.TLS.Clone()}, Timeout: patience}
+	defer client.CloseIdleConnections()
+	venue, err := guide.Client{HTTP: client, URLs: []string{strings.TrimSuffix(config.URL, "/")}}.Venue(ctx)
+	if err != nil {
+		return err
+	}
+	paths, err := choosePaths(venue, config.Links)
+	if err != nil {
+		return err
+	}
+	g := &gateway{guide: guide.Client{HTTP: client}, keys: venue.ManifestKeys}
+	for _, path := range paths {
+		g.guide.URLs = append(g.guide.URLs, "https://"+path.Address)
+	}
+	arrivals := make(chan *viewer.Segment, window)
+	g.viewer, err = viewer.Open(viewer.Config{
+		Ticket: config.Ticket, TLS: config.TLS, ManifestKeys: g.keys, Paths: paths,
+		OnSegment: func(s *viewer.Segment) {
+			select {
+			case arrivals <- s:
+			default: // no link has given an init segment for a whole window; the stream skips this segment
+			}
+		},
+	})
+	if err != nil {
+		return err
+	}
+	defer g.viewer.Close()
+
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /{$}", g.serveIndex)
+	mux.HandleFunc("GET /{feed}/index.m3u8", g.servePlaylist)
+	mux.HandleFunc("GET /{feed}/{segment}", g.serveSegment)
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: patience}
+	defer server.Close()
+	stopped := make(chan error, 1)
+	go func() { stopped <- server.Serve(listener) }()
+
+	for check := time.Tick(time.Second); ; {
+		select {
+		case s := <-arrivals:
+			if err := g.receive(ctx, s); err != nil {
+				slog.Warn("skipped a segment", "feed", s.Feed, "seq", s.Seq, "error", err)
+			}
+		case <-check:
+			g.leaveIfAbandoned()
+		case err := <-stopped:
+			return err
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func choosePaths(venue guide.Venue, names []string) ([]viewer.Path, error) {
+	if len(names) == 0 {
+		for _, link := range venue.Nearby() {
+			names = append(names, link.Name)
+		}
+	}
+	if len(names) == 0 || len(names) > plan.MaxPaths {
+		return nil, fmt.Errorf("a viewer uses 1 to %d links, not %d", plan.MaxPaths, len(names))
+	}
+	var paths []viewer.Path
+	for _, name := range names {
+		name, radio, _ := strings.Cut(name, "%")
+		i := slices.IndexFunc(venue.Links, func(l guide.Link) bool { return l.Name == name })
+		if i < 0 {
+			return nil, fmt.Errorf("%s has no link called %q", venue.Name, name)
+		}
+		link := venue.Links[i]
+		paths = append(paths, viewer.Path{Link: link.ID, Address: strings.TrimPrefix(link.URL, "https://"), Interface: radio})
+	}
+	return paths, nil
+}
+
+func (g *gateway) receive(ctx context.Context, s *viewer.Segment) error {
+	defer s.Release()
+	v := g.viewingOf(s.Feed)
+	if v == nil || v.id != s.Viewing {
+		return nil
+	}
+	if v.inits[int(s.Rung)] == nil {
+		init, err := g.guide.Init(ctx, s.Feed, s.Rung, g.keys)
+		if err != nil {
+			return err
+		}
+		v.inits[int(s.Rung)] = init
+	}
+	stream, err := v.remuxer.remux(v.inits[int(s.Rung)], s.Bytes, s.Seq)
+	if err != nil {
+		return err
+	}
+	v.add(stream, s.Seq == v.feed.Length-1)
+	return nil
+}
+
+// viewingOf is nil unless the gateway is watching that feed.
+func (g *gateway) viewingOf(feed string) *viewing {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.current != nil && g.current.feed.Name == feed {
+		return g.current
+	}
+	return nil
+}
+
+var errNoFeed = errors.New("no such feed")
+
+// watch changes to a feed, unless the gateway is watching it already. One ticket is one viewer, so the last player wins.
+func (g *gateway) watch(ctx context.Context, feed string) (*viewing, error) {
+	if v := g.viewingOf(feed); v != nil {
+		return v, nil
+	}
+	programme, err := g.guide.Programme(ctx)
+	if err != nil {
+		return nil, err
+	}
+	i := slices.IndexFunc(programme.Feeds, func(f guide.Feed) bool { return f.Name == feed })
+	if i < 0 {
+		return nil, errNoFeed
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.current = &viewing{
+		id: g.viewer.Watch(feed), feed: programme.Feeds[i],
+		ready: make(chan struct{}), inits: map[int][]byte{}, asked: time.Now(),
+	}
+	return g.current, nil
+}
+
+func (g *gateway) leaveIfAbandoned() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.current != nil && g.current.abandoned() {
+		g.viewer.Leave()
+		g.current = nil
+	}
+}
+
+func (g *gateway) serveIndex(w http.ResponseWriter, r *http.Request) {
+	programme, err := g.guide.Programme(r.Context())
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusBadGateway)
+		return
+	}
+	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
+	for _, feed := range programme.Feeds {
+		fmt.Fprintf(w, "http://%s/%s/index.m3u8\t%s\n", r.Host, feed.Name, feed.Title)
+	}
+}
+
+func (g *gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
+	ctx, cancel := context.WithTimeout(r.Context(), patience)
+	defer cancel()
+	v, err := g.watch(ctx, r.PathValue("feed"))
+	if errors.Is(err, errNoFeed) {
+		http.Error(w, err.Error(), http.StatusNotFound)
+		return
+	} else if err != nil {
+		http.Error(w, err.Error(), http.StatusBadGateway)
+		return
+	}
+	playlist, err := v.playlist(ctx)
+	if err != nil {
+		http.Error(w, g.whyNoVideo(), http.StatusServiceUnavailable)
+		return
+	}
+	w.Header().Set("Content-Type", hls.ContentType)
+	w.Header().Set("Cache-Control", "no-store")
+	fmt.Fprint(w, playlist)
+}
+
+func (g *gateway) whyNoVideo() string {
+	switch status := g.viewer.Status(); {
+	case status.Connected == 0:
+		return "no link has let this ticket in"
+	case status.Waiting:
+		return "waiting for capacity"
+	default:
+		return "the feed has no new pictures"
+	}
+}
+
+func (g *gateway) serveSegment(w http.ResponseWriter, r *http.Request) {
+	number, err := strconv.Atoi(strings.TrimSuffix(r.PathValue("segment"), ".ts"))
+	if v := g.viewingOf(r.PathValue("feed")); v != nil && err == nil {
+		if stream, ok := v.segment(number); ok {
+			w.Header().Set("Content-Type", "video/mp2t")
+			w.Header().Set("Cache-Control", "no-store") // each viewing numbers its segments from 0
+			w.Header().Set("Content-Length", strconv.Itoa(len(stream)))
+			_, _ = w.Write(stream) // fails only if the player has gone
+			return
+		}
+	}
+	http.NotFound(w, r)
+}

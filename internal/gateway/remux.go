@@ -1,0 +1,128 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
+	mp4codecs "github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts"
+	tscodecs "github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts/codecs"
+)
+
+const (
+	ticksPerSecond  = 90000 // MPEG-TS's clock
+	ticksPerSegment = 2 * ticksPerSecond
+	// firstTick leaves room for sound that starts a little before its picture.
+	firstTick = ticksPerSecond
+)
+
+// remuxer repacks one viewing's segments as one unbroken MPEG-TS stream, with the same pictures and sound.
+//
+// The rung changes under the player. In fMP4 that means a new init segment, which ffmpeg ignores and then decodes
+// garbage. MPEG-TS carries the decoder's parameters in each key frame, and every player follows those.
+type remuxer struct {
+	out          bytes.Buffer
+	writer       *mpegts.Writer // nil before the first segment
+	video, audio *mpegts.Track
+	segments     int
+}
+
+// frame is one sample, timed on the stream's clock.
+type frame struct {
+	track    *fmp4.InitTrack
+	sample   *fmp4.Sample
+	dts, pts int64
+}
+
+// remux takes the segment whose media time starts at 2*seq seconds.
+func (r *remuxer) remux(init, segment []byte, seq int) ([]byte, error) {
+	var header fmp4.Init
+	var parts fmp4.Parts
+	if err := errors.Join(header.Unmarshal(bytes.NewReader(init)), parts.Unmarshal(segment)); err != nil {
+		return nil, err
+	}
+	if r.writer == nil {
+		if err := r.start(header); err != nil {
+			return nil, err
+		}
+	}
+	r.out.Reset()
+	for _, f := range frames(header, parts, seq, int64(firstTick+r.segments*ticksPerSegment)) {
+		if err := r.write(f); err != nil {
+			return nil, err
+		}
+	}
+	r.segments++
+	return bytes.Clone(r.out.Bytes()), nil
+}
+
+func (r *remuxer) start(header fmp4.Init) error {
+	r.video = &mpegts.Track{Codec: &tscodecs.H264{}}
+	r.writer = &mpegts.Writer{W: &r.out, Tracks: []*mpegts.Track{r.video}}
+	for _, track := range header.Tracks {
+		if aac, ok := track.Codec.(*mp4codecs.MPEG4Audio); ok && r.audio == nil {
+			r.audio = &mpegts.Track{Codec: &tscodecs.MPEG4Audio{Config: aac.Config}}
+			r.writer.Tracks = append(r.writer.Tracks, r.audio)
+		}
+	}
+	return r.writer.Initialize()
+}
+
+// frames interleaves a segment's samples by time, with the key frame first, since it brings the stream's tables.
+func frames(header fmp4.Init, parts fmp4.Parts, seq int, start int64) []frame {
+	var all []frame
+	for _, track := range header.Tracks {
+		scale := max(int64(track.TimeScale), 1)
+		ticks := func(t int64) int64 { return start + (t-int64(seq)*2*scale)*ticksPerSecond/scale }
+		for _, part := range parts {
+			for _, run := range part.Tracks {
+				if run.ID != track.ID {
+					continue
+				}
+				t := int64(run.BaseTime)
+				for _, sample := range run.Samples {
+					all = append(all, frame{track, sample, ticks(t), ticks(t + int64(sample.PTSOffset))})
+					t += int64(sample.Duration)
+				}
+			}
+		}
+	}
+	order := func(f frame) int64 {
+		if f.track.Codec.IsVideo() {
+			return f.dts - ticksPerSecond/10
+		}
+		return f.dts
+	}
+	slices.SortStableFunc(all, func(a, b frame) int { return cmp.Compare(order(a), order(b)) })
+	return all
+}
+
+func (r *remuxer) write(f frame) error {
+	switch codec := f.track.Codec.(type) {
+	case *mp4codecs.H264:
+		units, err := f.sample.GetH264()
+		if err != nil {
+			return err
+		}
+		// The writer puts a delimiter first, and there may be only one.
+		units = slices.DeleteFunc(units, func(unit []byte) bool {
+			return len(unit) == 0 || h264.NALUType(unit[0]&0x1f) == h264.NALUTypeAccessUnitDelimiter
+		})
+		if len(units) == 0 {
+			return nil
+		}
+		if h264.IsRandomAccess(units) {
+			units = append([][]byte{codec.SPS, codec.PPS}, units...)
+		}
+		return r.writer.WriteH264(r.video, f.pts, f.dts, units)
+	case *mp4codecs.MPEG4Audio:
+		if r.audio != nil {
+			return r.writer.WriteMPEG4Audio(r.audio, f.pts, [][]byte{f.sample.Payload})
+		}
+	}
+	return nil
+}

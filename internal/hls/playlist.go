@@ -1,0 +1,83 @@
+// Package hls is the text that stock players speak: playlists and Content Steering (RFC 8216bis), their reports
+// (CMCD, CTA-5004) and a server's advice (CMSD, CTA-5006).
+package hls
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+)
+
+// ContentType is that of every playlist.
+const ContentType = "application/vnd.apple.mpegurl"
+
+// Variant is one rung of a feed.
+type Variant struct {
+	Kbps          plan.Kbps
+	Codecs        string
+	Width, Height int
+	URI           string // under each pathway's Base
+}
+
+// Pathway is one server of all variants.
+type Pathway struct {
+	ID   string
+	Base string
+}
+
+// Multivariant is the playlist that a player opens.
+type Multivariant struct {
+	Variants []Variant
+	// Pathways has the one to start on first.
+	Pathways    []Pathway
+	SteeringURI string
+}
+
+func (m Multivariant) String() string {
+	var b strings.Builder
+	b.WriteString("#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-INDEPENDENT-SEGMENTS\n")
+	fmt.Fprintf(&b, "#EXT-X-CONTENT-STEERING:SERVER-URI=%q,PATHWAY-ID=%q\n", m.SteeringURI, m.Pathways[0].ID)
+	for _, pathway := range m.Pathways {
+		for rung, v := range m.Variants {
+			fmt.Fprintf(&b, "#EXT-X-STREAM-INF:BANDWIDTH=%d,CODECS=%q,RESOLUTION=%dx%d,STABLE-VARIANT-ID=\"%d\",PATHWAY-ID=%q\n%s%s\n",
+				v.Kbps*1000, v.Codecs, v.Width, v.Height, rung, pathway.ID, pathway.Base, v.URI)
+		}
+	}
+	return b.String()
+}
+
+// Steering is the JSON document that tells a player which pathways to prefer.
+type Steering struct {
+	Version  int      `json:"VERSION"`
+	TTL      int      `json:"TTL"` // in seconds
+	Priority []string `json:"PATHWAY-PRIORITY"`
+}
+
+// Media is the playlist of one variant: the segments numbered First to First+Count-1, each called NUMBER+Suffix.
+type Media struct {
+	First, Count int
+	Suffix       string
+	InitURI      string // empty for MPEG-TS
+	// FromStart makes a player begin at the first segment although more are to come, as it must for a replay.
+	FromStart bool
+	Ended     bool
+}
+
+func (m Media) String() string {
+	var b strings.Builder
+	fmt.Fprintf(&b, "#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-TARGETDURATION:%.0f\n#EXT-X-MEDIA-SEQUENCE:%d\n", plan.SegmentTime.Seconds(), m.First)
+	if m.FromStart {
+		b.WriteString("#EXT-X-START:TIME-OFFSET=0\n")
+	}
+	if m.InitURI != "" {
+		fmt.Fprintf(&b, "#EXT-X-MAP:URI=%q\n", m.InitURI)
+	}
+	for i := range m.Count {
+		fmt.Fprintf(&b, "#EXTINF:%.3f,\n%d%s\n", plan.SegmentTime.Seconds(), m.First+i, m.Suffix)
+	}
+	if m.Ended {
+		b.WriteString("#EXT-X-ENDLIST\n")
+	}
+	return b.String()
+}

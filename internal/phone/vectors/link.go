@@ -1,0 +1,204 @@
+package main
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/segment"
+	"github.com/kestrel-fabric/kestrel/internal/wire"
+)
+
+// mood is what is wrong with a link just now.
+type mood int
+
+const (
+	dead mood = iota
+	silent
+	crawling
+	busy
+	unplanned
+	draining
+	empty
+	behind
+	altersChunks
+	altersManifests
+	withholdsManifests
+	altersSizes
+	impostor
+	moods // any above is a healthy link
+)
+
+// link is a rough model of a link, as one phone sees it.
+type link struct {
+	*evening
+	id      plan.LinkID
+	reached bool
+	mood    mood
+	delay   time.Duration
+	kbps    plan.Kbps
+	tick    wire.Tick
+	call    *call // nil while not connected
+}
+
+// call is one connection.
+type call struct {
+	watch    wire.Watch
+	requests []*request
+	frames   []frame // on their way to the phone
+	ticked   time.Duration
+}
+
+type request struct {
+	wire.Request
+	from time.Duration
+	sent map[int]int // by piece
+}
+
+type frame struct {
+	arrives time.Duration
+	bytes   []byte
+}
+
+func (l *link) changeMood() {
+	l.mood = mood(l.IntN(2 * int(moods)))
+	l.delay, l.kbps = l.between(0, 60*time.Millisecond), plan.Kbps(200+l.IntN(5000))
+	l.tick = wire.Tick{
+		Planned: l.mood != unplanned, Draining: l.mood == draining, SpareKbps: l.kbps, PathKbps: plan.Kbps(l.IntN(2)) * l.kbps,
+		Slack: l.between(500*time.Millisecond, 3*time.Second),
+	}
+	switch l.mood {
+	case crawling:
+		l.kbps /= 30
+	case busy:
+		l.tick.Backlog, l.tick.Slack = l.between(0, 3*time.Second), l.between(-time.Second, time.Second)
+	}
+}
+
+func (l *link) say(messages ...wire.Message) {
+	f := frame{arrives: l.now + l.delay}
+	for _, m := range messages {
+		f.bytes = wire.Append(f.bytes, m)
+	}
+	l.call.frames = append(l.call.frames, f)
+}
+
+func (l *link) hear(message wire.Message) {
+	if l.call == nil {
+		return
+	}
+	switch m := message.(type) {
+	case *wire.Watch:
+		if m.Viewing != l.call.watch.Viewing {
+			l.call.requests = nil
+		}
+		l.call.watch = *m
+		l.sayNews()
+	case *wire.Report:
+		if l.tick.Planned && l.grant.Plan.Epoch > 0 {
+			l.say(&l.grant)
+		}
+	case *wire.Request:
+		l.enqueue(m)
+	case *wire.Cancel:
+		for _, r := range l.call.requests {
+			if r.ID == m.ID {
+				r.Pieces &^= m.Pieces
+			}
+		}
+	}
+}
+
+func (l *link) sayNews() {
+	known := listing(l.call.watch.Feed, l.now)
+	if l.mood == behind {
+		known.Entries = known.Entries[:len(known.Entries)/2]
+	}
+	for _, e := range known.Entries {
+		if l.mood == altersSizes {
+			e.Sizes[l.IntN(len(e.Sizes))] += 100
+		}
+	}
+	l.call.ticked = l.now
+	l.say(&l.tick, &wire.Listed{Viewing: l.call.watch.Viewing, Listing: known})
+}
+
+func (l *link) segment(r wire.Request) *segment.Whole {
+	return whole(segment.Ref{Feed: l.call.watch.Feed, Seq: r.Seq, Rung: r.Rung})
+}
+
+func (l *link) enqueue(m *wire.Request) {
+	switch {
+	case l.mood == unplanned && m.Rung > 0:
+		l.say(&wire.Refused{ID: m.ID, Reason: wire.NoPlan})
+		return
+	case l.mood == empty:
+		l.say(&wire.Refused{ID: m.ID, Reason: wire.NoSegment})
+		return
+	}
+	l.say(&wire.Queued{ID: m.ID, Wait: l.tick.Backlog})
+	if signed := bytes.Clone(l.segment(*m).Signed); m.Manifest && l.mood != withholdsManifests {
+		if l.mood == altersManifests {
+			signed[l.IntN(len(signed))]++
+		}
+		l.say(&wire.Manifest{ID: m.ID, Signed: signed})
+	}
+	r := &request{Request: *m, from: l.now + l.tick.Backlog, sent: map[int]int{}}
+	r.Pieces &= l.segment(*m).Manifest.Cut().All()
+	l.call.requests = append(l.call.requests, r)
+}
+
+// move is one stride of the link's life.
+func (l *link) move() {
+	if l.about(4 * time.Second) {
+		l.changeMood()
+	}
+	switch {
+	case l.call == nil && l.reached && l.mood != dead && l.about(200*time.Millisecond):
+		l.call = &call{ticked: l.now}
+		welcome := &wire.Welcome{Version: wire.Version, Link: l.id, Ladder: ladder}
+		if l.mood == impostor {
+			welcome.Link++
+		}
+		l.say(welcome)
+	case l.call == nil || l.mood == silent:
+	case l.mood == dead:
+		l.call = nil
+		l.phone.Lost(l.now, l.id)
+		l.record(step{Do: "lost", Link: l.id})
+	default:
+		if l.now > l.call.ticked+900*time.Millisecond {
+			l.sayNews()
+		}
+		l.sendChunk()
+		for l.call != nil && len(l.call.frames) > 0 && l.call.frames[0].arrives <= l.now {
+			f := l.call.frames[0]
+			l.call.frames = l.call.frames[1:]
+			l.deliver(l.id, f.bytes)
+		}
+	}
+}
+
+func (l *link) sendChunk() {
+	l.call.requests = slices.DeleteFunc(l.call.requests, func(r *request) bool { return r.Pieces == 0 })
+	if len(l.call.requests) == 0 || l.now < l.call.requests[0].from {
+		return
+	}
+	r := l.call.requests[0]
+	s := l.segment(r.Request)
+	for budget := l.kbps.Bytes(stride); budget > 0 && r.Pieces != 0; {
+		i := r.Pieces.First()
+		from, to := s.Manifest.Cut().Span(i)
+		from += r.sent[i]
+		chunk := &wire.Chunk{ID: r.ID, Offset: from, Bytes: bytes.Clone(s.Bytes[from:min(to, from+budget)])}
+		if l.mood == altersChunks && l.IntN(3) == 0 {
+			chunk.Bytes[0]++
+		}
+		l.say(chunk)
+		r.sent[i] += len(chunk.Bytes)
+		if budget -= len(chunk.Bytes); from+len(chunk.Bytes) == to {
+			r.Pieces &^= 1 << i
+		}
+	}
+}

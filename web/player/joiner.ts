@@ -1,0 +1,70 @@
+// Puts one segment together from runs of bytes. internal/segment/joiner.go has the invariants.
+import type { Manifest } from "./manifest";
+import { div } from "./plan";
+import { type Cut, type Pieces, has, indexes, piece, union, without } from "./segment";
+
+export class Joiner {
+  /** Full pieces wait for it. It must be for a segment of this length. */
+  manifest?: Manifest;
+  /** The pieces whose bytes have all arrived. */
+  full: Pieces = 0;
+  /** The pieces that have been accepted. */
+  checked: Pieces = 0;
+  private readonly bytes: Uint8Array<ArrayBuffer>;
+  private readonly filled: number[];
+
+  constructor(private readonly cut: Cut) {
+    this.bytes = new Uint8Array(cut.length);
+    this.filled = new Array(cut.count).fill(0);
+  }
+
+  /** Takes from a run of bytes those that continue one of the allowed pieces, and returns how many it took. */
+  write(offset: number, run: Uint8Array, allowed: Pieces): number {
+    const end = Math.min(offset + run.length, this.bytes.length);
+    let taken = 0;
+    for (let i = div(offset, this.cut.pieceBytes); i * this.cut.pieceBytes < end; i++) {
+      const [from, to] = this.cut.span(i);
+      const next = from + this.filled[i];
+      const stop = Math.min(to, end);
+      if (!has(allowed, i) || next < offset || next >= stop) continue;
+      this.bytes.set(run.subarray(next - offset, stop - offset), next);
+      this.filled[i] += stop - next;
+      taken += stop - next;
+      if (stop === to) this.full = union(this.full, piece(i));
+    }
+    return taken;
+  }
+
+  /** Checks the full pieces that have not been checked, and returns those that failed. The caller drops them. */
+  check(): Pieces {
+    let bad = 0;
+    if (!this.manifest) return bad;
+    for (const i of indexes(without(this.full, this.checked))) {
+      if (this.manifest.matchesPiece(i, this.bytes.subarray(...this.cut.span(i)))) {
+        this.checked = union(this.checked, piece(i));
+      } else {
+        bad = union(bad, piece(i));
+      }
+    }
+    return bad;
+  }
+
+  /** Forgets what has arrived of some pieces, unless they have passed their check, and returns its length. */
+  drop(pieces: Pieces): number {
+    pieces = without(pieces, this.checked);
+    const bytes = this.holds(pieces);
+    this.full = without(this.full, pieces);
+    for (const i of indexes(pieces)) this.filled[i] = 0;
+    return bytes;
+  }
+
+  /** The number of bytes that have arrived of some pieces. */
+  holds(pieces: Pieces): number {
+    return indexes(pieces).reduce((bytes, i) => bytes + this.filled[i], 0);
+  }
+
+  /** The segment, if every piece has been accepted and together they have the manifest's digest. */
+  whole(): Uint8Array<ArrayBuffer> | undefined {
+    return this.checked === this.cut.all && this.manifest?.matches(this.bytes) ? this.bytes : undefined;
+  }
+}

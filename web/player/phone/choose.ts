@@ -1,0 +1,58 @@
+import { type Kbps, MILLISECOND, type Rung, SEGMENT_TIME, div, shareOn, timeFor } from "../plan";
+import { Kind } from "../segment";
+import { start } from "./fetch";
+import { usable } from "./path";
+import type { Phone } from "./phone";
+import type { Entry } from "./viewing";
+
+const HORIZON = 3500 * MILLISECOND;
+const START_WITHIN = 70 * MILLISECOND;
+const GRANT_BY = 1100 * MILLISECOND;
+export const MARGIN = 400 * MILLISECOND;
+const STALE_LISTING = 2 * SEGMENT_TIME + 300 * MILLISECOND;
+
+const SLACK_FOR_ODD_RUNG = 900 * MILLISECOND;
+const SLACK_FOR_BASE_RUNG = 400 * MILLISECOND;
+const SLACK_FOR_ANY_RUNG = -200 * MILLISECOND;
+
+export function begin(p: Phone): void {
+  const v = p.viewing;
+  const e = v.upcoming(p.now);
+  const { plan, grant } = p.grant();
+  if (!e || usable(p, 0).length === 0 || awaitsListing(p, e)) return;
+  if (grant.waiting && !p.reporter.admitted) return;
+  const from = v.due - (plan.epoch === 0 && usable(p, 1).length > 0 ? GRANT_BY : HORIZON);
+  if (p.now < from) return p.wakeAt(from);
+  start(p, e, choose(p, e));
+}
+
+function awaitsListing(p: Phone, e: Entry): boolean {
+  const starting = p.viewing.kind === Kind.Live && p.viewing.played === 0;
+  return starting && p.now - e.published > STALE_LISTING && usable(p, 0).some((a) => a.asked !== Infinity);
+}
+
+function choose(p: Phone, e: Entry): Rung {
+  let rung = affordable(p);
+  const allowed = Math.max(START_WITHIN, p.viewing.due - p.now - MARGIN);
+  while (rung > 0 && timeFor(speed(p, rung), e.sizes[rung]) > allowed) rung--;
+  return rung;
+}
+
+export function affordable(p: Phone): Rung {
+  const { grant } = p.grant();
+  let slack = 0;
+  let shares = 0;
+  for (const a of usable(p, grant.rung)) {
+    const share = Math.max(1, shareOn(grant, a.link));
+    slack += div(a.tick.slack, MILLISECOND) * share;
+    shares += share;
+  }
+  slack = div(slack, Math.max(1, shares)) * MILLISECOND;
+  let { rung } = grant;
+  if (shares === 0 || slack < SLACK_FOR_ANY_RUNG) rung = 0;
+  else if (slack < SLACK_FOR_BASE_RUNG) rung = Math.max(0, Math.min(rung, grant.base) - 1);
+  else if (slack < SLACK_FOR_ODD_RUNG) rung = Math.max(rung - 1, Math.min(rung, grant.base));
+  return Math.min(rung, p.topRung());
+}
+
+const speed = (p: Phone, rung: Rung): Kbps => usable(p, rung).reduce((kbps, a) => kbps + a.speed(), 0);

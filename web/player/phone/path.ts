@@ -1,0 +1,151 @@
+import { type Duration, type Kbps, type LinkID, MAX_PATHS, MILLISECOND, type PathReport } from "../plan";
+import { PathState, type Rung, SECOND, ceiling, div } from "../plan";
+import type { Message } from "../wire";
+import type { Phone } from "./phone";
+import { REPORT_SOON } from "./report";
+
+const TICK_GAP = SECOND;
+export const PATIENCE = 400 * MILLISECOND;
+const HANGUP_AFTER = 3 * SECOND;
+export const SHUN_FOR = 4 * SECOND;
+const GUESS_KBPS = 20_000;
+
+/** Says that the phone reaches a link. A signal of zero means that it cannot be read. */
+export interface Reach {
+  link: LinkID;
+  signalKbps: Kbps;
+}
+
+const noTick = () => ({ planned: false, draining: false, pathKbps: 0, spareKbps: 0, backlog: 0, slack: 0 });
+
+export class Path {
+  connected = false;
+  tick = noTick();
+  heard: Duration = 0;
+  expected: Duration = 0;
+  asked: Duration = Infinity;
+  rtt: Duration = 0;
+  shunned: Duration = 0;
+  told = PathState.Down;
+
+  constructor(
+    readonly link: LinkID,
+    public signalKbps: Kbps,
+  ) {}
+
+  hear(now: Duration): void {
+    if (this.asked !== Infinity) {
+      const sample = now - this.asked;
+      if (sample < this.rtt) this.rtt = div(this.rtt + sample, 2);
+      else this.rtt += div(Math.min(sample - this.rtt, 50 * MILLISECOND), 4);
+    }
+    this.heard = now;
+    this.expected = now + TICK_GAP;
+    this.asked = Infinity;
+  }
+
+  question(now: Duration): void {
+    this.asked = Math.min(this.asked, now);
+    this.expected = Math.min(this.expected, now + this.rtt);
+  }
+
+  state(now: Duration): PathState {
+    if (now < this.shunned) return PathState.Corrupt;
+    return !this.connected || now >= this.expected + PATIENCE ? PathState.Down : PathState.Up;
+  }
+
+  kbps(): Kbps {
+    const { link, signalKbps } = this;
+    if (signalKbps === 0 && this.tick.pathKbps === 0) return GUESS_KBPS;
+    return Math.max(1, ceiling({ link, state: PathState.Up, signalKbps, measuredKbps: this.tick.pathKbps }));
+  }
+
+  speed(): Kbps {
+    return Math.max(1, Math.min(this.kbps(), this.tick.spareKbps));
+  }
+
+  wait(left: Duration): Duration {
+    return Math.max(0, Math.min(this.tick.backlog, left - Math.max(this.tick.slack, 0)));
+  }
+}
+
+export const pathTo = (p: Phone, link: LinkID) => p.paths.find((a) => a.link === link);
+
+/** Replaces the links that the phone reaches. */
+export function move(p: Phone, now: Duration, reach: Reach[]): void {
+  p.now = now;
+  const paths = reach.slice(0, MAX_PATHS).map(({ link, signalKbps }) => {
+    const a = pathTo(p, link) ?? new Path(link, signalKbps);
+    if (a.signalKbps !== signalKbps) {
+      a.signalKbps = signalKbps;
+      a.tick.pathKbps = 0;
+      sendWatch(p, a);
+    }
+    return a;
+  });
+  for (const a of p.paths) a.connected &&= paths.includes(a);
+  p.paths = paths;
+  p.advance(now);
+}
+
+/** Says that the connection to a link has ended. */
+export function lost(p: Phone, now: Duration, link: LinkID): void {
+  const a = pathTo(p, link);
+  if (a) a.connected = false;
+  p.advance(now);
+}
+
+export function welcomed(p: Phone, a: Path, m: Message<"welcome">): void {
+  const otherLadder = p.ladder.length > 0 && m.ladder.join() !== p.ladder.join();
+  if (a.connected || m.link !== a.link || m.ladder.length === 0 || otherLadder) return hangUp(p, a);
+  p.ladder = m.ladder;
+  a.connected = true;
+  a.asked = Infinity;
+  a.tick = noTick();
+  a.hear(p.now);
+  sendWatch(p, a);
+}
+
+function hangUp(p: Phone, a: Path): void {
+  a.connected = false;
+  p.out.hangups.push(a.link);
+}
+
+export function sendWatch(p: Phone, to: Path): void {
+  p.send(to, {
+    type: "watch",
+    stamp: p.now,
+    viewing: p.viewing.number,
+    feed: p.viewing.feed,
+    signalKbps: to.signalKbps,
+  });
+  to.question(p.now);
+}
+
+export function watchPaths(p: Phone): void {
+  for (const a of p.paths) {
+    if (a.connected && p.now >= a.heard + HANGUP_AFTER) hangUp(p, a);
+    const state = a.state(p.now);
+    if (state !== a.told) {
+      a.told = state;
+      p.reporter.reportAt = Math.min(p.reporter.reportAt, p.now + REPORT_SOON);
+    }
+    if (state === PathState.Corrupt) p.wakeAt(a.shunned);
+    else if (state === PathState.Up) p.wakeAt(a.expected + PATIENCE);
+    else if (a.connected) p.wakeAt(a.heard + HANGUP_AFTER);
+  }
+}
+
+export function usable(p: Phone, rung: Rung): Path[] {
+  const able = p.paths.filter((a) => a.state(p.now) === PathState.Up && (rung === 0 || a.tick.planned));
+  const willing = able.filter((a) => !a.tick.draining);
+  return willing.length > 0 ? willing : able;
+}
+
+export const describePaths = (p: Phone): PathReport[] =>
+  p.paths.map((a) => ({
+    link: a.link,
+    state: a.state(p.now),
+    signalKbps: a.signalKbps,
+    measuredKbps: a.tick.pathKbps,
+  }));

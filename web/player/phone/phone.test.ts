@@ -1,0 +1,83 @@
+// Replays what the Go phone did, step by step. The vectors are made afresh on each run, so they cannot be stale.
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { createHash } from "node:crypto";
+import { once } from "node:events";
+import { createInterface } from "node:readline";
+import { test } from "node:test";
+import { fromBase64 } from "../guide";
+import { Cut } from "../segment";
+import { decode, encode } from "../wire";
+import { type Reach, lost, move } from "./path";
+import { Phone, type Segment } from "./phone";
+import { watch } from "./viewing";
+
+/** One line of internal/phone/vectors: an input, and all that came of it. */
+interface Step {
+  now: number;
+  do: "new" | "move" | "lost" | "watch" | "receive" | "advance";
+  link: number;
+  feed: string;
+  reach: Reach[];
+  rungs: number;
+  /** A frame; for "new", the manifest key. */
+  bytes: string;
+  want: string[];
+}
+
+function apply(p: Phone, step: Step): void {
+  if (step.do === "move") return move(p, step.now, step.reach);
+  if (step.do === "lost") return lost(p, step.now, step.link);
+  if (step.do === "watch") return void watch(p, step.now, step.feed);
+  if (step.do === "receive") {
+    for (const message of decode(Buffer.from(step.bytes, "base64"))) p.receive(step.now, step.link, message);
+  }
+  p.advance(step.now);
+}
+
+function describe(s: Segment): string {
+  const cut = new Cut(s.bytes.length);
+  const bytes = new Map<number, number>();
+  s.sources.forEach((link, i) => bytes.set(link, (bytes.get(link) ?? 0) + cut.bytes(2 ** i)));
+  const links = [...bytes].sort(([a], [b]) => a - b).map((pair) => pair.join(":"));
+  const digest = createHash("sha256").update(s.bytes).digest("hex");
+  return (
+    `segment ${s.viewing} ${s.ref.feed}/${s.ref.seq}/${s.ref.rung} ${digest} ${s.requested} ${s.done} ${s.plays} ` +
+    `${s.plan.epoch}.${s.plan.slot} ${s.grantedRung} map[${links.join(" ")}] ${s.wasted}`
+  );
+}
+
+function outcome(p: Phone): string[] {
+  const out = p.take();
+  const s = p.status();
+  return [
+    ...out.sends.map(({ link, message }) => `send ${link} ${Buffer.from(encode(message)).toString("hex")}`),
+    ...out.segments.map(describe),
+    ...out.hangups.map((link) => `hangup ${link}`),
+    `wake ${out.wake === Infinity ? "never" : out.wake}`,
+    `status ${s.plan.epoch}.${s.plan.slot} ${s.grant.rung} ${s.buffer} ${s.waiting} ${s.kind} ${s.ended}`,
+  ];
+}
+
+test("the phone decides as the Go phone does", async (t) => {
+  const go = spawn("go", ["run", "../internal/phone/vectors"], { stdio: ["ignore", "pipe", "inherit"] });
+  t.after(() => go.stdout.destroy());
+  const exit = once(go, "exit");
+  let phone!: Phone;
+  let evening = 0;
+  let segments = 0;
+  for await (const line of createInterface(go.stdout)) {
+    const step: Step = JSON.parse(line);
+    if (step.do === "new") {
+      phone = new Phone({ manifestKeys: [fromBase64(step.bytes)], rungs: step.rungs });
+      evening++;
+      continue;
+    }
+    apply(phone, step);
+    segments += phone.out.segments.length;
+    const where = `evening ${evening}: ${step.do} at ${step.now}`;
+    assert.deepEqual([where, ...outcome(phone)], [where, ...step.want]);
+  }
+  assert.deepEqual(await exit, [0, null]);
+  assert.ok(segments > 500, `only ${segments} segments were played`);
+});

@@ -1,0 +1,162 @@
+// A viewer's logic, with no I/O. This folder is internal/phone, file by file and name by name, and the reasons for
+// what it does are written there. Change the Go first: phone.test.ts fails until the two decide alike again.
+import { type Duration, GRANT_LIFE, type Grant, type Kbps, type LinkID, NO_PLAN } from "../plan";
+import { type PathReport, type PlanID, type Rung, before } from "../plan";
+import type { Kind, Ref } from "../segment";
+import type { FromLink, FromPhone, Message } from "../wire";
+import { begin } from "./choose";
+import { type Fetch, arrived, ask, described, finish, queued, refused } from "./fetch";
+import { type Path, describePaths, pathTo, watchPaths, welcomed } from "./path";
+import { Reporter, report, wants } from "./report";
+import { rescue } from "./rescue";
+import { Viewing, buffer } from "./viewing";
+
+export interface Config {
+  manifestKeys: Uint8Array[];
+  /** How many of the lowest rungs the screen wants. Zero means all. */
+  rungs: number;
+}
+
+/** A whole, checked segment. */
+export interface Segment {
+  viewing: number;
+  ref: Ref;
+  bytes: Uint8Array<ArrayBuffer>;
+  requested: Duration;
+  done: Duration;
+  /** The later of done and the end of the viewing's previous segment. */
+  plays: Duration;
+  plan: PlanID;
+  grantedRung: Rung;
+  /** The link that brought each piece. */
+  sources: LinkID[];
+  wasted: number;
+}
+
+/** The work that a phone hands its caller. */
+export interface Output {
+  sends: { link: LinkID; message: FromPhone }[];
+  segments: Segment[];
+  hangups: LinkID[];
+  /** Call advance no later than this. */
+  wake: Duration;
+}
+
+export interface Status {
+  ladder: Kbps[];
+  /** Plan and grant are zero while no fresh grant is in hand. */
+  plan: PlanID;
+  grant: Grant;
+  paths: PathReport[];
+  buffer: Duration;
+  /** The fan has to wait for capacity. */
+  waiting: boolean;
+  kind: Kind;
+  ended: boolean;
+}
+
+const NO_GRANT = { plan: NO_PLAN, born: 0, grant: { rung: 0, base: 0, waiting: false, split: [] } as Grant };
+
+export class Phone {
+  ladder: Kbps[] = [];
+  paths: Path[] = [];
+  now: Duration = 0;
+  out: Output = { sends: [], segments: [], hangups: [], wake: Infinity };
+
+  granted = NO_GRANT;
+  viewing = new Viewing(0, "", 0, 0);
+  fetch?: Fetch;
+  lastID = 0;
+  wasted = 0;
+  reporter = new Reporter();
+
+  constructor(readonly config: Config) {}
+
+  take(): Output {
+    const { out } = this;
+    this.out = { sends: [], segments: [], hangups: [], wake: out.wake };
+    return out;
+  }
+
+  /** Only notes what a message says: call advance after each frame. */
+  receive(now: Duration, link: LinkID, m: FromLink): void {
+    this.now = now;
+    const from = pathTo(this, link);
+    if (!from) return;
+    if (m.type === "welcome") welcomed(this, from, m);
+    if (!from.connected) return;
+    from.hear(now);
+    switch (m.type) {
+      case "tick":
+        from.tick = { ...m };
+        break;
+      case "granted":
+        return this.takeGrant(m);
+      case "listed":
+        if (m.viewing === this.viewing.number) this.viewing.list(now, m.listing, this.ladder.length);
+        break;
+      case "queued":
+        return queued(this, from, m);
+      case "manifest":
+        return described(this, from, m);
+      case "chunk":
+        return arrived(this, from, m);
+      case "refused":
+        return refused(this, from, m);
+    }
+  }
+
+  advance(now: Duration): void {
+    this.now = now;
+    this.out.wake = Infinity;
+    finish(this);
+    watchPaths(this);
+    if (!this.fetch) begin(this);
+    if (this.fetch) rescue(this);
+    if (this.fetch) ask(this);
+    report(this);
+  }
+
+  wakeAt(t: Duration): void {
+    this.out.wake = Math.min(this.out.wake, t);
+  }
+
+  send(to: Path, message: FromPhone): void {
+    if (to.connected) this.out.sends.push({ link: to.link, message });
+  }
+
+  private takeGrant(m: Message<"granted">): void {
+    const born = Math.min(m.born, this.now);
+    const held = this.granted;
+    if (m.plan.epoch === held.plan.epoch && m.plan.slot === held.plan.slot) {
+      this.granted = { ...held, born: Math.max(held.born, born) };
+    } else if (before(held.plan, m.plan) && m.grant.rung < this.ladder.length) {
+      this.granted = { plan: m.plan, born, grant: m.grant };
+      this.reporter.admitted ||= !m.grant.waiting && wants(this);
+    }
+  }
+
+  /** The grant in hand, or zeros if there is none or it has expired. */
+  grant(): { plan: PlanID; grant: Grant } {
+    return this.granted.plan.epoch === 0 || this.now >= this.granted.born + GRANT_LIFE ? NO_GRANT : this.granted;
+  }
+
+  topRung(): Rung {
+    return Math.min(this.ladder.length, this.config.rungs || Infinity) - 1;
+  }
+
+  status(): Status {
+    const { plan, grant } = this.grant();
+    const { viewing } = this;
+    return {
+      ladder: this.ladder,
+      plan,
+      grant,
+      paths: describePaths(this),
+      buffer: buffer(this),
+      waiting: grant.waiting && buffer(this) === 0 && viewing.feed !== "",
+      kind: viewing.kind,
+      ended: viewing.ended(),
+    };
+  }
+}
