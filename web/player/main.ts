@@ -1,1 +1,5 @@
-export * from "./plan";
+// The player library: Kestrel's viewer as a plug for hls.js, which the page brings itself. See docs/players.md.
+export { Kestrel, type Options } from "./kestrel";
+export type { Feed, Link, Venue } from "./guide";
+export type { Segment, Status } from "./phone/phone";
+export { PathState } from "./plan";

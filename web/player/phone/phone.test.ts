@@ -12,7 +12,7 @@ import { type Reach, lost, move } from "./path";
 import { Phone, type Segment } from "./phone";
 import { watch } from "./viewing";
 
-/** One line of internal/phone/vectors: an input, and all that came of it. */
+/** One line from web/vectors: an input, and all that came of it. */
 interface Step {
   now: number;
   do: "new" | "move" | "lost" | "watch" | "receive" | "advance";
@@ -60,7 +60,7 @@ function outcome(p: Phone): string[] {
 }
 
 test("the phone decides as the Go phone does", async (t) => {
-  const go = spawn("go", ["run", "../internal/phone/vectors"], { stdio: ["ignore", "pipe", "inherit"] });
+  const go = spawn("go", ["run", "./vectors"], { stdio: ["ignore", "pipe", "inherit"] });
   t.after(() => go.stdout.destroy());
   const exit = once(go, "exit");
   let phone!: Phone;

@@ -150,7 +150,7 @@ function sooner(p: Phone, lanes: Forecast[]): { rung: Rung; done: Duration } {
 }
 
 function together(lanes: Forecast[], bytes: number): Duration {
-  const inTurn = lanes.toSorted((a, b) => a.ready - b.ready);
+  const inTurn = [...lanes].sort((a, b) => a.ready - b.ready);
   let kbps = 0;
   for (let i = 0; ; i++) {
     const c = inTurn[i];

@@ -1,0 +1,69 @@
+// The two ways to get a feed into the video element.
+import Hls from "hls.js/light";
+import { getProgramme, getVenue } from "../player/guide";
+import { type Feed, Kestrel, type Options, type Venue } from "../player/main";
+import { type Notice, OFFLINE, explain } from "./notice";
+import { runPanel } from "./panel";
+import { byID } from "./dom";
+
+export interface Screen {
+  venue: Venue;
+  play(feed: string): void;
+  stop(): void;
+  explain(waitedMs: number): Notice | undefined;
+}
+
+export interface Events {
+  feeds(feeds: Feed[]): void;
+  /** The player has given up, and must be started again. */
+  failed(): void;
+}
+
+export const openScreen = (video: HTMLVideoElement, options: Options, on: Events): Promise<Screen> =>
+  Hls.isSupported() ? multipath(video, options, on) : native(video, options, on);
+
+async function multipath(video: HTMLVideoElement, options: Options, on: Events): Promise<Screen> {
+  const kestrel = await Kestrel.connect(options);
+  kestrel.onFeeds = on.feeds;
+  runPanel(kestrel);
+  const hls = new Hls(kestrel.hlsConfig);
+  hls.on(Hls.Events.ERROR, (_, error) => error.fatal && on.failed());
+  hls.attachMedia(video);
+  return {
+    venue: kestrel.venue,
+    play: (feed) => hls.loadSource(kestrel.source(feed)),
+    stop() {
+      hls.stopLoad();
+      kestrel.leave();
+    },
+    explain: (waitedMs) => explain(kestrel.status(), waitedMs),
+  };
+}
+
+/** For an iPhone before iOS 17.1, which has no Media Source: its own player, on one link. */
+async function native(video: HTMLVideoElement, options: Options, on: Events): Promise<Screen> {
+  const venue = await getVenue(options.url);
+  const link = venue.links.find(({ id }) => id === venue.link)!;
+  let online = true;
+  const follow = (version: string) =>
+    getProgramme(link, version, AbortSignal.timeout(15_000)).then(
+      (programme) => {
+        online = true;
+        on.feeds(programme.feeds);
+        follow(programme.version);
+      },
+      () => {
+        online = false;
+        setTimeout(follow, 1000, "");
+      },
+    );
+  follow("");
+  byID("panel").hidden = true;
+  video.onerror = on.failed;
+  return {
+    venue,
+    play: (feed) => (video.src = `${link.url}/hls/${options.ticket}/${encodeURIComponent(feed)}/index.m3u8`),
+    stop: () => video.pause(),
+    explain: (waitedMs) => (waitedMs < 1000 ? undefined : online ? ["Loading…", ""] : OFFLINE),
+  };
+}

@@ -1,0 +1,183 @@
+// Joins the viewer, the finder and the guide into the one object that a page uses.
+import type { HlsConfig } from "hls.js";
+import { Finder } from "./finder";
+import { type Feed, type Link, type Venue, fromBase64, getInit, getProgramme, getVenue, reaches } from "./guide";
+import { hlsConfig } from "./loader";
+import type { Segment, Status } from "./phone/phone";
+import { type LinkID, PathState, type Rung } from "./plan";
+import { Reel } from "./reel";
+import { Viewer } from "./viewer";
+
+/** How long a link must have been of no use before another is looked for. */
+const LOST_AFTER_MS = 2000;
+const SEARCH_EVERY_MS = 1000;
+/** The pause after a search that found nothing, while some link still works. */
+const REST_MS = 10_000;
+const RETRY_MS = 250;
+
+export interface Options {
+  /** Any link, as https://HOST:PORT. */
+  url: string;
+  ticket: string;
+  /** How many of the lowest rungs the screen wants. The default is all. */
+  rungs?: number;
+}
+
+const sleep = (ms: number) => new Promise((wake) => setTimeout(wake, ms));
+
+export class Kestrel {
+  /** Pass this to `new Hls(...)`, and a feed's `source` to `hls.loadSource`. */
+  readonly hlsConfig: Partial<HlsConfig> = hlsConfig((url, opening) => this.answer(url, opening));
+  /** Called with all feeds at the start, and whenever one comes or goes. */
+  onFeeds: (feeds: Feed[]) => void = () => {};
+  /** Called when a segment is whole and checked, which is before it plays. */
+  onSegment: (segment: Segment) => void = () => {};
+
+  private readonly keys: Uint8Array[];
+  private readonly viewer: Viewer;
+  private readonly finder: Finder;
+  /** When each link was last of use, or was taken on. */
+  private readonly useful = new Map<LinkID, number>();
+  private reel = new Reel("");
+  /** The current viewing's init segments, by rung. */
+  private inits: Promise<Uint8Array<ArrayBuffer>>[] = [];
+  private programmeFrom?: { link: Link; stop: AbortController };
+  private closed = false;
+
+  /** Fails if that link cannot be reached. From then on, links may come and go. */
+  static async connect(options: Options): Promise<Kestrel> {
+    return new Kestrel(await getVenue(options.url), options);
+  }
+
+  private constructor(
+    readonly venue: Venue,
+    options: Options,
+  ) {
+    this.keys = venue.manifestKeys.map(fromBase64);
+    const config = { manifestKeys: this.keys, rungs: options.rungs ?? 0 };
+    this.viewer = new Viewer(config, options.ticket, (segment) => this.receive(segment));
+    this.finder = new Finder(
+      venue.links,
+      venue.links.find((link) => link.id === venue.link)!,
+      {
+        reaches,
+        lost: (link) => this.lost(link),
+        move: (links) => this.move(links),
+      },
+    );
+    this.move(this.finder.held);
+    void this.followFan();
+    void this.followProgramme();
+  }
+
+  source(feed: string): string {
+    return `kestrel://venue/${encodeURIComponent(feed)}/index.m3u8`;
+  }
+
+  /** Stops watching, which frees the fan's share. Call it with `hls.stopLoad`. */
+  leave(): void {
+    this.watch("");
+  }
+
+  close(): void {
+    this.leave();
+    this.viewer.move([]);
+    this.programmeFrom?.stop.abort();
+    this.closed = true;
+  }
+
+  status(): Status & { refusal: string } {
+    return { ...this.viewer.phone.status(), refusal: this.viewer.refusal() };
+  }
+
+  /** The segment that is on its way, with the link that brought each piece so far. */
+  arriving(): { rung: Rung; sources: (LinkID | undefined)[] } | undefined {
+    const { fetch } = this.viewer.phone;
+    return fetch && { rung: fetch.rung, sources: fetch.sources() };
+  }
+
+  private watch(feed: string): void {
+    this.reel = new Reel(feed);
+    this.inits = [];
+    this.viewer.watch(feed);
+  }
+
+  private receive(segment: Segment): void {
+    const { seq, rung } = segment.ref;
+    this.reel.add({ seq, rung, bytes: segment.bytes }, this.viewer.phone.viewing.ended());
+    this.onSegment(segment);
+  }
+
+  private async answer(url: URL, opening: boolean): Promise<string | ArrayBuffer> {
+    const [feed, kind, number] = url.href.split("?")[0].split("/").slice(3);
+    if (opening) {
+      this.watch(decodeURIComponent(feed));
+      // The first segment is likely to be of one of these rungs, so fetch their init segments beside it.
+      for (const rung of [0, this.status().grant.rung]) void this.init(rung);
+    }
+    if (kind === "index.m3u8") return this.reel.playlist();
+    const bytes = kind === "init" ? await this.init(Number(number)) : this.reel.segment(Number(number));
+    if (!bytes) throw new Error("the player has fallen too far behind");
+    return bytes.buffer;
+  }
+
+  /** Never fails: it asks again until the viewing is over. */
+  private init(rung: Rung): Promise<Uint8Array<ArrayBuffer>> {
+    const { reel } = this;
+    return (this.inits[rung] ??= new Promise((resolve) => {
+      const ask = () => {
+        if (reel !== this.reel) return;
+        getInit(this.finder.held, reel.feed, rung, this.keys).then(resolve, () => setTimeout(ask, RETRY_MS));
+      };
+      ask();
+    }));
+  }
+
+  private move(links: Link[]): void {
+    if (this.closed) return;
+    for (const link of links) {
+      if (!this.viewer.phone.paths.some((path) => path.link === link.id)) this.useful.set(link.id, performance.now());
+    }
+    this.viewer.move(links);
+  }
+
+  private works(link: Link): boolean {
+    const { paths, now } = this.viewer.phone;
+    return paths.some((path) => path.link === link.id && path.state(now) === PathState.Up && !path.tick.draining);
+  }
+
+  private lost(link: Link): boolean {
+    if (this.works(link)) this.useful.set(link.id, performance.now());
+    return performance.now() - this.useful.get(link.id)! > LOST_AFTER_MS;
+  }
+
+  private async followFan(): Promise<void> {
+    let rest = { until: 0, working: 0 };
+    while (!this.closed) {
+      await sleep(SEARCH_EVERY_MS);
+      if (this.programmeFrom && this.lost(this.programmeFrom.link)) this.programmeFrom.stop.abort();
+      const working = this.finder.held.filter((link) => !this.lost(link)).length;
+      if (working === this.finder.held.length || this.viewer.refusal()) continue;
+      if (working > 0 && working >= rest.working && performance.now() < rest.until) continue;
+      await this.finder.search();
+      rest = { until: performance.now() + REST_MS, working };
+    }
+  }
+
+  private async followProgramme(): Promise<void> {
+    for (let version = "", turn = 0; !this.closed;) {
+      const working = this.finder.held.filter((link) => this.works(link));
+      const links = working.length > 0 ? working : this.finder.held;
+      const link = links[turn % links.length];
+      const { stop } = (this.programmeFrom = { link, stop: new AbortController() });
+      const programme = await getProgramme(link, version, stop.signal).catch(() => undefined);
+      if (!programme) {
+        turn++;
+        await sleep(RETRY_MS);
+      } else if (programme.version !== version) {
+        version = programme.version;
+        this.onFeeds(programme.feeds);
+      }
+    }
+  }
+}
