@@ -17,41 +17,42 @@ type Variant struct {
 	Kbps          plan.Kbps
 	Codecs        string
 	Width, Height int
-	URI           string // under each pathway's Base
+	URI           string
 }
 
-// Pathway is one server of all variants.
-type Pathway struct {
-	ID   string
-	Base string
-}
-
-// Multivariant is the playlist that a player opens.
+// Multivariant is the playlist that a player opens. It has one pathway; Steering adds the others.
 type Multivariant struct {
-	Variants []Variant
-	// Pathways has the one to start on first.
-	Pathways    []Pathway
+	Variants    []Variant // by rung, which is also each one's stable ID
+	Pathway     string
 	SteeringURI string
 }
 
 func (m Multivariant) String() string {
 	var b strings.Builder
 	b.WriteString("#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-INDEPENDENT-SEGMENTS\n")
-	fmt.Fprintf(&b, "#EXT-X-CONTENT-STEERING:SERVER-URI=%q,PATHWAY-ID=%q\n", m.SteeringURI, m.Pathways[0].ID)
-	for _, pathway := range m.Pathways {
-		for rung, v := range m.Variants {
-			fmt.Fprintf(&b, "#EXT-X-STREAM-INF:BANDWIDTH=%d,CODECS=%q,RESOLUTION=%dx%d,STABLE-VARIANT-ID=\"%d\",PATHWAY-ID=%q\n%s%s\n",
-				v.Kbps*1000, v.Codecs, v.Width, v.Height, rung, pathway.ID, pathway.Base, v.URI)
-		}
+	fmt.Fprintf(&b, "#EXT-X-CONTENT-STEERING:SERVER-URI=%q,PATHWAY-ID=%q\n", m.SteeringURI, m.Pathway)
+	for rung, v := range m.Variants {
+		fmt.Fprintf(&b, "#EXT-X-STREAM-INF:BANDWIDTH=%d,CODECS=%q,RESOLUTION=%dx%d,STABLE-VARIANT-ID=\"%d\",PATHWAY-ID=%q\n%s\n",
+			v.Kbps*1000, v.Codecs, v.Width, v.Height, rung, m.Pathway, v.URI)
 	}
 	return b.String()
 }
 
-// Steering is the JSON document that tells a player which pathways to prefer.
+// Steering is the JSON document that tells a player which pathways there are, and which to prefer.
 type Steering struct {
 	Version  int      `json:"VERSION"`
 	TTL      int      `json:"TTL"` // in seconds
 	Priority []string `json:"PATHWAY-PRIORITY"`
+	Clones   []Clone  `json:"PATHWAY-CLONES,omitempty"`
+}
+
+// Clone is a pathway that has the variants of another, elsewhere.
+type Clone struct {
+	Of          string `json:"BASE-ID"`
+	ID          string `json:"ID"`
+	Replacement struct {
+		URIs map[string]string `json:"PER-VARIANT-URIS"` // by stable ID
+	} `json:"URI-REPLACEMENT"`
 }
 
 // Media is the playlist of one variant: the segments numbered First to First+Count-1, each called NUMBER+Suffix.

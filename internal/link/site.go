@@ -1,0 +1,84 @@
+package link
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/kestrel-fabric/kestrel/internal/guide"
+	"github.com/kestrel-fabric/kestrel/internal/link/cache"
+	"github.com/kestrel-fabric/kestrel/internal/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/link/stock"
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/web"
+)
+
+// Pages take no ticket, so together they get no more than this part of the wire, after a burst of a few.
+const pagesPercent, pagesBurstBytes = 5, 512 << 10
+
+// site is all that a link serves to phones besides their paths: the fan page, the player library, the guide and HLS.
+func (l *link) site(segments *cache.Cache) *http.ServeMux {
+	pages := http.NewServeMux()
+	pages.Handle("/", web.Bundle("fan"))
+	pages.Handle("/player/", http.StripPrefix("/player", web.Bundle("player")))
+	limit := rate.NewLimiter(rate.Limit(l.told().Bytes(time.Second)*pagesPercent/100), pagesBurstBytes)
+
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /", func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Access-Control-Allow-Origin", "*") // a venue's own page may import the library
+		pages.ServeHTTP(pageWriter{w, r.Context(), l, limit}, r)
+	})
+	guide.Mount(mux, l.Venue, segments)
+	stock.Mount(mux, l, segments, l.ladder)
+	return mux
+}
+
+// pageWriter holds a page to the limit, and has the video make room for it on the wire.
+type pageWriter struct {
+	http.ResponseWriter
+	request context.Context
+	link    *link
+	limit   *rate.Limiter
+}
+
+func (w pageWriter) Write(b []byte) (int, error) {
+	if err := w.limit.WaitN(w.request, len(b)); err != nil {
+		return 0, err
+	}
+	w.link.lock()
+	w.link.chatter(meter.Cost(len(b)))
+	w.link.mu.Unlock()
+	return w.ResponseWriter.Write(b)
+}
+
+// Venue implements stock.Link.
+func (l *link) Venue() guide.Venue {
+	v := l.node.Venue()
+	g := guide.Venue{Name: v.Name, Link: l.id, ManifestKeys: l.node.Keys.ManifestKeys()}
+	for _, link := range v.Links {
+		g.Links = append(g.Links, guide.Link{ID: link.ID, Name: link.Name, URL: "https://" + link.Public})
+	}
+	return g
+}
+
+// Admit implements stock.Link.
+func (l *link) Admit(ticket string) (plan.ViewerID, error) {
+	return l.node.Keys.VerifyTicket(ticket, time.Now())
+}
+
+// Standing implements stock.Link.
+func (l *link) Standing(id plan.ViewerID) stock.Standing {
+	now := l.lock()
+	defer l.mu.Unlock()
+	grant, granted := l.ledger.Grant(now, id)
+	return stock.Standing{Grant: grant, Granted: granted, Planned: l.ledger.Fresh(now), Draining: l.draining || l.stopping}
+}
+
+// Report implements stock.Link.
+func (l *link) Report(r plan.Report) {
+	l.lock()
+	defer l.mu.Unlock()
+	l.reports[r.Viewer] = r
+}
