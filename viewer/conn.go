@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"strings"
 	"sync"
 	"time"
 
@@ -82,7 +83,7 @@ func (c *conn) serve(ctx context.Context) error {
 	ws, response, err := (&websocket.Dialer{
 		NetDialContext: dialer.DialContext, TLSClientConfig: v.config.TLS, HandshakeTimeout: greetWithin,
 		ReadBufferSize: 1024, WriteBufferSize: 512,
-	}).DialContext(ctx, "wss://"+c.path.Address+wire.PathURL, nil)
+	}).DialContext(ctx, c.path.url(), nil)
 	if err != nil {
 		return err
 	}
@@ -98,6 +99,13 @@ func (c *conn) serve(ctx context.Context) error {
 		err = c.read(ctx, ws, first)
 	}
 	return err
+}
+
+func (p Path) url() string {
+	if scheme, rest, isURL := strings.Cut(p.Address, "://"); isURL {
+		return strings.Replace(scheme, "http", "ws", 1) + "://" + rest + wire.PathURL
+	}
+	return "wss://" + p.Address + wire.PathURL
 }
 
 // frames holds read buffers, since few of a process's paths are in the middle of a frame at one time.

@@ -37,7 +37,7 @@ type (
 // Path is the way to one link.
 type Path struct {
 	Link    LinkID
-	Address string // host:port
+	Address string // host:port, or the URL that a link's /v1/venue gives
 	// SignalKbps is the rate that the radio's signal allows. Zero means that it cannot be read.
 	SignalKbps Kbps
 	// LocalAddress and Interface, if set, bind the path to one of the phone's radios.

@@ -59,7 +59,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	}
 	g := &gateway{guide: guide.Client{HTTP: client}, keys: venue.ManifestKeys}
 	for _, path := range paths {
-		g.guide.URLs = append(g.guide.URLs, "https://"+path.Address)
+		g.guide.URLs = append(g.guide.URLs, path.Address)
 	}
 	arrivals := make(chan *viewer.Segment, window)
 	g.viewer, err = viewer.Open(viewer.Config{
@@ -118,7 +118,7 @@ func choosePaths(venue guide.Venue, names []string) ([]viewer.Path, error) {
 			return nil, fmt.Errorf("%s has no link called %q", venue.Name, name)
 		}
 		link := venue.Links[i]
-		paths = append(paths, viewer.Path{Link: link.ID, Address: strings.TrimPrefix(link.URL, "https://"), Interface: radio})
+		paths = append(paths, viewer.Path{Link: link.ID, Address: link.URL, Interface: radio})
 	}
 	return paths, nil
 }

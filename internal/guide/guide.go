@@ -56,6 +56,6 @@ type Feed struct {
 // Rendition is the answer to GET /v1/feeds/FEED/RUNG.
 type Rendition struct {
 	Init []byte `json:"init"`
-	// Signed is the origin's manifest of Init, for seq 0 of the feed "FEED/init".
+	// Signed is the origin's manifest of Init, for segment.InitRef.
 	Signed []byte `json:"signed"`
 }

@@ -31,6 +31,7 @@ var layers = map[string]int{
 	"internal/wire":        pure,
 	"internal/solver":      pure,
 	"internal/phone":       pure,
+	"internal/hls":         pure,
 	"internal/link/ledger": pure,
 	"internal/link/queue":  pure,
 	"internal/cmaf":        pure,

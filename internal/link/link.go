@@ -87,7 +87,7 @@ func RunWith(ctx context.Context, n *node.Node, options Options) error {
 	group, running := errgroup.WithContext(running)
 	group.Go(func() error { return segments.Run(running) })
 	group.Go(func() error { return uplink.Run(running, n, l) })
-	group.Go(func() error { return l.serve(running) })
+	group.Go(func() error { return l.serve(running, l.site(segments)) })
 	group.Go(func() error { l.run(running); return nil })
 	select {
 	case <-running.Done():

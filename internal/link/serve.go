@@ -23,17 +23,16 @@ import (
 const helloWithin = 10 * time.Second
 
 // serve accepts phones until ctx ends.
-func (l *link) serve(ctx context.Context) error {
+func (l *link) serve(ctx context.Context, mux *http.ServeMux) error {
 	me, _ := l.node.Venue().Link(l.node.Name)
 	// Ticks find dead phones sooner than TCP's keep-alives would.
 	listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(ctx, "tcp", venue.ListenOn(me.Public))
 	if err != nil {
 		return fmt.Errorf("listening for phones: %w", err)
 	}
-	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+wire.PathURL, l.servePath)
 	server := &http.Server{
-		Handler: mux, ReadHeaderTimeout: helloWithin, IdleTimeout: time.Minute, MaxHeaderBytes: 16 << 10,
+		Handler: mux, ConnContext: withSocket, ReadHeaderTimeout: helloWithin, IdleTimeout: time.Minute, MaxHeaderBytes: 16 << 10,
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
@@ -71,7 +70,7 @@ func (l *link) readPath(ws *websocket.Conn) {
 		return
 	}
 	out.socket.stopBlocking()
-	s := l.open(id, stamp, out)
+	s := l.open(id, stamp, out, maxSessionsPerViewer)
 	defer s.end()
 	for {
 		_, frame, err := ws.ReadMessage()

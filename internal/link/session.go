@@ -73,8 +73,8 @@ type session struct {
 	unlisted bool // the feed may have a higher one
 }
 
-// open starts a session for a phone whose ticket has been checked.
-func (l *link) open(id plan.ViewerID, stamp time.Duration, out outlet) *session {
+// open starts a session for a phone whose ticket has been checked, and ends the viewer's oldest if it has too many.
+func (l *link) open(id plan.ViewerID, stamp time.Duration, out outlet, mostSessions int) *session {
 	now := l.lock()
 	defer l.mu.Unlock()
 	v := l.viewers[id]
@@ -83,7 +83,7 @@ func (l *link) open(id plan.ViewerID, stamp time.Duration, out outlet) *session 
 		l.viewers[id] = v
 		l.entitle(now, v)
 	}
-	if len(v.sessions) == maxSessionsPerViewer {
+	if len(v.sessions) >= mostSessions {
 		v.sessions[0].close()
 	}
 	s := &session{link: l, viewer: v, outlet: out, offset: stamp - now, messages: rate.NewLimiter(messagesPerSecond, messageBurst)}

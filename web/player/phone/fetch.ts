@@ -19,6 +19,7 @@ export class Lane {
   asked: Pieces = 0;
   manifest = false;
   turn: Duration = 0;
+  doubt: Duration = 0;
   refused: Duration = 0;
 
   constructor(readonly path: Path) {}
@@ -156,7 +157,7 @@ export function arrived(p: Phone, from: Path, m: Message<"chunk">): void {
     shun(p, l);
   } else if (l) {
     taken = p.fetch!.joiner.write(m.offset, m.bytes, l.pieces);
-    if (taken > 0) l.turn = p.now;
+    if (taken > 0) l.turn = Math.min(p.now, l.turn + timeFor(from.speed(), taken));
     check(p);
   }
   if (m.id >= p.viewing.firstID) p.wasted += m.bytes.length - taken;

@@ -73,10 +73,11 @@ function forecasts(p: Phone): Forecast[] {
     let ready = p.now + a.rtt + a.wait(p.viewing.due - p.now);
     if (open) {
       const overdue = p.now - l.turn - a.rtt - CHUNK_GAP - timeFor(a.speed(), CHUNK_BYTES);
-      ready = Math.max(p.now, l.turn) + 2 * Math.max(0, overdue);
+      ready = Math.max(p.now, l.turn);
+      l.doubt = 2 * Math.max(0, overdue);
       p.wakeAt(a.expected + PATIENCE);
     }
-    lanes.push(assign(p, { lane: l, pieces: 0, ready, done: 0 }, missing));
+    lanes.push(assign(p, { lane: l, pieces: 0, ready: ready + l.doubt, done: 0 }, missing));
   }
   return lanes;
 }

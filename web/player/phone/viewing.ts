@@ -32,7 +32,7 @@ export class Viewing {
   }
 
   list(now: Duration, l: Listing, rungs: number): void {
-    if (l.kind === Kind.None || l.feed !== this.feed) return;
+    if (l.kind === Kind.None || l.feed !== this.feed || this.feed === "") return;
     this.kind = l.kind;
     this.length = l.length;
     for (const { seq, age, sizes } of l.entries) {
