@@ -79,8 +79,11 @@ func (m *memory) pace(v *viewer, r *plan.Report, last rung) {
 	}
 }
 
-// mayClimb tells whether the link of the viewer's best path can take another climber in this plan.
-func (n *network) mayClimb(v *viewer) bool {
+// mayStep tells whether the viewer may go up a rung. A climber may while the link of its best path takes climbers.
+func (n *network) mayStep(v *viewer) bool {
+	if !v.paced || v.rung < v.kept {
+		return true
+	}
 	var best uint8
 	for p := range v.paths {
 		if v.ceiling[p] > v.ceiling[best] {

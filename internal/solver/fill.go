@@ -1,5 +1,7 @@
 package solver
 
+import "slices"
+
 // queues are lists of viewers, each in the order of their claims.
 type queues struct {
 	climbers []int32 // who did not hold the rung being filled, or whose turn is over
@@ -27,11 +29,11 @@ func (s *Solver) fillLowest() {
 				s.offer(int32(i))
 			}
 		}
-		s.insist()
+		s.insist(0)
 		for _, i := range newcomers {
 			s.offer(i)
 		}
-		s.insist()
+		s.insist(0)
 		s.queues.climbers = newcomers
 	}
 }
@@ -39,7 +41,8 @@ func (s *Solver) fillLowest() {
 // fillRung raises to r all that it can of those on the rung below, and tells whether anyone wanted it.
 func (s *Solver) fillRung(r rung) (wanted bool) {
 	for i := range s.links {
-		s.links[i].closedAt[gentle] = s.links[i].closedAt[strained]
+		closedAt := &s.links[i].closedAt
+		closedAt[gentle], closedAt[firm] = closedAt[strained], closedAt[strained]
 	}
 	s.graph.forgetShut()
 	climbers := s.queues.climbers[:0]
@@ -58,7 +61,7 @@ func (s *Solver) fillRung(r rung) (wanted bool) {
 	for _, i := range climbers {
 		s.offer(i)
 	}
-	s.insist()
+	s.insist(r)
 	s.queues.climbers = climbers
 	return wanted
 }
@@ -72,11 +75,42 @@ func (s *Solver) offer(viewer int32) {
 
 // insist gives the refused viewers the room that no gentle move could reach. It comes last, so that splits are
 // strained only where room would otherwise go unused or to a higher rung.
-func (s *Solver) insist() {
-	for _, i := range s.queues.refused {
+func (s *Solver) insist(r rung) {
+	refused := slices.DeleteFunc(s.queues.refused, func(i int32) bool { return s.step(i, firm) })
+	if r > 0 {
+		refused = s.owed(refused)
+	}
+	for _, i := range refused {
 		s.step(i, strained)
 	}
-	s.queues.refused = s.queues.refused[:0]
+	s.queues.refused = refused[:0]
+}
+
+// owed picks out the viewers for whom the next rung is not an odd one. To learn that, it strains all that it can,
+// sees which links close nonetheless, and takes every move back.
+func (n *network) owed(viewers []int32) []int32 {
+	n.changes, n.trial = n.changes[:0], true
+	raised := slices.DeleteFunc(viewers, func(i int32) bool {
+		v := &n.viewers[i]
+		return !n.hopeful(v, strained) || !n.mayStep(v) || !n.raise(i, strained)
+	})
+	n.trial = false
+	for _, i := range raised {
+		n.viewers[i].rung--
+	}
+	n.undo(0)
+	return slices.DeleteFunc(raised, func(i int32) bool { return n.isOdd(&n.viewers[i], n.viewers[i].rung+1) })
+}
+
+// isOdd tells whether, to have rung r, the viewer must lean on links that could not give r to everyone.
+func (n *network) isOdd(v *viewer, r rung) bool {
+	var elsewhere kbps
+	for p := range v.paths {
+		if n.links[v.link[p]].closedAt[strained] > r {
+			elsewhere += v.ceiling[p]
+		}
+	}
+	return elsewhere < n.rate[r]
 }
 
 // step is a raise within the pace of climbing.
@@ -86,7 +120,7 @@ func (n *network) step(viewer int32, e effort) bool {
 		return n.raise(viewer, e)
 	}
 	before := v.share
-	if !n.hopeful(v, e) || v.paced && !n.mayClimb(v) || !n.raise(viewer, e) {
+	if !n.hopeful(v, e) || !n.mayStep(v) || !n.raise(viewer, e) {
 		return false
 	}
 	if v.paced {
@@ -121,16 +155,16 @@ func (n *network) raise(viewer int32, e effort) bool {
 	v := &n.viewers[viewer]
 	var more split
 	if v.rung < v.kept {
-		more = v.toward(&v.wish, n.need(v))
+		more = v.toward(&v.wish, spare(n.rate[v.kept]), n.need(v))
 	} else {
 		ideal := v.ideal(n.rate[v.rung+1])
-		more = v.toward(&ideal, n.need(v))
+		more = v.toward(&ideal, 0, n.need(v))
 	}
 	fits := true
 	for p := range v.paths {
 		fits = fits && n.fits(v, p, more[p]) == more[p]
 	}
-	if fits {
+	if fits && !n.trial {
 		for p := range v.paths {
 			n.add(v, p, more[p])
 		}
@@ -146,7 +180,10 @@ func (n *network) raise(viewer int32, e effort) bool {
 // what fits of that split, then other room on the viewer's own links, then room from further away.
 func (n *network) squeeze(viewer int32, liked split, e effort) bool {
 	v := &n.viewers[viewer]
-	n.changes = n.changes[:0]
+	if !n.trial {
+		n.changes = n.changes[:0]
+	}
+	mark := len(n.changes)
 	need := n.need(v)
 	var limit split
 	for p := range v.paths {
@@ -166,7 +203,7 @@ func (n *network) squeeze(viewer int32, liked split, e effort) bool {
 			return true
 		}
 		if !n.fetchRoom(v, &limit, need, e) {
-			n.undo()
+			n.undo(mark)
 			return false
 		}
 	}

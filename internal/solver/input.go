@@ -23,7 +23,7 @@ func (s *Solver) readLinks(statuses []plan.Status) {
 		}
 		s.links = append(s.links, link{
 			id: status.Link, capacityKbps: capacity, roomKbps: capacity, climbKbps: capacity/climbSlots + 1,
-			closedAt: [efforts]rung{never, never},
+			closedAt: [efforts]rung{never, never, never},
 		})
 		s.index[status.Link] = int32(len(s.links))
 	}

@@ -26,6 +26,8 @@ type effort uint8
 const (
 	// gentle leaves every path a spare share, and loads none past half of its ceiling.
 	gentle effort = iota
+	// firm leaves half of the spare share, which is still a piece of each segment, and a quarter of the ceiling.
+	firm
 	// strained respects only the ceilings.
 	strained
 	efforts
@@ -52,10 +54,7 @@ func spare(rate kbps) kbps { return rate / 12 }
 
 // limit is the most that a move may load path p to.
 func (v *viewer) limit(p uint8, e effort) kbps {
-	if e == gentle {
-		return v.ceiling[p] / 2
-	}
-	return v.ceiling[p]
+	return v.ceiling[p] * (2 + kbps(e)) / 4
 }
 
 type link struct {
@@ -75,7 +74,8 @@ type network struct {
 	links   []link              // those that have capacity
 	index   [1 << 16]int32      // by LinkID: 1 + the index into links, or 0
 	graph   graph
-	changes []change // since the raise in hand began
+	changes []change // since the raise in hand began, or the trial
+	trial   bool     // raises will be taken back
 	late    lateness
 }
 
@@ -108,14 +108,15 @@ func (n *network) try(viewer int32, p uint8, amount kbps) {
 	n.changes = append(n.changes, change{viewer, p, amount})
 }
 
-func (n *network) undo() {
-	for _, c := range n.changes {
+// undo takes back all changes but the first keep.
+func (n *network) undo(keep int) {
+	for _, c := range n.changes[keep:] {
 		n.add(&n.viewers[c.viewer], c.path, -c.amount)
 	}
-	for _, c := range n.changes {
+	for _, c := range n.changes[keep:] {
 		n.reopen(&n.viewers[c.viewer])
 	}
-	n.changes = n.changes[:0]
+	n.changes = n.changes[:keep]
 }
 
 // fits is as much of amount as the link of path p has room for.
@@ -125,11 +126,8 @@ func (n *network) fits(v *viewer, p uint8, amount kbps) kbps {
 
 // movable is how much of the viewer's share may go from one of its paths to another. It may be negative.
 func (n *network) movable(v *viewer, from, to uint8, e effort) kbps {
-	amount := v.share[from]
-	if e == gentle {
-		amount -= spare(n.rate[max(v.rung, 0)])
-	}
-	return min(amount, v.limit(to, e)-v.share[to])
+	floor := spare(n.rate[max(v.rung, v.kept, 0)]) * kbps(strained-e) / 2
+	return min(v.share[from]-floor, v.limit(to, e)-v.share[to])
 }
 
 // lateness asks the caller, at the first search and then seldom enough to cost nothing, whether time is up.

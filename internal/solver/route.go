@@ -23,9 +23,9 @@ func (n *network) fetchRoom(v *viewer, limit *split, need kbps, e effort) bool {
 	found, ok := n.nearestRoom(e)
 	if !ok {
 		for _, l := range g.visited {
-			closedAt := &n.links[l].closedAt
-			closedAt[e] = v.rung + 1
-			closedAt[gentle] = min(closedAt[gentle], v.rung+1)
+			for lesser := range e + 1 {
+				n.links[l].closedAt[lesser] = v.rung + 1
+			}
 		}
 		return false
 	}

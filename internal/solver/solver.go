@@ -71,22 +71,10 @@ func (s *Solver) grants(reports []plan.Report) []plan.Grant {
 				shares = append(shares, plan.Share{Link: s.links[v.link[p]].id, Kbps: plan.Kbps(v.share[p])})
 			}
 		}
-		g.Rung, g.Base, g.Split = plan.Rung(v.rung), plan.Rung(s.base(v)), shares[first:len(shares):len(shares)]
-	}
-	return grants
-}
-
-// base is the rung that all of the viewer's equals reached: one under its own, if it leans on links that could not
-// give that rung to everyone.
-func (s *Solver) base(v *viewer) rung {
-	var elsewhere kbps
-	for p := range v.paths {
-		if s.links[v.link[p]].closedAt[strained] > v.rung {
-			elsewhere += v.ceiling[p]
+		g.Rung, g.Base, g.Split = plan.Rung(v.rung), plan.Rung(v.rung), shares[first:len(shares):len(shares)]
+		if v.rung > 0 && s.isOdd(v, v.rung) {
+			g.Base--
 		}
 	}
-	if elsewhere >= s.rate[v.rung] {
-		return v.rung
-	}
-	return max(v.rung-1, 0)
+	return grants
 }

@@ -19,12 +19,20 @@ func (v *viewer) ideal(rate kbps) split {
 }
 
 // toward divides amount among the paths that have less than target, which must add up to the shares and amount or more.
-func (v *viewer) toward(target *split, amount kbps) split {
-	var lack split
-	for p := range lack {
+// Each path's first kbit/s come before the rest: a spare share on a full link must be claimed before others take
+// the room for a lower rung, or it would shrink with every plan.
+func (v *viewer) toward(target *split, first, amount kbps) split {
+	var parts, lack split
+	for p := range v.paths {
 		lack[p] = max(target[p]-v.share[p], 0)
+		parts[p] = min(lack[p], max(first-v.share[p], 0), amount)
+		lack[p] -= parts[p]
+		amount -= parts[p]
 	}
-	return divide(amount, &lack)
+	for p, more := range divide(amount, &lack) {
+		parts[p] += more
+	}
+	return parts
 }
 
 // divide splits amount exactly, in proportion to weights that add up to amount or more. No part exceeds its weight.

@@ -31,7 +31,7 @@ func (n *network) respread(v *viewer) {
 				continue
 			}
 			amount := min(v.share[from]-ideal[from], ideal[to]-v.share[to])
-			starved := v.share[to] < spare(rate)*3/4
+			starved := v.share[to] < spare(rate)*2/5
 			pressed := v.share[from] > v.limit(from, gentle)+v.ceiling[from]/16
 			switch {
 			case amount > rate/32 && (starved || pressed):
