@@ -99,6 +99,7 @@ func (n *network) owed(viewers []int32) []int32 {
 		n.viewers[i].rung--
 	}
 	n.undo(0)
+	n.graph.forgetShut()
 	return slices.DeleteFunc(raised, func(i int32) bool { return n.isOdd(&n.viewers[i], n.viewers[i].rung+1) })
 }
 
@@ -203,7 +204,9 @@ func (n *network) squeeze(viewer int32, liked split, e effort) bool {
 			return true
 		}
 		if !n.fetchRoom(v, &limit, need, e) {
-			n.undo(mark)
+			for _, c := range n.undo(mark) {
+				n.reopen(&n.viewers[c.viewer])
+			}
 			return false
 		}
 	}

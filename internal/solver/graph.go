@@ -3,11 +3,11 @@ package solver
 // graph has an arc from one link to another where some viewer has a path to both. Moving such a viewer's share along
 // the arc moves room the other way. The graph is built at a solve's first search.
 type graph struct {
-	built  bool
-	nodes  []node // by link
-	arcs   []arc
-	movers []mover // grouped by arc
-	shut   int     // how many nodes have a shut arc
+	built   bool
+	nodes   []node // by link
+	arcs    []arc
+	movers  []mover // grouped by arc
+	anyShut bool
 
 	search  uint32   // counts searches
 	visited []uint16 // the links that the last search reached, nearest first
@@ -18,7 +18,7 @@ type node struct {
 	firstArc, endArc int32
 	seen             uint32 // the last search that reached it
 	via              int32  // the arc by which that search came, or -1 where it began
-	shut             int32  // how many of its arcs are shut to gentle moves
+	shut             uint64 // has the bit of every link to which its arc is shut, and maybe others
 }
 
 type arc struct {
@@ -42,7 +42,7 @@ func (n *network) buildGraph() {
 	if g.built {
 		return
 	}
-	g.built, g.shut, g.search = true, 0, 0
+	g.built, g.anyShut, g.search = true, false, 0
 	g.nodes, g.arcs = resize(g.nodes, len(n.links)), g.arcs[:0]
 	ends := n.listMovers()
 	arcTo := make([]int32, len(n.links))
@@ -110,45 +110,52 @@ func (g *graph) addArcs(from uint16, first, end int32, arcTo []int32) {
 	g.nodes[from] = node{firstArc: int32(firstArc), endArc: int32(len(g.arcs))}
 }
 
-func (g *graph) setShut(a *arc, to effort) {
-	node := &g.nodes[a.from]
-	switch {
-	case a.shutTo == 0 && to > 0:
-		if node.shut++; node.shut == 1 {
-			g.shut++
-		}
-	case a.shutTo > 0 && to == 0:
-		if node.shut--; node.shut == 0 {
-			g.shut--
-		}
+// between is the arc from one link to another. Some viewer must have a path to both.
+func (g *graph) between(from, to uint16) *arc {
+	i := g.nodes[from].firstArc
+	for g.arcs[i].to != to {
+		i++
 	}
-	a.shutTo = to
+	return &g.arcs[i]
 }
 
-// forgetShut takes all arcs to be open again, which spares the next rung's raises the work of reopening them.
+func bit(link uint16) uint64 { return 1 << (link % 64) }
+
+// shut notes that nobody can move along the arc with effort e.
+func (g *graph) shut(a *arc, e effort) {
+	a.shutTo, g.anyShut = e+1, true
+	g.nodes[a.from].shut |= bit(a.to)
+}
+
+// forgetShut takes all arcs to be open again, which is cheaper than reopening them after many changes.
 func (g *graph) forgetShut() {
-	for i := 0; g.built && g.shut > 0; i++ {
-		g.setShut(&g.arcs[i], 0)
+	if !g.anyShut {
+		return
 	}
+	for i := range g.arcs {
+		g.arcs[i].shutTo = 0
+	}
+	for i := range g.nodes {
+		g.nodes[i].shut = 0
+	}
+	g.anyShut = false
 }
 
 // reopen opens the shut arcs along which the viewer can move, now that its shares have changed.
 func (n *network) reopen(v *viewer) {
 	g := &n.graph
-	if !g.built || g.shut == 0 {
+	if !g.anyShut {
 		return
 	}
 	for from := range v.paths {
-		node := &g.nodes[v.link[from]]
-		if node.shut == 0 || v.share[from] == 0 {
-			continue
-		}
-		for i := node.firstArc; i < node.endArc; i++ {
-			a := &g.arcs[i]
-			for to := uint8(0); a.shutTo > 0 && to < v.paths; to++ {
-				for v.link[to] == a.to && a.shutTo > 0 && n.movable(v, from, to, a.shutTo-1) > 0 {
-					g.setShut(a, a.shutTo-1)
-				}
+		shut := g.nodes[v.link[from]].shut
+		for to := uint8(0); shut != 0 && to < v.paths; to++ {
+			if shut&bit(v.link[to]) == 0 || to == from {
+				continue
+			}
+			a := g.between(v.link[from], v.link[to])
+			for a.shutTo > 0 && n.movable(v, from, to, a.shutTo-1) > 0 {
+				a.shutTo--
 			}
 		}
 	}

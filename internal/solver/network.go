@@ -20,19 +20,6 @@ const (
 	never rung = math.MaxInt8
 )
 
-// effort is how far a split may be bent to make room for someone.
-type effort uint8
-
-const (
-	// gentle leaves every path a spare share, and loads none past half of its ceiling.
-	gentle effort = iota
-	// firm leaves half of the spare share, which is still a piece of each segment, and a quarter of the ceiling.
-	firm
-	// strained respects only the ceilings.
-	strained
-	efforts
-)
-
 // viewer fills one cache line, since a solve is mostly passes over all viewers.
 type viewer struct {
 	link    [plan.MaxPaths]uint16 // indices into network.links, all different
@@ -47,14 +34,6 @@ type viewer struct {
 
 	playing bool
 	paced   bool // what it gains over kept counts against its links' climbKbps
-}
-
-// spare is the least that a gentle move leaves on a path: a few pieces of each segment.
-func spare(rate kbps) kbps { return rate / 12 }
-
-// limit is the most that a move may load path p to.
-func (v *viewer) limit(p uint8, e effort) kbps {
-	return v.ceiling[p] * (2 + kbps(e)) / 4
 }
 
 type link struct {
@@ -93,7 +72,7 @@ func (n *network) reset(ladder plan.Ladder, late func() bool) {
 	for _, l := range n.links {
 		n.index[l.id] = 0
 	}
-	n.links, n.paths, n.graph.built, n.late = n.links[:0], 0, false, lateness{ask: late}
+	n.links, n.paths, n.graph.built, n.graph.anyShut, n.late = n.links[:0], 0, false, false, lateness{ask: late}
 }
 
 // add puts amount, which may be negative, on one path.
@@ -108,26 +87,18 @@ func (n *network) try(viewer int32, p uint8, amount kbps) {
 	n.changes = append(n.changes, change{viewer, p, amount})
 }
 
-// undo takes back all changes but the first keep.
-func (n *network) undo(keep int) {
-	for _, c := range n.changes[keep:] {
+// undo takes back all changes but the first keep. It is for the caller to reopen arcs.
+func (n *network) undo(keep int) (undone []change) {
+	n.changes, undone = n.changes[:keep], n.changes[keep:]
+	for _, c := range undone {
 		n.add(&n.viewers[c.viewer], c.path, -c.amount)
 	}
-	for _, c := range n.changes[keep:] {
-		n.reopen(&n.viewers[c.viewer])
-	}
-	n.changes = n.changes[:keep]
+	return undone
 }
 
 // fits is as much of amount as the link of path p has room for.
 func (n *network) fits(v *viewer, p uint8, amount kbps) kbps {
 	return kbps(min(int64(amount), n.links[v.link[p]].roomKbps))
-}
-
-// movable is how much of the viewer's share may go from one of its paths to another. It may be negative.
-func (n *network) movable(v *viewer, from, to uint8, e effort) kbps {
-	floor := spare(n.rate[max(v.rung, v.kept, 0)]) * kbps(strained-e) / 2
-	return min(v.share[from]-floor, v.limit(to, e)-v.share[to])
 }
 
 // lateness asks the caller, at the first search and then seldom enough to cost nothing, whether time is up.

@@ -83,7 +83,7 @@ func (n *network) shift(a *arc, amount kbps, e effort) kbps {
 			}
 		}
 		if left > 0 {
-			n.graph.setShut(a, try+1)
+			n.graph.shut(a, try)
 		}
 	}
 	return amount - left

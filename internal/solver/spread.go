@@ -31,7 +31,7 @@ func (n *network) respread(v *viewer) {
 				continue
 			}
 			amount := min(v.share[from]-ideal[from], ideal[to]-v.share[to])
-			starved := v.share[to] < spare(rate)*2/5
+			starved := v.share[to] < sliver(rate)
 			pressed := v.share[from] > v.limit(from, gentle)+v.ceiling[from]/16
 			switch {
 			case amount > rate/32 && (starved || pressed):
@@ -84,13 +84,4 @@ func (n *network) exchange(v *viewer, from, to uint8, amount kbps) {
 		v.share[to] = share
 	}
 	n.move(v, from, to, got)
-}
-
-// between is the arc from one link to another. Some viewer must have a path to both.
-func (g *graph) between(from, to uint16) *arc {
-	i := g.nodes[from].firstArc
-	for g.arcs[i].to != to {
-		i++
-	}
-	return &g.arcs[i]
 }
