@@ -106,7 +106,14 @@ type Link struct {
 
 // Feed is one camera.
 type Feed struct {
-	Name string `yaml:"name"`
+	Name   string `yaml:"name"`
+	Title  string `yaml:"title,omitempty"`  // what fans see
+	Source string `yaml:"source,omitempty"` // what `kestrel camera` reads
+}
+
+// Feed finds a feed by name.
+func (v *Venue) Feed(name string) (Feed, bool) {
+	return find(v.Feeds, func(f Feed) bool { return f.Name == name })
 }
 
 // Controller finds a controller by name.

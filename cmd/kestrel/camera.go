@@ -1,0 +1,20 @@
+package main
+
+import (
+	"context"
+
+	"github.com/kestrel-fabric/kestrel/internal/origin/camera"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
+)
+
+func init() { command("camera", "Nodes", "Encode one camera and feed the origins.", &cameraCmd{}) }
+
+type cameraCmd struct {
+	nodeFlags
+	Feed   string `arg:"" help:"The feed's name."`
+	Source string `help:"An srt, rtmp or rtsp URL (host 0.0.0.0 waits for a push), a file, or 'pattern'. Default: the feed's source in the venue file."`
+}
+
+func (c *cameraCmd) Run(ctx context.Context) error {
+	return c.run(ctx, trust.Encoder, camera.Role(c.Feed, c.Source))
+}

@@ -1,0 +1,135 @@
+// Package camera turns a source of video into a live feed: a supervised ffmpeg encodes it once into every rung, and
+// the same bytes go to every origin.
+//
+// ffmpeg only encodes. It writes all rungs and the sound into one stream, and this package cuts that into segments
+// by counting frames. So the rungs are aligned, the headers stay the same, and the feed's time has no seam, however
+// often the source drops and whatever it sends.
+package camera
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/ingest"
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+)
+
+const (
+	// restartPause is short, since a camera that pushes is turned away while no ffmpeg listens.
+	restartPause = 250 * time.Millisecond
+	// queueLength is how many seqs may wait for the origins. The encoder is never held up: older ones are dropped.
+	queueLength = 3
+)
+
+// Run feeds the origins from a source until ctx ends, and starts again whenever the source drops. The source is
+// Pattern, a file, which plays on a loop, or a URL that ffmpeg can read. An srt, rtmp or rtsp URL whose host is
+// 0.0.0.0 waits for the camera to push.
+func Run(ctx context.Context, client *ingest.Client, ladder plan.Ladder, feed ingest.Feed, source string) error {
+	input, err := inputArgs(source, ladder, true)
+	if err != nil {
+		return err
+	}
+	s := startSender(ctx, client, feed)
+	defer s.stop()
+	for logged := ""; ; {
+		first := s.next
+		err := ffmpeg(ctx, slices.Concat(input, outputArgs(ladder)), func(stream io.Reader) error { return cut(stream, s.send) })
+		if ctx.Err() != nil {
+			return nil
+		}
+		if why := redact(err, source); s.next != first || why != logged {
+			slog.Warn("no picture from the camera", "feed", feed.Name, "why", why)
+			logged = why
+		}
+		sleep(ctx, restartPause)
+	}
+}
+
+func clipPath(dir string) string { return filepath.Join(dir, "ladder.mp4") }
+
+// Encode writes the first seconds of a source into dir, at every rung, for Loop. The clip appears whole or not at all.
+func Encode(ctx context.Context, source string, seconds int, ladder plan.Ladder, dir string) error {
+	input, err := inputArgs(source, ladder, false)
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(dir, "partial")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	seqs := 0
+	args := slices.Concat(input, []string{"-t", strconv.Itoa(seconds)}, outputArgs(ladder))
+	err = ffmpeg(ctx, args, func(stream io.Reader) error {
+		return cut(io.TeeReader(stream, file), func(f *footage) error {
+			seqs++
+			_, err := f.take(seqs)
+			return err
+		})
+	})
+	if err == nil && seqs == 0 {
+		err = errors.New("it has less than 2 s of video")
+	}
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return fmt.Errorf("cannot encode the source: %s", redact(err, source))
+	}
+	return os.Rename(file.Name(), clipPath(dir))
+}
+
+// Encoded tells whether dir holds a clip.
+func Encoded(dir string) bool {
+	_, err := os.Stat(clipPath(dir))
+	return err == nil
+}
+
+// Loop feeds the origins from the clip in dir, over and over, until ctx ends. It needs no ffmpeg and little CPU.
+func Loop(ctx context.Context, client *ingest.Client, feed ingest.Feed, dir string) error {
+	file, err := os.Open(clipPath(dir))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	s := startSender(ctx, client, feed)
+	defer s.stop()
+	tick := time.NewTicker(plan.SegmentTime)
+	defer tick.Stop()
+	paced := func(f *footage) error {
+		if err := s.send(f); err != nil {
+			return err
+		}
+		select {
+		case <-tick.C:
+		case <-ctx.Done():
+		}
+		return ctx.Err()
+	}
+	for {
+		first := s.next
+		switch err := cut(io.NewSectionReader(file, 0, 1<<62), paced); {
+		case ctx.Err() != nil:
+			return nil
+		case err != nil:
+			return fmt.Errorf("%s: %w", file.Name(), err)
+		case s.next == first:
+			return fmt.Errorf("%s holds no whole segment", file.Name())
+		}
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+}

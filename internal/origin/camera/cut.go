@@ -1,0 +1,181 @@
+package camera
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4/seekablebuffer"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
+)
+
+const (
+	frameRate     = 30
+	segmentFrames = 2 * frameRate
+	videoScale    = 90_000
+	soundRate     = 48_000
+	soundFrame    = mpeg4audio.SamplesPerAccessUnit
+	// soundWait is how many frames of video may pass while a segment waits for its sound, before silence stands in.
+	soundWait = frameRate / 2
+	// maxSoundFrames bounds the sound that is held while no picture comes: about 20 s.
+	maxSoundFrames = 1000
+	maxBoxBytes    = 64 << 20
+	videoTrack     = 1
+	soundTrack     = 2
+)
+
+// silence is one frame of stereo AAC-LC.
+var silence = []byte{0x21, 0x10, 0x04, 0x60, 0x8c, 0x1c}
+
+// firstSoundFrame is the first frame of sound in a seq. Two seconds are 93.75 frames, so seqs have 93 or 94.
+func firstSoundFrame(seq int) int { return (seq*2*soundRate + soundFrame - 1) / soundFrame }
+
+// footage is what ffmpeg has encoded and no segment has yet taken.
+type footage struct {
+	inits   [][]byte    // by rung
+	rungOf  map[int]int // by ffmpeg's track ID
+	frames  [][][]byte  // by rung
+	soundID int         // ffmpeg's track ID; 0 if the source has no sound
+	sound   [][]byte
+	// skip is how many frames of sound must still be dropped, since silence has stood in for them.
+	skip int
+}
+
+// cut reads ffmpeg's stream to its end, and calls use whenever a segment can be taken. Use must take it.
+func cut(stream io.Reader, use func(*footage) error) error {
+	in := bufio.NewReader(stream)
+	header, err := readThrough(in, "moov")
+	if err != nil {
+		return err
+	}
+	f, err := newFootage(header)
+	if err != nil {
+		return err
+	}
+	for ended := false; !ended; {
+		fragment, err := readThrough(in, "mdat")
+		if ended = errors.Is(err, io.EOF); err == nil {
+			err = f.add(fragment)
+		}
+		if err != nil && !ended {
+			return err
+		}
+		for f.ready(ended) {
+			if err := use(f); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// readThrough reads boxes up to the end of the first of a type.
+func readThrough(in *bufio.Reader, boxType string) (boxes []byte, err error) {
+	for {
+		head, err := in.Peek(8)
+		if err != nil {
+			return nil, err
+		}
+		size, last := int(binary.BigEndian.Uint32(head)), string(head[4:]) == boxType
+		if size < 8 || len(boxes)+size > maxBoxBytes {
+			return nil, fmt.Errorf("a box of %d bytes", size)
+		}
+		boxes = slices.Grow(boxes, size)[:len(boxes)+size]
+		if _, err := io.ReadFull(in, boxes[len(boxes)-size:]); err != nil || last {
+			return boxes, err
+		}
+	}
+}
+
+func newFootage(header []byte) (*footage, error) {
+	var all fmp4.Init
+	if err := all.Unmarshal(bytes.NewReader(header)); err != nil {
+		return nil, err
+	}
+	// The encoder opens the sound with one frame of its own.
+	f := &footage{rungOf: map[int]int{}, skip: 1}
+	sound := &codecs.MPEG4Audio{Config: mpeg4audio.AudioSpecificConfig{Type: mpeg4audio.ObjectTypeAACLC, SampleRate: soundRate, ChannelConfig: 2}}
+	for _, track := range all.Tracks {
+		if !track.Codec.IsVideo() {
+			f.soundID = track.ID
+			continue
+		}
+		init := fmp4.Init{Tracks: []*fmp4.InitTrack{
+			{ID: videoTrack, TimeScale: videoScale, Codec: track.Codec},
+			{ID: soundTrack, TimeScale: soundRate, Codec: sound},
+		}}
+		var b seekablebuffer.Buffer
+		if err := init.Marshal(&b); err != nil {
+			return nil, err
+		}
+		f.rungOf[track.ID] = len(f.inits)
+		f.inits, f.frames = append(f.inits, b.Bytes()), append(f.frames, nil)
+	}
+	if len(f.inits) == 0 {
+		return nil, errors.New("no video")
+	}
+	return f, nil
+}
+
+func (f *footage) add(fragment []byte) error {
+	var parts fmp4.Parts
+	if err := parts.Unmarshal(fragment); err != nil {
+		return err
+	}
+	for _, part := range parts {
+		for _, track := range part.Tracks {
+			for _, sample := range track.Samples {
+				if rung, ok := f.rungOf[track.ID]; ok {
+					f.frames[rung] = append(f.frames[rung], sample.Payload)
+				} else if f.skip > 0 {
+					f.skip--
+				} else {
+					f.sound = append(f.sound, sample.Payload)
+				}
+			}
+		}
+	}
+	if len(f.sound) > maxSoundFrames {
+		return errors.New("sound, but no picture")
+	}
+	return nil
+}
+
+func (f *footage) ready(ended bool) bool {
+	frames := len(slices.MinFunc(f.frames, func(a, b [][]byte) int { return len(a) - len(b) }))
+	hasSound := f.soundID == 0 || len(f.sound) >= firstSoundFrame(1)
+	return frames >= segmentFrames+soundWait || frames >= segmentFrames && (hasSound || ended)
+}
+
+// take makes the oldest two seconds into a seq, at every rung.
+func (f *footage) take(seq int) (rungs [][]byte, err error) {
+	sound := &fmp4.PartTrack{ID: soundTrack, BaseTime: uint64(firstSoundFrame(seq) * soundFrame)}
+	for range firstSoundFrame(seq+1) - firstSoundFrame(seq) {
+		frame := silence
+		if len(f.sound) > 0 {
+			frame, f.sound = f.sound[0], f.sound[1:]
+		} else {
+			f.skip++
+		}
+		sound.Samples = append(sound.Samples, &fmp4.Sample{Duration: soundFrame, Payload: frame})
+	}
+	for rung, frames := range f.frames {
+		video := &fmp4.PartTrack{ID: videoTrack, BaseTime: uint64(seq) * 2 * videoScale}
+		for i, frame := range frames[:segmentFrames] {
+			video.Samples = append(video.Samples, &fmp4.Sample{Duration: videoScale / frameRate, IsNonSyncSample: i > 0, Payload: frame})
+		}
+		f.frames[rung] = frames[segmentFrames:]
+		var b seekablebuffer.Buffer
+		if err := (&fmp4.Part{SequenceNumber: uint32(seq + 1), Tracks: []*fmp4.PartTrack{video, sound}}).Marshal(&b); err != nil {
+			return nil, err
+		}
+		rungs = append(rungs, b.Bytes())
+	}
+	return rungs, nil
+}

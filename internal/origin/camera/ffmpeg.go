@@ -1,0 +1,177 @@
+package camera
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"os"
+	"os/exec"
+	"runtime"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+)
+
+// Pattern is the source that needs no camera: moving bars with a clock, and a beep every second.
+const Pattern = "pattern"
+
+const (
+	// ffmpeg is replaced when it has written nothing for this long: at first, and once it has begun. That finds a
+	// camera that vanished without closing its connection, whatever the protocol.
+	startTime = time.Minute
+	stallTime = 5 * time.Second
+)
+
+type size struct{ width, height int }
+
+// sizeAt is the picture that a bitrate carries well.
+func sizeAt(kbps plan.Kbps) size {
+	switch {
+	case kbps < 200:
+		return size{256, 144}
+	case kbps < 600:
+		return size{416, 234}
+	case kbps < 1200:
+		return size{640, 360}
+	case kbps < 2000:
+		return size{768, 432}
+	case kbps < 3500:
+		return size{960, 540}
+	case kbps < 6000:
+		return size{1280, 720}
+	}
+	return size{1920, 1080}
+}
+
+// inputArgs says how ffmpeg reads a source. A source that is not live by nature is paced if paced is set.
+func inputArgs(source string, ladder plan.Ladder, paced bool) ([]string, error) {
+	if _, err := exec.LookPath("ffmpeg"); err != nil {
+		return nil, fmt.Errorf("cameras need ffmpeg: %w", err)
+	}
+	var args []string
+	if paced {
+		args = []string{"-re"}
+	}
+	if source == Pattern {
+		top := sizeAt(ladder[ladder.Top()])
+		graph := fmt.Sprintf("testsrc2=size=%dx%d:rate=%d[out0];sine=220:beep_factor=4:sample_rate=%d[out1]", top.width, top.height, frameRate, soundRate)
+		return append(args, "-f", "lavfi", "-i", graph), nil
+	}
+	if !strings.Contains(source, "://") {
+		_, err := os.Stat(source)
+		return append(args, "-stream_loop", "-1", "-i", "file:"+source), err
+	}
+	u, err := url.Parse(source)
+	if err != nil {
+		return nil, errors.New("the source is not a well-formed URL")
+	}
+	live, listen := []string{"-analyzeduration", "2500000"}, u.Hostname() == "0.0.0.0"
+	switch {
+	case u.Scheme == "srt" && listen:
+		args = append(live, "-mode", "listener")
+	case u.Scheme == "rtmp" && listen:
+		args = append(live, "-listen", "1")
+	case u.Scheme == "rtsp" && listen:
+		args = append(live, "-rtsp_flags", "listen")
+	case u.Scheme == "rtsp" || u.Scheme == "rtsps":
+		args = append(live, "-rtsp_transport", "tcp")
+	case u.Scheme == "srt" || u.Scheme == "rtmp" || u.Scheme == "rtmps" || u.Scheme == "udp":
+		args = live
+	}
+	return append(args, "-i", source), nil
+}
+
+// outputArgs fixes all that the headers depend on, so that they are the same for every source.
+func outputArgs(ladder plan.Ladder) []string {
+	top := sizeAt(ladder[ladder.Top()])
+	graph := fmt.Sprintf("[0:v:0]yadif=deint=interlaced,fps=%[3]d,"+
+		"scale='2*round(min(%[1]d,%[2]d*dar)/2)':'2*round(min(%[2]d,%[1]d/dar)/2)':out_color_matrix=bt709:out_range=tv,format=yuv420p,"+
+		"pad=%[1]d:%[2]d:-1:-1,setparams=field_mode=prog:range=tv:color_primaries=bt709:color_trc=bt709:colorspace=bt709,split=%[4]d",
+		top.width, top.height, frameRate, len(ladder))
+	soundKbps := min(max(ladder[0]/8, 16), 128)
+	var scales, maps string
+	for rung, kbps := range ladder {
+		graph += fmt.Sprintf("[in%d]", rung)
+		scales += fmt.Sprintf(";[in%[1]d]scale=%d:%d:flags=bilinear,setsar=1[out%[1]d]", rung, sizeAt(kbps).width, sizeAt(kbps).height)
+		// A rate buffer of half a second keeps a segment within about 1.1 times its nominal size.
+		video := max(kbps*98/100-soundKbps-8, 8)
+		maps += fmt.Sprintf(" -map [out%[1]d] -b:v:%[1]d %[2]dk -maxrate:v:%[1]d %[2]dk -bufsize:v:%[1]d %[3]dk", rung, video, video/2)
+	}
+	// The standard ladder takes about 6 cores with the better preset, and 2 with the other.
+	preset := "veryfast"
+	if runtime.GOMAXPROCS(0) < 12 {
+		preset = "ultrafast"
+	}
+	return strings.Fields(fmt.Sprintf("-filter_complex %s%s%s"+
+		" -c:v libx264 -preset %s -tune zerolatency -bf 0 -g %[5]d -keyint_min %[5]d -sc_threshold 0 -chroma_sample_location left"+
+		" -map 0:a:0? -af aresample=%[6]d:async=1:first_pts=0 -ac 2 -c:a aac -b:a %[7]dk"+
+		" -map_metadata -1 -map_chapters -1 -max_interleave_delta 300000 -max_muxing_queue_size 4096 -flush_packets 1"+
+		" -f mp4 -movflags empty_moov+default_base_moof -frag_duration 100000 pipe:1",
+		graph, scales, maps, preset, segmentFrames, soundRate, soundKbps))
+}
+
+// ffmpeg runs it once, and gives its output to read.
+func ffmpeg(ctx context.Context, args []string, read func(io.Reader) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	cmd := exec.CommandContext(ctx, "ffmpeg", append([]string{"-nostdin", "-loglevel", "error"}, args...)...)
+	var stderr tail
+	cmd.Stderr = &stderr
+	stdout, err := cmd.StdoutPipe()
+	if err != nil {
+		return err
+	}
+	// An orphan would keep the camera's port. The signal comes when the starting thread ends, so that thread is kept.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	watchdog := time.AfterFunc(startTime, func() { cancel(errors.New("nothing arrives")) })
+	defer watchdog.Stop()
+	readErr := read(watched{stdout, watchdog})
+	if readErr != nil && !errors.Is(readErr, io.EOF) {
+		cancel(readErr)
+	}
+	if err = cmp.Or(cmd.Wait(), readErr); err != nil {
+		return fmt.Errorf("ffmpeg: %w: %s", cmp.Or(context.Cause(ctx), err), strings.TrimSpace(string(stderr)))
+	}
+	return nil
+}
+
+type watched struct {
+	io.Reader
+	watchdog *time.Timer
+}
+
+func (w watched) Read(b []byte) (int, error) {
+	n, err := w.Reader.Read(b)
+	w.watchdog.Reset(stallTime)
+	return n, err
+}
+
+// tail keeps the end of what is written to it.
+type tail []byte
+
+func (t *tail) Write(b []byte) (int, error) {
+	*t = append(*t, b...)
+	*t = (*t)[max(0, len(*t)-1024):]
+	return len(b), nil
+}
+
+// redact words why a source ended, without its URL, which may hold a password.
+func redact(err error, source string) string {
+	switch {
+	case err == nil:
+		return "the source ended"
+	case strings.Contains(source, "://"):
+		return strings.ReplaceAll(err.Error(), source, "the source")
+	}
+	return err.Error()
+}
