@@ -25,7 +25,6 @@ type Host struct {
 	Space   *Space
 	Address netip.Addr // on the backhaul
 	Uplink  *Device    // to the backhaul
-	Radio   *Device    // to the phones; nil but for links
 	number  int
 }
 
@@ -109,7 +108,6 @@ func (n *Network) AddWire(h *Host, port uint16, rate plan.Kbps, air Air) (*Wire,
 	if err != nil {
 		return nil, err
 	}
-	h.Radio = radio
 	err = errors.Join(h.Space.own(h.Public()), radio.route(phoneRange, h.Public()), far.route(single(h.Public()), netip.Addr{}))
 	if err == nil && air != (Air{}) {
 		err = far.delay(netlink.HANDLE_ROOT, air)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"net/netip"
 	"sync"
 	"time"
@@ -82,17 +83,22 @@ func (s *Shaper) newClass() (uint32, error) {
 	return root | uint32(s.classes), nil
 }
 
-func (s *Shaper) class(id, parent uint32) netlink.ClassAttrs {
-	return netlink.ClassAttrs{LinkIndex: s.device.index, Handle: id, Parent: parent}
-}
-
+// setClass makes or changes a class. The library would send rate tables with it, which the kernel no longer uses but
+// keeps in one list: with them, Kestrel Hall takes 5 s to set up.
 func (s *Shaper) setClass(id, parent uint32, rate, ceiling plan.Kbps, burst time.Duration) error {
+	spec := func(k plan.Kbps) nl.TcRateSpec {
+		return nl.TcRateSpec{Rate: uint32(min(uint64(k)*125, math.MaxUint32)), Linklayer: nl.LINKLAYER_ETHERNET}
+	}
 	ticks := uint32(burst / 64) // the kernel's unit
-	return s.device.space.netlink.ClassReplace(&netlink.HtbClass{
-		ClassAttrs: s.class(id, parent),
-		Rate:       uint64(rate) * 125, Ceil: uint64(ceiling) * 125,
-		Buffer: ticks, Cbuffer: ticks, Quantum: maxTrainBytes,
-	})
+	class := nl.TcHtbCopt{Rate: spec(rate), Ceil: spec(ceiling), Buffer: ticks, Cbuffer: ticks, Quantum: maxTrainBytes}
+	options := nl.NewRtAttr(nl.TCA_OPTIONS, nil)
+	options.AddRtAttr(nl.TCA_HTB_PARMS, class.Serialize())
+	r := s.device.space.request(unix.RTM_NEWTCLASS, unix.NLM_F_CREATE|unix.NLM_F_ACK)
+	r.AddData(&nl.TcMsg{Ifindex: int32(s.device.index), Handle: id, Parent: parent})
+	r.AddData(nl.NewRtAttr(nl.TCA_KIND, nl.ZeroTerminated("htb")))
+	r.AddData(options)
+	_, err := r.Execute(unix.NETLINK_ROUTE, 0)
+	return err
 }
 
 // bound gives a class a plain queue of so many packets.
@@ -157,6 +163,11 @@ func (w *Wire) Silence() (restore func() error, err error) {
 	return w.shaper.device.Drop(Traffic{Ports: []uint16{w.port}, OutOnly: true})
 }
 
+// Cut loses every packet to and from the phones until restore is called.
+func (w *Wire) Cut() (restore func() error, err error) {
+	return w.shaper.device.Drop(Traffic{Ports: []uint16{w.port}})
+}
+
 // SetPath gives a phone a path with this ceiling, or changes the one it has. A ceiling of 0 takes the path away.
 func (w *Wire) SetPath(phone Phone, ceiling plan.Kbps) error {
 	s := w.shaper
@@ -172,7 +183,7 @@ func (w *Wire) SetPath(phone Phone, ceiling plan.Kbps) error {
 		delete(w.paths, phone)
 		return errors.Join(
 			s.device.space.netlink.FilterDel(&netlink.U32{FilterAttrs: s.filter(p.filter)}),
-			s.device.space.netlink.ClassDel(&netlink.HtbClass{ClassAttrs: s.class(p.class, w.class)}),
+			s.device.space.netlink.ClassDel(&netlink.HtbClass{ClassAttrs: netlink.ClassAttrs{LinkIndex: s.device.index, Handle: p.class}}),
 		)
 	}
 	return nil

@@ -1,0 +1,197 @@
+package drill
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/netip"
+	"os"
+	"os/exec"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/drill/cue"
+	"github.com/kestrel-fabric/kestrel/internal/drill/emulate"
+	"github.com/kestrel-fabric/kestrel/internal/drill/scenario"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
+)
+
+// actor is one process of a drill, through all its lives.
+type actor struct {
+	hall       *Hall
+	name, role string
+	space      *emulate.Space
+	command    func() (*exec.Cmd, error)
+
+	// stricken is held for the length of a fault.
+	stricken sync.Mutex
+
+	mu      sync.Mutex
+	process *emulate.Process // nil while it is down
+	counted time.Duration    // the CPU time of this life that is already in the records
+}
+
+// The roles of the processes that are not nodes.
+const crowdRole, studioRole = "crowd", "studio"
+
+func (h *Hall) cast(name, role string, space *emulate.Space, command func() (*exec.Cmd, error)) *actor {
+	a := &actor{hall: h, name: name, role: role, space: space, command: command}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.actors = append(h.actors, a)
+	return a
+}
+
+// kestrel runs a subcommand on a few threads: dozens of processes that each took every core would mostly spin.
+func (h *Hall) kestrel(threads int, args ...string) *exec.Cmd {
+	cmd := exec.Command(h.Program, args...)
+	cmd.Args[0] = "kestrel"
+	cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", min(threads, max(2, runtime.NumCPU()))))
+	return cmd
+}
+
+func (h *Hall) nodeCommand(m member) (*exec.Cmd, error) {
+	subcommand, threads := string(m.role), 4+len(h.Scenario.Viewers)/25_000
+	if link, ok := h.Venue.Link(m.name); ok {
+		if h.Rival != nil {
+			return h.Rival.Link(h, link)
+		}
+		threads = 2 + int(link.Kbps/2_000_000)
+		if slices.ContainsFunc(h.Scenario.FaultsOf(link.ID), func(i int) bool { return h.Scenario.Events[i].Do == scenario.Corrupt }) {
+			subcommand = "drill-link"
+		}
+	}
+	return h.kestrel(threads, subcommand, "--dir", h.Folder(m.name), "--records", h.path(RecordsFolder)), nil
+}
+
+func (a *actor) logFile() string { return a.hall.path(LogsFolder, a.name+".log") }
+
+func (a *actor) start() error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.process != nil {
+		return nil
+	}
+	cmd, err := a.command()
+	if err != nil {
+		return err
+	}
+	log, err := os.OpenFile(a.logFile(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	if cmd.Stderr = log; cmd.Stdout == nil {
+		cmd.Stdout = log
+	}
+	if a.process, err = a.space.Start(cmd); err != nil {
+		return fmt.Errorf("start %s: %w", a.name, err)
+	}
+	a.counted = 0
+	go a.mourn(a.process)
+	return nil
+}
+
+// mourn fails the drill if the process ends by itself, as only the crowd may.
+func (a *actor) mourn(p *emulate.Process) {
+	err := p.Wait()
+	a.mu.Lock()
+	killed := a.process != p
+	if !killed {
+		a.process = nil
+	}
+	a.mu.Unlock()
+	if !killed && (err != nil || a.role != crowdRole) {
+		a.hall.fail(fmt.Errorf("%s ended by itself (%v); see %s: %s", a.name, err, a.logFile(), lastWords(a.logFile())))
+	}
+}
+
+// lastWords is the line of a log that most likely says why its process ended.
+func lastWords(logFile string) []byte {
+	log, _ := os.ReadFile(logFile)
+	from := max(bytes.LastIndex(log, []byte("\npanic: ")), bytes.LastIndex(log, []byte("\nfatal error: ")))
+	if from < 0 {
+		from = bytes.LastIndexByte(bytes.TrimSpace(log), '\n')
+	}
+	line, _, _ := bytes.Cut(log[from+1:], []byte("\n"))
+	return line
+}
+
+func (a *actor) signal(signal syscall.Signal) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.process != nil {
+		a.process.Signal(signal)
+	}
+}
+
+func (a *actor) kill() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.process != nil {
+		a.process.Signal(syscall.SIGKILL)
+		<-a.process.Ended()
+		a.process = nil
+	}
+}
+
+// ask fetches a page of a node's ops endpoint.
+func (h *Hall) ask(ctx context.Context, name, page string) ([]byte, error) {
+	p := h.site.places[name]
+	client := http.Client{Transport: &http.Transport{
+		DisableKeepAlives: true,
+		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			return p.space.Dial(ctx, netip.Addr{}, address)
+		},
+	}}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+p.address(p.ports.ops)+page, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err == nil && response.StatusCode != http.StatusOK {
+		err = fmt.Errorf("%s", strings.TrimSpace(string(body)))
+	}
+	return body, err
+}
+
+func (h *Hall) awaitReady(ctx context.Context, name, role string) error {
+	var why error
+	for {
+		err := h.probe(ctx, name, role)
+		if err == nil {
+			return nil
+		}
+		if why == nil || ctx.Err() == nil {
+			why = err
+		}
+		if !cue.Sleep(ctx, 100*time.Millisecond) {
+			return fmt.Errorf("%w; %s was not ready: %w", context.Cause(ctx), name, why)
+		}
+	}
+}
+
+func (h *Hall) probe(ctx context.Context, name, role string) error {
+	if h.Rival == nil || role != string(trust.Link) {
+		_, err := h.ask(ctx, name, "/readyz")
+		return err
+	}
+	link, _ := h.Venue.Link(name)
+	conn, err := h.site.places[name].space.Dial(ctx, netip.Addr{}, link.Public)
+	if err != nil {
+		return err
+	}
+	return conn.Close()
+}

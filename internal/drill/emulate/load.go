@@ -1,0 +1,47 @@
+package emulate
+
+import (
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+)
+
+// Load measures how busy the cores that this process may use are, with anybody's work.
+type Load struct {
+	cores unix.CPUSet
+	at    time.Time
+	idleS float64
+}
+
+// NewLoad starts to measure.
+func NewLoad() *Load {
+	l := &Load{}
+	_ = unix.SchedGetaffinity(0, &l.cores) // cannot fail for the caller itself
+	l.Busy()
+	return l
+}
+
+// Cores counts the cores.
+func (l *Load) Cores() int { return l.cores.Count() }
+
+// Busy is how many cores were busy, on average, since it was last asked. It is 0 where /proc cannot say.
+func (l *Load) Busy() float64 {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0
+	}
+	stat, err := proc.Stat()
+	if err != nil {
+		return 0
+	}
+	now, idleS := time.Now(), 0.0
+	for core, spent := range stat.CPU {
+		if l.cores.IsSet(int(core)) {
+			idleS += spent.Idle + spent.Iowait
+		}
+	}
+	busy := float64(l.Cores()) - (idleS-l.idleS)/now.Sub(l.at).Seconds()
+	l.at, l.idleS = now, idleS
+	return max(0, busy)
+}

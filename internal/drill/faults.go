@@ -1,0 +1,213 @@
+package drill
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/drill/cue"
+	"github.com/kestrel-fabric/kestrel/internal/drill/emulate"
+	"github.com/kestrel-fabric/kestrel/internal/drill/scenario"
+	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/record"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
+)
+
+// strikeAll applies the faults of the nodes that run here, each on time, and undoes them.
+func (h *Hall) strikeAll(ctx context.Context, clock cue.Clock) {
+	var striking sync.WaitGroup
+	defer striking.Wait()
+	strickenUntil := map[string]float64{}
+	for _, i := range h.Scenario.Faults() {
+		e := h.Scenario.Events[i]
+		if h.Scenario.IsController(e.Node) && !h.runsAController() {
+			continue
+		}
+		if !clock.Reach(ctx, e.AtS) {
+			return
+		}
+		name, ok := h.resolve(ctx, e.Node, func(name string) bool { return strickenUntil[name] <= e.AtS })
+		if !ok {
+			h.fail(fmt.Errorf("event %d: no healthy controller could be the %s", i, e.Node))
+			continue
+		}
+		strickenUntil[name] = e.EndS()
+		if a := h.nodes[name]; a != nil {
+			striking.Go(func() {
+				if err := h.strike(ctx, clock, i, a); err != nil {
+					h.fail(fmt.Errorf("event %d, %s of %s: %w", i, e.Do, name, err))
+				}
+			})
+		}
+	}
+}
+
+func (h *Hall) runsAController() bool {
+	return slices.ContainsFunc(h.everyActor(), func(a *actor) bool { return a.role == string(trust.Controller) })
+}
+
+// resolve finds the node that an event names. In an election it waits a moment for the winner, and then takes any
+// healthy controller.
+func (h *Hall) resolve(ctx context.Context, name string, healthy func(string) bool) (string, bool) {
+	if name != scenario.Leader && name != scenario.Follower {
+		return name, true
+	}
+	leader, led := h.Leader()
+	for began := time.Now(); name == scenario.Leader && time.Since(began) < 800*time.Millisecond; leader, led = h.Leader() {
+		if led && healthy(leader) {
+			return leader, true
+		}
+		if !cue.Sleep(ctx, 20*time.Millisecond) {
+			break
+		}
+	}
+	for _, c := range h.Venue.Controllers {
+		if healthy(c.Name) && !(led && c.Name == leader) {
+			return c.Name, true
+		}
+	}
+	return "", false
+}
+
+func (h *Hall) strike(ctx context.Context, clock cue.Clock, index int, a *actor) error {
+	e := h.Scenario.Events[index]
+	a.stricken.Lock()
+	defer a.stricken.Unlock()
+	began := time.Now()
+	undo, err := h.apply(e, a)
+	if err != nil {
+		return err
+	}
+	h.records.Write(record.Fault{T: record.Seconds(began), Event: index, Node: a.name})
+	fmt.Fprintf(h.Progress, "%6.1f s  %s %s\n", e.AtS, e.Do, a.name)
+	if e.EndS() >= h.Scenario.DurationS || !clock.Reach(ctx, e.EndS()) {
+		return nil
+	}
+	return undo()
+}
+
+func (h *Hall) apply(e scenario.Event, a *actor) (undo func() error, err error) {
+	toggle := func(on, off syscall.Signal) func() error {
+		a.signal(on)
+		return func() error {
+			a.signal(off)
+			return nil
+		}
+	}
+	switch e.Do {
+	case scenario.Kill:
+		a.kill()
+		return a.start, h.swapDisk(a.name, e.Disk)
+	case scenario.Pause:
+		return toggle(syscall.SIGSTOP, syscall.SIGCONT), nil
+	case scenario.Corrupt:
+		if h.Rival != nil {
+			return nil, errors.New("only Kestrel's links can be made to alter bytes")
+		}
+		return toggle(corruptOn, corruptOff), nil
+	case scenario.Cut:
+		return h.cut(a.name, e.From)
+	default:
+		return h.changeRate(a, e)
+	}
+}
+
+var errUnshaped = errors.New("a hall on loopback has no wires")
+
+func (h *Hall) changeRate(a *actor, e scenario.Event) (undo func() error, err error) {
+	wire := h.site.places[a.name].wire
+	if wire == nil {
+		return nil, errUnshaped
+	}
+	link, _ := h.Venue.Link(a.name)
+	restore := func() error { return wire.SetRate(link.Kbps) }
+	if e.Kbps == 0 {
+		restore, err = wire.Silence()
+	} else {
+		err = wire.SetRate(e.Kbps)
+	}
+	if err != nil || e.Silent || h.Rival != nil {
+		return restore, err
+	}
+	return func() error { return errors.Join(restore(), h.tellRate(a, link.ID, link.Kbps)) }, h.tellRate(a, link.ID, e.Kbps)
+}
+
+// tellRate does what an operator would: it edits the link's venue file, and has it read again.
+func (h *Hall) tellRate(a *actor, link plan.LinkID, kbps plan.Kbps) error {
+	told := *h.Venue
+	told.Links = slices.Clone(told.Links)
+	told.Links[link].Kbps = kbps
+	if err := told.Save(filepath.Join(h.Folder(a.name), node.VenueFile)); err != nil {
+		return err
+	}
+	a.signal(syscall.SIGHUP)
+	return nil
+}
+
+func (h *Hall) cut(name, from string) (undo func() error, err error) {
+	p := h.site.places[name]
+	if p.uplink == nil {
+		return nil, errUnshaped
+	}
+	var peers []netip.Addr
+	for _, m := range members(h.Scenario) {
+		if m.name != name && (from == scenario.FromAll || from == string(m.role)+"s") {
+			peers = append(peers, h.site.places[m.name].host)
+		}
+	}
+	if from == scenario.FromAll {
+		peers = append(peers, h.site.studioAddress)
+	}
+	restore, err := p.uplink.Drop(emulate.Traffic{Peers: peers})
+	if err != nil || p.wire == nil || from != scenario.FromAll {
+		return restore, err
+	}
+	restoreWire, err := p.wire.Cut()
+	return func() error { return errors.Join(restore(), restoreWire()) }, err
+}
+
+func (h *Hall) disks(name string) (data, old string) {
+	return filepath.Join(h.Folder(name), node.DataFolder), filepath.Join(h.Folder(name), "old-disk")
+}
+
+// keepOldDisks copies the disk of every node that may come back with an old one. The node stands still meanwhile, so
+// that the copy is what a power cut could have left.
+func (h *Hall) keepOldDisks() error {
+	for name, a := range h.nodes {
+		if !slices.ContainsFunc(h.Scenario.Faults(), func(i int) bool {
+			e := h.Scenario.Events[i]
+			byRole := (e.Node == scenario.Leader || e.Node == scenario.Follower) && a.role == string(trust.Controller)
+			return e.Disk == scenario.DiskOld && (e.Node == name || byRole)
+		}) {
+			continue
+		}
+		data, old := h.disks(name)
+		a.signal(syscall.SIGSTOP)
+		time.Sleep(20 * time.Millisecond) // for its threads to leave their system calls
+		err := os.CopyFS(old, os.DirFS(data))
+		a.signal(syscall.SIGCONT)
+		if err != nil {
+			return fmt.Errorf("copy the disk of %s: %w", name, err)
+		}
+	}
+	return nil
+}
+
+func (h *Hall) swapDisk(name, disk string) error {
+	data, old := h.disks(name)
+	switch disk {
+	case scenario.DiskEmpty:
+		return errors.Join(os.RemoveAll(data), os.Mkdir(data, 0o700))
+	case scenario.DiskOld:
+		return errors.Join(os.RemoveAll(data), os.Mkdir(data, 0o700), os.CopyFS(data, os.DirFS(old)))
+	}
+	return nil
+}

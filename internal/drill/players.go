@@ -1,0 +1,150 @@
+package drill
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/drill/crowd"
+	"github.com/kestrel-fabric/kestrel/internal/drill/cue"
+	"github.com/kestrel-fabric/kestrel/internal/drill/emulate"
+	"github.com/kestrel-fabric/kestrel/internal/node"
+)
+
+// player is a process that plays a part of the scenario: the studio, or some of the crowd.
+type player struct {
+	cues    *os.File
+	ready   chan struct{}
+	readyAt time.Time     // set before ready is closed
+	done    chan struct{} // closed when it has ended
+
+	mu   sync.Mutex
+	news cue.Status // what it has said since it was last asked
+}
+
+func (h *Hall) startPlayer(name, role string, space *emulate.Space, cmd *exec.Cmd) (*player, error) {
+	stdin, cues, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	defer stdin.Close()
+	statuses, stdout, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	defer stdout.Close()
+	cmd.Stdin, cmd.Stdout = stdin, stdout
+	p := &player{cues: cues, ready: make(chan struct{}), done: make(chan struct{})}
+	go p.listen(statuses)
+	return p, h.cast(name, role, space, func() (*exec.Cmd, error) { return cmd, nil }).start()
+}
+
+func (p *player) listen(statuses *os.File) {
+	defer close(p.done)
+	defer p.cues.Close()
+	defer statuses.Close()
+	var s cue.Status
+	for decoder := json.NewDecoder(statuses); decoder.Decode(&s) == nil; {
+		p.mu.Lock()
+		p.news = add(p.news, s)
+		p.mu.Unlock()
+		if p.readyAt.IsZero() {
+			p.readyAt = time.Now()
+			close(p.ready)
+		}
+	}
+}
+
+func add(a, b cue.Status) cue.Status {
+	return cue.Status{
+		Unconnected: a.Unconnected + b.Unconnected, Segments: a.Segments + b.Segments, Bytes: a.Bytes + b.Bytes,
+		Late: max(a.Late, b.Late),
+	}
+}
+
+// newsOf sums what the players have said since they were last asked.
+func newsOf(players []*player) (sum cue.Status) {
+	for _, p := range players {
+		p.mu.Lock()
+		sum, p.news = add(sum, p.news), cue.Status{}
+		p.mu.Unlock()
+	}
+	return sum
+}
+
+func (h *Hall) startStudio() (err error) {
+	if h.OwnFeeds || h.site.studio == nil {
+		return nil
+	}
+	if h.beat.IsZero() {
+		h.beat = time.Now()
+	}
+	h.studio, err = h.startPlayer("studio", studioRole, h.site.studio,
+		h.kestrel(4, "drill-studio", h.path(ScenarioFile), h.Folder(node.EncoderFolder), h.beat.Format(time.RFC3339Nano)))
+	return err
+}
+
+// A core shakes hands for a phone's paths, at both ends, in well under this time.
+const arrivalPerPhone = 8 * time.Millisecond
+
+// startCrowd deals this machine's viewers to processes, which connect and then wait for time 0.
+func (h *Hall) startCrowd() (players []*player, err error) {
+	viewers := h.site.viewers
+	parts := make([]crowd.Part, (len(viewers)+h.CrowdSize-1)/h.CrowdSize)
+	for i, viewer := range viewers {
+		parts[i%len(parts)].Fans = append(parts[i%len(parts)].Fans, h.fan(viewer))
+	}
+	args := []string{"drill-crowd"}
+	if h.Rival != nil {
+		args = h.Rival.Crowd
+	}
+	for i, part := range parts {
+		part.Name, part.Links, part.DurationS = fmt.Sprintf("crowd%s-%d", h.site.name, i), h.Venue.Links, h.Scenario.DurationS
+		part.Authority, part.Records = h.Folder(node.AuthorityFolder), h.path(RecordsFolder)
+		part.Arrival, part.Patience = arrivalPerPhone*time.Duration(len(viewers))/time.Duration(runtime.NumCPU()), 20*time.Second
+		if h.Profile && i == 0 {
+			from, to := h.profileSpan()
+			part.Profile = &crowd.Profile{File: h.path(ProfilesFolder, "crowd.cpu.pprof"), FromS: from, ToS: to}
+		}
+		text, err := json.Marshal(part)
+		if err != nil {
+			return nil, err
+		}
+		file := h.Folder(part.Name + ".json")
+		if err := os.WriteFile(file, text, 0o600); err != nil {
+			return nil, err
+		}
+		p, err := h.startPlayer(part.Name, crowdRole, h.site.phones, h.kestrel(4, append(slices.Clone(args), file)...))
+		if err != nil {
+			return nil, err
+		}
+		players = append(players, p)
+	}
+	return players, nil
+}
+
+func (h *Hall) fan(viewer int) crowd.Fan {
+	s := h.Scenario
+	f := crowd.Fan{Viewer: viewer, Phone: h.site.phone(viewer), MaxRung: s.MaxRung(viewer), Paths: s.Viewers[viewer].Paths}
+	for _, i := range s.EventsOf(viewer) {
+		f.Events = append(f.Events, crowd.Event{Index: i, Event: s.Events[i]})
+	}
+	return f
+}
+
+func awaitPlayers(ctx context.Context, players []*player) error {
+	for _, p := range players {
+		select {
+		case <-p.ready:
+		case <-ctx.Done():
+			return fmt.Errorf("the crowd or the studio is not ready: %w", context.Cause(ctx))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,138 @@
+package drill
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/drill/cue"
+	"github.com/kestrel-fabric/kestrel/internal/drill/emulate"
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/record"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
+)
+
+const usageEveryS, progressEveryS = 2, 10
+
+// watch writes down the wires' counts and the processes' costs, and shows progress, until the evening ends.
+func (h *Hall) watch(ctx context.Context, clock cue.Clock, crowd []*player) {
+	if !clock.Reach(ctx, 0) {
+		return
+	}
+	for _, a := range h.everyActor() {
+		a.usage() // the set-up does not count
+	}
+	load, shownWire := emulate.NewLoad(), h.countWires()
+	var shown cue.Status
+	for second := 1; clock.Reach(ctx, min(float64(second), h.Scenario.DurationS)) && float64(second) < h.Scenario.DurationS; second++ {
+		wire, news := h.countWires(), newsOf(crowd)
+		busy := load.Busy()
+		h.records.Write(record.Machine{
+			T: record.Seconds(time.Now()), Node: h.site.name, Cores: load.Cores(), BusyCores: busy, LateMs: news.Late.Seconds() * 1000,
+		})
+		if second%usageEveryS == 0 {
+			h.writeUsage(clock.At(float64(second)))
+		}
+		if shown = add(shown, news); second%progressEveryS == 0 {
+			leader, led := h.Leader()
+			if !led {
+				leader = "none"
+			}
+			fmt.Fprintf(h.Progress, "%6d s of %.0f  %6.0f playing at %5d kbit/s  %6.2f Gbit/s on the wires  leader %-4s  %4.1f of %d cores busy\n",
+				second, h.Scenario.DurationS, float64(shown.Segments)*plan.SegmentTime.Seconds()/progressEveryS,
+				plan.RateOf(shown.Bytes/max(1, shown.Segments), plan.SegmentTime), float64(wire-shownWire)*8/1e9/progressEveryS,
+				leader, busy, load.Cores())
+			shown, shownWire = cue.Status{}, wire
+		}
+	}
+}
+
+// countWires writes down what each wire here has sent, and returns the sum.
+func (h *Hall) countWires() (sum int64) {
+	for _, link := range h.Scenario.Links {
+		if wire := h.site.places[link.ID].wire; wire != nil {
+			bytes, err := wire.Bytes()
+			if err != nil {
+				h.fail(err)
+				continue
+			}
+			h.records.Write(record.Wire{T: record.Seconds(time.Now()), Link: link.ID, Bytes: bytes})
+			sum += bytes
+		}
+	}
+	return sum
+}
+
+func (h *Hall) writeUsage(t time.Time) {
+	for _, a := range h.everyActor() {
+		if u, ok := a.usage(); ok {
+			h.records.Write(record.Usage{
+				T: record.Seconds(t), Node: a.name, Role: a.role, CPUSeconds: u.CPU.Seconds(),
+				MemoryBytes: u.MemoryBytes, PeakBytes: u.PeakBytes, Files: u.Files, DiskBytes: h.diskBytes(a.name),
+			})
+		}
+	}
+}
+
+// usage is what the process costs, with the CPU time since it was last asked.
+func (a *actor) usage() (emulate.Usage, bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.process == nil {
+		return emulate.Usage{}, false
+	}
+	u, err := a.process.Usage()
+	if err != nil {
+		return u, false
+	}
+	u.CPU, a.counted = u.CPU-a.counted, u.CPU
+	return u, true
+}
+
+func (h *Hall) diskBytes(name string) (sum int64) {
+	data, _ := h.disks(name)
+	// Files come and go meanwhile.
+	_ = filepath.WalkDir(data, func(path string, _ fs.DirEntry, _ error) error {
+		var stat syscall.Stat_t
+		if syscall.Lstat(path, &stat) == nil {
+			sum += stat.Blocks * 512
+		}
+		return nil
+	})
+	return sum
+}
+
+func (h *Hall) profileSpan() (fromS, toS float64) {
+	return h.ProfileFromS, min(h.ProfileFromS+20, h.Scenario.DurationS-1)
+}
+
+// profile takes CPU and heap profiles of the controllers, the origins and the first link. A node that is killed
+// meanwhile leaves none.
+func (h *Hall) profile(ctx context.Context, clock cue.Clock) {
+	from, to := h.profileSpan()
+	if !h.Profile || !clock.Reach(ctx, from) {
+		return
+	}
+	var all sync.WaitGroup
+	defer all.Wait()
+	aLink := false
+	for _, a := range h.everyActor() {
+		isLink := a.role == string(trust.Link)
+		if h.nodes[a.name] == nil || isLink && aLink {
+			continue
+		}
+		aLink = aLink || isLink
+		all.Go(func() {
+			for _, kind := range [][2]string{{"cpu", fmt.Sprintf("profile?seconds=%.0f", to-from)}, {"heap", "heap"}} {
+				if profile, err := h.ask(ctx, a.name, "/debug/pprof/"+kind[1]); err == nil {
+					h.fail(os.WriteFile(h.path(ProfilesFolder, a.name+"."+kind[0]+".pprof"), profile, 0o644))
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,42 @@
+package record
+
+// Usage is what one process of a drill has cost since its last such record.
+type Usage struct {
+	T           float64 `json:"t"`
+	Node        string  `json:"node"`
+	Role        string  `json:"role"` // link, controller, origin, crowd or studio
+	CPUSeconds  float64 `json:"cpu_s"`
+	MemoryBytes int64   `json:"memory_bytes"`
+	PeakBytes   int64   `json:"peak_bytes"` // the most memory since it started
+	DiskBytes   int64   `json:"disk_bytes"`
+	Files       int     `json:"files"`
+}
+
+// Ev implements Line.
+func (Usage) Ev() string { return "usage" }
+
+// Machine is how busy one machine of a drill has been since its last such record.
+type Machine struct {
+	T         float64 `json:"t"`
+	Node      string  `json:"node"`
+	Cores     int     `json:"cores"`
+	BusyCores float64 `json:"busy_cores"`
+	// LateMs is the longest that a tap or a timer of the crowd was held up.
+	LateMs float64 `json:"late_ms"`
+	// SentBytes is what the machine sent to others, in a drill on many machines.
+	SentBytes int64 `json:"sent_bytes,omitempty"`
+}
+
+// Ev implements Line.
+func (Machine) Ev() string { return "machine" }
+
+// Note is something that the reader of a drill's result must know, such as what the emulation could not enforce.
+type Note struct {
+	T    float64 `json:"t"`
+	Text string  `json:"text"`
+	// Spoils means that the drill has failed, whatever the judge finds.
+	Spoils bool `json:"spoils,omitempty"`
+}
+
+// Ev implements Line.
+func (Note) Ev() string { return "note" }
