@@ -83,8 +83,8 @@ func (s *Shaper) newClass() (uint32, error) {
 	return root | uint32(s.classes), nil
 }
 
-// setClass makes or changes a class. The library would send rate tables with it, which the kernel no longer uses but
-// keeps in one list: with them, Kestrel Hall takes 5 s to set up.
+// setClass makes or changes a class. The library would compute and send rate tables with it, which the kernel no
+// longer uses.
 func (s *Shaper) setClass(id, parent uint32, rate, ceiling plan.Kbps, burst time.Duration) error {
 	spec := func(k plan.Kbps) nl.TcRateSpec {
 		return nl.TcRateSpec{Rate: uint32(min(uint64(k)*125, math.MaxUint32)), Linklayer: nl.LINKLAYER_ETHERNET}
