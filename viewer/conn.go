@@ -8,6 +8,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/gorilla/websocket"
@@ -76,7 +77,7 @@ func (c *conn) keep(ctx context.Context) {
 // serve makes one connection, and reads from it until it fails.
 func (c *conn) serve(ctx context.Context) error {
 	v := c.viewer
-	dialer := net.Dialer{Timeout: connectWithin, KeepAlive: -1, Control: c.path.bind}
+	dialer := net.Dialer{Timeout: connectWithin, KeepAlive: -1, Control: c.prepare}
 	if c.path.LocalAddress.IsValid() {
 		dialer.LocalAddr = &net.TCPAddr{IP: c.path.LocalAddress.AsSlice()}
 	}
@@ -106,6 +107,13 @@ func (p Path) url() string {
 		return strings.Replace(scheme, "http", "ws", 1) + "://" + rest + wire.PathURL
 	}
 	return "wss://" + p.Address + wire.PathURL
+}
+
+func (c *conn) prepare(network, address string, raw syscall.RawConn) error {
+	if err := c.path.bind(network, address, raw); err != nil || c.viewer.config.Control == nil {
+		return err
+	}
+	return c.viewer.config.Control(network, address, raw)
 }
 
 // frames holds read buffers, since few of a process's paths are in the middle of a frame at one time.

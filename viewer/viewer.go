@@ -16,6 +16,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/phone"
@@ -55,6 +56,8 @@ type Config struct {
 	// Rungs is how many of the lowest rungs the screen wants. Zero means all.
 	Rungs int
 	Paths []Path
+	// Control, if set, is given each new socket before it connects, as by a net.Dialer.
+	Control func(network, address string, c syscall.RawConn) error
 	// OnSegment gets each segment when it is whole and checked, in order. It must not block, or call the Viewer.
 	OnSegment func(*Segment)
 }

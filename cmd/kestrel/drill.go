@@ -29,36 +29,41 @@ type drillCmd struct {
 	CrowdSize   int      `default:"750" help:"The most viewers in one process."`
 	Profile     bool     `help:"Write profiles of the controllers, the origins, a link and a crowd process to DIR/profiles."`
 	ProfileFrom float64  `default:"25" placeholder:"SECONDS" help:"When the profiles' 20 s begin."`
+	Disks       string   `placeholder:"DIR" help:"Keep the nodes' folders there instead."`
+
+	Hosts      []string  `group:"On many machines" and:"machines" help:"Every machine, in the same order on each. The first one judges."`
+	Place      int       `group:"On many machines" and:"machines" help:"This machine's place in the list, from 0."`
+	Start      time.Time `group:"On many machines" and:"machines" placeholder:"RFC3339" help:"The scenario's time 0, about a minute ahead."`
+	Authority  string    `group:"On many machines" and:"machines" type:"existingdir" placeholder:"DIR" help:"A copy of one authority folder from kestrel init."`
+	CrowdHosts int       `group:"On many machines" placeholder:"N" help:"How many of the last hosts run viewers."`
 }
 
 func (c *drillCmd) Run(ctx context.Context) error {
-	if !emulate.Allowed() {
+	setup := drill.Setup{
+		Dir: c.Out, Disks: c.Disks, Edit: drill.Set(c.Set), CrowdSize: c.CrowdSize,
+		Profile: c.Profile, ProfileFromS: c.ProfileFrom, Progress: os.Stdout,
+	}
+	if c.Hosts != nil {
+		setup.Machines = &drill.Machines{Hosts: c.Hosts, Place: c.Place, Crowd: c.CrowdHosts, Start: c.Start, Authority: c.Authority}
+	}
+	switch allowed := emulate.Allowed(); {
+	case !allowed && c.Hosts != nil:
+		return errors.New("a drill on many machines shapes their own interfaces, and needs root")
+	case !allowed:
 		code, err := emulate.Rerun(ctx)
 		if err != nil {
 			return err
 		}
 		os.Exit(code)
 	}
-	s, err := scenario.Load(c.Scenario)
-	if err != nil {
+	var err error
+	if setup.Scenario, err = scenario.Load(c.Scenario); err != nil {
 		return err
 	}
-	err = drill.Run(ctx, drill.Setup{
-		Scenario: s, Dir: c.Out, Edit: drill.Set(c.Set), CrowdSize: c.CrowdSize,
-		Profile: c.Profile, ProfileFromS: c.ProfileFrom, Progress: os.Stdout,
-	})
-	if err != nil {
+	if err := drill.Run(ctx, setup); err != nil || c.Place != 0 {
 		return err
 	}
-	account, err := drill.ReadAccount(c.Out)
-	if err != nil {
-		return err
-	}
-	account.Print(os.Stdout)
-	if account.Spoiled() {
-		return errors.New("the drill failed")
-	}
-	return nil
+	return drill.Conclude(c.Out, os.Stdout)
 }
 
 // runner is a drill's process's line to its runner.

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/kestrel-fabric/kestrel/internal/drill/courier"
 	"github.com/kestrel-fabric/kestrel/internal/record"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
@@ -23,8 +24,8 @@ type Account struct {
 // ReadAccount reads a drill's folder.
 func ReadAccount(dir string) (*Account, error) {
 	a := &Account{}
-	runners := tail{filepath.Join(dir, RecordsFolder, "runner*.jsonl"), map[string]int64{}}
-	return a, runners.next(func(name string, _ int64, lines []byte) error {
+	runners := courier.NewTail(filepath.Join(dir, RecordsFolder, "runner*.jsonl"))
+	return a, runners.Next(func(name string, _ int64, lines []byte) error {
 		for line := range bytes.Lines(lines) {
 			if !collect(line, &a.usage) || !collect(line, &a.machines) || !collect(line, &a.notes) {
 				return fmt.Errorf("%s: cannot read %s", name, line)

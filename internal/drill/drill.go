@@ -36,7 +36,7 @@ func (h *Hall) Play(ctx context.Context) error {
 	}
 	s := h.Scenario
 	fmt.Fprintf(h.Progress, "%s: %d nodes are up; %d phones are connecting\n", s.Name, len(h.nodes), len(h.site.viewers))
-	crowd, err := h.startCrowd()
+	crowd, err := h.startCrowd(ctx)
 	if err != nil {
 		return err
 	}
@@ -64,11 +64,14 @@ func (h *Hall) Play(ctx context.Context) error {
 		return errors.New("interrupted")
 	}
 	h.countWires()
-	return nil
+	return h.finishPost(ctx)
 }
 
 // begin waits for the players, and tells them time 0.
 func (h *Hall) begin(ctx context.Context, crowd []*player) (cue.Clock, error) {
+	if h.late {
+		return cue.ClockAt(h.Machines.Start), nil
+	}
 	ctx, cancel := h.settingUp(ctx)
 	defer cancel()
 	players := crowd
@@ -88,8 +91,15 @@ func (h *Hall) begin(ctx context.Context, crowd []*player) (cue.Clock, error) {
 	if err := h.awaitNodes(ctx); err != nil {
 		return cue.Clock{}, err
 	}
+	for _, led := h.Leader(); !led && h.runsAController(); _, led = h.Leader() {
+		if !cue.Sleep(ctx, 50*time.Millisecond) {
+			return cue.Clock{}, fmt.Errorf("no controller makes plans: %w", context.Cause(ctx))
+		}
+	}
 	clock := cue.ClockAt(h.timeZero())
-	h.records.Write(record.Start{T: record.Seconds(clock.Zero)})
+	if h.Machines == nil || h.Machines.Place == 0 {
+		h.records.Write(record.Start{T: record.Seconds(clock.Zero)})
+	}
 	for _, p := range players {
 		if err := clock.Tell(p.cues); err != nil {
 			return cue.Clock{}, err
@@ -100,6 +110,9 @@ func (h *Hall) begin(ctx context.Context, crowd []*player) (cue.Clock, error) {
 
 // timeZero is soon, and on the live feeds' beat, so that they have the same phase in every run.
 func (h *Hall) timeZero() time.Time {
+	if h.Machines != nil {
+		return h.Machines.Start
+	}
 	const notice = 300 * time.Millisecond
 	zero := time.Now().Add(notice)
 	if h.studio == nil {

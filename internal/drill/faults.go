@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -25,10 +24,11 @@ import (
 func (h *Hall) strikeAll(ctx context.Context, clock cue.Clock) {
 	var striking sync.WaitGroup
 	defer striking.Wait()
-	strickenUntil := map[string]float64{}
+	strickenUntil, cameBackS := map[string]float64{}, time.Since(clock.Zero).Seconds()
 	for _, i := range h.Scenario.Faults() {
 		e := h.Scenario.Events[i]
-		if h.Scenario.IsController(e.Node) && !h.runsAController() {
+		missed := h.late && e.AtS < cameBackS
+		if missed || h.Scenario.IsController(e.Node) && !h.runsAController() {
 			continue
 		}
 		if !clock.Reach(ctx, e.AtS) {
@@ -157,21 +157,34 @@ func (h *Hall) cut(name, from string) (undo func() error, err error) {
 	if p.uplink == nil {
 		return nil, errUnshaped
 	}
-	var peers []netip.Addr
-	for _, m := range members(h.Scenario) {
-		if m.name != name && (from == scenario.FromAll || from == string(m.role)+"s") {
-			peers = append(peers, h.site.places[m.name].host)
-		}
-	}
-	if from == scenario.FromAll {
-		peers = append(peers, h.site.studioAddress)
-	}
-	restore, err := p.uplink.Drop(emulate.Traffic{Peers: peers})
+	restore, err := p.uplink.Drop(h.trafficBetween(name, from))
 	if err != nil || p.wire == nil || from != scenario.FromAll {
 		return restore, err
 	}
 	restoreWire, err := p.wire.Cut()
 	return func() error { return errors.Join(restore(), restoreWire()) }, err
+}
+
+func (h *Hall) trafficBetween(name, from string) (t emulate.Traffic) {
+	if p := h.site.places[name]; p.shared {
+		h.note(fmt.Sprintf("%s shared its machine, so cutting it from %s left the connections that it had opened itself", name, from))
+		if from == scenario.FromAll || from == scenario.FromLinks {
+			t.Ports = append(t.Ports, p.ports.main)
+		}
+		if from == scenario.FromAll || from == scenario.FromControllers {
+			t.Ports = append(t.Ports, p.ports.peer)
+		}
+		return t
+	}
+	for _, m := range members(h.Scenario) {
+		if m.name != name && (from == scenario.FromAll || from == string(m.role)+"s") {
+			t.Peers = append(t.Peers, h.site.places[m.name].host)
+		}
+	}
+	if from == scenario.FromAll {
+		t.Peers = append(t.Peers, h.site.studioAddress)
+	}
+	return t
 }
 
 func (h *Hall) disks(name string) (data, old string) {

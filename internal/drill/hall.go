@@ -42,6 +42,10 @@ type Setup struct {
 	Edit func(*venue.Venue) error
 	// Loopback runs the hall unshaped, on free ports, and needs no privilege.
 	Loopback bool
+	// Machines, if set, runs only this machine's share of the hall.
+	Machines *Machines
+	// Disks is where the nodes' folders go. The default is Dir.
+	Disks string
 	// OwnFeeds leaves out the generated segments, for a caller that has cameras.
 	OwnFeeds bool
 	// Rival, if set, runs in place of the links, the controllers and the viewers.
@@ -70,6 +74,8 @@ type Hall struct {
 	Authority *trust.Authority
 
 	site    *site
+	post    *post // nil on one machine
+	late    bool  // this machine has come back after time 0
 	records *record.Writer
 	leaders *leaders
 	nodes   map[string]*actor // those that run here
@@ -88,8 +94,11 @@ type Hall struct {
 // must be emulate.Allowed.
 func Open(ctx context.Context, setup Setup) (*Hall, error) {
 	h := &Hall{Setup: setup, nodes: map[string]*actor{}}
+	if m := h.Machines; m != nil {
+		h.beat, h.late = m.Start, time.Now().After(m.Start)
+	}
 	h.broken, h.spoil = context.WithCancelCause(context.Background())
-	for _, step := range []func(context.Context) error{h.makeFolder, h.build, h.writeNodeFolders, h.startNodes, h.awaitNodes} {
+	for _, step := range []func(context.Context) error{h.makeFolder, h.build, h.writeNodeFolders, h.openPost, h.startNodes, h.awaitNodes} {
 		if err := step(ctx); err != nil {
 			h.Close()
 			return nil, err
@@ -98,10 +107,19 @@ func Open(ctx context.Context, setup Setup) (*Hall, error) {
 	return h, nil
 }
 
-func (h *Hall) path(names ...string) string { return filepath.Join(append([]string{h.Dir}, names...)...) }
+func (h *Hall) path(names ...string) string {
+	return filepath.Join(append([]string{h.Dir}, names...)...)
+}
 
 // Folder is the folder of a node, or one of those that node.Init makes beside them.
-func (h *Hall) Folder(name string) string { return h.path(NodesFolder, name) }
+func (h *Hall) Folder(name string) string { return filepath.Join(h.Disks, NodesFolder, name) }
+
+func (h *Hall) authorityFolder() string {
+	if h.Machines != nil {
+		return h.Machines.Authority
+	}
+	return h.Folder(node.AuthorityFolder)
+}
 
 func (h *Hall) makeFolder(context.Context) (err error) {
 	h.Progress, h.CrowdSize = cmp.Or(h.Progress, io.Discard), cmp.Or(h.CrowdSize, 750)
@@ -111,22 +129,28 @@ func (h *Hall) makeFolder(context.Context) (err error) {
 	if h.Dir, err = filepath.Abs(h.Dir); err != nil {
 		return err
 	}
+	h.Disks = cmp.Or(h.Disks, h.Dir)
 	if there, _ := os.ReadDir(h.Dir); len(there) > 0 {
 		if _, err := os.Stat(h.path(ScenarioFile)); err != nil {
 			return fmt.Errorf("%s is neither empty nor the folder of an earlier drill", h.Dir)
 		}
 	}
-	for _, folder := range []string{RecordsFolder, LogsFolder, NodesFolder, ProfilesFolder} {
-		err = errors.Join(err, os.RemoveAll(h.path(folder)))
+	if !h.late {
+		for _, folder := range []string{h.path(RecordsFolder), h.path(peersFolder), h.path(LogsFolder), h.path(ProfilesFolder), h.Folder("")} {
+			err = errors.Join(err, os.RemoveAll(folder))
+		}
 	}
-	h.leaders = newLeaders(h.path(RecordsFolder))
+	h.leaders = newLeaders(h.path(RecordsFolder), h.path(peersFolder))
 	return errors.Join(err, os.MkdirAll(h.path(LogsFolder), 0o755), h.Scenario.Save(h.path(ScenarioFile)))
 }
 
 func (h *Hall) build(context.Context) (err error) {
-	if h.Loopback {
+	switch {
+	case h.Machines != nil:
+		h.site, err = onMachines(h.Scenario, h.Machines)
+	case h.Loopback:
 		h.site, err = onLoopback(h.Scenario)
-	} else {
+	default:
 		h.site, err = inNamespaces(h.Scenario)
 	}
 	if err != nil {
@@ -137,6 +161,9 @@ func (h *Hall) build(context.Context) (err error) {
 	}
 	for _, limit := range h.site.limits {
 		h.note(limit)
+	}
+	if h.late {
+		h.note(fmt.Sprintf("%s came back %.1f s after time 0", h.Machines.Hosts[h.Machines.Place], time.Since(h.Machines.Start).Seconds()))
 	}
 	return nil
 }
@@ -149,8 +176,20 @@ func (h *Hall) writeNodeFolders(context.Context) (err error) {
 			return err
 		}
 	}
-	h.Authority, err = node.Init(h.Venue, h.path(NodesFolder))
-	return err
+	if h.Machines == nil {
+		h.Authority, err = node.Init(h.Venue, h.Folder(""))
+		return err
+	}
+	if h.Authority, err = trust.OpenAuthority(h.Machines.Authority); err != nil {
+		return err
+	}
+	here := []string{node.OperatorFolder, node.EncoderFolder}
+	for name, p := range h.site.places {
+		if p.space != nil {
+			here = append(here, name)
+		}
+	}
+	return node.InitSome(h.Venue, h.Folder(""), h.Authority, !h.late, here...)
 }
 
 func (h *Hall) startNodes(context.Context) error {
@@ -174,6 +213,9 @@ func (h *Hall) startNodes(context.Context) error {
 }
 
 func (h *Hall) awaitNodes(ctx context.Context) error {
+	if h.late {
+		return nil
+	}
 	ctx, cancel := h.settingUp(ctx)
 	defer cancel()
 	var group errgroup.Group
@@ -187,7 +229,11 @@ func (h *Hall) awaitNodes(ctx context.Context) error {
 func (h *Hall) settingUp(ctx context.Context) (context.Context, context.CancelFunc) {
 	ctx, end := context.WithCancelCause(ctx)
 	stop := context.AfterFunc(h.broken, func() { end(context.Cause(h.broken)) })
-	late := time.AfterFunc(2*time.Minute, func() { end(errors.New("gave up waiting")) })
+	patience := 2 * time.Minute
+	if h.Machines != nil {
+		patience = time.Until(h.Machines.Start)
+	}
+	late := time.AfterFunc(patience, func() { end(errors.New("gave up waiting")) })
 	return ctx, func() {
 		stop()
 		late.Stop()
@@ -254,7 +300,8 @@ func (h *Hall) Close() {
 	all.Wait()
 	if h.site != nil {
 		h.site.close()
-		_ = os.RemoveAll(h.path(NodesFolder))
+		_ = os.RemoveAll(h.Folder(""))
 	}
+	h.post.close()
 	_ = h.records.Close()
 }

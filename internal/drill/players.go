@@ -79,7 +79,7 @@ func newsOf(players []*player) (sum cue.Status) {
 }
 
 func (h *Hall) startStudio() (err error) {
-	if h.OwnFeeds || h.site.studio == nil {
+	if h.OwnFeeds || h.site.studio == nil || h.late {
 		return nil
 	}
 	if h.beat.IsZero() {
@@ -90,12 +90,25 @@ func (h *Hall) startStudio() (err error) {
 	return err
 }
 
-// A core shakes hands for a phone's paths, at both ends, in well under this time.
-const arrivalPerPhone = 8 * time.Millisecond
+// arrival waits until the phones should begin to connect. It returns the time to spread them over, and how much longer to
+// wait for the last. On many machines the house fills in the 20 s up to 10 s before time 0.
+func (h *Hall) arrival(ctx context.Context) (spread, patience time.Duration) {
+	if h.Machines == nil {
+		const perPhone = 8 * time.Millisecond // a core shakes hands for its paths, at both ends, in well under this
+		return perPhone * time.Duration(len(h.site.viewers)) / time.Duration(runtime.NumCPU()), 20 * time.Second
+	}
+	cue.Sleep(ctx, time.Until(h.Machines.Start)-30*time.Second)
+	left := time.Until(h.Machines.Start)
+	return left * 2 / 3, left / 5
+}
 
 // startCrowd deals this machine's viewers to processes, which connect and then wait for time 0.
-func (h *Hall) startCrowd() (players []*player, err error) {
+func (h *Hall) startCrowd(ctx context.Context) (players []*player, err error) {
 	viewers := h.site.viewers
+	if len(viewers) == 0 || h.late {
+		return nil, nil
+	}
+	spread, patience := h.arrival(ctx)
 	parts := make([]crowd.Part, (len(viewers)+h.CrowdSize-1)/h.CrowdSize)
 	for i, viewer := range viewers {
 		parts[i%len(parts)].Fans = append(parts[i%len(parts)].Fans, h.fan(viewer))
@@ -106,8 +119,8 @@ func (h *Hall) startCrowd() (players []*player, err error) {
 	}
 	for i, part := range parts {
 		part.Name, part.Links, part.DurationS = fmt.Sprintf("crowd%s-%d", h.site.name, i), h.Venue.Links, h.Scenario.DurationS
-		part.Authority, part.Records = h.Folder(node.AuthorityFolder), h.path(RecordsFolder)
-		part.Arrival, part.Patience = arrivalPerPhone*time.Duration(len(viewers))/time.Duration(runtime.NumCPU()), 20*time.Second
+		part.Authority, part.Records = h.authorityFolder(), h.path(RecordsFolder)
+		part.Arrival, part.Patience = spread, patience
 		if h.Profile && i == 0 {
 			from, to := h.profileSpan()
 			part.Profile = &crowd.Profile{File: h.path(ProfilesFolder, "crowd.cpu.pprof"), FromS: from, ToS: to}

@@ -25,6 +25,10 @@ type site struct {
 	studioAddress netip.Addr
 	limits        []string // what the emulation cannot enforce here
 	close         func()
+
+	// Only on many machines:
+	hosts  []netip.Addr
+	device *emulate.Device // this one's way to the others
 }
 
 // place is where one node runs.

@@ -29,12 +29,14 @@ func (h *Hall) watch(ctx context.Context, clock cue.Clock, crowd []*player) {
 	}
 	load, shownWire := emulate.NewLoad(), h.countWires()
 	var shown cue.Status
-	for second := 1; clock.Reach(ctx, min(float64(second), h.Scenario.DurationS)) && float64(second) < h.Scenario.DurationS; second++ {
+	for second := int(time.Since(clock.Zero).Seconds()) + 1; clock.Reach(ctx, min(float64(second), h.Scenario.DurationS)) && float64(second) < h.Scenario.DurationS; second++ {
 		wire, news := h.countWires(), newsOf(crowd)
 		busy := load.Busy()
-		h.records.Write(record.Machine{
-			T: record.Seconds(time.Now()), Node: h.site.name, Cores: load.Cores(), BusyCores: busy, LateMs: news.Late.Seconds() * 1000,
-		})
+		machine := record.Machine{T: record.Seconds(clock.At(float64(second))), Cores: load.Cores(), BusyCores: busy, LateMs: news.Late.Seconds() * 1000}
+		if h.Machines != nil {
+			machine.Place, machine.SentBytes = h.Machines.Place, h.site.device.SentBytes()
+		}
+		h.records.Write(machine)
 		if second%usageEveryS == 0 {
 			h.writeUsage(clock.At(float64(second)))
 		}

@@ -52,6 +52,20 @@ func Init(v *venue.Venue, out string) (*trust.Authority, error) {
 	return authority, group.Wait()
 }
 
+// InitSome fills only the named folders, from an authority that exists. With founding, controllers get their marks.
+func InitSome(v *venue.Venue, out string, authority *trust.Authority, founding bool, names ...string) error {
+	text, err := v.Text()
+	if err != nil {
+		return err
+	}
+	for _, m := range members(v) {
+		if slices.Contains(names, m.Name) {
+			err = errors.Join(err, m.fill(filepath.Join(out, m.Name), authority, text, founding))
+		}
+	}
+	return err
+}
+
 // Founded tells whether Init has been run on out before. Any trace counts, so that an authority that was put away
 // for safety is missed and not replaced.
 func Founded(out string) bool {

@@ -18,12 +18,12 @@ func (Usage) Ev() string { return "usage" }
 // Machine is how busy one machine of a drill has been since its last such record.
 type Machine struct {
 	T         float64 `json:"t"`
-	Node      string  `json:"node"`
 	Cores     int     `json:"cores"`
 	BusyCores float64 `json:"busy_cores"`
 	// LateMs is the longest that a tap or a timer of the crowd was held up.
 	LateMs float64 `json:"late_ms"`
-	// SentBytes is what the machine sent to others, in a drill on many machines.
+	// In a drill on many machines: its place in the list, and the running count of what it has sent to the others.
+	Place     int   `json:"place,omitempty"`
 	SentBytes int64 `json:"sent_bytes,omitempty"`
 }
 

@@ -144,11 +144,14 @@ func (c *crowd) arrive(ctx context.Context, open Open) error {
 			return err
 		}
 		f := &fan{Fan: script, crowd: c, viewings: map[int]*viewing{}}
-		f.phone, err = open(viewer.Config{
+		config := viewer.Config{
 			Ticket: ticket, TLS: secure, ManifestKeys: authority.ManifestKeys(),
 			Rungs: int(f.MaxRung) + 1, Paths: f.paths(f.Paths), OnSegment: f.received,
-		})
-		if err != nil {
+		}
+		if f.Phone.Port != 0 {
+			config.Control = ownPorts(f.Phone)
+		}
+		if f.phone, err = open(config); err != nil {
 			return err
 		}
 		c.fans = append(c.fans, f)
@@ -161,7 +164,11 @@ func (f *fan) paths(ceilings scenario.Paths) []viewer.Path {
 	var paths []viewer.Path
 	for _, name := range slices.Sorted(maps.Keys(ceilings)) {
 		link := f.crowd.links[name]
-		paths = append(paths, viewer.Path{Link: link.ID, Address: link.Public, SignalKbps: ceilings[name], LocalAddress: f.Phone.Address})
+		path := viewer.Path{Link: link.ID, Address: link.Public, SignalKbps: ceilings[name]}
+		if f.Phone.Port == 0 {
+			path.LocalAddress = f.Phone.Address
+		}
+		paths = append(paths, path)
 	}
 	return paths
 }

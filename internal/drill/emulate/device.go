@@ -29,6 +29,20 @@ func (s *Space) DeviceTo(address netip.Addr) (*Device, error) {
 	return &Device{space: s, index: routes[0].LinkIndex}, nil
 }
 
+func (d *Device) link() netlink.Link {
+	link, err := d.space.netlink.LinkByIndex(d.index)
+	if err != nil {
+		return &netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: d.index, Statistics: &netlink.LinkStatistics{}}}
+	}
+	return link
+}
+
+// MTU is the device's largest packet.
+func (d *Device) MTU() int { return d.link().Attrs().MTU }
+
+// SentBytes is the kernel's running count of all that the device has sent.
+func (d *Device) SentBytes() int64 { return int64(d.link().Attrs().Statistics.TxBytes) }
+
 // Both ends of every veth have this hardware address and no ARP, so that each takes the other's frames as its own.
 // The kernel's neighbour table, which all namespaces share, then has one entry for each end.
 var (

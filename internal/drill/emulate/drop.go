@@ -26,15 +26,18 @@ const (
 	portsAt                 = 20
 )
 
+// Drop's filters have these priorities, by which Reset knows them.
+const firstDrop, maxDrops = 0x6b00, 0x400
+
 // Drop loses the traffic until restore is called. The sender is told nothing, as when a wire is cut.
 func (d *Device) Drop(t Traffic) (restore func() error, err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if err := d.space.netlink.QdiscReplace(d.hooks()); err != nil {
+	if err := d.space.netlink.QdiscAdd(d.hooks()); err != nil && !errors.Is(err, unix.EEXIST) {
 		return nil, fmt.Errorf("add a clsact qdisc: %w", err)
 	}
 	d.drops++
-	out := netlink.FilterAttrs{LinkIndex: d.index, Parent: netlink.HANDLE_MIN_EGRESS, Priority: d.drops, Protocol: unix.ETH_P_IP}
+	out := netlink.FilterAttrs{LinkIndex: d.index, Parent: netlink.HANDLE_MIN_EGRESS, Priority: firstDrop + d.drops%maxDrops, Protocol: unix.ETH_P_IP}
 	in := out
 	in.Parent = netlink.HANDLE_MIN_INGRESS
 	remove := func(at netlink.FilterAttrs) error {
@@ -44,6 +47,22 @@ func (d *Device) Drop(t Traffic) (restore func() error, err error) {
 		return func() error { return remove(out) }, err
 	}
 	return func() error { return errors.Join(remove(out), remove(in)) }, d.filter(in, t.program(sourceAt, portsAt+2))
+}
+
+// Reset takes away what Shape and Drop have put on the device, in this process or in one that was killed. Others'
+// qdiscs and filters stay.
+func (d *Device) Reset() {
+	// Each call fails if there is nothing to take away.
+	_ = d.space.netlink.QdiscDel(d.tree())
+	for _, hook := range []uint32{netlink.HANDLE_MIN_INGRESS, netlink.HANDLE_MIN_EGRESS} {
+		filters, _ := d.space.netlink.FilterList(d.link(), hook)
+		for _, f := range filters {
+			if at := *f.Attrs(); at.Priority-firstDrop < maxDrops {
+				at.Handle = 0
+				_ = d.space.netlink.FilterDel(&netlink.GenericFilter{FilterAttrs: at, FilterType: "bpf"})
+			}
+		}
+	}
 }
 
 func (d *Device) hooks() netlink.Qdisc {

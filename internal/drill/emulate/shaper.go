@@ -41,7 +41,7 @@ type Phone struct {
 const PhonePorts = 8
 
 const (
-	rootMajor = 1
+	rootMajor = 0x6b65 // "ke", by which Reset knows a tree as a drill's
 	root      = rootMajor << 16
 	nowhere   = root | 1 // the class that queues nothing
 
@@ -56,7 +56,7 @@ const (
 // Shape takes over the device's queue. With byPort, phones are told apart by their ports too.
 func (d *Device) Shape(byPort bool) (*Shaper, error) {
 	s := &Shaper{device: d, byPort: byPort, classes: 1}
-	if err := d.space.netlink.QdiscAdd(s.tree()); err != nil {
+	if err := d.space.netlink.QdiscAdd(d.tree()); err != nil {
 		return nil, fmt.Errorf("add an htb qdisc: %w", err)
 	}
 	return s, errors.Join(
@@ -65,15 +65,12 @@ func (d *Device) Shape(byPort bool) (*Shaper, error) {
 	)
 }
 
-func (s *Shaper) tree() netlink.Qdisc {
-	tree := netlink.NewHtb(netlink.QdiscAttrs{LinkIndex: s.device.index, Parent: netlink.HANDLE_ROOT, Handle: root})
+func (d *Device) tree() netlink.Qdisc {
+	tree := netlink.NewHtb(netlink.QdiscAttrs{LinkIndex: d.index, Parent: netlink.HANDLE_ROOT, Handle: root})
 	unshapedPackets := uint32(10_000)
 	tree.DirectQlen = &unshapedPackets
 	return tree
 }
-
-// Close gives the device its own queue back.
-func (s *Shaper) Close() error { return s.device.space.netlink.QdiscDel(s.tree()) }
 
 func (s *Shaper) newClass() (uint32, error) {
 	if s.classes == 0xfffe {

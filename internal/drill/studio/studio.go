@@ -13,8 +13,8 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/drill/cue"
 	"github.com/kestrel-fabric/kestrel/internal/drill/scenario"
+	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/node"
-	"github.com/kestrel-fabric/kestrel/internal/origin/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/plan"
 	"github.com/kestrel-fabric/kestrel/internal/segment"
 	"github.com/kestrel-fabric/kestrel/internal/trust"

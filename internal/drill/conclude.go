@@ -1,0 +1,39 @@
+package drill
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+
+	"github.com/kestrel-fabric/kestrel/internal/drill/judge"
+	"github.com/kestrel-fabric/kestrel/internal/drill/report"
+)
+
+// Conclude judges the drill in a folder. It prints the verdict and the costs, and fails if anything was broken.
+func Conclude(dir string, w io.Writer) error {
+	run, err := judge.Load(dir)
+	if err != nil {
+		return err
+	}
+	account, err := ReadAccount(dir)
+	if err != nil {
+		return err
+	}
+	verdict := run.Judge()
+	fmt.Fprintln(w)
+	verdict.Print(w)
+	fmt.Fprintln(w)
+	account.Print(w)
+	if err := report.Write(dir, verdict); err != nil {
+		return err
+	}
+	fmt.Fprintln(w, "The report is", filepath.Join(dir, "report.html"))
+	switch {
+	case account.Spoiled():
+		return errors.New("the drill failed")
+	case !verdict.Held():
+		return errors.New("a promise or a rule was broken")
+	}
+	return nil
+}
