@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/drill/crowd"
 	"github.com/kestrel-fabric/kestrel/internal/drill/cue"
 	"github.com/kestrel-fabric/kestrel/internal/drill/emulate"
+	"github.com/kestrel-fabric/kestrel/internal/drill/scenario"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 )
 
@@ -145,8 +146,9 @@ func (h *Hall) startCrowd(ctx context.Context) (players []*player, err error) {
 func (h *Hall) fan(viewer int) crowd.Fan {
 	s := h.Scenario
 	f := crowd.Fan{Viewer: viewer, Phone: h.site.phone(viewer), MaxRung: s.MaxRung(viewer), Paths: s.Viewers[viewer].Paths}
+	f.Events = map[int]scenario.Event{}
 	for _, i := range s.EventsOf(viewer) {
-		f.Events = append(f.Events, crowd.Event{Index: i, Event: s.Events[i]})
+		f.Events[i] = s.Events[i]
 	}
 	return f
 }

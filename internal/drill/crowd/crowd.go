@@ -42,13 +42,7 @@ type Fan struct {
 	Phone   emulate.Phone
 	MaxRung plan.Rung
 	Paths   scenario.Paths
-	Events  []Event
-}
-
-// Event is one of the scenario's events, with its position there.
-type Event struct {
-	Index int
-	scenario.Event
+	Events  map[int]scenario.Event // by their positions in the scenario
 }
 
 // Profile asks for a CPU profile.

@@ -3,6 +3,8 @@ package crowd
 import (
 	"context"
 	"encoding/hex"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -43,20 +45,21 @@ type buffered struct {
 }
 
 func (f *fan) act(ctx context.Context, clock cue.Clock) {
-	for _, e := range f.Events {
+	for _, index := range slices.Sorted(maps.Keys(f.Events)) {
+		e := f.Events[index]
 		if !f.crowd.reach(ctx, clock, e.AtS) {
 			return
 		}
 		switch {
 		case e.Do != scenario.Move:
-			f.tap(e)
+			f.tap(index, e)
 		case !e.Silent:
 			f.phone.Move(f.paths(e.Paths))
 		}
 	}
 }
 
-func (f *fan) tap(e Event) {
+func (f *fan) tap(index int, e scenario.Event) {
 	f.acting.Lock()
 	defer f.acting.Unlock()
 	if f.open != nil {
@@ -66,7 +69,7 @@ func (f *fan) tap(e Event) {
 		f.phone.Leave()
 		return
 	}
-	f.open = &viewing{event: e.Index}
+	f.open = &viewing{event: index}
 	f.viewings[f.phone.Watch(e.Feed)] = f.open
 }
 
