@@ -1,9 +1,11 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"html/template"
 	"math"
+	"slices"
 	"strings"
 )
 
@@ -54,17 +56,14 @@ func axisTo(most, n float64) axis {
 	return axis{most, step}
 }
 
-// axisOver ends at the first step over every point.
-func axisOver(curves [][]point) axis {
-	var most float64
-	for _, curve := range curves {
-		for _, p := range curve {
-			most = max(most, p.y)
-		}
+// highest is the value that a share of the points are at or under.
+func highest(curves [][]point, share float64) float64 {
+	points := slices.Concat(curves...)
+	if len(points) == 0 {
+		return 0
 	}
-	a := axisTo(most, 4)
-	a.most = a.step * math.Ceil(a.most/a.step)
-	return a
+	slices.SortFunc(points, func(a, b point) int { return cmp.Compare(a.y, b.y) })
+	return points[int(share*float64(len(points)-1))].y
 }
 
 func (a axis) percent(value float64) float64 { return math.Round(1e4*min(value/a.most, 1)) / 100 }
@@ -86,9 +85,10 @@ func in(unit string) func(float64) string {
 	return func(value float64) string { return fmt.Sprintf("%.6g%s", value, unit) }
 }
 
-// draw puts curves on the chart, one for each of its lines, and scales it to them.
-func (c *chart) draw(x axis, unit string, curves [][]point) {
-	y := axisOver(curves)
+// draw puts curves on the chart, one for each of its lines, on a scale that reaches top.
+func (c *chart) draw(x axis, unit string, curves [][]point, top float64) {
+	y := axisTo(top, 5)
+	y.most = y.step * math.Ceil(y.most/y.step)
 	c.Y = y.ticks(in(unit))
 	for i := range c.Y {
 		c.Y[i].At = 100 - c.Y[i].At

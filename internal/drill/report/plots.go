@@ -24,7 +24,7 @@ func linesFor(runs []Run) (lines []line) {
 // waits spreads out the slow tail: each step to the right is ten times rarer.
 func waits(runs []Run) chart {
 	x := axis{most: 3, step: 1}
-	c := chart{Title: "Wait, from the quickest viewing to the slowest", Lines: linesFor(runs)}
+	c := chart{Title: "Wait of a viewing", Lines: linesFor(runs)}
 	c.X = x.ticks(func(nines float64) string { return []string{"all", "slowest 10%", "1%", "0.1%"}[int(nines)] })
 	curves := make([][]point, len(runs))
 	for i, run := range runs {
@@ -34,7 +34,7 @@ func waits(runs []Run) chart {
 			curves[i] = append(curves[i], point{nines, waits[int(float64(len(waits))*(1-math.Pow(10, -nines)))]})
 		}
 	}
-	c.draw(x, " s", curves)
+	c.draw(x, " s", curves, highest(curves, 1))
 	return c
 }
 
@@ -72,7 +72,7 @@ func waiting(runs []Run) chart {
 		curves = append(curves, curveOf(run, func(s judge.Second) float64 { return s.Waiting }))
 	}
 	c.Lines = linesFor(runs)
-	c.draw(x, "", curves)
+	c.draw(x, "", curves, highest(curves, 1))
 	return c
 }
 
@@ -84,14 +84,15 @@ func bitrates(runs []Run) chart {
 	}
 	curves = append(curves, curveOf(runs[0], func(s judge.Second) float64 { return s.OptimumKbps / 1000 }))
 	c.Lines = append(linesFor(runs), line{Label: "optimum", Colour: "#59636e", Dashed: true})
-	c.draw(x, " Mbit/s", curves)
+	// The first to arrive have the hall to themselves, and their rates would flatten the rest of the evening.
+	c.draw(x, " Mbit/s", curves, min(highest(curves, 1), 1.3*highest(curves, 0.85)))
 	return c
 }
 
 // heatMap has a row for each link and a column for each second. It is an image, since a stadium has 100,000 cells.
 func heatMap(run Run) chart {
 	s, loads := run.Scenario(), run.LinkLoads()
-	c, x := overTime(run.Label+": "+s.Links[0].ID+" at the top, "+s.Links[len(s.Links)-1].ID+" at the bottom", s)
+	c, x := overTime(run.Label+": "+s.Links[0].ID+" down to "+s.Links[len(s.Links)-1].ID, s)
 	c.Faults = nil
 	for _, i := range s.Faults() {
 		if link, ok := s.LinkID(s.Events[i].Node); ok {
