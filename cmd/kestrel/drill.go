@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/drill"
+	"github.com/kestrel-fabric/kestrel/internal/drill/baseline"
 	"github.com/kestrel-fabric/kestrel/internal/drill/crowd"
 	"github.com/kestrel-fabric/kestrel/internal/drill/cue"
 	"github.com/kestrel-fabric/kestrel/internal/drill/emulate"
@@ -25,13 +26,15 @@ func init() {
 type drillCmd struct {
 	Scenario    string   `arg:"" type:"existingfile" help:"A scenario, as kestrel scenario writes."`
 	Out         string   `required:"" placeholder:"DIR" help:"Where the records, the logs and the report go."`
+	Baseline    bool     `xor:"baseline" help:"Play it with nginx on each link and players that choose for themselves, to compare."`
+	Players     string   `enum:"tuned,one-path,all-paths" default:"tuned" help:"The baseline's players: ${enum}."`
 	Set         []string `sep:"none" placeholder:"KEY=VALUE" help:"Change a key of the venue file. May be repeated."`
 	CrowdSize   int      `default:"750" help:"The most viewers in one process."`
 	Profile     bool     `help:"Write profiles of the controllers, the origins, a link and a crowd process to DIR/profiles."`
 	ProfileFrom float64  `default:"25" placeholder:"SECONDS" help:"When the profiles' 20 s begin."`
 	Disks       string   `placeholder:"DIR" help:"Keep the nodes' folders there instead."`
 
-	Hosts      []string  `group:"On many machines" and:"machines" help:"Every machine, in the same order on each. The first one judges."`
+	Hosts      []string  `xor:"baseline" group:"On many machines" and:"machines" help:"Every machine, in the same order on each. The first one judges."`
 	Place      int       `group:"On many machines" and:"machines" help:"This machine's place in the list, from 0."`
 	Start      time.Time `group:"On many machines" and:"machines" placeholder:"RFC3339" help:"The scenario's time 0, about a minute ahead."`
 	Authority  string    `group:"On many machines" and:"machines" type:"existingdir" placeholder:"DIR" help:"A copy of one authority folder from kestrel init."`
@@ -42,6 +45,9 @@ func (c *drillCmd) Run(ctx context.Context) error {
 	setup := drill.Setup{
 		Dir: c.Out, Disks: c.Disks, Edit: drill.Set(c.Set), CrowdSize: c.CrowdSize,
 		Profile: c.Profile, ProfileFromS: c.ProfileFrom, Progress: os.Stdout,
+	}
+	if c.Baseline {
+		setup.Rival = baseline.Rival(c.Players, c.Out)
 	}
 	if c.Hosts != nil {
 		setup.Machines = &drill.Machines{Hosts: c.Hosts, Place: c.Place, Crowd: c.CrowdHosts, Start: c.Start, Authority: c.Authority}

@@ -109,8 +109,8 @@ func (h *Hall) apply(e scenario.Event, a *actor) (undo func() error, err error) 
 	case scenario.Pause:
 		return toggle(syscall.SIGSTOP, syscall.SIGCONT), nil
 	case scenario.Corrupt:
-		if h.Rival != nil {
-			return nil, errors.New("only Kestrel's links can be made to alter bytes")
+		if h.Rival != nil { // its players would not notice; it is spared that, and only loses the link
+			return h.changeRate(a, scenario.Event{})
 		}
 		return toggle(corruptOn, corruptOff), nil
 	case scenario.Cut:

@@ -48,7 +48,7 @@ type Setup struct {
 	Disks string
 	// OwnFeeds leaves out the generated segments, for a caller that has cameras.
 	OwnFeeds bool
-	// Rival, if set, runs in place of the links, the controllers and the viewers.
+	// Rival, if set, runs in place of the nodes and the viewers.
 	Rival *Rival
 	// CrowdSize is the most viewers in one process. The default is 750.
 	CrowdSize int
@@ -59,12 +59,14 @@ type Setup struct {
 	Progress io.Writer
 }
 
-// Rival is another way to serve the same evening, from the same origins over the same wires.
+// Rival is another way to serve the same evening over the same wires.
 type Rival struct {
 	// Link makes the command for each life of a link. It must listen on the port of link.Public.
 	Link func(h *Hall, link venue.Link) (*exec.Cmd, error)
 	// Crowd is the arguments of a subcommand that calls crowd.Run. The part's file is added to them.
 	Crowd []string
+	// Studio is the arguments of a subcommand that calls studio.Play. The beat is added to them.
+	Studio []string
 }
 
 // Hall is a scenario's venue, with those of its nodes that belong on this machine running.
@@ -194,7 +196,7 @@ func (h *Hall) writeNodeFolders(context.Context) (err error) {
 
 func (h *Hall) startNodes(context.Context) error {
 	for _, m := range members(h.Scenario) {
-		if p := h.site.places[m.name]; p.space != nil && (h.Rival == nil || m.role != trust.Controller) {
+		if p := h.site.places[m.name]; p.space != nil && (h.Rival == nil || m.role == trust.Link) {
 			h.nodes[m.name] = h.cast(m.name, string(m.role), p.space, func() (*exec.Cmd, error) { return h.nodeCommand(m) })
 			if err := h.Start(m.name); err != nil {
 				return err

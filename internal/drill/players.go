@@ -86,8 +86,11 @@ func (h *Hall) startStudio() (err error) {
 	if h.beat.IsZero() {
 		h.beat = time.Now()
 	}
-	h.studio, err = h.startPlayer("studio", studioRole, h.site.studio,
-		h.kestrel(4, "drill-studio", h.path(ScenarioFile), h.Folder(node.EncoderFolder), h.beat.Format(time.RFC3339Nano)))
+	args := []string{"drill-studio", h.path(ScenarioFile), h.Folder(node.EncoderFolder)}
+	if h.Rival != nil {
+		args = slices.Clone(h.Rival.Studio)
+	}
+	h.studio, err = h.startPlayer("studio", studioRole, h.site.studio, h.kestrel(4, append(args, h.beat.Format(time.RFC3339Nano))...))
 	return err
 }
 

@@ -6,11 +6,23 @@
 package baseline
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/drill"
+	"github.com/kestrel-fabric/kestrel/internal/drill/crowd"
+	"github.com/kestrel-fabric/kestrel/internal/drill/cue"
+	"github.com/kestrel-fabric/kestrel/internal/drill/scenario"
+	"github.com/kestrel-fabric/kestrel/internal/drill/studio"
+	"github.com/kestrel-fabric/kestrel/internal/ingest"
+	"github.com/kestrel-fabric/kestrel/internal/record"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+	"github.com/kestrel-fabric/kestrel/viewer"
 )
 
 // The kinds of player.
@@ -22,6 +34,47 @@ const (
 	// Tuned players are OnePath players that start at the lowest rung and give up on a link sooner.
 	Tuned = "tuned"
 )
+
+// Rival sets a drill in dir to play the baseline. Its subcommands must call RunPackager and RunCrowd.
+func Rival(players, dir string) *drill.Rival {
+	return &drill.Rival{
+		Link: func(h *drill.Hall, link venue.Link) (*exec.Cmd, error) {
+			return nginx(h.Folder(link.Name), shelfIn(h.Dir), link.Public)
+		},
+		Studio: []string{"drill-packager", players, dir},
+		Crowd:  []string{"drill-players", players, dir},
+	}
+}
+
+// shelfIn is beside the nodes' folders, with a name that no node can have.
+func shelfIn(dir string) string { return filepath.Join(dir, drill.NodesFolder, "_shelf") }
+
+// RunPackager puts the feeds of the drill in dir on the shelf, until ctx ends.
+func RunPackager(ctx context.Context, players, dir string, beat time.Time, line cue.Line) error {
+	s, err := scenario.Load(filepath.Join(dir, drill.ScenarioFile))
+	if err != nil {
+		return err
+	}
+	records, err := record.Create(filepath.Join(dir, drill.RecordsFolder), "packager")
+	if err != nil {
+		return err
+	}
+	defer records.Close()
+	records.Write(record.Baseline{Players: players})
+	p, err := newPackager(shelfIn(dir), s.Ladder, records)
+	if err != nil {
+		return err
+	}
+	return studio.Play(ctx, s, func(_ context.Context, feed ingest.Feed, seq int, rungs [][]byte) error {
+		return p.put(feed.Name, feed.Length, seq, rungs)
+	}, beat, line)
+}
+
+// RunCrowd plays one part of the crowd of the drill in dir.
+func RunCrowd(ctx context.Context, players, dir, partFile string, line cue.Line) error {
+	lists := follow(ctx, shelfIn(dir))
+	return crowd.Run(ctx, partFile, func(config viewer.Config) (crowd.Phone, error) { return open(players, lists, config), nil }, line)
+}
 
 // One worker serves a link, which needs a twentieth of a core. Having no master leaves one process for faults to strike.
 const nginxConfig = `daemon off;
@@ -43,8 +96,8 @@ http {
 }
 `
 
-// Nginx makes the command for a link that serves the shelf on the port of its public address. It works in dir.
-func Nginx(dir, shelf, public string) (*exec.Cmd, error) {
+// nginx makes the command for a link that serves the shelf on the port of its public address. It works in dir.
+func nginx(dir, shelf, public string) (*exec.Cmd, error) {
 	program, err := exec.LookPath("nginx")
 	if err != nil {
 		if program, err = exec.LookPath("/usr/sbin/nginx"); err != nil {

@@ -73,9 +73,9 @@ func TestPlayersGetPastABrokenLink(t *testing.T) {
 		return bytes.Repeat([]byte{byte(seq), byte(rung), 7}, 1000*int(rung+1))
 	}
 	shelf := t.TempDir()
-	packager, err := NewPackager(shelf, ladder[:2], Tuned, nil)
+	p, err := newPackager(shelf, ladder[:2], nil)
 	for seq := 0; seq < 3 && err == nil; seq++ {
-		err = packager.Put("goal", 3, seq, [][]byte{content(seq, 0), content(seq, 1)})
+		err = p.put("goal", 3, seq, [][]byte{content(seq, 0), content(seq, 1)})
 	}
 	if err != nil {
 		t.Fatal(err)
@@ -88,8 +88,8 @@ func TestPlayersGetPastABrokenLink(t *testing.T) {
 	}
 	for kind, links := range map[string]int{OnePath: 1, Tuned: 1, AllPaths: 2} {
 		arrived := make(chan viewer.Segment, 3)
-		player := Open(kind, Follow(t.Context(), shelf), viewer.Config{Paths: paths, OnSegment: func(s *viewer.Segment) { arrived <- *s }})
-		player.Watch("goal")
+		phone := open(kind, follow(t.Context(), shelf), viewer.Config{Paths: paths, OnSegment: func(s *viewer.Segment) { arrived <- *s }})
+		phone.Watch("goal")
 		var dry time.Time
 		for seq := range 3 {
 			s := <-arrived
@@ -98,6 +98,6 @@ func TestPlayersGetPastABrokenLink(t *testing.T) {
 			}
 			dry = s.Plays.Add(plan.SegmentTime)
 		}
-		player.Move(nil)
+		phone.Move(nil)
 	}
 }

@@ -31,7 +31,7 @@ type download struct {
 }
 
 // load fills in the segment, at its rung or a lower one. It fails only when ctx ends.
-func (p *Player) load(ctx context.Context, s *viewer.Segment, of listed, dry time.Time) bool {
+func (p *player) load(ctx context.Context, s *viewer.Segment, of listed, dry time.Time) bool {
 	for ctx.Err() == nil {
 		d := &download{file: segmentFile(s.Feed, s.Seq, s.Rung), bytes: allocate(of.sizes[s.Rung]), links: map[plan.LinkID]int{}}
 		s.Requested = time.Now()
@@ -60,7 +60,7 @@ func (p *Player) load(ctx context.Context, s *viewer.Segment, of listed, dry tim
 }
 
 // fetch returns when the download is whole, or has been given up and has stopped.
-func (p *Player) fetch(ctx context.Context, d *download, giveUp func() bool) {
+func (p *player) fetch(ctx context.Context, d *download, giveUp func() bool) {
 	ctx, stop := context.WithCancel(ctx)
 	var parts sync.WaitGroup
 	defer parts.Wait()
@@ -81,7 +81,7 @@ func (p *Player) fetch(ctx context.Context, d *download, giveUp func() bool) {
 }
 
 // fetchRange goes on over another link from where a failed one stopped.
-func (p *Player) fetchRange(ctx context.Context, d *download, over *path, from, to int) {
+func (p *player) fetchRange(ctx context.Context, d *download, over *path, from, to int) {
 	silence := patience
 	if p.kind == Tuned {
 		silence = tunedPatience
@@ -111,7 +111,7 @@ func (p *Player) fetchRange(ctx context.Context, d *download, over *path, from, 
 
 // usable lists the paths that have not lately failed, the strongest first, or else the one that failed longest ago. It
 // needs the lock.
-func (p *Player) usable() []*path {
+func (p *player) usable() []*path {
 	usable := slices.DeleteFunc(slices.Clone(p.paths), func(path *path) bool { return time.Since(path.failed) < shunFor })
 	if len(usable) == 0 && len(p.paths) > 0 {
 		return []*path{slices.MinFunc(p.paths, func(a, b *path) int { return a.failed.Compare(b.failed) })}
@@ -121,7 +121,7 @@ func (p *Player) usable() []*path {
 }
 
 // split shares a segment among paths by their speeds. Path i gets the bytes from ends[i] to ends[i+1].
-func (p *Player) split(size int) (paths []*path, ends []int) {
+func (p *player) split(size int) (paths []*path, ends []int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if paths = p.usable(); p.kind != AllPaths {

@@ -13,11 +13,11 @@ import (
 // longestBuffer is the most that the rules of play allow between a segment's arrival and its playing.
 const longestBuffer = 3 * plan.SegmentTime
 
-// Player is one fan's stock player. It is safe for concurrent use.
-type Player struct {
+// player is one fan's stock player. It is safe for concurrent use.
+type player struct {
 	kind      string
 	config    viewer.Config
-	playlists *Playlists
+	playlists *playlists
 
 	mu       sync.Mutex // guards the rest, and what may change in a path
 	paths    []*path
@@ -26,16 +26,16 @@ type Player struct {
 	estimate estimator // kept from one viewing to the next
 }
 
-// Open makes a player of one of the three kinds. Of the config it uses Rungs, Paths and OnSegment, which must not keep
+// open makes a player of one of the three kinds. Of the config it uses Rungs, Paths and OnSegment, which must not keep
 // a segment's bytes.
-func Open(kind string, playlists *Playlists, config viewer.Config) *Player {
-	p := &Player{kind: kind, config: config, playlists: playlists, leave: func() {}}
+func open(kind string, lists *playlists, config viewer.Config) *player {
+	p := &player{kind: kind, config: config, playlists: lists, leave: func() {}}
 	p.Move(config.Paths)
 	return p
 }
 
 // Watch ends the last viewing and starts another, whose number it returns.
-func (p *Player) Watch(feed string) int {
+func (p *player) Watch(feed string) int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.leave()
@@ -47,14 +47,14 @@ func (p *Player) Watch(feed string) int {
 }
 
 // Leave stops watching.
-func (p *Player) Leave() {
+func (p *player) Leave() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.leave()
 }
 
 // Move replaces the paths.
-func (p *Player) Move(to []viewer.Path) {
+func (p *player) Move(to []viewer.Path) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	old := p.paths
@@ -73,7 +73,7 @@ func (p *Player) Move(to []viewer.Path) {
 }
 
 // Connected counts the paths that have answered.
-func (p *Player) Connected() (n int) {
+func (p *player) Connected() (n int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, path := range p.paths {
@@ -84,7 +84,7 @@ func (p *Player) Connected() (n int) {
 	return n
 }
 
-func (p *Player) play(ctx context.Context, viewing int, feed string) {
+func (p *player) play(ctx context.Context, viewing int, feed string) {
 	var dry time.Time // when the buffer runs out; zero before the first segment
 	for last := (&viewer.Segment{Seq: -1, Rung: plan.MaxRungs}); sleep(ctx, time.Until(dry.Add(-longestBuffer))); {
 		next, ok := p.playlists.next(ctx, feed, last.Seq)

@@ -40,8 +40,8 @@ type playlist struct {
 	Sizes  map[int][]int // by seq and rung
 }
 
-// Packager fills the shelf, in place of the origins. It is safe for concurrent use.
-type Packager struct {
+// packager fills the shelf, in place of the origins. It is safe for concurrent use.
+type packager struct {
 	shelf   string
 	records *record.Writer
 
@@ -49,14 +49,13 @@ type Packager struct {
 	catalogue catalogue
 }
 
-// NewPackager makes an empty shelf, and marks the records as those of a baseline with these players.
-func NewPackager(shelf string, ladder plan.Ladder, players string, records *record.Writer) (*Packager, error) {
-	records.Write(record.Baseline{Players: players})
-	return &Packager{shelf: shelf, records: records, catalogue: catalogue{Ladder: ladder, Feeds: map[string]playlist{}}}, os.MkdirAll(shelf, 0o755)
+// newPackager makes an empty shelf.
+func newPackager(shelf string, ladder plan.Ladder, records *record.Writer) (*packager, error) {
+	return &packager{shelf: shelf, records: records, catalogue: catalogue{Ladder: ladder, Feeds: map[string]playlist{}}}, os.MkdirAll(shelf, 0o755)
 }
 
-// Put publishes one segment at every rung. The length is a replay's, and 0 for a live feed.
-func (p *Packager) Put(feed string, length, seq int, rungs [][]byte) error {
+// put publishes one segment at every rung. The length is a replay's, and 0 for a live feed.
+func (p *packager) put(feed string, length, seq int, rungs [][]byte) error {
 	var sizes []int
 	var lines []record.Published
 	for i, bytes := range rungs {
@@ -80,7 +79,7 @@ func (p *Packager) Put(feed string, length, seq int, rungs [][]byte) error {
 	return nil
 }
 
-func (p *Packager) list(feed string, length, seq int, sizes []int) error {
+func (p *packager) list(feed string, length, seq int, sizes []int) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	list, known := p.catalogue.Feeds[feed]
@@ -97,12 +96,12 @@ func (p *Packager) list(feed string, length, seq int, sizes []int) error {
 	return errors.Join(err, os.WriteFile(path+".new", text, 0o644), os.Rename(path+".new", path))
 }
 
-// Playlists is what all the players of one process know of the shelf.
-type Playlists struct{ newest atomic.Pointer[catalogue] }
+// playlists is what all the players of one process know of the shelf.
+type playlists struct{ newest atomic.Pointer[catalogue] }
 
-// Follow reads the shelf's catalogue until ctx ends.
-func Follow(ctx context.Context, shelf string) *Playlists {
-	p := &Playlists{}
+// follow reads the shelf's catalogue until ctx ends.
+func follow(ctx context.Context, shelf string) *playlists {
+	p := &playlists{}
 	p.newest.Store(&catalogue{replaced: make(chan struct{})})
 	go func() {
 		var known string
@@ -126,7 +125,7 @@ type listed struct {
 }
 
 // next waits for the segment that follows seq, which is -1 after a tap. It fails when a replay is over or ctx ends.
-func (p *Playlists) next(ctx context.Context, feed string, seq int) (listed, bool) {
+func (p *playlists) next(ctx context.Context, feed string, seq int) (listed, bool) {
 	for {
 		c := p.newest.Load()
 		list, want := c.Feeds[feed], seq+1

@@ -29,9 +29,12 @@ const (
 	patience = time.Minute
 )
 
+// Put publishes one segment at every rung.
+type Put func(ctx context.Context, feed ingest.Feed, seq int, rungs [][]byte) error
+
 type studio struct {
 	scenario *scenario.Scenario
-	put      func(ctx context.Context, feed ingest.Feed, seq int, rungs [][]byte) error
+	put      Put
 }
 
 // Run plays the scenario's feeds, with the keys in an encoder's folder, until ctx ends. The live feeds are spread evenly
@@ -43,7 +46,12 @@ func Run(ctx context.Context, s *scenario.Scenario, encoderDir string, beat time
 	}
 	client := ingest.New(n.Venue(), n.Keys.ClientTLS(trust.Origin))
 	defer client.Close()
-	return studio{s, client.Put}.run(ctx, cue.ClockAt(beat), line)
+	return Play(ctx, s, client.Put, beat, line)
+}
+
+// Play is Run for feeds that go somewhere other than the origins.
+func Play(ctx context.Context, s *scenario.Scenario, put Put, beat time.Time, line cue.Line) error {
+	return studio{s, put}.run(ctx, cue.ClockAt(beat), line)
 }
 
 func (s studio) run(ctx context.Context, beat cue.Clock, line cue.Line) error {
