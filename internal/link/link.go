@@ -48,6 +48,7 @@ type link struct {
 	ladder  plan.Ladder
 	supply  supply
 	options Options
+	metrics metrics
 	started time.Time // the zero of the link's clock
 
 	mu       sync.Mutex // guards everything below, and all sessions, viewers and requests
@@ -109,6 +110,7 @@ func newLink(n *node.Node, options Options) *link {
 	}
 	l.wire = meter.NewWire(0, l.told())
 	l.ledger = ledger.New(l.id, 0, l.declarable())
+	l.metrics = l.newMetrics()
 	return l
 }
 
@@ -134,6 +136,7 @@ func (l *link) declarable() plan.Kbps { return l.wire.Pace() * 97 / 100 }
 
 func (l *link) endSlot(now time.Duration, slot ledger.Slot) {
 	l.lastSlot = slot
+	l.metrics.sentBytes.Add(float64(slot.SentBytes))
 	l.node.Records.Write(record.Slot{
 		T: record.Seconds(time.Now().Add(slot.End - now)), Link: l.node.Name,
 		Epoch: slot.Accepted.Epoch, Slot: slot.Accepted.Slot,

@@ -74,7 +74,13 @@ func (l *link) readPath(ws *websocket.Conn) {
 	defer s.end()
 	for {
 		_, frame, err := ws.ReadMessage()
-		if err != nil || s.receive(frame) != nil {
+		if err == nil {
+			err = s.receive(frame)
+		}
+		if errors.Is(err, errFlood) {
+			l.metrics.floods.Inc()
+		}
+		if err != nil {
 			return
 		}
 	}
@@ -96,6 +102,7 @@ func (l *link) greet(ws *websocket.Conn) (id plan.ViewerID, stamp time.Duration,
 		return 0, 0, fmt.Errorf("this link speaks version %d", wire.Version)
 	}
 	if id, err = l.node.Keys.VerifyTicket(hello.Ticket, time.Now()); err != nil {
+		l.metrics.refusedTickets.Inc()
 		return 0, 0, err
 	}
 	return id, hello.Stamp, ws.SetReadDeadline(time.Time{})

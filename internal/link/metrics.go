@@ -1,0 +1,32 @@
+package link
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+// metrics are what only the link knows, or what is wanted most when no controller hears it.
+type metrics struct {
+	sentBytes, refusedTickets, floods prometheus.Counter
+}
+
+func (l *link) newMetrics() metrics {
+	with := promauto.With(l.node.Metrics)
+	gauge := func(name, help string, read func() float64) {
+		with.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
+			l.lock()
+			defer l.mu.Unlock()
+			return read()
+		})
+	}
+	counter := func(name, help string) prometheus.Counter {
+		return with.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	gauge("kestrel_link_phones", "Phones connected with a good ticket.", func() float64 { return float64(len(l.sessions)) })
+	gauge("kestrel_link_slack_seconds", "By how much the link expects to beat its tightest deadline.", func() float64 { return l.load.Slack.Seconds() })
+	return metrics{
+		sentBytes:      counter("kestrel_link_sent_bytes_total", "Bytes of video sent to phones."),
+		refusedTickets: counter("kestrel_link_refused_tickets_total", "Connections that showed a bad ticket."),
+		floods:         counter("kestrel_link_floods_total", "Connections closed for sending too many messages."),
+	}
+}
