@@ -1,0 +1,71 @@
+# docs/operating.md says what to do about each. `page` means that fans notice, or will at the next fault.
+groups:
+  - name: kestrel
+    rules:
+      - alert: KestrelNoPlans
+        expr: (sum(rate(kestrel_controller_slot_seconds_count[20s])) or vector(0)) == 0
+        for: 10s
+        labels: { severity: page }
+        annotations: { summary: "No controller is making plans, so every viewer is on the lowest rung." }
+
+      - alert: KestrelFansStalled
+        # Every controller hears every report, hence max. One stalled viewer adds 2 a second.
+        expr: max(rate(kestrel_controller_stalls_total[30s])) / 2 > 0.01 * clamp_min(sum(kestrel_controller_viewers), 100)
+        for: 15s
+        labels: { severity: page }
+        annotations: { summary: "Over 1% of viewers are stalled." }
+
+      - alert: KestrelFansWithoutCapacity
+        expr: sum(kestrel_controller_waiting_viewers) > 0
+        for: 30s
+        labels: { severity: page }
+        annotations: { summary: "{{ $value }} viewers are told to wait for capacity." }
+
+      - alert: KestrelFeedStopped
+        # A feed that has been quiet for ten minutes is taken to be off the air on purpose.
+        expr: |
+          max by (feed) (increase(kestrel_origin_published_total[20s])) == 0
+          and max by (feed) (increase(kestrel_origin_published_total[10m])) > 0
+        labels: { severity: page }
+        annotations: { summary: "The camera {{ $labels.feed }} has stopped." }
+
+      - alert: KestrelNodeDown
+        expr: up{job="kestrel"} == 0
+        for: 30s
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} does not answer." }
+
+      - alert: KestrelNodeNotReady
+        # With no plans no link is ready, and KestrelNoPlans has said so.
+        expr: kestrel_ready == 0 unless (kestrel_ready{role="link"} and on () ALERTS{alertname="KestrelNoPlans"})
+        for: 30s
+        labels: { severity: page }
+        annotations: { summary: "The {{ $labels.role }} {{ $labels.node }} is running but not ready." }
+
+      - alert: KestrelLinkDegraded
+        expr: max by (link) (kestrel_hall_link_trouble{state="degraded"}) == 1
+        for: 1m
+        labels: { severity: warn }
+        annotations: { summary: "{{ $labels.link }} carries much less than the venue file says." }
+
+      - alert: KestrelSlotsSlow
+        expr: histogram_quantile(0.9, sum by (le) (rate(kestrel_controller_slot_seconds_bucket[1m]))) > 0.25
+        for: 1m
+        labels: { severity: warn }
+        annotations: { summary: "One plan in ten takes over half a slot." }
+
+      - alert: KestrelLeaderFlapping
+        expr: sum(increase(kestrel_controller_takeovers_total[5m])) > 5
+        labels: { severity: warn }
+        annotations: { summary: "The leader keeps changing." }
+
+      - alert: KestrelTicketsRefused
+        expr: sum(rate(kestrel_link_refused_tickets_total[1m])) > 5
+        for: 2m
+        labels: { severity: warn }
+        annotations: { summary: "Links are refusing many tickets." }
+
+      - alert: KestrelCertificateExpiring
+        expr: min(kestrel_certificate_expiry_timestamp_seconds) - time() < 21 * 86400
+        labels: { severity: warn }
+        annotations: { summary: "A certificate runs out within three weeks." }

@@ -1,0 +1,131 @@
+# In each case all is well, or nearly, for two minutes, and then it is not.
+rule_files: [alerts.yml]
+evaluation_interval: 5s
+tests:
+  - interval: 5s
+    input_series:
+      - { series: 'kestrel_controller_slot_seconds_count{instance="c0"}', values: 0+10x24 240+0x40 }
+    alert_rule_test:
+      - { alertname: KestrelNoPlans, eval_time: 2m }
+      - alertname: KestrelNoPlans
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations: { summary: "No controller is making plans, so every viewer is on the lowest rung." }
+
+  - interval: 5s
+    input_series:
+      - { series: 'kestrel_controller_viewers{instance="c0"}', values: 9000+0x64 }
+      - { series: 'kestrel_controller_stalls_total{instance="c0"}', values: 0+600x24 15400+1000x39 }
+      - { series: 'kestrel_controller_stalls_total{instance="c1"}', values: 0+600x24 15400+1000x39 }
+    alert_rule_test:
+      - { alertname: KestrelFansStalled, eval_time: 2m }
+      - alertname: KestrelFansStalled
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations: { summary: "Over 1% of viewers are stalled." }
+
+  - interval: 5s
+    input_series:
+      - { series: 'kestrel_controller_waiting_viewers{instance="c0"}', values: 0+0x24 40+0x39 }
+    alert_rule_test:
+      - { alertname: KestrelFansWithoutCapacity, eval_time: 2m }
+      - alertname: KestrelFansWithoutCapacity
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations: { summary: "40 viewers are told to wait for capacity." }
+
+  - interval: 5s
+    input_series:
+      - { series: 'kestrel_origin_published_total{instance="o0",feed="main"}', values: 0+2x24 48+0x39 }
+      - { series: 'kestrel_origin_published_total{instance="o1",feed="main"}', values: 0+2x5 10+0x58 }
+    alert_rule_test:
+      - { alertname: KestrelFeedStopped, eval_time: 2m }
+      - alertname: KestrelFeedStopped
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { feed: main, severity: page }
+            exp_annotations: { summary: "The camera main has stopped." }
+
+  - interval: 5s
+    input_series:
+      - { series: 'up{job="kestrel",instance="c0"}', values: 1+0x21 0 0 0 1 0+0x38 }
+    alert_rule_test:
+      - { alertname: KestrelNodeDown, eval_time: 2m }
+      - alertname: KestrelNodeDown
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { job: kestrel, instance: c0, severity: page }
+            exp_annotations: { summary: "c0 does not answer." }
+
+  - interval: 5s
+    input_series:
+      - { series: 'kestrel_ready{role="controller",node="c1"}', values: 1+0x24 0+0x39 }
+      - { series: 'kestrel_ready{role="link",node="L0"}', values: 1+0x24 0+0x39 }
+    alert_rule_test:
+      - { alertname: KestrelNodeNotReady, eval_time: 2m }
+      - alertname: KestrelNodeNotReady
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { role: controller, node: c1, severity: page }
+            exp_annotations: { summary: "The controller c1 is running but not ready." }
+
+  - interval: 5s
+    input_series:
+      - { series: 'kestrel_hall_link_trouble{link="L0",state="degraded"}', values: _x24 1+0x40 }
+      - { series: 'kestrel_hall_link_trouble{link="L1",state="draining"}', values: 1+0x64 }
+    alert_rule_test:
+      - { alertname: KestrelLinkDegraded, eval_time: 2m }
+      - alertname: KestrelLinkDegraded
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { link: L0, severity: warn }
+            exp_annotations: { summary: "L0 carries much less than the venue file says." }
+
+  - interval: 5s
+    input_series:
+      - { series: 'kestrel_controller_slot_seconds_bucket{le="0.25"}', values: 0+10x24 245+5x39 }
+      - { series: 'kestrel_controller_slot_seconds_bucket{le="0.5"}', values: 0+10x64 }
+      - { series: 'kestrel_controller_slot_seconds_bucket{le="+Inf"}', values: 0+10x64 }
+    alert_rule_test:
+      - { alertname: KestrelSlotsSlow, eval_time: 2m }
+      - alertname: KestrelSlotsSlow
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { severity: warn }
+            exp_annotations: { summary: "One plan in ten takes over half a slot." }
+
+  - interval: 5s
+    input_series:
+      - { series: 'kestrel_controller_takeovers_total{instance="c0"}', values: 0+0x10 1+0x13 2+1x39 }
+    alert_rule_test:
+      - { alertname: KestrelLeaderFlapping, eval_time: 2m }
+      - alertname: KestrelLeaderFlapping
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { severity: warn }
+            exp_annotations: { summary: "The leader keeps changing." }
+
+  - interval: 5s
+    input_series:
+      - { series: 'kestrel_link_refused_tickets_total{instance="L0"}', values: 0+5x24 220+100x39 }
+    alert_rule_test:
+      - { alertname: KestrelTicketsRefused, eval_time: 2m }
+      - alertname: KestrelTicketsRefused
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { severity: warn }
+            exp_annotations: { summary: "Links are refusing many tickets." }
+
+  - interval: 5s
+    input_series:
+      - { series: 'kestrel_certificate_expiry_timestamp_seconds{instance="L0"}', values: 1814600+0x64 }
+    alert_rule_test:
+      - { alertname: KestrelCertificateExpiring, eval_time: 2m }
+      - alertname: KestrelCertificateExpiring
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { severity: warn }
+            exp_annotations: { summary: "A certificate runs out within three weeks." }
