@@ -10,6 +10,7 @@ import (
 type metrics struct {
 	leading, epoch, links, viewers, waiting prometheus.Gauge
 	takeovers, reports, commitBytes         prometheus.Counter
+	wait, stalls                            prometheus.Counter
 	solve, commit, slot                     prometheus.Histogram
 }
 
@@ -34,11 +35,33 @@ func newMetrics(registry prometheus.Registerer) metrics {
 		waiting:     gauge("waiting_viewers", "Viewers that the last plan told to wait for capacity; 0 on a standby."),
 		takeovers:   counter("takeovers_total", "Epochs that this controller has claimed."),
 		reports:     counter("reports_total", "Viewers' reports taken in."),
+		wait:        counter("wait_seconds_total", "Time in which fans wanted video and had none, start-ups included, by their reports."),
+		stalls:      counter("stalls_total", "Reports of a whole slot without video, from fans who had been watching."),
 		commitBytes: counter("commit_bytes_total", "Bytes of plans committed."),
 		solve:       seconds("solve_seconds", "Time to solve a plan."),
 		commit:      seconds("commit_seconds", "Time for the store to acknowledge a plan."),
 		slot:        seconds("slot_seconds", "Time from the start of a solve until its plan is on its way to every link."),
 	}
+}
+
+func (m metrics) take(reports []plan.Report) {
+	waitedMs, stalls := 0, 0
+	for _, r := range reports {
+		if waitedMs += WaitedMs(r); Stalled(r) {
+			stalls++
+		}
+	}
+	m.reports.Add(float64(len(reports)))
+	m.wait.Add(float64(waitedMs) / 1000)
+	m.stalls.Add(float64(stalls))
+}
+
+// WaitedMs is the wait in one report, cut to two slots so that a phone that lies cannot swamp a sum.
+func WaitedMs(r plan.Report) int { return min(r.WaitedMs, 2*int(plan.Slot.Milliseconds())) }
+
+// Stalled tells whether a fan who had been watching had no video for a whole slot, give or take when the report left.
+func Stalled(r plan.Report) bool {
+	return r.Phase == plan.Playing && r.WaitedMs >= int(plan.Slot.Milliseconds())*9/10
 }
 
 func (m metrics) setLeading(leading bool) {

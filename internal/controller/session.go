@@ -124,7 +124,7 @@ func (c *Controller) take(s *session, b *wire.Batch) {
 	default:
 	}
 	b.Status.Link = s.link.Link
-	c.metrics.reports.Add(float64(len(b.Reports)))
+	c.metrics.take(b.Reports)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.sessions[s.link.Link] == s {

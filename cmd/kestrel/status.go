@@ -1,0 +1,78 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+
+	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/operator"
+)
+
+func init() {
+	command("status", "Operate", "Show how the night is going, or explain one viewer's rung.", &statusCmd{})
+	command("drain", "Operate", "Move the viewers off a link, or let them back.", &drainCmd{})
+}
+
+// operatorFlags are the flags of every subcommand that calls the operator's API.
+type operatorFlags struct {
+	Dir string `required:"" type:"existingdir" help:"The folder operator that kestrel init made."`
+}
+
+func (f *operatorFlags) client() (*operator.Client, error) {
+	n, err := node.Open(f.Dir, "")
+	if err != nil {
+		return nil, err
+	}
+	return operator.NewClient(n), nil
+}
+
+type statusCmd struct {
+	operatorFlags
+	Viewer string `placeholder:"SUBJECT" help:"Explain the rung of the viewer whose ticket has this subject."`
+	Links  bool   `help:"List every link."`
+	JSON   bool   `help:"Print JSON, as docs/api.md describes it."`
+}
+
+func (c *statusCmd) Run(ctx context.Context) error {
+	client, err := c.client()
+	if err != nil {
+		return err
+	}
+	if c.Viewer != "" {
+		viewer, err := client.Viewer(ctx, c.Viewer)
+		if err != nil {
+			return err
+		}
+		if c.JSON {
+			return json.NewEncoder(os.Stdout).Encode(viewer)
+		}
+		return viewer.Print(os.Stdout)
+	}
+	status, err := client.Status(ctx)
+	if err != nil {
+		return err
+	}
+	if c.JSON {
+		return json.NewEncoder(os.Stdout).Encode(status)
+	}
+	return status.Print(os.Stdout, c.Links)
+}
+
+type drainCmd struct {
+	operatorFlags
+	Link string `arg:"" help:"The link's name."`
+	Undo bool   `help:"Let the viewers back."`
+}
+
+func (c *drainCmd) Run(ctx context.Context) error {
+	client, err := c.client()
+	if err == nil {
+		err = client.Drain(ctx, c.Link, !c.Undo)
+	}
+	if err == nil {
+		fmt.Println("Done. kestrel status shows how much the link still sends.")
+	}
+	return err
+}

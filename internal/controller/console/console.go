@@ -1,0 +1,147 @@
+// Package console shows operators what the controllers know: the console's page, the operator's API, and the metrics.
+//
+// Every controller serves it. Each hears all links and holds the plan, so a standby's figures are the leader's.
+package console
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"golang.org/x/net/netutil"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-fabric/kestrel/internal/controller"
+	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/operator"
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+	"github.com/kestrel-fabric/kestrel/web"
+)
+
+// The console shares a process with the slot loop, so what strangers can make it hold is small.
+const (
+	maxConnections = 256
+	maxBodyBytes   = 4 << 10
+)
+
+// Controller is what the console needs of the controller that it runs in.
+type Controller interface {
+	Snapshot(context.Context) controller.Snapshot
+	Drain(ctx context.Context, link plan.LinkID, on bool) error
+}
+
+type console struct {
+	node       *node.Node
+	controller Controller
+	origins    *http.Client
+	recent     recentSurvey
+}
+
+// Run runs a controller with its console.
+func Run(ctx context.Context, n *node.Node) error {
+	c, err := controller.New(n)
+	if err != nil {
+		return err
+	}
+	both, ctx := errgroup.WithContext(ctx)
+	both.Go(func() error { return c.Run(ctx) })
+	both.Go(func() error { return serve(ctx, n, c) })
+	return both.Wait()
+}
+
+// serve adds the metrics and, if the venue file gives this controller an address for it, serves until ctx ends.
+func serve(ctx context.Context, n *node.Node, source Controller) error {
+	c := &console{node: n, controller: source, origins: newOriginClient(n)}
+	defer c.origins.CloseIdleConnections()
+	n.Metrics.MustRegister(c)
+	self, _ := n.Venue().Controller(n.Name)
+	if self.Console == "" {
+		return nil
+	}
+	listener, err := net.Listen("tcp", venue.ListenOn(self.Console))
+	if err != nil {
+		return fmt.Errorf("console: %w", err)
+	}
+	server := &http.Server{
+		Handler:     c.handler(),
+		ReadTimeout: 5 * time.Second, WriteTimeout: 20 * time.Second, IdleTimeout: time.Minute, MaxHeaderBytes: 16 << 10,
+		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug), // failed handshakes, which anyone can cause
+	}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	if err := server.Serve(tls.NewListener(netutil.LimitListener(listener, maxConnections), c.tlsConfig())); ctx.Err() == nil {
+		return fmt.Errorf("console: %w", err)
+	}
+	return nil
+}
+
+func (c *console) tlsConfig() *tls.Config {
+	public, mutual := c.node.Keys.PhoneTLS(), c.node.Keys.ServerTLS(trust.Operator)
+	// Without resumption, a session begun under one name cannot be carried over to the other.
+	public.SessionTicketsDisabled, mutual.SessionTicketsDisabled = true, true
+	return &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if hello.ServerName == operator.ServerName {
+			return mutual, nil
+		}
+		return public, nil
+	}}
+}
+
+func (c *console) handler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET /", web.Bundle("console"))
+	mux.Handle("POST /api/v1/session", call(c.signIn))
+	mux.Handle("DELETE /api/v1/session", call(signOut))
+	for pattern, answer := range map[string]call{
+		"GET /api/v1/status":                 c.status,
+		"GET /api/v1/viewers/{subject}":      c.viewer,
+		"PUT /api/v1/links/{name}/drain":     c.drain,
+		"POST /api/v1/replays":               c.cut,
+		"POST /api/v1/demo/kill/leader":      c.kill,
+		"POST /api/v1/demo/kill/link/{name}": c.kill,
+	} {
+		mux.Handle(pattern, c.signedIn(answer))
+	}
+	return guard(mux)
+}
+
+// call answers one request with a value for JSON, with nothing, or with an error.
+type call func(w http.ResponseWriter, r *http.Request) (any, error)
+
+func (answer call) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	value, err := answer(w, r)
+	status := http.StatusOK
+	if err != nil {
+		problem, ok := errors.AsType[*operator.Problem](err)
+		if !ok {
+			problem = &operator.Problem{Status: http.StatusServiceUnavailable, Message: err.Error()}
+		}
+		status, value = problem.Status, problem
+	} else if value == nil {
+		w.WriteHeader(http.StatusNoContent)
+		return
+	}
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(value) // it fails only if the caller has gone
+}
+
+func refuse(status int, format string, args ...any) error {
+	return &operator.Problem{Status: status, Message: fmt.Sprintf(format, args...)}
+}
+
+func decode(w http.ResponseWriter, r *http.Request, value any) error {
+	decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBodyBytes))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(value); err != nil {
+		return refuse(http.StatusBadRequest, "the body is not the JSON of this call: %v", err)
+	}
+	return nil
+}

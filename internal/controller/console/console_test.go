@@ -1,0 +1,90 @@
+package console
+
+import (
+	"errors"
+	"net/http"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-fabric/kestrel/internal/drill/rig"
+	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/operator"
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/solver"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
+)
+
+func (s served) operator(t *testing.T) *operator.Client {
+	n, err := node.Open(s.Dir(node.OperatorFolder), "")
+	rig.Must(t, err)
+	client := operator.NewClient(n)
+	t.Cleanup(client.Close)
+	return client
+}
+
+func TestTheTerminalShowsWhatTheControllerKnows(t *testing.T) {
+	s := serveStadium(t, 60, 2000)
+	s.Stop("o1")
+	s.stadium.snapshot.Links[4].Status.Accepted = plan.ID{Epoch: 2, Slot: 4000}
+	client := s.operator(t)
+	rig.Must(t, client.Drain(t.Context(), "L3", true))
+	status, err := client.Status(t.Context())
+	rig.Must(t, err)
+	viewer, err := client.Viewer(t.Context(), "7")
+	rig.Must(t, err)
+
+	var printed strings.Builder
+	rig.Must(t, errors.Join(status.Print(&printed, false), viewer.Print(&printed)))
+	for _, want := range []string{
+		"c0 leads epoch 3. Slot 4711 took 7.0 ms", "c1 standing by", "c2 does not answer", "o0 serving", "o1 does not answer",
+		"2000 viewers. In the last slot 2 waited, 1 stalled", "56 of 60 up", "L1 down 0 - - -", "L2 degraded", "L3 draining", "L4 no plan",
+		"and 48 more", "Viewer 7 has 0.8 Mbit/s: " + string(solver.WeakSignal), "holds it back",
+	} {
+		if !strings.Contains(strings.Join(strings.Fields(printed.String()), " "), want) {
+			t.Errorf("no %q in:\n%s", want, &printed)
+		}
+	}
+	if status.Viewers.WaitMs != 1080 {
+		t.Errorf("one wait of 80 ms and one lie add up to %d ms", status.Viewers.WaitMs)
+	}
+	if got := rig.Metric(t, s.node, "kestrel_hall_links", "up"); got != 56 {
+		t.Errorf("the metrics count %d links up", got)
+	}
+
+	_, noViewer := client.Viewer(t.Context(), "seat 12/b")
+	for _, err := range []error{noViewer, client.Drain(t.Context(), "L99", true)} {
+		if problem, ok := errors.AsType[*operator.Problem](err); !ok || problem.Status != http.StatusNotFound {
+			t.Errorf("got %v, want that there is no such thing", err)
+		}
+	}
+}
+
+func TestALeaderThatHasDiedIsNoLeader(t *testing.T) {
+	s := serveStadium(t, 6, 20)
+	s.stadium.snapshot.Leader = "c2"
+	status, err := s.operator(t).Status(t.Context())
+	if err != nil || status.Leader != "" || status.Links[0].State != operator.NoPlan {
+		t.Errorf("the status is %+v, %v", status, err)
+	}
+	if got := rig.Metric(t, s.node, "kestrel_hall_viewers", ""); got != 0 {
+		t.Errorf("a standby counts %d viewers, which the leader counts too", got)
+	}
+}
+
+func TestThePageInABrowser(t *testing.T) {
+	s := serveStadium(t, 666, 20_000)
+	authority, err := trust.OpenAuthority(s.Dir(node.AuthorityFolder))
+	rig.Must(t, err)
+	pictures := t.ArtifactDir()
+	out, err := exec.CommandContext(t.Context(), "node", "../../../web/console/browse.mjs", s.url, authority.Password(), pictures).CombinedOutput()
+	if t.Logf("%s", out); err != nil {
+		t.Fatal(err)
+	}
+	if first, second := <-s.killed, <-s.killed; first != "/kill/link/L5" || second != "/kill/leader" {
+		t.Errorf("the demo was asked to %s and %s", first, second)
+	}
+	if links := s.stadium.Snapshot(t.Context()).Links; !links[5].Drain || links[6].Drain {
+		t.Errorf("the operator's drain is %v, and the other site's %v", links[5].Drain, links[6].Drain)
+	}
+}

@@ -1,0 +1,53 @@
+package console
+
+import (
+	"context"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/kestrel-fabric/kestrel/internal/operator"
+)
+
+// These are the console's figures, for Prometheus. Only the leader exports them, so a sum over controllers counts
+// nothing twice. No label names a viewer or a feed: the ladder and the links bound them all.
+var (
+	viewersDesc = prometheus.NewDesc("kestrel_hall_viewers", "Viewers by the bitrate of their grant.", []string{"kbps"}, nil)
+	linksDesc   = prometheus.NewDesc("kestrel_hall_links", "Links by state.", []string{"state"}, nil)
+	troubleDesc = prometheus.NewDesc("kestrel_hall_link_trouble", "1 for each link that is not up.", []string{"link", "state"}, nil)
+	ratesDesc   = prometheus.NewDesc("kestrel_hall_link_bytes_per_second", "A link's payload: declared, granted and sent.", []string{"link", "rate"}, nil)
+)
+
+// Describe implements prometheus.Collector.
+func (c *console) Describe(out chan<- *prometheus.Desc) {
+	for _, desc := range []*prometheus.Desc{viewersDesc, linksDesc, troubleDesc, ratesDesc} {
+		out <- desc
+	}
+}
+
+// Collect implements prometheus.Collector.
+func (c *console) Collect(out chan<- prometheus.Metric) {
+	gauge := func(desc *prometheus.Desc, value int, labels ...string) {
+		out <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, float64(value), labels...)
+	}
+	s := c.snapshot(context.Background())
+	if s.leader() != c.node.Name {
+		return
+	}
+	for rung, count := range s.viewers().ByRung {
+		gauge(viewersDesc, count, strconv.Itoa(int(s.venue.Ladder[rung])))
+	}
+	states := map[operator.LinkState]int{}
+	for _, l := range s.links() {
+		if states[l.State]++; l.State != operator.Up {
+			gauge(troubleDesc, 1, l.Name, string(l.State))
+		}
+		gauge(ratesDesc, l.DeclaredKbps.Bytes(time.Second), l.Name, "declared")
+		gauge(ratesDesc, l.GrantedKbps.Bytes(time.Second), l.Name, "granted")
+		gauge(ratesDesc, l.SentKbps.Bytes(time.Second), l.Name, "sent")
+	}
+	for _, state := range operator.LinkStates {
+		gauge(linksDesc, states[state], string(state))
+	}
+}

@@ -1,0 +1,75 @@
+package console
+
+import (
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/trust"
+)
+
+const (
+	// With this prefix a browser lets no other host of the venue's domain, a link for instance, set the cookie.
+	cookieName  = "__Host-kestrel"
+	sessionLife = 12 * time.Hour
+)
+
+// guard refuses any change that another site asks a browser to make, and keeps the page out of frames and caches.
+func guard(next http.Handler) http.Handler {
+	next = http.NewCrossOriginProtection().Handler(next)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'; base-uri 'none'; form-action 'none'")
+		w.Header().Set("X-Content-Type-Options", "nosniff")
+		w.Header().Set("Cache-Control", "no-store")
+		next.ServeHTTP(w, r)
+	})
+}
+
+func (c *console) signedIn(next call) call {
+	return func(w http.ResponseWriter, r *http.Request) (any, error) {
+		if !c.admits(r) {
+			w.Header().Set("WWW-Authenticate", "Bearer")
+			return nil, refuse(http.StatusUnauthorized, "sign in first")
+		}
+		return next(w, r)
+	}
+}
+
+func (c *console) admits(r *http.Request) bool {
+	if _, err := trust.PeerOf(*r.TLS); err == nil {
+		return true // the handshake has checked the role
+	}
+	if password, ok := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer "); ok {
+		return c.node.Keys.CheckPassword(password)
+	}
+	cookie, err := r.Cookie(cookieName)
+	return err == nil && c.node.Keys.CheckSession(cookie.Value, time.Now())
+}
+
+func (c *console) signIn(w http.ResponseWriter, r *http.Request) (any, error) {
+	var form struct {
+		Password string `json:"password"`
+	}
+	if err := decode(w, r, &form); err != nil {
+		return nil, err
+	}
+	if !c.node.Keys.CheckPassword(form.Password) {
+		return nil, refuse(http.StatusUnauthorized, "That is not the password.")
+	}
+	session, err := c.node.Keys.Session(time.Now().Add(sessionLife))
+	if err == nil {
+		setCookie(w, session, int(sessionLife.Seconds()))
+	}
+	return nil, err
+}
+
+func signOut(w http.ResponseWriter, _ *http.Request) (any, error) {
+	setCookie(w, "", -1)
+	return nil, nil
+}
+
+func setCookie(w http.ResponseWriter, value string, maxAge int) {
+	http.SetCookie(w, &http.Cookie{
+		Name: cookieName, Value: value, MaxAge: maxAge, Path: "/", Secure: true, HttpOnly: true, SameSite: http.SameSiteStrictMode,
+	})
+}

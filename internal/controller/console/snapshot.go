@@ -1,0 +1,145 @@
+package console
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/controller"
+	"github.com/kestrel-fabric/kestrel/internal/operator"
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/solver"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+)
+
+// snapshot turns what a controller knows into the words of the API.
+type snapshot struct {
+	controller.Snapshot
+	venue *venue.Venue
+}
+
+func (c *console) snapshot(ctx context.Context) snapshot {
+	return snapshot{c.controller.Snapshot(ctx), c.node.Venue()}
+}
+
+// leader is the holder of the epoch, if it says that it leads, or last spoke before it had made a plan in this epoch.
+func (s snapshot) leader() string {
+	if slices.ContainsFunc(s.Replicas, func(r controller.Replica) bool {
+		return r.Name == s.Leader && r.Answers && r.Waiting == "" && (r.Leading || r.Slot.Plan.Epoch < s.Epoch)
+	}) {
+		return s.Leader
+	}
+	return ""
+}
+
+func (s snapshot) status() operator.Status {
+	return operator.Status{
+		Venue: s.venue.Name, Ladder: s.venue.Ladder, Leader: s.leader(), Demo: s.venue.Demo.Faults != "",
+		Slot: operator.Slot{
+			Epoch: s.Epoch, Number: s.Plan.ID.Slot, SolveMs: millis(s.Slot.Solve), CommitMs: millis(s.Slot.Commit), TotalMs: millis(s.Slot.Whole),
+		},
+		Viewers: s.viewers(), Links: s.links(), Controllers: s.replicas(),
+	}
+}
+
+func millis(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
+
+func (s snapshot) replicas() (all []operator.Replica) {
+	for _, r := range s.Replicas {
+		listed, _ := s.venue.Controller(r.Name)
+		replica := operator.Replica{Name: r.Name, Console: listed.Console, Healthy: r.Answers && r.Waiting == ""}
+		switch {
+		case !r.Answers:
+			replica.State = silent
+		case r.Waiting != "":
+			replica.State = r.Waiting
+		case r.Name == s.leader():
+			replica.State = "leading"
+		default:
+			replica.State = "standing by"
+		}
+		all = append(all, replica)
+	}
+	return all
+}
+
+// viewers counts the rungs that phones say they hold, which is the truth with or without a leader.
+func (s snapshot) viewers() operator.Viewers {
+	ladder := s.venue.Ladder
+	all := operator.Viewers{Total: len(s.Reports), ByRung: make([]int, len(ladder))}
+	for _, r := range s.Reports {
+		if r.WaitedMs > 0 {
+			all.Waited++
+			all.WaitMs += controller.WaitedMs(r)
+		}
+		if controller.Stalled(r) {
+			all.Stalled++
+		}
+		if grant, _ := s.Plan.Grant(r.Viewer); grant.Waiting {
+			all.NoCapacity++
+		} else {
+			all.ByRung[min(r.Held, ladder.Top())]++
+		}
+	}
+	return all
+}
+
+func (s snapshot) links() []operator.Link {
+	wires := make(map[plan.LinkID]plan.Kbps, len(s.venue.Links))
+	for _, l := range s.venue.Links {
+		wires[l.ID] = l.Kbps
+	}
+	led := s.leader() != ""
+	links := make([]operator.Link, len(s.Links))
+	for i, l := range s.Links {
+		link := operator.Link{Name: l.Name, State: operator.Up, Drain: l.Drain, WireKbps: wires[l.Status.Link]}
+		if l.Alive {
+			link.DeclaredKbps, link.GrantedKbps, link.SentKbps = l.Status.DeclaredKbps, l.Status.GrantedKbps, l.Status.SentKbps
+			link.Phones = l.Status.Phones
+		}
+		switch {
+		case !l.Alive:
+			link.State = operator.Down
+		case l.Drain || l.Status.Draining:
+			link.State = operator.Draining
+		case !led || l.Status.Accepted.Slot+uint64(plan.GrantLife/plan.Slot) < s.Plan.ID.Slot:
+			link.State = operator.NoPlan
+		case link.DeclaredKbps <= link.WireKbps.Payload()*4/5:
+			link.State = operator.Degraded
+		}
+		links[i] = link
+	}
+	return links
+}
+
+var pathStates = map[plan.PathState]string{plan.Up: "up", plan.Down: "down", plan.Corrupt: "corrupt"}
+
+func (s snapshot) explain(id plan.ViewerID) (operator.Viewer, bool) {
+	i, reported := slices.BinarySearchFunc(s.Reports, id, func(r plan.Report, id plan.ViewerID) int { return cmp.Compare(r.Viewer, id) })
+	grant, granted := s.Plan.Grant(id)
+	if !reported || !granted {
+		return operator.Viewer{}, false
+	}
+	var alive []plan.Status
+	names := map[plan.LinkID]string{}
+	for _, l := range s.Links {
+		if names[l.Status.Link] = l.Name; l.Alive {
+			alive = append(alive, l.Status)
+		}
+	}
+	report, ladder := s.Reports[i], s.venue.Ladder
+	why := solver.Explain(ladder, report, alive, s.Plan)
+	viewer := operator.Viewer{ID: id, Rung: grant.Rung, BufferMs: report.BufferMs, Why: string(why.Cause), Paths: []operator.Path{}}
+	if !grant.Waiting {
+		viewer.Kbps = ladder[min(grant.Rung, ladder.Top())]
+	}
+	for _, p := range report.Paths {
+		viewer.Paths = append(viewer.Paths, operator.Path{
+			Link: cmp.Or(names[p.Link], fmt.Sprint("#", p.Link)), State: pathStates[p.State], Limits: slices.Contains(why.Links, p.Link),
+			SignalKbps: p.SignalKbps, MeasuredKbps: p.MeasuredKbps, ShareKbps: grant.On(p.Link),
+		})
+	}
+	return viewer, true
+}

@@ -1,0 +1,126 @@
+package console
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/controller"
+	"github.com/kestrel-fabric/kestrel/internal/drill/rig"
+	"github.com/kestrel-fabric/kestrel/internal/ingest"
+	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/solver"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+)
+
+// stadium stands in for a controller, so that the console can be tried at any size. The plan is a real one. L1 is
+// down, L2 is degraded, and viewer 7 has a weak signal.
+type stadium struct {
+	mu       sync.Mutex
+	snapshot controller.Snapshot
+}
+
+func newStadium(v *venue.Venue, viewers int) *stadium {
+	id := plan.ID{Epoch: 3, Slot: 4711}
+	s := controller.Snapshot{
+		Epoch: id.Epoch, Leader: "c0", Slot: controller.Slot{Plan: id, Solve: 4 * time.Millisecond, Commit: 2 * time.Millisecond, Whole: 7 * time.Millisecond},
+		Replicas: []controller.Replica{{Name: "c0", Answers: true, Leading: true}, {Name: "c1", Answers: true}, {Name: "c2"}},
+	}
+	var alive []plan.Status
+	for _, l := range v.Links {
+		link := controller.Link{Name: l.Name, Alive: l.ID != 1, Status: plan.Status{Link: l.ID, Accepted: id, DeclaredKbps: l.Kbps.Payload()}}
+		if l.ID == 2 {
+			link.Status.DeclaredKbps /= 3
+		}
+		if link.Status.BookableKbps = link.Status.DeclaredKbps * 95 / 100; link.Alive {
+			alive = append(alive, link.Status)
+		}
+		s.Links = append(s.Links, link)
+	}
+	for i := range viewers {
+		r := plan.Report{Viewer: plan.ViewerID(i), Phase: plan.Playing, MaxRung: v.Ladder.Top(), BufferMs: 3500}
+		home, signal := i*i%viewers*len(v.Links)/viewers, plan.Kbps(40_000)
+		if i == 7 {
+			home, signal = 3, 500
+		}
+		for _, link := range []int{home, (home + 1) % len(v.Links)} {
+			r.Paths = append(r.Paths, plan.Path{Link: plan.LinkID(link), SignalKbps: signal})
+		}
+		s.Reports = append(s.Reports, r)
+	}
+	s.Plan = solver.New(v.Ladder).Next(id, s.Reports, alive, plan.Plan{})
+	for i, g := range s.Plan.Grants {
+		s.Reports[i].Held = g.Rung
+	}
+	s.Reports[0].WaitedMs, s.Reports[1].WaitedMs = 80, 1<<30
+	for link, load := range solver.Loads(s.Plan) {
+		s.Links[link].Status.GrantedKbps, s.Links[link].Status.Phones = load, 2*viewers/len(v.Links)
+	}
+	return &stadium{snapshot: s}
+}
+
+func (s *stadium) Snapshot(context.Context) controller.Snapshot {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	snapshot := s.snapshot
+	snapshot.Links = slices.Clone(snapshot.Links)
+	for i := range snapshot.Links {
+		status := &snapshot.Links[i].Status
+		status.SentKbps = status.GrantedKbps * (70 + rand.N[plan.Kbps](30)) / 100
+	}
+	return snapshot
+}
+
+func (s *stadium) Drain(_ context.Context, link plan.LinkID, on bool) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.snapshot.Links[link].Drain = on
+	return nil
+}
+
+// served is a console over a stadium, with real origins that hold the camera "main".
+type served struct {
+	*rig.Rig
+	stadium *stadium
+	node    *node.Node
+	url     string
+	killed  chan string
+}
+
+func serveStadium(t *testing.T, links, viewers int) served {
+	s := served{killed: make(chan string, 8)}
+	faults := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { s.killed <- r.URL.Path }))
+	t.Cleanup(faults.Close)
+	address := rig.FreeAddress(t)
+	s.Rig, s.url = rig.New(t, 0, func(v *venue.Venue) {
+		v.Ladder, v.Demo.Faults, v.Links = venue.Default().Ladder, faults.URL, nil
+		v.Controllers = []venue.Controller{
+			{Name: "c0", Address: "c0:1", Console: address}, {Name: "c1", Address: "c1:1", Console: rig.FreeAddress(t)}, {Name: "c2", Address: "c2:1"},
+		}
+		for i := range links {
+			v.Links = append(v.Links, venue.Link{Name: fmt.Sprint("L", i), ID: plan.LinkID(i), Kbps: 300_000, Public: fmt.Sprintf("l%d:1", i)})
+		}
+	}), "https://"+address
+	s.StartOrigins()
+	rig.Must(t, s.Client(node.EncoderFolder).Put(t.Context(), ingest.Feed{Name: "main", Title: "Main camera"}, 0, s.Rungs(0, 0)))
+	s.stadium = newStadium(s.Venue, viewers)
+	s.node = s.Start("c0", func(ctx context.Context, n *node.Node) error {
+		n.ReadyWhen(func() error {
+			conn, err := net.Dial("tcp", address)
+			if err == nil {
+				conn.Close()
+			}
+			return err
+		})
+		return serve(ctx, n, s.stadium)
+	})
+	return s
+}

@@ -1,0 +1,92 @@
+package console
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/ingest"
+	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/operator"
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+)
+
+const (
+	// surveyTime is how long an origin has to answer. One that is paused slows the console by this much, and no more.
+	surveyTime = 2 * plan.Slot
+	// surveyLife is how long one survey serves everyone who asks, so that more operators make no more work.
+	surveyLife = plan.Slot / 2
+)
+
+const silent = "does not answer"
+
+type recentSurvey struct {
+	mu     sync.Mutex // held during a survey
+	at     time.Time
+	status operator.Status
+}
+
+// survey asks the controller and the origins, unless that has just been done.
+func (c *console) survey(ctx context.Context) operator.Status {
+	c.recent.mu.Lock()
+	defer c.recent.mu.Unlock()
+	if time.Since(c.recent.at) < surveyLife {
+		return c.recent.status
+	}
+	ctx = context.WithoutCancel(ctx)
+	origins, feeds := c.askOrigins(ctx, c.node.Venue().Origins)
+	status := c.snapshot(ctx).status()
+	status.Via, status.Origins, status.Feeds = c.node.Name, origins, feeds
+	c.recent.at, c.recent.status = time.Now(), status
+	return status
+}
+
+func newOriginClient(n *node.Node) *http.Client {
+	return &http.Client{Transport: &http.Transport{
+		TLSClientConfig: n.Keys.ClientTLS(trust.Origin), TLSHandshakeTimeout: 3 * surveyTime, IdleConnTimeout: 30 * time.Second,
+	}}
+}
+
+func (c *console) askOrigins(ctx context.Context, origins []venue.Origin) ([]operator.Origin, []operator.Feed) {
+	ctx, cancel := context.WithTimeout(ctx, surveyTime)
+	defer cancel()
+	health, lists := make([]operator.Origin, len(origins)), make([][]ingest.Status, len(origins))
+	var asking sync.WaitGroup
+	for i, origin := range origins {
+		asking.Go(func() {
+			health[i] = operator.Origin{Name: origin.Name, Healthy: true, State: "serving"}
+			if c.listFeeds(ctx, origin, &lists[i]) != nil {
+				health[i].Healthy, health[i].State = false, silent
+			}
+		})
+	}
+	asking.Wait()
+	feeds := []operator.Feed{}
+	for _, f := range slices.MaxFunc(lists, func(a, b []ingest.Status) int { return len(a) - len(b) }) {
+		feeds = append(feeds, operator.Feed{Name: f.Name, Title: f.Title, Live: f.Length == 0})
+	}
+	return health, feeds
+}
+
+// listFeeds asks one origin once. An ingest.Client would hide a failed origin behind a good one.
+func (c *console) listFeeds(ctx context.Context, origin venue.Origin, list *[]ingest.Status) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+origin.Address+"/v1/feeds", nil)
+	if err != nil {
+		return err
+	}
+	response, err := c.origins.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return errors.New(response.Status)
+	}
+	return json.NewDecoder(response.Body).Decode(list)
+}

@@ -1,0 +1,134 @@
+// Package operator is the operator's API, as docs/api.md describes it: its messages, a client, and their rendering for
+// a terminal. The console's page reads the same messages.
+package operator
+
+import "github.com/kestrel-fabric/kestrel/internal/plan"
+
+// ServerName is the name that a client with a certificate asks for in its TLS handshake. Under any other name a
+// console shows its public certificate and wants the password, so that no browser is asked for a certificate.
+const ServerName = "mutual.kestrel.invalid"
+
+// Status is how the night is going.
+type Status struct {
+	Venue  string      `json:"venue"`
+	Ladder plan.Ladder `json:"ladder_kbps"`
+	// Via is the controller that was asked. Leader is empty if it knows of none that is making plans.
+	Via         string    `json:"via"`
+	Leader      string    `json:"leader"`
+	Slot        Slot      `json:"slot"`
+	Viewers     Viewers   `json:"viewers"`
+	Links       []Link    `json:"links"`
+	Controllers []Replica `json:"controllers"`
+	Origins     []Origin  `json:"origins"`
+	Feeds       []Feed    `json:"feeds"`
+	// Demo says that nodes can be killed through the API.
+	Demo bool `json:"demo"`
+}
+
+// Slot is the newest plan, and what it took to make.
+type Slot struct {
+	Epoch    plan.Epoch `json:"epoch"`
+	Number   uint64     `json:"number"`
+	SolveMs  float64    `json:"solve_ms"`
+	CommitMs float64    `json:"commit_ms"`
+	TotalMs  float64    `json:"total_ms"`
+}
+
+// Viewers counts those who are watching, as of their last reports.
+type Viewers struct {
+	Total  int   `json:"total"`
+	ByRung []int `json:"by_rung"`
+	// NoCapacity are told to wait, since not even the lowest rung fits.
+	NoCapacity int `json:"no_capacity"`
+	// Waited were without video for a part of the last slot, mostly after a tap. Stalled had been playing, and were
+	// without it for the whole slot.
+	Waited  int `json:"waited"`
+	Stalled int `json:"stalled"`
+	// WaitMs is the sum of their waits.
+	WaitMs int `json:"wait_ms"`
+}
+
+// LinkState is a link's health in one word.
+type LinkState string
+
+// The states of a link.
+const (
+	Up       LinkState = "up"
+	Degraded LinkState = "degraded" // it declares much less than the venue file says
+	NoPlan   LinkState = "no plan"  // it serves only the lowest rung
+	Draining LinkState = "draining"
+	Down     LinkState = "down"
+)
+
+// LinkStates lists them.
+var LinkStates = []LinkState{Up, Degraded, NoPlan, Draining, Down}
+
+// Link is one link. Its rates are payload, but for WireKbps, which is the venue file's.
+type Link struct {
+	Name         string    `json:"name"`
+	State        LinkState `json:"state"`
+	Drain        bool      `json:"drain"` // the operators' wish, which outlasts a restart of the link
+	WireKbps     plan.Kbps `json:"wire_kbps"`
+	DeclaredKbps plan.Kbps `json:"declared_kbps"`
+	GrantedKbps  plan.Kbps `json:"granted_kbps"`
+	SentKbps     plan.Kbps `json:"sent_kbps"`
+	Phones       int       `json:"phones"`
+}
+
+// Replica is one controller.
+type Replica struct {
+	Name    string `json:"name"`
+	Console string `json:"console"`
+	Healthy bool   `json:"healthy"`
+	State   string `json:"state"`
+}
+
+// Origin is one origin.
+type Origin struct {
+	Name    string `json:"name"`
+	Healthy bool   `json:"healthy"`
+	State   string `json:"state"`
+}
+
+// Feed is a camera or a replay.
+type Feed struct {
+	Name  string `json:"name"`
+	Title string `json:"title"`
+	Live  bool   `json:"live"`
+}
+
+// Viewer explains one viewer's rung.
+type Viewer struct {
+	ID plan.ViewerID `json:"id,string"`
+	// Kbps is the granted rung's bitrate, and 0 while the viewer waits for capacity.
+	Kbps     plan.Kbps `json:"kbps"`
+	Rung     plan.Rung `json:"rung"`
+	BufferMs int       `json:"buffer_ms"`
+	// Why says what keeps it from the next rung.
+	Why   string `json:"why"`
+	Paths []Path `json:"paths"`
+}
+
+// Path is a viewer's way to one link. A rate of 0 is not known.
+type Path struct {
+	Link         string    `json:"link"`
+	State        string    `json:"state"`
+	SignalKbps   plan.Kbps `json:"signal_kbps"`
+	MeasuredKbps plan.Kbps `json:"measured_kbps"`
+	ShareKbps    plan.Kbps `json:"share_kbps"`
+	// Limits says that this path is one of those that hold the viewer back.
+	Limits bool `json:"limits"`
+}
+
+// Drain asks that a link be drained, or be used again.
+type Drain struct {
+	Drain bool `json:"drain"`
+}
+
+// Problem is the body of every answer that is not a success.
+type Problem struct {
+	Status  int    `json:"-"`
+	Message string `json:"error"`
+}
+
+func (p *Problem) Error() string { return p.Message }

@@ -1,0 +1,123 @@
+package operator
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
+)
+
+const (
+	// callTime is how long one controller has to answer before the next is asked.
+	callTime       = 3 * time.Second
+	maxAnswerBytes = 16 << 20
+)
+
+// Client calls consoles with the certificate of an operator.
+type Client struct {
+	node *node.Node
+	http *http.Client
+}
+
+// NewClient calls the controllers of n's venue, as n.
+func NewClient(n *node.Node) *Client {
+	config := n.Keys.ClientTLS(trust.Controller)
+	config.ServerName = ServerName
+	return &Client{n, &http.Client{Timeout: callTime, Transport: &http.Transport{
+		TLSClientConfig: config, TLSHandshakeTimeout: callTime, IdleConnTimeout: 30 * time.Second, MaxConnsPerHost: 8,
+	}}}
+}
+
+// Close drops the connections that are kept for later calls.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+// Status asks every controller in turn until one knows of a leader. Failing that, it gives the first answer.
+func (c *Client) Status(ctx context.Context) (Status, error) {
+	var first *Status
+	var led Status
+	err := c.any(func(console string) error {
+		var status Status
+		if err := c.call(ctx, console, http.MethodGet, "/api/v1/status", nil, &status); err != nil {
+			return err
+		}
+		if led = status; status.Leader != "" {
+			return nil
+		}
+		if first == nil {
+			first = &status
+		}
+		return errors.New("no leader")
+	})
+	if err != nil && first != nil {
+		return *first, nil
+	}
+	return led, err
+}
+
+// Viewer explains the rung of the viewer whose ticket has this subject.
+func (c *Client) Viewer(ctx context.Context, subject string) (viewer Viewer, err error) {
+	err = c.any(func(console string) error {
+		return c.call(ctx, console, http.MethodGet, "/api/v1/viewers/"+url.PathEscape(subject), nil, &viewer)
+	})
+	return viewer, err
+}
+
+// Drain moves the viewers off a link, or lets them back.
+func (c *Client) Drain(ctx context.Context, link string, on bool) error {
+	return c.any(func(console string) error {
+		return c.call(ctx, console, http.MethodPut, "/api/v1/links/"+url.PathEscape(link)+"/drain", Drain{on}, nil)
+	})
+}
+
+// any tries each console until one succeeds, or finds fault with the request itself.
+func (c *Client) any(try func(console string) error) error {
+	failures := []error{errors.New("no controller's console could answer")}
+	for _, controller := range c.node.Venue().Controllers {
+		if controller.Console == "" {
+			continue
+		}
+		err := try(controller.Console)
+		if problem, ok := errors.AsType[*Problem](err); err == nil || ok && problem.Status < http.StatusInternalServerError {
+			return err
+		}
+		failures = append(failures, fmt.Errorf("%s: %w", controller.Name, err))
+	}
+	return errors.Join(failures...)
+}
+
+// call asks one console. A refusal is a *Problem.
+func (c *Client) call(ctx context.Context, console, method, path string, question, answer any) error {
+	var body []byte
+	if question != nil {
+		body, _ = json.Marshal(question) // one of this package's messages
+	}
+	request, err := http.NewRequestWithContext(ctx, method, "https://"+console+path, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	response, err := c.http.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if body, err = io.ReadAll(io.LimitReader(response.Body, maxAnswerBytes)); err != nil {
+		return err
+	}
+	if response.StatusCode >= http.StatusMultipleChoices {
+		problem := &Problem{Status: response.StatusCode, Message: response.Status}
+		_ = json.Unmarshal(body, problem) // the status line will do
+		return problem
+	}
+	if answer == nil {
+		return nil
+	}
+	return json.Unmarshal(body, answer)
+}

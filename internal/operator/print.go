@@ -1,0 +1,98 @@
+package operator
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+)
+
+// shownLinks is how many healthy links a summary lists. It lists every other.
+const shownLinks = 8
+
+// Print writes the status for a terminal. Unless allLinks is set it leaves out the quieter of the healthy links.
+func (s Status) Print(out io.Writer, allLinks bool) error {
+	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	if s.Leader == "" {
+		fmt.Fprintf(w, "%s: NO LEADER. Viewers fall to the lowest rung. This is what %s knows.\n\n", s.Venue, s.Via)
+	} else {
+		fmt.Fprintf(w, "%s: %s leads epoch %d. Slot %d took %.1f ms (solve %.1f, commit %.1f).\n\n",
+			s.Venue, s.Leader, s.Slot.Epoch, s.Slot.Number, s.Slot.TotalMs, s.Slot.SolveMs, s.Slot.CommitMs)
+	}
+	for _, c := range s.Controllers {
+		fmt.Fprintf(w, "controller\t%s\t%s\n", c.Name, c.State)
+	}
+	for _, o := range s.Origins {
+		fmt.Fprintf(w, "origin\t%s\t%s\n", o.Name, o.State)
+	}
+	s.printViewers(w)
+	s.printLinks(w, allLinks)
+	return w.Flush()
+}
+
+func (s Status) printViewers(w io.Writer) {
+	v := s.Viewers
+	fmt.Fprintf(w, "\n%d viewers. In the last slot %d waited, %d stalled and %d had no capacity.\n", v.Total, v.Waited, v.Stalled, v.NoCapacity)
+	for rung, count := range slices.Backward(v.ByRung[:min(len(v.ByRung), len(s.Ladder))]) {
+		fmt.Fprintf(w, "%5s Mbit/s\t%6d\t%s\n", mbps(s.Ladder[rung]), count, strings.Repeat("█", count*40/max(v.Total, 1)))
+	}
+}
+
+func (s Status) printLinks(w io.Writer, all bool) {
+	var total Link
+	healthy := 0
+	for _, l := range s.Links {
+		total.DeclaredKbps += l.DeclaredKbps
+		total.GrantedKbps += l.GrantedKbps
+		total.SentKbps += l.SentKbps
+		total.Phones += l.Phones
+		if l.State == Up {
+			healthy++
+		}
+	}
+	total.Name, total.State = "all", LinkState(fmt.Sprintf("%d of %d up", healthy, len(s.Links)))
+	shown := s.Links
+	if !all {
+		shown = slices.SortedStableFunc(slices.Values(s.Links), func(a, b Link) int {
+			return cmp.Or(slices.Index(LinkStates, b.State)-slices.Index(LinkStates, a.State), cmp.Compare(b.SentKbps, a.SentKbps))
+		})
+		shown = shown[:len(shown)-max(healthy-shownLinks, 0)]
+	}
+	fmt.Fprintln(w, "\nLINK\tSTATE\tPHONES\tDECLARED\tGRANTED\tSENT (Mbit/s)")
+	for _, l := range append([]Link{total}, shown...) {
+		fmt.Fprintf(w, "%s\t%s\t%d\t%s\t%s\t%s\n", l.Name, l.State, l.Phones, mbps(l.DeclaredKbps), mbps(l.GrantedKbps), mbps(l.SentKbps))
+	}
+	if hidden := len(s.Links) - len(shown); hidden > 0 {
+		fmt.Fprintf(w, "and %d more that are up; --links shows all\n", hidden)
+	}
+}
+
+// Print writes the explanation for a terminal.
+func (v Viewer) Print(out io.Writer) error {
+	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	has := fmt.Sprintf("has %s Mbit/s", mbps(v.Kbps))
+	if v.Kbps == 0 {
+		has = "waits for capacity"
+	}
+	fmt.Fprintf(w, "Viewer %d %s: %s. Its buffer holds %.1f s.\n\n", v.ID, has, v.Why, float64(v.BufferMs)/1000)
+	fmt.Fprintln(w, "LINK\tPATH\tSIGNAL\tMEASURED\tSHARE (Mbit/s)\t")
+	for _, p := range v.Paths {
+		note := ""
+		if p.Limits {
+			note = "holds it back"
+		}
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", p.Link, p.State, mbps(p.SignalKbps), mbps(p.MeasuredKbps), mbps(p.ShareKbps), note)
+	}
+	return w.Flush()
+}
+
+func mbps(rate plan.Kbps) string {
+	if rate == 0 {
+		return "-"
+	}
+	return fmt.Sprintf("%.1f", float64(rate)/1000)
+}

@@ -1,0 +1,70 @@
+// The operator's API. docs/api.md describes it, and internal/operator/api.go defines it.
+
+export interface Link {
+  name: string;
+  state: "up" | "degraded" | "no plan" | "draining" | "down";
+  drain: boolean;
+  wire_kbps: number;
+  declared_kbps: number;
+  granted_kbps: number;
+  sent_kbps: number;
+  phones: number;
+}
+
+export interface Health {
+  name: string;
+  healthy: boolean;
+  state: string;
+}
+
+export interface Status {
+  venue: string;
+  ladder_kbps: number[];
+  via: string;
+  leader: string;
+  slot: { epoch: number; number: number; solve_ms: number; commit_ms: number; total_ms: number };
+  viewers: { total: number; by_rung: number[]; no_capacity: number; waited: number; stalled: number; wait_ms: number };
+  links: Link[];
+  controllers: (Health & { console: string })[];
+  origins: Health[];
+  feeds: { name: string; title: string; live: boolean }[];
+  demo: boolean;
+}
+
+export interface Viewer {
+  id: string;
+  kbps: number;
+  buffer_ms: number;
+  why: string;
+  paths: {
+    link: string;
+    state: string;
+    signal_kbps: number;
+    measured_kbps: number;
+    share_kbps: number;
+    limits: boolean;
+  }[];
+}
+
+/** An answer that is not a success. */
+export class Refusal extends Error {
+  constructor(
+    readonly status: number,
+    message: string,
+  ) {
+    super(message);
+  }
+}
+
+export async function call<T = void>(method: string, path: string, body?: object): Promise<T> {
+  const response = await fetch(`api/v1/${path}`, {
+    method,
+    body: body && JSON.stringify(body),
+    signal: AbortSignal.timeout(method === "GET" ? 3000 : 15000),
+  });
+  if (!response.ok) {
+    const problem = await response.json().catch(() => ({ error: response.statusText }));
+    throw new Refusal(response.status, problem.error);
+  }
+  return (response.status === 204 ? undefined : await response.json()) as T;
+}

@@ -1,0 +1,91 @@
+// The row of figures, each with its last two minutes, and the count of viewers on each rung.
+import type { Link, Status } from "./api";
+import { count, find, make, rate, say, stretch } from "./dom";
+
+const SAMPLES = 240;
+const SVG = "http://www.w3.org/2000/svg";
+
+interface Figure {
+  title: string;
+  value(s: Status): number;
+  format(value: number): string;
+  note(s: Status): string;
+  /** The least value that fills the chart, so that noise does not look like trouble. */
+  scale: number;
+}
+
+function total(s: Status, key: keyof Link & `${string}_kbps`): number {
+  return s.links.reduce((sum, link) => sum + link[key], 0);
+}
+
+function meanKbps({ viewers, ladder_kbps }: Status): number {
+  return viewers.by_rung.reduce((sum, n, rung) => sum + n * ladder_kbps[rung], 0) / (viewers.total || 1);
+}
+
+const FIGURES: Figure[] = [
+  {
+    title: "Viewers",
+    value: (s) => s.viewers.total,
+    format: count,
+    scale: 1,
+    note: (s) => (s.leader ? `${rate(meanKbps(s))} on average` : "on the lowest rung"),
+  },
+  {
+    title: "Sent",
+    value: (s) => total(s, "sent_kbps"),
+    format: rate,
+    scale: 1,
+    note: (s) => `of ${rate(total(s, "declared_kbps"))} declared`,
+  },
+  {
+    title: "Waited this slot",
+    value: (s) => s.viewers.waited,
+    format: count,
+    scale: 10,
+    note: (s) => `${Math.round(s.viewers.wait_ms / (s.viewers.waited || 1))} ms each`,
+  },
+  {
+    title: "Stalled",
+    value: (s) => s.viewers.stalled,
+    format: count,
+    scale: 10,
+    note: (s) => `${count(s.viewers.no_capacity)} wait for capacity`,
+  },
+  {
+    title: "Slot time",
+    value: (s) => s.slot.total_ms,
+    format: (ms) => (ms ? `${ms.toFixed(1)} ms` : "–"),
+    scale: 100,
+    note: (s) => `solve ${s.slot.solve_ms.toFixed(1)}, commit ${s.slot.commit_ms.toFixed(1)}`,
+  },
+];
+
+function card(figure: Figure): (status: Status) => void {
+  const [value, note] = [make("strong"), make("p", "dim")];
+  const [chart, line] = [document.createElementNS(SVG, "svg"), document.createElementNS(SVG, "polyline")];
+  chart.setAttribute("viewBox", `0 0 ${SAMPLES} 1`);
+  chart.setAttribute("preserveAspectRatio", "none");
+  chart.append(line);
+  find("#figures").append(make("div", "card", make("h2", "", figure.title), value, note, chart));
+  let history: number[] = [];
+  return (status) => {
+    const now = figure.value(status);
+    history = [...history.slice(-SAMPLES), now];
+    const top = Math.max(figure.scale, ...history);
+    line.setAttribute("points", history.map((v, i) => `${SAMPLES + 1 - history.length + i},${1 - v / top}`).join(" "));
+    say(value, figure.format(now));
+    say(note, figure.note(status));
+  };
+}
+
+const cards = FIGURES.map(card);
+
+export function showFigures(status: Status) {
+  for (const show of cards) show(status);
+  const rows = status.viewers.by_rung.map((viewers, rung) => {
+    const bar = make("i");
+    stretch(bar, viewers / status.viewers.total);
+    return [make("span", "dim", rate(status.ladder_kbps[rung])), bar, make("span", "", count(viewers))];
+  });
+  find("#rungs").replaceChildren(...rows.reverse().flat());
+}

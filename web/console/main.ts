@@ -1,0 +1,61 @@
+// The operator's console. It signs in, then asks its controller for the status every slot.
+import { Refusal, type Status, call } from "./api";
+import { find, report } from "./dom";
+import { showFigures } from "./figures";
+import { showHealth, showSilence } from "./health";
+import { showLinks } from "./links";
+import { showFeeds } from "./replay";
+import { followViewer } from "./search";
+
+const SLOT_MS = 500;
+const page = find("main");
+const signInForm = find<HTMLFormElement>("#sign-in");
+let last: Status | undefined;
+
+function showSignIn(shown: boolean) {
+  signInForm.hidden = !shown;
+  page.hidden = shown;
+}
+
+async function refresh() {
+  try {
+    last = await call<Status>("GET", "status");
+  } catch (error) {
+    if (error instanceof Refusal && error.status === 401) return showSignIn(true);
+    if (last && !page.classList.contains("stale")) showSilence(last);
+    return page.classList.add("stale");
+  }
+  showSignIn(false);
+  page.classList.remove("stale");
+  for (const show of [showHealth, showFigures, showLinks, showFeeds]) show(last);
+  await followViewer();
+}
+
+function signIn(password: string) {
+  return report(find("#sign-in output"), async () => {
+    await call("POST", "session", { password });
+    signInForm.reset();
+    await refresh();
+    return "";
+  });
+}
+
+signInForm.onsubmit = (event) => {
+  event.preventDefault();
+  void signIn(String(new FormData(signInForm).get("password")));
+};
+
+find("#sign-out").onclick = () => call("DELETE", "session").then(refresh);
+
+// A link may carry the password after #password=. Browsers never send that part, and it leaves the address bar at once.
+const password = new URLSearchParams(location.hash.slice(1)).get("password");
+if (password) {
+  history.replaceState(null, "", location.pathname);
+  await signIn(password);
+}
+
+for (;;) {
+  const slot = new Promise((resolve) => setTimeout(resolve, SLOT_MS));
+  if (signInForm.hidden && !document.hidden) await refresh();
+  await slot;
+}
