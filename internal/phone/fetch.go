@@ -120,7 +120,7 @@ func (p *Phone) ask() {
 		}
 		if more := f.missing(l) &^ l.asked; more != 0 {
 			if l.asked&f.missing(l) == 0 {
-				l.turn = p.now + l.path.rtt + l.path.wait(p.viewing.due-p.now)
+				l.turn = max(l.turn, p.now+l.path.rtt+l.path.wait(p.viewing.due-p.now))
 			}
 			if l.id == 0 {
 				p.lastID++

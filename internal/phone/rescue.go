@@ -96,7 +96,8 @@ func (p *Phone) forecasts() []forecast {
 			}
 			continue
 		}
-		ready := p.now + l.path.rtt + l.path.wait(p.viewing.due-p.now)
+		// An emptied lane keeps the wait that its link announced, or pieces would bounce between two busy links.
+		ready := max(l.turn, p.now+l.path.rtt+l.path.wait(p.viewing.due-p.now))
 		if open {
 			overdue := p.now - l.turn - l.path.rtt - chunkGap - l.path.speed().Time(chunkBytes)
 			ready, l.doubt = max(p.now, l.turn), 2*max(0, overdue)
