@@ -5,7 +5,7 @@ export PATH := $(PATH):/usr/sbin:/sbin:/usr/local/go/bin
 FUZZTIME ?= 5m
 FUZZ ?= .
 
-.PHONY: build test lint fuzz web deps help
+.PHONY: simulate build test lint fuzz web deps help
 
 build: ## Build bin/kestrel
 	@tools/install go
@@ -14,6 +14,10 @@ build: ## Build bin/kestrel
 test: lint ## Run the linters, then every test with the race detector
 	cd web && npm test
 	go test -race ./...
+
+simulate: ## Run the simulation on thousands of seeds, and check that it fails when a rule is taken out
+	@tools/install go
+	go test ./internal/simulation -v -timeout 30m -seeds 5000 -mutants
 
 lint: deps bin/golangci-lint ## Run the linters
 	bin/golangci-lint run
