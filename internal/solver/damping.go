@@ -22,13 +22,14 @@ const (
 type history struct {
 	links   map[plan.LinkID]gauge
 	viewers []memory // sorted by viewer
-	spent   []memory // the list before, whose memory the next one uses
+	before  []memory // the list of the plan before; the two swap their memory
 }
 
 // memory is what is remembered of one viewer.
 type memory struct {
 	viewer   plan.ViewerID
 	ceilings [plan.MaxPaths]gauge // in the order of its usable paths
+	paths    uint8                // how many of them it has
 	newFor   uint8                // slots left as a newcomer
 	echoIn   uint8                // slots left in which a report of no grant is only behind the times
 }
@@ -80,7 +81,7 @@ func (m *memory) pace(v *viewer, r *plan.Report, last rung) {
 }
 
 // mayStep tells whether the viewer may go up a rung. A climber may while the link of its best path takes climbers.
-func (n *network) mayStep(v *viewer) bool {
+func (n *sector) mayStep(v *viewer) bool {
 	if !v.paced || v.rung < v.kept {
 		return true
 	}
@@ -94,7 +95,7 @@ func (n *network) mayStep(v *viewer) bool {
 }
 
 // climbed charges the viewer's links with what it gained over before.
-func (n *network) climbed(v *viewer, before split) {
+func (n *sector) climbed(v *viewer, before split) {
 	for p := range v.paths {
 		n.links[v.link[p]].climbKbps -= int64(v.share[p] - before[p])
 	}

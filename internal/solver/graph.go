@@ -37,7 +37,7 @@ type mover struct {
 	from, to uint8 // paths
 }
 
-func (n *network) buildGraph() {
+func (n *sector) buildGraph() {
 	g := &n.graph
 	if g.built {
 		return
@@ -54,7 +54,7 @@ func (n *network) buildGraph() {
 }
 
 // listMovers sorts all movers by the link that they can leave, and returns where each link's movers end.
-func (n *network) listMovers() []int32 {
+func (n *sector) listMovers() []int32 {
 	next := make([]int32, len(n.links))
 	for i := range n.viewers {
 		v := &n.viewers[i]
@@ -142,7 +142,7 @@ func (g *graph) forgetShut() {
 }
 
 // reopen opens the shut arcs along which the viewer can move, now that its shares have changed.
-func (n *network) reopen(v *viewer) {
+func (n *sector) reopen(v *viewer) {
 	g := &n.graph
 	if !g.anyShut {
 		return

@@ -2,6 +2,7 @@ package solver
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/kestrel-fabric/kestrel/internal/plan"
 )
@@ -10,6 +11,10 @@ import (
 const mostLinkKbps = 1_000_000_000
 
 func (s *Solver) readLinks(statuses []plan.Status) {
+	for _, l := range s.links {
+		s.index[l.id] = 0
+	}
+	s.links = s.links[:0]
 	gauges := make(map[plan.LinkID]gauge, len(statuses))
 	for _, status := range statuses {
 		if _, repeated := gauges[status.Link]; repeated {
@@ -21,22 +26,24 @@ func (s *Solver) readLinks(statuses []plan.Status) {
 		if capacity == 0 {
 			continue
 		}
-		s.links = append(s.links, link{
-			id: status.Link, capacityKbps: capacity, roomKbps: capacity, climbKbps: capacity/climbSlots + 1,
-			closedAt: [efforts]rung{never, never, never},
-		})
+		s.links = append(s.links, link{id: status.Link, capacityKbps: capacity})
 		s.index[status.Link] = int32(len(s.links))
 	}
 	s.history.links = gauges
 }
 
-// readViewers walks the reports, the last plan and the history side by side, since all are sorted by viewer.
 func (s *Solver) readViewers(reports []plan.Report, last []plan.Grant) {
-	s.viewers = resize(s.viewers, len(reports))
-	remembered, memories := s.history.viewers, resize(s.history.spent, len(reports))
-	s.history.viewers, s.history.spent = memories, remembered
+	s.history.viewers, s.history.before = resize(s.history.before, len(reports)), s.history.viewers
+	s.inParts(len(reports), func(first, end int) { s.readPart(reports[first:end], first, last) })
+}
+
+// readPart walks the reports from first on, the last plan and the history side by side. All are sorted by viewer.
+func (s *Solver) readPart(reports []plan.Report, first int, last []plan.Grant) {
+	remembered := s.history.before
+	remembered = remembered[sort.Search(len(remembered), func(i int) bool { return remembered[i].viewer >= reports[0].Viewer }):]
+	last = last[sort.Search(len(last), func(i int) bool { return last[i].Viewer >= reports[0].Viewer }):]
 	for i := range reports {
-		r, m := &reports[i], &memories[i]
+		r, m := &reports[i], &s.history.viewers[first+i]
 		for len(remembered) > 0 && remembered[0].viewer < r.Viewer {
 			remembered = remembered[1:]
 		}
@@ -57,8 +64,7 @@ func (s *Solver) readViewers(reports []plan.Report, last []plan.Grant) {
 		s.readPaths(&v, r, m)
 		m.pace(&v, r, held)
 		s.readWish(&v, shares)
-		s.viewers[s.wheel.place[i]] = v
-		s.paths += int(v.paths)
+		s.viewers[s.places[first+i]] = v
 	}
 }
 
@@ -78,7 +84,7 @@ func (s *Solver) readPaths(v *viewer, r *plan.Report, m *memory) {
 		v.paths++
 		reach += ceiling
 	}
-	v.top = s.onLadder(r.MaxRung)
+	m.paths, v.top = v.paths, s.onLadder(r.MaxRung)
 	for v.top > none && s.rate[v.top] > reach {
 		v.top--
 	}

@@ -5,7 +5,7 @@ package solver
 //
 // Closing loses nobody a fair rung. These links cannot meet the demands made of them so far, so they are on the full
 // side of the smallest cut, and a viewer whose fair rate reaches this rung can do without them.
-func (n *network) fetchRoom(v *viewer, limit *split, need kbps, e effort) bool {
+func (n *sector) fetchRoom(v *viewer, limit *split, need kbps, e effort) bool {
 	if n.late.now() {
 		return false
 	}
@@ -42,7 +42,7 @@ func (g *graph) visit(link uint16, via int32) {
 }
 
 // nearestRoom searches, breadth first from the visited links, for a link with room.
-func (n *network) nearestRoom(e effort) (link uint16, ok bool) {
+func (n *sector) nearestRoom(e effort) (link uint16, ok bool) {
 	g := &n.graph
 	for next := 0; next < len(g.visited); next++ {
 		from := &g.nodes[g.visited[next]]
@@ -62,7 +62,7 @@ func (n *network) nearestRoom(e effort) (link uint16, ok bool) {
 
 // shift moves up to amount of load along an arc, and returns how much it moved. If that is less, the arc is shut.
 // The link at the arc's end must have room for amount.
-func (n *network) shift(a *arc, amount kbps, e effort) kbps {
+func (n *sector) shift(a *arc, amount kbps, e effort) kbps {
 	left := amount
 	for try := a.shutTo; try <= e && left > 0; try++ {
 		for turns := a.end - a.first; turns > 0 && left > 0; turns-- {

@@ -15,30 +15,46 @@
 // Nobody ever has to be evicted: a higher rung is only handed out from what the lower ones left. When a viewer's
 // links are full, room is brought to them by moving other viewers along a route in the small graph of links
 // (graph.go). The plan is feasible after every step, so a late solve can simply stop searching.
+//
+// A venue of up to 125,000 viewers is solved exactly, on one core. A larger one is cut into sectors (sectors.go).
 package solver
 
-import "github.com/kestrel-fabric/kestrel/internal/plan"
+import (
+	"math"
+
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+)
 
 // Solver makes one plan after another. It is not safe for concurrent use.
 //
 // Between plans it remembers only what damps them, so a new Solver can go on from any last plan.
 type Solver struct {
-	// Late, if set, is asked now and then during a solve. Once it says yes, viewers only get the room that their own
-	// links have. The plan is still feasible, and the next solve makes up for what it lacks in fairness.
+	// Late, if set, is asked now and then during a solve, perhaps by several goroutines. Once it says yes, viewers
+	// only get the room that their own links have. The plan is still feasible, and the next solve makes up for what it
+	// lacks in fairness.
 	Late func() bool
 
-	ladder  plan.Ladder
-	history history
+	ladder     plan.Ladder
+	rate       rates
+	sectorSize int
+	history    history
 
 	// The rest is one solve's, and is kept only to save allocations.
-	network
-	wheel  wheel
-	queues queues
+	links   []link         // those that have capacity
+	index   [1 << 16]int32 // by LinkID: 1 + the index into links, or 0
+	homes   []plan.LinkID  // by report
+	places  []int32        // by report: the index into viewers
+	viewers []viewer       // sector after sector
+	sectors []sector
 }
 
 // New returns a solver for a ladder of 1 to plan.MaxRungs rising, positive bitrates.
 func New(ladder plan.Ladder) *Solver {
-	return &Solver{ladder: ladder}
+	s := &Solver{ladder: ladder, sectorSize: sectorSize}
+	for r, rate := range ladder {
+		s.rate[r] = kbps(min(rate, math.MaxInt32))
+	}
+	return s
 }
 
 // Next makes the plan that follows last, which is the zero Plan for a solve from cold.
@@ -46,35 +62,39 @@ func New(ladder plan.Ladder) *Solver {
 // The reports are sorted by viewer, one for each viewer that is watching. A link that is not among links has no
 // capacity. Next neither keeps nor changes its arguments, and the plan shares no memory with them.
 func (s *Solver) Next(id plan.ID, reports []plan.Report, links []plan.Status, last plan.Plan) plan.Plan {
-	s.network.reset(s.ladder, s.Late)
 	s.readLinks(links)
-	s.wheel.arrange(id.Slot, reports)
+	s.seat(id.Slot, reports)
 	s.readViewers(reports, last.Grants)
-	s.fill()
-	s.spread(id.Slot, len(last.Grants) == 0)
-	return plan.Plan{ID: id, Grants: s.grants(reports)}
+	s.shareLinks()
+	together(len(s.sectors), func(i int) {
+		s.sectors[i].fill(rung(s.ladder.Top()))
+		s.sectors[i].spread(id.Slot, len(last.Grants) == 0)
+	})
+	grants := make([]plan.Grant, len(reports))
+	s.inParts(len(reports), func(first, end int) { s.writeGrants(grants[first:end], first) })
+	return plan.Plan{ID: id, Grants: grants}
 }
 
-func (s *Solver) grants(reports []plan.Report) []plan.Grant {
-	grants := make([]plan.Grant, len(reports))
-	shares := make([]plan.Share, 0, s.paths)
-	for i := range grants {
-		g, v := &grants[i], &s.viewers[s.wheel.place[i]]
-		g.Viewer = reports[i].Viewer
+// writeGrants fills in the grants of the reports from first on. Their splits share one allocation.
+func (s *Solver) writeGrants(grants []plan.Grant, first int) {
+	memories, paths := s.history.viewers[first:][:len(grants)], 0
+	for i := range memories {
+		paths += int(memories[i].paths)
+	}
+	shares := make([]plan.Share, 0, paths)
+	for i, place := range s.places[first:][:len(grants)] {
+		g, v := &grants[i], &s.viewers[place]
+		g.Viewer = memories[i].viewer
 		if v.rung == none {
 			g.Waiting = true
 			continue
 		}
-		first := len(shares)
+		own := len(shares)
 		for p := range v.paths {
 			if v.share[p] > 0 {
 				shares = append(shares, plan.Share{Link: s.links[v.link[p]].id, Kbps: plan.Kbps(v.share[p])})
 			}
 		}
-		g.Rung, g.Base, g.Split = plan.Rung(v.rung), plan.Rung(v.rung), shares[first:len(shares):len(shares)]
-		if v.rung > 0 && s.isOdd(v, v.rung) {
-			g.Base--
-		}
+		g.Rung, g.Base, g.Split = plan.Rung(v.rung), plan.Rung(v.base), shares[own:len(shares):len(shares)]
 	}
-	return grants
 }

@@ -10,7 +10,7 @@ const (
 
 // spread improves splits without changing a rung. It looks at a share of the viewers in each slot, and acts only on
 // clear faults, so that most splits stay as they were.
-func (n *network) spread(slot uint64, all bool) {
+func (n *sector) spread(slot uint64, all bool) {
 	for i := range n.viewers {
 		if v := &n.viewers[i]; v.rung != none && v.paths > 1 && (all || v.dueAt(slot)) {
 			n.changes = n.changes[:0]
@@ -22,7 +22,7 @@ func (n *network) spread(slot uint64, all bool) {
 // dueAt staggers viewers by their ceilings, which unlike their places do not move with the slot.
 func (v *viewer) dueAt(slot uint64) bool { return (uint64(v.ceiling[0])+slot)%spreadSlots == 0 }
 
-func (n *network) respread(v *viewer) {
+func (n *sector) respread(v *viewer) {
 	rate := n.rate[v.rung]
 	ideal := v.ideal(rate)
 	for from := range v.paths {
@@ -46,19 +46,19 @@ func (n *network) respread(v *viewer) {
 }
 
 // load is how full a link would be with more on it, in thousandths.
-func (n *network) load(link uint16, more kbps) int64 {
+func (n *sector) load(link uint16, more kbps) int64 {
 	l := &n.links[link]
-	return (l.capacityKbps - l.roomKbps + int64(more)) * 1000 / l.capacityKbps
+	return (l.capacityKbps - l.roomKbps + int64(more)) * 1000 / max(l.capacityKbps, 1)
 }
 
-func (n *network) move(v *viewer, from, to uint8, amount kbps) {
+func (n *sector) move(v *viewer, from, to uint8, amount kbps) {
 	n.add(v, from, -amount)
 	n.add(v, to, amount)
 	n.reopen(v)
 }
 
 // even moves some of the viewer's share from a busy link to a clearly quieter one.
-func (n *network) even(v *viewer, from, to uint8) {
+func (n *sector) even(v *viewer, from, to uint8) {
 	if n.links[v.link[to]].roomKbps == 0 {
 		return
 	}
@@ -73,7 +73,7 @@ func (n *network) even(v *viewer, from, to uint8) {
 
 // exchange moves up to amount between two of the viewer's paths. Where the link has no room, other viewers gently
 // move the opposite way.
-func (n *network) exchange(v *viewer, from, to uint8, amount kbps) {
+func (n *sector) exchange(v *viewer, from, to uint8, amount kbps) {
 	got := n.fits(v, to, amount)
 	if got < amount && !n.late.now() {
 		n.buildGraph()

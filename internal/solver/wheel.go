@@ -1,6 +1,10 @@
 package solver
 
-import "github.com/kestrel-fabric/kestrel/internal/plan"
+import (
+	"slices"
+
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+)
 
 const (
 	// turnSlots is one turn of the wheel: five minutes, in which a viewer gains and loses the odd rung once.
@@ -10,53 +14,66 @@ const (
 	restSlots = 12
 )
 
-// wheel decides whose turn it is to hold the odd rung.
+// seat gives every report its sector and its place there, which decides whose turn it is to hold the odd rung.
 //
-// The viewers of each link sit evenly spaced on a wheel that turns with the slot number. The nearer a viewer is to
-// the front, the better its claim. When it passes the front it gives the odd rung up and goes to the back. Since this
+// The viewers of each home sit evenly spaced on a wheel that turns with the slot number. The nearer a viewer is to the
+// front, the better its claim. When it passes the front it gives the odd rung up and goes to the back. Since this
 // follows from the slot and the reports alone, a new leader needs no history to go on.
-type wheel struct {
-	place   []int32 // by report: the viewer's place in the order of claims
-	resting int32   // viewers from this place on have just passed the front
+func (s *Solver) seat(slot uint64, reports []plan.Report) {
+	s.places, s.viewers = resize(s.places, len(reports)), resize(s.viewers, len(reports))
+	groups := s.groups(reports)
+	sectors := s.cut(groups, slot, reports)
 
-	groups [1 << 16]struct{ size, seated uint32 } // by LinkID; all zero between calls
-	homes  []plan.LinkID
-}
-
-func (w *wheel) arrange(slot uint64, reports []plan.Report) {
-	w.place, w.homes = resize(w.place, len(reports)), resize(w.homes, len(reports))
-	for i := range reports {
-		w.homes[i] = home(reports[i].Paths)
-		w.groups[w.homes[i]].size++
+	first := make([]int32, sectors*turnSlots+1) // by sector, then by distance from the front
+	for i, home := range s.homes {
+		g := &groups[home]
+		stagger := uint64(home) * 371 // so that links do not all hand over in the same slot
+		distance := (uint64(g.seated)*turnSlots/uint64(g.size) + stagger + turnSlots - slot%turnSlots) % turnSlots
+		g.seated++
+		s.places[i] = g.sector*turnSlots + int32(distance)
+		first[s.places[i]+1]++
+	}
+	for i := 1; i < len(first); i++ {
+		first[i] += first[i-1]
 	}
 
-	var first [turnSlots + 1]int32 // by distance from the front
-	turned := slot % turnSlots
-	for i, home := range w.homes {
-		group := &w.groups[home]
-		stagger := uint64(home) * 371 % turnSlots // so that links do not all hand over in the same slot
-		seat := uint64(group.seated) * turnSlots / uint64(group.size)
-		distance := (seat + stagger + turnSlots - turned) % turnSlots
-		w.place[i] = int32(distance)
-		first[distance+1]++
-		if group.seated++; group.seated == group.size {
-			group.size, group.seated = 0, 0
+	s.sectors = slices.Grow(s.sectors[:0], sectors)[:sectors]
+	for i := range s.sectors {
+		own := first[i*turnSlots:]
+		s.sectors[i].viewers, s.sectors[i].resting = s.viewers[own[0]:own[turnSlots]], own[turnSlots-restSlots]-own[0]
+	}
+	for i, key := range s.places {
+		s.places[i] = first[key]
+		first[key]++
+	}
+}
+
+// group is the viewers that have one home.
+type group struct{ size, seated, sector int32 }
+
+// groups finds every report's home, and returns the groups by LinkID.
+func (s *Solver) groups(reports []plan.Report) (groups []group) {
+	s.homes = resize(s.homes, len(reports))
+	s.inParts(len(reports), func(first, end int) {
+		for i := first; i < end; i++ {
+			s.homes[i] = home(reports[i].Paths)
 		}
+	})
+	for _, home := range s.homes {
+		if more := int(home) + 1 - len(groups); more > 0 {
+			groups = append(groups, make([]group, more)...)
+		}
+		groups[home].size++
 	}
-
-	for distance := range turnSlots {
-		first[distance+1] += first[distance]
-	}
-	w.resting = first[turnSlots-restSlots]
-	for i, distance := range w.place {
-		w.place[i] = first[distance]
-		first[distance]++
-	}
+	return groups
 }
 
-// home names a viewer's group on the wheel. It does not depend on signal or state, which change too often.
+// home is the lowest link that a viewer lists. It does not depend on signal or state, which change too often.
 func home(paths []plan.Path) plan.LinkID {
-	lowest := ^plan.LinkID(0)
+	if len(paths) == 0 {
+		return 0
+	}
+	lowest := paths[0].Link
 	for i := range paths {
 		lowest = min(lowest, paths[i].Link)
 	}

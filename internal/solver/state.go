@@ -11,6 +11,8 @@ type (
 	kbps = int32
 	// rung is a plan.Rung, or none.
 	rung = int8
+	// rates is a ladder.
+	rates = [plan.MaxRungs]kbps
 	// split is a rate for each of a viewer's paths.
 	split = [plan.MaxPaths]kbps
 )
@@ -22,13 +24,14 @@ const (
 
 // viewer fills one cache line, since a solve is mostly passes over all viewers.
 type viewer struct {
-	link    [plan.MaxPaths]uint16 // indices into network.links, all different
+	link    [plan.MaxPaths]uint16 // indices into sector.links, all different
 	ceiling split                 // positive, and at most the link's capacity
 	share   split                 // at most ceiling; adds up to the rate of rung, except during a raise
 	wish    split                 // the last plan's split, mended to fit the ceilings; adds up to the rate of kept
 	paths   uint8                 // how many of the above are in use
 
 	rung rung // what it has been given so far
+	base rung // what all of its equals were given, once the rungs are filled
 	kept rung // what it held in the last plan, and at most top
 	top  rung // the most that it may be given in this plan
 
@@ -45,14 +48,21 @@ type link struct {
 	closedAt [efforts]rung
 }
 
-// network is a plan in the making.
-type network struct {
-	rate    [plan.MaxRungs]kbps // by rung
-	viewers []viewer            // in the order of their claim to the odd rung
-	paths   int                 // of all viewers together
-	links   []link              // those that have capacity
-	index   [1 << 16]int32      // by LinkID: 1 + the index into links, or 0
+func emptyLink(id plan.LinkID, capacityKbps int64) link {
+	return link{
+		id: id, capacityKbps: capacityKbps, roomKbps: capacityKbps, climbKbps: capacityKbps/climbSlots + 1,
+		closedAt: [efforts]rung{never, never, never},
+	}
+}
+
+// sector is a plan in the making, for all viewers or, in a very large venue, for some.
+type sector struct {
+	rate    rates
+	viewers []viewer // in the order of their claim to the odd rung
+	resting int32    // viewers from this one on have had their turn, and have no claim to keep the odd rung
+	links   []link   // all of the venue's, each with this sector's part of its capacity
 	graph   graph
+	queues  queues
 	changes []change // since the raise in hand began, or the trial
 	trial   bool     // raises will be taken back
 	late    lateness
@@ -65,30 +75,20 @@ type change struct {
 	amount kbps
 }
 
-func (n *network) reset(ladder plan.Ladder, late func() bool) {
-	for r, rate := range ladder {
-		n.rate[r] = kbps(min(rate, math.MaxInt32))
-	}
-	for _, l := range n.links {
-		n.index[l.id] = 0
-	}
-	n.links, n.paths, n.graph.built, n.graph.anyShut, n.late = n.links[:0], 0, false, false, lateness{ask: late}
-}
-
 // add puts amount, which may be negative, on one path.
-func (n *network) add(v *viewer, p uint8, amount kbps) {
+func (n *sector) add(v *viewer, p uint8, amount kbps) {
 	v.share[p] += amount
 	n.links[v.link[p]].roomKbps -= int64(amount)
 }
 
 // try is an add that undo can take back.
-func (n *network) try(viewer int32, p uint8, amount kbps) {
+func (n *sector) try(viewer int32, p uint8, amount kbps) {
 	n.add(&n.viewers[viewer], p, amount)
 	n.changes = append(n.changes, change{viewer, p, amount})
 }
 
 // undo takes back all changes but the first keep. It is for the caller to reopen arcs.
-func (n *network) undo(keep int) (undone []change) {
+func (n *sector) undo(keep int) (undone []change) {
 	n.changes, undone = n.changes[:keep], n.changes[keep:]
 	for _, c := range undone {
 		n.add(&n.viewers[c.viewer], c.path, -c.amount)
@@ -97,7 +97,7 @@ func (n *network) undo(keep int) (undone []change) {
 }
 
 // fits is as much of amount as the link of path p has room for.
-func (n *network) fits(v *viewer, p uint8, amount kbps) kbps {
+func (n *sector) fits(v *viewer, p uint8, amount kbps) kbps {
 	return kbps(min(int64(amount), n.links[v.link[p]].roomKbps))
 }
 
