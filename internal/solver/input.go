@@ -60,11 +60,11 @@ func (s *Solver) readPart(reports []plan.Report, first int, last []plan.Grant) {
 			held, shares = s.onLadder(last[0].Rung), last[0].Split
 		}
 
-		v := viewer{rung: none, playing: r.Phase == plan.Playing}
-		s.readPaths(&v, r, m)
-		m.pace(&v, r, held)
-		s.readWish(&v, shares)
-		s.viewers[s.places[first+i]] = v
+		v := &s.viewers[s.places[first+i]]
+		*v = viewer{rung: none, playing: r.Phase == plan.Playing}
+		s.readPaths(v, r, m)
+		m.pace(v, r, held)
+		s.readWish(v, shares)
 	}
 }
 
@@ -105,6 +105,6 @@ func (s *Solver) readWish(v *viewer, shares []plan.Share) {
 		sum += v.wish[p]
 	}
 	if rate := s.rate[v.kept]; sum != rate {
-		v.wish = v.ideal(rate)
+		v.ideal(&v.wish, rate)
 	}
 }

@@ -26,10 +26,11 @@ func (n *sector) raise(viewer int32, e effort) bool {
 	v := &n.viewers[viewer]
 	var more split
 	if v.rung < v.kept {
-		more = v.toward(&v.wish, spare(n.rate[v.kept]), n.need(v))
+		v.toward(&more, &v.wish, spare(n.rate[v.kept]), n.need(v))
 	} else {
-		ideal := v.ideal(n.rate[v.rung+1])
-		more = v.toward(&ideal, 0, n.need(v))
+		var ideal split
+		v.ideal(&ideal, n.rate[v.rung+1])
+		v.toward(&more, &ideal, 0, n.need(v))
 	}
 	fits := true
 	for p := range v.paths {
@@ -39,7 +40,7 @@ func (n *sector) raise(viewer int32, e effort) bool {
 		for p := range v.paths {
 			n.add(v, p, more[p])
 		}
-	} else if !n.hopeful(v, e) || !n.squeeze(viewer, more, e) {
+	} else if !n.hopeful(v, e) || !n.squeeze(viewer, &more, e) {
 		return false
 	}
 	v.rung++
@@ -49,7 +50,7 @@ func (n *sector) raise(viewer int32, e effort) bool {
 
 // squeeze adds the next rung's rate to a viewer whose links lack the room for the split that it would like. It takes
 // what fits of that split, then other room on the viewer's own links, then room from further away.
-func (n *sector) squeeze(viewer int32, liked split, e effort) bool {
+func (n *sector) squeeze(viewer int32, liked *split, e effort) bool {
 	v := &n.viewers[viewer]
 	if !n.trial {
 		n.changes = n.changes[:0]

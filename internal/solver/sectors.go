@@ -2,14 +2,16 @@ package solver
 
 import (
 	"math/bits"
+	"runtime"
 	"sync"
+	"sync/atomic"
 
 	"github.com/kestrel-fabric/kestrel/internal/plan"
 )
 
 const (
-	// sectorSize is about the most viewers that one core can plan well inside a slot.
-	sectorSize = 125_000
+	// sectorSize is the most viewers in a sector. So many fit a core's cache, and span some 160 links.
+	sectorSize = 25_000
 	// samples is how many viewers are looked at to see whether a cut follows the lie of the venue.
 	samples = 1000
 )
@@ -109,12 +111,18 @@ func (s *Solver) inParts(count int, work func(first, end int)) {
 	}
 }
 
-// together does work(0) to work(count-1) side by side, and waits for them.
+// together does work(0) to work(count-1) side by side, and waits for them. It leaves a core to the rest of the process.
 func together(count int, work func(i int)) {
-	var others sync.WaitGroup
-	for i := 1; i < count; i++ {
-		others.Go(func() { work(i) })
+	var taken atomic.Int64
+	take := func() {
+		for i := int(taken.Add(1)); i <= count; i = int(taken.Add(1)) {
+			work(i - 1)
+		}
 	}
-	work(0)
+	var others sync.WaitGroup
+	for range min(count, runtime.GOMAXPROCS(0)-1) - 1 {
+		others.Go(take)
+	}
+	take()
 	others.Wait()
 }

@@ -16,7 +16,8 @@
 // links are full, room is brought to them by moving other viewers along a route in the small graph of links
 // (graph.go). The plan is feasible after every step, so a late solve can simply stop searching.
 //
-// A venue of up to 125,000 viewers is solved exactly, on one core. A larger one is cut into sectors (sectors.go).
+// All of that holds for a plan from cold, and for any plan of up to 25,000 viewers, which takes one core. The later
+// plans of a larger venue are made in sectors, side by side, and are as fair only up to their borders (sectors.go).
 package solver
 
 import (
@@ -62,13 +63,14 @@ func New(ladder plan.Ladder) *Solver {
 // The reports are sorted by viewer, one for each viewer that is watching. A link that is not among links has no
 // capacity. Next neither keeps nor changes its arguments, and the plan shares no memory with them.
 func (s *Solver) Next(id plan.ID, reports []plan.Report, links []plan.Status, last plan.Plan) plan.Plan {
+	cold := len(last.Grants) == 0
 	s.readLinks(links)
-	s.seat(id.Slot, reports)
+	s.seat(id.Slot, reports, cold)
 	s.readViewers(reports, last.Grants)
 	s.shareLinks()
 	together(len(s.sectors), func(i int) {
 		s.sectors[i].fill(rung(s.ladder.Top()))
-		s.sectors[i].spread(id.Slot, len(last.Grants) == 0)
+		s.sectors[i].spread(id.Slot, cold)
 	})
 	grants := make([]plan.Grant, len(reports))
 	s.inParts(len(reports), func(first, end int) { s.writeGrants(grants[first:end], first) })

@@ -1,59 +1,53 @@
 package solver
 
-import "github.com/kestrel-fabric/kestrel/internal/plan"
+// These functions fill in a split through a pointer. Returning one is slower, because the processor stalls on
+// copying an array whose elements have just been written.
 
-// ideal is the split of a viewer that has its links to itself: in proportion to the ceilings, so that all paths finish
-// a segment together, but with enough on a weak path to keep it in use. The ceilings must add up to rate or more.
-func (v *viewer) ideal(rate kbps) split {
-	var ideal, headroom split
-	rest := rate
+// ideal sets the split of a viewer that has its links to itself: in proportion to the ceilings, so that all paths
+// finish a segment together, but with enough on a weak path to keep it in use. The ceilings must carry rate.
+func (v *viewer) ideal(ideal *split, rate kbps) {
+	var headroom split
+	least, sum := spare(rate), kbps(0)
 	for p := range v.paths {
-		ideal[p] = min(spare(rate), v.ceiling[p]/4)
+		ideal[p] = min(least, v.ceiling[p]>>2)
 		headroom[p] = v.ceiling[p] - ideal[p]
-		rest -= ideal[p]
+		rate -= ideal[p]
+		sum += headroom[p]
 	}
-	for p, more := range divide(rest, &headroom) {
-		ideal[p] += more
-	}
-	return ideal
+	v.divide(ideal, rate, &headroom, sum)
 }
 
-// toward divides amount among the paths that have less than target, which must add up to the shares and amount or more.
-// Each path's first kbit/s come before the rest: a spare share on a full link must be claimed before others take
-// the room for a lower rung, or it would shrink with every plan.
-func (v *viewer) toward(target *split, first, amount kbps) split {
-	var parts, lack split
-	for p := range v.paths {
-		lack[p] = max(target[p]-v.share[p], 0)
-		parts[p] = min(lack[p], max(first-v.share[p], 0), amount)
-		lack[p] -= parts[p]
-		amount -= parts[p]
-	}
-	for p, more := range divide(amount, &lack) {
-		parts[p] += more
-	}
-	return parts
-}
-
-// divide splits amount exactly, in proportion to weights that add up to amount or more. No part exceeds its weight.
-func divide(amount kbps, weights *split) split {
+// toward sets more to a split of amount among the paths that have less than target. They must lack amount or more.
+//
+// Every path is brought up to first before the rest is divided. A spare share on a full link must be claimed before
+// others take the room for a lower rung, or it would shrink with every plan.
+func (v *viewer) toward(more, target *split, first, amount kbps) {
+	var lack split
 	var sum kbps
-	for _, w := range weights {
-		sum += w
+	for p := range v.paths {
+		whole := max(target[p]-v.share[p], 0)
+		more[p] = min(whole, max(first-v.share[p], 0), amount)
+		lack[p] = whole - more[p]
+		amount -= more[p]
+		sum += lack[p]
 	}
-	if sum == amount {
-		return *weights
+	v.divide(more, amount, &lack, sum)
+}
+
+// divide adds exactly amount to parts, in proportion to weights whose sum is amount or more. No part grows by more
+// than its weight.
+func (v *viewer) divide(parts *split, amount kbps, weights *split, sum kbps) {
+	if amount == 0 {
+		return
 	}
-	var parts split
-	ratio := int64(amount) << 32 / int64(sum)
-	for p, w := range weights {
-		parts[p] = kbps(int64(w) * ratio >> 32)
-		amount -= parts[p]
+	// The ratio is rounded up by too little to show in a total, and the last running total is amount itself.
+	ratio := (int64(amount)<<32 + int64(sum) - 1) / int64(sum)
+	var weight int64
+	var given kbps
+	for p := range v.paths {
+		weight += int64(weights[p])
+		total := kbps(weight * ratio >> 32)
+		parts[p] += total - given
+		given = total
 	}
-	for p := 0; amount > 0 && p < plan.MaxPaths; p++ {
-		rounding := min(amount, weights[p]-parts[p])
-		parts[p] += rounding
-		amount -= rounding
-	}
-	return parts
 }

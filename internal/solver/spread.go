@@ -24,7 +24,8 @@ func (v *viewer) dueAt(slot uint64) bool { return (uint64(v.ceiling[0])+slot)%sp
 
 func (n *sector) respread(v *viewer) {
 	rate := n.rate[v.rung]
-	ideal := v.ideal(rate)
+	var ideal split
+	v.ideal(&ideal, rate)
 	for from := range v.paths {
 		for to := range v.paths {
 			if from == to {

@@ -19,10 +19,13 @@ const (
 // The viewers of each home sit evenly spaced on a wheel that turns with the slot number. The nearer a viewer is to the
 // front, the better its claim. When it passes the front it gives the odd rung up and goes to the back. Since this
 // follows from the slot and the reports alone, a new leader needs no history to go on.
-func (s *Solver) seat(slot uint64, reports []plan.Report) {
+func (s *Solver) seat(slot uint64, reports []plan.Report, cold bool) {
 	s.places, s.viewers = resize(s.places, len(reports)), resize(s.viewers, len(reports))
 	groups := s.groups(reports)
-	sectors := s.cut(groups, slot, reports)
+	sectors := 1
+	if !cold { // without a last plan, nothing says how to share the links on a border
+		sectors = s.cut(groups, slot, reports)
+	}
 
 	first := make([]int32, sectors*turnSlots+1) // by sector, then by distance from the front
 	for i, home := range s.homes {
