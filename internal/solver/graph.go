@@ -1,5 +1,7 @@
 package solver
 
+import "math/bits"
+
 // graph has an arc from one link to another where some viewer has a path to both. Moving such a viewer's share along
 // the arc moves room the other way. The graph is built at a solve's first search.
 type graph struct {
@@ -18,7 +20,8 @@ type node struct {
 	firstArc, endArc int32
 	seen             uint32 // the last search that reached it
 	via              int32  // the arc by which that search came, or -1 where it began
-	shut             uint64 // has the bit of every link to which its arc is shut, and maybe others
+	// shut has, by effort, the bit of every link whose arc is shut to that effort. Links may share a bit.
+	shut [efforts]uint64
 }
 
 type arc struct {
@@ -124,7 +127,13 @@ func bit(link uint16) uint64 { return 1 << (link % 64) }
 // shut notes that nobody can move along the arc with effort e.
 func (g *graph) shut(a *arc, e effort) {
 	a.shutTo, g.anyShut = e+1, true
-	g.nodes[a.from].shut |= bit(a.to)
+	g.nodes[a.from].note(a)
+}
+
+func (n *node) note(a *arc) {
+	for e := range a.shutTo {
+		n.shut[e] |= bit(a.to)
+	}
 }
 
 // forgetShut takes all arcs to be open again, which is cheaper than reopening them after many changes.
@@ -136,7 +145,7 @@ func (g *graph) forgetShut() {
 		g.arcs[i].shutTo = 0
 	}
 	for i := range g.nodes {
-		g.nodes[i].shut = 0
+		g.nodes[i].shut = [efforts]uint64{}
 	}
 	g.anyShut = false
 }
@@ -148,15 +157,28 @@ func (n *sector) reopen(v *viewer) {
 		return
 	}
 	for from := range v.paths {
-		shut := g.nodes[v.link[from]].shut
-		for to := uint8(0); shut != 0 && to < v.paths; to++ {
-			if shut&bit(v.link[to]) == 0 || to == from {
-				continue
-			}
-			a := g.between(v.link[from], v.link[to])
-			for a.shutTo > 0 && n.movable(v, from, to, a.shutTo-1) > 0 {
-				a.shutTo--
+		shut := &g.nodes[v.link[from]].shut
+		for to := uint8(0); shut[gentle] != 0 && to < v.paths; to++ {
+			if target := bit(v.link[to]); shut[gentle]&target != 0 && to != from {
+				hardest := effort(bits.OnesCount64(shut[firm]&target) + bits.OnesCount64(shut[strained]&target))
+				if n.movable(v, from, to, hardest) > 0 {
+					n.open(v, from, to)
+				}
 			}
 		}
+	}
+}
+
+// open opens one arc to the efforts with which the viewer can move along it.
+func (n *sector) open(v *viewer, from, to uint8) {
+	g := &n.graph
+	a := g.between(v.link[from], v.link[to])
+	for a.shutTo > 0 && n.movable(v, from, to, a.shutTo-1) > 0 {
+		a.shutTo--
+	}
+	node := &g.nodes[a.from]
+	node.shut = [efforts]uint64{}
+	for i := node.firstArc; i < node.endArc; i++ {
+		node.note(&g.arcs[i])
 	}
 }

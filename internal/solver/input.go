@@ -32,13 +32,13 @@ func (s *Solver) readLinks(statuses []plan.Status) {
 	s.history.links = gauges
 }
 
-func (s *Solver) readViewers(reports []plan.Report, last []plan.Grant) {
+func (s *Solver) readViewers(slot uint64, reports []plan.Report, last []plan.Grant) {
 	s.history.viewers, s.history.before = resize(s.history.before, len(reports)), s.history.viewers
-	s.inParts(len(reports), func(first, end int) { s.readPart(reports[first:end], first, last) })
+	s.inParts(len(reports), func(first, end int) { s.readPart(slot, reports[first:end], first, last) })
 }
 
 // readPart walks the reports from first on, the last plan and the history side by side. All are sorted by viewer.
-func (s *Solver) readPart(reports []plan.Report, first int, last []plan.Grant) {
+func (s *Solver) readPart(slot uint64, reports []plan.Report, first int, last []plan.Grant) {
 	remembered := s.history.before
 	remembered = remembered[sort.Search(len(remembered), func(i int) bool { return remembered[i].viewer >= reports[0].Viewer }):]
 	last = last[sort.Search(len(last), func(i int) bool { return last[i].Viewer >= reports[0].Viewer }):]
@@ -61,7 +61,7 @@ func (s *Solver) readPart(reports []plan.Report, first int, last []plan.Grant) {
 		}
 
 		v := &s.viewers[s.places[first+i]]
-		*v = viewer{rung: none, playing: r.Phase == plan.Playing}
+		*v = viewer{rung: none, playing: r.Phase == plan.Playing, due: held == none || (uint64(r.Viewer)+slot)%spreadSlots == 0}
 		s.readPaths(v, r, m)
 		m.pace(v, r, held)
 		s.readWish(v, shares)

@@ -66,11 +66,11 @@ func (s *Solver) Next(id plan.ID, reports []plan.Report, links []plan.Status, la
 	cold := len(last.Grants) == 0
 	s.readLinks(links)
 	s.seat(id.Slot, reports, cold)
-	s.readViewers(reports, last.Grants)
+	s.readViewers(id.Slot, reports, last.Grants)
 	s.shareLinks()
 	together(len(s.sectors), func(i int) {
 		s.sectors[i].fill(rung(s.ladder.Top()))
-		s.sectors[i].spread(id.Slot, cold)
+		s.sectors[i].spread()
 	})
 	grants := make([]plan.Grant, len(reports))
 	s.inParts(len(reports), func(first, end int) { s.writeGrants(grants[first:end], first) })

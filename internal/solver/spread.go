@@ -8,19 +8,16 @@ const (
 	busyLoad, unevenLoad = 700, 100
 )
 
-// spread improves splits without changing a rung. It looks at a share of the viewers in each slot, and acts only on
+// spread improves splits without changing a rung. It looks only at the viewers that are due, and acts only on
 // clear faults, so that most splits stay as they were.
-func (n *sector) spread(slot uint64, all bool) {
+func (n *sector) spread() {
 	for i := range n.viewers {
-		if v := &n.viewers[i]; v.rung != none && v.paths > 1 && (all || v.dueAt(slot)) {
+		if v := &n.viewers[i]; v.due && v.rung != none && v.paths > 1 {
 			n.changes = n.changes[:0]
 			n.respread(v)
 		}
 	}
 }
-
-// dueAt staggers viewers by their ceilings, which unlike their places do not move with the slot.
-func (v *viewer) dueAt(slot uint64) bool { return (uint64(v.ceiling[0])+slot)%spreadSlots == 0 }
 
 func (n *sector) respread(v *viewer) {
 	rate := n.rate[v.rung]

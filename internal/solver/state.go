@@ -36,6 +36,7 @@ type viewer struct {
 	top  rung // the most that it may be given in this plan
 
 	playing bool
+	due     bool // to have its split looked over
 	paced   bool // what it gains over kept counts against its links' climbKbps
 }
 
