@@ -4,8 +4,9 @@ export PATH := $(PATH):/usr/sbin:/sbin:/usr/local/go/bin
 
 FUZZTIME ?= 5m
 FUZZ ?= .
+SEEDS ?= 1 20
 
-.PHONY: simulate build test lint fuzz web deps help
+.PHONY: seeds simulate build test lint fuzz web deps help
 
 build: ## Build bin/kestrel
 	@tools/install go
@@ -18,6 +19,9 @@ test: lint ## Run the linters, then every test with the race detector
 simulate: ## Run the simulation on thousands of seeds, and check that it fails when a rule is taken out
 	@tools/install go
 	go test ./internal/simulation -v -timeout 30m -seeds 5000 -mutants
+
+seeds: build deps ## Drill a small hall amid random faults, from the first of SEEDS to the last
+	tools/seeds bin/kestrel runs/seeds $(SEEDS) $$(( ($$(nproc) + 3) / 4 ))
 
 lint: deps bin/golangci-lint ## Run the linters
 	bin/golangci-lint run

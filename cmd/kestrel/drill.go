@@ -26,13 +26,13 @@ func init() {
 type drillCmd struct {
 	Scenario    string   `arg:"" type:"existingfile" help:"A scenario, as kestrel scenario writes."`
 	Out         string   `required:"" placeholder:"DIR" help:"Where the records, the logs and the report go."`
-	Baseline    bool     `xor:"baseline" help:"Play it with nginx on each link and players that choose for themselves, to compare."`
+	Baseline    bool     `xor:"baseline,disks" help:"Play it with nginx on each link and players that choose for themselves, to compare."`
 	Players     string   `enum:"tuned,one-path,all-paths" default:"tuned" help:"The baseline's players: ${enum}."`
 	Set         []string `sep:"none" placeholder:"KEY=VALUE" help:"Change a key of the venue file. May be repeated."`
 	CrowdSize   int      `default:"750" help:"The most viewers in one process."`
 	Profile     bool     `help:"Write profiles of the controllers, the origins, a link and a crowd process to DIR/profiles."`
 	ProfileFrom float64  `default:"25" placeholder:"SECONDS" help:"When the profiles' 20 s begin."`
-	Disks       string   `placeholder:"DIR" help:"Keep the nodes' folders there instead."`
+	Disks       string   `xor:"disks" placeholder:"DIR" help:"Keep the nodes' folders there instead."`
 
 	Hosts      []string  `xor:"baseline" group:"On many machines" and:"machines" help:"Every machine, in the same order on each. The first one judges."`
 	Place      int       `group:"On many machines" and:"machines" help:"This machine's place in the list, from 0."`

@@ -27,7 +27,8 @@ type download struct {
 	file     string
 	bytes    []byte
 	received atomic.Int64
-	links    map[plan.LinkID]int // guarded by the player's lock
+	answered atomic.Pointer[time.Time] // by the first link to do so
+	links    map[plan.LinkID]int       // guarded by the player's lock
 }
 
 // load fills in the segment, at its rung or a lower one. It fails only when ctx ends.
@@ -45,7 +46,7 @@ func (p *player) load(ctx context.Context, s *viewer.Segment, of listed, dry tim
 		got := int(d.received.Load())
 		if got > 0 && ctx.Err() == nil {
 			p.mu.Lock()
-			p.estimate.sample(got, time.Since(s.Requested))
+			p.estimate.sample(got, time.Since(s.Requested)-p.estimate.usualDelay(d.answered.Load().Sub(s.Requested)))
 			p.mu.Unlock()
 		}
 		if got == len(d.bytes) {

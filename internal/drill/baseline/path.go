@@ -73,6 +73,7 @@ func (p *path) get(ctx context.Context, d *download, from, to int, silence time.
 		return 0
 	}
 	defer response.Body.Close()
+	d.answered.CompareAndSwap(nil, new(time.Now()))
 	for response.StatusCode == http.StatusPartialContent && from+got < to && err == nil {
 		var n int
 		n, err = response.Body.Read(d.bytes[from+got : to])

@@ -18,7 +18,16 @@ const (
 )
 
 // estimator is hls.js's estimate of throughput: the lower of two moving averages, weighted by the time spent downloading.
-type estimator struct{ fast, slow, seconds float64 }
+type estimator struct {
+	fast, slow, seconds float64
+	delay               time.Duration // the usual time to a first byte
+}
+
+// usualDelay takes in a time to a first byte, and returns the part of it that should not count as downloading.
+func (e *estimator) usualDelay(delay time.Duration) time.Duration {
+	e.delay += (delay - e.delay) / 4
+	return min(e.delay, delay)
+}
 
 func (e *estimator) sample(bytes int, took time.Duration) {
 	took = max(took, shortestSample)
