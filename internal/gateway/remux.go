@@ -104,8 +104,8 @@ func frames(header fmp4.Init, parts fmp4.Parts, seq int, start int64) []frame {
 func (r *remuxer) write(f frame) error {
 	switch codec := f.track.Codec.(type) {
 	case *mp4codecs.H264:
-		units, err := f.sample.GetH264()
-		if err != nil {
+		var units h264.AVCC
+		if err := units.Unmarshal(f.sample.Payload); err != nil {
 			return err
 		}
 		// The writer puts a delimiter first, and there may be only one.

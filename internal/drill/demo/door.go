@@ -1,0 +1,115 @@
+package demo
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/operator"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
+)
+
+// Door lets browsers and players outside the emulated network in. It serves each link under /NAME/, in plain HTTP,
+// and carries that to the link over TLS and a shaped path. So there is one port to reach and no certificate to trust.
+//
+// Whoever asks for / gets a ticket of their own.
+func (d *Demo) Door() http.Handler {
+	transport := &http.Transport{
+		DialContext: d.DialLink, TLSClientConfig: &tls.Config{RootCAs: d.Authority.PhoneRoots()},
+		TLSHandshakeTimeout: 5 * time.Second, IdleConnTimeout: 30 * time.Second, DisableCompression: true,
+	}
+	mux := http.NewServeMux()
+	for _, link := range d.Venue.Links {
+		mux.Handle("/"+link.Name+"/", http.StripPrefix("/"+link.Name, &httputil.ReverseProxy{
+			Rewrite: func(r *httputil.ProxyRequest) {
+				r.Out.URL.Scheme, r.Out.URL.Host = "https", link.Public
+			},
+			ModifyResponse: d.readdress, Transport: transport, FlushInterval: -1, ErrorLog: quiet,
+		}))
+	}
+	mux.HandleFunc("GET /{$}", d.welcome)
+	return mux
+}
+
+// welcome sends a guest to the fan page on a link that is alive.
+func (d *Demo) welcome(w http.ResponseWriter, r *http.Request) {
+	ticket, err := d.Ticket()
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	for _, link := range d.Venue.Links {
+		if conn, err := d.DialLink(r.Context(), "tcp", link.Public); err == nil {
+			_ = conn.Close()
+			http.Redirect(w, r, "/"+link.Name+"/#ticket="+ticket, http.StatusSeeOther)
+			return
+		}
+	}
+	http.Error(w, "Every link is down. Try again in a few seconds.", http.StatusServiceUnavailable)
+}
+
+// readdress changes the links' own addresses, in the guide and in steering, to those behind the door.
+func (d *Demo) readdress(response *http.Response) error {
+	if response.Header.Get("Content-Type") != "application/json" || response.Request.Method != http.MethodGet {
+		return nil
+	}
+	body, err := io.ReadAll(response.Body)
+	if err = errors.Join(err, response.Body.Close()); err != nil {
+		return err
+	}
+	var pairs []string
+	for _, link := range d.Venue.Links {
+		for _, end := range []string{`"`, "/"} {
+			pairs = append(pairs, "https://"+link.Public+end, "http://"+response.Request.Host+"/"+link.Name+end)
+		}
+	}
+	body = []byte(strings.NewReplacer(pairs...).Replace(string(body)))
+	response.Body, response.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
+	response.Header.Set("Content-Length", strconv.Itoa(len(body)))
+	return nil
+}
+
+// Console is the console of whichever controller is alive, signed in with the operator's certificate. Serve it on
+// loopback only.
+func (d *Demo) Console() http.Handler {
+	config := d.operator.ClientTLS(trust.Controller)
+	config.ServerName = operator.ServerName
+	proxy := &httputil.ReverseProxy{
+		Rewrite:   func(r *httputil.ProxyRequest) { r.Out.URL.Scheme, r.Out.URL.Host = "https", operator.ServerName },
+		Transport: &http.Transport{DialContext: d.dialConsole, TLSClientConfig: config, IdleConnTimeout: 30 * time.Second},
+		ErrorLog:  quiet,
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// Any site can point its own name at loopback.
+		if host, _, _ := net.SplitHostPort(r.Host); !slices.Contains([]string{"localhost", "127.0.0.1"}, host) {
+			http.Error(w, "The console answers only as localhost.", http.StatusForbidden)
+			return
+		}
+		proxy.ServeHTTP(w, r)
+	})
+}
+
+// dialConsole leaves the leader to the last, so that killing it does not cut the call that asked for it.
+func (d *Demo) dialConsole(ctx context.Context, network, _ string) (conn net.Conn, err error) {
+	leader, _ := d.Leader()
+	for _, leading := range []bool{false, true} {
+		for _, c := range d.Venue.Controllers {
+			if (c.Name == leader) != leading {
+				continue
+			}
+			if conn, err = d.dialBackhaul(ctx, network, c.Console); err == nil {
+				return conn, nil
+			}
+		}
+	}
+	return nil, err
+}
