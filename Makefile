@@ -6,11 +6,15 @@ FUZZTIME ?= 5m
 FUZZ ?= .
 SEEDS ?= 1 20
 
-.PHONY: seeds simulate build test lint fuzz web deps help
+.PHONY: seeds simulate build up test lint fuzz web deps help
 
 build: ## Build bin/kestrel
 	@tools/install go
 	go build -o bin/kestrel ./cmd/kestrel
+
+up: build ## Start a small hall to watch and to break; SOURCE=FILE|URL plays your own video
+	@tools/install ffmpeg
+	@bin/kestrel up $(if $(SOURCE),--source '$(SOURCE)')
 
 test: lint ## Run the linters, then every test with the race detector
 	cd web && npm test

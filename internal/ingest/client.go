@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"strings"
@@ -46,6 +47,11 @@ func New(v *venue.Venue, config *tls.Config) *Client {
 	}}}
 	c.life, c.end = context.WithCancel(context.Background())
 	return c
+}
+
+// DialWith makes the client reach the origins through dial. It must come before any call.
+func (c *Client) DialWith(dial func(ctx context.Context, network, address string) (net.Conn, error)) {
+	c.http.Transport.(*http.Transport).DialContext = dial
 }
 
 // Close ends the calls that are still under way.
