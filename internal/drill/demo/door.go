@@ -80,9 +80,8 @@ func (d *Demo) readdress(response *http.Response) error {
 // Console is the console of whichever controller is alive, signed in with the operator's certificate. Serve it on
 // loopback only.
 func (d *Demo) Console() http.Handler {
-	// All controllers are asked under one name, so trust the venue's roots for whichever name answers.
 	config := d.operator.ClientTLS(trust.Controller)
-	config.ServerName = "operator"
+	config.ServerName = "mutual.kestrel.invalid"
 	proxy := &httputil.ReverseProxy{
 		Rewrite:   func(r *httputil.ProxyRequest) { r.Out.URL.Scheme, r.Out.URL.Host = "https", config.ServerName },
 		Transport: &http.Transport{DialContext: d.dialConsole, TLSClientConfig: config, IdleConnTimeout: 30 * time.Second},
