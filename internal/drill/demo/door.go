@@ -14,6 +14,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/operator"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
 
@@ -81,7 +82,7 @@ func (d *Demo) readdress(response *http.Response) error {
 // loopback only.
 func (d *Demo) Console() http.Handler {
 	config := d.operator.ClientTLS(trust.Controller)
-	config.ServerName = "mutual.kestrel.invalid"
+	config.ServerName = operator.ServerName
 	proxy := &httputil.ReverseProxy{
 		Rewrite:   func(r *httputil.ProxyRequest) { r.Out.URL.Scheme, r.Out.URL.Host = "https", config.ServerName },
 		Transport: &http.Transport{DialContext: d.dialConsole, TLSClientConfig: config, IdleConnTimeout: 30 * time.Second},
