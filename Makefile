@@ -6,7 +6,7 @@ FUZZTIME ?= 5m
 FUZZ ?= .
 SEEDS ?= 1 20
 
-.PHONY: seeds simulate build up test lint fuzz web deps help
+.PHONY: bench netem seeds simulate build up test lint fuzz web deps help
 
 build: ## Build bin/kestrel
 	@tools/install go
@@ -26,6 +26,15 @@ simulate: ## Run the simulation on thousands of seeds, and check that it fails w
 
 seeds: build deps ## Drill a small hall amid random faults, from the first of SEEDS to the last
 	tools/seeds bin/kestrel runs/seeds $(SEEDS) $$(( ($$(nproc) + 3) / 4 ))
+
+bench: build ## Play match night at full size, which takes about 16 cores, and print the main number last
+	@mkdir -p runs
+	bin/kestrel scenario match-night --out runs/match-night.json.gz
+	bin/kestrel drill runs/match-night.json.gz --out runs/match-night
+
+netem: ## Test delay and loss on a kernel that has netem, under qemu
+	@tools/install go cpio qemu-system-x86_64
+	tools/netem
 
 lint: deps bin/golangci-lint ## Run the linters
 	bin/golangci-lint run

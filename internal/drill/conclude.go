@@ -22,13 +22,12 @@ func Conclude(dir string, w io.Writer) error {
 	}
 	verdict := run.Judge()
 	fmt.Fprintln(w)
-	verdict.Print(w)
-	fmt.Fprintln(w)
 	account.Print(w)
 	if err := report.Write(dir, verdict); err != nil {
 		return err
 	}
-	fmt.Fprintln(w, "The report is", filepath.Join(dir, "report.html"))
+	fmt.Fprintf(w, "The report is %s\n\n", filepath.Join(dir, "report.html"))
+	verdict.Print(w) // last, since it ends with the main number
 	switch {
 	case account.Spoiled():
 		return errors.New("the drill failed")
