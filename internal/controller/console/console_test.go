@@ -52,6 +52,10 @@ func TestTheTerminalShowsWhatTheControllerKnows(t *testing.T) {
 		t.Errorf("the metrics count %d links up", got)
 	}
 
+	if got := rig.Metric(t, s.node, "kestrel_hall_link_trouble", "L2"); got != 1 {
+		t.Errorf("the metrics count %d troubles of L2", got)
+	}
+
 	_, noViewer := client.Viewer(t.Context(), "seat 12/b")
 	for _, err := range []error{noViewer, client.Drain(t.Context(), "L99", true)} {
 		if problem, ok := errors.AsType[*operator.Problem](err); !ok || problem.Status != http.StatusNotFound {

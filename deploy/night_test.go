@@ -1,0 +1,141 @@
+package deploy
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"regexp"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/kestrel-fabric/kestrel/internal/drill/rig"
+	"github.com/kestrel-fabric/kestrel/internal/operator"
+)
+
+// fairRung is the rung that every fan reaches on full links.
+const fairRung = 2
+
+// TestANightInAnInstalledVenue does all that an operator does, and what strangers try, while a full house watches.
+func TestANightInAnInstalledVenue(t *testing.T) {
+	h := install(t)
+	subjects := make([]string, *seats)
+	for i := range subjects {
+		subjects[i] = strconv.Itoa(i)
+	}
+	for i, ticket := range h.tickets(subjects...) {
+		h.seat(ticket, i%3, (i+1)%3)
+	}
+	h.wantPlaying(t, fairRung)
+
+	t.Run("no video without a good ticket", h.badTickets)
+	t.Run("a link's certificate opens only a link's doors", h.stolenLink)
+	t.Run("the console, the API and ingest need a sign-in", h.strangers)
+	t.Run("one ticket on many phones is one viewer", h.sharedTicket)
+	t.Run("keys are replaced and a link is added", h.rotateAndGrow)
+	t.Run("a link is drained and used again", h.drain)
+	t.Run("alerts and panels use metrics that exist", h.metrics)
+	t.Run("every node restarts in turn", h.rollingRestart)
+	t.Run("no secret is logged or left open", h.secretsKept)
+}
+
+func (h *hall) rotateAndGrow(t *testing.T) {
+	serial := func() string {
+		conn, err := tls.Dial("tcp", h.venue.Links[0].Public, h.phoneTLS())
+		rig.Must(t, err)
+		defer conn.Close()
+		return conn.ConnectionState().PeerCertificates[0].SerialNumber.String()
+	}
+	oldSerial, oldPassword, oldTicket := serial(), h.authority.Password(), h.tickets("old")[0]
+	before := h.nodes()
+	h.listLink()
+	h.init("--new-ticket-key", "--new-password")
+	for _, n := range before {
+		h.reload(t, n.name)
+	}
+	added := h.nodes()[len(before)]
+	h.start(added)
+	h.awaitReady(added)
+
+	if serial() == oldSerial {
+		t.Error("phones still see the old certificate")
+	}
+	for password, want := range map[string]int{oldPassword: http.StatusUnauthorized, h.authority.Password(): http.StatusOK} {
+		url := "https://" + h.venue.Controllers[0].Console + "/api/v1/status"
+		if status, _ := ask(h.phoneTLS(), http.MethodGet, url, "", "Authorization", "Bearer "+password); status != want {
+			t.Errorf("a password got %d, want %d", status, want)
+		}
+	}
+	h.seat(oldTicket, 3, 0)
+	h.seat(h.tickets("new")[0], 3, 1)
+	h.wantPlaying(t, fairRung)
+}
+
+func (h *hall) reload(t *testing.T, name string) {
+	reloads := func() int { return strings.Count(h.log(name), `"reloaded"`) }
+	before := reloads()
+	rig.Must(t, h.running[name].Process.Signal(syscall.SIGHUP))
+	rig.Eventually(t, func() error {
+		if reloads() == before {
+			return fmt.Errorf("%s has not reloaded", name)
+		}
+		return nil
+	})
+}
+
+func (h *hall) drain(t *testing.T) {
+	await := func(state operator.LinkState, sending bool) {
+		rig.Eventually(t, func() error {
+			if l := h.status().Links[1]; l.State != state || (l.GrantedKbps > 0) != sending || (l.SentKbps > 0) != sending {
+				return fmt.Errorf("the link is %+v", l)
+			}
+			return nil
+		})
+	}
+	h.kestrel("drain", "L1", "--dir", "hall/operator")
+	await(operator.Draining, false)
+	if explained := h.kestrel("status", "--dir", "hall/operator", "--viewer", "0"); !strings.Contains(explained, "Viewer 0 has") {
+		t.Errorf("viewer 0 is explained as: %s", explained)
+	}
+	h.kestrel("drain", "L1", "--undo", "--dir", "hall/operator")
+	await(operator.Up, true)
+	h.wantPlaying(t, 0)
+}
+
+func (h *hall) metrics(t *testing.T) {
+	// This one exists only while a link is in trouble, and the console's own tests have seen it.
+	scraped := "kestrel_hall_link_trouble{"
+	for _, n := range h.nodes() {
+		_, page := ask(nil, http.MethodGet, "http://"+n.ops+"/metrics", "")
+		scraped += "\n" + page
+	}
+	for _, file := range []string{"prometheus/alerts.yml", "grafana/kestrel.json"} {
+		text, err := os.ReadFile(file)
+		rig.Must(t, err)
+		for _, name := range regexp.MustCompile(`\b(kestrel|process)_\w+`).FindAllString(string(text), -1) {
+			if !regexp.MustCompile(`(?m)^` + name + `[{ ]`).MatchString(scraped) {
+				t.Errorf("%s uses %s, which no node exports", file, name)
+			}
+		}
+	}
+}
+
+// rollingRestart waits for readiness and for nothing else, as `systemctl restart` does.
+func (h *hall) rollingRestart(t *testing.T) {
+	epoch := h.status().Slot.Epoch
+	for _, n := range h.nodes() {
+		old := h.running[n.name]
+		if err := errors.Join(old.Process.Signal(syscall.SIGTERM), old.Wait()); err != nil {
+			t.Errorf("%s did not stop cleanly: %v", n.name, err)
+		}
+		h.start(n)
+		h.awaitReady(n)
+	}
+	h.wantPlaying(t, fairRung)
+	if status := h.status(); status.Leader == "" || status.Slot.Epoch <= epoch {
+		t.Errorf("the epoch went from %d to %d, under %q", epoch, status.Slot.Epoch, status.Leader)
+	}
+}
