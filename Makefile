@@ -18,7 +18,7 @@ up: build ## Start a small hall to watch and to break; SOURCE=FILE|URL plays you
 
 test: lint ## Run the linters, then every test with the race detector
 	cd web && npm test
-	go test -race ./...
+	go test -race -count=1 ./...
 
 simulate: ## Run the simulation on thousands of seeds, and check that it fails when a rule is taken out
 	@tools/install go
@@ -36,8 +36,10 @@ netem: ## Test delay and loss on a kernel that has netem, under qemu
 	@tools/install go cpio qemu-system-x86_64
 	tools/netem
 
-lint: deps bin/golangci-lint ## Run the linters
+lint: deps bin/golangci-lint bin/promtool ## Run the linters
 	bin/golangci-lint run
+	bin/promtool check config deploy/prometheus/prometheus.yml
+	bin/promtool test rules deploy/prometheus/alerts_test.yml
 
 fuzz: ## Run each fuzz target that matches FUZZ for FUZZTIME
 	@tools/install go
