@@ -146,6 +146,9 @@ func (c *client) abandon(id int) {
 		a.cancel()
 		delete(c.open, id)
 	}
+	// The other side counts this one as silent until it hears something.
+	c.frames = appendFrame(c.frames, &wire.Pulse{Now: time.Since(c.start)})
+	signal(c.wake)
 }
 
 func (c *client) send(m wire.Message) {
@@ -222,17 +225,28 @@ func (c *client) write(ctx context.Context) {
 	}
 }
 
-// Serve runs an HTTP server on a listener from Listen until ctx ends, and then ends its supply connections too.
+// Serve runs an HTTP server on a listener from Listen until ctx ends, and returns when all its calls and supply
+// connections have ended.
 func Serve(ctx context.Context, l net.Listener, handler http.Handler) error {
+	var calls sync.RWMutex // held for reading by each call, and for good once the server has ended
+	defer calls.Lock()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	server := &http.Server{
-		Handler:           handler,
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if !calls.TryRLock() {
+				panic(http.ErrAbortHandler)
+			}
+			defer calls.RUnlock()
+			handler.ServeHTTP(w, r)
+		}),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       30 * time.Second,
 		IdleTimeout:       2 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
-	defer context.AfterFunc(ctx, func() { server.Close() })()
+	context.AfterFunc(ctx, func() { server.Close() })
 	if err := server.Serve(l); ctx.Err() == nil {
 		return err
 	}

@@ -37,7 +37,8 @@ type session struct {
 	lastID  int
 	ended   bool
 	heard   time.Time // of the last frame
-	asked   time.Time // of the first Fetch since then; zero if there was none
+	// owed is since when the peer has owed a frame, and zero if it owes none. Abandoning a fetch leaves it set.
+	owed time.Time
 }
 
 type fetch struct {
@@ -69,11 +70,7 @@ func (s *session) queue(m wire.Message) {
 func (s *session) silent() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	quiet := time.Since(s.heard)
-	if !s.asked.IsZero() {
-		return time.Since(s.asked) > s.patience
-	}
-	return len(s.fetches) > 0 && quiet > s.patience || quiet > idlePulse+4*s.patience
+	return !s.owed.IsZero() && time.Since(s.owed) > s.patience || time.Since(s.heard) > idlePulse+4*s.patience
 }
 
 // get fetches a segment and checks it.
@@ -84,8 +81,8 @@ func (s *session) get(ctx context.Context, ref segment.Ref) (*segment.Whole, err
 		s.mu.Unlock()
 		return nil, errLost
 	}
-	if len(s.fetches) == 0 && s.asked.IsZero() {
-		s.asked = time.Now()
+	if s.owed.IsZero() {
+		s.owed = time.Now()
 	}
 	s.lastID++
 	id := s.lastID
@@ -121,11 +118,15 @@ func (s *session) finish(id int, err error) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	f := s.fetches[id]
-	if f != nil {
-		delete(s.fetches, id)
-		f.done <- err
+	if f == nil {
+		return false
 	}
-	return f != nil
+	delete(s.fetches, id)
+	if answered := err == nil || errors.Is(err, ErrMissing); answered && len(s.fetches) == 0 {
+		s.owed = time.Time{}
+	}
+	f.done <- err
+	return true
 }
 
 func (s *session) find(id int) *fetch {
@@ -176,7 +177,9 @@ func (s *session) write(stop chan struct{}) {
 func (s *session) handle(m wire.Message) error {
 	now := time.Now()
 	s.mu.Lock()
-	s.heard, s.asked = now, time.Time{}
+	if s.heard, s.owed = now, now; len(s.fetches) == 0 {
+		s.owed = time.Time{}
+	}
 	s.mu.Unlock()
 	switch m := m.(type) {
 	case *wire.Pulse:
