@@ -37,13 +37,14 @@ links:
     ops: north-1.hall.example:7309
   - { name: north-2, id: 1, kbps: 300000, public: north-2.hall.example:443, address: north-2.hall.example:7300, ops: north-2.hall.example:7309 }
 
-# The cameras. `kestrel camera NAME` runs one.
+# The cameras. `kestrel camera` runs all that have a source, and `kestrel camera NAME` one.
 feeds:
   - name: main
     title: Main camera # what fans see
     # An srt, rtmp or rtsp URL, a file to play on a loop, or `pattern`. With the host 0.0.0.0 it waits for the camera
     # to push. Every node gets this file, so give a URL that holds a password to --source instead.
     source: srt://0.0.0.0:9000
+    preset: veryfast # x264's, from ultrafast to medium; leave it out to have one picked by the machine's cores
 
 # How much of each live feed an origin holds, and so the longest replay that can be cut. It is held in memory: with
 # this ladder, 3.5 MB a second for each feed.

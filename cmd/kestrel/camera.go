@@ -7,11 +7,11 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
 
-func init() { command("camera", "Nodes", "Encode one camera and feed the origins.", &cameraCmd{}) }
+func init() { command("camera", "Nodes", "Encode cameras and feed the origins.", &cameraCmd{}) }
 
 type cameraCmd struct {
 	nodeFlags
-	Feed   string `arg:"" help:"The feed's name."`
+	Feed   string `arg:"" optional:"" help:"The feed's name. Default: every feed that has a source in the venue file."`
 	Source string `help:"An srt, rtmp or rtsp URL (host 0.0.0.0 waits for a push), a file, or 'pattern'. Default: the feed's source in the venue file."`
 }
 

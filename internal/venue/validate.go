@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -103,6 +104,9 @@ func (m *mistakes) checkFeeds(feeds []Feed) {
 	names := taken{}
 	for i, f := range feeds {
 		m.checkName(fmt.Sprintf("feeds[%d].name", i), f.Name, names)
+		if presets := []string{"ultrafast", "superfast", "veryfast", "faster", "fast", "medium"}; f.Preset != "" && !slices.Contains(presets, f.Preset) {
+			m.add(fmt.Sprintf("feeds[%d].preset", i), "is %q, want one of %v", f.Preset, presets)
+		}
 	}
 }
 

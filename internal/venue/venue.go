@@ -109,6 +109,7 @@ type Feed struct {
 	Name   string `yaml:"name"`
 	Title  string `yaml:"title,omitempty"`  // what fans see
 	Source string `yaml:"source,omitempty"` // what `kestrel camera` reads
+	Preset string `yaml:"preset,omitempty"` // x264's; empty picks one by the machine's cores
 }
 
 // Feed finds a feed by name.

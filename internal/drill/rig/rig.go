@@ -25,8 +25,9 @@ import (
 
 // Rig is a venue with the origins o0 and o1 and the links L0, L1 and so on. Nothing runs until it is started.
 type Rig struct {
-	Venue *venue.Venue // with the gates' addresses
-	Gates map[string]*Gate
+	Venue     *venue.Venue // with the gates' addresses
+	Gates     map[string]*Gate
+	Authority *trust.Authority
 
 	t     testing.TB
 	dir   string
@@ -42,16 +43,17 @@ func New(t testing.TB, links int, edit func(*venue.Venue)) *Rig {
 	}
 	v := r.Venue
 	v.Ladder = plan.Ladder{40, 80, 400}
-	v.Controllers = []venue.Controller{{Name: "c0", Address: "unused:1"}}
+	v.Controllers = []venue.Controller{{Name: "c0", Address: FreeAddress(t)}}
 	v.Origins = []venue.Origin{{Name: "o0", Address: gate("o0")}, {Name: "o1", Address: gate("o1")}}
 	for i := range max(links, 1) {
 		name := fmt.Sprint("L", i)
-		v.Links = append(v.Links, venue.Link{Name: name, ID: plan.LinkID(i), Public: name + ":1", Address: gate(name)})
+		v.Links = append(v.Links, venue.Link{Name: name, ID: plan.LinkID(i), Kbps: 100_000, Public: FreeAddress(t), Address: gate(name)})
 	}
 	if edit != nil {
 		edit(v)
 	}
-	_, err := node.Init(v, r.dir)
+	var err error
+	r.Authority, err = node.Init(v, r.dir)
 	Must(t, err)
 	return r
 }
@@ -130,9 +132,15 @@ func (r *Rig) run(n *node.Node, role func(context.Context) error) {
 
 // Start runs a role as the named node, and waits until it is ready.
 func (r *Rig) Start(name string, role func(context.Context, *node.Node) error) *node.Node {
+	n := r.Launch(name, role)
+	Eventually(r.t, n.Ready)
+	return n
+}
+
+// Launch is Start without the wait.
+func (r *Rig) Launch(name string, role func(context.Context, *node.Node) error) *node.Node {
 	n := r.open(name)
 	r.run(n, func(ctx context.Context) error { return role(ctx, n) })
-	Eventually(r.t, n.Ready)
 	return n
 }
 

@@ -33,6 +33,10 @@ const (
 // Pattern, a file, which plays on a loop, or a URL that ffmpeg can read. An srt, rtmp or rtsp URL whose host is
 // 0.0.0.0 waits for the camera to push.
 func Run(ctx context.Context, client *ingest.Client, ladder plan.Ladder, feed ingest.Feed, source string) error {
+	return run(ctx, client, ladder, feed, source, presetFor(1))
+}
+
+func run(ctx context.Context, client *ingest.Client, ladder plan.Ladder, feed ingest.Feed, source, preset string) error {
 	input, err := inputArgs(source, ladder, true)
 	if err != nil {
 		return err
@@ -41,7 +45,7 @@ func Run(ctx context.Context, client *ingest.Client, ladder plan.Ladder, feed in
 	defer s.stop()
 	for logged := ""; ; {
 		first := s.next
-		err := ffmpeg(ctx, slices.Concat(input, outputArgs(ladder)), func(stream io.Reader) error { return cut(stream, s.send) })
+		err := ffmpeg(ctx, slices.Concat(input, outputArgs(ladder, preset)), func(stream io.Reader) error { return cut(stream, s.send) })
 		if ctx.Err() != nil {
 			return nil
 		}
@@ -70,7 +74,7 @@ func Encode(ctx context.Context, source string, seconds int, ladder plan.Ladder,
 	}
 	defer os.Remove(file.Name())
 	seqs := 0
-	args := slices.Concat(input, []string{"-t", strconv.Itoa(seconds)}, outputArgs(ladder))
+	args := slices.Concat(input, []string{"-t", strconv.Itoa(seconds)}, outputArgs(ladder, presetFor(1)))
 	err = ffmpeg(ctx, args, func(stream io.Reader) error {
 		return cut(io.TeeReader(stream, file), func(f *footage) error {
 			seqs++

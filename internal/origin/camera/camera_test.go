@@ -3,6 +3,7 @@ package camera_test
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"os"
 	"os/exec"
@@ -11,19 +12,22 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/drill/rig"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
+	"github.com/kestrel-fabric/kestrel/internal/link"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/origin/camera"
 	"github.com/kestrel-fabric/kestrel/internal/plan"
 	"github.com/kestrel-fabric/kestrel/internal/segment"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
+	"github.com/kestrel-fabric/kestrel/viewer"
 )
 
 var feed = ingest.Feed{Name: "main"}
 
-// hall is two origins and a link.
+// hall is two origins, a bare cache to look into, and a whole link for phones.
 type hall struct {
 	*rig.Rig
 	t    *testing.T
@@ -32,8 +36,9 @@ type hall struct {
 
 func newHall(t *testing.T) hall {
 	t.Parallel()
-	r := rig.New(t, 1, func(v *venue.Venue) { v.Ladder = plan.Ladder{150, 300} })
+	r := rig.New(t, 2, func(v *venue.Venue) { v.Ladder = plan.Ladder{150, 300} })
 	r.StartOrigins()
+	r.Launch("L1", link.Run)
 	return hall{r, t, r.StartLink(0, nil)}
 }
 
@@ -91,6 +96,47 @@ func (h hall) wantPlays(feed string, seqs int) {
 	}
 }
 
+// watch opens a phone on the feed, and returns a look at what it has played.
+func (h hall) watch() (played func() []*viewer.Segment) {
+	ticket, err := h.Authority.Ticket("1", time.Hour)
+	rig.Must(h.t, err)
+	var mu sync.Mutex
+	var segments []*viewer.Segment
+	phone, err := viewer.Open(viewer.Config{
+		Ticket: ticket, TLS: &tls.Config{RootCAs: h.Authority.PhoneRoots()}, ManifestKeys: h.Authority.ManifestKeys(),
+		Paths: []viewer.Path{{Link: 1, Address: h.Venue.Links[1].Public}},
+		OnSegment: func(s *viewer.Segment) {
+			mu.Lock()
+			defer mu.Unlock()
+			segments = append(segments, s)
+		},
+	})
+	rig.Must(h.t, err)
+	h.t.Cleanup(phone.Close)
+	phone.Watch(feed.Name)
+	return func() []*viewer.Segment {
+		mu.Lock()
+		defer mu.Unlock()
+		return slices.Clone(segments)
+	}
+}
+
+// wantSeen waits until the phone has played on past the camera's return, and decodes what it got.
+func (h hall) wantSeen(played func() []*viewer.Segment) {
+	h.t.Helper()
+	last := h.waitFor(feed.Name, 4)[3].Seq
+	rig.Eventually(h.t, func() error {
+		if all := played(); len(all) < 2 || all[len(all)-1].Seq < last {
+			return fmt.Errorf("the phone has played %d segments, and not up to seq %d", len(all), last)
+		}
+		return nil
+	})
+	d, _ := h.link.Describe(feed.Name)
+	for _, s := range played() {
+		run(h.t, slices.Concat(d.Renditions[s.Rung].Init, s.Bytes), "ffmpeg -xerror -i - -map 0:v -map 0:a -f null -")
+	}
+}
+
 func command(ctx context.Context, line string) *exec.Cmd {
 	words := strings.Fields(line)
 	return exec.CommandContext(ctx, words[0], append([]string{"-v", "error"}, words[1:]...)...)
@@ -120,7 +166,8 @@ func (h hall) push(inputs, output string) {
 	})
 }
 
-func TestACameraThatPushesMayDropAndReturnAsAnother(t *testing.T) {
+func TestAPushedFeedReachesAViewerAlsoAfterItsCameraDropsAndReturns(t *testing.T) {
+	t.Parallel()
 	for scheme, output := range map[string]string{
 		"srt":  "-f mpegts srt://%s?linger=5",
 		"rtmp": "-f flv rtmp://%s/live/main",
@@ -133,10 +180,12 @@ func TestACameraThatPushesMayDropAndReturnAsAnother(t *testing.T) {
 				source += "/live/main"
 			}
 			h.film(source)
+			played := h.watch()
 			h.push("-re -f lavfi -i testsrc2=320x180:25 -f lavfi -i sine", fmt.Sprintf(output, address))
 			h.waitFor("main", 2)
 			h.push("-re -f lavfi -i testsrc2=160x120:60", fmt.Sprintf(output, address)) // other shape and rate, no sound
 			h.wantPlays("main", 4)
+			h.wantSeen(played)
 		})
 	}
 }

@@ -86,8 +86,17 @@ func inputArgs(source string, ladder plan.Ladder, paced bool) ([]string, error) 
 	return append(args, "-i", source), nil
 }
 
+// presetFor picks x264's preset by the cores that each of so many cameras has. The standard ladder takes about 6 with
+// the better one, and 3 with the other.
+func presetFor(cameras int) string {
+	if runtime.GOMAXPROCS(0) < 12*cameras {
+		return "ultrafast"
+	}
+	return "veryfast"
+}
+
 // outputArgs fixes all that the headers depend on, so that they are the same for every source.
-func outputArgs(ladder plan.Ladder) []string {
+func outputArgs(ladder plan.Ladder, preset string) []string {
 	top := sizeAt(ladder[ladder.Top()])
 	graph := fmt.Sprintf("[0:v:0]yadif=deint=interlaced,fps=%[3]d,"+
 		"scale='2*round(min(%[1]d,%[2]d*dar)/2)':'2*round(min(%[2]d,%[1]d/dar)/2)':out_color_matrix=bt709:out_range=tv,format=yuv420p,"+
@@ -102,13 +111,9 @@ func outputArgs(ladder plan.Ladder) []string {
 		video := max(kbps*98/100-soundKbps-8, 8)
 		maps += fmt.Sprintf(" -map [out%[1]d] -b:v:%[1]d %[2]dk -maxrate:v:%[1]d %[2]dk -bufsize:v:%[1]d %[3]dk", rung, video, video/2)
 	}
-	// The standard ladder takes about 6 cores with the better preset, and 2 with the other.
-	preset := "veryfast"
-	if runtime.GOMAXPROCS(0) < 12 {
-		preset = "ultrafast"
-	}
+	// Each rung gets threads of its own: with the sliced ones of zerolatency, ffmpeg encodes the rungs one at a time.
 	return strings.Fields(fmt.Sprintf("-filter_complex %s%s%s"+
-		" -c:v libx264 -preset %s -tune zerolatency -bf 0 -g %[5]d -keyint_min %[5]d -sc_threshold 0 -chroma_sample_location left"+
+		" -c:v libx264 -preset %s -tune zerolatency -threads:v 3 -x264-params sliced-threads=0 -bf 0 -g %[5]d -keyint_min %[5]d -sc_threshold 0 -chroma_sample_location left"+
 		" -map 0:a:0? -af aresample=%[6]d:async=1:first_pts=0 -ac 2 -c:a aac -b:a %[7]dk"+
 		" -map_metadata -1 -map_chapters -1 -max_interleave_delta 300000 -max_muxing_queue_size 4096 -flush_packets 1"+
 		" -f mp4 -movflags empty_moov+default_base_moof -frag_duration 100000 pipe:1",

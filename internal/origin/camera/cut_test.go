@@ -1,0 +1,34 @@
+package camera
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/kestrel-fabric/kestrel/internal/cmaf/cmaftest"
+)
+
+func TestSoundThatComesLateStaysInStep(t *testing.T) {
+	f := &footage{frames: [][][]byte{slices.Repeat([][]byte{{1}}, segmentFrames)}, soundID: 2, sound: [][]byte{{2}}}
+	if f.ready(false) {
+		t.Fatal("it did not wait for the sound")
+	}
+	f.frames[0] = slices.Repeat([][]byte{{1}}, segmentFrames+soundWait)
+	if !f.ready(false) {
+		t.Fatal("it waits for the sound for ever")
+	}
+	rungs, err := f.take(0)
+	if silent := bytes.Count(rungs[0], silence); err != nil || silent != 93 || f.skip != 93 {
+		t.Errorf("%d frames of silence, and %d to skip: %v", silent, f.skip, err)
+	}
+}
+
+func FuzzCut(f *testing.F) {
+	f.Add(slices.Concat(cmaftest.Header(), cmaftest.Segment{}.Bytes()))
+	f.Fuzz(func(t *testing.T, stream []byte) {
+		_ = cut(bytes.NewReader(stream), func(f *footage) error { // it must neither panic nor hang
+			_, err := f.take(0)
+			return err
+		})
+	})
+}
