@@ -66,4 +66,4 @@ func Refuse(status int, format string, args ...any) error {
 func (r *Refusal) Error() string { return r.Reason }
 
 // final tells whether asking again would be of no use.
-func (r *Refusal) final() bool { return r.Status < http.StatusInternalServerError }
+func (r *Refusal) final() bool { return r.Status != http.StatusServiceUnavailable }

@@ -8,6 +8,7 @@ package origin
 import (
 	"context"
 	"errors"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -22,7 +23,10 @@ import (
 )
 
 // Run is the role of an origin.
-func Run(ctx context.Context, n *node.Node) error { return run(ctx, n, shelf.OS{}) }
+func Run(ctx context.Context, n *node.Node) error {
+	debug.SetGCPercent(25) // or the window, which is nearly all of the heap and costs nothing to scan, would count twice
+	return run(ctx, n, shelf.OS{})
+}
 
 func run(ctx context.Context, n *node.Node, disk shelf.Disk) error {
 	c, err := openCatalogue(n, shelf.New(disk, n.DataDir))

@@ -91,7 +91,8 @@ func (c *catalogue) add(f *feed, d segment.Description, whole *segment.Whole, st
 	if slices.Contains(p.wholes, nil) {
 		return false, nil
 	}
-	// From here on a refusal keeps the rungs, so that the encoder need only replace the wrong one.
+	// There is no telling which rung is wrong, so a refusal from here on drops them all.
+	delete(f.partials, ref.Seq)
 	if slices.Max(p.starts)-slices.Min(p.starts) > 0.002 {
 		return false, ingest.Refuse(http.StatusUnprocessableEntity, "%s/%d: misaligned rungs: they start at %.3f s", f.Feed, ref.Seq, p.starts)
 	}

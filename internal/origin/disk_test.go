@@ -1,0 +1,197 @@
+package origin_test
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-fabric/kestrel/internal/drill/rig"
+	"github.com/kestrel-fabric/kestrel/internal/ingest"
+	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/origin"
+	"github.com/kestrel-fabric/kestrel/internal/origin/shelf"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+)
+
+// memDisk keeps, across a power cut, only what was synced. It calls step before each change, which may fail it.
+type memDisk struct {
+	*vfs.MemFS
+	step func() error
+}
+
+func newMemDisk(t *testing.T, r *rig.Rig, step func() error) memDisk {
+	fs := vfs.NewCrashableMem()
+	rig.Must(t, fs.MkdirAll(filepath.Join(r.Dir("o0"), node.DataFolder), 0o700))
+	// All is safe but the data folder's own name, as when a node has just made it.
+	for dir := r.Dir("o0"); dir != "/"; {
+		dir = filepath.Dir(dir)
+		f, err := fs.OpenDir(dir)
+		rig.Must(t, err)
+		rig.Must(t, errors.Join(f.Sync(), f.Close()))
+	}
+	return memDisk{fs, step}
+}
+
+type memFile struct {
+	vfs.File
+	step func() error
+}
+
+func (d memDisk) Create(path string) (shelf.File, error) {
+	if err := d.step(); err != nil {
+		return nil, err
+	}
+	f, err := d.MemFS.Create(path, vfs.WriteCategoryUnspecified)
+	return memFile{f, d.step}, err
+}
+
+func (d memDisk) Open(path string) (shelf.File, error) {
+	f, err := d.MemFS.Open(path)
+	return memFile{f, d.step}, err
+}
+
+func (d memDisk) Rename(from, to string) error {
+	if err := d.step(); err != nil {
+		return err
+	}
+	return d.MemFS.Rename(from, to)
+}
+
+// Write copies, since this file system scribbles on what it is given to catch those who rely on it.
+func (f memFile) Write(b []byte) (int, error) { return f.File.Write(slices.Clone(b)) }
+
+func (f memFile) Sync() error {
+	if err := f.step(); err != nil {
+		return err
+	}
+	return f.File.Sync()
+}
+
+func oneOrigin(v *venue.Venue) { v.Origins = v.Origins[:1] }
+
+// The power fails before every step of every write, and after every confirmation.
+func TestWhatWasConfirmedSurvivesAPowerCut(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 1, oneOrigin)
+	type outage struct {
+		disk      *vfs.MemFS
+		confirmed map[string][]int // each replay's seqs; nil once it is withdrawn
+	}
+	var mu sync.Mutex
+	var outages []outage
+	var disk memDisk
+	confirmed, random := map[string][]int{}, rand.New(rand.NewPCG(1, 2))
+	cutPower := func() error {
+		mu.Lock()
+		defer mu.Unlock()
+		for _, percent := range []int{0, 50} {
+			outages = append(outages, outage{disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}), maps.Clone(confirmed)})
+		}
+		return nil
+	}
+	confirm := func(feed string, seqs []int, err error) {
+		rig.Must(t, err)
+		mu.Lock()
+		confirmed[feed] = seqs
+		mu.Unlock()
+		rig.Must(t, cutPower())
+	}
+	disk = newMemDisk(t, r, cutPower)
+	r.Start("o0", origin.On(disk))
+	encoder, pushed := r.Client(node.EncoderFolder), ingest.Feed{Name: "pushed", Length: 2}
+	confirm("pushed", []int{0}, encoder.Put(t.Context(), pushed, 0, r.Rungs(0, 0)))
+	confirm("pushed", []int{0, 1}, encoder.Put(t.Context(), pushed, 1, r.Rungs(1, 0)))
+	rig.Must(t, encoder.Put(t.Context(), live, 0, r.Rungs(0, 0)))
+	rig.Must(t, encoder.Put(t.Context(), live, 1, r.Rungs(1, 0)))
+	_, err := encoder.Cut(t.Context(), ingest.Cut{Name: "cut", Feed: "main", Seconds: 4})
+	confirm("cut", []int{0, 1}, err)
+	rig.Must(t, encoder.Declare(t.Context(), ingest.Feed{Name: "regretted", Length: 1}))
+	confirm("regretted", nil, r.Client(node.OperatorFolder).Withdraw(t.Context(), "regretted"))
+	r.Stop("o0")
+
+	for i, o := range outages {
+		rig.Must(t, o.disk.MkdirAll(filepath.Join(r.Dir("o0"), node.DataFolder), 0o700)) // as node.Open does
+		r.Start("o0", origin.On(memDisk{o.disk, func() error { return nil }}))
+		l, c := r.StartLink(0, nil), r.Client(node.EncoderFolder)
+		for feed, want := range o.confirmed {
+			got := seqsOf(t, c, feed)
+			if want == nil && c.Declare(t.Context(), ingest.Feed{Name: feed, Length: 1}) == nil {
+				t.Fatalf("outage %d: %s is not withdrawn", i, feed)
+			}
+			if len(got) < len(want) {
+				t.Fatalf("outage %d: %s has %v, and %v was confirmed", i, feed, got, want)
+			}
+			for _, seq := range got {
+				wantServed(t, l, feed, seq, r.Rungs(seq, 0))
+			}
+		}
+		r.Stop("L0")
+		r.Stop("o0")
+	}
+	t.Logf("%d power cuts", len(outages))
+}
+
+func TestAFullDiskConfirmsNothingAndStopsNothing(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 1, oneOrigin)
+	var full atomic.Bool
+	disk := newMemDisk(t, r, func() error {
+		if full.Load() {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	o0 := r.Start("o0", origin.On(disk))
+	full.Store(true)
+	encoder, l := r.Client(node.EncoderFolder), r.StartLink(0, nil)
+	rig.Must(t, encoder.Put(t.Context(), live, 0, r.Rungs(0, 0)))
+	goal := ingest.Cut{Name: "goal", Feed: "main", Seconds: 2}
+	_, err := encoder.Cut(t.Context(), goal)
+	wantRefusal(t, err, http.StatusInsufficientStorage, "not saved")
+	wantServed(t, l, "goal", 0, r.Rungs(0, 0))
+	rig.Eventually(t, func() error {
+		if o0.Ready() == nil {
+			return errors.New("the origin does not say that its disk fails")
+		}
+		return nil
+	})
+
+	full.Store(false)
+	rig.Eventually(t, o0.Ready)
+	r.Stop("o0")
+	r.Start("o0", origin.On(memDisk{disk.CrashClone(vfs.CrashCloneCfg{}), disk.step}))
+	if got := seqsOf(t, encoder, "goal"); fmt.Sprint(got) != "[0]" {
+		t.Errorf("once there was room it saved %v", got)
+	}
+}
+
+func TestAHungDiskDelaysOnlyTheConfirmation(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 1, oneOrigin)
+	var hung sync.RWMutex
+	r.Start("o0", origin.On(newMemDisk(t, r, func() error { hung.RLock(); defer hung.RUnlock(); return nil })))
+	encoder, l := r.Client(node.EncoderFolder), r.StartLink(0, nil)
+	hung.Lock()
+	release := sync.OnceFunc(hung.Unlock)
+	defer release()
+	confirmed := make(chan error, 1)
+	go func() { confirmed <- encoder.Put(t.Context(), ingest.Feed{Name: "goal", Length: 1}, 0, r.Rungs(0, 0)) }()
+	wantServed(t, l, "goal", 0, r.Rungs(0, 0))
+	rig.Must(t, encoder.Put(t.Context(), live, 0, r.Rungs(0, 1)))
+	wantServed(t, l, "main", 0, r.Rungs(0, 1))
+	if len(confirmed) > 0 {
+		t.Fatalf("answered with nothing on disk: %v", <-confirmed)
+	}
+	release()
+	rig.Must(t, <-confirmed)
+}

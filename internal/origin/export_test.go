@@ -1,0 +1,13 @@
+package origin
+
+import (
+	"context"
+
+	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/origin/shelf"
+)
+
+// On is the role of an origin on another disk than the real one.
+func On(disk shelf.Disk) func(context.Context, *node.Node) error {
+	return func(ctx context.Context, n *node.Node) error { return run(ctx, n, disk) }
+}
