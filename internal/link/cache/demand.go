@@ -80,9 +80,9 @@ func (s *store) chooseReady(now time.Time) (refs []segment.Ref) {
 			hold(f, 0, rung)
 			hold(f, 1, rung)
 		}
-		for _, f := range live {
-			for _, a := range f.entries[max(0, len(f.entries)-2):] {
-				hold(f, a.Seq, rung)
+		for back := 1; back <= 2; back++ {
+			for _, f := range live {
+				hold(f, f.entries[max(0, len(f.entries)-back)].Seq, rung)
 			}
 		}
 	}

@@ -1,0 +1,154 @@
+package cache
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/segment"
+	"github.com/kestrel-fabric/kestrel/internal/supply"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+)
+
+// evening drives a store as the cache does, with fetches that take no time.
+type evening struct {
+	*store
+	now     time.Time
+	fetched map[segment.Ref]int
+}
+
+var zeros = make([]byte, 3_000_000)
+
+func newEvening() *evening {
+	e := &evening{newStore(venue.Default().Ladder), time.Unix(1e9, 0), map[segment.Ref]int{}}
+	e.maxBytes = 80 << 20
+	return e
+}
+
+func (e *evening) fetch(refs ...segment.Ref) {
+	for _, ref := range refs {
+		if size, _ := e.size(ref); e.items[ref] == nil {
+			e.fetched[ref]++
+			e.add(&segment.Whole{Manifest: segment.Manifest{Ref: ref}, Bytes: zeros[:size]}, e.now)
+		}
+	}
+}
+
+func (e *evening) publish(feed string, kind segment.Kind, seq int) {
+	a := supply.Announcement{Feed: feed, Seq: seq, Born: e.now}
+	for _, kbps := range e.ladder {
+		a.Sizes = append(a.Sizes, kbps.Bytes(plan.SegmentTime))
+	}
+	if e.feeds[feed] == nil {
+		e.describe(segment.Description{Feed: feed, Kind: kind, Created: e.now}, "o0")
+	}
+	e.announce(a)
+	e.fetch(e.wantedNow(feed, seq, e.now)...)
+}
+
+// ask is a phone's request. It tells whether the segment was here.
+func (e *evening) ask(ref segment.Ref) bool {
+	if next, ok := e.noteDemand(ref, e.now); ok {
+		e.fetch(next)
+	}
+	hit := e.use(ref, true, e.now) != nil
+	e.fetch(ref)
+	return hit
+}
+
+func (e *evening) wait(d time.Duration) {
+	for end := e.now.Add(d); e.now.Before(end); {
+		e.now = e.now.Add(tidyEvery)
+		e.fetch(e.tidy(e.now)...)
+	}
+}
+
+func TestOnlyWhatIsWatchedIsFetchedAheadAndOnlyOnce(t *testing.T) {
+	e := newEvening()
+	for seq := range 30 {
+		e.publish("main", segment.Live, seq)
+		e.publish("bench", segment.Live, seq)
+		if seq < 10 && !e.ask(segment.Ref{Feed: "main", Seq: seq, Rung: 4}) && seq > 0 {
+			t.Errorf("seq %d of the rung that is being watched was not ready", seq)
+		}
+		e.wait(plan.SegmentTime)
+	}
+	for ref, times := range e.fetched {
+		if watched := ref.Feed == "main" && ref.Rung == 4 && ref.Seq <= 10; times > 1 || ref.Rung >= startRungs && !watched {
+			t.Errorf("%v was fetched %d times", ref, times)
+		}
+	}
+	if len(e.items) != 2*2*startRungs {
+		t.Errorf("with nobody watching it holds %d segments", len(e.items))
+	}
+}
+
+func TestATapOnANewReplayFindsItsStartAndThenEachNextSegment(t *testing.T) {
+	e := newEvening()
+	e.publish("main", segment.Live, 0)
+	e.ask(segment.Ref{Feed: "main", Rung: 3})
+	for seq := range 8 {
+		e.publish("goal", segment.Replay, seq)
+	}
+	e.wait(plan.Slot)
+	for _, ref := range []segment.Ref{{Rung: 0}, {Rung: 1}, {Rung: 3}, {Seq: 1, Rung: 3}, {Seq: 2, Rung: 3}, {Seq: 3, Rung: 3}} {
+		if ref.Feed = "goal"; !e.ask(ref) {
+			t.Errorf("%v was not ready", ref)
+		}
+	}
+	if e.fetched[segment.Ref{Feed: "goal", Rung: 5}] > 0 {
+		t.Error("it fetched a rung that nobody plays")
+	}
+}
+
+func TestAHundredFeedsAndGreedyPhonesStayInBoundsAndLeaveTheStartsReady(t *testing.T) {
+	e := newEvening()
+	for seq := range 6 {
+		for feed := range 100 {
+			e.publish(fmt.Sprint("cam", feed), segment.Live, seq)
+			if e.ask(segment.Ref{Feed: fmt.Sprint("cam", feed), Seq: seq, Rung: 5}); e.bytes > e.maxBytes {
+				t.Fatalf("it holds %d bytes", e.bytes)
+			}
+		}
+		e.wait(plan.SegmentTime)
+	}
+	for feed := range 100 {
+		if ref := (segment.Ref{Feed: fmt.Sprint("cam", feed), Seq: 5}); e.items[ref] == nil {
+			t.Errorf("%v is not ready", ref)
+		}
+	}
+	e.publish("goal", segment.Replay, 0)
+	if !e.ask(segment.Ref{Feed: "goal"}) {
+		t.Error("a new replay's start is not ready")
+	}
+}
+
+func TestEveryLinkReachesTheOriginsAndTheirLoadIsFlat(t *testing.T) {
+	for _, links := range []int{1, 2, 7, 8, 9, 60, 64, 65, 666, 1000} {
+		children := make([]int, links)
+		for stripe := range stripes {
+			roots := 0
+			for place := range links {
+				if parent, ok := parentOf(place, links, stripe); ok {
+					children[parent]++
+				} else {
+					roots++
+				}
+				hops := 0
+				for at, ok := parentOf(place, links, stripe); ok; at, ok = parentOf(at, links, stripe) {
+					if hops++; hops > 3 || hops > 1 && links <= 64 {
+						t.Fatalf("%d links: %d is %d links from the origins", links, place, hops)
+					}
+				}
+			}
+			if roots > fanOut {
+				t.Errorf("%d links: %d fetch stripe %d from the origins", links, roots, stripe)
+			}
+		}
+		if most := slices.Max(children); most > 2*stripes {
+			t.Errorf("%d links: one relays %d stripes", links, most)
+		}
+	}
+}
