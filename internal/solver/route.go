@@ -1,7 +1,10 @@
 package solver
 
+import "slices"
+
 // fetchRoom brings up to need of the nearest room towards the links of those paths of v that are under limit.
-// It returns false if there is none to bring. Every link that it looked at is then closed.
+// It returns true if it is worth calling again, and false if there is none to bring. Every link that it looked at
+// is then closed.
 //
 // Closing loses nobody a fair rung. These links cannot meet the demands made of them so far, so they are on the full
 // side of the smallest cut, and a viewer whose fair rate reaches this rung can do without them.
@@ -21,6 +24,9 @@ func (n *sector) fetchRoom(v *viewer, limit *split, need kbps, e effort) bool {
 		}
 	}
 	found, ok := n.nearestRoom(e)
+	if !ok && e == strained && n.shutFalseArcs() {
+		return true
+	}
 	if !ok {
 		for _, l := range g.visited {
 			for lesser := range e + 1 {
@@ -58,6 +64,25 @@ func (n *sector) nearestRoom(e effort) (link uint16, ok bool) {
 		}
 	}
 	return 0, false
+}
+
+// shutFalseArcs shuts the arcs that the last search wrongly took to be open, and tells whether there were any.
+// Behind such an arc may lie a link that is exactly full, but short of nothing.
+func (n *sector) shutFalseArcs() (found bool) {
+	g := &n.graph
+	for _, l := range g.visited {
+		via := g.nodes[l].via
+		if via < 0 {
+			continue
+		}
+		a := &g.arcs[via]
+		canMove := func(m mover) bool { return n.movable(&n.viewers[m.viewer], m.from, m.to, strained) > 0 }
+		if !slices.ContainsFunc(g.movers[a.first:a.end], canMove) {
+			g.shut(a, strained)
+			found = true
+		}
+	}
+	return found
 }
 
 // shift moves up to amount of load along an arc, and returns how much it moved. If that is less, the arc is shut.

@@ -122,8 +122,17 @@ func TestColdPlansAreFairAndNearTheBound(t *testing.T) {
 	// The bound counts fractions of rungs, which in venues this small are a good part of the whole.
 	quality := math.Exp((gain - bound) / viewers)
 	t.Logf("quality %.4f, %.0f of %.0f waiting", quality, waiting, viewers)
-	if quality < 0.96 || waiting < viewers/20 {
+	if quality < 0.985 || waiting < viewers/20 {
 		t.Errorf("quality is %.3f, and %.0f of %.0f viewers wait", quality, waiting, viewers)
+	}
+}
+
+// In these venues the fair rates fill a link to the last kbit/s, beside one that is short.
+func TestExactlyFullLinkIsNotTakenForShort(t *testing.T) {
+	for _, seed := range []uint64{12035, 19838, 26268} {
+		h := smallHall(seed)
+		h.run(t, 1)
+		h.mustBeFair(t, seed)
 	}
 }
 
