@@ -63,7 +63,7 @@ func (h *Hall) nodeCommand(m member) (*exec.Cmd, error) {
 		if h.Rival != nil {
 			return h.Rival.Link(h, link)
 		}
-		threads = 2 + int(link.Kbps/2_000_000)
+		threads = 1 + int(link.Kbps/1_000_000)
 		if slices.ContainsFunc(h.Scenario.FaultsOf(link.ID), func(i int) bool { return h.Scenario.Events[i].Do == scenario.Corrupt }) {
 			subcommand = "drill-link"
 		}
