@@ -90,7 +90,7 @@ func (h *Hall) startStudio() (err error) {
 	if h.Rival != nil {
 		args = slices.Clone(h.Rival.Studio)
 	}
-	h.studio, err = h.startPlayer("studio", studioRole, h.site.studio, h.kestrel(4, append(args, h.beat.Format(time.RFC3339Nano))...))
+	h.studio, err = h.startPlayer("studio", studioRole, h.site.studio, h.kestrel(1, append(args, h.beat.Format(time.RFC3339Nano))...))
 	return err
 }
 

@@ -227,13 +227,13 @@ func (l *link) drainForGood() {
 	}
 }
 
-// published has the phones that watch a feed hear of its new segment.
+// published has the phones that watch a feed hear of its new segment: with their next tick, if that is soon enough.
 func (l *link) published(feed string) {
 	now := l.lock()
 	defer l.mu.Unlock()
 	for s := range l.sessions {
 		if s.feed == feed {
-			if s.unlisted = true; s.home(now) || s.listed < 0 {
+			if s.unlisted = true; s.listed < 0 || s.home(now) && s.tickAt > s.bufferEnd-listAhead {
 				s.tickSoon(now)
 			}
 		}

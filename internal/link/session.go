@@ -21,6 +21,8 @@ const (
 	otherTick = 900 * time.Millisecond
 	// spreadOver is the time over which news for many phones leaves, so that their answers do not come all at once.
 	spreadOver = 150 * time.Millisecond
+	// listAhead is how long before its buffer runs out a phone should hear of a new segment.
+	listAhead = 2200 * time.Millisecond
 	// clockMargin allows for a phone's clock running at another speed since its last stamp.
 	clockMargin = 10 * time.Millisecond
 
@@ -64,6 +66,7 @@ type session struct {
 	// offset is the phone's clock less the link's, or something lower: a stamp is read here after it was taken.
 	offset    time.Duration
 	homeUntil time.Duration
+	bufferEnd time.Duration
 	tickAt    time.Duration
 	granted   wire.Granted // the last one sent, with Born on the link's clock
 
@@ -174,6 +177,7 @@ func (s *session) report(now time.Duration, m *wire.Report) {
 		s.tickAt = now
 	}
 	s.offset, s.homeUntil = m.Stamp-now, now+2*plan.Slot
+	s.bufferEnd = now + time.Duration(m.Report.BufferMs)*time.Millisecond
 	m.Report.Viewer = s.viewer.id
 	s.link.reports[s.viewer.id] = m.Report
 }

@@ -14,8 +14,9 @@ const retryAfter = 300 * time.Millisecond
 
 // fetch is one segment at one rung on its way.
 //
-// Invariants: a piece belongs to at most one lane, and only that lane's bytes are written to it. When it changes
-// hands, what had arrived of it is dropped, so a piece is one link's work and a bad one has one culprit.
+// Invariants: a piece that has not arrived belongs to at most one lane, which is the one that is waited for. A lane
+// that has lost a piece may still fill it with bytes that were on their way, so a move throws away nothing that has
+// come. The lanes' tallies add up to what the joiner holds.
 type fetch struct {
 	entry
 	rung        plan.Rung
@@ -24,6 +25,7 @@ type fetch struct {
 	joiner      *segment.Joiner
 	lanes       []*lane
 	requested   time.Duration
+	progress    time.Duration // when bytes were last taken
 	plan        plan.ID
 	grantedRung plan.Rung
 }
@@ -32,18 +34,17 @@ type fetch struct {
 type lane struct {
 	path     *path
 	id       int            // of its request; 0 while the link knows of none
-	pieces   segment.Pieces // arrived or not
-	asked    segment.Pieces // what the link was last told of them
-	manifest bool           // it has been asked for the manifest
+	pieces   segment.Pieces // that it is to bring
+	asked    segment.Pieces // what is left of its request at the link, as far as the phone knows
+	ever     segment.Pieces // all that the request has named
+	tally    segment.Tally
+	manifest bool // it has been asked for the manifest
 	// turn is when its next bytes are expected. It falls behind the clock while they come slower than they should.
 	turn time.Duration
 	// doubt is how much later than planned it is taken to be done. It outlasts the pieces that it was about.
 	doubt   time.Duration
 	refused time.Duration // until when it is not asked again
 }
-
-// missing is the lane's pieces that have not arrived.
-func (f *fetch) missing(l *lane) segment.Pieces { return l.pieces &^ f.joiner.Full() }
 
 // start replaces any fetch with one of this rung. It deals the pieces as the grant says, unless the fan is waiting:
 // then rescue deals them by speed alone.
@@ -78,9 +79,7 @@ func (p *Phone) abandon() {
 		return
 	}
 	for _, l := range f.lanes {
-		if open := l.asked &^ f.joiner.Full(); open != 0 {
-			p.send(l.path, &wire.Cancel{ID: l.id, Pieces: open})
-		}
+		p.cancel(l, l.asked)
 	}
 	p.wasted += f.joiner.Holds(f.cut.All())
 	p.config.Free(f.room)
@@ -115,32 +114,39 @@ func (p *Phone) ask() {
 	everyLink := p.now >= p.viewing.due-margin // brings a manifest, when one that is late would hold up the fan
 	var manifestAsked bool
 	for _, l := range f.lanes {
-		if gone := l.asked &^ l.pieces; gone != 0 {
-			p.send(l.path, &wire.Cancel{ID: l.id, Pieces: gone})
+		p.cancel(l, l.asked&^l.pieces)
+		more := l.pieces &^ l.asked
+		if more == 0 {
+			continue
 		}
-		if more := f.missing(l) &^ l.asked; more != 0 {
-			if l.asked&f.missing(l) == 0 {
-				l.turn = max(l.turn, p.now+l.path.rtt+l.path.wait(p.viewing.due-p.now))
-			}
-			if l.id == 0 {
-				p.lastID++
-				l.id = p.lastID
-			}
-			manifest := !f.joiner.Described() && !l.manifest && (everyLink || !manifestAsked)
-			l.manifest, manifestAsked = l.manifest || manifest, manifestAsked || manifest
-			// The deadline is the latest time to start, so that a weak path is served ahead of a strong one.
-			due := p.viewing.due - p.now - l.path.kbps().Time(f.cut.Bytes(f.missing(l)))
-			p.send(l.path, &wire.Request{ID: l.id, Seq: f.seq, Rung: f.rung, Pieces: more, Due: due, Manifest: manifest})
-			l.path.question(p.now)
-			p.wakeAt(l.path.expected + patience)
+		if l.asked == 0 {
+			l.turn = p.ready(l)
 		}
-		l.asked = l.pieces
+		if l.id == 0 {
+			p.lastID++
+			l.id = p.lastID
+		}
+		manifest := !f.joiner.Described() && !l.manifest && (everyLink || !manifestAsked)
+		l.manifest, manifestAsked = l.manifest || manifest, manifestAsked || manifest
+		// The deadline is the latest time to start, so that a weak path is served ahead of a strong one.
+		due := p.viewing.due - p.now - l.path.kbps().Time(f.cut.Bytes(l.pieces))
+		p.send(l.path, &wire.Request{ID: l.id, Seq: f.seq, Rung: f.rung, Pieces: more, Due: due, Manifest: manifest})
+		l.asked, l.ever = l.pieces, l.ever|more
+		l.path.question(p.now)
+		p.wakeAt(l.path.expected + patience)
+	}
+}
+
+func (p *Phone) cancel(l *lane, pieces segment.Pieces) {
+	if pieces != 0 {
+		p.send(l.path, &wire.Cancel{ID: l.id, Pieces: pieces})
+		l.asked &^= pieces
 	}
 }
 
 func (p *Phone) queued(from *path, m *wire.Queued) {
 	if l := p.laneOf(from, m.ID); l != nil {
-		l.turn = p.now + max(0, m.Wait)
+		l.turn, l.doubt = p.now+max(0, m.Wait), 0
 	}
 }
 
@@ -154,15 +160,22 @@ func (p *Phone) refused(from *path, m *wire.Refused) {
 	}
 }
 
-// closeLane takes from a lane all that has not been accepted, when its link has forgotten the request or must.
+// closeLane ends a lane's request, and leaves its pieces for others to adopt.
 func (p *Phone) closeLane(l *lane) {
-	joiner := p.fetch.joiner
-	if open := l.asked &^ joiner.Full(); open != 0 {
-		p.send(l.path, &wire.Cancel{ID: l.id, Pieces: open})
+	p.cancel(l, l.asked)
+	*l = lane{path: l.path, tally: l.tally, refused: l.refused}
+}
+
+// drop throws away what has arrived of some pieces, unless they have been accepted. A link that was in the middle
+// of one must start it again.
+func (p *Phone) drop(pieces segment.Pieces) {
+	f := p.fetch
+	pieces &^= f.joiner.Checked()
+	p.wasted += f.joiner.Drop(pieces)
+	for _, l := range f.lanes {
+		l.tally.Forget(pieces)
+		p.cancel(l, l.asked&pieces)
 	}
-	p.wasted += joiner.Drop(l.pieces)
-	*l = lane{path: l.path, pieces: l.pieces & joiner.Checked(), refused: l.refused}
-	l.asked = l.pieces
 }
 
 func (p *Phone) described(from *path, m *wire.Manifest) {
@@ -185,13 +198,17 @@ func (p *Phone) described(from *path, m *wire.Manifest) {
 }
 
 func (p *Phone) arrived(from *path, m *wire.Chunk) {
-	l := p.laneOf(from, m.ID)
 	taken := 0
-	if l != nil && l.manifest && !p.fetch.joiner.Described() { // the manifest comes first
-		p.shun(l)
-	} else if l != nil {
-		if taken = p.fetch.joiner.Write(m.Offset, m.Bytes, l.pieces); taken > 0 {
-			l.turn = min(p.now, l.turn+from.speed().Time(taken))
+	if l, f := p.laneOf(from, m.ID), p.fetch; l != nil {
+		before := f.joiner.Full()
+		taken = f.joiner.Write(m.Offset, m.Bytes, l.ever, &l.tally)
+		l.asked &^= f.joiner.Full() &^ before
+		for _, other := range f.lanes {
+			other.pieces &^= f.joiner.Full()
+		}
+		if taken > 0 {
+			l.turn, f.progress = min(p.now, l.turn+2*from.speed().Time(len(m.Bytes))), p.now
+			l.doubt = p.doubt(l)
 		}
 		p.check()
 	}
@@ -200,18 +217,44 @@ func (p *Phone) arrived(from *path, m *wire.Chunk) {
 	}
 }
 
+// check shuns the link that brought a bad piece. If two had a hand in it, both are only asked afresh.
 func (p *Phone) check() {
-	bad := p.fetch.joiner.Check()
-	for _, l := range p.fetch.lanes {
-		if l.pieces&bad != 0 {
-			p.shun(l)
+	f := p.fetch
+	for bad := f.joiner.Check(); bad != 0; bad &= bad - 1 {
+		i := bad.First()
+		for _, l := range f.lanes {
+			if l.tally[i] == f.cut.Bytes(1<<i) {
+				p.shun(l)
+			} else if l.tally[i] > 0 {
+				p.closeLane(l)
+			}
 		}
+		p.drop(1 << i)
 	}
 }
 
 func (p *Phone) shun(l *lane) {
 	l.path.shunned = p.now + shunFor
 	p.closeLane(l)
+	p.drop(l.tally.Pieces())
+}
+
+// awaitManifest gives up a fetch whose bytes have all come, if the links that owe its manifest keep it back.
+func (p *Phone) awaitManifest() {
+	f := p.fetch
+	if f == nil || f.joiner.Full() != f.cut.All() {
+		return
+	}
+	if p.now < f.progress+patience {
+		p.wakeAt(f.progress + patience)
+		return
+	}
+	for _, l := range f.lanes {
+		if l.manifest {
+			p.shun(l)
+		}
+	}
+	p.abandon()
 }
 
 // finish hands over the segment if it is whole.
@@ -232,8 +275,9 @@ func (p *Phone) finish() {
 		Links: map[plan.LinkID]int{}, Wasted: p.wasted,
 	}
 	for _, l := range f.lanes {
-		if l.pieces != 0 {
-			s.Links[l.path.Link] += f.cut.Bytes(l.pieces)
+		p.cancel(l, l.asked)
+		if bytes := l.tally.Bytes(f.cut.All()); bytes > 0 {
+			s.Links[l.path.Link] += bytes
 		}
 	}
 	p.out.Segments = append(p.out.Segments, s)

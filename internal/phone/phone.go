@@ -132,6 +132,7 @@ func (p *Phone) Receive(now time.Duration, link plan.LinkID, message wire.Messag
 func (p *Phone) Advance(now time.Duration) {
 	p.now, p.out.Wake = now, never
 	p.finish()
+	p.awaitManifest()
 	p.watchPaths()
 	if p.fetch == nil {
 		p.begin()

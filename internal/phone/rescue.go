@@ -9,8 +9,11 @@ import (
 )
 
 const (
-	// A move or a fresh start must bring the segment this much sooner, or it only makes duplicates.
-	moveGain    = 15 * time.Millisecond
+	// A lane that has stealAhead of work left may take on stealFor more.
+	stealAhead = 10 * time.Millisecond
+	stealFor   = 60 * time.Millisecond
+	// A theft or a fresh start must bring a piece or the segment this much sooner, or it only makes duplicates.
+	stealGain   = 15 * time.Millisecond
 	restartGain = 80 * time.Millisecond
 	// chunkGap and chunkBytes give the longest quiet between two chunks of a healthy lane.
 	chunkGap   = 30 * time.Millisecond
@@ -43,10 +46,10 @@ func (p *Phone) rescue() {
 	p.adopt(lanes)
 	done := latest(lanes).done
 	if done > due-margin {
-		done = p.balance(lanes, done)
+		p.steal(lanes)
 	}
-	if done > due-margin/4 {
-		if rung, sooner := p.sooner(lanes); sooner < done-restartGain {
+	if best := min(done, together(lanes, int(f.cut)-f.joiner.Holds(f.cut.All()))); best > due-margin/4 {
+		if rung, sooner := p.sooner(lanes); sooner < best-restartGain {
 			p.start(f.entry, rung)
 			p.rescue()
 			return
@@ -84,36 +87,46 @@ func (p *Phone) forecasts() []forecast {
 	}
 	lanes := make([]forecast, 0, plan.MaxPaths)
 	for _, l := range f.lanes {
-		missing := f.missing(l)
-		open := missing&l.asked != 0
+		open := l.pieces&l.asked != 0
 		if open {
 			l.path.expected = min(l.path.expected, max(l.turn, l.path.heard))
 		}
 		// A link that has lost its plan, or is draining, still finishes what it has taken on.
 		if l.path.state(p.now) != plan.Up || !open && (p.now < l.refused || !slices.Contains(usable, l.path)) {
-			if missing != 0 || l.id != 0 && !l.path.connected {
+			if l.pieces != 0 || l.id != 0 && !l.path.connected {
 				p.closeLane(l)
 			}
 			continue
 		}
-		// An emptied lane keeps the wait that its link announced, or pieces would bounce between two busy links.
-		ready := max(l.turn, p.now+l.path.rtt+l.path.wait(p.viewing.due-p.now))
+		ready := p.ready(l)
 		if open {
-			overdue := p.now - l.turn - l.path.rtt - chunkGap - l.path.speed().Time(chunkBytes)
-			ready, l.doubt = max(p.now, l.turn), 2*max(0, overdue)
+			ready, l.doubt = max(p.now, l.turn), p.doubt(l)
 			p.wakeAt(l.path.expected + patience)
 		}
 		c := forecast{lane: l, ready: ready + l.doubt}
-		p.assign(&c, missing)
+		p.assign(&c, l.pieces)
 		lanes = append(lanes, c)
 	}
 	return lanes
 }
 
+// ready is when a lane with no open request could start on a new one. If it has had one, the link has said.
+func (p *Phone) ready(l *lane) time.Duration {
+	if l.id != 0 {
+		return max(p.now+l.path.rtt, l.turn)
+	}
+	return p.now + l.path.rtt + l.path.wait(p.viewing.due-p.now)
+}
+
+// doubt is twice the time by which a lane's bytes are overdue.
+func (p *Phone) doubt(l *lane) time.Duration {
+	return 2 * max(0, p.now-l.turn-l.path.rtt-chunkGap-l.path.speed().Time(chunkBytes))
+}
+
 func (p *Phone) assign(c *forecast, pieces segment.Pieces) {
 	c.pieces, c.done = pieces, 0
 	if pieces != 0 {
-		left := p.fetch.cut.Bytes(pieces) - p.fetch.joiner.Holds(pieces&c.lane.pieces)
+		left := p.fetch.cut.Bytes(pieces) - p.fetch.joiner.Holds(pieces&c.lane.asked)
 		c.done = c.ready + c.lane.path.speed().Time(left)
 	}
 }
@@ -128,21 +141,21 @@ func latest(lanes []forecast) *forecast {
 	return last
 }
 
-// soonest returns the lane that would be done first if it had piece i too, and when that would be.
-func (p *Phone) soonest(lanes []forecast, i int, except *forecast) (best *forecast, done time.Duration) {
-	done = never
+// soonest returns the lane that would be done first if it had piece i too.
+func (p *Phone) soonest(lanes []forecast, i int) (best *forecast) {
+	done := never
 	for k := range lanes {
 		c := lanes[k]
-		if p.assign(&c, c.pieces|1<<i); &lanes[k] != except && c.done < done {
+		if p.assign(&c, c.pieces|1<<i); c.done < done {
 			best, done = &lanes[k], c.done
 		}
 	}
-	return best, done
+	return best
 }
 
 // adopt shares out the pieces that no lane has, by speed, and in runs, so that each link sends few chunks.
 func (p *Phone) adopt(lanes []forecast) {
-	orphans := p.fetch.cut.All()
+	orphans := p.fetch.cut.All() &^ p.fetch.joiner.Full()
 	for _, l := range p.fetch.lanes {
 		orphans &^= l.pieces
 	}
@@ -150,7 +163,7 @@ func (p *Phone) adopt(lanes []forecast) {
 		return
 	}
 	for rest := orphans; rest != 0; rest &= rest - 1 {
-		c, _ := p.soonest(lanes, rest.First(), nil)
+		c := p.soonest(lanes, rest.First())
 		p.assign(c, c.pieces|1<<rest.First())
 	}
 	rest := orphans
@@ -162,33 +175,31 @@ func (p *Phone) adopt(lanes []forecast) {
 	}
 }
 
-// balance moves pieces from the end of the latest lane to sooner ones, if that is worth it, and returns when the
-// segment will then be done. It moves no more than it takes to be well in time.
-func (p *Phone) balance(lanes []forecast, done time.Duration) time.Duration {
-	trial := slices.Clone(lanes)
-	for range 2 * p.fetch.cut.Count() {
-		from := latest(trial)
-		if from.pieces == 0 || from.done <= p.viewing.due-2*margin {
-			break
+// steal lets each lane that is about to run dry take a few pieces from the end of the latest, if it would bring them
+// sooner. Taking only when idle, and only a little, keeps a wrong forecast cheap: the next theft corrects it.
+func (p *Phone) steal(lanes []forecast) {
+	for i := range lanes {
+		thief := &lanes[i]
+		if dry := thief.done - thief.lane.path.rtt - stealAhead; p.now < dry {
+			p.wakeAt(max(dry, p.now+lookEvery))
+			continue
 		}
-		i := from.pieces.Last()
-		to, then := p.soonest(trial, i, from)
-		if then >= from.done {
-			break
+		for thief.done < thief.ready+stealAhead+stealFor {
+			from, taking := latest(lanes), *thief
+			if from == thief || from.pieces == 0 {
+				break
+			}
+			piece := segment.Pieces(1) << from.pieces.Last()
+			if p.assign(&taking, thief.pieces|piece); taking.done > from.done-stealGain {
+				break
+			}
+			*thief = taking
+			p.assign(from, from.pieces&^piece)
 		}
-		p.assign(from, from.pieces&^(1<<i))
-		p.assign(to, to.pieces|1<<i)
 	}
-	balanced := latest(trial).done
-	if balanced > done-moveGain-max(0, p.viewing.due-p.now)/10 {
-		return done
+	for _, c := range lanes {
+		c.lane.pieces = c.pieces
 	}
-	for i, c := range trial {
-		gone := lanes[i].pieces &^ c.pieces
-		p.wasted += p.fetch.joiner.Drop(gone)
-		c.lane.pieces = c.lane.pieces&^gone | c.pieces
-	}
-	return balanced
 }
 
 // sooner returns the highest lower rung that would be in time, or else the lowest, and when it would be done.

@@ -13,7 +13,7 @@ type Joiner struct {
 	cut      Cut
 	bytes    []byte
 	manifest *Manifest // nil until it has arrived; full pieces wait for it
-	filled   [maxPieces]int
+	filled   Tally
 	full     Pieces
 	checked  Pieces
 }
@@ -21,8 +21,37 @@ type Joiner struct {
 // NewJoiner joins a segment of len(into) bytes in into.
 func NewJoiner(into []byte) *Joiner { return &Joiner{cut: Cut(len(into)), bytes: into} }
 
-// Write takes from a run of bytes those that continue one of the allowed pieces. It returns how many it took.
-func (j *Joiner) Write(offset int, run []byte, allowed Pieces) (taken int) {
+// Tally counts, for each piece, the bytes that came from one source.
+type Tally [maxPieces]int
+
+// Pieces is those to which the source has added anything.
+func (t *Tally) Pieces() (p Pieces) {
+	for i, bytes := range t {
+		if bytes > 0 {
+			p |= 1 << i
+		}
+	}
+	return p
+}
+
+// Bytes is the source's part of the given pieces.
+func (t *Tally) Bytes(pieces Pieces) (bytes int) {
+	for ; pieces != 0; pieces &= pieces - 1 {
+		bytes += t[pieces.First()]
+	}
+	return bytes
+}
+
+// Forget clears the given pieces.
+func (t *Tally) Forget(pieces Pieces) {
+	for ; pieces != 0; pieces &= pieces - 1 {
+		t[pieces.First()] = 0
+	}
+}
+
+// Write takes from a run of bytes those that continue one of the allowed pieces, and adds them to their source's
+// tally. It returns how many it took.
+func (j *Joiner) Write(offset int, run []byte, allowed Pieces, source *Tally) (taken int) {
 	end := min(offset+len(run), len(j.bytes))
 	for i := offset / j.cut.PieceBytes(); i*j.cut.PieceBytes() < end; i++ {
 		from, to := j.cut.Span(i)
@@ -32,6 +61,7 @@ func (j *Joiner) Write(offset int, run []byte, allowed Pieces) (taken int) {
 		}
 		n := copy(j.bytes[next:to], run[next-offset:])
 		j.filled[i] += n
+		source[i] += n
 		taken += n
 		if next+n == to {
 			j.full |= 1 << i
@@ -64,19 +94,12 @@ func (j *Joiner) Drop(pieces Pieces) (bytes int) {
 	pieces &^= j.checked
 	bytes = j.Holds(pieces)
 	j.full &^= pieces
-	for ; pieces != 0; pieces &= pieces - 1 {
-		j.filled[pieces.First()] = 0
-	}
+	j.filled.Forget(pieces)
 	return bytes
 }
 
 // Holds is the number of bytes that have arrived of the given pieces.
-func (j *Joiner) Holds(pieces Pieces) (bytes int) {
-	for ; pieces != 0; pieces &= pieces - 1 {
-		bytes += j.filled[pieces.First()]
-	}
-	return bytes
-}
+func (j *Joiner) Holds(pieces Pieces) int { return j.filled.Bytes(pieces) }
 
 // Full is the pieces whose bytes have all arrived.
 func (j *Joiner) Full() Pieces { return j.full }
