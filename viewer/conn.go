@@ -14,6 +14,7 @@ import (
 	"github.com/gorilla/websocket"
 
 	"github.com/kestrel-fabric/kestrel/internal/phone"
+	"github.com/kestrel-fabric/kestrel/internal/quick"
 	"github.com/kestrel-fabric/kestrel/internal/wire"
 )
 
@@ -74,15 +75,23 @@ func (c *conn) keep(ctx context.Context) {
 	}
 }
 
-// serve makes one connection, and reads from it until it fails.
-func (c *conn) serve(ctx context.Context) error {
-	v := c.viewer
+func (c *conn) dial(ctx context.Context, network, address string) (net.Conn, error) {
 	dialer := net.Dialer{Timeout: connectWithin, KeepAlive: -1, Control: c.prepare}
 	if c.path.LocalAddress.IsValid() {
 		dialer.LocalAddr = &net.TCPAddr{IP: c.path.LocalAddress.AsSlice()}
 	}
+	tcp, err := dialer.DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return quick.Wrap(tcp.(*net.TCPConn))
+}
+
+// serve makes one connection, and reads from it until it fails.
+func (c *conn) serve(ctx context.Context) error {
+	v := c.viewer
 	ws, response, err := (&websocket.Dialer{
-		NetDialContext: dialer.DialContext, TLSClientConfig: v.config.TLS, HandshakeTimeout: greetWithin,
+		NetDialContext: c.dial, TLSClientConfig: v.config.TLS, HandshakeTimeout: greetWithin,
 		ReadBufferSize: 1024, WriteBufferSize: 512,
 	}).DialContext(ctx, c.path.url(), nil)
 	if err != nil {

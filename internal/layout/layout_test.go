@@ -34,6 +34,7 @@ var layers = map[string]int{
 	"internal/hls":         pure,
 	"internal/link/ledger": pure,
 	"internal/link/queue":  pure,
+	"internal/link/meter":  pure,
 	"internal/cmaf":        pure,
 
 	"internal/controller/intake":       pure,

@@ -15,7 +15,7 @@ const (
 	// maxChunkBytes fills four TLS records, with room for the headers.
 	maxChunkBytes = 64<<10 - 256
 	// choresEvery is how often ticks and changed forecasts leave.
-	choresEvery = 20 * time.Millisecond
+	choresEvery = 25 * time.Millisecond
 	// leastSleep makes each run of the pump worth its wake-up.
 	leastSleep = 2 * time.Millisecond
 	// urgentWithin is the deadline under which a request has a fan waiting, or nearly so.

@@ -63,11 +63,7 @@ func (s *session) request(now time.Duration, m *wire.Request, frame []byte) []by
 	l.queue.Remove(&r.item)
 	l.queue.Add(&r.item, now+min(max(m.Due, earliestDue), latestDue))
 	r.recount()
-	l.load = l.queue.Survey(now, l.wire.Pace().Payload(), func(it *queue.Item[*request], wait time.Duration) {
-		if it == &r.item {
-			r.turn = now + wait
-		}
-	})
+	r.turn = now + l.queue.Wait(now, &r.item, l.wire.Pace().Payload())
 	return r.describe(wire.Append(frame, &wire.Queued{ID: r.id, Wait: max(0, r.turn-now)}))
 }
 

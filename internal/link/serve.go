@@ -72,6 +72,9 @@ func (l *link) readPath(ws *websocket.Conn) {
 	out.socket.stopBlocking()
 	s := l.open(id, stamp, out, maxSessionsPerViewer)
 	defer s.end()
+	pong := ws.PingHandler()
+	ws.SetPingHandler(func(data string) error { return errors.Join(s.receive(nil), pong(data)) }) // counted like any frame
+	ws.SetPongHandler(func(string) error { return s.receive(nil) })
 	for {
 		_, frame, err := ws.ReadMessage()
 		if err == nil {

@@ -142,7 +142,7 @@ func onBench(t *testing.T, n *node.Node, test func(*testing.T, *link)) {
 
 func join(t testing.TB, l *link, id plan.ViewerID, feed string) *ear {
 	e := &ear{t: t}
-	e.session = l.open(id, 0, e)
+	e.session = l.open(id, 0, e, maxSessionsPerViewer)
 	_ = e.say(&wire.Watch{Viewing: 1, Feed: feed, SignalKbps: 100_000})
 	return e
 }

@@ -4,12 +4,12 @@ import (
 	"errors"
 	"net"
 	"sync"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-fabric/kestrel/internal/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/quick"
 )
 
 // maxHeldBytes is the most that a socket holds because the kernel would not take it. It is more than a path's window.
@@ -26,15 +26,15 @@ func (l sockets) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	tcp := conn.(*net.TCPConn)
-	raw, err := tcp.SyscallConn()
-	return &socket{TCPConn: tcp, raw: raw}, err
+	wrapped, err := quick.Wrap(tcp)
+	return &socket{Conn: wrapped, tcp: tcp}, err
 }
 
 // socket is a TCP connection under TLS that can stop blocking. Writes then gather until flush, which makes all the
 // records of a frame one system call, and which leaves with the socket whatever the kernel has no room for.
 type socket struct {
-	*net.TCPConn
-	raw syscall.RawConn
+	*quick.Conn
+	tcp *net.TCPConn
 
 	mu        sync.Mutex // guards what follows: the reader's goroutine writes too, to answer pings
 	gathering bool
@@ -55,7 +55,7 @@ func (s *socket) Write(b []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.gathering {
-		n, err := s.TCPConn.Write(b)
+		n, err := s.Conn.Write(b)
 		s.written += uint64(n)
 		return n, err
 	}
@@ -83,17 +83,9 @@ func (s *socket) push() error {
 	if s.held == nil {
 		return nil
 	}
-	var n int
-	var failed error
-	if err := s.raw.Control(func(fd uintptr) {
-		n, failed = unix.SendmsgN(int(fd), *s.held, nil, nil, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)
-	}); err != nil {
+	n, err := s.Offer(*s.held)
+	if err != nil {
 		return err
-	}
-	if errors.Is(failed, unix.EAGAIN) || errors.Is(failed, unix.EINTR) {
-		return nil
-	} else if failed != nil {
-		return failed
 	}
 	s.written += uint64(n)
 	if *s.held = (*s.held)[:copy(*s.held, (*s.held)[n:])]; len(*s.held) == 0 {
@@ -106,13 +98,8 @@ func (s *socket) push() error {
 func (s *socket) poll() (meter.Reading, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	var info *unix.TCPInfo
-	failed := s.push()
-	if failed != nil {
-		return meter.Reading{}, failed
-	}
-	err := s.raw.Control(func(fd uintptr) { info, failed = unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO) })
-	if err = errors.Join(err, failed); err != nil {
+	var info unix.TCPInfo
+	if err := errors.Join(s.push(), s.Info(&info)); err != nil {
 		return meter.Reading{}, err
 	}
 	r := meter.Reading{
@@ -131,7 +118,7 @@ func (s *socket) abort() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.gathering {
-		_ = s.SetLinger(0)
+		_ = s.tcp.SetLinger(0)
 	}
 	_ = s.Close()
 }

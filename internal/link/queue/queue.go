@@ -111,6 +111,18 @@ func (q *Queue[T]) Sent(now time.Duration, it *Item[T], bytes int) {
 	}
 }
 
+// Wait is a quick estimate of how long one item will wait for its turn at the link's rate.
+func (q *Queue[T]) Wait(now time.Duration, of *Item[T], kbps plan.Kbps) time.Duration {
+	ahead, within := 0, of.Account.Within(now)
+	for _, it := range q.items {
+		if it == of && within {
+			break
+		}
+		ahead += max(0, min(it.Bytes, it.Account.entitlement.BurstBytes-it.Account.used))
+	}
+	return kbps.Time(ahead)
+}
+
 const (
 	// longWait is the wait that shows a busy link. A tight deadline at the head of a short queue does not.
 	longWait = 250 * time.Millisecond
