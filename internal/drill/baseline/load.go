@@ -54,6 +54,11 @@ func (p *player) load(ctx context.Context, s *viewer.Segment, of listed, dry tim
 			s.Done = time.Now()
 			return true
 		}
+		p.mu.Lock()
+		if ctx.Err() == nil && climbShare*p.estimate.kbps() > float64(of.ladder[lower]) {
+			p.estimate = estimator{first: of.ladder[lower]}
+		}
+		p.mu.Unlock()
 		s.Rung, s.Wasted = lower, s.Wasted+got
 		recycle(d.bytes)
 	}

@@ -1,6 +1,7 @@
 package baseline
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -19,6 +20,7 @@ const (
 
 // estimator is hls.js's estimate of throughput: the lower of two moving averages, weighted by the time spent downloading.
 type estimator struct {
+	first               plan.Kbps // the estimate until there is a sample, if not hls.js's own
 	fast, slow, seconds float64
 	delay               time.Duration // the usual time to a first byte
 }
@@ -40,7 +42,7 @@ func (e *estimator) sample(bytes int, took time.Duration) {
 
 func (e *estimator) kbps() float64 {
 	if e.seconds == 0 {
-		return firstEstimate
+		return float64(cmp.Or(e.first, firstEstimate))
 	}
 	unbiased := func(average, halfLife float64) float64 { return average / (1 - math.Exp2(-e.seconds/halfLife)) }
 	return min(unbiased(e.fast, fastHalfLife), unbiased(e.slow, slowHalfLife))
