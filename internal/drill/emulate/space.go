@@ -13,6 +13,7 @@ import (
 	"net/netip"
 	"os"
 	"runtime"
+	"strconv"
 
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netlink/nl"
@@ -50,6 +51,9 @@ func NewSpace() (*Space, error) {
 		return errors.Join(
 			// A path is idle between segments, and must not start from nothing for each.
 			sysctl("ipv4/tcp_slow_start_after_idle", "0"),
+			// A connection keeps two trains in the shaper. One opened while its link was busy would choose short ones,
+			// and get a fifth of an older connection's share for the rest of its life.
+			sysctl("ipv4/tcp_min_tso_segs", strconv.Itoa(maxTrainBytes/1448)),
 			sysctl("ipv4/ip_forward", "0"),
 			s.netlink.LinkSetUp(loopback),
 		)
