@@ -163,6 +163,7 @@ func (l *leader) send(born time.Duration) {
 	l.node.Records.Write(record.Plan{
 		T: record.Seconds(time.Now().Add(d.committed - l.now())), Node: l.node.Name, Epoch: slot.Plan.Epoch, Slot: slot.Plan.Slot,
 		Digest: d.receipt.Digest, SolveMs: slot.Solve.Seconds() * 1000, Reports: slot.Reports,
+		CommitMs: slot.Commit.Seconds() * 1000, CommitBytes: slot.CommitBytes,
 	})
 	parts := d.parts()
 	state, _ := l.store.State()

@@ -41,17 +41,26 @@ func (h *Hall) watch(ctx context.Context, clock cue.Clock, crowd []*player) {
 			h.writeUsage(clock.At(float64(second)))
 		}
 		if shown = add(shown, news); second%progressEveryS == 0 {
-			leader, led := h.Leader()
-			if !led {
-				leader = "none"
-			}
-			fmt.Fprintf(h.Progress, "%6d s of %.0f  %6.0f playing at %5d kbit/s  %6.2f Gbit/s on the wires  leader %-4s  %4.1f of %d cores busy\n",
-				second, h.Scenario.DurationS, float64(shown.Segments)*plan.SegmentTime.Seconds()/progressEveryS,
-				plan.RateOf(shown.Bytes/max(1, shown.Segments), plan.SegmentTime), float64(wire-shownWire)*8/1e9/progressEveryS,
-				leader, busy, load.Cores())
+			h.show(second, shown, wire-shownWire, machine)
 			shown, shownWire = cue.Status{}, wire
 		}
 	}
+}
+
+// show prints a line on the last few seconds, of those things that this machine has.
+func (h *Hall) show(second int, crowd cue.Status, wireBytes int64, machine record.Machine) {
+	line := fmt.Sprintf("%6d s of %.0f", second, h.Scenario.DurationS)
+	if len(h.site.viewers) > 0 {
+		line += fmt.Sprintf("  %6.0f playing at %5d kbit/s", float64(crowd.Segments)*plan.SegmentTime.Seconds()/progressEveryS,
+			plan.RateOf(crowd.Bytes/max(1, crowd.Segments), plan.SegmentTime))
+	}
+	if wireBytes > 0 {
+		line += fmt.Sprintf("  %6.2f Gbit/s on the wires", float64(wireBytes)*8/1e9/progressEveryS)
+	}
+	if leader, led := h.Leader(); led {
+		line += "  " + leader + " leads"
+	}
+	fmt.Fprintf(h.Progress, "%s  %4.1f of %d cores busy\n", line, machine.BusyCores, machine.Cores)
 }
 
 // countWires writes down what each wire here has sent, and returns the sum.

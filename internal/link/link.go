@@ -204,6 +204,9 @@ func (l *link) Accept(id plan.ID, born time.Time, grants []plan.Grant) error {
 			s.hurryGrant(now)
 		}
 	}
+	l.node.Records.Write(record.Accepted{
+		T: record.Seconds(time.Now()), Link: l.node.Name, Epoch: id.Epoch, Slot: id.Slot, AgeMs: time.Since(born).Seconds() * 1000,
+	})
 	return nil
 }
 

@@ -66,6 +66,9 @@ type Plan struct {
 	Digest  string     `json:"digest"`
 	SolveMs float64    `json:"solve_ms"`
 	Reports int        `json:"reports"`
+
+	CommitMs    float64 `json:"commit_ms"`
+	CommitBytes int     `json:"commit_bytes"`
 }
 
 // Ev implements Line.
@@ -101,6 +104,19 @@ type Slot struct {
 
 // Ev implements Line.
 func (Slot) Ev() string { return "slot" }
+
+// Accepted says that a link holds a plan's grants.
+type Accepted struct {
+	T     float64    `json:"t"`
+	Link  string     `json:"link"`
+	Epoch plan.Epoch `json:"epoch"`
+	Slot  uint64     `json:"slot"`
+	// AgeMs counts from just before the plan was solved, on the link's own clock.
+	AgeMs float64 `json:"age_ms"`
+}
+
+// Ev implements Line.
+func (Accepted) Ev() string { return "accepted" }
 
 // Segment says that a segment began to play.
 type Segment struct {
