@@ -50,7 +50,7 @@ type Setup struct {
 	OwnFeeds bool
 	// Rival, if set, runs in place of the nodes and the viewers.
 	Rival *Rival
-	// CrowdSize is the most viewers in one process. The default is 400.
+	// CrowdSize is the most viewers in one process. The default is 250.
 	CrowdSize int
 	// Profile takes CPU profiles for 20 s from ProfileFromS.
 	Profile      bool
@@ -124,7 +124,7 @@ func (h *Hall) authorityFolder() string {
 }
 
 func (h *Hall) makeFolder(context.Context) (err error) {
-	h.Progress, h.CrowdSize = cmp.Or(h.Progress, io.Discard), cmp.Or(h.CrowdSize, 400)
+	h.Progress, h.CrowdSize = cmp.Or(h.Progress, io.Discard), cmp.Or(h.CrowdSize, 250)
 	if h.Program == "" {
 		h.Program = "/proc/self/exe" // still this program if a new build replaces the file
 	}

@@ -90,7 +90,7 @@ func (h *Hall) startStudio() (err error) {
 	if h.Rival != nil {
 		args = slices.Clone(h.Rival.Studio)
 	}
-	h.studio, err = h.startPlayer("studio", studioRole, h.site.studio, h.kestrel(1, append(args, h.beat.Format(time.RFC3339Nano))...))
+	h.studio, err = h.startPlayer("studio", studioRole, h.site.studio, h.kestrel(4, append(args, h.beat.Format(time.RFC3339Nano))...))
 	return err
 }
 
@@ -137,7 +137,7 @@ func (h *Hall) startCrowd(ctx context.Context) (players []*player, err error) {
 		if err := os.WriteFile(file, text, 0o600); err != nil {
 			return nil, err
 		}
-		p, err := h.startPlayer(part.Name, crowdRole, h.site.phones, h.kestrel(4, append(slices.Clone(args), file)...))
+		p, err := h.startPlayer(part.Name, crowdRole, h.site.phones, h.kestrel(1+h.CrowdSize/500, append(slices.Clone(args), file)...))
 		if err != nil {
 			return nil, err
 		}

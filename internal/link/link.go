@@ -132,7 +132,7 @@ func (l *link) told() plan.Kbps {
 }
 
 // declarable is the payload that fits the pace, with room for one burst in a slot.
-func (l *link) declarable() plan.Kbps { return l.wire.Pace() * 97 / 100 }
+func (l *link) declarable() plan.Kbps { return l.wire.Pace() * 98 / 100 }
 
 func (l *link) endSlot(now time.Duration, slot ledger.Slot) {
 	l.lastSlot = slot

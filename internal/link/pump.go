@@ -16,10 +16,8 @@ const (
 	maxChunkBytes = 64<<10 - 256
 	// choresEvery is how often ticks and changed forecasts leave.
 	choresEvery = 25 * time.Millisecond
-	// leastSleep makes each run of the pump worth its wake-up.
-	leastSleep = 2 * time.Millisecond
-	// urgentWithin is the deadline under which a request has a fan waiting, or nearly so.
-	urgentWithin = 100 * time.Millisecond
+	// Each run of the pump should be worth its wake-up, so it sleeps at least this long: less while a fan waits.
+	leastSleep, leastUrgentSleep = 4 * time.Millisecond, 2 * time.Millisecond
 )
 
 // run drives the link by its timer until ctx ends.
@@ -70,7 +68,11 @@ func (l *link) pump(now time.Duration) {
 			wake = min(wake, s.path.NextPoll())
 		}
 	}
-	if wake = max(wake, now+leastSleep); l.timerAt == 0 || wake < l.timerAt {
+	least := leastSleep
+	if items := l.queue.Items(); len(items) > 0 && items[0].Urgent(now) {
+		least = leastUrgentSleep
+	}
+	if wake = max(wake, now+least); l.timerAt == 0 || wake < l.timerAt {
 		l.timerAt = wake
 		l.timer.Reset(wake - l.now())
 	}
@@ -177,10 +179,10 @@ func (l *link) spare(now time.Duration, of *session) plan.Kbps {
 	pace, sharers := l.wire.Pace().Payload(), 1
 	left := pace
 	for _, it := range l.queue.Items() {
-		if it.Due() > now+urgentWithin {
+		if !it.Urgent(now) {
 			break
 		}
-		if s := it.Value.session; s != of && it.Account.Within(now) {
+		if s := it.Value.session; s != of && it.Within(now) {
 			left, sharers = left-s.path.Kbps(), sharers+1
 		}
 	}

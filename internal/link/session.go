@@ -248,7 +248,7 @@ func (s *session) list(frame []byte) []byte {
 
 // say sends a frame with no video in it.
 func (s *session) say(now time.Duration, frame []byte) {
-	if !s.inFlight && s.path.InFlight() > 0 {
+	if !s.inFlight && s.path.Unpolled(now) > pollIdleAfter {
 		s.poll(now)
 	}
 	s.link.chatter(s.write(now, frame))
@@ -268,8 +268,12 @@ func (s *session) write(now time.Duration, frame []byte) int {
 	return meter.Cost(bytes)
 }
 
-// giveUpAfter is how long a phone may acknowledge nothing before its connection is closed.
-const giveUpAfter = 8 * time.Second
+const (
+	// pollIdleAfter is how often a path with no video in flight is looked at.
+	pollIdleAfter = 2 * time.Second
+	// giveUpAfter is how long a phone may acknowledge nothing before its connection is closed.
+	giveUpAfter = 8 * time.Second
+)
 
 func (s *session) poll(now time.Duration) {
 	reading, err := s.outlet.Poll()

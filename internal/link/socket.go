@@ -38,9 +38,10 @@ type socket struct {
 
 	mu        sync.Mutex // guards what follows: the reader's goroutine writes too, to answer pings
 	gathering bool
-	held      *[]byte // nil when there is nothing
-	unflushed int     // of held, written since the last flush
-	written   uint64  // all that the kernel has taken
+	held      *[]byte      // nil when there is nothing
+	unflushed int          // of held, written since the last flush
+	info      unix.TCPInfo // scratch
+	written   uint64       // all that the kernel has taken
 }
 
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
@@ -98,8 +99,8 @@ func (s *socket) push() error {
 func (s *socket) poll() (meter.Reading, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	var info unix.TCPInfo
-	if err := errors.Join(s.push(), s.Info(&info)); err != nil {
+	info := &s.info
+	if err := errors.Join(s.push(), s.Info(info)); err != nil {
 		return meter.Reading{}, err
 	}
 	r := meter.Reading{

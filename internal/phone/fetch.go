@@ -21,7 +21,6 @@ type fetch struct {
 	entry
 	rung        plan.Rung
 	cut         segment.Cut
-	room        []byte
 	joiner      *segment.Joiner
 	lanes       []*lane
 	requested   time.Duration
@@ -52,8 +51,7 @@ func (p *Phone) start(e entry, rung plan.Rung) {
 	p.abandon()
 	id, grant := p.grant()
 	f := &fetch{entry: e, rung: rung, cut: segment.Cut(e.sizes[rung]), requested: p.now, plan: id, grantedRung: grant.Rung}
-	f.room = p.config.Alloc(e.sizes[rung])
-	f.joiner = segment.NewJoiner(f.room)
+	f.joiner = segment.NewJoiner(f.cut, p.config.Alloc)
 	p.fetch = f
 
 	paths := p.usable(rung)
@@ -82,7 +80,7 @@ func (p *Phone) abandon() {
 		p.cancel(l, l.asked)
 	}
 	p.wasted += f.joiner.Holds(f.cut.All())
-	p.config.Free(f.room)
+	p.config.Free(f.joiner.Room())
 	p.fetch = nil
 }
 

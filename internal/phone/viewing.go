@@ -35,7 +35,7 @@ func (p *Phone) Watch(now time.Duration, feed string) int {
 	p.now = now
 	p.waited += p.waiting()
 	if p.fetch != nil {
-		p.config.Free(p.fetch.room)
+		p.config.Free(p.fetch.joiner.Room())
 		p.fetch = nil // the Watch message cancels its requests
 	}
 	p.viewing = viewing{number: p.viewing.number + 1, feed: feed, due: now, firstID: p.lastID + 1}

@@ -11,15 +11,19 @@ import (
 // is written to it unless it fails its check; only pieces that match the manifest are ever in checked.
 type Joiner struct {
 	cut      Cut
-	bytes    []byte
+	alloc    func(bytes int) []byte
+	bytes    []byte    // nil until the first arrive, since most segments spend most of their time in a queue
 	manifest *Manifest // nil until it has arrived; full pieces wait for it
 	filled   Tally
 	full     Pieces
 	checked  Pieces
 }
 
-// NewJoiner joins a segment of len(into) bytes in into.
-func NewJoiner(into []byte) *Joiner { return &Joiner{cut: Cut(len(into)), bytes: into} }
+// NewJoiner joins a segment in room that it gets from alloc.
+func NewJoiner(cut Cut, alloc func(bytes int) []byte) *Joiner { return &Joiner{cut: cut, alloc: alloc} }
+
+// Room is what alloc returned, and nil if it has not been called.
+func (j *Joiner) Room() []byte { return j.bytes }
 
 // Tally counts, for each piece, the bytes that came from one source.
 type Tally [maxPieces]int
@@ -52,6 +56,9 @@ func (t *Tally) Forget(pieces Pieces) {
 // Write takes from a run of bytes those that continue one of the allowed pieces, and adds them to their source's
 // tally. It returns how many it took.
 func (j *Joiner) Write(offset int, run []byte, allowed Pieces, source *Tally) (taken int) {
+	if j.bytes == nil {
+		j.bytes = j.alloc(int(j.cut))
+	}
 	end := min(offset+len(run), len(j.bytes))
 	for i := offset / j.cut.PieceBytes(); i*j.cut.PieceBytes() < end; i++ {
 		from, to := j.cut.Span(i)

@@ -95,7 +95,7 @@ func (p *Path) window() int {
 
 // refillBytes is the least that is worth a write.
 func (p *Path) refillBytes() int {
-	return min(max(p.kbps.Bytes(windowTime), minWindowBytes), maxWindowBytes) / 2
+	return min(max(p.kbps.Bytes(windowTime), minWindowBytes), maxWindowBytes) * 3 / 5
 }
 
 // Room is how many bytes may be written now.
@@ -108,6 +108,9 @@ func (p *Path) Room() int {
 
 // InFlight is the bytes that were unacknowledged at the last poll, and those written since.
 func (p *Path) InFlight() int { return p.reading.Unacked }
+
+// Unpolled is how long it has been since anything was known to be acknowledged or not.
+func (p *Path) Unpolled(now time.Duration) time.Duration { return now - p.polled }
 
 // Quiet is for how long bytes have been in flight with none acknowledged.
 func (p *Path) Quiet() time.Duration { return p.polled - p.progress }
@@ -131,7 +134,7 @@ func (p *Path) mark(now time.Duration) {
 func (p *Path) NextPoll() time.Duration {
 	wait := p.reading.RTT + p.kbps.Time(p.reading.Unacked)
 	if p.Room() == 0 {
-		wait = p.kbps.Time(p.reading.Unacked - p.window() + p.refillBytes()*9/8)
+		wait = p.kbps.Time(p.reading.Unacked - p.window() + p.refillBytes()*17/16)
 	}
 	return p.polled + min(max(wait, 3*time.Millisecond, p.Quiet()/4), 100*time.Millisecond)
 }

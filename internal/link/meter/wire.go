@@ -9,7 +9,7 @@ import (
 
 const (
 	// burstTime is how much of the wire's time may be written at once, to make up for a late timer.
-	burstTime = 8 * time.Millisecond
+	burstTime = 10 * time.Millisecond
 	// The wire is suspect once this many paths, this much of its time and half of all bytes in flight are late.
 	suspectPaths = 4
 	suspectTime  = 15 * time.Millisecond

@@ -19,12 +19,18 @@ import (
 type Entitlement struct {
 	Kbps       plan.Kbps
 	BurstBytes int
+	// ReserveBytes of the burst are kept for urgent requests, so that a tap never pays for an earlier rescue.
+	ReserveBytes int
 }
+
+// UrgentWithin is the deadline under which a request has a fan waiting, or nearly so.
+const UrgentWithin = 100 * time.Millisecond
 
 // Entitle works out an entitlement from a viewer's share of the link and its whole bitrate. The rate allows for
 // heavy segments and for refilling a buffer after a tap. The burst allows for taking over from a link that has died.
 func Entitle(share, bitrate, lowest plan.Kbps) Entitlement {
-	return Entitlement{Kbps: share*5/4 + lowest/2, BurstBytes: bitrate.Bytes(3 * plan.SegmentTime)}
+	segmentBytes := bitrate.Bytes(plan.SegmentTime)
+	return Entitlement{Kbps: share*5/4 + lowest/2, BurstBytes: 4 * segmentBytes, ReserveBytes: segmentBytes}
 }
 
 // Account is one viewer's use of its entitlement, over all of its connections. The zero Account is entitled to nothing.
@@ -49,9 +55,6 @@ func (a *Account) left(now time.Duration) int {
 	return a.entitlement.BurstBytes - a.used
 }
 
-// Within tells whether the viewer is within its entitlement.
-func (a *Account) Within(now time.Duration) bool { return a.left(now) > 0 }
-
 // Rested tells whether the account is as good as new.
 func (a *Account) Rested(now time.Duration) bool {
 	return a.left(now) == a.entitlement.BurstBytes || a.entitlement.Kbps == 0
@@ -67,6 +70,19 @@ type Item[T any] struct {
 
 // Due is the item's deadline.
 func (it *Item[T]) Due() time.Duration { return it.due }
+
+// Urgent tells whether a fan is waiting for the item, or nearly so.
+func (it *Item[T]) Urgent(now time.Duration) bool { return it.due <= now+UrgentWithin }
+
+// Within tells whether the item is within its viewer's entitlement.
+func (it *Item[T]) Within(now time.Duration) bool { return it.allowed(now) > 0 }
+
+func (it *Item[T]) allowed(now time.Duration) int {
+	if it.Urgent(now) {
+		return it.Account.left(now)
+	}
+	return it.Account.left(now) - it.Account.entitlement.ReserveBytes
+}
 
 // Queue holds a link's open requests. The zero Queue is empty. It is not safe for concurrent use.
 type Queue[T any] struct {
@@ -95,7 +111,7 @@ func (q *Queue[T]) Next(now time.Duration, ready func(T) bool) *Item[T] {
 	for _, it := range q.items {
 		switch {
 		case !ready(it.Value):
-		case it.Account.Within(now):
+		case it.Within(now):
 			return it
 		case beyond == nil:
 			beyond = it
@@ -106,14 +122,14 @@ func (q *Queue[T]) Next(now time.Duration, ready func(T) bool) *Item[T] {
 
 // Sent counts bytes of an item as sent. Those beyond the entitlement were nobody else's, and are free.
 func (q *Queue[T]) Sent(now time.Duration, it *Item[T], bytes int) {
-	if it.Bytes -= bytes; it.Account.Within(now) {
+	if it.Bytes -= bytes; it.Within(now) {
 		it.Account.used += bytes
 	}
 }
 
 // Wait is a quick estimate of how long one item will wait for its turn at the link's rate.
 func (q *Queue[T]) Wait(now time.Duration, of *Item[T], kbps plan.Kbps) time.Duration {
-	ahead, within := 0, of.Account.Within(now)
+	ahead, within := 0, of.Within(now)
 	for _, it := range q.items {
 		if it == of && within {
 			break
@@ -147,7 +163,7 @@ func (q *Queue[T]) Survey(now time.Duration, kbps plan.Kbps, visit func(it *Item
 	var beyond []*Item[T]
 	for _, it := range q.items {
 		a := it.Account
-		entitled := min(it.Bytes, a.left(now)+a.entitlement.Kbps.Bytes(load.Backlog)-a.claimed)
+		entitled := min(it.Bytes, it.allowed(now)+a.entitlement.Kbps.Bytes(load.Backlog)-a.claimed)
 		if entitled <= 0 {
 			beyond = append(beyond, it)
 			continue
@@ -160,7 +176,7 @@ func (q *Queue[T]) Survey(now time.Duration, kbps plan.Kbps, visit func(it *Item
 	}
 	for _, it := range beyond {
 		a := it.Account
-		visit(it, min(load.Backlog, a.entitlement.Kbps.Time(max(0, a.claimed+it.Bytes-a.left(now)))))
+		visit(it, min(load.Backlog, a.entitlement.Kbps.Time(max(0, a.claimed+it.Bytes-it.allowed(now)))))
 	}
 	return load
 }

@@ -53,7 +53,7 @@ func TestIdleCapacityIsFree(t *testing.T) {
 		t.Fatal("an idle link serves nobody")
 	}
 	q.Sent(0, it, 5000)
-	if it.Account.Entitle(0, Entitlement{Kbps: 1, BurstBytes: 1}); !it.Account.Within(0) {
+	if it.Account.Entitle(0, Entitlement{Kbps: 1, BurstBytes: 1}); !it.Within(0) {
 		t.Error("idle capacity left a debt")
 	}
 }
