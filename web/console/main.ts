@@ -17,6 +17,17 @@ function showSignIn(shown: boolean) {
   page.hidden = shown;
 }
 
+let recentlySent: Map<string, number>[] = [];
+
+/** A link sends each segment in a burst, so its rate is shown as the mean of the last four slots. */
+function smooth({ links }: Status) {
+  recentlySent = [...recentlySent.slice(-3), new Map(links.map((link) => [link.name, link.sent_kbps]))];
+  for (const link of links) {
+    if (link.state === "down") continue;
+    link.sent_kbps = recentlySent.reduce((sum, sent) => sum + (sent.get(link.name) ?? 0), 0) / recentlySent.length;
+  }
+}
+
 async function refresh() {
   try {
     last = await call<Status>("GET", "status");
@@ -26,6 +37,7 @@ async function refresh() {
     return page.classList.add("stale");
   }
   showSignIn(false);
+  smooth(last);
   page.classList.remove("stale");
   for (const show of [showHealth, showFigures, showLinks, showFeeds]) show(last);
   await followViewer();
