@@ -27,7 +27,7 @@ origins:
     ops: o0.hall.example:7209
   - { name: o1, address: o1.hall.example:7200, ops: o1.hall.example:7209 }
 
-# One for each edge link. The console lays them out in this order.
+# One for each edge link. The console lays them out by id, so number neighbours in a row.
 links:
   - name: north-1
     id: 0 # 0 to 65535; plans name the link by it, so it never changes

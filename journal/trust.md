@@ -1,0 +1,40 @@
+# Roles in certificates, three roots, and a password for browsers
+
+**The problem.** Links stand in public places, so a link's keys must be worth little: no plans, no publishing, no store.
+
+## Where the role is checked
+
+| Option | Why, or why not |
+|---|---|
+| One root, and each handler checks the role | One forgotten check opens a door. |
+| One root, and etcd's list of allowed common names | It holds only while that one setting is right, here and in any etcd that a venue brings. |
+| **The role is an argument of the TLS configuration, and controllers have a root of their own** | A server cannot be made without saying whom it admits. etcd, which knows nothing of roles, is given a root that has signed only controllers. |
+
+A third root signs what phones see, so the key that faces strangers is no good between nodes, and a venue can swap it
+for its own. Nodes check root and role but not host names, so a node can be reached under any address.
+
+A certificate and its key share one file. etcd reads them again at each handshake, and with two files there is a moment
+during a rotation when they do not match.
+
+`kestrel init` for 666 links takes 0.23 s on 14 cores (`BenchmarkInitOfAStadium`), so every drill makes fresh keys.
+
+## Signing in
+
+A browser can hold a client certificate, but importing one is the worst part of an afternoon, and a port that asks for
+one makes every browser show a dialog. So the console's port picks by TLS server name: `kestrel` asks for a reserved name
+and gets mutual TLS, and everyone else gets the public certificate and needs the password. The password is generated, never
+chosen, which spares a slow hash and a limit on guesses. Sessions are signed with its hash, so one sign-in holds on every
+controller and through a failover.
+
+`SameSite=Strict` is not enough here. A link and a console share the venue's domain, so a page on a stolen link is the
+*same site*. The check is on the origin (`http.CrossOriginProtection`), and the cookie's `__Host-` prefix keeps a link
+from planting one.
+
+## What went wrong
+
+- Session tickets were turned off on the outer TLS configuration only, and the inner one then had no keys for them. Go's
+  client asks for no ticket, so the API's tests passed, while Chromium's every connection was reset. Only the test in a
+  real browser found it.
+- We expected one ticket on twelve connections to get one seat's rate. It took 1,401 kbit/s, where a seat had 330: it is
+  one viewer in the plan and no honest fan stalled or fell below the fair rung, but a link gives what nobody wants to whoever
+  asks. A hard cap would waste the slack that start-ups and rescues live on, so we kept it, and the threat model says so.
