@@ -6,17 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/plan"
 	"github.com/kestrel-fabric/kestrel/internal/segment"
 )
 
-const (
-	// A peer that pulses but has not delivered after slowAfter, plus the segment's time at slowKbps, is slow.
-	slowAfter           = 250 * time.Millisecond
-	slowKbps  plan.Kbps = 50_000
-	// fetchTime bounds a whole Fetch.
-	fetchTime = 5 * time.Second
-)
+// fetchTime bounds a whole Fetch.
+const fetchTime = 5 * time.Second
 
 type attempt struct {
 	peer  *Peer
@@ -31,7 +25,7 @@ func Fetch(ctx context.Context, ref segment.Ref, bytes int, peers []*Peer) (*seg
 	defer cancel()
 	peers = slices.Clone(peers)
 	ended := make(chan attempt, len(peers))
-	look := time.NewTicker(patience / 4)
+	look := time.NewTicker(leastPatience / 4)
 	defer look.Stop()
 
 	var last *Peer // the peer that is counted on; nil if the next must be asked
@@ -39,7 +33,7 @@ func Fetch(ctx context.Context, ref segment.Ref, bytes int, peers []*Peer) (*seg
 	for open, err := 0, errLost; ; {
 		if last == nil && len(peers) > 0 {
 			i := max(0, slices.IndexFunc(peers, (*Peer).Healthy))
-			last, slowAt = peers[i], time.Now().Add(slowAfter+slowKbps.Time(bytes))
+			last, slowAt = peers[i], time.Now().Add(peers[i].slowAfter(bytes))
 			peers = slices.Delete(peers, i, i+1)
 			open++
 			go last.try(ctx, ref, ended)

@@ -17,8 +17,6 @@ import (
 )
 
 const (
-	// patience is how long a peer that owes an answer may be silent, round trips aside, before another is asked.
-	patience = 40 * time.Millisecond
 	// dialTime bounds one attempt to connect. A lost SYN is then replaced by a new attempt, not by TCP's back-off.
 	dialTime = 2 * time.Second
 	// redial is the mean pause between two attempts.
@@ -87,7 +85,7 @@ func (p *Peer) connect(ctx context.Context) (*session, error) {
 		tcp.Close()
 		return nil, err
 	}
-	return newSession(conn, in, p.ManifestKeys, patience+roundTrip), nil
+	return newSession(conn, in, p.ManifestKeys, roundTrip), nil
 }
 
 func upgrade(w io.Writer, in *bufio.Reader) error {
@@ -116,6 +114,13 @@ func (p *Peer) Healthy() bool {
 func (p *Peer) silent() bool {
 	s := p.session.Load()
 	return s == nil || s.silent()
+}
+
+func (p *Peer) slowAfter(bytes int) time.Duration {
+	if s := p.session.Load(); s != nil {
+		return s.slowAfter(bytes)
+	}
+	return 0
 }
 
 // shun puts the peer last for a while.

@@ -23,13 +23,12 @@ var (
 
 // session is one connection of a Peer.
 type session struct {
-	conn     net.Conn
-	in       *bufio.Reader
-	keys     func() []ed25519.PublicKey
-	patience time.Duration
-	news     Subscriber // nil unless subscribed
-	clock    remoteClock
-	wake     chan struct{}
+	conn  net.Conn
+	in    *bufio.Reader
+	keys  func() []ed25519.PublicKey
+	news  Subscriber // nil unless subscribed
+	clock remoteClock
+	wake  chan struct{}
 
 	mu      sync.Mutex // guards the rest
 	frames  []byte     // waiting to be sent
@@ -38,7 +37,8 @@ type session struct {
 	ended   bool
 	heard   time.Time // of the last frame
 	// owed is since when the peer has owed a frame, and zero if it owes none. Abandoning a fetch leaves it set.
-	owed time.Time
+	owed     time.Time
+	patience patience
 }
 
 type fetch struct {
@@ -47,10 +47,10 @@ type fetch struct {
 	done  chan error
 }
 
-func newSession(conn net.Conn, in *bufio.Reader, keys func() []ed25519.PublicKey, patience time.Duration) *session {
+func newSession(conn net.Conn, in *bufio.Reader, keys func() []ed25519.PublicKey, roundTrip time.Duration) *session {
 	now := time.Now()
 	return &session{
-		conn: conn, in: in, keys: keys, patience: patience, clock: remoteClock{zero: now, set: now},
+		conn: conn, in: in, keys: keys, patience: patience{least: leastPatience + roundTrip}, clock: remoteClock{zero: now, set: now},
 		wake: make(chan struct{}, 1), fetches: map[int]*fetch{}, heard: now,
 	}
 }
@@ -70,7 +70,16 @@ func (s *session) queue(m wire.Message) {
 func (s *session) silent() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return !s.owed.IsZero() && time.Since(s.owed) > s.patience || time.Since(s.heard) > idlePulse+4*s.patience
+	now := time.Now()
+	patience := s.patience.at(now)
+	return !s.owed.IsZero() && now.Sub(s.owed) > patience || now.Sub(s.heard) > idlePulse+4*patience
+}
+
+// slowAfter is how long the peer may take over a segment, however well it pulses.
+func (s *session) slowAfter(bytes int) time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return 6*s.patience.at(time.Now()) + slowKbps.Time(bytes)
 }
 
 // get fetches a segment and checks it.
@@ -177,6 +186,9 @@ func (s *session) write(stop chan struct{}) {
 func (s *session) handle(m wire.Message) error {
 	now := time.Now()
 	s.mu.Lock()
+	if !s.owed.IsZero() {
+		s.patience.observe(now.Sub(s.owed), now)
+	}
 	if s.heard, s.owed = now, now; len(s.fetches) == 0 {
 		s.owed = time.Time{}
 	}
@@ -242,20 +254,5 @@ func (s *session) hear(m wire.Message, now time.Time) {
 		s.news.Announce(a)
 	case *wire.CaughtUp:
 		s.news.CaughtUp()
-	}
-}
-
-// remoteClock places the serving side's clock on this one's. A reading arrives no sooner than it was taken, so the
-// one that came quickest is the best, and news that lay in a socket while this process was paused keeps its age.
-type remoteClock struct {
-	zero time.Time // when the remote clock read 0, at the latest
-	set  time.Time
-}
-
-func (c *remoteClock) observe(reading time.Duration, now time.Time) {
-	const drift = 5000 // two quartz clocks stretch by less than one in this many
-	c.zero, c.set = c.zero.Add(now.Sub(c.set)/drift), now
-	if latest := now.Add(-reading); latest.Before(c.zero) {
-		c.zero = latest
 	}
 }

@@ -48,7 +48,7 @@ func scripted(t *testing.T, answer func(w io.Writer, id int)) *Peer {
 	near, far := net.Pipe()
 	p, ended := &Peer{}, make(chan struct{})
 	t.Cleanup(func() { <-ended })
-	go p.use(t.Context(), newSession(near, bufio.NewReader(near), keys, patience)) //nolint:errcheck // it ends with the test
+	go p.use(t.Context(), newSession(near, bufio.NewReader(near), keys, 0)) //nolint:errcheck // it ends with the test
 	go func() {
 		defer close(ended)
 		for in := bufio.NewReader(far); readFrame(in, func(m wire.Message) error {
@@ -100,6 +100,23 @@ func TestABusyPeerIsWaitedFor(t *testing.T) {
 			t.Errorf("it turned to the next: %v", err)
 		}
 	})
+}
+
+func TestAPeerThatIsAlwaysLateIsGivenLongerUntilItIsQuickAgain(t *testing.T) {
+	p, now := patience{least: leastPatience}, time.Unix(100, 0)
+	for _, step := range []struct{ pass, silence, want time.Duration }{
+		{0, busyPulse, leastPatience},
+		{0, 5 * time.Second, leastPatience},
+		{0, 100 * time.Millisecond, 200 * time.Millisecond},
+		{5 * time.Second, 0, 100 * time.Millisecond},
+		{0, 900 * time.Millisecond, mostPatience},
+		{time.Minute, 0, leastPatience},
+	} {
+		now = now.Add(step.pass)
+		if p.observe(step.silence, now); p.at(now) != step.want {
+			t.Errorf("after %+v it is %v", step, p.at(now))
+		}
+	}
 }
 
 func TestAFetchEndsWhenNobodyHasTheSegment(t *testing.T) {
