@@ -115,7 +115,10 @@ func (s studio) replay(ctx context.Context, feed scenario.Feed, clock cue.Clock)
 		return
 	}
 	for seq, rungs := range segments {
-		s.send(ctx, feed, seq, rungs)
+		// Each goes out ahead of the next, but a slow disk's confirmation holds up none.
+		confirmed, stop := context.WithCancel(ctx)
+		go func() { s.send(ctx, feed, seq, rungs); stop() }()
+		cue.Sleep(confirmed, plan.Slot)
 	}
 }
 
