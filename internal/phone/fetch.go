@@ -45,21 +45,28 @@ type lane struct {
 	refused time.Duration // until when it is not asked again
 }
 
-// start replaces any fetch with one of this rung. It deals the pieces as the grant says, unless the fan is waiting:
-// then rescue deals them by speed alone.
+// start replaces any fetch with one of this rung. It deals the pieces as the grant says, unless the fan is waiting or
+// a lane has fallen behind: then rescue deals them by speed alone.
 func (p *Phone) start(e entry, rung plan.Rung) {
+	var doubted []*lane
+	if p.fetch != nil {
+		doubted = slices.DeleteFunc(slices.Clone(p.fetch.lanes), func(l *lane) bool { return l.doubt == 0 })
+	}
 	p.abandon()
 	id, grant := p.grant()
 	f := &fetch{entry: e, rung: rung, cut: segment.Cut(e.sizes[rung]), requested: p.now, plan: id, grantedRung: grant.Rung}
 	f.joiner = segment.NewJoiner(f.cut, p.config.Alloc)
 	p.fetch = f
+	for _, l := range doubted {
+		p.lane(l.path).doubt = l.doubt
+	}
 
 	paths := p.usable(rung)
 	var total, sum plan.Kbps
 	for _, a := range paths {
 		total += grant.On(a.Link)
 	}
-	if total == 0 || p.now >= p.viewing.due {
+	if total == 0 || p.now >= p.viewing.due || len(doubted) > 0 {
 		return
 	}
 	var dealt segment.Pieces

@@ -180,7 +180,8 @@ func (p *Phone) adopt(lanes []forecast) {
 func (p *Phone) steal(lanes []forecast) {
 	for i := range lanes {
 		thief := &lanes[i]
-		if dry := thief.done - thief.lane.path.rtt - stealAhead; p.now < dry {
+		queued := thief.lane.turn > p.now+stealFor // and so may be asked for more at no risk
+		if dry := thief.done - thief.lane.path.rtt - stealAhead; p.now < dry && !queued {
 			p.wakeAt(max(dry, p.now+lookEvery))
 			continue
 		}

@@ -112,6 +112,22 @@ func TestADeadWireIsFoundAndLeft(t *testing.T) {
 	within(t, "a healed wire", b.wire.Carried(), 298_000, 300_000)
 }
 
+func TestAFadeIsFoundWhenWholeWindowsComeAtOnce(t *testing.T) {
+	var p Path
+	p.Signal(0, 5000)
+	now, free := time.Duration(0), time.Duration(0) // the shaper lets a train go, then pauses for its length
+	for now < 2*time.Second {
+		bytes := p.Room()
+		p.Wrote(now, bytes)
+		for now = p.NextPoll(); now < free; now = p.NextPoll() {
+			p.Polled(now, Reading{Unacked: bytes}, false)
+		}
+		p.Polled(now, Reading{}, false)
+		free = now + plan.Kbps(400).Time(bytes)
+	}
+	within(t, "the faded path", p.Measured(), 250, 700)
+}
+
 func TestWeakAndStuckPhonesAreNotTheWire(t *testing.T) {
 	b := newBench()
 	b.run(time.Second)

@@ -59,6 +59,11 @@ type Path struct {
 	markBy     time.Duration
 	markMissed bool
 	late       bool
+	// A weak path can hand over a whole window at once after a long wait, so marks are timed too.
+	markAt    time.Duration
+	markSize  int
+	markFair  bool // neither the wire nor the phone has held it up
+	slowMarks int  // in a row
 
 	// A sample runs while the path is never without bytes to carry.
 	sampling   bool
@@ -127,6 +132,7 @@ func (p *Path) Wrote(now time.Duration, bytes int) {
 
 func (p *Path) mark(now time.Duration) {
 	p.markBytes = p.reading.Unacked - packetBytes // the last packet's acknowledgement may be delayed
+	p.markAt, p.markSize, p.markFair = now, p.reading.Unacked, true
 	p.markBy, p.markMissed = now+p.reading.RTT+p.kbps.Time(p.reading.Unacked)+lateAfter, false
 }
 
@@ -148,7 +154,9 @@ func (p *Path) Polled(now time.Duration, r Reading, wireSuspect bool) (drained i
 	if drained > 0 || r.Unacked == 0 {
 		p.progress = now
 	}
+	p.markFair = p.markFair && !wireSuspect && !r.Choked
 	if p.markBytes -= drained; p.markBytes <= 0 {
+		p.timeMark(now)
 		p.late = p.markMissed && r.Unacked > packetBytes
 		p.mark(now)
 	} else if now > p.markBy {
@@ -175,6 +183,19 @@ func (p *Path) Polled(now time.Duration, r Reading, wireSuspect bool) (drained i
 		p.set(now, 2*p.kbps)
 	}
 	return drained
+}
+
+// timeMark lowers the rate when a second mark in a row has taken far too long. One alone may be a lost packet.
+func (p *Path) timeMark(now time.Duration) {
+	if p.markSize <= 2*packetBytes {
+		return
+	}
+	kbps := plan.RateOf(p.markSize, now-p.markAt-p.reading.RTT)
+	if p.slowMarks++; !p.markMissed || !p.markFair || now < p.markBy+lateAfter || kbps > p.kbps/2 {
+		p.slowMarks = 0
+	} else if p.slowMarks >= 2 {
+		p.set(now, kbps)
+	}
 }
 
 func (p *Path) sample(now time.Duration, drained int) {

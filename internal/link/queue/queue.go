@@ -27,10 +27,11 @@ type Entitlement struct {
 const UrgentWithin = 100 * time.Millisecond
 
 // Entitle works out an entitlement from a viewer's share of the link and its whole bitrate. The rate allows for
-// heavy segments and for refilling a buffer after a tap. The burst allows for taking over from a link that has died.
+// heavy segments and for refilling a buffer after a tap, and carries the lowest rung whatever the share, since this
+// may be the viewer's last good path. The burst allows for taking over from a link that has died.
 func Entitle(share, bitrate, lowest plan.Kbps) Entitlement {
 	segmentBytes := bitrate.Bytes(plan.SegmentTime)
-	return Entitlement{Kbps: share*5/4 + lowest/2, BurstBytes: 4 * segmentBytes, ReserveBytes: segmentBytes}
+	return Entitlement{Kbps: max(share, lowest*3/5)*5/4 + lowest/2, BurstBytes: 4 * segmentBytes, ReserveBytes: segmentBytes}
 }
 
 // Account is one viewer's use of its entitlement, over all of its connections. The zero Account is entitled to nothing.
@@ -136,7 +137,16 @@ func (q *Queue[T]) Wait(now time.Duration, of *Item[T], kbps plan.Kbps) time.Dur
 		}
 		ahead += max(0, min(it.Bytes, it.Account.entitlement.BurstBytes-it.Account.used))
 	}
+	if !within {
+		return of.waitBeyond(now, kbps.Time(ahead))
+	}
 	return kbps.Time(ahead)
+}
+
+// waitBeyond is the wait of an item beyond its entitlement: until it has been earned, or until the link is idle.
+// The backlog keeps being added to, so that takes longer than it looks.
+func (it *Item[T]) waitBeyond(now, backlog time.Duration) time.Duration {
+	return min(3*backlog, it.Account.entitlement.Kbps.Time(max(0, it.Bytes-it.allowed(now))))
 }
 
 const (
@@ -175,8 +185,7 @@ func (q *Queue[T]) Survey(now time.Duration, kbps plan.Kbps, visit func(it *Item
 		load.Backlog = kbps.Time(ahead)
 	}
 	for _, it := range beyond {
-		a := it.Account
-		visit(it, min(load.Backlog, a.entitlement.Kbps.Time(max(0, a.claimed+it.Bytes-it.allowed(now)))))
+		visit(it, it.waitBeyond(now, load.Backlog))
 	}
 	return load
 }

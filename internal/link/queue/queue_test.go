@@ -70,7 +70,7 @@ func TestSurvey(t *testing.T) {
 	add("easy", entitled(rich), 100_000, 3000*ms)
 	waits := map[string]time.Duration{}
 	load := q.Survey(0, 8000, func(it *Item[string], wait time.Duration) { waits[it.Value] = wait })
-	for name, want := range map[string]time.Duration{"tap": 0, "tight": 300 * ms, "easy": 500 * ms, "beyond": 600 * ms} {
+	for name, want := range map[string]time.Duration{"tap": 0, "tight": 300 * ms, "easy": 500 * ms, "beyond": 1800 * ms} {
 		if waits[name] != want {
 			t.Errorf("%s waits %v, want %v", name, waits[name], want)
 		}
