@@ -27,8 +27,7 @@ func (w *viewing) gaps() []gap {
 // overASecond tells whether something was so for more than a second of the gap on end, to the nearest 10 ms.
 func (g gap) overASecond(so func(t float64) bool) bool {
 	const tickS = 0.01
-	for tick, since := 0.0, g.from; g.to-since > 1; tick++ {
-		t := g.from + tick*tickS
+	for t, since := g.from, g.from; g.to-since > 1; t += tickS {
 		if !so(t) {
 			since = t + tickS
 		} else if t+tickS-since > 1 {
