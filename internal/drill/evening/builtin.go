@@ -26,6 +26,7 @@ func All() []Evening {
 		{"match-night", "two goals, with the leader and links failing as the house taps", full(180), (*script).matchNight},
 		{"herd", "two links in three sag together, then everyone taps one replay", full(120), (*script).herd},
 		{"dying-links", "links die, crawl, freeze and alter bytes, and paths fade", full(150), (*script).dyingLinks},
+		{"dying-origins", "origins and relaying links fail just as each replay arrives", full(90), (*script).dyingOrigins},
 		{"failover", "the controllers fail in every way, and then all at once", full(190), (*script).failover},
 		{"five-controllers", "five replicas lose two at once, the leader among them", five, (*script).twoAtOnce},
 		{"other-ladder", "match night on nine uneven rungs", full(180), (*script).otherLadder},
@@ -115,6 +116,21 @@ func (s *script) dyingLinks() {
 	for _, link := range s.some(0.1, len(s.Links)) {
 		s.strike(s.part(0.83), s.part(0.05), cut(s.Links[link].ID, scenario.FromAll))
 	}
+}
+
+func (s *script) dyingOrigins() {
+	first, second, length := s.part(0.25), s.part(0.67), s.part(0.07)
+	o0, o1 := scenario.OriginName(0), scenario.OriginName(1)
+	s.fill()
+	s.goal(first, 0.8, 3)
+	s.goal(second, 0.8, 3)
+	s.strike(first-0.7, length, pause(o0))
+	s.strike(first-0.7, length, pause(s.link(0.05).ID))
+	s.strike(s.part(0.38), length, kill(o1, scenario.DiskEmpty))
+	s.strike(s.part(0.5), length, kill(o0, scenario.DiskOld))
+	s.strike(second-0.7, length, cut(o1, scenario.FromAll))
+	s.strike(second-0.7, length, kill(s.link(0.35).ID, scenario.DiskKept))
+	s.strike(s.part(0.83), length, cut(o0, scenario.FromLinks))
 }
 
 func (s *script) failover() {
