@@ -25,6 +25,8 @@ const (
 	retry    = 200 * time.Millisecond
 	// grace is how long a call that wants every origin's answer waits for the rest after the first.
 	grace = time.Second
+	// glance is the same for a call that fans are waiting for.
+	glance = 100 * time.Millisecond
 )
 
 // Client makes each call to all origins at once, so that one that is stuck holds up nothing. It is safe for
@@ -118,8 +120,8 @@ func (c *Client) Feeds(ctx context.Context) ([]Status, error) {
 // Cut makes a replay, and returns once it is safely on an origin's disk. It settles on the seqs first, so that all
 // origins cut the same ones, however late one of them hears of it.
 func (c *Client) Cut(ctx context.Context, cut Cut) (Replay, error) {
-	if cut.FirstSeq == nil {
-		found, err := ask(ctx, c, 0, func(ctx context.Context, o venue.Origin) (s Status, err error) {
+	if cut.FirstSeq == nil && cut.Seconds > 0 {
+		found, err := ask(ctx, c, glance, func(ctx context.Context, o venue.Origin) (s Status, err error) {
 			if err = c.callJSON(ctx, o, http.MethodGet, feedURL(cut.Feed), nil, &s); err == nil && len(s.Seqs) == 0 {
 				err = Refuse(http.StatusConflict, "%s has no segments yet", cut.Feed)
 			}
@@ -129,6 +131,11 @@ func (c *Client) Cut(ctx context.Context, cut Cut) (Replay, error) {
 			return Replay{}, err
 		}
 		first, length := found[0].Last(cut.Seconds)
+		for _, s := range found[1:] { // one of them may still be catching up
+			if f, l := s.Last(cut.Seconds); l > length || l == length && f > first {
+				first, length = f, l
+			}
+		}
 		cut.FirstSeq, cut.Seconds = &first, 2*length
 	}
 	replays, err := ask(ctx, c, grace, func(ctx context.Context, o venue.Origin) (r Replay, err error) {

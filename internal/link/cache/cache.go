@@ -9,6 +9,7 @@ package cache
 import (
 	"context"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -72,6 +73,11 @@ func New(n *node.Node, onPublish func(feed string)) *Cache {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		return float64(c.store.bytes)
+	})
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "kestrel_cache_healthy_origins", Help: "Origins that this link hears."}, func() float64 {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		return float64(len(slices.DeleteFunc(slices.Clone(c.sources.origins), func(p *supply.Peer) bool { return !p.Healthy() })))
 	})
 	return c
 }
