@@ -99,7 +99,9 @@ export function ask(p: Phone): void {
     cancel(p, l, without(l.asked, l.pieces));
     const more = without(f.missing(l), l.asked);
     if (more !== 0) {
-      if (common(l.asked, f.missing(l)) === 0) l.turn = p.now + l.path.rtt + l.path.wait(p.viewing.due - p.now);
+      if (common(l.asked, f.missing(l)) === 0) {
+        l.turn = Math.max(l.turn, p.now + l.path.rtt + l.path.wait(p.viewing.due - p.now));
+      }
       l.id ||= ++p.lastID;
       const manifest: boolean = !f.joiner.manifest && !l.manifest && (everyLink || !manifestAsked);
       l.manifest ||= manifest;

@@ -70,7 +70,7 @@ function forecasts(p: Phone): Forecast[] {
       if (missing !== 0 || (l.id !== 0 && !a.connected)) closeLane(p, l);
       continue;
     }
-    let ready = p.now + a.rtt + a.wait(p.viewing.due - p.now);
+    let ready = Math.max(l.turn, p.now + a.rtt + a.wait(p.viewing.due - p.now));
     if (open) {
       const overdue = p.now - l.turn - a.rtt - CHUNK_GAP - timeFor(a.speed(), CHUNK_BYTES);
       ready = Math.max(p.now, l.turn);
