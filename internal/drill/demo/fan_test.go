@@ -21,6 +21,7 @@ import (
 
 // TestAnEvening is one story, since a hall is slow to open: each step starts where the last one ended.
 func TestAnEvening(t *testing.T) {
+	t.Setenv("no_proxy", "") // ffmpeg must use the air: outside the hall, a link's address is someone else's
 	h := openHall(t, camera.Pattern, demo.Config{Ladder: thin, LinkKbps: 3000, Fans: 2})
 	t.Run("stock players", func(t *testing.T) { stockPlayers(t, h) })
 	f := fan{h, h.openBrowser(t)}
@@ -44,7 +45,7 @@ func TestAnEvening(t *testing.T) {
 		if !t.Run(step.name, step.run) {
 			return
 		}
-		if errors := eval[[]string](t, f.browser, "spy.errors"); len(errors) > 0 {
+		if errors := eval[[]string](t, f.browser, "window.spy?.errors ?? []"); len(errors) > 0 {
 			t.Fatalf("the page threw %q", errors)
 		}
 	}

@@ -7,7 +7,7 @@ const [air, door] = process.argv.slice(2);
 const web = createRequire(new URL("../../../../web/", import.meta.url));
 const browser = await web("playwright-core").chromium.launch({
   executablePath: execSync("command -v chromium").toString().trim(),
-  proxy: { server: air, bypass: `<-loopback>,${door}` },
+  proxy: { server: air, bypass: `<-loopback>,${new URL(door).host}` },
 });
 const context = await browser.newContext({
   viewport: { width: 390, height: 844 },
