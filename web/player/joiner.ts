@@ -1,7 +1,25 @@
-// Puts one segment together from runs of bytes. internal/segment/joiner.go has the invariants.
+// Puts one segment together from runs of bytes. internal/segment/join.go has the invariants.
 import type { Manifest } from "./manifest";
 import { div } from "./plan";
-import { type Cut, type Pieces, has, indexes, piece, union, without } from "./segment";
+import { type Cut, MAX_PIECES, type Pieces, has, indexes, piece, union, without } from "./segment";
+
+/** Counts, for each piece, the bytes that came from one source. */
+export class Tally {
+  readonly of: number[] = new Array(MAX_PIECES).fill(0);
+
+  /** Those to which the source has added anything. */
+  pieces(): Pieces {
+    return this.of.reduce((set, bytes, i) => (bytes > 0 ? union(set, piece(i)) : set), 0);
+  }
+
+  bytes(pieces: Pieces): number {
+    return indexes(pieces).reduce((bytes, i) => bytes + this.of[i], 0);
+  }
+
+  forget(pieces: Pieces): void {
+    for (const i of indexes(pieces)) this.of[i] = 0;
+  }
+}
 
 export class Joiner {
   /** Full pieces wait for it. It must be for a segment of this length. */
@@ -11,24 +29,24 @@ export class Joiner {
   /** The pieces that have been accepted. */
   checked: Pieces = 0;
   private readonly bytes: Uint8Array<ArrayBuffer>;
-  private readonly filled: number[];
+  private readonly filled = new Tally();
 
   constructor(private readonly cut: Cut) {
     this.bytes = new Uint8Array(cut.length);
-    this.filled = new Array(cut.count).fill(0);
   }
 
   /** Takes from a run of bytes those that continue one of the allowed pieces, and returns how many it took. */
-  write(offset: number, run: Uint8Array, allowed: Pieces): number {
+  write(offset: number, run: Uint8Array, allowed: Pieces, source: Tally): number {
     const end = Math.min(offset + run.length, this.bytes.length);
     let taken = 0;
     for (let i = div(offset, this.cut.pieceBytes); i * this.cut.pieceBytes < end; i++) {
       const [from, to] = this.cut.span(i);
-      const next = from + this.filled[i];
+      const next = from + this.filled.of[i];
       const stop = Math.min(to, end);
       if (!has(allowed, i) || next < offset || next >= stop) continue;
       this.bytes.set(run.subarray(next - offset, stop - offset), next);
-      this.filled[i] += stop - next;
+      this.filled.of[i] += stop - next;
+      source.of[i] += stop - next;
       taken += stop - next;
       if (stop === to) this.full = union(this.full, piece(i));
     }
@@ -54,13 +72,13 @@ export class Joiner {
     pieces = without(pieces, this.checked);
     const bytes = this.holds(pieces);
     this.full = without(this.full, pieces);
-    for (const i of indexes(pieces)) this.filled[i] = 0;
+    this.filled.forget(pieces);
     return bytes;
   }
 
   /** The number of bytes that have arrived of some pieces. */
   holds(pieces: Pieces): number {
-    return indexes(pieces).reduce((bytes, i) => bytes + this.filled[i], 0);
+    return this.filled.bytes(pieces);
   }
 
   /** The segment, if every piece has been accepted and together they have the manifest's digest. */

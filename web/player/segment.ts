@@ -2,7 +2,7 @@
 import { type Duration, type Rung, div } from "./plan";
 
 export const MAX_SEGMENT_BYTES = 32 << 20;
-const MAX_PIECES = 32;
+export const MAX_PIECES = 32;
 const MIN_PIECE_BYTES = 2048;
 
 /** Names one segment at one rung. */

@@ -41,6 +41,7 @@ func TestAnEvening(t *testing.T) {
 		{"feeds pushed by SRT and RTMP reach the screen", f.seesPushedFeeds},
 		{"a newcomer at the door waits for capacity, and then plays", f.waitsForCapacity},
 		{"with no controller it plays on at the lowest rung", f.outlivesControllers},
+		{"and stock hls.js finds that rung too", f.findsLowestRung},
 	} {
 		if !t.Run(step.name, step.run) {
 			return

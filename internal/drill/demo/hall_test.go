@@ -2,7 +2,9 @@ package demo_test
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -124,7 +126,7 @@ func (h *hall) awaitFeed(t testing.TB, name string) {
 				return nil
 			}
 		}
-		return fmt.Errorf("%s is not on: %v", name, err)
+		return fmt.Errorf("%s is not on: %w", name, cmp.Or(err, errors.New("too few segments")))
 	})
 }
 

@@ -85,15 +85,29 @@ func get(url string) (status int, body string) {
 	return response.StatusCode, string(text)
 }
 
-// playsStockHLS borrows the video element of a page that has no ticket, on another link than it plays from.
-func (f fan) playsStockHLS(t *testing.T) {
+// openStockHLS borrows the video element of a page that has no ticket, on another link than it plays from.
+func (f fan) openStockHLS(t *testing.T, config string) {
 	f.do(t, "goto", "https://"+f.public(2))
 	f.awaitNotice(t, "You need a ticket")
 	f.do(t, "load", "hls.js/dist/hls.min.js")
-	f.do(t, "eval", fmt.Sprintf(`window.loaded = [], window.hls = new Hls({ cmcd: {} }),
+	f.do(t, "eval", fmt.Sprintf(`window.loaded = [], window.hls = new Hls(%s),
 		hls.on(Hls.Events.FRAG_LOADED, (_, { networkDetails: xhr }) =>
 			loaded.push({ url: xhr.responseURL, advice: xhr.getResponseHeader("CMSD-Dynamic") })),
-		hls.attachMedia(video), hls.loadSource("https://%s/hls/%s/camera1/index.m3u8")`, f.public(3), f.ticket(t)))
+		hls.attachMedia(video), hls.loadSource("https://%s/hls/%s/camera1/index.m3u8")`, config, f.public(3), f.ticket(t)))
+}
+
+func (f fan) findsLowestRung(t *testing.T) {
+	f.openStockHLS(t, "{ startLevel: 2 }")
+	f.awaitPlay(t, 4)
+	for _, ref := range f.decoded(t, f.hall, "camera1") {
+		if ref.Rung != 0 {
+			t.Errorf("a link with no plan served %v", ref)
+		}
+	}
+}
+
+func (f fan) playsStockHLS(t *testing.T) {
+	f.openStockHLS(t, "{ cmcd: {} }")
 	f.awaitPlay(t, 2)
 	f.decoded(t, f.hall, "camera1")
 	f.await(t, `loaded.some(({ url, advice }) => url.includes("CMCD=") && advice.includes("mb=700"))`) // it has a grant

@@ -1,13 +1,14 @@
-import { Joiner } from "../joiner";
+import { Joiner, Tally } from "../joiner";
 import { Manifest } from "../manifest";
 import { type Duration, type LinkID, MILLISECOND, type PlanID, type Rung, SEGMENT_TIME } from "../plan";
 import { div, shareOn, timeFor } from "../plan";
-import { Cut, type Pieces, common, has, head, indexes, without } from "../segment";
+import { Cut, type Pieces, common, head, indexes, piece, union, without } from "../segment";
 import { type Message, Reason } from "../wire";
 import { MARGIN } from "./choose";
 import { PATIENCE, type Path, SHUN_FOR, usable } from "./path";
 import type { Phone } from "./phone";
 import { waiting } from "./report";
+import { doubt, ready } from "./rescue";
 import type { Entry } from "./viewing";
 
 export const RETRY_AFTER = 300 * MILLISECOND;
@@ -17,6 +18,8 @@ export class Lane {
   id = 0;
   pieces: Pieces = 0;
   asked: Pieces = 0;
+  ever: Pieces = 0;
+  tally = new Tally();
   manifest = false;
   turn: Duration = 0;
   doubt: Duration = 0;
@@ -30,6 +33,7 @@ export class Fetch {
   readonly cut: Cut;
   readonly joiner: Joiner;
   readonly lanes: Lane[] = [];
+  progress: Duration = 0;
 
   constructor(
     readonly entry: Entry,
@@ -42,19 +46,18 @@ export class Fetch {
     this.joiner = new Joiner(this.cut);
   }
 
-  missing(l: Lane): Pieces {
-    return without(l.pieces, this.joiner.full);
-  }
-
   lane(a: Path): Lane {
     if (!this.lanes.some((l) => l.path === a)) this.lanes.push(new Lane(a));
     return this.lanes.find((l) => l.path === a)!;
   }
 
-  /** The link that brought each piece that has been accepted. */
+  /** The link that brought the most of each piece that has been accepted. */
   sources(): (LinkID | undefined)[] {
-    const source = (i: number) => this.lanes.find((l) => has(common(l.pieces, this.joiner.checked), i))?.path.link;
-    return indexes(this.cut.all).map(source);
+    const sources = new Array(this.cut.count).fill(undefined);
+    for (const i of indexes(this.joiner.checked)) {
+      sources[i] = this.lanes.reduce((most, l) => (l.tally.of[i] > most.tally.of[i] ? l : most)).path.link;
+    }
+    return sources;
   }
 }
 
@@ -79,13 +82,15 @@ export function start(p: Phone, e: Entry, rung: Rung): void {
 export function abandon(p: Phone): void {
   const f = p.fetch;
   if (!f) return;
-  for (const l of f.lanes) cancel(p, l, without(l.asked, f.joiner.full));
+  for (const l of f.lanes) cancel(p, l, l.asked);
   p.wasted += f.joiner.holds(f.cut.all);
   p.fetch = undefined;
 }
 
 function cancel(p: Phone, l: Lane, pieces: Pieces): void {
-  if (pieces !== 0) p.send(l.path, { type: "cancel", id: l.id, pieces });
+  if (pieces === 0) return;
+  p.send(l.path, { type: "cancel", id: l.id, pieces });
+  l.asked = without(l.asked, pieces);
 }
 
 const laneOf = (p: Phone, from: Path, id: number) =>
@@ -97,27 +102,27 @@ export function ask(p: Phone): void {
   let manifestAsked = false;
   for (const l of f.lanes) {
     cancel(p, l, without(l.asked, l.pieces));
-    const more = without(f.missing(l), l.asked);
-    if (more !== 0) {
-      if (common(l.asked, f.missing(l)) === 0) {
-        l.turn = Math.max(l.turn, p.now + l.path.rtt + l.path.wait(p.viewing.due - p.now));
-      }
-      l.id ||= ++p.lastID;
-      const manifest: boolean = !f.joiner.manifest && !l.manifest && (everyLink || !manifestAsked);
-      l.manifest ||= manifest;
-      manifestAsked ||= manifest;
-      const due = p.viewing.due - p.now - timeFor(l.path.kbps(), f.cut.bytes(f.missing(l)));
-      p.send(l.path, { type: "request", id: l.id, seq: f.entry.seq, rung: f.rung, pieces: more, due, manifest });
-      l.path.question(p.now);
-      p.wakeAt(l.path.expected + PATIENCE);
-    }
+    const more = without(l.pieces, l.asked);
+    if (more === 0) continue;
+    if (l.asked === 0) l.turn = ready(p, l);
+    l.id ||= ++p.lastID;
+    const manifest: boolean = !f.joiner.manifest && !l.manifest && (everyLink || !manifestAsked);
+    l.manifest ||= manifest;
+    manifestAsked ||= manifest;
+    const due = p.viewing.due - p.now - timeFor(l.path.kbps(), f.cut.bytes(l.pieces));
+    p.send(l.path, { type: "request", id: l.id, seq: f.entry.seq, rung: f.rung, pieces: more, due, manifest });
     l.asked = l.pieces;
+    l.ever = union(l.ever, more);
+    l.path.question(p.now);
+    p.wakeAt(l.path.expected + PATIENCE);
   }
 }
 
 export function queued(p: Phone, from: Path, m: Message<"queued">): void {
   const l = laneOf(p, from, m.id);
-  if (l) l.turn = p.now + Math.max(0, m.wait);
+  if (!l) return;
+  l.turn = p.now + Math.max(0, m.wait);
+  l.doubt = 0;
 }
 
 export function refused(p: Phone, from: Path, m: Message<"refused">): void {
@@ -129,11 +134,18 @@ export function refused(p: Phone, from: Path, m: Message<"refused">): void {
 }
 
 export function closeLane(p: Phone, l: Lane): void {
-  const { joiner } = p.fetch!;
-  cancel(p, l, without(l.asked, joiner.full));
-  p.wasted += joiner.drop(l.pieces);
-  const pieces = common(l.pieces, joiner.checked);
-  Object.assign(l, new Lane(l.path), { pieces, asked: pieces, refused: l.refused });
+  cancel(p, l, l.asked);
+  Object.assign(l, new Lane(l.path), { tally: l.tally, refused: l.refused });
+}
+
+function drop(p: Phone, pieces: Pieces): void {
+  const f = p.fetch!;
+  pieces = without(pieces, f.joiner.checked);
+  p.wasted += f.joiner.drop(pieces);
+  for (const l of f.lanes) {
+    l.tally.forget(pieces);
+    cancel(p, l, common(l.asked, pieces));
+  }
 }
 
 export function described(p: Phone, from: Path, m: Message<"manifest">): void {
@@ -155,24 +167,45 @@ export function described(p: Phone, from: Path, m: Message<"manifest">): void {
 export function arrived(p: Phone, from: Path, m: Message<"chunk">): void {
   const l = laneOf(p, from, m.id);
   let taken = 0;
-  if (l?.manifest && !p.fetch!.joiner.manifest) {
-    shun(p, l);
-  } else if (l) {
-    taken = p.fetch!.joiner.write(m.offset, m.bytes, l.pieces);
-    if (taken > 0) l.turn = Math.min(p.now, l.turn + timeFor(from.speed(), taken));
+  if (l) {
+    const f = p.fetch!;
+    const before = f.joiner.full;
+    taken = f.joiner.write(m.offset, m.bytes, l.ever, l.tally);
+    l.asked = without(l.asked, without(f.joiner.full, before));
+    for (const other of f.lanes) other.pieces = without(other.pieces, f.joiner.full);
+    if (taken > 0) {
+      l.turn = Math.min(p.now, l.turn + 2 * timeFor(from.speed(), m.bytes.length));
+      f.progress = p.now;
+      l.doubt = doubt(p, l);
+    }
     check(p);
   }
   if (m.id >= p.viewing.firstID) p.wasted += m.bytes.length - taken;
 }
 
 function check(p: Phone): void {
-  const bad = p.fetch!.joiner.check();
-  for (const l of p.fetch!.lanes) if (common(l.pieces, bad) !== 0) shun(p, l);
+  const f = p.fetch!;
+  for (const i of indexes(f.joiner.check())) {
+    for (const l of f.lanes) {
+      if (l.tally.of[i] === f.cut.bytes(piece(i))) shun(p, l);
+      else if (l.tally.of[i] > 0) closeLane(p, l);
+    }
+    drop(p, piece(i));
+  }
 }
 
 function shun(p: Phone, l: Lane): void {
   l.path.shunned = p.now + SHUN_FOR;
   closeLane(p, l);
+  drop(p, l.tally.pieces());
+}
+
+export function awaitManifest(p: Phone): void {
+  const f = p.fetch;
+  if (!f || f.joiner.full !== f.cut.all) return;
+  if (p.now < f.progress + PATIENCE) return p.wakeAt(f.progress + PATIENCE);
+  for (const l of f.lanes) if (l.manifest) shun(p, l);
+  abandon(p);
 }
 
 export function finish(p: Phone): void {
@@ -182,6 +215,12 @@ export function finish(p: Phone): void {
   if (!bytes) {
     abandon(p);
     return v.pass(f.entry.seq);
+  }
+  const links = new Map<LinkID, number>();
+  for (const l of f.lanes) {
+    cancel(p, l, l.asked);
+    const kept = l.tally.bytes(f.cut.all);
+    if (kept > 0) links.set(l.path.link, (links.get(l.path.link) ?? 0) + kept);
   }
   const plays = Math.max(p.now, v.due);
   p.out.segments.push({
@@ -193,6 +232,7 @@ export function finish(p: Phone): void {
     plays,
     plan: f.plan,
     grantedRung: f.grantedRung,
+    links,
     sources: f.sources() as LinkID[],
     wasted: p.wasted,
   });

@@ -6,7 +6,6 @@ import { once } from "node:events";
 import { createInterface } from "node:readline";
 import { test } from "node:test";
 import { fromBase64 } from "../guide";
-import { Cut } from "../segment";
 import { decode, encode } from "../wire";
 import { type Reach, lost, move } from "./path";
 import { Phone, type Segment } from "./phone";
@@ -36,10 +35,7 @@ function apply(p: Phone, step: Step): void {
 }
 
 function describe(s: Segment): string {
-  const cut = new Cut(s.bytes.length);
-  const bytes = new Map<number, number>();
-  s.sources.forEach((link, i) => bytes.set(link, (bytes.get(link) ?? 0) + cut.bytes(2 ** i)));
-  const links = [...bytes].sort(([a], [b]) => a - b).map((pair) => pair.join(":"));
+  const links = [...s.links].sort(([a], [b]) => a - b).map((pair) => pair.join(":"));
   const digest = createHash("sha256").update(s.bytes).digest("hex");
   return (
     `segment ${s.viewing} ${s.ref.feed}/${s.ref.seq}/${s.ref.rung} ${digest} ${s.requested} ${s.done} ${s.plays} ` +

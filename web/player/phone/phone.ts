@@ -5,7 +5,7 @@ import { type PathReport, type PlanID, type Rung, before } from "../plan";
 import type { Kind, Ref } from "../segment";
 import type { FromLink, FromPhone, Message } from "../wire";
 import { begin } from "./choose";
-import { type Fetch, arrived, ask, described, finish, queued, refused } from "./fetch";
+import { type Fetch, arrived, ask, awaitManifest, described, finish, queued, refused } from "./fetch";
 import { type Path, describePaths, pathTo, watchPaths, welcomed } from "./path";
 import { Reporter, report, wants } from "./report";
 import { rescue } from "./rescue";
@@ -28,7 +28,9 @@ export interface Segment {
   plays: Duration;
   plan: PlanID;
   grantedRung: Rung;
-  /** The link that brought each piece. */
+  /** The bytes kept from each link. */
+  links: Map<LinkID, number>;
+  /** The link that brought the most of each piece. */
   sources: LinkID[];
   wasted: number;
 }
@@ -110,6 +112,7 @@ export class Phone {
     this.now = now;
     this.out.wake = Infinity;
     finish(this);
+    awaitManifest(this);
     watchPaths(this);
     if (!this.fetch) begin(this);
     if (this.fetch) rescue(this);

@@ -5,7 +5,9 @@ import { type Lane, RETRY_AFTER, abandon, closeLane, start } from "./fetch";
 import { PATIENCE, usable } from "./path";
 import type { Phone } from "./phone";
 
-const MOVE_GAIN = 15 * MILLISECOND;
+const STEAL_AHEAD = 10 * MILLISECOND;
+const STEAL_FOR = 60 * MILLISECOND;
+const STEAL_GAIN = 15 * MILLISECOND;
 const RESTART_GAIN = 80 * MILLISECOND;
 const CHUNK_GAP = 30 * MILLISECOND;
 const CHUNK_BYTES = 4096;
@@ -30,11 +32,12 @@ export function rescue(p: Phone): void {
   const lanes = forecasts(p);
   if (lanes.length === 0) return stranded(p);
   adopt(p, lanes);
-  let { done } = latest(lanes);
-  if (done > due - MARGIN) done = balance(p, lanes, done);
-  if (done > due - MARGIN / 4) {
+  const { done } = latest(lanes);
+  if (done > due - MARGIN) steal(p, lanes);
+  const best = Math.min(done, together(lanes, f.cut.length - f.joiner.holds(f.cut.all)));
+  if (best > due - MARGIN / 4) {
     const restart = sooner(p, lanes);
-    if (restart.done < done - RESTART_GAIN) {
+    if (restart.done < best - RESTART_GAIN) {
       start(p, f.entry, restart.rung);
       return rescue(p);
     }
@@ -63,28 +66,34 @@ function forecasts(p: Phone): Forecast[] {
   const lanes: Forecast[] = [];
   for (const l of f.lanes) {
     const a = l.path;
-    const missing = f.missing(l);
-    const open = common(missing, l.asked) !== 0;
+    const open = common(l.pieces, l.asked) !== 0;
     if (open) a.expected = Math.min(a.expected, Math.max(l.turn, a.heard));
     if (a.state(p.now) !== PathState.Up || (!open && (p.now < l.refused || !paths.includes(a)))) {
-      if (missing !== 0 || (l.id !== 0 && !a.connected)) closeLane(p, l);
+      if (l.pieces !== 0 || (l.id !== 0 && !a.connected)) closeLane(p, l);
       continue;
     }
-    let ready = Math.max(l.turn, p.now + a.rtt + a.wait(p.viewing.due - p.now));
+    let from = ready(p, l);
     if (open) {
-      const overdue = p.now - l.turn - a.rtt - CHUNK_GAP - timeFor(a.speed(), CHUNK_BYTES);
-      ready = Math.max(p.now, l.turn);
-      l.doubt = 2 * Math.max(0, overdue);
+      from = Math.max(p.now, l.turn);
+      l.doubt = doubt(p, l);
       p.wakeAt(a.expected + PATIENCE);
     }
-    lanes.push(assign(p, { lane: l, pieces: 0, ready: ready + l.doubt, done: 0 }, missing));
+    lanes.push(assign(p, { lane: l, pieces: 0, ready: from + l.doubt, done: 0 }, l.pieces));
   }
   return lanes;
 }
 
+export function ready(p: Phone, l: Lane): Duration {
+  if (l.id !== 0) return Math.max(p.now + l.path.rtt, l.turn);
+  return p.now + l.path.rtt + l.path.wait(p.viewing.due - p.now);
+}
+
+export const doubt = (p: Phone, l: Lane): Duration =>
+  2 * Math.max(0, p.now - l.turn - l.path.rtt - CHUNK_GAP - timeFor(l.path.speed(), CHUNK_BYTES));
+
 function assign(p: Phone, c: Forecast, pieces: Pieces): Forecast {
   const { cut, joiner } = p.fetch!;
-  const left = cut.bytes(pieces) - joiner.holds(common(pieces, c.lane.pieces));
+  const left = cut.bytes(pieces) - joiner.holds(common(pieces, c.lane.asked));
   c.pieces = pieces;
   c.done = pieces === 0 ? 0 : c.ready + timeFor(c.lane.path.speed(), left);
   return c;
@@ -92,21 +101,17 @@ function assign(p: Phone, c: Forecast, pieces: Pieces): Forecast {
 
 const latest = (lanes: Forecast[]) => lanes.reduce((worst, c) => (c.done > worst.done ? c : worst));
 
-function soonest(p: Phone, lanes: Forecast[], i: number, except?: Forecast): { to: Forecast; done: Duration } {
-  let best = { to: lanes[0], done: Infinity };
-  for (const to of lanes) {
-    const { done } = assign(p, { ...to }, union(to.pieces, piece(i)));
-    if (to !== except && done < best.done) best = { to, done };
-  }
-  return best;
+function soonest(p: Phone, lanes: Forecast[], i: number): Forecast {
+  const doneWith = (c: Forecast) => assign(p, { ...c }, union(c.pieces, piece(i))).done;
+  return lanes.reduce((best, c) => (doneWith(c) < doneWith(best) ? c : best));
 }
 
 function adopt(p: Phone, lanes: Forecast[]): void {
   const f = p.fetch!;
-  const orphans = f.lanes.reduce((rest, l) => without(rest, l.pieces), f.cut.all);
+  const orphans = f.lanes.reduce((rest, l) => without(rest, l.pieces), without(f.cut.all, f.joiner.full));
   if (orphans === 0) return;
   for (const i of indexes(orphans)) {
-    const { to } = soonest(p, lanes, i);
+    const to = soonest(p, lanes, i);
     assign(p, to, union(to.pieces, piece(i)));
   }
   let rest = orphans;
@@ -118,26 +123,24 @@ function adopt(p: Phone, lanes: Forecast[]): void {
   }
 }
 
-function balance(p: Phone, lanes: Forecast[], done: Duration): Duration {
-  const f = p.fetch!;
-  const trial = lanes.map((c) => ({ ...c }));
-  for (let moves = 0; moves < 2 * f.cut.count; moves++) {
-    const from = latest(trial);
-    if (from.pieces === 0 || from.done <= p.viewing.due - 2 * MARGIN) break;
-    const i = last(from.pieces);
-    const { to, done: then } = soonest(p, trial, i, from);
-    if (then >= from.done) break;
-    assign(p, from, without(from.pieces, piece(i)));
-    assign(p, to, union(to.pieces, piece(i)));
+function steal(p: Phone, lanes: Forecast[]): void {
+  for (const thief of lanes) {
+    const dry = thief.done - thief.lane.path.rtt - STEAL_AHEAD;
+    if (p.now < dry) {
+      p.wakeAt(Math.max(dry, p.now + LOOK_EVERY));
+      continue;
+    }
+    while (thief.done < thief.ready + STEAL_AHEAD + STEAL_FOR) {
+      const from = latest(lanes);
+      if (from === thief || from.pieces === 0) break;
+      const loot = piece(last(from.pieces));
+      const taking = assign(p, { ...thief }, union(thief.pieces, loot));
+      if (taking.done > from.done - STEAL_GAIN) break;
+      Object.assign(thief, taking);
+      assign(p, from, without(from.pieces, loot));
+    }
   }
-  const balanced = latest(trial).done;
-  if (balanced > done - MOVE_GAIN - div(Math.max(0, p.viewing.due - p.now), 10)) return done;
-  trial.forEach((c, i) => {
-    const gone = without(lanes[i].pieces, c.pieces);
-    p.wasted += f.joiner.drop(gone);
-    c.lane.pieces = union(without(c.lane.pieces, gone), c.pieces);
-  });
-  return balanced;
+  for (const c of lanes) c.lane.pieces = c.pieces;
 }
 
 function sooner(p: Phone, lanes: Forecast[]): { rung: Rung; done: Duration } {

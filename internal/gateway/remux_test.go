@@ -1,0 +1,66 @@
+package gateway
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4/seekablebuffer"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts"
+)
+
+// That players decode the result is tested with ffmpeg, in internal/drill/demo.
+
+var sps = []byte{0x67, 0x42, 0xc0, 0x28, 0xd9, 0x00, 0x78, 0x02, 0x27, 0xe5, 0x84, 0x00, 0x00, 0x03, 0x00, 0x04, 0x00, 0x00, 0x03, 0x00, 0xf0, 0x3c, 0x60, 0xc9, 0x20}
+
+// oneFrame is a segment of one key frame, and its init segment.
+func oneFrame(t testing.TB, seq int, pps byte) (init, segment []byte) {
+	var head, body seekablebuffer.Buffer
+	header := fmp4.Init{Tracks: []*fmp4.InitTrack{{ID: 1, TimeScale: 1000, Codec: &codecs.H264{SPS: sps, PPS: []byte{0x68, pps}}}}}
+	part := fmp4.Part{Tracks: []*fmp4.PartTrack{
+		{ID: 1, BaseTime: uint64(seq) * 2000, Samples: []*fmp4.Sample{{Duration: 2000, Payload: []byte{0, 0, 0, 2, 0x65, 0x88}}}},
+	}}
+	if header.Marshal(&head) != nil || part.Marshal(&body) != nil {
+		t.Fatal("cannot make a segment")
+	}
+	return head.Bytes(), body.Bytes()
+}
+
+func TestTheStreamHasNoGapAndCarriesEachRungsParameters(t *testing.T) {
+	var r remuxer
+	var stream []byte
+	for i, seq := range []int{900_000_000, 900_000_001, 900_000_007} {
+		init, segment := oneFrame(t, seq, byte(i+1))
+		packets, err := r.remux(init, segment, seq)
+		if err != nil || !bytes.Contains(packets, []byte{0, 0, 1, 0x68, byte(i + 1)}) {
+			t.Fatalf("seq %d lacks its parameters: %v", seq, err)
+		}
+		stream = append(stream, packets...)
+	}
+	reader := mpegts.Reader{R: bytes.NewReader(stream)}
+	if err := reader.Initialize(); err != nil {
+		t.Fatal(err)
+	}
+	var seconds []int64
+	reader.OnDataH264(reader.Tracks()[0], func(pts, _ int64, _ [][]byte) error {
+		seconds = append(seconds, pts/ticksPerSecond)
+		return nil
+	})
+	for reader.Read() == nil {
+	}
+	if !slices.Equal(seconds, []int64{1, 3, 5}) {
+		t.Errorf("the frames are at %v s", seconds)
+	}
+}
+
+func FuzzRemux(f *testing.F) {
+	init, segment := oneFrame(f, 1, 1)
+	f.Add(init, segment)
+	f.Fuzz(func(t *testing.T, init, segment []byte) {
+		if packets, err := new(remuxer).remux(init, segment, 1); err == nil && len(packets)%188 != 0 {
+			t.Errorf("%d bytes are not whole packets", len(packets))
+		}
+	})
+}

@@ -1,0 +1,42 @@
+package web
+
+import (
+	"compress/gzip"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"regexp"
+	"testing"
+)
+
+func get(path string, header http.Header) *httptest.ResponseRecorder {
+	w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, path, nil)
+	r.Header = header
+	Bundle("fan").ServeHTTP(w, r)
+	return w
+}
+
+func TestFilesAreCompressedAndNotSentTwice(t *testing.T) {
+	plain, zipped := get("/main.js", nil), get("/main.js", http.Header{"Accept-Encoding": {"gzip, br"}})
+	unzipper, err := gzip.NewReader(zipped.Body)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if unzipped, _ := io.ReadAll(unzipper); len(unzipped) == 0 || string(unzipped) != plain.Body.String() {
+		t.Error("the compressed file is not the plain one")
+	}
+	if again := get("/main.js", http.Header{"If-None-Match": {plain.Header().Get("ETag")}}); again.Code != http.StatusNotModified {
+		t.Errorf("a file that the phone has got status %d", again.Code)
+	}
+	if other := get("/../player/main.js", nil); other.Code != http.StatusNotFound {
+		t.Errorf("a file of another folder got status %d", other.Code)
+	}
+}
+
+func TestTheFanPageNamesNoOtherHost(t *testing.T) {
+	for _, path := range []string{"/", "/style.css"} {
+		if page := get(path, nil); page.Code != http.StatusOK || regexp.MustCompile(`//\w`).Match(page.Body.Bytes()) {
+			t.Errorf("%s: status %d: %s", path, page.Code, page.Body)
+		}
+	}
+}
