@@ -19,6 +19,10 @@ linters:
   exclusions:
     presets: [std-error-handling]
     paths: [node_modules]
+    rules:
+      # These fail only on a closed connection, which the next read or write reports.
+      - { linters: [errcheck], text: 'Set(Read|Write)?Deadline' }
+      - { linters: [errcheck], text: '\.Write`', path: _test\.go }
 
 formatters:
   enable: [gofmt]

@@ -18,7 +18,7 @@ up: build ## Start a small hall to watch and to break; SOURCE=FILE|URL plays you
 
 test: lint ## Run the linters, then every test with the race detector
 	cd web && npm test
-	go test -race -count=1 ./...
+	go test -race -count=1 -vet=off ./...
 
 simulate: ## Run the simulation on thousands of seeds, and check that it fails when a rule is taken out
 	@tools/install go
