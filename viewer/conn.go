@@ -20,11 +20,13 @@ import (
 
 const (
 	// connectWithin is short, so that a link that comes back is found sooner than by TCP's own retries.
-	connectWithin = 1500 * time.Millisecond
+	connectWithin = 400 * time.Millisecond
 	greetWithin   = 8 * time.Second
 	writeWithin   = time.Second
 	// The pause between two tries doubles from the first of these to the second.
-	firstPause, longestPause = 100 * time.Millisecond, time.Second
+	firstPause, longestPause = 50 * time.Millisecond, 200 * time.Millisecond
+	// refusedPause follows a try that the link itself ended, which has cost it a handshake.
+	refusedPause = 3 * time.Second
 )
 
 // conn keeps one path connected. The Viewer's lock guards ws and err.
@@ -64,7 +66,9 @@ func (c *conn) keep(ctx context.Context) {
 				c.viewer.phone.Lost(now, c.path.Link)
 			}
 		})
-		if time.Since(began) > longestPause {
+		if websocket.IsCloseError(err, websocket.ClosePolicyViolation) {
+			pause = refusedPause
+		} else if time.Since(began) > refusedPause {
 			pause = firstPause
 		}
 		select {

@@ -20,7 +20,8 @@ const (
 	// staleListing is the age at which a live feed's second newest segment shows that a link has fallen behind.
 	staleListing = 2*plan.SegmentTime + 300*time.Millisecond
 
-	// As the slack of its links falls under each of these, a phone gives up: its odd rung; one more; all the rest.
+	// As the slack of its links falls under each of these, a phone gives up: its odd rung; one more; and, if
+	// that is so on every one of them, all the rest.
 	slackForOddRung  = 900 * time.Millisecond
 	slackForBaseRung = 400 * time.Millisecond
 	slackForAnyRung  = -200 * time.Millisecond
@@ -68,16 +69,16 @@ func (p *Phone) choose(e entry) plan.Rung {
 // cannot make bytes: when a link has been asked for too many, those who ask next must ask for fewer.
 func (p *Phone) affordable() plan.Rung {
 	_, grant := p.grant()
-	var slack time.Duration
+	slack, best := time.Duration(0), -never
 	var shares plan.Kbps
 	for _, a := range p.usable(grant.Rung) {
 		share := max(1, grant.On(a.Link))
 		slack += a.tick.Slack.Truncate(time.Millisecond) / time.Millisecond * time.Duration(share)
-		shares += share
+		shares, best = shares+share, max(best, a.tick.Slack)
 	}
 	rung := grant.Rung
 	switch slack = slack / time.Duration(max(1, shares)) * time.Millisecond; {
-	case shares == 0 || slack < slackForAnyRung:
+	case best < slackForAnyRung:
 		rung = 0
 	case slack < slackForBaseRung:
 		rung = max(0, min(rung, grant.Base)-1)

@@ -239,7 +239,7 @@ func (p *Phone) check() {
 }
 
 func (p *Phone) shun(l *lane) {
-	l.path.shunned = p.now + shunFor
+	l.path.shunned = p.now + max(shunFor, p.buffer())
 	p.closeLane(l)
 	p.drop(l.tally.Pieces())
 }

@@ -15,8 +15,8 @@ const (
 	patience = 400 * time.Millisecond
 	// hangupAfter is the silence after which TCP's own retries have grown too rare to wait for.
 	hangupAfter = 3 * time.Second
-	// shunFor is how long a link is avoided after it has served bad bytes.
-	shunFor = 4 * time.Second
+	// A link that has served bad bytes is avoided for as long as the buffer lasts, and at least for shunFor.
+	shunFor = 500 * time.Millisecond
 	// guessKbps is assumed of a path that has neither a signal nor a measurement.
 	guessKbps plan.Kbps = 20_000
 )

@@ -63,7 +63,8 @@ type Path struct {
 	markAt    time.Duration
 	markSize  int
 	markFair  bool // neither the wire nor the phone has held it up
-	slowMarks int  // in a row
+	slowBytes int  // of the slow marks in a row
+	slowTime  time.Duration
 
 	// A sample runs while the path is never without bytes to carry.
 	sampling   bool
@@ -185,17 +186,20 @@ func (p *Path) Polled(now time.Duration, r Reading, wireSuspect bool) (drained i
 	return drained
 }
 
-// timeMark lowers the rate when a second mark in a row has taken far too long. One alone may be a lost packet.
+// timeMark lowers the rate when marks in a row have taken far too long. One alone may be a lost packet.
 func (p *Path) timeMark(now time.Duration) {
 	if p.markSize <= 2*packetBytes {
 		return
 	}
-	kbps := plan.RateOf(p.markSize, now-p.markAt-p.reading.RTT)
-	if p.slowMarks++; !p.markMissed || !p.markFair || now < p.markBy+lateAfter || kbps > p.kbps/2 {
-		p.slowMarks = 0
-	} else if p.slowMarks >= 2 {
-		p.set(now, kbps)
+	took := now - p.markAt - p.reading.RTT
+	if !p.markMissed || !p.markFair || now < p.markBy+lateAfter || plan.RateOf(p.markSize, took) > p.kbps/2 {
+		p.slowBytes, p.slowTime = 0, 0
+		return
 	}
+	if p.slowBytes > 0 {
+		p.set(now, plan.RateOf(p.slowBytes+p.markSize, p.slowTime+took))
+	}
+	p.slowBytes, p.slowTime = p.slowBytes+p.markSize, p.slowTime+took
 }
 
 func (p *Path) sample(now time.Duration, drained int) {
