@@ -15,6 +15,9 @@ const (
 	// A theft or a fresh start must bring a piece or the segment this much sooner, or it only makes duplicates.
 	stealGain   = 15 * time.Millisecond
 	restartGain = 80 * time.Millisecond
+	// A theft must gain wasteGain more for each segment's worth of duplicates so far. Without that, a phone that is
+	// slow to read takes every link for late, and fills them all.
+	wasteGain = 300 * time.Millisecond
 	// chunkGap and chunkBytes give the longest quiet between two chunks of a healthy lane.
 	chunkGap   = 30 * time.Millisecond
 	chunkBytes = 4096
@@ -178,6 +181,7 @@ func (p *Phone) adopt(lanes []forecast) {
 // steal lets each lane that is about to run dry take a few pieces from the end of the latest, if it would bring them
 // sooner. Taking only when idle, and only a little, keeps a wrong forecast cheap: the next theft corrects it.
 func (p *Phone) steal(lanes []forecast) {
+	gain := stealGain + wasteGain/time.Millisecond*time.Duration(p.wasted)/time.Duration(p.fetch.cut)*time.Millisecond
 	for i := range lanes {
 		thief := &lanes[i]
 		queued := thief.lane.turn > p.now+stealFor // and so may be asked for more at no risk
@@ -191,7 +195,7 @@ func (p *Phone) steal(lanes []forecast) {
 				break
 			}
 			piece := segment.Pieces(1) << from.pieces.Last()
-			if p.assign(&taking, thief.pieces|piece); taking.done > from.done-stealGain {
+			if p.assign(&taking, thief.pieces|piece); taking.done > from.done-gain {
 				break
 			}
 			*thief = taking
