@@ -62,7 +62,6 @@ func (s *session) request(now time.Duration, m *wire.Request, frame []byte) []by
 	r.pieces, r.manifest = r.pieces|m.Pieces, r.manifest || m.Manifest
 	l.queue.Remove(&r.item)
 	l.queue.Add(&r.item, now+min(max(m.Due, earliestDue), latestDue))
-	s.path.Hurry(r.item.Urgent(now))
 	r.recount()
 	r.turn = now + l.queue.Wait(now, &r.item, l.wire.Pace().Payload())
 	return r.describe(wire.Append(frame, &wire.Queued{ID: r.id, Wait: max(0, r.turn-now)}))

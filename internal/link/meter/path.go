@@ -19,9 +19,7 @@ const (
 	headerBytes = 66   // Ethernet, IP and TCP
 
 	// windowTime is how much may wait in the network ahead of a path, which is what a tap can find in its way.
-	windowTime = 25 * time.Millisecond
-	// hurryTime is added to it while a fan waits, so that a late timer cannot leave the path idle.
-	hurryTime      = 40 * time.Millisecond
+	windowTime     = 25 * time.Millisecond
 	minWindowBytes = 4 * packetBytes
 	maxWindowBytes = 1 << 20
 
@@ -53,7 +51,6 @@ type Path struct {
 	ceiling, kbps plan.Kbps
 	measured      time.Duration // when kbps last changed or was confirmed
 	reading       Reading       // as of the last poll, plus what was written since
-	hurry         time.Duration
 	polled        time.Duration
 	progress      time.Duration // when bytes last drained, or there were none to drain
 
@@ -98,15 +95,8 @@ func (p *Path) Measured() plan.Kbps {
 	return 0
 }
 
-// Hurry says whether a fan is waiting for what is written next.
-func (p *Path) Hurry(on bool) {
-	if p.hurry = 0; on {
-		p.hurry = hurryTime
-	}
-}
-
 func (p *Path) window() int {
-	return min(max(p.kbps.Bytes(p.reading.RTT+windowTime+p.hurry), minWindowBytes), maxWindowBytes)
+	return min(max(p.kbps.Bytes(p.reading.RTT+windowTime), minWindowBytes), maxWindowBytes)
 }
 
 // refillBytes is the least that is worth a write.
