@@ -92,8 +92,20 @@ func (c *controller) do(step leadership.Step) {
 	case leadership.Commit:
 		c.commit(step)
 	case leadership.Send:
-		c.later(c.between(0, 20*ms), func() { c.sendParts(step.Born) })
+		if c.mishap(0.03) {
+			c.ambush()
+		}
+		c.later(0, func() { c.later(c.between(0, 20*ms), func() { c.sendParts(step.Born) }) })
 	}
+}
+
+// ambush is an order that chance alone seldom finds: the leader sleeps with an acknowledged plan in hand, and wakes
+// to find that a link has just started again and remembers nothing.
+func (c *controller) ambush() {
+	lasts, l := c.between(3*plan.Slot, plan.GrantLife), c.links[c.random.IntN(len(c.links))]
+	c.tell("%s: pause for %v with plan %v in hand, and %s restarts just before it wakes", c.name, lasts, c.draft.ID, l.name)
+	c.pausedUntil = c.now + lasts
+	c.after(lasts-c.between(plan.Slot, plan.Slot*3/2), func() { l.kill(10 * ms) })
 }
 
 // call runs a conditional write in the store some time, maybe twice, maybe long after the caller has given up on it.

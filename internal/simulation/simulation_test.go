@@ -67,7 +67,7 @@ func TestEveryMutantIsCaught(t *testing.T) {
 	for _, m := range []struct{ name, file, rule, without, breach string }{
 		{"no epoch check", ledger, "part.ID.Epoch < l.epoch || !l.table.ID.Before(part.ID)",
 			"part.ID.Epoch == l.epoch && !l.table.ID.Before(part.ID)", "promise 1: an epoch went back"},
-		{"no fence after a restart", ledger, "case !l.fenced:", "case false:", "promise 1: an epoch went back"},
+		{"no fence after a restart", ledger, "true, max(l.epoch, epoch)", "true, l.epoch", "promise 1: an epoch went back"},
 		{"a budget for each epoch", ledger, "l.table, l.born, ",
 			"if part.ID.Epoch != l.table.ID.Epoch { l.slot.SentBytes = 0 }; l.table, l.born, ", "promise 1: over the budget"},
 		{"send without commit", leadership, "Step{Action: Commit, Head: m.mine}",
