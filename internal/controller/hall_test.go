@@ -19,6 +19,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/server/v3/etcdmain"
+
 	"github.com/kestrel-fabric/kestrel/internal/controller"
 	"github.com/kestrel-fabric/kestrel/internal/drill/rig"
 	"github.com/kestrel-fabric/kestrel/internal/node"
@@ -30,8 +32,12 @@ import (
 // patience is how long anything that must happen may take on a slow machine.
 const patience = 60 * time.Second
 
-// TestMain lets this binary stand in for `kestrel controller`, so that faults are real signals to real processes.
+// TestMain lets this binary stand in for `kestrel controller` and for etcd, so that faults are real signals to real processes.
 func TestMain(m *testing.M) {
+	if len(os.Args) > 1 && os.Args[1] == "etcd" {
+		etcdmain.Main(os.Args[1:])
+		return
+	}
 	if len(os.Args) != 4 || os.Args[1] != "controller" {
 		slog.SetDefault(slog.New(slog.DiscardHandler))
 		os.Exit(m.Run())
@@ -67,7 +73,7 @@ func newHall(t testing.TB, controllers, links, viewers int, edits ...func(*venue
 			venue.Controller{Name: fmt.Sprint("c", i), Address: rig.FreeAddress(t), Peer: rig.FreeAddress(t), Ops: rig.FreeAddress(t)})
 	}
 	for i := range links {
-		h.venue.Links = append(h.venue.Links, venue.Link{Name: fmt.Sprint("L", i), ID: plan.LinkID(i), Kbps: linkKbps, Public: fmt.Sprint("unused:", 2+i)})
+		h.venue.Links = append(h.venue.Links, venue.Link{Name: fmt.Sprint("L", i), ID: plan.LinkID(i), Kbps: h.crowd.kbps, Public: fmt.Sprint("unused:", 2+i)})
 	}
 	for _, edit := range edits {
 		edit(h.venue)

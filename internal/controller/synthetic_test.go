@@ -14,30 +14,33 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/plan"
 )
 
-const linkKbps = 300_000
-
 // crowd is viewers seated round a ring of links. Each reaches its own link, the next, and half of them a third.
 type crowd struct {
 	seats [][]plan.Report // by the link that they report through
 	// watchingPercent of each link's seats are watching.
 	watchingPercent atomic.Int64
+	// kbps is each link's rate: Kestrel Hall's 2 Mbit/s a seat, or more.
+	kbps plan.Kbps
 }
 
 func newCrowd(links, viewers int) *crowd {
 	c, random := &crowd{seats: make([][]plan.Report, links)}, rand.New(rand.NewPCG(1, 1))
 	c.watchingPercent.Store(100)
+	c.kbps = plan.Kbps(max(300_000, 2000*viewers/links))
 	for viewer := range viewers {
 		home := viewer * links / viewers
 		r := plan.Report{Viewer: plan.ViewerID(viewer), Phase: plan.Playing, MaxRung: plan.Rung(3 + random.IntN(3)), BufferMs: 3000}
 		for _, step := range []int{0, 1, 2 + random.IntN(20)}[:min(2+random.IntN(2), links)] {
 			if link := plan.LinkID((home + step) % links); step < 2 || int(link) != home && link != r.Paths[1].Link {
-				r.Paths = append(r.Paths, plan.Path{Link: link, SignalKbps: plan.Kbps(4000 + random.IntN(40_000))})
+				r.Paths = append(r.Paths, plan.Path{Link: link, SignalKbps: randomSignal(random.IntN)})
 			}
 		}
 		c.seats[home] = append(c.seats[home], r)
 	}
 	return c
 }
+
+func randomSignal(below func(int) int) plan.Kbps { return plan.Kbps(4000 + below(40_000)) }
 
 // syntheticLink is a real uplink and a real ledger, with made-up reports and no phones.
 type syntheticLink struct {
@@ -46,9 +49,10 @@ type syntheticLink struct {
 	started time.Time
 	stop    func()
 
-	mu     sync.Mutex
-	ledger *ledger.Ledger
-	seen   linkState
+	mu      sync.Mutex
+	ledger  *ledger.Ledger
+	seen    linkState
+	batches [2]time.Time // when the last two were made, the newest first
 }
 
 type linkState struct {
@@ -62,7 +66,7 @@ type linkState struct {
 type arrival struct {
 	id plan.ID
 	// batched is when the last batch before the plan's solve was made, and at when the link held the grants.
-	batched, born, at time.Time
+	batched, at time.Time
 }
 
 func startLink(t testing.TB, dir string, crowd *crowd) *syntheticLink {
@@ -71,7 +75,7 @@ func startLink(t testing.TB, dir string, crowd *crowd) *syntheticLink {
 		t.Fatal(err)
 	}
 	l := &syntheticLink{id: n.Keys.Identity().Link, crowd: crowd, started: time.Now()}
-	l.ledger = ledger.New(l.id, 0, linkKbps)
+	l.ledger = ledger.New(l.id, 0, crowd.kbps)
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { _ = uplink.Run(ctx, n, l) })
@@ -99,9 +103,12 @@ func (l *syntheticLink) Batch() (plan.Status, []plan.Report) {
 	reports := seats[:len(seats)*int(l.crowd.watchingPercent.Load())/100]
 	for i := range reports {
 		g, _ := l.seen.table.Grant(reports[i].Viewer)
-		reports[i].Held = g.Rung
+		if reports[i].Held = g.Rung; rand.IntN(100) == 0 { // a fan in a hundred moves in every slot
+			reports[i].Paths[0].SignalKbps = randomSignal(rand.IntN)
+		}
 	}
-	return plan.Status{BookableKbps: plan.Kbps(linkKbps).Payload(), DeclaredKbps: linkKbps, Accepted: l.seen.table.ID, Draining: l.seen.draining}, reports
+	l.batches = [2]time.Time{time.Now(), l.batches[0]}
+	return plan.Status{BookableKbps: l.crowd.kbps.Payload(), DeclaredKbps: l.crowd.kbps, Accepted: l.seen.table.ID, Draining: l.seen.draining}, reports
 }
 
 func (l *syntheticLink) Fence(epoch plan.Epoch) {
@@ -118,7 +125,11 @@ func (l *syntheticLink) Accept(id plan.ID, born time.Time, grants []plan.Grant) 
 	err := l.ledger.Accept(time.Since(l.started), born.Sub(l.started), table)
 	if err == nil {
 		l.seen.table, l.seen.born = table, born
-		l.seen.arrivals = append(l.seen.arrivals, arrival{id: id, born: born, at: time.Now()})
+		a := arrival{id: id, batched: l.batches[0], at: time.Now()}
+		if a.batched.After(born) {
+			a.batched = l.batches[1]
+		}
+		l.seen.arrivals = append(l.seen.arrivals, a)
 	}
 	return err
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -22,6 +23,8 @@ import (
 type external struct {
 	clients []*clientv3.Client
 	turn    atomic.Uint64
+	// failures counts the calls that have failed since the last that did not.
+	failures atomic.Int64
 }
 
 // External uses an existing etcd cluster.
@@ -68,12 +71,20 @@ func (e *external) close() {
 func (e *external) call(ctx context.Context, f func(context.Context, clientv3.KV) error) error {
 	turn := e.turn.Load()
 	err := f(clientv3.WithRequireLeader(ctx), e.clients[turn%uint64(len(e.clients))])
-	if err != nil {
-		e.turn.CompareAndSwap(turn, turn+1)
+	if err == nil {
+		e.failures.Store(0)
+	} else if e.turn.CompareAndSwap(turn, turn+1) {
+		e.failures.Add(1)
 	}
 	return err
 }
 
-func (*external) waiting() error        { return nil }
+func (e *external) waiting() error {
+	if e.failures.Load() >= int64(len(e.clients)) {
+		return errors.New("no endpoint of etcd answers, or etcd has no leader")
+	}
+	return nil
+}
+
 func (*external) wonTerm() uint64       { return 0 }
 func (*external) yield(context.Context) {}
