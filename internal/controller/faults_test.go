@@ -1,12 +1,16 @@
 package controller_test
 
 import (
+	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-fabric/kestrel/internal/controller/store"
 	"github.com/kestrel-fabric/kestrel/internal/plan"
@@ -161,5 +165,45 @@ func TestALinkLearnsTheEpochOnlyFromAMajority(t *testing.T) {
 		t.Fatalf("one replica of three fenced the link at %d", fence)
 	}
 	h.signal(syscall.SIGCONT, others...)
+	h.awaitPlans()
+}
+
+func TestAFullDiskCostsOneReplica(t *testing.T) {
+	h := smallHall(t, 3).open()
+	full := h.leader()
+	h.must(unix.Prlimit(h.processes[full].Process.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil)) // every write fails
+	h.await("another leads", func() bool { return h.leader() != full })
+	h.awaitPlans()
+	h.kill(full)
+	h.start(full)
+	h.awaitReady(full)
+}
+
+func TestASlowDiskCostsOneReplica(t *testing.T) {
+	if exec.Command("strace", "-e", "trace=none", "true").Run() != nil {
+		t.Skip("needs strace")
+	}
+	h := smallHall(t, 3).open()
+	slow := h.leader()
+	h.spawn("strace", "strace", "-f", "-o", os.DevNull, "-e", "trace=fsync,fdatasync", "-e", "inject=fsync,fdatasync:delay_enter=2s",
+		"-p", fmt.Sprint(h.processes[slow].Process.Pid))
+	h.await("another leads", func() bool { return h.leader() != slow })
+	for range 3 {
+		h.awaitPlans()
+	}
+	h.kill("strace")
+	h.kill(h.names(slow)[0])
+	h.awaitPlans()
+}
+
+// Restarted at once, a replica finds a leader that does not yet know that it has lost its majority.
+func TestAQuickRestartLeavesAMajority(t *testing.T) {
+	h := smallHall(t, 3).open()
+	followers := h.names(h.leader())
+	h.kill(followers[0])
+	h.awaitPlans()
+	h.kill(followers[1])
+	h.start(followers[1])
+	h.awaitReady(followers[1])
 	h.awaitPlans()
 }

@@ -155,8 +155,14 @@ func (m *member) catchUp(ctx context.Context) error {
 	}
 }
 
+// confirm returns once a majority has answered, and the member has applied all that they had committed.
+func (m *member) confirm(ctx context.Context) error {
+	_, err := m.client.Get(ctx, embeddedPrefix+headName)
+	return err
+}
+
 func (m *member) readAndPromote(ctx context.Context) error {
-	if _, err := m.client.Get(ctx, embeddedPrefix+headName); err != nil {
+	if err := m.confirm(ctx); err != nil {
 		return err
 	}
 	self := m.server.Cluster().Member(m.server.MemberID())
@@ -173,6 +179,11 @@ func (m *member) readAndPromote(ctx context.Context) error {
 // admit gives a replica a new identity as a learner, and returns the URLs of all members. The old identity goes, and
 // with it every vote and acknowledgement that the replica may have forgotten.
 func (m *member) admit(ctx context.Context, name, url string) ([]string, error) {
+	// A leader that has just lost its majority does not know it yet. A removal left in its log would be committed with
+	// the vote of the very replica that it removes, and leave too few voters running.
+	if err := m.confirm(ctx); err != nil {
+		return nil, err
+	}
 	for _, old := range m.server.Cluster().Members() {
 		if old.Name == name || old.PeerURLs[0] == url {
 			if _, err := m.server.RemoveMember(ctx, uint64(old.ID)); err != nil {

@@ -26,6 +26,8 @@ const (
 
 	askTime     = 500 * time.Millisecond
 	musterEvery = 100 * time.Millisecond
+	// rejoinEvery keeps a replica with a bad disk from busying the others with changes of members.
+	rejoinEvery = time.Second
 	admitTime   = 2 * time.Second
 	// A member that has not caught up in this time is stopped, and the muster begins again. A learner has more to copy.
 	resumeTime, rejoinTime = 3 * time.Second, 20 * time.Second
@@ -143,6 +145,7 @@ func (r *replica) rejoin(ctx context.Context, through string) error {
 	if err != nil {
 		return fmt.Errorf("asking %s to rejoin: %w", through, err)
 	}
+	defer sleep(ctx, rejoinEvery)
 	config := r.config()
 	config.InitialPeerURLsMap = types.URLsMap{}
 	for i, url := range admitted.Members {

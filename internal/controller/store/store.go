@@ -200,7 +200,7 @@ func (s *Store) transact(ctx context.Context, conditions []clientv3.Cmp, ops ...
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	// An epoch beats a revision, which starts again if the cluster is founded again.
+	// Revisions start again with a new cluster, so a higher epoch, or a refusal of what was believed, overrules them.
 	if response.Header.Revision >= s.revision || state.Head.Epoch > s.state.Head.Epoch || !response.Succeeded {
 		s.state, s.revision = state, response.Header.Revision
 	}

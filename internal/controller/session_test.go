@@ -1,0 +1,94 @@
+package controller_test
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/kestrel-fabric/kestrel/internal/controller"
+	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
+	"github.com/kestrel-fabric/kestrel/internal/wire"
+)
+
+// embed runs a controller in this process, where its methods can be called.
+func (h *hall) embed(name string) *controller.Controller {
+	n, err := node.Open(filepath.Join(h.dir, name), filepath.Join(h.dir, "records"))
+	h.must(err)
+	c, err := controller.New(n)
+	h.must(err)
+	var running sync.WaitGroup
+	running.Go(func() {
+		if err := c.Run(h.t.Context()); err != nil {
+			h.t.Error(err)
+		}
+	})
+	h.t.Cleanup(running.Wait)
+	return c
+}
+
+// dialAs connects to a controller's port for links, with a new certificate.
+func (h *hall) dialAs(id trust.Identity, name string) *tls.Conn {
+	authority, err := trust.OpenAuthority(filepath.Join(h.dir, "authority"))
+	h.must(err)
+	dir := h.t.TempDir()
+	h.must(authority.Issue(dir, id))
+	keys, err := trust.Load(dir)
+	h.must(err)
+	c, _ := h.venue.Controller(name)
+	conn, err := tls.Dial("tcp", c.Address, keys.ClientTLS(trust.Controller))
+	h.must(err)
+	h.t.Cleanup(func() { conn.NetConn().Close() })
+	return conn
+}
+
+func TestAStandbyKnowsTheHallAndCanDrainALink(t *testing.T) {
+	h := smallHall(t, 3).open()
+	standby := h.names(h.leader())[0]
+	h.kill(standby)
+	c := h.embed(standby)
+	var s controller.Snapshot
+	h.await("the standby knows everything", func() bool {
+		s = c.Snapshot(context.Background())
+		return s.Waiting == "" && len(s.Reports) == 30 && len(s.Plan.Grants) == 30 && s.Slot.Plan.Epoch == s.Epoch &&
+			!slices.ContainsFunc(s.Replicas, func(r controller.Replica) bool { return !r.Answers }) &&
+			!slices.ContainsFunc(s.Links, func(l controller.Link) bool { return !l.Alive })
+	})
+	if len(s.Replicas) != 3 || len(s.Links) != 3 || s.Links[1].Name != "L1" {
+		t.Errorf("replicas %+v, links %+v", s.Replicas, s.Links)
+	}
+
+	h.await("the wish is stored", func() bool { return c.Drain(context.Background(), 1, true) == nil })
+	h.links[1].stop()
+	h.kill(h.names(standby)[0])
+	h.links[1] = startLink(t, filepath.Join(h.dir, "L1"), h.crowd)
+	h.await("the link drains in its next life too", func() bool { return h.links[1].state().draining })
+	if h.links[0].state().draining {
+		t.Error("another link drains")
+	}
+	h.await("the wish is withdrawn", func() bool { return c.Drain(context.Background(), 1, false) == nil })
+	h.await("the link is back", func() bool { return !h.links[1].state().draining })
+}
+
+func TestOnlyLinksOfThisVersionAreHeard(t *testing.T) {
+	h := smallHall(t, 1).open()
+	for _, c := range []struct {
+		id      trust.Identity
+		version int
+		heard   bool
+	}{
+		{trust.Identity{Role: trust.Origin, Name: "impostor"}, wire.Version, false},
+		{trust.Identity{Role: trust.Link, Name: "future", Link: 8}, wire.Version + 1, false},
+		{trust.Identity{Role: trust.Link, Name: "unlisted", Link: 9}, wire.Version, true},
+	} {
+		conn := h.dialAs(c.id, "c0")
+		_, _ = conn.Write(wire.AppendControl(wire.AppendControl(nil, &wire.Join{Version: c.version}), &wire.Batch{}))
+		if answer, _ := io.ReadAll(io.LimitReader(conn, 1)); len(answer) > 0 != c.heard {
+			t.Errorf("%s: heard is %v, want %v", c.id.Name, !c.heard, c.heard)
+		}
+	}
+}

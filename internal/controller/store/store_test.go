@@ -1,0 +1,151 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"reflect"
+	"sync"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/kestrel-fabric/kestrel/internal/controller/leadership"
+	"github.com/kestrel-fabric/kestrel/internal/controller/peer"
+	"github.com/kestrel-fabric/kestrel/internal/controller/store/muster"
+	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+)
+
+// deaf carries out calls and, while told to, loses their answers.
+type deaf struct {
+	backend
+	on bool
+}
+
+func (d *deaf) call(ctx context.Context, f func(context.Context, clientv3.KV) error) error {
+	if err := d.backend.call(ctx, f); err != nil || !d.on {
+		return err
+	}
+	return context.DeadlineExceeded
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// openStore founds a cluster of one real replica.
+func openStore(t *testing.T) (*Store, *deaf, disk) {
+	dir, v := t.TempDir(), venue.Default()
+	v.Controllers = []venue.Controller{{Name: "c0", Address: "unused:1", Peer: "unused:2"}}
+	v.Origins, v.Links = []venue.Origin{{Name: "o0", Address: "unused:3"}}, []venue.Link{{Name: "L0", Public: "unused:4"}}
+	must(node.Init(v, dir))
+	n := must(node.Open(filepath.Join(dir, "c0"), ""))
+	etcd := Embedded(n.DataDir, peer.New(n), func() muster.Witness { return muster.Witness{Patient: true} }).etcd
+	var running sync.WaitGroup
+	running.Go(func() { _ = etcd.run(t.Context()) })
+	t.Cleanup(running.Wait)
+	for began := time.Now(); etcd.waiting() != nil; time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatal(etcd.waiting())
+		}
+	}
+	d := &deaf{backend: etcd}
+	return newStore(d, embeddedPrefix), d, disk(n.DataDir)
+}
+
+func claim(t *testing.T, s *Store) (*Reign, plan.Epoch) {
+	must(s.Epoch(t.Context()))
+	state, _ := s.State()
+	next := state.Head
+	next.Epoch++
+	return must(s.Claim(t.Context(), state.Head, next)), next.Epoch
+}
+
+// makePlan differs from its neighbours in a few grants.
+func makePlan(epoch plan.Epoch, slot uint64, viewers int) plan.Plan {
+	p := plan.Plan{ID: plan.ID{Epoch: epoch, Slot: slot}, Grants: make([]plan.Grant, viewers)}
+	for i := range p.Grants {
+		p.Grants[i] = plan.Grant{Viewer: plan.ViewerID(i) << 40, Split: []plan.Share{{Link: 600, Kbps: 400}, {Link: 601, Kbps: 400}}}
+	}
+	p.Grants[int(slot)%viewers].Rung = 1
+	return p
+}
+
+func commit(t *testing.T, r *Reign, p plan.Plan) (Receipt, error) {
+	return r.Commit(t.Context(), leadership.Head{Epoch: p.ID.Epoch, Plan: p.ID}, p)
+}
+
+func TestOnlyTheNewestEpochAndSlotAreWritten(t *testing.T) {
+	s, _, disk := openStore(t)
+	old, _ := claim(t, s)
+	receipt := must(commit(t, old, makePlan(1, 2, 5)))
+	if _, err := commit(t, old, makePlan(1, 1, 5)); !errors.Is(err, ErrRefused) {
+		t.Errorf("a commit that was overtaken: %v", err)
+	}
+	if _, err := s.Claim(t.Context(), leadership.Head{Epoch: 1}, leadership.Head{Epoch: 2}); !errors.Is(err, ErrRefused) {
+		t.Errorf("a claim over a head that has moved on: %v", err)
+	}
+	reign, _ := claim(t, s)
+	if got := Digest(reign.Last()); got != receipt.Digest {
+		t.Errorf("the new leader finds %s, want %s", got, receipt.Digest)
+	}
+	if _, err := commit(t, old, makePlan(1, 3, 5)); !errors.Is(err, ErrRefused) {
+		t.Errorf("a deposed leader's commit: %v", err)
+	}
+	must(commit(t, reign, makePlan(2, 3, 5)))
+	if got := must(disk.log()).Plan; got != (plan.ID{Epoch: 2, Slot: 3}) {
+		t.Errorf("the log ends at plan %v", got)
+	}
+	if _, err := os.Stat(disk.markFile()); err == nil {
+		t.Error("the founding mark outlived the founding")
+	}
+}
+
+func TestPlansSurviveCommitsOfUnknownOutcome(t *testing.T) {
+	s, answers, _ := openStore(t)
+	reign, epoch := claim(t, s)
+	small := 0
+	for slot := uint64(1); slot <= 60; slot++ {
+		p := makePlan(epoch, slot, 200)
+		answers.on = slot%4 == 1
+		if receipt, err := commit(t, reign, p); err == nil && receipt.Bytes < 100 {
+			small++
+		}
+		answers.on = false
+		if got := must(s.Plan(t.Context())); !reflect.DeepEqual(got, p) {
+			t.Fatalf("slot %d reads back wrongly", slot)
+		}
+		keys := must(s.transact(t.Context(), nil, clientv3.OpGet(s.planPrefix(), clientv3.WithPrefix(), clientv3.WithCountOnly())))
+		if n := keys.results[0].GetResponseRange().Count; n > 2*maxChanges {
+			t.Fatalf("%d records are kept", n)
+		}
+	}
+	if small < 35 {
+		t.Errorf("only %d of 45 acknowledged commits were of changes", small)
+	}
+}
+
+func TestAPlanLargerThanARequest(t *testing.T) {
+	s, _, _ := openStore(t)
+	reign, epoch := claim(t, s)
+	receipt := must(commit(t, reign, makePlan(epoch, 1, 140_000)))
+	if next, _ := claim(t, s); receipt.Bytes < 2*partBytes || Digest(next.Last()) != receipt.Digest {
+		t.Errorf("a plan of %d bytes reads back as %d grants", receipt.Bytes, len(next.Last().Grants))
+	}
+}
+
+func FuzzParseHead(f *testing.F) {
+	f.Add([]byte(formatHead(leadership.Head{Epoch: 3, Leader: "c1", Plan: plan.ID{Epoch: 2, Slot: 9}, Links: 60, Vacant: true})))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if h, err := parseHead(b); err == nil && formatHead(h) != string(b) {
+			t.Errorf("%q comes back as %q, so no claim could match it", b, formatHead(h))
+		}
+	})
+}
