@@ -55,19 +55,25 @@ func New(n *node.Node) (*Controller, error) {
 		sessions: map[plan.LinkID]*session{}, names: map[plan.LinkID]string{},
 	}
 	peer.Handle(c.peers, replicaPath, func(context.Context, string) (Replica, error) { return c.replica(), nil })
-	n.ReadyWhen(c.waiting)
-	if etcd := n.Venue().Etcd; len(etcd.Endpoints) > 0 {
-		var err error
-		c.store, err = store.External(etcd)
-		return c, err
+	var err error
+	if c.store, err = c.openStore(); err != nil {
+		return nil, err
 	}
-	for i, other := range n.Venue().Controllers {
+	n.ReadyWhen(c.waiting)
+	return c, nil
+}
+
+func (c *Controller) openStore() (*store.Store, error) {
+	v := c.node.Venue()
+	if len(v.Etcd.Endpoints) > 0 {
+		return store.External(v.Etcd)
+	}
+	for i, other := range v.Controllers {
 		if other.Peer == "" {
 			return nil, fmt.Errorf("controllers[%d].peer: is empty, but the embedded store needs it", i)
 		}
 	}
-	c.store = store.Embedded(n.DataDir, c.peers, c.witness)
-	return c, nil
+	return store.Embedded(c.node.DataDir, c.peers, c.witness), nil
 }
 
 // Run returns when ctx has ended and the controller has handed over, or when a part of it cannot start.

@@ -2,10 +2,12 @@ package controller_test
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -50,7 +52,7 @@ func TestAnotherLeadsWhenTheLeaderIsKilledPausedOrStopped(t *testing.T) {
 	h.awaitReady(killed)
 
 	paused := h.leader()
-	h.signal(syscall.SIGSTOP, paused)
+	h.pause(paused)
 	h.await("another leads", func() bool { return h.leader() != paused })
 	wantFullPlans()
 	h.signal(syscall.SIGCONT, paused)
@@ -106,6 +108,37 @@ func TestABadDiskNeverOutvotesThePlans(t *testing.T) {
 	}
 }
 
+// The replica that is behind has never stopped, so it asks for votes, under an ID that the old disk does not know.
+func TestAnOldDiskDoesNotElectAStranger(t *testing.T) {
+	h := smallHall(t, 3).open()
+	const good, behind, bad = "c1", "c2", "c0"
+	restore := h.copyDisk(bad)
+	h.kill(behind)
+	h.start(behind)
+	h.awaitReady(behind)
+	h.pause(behind)
+	h.kill(good, bad) // so that the plans to come do not wait in its sockets
+	h.start(good, bad)
+	h.awaitPlans()
+	h.kill(good, bad)
+	restore()
+	h.signal(syscall.SIGCONT, behind)
+
+	// The best log shows itself, and then is slow to stand for election.
+	h.start(bad)
+	h.awaitWaiting(bad, "a link has accepted plan")
+	h.start(good)
+	h.await("the old disk starts", func() bool {
+		status, body := h.get(bad, "/readyz")
+		return status == http.StatusOK || strings.Contains(body, "resuming")
+	})
+	h.pause(good)
+	time.Sleep(3 * time.Second)
+	h.signal(syscall.SIGCONT, good)
+	h.awaitReady(h.names()...)
+	h.awaitPlans()
+}
+
 func TestKeptDisksResumeTogetherOrAsAMajority(t *testing.T) {
 	h := smallHall(t, 3).open()
 	h.kill(h.names()...)
@@ -155,10 +188,7 @@ func TestALinkLearnsTheEpochOnlyFromAMajority(t *testing.T) {
 	})
 
 	others := h.names(h.leader())
-	h.signal(syscall.SIGSTOP, others...)
-	for _, name := range others { // a signal takes a moment to stop every thread
-		h.await(name+" has stopped", func() bool { status, _ := h.get(name, "/readyz"); return status == 0 })
-	}
+	h.pause(others...)
 	h.links[0] = startLink(t, filepath.Join(h.dir, "L0"), h.crowd)
 	h.wantNoPlans(time.Second)
 	if fence := h.links[0].state().fence; fence != 0 {

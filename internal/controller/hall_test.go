@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdmain"
+	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-fabric/kestrel/internal/controller"
 	"github.com/kestrel-fabric/kestrel/internal/drill/rig"
@@ -154,6 +155,14 @@ func (h *hall) signal(s syscall.Signal, names ...string) {
 	}
 }
 
+// pause returns once every thread has stopped.
+func (h *hall) pause(names ...string) {
+	h.signal(syscall.SIGSTOP, names...)
+	for _, name := range names {
+		h.must(unix.Waitid(unix.P_PID, h.processes[name].Process.Pid, new(unix.Siginfo), unix.WSTOPPED, nil))
+	}
+}
+
 func (h *hall) kill(names ...string) {
 	h.signal(syscall.SIGKILL, names...)
 	for _, name := range names {
@@ -175,9 +184,8 @@ func (h *hall) wipe(names ...string) {
 // copyDisk copies a controller's disk as it is now, and returns a function that puts the copy back.
 func (h *hall) copyDisk(name string) (restore func()) {
 	if h.processes[name] != nil {
-		h.kill(name)
-		defer h.awaitReady(name)
-		defer h.start(name)
+		h.pause(name)
+		defer h.signal(syscall.SIGCONT, name)
 	}
 	copied := h.t.TempDir()
 	h.must(os.CopyFS(copied, os.DirFS(h.dataDir(name))))

@@ -4,10 +4,12 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"maps"
 	"net/http"
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
@@ -47,6 +49,8 @@ type member struct {
 	server  *etcdserver.EtcdServer
 	client  *clientv3.Client
 	handler http.Handler
+	muted   atomic.Pointer[map[string]string]
+	cut     []types.ID
 
 	calls   sync.RWMutex // held shared by every call, since etcd must not be called once it has stopped
 	stopped bool
@@ -86,24 +90,35 @@ func (r *replica) config() config.ServerConfig {
 	}
 }
 
-// startMember starts etcd, which says nothing to the members at the muted URLs until unmute.
-func startMember(config config.ServerConfig, muted []string) (*member, error) {
+// startMember starts etcd, which has no word with the muted replicas (URLs by name) until unmute.
+func startMember(config config.ServerConfig, muted map[string]string) (*member, error) {
 	server, err := etcdserver.NewServer(config)
 	if err != nil {
 		return nil, err
 	}
+	m := &member{server: server, handler: etcdhttp.NewPeerHandler(config.Logger, server)}
+	m.muted.Store(&muted)
 	for _, peer := range server.Cluster().Members() {
-		if slices.Contains(muted, peer.PeerURLs[0]) {
+		if slices.Contains(slices.Collect(maps.Values(muted)), peer.PeerURLs[0]) {
 			server.CutPeer(peer.ID)
+			m.cut = append(m.cut, peer.ID)
 		}
 	}
 	server.Start()
-	return &member{server: server, client: v3client.New(server), handler: etcdhttp.NewPeerHandler(config.Logger, server)}, nil
+	m.client = v3client.New(server)
+	return m, nil
 }
 
+// hears is the other half of muting. A replica that has rejoined since this disk was written has an ID that the
+// member does not know and so cannot cut, and etcd would answer its call for votes.
+func (m *member) hears(name string) bool { return (*m.muted.Load())[name] == "" }
+
 func (m *member) unmute() {
-	for _, peer := range m.server.Cluster().Members() {
-		m.server.MendPeer(peer.ID)
+	m.muted.Store(new(map[string]string))
+	for _, id := range m.cut {
+		if m.server.IsMemberExist(id) { // mending a peer that is not cut makes etcd hang when it stops
+			m.server.MendPeer(id)
+		}
 	}
 }
 

@@ -19,6 +19,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/controller/peer"
 	"github.com/kestrel-fabric/kestrel/internal/controller/store/muster"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
 
 const (
@@ -26,9 +27,9 @@ const (
 
 	askTime     = 500 * time.Millisecond
 	musterEvery = 100 * time.Millisecond
-	// rejoinEvery keeps a replica with a bad disk from busying the others with changes of members.
-	rejoinEvery = time.Second
-	admitTime   = 2 * time.Second
+	// restAfterFailure keeps a replica with a bad disk from busying the others with changes of members.
+	restAfterFailure = time.Second
+	admitTime        = 2 * time.Second
 	// A member that has not caught up in this time is stopped, and the muster begins again. A learner has more to copy.
 	resumeTime, rejoinTime = 3 * time.Second, 20 * time.Second
 
@@ -37,6 +38,11 @@ const (
 )
 
 var errNoRaftLeader = errors.New("the store has no leader: this replica does not reach a majority")
+
+// notYet is a reason to hold another muster soon.
+type notYet string
+
+func (n notYet) Error() string { return string(n) }
 
 // replica runs the embedded member as package muster decides, and answers for it only once it has caught up.
 type replica struct {
@@ -72,19 +78,22 @@ func (r *replica) run(ctx context.Context) error {
 	}
 	defer lock.Close()
 	for {
-		if err := r.takePart(ctx); ctx.Err() == nil {
-			r.waitFor(err)
-		}
-		if !sleep(ctx, musterEvery) {
+		err, rest := r.takePart(ctx), restAfterFailure
+		if ctx.Err() != nil {
 			return nil
 		}
+		if _, ok := errors.AsType[notYet](err); ok {
+			rest = musterEvery
+		}
+		r.waitFor(err)
+		sleep(ctx, rest)
 	}
 }
 
 // takePart holds one muster and, if that lets a member start, runs it until it stops. Its error says why none runs.
 func (r *replica) takePart(ctx context.Context) error {
 	self, err := r.standing()
-	if err != nil {
+	if err = cmp.Or(ctx.Err(), err); err != nil {
 		return err
 	}
 	present := append(peer.AskAll[muster.Standing](ctx, r.peers, standingPath, askTime), self)
@@ -97,7 +106,7 @@ func (r *replica) takePart(ctx context.Context) error {
 	case muster.Rejoin:
 		return r.rejoin(ctx, d.Through)
 	default:
-		return errors.New(d.Why)
+		return notYet(d.Why)
 	}
 }
 
@@ -120,10 +129,10 @@ func (r *replica) found(ctx context.Context, cluster string) error {
 
 func (r *replica) resume(ctx context.Context, cluster string, trusted []string) error {
 	r.waitFor(errors.New("resuming from the disk, and waiting for the holder of the best log to be elected"))
-	var muted []string
+	muted := map[string]string{}
 	for _, name := range r.peers.Names() {
 		if len(trusted) > 0 && !slices.Contains(trusted, name) {
-			muted = append(muted, peerURL(r.peers.Address(name)))
+			muted[name] = peerURL(r.peers.Address(name))
 		}
 	}
 	m, err := startMember(r.config(), muted)
@@ -143,9 +152,8 @@ func (r *replica) rejoin(ctx context.Context, through string) error {
 	r.waitFor(fmt.Errorf("rejoining as a learner through %s, and catching up", through))
 	admitted, err := peer.Ask[admission](ctx, r.peers, through, admitPath, 2*admitTime)
 	if err != nil {
-		return fmt.Errorf("asking %s to rejoin: %w", through, err)
+		return notYet(fmt.Sprintf("asking %s to rejoin: %v", through, err))
 	}
-	defer sleep(ctx, rejoinEvery)
 	config := r.config()
 	config.InitialPeerURLsMap = types.URLsMap{}
 	for i, url := range admitted.Members {
@@ -205,8 +213,10 @@ func (r *replica) serve(ctx context.Context, m *member, cluster string, learner 
 	})
 	catching, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	if err := m.catchUp(catching); err != nil {
-		return fmt.Errorf("the replica did not catch up: %w", err)
+	if err := m.catchUp(catching); errors.Is(err, errStopped) {
+		return errors.New("the cluster has replaced this disk's member, so it can rejoin only when a majority is running without it")
+	} else if err != nil {
+		return notYet("the replica did not catch up: " + err.Error())
 	}
 	m.unmute()
 	if err := errors.Join(r.disk.takeSeat(cluster), r.disk.removeMark()); err != nil {
@@ -273,8 +283,8 @@ func (r *replica) standing() (muster.Standing, error) {
 
 func (r *replica) serveRaft(w http.ResponseWriter, request *http.Request) {
 	m, _ := r.caughtUp()
-	if m == nil {
-		http.Error(w, errStopped.Error(), http.StatusServiceUnavailable)
+	if from, err := trust.PeerOf(*request.TLS); err != nil || m == nil || !m.hears(from.Name) {
+		http.Error(w, "this replica is not listening yet", http.StatusServiceUnavailable)
 		return
 	}
 	m.handler.ServeHTTP(w, request)
