@@ -98,8 +98,7 @@ func (h *hall) badTickets(t *testing.T) {
 	}
 }
 
-// sharedTicket has twelve connections take all that they can get on one ticket, which they may have when nobody else
-// wants it.
+// sharedTicket has twelve connections take all that they can get on one ticket.
 func (h *hall) sharedTicket(t *testing.T) {
 	const lasting = 4 * plan.SegmentTime
 	ticket := h.tickets("shared")[0]

@@ -35,6 +35,8 @@ from planting one.
 - Session tickets were turned off on the outer TLS configuration only, and the inner one then had no keys for them. Go's
   client asks for no ticket, so the API's tests passed, while Chromium's every connection was reset. Only the test in a
   real browser found it.
-- We expected one ticket on twelve connections to get one seat's rate. It took 1,401 kbit/s, where a seat had 330: it is
-  one viewer in the plan and no honest fan stalled or fell below the fair rung, but a link gives what nobody wants to whoever
-  asks. A hard cap would waste the slack that start-ups and rescues live on, so we kept it, and the threat model says so.
+- We expected one ticket on twelve connections to get one seat's rate, 330 kbit/s. It took 933 to 1,673, and we put that
+  down to idle capacity, which a link gives to whoever asks. Then a run on emptier links took 2,774 and failed the test: on
+  a quiet night a whole row could have watched on one ticket. A cap for everyone would waste the slack that start-ups and
+  rescues live on, so only a ticket on more than two connections to a link loses its claim to idle capacity. In five
+  runs since it took 903 to 912, most of it the burst of four segments that any one viewer may draw from each of three links.

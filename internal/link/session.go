@@ -92,7 +92,7 @@ func (l *link) open(id plan.ViewerID, stamp time.Duration, out outlet, mostSessi
 	s := &session{link: l, viewer: v, outlet: out, offset: stamp - now, messages: rate.NewLimiter(messagesPerSecond, messageBurst)}
 	s.path.Signal(now, 0)
 	v.sessions = append(v.sessions, s)
-	l.sessions[s] = struct{}{}
+	l.sessions[s], v.account.Connections = struct{}{}, len(v.sessions)
 	s.say(now, s.news(now, wire.Append(l.frame[:0], &wire.Welcome{Version: wire.Version, Link: l.id, Ladder: l.ladder})))
 	return s
 }
@@ -125,6 +125,7 @@ func (s *session) close() {
 	s.closed = true
 	s.dropRequests()
 	s.viewer.sessions = slices.DeleteFunc(s.viewer.sessions, func(other *session) bool { return other == s })
+	s.viewer.account.Connections = len(s.viewer.sessions)
 	delete(s.link.sessions, s)
 	s.outlet.Close()
 }

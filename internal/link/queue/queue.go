@@ -36,6 +36,9 @@ func Entitle(share, bitrate, lowest plan.Kbps) Entitlement {
 
 // Account is one viewer's use of its entitlement, over all of its connections. The zero Account is entitled to nothing.
 type Account struct {
+	// Connections is how many the viewer has open.
+	Connections int
+
 	entitlement Entitlement
 	used        int // of the burst; the rate pays it back
 	at          time.Duration
@@ -106,6 +109,10 @@ func (q *Queue[T]) Remove(it *Item[T]) {
 // Items lists the queue by deadline. The list is valid until the queue changes.
 func (q *Queue[T]) Items() []*Item[T] { return q.items }
 
+// onePhone is the most connections that one phone has: a new one, and the one that it replaces. A ticket that is on
+// more gets no idle capacity, or a whole row could watch on it.
+const onePhone = 2
+
 // Next returns the item to send from, among those that are ready, or nil.
 func (q *Queue[T]) Next(now time.Duration, ready func(T) bool) *Item[T] {
 	var beyond *Item[T]
@@ -114,7 +121,7 @@ func (q *Queue[T]) Next(now time.Duration, ready func(T) bool) *Item[T] {
 		case !ready(it.Value):
 		case it.Within(now):
 			return it
-		case beyond == nil:
+		case beyond == nil && it.Account.Connections <= onePhone:
 			beyond = it
 		}
 	}

@@ -45,6 +45,23 @@ func TestAFalseDeadlineWinsOnlyTheEntitlement(t *testing.T) {
 	}
 }
 
+func TestATicketOnManyPhonesGetsOnlyItsEntitlement(t *testing.T) {
+	var q Queue[string]
+	e := Entitle(1000, 1000, 800)
+	it := &Item[string]{Account: entitled(e), Bytes: 1 << 30}
+	it.Account.Connections = onePhone + 1
+	q.Add(it, 0)
+	const span = time.Minute
+	for now := time.Duration(0); now < span; now += ms { // 8 Mbit/s, which nobody else wants
+		if q.Next(now, always) == it {
+			q.Sent(now, it, 1000)
+		}
+	}
+	if got, most := 1<<30-it.Bytes, e.BurstBytes+e.Kbps.Bytes(span)+1000; got > most || got < most*9/10 {
+		t.Errorf("the phones got %d bytes, and are entitled to %d", got, most)
+	}
+}
+
 func TestIdleCapacityIsFree(t *testing.T) {
 	var q Queue[string]
 	it := &Item[string]{Value: "waiting", Account: &Account{}, Bytes: 5000}
