@@ -18,12 +18,20 @@ type checkCmd struct {
 	Slowest int    `placeholder:"N" help:"Tell the story of the N slowest viewings." xor:"slowest"`
 	Viewer  []int  `placeholder:"ID" help:"List every segment that these viewers played." xor:"viewer"`
 	Losses  bool   `help:"Show where quality was lost, by cause and by time." xor:"losses"`
+	Against string `type:"existingdir" placeholder:"DIR" help:"Compare the honest fans of a drill with --hostile to the same fans in this one, which had none."`
 }
 
 func (c *checkCmd) Run() error {
 	run, err := judge.Load(c.Dir)
 	if err != nil {
 		return err
+	}
+	if c.Against != "" {
+		honest, err := judge.Load(c.Against)
+		if err != nil {
+			return err
+		}
+		return run.CompareHonest(os.Stdout, honest)
 	}
 	verdict := run.Judge()
 	if c.Slowest > 0 {

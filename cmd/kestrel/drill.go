@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/drill/crowd"
 	"github.com/kestrel-fabric/kestrel/internal/drill/cue"
 	"github.com/kestrel-fabric/kestrel/internal/drill/emulate"
+	"github.com/kestrel-fabric/kestrel/internal/drill/hostile"
 	"github.com/kestrel-fabric/kestrel/internal/drill/scenario"
 	"github.com/kestrel-fabric/kestrel/internal/drill/studio"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
@@ -19,6 +20,7 @@ import (
 func init() {
 	command("drill", "Drill", "Play a scenario against the real system in an emulated venue, and judge it.", &drillCmd{})
 	command("drill-crowd", "Drill", "Run a drill's viewers.", &drillCrowdCmd{}, "hidden")
+	command("drill-hostile", "Drill", "Run a drill's hostile phones.", &drillHostileCmd{}, "hidden")
 	command("drill-studio", "Drill", "Send a drill's feeds.", &drillStudioCmd{}, "hidden")
 	command("drill-link", "Drill", "Run a link that a drill can corrupt.", &drillLinkCmd{}, "hidden")
 }
@@ -26,13 +28,16 @@ func init() {
 type drillCmd struct {
 	Scenario    string   `arg:"" type:"existingfile" help:"A scenario, as kestrel scenario writes."`
 	Out         string   `required:"" placeholder:"DIR" help:"Where the records, the logs and the report go."`
-	Baseline    bool     `xor:"baseline,disks" help:"Play it with nginx on each link and players that choose for themselves, to compare."`
+	Baseline    bool     `xor:"baseline,disks,hostile" help:"Play it with nginx on each link and players that choose for themselves, to compare."`
 	Players     string   `enum:"tuned,one-path,all-paths" default:"tuned" help:"The baseline's players: ${enum}."`
 	Set         []string `sep:"none" placeholder:"KEY=VALUE" help:"Change a key of the venue file. May be repeated."`
 	CrowdSize   int      `default:"250" help:"The most viewers in one process."`
 	Profile     bool     `help:"Write profiles of the controllers, the origins, a link and a crowd process to DIR/profiles."`
 	ProfileFrom float64  `default:"25" placeholder:"SECONDS" help:"When the profiles' 20 s begin."`
 	Disks       string   `xor:"disks" placeholder:"DIR" help:"Keep the nodes' folders there instead."`
+
+	Hostile      float64  `xor:"hostile" group:"With hostile phones" placeholder:"PERCENT" help:"Replace so many of the viewers, and judge the rest. Compare with kestrel check --against."`
+	HostileKinds []string `group:"With hostile phones" placeholder:"KIND" help:"Only these kinds. A wrong name lists them."`
 
 	Hosts      []string  `xor:"baseline" group:"On many machines" and:"machines" help:"Every machine, in the same order on each. The first one judges."`
 	Place      int       `group:"On many machines" and:"machines" help:"This machine's place in the list, from 0."`
@@ -45,6 +50,10 @@ func (c *drillCmd) Run(ctx context.Context) error {
 	setup := drill.Setup{
 		Dir: c.Out, Disks: c.Disks, Edit: drill.Set(c.Set), CrowdSize: c.CrowdSize,
 		Profile: c.Profile, ProfileFromS: c.ProfileFrom, Progress: os.Stdout,
+		HostilePercent: c.Hostile, HostileKinds: c.HostileKinds,
+	}
+	if _, err := hostile.Gang(ctx, c.HostileKinds); err != nil {
+		return err
 	}
 	if c.Baseline {
 		setup.Rival = baseline.Rival(c.Players, c.Out)
@@ -81,6 +90,19 @@ type drillCrowdCmd struct {
 
 func (c *drillCrowdCmd) Run(ctx context.Context) error {
 	return crowd.Run(ctx, c.Part, crowd.Viewer, runner)
+}
+
+type drillHostileCmd struct {
+	Part  string `arg:""`
+	Kinds []string
+}
+
+func (c *drillHostileCmd) Run(ctx context.Context) error {
+	open, err := hostile.Gang(ctx, c.Kinds)
+	if err != nil {
+		return err
+	}
+	return crowd.Run(ctx, c.Part, open, runner)
 }
 
 type drillStudioCmd struct {

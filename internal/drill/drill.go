@@ -98,7 +98,7 @@ func (h *Hall) begin(ctx context.Context, crowd []*player) (cue.Clock, error) {
 	}
 	clock := cue.ClockAt(h.timeZero())
 	if h.Machines == nil || h.Machines.Place == 0 {
-		h.records.Write(record.Start{T: record.Seconds(clock.Zero)})
+		h.records.Write(record.Start{T: record.Seconds(clock.Zero), HostilePercent: h.HostilePercent})
 	}
 	for _, p := range players {
 		if err := clock.Tell(p.cues); err != nil {

@@ -50,6 +50,9 @@ type Setup struct {
 	OwnFeeds bool
 	// Rival, if set, runs in place of the nodes and the viewers.
 	Rival *Rival
+	// HostilePercent of the viewers are replaced by hostile phones, of HostileKinds or else of every kind.
+	HostilePercent float64
+	HostileKinds   []string
 	// CrowdSize is the most viewers in one process. The default is 250.
 	CrowdSize int
 	// Profile takes CPU profiles for 20 s from ProfileFromS.

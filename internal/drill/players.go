@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -113,16 +114,16 @@ func (h *Hall) startCrowd(ctx context.Context) (players []*player, err error) {
 		return nil, nil
 	}
 	spread, patience := h.arrival(ctx)
-	parts := make([]crowd.Part, (len(viewers)+h.CrowdSize-1)/h.CrowdSize)
-	for i, viewer := range viewers {
-		parts[i%len(parts)].Fans = append(parts[i%len(parts)].Fans, h.fan(viewer))
-	}
+	parts, honestParts := h.deal(viewers)
 	args := []string{"drill-crowd"}
 	if h.Rival != nil {
 		args = h.Rival.Crowd
 	}
 	for i, part := range parts {
 		part.Name, part.Links, part.DurationS = fmt.Sprintf("crowd%s-%d", h.site.name, i), h.Venue.Links, h.Scenario.DurationS
+		if i >= honestParts {
+			args = []string{"drill-hostile", "--kinds=" + strings.Join(h.HostileKinds, ",")}
+		}
 		part.Authority, part.Records = h.authorityFolder(), h.path(RecordsFolder)
 		part.Arrival, part.Patience = spread, patience
 		if h.Profile && i == 0 {
@@ -144,6 +145,31 @@ func (h *Hall) startCrowd(ctx context.Context) (players []*player, err error) {
 		players = append(players, p)
 	}
 	return players, nil
+}
+
+// hostileCrowdSize is the most hostile phones in one process, since some of them hold thousands of connections.
+const hostileCrowdSize = 50
+
+// deal shares viewers among processes. Those of the honest fans come first.
+func (h *Hall) deal(viewers []int) (parts []crowd.Part, honestParts int) {
+	var honest, hostile []crowd.Fan
+	for _, viewer := range viewers {
+		if scenario.IsHostile(viewer, h.HostilePercent) {
+			hostile = append(hostile, h.fan(viewer))
+		} else {
+			honest = append(honest, h.fan(viewer))
+		}
+	}
+	parts = dealFans(honest, h.CrowdSize)
+	return append(parts, dealFans(hostile, hostileCrowdSize)...), len(parts)
+}
+
+func dealFans(fans []crowd.Fan, most int) []crowd.Part {
+	parts := make([]crowd.Part, (len(fans)+most-1)/most)
+	for i, f := range fans {
+		parts[i%len(parts)].Fans = append(parts[i%len(parts)].Fans, f)
+	}
+	return parts
 }
 
 func (h *Hall) fan(viewer int) crowd.Fan {

@@ -5,6 +5,8 @@ import "github.com/kestrel-fabric/kestrel/internal/plan"
 // Start is the scenario's time 0.
 type Start struct {
 	T float64 `json:"t"`
+	// HostilePercent of the viewers were replaced by hostile phones.
+	HostilePercent float64 `json:"hostile_percent,omitempty"`
 }
 
 // Ev implements Line.

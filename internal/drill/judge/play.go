@@ -102,7 +102,11 @@ func (v *Verdict) readViewings() {
 			w.EndS = min(w.EndS, g.Played+segmentS)
 		}
 	}
-	for _, w := range v.viewings {
+	for i := range v.viewings {
+		w := &v.viewings[i]
+		if v.hostile(*w) && w.Feed.Kind == scenario.Replay { // as if it had played
+			w.EndS = min(w.EndS, w.TapS+float64(w.Feed.Segments)*segmentS)
+		}
 		v.viewedS += w.EndS - w.TapS
 	}
 }

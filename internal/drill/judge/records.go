@@ -25,6 +25,8 @@ import (
 type Run struct {
 	Scenario *scenario.Scenario
 
+	hostilePercent float64 // of the viewers, who are not judged
+
 	starts    []record.Start
 	baselines []record.Baseline
 	faults    []record.Fault
@@ -172,6 +174,7 @@ func join(s *scenario.Scenario, files []Run) (*Run, error) {
 		return nil, fmt.Errorf("a run has one start record, and this has %d", len(r.starts))
 	}
 	zero := r.starts[0].T
+	r.hostilePercent = r.starts[0].HostilePercent
 	order(r.faults, zero, func(l *record.Fault) *float64 { return &l.T })
 	order(r.wires, zero, func(l *record.Wire) *float64 { return &l.T })
 	order(r.published, zero, func(l *record.Published) *float64 { return &l.T })

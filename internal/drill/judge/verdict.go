@@ -89,6 +89,7 @@ func (r *Run) Judge() *Verdict {
 	v.readOrigins()
 	v.readViewings()
 	v.solveOptima()
+	v.leaveOutHostile()
 	v.checkBytes()
 	v.checkEmulation()
 	v.measureWaits()

@@ -139,3 +139,9 @@ func ControllerName(i int) string { return "c" + strconv.Itoa(i) }
 
 // OriginName is the name of the i-th origin.
 func OriginName(i int) string { return "o" + strconv.Itoa(i) }
+
+// IsHostile tells whether a viewer is among the given percentage that a drill replaces with hostile phones. They are
+// spread evenly over the seats.
+func IsHostile(viewer int, percent float64) bool {
+	return int(float64(viewer+1)*percent/100) > int(float64(viewer)*percent/100)
+}
