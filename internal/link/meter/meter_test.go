@@ -38,7 +38,7 @@ func newBench() *bench {
 func (b *bench) run(span time.Duration) {
 	for end := b.now + span; b.now < end; b.now += 2 * ms {
 		b.drain(2 * ms)
-		var flight Flight
+		flight := Flight{Liars: len(b.phones) / 12}
 		drained := 0
 		for _, p := range b.phones {
 			if p.InFlight() > 0 && b.now >= p.NextPoll() {
@@ -144,4 +144,16 @@ func TestWeakAndStuckPhonesAreNotTheWire(t *testing.T) {
 	faded.trueKbps = 45_000
 	b.run(10 * time.Second)
 	within(t, "the path when it is back", faded.Kbps(), 20_000, 45_000)
+}
+
+func TestAFewFalseSignalsAreNotTheWire(t *testing.T) {
+	b := newBench()
+	b.run(time.Second)
+	for round := range 20 {
+		for _, p := range b.phones[:6] {
+			p.Signal(b.now, plan.Kbps(900_000+1000*round))
+		}
+		b.run(plan.Slot)
+		within(t, "the wire", b.wire.Carried(), 298_000, 300_000)
+	}
 }

@@ -36,7 +36,9 @@ const (
 	forgetAfter = 10 * time.Second
 
 	guessKbps plan.Kbps = 20_000
-	floorKbps plan.Kbps = 20
+	// A path must show that it carries more than this, or a false signal would put a megabyte in the network.
+	trustedKbps plan.Kbps = 64_000
+	floorKbps   plan.Kbps = 20
 )
 
 // Reading is what the kernel says of one connection.
@@ -79,7 +81,7 @@ func (p *Path) Signal(now time.Duration, kbps plan.Kbps) {
 	if ceiling == p.ceiling {
 		return
 	}
-	if p.ceiling, p.kbps, p.measured = ceiling, ceiling, now; kbps == 0 {
+	if p.ceiling, p.kbps, p.measured = ceiling, min(ceiling, trustedKbps), now; kbps == 0 {
 		p.kbps = guessKbps
 	}
 }
@@ -117,6 +119,9 @@ func (p *Path) InFlight() int { return p.reading.Unacked }
 
 // Unpolled is how long it has been since anything was known to be acknowledged or not.
 func (p *Path) Unpolled(now time.Duration) time.Duration { return now - p.polled }
+
+// Choked tells whether the phone had stopped reading at the last poll.
+func (p *Path) Choked() bool { return p.reading.Choked }
 
 // Quiet is for how long bytes have been in flight with none acknowledged.
 func (p *Path) Quiet() time.Duration { return p.polled - p.progress }
@@ -224,6 +229,8 @@ func (p *Path) set(now time.Duration, kbps plan.Kbps) {
 // Flight sums up the bytes in flight on a link's paths.
 type Flight struct {
 	Bytes, LateBytes, LatePaths int
+	// Liars is how many of the paths may be late on purpose.
+	Liars int
 }
 
 // Add counts one path, unless it says nothing about the wire.

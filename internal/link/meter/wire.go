@@ -47,11 +47,12 @@ type Wire struct {
 	tokens   int
 	filledAt time.Duration
 
-	suspect    bool
-	blameUntil time.Duration
-	holding    bool
-	from       time.Duration // of the running measurement
-	drained    int
+	suspect      bool
+	believeUntil time.Duration // liars alone cannot keep it suspect for longer
+	blameUntil   time.Duration
+	holding      bool
+	from         time.Duration // of the running measurement
+	drained      int
 }
 
 // NewWire returns the meter of a wire that is said to carry told.
@@ -107,9 +108,12 @@ func (w *Wire) Spend(cost int) { w.tokens -= cost }
 
 // Observe takes in the bytes that have drained since the last call, and what is in flight now.
 func (w *Wire) Observe(now time.Duration, drained int, f Flight) {
-	suspect := f.LatePaths >= suspectPaths && f.LateBytes >= w.pace.Bytes(suspectTime) && 2*f.LateBytes >= f.Bytes
+	if f.LatePaths > f.Liars {
+		w.believeUntil = now + measureTime
+	}
+	suspect := f.LatePaths >= max(suspectPaths, f.Liars+1) && f.LateBytes >= w.pace.Bytes(suspectTime) && 2*f.LateBytes >= f.Bytes
 	if w.suspect { // it takes less to stay suspect, or holding back would end every measurement
-		suspect = f.LateBytes >= w.pace.Bytes(suspectTime/3) && 4*f.LateBytes >= f.Bytes
+		suspect = f.LateBytes >= w.pace.Bytes(suspectTime/3) && 4*f.LateBytes >= f.Bytes && now < w.believeUntil
 	}
 	w.drained += drained * (packetBytes + headerBytes) / packetBytes
 	elapsed := now - w.from
@@ -129,7 +133,7 @@ func (w *Wire) Observe(now time.Duration, drained int, f Flight) {
 		w.blameUntil = now + blameTime
 	}
 	w.probe(now)
-	w.holding = suspect && f.LateBytes >= w.pace.Bytes(holdTime)
+	w.holding = suspect && f.LatePaths > f.Liars && f.LateBytes >= w.pace.Bytes(holdTime)
 }
 
 func (w *Wire) measured(now time.Duration, kbps plan.Kbps) {
