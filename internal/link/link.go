@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/kestrel-fabric/kestrel/internal/link/cache"
 	"github.com/kestrel-fabric/kestrel/internal/link/ledger"
@@ -38,6 +39,10 @@ type Options struct {
 // supply is where a link gets its segments.
 type supply interface {
 	Listing(feed string) segment.Listing
+	source
+}
+
+type source interface {
 	Peek(segment.Ref) *segment.Whole
 	Get(context.Context, segment.Ref) (*segment.Whole, error)
 }
@@ -47,6 +52,8 @@ type link struct {
 	id      plan.LinkID
 	ladder  plan.Ladder
 	supply  supply
+	aside   source // the same, but what it is asked for is neither kept long nor fetched ahead
+	door    *door
 	options Options
 	metrics metrics
 	started time.Time // the zero of the link's clock
@@ -58,8 +65,10 @@ type link struct {
 	load     queue.Load // as of the last survey
 	sessions map[*session]struct{}
 	viewers  map[plan.ViewerID]*viewer
-	inFlight []*session // those with video that is not yet acknowledged
-	drained  int        // bytes acknowledged since the wire's meter last heard
+	inFlight []*session    // those with video that is not yet acknowledged
+	observed int           // counts the times that the paths were summed up
+	strays   *rate.Limiter // bytes fetched for stray requests
+	drained  int           // bytes acknowledged since the wire's meter last heard
 	reports  map[plan.ViewerID]plan.Report
 	booking  booking
 	lastSlot ledger.Slot
@@ -80,7 +89,7 @@ func RunWith(ctx context.Context, n *node.Node, options Options) error {
 	debug.SetGCPercent(30) // the heap is mostly segments, which are large and cost nothing to scan
 	l := newLink(n, options)
 	segments := cache.New(n, l.published)
-	l.supply = segments
+	l.supply, l.aside = segments, segments.Aside()
 	n.ReadyWhen(l.ready)
 
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
@@ -106,8 +115,9 @@ func newLink(n *node.Node, options Options) *link {
 	l := &link{
 		node: n, id: n.Keys.Identity().Link, ladder: n.Venue().Ladder, options: options, started: time.Now(),
 		sessions: map[*session]struct{}{}, viewers: map[plan.ViewerID]*viewer{}, reports: map[plan.ViewerID]plan.Report{},
-		load: queue.Load{Slack: queue.MostSlack}, timer: time.NewTimer(0),
+		load: queue.Load{Slack: queue.MostSlack}, timer: time.NewTimer(0), door: newDoor(),
 	}
+	l.strays = strayLimit(l.ladder)
 	l.wire = meter.NewWire(0, l.told())
 	l.ledger = ledger.New(l.id, 0, l.declarable())
 	l.metrics = l.newMetrics()
@@ -144,7 +154,7 @@ func (l *link) endSlot(now time.Duration, slot ledger.Slot) {
 	})
 	l.booking.endSlot()
 	for id, v := range l.viewers {
-		if len(v.sessions) == 0 && v.account.Rested(now) {
+		if v.rested(now) {
 			delete(l.viewers, id)
 		} else {
 			l.entitle(now, v) // its grant may have expired

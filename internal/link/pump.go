@@ -82,12 +82,14 @@ func (r *request) ready() bool { return r.whole != nil && r.session.path.Room() 
 
 // observe polls the paths that are due, and tells the wire's meter what it found.
 func (l *link) observe(now time.Duration) {
-	var flight meter.Flight
+	flight := meter.Flight{Liars: l.liars()}
+	l.observed++
 	l.inFlight = slices.DeleteFunc(l.inFlight, func(s *session) bool {
 		if !s.closed && now >= s.path.NextPoll() {
 			s.poll(now)
 		}
-		if s.inFlight = !s.closed && (s.path.InFlight() > 0 || s.path.Room() == 0); s.inFlight {
+		if s.inFlight = !s.closed && (s.path.InFlight() > 0 || s.path.Room() == 0); s.inFlight && s.viewer.observed != l.observed {
+			s.viewer.observed = l.observed // one ticket is one witness
 			flight.Add(&s.path)
 		}
 		return !s.inFlight
@@ -110,9 +112,11 @@ func (l *link) send(now time.Duration, r *request) {
 		bytes += len(run)
 	}
 	l.ledger.Spend(bytes)
+	if r.item.Within(now) { // or a glutton could lower the booking by picking heavy segments
+		l.booking.realBytes += bytes
+		l.booking.nominalBytes += bytes * int(r.nominal()) / r.whole.Manifest.Bytes
+	}
 	l.queue.Sent(now, &r.item, bytes)
-	l.booking.realBytes += bytes
-	l.booking.nominalBytes += bytes * int(r.nominal()) / r.whole.Manifest.Bytes
 	if r.turn = now; r.pieces == 0 {
 		r.drop()
 	}
@@ -136,8 +140,10 @@ func (l *link) chatter(cost int) {
 // chores sends the ticks that are due, and tells phones whose turn has slipped.
 func (l *link) chores(now time.Duration) {
 	l.wire.Tell(l.told())
+	l.chatter(int(l.door.unpaced.Swap(0)))
+	l.police(now)
 	var slipped []*request
-	l.load = l.queue.Survey(now, l.wire.Pace().Payload(), func(it *queue.Item[*request], wait time.Duration) {
+	l.load = l.queue.Survey(now, l.wire.Pace().Payload(), l.liars(), func(it *queue.Item[*request], wait time.Duration) {
 		if it.Value.slipped(now, wait) {
 			slipped = append(slipped, it.Value)
 		}

@@ -13,8 +13,6 @@ import (
 
 const (
 	maxRequestsPerSession = 4
-	// A viewer may make a link fetch segments only about as often as a fan can play them.
-	missesPerSecond, missBurst = 2, 12
 	// loadWithin is how long a link tries to get a segment before it tells the phone to look elsewhere.
 	loadWithin = time.Second
 	// A deadline is taken to lie in this range from now, whatever the phone says.
@@ -31,6 +29,7 @@ type request struct {
 	pieces   segment.Pieces // not yet sent in full
 	begun    int            // the piece of which some bytes have been sent
 	sent     int            // of that piece; 0 if there is no such piece
+	stray    bool           // it is for a segment that the plan gives its viewer no claim to
 	manifest bool           // is owed
 	asked    time.Duration
 	turn     time.Duration // when the phone expects bytes
@@ -61,8 +60,9 @@ func (s *session) request(now time.Duration, m *wire.Request, frame []byte) []by
 	}
 	r.pieces, r.manifest = r.pieces|m.Pieces, r.manifest || m.Manifest
 	l.queue.Remove(&r.item)
-	l.queue.Add(&r.item, now+min(max(m.Due, earliestDue), latestDue))
-	r.recount()
+	if r.recount(); r.pieces != 0 {
+		l.queue.Claim(now, &r.item, now+min(max(m.Due, earliestDue), latestDue))
+	}
 	r.turn = now + l.queue.Wait(now, &r.item, l.wire.Pace().Payload())
 	return r.describe(wire.Append(frame, &wire.Queued{ID: r.id, Wait: max(0, r.turn-now)}))
 }
@@ -77,10 +77,10 @@ func (s *session) admit(now time.Duration, id int, ref segment.Ref) (*request, w
 	case ref.Rung > 0 && !l.ledger.Fresh(now):
 		return nil, wire.NoPlan
 	}
-	r := &request{session: s, id: id, ref: ref, whole: l.supply.Peek(ref), asked: now}
+	r := &request{session: s, id: id, ref: ref, stray: ref.Rung > s.viewer.rung, asked: now}
 	r.item = queue.Item[*request]{Value: r, Account: &s.viewer.account}
-	if r.whole == nil {
-		if !s.viewer.misses.AllowN(l.started.Add(now), 1) {
+	if r.whole = r.source().Peek(ref); r.whole == nil {
+		if !r.mayFetch(now) {
 			return nil, wire.TooMany
 		}
 		go r.load()
@@ -94,7 +94,7 @@ func (r *request) load() {
 	s, l := r.session, r.session.link
 	ctx, cancel := context.WithTimeout(context.Background(), loadWithin)
 	defer cancel()
-	whole, err := l.supply.Get(ctx, r.ref)
+	whole, err := r.source().Get(ctx, r.ref)
 
 	now := l.lock()
 	defer l.mu.Unlock()

@@ -32,6 +32,7 @@ func withSocket(ctx context.Context, conn net.Conn) context.Context {
 // Serve implements stock.Link. It is a session of one request, which the queue cannot tell from a phone's.
 func (l *link) Serve(w http.ResponseWriter, r *http.Request, id plan.ViewerID, ref segment.Ref, due time.Duration) (plan.Kbps, error) {
 	out := &response{link: l, w: w, socket: r.Context().Value(socketKey{}).(*socket), left: -1, over: make(chan struct{})}
+	out.socket.stopBlocking() // before the lock is taken, since it waits for any write that is blocked
 	s := l.open(id, 0, out, maxResponsesPerViewer)
 	frame := wire.Append(nil, &wire.Watch{Feed: ref.Feed})
 	frame = wire.Append(frame, &wire.Request{ID: 1, Seq: ref.Seq, Rung: ref.Rung, Pieces: math.MaxUint32, Due: due, Manifest: true})
@@ -91,7 +92,6 @@ func (o *response) unpack(message wire.Message) error {
 		}
 		o.left = manifest.Bytes
 		o.w.Header().Set("Content-Length", strconv.Itoa(o.left))
-		o.socket.stopBlocking()
 	case *wire.Chunk:
 		o.left -= len(m.Bytes)
 		_, err := o.w.Write(m.Bytes)
@@ -112,10 +112,10 @@ func (o *response) Poll() (meter.Reading, error) {
 // Close keeps the connection for the player's next request, unless the body is unfinished.
 func (o *response) Close() {
 	switch {
-	case o.left == 0 && o.socket.blockAgain():
-		o.end(nil)
-	case o.left >= 0:
+	case o.left > 0 || !o.socket.blockAgain():
 		o.socket.abort()
+	case o.left == 0:
+		o.end(nil)
 	}
 	o.end(errCutShort)
 }

@@ -38,7 +38,7 @@ func (l *link) serve(ctx context.Context, mux *http.ServeMux) error {
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	config := l.node.Keys.PhoneTLS().Clone()
 	config.DynamicRecordSizingDisabled = true
-	if err := server.Serve(tls.NewListener(sockets{listener}, config)); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.Serve(tls.NewListener(sockets{listener, l.door}, config)); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
@@ -69,6 +69,7 @@ func (l *link) readPath(ws *websocket.Conn) {
 			websocket.FormatCloseMessage(websocket.ClosePolicyViolation, reason[:min(len(reason), 120)]), time.Now().Add(time.Second))
 		return
 	}
+	out.socket.leaveLobby()
 	out.socket.stopBlocking()
 	s := l.open(id, stamp, out, maxSessionsPerViewer)
 	defer s.end()

@@ -27,8 +27,6 @@ const (
 	clockMargin = 10 * time.Millisecond
 
 	maxSessionsPerViewer = 4
-	// An honest phone sends about five messages a second, and a few dozen in a rescue.
-	messagesPerSecond, messageBurst = 50, 250
 )
 
 var (
@@ -44,12 +42,18 @@ type outlet interface {
 	Close()
 }
 
-// viewer is one ticket. It outlives its sessions until its account has rested, so reconnecting earns nothing.
+// viewer is one ticket. It outlives its sessions until it has rested, so reconnecting earns nothing.
 type viewer struct {
 	id       plan.ViewerID
 	account  queue.Account
 	misses   *rate.Limiter // of the cache
+	messages *rate.Limiter
 	sessions []*session
+
+	rung       plan.Rung // the highest that a grant in its hands may allow
+	rungAt     time.Duration
+	reportedAt time.Duration
+	observed   int // the last count of the link's in which it was a witness
 }
 
 // session is the link's end of one path.
@@ -58,7 +62,6 @@ type session struct {
 	viewer   *viewer
 	outlet   outlet
 	path     meter.Path
-	messages *rate.Limiter
 	requests []*request
 	closed   bool
 	inFlight bool // it is in the link's list
@@ -82,14 +85,14 @@ func (l *link) open(id plan.ViewerID, stamp time.Duration, out outlet, mostSessi
 	defer l.mu.Unlock()
 	v := l.viewers[id]
 	if v == nil {
-		v = &viewer{id: id, misses: rate.NewLimiter(missesPerSecond, missBurst)}
+		v = &viewer{id: id, misses: rate.NewLimiter(missesPerSecond, missBurst), messages: rate.NewLimiter(messagesPerSecond, messageBurst), reportedAt: now - mostWaited}
 		l.viewers[id] = v
 		l.entitle(now, v)
 	}
 	if len(v.sessions) >= mostSessions {
 		v.sessions[0].close()
 	}
-	s := &session{link: l, viewer: v, outlet: out, offset: stamp - now, messages: rate.NewLimiter(messagesPerSecond, messageBurst)}
+	s := &session{link: l, viewer: v, outlet: out, offset: stamp - now}
 	s.path.Signal(now, 0)
 	v.sessions = append(v.sessions, s)
 	l.sessions[s], v.account.Connections = struct{}{}, len(v.sessions)
@@ -102,7 +105,11 @@ func (l *link) open(id plan.ViewerID, stamp time.Duration, out outlet, mostSessi
 func (l *link) entitle(now time.Duration, v *viewer) {
 	var e queue.Entitlement
 	lowest := l.ladder[0]
-	switch g, granted := l.ledger.Grant(now, v.id); {
+	g, granted := l.ledger.Grant(now, v.id)
+	if g.Rung >= v.rung || now > v.rungAt+plan.GrantLife {
+		v.rung, v.rungAt = g.Rung, now
+	}
+	switch {
 	case granted && !g.Waiting:
 		e = queue.Entitle(l.ledger.Share(g), l.ladder[min(g.Rung, l.ladder.Top())], lowest)
 	case !granted && (!l.ledger.TurnsAway(now) || l.ledger.Granted(now) < l.booking.offered*9/10):
@@ -140,7 +147,7 @@ func (s *session) receive(frame []byte) error {
 	}
 	l.chatter(meter.AckCost)
 	reply, asked := l.frame[:0], false
-	if !s.messages.AllowN(l.started.Add(now), 1) {
+	if !s.viewer.messages.AllowN(l.started.Add(now), 1) {
 		return errFlood
 	}
 	err := wire.Each(frame, func(message wire.Message) error {
@@ -154,7 +161,7 @@ func (s *session) receive(frame []byte) error {
 		case *wire.Cancel:
 			s.cancel(m)
 		}
-		if !s.messages.AllowN(l.started.Add(now), 1) {
+		if !s.viewer.messages.AllowN(l.started.Add(now), 1) {
 			return errFlood
 		}
 		return nil
@@ -163,7 +170,9 @@ func (s *session) receive(frame []byte) error {
 		return err
 	}
 	if asked || s.tickAt <= now {
-		s.say(now, s.news(now, reply))
+		reply = s.news(now, reply)
+		s.viewer.messages.ReserveN(l.started.Add(now), len(reply)/bytesPerMessage)
+		s.say(now, reply)
 	}
 	if asked {
 		l.pump(now)
@@ -179,7 +188,9 @@ func (s *session) report(now time.Duration, m *wire.Report) {
 	}
 	s.offset, s.homeUntil = m.Stamp-now, now+2*plan.Slot
 	s.bufferEnd = now + time.Duration(m.Report.BufferMs)*time.Millisecond
-	m.Report.Viewer = s.viewer.id
+	// The waits add up to what operators are alerted by.
+	m.Report.WaitedMs = min(m.Report.WaitedMs, int(min(now-s.viewer.reportedAt, mostWaited).Milliseconds()))
+	m.Report.Viewer, s.viewer.reportedAt = s.viewer.id, now
 	s.link.reports[s.viewer.id] = m.Report
 }
 

@@ -136,7 +136,7 @@ func onBench(t *testing.T, n *node.Node, test func(*testing.T, *link)) {
 	synctest.Test(t, func(t *testing.T) {
 		n.Metrics = prometheus.NewRegistry()
 		l := newLink(n, Options{})
-		l.supply = shelf{}
+		l.supply, l.aside = shelf{}, shelf{}
 		go l.run(t.Context())
 		test(t, l)
 		time.Sleep(loadWithin)

@@ -9,7 +9,6 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/guide"
 	"github.com/kestrel-fabric/kestrel/internal/link/cache"
-	"github.com/kestrel-fabric/kestrel/internal/link/meter"
 	"github.com/kestrel-fabric/kestrel/internal/link/stock"
 	"github.com/kestrel-fabric/kestrel/internal/plan"
 	"github.com/kestrel-fabric/kestrel/web"
@@ -28,18 +27,17 @@ func (l *link) site(segments *cache.Cache) *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /", func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Access-Control-Allow-Origin", "*") // a venue's own page may import the library
-		pages.ServeHTTP(pageWriter{w, r.Context(), l, limit}, r)
+		pages.ServeHTTP(pageWriter{w, r.Context(), limit}, r)
 	})
 	guide.Mount(mux, l.Venue, segments)
 	stock.Mount(mux, l, segments, l.ladder)
 	return mux
 }
 
-// pageWriter holds a page to the limit, and has the video make room for it on the wire.
+// pageWriter holds a page to the limit.
 type pageWriter struct {
 	http.ResponseWriter
 	request context.Context
-	link    *link
 	limit   *rate.Limiter
 }
 
@@ -47,9 +45,6 @@ func (w pageWriter) Write(b []byte) (int, error) {
 	if err := w.limit.WaitN(w.request, len(b)); err != nil {
 		return 0, err
 	}
-	w.link.lock()
-	w.link.chatter(meter.Cost(len(b)))
-	w.link.mu.Unlock()
 	return w.ResponseWriter.Write(b)
 }
 

@@ -7,34 +7,55 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
 
 	"github.com/kestrel-fabric/kestrel/internal/link/meter"
 	"github.com/kestrel-fabric/kestrel/internal/quick"
 )
 
-// maxHeldBytes is the most that a socket holds because the kernel would not take it. It is more than a path's window.
-const maxHeldBytes = 2 << 20
+const (
+	// A socket holds what the kernel would not take. Over chokedBytes it gets no more video, and over maxHeldBytes,
+	// which is more than a path's window, it fails.
+	chokedBytes, maxHeldBytes = 128 << 10, 2 << 20
+	// An honest phone sends under a tenth of this. It bounds the floods that hold no message to count: empty
+	// WebSocket frames, TLS's own records, and the bodies of requests.
+	heardBytesPerSecond, heardBurstBytes = 16 << 10, 128 << 10
+)
 
 var errNotReading = errors.New("the phone is not reading")
 
-// sockets is a listener whose connections are sockets.
-type sockets struct{ net.Listener }
+// sockets is a listener whose connections are sockets, and have come through the door.
+type sockets struct {
+	net.Listener
+	door *door
+}
 
 func (l sockets) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
+	for {
+		conn, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		s := &socket{tcp: conn.(*net.TCPConn), door: l.door, heard: rate.NewLimiter(heardBytesPerSecond, heardBurstBytes)}
+		if s.Conn, err = quick.Wrap(s.tcp); err == nil {
+			s.caller = l.door.enter(conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr(), s.tcp)
+		}
+		if s.caller != nil {
+			return s, nil
+		}
+		_ = s.tcp.SetLinger(0)
+		_ = s.tcp.Close()
 	}
-	tcp := conn.(*net.TCPConn)
-	wrapped, err := quick.Wrap(tcp)
-	return &socket{Conn: wrapped, tcp: tcp}, err
 }
 
 // socket is a TCP connection under TLS that can stop blocking. Writes then gather until flush, which makes all the
 // records of a frame one system call, and which leaves with the socket whatever the kernel has no room for.
 type socket struct {
 	*quick.Conn
-	tcp *net.TCPConn
+	tcp    *net.TCPConn
+	door   *door
+	caller *caller
+	heard  *rate.Limiter
 
 	mu        sync.Mutex // guards what follows: the reader's goroutine writes too, to answer pings
 	gathering bool
@@ -46,6 +67,21 @@ type socket struct {
 
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
+func (s *socket) leaveLobby() { s.door.leave(s.caller, s.tcp) }
+
+func (s *socket) Close() error {
+	s.leaveLobby()
+	return s.Conn.Close()
+}
+
+func (s *socket) Read(b []byte) (int, error) {
+	n, err := s.Conn.Read(b)
+	if !s.heard.AllowN(time.Now(), n) {
+		return 0, errFlood
+	}
+	return n, err
+}
+
 func (s *socket) stopBlocking() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -56,6 +92,9 @@ func (s *socket) Write(b []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.gathering {
+		if err := s.door.awaitTurn(s.caller, s.written, len(b)); err != nil {
+			return 0, err
+		}
 		n, err := s.Conn.Write(b)
 		s.written += uint64(n)
 		return n, err
@@ -90,7 +129,9 @@ func (s *socket) push() error {
 	}
 	s.written += uint64(n)
 	if *s.held = (*s.held)[:copy(*s.held, (*s.held)[n:])]; len(*s.held) == 0 {
-		buffers.Put(s.held)
+		if cap(*s.held) <= chokedBytes {
+			buffers.Put(s.held)
+		}
 		s.held = nil
 	}
 	return nil
@@ -110,6 +151,7 @@ func (s *socket) poll() (meter.Reading, error) {
 	}
 	if s.held != nil {
 		r.Unacked += len(*s.held)
+		r.Choked = r.Choked || len(*s.held) > chokedBytes
 	}
 	return r, nil
 }

@@ -181,6 +181,25 @@ func (c *Cache) Get(ctx context.Context, ref segment.Ref) (*segment.Whole, error
 	return c.get(ctx, ref, true)
 }
 
+// Aside is a cache's Peek and Get for a phone that may only be out to fill it. They are no sign of what else will be
+// wanted, and what they fetch is the first to go.
+type Aside struct{ cache *Cache }
+
+// Aside returns the cache's Aside.
+func (c *Cache) Aside() Aside { return Aside{c} }
+
+// Peek is like the cache's.
+func (a Aside) Peek(ref segment.Ref) *segment.Whole {
+	a.cache.mu.Lock()
+	defer a.cache.mu.Unlock()
+	return a.cache.peek(ref, false)
+}
+
+// Get is like the cache's.
+func (a Aside) Get(ctx context.Context, ref segment.Ref) (*segment.Whole, error) {
+	return a.cache.get(ctx, ref, false)
+}
+
 func (c *Cache) get(ctx context.Context, ref segment.Ref, forPhone bool) (*segment.Whole, error) {
 	c.mu.Lock()
 	if whole := c.peek(ref, forPhone); whole != nil {

@@ -21,6 +21,9 @@ type Entitlement struct {
 	BurstBytes int
 	// ReserveBytes of the burst are kept for urgent requests, so that a tap never pays for an earlier rescue.
 	ReserveBytes int
+	// UrgentBytes may be urgent at once, and UrgentKbps in the long run.
+	UrgentBytes int
+	UrgentKbps  plan.Kbps
 }
 
 // UrgentWithin is the deadline under which a request has a fan waiting, or nearly so.
@@ -31,7 +34,10 @@ const UrgentWithin = 100 * time.Millisecond
 // may be the viewer's last good path. The burst allows for taking over from a link that has died.
 func Entitle(share, bitrate, lowest plan.Kbps) Entitlement {
 	segmentBytes := bitrate.Bytes(plan.SegmentTime)
-	return Entitlement{Kbps: max(share, lowest*3/5)*5/4 + lowest/2, BurstBytes: 4 * segmentBytes, ReserveBytes: segmentBytes}
+	return Entitlement{
+		Kbps: max(share, lowest*3/5)*5/4 + lowest/2, BurstBytes: 4 * segmentBytes, ReserveBytes: segmentBytes,
+		UrgentBytes: max(segmentBytes, lowest.Bytes(2*plan.SegmentTime)), UrgentKbps: lowest * 5 / 4,
+	}
 }
 
 // Account is one viewer's use of its entitlement, over all of its connections. The zero Account is entitled to nothing.
@@ -42,7 +48,9 @@ type Account struct {
 	entitlement Entitlement
 	used        int // of the burst; the rate pays it back
 	at          time.Duration
-	claimed     int // scratch for Survey
+	urgent      ration
+	claimed     int  // scratch for Survey
+	heard       bool // likewise
 }
 
 // Entitle changes the entitlement from now on.
@@ -69,7 +77,12 @@ type Item[T any] struct {
 	Value   T
 	Account *Account
 	Bytes   int // still to be sent
-	due     time.Duration
+	// Stuck says that its path will not take it soon, so that it is in nobody's way.
+	Stuck bool
+	due   time.Duration
+
+	hasty, doubted bool // it came at short notice; its deadline was put back
+	believed       int  // of its bytes still to be sent, those taken from the ration of urgency
 }
 
 // Due is the item's deadline.
@@ -103,6 +116,7 @@ func (q *Queue[T]) Add(it *Item[T], due time.Duration) {
 func (q *Queue[T]) Remove(it *Item[T]) {
 	if i := slices.Index(q.items, it); i >= 0 {
 		q.items = slices.Delete(q.items, i, i+1)
+		it.refund()
 	}
 }
 
@@ -130,6 +144,7 @@ func (q *Queue[T]) Next(now time.Duration, ready func(T) bool) *Item[T] {
 
 // Sent counts bytes of an item as sent. Those beyond the entitlement were nobody else's, and are free.
 func (q *Queue[T]) Sent(now time.Duration, it *Item[T], bytes int) {
+	it.believed = max(0, it.believed-bytes)
 	if it.Bytes -= bytes; it.Within(now) {
 		it.Account.used += bytes
 	}
@@ -142,7 +157,9 @@ func (q *Queue[T]) Wait(now time.Duration, of *Item[T], kbps plan.Kbps) time.Dur
 		if it == of && within {
 			break
 		}
-		ahead += max(0, min(it.Bytes, it.Account.entitlement.BurstBytes-it.Account.used))
+		if !it.Stuck {
+			ahead += max(0, min(it.Bytes, it.Account.entitlement.BurstBytes-it.Account.used))
+		}
 	}
 	if !within {
 		return of.waitBeyond(now, kbps.Time(ahead))
@@ -172,12 +189,14 @@ type Load struct {
 }
 
 // Survey plays the queue forward at the link's rate, and tells visit how long each item will wait for its turn.
-func (q *Queue[T]) Survey(now time.Duration, kbps plan.Kbps, visit func(it *Item[T], wait time.Duration)) Load {
+// Phones lower their rungs when the slack is low, so it takes more than liars viewers to lower it at short notice.
+func (q *Queue[T]) Survey(now time.Duration, kbps plan.Kbps, liars int, visit func(it *Item[T], wait time.Duration)) Load {
 	for _, it := range q.items {
-		it.Account.claimed = 0
+		it.Account.claimed, it.Account.heard = 0, false
 	}
 	load, ahead := Load{Slack: MostSlack}, 0
 	var beyond []*Item[T]
+	var hasty []time.Duration
 	for _, it := range q.items {
 		a := it.Account
 		entitled := min(it.Bytes, it.allowed(now)+a.entitlement.Kbps.Bytes(load.Backlog)-a.claimed)
@@ -185,12 +204,20 @@ func (q *Queue[T]) Survey(now time.Duration, kbps plan.Kbps, visit func(it *Item
 			beyond = append(beyond, it)
 			continue
 		}
-		if visit(it, load.Backlog); load.Backlog >= longWait {
-			load.Slack = min(load.Slack, it.due-now-load.Backlog)
+		if visit(it, load.Backlog); it.Stuck {
+			continue
+		}
+		switch slack := it.due - now - load.Backlog; {
+		case load.Backlog < longWait || it.doubted:
+		case !it.hasty:
+			load.Slack = min(load.Slack, slack)
+		case !a.heard:
+			hasty, a.heard = append(hasty, slack), true
 		}
 		a.claimed, ahead = a.claimed+entitled, ahead+entitled
 		load.Backlog = kbps.Time(ahead)
 	}
+	load.Slack = min(load.Slack, leastSlack(hasty, liars))
 	for _, it := range beyond {
 		visit(it, it.waitBeyond(now, load.Backlog))
 	}

@@ -86,7 +86,7 @@ func TestSurvey(t *testing.T) {
 	add("tight", entitled(rich), 200_000, 700*ms)
 	add("easy", entitled(rich), 100_000, 3000*ms)
 	waits := map[string]time.Duration{}
-	load := q.Survey(0, 8000, func(it *Item[string], wait time.Duration) { waits[it.Value] = wait })
+	load := q.Survey(0, 8000, 0, func(it *Item[string], wait time.Duration) { waits[it.Value] = wait })
 	for name, want := range map[string]time.Duration{"tap": 0, "tight": 300 * ms, "easy": 500 * ms, "beyond": 1800 * ms} {
 		if waits[name] != want {
 			t.Errorf("%s waits %v, want %v", name, waits[name], want)

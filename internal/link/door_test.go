@@ -1,0 +1,86 @@
+package link
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+type closable struct {
+	net.Conn
+	closed bool
+}
+
+func (c *closable) Close() error {
+	c.closed = true
+	return nil
+}
+
+var fanAddress, strangerAddress = netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("192.0.2.2")
+
+func TestASquatterCrowdsOutOnlyItself(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, fan := newDoor(), &closable{}
+		d.enter(fanAddress, fan)
+		var let []*closable
+		for range 60_000 {
+			if conn := (&closable{}); d.enter(strangerAddress, conn) != nil {
+				let = append(let, conn)
+			}
+			time.Sleep(time.Millisecond)
+		}
+		open := 0
+		for _, conn := range let {
+			if !conn.closed {
+				open++
+			}
+		}
+		if open != maxInLobby-1 || len(let) > 3000 {
+			t.Errorf("in a minute the squatter got in %d times, and holds %d connections", len(let), open)
+		}
+		if fan.closed || d.enter(fanAddress, &closable{}) == nil {
+			t.Error("the fan lost its place")
+		}
+	})
+}
+
+func TestAScraperWaitsAndAFanDoesNot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const record = 16 << 10
+		d, began := newDoor(), time.Now()
+		var scrapers sync.WaitGroup
+		scraper := d.enter(strangerAddress, &closable{})
+		for range 100 {
+			scrapers.Go(func() {
+				for time.Since(began) < time.Minute && !errors.Is(d.awaitTurn(scraper, handshakeBytes, record), errGreedy) {
+				}
+			})
+		}
+		time.Sleep(30 * time.Second)
+		fan := d.enter(fanAddress, &closable{})
+		for range 10 {
+			if err := d.awaitTurn(fan, handshakeBytes, record); err != nil || time.Since(began) != 30*time.Second {
+				t.Errorf("the fan's page was held up until %v: %v", time.Since(began), err)
+			}
+		}
+		scrapers.Wait()
+		if sent := d.unpaced.Load(); sent < 10<<20 || sent > 14<<20 {
+			t.Errorf("%d bytes were sent in a minute", sent)
+		}
+	})
+}
+
+func TestTheDoorForgetsAddresses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, conn := newDoor(), &closable{}
+		d.leave(d.enter(strangerAddress, conn), conn)
+		time.Sleep(sweepEvery)
+		if d.enter(fanAddress, conn); len(d.callers) != 1 || d.inLobby != 1 {
+			t.Errorf("it knows %d addresses and %d connections", len(d.callers), d.inLobby)
+		}
+	})
+}
