@@ -2,7 +2,9 @@ package drill
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -109,7 +111,7 @@ func (a *actor) mourn(p *emulate.Process) {
 	}
 	a.mu.Unlock()
 	if !killed && (err != nil || a.role != crowdRole) {
-		a.hall.fail(fmt.Errorf("%s ended by itself (%v); see %s: %s", a.name, err, a.logFile(), lastWords(a.logFile())))
+		a.hall.fail(fmt.Errorf("%s ended by itself (%w); see %s: %s", a.name, cmp.Or(err, errors.New("exit status 0")), a.logFile(), lastWords(a.logFile())))
 	}
 }
 

@@ -26,7 +26,7 @@ func (l *link) newMetrics() metrics {
 	gauge("kestrel_link_slack_seconds", "By how much the link expects to beat its tightest deadline.", func() float64 { return l.load.Slack.Seconds() })
 	return metrics{
 		sentBytes:      counter("kestrel_link_sent_bytes_total", "Bytes of video sent to phones."),
-		refusedTickets: counter("kestrel_link_refused_tickets_total", "Connections that showed a bad ticket."),
+		refusedTickets: counter("kestrel_link_refused_tickets_total", "Connections and HLS requests that showed a bad ticket."),
 		floods:         counter("kestrel_link_floods_total", "Connections closed for sending too many messages."),
 	}
 }

@@ -60,7 +60,11 @@ func (l *link) Venue() guide.Venue {
 
 // Admit implements stock.Link.
 func (l *link) Admit(ticket string) (plan.ViewerID, error) {
-	return l.node.Keys.VerifyTicket(ticket, time.Now())
+	id, err := l.node.Keys.VerifyTicket(ticket, time.Now())
+	if err != nil {
+		l.metrics.refusedTickets.Inc()
+	}
+	return id, err
 }
 
 // Standing implements stock.Link.

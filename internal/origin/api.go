@@ -76,7 +76,7 @@ func (a *api) answer(c call) http.HandlerFunc {
 		}
 		w.Header().Set("Content-Type", "application/json")
 		if w.WriteHeader(status); value != nil {
-			json.NewEncoder(w).Encode(value) // it fails only if the caller has gone
+			_ = json.NewEncoder(w).Encode(value) // it fails only if the caller has gone
 		}
 	}
 }
@@ -122,7 +122,7 @@ func (a *api) put(r *http.Request) (int, any, error) {
 
 func readSegment(r *http.Request, ref segment.Ref, most int) (bytes []byte, err error) {
 	// The rest is read only to be dropped: a sender that is cut off in mid-flow never sees the reason.
-	defer io.CopyN(io.Discard, r.Body, segment.MaxBytes)
+	defer func() { _, _ = io.CopyN(io.Discard, r.Body, segment.MaxBytes) }()
 	if 0 <= r.ContentLength && r.ContentLength <= int64(most) {
 		bytes = make([]byte, r.ContentLength)
 		_, err = io.ReadFull(r.Body, bytes)

@@ -201,8 +201,8 @@ func (c *client) write(ctx context.Context) {
 		frames, stretch, owing := c.next()
 		if len(frames) > 0 {
 			// The socket is corked, so only the flush can fail.
-			c.conn.Write(frames)
-			c.conn.Write(stretch)
+			_, _ = c.conn.Write(frames)
+			_, _ = c.conn.Write(stretch)
 			if c.socket.flush() != nil {
 				return
 			}
