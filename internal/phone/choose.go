@@ -19,6 +19,8 @@ const (
 	margin = 400 * time.Millisecond
 	// staleListing is the age at which a live feed's second newest segment shows that a link has fallen behind.
 	staleListing = 2*plan.SegmentTime + 300*time.Millisecond
+	// catchUp is how long a link that has fallen behind, as after a pause, is given to hear the origins' news.
+	catchUp = 150 * time.Millisecond
 
 	// As the slack of its links falls under each of these, a phone gives up: its odd rung; one more; and, if
 	// that is so on every one of them, all the rest.
@@ -49,10 +51,18 @@ func (p *Phone) begin() {
 	p.start(e, p.choose(e))
 }
 
-// awaitsListing holds a live viewing's start while the only listing is old and another link has yet to answer.
+// awaitsListing holds a live viewing's start while the only listing is old, and another link has yet to answer or
+// this one may yet catch up.
 func (p *Phone) awaitsListing(e entry) bool {
-	return p.viewing.kind == segment.Live && p.viewing.played == 0 && p.now-e.published > staleListing &&
-		slices.ContainsFunc(p.usable(0), func(a *path) bool { return a.asked != never })
+	v := &p.viewing
+	if v.kind != segment.Live || v.played > 0 || p.now-e.published <= staleListing {
+		return false
+	}
+	if p.now < v.listed+catchUp {
+		p.wakeAt(v.listed + catchUp)
+		return true
+	}
+	return slices.ContainsFunc(p.usable(0), func(a *path) bool { return a.asked != never })
 }
 
 // choose picks the highest rung that the grant allows, the links can afford, and the paths can bring in time.

@@ -16,9 +16,10 @@ type viewing struct {
 	feed    string // empty while not watching
 	kind    segment.Kind
 	length  int
-	entries []entry // sorted by seq
-	next    int     // the lowest seq that may play next
-	played  int     // segments handed over
+	entries []entry       // sorted by seq
+	listed  time.Duration // when the newest of them came
+	next    int           // the lowest seq that may play next
+	played  int           // segments handed over
 	// due is when the next segment should play: the tap, and from then on the end of the last segment.
 	due     time.Duration
 	firstID int // requests before it belong to earlier viewings
@@ -59,6 +60,9 @@ func (v *viewing) list(now time.Duration, l segment.Listing, rungs int) {
 	for _, e := range l.Entries {
 		i, known := slices.BinarySearchFunc(v.entries, e.Seq, func(e entry, seq int) int { return e.seq - seq })
 		if !known && e.Seq >= v.next && len(e.Sizes) == rungs && slices.Min(e.Sizes) > 0 {
+			if i == len(v.entries) {
+				v.listed = now
+			}
 			v.entries = slices.Insert(v.entries, i, entry{e.Seq, now - e.Age, e.Sizes})
 		}
 	}

@@ -10,6 +10,7 @@ const START_WITHIN = 70 * MILLISECOND;
 const GRANT_BY = 1100 * MILLISECOND;
 export const MARGIN = 400 * MILLISECOND;
 const STALE_LISTING = 2 * SEGMENT_TIME + 300 * MILLISECOND;
+const CATCH_UP = 150 * MILLISECOND;
 
 const SLACK_FOR_ODD_RUNG = 900 * MILLISECOND;
 const SLACK_FOR_BASE_RUNG = 400 * MILLISECOND;
@@ -27,8 +28,13 @@ export function begin(p: Phone): void {
 }
 
 function awaitsListing(p: Phone, e: Entry): boolean {
-  const starting = p.viewing.kind === Kind.Live && p.viewing.played === 0;
-  return starting && p.now - e.published > STALE_LISTING && usable(p, 0).some((a) => a.asked !== Infinity);
+  const v = p.viewing;
+  if (v.kind !== Kind.Live || v.played > 0 || p.now - e.published <= STALE_LISTING) return false;
+  if (p.now < v.listed + CATCH_UP) {
+    p.wakeAt(v.listed + CATCH_UP);
+    return true;
+  }
+  return usable(p, 0).some((a) => a.asked !== Infinity);
 }
 
 function choose(p: Phone, e: Entry): Rung {

@@ -18,6 +18,8 @@ export class Viewing {
   length = 0;
   entries: Entry[] = [];
   next = 0;
+  /** When the newest of the entries came. */
+  listed: Duration = 0;
   played = 0;
 
   constructor(
@@ -38,6 +40,7 @@ export class Viewing {
     for (const { seq, age, sizes } of l.entries) {
       const known = this.entries.some((e) => e.seq === seq);
       if (!known && seq >= this.next && sizes.length === rungs && Math.min(...sizes) > 0) {
+        if (this.entries.every((e) => e.seq < seq)) this.listed = now;
         this.entries.push({ seq, published: now - age, sizes });
       }
     }
