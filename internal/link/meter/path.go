@@ -19,7 +19,7 @@ const (
 	headerBytes = 66   // Ethernet, IP and TCP
 
 	// windowTime is how much may wait in the network ahead of a path, which is what a tap can find in its way.
-	windowTime     = 25 * time.Millisecond
+	windowTime     = 16 * time.Millisecond
 	minWindowBytes = 4 * packetBytes
 	maxWindowBytes = 1 << 20
 
