@@ -128,6 +128,18 @@ func TestAFadeIsFoundWhenWholeWindowsComeAtOnce(t *testing.T) {
 	within(t, "the faded path", p.Measured(), 250, 700)
 }
 
+func TestAHiccupIsNotASag(t *testing.T) {
+	for span := 100 * ms; span <= time.Second; span += 30 * ms {
+		b := newBench()
+		b.run(time.Second)
+		b.wireKbps = 0
+		b.run(span)
+		b.wireKbps = 300_000
+		b.run(plan.Slot)
+		within(t, "the wire after a hiccup of "+span.String(), b.wire.Carried(), 298_000, 300_000)
+	}
+}
+
 func TestWeakAndStuckPhonesAreNotTheWire(t *testing.T) {
 	b := newBench()
 	b.run(time.Second)

@@ -21,6 +21,8 @@ const (
 	blameTime = 200 * time.Millisecond
 	// trustAfter is how long a wire must have taken its full rate to count as healed.
 	trustAfter = time.Second
+	// retryEvery is how often a measurement that no second one bore out may be set aside.
+	retryEvery = 3 * time.Second
 	// deadPercent of the told rate is the least that a link declares, so that it can find out that its wire is back.
 	deadPercent = 2
 )
@@ -35,12 +37,15 @@ const AckCost = headerBytes
 //
 // A measurement is taken while the wire has a backlog, when what drains is its true rate. The pace then drops under
 // that rate to empty the backlog, and rises again, slowly and then ever faster, until the wire pushes back once
-// more or takes all that the link was told.
+// more or takes all that the link was told. A network that has only hiccuped gives readings that disagree, and then
+// empties the backlog at once: after that the link goes straight back to its full rate.
 type Wire struct {
 	told    plan.Kbps
 	found   plan.Kbps // the last measurement; 0 while the wire is healthy
 	foundAt time.Duration
-	carried plan.Kbps // what a plan may count on while found is set
+	proven  bool          // two measurements in a row have agreed since the wire was healthy
+	retryAt time.Duration // the earliest that an unproven one may be set aside
+	carried plan.Kbps     // what a plan may count on while found is set
 	pace    plan.Kbps
 	fullAt  time.Duration // when the pace last was under the full rate
 
@@ -124,6 +129,8 @@ func (w *Wire) Observe(now time.Duration, drained int, f Flight) {
 			w.measured(now, kbps)
 		case w.found == w.dead() && w.drained > 0 && !w.suspect && !suspect:
 			w.found = 0 // back from the dead: try everything, and be told at once if that is too much
+		case w.found > w.dead() && !w.proven && !w.suspect && !suspect && now >= w.retryAt:
+			w.found, w.retryAt = 0, now+retryEvery
 		case w.found != 0 && elapsed >= measureTime && !w.suspect:
 			w.carried = max(w.carried, min(kbps, w.pace)*95/100)
 		}
@@ -141,8 +148,9 @@ func (w *Wire) measured(now time.Duration, kbps plan.Kbps) {
 		return
 	}
 	kbps = min(max(kbps, w.dead()), w.full())
+	w.proven = w.proven && w.found != 0
 	if w.found != 0 && 8*kbps > 7*w.found && 7*kbps < 8*w.found { // the same sag, measured again
-		kbps = (kbps + 2*w.found) / 3
+		kbps, w.proven = (kbps+2*w.found)/3, w.proven || kbps > 2*w.dead()
 	}
 	w.found, w.foundAt, w.carried = kbps, now, kbps
 }
