@@ -15,7 +15,6 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/phone"
 	"github.com/kestrel-fabric/kestrel/internal/quick"
-	"github.com/kestrel-fabric/kestrel/internal/trial"
 	"github.com/kestrel-fabric/kestrel/internal/wire"
 )
 
@@ -37,7 +36,6 @@ type conn struct {
 	cancel context.CancelFunc
 	ws     *websocket.Conn // nil between connections
 	err    error           // of the last try
-	ranges ranges
 }
 
 func (v *Viewer) connect(path Path) *conn {
@@ -111,13 +109,8 @@ func (c *conn) serve(ctx context.Context) error {
 	if err := ws.WriteMessage(websocket.BinaryMessage, wire.Append(nil, hello)); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	for first := true; err == nil; first = false {
-		if err = c.read(ctx, ws, first); first && err == nil && trial.Name == trial.Ranges {
-			go c.keepRanges(ctx)
-			go c.keepRanges(ctx)
-		}
+		err = c.read(ctx, ws, first)
 	}
 	return err
 }
@@ -155,7 +148,6 @@ func (c *conn) read(ctx context.Context, ws *websocket.Conn, first bool) error {
 	err = net.ErrClosed
 	v.do(func(now time.Duration) {
 		if first && ctx.Err() == nil {
-			c.ranges.want = wire.Request{}
 			c.ws, c.err = ws, ws.SetReadDeadline(time.Time{})
 		}
 		if c.ws != ws {
@@ -173,7 +165,7 @@ func (c *conn) read(ctx context.Context, ws *websocket.Conn, first bool) error {
 // send writes this link's part of the phone's messages as one frame, and returns the buffer that it used.
 func (c *conn) send(sends []phone.Send, frame []byte) []byte {
 	for _, s := range sends {
-		if s.Link == c.path.Link && (trial.Name != trial.Ranges || !c.ranges.take(s.Message)) {
+		if s.Link == c.path.Link {
 			frame = wire.Append(frame, s.Message)
 		}
 	}
@@ -183,6 +175,5 @@ func (c *conn) send(sends []phone.Send, frame []byte) []byte {
 			c.hangUp()
 		}
 	}
-	c.ranges.step(c.path.Address)
 	return frame
 }

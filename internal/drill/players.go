@@ -125,7 +125,7 @@ func (h *Hall) startCrowd(ctx context.Context) (players []*player, err error) {
 			args = []string{"drill-hostile", "--kinds=" + strings.Join(h.HostileKinds, ",")}
 		}
 		part.Authority, part.Records = h.authorityFolder(), h.path(RecordsFolder)
-		part.Arrival, part.Patience, part.Trial = spread, patience, h.Venue.Trial
+		part.Arrival, part.Patience = spread, patience
 		if h.Profile && i == 0 {
 			from, to := h.profileSpan()
 			part.Profile = &crowd.Profile{File: h.path(ProfilesFolder, "crowd.cpu.pprof"), FromS: from, ToS: to}

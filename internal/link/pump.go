@@ -8,7 +8,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/link/meter"
 	"github.com/kestrel-fabric/kestrel/internal/link/queue"
 	"github.com/kestrel-fabric/kestrel/internal/plan"
-	"github.com/kestrel-fabric/kestrel/internal/trial"
 	"github.com/kestrel-fabric/kestrel/internal/wire"
 )
 
@@ -69,9 +68,6 @@ func (l *link) pump(now time.Duration) {
 			wake = min(wake, s.path.NextPoll())
 		}
 	}
-	if trial.Name == trial.Paced && len(l.queue.Items()) > 0 {
-		wake = now
-	}
 	least := leastSleep
 	if items := l.queue.Items(); len(items) > 0 && items[0].Urgent(now) {
 		least = leastUrgentSleep
@@ -108,21 +104,9 @@ func (l *link) send(now time.Duration, r *request) {
 	s := r.session
 	most := min(s.path.Room(), l.ledger.Budget(), l.wire.MostBytes(), maxChunkBytes)
 	frame, bytes := l.frame[:0], 0
-	if trial.Shares() {
-		most = min(most, r.item.Account.Quantum())
-	}
-	write := s.write
-	if s.ranges != nil {
-		frame, write = append(frame, s.ranges.header...), s.writeBody
-	}
 	for r.pieces != 0 && bytes < most {
 		offset, run := r.take(most - bytes)
-		if s.ranges != nil {
-			frame = append(frame, run...)
-		} else {
-			frame = wire.Append(frame, &wire.Chunk{ID: r.id, Offset: offset, Bytes: run})
-		}
-		if l.options.Alter != nil {
+		if frame = wire.Append(frame, &wire.Chunk{ID: r.id, Offset: offset, Bytes: run}); l.options.Alter != nil {
 			l.options.Alter(frame[len(frame)-len(run):])
 		}
 		bytes += len(run)
@@ -136,7 +120,7 @@ func (l *link) send(now time.Duration, r *request) {
 	if r.turn = now; r.pieces == 0 {
 		r.drop()
 	}
-	l.wire.Spend(write(now, frame))
+	l.wire.Spend(s.write(now, frame))
 	s.watchFlight()
 }
 
@@ -160,16 +144,10 @@ func (l *link) chores(now time.Duration) {
 	l.police(now)
 	var slipped []*request
 	l.load = l.queue.Survey(now, l.wire.Pace().Payload(), l.liars(), func(it *queue.Item[*request], wait time.Duration) {
-		if trial.Shares() {
-			wait = 0
-		}
 		if it.Value.slipped(now, wait) {
 			slipped = append(slipped, it.Value)
 		}
 	})
-	if trial.Shares() {
-		l.load.Backlog = 0 // nobody waits for a turn; the slack still tells of an overbooked link
-	}
 	for _, r := range slipped {
 		s := r.session
 		s.say(now, s.news(now, wire.Append(l.frame[:0], &wire.Queued{ID: r.id, Wait: r.turn - now})))
@@ -205,12 +183,6 @@ func (r *request) slipped(now, wait time.Duration) bool {
 // spare is the rate that one session can expect for an urgent request: what the other urgent ones leave, or an equal share.
 func (l *link) spare(now time.Duration, of *session) plan.Kbps {
 	pace, sharers := l.wire.Pace().Payload(), 1
-	switch trial.Name {
-	case trial.Equal:
-		return pace / plan.Kbps(len(l.queue.Items())-len(of.requests)+1)
-	case trial.Paced:
-		return of.viewer.account.Pace()
-	}
 	left := pace
 	for _, it := range l.queue.Items() {
 		if !it.Urgent(now) {

@@ -15,7 +15,6 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/link/meter"
 	"github.com/kestrel-fabric/kestrel/internal/plan"
-	"github.com/kestrel-fabric/kestrel/internal/trial"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 	"github.com/kestrel-fabric/kestrel/internal/wire"
 )
@@ -32,9 +31,6 @@ func (l *link) serve(ctx context.Context, mux *http.ServeMux) error {
 		return fmt.Errorf("listening for phones: %w", err)
 	}
 	mux.HandleFunc("GET "+wire.PathURL, l.servePath)
-	if trial.Name == trial.Ranges {
-		mux.HandleFunc("GET "+wire.RangesURL, l.serveRanges)
-	}
 	server := &http.Server{
 		Handler: mux, ConnContext: withSocket, ReadHeaderTimeout: helloWithin, IdleTimeout: time.Minute, MaxHeaderBytes: 16 << 10,
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),

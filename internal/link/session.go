@@ -61,7 +61,6 @@ type session struct {
 	link     *link
 	viewer   *viewer
 	outlet   outlet
-	ranges   *ranges
 	path     meter.Path
 	requests []*request
 	closed   bool
@@ -131,7 +130,6 @@ func (s *session) close() {
 		return
 	}
 	s.closed = true
-	s.closeRanges()
 	s.dropRequests()
 	s.viewer.sessions = slices.DeleteFunc(s.viewer.sessions, func(other *session) bool { return other == s })
 	s.viewer.account.Connections = len(s.viewer.sessions)
@@ -291,7 +289,6 @@ const (
 
 func (s *session) poll(now time.Duration) {
 	reading, err := s.outlet.Poll()
-	s.pollRanges(&reading)
 	if err == nil {
 		s.link.drained += s.path.Polled(now, reading, s.link.wire.Suspect(now))
 	}

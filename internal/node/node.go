@@ -17,7 +17,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kestrel-fabric/kestrel/internal/record"
-	"github.com/kestrel-fabric/kestrel/internal/trial"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
@@ -59,9 +58,6 @@ func Open(dir, recordsDir string) (*Node, error) {
 	}
 	if err := os.MkdirAll(n.DataDir, 0o700); err != nil {
 		return nil, err
-	}
-	if name := n.Venue().Trial; name != "" {
-		trial.Name = name
 	}
 	n.Metrics = n.newRegistry()
 	if n.Records, err = record.Create(recordsDir, n.Name); err != nil {

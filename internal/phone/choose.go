@@ -6,7 +6,6 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/plan"
 	"github.com/kestrel-fabric/kestrel/internal/segment"
-	"github.com/kestrel-fabric/kestrel/internal/trial"
 )
 
 const (
@@ -69,16 +68,7 @@ func (p *Phone) awaitsListing(e entry) bool {
 // choose picks the highest rung that the grant allows, the links can afford, and the paths can bring in time.
 func (p *Phone) choose(e entry) plan.Rung {
 	rung := p.affordable()
-	within := startWithin
-	switch {
-	case trial.Name == trial.FirstLowest:
-		within = 0
-	case trial.Name == trial.First40:
-		within = 40 * time.Millisecond
-	case trial.Name == trial.FirstGranted && p.viewing.played == 0:
-		return rung
-	}
-	allowed := max(within, p.viewing.due-p.now-margin)
+	allowed := max(startWithin, p.viewing.due-p.now-margin)
 	for rung > 0 && p.speed(rung).Time(e.sizes[rung]) > allowed {
 		rung--
 	}
@@ -89,9 +79,6 @@ func (p *Phone) choose(e entry) plan.Rung {
 // cannot make bytes: when a link has been asked for too many, those who ask next must ask for fewer.
 func (p *Phone) affordable() plan.Rung {
 	_, grant := p.grant()
-	if trial.KeepsRung() {
-		return min(grant.Rung, p.topRung())
-	}
 	slack, best := time.Duration(0), -never
 	var shares plan.Kbps
 	for _, a := range p.usable(grant.Rung) {

@@ -135,7 +135,7 @@ func (p *Phone) ask() {
 		l.manifest, manifestAsked = l.manifest || manifest, manifestAsked || manifest
 		// The deadline is the latest time to start, so that a weak path is served ahead of a strong one.
 		due := p.viewing.due - p.now - l.path.kbps().Time(f.cut.Bytes(l.pieces))
-		p.send(l.path, &wire.Request{ID: l.id, Seq: f.seq, Rung: f.rung, Pieces: more, Due: due, Manifest: manifest, Cut: f.cut})
+		p.send(l.path, &wire.Request{ID: l.id, Seq: f.seq, Rung: f.rung, Pieces: more, Due: due, Manifest: manifest})
 		l.asked, l.ever = l.pieces, l.ever|more
 		l.path.question(p.now)
 		p.wakeAt(l.path.expected + patience)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/plan"
 	"github.com/kestrel-fabric/kestrel/internal/segment"
-	"github.com/kestrel-fabric/kestrel/internal/trial"
 )
 
 const (
@@ -49,10 +48,10 @@ func (p *Phone) rescue() {
 	}
 	p.adopt(lanes)
 	done := latest(lanes).done
-	if done > due-margin && trial.Name != trial.DeadOnly {
+	if done > due-margin {
 		p.steal(lanes)
 	}
-	if best := min(done, together(lanes, int(f.cut)-f.joiner.Holds(f.cut.All()))); best > due-margin/4 && p.mayStartLower() {
+	if best := min(done, together(lanes, int(f.cut)-f.joiner.Holds(f.cut.All()))); best > due-margin/4 {
 		if rung, sooner := p.sooner(lanes); sooner < best-restartGain {
 			p.start(f.entry, rung)
 			p.rescue()
@@ -61,15 +60,6 @@ func (p *Phone) rescue() {
 	}
 	// While a lane is silent, its forecast slips by twice the time that passes.
 	p.wakeAt(p.now + max(lookEvery, (due-margin-done)/2))
-}
-
-// mayStartLower is false while a trial holds the fetch to its rung. A first segment at the granted rung gets the
-// time that it should need.
-func (p *Phone) mayStartLower() bool {
-	if f := p.fetch; trial.Name == trial.FirstGranted && p.viewing.played == 0 {
-		return p.now > f.requested+max(1, p.speed(f.rung)).Time(int(f.cut))+restartGain
-	}
-	return !trial.KeepsRung()
 }
 
 func (p *Phone) holdsGrant() bool {
@@ -133,11 +123,7 @@ func (p *Phone) ready(l *lane) time.Duration {
 
 // doubt is twice the time by which a lane's bytes are overdue.
 func (p *Phone) doubt(l *lane) time.Duration {
-	bytes := chunkBytes
-	if trial.Shares() {
-		bytes = trial.QuantumBytes
-	}
-	return 2 * max(0, p.now-l.turn-l.path.rtt-chunkGap-l.path.speed().Time(bytes))
+	return 2 * max(0, p.now-l.turn-l.path.rtt-chunkGap-l.path.speed().Time(chunkBytes))
 }
 
 func (p *Phone) assign(c *forecast, pieces segment.Pieces) {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/plan"
-	"github.com/kestrel-fabric/kestrel/internal/trial"
 )
 
 // MaxBytes is the largest segment.
@@ -90,12 +89,7 @@ func (p Pieces) Head(n int) Pieces {
 type Cut int
 
 // PieceBytes is the length of every piece but the last.
-func (c Cut) PieceBytes() int {
-	if trial.Name == trial.Pieces8 {
-		return max(minPieceBytes, (int(c)+7)/8)
-	}
-	return max(minPieceBytes, (int(c)+maxPieces-1)/maxPieces)
-}
+func (c Cut) PieceBytes() int { return max(minPieceBytes, (int(c)+maxPieces-1)/maxPieces) }
 
 // Count is the number of pieces.
 func (c Cut) Count() int { return (int(c) + c.PieceBytes() - 1) / c.PieceBytes() }

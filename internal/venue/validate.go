@@ -12,7 +12,6 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/kestrel-fabric/kestrel/internal/plan"
-	"github.com/kestrel-fabric/kestrel/internal/trial"
 )
 
 // Validate reports every mistake at once, each with its key and its value.
@@ -21,9 +20,6 @@ func (v *Venue) Validate() error {
 	m.checkLadder(v.Ladder)
 	m.checkNodes(v)
 	m.checkFeeds(v.Feeds)
-	if v.Trial != "" && !slices.Contains(trial.Names, v.Trial) {
-		m.add("trial", "is %q, want one of %v", v.Trial, trial.Names)
-	}
 	if v.BookPercent != 0 && (v.BookPercent < 50 || v.BookPercent > 100) {
 		m.add("book_percent", "is %d, want 50 to 100", v.BookPercent)
 	}

@@ -44,9 +44,6 @@ type Venue struct {
 	// Etcd, if it has endpoints, is the controllers' store instead of the one that they embed.
 	Etcd Etcd `yaml:"etcd,omitempty"`
 
-	// Trial names the other side of a trade-off, for a drill to measure
-	Trial string `yaml:"trial,omitempty"`
-
 	// Profiling serves Go's profiles under /debug/pprof/ on every Ops endpoint.
 	Profiling bool `yaml:"profiling,omitempty"`
 }

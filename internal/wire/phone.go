@@ -14,8 +14,6 @@ import (
 const (
 	// PathURL is where a link accepts paths.
 	PathURL = "/v1/path"
-	// RangesURL is where a link accepts range requests.
-	RangesURL = "/v1/ranges"
 	// MaxPhoneFrame and MaxLinkFrame are the longest frames that each side sends.
 	MaxPhoneFrame = 8 << 10
 	MaxLinkFrame  = 256 << 10
@@ -90,7 +88,6 @@ type Request struct {
 	Pieces   segment.Pieces
 	Due      time.Duration // from now
 	Manifest bool          // whether to send the manifest first
-	Cut      segment.Cut   // not sent: it turns pieces into byte ranges
 }
 
 func (*Request) kind() byte { return 4 }

@@ -19,7 +19,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/drill/scenario"
 	"github.com/kestrel-fabric/kestrel/internal/plan"
 	"github.com/kestrel-fabric/kestrel/internal/record"
-	"github.com/kestrel-fabric/kestrel/internal/trial"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 	"github.com/kestrel-fabric/kestrel/viewer"
@@ -27,7 +26,7 @@ import (
 
 // Part is one process's share of the crowd.
 type Part struct {
-	Name, Trial        string
+	Name               string
 	Authority, Records string       // folders
 	Links              []venue.Link // by LinkID
 	DurationS          float64
@@ -98,9 +97,6 @@ func Run(ctx context.Context, partFile string, open Open, line cue.Line) error {
 	c := &crowd{links: map[string]venue.Link{}}
 	if err := json.Unmarshal(text, &c.Part); err != nil {
 		return err
-	}
-	if c.Trial != "" {
-		trial.Name = c.Trial
 	}
 	for _, link := range c.Links {
 		c.links[link.Name] = link

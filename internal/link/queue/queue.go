@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/plan"
-	"github.com/kestrel-fabric/kestrel/internal/trial"
 )
 
 // Entitlement is how much one viewer may take from a link: a rate, and how much of it can be saved up.
@@ -25,7 +24,6 @@ type Entitlement struct {
 	// UrgentBytes may be urgent at once, and UrgentKbps in the long run.
 	UrgentBytes int
 	UrgentKbps  plan.Kbps
-	share       plan.Kbps
 }
 
 // UrgentWithin is the deadline under which a request has a fan waiting, or nearly so.
@@ -38,7 +36,7 @@ func Entitle(share, bitrate, lowest plan.Kbps) Entitlement {
 	segmentBytes := bitrate.Bytes(plan.SegmentTime)
 	return Entitlement{
 		Kbps: max(share, lowest*3/5)*5/4 + lowest/2, BurstBytes: 4 * segmentBytes, ReserveBytes: segmentBytes,
-		UrgentBytes: max(segmentBytes, lowest.Bytes(2*plan.SegmentTime)), UrgentKbps: lowest * 5 / 4, share: share,
+		UrgentBytes: max(segmentBytes, lowest.Bytes(2*plan.SegmentTime)), UrgentKbps: lowest * 5 / 4,
 	}
 }
 
@@ -53,7 +51,6 @@ type Account struct {
 	urgent      ration
 	claimed     int  // scratch for Survey
 	heard       bool // likewise
-	pacedUntil  time.Duration
 }
 
 // Entitle changes the entitlement from now on.
@@ -86,7 +83,6 @@ type Item[T any] struct {
 
 	hasty, doubted bool // it came at short notice; its deadline was put back
 	believed       int  // of its bytes still to be sent, those taken from the ration of urgency
-	served         int
 }
 
 // Due is the item's deadline.
@@ -107,13 +103,12 @@ func (it *Item[T]) allowed(now time.Duration) int {
 
 // Queue holds a link's open requests. The zero Queue is empty. It is not safe for concurrent use.
 type Queue[T any] struct {
-	items  []*Item[T] // by deadline, then by arrival
-	served int
+	items []*Item[T] // by deadline, then by arrival
 }
 
 // Add puts an item that is not in the queue into it.
 func (q *Queue[T]) Add(it *Item[T], due time.Duration) {
-	it.due, it.served = due, max(it.served, q.served)
+	it.due = due
 	q.items = slices.Insert(q.items, sort.Search(len(q.items), func(i int) bool { return q.items[i].due > due }), it)
 }
 
@@ -134,9 +129,6 @@ const onePhone = 2
 
 // Next returns the item to send from, among those that are ready, or nil.
 func (q *Queue[T]) Next(now time.Duration, ready func(T) bool) *Item[T] {
-	if trial.Shares() {
-		return q.nextEqual(now, ready)
-	}
 	var beyond *Item[T]
 	for _, it := range q.items {
 		switch {
@@ -153,7 +145,6 @@ func (q *Queue[T]) Next(now time.Duration, ready func(T) bool) *Item[T] {
 // Sent counts bytes of an item as sent. Those beyond the entitlement were nobody else's, and are free.
 func (q *Queue[T]) Sent(now time.Duration, it *Item[T], bytes int) {
 	it.believed = max(0, it.believed-bytes)
-	q.sentEqual(now, it, bytes)
 	if it.Bytes -= bytes; it.Within(now) {
 		it.Account.used += bytes
 	}
@@ -161,9 +152,6 @@ func (q *Queue[T]) Sent(now time.Duration, it *Item[T], bytes int) {
 
 // Wait is a quick estimate of how long one item will wait for its turn at the link's rate.
 func (q *Queue[T]) Wait(now time.Duration, of *Item[T], kbps plan.Kbps) time.Duration {
-	if trial.Shares() {
-		return 0
-	}
 	ahead, within := 0, of.Within(now)
 	for _, it := range q.items {
 		if it == of && within {
