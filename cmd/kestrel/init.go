@@ -35,6 +35,11 @@ func (c *initCmd) Run() error {
 	if err != nil {
 		return err
 	}
+	for i, link := range v.Links {
+		if link.Kbps == 0 { // a running link may be told so, but here it is more likely forgotten
+			fmt.Printf("Warning: links[%d].kbps is 0, so %s will carry nothing.\n", i, link.Name)
+		}
+	}
 	founded := node.Founded(c.Out)
 	if founded {
 		if err := c.rotate(filepath.Join(c.Out, node.AuthorityFolder)); err != nil {
@@ -47,7 +52,7 @@ func (c *initCmd) Run() error {
 	fmt.Printf("%s: %d controllers, %d origins and %d links, each with a folder in %s.\n",
 		v.Name, len(v.Controllers), len(v.Origins), len(v.Links), c.Out)
 	if founded {
-		fmt.Println("The authority is the same. Copy venue.yaml and keys/ to each node, never data/, and reload it.")
+		fmt.Println("The authority is the same. To a node that is already installed, copy venue.yaml and keys/, never data/, and reload it.")
 		return nil
 	}
 	fmt.Printf("Move each node's folder to its machine. Keep %s off the network.\nThe console's password is in %s.\n",

@@ -39,15 +39,6 @@ type Controller struct {
 	others   []Replica // what the other controllers last said of themselves
 }
 
-// Run runs a controller until ctx ends.
-func Run(ctx context.Context, n *node.Node) error {
-	c, err := New(n)
-	if err != nil {
-		return err
-	}
-	return c.Run(ctx)
-}
-
 // New makes a controller that does nothing until Run.
 func New(n *node.Node) (*Controller, error) {
 	c := &Controller{

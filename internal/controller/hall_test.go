@@ -22,7 +22,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdmain"
 	"golang.org/x/sys/unix"
 
-	"github.com/kestrel-fabric/kestrel/internal/controller"
+	"github.com/kestrel-fabric/kestrel/internal/controller/console"
 	"github.com/kestrel-fabric/kestrel/internal/drill/rig"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/plan"
@@ -47,7 +47,7 @@ func TestMain(m *testing.M) {
 	slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, nil)))
 	n, err := node.Open(os.Args[2], os.Args[3])
 	if err == nil {
-		err = n.Run(ctx, controller.Run)
+		err = n.Run(ctx, console.Run)
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
