@@ -1,0 +1,54 @@
+# When a phone moves a piece, and when it starts again lower
+
+**The problem.** A link that is busy, one that crawls and one that is dead look alike from a phone: nothing comes.
+Leaving too late stalls the fan. Leaving too early sends every byte twice, just when links are fullest.
+
+**What the link adds.** It answers every request at once with the wait that it expects, and again when that slips.
+So the phone has one forecast for each path: its turn, plus its bytes at its rate, plus twice the time that it is
+overdue. Every decision is a comparison of those forecasts.
+
+## First design: deal again (`a43c45c`)
+
+Whenever the segment was going to be late, the phone dealt all missing pieces out afresh, and dropped whatever had
+come, or still came, for a piece that had changed hands. One link's work for each piece made a bad piece easy to blame.
+
+It failed in three ways, each found by reading the slowest viewings' messages one by one.
+
+1. An emptied path looked fresh again, so pieces went back to the dead link that they had just left. A tap on a
+   dead link took 320 ms where the live path alone needs 168.
+2. Between two busy links pieces bounced at the speed of a round trip.
+3. After one 50 ms hiccup the phone chased its own forecasts, throwing away good bytes each time. One start-up
+   wasted 414 kB on a 204 kB segment and took 1.24 s. The waste also used up the viewer's entitlement, which made
+   the link slower still.
+
+We first took (3) for a TCP stall on the strong path. The trace showed the bytes arriving, and being dropped.
+
+## Second design: steal when idle (`8c337db`, kept)
+
+Only a path that is about to run dry takes pieces, from the end of the latest path, and only 60 ms of work at a
+time. Bytes that were already on their way are still accepted. A wrong forecast then costs one small theft, and the
+next one undoes it. A piece that two links had a hand in and that fails its check blames neither: it is fetched again.
+
+| One goal, 3,150 seats, one run each | p99 | p99.9 | waste |
+|---|---|---|---|
+| deal again | 0.183 | 0.375 | 0.36% |
+| steal when idle | 0.128 | 0.199 | 0.26% |
+
+The second run also spread announcements more widely and used smaller crowd processes, so not all of the gain is this.
+
+## Later corrections
+
+- A phone that is slow to *read* takes every link for late. On starved cores that spiralled to 1.2 MB of waste for
+  one segment. The gain that a theft must bring now grows with the waste so far.
+- A rescue spent the entitlement that the next tap needed: start-ups of 0.63 s on a 53 Mbit/s path. One segment's
+  worth is now kept for urgent requests.
+- A viewer whose plan had moved 94% onto a path that then faded had almost no entitlement on its good link, and
+  stalled for 3 s. Every viewer is now entitled to the lowest rung on any one of its links.
+
+## Giving up rungs
+
+Deadline order cannot make bytes. After a goal 80% of the house needs its second segment about 2 s sooner than it
+would have, and a smaller request does not get an earlier turn, so no phone gains by shrinking for its own sake.
+Instead each link publishes its slack, and phones that are about to ask give way: first those who hold an odd rung,
+then everyone by one rung, and to the lowest only when every one of their links is late. Dropping to the lowest on
+the *mean* slack put viewers two rungs under fair whenever one link stopped for half a second.
