@@ -91,11 +91,17 @@ func (p *Phone) affordable() plan.Rung {
 	case best < slackForAnyRung:
 		rung = 0
 	case slack < slackForBaseRung:
-		rung = max(0, min(rung, grant.Base)-1)
+		rung = p.floor()
 	case slack < slackForOddRung:
 		rung = max(rung-1, min(rung, grant.Base))
 	}
 	return min(rung, p.topRung())
+}
+
+// floor is one rung under what all of the viewer's equals were granted: the least that is still fair.
+func (p *Phone) floor() plan.Rung {
+	_, grant := p.grant()
+	return max(0, min(grant.Rung, grant.Base)-1)
 }
 
 // speed is the rate of all the paths that can bring a segment of this rung.

@@ -19,8 +19,10 @@ const (
 	// slow to read takes every link for late, and fills them all.
 	wasteGain = 300 * time.Millisecond
 	// chunkGap and chunkBytes give the longest quiet between two chunks of a healthy lane.
-	chunkGap   = 30 * time.Millisecond
-	chunkBytes = 4096
+	chunkGap     = 30 * time.Millisecond
+	chunkBytes   = 4096
+	shortStall   = 300 * time.Millisecond
+	settledAfter = 5 // segments
 	// lookEvery is how often a late fetch is looked at again when no message comes.
 	lookEvery = 10 * time.Millisecond
 )
@@ -51,8 +53,9 @@ func (p *Phone) rescue() {
 	if done > due-margin {
 		p.steal(lanes)
 	}
-	if best := min(done, together(lanes, int(f.cut)-f.joiner.Holds(f.cut.All()))); best > due-margin/4 {
-		if rung, sooner := p.sooner(lanes); sooner < best-restartGain {
+	if best := min(done, together(lanes, int(f.cut)-f.joiner.Holds(f.cut.All()))); best > p.inTime(f.rung) {
+		// A fall past the floor is put off for as long as it can be, since most hold-ups pass.
+		if rung, sooner := p.sooner(lanes); sooner < best-restartGain && (rung >= p.floor() || sooner > due-margin) {
 			p.start(f.entry, rung)
 			p.rescue()
 			return
@@ -207,12 +210,21 @@ func (p *Phone) steal(lanes []forecast) {
 	}
 }
 
+// inTime is the latest that a segment of this rung may be done. A fan who has settled in would rather have a short
+// stall than a rung under the floor.
+func (p *Phone) inTime(rung plan.Rung) time.Duration {
+	if rung == p.floor() && p.viewing.played >= settledAfter {
+		return p.viewing.due + shortStall
+	}
+	return p.viewing.due - margin/4
+}
+
 // sooner returns the highest lower rung that would be in time, or else the lowest, and when it would be done.
 func (p *Phone) sooner(lanes []forecast) (rung plan.Rung, done time.Duration) {
 	f := p.fetch
 	_, grant := p.grant()
 	done = never
-	for r := min(f.rung-1, grant.Rung); r >= 0 && done > p.viewing.due-margin/4; r-- {
+	for r := min(f.rung-1, grant.Rung); r >= 0 && (done == never || done > p.inTime(rung)); r-- {
 		rung, done = r, together(lanes, f.sizes[r])+latest(lanes).lane.path.rtt
 	}
 	return rung, done
