@@ -37,6 +37,7 @@ type modelLink struct {
 	id            plan.LinkID
 	kbps          plan.Kbps
 	dead, corrupt bool
+	unplanned     bool
 	wait, slack   time.Duration
 	inbox         []wire.Message
 	open          *wire.Request
@@ -116,7 +117,7 @@ func (s *seat) run(span time.Duration) {
 }
 
 func (s *seat) serve(l *modelLink, inbox []wire.Message) {
-	tick := &wire.Tick{Planned: s.grant != nil, SpareKbps: plan.Unlimited, Slack: l.slack}
+	tick := &wire.Tick{Planned: s.grant != nil && !l.unplanned, SpareKbps: plan.Unlimited, Slack: l.slack}
 	if s.now%plan.Slot == 0 && s.grant != nil && len(s.reports) > 0 {
 		s.tell(l, tick, &wire.Granted{Plan: plan.ID{Epoch: 1, Slot: uint64(s.now / plan.Slot)}, Born: s.now, Grant: *s.grant})
 	} else if s.now%plan.Slot == 0 {
@@ -223,6 +224,17 @@ func TestAFailingLinkCostsNoStall(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestALinkWithNoPlanStillRescuesAtTheLowestRung(t *testing.T) {
+	for at := 2500 * milli; at < 3500*milli; at += 100 * milli { // at some, less is left than a whole lowest segment
+		s := newSeat(t)
+		s.tap()
+		s.links[0].unplanned = true
+		s.run(at)
+		s.links[1].kbps = 20
+		s.playsToTheEnd()
 	}
 }
 

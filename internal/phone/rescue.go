@@ -225,9 +225,23 @@ func (p *Phone) sooner(lanes []forecast) (rung plan.Rung, done time.Duration) {
 	_, grant := p.grant()
 	done = never
 	for r := min(f.rung-1, grant.Rung); r >= 0 && (done == never || done > p.inTime(rung)); r-- {
+		if r == 0 {
+			lanes = p.withUnplanned(lanes)
+		}
 		rung, done = r, together(lanes, f.sizes[r])+latest(lanes).lane.path.rtt
 	}
 	return rung, done
+}
+
+// withUnplanned adds the paths whose links have no plan, and so can bring only the lowest rung.
+func (p *Phone) withUnplanned(lanes []forecast) []forecast {
+	for _, a := range p.usable(0) {
+		if !a.tick.Planned && !slices.ContainsFunc(lanes, func(c forecast) bool { return c.lane.path == a }) {
+			l := &lane{path: a}
+			lanes = append(slices.Clip(lanes), forecast{lane: l, ready: p.ready(l)})
+		}
+	}
+	return lanes
 }
 
 // together is when the lanes would be done with so many bytes, each starting as soon as it is ready.

@@ -1,7 +1,7 @@
 import { type Duration, MILLISECOND, PathState, type Rung, bytesIn, div, timeFor } from "../plan";
 import { Kind, type Pieces, common, head, indexes, last, piece, size, union, without } from "../segment";
 import { MARGIN, affordable } from "./choose";
-import { type Lane, RETRY_AFTER, abandon, closeLane, start } from "./fetch";
+import { Lane, RETRY_AFTER, abandon, closeLane, start } from "./fetch";
 import { PATIENCE, usable } from "./path";
 import type { Phone } from "./phone";
 
@@ -148,9 +148,17 @@ function sooner(p: Phone, lanes: Forecast[]): { rung: Rung; done: Duration } {
   let best = { rung: 0, done: Infinity };
   for (let rung = Math.min(f.rung - 1, p.grant().grant.rung); rung >= 0; rung--) {
     if (best.done <= p.viewing.due - MARGIN / 4) break;
+    if (rung === 0) lanes = withUnplanned(p, lanes);
     best = { rung, done: together(lanes, f.entry.sizes[rung]) + latest(lanes).lane.path.rtt };
   }
   return best;
+}
+
+function withUnplanned(p: Phone, lanes: Forecast[]): Forecast[] {
+  const unplanned = usable(p, 0).filter((a) => !a.tick.planned && !lanes.some((c) => c.lane.path === a));
+  return lanes.concat(
+    unplanned.map((a) => new Lane(a)).map((lane) => ({ lane, pieces: 0, ready: ready(p, lane), done: 0 })),
+  );
 }
 
 function together(lanes: Forecast[], bytes: number): Duration {
