@@ -28,6 +28,9 @@ func (h *Hall) watch(ctx context.Context, clock cue.Clock, crowd []*player) {
 		a.usage() // the set-up does not count
 	}
 	load, shownWire := emulate.NewLoad(), h.countWires()
+	if h.Machines != nil {
+		defer h.noteDrops(h.site.device.Dropped())
+	}
 	var shown cue.Status
 	for second := int(time.Since(clock.Zero).Seconds()) + 1; clock.Reach(ctx, min(float64(second), h.Scenario.DurationS)) && float64(second) < h.Scenario.DurationS; second++ {
 		wire, news := h.countWires(), newsOf(crowd)
@@ -44,6 +47,14 @@ func (h *Hall) watch(ctx context.Context, clock cue.Clock, crowd []*player) {
 			h.show(second, shown, wire-shownWire, machine)
 			shown, shownWire = cue.Status{}, wire
 		}
+	}
+}
+
+// noteDrops says so if this machine's network could not carry its share, which no judge can see.
+func (h *Hall) noteDrops(before int64) {
+	const many = 1000
+	if dropped := h.site.device.Dropped() - before; dropped > many {
+		h.note(fmt.Sprintf("the interface of %s had no room for %d packets: give its share more machines", h.Machines.Hosts[h.Machines.Place], dropped))
 	}
 }
 

@@ -43,6 +43,9 @@ func (d *Device) MTU() int { return d.link().Attrs().MTU }
 // SentBytes is the kernel's running count of all that the device has sent.
 func (d *Device) SentBytes() int64 { return int64(d.link().Attrs().Statistics.TxBytes) }
 
+// Dropped is the kernel's running count of the packets that the device had no room to send.
+func (d *Device) Dropped() int64 { return int64(d.link().Attrs().Statistics.TxDropped) }
+
 // Both ends of every veth have this hardware address and no ARP, so that each takes the other's frames as its own.
 // The kernel's neighbour table, which all namespaces share, then has one entry for each end.
 var (
