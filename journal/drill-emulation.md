@@ -1,0 +1,50 @@
+# How the drill emulates a venue
+
+**The problem.** Match night is 17 Gbit/s over 22,000 shaped paths, and is played dozens of times a day, often beside
+smaller drills. The emulation must be cheap, quick to set up, leave nothing behind, and not flatter the wait. It must
+also work on machines that have `tc` and little else.
+
+## Choices
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Cleaning up | Namespaces with no names, held by open files. Children get SIGKILL when the runner dies. | `ip netns` names outlive `kill -9`, and collide between drills. A PID namespace for every node would make each one's metrics read process 1. |
+| The phones' side | One veth from each link straight into one namespace that owns all phones' addresses by a single local route. | A bridge or a router in between is one more hop for every packet. |
+| Neighbours | Both ends of a veth share a hardware address, with ARP off and a made-up gateway. | Static ARP needs 22,000 entries in a table that all namespaces share, and whose limit only the real root can raise. |
+| Losing packets | A classic BPF filter on `clsact` that answers "stolen". | nftables and tc's drop action are missing on some of our machines. A full queue, a blackhole route and "shot" all tell the sending socket, which a cut wire does not. |
+| Who leads | The controllers' own records. | Asking a controller hangs when it is paused, which is when it matters. |
+
+None of the rejected ones was built; they were ruled out by reading the kernel's configuration and its rules.
+
+## What went wrong
+
+- **Set-up takes 4.5 s for Kestrel Hall, and I guessed the wrong cause.** A Go profile put 86% of 5.4 s in adding
+  `htb` classes. I blamed the rate tables that the library sends, and leaving them out gave 4.5 s. `perf` then showed 70%
+  in `flow_indr_dev_setup_offload`: the kernel walks a list of every class on the machine for each new one. It cannot be
+  avoided, so it now runs while the nodes start and the cameras fill their first 4 s.
+- **The first run played everything and was judged to have played nothing.** A struct embedded the scenario's event,
+  took over its `MarshalJSON`, and so lost each tap's index.
+- **New connections were starved on a busy link**, 420 kbit/s beside old ones' 2,330, which made the nginx baseline
+  look five times worse than it is. See [drill-baseline.md](drill-baseline.md).
+
+## Checks
+
+Rates under a flood, as payload: a path of 4,000 kbit/s carried 3,859, one of 2,000 carried 1,827, and a link of 20,000
+carried 19,015. Headers are 4.4%, and a path's first train of packets is free. A train is therefore at most 1 ms of the link's rate, between 4 and 16 KiB.
+
+netem, on Debian's 6.1 cloud kernel under qemu (`make netem`), with 20 ms and 5% loss each way: the least round trip was
+41.0 ms, and 12 of 100 needed a resend, where 10 are expected. No whole drill has run on a kernel with netem.
+
+The crowd runs 750 viewers to a process. Other sizes were not compared.
+
+## Many machines
+
+A shaper must know which phone a packet is for, but a real network carries only the machines' own addresses. A tunnel for
+the phones' addresses would have added a cost to every packet and a thing to set up. Instead each phone binds a block of eight
+ports, and the same `u32` hash reads the port in place of the address. Eight, because a phone that reconnects
+cannot reuse a port whose last connection is still closing.
+
+A fault on `leader` must be applied by exactly one runner, and runners may exchange nothing but records. So the
+controllers' machines send theirs to each other as well, and each works out the same answer.
+
+The runs, the failed ones too, are in [../docs/scale.md](../docs/scale.md).
