@@ -96,6 +96,9 @@ func (a *actor) start() error {
 	if a.process, err = a.space.Start(cmd); err != nil {
 		return fmt.Errorf("start %s: %w", a.name, err)
 	}
+	if a.role == string(trust.Controller) {
+		a.process.Favour() // a real one has a machine to itself, and does not queue for a core behind the fans' phones
+	}
 	a.counted = 0
 	go a.mourn(a.process)
 	return nil
