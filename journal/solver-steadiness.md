@@ -3,14 +3,17 @@
 The figures are from a simulated Kestrel Hall (`internal/solver/hall_test.go`), whose phones hold what they are granted.
 
 **The odd rung** must rotate, also across a change of leader, who has nothing but the last plan. Credit for time spent
-low would be lost at each takeover, so turns follow from the slot number: viewers sit on a wheel that turns once in five
+low would be lost at each takeover, so turns follow from the slot number: viewers sit on a wheel that turns once in ten
 minutes, and give the odd rung up as they pass its front. Seats by a hash of the viewer were dropped on paper: among
 ten viewers the random gaps alone would put their means about 8% apart. Seats are by rank among the viewers of one
 link, so they are evenly spaced.
 
-Over ten minutes, in 220 groups of equals, the best mean bitrate was at most 3.6% over the worst (0.6% in the median
+With a turn of five minutes: over ten minutes, in 220 groups of equals, the best mean bitrate was at most 3.6% over the worst (0.6% in the median
 group), for 0.39 switches a viewer-minute. When 1% of viewers leave, 2.0 to 2.2% of the rest change rung, and when 1%
 come, 1.4 to 1.5% (eight seeds). That is near the least possible: a leaver frees about two steps of the ladder.
+
+On the running system that left a full house at 0.97 switches a minute, against a bar of 1, so the turn was doubled.
+Equals still come within 10% of each other in ten minutes (`TestOddRungRotates`).
 
 The cost of slow turns: where booking leaves an area just short of a rung, the same few viewers stay under it for tens
 of seconds.

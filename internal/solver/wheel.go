@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// turnSlots is one turn of the wheel: five minutes, in which a viewer gains and loses the odd rung once.
-	turnSlots = 600
+	// turnSlots is one turn of the wheel: ten minutes, in which a viewer gains and loses the odd rung once.
+	turnSlots = 1200
 	// restSlots is how long a viewer that has come round has no claim to keep the odd rung. It is more than one slot
 	// so that nobody jumps over it when slots are skipped, or when its neighbours come and go.
 	restSlots = 12
