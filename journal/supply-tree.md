@@ -42,6 +42,13 @@ of 60 links and 960 viewers, 34 s, squeezed onto four shared cores, one run each
 Viewers were ruined in both: the machine was far too small. The benchmark above, on one core, had shown no difference
 (8.3 to 8.7 copies against 8.1 to 8.9), because one Go scheduler is fair to all its nodes where the kernel is not.
 
+**Under faults.** `kestrel scenario dying-origins` with 60 links, 960 viewers and a quarter of the rates pauses, kills
+or cuts an origin five times, twice together with a relaying link just before a replay. From the first fault on there
+were three stalls, the longest 0.07 s. Start-ups took 0.09 s at the median with or without a fault; the worst took 0.43
+and 0.59 s, each while a link was down too. The run as a whole still broke the promise of service: in its first 16 s,
+before any fault, other work filled the cores and viewers stalled for up to 5.5 s. Two earlier runs like it were starved
+throughout and say nothing of waits.
+
 **Also found.** A peer that fell silent in the middle of a segment was forgiven as soon as that fetch was abandoned, so
 each later fetch paid the 40 ms again. A test on a fake clock caught it.
 
