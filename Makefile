@@ -27,7 +27,7 @@ simulate: ## Run the simulation on thousands of seeds, and check that it fails w
 seeds: build deps ## Drill a small hall amid random faults, from the first of SEEDS to the last
 	tools/seeds bin/kestrel runs/seeds $(SEEDS) $$(( ($$(nproc) + 3) / 4 ))
 
-bench: build ## Play match night at full size, which takes about 16 cores, and print the main number last
+bench: build ## Play match night at full size, which takes about 25 cores, and print the main number last
 	@mkdir -p runs
 	bin/kestrel scenario match-night --out runs/match-night.json.gz
 	bin/kestrel drill runs/match-night.json.gz --out runs/match-night
