@@ -19,6 +19,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/drill/cue"
 	"github.com/kestrel-fabric/kestrel/internal/drill/emulate"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
+	"github.com/kestrel-fabric/kestrel/internal/plan"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
@@ -61,6 +62,7 @@ func Up(ctx context.Context, o Options, say io.Writer) error {
 	d.Serve(door, d.Door())
 	d.Serve(console, d.Console())
 	d.run(d.cutReplays)
+	cue.Sleep(d.life, plan.SegmentTime) // whoever starts before a camera's second segment keeps a thin buffer
 	if err := d.invite(say, door.Addr().(*net.TCPAddr), console.Addr().(*net.TCPAddr)); err != nil {
 		return err
 	}

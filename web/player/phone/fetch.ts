@@ -62,13 +62,15 @@ export class Fetch {
 }
 
 export function start(p: Phone, e: Entry, rung: Rung): void {
+  const doubted = p.fetch?.lanes.filter((l) => l.doubt !== 0) ?? [];
   abandon(p);
   const { plan, grant } = p.grant();
   const f = (p.fetch = new Fetch(e, rung, p.now, plan, grant.rung));
+  for (const l of doubted) f.lane(l.path).doubt = l.doubt;
 
   const paths = usable(p, rung);
   const total = paths.reduce((sum, a) => sum + shareOn(grant, a.link), 0);
-  if (total === 0 || p.now >= p.viewing.due) return;
+  if (total === 0 || p.now >= p.viewing.due || doubted.length > 0) return;
   let sum = 0;
   let dealt = 0;
   for (const a of paths) {

@@ -126,7 +126,8 @@ function adopt(p: Phone, lanes: Forecast[]): void {
 function steal(p: Phone, lanes: Forecast[]): void {
   for (const thief of lanes) {
     const dry = thief.done - thief.lane.path.rtt - STEAL_AHEAD;
-    if (p.now < dry) {
+    const queued = thief.lane.turn > p.now + STEAL_FOR;
+    if (p.now < dry && !queued) {
       p.wakeAt(Math.max(dry, p.now + LOOK_EVERY));
       continue;
     }
