@@ -55,7 +55,10 @@ export class Kestrel {
   ) {
     this.keys = venue.manifestKeys.map(fromBase64);
     const config = { manifestKeys: this.keys, rungs: options.rungs ?? 0 };
-    this.viewer = new Viewer(config, options.ticket, (segment) => this.receive(segment));
+    this.viewer = new Viewer(config, options.ticket, {
+      fetching: (rung) => void this.init(rung), // so that the init segment is here first
+      segment: (segment) => this.receive(segment),
+    });
     this.finder = new Finder(
       venue.links,
       venue.links.find((link) => link.id === venue.link)!,
@@ -110,11 +113,7 @@ export class Kestrel {
 
   private async answer(url: URL, opening: boolean): Promise<string | ArrayBuffer> {
     const [feed, kind, number] = url.href.split("?")[0].split("/").slice(3);
-    if (opening) {
-      this.watch(decodeURIComponent(feed));
-      // The first segment is likely to be of one of these rungs, so fetch their init segments beside it.
-      for (const rung of [0, this.status().grant.rung]) void this.init(rung);
-    }
+    if (opening) this.watch(decodeURIComponent(feed));
     if (kind === "index.m3u8") return this.reel.playlist();
     const bytes = kind === "init" ? await this.init(Number(number)) : this.reel.segment(Number(number));
     if (!bytes) throw new Error("the player has fallen too far behind");

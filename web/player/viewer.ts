@@ -3,7 +3,7 @@ import type { Link } from "./guide";
 import { lost, move } from "./phone/path";
 import { type Config, Phone, type Segment } from "./phone/phone";
 import { watch } from "./phone/viewing";
-import { type Duration, type LinkID, MILLISECOND } from "./plan";
+import { type Duration, type LinkID, MILLISECOND, type Rung } from "./plan";
 import { PATH_URL, VERSION, decode, encode } from "./wire";
 
 const FIRST_REDIAL_MS = 100;
@@ -74,6 +74,12 @@ class Line {
   }
 }
 
+export interface Listener {
+  /** A segment of this rung is on its way. */
+  fetching(rung: Rung): void;
+  segment(segment: Segment): void;
+}
+
 export class Viewer {
   readonly phone: Phone;
   private readonly lines = new Map<LinkID, Line>();
@@ -82,7 +88,7 @@ export class Viewer {
   constructor(
     config: Config,
     private readonly ticket: string,
-    private readonly onSegment: (segment: Segment) => void,
+    private readonly on: Listener,
   ) {
     this.phone = new Phone(config);
   }
@@ -144,6 +150,7 @@ export class Viewer {
     for (const link of hangups) this.lines.get(link)?.redial();
     clearTimeout(this.timer);
     if (wake < Infinity) this.timer = window.setTimeout(() => this.advance(), Math.ceil((wake - now()) / MILLISECOND));
-    segments.forEach(this.onSegment);
+    for (const segment of segments) this.on.segment(segment);
+    if (this.phone.fetch) this.on.fetching(this.phone.fetch.rung);
   }
 }

@@ -159,8 +159,9 @@ func (f fan) followsGrant(t *testing.T) {
 func (f fan) wantNoLongStall(t *testing.T) []segment.Ref {
 	t.Helper()
 	f.awaitPlay(t, 6)
-	if stall := f.longestStall(t); stall > time.Second {
-		t.Errorf("the picture stood still for %v", stall)
+	stall := f.longestStall(t)
+	if t.Logf("the picture stood still for at most %v", stall); stall > time.Second {
+		t.Error("that is over 1 s")
 	}
 	decoded := f.decoded(t, f.hall, "camera2")
 	wantUnbroken(t, decoded)

@@ -48,14 +48,16 @@ export function affordable(p: Phone): Rung {
   const { grant } = p.grant();
   let slack = 0;
   let shares = 0;
+  let best = -Infinity;
   for (const a of usable(p, grant.rung)) {
     const share = Math.max(1, shareOn(grant, a.link));
     slack += div(a.tick.slack, MILLISECOND) * share;
     shares += share;
+    best = Math.max(best, a.tick.slack);
   }
   slack = div(slack, Math.max(1, shares)) * MILLISECOND;
   let { rung } = grant;
-  if (shares === 0 || slack < SLACK_FOR_ANY_RUNG) rung = 0;
+  if (best < SLACK_FOR_ANY_RUNG) rung = 0;
   else if (slack < SLACK_FOR_BASE_RUNG) rung = Math.max(0, Math.min(rung, grant.base) - 1);
   else if (slack < SLACK_FOR_ODD_RUNG) rung = Math.max(rung - 1, Math.min(rung, grant.base));
   return Math.min(rung, p.topRung());

@@ -9,7 +9,7 @@ import { PATIENCE, type Path, SHUN_FOR, usable } from "./path";
 import type { Phone } from "./phone";
 import { waiting } from "./report";
 import { doubt, ready } from "./rescue";
-import type { Entry } from "./viewing";
+import { type Entry, buffer } from "./viewing";
 
 export const RETRY_AFTER = 300 * MILLISECOND;
 
@@ -197,7 +197,7 @@ function check(p: Phone): void {
 }
 
 function shun(p: Phone, l: Lane): void {
-  l.path.shunned = p.now + SHUN_FOR;
+  l.path.shunned = p.now + Math.max(SHUN_FOR, buffer(p));
   closeLane(p, l);
   drop(p, l.tally.pieces());
 }

@@ -7,7 +7,7 @@ import { REPORT_SOON } from "./report";
 const TICK_GAP = SECOND;
 export const PATIENCE = 400 * MILLISECOND;
 const HANGUP_AFTER = 3 * SECOND;
-export const SHUN_FOR = 4 * SECOND;
+export const SHUN_FOR = 500 * MILLISECOND;
 const GUESS_KBPS = 20_000;
 
 /** Says that the phone reaches a link. A signal of zero means that it cannot be read. */

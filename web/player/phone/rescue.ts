@@ -9,6 +9,7 @@ const STEAL_AHEAD = 10 * MILLISECOND;
 const STEAL_FOR = 60 * MILLISECOND;
 const STEAL_GAIN = 15 * MILLISECOND;
 const RESTART_GAIN = 80 * MILLISECOND;
+const WASTE_GAIN = 300 * MILLISECOND;
 const CHUNK_GAP = 30 * MILLISECOND;
 const CHUNK_BYTES = 4096;
 const LOOK_EVERY = 10 * MILLISECOND;
@@ -124,6 +125,7 @@ function adopt(p: Phone, lanes: Forecast[]): void {
 }
 
 function steal(p: Phone, lanes: Forecast[]): void {
+  const gain = STEAL_GAIN + div((WASTE_GAIN / MILLISECOND) * p.wasted, p.fetch!.cut.length) * MILLISECOND;
   for (const thief of lanes) {
     const dry = thief.done - thief.lane.path.rtt - STEAL_AHEAD;
     const queued = thief.lane.turn > p.now + STEAL_FOR;
@@ -136,7 +138,7 @@ function steal(p: Phone, lanes: Forecast[]): void {
       if (from === thief || from.pieces === 0) break;
       const loot = piece(last(from.pieces));
       const taking = assign(p, { ...thief }, union(thief.pieces, loot));
-      if (taking.done > from.done - STEAL_GAIN) break;
+      if (taking.done > from.done - gain) break;
       Object.assign(thief, taking);
       assign(p, from, without(from.pieces, loot));
     }
