@@ -85,11 +85,12 @@ func (e *evening) between(least, most time.Duration) time.Duration {
 func (e *evening) run() {
 	e.walk()
 	e.tap()
+	tapEvery := e.between(5*time.Second, 30*time.Second)
 	for end := e.now + eveningLength; e.now < end; e.now += e.between(stride/2, 3*stride/2) {
 		if e.about(15 * time.Second) {
 			e.walk()
 		}
-		if e.about(10 * time.Second) {
+		if e.about(tapEvery) {
 			e.tap()
 		}
 		e.replan()

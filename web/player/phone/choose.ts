@@ -58,9 +58,14 @@ export function affordable(p: Phone): Rung {
   slack = div(slack, Math.max(1, shares)) * MILLISECOND;
   let { rung } = grant;
   if (best < SLACK_FOR_ANY_RUNG) rung = 0;
-  else if (slack < SLACK_FOR_BASE_RUNG) rung = Math.max(0, Math.min(rung, grant.base) - 1);
+  else if (slack < SLACK_FOR_BASE_RUNG) rung = floor(p);
   else if (slack < SLACK_FOR_ODD_RUNG) rung = Math.max(rung - 1, Math.min(rung, grant.base));
   return Math.min(rung, p.topRung());
+}
+
+export function floor(p: Phone): Rung {
+  const { grant } = p.grant();
+  return Math.max(0, Math.min(grant.rung, grant.base) - 1);
 }
 
 const speed = (p: Phone, rung: Rung): Kbps => usable(p, rung).reduce((kbps, a) => kbps + a.speed(), 0);

@@ -1,6 +1,6 @@
 import { type Duration, MILLISECOND, PathState, type Rung, bytesIn, div, timeFor } from "../plan";
 import { Kind, type Pieces, common, head, indexes, last, piece, size, union, without } from "../segment";
-import { MARGIN, affordable } from "./choose";
+import { MARGIN, affordable, floor } from "./choose";
 import { Lane, RETRY_AFTER, abandon, closeLane, start } from "./fetch";
 import { PATIENCE, usable } from "./path";
 import type { Phone } from "./phone";
@@ -12,6 +12,8 @@ const RESTART_GAIN = 80 * MILLISECOND;
 const WASTE_GAIN = 300 * MILLISECOND;
 const CHUNK_GAP = 30 * MILLISECOND;
 const CHUNK_BYTES = 4096;
+const SHORT_STALL = 300 * MILLISECOND;
+const SETTLED_AFTER = 5;
 const LOOK_EVERY = 10 * MILLISECOND;
 
 /** When a lane will be done with the pieces that it is to bring. */
@@ -36,9 +38,9 @@ export function rescue(p: Phone): void {
   const { done } = latest(lanes);
   if (done > due - MARGIN) steal(p, lanes);
   const best = Math.min(done, together(lanes, f.cut.length - f.joiner.holds(f.cut.all)));
-  if (best > due - MARGIN / 4) {
+  if (best > inTime(p, f.rung)) {
     const restart = sooner(p, lanes);
-    if (restart.done < best - RESTART_GAIN) {
+    if (restart.done < best - RESTART_GAIN && (restart.rung >= floor(p) || restart.done > due - MARGIN)) {
       start(p, f.entry, restart.rung);
       return rescue(p);
     }
@@ -146,11 +148,16 @@ function steal(p: Phone, lanes: Forecast[]): void {
   for (const c of lanes) c.lane.pieces = c.pieces;
 }
 
+function inTime(p: Phone, rung: Rung): Duration {
+  const settled = rung === floor(p) && p.viewing.played >= SETTLED_AFTER;
+  return p.viewing.due + (settled ? SHORT_STALL : -MARGIN / 4);
+}
+
 function sooner(p: Phone, lanes: Forecast[]): { rung: Rung; done: Duration } {
   const f = p.fetch!;
   let best = { rung: 0, done: Infinity };
   for (let rung = Math.min(f.rung - 1, p.grant().grant.rung); rung >= 0; rung--) {
-    if (best.done <= p.viewing.due - MARGIN / 4) break;
+    if (best.done <= inTime(p, best.rung)) break;
     if (rung === 0) lanes = withUnplanned(p, lanes);
     best = { rung, done: together(lanes, f.entry.sizes[rung]) + latest(lanes).lane.path.rtt };
   }
