@@ -144,7 +144,8 @@ func (w *Wire) Observe(now time.Duration, drained int, f Flight) {
 }
 
 func (w *Wire) measured(now time.Duration, kbps plan.Kbps) {
-	if w.found == 0 && kbps >= w.full()*95/100 {
+	if kbps >= w.full()*95/100 {
+		w.found = 0
 		return
 	}
 	kbps = min(max(kbps, w.dead()), w.full())
