@@ -66,7 +66,7 @@ func highest(curves [][]point, share float64) float64 {
 	return points[int(share*float64(len(points)-1))].y
 }
 
-func (a axis) percent(value float64) float64 { return math.Round(1e4*min(value/a.most, 1)) / 100 }
+func (a axis) percent(value float64) float64 { return math.Round(1e4*value/a.most) / 100 }
 
 func (a axis) ticks(label func(value float64) string) (ticks []tick) {
 	for i := 0.0; i*a.step <= a.most*1.0001; i++ {
