@@ -23,7 +23,7 @@ const (
 	dialsPerSecond, dialBurst       = 1, 20
 	answerBytesPerSecond, pageBytes = 8 << 10, 256 << 10
 	// Beyond that, addresses share one more allowance, which lets a link's phones come through one router.
-	commonDialsPerSecond, commonDialBurst        = 40, 400
+	commonDialsPerSecond, commonDialBurst        = 5, 200
 	commonBytesPerSecond, commonAnswerBurstBytes = 160 << 10, 1 << 20
 
 	// handshakeBytes are paid for with the dial.
@@ -122,6 +122,9 @@ func (d *door) leave(c *caller, conn net.Conn) {
 		d.inLobby--
 	}
 }
+
+// refund gives back a dial that has brought a new viewer, so that any number of phones can come through one router.
+func (d *door) refund() { d.common.dials.AllowN(time.Now(), -1) }
 
 // awaitTurn waits until some bytes may be sent on a connection that has had so many before.
 func (d *door) awaitTurn(c *caller, before uint64, bytes int) error {

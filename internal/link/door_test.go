@@ -8,6 +8,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/plan"
 )
 
 type closable struct {
@@ -27,7 +29,7 @@ func TestASquatterCrowdsOutOnlyItself(t *testing.T) {
 		d, fan := newDoor(), &closable{}
 		d.enter(fanAddress, fan)
 		var let []*closable
-		for range 60_000 {
+		for range 120_000 {
 			if conn := (&closable{}); d.enter(strangerAddress, conn) != nil {
 				let = append(let, conn)
 			}
@@ -39,11 +41,25 @@ func TestASquatterCrowdsOutOnlyItself(t *testing.T) {
 				open++
 			}
 		}
-		if open != maxInLobby-1 || len(let) > 3000 {
-			t.Errorf("in a minute the squatter got in %d times, and holds %d connections", len(let), open)
+		if open != maxInLobby-1 || len(let) > 1000 {
+			t.Errorf("in two minutes the squatter got in %d times, and holds %d connections", len(let), open)
 		}
 		if fan.closed || d.enter(fanAddress, &closable{}) == nil {
 			t.Error("the fan lost its place")
+		}
+	})
+}
+
+func TestAnyNumberOfViewersCanShareAnAddress(t *testing.T) {
+	onBench(t, benchNode(t), func(t *testing.T, l *link) {
+		for id := range plan.ViewerID(1000) {
+			conn := &closable{}
+			caller := l.door.enter(fanAddress, conn)
+			if caller == nil {
+				t.Fatalf("viewer %d was turned away", id)
+			}
+			l.door.leave(caller, conn)
+			join(t, l, id, "")
 		}
 	})
 }

@@ -87,6 +87,7 @@ func (l *link) open(id plan.ViewerID, stamp time.Duration, out outlet, mostSessi
 	if v == nil {
 		v = &viewer{id: id, misses: rate.NewLimiter(missesPerSecond, missBurst), messages: rate.NewLimiter(messagesPerSecond, messageBurst), reportedAt: now - mostWaited}
 		l.viewers[id] = v
+		l.door.refund()
 		l.entitle(now, v)
 	}
 	if len(v.sessions) >= mostSessions {
