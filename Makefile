@@ -6,7 +6,7 @@ FUZZTIME ?= 5m
 FUZZ ?= .
 SEEDS ?= 1 20
 
-.PHONY: bench netem seeds simulate build up test lint fuzz web deps help
+.PHONY: bench hostile netem seeds simulate build up test lint fuzz web deps help
 
 build: ## Build bin/kestrel
 	@tools/install go
@@ -31,6 +31,13 @@ bench: build ## Play match night at full size, which takes about 25 cores, and p
 	@mkdir -p runs
 	bin/kestrel scenario match-night --out runs/match-night.json.gz
 	bin/kestrel drill runs/match-night.json.gz --out runs/match-night
+
+hostile: build ## Play a full house twice, once with 5% of its phones hostile, and compare the honest fans
+	@mkdir -p runs
+	bin/kestrel scenario full-house --duration 60 --out runs/full-house.json.gz
+	bin/kestrel drill runs/full-house.json.gz --out runs/honest
+	bin/kestrel drill runs/full-house.json.gz --out runs/hostile --hostile 5
+	bin/kestrel check runs/hostile --against runs/honest
 
 netem: ## Test delay and loss on a kernel that has netem, under qemu
 	@tools/install go cpio qemu-system-x86_64
