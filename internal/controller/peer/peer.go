@@ -20,7 +20,11 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
-const maxAnswerBytes = 1 << 16
+const (
+	maxAnswerBytes = 1 << 16
+	// writeTime ends a connection that has been cut. Until then Raft's sender is stuck in it, and cannot take a new one.
+	writeTime = 1500 * time.Millisecond
+)
 
 // Peers is one controller's end.
 type Peers struct {
@@ -68,21 +72,35 @@ func (p *Peers) Serve(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	var sweeper sync.WaitGroup
-	defer sweeper.Wait()
-	defer cancel()
-	sweeper.Go(func() { p.stayImpatient(ctx) })
 	server := &http.Server{
 		Handler: p.Mux, ReadHeaderTimeout: 5 * time.Second, IdleTimeout: time.Minute,
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
-	err = server.Serve(tls.NewListener(listener, p.Keys.ServerTLS(trust.Controller)))
+	err = server.Serve(tls.NewListener(impatientListener{listener}, p.Keys.ServerTLS(trust.Controller)))
 	if errors.Is(err, http.ErrServerClosed) {
 		return nil
 	}
 	return err
+}
+
+type impatientListener struct{ net.Listener }
+
+func (l impatientListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return impatientConn{conn}, nil
+}
+
+type impatientConn struct{ net.Conn }
+
+func (c impatientConn) Write(b []byte) (int, error) {
+	if err := c.SetWriteDeadline(time.Now().Add(writeTime)); err != nil {
+		return 0, err
+	}
+	return c.Conn.Write(b)
 }
 
 // Handle answers a question at path. from is the name in the asker's certificate.

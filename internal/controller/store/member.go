@@ -19,6 +19,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 	"go.etcd.io/etcd/server/v3/features"
 	"go.etcd.io/etcd/server/v3/storage/wal"
@@ -26,11 +27,18 @@ import (
 	"go.uber.org/zap/zapcore"
 )
 
-// An election comes after one to two times electionTicks. Short ticks give many possible times, so split votes are rare.
-const tickMs, electionTicks = 10, 20
+const (
+	// An election comes after one to two times electionTicks. Short ticks give many possible times, so split votes are rare.
+	tickMs, electionTicks = 10, 20
+	// peerSilence is how long a connection between replicas may carry nothing before it is dialled again.
+	peerSilence = 1500 * time.Millisecond
+)
 
-// Short files make the end of a log quick to read. etcd has this only as a variable.
-func init() { wal.SegmentSizeBytes = 8 << 20 }
+// etcd has these only as variables. Before 3.7.5 it ignored the first two, and a cut outlasted itself by seconds.
+func init() {
+	rafthttp.ConnReadTimeout, rafthttp.ConnWriteTimeout = peerSilence, peerSilence
+	wal.SegmentSizeBytes = 8 << 20 // so that reading the end of a log is quick
+}
 
 var errStopped = errors.New("the store's replica has stopped")
 
