@@ -17,6 +17,8 @@ const (
 	CallTime = 2 * plan.Slot
 	// lateAfter is how long the Head may stand still before a standby claims.
 	lateAfter = plan.Slot + 350*time.Millisecond
+	// resumeTime is the least that a leader, or the winner of the store's election, is given once the store works again.
+	resumeTime = 200 * time.Millisecond
 	// deferFor is how much longer a standby waits if it hears fewer links than the leader did.
 	deferFor = 250 * time.Millisecond
 	// trialTime is how long a new epoch has for its plans to reach the links, and their word of it to come back.
@@ -129,7 +131,7 @@ func (m *Machine) Due() time.Duration { return m.due }
 // Tick is called often, whenever no step is under way.
 func (m *Machine) Tick(now time.Duration, v View) Step {
 	if !v.StoreReady {
-		m.headMoved = now // the leader cannot commit either, and deserves its time once it can
+		m.headMoved = max(m.headMoved, now+resumeTime-lateAfter)
 		return Step{}
 	}
 	if v.Links.Newest.Epoch > maxWitnessedEpoch {

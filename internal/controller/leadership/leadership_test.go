@@ -66,6 +66,18 @@ func TestWhenAStandbyClaims(t *testing.T) {
 	}
 }
 
+func TestAStandbyStepsInForAWinnerThatDoesNotClaim(t *testing.T) {
+	m, v := New("me", 0), healthy()
+	const elected = 900 * ms
+	now := time.Duration(0)
+	for ; now < time.Minute && m.Tick(now, v).Action != Claim; now += 10 * ms {
+		v.StoreReady = now < 600*ms || now >= elected
+	}
+	if want := elected + resumeTime + 10*ms; now != want {
+		t.Errorf("claims at %v, want %v", now, want)
+	}
+}
+
 func TestALeadersLife(t *testing.T) {
 	m, v := New("me", 0), healthy()
 	v.WonTerm = 7
