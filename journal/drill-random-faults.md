@@ -21,8 +21,8 @@ with processes held up for seconds no link overbooked, no byte was wrong, no pla
 ## What they found
 
 - **A phone that reads late made its own congestion.** It moved pieces again and again, and the bytes of each cancelled
-  request still crossed the wire: up to 1.2 MB wasted for a 190 KB segment. Waste now brakes the moves. Nobody has run
-  these seeds starved since.
+  request still crossed the wire: up to 1.2 MB wasted for a 190 KB segment. Waste now brakes the moves. That is no
+  cure for a starved machine: two other small evenings, held up for 6 s, still waited 13 and 41 s.
 - **Seed 8: a link woke from a pause and answered a tap with its old listing,** so a live viewing began four segments
   behind. A phone now gives a listing that is too old 150 ms to be renewed.
 - **Seed 6: the slots did not add up to the plan that they named.** With the majority lost for 7 s, links went on naming
