@@ -17,6 +17,7 @@ at 9 to 15 ms, the last piece at 82 to 121, the segment is appended 5 to 22 ms a
 
 The same timeline showed a wrong guess. At a tap we fetched the init segments of rung 0 and of the granted rung, and
 the first segment was of neither, so its init segment came 2 to 17 ms after it. It is now fetched when the rung is chosen.
+The median of 30 taps went from 182 to 129 ms, but the machine was also less busy, so that is not all this change.
 
 ## Keeping two languages in step
 
