@@ -171,6 +171,12 @@ func (l *link) ready() error {
 	return nil
 }
 
+// passOn puts a report in the next batch. It replaces the viewer's last one there, but their waits add up.
+func (l *link) passOn(r plan.Report) {
+	r.WaitedMs += l.reports[r.Viewer].WaitedMs
+	l.reports[r.Viewer] = r
+}
+
 // Batch implements uplink.Link.
 func (l *link) Batch() (plan.Status, []plan.Report) {
 	now := l.lock()

@@ -84,6 +84,9 @@ func (o *response) Send(frame []byte) (int, error) {
 func (o *response) unpack(message wire.Message) error {
 	switch m := message.(type) {
 	case *wire.Refused:
+		if o.left >= 0 { // it has outlasted requestLife, and it is too late for a status
+			return errCutShort
+		}
 		return stock.Refusal(m.Reason)
 	case *wire.Manifest:
 		manifest, err := segment.Open(m.Signed, o.link.node.Keys.ManifestKeys())

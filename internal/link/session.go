@@ -192,7 +192,7 @@ func (s *session) report(now time.Duration, m *wire.Report) {
 	// The waits add up to what operators are alerted by.
 	m.Report.WaitedMs = min(m.Report.WaitedMs, int(min(now-s.viewer.reportedAt, mostWaited).Milliseconds()))
 	m.Report.Viewer, s.viewer.reportedAt = s.viewer.id, now
-	s.link.reports[s.viewer.id] = m.Report
+	s.link.passOn(m.Report)
 }
 
 func (s *session) watch(now time.Duration, m *wire.Watch) {

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kestrel-fabric/kestrel/internal/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/link/stock"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/plan"
 	"github.com/kestrel-fabric/kestrel/internal/segment"
@@ -271,6 +272,28 @@ func TestAGrantIsDatedOnThePhonesClock(t *testing.T) {
 			t.Errorf("got %+v", got)
 		}
 	})
+}
+
+func TestTwoReportsInOneBatchKeepBothWaits(t *testing.T) {
+	onBench(t, benchNode(t), func(t *testing.T, l *link) {
+		e := join(t, l, 1, "main")
+		_ = e.say(&wire.Report{Report: plan.Report{WaitedMs: 450}})
+		time.Sleep(20 * time.Millisecond) // a path has gone down, which brings the next one forward
+		_ = e.say(&wire.Report{Report: plan.Report{WaitedMs: 20, BufferMs: 7}})
+		if _, reports := l.Batch(); len(reports) != 1 || reports[0].WaitedMs != 470 || reports[0].BufferMs != 7 {
+			t.Errorf("got %+v, want the newer report with a wait of 470 ms", reports)
+		}
+	})
+}
+
+func TestAResponseThatHasBegunCannotBeRefused(t *testing.T) {
+	refused := &wire.Refused{Reason: wire.TooMany}
+	if err := (&response{left: -1}).unpack(refused); !errors.Is(err, stock.Refusal(wire.TooMany)) {
+		t.Errorf("before the header: %v", err)
+	}
+	if err := (&response{left: 1000}).unpack(refused); !errors.Is(err, errCutShort) {
+		t.Errorf("in the middle of the body: %v", err)
+	}
 }
 
 func FuzzSession(f *testing.F) {

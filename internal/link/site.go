@@ -79,5 +79,5 @@ func (l *link) Standing(id plan.ViewerID) stock.Standing {
 func (l *link) Report(r plan.Report) {
 	l.lock()
 	defer l.mu.Unlock()
-	l.reports[r.Viewer] = r
+	l.passOn(r)
 }
