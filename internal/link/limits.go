@@ -29,10 +29,6 @@ const (
 // liars is how many of the link's viewers may lie together without being believed.
 func (l *link) liars() int { return len(l.viewers) / 12 }
 
-func (v *viewer) rested(now time.Duration) bool {
-	return len(v.sessions) == 0 && v.account.Rested(now) && full(v.messages) && full(v.misses)
-}
-
 // police ends the requests that have had their time, and has the queue see through those that are going nowhere.
 func (l *link) police(now time.Duration) {
 	for _, it := range slices.Clone(l.queue.Items()) {

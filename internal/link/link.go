@@ -171,68 +171,6 @@ func (l *link) ready() error {
 	return nil
 }
 
-// passOn puts a report in the next batch. It replaces the viewer's last one there, but their waits add up.
-func (l *link) passOn(r plan.Report) {
-	r.WaitedMs += l.reports[r.Viewer].WaitedMs
-	l.reports[r.Viewer] = r
-}
-
-// Batch implements uplink.Link.
-func (l *link) Batch() (plan.Status, []plan.Report) {
-	now := l.lock()
-	defer l.mu.Unlock()
-	reports := make([]plan.Report, 0, len(l.reports))
-	for _, r := range l.reports {
-		reports = append(reports, r)
-	}
-	clear(l.reports)
-	return l.status(now), reports
-}
-
-func (l *link) status(now time.Duration) plan.Status {
-	s := plan.Status{
-		Link: l.id, DeclaredKbps: l.ledger.Declared(), GrantedKbps: l.ledger.Granted(now),
-		SentKbps: plan.RateOf(l.lastSlot.SentBytes, plan.Slot), Phones: len(l.sessions), Draining: l.draining || l.stopping,
-	}
-	if s.Accepted, _ = l.ledger.Accepted(); !s.Draining {
-		s.BookableKbps = l.booking.bookable(l.wire.Carried(), l.node.Venue().BookPercent)
-	}
-	return s
-}
-
-// Fence implements uplink.Link.
-func (l *link) Fence(epoch plan.Epoch) {
-	l.lock()
-	defer l.mu.Unlock()
-	l.ledger.Fence(epoch)
-}
-
-// Accept implements uplink.Link.
-func (l *link) Accept(id plan.ID, born time.Time, grants []plan.Grant) error {
-	now := l.lock()
-	defer l.mu.Unlock()
-	if err := l.ledger.Accept(now, born.Sub(l.started), plan.Plan{ID: id, Grants: grants}); err != nil {
-		return err
-	}
-	for _, v := range l.viewers {
-		l.entitle(now, v)
-		for _, s := range v.sessions {
-			s.hurryGrant(now)
-		}
-	}
-	l.node.Records.Write(record.Accepted{
-		T: record.Seconds(time.Now()), Link: l.node.Name, Epoch: id.Epoch, Slot: id.Slot, AgeMs: time.Since(born).Seconds() * 1000,
-	})
-	return nil
-}
-
-// Drain implements uplink.Link.
-func (l *link) Drain(on bool) {
-	l.lock()
-	defer l.mu.Unlock()
-	l.draining = on
-}
-
 func (l *link) drainForGood() {
 	now := l.lock()
 	l.stopping = true
@@ -243,18 +181,5 @@ func (l *link) drainForGood() {
 	l.mu.Unlock()
 	if phones > 0 {
 		time.Sleep(drainTime)
-	}
-}
-
-// published has the phones that watch a feed hear of its new segment: with their next tick, if that is soon enough.
-func (l *link) published(feed string) {
-	now := l.lock()
-	defer l.mu.Unlock()
-	for s := range l.sessions {
-		if s.feed == feed {
-			if s.unlisted = true; s.listed < 0 || s.home(now) && s.tickAt > s.bufferEnd-listAhead {
-				s.tickSoon(now)
-			}
-		}
 	}
 }

@@ -29,6 +29,21 @@ func withSocket(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, socketKey{}, conn.(*tls.Conn).NetConn())
 }
 
+// Standing implements stock.Link.
+func (l *link) Standing(id plan.ViewerID) stock.Standing {
+	now := l.lock()
+	defer l.mu.Unlock()
+	grant, granted := l.ledger.Grant(now, id)
+	return stock.Standing{Grant: grant, Granted: granted, Planned: l.ledger.Fresh(now), Draining: l.draining || l.stopping}
+}
+
+// Report implements stock.Link.
+func (l *link) Report(r plan.Report) {
+	l.lock()
+	defer l.mu.Unlock()
+	l.passOn(r)
+}
+
 // Serve implements stock.Link. It is a session of one request, which the queue cannot tell from a phone's.
 func (l *link) Serve(w http.ResponseWriter, r *http.Request, id plan.ViewerID, ref segment.Ref, due time.Duration) (plan.Kbps, error) {
 	out := &response{link: l, w: w, socket: r.Context().Value(socketKey{}).(*socket), left: -1, over: make(chan struct{})}
@@ -121,12 +136,4 @@ func (o *response) Close() {
 		o.end(nil)
 	}
 	o.end(errCutShort)
-}
-
-// blockAgain undoes stopBlocking, unless the socket still holds bytes.
-func (s *socket) blockAgain() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.gathering = s.held != nil
-	return !s.gathering
 }

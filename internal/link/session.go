@@ -2,32 +2,17 @@ package link
 
 import (
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/kestrel-fabric/kestrel/internal/link/meter"
-	"github.com/kestrel-fabric/kestrel/internal/link/queue"
 	"github.com/kestrel-fabric/kestrel/internal/plan"
-	"github.com/kestrel-fabric/kestrel/internal/segment"
 	"github.com/kestrel-fabric/kestrel/internal/wire"
 )
 
-const (
-	// A phone gets a tick every slot on the path that takes its reports, and less often on the others.
-	homeTick  = plan.Slot
-	otherTick = 900 * time.Millisecond
-	// spreadOver is the time over which news for many phones leaves, so that their answers do not come all at once.
-	spreadOver = 150 * time.Millisecond
-	// listAhead is how long before its buffer runs out a phone should hear of a new segment.
-	listAhead = 2200 * time.Millisecond
-	// clockMargin allows for a phone's clock running at another speed since its last stamp.
-	clockMargin = 10 * time.Millisecond
-
-	maxSessionsPerViewer = 4
-)
+const maxSessionsPerViewer = 4
 
 var (
 	errFlood    = errors.New("too many messages")
@@ -40,20 +25,6 @@ type outlet interface {
 	Send(frame []byte) (int, error)
 	Poll() (meter.Reading, error)
 	Close()
-}
-
-// viewer is one ticket. It outlives its sessions until it has rested, so reconnecting earns nothing.
-type viewer struct {
-	id       plan.ViewerID
-	account  queue.Account
-	misses   *rate.Limiter // of the cache
-	messages *rate.Limiter
-	sessions []*session
-
-	rung       plan.Rung // the highest that a grant in its hands may allow
-	rungAt     time.Duration
-	reportedAt time.Duration
-	observed   int // the last count of the link's in which it was a witness
 }
 
 // session is the link's end of one path.
@@ -99,24 +70,6 @@ func (l *link) open(id plan.ViewerID, stamp time.Duration, out outlet, mostSessi
 	l.sessions[s], v.account.Connections = struct{}{}, len(v.sessions)
 	s.say(now, s.news(now, wire.Append(l.frame[:0], &wire.Welcome{Version: wire.Version, Link: l.id, Ladder: l.ladder})))
 	return s
-}
-
-// entitle gives a viewer what the plan in force says. One that the plan does not know starts at the lowest rung,
-// unless the link is so full that others already wait.
-func (l *link) entitle(now time.Duration, v *viewer) {
-	var e queue.Entitlement
-	lowest := l.ladder[0]
-	g, granted := l.ledger.Grant(now, v.id)
-	if g.Rung >= v.rung || now > v.rungAt+plan.GrantLife {
-		v.rung, v.rungAt = g.Rung, now
-	}
-	switch {
-	case granted && !g.Waiting:
-		e = queue.Entitle(l.ledger.Share(g), l.ladder[min(g.Rung, l.ladder.Top())], lowest)
-	case !granted && (!l.ledger.TurnsAway(now) || l.ledger.Granted(now) < l.booking.offered*9/10):
-		e = queue.Entitle(lowest, lowest, lowest)
-	}
-	v.account.Entitle(now, e)
 }
 
 // end closes the session from outside the lock.
@@ -202,61 +155,6 @@ func (s *session) watch(now time.Duration, m *wire.Watch) {
 	s.path.Signal(now, m.SignalKbps)
 	s.offset, s.viewing, s.feed = m.Stamp-now, m.Viewing, m.Feed
 	s.listed, s.unlisted, s.tickAt = -1, m.Feed != "", now
-}
-
-func (s *session) tickSoon(now time.Duration) { s.tickAt = min(s.tickAt, now+rand.N(spreadOver)) }
-
-// hurryGrant brings the next tick forward if the phone's grant has changed, or would otherwise run out.
-func (s *session) hurryGrant(now time.Duration) {
-	g, ok := s.link.ledger.Grant(now, s.viewer.id)
-	if sent := s.granted.Grant; ok && s.home(now) &&
-		(g.Rung != sent.Rung || g.Waiting != sent.Waiting || s.granted.Plan.Epoch == 0 || s.tickAt > s.granted.Born+3*plan.Slot) {
-		s.tickAt = min(s.tickAt, now+rand.N(spreadOver/3))
-	}
-}
-
-// news adds to a frame a tick and whatever else the phone has not yet heard.
-func (s *session) news(now time.Duration, frame []byte) []byte {
-	l := s.link
-	frame = wire.Append(frame, &wire.Tick{
-		Planned: l.ledger.Fresh(now), Draining: l.draining || l.stopping, PathKbps: s.path.Measured(),
-		SpareKbps: l.spare(now, s), Backlog: l.load.Backlog, Slack: l.load.Slack,
-	})
-	if id, born := l.ledger.Accepted(); id != s.granted.Plan {
-		if g, ok := l.ledger.Grant(now, s.viewer.id); ok {
-			s.granted = wire.Granted{Plan: id, Born: born, Grant: g}
-			frame = wire.Append(frame, &wire.Granted{Plan: id, Born: born + s.offset - clockMargin, Grant: g})
-		}
-	}
-	if s.unlisted {
-		frame = s.list(frame)
-	}
-	if s.tickAt = now + otherTick; s.home(now) {
-		s.tickAt = now + homeTick
-	}
-	return frame
-}
-
-// listAtOnce is the most entries in one message. A phone needs only a live feed's two newest to start.
-const listAtOnce = 64
-
-func (s *session) list(frame []byte) []byte {
-	listing := s.link.supply.Listing(s.feed)
-	entries := listing.Entries
-	if listing.Kind == segment.Live && s.listed < 0 {
-		entries = entries[max(0, len(entries)-3):]
-	}
-	for len(entries) > 0 && entries[0].Seq <= s.listed {
-		entries = entries[1:]
-	}
-	listing.Entries = entries[:min(len(entries), listAtOnce)]
-	s.unlisted = len(entries) > listAtOnce
-	for _, e := range listing.Entries {
-		if listing.Kind == segment.Live || e.Seq == s.listed+1 { // a gap in a replay is yet to be filled
-			s.listed = e.Seq
-		}
-	}
-	return wire.Append(frame, &wire.Listed{Viewing: s.viewing, Listing: listing})
 }
 
 // say sends a frame with no video in it.

@@ -66,18 +66,3 @@ func (l *link) Admit(ticket string) (plan.ViewerID, error) {
 	}
 	return id, err
 }
-
-// Standing implements stock.Link.
-func (l *link) Standing(id plan.ViewerID) stock.Standing {
-	now := l.lock()
-	defer l.mu.Unlock()
-	grant, granted := l.ledger.Grant(now, id)
-	return stock.Standing{Grant: grant, Granted: granted, Planned: l.ledger.Fresh(now), Draining: l.draining || l.stopping}
-}
-
-// Report implements stock.Link.
-func (l *link) Report(r plan.Report) {
-	l.lock()
-	defer l.mu.Unlock()
-	l.passOn(r)
-}

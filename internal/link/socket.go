@@ -88,6 +88,14 @@ func (s *socket) stopBlocking() {
 	s.gathering = true
 }
 
+// blockAgain undoes stopBlocking, unless the socket still holds bytes.
+func (s *socket) blockAgain() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.gathering = s.held != nil
+	return !s.gathering
+}
+
 func (s *socket) Write(b []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -1,0 +1,92 @@
+package link
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/segment"
+	"github.com/kestrel-fabric/kestrel/internal/wire"
+)
+
+// News is what a phone hears without asking: ticks, its grant, and the listing of its feed.
+
+const (
+	// A phone gets a tick every slot on the path that takes its reports, and less often on the others.
+	homeTick  = plan.Slot
+	otherTick = 900 * time.Millisecond
+	// spreadOver is the time over which news for many phones leaves, so that their answers do not come all at once.
+	spreadOver = 150 * time.Millisecond
+	// listAhead is how long before its buffer runs out a phone should hear of a new segment.
+	listAhead = 2200 * time.Millisecond
+	// clockMargin allows for a phone's clock running at another speed since its last stamp.
+	clockMargin = 10 * time.Millisecond
+)
+
+func (s *session) tickSoon(now time.Duration) { s.tickAt = min(s.tickAt, now+rand.N(spreadOver)) }
+
+// hurryGrant brings the next tick forward if the phone's grant has changed, or would otherwise run out.
+func (s *session) hurryGrant(now time.Duration) {
+	g, ok := s.link.ledger.Grant(now, s.viewer.id)
+	if sent := s.granted.Grant; ok && s.home(now) &&
+		(g.Rung != sent.Rung || g.Waiting != sent.Waiting || s.granted.Plan.Epoch == 0 || s.tickAt > s.granted.Born+3*plan.Slot) {
+		s.tickAt = min(s.tickAt, now+rand.N(spreadOver/3))
+	}
+}
+
+// published has the phones that watch a feed hear of its new segment: with their next tick, if that is soon enough.
+func (l *link) published(feed string) {
+	now := l.lock()
+	defer l.mu.Unlock()
+	for s := range l.sessions {
+		if s.feed == feed {
+			if s.unlisted = true; s.listed < 0 || s.home(now) && s.tickAt > s.bufferEnd-listAhead {
+				s.tickSoon(now)
+			}
+		}
+	}
+}
+
+// news adds to a frame a tick and whatever else the phone has not yet heard.
+func (s *session) news(now time.Duration, frame []byte) []byte {
+	l := s.link
+	frame = wire.Append(frame, &wire.Tick{
+		Planned: l.ledger.Fresh(now), Draining: l.draining || l.stopping, PathKbps: s.path.Measured(),
+		SpareKbps: l.spare(now, s), Backlog: l.load.Backlog, Slack: l.load.Slack,
+	})
+	if id, born := l.ledger.Accepted(); id != s.granted.Plan {
+		if g, ok := l.ledger.Grant(now, s.viewer.id); ok {
+			s.granted = wire.Granted{Plan: id, Born: born, Grant: g}
+			frame = wire.Append(frame, &wire.Granted{Plan: id, Born: born + s.offset - clockMargin, Grant: g})
+		}
+	}
+	if s.unlisted {
+		frame = s.list(frame)
+	}
+	if s.tickAt = now + otherTick; s.home(now) {
+		s.tickAt = now + homeTick
+	}
+	return frame
+}
+
+// listAtOnce is the most entries in one message. A phone needs only a live feed's two newest to start.
+const listAtOnce = 64
+
+func (s *session) list(frame []byte) []byte {
+	listing := s.link.supply.Listing(s.feed)
+	entries := listing.Entries
+	if listing.Kind == segment.Live && s.listed < 0 {
+		entries = entries[max(0, len(entries)-3):]
+	}
+	for len(entries) > 0 && entries[0].Seq <= s.listed {
+		entries = entries[1:]
+	}
+	listing.Entries = entries[:min(len(entries), listAtOnce)]
+	s.unlisted = len(entries) > listAtOnce
+	for _, e := range listing.Entries {
+		if listing.Kind == segment.Live || e.Seq == s.listed+1 { // a gap in a replay is yet to be filled
+			s.listed = e.Seq
+		}
+	}
+	return wire.Append(frame, &wire.Listed{Viewing: s.viewing, Listing: listing})
+}

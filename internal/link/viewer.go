@@ -1,0 +1,46 @@
+package link
+
+import (
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/kestrel-fabric/kestrel/internal/link/queue"
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+)
+
+// viewer is one ticket. It outlives its sessions until it has rested, so reconnecting earns nothing.
+type viewer struct {
+	id       plan.ViewerID
+	account  queue.Account
+	misses   *rate.Limiter // of the cache
+	messages *rate.Limiter
+	sessions []*session
+
+	rung       plan.Rung // the highest that a grant in its hands may allow
+	rungAt     time.Duration
+	reportedAt time.Duration
+	observed   int // the last count of the link's in which it was a witness
+}
+
+// entitle gives a viewer what the plan in force says. One that the plan does not know starts at the lowest rung,
+// unless the link is so full that others already wait.
+func (l *link) entitle(now time.Duration, v *viewer) {
+	var e queue.Entitlement
+	lowest := l.ladder[0]
+	g, granted := l.ledger.Grant(now, v.id)
+	if g.Rung >= v.rung || now > v.rungAt+plan.GrantLife {
+		v.rung, v.rungAt = g.Rung, now
+	}
+	switch {
+	case granted && !g.Waiting:
+		e = queue.Entitle(l.ledger.Share(g), l.ladder[min(g.Rung, l.ladder.Top())], lowest)
+	case !granted && (!l.ledger.TurnsAway(now) || l.ledger.Granted(now) < l.booking.offered*9/10):
+		e = queue.Entitle(lowest, lowest, lowest)
+	}
+	v.account.Entitle(now, e)
+}
+
+func (v *viewer) rested(now time.Duration) bool {
+	return len(v.sessions) == 0 && v.account.Rested(now) && full(v.messages) && full(v.misses)
+}
