@@ -17,6 +17,9 @@ const (
 	grantBy = 1100 * time.Millisecond
 	// margin is how long before it plays a segment should be in hand.
 	margin = 400 * time.Millisecond
+	// A fan who has played settledAfter segments would rather stall for shortStall than fall to an unfair rung.
+	shortStall   = 300 * time.Millisecond
+	settledAfter = 5
 	// staleListing is the age at which a live feed's second newest segment shows that a link has fallen behind.
 	staleListing = 2*plan.SegmentTime + 300*time.Millisecond
 	// catchUp is how long a link that has fallen behind, as after a pause, is given to hear the origins' news.
@@ -68,9 +71,14 @@ func (p *Phone) awaitsListing(e entry) bool {
 // choose picks the highest rung that the grant allows, the links can afford, and the paths can bring in time.
 func (p *Phone) choose(e entry) plan.Rung {
 	rung := p.affordable()
-	allowed := max(startWithin, p.viewing.due-p.now-margin)
-	for rung > 0 && p.speed(rung).Time(e.sizes[rung]) > allowed {
-		rung--
+	for ; rung > 0; rung-- {
+		by := p.viewing.due - margin
+		if p.lastFair(rung) {
+			by = p.viewing.due + shortStall
+		}
+		if p.speed(rung).Time(e.sizes[rung]) <= max(startWithin, by-p.now) {
+			break
+		}
 	}
 	return rung
 }
@@ -102,6 +110,11 @@ func (p *Phone) affordable() plan.Rung {
 func (p *Phone) floor() plan.Rung {
 	_, grant := p.grant()
 	return max(0, min(grant.Rung, grant.Base)-1)
+}
+
+// lastFair tells whether a short stall is better than going under this rung.
+func (p *Phone) lastFair(rung plan.Rung) bool {
+	return rung == p.floor() && p.viewing.played >= settledAfter
 }
 
 // speed is the rate of all the paths that can bring a segment of this rung.

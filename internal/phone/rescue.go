@@ -19,10 +19,8 @@ const (
 	// slow to read takes every link for late, and fills them all.
 	wasteGain = 300 * time.Millisecond
 	// chunkGap and chunkBytes give the longest quiet between two chunks of a healthy lane.
-	chunkGap     = 30 * time.Millisecond
-	chunkBytes   = 4096
-	shortStall   = 300 * time.Millisecond
-	settledAfter = 5 // segments
+	chunkGap   = 30 * time.Millisecond
+	chunkBytes = 4096
 	// lookEvery is how often a late fetch is looked at again when no message comes.
 	lookEvery = 10 * time.Millisecond
 )
@@ -210,10 +208,9 @@ func (p *Phone) steal(lanes []forecast) {
 	}
 }
 
-// inTime is the latest that a segment of this rung may be done. A fan who has settled in would rather have a short
-// stall than a rung under the floor.
+// inTime is the latest that a segment of this rung may be done.
 func (p *Phone) inTime(rung plan.Rung) time.Duration {
-	if rung == p.floor() && p.viewing.played >= settledAfter {
+	if p.lastFair(rung) {
 		return p.viewing.due + shortStall
 	}
 	return p.viewing.due - margin/4

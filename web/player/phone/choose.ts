@@ -6,6 +6,8 @@ import type { Phone } from "./phone";
 import type { Entry } from "./viewing";
 
 const HORIZON = 3500 * MILLISECOND;
+export const SHORT_STALL = 300 * MILLISECOND;
+const SETTLED_AFTER = 5;
 const START_WITHIN = 70 * MILLISECOND;
 const GRANT_BY = 1100 * MILLISECOND;
 export const MARGIN = 400 * MILLISECOND;
@@ -39,9 +41,15 @@ function awaitsListing(p: Phone, e: Entry): boolean {
 
 function choose(p: Phone, e: Entry): Rung {
   let rung = affordable(p);
-  const allowed = Math.max(START_WITHIN, p.viewing.due - p.now - MARGIN);
-  while (rung > 0 && timeFor(speed(p, rung), e.sizes[rung]) > allowed) rung--;
+  for (; rung > 0; rung--) {
+    const by = p.viewing.due + (lastFair(p, rung) ? SHORT_STALL : -MARGIN);
+    if (timeFor(speed(p, rung), e.sizes[rung]) <= Math.max(START_WITHIN, by - p.now)) break;
+  }
   return rung;
+}
+
+export function lastFair(p: Phone, rung: Rung): boolean {
+  return rung === floor(p) && p.viewing.played >= SETTLED_AFTER;
 }
 
 export function affordable(p: Phone): Rung {

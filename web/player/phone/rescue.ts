@@ -1,6 +1,6 @@
 import { type Duration, MILLISECOND, PathState, type Rung, bytesIn, div, timeFor } from "../plan";
 import { Kind, type Pieces, common, head, indexes, last, piece, size, union, without } from "../segment";
-import { MARGIN, affordable, floor } from "./choose";
+import { MARGIN, affordable, floor, lastFair, SHORT_STALL } from "./choose";
 import { Lane, RETRY_AFTER, abandon, closeLane, start } from "./fetch";
 import { PATIENCE, usable } from "./path";
 import type { Phone } from "./phone";
@@ -12,8 +12,6 @@ const RESTART_GAIN = 80 * MILLISECOND;
 const WASTE_GAIN = 300 * MILLISECOND;
 const CHUNK_GAP = 30 * MILLISECOND;
 const CHUNK_BYTES = 4096;
-const SHORT_STALL = 300 * MILLISECOND;
-const SETTLED_AFTER = 5;
 const LOOK_EVERY = 10 * MILLISECOND;
 
 /** When a lane will be done with the pieces that it is to bring. */
@@ -149,8 +147,7 @@ function steal(p: Phone, lanes: Forecast[]): void {
 }
 
 function inTime(p: Phone, rung: Rung): Duration {
-  const settled = rung === floor(p) && p.viewing.played >= SETTLED_AFTER;
-  return p.viewing.due + (settled ? SHORT_STALL : -MARGIN / 4);
+  return p.viewing.due + (lastFair(p, rung) ? SHORT_STALL : -MARGIN / 4);
 }
 
 function sooner(p: Phone, lanes: Forecast[]): { rung: Rung; done: Duration } {
