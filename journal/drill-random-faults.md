@@ -27,8 +27,9 @@ with processes held up for seconds no link overbooked, no byte was wrong, no pla
   behind. A phone now gives a listing that is too old 150 ms to be renewed.
 - **Seed 6: the slots did not add up to the plan that they named.** With the majority lost for 7 s, links went on naming
   their last plan, and wrote 0 as granted once it had expired. Nothing was overbooked, but a judge cannot tell that from
-  a link that leaves grants out of its count. A slot now counts a table until it is replaced. That changes only the
-  record, and only upwards, so the check on capacity is no easier to pass.
+  a link that leaves grants out of its count. For a while a slot counted a table until it was replaced (`787890a`).
+  We took that back: the record is of the grants in force, and expired ones are not. The judge was wrong, and now
+  holds a slot against its plan only while that plan is fresh.
 - **Seed 4 held, but stalled one fan for 1.6 s.** One of its paths had faded, and the other's link had lost its plan and
   would serve only the lowest rung. The phone left that link out when it weighed starting again. It counts it now.
 

@@ -96,7 +96,7 @@ func (l *link) observe(now time.Duration) {
 	})
 	l.wire.Observe(now, l.drained, flight)
 	l.drained = 0
-	l.ledger.Declare(l.declarable())
+	l.ledger.Declare(now, l.declarable())
 }
 
 // send writes one frame of a request's bytes.

@@ -65,7 +65,7 @@ func (l *link) declare() {
 	if l.stormy() {
 		kbps = plan.Kbps(40 + l.random.IntN(100))
 	}
-	l.ledger.Declare(kbps)
+	l.ledger.Declare(l.clock(), kbps)
 	l.judge.declared(l, kbps)
 }
 

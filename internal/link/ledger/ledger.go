@@ -26,8 +26,7 @@ var (
 	ErrExpired  = errors.New("the plan expired on its way")
 )
 
-// Slot is what happened in one slot. Its rates are the highest during it. GrantedKbps counts a table until it is
-// replaced, expired or not: it errs on the high side, and can always be held against the plan that Accepted names.
+// Slot is what happened in one slot. Its rates are the highest that were in force.
 type Slot struct {
 	End                       time.Duration
 	Accepted                  plan.ID
@@ -72,19 +71,19 @@ func (l *Ledger) Accept(now, born time.Duration, part plan.Plan) error {
 		l.total += g.On(l.link)
 		l.waiting = l.waiting || g.Waiting
 	}
-	l.note()
+	l.note(now)
 	return nil
 }
 
 // Declare sets the link's capacity from now on.
-func (l *Ledger) Declare(kbps plan.Kbps) {
+func (l *Ledger) Declare(now time.Duration, kbps plan.Kbps) {
 	l.declared = kbps
-	l.note()
+	l.note(now)
 }
 
-func (l *Ledger) note() {
+func (l *Ledger) note(now time.Duration) {
 	l.slot.DeclaredKbps = max(l.slot.DeclaredKbps, l.declared)
-	l.slot.GrantedKbps = max(l.slot.GrantedKbps, min(l.total, l.declared))
+	l.slot.GrantedKbps = max(l.slot.GrantedKbps, l.Granted(now))
 }
 
 // Accepted returns the newest plan accepted, fresh or not, and a time at which it had not yet been made.
@@ -143,6 +142,6 @@ func (l *Ledger) Turn(now time.Duration) (Slot, bool) {
 	}
 	ended.Accepted = l.table.ID
 	l.slot = Slot{End: now + plan.Slot - (now-ended.End)%plan.Slot}
-	l.note()
+	l.note(now)
 	return ended, true
 }

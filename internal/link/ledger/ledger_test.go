@@ -80,21 +80,8 @@ func TestSharesShrinkWithTheLink(t *testing.T) {
 	l.Fence(1)
 	p := part(1, 1, 600, 300)
 	_ = l.Accept(0, 0, p)
-	l.Declare(300)
+	l.Declare(0, 300)
 	if a, b := l.Share(p.Grants[0]), l.Share(p.Grants[1]); a != 200 || b != 100 || l.Granted(0) != 300 {
 		t.Errorf("shares of %d and %d, %d granted; want 200, 100 and 300", a, b, l.Granted(0))
-	}
-}
-
-func TestASlotCountsTheTableThatItNames(t *testing.T) {
-	l := New(7, 0, 1000)
-	l.Fence(1)
-	_ = l.Accept(0, 0, part(1, 1, 400, 500))
-	l.Turn(5000 * ms)
-	l.Declare(600)
-	for i, want := range []plan.Kbps{900, 600} {
-		if slot, _ := l.Turn(time.Duration(5500+500*i) * ms); slot.Accepted.Slot != 1 || slot.GrantedKbps != want {
-			t.Errorf("long after the last plan: %+v, want %d kbit/s counted", slot, want)
-		}
 	}
 }
