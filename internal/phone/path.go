@@ -13,6 +13,8 @@ const (
 	tickGap = time.Second
 	// patience is how much longer than expected a link may stay quiet before its path counts as down.
 	patience = 400 * time.Millisecond
+	// oversleep is how late a wake-up must be to show that the phone was not running.
+	oversleep = 30 * time.Millisecond
 	// hangupAfter is the silence after which TCP's own retries have grown too rare to wait for.
 	hangupAfter = 3 * time.Second
 	// A link that has served bad bytes is avoided for as long as the buffer lasts, and at least for shunFor.
@@ -135,6 +137,22 @@ func (p *Phone) hangUp(a *path) {
 func (p *Phone) sendWatch(to *path) {
 	p.send(to, &wire.Watch{Stamp: p.now, Viewing: p.viewing.number, Feed: p.viewing.feed, SignalKbps: to.SignalKbps})
 	to.question(p.now)
+}
+
+// excuse gives the links as much more time as the phone itself has overslept. Their bytes may be waiting to be read,
+// and asking others for them would only give a phone that cannot keep up more to do.
+func (p *Phone) excuse(overslept time.Duration) {
+	if overslept < oversleep {
+		return
+	}
+	for _, a := range p.paths {
+		a.heard, a.expected = min(p.now, a.heard+overslept), min(p.now+tickGap, a.expected+overslept)
+	}
+	if p.fetch != nil {
+		for _, l := range p.fetch.lanes {
+			l.turn = max(l.turn, min(p.now, l.turn+overslept))
+		}
+	}
 }
 
 // watchPaths hangs up on silent links, and brings the next report forward when a path's state has changed.

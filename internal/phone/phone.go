@@ -130,7 +130,9 @@ func (p *Phone) Receive(now time.Duration, link plan.LinkID, message wire.Messag
 
 // Advance does whatever is due.
 func (p *Phone) Advance(now time.Duration) {
-	p.now, p.out.Wake = now, never
+	p.now = now
+	p.excuse(now - p.out.Wake)
+	p.out.Wake = never
 	p.finish()
 	p.awaitManifest()
 	p.watchPaths()

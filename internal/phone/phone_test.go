@@ -238,6 +238,19 @@ func TestALinkWithNoPlanStillRescuesAtTheLowestRung(t *testing.T) {
 	}
 }
 
+func TestAPhoneThatFreezesDoesNotBlameItsLinks(t *testing.T) {
+	s := newSeat(t)
+	s.tap()
+	s.run(800 * milli) // into the second segment
+	s.now += 700 * milli
+	s.phone.Advance(s.now)
+	for _, path := range s.phone.Status().Paths {
+		if path.State != plan.Up {
+			t.Errorf("it takes link %d for dead", path.Link)
+		}
+	}
+}
+
 func TestABusyLinkIsNotLeft(t *testing.T) {
 	s := newSeat(t)
 	s.tap()

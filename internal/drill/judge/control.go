@@ -130,7 +130,9 @@ func (v *Verdict) checkWholePlans() {
 
 	var planned, counted plan.Kbps
 	for _, s := range v.run.slots {
-		if p, ok := whole[acceptedIn(s)]; ok {
+		// A link goes on naming its last plan after the grants have expired, and then rightly counts none.
+		acked, known := v.acked[acceptedIn(s)]
+		if p, ok := whole[acceptedIn(s)]; ok && known && s.T < acked.T+plan.GrantLife.Seconds() {
 			planned, counted = planned+p.load[s.Link], counted+s.GrantedKbps
 		}
 	}

@@ -6,6 +6,7 @@ import { REPORT_SOON } from "./report";
 
 const TICK_GAP = SECOND;
 export const PATIENCE = 400 * MILLISECOND;
+const OVERSLEEP = 30 * MILLISECOND;
 const HANGUP_AFTER = 3 * SECOND;
 export const SHUN_FOR = 500 * MILLISECOND;
 const GUESS_KBPS = 20_000;
@@ -120,6 +121,15 @@ export function sendWatch(p: Phone, to: Path): void {
     signalKbps: to.signalKbps,
   });
   to.question(p.now);
+}
+
+export function excuse(p: Phone, overslept: Duration): void {
+  if (overslept < OVERSLEEP) return;
+  for (const a of p.paths) {
+    a.heard = Math.min(p.now, a.heard + overslept);
+    a.expected = Math.min(p.now + TICK_GAP, a.expected + overslept);
+  }
+  for (const l of p.fetch?.lanes ?? []) l.turn = Math.max(l.turn, Math.min(p.now, l.turn + overslept));
 }
 
 export function watchPaths(p: Phone): void {

@@ -6,7 +6,7 @@ import type { Kind, Ref } from "../segment";
 import type { FromLink, FromPhone, Message } from "../wire";
 import { begin } from "./choose";
 import { type Fetch, arrived, ask, awaitManifest, described, finish, queued, refused } from "./fetch";
-import { type Path, describePaths, pathTo, watchPaths, welcomed } from "./path";
+import { type Path, describePaths, pathTo, watchPaths, excuse, welcomed } from "./path";
 import { Reporter, report, wants } from "./report";
 import { rescue } from "./rescue";
 import { Viewing, buffer } from "./viewing";
@@ -110,6 +110,7 @@ export class Phone {
 
   advance(now: Duration): void {
     this.now = now;
+    excuse(this, now - this.out.wake);
     this.out.wake = Infinity;
     finish(this);
     awaitManifest(this);
