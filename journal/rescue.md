@@ -44,6 +44,10 @@ The second run also spread announcements more widely and used smaller crowd proc
   worth is now kept for urgent requests.
 - A viewer whose plan had moved 94% onto a path that then faded had almost no entitlement on its good link, and
   stalled for 3 s. Every viewer is now entitled to the lowest rung on any one of its links.
+- Thefts went on until all paths would end together. A viewer whose plan filled a weak path took nearly every
+  segment over its strong one instead, ran out of entitlement there, and once in 760,000 segments fell two rungs. They
+  now stop when the segment is in time. Leaving a third of such paths free in the plan would also have done it, but cost
+  a quiet night's plan 0.4% of quality.
 
 ## Giving up rungs
 

@@ -161,6 +161,9 @@ func (p *Phone) takeGrant(m *wire.Granted) {
 	if m.Plan == p.granted.Plan {
 		p.granted.Born = max(p.granted.Born, born) // both are lower bounds
 	} else if p.granted.Plan.Before(m.Plan) && m.Grant.Rung <= p.ladder.Top() {
+		if p.granted.Plan.Epoch != 0 { // a newer plan was made after the older one, however early this path dates it
+			born = max(born, p.granted.Born)
+		}
 		p.granted = wire.Granted{Plan: m.Plan, Born: born, Grant: m.Grant}
 		p.admitted = p.admitted || !m.Grant.Waiting && p.wants()
 	}

@@ -181,6 +181,7 @@ func (p *Phone) adopt(lanes []forecast) {
 
 // steal lets each lane that is about to run dry take a few pieces from the end of the latest, if it would bring them
 // sooner. Taking only when idle, and only a little, keeps a wrong forecast cheap: the next theft corrects it.
+// It takes no more than brings the segment in on time, since the thief's link has not planned for these bytes.
 func (p *Phone) steal(lanes []forecast) {
 	gain := stealGain + wasteGain/time.Millisecond*time.Duration(p.wasted)/time.Duration(p.fetch.cut)*time.Millisecond
 	for i := range lanes {
@@ -192,7 +193,7 @@ func (p *Phone) steal(lanes []forecast) {
 		}
 		for thief.done < thief.ready+stealAhead+stealFor {
 			from, taking := latest(lanes), *thief
-			if from == thief || from.pieces == 0 {
+			if from == thief || from.pieces == 0 || from.done <= p.viewing.due-margin-stealFor {
 				break
 			}
 			piece := segment.Pieces(1) << from.pieces.Last()

@@ -135,7 +135,7 @@ export class Phone {
     if (m.plan.epoch === held.plan.epoch && m.plan.slot === held.plan.slot) {
       this.granted = { ...held, born: Math.max(held.born, born) };
     } else if (before(held.plan, m.plan) && m.grant.rung < this.ladder.length) {
-      this.granted = { plan: m.plan, born, grant: m.grant };
+      this.granted = { plan: m.plan, born: held.plan.epoch === 0 ? born : Math.max(held.born, born), grant: m.grant };
       this.reporter.admitted ||= !m.grant.waiting && wants(this);
     }
   }

@@ -135,7 +135,7 @@ function steal(p: Phone, lanes: Forecast[]): void {
     }
     while (thief.done < thief.ready + STEAL_AHEAD + STEAL_FOR) {
       const from = latest(lanes);
-      if (from === thief || from.pieces === 0) break;
+      if (from === thief || from.pieces === 0 || from.done <= p.viewing.due - MARGIN - STEAL_FOR) break;
       const loot = piece(last(from.pieces));
       const taking = assign(p, { ...thief }, union(thief.pieces, loot));
       if (taking.done > from.done - gain) break;
