@@ -19,6 +19,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/controller/store/muster"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
 // Controller is one replica.
@@ -114,21 +115,12 @@ func (c *Controller) witness() muster.Witness {
 
 // keepHouse does what a standby needs done too, once a second.
 func (c *Controller) keepHouse(ctx context.Context) {
-	for sleep(ctx, time.Second) {
+	for sleep.For(ctx, time.Second) {
 		others := peer.AskAll[Replica](ctx, c.peers, replicaPath, time.Second)
 		c.mu.Lock()
 		if c.others = others; !c.leading {
 			c.intake.Sweep(c.now())
 		}
 		c.mu.Unlock()
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
 	}
 }

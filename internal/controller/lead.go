@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/controller/store"
 	"github.com/kestrel-fabric/kestrel/internal/plan"
 	"github.com/kestrel-fabric/kestrel/internal/record"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/solver"
 )
 
@@ -52,7 +53,7 @@ func (c *Controller) lead(ctx context.Context) {
 	defer l.recording.Wait()
 	// A step that has begun is finished, so that a leader that is told to stop leaves no commit in doubt.
 	finishing := context.WithoutCancel(ctx)
-	for sleep(ctx, l.pause()) {
+	for sleep.For(ctx, l.pause()) {
 		view := l.view()
 		for step := l.machine.Tick(c.now(), view); step.Action != leadership.Wait; {
 			step = l.do(finishing, step)

@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/controller/intake"
 	"github.com/kestrel-fabric/kestrel/internal/controller/leadership"
 	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 	"github.com/kestrel-fabric/kestrel/internal/wire"
@@ -44,7 +45,7 @@ func (c *Controller) serveLinks(ctx context.Context) error {
 		socket, err := listener.Accept()
 		if err == nil {
 			sessions.Go(func() { c.serveLink(ctx, socket) })
-		} else if !sleep(ctx, 50*time.Millisecond) { // out of files, most likely, which passes
+		} else if !sleep.For(ctx, 50*time.Millisecond) { // out of files, most likely, which passes
 			return nil
 		}
 	}
@@ -135,7 +136,7 @@ func (c *Controller) take(s *session, b *wire.Batch) {
 
 // fence tells a link that has just started the epoch, as soon as there is one and a majority confirms it.
 func (c *Controller) fence(ctx context.Context, s *session) {
-	for ok := true; ok; ok = sleep(ctx, 20*time.Millisecond) {
+	for ok := true; ok; ok = sleep.For(ctx, 20*time.Millisecond) {
 		if state, err := c.store.State(); err != nil || state.Head.Epoch == 0 {
 			continue
 		}

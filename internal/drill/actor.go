@@ -19,9 +19,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/drill/cue"
 	"github.com/kestrel-fabric/kestrel/internal/drill/emulate"
 	"github.com/kestrel-fabric/kestrel/internal/drill/scenario"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
 
@@ -182,7 +182,7 @@ func (h *Hall) awaitReady(ctx context.Context, name, role string) error {
 		if why == nil || ctx.Err() == nil {
 			why = err
 		}
-		if !cue.Sleep(ctx, 100*time.Millisecond) {
+		if !sleep.For(ctx, 100*time.Millisecond) {
 			return fmt.Errorf("%w; %s was not ready: %w", context.Cause(ctx), name, why)
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/drill/studio"
 	"github.com/kestrel-fabric/kestrel/internal/plan"
 	"github.com/kestrel-fabric/kestrel/internal/record"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
 // Run plays the whole scenario, and leaves nothing but its folder.
@@ -92,7 +93,7 @@ func (h *Hall) begin(ctx context.Context, crowd []*player) (cue.Clock, error) {
 		return cue.Clock{}, err
 	}
 	for _, led := h.Leader(); !led && h.runsAController(); _, led = h.Leader() {
-		if !cue.Sleep(ctx, 50*time.Millisecond) {
+		if !sleep.For(ctx, 50*time.Millisecond) {
 			return cue.Clock{}, fmt.Errorf("no controller makes plans: %w", context.Cause(ctx))
 		}
 	}

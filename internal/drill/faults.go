@@ -17,6 +17,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/plan"
 	"github.com/kestrel-fabric/kestrel/internal/record"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
 
@@ -65,7 +66,7 @@ func (h *Hall) resolve(ctx context.Context, name string, healthy func(string) bo
 		if led && healthy(leader) {
 			return leader, true
 		}
-		if !cue.Sleep(ctx, 20*time.Millisecond) {
+		if !sleep.For(ctx, 20*time.Millisecond) {
 			break
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/drill/emulate"
 	"github.com/kestrel-fabric/kestrel/internal/drill/scenario"
 	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
 // player is a process that plays a part of the scenario: the studio, or some of the crowd.
@@ -102,7 +103,7 @@ func (h *Hall) arrival(ctx context.Context) (spread, patience time.Duration) {
 		const perPhone = 8 * time.Millisecond // a core shakes hands for its paths, at both ends, in well under this
 		return perPhone * time.Duration(len(h.site.viewers)) / time.Duration(runtime.NumCPU()), 20 * time.Second
 	}
-	cue.Sleep(ctx, time.Until(h.Machines.Start)-30*time.Second)
+	sleep.For(ctx, time.Until(h.Machines.Start)-30*time.Second)
 	left := time.Until(h.Machines.Start)
 	return left * 2 / 3, left / 5
 }

@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/drill/courier"
-	"github.com/kestrel-fabric/kestrel/internal/drill/cue"
 	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
 
@@ -118,7 +118,7 @@ func (h *Hall) finishPost(ctx context.Context) error {
 	}
 	for place := 1; place < len(h.Machines.Hosts); place++ {
 		for !h.post.collector.Done(place) {
-			if !cue.Sleep(ctx, 100*time.Millisecond) {
+			if !sleep.For(ctx, 100*time.Millisecond) {
 				h.note(fmt.Sprintf("the last records of %s never came", h.Machines.Hosts[place]))
 				break
 			}

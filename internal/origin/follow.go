@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/plan"
 	"github.com/kestrel-fabric/kestrel/internal/segment"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/supply"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
@@ -44,10 +45,7 @@ func follow(ctx context.Context, c *catalogue, other venue.Origin, heard func())
 			c.copy(ctx, peer, a)
 			continue
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(copyAfter / 3):
-		}
+		sleep.For(ctx, copyAfter/3)
 	}
 }
 

@@ -14,6 +14,8 @@ import (
 	"net/http"
 	"sync/atomic"
 	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
 const (
@@ -51,10 +53,8 @@ func (p *Peer) Run(ctx context.Context) {
 		if p.Lost != nil {
 			p.Lost()
 		}
-		select {
-		case <-ctx.Done():
+		if !sleep.For(ctx, redial/2+rand.N(redial)) {
 			return
-		case <-time.After(redial/2 + rand.N(redial)):
 		}
 	}
 }

@@ -25,6 +25,8 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
+
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
 const (
@@ -164,7 +166,7 @@ func (m *member) catchUp(ctx context.Context) error {
 		attempt, cancel := context.WithTimeout(ctx, time.Second)
 		err := m.use(attempt, m.readAndPromote)
 		cancel()
-		if err == nil || errors.Is(err, errStopped) || !sleep(ctx, 2*tickMs*time.Millisecond) {
+		if err == nil || errors.Is(err, errStopped) || !sleep.For(ctx, 2*tickMs*time.Millisecond) {
 			return err
 		}
 	}

@@ -19,6 +19,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/controller/peer"
 	"github.com/kestrel-fabric/kestrel/internal/controller/store/muster"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
 
@@ -86,7 +87,7 @@ func (r *replica) run(ctx context.Context) error {
 			rest = musterEvery
 		}
 		r.waitFor(err)
-		sleep(ctx, rest)
+		sleep.For(ctx, rest)
 	}
 }
 
@@ -174,7 +175,7 @@ func (r *replica) rejoin(ctx context.Context, through string) error {
 		if err == nil {
 			return r.serve(ctx, m, admitted.Cluster, true)
 		}
-		if tries == 10 || !sleep(ctx, 30*time.Millisecond) {
+		if tries == 10 || !sleep.For(ctx, 30*time.Millisecond) {
 			return err
 		}
 	}

@@ -25,6 +25,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/controller/leadership"
 	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
 const (
@@ -78,20 +79,11 @@ func (s *Store) Run(ctx context.Context) error {
 	defer glancer.Wait()
 	defer cancel()
 	glancer.Go(func() {
-		for sleep(ctx, glanceEvery) {
+		for sleep.For(ctx, glanceEvery) {
 			s.glance(ctx)
 		}
 	})
 	return s.etcd.run(ctx)
-}
-
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
 }
 
 // glance reads one replica without asking the others. A stale answer is harmless, since writes are conditional.
@@ -155,7 +147,7 @@ func (s *Store) Resign(ctx context.Context, mine leadership.Head) error {
 
 // Compact drops old revisions while leading says so, until ctx ends. Without it a replica grows by gigabytes an hour.
 func (s *Store) Compact(ctx context.Context, leading func() bool) {
-	for old := int64(0); sleep(ctx, compactEvery); {
+	for old := int64(0); sleep.For(ctx, compactEvery); {
 		if leading() && old > 0 {
 			ctx, cancel := context.WithTimeout(ctx, compactEvery)
 			_ = s.etcd.call(ctx, func(ctx context.Context, kv clientv3.KV) error { // the next round makes up for a failure

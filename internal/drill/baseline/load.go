@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/viewer"
 )
 
@@ -79,7 +80,7 @@ func (p *player) fetch(ctx context.Context, d *download, giveUp func() bool) {
 			}
 		})
 	}
-	for sleep(ctx, checkEvery) {
+	for sleep.For(ctx, checkEvery) {
 		if giveUp() {
 			return
 		}
@@ -109,7 +110,7 @@ func (p *player) fetchRange(ctx context.Context, d *download, over *path, from, 
 		over = append(p.usable(), over)[0]
 		rest := checkEvery - time.Since(over.failed) // with every link refusing, it must not spin
 		p.mu.Unlock()
-		if !failed || !sleep(ctx, rest) {
+		if !failed || !sleep.For(ctx, rest) {
 			return
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/viewer"
 )
 
@@ -86,7 +87,7 @@ func (p *player) Connected() (n int) {
 
 func (p *player) play(ctx context.Context, viewing int, feed string) {
 	var dry time.Time // when the buffer runs out; zero before the first segment
-	for last := (&viewer.Segment{Seq: -1, Rung: plan.MaxRungs}); sleep(ctx, time.Until(dry.Add(-longestBuffer))); {
+	for last := (&viewer.Segment{Seq: -1, Rung: plan.MaxRungs}); sleep.For(ctx, time.Until(dry.Add(-longestBuffer))); {
 		next, ok := p.playlists.next(ctx, feed, last.Seq)
 		if !ok {
 			return
@@ -110,12 +111,4 @@ func (p *player) play(ctx context.Context, viewing int, feed string) {
 		recycle(s.Bytes)
 		last, dry = s, s.Plays.Add(plan.SegmentTime)
 	}
-}
-
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
-	return ctx.Err() == nil
 }

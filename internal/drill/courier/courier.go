@@ -13,7 +13,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/drill/cue"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
 const (
@@ -43,7 +43,7 @@ func New(pattern, address string, secure *tls.Config) *Courier {
 
 // Run delivers what is new every period, until ctx ends. What cannot be delivered goes with the next round.
 func (c *Courier) Run(ctx context.Context, period time.Duration) {
-	for cue.Sleep(ctx, period) {
+	for sleep.For(ctx, period) {
 		_ = c.deliver(ctx)
 	}
 }
@@ -55,7 +55,7 @@ func (c *Courier) Finish(ctx context.Context, machine int) error {
 		if err == nil {
 			err = c.put(ctx, fmt.Sprint("/done/", machine), nil)
 		}
-		if err == nil || !cue.Sleep(ctx, time.Second) {
+		if err == nil || !sleep.For(ctx, time.Second) {
 			return err
 		}
 	}

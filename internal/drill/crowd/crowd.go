@@ -19,6 +19,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/drill/scenario"
 	"github.com/kestrel-fabric/kestrel/internal/plan"
 	"github.com/kestrel-fabric/kestrel/internal/record"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 	"github.com/kestrel-fabric/kestrel/viewer"
@@ -130,7 +131,7 @@ func (c *crowd) arrive(ctx context.Context, open Open) error {
 	secure := &tls.Config{RootCAs: authority.PhoneRoots(), MinVersion: tls.VersionTLS13}
 	began := time.Now()
 	for i, script := range c.Fans {
-		if !cue.Sleep(ctx, c.Arrival*time.Duration(i)/time.Duration(len(c.Fans))-time.Since(began)) {
+		if !sleep.For(ctx, c.Arrival*time.Duration(i)/time.Duration(len(c.Fans))-time.Since(began)) {
 			return ctx.Err()
 		}
 		ticket, err := authority.Ticket(strconv.Itoa(script.Viewer), scenario.Duration(c.DurationS)+time.Hour)
@@ -174,7 +175,7 @@ func (c *crowd) awaitConnections(ctx context.Context) int {
 		for _, f := range c.fans {
 			missing += len(f.Paths) - f.phone.Connected()
 		}
-		if missing == 0 || time.Since(began) > c.Patience || !cue.Sleep(ctx, 50*time.Millisecond) {
+		if missing == 0 || time.Since(began) > c.Patience || !sleep.For(ctx, 50*time.Millisecond) {
 			return missing
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/drill/scenario"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
 // Status is how a process is doing. Its first says that it is ready for time 0.
@@ -64,15 +65,5 @@ func (c Clock) At(seconds float64) time.Time { return c.Zero.Add(scenario.Durati
 
 // Reach waits for a scenario's time. It returns false if ctx ends first.
 func (c Clock) Reach(ctx context.Context, seconds float64) bool {
-	return Sleep(ctx, time.Until(c.At(seconds)))
-}
-
-// Sleep waits for d. It returns false if ctx ends first.
-func Sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return ctx.Err() == nil
-	}
+	return sleep.For(ctx, time.Until(c.At(seconds)))
 }

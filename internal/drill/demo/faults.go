@@ -7,8 +7,8 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/drill/cue"
 	"github.com/kestrel-fabric/kestrel/internal/drill/emulate"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
 // downFor is how long a node that the console has killed stays dead.
@@ -62,7 +62,7 @@ func (d *Demo) strike(w http.ResponseWriter, name string) {
 }
 
 func (d *Demo) revive(ctx context.Context, name string) {
-	if cue.Sleep(ctx, downFor) {
+	if sleep.For(ctx, downFor) {
 		if err := d.Start(name); err != nil {
 			d.end(err)
 		}

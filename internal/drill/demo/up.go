@@ -16,10 +16,10 @@ import (
 
 	"github.com/mdp/qrterminal/v3"
 
-	"github.com/kestrel-fabric/kestrel/internal/drill/cue"
 	"github.com/kestrel-fabric/kestrel/internal/drill/emulate"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
@@ -62,7 +62,7 @@ func Up(ctx context.Context, o Options, say io.Writer) error {
 	d.Serve(door, d.Door())
 	d.Serve(console, d.Console())
 	d.run(d.cutReplays)
-	cue.Sleep(d.life, plan.SegmentTime) // whoever starts before a camera's second segment keeps a thin buffer
+	sleep.For(d.life, plan.SegmentTime) // whoever starts before a camera's second segment keeps a thin buffer
 	if err := d.invite(say, door.Addr().(*net.TCPAddr), console.Addr().(*net.TCPAddr)); err != nil {
 		return err
 	}
@@ -128,7 +128,7 @@ func (o Options) config(ctx context.Context, say io.Writer) (Config, error) {
 // cutReplays cuts one as soon as there is enough to cut, and then one now and then, so that fans see them appear.
 func (d *Demo) cutReplays(ctx context.Context) error {
 	name := func(n int) string { return fmt.Sprint("replay", n) }
-	for n, pause := 1, 8*time.Second; cue.Sleep(ctx, pause); {
+	for n, pause := 1, 8*time.Second; sleep.For(ctx, pause); {
 		if _, err := d.Origins.Cut(ctx, ingest.Cut{Name: name(n), Title: fmt.Sprint("Replay ", n), Feed: mainCamera, Seconds: 8}); err != nil {
 			slog.Debug("no replay", "error", err) // a user's camera may not have come yet
 			continue

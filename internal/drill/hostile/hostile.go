@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/drill/crowd"
-	"github.com/kestrel-fabric/kestrel/internal/drill/cue"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/viewer"
 )
 
@@ -101,7 +101,7 @@ func (p *phone) begin(ctx context.Context, t tactic) {
 	for _, path := range p.config.Paths {
 		for range t.connections {
 			go func() {
-				for ok := true; ok; ok = cue.Sleep(ctx, t.pause) {
+				for ok := true; ok; ok = sleep.For(ctx, t.pause) {
 					t.act(ctx, target{p, path})
 				}
 			}()

@@ -11,9 +11,9 @@ import (
 
 	"github.com/gorilla/websocket"
 
-	"github.com/kestrel-fabric/kestrel/internal/drill/cue"
 	"github.com/kestrel-fabric/kestrel/internal/plan"
 	"github.com/kestrel-fabric/kestrel/internal/segment"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/wire"
 	"github.com/kestrel-fabric/kestrel/viewer"
 )
@@ -132,7 +132,7 @@ func (l *line) every(ctx context.Context, period time.Duration, next func() []wi
 		if time.Since(l.reported) >= plan.Slot {
 			messages, l.reported = append(messages, l.report()), time.Now()
 		}
-		ok = (len(messages) == 0 || l.say(messages...)) && cue.Sleep(ctx, period)
+		ok = (len(messages) == 0 || l.say(messages...)) && sleep.For(ctx, period)
 	}
 }
 

@@ -11,8 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/drill/cue"
 	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/wire"
 )
 
@@ -82,7 +82,7 @@ func nag(ctx context.Context, t target) {
 			})
 			period += period / 4
 		})
-		cue.Sleep(ctx, time.Second)
+		sleep.For(ctx, time.Second)
 	}
 }
 
@@ -114,7 +114,7 @@ func churn(ctx context.Context, t target) {
 	t.connect(ctx, endless, func(l *line) {
 		go l.listen()
 		if l.say(l.report(), l.request(overdue), l.request(overdue), l.request(overdue), l.request(overdue)) {
-			cue.Sleep(ctx, 30*time.Millisecond)
+			sleep.For(ctx, 30*time.Millisecond)
 		}
 	})
 }
@@ -140,7 +140,7 @@ func thrash(ctx context.Context, t target) {
 // squat holds up to a thousand connections to a link, and shows no ticket on any.
 func squat(ctx context.Context, t target) {
 	var held atomic.Int32
-	for cue.Sleep(ctx, 20*time.Millisecond) {
+	for sleep.For(ctx, 20*time.Millisecond) {
 		if held.Load() < 1000 {
 			held.Add(1)
 			go func() {
@@ -173,7 +173,7 @@ func scrape(ctx context.Context, t target) {
 	defer conn.Close()
 	paths := []string{"/v1/venue", "/v1/feeds", "/main.js", "/hls/forged/feed/index.m3u8"}
 	path, answers := paths[rand.N(len(paths))], bufio.NewReader(conn)
-	for cue.Sleep(ctx, 5*time.Millisecond) && get(conn, path) == nil {
+	for sleep.For(ctx, 5*time.Millisecond) && get(conn, path) == nil {
 		answer, err := http.ReadResponse(answers, nil)
 		if err != nil {
 			return

@@ -17,6 +17,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/plan"
 	"github.com/kestrel-fabric/kestrel/internal/segment"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
 
@@ -96,7 +97,7 @@ func (s studio) film(ctx context.Context, feed scenario.Feed, beat time.Time) {
 	for seq := 1; ; seq++ {
 		rungs := s.generate(feed, seq)
 		due = due.Add(plan.SegmentTime)
-		if !cue.Sleep(ctx, time.Until(due)) {
+		if !sleep.For(ctx, time.Until(due)) {
 			return
 		}
 		go s.send(ctx, feed, seq, rungs) // a camera does not wait
@@ -118,7 +119,7 @@ func (s studio) replay(ctx context.Context, feed scenario.Feed, clock cue.Clock)
 		// Each goes out ahead of the next, but a slow disk's confirmation holds up none.
 		confirmed, stop := context.WithCancel(ctx)
 		go func() { s.send(ctx, feed, seq, rungs); stop() }()
-		cue.Sleep(confirmed, plan.Slot)
+		sleep.For(confirmed, plan.Slot)
 	}
 }
 

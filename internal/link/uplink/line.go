@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 	"github.com/kestrel-fabric/kestrel/internal/wire"
@@ -83,10 +84,7 @@ func (l *line) run(ctx context.Context) {
 			slog.Info("no connection to a controller", "address", l.address, "error", err)
 			told = true
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(redialAfter + rand.N(redialAfter)):
-		}
+		sleep.For(ctx, redialAfter+rand.N(redialAfter))
 	}
 }
 

@@ -20,6 +20,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
 const (
@@ -53,7 +54,7 @@ func run(ctx context.Context, client *ingest.Client, ladder plan.Ladder, feed in
 			slog.Warn("no picture from the camera", "feed", feed.Name, "why", why)
 			logged = why
 		}
-		sleep(ctx, restartPause)
+		sleep.For(ctx, restartPause)
 	}
 }
 
@@ -128,12 +129,5 @@ func Loop(ctx context.Context, client *ingest.Client, feed ingest.Feed, dir stri
 		case s.next == first:
 			return fmt.Errorf("%s holds no whole segment", file.Name())
 		}
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
 	}
 }
