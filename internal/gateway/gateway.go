@@ -171,6 +171,9 @@ func (g *gateway) watch(ctx context.Context, feed string) (*viewing, error) {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if g.current != nil && g.current.feed.Name == feed { // another request got here first, and waits on that viewing
+		return g.current, nil
+	}
 	g.current = &viewing{
 		id: g.viewer.Watch(feed), feed: programme.Feeds[i],
 		ready: make(chan struct{}), inits: map[int][]byte{}, asked: time.Now(),
