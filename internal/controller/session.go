@@ -171,10 +171,10 @@ func (s *session) write(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case m := <-s.answers:
-			frame = wire.AppendControl(frame[:0], m)
+			frame = wire.AppendFramed(frame[:0], m)
 		case p := <-s.parts:
 			grants = p.gather(grants[:0])
-			frame = wire.AppendControl(frame[:0], &wire.Part{ID: p.plan.ID, Born: p.born, Drain: p.drain, Grants: grants})
+			frame = wire.AppendFramed(frame[:0], &wire.Part{ID: p.plan.ID, Born: p.born, Drain: p.drain, Grants: grants})
 		}
 		if s.conn.SetWriteDeadline(time.Now().Add(wire.ControlSilence)) != nil {
 			return

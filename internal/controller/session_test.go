@@ -86,7 +86,7 @@ func TestOnlyLinksOfThisVersionAreHeard(t *testing.T) {
 		{trust.Identity{Role: trust.Link, Name: "unlisted", Link: 9}, wire.Version, true},
 	} {
 		conn := h.dialAs(c.id, "c0")
-		_, _ = conn.Write(wire.AppendControl(wire.AppendControl(nil, &wire.Join{Version: c.version}), &wire.Batch{}))
+		_, _ = conn.Write(wire.AppendFramed(wire.AppendFramed(nil, &wire.Join{Version: c.version}), &wire.Batch{}))
 		if answer, _ := io.ReadAll(io.LimitReader(conn, 1)); len(answer) > 0 != c.heard {
 			t.Errorf("%s: heard is %v, want %v", c.id.Name, !c.heard, c.heard)
 		}

@@ -87,14 +87,6 @@ func Listen(address string, config *tls.Config) (net.Listener, error) {
 	return tls.NewListener(listener{l}, config), nil
 }
 
-// appendFrame adds a frame of one message to b.
-func appendFrame(b []byte, m wire.Message) []byte {
-	start := len(b)
-	b = wire.Append(append(b, 0, 0, 0, 0), m)
-	binary.BigEndian.PutUint32(b[start:], uint32(len(b)-start-4))
-	return b
-}
-
 // readFrame handles the messages of the next frame. They may keep its bytes.
 func readFrame(r *bufio.Reader, handle func(wire.Message) error) error {
 	var prefix [4]byte

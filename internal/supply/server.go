@@ -129,10 +129,10 @@ func (c *client) fetch(ctx context.Context, m *wire.Fetch) error {
 		defer c.mu.Unlock()
 		if err != nil {
 			delete(c.open, m.ID)
-			c.frames = appendFrame(c.frames, &wire.Missing{ID: m.ID})
+			c.frames = wire.AppendFramed(c.frames, &wire.Missing{ID: m.ID})
 		} else {
 			a.rest = whole.Bytes
-			c.frames = appendFrame(c.frames, &wire.Found{ID: m.ID, Signed: whole.Signed})
+			c.frames = wire.AppendFramed(c.frames, &wire.Found{ID: m.ID, Signed: whole.Signed})
 		}
 		signal(c.wake)
 	}()
@@ -147,14 +147,14 @@ func (c *client) abandon(id int) {
 		delete(c.open, id)
 	}
 	// The other side counts this one as silent until it hears something.
-	c.frames = appendFrame(c.frames, &wire.Pulse{Now: time.Since(c.start)})
+	c.frames = wire.AppendFramed(c.frames, &wire.Pulse{Now: time.Since(c.start)})
 	signal(c.wake)
 }
 
 func (c *client) send(m wire.Message) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.frames = appendFrame(c.frames, m)
+	c.frames = wire.AppendFramed(c.frames, m)
 	signal(c.wake)
 }
 
@@ -185,7 +185,7 @@ func (c *client) next() (frames, stretch []byte, owing bool) {
 	if first != nil {
 		n := min(stretchBytes, len(first.rest))
 		stretch, first.rest = first.rest[:n], first.rest[n:]
-		frames = appendFrame(frames, &wire.Stretch{ID: firstID, Bytes: n})
+		frames = wire.AppendFramed(frames, &wire.Stretch{ID: firstID, Bytes: n})
 		if len(first.rest) == 0 {
 			delete(c.open, firstID)
 		}

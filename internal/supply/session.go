@@ -62,7 +62,7 @@ func (s *session) subscribe(news Subscriber) {
 
 // queue needs the lock once the session runs.
 func (s *session) queue(m wire.Message) {
-	s.frames = appendFrame(s.frames, m)
+	s.frames = wire.AppendFramed(s.frames, m)
 	signal(s.wake)
 }
 

@@ -28,7 +28,7 @@ func keys() []ed25519.PublicKey { return []ed25519.PublicKey{key.Public().(ed255
 // delivery is the answer to a fetch: a manifest of content as the given ref, and then the given bytes.
 func delivery(id int, as segment.Ref, key ed25519.PrivateKey, sent []byte) []byte {
 	m := segment.Describe(as, content)
-	return append(appendFrame(appendFrame(nil, &wire.Found{ID: id, Signed: m.Sign(key)}), &wire.Stretch{ID: id, Bytes: len(sent)}), sent...)
+	return append(wire.AppendFramed(wire.AppendFramed(nil, &wire.Found{ID: id, Signed: m.Sign(key)}), &wire.Stretch{ID: id, Bytes: len(sent)}), sent...)
 }
 
 func honest(w io.Writer, id int) { w.Write(delivery(id, ref, key, content)) }
@@ -37,7 +37,7 @@ func honest(w io.Writer, id int) { w.Write(delivery(id, ref, key, content)) }
 func busy(d time.Duration) func(io.Writer, int) {
 	return func(w io.Writer, id int) {
 		for start := time.Now(); time.Since(start) < d; time.Sleep(busyPulse) {
-			w.Write(appendFrame(nil, &wire.Pulse{}))
+			w.Write(wire.AppendFramed(nil, &wire.Pulse{}))
 		}
 		honest(w, id)
 	}
@@ -121,7 +121,7 @@ func TestAPeerThatIsAlwaysLateIsGivenLongerUntilItIsQuickAgain(t *testing.T) {
 
 func TestAFetchEndsWhenNobodyHasTheSegment(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		missing := func(w io.Writer, id int) { w.Write(appendFrame(nil, &wire.Missing{ID: id})) }
+		missing := func(w io.Writer, id int) { w.Write(wire.AppendFramed(nil, &wire.Missing{ID: id})) }
 		if _, _, err := Fetch(t.Context(), ref, 1, []*Peer{scripted(t, missing), {}}); !errors.Is(err, ErrMissing) {
 			t.Errorf("got %v", err)
 		}
@@ -141,7 +141,7 @@ func TestNewsThatWaitedInASocketKeepsItsAge(t *testing.T) {
 // Whatever a peer sends, a fetch ends, and only ever with the signed bytes.
 func FuzzFetch(f *testing.F) {
 	f.Add(delivery(1, ref, key, content))
-	f.Add(appendFrame(nil, &wire.Missing{ID: 1}))
+	f.Add(wire.AppendFramed(nil, &wire.Missing{ID: 1}))
 	f.Fuzz(func(t *testing.T, sent []byte) {
 		synctest.Test(t, func(t *testing.T) {
 			peer := scripted(t, func(w io.Writer, _ int) { w.Write(sent) })

@@ -55,6 +55,14 @@ func Append(frame []byte, m Message) []byte {
 	return c.b
 }
 
+// AppendFramed adds m to a stream's bytes, as a frame of its own after its length (4 bytes, big-endian).
+func AppendFramed(stream []byte, m Message) []byte {
+	start := len(stream)
+	stream = Append(append(stream, 0, 0, 0, 0), m)
+	binary.BigEndian.PutUint32(stream[start:], uint32(len(stream)-start-4))
+	return stream
+}
+
 // Each decodes a frame and calls handle for every message, until the first error. A message's byte slices point
 // into the frame.
 func Each(frame []byte, handle func(Message) error) error {

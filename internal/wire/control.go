@@ -108,15 +108,7 @@ func (m *Part) code(c *coder) {
 	})
 }
 
-// AppendControl adds m to a stream's bytes, as a frame of its own.
-func AppendControl(stream []byte, m Message) []byte {
-	start := len(stream)
-	stream = Append(append(stream, 0, 0, 0, 0), m)
-	binary.BigEndian.PutUint32(stream[start:], uint32(len(stream)-start-4))
-	return stream
-}
-
-// ReadControl calls handle for every message of a stream that AppendControl made, until the first error.
+// ReadControl calls handle for every message of a stream that AppendFramed made, until the first error.
 func ReadControl(stream io.Reader, handle func(Message) error) error {
 	var prefix [4]byte
 	var frame []byte

@@ -25,7 +25,7 @@ func controlStream() (messages []Message, stream []byte) {
 		&Part{ID: id, Born: -time.Second, Drain: true, Grants: []plan.Grant{{Viewer: 9, Rung: 2, Base: 1, Split: []plan.Share{{Link: 7, Kbps: 2400}}}}},
 	}
 	for _, m := range messages {
-		stream = AppendControl(stream, m)
+		stream = AppendFramed(stream, m)
 	}
 	return messages, stream
 }

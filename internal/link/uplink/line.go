@@ -125,7 +125,7 @@ func (l *line) write(ctx context.Context, conn *tls.Conn) {
 	for len(l.batches) > 0 { // these waited while the line was down
 		<-l.batches
 	}
-	for frame := wire.AppendControl(nil, l.uplink.join()); ; {
+	for frame := wire.AppendFramed(nil, l.uplink.join()); ; {
 		if _, err := conn.Write(frame); err != nil {
 			return
 		}

@@ -57,7 +57,7 @@ func Run(ctx context.Context, n *node.Node, link Link) error {
 	lines.follow(ctx)
 	for last := u.started; u.waitForBatch(ctx, last); {
 		last = time.Now()
-		lines.send(wire.AppendControl(nil, u.batch()))
+		lines.send(wire.AppendFramed(nil, u.batch()))
 		lines.follow(ctx)
 	}
 	return nil
