@@ -77,18 +77,19 @@ func Eventually(t testing.TB, check func() error) {
 	}
 }
 
-var given sync.Map // the addresses that FreeAddress has returned
-
 // FreeAddress finds a port under those that the kernel gives to outgoing connections, so that it stays free while
-// its node is down.
+// its node is down. Until the test ends, an abstract socket of that name keeps other tests off it, in any process.
 func FreeAddress(t testing.TB) string {
 	for range 1000 {
 		port := fmt.Sprint(":", 10_000+rand.N(22_000))
-		if _, taken := given.LoadOrStore(port, true); !taken {
-			if l, err := net.Listen("tcp", port); err == nil {
-				l.Close()
-				return "127.0.0.1" + port
-			}
+		claim, err := net.Listen("unix", "@kestrel-rig"+port)
+		if err != nil {
+			continue
+		}
+		t.Cleanup(func() { claim.Close() })
+		if l, err := net.Listen("tcp", port); err == nil {
+			l.Close()
+			return "127.0.0.1" + port
 		}
 	}
 	t.Fatal("no free port")
