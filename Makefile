@@ -5,8 +5,9 @@ export PATH := $(PATH):/usr/sbin:/sbin:/usr/local/go/bin
 FUZZTIME ?= 5m
 FUZZ ?= .
 SEEDS ?= 1 20
+RUNS ?= disks five random-7104 random-7105
 
-.PHONY: bench hostile netem seeds simulate build up test lint fuzz web deps help
+.PHONY: promises bench hostile netem seeds simulate build up test lint fuzz web deps help
 
 build: ## Build bin/kestrel
 	@tools/install go
@@ -26,6 +27,9 @@ simulate: ## Run the simulation on thousands of seeds, and check that it fails w
 
 seeds: build deps ## Drill a small hall amid random faults, from the first of SEEDS to the last
 	tools/seeds bin/kestrel runs/seeds $(SEEDS) $$(( ($$(nproc) + 3) / 4 ))
+
+promises: build ## Tape phones amid faults, and hold the tapes against the promises; RUNS=full takes about 25 cores
+	tools/promises bin/kestrel runs/promises $(RUNS)
 
 bench: build ## Play match night at full size, which takes about 25 cores, and print the main number last
 	@mkdir -p runs

@@ -105,8 +105,9 @@ func (c *conn) serve(ctx context.Context) error {
 	defer ws.Close()
 	ws.SetReadLimit(wire.MaxLinkFrame)
 	_ = ws.SetReadDeadline(time.Now().Add(greetWithin))
-	hello := &wire.Hello{Version: wire.Version, Ticket: v.config.Ticket, Stamp: time.Since(v.started)}
-	if err := ws.WriteMessage(websocket.BinaryMessage, wire.Append(nil, hello)); err != nil {
+	hello := wire.Append(nil, &wire.Hello{Version: wire.Version, Ticket: v.config.Ticket, Stamp: time.Since(v.started)})
+	c.show(hello)
+	if err := ws.WriteMessage(websocket.BinaryMessage, hello); err != nil {
 		return err
 	}
 	for first := true; err == nil; first = false {
@@ -144,6 +145,7 @@ func (c *conn) read(ctx context.Context, ws *websocket.Conn, first bool) error {
 	if _, err := frame.ReadFrom(reader); err != nil {
 		return err
 	}
+	c.show(frame.Bytes())
 	v := c.viewer
 	err = net.ErrClosed
 	v.do(func(now time.Duration) {
@@ -170,10 +172,17 @@ func (c *conn) send(sends []phone.Send, frame []byte) []byte {
 		}
 	}
 	if len(frame) > 0 && c.ws != nil {
+		c.show(frame)
 		_ = c.ws.SetWriteDeadline(time.Now().Add(writeWithin))
 		if c.ws.WriteMessage(websocket.BinaryMessage, frame) != nil {
 			c.hangUp()
 		}
 	}
 	return frame
+}
+
+func (c *conn) show(frame []byte) {
+	if on := c.viewer.config.OnFrame; on != nil {
+		on(c.path.Link, frame)
+	}
 }

@@ -60,6 +60,8 @@ type Config struct {
 	Control func(network, address string, c syscall.RawConn) error
 	// OnSegment gets each segment when it is whole and checked, in order. It must not block, or call the Viewer.
 	OnSegment func(*Segment)
+	// OnFrame, if set, is shown every frame as it is sent or received. It must not keep it, block, or call the Viewer.
+	OnFrame func(link LinkID, frame []byte)
 }
 
 // Viewer is one phone. Its methods are safe for concurrent use.

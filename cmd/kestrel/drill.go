@@ -31,6 +31,7 @@ type drillCmd struct {
 	Baseline    bool     `xor:"baseline,disks,hostile" help:"Play it with nginx on each link and players that choose for themselves, to compare."`
 	Players     string   `enum:"tuned,one-path,all-paths" default:"tuned" help:"The baseline's players: ${enum}."`
 	Set         []string `sep:"none" placeholder:"KEY=VALUE" help:"Change a key of the venue file. May be repeated."`
+	Witness     int      `placeholder:"N" help:"Tape the phones that reach every Nth link, for kestrel witness."`
 	CrowdSize   int      `default:"250" help:"The most viewers in one process."`
 	Profile     bool     `help:"Write profiles of the controllers, the origins, a link and a crowd process to DIR/profiles."`
 	ProfileFrom float64  `default:"25" placeholder:"SECONDS" help:"When the profiles' 20 s begin."`
@@ -48,7 +49,7 @@ type drillCmd struct {
 
 func (c *drillCmd) Run(ctx context.Context) error {
 	setup := drill.Setup{
-		Dir: c.Out, Disks: c.Disks, Edit: drill.Set(c.Set), CrowdSize: c.CrowdSize,
+		Dir: c.Out, Disks: c.Disks, Edit: drill.Set(c.Set), CrowdSize: c.CrowdSize, WitnessEvery: c.Witness,
 		Profile: c.Profile, ProfileFromS: c.ProfileFrom, Progress: os.Stdout,
 		HostilePercent: c.Hostile, HostileKinds: c.HostileKinds,
 	}

@@ -53,6 +53,8 @@ type Setup struct {
 	// HostilePercent of the viewers are replaced by hostile phones, of HostileKinds or else of every kind.
 	HostilePercent float64
 	HostileKinds   []string
+	// WitnessEvery, if set, tapes the phones that reach every so-manyth link.
+	WitnessEvery int
 	// CrowdSize is the most viewers in one process. The default is 250.
 	CrowdSize int
 	// Profile takes CPU profiles for 20 s from ProfileFromS.

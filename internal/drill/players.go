@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -117,6 +118,9 @@ func (h *Hall) startCrowd(ctx context.Context) (players []*player, err error) {
 	spread, patience := h.arrival(ctx)
 	parts, honestParts := h.deal(viewers)
 	args := []string{"drill-crowd"}
+	if h.WitnessEvery > 0 {
+		args = []string{"drill-witness", h.path(RecordsFolder), strconv.Itoa(h.WitnessEvery)}
+	}
 	if h.Rival != nil {
 		args = h.Rival.Crowd
 	}
