@@ -24,15 +24,13 @@ const (
 const (
 	segmentS = 2.0
 	steadyS  = 10.0
-	// A link's altered bytes may be on their way for this long, and a fault may be applied this late.
-	inFlightS = 2.0
+	lateS    = 0.5 // the runner may end a fault this late
 )
 
 func (v *Evidence) checkBytes(f *Findings) {
 	got := map[plan.LinkID]int{}
 	altered, all, kept := 0, 0, 0
 	v.each(chunk, func(e *entry) {
-		f.hold(ruleChunk, e.Good || v.corrupt(e.Link, e.T-v.zero), e, e.Ref, e.Offset)
 		got[e.Link] += e.Bytes
 		if all += e.Bytes; !e.Good {
 			altered++
@@ -55,10 +53,11 @@ func (v *Evidence) checkBytes(f *Findings) {
 
 func (v *Evidence) length(ref segment.Ref) int { return v.scenario.SegmentBytes(ref.Seq, ref.Rung) }
 
-func (v *Evidence) corrupt(link plan.LinkID, t float64) bool {
+// corrupt tells whether a link was altering bytes at any time between a request and its answer.
+func (v *Evidence) corrupt(link plan.LinkID, asked, answered float64) bool {
 	return slices.ContainsFunc(v.scenario.FaultsOf(link), func(i int) bool {
 		e := v.scenario.Events[i]
-		return e.Do == scenario.Corrupt && e.AtS <= t && t <= e.EndS()+inFlightS
+		return e.Do == scenario.Corrupt && e.AtS <= answered-v.zero && asked-v.zero <= e.EndS()+lateS
 	})
 }
 
@@ -81,7 +80,7 @@ func (v *Evidence) checkAsked(f *Findings, entries []entry) {
 		ask
 		index int
 	}
-	owed := map[piece]int{}
+	owed, asked := map[piece]int{}, map[ask]float64{}
 	for i := range entries {
 		e := &entries[i]
 		if e.Kind != request && e.Kind != chunk {
@@ -98,8 +97,11 @@ func (v *Evidence) checkAsked(f *Findings, entries []entry) {
 				owed[key] += to - from
 			}
 		}
-		if e.Kind == chunk {
+		if key := (ask{e.Link, e.ID}); e.Kind == chunk {
 			f.hold(ruleAsked, within, e, e.Ref, e.Offset, e.Bytes)
+			f.hold(ruleChunk, e.Good || v.corrupt(e.Link, asked[key], e.T), e, e.Ref, e.Offset)
+		} else if asked[key] == 0 {
+			asked[key] = e.T
 		}
 	}
 }
