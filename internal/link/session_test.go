@@ -228,7 +228,7 @@ func TestOneTicketOnManyPhonesGetsOneShare(t *testing.T) {
 		for _, e := range honest {
 			sent += e.got()
 		}
-		if most := plan.Kbps(1400).Bytes(span) + 900_000; lied > most {
+		if most := plan.Kbps(1400).Bytes(span) + 700_000; lied > most {
 			t.Errorf("the shared ticket got %d bytes, and is entitled to %d", lied, most)
 		}
 		if wire := plan.Kbps(benchKbps).Bytes(span); sent+lied > wire*96/100 || sent+lied < wire*92/100 {
