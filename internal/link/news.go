@@ -19,8 +19,9 @@ const (
 	spreadOver = 150 * time.Millisecond
 	// listAhead is how long before its buffer runs out a phone should hear of a new segment.
 	listAhead = 2200 * time.Millisecond
-	// clockMargin allows for a phone's clock running at another speed since its last stamp.
-	clockMargin = 10 * time.Millisecond
+	// A phone's clock may have lost clockMargin since its last stamp, or one part in mostDrift if that is more: a path
+	// that takes no reports is stamped only at a tap, which may be a whole match ago.
+	clockMargin, mostDrift = 10 * time.Millisecond, 10_000
 )
 
 func (s *session) tickSoon(now time.Duration) { s.tickAt = min(s.tickAt, now+rand.N(spreadOver)) }
@@ -57,7 +58,8 @@ func (s *session) news(now time.Duration, frame []byte) []byte {
 	if id, born := l.ledger.Accepted(); id != s.granted.Plan {
 		if g, ok := l.ledger.Grant(now, s.viewer.id); ok {
 			s.granted = wire.Granted{Plan: id, Born: born, Grant: g}
-			frame = wire.Append(frame, &wire.Granted{Plan: id, Born: born + s.offset - clockMargin, Grant: g})
+			margin := max(clockMargin, (now-s.stampedAt)/mostDrift)
+			frame = wire.Append(frame, &wire.Granted{Plan: id, Born: born + s.offset - margin, Grant: g})
 		}
 	}
 	if s.unlisted {

@@ -39,6 +39,7 @@ type session struct {
 
 	// offset is the phone's clock less the link's, or something lower: a stamp is read here after it was taken.
 	offset    time.Duration
+	stampedAt time.Duration
 	homeUntil time.Duration
 	bufferEnd time.Duration
 	tickAt    time.Duration
@@ -64,7 +65,8 @@ func (l *link) open(id plan.ViewerID, stamp time.Duration, out outlet, mostSessi
 	if len(v.sessions) >= mostSessions {
 		v.sessions[0].close()
 	}
-	s := &session{link: l, viewer: v, outlet: out, offset: stamp - now}
+	s := &session{link: l, viewer: v, outlet: out}
+	s.stamp(now, stamp)
 	s.path.Signal(now, 0)
 	v.sessions = append(v.sessions, s)
 	l.sessions[s], v.account.Connections = struct{}{}, len(v.sessions)
@@ -134,13 +136,16 @@ func (s *session) receive(frame []byte) error {
 	return nil
 }
 
+func (s *session) stamp(now, stamp time.Duration) { s.offset, s.stampedAt = stamp-now, now }
+
 func (s *session) home(now time.Duration) bool { return now < s.homeUntil }
 
 func (s *session) report(now time.Duration, m *wire.Report) {
 	if !s.home(now) {
 		s.tickAt = now
 	}
-	s.offset, s.homeUntil = m.Stamp-now, now+2*plan.Slot
+	s.stamp(now, m.Stamp)
+	s.homeUntil = now + 2*plan.Slot
 	s.bufferEnd = now + time.Duration(m.Report.BufferMs)*time.Millisecond
 	// The waits add up to what operators are alerted by.
 	m.Report.WaitedMs = min(m.Report.WaitedMs, int(min(now-s.viewer.reportedAt, mostWaited).Milliseconds()))
@@ -153,7 +158,8 @@ func (s *session) watch(now time.Duration, m *wire.Watch) {
 		s.dropRequests()
 	}
 	s.path.Signal(now, m.SignalKbps)
-	s.offset, s.viewing, s.feed = m.Stamp-now, m.Viewing, m.Feed
+	s.stamp(now, m.Stamp)
+	s.viewing, s.feed = m.Viewing, m.Feed
 	s.listed, s.unlisted, s.tickAt = -1, m.Feed != "", now
 }
 

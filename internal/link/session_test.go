@@ -274,6 +274,21 @@ func TestAGrantIsDatedOnThePhonesClock(t *testing.T) {
 	})
 }
 
+func TestAnOldStampAllowsForASlowClock(t *testing.T) {
+	onBench(t, benchNode(t), func(t *testing.T, l *link) {
+		e := join(t, l, 0, "main") // and no report on this path
+		const watched = 10 * time.Minute
+		time.Sleep(watched)
+		govern(t, l, 1, 2)
+		time.Sleep(otherTick + choresEvery)
+		got := heard[*wire.Granted](e)[0]
+		solved := watched + time.Duration(got.Plan.Slot-1)*plan.Slot
+		if onPhone := solved - solved/20_000; got.Born > onPhone || got.Born < onPhone-50*time.Millisecond {
+			t.Errorf("the grant is dated %v, and a clock that is 50 ppm slow read %v at its solve", got.Born, onPhone)
+		}
+	})
+}
+
 func TestTwoReportsInOneBatchKeepBothWaits(t *testing.T) {
 	onBench(t, benchNode(t), func(t *testing.T, l *link) {
 		e := join(t, l, 1, "main")
