@@ -276,9 +276,6 @@ func (h *Hall) Dial(ctx context.Context, viewer int, link venue.Link) (net.Conn,
 // Backhaul is the namespace from which encoders and operators reach the nodes.
 func (h *Hall) Backhaul() *emulate.Space { return h.site.studio }
 
-// Phones is the namespace from which phones reach the links. A viewer's address there is emulate.PhoneAt.
-func (h *Hall) Phones() *emulate.Space { return h.site.phones }
-
 func (h *Hall) note(text string) {
 	h.records.Write(record.Note{T: record.Seconds(time.Now()), Text: text})
 }

@@ -66,17 +66,6 @@ func (p *Process) Wait() error {
 	return p.err
 }
 
-// Stop asks the process to end, and kills it if it has not done so within grace.
-func (p *Process) Stop(grace time.Duration) {
-	p.Signal(syscall.SIGTERM)
-	select {
-	case <-p.ended:
-	case <-time.After(grace):
-		p.Signal(syscall.SIGKILL)
-		<-p.ended
-	}
-}
-
 // Usage is what a process costs.
 type Usage struct {
 	CPU                    time.Duration // since it started, in the kernel too
