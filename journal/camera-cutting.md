@@ -14,7 +14,7 @@ footage (`cockatoo.mp4`) came out at 0.81 to 1.02 times nominal, the test patter
 picture at 0.01 to 0.06.
 
 **A wrong guess: `-tune zerolatency` as it comes.** Its sliced threads make ffmpeg 5 encode the rungs one after another.
-Eight seconds of that footage into the six rungs, on 14 cores that others kept full, so only the ratios mean much:
+Eight seconds of that footage into the six rungs, on 14 cores that other work kept full, so only the ratios mean much:
 
 | | Wall time | CPU time |
 |---|---|---|

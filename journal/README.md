@@ -1,0 +1,49 @@
+# The journal
+
+One entry for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses.
+Figures are from the commit and machine that the entry names, and are not kept up to date. Start with the first.
+
+## The aim, and the research
+
+- [The main job](main-job.md): match night, why the number is the wait of the slowest 1%, and its target.
+- [Fair allocation](research-fair-allocation.md): why raising everyone a rung at a time beats prices and linear programs.
+- [Fenced failover](research-fenced-failover.md): why store and link both check the epoch, and why that is not enough.
+
+## Phones and links
+
+- [The protocol](protocol.md): two round trips for a tap, 32 pieces, reports over one path, news on ticks.
+- [Rescue](rescue.md): when a phone moves a piece to another path, and when it starts again at a lower rung.
+- [The link's meter](link-meter.md): keeping the queue in the link, and measuring wire and paths.
+- [What one link carries](link-throughput.md): about 3 Gbit/s a core, and why one process should be told less.
+- [Hostile phones](hostile-phones.md): what a few liars could make a link believe, and what stops them now.
+- [The viewer in a browser](players-in-the-browser.md): hls.js gets one level, which lists only what has arrived.
+- [Stock players and the gateway](players-stock.md): plain HLS goes through the same queue as any phone.
+
+## The solver
+
+- [Its method](solver-method.md): every plan is rebuilt from the lowest rung up, so nobody is evicted.
+- [Splits](solver-splits.md): how far a viewer's split is bent for someone else's rung.
+- [Steady plans](solver-steadiness.md): wobbling readings, climbing, and turns at the odd rung.
+- [Its scale](solver-scale.md): sectors side by side, for 100,000 and 1,000,000 viewers.
+
+## The controllers
+
+- [Failover](controller-failover.md): every controller hears every link, so a standby plans at once.
+- [Empty and old disks](controller-disks.md): a replica rejoins as a learner, and the best log binds the election.
+- [Their scale](controller-scale.md): the slot at 100,000 viewers, and where it is first missed.
+- [The console](console.md): any replica answers, and the page asks every slot.
+- [Trust](trust.md): roles in certificates, three roots, and a password for browsers.
+
+## From camera to link
+
+- [Cutting segments](camera-cutting.md): ffmpeg only encodes, so a feed has no seam when its camera drops.
+- [What origins save](origin-what-is-saved.md): replays go to disk, and live feeds stay in memory.
+- [The supply tree](supply-tree.md): links relay stripes, so the origins' traffic does not grow with the venue.
+
+## How it is checked
+
+- [Emulating a venue](drill-emulation.md): namespaces and shaped paths that are cheap and leave nothing behind.
+- [The judge](drill-judge.md): every verdict comes from the records, by code that trusts no node.
+- [The baseline](drill-baseline.md): nginx and stock-style players, tuned until they were worth beating.
+- [Random faults](drill-random-faults.md): twenty evenings, every run, and what broke.
+- [The simulation](simulation.md): thousands of orders of faults, and the mutants that prove that it can fail.
