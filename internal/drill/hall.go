@@ -169,6 +169,9 @@ func (h *Hall) build(context.Context) (err error) {
 	for _, limit := range h.site.limits {
 		h.note(limit)
 	}
+	if h.late && (h.site.studio != nil || len(h.site.viewers) > 0) {
+		return errors.New("time 0 has passed, and a machine with the feeds or with viewers cannot join late: start the drill again")
+	}
 	if h.late {
 		h.note(fmt.Sprintf("%s came back %.1f s after time 0", h.Machines.Hosts[h.Machines.Place], time.Since(h.Machines.Start).Seconds()))
 	}

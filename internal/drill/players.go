@@ -83,7 +83,7 @@ func newsOf(players []*player) (sum cue.Status) {
 }
 
 func (h *Hall) startStudio() (err error) {
-	if h.OwnFeeds || h.site.studio == nil || h.late {
+	if h.OwnFeeds || h.site.studio == nil {
 		return nil
 	}
 	if h.beat.IsZero() {
@@ -112,7 +112,7 @@ func (h *Hall) arrival(ctx context.Context) (spread, patience time.Duration) {
 // startCrowd deals this machine's viewers to processes, which connect and then wait for time 0.
 func (h *Hall) startCrowd(ctx context.Context) (players []*player, err error) {
 	viewers := h.site.viewers
-	if len(viewers) == 0 || h.late {
+	if len(viewers) == 0 {
 		return nil, nil
 	}
 	spread, patience := h.arrival(ctx)
