@@ -7,7 +7,7 @@ import "github.com/kestrel-fabric/kestrel/internal/drill/scenario"
 // worstOrder twice leaves the newest plan on one controller's disk alone, and brings that controller back last. Links
 // restart while nobody can tell them the epoch, and while a deposed leader still reaches them.
 func (s *script) worstOrder() {
-	c0, c1, c2 := scenario.ControllerName(0), scenario.ControllerName(1), scenario.ControllerName(2)
+	c0, c1, c2 := scenario.ControllerName(0), scenario.ControllerName(1%s.Controllers), scenario.ControllerName(2%s.Controllers)
 	s.fill()
 	s.strike(s.part(0.14), s.part(0.08), kill(c2, scenario.DiskKept))
 	s.strike(s.part(0.18), s.part(0.02), kill(c1, scenario.DiskEmpty))
