@@ -7,7 +7,7 @@ FUZZ ?= .
 SEEDS ?= 1 20
 RUNS ?= disks five random-7104 random-7105
 
-.PHONY: promises bench hostile netem seeds simulate build up test lint fuzz web deps help
+.PHONY: throughput promises bench hostile netem seeds simulate build up test lint fuzz web deps help
 
 build: ## Build bin/kestrel
 	@tools/install go
@@ -42,6 +42,10 @@ hostile: build ## Play a full house twice, once with 5% of its phones hostile, a
 	bin/kestrel drill runs/full-house.json.gz --out runs/honest
 	bin/kestrel drill runs/full-house.json.gz --out runs/hostile --hostile 5
 	bin/kestrel check runs/hostile --against runs/honest
+
+throughput: ## Measure what one link carries for each core, with TLS, on a fast wire
+	@tools/install go
+	go test ./cmd/kestrel -run '^$$' -bench OneLink -benchtime 1x
 
 netem: ## Test delay and loss on a kernel that has netem, under qemu
 	@tools/install go cpio qemu-system-x86_64

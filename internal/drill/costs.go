@@ -71,15 +71,25 @@ func (a *Account) Print(w io.Writer) {
 	a.printLoad(w)
 }
 
+// Cost is the CPU time of all a role's processes together, and the most of each other thing that any one of them held.
+func (a *Account) Cost(role string) (cost record.Usage) {
+	for _, u := range a.usage {
+		if u.Role == role {
+			cost.CPUSeconds += u.CPUSeconds
+			cost.PeakBytes, cost.DiskBytes = max(cost.PeakBytes, u.PeakBytes), max(cost.DiskBytes, u.DiskBytes)
+			cost.Files = max(cost.Files, u.Files)
+		}
+	}
+	return cost
+}
+
 // printCost prints one role's line. Its cores at each moment are those of its processes, combined.
 func (a *Account) printCost(w io.Writer, label, role string, combine func(x, y float64) float64) {
 	cores := map[int64]float64{}
-	var most record.Usage
+	most := a.Cost(role)
 	for _, u := range a.usage {
 		if u.Role == role {
 			cores[int64(u.T)] = combine(cores[int64(u.T)], u.CPUSeconds/usageEveryS)
-			most.PeakBytes, most.DiskBytes = max(most.PeakBytes, u.PeakBytes), max(most.DiskBytes, u.DiskBytes)
-			most.Files = max(most.Files, u.Files)
 		}
 	}
 	if len(cores) > 0 {
