@@ -18,7 +18,7 @@ const (
 	// margin is how long before it plays a segment should be in hand.
 	margin = 400 * time.Millisecond
 	// A fan who has played settledAfter segments would rather stall for shortStall than fall to an unfair rung.
-	shortStall   = 300 * time.Millisecond
+	shortStall   = 600 * time.Millisecond
 	settledAfter = 5
 	// staleListing is the age at which a live feed's second newest segment shows that a link has fallen behind.
 	staleListing = 2*plan.SegmentTime + 300*time.Millisecond
@@ -112,9 +112,10 @@ func (p *Phone) floor() plan.Rung {
 	return max(0, min(grant.Rung, grant.Base)-1)
 }
 
-// lastFair tells whether a short stall is better than going under this rung.
+// lastFair tells whether a short stall is better than going under this rung. It is not while a link is failing.
 func (p *Phone) lastFair(rung plan.Rung) bool {
-	return rung == p.floor() && p.viewing.played >= settledAfter
+	return rung == p.floor() && p.viewing.played >= settledAfter &&
+		!slices.ContainsFunc(p.paths, func(a *path) bool { return a.state(p.now) != plan.Up || a.tick.Slack < 0 })
 }
 
 // speed is the rate of all the paths that can bring a segment of this rung.

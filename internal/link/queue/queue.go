@@ -170,7 +170,11 @@ func (q *Queue[T]) Wait(now time.Duration, of *Item[T], kbps plan.Kbps) time.Dur
 // waitBeyond is the wait of an item beyond its entitlement: until it has been earned, or until the link is idle.
 // The backlog keeps being added to, so that takes longer than it looks.
 func (it *Item[T]) waitBeyond(now, backlog time.Duration) time.Duration {
-	return min(3*backlog, it.Account.entitlement.Kbps.Time(max(0, it.Bytes-it.allowed(now))))
+	wait := min(3*backlog, it.Account.entitlement.Kbps.Time(max(0, it.Bytes-it.allowed(now))))
+	if it.Bytes <= it.Account.left(now) { // the reserve will cover it once it is urgent
+		wait = min(wait, max(0, it.due-UrgentWithin-now))
+	}
+	return wait
 }
 
 const (

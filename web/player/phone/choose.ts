@@ -1,4 +1,4 @@
-import { type Kbps, MILLISECOND, type Rung, SEGMENT_TIME, div, shareOn, timeFor } from "../plan";
+import { type Kbps, MILLISECOND, PathState, type Rung, SEGMENT_TIME, div, shareOn, timeFor } from "../plan";
 import { Kind } from "../segment";
 import { start } from "./fetch";
 import { usable } from "./path";
@@ -6,7 +6,7 @@ import type { Phone } from "./phone";
 import type { Entry } from "./viewing";
 
 const HORIZON = 3500 * MILLISECOND;
-export const SHORT_STALL = 300 * MILLISECOND;
+export const SHORT_STALL = 600 * MILLISECOND;
 const SETTLED_AFTER = 5;
 const START_WITHIN = 70 * MILLISECOND;
 const GRANT_BY = 1100 * MILLISECOND;
@@ -49,7 +49,8 @@ function choose(p: Phone, e: Entry): Rung {
 }
 
 export function lastFair(p: Phone, rung: Rung): boolean {
-  return rung === floor(p) && p.viewing.played >= SETTLED_AFTER;
+  const failing = p.paths.some((a) => a.state(p.now) !== PathState.Up || a.tick.slack < 0);
+  return rung === floor(p) && p.viewing.played >= SETTLED_AFTER && !failing;
 }
 
 export function affordable(p: Phone): Rung {
