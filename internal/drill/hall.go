@@ -187,8 +187,10 @@ func (h *Hall) writeNodeFolders(context.Context) (err error) {
 		}
 	}
 	if h.Machines == nil {
-		h.Authority, err = node.Init(h.Venue, h.Folder(""))
-		return err
+		if h.Authority, err = node.Init(h.Venue, h.Folder("")); err != nil || h.Loopback {
+			return err
+		}
+		return h.hideAddresses()
 	}
 	if h.Authority, err = trust.OpenAuthority(h.Machines.Authority); err != nil {
 		return err
@@ -200,6 +202,16 @@ func (h *Hall) writeNodeFolders(context.Context) (err error) {
 		}
 	}
 	return node.InitSome(h.Venue, h.Folder(""), h.Authority, !h.late, here...)
+}
+
+// hideAddresses leaves only keys in the folders that a person might hand to a subcommand, such as `kestrel status`.
+// Outside the hall's namespaces, the venue's addresses are someone else's.
+func (h *Hall) hideAddresses() error {
+	err := os.Remove(filepath.Join(h.Folder(node.OperatorFolder), node.VenueFile))
+	if h.OwnFeeds { // otherwise the studio needs it
+		err = errors.Join(err, os.Remove(filepath.Join(h.Folder(node.EncoderFolder), node.VenueFile)))
+	}
+	return err
 }
 
 func (h *Hall) startNodes(context.Context) error {

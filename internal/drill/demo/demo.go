@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -133,13 +134,13 @@ func (c Config) scenario() *scenario.Scenario {
 }
 
 func (d *Demo) client(folder string) (*ingest.Client, *trust.Keys, error) {
-	n, err := node.Open(d.Folder(folder), "")
+	keys, err := trust.Load(filepath.Join(d.Folder(folder), node.KeysFolder))
 	if err != nil {
 		return nil, nil, err
 	}
-	client := ingest.New(d.Venue, n.Keys.ClientTLS(trust.Origin))
+	client := ingest.New(d.Venue, keys.ClientTLS(trust.Origin))
 	client.DialWith(d.dialBackhaul)
-	return client, n.Keys, nil
+	return client, keys, nil
 }
 
 func (d *Demo) dialBackhaul(ctx context.Context, _, address string) (net.Conn, error) {
