@@ -7,7 +7,7 @@ FUZZ ?= .
 SEEDS ?= 1 20
 RUNS ?= disks five random-7104 random-7105
 
-.PHONY: throughput promises bench hostile netem seeds simulate build up test lint fuzz web deps help
+.PHONY: throughput promises bench hostile netem seeds simulate build up test race lint fuzz web deps help
 
 build: ## Build bin/kestrel
 	@tools/install go
@@ -17,8 +17,13 @@ up: build ## Start a small hall to watch and to break; SOURCE=FILE|URL plays you
 	@tools/install ffmpeg
 	@bin/kestrel up $(if $(SOURCE),--source '$(SOURCE)')
 
-test: lint ## Run the linters, then every test with the race detector
+# Several tests build the program, and find it cached. They spend much of their time waiting for real clocks, so the
+# linters run beside them, at the lowest priority.
+test: deps build ## Run the linters, and every test with the race detector
 	cd web && npm test
+	@$(MAKE) --no-print-directory -j2 race lint
+
+race:
 	go test -race -count=1 -vet=off ./...
 
 simulate: ## Run the simulation on thousands of seeds, and check that it fails when a rule is taken out
@@ -52,7 +57,7 @@ netem: ## Test delay and loss on a kernel that has netem, under qemu
 	tools/netem
 
 lint: deps bin/golangci-lint bin/promtool ## Run the linters
-	bin/golangci-lint run
+	nice -n 19 bin/golangci-lint run
 	bin/promtool check config deploy/prometheus/prometheus.yml
 	bin/promtool test rules deploy/prometheus/alerts_test.yml
 
@@ -71,7 +76,7 @@ deps: web/node_modules
 
 # The linter has a module of its own, so that its dependencies stay out of the product's.
 bin/golangci-lint: tools/go.mod | deps
-	go build -C tools -buildvcs=false -ldflags=-w -o ../$@ github.com/golangci/golangci-lint/v2/cmd/golangci-lint
+	nice -n 19 go build -C tools -buildvcs=false -ldflags=-w -o ../$@ github.com/golangci/golangci-lint/v2/cmd/golangci-lint
 
 bin/promtool:
 	tools/promtool
