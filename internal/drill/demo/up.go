@@ -154,12 +154,16 @@ func (d *Demo) invite(say io.Writer, door, console *net.TCPAddr) error {
 		here = outside
 	}
 	link := here + "/" + d.Venue.Links[0].Name
-	fmt.Fprintln(say)
-	qrterminal.GenerateHalfBlock(outside, qrterminal.L, say)
+	phone := "use this machine's address and port " + port + ". Anyone who reaches it can."
+	if !strings.HasPrefix(outside, "http://localhost:") {
+		phone = outside + "  or scan the code. Anyone on your network can."
+		fmt.Fprintln(say)
+		qrterminal.GenerateHalfBlock(outside, qrterminal.L, say)
+	}
 	fmt.Fprintf(say, `
   Watch        %s
-  On a phone   %s  or scan the code. Anyone on your network can.
-  Console      http://localhost:%d  has buttons that kill a link or the leader.
+  On a phone   %s
+  Console      http://localhost:%d  can kill the leader, or a link that you click.
 
   Other players need a ticket:
     TICKET=%s
@@ -167,7 +171,7 @@ func (d *Demo) invite(say io.Writer, door, console *net.TCPAddr) error {
     %s gateway --ticket $TICKET %[5]s
 
 Logs are in %[8]s. Ctrl-C stops it all.
-`, here, outside, console.Port, ticket, link, mainCamera, os.Args[0], d.Dir)
+`, here, phone, console.Port, ticket, link, mainCamera, os.Args[0], d.Dir)
 	return nil
 }
 
