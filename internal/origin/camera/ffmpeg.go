@@ -70,7 +70,8 @@ func inputArgs(source string, ladder plan.Ladder, paced bool) ([]string, error) 
 	if err != nil {
 		return nil, errors.New("the source is not a well-formed URL")
 	}
-	live, listen := []string{"-analyzeduration", "2500000"}, u.Hostname() == "0.0.0.0"
+	// The queue has ffmpeg read on while its encoders are behind. SRT drops whatever is unread when a camera hangs up.
+	live, listen := []string{"-analyzeduration", "2500000", "-thread_queue_size", "512"}, u.Hostname() == "0.0.0.0"
 	switch {
 	case u.Scheme == "srt" && listen:
 		args = append(live, "-mode", "listener")
