@@ -47,3 +47,4 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [The baseline](drill-baseline.md): nginx and stock-style players, tuned until they were worth beating.
 - [Random faults](drill-random-faults.md): twenty evenings, every run, and what broke.
 - [The simulation](simulation.md): thousands of orders of faults, and the mutants that prove that it can fail.
+- [The time that tests take](test-time.md): the linters run while the tests wait, to fit ten minutes on 2 cores.

@@ -27,3 +27,8 @@ Frame threads hold back two frames, 67 ms.
 
 **Seqs.** A process starts at the Unix time over 2, or after the origins' newest if that is later, so it needs no state
 and never reuses a seq. While it runs, a camera's return takes the very next seq, since stock players dislike gaps.
+
+**A starved encoder lost the end of an SRT push.** The test of pushed feeds failed once among all the others, with one
+segment where 5 s had been sent. ffmpeg reads and encodes on one thread, and SRT discards what is unread when the camera
+hangs up. With six copies of the test and twelve busy loops on one core, 12 of 12 failed. With a queue on the input,
+which gives ffmpeg a thread to read on, 12 of 12 passed. SRT's `tlpktdrop=0` on top of that made no difference.
