@@ -56,3 +56,14 @@ would have, and a smaller request does not get an earlier turn, so no phone gain
 Instead each link publishes its slack, and phones that are about to ask give way: first those who hold an odd rung,
 then everyone by one rung, and to the lowest only when every one of their links is late. Dropping to the lowest on
 the *mean* slack put viewers two rungs under fair whenever one link stopped for half a second.
+
+## When the phone itself is short of processor time
+
+On a machine that could not keep up, one match night collapsed and stayed down: 55% of all bytes were waste. A phone
+that reads late takes its links for dead, asks the others for the same bytes, and so has more to read. The brake on
+thefts did not help, because pieces left *dead* paths without it. Four things now hold that back: the phone acts only
+once it has read all that has arrived; it excuses its links for as long as it overslept; a path that was wrongly taken
+for dead gets more patience; and its late bytes still count.
+
+With twelve busy loops beside a hall of 450 on two cores for 8 s, one run each, the first, third and fourth of these took
+waste from 4.6% to 0.5%, and stalls over 1 s from 504 to 254.

@@ -3,6 +3,7 @@ package viewer
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -23,19 +24,23 @@ const (
 	connectWithin = 400 * time.Millisecond
 	greetWithin   = 8 * time.Second
 	writeWithin   = time.Second
+	// catchUpEvery is how often a quiet path is asked whether it has bytes waiting.
+	catchUpEvery = 20 * time.Millisecond
 	// The pause between two tries doubles from the first of these to the second.
 	firstPause, longestPause = 50 * time.Millisecond, 200 * time.Millisecond
 	// refusedPause follows a try that the link itself ended, which has cost it a handshake.
 	refusedPause = 3 * time.Second
 )
 
-// conn keeps one path connected. The Viewer's lock guards ws and err.
+// conn keeps one path connected. The Viewer's lock guards ws, err and caughtUp.
 type conn struct {
 	viewer *Viewer
 	path   Path
 	cancel context.CancelFunc
 	ws     *websocket.Conn // nil between connections
 	err    error           // of the last try
+	// caughtUp is when the path was last known to have nothing waiting to be read.
+	caughtUp time.Duration
 }
 
 func (v *Viewer) connect(path Path) *conn {
@@ -159,9 +164,26 @@ func (c *conn) read(ctx context.Context, ws *websocket.Conn, first bool) error {
 			v.phone.Receive(now, c.path.Link, m)
 			return nil
 		})
-		v.phone.Advance(now)
+		c.caughtUp = now
+		v.advance(now)
 	})
 	return err
+}
+
+// behind tells whether the path has seemed quiet only because its reader has not had its turn.
+func (c *conn) behind(now time.Duration) bool {
+	if c.ws == nil || now < c.caughtUp+catchUpEvery {
+		return false
+	}
+	under := c.ws.NetConn()
+	if secure, ok := under.(*tls.Conn); ok {
+		under = secure.NetConn()
+	}
+	if under.(*quick.Conn).Unread() {
+		return true
+	}
+	c.caughtUp = now
+	return false
 }
 
 // send writes this link's part of the phone's messages as one frame, and returns the buffer that it used.

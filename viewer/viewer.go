@@ -74,8 +74,10 @@ type Viewer struct {
 	conns   []*conn
 	timer   *time.Timer
 	timerAt time.Duration // 0 while the timer is not set
-	closed  bool
-	frame   []byte // scratch
+	// putOffTo is when to look again, while the phone is kept from acting.
+	putOffTo time.Duration
+	closed   bool
+	frame    []byte // scratch
 }
 
 // Open starts a viewer. It connects in the background, and goes on trying for as long as it is open.
@@ -100,7 +102,7 @@ func Open(config Config) (*Viewer, error) {
 	v.timer = time.AfterFunc(time.Hour, func() {
 		v.do(func(now time.Duration) {
 			v.timerAt = 0
-			v.phone.Advance(now)
+			v.advance(now)
 		})
 	})
 	v.Move(config.Paths)
@@ -193,6 +195,17 @@ func (v *Viewer) conn(link LinkID) *conn {
 	return nil
 }
 
+// advance lets the phone act, unless a path has bytes waiting: its reader will then. A phone that is short of
+// processor time would otherwise take its links for late, ask others for the same bytes, and fall further behind.
+func (v *Viewer) advance(now time.Duration) {
+	if slices.ContainsFunc(v.conns, func(c *conn) bool { return c.behind(now) }) {
+		v.putOffTo = now + 5*catchUpEvery
+		return
+	}
+	v.putOffTo = 0
+	v.phone.Advance(now)
+}
+
 // do gives the phone one input, and carries out the work that comes of it.
 func (v *Viewer) do(input func(now time.Duration)) {
 	v.mu.Lock()
@@ -211,6 +224,9 @@ func (v *Viewer) do(input func(now time.Duration)) {
 	}
 	for _, s := range out.Segments {
 		v.config.OnSegment(v.segment(s))
+	}
+	if v.putOffTo > 0 {
+		out.Wake = v.putOffTo
 	}
 	if v.timerAt == 0 || out.Wake < v.timerAt { // a wake-up that comes too early does no harm
 		v.timerAt = max(1, out.Wake)

@@ -12,7 +12,7 @@ const (
 	// horizon is the earliest that a segment is asked for before it plays. What is in the buffer at a tap is lost.
 	horizon = 3500 * time.Millisecond
 	// startWithin is the most that a fan who is waiting is made to wait for a rung above the lowest.
-	startWithin = 70 * time.Millisecond
+	startWithin = 50 * time.Millisecond
 	// grantBy is the least time left at which a phone still waits for a grant that is on its way.
 	grantBy = 1100 * time.Millisecond
 	// margin is how long before it plays a segment should be in hand.

@@ -138,7 +138,7 @@ func (p *Phone) ask() {
 		p.send(l.path, &wire.Request{ID: l.id, Seq: f.seq, Rung: f.rung, Pieces: more, Due: due, Manifest: manifest})
 		l.asked, l.ever = l.pieces, l.ever|more
 		l.path.question(p.now)
-		p.wakeAt(l.path.expected + patience)
+		p.wakeAt(l.path.downAt())
 	}
 }
 

@@ -13,6 +13,8 @@ const (
 	tickGap = time.Second
 	// patience is how much longer than expected a link may stay quiet before its path counts as down.
 	patience = 400 * time.Millisecond
+	// The benefit of the doubt grows to mostBenefit, and lasts benefitFor.
+	mostBenefit, benefitFor = 3 * patience, 10 * time.Second
 	// oversleep is how late a wake-up must be to show that the phone was not running.
 	oversleep = 30 * time.Millisecond
 	// hangupAfter is the silence after which TCP's own retries have grown too rare to wait for.
@@ -38,10 +40,20 @@ type path struct {
 	asked     time.Duration // when a question left that has not been answered; never if none
 	rtt       time.Duration
 	shunned   time.Duration // until when
-	told      plan.PathState
+	// benefit is added to the patience with a link that has lately been taken for dead, and was not.
+	benefit, benefitUntil time.Duration
+	told                  plan.PathState
 }
 
+// downAt is when the path will count as down, if nothing is heard.
+func (a *path) downAt() time.Duration { return a.expected + patience + a.benefit }
+
 func (a *path) hear(now time.Duration) {
+	if now >= a.downAt() { // a false alarm, and each one costs duplicates
+		a.benefit, a.benefitUntil = min(a.benefit+patience, mostBenefit), now+benefitFor
+	} else if now >= a.benefitUntil {
+		a.benefit = 0
+	}
 	if a.asked != never {
 		// Answers wait behind video now and then, so follow a shorter round trip faster than a longer one.
 		if sample := now - a.asked; sample < a.rtt {
@@ -62,7 +74,7 @@ func (a *path) state(now time.Duration) plan.PathState {
 	switch {
 	case now < a.shunned:
 		return plan.Corrupt
-	case !a.connected || now >= a.expected+patience:
+	case !a.connected || now >= a.downAt():
 		return plan.Down
 	}
 	return plan.Up
@@ -125,6 +137,7 @@ func (p *Phone) welcomed(a *path, m *wire.Welcome) {
 		return
 	}
 	p.ladder, a.connected, a.asked, a.tick = m.Ladder, true, never, wire.Tick{}
+	a.expected = never
 	a.hear(p.now)
 	p.sendWatch(a)
 }
@@ -169,7 +182,7 @@ func (p *Phone) watchPaths() {
 		case state == plan.Corrupt:
 			p.wakeAt(a.shunned)
 		case state == plan.Up:
-			p.wakeAt(a.expected + patience)
+			p.wakeAt(a.downAt())
 		case a.connected:
 			p.wakeAt(a.heard + hangupAfter)
 		}

@@ -97,7 +97,9 @@ func (p *Phone) forecasts() []forecast {
 		}
 		// A link that has lost its plan, or is draining, still finishes what it has taken on.
 		if l.path.state(p.now) != plan.Up || !open && (p.now < l.refused || !slices.Contains(usable, l.path)) {
-			if l.pieces != 0 || l.id != 0 && !l.path.connected {
+			if l.path.connected && l.path.state(p.now) == plan.Down {
+				l.pieces = 0 // whatever is on its way is still welcome
+			} else if l.pieces != 0 || l.id != 0 && !l.path.connected {
 				p.closeLane(l)
 			}
 			continue
@@ -105,7 +107,7 @@ func (p *Phone) forecasts() []forecast {
 		ready := p.ready(l)
 		if open {
 			ready, l.doubt = max(p.now, l.turn), p.doubt(l)
-			p.wakeAt(l.path.expected + patience)
+			p.wakeAt(l.path.downAt())
 		}
 		c := forecast{lane: l, ready: ready + l.doubt}
 		p.assign(&c, l.pieces)

@@ -86,3 +86,12 @@ func (c *Conn) Info(info *unix.TCPInfo) error {
 	}
 	return err
 }
+
+// Unread tells whether bytes have arrived that have not been read.
+func (c *Conn) Unread() bool {
+	var bytes int32
+	_ = c.raw.Control(func(fd uintptr) {
+		_, _, _ = unix.RawSyscall(unix.SYS_IOCTL, fd, unix.SIOCINQ, uintptr(unsafe.Pointer(&bytes)))
+	})
+	return bytes > 0
+}

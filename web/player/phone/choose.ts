@@ -8,7 +8,7 @@ import type { Entry } from "./viewing";
 const HORIZON = 3500 * MILLISECOND;
 export const SHORT_STALL = 600 * MILLISECOND;
 const SETTLED_AFTER = 5;
-const START_WITHIN = 70 * MILLISECOND;
+const START_WITHIN = 50 * MILLISECOND;
 const GRANT_BY = 1100 * MILLISECOND;
 export const MARGIN = 400 * MILLISECOND;
 const STALE_LISTING = 2 * SEGMENT_TIME + 300 * MILLISECOND;

@@ -116,7 +116,7 @@ export function ask(p: Phone): void {
     l.asked = l.pieces;
     l.ever = union(l.ever, more);
     l.path.question(p.now);
-    p.wakeAt(l.path.expected + PATIENCE);
+    p.wakeAt(l.path.downAt());
   }
 }
 

@@ -6,6 +6,8 @@ import { REPORT_SOON } from "./report";
 
 const TICK_GAP = SECOND;
 export const PATIENCE = 400 * MILLISECOND;
+const MOST_BENEFIT = 3 * PATIENCE;
+const BENEFIT_FOR = 10_000 * MILLISECOND;
 const OVERSLEEP = 30 * MILLISECOND;
 const HANGUP_AFTER = 3 * SECOND;
 export const SHUN_FOR = 500 * MILLISECOND;
@@ -27,6 +29,8 @@ export class Path {
   asked: Duration = Infinity;
   rtt: Duration = 0;
   shunned: Duration = 0;
+  benefit: Duration = 0;
+  benefitUntil: Duration = 0;
   told = PathState.Down;
 
   constructor(
@@ -34,7 +38,15 @@ export class Path {
     public signalKbps: Kbps,
   ) {}
 
+  downAt(): Duration {
+    return this.expected + PATIENCE + this.benefit;
+  }
+
   hear(now: Duration): void {
+    if (now >= this.downAt()) {
+      this.benefit = Math.min(this.benefit + PATIENCE, MOST_BENEFIT);
+      this.benefitUntil = now + BENEFIT_FOR;
+    } else if (now >= this.benefitUntil) this.benefit = 0;
     if (this.asked !== Infinity) {
       const sample = now - this.asked;
       if (sample < this.rtt) this.rtt = div(this.rtt + sample, 2);
@@ -52,7 +64,7 @@ export class Path {
 
   state(now: Duration): PathState {
     if (now < this.shunned) return PathState.Corrupt;
-    return !this.connected || now >= this.expected + PATIENCE ? PathState.Down : PathState.Up;
+    return !this.connected || now >= this.downAt() ? PathState.Down : PathState.Up;
   }
 
   kbps(): Kbps {
@@ -103,6 +115,7 @@ export function welcomed(p: Phone, a: Path, m: Message<"welcome">): void {
   a.connected = true;
   a.asked = Infinity;
   a.tick = noTick();
+  a.expected = Infinity;
   a.hear(p.now);
   sendWatch(p, a);
 }
@@ -141,7 +154,7 @@ export function watchPaths(p: Phone): void {
       p.reporter.reportAt = Math.min(p.reporter.reportAt, p.now + REPORT_SOON);
     }
     if (state === PathState.Corrupt) p.wakeAt(a.shunned);
-    else if (state === PathState.Up) p.wakeAt(a.expected + PATIENCE);
+    else if (state === PathState.Up) p.wakeAt(a.downAt());
     else if (a.connected) p.wakeAt(a.heard + HANGUP_AFTER);
   }
 }

@@ -2,7 +2,7 @@ import { type Duration, MILLISECOND, PathState, type Rung, bytesIn, div, timeFor
 import { Kind, type Pieces, common, head, indexes, last, piece, size, union, without } from "../segment";
 import { MARGIN, affordable, floor, lastFair, SHORT_STALL } from "./choose";
 import { Lane, RETRY_AFTER, abandon, closeLane, start } from "./fetch";
-import { PATIENCE, usable } from "./path";
+import { usable } from "./path";
 import type { Phone } from "./phone";
 
 const STEAL_AHEAD = 10 * MILLISECOND;
@@ -70,14 +70,15 @@ function forecasts(p: Phone): Forecast[] {
     const open = common(l.pieces, l.asked) !== 0;
     if (open) a.expected = Math.min(a.expected, Math.max(l.turn, a.heard));
     if (a.state(p.now) !== PathState.Up || (!open && (p.now < l.refused || !paths.includes(a)))) {
-      if (l.pieces !== 0 || (l.id !== 0 && !a.connected)) closeLane(p, l);
+      if (a.connected && a.state(p.now) === PathState.Down) l.pieces = 0;
+      else if (l.pieces !== 0 || (l.id !== 0 && !a.connected)) closeLane(p, l);
       continue;
     }
     let from = ready(p, l);
     if (open) {
       from = Math.max(p.now, l.turn);
       l.doubt = doubt(p, l);
-      p.wakeAt(a.expected + PATIENCE);
+      p.wakeAt(a.downAt());
     }
     lanes.push(assign(p, { lane: l, pieces: 0, ready: from + l.doubt, done: 0 }, l.pieces));
   }
