@@ -67,3 +67,19 @@ for dead gets more patience; and its late bytes still count.
 
 With twelve busy loops beside a hall of 450 on two cores for 8 s, one run each, the first, third and fourth of these took
 waste from 4.6% to 0.5%, and stalls over 1 s from 504 to 254.
+
+## With less rescue
+
+`3286491` has two plainer phones, behind `kestrel drill --set trial=NAME`. Both still choose a rung that their paths
+can bring in time. Each row is one match night of 9,000 seats on one machine of 32 cores.
+
+| | p50 | p99 | p99.9 | quality | stalls over 1 s | waste | machine busy |
+|---|---|---|---|---|---|---|---|
+| pieces move only off dead paths (`dead-only`) | 0.143 | 5.53 | 9.75 | 0.923 | 2,519 | 0.04% | 96% |
+| thefts, but never a lower rung (`no-lower`) | 1.18 | 10.6 | 14.5 | 0.902 | 3,324 | 2.8% | 97% |
+| **thefts, fresh starts and giving up rungs** | 0.081 | 0.354 | 0.684 | 0.915 | 0 | 0.14% | 93% |
+
+We expected thefts alone to land between the other two. They were the worst: when every link is behind, moving a piece
+only adds duplicates. Giving up rungs is what keeps the wait short, and it costs about 0.01 of quality. It also sheds
+CPU, so on a machine this full the gap is overstated. Giving up rungs without thefts was not run. A second run of the
+last row collapsed (p99 44 s, 55% waste) while the host withheld CPU: see [link-order.md](link-order.md).
