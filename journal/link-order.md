@@ -14,7 +14,7 @@ In both rivals the link tells the phone the rate that it will really get, so tha
 
 ## Match night, 9,000 seats
 
-Each row is one run, judged by the referee, with the whole hall on one machine of 32 cores.
+Each row is one run, judged independently, with the whole hall on one machine of 32 cores.
 
 | | p50 | p99 | quality | stalls over 1 s | waste | links' cores | machine busy |
 |---|---|---|---|---|---|---|---|
