@@ -23,8 +23,8 @@ type viewer struct {
 	observed   int // the last count of the link's in which it was a witness
 }
 
-// entitle gives a viewer what the plan in force says. One that the plan does not know starts at the lowest rung,
-// unless the link is so full that others already wait.
+// entitle gives a viewer what the plan in force says. One that the plan does not know, or has waiting since it had
+// no path a moment ago, gets the lowest rung, unless the link is so full that others wait for it.
 func (l *link) entitle(now time.Duration, v *viewer) {
 	var e queue.Entitlement
 	lowest := l.ladder[0]
@@ -35,7 +35,7 @@ func (l *link) entitle(now time.Duration, v *viewer) {
 	switch {
 	case granted && !g.Waiting:
 		e = queue.Entitle(l.ledger.Share(g), l.ladder[min(g.Rung, l.ladder.Top())], lowest)
-	case !granted && (!l.ledger.TurnsAway(now) || l.ledger.Granted(now) < l.booking.offered*9/10):
+	case !l.ledger.TurnsAway(now) || l.ledger.Granted(now) < l.booking.offered*9/10:
 		e = queue.Entitle(lowest, lowest, lowest)
 	}
 	v.account.Entitle(now, e)

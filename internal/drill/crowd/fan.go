@@ -21,6 +21,7 @@ type fan struct {
 	Fan
 	crowd *crowd
 	phone Phone
+	clock cue.Clock // set before the first tap
 
 	// acting is held across a tap and its entry in viewings, so that no segment is judged in between.
 	acting   sync.Mutex
@@ -45,6 +46,7 @@ type buffered struct {
 }
 
 func (f *fan) act(ctx context.Context, clock cue.Clock) {
+	f.clock = clock
 	for _, index := range slices.Sorted(maps.Keys(f.Events)) {
 		e := f.Events[index]
 		if !f.crowd.reach(ctx, clock, e.AtS) {
@@ -74,10 +76,11 @@ func (f *fan) tap(index int, e scenario.Event) {
 }
 
 func (f *fan) received(s *viewer.Segment) {
+	seconds := func(t time.Time) float64 { return record.Seconds(f.clock.Wall(t)) }
 	line := record.Segment{
 		Viewer: plan.ViewerID(f.Viewer), Feed: s.Feed, Seq: s.Seq, Rung: s.Rung,
 		Bytes: len(s.Bytes), SHA256: hex.EncodeToString(s.Digest[:]),
-		Requested: record.Seconds(s.Requested), Done: record.Seconds(s.Done), Played: record.Seconds(s.Plays),
+		Requested: seconds(s.Requested), Done: seconds(s.Done), Played: seconds(s.Plays),
 		Epoch: s.Plan.Epoch, Slot: s.Plan.Slot, GrantedRung: s.GrantedRung,
 		Links: make(map[string]int, len(s.Links)), Wasted: s.Wasted,
 	}

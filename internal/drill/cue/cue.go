@@ -63,6 +63,9 @@ func (c Clock) Tell(w io.Writer) error { return json.NewEncoder(w).Encode(c.Zero
 // At is the moment of a scenario's time.
 func (c Clock) At(seconds float64) time.Time { return c.Zero.Add(scenario.Duration(seconds)) }
 
+// Wall is t by this clock. A time's own wall reading can be a little off, enough to put a request before its tap.
+func (c Clock) Wall(t time.Time) time.Time { return c.Zero.Add(t.Sub(c.Zero)) }
+
 // Reach waits for a scenario's time. It returns false if ctx ends first.
 func (c Clock) Reach(ctx context.Context, seconds float64) bool {
 	return sleep.For(ctx, time.Until(c.At(seconds)))

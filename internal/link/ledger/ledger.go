@@ -42,7 +42,7 @@ type Ledger struct {
 	table    plan.Plan
 	born     time.Duration
 	total    plan.Kbps // of the table's shares of this link
-	waiting  bool      // the table has viewers who wait
+	full     bool      // the table has viewers who wait, and nobody who could give up a rung for them
 	declared plan.Kbps
 	slot     Slot
 }
@@ -66,11 +66,13 @@ func (l *Ledger) Accept(now, born time.Duration, part plan.Plan) error {
 	if l.epoch = part.ID.Epoch; now >= born+plan.GrantLife {
 		return ErrExpired
 	}
-	l.table, l.born, l.total, l.waiting = part, min(born, now), 0, false
+	l.table, l.born, l.total = part, min(born, now), 0
+	var waiting, roomy bool
 	for _, g := range part.Grants {
 		l.total += g.On(l.link)
-		l.waiting = l.waiting || g.Waiting
+		waiting, roomy = waiting || g.Waiting, roomy || g.Rung > 0 && g.On(l.link) > 0
 	}
+	l.full = waiting && !roomy
 	l.note(now)
 	return nil
 }
@@ -121,8 +123,8 @@ func (l *Ledger) Granted(now time.Duration) plan.Kbps {
 // Declared is the link's capacity.
 func (l *Ledger) Declared() plan.Kbps { return l.declared }
 
-// TurnsAway tells whether the plan in force has viewers of this link waiting.
-func (l *Ledger) TurnsAway(now time.Duration) bool { return l.waiting && l.Fresh(now) }
+// TurnsAway tells whether the plan in force has viewers waiting because this link is full at the lowest rung.
+func (l *Ledger) TurnsAway(now time.Duration) bool { return l.full && l.Fresh(now) }
 
 // Budget is the payload that may still be sent in this slot. Call Turn first.
 func (l *Ledger) Budget() int { return l.slot.DeclaredKbps.Bytes(plan.Slot) - l.slot.SentBytes }

@@ -75,6 +75,19 @@ func TestOneBudgetAcrossEpochs(t *testing.T) {
 	}
 }
 
+func TestALinkTurnsAwayOnlyWhenNobodyCanGiveWay(t *testing.T) {
+	l := New(7, 0, 1000)
+	l.Fence(1)
+	for slot, rung := range []plan.Rung{1, 0} {
+		p := part(1, uint64(slot+1), 900)
+		p.Grants[0].Rung = rung
+		p.Grants = append(p.Grants, plan.Grant{Viewer: 1, Waiting: true})
+		if _ = l.Accept(0, 0, p); l.TurnsAway(0) != (rung == 0) {
+			t.Errorf("with one viewer waiting and one at rung %d, TurnsAway is %v", rung, l.TurnsAway(0))
+		}
+	}
+}
+
 func TestSharesShrinkWithTheLink(t *testing.T) {
 	l := New(7, 0, 1000)
 	l.Fence(1)
