@@ -23,6 +23,9 @@ host withheld CPU ([link-order.md](link-order.md)). A limit of 40 ms (`first-40`
 **The granted rung loses.** It doubles the median wait. Its tail and its quality are also worse, but the machine stalled
 in that run, so we cannot say how much of that is the rung.
 
+With cores to spare (3,150 seats, two goals in 95 s, one run each) 70 ms gave a median of 0.054 s, a p99 of 0.117 and a
+quality of 0.866, and 35 ms gave 0.043, 0.113 and 0.852. The slowest 1% are weak phones, which start at the lowest rung anyway.
+
 **The lowest rung is a real rival.** It gave up 0.006 of quality and had the shorter wait, though by a margin that one
 run on a full machine cannot settle: an earlier run at 70 ms, with a fifth of the cores idle, waited 0.158 s. A limit
 stays because it leaves more room over the quality target of 0.90, and has since been lowered to 50 ms. The first

@@ -10,5 +10,5 @@ processes asked it for 12 Mbit/s each, for 40 s.
 
 So a core carries 3 Gbit/s or more, but both runs broke the promise of service. The likely cause: a link sends from one
 thread, under one lock, and books the rate that it is told whether or not that thread can keep up. Until that is
-fixed, tell one process no more than about 2 Gbit/s. A run with 200 viewers, under that limit, fell on saturated cores
-and says nothing.
+fixed, tell one process no more than about 2 Gbit/s. Two runs with 200 viewers, under that limit, fell on saturated cores
+and broke it too. A third, with cores to spare, held every promise at 2.27 Gbit/s and **3.7 Gbit/s a core**. That is `make throughput`.

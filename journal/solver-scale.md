@@ -32,6 +32,8 @@ average of 25 to 70, so both of two runs are given, each the mean of 8 plans.
 | 80% are new to the plan | 8.2, 12.8 | 70, 80 | 324, 475 |
 | A new leader | 5.3, 5.8 | 37, 48 | 162, 329 |
 
+On 18 idle cores the 1% row was 4.7, 23 and 94 to 115 ms, in three runs.
+
 So a million viewers fit 250 ms only with cores to spare. `kestrel plan` on a full house took 7 to 20 ms over 25 runs
 on that machine (median 9), and once 30.
 
