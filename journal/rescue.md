@@ -57,6 +57,9 @@ Instead each link publishes its slack, and phones that are about to ask give way
 then everyone by one rung, and to the lowest only when every one of their links is late. Dropping to the lowest on
 the *mean* slack put viewers two rungs under fair whenever one link stopped for half a second.
 
+A fan who has been watching for 10 s gives up one rung at most at the second step. On a quiet night two viewers whose
+odd rung was in truth their fair one had given up two, on links whose slack only looked short because weak paths ask early.
+
 ## When the phone itself is short of processor time
 
 On a machine that could not keep up, one match night collapsed and stayed down: 55% of all bytes were waste. A phone

@@ -30,6 +30,9 @@ const (
 	slackForOddRung  = 900 * time.Millisecond
 	slackForBaseRung = 400 * time.Millisecond
 	slackForAnyRung  = -200 * time.Millisecond
+	// A fan who has settled in gives way later, and by one rung in all: even an odd rung may be its fair one, since
+	// a plan books less than the links have.
+	slackForSettled = 150 * time.Millisecond
 )
 
 // begin starts on the next segment, if it is time.
@@ -98,8 +101,10 @@ func (p *Phone) affordable() plan.Rung {
 	switch slack = slack / time.Duration(max(1, shares)) * time.Millisecond; {
 	case best < slackForAnyRung:
 		rung = 0
-	case slack < slackForBaseRung:
+	case p.viewing.played < settledAfter && slack < slackForBaseRung:
 		rung = p.floor()
+	case slack < slackForSettled:
+		rung = max(0, rung-1)
 	case slack < slackForOddRung:
 		rung = max(rung-1, min(rung, grant.Base))
 	}

@@ -284,12 +284,15 @@ func TestADelayedGrantIsNotFresh(t *testing.T) {
 }
 
 func TestLateLinksAreGivenRungsBack(t *testing.T) {
-	for slack, want := range map[time.Duration]plan.Rung{2 * time.Second: 3, 600 * milli: 2, 100 * milli: 1, -time.Second: 0} {
+	for slack, want := range map[time.Duration][2]plan.Rung{
+		2 * time.Second: {3, 3}, 600 * milli: {2, 2}, 100 * milli: {1, 2}, -time.Second: {0, 0},
+	} {
 		s := newSeat(t)
 		s.links[0].slack, s.links[1].slack = slack, slack
 		s.tap()
-		if s.playsToTheEnd(); s.played[5].Ref.Rung != want {
-			t.Errorf("with %v of slack the rung is %d, want %d", slack, s.played[5].Ref.Rung, want)
+		s.playsToTheEnd()
+		if got := [2]plan.Rung{s.played[3].Ref.Rung, s.played[7].Ref.Rung}; got != want {
+			t.Errorf("with %v of slack the rungs early and late in a viewing are %v, want %v", slack, got, want)
 		}
 	}
 }

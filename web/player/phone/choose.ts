@@ -16,6 +16,7 @@ const CATCH_UP = 150 * MILLISECOND;
 
 const SLACK_FOR_ODD_RUNG = 900 * MILLISECOND;
 const SLACK_FOR_BASE_RUNG = 400 * MILLISECOND;
+const SLACK_FOR_SETTLED = 150 * MILLISECOND;
 const SLACK_FOR_ANY_RUNG = -200 * MILLISECOND;
 
 export function begin(p: Phone): void {
@@ -67,7 +68,8 @@ export function affordable(p: Phone): Rung {
   slack = div(slack, Math.max(1, shares)) * MILLISECOND;
   let { rung } = grant;
   if (best < SLACK_FOR_ANY_RUNG) rung = 0;
-  else if (slack < SLACK_FOR_BASE_RUNG) rung = floor(p);
+  else if (p.viewing.played < SETTLED_AFTER && slack < SLACK_FOR_BASE_RUNG) rung = floor(p);
+  else if (slack < SLACK_FOR_SETTLED) rung = Math.max(0, rung - 1);
   else if (slack < SLACK_FOR_ODD_RUNG) rung = Math.max(rung - 1, Math.min(rung, grant.base));
   return Math.min(rung, p.topRung());
 }
