@@ -46,7 +46,9 @@ func (s *Space) Start(cmd *exec.Cmd) (*Process, error) {
 }
 
 // Favour gives the process more of the machine's cores when they are short, by so many steps of niceness. Without root it does nothing.
-func (p *Process) Favour(steps int) { _ = syscall.Setpriority(syscall.PRIO_PGRP, p.cmd.Process.Pid, -steps) }
+func (p *Process) Favour(steps int) {
+	_ = syscall.Setpriority(syscall.PRIO_PGRP, p.cmd.Process.Pid, -steps)
+}
 
 // Signal signals the process's whole group, if it still runs.
 func (p *Process) Signal(signal syscall.Signal) {
