@@ -96,11 +96,8 @@ func (a *actor) start() error {
 	if a.process, err = a.space.Start(cmd); err != nil {
 		return fmt.Errorf("start %s: %w", a.name, err)
 	}
-	switch a.role {
-	case string(trust.Controller):
-		a.process.Favour(15) // a real one has a machine to itself, and does not queue for a core behind the fans' phones
-	case crowdRole:
-		a.process.Favour(6) // its one thread needs about three times a link's, and an equal share would starve it
+	if a.role == string(trust.Controller) {
+		a.process.Favour() // a real one has a machine to itself, and does not queue for a core behind the fans' phones
 	}
 	a.counted = 0
 	go a.mourn(a.process)

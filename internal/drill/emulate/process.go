@@ -45,10 +45,8 @@ func (s *Space) Start(cmd *exec.Cmd) (*Process, error) {
 	return p, nil
 }
 
-// Favour gives the process more of the machine's cores when they are short, by so many steps of niceness. Without root it does nothing.
-func (p *Process) Favour(steps int) {
-	_ = syscall.Setpriority(syscall.PRIO_PGRP, p.cmd.Process.Pid, -steps)
-}
+// Favour puts the process ahead of the others for the machine's cores. Without root it does nothing.
+func (p *Process) Favour() { _ = syscall.Setpriority(syscall.PRIO_PGRP, p.cmd.Process.Pid, -15) }
 
 // Signal signals the process's whole group, if it still runs.
 func (p *Process) Signal(signal syscall.Signal) {
