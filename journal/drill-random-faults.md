@@ -35,3 +35,6 @@ with processes held up for seconds no link overbooked, no byte was wrong, no pla
 
 In the last round no covered viewer had a long stall, and quality ran from 0.85 to 0.92. `wait_p99_s` was 0.18 to
 0.84 s, and 3.0 to 4.1 s in three seeds that take away every path of some fans at once.
+
+At `7cd86bc` the twenty seeds held again by `kestrel check`, with no long stall. By the older rule, which counts expired
+grants, seeds 3 and 6 would have failed.
