@@ -24,7 +24,7 @@ In both of `v0.1.0`'s runs of seed 1 the host withheld processor time, so they p
 | Match night, `v0.1.0` | 400 phones, 4 threads | 5.84, 0.29, 0.31 | 0.75, 0.89, 0.88 | 5,119, 0, 0 | 0.6, 0.1, 0.1 |
 | `9f0fb78` | 250 phones, 1 thread | 1.88, 1.36, 1.18 | 0.84, 0.86, 0.88 | 548, 147, 83 | 1.8, 1.4, 1.3 |
 | Its first 72 s, `v0.1.0` | 400 phones, 4 threads | 3.22, 0.20, 0.15 | 0.71, 0.85, 0.86 | 1,119, 0, 0 | 0.2, 0.1, 0.1 |
-| `c189bf5` | 1 thread, given priority | 1.20, 0.55, 0.44 | 0.70, 0.76, 0.78 | 0, 0, 0 | 0.1, 0.1, 0.1 |
+| `c6b0746` | 1 thread, given priority | 1.20, 0.55, 0.44 | 0.70, 0.76, 0.78 | 0, 0, 0 | 0.1, 0.1, 0.1 |
 
 So the later versions were worse there. One thread for each crowd process had [saved two cores](cpu-cost.md), but full cores are
 shared by the thread, and that one needs more than a link's. Giving it priority ended the stalls and seems to have starved the links
