@@ -35,12 +35,14 @@ const kbpsPerSeat = 330
 
 // hall is a venue installed as docs/operating.md says: the real binary, with each node a process on loopback.
 type hall struct {
-	t         *testing.T
-	dir       string
-	venue     *venue.Venue
-	authority *trust.Authority
-	running   map[string]*exec.Cmd
-	secrets   []string // every ticket that was signed
+	t           *testing.T
+	dir         string
+	venue       *venue.Venue
+	authority   *trust.Authority
+	running     map[string]*exec.Cmd
+	secrets     []string // every ticket that was signed
+	camera      *trust.Keys
+	oldOperator *tls.Config // from before the roots were replaced
 
 	mu   sync.Mutex // guards the fans' fields
 	fans []*fan
@@ -194,7 +196,8 @@ func ask(config *tls.Config, method, url, body string, headers ...string) (statu
 
 // film feeds the camera "main" until the test ends. It begins a few segments in the past.
 func (h *hall) film() {
-	client, segments := ingest.New(h.venue, h.keys(node.EncoderFolder).ClientTLS(trust.Origin)), rig.Rig{Venue: &venue.Venue{Ladder: h.venue.Ladder}}
+	h.camera = h.keys(node.EncoderFolder)
+	client, segments := ingest.New(h.venue, h.camera.ClientTLS(trust.Origin)), rig.Rig{Venue: &venue.Venue{Ladder: h.venue.Ladder}}
 	put := func(ctx context.Context, seq int) {
 		if err := client.Put(ctx, ingest.Feed{Name: "main"}, seq, segments.Rungs(seq, 0)); err != nil && ctx.Err() == nil {
 			h.t.Errorf("the camera lost seq %d: %v", seq, err)

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/internal/drill/rig"
+	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/operator"
 )
 
@@ -38,7 +39,8 @@ func TestANightInAnInstalledVenue(t *testing.T) {
 	t.Run("keys are replaced and a link is added", h.rotateAndGrow)
 	t.Run("a link is drained and used again", h.drain)
 	t.Run("alerts and panels use metrics that exist", h.metrics)
-	t.Run("every node restarts in turn", h.rollingRestart)
+	t.Run("every node restarts in turn, under new roots", h.rollingRestart)
+	t.Run("the old roots are dropped", h.dropOldRoots)
 	t.Run("no secret is logged or left open", h.secretsKept)
 }
 
@@ -126,6 +128,8 @@ func (h *hall) metrics(t *testing.T) {
 // rollingRestart waits for readiness and for nothing else, as `systemctl restart` does.
 func (h *hall) rollingRestart(t *testing.T) {
 	epoch := h.status().Slot.Epoch
+	h.oldOperator = h.showing(node.OperatorFolder)
+	h.init("--new-roots")
 	for _, n := range h.nodes() {
 		old := h.running[n.name]
 		if err := errors.Join(old.Process.Signal(syscall.SIGTERM), old.Wait()); err != nil {
@@ -138,4 +142,22 @@ func (h *hall) rollingRestart(t *testing.T) {
 	if status := h.status(); status.Leader == "" || status.Slot.Epoch <= epoch {
 		t.Errorf("the epoch went from %d to %d, under %q", epoch, status.Slot.Epoch, status.Leader)
 	}
+}
+
+func (h *hall) dropOldRoots(t *testing.T) {
+	asOldOperator := func() int {
+		status, _ := ask(h.oldOperator, http.MethodGet, "https://"+h.venue.Origins[0].Address+"/v1/feeds", "")
+		return status
+	}
+	before := asOldOperator()
+	h.init("--drop-old-roots")
+	rig.Must(t, h.camera.Reload())
+	for _, n := range h.nodes() {
+		h.reload(t, n.name)
+	}
+	if after := asOldOperator(); before != http.StatusOK || after != 0 {
+		t.Errorf("a certificate of the old roots got %d, and then %d", before, after)
+	}
+	h.seat(h.tickets("late")[0], 0, 1)
+	h.wantPlaying(t, fairRung)
 }

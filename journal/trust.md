@@ -30,6 +30,21 @@ controller and through a failover.
 *same site*. The check is on the origin (`http.CrossOriginProtection`), and the cookie's `__Host-` prefix keeps a link
 from planting one.
 
+## Replacing the roots
+
+The usual way has three rounds: trust the new root, sign with it, drop the old. Between the first two, everything that reads its
+roots once must start again: etcd, and every phone that is playing. Nobody can restart the phones. So the authority always holds
+a **spare** generation that everyone already trusts, and one round makes it sign. It costs a second key in each list, and no
+time, since the key that signs is tried first. The price: a thief of the authority's folder has the spare too, and that takes two
+replacements. `deploy/night_test.go` replaces the roots under fans who play on.
+
+## Cameras
+
+ffmpeg's RTMP and RTSP listeners take any path, so a secret URL guards nothing. SRT has a passphrase. For the others
+we listen ourselves, and start ffmpeg once a caller's URL ends in the key. RTSP names its URL in the first line, and is then
+passed on byte for byte. RTMP names it after several round trips, so `gortmplib` answers and relays messages. We first had it
+publish to ffmpeg's listener, which hung up on its greeting. With ffmpeg calling as a player, it works.
+
 ## What went wrong
 
 - Session tickets were turned off on the outer TLS configuration only, and the inner one then had no keys for them. Go's

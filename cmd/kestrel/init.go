@@ -28,6 +28,9 @@ type initCmd struct {
 	Out          string `required:"" placeholder:"DIR" help:"Where the authority and the nodes' folders go. Keep it private."`
 	NewTicketKey bool   `help:"Sign tickets with a new key from now on. Older tickets stay good."`
 	NewPassword  bool   `help:"Replace the console's password."`
+	NewCameraKey bool   `help:"Replace the key that cameras push with."`
+	NewRoots     bool   `xor:"roots" help:"Sign certificates and manifests with the spare roots from now on. The old ones stay good."`
+	DropOldRoots bool   `xor:"roots" help:"Stop trusting the old roots, once every node has been restarted under the new."`
 }
 
 func (c *initCmd) Run() error {
@@ -61,13 +64,18 @@ func (c *initCmd) Run() error {
 }
 
 func (c *initCmd) rotate(authority string) error {
-	if c.NewTicketKey {
-		if err := trust.RotateTicketKey(authority); err != nil {
-			return err
+	for _, change := range []struct {
+		asked bool
+		make  func(string) error
+	}{
+		{c.NewTicketKey, trust.RotateTicketKey}, {c.NewPassword, trust.RotatePassword}, {c.NewCameraKey, trust.RotateCameraKey},
+		{c.NewRoots, trust.RotateRoots}, {c.DropOldRoots, trust.DropOldRoots},
+	} {
+		if change.asked {
+			if err := change.make(authority); err != nil {
+				return err
+			}
 		}
-	}
-	if c.NewPassword {
-		return trust.RotatePassword(authority)
 	}
 	return nil
 }

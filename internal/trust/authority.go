@@ -21,12 +21,9 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/atomicfile"
 )
 
-// The files of the authority's folder, besides manifestFile and passwordFile.
+// The files of the authority's folder, besides rootsFolder, passwordFile and cameraKeyFile.
 const (
-	nodeRootFile       = "node-root.pem"
-	controllerRootFile = "controller-root.pem"
-	publicRootFile     = "public-root.pem"
-	ticketFile         = "ticket-key.pem"
+	ticketFile = "ticket-key.pem"
 	// Every public key in this folder may sign tickets: ticketFile's, those before it, and the venue's own.
 	ticketKeysFolder = "ticket-keys"
 	// If the venue puts its own certificate, chain and key in this file, browsers see that.
@@ -35,7 +32,6 @@ const (
 
 const (
 	day      = 24 * time.Hour
-	rootLife = 20 * 365 * day
 	certLife = 365 * day
 	// backdating lets a node whose clock is behind accept a new certificate.
 	backdating = day
@@ -43,35 +39,22 @@ const (
 
 // Authority holds a venue's root keys. It is safe for concurrent use.
 type Authority struct {
-	// Controllers have a root of their own, the only one that etcd trusts. What browsers see has a third, so that the
-	// key that a link shows to strangers is no good between nodes.
-	nodeRoot, controllerRoot, publicRoot *tls.Certificate
-	manifestKey, ticketKey               ed25519.PrivateKey
-	ticketKeys, ownPublic                []byte // as PEM
-	password                             []byte
+	generations           []roots // the first signs
+	ticketKey             ed25519.PrivateKey
+	ticketKeys, ownPublic []byte // as PEM
+	password, cameraKey   []byte
 }
 
 // NewAuthority makes new root keys in dir, which must not hold any.
 func NewAuthority(dir string) (*Authority, error) {
-	if _, err := os.Stat(filepath.Join(dir, nodeRootFile)); err == nil {
+	if _, err := os.Stat(filepath.Join(dir, rootsFolder)); err == nil {
 		return nil, fmt.Errorf("%s already holds an authority", dir)
 	}
-	files := map[string][]byte{manifestFile: encodePrivate(newSigningKey())}
-	for file, name := range map[string]string{nodeRootFile: "nodes", controllerRootFile: "controllers", publicRootFile: "public"} {
-		var err error
-		files[file], err = certify(&x509.Certificate{
-			Subject: pkix.Name{CommonName: "Kestrel " + name}, NotAfter: time.Now().Add(rootLife),
-			IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign,
-		}, nil)
-		if err != nil {
+	// The first roots sign, and the second are their spare.
+	for _, rotate := range []func(string) error{RotateRoots, RotateRoots, RotateTicketKey, RotatePassword, RotateCameraKey} {
+		if err := rotate(dir); err != nil {
 			return nil, err
 		}
-	}
-	if err := writeFiles(dir, files); err != nil {
-		return nil, err
-	}
-	if err := errors.Join(RotateTicketKey(dir), RotatePassword(dir)); err != nil {
-		return nil, err
 	}
 	return OpenAuthority(dir)
 }
@@ -90,17 +73,15 @@ func RotateTicketKey(dir string) error {
 // OpenAuthority reads a folder that NewAuthority has filled.
 func OpenAuthority(dir string) (*Authority, error) {
 	a := new(Authority)
-	var errs [8]error
-	if a.nodeRoot, errs[0] = readCertificate(filepath.Join(dir, nodeRootFile)); errs[0] != nil {
+	var errs [6]error
+	if a.generations, errs[0] = readGenerations(dir); errs[0] != nil {
 		return nil, errs[0]
 	}
-	a.controllerRoot, errs[1] = readCertificate(filepath.Join(dir, controllerRootFile))
-	a.publicRoot, errs[2] = readCertificate(filepath.Join(dir, publicRootFile))
-	a.manifestKey, errs[3] = readSigningKey(filepath.Join(dir, manifestFile))
-	a.ticketKey, errs[4] = readSigningKey(filepath.Join(dir, ticketFile))
-	a.ticketKeys, errs[5] = readTicketKeys(filepath.Join(dir, ticketKeysFolder))
-	a.ownPublic, errs[6] = readOwnPublic(filepath.Join(dir, ownPublicFile))
-	a.password, errs[7] = readPrivate(filepath.Join(dir, passwordFile))
+	a.ticketKey, errs[1] = readSigningKey(filepath.Join(dir, ticketFile))
+	a.ticketKeys, errs[2] = readTicketKeys(filepath.Join(dir, ticketKeysFolder))
+	a.ownPublic, errs[3] = readOwnPublic(filepath.Join(dir, ownPublicFile))
+	a.password, errs[4] = readPrivate(filepath.Join(dir, passwordFile))
+	a.cameraKey, errs[5] = readPrivate(filepath.Join(dir, cameraKeyFile))
 	if err := errors.Join(errs[:]...); err != nil {
 		return nil, err
 	}
@@ -140,22 +121,19 @@ func readOwnPublic(path string) ([]byte, error) {
 // Issue fills dir with fresh certificates for id, valid for the given host names and addresses, and with the other
 // keys that its role needs.
 func (a *Authority) Issue(dir string, id Identity, hosts ...string) (err error) {
-	files := map[string][]byte{
-		rootsFile:       slices.Concat(encodeCert(a.nodeRoot.Leaf.Raw), encodeCert(a.controllerRoot.Leaf.Raw)),
-		publicRootsFile: encodeCert(a.publicRoot.Leaf.Raw),
-		manifestsFile:   encodePublic(a.manifestKey.Public()),
-		ticketsFile:     a.ticketKeys,
-	}
-	root := a.nodeRoot
+	files, signer := a.trusted(), a.generations[0]
+	files[ticketsFile] = a.ticketKeys
+	root := signer.node
 	switch id.Role {
 	case Controller:
-		root = a.controllerRoot
-		files[storeRootsFile] = encodeCert(root.Leaf.Raw)
+		root = signer.controller
 		files[signInFile] = signInKey(string(a.password))
 	case Operator:
 		files[passwordFile] = a.password
 	case Origin:
-		files[manifestFile] = encodePrivate(a.manifestKey)
+		files[manifestFile] = encodePrivate(signer.manifestKey)
+	case Encoder:
+		files[cameraKeyFile] = a.cameraKey
 	}
 	if id.Role == Link || id.Role == Controller {
 		if files[publicFile], err = a.publicCertificate(id.Name, hosts); err != nil {
@@ -175,19 +153,7 @@ func (a *Authority) publicCertificate(name string, hosts []string) ([]byte, erro
 	if a.ownPublic != nil {
 		return a.ownPublic, nil
 	}
-	return certify(leaf(name, hosts), a.publicRoot)
-}
-
-// PhoneRoots vouches for what PhoneTLS shows, unless the venue has put in its own certificate.
-func (a *Authority) PhoneRoots() *x509.CertPool {
-	roots := x509.NewCertPool()
-	roots.AddCert(a.publicRoot.Leaf)
-	return roots
-}
-
-// ManifestKeys check manifests.
-func (a *Authority) ManifestKeys() []ed25519.PublicKey {
-	return []ed25519.PublicKey{a.manifestKey.Public().(ed25519.PublicKey)}
+	return certify(leaf(name, hosts), a.generations[0].public)
 }
 
 func leaf(name string, hosts []string) *x509.Certificate {

@@ -30,6 +30,7 @@ type keyring struct {
 	manifestKeys []ed25519.PublicKey
 	ticketKeys   []crypto.PublicKey
 	signInKey    []byte
+	cameraKey    []byte
 }
 
 // Load reads a folder that Authority.Issue has filled.
@@ -88,6 +89,8 @@ func readKeyring(dir string) (*keyring, error) {
 		ring.public, err = readCertificate(filepath.Join(dir, publicFile))
 	case Origin:
 		ring.manifestKey, err = readSigningKey(filepath.Join(dir, manifestFile))
+	case Encoder:
+		ring.cameraKey, err = readPrivate(filepath.Join(dir, cameraKeyFile))
 	}
 	return &ring, err
 }

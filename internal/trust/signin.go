@@ -44,3 +44,13 @@ func (k *Keys) CheckSession(token string, now time.Time) bool {
 		jwt.WithValidMethods([]string{"HS256"}), jwt.WithExpirationRequired(), jwt.WithTimeFunc(func() time.Time { return now }))
 	return err == nil && len(key) > 0
 }
+
+// Cameras cannot hold a certificate either, so they show a key of the same kind.
+
+// RotateCameraKey gives the authority in dir a new key for cameras.
+func RotateCameraKey(dir string) error {
+	return writeFiles(dir, map[string][]byte{cameraKeyFile: []byte(rand.Text() + "\n")})
+}
+
+// CameraKey is what a camera must show to push. Only the encoder knows.
+func (k *Keys) CameraKey() string { return strings.TrimSpace(string(k.current.Load().cameraKey)) }

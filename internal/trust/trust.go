@@ -70,5 +70,6 @@ const (
 	manifestsFile   = "manifest-keys.pem" // the public keys of manifests
 	ticketsFile     = "ticket-keys.pem"   // the public keys of tickets
 	passwordFile    = "password"          // the operator's, for the console
+	cameraKeyFile   = "camera-key"        // the encoder's: what a camera must show to push
 	signInFile      = "sign-in-key"       // controllers: the password's hash
 )

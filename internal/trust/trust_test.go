@@ -3,6 +3,7 @@ package trust
 import (
 	"crypto"
 	"crypto/ecdsa"
+	"crypto/ed25519"
 	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/rsa"
@@ -14,6 +15,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -133,6 +135,35 @@ func TestAServerThatIsRunningShowsReplacedCertificates(t *testing.T) {
 	}
 }
 
+func TestRootsAreReplacedOneNodeAtATime(t *testing.T) {
+	dir := t.TempDir()
+	a := must(NewAuthority(dir))
+	early, late, stolen := issue(t, a, Link), issue(t, a, Origin), issue(t, a, Origin)
+	meet := func(link, origin *Keys) bool {
+		_, _, err := shake(link.ClientTLS(Origin), origin.ServerTLS(Link))
+		vouched := slices.ContainsFunc(link.ManifestKeys(), func(key ed25519.PublicKey) bool { return key.Equal(origin.ManifestKey().Public()) })
+		if vouched != (err == nil) {
+			t.Errorf("the origin's manifests pass: %v, and its handshake: %v", vouched, err)
+		}
+		return vouched
+	}
+	for round := range 2 {
+		for _, step := range []func(string) error{RotateRoots, DropOldRoots} {
+			if check(step(dir)); round == 0 && !meet(early, stolen) {
+				t.Error("the old roots went before the link was told")
+			}
+			for _, node := range []*Keys{early, late} {
+				if reissue(dir, node); !meet(early, late) {
+					t.Fatalf("round %d: the nodes lost each other when the %s got its keys", round, node.Identity().Role)
+				}
+			}
+		}
+		if meet(early, stolen) {
+			t.Errorf("round %d: the dropped roots still vouch", round)
+		}
+	}
+}
+
 func TestKeysArePrivateAndGoOnlyWhereTheyAreNeeded(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "authority")
 	a := must(NewAuthority(dir))
@@ -145,7 +176,7 @@ func TestKeysArePrivateAndGoOnlyWhereTheyAreNeeded(t *testing.T) {
 			return err
 		}))
 	}
-	for _, file := range []string{manifestFile, ticketFile, passwordFile, signInFile} {
+	for _, file := range []string{manifestFile, ticketFile, passwordFile, signInFile, cameraKeyFile} {
 		if _, err := os.Stat(filepath.Join(link.dir, file)); err == nil {
 			t.Errorf("a link has %s", file)
 		}
@@ -178,7 +209,7 @@ func TestBadTicketsAreRefused(t *testing.T) {
 		"empty":                      "",
 		"expired":                    must(a.Ticket("42", -time.Second)),
 		"of another key":             sign(jwt.SigningMethodEdDSA, newSigningKey(), nil),
-		"of the manifests' key":      sign(jwt.SigningMethodEdDSA, a.manifestKey, nil),
+		"of the manifests' key":      sign(jwt.SigningMethodEdDSA, a.generations[0].manifestKey, nil),
 		"unsigned":                   sign(jwt.SigningMethodNone, jwt.UnsafeAllowNoneSignatureType, nil),
 		"hashed with the public key": sign(jwt.SigningMethodHS256, a.ticketKeys, nil),
 		"with another's claims":      parts[0] + "." + others[1] + "." + parts[2],
