@@ -64,7 +64,9 @@ type Demo struct {
 	// Origins is an operator's client, and encoder the cameras'.
 	Origins, encoder *ingest.Client
 	operator         *trust.Keys
-	guests           atomic.Int64
+	// CameraKey is what a camera must show to push.
+	CameraKey func() string
+	guests    atomic.Int64
 
 	life    context.Context // its cause says why the hall has closed
 	end     context.CancelCauseFunc
@@ -97,9 +99,11 @@ func Open(ctx context.Context, config Config) (_ *Demo, err error) {
 	if d.Origins, d.operator, err = d.client(node.OperatorFolder); err != nil {
 		return nil, err
 	}
-	if d.encoder, _, err = d.client(node.EncoderFolder); err != nil {
+	encoder, keys, err := d.client(node.EncoderFolder)
+	if err != nil {
 		return nil, err
 	}
+	d.encoder, d.CameraKey = encoder, keys.CameraKey
 	for _, c := range config.Cameras {
 		d.Film(c)
 	}
@@ -163,12 +167,11 @@ func (d *Demo) Ticket() (string, error) {
 
 // Film adds a camera. It runs in this process, which reaches the machine's network as well as the hall's.
 func (d *Demo) Film(c Camera) {
-	feed := ingest.Feed{Name: c.Name, Title: c.Title}
 	d.run(func(ctx context.Context) error {
 		if c.Clip != "" {
-			return camera.Loop(ctx, d.encoder, feed, c.Clip)
+			return camera.Loop(ctx, d.encoder, ingest.Feed{Name: c.Name, Title: c.Title}, c.Clip)
 		}
-		return camera.Run(ctx, d.encoder, d.Venue.Ladder, feed, c.Source)
+		return camera.Run(ctx, d.encoder, d.Venue.Ladder, venue.Feed{Name: c.Name, Title: c.Title, Source: c.Source}, d.CameraKey)
 	})
 }
 

@@ -66,6 +66,9 @@ func Up(ctx context.Context, o Options, say io.Writer) error {
 	if err := d.invite(say, door.Addr().(*net.TCPAddr), console.Addr().(*net.TCPAddr)); err != nil {
 		return err
 	}
+	if strings.Contains(o.Source, "://0.0.0.0") {
+		fmt.Fprintf(say, "Your camera needs the key %s: as its SRT passphrase, or at the end of its RTMP or RTSP URL.\n", d.CameraKey())
+	}
 	<-d.life.Done()
 	fmt.Fprintln(say, "\nClosing the hall.")
 	if err := context.Cause(d.life); !errors.Is(err, errOver) {

@@ -7,6 +7,7 @@
 package camera
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,15 +17,17 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/plan"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
 const (
-	// restartPause is short, since a camera that pushes is turned away while no ffmpeg listens.
+	// restartPause is short, since a camera that pushes by SRT is turned away while no ffmpeg listens.
 	restartPause = 250 * time.Millisecond
 	// queueLength is how many seqs may wait for the origins. The encoder is never held up: older ones are dropped.
 	queueLength = 3
@@ -32,25 +35,24 @@ const (
 
 // Run feeds the origins from a source until ctx ends, and starts again whenever the source drops. The source is
 // Pattern, a file, which plays on a loop, or a URL that ffmpeg can read. An srt, rtmp or rtsp URL whose host is
-// 0.0.0.0 waits for the camera to push.
-func Run(ctx context.Context, client *ingest.Client, ladder plan.Ladder, feed ingest.Feed, source string) error {
-	return run(ctx, client, ladder, feed, source, presetFor(1))
-}
-
-func run(ctx context.Context, client *ingest.Client, ladder plan.Ladder, feed ingest.Feed, source, preset string) error {
-	input, err := inputArgs(source, ladder, true)
+// 0.0.0.0 waits for the camera to push, and to show the key.
+func Run(ctx context.Context, client *ingest.Client, ladder plan.Ladder, feed venue.Feed, key func() string) error {
+	take, err := open(ctx, feed.Source, ladder, key)
 	if err != nil {
 		return err
 	}
-	s := startSender(ctx, client, feed)
+	output := outputArgs(ladder, cmp.Or(feed.Preset, presetFor(1)))
+	s := startSender(ctx, client, ingest.Feed{Name: feed.Name, Title: feed.Title})
 	defer s.stop()
 	for logged := ""; ; {
-		first := s.next
-		err := ffmpeg(ctx, slices.Concat(input, outputArgs(ladder, preset)), func(stream io.Reader) error { return cut(stream, s.send) })
+		first, shown := s.next, key()
+		err := take(ctx, func(input []string) error {
+			return ffmpeg(ctx, slices.Concat(input, output), func(stream io.Reader) error { return cut(stream, s.send) })
+		})
 		if ctx.Err() != nil {
 			return nil
 		}
-		if why := redact(err, source); s.next != first || why != logged {
+		if why := strings.NewReplacer(shown, "KEY", key(), "KEY").Replace(redact(err, feed.Source)); s.next != first || why != logged {
 			slog.Warn("no picture from the camera", "feed", feed.Name, "why", why)
 			logged = why
 		}
@@ -62,7 +64,7 @@ func clipPath(dir string) string { return filepath.Join(dir, "ladder.mp4") }
 
 // Encode writes the first seconds of a source into dir, at every rung, for Loop. The clip appears whole or not at all.
 func Encode(ctx context.Context, source string, seconds int, ladder plan.Ladder, dir string) error {
-	input, err := inputArgs(source, ladder, false)
+	input, err := inputArgs(source, ladder)
 	if err != nil {
 		return err
 	}

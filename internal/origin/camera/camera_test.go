@@ -54,7 +54,10 @@ func (h hall) background(run func(context.Context) error) {
 
 func (h hall) film(source string) {
 	encoder := h.Client(node.EncoderFolder)
-	h.background(func(ctx context.Context) error { return camera.Run(ctx, encoder, h.Venue.Ladder, feed, source) })
+	key := h.Keys(node.EncoderFolder).CameraKey
+	h.background(func(ctx context.Context) error {
+		return camera.Run(ctx, encoder, h.Venue.Ladder, venue.Feed{Name: feed.Name, Source: source}, key)
+	})
 }
 
 func (h hall) waitFor(feed string, seqs int) (listed []segment.Entry) {
@@ -169,23 +172,24 @@ func (h hall) push(inputs, output string) {
 func TestAPushedFeedReachesAViewerAlsoAfterItsCameraDropsAndReturns(t *testing.T) {
 	t.Parallel()
 	for scheme, output := range map[string]string{
-		"srt":  "-f mpegts srt://%s?linger=5",
-		"rtmp": "-f flv rtmp://%s/live/main",
-		"rtsp": "-f rtsp -rtsp_transport tcp rtsp://%s/live/main",
+		"srt":  "-f mpegts srt://%s?linger=5&passphrase=%s",
+		"rtmp": "-f flv rtmp://%s/live/%s",
+		"rtsp": "-f rtsp -rtsp_transport tcp rtsp://%s/live/%s",
 	} {
 		t.Run(scheme, func(t *testing.T) {
 			h, address := newHall(t), rig.FreeAddress(t)
-			source := scheme + "://" + strings.Replace(address, "127.0.0.1", "0.0.0.0", 1)
-			if scheme != "srt" {
-				source += "/live/main"
-			}
-			h.film(source)
+			h.film(scheme + "://" + strings.Replace(address, "127.0.0.1", "0.0.0.0", 1))
+			key := h.Keys(node.EncoderFolder).CameraKey()
 			played := h.watch()
-			h.push("-re -f lavfi -i testsrc2=320x180:25 -f lavfi -i sine", fmt.Sprintf(output, address))
+			h.push("-re -f lavfi -i testsrc2=320x180:25 -f lavfi -i sine", fmt.Sprintf(output, address, key))
 			h.waitFor("main", 2)
-			h.push("-re -f lavfi -i testsrc2=160x120:60", fmt.Sprintf(output, address)) // other shape and rate, no sound
+			h.push("-re -f lavfi -i testsrc2=160x120:60", fmt.Sprintf(output, address, key)) // other shape and rate, no sound
 			h.wantPlays("main", 4)
 			h.wantSeen(played)
+			stranger := "ffmpeg -re -f lavfi -i testsrc2=160x120:25 -t 3 -c:v libx264 " + fmt.Sprintf(output, address, "not-the-cameras-key")
+			if command(t.Context(), stranger).Run() == nil {
+				t.Error("a stranger could push too")
+			}
 		})
 	}
 }

@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/url"
-	"os"
 	"os/exec"
 	"runtime"
 	"strings"
@@ -16,9 +14,6 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/plan"
 )
-
-// Pattern is the source that needs no camera: moving bars with a clock, and a beep every second.
-const Pattern = "pattern"
 
 const (
 	// ffmpeg is replaced when it has written nothing for this long: at first, and once it has begun. That finds a
@@ -46,45 +41,6 @@ func sizeAt(kbps plan.Kbps) size {
 		return size{1280, 720}
 	}
 	return size{1920, 1080}
-}
-
-// inputArgs says how ffmpeg reads a source. A source that is not live by nature is paced if paced is set.
-func inputArgs(source string, ladder plan.Ladder, paced bool) ([]string, error) {
-	if _, err := exec.LookPath("ffmpeg"); err != nil {
-		return nil, fmt.Errorf("cameras need ffmpeg: %w", err)
-	}
-	var args []string
-	if paced {
-		args = []string{"-re"}
-	}
-	if source == Pattern {
-		top := sizeAt(ladder[ladder.Top()])
-		graph := fmt.Sprintf("testsrc2=size=%dx%d:rate=%d[out0];sine=220:beep_factor=4:sample_rate=%d[out1]", top.width, top.height, frameRate, soundRate)
-		return append(args, "-f", "lavfi", "-i", graph), nil
-	}
-	if !strings.Contains(source, "://") {
-		_, err := os.Stat(source)
-		return append(args, "-stream_loop", "-1", "-i", "file:"+source), err
-	}
-	u, err := url.Parse(source)
-	if err != nil {
-		return nil, errors.New("the source is not a well-formed URL")
-	}
-	// The queue has ffmpeg read on while its encoders are behind. SRT drops whatever is unread when a camera hangs up.
-	live, listen := []string{"-analyzeduration", "2500000", "-thread_queue_size", "512"}, u.Hostname() == "0.0.0.0"
-	switch {
-	case u.Scheme == "srt" && listen:
-		args = append(live, "-mode", "listener")
-	case u.Scheme == "rtmp" && listen:
-		args = append(live, "-listen", "1")
-	case u.Scheme == "rtsp" && listen:
-		args = append(live, "-rtsp_flags", "listen")
-	case u.Scheme == "rtsp" || u.Scheme == "rtsps":
-		args = append(live, "-rtsp_transport", "tcp")
-	case u.Scheme == "srt" || u.Scheme == "rtmp" || u.Scheme == "rtmps" || u.Scheme == "udp":
-		args = live
-	}
-	return append(args, "-i", source), nil
 }
 
 // presetFor picks x264's preset by the cores that each of so many cameras has. The standard ladder takes about 6 with
@@ -169,15 +125,4 @@ func (t *tail) Write(b []byte) (int, error) {
 	*t = append(*t, b...)
 	*t = (*t)[max(0, len(*t)-1024):]
 	return len(b), nil
-}
-
-// redact words why a source ended, without its URL, which may hold a password.
-func redact(err error, source string) string {
-	switch {
-	case err == nil:
-		return "the source ended"
-	case strings.Contains(source, "://"):
-		return strings.ReplaceAll(err.Error(), source, "the source")
-	}
-	return err.Error()
 }

@@ -29,9 +29,8 @@ func Role(name, source string) func(context.Context, *node.Node) error {
 		n.ReadyWhen(func() error { return nil }) // a camera may arrive at any time
 		group, ctx := errgroup.WithContext(ctx)
 		for _, f := range feeds {
-			group.Go(func() error {
-				return run(ctx, client, v.Ladder, ingest.Feed{Name: f.Name, Title: f.Title}, f.Source, cmp.Or(f.Preset, presetFor(len(feeds))))
-			})
+			f.Preset = cmp.Or(f.Preset, presetFor(len(feeds)))
+			group.Go(func() error { return Run(ctx, client, v.Ladder, f, n.Keys.CameraKey) })
 		}
 		return group.Wait()
 	}

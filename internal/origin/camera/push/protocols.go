@@ -1,0 +1,102 @@
+package push
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/bluenviron/gortmplib"
+	"github.com/bluenviron/gortmplib/pkg/message"
+
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
+)
+
+// greetRTSP needs only the first line, such as OPTIONS rtsp://host/KEY RTSP/1.0. All bytes then pass as they are.
+func greetRTSP(camera io.ReadWriter) (*url.URL, relay, error) {
+	in := bufio.NewReader(camera)
+	line, err := in.ReadString('\n')
+	if err != nil {
+		return nil, nil, err
+	}
+	words := strings.Fields(line)
+	if len(words) != 3 {
+		return nil, nil, errors.New("not a request")
+	}
+	to, err := url.Parse(words[1])
+	return to, func(ctx context.Context, meeting net.Listener) error {
+		ffmpeg, err := dialInstead(ctx, meeting)
+		if err != nil {
+			return err
+		}
+		defer ffmpeg.Close()
+		go func() { _, _ = io.Copy(camera, ffmpeg) }()
+		_, err = io.Copy(ffmpeg, io.MultiReader(strings.NewReader(line), in))
+		return err
+	}, err
+}
+
+// dialInstead leaves the listener's address to ffmpeg, which takes longer to start than this does to let go.
+func dialInstead(ctx context.Context, meeting net.Listener) (net.Conn, error) {
+	_ = meeting.Close() // if it stays open, ffmpeg says that it cannot listen
+	for sleep.For(ctx, 10*time.Millisecond) {
+		if ffmpeg, err := net.Dial("tcp", meeting.Addr().String()); err == nil {
+			return ffmpeg, nil
+		}
+	}
+	return nil, ctx.Err()
+}
+
+// greetRTMP has to answer for itself, since the key comes only after several round trips. So it relays messages,
+// to an ffmpeg that calls as a player.
+func greetRTMP(camera io.ReadWriter) (*url.URL, relay, error) {
+	in, err := answerRTMP(camera)
+	if err != nil {
+		return nil, nil, err
+	}
+	if !in.Publish {
+		return nil, nil, errors.New("not a publisher")
+	}
+	return in.URL, func(_ context.Context, meeting net.Listener) error { return relayRTMP(in, meeting) }, nil
+}
+
+func answerRTMP(caller io.ReadWriter) (*gortmplib.ServerConn, error) {
+	conn := &gortmplib.ServerConn{RW: caller}
+	if err := conn.Initialize(); err != nil {
+		return nil, err
+	}
+	return conn, conn.AcceptConn()
+}
+
+func relayRTMP(in *gortmplib.ServerConn, meeting net.Listener) error {
+	ffmpeg, err := meeting.Accept()
+	if err != nil {
+		return err
+	}
+	defer ffmpeg.Close()
+	out, err := answerRTMP(ffmpeg)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(out.AcceptAction(), in.AcceptAction()); err != nil {
+		return err
+	}
+	// Closing with ffmpeg's acknowledgements unread would reset the connection, and lose the last of the video.
+	go func() { _, _ = io.Copy(io.Discard, ffmpeg) }()
+	for {
+		m, err := in.Read()
+		if err != nil {
+			return err
+		}
+		switch m.(type) {
+		case *message.Video, *message.Audio, *message.DataAMF0:
+			if err := out.Write(m); err != nil {
+				return err
+			}
+		}
+	}
+}

@@ -1,0 +1,66 @@
+package push
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"net/url"
+	"testing"
+
+	"github.com/bluenviron/gortmplib"
+)
+
+const key = "K3Y5EVENTEEN"
+
+// rtmpGreeting is all that a publisher says until it waits to be let on air.
+func rtmpGreeting(t testing.TB, path string) []byte {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	client := gortmplib.Client{URL: &url.URL{Scheme: "rtmp", Host: listener.Addr().String(), Path: path}, Publish: true}
+	go func() { _ = client.Initialize(t.Context()) }()
+	conn, err := listener.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	var said bytes.Buffer
+	if _, _, err := greetRTMP(saying{io.TeeReader(conn, &said), conn}); err != nil {
+		t.Fatal(err)
+	}
+	return said.Bytes()
+}
+
+type saying struct {
+	io.Reader
+	io.Writer
+}
+
+func signsIn(scheme string, said []byte) bool {
+	_, err := signIn(saying{bytes.NewReader(said), io.Discard}, protocols[scheme].greet, key)
+	return err == nil
+}
+
+func rtspGreeting(path string) []byte { return []byte("OPTIONS rtsp://hall" + path + " RTSP/1.0\r\n") }
+
+func TestOnlyAURLThatEndsInTheKeySignsIn(t *testing.T) {
+	for path, want := range map[string]bool{"/live/" + key: true, "/live/main": false, "/" + key + "/main": false, "/live/" + key[1:]: false} {
+		if rtmp, rtsp := signsIn("rtmp", rtmpGreeting(t, path)), signsIn("rtsp", rtspGreeting(path)); rtmp != want || rtsp != want {
+			t.Errorf("%s signs in by RTMP: %v, and by RTSP: %v", path, rtmp, rtsp)
+		}
+	}
+}
+
+func FuzzSignIn(f *testing.F) {
+	f.Add(rtmpGreeting(f, "/live/main"))
+	f.Add(rtspGreeting("/main"))
+	f.Fuzz(func(t *testing.T, said []byte) {
+		for scheme := range protocols {
+			if signsIn(scheme, said) && !bytes.Contains(said, []byte(key)) {
+				t.Errorf("%s let in a caller without the key", scheme)
+			}
+		}
+	})
+}
