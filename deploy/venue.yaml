@@ -42,16 +42,20 @@ feeds:
   - name: main
     title: Main camera # what fans see
     # An srt, rtmp or rtsp URL, a file to play on a loop, or `pattern`. With the host 0.0.0.0 it waits for the camera
-    # to push. Every node gets this file, so give a URL that holds a password to --source instead.
+    # to push, with the key in encoder/keys/camera-key. Every node gets this file, so give a URL that holds a password
+    # to --source instead.
     source: srt://0.0.0.0:9000
     preset: veryfast # x264's, from ultrafast to medium; leave it out to have one picked by the machine's cores
 
 # How much of each live feed an origin holds, and so the longest replay that can be cut. It is held in memory: with
 # this ladder, 3.5 MB a second for each feed.
 window_seconds: 30
+# With more feeds than fit in this, each gets a shorter window, but never under 8 s.
+window_mb: 1024
 
-# How many replays an origin keeps on disk, at 3.5 MB for each second. One more withdraws the oldest.
+# The replays that an origin keeps on disk, at 3.5 MB for each second. Past either bound, the oldest is withdrawn.
 max_replays: 200
+replays_mb: 12000
 
 # The most that a link holds of segments, in memory.
 cache_mb: 80

@@ -92,9 +92,6 @@ func (c *catalogue) sign(ref segment.Ref, bytes []byte) *segment.Whole {
 	return &segment.Whole{Manifest: m, Signed: m.Sign(c.node.Keys.ManifestKey()), Bytes: bytes}
 }
 
-// window is how many seqs of a live feed are kept.
-func (c *catalogue) window() int { return max(4, (c.node.Venue().WindowSeconds+1)/2) }
-
 // publish makes a set known, first to the record and then to the links. It needs the lock.
 func (c *catalogue) publish(f *feed, s *set) {
 	now := time.Now()
@@ -115,10 +112,7 @@ func (c *catalogue) publish(f *feed, s *set) {
 		return
 	}
 	c.published.WithLabelValues(f.Feed).Inc()
-	for seqs := f.seqs(); len(seqs) > c.window(); seqs = seqs[1:] {
-		delete(f.sets, seqs[0])
-		f.floor = seqs[0] + 1
-	}
+	f.trim(c.window())
 }
 
 // byAge lists the feeds, the oldest first. It needs the lock.

@@ -55,7 +55,7 @@ func (c *catalogue) footage(cut ingest.Cut) (footage, error) {
 		return footage{}, err
 	}
 	if longest := time.Duration(c.window()) * plan.SegmentTime; cut.Seconds <= 0 || cut.Seconds > int(longest.Seconds()) {
-		return footage{}, ingest.Refuse(http.StatusBadRequest, "seconds must be from 1 to %.0f (window_seconds), not %d", longest.Seconds(), cut.Seconds)
+		return footage{}, ingest.Refuse(http.StatusBadRequest, "seconds must be from 1 to %.0f (window_seconds and window_mb), not %d", longest.Seconds(), cut.Seconds)
 	}
 	first, length := f.status().Last(cut.Seconds)
 	if cut.FirstSeq != nil {

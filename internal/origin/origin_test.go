@@ -146,6 +146,25 @@ func TestTheWindowAndTheReplaysAreBounded(t *testing.T) {
 	wantRefusal(t, err, http.StatusConflict, "taken")
 }
 
+func TestMemoryAndDiskAreBoundedInBytes(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 1, func(v *venue.Venue) { v.WindowMB, v.ReplaysMB = 1, 1 }) // eight seqs of 130 kB
+	r.Start("o0", origin.Run)
+	encoder := r.Client(node.EncoderFolder, "o0")
+	for seq := range 10 {
+		rig.Must(t, encoder.Put(t.Context(), live, seq, r.Rungs(seq, 0)))
+	}
+	waitForSeqs(t, r, "o0", "main", 2, 3, 4, 5, 6, 7, 8, 9)
+	for _, name := range []string{"a", "b", "c"} {
+		_, err := encoder.Cut(t.Context(), ingest.Cut{Name: name, Feed: "main", Seconds: 6})
+		rig.Must(t, err)
+	}
+	waitForSeqs(t, r, "o0", "a")
+	waitForSeqs(t, r, "o0", "b", 0, 1, 2)
+	rig.Must(t, encoder.Declare(t.Context(), ingest.Feed{Name: "second"}))
+	waitForSeqs(t, r, "o0", "main", 6, 7, 8, 9)
+}
+
 func TestAnOriginCatchesUpWhateverItsDiskHolds(t *testing.T) {
 	for _, disk := range []string{"kept", "empty", "damaged"} {
 		t.Run(disk, func(t *testing.T) {

@@ -17,13 +17,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/supply"
 )
 
-const (
-	// idleTime is how long a replay's seq stays in memory unasked for, and how long a seq may wait for its other rungs.
-	idleTime = 30 * time.Second
-	// maxWithdrawn bounds the marks of withdrawn feeds. An origin that is away for more withdrawals brings feeds back.
-	maxWithdrawn = 1000
-)
-
 // openCatalogue starts from what is on the shelf.
 func openCatalogue(n *node.Node, sh *shelf.Shelf) (*catalogue, error) {
 	c := &catalogue{
@@ -177,49 +170,4 @@ func (c *catalogue) load(s *set, ref segment.Ref) (*segment.Whole, error) {
 		f.elsewhere[ref.Seq] = &rumour{Announcement: s.announcement()}
 	}
 	return whole, err
-}
-
-// expire keeps memory and disk bounded.
-func (c *catalogue) expire(now time.Time) {
-	c.mu.Lock()
-	replays := c.current(segment.Replay)
-	for _, f := range replays[:max(0, len(replays)-c.node.Venue().MaxReplays)] {
-		slog.Info("withdrawing the oldest replay", "feed", f.Feed)
-		c.markWithdrawn(f)
-	}
-	var withdrawn []*feed
-	for _, f := range c.byAge() {
-		maps.DeleteFunc(f.partials, func(_ int, p *partial) bool { return now.Sub(p.since) > idleTime })
-		for _, s := range f.sets {
-			if s.saved && now.Sub(s.used) > idleTime {
-				clear(s.wholes)
-			}
-		}
-		if f.Withdrawn && f.saved {
-			withdrawn = append(withdrawn, f)
-		}
-	}
-	var forgotten []string
-	for _, f := range withdrawn[:max(0, len(withdrawn)-maxWithdrawn)] {
-		forgotten = append(forgotten, f.Feed)
-	}
-	c.mu.Unlock()
-	for _, name := range forgotten {
-		c.forget(name)
-	}
-}
-
-// forget frees the name of a withdrawn feed.
-func (c *catalogue) forget(name string) {
-	if err := c.shelf.RemoveFeed(name); err != nil {
-		slog.Error("cannot remove a withdrawn feed", "feed", name, "error", err)
-		return
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if f := c.feeds[name]; f.Withdrawn {
-		delete(c.feeds, name)
-	} else {
-		f.saved = false // a live feed came back meanwhile
-	}
 }

@@ -33,8 +33,11 @@ type Venue struct {
 	BookPercent int `yaml:"book_percent,omitempty"`
 	// WindowSeconds is how much of each live feed an origin holds in memory, and so the longest replay that can be cut.
 	WindowSeconds int `yaml:"window_seconds,omitempty"`
-	// MaxReplays is how many replays an origin keeps. One more withdraws the oldest.
+	// WindowMB bounds the windows of all live feeds together, by making them shorter.
+	WindowMB int `yaml:"window_mb,omitempty"`
+	// MaxReplays and ReplaysMB bound the replays that an origin keeps on disk. Past either, the oldest is withdrawn.
 	MaxReplays int `yaml:"max_replays,omitempty"`
+	ReplaysMB  int `yaml:"replays_mb,omitempty"`
 	// CacheMB bounds the segments that a link holds in memory.
 	CacheMB int `yaml:"cache_mb,omitempty"`
 
@@ -56,7 +59,9 @@ func Default() *Venue {
 		Etcd:          Etcd{Prefix: "/kestrel/"},
 		BookPercent:   98,
 		WindowSeconds: 30,
+		WindowMB:      1024,
 		MaxReplays:    200,
+		ReplaysMB:     12_000,
 		CacheMB:       80,
 	}
 }
