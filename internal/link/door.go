@@ -25,6 +25,10 @@ const (
 	// Beyond that, addresses share one more allowance, which lets a link's phones come through one router.
 	commonDialsPerSecond, commonDialBurst        = 5, 200
 	commonBytesPerSecond, commonAnswerBurstBytes = 160 << 10, 1 << 20
+	// IPv6 addresses cost nothing, and a venue's phones all share one prefix, so a stranger who keeps changing address
+	// looks like a crowd. Their own allowances together have a ceiling, far above what a link's fans need.
+	ipv6DialsPerSecond, ipv6DialBurst        = 200, 2000
+	ipv6BytesPerSecond, ipv6AnswerBurstBytes = 2 << 20, 8 << 20
 
 	// handshakeBytes are paid for with the dial.
 	handshakeBytes = 6 << 10
@@ -44,6 +48,7 @@ type door struct {
 
 	mu      sync.Mutex // guards the rest, and every caller's lobby
 	common  allowance
+	ipv6    allowance
 	callers map[netip.Addr]*caller
 	inLobby int
 	swept   time.Time
@@ -54,12 +59,14 @@ type allowance struct{ dials, bytes *rate.Limiter }
 // caller is one address.
 type caller struct {
 	allowance
+	ipv6  bool
 	lobby []net.Conn // the oldest first
 }
 
 func newDoor() *door {
 	return &door{
 		common:  allowance{rate.NewLimiter(commonDialsPerSecond, commonDialBurst), rate.NewLimiter(commonBytesPerSecond, commonAnswerBurstBytes)},
+		ipv6:    allowance{rate.NewLimiter(ipv6DialsPerSecond, ipv6DialBurst), rate.NewLimiter(ipv6BytesPerSecond, ipv6AnswerBurstBytes)},
 		callers: map[netip.Addr]*caller{},
 	}
 }
@@ -73,11 +80,12 @@ func (d *door) enter(from netip.Addr, conn net.Conn) *caller {
 	c := d.callers[from]
 	if c == nil {
 		c = &caller{allowance: allowance{rate.NewLimiter(dialsPerSecond, dialBurst), rate.NewLimiter(answerBytesPerSecond, pageBytes)}}
-		d.callers[from] = c
+		c.ipv6 = from.Unmap().Is6()
 	}
-	if !c.dials.Allow() && !d.common.dials.Allow() {
+	if own := c.dials.Allow() && (!c.ipv6 || d.ipv6.dials.Allow()); !own && !d.common.dials.Allow() {
 		return nil
 	}
+	d.callers[from] = c
 	if d.inLobby == maxInLobby {
 		d.evict()
 	}
@@ -135,11 +143,18 @@ func (d *door) awaitTurn(c *caller, before uint64, bytes int) error {
 			sooner, later = later, sooner
 		}
 		later.CancelAt(now)
-		if sooner.DelayFrom(now) > longestAnswerWait {
-			sooner.CancelAt(now)
+		turns := []*rate.Reservation{sooner}
+		if c.ipv6 {
+			turns = append(turns, d.ipv6.bytes.ReserveN(now, counted))
+		}
+		wait := max(sooner.DelayFrom(now), turns[len(turns)-1].DelayFrom(now))
+		if wait > longestAnswerWait {
+			for _, turn := range turns {
+				turn.CancelAt(now)
+			}
 			return errGreedy
 		}
-		time.Sleep(sooner.DelayFrom(now))
+		time.Sleep(wait)
 	}
 	d.unpaced.Add(int64(meter.Cost(bytes)))
 	return nil

@@ -50,6 +50,30 @@ func TestASquatterCrowdsOutOnlyItself(t *testing.T) {
 	})
 }
 
+func TestChangingAddressEarnsNoMoreThanTheCeiling(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, address := newDoor(), netip.MustParseAddr("2001:db8::")
+		var let, known int
+		var scrapers sync.WaitGroup
+		for range 60_000 {
+			conn := &closable{}
+			if address = address.Next(); d.enter(address, conn) != nil {
+				c := d.callers[address]
+				let, known = let+1, max(known, len(d.callers))
+				scrapers.Go(func() { _ = d.awaitTurn(c, handshakeBytes, 64<<10) })
+			}
+			time.Sleep(time.Millisecond)
+		}
+		if d.enter(netip.AddrFrom16(fanAddress.As16()), &closable{}) == nil {
+			t.Error("a fan on IPv4 was turned away")
+		}
+		scrapers.Wait()
+		if sent := d.unpaced.Load(); let > 15_000 || known > 5000 || sent > 160<<20 {
+			t.Errorf("in a minute it got in %d times, left %d addresses and was sent %d bytes", let, known, sent)
+		}
+	})
+}
+
 func TestAnyNumberOfViewersCanShareAnAddress(t *testing.T) {
 	onBench(t, benchNode(t), func(t *testing.T, l *link) {
 		for id := range plan.ViewerID(1000) {
