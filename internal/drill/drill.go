@@ -60,8 +60,8 @@ func (h *Hall) Play(ctx context.Context) error {
 		case <-ctx.Done():
 		}
 	}
-	// The links have yet to write down the slot in which the evening ended.
-	if !clock.Reach(ctx, s.DurationS+plan.Slot.Seconds()) {
+	// The links have yet to write down the slot in which the last phone left, and Close would not let them.
+	if !sleep.For(ctx, plan.Slot*3/2) {
 		return errors.New("interrupted")
 	}
 	h.countWires()

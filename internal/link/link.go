@@ -105,6 +105,7 @@ func RunWith(ctx context.Context, n *node.Node, options Options) error {
 		l.drainForGood()
 		stop()
 	}
+	defer l.endLastSlot()
 	if err := group.Wait(); !errors.Is(err, context.Canceled) {
 		return err
 	}
@@ -182,4 +183,14 @@ func (l *link) drainForGood() {
 	if phones > 0 {
 		time.Sleep(drainTime)
 	}
+}
+
+// endLastSlot waits for the slot to end, so that it is recorded and the next life's first slot does not overlap it.
+func (l *link) endLastSlot() {
+	now := l.lock()
+	left := l.ledger.SlotEnd() - now
+	l.mu.Unlock()
+	time.Sleep(left)
+	l.lock()
+	defer l.mu.Unlock()
 }
