@@ -33,5 +33,6 @@ set on a dialer that another one overrides.
 | Find etcd's sockets among the process's files, and set kernel time-outs on them (7433b23) | 0.87 s |
 | **etcd 3.7.5, which turned out to have mended it** (39bf204) | 0.88 s |
 
-We should have looked at the next release first. No test in `make test` cuts packets between controllers twice in a row, so after
-changing etcd's version run a drill that does.
+We should have looked at the next release first. `TestReplicasDoNotWaitOnConnectionsThatWereCut` now guards it without a
+clock: a socket filter deafens every connection between the replicas for good, and the leader is killed. With the read time-out set to
+an hour, no plan came in 60 s.

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/controller/store"
 	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
 func smallHall(t *testing.T, controllers int) *hall {
@@ -236,4 +238,55 @@ func TestAQuickRestartLeavesAMajority(t *testing.T) {
 	h.start(followers[1])
 	h.awaitReady(followers[1])
 	h.awaitPlans()
+}
+
+// After a cut has healed, TCP may take seconds to try its old connections again, and until then a replica that only
+// waits is no voter. Here they never come back.
+func TestReplicasDoNotWaitOnConnectionsThatWereCut(t *testing.T) {
+	h := smallHall(t, 3).open()
+	h.pause(h.names()...)
+	for _, name := range h.names() {
+		h.deafen(name)
+	}
+	h.signal(syscall.SIGCONT, h.names()...)
+	h.kill(h.leader())
+	h.awaitPlans()
+}
+
+// deafen has the kernel drop all that arrives on the connections that a controller now has with the others.
+func (h *hall) deafen(name string) {
+	pid := h.processes[name].Process.Pid
+	process, err := unix.PidfdOpen(pid, 0)
+	h.must(err)
+	defer unix.Close(process)
+	files, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", pid))
+	h.must(err)
+	deaf, dropAll := 0, &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+	for _, file := range files {
+		theirs, _ := strconv.Atoi(file.Name())
+		fd, err := unix.PidfdGetfd(process, theirs, 0)
+		if err != nil {
+			h.t.Skip("cannot reach into a child's sockets:", err)
+		}
+		near, _ := unix.Getsockname(fd)
+		if far, err := unix.Getpeername(fd); err == nil && (h.isPeerPort(near) || h.isPeerPort(far)) {
+			h.must(unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, dropAll))
+			deaf++
+		}
+		h.must(unix.Close(fd))
+	}
+	if deaf == 0 {
+		h.t.Fatalf("%s has no connection with the others", name)
+	}
+}
+
+func (h *hall) isPeerPort(address unix.Sockaddr) bool {
+	var port int
+	switch a := address.(type) {
+	case *unix.SockaddrInet4:
+		port = a.Port
+	case *unix.SockaddrInet6:
+		port = a.Port
+	}
+	return slices.ContainsFunc(h.venue.Controllers, func(c venue.Controller) bool { return venue.ListenOn(c.Peer) == fmt.Sprint(":", port) })
 }
