@@ -35,7 +35,7 @@ func TestAnEvening(t *testing.T) {
 		{"a tap switches camera", f.switchesCamera},
 		{"a replay appears, plays, and gives way to the camera", f.playsReplay},
 		{"it follows a grant down and up, with each segment at one rung", f.followsGrant},
-		{"killing a link in mid-segment causes no long stall", f.outlivesLink},
+		{"killing a link in mid-piece causes no long stall", f.outlivesLink},
 		{"killing the leader causes no long stall", f.outlivesLeader},
 		{"it says when it is offline, and finds a link that it did not have", f.walks},
 		{"feeds pushed by SRT and RTMP reach the screen", f.seesPushedFeeds},
@@ -180,18 +180,28 @@ func (h *hall) kill(t *testing.T, what string) {
 
 func (f fan) outlivesLink(t *testing.T) {
 	f.forget(t)
-	killed := make(chan string, 1)
+	killed := make(chan venue.Link, 1)
 	f.air.setTrap(func(address string) {
-		name := f.Venue.Links[slices.IndexFunc(f.Venue.Links, func(l venue.Link) bool { return l.Public == address })].Name
-		if err := f.Kill(name); err != nil {
+		link := f.Venue.Links[slices.IndexFunc(f.Venue.Links, func(l venue.Link) bool { return l.Public == address })]
+		if err := f.Kill(link.Name); err != nil {
 			t.Error(err)
 		}
-		killed <- name
+		killed <- link
 	})
 	select {
-	case name := <-killed:
-		f.wantNoLongStall(t)
-		rig.Must(t, f.Start(name))
+	case link := <-killed:
+		decoded, received := f.wantNoLongStall(t), f.received(t)
+		rig.Must(t, f.Start(link.Name))
+		// The last segment that the dead link had a hand in is the one that it broke off.
+		for _, ref := range slices.Backward(decoded) {
+			if from := received[ref]; from[link.Public] > 0 {
+				if t.Logf("%s died in %v, which came as %v", link.Name, ref, from); len(from) < 2 {
+					t.Error("no other link finished it")
+				}
+				return
+			}
+		}
+		t.Errorf("the page had nothing of %v from %s", decoded, link.Name)
 	case <-time.After(30 * time.Second):
 		t.Fatal("no link sent a segment")
 	}
@@ -221,13 +231,13 @@ func (f fan) walks(t *testing.T) {
 
 func (f fan) seesPushedFeeds(t *testing.T) {
 	pushes := []struct{ name, path, format, colour, is string }{
-		{"srt", "", "mpegts", "red", "r > 200 && b < 50"},
-		{"rtmp", "/live/camera", "flv", "blue", "b > 200 && r < 50"},
+		{"srt", "?passphrase=", "mpegts", "red", "r > 200 && b < 50"},
+		{"rtmp", "/live/", "flv", "blue", "b > 200 && r < 50"},
 	}
 	for _, p := range pushes {
-		url := p.name + "://" + rig.FreeAddress(t) + p.path
+		url := p.name + "://" + rig.FreeAddress(t)
 		f.Film(demo.Camera{Name: p.name, Source: strings.Replace(url, "127.0.0.1", "0.0.0.0", 1)})
-		push := fmt.Sprintf("ffmpeg -nostdin -v quiet -re -f lavfi -i color=%s:320x180 -t 20 -c:v libx264 -preset ultrafast -g 25 -f %s %s", p.colour, p.format, url)
+		push := fmt.Sprintf("ffmpeg -nostdin -v quiet -re -f lavfi -i color=%s:320x180 -t 20 -c:v libx264 -preset ultrafast -g 25 -f %s %s", p.colour, p.format, url+p.path+f.CameraKey())
 		// Like a real camera, it calls until it gets through.
 		background(t, exec.Command("sh", "-c", "for try in $(seq 100); do "+push+" && break; sleep 0.2; done"))
 	}
