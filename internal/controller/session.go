@@ -10,9 +10,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/backhaul"
 	"github.com/kestrel-fabric/kestrel/internal/controller/intake"
 	"github.com/kestrel-fabric/kestrel/internal/controller/leadership"
-	"github.com/kestrel-fabric/kestrel/internal/plan"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
@@ -57,6 +57,7 @@ func (c *Controller) serveLink(ctx context.Context, socket net.Conn) {
 	defer helpers.Wait()
 	defer end()
 	context.AfterFunc(ctx, func() { socket.Close() })
+	backhaul.Tune(socket)
 
 	s := &session{conn: tls.Server(socket, c.node.Keys.ServerTLS(trust.Link)), end: end, parts: make(chan part, 1), answers: make(chan wire.Message, 2)}
 	err := s.handshake()
@@ -65,7 +66,6 @@ func (c *Controller) serveLink(ctx context.Context, socket net.Conn) {
 		return
 	}
 	defer c.leave(s)
-	helpers.Go(func() { s.write(ctx) })
 	joined := false
 	err = wire.ReadControl(s.conn, func(m wire.Message) error {
 		switch m := m.(type) {
@@ -74,6 +74,7 @@ func (c *Controller) serveLink(ctx context.Context, socket net.Conn) {
 				return fmt.Errorf("it joined twice, or has version %d and not %d", m.Version, wire.Version)
 			}
 			joined = true
+			helpers.Go(func() { s.write(ctx, m.TakesChanges) })
 			if c.join(s, m); m.WantsFence {
 				helpers.Go(func() { c.fence(ctx, s) })
 			}
@@ -162,10 +163,10 @@ func (s *session) offer(p part) {
 	s.parts <- p
 }
 
-func (s *session) write(ctx context.Context) {
+func (s *session) write(ctx context.Context, asChanges bool) {
 	defer s.end()
 	var frame []byte
-	var grants []plan.Grant
+	last, next := &wire.Part{}, &wire.Part{} // the two swap their memory
 	for {
 		select {
 		case <-ctx.Done():
@@ -173,8 +174,12 @@ func (s *session) write(ctx context.Context) {
 		case m := <-s.answers:
 			frame = wire.AppendFramed(frame[:0], m)
 		case p := <-s.parts:
-			grants = p.gather(grants[:0])
-			frame = wire.AppendFramed(frame[:0], &wire.Part{ID: p.plan.ID, Born: p.born, Drain: p.drain, Grants: grants})
+			*next = wire.Part{ID: p.plan.ID, Born: p.born, Drain: p.drain, Grants: p.gather(next.Grants[:0])}
+			var m wire.Message = next
+			if asChanges {
+				m = next.ChangeFrom(last)
+			}
+			frame, last, next = wire.AppendFramed(frame[:0], m), next, last
 		}
 		if s.conn.SetWriteDeadline(time.Now().Add(wire.ControlSilence)) != nil {
 			return

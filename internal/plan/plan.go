@@ -88,6 +88,11 @@ type Grant struct {
 	Split []Share
 }
 
+// Equal tells whether two grants give the same viewer the same.
+func (g Grant) Equal(h Grant) bool {
+	return g.Viewer == h.Viewer && g.Rung == h.Rung && g.Base == h.Base && g.Waiting == h.Waiting && slices.Equal(g.Split, h.Split)
+}
+
 // On is the grant's share of one link.
 func (g Grant) On(link LinkID) Kbps {
 	for _, s := range g.Split {

@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/backhaul"
 	"github.com/kestrel-fabric/kestrel/internal/wire"
 )
 
@@ -45,7 +46,10 @@ type socket struct {
 	out    []byte
 }
 
-func newSocket(c net.Conn) *socket { return &socket{Conn: c, in: c} }
+func newSocket(c net.Conn) *socket {
+	backhaul.Tune(c)
+	return &socket{Conn: c, in: c}
+}
 
 func (s *socket) Read(b []byte) (int, error) { return s.in.Read(b) }
 

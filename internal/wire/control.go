@@ -37,13 +37,17 @@ type Join struct {
 	Clock time.Duration
 	// WantsFence asks for a Fence.
 	WantsFence bool
+	// TakesChanges says that the link can read a Change. The first release could not, and ends its Join before this.
+	TakesChanges bool
 }
 
 func (*Join) kind() byte { return 32 }
 func (m *Join) code(c *coder) {
 	count(c, &m.Version)
 	millis(c, &m.Clock)
-	flag(c, &m.WantsFence)
+	if flag(c, &m.WantsFence); !c.reading || len(c.b) > 0 {
+		flag(c, &m.TakesChanges)
+	}
 }
 
 // Batch is what a link tells every controller every slot.
@@ -94,7 +98,7 @@ type Part struct {
 	// Born is a time on the link's own clock at which the plan's solve had not begun.
 	Born   time.Duration
 	Drain  bool
-	Grants []plan.Grant
+	Grants []plan.Grant // sorted by viewer
 }
 
 func (*Part) kind() byte { return 50 }

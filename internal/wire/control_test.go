@@ -14,7 +14,7 @@ import (
 func controlStream() (messages []Message, stream []byte) {
 	id := plan.ID{Epoch: 3, Slot: 1 << 40}
 	messages = []Message{
-		&Join{Version: Version, Clock: time.Hour, WantsFence: true},
+		&Join{Version: Version, Clock: time.Hour, WantsFence: true, TakesChanges: true},
 		&Batch{
 			Clock: time.Second, Epoch: 4, Starved: true,
 			Status:  plan.Status{BookableKbps: 1, DeclaredKbps: 2, GrantedKbps: 3, SentKbps: 4, Accepted: id, Phones: 5, Draining: true},
@@ -39,6 +39,14 @@ func TestControlMessagesSurviveTheStream(t *testing.T) {
 	}
 	if err := ReadControl(bytes.NewReader([]byte{0xff, 0, 0, 0}), nil); !errors.Is(err, ErrMalformed) {
 		t.Errorf("a frame of 4 GB: %v", err)
+	}
+}
+
+func TestTheFirstReleasesJoinIsStillRead(t *testing.T) {
+	var got Message
+	err := Each([]byte{32, 3, 1, 0, 1}, func(m Message) error { got = m; return nil })
+	if want := (&Join{Version: 1, WantsFence: true}); err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, %v", got, err)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/backhaul"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
@@ -93,6 +94,7 @@ func (l *line) dial(ctx context.Context) (*tls.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	backhaul.Tune(socket)
 	ctx, cancel := context.WithTimeout(ctx, handshakeTime)
 	defer cancel()
 	conn := tls.Client(socket, l.uplink.node.Keys.ClientTLS(trust.Controller))
@@ -115,7 +117,14 @@ func (l *line) talk(ctx context.Context, conn *tls.Conn) error {
 		l.write(ctx, conn)
 	})
 	conn.SetReadDeadline(time.Now().Add(wire.ControlSilence))
-	return wire.ReadControl(conn, func(m wire.Message) error {
+	last := &wire.Part{} // whether the ledger took it or not
+	return wire.ReadControl(conn, func(m wire.Message) (err error) {
+		if change, ok := m.(*wire.Change); ok {
+			if last, err = change.Apply(last); err != nil {
+				return err
+			}
+			m = last
+		}
 		l.uplink.receive(m)
 		return conn.SetReadDeadline(time.Now().Add(wire.ControlSilence))
 	})

@@ -11,7 +11,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"math"
-	"slices"
 
 	"github.com/kestrel-fabric/kestrel/internal/plan"
 )
@@ -37,7 +36,7 @@ func Encode(base, next plan.Plan) []byte {
 			w.tag(old[0].Viewer, gone)
 		}
 		held := len(old) > 0 && old[0].Viewer == g.Viewer
-		if !held || !same(&old[0], g) {
+		if !held || !old[0].Equal(*g) {
 			w.grant(g)
 		}
 		if held {
@@ -57,10 +56,6 @@ func Whole(p plan.Plan) []byte { return Encode(plan.Plan{}, p) }
 func Digest(whole []byte) string {
 	sum := sha256.Sum256(whole)
 	return hex.EncodeToString(sum[:])
-}
-
-func same(a, b *plan.Grant) bool {
-	return a.Rung == b.Rung && a.Base == b.Base && a.Waiting == b.Waiting && slices.Equal(a.Split, b.Split)
 }
 
 type writer struct {

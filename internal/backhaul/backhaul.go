@@ -1,0 +1,23 @@
+// Package backhaul tunes the TCP connections between nodes.
+//
+// Their messages are short, so a lost packet is often the last one, and nothing after it shows that it is missing.
+// TCP then waits at least 200 ms, which suits the internet and is nearly all that a slot may take.
+package backhaul
+
+import (
+	"net"
+	"syscall"
+	"time"
+)
+
+// leastResendWait is added to the measured round trip.
+const leastResendWait = 20 * time.Millisecond
+
+// Tune has a connection resend lost packets soon. On Linux before 6.15, and on other systems, it does nothing.
+func Tune(conn net.Conn) {
+	if socket, ok := conn.(syscall.Conn); ok {
+		if raw, err := socket.SyscallConn(); err == nil {
+			_ = raw.Control(tune)
+		}
+	}
+}

@@ -1,0 +1,7 @@
+package backhaul
+
+import "golang.org/x/sys/unix"
+
+func tune(fd uintptr) {
+	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(leastResendWait.Microseconds()))
+}
