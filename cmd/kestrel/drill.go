@@ -35,6 +35,7 @@ type drillCmd struct {
 	CrowdSize   int      `default:"400" help:"The most viewers in one process."`
 	Profile     bool     `help:"Write profiles of the controllers, the origins, a link and a crowd process to DIR/profiles."`
 	ProfileFrom float64  `default:"25" placeholder:"SECONDS" help:"When the profiles' 20 s begin."`
+	RestartFrom float64  `placeholder:"SECONDS" help:"From then on, restart every node in turn, as an upgrade does."`
 	Disks       string   `xor:"disks" placeholder:"DIR" help:"Keep the nodes' folders there instead."`
 
 	Hostile      float64  `xor:"hostile" group:"With hostile phones" placeholder:"PERCENT" help:"Replace so many of the viewers, and judge the rest. Compare with kestrel check --against."`
@@ -50,7 +51,7 @@ type drillCmd struct {
 func (c *drillCmd) Run(ctx context.Context) error {
 	setup := drill.Setup{
 		Dir: c.Out, Disks: c.Disks, Edit: drill.Set(c.Set), CrowdSize: c.CrowdSize, WitnessEvery: c.Witness,
-		Profile: c.Profile, ProfileFromS: c.ProfileFrom, Progress: os.Stdout,
+		Profile: c.Profile, ProfileFromS: c.ProfileFrom, RestartFromS: c.RestartFrom, Progress: os.Stdout,
 		HostilePercent: c.Hostile, HostileKinds: c.HostileKinds,
 	}
 	if _, err := hostile.Gang(ctx, c.HostileKinds); err != nil {

@@ -3,25 +3,18 @@ package drill
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
-	"io"
-	"net"
-	"net/http"
-	"net/netip"
 	"os"
 	"os/exec"
 	"runtime"
 	"slices"
-	"strings"
 	"sync"
 	"syscall"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/drill/emulate"
 	"github.com/kestrel-fabric/kestrel/internal/drill/scenario"
-	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
 
@@ -137,66 +130,16 @@ func (a *actor) signal(signal syscall.Signal) {
 	}
 }
 
-func (a *actor) kill() {
+// stop sends a signal, waits for the process to end, and tells how it did.
+func (a *actor) stop(signal syscall.Signal) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.process != nil {
-		a.process.Signal(syscall.SIGKILL)
-		<-a.process.Ended()
-		a.process = nil
+	p := a.process
+	if a.process = nil; p == nil {
+		return nil
 	}
+	p.Signal(signal)
+	return p.Wait()
 }
 
-// ask fetches a page of a node's ops endpoint.
-func (h *Hall) ask(ctx context.Context, name, page string) ([]byte, error) {
-	p := h.site.places[name]
-	client := http.Client{Transport: &http.Transport{
-		DisableKeepAlives: true,
-		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
-			return p.space.Dial(ctx, netip.Addr{}, address)
-		},
-	}}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+p.address(p.ports.ops)+page, nil)
-	if err != nil {
-		return nil, err
-	}
-	response, err := client.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	if err == nil && response.StatusCode != http.StatusOK {
-		err = fmt.Errorf("%s", strings.TrimSpace(string(body)))
-	}
-	return body, err
-}
-
-func (h *Hall) awaitReady(ctx context.Context, name, role string) error {
-	var why error
-	for {
-		err := h.probe(ctx, name, role)
-		if err == nil {
-			return nil
-		}
-		if why == nil || ctx.Err() == nil {
-			why = err
-		}
-		if !sleep.For(ctx, 100*time.Millisecond) {
-			return fmt.Errorf("%w; %s was not ready: %w", context.Cause(ctx), name, why)
-		}
-	}
-}
-
-func (h *Hall) probe(ctx context.Context, name, role string) error {
-	if h.Rival == nil || role != string(trust.Link) {
-		_, err := h.ask(ctx, name, "/readyz")
-		return err
-	}
-	link, _ := h.Venue.Link(name)
-	conn, err := h.site.places[name].space.Dial(ctx, netip.Addr{}, link.Public)
-	if err != nil {
-		return err
-	}
-	return conn.Close()
-}
+func (a *actor) kill() { _ = a.stop(syscall.SIGKILL) }

@@ -51,6 +51,7 @@ func (h *Hall) Play(ctx context.Context) error {
 	running.Go(func() { h.strikeAll(evening, clock) })
 	running.Go(func() { h.moveAll(evening, clock) })
 	running.Go(func() { h.profile(evening, clock) })
+	running.Go(func() { h.restartAll(evening, clock) })
 	h.watch(ctx, clock, crowd)
 	end()
 	running.Wait()

@@ -60,6 +60,8 @@ type Setup struct {
 	// Profile takes CPU profiles for 20 s from ProfileFromS.
 	Profile      bool
 	ProfileFromS float64
+	// RestartFromS, if set, is when a rolling restart begins. The judge is not told of it.
+	RestartFromS float64
 	// Progress is told how the drill goes. The default is nobody.
 	Progress io.Writer
 }

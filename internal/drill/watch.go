@@ -3,18 +3,12 @@ package drill
 import (
 	"context"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
-	"sync"
-	"syscall"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/drill/cue"
 	"github.com/kestrel-fabric/kestrel/internal/drill/emulate"
 	"github.com/kestrel-fabric/kestrel/internal/plan"
 	"github.com/kestrel-fabric/kestrel/internal/record"
-	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
 
 const usageEveryS, progressEveryS = 2, 10
@@ -114,47 +108,4 @@ func (a *actor) usage() (emulate.Usage, bool) {
 	}
 	u.CPU, a.counted = u.CPU-a.counted, u.CPU
 	return u, true
-}
-
-func (h *Hall) diskBytes(name string) (sum int64) {
-	data, _ := h.disks(name)
-	// Files come and go meanwhile.
-	_ = filepath.WalkDir(data, func(path string, _ fs.DirEntry, _ error) error {
-		var stat syscall.Stat_t
-		if syscall.Lstat(path, &stat) == nil {
-			sum += stat.Blocks * 512
-		}
-		return nil
-	})
-	return sum
-}
-
-func (h *Hall) profileSpan() (fromS, toS float64) {
-	return h.ProfileFromS, min(h.ProfileFromS+20, h.Scenario.DurationS-1)
-}
-
-// profile takes CPU and heap profiles of the controllers, the origins and the first link. A node that is killed
-// meanwhile leaves none.
-func (h *Hall) profile(ctx context.Context, clock cue.Clock) {
-	from, to := h.profileSpan()
-	if !h.Profile || !clock.Reach(ctx, from) {
-		return
-	}
-	var all sync.WaitGroup
-	defer all.Wait()
-	aLink := false
-	for _, a := range h.everyActor() {
-		isLink := a.role == string(trust.Link)
-		if h.nodes[a.name] == nil || isLink && aLink {
-			continue
-		}
-		aLink = aLink || isLink
-		all.Go(func() {
-			for _, kind := range [][2]string{{"cpu", fmt.Sprintf("profile?seconds=%.0f", to-from)}, {"heap", "heap"}} {
-				if profile, err := h.ask(ctx, a.name, "/debug/pprof/"+kind[1]); err == nil {
-					h.fail(os.WriteFile(h.path(ProfilesFolder, a.name+"."+kind[0]+".pprof"), profile, 0o644))
-				}
-			}
-		})
-	}
 }

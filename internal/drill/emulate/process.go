@@ -57,9 +57,6 @@ func (p *Process) Signal(signal syscall.Signal) {
 	}
 }
 
-// Ended is closed when the process has ended.
-func (p *Process) Ended() <-chan struct{} { return p.ended }
-
 // Wait waits for the process to end, and tells how it did.
 func (p *Process) Wait() error {
 	<-p.ended
