@@ -3,16 +3,17 @@ package drill
 import (
 	"context"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"net/netip"
-	"strings"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/httpcall"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
+
+const maxProfileBytes = 1 << 28
 
 // ask fetches a page of a node's ops endpoint.
 func (h *Hall) ask(ctx context.Context, name, page string) ([]byte, error) {
@@ -23,20 +24,11 @@ func (h *Hall) ask(ctx context.Context, name, page string) ([]byte, error) {
 			return p.space.Dial(ctx, netip.Addr{}, address)
 		},
 	}}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+p.address(p.ports.ops)+page, nil)
+	answer, err := httpcall.Do(ctx, &client, http.MethodGet, "http://"+p.address(p.ports.ops)+page, nil, maxProfileBytes)
 	if err != nil {
 		return nil, err
 	}
-	response, err := client.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	if err == nil && response.StatusCode != http.StatusOK {
-		err = fmt.Errorf("%s", strings.TrimSpace(string(body)))
-	}
-	return body, err
+	return answer.Bytes, answer.Err()
 }
 
 func (h *Hall) awaitReady(ctx context.Context, name, role string) error {

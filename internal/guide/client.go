@@ -3,13 +3,12 @@ package guide
 import (
 	"context"
 	"crypto/ed25519"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"net/url"
 
+	"github.com/kestrel-fabric/kestrel/internal/httpcall"
 	"github.com/kestrel-fabric/kestrel/internal/plan"
 	"github.com/kestrel-fabric/kestrel/internal/segment"
 )
@@ -58,7 +57,7 @@ func first[T any](ctx context.Context, c Client, path string, check func(T) erro
 	for _, base := range c.URLs {
 		go func() {
 			var document T
-			err := c.get(ctx, base+path, &document)
+			err := httpcall.Get(ctx, c.HTTP, base+path, maxDocumentBytes, &document)
 			if err == nil {
 				err = check(document)
 			}
@@ -79,20 +78,4 @@ func first[T any](ctx context.Context, c Client, path string, check func(T) erro
 		}
 	}
 	return none, errors.Join(failures...)
-}
-
-func (c Client) get(ctx context.Context, address string, document any) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
-	if err != nil {
-		return err
-	}
-	response, err := c.HTTP.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return errors.New(response.Status)
-	}
-	return json.NewDecoder(io.LimitReader(response.Body, maxDocumentBytes)).Decode(document)
 }

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/httpcall"
 	"github.com/kestrel-fabric/kestrel/internal/segment"
 )
 
@@ -74,7 +75,7 @@ func TestAPhoneThatWaitsHearsOfAReplayAtOnce(t *testing.T) {
 		cut := time.Now().Add(3 * time.Second)
 		time.AfterFunc(time.Until(cut), func() { c.add("goal") })
 		var after Programme
-		err = client.get(t.Context(), "https://link/v1/feeds?after="+before.Version, &after)
+		err = httpcall.Get(t.Context(), client.HTTP, "https://link/v1/feeds?after="+before.Version, maxDocumentBytes, &after)
 		if late := time.Since(cut); err != nil || len(after.Feeds) != 2 || late > 2*glance {
 			t.Errorf("got %+v, %v, %v after the cut", after, err, late)
 		}

@@ -1,21 +1,19 @@
 package ingest
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"net/url"
-	"strings"
 	"sync"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/httpcall"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
@@ -28,6 +26,9 @@ const (
 	// glance is the same for a call that fans are waiting for.
 	glance = 100 * time.Millisecond
 )
+
+// MaxAnswerBytes bounds an origin's answer.
+const MaxAnswerBytes = 16 << 20
 
 // Client makes each call to all origins at once, so that one that is stuck holds up nothing. It is safe for
 // concurrent use.
@@ -228,22 +229,14 @@ func (c *Client) callJSON(ctx context.Context, o venue.Origin, method, path stri
 }
 
 func (c *Client) call(ctx context.Context, o venue.Origin, method, path string, body []byte, out any) (status int, err error) {
-	request, err := http.NewRequestWithContext(ctx, method, "https://"+o.Address+path, bytes.NewReader(body))
-	if err != nil {
-		return 0, err
-	}
-	response, err := c.http.Do(request)
-	if err != nil {
-		return 0, err
-	}
-	defer response.Body.Close()
-	text, err := io.ReadAll(io.LimitReader(response.Body, 16<<20))
+	answer, err := httpcall.Do(ctx, c.http, method, "https://"+o.Address+path, body, MaxAnswerBytes)
 	switch {
 	case err != nil:
-	case response.StatusCode >= http.StatusMultipleChoices:
-		err = &Refusal{response.StatusCode, strings.TrimSpace(string(text))}
+		return 0, err
+	case answer.Err() != nil:
+		err = &Refusal{answer.StatusCode, answer.Err().Error()}
 	case out != nil:
-		err = json.Unmarshal(text, out)
+		err = answer.Decode(out)
 	}
-	return response.StatusCode, err
+	return answer.StatusCode, err
 }

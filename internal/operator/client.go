@@ -1,16 +1,15 @@
 package operator
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"net/url"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/httpcall"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
@@ -99,25 +98,16 @@ func (c *Client) call(ctx context.Context, console, method, path string, questio
 	if question != nil {
 		body, _ = json.Marshal(question) // one of this package's messages
 	}
-	request, err := http.NewRequestWithContext(ctx, method, "https://"+console+path, bytes.NewReader(body))
-	if err != nil {
+	response, err := httpcall.Do(ctx, c.http, method, "https://"+console+path, body, maxAnswerBytes)
+	switch {
+	case err != nil:
 		return err
-	}
-	response, err := c.http.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if body, err = io.ReadAll(io.LimitReader(response.Body, maxAnswerBytes)); err != nil {
-		return err
-	}
-	if response.StatusCode >= http.StatusMultipleChoices {
+	case response.Err() != nil:
 		problem := &Problem{Status: response.StatusCode, Message: response.Status}
-		_ = json.Unmarshal(body, problem) // the status line will do
+		_ = json.Unmarshal(response.Bytes, problem) // the status line will do
 		return problem
-	}
-	if answer == nil {
+	case answer == nil:
 		return nil
 	}
-	return json.Unmarshal(body, answer)
+	return response.Decode(answer)
 }

@@ -2,12 +2,12 @@ package console
 
 import (
 	"errors"
-	"fmt"
 	"log/slog"
 	"net/http"
 	"strings"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/httpcall"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/operator"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
@@ -64,14 +64,10 @@ func (c *console) kill(_ http.ResponseWriter, r *http.Request) (any, error) {
 	if faults == "" {
 		return nil, refuse(http.StatusNotFound, "only a demo can kill nodes")
 	}
-	client := http.Client{Timeout: 5 * time.Second}
-	response, err := client.Post(faults+strings.TrimPrefix(r.URL.EscapedPath(), "/api/v1/demo"), "", nil)
+	url := faults + strings.TrimPrefix(r.URL.EscapedPath(), "/api/v1/demo")
+	answer, err := httpcall.Do(r.Context(), &http.Client{Timeout: 5 * time.Second}, http.MethodPost, url, nil, maxBodyBytes)
 	if err != nil {
 		return nil, err
 	}
-	defer response.Body.Close()
-	if response.StatusCode >= http.StatusMultipleChoices {
-		return nil, fmt.Errorf("the demo could not kill it: %s", response.Status)
-	}
-	return nil, nil
+	return nil, answer.Err()
 }

@@ -2,13 +2,12 @@ package console
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
 	"net/http"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/httpcall"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/operator"
@@ -61,7 +60,8 @@ func (c *console) askOrigins(ctx context.Context, origins []venue.Origin) ([]ope
 	for i, origin := range origins {
 		asking.Go(func() {
 			health[i] = operator.Origin{Name: origin.Name, Healthy: true, State: "serving"}
-			if c.listFeeds(ctx, origin, &lists[i]) != nil {
+			// An ingest.Client would hide a failed origin behind a good one.
+			if httpcall.Get(ctx, c.origins, "https://"+origin.Address+"/v1/feeds", ingest.MaxAnswerBytes, &lists[i]) != nil {
 				health[i].Healthy, health[i].State = false, silent
 			}
 		})
@@ -72,21 +72,4 @@ func (c *console) askOrigins(ctx context.Context, origins []venue.Origin) ([]ope
 		feeds = append(feeds, operator.Feed{Name: f.Name, Title: f.Title, Live: f.Length == 0})
 	}
 	return health, feeds
-}
-
-// listFeeds asks one origin once. An ingest.Client would hide a failed origin behind a good one.
-func (c *console) listFeeds(ctx context.Context, origin venue.Origin, list *[]ingest.Status) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+origin.Address+"/v1/feeds", nil)
-	if err != nil {
-		return err
-	}
-	response, err := c.origins.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return errors.New(response.Status)
-	}
-	return json.NewDecoder(response.Body).Decode(list)
 }

@@ -7,14 +7,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net"
 	"net/http"
-	"strings"
 	"sync"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/httpcall"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
@@ -123,27 +122,15 @@ func Handle[Answer any](p *Peers, path string, answer func(ctx context.Context, 
 func Ask[Answer any](ctx context.Context, p *Peers, name, path string, limit time.Duration) (a Answer, err error) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+p.Address(name)+path, nil)
+	response, err := httpcall.Do(ctx, p.client, http.MethodPost, "https://"+p.Address(name)+path, nil, maxAnswerBytes)
 	if err != nil {
 		return a, err
 	}
-	response, err := p.client.Do(request)
-	if err != nil {
-		return a, err
-	}
-	defer response.Body.Close()
 	// One replica at two addresses would count twice towards a majority.
 	if from, err := trust.PeerOf(*response.TLS); err != nil || from.Name != name {
 		return a, fmt.Errorf("%q answered at %s's address", from.Name, name)
 	}
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxAnswerBytes))
-	if err != nil {
-		return a, err
-	}
-	if response.StatusCode != http.StatusOK {
-		return a, errors.New(strings.TrimSpace(string(body)))
-	}
-	err = json.Unmarshal(body, &a)
+	err = response.Decode(&a)
 	return a, err
 }
 
