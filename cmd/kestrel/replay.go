@@ -15,11 +15,7 @@ func init() {
 	command("withdraw", "Operate", "Take a replay or a camera's feed off the fans' screens.", &withdrawCmd{})
 }
 
-type originFlags struct {
-	Dir string `required:"" type:"existingdir" help:"The folder operator that kestrel init made."`
-}
-
-func (f *originFlags) call(do func(*ingest.Client) error) error {
+func (f *operatorFlags) callOrigins(do func(*ingest.Client) error) error {
 	n, err := node.Open(f.Dir, "")
 	if err != nil {
 		return err
@@ -30,7 +26,7 @@ func (f *originFlags) call(do func(*ingest.Client) error) error {
 }
 
 type replayCmd struct {
-	originFlags
+	operatorFlags
 	Feed    string `arg:"" help:"The camera's feed."`
 	Name    string `arg:"" help:"The replay's name, which no other feed has had."`
 	Seconds int    `default:"16" help:"How far back it starts, in whole segments of 2 s."`
@@ -38,7 +34,7 @@ type replayCmd struct {
 }
 
 func (c *replayCmd) Run(ctx context.Context) error {
-	return c.call(func(client *ingest.Client) error {
+	return c.callOrigins(func(client *ingest.Client) error {
 		replay, err := client.Cut(ctx, ingest.Cut{Name: c.Name, Title: c.Title, Feed: c.Feed, Seconds: c.Seconds})
 		if err == nil {
 			fmt.Printf("%s: %d s of %s, saved on %s\n", replay.Name, replay.Seconds, c.Feed, strings.Join(replay.SavedOn, " and "))
@@ -48,10 +44,10 @@ func (c *replayCmd) Run(ctx context.Context) error {
 }
 
 type withdrawCmd struct {
-	originFlags
+	operatorFlags
 	Name string `arg:"" help:"A replay is deleted for good. A live feed returns with its camera's next segment."`
 }
 
 func (c *withdrawCmd) Run(ctx context.Context) error {
-	return c.call(func(client *ingest.Client) error { return client.Withdraw(ctx, c.Name) })
+	return c.callOrigins(func(client *ingest.Client) error { return client.Withdraw(ctx, c.Name) })
 }

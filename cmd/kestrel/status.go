@@ -15,7 +15,7 @@ func init() {
 	command("drain", "Operate", "Move the viewers off a link, or let them back.", &drainCmd{})
 }
 
-// operatorFlags are the flags of every subcommand that calls the operator's API.
+// operatorFlags are the flags of every subcommand that acts as the operator.
 type operatorFlags struct {
 	Dir string `required:"" type:"existingdir" help:"The folder operator that kestrel init made."`
 }

@@ -18,7 +18,7 @@ type witnessCmd struct {
 	Dir string `arg:"" type:"existingdir" help:"The folder of a drill that ran with --witness."`
 }
 
-func (c *witnessCmd) Run(context.Context) error {
+func (c *witnessCmd) Run() error {
 	evidence, err := witness.Load(c.Dir)
 	if err != nil {
 		return err

@@ -47,9 +47,7 @@ type Replica struct {
 	Leading bool
 	// Waiting says why it could not lead now, and is empty if it could.
 	Waiting string
-	// Links counts those connected to it.
-	Links int
-	Slot  Slot
+	Slot    Slot
 }
 
 // Link is one link as the controller sees it.
@@ -106,7 +104,7 @@ func (c *Controller) replica() Replica {
 	err := c.waiting()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	r := Replica{Name: c.node.Name, Answers: true, Leading: c.leading && err == nil, Links: len(c.sessions), Slot: c.slot}
+	r := Replica{Name: c.node.Name, Answers: true, Leading: c.leading && err == nil, Slot: c.slot}
 	if err != nil {
 		r.Waiting = err.Error()
 	} else if !c.intake.Summary(c.now(), 0).Settled {

@@ -3,7 +3,6 @@ package origin
 import (
 	"log/slog"
 	"net/http"
-	"regexp"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/cmaf"
@@ -21,8 +20,6 @@ const (
 	offAir = 3 * plan.SegmentTime
 )
 
-var feedName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
-
 // describe checks a declaration and makes its description.
 func (c *catalogue) describe(f ingest.Feed) (segment.Description, error) {
 	d := segment.Description{Feed: f.Name, Title: f.Title, Kind: segment.Live, Length: f.Length}
@@ -31,8 +28,8 @@ func (c *catalogue) describe(f ingest.Feed) (segment.Description, error) {
 		d.Kind = segment.Replay
 	}
 	switch {
-	case !feedName.MatchString(f.Name):
-		return d, ingest.Refuse(http.StatusBadRequest, "the name %q must be 1 to 63 letters, digits, dots, dashes or underscores", f.Name)
+	case !plan.ValidName(f.Name):
+		return d, ingest.Refuse(http.StatusBadRequest, "the name %q must be %s", f.Name, plan.NameRule)
 	case len(f.Title) > maxTitleBytes:
 		return d, ingest.Refuse(http.StatusBadRequest, "the title has %d bytes, and may have %d", len(f.Title), maxTitleBytes)
 	case f.Length < 0 || f.Length > maxReplayLength:
@@ -100,7 +97,7 @@ func after(earlier, now time.Time) time.Time {
 // adopt takes in a description from another origin, and tells whether the two now agree on the feed's media.
 func (c *catalogue) adopt(d segment.Description) bool {
 	headers, err := c.parse(&d)
-	if err != nil || !feedName.MatchString(d.Feed) {
+	if err != nil || !plan.ValidName(d.Feed) {
 		slog.Error("another origin has a feed that does not fit this venue", "feed", d.Feed, "error", err)
 		return false
 	}

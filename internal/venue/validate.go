@@ -123,11 +123,9 @@ func (m *mistakes) claim(key, value string, t taken) {
 	t[value] = key
 }
 
-var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,62}$`)
-
 func (m *mistakes) checkName(key, name string, names taken) {
-	if !validName.MatchString(name) {
-		m.add(key, "is %q, want 1 to 63 letters, digits, '.', '-' or '_', starting with a letter or a digit", name)
+	if !plan.ValidName(name) {
+		m.add(key, "is %q, want %s", name, plan.NameRule)
 		return
 	}
 	m.claim(key, name, names)

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/atomicfile"
 	"github.com/kestrel-fabric/kestrel/internal/plan"
 	"github.com/kestrel-fabric/kestrel/internal/record"
 )
@@ -92,8 +93,7 @@ func (p *packager) list(feed string, length, seq int, sizes []int) error {
 	}
 	p.catalogue.Feeds[feed] = list
 	text, err := json.Marshal(p.catalogue)
-	path := filepath.Join(p.shelf, catalogueFile)
-	return errors.Join(err, os.WriteFile(path+".new", text, 0o644), os.Rename(path+".new", path))
+	return errors.Join(err, atomicfile.Write(filepath.Join(p.shelf, catalogueFile), text))
 }
 
 // playlists is what all the players of one process know of the shelf.

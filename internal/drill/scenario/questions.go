@@ -127,17 +127,6 @@ type Viewing struct {
 // Viewings lists every viewing, by viewer and then by time. The caller must not change the list.
 func (s *Scenario) Viewings() []Viewing { return s.index().viewings }
 
-// Watching lists, in order, the viewers that have a viewing open at t.
-func (s *Scenario) Watching(t float64) []int {
-	var viewers []int
-	for _, v := range s.Viewings() {
-		if v.TapS <= t && t < v.EndS {
-			viewers = append(viewers, v.Viewer)
-		}
-	}
-	return viewers
-}
-
 // PathsAt is the viewer's true paths at t. The caller must not change them.
 func (s *Scenario) PathsAt(viewer int, t float64) Paths {
 	paths := s.Viewers[viewer].Paths

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -72,9 +71,6 @@ func oneOf[T ~string](m *mistakes, f field, value T, allowed ...T) {
 	}
 }
 
-// Names become folders and parts of URLs.
-var nameSyntax = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
-
 // validator holds the names seen so far.
 type validator struct {
 	mistakes
@@ -112,8 +108,8 @@ func (v *validator) checkLadder() {
 }
 
 func (v *validator) checkName(f field, name string, taken map[string]bool) {
-	if !nameSyntax.MatchString(name) {
-		v.add("%v: %q is not a name of up to 63 letters, digits, '.', '_' and '-'", f, name)
+	if !plan.ValidName(name) {
+		v.add("%v: %q is not a name of %s", f, name, plan.NameRule)
 	} else if taken[name] {
 		v.add("%v: %q is used twice", f, name)
 	}
