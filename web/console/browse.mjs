@@ -87,8 +87,4 @@ await sees("c0 leads epoch 3");
 
 await press("Sign out");
 await page.getByLabel("Password").waitFor();
-await page.goto("about:blank");
-await page.goto(`${url}/#password=${password}`);
-await sees("c0 leads epoch 3");
-assert.equal(page.url(), `${url}/`);
 await browser.close();

@@ -5,7 +5,7 @@ import { count, find, make, rate, report, say, stretch } from "./dom";
 
 const map = find("#map");
 const output = find("#chosen output");
-let tiles = new Map<string, (link: Link, widestKbps: number) => void>();
+let tiles = new Map<string, (link: Link) => void>();
 let latest: Status;
 let chosen = "";
 
@@ -22,12 +22,13 @@ function tile(name: string) {
     showChosen();
   };
   map.append(button);
-  return (link: Link, widestKbps: number) => {
+  return (link: Link) => {
     if (button.dataset.state !== link.state) {
       button.dataset.state = link.state;
       button.title = button.ariaLabel = `${name}: ${link.state}`;
       say(label, link.state === "up" ? name : `${name} ${link.state}`);
     }
+    const widestKbps = Math.max(link.wire_kbps, link.declared_kbps);
     stretch(declared, link.declared_kbps / widestKbps);
     stretch(granted, link.granted_kbps / widestKbps);
     stretch(sent, link.sent_kbps / widestKbps);
@@ -42,7 +43,7 @@ export function showLinks(status: Status) {
     map.className = links.length > 120 ? "many" : links.length > 16 ? "" : "few";
     tiles = new Map(links.map((link) => [link.name, tile(link.name)]));
   }
-  for (const link of links) tiles.get(link.name)!(link, Math.max(link.wire_kbps, link.declared_kbps));
+  for (const link of links) tiles.get(link.name)!(link);
   showChosen();
 }
 

@@ -43,28 +43,17 @@ async function refresh() {
   await followViewer();
 }
 
-function signIn(password: string) {
-  return report(find("#sign-in output"), async () => {
-    await call("POST", "session", { password });
+signInForm.onsubmit = (event) => {
+  event.preventDefault();
+  void report(find("#sign-in output"), async () => {
+    await call("POST", "session", { password: new FormData(signInForm).get("password") });
     signInForm.reset();
     await refresh();
     return "";
   });
-}
-
-signInForm.onsubmit = (event) => {
-  event.preventDefault();
-  void signIn(String(new FormData(signInForm).get("password")));
 };
 
 find("#sign-out").onclick = () => call("DELETE", "session").then(refresh);
-
-// A link may carry the password after #password=. Browsers never send that part, and it leaves the address bar at once.
-const password = new URLSearchParams(location.hash.slice(1)).get("password");
-if (password) {
-  history.replaceState(null, "", location.pathname);
-  await signIn(password);
-}
 
 for (;;) {
   const slot = new Promise((resolve) => setTimeout(resolve, SLOT_MS));
