@@ -1,6 +1,8 @@
 # docker build -t kestrel .
 # docker run --network host --user "$(id -u)" --stop-timeout 30 -v "$PWD/hall/north-1:/node" kestrel link --dir /node
 #
+# That user cannot listen on port 443 until the host has sysctl net.ipv4.ip_unprivileged_port_start=443.
+#
 # Cameras need ffmpeg: docker build --target camera -t kestrel-camera .
 
 FROM golang:1.26-bookworm AS build

@@ -7,7 +7,7 @@ FUZZ ?= .
 SEEDS ?= 1 20
 RUNS ?= disks five random-7104 random-7105
 
-.PHONY: throughput promises bench hostile netem seeds simulate build up test race lint fuzz web deps help
+.PHONY: restart throughput promises bench hostile netem seeds simulate build up test race lint fuzz web deps help
 
 build: ## Build bin/kestrel
 	@tools/install go
@@ -48,6 +48,12 @@ hostile: build ## Play a full house twice, once with 5% of its phones hostile, a
 	bin/kestrel drill runs/full-house.json.gz --out runs/hostile --hostile 5
 	bin/kestrel check runs/hostile --against runs/honest
 
+restart: build ## Restart every node in turn under 900 fans at real rates, and fail on any stall
+	@mkdir -p runs
+	bin/kestrel scenario full-house --seats 900 --links 6 --duration 60 --out runs/restart.json.gz
+	bin/kestrel drill runs/restart.json.gz --out runs/restart --restart-from 15
+	bin/kestrel check runs/restart | grep -x 'stall_max_s *0'
+
 throughput: ## Measure what one link carries for each core, with TLS, on a fast wire
 	@tools/install go
 	go test ./cmd/kestrel -run '^$$' -bench OneLink -benchtime 1x
@@ -72,7 +78,7 @@ help: ## List the targets
 	@sed -n 's/^\([a-z-]*\):.*## /\1\t/p' Makefile | expand -t 12
 
 deps: web/node_modules
-	@tools/install go gcc ip tc nft ffmpeg chromium strace
+	@tools/install go gcc ffmpeg chromium strace
 
 # The linter has a module of its own, so that its dependencies stay out of the product's.
 bin/golangci-lint: tools/go.mod | deps
