@@ -9,7 +9,6 @@ package supply
 import (
 	"bufio"
 	"crypto/tls"
-	"encoding/binary"
 	"fmt"
 	"io"
 	"net"
@@ -93,16 +92,8 @@ func Listen(address string, config *tls.Config) (net.Listener, error) {
 
 // readFrame handles the messages of the next frame. They may keep its bytes.
 func readFrame(r *bufio.Reader, handle func(wire.Message) error) error {
-	var prefix [4]byte
-	if _, err := io.ReadFull(r, prefix[:]); err != nil {
-		return err
-	}
-	length := binary.BigEndian.Uint32(prefix[:])
-	if length > maxFrameBytes {
-		return wire.ErrMalformed
-	}
-	frame := make([]byte, length)
-	if _, err := io.ReadFull(r, frame); err != nil {
+	frame, err := wire.ReadFramed(r, nil, maxFrameBytes)
+	if err != nil {
 		return err
 	}
 	return wire.Each(frame, handle)

@@ -8,7 +8,9 @@ package wire
 import (
 	"encoding/binary"
 	"errors"
+	"io"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -61,6 +63,21 @@ func AppendFramed(stream []byte, m Message) []byte {
 	stream = Append(append(stream, 0, 0, 0, 0), m)
 	binary.BigEndian.PutUint32(stream[start:], uint32(len(stream)-start-4))
 	return stream
+}
+
+// ReadFramed reads the next frame of a stream that AppendFramed made, into the memory of scratch if that is enough.
+func ReadFramed(stream io.Reader, scratch []byte, mostBytes uint32) ([]byte, error) {
+	var prefix [4]byte
+	if _, err := io.ReadFull(stream, prefix[:]); err != nil {
+		return nil, err
+	}
+	length := binary.BigEndian.Uint32(prefix[:])
+	if length > mostBytes {
+		return nil, ErrMalformed
+	}
+	frame := slices.Grow(scratch[:0], int(length))[:length]
+	_, err := io.ReadFull(stream, frame)
+	return frame, err
 }
 
 // Each decodes a frame and calls handle for every message, until the first error. A message's byte slices point

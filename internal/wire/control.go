@@ -1,10 +1,8 @@
 package wire
 
 import (
-	"encoding/binary"
 	"io"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/plan"
@@ -114,18 +112,10 @@ func (m *Part) code(c *coder) {
 
 // ReadControl calls handle for every message of a stream that AppendFramed made, until the first error.
 func ReadControl(stream io.Reader, handle func(Message) error) error {
-	var prefix [4]byte
 	var frame []byte
 	for {
-		if _, err := io.ReadFull(stream, prefix[:]); err != nil {
-			return err
-		}
-		length := binary.BigEndian.Uint32(prefix[:])
-		if length > MaxControlFrame {
-			return ErrMalformed
-		}
-		frame = slices.Grow(frame[:0], int(length))[:length]
-		if _, err := io.ReadFull(stream, frame); err != nil {
+		var err error
+		if frame, err = ReadFramed(stream, frame, MaxControlFrame); err != nil {
 			return err
 		}
 		if err := Each(frame, handle); err != nil {
