@@ -36,7 +36,9 @@ The usual way has three rounds: trust the new root, sign with it, drop the old. 
 roots once must start again: etcd, and every phone that is playing. Nobody can restart the phones. So the authority always holds
 a **spare** generation that everyone already trusts, and one round makes it sign. It costs a second key in each list, and no
 time, since the key that signs is tried first. The price: a thief of the authority's folder has the spare too, and that takes two
-replacements. `deploy/night_test.go` replaces the roots under fans who play on.
+replacements. `deploy/night_test.go` replaces the roots under fans who play on. It missed one thing, which a reading
+of the cache found: a link holds a replay's first segment for hours, and a restarted link copies it, with the old signature, from
+a neighbour. A link now drops what its keys no longer vouch for.
 
 ## Cameras
 

@@ -8,7 +8,9 @@ package cache
 
 import (
 	"context"
+	"crypto/ed25519"
 	"net/http"
+	"reflect"
 	"slices"
 	"sync"
 	"time"
@@ -46,6 +48,7 @@ type Cache struct {
 	flights map[segment.Ref]*flight
 	guesses int
 	sources sources
+	keys    []ed25519.PublicKey // that what is held was checked with
 }
 
 // flight is a fetch under way.
@@ -122,6 +125,10 @@ func (c *Cache) tidy() {
 	if v := c.node.Venue(); v != c.sources.venue {
 		c.store.maxBytes = v.CacheMB << 20
 		c.connect(v)
+	}
+	if keys := c.node.Keys.ManifestKeys(); !reflect.DeepEqual(keys, c.keys) {
+		c.keys = keys
+		c.store.dropUnsigned(keys)
 	}
 	c.prefetch(c.store.tidy(time.Now()))
 }

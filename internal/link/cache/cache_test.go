@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/plan"
 	"github.com/kestrel-fabric/kestrel/internal/segment"
 	"github.com/kestrel-fabric/kestrel/internal/supply"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
 
 var live = ingest.Feed{Name: "main", Title: "Main"}
@@ -81,6 +82,28 @@ func TestNewsIsPushedAndSegmentsAreFetchedOnce(t *testing.T) {
 			t.Errorf("%v: got %v", ref, err)
 		}
 	}
+}
+
+func TestNothingThatARetiredKeySignedStaysHeld(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 1, nil)
+	r.Start("o0", origin.Run)
+	l, start := r.StartLink(0, nil), segment.Ref{Feed: "goal"}
+	rig.Must(t, r.Client(node.EncoderFolder, "o0").Put(t.Context(), ingest.Feed{Name: "goal", Length: 1}, 0, r.Rungs(0, 0)))
+	waitHeld(t, l, start)
+
+	r.Stop("o0")
+	rig.Must(t, errors.Join(trust.RotateRoots(r.Dir(node.AuthorityFolder)), trust.DropOldRoots(r.Dir(node.AuthorityFolder))))
+	authority, err := node.Init(r.Venue, r.Dir(""))
+	rig.Must(t, errors.Join(err, l.Node.Keys.Reload()))
+	r.Start("o0", origin.Run)
+	rig.Eventually(t, func() error {
+		whole, err := l.Get(t.Context(), start)
+		if err == nil {
+			_, err = segment.Open(whole.Signed, authority.ManifestKeys())
+		}
+		return err
+	})
 }
 
 func TestAgeCountsFromPublishingNotFromHearing(t *testing.T) {

@@ -2,6 +2,7 @@ package cache
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"maps"
 	"slices"
 	"time"
@@ -89,6 +90,15 @@ func (s *store) worth(ref, newcomer segment.Ref) int {
 func (s *store) drop(ref segment.Ref) {
 	s.bytes -= len(s.items[ref].whole.Bytes)
 	delete(s.items, ref)
+}
+
+// dropUnsigned drops what a key that has been retired signed. A replay's start would otherwise be held ready for hours.
+func (s *store) dropUnsigned(keys []ed25519.PublicKey) {
+	for ref, it := range s.items {
+		if _, err := segment.Open(it.whole.Signed, keys); err != nil {
+			s.drop(ref)
+		}
+	}
 }
 
 // tidy drops what has expired, and returns the segments to hold ready.
