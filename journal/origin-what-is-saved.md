@@ -26,3 +26,7 @@ file's, the folder's, or that of the folder's own name in its parent.
 
 **A wrong guess.** When a seq's rungs were refused as misaligned, the origin at first kept them, so that an encoder need
 only replace the bad one. Then resending the good ladder was refused too, until the bad rung's turn came. Now they go.
+
+**Bounds in bytes.** With 100 feeds an origin took 4.2 GB. Twelve were cameras; the rest was replays, each held for 30 s after
+its last use. Saved replays now share 512 MB, the least lately used leaving first, and the cameras' windows shorten to fit
+`window_mb`. On `hopping` with 300 seats for 60 s, the largest origin went from 4,216 to 2,106 MB. The disk has `replays_mb`.

@@ -42,7 +42,7 @@ func (a *api) handler() http.Handler {
 	mux.Handle("GET /v1/feeds/{feed}", only(a.answer(a.status), anyone...))
 	mux.Handle("POST /v1/replays", only(a.answer(a.cut), anyone...))
 	mux.Handle("DELETE /v1/feeds/{feed}", only(a.answer(a.withdraw), operators...))
-	return mux
+	return http.NewCrossOriginProtection().Handler(mux) // a browser may have been given an operator's certificate
 }
 
 func only(h http.Handler, roles ...trust.Role) http.HandlerFunc {

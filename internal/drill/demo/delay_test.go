@@ -61,7 +61,7 @@ func BenchmarkCameraToScreen(b *testing.B) {
 	f.Film(demo.Camera{Name: "clock", Source: strings.Replace(url, "127.0.0.1", "0.0.0.0", 1)})
 	time.Sleep(time.Second) // for it to listen
 	push := exec.Command("ffmpeg", strings.Fields("-v error -probesize 32 -f rawvideo -pix_fmt gray -s 16x1 -r 30 -i - "+
-		"-vf scale=1280:720:flags=neighbor,setsar=1,format=yuv420p -c:v libx264 -preset ultrafast -tune zerolatency -g 30 -f mpegts "+url)...)
+		"-vf scale=1280:720:flags=neighbor,setsar=1,format=yuv420p -c:v libx264 -preset ultrafast -tune zerolatency -g 30 -f mpegts "+url+"?passphrase="+f.CameraKey())...)
 	lens, err := push.StdinPipe()
 	rig.Must(b, err)
 	background(b, push)
