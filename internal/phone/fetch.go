@@ -265,13 +265,11 @@ func (p *Phone) awaitManifest() {
 // finish hands over the segment if it is whole.
 func (p *Phone) finish() {
 	f, v := p.fetch, &p.viewing
-	if f == nil || f.joiner.Checked() != f.cut.All() {
+	if f == nil {
 		return
 	}
-	bytes, digest, err := f.joiner.Whole()
-	if err != nil { // the manifest contradicts itself, so no link can do better
-		p.abandon()
-		v.pass(f.seq)
+	bytes, digest := f.joiner.Whole()
+	if bytes == nil {
 		return
 	}
 	s := Segment{

@@ -186,7 +186,7 @@ func TestATapStartsAtOnceAndThenFollowsTheGrant(t *testing.T) {
 		t.Errorf("the first segment is %v after %v over %v; both paths together need 56 ms", first.Ref, first.Plays-tap, first.Links)
 	}
 	for _, g := range s.played[1:] {
-		if g.Ref.Rung != 3 || g.Links[0] != 25_000 || g.Wasted != 0 {
+		if g.Ref.Rung != 3 || g.Links[0] != 25_088 || g.Wasted != 0 {
 			t.Errorf("%v came over %v and wasted %d", g.Ref, g.Links, g.Wasted)
 		}
 	}
@@ -257,7 +257,7 @@ func TestABusyLinkIsNotLeft(t *testing.T) {
 	s.run(2 * time.Second)
 	s.links[1].wait = 1500 * milli
 	s.playsToTheEnd()
-	if last := s.played[9]; last.Links[1] != 75_000 {
+	if last := s.played[9]; last.Links[1] != 74_912 {
 		t.Errorf("the last segment came over %v", last.Links)
 	}
 }
@@ -318,7 +318,7 @@ func TestAMoveKeepsThePiecesThatHaveCome(t *testing.T) {
 	s.phone.Move(s.now, []phone.Reach{{Link: 0, SignalKbps: 2000}})
 	s.take()
 	s.playsToTheEnd()
-	if g := s.played[1]; g.Links[1] == 0 || g.Links[1] >= 75_000 || g.Ref.Rung != 3 {
+	if g := s.played[1]; g.Links[1] == 0 || g.Links[1] >= 74_912 || g.Ref.Rung != 3 {
 		t.Errorf("%v came over %v", g.Ref, g.Links)
 	}
 }

@@ -1,10 +1,5 @@
 package segment
 
-import (
-	"crypto/sha256"
-	"errors"
-)
-
 // Joiner puts one segment together from runs of bytes.
 //
 // Invariants: a piece is written only from its start onwards and never past its end; once it is full, nothing more
@@ -17,6 +12,7 @@ type Joiner struct {
 	filled   Tally
 	full     Pieces
 	checked  Pieces
+	digest   Digest // where the hash of the last piece ended
 }
 
 // NewJoiner joins a segment in room that it gets from alloc.
@@ -87,8 +83,11 @@ func (j *Joiner) Described() bool { return j.manifest != nil }
 func (j *Joiner) Check() (bad Pieces) {
 	for rest := j.full &^ j.checked; rest != 0 && j.manifest != nil; rest &= rest - 1 {
 		i := rest.First()
-		if from, to := j.cut.Span(i); j.manifest.MatchesPiece(i, j.bytes[from:to]) {
-			j.checked |= 1 << i
+		from, to := j.cut.Span(i)
+		if reached := j.manifest.follow(i, j.bytes[from:to]); reached == j.manifest.end(i) {
+			if j.checked |= 1 << i; to == int(j.cut) {
+				j.digest = Digest(reached)
+			}
 		} else {
 			bad |= 1 << i
 		}
@@ -114,14 +113,11 @@ func (j *Joiner) Full() Pieces { return j.full }
 // Checked is the pieces that have been accepted.
 func (j *Joiner) Checked() Pieces { return j.checked }
 
-// ErrNotWhole means that the joined bytes are not the manifest's segment.
-var ErrNotWhole = errors.New("the joined bytes do not match the segment's digest")
-
-// Whole returns the segment and the digest of its joined bytes, once every piece has been accepted.
-func (j *Joiner) Whole() ([]byte, Digest, error) {
-	digest := Digest(sha256.Sum256(j.bytes))
-	if j.checked != j.cut.All() || digest != j.manifest.Digest {
-		return nil, Digest{}, ErrNotWhole
+// Whole returns the segment and the digest of its joined bytes once every piece has been accepted, and nil until then.
+// Each piece's hash began where that of the piece before it ended, so together they are the segment's.
+func (j *Joiner) Whole() ([]byte, Digest) {
+	if j.checked != j.cut.All() {
+		return nil, Digest{}
 	}
-	return j.bytes, digest, nil
+	return j.bytes, j.digest
 }

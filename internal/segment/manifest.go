@@ -13,25 +13,26 @@ import (
 // Digest is the SHA-256 of a whole segment.
 type Digest [sha256.Size]byte
 
-// PieceDigest is the first half of the SHA-256 of a segment's digest, a piece's index and the piece's bytes. It
-// binds the piece to its segment and its place, so pieces of two rungs cannot meet.
-type PieceDigest [16]byte
-
 // Manifest is what an origin vouches for about one segment.
 type Manifest struct {
 	Ref    Ref
 	Bytes  int
 	Digest Digest
-	Pieces []PieceDigest
+	// Seams has one fewer than there are pieces: seam i lies after piece i.
+	Seams []Seam
 }
 
 // Describe computes a segment's manifest.
 func Describe(ref Ref, bytes []byte) Manifest {
-	m := Manifest{Ref: ref, Bytes: len(bytes), Digest: sha256.Sum256(bytes)}
+	m := Manifest{Ref: ref, Bytes: len(bytes), Seams: make([]Seam, max(0, Cut(len(bytes)).Count()-1))}
+	h := sha256.New()
 	for i := range m.Cut().Count() {
 		from, to := m.Cut().Span(i)
-		m.Pieces = append(m.Pieces, m.digestPiece(i, bytes[from:to]))
+		if h.Write(bytes[from:to]); i < len(m.Seams) {
+			m.Seams[i] = seamOf(h)
+		}
 	}
+	h.Sum(m.Digest[:0])
 	return m
 }
 
@@ -43,25 +44,33 @@ func (m *Manifest) Matches(bytes []byte) bool {
 	return len(bytes) == m.Bytes && sha256.Sum256(bytes) == m.Digest
 }
 
-// MatchesPiece tells whether bytes are piece i.
-func (m *Manifest) MatchesPiece(i int, bytes []byte) bool {
-	return m.digestPiece(i, bytes) == m.Pieces[i]
+// end is where piece i must lead: the seam after it, or for the last piece the digest.
+func (m *Manifest) end(i int) Seam {
+	if i == len(m.Seams) {
+		return Seam(m.Digest)
+	}
+	return m.Seams[i]
 }
 
-func (m *Manifest) digestPiece(i int, bytes []byte) PieceDigest {
+// follow carries the segment's hash through the bytes of piece i, from the seam before it.
+func (m *Manifest) follow(i int, bytes []byte) Seam {
 	h := sha256.New()
-	h.Write(m.Digest[:])
-	h.Write([]byte{byte(i)})
-	h.Write(bytes)
-	var sum Digest
-	return PieceDigest(h.Sum(sum[:0]))
+	if i > 0 {
+		m.Seams[i-1].resume(h, i*m.Cut().PieceBytes())
+	}
+	if h.Write(bytes); i == len(m.Seams) {
+		return Seam(h.Sum(nil))
+	}
+	return seamOf(h)
 }
 
 // A signed manifest is, in big-endian order: the format (1 byte), seq (8), rung (1), length (4), digest (32), each
-// piece's digest (16), the feed's name, and the Ed25519 signature of all of that (64).
+// seam (32), the feed's name, and the Ed25519 signature of all of that (64).
 const (
-	manifestFormat = 1
+	manifestFormat = 2
 	headerBytes    = 1 + 8 + 1 + 4 + sha256.Size
+	// MaxSignedBytes is more than any signed manifest takes.
+	MaxSignedBytes = 2048
 )
 
 // Sign encodes and signs the manifest. The same manifest and key always give the same bytes.
@@ -69,8 +78,8 @@ func (m *Manifest) Sign(key ed25519.PrivateKey) []byte {
 	b := binary.BigEndian.AppendUint64([]byte{manifestFormat}, uint64(m.Ref.Seq))
 	b = binary.BigEndian.AppendUint32(append(b, byte(m.Ref.Rung)), uint32(m.Bytes))
 	b = append(b, m.Digest[:]...)
-	for _, piece := range m.Pieces {
-		b = append(b, piece[:]...)
+	for _, seam := range m.Seams {
+		b = append(b, seam[:]...)
 	}
 	b = append(b, m.Ref.Feed...)
 	return append(b, ed25519.Sign(key, b)...)
@@ -97,12 +106,12 @@ func Open(signed []byte, keys []ed25519.PublicKey) (Manifest, error) {
 		Digest: Digest(b[14:]),
 	}
 	b = b[headerBytes:]
-	if m.Ref.Seq < 0 || m.Bytes <= 0 || m.Bytes > MaxBytes || len(b) < m.Cut().Count()*len(PieceDigest{}) {
+	if m.Ref.Seq < 0 || m.Bytes <= 0 || m.Bytes > MaxBytes || len(b) < (m.Cut().Count()-1)*len(Seam{}) {
 		return Manifest{}, ErrMalformed
 	}
-	m.Pieces = make([]PieceDigest, m.Cut().Count())
-	for i := range m.Pieces {
-		b = b[copy(m.Pieces[i][:], b):]
+	m.Seams = make([]Seam, m.Cut().Count()-1)
+	for i := range m.Seams {
+		b = b[copy(m.Seams[i][:], b):]
 	}
 	m.Ref.Feed = string(b)
 	return m, nil

@@ -3,6 +3,7 @@ package segment
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"errors"
 	"math/rand/v2"
 	"reflect"
@@ -44,18 +45,50 @@ func TestAManifestOpensOnlyAsItWasSigned(t *testing.T) {
 }
 
 func TestAPieceFitsOnlyItsSegmentAndItsPlace(t *testing.T) {
-	// Every piece of both segments has the same bytes, but for the last of the second.
-	low, high := make([]byte, 4*minPieceBytes), make([]byte, 4*minPieceBytes)
-	high[len(high)-1] = 1
-	a, b := Describe(Ref{Rung: 0}, low), Describe(Ref{Rung: 1}, high)
-	if a.Pieces[0] == b.Pieces[0] || a.Pieces[0] == a.Pieces[1] {
-		t.Error("equal bytes have equal digests in another segment or place")
+	for _, length := range []int{1, 63, minPieceBytes, minPieceBytes + 1, 3 * minPieceBytes, 200_001} {
+		whole := noise(length)
+		m := Describe(Ref{}, whole)
+		if m.Digest != sha256.Sum256(whole) || !m.Matches(whole) || m.Matches(whole[1:]) {
+			t.Errorf("%d bytes: the digest is not the segment's SHA-256", length)
+		}
+		j := NewJoiner(m.Cut(), func(bytes int) []byte { return make([]byte, bytes) })
+		j.Describe(&m)
+		for i := m.Cut().Count() - 1; i >= 0; i-- {
+			from, to := m.Cut().Span(i)
+			altered := slices.Clone(whole[from:to])
+			altered[len(altered)-1] ^= 1
+			wrong := [][]byte{altered}
+			if i > 0 && to-from > 1 {
+				wrong = append(wrong, whole[:to-from]) // the first piece, out of its place
+			}
+			for _, piece := range wrong {
+				j.Write(from, piece, m.Cut().All(), &Tally{})
+				if bad := j.Check(); bad != 1<<i || j.Drop(bad) != to-from {
+					t.Fatalf("%d bytes: with piece %d wrong, %b were found bad", length, i, bad)
+				}
+			}
+			if bytes, _ := j.Whole(); bytes != nil {
+				t.Fatalf("%d bytes: whole without piece %d", length, i)
+			}
+			if j.Write(from, whole[from:to], m.Cut().All(), &Tally{}); j.Check() != 0 {
+				t.Fatalf("%d bytes: piece %d was refused", length, i)
+			}
+		}
+		if joined, digest := j.Whole(); !bytes.Equal(joined, whole) || digest != sha256.Sum256(whole) {
+			t.Errorf("%d bytes: joined wrongly", length)
+		}
 	}
-	if from, to := b.Cut().Span(3); !b.MatchesPiece(3, high[from:to]) || b.MatchesPiece(3, low[from:to]) {
-		t.Error("the last piece is not told from the other rung's")
-	}
-	if !a.Matches(low) || a.Matches(high) || a.Matches(low[1:]) {
-		t.Error("the whole segment is not told from another")
+}
+
+func TestASeamIsTheStateOfSHA256(t *testing.T) {
+	// The one block of "abc", padded, leaves the state that FIPS 180 gives as its digest.
+	block := make([]byte, sha256.BlockSize)
+	copy(block, "abc\x80")
+	block[len(block)-1] = 24
+	h := sha256.New()
+	h.Write(block)
+	if got := seamOf(h); got != sha256.Sum256([]byte("abc")) {
+		t.Errorf("the state is %x", got)
 	}
 }
 
@@ -71,7 +104,7 @@ func FuzzOpen(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if len(m.Pieces) != m.Cut().Count() || !bytes.Equal(m.Sign(originKey), signed) {
+		if len(m.Seams) != m.Cut().Count()-1 || !bytes.Equal(m.Sign(originKey), signed) {
 			t.Errorf("%x opened as %+v", body, m)
 		}
 	})

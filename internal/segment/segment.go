@@ -2,6 +2,7 @@
 package segment
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"math/bits"
 	"time"
@@ -88,8 +89,11 @@ func (p Pieces) Head(n int) Pieces {
 // split its requests before it has the manifest.
 type Cut int
 
-// PieceBytes is the length of every piece but the last.
-func (c Cut) PieceBytes() int { return max(minPieceBytes, (int(c)+maxPieces-1)/maxPieces) }
+// PieceBytes is the length of every piece but the last. It is whole blocks of SHA-256, so that there is a Seam after each.
+func (c Cut) PieceBytes() int {
+	const step = maxPieces * sha256.BlockSize
+	return max(minPieceBytes, (int(c)+step-1)/step*sha256.BlockSize)
+}
 
 // Count is the number of pieces.
 func (c Cut) Count() int { return (int(c) + c.PieceBytes() - 1) / c.PieceBytes() }

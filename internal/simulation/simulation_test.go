@@ -75,7 +75,7 @@ func TestEveryMutantIsCaught(t *testing.T) {
 		{"send whatever the commit's outcome", leadership, "switch {\n\tcase outcome == Refused:",
 			"switch outcome = Acknowledged; {\n\tcase outcome == Refused:", "promise 1: not acknowledged"},
 		{"age counted from arrival", ledger, "part, min(born, now),", "part, now,", "promise 4"},
-		{"pieces not checked", "segment/join.go", "j.manifest.MatchesPiece(i, j.bytes[from:to])", "from < to", "promise 2"},
+		{"pieces not checked", "segment/join.go", "reached == j.manifest.end(i)", "from < to", "promise 2"},
 	} {
 		t.Run(m.name, func(t *testing.T) {
 			output, err := exec.Command("go", "test", "-overlay", overlay(t, m.file, m.rule, m.without), ".", "-run", "Promises", "-seeds", "300").CombinedOutput()

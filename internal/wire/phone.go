@@ -200,7 +200,7 @@ type Manifest struct {
 func (*Manifest) kind() byte { return 21 }
 func (m *Manifest) code(c *coder) {
 	count(c, &m.ID)
-	blob(c, &m.Signed, 1024)
+	blob(c, &m.Signed, segment.MaxSignedBytes)
 }
 
 // Chunk carries a run of a segment's bytes, which may start and end inside a piece. A piece's bytes come in order.

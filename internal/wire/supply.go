@@ -76,7 +76,7 @@ func (m *Described) code(c *coder) {
 	flag(c, &d.Withdrawn)
 	list(c, &d.Renditions, plan.MaxRungs, func(c *coder, r *segment.Rendition) {
 		blob(c, &r.Init, MaxInitBytes)
-		blob(c, &r.Signed, 1024)
+		blob(c, &r.Signed, segment.MaxSignedBytes)
 		text(c, &r.Codecs, maxNameBytes)
 		count(c, &r.Width)
 		count(c, &r.Height)
@@ -117,7 +117,7 @@ type Found struct {
 func (*Found) kind() byte { return 84 }
 func (m *Found) code(c *coder) {
 	upTo(c, &m.ID, maxSeq)
-	blob(c, &m.Signed, 1024)
+	blob(c, &m.Signed, segment.MaxSignedBytes)
 }
 
 // Stretch is the last message of its frame. The segment's next Bytes bytes follow the frame bare, so that neither side

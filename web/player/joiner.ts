@@ -81,8 +81,8 @@ export class Joiner {
     return this.filled.bytes(pieces);
   }
 
-  /** The segment, if every piece has been accepted and together they have the manifest's digest. */
+  /** The segment, if every piece has been accepted. */
   whole(): Uint8Array<ArrayBuffer> | undefined {
-    return this.checked === this.cut.all && this.manifest?.matches(this.bytes) ? this.bytes : undefined;
+    return this.checked === this.cut.all ? this.bytes : undefined;
   }
 }

@@ -1,15 +1,30 @@
-// Signed manifests, as in internal/segment/manifest.go. WebCrypto would need HTTPS and would make every check
-// asynchronous, so the hashes come from a library.
+// Signed manifests, as in internal/segment/manifest.go. WebCrypto would need HTTPS and cannot start a hash at a
+// seam, so the hashes come from a library.
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { equalBytes } from "@noble/curves/utils.js";
-import { sha256 } from "@noble/hashes/sha2.js";
+import { _SHA256, sha256 } from "@noble/hashes/sha2.js";
 import { Cut, MAX_SEGMENT_BYTES, type Ref } from "./segment";
 
-const FORMAT = 1;
+const FORMAT = 2;
 const DIGEST_AT = 14;
 const HEADER_BYTES = DIGEST_AT + 32;
-const PIECE_DIGEST_BYTES = 16;
+const SEAM_BYTES = 32;
 const SIGNATURE_BYTES = 64;
+
+/** A SHA-256 that can stop and go on between two blocks, as in internal/segment/seam.go. */
+class Resumable extends _SHA256 {
+  resume(seam: Uint8Array, offset: number): void {
+    const view = new DataView(seam.buffer, seam.byteOffset);
+    this.S.forEach((_, i) => (this.S[i] = view.getInt32(4 * i)));
+    this.length = offset;
+  }
+
+  seam(): Uint8Array {
+    const view = new DataView(new ArrayBuffer(SEAM_BYTES));
+    this.S.forEach((word, i) => view.setInt32(4 * i, word));
+    return new Uint8Array(view.buffer);
+  }
+}
 
 /** What an origin vouches for about one segment. */
 export class Manifest {
@@ -17,7 +32,7 @@ export class Manifest {
     readonly ref: Ref,
     readonly cut: Cut,
     readonly digest: Uint8Array,
-    private readonly pieceDigests: Uint8Array,
+    private readonly seams: Uint8Array,
   ) {}
 
   /** Decodes a manifest that one of the keys has signed. Anything else gives undefined. */
@@ -30,7 +45,7 @@ export class Manifest {
     const view = new DataView(body.buffer, body.byteOffset);
     const seq = Number(view.getBigInt64(1));
     const cut = new Cut(view.getUint32(10));
-    const feedAt = HEADER_BYTES + cut.count * PIECE_DIGEST_BYTES;
+    const feedAt = HEADER_BYTES + (cut.count - 1) * SEAM_BYTES;
     if (seq < 0 || cut.length === 0 || cut.length > MAX_SEGMENT_BYTES || body.length < feedAt) return undefined;
     const ref = { feed: new TextDecoder().decode(body.subarray(feedAt)), seq, rung: body[9] };
     return new Manifest(ref, cut, body.subarray(DIGEST_AT, HEADER_BYTES), body.subarray(HEADER_BYTES, feedAt));
@@ -43,8 +58,13 @@ export class Manifest {
 
   /** Whether the bytes are piece i. */
   matchesPiece(i: number, bytes: Uint8Array): boolean {
-    const sum = sha256.create().update(this.digest).update(Uint8Array.of(i)).update(bytes).digest();
-    const wanted = this.pieceDigests.subarray(i * PIECE_DIGEST_BYTES, (i + 1) * PIECE_DIGEST_BYTES);
-    return equalBytes(sum.subarray(0, PIECE_DIGEST_BYTES), wanted);
+    const hash = new Resumable();
+    if (i > 0) hash.resume(this.seam(i - 1), i * this.cut.pieceBytes);
+    hash.update(bytes);
+    return i === this.cut.count - 1 ? equalBytes(hash.digest(), this.digest) : equalBytes(hash.seam(), this.seam(i));
+  }
+
+  private seam(i: number): Uint8Array {
+    return this.seams.subarray(i * SEAM_BYTES, (i + 1) * SEAM_BYTES);
   }
 }

@@ -4,6 +4,8 @@ import { type Duration, type Rung, div } from "./plan";
 export const MAX_SEGMENT_BYTES = 32 << 20;
 export const MAX_PIECES = 32;
 const MIN_PIECE_BYTES = 2048;
+const HASH_BLOCK_BYTES = 64;
+const STEP = MAX_PIECES * HASH_BLOCK_BYTES;
 
 /** Names one segment at one rung. */
 export interface Ref {
@@ -67,7 +69,7 @@ export class Cut {
   readonly all: Pieces;
 
   constructor(readonly length: number) {
-    this.pieceBytes = Math.max(MIN_PIECE_BYTES, div(length + MAX_PIECES - 1, MAX_PIECES));
+    this.pieceBytes = Math.max(MIN_PIECE_BYTES, div(length + STEP - 1, STEP) * HASH_BLOCK_BYTES);
     this.count = div(length + this.pieceBytes - 1, this.pieceBytes);
     this.all = 2 ** this.count - 1;
   }

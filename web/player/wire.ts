@@ -4,11 +4,12 @@ import type { Duration, Grant, Kbps, LinkID, PlanID, Report, Rung } from "./plan
 import { MAX_PATHS, MAX_RUNGS, Phase, PathState } from "./plan";
 import { Kind, type Listing, MAX_SEGMENT_BYTES, type Pieces } from "./segment";
 
-export const VERSION = 1;
+export const VERSION = 2;
 export const PATH_URL = "/v1/path";
 
 const MAX_NAME_BYTES = 128;
 const MAX_ENTRIES = 1024;
+const MAX_SIGNED_BYTES = 2048;
 const MAX_SEQ = 2 ** 48;
 const MAX_RUNG = MAX_RUNGS - 1;
 const MAX_LINK = 2 ** 16 - 1;
@@ -145,7 +146,7 @@ function readBody(r: Reader, kind: number): FromLink | undefined {
     case 20:
       return { type: "queued", id: r.count(), wait: r.millis() };
     case 21:
-      return { type: "manifest", id: r.count(), signed: r.blob(1024) };
+      return { type: "manifest", id: r.count(), signed: r.blob(MAX_SIGNED_BYTES) };
     case 22:
       return { type: "chunk", id: r.count(), offset: r.upTo(MAX_SEGMENT_BYTES), bytes: r.take(r.left) };
     case 23:

@@ -4,9 +4,11 @@ package crowd
 
 import (
 	"context"
+	"crypto/sha256"
 	"crypto/tls"
 	"encoding/json"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"runtime/pprof"
 	"slices"
@@ -64,10 +66,17 @@ type Phone interface {
 // Open makes a phone. Of a segment that it hands to OnSegment, only the length of Bytes is read.
 type Open func(viewer.Config) (Phone, error)
 
+// rehashOneIn is how many segments go by for each that is hashed afresh. A viewer hashes piece by piece, so its own
+// digest would not show bytes that were spoiled after their check.
+const rehashOneIn = 16
+
 // Viewer opens the real client.
 func Viewer(config viewer.Config) (Phone, error) {
 	note := config.OnSegment
 	config.OnSegment = func(s *viewer.Segment) {
+		if rand.N(rehashOneIn) == 0 {
+			s.Digest = sha256.Sum256(s.Bytes)
+		}
 		note(s)
 		s.Release()
 	}

@@ -212,12 +212,8 @@ export function awaitManifest(p: Phone): void {
 
 export function finish(p: Phone): void {
   const { fetch: f, viewing: v } = p;
-  if (!f || f.joiner.checked !== f.cut.all) return;
-  const bytes = f.joiner.whole();
-  if (!bytes) {
-    abandon(p);
-    return v.pass(f.entry.seq);
-  }
+  const bytes = f?.joiner.whole();
+  if (!f || !bytes) return;
   const links = new Map<LinkID, number>();
   for (const l of f.lanes) {
     cancel(p, l, l.asked);
