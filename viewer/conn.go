@@ -172,7 +172,7 @@ func (c *conn) read(ctx context.Context, ws *websocket.Conn, first bool) error {
 
 // behind tells whether the path has seemed quiet only because its reader has not had its turn.
 func (c *conn) behind(now time.Duration) bool {
-	if c.ws == nil || now < c.caughtUp+catchUpEvery {
+	if c.ws == nil || now < c.caughtUp+catchUpEvery || !c.viewer.phone.Suspects(now, c.path.Link) {
 		return false
 	}
 	under := c.ws.NetConn()

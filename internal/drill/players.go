@@ -143,7 +143,7 @@ func (h *Hall) startCrowd(ctx context.Context) (players []*player, err error) {
 		if err := os.WriteFile(file, text, 0o600); err != nil {
 			return nil, err
 		}
-		p, err := h.startPlayer(part.Name, crowdRole, h.site.phones, h.kestrel(4, append(slices.Clone(args), file)...))
+		p, err := h.startPlayer(part.Name, crowdRole, h.site.phones, h.kestrel(1, append(slices.Clone(args), file)...))
 		if err != nil {
 			return nil, err
 		}

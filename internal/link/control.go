@@ -66,7 +66,10 @@ func (l *link) Accept(id plan.ID, born time.Time, grants []plan.Grant) error {
 
 // Drain implements uplink.Link.
 func (l *link) Drain(on bool) {
-	l.lock()
+	now := l.lock()
 	defer l.mu.Unlock()
-	l.draining = on
+	if on != l.draining {
+		l.draining = on
+		l.tickAll(now)
+	}
 }

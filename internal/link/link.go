@@ -175,9 +175,7 @@ func (l *link) ready() error {
 func (l *link) drainForGood() {
 	now := l.lock()
 	l.stopping = true
-	for s := range l.sessions {
-		s.tickSoon(now)
-	}
+	l.tickAll(now)
 	phones := len(l.sessions)
 	l.mu.Unlock()
 	if phones > 0 {

@@ -12,9 +12,12 @@ import (
 // News is what a phone hears without asking: ticks, its grant, and the listing of its feed.
 
 const (
-	// A phone gets a tick every slot on the path that takes its reports, and less often on the others.
-	homeTick  = plan.Slot
-	otherTick = 900 * time.Millisecond
+	// A message costs a link and a phone far more than its bytes, so ticks ride on answers: to each report on the
+	// home path, and to each request. A tick of its own leaves after this much quiet: on the home path, on another
+	// while the link is in trouble, and on another while it is calm.
+	homeTick, troubledTick, calmTick = plan.Slot + 200*time.Millisecond, 900 * time.Millisecond, plan.SegmentTime + 600*time.Millisecond
+	// calmSlack is more than makes any phone lower its rung.
+	calmSlack = time.Second
 	// spreadOver is the time over which news for many phones leaves, so that their answers do not come all at once.
 	spreadOver = 150 * time.Millisecond
 	// listAhead is how long before its buffer runs out a phone should hear of a new segment.
@@ -26,11 +29,20 @@ const (
 
 func (s *session) tickSoon(now time.Duration) { s.tickAt = min(s.tickAt, now+rand.N(spreadOver)) }
 
+func (l *link) tickAll(now time.Duration) {
+	for s := range l.sessions {
+		s.tickSoon(now)
+	}
+}
+
+// newsAt is when the phone will next hear news: with a tick, or in answer to its next report.
+func (s *session) newsAt() time.Duration { return min(s.tickAt, s.reportedAt+plan.Slot) }
+
 // hurryGrant brings the next tick forward if the phone's grant has changed, or would otherwise run out.
 func (s *session) hurryGrant(now time.Duration) {
 	g, ok := s.link.ledger.Grant(now, s.viewer.id)
 	if sent := s.granted.Grant; ok && s.home(now) &&
-		(g.Rung != sent.Rung || g.Waiting != sent.Waiting || s.granted.Plan.Epoch == 0 || s.tickAt > s.granted.Born+3*plan.Slot) {
+		(g.Rung != sent.Rung || g.Waiting != sent.Waiting || s.granted.Plan.Epoch == 0 || s.newsAt() > s.granted.Born+3*plan.Slot) {
 		s.tickAt = min(s.tickAt, now+rand.N(spreadOver/3))
 	}
 }
@@ -41,7 +53,7 @@ func (l *link) published(feed string) {
 	defer l.mu.Unlock()
 	for s := range l.sessions {
 		if s.feed == feed {
-			if s.unlisted = true; s.listed < 0 || s.home(now) && s.tickAt > s.bufferEnd-listAhead {
+			if s.unlisted = true; s.listed < 0 || s.home(now) && s.newsAt() > s.bufferEnd-listAhead {
 				s.tickSoon(now)
 			}
 		}
@@ -51,10 +63,16 @@ func (l *link) published(feed string) {
 // news adds to a frame a tick and whatever else the phone has not yet heard.
 func (s *session) news(now time.Duration, frame []byte) []byte {
 	l := s.link
-	frame = wire.Append(frame, &wire.Tick{
+	tick := &wire.Tick{
 		Planned: l.ledger.Fresh(now), Draining: l.draining || l.stopping, PathKbps: s.path.Measured(),
-		SpareKbps: l.spare(now, s), Backlog: l.load.Backlog, Slack: l.load.Slack,
-	})
+		SpareKbps: l.spare(now, s), Backlog: l.load.Backlog, Slack: l.load.Slack, Next: troubledTick,
+	}
+	if s.home(now) {
+		tick.Next = homeTick
+	} else if tick.Planned && !tick.Draining && tick.Slack >= calmSlack && tick.SpareKbps >= s.path.Kbps() {
+		tick.Next = calmTick
+	}
+	frame, s.tickAt = wire.Append(frame, tick), now+tick.Next
 	if id, born := l.ledger.Accepted(); id != s.granted.Plan {
 		if g, ok := l.ledger.Grant(now, s.viewer.id); ok {
 			s.granted = wire.Granted{Plan: id, Born: born, Grant: g}
@@ -64,9 +82,6 @@ func (s *session) news(now time.Duration, frame []byte) []byte {
 	}
 	if s.unlisted {
 		frame = s.list(frame)
-	}
-	if s.tickAt = now + otherTick; s.home(now) {
-		s.tickAt = now + homeTick
 	}
 	return frame
 }

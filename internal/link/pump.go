@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// maxChunkBytes fills four TLS records, with room for the headers.
-	maxChunkBytes = 64<<10 - 256
+	// maxChunkBytes fills six TLS records, with room for the headers.
+	maxChunkBytes = 96<<10 - 256
 	// choresEvery is how often ticks and changed forecasts leave.
 	choresEvery = 25 * time.Millisecond
 	// Each run of the pump should be worth its wake-up, so it sleeps at least this long: less while a fan waits.

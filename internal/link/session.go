@@ -12,7 +12,11 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/wire"
 )
 
-const maxSessionsPerViewer = 4
+const (
+	maxSessionsPerViewer = 4
+	// homeFor is how long after a report a path counts as its phone's home.
+	homeFor = 2 * plan.Slot
+)
 
 var (
 	errFlood    = errors.New("too many messages")
@@ -38,12 +42,12 @@ type session struct {
 	inFlight bool // it is in the link's list
 
 	// offset is the phone's clock less the link's, or something lower: a stamp is read here after it was taken.
-	offset    time.Duration
-	stampedAt time.Duration
-	homeUntil time.Duration
-	bufferEnd time.Duration
-	tickAt    time.Duration
-	granted   wire.Granted // the last one sent, with Born on the link's clock
+	offset     time.Duration
+	stampedAt  time.Duration
+	reportedAt time.Duration
+	bufferEnd  time.Duration
+	tickAt     time.Duration
+	granted    wire.Granted // the last one sent, with Born on the link's clock
 
 	viewing  int
 	feed     string
@@ -65,7 +69,7 @@ func (l *link) open(id plan.ViewerID, stamp time.Duration, out outlet, mostSessi
 	if len(v.sessions) >= mostSessions {
 		v.sessions[0].close()
 	}
-	s := &session{link: l, viewer: v, outlet: out}
+	s := &session{link: l, viewer: v, outlet: out, reportedAt: now - homeFor}
 	s.stamp(now, stamp)
 	s.path.Signal(now, 0)
 	v.sessions = append(v.sessions, s)
@@ -138,14 +142,11 @@ func (s *session) receive(frame []byte) error {
 
 func (s *session) stamp(now, stamp time.Duration) { s.offset, s.stampedAt = stamp-now, now }
 
-func (s *session) home(now time.Duration) bool { return now < s.homeUntil }
+func (s *session) home(now time.Duration) bool { return now < s.reportedAt+homeFor }
 
 func (s *session) report(now time.Duration, m *wire.Report) {
-	if !s.home(now) {
-		s.tickAt = now
-	}
 	s.stamp(now, m.Stamp)
-	s.homeUntil = now + 2*plan.Slot
+	s.reportedAt, s.tickAt = now, now
 	s.bufferEnd = now + time.Duration(m.Report.BufferMs)*time.Millisecond
 	// The waits add up to what operators are alerted by.
 	m.Report.WaitedMs = min(m.Report.WaitedMs, int(min(now-s.viewer.reportedAt, mostWaited).Milliseconds()))

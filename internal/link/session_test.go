@@ -280,7 +280,7 @@ func TestAnOldStampAllowsForASlowClock(t *testing.T) {
 		const watched = 10 * time.Minute
 		time.Sleep(watched)
 		govern(t, l, 1, 2)
-		time.Sleep(otherTick + choresEvery)
+		time.Sleep(calmTick + choresEvery)
 		got := heard[*wire.Granted](e)[0]
 		solved := watched + time.Duration(got.Plan.Slot-1)*plan.Slot
 		if onPhone := solved - solved/20_000; got.Born > onPhone || got.Born < onPhone-50*time.Millisecond {

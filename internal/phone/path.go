@@ -9,16 +9,16 @@ import (
 )
 
 const (
-	// tickGap is the longest that a live link stays quiet.
-	tickGap = time.Second
+	// A link says how long it will stay quiet. It is given tickGrace more, and is held to this range.
+	leastQuiet, mostQuiet, tickGrace = 800 * time.Millisecond, 3 * time.Second, 100 * time.Millisecond
 	// patience is how much longer than expected a link may stay quiet before its path counts as down.
 	patience = 400 * time.Millisecond
 	// The benefit of the doubt grows to mostBenefit, and lasts benefitFor.
 	mostBenefit, benefitFor = 3 * patience, 10 * time.Second
 	// oversleep is how late a wake-up must be to show that the phone was not running.
 	oversleep = 30 * time.Millisecond
-	// hangupAfter is the silence after which TCP's own retries have grown too rare to wait for.
-	hangupAfter = 3 * time.Second
+	// After hangupAfter of silence, hangupOverdue of it unexpected, TCP's own retries have grown too rare to wait for.
+	hangupAfter, hangupOverdue = 3 * time.Second, 1500 * time.Millisecond
 	// A link that has served bad bytes is avoided for as long as the buffer lasts, and at least for shunFor.
 	shunFor = 500 * time.Millisecond
 	// guessKbps is assumed of a path that has neither a signal nor a measurement.
@@ -48,6 +48,10 @@ type path struct {
 // downAt is when the path will count as down, if nothing is heard.
 func (a *path) downAt() time.Duration { return a.expected + patience + a.benefit }
 
+func (a *path) hangupAt() time.Duration { return max(a.heard+hangupAfter, a.expected+hangupOverdue) }
+
+func (a *path) quiet() time.Duration { return min(max(a.tick.Next+tickGrace, leastQuiet), mostQuiet) }
+
 func (a *path) hear(now time.Duration) {
 	if now >= a.downAt() { // a false alarm, and each one costs duplicates
 		a.benefit, a.benefitUntil = min(a.benefit+patience, mostBenefit), now+benefitFor
@@ -62,7 +66,7 @@ func (a *path) hear(now time.Duration) {
 			a.rtt += min(sample-a.rtt, 50*time.Millisecond) / 4
 		}
 	}
-	a.heard, a.expected, a.asked = now, now+tickGap, never
+	a.heard, a.expected, a.asked = now, now+a.quiet(), never
 }
 
 // question notes that the link owes an answer.
@@ -159,7 +163,7 @@ func (p *Phone) excuse(overslept time.Duration) {
 		return
 	}
 	for _, a := range p.paths {
-		a.heard, a.expected = min(p.now, a.heard+overslept), min(p.now+tickGap, a.expected+overslept)
+		a.heard, a.expected = min(p.now, a.heard+overslept), min(p.now+a.quiet(), a.expected+overslept)
 	}
 	if p.fetch != nil {
 		for _, l := range p.fetch.lanes {
@@ -168,10 +172,17 @@ func (p *Phone) excuse(overslept time.Duration) {
 	}
 }
 
+// Suspects tells whether the phone might now act on a link's silence.
+func (p *Phone) Suspects(now time.Duration, link plan.LinkID) bool {
+	const pressed = 1500 * time.Millisecond
+	a := p.path(link)
+	return a != nil && (now >= a.downAt() || p.fetch != nil && now >= p.viewing.due-pressed)
+}
+
 // watchPaths hangs up on silent links, and brings the next report forward when a path's state has changed.
 func (p *Phone) watchPaths() {
 	for _, a := range p.paths {
-		if a.connected && p.now >= a.heard+hangupAfter {
+		if a.connected && p.now >= a.hangupAt() {
 			p.hangUp(a)
 		}
 		state := a.state(p.now)
@@ -184,7 +195,7 @@ func (p *Phone) watchPaths() {
 		case state == plan.Up:
 			p.wakeAt(a.downAt())
 		case a.connected:
-			p.wakeAt(a.heard + hangupAfter)
+			p.wakeAt(a.hangupAt())
 		}
 	}
 }

@@ -107,10 +107,11 @@ func (p *Phone) Receive(now time.Duration, link plan.LinkID, message wire.Messag
 	if !from.connected {
 		return
 	}
+	if m, ok := message.(*wire.Tick); ok {
+		from.tick = *m
+	}
 	from.hear(now)
 	switch m := message.(type) {
-	case *wire.Tick:
-		from.tick = *m
 	case *wire.Granted:
 		p.takeGrant(m)
 	case *wire.Listed:

@@ -49,7 +49,7 @@ func (m *Hello) code(c *coder) {
 	millis(c, &m.Stamp)
 }
 
-// Report goes to one of the phone's links every slot. That link passes it on, and brings the grants back.
+// Report goes to one of the phone's links every slot. That link passes it on, and answers with a Tick and the grant.
 type Report struct {
 	Stamp  time.Duration
 	Report plan.Report
@@ -126,7 +126,7 @@ func (m *Welcome) code(c *coder) {
 	list(c, (*[]plan.Kbps)(&m.Ladder), plan.MaxRungs, count)
 }
 
-// Tick shows that the link is alive, at least once a second, and says what it knows of the path.
+// Tick shows that the link is alive, and says what it knows of the path.
 type Tick struct {
 	// Planned is whether the link holds a fresh plan. Without one it serves only the lowest rung.
 	Planned bool
@@ -140,6 +140,8 @@ type Tick struct {
 	Backlog time.Duration
 	// Slack is by how much it expects to beat the tightest deadline of those that wait long in that backlog.
 	Slack time.Duration
+	// Next is the longest that the link will now stay quiet.
+	Next time.Duration
 }
 
 func (*Tick) kind() byte { return 17 }
@@ -150,6 +152,7 @@ func (m *Tick) code(c *coder) {
 	count(c, &m.SpareKbps)
 	millis(c, &m.Backlog)
 	millis(c, &m.Slack)
+	millis(c, &m.Next)
 }
 
 // Granted carries the phone's grant.

@@ -32,6 +32,7 @@ export type FromLink =
       spareKbps: Kbps;
       backlog: Duration;
       slack: Duration;
+      next: Duration;
     }
   | { type: "granted"; plan: PlanID; born: Duration; grant: Grant }
   | { type: "listed"; viewing: number; listing: Listing }
@@ -133,6 +134,7 @@ function readBody(r: Reader, kind: number): FromLink | undefined {
         spareKbps: r.count(),
         backlog: r.millis(),
         slack: r.millis(),
+        next: r.millis(),
       };
     case 18:
       return {

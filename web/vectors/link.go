@@ -66,7 +66,7 @@ func (l *link) changeMood() {
 	l.delay, l.kbps = l.between(0, 60*time.Millisecond), plan.Kbps(200+l.IntN(5000))
 	l.tick = wire.Tick{
 		Planned: l.mood != unplanned, Draining: l.mood == draining, SpareKbps: l.kbps, PathKbps: plan.Kbps(l.IntN(2)) * l.kbps,
-		Slack: l.between(500*time.Millisecond, 3*time.Second),
+		Slack: l.between(500*time.Millisecond, 3*time.Second), Next: l.between(0, 4*time.Second),
 	}
 	switch l.mood {
 	case crawling:

@@ -4,12 +4,15 @@ import type { Message } from "../wire";
 import type { Phone } from "./phone";
 import { REPORT_SOON } from "./report";
 
-const TICK_GAP = SECOND;
+const LEAST_QUIET = 800 * MILLISECOND;
+const MOST_QUIET = 3 * SECOND;
+const TICK_GRACE = 100 * MILLISECOND;
 export const PATIENCE = 400 * MILLISECOND;
 const MOST_BENEFIT = 3 * PATIENCE;
 const BENEFIT_FOR = 10_000 * MILLISECOND;
 const OVERSLEEP = 30 * MILLISECOND;
 const HANGUP_AFTER = 3 * SECOND;
+const HANGUP_OVERDUE = 1500 * MILLISECOND;
 export const SHUN_FOR = 500 * MILLISECOND;
 const GUESS_KBPS = 20_000;
 
@@ -19,7 +22,7 @@ export interface Reach {
   signalKbps: Kbps;
 }
 
-const noTick = () => ({ planned: false, draining: false, pathKbps: 0, spareKbps: 0, backlog: 0, slack: 0 });
+const noTick = () => ({ planned: false, draining: false, pathKbps: 0, spareKbps: 0, backlog: 0, slack: 0, next: 0 });
 
 export class Path {
   connected = false;
@@ -42,6 +45,14 @@ export class Path {
     return this.expected + PATIENCE + this.benefit;
   }
 
+  hangupAt(): Duration {
+    return Math.max(this.heard + HANGUP_AFTER, this.expected + HANGUP_OVERDUE);
+  }
+
+  quiet(): Duration {
+    return Math.min(Math.max(this.tick.next + TICK_GRACE, LEAST_QUIET), MOST_QUIET);
+  }
+
   hear(now: Duration): void {
     if (now >= this.downAt()) {
       this.benefit = Math.min(this.benefit + PATIENCE, MOST_BENEFIT);
@@ -53,7 +64,7 @@ export class Path {
       else this.rtt += div(Math.min(sample - this.rtt, 50 * MILLISECOND), 4);
     }
     this.heard = now;
-    this.expected = now + TICK_GAP;
+    this.expected = now + this.quiet();
     this.asked = Infinity;
   }
 
@@ -140,14 +151,14 @@ export function excuse(p: Phone, overslept: Duration): void {
   if (overslept < OVERSLEEP) return;
   for (const a of p.paths) {
     a.heard = Math.min(p.now, a.heard + overslept);
-    a.expected = Math.min(p.now + TICK_GAP, a.expected + overslept);
+    a.expected = Math.min(p.now + a.quiet(), a.expected + overslept);
   }
   for (const l of p.fetch?.lanes ?? []) l.turn = Math.max(l.turn, Math.min(p.now, l.turn + overslept));
 }
 
 export function watchPaths(p: Phone): void {
   for (const a of p.paths) {
-    if (a.connected && p.now >= a.heard + HANGUP_AFTER) hangUp(p, a);
+    if (a.connected && p.now >= a.hangupAt()) hangUp(p, a);
     const state = a.state(p.now);
     if (state !== a.told) {
       a.told = state;
@@ -155,7 +166,7 @@ export function watchPaths(p: Phone): void {
     }
     if (state === PathState.Corrupt) p.wakeAt(a.shunned);
     else if (state === PathState.Up) p.wakeAt(a.downAt());
-    else if (a.connected) p.wakeAt(a.heard + HANGUP_AFTER);
+    else if (a.connected) p.wakeAt(a.hangupAt());
   }
 }
 

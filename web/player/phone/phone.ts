@@ -87,11 +87,9 @@ export class Phone {
     if (!from) return;
     if (m.type === "welcome") welcomed(this, from, m);
     if (!from.connected) return;
+    if (m.type === "tick") from.tick = { ...m };
     from.hear(now);
     switch (m.type) {
-      case "tick":
-        from.tick = { ...m };
-        break;
       case "granted":
         return this.takeGrant(m);
       case "listed":
