@@ -77,8 +77,6 @@ type link struct {
 
 	timer    *time.Timer // runs the pump
 	timerAt  time.Duration
-	napping  bool
-	tappedAt time.Duration
 	choresAt time.Duration
 	frame    []byte // scratch
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/link/meter"
 	"github.com/kestrel-fabric/kestrel/internal/link/queue"
 	"github.com/kestrel-fabric/kestrel/internal/plan"
-	"github.com/kestrel-fabric/kestrel/internal/quick"
 	"github.com/kestrel-fabric/kestrel/internal/wire"
 )
 
@@ -23,25 +22,7 @@ const (
 
 // run drives the link by its timer until ctx ends.
 func (l *link) run(ctx context.Context) {
-	napper := quick.NewNapper()
 	for {
-		if now := l.lock(); ctx.Err() == nil && len(l.inFlight) > 3 && now > l.tappedAt+50*time.Millisecond {
-			l.napping = true
-			l.mu.Unlock()
-			napper.Nap(5 * time.Millisecond)
-			now = l.lock()
-			if now >= l.choresAt {
-				l.choresAt = now + choresEvery
-				l.chores(now)
-			}
-			l.pump(now)
-			l.mu.Unlock()
-			continue
-		} else if l.napping {
-			l.napping, l.timerAt = false, 0
-			l.pump(now)
-		}
-		l.mu.Unlock()
 		select {
 		case <-ctx.Done():
 			l.lock()
@@ -86,9 +67,6 @@ func (l *link) pump(now time.Duration) {
 		if len(s.requests) > 0 {
 			wake = min(wake, s.path.NextPoll())
 		}
-	}
-	if l.napping {
-		return
 	}
 	least := leastSleep
 	if items := l.queue.Items(); len(items) > 0 && items[0].Urgent(now) {

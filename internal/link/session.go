@@ -134,7 +134,7 @@ func (s *session) receive(frame []byte) error {
 		s.viewer.messages.ReserveN(l.started.Add(now), len(reply)/bytesPerMessage)
 		s.say(now, reply)
 	}
-	if asked && now < l.tappedAt+50*time.Millisecond {
+	if asked {
 		l.pump(now)
 	}
 	return nil
@@ -158,7 +158,6 @@ func (s *session) watch(now time.Duration, m *wire.Watch) {
 	if m.Viewing != s.viewing || m.Feed != s.feed {
 		s.dropRequests()
 	}
-	s.link.tappedAt = now
 	s.path.Signal(now, m.SignalKbps)
 	s.stamp(now, m.Stamp)
 	s.viewing, s.feed = m.Viewing, m.Feed
