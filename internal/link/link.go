@@ -9,7 +9,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime/debug"
 	"sync"
 	"time"
 
@@ -77,6 +76,7 @@ type link struct {
 
 	timer    *time.Timer // runs the pump
 	timerAt  time.Duration
+	tappedAt time.Duration // when a fan last began a viewing
 	choresAt time.Duration
 	frame    []byte // scratch
 }
@@ -86,7 +86,6 @@ func Run(ctx context.Context, n *node.Node) error { return RunWith(ctx, n, Optio
 
 // RunWith is Run with options.
 func RunWith(ctx context.Context, n *node.Node, options Options) error {
-	debug.SetGCPercent(30) // the heap is mostly segments, which are large and cost nothing to scan
 	l := newLink(n, options)
 	segments := cache.New(n, l.published)
 	l.supply, l.aside = segments, segments.Aside()
@@ -99,6 +98,7 @@ func RunWith(ctx context.Context, n *node.Node, options Options) error {
 	group.Go(func() error { return uplink.Run(running, n, l) })
 	group.Go(func() error { return l.serve(running, l.site(segments)) })
 	group.Go(func() error { l.run(running); return nil })
+	go paceCollector(running)
 	select {
 	case <-running.Done():
 	case <-ctx.Done():

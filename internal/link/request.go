@@ -17,6 +17,7 @@ const (
 	loadWithin = time.Second
 	// leisureBeyond is the deadline beyond which a phone is not watching a request's every chunk.
 	leisureBeyond = 600 * time.Millisecond
+	calmAfter = time.Second
 	// A deadline is taken to lie in this range from now, whatever the phone says.
 	earliestDue, latestDue = -250 * time.Millisecond, 6 * time.Second
 )
@@ -70,9 +71,10 @@ func (s *session) request(now time.Duration, m *wire.Request, frame []byte) []by
 	return r.describe(wire.Append(frame, &wire.Queued{ID: r.id, Wait: max(0, r.turn-now)}))
 }
 
-// setPace tells the path whether it may take its time.
+// setPace tells the path whether it may take its time. Long writes crowd the wire, so they stop while fans are tapping.
 func (s *session) setPace(now time.Duration) {
-	s.path.AtLeisure = !slices.ContainsFunc(s.requests, func(r *request) bool { return r.item.Due() < now+leisureBeyond })
+	s.path.AtLeisure = now > s.link.tappedAt+calmAfter &&
+		!slices.ContainsFunc(s.requests, func(r *request) bool { return r.item.Due() < now+leisureBeyond })
 }
 
 func (s *session) admit(now time.Duration, id int, ref segment.Ref) (*request, wire.Reason) {
