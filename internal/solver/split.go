@@ -3,33 +3,19 @@ package solver
 // These functions fill in a split through a pointer. Returning one is slower, because the processor stalls on
 // copying an array whose elements have just been written.
 
-// ideal sets the split of a viewer that has its links to itself. A byte costs a weak path more time on the air, and
-// its link more writes, so the strongest path takes all that it carries with ease. The second keeps enough to stay in
-// use, and any more is divided in proportion to the ceilings. The ceilings must carry rate.
+// ideal sets the split of a viewer that has its links to itself: in proportion to the ceilings, so that all paths
+// finish a segment together, but with enough on a weak path to keep it in use. The ceilings must carry rate.
 func (v *viewer) ideal(ideal *split, rate kbps) {
-	var best, second uint8
-	for p := uint8(1); p < v.paths; p++ {
-		if v.ceiling[p] > v.ceiling[best] {
-			best, second = p, best
-		} else if second == best || v.ceiling[p] > v.ceiling[second] {
-			second = p
-		}
-	}
-	*ideal = split{}
-	ideal[second] = min(spare(rate), v.ceiling[second]/easeParts)
-	ideal[best] = min(rate-ideal[second], v.ceiling[best]/easeParts)
 	var headroom split
-	var sum kbps
+	least, sum := spare(rate), kbps(0)
 	for p := range v.paths {
+		ideal[p] = min(least, v.ceiling[p]>>2)
 		headroom[p] = v.ceiling[p] - ideal[p]
 		rate -= ideal[p]
 		sum += headroom[p]
 	}
 	v.divide(ideal, rate, &headroom, sum)
 }
-
-// easeParts says what a path carries with ease: one part in so many of its ceiling.
-const easeParts = 4
 
 // toward sets more to a split of amount among the paths that have less than target. They must lack amount or more.
 //
