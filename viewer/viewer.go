@@ -97,7 +97,7 @@ func Open(config Config) (*Viewer, error) {
 	}
 	v := &Viewer{
 		config: config, started: time.Now(),
-		phone: phone.New(phone.Config{ManifestKeys: config.ManifestKeys, Rungs: config.Rungs, Alloc: alloc, Free: free}),
+		phone: phone.New(phone.Config{ManifestKeys: config.ManifestKeys, Rungs: config.Rungs, Alloc: alloc, Free: free, Open: manifests.open}),
 	}
 	v.timer = time.AfterFunc(time.Hour, func() {
 		v.do(func(now time.Duration) {

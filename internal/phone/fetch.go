@@ -188,7 +188,7 @@ func (p *Phone) described(from *path, m *wire.Manifest) {
 	if l == nil || f.joiner.Described() {
 		return
 	}
-	manifest, err := segment.Open(m.Signed, p.config.ManifestKeys)
+	manifest, err := p.config.Open(m.Signed, p.config.ManifestKeys)
 	if err != nil || manifest.Ref != (segment.Ref{Feed: p.viewing.feed, Seq: f.seq, Rung: f.rung}) {
 		p.shun(l)
 		return

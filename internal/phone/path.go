@@ -202,7 +202,10 @@ func (p *Phone) watchPaths() {
 
 // usable lists the paths that can bring a segment of this rung, leaving out draining links if there are others.
 func (p *Phone) usable(rung plan.Rung) []*path {
-	paths := make([]*path, 0, plan.MaxPaths)
+	return p.appendUsable(make([]*path, 0, plan.MaxPaths), rung) // inlined, so the list is on the caller's stack
+}
+
+func (p *Phone) appendUsable(paths []*path, rung plan.Rung) []*path {
 	for _, draining := range []bool{false, true} {
 		for _, a := range p.paths {
 			if a.state(p.now) == plan.Up && (rung == 0 || a.tick.Planned) && a.tick.Draining == draining {

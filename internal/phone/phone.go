@@ -28,6 +28,8 @@ type Config struct {
 	// Alloc returns room for a segment, and Free takes back room that no Segment came of. Both are optional.
 	Alloc func(bytes int) []byte
 	Free  func([]byte)
+	// Open, if set, stands in for segment.Open.
+	Open func(signed []byte, keys []ed25519.PublicKey) (segment.Manifest, error)
 }
 
 // Send is a message for one link.
@@ -83,6 +85,9 @@ func New(config Config) *Phone {
 	}
 	if config.Free == nil {
 		config.Free = func([]byte) {}
+	}
+	if config.Open == nil {
+		config.Open = segment.Open
 	}
 	return &Phone{config: config, out: Output{Wake: never}}
 }

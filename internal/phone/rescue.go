@@ -41,7 +41,7 @@ func (p *Phone) rescue() {
 		p.start(f.entry, rung) // costs nothing yet, and lets the links catch up
 		f = p.fetch
 	}
-	lanes := p.forecasts()
+	lanes := p.forecasts(make([]forecast, 0, plan.MaxPaths))
 	if len(lanes) == 0 {
 		p.stranded()
 		return
@@ -83,13 +83,12 @@ func (p *Phone) stranded() {
 	}
 }
 
-// forecasts closes the lanes of lost paths, and forecasts those that can go on.
-func (p *Phone) forecasts() []forecast {
+// forecasts closes the lanes of lost paths, and appends forecasts for those that can go on.
+func (p *Phone) forecasts(lanes []forecast) []forecast {
 	f, usable := p.fetch, p.usable(p.fetch.rung)
 	for _, a := range usable {
 		p.lane(a)
 	}
-	lanes := make([]forecast, 0, plan.MaxPaths)
 	for _, l := range f.lanes {
 		open := l.pieces&l.asked != 0
 		if open {
