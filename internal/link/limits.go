@@ -36,7 +36,6 @@ func (l *link) police(now time.Duration) {
 		for _, other := range s.requests {
 			bytes += other.item.Bytes
 		}
-		s.setPace(now)
 		it.Stuck = s.path.Choked() || s.path.Kbps().Time(bytes) > stuckFor
 		if now > r.asked+requestLife {
 			r.drop()

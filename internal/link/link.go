@@ -76,7 +76,6 @@ type link struct {
 
 	timer    *time.Timer // runs the pump
 	timerAt  time.Duration
-	tappedAt time.Duration // when a fan last began a viewing
 	choresAt time.Duration
 	frame    []byte // scratch
 }

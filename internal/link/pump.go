@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	// maxChunkBytes fills six TLS records, with room for the headers.
-	maxChunkBytes = 96<<10 - 256
+	// maxChunkBytes fills four TLS records, with room for the headers.
+	maxChunkBytes = 64<<10 - 256
+	// fillPercent is what the rates of the paths in use may add up to, against the wire's.
+	fillPercent = 120
 	// choresEvery is how often ticks and changed forecasts leave.
 	choresEvery = 25 * time.Millisecond
 	// Each run of the pump should be worth its wake-up, so it sleeps at least this long: less while a fan waits.
@@ -57,7 +59,7 @@ func (l *link) pump(now time.Duration) {
 			wake = min(wake, now+l.wire.OpensIn())
 			break
 		}
-		it := l.queue.Next(now, (*request).ready)
+		it := l.next(now)
 		if it == nil {
 			break
 		}
@@ -78,7 +80,26 @@ func (l *link) pump(now time.Duration) {
 	}
 }
 
-func (r *request) ready() bool { return r.whole != nil && r.session.path.Room() > 0 }
+// next picks the request to send from. It looks no further down the queue than it takes to fill the wire. A wire
+// that is a little slower than the pace would otherwise draw in ever more paths, and a tap would get only an equal
+// share among them.
+func (l *link) next(now time.Duration) *queue.Item[*request] {
+	pace := l.wire.Pace()
+	unfilled := pace * fillPercent / 100
+	return l.queue.Next(now, func(r *request) bool {
+		path := &r.session.path
+		if r.whole == nil || unfilled <= 0 && !r.item.Urgent(now) {
+			return false
+		}
+		if path.Room() > 0 {
+			return true
+		}
+		if path.Flowing() {
+			unfilled -= min(path.Kbps(), pace/4)
+		}
+		return false
+	})
+}
 
 // observe polls the paths that are due, and tells the wire's meter what it found.
 func (l *link) observe(now time.Duration) {

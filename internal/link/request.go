@@ -15,9 +15,6 @@ const (
 	maxRequestsPerSession = 4
 	// loadWithin is how long a link tries to get a segment before it tells the phone to look elsewhere.
 	loadWithin = time.Second
-	// leisureBeyond is the deadline beyond which a phone is not watching a request's every chunk.
-	leisureBeyond = 600 * time.Millisecond
-	calmAfter = time.Second
 	// A deadline is taken to lie in this range from now, whatever the phone says.
 	earliestDue, latestDue = -250 * time.Millisecond, 6 * time.Second
 )
@@ -66,15 +63,8 @@ func (s *session) request(now time.Duration, m *wire.Request, frame []byte) []by
 	if r.recount(); r.pieces != 0 {
 		l.queue.Claim(now, &r.item, now+min(max(m.Due, earliestDue), latestDue))
 	}
-	s.setPace(now)
 	r.turn = now + l.queue.Wait(now, &r.item, l.wire.Pace().Payload())
 	return r.describe(wire.Append(frame, &wire.Queued{ID: r.id, Wait: max(0, r.turn-now)}))
-}
-
-// setPace tells the path whether it may take its time. Long writes crowd the wire, so they stop while fans are tapping.
-func (s *session) setPace(now time.Duration) {
-	s.path.AtLeisure = now > s.link.tappedAt+calmAfter &&
-		!slices.ContainsFunc(s.requests, func(r *request) bool { return r.item.Due() < now+leisureBeyond })
 }
 
 func (s *session) admit(now time.Duration, id int, ref segment.Ref) (*request, wire.Reason) {

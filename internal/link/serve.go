@@ -3,10 +3,12 @@ package link
 import (
 	"context"
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"time"
@@ -117,8 +119,24 @@ type path struct {
 	socket *socket
 }
 
+// Send writes the WebSocket's header itself. The library would write it apart from the frame, which costs both ends
+// a TLS record more.
 func (p *path) Send(frame []byte) (int, error) {
-	if err := p.ws.WriteMessage(websocket.BinaryMessage, frame); err != nil {
+	const wholeAndBinary, length16, length64 = 0x82, 126, 127
+	buffer := buffers.Get().(*[]byte)
+	defer buffers.Put(buffer)
+	message := append((*buffer)[:0], wholeAndBinary)
+	switch length := len(frame); {
+	case length < length16:
+		message = append(message, byte(length))
+	case length <= math.MaxUint16:
+		message = binary.BigEndian.AppendUint16(append(message, length16), uint16(length))
+	default:
+		message = binary.BigEndian.AppendUint64(append(message, length64), uint64(length))
+	}
+	message = append(message, frame...)
+	*buffer = message[:0]
+	if _, err := p.ws.NetConn().Write(message); err != nil {
 		return 0, err
 	}
 	return p.socket.flush()

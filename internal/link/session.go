@@ -157,7 +157,6 @@ func (s *session) report(now time.Duration, m *wire.Report) {
 func (s *session) watch(now time.Duration, m *wire.Watch) {
 	if m.Viewing != s.viewing || m.Feed != s.feed {
 		s.dropRequests()
-		s.link.tappedAt = now
 	}
 	s.path.Signal(now, m.SignalKbps)
 	s.stamp(now, m.Stamp)

@@ -65,7 +65,7 @@ type socket struct {
 	written   uint64       // all that the kernel has taken
 }
 
-var buffers = sync.Pool{New: func() any { b := make([]byte, 0, chokedBytes); return &b }}
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 func (s *socket) leaveLobby() { s.door.leave(s.caller, s.tcp) }
 
@@ -80,16 +80,6 @@ func (s *socket) Read(b []byte) (int, error) {
 		return 0, errFlood
 	}
 	return n, err
-}
-
-// SetWriteDeadline spares a write that cannot block the cost of a timer.
-func (s *socket) SetWriteDeadline(t time.Time) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.gathering {
-		return nil
-	}
-	return s.Conn.SetWriteDeadline(t)
 }
 
 func (s *socket) stopBlocking() {

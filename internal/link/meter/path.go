@@ -22,8 +22,6 @@ const (
 	windowTime     = 16 * time.Millisecond
 	minWindowBytes = 4 * packetBytes
 	maxWindowBytes = 1 << 20
-	// A write costs far more than its bytes, so a path that is in no hurry takes fewer and longer ones.
-	leisureTime, mostLeisureBytes = 48 * time.Millisecond, 96 << 10
 
 	// lateAfter is how long after they should have drained bytes count as late.
 	lateAfter = 30 * time.Millisecond
@@ -52,9 +50,6 @@ type Reading struct {
 
 // Path is the flow of bytes to one phone. Call Signal before anything else.
 type Path struct {
-	// AtLeisure says that nothing which the path carries is wanted soon.
-	AtLeisure bool
-
 	ceiling, kbps plan.Kbps
 	measured      time.Duration // when kbps last changed or was confirmed
 	reading       Reading       // as of the last poll, plus what was written since
@@ -102,19 +97,14 @@ func (p *Path) Measured() plan.Kbps {
 	return 0
 }
 
-// ahead is how much may wait in the network, besides what the round trip holds.
-func (p *Path) ahead() int {
-	bytes := max(p.kbps.Bytes(windowTime), minWindowBytes)
-	if p.AtLeisure {
-		bytes = max(bytes, min(p.kbps.Bytes(leisureTime), mostLeisureBytes))
-	}
-	return min(bytes, maxWindowBytes)
+func (p *Path) window() int {
+	return min(max(p.kbps.Bytes(p.reading.RTT+windowTime), minWindowBytes), maxWindowBytes)
 }
 
-func (p *Path) window() int { return min(p.ahead()+p.kbps.Bytes(p.reading.RTT), maxWindowBytes) }
-
 // refillBytes is the least that is worth a write.
-func (p *Path) refillBytes() int { return p.ahead() * 3 / 5 }
+func (p *Path) refillBytes() int {
+	return min(max(p.kbps.Bytes(windowTime), minWindowBytes), maxWindowBytes) * 3 / 5
+}
 
 // Room is how many bytes may be written now.
 func (p *Path) Room() int {
@@ -132,6 +122,9 @@ func (p *Path) Unpolled(now time.Duration) time.Duration { return now - p.polled
 
 // Choked tells whether the phone had stopped reading at the last poll.
 func (p *Path) Choked() bool { return p.reading.Choked }
+
+// Flowing tells whether the path's bytes are draining at about its rate.
+func (p *Path) Flowing() bool { return !p.late && !p.reading.Choked }
 
 // Quiet is for how long bytes have been in flight with none acknowledged.
 func (p *Path) Quiet() time.Duration { return p.polled - p.progress }
