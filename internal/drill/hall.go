@@ -55,7 +55,7 @@ type Setup struct {
 	HostileKinds   []string
 	// WitnessEvery, if set, tapes the phones that reach every so-manyth link.
 	WitnessEvery int
-	// CrowdSize is the most viewers in one process. The default is 400.
+	// CrowdSize is the most viewers in one process. The default is 250.
 	CrowdSize int
 	// Profile takes CPU profiles for 20 s from ProfileFromS.
 	Profile      bool
@@ -131,7 +131,7 @@ func (h *Hall) authorityFolder() string {
 }
 
 func (h *Hall) makeFolder(context.Context) (err error) {
-	h.Progress, h.CrowdSize = cmp.Or(h.Progress, io.Discard), cmp.Or(h.CrowdSize, 400)
+	h.Progress, h.CrowdSize = cmp.Or(h.Progress, io.Discard), cmp.Or(h.CrowdSize, 250)
 	if h.Program == "" {
 		h.Program = "/proc/self/exe" // still this program if a new build replaces the file
 	}
