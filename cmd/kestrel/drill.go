@@ -32,7 +32,7 @@ type drillCmd struct {
 	Players     string   `enum:"tuned,one-path,all-paths" default:"tuned" help:"The baseline's players: ${enum}."`
 	Set         []string `sep:"none" placeholder:"KEY=VALUE" help:"Change a key of the venue file. May be repeated."`
 	Witness     int      `placeholder:"N" help:"Tape the phones that reach every Nth link, for kestrel witness."`
-	CrowdSize   int      `default:"400" help:"The most viewers in one process."`
+	CrowdSize   int      `default:"250" help:"The most viewers in one process."`
 	Profile     bool     `help:"Write profiles of the controllers, the origins, a link and a crowd process to DIR/profiles."`
 	ProfileFrom float64  `default:"25" placeholder:"SECONDS" help:"When the profiles' 20 s begin."`
 	RestartFrom float64  `placeholder:"SECONDS" help:"From then on, restart every node in turn, as an upgrade does."`
