@@ -16,6 +16,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/phone"
 	"github.com/kestrel-fabric/kestrel/internal/quick"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/wire"
 )
 
@@ -76,10 +77,8 @@ func (c *conn) keep(ctx context.Context) {
 		} else if time.Since(began) > refusedPause {
 			pause = firstPause
 		}
-		select {
-		case <-ctx.Done():
+		if !sleep.For(ctx, pause/2+rand.N(pause)) {
 			return
-		case <-time.After(pause/2 + rand.N(pause)):
 		}
 	}
 }

@@ -30,7 +30,7 @@ func (l *link) Batch() (plan.Status, []plan.Report) {
 func (l *link) status(now time.Duration) plan.Status {
 	s := plan.Status{
 		Link: l.id, DeclaredKbps: l.ledger.Declared(), GrantedKbps: l.ledger.Granted(now),
-		SentKbps: plan.RateOf(l.lastSlot.SentBytes, plan.Slot), Phones: len(l.sessions), Draining: l.draining || l.stopping,
+		SentKbps: plan.RateOf(l.lastSlot.SentBytes, plan.Slot), Phones: len(l.sessions), Draining: l.leaving(),
 	}
 	if s.Accepted, _ = l.ledger.Accepted(); !s.Draining {
 		s.BookableKbps = l.booking.bookable(l.wire.Carried(), l.node.Venue().BookPercent)

@@ -38,8 +38,7 @@ func (l *link) police(now time.Duration) {
 		}
 		it.Stuck = s.path.Choked() || s.path.Kbps().Time(bytes) > stuckFor
 		if now > r.asked+requestLife {
-			r.drop()
-			s.say(now, wire.Append(l.frame[:0], &wire.Refused{ID: r.id, Reason: wire.TooMany}))
+			r.refuse(now, wire.TooMany)
 		}
 	}
 	l.queue.Doubt(now)

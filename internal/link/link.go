@@ -3,6 +3,9 @@
 //
 // One lock guards all of it, and nothing blocks while holding it: a write to a phone only ever hands bytes to the
 // kernel. The decisions are made in ledger (what may be sent), queue (to whom next) and meter (how fast).
+//
+// A report comes in by path.go and session.go, and goes up in control.go's next batch. The plan comes down there, and
+// the grant leaves with news.go's next tick. A request is taken on in request.go, and pump.go sends its bytes.
 package link
 
 import (
@@ -171,6 +174,9 @@ func (l *link) ready() error {
 	return nil
 }
 
+// leaving tells whether phones and plan should use other links.
+func (l *link) leaving() bool { return l.draining || l.stopping }
+
 func (l *link) drainForGood() {
 	now := l.lock()
 	l.stopping = true
@@ -188,6 +194,6 @@ func (l *link) endLastSlot() {
 	left := l.ledger.SlotEnd() - now
 	l.mu.Unlock()
 	time.Sleep(left)
-	l.lock()
+	l.lock() // which turns the slot
 	defer l.mu.Unlock()
 }

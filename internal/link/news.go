@@ -64,7 +64,7 @@ func (l *link) published(feed string) {
 func (s *session) news(now time.Duration, frame []byte) []byte {
 	l := s.link
 	tick := &wire.Tick{
-		Planned: l.ledger.Fresh(now), Draining: l.draining || l.stopping, PathKbps: s.path.Measured(),
+		Planned: l.ledger.Fresh(now), Draining: l.leaving(), PathKbps: s.path.Measured(),
 		SpareKbps: l.spare(now, s), Backlog: l.load.Backlog, Slack: l.load.Slack, Next: troubledTick,
 	}
 	if s.home(now) {
@@ -86,14 +86,18 @@ func (s *session) news(now time.Duration, frame []byte) []byte {
 	return frame
 }
 
-// listAtOnce is the most entries in one message. A phone needs only a live feed's two newest to start.
-const listAtOnce = 64
+const (
+	// listAtOnce is the most entries in one message.
+	listAtOnce = 64
+	// liveAtTap is how many of a live feed's newest a tap is told of. A phone starts at the second newest.
+	liveAtTap = 3
+)
 
 func (s *session) list(frame []byte) []byte {
 	listing := s.link.supply.Listing(s.feed)
 	entries := listing.Entries
 	if listing.Kind == segment.Live && s.listed < 0 {
-		entries = entries[max(0, len(entries)-3):]
+		entries = entries[max(0, len(entries)-liveAtTap):]
 	}
 	for len(entries) > 0 && entries[0].Seq <= s.listed {
 		entries = entries[1:]
@@ -106,4 +110,19 @@ func (s *session) list(frame []byte) []byte {
 		}
 	}
 	return wire.Append(frame, &wire.Listed{Viewing: s.viewing, Listing: listing})
+}
+
+// spare is the rate that one session can expect for an urgent request: what the other urgent ones leave, or an equal share.
+func (l *link) spare(now time.Duration, of *session) plan.Kbps {
+	pace, sharers := l.wire.Pace().Payload(), 1
+	left := pace
+	for _, it := range l.queue.Items() {
+		if !it.Urgent(now) {
+			break
+		}
+		if s := it.Value.session; s != of && it.Within(now) {
+			left, sharers = left-s.path.Kbps(), sharers+1
+		}
+	}
+	return max(left, pace/plan.Kbps(sharers))
 }

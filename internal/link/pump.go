@@ -7,7 +7,6 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/link/meter"
 	"github.com/kestrel-fabric/kestrel/internal/link/queue"
-	"github.com/kestrel-fabric/kestrel/internal/plan"
 	"github.com/kestrel-fabric/kestrel/internal/wire"
 )
 
@@ -16,8 +15,6 @@ const (
 	maxChunkBytes = 64<<10 - 256
 	// fillPercent is what the rates of the paths in use may add up to, against the wire's.
 	fillPercent = 120
-	// choresEvery is how often ticks and changed forecasts leave.
-	choresEvery = 25 * time.Millisecond
 	// Each run of the pump should be worth its wake-up, so it sleeps at least this long: less while a fan waits.
 	leastSleep, leastUrgentSleep = 4 * time.Millisecond, 2 * time.Millisecond
 )
@@ -145,73 +142,8 @@ func (l *link) send(now time.Duration, r *request) {
 	s.watchFlight()
 }
 
-func (s *session) watchFlight() {
-	if !s.inFlight && !s.closed {
-		s.inFlight = true
-		s.link.inFlight = append(s.link.inFlight, s)
-	}
-}
-
 // chatter counts bytes on the wire that carry no video.
 func (l *link) chatter(cost int) {
 	l.wire.Spend(cost)
 	l.booking.chatterBytes += cost
-}
-
-// chores sends the ticks that are due, and tells phones whose turn has slipped.
-func (l *link) chores(now time.Duration) {
-	l.wire.Tell(l.told())
-	l.chatter(int(l.door.unpaced.Swap(0)))
-	l.police(now)
-	var slipped []*request
-	l.load = l.queue.Survey(now, l.wire.Pace().Payload(), l.liars(), func(it *queue.Item[*request], wait time.Duration) {
-		if it.Value.slipped(now, wait) {
-			slipped = append(slipped, it.Value)
-		}
-	})
-	for _, r := range slipped {
-		s := r.session
-		s.say(now, s.news(now, wire.Append(l.frame[:0], &wire.Queued{ID: r.id, Wait: r.turn - now})))
-	}
-	for s := range l.sessions {
-		if now >= s.tickAt {
-			s.say(now, s.news(now, l.frame[:0]))
-		}
-		if len(s.requests) > 0 && s.path.Room() == 0 { // as after a long listing
-			s.watchFlight()
-		}
-	}
-}
-
-// slipped tells whether the phone must hear of a later turn, and if so notes that turn. A request that waits looks
-// just like a dead link, so the phone hears when its turn passes, and ahead of that if its deadline is in danger.
-func (r *request) slipped(now, wait time.Duration) bool {
-	const grace, notable, danger = 100 * time.Millisecond, 200 * time.Millisecond, 500 * time.Millisecond
-	if r.session.path.Room() == 0 { // it waits for its own path, and the phone can see that
-		r.turn = max(r.turn, now)
-		return false
-	}
-	if r.whole == nil {
-		wait += now - r.asked
-	}
-	if now < r.turn+grace && (now+wait < r.turn+notable || now+wait < r.item.Due()-danger) {
-		return false
-	}
-	r.turn = now + wait
-	return true
-}
-
-// spare is the rate that one session can expect for an urgent request: what the other urgent ones leave, or an equal share.
-func (l *link) spare(now time.Duration, of *session) plan.Kbps {
-	pace, sharers := l.wire.Pace().Payload(), 1
-	left := pace
-	for _, it := range l.queue.Items() {
-		if !it.Urgent(now) {
-			break
-		}
-		if s := it.Value.session; s != of && it.Within(now) {
-			left, sharers = left-s.path.Kbps(), sharers+1
-		}
-	}
-	return max(left, pace/plan.Kbps(sharers))
 }

@@ -102,8 +102,7 @@ func (r *request) load() {
 		return
 	}
 	if err != nil {
-		r.drop()
-		s.say(now, wire.Append(l.frame[:0], &wire.Refused{ID: r.id, Reason: wire.NoSegment}))
+		r.refuse(now, wire.NoSegment)
 		return
 	}
 	r.whole = whole
@@ -151,6 +150,13 @@ func (r *request) drop() {
 	s := r.session
 	s.link.queue.Remove(&r.item)
 	s.requests = slices.DeleteFunc(s.requests, func(other *request) bool { return other == r })
+}
+
+// refuse ends a request that had been taken on.
+func (r *request) refuse(now time.Duration, reason wire.Reason) {
+	s := r.session
+	r.drop()
+	s.say(now, wire.Append(s.link.frame[:0], &wire.Refused{ID: r.id, Reason: reason}))
 }
 
 func (s *session) dropRequests() {

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/kestrel-fabric/kestrel/internal/link/meter"
 	"github.com/kestrel-fabric/kestrel/internal/plan"
 	"github.com/kestrel-fabric/kestrel/internal/wire"
@@ -61,7 +59,7 @@ func (l *link) open(id plan.ViewerID, stamp time.Duration, out outlet, mostSessi
 	defer l.mu.Unlock()
 	v := l.viewers[id]
 	if v == nil {
-		v = &viewer{id: id, misses: rate.NewLimiter(missesPerSecond, missBurst), messages: rate.NewLimiter(messagesPerSecond, messageBurst), reportedAt: now - mostWaited}
+		v = newViewer(now, id)
 		l.viewers[id] = v
 		l.door.refund()
 		l.entitle(now, v)
@@ -174,7 +172,8 @@ func (s *session) say(now time.Duration, frame []byte) {
 
 // write sends a frame, and returns its cost on the wire.
 func (s *session) write(now time.Duration, frame []byte) int {
-	if s.link.frame = frame; s.closed {
+	s.link.frame = frame // keeps the room that it has grown to
+	if s.closed {
 		return 0
 	}
 	bytes, err := s.outlet.Send(frame)
@@ -200,5 +199,13 @@ func (s *session) poll(now time.Duration) {
 	}
 	if err != nil || s.path.Quiet() > giveUpAfter {
 		s.close()
+	}
+}
+
+// watchFlight has the pump poll the path until all that was sent on it is acknowledged.
+func (s *session) watchFlight() {
+	if !s.inFlight && !s.closed {
+		s.inFlight = true
+		s.link.inFlight = append(s.link.inFlight, s)
 	}
 }

@@ -260,6 +260,30 @@ func TestRefusals(t *testing.T) {
 	})
 }
 
+func TestALinkIsNeverQuietForLongerThanItSaid(t *testing.T) {
+	onBench(t, benchNode(t), func(t *testing.T, l *link) {
+		e := join(t, l, 0, "main")
+		listen := func(want time.Duration) {
+			for range 5 {
+				ticks := heard[*wire.Tick](e)
+				said := ticks[len(ticks)-1].Next
+				for began := time.Now(); len(heard[*wire.Tick](e)) == len(ticks); time.Sleep(time.Millisecond) {
+					if time.Since(began) > said+choresEvery+time.Millisecond {
+						t.Fatalf("no tick after %v, and the last said %v", time.Since(began), said)
+					}
+				}
+			}
+			if ticks := heard[*wire.Tick](e); ticks[len(ticks)-1].Next != want {
+				t.Errorf("the ticks are %v apart, want %v", ticks[len(ticks)-1].Next, want)
+			}
+		}
+		listen(troubledTick)
+		_ = e.say(&wire.Watch{Viewing: 1, Feed: "main", SignalKbps: benchKbps / 2})
+		govern(t, l, 1, 0)
+		listen(calmTick)
+	})
+}
+
 func TestAGrantIsDatedOnThePhonesClock(t *testing.T) {
 	onBench(t, benchNode(t), func(t *testing.T, l *link) {
 		e := join(t, l, 0, "main")

@@ -10,7 +10,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/guide"
 	"github.com/kestrel-fabric/kestrel/internal/link/cache"
 	"github.com/kestrel-fabric/kestrel/internal/link/stock"
-	"github.com/kestrel-fabric/kestrel/internal/plan"
 	"github.com/kestrel-fabric/kestrel/web"
 )
 
@@ -46,23 +45,4 @@ func (w pageWriter) Write(b []byte) (int, error) {
 		return 0, err
 	}
 	return w.ResponseWriter.Write(b)
-}
-
-// Venue implements stock.Link.
-func (l *link) Venue() guide.Venue {
-	v := l.node.Venue()
-	g := guide.Venue{Name: v.Name, Link: l.id, ManifestKeys: l.node.Keys.ManifestKeys()}
-	for _, link := range v.Links {
-		g.Links = append(g.Links, guide.Link{ID: link.ID, Name: link.Name, URL: "https://" + link.Public})
-	}
-	return g
-}
-
-// Admit implements stock.Link.
-func (l *link) Admit(ticket string) (plan.ViewerID, error) {
-	id, err := l.node.Keys.VerifyTicket(ticket, time.Now())
-	if err != nil {
-		l.metrics.refusedTickets.Inc()
-	}
-	return id, err
 }

@@ -23,6 +23,13 @@ type viewer struct {
 	observed   int // the last count of the link's in which it was a witness
 }
 
+func newViewer(now time.Duration, id plan.ViewerID) *viewer {
+	return &viewer{
+		id: id, reportedAt: now - mostWaited,
+		misses: rate.NewLimiter(missesPerSecond, missBurst), messages: rate.NewLimiter(messagesPerSecond, messageBurst),
+	}
+}
+
 // entitle gives a viewer what the plan in force says. One that the plan does not know, or has waiting since it had
 // no path a moment ago, gets the lowest rung, unless the link is so full that others wait for it.
 func (l *link) entitle(now time.Duration, v *viewer) {

@@ -229,7 +229,7 @@ const (
 	NoPlan Reason = iota + 1
 	// NoSegment means that the link cannot get the segment.
 	NoSegment
-	// TooMany means that the phone has too many requests open.
+	// TooMany means that the phone has too many requests open, has had one open too long, or has caused too many fetches.
 	TooMany
 )
 

@@ -27,8 +27,6 @@ export const div = (a: number, b: number) => Math.trunc(a / b) + 0;
 export const bytesIn = (rate: Kbps, time: Duration) => div(rate * div(time, 1000), 8000);
 /** How long a rate takes to carry bytes. A rate under 1 kbit/s counts as 1. */
 export const timeFor = (rate: Kbps, bytes: number): Duration => div(bytes * 8_000_000, Math.max(rate, 1));
-/** The rate that carries bytes in a time. */
-export const rateOf = (bytes: number, time: Duration): Kbps => div(bytes * 8000, Math.max(div(time, 1000), 1));
 /** The part of a rate on the wire that is left for video. */
 export const payload = (rate: Kbps): Kbps => div(rate * 95, 100);
 

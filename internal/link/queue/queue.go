@@ -150,7 +150,8 @@ func (q *Queue[T]) Sent(now time.Duration, it *Item[T], bytes int) {
 	}
 }
 
-// Wait is a quick estimate of how long one item will wait for its turn at the link's rate.
+// Wait is a quick estimate of how long one item will wait for its turn at the link's rate, for the answer to a
+// request. Survey is the thorough one. They agree while the items ahead fit their viewers' entitlements.
 func (q *Queue[T]) Wait(now time.Duration, of *Item[T], kbps plan.Kbps) time.Duration {
 	ahead, within := 0, of.Within(now)
 	for _, it := range q.items {

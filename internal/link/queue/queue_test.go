@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 )
@@ -95,4 +96,18 @@ func TestSurvey(t *testing.T) {
 	if want := (Load{Backlog: 600 * ms, Slack: 400 * ms}); load != want {
 		t.Errorf("got %+v, want %+v", load, want)
 	}
+}
+
+func TestWaitAgreesWithSurveyWithinEntitlements(t *testing.T) {
+	var q Queue[int]
+	random := rand.New(rand.NewPCG(1, 2))
+	for i := range 200 {
+		it := &Item[int]{Value: i, Account: entitled(Entitle(3000, 3000, 800)), Bytes: 1 + random.IntN(750_000), Stuck: i%7 == 0}
+		q.Add(it, time.Duration(random.IntN(4000))*ms)
+	}
+	q.Survey(0, 250_000, 0, func(it *Item[int], wait time.Duration) {
+		if quick := q.Wait(0, it, 250_000); quick != wait {
+			t.Errorf("item %d waits %v, and Wait says %v", it.Value, wait, quick)
+		}
+	})
 }

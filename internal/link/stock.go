@@ -1,0 +1,71 @@
+package link
+
+import (
+	"math"
+	"net/http"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/guide"
+	"github.com/kestrel-fabric/kestrel/internal/link/stock"
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/segment"
+	"github.com/kestrel-fabric/kestrel/internal/wire"
+)
+
+// This is the link as stock HLS players see it.
+
+// maxResponsesPerViewer allows for ffmpeg, which opens two segments of every rung before it chooses one.
+const maxResponsesPerViewer = 12
+
+// Venue implements stock.Link.
+func (l *link) Venue() guide.Venue {
+	v := l.node.Venue()
+	g := guide.Venue{Name: v.Name, Link: l.id, ManifestKeys: l.node.Keys.ManifestKeys()}
+	for _, link := range v.Links {
+		g.Links = append(g.Links, guide.Link{ID: link.ID, Name: link.Name, URL: "https://" + link.Public})
+	}
+	return g
+}
+
+// Admit implements stock.Link.
+func (l *link) Admit(ticket string) (plan.ViewerID, error) {
+	id, err := l.node.Keys.VerifyTicket(ticket, time.Now())
+	if err != nil {
+		l.metrics.refusedTickets.Inc()
+	}
+	return id, err
+}
+
+// Standing implements stock.Link.
+func (l *link) Standing(id plan.ViewerID) stock.Standing {
+	now := l.lock()
+	defer l.mu.Unlock()
+	grant, granted := l.ledger.Grant(now, id)
+	return stock.Standing{Grant: grant, Granted: granted, Planned: l.ledger.Fresh(now), Draining: l.leaving()}
+}
+
+// Report implements stock.Link.
+func (l *link) Report(r plan.Report) {
+	l.lock()
+	defer l.mu.Unlock()
+	l.passOn(r)
+}
+
+// Serve implements stock.Link. It is a session of one request, which the queue cannot tell from a phone's.
+func (l *link) Serve(w http.ResponseWriter, r *http.Request, id plan.ViewerID, ref segment.Ref, due time.Duration) (plan.Kbps, error) {
+	out := &response{link: l, w: w, socket: r.Context().Value(socketKey{}).(*socket), left: -1, over: make(chan struct{})}
+	out.socket.stopBlocking() // before the lock is taken, since it waits for any write that is blocked
+	s := l.open(id, 0, out, maxResponsesPerViewer)
+	frame := wire.Append(nil, &wire.Watch{Feed: ref.Feed})
+	frame = wire.Append(frame, &wire.Request{ID: 1, Seq: ref.Seq, Rung: ref.Rung, Pieces: math.MaxUint32, Due: due, Manifest: true})
+	if s.receive(frame) == nil {
+		select {
+		case <-out.over:
+		case <-r.Context().Done():
+		}
+	}
+	l.lock()
+	defer l.mu.Unlock()
+	s.close()
+	return s.path.Measured(), out.err
+}
