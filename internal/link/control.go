@@ -33,7 +33,7 @@ func (l *link) status(now time.Duration) plan.Status {
 		SentKbps: plan.RateOf(l.lastSlot.SentBytes, plan.Slot), Phones: len(l.sessions), Draining: l.leaving(),
 	}
 	if s.Accepted, _ = l.ledger.Accepted(); !s.Draining {
-		s.BookableKbps = l.booking.bookable(l.wire.Carried(), l.node.Venue().BookPercent)
+		s.BookableKbps = l.booking.bookable(l.wire.Offered(), l.node.Venue().BookPercent)
 	}
 	return s
 }

@@ -14,8 +14,11 @@ import (
 const (
 	// reportLife lets a phone whose link has died turn to another without losing its place in the plan.
 	reportLife = 3 * time.Second
-	// overdueAfter is the age of its newest batch at which a link has no capacity.
-	overdueAfter = 2 * plan.Slot
+	// A link has no capacity once its newest batch is overdueAfter old, or if that took lateAfter to come.
+	overdueAfter, lateAfter = 3 * plan.Slot, 2 * plan.Slot
+	// downAfter is how long a path must be reported down before it leaves the plan. Networks stop for up to a second
+	// now and then, and a plan that followed would take rungs away that need seconds to come back.
+	downAfter = 900 * time.Millisecond
 	// heardFor is the age up to which a link counts towards its controller's case to lead.
 	heardFor = plan.Slot + 150*time.Millisecond
 
@@ -36,14 +39,31 @@ type Link struct {
 	Starved bool
 	// Gone says that its connection has closed since.
 	Gone bool
+
+	late bool // its plans would be half spent when they came
 }
 
 // Alive tells whether a plan may use the link.
-func (l Link) Alive(now time.Duration) bool { return !l.Gone && now-l.Sent < overdueAfter }
+func (l Link) Alive(now time.Duration) bool { return !l.Gone && !l.late && now-l.Sent < overdueAfter }
 
 type entry struct {
 	report plan.Report
 	sent   time.Duration
+	downAt time.Duration // when the paths that are still taken to be up were first reported down; 0 if there are none
+}
+
+// replace takes in a newer report, but for the news that a path has only just gone down.
+func (e *entry) replace(r plan.Report, sent time.Duration) {
+	since, kept := cmp.Or(e.downAt, sent), false
+	for i, p := range r.Paths {
+		wasUp := func(old plan.Path) bool { return old.Link == p.Link && old.State == plan.Up }
+		if p.State == plan.Down && sent-since < downAfter && slices.ContainsFunc(e.report.Paths, wasUp) {
+			r.Paths[i].State, kept = plan.Up, true
+		}
+	}
+	if *e = (entry{report: r, sent: sent}); kept {
+		e.downAt = since
+	}
 }
 
 // Intake is ready to use as its zero value.
@@ -68,7 +88,7 @@ func (in *Intake) Take(now time.Duration, link Link, reports []plan.Report) {
 	case silence > shortSilence:
 		in.settledAt = max(in.settledAt, now+shortSettling)
 	}
-	in.lastBatch = now
+	in.lastBatch, link.late = now, now-link.Sent >= lateAfter
 
 	if i, known := in.find(link.Link); known {
 		in.links[i] = link
@@ -84,10 +104,10 @@ func (in *Intake) Take(now time.Duration, link Link, reports []plan.Report) {
 func (in *Intake) takeReport(r plan.Report, sent time.Duration) {
 	switch e := in.viewers[r.Viewer]; {
 	case e == nil:
-		e = &entry{r, sent}
+		e = &entry{report: r, sent: sent}
 		in.viewers[r.Viewer], in.newcomers = e, append(in.newcomers, e)
 	case sent > e.sent-plan.Slot/2: // two links' batches of one slot come in no telling order
-		*e = entry{r, sent}
+		e.replace(r, sent)
 	}
 }
 

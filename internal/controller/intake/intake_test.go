@@ -25,7 +25,7 @@ func TestReportsMatchAPlainMap(t *testing.T) {
 		batch := make([]plan.Report, random.IntN(8))
 		for i := range batch {
 			batch[i] = plan.Report{Viewer: plan.ViewerID(random.IntN(200)), Phase: plan.Phase(random.IntN(3)), BufferMs: int(now)}
-			plain[batch[i].Viewer] = entry{batch[i], now}
+			plain[batch[i].Viewer] = entry{report: batch[i], sent: now}
 		}
 		if in.Take(now, from(0, now), batch); random.IntN(4) > 0 {
 			continue
@@ -55,6 +55,26 @@ func TestADelayedBatchIsOldNews(t *testing.T) {
 	}
 	if in.Drop(0); len(in.Statuses(2002*ms)) != 0 {
 		t.Error("a link whose connection has closed has capacity")
+	}
+}
+
+func TestAShortStopDoesNotReachThePlan(t *testing.T) {
+	const up, down, corrupt = plan.Up, plan.Down, plan.Corrupt
+	var in Intake
+	for slot, c := range []struct{ reported, planned plan.PathState }{
+		{down, down}, {down, down}, {up, up}, // it has yet to connect
+		{down, up}, {down, up}, {up, up}, // a stop
+		{down, up}, {down, up}, {down, down}, {down, down}, {up, up}, // a death
+		{corrupt, corrupt},
+	} {
+		now := time.Minute + time.Duration(slot)*plan.Slot
+		in.Take(now, from(0, now), []plan.Report{{Phase: plan.Playing, Paths: []plan.Path{{Link: 0}, {Link: 1, State: c.reported}}}})
+		if got := in.Reports(now)[0].Paths[1].State; got != c.planned {
+			t.Errorf("in slot %d the path is %v, want %v", slot, got, c.planned)
+		}
+		if len(in.Statuses(now+1100*ms)) != 1 || len(in.Statuses(now+1600*ms)) != 0 {
+			t.Error("a link should lose its capacity with the third batch that it misses")
+		}
 	}
 }
 

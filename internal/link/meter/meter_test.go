@@ -140,6 +140,26 @@ func TestAHiccupIsNotASag(t *testing.T) {
 	}
 }
 
+func TestOthersHearOfASagOrADeathButNotOfAStop(t *testing.T) {
+	for span := 100 * ms; span <= time.Second; span += 30 * ms {
+		b := newBench()
+		b.run(time.Second)
+		for b.wireKbps = 0; b.now < 3*time.Second; b.run(10 * ms) {
+			if b.now >= time.Second+span {
+				b.wireKbps = 300_000
+			}
+			within(t, "what is offered around a stop of "+span.String(), min(b.wire.Offered(), b.wire.Pace()), 180_000, 300_000)
+		}
+	}
+	for kbps, heardIn := range map[plan.Kbps]time.Duration{0: 1600 * ms, 30_000: 700 * ms, 60_000: 700 * ms, 220_000: 700 * ms} {
+		b := newBench()
+		b.run(time.Second)
+		b.wireKbps = kbps
+		b.run(heardIn)
+		within(t, "what is offered after a fall", b.wire.Offered(), kbps*88/100, max(6000, kbps*108/100))
+	}
+}
+
 func TestWeakAndStuckPhonesAreNotTheWire(t *testing.T) {
 	b := newBench()
 	b.run(time.Second)

@@ -23,6 +23,8 @@ const (
 	trustAfter = time.Second
 	// retryEvery is how often a measurement that no second one bore out may be set aside.
 	retryEvery = 3 * time.Second
+	// stopTime is how long a deep fall that no second measurement bears out is taken for a stop of the network.
+	stopTime = 1200 * time.Millisecond
 	// deadPercent of the told rate is the least that a link declares, so that it can find out that its wire is back.
 	deadPercent = 2
 )
@@ -38,7 +40,8 @@ const AckCost = headerBytes
 // A measurement is taken while the wire has a backlog, when what drains is its true rate. The pace then drops under
 // that rate to empty the backlog, and rises again, slowly and then ever faster, until the wire pushes back once
 // more or takes all that the link was told. A network that has only hiccuped gives readings that disagree, and then
-// empties the backlog at once: after that the link goes straight back to its full rate.
+// empties the backlog at once: after that the link goes straight back to its full rate. Until it is known which it
+// was, only the writing slows down. Phones and plans that heard of every hiccup would give up rungs for seconds.
 type Wire struct {
 	told    plan.Kbps
 	found   plan.Kbps // the last measurement; 0 while the wire is healthy
@@ -48,6 +51,9 @@ type Wire struct {
 	carried plan.Kbps     // what a plan may count on while found is set
 	pace    plan.Kbps
 	fullAt  time.Duration // when the pace last was under the full rate
+
+	stopEnds time.Duration // when the last deep fall will have lasted too long for a stop
+	stopped  bool          // it may yet be one
 
 	tokens   int
 	filledAt time.Duration
@@ -80,8 +86,21 @@ func (w *Wire) full() plan.Kbps { return w.told * 995 / 1000 }
 
 func (w *Wire) dead() plan.Kbps { return max(1, w.told*deadPercent/100) }
 
-// Pace is the rate at which the link writes.
-func (w *Wire) Pace() plan.Kbps { return w.pace }
+// Pace is the rate at which the link writes, or will once a stop is over.
+func (w *Wire) Pace() plan.Kbps {
+	if w.stopped {
+		return w.full()
+	}
+	return w.pace
+}
+
+// Offered is the rate that a plan may count on.
+func (w *Wire) Offered() plan.Kbps {
+	if w.stopped {
+		return w.full()
+	}
+	return w.Carried()
+}
 
 // Carried is the rate that the wire is known to carry.
 func (w *Wire) Carried() plan.Kbps {
@@ -140,6 +159,7 @@ func (w *Wire) Observe(now time.Duration, drained int, f Flight) {
 		w.blameUntil = now + blameTime
 	}
 	w.probe(now)
+	w.stopped = w.found != 0 && !w.proven && now < w.stopEnds
 	w.holding = suspect && f.LatePaths > f.Liars && f.LateBytes >= w.pace.Bytes(holdTime)
 }
 
@@ -150,6 +170,9 @@ func (w *Wire) measured(now time.Duration, kbps plan.Kbps) {
 	}
 	kbps = min(max(kbps, w.dead()), w.full())
 	w.proven = w.proven && w.found != 0
+	if w.found == 0 && kbps < w.full()*2/3 && now >= w.stopEnds+stopTime/2 {
+		w.stopEnds = now + stopTime
+	}
 	if w.found != 0 && 8*kbps > 7*w.found && 7*kbps < 8*w.found { // the same sag, measured again
 		kbps, w.proven = (kbps+2*w.found)/3, w.proven || kbps > 2*w.dead()
 	}
