@@ -17,9 +17,6 @@ const (
 	grantBy = 1100 * time.Millisecond
 	// margin is how long before it plays a segment should be in hand.
 	margin = 400 * time.Millisecond
-	// A fan who has played settledAfter segments would rather stall for shortStall than fall to an unfair rung.
-	shortStall   = 600 * time.Millisecond
-	settledAfter = 5
 	// staleListing is the age at which a live feed's second newest segment shows that a link has fallen behind.
 	staleListing = 2*plan.SegmentTime + 300*time.Millisecond
 	// catchUp is how long a link that has fallen behind, as after a pause, is given to hear the origins' news.
@@ -30,8 +27,7 @@ const (
 	slackForOddRung  = 900 * time.Millisecond
 	slackForBaseRung = 400 * time.Millisecond
 	slackForAnyRung  = -200 * time.Millisecond
-	// A fan who has settled in gives way later, and by one rung in all: even an odd rung may be its fair one, since
-	// a plan books less than the links have.
+	// A fan who has settled in gives way later.
 	slackForSettled = 150 * time.Millisecond
 )
 
@@ -77,6 +73,9 @@ func (p *Phone) choose(e entry) plan.Rung {
 	for ; rung > 0; rung-- {
 		by := p.viewing.due - margin
 		if p.lastFair(rung) {
+			if len(p.usable(rung)) < len(p.paths) { // the others may well be back in time
+				break
+			}
 			by = p.viewing.due + shortStall
 		}
 		if p.speed(rung).Time(e.sizes[rung]) <= max(startWithin, by-p.now) {
@@ -99,28 +98,14 @@ func (p *Phone) affordable() plan.Rung {
 	}
 	rung := grant.Rung
 	switch slack = slack / time.Duration(max(1, shares)) * time.Millisecond; {
-	case best < slackForAnyRung:
+	case best < slackForAnyRung && !p.holdsOn():
 		rung = 0
-	case p.viewing.played < settledAfter && slack < slackForBaseRung:
+	case slack < slackForSettled, slack < slackForBaseRung && !p.settled():
 		rung = p.floor()
-	case slack < slackForSettled:
-		rung = max(0, rung-1)
 	case slack < slackForOddRung:
 		rung = max(rung-1, min(rung, grant.Base))
 	}
 	return min(rung, p.topRung())
-}
-
-// floor is one rung under what all of the viewer's equals were granted: the least that is still fair.
-func (p *Phone) floor() plan.Rung {
-	_, grant := p.grant()
-	return max(0, min(grant.Rung, grant.Base)-1)
-}
-
-// lastFair tells whether a short stall is better than going under this rung. It is not while a link is failing.
-func (p *Phone) lastFair(rung plan.Rung) bool {
-	return rung == p.floor() && p.viewing.played >= settledAfter &&
-		!slices.ContainsFunc(p.paths, func(a *path) bool { return a.state(p.now) != plan.Up || a.tick.Slack < 0 })
 }
 
 // speed is the rate of all the paths that can bring a segment of this rung.

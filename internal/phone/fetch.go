@@ -286,6 +286,7 @@ func (p *Phone) finish() {
 	p.out.Segments = append(p.out.Segments, s)
 	p.waited += p.waiting()
 	p.admitted = p.admitted || v.played > 0 && len(p.usable(1)) == 0 // with no controller, playing is enough
+	p.fallen = f.rung < p.floor()
 	p.fetch, p.wasted = nil, 0
 	v.due, v.played = s.Plays+plan.SegmentTime, v.played+1
 	v.pass(f.seq)

@@ -76,6 +76,7 @@ type Phone struct {
 	lastID  int    // of requests
 	wasted  int
 	reporter
+	footing
 }
 
 // New returns a phone with no paths, which is not watching.
@@ -142,6 +143,7 @@ func (p *Phone) Advance(now time.Duration) {
 	p.finish()
 	p.awaitManifest()
 	p.watchPaths()
+	p.noteFooting()
 	if p.fetch == nil {
 		p.begin()
 	}

@@ -218,12 +218,12 @@ func (p *Phone) inTime(rung plan.Rung) time.Duration {
 	return p.viewing.due - margin/4
 }
 
-// sooner returns the highest lower rung that would be in time, or else the lowest, and when it would be done.
+// sooner returns the highest lower rung that would be in time, or else the least, and when it would be done.
 func (p *Phone) sooner(lanes []forecast) (rung plan.Rung, done time.Duration) {
 	f := p.fetch
 	_, grant := p.grant()
 	done = never
-	for r := min(f.rung-1, grant.Rung); r >= 0 && (done == never || done > p.inTime(rung)); r-- {
+	for r, least := min(f.rung-1, grant.Rung), p.least(lanes); r >= least && (done == never || done > p.inTime(rung)); r-- {
 		if r == 0 {
 			lanes = p.withUnplanned(lanes)
 		}

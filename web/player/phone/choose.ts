@@ -1,13 +1,12 @@
-import { type Kbps, MILLISECOND, PathState, type Rung, SEGMENT_TIME, div, shareOn, timeFor } from "../plan";
+import { type Kbps, MILLISECOND, type Rung, SEGMENT_TIME, div, shareOn, timeFor } from "../plan";
 import { Kind } from "../segment";
 import { start } from "./fetch";
 import { usable } from "./path";
 import type { Phone } from "./phone";
+import { SHORT_STALL, floor, holdsOn, lastFair, settled } from "./settled";
 import type { Entry } from "./viewing";
 
 const HORIZON = 3500 * MILLISECOND;
-export const SHORT_STALL = 600 * MILLISECOND;
-const SETTLED_AFTER = 5;
 const START_WITHIN = 50 * MILLISECOND;
 const GRANT_BY = 1100 * MILLISECOND;
 export const MARGIN = 400 * MILLISECOND;
@@ -43,15 +42,11 @@ function awaitsListing(p: Phone, e: Entry): boolean {
 function choose(p: Phone, e: Entry): Rung {
   let rung = affordable(p);
   for (; rung > 0; rung--) {
+    if (lastFair(p, rung) && usable(p, rung).length < p.paths.length) break;
     const by = p.viewing.due + (lastFair(p, rung) ? SHORT_STALL : -MARGIN);
     if (timeFor(speed(p, rung), e.sizes[rung]) <= Math.max(START_WITHIN, by - p.now)) break;
   }
   return rung;
-}
-
-export function lastFair(p: Phone, rung: Rung): boolean {
-  const failing = p.paths.some((a) => a.state(p.now) !== PathState.Up || a.tick.slack < 0);
-  return rung === floor(p) && p.viewing.played >= SETTLED_AFTER && !failing;
 }
 
 export function affordable(p: Phone): Rung {
@@ -67,16 +62,10 @@ export function affordable(p: Phone): Rung {
   }
   slack = div(slack, Math.max(1, shares)) * MILLISECOND;
   let { rung } = grant;
-  if (best < SLACK_FOR_ANY_RUNG) rung = 0;
-  else if (p.viewing.played < SETTLED_AFTER && slack < SLACK_FOR_BASE_RUNG) rung = floor(p);
-  else if (slack < SLACK_FOR_SETTLED) rung = Math.max(0, rung - 1);
+  if (best < SLACK_FOR_ANY_RUNG && !holdsOn(p)) rung = 0;
+  else if (slack < SLACK_FOR_SETTLED || (slack < SLACK_FOR_BASE_RUNG && !settled(p))) rung = floor(p);
   else if (slack < SLACK_FOR_ODD_RUNG) rung = Math.max(rung - 1, Math.min(rung, grant.base));
   return Math.min(rung, p.topRung());
-}
-
-export function floor(p: Phone): Rung {
-  const { grant } = p.grant();
-  return Math.max(0, Math.min(grant.rung, grant.base) - 1);
 }
 
 const speed = (p: Phone, rung: Rung): Kbps => usable(p, rung).reduce((kbps, a) => kbps + a.speed(), 0);

@@ -9,6 +9,7 @@ import { PATIENCE, type Path, SHUN_FOR, usable } from "./path";
 import type { Phone } from "./phone";
 import { waiting } from "./report";
 import { doubt, ready } from "./rescue";
+import { floor } from "./settled";
 import { type Entry, buffer } from "./viewing";
 
 export const RETRY_AFTER = 300 * MILLISECOND;
@@ -236,6 +237,7 @@ export function finish(p: Phone): void {
   });
   p.reporter.waited += waiting(p);
   p.reporter.admitted ||= v.played > 0 && usable(p, 1).length === 0;
+  p.footing.fallen = f.rung < floor(p);
   p.fetch = undefined;
   p.wasted = 0;
   v.due = plays + SEGMENT_TIME;

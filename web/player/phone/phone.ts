@@ -9,6 +9,7 @@ import { type Fetch, arrived, ask, awaitManifest, described, finish, queued, ref
 import { type Path, describePaths, pathTo, watchPaths, excuse, welcomed } from "./path";
 import { Reporter, report, wants } from "./report";
 import { rescue } from "./rescue";
+import { Footing, noteFooting } from "./settled";
 import { Viewing, buffer } from "./viewing";
 
 export interface Config {
@@ -71,6 +72,7 @@ export class Phone {
   lastID = 0;
   wasted = 0;
   reporter = new Reporter();
+  footing = new Footing();
 
   constructor(readonly config: Config) {}
 
@@ -113,6 +115,7 @@ export class Phone {
     finish(this);
     awaitManifest(this);
     watchPaths(this);
+    noteFooting(this);
     if (!this.fetch) begin(this);
     if (this.fetch) rescue(this);
     if (this.fetch) ask(this);

@@ -1,9 +1,10 @@
 import { type Duration, MILLISECOND, PathState, type Rung, bytesIn, div, timeFor } from "../plan";
 import { Kind, type Pieces, common, head, indexes, last, piece, size, union, without } from "../segment";
-import { MARGIN, affordable, floor, lastFair, SHORT_STALL } from "./choose";
+import { MARGIN, affordable } from "./choose";
 import { Lane, RETRY_AFTER, abandon, closeLane, start } from "./fetch";
 import { usable } from "./path";
 import type { Phone } from "./phone";
+import { SHORT_STALL, floor, holdsOn, lastFair } from "./settled";
 
 const STEAL_AHEAD = 10 * MILLISECOND;
 const STEAL_FOR = 60 * MILLISECOND;
@@ -154,12 +155,21 @@ function inTime(p: Phone, rung: Rung): Duration {
 function sooner(p: Phone, lanes: Forecast[]): { rung: Rung; done: Duration } {
   const f = p.fetch!;
   let best = { rung: 0, done: Infinity };
-  for (let rung = Math.min(f.rung - 1, p.grant().grant.rung); rung >= 0; rung--) {
+  const lowest = least(p, lanes);
+  for (let rung = Math.min(f.rung - 1, p.grant().grant.rung); rung >= lowest; rung--) {
     if (best.done <= inTime(p, best.rung)) break;
     if (rung === 0) lanes = withUnplanned(p, lanes);
     best = { rung, done: together(lanes, f.entry.sizes[rung]) + latest(lanes).lane.path.rtt };
   }
   return best;
+}
+
+function least(p: Phone, lanes: Forecast[]): Rung {
+  if (!holdsOn(p)) return 0;
+  lanes = withUnplanned(p, lanes);
+  const by = p.viewing.due + SHORT_STALL - MARGIN / 2;
+  const silent = lanes.every((c) => c.lane.doubt !== 0);
+  return (silent && p.now < by) || together(lanes, p.fetch!.entry.sizes[0]) < by ? floor(p) : 0;
 }
 
 function withUnplanned(p: Phone, lanes: Forecast[]): Forecast[] {
