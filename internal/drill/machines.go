@@ -61,10 +61,12 @@ func (m *Machines) seat(s *scenario.Scenario) (seating, error) {
 	for i, member := range members(s) {
 		seats.nodes[member.name] = (1 + i) % seats.core
 		if id, ok := s.LinkID(member.name); ok {
-			seats.nodes[member.name] = seats.core + int(id)*forLinks/len(s.Links)
+			// Neighbours are dealt to different machines: none gets all of the fullest end, and one that falters
+			// does not take all of a phone's paths with it.
+			seats.nodes[member.name] = seats.core + int(id)%forLinks
 		}
 	}
-	// Neighbours sit together, so that a machine talks to few others.
+	// Viewers sit with their neighbours, so that a machine talks to few others.
 	nearest, viewers := make([]int, len(s.Viewers)), everyViewer(s)
 	for i, v := range s.Viewers {
 		if len(v.Paths) > 0 {
