@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -76,6 +77,8 @@ func (c *conn) keep(ctx context.Context) {
 			pause = refusedPause
 		} else if time.Since(began) > refusedPause {
 			pause = firstPause
+		} else if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+			continue // waiting for an answer was pause enough
 		}
 		if !sleep.For(ctx, pause/2+rand.N(pause)) {
 			return

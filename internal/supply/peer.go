@@ -19,9 +19,9 @@ import (
 )
 
 const (
-	// dialTime bounds one attempt to connect. A lost SYN is then replaced by a new attempt, not by TCP's back-off.
-	dialTime = 2 * time.Second
-	// redial is the mean pause between two attempts.
+	// dialTime bounds one attempt to connect, and answerTime its first step: TCP would repeat a lost SYN only after 1 s.
+	dialTime, answerTime = 2 * time.Second, 250 * time.Millisecond
+	// redial is the mean time from the start of one attempt to the start of the next, if it fails sooner.
 	redial = 200 * time.Millisecond
 )
 
@@ -42,6 +42,7 @@ type Peer struct {
 // Run keeps the peer connected until ctx ends.
 func (p *Peer) Run(ctx context.Context) {
 	for logged := false; ; {
+		began := time.Now()
 		s, err := p.connect(ctx)
 		if err == nil {
 			logged, err = false, p.use(ctx, s)
@@ -53,7 +54,7 @@ func (p *Peer) Run(ctx context.Context) {
 		if p.Lost != nil {
 			p.Lost()
 		}
-		if !sleep.For(ctx, redial/2+rand.N(redial)) {
+		if !sleep.For(ctx, redial/2+rand.N(redial)-time.Since(began)) {
 			return
 		}
 	}
@@ -73,7 +74,7 @@ func (p *Peer) connect(ctx context.Context) (*session, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTime)
 	defer cancel()
 	start := time.Now()
-	tcp, err := new(net.Dialer).DialContext(ctx, "tcp", p.Address)
+	tcp, err := (&net.Dialer{Timeout: answerTime}).DialContext(ctx, "tcp", p.Address)
 	if err != nil {
 		return nil, err
 	}
