@@ -54,8 +54,8 @@ func TestAStandbyKnowsTheHallAndCanDrainALink(t *testing.T) {
 	var s controller.Snapshot
 	h.await("the standby knows everything", func() bool {
 		s = c.Snapshot(context.Background())
-		return s.Waiting == "" && len(s.Reports) == 30 && len(s.Plan.Grants) == 30 && s.Slot.Plan.Epoch == s.Epoch &&
-			!slices.ContainsFunc(s.Replicas, func(r controller.Replica) bool { return !r.Answers }) &&
+		return len(s.Reports) == 30 && len(s.Plan.Grants) == 30 && s.Slot.Plan.Epoch == s.Epoch &&
+			!slices.ContainsFunc(s.Replicas, func(r controller.Replica) bool { return !r.Answers || r.Name == standby && r.Waiting != "" }) &&
 			!slices.ContainsFunc(s.Links, func(l controller.Link) bool { return !l.Alive })
 	})
 	if len(s.Replicas) != 3 || len(s.Links) != 3 || s.Links[1].Name != "L1" {

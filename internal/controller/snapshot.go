@@ -20,9 +20,7 @@ type Snapshot struct {
 	// Leader holds the epoch. It may have died since: see Replicas.
 	Leader string
 	// Slot is the leader's last, and zero if the leader does not answer.
-	Slot Slot
-	// Waiting says why this controller could not lead now, and is empty if it could.
-	Waiting  string
+	Slot     Slot
 	Replicas []Replica
 	// Links has all that are in the venue file or have ever connected, sorted by ID.
 	Links []Link
@@ -65,7 +63,7 @@ type Link struct {
 func (c *Controller) Snapshot(ctx context.Context) Snapshot {
 	state, _ := c.store.State()
 	self := c.replica()
-	s := Snapshot{Epoch: state.Head.Epoch, Leader: state.Head.Leader, Waiting: self.Waiting, Plan: c.newestPlan(ctx, state.Head.Plan)}
+	s := Snapshot{Epoch: state.Head.Epoch, Leader: state.Head.Leader, Plan: c.newestPlan(ctx, state.Head.Plan)}
 	links := map[plan.LinkID]Link{}
 	for id, name := range c.linkNames() {
 		links[id] = Link{Name: name, Status: plan.Status{Link: id}, Drain: state.Draining[id]}
