@@ -15,8 +15,8 @@ const (
 	startWithin = 50 * time.Millisecond
 	// grantBy is the least time left at which a phone still waits for a grant that is on its way.
 	grantBy = 1100 * time.Millisecond
-	// margin is how long before it plays a segment should be in hand.
-	margin = 400 * time.Millisecond
+	// A segment should be in hand margin before it plays. Once begun, it is kept for as long as it has lastMargin.
+	margin, lastMargin = 400 * time.Millisecond, 100 * time.Millisecond
 	// staleListing is the age at which a live feed's second newest segment shows that a link has fallen behind.
 	staleListing = 2*plan.SegmentTime + 300*time.Millisecond
 	// catchUp is how long a link that has fallen behind, as after a pause, is given to hear the origins' news.
@@ -35,7 +35,7 @@ const (
 func (p *Phone) begin() {
 	v := &p.viewing
 	e, ok := v.upcoming(p.now)
-	id, grant := p.grant()
+	_, grant := p.grant()
 	if !ok || len(p.usable(0)) == 0 || p.awaitsListing(e) {
 		return
 	}
@@ -43,7 +43,7 @@ func (p *Phone) begin() {
 		return
 	}
 	from := v.due - horizon
-	if id.Epoch == 0 && len(p.usable(1)) > 0 {
+	if !p.holdsGrant() && len(p.usable(1)) > 0 {
 		from = v.due - grantBy
 	}
 	if p.now < from {
@@ -71,14 +71,10 @@ func (p *Phone) awaitsListing(e entry) bool {
 func (p *Phone) choose(e entry) plan.Rung {
 	rung := p.affordable()
 	for ; rung > 0; rung-- {
-		by := p.viewing.due - margin
-		if p.lastFair(rung) {
-			if len(p.usable(rung)) < len(p.paths) { // the others may well be back in time
-				break
-			}
-			by = p.viewing.due + shortStall
+		if p.lastFair(rung) && len(p.usable(rung)) < len(p.paths) { // the others may well be back in time
+			break
 		}
-		if p.speed(rung).Time(e.sizes[rung]) <= max(startWithin, by-p.now) {
+		if p.speed(rung).Time(e.sizes[rung]) <= max(startWithin, p.inTime(rung, margin)-p.now) {
 			break
 		}
 	}

@@ -2,7 +2,7 @@
 //
 // A phone fetches one segment at a time. It picks the rung (choose.go), deals the pieces out to its paths (fetch.go),
 // and from then on keeps one estimate of when each path will be done. Everything that it does about a slow, dead or
-// lying link follows from that estimate (rescue.go).
+// lying link follows from that estimate (rescue.go), and from how far it will let its rung fall (settled.go).
 //
 // Times are readings of one monotonic clock. After each input, the caller takes the Output and calls Advance no
 // later than Output.Wake.
@@ -177,9 +177,14 @@ func (p *Phone) takeGrant(m *wire.Granted) {
 	}
 }
 
-// grant returns the grant in hand, or zeros if there is none or it has expired.
+// holdsGrant tells whether a grant is in hand and has not expired.
+func (p *Phone) holdsGrant() bool {
+	return p.granted.Plan.Epoch != 0 && p.now < p.granted.Born+plan.GrantLife
+}
+
+// grant returns the grant in hand, or zeros.
 func (p *Phone) grant() (plan.ID, plan.Grant) {
-	if p.granted.Plan.Epoch == 0 || p.now >= p.granted.Born+plan.GrantLife {
+	if !p.holdsGrant() {
 		return plan.ID{}, plan.Grant{}
 	}
 	return p.granted.Plan, p.granted.Grant

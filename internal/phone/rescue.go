@@ -51,7 +51,7 @@ func (p *Phone) rescue() {
 	if done > due-margin {
 		p.steal(lanes)
 	}
-	if best := min(done, together(lanes, int(f.cut)-f.joiner.Holds(f.cut.All()))); best > p.inTime(f.rung) {
+	if best := min(done, together(lanes, int(f.cut)-f.joiner.Holds(f.cut.All()))); best > p.inTime(f.rung, lastMargin) {
 		// A fall past the floor is put off for as long as it can be, since most hold-ups pass.
 		if rung, sooner := p.sooner(lanes); sooner < best-restartGain && (rung >= p.floor() || sooner > due-margin) {
 			p.start(f.entry, rung)
@@ -61,11 +61,6 @@ func (p *Phone) rescue() {
 	}
 	// While a lane is silent, its forecast slips by twice the time that passes.
 	p.wakeAt(p.now + max(lookEvery, (due-margin-done)/2))
-}
-
-func (p *Phone) holdsGrant() bool {
-	id, _ := p.grant()
-	return id.Epoch != 0
 }
 
 // stranded is for a fetch that no path can go on with just now.
@@ -210,26 +205,32 @@ func (p *Phone) steal(lanes []forecast) {
 	}
 }
 
-// inTime is the latest that a segment of this rung may be done.
-func (p *Phone) inTime(rung plan.Rung) time.Duration {
-	if p.lastFair(rung) {
-		return p.viewing.due + shortStall
-	}
-	return p.viewing.due - margin/4
-}
-
 // sooner returns the highest lower rung that would be in time, or else the least, and when it would be done.
 func (p *Phone) sooner(lanes []forecast) (rung plan.Rung, done time.Duration) {
 	f := p.fetch
 	_, grant := p.grant()
 	done = never
-	for r, least := min(f.rung-1, grant.Rung), p.least(lanes); r >= least && (done == never || done > p.inTime(rung)); r-- {
+	for r, least := min(f.rung-1, grant.Rung), p.least(lanes); r >= least && (done == never || done > p.inTime(rung, lastMargin)); r-- {
 		if r == 0 {
 			lanes = p.withUnplanned(lanes)
 		}
 		rung, done = r, together(lanes, f.sizes[r])+latest(lanes).lane.path.rtt
 	}
 	return rung, done
+}
+
+// least is the lowest rung at which a late fetch may start again for now. A fan that holds on waits for the last moment
+// at which the lowest rung would help, and none would while every lane is silent.
+func (p *Phone) least(lanes []forecast) plan.Rung {
+	if !p.holdsOn() {
+		return 0
+	}
+	lanes, by := p.withUnplanned(lanes), p.viewing.due+shortStall-margin/2
+	silent := !slices.ContainsFunc(lanes, func(c forecast) bool { return c.lane.doubt == 0 })
+	if silent && p.now < by || together(lanes, p.fetch.sizes[0]) < by {
+		return p.floor()
+	}
+	return 0
 }
 
 // withUnplanned adds the paths whose links have no plan, and so can bring only the lowest rung.

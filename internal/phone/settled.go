@@ -55,16 +55,10 @@ func (p *Phone) floor() plan.Rung {
 // lastFair tells whether a short stall is better than going under this rung.
 func (p *Phone) lastFair(rung plan.Rung) bool { return rung == p.floor() && p.holdsOn() }
 
-// least is the lowest rung at which a late fetch may start again for now. A fan that holds on waits for the last moment
-// at which the lowest rung would help, and none would while every lane is silent.
-func (p *Phone) least(lanes []forecast) plan.Rung {
-	if !p.holdsOn() {
-		return 0
+// inTime is the latest that a segment of this rung may be done, if it is to have so much time to spare.
+func (p *Phone) inTime(rung plan.Rung, spare time.Duration) time.Duration {
+	if p.lastFair(rung) {
+		return p.viewing.due + shortStall
 	}
-	lanes, by := p.withUnplanned(lanes), p.viewing.due+shortStall-margin/2
-	silent := !slices.ContainsFunc(lanes, func(c forecast) bool { return c.lane.doubt == 0 })
-	if silent && p.now < by || together(lanes, p.fetch.sizes[0]) < by {
-		return p.floor()
-	}
-	return 0
+	return p.viewing.due - spare
 }

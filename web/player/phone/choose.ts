@@ -3,13 +3,14 @@ import { Kind } from "../segment";
 import { start } from "./fetch";
 import { usable } from "./path";
 import type { Phone } from "./phone";
-import { SHORT_STALL, floor, holdsOn, lastFair, settled } from "./settled";
+import { floor, holdsOn, inTime, lastFair, settled } from "./settled";
 import type { Entry } from "./viewing";
 
 const HORIZON = 3500 * MILLISECOND;
 const START_WITHIN = 50 * MILLISECOND;
 const GRANT_BY = 1100 * MILLISECOND;
 export const MARGIN = 400 * MILLISECOND;
+export const LAST_MARGIN = 100 * MILLISECOND;
 const STALE_LISTING = 2 * SEGMENT_TIME + 300 * MILLISECOND;
 const CATCH_UP = 150 * MILLISECOND;
 
@@ -21,10 +22,10 @@ const SLACK_FOR_ANY_RUNG = -200 * MILLISECOND;
 export function begin(p: Phone): void {
   const v = p.viewing;
   const e = v.upcoming(p.now);
-  const { plan, grant } = p.grant();
+  const { grant } = p.grant();
   if (!e || usable(p, 0).length === 0 || awaitsListing(p, e)) return;
   if (grant.waiting && !p.reporter.admitted) return;
-  const from = v.due - (plan.epoch === 0 && usable(p, 1).length > 0 ? GRANT_BY : HORIZON);
+  const from = v.due - (!p.holdsGrant() && usable(p, 1).length > 0 ? GRANT_BY : HORIZON);
   if (p.now < from) return p.wakeAt(from);
   start(p, e, choose(p, e));
 }
@@ -43,8 +44,7 @@ function choose(p: Phone, e: Entry): Rung {
   let rung = affordable(p);
   for (; rung > 0; rung--) {
     if (lastFair(p, rung) && usable(p, rung).length < p.paths.length) break;
-    const by = p.viewing.due + (lastFair(p, rung) ? SHORT_STALL : -MARGIN);
-    if (timeFor(speed(p, rung), e.sizes[rung]) <= Math.max(START_WITHIN, by - p.now)) break;
+    if (timeFor(speed(p, rung), e.sizes[rung]) <= Math.max(START_WITHIN, inTime(p, rung, MARGIN) - p.now)) break;
   }
   return rung;
 }

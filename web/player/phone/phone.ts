@@ -141,9 +141,13 @@ export class Phone {
     }
   }
 
-  /** The grant in hand, or zeros if there is none or it has expired. */
+  holdsGrant(): boolean {
+    return this.granted.plan.epoch !== 0 && this.now < this.granted.born + GRANT_LIFE;
+  }
+
+  /** The grant in hand, or zeros. */
   grant(): { plan: PlanID; grant: Grant } {
-    return this.granted.plan.epoch === 0 || this.now >= this.granted.born + GRANT_LIFE ? NO_GRANT : this.granted;
+    return this.holdsGrant() ? this.granted : NO_GRANT;
   }
 
   topRung(): Rung {

@@ -1,10 +1,10 @@
 import { type Duration, MILLISECOND, PathState, type Rung, bytesIn, div, timeFor } from "../plan";
 import { Kind, type Pieces, common, head, indexes, last, piece, size, union, without } from "../segment";
-import { MARGIN, affordable } from "./choose";
+import { LAST_MARGIN, MARGIN, affordable } from "./choose";
 import { Lane, RETRY_AFTER, abandon, closeLane, start } from "./fetch";
 import { usable } from "./path";
 import type { Phone } from "./phone";
-import { SHORT_STALL, floor, holdsOn, lastFair } from "./settled";
+import { SHORT_STALL, floor, holdsOn, inTime } from "./settled";
 
 const STEAL_AHEAD = 10 * MILLISECOND;
 const STEAL_FOR = 60 * MILLISECOND;
@@ -27,7 +27,7 @@ export function rescue(p: Phone): void {
   let f = p.fetch!;
   const { due } = p.viewing;
   const lower = affordable(p);
-  if (lower < f.rung && p.now < due && f.joiner.holds(f.cut.all) === 0 && p.grant().plan.epoch !== 0) {
+  if (lower < f.rung && p.now < due && f.joiner.holds(f.cut.all) === 0 && p.holdsGrant()) {
     start(p, f.entry, lower);
     f = p.fetch!;
   }
@@ -37,7 +37,7 @@ export function rescue(p: Phone): void {
   const { done } = latest(lanes);
   if (done > due - MARGIN) steal(p, lanes);
   const best = Math.min(done, together(lanes, f.cut.length - f.joiner.holds(f.cut.all)));
-  if (best > inTime(p, f.rung)) {
+  if (best > inTime(p, f.rung, LAST_MARGIN)) {
     const restart = sooner(p, lanes);
     if (restart.done < best - RESTART_GAIN && (restart.rung >= floor(p) || restart.done > due - MARGIN)) {
       start(p, f.entry, restart.rung);
@@ -148,16 +148,12 @@ function steal(p: Phone, lanes: Forecast[]): void {
   for (const c of lanes) c.lane.pieces = c.pieces;
 }
 
-function inTime(p: Phone, rung: Rung): Duration {
-  return p.viewing.due + (lastFair(p, rung) ? SHORT_STALL : -MARGIN / 4);
-}
-
 function sooner(p: Phone, lanes: Forecast[]): { rung: Rung; done: Duration } {
   const f = p.fetch!;
   let best = { rung: 0, done: Infinity };
   const lowest = least(p, lanes);
   for (let rung = Math.min(f.rung - 1, p.grant().grant.rung); rung >= lowest; rung--) {
-    if (best.done <= inTime(p, best.rung)) break;
+    if (best.done <= inTime(p, best.rung, LAST_MARGIN)) break;
     if (rung === 0) lanes = withUnplanned(p, lanes);
     best = { rung, done: together(lanes, f.entry.sizes[rung]) + latest(lanes).lane.path.rtt };
   }

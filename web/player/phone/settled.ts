@@ -31,3 +31,6 @@ export function floor(p: Phone): Rung {
 }
 
 export const lastFair = (p: Phone, rung: Rung): boolean => rung === floor(p) && holdsOn(p);
+
+export const inTime = (p: Phone, rung: Rung, spare: Duration): Duration =>
+  p.viewing.due + (lastFair(p, rung) ? SHORT_STALL : -spare);
