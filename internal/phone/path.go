@@ -21,8 +21,6 @@ const (
 	hangupAfter, hangupOverdue = 3 * time.Second, 1500 * time.Millisecond
 	// A link that has served bad bytes is avoided for as long as the buffer lasts, and at least for shunFor.
 	shunFor = 500 * time.Millisecond
-	// guessKbps is assumed of a path that has neither a signal nor a measurement.
-	guessKbps plan.Kbps = 20_000
 )
 
 // Reach says that the phone reaches a link. A SignalKbps of zero means that it cannot read the signal.
@@ -87,7 +85,7 @@ func (a *path) state(now time.Duration) plan.PathState {
 // kbps is the payload that the path carries while it has the link's attention.
 func (a *path) kbps() plan.Kbps {
 	if a.SignalKbps == 0 && a.tick.PathKbps == 0 {
-		return guessKbps
+		return plan.Guess
 	}
 	return max(1, plan.Path{SignalKbps: a.SignalKbps, MeasuredKbps: a.tick.PathKbps}.Ceiling())
 }

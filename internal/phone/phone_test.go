@@ -101,12 +101,17 @@ func (s *seat) tell(l *modelLink, messages ...wire.Message) {
 	s.take()
 }
 
+// step lets 5 ms pass for the phone.
+func (s *seat) step() {
+	if s.now += 5 * milli; s.now >= s.wake {
+		s.phone.Advance(s.now)
+		s.take()
+	}
+}
+
 func (s *seat) run(span time.Duration) {
 	for end := s.now + span; s.now < end; {
-		if s.now += 5 * milli; s.now >= s.wake {
-			s.phone.Advance(s.now)
-			s.take()
-		}
+		s.step()
 		for _, l := range s.links {
 			inbox := l.inbox
 			if l.inbox = nil; !l.dead {

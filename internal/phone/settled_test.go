@@ -11,10 +11,7 @@ import (
 // stop has the links do nothing for a while. What the phone sends them meanwhile waits.
 func (s *seat) stop(span time.Duration) {
 	for end := s.now + span; s.now < end; {
-		if s.now += 5 * milli; s.now >= s.wake {
-			s.phone.Advance(s.now)
-			s.take()
-		}
+		s.step()
 	}
 	for _, l := range s.links {
 		l.slack = -300 * milli // they have fallen behind

@@ -50,6 +50,9 @@ type Path struct {
 // Unlimited is the ceiling of a path of which nothing is known.
 const Unlimited Kbps = 1_000_000
 
+// Guess is what a phone and its link both take such a path to carry, until it has been measured.
+const Guess Kbps = 20_000
+
 // Ceiling is the most payload that a plan may put on the path.
 func (p Path) Ceiling() Kbps {
 	if p.State != Up {

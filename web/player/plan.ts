@@ -19,6 +19,8 @@ export const MAX_PATHS = 4;
 export const MAX_RUNGS = 16;
 /** The ceiling of a path of which nothing is known. */
 export const UNLIMITED: Kbps = 1_000_000;
+/** What such a path is taken to carry until it has been measured. */
+export const GUESS: Kbps = 20_000;
 
 /** Go's division of integers, which has no negative zero. */
 export const div = (a: number, b: number) => Math.trunc(a / b) + 0;

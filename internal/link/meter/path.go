@@ -35,7 +35,6 @@ const (
 	// forgetAfter is when a measurement that nothing has confirmed is doubled, so that the path is tried again.
 	forgetAfter = 10 * time.Second
 
-	guessKbps plan.Kbps = 20_000
 	// A path must show that it carries more than this, or a false signal would put a megabyte in the network.
 	trustedKbps plan.Kbps = 64_000
 	floorKbps   plan.Kbps = 20
@@ -82,7 +81,7 @@ func (p *Path) Signal(now time.Duration, kbps plan.Kbps) {
 		return
 	}
 	if p.ceiling, p.kbps, p.measured = ceiling, min(ceiling, trustedKbps), now; kbps == 0 {
-		p.kbps = guessKbps
+		p.kbps = plan.Guess
 	}
 }
 

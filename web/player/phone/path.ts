@@ -1,5 +1,5 @@
 import { type Duration, type Kbps, type LinkID, MAX_PATHS, MILLISECOND, type PathReport } from "../plan";
-import { PathState, type Rung, SECOND, ceiling, div } from "../plan";
+import { GUESS, PathState, type Rung, SECOND, ceiling, div } from "../plan";
 import type { Message } from "../wire";
 import type { Phone } from "./phone";
 import { REPORT_SOON } from "./report";
@@ -14,7 +14,6 @@ const OVERSLEEP = 30 * MILLISECOND;
 const HANGUP_AFTER = 3 * SECOND;
 const HANGUP_OVERDUE = 1500 * MILLISECOND;
 export const SHUN_FOR = 500 * MILLISECOND;
-const GUESS_KBPS = 20_000;
 
 /** Says that the phone reaches a link. A signal of zero means that it cannot be read. */
 export interface Reach {
@@ -80,7 +79,7 @@ export class Path {
 
   kbps(): Kbps {
     const { link, signalKbps } = this;
-    if (signalKbps === 0 && this.tick.pathKbps === 0) return GUESS_KBPS;
+    if (signalKbps === 0 && this.tick.pathKbps === 0) return GUESS;
     return Math.max(1, ceiling({ link, state: PathState.Up, signalKbps, measuredKbps: this.tick.pathKbps }));
   }
 
