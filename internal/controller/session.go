@@ -74,7 +74,7 @@ func (c *Controller) serveLink(ctx context.Context, socket net.Conn) {
 				return fmt.Errorf("it joined twice, or has version %d and not %d", m.Version, wire.Version)
 			}
 			joined = true
-			helpers.Go(func() { s.write(ctx, m.TakesChanges) })
+			helpers.Go(func() { s.write(ctx) })
 			if c.join(s, m); m.WantsFence {
 				helpers.Go(func() { c.fence(ctx, s) })
 			}
@@ -163,7 +163,7 @@ func (s *session) offer(p part) {
 	s.parts <- p
 }
 
-func (s *session) write(ctx context.Context, asChanges bool) {
+func (s *session) write(ctx context.Context) {
 	defer s.end()
 	var frame []byte
 	last, next := &wire.Part{}, &wire.Part{} // the two swap their memory
@@ -175,11 +175,7 @@ func (s *session) write(ctx context.Context, asChanges bool) {
 			frame = wire.AppendFramed(frame[:0], m)
 		case p := <-s.parts:
 			*next = wire.Part{ID: p.plan.ID, Born: p.born, Drain: p.drain, Grants: p.gather(next.Grants[:0])}
-			var m wire.Message = next
-			if asChanges {
-				m = next.ChangeFrom(last)
-			}
-			frame, last, next = wire.AppendFramed(frame[:0], m), next, last
+			frame, last, next = wire.AppendFramed(frame[:0], next.ChangeFrom(last)), next, last
 		}
 		if s.conn.SetWriteDeadline(time.Now().Add(wire.ControlSilence)) != nil {
 			return

@@ -88,8 +88,28 @@ type Grant struct {
 	Split []Share
 }
 
-// Equal tells whether two grants give the same viewer the same.
-func (g Grant) Equal(h Grant) bool {
+// Diff tells, in the order of viewers, how one sorted list of grants becomes another.
+func Diff(old, next []Grant, changed func(*Grant), gone func(ViewerID)) {
+	for i := range next {
+		g := &next[i]
+		for ; len(old) > 0 && old[0].Viewer < g.Viewer; old = old[1:] {
+			gone(old[0].Viewer)
+		}
+		held := len(old) > 0 && old[0].Viewer == g.Viewer
+		if !held || !old[0].equal(*g) {
+			changed(g)
+		}
+		if held {
+			old = old[1:]
+		}
+	}
+	for _, g := range old {
+		gone(g.Viewer)
+	}
+}
+
+// equal tells whether two grants give the same viewer the same.
+func (g Grant) equal(h Grant) bool {
 	return g.Viewer == h.Viewer && g.Rung == h.Rung && g.Base == h.Base && g.Waiting == h.Waiting && slices.Equal(g.Split, h.Split)
 }
 

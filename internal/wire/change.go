@@ -32,23 +32,11 @@ func (m *Change) code(c *coder) {
 
 // ChangeFrom is the Change that turns last into m.
 func (m *Part) ChangeFrom(last *Part) *Change {
-	change, old := &Change{Part: *m, Since: last.ID}, last.Grants
+	change := &Change{Part: *m, Since: last.ID}
 	change.Grants = nil
-	for _, g := range m.Grants {
-		for ; len(old) > 0 && old[0].Viewer < g.Viewer; old = old[1:] {
-			change.Gone = append(change.Gone, old[0].Viewer)
-		}
-		held := len(old) > 0 && old[0].Viewer == g.Viewer
-		if !held || !old[0].Equal(g) {
-			change.Grants = append(change.Grants, g)
-		}
-		if held {
-			old = old[1:]
-		}
-	}
-	for _, g := range old {
-		change.Gone = append(change.Gone, g.Viewer)
-	}
+	plan.Diff(last.Grants, m.Grants,
+		func(g *plan.Grant) { change.Grants = append(change.Grants, *g) },
+		func(v plan.ViewerID) { change.Gone = append(change.Gone, v) })
 	return change
 }
 

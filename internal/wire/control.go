@@ -35,17 +35,13 @@ type Join struct {
 	Clock time.Duration
 	// WantsFence asks for a Fence.
 	WantsFence bool
-	// TakesChanges says that the link can read a Change. The first release could not, and ends its Join before this.
-	TakesChanges bool
 }
 
 func (*Join) kind() byte { return 32 }
 func (m *Join) code(c *coder) {
 	count(c, &m.Version)
 	millis(c, &m.Clock)
-	if flag(c, &m.WantsFence); !c.reading || len(c.b) > 0 {
-		flag(c, &m.TakesChanges)
-	}
+	flag(c, &m.WantsFence)
 }
 
 // Batch is what a link tells every controller every slot.

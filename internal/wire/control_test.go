@@ -14,7 +14,7 @@ import (
 func controlStream() (messages []Message, stream []byte) {
 	id := plan.ID{Epoch: 3, Slot: 1 << 40}
 	messages = []Message{
-		&Join{Version: Version, Clock: time.Hour, WantsFence: true, TakesChanges: true},
+		&Join{Version: Version, Clock: time.Hour, WantsFence: true},
 		&Batch{
 			Clock: time.Second, Epoch: 4, Starved: true,
 			Status:  plan.Status{BookableKbps: 1, DeclaredKbps: 2, GrantedKbps: 3, SentKbps: 4, Accepted: id, Phones: 5, Draining: true},

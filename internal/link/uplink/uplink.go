@@ -106,7 +106,7 @@ func (u *uplink) batch() *wire.Batch {
 func (u *uplink) join() *wire.Join {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return &wire.Join{Version: wire.Version, Clock: time.Since(u.started), WantsFence: u.epoch == 0, TakesChanges: true}
+	return &wire.Join{Version: wire.Version, Clock: time.Since(u.started), WantsFence: u.epoch == 0}
 }
 
 func (u *uplink) receive(m wire.Message) {

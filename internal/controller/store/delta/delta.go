@@ -29,23 +29,7 @@ var ErrMalformed = errors.New("malformed plan record")
 func Encode(base, next plan.Plan) []byte {
 	w := writer{b: make([]byte, 0, 32+16*max(len(next.Grants)-len(base.Grants), 0))}
 	w.b = binary.AppendUvarint(binary.AppendUvarint(w.b, uint64(base.ID.Epoch)), base.ID.Slot)
-	old := base.Grants
-	for i := range next.Grants {
-		g := &next.Grants[i]
-		for ; len(old) > 0 && old[0].Viewer < g.Viewer; old = old[1:] {
-			w.tag(old[0].Viewer, gone)
-		}
-		held := len(old) > 0 && old[0].Viewer == g.Viewer
-		if !held || !old[0].Equal(*g) {
-			w.grant(g)
-		}
-		if held {
-			old = old[1:]
-		}
-	}
-	for _, g := range old {
-		w.tag(g.Viewer, gone)
-	}
+	plan.Diff(base.Grants, next.Grants, w.grant, func(v plan.ViewerID) { w.tag(v, gone) })
 	return w.b
 }
 
