@@ -96,7 +96,7 @@ func Diff(old, next []Grant, changed func(*Grant), gone func(ViewerID)) {
 			gone(old[0].Viewer)
 		}
 		held := len(old) > 0 && old[0].Viewer == g.Viewer
-		if !held || !old[0].equal(*g) {
+		if !held || !old[0].Equal(*g) {
 			changed(g)
 		}
 		if held {
@@ -108,8 +108,8 @@ func Diff(old, next []Grant, changed func(*Grant), gone func(ViewerID)) {
 	}
 }
 
-// equal tells whether two grants give the same viewer the same.
-func (g Grant) equal(h Grant) bool {
+// Equal tells whether two grants give the same viewer the same.
+func (g Grant) Equal(h Grant) bool {
 	return g.Viewer == h.Viewer && g.Rung == h.Rung && g.Base == h.Base && g.Waiting == h.Waiting && slices.Equal(g.Split, h.Split)
 }
 
