@@ -19,8 +19,6 @@ const (
 	tickEvery = 10 * time.Millisecond
 	// searchTime is when the solver stops looking for better, and settles for a plan that fits.
 	searchTime = 150 * time.Millisecond
-	// wholeEvery is how often a whole plan is written to the records.
-	wholeEvery = 10
 )
 
 // leader carries out the steps of the leadership machine, one at a time.
@@ -35,7 +33,7 @@ type leader struct {
 	draft     draft
 	counted   int // the intake's count of reports at the last plan
 	sent      int // plans, in this life
-	recording sync.WaitGroup
+	aftermath sync.WaitGroup
 }
 
 // draft is the plan under way.
@@ -50,7 +48,7 @@ type draft struct {
 
 func (c *Controller) lead(ctx context.Context) {
 	l := &leader{Controller: c, machine: leadership.New(c.node.Name, c.now())}
-	defer l.recording.Wait()
+	defer l.aftermath.Wait()
 	// A step that has begun is finished, so that a leader that is told to stop leaves no commit in doubt.
 	finishing := context.WithoutCancel(ctx)
 	for sleep.For(ctx, l.pause()) {
@@ -178,20 +176,12 @@ func (l *leader) send(born time.Duration) {
 	l.mu.Unlock()
 
 	l.metrics.observe(slot, d.plan)
-	if l.sent++; l.sent%wholeEvery == 1 && l.node.Records != nil {
-		l.recording.Go(func() { l.recordWhole(d.plan) })
-	}
-}
-
-func (c *Controller) recordWhole(p plan.Plan) {
-	names := c.linkNames()
-	line := record.Grants{Epoch: p.ID.Epoch, Slot: p.ID.Slot, Grants: make([]record.Grant, len(p.Grants))}
-	for i, g := range p.Grants {
-		split := make(map[string]plan.Kbps, len(g.Split))
-		for _, s := range g.Split {
-			split[names[s.Link]] = s.Kbps
+	l.sent++
+	whole := l.sent%wholeEvery == 1 && l.node.Records != nil
+	l.aftermath.Go(func() {
+		if time.Sleep(partsLeaveIn); whole {
+			l.node.Records.Write(describeWhole(d.plan, l.linkNames()))
 		}
-		line.Grants[i] = record.Grant{Viewer: g.Viewer, Rung: g.Rung, SplitKbps: split}
-	}
-	c.node.Records.Write(line)
+		collectEarly()
+	})
 }
