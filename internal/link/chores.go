@@ -8,7 +8,7 @@ import (
 )
 
 // choresEvery is how often ticks and changed forecasts leave.
-const choresEvery = 25 * time.Millisecond
+const choresEvery = 50 * time.Millisecond
 
 // chores sends the ticks that are due, and tells phones whose turn has slipped.
 func (l *link) chores(now time.Duration) {

@@ -68,13 +68,19 @@ func (l *link) pump(now time.Duration) {
 		}
 	}
 	least := leastSleep
-	if items := l.queue.Items(); len(items) > 0 && items[0].Urgent(now) {
+	if l.pressed(now) {
 		least = leastUrgentSleep
 	}
 	if wake = max(wake, now+least); l.timerAt == 0 || wake < l.timerAt {
 		l.timerAt = wake
 		l.timer.Reset(wake - l.now())
 	}
+}
+
+// pressed tells whether a fan is waiting.
+func (l *link) pressed(now time.Duration) bool {
+	items := l.queue.Items()
+	return len(items) > 0 && items[0].Urgent(now)
 }
 
 // next picks the request to send from. It looks no further down the queue than it takes to fill the wire. A wire

@@ -132,7 +132,7 @@ func (s *session) receive(frame []byte) error {
 		s.viewer.messages.ReserveN(l.started.Add(now), len(reply)/bytesPerMessage)
 		s.say(now, reply)
 	}
-	if asked {
+	if asked && (l.timerAt > now+leastSleep || l.pressed(now)) {
 		l.pump(now)
 	}
 	return nil
