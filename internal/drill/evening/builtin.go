@@ -31,6 +31,7 @@ func All() []Evening {
 		{"five-controllers", "five replicas lose two at once, the leader among them", five, (*script).twoAtOnce},
 		{"worst-order", "old and empty disks come back first, and the newest plan last", full(100), (*script).worstOrder},
 		{"pile-up", "controllers, an origin and links fail together at each goal", full(110), (*script).pileUp},
+		{"second-blow", "each fault comes while the last is still being mended", full(150), (*script).secondBlow},
 		{"other-ladder", "match night on nine uneven rungs", full(180), (*script).otherLadder},
 		{"unequal-links", "match night on links from 0.15 to 3 times the usual rate", full(180), (*script).unequalLinks},
 		{"uneven-segments", "match night with segments from 0.2 to 1.9 times nominal", full(180), (*script).unevenSegments},

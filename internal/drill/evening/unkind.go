@@ -55,3 +55,40 @@ func (s *script) pileUp() {
 	s.strike(second+1, s.part(0.04), kill(s.link(0).ID, scenario.DiskOld))
 	s.strike(second+1, s.part(0.05), corrupt(s.link(0.5).ID))
 }
+
+// secondBlow strikes again while the first fault is still being mended: the leader goes as a follower catches up, and
+// each new leader goes while the old one is still cut off. The links that fail are neighbours, in two places.
+func (s *script) secondBlow() {
+	at := func(seconds float64) float64 { return s.part(seconds / 150) }
+	strike := func(from, seconds float64, e scenario.Event) { s.strike(at(from), at(seconds), e) }
+	var home, away [3]scenario.Link
+	for i, n := 0, len(s.Links); i < 3; i++ {
+		home[i], away[i] = s.Links[(n/20+i)%n], s.Links[(n/2+i)%n]
+	}
+	s.fill()
+
+	s.goal(at(31), 0.85, 2.5)
+	strike(28, 10, corrupt(home[1].ID))
+	strike(29, 9, sag(home[0], 0.05))
+	strike(30.2, 5, cut(scenario.Leader, scenario.FromLinks))
+	strike(30.6, 12, kill(scenario.OriginName(1), scenario.DiskOld))
+
+	strike(44, 2, kill(scenario.Follower, scenario.DiskOld))
+	strike(46.6, 4, kill(scenario.Leader, scenario.DiskEmpty))
+	strike(60, 3, pause(scenario.Leader))
+	strike(60, 8, kill(away[0].ID, scenario.DiskEmpty))
+	strike(62, 6, cut(away[1].ID, scenario.FromAll))
+
+	s.goal(at(93), 0.85, 2.5)
+	strike(88, 12, cut(scenario.Leader, scenario.FromControllers))
+	strike(91, 7, kill(scenario.Leader, scenario.DiskKept))
+	strike(92, 8, corrupt(away[2].ID))
+	strike(92.4, 8, kill(scenario.OriginName(0), scenario.DiskEmpty))
+	strike(94, 3, kill(home[2].ID, scenario.DiskOld))
+
+	strike(114, 1, pause(scenario.Leader))
+	strike(116, 5, cut(scenario.Leader, scenario.FromAll))
+	strike(114, 8, scenario.Event{Do: scenario.Rate, Node: home[1].ID, Kbps: home[1].Kbps / 2})
+	strike(115, 4, pause(home[0].ID))
+	strike(116, 6, sag(away[1], 0))
+}
