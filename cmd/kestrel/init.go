@@ -55,7 +55,11 @@ func (c *initCmd) Run() error {
 	fmt.Printf("%s: %d controllers, %d origins and %d links, each with a folder in %s.\n",
 		v.Name, len(v.Controllers), len(v.Origins), len(v.Links), c.Out)
 	if founded {
-		fmt.Println("The authority is the same. To a node that is already installed, copy venue.yaml and keys/, never data/, and reload it.")
+		then := "reload it"
+		if c.NewRoots {
+			then = "restart it, the origins before the links"
+		}
+		fmt.Printf("To a node that is already installed, copy venue.yaml and keys/, never data/, and %s.\n", then)
 		return nil
 	}
 	fmt.Printf("Move each node's folder to its machine. Keep %s off the network.\nThe console's password is in %s.\n",
