@@ -36,7 +36,7 @@ seeds: build deps ## Drill a small hall amid random faults, from the first of SE
 promises: build ## Tape phones amid faults, and hold the tapes against the promises; RUNS=full takes about 25 cores
 	tools/promises bin/kestrel runs/promises $(RUNS)
 
-bench: build ## Play match night at full size, which takes about 25 cores, and print the main number last
+bench: build ## Play match night at full size, which needs about 32 cores, and print the main number last
 	@mkdir -p runs
 	bin/kestrel scenario match-night --out runs/match-night.json.gz
 	bin/kestrel drill runs/match-night.json.gz --out runs/match-night
