@@ -1,6 +1,7 @@
 package controller_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -270,7 +271,11 @@ func (h *hall) deafen(name string) {
 		}
 		near, _ := unix.Getsockname(fd)
 		if far, err := unix.Getpeername(fd); err == nil && (h.isPeerPort(near) || h.isPeerPort(far)) {
-			h.must(unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, dropAll))
+			err := unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, dropAll)
+			if errors.Is(err, unix.EPERM) && os.Geteuid() != 0 {
+				h.t.Skip("this kernel lets only root filter a TCP socket")
+			}
+			h.must(err)
 			deaf++
 		}
 		h.must(unix.Close(fd))
