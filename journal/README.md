@@ -15,12 +15,14 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [The protocol](protocol.md): two round trips for a tap, 32 pieces, reports over one path, news on ticks.
 - [Pieces and transport](pieces-and-transport.md): 32 pieces or 8, and what carries them.
 - [The order of sending](link-order.md): deadline order, against equal shares and pacing.
+- [Filling the wire](link-fill.md): a link serves only as many paths as fill it, or a tap gets just an equal share.
 - [The first rung](first-rung.md): the lowest, the granted, or the highest that comes in 70 ms.
 - [Booking](booking.md): how much of a link a plan may grant, and what each point costs.
 - [Rescue](rescue.md): when a phone moves a piece to another path, and when it starts again at a lower rung.
 - [The link's meter](link-meter.md): keeping the queue in the link, and measuring wire and paths.
 - [What one link carries](link-throughput.md): about 3 Gbit/s a core, and why one process should be told less.
 - [The cost in CPU](cpu-cost.md): what a full house costs, and where it goes.
+- [Hashing once](seams.md): pieces are checked at the seams of the segment's own hash.
 - [Hostile phones](hostile-phones.md): what a few liars could make a link believe, and what stops them now.
 - [The viewer in a browser](players-in-the-browser.md): hls.js gets one level, which lists only what has arrived.
 - [Stock players and the gateway](players-stock.md): plain HLS goes through the same queue as any phone.

@@ -28,5 +28,14 @@ quality of 0.866, and 35 ms gave 0.043, 0.113 and 0.852. The slowest 1% are weak
 
 **The lowest rung is a real rival.** It gave up 0.006 of quality and had the shorter wait, though by a margin that one
 run on a full machine cannot settle: an earlier run at 70 ms, with a fifth of the cores idle, waited 0.158 s. A limit
-stays because it leaves more room over the quality target of 0.90, and has since been lowered to 50 ms. The first
-segment weighs most where fans hop between short replays, and these options were not run on such an evening.
+stays because it leaves more room over the quality target of 0.90, and has since been lowered to 50 ms.
+
+**Where fans hop** between short replays the first segment weighs most. On `hopping`, with 450 seats for 40 s, side by side:
+
+| | p50 | p99 | quality |
+|---|---|---|---|
+| lowest | 0.053 | 0.144 | 0.641 |
+| **within the limit** | 0.065 | 0.146 | 0.676 |
+| granted | 0.095 | 0.330 | 0.750 |
+
+The limit costs the slowest 1% nothing, and wins a third of what the granted rung would. A venue whose fans only hop might prefer the granted rung.

@@ -38,8 +38,13 @@ kept the machine's cores waiting for 326 core-seconds, against 1 in the first ro
 | **deadline order** | 0.052 | 0.143 | 0.338 | 0.826 | 0 | 0.07% | 0.77 |
 | equal | 0.447 | 1.84 | 2.01 | 0.779 | 8 | 3.1% | 1.03 |
 
-This is the fair comparison, and it is near the model's. Pacing has no run with cores to spare. In a first trial of 300
-seats on busy cores the median waits were 0.10 s in deadline order, 0.89 s with equal shares and 1.20 s with pacing.
+This is the fair comparison, and it is near the model's. Pacing came later, in five such halls of 70 s side by side, with the cores 56% busy:
+
+| | p50 | p99 | quality | stalls over 1 s, starts over 2 s | waste | links' cores |
+|---|---|---|---|---|---|---|
+| **deadline order** | 0.056 | 0.192 | 0.833 | 0, 0 | 0.10% | 0.95 |
+| equal | 0.440 | 1.79 | 0.780 | 0, 13 | 2.4% | 1.26 |
+| paced | 0.859 | 1.93 | 0.750 | 2, 0 | 3.9% | 1.81 |
 
 **Why deadline order.** With equal shares a tap gets a hundredth of a busy link, and with pacing a two-second segment
 takes most of a second even at a low rung. Only deadline order gives a waiting fan the whole of its path, at the cost of

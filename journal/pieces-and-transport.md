@@ -18,8 +18,8 @@ We expected coarse pieces to wait longer and waste more. They did neither: this 
 runs. A share under a sixteenth rounds to no piece, so a quarter of the segments need only one link. That is probably
 where the CPU is saved, and on a machine this full the wait follows the CPU.
 
-32 stays for now, since with 8 the hall misses the target of 75% of segments on two links and broke the promise of
-service four times. It is the least certain of these choices. Sixteen has not been tried.
+32 stays, since with 8 the hall misses the target of 75% of segments on two links and broke the promise of
+service four times. Sixteen has not been tried.
 
 ## A WebSocket or HTTP ranges
 
@@ -39,6 +39,18 @@ The run with ranges ran out of CPU and collapsed, as others did ([link-order.md]
 dialling, made for phones that seldom dial, may have deepened it. It shows that ranges cost more, and not how they
 would wait on links with cores to spare. A trial of 200 seats with the second connection had a median wait of
 0.08 s and kept every promise, but had no WebSocket run beside it.
+
+## With cores to spare
+
+Match night for 900 seats and 70 s, side by side, with the cores 56% busy:
+
+| | p50 | p99 | quality | on two links | links' cores (peak) | a link's open files |
+|---|---|---|---|---|---|---|
+| **32 pieces, WebSocket** | 0.056 | 0.192 | 0.833 | 95% | 0.95 (1.3) | 492 |
+| 8 pieces | 0.058 | 0.224 | 0.834 | 93% | 0.95 (1.3) | 492 |
+| ranges | 0.059 | 0.203 | 0.829 | 95% | 1.22 (2.4) | 1,420 |
+
+So 8 pieces had won only by luck or by CPU, and ranges wait as little as the WebSocket, for 28% more CPU and nearly twice as much at a goal.
 
 **Why the WebSocket.** A cancel or a tap costs a few bytes where HTTP/1.1 pays a connection, a path needs one socket
 and not three, and a link has to send ticks, grants and waits unasked in any case. HTTP/2, which can reset one stream,

@@ -86,3 +86,10 @@ We expected thefts alone to land between the other two. They were the worst: whe
 only adds duplicates. Giving up rungs is what keeps the wait short, and it costs about 0.01 of quality. It also sheds
 CPU, so on a machine this full the gap is overstated. Giving up rungs without thefts was not run. A second run of the
 last row collapsed (p99 44 s, 55% waste) while the host withheld CPU: see [link-order.md](link-order.md).
+
+## Coming back after a cut
+
+A fan whose one good link had been cut stalled for 1.11 s after the cut healed. We blamed the phone's redial. In a hall of 600
+where half the fans of a cut link had only 400 kbit/s besides, stalls ended up to 1.42 s after the heal. The link was the slower
+part: it had to reach an origin again, TCP repeats a lost SYN only after a second, and the attempt was given two. Now a link gives an
+origin 250 ms to answer, and neither it nor a phone pauses after an attempt that timed out (`500bd41`). The worst of 46 is 0.65 s.
