@@ -48,3 +48,21 @@ A fault on `leader` must be applied by exactly one runner, and runners may excha
 controllers' machines send theirs to each other as well, and each works out the same answer.
 
 The runs, the failed ones too, are in [../docs/scale.md](../docs/scale.md).
+
+## A wire that fell short of its rate
+
+On a slower machine, 85 to 90% busy, a full house with one goal waited 0.25 to 0.5 s, whichever way the crowd's threads were
+arranged. We took the links for starved, and gave them wider windows: the median wait doubled. That is the mark of a queue on the
+wire. Longer trains, which need fewer timers, cured it, but those are a gift to every path. So we suspected the shaper: a link's
+class could save up only 2 ms of its rate, and whatever a timer is late beyond that is lost.
+
+| That machine, in turn | Wait p50, s | p99 | Quality |
+|---|---|---|---|
+| A link saves up 2 ms | 0.155, 0.122, 0.108 | 0.77, 0.49, 0.49 | 0.782, 0.790, 0.797 |
+| **12 ms** | 0.120, 0.061, 0.058, 0.058, 0.068 | 0.70, 0.20, 0.17, 0.17, 0.22 | 0.779, 0.808, 0.810, 0.816, 0.804 |
+
+The first of each row ran on a machine that had just started, where all our runs are bad. Three of the later ones had the batch scheduling policy, which made no difference.
+
+**This gain is the emulation's, not Kestrel's.** The baseline has it too, and `v0.1.0` is [also measured with it](versions.md). It
+flatters little: a link still carries at most 1.2% over its rate in any second, paths are held as before, and with idle cores and 2 ms
+the wait was already at its floor.

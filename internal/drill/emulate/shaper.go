@@ -45,9 +45,9 @@ const (
 	root      = rootMajor << 16
 	nowhere   = root | 1 // the class that queues nothing
 
-	// A class may save up this much of its rate. It must cover a late timer, and no more: the rest is a gift to a
-	// phone that has just tapped.
-	linkBurst, pathBurst = 2 * time.Millisecond, time.Millisecond
+	// A class may save up this much of its rate. A link's must cover a late timer on a busy virtual machine, or its
+	// wire falls short of its rate. A path's is kept small, since it is a gift to a phone that has just tapped.
+	linkBurst, pathBurst = 12 * time.Millisecond, time.Millisecond
 	// queuePackets bounds each path's queue.
 	queuePackets = 256
 	buckets      = 256
