@@ -15,5 +15,6 @@ Hashing fell from 4.4 cores to 2.3, and an origin's halves too. A manifest grew 
 shortened as a digest can: 0.1% of a typical segment. Pieces are now whole blocks of 64 bytes.
 
 **What is given up.** The second pass also covered bytes spoiled in memory after their check. The drill's crowd hashes
-one segment in 16 afresh, and the simulation and the witness compare every byte. WebCrypto cannot start from a seam,
+afresh one segment in 16, and every one that a corrupting link had a part in. With only the first, a
+viewer that checked nothing showed 22 of its 104 wrong segments in the records. The simulation and the witness compare every byte. WebCrypto cannot start from a seam,
 but the player already used a library.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/drill/emulate"
 	"github.com/kestrel-fabric/kestrel/internal/drill/scenario"
+	"github.com/kestrel-fabric/kestrel/internal/plan"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
 
@@ -59,11 +60,21 @@ func (h *Hall) nodeCommand(m member) (*exec.Cmd, error) {
 			return h.Rival.Link(h, link)
 		}
 		threads = 1 + int(link.Kbps/1_000_000)
-		if slices.ContainsFunc(h.Scenario.FaultsOf(link.ID), func(i int) bool { return h.Scenario.Events[i].Do == scenario.Corrupt }) {
+		if slices.Contains(h.corrupting(), link.ID) {
 			subcommand = "drill-link"
 		}
 	}
 	return h.kestrel(threads, subcommand, "--dir", h.Folder(m.name), "--records", h.path(RecordsFolder)), nil
+}
+
+// corrupting lists the links that will at some time alter the bytes that they send.
+func (h *Hall) corrupting() (links []plan.LinkID) {
+	for _, e := range h.Scenario.Events {
+		if link, ok := h.Venue.Link(e.Node); ok && e.Do == scenario.Corrupt && h.Rival == nil {
+			links = append(links, link.ID)
+		}
+	}
+	return links
 }
 
 func (a *actor) logFile() string { return a.hall.path(LogsFolder, a.name+".log") }

@@ -130,7 +130,7 @@ func (h *Hall) startCrowd(ctx context.Context) (players []*player, err error) {
 			args = []string{"drill-hostile", "--kinds=" + strings.Join(h.HostileKinds, ",")}
 		}
 		part.Authority, part.Records = h.authorityFolder(), h.path(RecordsFolder)
-		part.Arrival, part.Patience = spread, patience
+		part.Arrival, part.Patience, part.Corrupting = spread, patience, h.corrupting()
 		if h.Profile && i == 0 {
 			from, to := h.profileSpan()
 			part.Profile = &crowd.Profile{File: h.path(ProfilesFolder, "crowd.cpu.pprof"), FromS: from, ToS: to}

@@ -30,8 +30,9 @@ import (
 // Part is one process's share of the crowd.
 type Part struct {
 	Name               string
-	Authority, Records string       // folders
-	Links              []venue.Link // by LinkID
+	Authority, Records string        // folders
+	Links              []venue.Link  // by LinkID
+	Corrupting         []plan.LinkID // whose segments are all hashed afresh
 	DurationS          float64
 	// Arrival is the time over which the phones connect, and Patience how much longer they are waited for.
 	Arrival, Patience time.Duration
@@ -66,8 +67,8 @@ type Phone interface {
 // Open makes a phone. Of a segment that it hands to OnSegment, only the length of Bytes is read.
 type Open func(viewer.Config) (Phone, error)
 
-// rehashOneIn is how many segments go by for each that is hashed afresh. A viewer hashes piece by piece, so its own
-// digest would not show bytes that were spoiled after their check.
+// rehashOneIn is how many segments go by for each that is hashed afresh. A viewer's own digest rests on its checks of
+// the pieces, so it would not show a fault in those.
 const rehashOneIn = 16
 
 // Viewer opens the real client.

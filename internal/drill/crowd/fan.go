@@ -2,6 +2,7 @@ package crowd
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/hex"
 	"maps"
 	"slices"
@@ -76,6 +77,9 @@ func (f *fan) tap(index int, e scenario.Event) {
 }
 
 func (f *fan) received(s *viewer.Segment) {
+	if slices.ContainsFunc(f.crowd.Corrupting, func(link plan.LinkID) bool { return s.Links[link] > 0 }) {
+		s.Digest = sha256.Sum256(s.Bytes)
+	}
 	seconds := func(t time.Time) float64 { return record.Seconds(f.clock.Wall(t)) }
 	line := record.Segment{
 		Viewer: plan.ViewerID(f.Viewer), Feed: s.Feed, Seq: s.Seq, Rung: s.Rung,
