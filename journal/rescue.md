@@ -93,3 +93,7 @@ A fan whose one good link had been cut stalled for 1.11 s after the cut healed. 
 where half the fans of a cut link had only 400 kbit/s besides, stalls ended up to 1.42 s after the heal. The link was the slower
 part: it had to reach an origin again, TCP repeats a lost SYN only after a second, and the attempt was given two. Now a link gives an
 origin 250 ms to answer, and neither it nor a phone pauses after an attempt that timed out (`500bd41`). The worst of 46 is 0.65 s.
+
+One of twenty random evenings then had a stall end 1.42 s after a silently dead wire came back. The link went on declaring 2% of its rate
+for 1.2 s, so nobody asked it for video, and only drained bytes tell it that it is back. It now watches each new path's welcome drain, and tells
+its phones when its pace leaps. In one more run of that evening the stall ended after 0.18 s. The hall of 600 never showed the fault.

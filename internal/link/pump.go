@@ -118,7 +118,10 @@ func (l *link) observe(now time.Duration) {
 		}
 		return !s.inFlight
 	})
-	l.wire.Observe(now, l.drained, flight)
+	pace := l.wire.Pace()
+	if l.wire.Observe(now, l.drained, flight); l.wire.Pace() > 2*pace { // phones still think that the link is slow
+		l.tickAll(now)
+	}
 	l.drained = 0
 	l.ledger.Declare(now, l.declarable())
 }

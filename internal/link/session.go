@@ -73,6 +73,7 @@ func (l *link) open(id plan.ViewerID, stamp time.Duration, out outlet, mostSessi
 	v.sessions = append(v.sessions, s)
 	l.sessions[s], v.account.Connections = struct{}{}, len(v.sessions)
 	s.say(now, s.news(now, wire.Append(l.frame[:0], &wire.Welcome{Version: wire.Version, Link: l.id, Ladder: l.ladder})))
+	s.watchFlight() // that the welcome drains is the first sign that a dead wire is back
 	return s
 }
 
