@@ -63,6 +63,7 @@ type link struct {
 	mu       sync.Mutex // guards everything below, and all sessions, viewers and requests
 	ledger   *ledger.Ledger
 	wire     *meter.Wire
+	fill     meter.Fill
 	queue    queue.Queue[*request]
 	load     queue.Load // as of the last survey
 	sessions map[*session]struct{}

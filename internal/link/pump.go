@@ -13,8 +13,6 @@ import (
 const (
 	// maxChunkBytes fills four TLS records, with room for the headers.
 	maxChunkBytes = 64<<10 - 256
-	// fillPercent is what the rates of the paths in use may add up to, against the wire's.
-	fillPercent = 120
 	// Each run of the pump should be worth its wake-up, so it sleeps at least this long: less while a fan waits.
 	leastSleep, leastUrgentSleep = 4 * time.Millisecond, 2 * time.Millisecond
 )
@@ -83,13 +81,17 @@ func (l *link) pressed(now time.Duration) bool {
 	return len(items) > 0 && items[0].Urgent(now)
 }
 
-// next picks the request to send from. It looks no further down the queue than it takes to fill the wire. A wire
-// that is a little slower than the pace would otherwise draw in ever more paths, and a tap would get only an equal
-// share among them.
+// spend counts bytes on the wire.
+func (l *link) spend(cost int) {
+	l.wire.Spend(cost)
+	l.fill.Spend(cost)
+}
+
+// next picks the request to send from. It looks no further down the queue than it takes to fill the wire.
 func (l *link) next(now time.Duration) *queue.Item[*request] {
 	pace := l.wire.Pace()
-	unfilled := pace * fillPercent / 100
-	return l.queue.Next(now, func(r *request) bool {
+	unfilled := l.fill.Limit(now, pace)
+	it := l.queue.Next(now, func(r *request) bool {
 		path := &r.session.path
 		if r.whole == nil || unfilled <= 0 && !r.item.Urgent(now) {
 			return false
@@ -102,6 +104,10 @@ func (l *link) next(now time.Duration) *queue.Item[*request] {
 		}
 		return false
 	})
+	if it == nil && unfilled > 0 {
+		l.fill.Idle(now)
+	}
+	return it
 }
 
 // observe polls the paths that are due, and tells the wire's meter what it found.
@@ -147,12 +153,12 @@ func (l *link) send(now time.Duration, r *request) {
 	if r.turn = now; r.pieces == 0 {
 		r.drop()
 	}
-	l.wire.Spend(s.write(now, frame))
+	l.spend(s.write(now, frame))
 	s.watchFlight()
 }
 
 // chatter counts bytes on the wire that carry no video.
 func (l *link) chatter(cost int) {
-	l.wire.Spend(cost)
+	l.spend(cost)
 	l.booking.chatterBytes += cost
 }
