@@ -23,4 +23,9 @@ and stops at 120% of its wire. A waiting fan is always served, and a late or stu
 On match night at full size, seed 1, the first goal's worst two seconds went from 0.195 to 0.106 and the evening from 0.149 to
 0.112. The long writes were taken out between those two runs, so the gain is of both. Only 120% was tried.
 
-**Wrong guess.** We thought that a long window could only delay a tap on the same path. It delays every tap on the link.
+**What it broke.** The meter knows a sag only by the queue that builds on the wire, and the limit prevents that queue. On `herd`,
+forty links sagged by a quarter and went on declaring their full rate for all 15 s. Many fans stalled briefly, and the p99
+was 0.47 s (`eba6573`). Match night, the random evenings and the promises' check had all passed, since their sags are deep. Now a link that
+the limit has kept under 95% of its pace for 200 ms lifts it for 1.5 s, and the meter sees the sag: 0.101 s, and no stall at all (`f8254ac`).
+
+**Wrong guesses.** We first blamed those stalls on phones holding on to a rung, which had changed the same hour. And we thought that a long window could only delay a tap on the same path. It delays every tap on the link.
