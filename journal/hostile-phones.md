@@ -61,3 +61,6 @@ and stayed at about 150 MB from 20 s on.
 We guessed that handshakes were the extra CPU, and cut those that all addresses share from 40 a second to 5. The last
 group above has that change, and its links took the same 1.6 cores as before (1.0 with nobody hostile). It has not
 been run at full size.
+
+After [the second round on CPU](cpu-cost.md) the same pair met its aims (`afdd705`, once): 0.158 s without and **0.278 s** with, at 96.3% of
+the bitrate, with no promise broken. The cores were 90% busy, the links took 12.9 of them, and the largest reached 265 MB.

@@ -73,7 +73,7 @@ func (r *row) carry(kbps plan.Kbps, span time.Duration) (carrying int) {
 
 func TestAWireThatIsALittleSlowDrawsInNoMorePaths(t *testing.T) {
 	onBench(t, benchNode(t), func(t *testing.T, l *link) {
-		if paths := busyRow(t, l).carry(benchKbps*96/100, 2*time.Second); paths > 11 {
+		if paths := busyRow(t, l).carry(benchKbps*96/100, 2*time.Second); paths < 5 || paths > 11 {
 			t.Errorf("%d paths share a wire that 7 would fill", paths)
 		}
 	})
@@ -83,8 +83,11 @@ func TestASagIsSeenThoughFewPathsAreServedAtOnce(t *testing.T) {
 	onBench(t, benchNode(t), func(t *testing.T, l *link) {
 		r := busyRow(t, l)
 		r.carry(benchKbps, 500*time.Millisecond)
+		if status, _ := l.Batch(); status.BookableKbps < benchKbps*9/10 {
+			t.Errorf("before the sag it offers %d kbit/s", status.BookableKbps)
+		}
 		r.carry(benchKbps*3/4, 1500*time.Millisecond)
-		if status, _ := l.Batch(); status.BookableKbps > benchKbps*3/4 {
+		if status, _ := l.Batch(); status.BookableKbps < benchKbps*6/10 || status.BookableKbps > benchKbps*3/4 {
 			t.Errorf("it offers %d kbit/s", status.BookableKbps)
 		}
 	})
