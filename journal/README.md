@@ -39,6 +39,8 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [Failover](controller-failover.md): every controller hears every link, so a standby plans at once.
 - [Empty and old disks](controller-disks.md): a replica rejoins as a learner, and the best log binds the election.
 - [Their scale](controller-scale.md): the slot at 100,000 viewers, and where it is first missed.
+- [Stops of the network](network-stops.md): link, plan and phone all wait a second before they give up rungs.
+- [Overload](overload.md): packets, not bytes, and why stalls fed themselves.
 - [The console](console.md): any replica answers, and the page asks every slot.
 - [Trust](trust.md): roles in certificates, three roots, and a password for browsers.
 

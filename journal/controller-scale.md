@@ -26,3 +26,19 @@ head moved by the last, so a stock etcd's limit on requests never binds. We cons
 viewers changing touches every bucket.
 
 **No link can hold up the slot.** The leader hands each link's writer only the newest part, as positions in the plan, and each writer encodes its own.
+
+## On real machines
+
+There the last link had its grants after 414 ms at p99. The leader wrote every grant to 666 links at once, its interface dropped
+3,033 packets in a run, and each loss waited 200 ms for TCP.
+
+| 100,000 viewers, one run each | Last link, ms: median / p99 | Solve, ms | Controllers send, Mbit/s | Leader's packets dropped |
+|---|---|---|---|---|
+| Whole parts, MTU 1,500, 8 cores | 154 / 414 | 37 / 81 | 71 | 3,033 |
+| Only what changed, resent after 20 ms (`314f1a9`); MTU 16,000, 6 cores | 179 / 340 | 38 / 108 | 18 | 7 |
+| Garbage collected between slots (`bdb9e44`), on 728 machines | 199 / 372 | 54 / 110 | 19 | not read |
+
+We chose changes over pacing, which spends the very time that is short. The losses ended, and the target is still missed. Half the
+links wait 25 to 55 ms after the commit, we think for the leader's one tunnel, and the last is whichever machine is busiest. About every tenth solve took two or three
+times as long, which we put down to garbage and the drill's record of a whole plan. Moving both between the slots left the p99 where it was. That run's
+machines differed, so it shows no gain and rules none out.
