@@ -30,3 +30,48 @@ So the later versions were worse there. One thread for each crowd process had [s
 shared by the thread, and that one needs more than a link's. Giving it priority ended the stalls and seems to have starved the links
 instead. The drill is back at four threads. That has not been run on the slower machine, so it is not known whether the
 crowd explains all of the loss: the 16 ms window, which leaves a late link less time, may have a part.
+
+## After the second round
+
+The changes are in [link-fill.md](link-fill.md), [cpu-cost.md](cpu-cost.md) and [drill-emulation.md](drill-emulation.md). The crowd
+is at 250 phones on one thread again: on the slower machine, three runs each of one, two and four threads could not be told apart.
+
+The slower machine ran the four in turn, after one evening to warm it. The last column is how long the host kept its cores
+waiting, over that run and its neighbour in the table.
+
+| Match night | Seed | p99 | p99.9 | Quality | Long stalls | Promise 5 | Links, crowd: cores | Withheld, core-s |
+|---|---|---|---|---|---|---|---|---|
+| `v0.1.0` | 1 | 0.588 | 0.82 | 0.850 | 2 | broken | 11.9, 15.3 | 58 |
+| the same on the new wire | 1 | 0.158 | 0.23 | 0.893 | 2 | broken | 11.5, 15.2 | |
+| `8bfc078` | 1 | 1.505 | 2.11 | 0.861 | 10 | broken | 12.3, 11.7 | 250 |
+| baseline | 1 | 2.08 | 7.06 | 0.819 | 459 | | 1.5, 14.0 | |
+| `v0.1.0` | 2 | 1.878 | 2.78 | 0.778 | 228 | broken | 11.7, 14.7 | 120 |
+| the same on the new wire | 2 | 0.157 | 0.24 | 0.908 | 0 | held | 11.3, 15.5 | |
+| `8bfc078` | 2 | 0.125 | 0.17 | 0.914 | 0 | held | 11.8, 12.3 | 5 |
+| baseline | 2 | 2.39 | 7.61 | 0.816 | 577 | | 1.4, 13.0 | |
+| `v0.1.0` | 3 | 0.165 | 0.24 | 0.898 | 0 | held | 11.7, 15.7 | 7 |
+| the same on the new wire | 3 | 0.146 | 0.20 | 0.903 | 0 | held | 11.9, 15.7 | |
+| `8bfc078` | 3 | 0.156 | 0.22 | 0.912 | 0 | held | 11.9, 12.4 | 5 |
+| baseline | 3 | 2.35 | 7.24 | 0.808 | 605 | | 1.3, 12.6 | |
+
+So the later version is no longer the worse one there, but its links are no cheaper, and its wait is not clearly shorter. nginx,
+with no TLS, reports or origin, takes an eighth of our links' CPU. `f8254ac` has not run on that machine.
+
+On the faster machine, one run each:
+
+TABLE
+
+Our own evenings ran at `afdd705`, three at a time with 2,250 seats each, and five controllers at `8bfc078` with 1,350. None had a long stall.
+
+| | p99 | Quality | Promises |
+|---|---|---|---|
+| `other-ladder` | 0.077 | 0.908 | held |
+| `unequal-links` | 0.214 | 0.898 | held |
+| `uneven-segments` | 0.147 | 0.819 | **5 broken** for 2 segments |
+| `hopping` | 0.182 | 0.653 | held |
+| `walking` | 0.107 | 0.951 | held |
+| `five-controllers` | 0.104 | 0.915 | held |
+| `dying-origins` | 0.183 | 0.848 | held |
+
+The two segments came as the house filled, after four in a row of 1.45 to 1.79 times nominal. The fair rung is reckoned at
+nominal sizes, so the hall could barely carry one rung under it, and two phones started again lower rather than stall.
