@@ -42,7 +42,7 @@ quarter-size halls side by side.
 | Pin links to 14 cores | Nothing, and the wait rose to 0.94 s | No |
 | Real-time priority for the whole drill | It cost 20% more, for the same wait | No |
 
-The crowd fell from 15.8 cores to about 12. **The links did not: they take 9 to 11, and the aim of 8 is missed.** We expected
+The crowd fell from 15.8 cores to about 12. **The links did not: they take 8.2 to 9.7 on whole evenings, and the aim of 8 is missed.** We expected
 a third as many writes to save a quarter. But their time goes by the byte and by the packet, in cache misses spread thinly over
 everything. Of 9.7 cores, 2.2 are the shaper and the phones' TCP, 0.5 waking the crowd, 2.4 copying and encrypting, and 1.0
 fetching and relaying segments. The three rejected changes together would come to about 8.3, at the cost of the main number.

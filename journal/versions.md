@@ -59,7 +59,26 @@ with no TLS, reports or origin, takes an eighth of our links' CPU. `f8254ac` has
 
 On the faster machine, one run each:
 
-TABLE
+| Scenario | Seed | Commit | p99 | p99.9 | Quality | Long stalls | Links: cores, MB | Promises and targets |
+|---|---|---|---|---|---|---|---|---|
+| match-night | 1 | `8bfc078` | 0.099 | 0.144 | 0.920 | 0 | 8.5, 200 | all hold |
+| match-night | 2 | `f8254ac` | 0.100 | 0.151 | 0.918 | 0 | 9.2, 197 | all hold |
+| match-night | 12 | `f8254ac` | 0.098 | 0.148 | 0.916 | 0 | 9.1, 199 | all hold |
+| full-house | 1 | `eba6573` | 0.104 | 0.141 | 0.950 | 0 | 8.2, 194 | all hold |
+| full-house | 2 | `f8254ac` | 0.106 | 0.133 | 0.956 | 0 | 9.7, 190 | all hold |
+| full-house | 12 | `f8254ac` | 0.108 | 0.145 | 0.954 | 0 | 9.3, 195 | all hold |
+| dying-links | 1 | `f8254ac` | 0.101 | 0.164 | 0.953 | 0 | 9.2, 194 | all hold |
+| dying-links | 2 | `8bfc078` | 0.106 | 0.172 | 0.948 | 0 | 9.3, 195 | all hold |
+| dying-links | 12 | `f8254ac` | 0.107 | 0.198 | 0.960 | 0 | 9.3, 197 | all hold |
+| herd | 1 | `eba6573` | 0.470 | 0.913 | 0.913 | 0 | 9.0, 198 | **p99 over 0.3** |
+| herd | 1 | `f8254ac` | 0.101 | 0.194 | 0.910 | 0 | 9.5, 198 | all hold |
+| herd | 2 | `f8254ac` | 0.104 | 0.207 | 0.906 | 0 | 9.4, 199 | all hold |
+| herd | 12 | `f8254ac` | 0.102 | 0.175 | 0.909 | 0 | 9.3, 199 | all hold |
+| quiet-night | 1 | `f8254ac` | 0.101 | 0.153 | 0.911 | 0 | 6.9, 169 | all hold |
+| quiet-night | 2 | `f8254ac` | 0.106 | 0.128 | 0.915 | 0 | 6.6, 169 | all hold |
+| quiet-night | 12 | `f8254ac` | 0.099 | 0.161 | 0.915 | 0 | 7.2, 168 | all hold |
+| failover | 12 | `f8254ac` | 0.110 | 0.146 | 0.900 | 0 | 9.3, 192 | all hold |
+| rehearsal | 12 | `f8254ac` | 0.105 | 0.147 | 0.905 | 0 | 0.5, 162 | all hold |
 
 Our own evenings ran at `afdd705`, three at a time with 2,250 seats each, and five controllers at `8bfc078` with 1,350. None had a long stall.
 
