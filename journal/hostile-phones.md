@@ -64,3 +64,4 @@ been run at full size.
 
 After [the second round on CPU](cpu-cost.md) the same pair met its aims (`afdd705`, once): 0.158 s without and **0.278 s** with, at 96.3% of
 the bitrate, with no promise broken. The cores were 90% busy, the links took 12.9 of them, and the largest reached 265 MB.
+At `f8254ac` it was 0.151 s and 0.254 s, at 98.0%.
