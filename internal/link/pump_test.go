@@ -71,9 +71,10 @@ func (r *row) carry(kbps plan.Kbps, span time.Duration) (carrying int) {
 	return carrying
 }
 
-func TestAWireThatIsALittleSlowDrawsInNoMorePaths(t *testing.T) {
+// The wire stands still for less time than makes a path late or lifts the limit, so only the limit holds the link back.
+func TestAWireThatFallsBehindDrawsInNoMorePaths(t *testing.T) {
 	onBench(t, benchNode(t), func(t *testing.T, l *link) {
-		if paths := busyRow(t, l).carry(benchKbps*96/100, 2*time.Second); paths < 5 || paths > 11 {
+		if paths := busyRow(t, l).carry(0, 40*time.Millisecond); paths < 5 || paths > 11 {
 			t.Errorf("%d paths share a wire that 7 would fill", paths)
 		}
 	})
