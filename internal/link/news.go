@@ -120,7 +120,7 @@ func (l *link) spare(now time.Duration, of *session) plan.Kbps {
 		if !it.Urgent(now) {
 			break
 		}
-		if s := it.Value.session; s != of && it.Within(now) {
+		if s := it.Value.session; s != of && !it.Stuck && it.Within(now) {
 			left, sharers = left-s.path.Kbps(), sharers+1
 		}
 	}

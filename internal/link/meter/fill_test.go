@@ -17,9 +17,9 @@ func TestTheLimitOnPathsGivesWayOnlyWhileABusyLinkFallsShort(t *testing.T) {
 		percent      plan.Kbps // of the pace, that is spent
 		idle, lifted bool
 	}{
-		{"nearly at its pace", 97, false, false},
+		{"nearly at its pace", 96, false, false},
 		{"with little to send", 30, true, false},
-		{"in a sag", 75, false, true},
+		{"in a sag", 94, false, true},
 		{"back at its pace", 100, false, false},
 	} {
 		var limit plan.Kbps
