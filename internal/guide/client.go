@@ -42,7 +42,7 @@ func (c Client) Programme(ctx context.Context) (Programme, error) {
 func (c Client) Init(ctx context.Context, feed string, rung plan.Rung, keys []ed25519.PublicKey) ([]byte, error) {
 	r, err := first(ctx, c, fmt.Sprintf("/v1/feeds/%s/%d", url.PathEscape(feed), rung), func(r Rendition) error {
 		m, err := segment.Open(r.Signed, keys)
-		if err == nil && (m.Ref != segment.InitRef(feed, rung) || !m.Matches(r.Init)) {
+		if err == nil && (m.Ref != segment.InitRef(segment.ParseID(feed), rung) || !m.Matches(r.Init)) {
 			return errors.New("the init segment is not the one that the origin signed")
 		}
 		return err

@@ -22,7 +22,7 @@ var (
 type catalogue struct{ sync.Map }
 
 func (c *catalogue) add(feed string) {
-	manifest := segment.Describe(segment.InitRef(feed, 0), []byte(feed))
+	manifest := segment.Describe(segment.InitRef(segment.ParseID(feed), 0), []byte(feed))
 	c.Store(feed, segment.Description{Feed: feed, Renditions: []segment.Rendition{{Init: []byte(feed), Signed: manifest.Sign(originKey)}}})
 }
 

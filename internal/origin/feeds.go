@@ -55,7 +55,7 @@ func (c *catalogue) parse(d *segment.Description) (headers []*cmaf.Header, err e
 		if err != nil {
 			return nil, ingest.Refuse(http.StatusUnprocessableEntity, "rung %d: %v", rung, err)
 		}
-		signed := c.sign(segment.InitRef(d.Feed, plan.Rung(rung)), r.Init).Signed
+		signed := c.sign(segment.InitRef(d.ID(), plan.Rung(rung)), r.Init).Signed
 		headers = append(headers, h)
 		renditions = append(renditions, segment.Rendition{Init: r.Init, Signed: signed, Codecs: h.Codecs, Width: h.Width, Height: h.Height})
 	}

@@ -12,6 +12,7 @@ import (
 // media time from 2N to 2N+2 seconds, so a feed has no discontinuity and one Rendition serves a rung throughout.
 type Description struct {
 	Feed  string
+	Take  Take
 	Title string
 	Kind  Kind
 	// Length is a replay's number of segments, and 0 for a live feed.
@@ -35,7 +36,12 @@ type Rendition struct {
 }
 
 // InitRef names a rendition's header in its manifest. No feed's name has a slash, so it names no segment.
-func InitRef(feed string, rung plan.Rung) Ref { return Ref{Feed: feed + "/init", Rung: rung} }
+func InitRef(id ID, rung plan.Rung) Ref {
+	return Ref{Feed: id.Feed + "/init", Take: id.Take, Rung: rung}
+}
+
+// ID names the take.
+func (d Description) ID() ID { return ID{d.Feed, d.Take} }
 
 // SameMedia tells whether the segments of one description fit the other.
 func (d Description) SameMedia(other Description) bool {

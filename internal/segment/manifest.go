@@ -64,11 +64,11 @@ func (m *Manifest) follow(i int, bytes []byte) Seam {
 	return seamOf(h)
 }
 
-// A signed manifest is, in big-endian order: the format (1 byte), seq (8), rung (1), length (4), digest (32), each
-// seam (32), the feed's name, and the Ed25519 signature of all of that (64).
+// A signed manifest is, in big-endian order: the format (1 byte), seq (8), rung (1), length (4), take (8), digest (32),
+// each seam (32), the feed's name, and the Ed25519 signature of all of that (64).
 const (
-	manifestFormat = 2
-	headerBytes    = 1 + 8 + 1 + 4 + sha256.Size
+	manifestFormat = 3
+	headerBytes    = 1 + 8 + 1 + 4 + 8 + sha256.Size
 	// MaxSignedBytes is more than any signed manifest takes.
 	MaxSignedBytes = 2048
 )
@@ -77,7 +77,7 @@ const (
 func (m *Manifest) Sign(key ed25519.PrivateKey) []byte {
 	b := binary.BigEndian.AppendUint64([]byte{manifestFormat}, uint64(m.Ref.Seq))
 	b = binary.BigEndian.AppendUint32(append(b, byte(m.Ref.Rung)), uint32(m.Bytes))
-	b = append(b, m.Digest[:]...)
+	b = append(binary.BigEndian.AppendUint64(b, uint64(m.Ref.Take)), m.Digest[:]...)
 	for _, seam := range m.Seams {
 		b = append(b, seam[:]...)
 	}
@@ -101,9 +101,9 @@ func Open(signed []byte, keys []ed25519.PublicKey) (Manifest, error) {
 		return Manifest{}, ErrSignature
 	}
 	m := Manifest{
-		Ref:    Ref{Seq: int(binary.BigEndian.Uint64(b[1:])), Rung: plan.Rung(b[9])},
+		Ref:    Ref{Take: Take(binary.BigEndian.Uint64(b[14:])), Seq: int(binary.BigEndian.Uint64(b[1:])), Rung: plan.Rung(b[9])},
 		Bytes:  int(binary.BigEndian.Uint32(b[10:])),
-		Digest: Digest(b[14:]),
+		Digest: Digest(b[22:]),
 	}
 	b = b[headerBytes:]
 	if m.Ref.Seq < 0 || m.Bytes <= 0 || m.Bytes > MaxBytes || len(b) < (m.Cut().Count()-1)*len(Seam{}) {

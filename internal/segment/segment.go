@@ -16,11 +16,15 @@ const MaxBytes = 32 << 20
 // Ref names one segment at one rung.
 type Ref struct {
 	Feed string
+	Take Take
 	Seq  int
 	Rung plan.Rung
 }
 
-func (r Ref) String() string { return fmt.Sprintf("%s/%d/%d", r.Feed, r.Seq, r.Rung) }
+// ID names the segment's take.
+func (r Ref) ID() ID { return ID{r.Feed, r.Take} }
+
+func (r Ref) String() string { return fmt.Sprintf("%v/%d/%d", r.ID(), r.Seq, r.Rung) }
 
 // Kind is the kind of a feed. Zero means that there is no such feed.
 type Kind uint8
@@ -41,7 +45,9 @@ type Entry struct {
 
 // Listing is what is published of one feed.
 type Listing struct {
+	// Feed is the name that was asked for, short or full, and Take the take that it stands for now.
 	Feed string
+	Take Take
 	Kind Kind
 	// Length is the number of segments that a replay has when all are published, and 0 for a live feed.
 	Length int

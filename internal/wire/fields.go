@@ -15,6 +15,8 @@ const (
 
 func rung(c *coder, r *plan.Rung) { upTo(c, r, plan.MaxRungs-1) }
 
+func take(c *coder, t *segment.Take) { upTo(c, t, segment.MaxTake) }
+
 func linkID(c *coder, id *plan.LinkID) { upTo(c, id, math.MaxUint16) }
 
 func planID(c *coder, id *plan.ID) {
@@ -50,6 +52,7 @@ func grant(c *coder, g *plan.Grant) {
 
 func listing(c *coder, l *segment.Listing) {
 	text(c, &l.Feed, maxNameBytes)
+	take(c, &l.Take)
 	upTo(c, &l.Kind, segment.Replay)
 	count(c, &l.Length)
 	list(c, &l.Entries, maxEntries, func(c *coder, e *segment.Entry) {

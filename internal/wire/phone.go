@@ -83,6 +83,7 @@ func (m *Watch) code(c *coder) {
 // at once with Queued or Refused.
 type Request struct {
 	ID       int
+	Take     segment.Take // of the watched feed
 	Seq      int
 	Rung     plan.Rung
 	Pieces   segment.Pieces
@@ -93,6 +94,7 @@ type Request struct {
 func (*Request) kind() byte { return 4 }
 func (m *Request) code(c *coder) {
 	count(c, &m.ID)
+	take(c, &m.Take)
 	upTo(c, &m.Seq, maxSeq)
 	rung(c, &m.Rung)
 	upTo(c, &m.Pieces, math.MaxUint32)

@@ -42,6 +42,7 @@ func (*Fetch) kind() byte { return 65 }
 func (m *Fetch) code(c *coder) {
 	upTo(c, &m.ID, maxSeq)
 	text(c, &m.Ref.Feed, maxNameBytes)
+	take(c, &m.Ref.Take)
 	upTo(c, &m.Ref.Seq, maxSeq)
 	rung(c, &m.Ref.Rung)
 }

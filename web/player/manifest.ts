@@ -5,8 +5,8 @@ import { equalBytes } from "@noble/curves/utils.js";
 import { _SHA256, sha256 } from "@noble/hashes/sha2.js";
 import { Cut, MAX_SEGMENT_BYTES, type Ref } from "./segment";
 
-const FORMAT = 2;
-const DIGEST_AT = 14;
+const FORMAT = 3;
+const DIGEST_AT = 22;
 const HEADER_BYTES = DIGEST_AT + 32;
 const SEAM_BYTES = 32;
 const SIGNATURE_BYTES = 64;

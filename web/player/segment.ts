@@ -1,6 +1,7 @@
 // Segments and their pieces, as in internal/segment/segment.go.
 import { type Duration, type Rung, div } from "./plan";
 
+export const MAX_TAKE = 2 ** 48 - 1;
 export const MAX_SEGMENT_BYTES = 32 << 20;
 export const MAX_PIECES = 32;
 const MIN_PIECE_BYTES = 2048;
@@ -29,6 +30,7 @@ export interface Entry {
 
 export interface Listing {
   feed: string;
+  take: number;
   kind: Kind;
   /** The number of segments that a replay has when all are published. */
   length: number;

@@ -2,9 +2,9 @@
 import { Reader, Writer } from "./coder";
 import type { Duration, Grant, Kbps, LinkID, PlanID, Report, Rung } from "./plan";
 import { MAX_PATHS, MAX_RUNGS, Phase, PathState } from "./plan";
-import { Kind, type Listing, MAX_SEGMENT_BYTES, type Pieces } from "./segment";
+import { Kind, type Listing, MAX_SEGMENT_BYTES, MAX_TAKE, type Pieces } from "./segment";
 
-export const VERSION = 2;
+export const VERSION = 3;
 export const PATH_URL = "/v1/path";
 
 const MAX_NAME_BYTES = 128;
@@ -19,7 +19,16 @@ export type FromPhone =
   | { type: "hello"; version: number; ticket: string; stamp: Duration }
   | { type: "report"; stamp: Duration; report: Report }
   | { type: "watch"; stamp: Duration; viewing: number; feed: string; signalKbps: Kbps }
-  | { type: "request"; id: number; seq: number; rung: Rung; pieces: Pieces; due: Duration; manifest: boolean }
+  | {
+      type: "request";
+      id: number;
+      take: number;
+      seq: number;
+      rung: Rung;
+      pieces: Pieces;
+      due: Duration;
+      manifest: boolean;
+    }
   | { type: "cancel"; id: number; pieces: Pieces };
 
 export type FromLink =
@@ -79,6 +88,7 @@ function writeBody(w: Writer, m: FromPhone): number {
       return 3;
     case "request":
       w.count(m.id);
+      w.upTo(m.take, MAX_TAKE);
       w.upTo(m.seq, MAX_SEQ);
       w.upTo(m.rung, MAX_RUNG);
       w.upTo(m.pieces, ALL_PIECES);
@@ -168,6 +178,7 @@ function readGrant(r: Reader): Grant {
 function readListing(r: Reader): Listing {
   return {
     feed: r.text(MAX_NAME_BYTES),
+    take: r.upTo(MAX_TAKE),
     kind: r.upTo(Kind.Replay),
     length: r.count(),
     entries: r.list(MAX_ENTRIES, () => ({

@@ -113,7 +113,7 @@ export function ask(p: Phone): void {
     l.manifest ||= manifest;
     manifestAsked ||= manifest;
     const due = p.viewing.due - p.now - timeFor(l.path.kbps(), f.cut.bytes(l.pieces));
-    p.send(l.path, { type: "request", id: l.id, seq: f.entry.seq, rung: f.rung, pieces: more, due, manifest });
+    p.send(l.path, { type: "request", id: l.id, take: 0, seq: f.entry.seq, rung: f.rung, pieces: more, due, manifest });
     l.asked = l.pieces;
     l.ever = union(l.ever, more);
     l.path.question(p.now);
