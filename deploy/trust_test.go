@@ -30,7 +30,7 @@ import (
 // link hangs up, and returns the bytes of video that it got. before goes ahead of all else.
 func (h *hall) grab(t *testing.T, link int, lasting time.Duration, before ...wire.Message) (bytes int) {
 	h.mu.Lock()
-	seq := h.fans[0].last.Seq
+	take, seq := h.fans[0].last.Take, h.fans[0].last.Seq
 	h.mu.Unlock()
 	ws, _, err := (&websocket.Dialer{TLSClientConfig: h.phoneTLS()}).Dial("wss://"+h.venue.Links[link].Public+wire.PathURL, nil)
 	if err != nil {
@@ -50,7 +50,7 @@ func (h *hall) grab(t *testing.T, link int, lasting time.Duration, before ...wir
 	asking.Go(func() {
 		for beat := time.Tick(plan.Slot / 2); ; {
 			send(&wire.Report{Report: plan.Report{Phase: plan.Playing, MaxRung: top, BufferMs: 4000, Paths: []plan.Path{{Link: 0}, {Link: 1}, {Link: 2}}}})
-			send(&wire.Request{ID: 1, Seq: seq, Rung: top, Pieces: ^segment.Pieces(0)})
+			send(&wire.Request{ID: 1, Take: take, Seq: seq, Rung: top, Pieces: ^segment.Pieces(0)})
 			select {
 			case <-beat:
 			case <-done:

@@ -11,11 +11,14 @@ import (
 // Segment is two seconds of a feed, byte for byte as its origin published it.
 type Segment struct {
 	Viewing int // as returned by Watch
-	Feed    string
-	Seq     int
-	Rung    Rung
-	Bytes   []byte
-	Digest  [32]byte // the SHA-256 of Bytes
+	// Feed is the short name. A live feed has a new Take whenever its encoder restarts: Seq may then start again from
+	// anywhere, and the init segments may differ.
+	Feed   string
+	Take   Take
+	Seq    int
+	Rung   Rung
+	Bytes  []byte
+	Digest [32]byte // the SHA-256 of Bytes
 	// Plays is the later of Done and the end of the viewing's previous segment.
 	Requested, Done, Plays time.Time
 	// Plan and GrantedRung are of the grant held at Requested, and zero if there was none.
@@ -35,7 +38,8 @@ func (s *Segment) Release() {
 
 func (v *Viewer) segment(s phone.Segment) *Segment {
 	return &Segment{
-		Viewing: s.Viewing, Feed: s.Ref.Feed, Seq: s.Ref.Seq, Rung: s.Ref.Rung, Bytes: s.Bytes, Digest: s.Digest,
+		Viewing: s.Viewing, Feed: s.Ref.Feed, Take: s.Ref.Take, Seq: s.Ref.Seq, Rung: s.Ref.Rung,
+		Bytes: s.Bytes, Digest: s.Digest,
 		Requested: v.started.Add(s.Requested), Done: v.started.Add(s.Done), Plays: v.started.Add(s.Plays),
 		Plan: s.Plan, GrantedRung: s.GrantedRung, Links: s.Links, Wasted: s.Wasted,
 	}

@@ -21,6 +21,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/phone"
 	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/segment"
 )
 
 // The fabric's vocabulary.
@@ -33,6 +34,8 @@ type (
 	Rung = plan.Rung
 	// PlanID names a plan by its epoch and slot.
 	PlanID = plan.ID
+	// Take tells apart the contents that have gone by one feed's name.
+	Take = segment.Take
 )
 
 // Path is the way to one link.

@@ -20,6 +20,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/guide"
 	"github.com/kestrel-fabric/kestrel/internal/hls"
 	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/segment"
 	"github.com/kestrel-fabric/kestrel/viewer"
 )
 
@@ -125,12 +126,17 @@ func choosePaths(venue guide.Venue, names []string) ([]viewer.Path, error) {
 
 func (g *gateway) receive(ctx context.Context, s *viewer.Segment) error {
 	defer s.Release()
-	v := g.viewingOf(s.Feed)
+	g.mu.Lock()
+	v := g.current
+	g.mu.Unlock()
 	if v == nil || v.id != s.Viewing {
 		return nil
 	}
+	if s.Take != v.take {
+		v.take, v.inits = s.Take, map[int][]byte{}
+	}
 	if v.inits[int(s.Rung)] == nil {
-		init, err := g.guide.Init(ctx, s.Feed, s.Rung, g.keys)
+		init, err := g.guide.Init(ctx, segment.ID{Feed: s.Feed, Take: s.Take}.String(), s.Rung, g.keys)
 		if err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/guide"
 	"github.com/kestrel-fabric/kestrel/internal/hls"
+	"github.com/kestrel-fabric/kestrel/viewer"
 )
 
 // window is how many segments the playlist keeps. A player starts three from its end.
@@ -18,9 +19,10 @@ type viewing struct {
 	feed  guide.Feed
 	ready chan struct{} // closed at the first segment
 
-	// Only the goroutine that receives segments uses these two.
+	// Only the goroutine that receives segments uses these three.
 	remuxer remuxer
-	inits   map[int][]byte
+	take    viewer.Take
+	inits   map[int][]byte // of that take, by rung
 
 	mu       sync.Mutex // guards the fields below
 	first    int        // the number of segments[0]

@@ -135,7 +135,7 @@ func (p *Phone) ask() {
 		l.manifest, manifestAsked = l.manifest || manifest, manifestAsked || manifest
 		// The deadline is the latest time to start, so that a weak path is served ahead of a strong one.
 		due := p.viewing.due - p.now - l.path.kbps().Time(f.cut.Bytes(l.pieces))
-		p.send(l.path, &wire.Request{ID: l.id, Seq: f.seq, Rung: f.rung, Pieces: more, Due: due, Manifest: manifest})
+		p.send(l.path, &wire.Request{ID: l.id, Take: f.id.Take, Seq: f.seq, Rung: f.rung, Pieces: more, Due: due, Manifest: manifest})
 		l.asked, l.ever = l.pieces, l.ever|more
 		l.path.question(p.now)
 		p.wakeAt(l.path.downAt())
@@ -189,7 +189,7 @@ func (p *Phone) described(from *path, m *wire.Manifest) {
 		return
 	}
 	manifest, err := p.config.Open(m.Signed, p.config.ManifestKeys)
-	if err != nil || manifest.Ref != (segment.Ref{Feed: p.viewing.feed, Seq: f.seq, Rung: f.rung}) {
+	if err != nil || manifest.Ref != f.id.Ref(f.seq, f.rung) {
 		p.shun(l)
 		return
 	}
@@ -273,7 +273,7 @@ func (p *Phone) finish() {
 		return
 	}
 	s := Segment{
-		Viewing: v.number, Ref: segment.Ref{Feed: v.feed, Seq: f.seq, Rung: f.rung}, Bytes: bytes, Digest: digest,
+		Viewing: v.number, Ref: f.id.Ref(f.seq, f.rung), Bytes: bytes, Digest: digest,
 		Requested: f.requested, Done: p.now, Plays: max(p.now, v.due), Plan: f.plan, GrantedRung: f.grantedRung,
 		Links: map[plan.LinkID]int{}, Wasted: p.wasted,
 	}

@@ -124,6 +124,9 @@ func (p *Phone) Receive(now time.Duration, link plan.LinkID, message wire.Messag
 		if m.Viewing == p.viewing.number {
 			p.viewing.list(now, m.Listing, len(p.ladder))
 		}
+		if p.fetch != nil && p.fetch.id.Take != p.viewing.take {
+			p.abandon()
+		}
 	case *wire.Queued:
 		p.queued(from, m)
 	case *wire.Manifest:

@@ -14,6 +14,7 @@ const liveEntries = 5
 type viewing struct {
 	number  int
 	feed    string // empty while not watching
+	take    segment.Take
 	kind    segment.Kind
 	length  int
 	entries []entry       // sorted by seq
@@ -26,6 +27,7 @@ type viewing struct {
 }
 
 type entry struct {
+	id        segment.ID
 	seq       int
 	published time.Duration
 	sizes     []int
@@ -56,14 +58,21 @@ func (v *viewing) list(now time.Duration, l segment.Listing, rungs int) {
 	if l.Kind == 0 || l.Feed != v.feed || v.feed == "" {
 		return
 	}
+	if l.Take != v.take {
+		if v.kind == segment.Replay && v.played > 0 {
+			return
+		}
+		v.take, v.entries, v.next = l.Take, nil, 0
+	}
 	v.kind, v.length = l.Kind, l.Length
+	id := segment.ID{Feed: segment.ParseID(v.feed).Feed, Take: l.Take}
 	for _, e := range l.Entries {
 		i, known := slices.BinarySearchFunc(v.entries, e.Seq, func(e entry, seq int) int { return e.seq - seq })
 		if !known && e.Seq >= v.next && len(e.Sizes) == rungs && slices.Min(e.Sizes) > 0 {
 			if i == len(v.entries) {
 				v.listed = now
 			}
-			v.entries = slices.Insert(v.entries, i, entry{e.Seq, now - e.Age, e.Sizes})
+			v.entries = slices.Insert(v.entries, i, entry{id, e.Seq, now - e.Age, e.Sizes})
 		}
 	}
 	if v.kind == segment.Live {

@@ -1,6 +1,7 @@
 // Reads a link's guide: the venue's links, its feeds, and what a decoder needs for each. See internal/guide.
 import { Manifest } from "./manifest";
 import type { LinkID, Rung } from "./plan";
+import { type ID, fullName, sameRef } from "./segment";
 
 export interface Link {
   id: LinkID;
@@ -58,14 +59,18 @@ export const reaches = (link: Link) =>
   );
 
 /** Fetches one rung's init segment from whichever link first gives one that an origin has signed. */
-export function getInit(links: Link[], feed: string, rung: Rung, keys: Uint8Array[]): Promise<Uint8Array<ArrayBuffer>> {
+export function getInit(links: Link[], id: ID, rung: Rung, keys: Uint8Array[]): Promise<Uint8Array<ArrayBuffer>> {
   return Promise.any(
     links.map(async (link) => {
-      const url = `${link.url}/v1/feeds/${encodeURIComponent(feed)}/${rung}`;
+      const url = `${link.url}/v1/feeds/${encodeURIComponent(fullName(id))}/${rung}`;
       const rendition = await get<Rendition>(url, AbortSignal.timeout(PATIENCE_MS));
       const init = fromBase64(rendition.init);
       const manifest = Manifest.open(fromBase64(rendition.signed), keys);
-      if (manifest?.ref.feed !== `${feed}/init` || manifest.ref.rung !== rung || !manifest.matches(init)) {
+      if (
+        !manifest ||
+        !sameRef(manifest.ref, { feed: `${id.feed}/init`, take: id.take, seq: 0, rung }) ||
+        !manifest.matches(init)
+      ) {
         throw new Error(`${link.name} sent an init segment that no origin signed`);
       }
       return init;

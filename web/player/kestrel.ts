@@ -5,7 +5,8 @@ import { type Feed, type Link, type Venue, fromBase64, getInit, getProgramme, ge
 import { hlsConfig } from "./loader";
 import type { Segment, Status } from "./phone/phone";
 import { type LinkID, PathState, type Rung } from "./plan";
-import { Reel } from "./reel";
+import { Reel, initURL } from "./reel";
+import { type Ref, parseID } from "./segment";
 import { Viewer } from "./viewer";
 
 /** How long a link must have been of no use before another is looked for. */
@@ -38,9 +39,9 @@ export class Kestrel {
   private readonly finder: Finder;
   /** When each link was last of use, or was taken on. */
   private readonly useful = new Map<LinkID, number>();
-  private reel = new Reel("");
-  /** The current viewing's init segments, by rung. */
-  private inits: Promise<Uint8Array<ArrayBuffer>>[] = [];
+  private reel = new Reel();
+  /** The current viewing's init segments, by URL. */
+  private readonly inits = new Map<string, Promise<Uint8Array<ArrayBuffer>>>();
   private programmeFrom?: { link: Link; stop: AbortController };
   private closed = false;
 
@@ -56,7 +57,7 @@ export class Kestrel {
     this.keys = venue.manifestKeys.map(fromBase64);
     const config = { manifestKeys: this.keys, rungs: options.rungs ?? 0 };
     this.viewer = new Viewer(config, options.ticket, {
-      fetching: (rung) => void this.init(rung), // so that the init segment is here first
+      fetching: (ref) => void this.init(ref), // so that the init segment is here first
       segment: (segment) => this.receive(segment),
     });
     this.finder = new Finder(
@@ -100,36 +101,42 @@ export class Kestrel {
   }
 
   private watch(feed: string): void {
-    this.reel = new Reel(feed);
-    this.inits = [];
+    this.reel = new Reel();
+    this.inits.clear();
     this.viewer.watch(feed);
   }
 
   private receive(segment: Segment): void {
-    const { seq, rung } = segment.ref;
-    this.reel.add({ seq, rung, bytes: segment.bytes }, this.viewer.phone.viewing.ended());
+    this.reel.add(segment.ref, segment.bytes, this.viewer.phone.viewing.ended());
     this.onSegment(segment);
   }
 
   private async answer(url: URL, opening: boolean): Promise<string | ArrayBuffer> {
-    const [feed, kind, number] = url.href.split("?")[0].split("/").slice(3);
-    if (opening) this.watch(decodeURIComponent(feed));
+    const [feed, kind, number, take] = url.href.split("?")[0].split("/").slice(3).map(decodeURIComponent);
+    if (opening) this.watch(feed);
     if (kind === "index.m3u8") return this.reel.playlist();
-    const bytes = kind === "init" ? await this.init(Number(number)) : this.reel.segment(Number(number));
+    const bytes =
+      kind === "init"
+        ? await this.init({ ...parseID(take), seq: 0, rung: Number(number) })
+        : this.reel.segment(Number(number));
     if (!bytes) throw new Error("the player has fallen too far behind");
     return bytes.buffer;
   }
 
   /** Never fails: it asks again until the viewing is over. */
-  private init(rung: Rung): Promise<Uint8Array<ArrayBuffer>> {
+  private init(ref: Ref): Promise<Uint8Array<ArrayBuffer>> {
     const { reel } = this;
-    return (this.inits[rung] ??= new Promise((resolve) => {
-      const ask = () => {
-        if (reel !== this.reel) return;
-        getInit(this.finder.held, reel.feed, rung, this.keys).then(resolve, () => setTimeout(ask, RETRY_MS));
-      };
-      ask();
-    }));
+    const init =
+      this.inits.get(initURL(ref)) ??
+      new Promise((resolve) => {
+        const ask = () => {
+          if (reel !== this.reel) return;
+          getInit(this.finder.held, ref, ref.rung, this.keys).then(resolve, () => setTimeout(ask, RETRY_MS));
+        };
+        ask();
+      });
+    this.inits.set(initURL(ref), init);
+    return init;
   }
 
   private move(links: Link[]): void {

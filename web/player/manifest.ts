@@ -47,7 +47,8 @@ export class Manifest {
     const cut = new Cut(view.getUint32(10));
     const feedAt = HEADER_BYTES + (cut.count - 1) * SEAM_BYTES;
     if (seq < 0 || cut.length === 0 || cut.length > MAX_SEGMENT_BYTES || body.length < feedAt) return undefined;
-    const ref = { feed: new TextDecoder().decode(body.subarray(feedAt)), seq, rung: body[9] };
+    const take = Number(view.getBigUint64(14));
+    const ref = { feed: new TextDecoder().decode(body.subarray(feedAt)), take, seq, rung: body[9] };
     return new Manifest(ref, cut, body.subarray(DIGEST_AT, HEADER_BYTES), body.subarray(HEADER_BYTES, feedAt));
   }
 

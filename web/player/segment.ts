@@ -8,12 +8,29 @@ const MIN_PIECE_BYTES = 2048;
 const HASH_BLOCK_BYTES = 64;
 const STEP = MAX_PIECES * HASH_BLOCK_BYTES;
 
-/** Names one segment at one rung. */
-export interface Ref {
+/** Names one take of a feed, and so one content for ever. See internal/segment/take.go. */
+export interface ID {
+  /** The short name. */
   feed: string;
+  take: number;
+}
+
+export const fullName = ({ feed, take }: ID) => (take === 0 ? feed : `${feed}~${take.toString(16).padStart(12, "0")}`);
+
+/** Undoes fullName. A short name has take 0. */
+export function parseID(name: string): ID {
+  const [, feed, digits] = /^([^~]*)~(?!0{12})([0-9a-f]{12})$/.exec(name) ?? ["", name, "0"];
+  return { feed, take: parseInt(digits, 16) };
+}
+
+/** Names one segment at one rung. */
+export interface Ref extends ID {
   seq: number;
   rung: Rung;
 }
+
+export const sameRef = (a: Ref, b: Ref) =>
+  a.feed === b.feed && a.take === b.take && a.seq === b.seq && a.rung === b.rung;
 
 export enum Kind {
   None,

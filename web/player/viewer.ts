@@ -3,7 +3,8 @@ import type { Link } from "./guide";
 import { lost, move } from "./phone/path";
 import { type Config, Phone, type Segment } from "./phone/phone";
 import { watch } from "./phone/viewing";
-import { type Duration, type LinkID, MILLISECOND, type Rung } from "./plan";
+import { type Duration, type LinkID, MILLISECOND } from "./plan";
+import type { Ref } from "./segment";
 import { PATH_URL, VERSION, decode, encode } from "./wire";
 
 const FIRST_REDIAL_MS = 100;
@@ -75,8 +76,8 @@ class Line {
 }
 
 export interface Listener {
-  /** A segment of this rung is on its way. */
-  fetching(rung: Rung): void;
+  /** This segment is on its way. */
+  fetching(ref: Ref): void;
   segment(segment: Segment): void;
 }
 
@@ -151,6 +152,6 @@ export class Viewer {
     clearTimeout(this.timer);
     if (wake < Infinity) this.timer = window.setTimeout(() => this.advance(), Math.ceil((wake - now()) / MILLISECOND));
     for (const segment of segments) this.on.segment(segment);
-    if (this.phone.fetch) this.on.fetching(this.phone.fetch.rung);
+    if (this.phone.fetch) this.on.fetching(this.phone.fetch.ref);
   }
 }

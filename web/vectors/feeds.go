@@ -15,6 +15,7 @@ const (
 	replayLength = 3
 	// firstSeq is past 32 bits, where JavaScript's bit operators end.
 	firstSeq = 1 << 33
+	take     = segment.MaxTake - 5
 )
 
 var (
@@ -39,7 +40,7 @@ func whole(ref segment.Ref) *segment.Whole {
 }
 
 func listing(feed string, now time.Duration) segment.Listing {
-	l := segment.Listing{Feed: feed}
+	l := segment.Listing{Feed: feed, Take: take}
 	add := func(seq int, age time.Duration) {
 		e := segment.Entry{Seq: seq, Age: age}
 		for rung := range ladder {

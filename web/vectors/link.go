@@ -125,7 +125,7 @@ func (l *link) sayNews() {
 }
 
 func (l *link) segment(r wire.Request) *segment.Whole {
-	return whole(segment.Ref{Feed: l.call.watch.Feed, Seq: r.Seq, Rung: r.Rung})
+	return whole(segment.Ref{Feed: l.call.watch.Feed, Take: r.Take, Seq: r.Seq, Rung: r.Rung})
 }
 
 func (l *link) enqueue(m *wire.Request) {

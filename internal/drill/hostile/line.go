@@ -162,7 +162,8 @@ func (l *line) request(due time.Duration) *wire.Request {
 	l.lastID++
 	entries := l.listing.Entries
 	return &wire.Request{
-		ID: 1 + l.lastID%4, Seq: entries[rand.N(len(entries))].Seq, Rung: l.top, Pieces: math.MaxUint32, Due: due, Manifest: true,
+		ID: 1 + l.lastID%4, Take: l.listing.Take, Seq: entries[rand.N(len(entries))].Seq,
+		Rung: l.top, Pieces: math.MaxUint32, Due: due, Manifest: true,
 	}
 }
 

@@ -139,7 +139,7 @@ func (p *taped) Watch(feed string) int {
 }
 
 func (p *taped) onSegment(s *viewer.Segment) {
-	now, ref := time.Now(), segment.Ref{Feed: s.Feed, Seq: s.Seq, Rung: s.Rung}
+	now, ref := time.Now(), segment.Ref{Feed: s.Feed, Take: s.Take, Seq: s.Seq, Rung: s.Rung}
 	e := entry{Kind: handed, Viewing: s.Viewing, Ref: ref, Bytes: len(s.Bytes), Good: filmed(ref, 0, s.Bytes), Kept: s.Links}
 	p.config.OnSegment(s)
 	p.tape.mu.Lock()
@@ -171,7 +171,7 @@ func (p *taped) read(now time.Time, link plan.LinkID, m wire.Message) entry {
 	case *wire.Watch:
 		p.watches[link] = *m
 	case *wire.Request:
-		ref := segment.Ref{Feed: p.watches[link].Feed, Seq: m.Seq, Rung: m.Rung}
+		ref := segment.Ref{Feed: segment.ParseID(p.watches[link].Feed).Feed, Take: m.Take, Seq: m.Seq, Rung: m.Rung}
 		p.asked[ask{link, m.ID}] = ref
 		return entry{Kind: request, Viewing: p.watches[link].Viewing, ID: m.ID, Ref: ref, Pieces: m.Pieces}
 	case *wire.Queued:

@@ -2,7 +2,7 @@ import { Joiner, Tally } from "../joiner";
 import { Manifest } from "../manifest";
 import { type Duration, type LinkID, MILLISECOND, type PlanID, type Rung, SEGMENT_TIME } from "../plan";
 import { div, shareOn, timeFor } from "../plan";
-import { Cut, type Pieces, common, head, indexes, piece, union, without } from "../segment";
+import { Cut, type Pieces, type Ref, common, head, indexes, piece, sameRef, union, without } from "../segment";
 import { type Message, Reason } from "../wire";
 import { MARGIN } from "./choose";
 import { PATIENCE, type Path, SHUN_FOR, usable } from "./path";
@@ -31,6 +31,7 @@ export class Lane {
 
 /** One segment at one rung on its way. */
 export class Fetch {
+  readonly ref: Ref;
   readonly cut: Cut;
   readonly joiner: Joiner;
   readonly lanes: Lane[] = [];
@@ -43,6 +44,7 @@ export class Fetch {
     readonly plan: PlanID,
     readonly grantedRung: Rung,
   ) {
+    this.ref = { ...entry.id, seq: entry.seq, rung };
     this.cut = new Cut(entry.sizes[rung]);
     this.joiner = new Joiner(this.cut);
   }
@@ -113,7 +115,16 @@ export function ask(p: Phone): void {
     l.manifest ||= manifest;
     manifestAsked ||= manifest;
     const due = p.viewing.due - p.now - timeFor(l.path.kbps(), f.cut.bytes(l.pieces));
-    p.send(l.path, { type: "request", id: l.id, take: 0, seq: f.entry.seq, rung: f.rung, pieces: more, due, manifest });
+    p.send(l.path, {
+      type: "request",
+      id: l.id,
+      take: f.entry.id.take,
+      seq: f.entry.seq,
+      rung: f.rung,
+      pieces: more,
+      due,
+      manifest,
+    });
     l.asked = l.pieces;
     l.ever = union(l.ever, more);
     l.path.question(p.now);
@@ -156,7 +167,7 @@ export function described(p: Phone, from: Path, m: Message<"manifest">): void {
   const f = p.fetch!;
   if (!l || f.joiner.manifest) return;
   const manifest = Manifest.open(m.signed, p.config.manifestKeys);
-  if (manifest?.ref.feed !== p.viewing.feed || manifest.ref.seq !== f.entry.seq || manifest.ref.rung !== f.rung) {
+  if (!manifest || !sameRef(manifest.ref, f.ref)) {
     return shun(p, l);
   }
   if (manifest.cut.length !== f.cut.length) {
@@ -224,7 +235,7 @@ export function finish(p: Phone): void {
   const plays = Math.max(p.now, v.due);
   p.out.segments.push({
     viewing: v.number,
-    ref: { feed: v.feed, seq: f.entry.seq, rung: f.rung },
+    ref: f.ref,
     bytes,
     requested: f.requested,
     done: p.now,

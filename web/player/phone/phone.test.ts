@@ -6,6 +6,7 @@ import { once } from "node:events";
 import { createInterface } from "node:readline";
 import { test } from "node:test";
 import { fromBase64 } from "../guide";
+import { fullName } from "../segment";
 import { decode, encode } from "../wire";
 import { type Reach, lost, move } from "./path";
 import { Phone, type Segment } from "./phone";
@@ -38,7 +39,7 @@ function describe(s: Segment): string {
   const links = [...s.links].sort(([a], [b]) => a - b).map((pair) => pair.join(":"));
   const digest = createHash("sha256").update(s.bytes).digest("hex");
   return (
-    `segment ${s.viewing} ${s.ref.feed}/${s.ref.seq}/${s.ref.rung} ${digest} ${s.requested} ${s.done} ${s.plays} ` +
+    `segment ${s.viewing} ${fullName(s.ref)}/${s.ref.seq}/${s.ref.rung} ${digest} ${s.requested} ${s.done} ${s.plays} ` +
     `${s.plan.epoch}.${s.plan.slot} ${s.grantedRung} map[${links.join(" ")}] ${s.wasted}`
   );
 }

@@ -5,7 +5,7 @@ import { type PathReport, type PlanID, type Rung, before } from "../plan";
 import type { Kind, Ref } from "../segment";
 import type { FromLink, FromPhone, Message } from "../wire";
 import { begin } from "./choose";
-import { type Fetch, arrived, ask, awaitManifest, described, finish, queued, refused } from "./fetch";
+import { type Fetch, abandon, arrived, ask, awaitManifest, described, finish, queued, refused } from "./fetch";
 import { type Path, describePaths, pathTo, watchPaths, excuse, welcomed } from "./path";
 import { Reporter, report, wants } from "./report";
 import { rescue } from "./rescue";
@@ -96,6 +96,7 @@ export class Phone {
         return this.takeGrant(m);
       case "listed":
         if (m.viewing === this.viewing.number) this.viewing.list(now, m.listing, this.ladder.length);
+        if (this.fetch && this.fetch.entry.id.take !== this.viewing.take) abandon(this);
         break;
       case "queued":
         return queued(this, from, m);

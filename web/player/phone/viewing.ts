@@ -1,5 +1,5 @@
 import type { Duration } from "../plan";
-import { Kind, type Listing } from "../segment";
+import { type ID, Kind, type Listing, parseID } from "../segment";
 import { sendWatch } from "./path";
 import type { Phone } from "./phone";
 import { waiting } from "./report";
@@ -7,6 +7,7 @@ import { waiting } from "./report";
 const LIVE_ENTRIES = 5;
 
 export interface Entry {
+  id: ID;
   seq: number;
   published: Duration;
   sizes: number[];
@@ -14,6 +15,7 @@ export interface Entry {
 
 /** Runs from one tap to the next. */
 export class Viewing {
+  take = 0;
   kind = Kind.None;
   length = 0;
   entries: Entry[] = [];
@@ -35,13 +37,18 @@ export class Viewing {
 
   list(now: Duration, l: Listing, rungs: number): void {
     if (l.kind === Kind.None || l.feed !== this.feed || this.feed === "") return;
+    if (l.take !== this.take) {
+      if (this.kind === Kind.Replay && this.played > 0) return;
+      [this.take, this.entries, this.next] = [l.take, [], 0];
+    }
+    const id = { feed: parseID(this.feed).feed, take: l.take };
     this.kind = l.kind;
     this.length = l.length;
     for (const { seq, age, sizes } of l.entries) {
       const known = this.entries.some((e) => e.seq === seq);
       if (!known && seq >= this.next && sizes.length === rungs && Math.min(...sizes) > 0) {
         if (this.entries.every((e) => e.seq < seq)) this.listed = now;
-        this.entries.push({ seq, published: now - age, sizes });
+        this.entries.push({ id, seq, published: now - age, sizes });
       }
     }
     this.entries.sort((a, b) => a.seq - b.seq);
