@@ -49,6 +49,8 @@ type draft struct {
 func (c *Controller) lead(ctx context.Context) {
 	l := &leader{Controller: c, machine: leadership.New(c.node.Name, c.now())}
 	defer l.aftermath.Wait()
+	loop := c.node.Loop("the leadership loop")
+	defer loop.Rest()
 	// A step that has begun is finished, so that a leader that is told to stop leaves no commit in doubt.
 	finishing := context.WithoutCancel(ctx)
 	for sleep.For(ctx, l.pause()) {
@@ -57,6 +59,7 @@ func (c *Controller) lead(ctx context.Context) {
 			step = l.do(finishing, step)
 		}
 		l.noteLeading()
+		loop.Turn()
 	}
 	if mine, leading := l.machine.Leading(); leading {
 		ctx, cancel := context.WithTimeout(finishing, leadership.CallTime)

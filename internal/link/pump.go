@@ -19,6 +19,8 @@ const (
 
 // run drives the link by its timer until ctx ends.
 func (l *link) run(ctx context.Context) {
+	loop := l.node.Loop("the pump")
+	defer loop.Rest()
 	for {
 		select {
 		case <-ctx.Done():
@@ -38,6 +40,7 @@ func (l *link) run(ctx context.Context) {
 		}
 		l.pump(now)
 		l.mu.Unlock()
+		loop.Turn()
 	}
 }
 

@@ -42,8 +42,9 @@ type Node struct {
 	dir   string
 	venue atomic.Pointer[venue.Venue]
 
-	mu    sync.Mutex // guards ready
+	mu    sync.Mutex // guards ready and loops, and is never held while a role's code runs
 	ready []func() error
+	loops []*Loop
 }
 
 // Open reads a folder that Init has filled. With a recordsDir, the node writes its records there.
@@ -97,16 +98,23 @@ func (n *Node) entryIn(v *venue.Venue) (member, bool) {
 	return member{}, false
 }
 
-// ReadyWhen adds a condition of readiness. Its error says what the node is waiting for. The watchdog calls it too,
-// and takes a call that never returns for a hung node.
+// ReadyWhen adds a condition of readiness. Its error says what the node is waiting for. A condition that does not
+// return makes the node unhealthy.
 func (n *Node) ReadyWhen(condition func() error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.ready = append(n.ready, condition)
 }
 
-// Ready is nil once the role has set its conditions, and while they all hold.
+// Ready is nil once the role has set its conditions, and while they all hold and the node is healthy.
 func (n *Node) Ready() error {
+	if err := n.Healthy(); err != nil { // the conditions might wait for the very lock that is stuck
+		return err
+	}
+	return n.unmet()
+}
+
+func (n *Node) unmet() error {
 	n.mu.Lock()
 	conditions := n.ready
 	n.mu.Unlock()
@@ -140,7 +148,9 @@ func (n *Node) Run(ctx context.Context, role func(context.Context, *Node) error)
 	defer helpers.Wait()
 	defer stop()
 	helpers.Go(func() { n.reloadOn(helping, hangups) })
+	helpers.Go(func() { n.checkLoops(helping) })
 	helpers.Go(func() { n.tellSystemd(helping, ctx.Done()) })
+	helpers.Go(func() { n.Probe(helping, "the check of readiness", func() { _ = n.unmet() }) })
 
 	slog.Info("starting", "node", n.Name, "role", n.Keys.Identity().Role)
 	if err := role(ctx, n); err != nil && (ctx.Err() == nil || !errors.Is(err, context.Canceled)) {

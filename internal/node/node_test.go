@@ -139,6 +139,17 @@ func TestOpsAndSystemdFollowTheRole(t *testing.T) {
 		want("/metrics", http.StatusOK, `kestrel_ready{node="L0",role="link"} 1`)
 		want("/debug/pprof/heap", http.StatusOK, "")
 
+		pump := n.Loop("the pump")
+		pump.missed.Store(stuckAfter)
+		if notice := await("the pump has been stuck"); strings.Contains(notice, "WATCHDOG") {
+			t.Errorf("a stuck node fed the watchdog: %q", notice)
+		}
+		for _, path := range []string{"/healthz", "/readyz", "/metrics"} {
+			want(path, http.StatusServiceUnavailable, "the pump has been stuck")
+		}
+		pump.Rest()
+		want("/healthz", http.StatusOK, "alive")
+
 		stop()
 		await("WATCHDOG=1\nSTOPPING=1")
 		want("/readyz", http.StatusServiceUnavailable, "stopping")
@@ -150,7 +161,7 @@ func TestOpsAndSystemdFollowTheRole(t *testing.T) {
 }
 
 // listenAsSystemd returns a function that waits for a notice with the given text in it.
-func listenAsSystemd(t *testing.T) func(text string) {
+func listenAsSystemd(t *testing.T) func(text string) string {
 	name := fmt.Sprint("@kestrel-test-", os.Getpid())
 	socket, err := net.ListenPacket("unixgram", name)
 	if err != nil {
@@ -159,7 +170,7 @@ func listenAsSystemd(t *testing.T) func(text string) {
 	t.Cleanup(func() { socket.Close() })
 	t.Setenv("NOTIFY_SOCKET", name)
 	_ = socket.SetDeadline(time.Now().Add(time.Minute))
-	return func(text string) {
+	return func(text string) string {
 		t.Helper()
 		for notice := make([]byte, 1024); ; {
 			n, _, err := socket.ReadFrom(notice)
@@ -167,7 +178,7 @@ func listenAsSystemd(t *testing.T) func(text string) {
 				t.Fatalf("waiting for %q: %v", text, err)
 			}
 			if strings.Contains(string(notice[:n]), text) {
-				return
+				return string(notice[:n])
 			}
 		}
 	}

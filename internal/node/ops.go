@@ -16,8 +16,12 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
-// maxOpsConnections keeps the endpoint, which has no sign-in, from using up the node's files.
-const maxOpsConnections = 64
+const (
+	// maxOpsConnections keeps the endpoint, which has no sign-in, from using up the node's files.
+	maxOpsConnections = 64
+	// answerTime is the longest that /readyz and /metrics wait for the role, whose lock may be stuck.
+	answerTime = 3 * time.Second
+)
 
 func (n *Node) newRegistry() *prometheus.Registry {
 	registry := prometheus.NewRegistry()
@@ -51,9 +55,9 @@ func (n *Node) serveOps(ctx context.Context) (stop func(), err error) {
 		return nil, fmt.Errorf("ops: %w", err)
 	}
 	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{}))
-	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
-	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+	mux.Handle("GET /metrics", n.whileHealthy(promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{}).ServeHTTP))
+	mux.Handle("GET /healthz", n.whileHealthy(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") }))
+	mux.Handle("GET /readyz", n.whileHealthy(func(w http.ResponseWriter, _ *http.Request) {
 		if ctx.Err() != nil {
 			http.Error(w, "stopping", http.StatusServiceUnavailable)
 		} else if err := n.Ready(); err != nil {
@@ -61,13 +65,24 @@ func (n *Node) serveOps(ctx context.Context) (stop func(), err error) {
 		} else {
 			fmt.Fprintln(w, "ready")
 		}
-	})
+	}))
 	mux.HandleFunc("GET /debug/pprof/", n.whileProfiling(pprof.Index))
 	mux.HandleFunc("GET /debug/pprof/profile", n.whileProfiling(pprof.Profile))
 	mux.HandleFunc("GET /debug/pprof/trace", n.whileProfiling(pprof.Trace))
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: 5 * time.Second, IdleTimeout: time.Minute, WriteTimeout: 30 * time.Second}
 	go func() { _ = server.Serve(netutil.LimitListener(listener, maxOpsConnections)) }()
 	return func() { _ = server.Close() }, nil
+}
+
+// whileHealthy answers for a stuck node itself, so that requests do not pile up behind its lock.
+func (n *Node) whileHealthy(serve http.HandlerFunc) http.Handler {
+	return http.TimeoutHandler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := n.Healthy(); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		serve(w, r)
+	}), answerTime, fmt.Sprintln("the node has not answered in", answerTime))
 }
 
 func (n *Node) whileProfiling(serve http.HandlerFunc) http.HandlerFunc {

@@ -9,8 +9,8 @@ import (
 	"github.com/coreos/go-systemd/v22/daemon"
 )
 
-// tellSystemd reports readiness and feeds the watchdog until ctx ends. A node that waits, for a majority for instance,
-// is alive and says what it waits for: a restart would not help it. Only one whose conditions hang starves the watchdog.
+// tellSystemd reports readiness and feeds the watchdog until ctx ends. The watchdog is fed while the node is healthy,
+// whether it is ready or not.
 func (n *Node) tellSystemd(ctx context.Context, stopping <-chan struct{}) {
 	if os.Getenv("NOTIFY_SOCKET") == "" {
 		return
@@ -24,16 +24,22 @@ func (n *Node) tellSystemd(ctx context.Context, stopping <-chan struct{}) {
 			return
 		case <-ticker.C:
 		}
+		if err := n.Healthy(); err != nil {
+			tell(status(err))
+			continue
+		}
 		err := n.Ready()
 		select {
 		case <-stopping:
 			tell(daemon.SdNotifyWatchdog, daemon.SdNotifyStopping, "STATUS=stopping")
 		default:
 			if err != nil {
-				tell(daemon.SdNotifyWatchdog, "STATUS="+strings.ReplaceAll(err.Error(), "\n", "; "))
+				tell(daemon.SdNotifyWatchdog, status(err))
 			} else {
 				tell(daemon.SdNotifyWatchdog, daemon.SdNotifyReady, "STATUS=ready")
 			}
 		}
 	}
 }
+
+func status(err error) string { return "STATUS=" + strings.ReplaceAll(err.Error(), "\n", "; ") }

@@ -171,7 +171,7 @@ func (d *Demo) Film(c Camera) {
 		if c.Clip != "" {
 			return camera.Loop(ctx, d.encoder, ingest.Feed{Name: c.Name, Title: c.Title}, c.Clip)
 		}
-		return camera.Run(ctx, d.encoder, d.Venue.Ladder, venue.Feed{Name: c.Name, Title: c.Title, Source: c.Source}, d.CameraKey)
+		return camera.Run(ctx, d.encoder, d.Venue.Ladder, venue.Feed{Name: c.Name, Title: c.Title, Source: c.Source}, d.CameraKey, new(node.Loop))
 	})
 }
 

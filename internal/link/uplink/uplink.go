@@ -55,7 +55,9 @@ func Run(ctx context.Context, n *node.Node, link Link) error {
 	lines := lines{uplink: u, open: map[string]*line{}}
 	defer lines.close()
 	lines.follow(ctx)
-	for last := u.started; u.waitForBatch(ctx, last); {
+	loop := n.Loop("the loop that sends batches")
+	defer loop.Rest()
+	for last := u.started; u.waitForBatch(ctx, last); loop.Turn() {
 		last = time.Now()
 		lines.send(wire.AppendFramed(nil, u.batch()))
 		lines.follow(ctx)

@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
+	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/plan"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
@@ -36,7 +37,8 @@ const (
 // Run feeds the origins from a source until ctx ends, and starts again whenever the source drops. The source is
 // Pattern, a file, which plays on a loop, or a URL that ffmpeg can read. An srt, rtmp or rtsp URL whose host is
 // 0.0.0.0 waits for the camera to push, and to show the key.
-func Run(ctx context.Context, client *ingest.Client, ladder plan.Ladder, feed venue.Feed, key func() string) error {
+func Run(ctx context.Context, client *ingest.Client, ladder plan.Ladder, feed venue.Feed, key func() string, loop *node.Loop) error {
+	loop.Rest()
 	take, err := open(ctx, feed.Source, ladder, key)
 	if err != nil {
 		return err
@@ -47,7 +49,8 @@ func Run(ctx context.Context, client *ingest.Client, ladder plan.Ladder, feed ve
 	for logged := ""; ; {
 		first, shown := s.next, key()
 		err := take(ctx, func(input []string) error {
-			return ffmpeg(ctx, slices.Concat(input, output), func(stream io.Reader) error { return cut(stream, s.send) })
+			defer loop.Rest()
+			return ffmpeg(ctx, slices.Concat(input, output), func(stream io.Reader) error { return cut(resting{stream, loop}, s.send) })
 		})
 		if ctx.Err() != nil {
 			return nil
@@ -58,6 +61,19 @@ func Run(ctx context.Context, client *ingest.Client, ladder plan.Ladder, feed ve
 		}
 		sleep.For(ctx, restartPause)
 	}
+}
+
+// resting excuses the feed's loop while it waits for ffmpeg. So only cutting that hangs, or an ffmpeg that does not
+// exit, makes the node unhealthy.
+type resting struct {
+	io.Reader
+	loop *node.Loop
+}
+
+func (r resting) Read(b []byte) (int, error) {
+	r.loop.Rest()
+	defer r.loop.Turn()
+	return r.Reader.Read(b)
 }
 
 func clipPath(dir string) string { return filepath.Join(dir, "ladder.mp4") }

@@ -56,7 +56,7 @@ func (h hall) film(source string) {
 	encoder := h.Client(node.EncoderFolder)
 	key := h.Keys(node.EncoderFolder).CameraKey
 	h.background(func(ctx context.Context) error {
-		return camera.Run(ctx, encoder, h.Venue.Ladder, venue.Feed{Name: feed.Name, Source: source}, key)
+		return camera.Run(ctx, encoder, h.Venue.Ladder, venue.Feed{Name: feed.Name, Source: source}, key, new(node.Loop))
 	})
 }
 

@@ -30,7 +30,7 @@ func Role(name, source string) func(context.Context, *node.Node) error {
 		group, ctx := errgroup.WithContext(ctx)
 		for _, f := range feeds {
 			f.Preset = cmp.Or(f.Preset, presetFor(len(feeds)))
-			group.Go(func() error { return Run(ctx, client, v.Ladder, f, n.Keys.CameraKey) })
+			group.Go(func() error { return Run(ctx, client, v.Ladder, f, n.Keys.CameraKey, n.Loop("the feed "+f.Name)) })
 		}
 		return group.Wait()
 	}
