@@ -135,8 +135,8 @@ func (h *hall) stolenLink(t *testing.T) {
 	for _, door := range []struct{ what, owner, method, url, body string }{
 		{"the store", "c1", http.MethodGet, "https://" + c.Peer + "/members", ""},
 		{"the operator's API", node.OperatorFolder, http.MethodGet, "https://" + c.Console + "/api/v1/status", ""},
-		{"declaring a feed", node.EncoderFolder, http.MethodPut, "https://" + o.Address + "/v1/feeds/other", "{}"},
-		{"publishing a segment", node.EncoderFolder, http.MethodPut, "https://" + o.Address + "/v1/feeds/other/0/0", "video"},
+		{"declaring a feed", node.EncoderFolder, http.MethodPut, "https://" + o.Address + "/v1/feeds/other~000000000001", "{}"},
+		{"publishing a segment", node.EncoderFolder, http.MethodPut, "https://" + o.Address + "/v1/feeds/other~000000000001/0/0", "video"},
 		{"cutting a replay", node.OperatorFolder, http.MethodPost, "https://" + o.Address + "/v1/replays", `{"name":"goal","feed":"main","seconds":2}`},
 	} {
 		if status, answer := ask(h.showing("L0"), door.method, door.url, door.body); status != 0 && status != http.StatusForbidden {

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"os"
 	"strings"
 
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
@@ -36,18 +37,37 @@ type replayCmd struct {
 func (c *replayCmd) Run(ctx context.Context) error {
 	return c.callOrigins(func(client *ingest.Client) error {
 		replay, err := client.Cut(ctx, ingest.Cut{Name: c.Name, Title: c.Title, Feed: c.Feed, Seconds: c.Seconds})
-		if err == nil {
-			fmt.Printf("%s: %d s of %s, saved on %s\n", replay.Name, replay.Seconds, c.Feed, strings.Join(replay.SavedOn, " and "))
+		if err != nil {
+			return err
 		}
-		return err
+		fmt.Printf("%s: %d s of %s, saved on %s\n", replay.Name, replay.Seconds, c.Feed, strings.Join(replay.SavedOn, " and "))
+		warnAbsent(client, replay.SavedOn, "it has no copy until it has caught up")
+		if replay.Name != c.Name {
+			fmt.Fprintf(os.Stderr, "warning: it plays as %s too, unless another origin turns out to have used that name\n", c.Name)
+		}
+		return nil
 	})
 }
 
 type withdrawCmd struct {
 	operatorFlags
-	Name string `arg:"" help:"A replay is deleted for good. A live feed returns with its camera's next segment."`
+	Name string `arg:"" help:"A replay is deleted for good. A live feed loses its footage, and returns with its camera's next segments."`
 }
 
 func (c *withdrawCmd) Run(ctx context.Context) error {
-	return c.callOrigins(func(client *ingest.Client) error { return client.Withdraw(ctx, c.Name) })
+	return c.callOrigins(func(client *ingest.Client) error {
+		savedOn, err := client.Withdraw(ctx, c.Name)
+		if err != nil {
+			return err
+		}
+		fmt.Printf("%s: withdrawn on %s\n", c.Name, strings.Join(savedOn, " and "))
+		warnAbsent(client, savedOn, "it will hear of this from the other origins, or from any link that is running now")
+		return nil
+	})
+}
+
+func warnAbsent(client *ingest.Client, savedOn []string, consequence string) {
+	for _, name := range client.Absent(savedOn) {
+		fmt.Fprintf(os.Stderr, "warning: %s has not confirmed: %s\n", name, consequence)
+	}
 }

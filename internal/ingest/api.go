@@ -2,12 +2,17 @@
 package ingest
 
 import (
+	"crypto/rand"
 	"fmt"
 	"net/http"
+
+	"github.com/kestrel-fabric/kestrel/internal/segment"
 )
 
-// Feed declares a feed: PUT /v1/feeds/NAME. Declaring the same feed again changes nothing.
+// Feed declares a take of a feed: PUT /v1/feeds/NAME. A short name starts a new take. With a full name, declaring the
+// same take again changes nothing.
 type Feed struct {
+	// Name is short or full. For a short one, a Client draws a take and keeps to it.
 	Name  string `json:"-"`
 	Title string `json:"title,omitempty"`
 	// Length is a replay's number of segments, and 0 for a live feed.
@@ -16,20 +21,30 @@ type Feed struct {
 	Inits [][]byte `json:"inits,omitempty"`
 }
 
-// Status is what an origin holds of one feed: GET /v1/feeds/NAME, and GET /v1/feeds for a list of all.
-type Status struct {
-	Name   string `json:"name"`
-	Title  string `json:"title,omitempty"`
-	Length int    `json:"length,omitempty"`
-	Seqs   []int  `json:"seqs"` // published, in rising order
+// Declared answers a declaration.
+type Declared struct {
+	FullName string `json:"full_name"`
 }
 
-// Last finds the newest unbroken run of seqs that covers the given seconds, or as many of them as there are.
-func (s Status) Last(seconds int) (first, length int) {
-	for i := len(s.Seqs) - 1; i >= 0 && 2*length < seconds && (length == 0 || s.Seqs[i] == first-1); i-- {
-		first, length = s.Seqs[i], length+1
-	}
-	return first, length
+// NewTake draws the number of a new take.
+func NewTake() segment.Take {
+	random := make([]byte, 8)
+	_, _ = rand.Read(random) // it never fails
+	return segment.NewTake(random)
+}
+
+// Status is what an origin holds of one take: GET /v1/feeds/NAME, and GET /v1/feeds for a list of all.
+type Status struct {
+	// Name is the short name if that stands for this take, and otherwise the full name.
+	Name     string `json:"name"`
+	FullName string `json:"full_name"`
+	Title    string `json:"title,omitempty"`
+	Length   int    `json:"length,omitempty"`
+	Seqs     []int  `json:"seqs"` // published, in rising order
+	// Saved says that a replay is whole on this origin's disk.
+	Saved bool `json:"saved,omitempty"`
+	// SilentMs is the age of a live take's newest seq.
+	SilentMs int64 `json:"silent_ms,omitempty"`
 }
 
 // Cut asks for a replay of a live feed: POST /v1/replays.
@@ -45,6 +60,8 @@ type Cut struct {
 
 // Replay confirms a Cut.
 type Replay struct {
+	// Name stands for this replay for ever. It is the full name if an origin was away, since that one may have given the
+	// short name to another replay. The short name plays this one unless that turns out to be so.
 	Name     string `json:"name"`
 	FirstSeq int    `json:"first_seq"`
 	Seconds  int    `json:"seconds"`

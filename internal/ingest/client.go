@@ -7,13 +7,18 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"net/http"
 	"net/url"
+	"reflect"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/httpcall"
+	"github.com/kestrel-fabric/kestrel/internal/segment"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
@@ -32,17 +37,23 @@ const MaxAnswerBytes = 16 << 20
 
 // Client makes each call to all origins at once, so that one that is stuck holds up nothing. It is safe for
 // concurrent use.
+//
+// A Client is one run of an encoder: it draws a take for each feed that it sends, and must never be given two contents
+// for one seq. An encoder that starts to number again needs a new Client.
 type Client struct {
 	origins []venue.Origin
 	http    *http.Client
 	life    context.Context // bounds the calls that go on after their caller has its answer
 	end     context.CancelFunc
 	calls   sync.WaitGroup
+
+	mu   sync.Mutex
+	runs map[string]run // by short name
 }
 
 // New makes a client for the venue's origins.
 func New(v *venue.Venue, config *tls.Config) *Client {
-	c := &Client{origins: v.Origins, http: &http.Client{Transport: &http.Transport{
+	c := &Client{origins: v.Origins, runs: map[string]run{}, http: &http.Client{Transport: &http.Transport{
 		TLSClientConfig:     config,
 		TLSHandshakeTimeout: callTime,
 		MaxIdleConnsPerHost: 256,
@@ -64,26 +75,55 @@ func (c *Client) Close() {
 	c.http.CloseIdleConnections()
 }
 
-// Declare makes a feed known, and returns once one origin has it.
-func (c *Client) Declare(ctx context.Context, f Feed) error {
-	_, err := ask(ctx, c, 0, func(ctx context.Context, o venue.Origin) (any, error) { return nil, c.declare(ctx, o, f) })
-	return err
+// run is one take of one feed, as this client sends it.
+type run struct {
+	feed Feed
+	id   segment.ID
 }
 
-func (c *Client) declare(ctx context.Context, o venue.Origin, f Feed) error {
-	return c.callJSON(ctx, o, http.MethodPut, feedURL(f.Name), f, nil)
+// takeOf is the full name under which a feed is sent. A new take begins whenever the declaration changes.
+func (c *Client) takeOf(f Feed) segment.ID {
+	if id := segment.ParseID(f.Name); id.Take != 0 {
+		return id
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !reflect.DeepEqual(c.runs[f.Name].feed, f) {
+		c.runs[f.Name] = run{f, segment.ID{Feed: f.Name, Take: NewTake()}}
+	}
+	return c.runs[f.Name].id
 }
 
-// Put declares the feed, in case an origin has lost it, and sends one seq at every rung. It returns once one origin has
-// published the seq and, if the feed is a replay, has it on disk. The bytes must not be changed afterwards.
-func (c *Client) Put(ctx context.Context, f Feed, seq int, rungs [][]byte) error {
+// send declares a take to every origin, in case one has lost it, and then makes a call about it. If a camera's take
+// has been withdrawn, its next call begins a new one.
+func (c *Client) send(ctx context.Context, f Feed, call func(context.Context, venue.Origin, segment.ID) error) error {
+	id := c.takeOf(f)
 	_, err := ask(ctx, c, 0, func(ctx context.Context, o venue.Origin) (any, error) {
-		if err := c.declare(ctx, o, f); err != nil {
-			return nil, err
+		err := c.callJSON(ctx, o, http.MethodPut, feedURL(id.String()), f, nil)
+		if err == nil {
+			err = call(ctx, o, id)
 		}
-		return nil, c.put(ctx, o, f.Name, seq, rungs)
+		if refusal, ok := errors.AsType[*Refusal](err); ok && refusal.Status == http.StatusGone && f.Length == 0 {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			maps.DeleteFunc(c.runs, func(_ string, r run) bool { return r.id == id })
+		}
+		return nil, err
 	})
 	return err
+}
+
+// Declare makes a feed known, and returns once one origin has it.
+func (c *Client) Declare(ctx context.Context, f Feed) error {
+	return c.send(ctx, f, func(context.Context, venue.Origin, segment.ID) error { return nil })
+}
+
+// Put sends one seq at every rung. It returns once one origin has published the seq and, if the feed is a replay, has
+// it on disk. Neither the feed nor the bytes may be changed afterwards.
+func (c *Client) Put(ctx context.Context, f Feed, seq int, rungs [][]byte) error {
+	return c.send(ctx, f, func(ctx context.Context, o venue.Origin, id segment.ID) error {
+		return c.put(ctx, o, id.String(), seq, rungs)
+	})
 }
 
 // put sends the rungs side by side, so that the origin digests them side by side.
@@ -118,46 +158,74 @@ func (c *Client) Feeds(ctx context.Context) ([]Status, error) {
 	return lists[0], nil
 }
 
-// Cut makes a replay, and returns once it is safely on an origin's disk. It settles on the seqs first, so that all
-// origins cut the same ones, however late one of them hears of it.
+// Cut makes a replay, and returns once it is safely on an origin's disk. It settles on the take and the seqs first, so
+// that all origins cut the same ones, however late one of them hears of it.
 func (c *Client) Cut(ctx context.Context, cut Cut) (Replay, error) {
 	if cut.FirstSeq == nil && cut.Seconds > 0 {
-		found, err := ask(ctx, c, glance, func(ctx context.Context, o venue.Origin) (s Status, err error) {
-			if err = c.callJSON(ctx, o, http.MethodGet, feedURL(cut.Feed), nil, &s); err == nil && len(s.Seqs) == 0 {
-				err = Refuse(http.StatusConflict, "%s has no segments yet", cut.Feed)
-			}
-			return s, err
-		})
-		if err != nil {
+		if err := c.findFootage(ctx, &cut); err != nil {
 			return Replay{}, err
 		}
-		first, length := found[0].Last(cut.Seconds)
-		for _, s := range found[1:] { // one of them may still be catching up
-			if f, l := s.Last(cut.Seconds); l > length || l == length && f > first {
-				first, length = f, l
-			}
-		}
-		cut.FirstSeq, cut.Seconds = &first, 2*length
 	}
+	began := time.Now()
 	replays, err := ask(ctx, c, grace, func(ctx context.Context, o venue.Origin) (r Replay, err error) {
+		// Every client asks the origins in the same order. So of two cuts under one name at once, the first origin takes
+		// one, and has told the others before they are asked. Otherwise both would lose the short name.
+		sleep.For(ctx, time.Until(began.Add(time.Duration(slices.Index(c.origins, o))*glance)))
 		err = c.callJSON(ctx, o, http.MethodPost, "/v1/replays", cut, &r)
 		return r, err
 	})
 	if err != nil {
 		return Replay{}, err
 	}
+	replay := replays[0]
 	for _, r := range replays[1:] {
-		replays[0].SavedOn = append(replays[0].SavedOn, r.SavedOn...)
+		if replay.SavedOn = append(replay.SavedOn, r.SavedOn...); r.Name == cut.Name {
+			replay.Name = r.Name
+		}
 	}
-	return replays[0], nil
+	return replay, nil
 }
 
-// Withdraw takes a feed off the origins, and so off the links.
-func (c *Client) Withdraw(ctx context.Context, feed string) error {
-	_, err := ask(ctx, c, grace, func(ctx context.Context, o venue.Origin) (any, error) {
-		return nil, c.callJSON(ctx, o, http.MethodDelete, feedURL(feed), nil, nil)
+func (c *Client) findFootage(ctx context.Context, cut *Cut) error {
+	feed := cut.Feed // the calls may outlast this function
+	found, err := ask(ctx, c, glance, func(ctx context.Context, o venue.Origin) (s Status, err error) {
+		if err = c.callJSON(ctx, o, http.MethodGet, feedURL(feed), nil, &s); err == nil && len(s.Seqs) == 0 {
+			err = Refuse(http.StatusConflict, "%s has no segments yet", feed)
+		}
+		return s, err
 	})
-	return err
+	if err != nil {
+		return err
+	}
+	// An origin may be cut off from the camera, or still catching up.
+	cut.Feed = slices.MinFunc(found, func(a, b Status) int { return cmp.Compare(a.SilentMs, b.SilentMs) }).FullName
+	first, length := 0, 0
+	for _, s := range found {
+		f, l := segment.NewestRun(s.Seqs, cut.Seconds/2+cut.Seconds%2)
+		// The longer run wins, unless that is for ending more than one seq earlier.
+		if newer := f + l - (first + length); s.FullName == cut.Feed && (length == 0 || newer > 1 || newer >= -1 && cmp.Or(l-length, newer) > 0) {
+			first, length = f, l
+		}
+	}
+	cut.FirstSeq, cut.Seconds = &first, 2*length
+	return nil
+}
+
+// Withdraw takes a feed off the origins, and so off the links. It names the origins that have saved the withdrawal.
+func (c *Client) Withdraw(ctx context.Context, name string) (savedOn []string, err error) {
+	return ask(ctx, c, grace, func(ctx context.Context, o venue.Origin) (string, error) {
+		return o.Name, c.callJSON(ctx, o, http.MethodDelete, feedURL(name), nil, nil)
+	})
+}
+
+// Absent names the origins that are not among those that have saved something.
+func (c *Client) Absent(savedOn []string) (absent []string) {
+	for _, o := range c.origins {
+		if !slices.Contains(savedOn, o.Name) {
+			absent = append(absent, o.Name)
+		}
+	}
+	return absent
 }
 
 func feedURL(name string) string { return "/v1/feeds/" + url.PathEscape(name) }

@@ -37,6 +37,9 @@ var layers = map[string]int{
 	"internal/link/meter":  pure,
 	"internal/cmaf":        pure,
 
+	"internal/link/directory": pure,
+	"internal/origin/catalog": pure,
+
 	"internal/controller/intake":       pure,
 	"internal/controller/leadership":   pure,
 	"internal/controller/store/delta":  pure,

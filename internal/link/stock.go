@@ -57,7 +57,7 @@ func (l *link) Serve(w http.ResponseWriter, r *http.Request, id plan.ViewerID, r
 	out.socket.stopBlocking() // before the lock is taken, since it waits for any write that is blocked
 	s := l.open(id, 0, out, maxResponsesPerViewer)
 	frame := wire.Append(nil, &wire.Watch{Feed: ref.Feed})
-	frame = wire.Append(frame, &wire.Request{ID: 1, Seq: ref.Seq, Rung: ref.Rung, Pieces: math.MaxUint32, Due: due, Manifest: true})
+	frame = wire.Append(frame, &wire.Request{ID: 1, Take: ref.Take, Seq: ref.Seq, Rung: ref.Rung, Pieces: math.MaxUint32, Due: due, Manifest: true})
 	if s.receive(frame) == nil {
 		select {
 		case <-out.over:

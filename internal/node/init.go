@@ -25,8 +25,8 @@ const (
 
 // Init fills out with the authority, and with a folder for each node, for the operator and for an encoder.
 //
-// The first Init of a folder founds the venue: it makes the authority, and leaves each controller a FoundingMark.
-// A later one keeps the authority, leaves no mark and touches no data. It gives every node, new or old, the new venue
+// The first Init of a folder founds the venue: it makes the authority, and leaves each controller a FoundingMark and
+// each origin a CompleteMark. A later one keeps the authority, leaves no mark and touches no data. It gives every node, new or old, the new venue
 // file and fresh certificates.
 func Init(v *venue.Venue, out string) (*trust.Authority, error) {
 	text, err := v.Text()
@@ -52,7 +52,7 @@ func Init(v *venue.Venue, out string) (*trust.Authority, error) {
 	return authority, group.Wait()
 }
 
-// InitSome fills only the named folders, from an authority that exists. With founding, controllers get their marks.
+// InitSome fills only the named folders, from an authority that exists. With founding, they get their marks.
 func InitSome(v *venue.Venue, out string, authority *trust.Authority, founding bool, names ...string) error {
 	text, err := v.Text()
 	if err != nil {
@@ -109,8 +109,8 @@ func (m member) fill(dir string, authority *trust.Authority, venueText []byte, f
 	if err := os.MkdirAll(filepath.Join(dir, DataFolder), 0o700); err != nil {
 		return err
 	}
-	if founding && m.Role == trust.Controller {
-		return atomicfile.Write(filepath.Join(dir, DataFolder, FoundingMark), nil)
+	if mark := map[trust.Role]string{trust.Controller: FoundingMark, trust.Origin: CompleteMark}[m.Role]; founding && mark != "" {
+		return atomicfile.Write(filepath.Join(dir, DataFolder, mark), nil)
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"io"
@@ -8,41 +9,42 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
-
-	"github.com/prometheus/client_golang/prometheus"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
+	"github.com/kestrel-fabric/kestrel/internal/origin/catalog"
 	"github.com/kestrel-fabric/kestrel/internal/plan"
 	"github.com/kestrel-fabric/kestrel/internal/segment"
 	"github.com/kestrel-fabric/kestrel/internal/supply"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
 
-// api is an origin's one port. docs/video-in.md describes its calls.
-type api struct {
-	catalogue *catalogue
-	supply    *supply.Server
-	// open is closed once the other origins have been heard. Before that, a call could contradict what they published.
-	open    chan struct{}
-	refused prometheus.Counter
-}
+// An origin has one port. docs/video-in.md describes its calls.
 
 // call answers with a status and a value for JSON, or with an error.
 type call func(r *http.Request) (status int, value any, err error)
 
-func (a *api) handler() http.Handler {
+func (o *origin) handler() http.Handler {
 	// Controllers call on behalf of the operators who are signed in to their console.
 	operators := []trust.Role{trust.Operator, trust.Controller}
 	anyone := append([]trust.Role{trust.Encoder}, operators...)
 	mux := http.NewServeMux()
-	mux.Handle("GET "+supply.URL, only(a.supply, trust.Link, trust.Origin))
-	mux.Handle("PUT /v1/feeds/{feed}", only(a.answer(a.declare), trust.Encoder))
-	mux.Handle("PUT /v1/feeds/{feed}/{seq}/{rung}", only(a.answer(a.put), trust.Encoder))
-	mux.Handle("GET /v1/feeds", only(a.answer(a.list), anyone...))
-	mux.Handle("GET /v1/feeds/{feed}", only(a.answer(a.status), anyone...))
-	mux.Handle("POST /v1/replays", only(a.answer(a.cut), anyone...))
-	mux.Handle("DELETE /v1/feeds/{feed}", only(a.answer(a.withdraw), operators...))
+	mux.Handle("GET "+supply.URL, only(http.HandlerFunc(o.serveSupply), trust.Link, trust.Origin))
+	mux.Handle("PUT /v1/feeds/{feed}", only(o.answer(o.serveDeclare), trust.Encoder))
+	mux.Handle("PUT /v1/feeds/{feed}/{seq}/{rung}", only(o.answer(o.servePut), trust.Encoder))
+	mux.Handle("GET /v1/feeds", only(o.answer(o.serveList), anyone...))
+	mux.Handle("GET /v1/feeds/{feed}", only(o.answer(o.serveStatus), anyone...))
+	mux.Handle("POST /v1/replays", only(o.answer(o.serveCut), anyone...))
+	mux.Handle("DELETE /v1/feeds/{feed}", only(o.answer(o.serveWithdraw), operators...))
 	return http.NewCrossOriginProtection().Handler(mux) // a browser may have been given an operator's certificate
+}
+
+func (o *origin) serveSupply(w http.ResponseWriter, r *http.Request) {
+	if peer, _ := trust.PeerOf(*r.TLS); peer.Role == trust.Origin {
+		o.peers.ServeHTTP(w, r)
+	} else {
+		o.links.ServeHTTP(w, r)
+	}
 }
 
 func only(h http.Handler, roles ...trust.Role) http.HandlerFunc {
@@ -55,23 +57,34 @@ func only(h http.Handler, roles ...trust.Role) http.HandlerFunc {
 	}
 }
 
-func (a *api) answer(c call) http.HandlerFunc {
+// httpStatus is the status for an error.
+func httpStatus(err error) int {
+	if refusal, ok := errors.AsType[*ingest.Refusal](err); ok {
+		return refusal.Status
+	}
+	for kind, status := range map[error]int{
+		catalog.ErrUnknown: http.StatusNotFound, catalog.ErrRemoved: http.StatusGone, catalog.ErrInvalid: http.StatusBadRequest,
+		catalog.ErrConflict: http.StatusConflict, catalog.ErrNotSaved: http.StatusInsufficientStorage,
+		context.Canceled: http.StatusServiceUnavailable, // the origin is stopping
+	} {
+		if errors.Is(err, kind) {
+			return status
+		}
+	}
+	return http.StatusInternalServerError
+}
+
+func (o *origin) answer(c call) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		select {
-		case <-a.open:
-		case <-r.Context().Done():
+		if o.await(r.Context(), func(time.Time) (bool, error) { return o.catalog.Informed(), nil }) != nil {
 			http.Error(w, "the origin is catching up", http.StatusServiceUnavailable)
 			return
 		}
 		status, value, err := c(r)
 		if err != nil {
-			status = http.StatusInternalServerError
-			if refusal, ok := errors.AsType[*ingest.Refusal](err); ok {
-				status = refusal.Status
-			}
-			a.refused.Inc()
+			o.refused.Inc()
 			slog.Warn("refused", "call", r.Method+" "+r.URL.Path, "error", err)
-			http.Error(w, err.Error(), status)
+			http.Error(w, err.Error(), httpStatus(err))
 			return
 		}
 		w.Header().Set("Content-Type", "application/json")
@@ -90,39 +103,44 @@ func decode(r *http.Request, value any) error {
 	return nil
 }
 
-func (a *api) declare(r *http.Request) (int, any, error) {
-	f := ingest.Feed{Name: r.PathValue("feed")}
+// serveDeclare starts a new take if it is given a short name.
+func (o *origin) serveDeclare(r *http.Request) (int, any, error) {
+	var f ingest.Feed
 	if err := decode(r, &f); err != nil {
 		return 0, nil, err
 	}
-	d, err := a.catalogue.describe(f)
-	if err != nil {
-		return 0, nil, err
+	id := segment.ParseID(r.PathValue("feed"))
+	if id.Take == 0 {
+		id.Take = ingest.NewTake()
 	}
-	return http.StatusOK, nil, a.catalogue.declare(d)
+	return http.StatusOK, ingest.Declared{FullName: id.String()}, o.declare(id, f)
 }
 
-func (a *api) put(r *http.Request) (int, any, error) {
+func (o *origin) servePut(r *http.Request) (int, any, error) {
+	// The rest is read only to be dropped: a sender that is cut off in mid-flow never sees the reason.
+	defer func() { _, _ = io.CopyN(io.Discard, r.Body, segment.MaxBytes) }()
+	id := segment.ParseID(r.PathValue("feed"))
+	if id.Take == 0 {
+		return 0, nil, ingest.Refuse(http.StatusBadRequest, "a segment goes to the full name that declaring the feed gave, not to %q", id.Feed)
+	}
 	seq, err := strconv.Atoi(r.PathValue("seq"))
 	if err != nil || seq < 0 || seq > maxSeq {
 		return 0, nil, ingest.Refuse(http.StatusBadRequest, "the seq must be from 0 to %d, not %q", maxSeq, r.PathValue("seq"))
 	}
 	rung, err := strconv.Atoi(r.PathValue("rung"))
-	if top := int(a.catalogue.ladder.Top()); err != nil || rung < 0 || rung > top {
+	if top := int(o.ladder.Top()); err != nil || rung < 0 || rung > top {
 		return 0, nil, ingest.Refuse(http.StatusBadRequest, "the rung must be from 0 to %d, not %q", top, r.PathValue("rung"))
 	}
-	ref := segment.Ref{Feed: r.PathValue("feed"), Seq: seq, Rung: plan.Rung(rung)}
-	bytes, err := readSegment(r, ref, a.catalogue.maxBytes(ref.Rung))
+	ref := id.Ref(seq, plan.Rung(rung))
+	bytes, err := readSegment(r, ref, o.maxBytes(ref.Rung))
 	if err != nil {
 		return 0, nil, err
 	}
-	status, err := a.catalogue.put(ref, bytes)
+	status, err := o.put(r.Context(), ref, bytes)
 	return status, nil, err
 }
 
 func readSegment(r *http.Request, ref segment.Ref, most int) (bytes []byte, err error) {
-	// The rest is read only to be dropped: a sender that is cut off in mid-flow never sees the reason.
-	defer func() { _, _ = io.CopyN(io.Discard, r.Body, segment.MaxBytes) }()
 	if 0 <= r.ContentLength && r.ContentLength <= int64(most) {
 		bytes = make([]byte, r.ContentLength)
 		_, err = io.ReadFull(r.Body, bytes)
@@ -140,24 +158,46 @@ func readSegment(r *http.Request, ref segment.Ref, most int) (bytes []byte, err 
 	return bytes, nil
 }
 
-func (a *api) list(*http.Request) (int, any, error) {
-	return http.StatusOK, a.catalogue.statuses(), nil
+func statusOf(now time.Time, s catalog.Status) ingest.Status {
+	status := ingest.Status{Name: s.ID().String(), FullName: s.ID().String(), Title: s.Title, Length: s.Length, Seqs: append([]int{}, s.Seqs...), Saved: s.Saved}
+	if s.Current {
+		status.Name = s.Feed
+	}
+	if !s.Newest.IsZero() {
+		status.SilentMs = now.Sub(s.Newest).Milliseconds()
+	}
+	return status
 }
 
-func (a *api) status(r *http.Request) (int, any, error) {
-	status, err := a.catalogue.status(r.PathValue("feed"))
-	return http.StatusOK, status, err
+func (o *origin) serveList(*http.Request) (int, any, error) {
+	all := []ingest.Status{}
+	o.look(func(now time.Time) {
+		for _, s := range o.catalog.Statuses() {
+			all = append(all, statusOf(now, s))
+		}
+	})
+	return http.StatusOK, all, nil
 }
 
-func (a *api) cut(r *http.Request) (int, any, error) {
+func (o *origin) serveStatus(r *http.Request) (_ int, _ any, err error) {
+	var s catalog.Status
+	o.look(func(time.Time) { s, err = o.catalog.Status(segment.ParseID(r.PathValue("feed"))) })
+	return http.StatusOK, statusOf(time.Now(), s), err
+}
+
+func (o *origin) serveCut(r *http.Request) (int, any, error) {
 	var cut ingest.Cut
 	if err := decode(r, &cut); err != nil {
 		return 0, nil, err
 	}
-	replay, err := a.catalogue.cut(cut)
+	replay, err := o.cut(r.Context(), cut)
 	return http.StatusCreated, replay, err
 }
 
-func (a *api) withdraw(r *http.Request) (int, any, error) {
-	return http.StatusOK, nil, a.catalogue.withdraw(r.PathValue("feed"))
+func (o *origin) serveWithdraw(r *http.Request) (_ int, _ any, err error) {
+	var takes []segment.ID
+	if o.update(func(time.Time) { takes, err = o.catalog.Withdraw(segment.ParseID(r.PathValue("feed"))) }); err != nil {
+		return 0, nil, err
+	}
+	return http.StatusOK, nil, o.await(r.Context(), func(time.Time) (bool, error) { return o.catalog.Removed(takes) })
 }

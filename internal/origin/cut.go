@@ -1,94 +1,86 @@
 package origin
 
 import (
+	"context"
+	"crypto/sha256"
+	"errors"
 	"fmt"
-	"net/http"
-	"slices"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/cmaf"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
-	"github.com/kestrel-fabric/kestrel/internal/plan"
 	"github.com/kestrel-fabric/kestrel/internal/segment"
 )
 
-// footage is the part of a live feed that a replay is cut from.
-type footage struct {
-	first   int
-	seqs    [][]*segment.Whole // by seq, then rung
-	inits   [][]byte
-	headers []*cmaf.Header
-}
+// settleTime is how long a saved replay waits for the other origins to save its name, before it is confirmed under its
+// full name alone.
+const settleTime = time.Second
 
-// cut makes a replay. Each seq is published as soon as it is made, and the call returns once all are on disk. The
-// same cut gives the same bytes on every origin.
-func (c *catalogue) cut(cut ingest.Cut) (ingest.Replay, error) {
-	from, err := c.footage(cut)
+// cut makes a replay. Each seq is published as soon as it is made, and the call returns once all are on disk. The take
+// is a digest of what is cut, so the same cut gives the same take and the same bytes on every origin.
+func (o *origin) cut(ctx context.Context, cut ingest.Cut) (_ ingest.Replay, err error) {
+	first := -1
+	if cut.FirstSeq != nil {
+		first = max(0, *cut.FirstSeq)
+	}
+	var from segment.Description
+	var footage [][]*segment.Whole
+	o.look(func(time.Time) {
+		from, footage, err = o.catalog.Footage(segment.ParseID(cut.Feed), first, cut.Seconds/2+cut.Seconds%2)
+	})
 	if err != nil {
 		return ingest.Replay{}, err
 	}
-	d, err := c.describe(ingest.Feed{Name: cut.Name, Title: cut.Title, Length: len(from.seqs), Inits: from.inits})
-	if err != nil {
+	first = footage[0][0].Manifest.Ref.Seq
+	digest := sha256.Sum256(fmt.Append(nil, from.ID(), first, len(footage)))
+	id, feed := segment.ID{Feed: cut.Name, Take: segment.NewTake(digest[:])}, ingest.Feed{Title: cut.Title, Length: len(footage)}
+	for _, r := range from.Renditions {
+		feed.Inits = append(feed.Inits, r.Init)
+	}
+	if err := o.declare(id, feed); err != nil {
 		return ingest.Replay{}, err
 	}
-	d.Source = fmt.Sprintf("%s@%d", cut.Feed, from.first)
-	if err := c.declare(d); err != nil {
-		return ingest.Replay{}, err
-	}
-	c.mu.Lock()
-	f := c.feeds[d.Feed]
-	c.mu.Unlock()
-	for seq := range from.seqs {
-		if err := c.cutSeq(f, d, from, seq); err != nil {
+	for seq, rungs := range footage { // to the end even if the caller has gone, since fans have been told of it
+		if err := o.cutSeq(context.WithoutCancel(ctx), id, seq, rungs, feed.Inits); err != nil {
 			return ingest.Replay{}, err
 		}
 	}
-	replay := ingest.Replay{Name: d.Feed, FirstSeq: from.first, Seconds: 2 * d.Length, SavedOn: []string{c.node.Name}}
-	return replay, c.confirm(f, 0, d.Length)
+	if err := o.await(ctx, func(time.Time) (bool, error) { return o.catalog.Saved(id, 0, feed.Length) }); err != nil {
+		return ingest.Replay{}, err
+	}
+	name, err := o.settledName(ctx, id)
+	return ingest.Replay{Name: name.String(), FirstSeq: first, Seconds: 2 * feed.Length, SavedOn: []string{o.node.Name}}, err
 }
 
-func (c *catalogue) footage(cut ingest.Cut) (footage, error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	f, err := c.lookUp(cut.Feed)
-	if err != nil {
-		return footage{}, err
-	}
-	if longest := time.Duration(c.window()) * plan.SegmentTime; cut.Seconds <= 0 || cut.Seconds > int(longest.Seconds()) {
-		return footage{}, ingest.Refuse(http.StatusBadRequest, "seconds must be from 1 to %.0f (window_seconds and window_mb), not %d", longest.Seconds(), cut.Seconds)
-	}
-	first, length := f.status().Last(cut.Seconds)
-	if cut.FirstSeq != nil {
-		first, length = *cut.FirstSeq, (cut.Seconds+1)/2
-	}
-	if f.Kind != segment.Live || length == 0 {
-		return footage{}, ingest.Refuse(http.StatusConflict, "%s is not a live feed with segments", cut.Feed)
-	}
-	from := footage{first: first, headers: f.headers}
-	for i := range length {
-		if f.sets[first+i] == nil {
-			return footage{}, ingest.Refuse(http.StatusConflict, "%s/%d is not in the window", cut.Feed, first+i)
-		}
-		from.seqs = append(from.seqs, slices.Clone(f.sets[first+i].wholes))
-	}
-	for _, r := range f.Renditions {
-		from.inits = append(from.inits, r.Init)
-	}
-	return from, nil
-}
-
-// cutSeq moves one seq of the footage to its time in the replay, and publishes it.
-func (c *catalogue) cutSeq(f *feed, d segment.Description, from footage, seq int) (err error) {
-	for rung, whole := range from.seqs[seq] {
-		bytes := whole.Bytes
-		if from.headers != nil {
-			if bytes, err = from.headers[rung].Move(bytes, -from.first); err != nil {
+// cutSeq moves one seq of a camera to its time in the replay, and publishes it.
+func (o *origin) cutSeq(ctx context.Context, id segment.ID, seq int, rungs []*segment.Whole, inits [][]byte) error {
+	var wholes []*segment.Whole
+	for _, whole := range rungs {
+		ref, bytes := whole.Manifest.Ref, whole.Bytes
+		if inits != nil {
+			header, err := cmaf.ParseHeader(inits[ref.Rung])
+			if err == nil {
+				bytes, err = header.Move(bytes, seq-ref.Seq)
+			}
+			if err != nil {
 				return err
 			}
 		}
-		if _, err := c.add(f, d, c.sign(segment.Ref{Feed: d.Feed, Seq: seq, Rung: plan.Rung(rung)}, bytes), 0); err != nil {
-			return err
-		}
+		wholes = append(wholes, o.sign(id.Ref(seq, ref.Rung), bytes))
 	}
-	return nil
+	return o.publish(ctx, segment.Replay, wholes)
+}
+
+func (o *origin) settledName(ctx context.Context, id segment.ID) (segment.ID, error) {
+	ctx, cancel := context.WithTimeout(ctx, settleTime)
+	defer cancel()
+	name := id
+	err := o.await(ctx, func(time.Time) (final bool, err error) {
+		name, final, err = o.catalog.Name(id)
+		return final, err
+	})
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = nil
+	}
+	return name, err
 }

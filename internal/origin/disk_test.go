@@ -116,7 +116,8 @@ func TestWhatWasConfirmedSurvivesAPowerCut(t *testing.T) {
 	_, err := encoder.Cut(t.Context(), ingest.Cut{Name: "cut", Feed: "main", Seconds: 4})
 	confirm("cut", []int{0, 1}, err)
 	rig.Must(t, encoder.Declare(t.Context(), ingest.Feed{Name: "regretted", Length: 1}))
-	confirm("regretted", nil, r.Client(node.OperatorFolder).Withdraw(t.Context(), "regretted"))
+	_, err = r.Client(node.OperatorFolder).Withdraw(t.Context(), "regretted")
+	confirm("regretted", nil, err)
 	r.Stop("o0")
 
 	for i, o := range outages {

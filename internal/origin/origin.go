@@ -3,24 +3,54 @@
 // A seq is published when all its rungs are in, and never changes afterwards. Live feeds are held in memory for a
 // bounded window. Replays are also written to disk: they are published at once, and confirmed only when they are
 // synced. Origins are equals, and each copies from the others whatever it lacks.
+//
+// Package catalog makes the decisions. This one gives it calls (api.go), a disk (disk.go) and its peers (follow.go).
 package origin
 
 import (
 	"context"
-	"errors"
+	"encoding/hex"
 	"runtime/debug"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/origin/catalog"
 	"github.com/kestrel-fabric/kestrel/internal/origin/shelf"
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/record"
+	"github.com/kestrel-fabric/kestrel/internal/segment"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/supply"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
+
+const (
+	tickEvery = 100 * time.Millisecond
+	// memoryBytes bounds the replays in memory. A goal's replay takes a ninth of it.
+	memoryBytes = 512 << 20
+)
+
+type origin struct {
+	node      *node.Node
+	ladder    plan.Ladder
+	shelf     *shelf.Shelf
+	reads     singleflight.Group // so that one of the many who ask for a segment on the shelf reads it
+	partials  partials
+	links     supply.Server
+	peers     supply.Server
+	published *prometheus.CounterVec
+	refused   prometheus.Counter
+
+	mu      sync.Mutex // guards the rest. It is never held across a digest, the disk or a socket.
+	catalog *catalog.Catalog
+	changed chan struct{} // closed, and replaced, after each update
+}
 
 // Run is the role of an origin.
 func Run(ctx context.Context, n *node.Node) error {
@@ -29,7 +59,19 @@ func Run(ctx context.Context, n *node.Node) error {
 }
 
 func run(ctx context.Context, n *node.Node, disk shelf.Disk) error {
-	c, err := openCatalogue(n, shelf.New(disk, n.DataDir))
+	o := &origin{node: n, ladder: n.Venue().Ladder, shelf: shelf.New(disk, n.DataDir), changed: make(chan struct{})}
+	config := catalog.Config{
+		Limits: o.limits(), Complete: o.shelf.Marked(node.CompleteMark), Published: o.record,
+		Prove: func(id segment.ID) []byte { return segment.ProveWithdrawn(id, n.Keys.ManifestKey()) },
+	}
+	var peers []venue.Origin
+	for _, other := range n.Venue().Origins {
+		if other.Name != n.Name {
+			peers, config.Peers = append(peers, other), append(config.Peers, other.Name)
+		}
+	}
+	o.catalog = catalog.New(time.Now(), config)
+	orphans, err := o.restore(nil)
 	if err != nil {
 		return err
 	}
@@ -39,52 +81,119 @@ func run(ctx context.Context, n *node.Node, disk shelf.Disk) error {
 	if err != nil {
 		return err
 	}
+	o.links.Get, o.links.Subscribe, o.links.Recall = o.get, o.subscriber((*catalog.Catalog).Subscribe), o.recall
+	o.peers.Get, o.peers.Subscribe = o.get, o.subscriber((*catalog.Catalog).SubscribePeer)
+	o.register(n.Metrics)
+
 	var work sync.WaitGroup
 	defer work.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-
-	var following sync.WaitGroup // until each other origin has said what it holds, or is found to be away
-	for _, other := range n.Venue().Origins {
-		if other.Name != n.Name {
-			following.Add(1)
-			work.Go(func() { follow(ctx, c, other, sync.OnceFunc(following.Done)) })
-		}
+	for i, other := range peers {
+		work.Go(func() { o.follow(ctx, i, other) })
 	}
-	a := &api{catalogue: c, supply: &supply.Server{Get: c.get, Subscribe: c.subscribe}, open: make(chan struct{})}
-	work.Go(func() { following.Wait(); close(a.open) })
-	work.Go(func() { c.keepTidy(ctx) })
-	a.register(n.Metrics)
-	n.ReadyWhen(func() error {
-		select {
-		case <-a.open:
-			return c.diskFault()
-		default:
-			return errors.New("asking the other origins what they have published")
-		}
+	work.Go(func() { o.tick(ctx) })
+	work.Go(func() { o.keepDisk(ctx, orphans) })
+	work.Go(func() { o.checkDisk(ctx) })
+	n.ReadyWhen(func() (err error) {
+		o.look(func(time.Time) { err = o.catalog.Ready() })
+		return err
 	})
-	return supply.Serve(ctx, listener, a.handler())
+	return supply.Serve(ctx, listener, o.handler())
 }
 
-func (a *api) register(registry *prometheus.Registry) {
+func (o *origin) limits() catalog.Limits {
+	v := o.node.Venue()
+	return catalog.Limits{
+		Ladder: o.ladder, WindowSeqs: (v.WindowSeconds + 1) / 2, WindowBytes: v.WindowMB << 20,
+		Replays: v.MaxReplays, ReplayBytes: v.ReplaysMB << 20, MemoryBytes: memoryBytes,
+	}
+}
+
+// look gives f the catalog, for a call that nobody waits on.
+func (o *origin) look(f func(now time.Time)) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	f(time.Now())
+}
+
+// update gives f the catalog, and then has all who await it look again.
+func (o *origin) update(f func(now time.Time)) {
+	o.look(func(now time.Time) {
+		f(now)
+		close(o.changed)
+		o.changed = make(chan struct{})
+	})
+}
+
+// await gives f the catalog after each update, until f is done or fails, or ctx ends.
+func (o *origin) await(ctx context.Context, f func(now time.Time) (done bool, err error)) (err error) {
+	for ctx.Err() == nil {
+		var done bool
+		var changed chan struct{}
+		o.look(func(now time.Time) {
+			done, err = f(now)
+			changed = o.changed
+		})
+		if done || err != nil {
+			return err
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
+
+func (o *origin) tick(ctx context.Context) {
+	loop := o.node.Loop("the catalog")
+	defer loop.Rest()
+	for sleep.For(ctx, tickEvery) {
+		o.update(func(now time.Time) { o.catalog.Tick(now, o.limits()) })
+		o.partials.expire(time.Now())
+		loop.Turn()
+	}
+}
+
+func (o *origin) subscriber(subscribe func(*catalog.Catalog, segment.Subscriber)) func(segment.Subscriber) func() {
+	return func(s segment.Subscriber) (cancel func()) {
+		o.look(func(time.Time) { subscribe(o.catalog, s) })
+		return func() { o.look(func(time.Time) { o.catalog.Unsubscribe(s) }) }
+	}
+}
+
+// recall takes a link's word for a withdrawal, if an origin has signed it.
+func (o *origin) recall(id segment.ID, proof []byte) {
+	var news bool
+	o.look(func(time.Time) { news = o.catalog.Recalls(id) })
+	if news && segment.ProvesWithdrawn(proof, id, o.node.Keys.ManifestKeys()) {
+		o.update(func(time.Time) { _, _ = o.catalog.Withdraw(id) }) // it fails only if the take has gone meanwhile
+	}
+}
+
+// sign describes a segment and vouches for it.
+func (o *origin) sign(ref segment.Ref, bytes []byte) *segment.Whole {
+	m := segment.Describe(ref, bytes)
+	return &segment.Whole{Manifest: m, Signed: m.Sign(o.node.Keys.ManifestKey()), Bytes: bytes}
+}
+
+func (o *origin) record(kind segment.Kind, a segment.Announcement) {
+	for rung, size := range a.Sizes {
+		o.node.Records.Write(record.Published{
+			T: record.Seconds(time.Now()), Node: o.node.Name, Feed: a.Feed, Seq: a.Seq, Rung: plan.Rung(rung),
+			Bytes: size, SHA256: hex.EncodeToString(a.Digests[rung][:]),
+		})
+	}
+	if kind == segment.Live {
+		o.published.WithLabelValues(a.Feed).Inc()
+	}
+}
+
+func (o *origin) register(registry *prometheus.Registry) {
 	metrics := promauto.With(registry)
 	metrics.NewCounterFunc(prometheus.CounterOpts{Name: "kestrel_origin_sent_bytes_total", Help: "Bytes of segments sent to links and other origins."},
-		func() float64 { return float64(a.supply.SentBytes.Load()) })
-	a.refused = metrics.NewCounter(prometheus.CounterOpts{Name: "kestrel_origin_refusals_total", Help: "Calls of encoders and operators that were refused."})
-	registry.MustRegister(a.catalogue.published)
-}
-
-// keepTidy does the work that no call waits for.
-func (c *catalogue) keepTidy(ctx context.Context) {
-	tick := time.NewTicker(time.Second)
-	defer tick.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case now := <-tick.C:
-			c.expire(now)
-			c.saveAll()
-		}
-	}
+		func() float64 { return float64(o.links.SentBytes.Load() + o.peers.SentBytes.Load()) })
+	o.refused = metrics.NewCounter(prometheus.CounterOpts{Name: "kestrel_origin_refusals_total", Help: "Calls of encoders and operators that were refused."})
+	o.published = metrics.NewCounterVec(prometheus.CounterOpts{Name: "kestrel_origin_published_total", Help: "Seqs of a live feed that were published."}, []string{"feed"})
 }

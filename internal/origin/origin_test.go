@@ -17,11 +17,11 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/origin"
 	"github.com/kestrel-fabric/kestrel/internal/plan"
-	"github.com/kestrel-fabric/kestrel/internal/segment"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
-var live = ingest.Feed{Name: "main"}
+// live has a full name, so that every client sends the same take.
+var live = ingest.Feed{Name: "main~000000000001"}
 
 // seqsOf is what one origin has published of a feed, and nil if it does not know the feed.
 func seqsOf(t *testing.T, c *ingest.Client, feed string) []int {
@@ -52,13 +52,20 @@ func wantServed(t *testing.T, l rig.Link, feed string, seq int, rungs [][]byte) 
 	t.Helper()
 	for rung, want := range rungs {
 		rig.Eventually(t, func() error {
-			whole, err := l.Get(t.Context(), segment.Ref{Feed: feed, Seq: seq, Rung: plan.Rung(rung)})
+			whole, err := l.Get(t.Context(), l.Ref(feed, seq, plan.Rung(rung)))
 			if err == nil && !bytes.Equal(whole.Bytes, want) {
 				t.Errorf("%s/%d/%d has other bytes", feed, seq, rung)
 			}
 			return err
 		})
 	}
+}
+
+func withdraw(t *testing.T, c *ingest.Client, name string) (savedOn []string) {
+	t.Helper()
+	savedOn, err := c.Withdraw(t.Context(), name)
+	rig.Must(t, err)
+	return savedOn
 }
 
 func wantRefusal(t *testing.T, err error, status int, words string) {
@@ -73,7 +80,7 @@ func TestBadSegmentsAreRefusedAndTheFeedGoesOn(t *testing.T) {
 	r := rig.New(t, 1, nil)
 	r.Start("o0", origin.Run)
 	encoder, l := r.Client(node.EncoderFolder, "o0"), r.StartLink(0, nil)
-	video := ingest.Feed{Name: "main", Inits: slices.Repeat([][]byte{cmaftest.Header()}, 3)}
+	video := ingest.Feed{Name: live.Name, Inits: slices.Repeat([][]byte{cmaftest.Header()}, 3)}
 	good := func(seq int) [][]byte {
 		return slices.Repeat([][]byte{cmaftest.Segment{Start: 2 * float64(seq)}.Bytes()}, 3)
 	}
@@ -115,8 +122,9 @@ func TestEachCallNeedsItsRole(t *testing.T) {
 	r.StartOrigins()
 	wantRefusal(t, r.Client("L0").Put(t.Context(), live, 0, r.Rungs(0, 0)), http.StatusForbidden, "role")
 	wantRefusal(t, r.Client(node.OperatorFolder).Declare(t.Context(), live), http.StatusForbidden, "role")
-	wantRefusal(t, r.Client(node.EncoderFolder).Withdraw(t.Context(), "main"), http.StatusForbidden, "role")
-	_, err := r.Client("L0").Cut(t.Context(), ingest.Cut{Name: "goal", Feed: "main", Seconds: 2, FirstSeq: new(0)})
+	_, err := r.Client(node.EncoderFolder).Withdraw(t.Context(), "main")
+	wantRefusal(t, err, http.StatusForbidden, "role")
+	_, err = r.Client("L0").Cut(t.Context(), ingest.Cut{Name: "goal", Feed: "main", Seconds: 2, FirstSeq: new(0)})
 	wantRefusal(t, err, http.StatusForbidden, "role")
 }
 
@@ -184,7 +192,7 @@ func TestAnOriginCatchesUpWhateverItsDiskHolds(t *testing.T) {
 			r.Stop("o1")
 			rig.Must(t, encoder.Put(t.Context(), live, 1, r.Rungs(1, 0)))
 			rig.Must(t, encoder.Put(t.Context(), ingest.Feed{Name: "during", Length: 1}, 0, r.Rungs(0, 9)))
-			rig.Must(t, operator.Withdraw(t.Context(), "regretted"))
+			withdraw(t, operator, "regretted")
 			encoder.Close() // so that only the other origin can tell o1 what it missed
 			operator.Close()
 			switch file := filepath.Join(r.Dir("o1"), node.DataFolder, "before@0.kestrel"); disk {
@@ -215,7 +223,7 @@ func TestBytesThatRotOnDiskAreCopiedAgain(t *testing.T) {
 	r := rig.New(t, 1, nil)
 	r.StartOrigins()
 	for _, o := range []string{"o0", "o1"} {
-		rig.Must(t, r.Client(node.EncoderFolder, o).Put(t.Context(), ingest.Feed{Name: "goal", Length: 1}, 0, r.Rungs(0, 0)))
+		rig.Must(t, r.Client(node.EncoderFolder, o).Put(t.Context(), ingest.Feed{Name: "goal~000000000001", Length: 1}, 0, r.Rungs(0, 0)))
 	}
 	r.Stop("o1")
 	file := filepath.Join(r.Dir("o1"), node.DataFolder, "goal@0.kestrel")

@@ -2,14 +2,19 @@ package segment
 
 import (
 	"bytes"
+	"cmp"
+	"crypto/ed25519"
 	"slices"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/plan"
 )
 
-// Description is what a player must know of a feed before its first segment. In a feed of video, seq N covers the
-// media time from 2N to 2N+2 seconds, so a feed has no discontinuity and one Rendition serves a rung throughout.
+// Description is what is known of a take besides its segments. In a take of video, seq N covers the media time from
+// 2N to 2N+2 seconds, so a take has no discontinuity and one Rendition serves a rung throughout.
+//
+// Order, Claim and Removal only ever rise. So nodes that Merge what they hear come to agree, in whatever order they
+// hear it, and a node with old knowledge can undo nothing.
 type Description struct {
 	Feed  string
 	Take  Take
@@ -17,15 +22,42 @@ type Description struct {
 	Kind  Kind
 	// Length is a replay's number of segments, and 0 for a live feed.
 	Length int
-	// Source says what a replay was cut from, as feed@seq. It is empty for one that was pushed.
-	Source string
-	// Created is read from an origin's clock. It orders the replays, and the descriptions of one live feed.
+	// Created is read from a wall clock, and is only for people to read.
 	Created time.Time
-	// Withdrawn marks a feed that is gone. Origins keep the mark, so that an old disk cannot bring the feed back.
-	Withdrawn bool
-	// Renditions is by rung. It is nil for a feed of opaque bytes.
+	// Order is a logical clock: a take's is higher than that of every take that its origin knew before it.
+	Order   uint64
+	Claim   Claim
+	Removal Removal
+	// Proof is an origin's signature on a Withdrawn take, with which a link can pass the withdrawal on.
+	Proof []byte `json:"-"`
+	// Renditions is by rung. It is nil for opaque bytes, and once the take is removed.
 	Renditions []Rendition
 }
+
+// Claim is how far a replay has got in claiming its feed's short name.
+type Claim uint8
+
+const (
+	// Pending replays are not yet saved by every origin, so one that is away may have a rival.
+	Pending Claim = iota
+	// Rivalled replays met another take of the same feed while they were Pending. They go by their full names only.
+	Rivalled
+	// Settled replays were saved by every origin before any knew of a rival. The short name is theirs for ever.
+	Settled
+)
+
+// Removal says whether a take has been removed, and why. Origins remember a removed take for ever, so that an old disk
+// cannot bring it back.
+type Removal uint8
+
+const (
+	// Kept takes have not been removed.
+	Kept Removal = iota
+	// Expired replays have made room for newer ones.
+	Expired
+	// Withdrawn takes were removed by an operator.
+	Withdrawn
+)
 
 // Rendition describes the video at one rung.
 type Rendition struct {
@@ -40,19 +72,74 @@ func InitRef(id ID, rung plan.Rung) Ref {
 	return Ref{Feed: id.Feed + "/init", Take: id.Take, Rung: rung}
 }
 
+func withdrawalRef(id ID) Ref { return Ref{Feed: id.Feed + "/withdrawn", Take: id.Take} }
+
+// ProveWithdrawn makes a description's Proof.
+func ProveWithdrawn(id ID, key ed25519.PrivateKey) []byte {
+	m := Describe(withdrawalRef(id), []byte{0})
+	return m.Sign(key)
+}
+
+// ProvesWithdrawn tells whether one of keys made the proof for this take.
+func ProvesWithdrawn(proof []byte, id ID, keys []ed25519.PublicKey) bool {
+	m, err := Open(proof, keys)
+	return err == nil && m.Ref == withdrawalRef(id)
+}
+
 // ID names the take.
 func (d Description) ID() ID { return ID{d.Feed, d.Take} }
 
 // SameMedia tells whether the segments of one description fit the other.
 func (d Description) SameMedia(other Description) bool {
-	return d.Kind == other.Kind && d.Length == other.Length && d.Source == other.Source &&
+	return d.Kind == other.Kind && d.Length == other.Length &&
 		slices.EqualFunc(d.Renditions, other.Renditions, func(a, b Rendition) bool { return bytes.Equal(a.Init, b.Init) })
 }
 
-// Replaces tells whether a node that holds old must take d instead. A replay never changes, except to be withdrawn.
-func (d Description) Replaces(old Description) bool {
-	if d.Kind == Live && old.Kind == Live {
-		return d.Created.After(old.Created)
+// Merge adds what another description of the same take knows, and tells whether that was anything new.
+func (d *Description) Merge(other Description) (changed bool) {
+	changed = other.Order > d.Order || other.Claim > d.Claim || other.Removal > d.Removal
+	d.Order, d.Claim, d.Removal = max(d.Order, other.Order), max(d.Claim, other.Claim), max(d.Removal, other.Removal)
+	if d.Removal != Kept {
+		d.Title, d.Renditions = "", nil
 	}
-	return d.Kind == old.Kind && d.Withdrawn && !old.Withdrawn
+	return changed
+}
+
+// Compare orders takes, the oldest first.
+func (d Description) Compare(other Description) int {
+	return cmp.Or(cmp.Compare(d.Order, other.Order), cmp.Compare(d.Feed, other.Feed), cmp.Compare(d.Take, other.Take))
+}
+
+// Announcement says that a seq is published, at every rung.
+type Announcement struct {
+	ID
+	Seq  int
+	Born time.Time `json:"-"` // when it was published, on this process's monotonic clock
+	// Sizes and Digests are by rung. With none, the origin takes back an earlier announcement.
+	Sizes   []int
+	Digests []Digest
+}
+
+// Bytes is the size of all rungs together.
+func (a Announcement) Bytes() (sum int) {
+	for _, size := range a.Sizes {
+		sum += size
+	}
+	return sum
+}
+
+// NewestRun finds the newest unbroken run among sorted seqs, of at most so many.
+func NewestRun(seqs []int, most int) (first, length int) {
+	for i := len(seqs) - 1; i >= 0 && length < most && (length == 0 || seqs[i] == first-1); i-- {
+		first, length = seqs[i], length+1
+	}
+	return first, length
+}
+
+// Subscriber hears all that an origin holds, then CaughtUp, and then each change. It must not block.
+type Subscriber interface {
+	// Describe comes before a take's announcements. saved says that the origin has the take's name on its disk.
+	Describe(d Description, saved bool)
+	Announce(Announcement)
+	CaughtUp()
 }

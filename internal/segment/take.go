@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/plan"
 )
@@ -48,4 +49,67 @@ func ParseID(name string) ID {
 // Ref names one of the take's segments.
 func (id ID) Ref(seq int, rung plan.Rung) Ref {
 	return Ref{Feed: id.Feed, Take: id.Take, Seq: seq, Rung: rung}
+}
+
+const (
+	// OffAir is how far a live take's newest segment may lag another take's before the feed goes to that other one.
+	OffAir = 3 * plan.SegmentTime
+	// Abandoned is the silence after which nodes forget a live take that is not its feed's current one. An origin
+	// describes a take again whenever it resumes after OffAir, so nobody misses one that has only paused.
+	Abandoned = 5 * OffAir
+)
+
+// Candidate is a node's record of one take.
+type Candidate interface {
+	// Candidacy returns its description, and when its newest segment was published, which is zero if it has none.
+	Candidacy() (d *Description, newest time.Time)
+}
+
+// Current picks, among all the takes of one feed, the one that its short name stands for. Origins and links use the
+// same rule, and it reads no wall clock:
+//
+//   - A replay has the name once it is Settled. While it is Pending it has the name only if no other take is known,
+//     not even a removed one. So the name passes from a replay to nothing, but never to another replay.
+//   - Of a camera's takes, the latest to start has the name as soon as it has a segment, and until it goes off air.
+func Current[T Candidate](takes []T) (current T, ok bool) {
+	var latest time.Time
+	for _, t := range takes {
+		switch d, newest := t.Candidacy(); {
+		case d.Removal != Kept:
+		case d.Kind == Replay && (d.Claim == Settled || d.Claim == Pending && len(takes) == 1):
+			return t, true
+		case d.Kind == Live && newest.After(latest):
+			latest = newest
+		}
+	}
+	var best *Description
+	for _, t := range takes {
+		d, newest := t.Candidacy()
+		if d.Kind == Live && d.Removal == Kept && latest.Sub(newest) < OffAir && (best == nil || d.Compare(*best) > 0) {
+			current, best = t, d
+		}
+	}
+	return current, best != nil
+}
+
+// Resolve finds the take that a short or a full name stands for, among all the takes of its feed.
+func Resolve[T Candidate](takes []T, name ID) (found T, ok bool) {
+	if name.Take == 0 {
+		return Current(takes)
+	}
+	for _, t := range takes {
+		if d, _ := t.Candidacy(); d.Take == name.Take {
+			return t, true
+		}
+	}
+	return found, false
+}
+
+// NewTake makes a take's number from six or more random bytes, or from a digest of what the take is made of.
+func NewTake(random []byte) Take {
+	var t Take
+	for _, b := range random[:takeDigits/2] {
+		t = t<<8 | Take(b)
+	}
+	return max(t, 1)
 }

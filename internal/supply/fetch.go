@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/plan"
 	"github.com/kestrel-fabric/kestrel/internal/segment"
 )
 
@@ -18,9 +19,27 @@ type attempt struct {
 	err   error
 }
 
-// Fetch gets a segment of about the given size, checked against its signed manifest, and says who sent it. It asks
+// Want says which segment to fetch.
+type Want struct {
+	Ref segment.Ref
+	// Bytes and Digest are as an origin announced them. If none has, Bytes is a guess and Digest is zero.
+	Bytes  int
+	Digest segment.Digest
+}
+
+// WantOf is one rung of an announced seq.
+func WantOf(a segment.Announcement, rung plan.Rung) Want {
+	return Want{a.Ref(a.Seq, rung), a.Sizes[rung], a.Digests[rung]}
+}
+
+// Fits tells whether a manifest is that of the segment.
+func (w Want) Fits(m *segment.Manifest) bool {
+	return m.Ref == w.Ref && (w.Digest == segment.Digest{} || m.Digest == w.Digest)
+}
+
+// Fetch gets a segment, checked against its signed manifest, and says who sent it. It asks
 // the first healthy peer, and the next one too whenever the last has failed, is silent or is slow.
-func Fetch(ctx context.Context, ref segment.Ref, bytes int, peers []*Peer) (*segment.Whole, *Peer, error) {
+func Fetch(ctx context.Context, want Want, peers []*Peer) (*segment.Whole, *Peer, error) {
 	ctx, cancel := context.WithTimeout(ctx, fetchTime)
 	defer cancel()
 	peers = slices.Clone(peers)
@@ -33,10 +52,10 @@ func Fetch(ctx context.Context, ref segment.Ref, bytes int, peers []*Peer) (*seg
 	for open, err := 0, errLost; ; {
 		if last == nil && len(peers) > 0 {
 			i := max(0, slices.IndexFunc(peers, (*Peer).Healthy))
-			last, slowAt = peers[i], time.Now().Add(peers[i].slowAfter(bytes))
+			last, slowAt = peers[i], time.Now().Add(peers[i].slowAfter(want.Bytes))
 			peers = slices.Delete(peers, i, i+1)
 			open++
-			go last.try(ctx, ref, ended)
+			go last.try(ctx, want, ended)
 		}
 		if open == 0 {
 			return nil, nil, err
@@ -63,10 +82,10 @@ func Fetch(ctx context.Context, ref segment.Ref, bytes int, peers []*Peer) (*seg
 	}
 }
 
-func (p *Peer) try(ctx context.Context, ref segment.Ref, ended chan<- attempt) {
+func (p *Peer) try(ctx context.Context, want Want, ended chan<- attempt) {
 	a := attempt{peer: p, err: errLost}
 	if s := p.session.Load(); s != nil {
-		a.whole, a.err = s.get(ctx, ref)
+		a.whole, a.err = s.get(ctx, want)
 	}
 	if errors.Is(a.err, errAltered) {
 		p.shun()

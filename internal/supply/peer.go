@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/segment"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
@@ -30,8 +31,9 @@ type Peer struct {
 	Name, Address string
 	TLS           *tls.Config
 	ManifestKeys  func() []ed25519.PublicKey
-	// Subscribe, unless nil, is called for each new connection and returns who hears that origin's news.
-	Subscribe func() Subscriber
+	// Subscribe, unless nil, is called for each new connection. It returns who hears that origin's news, and the
+	// withdrawals that the origin is to be told of first.
+	Subscribe func() (news segment.Subscriber, withdrawn []segment.Description)
 	// Lost, unless nil, is called when a connection, or an attempt at one, has ended.
 	Lost func()
 

@@ -17,28 +17,13 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/wire"
 )
 
-// Announcement says that a seq is published, at every rung.
-type Announcement struct {
-	Feed   string
-	Seq    int
-	Born   time.Time // when it was published, on this process's monotonic clock
-	Sizes  []int
-	Digest segment.Digest // of every rung's digest, in order
-}
-
-// Subscriber hears all that an origin has published, then CaughtUp, and then each change. It must not block.
-type Subscriber interface {
-	Describe(segment.Description)
-	Announce(Announcement)
-	CaughtUp()
-}
-
 // Server is the serving side of supply connections. Each lasts until its request's context ends.
 type Server struct {
 	// Get may take its time, and must return when ctx ends.
 	Get func(ctx context.Context, ref segment.Ref) (*segment.Whole, error)
-	// Subscribe is nil on a link, which has no news of its own.
-	Subscribe func(Subscriber) (cancel func())
+	// Subscribe and Recall are nil on a link, which has no news of its own.
+	Subscribe func(segment.Subscriber) (cancel func())
+	Recall    func(id segment.ID, proof []byte)
 	// SentBytes counts the segments' bytes that have left.
 	SentBytes atomic.Int64
 }
@@ -98,6 +83,10 @@ func (c *client) read(ctx context.Context, r *bufio.Reader) {
 				return errors.New("unexpected subscription")
 			}
 			unsubscribe = c.server.Subscribe(c)
+		case *wire.Recall:
+			if c.server.Recall != nil {
+				c.server.Recall(m.ID, m.Proof)
+			}
 		case *wire.Fetch:
 			return c.fetch(ctx, m)
 		case *wire.Abandon:
@@ -158,15 +147,17 @@ func (c *client) send(m wire.Message) {
 	signal(c.wake)
 }
 
-// Describe implements Subscriber.
-func (c *client) Describe(d segment.Description) { c.send(&wire.Described{Description: d}) }
-
-// Announce implements Subscriber.
-func (c *client) Announce(a Announcement) {
-	c.send(&wire.Announced{Feed: a.Feed, Seq: a.Seq, Born: a.Born.Sub(c.start), Sizes: a.Sizes, Digest: a.Digest[:]})
+// Describe implements segment.Subscriber.
+func (c *client) Describe(d segment.Description, saved bool) {
+	c.send(&wire.Described{Description: d, Saved: saved})
 }
 
-// CaughtUp implements Subscriber.
+// Announce implements segment.Subscriber.
+func (c *client) Announce(a segment.Announcement) {
+	c.send(&wire.Announced{ID: a.ID, Seq: a.Seq, Born: a.Born.Sub(c.start), Sizes: a.Sizes, Digests: a.Digests})
+}
+
+// CaughtUp implements segment.Subscriber.
 func (c *client) CaughtUp() { c.send(&wire.CaughtUp{}) }
 
 // next takes what is to be sent now: the waiting frames, and a stretch of the segment that is nearest to its end.

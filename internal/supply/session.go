@@ -26,7 +26,7 @@ type session struct {
 	conn  net.Conn
 	in    *bufio.Reader
 	keys  func() []ed25519.PublicKey
-	news  Subscriber // nil unless subscribed
+	news  segment.Subscriber // nil unless subscribed
 	clock remoteClock
 	wake  chan struct{}
 
@@ -42,7 +42,7 @@ type session struct {
 }
 
 type fetch struct {
-	ref   segment.Ref
+	want  Want
 	whole segment.Whole // Bytes grows to its capacity; only the reader touches it until done
 	done  chan error
 }
@@ -55,8 +55,11 @@ func newSession(conn net.Conn, in *bufio.Reader, keys func() []ed25519.PublicKey
 	}
 }
 
-func (s *session) subscribe(news Subscriber) {
+func (s *session) subscribe(news segment.Subscriber, withdrawn []segment.Description) {
 	s.news = news
+	for _, d := range withdrawn {
+		s.queue(&wire.Recall{ID: d.ID(), Proof: d.Proof})
+	}
 	s.queue(&wire.Subscribe{})
 }
 
@@ -83,8 +86,8 @@ func (s *session) slowAfter(bytes int) time.Duration {
 }
 
 // get fetches a segment and checks it.
-func (s *session) get(ctx context.Context, ref segment.Ref) (*segment.Whole, error) {
-	f := &fetch{ref: ref, done: make(chan error, 1)}
+func (s *session) get(ctx context.Context, want Want) (*segment.Whole, error) {
+	f := &fetch{want: want, done: make(chan error, 1)}
 	s.mu.Lock()
 	if s.ended {
 		s.mu.Unlock()
@@ -96,7 +99,7 @@ func (s *session) get(ctx context.Context, ref segment.Ref) (*segment.Whole, err
 	s.lastID++
 	id := s.lastID
 	s.fetches[id] = f
-	s.queue(&wire.Fetch{ID: id, Ref: ref})
+	s.queue(&wire.Fetch{ID: id, Ref: want.Ref})
 	s.mu.Unlock()
 
 	select {
@@ -216,7 +219,7 @@ func (s *session) found(m *wire.Found) {
 		return
 	}
 	manifest, err := segment.Open(m.Signed, s.keys())
-	if err != nil || manifest.Ref != f.ref {
+	if err != nil || !f.want.Fits(&manifest) {
 		s.abandon(m.ID, errAltered)
 		return
 	}
@@ -246,12 +249,10 @@ func (s *session) stretch(m *wire.Stretch) error {
 func (s *session) hear(m wire.Message, now time.Time) {
 	switch m := m.(type) {
 	case *wire.Described:
-		s.news.Describe(m.Description)
+		s.news.Describe(m.Description, m.Saved)
 	case *wire.Announced:
 		s.clock.observe(m.Born, now)
-		a := Announcement{Feed: m.Feed, Seq: m.Seq, Born: s.clock.zero.Add(m.Born), Sizes: m.Sizes}
-		copy(a.Digest[:], m.Digest)
-		s.news.Announce(a)
+		s.news.Announce(segment.Announcement{ID: m.ID, Seq: m.Seq, Born: s.clock.zero.Add(m.Born), Sizes: m.Sizes, Digests: m.Digests})
 	case *wire.CaughtUp:
 		s.news.CaughtUp()
 	}

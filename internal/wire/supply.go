@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"math"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/plan"
@@ -17,6 +18,7 @@ func init() {
 	register[Subscribe]()
 	register[Fetch]()
 	register[Abandon]()
+	register[Recall]()
 	register[Pulse]()
 	register[Described]()
 	register[Announced]()
@@ -53,28 +55,48 @@ type Abandon struct{ ID int }
 func (*Abandon) kind() byte      { return 66 }
 func (m *Abandon) code(c *coder) { upTo(c, &m.ID, maxSeq) }
 
+// Recall tells an origin, ahead of Subscribe, that another origin has withdrawn a take.
+type Recall struct {
+	ID    segment.ID
+	Proof []byte
+}
+
+func (*Recall) kind() byte { return 67 }
+func (m *Recall) code(c *coder) {
+	text(c, &m.ID.Feed, maxNameBytes)
+	take(c, &m.ID.Take)
+	blob(c, &m.Proof, segment.MaxSignedBytes)
+}
+
 // Pulse shows that the serving side is alive, and what its clock reads.
 type Pulse struct{ Now time.Duration }
 
 func (*Pulse) kind() byte      { return 80 }
 func (m *Pulse) code(c *coder) { millis(c, &m.Now) }
 
-// Described tells of a feed, before any of its segments.
-type Described struct{ Description segment.Description }
+// Described tells of a take, before any of its segments and again whenever its description changes.
+type Described struct {
+	Description segment.Description
+	// Saved says that the origin has the take's name on its disk.
+	Saved bool
+}
 
 func (*Described) kind() byte { return 81 }
 func (m *Described) code(c *coder) {
 	d := &m.Description
 	text(c, &d.Feed, maxNameBytes)
+	take(c, &d.Take)
 	text(c, &d.Title, 1024)
 	upTo(c, &d.Kind, segment.Replay)
 	upTo(c, &d.Length, maxEntries)
-	text(c, &d.Source, 2*maxNameBytes)
 	created := d.Created.UnixMilli()
 	if upTo(c, &created, 1<<48); c.reading {
 		d.Created = time.UnixMilli(created)
 	}
-	flag(c, &d.Withdrawn)
+	upTo(c, &d.Order, math.MaxInt64)
+	upTo(c, &d.Claim, segment.Settled)
+	upTo(c, &d.Removal, segment.Withdrawn)
+	blob(c, &d.Proof, segment.MaxSignedBytes)
 	list(c, &d.Renditions, plan.MaxRungs, func(c *coder, r *segment.Rendition) {
 		blob(c, &r.Init, MaxInitBytes)
 		blob(c, &r.Signed, segment.MaxSignedBytes)
@@ -82,25 +104,31 @@ func (m *Described) code(c *coder) {
 		count(c, &r.Width)
 		count(c, &r.Height)
 	})
+	flag(c, &m.Saved)
 }
 
-// Announced says that a seq is published, at every rung.
+// Announced carries a segment.Announcement.
 type Announced struct {
-	Feed  string
-	Seq   int
-	Born  time.Duration
-	Sizes []int
-	// Digest covers every rung. With it an origin can refuse bytes that differ from the other's before it has them.
-	Digest []byte
+	ID      segment.ID
+	Seq     int
+	Born    time.Duration
+	Sizes   []int
+	Digests []segment.Digest
 }
 
 func (*Announced) kind() byte { return 82 }
 func (m *Announced) code(c *coder) {
-	text(c, &m.Feed, maxNameBytes)
+	text(c, &m.ID.Feed, maxNameBytes)
+	take(c, &m.ID.Take)
 	upTo(c, &m.Seq, maxSeq)
 	millis(c, &m.Born)
 	list(c, &m.Sizes, plan.MaxRungs, func(c *coder, size *int) { upTo(c, size, segment.MaxBytes) })
-	blob(c, &m.Digest, len(segment.Digest{}))
+	list(c, &m.Digests, plan.MaxRungs, func(c *coder, d *segment.Digest) {
+		b := d[:]
+		if blob(c, &b, len(d)); c.reading {
+			copy(d[:], b)
+		}
+	})
 }
 
 // CaughtUp ends the first answer to Subscribe.

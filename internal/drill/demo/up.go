@@ -137,7 +137,7 @@ func (d *Demo) cutReplays(ctx context.Context) error {
 			continue
 		}
 		if n > replaysKept {
-			_ = d.Origins.Withdraw(ctx, name(n-replaysKept)) // the origins drop old replays by themselves too
+			_, _ = d.Origins.Withdraw(ctx, name(n-replaysKept)) // the origins drop old replays by themselves too
 		}
 		n, pause = n+1, replayEvery
 	}

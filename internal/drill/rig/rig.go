@@ -19,6 +19,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/origin"
 	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/segment"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
@@ -147,13 +148,20 @@ func (r *Rig) Launch(name string, role func(context.Context, *node.Node) error) 
 
 // StartOrigins starts both origins.
 func (r *Rig) StartOrigins() (o0, o1 *node.Node) {
-	return r.Start("o0", origin.Run), r.Start("o1", origin.Run)
+	o0, o1 = r.Launch("o0", origin.Run), r.Start("o1", origin.Run)
+	Eventually(r.t, o0.Ready)
+	return o0, o1
 }
 
 // Link is a link's cache.
 type Link struct {
 	*cache.Cache
 	Node *node.Node
+}
+
+// Ref names a segment of the take that a name stands for on this link.
+func (l Link) Ref(name string, seq int, rung plan.Rung) segment.Ref {
+	return segment.ID{Feed: segment.ParseID(name).Feed, Take: l.Listing(name).Take}.Ref(seq, rung)
 }
 
 // StartLink starts a link's cache.

@@ -42,6 +42,7 @@ type Cache struct {
 	server    supply.Server
 	fetched   *prometheus.CounterVec
 	misses    prometheus.Counter
+	withdrawn chan struct{} // wakes the saving of withdrawals
 
 	mu      sync.Mutex // guards the rest
 	store   *store
@@ -58,10 +59,12 @@ type flight struct {
 	err   error
 }
 
-// New makes an empty cache. It calls onPublish, with no lock held, whenever a feed's listing has changed.
+// New makes an empty cache. It calls onPublish with a feed's short name, and no lock held, whenever a listing of that
+// feed has changed.
 func New(n *node.Node, onPublish func(feed string)) *Cache {
 	c := &Cache{node: n, onPublish: onPublish, store: newStore(n.Venue().Ladder), flights: map[segment.Ref]*flight{}}
-	c.store.maxBytes = n.Venue().CacheMB << 20
+	c.store.maxBytes, c.withdrawn = n.Venue().CacheMB<<20, make(chan struct{}, 1)
+	c.loadWithdrawals()
 	c.life, c.end = context.WithCancel(context.Background())
 	c.server.Get = func(ctx context.Context, ref segment.Ref) (*segment.Whole, error) { return c.get(ctx, ref, false) }
 
@@ -98,6 +101,7 @@ func (c *Cache) Run(ctx context.Context) error {
 		mux.Handle("GET "+supply.URL, &c.server)
 		c.work.Go(func() { failed <- supply.Serve(c.life, listener, mux) })
 	}
+	c.work.Go(c.saveWithdrawals)
 	tick := time.NewTicker(tidyEvery)
 	defer tick.Stop()
 	for {
@@ -133,34 +137,35 @@ func (c *Cache) tidy() {
 	c.prefetch(c.store.tidy(time.Now()))
 }
 
-// Listing is what is published of a feed: a live feed's newest seqs, or all of a replay's so far. Its Kind is 0 if
-// there is no such feed. The entries' Sizes must not be changed.
-func (c *Cache) Listing(feed string) segment.Listing {
+// Listing is what is published under a short or a full name: a live take's newest seqs, or all of a replay's so far.
+// Its Kind is 0 if the name stands for nothing. The entries' Sizes must not be changed.
+func (c *Cache) Listing(name string) segment.Listing {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if f := c.store.feeds[feed]; f != nil {
-		return f.listing(time.Now())
+	if t := c.store.Find(name); t != nil {
+		return t.Listing(time.Now(), name)
 	}
-	return segment.Listing{Feed: feed}
+	return segment.Listing{Feed: name}
 }
 
-// Feeds lists every feed: the live ones by name, and then the replays, the newest first.
+// Feeds lists what a fan can pick, each under the name to watch: the cameras by name, and then the replays, the
+// newest first.
 func (c *Cache) Feeds() []segment.Listing {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	var listings []segment.Listing
-	for _, f := range c.store.sorted() {
-		listings = append(listings, f.listing(time.Now()))
+	for _, t := range c.store.Shown() {
+		listings = append(listings, t.Listing(time.Now(), c.store.Name(t)))
 	}
 	return listings
 }
 
-// Describe returns what a player must know of a feed. It must not be changed.
-func (c *Cache) Describe(feed string) (segment.Description, bool) {
+// Describe returns what a player must know of the take that a short or a full name stands for. It must not be changed.
+func (c *Cache) Describe(name string) (segment.Description, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if f := c.store.feeds[feed]; f != nil {
-		return f.Description, true
+	if t := c.store.Find(name); t != nil {
+		return t.Description, true
 	}
 	return segment.Description{}, false
 }
@@ -243,8 +248,8 @@ func (c *Cache) fetch(ref segment.Ref) *flight {
 	if f := c.flights[ref]; f != nil {
 		return f
 	}
-	bytes, announced := c.store.size(ref)
-	if bytes == 0 || c.life.Err() != nil || !announced && c.guesses >= maxGuesses {
+	want, announced := c.store.want(ref)
+	if want.Bytes == 0 || c.life.Err() != nil || !announced && c.guesses >= maxGuesses {
 		return nil
 	}
 	if !announced {
@@ -255,15 +260,18 @@ func (c *Cache) fetch(ref segment.Ref) *flight {
 	c.work.Go(func() {
 		defer close(f.done)
 		var from *supply.Peer
-		f.whole, from, f.err = supply.Fetch(c.life, ref, bytes, peers)
+		f.whole, from, f.err = supply.Fetch(c.life, want, peers)
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if delete(c.flights, ref); !announced {
 			c.guesses--
 		}
-		if f.err == nil {
-			c.fetched.WithLabelValues(c.sources.role(from)).Add(float64(len(f.whole.Bytes)))
-			c.store.add(f.whole, time.Now())
+		if f.err != nil {
+			return
+		}
+		c.fetched.WithLabelValues(c.sources.role(from)).Add(float64(len(f.whole.Bytes)))
+		if !c.store.add(f.whole, time.Now()) {
+			f.whole, f.err = nil, supply.ErrMissing
 		}
 	})
 	return f

@@ -18,7 +18,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
 
-var live = ingest.Feed{Name: "main", Title: "Main"}
+var live = ingest.Feed{Name: "main~000000000001", Title: "Main"}
 
 func waitListed(t testing.TB, l rig.Link, feed string, seq int) (found segment.Entry) {
 	t.Helper()
@@ -63,9 +63,9 @@ func TestNewsIsPushedAndSegmentsAreFetchedOnce(t *testing.T) {
 	if d, _ := l.Describe("main"); d.Title != "Main" || d.Kind != segment.Live || len(l.Feeds()) != 1 {
 		t.Errorf("described as %+v, among %+v", d, l.Feeds())
 	}
-	waitHeld(t, l, segment.Ref{Feed: "main", Seq: 7, Rung: 0})
-	waitHeld(t, l, segment.Ref{Feed: "main", Seq: 7, Rung: 1})
-	top := segment.Ref{Feed: "main", Seq: 7, Rung: 2}
+	waitHeld(t, l, segment.Ref{Feed: "main", Take: 1, Seq: 7, Rung: 0})
+	waitHeld(t, l, segment.Ref{Feed: "main", Take: 1, Seq: 7, Rung: 1})
+	top := segment.Ref{Feed: "main", Take: 1, Seq: 7, Rung: 2}
 	if l.Holds(top) {
 		t.Error("it fetched a rung that nobody wants")
 	}
@@ -77,7 +77,7 @@ func TestNewsIsPushedAndSegmentsAreFetchedOnce(t *testing.T) {
 	if got, want := rig.Metric(t, l.Node, "kestrel_cache_fetched_bytes_total", ""), len(bytes.Join(r.Rungs(7, 0), nil)); got != want {
 		t.Errorf("fetched %d bytes, want %d", got, want)
 	}
-	for _, ref := range []segment.Ref{{Feed: "main", Seq: 8}, {Feed: "other"}, {Feed: "main", Seq: 7, Rung: 3}} {
+	for _, ref := range []segment.Ref{{Feed: "main", Take: 1, Seq: 8}, {Feed: "other"}, {Feed: "main", Take: 1, Seq: 7, Rung: 3}} {
 		if _, err := l.Get(t.Context(), ref); !errors.Is(err, supply.ErrMissing) {
 			t.Errorf("%v: got %v", ref, err)
 		}
@@ -88,8 +88,8 @@ func TestNothingThatARetiredKeySignedStaysHeld(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 1, nil)
 	r.Start("o0", origin.Run)
-	l, start := r.StartLink(0, nil), segment.Ref{Feed: "goal"}
-	rig.Must(t, r.Client(node.EncoderFolder, "o0").Put(t.Context(), ingest.Feed{Name: "goal", Length: 1}, 0, r.Rungs(0, 0)))
+	l, start := r.StartLink(0, nil), segment.Ref{Feed: "goal", Take: 1}
+	rig.Must(t, r.Client(node.EncoderFolder, "o0").Put(t.Context(), ingest.Feed{Name: "goal~000000000001", Length: 1}, 0, r.Rungs(0, 0)))
 	waitHeld(t, l, start)
 
 	r.Stop("o0")
@@ -156,7 +156,7 @@ func TestLosingAnOriginOrAParentLosesNoSegment(t *testing.T) {
 					rig.Must(t, encoder.Put(t.Context(), live, seq, r.Rungs(seq, 0)))
 					waitListed(t, l, "main", seq)
 					for rung := range plan.Rung(3) {
-						wantSegment(t, r, l, segment.Ref{Feed: "main", Seq: seq, Rung: rung})
+						wantSegment(t, r, l, segment.Ref{Feed: "main", Take: 1, Seq: seq, Rung: rung})
 					}
 				}
 			})
@@ -170,17 +170,18 @@ func TestAnOriginThatComesBackEmptyTakesNoFeedAway(t *testing.T) {
 	r.StartOrigins()
 	l := r.StartLink(0, nil)
 	rig.Eventually(t, l.Connected)
-	rig.Must(t, r.Client(node.EncoderFolder).Put(t.Context(), ingest.Feed{Name: "goal", Length: 1}, 0, r.Rungs(0, 0)))
+	rig.Must(t, r.Client(node.EncoderFolder).Put(t.Context(), ingest.Feed{Name: "goal~000000000001", Length: 1}, 0, r.Rungs(0, 0)))
 	waitListed(t, l, "goal", 0)
 	r.Stop("o0")
 	r.Wipe("o0")
 	r.Start("o0", origin.Run)
 	rig.Eventually(t, l.Connected)
-	wantSegment(t, r, l, segment.Ref{Feed: "goal", Rung: 2})
+	wantSegment(t, r, l, segment.Ref{Feed: "goal", Take: 1, Rung: 2})
 
-	rig.Must(t, r.Client(node.OperatorFolder).Withdraw(t.Context(), "goal"))
+	_, err := r.Client(node.OperatorFolder).Withdraw(t.Context(), "goal")
+	rig.Must(t, err)
 	rig.Eventually(t, func() error {
-		if l.Listing("goal").Kind != 0 || l.Holds(segment.Ref{Feed: "goal", Rung: 2}) {
+		if l.Listing("goal").Kind != 0 || l.Holds(segment.Ref{Feed: "goal", Take: 1, Rung: 2}) {
 			return errors.New("the link still has the withdrawn replay")
 		}
 		return nil

@@ -1,9 +1,9 @@
 package cache
 
 import (
-	"slices"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/link/directory"
 	"github.com/kestrel-fabric/kestrel/internal/plan"
 	"github.com/kestrel-fabric/kestrel/internal/segment"
 )
@@ -22,31 +22,35 @@ const (
 // demand is when phones last asked for each rung.
 type demand [plan.MaxRungs]time.Time
 
-func (d *demand) has(rung plan.Rung, now time.Time) bool { return now.Sub(d[rung]) < demandLife }
+func (d *demand) has(rung plan.Rung, now time.Time) bool {
+	return d != nil && now.Sub(d[rung]) < demandLife
+}
 
 // noteDemand remembers that a phone asked for a segment, and returns the one that it will want next, if that exists.
 func (s *store) noteDemand(ref segment.Ref, now time.Time) (next segment.Ref, ok bool) {
-	if _, announced := s.size(ref); !announced {
+	if _, announced := s.want(ref); !announced {
 		return next, false
 	}
-	s.feeds[ref.Feed].asked[ref.Rung] = now
-	next = segment.Ref{Feed: ref.Feed, Seq: ref.Seq + 1, Rung: ref.Rung}
-	_, ok = s.size(next)
+	if s.asked[ref.Feed] == nil {
+		s.asked[ref.Feed] = new(demand)
+	}
+	s.asked[ref.Feed][ref.Rung] = now
+	next = ref.ID().Ref(ref.Seq+1, ref.Rung)
+	_, ok = s.want(next)
 	return next, ok
 }
 
 // wantedNow lists what to fetch when a seq is announced: whatever is now to be held ready and, of a live feed's newest
 // seq, the rungs that its viewers on this link are playing.
-func (s *store) wantedNow(name string, seq int, now time.Time) []segment.Ref {
-	f := s.feeds[name]
-	if i, _ := f.search(seq); now.Sub(f.entries[i].Born) > demandLife {
+func (s *store) wantedNow(a segment.Announcement, now time.Time) []segment.Ref {
+	if now.Sub(a.Born) > demandLife {
 		return nil // old news, as on connecting: the next tidy sees to it
 	}
 	refs := s.chooseReady(now)
-	if f.Kind == segment.Live && seq == f.entries[len(f.entries)-1].Seq {
+	if f := s.Find(a.Feed); f != nil && f.ID() == a.ID && f.Kind == segment.Live && a.Seq == f.Entries[len(f.Entries)-1].Seq {
 		for rung := range plan.Rung(len(s.ladder)) {
-			if f.asked.has(rung, now) {
-				refs = append(refs, segment.Ref{Feed: name, Seq: seq, Rung: rung})
+			if s.asked[a.Feed].has(rung, now) {
+				refs = append(refs, a.Ref(a.Seq, rung))
 			}
 		}
 	}
@@ -57,19 +61,19 @@ func (s *store) wantedNow(name string, seq int, now time.Time) []segment.Ref {
 func (s *store) chooseReady(now time.Time) (refs []segment.Ref) {
 	s.ready = map[segment.Ref]bool{}
 	room := s.maxBytes / readyShare
-	hold := func(f *feed, seq int, rung plan.Rung) {
-		ref := segment.Ref{Feed: f.Feed, Seq: seq, Rung: rung}
-		if bytes, announced := s.size(ref); announced && bytes <= room && !s.ready[ref] {
-			refs, room, s.ready[ref] = append(refs, ref), room-bytes, true
+	hold := func(f *directory.Take, seq int, rung plan.Rung) {
+		ref := f.ID().Ref(seq, rung)
+		if want, announced := s.want(ref); announced && want.Bytes <= room && !s.ready[ref] {
+			refs, room, s.ready[ref] = append(refs, ref), room-want.Bytes, true
 		}
 	}
-	var live, fresh, old []*feed
-	for _, f := range s.sorted() {
+	var live, fresh, old []*directory.Take
+	for _, f := range s.Shown() {
 		switch {
-		case len(f.entries) == 0:
+		case len(f.Entries) == 0:
 		case f.Kind == segment.Live:
 			live = append(live, f)
-		case now.Sub(f.entries[0].Born) < newReplay:
+		case now.Sub(f.Entries[0].Born) < newReplay:
 			fresh = append(fresh, f)
 		default:
 			old = append(old, f)
@@ -82,7 +86,7 @@ func (s *store) chooseReady(now time.Time) (refs []segment.Ref) {
 		}
 		for back := 1; back <= 2; back++ {
 			for _, f := range live {
-				hold(f, f.entries[max(0, len(f.entries)-back)].Seq, rung)
+				hold(f, f.Entries[max(0, len(f.Entries)-back)].Seq, rung)
 			}
 		}
 	}
@@ -100,5 +104,10 @@ func (s *store) chooseReady(now time.Time) (refs []segment.Ref) {
 
 // playing tells whether a phone has lately asked for a rung of any feed.
 func (s *store) playing(rung plan.Rung, now time.Time) bool {
-	return slices.ContainsFunc(s.sorted(), func(f *feed) bool { return f.asked.has(rung, now) })
+	for _, d := range s.asked {
+		if d.has(rung, now) {
+			return true
+		}
+	}
+	return false
 }

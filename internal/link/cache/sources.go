@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/segment"
 	"github.com/kestrel-fabric/kestrel/internal/supply"
@@ -83,53 +82,11 @@ func (c *Cache) connect(v *venue.Venue) {
 func (c *Cache) dial(t target) connection {
 	peer := &supply.Peer{Name: t.name, Address: t.address, TLS: c.node.Keys.ClientTLS(t.role), ManifestKeys: c.node.Keys.ManifestKeys}
 	if t.role == trust.Origin {
-		peer.Subscribe = func() supply.Subscriber { return &news{cache: c, origin: t.name, agreed: map[string]bool{}} }
+		peer.Subscribe = func() (segment.Subscriber, []segment.Description) {
+			return &news{cache: c, origin: t.name, fits: map[segment.ID]bool{}}, c.withdrawals()
+		}
 	}
 	ctx, stop := context.WithCancel(c.life)
 	c.work.Go(func() { peer.Run(ctx) })
 	return connection{peer, stop}
-}
-
-// news hears one connection to an origin.
-type news struct {
-	cache  *Cache
-	origin string
-	// agreed has every feed that the origin described, and whether as this link knows it.
-	agreed map[string]bool
-}
-
-func (n *news) Describe(d segment.Description) {
-	c := n.cache
-	c.mu.Lock()
-	changed, agreed := c.store.describe(d, n.origin)
-	c.mu.Unlock()
-	if n.agreed[d.Feed] = agreed; d.Withdrawn {
-		delete(n.agreed, d.Feed)
-	}
-	if changed {
-		c.onPublish(d.Feed)
-	}
-}
-
-func (n *news) Announce(a supply.Announcement) {
-	c := n.cache
-	c.mu.Lock()
-	fresh := n.agreed[a.Feed] && c.store.announce(a)
-	if fresh {
-		c.prefetch(c.store.wantedNow(a.Feed, a.Seq, time.Now()))
-	}
-	c.mu.Unlock()
-	if fresh {
-		c.onPublish(a.Feed)
-	}
-}
-
-func (n *news) CaughtUp() {
-	c := n.cache
-	c.mu.Lock()
-	gone := c.store.sweep(n.origin, n.agreed)
-	c.mu.Unlock()
-	for _, feed := range gone {
-		c.onPublish(feed)
-	}
 }

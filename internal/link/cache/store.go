@@ -7,8 +7,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/link/directory"
 	"github.com/kestrel-fabric/kestrel/internal/plan"
 	"github.com/kestrel-fabric/kestrel/internal/segment"
+	"github.com/kestrel-fabric/kestrel/internal/supply"
 )
 
 const (
@@ -22,10 +24,10 @@ const (
 
 // store is the cache's memory and its rules for what to hold. It does no I/O, and takes the time as an argument.
 type store struct {
+	*directory.Directory
 	ladder   plan.Ladder
 	maxBytes int
-	feeds    map[string]*feed
-	order    []*feed // what sorted last returned; nil after a change
+	asked    map[string]*demand // by feed, so that it outlasts a change of take
 	items    map[segment.Ref]*item
 	bytes    int // of all items; at most maxBytes
 	// ready is the segments that are held whether or not anyone asks.
@@ -38,14 +40,55 @@ type item struct {
 }
 
 func newStore(ladder plan.Ladder) *store {
-	return &store{ladder: ladder, feeds: map[string]*feed{}, items: map[segment.Ref]*item{}}
+	return &store{Directory: directory.New(len(ladder)), ladder: ladder, asked: map[string]*demand{}, items: map[segment.Ref]*item{}}
+}
+
+// want says what to expect of a segment: what was announced, or else its rung's nominal size. Its Bytes is 0 if there
+// can be no such segment.
+func (s *store) want(ref segment.Ref) (_ supply.Want, announced bool) {
+	if ref.Rung < 0 || ref.Rung > s.ladder.Top() || ref.Seq < 0 || s.Removed(ref.ID()) {
+		return supply.Want{}, false
+	}
+	if t := s.Take(ref.ID()); t != nil {
+		if a, found := t.Entry(ref.Seq); found {
+			return supply.WantOf(a, ref.Rung), true
+		}
+	}
+	return supply.Want{Ref: ref, Bytes: s.ladder[ref.Rung].Bytes(plan.SegmentTime)}, false
+}
+
+// fits tells whether a segment agrees with all that the origins have said.
+func (s *store) fits(whole *segment.Whole) bool {
+	want, _ := s.want(whole.Manifest.Ref)
+	return want.Fits(&whole.Manifest)
+}
+
+// dropTakes drops every segment of some takes.
+func (s *store) dropTakes(ids ...segment.ID) {
+	for ref := range s.items {
+		if slices.Contains(ids, ref.ID()) {
+			s.drop(ref)
+		}
+	}
+}
+
+// announce takes in a seq, and tells whether the listing gained it. A segment of it may have been fetched already, for
+// a phone that heard of it from another link. That stays only if it is the one announced.
+func (s *store) announce(now time.Time, a segment.Announcement) bool {
+	gained := s.Announce(now, a)
+	for rung := range plan.Rung(len(s.ladder)) {
+		if it := s.items[a.Ref(a.Seq, rung)]; it != nil && !s.fits(it.whole) {
+			s.drop(it.whole.Manifest.Ref)
+		}
+	}
+	return gained
 }
 
 func (s *store) idle(ref segment.Ref, forPhone bool) time.Duration {
-	switch f := s.feeds[ref.Feed]; {
+	switch t := s.Take(ref.ID()); {
 	case !forPhone:
 		return relayIdle
-	case f != nil && f.Kind == segment.Replay:
+	case t != nil && t.Kind == segment.Replay:
 		return replayIdle
 	}
 	return liveIdle
@@ -63,17 +106,21 @@ func (s *store) use(ref segment.Ref, forPhone bool, now time.Time) *segment.Whol
 	return it.whole
 }
 
-// add holds a fetched segment. To stay in bounds it drops those that would expire first, the ready ones last.
-func (s *store) add(whole *segment.Whole, now time.Time) {
+// add holds a fetched segment, unless news that came during the fetch rules it out. To stay in bounds it drops those
+// that would expire first, the ready ones last.
+func (s *store) add(whole *segment.Whole, now time.Time) bool {
+	if !s.fits(whole) {
+		return false
+	}
 	ref := whole.Manifest.Ref
-	f := s.feeds[ref.Feed]
-	s.items[ref] = &item{whole, now.Add(s.idle(ref, f != nil && f.asked.has(ref.Rung, now)))}
+	s.items[ref] = &item{whole, now.Add(s.idle(ref, s.asked[ref.Feed].has(ref.Rung, now)))}
 	s.bytes += len(whole.Bytes)
 	for s.bytes > s.maxBytes {
 		s.drop(slices.MinFunc(slices.Collect(maps.Keys(s.items)), func(a, b segment.Ref) int {
 			return cmp.Or(s.worth(a, ref)-s.worth(b, ref), s.items[a].expires.Compare(s.items[b].expires))
 		}))
 	}
+	return true
 }
 
 // worth ranks segments for keeping. The newcomer outranks the rest, since those who want it are on their way.
@@ -103,6 +150,8 @@ func (s *store) dropUnsigned(keys []ed25519.PublicKey) {
 
 // tidy drops what has expired, and returns the segments to hold ready.
 func (s *store) tidy(now time.Time) []segment.Ref {
+	s.dropTakes(s.Tidy(now)...)
+	maps.DeleteFunc(s.asked, func(_ string, d *demand) bool { return now.Sub(slices.MaxFunc(d[:], time.Time.Compare)) > demandLife })
 	ready := s.chooseReady(now)
 	for ref, it := range s.items {
 		if now.After(it.expires) && !s.ready[ref] {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/plan"
 	"github.com/kestrel-fabric/kestrel/internal/segment"
-	"github.com/kestrel-fabric/kestrel/internal/supply"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
@@ -29,23 +28,21 @@ func newEvening() *evening {
 
 func (e *evening) fetch(refs ...segment.Ref) {
 	for _, ref := range refs {
-		if size, _ := e.size(ref); e.items[ref] == nil {
+		if want, _ := e.want(ref); e.items[ref] == nil {
 			e.fetched[ref]++
-			e.add(&segment.Whole{Manifest: segment.Manifest{Ref: ref}, Bytes: zeros[:size]}, e.now)
+			e.add(&segment.Whole{Manifest: segment.Manifest{Ref: ref}, Bytes: zeros[:want.Bytes]}, e.now)
 		}
 	}
 }
 
 func (e *evening) publish(feed string, kind segment.Kind, seq int) {
-	a := supply.Announcement{Feed: feed, Seq: seq, Born: e.now}
+	a := segment.Announcement{ID: segment.ID{Feed: feed, Take: 1}, Seq: seq, Born: e.now, Digests: make([]segment.Digest, len(e.ladder))}
 	for _, kbps := range e.ladder {
 		a.Sizes = append(a.Sizes, kbps.Bytes(plan.SegmentTime))
 	}
-	if e.feeds[feed] == nil {
-		e.describe(segment.Description{Feed: feed, Kind: kind, Created: e.now}, "o0")
-	}
-	e.announce(a)
-	e.fetch(e.wantedNow(feed, seq, e.now)...)
+	e.Describe(e.now, "o0", segment.Description{Feed: feed, Take: 1, Kind: kind})
+	e.announce(e.now, a)
+	e.fetch(e.wantedNow(a, e.now)...)
 }
 
 // ask is a phone's request. It tells whether the segment was here.
@@ -70,7 +67,7 @@ func TestOnlyWhatIsWatchedIsFetchedAheadAndOnlyOnce(t *testing.T) {
 	for seq := range 30 {
 		e.publish("main", segment.Live, seq)
 		e.publish("bench", segment.Live, seq)
-		if seq < 10 && !e.ask(segment.Ref{Feed: "main", Seq: seq, Rung: 4}) && seq > 0 {
+		if seq < 10 && !e.ask(segment.Ref{Feed: "main", Take: 1, Seq: seq, Rung: 4}) && seq > 0 {
 			t.Errorf("seq %d of the rung that is being watched was not ready", seq)
 		}
 		e.wait(plan.SegmentTime)
@@ -88,17 +85,17 @@ func TestOnlyWhatIsWatchedIsFetchedAheadAndOnlyOnce(t *testing.T) {
 func TestATapOnANewReplayFindsItsStartAndThenEachNextSegment(t *testing.T) {
 	e := newEvening()
 	e.publish("main", segment.Live, 0)
-	e.ask(segment.Ref{Feed: "main", Rung: 3})
+	e.ask(segment.Ref{Feed: "main", Take: 1, Rung: 3})
 	for seq := range 8 {
 		e.publish("goal", segment.Replay, seq)
 	}
 	e.wait(plan.Slot)
 	for _, ref := range []segment.Ref{{Rung: 0}, {Rung: 1}, {Rung: 3}, {Seq: 1, Rung: 3}, {Seq: 2, Rung: 3}, {Seq: 3, Rung: 3}} {
-		if ref.Feed = "goal"; !e.ask(ref) {
+		if ref.Feed, ref.Take = "goal", 1; !e.ask(ref) {
 			t.Errorf("%v was not ready", ref)
 		}
 	}
-	if e.fetched[segment.Ref{Feed: "goal", Rung: 5}] > 0 {
+	if e.fetched[segment.Ref{Feed: "goal", Take: 1, Rung: 5}] > 0 {
 		t.Error("it fetched a rung that nobody plays")
 	}
 }
@@ -108,19 +105,19 @@ func TestAHundredFeedsAndGreedyPhonesStayInBoundsAndLeaveTheStartsReady(t *testi
 	for seq := range 6 {
 		for feed := range 100 {
 			e.publish(fmt.Sprint("cam", feed), segment.Live, seq)
-			if e.ask(segment.Ref{Feed: fmt.Sprint("cam", feed), Seq: seq, Rung: 5}); e.bytes > e.maxBytes {
+			if e.ask(segment.Ref{Feed: fmt.Sprint("cam", feed), Take: 1, Seq: seq, Rung: 5}); e.bytes > e.maxBytes {
 				t.Fatalf("it holds %d bytes", e.bytes)
 			}
 		}
 		e.wait(plan.SegmentTime)
 	}
 	for feed := range 100 {
-		if ref := (segment.Ref{Feed: fmt.Sprint("cam", feed), Seq: 5}); e.items[ref] == nil {
+		if ref := (segment.Ref{Feed: fmt.Sprint("cam", feed), Take: 1, Seq: 5}); e.items[ref] == nil {
 			t.Errorf("%v is not ready", ref)
 		}
 	}
 	e.publish("goal", segment.Replay, 0)
-	if !e.ask(segment.Ref{Feed: "goal"}) {
+	if !e.ask(segment.Ref{Feed: "goal", Take: 1}) {
 		t.Error("a new replay's start is not ready")
 	}
 }

@@ -193,7 +193,7 @@ func (s *server) serveSegment(w http.ResponseWriter, c call) {
 		tryLater(w, "waiting for capacity")
 		return
 	}
-	measured, err := s.link.Serve(w, c.Request, c.viewer, segment.Ref{Feed: c.feed.Feed, Seq: int(seq), Rung: c.rung}, due)
+	measured, err := s.link.Serve(w, c.Request, c.viewer, c.feed.ID().Ref(int(seq), c.rung), due)
 	switch {
 	case err == nil:
 		s.served(c.viewer, measured)

@@ -37,8 +37,9 @@ func startSender(ctx context.Context, client *ingest.Client, feed ingest.Feed) *
 	return s
 }
 
-// firstSeq is a seq that no earlier process has used for the feed. The clock gives one even if the origins have lost
-// everything, and the origins give one even if the clock has gone back.
+// firstSeq tries to number on from the feed's last take, which keeps stock players' playlists moving forward. The clock
+// does that even if the origins have lost everything, and the origins even if the clock has gone back. Nothing else
+// rests on it: each process is a new take, which may start at any seq.
 func firstSeq(ctx context.Context, client *ingest.Client, name string) int {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()

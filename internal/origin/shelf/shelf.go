@@ -1,91 +1,106 @@
-// Package shelf is an origin's disk: one folder, with a file for each feed's description and one for each seq of a
-// replay. A file is whole or absent after a power cut, and present once the call that saved it has returned.
+// Package shelf is an origin's disk: one folder, with a file for each take's description and one for each seq of a
+// replay. A file is whole or absent after a power cut, and present once the call that saved it has returned. Every
+// byte of it is under a checksum or a digest.
 package shelf
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"path/filepath"
 	"slices"
+	"sync"
 
-	"github.com/kestrel-fabric/kestrel/internal/plan"
 	"github.com/kestrel-fabric/kestrel/internal/segment"
 )
 
-// A file is the length of its label (4 bytes, big-endian), the label as JSON, and then each rung's bytes.
 const (
-	extension     = ".kestrel"
-	partial       = ".partial"
-	maxLabelBytes = 1 << 20
+	extension = ".kestrel"
+	partial   = ".partial"
+	// described is the seq under which a take's description is filed.
+	described = -1
 )
 
-type label struct {
-	Feed *segment.Description `json:",omitempty"`
-	Set  *Set                 `json:",omitempty"`
+type key struct {
+	id  segment.ID
+	seq int
 }
 
-// Set describes one seq at every rung.
-type Set struct {
-	Feed    string
-	Seq     int
-	Sizes   []int
-	Digests []segment.Digest
-}
-
-// Shelf is one folder. Calls about different feeds may run side by side.
+// Shelf is one folder. Reads may run beside anything, and all other calls one at a time.
 type Shelf struct {
 	disk Disk
 	dir  string
+	// unread has the files that Load has yet to take in, and whether it has tried. Nil means all.
+	unread map[string]bool
+	taken  map[string]bool // the files that must not be written over by another take
+
+	mu    sync.Mutex // guards files, and is never held across a call to the disk
+	files map[key]string
 }
 
 // New uses a folder that exists.
-func New(disk Disk, dir string) *Shelf { return &Shelf{disk, dir} }
-
-func (s *Shelf) feedPath(feed string) string { return filepath.Join(s.dir, feed+extension) }
-
-func (s *Shelf) setPath(feed string, seq int) string {
-	return s.feedPath(fmt.Sprintf("%s@%d", feed, seq))
+func New(disk Disk, dir string) *Shelf {
+	return &Shelf{disk: disk, dir: dir, taken: map[string]bool{}, files: map[key]string{}}
 }
 
-// Load lists what is saved. It passes over a damaged file, which the other origin can replace.
-func (s *Shelf) Load() (feeds []segment.Description, sets []Set, err error) {
+// Load returns what is saved. A file that cannot be read, or is damaged, is passed over. Each later call tries those
+// files again, and returns only what they give.
+func (s *Shelf) Load() (takes []segment.Description, sets []segment.Announcement, err error) {
+	if s.unread == nil {
+		if s.unread, err = s.list(); err != nil {
+			return nil, nil, err
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(s.unread)) {
+		l, err := s.loadLabel(name)
+		s.taken[name] = !errors.Is(err, errDamaged) // a file that only cannot be read now may yet be good
+		if err != nil {
+			if !s.unread[name] {
+				slog.Error("passing over a file for now", "path", s.path(name), "error", err)
+			}
+			s.unread[name] = true
+			continue
+		}
+		delete(s.unread, name)
+		if l.Feed != nil {
+			takes = append(takes, *l.Feed)
+		} else if l.Set != nil {
+			sets = append(sets, *l.Set)
+		}
+		s.file(l.key(), name)
+	}
+	slices.SortFunc(takes, segment.Description.Compare)
+	return takes, sets, nil
+}
+
+func (s *Shelf) list() (map[string]bool, error) {
 	// The folder itself may be new, and is no safer than its name in its parent.
 	if err := s.syncFolder(filepath.Dir(s.dir)); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	names, err := s.disk.List(s.dir)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
+	files := map[string]bool{}
 	for _, name := range names {
-		path := filepath.Join(s.dir, name)
 		switch filepath.Ext(name) {
 		case partial:
-			err = s.disk.Remove(path)
+			_ = s.disk.Remove(s.path(name)) // it only takes room
 		case extension:
-			var l label
-			if l, err = s.loadLabel(path); l.Feed != nil {
-				feeds = append(feeds, *l.Feed)
-			} else if l.Set != nil {
-				sets = append(sets, *l.Set)
-			}
-		}
-		if err != nil {
-			slog.Error("passing over a file", "path", path, "error", err)
-			err = nil
+			files[name] = false
 		}
 	}
 	// A process that was killed may have left a file that is named but whose name is not yet safe.
-	return feeds, sets, s.syncFolder(s.dir)
+	return files, s.syncFolder(s.dir)
 }
 
-func (s *Shelf) loadLabel(path string) (label, error) {
-	f, err := s.disk.Open(path)
+func (s *Shelf) path(name string) string { return filepath.Join(s.dir, name) }
+
+func (s *Shelf) loadLabel(name string) (label, error) {
+	f, err := s.disk.Open(s.path(name))
 	if err != nil {
 		return label{}, err
 	}
@@ -94,72 +109,88 @@ func (s *Shelf) loadLabel(path string) (label, error) {
 	return l, err
 }
 
-func readLabel(f File) (l label, end int64, err error) {
-	var prefix [4]byte
-	if _, err := f.ReadAt(prefix[:], 0); err != nil {
-		return label{}, 0, err
+func (s *Shelf) file(k key, name string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.files[k] = name
+}
+
+func (s *Shelf) fileOf(k key) string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.files[k]
+}
+
+// nameFor names a file after its feed, or after the take's full name if a rival has that. What a file holds is said
+// by its label, never by its name.
+func (s *Shelf) nameFor(k key) string {
+	if name := s.fileOf(k); name != "" {
+		return name
 	}
-	text := make([]byte, min(binary.BigEndian.Uint32(prefix[:]), maxLabelBytes))
-	if _, err := f.ReadAt(text, 4); err != nil {
-		return label{}, 0, err
+	suffix := extension
+	if k.seq != described {
+		suffix = fmt.Sprintf("@%d%s", k.seq, extension)
 	}
-	if err := json.Unmarshal(text, &l); err != nil {
-		return label{}, 0, err
+	if s.taken[k.id.Feed+suffix] {
+		return k.id.String() + suffix
 	}
-	impossible := func(size int) bool { return size <= 0 || size > segment.MaxBytes }
-	if l.Set != nil && (len(l.Set.Sizes) != len(l.Set.Digests) || slices.ContainsFunc(l.Set.Sizes, impossible)) {
-		return label{}, 0, errors.New("its label is damaged")
-	}
-	return l, int64(4 + len(text)), nil
+	return k.id.Feed + suffix
 }
 
 // Read returns a saved segment, checked against its digest.
-func (s *Shelf) Read(feed string, seq int, rung plan.Rung) ([]byte, error) {
-	f, err := s.disk.Open(s.setPath(feed, seq))
+func (s *Shelf) Read(ref segment.Ref) ([]byte, error) {
+	k := key{ref.ID(), ref.Seq}
+	f, err := s.disk.Open(s.path(s.fileOf(k)))
 	if err != nil {
 		return nil, err
 	}
 	defer f.Close()
-	l, offset, err := readLabel(f)
-	if err != nil {
-		return nil, err
-	}
-	if l.Set == nil || int(rung) >= len(l.Set.Sizes) {
-		return nil, fs.ErrNotExist
-	}
-	for _, size := range l.Set.Sizes[:rung] {
-		offset += int64(size)
-	}
-	b := make([]byte, l.Set.Sizes[rung])
-	if _, err := f.ReadAt(b, offset); err != nil {
-		return nil, err
-	}
-	if sha256.Sum256(b) != l.Set.Digests[rung] {
-		return nil, errors.New("the bytes on disk are not those that were saved")
-	}
-	return b, nil
+	return readRung(f, k, int(ref.Rung))
 }
 
-// SaveFeed saves or replaces a feed's description.
-func (s *Shelf) SaveFeed(d segment.Description) error {
-	return s.save(s.feedPath(d.Feed), label{Feed: &d}, nil)
+// SaveTake saves or replaces a take's description. If the take is removed, its seqs go first, since the disk may be full.
+func (s *Shelf) SaveTake(d segment.Description) error {
+	for seq := 0; d.Removal != segment.Kept && seq < d.Length; seq++ {
+		if err := s.remove(key{d.ID(), seq}); err != nil {
+			return err
+		}
+	}
+	return s.save(label{Feed: &d}, nil)
 }
 
 // SaveSet saves one seq.
-func (s *Shelf) SaveSet(set Set, rungs [][]byte) error {
-	return s.save(s.setPath(set.Feed, set.Seq), label{Set: &set}, rungs)
+func (s *Shelf) SaveSet(set segment.Announcement, rungs [][]byte) error {
+	return s.save(label{Set: &set}, rungs)
 }
 
-func (s *Shelf) save(path string, l label, rungs [][]byte) error {
-	text, err := json.Marshal(l)
+func (s *Shelf) save(l label, rungs [][]byte) error {
+	head, err := l.encode()
 	if err != nil {
 		return err
 	}
+	name := s.nameFor(l.key())
+	s.file(l.key(), name) // even a write that fails may leave the file there
+	s.taken[name] = true
+	delete(s.unread, name)
+	return s.write(name, append([][]byte{head}, rungs...))
+}
+
+// Mark leaves an empty file.
+func (s *Shelf) Mark(name string) error { return s.write(name, nil) }
+
+// Marked tells whether there is such a file.
+func (s *Shelf) Marked(name string) bool {
+	f, err := s.disk.Open(s.path(name))
+	return err == nil && f.Close() == nil
+}
+
+func (s *Shelf) write(name string, parts [][]byte) error {
+	path := s.path(name)
 	f, err := s.disk.Create(path + partial)
 	if err != nil {
 		return err
 	}
-	for _, b := range append([][]byte{binary.BigEndian.AppendUint32(nil, uint32(len(text))), text}, rungs...) {
+	for _, b := range parts {
 		if err == nil {
 			_, err = f.Write(b)
 		}
@@ -181,15 +212,17 @@ func (s *Shelf) syncFolder(dir string) error {
 	return syncAndClose(f)
 }
 
-// RemoveFeed removes a feed's description, if it is there.
-func (s *Shelf) RemoveFeed(feed string) error { return s.remove(s.feedPath(feed)) }
-
-// RemoveSet removes one seq, if it is there.
-func (s *Shelf) RemoveSet(feed string, seq int) error { return s.remove(s.setPath(feed, seq)) }
-
-func (s *Shelf) remove(path string) error {
-	if err := s.disk.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+func (s *Shelf) remove(k key) error {
+	name := s.fileOf(k)
+	if name == "" {
+		return nil
+	}
+	if err := s.disk.Remove(s.path(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	delete(s.taken, name)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.files, k)
 	return nil
 }

@@ -1,0 +1,105 @@
+package cache
+
+import (
+	"bytes"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/atomicfile"
+	"github.com/kestrel-fabric/kestrel/internal/segment"
+	"github.com/kestrel-fabric/kestrel/internal/wire"
+)
+
+// news hears one connection to an origin.
+type news struct {
+	cache  *Cache
+	origin string
+	// fits has the takes that the origin has described as this link knows them.
+	fits map[segment.ID]bool
+}
+
+func (n *news) Describe(d segment.Description, _ bool) {
+	c := n.cache
+	c.mu.Lock()
+	changed, fits := c.store.Describe(time.Now(), n.origin, d)
+	if changed && d.Removal != segment.Kept {
+		c.store.dropTakes(d.ID())
+	}
+	c.mu.Unlock()
+	if n.fits[d.ID()] = fits; !fits {
+		delete(n.fits, d.ID())
+	}
+	if changed && d.Removal == segment.Withdrawn {
+		select {
+		case c.withdrawn <- struct{}{}:
+		default:
+		}
+	}
+	if changed {
+		c.onPublish(d.Feed)
+	}
+}
+
+func (n *news) Announce(a segment.Announcement) {
+	c, now := n.cache, time.Now()
+	c.mu.Lock()
+	gained := n.fits[a.ID] && c.store.announce(now, a)
+	if gained {
+		c.prefetch(c.store.wantedNow(a, now))
+	}
+	c.mu.Unlock()
+	if gained {
+		c.onPublish(a.Feed)
+	}
+}
+
+func (n *news) CaughtUp() {
+	c := n.cache
+	c.mu.Lock()
+	gone := c.store.Sweep(n.origin, n.fits)
+	c.store.dropTakes(gone...)
+	c.mu.Unlock()
+	for _, id := range gone {
+		c.onPublish(id.Feed)
+	}
+}
+
+// withdrawalsFile is all that a link keeps on its disk. An origin that missed a withdrawal would otherwise show the
+// replay again after a power cut, for as long as the origin that knows better stays down.
+const withdrawalsFile = "withdrawals"
+
+func (c *Cache) withdrawals() []segment.Description {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.store.Withdrawals()
+}
+
+// loadWithdrawals takes what it can from a file that is missing or damaged, since the origins tell all of it again.
+func (c *Cache) loadWithdrawals() {
+	saved, _ := os.ReadFile(filepath.Join(c.node.DataDir, withdrawalsFile))
+	_ = wire.ReadControl(bytes.NewReader(saved), func(m wire.Message) error {
+		if m, ok := m.(*wire.Recall); ok && segment.ProvesWithdrawn(m.Proof, m.ID, c.node.Keys.ManifestKeys()) {
+			c.store.Describe(time.Now(), "", segment.Description{Feed: m.ID.Feed, Take: m.ID.Take, Removal: segment.Withdrawn, Proof: m.Proof})
+		}
+		return nil
+	})
+}
+
+func (c *Cache) saveWithdrawals() {
+	for {
+		select {
+		case <-c.life.Done():
+			return
+		case <-c.withdrawn:
+		}
+		var file []byte
+		for _, d := range c.withdrawals() {
+			file = wire.AppendFramed(file, &wire.Recall{ID: d.ID(), Proof: d.Proof})
+		}
+		if err := atomicfile.Write(filepath.Join(c.node.DataDir, withdrawalsFile), file); err != nil {
+			slog.Warn("cannot save the withdrawals", "error", err)
+		}
+	}
+}

@@ -1,0 +1,206 @@
+// Package directory is what a link has heard from the origins: which takes there are, what each name stands for, and
+// the digest of each segment. It does no I/O, and times are readings of a monotonic clock.
+//
+// News comes from every origin, and is merged. So an origin with an empty or an old disk takes nothing away, and
+// brings nothing back.
+package directory
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/segment"
+)
+
+// liveEntries is how many of a live take's newest seqs are listed.
+const liveEntries = 5
+
+// Take is what the origins have told of one take. Callers must not change it.
+type Take struct {
+	segment.Description
+	Entries []segment.Announcement // sorted by seq
+
+	origins map[string]bool // that have described it
+	heard   time.Time       // when it was last described, or gained a seq
+}
+
+// Candidacy implements segment.Candidate.
+func (t *Take) Candidacy() (d *segment.Description, newest time.Time) {
+	if len(t.Entries) > 0 {
+		newest = t.Entries[len(t.Entries)-1].Born
+	}
+	return &t.Description, newest
+}
+
+func (t *Take) search(seq int) (i int, found bool) {
+	return slices.BinarySearchFunc(t.Entries, seq, func(a segment.Announcement, seq int) int { return cmp.Compare(a.Seq, seq) })
+}
+
+// Entry finds a listed seq.
+func (t *Take) Entry(seq int) (segment.Announcement, bool) {
+	if i, found := t.search(seq); found {
+		return t.Entries[i], true
+	}
+	return segment.Announcement{}, false
+}
+
+// Listing is the take as phones are told of it, under the name that they asked for.
+func (t *Take) Listing(now time.Time, name string) segment.Listing {
+	l := segment.Listing{Feed: name, Take: t.Take, Kind: t.Kind, Length: t.Length, Entries: make([]segment.Entry, len(t.Entries))}
+	for i, a := range t.Entries {
+		l.Entries[i] = segment.Entry{Seq: a.Seq, Age: now.Sub(a.Born), Sizes: a.Sizes}
+	}
+	return l
+}
+
+// Directory is one link's. It is not safe for concurrent use.
+type Directory struct {
+	rungs int
+	feeds map[string][]*Take // every take, removed or not
+	kept  map[segment.ID]*Take
+	shown []*Take // what Shown last returned; nil after a change
+}
+
+// New returns an empty directory for a ladder of so many rungs.
+func New(rungs int) *Directory {
+	return &Directory{rungs: rungs, feeds: map[string][]*Take{}, kept: map[segment.ID]*Take{}}
+}
+
+// Take finds a take by its full name. It returns nil if that is unknown or removed.
+func (d *Directory) Take(id segment.ID) *Take { return d.kept[id] }
+
+// Find is Take for a short or a full name.
+func (d *Directory) Find(name string) *Take {
+	id := segment.ParseID(name)
+	if t, ok := segment.Resolve(d.feeds[id.Feed], id); ok && t.Removal == segment.Kept {
+		return t
+	}
+	return nil
+}
+
+// Removed tells whether a take is known to have been removed.
+func (d *Directory) Removed(id segment.ID) bool {
+	return d.kept[id] == nil && slices.ContainsFunc(d.feeds[id.Feed], func(t *Take) bool { return t.Take == id.Take })
+}
+
+// Name is a take's short name if that stands for it, and otherwise its full name.
+func (d *Directory) Name(t *Take) string {
+	if d.Find(t.Feed) == t {
+		return t.Feed
+	}
+	return t.ID().String()
+}
+
+// Shown lists what a fan can pick: each camera's current take by name, and then the replays, the newest first.
+func (d *Directory) Shown() []*Take {
+	if d.shown == nil {
+		d.shown = slices.DeleteFunc(slices.Collect(maps.Values(d.kept)), func(t *Take) bool { return t.Kind == segment.Live && d.Find(t.Feed) != t })
+		slices.SortFunc(d.shown, func(a, b *Take) int {
+			if a.Kind != b.Kind || a.Kind == segment.Live {
+				return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Feed, b.Feed))
+			}
+			// A replay is pending while an origin is away, and its Order may be low if the other has an empty disk.
+			return cmp.Or(cmp.Compare(min(a.Claim, segment.Rivalled), min(b.Claim, segment.Rivalled)), b.Compare(a.Description))
+		})
+	}
+	return d.shown
+}
+
+// Describe takes in an origin's description. It tells whether anything changed, and whether that origin's segments
+// fit the take as it is known here.
+func (d *Directory) Describe(now time.Time, origin string, desc segment.Description) (changed, fits bool) {
+	t, known := segment.Resolve(d.feeds[desc.Feed], desc.ID())
+	if !known {
+		t = &Take{Description: desc, origins: map[string]bool{}}
+		d.feeds[desc.Feed], d.kept[desc.ID()] = append(d.feeds[desc.Feed], t), t
+	}
+	if changed = t.Merge(desc) || !known; changed {
+		d.shown = nil
+	}
+	if t.Removal != segment.Kept {
+		delete(d.kept, t.ID())
+		if t.Entries, t.origins = nil, nil; len(desc.Proof) > 0 && !bytes.Equal(desc.Proof, t.Proof) { // as after a change of keys
+			t.Proof, changed = desc.Proof, true
+		}
+		return changed, false
+	}
+	if fits = t.SameMedia(desc); fits {
+		t.origins[origin], t.heard, t.Renditions = true, now, desc.Renditions // signed with the origin's present key
+	}
+	return changed, fits
+}
+
+// Announce takes in a seq, and tells whether the listing gained it. The first digests heard for a seq are the ones
+// that hold.
+func (d *Directory) Announce(now time.Time, a segment.Announcement) bool {
+	t := d.kept[a.ID]
+	if t == nil || len(a.Sizes) != d.rungs || len(a.Digests) != d.rungs {
+		return false
+	}
+	i, found := t.search(a.Seq)
+	if t.Kind == segment.Live && len(d.feeds[t.Feed]) > 1 {
+		d.shown = nil
+	}
+	if found {
+		if a.Born.Before(t.Entries[i].Born) { // the origin that told first may have come to it late
+			t.Entries[i].Born = a.Born
+		}
+		return false
+	}
+	t.Entries, t.heard = slices.Insert(t.Entries, i, a), now
+	if t.Kind == segment.Live && len(t.Entries) > liveEntries {
+		t.Entries = slices.Delete(t.Entries, 0, 1)
+		return i > 0
+	}
+	return true
+}
+
+// Sweep follows an origin's whole list of takes, and forgets those that no origin has any more.
+func (d *Directory) Sweep(origin string, has map[segment.ID]bool) (gone []segment.ID) {
+	return d.forget(func(t *Take) bool {
+		if !has[t.ID()] {
+			delete(t.origins, origin)
+		}
+		return len(t.origins) == 0
+	})
+}
+
+// Tidy forgets the live takes that have been replaced and abandoned.
+func (d *Directory) Tidy(now time.Time) (gone []segment.ID) {
+	return d.forget(func(t *Take) bool {
+		return t.Kind == segment.Live && now.Sub(t.heard) > segment.Abandoned && d.Find(t.Feed) != t
+	})
+}
+
+func (d *Directory) forget(over func(*Take) bool) (gone []segment.ID) {
+	for id, t := range d.kept {
+		if over(t) {
+			gone = append(gone, id)
+		}
+	}
+	for _, id := range gone {
+		delete(d.kept, id)
+		d.shown, d.feeds[id.Feed] = nil, slices.DeleteFunc(d.feeds[id.Feed], func(t *Take) bool { return t.Take == id.Take })
+		if len(d.feeds[id.Feed]) == 0 {
+			delete(d.feeds, id.Feed)
+		}
+	}
+	return gone
+}
+
+// Withdrawals lists the takes that operators have withdrawn, each with its proof. A link keeps them on its disk, and
+// tells them to every origin that it connects to, which may have been away at the time.
+func (d *Directory) Withdrawals() (all []segment.Description) {
+	for _, takes := range d.feeds {
+		for _, t := range takes {
+			if t.Removal == segment.Withdrawn {
+				all = append(all, t.Description)
+			}
+		}
+	}
+	slices.SortFunc(all, segment.Description.Compare)
+	return all
+}

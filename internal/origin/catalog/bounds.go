@@ -1,0 +1,167 @@
+package catalog
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/segment"
+)
+
+const (
+	// leastWindow is the seqs that a fan may start at, and those that one who is late still needs.
+	leastWindow = 4
+	// idleTime is how long a saved seq stays in memory unasked for.
+	idleTime = 30 * time.Second
+)
+
+// Limits bound an origin's memory and disk.
+type Limits struct {
+	Ladder plan.Ladder
+	// WindowSeqs bounds each live take, and WindowBytes all of them together.
+	WindowSeqs, WindowBytes int
+	// Replays and ReplayBytes bound the replays on the disk.
+	Replays, ReplayBytes int
+	// MemoryBytes bounds the replays in memory: those being watched, and those that the disk has yet to take.
+	MemoryBytes int
+}
+
+// Tick does what falls due with time. It is called several times a second, with the limits as they now are.
+func (c *Catalog) Tick(now time.Time, limits Limits) {
+	c.config.Limits = limits
+	c.inform(now)
+	for _, t := range slices.Clone(c.kept) {
+		if t.Kind == segment.Live && now.Sub(t.active) > segment.Abandoned && c.find(segment.ID{Feed: t.Feed}) != t {
+			c.release(t)
+			c.feeds[t.Feed] = slices.DeleteFunc(c.feeds[t.Feed], func(other *take) bool { return other == t })
+		}
+	}
+	window := c.window()
+	for _, t := range c.kept {
+		if t.Kind == segment.Live {
+			t.trim(window)
+		}
+	}
+	c.lacks()
+	c.cool(now.Add(-idleTime))
+	c.expire()
+}
+
+func (c *Catalog) liveTakes() (n int) {
+	for _, t := range c.kept {
+		if t.Kind == segment.Live {
+			n++
+		}
+	}
+	return n
+}
+
+// window is how many seqs of a live take are kept. It goes by nominal sizes, so that all origins keep the same.
+func (c *Catalog) window() int {
+	limits, bytes := c.config.Limits, 0
+	for _, kbps := range limits.Ladder {
+		bytes += kbps.Bytes(plan.SegmentTime)
+	}
+	return max(leastWindow, min(limits.WindowSeqs, limits.WindowBytes/max(1, bytes*c.liveTakes())))
+}
+
+func (t *take) trim(window int) {
+	for seqs := t.seqs(); len(seqs) > window; seqs = seqs[1:] {
+		t.sets[seqs[0]].drop()
+		t.floor = seqs[0] + 1
+	}
+}
+
+// expire removes each replay for which the limits leave no room after the newer ones. The newest always stays.
+//
+// Only replays that are whole on this disk count as newer, so nothing saved gives way to what may never be. And a
+// pending replay's Order is not final: it may be low only because its origin had an empty or an old disk. So it gives
+// way only to other pending ones, which were made beside it.
+func (c *Catalog) expire() {
+	type tally struct{ replays, bytes int }
+	var all, pending tally
+	for _, t := range slices.Backward(slices.SortedFunc(slices.Values(c.kept), byOrder)) {
+		if t.Kind != segment.Replay {
+			continue
+		}
+		newer, bytes := all, 0
+		if t.Claim == segment.Pending {
+			newer = pending
+		}
+		for _, s := range t.sets {
+			bytes += s.Bytes()
+		}
+		switch limits := c.config.Limits; {
+		case newer.replays >= limits.Replays || newer.replays > 0 && newer.bytes+bytes > limits.ReplayBytes:
+			c.raise(t, segment.Description{Removal: segment.Expired})
+		case t.whole():
+			if all = (tally{all.replays + 1, all.bytes + bytes}); t.Claim == segment.Pending {
+				pending = tally{pending.replays + 1, pending.bytes + bytes}
+			}
+		}
+	}
+}
+
+// warm notes that a replay's seq has bytes in memory.
+func (c *Catalog) warm(s *set) {
+	if !slices.Contains(c.hot, s) {
+		c.hot = append(c.hot, s)
+	}
+	c.cool(time.Time{})
+}
+
+// cool leaves on the disk alone the saved seqs that were last used before a time, or too long ago to fit.
+func (c *Catalog) cool(before time.Time) {
+	slices.SortStableFunc(c.hot, func(a, b *set) int { return b.used.Compare(a.used) })
+	bytes := c.unsavedBytes()
+	c.hot = slices.DeleteFunc(c.hot, func(s *set) bool {
+		if s.state == inMemory {
+			return false
+		}
+		for _, whole := range s.wholes {
+			if whole != nil {
+				bytes += len(whole.Bytes)
+			}
+		}
+		cold := s.state == absent || s.state == dropped || s.used.Before(before) || bytes > c.config.Limits.MemoryBytes
+		if cold {
+			clear(s.wholes)
+		}
+		return cold
+	})
+}
+
+func (c *Catalog) unsavedBytes() (bytes int) {
+	for _, s := range c.hot {
+		if s.state == inMemory {
+			bytes += s.Bytes()
+		}
+	}
+	return bytes
+}
+
+// Backlogged tells whether a disk that works is far behind, so that more of a replay had better wait for it.
+func (c *Catalog) Backlogged() bool {
+	failed := slices.ContainsFunc(c.hot, func(s *set) bool { return s.write.err != nil || s.take.write.err != nil })
+	return !failed && c.unsavedBytes() > c.config.Limits.MemoryBytes/2
+}
+
+// makeRoom gives up the oldest unsaved seqs of older replays until so many more bytes fit in memory. With a disk that
+// is full or hung, the newest replays then still play. What is given up was never confirmed by this origin.
+func (c *Catalog) makeRoom(newcomer *take, bytes int) bool {
+	unsaved := slices.DeleteFunc(slices.Clone(c.hot), func(s *set) bool { return s.state != inMemory || byOrder(s.take, newcomer) >= 0 })
+	slices.SortFunc(unsaved, sooner)
+	for over := c.unsavedBytes() + bytes - c.config.Limits.MemoryBytes; over > 0; unsaved = unsaved[:len(unsaved)-1] {
+		if len(unsaved) == 0 {
+			return false
+		}
+		s := unsaved[len(unsaved)-1]
+		s.state, over = absent, over-s.Bytes()
+		clear(s.wholes)
+		if !slices.Contains(c.lacking, s) {
+			c.lacking = append(c.lacking, s)
+		}
+		c.announce(segment.Announcement{ID: s.ID, Seq: s.Seq, Born: s.Born})
+	}
+	return true
+}

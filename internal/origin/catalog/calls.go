@@ -1,0 +1,231 @@
+package catalog
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/segment"
+)
+
+// These are the calls of encoders and operators. None may be made before the catalog is Informed.
+
+const (
+	maxLiveTakes = 256
+	// maxLeap is how far a take on air may jump ahead. A mistyped seq would otherwise stay its newest.
+	maxLeap = 1800
+)
+
+// Declare makes a take known. Declaring it again changes nothing.
+func (c *Catalog) Declare(now time.Time, d segment.Description) error {
+	// A camera has any number of takes, and a replay shares its name with nothing.
+	rivals := c.feeds[d.Feed]
+	rival := slices.IndexFunc(rivals, func(t *take) bool {
+		return d.Kind == segment.Replay || t.Kind == segment.Replay && t.Claim != segment.Rivalled
+	})
+	switch t := c.find(d.ID()); {
+	case t != nil && !isKept(t):
+		return refuse(ErrRemoved, "%v has been withdrawn", d.ID())
+	case t != nil && !t.SameMedia(d):
+		return refuse(ErrConflict, "%v has other headers, or another length: declare a new take", d.ID())
+	case t != nil:
+		return nil
+	case rival >= 0:
+		return refuse(ErrConflict, "the name %s is taken, by %v", d.Feed, rivals[rival].ID())
+	case d.Kind == segment.Live && c.liveTakes() >= maxLiveTakes:
+		return refuse(ErrConflict, "there are %d live feeds already: withdraw one", maxLiveTakes)
+	}
+	d.Order = c.order + 1
+	c.add(now, d)
+	return nil
+}
+
+// Description describes a take, by its short or its full name.
+func (c *Catalog) Description(name segment.ID) (segment.Description, error) {
+	t, err := c.lookUp(name)
+	if err != nil {
+		return segment.Description{}, err
+	}
+	return t.Description, nil
+}
+
+// Admits tells whether a segment may be part of its seq, and whether that seq is published already.
+func (c *Catalog) Admits(now time.Time, m *segment.Manifest) (published bool, err error) {
+	t, err := c.lookUp(m.Ref.ID())
+	if err != nil {
+		return false, err
+	}
+	seq, seqs := m.Ref.Seq, t.seqs()
+	switch s := t.sets[seq]; {
+	case s != nil && s.Digests[m.Ref.Rung] != m.Digest:
+		return false, refuse(ErrConflict, "%v is already published, with other bytes", m.Ref)
+	case s != nil:
+		return s.held() && s.state != unreadable, nil
+	case t.Kind == segment.Replay && seq >= t.Length:
+		return false, refuse(ErrConflict, "%v has %d segments, so no seq %d", t.ID(), t.Length, seq)
+	case seq < t.floor:
+		return false, refuse(ErrConflict, "%v has left the window: the take goes on at seq %d or later", m.Ref, seqs[len(seqs)-1]+1)
+	case len(seqs) > 0 && seq > seqs[len(seqs)-1]+maxLeap && now.Sub(t.active) < segment.OffAir:
+		return false, refuse(ErrConflict, "%v is on air at seq %d, far from %d", t.ID(), seqs[len(seqs)-1], seq)
+	}
+	return false, nil
+}
+
+// Publish takes in one seq, at every rung. A replay's plays from now on, but is safe only once it is Saved.
+func (c *Catalog) Publish(now time.Time, wholes []*segment.Whole) (err error) {
+	ref := wholes[0].Manifest.Ref
+	a := segment.Announcement{ID: ref.ID(), Seq: ref.Seq, Born: now}
+	published := false
+	for _, w := range wholes {
+		if published, err = c.Admits(now, &w.Manifest); err != nil {
+			return err
+		}
+		a.Sizes, a.Digests = append(a.Sizes, w.Manifest.Bytes), append(a.Digests, w.Manifest.Digest)
+	}
+	if published {
+		return nil
+	}
+	t := c.find(a.ID)
+	if t.Kind == segment.Replay && !c.makeRoom(t, a.Bytes()) {
+		return refuse(ErrNotSaved, "the disk is too far behind to take %v/%d, so it is not saved", a.ID, a.Seq)
+	}
+	s := c.know(now, t, a)
+	if s.state == dropped { // it is older than the whole window
+		return nil
+	}
+	s.state, s.wholes, s.used, s.write = inMemory, slices.Clone(wholes), now, write{}
+	if t.Kind == segment.Replay {
+		c.warm(s)
+	}
+	c.config.Published(t.Kind, s.Announcement)
+	c.announce(s.Announcement)
+	return nil
+}
+
+// Footage returns a live take, and some seqs of it to cut a replay from. A negative first means its newest.
+func (c *Catalog) Footage(name segment.ID, first, length int) (d segment.Description, seqs [][]*segment.Whole, err error) {
+	t, err := c.lookUp(name)
+	if err != nil {
+		return d, nil, err
+	}
+	if window := c.window(); length <= 0 || length > window {
+		return d, nil, refuse(ErrInvalid, "seconds must be from 1 to %d (window_seconds and window_mb)", 2*window)
+	}
+	if first < 0 {
+		first, length = segment.NewestRun(t.heldSeqs(), length)
+	}
+	if t.Kind != segment.Live || length == 0 {
+		return d, nil, refuse(ErrConflict, "%v is not a live feed with segments", name)
+	}
+	for i := range length {
+		s := t.sets[first+i]
+		if !s.held() {
+			return d, nil, refuse(ErrConflict, "%v/%d is not in the window", name, first+i)
+		}
+		seqs = append(seqs, s.wholes)
+	}
+	return t.Description, seqs, nil
+}
+
+// Saved tells whether a replay's description, and some of its seqs, are safely on the disk. After an error they are
+// not, and there is no use in waiting.
+func (c *Catalog) Saved(id segment.ID, first, length int) (bool, error) {
+	t, err := c.lookUp(id)
+	if err != nil {
+		return false, err
+	}
+	if !t.named {
+		return false, t.write.failure()
+	}
+	done := true
+	for seq := first; seq < first+length; seq++ {
+		switch s := t.sets[seq]; {
+		case !s.held() || s.state == unreadable:
+			return false, refuse(ErrNotSaved, "%v/%d was lost before the disk took it, so it is not saved", id, seq)
+		case s.state == inMemory && s.write.err != nil:
+			return false, s.write.failure()
+		case s.state == inMemory:
+			done = false
+		}
+	}
+	return done, nil
+}
+
+// Name is the name that stands for a replay for ever: the short one if the replay is settled, and otherwise the full
+// one. Until final, an origin that is in touch has yet to answer, and the short name may still come.
+func (c *Catalog) Name(id segment.ID) (name segment.ID, final bool, err error) {
+	t, err := c.lookUp(id)
+	switch {
+	case err != nil:
+		return id, true, err
+	case t.Claim == segment.Settled:
+		return segment.ID{Feed: id.Feed}, true, nil
+	case len(c.feeds[id.Feed]) > 1:
+		return id, true, refuse(ErrConflict, "the name %s was given to another feed at the same time; this replay is kept as %v", id.Feed, id)
+	}
+	return id, slices.ContainsFunc(c.peers, func(p *peer) bool { return !p.inTouch }), nil
+}
+
+// Withdraw removes a take for ever. A camera's short name removes all of its takes. It returns those that it removed,
+// now or earlier, for Removed.
+func (c *Catalog) Withdraw(name segment.ID) (removed []segment.ID, err error) {
+	takes := slices.Clone(c.feeds[name.Feed])
+	if t := c.find(name); t != nil && (name.Take != 0 || t.Kind == segment.Replay) {
+		takes = []*take{t}
+	} else if t != nil {
+		takes = slices.DeleteFunc(takes, func(t *take) bool { return t.Kind != segment.Live })
+	} else if name.Take != 0 || len(takes) == 0 || slices.ContainsFunc(takes, isKept) {
+		_, err := c.lookUp(name)
+		return nil, err
+	}
+	for _, t := range takes {
+		c.raise(t, segment.Description{Removal: segment.Withdrawn})
+		removed = append(removed, t.ID())
+	}
+	return removed, nil
+}
+
+// Removed is Saved for a withdrawal.
+func (c *Catalog) Removed(takes []segment.ID) (bool, error) {
+	for _, id := range takes {
+		if t := c.find(id); t.write.due {
+			return false, t.write.failure()
+		}
+	}
+	return true, nil
+}
+
+// Status is what is here of one take.
+type Status struct {
+	segment.Description
+	// Current says that the feed's short name stands for it.
+	Current bool
+	Seqs    []int
+	// Saved says that it is a replay, and whole on the disk.
+	Saved bool
+	// Newest is when a live take's newest seq was published.
+	Newest time.Time
+}
+
+// Status describes a take, by its short or its full name.
+func (c *Catalog) Status(name segment.ID) (Status, error) {
+	t, err := c.lookUp(name)
+	if err != nil {
+		return Status{}, err
+	}
+	return c.status(t), nil
+}
+
+func (c *Catalog) status(t *take) Status {
+	current := c.find(segment.ID{Feed: t.Feed}) == t
+	return Status{Description: t.Description, Current: current, Seqs: t.heldSeqs(), Saved: t.whole(), Newest: t.newest}
+}
+
+// Statuses lists every replay and each camera's current take, the oldest first.
+func (c *Catalog) Statuses() (all []Status) {
+	for _, t := range slices.SortedFunc(slices.Values(c.kept), byOrder) {
+		if s := c.status(t); s.Current || t.Kind == segment.Replay {
+			all = append(all, s)
+		}
+	}
+	return all
+}

@@ -1,0 +1,227 @@
+package catalog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/segment"
+)
+
+// Each origin subscribes to the others, its peers, and copies whatever they have and it lacks. That one rule mends an
+// empty, old or damaged disk, a cut from the encoder, and an encoder that feeds only one origin.
+
+const (
+	// aloneAfter is how long an origin that starts waits for peers that do not answer. Links and peers dial it several
+	// times in that span, so it hears of any withdrawal that it missed before it offers anything.
+	aloneAfter = time.Second
+	// copyAfter gives the encoder, which sends to every origin, the time to deliver a seq itself.
+	copyAfter = 300 * time.Millisecond
+	// copyAgain is the pause before a copy that failed is tried again.
+	copyAgain = 2 * time.Second
+)
+
+type peer struct {
+	name       string
+	connection int  // counts them
+	listing    bool // it is telling all that it holds
+	inTouch    bool // it has done so, and tells each change
+	heard      bool // it has been in touch in this life
+	tried      bool // a connection, or an attempt at one, has ended
+}
+
+// Connected says that a new subscription to a peer, given by its index in Config.Peers, has begun.
+func (c *Catalog) Connected(from int) {
+	p := c.peers[from]
+	p.connection, p.listing, p.inTouch = p.connection+1, true, false
+	for _, t := range c.kept {
+		t.savedBy[from] = false
+	}
+}
+
+// Lost says that a subscription to a peer, or an attempt at one, has ended.
+func (c *Catalog) Lost(now time.Time, from int) {
+	p := c.peers[from]
+	p.listing, p.inTouch, p.tried = false, false, true
+	c.inform(now)
+}
+
+// Described takes in a peer's description. It fails if the peer has other media under the same full name, which takes
+// an encoder that has broken the rule to draw a new take.
+func (c *Catalog) Described(now time.Time, from int, d segment.Description, saved bool) error {
+	t := c.find(d.ID())
+	switch {
+	case t == nil:
+		// The replays that origins made while apart cannot be put in their true order. Each origin counts the other's as
+		// newer than its own, and the higher count holds. So the newest of each side ends up among the newest of all.
+		if d.Kind == segment.Replay && d.Claim == segment.Pending {
+			d.Order = max(d.Order, c.order+1)
+		}
+		t = c.add(now, d)
+	case isKept(t) && d.Removal == segment.Kept && !t.SameMedia(d):
+		return refuse(ErrConflict, "%v has other headers here", d.ID())
+	default:
+		c.raise(t, d)
+	}
+	t.savedBy[from] = saved
+	c.settle(t)
+	return nil
+}
+
+// settle decides a replay's claim to its short name, once every origin has the claim on its disk.
+//
+// An origin refuses a replay whose name it knows, and tells its peers of takes in the order that it learned of them.
+// So any rival that a peer made is known here by the time that the peer says that it has saved this one, and after that
+// it makes none. Two replays therefore cannot both be settled.
+func (c *Catalog) settle(t *take) {
+	if t.Kind != segment.Replay || t.Claim != segment.Pending || !t.named {
+		return
+	}
+	for i, p := range c.peers {
+		if !p.inTouch || !t.savedBy[i] {
+			return
+		}
+	}
+	claim := segment.Settled
+	if len(c.feeds[t.Feed]) > 1 {
+		claim = segment.Rivalled
+	}
+	c.raise(t, segment.Description{Claim: claim})
+}
+
+// Announced takes in a peer's announcement. It fails as Described does.
+func (c *Catalog) Announced(now time.Time, from int, a segment.Announcement) error {
+	t, p := c.find(a.ID), c.peers[from]
+	if t == nil || !isKept(t) || a.Seq < t.floor {
+		return nil
+	}
+	if len(a.Sizes) != len(c.config.Limits.Ladder) {
+		if s := t.sets[a.Seq]; s != nil {
+			s.heldBy[from] = 0
+		}
+		return nil
+	}
+	s := c.know(now, t, a)
+	if !slices.Equal(s.Digests, a.Digests) {
+		return refuse(ErrConflict, "%v/%d has other bytes here", a.ID, a.Seq)
+	}
+	if a.Born.Before(s.Born) {
+		s.Born = a.Born
+	}
+	s.heldBy[from], s.missed, s.copyAt = p.connection, p.listing, a.Born.Add(copyAfter)
+	return nil
+}
+
+// CaughtUp says that a peer has told all that it holds. Whatever it did not tell of, it no longer has.
+func (c *Catalog) CaughtUp(now time.Time, from int) {
+	p := c.peers[from]
+	p.listing, p.inTouch, p.heard = false, true, true
+	for _, t := range slices.SortedFunc(slices.Values(c.kept), byOrder) {
+		for _, s := range t.sets {
+			if s.heldBy[from] != p.connection {
+				s.heldBy[from] = 0
+			}
+		}
+		c.settle(t)
+	}
+	c.inform(now)
+}
+
+// Recalls tells whether a link's word that a take was withdrawn would be news. If it comes with a good proof, the take
+// is then to be withdrawn here too.
+func (c *Catalog) Recalls(id segment.ID) bool {
+	t := c.find(id)
+	return id.Take != 0 && t != nil && isKept(t)
+}
+
+// Informed tells whether the origin may answer encoders, operators and links. Until it has heard its peers, or given up
+// on them, it could offer what they have withdrawn, or give away a name that they have taken.
+func (c *Catalog) Informed() bool { return c.informed }
+
+func (c *Catalog) inform(now time.Time) {
+	awaited := func(p *peer) bool { return !p.heard && (!p.tried || p.listing || now.Sub(c.started) < aloneAfter) }
+	if c.informed || slices.ContainsFunc(c.peers, awaited) {
+		return
+	}
+	c.informed = true
+	for _, s := range c.waiting {
+		c.SubscribePeer(s)
+	}
+	c.waiting = nil
+}
+
+func (c *Catalog) lacks() []*set {
+	c.lacking = slices.DeleteFunc(c.lacking, func(s *set) bool { return s.state != absent && s.state != unreadable })
+	return c.lacking
+}
+
+// NextCopy picks a seq to fetch from a peer and Publish: live video first, and then the newest replay from its start.
+func (c *Catalog) NextCopy(now time.Time, from int) (segment.Announcement, bool) {
+	var best *set
+	room := c.unsavedBytes() < c.config.Limits.MemoryBytes/2
+	for _, s := range c.lacks() {
+		wanted := s.heldBy[from] != 0 && !now.Before(s.copyAt) && (room || s.take.Kind == segment.Live)
+		if wanted && (best == nil || sooner(s, best) < 0) {
+			best = s
+		}
+	}
+	if best == nil || !c.peers[from].inTouch {
+		return segment.Announcement{}, false
+	}
+	best.copyAt = now.Add(copyAgain)
+	return best.Announcement, true
+}
+
+func sooner(a, b *set) int {
+	if a.take.Kind == segment.Live && b.take.Kind == segment.Live {
+		return cmp.Or(b.Born.Compare(a.Born), b.Seq-a.Seq)
+	}
+	return cmp.Or(cmp.Compare(a.take.Kind, b.take.Kind), byOrder(b.take, a.take), a.Seq-b.Seq)
+}
+
+// Missing says that a peer could not give a seq. A live one has then left its window. A replay's is asked for again:
+// the peer may have the only copy, and its disk may yet give it.
+func (c *Catalog) Missing(from int, a segment.Announcement) {
+	if s := c.setOf(a.ID, a.Seq); s != nil && s.take.Kind == segment.Live {
+		s.heldBy[from] = 0
+	}
+}
+
+// Ready is nil while this origin has on its disk all that it knows any origin to have saved, and has the live video
+// that they had when it met them. Another origin's disk can then be taken away. Otherwise it says what is lacking.
+func (c *Catalog) Ready() error {
+	if err := c.behind(); err != nil {
+		return err
+	}
+	if !c.config.Complete {
+		return cmp.Or(c.mark.failure(), errors.New("this disk is new, and has yet to be filled from the other origins"))
+	}
+	return nil
+}
+
+func (c *Catalog) behind() error {
+	if !c.informed || slices.ContainsFunc(c.peers, func(p *peer) bool { return p.listing }) {
+		return errors.New("asking the other origins what they hold")
+	}
+	for _, s := range c.lacks() {
+		for i, p := range c.peers {
+			if s.heldBy[i] != 0 && (s.take.Kind == segment.Replay || s.missed && p.inTouch) {
+				return fmt.Errorf("has yet to copy %v/%d from %s", s.ID, s.Seq, p.name)
+			}
+		}
+		if s.state == unreadable {
+			return fmt.Errorf("cannot read %v/%d, and knows of no other copy", s.ID, s.Seq)
+		}
+	}
+	for _, t := range c.unwritten() {
+		return cmp.Or(t.write.failure(), fmt.Errorf("saving %v", t.ID()))
+	}
+	for _, s := range c.hot {
+		if s.state == inMemory {
+			return cmp.Or(s.write.failure(), fmt.Errorf("saving %v", s.ID))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,120 @@
+package origin
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/origin/catalog"
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/segment"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
+	"github.com/kestrel-fabric/kestrel/internal/supply"
+)
+
+const (
+	// reloadEvery is how often the files that could not be read at the start are tried again.
+	reloadEvery = 2 * time.Second
+	// checkPause lies between two checks of saved seqs. With the standard ladder they read 14 MB a second.
+	checkPause = 500 * time.Millisecond
+)
+
+// restore gives the catalog what the shelf has not given before. Orphans are seqs whose take is not known yet, since its
+// description is unreadable. It tries those again, and returns the ones that remain.
+func (o *origin) restore(orphans []segment.Announcement) ([]segment.Announcement, error) {
+	takes, sets, err := o.shelf.Load()
+	for _, d := range takes {
+		if err := o.signRenditions(&d); err != nil {
+			slog.Error("passing over a saved replay", "replay", d.ID().String(), "error", err)
+			continue
+		}
+		o.update(func(now time.Time) { o.catalog.Restore(now, d) })
+	}
+	return slices.DeleteFunc(append(orphans, sets...), func(a segment.Announcement) (taken bool) {
+		o.look(func(now time.Time) {
+			// Links fetch ahead for replays that are young. That is all that this date decides.
+			d, _ := o.catalog.Description(a.ID)
+			a.Born = now.Add(-min(max(0, now.Sub(d.Created)), time.Hour))
+			taken = o.catalog.RestoreSet(now, a)
+		})
+		return taken
+	}), err
+}
+
+// keepDisk makes the catalog's writes, one at a time, until ctx ends.
+func (o *origin) keepDisk(ctx context.Context, orphans []segment.Announcement) {
+	var failed error
+	for ctx.Err() == nil {
+		round, cancel := context.WithTimeout(ctx, reloadEvery)
+		var w catalog.Write
+		for o.await(round, func(now time.Time) (ok bool, _ error) { w, ok = o.catalog.NextWrite(now); return ok, nil }) == nil {
+			err := o.write(w)
+			if err != nil && failed == nil {
+				slog.Error("cannot write to disk: new replays are served from memory only", "error", err)
+			}
+			failed = err
+			o.update(func(now time.Time) { o.catalog.Wrote(now, w, err) })
+		}
+		cancel()
+		orphans, _ = o.restore(orphans) // only the first Load can fail
+	}
+}
+
+func (o *origin) write(w catalog.Write) error {
+	switch {
+	case w.Complete:
+		return o.shelf.Mark(node.CompleteMark)
+	case w.Description != nil:
+		return o.shelf.SaveTake(*w.Description)
+	}
+	return o.shelf.SaveSet(*w.Set, w.Rungs)
+}
+
+// checkDisk reads saved seqs back, until ctx ends.
+func (o *origin) checkDisk(ctx context.Context) {
+	for logged := ""; sleep.For(ctx, checkPause); {
+		var a segment.Announcement
+		var due bool
+		if o.look(func(now time.Time) { a, due = o.catalog.NextCheck(now) }); !due {
+			continue
+		}
+		var err error
+		for rung := 0; rung < len(a.Sizes) && err == nil; rung++ {
+			_, err = o.shelf.Read(a.Ref(a.Seq, plan.Rung(rung)))
+		}
+		if ref := a.Ref(a.Seq, 0).String(); err != nil && ref != logged {
+			slog.Error("cannot read a saved seq", "replay", a.ID.String(), "seq", a.Seq, "error", err)
+			logged = ref
+		}
+		o.update(func(now time.Time) { o.catalog.Checked(now, a.ID, a.Seq, err) })
+	}
+}
+
+// get finds a segment for a link or a peer.
+func (o *origin) get(ctx context.Context, ref segment.Ref) (*segment.Whole, error) {
+	var whole *segment.Whole
+	var onDisk bool
+	switch o.look(func(now time.Time) { whole, onDisk = o.catalog.Find(now, ref) }); {
+	case whole != nil:
+		return whole, nil
+	case !onDisk:
+		return nil, supply.ErrMissing
+	}
+	select {
+	case read := <-o.reads.DoChan(ref.String(), func() (any, error) { return o.read(ref) }):
+		return read.Val.(*segment.Whole), read.Err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (o *origin) read(ref segment.Ref) (whole *segment.Whole, err error) {
+	bytes, err := o.shelf.Read(ref)
+	if err == nil {
+		whole = o.sign(ref, bytes)
+	}
+	o.update(func(now time.Time) { o.catalog.Read(now, ref, whole, err) })
+	return whole, err
+}
