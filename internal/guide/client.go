@@ -33,12 +33,12 @@ func (c Client) Venue(ctx context.Context) (Venue, error) {
 	})
 }
 
-// Programme asks for the feeds.
+// Programme asks for all the feeds.
 func (c Client) Programme(ctx context.Context) (Programme, error) {
-	return first(ctx, c, "/v1/feeds", func(Programme) error { return nil })
+	return first(ctx, c, "/v1/feeds?all", func(Programme) error { return nil })
 }
 
-// Init asks for one rung's init segment, which one of keys must have signed.
+// Init asks for one rung's init segment of a take, by its full name, which one of keys must have signed.
 func (c Client) Init(ctx context.Context, feed string, rung plan.Rung, keys []ed25519.PublicKey) ([]byte, error) {
 	r, err := first(ctx, c, fmt.Sprintf("/v1/feeds/%s/%d", url.PathEscape(feed), rung), func(r Rendition) error {
 		m, err := segment.Open(r.Signed, keys)

@@ -2,10 +2,13 @@ package guide
 
 import (
 	"crypto/ed25519"
+	"encoding/json"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -56,7 +59,7 @@ func (h hosts) client() Client {
 	return c
 }
 
-func mount(c *catalogue) http.Handler {
+func mount(c Catalogue) http.Handler {
 	mux := http.NewServeMux()
 	Mount(mux, func() Venue { return Venue{} }, c)
 	return mux
@@ -74,9 +77,9 @@ func TestAPhoneThatWaitsHearsOfAReplayAtOnce(t *testing.T) {
 		}
 		cut := time.Now().Add(3 * time.Second)
 		time.AfterFunc(time.Until(cut), func() { c.add("goal") })
-		var after Programme
+		var after Change
 		err = httpcall.Get(t.Context(), client.HTTP, "https://link/v1/feeds?after="+before.Version, maxDocumentBytes, &after)
-		if late := time.Since(cut); err != nil || len(after.Feeds) != 2 || late > 2*glance {
+		if late := time.Since(cut); err != nil || len(after.Parts) != 2 || late > 2*glance {
 			t.Errorf("got %+v, %v, %v after the cut", after, err, late)
 		}
 	})
@@ -113,5 +116,60 @@ func FuzzClient(f *testing.F) {
 			t.Errorf("%v are near among %v", venue.Nearby(), venue.Links)
 		}
 		_, _ = client.Init(t.Context(), "camera", 0, venue.ManifestKeys)
+	})
+}
+
+// archive is a camera and so many replays, each cut by a clock that was further behind.
+type archive struct{ replays atomic.Int32 }
+
+func (a *archive) Feeds() []segment.Listing {
+	all := []segment.Listing{{Feed: "main"}}
+	for i := a.replays.Load(); i > 0; i-- {
+		all = append(all, segment.Listing{Feed: segment.ID{Feed: "goal", Take: segment.Take(i)}.String()})
+	}
+	return all
+}
+
+func (a *archive) Describe(name string) (segment.Description, bool) {
+	id := segment.ParseID(name)
+	d := segment.Description{Feed: id.Feed, Take: id.Take, Length: min(8, int(id.Take)), Created: time.Unix(1e9-int64(id.Take), 0)}
+	d.Renditions = make([]segment.Rendition, 1)
+	return d, true
+}
+
+func ask[T any](t *testing.T, link http.Handler, query string) (document T, bytes int) {
+	w := httptest.NewRecorder()
+	link.ServeHTTP(w, httptest.NewRequest(http.MethodGet, "/v1/feeds"+query, nil))
+	if err := json.Unmarshal(w.Body.Bytes(), &document); err != nil {
+		t.Fatal(err)
+	}
+	return document, w.Body.Len()
+}
+
+func TestAPageIsSentTheChangeHoweverLargeTheArchive(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := &archive{}
+		a.replays.Store(10_000)
+		link, other := mount(a), mount(a)
+		cold, bytes := ask[Programme](t, link, "")
+		if len(cold.Feeds) != 1+NewestReplays || bytes > 4000 || cold.Feeds[1].Name != "goal~000000002710" || cold.Feeds[1].Take != 10_000 {
+			t.Errorf("a cold page is sent %d bytes, and %d feeds that start with %+v", bytes, len(cold.Feeds), cold.Feeds[:2])
+		}
+		ask[Programme](t, other, "") // some other page follows it
+		a.replays.Add(1)
+		change, bytes := ask[Change](t, other, "?after="+cold.Version)
+		var feeds []Feed
+		for _, part := range change.Parts {
+			if feeds = append(feeds, cold.Feeds[part.From:part.From+part.Count]...); part.Feed != nil {
+				feeds = append(feeds, *part.Feed)
+			}
+		}
+		restarted, _ := ask[Programme](t, mount(a), "?after="+cold.Version)
+		if bytes > 250 || change.Version != restarted.Version || !slices.Equal(feeds, restarted.Feeds) {
+			t.Errorf("a change of %d bytes makes %+v, and a link that has restarted says %+v", bytes, feeds, restarted)
+		}
+		if all, err := (hosts{"link": link}).client().Programme(t.Context()); len(all.Feeds) != 10_002 {
+			t.Errorf("the client has %d feeds, %v", len(all.Feeds), err)
+		}
 	})
 }

@@ -52,7 +52,12 @@ function takeFeeds(feeds: Feed[]): void {
   showFeeds(feeds, tap);
   markWatched(watched?.name ?? "");
   const first = feeds.find((feed) => feed.length === 0);
-  if (!watched && first) tap(first);
+  // The page gives up a camera that is no longer listed, since one link may have made it up.
+  if (!first || feeds.some((feed) => feed.name === camera?.name)) return;
+  camera = first;
+  if (watched?.length) return; // a replay plays to its end
+  if (paused) watched = first;
+  else tap(first);
 }
 
 function refreshNotice(): void {

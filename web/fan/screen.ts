@@ -1,7 +1,8 @@
 // The two ways to get a feed into the video element.
 import Hls from "hls.js/light";
-import { getProgramme, getVenue } from "../player/guide";
+import { getVenue } from "../player/guide";
 import { type Feed, Kestrel, type Options, type Venue } from "../player/main";
+import { Programme } from "../player/programme";
 import { type Notice, OFFLINE, explain } from "./notice";
 import { runPanel } from "./panel";
 import { byID } from "./dom";
@@ -44,26 +45,14 @@ async function multipath(video: HTMLVideoElement, options: Options, on: Events):
 async function native(video: HTMLVideoElement, options: Options, on: Events): Promise<Screen> {
   const venue = await getVenue(options.url);
   const link = venue.links.find(({ id }) => id === venue.link)!;
-  let online = true;
-  const follow = (version: string) =>
-    getProgramme(link, version, AbortSignal.timeout(15_000)).then(
-      (programme) => {
-        online = true;
-        on.feeds(programme.feeds);
-        follow(programme.version);
-      },
-      () => {
-        online = false;
-        setTimeout(follow, 1000, "");
-      },
-    );
-  follow("");
+  const programme = new Programme(on.feeds);
+  programme.follow([link]);
   byID("panel").hidden = true;
   video.onerror = on.failed;
   return {
     venue,
     play: (feed) => (video.src = `${link.url}/hls/${options.ticket}/${encodeURIComponent(feed)}/index.m3u8`),
     stop: () => video.pause(),
-    explain: (waitedMs) => (waitedMs < 1000 ? undefined : online ? ["Loading…", ""] : OFFLINE),
+    explain: (waitedMs) => (waitedMs < 1000 ? undefined : programme.online() ? ["Loading…", ""] : OFFLINE),
   };
 }

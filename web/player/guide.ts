@@ -19,16 +19,28 @@ export interface Venue {
 }
 
 export interface Feed {
+  /** The name to watch it by, and the take that this stands for now. */
   name: string;
+  take: number;
   title: string;
   /** A replay's number of segments, and 0 for a camera. */
   length: number;
+  /** For display. Clocks can be wrong, so it orders nothing. */
   created: string;
 }
 
-export interface Programme {
+/** A link's feeds: either in full, or as the parts that make them from those of the version that was asked after. */
+export interface Answer {
   version: string;
-  feeds: Feed[];
+  feeds?: Feed[];
+  parts?: Part[];
+}
+
+/** A new feed, or else a run of the old ones. */
+export interface Part {
+  feed?: Feed;
+  from?: number;
+  count?: number;
 }
 
 interface Rendition {
@@ -37,6 +49,8 @@ interface Rendition {
 }
 
 const PATIENCE_MS = 2000;
+/** A link holds a question about its feeds for 10 s, and may keep the answer waiting for 5 s. */
+const PROGRAMME_PATIENCE_MS = 15_000 + PATIENCE_MS;
 
 export const fromBase64 = (text: string) => Uint8Array.from(atob(text), (c) => c.charCodeAt(0));
 
@@ -49,8 +63,8 @@ async function get<T>(url: string, signal: AbortSignal): Promise<T> {
 export const getVenue = (url: string) => get<Venue>(`${url}/v1/venue`, AbortSignal.timeout(4 * PATIENCE_MS));
 
 /** Waits, for some seconds at most, until the link's feeds differ from the version in hand. */
-export const getProgramme = (link: Link, version: string, signal: AbortSignal) =>
-  get<Programme>(`${link.url}/v1/feeds?after=${version}`, signal);
+export const getProgramme = (link: Link, version: string) =>
+  get<Answer>(`${link.url}/v1/feeds?after=${encodeURIComponent(version)}`, AbortSignal.timeout(PROGRAMME_PATIENCE_MS));
 
 export const reaches = (link: Link) =>
   fetch(`${link.url}/v1/venue`, { method: "HEAD", signal: AbortSignal.timeout(PATIENCE_MS) }).then(

@@ -1,10 +1,11 @@
 // Joins the viewer, the finder and the guide into the one object that a page uses.
 import type { HlsConfig } from "hls.js";
 import { Finder } from "./finder";
-import { type Feed, type Link, type Venue, fromBase64, getInit, getProgramme, getVenue, reaches } from "./guide";
+import { type Feed, type Link, type Venue, fromBase64, getInit, getVenue, reaches } from "./guide";
 import { hlsConfig } from "./loader";
 import type { Segment, Status } from "./phone/phone";
 import { type LinkID, PathState, type Rung } from "./plan";
+import { Programme } from "./programme";
 import { Reel, initURL } from "./reel";
 import { type Ref, parseID } from "./segment";
 import { Viewer } from "./viewer";
@@ -29,7 +30,7 @@ const sleep = (ms: number) => new Promise((wake) => setTimeout(wake, ms));
 export class Kestrel {
   /** Pass this to `new Hls(...)`, and a feed's `source` to `hls.loadSource`. */
   readonly hlsConfig: Partial<HlsConfig> = hlsConfig((url, opening) => this.answer(url, opening));
-  /** Called with all feeds at the start, and whenever one comes or goes. */
+  /** Called with the cameras and the newest replays, the newest first: at the start, and at every change. */
   onFeeds: (feeds: Feed[]) => void = () => {};
   /** Called when a segment is whole and checked, which is before it plays. */
   onSegment: (segment: Segment) => void = () => {};
@@ -42,7 +43,7 @@ export class Kestrel {
   private reel = new Reel();
   /** The current viewing's init segments, by URL. */
   private readonly inits = new Map<string, Promise<Uint8Array<ArrayBuffer>>>();
-  private programmeFrom?: { link: Link; stop: AbortController };
+  private readonly programme = new Programme((feeds) => this.onFeeds(feeds));
   private closed = false;
 
   /** Fails if that link cannot be reached. From then on, links may come and go. */
@@ -71,7 +72,7 @@ export class Kestrel {
     );
     this.move(this.finder.held);
     void this.followFan();
-    void this.followProgramme();
+    this.followProgramme();
   }
 
   source(feed: string): string {
@@ -86,7 +87,7 @@ export class Kestrel {
   close(): void {
     this.leave();
     this.viewer.move([]);
-    this.programmeFrom?.stop.abort();
+    this.programme.follow([]);
     this.closed = true;
   }
 
@@ -161,7 +162,7 @@ export class Kestrel {
     let rest = { until: 0, working: 0 };
     while (!this.closed) {
       await sleep(SEARCH_EVERY_MS);
-      if (this.programmeFrom && this.lost(this.programmeFrom.link)) this.programmeFrom.stop.abort();
+      this.followProgramme();
       const working = this.finder.held.filter((link) => !this.lost(link)).length;
       if (working === this.finder.held.length || this.viewer.refusal()) continue;
       if (working > 0 && working >= rest.working && performance.now() < rest.until) continue;
@@ -170,20 +171,9 @@ export class Kestrel {
     }
   }
 
-  private async followProgramme(): Promise<void> {
-    for (let version = "", turn = 0; !this.closed;) {
-      const working = this.finder.held.filter((link) => this.works(link));
-      const links = working.length > 0 ? working : this.finder.held;
-      const link = links[turn % links.length];
-      const { stop } = (this.programmeFrom = { link, stop: new AbortController() });
-      const programme = await getProgramme(link, version, stop.signal).catch(() => undefined);
-      if (!programme) {
-        turn++;
-        await sleep(RETRY_MS);
-      } else if (programme.version !== version) {
-        version = programme.version;
-        this.onFeeds(programme.feeds);
-      }
-    }
+  private followProgramme(): void {
+    if (this.closed) return;
+    const useful = this.finder.held.filter((link) => !this.lost(link));
+    this.programme.follow(useful.length > 0 ? useful : this.finder.held);
   }
 }

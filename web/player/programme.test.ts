@@ -1,0 +1,50 @@
+import assert from "node:assert/strict";
+import { type TestContext, test } from "node:test";
+import type { Answer, Feed } from "./guide";
+import { Programme } from "./programme";
+
+const links = [0, 1, 2].map((id) => ({ id, name: `L${id}`, url: "" }));
+const feed = (name: string, title = name): Feed => ({ name, take: 1, title, length: 8, created: "" });
+
+/** A page whose links answer when the test says so. */
+function open(t: TestContext) {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const asked: { version: string; answer(answer: Answer): void }[] = [];
+  let titles = "";
+  const programme = new Programme(
+    (feeds) => (titles = feeds.map(({ title }) => title).join(" ")),
+    ({ id }, version) => new Promise((answer) => (asked[id] = { version, answer })),
+  );
+  programme.follow(links);
+  const say = async (id: number, answer: Answer) => {
+    asked[id].answer(answer);
+    await new Promise(setImmediate);
+    t.mock.timers.tick(1000);
+    await new Promise(setImmediate);
+    return titles;
+  };
+  return { programme, asked, say, titles: () => titles };
+}
+
+test("it applies each link's changes to that link's list, and keeps the links' order", async (t) => {
+  const { asked, say } = open(t);
+  const feeds = ["main", "b", "a"].map((name) => feed(name));
+  const goal = { version: "2", parts: [{ count: 1 }, { feed: feed("goal") }, { from: 1, count: 1 }] };
+  assert.equal(await say(0, { version: "1", feeds }), "main b a");
+  assert.equal(await say(1, { version: "1", feeds }), "main b a");
+  assert.equal(await say(1, goal), "main goal b a");
+  assert.deepEqual([asked[0].version, asked[1].version], ["1", "2"]);
+  assert.equal(await say(0, goal), "main goal b");
+  assert.equal(await say(0, { version: "restarted", feeds: [] }), "main goal b");
+});
+
+test("a bad link hides nothing, and what it adds goes with it", async (t) => {
+  const { programme, say, titles } = open(t);
+  await say(1, { version: "1", feeds: [feed("main"), feed("goal")] });
+  assert.equal(await say(0, { version: "1", feeds: [feed("goal", "lie")] }), "main goal lie");
+  assert.equal(await say(0, { version: "2", feeds: [null!] }), "main goal lie");
+  assert.match(await say(0, { version: "3", feeds: [...Array(9000).keys()].map((i) => feed(`${i}`)) }), /main goal/);
+  programme.follow(links.slice(1));
+  assert.equal(titles(), "main goal");
+  assert.equal(await say(0, { version: "4", feeds: [feed("late")] }), "main goal");
+});

@@ -1,0 +1,95 @@
+// Keeps the list of feeds up to date. Nobody signs it, so it is asked of more than one link, and has whatever any of
+// them lists. A link that lies can then add feeds for as long as it is followed, but can hide or change none.
+import { type Feed, type Link, type Part, getProgramme } from "./guide";
+
+/** Two are enough against one bad link, and each holds a connection open on a link that has room for only so many. */
+const FOLLOWED = 2;
+/** Far more than a venue's cameras and its newest replays. */
+const MOST_FEEDS = 500;
+/** The pause between two questions to a link, whatever it answers. */
+const PAUSE_MS = 250;
+
+interface Source {
+  /** Undefined until the link has answered. */
+  feeds?: Feed[];
+  failing: boolean;
+}
+
+/** What a fan picks a feed by. Links that differ on any of it are each given their say. */
+export const identity = (feed: Feed) => JSON.stringify([feed.name, feed.title, feed.length]);
+
+export class Programme {
+  private sources = new Map<Link, Source>();
+  private shown = "";
+
+  constructor(
+    private readonly changed: (feeds: Feed[]) => void,
+    private readonly ask = getProgramme,
+  ) {}
+
+  /** Follows the first few of these links, and forgets all that any other has said. */
+  follow(links: Link[]): void {
+    const old = this.sources;
+    this.sources = new Map(links.slice(0, FOLLOWED).map((link) => [link, old.get(link) ?? { failing: false }]));
+    for (const [link, source] of this.sources) if (!old.has(link)) void this.listen(link, source);
+    this.show();
+  }
+
+  online(): boolean {
+    return [...this.sources.values()].some((source) => !source.failing);
+  }
+
+  private async listen(link: Link, source: Source): Promise<void> {
+    for (let version = ""; this.sources.get(link) === source;) {
+      try {
+        const answer = await this.ask(link, version);
+        source.feeds = checked(answer.feeds ?? apply(answer.parts!, source.feeds ?? []));
+        [version, source.failing] = [answer.version, false];
+      } catch {
+        source.failing = true; // the version stays, so that a break in the network costs no whole list
+      }
+      this.show();
+      await new Promise((wake) => setTimeout(wake, PAUSE_MS));
+    }
+  }
+
+  private show(): void {
+    const lists = [...this.sources.values()].flatMap((source) => (source.feeds ? [source.feeds] : []));
+    const feeds = merge(lists);
+    const text = JSON.stringify(feeds);
+    if (lists.length === 0 || text === this.shown) return;
+    this.shown = text;
+    this.changed(feeds);
+  }
+}
+
+const apply = (parts: Part[], old: Feed[]) =>
+  parts.slice(0, MOST_FEEDS).flatMap(({ feed, from = 0, count = 0 }) => feed ?? old.slice(from, from + count));
+
+/** Gives each field its type, whatever the link sent. */
+const checked = (feeds: Feed[]): Feed[] =>
+  feeds.slice(0, MOST_FEEDS).map(({ name, take, title, length, created }) => ({
+    name: String(name),
+    take: Number(take),
+    title: String(title),
+    length: Number(length),
+    created: String(created),
+  }));
+
+/** The first list, in its order. A feed that only a later list has goes after the one that it follows there. */
+function merge(lists: Feed[][]): Feed[] {
+  const merged: Feed[] = [];
+  const identities: string[] = [];
+  for (const list of lists) {
+    let at = 0;
+    for (const feed of list) {
+      const known = identities.indexOf(identity(feed));
+      if (known < 0) {
+        merged.splice(at, 0, feed);
+        identities.splice(at, 0, identity(feed));
+      }
+      at = (known < 0 ? at : known) + 1;
+    }
+  }
+  return merged;
+}
