@@ -60,6 +60,12 @@ type Media struct {
 	First, Count int
 	Suffix       string
 	InitURI      string // empty for MPEG-TS
+	Folder       string // goes before InitURI and each segment's name
+	// Shift is added to a segment's number to make its media sequence number.
+	Shift int
+	// Discontinuities counts those before the first segment, and Discontinuous says that the last is right before it.
+	Discontinuities int
+	Discontinuous   bool
 	// FromStart makes a player begin at the first segment although more are to come, as it must for a replay.
 	FromStart bool
 	Ended     bool
@@ -67,15 +73,20 @@ type Media struct {
 
 func (m Media) String() string {
 	var b strings.Builder
-	fmt.Fprintf(&b, "#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-TARGETDURATION:%.0f\n#EXT-X-MEDIA-SEQUENCE:%d\n", plan.SegmentTime.Seconds(), m.First)
+	fmt.Fprintf(&b, "#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-TARGETDURATION:%.0f\n#EXT-X-MEDIA-SEQUENCE:%d\n", plan.SegmentTime.Seconds(), m.First+m.Shift)
 	if m.FromStart {
 		b.WriteString("#EXT-X-START:TIME-OFFSET=0\n")
 	}
+	if m.Discontinuous { // the tag counts for one
+		fmt.Fprintf(&b, "#EXT-X-DISCONTINUITY-SEQUENCE:%d\n#EXT-X-DISCONTINUITY\n", m.Discontinuities-1)
+	} else if m.Discontinuities > 0 {
+		fmt.Fprintf(&b, "#EXT-X-DISCONTINUITY-SEQUENCE:%d\n", m.Discontinuities)
+	}
 	if m.InitURI != "" {
-		fmt.Fprintf(&b, "#EXT-X-MAP:URI=%q\n", m.InitURI)
+		fmt.Fprintf(&b, "#EXT-X-MAP:URI=%q\n", m.Folder+m.InitURI)
 	}
 	for i := range m.Count {
-		fmt.Fprintf(&b, "#EXTINF:%.3f,\n%d%s\n", plan.SegmentTime.Seconds(), m.First+i, m.Suffix)
+		fmt.Fprintf(&b, "#EXTINF:%.3f,\n%s%d%s\n", plan.SegmentTime.Seconds(), m.Folder, m.First+i, m.Suffix)
 	}
 	if m.Ended {
 		b.WriteString("#EXT-X-ENDLIST\n")

@@ -57,7 +57,7 @@ func (r *request) mayFetch(now time.Duration) bool {
 	if !r.session.viewer.misses.AllowN(at, 1) {
 		return false
 	}
-	listing := l.supply.Listing(r.ref.Feed)
+	listing := l.supply.Listing(r.ref.ID().String())
 	r.stray = r.stray || listing.Kind == segment.Live && len(listing.Entries) > 0 && r.ref.Seq < listing.Entries[0].Seq
 	return !r.stray || l.strays.AllowN(at, int(r.nominal()))
 }

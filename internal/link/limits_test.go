@@ -117,3 +117,65 @@ func TestRungsAboveTheGrantShareOneSmallBudgetOfFetches(t *testing.T) {
 		}
 	})
 }
+
+// fetch takes one segment on a connection of its own, and tells whether it came in time.
+func fetch(t *testing.T, l *link, id plan.ViewerID, rung plan.Rung, within time.Duration) bool {
+	e := join(t, l, id, "main")
+	defer e.session.end()
+	e.ask(1, rung, 0)
+	whole := len(shelf{}.Peek(segment.Ref{Feed: "main", Rung: rung}).Bytes)
+	for until := time.Now().Add(within); e.got() < whole && time.Now().Before(until); {
+		time.Sleep(10 * time.Millisecond)
+	}
+	return e.got() == whole
+}
+
+// The link is idle, and the ticket never has two connections at once. At this rung the entitlement alone carries 1.75
+// players, and the wire eleven.
+func TestARowThatTakesTurnsOnOneTicketGetsOneShare(t *testing.T) {
+	onBench(t, benchNode(t), func(t *testing.T, l *link) {
+		govern(t, l, 1, 0)
+		const turns = 60
+		got := 0
+		for until := time.Now().Add(turns * plan.SegmentTime); time.Now().Before(until); {
+			if fetch(t, l, 0, 0, plan.SegmentTime) {
+				got++
+			}
+		}
+		if most := turns*7/4 + 20; got > most || got < turns {
+			t.Errorf("the ticket got %d segments while one screen plays %d", got, turns)
+		}
+	})
+}
+
+func TestRestingUntilForgottenEarnsNoIdleCapacity(t *testing.T) {
+	onBench(t, benchNode(t), func(t *testing.T, l *link) {
+		govern(t, l, 1, 0)
+		got, began := 0, time.Now()
+		for range 10 {
+			for fetch(t, l, 0, 0, 200*time.Millisecond) && got < 1000 {
+				got++
+			}
+			time.Sleep(6 * time.Second) // which pays back the entitlement
+		}
+		if played := int(time.Since(began) / plan.SegmentTime); got > played*7/4+24 {
+			t.Errorf("the ticket got %d segments while one screen plays %d", got, played)
+		}
+	})
+}
+
+// The player has a grant of the lowest rung, and takes segments five times as long, which need 0.44 s of the wire.
+func TestOnePlayerAboveItsGrantIsNeverHeldBackOnAnIdleLink(t *testing.T) {
+	onBench(t, benchNode(t), func(t *testing.T, l *link) {
+		govern(t, l, 1, 0)
+		for i := range 60 {
+			next := time.Now().Add(plan.SegmentTime)
+			if !fetch(t, l, 0, 2, 600*time.Millisecond) {
+				t.Fatalf("segment %d was held back", i)
+			}
+			if i >= 20 { // until then it probes every rung, and fills its buffer
+				time.Sleep(time.Until(next))
+			}
+		}
+	})
+}

@@ -1,8 +1,9 @@
 // Package link is the edge node. It serves pieces to phones, passes their reports up and their grants down, and
 // holds the plan to its wire.
 //
-// One lock guards all of it, and nothing blocks while holding it: a write to a phone only ever hands bytes to the
-// kernel. The decisions are made in ledger (what may be sent), queue (to whom next) and meter (how fast).
+// One lock guards all of it, and nothing waits for a peer while holding it: bytes for a phone go to a socket that never
+// blocks, and bytes for a stock player are left for its HTTP handler to write. The decisions are made in ledger (what
+// may be sent), queue (to whom next) and meter (how fast).
 //
 // A report comes in by path.go and session.go, and goes up in control.go's next batch. The plan comes down there, and
 // the grant leaves with news.go's next tick. A request is taken on in request.go, and pump.go sends its bytes.
@@ -22,6 +23,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/link/ledger"
 	"github.com/kestrel-fabric/kestrel/internal/link/meter"
 	"github.com/kestrel-fabric/kestrel/internal/link/queue"
+	"github.com/kestrel-fabric/kestrel/internal/link/stock"
 	"github.com/kestrel-fabric/kestrel/internal/link/uplink"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/plan"
@@ -90,7 +92,12 @@ func Run(ctx context.Context, n *node.Node) error { return RunWith(ctx, n, Optio
 // RunWith is Run with options.
 func RunWith(ctx context.Context, n *node.Node, options Options) error {
 	l := newLink(n, options)
-	segments := cache.New(n, l.published)
+	var players *stock.Server
+	segments := cache.New(n, func(feed string) {
+		l.published(feed)
+		players.Published(feed)
+	})
+	players = stock.New(l, segments, l.ladder)
 	l.supply, l.aside = segments, segments.Aside()
 	n.ReadyWhen(l.ready)
 
@@ -99,7 +106,7 @@ func RunWith(ctx context.Context, n *node.Node, options Options) error {
 	group, running := errgroup.WithContext(running)
 	group.Go(func() error { return segments.Run(running) })
 	group.Go(func() error { return uplink.Run(running, n, l) })
-	group.Go(func() error { return l.serve(running, l.site(segments)) })
+	group.Go(func() error { return l.serve(running, l.site(segments, players)) })
 	group.Go(func() error { l.run(running); return nil })
 	go paceCollector(running)
 	select {

@@ -47,13 +47,16 @@ func (s *session) hurryGrant(now time.Duration) {
 	}
 }
 
-// published has the phones that watch a feed hear of its new segment: with their next tick, if that is soon enough.
+// published has the phones that watch a feed, by its short name or a full one, hear of its new segment: with their next
+// tick, if that is soon enough. A new take cannot wait, since it follows a break in which buffers have run down.
 func (l *link) published(feed string) {
+	current := l.supply.Listing(feed).Take
 	now := l.lock()
 	defer l.mu.Unlock()
 	for s := range l.sessions {
-		if s.feed == feed {
-			if s.unlisted = true; s.listed < 0 || s.home(now) && s.newsAt() > s.bufferEnd-listAhead {
+		if s.feed.Feed == feed {
+			retaken := s.feed.Take == 0 && s.take != current
+			if s.unlisted = true; retaken || s.listed < 0 || s.home(now) && s.newsAt() > s.bufferEnd-listAhead {
 				s.tickSoon(now)
 			}
 		}
@@ -94,7 +97,10 @@ const (
 )
 
 func (s *session) list(frame []byte) []byte {
-	listing := s.link.supply.Listing(s.feed)
+	listing := s.link.supply.Listing(s.feed.String())
+	if listing.Take != s.take { // its seqs have nothing to do with the last take's
+		s.take, s.listed = listing.Take, -1
+	}
 	entries := listing.Entries
 	if listing.Kind == segment.Live && s.listed < 0 {
 		entries = entries[max(0, len(entries)-liveAtTap):]

@@ -84,7 +84,9 @@ func (l *link) greet(ws *websocket.Conn) (id plan.ViewerID, stamp time.Duration,
 	return id, hello.Stamp, ws.SetReadDeadline(time.Time{})
 }
 
-// path is the outlet to a phone at the end of a WebSocket.
+// path is the outlet to a phone at the end of a WebSocket. The link encrypts its frames under the lock, which saves a
+// goroutine's wake-up for each. That cannot wait for the phone: the socket stops blocking for good before the session
+// opens, so whoever else holds TLS's lock for writing (the reader, with a pong or a key update) only copies bytes.
 type path struct {
 	ws     *websocket.Conn
 	socket *socket
@@ -110,7 +112,7 @@ func (p *path) Send(frame []byte) (int, error) {
 	if _, err := p.ws.NetConn().Write(message); err != nil {
 		return 0, err
 	}
-	return p.socket.flush()
+	return p.socket.promise(0), p.socket.flush()
 }
 
 func (p *path) Poll() (meter.Reading, error) { return p.socket.poll() }

@@ -46,7 +46,7 @@ func (s *session) find(id int) *request {
 
 // request takes on a request, and adds the answer to a frame.
 func (s *session) request(now time.Duration, m *wire.Request, frame []byte) []byte {
-	l, ref := s.link, segment.Ref{Feed: segment.ParseID(s.feed).Feed, Take: m.Take, Seq: m.Seq, Rung: m.Rung}
+	l, ref := s.link, segment.Ref{Feed: s.feed.Feed, Take: m.Take, Seq: m.Seq, Rung: m.Rung}
 	r := s.find(m.ID)
 	if r != nil && r.ref != ref {
 		r.drop()
@@ -137,6 +137,7 @@ func (r *request) recount() {
 		cut = r.whole.Manifest.Cut()
 		r.pieces &= cut.All()
 	}
+	r.item.SegmentBytes = int(cut)
 	if r.item.Bytes = max(1, cut.Bytes(r.pieces)-r.sent); r.pieces == 0 {
 		r.drop()
 	}

@@ -14,7 +14,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/wire"
 )
 
-// helloWithin is how long a connection may take to show its ticket.
+// helloWithin is how long a connection may take to show its ticket, or to send a whole request.
 const helloWithin = 10 * time.Second
 
 // serve accepts phones until ctx ends.
@@ -25,9 +25,13 @@ func (l *link) serve(ctx context.Context, mux *http.ServeMux) error {
 	if err != nil {
 		return fmt.Errorf("listening for phones: %w", err)
 	}
+	return l.serveOn(ctx, listener, mux)
+}
+
+func (l *link) serveOn(ctx context.Context, listener net.Listener, mux *http.ServeMux) error {
 	mux.HandleFunc("GET "+wire.PathURL, l.servePath)
 	server := &http.Server{
-		Handler: mux, ConnContext: withSocket, ReadHeaderTimeout: helloWithin, IdleTimeout: time.Minute, MaxHeaderBytes: 16 << 10,
+		Handler: mux, ConnContext: withSocket, ReadTimeout: helloWithin, IdleTimeout: time.Minute, MaxHeaderBytes: 16 << 10,
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/link/meter"
 	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/segment"
 	"github.com/kestrel-fabric/kestrel/internal/wire"
 )
 
@@ -48,9 +49,10 @@ type session struct {
 	granted    wire.Granted // the last one sent, with Born on the link's clock
 
 	viewing  int
-	feed     string
-	listed   int  // the highest seq that the phone has been told of; -1 if none
-	unlisted bool // the feed may have a higher one
+	feed     segment.ID   // as the phone named it: with no Take, it stands for whichever is current
+	take     segment.Take // the one that the phone was last told of
+	listed   int          // the highest seq of that take that the phone has been told of; -1 if none
+	unlisted bool         // the feed may have a higher one, or another take
 }
 
 // open starts a session for a phone whose ticket has been checked, and ends the viewer's oldest if it has too many.
@@ -154,12 +156,13 @@ func (s *session) report(now time.Duration, m *wire.Report) {
 }
 
 func (s *session) watch(now time.Duration, m *wire.Watch) {
-	if m.Viewing != s.viewing || m.Feed != s.feed {
+	feed := segment.ParseID(m.Feed)
+	if m.Viewing != s.viewing || feed != s.feed {
 		s.dropRequests()
 	}
 	s.path.Signal(now, m.SignalKbps)
 	s.stamp(now, m.Stamp)
-	s.viewing, s.feed = m.Viewing, m.Feed
+	s.viewing, s.feed = m.Viewing, feed
 	s.listed, s.unlisted, s.tickAt = -1, m.Feed != "", now
 }
 

@@ -117,8 +117,10 @@ func heard[M wire.Message](e *ear) (all []M) {
 	return all
 }
 
-func benchNode(t testing.TB) *node.Node {
-	v, dir := venue.Default(), t.TempDir()
+func benchNode(t testing.TB) *node.Node { return benchNodeIn(t, t.TempDir()) }
+
+func benchNodeIn(t testing.TB, dir string) *node.Node {
+	v := venue.Default()
 	v.Controllers = []venue.Controller{{Name: "c0", Address: "localhost:1", Peer: "localhost:2"}}
 	v.Origins = []venue.Origin{{Name: "o0", Address: "localhost:3"}}
 	v.Links = []venue.Link{{Name: "L0", Kbps: benchKbps, Public: "localhost:4"}}
@@ -327,10 +329,10 @@ func TestTwoReportsInOneBatchKeepBothWaits(t *testing.T) {
 
 func TestAResponseThatHasBegunCannotBeRefused(t *testing.T) {
 	refused := &wire.Refused{Reason: wire.TooMany}
-	if err := (&response{left: -1}).unpack(refused); !errors.Is(err, stock.Refusal(wire.TooMany)) {
+	if err := (&response{}).unpack(refused); !errors.Is(err, stock.Refusal(wire.TooMany)) {
 		t.Errorf("before the header: %v", err)
 	}
-	if err := (&response{left: 1000}).unpack(refused); !errors.Is(err, errCutShort) {
+	if err := (&response{unfinished: true}).unpack(refused); !errors.Is(err, errCutShort) {
 		t.Errorf("in the middle of the body: %v", err)
 	}
 }

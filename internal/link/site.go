@@ -17,7 +17,7 @@ import (
 const pagesPercent, pagesBurstBytes = 5, 512 << 10
 
 // site is all that a link serves to phones besides their paths: the fan page, the player library, the guide and HLS.
-func (l *link) site(segments *cache.Cache) *http.ServeMux {
+func (l *link) site(segments *cache.Cache, players *stock.Server) *http.ServeMux {
 	pages := http.NewServeMux()
 	pages.Handle("/", web.Bundle("fan"))
 	pages.Handle("/player/", http.StripPrefix("/player", web.Bundle("player")))
@@ -29,7 +29,7 @@ func (l *link) site(segments *cache.Cache) *http.ServeMux {
 		pages.ServeHTTP(pageWriter{w, r.Context(), limit}, r)
 	})
 	guide.Mount(mux, l.Venue, segments)
-	stock.Mount(mux, l, segments, l.ladder)
+	players.Mount(mux)
 	return mux
 }
 

@@ -50,6 +50,8 @@ func (l sockets) Accept() (net.Conn, error) {
 
 // socket is a TCP connection under TLS that can stop blocking. Writes then gather until flush, which makes all the
 // records of a frame one system call, and which leaves with the socket whatever the kernel has no room for.
+//
+// The link calls promise, flush, poll and abort under its lock, so none of them waits for a Write that is blocked.
 type socket struct {
 	*quick.Conn
 	tcp    *net.TCPConn
@@ -57,12 +59,15 @@ type socket struct {
 	caller *caller
 	heard  *rate.Limiter
 
-	mu        sync.Mutex // guards what follows: the reader's goroutine writes too, to answer pings
+	// mu guards what follows, since the reader's goroutine writes too: pongs, close frames, and TLS's alerts and key
+	// updates. It is never held while waiting. TLS's own lock keeps writes in order.
+	mu        sync.Mutex
 	gathering bool
 	held      *[]byte      // nil when there is nothing
-	unflushed int          // of held, written since the last flush
+	promised  int          // bytes that count as written already, and that Write has yet to be given
+	uncounted int          // bytes that Write was given beyond that, since the last promise
 	info      unix.TCPInfo // scratch
-	written   uint64       // all that the kernel has taken
+	written   uint64       // all that the kernel has taken, or that a blocked Write has for it
 }
 
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
@@ -88,25 +93,33 @@ func (s *socket) stopBlocking() {
 	s.gathering = true
 }
 
-// blockAgain undoes stopBlocking, unless the socket still holds bytes.
-func (s *socket) blockAgain() bool {
+// blockAgain undoes stopBlocking. A socket that still holds bytes cannot, and is aborted.
+func (s *socket) blockAgain() {
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.gathering = s.held != nil
-	return !s.gathering
+	holding := s.held != nil
+	s.gathering, s.uncounted = holding, 0
+	s.mu.Unlock()
+	if holding {
+		s.abort()
+	}
 }
 
 func (s *socket) Write(b []byte) (int, error) {
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	if !s.gathering {
-		if err := s.door.awaitTurn(s.caller, s.written, len(b)); err != nil {
-			return 0, err
-		}
-		n, err := s.Conn.Write(b)
-		s.written += uint64(n)
-		return n, err
+	if s.gathering {
+		defer s.mu.Unlock()
+		return s.gather(b)
 	}
+	before := s.written
+	s.written += uint64(len(b)) // after a short write the connection is of no more use
+	s.mu.Unlock()
+	if err := s.door.awaitTurn(s.caller, before, len(b)); err != nil {
+		return 0, err
+	}
+	return s.Conn.Write(b)
+}
+
+func (s *socket) gather(b []byte) (int, error) {
 	if s.held == nil {
 		s.held = buffers.Get().(*[]byte)
 	}
@@ -114,17 +127,26 @@ func (s *socket) Write(b []byte) (int, error) {
 		return 0, errNotReading
 	}
 	*s.held = append(*s.held, b...)
-	s.unflushed += len(b)
+	kept := min(len(b), s.promised)
+	s.promised, s.uncounted = s.promised-kept, s.uncounted+len(b)-kept
 	return len(b), nil
 }
 
-// flush hands the kernel what it will take, and returns the bytes written since the last flush.
-func (s *socket) flush() (int, error) {
+// promise says that so many bytes are about to be written. It returns how many more are in flight than at its last
+// call: these, and all that were written unpromised, such as TLS's framing.
+func (s *socket) promise(bytes int) int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	bytes := s.unflushed
-	s.unflushed = 0
-	return bytes, s.push()
+	more := bytes + s.uncounted
+	s.promised, s.uncounted = s.promised+bytes, 0
+	return more
+}
+
+// flush hands the kernel what it will take.
+func (s *socket) flush() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.push()
 }
 
 func (s *socket) push() error {
@@ -153,7 +175,7 @@ func (s *socket) poll() (meter.Reading, error) {
 		return meter.Reading{}, err
 	}
 	r := meter.Reading{
-		Unacked: max(0, int(int64(s.written-info.Bytes_acked))),
+		Unacked: max(0, int(int64(s.written-info.Bytes_acked))) + s.promised,
 		RTT:     min(time.Duration(info.Min_rtt)*time.Microsecond, time.Second),
 		Choked:  info.Notsent_bytes > 0 && info.Snd_wnd < 2*min(info.Snd_mss, 1500),
 	}
@@ -167,9 +189,9 @@ func (s *socket) poll() (meter.Reading, error) {
 // abort closes the connection. Video still in the kernel is dropped, as it would take wire time that no budget covers.
 func (s *socket) abort() {
 	s.mu.Lock()
-	defer s.mu.Unlock()
 	if s.gathering {
 		_ = s.tcp.SetLinger(0)
 	}
-	_ = s.Close()
+	s.mu.Unlock()
+	_ = s.Close() // wakes whoever is reading or writing, and waits only for them to run
 }

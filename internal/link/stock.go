@@ -53,19 +53,18 @@ func (l *link) Report(r plan.Report) {
 
 // Serve implements stock.Link. It is a session of one request, which the queue cannot tell from a phone's.
 func (l *link) Serve(w http.ResponseWriter, r *http.Request, id plan.ViewerID, ref segment.Ref, due time.Duration) (plan.Kbps, error) {
-	out := &response{link: l, w: w, socket: r.Context().Value(socketKey{}).(*socket), left: -1, over: make(chan struct{})}
-	out.socket.stopBlocking() // before the lock is taken, since it waits for any write that is blocked
+	out := newResponse(r.Context().Value(socketKey{}).(*socket))
+	out.socket.stopBlocking()
+	defer out.socket.blockAgain()
 	s := l.open(id, 0, out, maxResponsesPerViewer)
-	frame := wire.Append(nil, &wire.Watch{Feed: ref.Feed})
+	frame := wire.Append(nil, &wire.Watch{Feed: ref.ID().String()})
 	frame = wire.Append(frame, &wire.Request{ID: 1, Take: ref.Take, Seq: ref.Seq, Rung: ref.Rung, Pieces: math.MaxUint32, Due: due, Manifest: true})
-	if s.receive(frame) == nil {
-		select {
-		case <-out.over:
-		case <-r.Context().Done():
-		}
+	err := s.receive(frame)
+	if err == nil {
+		err = out.writeTo(r.Context(), w, l.node.Keys.ManifestKeys())
 	}
 	l.lock()
 	defer l.mu.Unlock()
 	s.close()
-	return s.path.Measured(), out.err
+	return s.path.Measured(), err
 }

@@ -2,7 +2,7 @@
 //
 // A grant is an entitlement, not a speed limit. Among the requests of viewers who are within their entitlement, the
 // earliest deadline goes first. A viewer who is beyond it is served only with capacity that nobody else can use,
-// so a false deadline wins no more than the grant.
+// so a false deadline wins no more than the grant, and only with as much of it as one screen can play (idle.go).
 //
 // Times are readings of the link's monotonic clock.
 package queue
@@ -49,8 +49,9 @@ type Account struct {
 	used        int // of the burst; the rate pays it back
 	at          time.Duration
 	urgent      ration
-	claimed     int  // scratch for Survey
-	heard       bool // likewise
+	playedAt    time.Duration // when one screen will have played all that the viewer has been sent
+	claimed     int           // scratch for Survey
+	heard       bool          // likewise
 }
 
 // Entitle changes the entitlement from now on.
@@ -69,7 +70,7 @@ func (a *Account) left(now time.Duration) int {
 
 // Rested tells whether the account is as good as new.
 func (a *Account) Rested(now time.Duration) bool {
-	return a.left(now) == a.entitlement.BurstBytes || a.entitlement.Kbps == 0
+	return (a.left(now) == a.entitlement.BurstBytes || a.entitlement.Kbps == 0) && a.playedAt <= now
 }
 
 // Item is one request in a queue.
@@ -77,6 +78,8 @@ type Item[T any] struct {
 	Value   T
 	Account *Account
 	Bytes   int // still to be sent
+	// SegmentBytes is the length of the segment that they are part of.
+	SegmentBytes int
 	// Stuck says that its path will not take it soon, so that it is in nobody's way.
 	Stuck bool
 	due   time.Duration
@@ -123,10 +126,6 @@ func (q *Queue[T]) Remove(it *Item[T]) {
 // Items lists the queue by deadline. The list is valid until the queue changes.
 func (q *Queue[T]) Items() []*Item[T] { return q.items }
 
-// onePhone is the most connections that one phone has: a new one, and the one that it replaces. A ticket that is on
-// more gets no idle capacity, or a whole row could watch on it.
-const onePhone = 2
-
 // Next returns the item to send from, among those that are ready, or nil.
 func (q *Queue[T]) Next(now time.Duration, ready func(T) bool) *Item[T] {
 	var beyond *Item[T]
@@ -135,16 +134,17 @@ func (q *Queue[T]) Next(now time.Duration, ready func(T) bool) *Item[T] {
 		case !ready(it.Value):
 		case it.Within(now):
 			return it
-		case beyond == nil && it.Account.Connections <= onePhone:
+		case beyond == nil && it.Account.mayUseIdle(now):
 			beyond = it
 		}
 	}
 	return beyond
 }
 
-// Sent counts bytes of an item as sent. Those beyond the entitlement were nobody else's, and are free.
+// Sent counts bytes of an item as sent. Those beyond the entitlement were nobody else's, and are not taken from it.
 func (q *Queue[T]) Sent(now time.Duration, it *Item[T], bytes int) {
 	it.believed = max(0, it.believed-bytes)
+	it.Account.play(now, bytes, it.SegmentBytes)
 	if it.Bytes -= bytes; it.Within(now) {
 		it.Account.used += bytes
 	}
@@ -171,7 +171,8 @@ func (q *Queue[T]) Wait(now time.Duration, of *Item[T], kbps plan.Kbps) time.Dur
 // waitBeyond is the wait of an item beyond its entitlement: until it has been earned, or until the link is idle.
 // The backlog keeps being added to, so that takes longer than it looks.
 func (it *Item[T]) waitBeyond(now, backlog time.Duration) time.Duration {
-	wait := min(3*backlog, it.Account.entitlement.Kbps.Time(max(0, it.Bytes-it.allowed(now))))
+	idle := max(3*backlog, it.Account.idleWait(now, it.Bytes, it.SegmentBytes))
+	wait := min(idle, it.Account.entitlement.Kbps.Time(max(0, it.Bytes-it.allowed(now))))
 	if it.Bytes <= it.Account.left(now) { // the reserve will cover it once it is urgent
 		wait = min(wait, max(0, it.due-UrgentWithin-now))
 	}

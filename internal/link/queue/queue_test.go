@@ -111,3 +111,14 @@ func TestWaitAgreesWithSurveyWithinEntitlements(t *testing.T) {
 		}
 	})
 }
+
+func TestAWaitForIdleCapacityIsForetold(t *testing.T) {
+	var q Queue[string]
+	it := &Item[string]{Account: &Account{}, Bytes: 21_000, SegmentBytes: 1000}
+	for q.Add(it, 0); q.Next(0, always) == it; {
+		q.Sent(0, it, 100)
+	}
+	if wait := q.Wait(0, it, 8000); it.Bytes != 1000 || wait != perSegment {
+		t.Errorf("%d bytes are left, and are said to wait %v", it.Bytes, wait)
+	}
+}

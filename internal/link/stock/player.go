@@ -25,7 +25,7 @@ type player struct {
 }
 
 // asked notes a request for a segment, and returns how soon the player needs it.
-func (s *server) asked(viewer plan.ViewerID, rung plan.Rung, said hls.CMCD) time.Duration {
+func (s *Server) asked(viewer plan.ViewerID, rung plan.Rung, said hls.CMCD) time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	p := s.players[viewer]
@@ -48,7 +48,7 @@ func (s *server) asked(viewer plan.ViewerID, rung plan.Rung, said hls.CMCD) time
 
 func (p *player) buffer() time.Duration { return max(0, time.Until(p.runsDry)) }
 
-func (s *server) served(viewer plan.ViewerID, measured plan.Kbps) {
+func (s *Server) served(viewer plan.ViewerID, measured plan.Kbps) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if p := s.players[viewer]; p != nil {
@@ -58,7 +58,7 @@ func (s *server) served(viewer plan.ViewerID, measured plan.Kbps) {
 
 // standIn reports for a player every slot until it has gone. It then just stops, and does not report it idle,
 // since the player may have been steered to a link that now reports for it.
-func (s *server) standIn(viewer plan.ViewerID, p *player) {
+func (s *Server) standIn(viewer plan.ViewerID, p *player) {
 	for slots := time.Tick(plan.Slot); ; <-slots {
 		report, present := s.report(viewer, p, s.link.Standing(viewer))
 		if !present {
@@ -68,7 +68,7 @@ func (s *server) standIn(viewer plan.ViewerID, p *player) {
 	}
 }
 
-func (s *server) report(viewer plan.ViewerID, p *player, standing Standing) (_ plan.Report, present bool) {
+func (s *Server) report(viewer plan.ViewerID, p *player, standing Standing) (_ plan.Report, present bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if time.Since(p.asked) > goneAfter {

@@ -3,7 +3,8 @@
 // The link stands in for such a player: it reports for it, so that it has a grant, and puts its requests in the same
 // queue as any phone's. The player still picks its own rung, but beyond its grant it gets only what nobody else wants.
 //
-// A playlist cannot carry a header, so the ticket is in the address: /hls/TICKET/FEED/index.m3u8.
+// A playlist cannot carry a header, so the ticket is in the address: /hls/TICKET/FEED/index.m3u8. FEED is a short name,
+// which stands for the feed's current take, or a full one.
 package stock
 
 import (
@@ -55,14 +56,16 @@ type Catalogue interface {
 	Describe(feed string) (segment.Description, bool)
 }
 
-type server struct {
+// Server serves one link's stock players.
+type Server struct {
 	link      Link
 	catalogue Catalogue
 	id        plan.LinkID
 	ladder    plan.Ladder
 
-	mu      sync.Mutex // guards players, and each of them
-	players map[plan.ViewerID]*player
+	mu        sync.Mutex // guards the maps, and what is in them
+	players   map[plan.ViewerID]*player
+	timelines map[string]timeline // of live feeds, by short name
 }
 
 // call is a request with a good ticket, for a feed and rung that exist.
@@ -73,9 +76,16 @@ type call struct {
 	rung   plan.Rung // 0 if the address has none
 }
 
+// New returns a server, which must then hear of all that is Published.
+func New(link Link, catalogue Catalogue, ladder plan.Ladder) *Server {
+	return &Server{
+		link: link, catalogue: catalogue, id: link.Venue().Link, ladder: ladder,
+		players: map[plan.ViewerID]*player{}, timelines: map[string]timeline{},
+	}
+}
+
 // Mount adds the routes under /hls/ to mux.
-func Mount(mux *http.ServeMux, link Link, catalogue Catalogue, ladder plan.Ladder) {
-	s := &server{link: link, catalogue: catalogue, id: link.Venue().Link, ladder: ladder, players: map[plan.ViewerID]*player{}}
+func (s *Server) Mount(mux *http.ServeMux) {
 	for route, serve := range map[string]func(http.ResponseWriter, call){
 		"index.m3u8":        s.serveMultivariant,
 		"steering.json":     s.serveSteering,
@@ -92,7 +102,7 @@ func Mount(mux *http.ServeMux, link Link, catalogue Catalogue, ladder plan.Ladde
 	})
 }
 
-func (s *server) admit(serve func(http.ResponseWriter, call)) http.HandlerFunc {
+func (s *Server) admit(serve func(http.ResponseWriter, call)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Access-Control-Allow-Origin", "*")
 		w.Header().Set("Access-Control-Expose-Headers", hls.CMSDHeader)
@@ -117,7 +127,7 @@ func (s *server) admit(serve func(http.ResponseWriter, call)) http.HandlerFunc {
 
 func pathway(link plan.LinkID) string { return fmt.Sprint("link-", link) }
 
-func (s *server) serveMultivariant(w http.ResponseWriter, c call) {
+func (s *Server) serveMultivariant(w http.ResponseWriter, c call) {
 	playlist := hls.Multivariant{Pathway: pathway(s.id), SteeringURI: "steering.json"}
 	for rung, r := range c.feed.Renditions {
 		playlist.Variants = append(playlist.Variants, hls.Variant{
@@ -129,7 +139,7 @@ func (s *server) serveMultivariant(w http.ResponseWriter, c call) {
 }
 
 // serveSteering offers the link's neighbours as spares, and puts them first while it can do little for the player.
-func (s *server) serveSteering(w http.ResponseWriter, c call) {
+func (s *Server) serveSteering(w http.ResponseWriter, c call) {
 	steering := hls.Steering{Version: 1, TTL: 1}
 	for _, link := range s.link.Venue().Nearby() {
 		if steering.Priority = append(steering.Priority, pathway(link.ID)); link.ID == s.id {
@@ -138,7 +148,7 @@ func (s *server) serveSteering(w http.ResponseWriter, c call) {
 		clone := hls.Clone{Of: pathway(s.id), ID: pathway(link.ID)}
 		clone.Replacement.URIs = map[string]string{}
 		for rung := range s.ladder {
-			clone.Replacement.URIs[strconv.Itoa(rung)] = fmt.Sprintf("%s/hls/%s/%s/%d/index.m3u8", link.URL, c.PathValue("ticket"), c.feed.Feed, rung)
+			clone.Replacement.URIs[strconv.Itoa(rung)] = fmt.Sprintf("%s/hls/%s/%s/%d/index.m3u8", link.URL, c.PathValue("ticket"), c.PathValue("feed"), rung)
 		}
 		steering.Clones = append(steering.Clones, clone)
 	}
@@ -149,8 +159,8 @@ func (s *server) serveSteering(w http.ResponseWriter, c call) {
 	_ = json.NewEncoder(w).Encode(steering) // fails only if the player has gone
 }
 
-func (s *server) serveMedia(w http.ResponseWriter, c call) {
-	playlist := playable(s.catalogue.Listing(c.feed.Feed))
+func (s *Server) serveMedia(w http.ResponseWriter, c call) {
+	playlist := s.media(c.PathValue("feed"), c.rung)
 	if playlist.Count == 0 {
 		tryLater(w, "the feed has no pictures yet")
 		return
@@ -159,26 +169,12 @@ func (s *server) serveMedia(w http.ResponseWriter, c call) {
 	fmt.Fprint(w, playlist)
 }
 
-// playable is the unbroken run of a listing that a playlist can show: a live feed's newest, or a replay's first.
-func playable(l segment.Listing) hls.Media {
-	m := hls.Media{Suffix: ".m4s", InitURI: "init.mp4", FromStart: l.Kind == segment.Replay}
-	for _, e := range l.Entries {
-		if e.Seq == m.First+m.Count {
-			m.Count++
-		} else if l.Kind == segment.Live {
-			m.First, m.Count = e.Seq, 1
-		}
-	}
-	m.Ended = l.Kind == segment.Replay && m.Count == l.Length
-	return m
-}
-
-func (s *server) serveInit(w http.ResponseWriter, c call) {
+func (s *Server) serveInit(w http.ResponseWriter, c call) {
 	w.Header().Set("Content-Type", "video/mp4")
 	_, _ = w.Write(c.feed.Renditions[c.rung].Init) // fails only if the player has gone
 }
 
-func (s *server) serveSegment(w http.ResponseWriter, c call) {
+func (s *Server) serveSegment(w http.ResponseWriter, c call) {
 	seq, err := strconv.ParseUint(strings.TrimSuffix(c.PathValue("segment"), ".m4s"), 10, 48)
 	if err != nil {
 		http.NotFound(w, c.Request)

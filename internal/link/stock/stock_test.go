@@ -1,6 +1,7 @@
 package stock
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -28,6 +29,8 @@ import (
 type model struct {
 	listing segment.Listing
 	refusal error
+	server  *Server
+	served  []segment.Ref
 
 	mu       sync.Mutex
 	standing Standing
@@ -62,23 +65,25 @@ func (m *model) Report(r plan.Report) {
 	m.reports = append(m.reports, r)
 }
 
-func (m *model) Serve(_ http.ResponseWriter, _ *http.Request, _ plan.ViewerID, _ segment.Ref, due time.Duration) (plan.Kbps, error) {
-	m.dues = append(m.dues, due)
+func (m *model) Serve(_ http.ResponseWriter, _ *http.Request, _ plan.ViewerID, ref segment.Ref, due time.Duration) (plan.Kbps, error) {
+	m.dues, m.served = append(m.dues, due), append(m.served, ref)
 	return 3000, m.refusal
 }
 
 func (m *model) Listing(string) segment.Listing { return m.listing }
 
 func (m *model) Describe(feed string) (segment.Description, bool) {
-	if feed != "camera" {
+	id := segment.ParseID(feed)
+	if id.Feed != "camera" {
 		return segment.Description{}, false
 	}
-	return segment.Description{Feed: feed, Renditions: make([]segment.Rendition, 4)}, true
+	return segment.Description{Feed: id.Feed, Take: cmp.Or(id.Take, m.listing.Take), Renditions: make([]segment.Rendition, 4)}, true
 }
 
 func (m *model) open() (get func(path string) *httptest.ResponseRecorder) {
 	mux := http.NewServeMux()
-	Mount(mux, m, m, plan.Ladder{800, 1400, 2400, 4000})
+	m.server = New(m, m, plan.Ladder{800, 1400, 2400, 4000})
+	m.server.Mount(mux)
 	return func(path string) *httptest.ResponseRecorder {
 		w, address := httptest.NewRecorder(), &url.URL{}
 		address.Path, address.RawQuery, _ = strings.Cut("/hls/"+path, "?")
@@ -187,5 +192,61 @@ func FuzzAddress(f *testing.F) {
 	f.Add("camera/3/init.mp4")
 	f.Fuzz(func(t *testing.T, path string) {
 		inBubble(t, func(*testing.T) { (&model{}).open()("good/" + path) })
+	})
+}
+
+func (m *model) publish(take segment.Take, seqs ...int) {
+	m.listing = segment.Listing{Kind: segment.Live, Take: take}
+	for _, seq := range seqs {
+		m.listing.Entries = append(m.listing.Entries, segment.Entry{Seq: seq})
+	}
+	m.server.Published("camera")
+}
+
+func TestAPlaylistCarriesOnAcrossTakes(t *testing.T) {
+	watched, unwatched := &model{}, &model{}
+	get, getLater := watched.open(), unwatched.open()
+	var playlist string
+	for _, step := range []struct {
+		take segment.Take
+		seqs []int
+		want string
+	}{
+		{1, []int{100}, "MEDIA-SEQUENCE:100 1/init.mp4 1/100.m4s"},
+		{2, []int{105}, "MEDIA-SEQUENCE:105 2/init.mp4 2/105.m4s"},
+		{3, []int{1}, "MEDIA-SEQUENCE:106 DISCONTINUITY-SEQUENCE:0 DISCONTINUITY 3/init.mp4 3/1.m4s"},
+		{3, []int{0, 1, 2}, "MEDIA-SEQUENCE:106 DISCONTINUITY-SEQUENCE:0 DISCONTINUITY 3/init.mp4 3/1.m4s 3/2.m4s"}, // 0 came late
+		{3, []int{2, 3}, "MEDIA-SEQUENCE:107 DISCONTINUITY-SEQUENCE:1 3/init.mp4 3/2.m4s 3/3.m4s"},
+		{4, []int{3}, "MEDIA-SEQUENCE:109 DISCONTINUITY-SEQUENCE:1 DISCONTINUITY 4/init.mp4 4/3.m4s"},
+	} {
+		watched.publish(step.take, step.seqs...)
+		unwatched.publish(step.take, step.seqs...)
+		playlist = get("good/camera/2/index.m3u8").Body.String()
+		brief := strings.NewReplacer("#EXT-X-MAP:URI=", "", "#EXT-X-", "", "#EXTINF:2.000,", "", "../../camera~00000000000", "", "/2/", "/", `"`, "")
+		if got := strings.Join(strings.Fields(brief.Replace(playlist))[3:], " "); got != step.want {
+			t.Errorf("take %d with %v:\n got %s\nwant %s", step.take, step.seqs, got, step.want)
+		}
+	}
+	if other := getLater("good/camera/2/index.m3u8").Body.String(); other != playlist {
+		t.Errorf("a player that is steered to another link goes from\n%s\nto\n%s", playlist, other)
+	}
+	if full := get("good/camera~000000000004/2/index.m3u8").Body.String(); !strings.Contains(full, "MEDIA-SEQUENCE:3\n") || strings.Contains(full, "DISC") {
+		t.Errorf("by full name:\n%s", full)
+	}
+}
+
+func TestAnAddressKeepsTheTakeThatItNames(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		m := &model{}
+		get := m.open()
+		m.publish(2, 5)
+		get("good/camera/0/5.m4s")
+		get("good/camera~000000000001/0/5.m4s")
+		if got := fmt.Sprint(m.served); got != "[camera~000000000002/5/0 camera~000000000001/5/0]" {
+			t.Errorf("served %s", got)
+		}
+		if steering := get("good/camera~000000000001/steering.json").Body.String(); !strings.Contains(steering, "l2/hls/good/camera~000000000001/") {
+			t.Errorf("steered by %s", steering)
+		}
 	})
 }
