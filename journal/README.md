@@ -26,6 +26,10 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [Hostile phones](hostile-phones.md): what a few liars could make a link believe, and what stops them now.
 - [The viewer in a browser](players-in-the-browser.md): hls.js gets one level, which lists only what has arrived.
 - [Stock players and the gateway](players-stock.md): plain HLS goes through the same queue as any phone.
+- [A link's lock](link-lock.md): one HLS request froze a link, so a response's own goroutine now writes it.
+- [One ticket, one screen](one-ticket.md): idle capacity is rationed in playing time.
+- [The list of feeds](programme.md): pages get the newest replays, as changes, from two links.
+- [HLS across takes](hls-takes.md): a playlist is renumbered only when a new take's seqs go back.
 
 ## The solver
 
