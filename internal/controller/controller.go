@@ -33,7 +33,7 @@ type Controller struct {
 	mu       sync.Mutex // guards the rest
 	intake   intake.Intake
 	sessions map[plan.LinkID]*session // the connections that are open
-	names    map[plan.LinkID]string   // from the certificates of all links that ever connected
+	callers  map[plan.LinkID]caller   // all links that ever connected
 	leading  bool
 	slot     Slot      // the last that this controller led
 	plan     plan.Plan // the newest that it made or read
@@ -44,7 +44,7 @@ type Controller struct {
 func New(n *node.Node) (*Controller, error) {
 	c := &Controller{
 		node: n, peers: peer.New(n), metrics: newMetrics(n.Metrics), started: time.Now(),
-		sessions: map[plan.LinkID]*session{}, names: map[plan.LinkID]string{},
+		sessions: map[plan.LinkID]*session{}, callers: map[plan.LinkID]caller{},
 	}
 	peer.Handle(c.peers, replicaPath, func(context.Context, string) (Replica, error) { return c.replica(), nil })
 	var err error
@@ -103,11 +103,10 @@ func (c *Controller) waiting() error {
 func (c *Controller) witness() muster.Witness {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	links := c.intake.Links()
-	w := muster.Witness{Heard: len(links), Listed: len(c.node.Venue().Links), Patient: c.now() > 2*plan.Slot}
-	for _, l := range links {
-		if w.Accepted.Before(l.Accepted) {
-			w.Accepted = l.Accepted
+	w := muster.Witness{Accepted: c.intake.NewestPlan(), Listed: len(c.node.Venue().Links), Patient: c.now() > 2*plan.Slot}
+	for _, l := range c.intake.Links() {
+		if !l.Gone { // one that has gone may have been sent newer plans since
+			w.Heard++
 		}
 	}
 	return w

@@ -167,12 +167,12 @@ func (l *leader) send(born time.Duration) {
 		Digest: d.receipt.Digest, SolveMs: slot.Solve.Seconds() * 1000, Reports: slot.Reports,
 		CommitMs: slot.Commit.Seconds() * 1000, CommitBytes: slot.CommitBytes,
 	})
-	parts := d.parts()
+	parts, signature := d.parts(), l.node.Keys.SignPlan(d.plan.ID)
 	state, _ := l.store.State()
 
 	l.mu.Lock()
 	for link, s := range l.sessions {
-		s.offer(part{plan: d.plan, grants: parts.of(link), born: s.clock.OnLink(born), drain: state.Draining[link]})
+		s.offer(part{plan: d.plan, signature: signature, grants: parts.of(link), born: s.clock.OnLink(born), drain: state.Draining[link]})
 	}
 	slot.Whole = l.now() - born
 	l.slot, l.plan = slot, d.plan

@@ -28,6 +28,9 @@ func divide(p plan.Plan, reports []plan.Report) (ps parts) {
 			break
 		}
 		for _, path := range reports[0].Paths {
+			if g.Waiting && path.State == plan.Down { // a link turns newcomers away while it has viewers who wait
+				continue
+			}
 			if missing := int(path.Link) + 1 - len(ps); missing > 0 {
 				ps = append(ps, make(parts, missing)...)
 			}
@@ -41,10 +44,11 @@ func divide(p plan.Plan, reports []plan.Report) (ps parts) {
 
 // part is what one link is yet to be sent.
 type part struct {
-	plan   plan.Plan
-	grants []int32
-	born   time.Duration // on the link's clock
-	drain  bool
+	plan      plan.Plan
+	signature string
+	grants    []int32
+	born      time.Duration // on the link's clock
+	drain     bool
 }
 
 // gather appends the part's grants to scratch.

@@ -10,22 +10,31 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/kestrel-fabric/kestrel/internal/backhaul"
 	"github.com/kestrel-fabric/kestrel/internal/controller/intake"
 	"github.com/kestrel-fabric/kestrel/internal/controller/leadership"
+	"github.com/kestrel-fabric/kestrel/internal/plan"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 	"github.com/kestrel-fabric/kestrel/internal/wire"
 )
 
-const handshakeTime = 5 * time.Second
+const (
+	handshakeTime = 5 * time.Second
+	// Each message takes the controller's lock, so a link that sends more than this is read no faster. An honest one
+	// sends two a second, and one more when it falls into step with a new leader.
+	messagesPerSecond, messageBurst = 10, 20
+)
 
 // session is one connection of one link. Each has a writer of its own, so a stuck link holds up nobody else.
 type session struct {
-	link trust.Identity
-	conn *tls.Conn
-	end  context.CancelFunc
+	link   trust.Identity
+	conn   *tls.Conn
+	end    context.CancelFunc
+	forged bool // it has sent a bad signature, and that has been logged
 
 	clock   intake.Clock // guarded by the Controller's mu
 	parts   chan part    // holds the newest only
@@ -65,9 +74,13 @@ func (c *Controller) serveLink(ctx context.Context, socket net.Conn) {
 		slog.Debug("refused a connection", "from", socket.RemoteAddr().String(), "error", err)
 		return
 	}
+	pace := c.admit(s)
 	defer c.leave(s)
 	joined := false
 	err = wire.ReadControl(s.conn, func(m wire.Message) error {
+		if err := pace.Wait(ctx); err != nil {
+			return err
+		}
 		switch m := m.(type) {
 		case *wire.Join:
 			if joined || m.Version != wire.Version {
@@ -99,14 +112,36 @@ func (s *session) handshake() (err error) {
 	return err
 }
 
+// caller is what outlasts one link's connections, so that dialling again earns it nothing.
+type caller struct {
+	name   string
+	newest *session
+	pace   *rate.Limiter
+}
+
+// admit ends the link's earlier connection before a byte is read from this one, since each may hold a frame of megabytes.
+func (c *Controller) admit(s *session) *rate.Limiter {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	link, known := c.callers[s.link.Link]
+	if known {
+		link.newest.end()
+	} else {
+		link.pace = rate.NewLimiter(messagesPerSecond, messageBurst)
+	}
+	link.name, link.newest = s.link.Name, s
+	c.callers[s.link.Link] = link
+	return link.pace
+}
+
 func (c *Controller) join(s *session, m *wire.Join) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if old := c.sessions[s.link.Link]; old != nil {
-		old.end()
+	if c.callers[s.link.Link].newest != s {
+		return
 	}
 	s.clock.Observe(c.now(), m.Clock)
-	c.sessions[s.link.Link], c.names[s.link.Link] = s, s.link.Name
+	c.sessions[s.link.Link] = s
 	c.metrics.links.Set(float64(len(c.sessions)))
 }
 
@@ -126,12 +161,24 @@ func (c *Controller) take(s *session, b *wire.Batch) {
 	default:
 	}
 	b.Status.Link = s.link.Link
-	c.metrics.take(b.Reports)
+	v := c.node.Venue()
+	listed, _ := v.Link(s.link.Name)
+	link := intake.Link{Status: b.Status, Starved: b.Starved, Connected: b.Connected, Serves: int(listed.Kbps / v.Ladder[0])}
+	reports := b.Reports[:min(len(b.Reports), intake.Quota(link.Serves))]
+	c.metrics.take(reports)
+	newest := plan.ID{Epoch: b.Epoch, Slot: b.Slot}
+
 	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.sessions[s.link.Link] == s {
-		now := c.now()
-		c.intake.Take(now, intake.Link{Status: b.Status, Sent: s.clock.Observe(now, b.Clock), Epoch: b.Epoch, Starved: b.Starved}, b.Reports)
+	genuine := c.intake.Repeat(newest, func() bool { return c.node.Keys.CheckPlan(newest, b.Signature) })
+	if now := c.now(); c.sessions[s.link.Link] == s {
+		link.Sent = s.clock.Observe(now, b.Clock)
+		c.intake.Take(now, link, reports)
+	}
+	c.mu.Unlock()
+
+	if !genuine && !s.forged {
+		s.forged = true
+		slog.Warn("a link names a plan that no trusted key has signed: restart it, and revoke it if this goes on", "link", s.link.Name, "plan", newest.String())
 	}
 }
 
@@ -146,7 +193,7 @@ func (c *Controller) fence(ctx context.Context, s *session) {
 		cancel()
 		if err == nil {
 			select {
-			case s.answers <- &wire.Fence{Epoch: epoch}:
+			case s.answers <- &wire.Fence{Epoch: epoch, Signature: c.node.Keys.SignPlan(plan.ID{Epoch: epoch})}:
 			case <-ctx.Done():
 			}
 			return
@@ -174,7 +221,7 @@ func (s *session) write(ctx context.Context) {
 		case m := <-s.answers:
 			frame = wire.AppendFramed(frame[:0], m)
 		case p := <-s.parts:
-			*next = wire.Part{ID: p.plan.ID, Born: p.born, Drain: p.drain, Grants: p.gather(next.Grants[:0])}
+			*next = wire.Part{ID: p.plan.ID, Signature: p.signature, Born: p.born, Drain: p.drain, Grants: p.gather(next.Grants[:0])}
 			frame, last, next = wire.AppendFramed(frame[:0], next.ChangeFrom(last)), next, last
 		}
 		if s.conn.SetWriteDeadline(time.Now().Add(wire.ControlSilence)) != nil {

@@ -31,16 +31,21 @@ func (h *hall) embed(name string) *controller.Controller {
 	return c
 }
 
-// dialAs connects to a controller's port for links, with a new certificate.
-func (h *hall) dialAs(id trust.Identity, name string) *tls.Conn {
+// keysOf issues a new certificate.
+func (h *hall) keysOf(id trust.Identity) *trust.Keys {
 	authority, err := trust.OpenAuthority(filepath.Join(h.dir, "authority"))
 	h.must(err)
 	dir := h.t.TempDir()
 	h.must(authority.Issue(dir, id))
 	keys, err := trust.Load(dir)
 	h.must(err)
+	return keys
+}
+
+// dialAs connects to a controller's port for links, with a new certificate.
+func (h *hall) dialAs(id trust.Identity, name string) *tls.Conn {
 	c, _ := h.venue.Controller(name)
-	conn, err := tls.Dial("tcp", c.Address, keys.ClientTLS(trust.Controller))
+	conn, err := tls.Dial("tcp", c.Address, h.keysOf(id).ClientTLS(trust.Controller))
 	h.must(err)
 	h.t.Cleanup(func() { conn.NetConn().Close() })
 	return conn

@@ -73,7 +73,7 @@ func (c *Controller) Snapshot(ctx context.Context) Snapshot {
 	now := c.now()
 	s.Reports = c.intake.Reports(now)
 	for _, l := range c.intake.Links() {
-		links[l.Link] = Link{Name: c.names[l.Link], Status: l.Status, Alive: l.Alive(now), Drain: state.Draining[l.Link]}
+		links[l.Link] = Link{Name: c.callers[l.Link].name, Status: l.Status, Alive: l.Alive(now), Drain: state.Draining[l.Link]}
 	}
 	answers := append([]Replica{self}, c.others...)
 	c.mu.Unlock()
@@ -133,7 +133,10 @@ func (c *Controller) newestPlan(ctx context.Context, stored plan.ID) plan.Plan {
 func (c *Controller) linkNames() map[plan.LinkID]string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	names := maps.Clone(c.names)
+	names := map[plan.LinkID]string{}
+	for id, link := range c.callers {
+		names[id] = link.name
+	}
 	for _, l := range c.node.Venue().Links {
 		names[l.ID] = l.Name
 	}

@@ -3,6 +3,7 @@ package controller_test
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,7 +17,8 @@ import (
 
 // crowd is viewers seated round a ring of links. Each reaches its own link, the next, and half of them a third.
 type crowd struct {
-	seats [][]plan.Report // by the link that they report through
+	seats     [][]plan.Report   // by the link that they report through
+	connected [][]plan.ViewerID // by link
 	// watchingPercent of each link's seats are watching.
 	watchingPercent atomic.Int64
 	// kbps is each link's rate: Kestrel Hall's 2 Mbit/s a seat, or more.
@@ -24,7 +26,7 @@ type crowd struct {
 }
 
 func newCrowd(links, viewers int) *crowd {
-	c, random := &crowd{seats: make([][]plan.Report, links)}, rand.New(rand.NewPCG(1, 1))
+	c, random := &crowd{seats: make([][]plan.Report, links), connected: make([][]plan.ViewerID, links)}, rand.New(rand.NewPCG(1, 1))
 	c.watchingPercent.Store(100)
 	c.kbps = plan.Kbps(max(300_000, 2000*viewers/links))
 	for viewer := range viewers {
@@ -33,6 +35,7 @@ func newCrowd(links, viewers int) *crowd {
 		for _, step := range []int{0, 1, 2 + random.IntN(20)}[:min(2+random.IntN(2), links)] {
 			if link := plan.LinkID((home + step) % links); step < 2 || int(link) != home && link != r.Paths[1].Link {
 				r.Paths = append(r.Paths, plan.Path{Link: link, SignalKbps: randomSignal(random.IntN)})
+				c.connected[link] = append(c.connected[link], r.Viewer)
 			}
 		}
 		c.seats[home] = append(c.seats[home], r)
@@ -110,6 +113,8 @@ func (l *syntheticLink) Batch() (plan.Status, []plan.Report) {
 	l.batches = [2]time.Time{time.Now(), l.batches[0]}
 	return plan.Status{BookableKbps: l.crowd.kbps.Payload(), DeclaredKbps: l.crowd.kbps, Accepted: l.seen.table.ID, Draining: l.seen.draining}, reports
 }
+
+func (l *syntheticLink) Connected() []plan.ViewerID { return slices.Clone(l.crowd.connected[l.id]) }
 
 func (l *syntheticLink) Fence(epoch plan.Epoch) {
 	l.mu.Lock()

@@ -27,6 +27,19 @@ func (l *link) Batch() (plan.Status, []plan.Report) {
 	return l.status(now), reports
 }
 
+// Connected implements uplink.Link.
+func (l *link) Connected() []plan.ViewerID {
+	l.lock()
+	defer l.mu.Unlock()
+	connected := make([]plan.ViewerID, 0, len(l.viewers))
+	for id, v := range l.viewers {
+		if len(v.sessions) > 0 {
+			connected = append(connected, id)
+		}
+	}
+	return connected
+}
+
 func (l *link) status(now time.Duration) plan.Status {
 	s := plan.Status{
 		Link: l.id, DeclaredKbps: l.ledger.Declared(), GrantedKbps: l.ledger.Granted(now),

@@ -199,7 +199,8 @@ func (c *controller) take(l *link, life int, b *wire.Batch) {
 	} else if life > s.life {
 		*s = session{life: life}
 	}
-	c.intake.Take(now, intake.Link{Status: b.Status, Sent: s.clock.Observe(now, b.Clock), Epoch: b.Epoch, Starved: b.Starved}, b.Reports)
+	c.intake.Take(now, intake.Link{Status: b.Status, Sent: s.clock.Observe(now, b.Clock), Starved: b.Starved, Connected: b.Connected}, b.Reports)
+	c.intake.Repeat(plan.ID{Epoch: b.Epoch, Slot: b.Slot}, func() bool { return true }) // these links repeat only what they were sent
 	if b.Epoch == 0 {
 		c.call(func(*store) bool { return false }, func(outcome leadership.Outcome, read store) {
 			if outcome != leadership.Unknown && read.head.Epoch > 0 {

@@ -20,7 +20,7 @@ type link struct {
 
 type linkMemory struct {
 	ledger   *ledger.Ledger
-	epoch    plan.Epoch
+	newest   plan.ID       // as the uplink keeps it
 	planned  time.Duration // when the last part arrived
 	paths    []*path
 	reports  []plan.Report
@@ -47,10 +47,16 @@ func (l *link) batch() {
 	}
 	accepted, _ := l.ledger.Accepted()
 	b := &wire.Batch{
-		Clock: now, Epoch: l.epoch, Starved: now-l.planned > plan.Slot*3/2, Reports: l.reports,
+		Clock: now, Epoch: l.newest.Epoch, Slot: l.newest.Slot, Starved: now-l.planned > plan.Slot*3/2, Reports: l.reports,
 		Status: plan.Status{Link: l.id, BookableKbps: l.ledger.Declared() * 9 / 10, Accepted: accepted},
 	}
 	l.reports = nil
+	for _, p := range l.paths {
+		if !p.closed {
+			b.Connected = append(b.Connected, p.viewer.id)
+		}
+	}
+	slices.Sort(b.Connected)
 	for _, c := range l.controllers {
 		l.send(&c.process, c.life, func() { c.take(l, life, b) })
 	}
@@ -73,15 +79,22 @@ func (l *link) turn() { l.ledger.Turn(l.clock()) }
 
 // fence and offer leave every check to the ledger.
 func (l *link) fence(epoch plan.Epoch) {
-	l.epoch = max(l.epoch, epoch)
+	l.learn(plan.ID{Epoch: epoch})
 	l.ledger.Fence(epoch)
 }
 
 func (l *link) offer(part *wire.Part) {
 	l.turn()
 	if l.ledger.Accept(l.clock(), part.Born, plan.Plan{ID: part.ID, Grants: part.Grants}) == nil {
-		l.planned, l.epoch = l.clock(), max(l.epoch, part.ID.Epoch)
+		l.planned = l.clock()
+		l.learn(part.ID)
 		l.pump()
+	}
+}
+
+func (l *link) learn(id plan.ID) {
+	if l.newest.Before(id) {
+		l.newest = id
 	}
 }
 

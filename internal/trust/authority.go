@@ -127,6 +127,7 @@ func (a *Authority) Issue(dir string, id Identity, hosts ...string) (err error) 
 	switch id.Role {
 	case Controller:
 		root = signer.controller
+		files[planKeyFile] = encodePrivate(signer.planKey)
 		files[signInFile] = signInKey(string(a.password))
 	case Operator:
 		files[passwordFile] = a.password

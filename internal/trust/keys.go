@@ -28,6 +28,8 @@ type keyring struct {
 	roots        *x509.CertPool
 	manifestKey  ed25519.PrivateKey
 	manifestKeys []ed25519.PublicKey
+	planKey      ed25519.PrivateKey
+	planKeys     []crypto.PublicKey
 	ticketKeys   []crypto.PublicKey
 	signInKey    []byte
 	cameraKey    []byte
@@ -81,7 +83,11 @@ func readKeyring(dir string) (*keyring, error) {
 	}
 	switch ring.identity.Role {
 	case Controller:
-		if ring.signInKey, err = readPrivate(filepath.Join(dir, signInFile)); err != nil {
+		var errs [3]error
+		ring.signInKey, errs[0] = readPrivate(filepath.Join(dir, signInFile))
+		ring.planKey, errs[1] = readSigningKey(filepath.Join(dir, planKeyFile))
+		ring.planKeys, errs[2] = readPublicKeys(filepath.Join(dir, planKeysFile))
+		if err := errors.Join(errs[:]...); err != nil {
 			return nil, err
 		}
 		fallthrough

@@ -32,7 +32,7 @@ type roots struct {
 	// Controllers have a root of their own, the only one that etcd trusts. What browsers see has a third, so that the
 	// key that a link shows to strangers is no good between nodes.
 	node, controller, public *tls.Certificate
-	manifestKey              ed25519.PrivateKey
+	manifestKey, planKey     ed25519.PrivateKey
 }
 
 // RotateRoots has the spare roots and manifest key of the authority in dir sign from now on, and makes a new spare.
@@ -106,6 +106,9 @@ func readGenerations(dir string) ([]roots, error) {
 		if err := errors.Join(errs[:]...); err != nil {
 			return nil, err
 		}
+		if all[i].planKey, err = planKeyOf(all[i].controller); err != nil {
+			return nil, err
+		}
 	}
 	all[0], all[1] = all[1], all[0]
 	return all, nil
@@ -120,6 +123,7 @@ func (a *Authority) trusted() map[string][]byte {
 		files[storeRootsFile] = append(files[storeRootsFile], controller...)
 		files[publicRootsFile] = append(files[publicRootsFile], encodeCert(r.public.Leaf.Raw)...)
 		files[manifestsFile] = append(files[manifestsFile], encodePublic(r.manifestKey.Public())...)
+		files[planKeysFile] = append(files[planKeysFile], encodePublic(r.planKey.Public())...)
 	}
 	return files
 }

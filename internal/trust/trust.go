@@ -68,6 +68,8 @@ const (
 	publicRootsFile = "public-roots.pem"  // its root, unless the venue has put in its own
 	manifestFile    = "manifest-key.pem"  // origins
 	manifestsFile   = "manifest-keys.pem" // the public keys of manifests
+	planKeyFile     = "plan-key.pem"      // controllers: signs the IDs of plans
+	planKeysFile    = "plan-keys.pem"     // the public keys of those signatures
 	ticketsFile     = "ticket-keys.pem"   // the public keys of tickets
 	passwordFile    = "password"          // the operator's, for the console
 	cameraKeyFile   = "camera-key"        // the encoder's: what a camera must show to push

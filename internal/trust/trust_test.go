@@ -21,6 +21,8 @@ import (
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/kestrel-fabric/kestrel/internal/plan"
 )
 
 func must[T any](value T, err error) T {
@@ -298,4 +300,27 @@ func FuzzVerifyTicket(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestAPlansSignatureLastsAsLongAsItsRoots(t *testing.T) {
+	dir, id := t.TempDir(), plan.ID{Epoch: 4, Slot: 90}
+	a := must(NewAuthority(dir))
+	signer, other := issue(t, a, Controller), issue(t, a, Controller)
+	signature := signer.SignPlan(id)
+	stranger := issue(t, must(NewAuthority(t.TempDir())), Controller)
+	if !other.CheckPlan(id, signature) || other.CheckPlan(plan.ID{Epoch: 5, Slot: 90}, signature) || other.CheckPlan(plan.ID{Epoch: 4, Slot: 91}, signature) ||
+		other.CheckPlan(id, "") || other.CheckPlan(id, stranger.SignPlan(id)) {
+		t.Error("a signature should fit its own plan and venue, and nothing else")
+	}
+	if _, err := os.Stat(filepath.Join(issue(t, a, Link).dir, planKeyFile)); err == nil {
+		t.Error("a link holds the key")
+	}
+	check(RotateRoots(dir))
+	if reissue(dir, signer); !signer.CheckPlan(id, signature) || !other.CheckPlan(id, signer.SignPlan(id)) {
+		t.Error("controllers under the old and the new roots do not believe each other")
+	}
+	check(DropOldRoots(dir))
+	if reissue(dir, signer); signer.CheckPlan(id, signature) {
+		t.Error("a key that was dropped is still believed")
+	}
 }

@@ -2,7 +2,6 @@ package wire
 
 import (
 	"errors"
-	"math"
 
 	"github.com/kestrel-fabric/kestrel/internal/plan"
 )
@@ -27,7 +26,7 @@ func (*Change) kind() byte { return 51 }
 func (m *Change) code(c *coder) {
 	m.Part.code(c)
 	planID(c, &m.Since)
-	list(c, &m.Gone, MaxViewersPerLink, func(c *coder, v *plan.ViewerID) { upTo(c, v, math.MaxUint64) })
+	viewers(c, &m.Gone)
 }
 
 // ChangeFrom is the Change that turns last into m.

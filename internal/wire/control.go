@@ -15,6 +15,7 @@ const (
 	MaxViewersPerLink = 1 << 17
 	// MaxControlFrame holds the longest Batch or Part.
 	MaxControlFrame = 16 << 20
+	signatureBytes  = 64
 	// ControlSilence is how long either side waits to hear from the other before it closes the connection. Dialling
 	// again is faster than waiting out TCP's backoff.
 	ControlSilence = 3 * plan.Slot
@@ -47,13 +48,17 @@ func (m *Join) code(c *coder) {
 // Batch is what a link tells every controller every slot.
 type Batch struct {
 	Clock time.Duration
-	// Epoch is the highest that the link has been fenced at or has accepted.
-	Epoch plan.Epoch
+	// Epoch, Slot and Signature repeat the newest Part that the link has been sent or, with Slot 0, its Fence.
+	Epoch     plan.Epoch
+	Slot      uint64
+	Signature string
 	// Starved says that the link's next plan is overdue.
 	Starved bool
 	// Status travels without its Link, which the controller knows from the certificate.
 	Status  plan.Status
 	Reports []plan.Report
+	// Connected is sorted, and lists the viewers that have a path to the link, whichever link they report through.
+	Connected []plan.ViewerID
 }
 
 func (*Batch) kind() byte { return 33 }
@@ -72,6 +77,9 @@ func (m *Batch) code(c *coder) {
 		upTo(c, &r.Viewer, math.MaxUint64)
 		report(c, r)
 	})
+	upTo(c, &m.Slot, math.MaxUint64)
+	text(c, &m.Signature, signatureBytes)
+	viewers(c, &m.Connected)
 }
 
 // Heard is every controller's answer to a Batch. It shows the link that the connection works.
@@ -81,14 +89,23 @@ func (*Heard) kind() byte  { return 48 }
 func (*Heard) code(*coder) {}
 
 // Fence is the epoch that a majority of replicas confirmed after the Join arrived.
-type Fence struct{ Epoch plan.Epoch }
+type Fence struct {
+	Epoch plan.Epoch
+	// Signature is the controller's, of the plan ID that has this epoch and slot 0.
+	Signature string
+}
 
-func (*Fence) kind() byte      { return 49 }
-func (m *Fence) code(c *coder) { upTo(c, &m.Epoch, math.MaxUint64) }
+func (*Fence) kind() byte { return 49 }
+func (m *Fence) code(c *coder) {
+	upTo(c, &m.Epoch, math.MaxUint64)
+	text(c, &m.Signature, signatureBytes)
+}
 
 // Part is one link's part of an acknowledged plan.
 type Part struct {
 	ID plan.ID
+	// Signature is the controller's, of ID. The link only hands it back.
+	Signature string
 	// Born is a time on the link's own clock at which the plan's solve had not begun.
 	Born   time.Duration
 	Drain  bool
@@ -104,6 +121,11 @@ func (m *Part) code(c *coder) {
 		upTo(c, &g.Viewer, math.MaxUint64)
 		grant(c, g)
 	})
+	text(c, &m.Signature, signatureBytes)
+}
+
+func viewers(c *coder, all *[]plan.ViewerID) {
+	list(c, all, MaxViewersPerLink, func(c *coder, v *plan.ViewerID) { upTo(c, v, math.MaxUint64) })
 }
 
 // ReadControl calls handle for every message of a stream that AppendFramed made, until the first error.

@@ -16,13 +16,13 @@ func controlStream() (messages []Message, stream []byte) {
 	messages = []Message{
 		&Join{Version: Version, Clock: time.Hour, WantsFence: true},
 		&Batch{
-			Clock: time.Second, Epoch: 4, Starved: true,
+			Clock: time.Second, Epoch: 4, Slot: 8, Signature: "signed", Starved: true, Connected: []plan.ViewerID{2, 1 << 63},
 			Status:  plan.Status{BookableKbps: 1, DeclaredKbps: 2, GrantedKbps: 3, SentKbps: 4, Accepted: id, Phones: 5, Draining: true},
 			Reports: []plan.Report{{Viewer: 1 << 63, Phase: plan.Playing, Paths: []plan.Path{{Link: 7, SignalKbps: 9000}}}},
 		},
 		&Heard{},
-		&Fence{Epoch: 3},
-		&Part{ID: id, Born: -time.Second, Drain: true, Grants: []plan.Grant{{Viewer: 9, Rung: 2, Base: 1, Split: []plan.Share{{Link: 7, Kbps: 2400}}}}},
+		&Fence{Epoch: 3, Signature: "signed"},
+		&Part{ID: id, Signature: "signed", Born: -time.Second, Drain: true, Grants: []plan.Grant{{Viewer: 9, Rung: 2, Base: 1, Split: []plan.Share{{Link: 7, Kbps: 2400}}}}},
 	}
 	for _, m := range messages {
 		stream = AppendFramed(stream, m)

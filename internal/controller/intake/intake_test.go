@@ -14,8 +14,8 @@ import (
 
 const ms = time.Millisecond
 
-func from(link plan.LinkID, sent time.Duration) Link {
-	return Link{Status: plan.Status{Link: link}, Sent: sent}
+func from(link plan.LinkID, sent time.Duration, connected ...plan.ViewerID) Link {
+	return Link{Status: plan.Status{Link: link}, Sent: sent, Connected: connected}
 }
 
 func TestReportsMatchAPlainMap(t *testing.T) {
@@ -68,11 +68,12 @@ func TestAShortStopDoesNotReachThePlan(t *testing.T) {
 		{corrupt, corrupt},
 	} {
 		now := time.Minute + time.Duration(slot)*plan.Slot
+		in.Take(now, from(1, now, 0), nil)
 		in.Take(now, from(0, now), []plan.Report{{Phase: plan.Playing, Paths: []plan.Path{{Link: 0}, {Link: 1, State: c.reported}}}})
 		if got := in.Reports(now)[0].Paths[1].State; got != c.planned {
 			t.Errorf("in slot %d the path is %v, want %v", slot, got, c.planned)
 		}
-		if len(in.Statuses(now+1100*ms)) != 1 || len(in.Statuses(now+1600*ms)) != 0 {
+		if len(in.Statuses(now+1100*ms)) != 2 || len(in.Statuses(now+1600*ms)) != 0 {
 			t.Error("a link should lose its capacity with the third batch that it misses")
 		}
 	}

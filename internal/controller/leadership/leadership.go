@@ -25,8 +25,6 @@ const (
 	trialTime = 3 * plan.Slot
 	// retryAfter is the pause after a call whose outcome is unknown.
 	retryAfter = 50 * time.Millisecond
-	// maxWitnessedEpoch keeps a link that talks nonsense from using up the epochs.
-	maxWitnessedEpoch = 1 << 40
 )
 
 // Head is the one value in the store that says who leads and which plan is the newest.
@@ -48,7 +46,7 @@ type Links struct {
 	Heard, Starved int
 	// Listed is the number in the venue file.
 	Listed int
-	// Newest is the newest plan, or the start of the newest epoch, that any of them knows.
+	// Newest is the newest plan, or the start of the newest epoch, for which any of them has shown a controller's signature.
 	Newest plan.ID
 }
 
@@ -134,9 +132,6 @@ func (m *Machine) Tick(now time.Duration, v View) Step {
 		m.headMoved = max(m.headMoved, now+resumeTime-lateAfter)
 		return Step{}
 	}
-	if v.Links.Newest.Epoch > maxWitnessedEpoch {
-		v.Links.Newest = plan.ID{}
-	}
 	m.observe(now, v)
 	switch {
 	case now < m.due || !v.Links.Settled:
@@ -196,7 +191,8 @@ func (m *Machine) reasonToClaim(now time.Duration, links Links) string {
 	// Two leaders cannot take turns under these two: majorities of links overlap, and the count only rises.
 	case tried && links.Starved*2 > max(links.Listed, links.Heard):
 		return "most links get no plans"
-	case tried && links.Starved*10 > links.Heard && links.Heard*10 > m.seen.Links*11:
+	// One link alone could do it again and again, by talking to each standby in turn.
+	case tried && links.Starved > 1 && links.Starved*10 > links.Heard && links.Heard*10 > m.seen.Links*11:
 		return "it hears links that the leader does not"
 	}
 	return ""

@@ -44,7 +44,8 @@ func TestWhenAStandbyClaims(t *testing.T) {
 		{"each hears its own half", true, func(v *View) { v.Links.Starved, v.Links.Heard, v.Head.Links = 30, 30, 30 }, never, 0},
 		{"one link starves", true, func(v *View) { v.Links.Starved, v.Head.Links = 1, 59 }, never, 0},
 		{"the cluster was founded again", false, func(v *View) { v.Head = Head{} }, 10, 5},
-		{"a link talks nonsense", false, func(v *View) { v.Links.Newest.Epoch = 1 << 63 }, 860, 5},
+		{"one link of four talks only to this one", true, func(v *View) { v.Links.Starved, v.Links.Heard, v.Links.Listed, v.Head.Links = 1, 4, 4, 3 }, never, 0},
+		{"a link shows a high epoch of a lost cluster", false, func(v *View) { v.Links.Newest.Epoch = 1 << 50 }, 860, 1<<50 + 1},
 	} {
 		m, v := New("me", 0), healthy()
 		const fault = 2 * time.Second // just after a plan

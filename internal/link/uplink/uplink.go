@@ -7,6 +7,7 @@ package uplink
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -26,6 +27,8 @@ const (
 type Link interface {
 	// Batch is the link's status, and the newest report of each viewer since the last call.
 	Batch() (plan.Status, []plan.Report)
+	// Connected lists the viewers that have a path to the link, in any order. The caller may keep the list.
+	Connected() []plan.ViewerID
 	// Fence gives the epoch learned from a majority since this process started. It comes once, before any Accept.
 	Fence(epoch plan.Epoch)
 	// Accept offers the link's whole table of grants, which the link may keep. born is on this process's monotonic
@@ -41,12 +44,12 @@ type uplink struct {
 	started time.Time     // the zero of the clock that batches carry
 	planned chan struct{} // wakes the batch loop when born changes
 
-	mu       sync.Mutex // guards the rest, and is held while the link is told anything
-	epoch    plan.Epoch // 0 until fenced
-	newest   plan.ID    // the newest plan that arrived, accepted or not
-	born     time.Time  // of newest
-	arrived  time.Time  // of newest
-	draining bool
+	mu        sync.Mutex // guards the rest, and is held while the link is told anything
+	newest    plan.ID    // the newest plan that arrived, accepted or not, or the fence with slot 0; zero until fenced
+	signature string     // the controller's, of newest
+	born      time.Time  // of newest
+	arrived   time.Time  // of newest
+	draining  bool
 }
 
 // Run talks to the venue's controllers until ctx ends.
@@ -94,21 +97,26 @@ func nextBatch(last, born time.Time) time.Time {
 func (u *uplink) batch() *wire.Batch {
 	clock := time.Since(u.started)
 	status, reports := u.link.Batch()
+	connected := u.link.Connected()
+	slices.Sort(connected)
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	return &wire.Batch{
-		Clock:   clock,
-		Epoch:   max(u.epoch, status.Accepted.Epoch),
-		Starved: time.Since(u.arrived) > starvedAfter,
-		Status:  status,
-		Reports: reports,
+		Clock:     clock,
+		Epoch:     u.newest.Epoch,
+		Slot:      u.newest.Slot,
+		Signature: u.signature,
+		Starved:   time.Since(u.arrived) > starvedAfter,
+		Status:    status,
+		Reports:   reports,
+		Connected: connected,
 	}
 }
 
 func (u *uplink) join() *wire.Join {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return &wire.Join{Version: wire.Version, Clock: time.Since(u.started), WantsFence: u.epoch == 0}
+	return &wire.Join{Version: wire.Version, Clock: time.Since(u.started), WantsFence: u.newest.Epoch == 0}
 }
 
 func (u *uplink) receive(m wire.Message) {
@@ -116,12 +124,12 @@ func (u *uplink) receive(m wire.Message) {
 	defer u.mu.Unlock()
 	switch m := m.(type) {
 	case *wire.Fence:
-		if u.epoch == 0 && m.Epoch > 0 {
-			u.epoch = m.Epoch
+		if u.newest.Epoch == 0 && m.Epoch > 0 {
+			u.newest, u.signature = plan.ID{Epoch: m.Epoch}, m.Signature
 			u.link.Fence(m.Epoch)
 		}
 	case *wire.Part:
-		if u.epoch > 0 {
+		if u.newest.Epoch > 0 {
 			u.offer(m)
 		}
 	}
@@ -132,10 +140,10 @@ func (u *uplink) offer(part *wire.Part) {
 	if err := u.link.Accept(part.ID, born, part.Grants); err != nil {
 		slog.Warn("refused a plan", "plan", part.ID, "error", err)
 	}
-	if part.ID.Epoch < u.epoch || !u.newest.Before(part.ID) {
+	if !u.newest.Before(part.ID) {
 		return
 	}
-	u.newest, u.born, u.arrived = part.ID, born, time.Now()
+	u.newest, u.signature, u.born, u.arrived = part.ID, part.Signature, born, time.Now()
 	if part.Drain != u.draining {
 		u.draining = part.Drain
 		u.link.Drain(part.Drain)

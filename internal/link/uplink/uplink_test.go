@@ -31,6 +31,7 @@ func TestBatchesFallIntoStepWithTheLeader(t *testing.T) {
 type listener struct{ told []string }
 
 func (*listener) Batch() (plan.Status, []plan.Report) { return plan.Status{}, nil }
+func (*listener) Connected() []plan.ViewerID          { return []plan.ViewerID{7, 4} }
 func (l *listener) Fence(epoch plan.Epoch)            { l.told = append(l.told, fmt.Sprint("fence ", epoch)) }
 func (l *listener) Drain(on bool)                     { l.told = append(l.told, fmt.Sprint("drain ", on)) }
 func (l *listener) Accept(id plan.ID, born time.Time, _ []plan.Grant) error {
@@ -47,7 +48,7 @@ func TestWhatALinkIsTold(t *testing.T) {
 			&wire.Part{ID: plan.ID{Epoch: 2, Slot: 1}}, // before the fence
 			&wire.Fence{Epoch: 3},
 			&wire.Fence{Epoch: 3}, // from another controller
-			&wire.Part{ID: plan.ID{Epoch: 3, Slot: 2}, Born: 900 * ms, Drain: true},
+			&wire.Part{ID: plan.ID{Epoch: 3, Slot: 2}, Signature: "of 3.2", Born: 900 * ms, Drain: true},
 			&wire.Part{ID: plan.ID{Epoch: 2, Slot: 9}, Born: time.Hour}, // the ledger's to refuse, and its wish is stale
 		} {
 			u.receive(m)
@@ -55,7 +56,7 @@ func TestWhatALinkIsTold(t *testing.T) {
 		if want := []string{"fence 3", "3.2 aged 100ms", "drain true", "2.9 aged 0s"}; !slices.Equal(link.told, want) {
 			t.Errorf("got %q, want %q", link.told, want)
 		}
-		if b := u.batch(); b.Starved || b.Epoch != 3 || u.join().WantsFence {
+		if b := u.batch(); b.Starved || b.Epoch != 3 || b.Slot != 2 || b.Signature != "of 3.2" || !slices.IsSorted(b.Connected) || u.join().WantsFence {
 			t.Errorf("just after a plan: %+v", b)
 		}
 		if time.Sleep(2 * plan.Slot); !u.batch().Starved {

@@ -55,9 +55,9 @@ type Standing struct {
 
 // Witness is what the links say.
 type Witness struct {
-	// Accepted is the newest plan that any link has accepted.
+	// Accepted is the newest plan for which any link has shown a controller's signature.
 	Accepted plan.ID
-	// Heard links have spoken, of Listed in the venue file.
+	// Heard links have spoken and are still connected, of Listed in the venue file.
 	Heard, Listed int
 	// Patient says that links that are running have had the time to speak.
 	Patient bool

@@ -1,0 +1,118 @@
+package controller_test
+
+import (
+	"crypto/tls"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/controller/store"
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
+	"github.com/kestrel-fabric/kestrel/internal/wire"
+)
+
+var thief = trust.Identity{Role: trust.Link, Name: "stolen", Link: 9}
+
+// lie has a stolen link send every controller this batch ten times a second, until the test ends.
+func (h *hall) lie(b *wire.Batch) {
+	keys, frame := h.keysOf(thief), wire.AppendFramed(nil, b)
+	var lying sync.WaitGroup
+	h.t.Cleanup(lying.Wait)
+	for _, c := range h.venue.Controllers {
+		lying.Go(func() {
+			for pause := func() bool { return sleep.For(h.t.Context(), 100*time.Millisecond) }; pause(); {
+				conn, err := tls.Dial("tcp", c.Address, keys.ClientTLS(trust.Controller))
+				if err != nil {
+					continue
+				}
+				go func() { _, _ = io.Copy(io.Discard, conn) }()
+				for _, err = conn.Write(wire.AppendFramed(nil, &wire.Join{Version: wire.Version})); err == nil && pause(); {
+					_, err = conn.Write(frame)
+				}
+				conn.NetConn().Close()
+			}
+		})
+	}
+}
+
+func TestAFalseEpochStopsNeitherFoundingNorReturn(t *testing.T) {
+	h := smallHall(t, 3)
+	huge := plan.ID{Epoch: 1 << 40, Slot: 1 << 40}
+	h.lie(&wire.Batch{Epoch: huge.Epoch, Slot: huge.Slot, Signature: string(make([]byte, 64)), Starved: true, Status: plan.Status{Accepted: huge}})
+	h.open()
+	h.kill(h.names()...)
+	h.open()
+
+	h.kill(h.names()...)
+	lost := h.links[0].state().table.ID
+	h.must(os.RemoveAll(filepath.Join(h.dir, "records"))) // promise 3 ends with the last store
+	for _, name := range h.names() {
+		h.must(store.FoundAgain(h.dataDir(name)))
+	}
+	for i := 1; i < len(h.links); i++ { // so that one link alone knows the epoch
+		h.links[i].stop()
+		h.links[i] = startLink(t, filepath.Join(h.dir, h.venue.Links[i].Name), h.crowd)
+	}
+	h.open()
+	if got := h.links[0].state().table.ID; got.Epoch <= lost.Epoch || got.Epoch >= huge.Epoch {
+		t.Errorf("the new cluster plans %v, and the old one had reached %v", got, lost)
+	}
+}
+
+func TestForgedReportsTakeNoGrants(t *testing.T) {
+	h := smallHall(t, 1).open()
+	forged := &wire.Batch{}
+	for viewer := range plan.ViewerID(6000) { // the first 30 are real
+		r := plan.Report{Viewer: viewer, Phase: plan.Playing, MaxRung: 5, Paths: []plan.Path{{Link: thief.Link}, {Link: 0}}}
+		if viewer < 30 {
+			r.Phase = plan.Idle
+		}
+		forged.Reports = append(forged.Reports, r)
+	}
+	h.lie(forged)
+	h.await("the lies are in the plan", func() bool { return h.metric("c0", "kestrel_controller_viewers") > 1000 })
+	for range 3 {
+		h.awaitPlans()
+		table := h.links[0].state().table
+		for _, seat := range h.crowd.seats[0] {
+			if g, _ := table.Grant(seat.Viewer); len(g.Split) == 0 {
+				t.Fatalf("viewer %d has the grant %+v", seat.Viewer, g)
+			}
+		}
+		if len(table.Grants) > 30 {
+			t.Fatalf("link 0 was sent %d grants", len(table.Grants))
+		}
+	}
+}
+
+func TestALinkHasOneConnectionAndIsReadAtAPace(t *testing.T) {
+	h := smallHall(t, 1).open()
+	join := wire.AppendFramed(nil, &wire.Join{Version: wire.Version})
+	heard := func(conn *tls.Conn) error { _, err := wire.ReadFramed(conn, nil, wire.MaxControlFrame); return err }
+
+	// This one keeps talking, so only the next connection can end it, and that one never joins.
+	first := h.dialAs(thief, "c0")
+	batch := wire.AppendFramed(nil, &wire.Batch{})
+	_, _ = first.Write(append(join, batch...))
+	h.must(heard(first))
+	h.dialAs(thief, "c0")
+	h.await("the first connection ends", func() bool { _, _ = first.Write(batch); return heard(first) != nil })
+
+	before, began, flood := h.metric("c0", "kestrel_controller_reports_total"), time.Now(), join
+	for range 5000 {
+		flood = wire.AppendFramed(flood, &wire.Batch{Reports: make([]plan.Report, 1)})
+	}
+	conn := h.dialAs(thief, "c0")
+	go func() { _, _ = conn.Write(flood) }()
+	h.awaitPlans()
+	h.awaitPlans()
+	// The honest links pass on 60 reports a second.
+	if taken := h.metric("c0", "kestrel_controller_reports_total") - before; taken > 200+100*time.Since(began).Seconds() {
+		t.Errorf("%v reports were taken in %v", taken, time.Since(began))
+	}
+}
