@@ -48,6 +48,7 @@ func randomSignal(below func(int) int) plan.Kbps { return plan.Kbps(4000 + below
 // syntheticLink is a real uplink and a real ledger, with made-up reports and no phones.
 type syntheticLink struct {
 	id      plan.LinkID
+	node    *node.Node
 	crowd   *crowd
 	started time.Time
 	stop    func()
@@ -77,7 +78,7 @@ func startLink(t testing.TB, dir string, crowd *crowd) *syntheticLink {
 	if err != nil {
 		t.Fatal(err)
 	}
-	l := &syntheticLink{id: n.Keys.Identity().Link, crowd: crowd, started: time.Now()}
+	l := &syntheticLink{id: n.Keys.Identity().Link, node: n, crowd: crowd, started: time.Now()}
 	l.ledger = ledger.New(l.id, 0, crowd.kbps)
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup

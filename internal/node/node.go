@@ -13,10 +13,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kestrel-fabric/kestrel/internal/record"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
@@ -109,12 +111,16 @@ func (n *Node) ReadyWhen(condition func() error) {
 	n.ready = append(n.ready, condition)
 }
 
-// Ready is nil once the role has set its conditions, and while they all hold and the node is healthy.
+// Ready is nil once the role has set its conditions, and while they all hold, the node is healthy and its certificates
+// are valid.
 func (n *Node) Ready() error {
 	if err := n.Healthy(); err != nil { // the conditions might wait for the very lock that is stuck
 		return err
 	}
-	return n.unmet()
+	if err := errors.Join(n.Keys.Valid(time.Now()), n.unmet()); err != nil {
+		return errors.Join(err, n.Keys.Refused()) // a peer's certificate may be why, but alone it is that peer's trouble
+	}
+	return nil
 }
 
 func (n *Node) unmet() error {
@@ -151,6 +157,7 @@ func (n *Node) Run(ctx context.Context, role func(context.Context, *Node) error)
 	defer helpers.Wait()
 	defer stop()
 	helpers.Go(func() { n.reloadOn(helping, hangups) })
+	helpers.Go(func() { n.watchCertificates(helping) })
 	helpers.Go(func() { n.checkLoops(helping) })
 	helpers.Go(func() { n.tellSystemd(helping, ctx.Done()) })
 	helpers.Go(func() { n.Probe(helping, "the check of readiness", func() { _ = n.unmet() }) })
@@ -175,5 +182,18 @@ func (n *Node) reloadOn(ctx context.Context, hangups <-chan os.Signal) {
 				slog.Info("reloaded", "node", n.Name)
 			}
 		}
+	}
+}
+
+// watchCertificates logs when the node's own certificates stop being valid, and when they are valid again.
+func (n *Node) watchCertificates(ctx context.Context) {
+	for was, ok := true, true; ok; ok = sleep.For(ctx, time.Second) {
+		err := n.Keys.Valid(time.Now())
+		if was && err != nil {
+			slog.Error("new connections will be refused: check the clock, or renew with kestrel init and reload", "node", n.Name, "why", err)
+		} else if !was && err == nil {
+			slog.Info("the certificates are valid again", "node", n.Name)
+		}
+		was = err == nil
 	}
 }

@@ -38,7 +38,7 @@ func (n *Node) newRegistry() *prometheus.Registry {
 			return 1
 		}),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "kestrel_certificate_expiry_timestamp_seconds", Help: "When the first of the node's certificates runs out.",
+			Name: "kestrel_certificate_expiry_timestamp_seconds", Help: "When the first of the node's certificates, or their root, runs out.",
 		}, func() float64 { return float64(n.Keys.Expires().Unix()) }),
 	)
 	return registry
@@ -69,7 +69,7 @@ func (n *Node) serveOps(ctx context.Context) (stop func(), err error) {
 	mux.HandleFunc("GET /debug/pprof/", n.whileProfiling(pprof.Index))
 	mux.HandleFunc("GET /debug/pprof/profile", n.whileProfiling(pprof.Profile))
 	mux.HandleFunc("GET /debug/pprof/trace", n.whileProfiling(pprof.Trace))
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: 5 * time.Second, IdleTimeout: time.Minute, WriteTimeout: 30 * time.Second}
+	server := &http.Server{Handler: mux, ReadTimeout: 5 * time.Second, IdleTimeout: time.Minute, WriteTimeout: 30 * time.Second}
 	go func() { _ = server.Serve(netutil.LimitListener(listener, maxOpsConnections)) }()
 	return func() { _ = server.Close() }, nil
 }

@@ -21,6 +21,8 @@ type Status struct {
 	Controllers []Replica `json:"controllers"`
 	Origins     []Origin  `json:"origins"`
 	Feeds       []Feed    `json:"feeds"`
+	// Certificates names those that are outside their dates: Via's own, and those of peers that it has lately refused.
+	Certificates []string `json:"certificates,omitempty"`
 	// Demo says that nodes can be killed through the API.
 	Demo bool `json:"demo"`
 }

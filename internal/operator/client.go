@@ -78,7 +78,7 @@ func (c *Client) Drain(ctx context.Context, link string, on bool) error {
 
 // any tries each console until one succeeds, or finds fault with the request itself.
 func (c *Client) any(try func(console string) error) error {
-	failures := []error{errors.New("no controller's console could answer")}
+	failures := []error{errors.New("no controller's console could answer"), c.node.Keys.Valid(time.Now())}
 	for _, controller := range c.node.Venue().Controllers {
 		if controller.Console == "" {
 			continue

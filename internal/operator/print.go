@@ -23,6 +23,9 @@ func (s Status) Print(out io.Writer, allLinks bool) error {
 		fmt.Fprintf(w, "%s: %s leads epoch %d. Slot %d took %.1f ms (solve %.1f, commit %.1f).\n\n",
 			s.Venue, s.Leader, s.Slot.Epoch, s.Slot.Number, s.Slot.TotalMs, s.Slot.SolveMs, s.Slot.CommitMs)
 	}
+	for _, lapse := range s.Certificates {
+		fmt.Fprintf(w, "WARNING: %s.\n", lapse)
+	}
 	for _, c := range s.Controllers {
 		fmt.Fprintf(w, "controller\t%s\t%s\n", c.Name, c.State)
 	}

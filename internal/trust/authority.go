@@ -136,6 +136,9 @@ func (a *Authority) Issue(dir string, id Identity, hosts ...string) (err error) 
 	case Encoder:
 		files[cameraKeyFile] = a.cameraKey
 	}
+	if err := lapse("the root that signs", root.Leaf, time.Now()); err != nil {
+		return fmt.Errorf("%w: if this machine's clock is right, run init with --new-roots until this passes", err)
+	}
 	if id.Role == Link || id.Role == Controller {
 		if files[publicFile], err = a.publicCertificate(id.Name, hosts); err != nil {
 			return err

@@ -16,9 +16,10 @@ import (
 // Keys is one node's folder of keys. It is safe for concurrent use, and the TLS configurations that it hands out
 // follow Reload.
 type Keys struct {
-	dir     string
-	current atomic.Pointer[keyring]
-	revoked atomic.Pointer[[]string]
+	dir      string
+	current  atomic.Pointer[keyring]
+	revoked  atomic.Pointer[[]string]
+	refusals refusals
 }
 
 // keyring is one reading of the folder. It is never changed.
@@ -26,6 +27,8 @@ type keyring struct {
 	identity     Identity
 	node, public *tls.Certificate // public is nil for roles that no browser meets
 	roots        *x509.CertPool
+	rootList     []*x509.Certificate // what is in roots
+	root         *x509.Certificate   // the one that signed node, or nil
 	manifestKey  ed25519.PrivateKey
 	manifestKeys []ed25519.PublicKey
 	planKey      ed25519.PrivateKey
@@ -50,8 +53,13 @@ func (k *Keys) Reload() error {
 	if err != nil {
 		return err
 	}
-	if old := k.current.Load(); old != nil && old.identity != ring.identity {
-		return fmt.Errorf("the new certificate is for %v, and this node is %v", ring.identity, old.identity)
+	if old, now := k.current.Load(), time.Now(); old != nil {
+		if old.identity != ring.identity {
+			return fmt.Errorf("the new certificate is for %v, and this node is %v", ring.identity, old.identity)
+		}
+		if err := ring.valid(now); err != nil && old.valid(now) == nil {
+			return fmt.Errorf("keeping the old keys, since among the new ones %w", err)
+		}
 	}
 	k.current.Store(ring)
 	return nil
@@ -66,9 +74,10 @@ func readKeyring(dir string) (*keyring, error) {
 	if ring.identity, err = identityOf(ring.node.Leaf); err != nil {
 		return nil, err
 	}
-	if ring.roots, err = readRoots(filepath.Join(dir, rootsFile)); err != nil {
+	if ring.rootList, err = readRoots(filepath.Join(dir, rootsFile)); err != nil {
 		return nil, err
 	}
+	ring.roots, ring.root = poolOf(ring.rootList), ring.rootOf(ring.node.Leaf)
 	if ring.ticketKeys, err = readPublicKeys(filepath.Join(dir, ticketsFile)); err != nil {
 		return nil, err
 	}
@@ -116,15 +125,6 @@ func readCertificate(path string) (*tls.Certificate, error) {
 // Identity is who this node is.
 func (k *Keys) Identity() Identity { return k.current.Load().identity }
 
-// Expires is when the first of the node's certificates runs out.
-func (k *Keys) Expires() time.Time {
-	ring := k.current.Load()
-	if ring.public != nil && ring.public.Leaf.NotAfter.Before(ring.node.Leaf.NotAfter) {
-		return ring.public.Leaf.NotAfter
-	}
-	return ring.node.Leaf.NotAfter
-}
-
 // ServerTLS admits only clients that have one of the allowed roles.
 func (k *Keys) ServerTLS(allow ...Role) *tls.Config {
 	return &tls.Config{
@@ -153,7 +153,7 @@ func (k *Keys) verify(state tls.ConnectionState, allow ...Role) error {
 	if err != nil {
 		return err
 	}
-	if _, err := state.PeerCertificates[0].Verify(x509.VerifyOptions{Roots: k.current.Load().roots}); err != nil {
+	if err := k.checkChain(peer.Name, state.PeerCertificates[0]); err != nil {
 		return err
 	}
 	if revoked := k.revoked.Load(); revoked != nil && slices.Contains(*revoked, peer.Name) {

@@ -69,14 +69,28 @@ func readPublicKeys(path string) ([]crypto.PublicKey, error) {
 	return keys, nil
 }
 
-func readRoots(path string) (*x509.CertPool, error) {
+func readRoots(path string) (roots []*x509.Certificate, err error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(text) {
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		root, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		roots = append(roots, root)
+	}
+	if len(roots) == 0 {
 		return nil, fmt.Errorf("%s holds no certificate", path)
 	}
 	return roots, nil
+}
+
+func poolOf(roots []*x509.Certificate) *x509.CertPool {
+	pool := x509.NewCertPool()
+	for _, root := range roots {
+		pool.AddCert(root)
+	}
+	return pool
 }

@@ -104,7 +104,7 @@ func TestTheStoresRootsVouchOnlyForControllers(t *testing.T) {
 	a := must(NewAuthority(t.TempDir()))
 	_, _, ca := issue(t, a, Controller).Files()
 	for _, role := range []Role{Controller, Link, Origin, Encoder, Operator} {
-		_, err := issue(t, a, role).current.Load().node.Leaf.Verify(x509.VerifyOptions{Roots: must(readRoots(ca))})
+		_, err := issue(t, a, role).current.Load().node.Leaf.Verify(x509.VerifyOptions{Roots: poolOf(must(readRoots(ca)))})
 		if (err == nil) != (role == Controller) {
 			t.Errorf("%s: %v", role, err)
 		}

@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/net/netutil"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/kestrel-fabric/kestrel/internal/controller"
 	"github.com/kestrel-fabric/kestrel/internal/node"
@@ -42,7 +43,8 @@ type console struct {
 	node       *node.Node
 	controller Controller
 	origins    *http.Client
-	recent     recentSurvey
+	flights    singleflight.Group
+	recent     recentSurvey // only the one survey in flight touches it
 }
 
 // Run runs a controller with its console.

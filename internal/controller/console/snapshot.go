@@ -20,8 +20,12 @@ type snapshot struct {
 	venue *venue.Venue
 }
 
+// snapshot copies every report under the lock that the leader needs for its slot, and anyone may ask for the metrics.
+// So only one is taken at a time, and the leader never queues behind many.
 func (c *console) snapshot(ctx context.Context) snapshot {
-	return snapshot{c.controller.Snapshot(ctx), c.node.Venue()}
+	return shared(&c.flights, "snapshot", func() snapshot {
+		return snapshot{c.controller.Snapshot(context.WithoutCancel(ctx)), c.node.Venue()}
+	})
 }
 
 // leader is the holder of the epoch, if it says that it leads, or last spoke before it had made a plan in this epoch.

@@ -2,10 +2,14 @@ package console
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"github.com/kestrel-fabric/kestrel/internal/httpcall"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
@@ -26,24 +30,32 @@ const (
 const silent = "does not answer"
 
 type recentSurvey struct {
-	mu     sync.Mutex // held during a survey
 	at     time.Time
 	status operator.Status
 }
 
 // survey asks the controller and the origins, unless that has just been done.
 func (c *console) survey(ctx context.Context) operator.Status {
-	c.recent.mu.Lock()
-	defer c.recent.mu.Unlock()
-	if time.Since(c.recent.at) < surveyLife {
-		return c.recent.status
-	}
-	ctx = context.WithoutCancel(ctx)
-	origins, feeds := c.askOrigins(ctx, c.node.Venue().Origins)
-	status := c.snapshot(ctx).status()
-	status.Via, status.Origins, status.Feeds = c.node.Name, origins, feeds
-	c.recent.at, c.recent.status = time.Now(), status
-	return status
+	return shared(&c.flights, "survey", func() operator.Status {
+		if time.Since(c.recent.at) < surveyLife {
+			return c.recent.status
+		}
+		ctx = context.WithoutCancel(ctx)
+		origins, feeds := c.askOrigins(ctx, c.node.Venue().Origins)
+		status := c.snapshot(ctx).status()
+		status.Via, status.Origins, status.Feeds = c.node.Name, origins, feeds
+		if lapses := errors.Join(c.node.Keys.Valid(time.Now()), c.node.Keys.Refused()); lapses != nil {
+			status.Certificates = strings.Split(lapses.Error(), "\n")
+		}
+		c.recent = recentSurvey{time.Now(), status}
+		return status
+	})
+}
+
+// shared has callers that come while get runs take its result too.
+func shared[T any](flights *singleflight.Group, key string, get func() T) T {
+	value, _, _ := flights.Do(key, func() (any, error) { return get(), nil })
+	return value.(T)
 }
 
 func newOriginClient(n *node.Node) *http.Client {

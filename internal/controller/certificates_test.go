@@ -1,0 +1,99 @@
+package controller_test
+
+import (
+	"bytes"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/drill/rig"
+	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/operator"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+)
+
+// expire signs the certificates in these folders again, to have run out a minute ago.
+func (h *hall) expire(root string, names ...string) {
+	rootFile := filepath.Join(h.dir, node.AuthorityFolder, "roots", "0001", root+"-root.pem")
+	signer, err := tls.LoadX509KeyPair(rootFile, rootFile)
+	h.must(err)
+	for _, name := range names {
+		file := filepath.Join(h.dir, name, node.KeysFolder, "node.pem")
+		text, err := os.ReadFile(file)
+		h.must(err)
+		block, key := pem.Decode(text)
+		cert, err := x509.ParseCertificate(block.Bytes)
+		h.must(err)
+		cert.NotAfter = time.Now().Add(-time.Minute)
+		block.Bytes, err = x509.CreateCertificate(rand.Reader, cert, signer.Leaf, cert.PublicKey, signer.PrivateKey)
+		h.must(err)
+		h.must(os.WriteFile(file, append(pem.EncodeToMemory(block), key...), 0o600))
+	}
+}
+
+// awaitStatus returns once `kestrel status` would print this, or fail with it.
+func (h *hall) awaitStatus(text string) {
+	h.t.Helper()
+	n, err := node.Open(filepath.Join(h.dir, node.OperatorFolder), "")
+	h.must(err)
+	client := operator.NewClient(n)
+	defer client.Close()
+	h.await(fmt.Sprintf("the status says %q", text), func() bool {
+		var printed strings.Builder
+		status, err := client.Status(h.t.Context())
+		h.must(status.Print(&printed, false))
+		return strings.Contains(fmt.Sprint(err, printed.String()), text)
+	})
+}
+
+func TestExpiredCertificatesAreNamedAndAReloadMendsThem(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, 3, 3, 30, func(v *venue.Venue) {
+		v.Origins[0].Address = rig.FreeAddress(t)
+		for i := range v.Controllers {
+			v.Controllers[i].Console = rig.FreeAddress(t)
+		}
+	}).open()
+
+	h.links[0].stop()
+	h.expire("node", "L0")
+	h.links[0] = startLink(t, filepath.Join(h.dir, "L0"), h.crowd)
+	h.awaitStatus("WARNING: L0's certificate expired")
+	h.awaitReady(h.names()...)
+
+	h.expire("node", node.OperatorFolder)
+	h.awaitStatus("operator's certificate expired")
+
+	h.kill(h.names()...)
+	h.expire("controller", h.names()...)
+	h.start(h.names()...)
+	h.awaitWaiting("c0", "c0's certificate expired")
+	h.awaitWaiting("c0", "c1's certificate expired")
+	h.awaitStatus("c2's certificate expired")
+	h.await("a link says why it has no plans", func() bool {
+		return strings.Contains(fmt.Sprint(h.links[1].node.Ready()), "c0's certificate expired")
+	})
+	h.await("every controller has logged it", func() bool {
+		return !slices.ContainsFunc(h.names(), func(name string) bool {
+			log, _ := os.ReadFile(h.logFile(name))
+			return !bytes.Contains(log, []byte("renew with kestrel init"))
+		})
+	})
+
+	_, err := node.Init(h.venue, h.dir)
+	h.must(err)
+	h.signal(syscall.SIGHUP, h.names()...)
+	h.must(h.links[0].node.Reload())
+	h.awaitReady(h.names()...)
+	h.awaitPlans() // and the hall checks at its end that none was lost
+	h.awaitStatus("leads epoch")
+}
