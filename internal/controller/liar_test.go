@@ -18,14 +18,15 @@ import (
 
 var thief = trust.Identity{Role: trust.Link, Name: "stolen", Link: 9}
 
-// lie has a stolen link send every controller this batch ten times a second, until the test ends.
+// lie has a stolen link send every controller this batch until the test ends. Its beat drifts against the slots, so
+// in some of them it has the last word.
 func (h *hall) lie(b *wire.Batch) {
 	keys, frame := h.keysOf(thief), wire.AppendFramed(nil, b)
 	var lying sync.WaitGroup
 	h.t.Cleanup(lying.Wait)
 	for _, c := range h.venue.Controllers {
 		lying.Go(func() {
-			for pause := func() bool { return sleep.For(h.t.Context(), 100*time.Millisecond) }; pause(); {
+			for pause := func() bool { return sleep.For(h.t.Context(), 110*time.Millisecond) }; pause(); {
 				conn, err := tls.Dial("tcp", c.Address, keys.ClientTLS(trust.Controller))
 				if err != nil {
 					continue
@@ -76,7 +77,7 @@ func TestForgedReportsTakeNoGrants(t *testing.T) {
 	}
 	h.lie(forged)
 	h.await("the lies are in the plan", func() bool { return h.metric("c0", "kestrel_controller_viewers") > 1000 })
-	for range 3 {
+	for range 11 {
 		h.awaitPlans()
 		table := h.links[0].state().table
 		for _, seat := range h.crowd.seats[0] {
