@@ -47,7 +47,8 @@ What it costs:
 - A phone that changes the link it reports through, while the old one is well, is heard 1.5 s after its last report
   instead of 0.5 s. There is no delay when the old link's connection has closed, or it drains.
 - A stock player that moves between two healthy links has no witness, so the new link is heard once the old report has expired.
-- BENCH
+- Gathering the reports of 100,000 viewers on 666 links for a solve took 11.3 to 11.8 ms, against 4.5 to 4.8 ms before
+  (three runs each, in turn, on a busy machine). That is time in every slot. Each batch is also longer by its list of viewers.
 
 A liar can still claim a viewer first, if no third link knows that viewer or the liar names the third link too. The two
 stories are then mirror images, and only tickets could tell them apart.

@@ -20,8 +20,8 @@ var thief = trust.Identity{Role: trust.Link, Name: "stolen", Link: 9}
 
 // lie has a stolen link send every controller this batch until the test ends. Its beat drifts against the slots, so
 // in some of them it has the last word.
-func (h *hall) lie(b *wire.Batch) {
-	keys, frame := h.keysOf(thief), wire.AppendFramed(nil, b)
+func (h *hall) lie(b wire.Batch) {
+	keys, began := h.keysOf(thief), time.Now()
 	var lying sync.WaitGroup
 	h.t.Cleanup(lying.Wait)
 	for _, c := range h.venue.Controllers {
@@ -33,7 +33,9 @@ func (h *hall) lie(b *wire.Batch) {
 				}
 				go func() { _, _ = io.Copy(io.Discard, conn) }()
 				for _, err = conn.Write(wire.AppendFramed(nil, &wire.Join{Version: wire.Version})); err == nil && pause(); {
-					_, err = conn.Write(frame)
+					fresh := b
+					fresh.Clock = time.Since(began)
+					_, err = conn.Write(wire.AppendFramed(nil, &fresh))
 				}
 				conn.NetConn().Close()
 			}
@@ -44,7 +46,7 @@ func (h *hall) lie(b *wire.Batch) {
 func TestAFalseEpochStopsNeitherFoundingNorReturn(t *testing.T) {
 	h := smallHall(t, 3)
 	huge := plan.ID{Epoch: 1 << 40, Slot: 1 << 40}
-	h.lie(&wire.Batch{Epoch: huge.Epoch, Slot: huge.Slot, Signature: string(make([]byte, 64)), Starved: true, Status: plan.Status{Accepted: huge}})
+	h.lie(wire.Batch{Epoch: huge.Epoch, Slot: huge.Slot, Signature: string(make([]byte, 64)), Starved: true, Status: plan.Status{Accepted: huge}})
 	h.open()
 	h.kill(h.names()...)
 	h.open()
@@ -67,7 +69,7 @@ func TestAFalseEpochStopsNeitherFoundingNorReturn(t *testing.T) {
 
 func TestForgedReportsTakeNoGrants(t *testing.T) {
 	h := smallHall(t, 1).open()
-	forged := &wire.Batch{}
+	var forged wire.Batch
 	for viewer := range plan.ViewerID(6000) { // the first 30 are real
 		r := plan.Report{Viewer: viewer, Phase: plan.Playing, MaxRung: 5, Paths: []plan.Path{{Link: thief.Link}, {Link: 0}}}
 		if viewer < 30 {

@@ -23,8 +23,10 @@ func TestHealthFollowsTheLoops(t *testing.T) {
 		go n.Probe(ctx, "the pump", touch)
 		readyz := func() string {
 			w := httptest.NewRecorder()
-			n.whileHealthy(func(w http.ResponseWriter, _ *http.Request) { http.Error(w, n.unmet().Error(), 503) }).
-				ServeHTTP(w, httptest.NewRequest("GET", "/readyz", nil))
+			n.whileHealthy(func(w http.ResponseWriter, _ *http.Request) {
+				http.Error(w, n.unmet().Error(), http.StatusServiceUnavailable)
+			}).
+				ServeHTTP(w, httptest.NewRequest(http.MethodGet, "/readyz", nil))
 			return w.Body.String()
 		}
 
