@@ -28,7 +28,7 @@ race:
 
 simulate: ## Run the simulation on thousands of seeds, and check that it fails when a rule is taken out
 	@tools/install go
-	go test ./internal/simulation -v -timeout 30m -seeds 5000 -mutants
+	go test ./internal/simulation ./internal/simulation/origins -v -timeout 30m -seeds 5000 -mutants
 
 seeds: build deps ## Drill a small hall amid random faults, from the first of SEEDS to the last
 	tools/seeds bin/kestrel runs/seeds $(SEEDS) $$(( ($$(nproc) + 3) / 4 ))

@@ -2,13 +2,12 @@ package origin
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/cmaf"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
+	"github.com/kestrel-fabric/kestrel/internal/origin/catalog"
 	"github.com/kestrel-fabric/kestrel/internal/segment"
 )
 
@@ -16,31 +15,28 @@ import (
 // full name alone.
 const settleTime = time.Second
 
-// cut makes a replay. Each seq is published as soon as it is made, and the call returns once all are on disk. The take
-// is a digest of what is cut, so the same cut gives the same take and the same bytes on every origin.
+// cut makes a replay. Each seq is published as soon as it is made, and the call returns once all are on disk. The same
+// cut gives the same bytes on every origin.
 func (o *origin) cut(ctx context.Context, cut ingest.Cut) (_ ingest.Replay, err error) {
 	first := -1
 	if cut.FirstSeq != nil {
 		first = max(0, *cut.FirstSeq)
 	}
-	var from segment.Description
-	var footage [][]*segment.Whole
+	var footage catalog.Footage
 	o.look(func(time.Time) {
-		from, footage, err = o.catalog.Footage(segment.ParseID(cut.Feed), first, cut.Seconds/2+cut.Seconds%2)
+		footage, err = o.catalog.Footage(segment.ParseID(cut.Feed), first, cut.Seconds/2+cut.Seconds%2)
 	})
 	if err != nil {
 		return ingest.Replay{}, err
 	}
-	first = footage[0][0].Manifest.Ref.Seq
-	digest := sha256.Sum256(fmt.Append(nil, from.ID(), first, len(footage)))
-	id, feed := segment.ID{Feed: cut.Name, Take: segment.NewTake(digest[:])}, ingest.Feed{Title: cut.Title, Length: len(footage)}
-	for _, r := range from.Renditions {
+	id, feed := segment.ID{Feed: cut.Name, Take: footage.Take()}, ingest.Feed{Title: cut.Title, Length: len(footage.Seqs)}
+	for _, r := range footage.From.Renditions {
 		feed.Inits = append(feed.Inits, r.Init)
 	}
 	if err := o.declare(id, feed); err != nil {
 		return ingest.Replay{}, err
 	}
-	for seq, rungs := range footage { // to the end even if the caller has gone, since fans have been told of it
+	for seq, rungs := range footage.Seqs { // to the end even if the caller has gone, since fans have been told of it
 		if err := o.cutSeq(context.WithoutCancel(ctx), id, seq, rungs, feed.Inits); err != nil {
 			return ingest.Replay{}, err
 		}
@@ -49,7 +45,7 @@ func (o *origin) cut(ctx context.Context, cut ingest.Cut) (_ ingest.Replay, err 
 		return ingest.Replay{}, err
 	}
 	name, err := o.settledName(ctx, id)
-	return ingest.Replay{Name: name.String(), FirstSeq: first, Seconds: 2 * feed.Length, SavedOn: []string{o.node.Name}}, err
+	return ingest.Replay{Name: name.String(), FirstSeq: footage.First, Seconds: 2 * feed.Length, SavedOn: []string{o.node.Name}}, err
 }
 
 // cutSeq moves one seq of a camera to its time in the replay, and publishes it.

@@ -1,16 +1,12 @@
 package simulation
 
 import (
-	"encoding/json"
 	"flag"
-	"os"
-	"os/exec"
-	"path/filepath"
-	"regexp"
 	"runtime"
-	"strings"
 	"sync"
 	"testing"
+
+	"github.com/kestrel-fabric/kestrel/internal/simulation/mutant"
 )
 
 var (
@@ -63,7 +59,7 @@ func TestEveryMutantIsCaught(t *testing.T) {
 	if !*mutants {
 		t.Skip("needs -mutants, as make simulate gives")
 	}
-	const ledger, leadership = "link/ledger/ledger.go", "controller/leadership/leadership.go"
+	const ledger, leadership = "../link/ledger/ledger.go", "../controller/leadership/leadership.go"
 	for _, m := range []struct{ name, file, rule, without, breach string }{
 		{"no epoch check", ledger, "part.ID.Epoch < l.epoch || !l.table.ID.Before(part.ID)",
 			"part.ID.Epoch == l.epoch && !l.table.ID.Before(part.ID)", "promise 1: an epoch went back"},
@@ -75,35 +71,10 @@ func TestEveryMutantIsCaught(t *testing.T) {
 		{"send whatever the commit's outcome", leadership, "switch {\n\tcase outcome == Refused:",
 			"switch outcome = Acknowledged; {\n\tcase outcome == Refused:", "promise 1: not acknowledged"},
 		{"age counted from arrival", ledger, "part, min(born, now),", "part, now,", "promise 4"},
-		{"pieces not checked", "segment/join.go", "reached == j.manifest.end(i)", "from < to", "promise 2"},
+		{"pieces not checked", "../segment/join.go", "reached == j.manifest.end(i)", "from < to", "promise 2"},
 	} {
 		t.Run(m.name, func(t *testing.T) {
-			output, err := exec.Command("go", "test", "-overlay", overlay(t, m.file, m.rule, m.without), ".", "-run", "Promises", "-seeds", "300").CombinedOutput()
-			verdict := regexp.MustCompile(`seed \d+: ` + m.breach + `.*`).Find(output)
-			if err == nil || verdict == nil {
-				t.Fatalf("want %q, got:\n%s", m.breach, output)
-			}
-			t.Logf("%s; %s", regexp.MustCompile(`\d+ of \d+ seeds failed`).Find(output), verdict)
+			mutant.MustFail(t, m.file, m.rule, m.without, m.breach, "-run", "Promises", "-seeds", "300")
 		})
 	}
-}
-
-// overlay writes a file for go's -overlay flag, which builds with one text of one source file replaced.
-func overlay(t *testing.T, file, rule, without string) string {
-	path, err := filepath.Abs(filepath.Join("..", file))
-	if err != nil {
-		t.Fatal(err)
-	}
-	source, err := os.ReadFile(path)
-	if err != nil || strings.Count(string(source), rule) != 1 {
-		t.Fatalf("%s no longer has %q exactly once, so this mutant needs rewriting: %v", file, rule, err)
-	}
-	mutant, overlay := filepath.Join(t.TempDir(), "mutant.go"), filepath.Join(t.TempDir(), "overlay.json")
-	replace, _ := json.Marshal(map[string]any{"Replace": map[string]string{path: mutant}})
-	for name, text := range map[string]string{mutant: strings.Replace(string(source), rule, without, 1), overlay: string(replace)} {
-		if err := os.WriteFile(name, []byte(text), 0o600); err != nil {
-			t.Fatal(err)
-		}
-	}
-	return overlay
 }

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"slices"
 	"time"
 
@@ -101,29 +103,44 @@ func (c *Catalog) Publish(now time.Time, wholes []*segment.Whole) (err error) {
 	return nil
 }
 
-// Footage returns a live take, and some seqs of it to cut a replay from. A negative first means its newest.
-func (c *Catalog) Footage(name segment.ID, first, length int) (d segment.Description, seqs [][]*segment.Whole, err error) {
+// Footage is some seqs of a live take, to cut a replay from.
+type Footage struct {
+	From  segment.Description
+	First int
+	Seqs  [][]*segment.Whole // by seq, then rung
+}
+
+// Take is that of the replay. It is a digest of what is cut, so the same cut is the same take on every origin, and
+// another cut is another take.
+func (f Footage) Take() segment.Take {
+	digest := sha256.Sum256(fmt.Appendf(nil, "%v/%d/%d", f.From.ID(), f.First, len(f.Seqs)))
+	return segment.NewTake(digest[:])
+}
+
+// Footage finds so many seqs of a live take. A negative first means its newest, as many of them as there are.
+func (c *Catalog) Footage(name segment.ID, first, length int) (Footage, error) {
 	t, err := c.lookUp(name)
 	if err != nil {
-		return d, nil, err
+		return Footage{}, err
 	}
 	if window := c.window(); length <= 0 || length > window {
-		return d, nil, refuse(ErrInvalid, "seconds must be from 1 to %d (window_seconds and window_mb)", 2*window)
+		return Footage{}, refuse(ErrInvalid, "seconds must be from 1 to %d (window_seconds and window_mb)", 2*window)
 	}
 	if first < 0 {
 		first, length = segment.NewestRun(t.heldSeqs(), length)
 	}
 	if t.Kind != segment.Live || length == 0 {
-		return d, nil, refuse(ErrConflict, "%v is not a live feed with segments", name)
+		return Footage{}, refuse(ErrConflict, "%v is not a live feed with segments", name)
 	}
+	f := Footage{From: t.Description, First: first}
 	for i := range length {
 		s := t.sets[first+i]
 		if !s.held() {
-			return d, nil, refuse(ErrConflict, "%v/%d is not in the window", name, first+i)
+			return Footage{}, refuse(ErrConflict, "%v/%d is not in the window", name, first+i)
 		}
-		seqs = append(seqs, s.wholes)
+		f.Seqs = append(f.Seqs, s.wholes)
 	}
-	return t.Description, seqs, nil
+	return f, nil
 }
 
 // Saved tells whether a replay's description, and some of its seqs, are safely on the disk. After an error they are

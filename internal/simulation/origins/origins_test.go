@@ -1,0 +1,95 @@
+package origins
+
+import (
+	"flag"
+	"runtime"
+	"sync"
+	"testing"
+
+	"github.com/kestrel-fabric/kestrel/internal/simulation/mutant"
+)
+
+var (
+	first   = flag.Uint64("first", 1, "the first seed")
+	seeds   = flag.Int("seeds", 150, "how many seeds to run; one is told as a story")
+	mutants = flag.Bool("mutants", false, "also check that the simulation fails when a rule is taken out")
+)
+
+func TestNothingIsLostBackOrMixedInAnyOrder(t *testing.T) {
+	var story func(string, ...any)
+	if *seeds == 1 {
+		story = t.Logf
+	}
+	broken, tallies := make([]error, *seeds), make([]tally, *seeds)
+	var workers sync.WaitGroup
+	for worker, all := 0, runtime.GOMAXPROCS(0); worker < all; worker++ {
+		workers.Go(func() {
+			for i := worker; i < *seeds; i += all {
+				j := run(*first+uint64(i), story)
+				broken[i], tallies[i] = j.broken, j.tally
+			}
+		})
+	}
+	workers.Wait()
+
+	var sum tally
+	failed := 0
+	for i, n := range tallies {
+		sum = tally{
+			sum.confirmed + n.confirmed, sum.shortNames + n.shortNames, sum.fullNames + n.fullNames, sum.withdrawn + n.withdrawn,
+			sum.expired + n.expired, sum.disks + n.disks, sum.plannedDisks + n.plannedDisks,
+		}
+		if broken[i] != nil {
+			if failed++; failed <= 200 {
+				t.Errorf("seed %d: %v", *first+uint64(i), broken[i])
+			}
+		}
+	}
+	t.Logf("%d of %d seeds failed; in all %+v", failed, *seeds, sum)
+	if *seeds >= 100 && min(sum.shortNames, sum.fullNames, sum.withdrawn, sum.expired, sum.plannedDisks) < *seeds {
+		t.Error("too little happened for the checks to mean much")
+	}
+}
+
+func TestASeedIsOneRun(t *testing.T) {
+	for seed := range uint64(5) {
+		if a, b := run(seed, nil), run(seed, nil); a.tally != b.tally || a.random.Uint64() != b.random.Uint64() {
+			t.Errorf("seed %d: %+v, then %+v", seed, a.tally, b.tally)
+		}
+	}
+}
+
+// TestEveryMutantIsCaught takes one rule at a time out of the product's source, and runs the simulation on that.
+func TestEveryMutantIsCaught(t *testing.T) {
+	if !*mutants {
+		t.Skip("needs -mutants, as make simulate gives")
+	}
+	const catalog, segment = "../../origin/catalog/", "../../segment/"
+	for _, m := range []struct{ name, file, rule, without, breach string }{
+		{"a cut's take ignores its footage", catalog + "calls.go", "f.From.ID(), f.First, len", `"", 0, len`, "two contents"},
+		{"a seq takes other bytes", catalog + "calls.go", "s.Digests[m.Ref.Rung] != m.Digest", "false", "two contents"},
+		{"a name is settled alone", catalog + "peers.go", "!p.inTouch || !t.savedBy[i]", "p == nil && i < 0", "two contents"},
+		{"a name is settled before the peer has saved it", catalog + "peers.go", "t.savedBy[from] = saved", "t.savedBy[from] = true", "two contents"},
+		{"a name is settled despite a rival", catalog + "peers.go", "claim = segment.Rivalled", "claim = segment.Settled", "two contents"},
+		{"a pending replay keeps the name beside a rival", segment + "take.go", "d.Claim == Pending && len(takes) == 1", "d.Claim == Pending", "two contents"},
+		{"replays are ordered by the wall clock", catalog + "calls.go", "d.Order = c.order + 1", "d.Order = uint64(d.Created.UnixMilli())", "lost"},
+		{"replays made apart keep their order", catalog + "peers.go", "d.Order = max(d.Order, c.order+1)", "_ = d", "lost"},
+		{"a pending replay gives way to any", catalog + "bounds.go", "newer = pending", "_ = pending", "lost"},
+		{"confirmed before it is saved", catalog + "calls.go", "done = false", "done = true", "lost"},
+		{"ready before it has copied", catalog + "peers.go", "s.heldBy[i] != 0 && (", "s.heldBy[i] < 0 && (", "lost"},
+		{"ready before it has saved", catalog + "peers.go", "if s.state == inMemory {", "if s == nil {", "lost"},
+		{"ready on a new disk", catalog + "peers.go", "if !c.config.Complete {", "if false {", "lost"},
+		{"a read error drops the seq", catalog + "disk.go", "s.state, s.checkAt = unreadable, now.Add(retryAfter)", "s.state = absent", "(lost|stuck)"},
+		{"damage is never copied again", catalog + "peers.go", "wanted := s.heldBy[from] != 0", "wanted := s.state == absent && s.heldBy[from] != 0", "(lost|stuck)"},
+		{"a removal is overruled", segment + "description.go", "max(d.Removal, other.Removal)", "other.Removal", "withdrawn, and back"},
+		{"a withdrawal is confirmed before it is saved", catalog + "calls.go", "t.write.due {", "t == nil {", "withdrawn, and back"},
+		{"links are answered before peers are heard", catalog + "catalog.go", "if c.informed {", "if true {", "withdrawn, and back"},
+		{"links' word of a withdrawal is ignored", catalog + "peers.go", "return id.Take != 0 && t != nil", "return false && t != nil", "withdrawn, and back"},
+		{"unsaved replays have no bound", catalog + "calls.go", "&& !c.makeRoom(t, a.Bytes())", "&& false", "unbounded"},
+		{"a camera's first take keeps the name", segment + "take.go", "latest.Sub(newest) < OffAir && (best == nil || d.Compare(*best) > 0)", "(best == nil || newest.IsZero())", "stuck"},
+	} {
+		t.Run(m.name, func(t *testing.T) {
+			mutant.MustFail(t, m.file, m.rule, m.without, m.breach, "-run", "Order", "-seeds", "3000")
+		})
+	}
+}
