@@ -62,7 +62,7 @@ func run(ctx context.Context, n *node.Node, disk shelf.Disk) error {
 	o := &origin{node: n, ladder: n.Venue().Ladder, shelf: shelf.New(disk, n.DataDir), changed: make(chan struct{})}
 	config := catalog.Config{
 		Limits: o.limits(), Complete: o.shelf.Marked(node.CompleteMark), Published: o.record,
-		Prove: func(id segment.ID) []byte { return segment.ProveWithdrawn(id, n.Keys.ManifestKey()) },
+		Prove: func(d segment.Description) []byte { return d.Prove(n.Keys.ManifestKey()) },
 	}
 	var peers []venue.Origin
 	for _, other := range n.Venue().Origins {
@@ -164,11 +164,10 @@ func (o *origin) subscriber(subscribe func(*catalog.Catalog, segment.Subscriber)
 }
 
 // recall takes a link's word for a withdrawal, if an origin has signed it.
-func (o *origin) recall(id segment.ID, proof []byte) {
-	var news bool
-	o.look(func(time.Time) { news = o.catalog.Recalls(id) })
-	if news && segment.ProvesWithdrawn(proof, id, o.node.Keys.ManifestKeys()) {
-		o.update(func(time.Time) { _, _ = o.catalog.Withdraw(id) }) // it fails only if the take has gone meanwhile
+func (o *origin) recall(d segment.Description) {
+	var known bool
+	if o.look(func(time.Time) { known = o.catalog.Withdrawn(d.ID()) }); !known && d.Proven(o.node.Keys.ManifestKeys()) {
+		o.update(func(now time.Time) { o.catalog.Recall(now, d) })
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 // Description is what is known of a take besides its segments. In a take of video, seq N covers the media time from
 // 2N to 2N+2 seconds, so a take has no discontinuity and one Rendition serves a rung throughout.
 //
-// Order, Claim and Removal only ever rise. So nodes that Merge what they hear come to agree, in whatever order they
+// Stamps only ever widen, and Claim and Removal only rise. So nodes that Merge what they hear come to agree, in whatever order they
 // hear it, and a node with old knowledge can undo nothing.
 type Description struct {
 	Feed  string
@@ -24,8 +24,7 @@ type Description struct {
 	Length int
 	// Created is read from a wall clock, and is only for people to read.
 	Created time.Time
-	// Order is a logical clock: a take's is higher than that of every take that its origin knew before it.
-	Order   uint64
+	Stamps  Stamps
 	Claim   Claim
 	Removal Removal
 	// Proof is an origin's signature on a Withdrawn take, with which a link can pass the withdrawal on.
@@ -33,6 +32,10 @@ type Description struct {
 	// Renditions is by rung. It is nil for opaque bytes, and once the take is removed.
 	Renditions []Rendition
 }
+
+// Stamps date a take on the origins' logical clocks. An origin stamps a new take above every stamp that it knows, so the
+// origins all give the same stamp unless they were apart. These are the lowest and the highest that it was given.
+type Stamps struct{ Low, High uint64 }
 
 // Claim is how far a replay has got in claiming its feed's short name.
 type Claim uint8
@@ -72,18 +75,20 @@ func InitRef(id ID, rung plan.Rung) Ref {
 	return Ref{Feed: id.Feed + "/init", Take: id.Take, Rung: rung}
 }
 
-func withdrawalRef(id ID) Ref { return Ref{Feed: id.Feed + "/withdrawn", Take: id.Take} }
+func (d Description) withdrawalRef() Ref {
+	return Ref{Feed: d.Feed + "/withdrawn", Take: d.Take, Seq: int(d.Kind)}
+}
 
-// ProveWithdrawn makes a description's Proof.
-func ProveWithdrawn(id ID, key ed25519.PrivateKey) []byte {
-	m := Describe(withdrawalRef(id), []byte{0})
+// Prove makes a Proof. It covers the take's full name and its kind.
+func (d Description) Prove(key ed25519.PrivateKey) []byte {
+	m := Describe(d.withdrawalRef(), []byte{0})
 	return m.Sign(key)
 }
 
-// ProvesWithdrawn tells whether one of keys made the proof for this take.
-func ProvesWithdrawn(proof []byte, id ID, keys []ed25519.PublicKey) bool {
-	m, err := Open(proof, keys)
-	return err == nil && m.Ref == withdrawalRef(id)
+// Proven tells whether one of keys made the description's Proof.
+func (d Description) Proven(keys []ed25519.PublicKey) bool {
+	m, err := Open(d.Proof, keys)
+	return err == nil && m.Ref == d.withdrawalRef()
 }
 
 // ID names the take.
@@ -97,17 +102,18 @@ func (d Description) SameMedia(other Description) bool {
 
 // Merge adds what another description of the same take knows, and tells whether that was anything new.
 func (d *Description) Merge(other Description) (changed bool) {
-	changed = other.Order > d.Order || other.Claim > d.Claim || other.Removal > d.Removal
-	d.Order, d.Claim, d.Removal = max(d.Order, other.Order), max(d.Claim, other.Claim), max(d.Removal, other.Removal)
+	stamps := Stamps{min(d.Stamps.Low, cmp.Or(other.Stamps.Low, d.Stamps.Low)), max(d.Stamps.High, other.Stamps.High)}
+	changed = stamps != d.Stamps || other.Claim > d.Claim || other.Removal > d.Removal
+	d.Stamps, d.Claim, d.Removal = stamps, max(d.Claim, other.Claim), max(d.Removal, other.Removal)
 	if d.Removal != Kept {
 		d.Title, d.Renditions = "", nil
 	}
 	return changed
 }
 
-// Compare orders takes, the oldest first.
+// Compare orders takes by their highest stamps.
 func (d Description) Compare(other Description) int {
-	return cmp.Or(cmp.Compare(d.Order, other.Order), cmp.Compare(d.Feed, other.Feed), cmp.Compare(d.Take, other.Take))
+	return cmp.Or(cmp.Compare(d.Stamps.High, other.Stamps.High), cmp.Compare(d.Feed, other.Feed), cmp.Compare(d.Take, other.Take))
 }
 
 // Announcement says that a seq is published, at every rung.
@@ -138,7 +144,7 @@ func NewestRun(seqs []int, most int) (first, length int) {
 
 // Subscriber hears all that an origin holds, then CaughtUp, and then each change. It must not block.
 type Subscriber interface {
-	// Describe comes before a take's announcements. saved says that the origin has the take's name on its disk.
+	// Describe comes before a take's announcements. saved says that the origin has this description on its disk.
 	Describe(d Description, saved bool)
 	Announce(Announcement)
 	CaughtUp()

@@ -17,6 +17,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/segment"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
+	"github.com/kestrel-fabric/kestrel/internal/wire"
 )
 
 const (
@@ -64,12 +65,21 @@ func (p *Peer) Run(ctx context.Context) {
 
 func (p *Peer) use(ctx context.Context, s *session) error {
 	defer context.AfterFunc(ctx, func() { s.conn.Close() })()
+	p.session.Store(s) // first, so that no Recall falls between the list and the session
+	defer p.session.Store(nil)
 	if p.Subscribe != nil {
 		s.subscribe(p.Subscribe())
 	}
-	p.session.Store(s)
-	defer p.session.Store(nil)
 	return s.run()
+}
+
+// Recall tells an origin of a withdrawal, if it is connected. It does not wait.
+func (p *Peer) Recall(withdrawn segment.Description) {
+	if s := p.session.Load(); s != nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.queue(&wire.Recall{Withdrawn: withdrawn})
+	}
 }
 
 func (p *Peer) connect(ctx context.Context) (*session, error) {

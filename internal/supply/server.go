@@ -23,7 +23,7 @@ type Server struct {
 	Get func(ctx context.Context, ref segment.Ref) (*segment.Whole, error)
 	// Subscribe and Recall are nil on a link, which has no news of its own.
 	Subscribe func(segment.Subscriber) (cancel func())
-	Recall    func(id segment.ID, proof []byte)
+	Recall    func(withdrawn segment.Description)
 	// SentBytes counts the segments' bytes that have left.
 	SentBytes atomic.Int64
 }
@@ -85,7 +85,7 @@ func (c *client) read(ctx context.Context, r *bufio.Reader) {
 			unsubscribe = c.server.Subscribe(c)
 		case *wire.Recall:
 			if c.server.Recall != nil {
-				c.server.Recall(m.ID, m.Proof)
+				c.server.Recall(m.Withdrawn)
 			}
 		case *wire.Fetch:
 			return c.fetch(ctx, m)

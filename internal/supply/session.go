@@ -56,14 +56,16 @@ func newSession(conn net.Conn, in *bufio.Reader, keys func() []ed25519.PublicKey
 }
 
 func (s *session) subscribe(news segment.Subscriber, withdrawn []segment.Description) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.news = news
 	for _, d := range withdrawn {
-		s.queue(&wire.Recall{ID: d.ID(), Proof: d.Proof})
+		s.queue(&wire.Recall{Withdrawn: d})
 	}
 	s.queue(&wire.Subscribe{})
 }
 
-// queue needs the lock once the session runs.
+// queue needs the lock.
 func (s *session) queue(m wire.Message) {
 	s.frames = wire.AppendFramed(s.frames, m)
 	signal(s.wake)

@@ -55,17 +55,18 @@ type Abandon struct{ ID int }
 func (*Abandon) kind() byte      { return 66 }
 func (m *Abandon) code(c *coder) { upTo(c, &m.ID, maxSeq) }
 
-// Recall tells an origin, ahead of Subscribe, that another origin has withdrawn a take.
-type Recall struct {
-	ID    segment.ID
-	Proof []byte
-}
+// Recall is a link's word to an origin that a take has been withdrawn. Only what the proof covers is sent.
+type Recall struct{ Withdrawn segment.Description }
 
 func (*Recall) kind() byte { return 67 }
 func (m *Recall) code(c *coder) {
-	text(c, &m.ID.Feed, maxNameBytes)
-	take(c, &m.ID.Take)
-	blob(c, &m.Proof, segment.MaxSignedBytes)
+	d := &m.Withdrawn
+	text(c, &d.Feed, maxNameBytes)
+	take(c, &d.Take)
+	upTo(c, &d.Kind, segment.Replay)
+	if blob(c, &d.Proof, segment.MaxSignedBytes); c.reading {
+		d.Removal = segment.Withdrawn
+	}
 }
 
 // Pulse shows that the serving side is alive, and what its clock reads.
@@ -77,7 +78,7 @@ func (m *Pulse) code(c *coder) { millis(c, &m.Now) }
 // Described tells of a take, before any of its segments and again whenever its description changes.
 type Described struct {
 	Description segment.Description
-	// Saved says that the origin has the take's name on its disk.
+	// Saved says that the origin has this description on its disk.
 	Saved bool
 }
 
@@ -93,7 +94,8 @@ func (m *Described) code(c *coder) {
 	if upTo(c, &created, 1<<48); c.reading {
 		d.Created = time.UnixMilli(created)
 	}
-	upTo(c, &d.Order, math.MaxInt64)
+	upTo(c, &d.Stamps.Low, math.MaxInt64)
+	upTo(c, &d.Stamps.High, math.MaxInt64)
 	upTo(c, &d.Claim, segment.Settled)
 	upTo(c, &d.Removal, segment.Withdrawn)
 	blob(c, &d.Proof, segment.MaxSignedBytes)

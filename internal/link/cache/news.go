@@ -27,15 +27,18 @@ func (n *news) Describe(d segment.Description, _ bool) {
 	if changed && d.Removal != segment.Kept {
 		c.store.dropTakes(d.ID())
 	}
-	c.mu.Unlock()
-	if n.fits[d.ID()] = fits; !fits {
-		delete(n.fits, d.ID())
-	}
 	if changed && d.Removal == segment.Withdrawn {
+		for _, origin := range c.sources.origins { // one of them may be cut off from the others
+			origin.Recall(d)
+		}
 		select {
 		case c.withdrawn <- struct{}{}:
 		default:
 		}
+	}
+	c.mu.Unlock()
+	if n.fits[d.ID()] = fits; !fits {
+		delete(n.fits, d.ID())
 	}
 	if changed {
 		c.onPublish(d.Feed)
@@ -80,8 +83,9 @@ func (c *Cache) withdrawals() []segment.Description {
 func (c *Cache) loadWithdrawals() {
 	saved, _ := os.ReadFile(filepath.Join(c.node.DataDir, withdrawalsFile))
 	_ = wire.ReadControl(bytes.NewReader(saved), func(m wire.Message) error {
-		if m, ok := m.(*wire.Recall); ok && segment.ProvesWithdrawn(m.Proof, m.ID, c.node.Keys.ManifestKeys()) {
-			c.store.Describe(time.Now(), "", segment.Description{Feed: m.ID.Feed, Take: m.ID.Take, Removal: segment.Withdrawn, Proof: m.Proof})
+		if m, ok := m.(*wire.Recall); ok && m.Withdrawn.Proven(c.node.Keys.ManifestKeys()) {
+			m.Withdrawn.Proof = bytes.Clone(m.Withdrawn.Proof) // the reader uses its frame again
+			c.store.Describe(time.Now(), "", m.Withdrawn)
 		}
 		return nil
 	})
@@ -96,7 +100,7 @@ func (c *Cache) saveWithdrawals() {
 		}
 		var file []byte
 		for _, d := range c.withdrawals() {
-			file = wire.AppendFramed(file, &wire.Recall{ID: d.ID(), Proof: d.Proof})
+			file = wire.AppendFramed(file, &wire.Recall{Withdrawn: d})
 		}
 		if err := atomicfile.Write(filepath.Join(c.node.DataDir, withdrawalsFile), file); err != nil {
 			slog.Warn("cannot save the withdrawals", "error", err)

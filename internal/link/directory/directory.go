@@ -2,7 +2,7 @@
 // the digest of each segment. It does no I/O, and times are readings of a monotonic clock.
 //
 // News comes from every origin, and is merged. So an origin with an empty or an old disk takes nothing away, and
-// brings nothing back.
+// brings nothing back that was withdrawn.
 package directory
 
 import (
@@ -102,7 +102,7 @@ func (d *Directory) Shown() []*Take {
 			if a.Kind != b.Kind || a.Kind == segment.Live {
 				return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Feed, b.Feed))
 			}
-			// A replay is pending while an origin is away, and its Order may be low if the other has an empty disk.
+			// A replay is pending while an origin is away, and its stamps may be low if the other has an empty disk.
 			return cmp.Or(cmp.Compare(min(a.Claim, segment.Rivalled), min(b.Claim, segment.Rivalled)), b.Compare(a.Description))
 		})
 	}
@@ -113,6 +113,11 @@ func (d *Directory) Shown() []*Take {
 // fit the take as it is known here.
 func (d *Directory) Describe(now time.Time, origin string, desc segment.Description) (changed, fits bool) {
 	t, known := segment.Resolve(d.feeds[desc.Feed], desc.ID())
+	if known && t.Removal == segment.Expired && desc.Removal == segment.Kept {
+		// An origin that crashes may forget that a replay expired, and keep it. It does no harm if the replay is shown again.
+		d.drop(desc.ID())
+		known = false
+	}
 	if !known {
 		t = &Take{Description: desc, origins: map[string]bool{}}
 		d.feeds[desc.Feed], d.kept[desc.ID()] = append(d.feeds[desc.Feed], t), t
@@ -182,17 +187,21 @@ func (d *Directory) forget(over func(*Take) bool) (gone []segment.ID) {
 		}
 	}
 	for _, id := range gone {
-		delete(d.kept, id)
-		d.shown, d.feeds[id.Feed] = nil, slices.DeleteFunc(d.feeds[id.Feed], func(t *Take) bool { return t.Take == id.Take })
-		if len(d.feeds[id.Feed]) == 0 {
-			delete(d.feeds, id.Feed)
-		}
+		d.drop(id)
 	}
 	return gone
 }
 
+func (d *Directory) drop(id segment.ID) {
+	delete(d.kept, id)
+	d.shown, d.feeds[id.Feed] = nil, slices.DeleteFunc(d.feeds[id.Feed], func(t *Take) bool { return t.Take == id.Take })
+	if len(d.feeds[id.Feed]) == 0 {
+		delete(d.feeds, id.Feed)
+	}
+}
+
 // Withdrawals lists the takes that operators have withdrawn, each with its proof. A link keeps them on its disk, and
-// tells them to every origin that it connects to, which may have been away at the time.
+// tells them to every origin, which may have been away at the time or have lost its disk since.
 func (d *Directory) Withdrawals() (all []segment.Description) {
 	for _, takes := range d.feeds {
 		for _, t := range takes {

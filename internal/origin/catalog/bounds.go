@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -74,32 +75,39 @@ func (t *take) trim(window int) {
 
 // expire removes each replay for which the limits leave no room after the newer ones. The newest always stays.
 //
-// Only replays that are whole on this disk count as newer, so nothing saved gives way to what may never be. And a
-// pending replay's Order is not final: it may be low only because its origin had an empty or an old disk. So it gives
-// way only to other pending ones, which were made beside it.
+// A replay is newer than another only if all its stamps are higher. The stamps of replays that origins made while apart
+// overlap, so those do not push each other out, and the limits are exceeded until later ones do. A pending replay may
+// have a higher stamp to come, so it gives way only to other pending ones, which were made beside it. And only replays
+// that are whole on this disk count, so nothing saved gives way to what may never be.
 func (c *Catalog) expire() {
+	replays := slices.DeleteFunc(slices.Clone(c.kept), func(t *take) bool { return t.Kind != segment.Replay })
+	uncounted := slices.DeleteFunc(slices.Clone(replays), func(t *take) bool { return !t.whole() })
+	slices.SortFunc(replays, byOrder)
+	slices.SortFunc(uncounted, func(a, b *take) int { return cmp.Compare(b.Stamps.Low, a.Stamps.Low) })
 	type tally struct{ replays, bytes int }
 	var all, pending tally
-	for _, t := range slices.Backward(slices.SortedFunc(slices.Values(c.kept), byOrder)) {
-		if t.Kind != segment.Replay {
-			continue
-		}
-		newer, bytes := all, 0
-		if t.Claim == segment.Pending {
-			newer = pending
-		}
-		for _, s := range t.sets {
-			bytes += s.Bytes()
-		}
-		switch limits := c.config.Limits; {
-		case newer.replays >= limits.Replays || newer.replays > 0 && newer.bytes+bytes > limits.ReplayBytes:
-			c.raise(t, segment.Description{Removal: segment.Expired})
-		case t.whole():
-			if all = (tally{all.replays + 1, all.bytes + bytes}); t.Claim == segment.Pending {
+	for _, t := range slices.Backward(replays) {
+		for ; len(uncounted) > 0 && uncounted[0].Stamps.Low > t.Stamps.High; uncounted = uncounted[1:] {
+			bytes := uncounted[0].bytes()
+			if all = (tally{all.replays + 1, all.bytes + bytes}); uncounted[0].Claim == segment.Pending {
 				pending = tally{pending.replays + 1, pending.bytes + bytes}
 			}
 		}
+		newer, limits := all, c.config.Limits
+		if t.Claim == segment.Pending {
+			newer = pending
+		}
+		if newer.replays >= limits.Replays || newer.replays > 0 && newer.bytes+t.bytes() > limits.ReplayBytes {
+			c.raise(t, segment.Description{Removal: segment.Expired})
+		}
 	}
+}
+
+func (t *take) bytes() (sum int) {
+	for _, s := range t.sets {
+		sum += s.Bytes()
+	}
+	return sum
 }
 
 // warm notes that a replay's seq has bytes in memory.

@@ -36,7 +36,7 @@ func (c *Catalog) Declare(now time.Time, d segment.Description) error {
 	case d.Kind == segment.Live && c.liveTakes() >= maxLiveTakes:
 		return refuse(ErrConflict, "there are %d live feeds already: withdraw one", maxLiveTakes)
 	}
-	d.Order = c.order + 1
+	d.Stamps = segment.Stamps{Low: c.clock + 1, High: c.clock + 1}
 	c.add(now, d)
 	return nil
 }
@@ -167,16 +167,16 @@ func (c *Catalog) Saved(id segment.ID, first, length int) (bool, error) {
 	return done, nil
 }
 
-// Name is the name that stands for a replay for ever: the short one if the replay is settled, and otherwise the full
-// one. Until final, an origin that is in touch has yet to answer, and the short name may still come.
+// Name is the name that stands for a replay for ever: the short one if every origin has saved that the replay is
+// settled, and otherwise the full one. Until final, an origin that is in touch has yet to answer, and the short name may still come.
 func (c *Catalog) Name(id segment.ID) (name segment.ID, final bool, err error) {
 	t, err := c.lookUp(id)
 	switch {
 	case err != nil:
 		return id, true, err
-	case t.Claim == segment.Settled:
+	case t.Claim == segment.Settled && t.upToDate() && !slices.ContainsFunc(t.savedBy, func(s saving) bool { return !s.settled }):
 		return segment.ID{Feed: id.Feed}, true, nil
-	case len(c.feeds[id.Feed]) > 1:
+	case t.Claim != segment.Settled && len(c.feeds[id.Feed]) > 1:
 		return id, true, refuse(ErrConflict, "the name %s was given to another feed at the same time; this replay is kept as %v", id.Feed, id)
 	}
 	return id, slices.ContainsFunc(c.peers, func(p *peer) bool { return !p.inTouch }), nil

@@ -4,7 +4,7 @@
 // Two origins cannot both stay available and agree on everything, so nothing that must be right needs them to agree:
 //
 //   - A content's name is its take, which its maker draws. No restart, clock or rival can give it to other bytes.
-//   - What changes about a take only rises (see segment.Description), so origins that were apart just merge.
+//   - What changes about a take only grows (see segment.Description), so origins that were apart just merge.
 //   - Only a replay's short name is agreed on. It is settled when every origin has saved the claim (peers.go).
 //   - Replays expire in the order of a logical clock (bounds.go).
 //
@@ -50,7 +50,7 @@ type Config struct {
 	// Complete says that the disk has at some time held all that the other origins did. A replaced one has not.
 	Complete bool
 	// Prove signs a withdrawal.
-	Prove func(segment.ID) []byte
+	Prove func(segment.Description) []byte
 	// Published hears of each seq that is put, cut or copied here, before any subscriber does.
 	Published func(segment.Kind, segment.Announcement)
 }
@@ -59,7 +59,7 @@ type Config struct {
 type Catalog struct {
 	config  Config
 	started time.Time
-	order   uint64 // the highest of any take known
+	clock   uint64 // the highest stamp of any take known
 
 	feeds map[string][]*take // every take, removed or not
 	kept  []*take            // those that are not removed
@@ -82,10 +82,15 @@ type take struct {
 	newest time.Time // when its newest seq was published, by any origin
 	active time.Time // when it was first known, or last gained a seq
 
-	named   bool   // some description of it is on the disk
-	write   write  // of the present description
-	savedBy []bool // by peer: whether it has said that it has the name on its disk
+	named   bool     // some description of it is on the disk
+	write   write    // of the present description
+	savedBy []saving // by peer
 }
+
+// saving is what a peer has said, on its present connection, that its disk holds of a take.
+type saving struct{ name, settled bool }
+
+func (t *take) upToDate() bool { return t.named && !t.write.due }
 
 // Candidacy implements segment.Candidate.
 func (t *take) Candidacy() (*segment.Description, time.Time) { return &t.Description, t.newest }
@@ -160,12 +165,22 @@ func ids(takes []*take) (all []segment.ID) {
 
 // add takes in a take that was not known.
 func (c *Catalog) add(now time.Time, d segment.Description) *take {
-	t := &take{Description: d, active: now, savedBy: make([]bool, len(c.peers))}
+	t := &take{Description: d, active: now, savedBy: make([]saving, len(c.peers))}
 	c.feeds[d.Feed] = append(c.feeds[d.Feed], t)
 	if isKept(t) {
 		t.sets, c.kept = map[int]*set{}, append(c.kept, t)
 	}
 	c.changed(t)
+	return t
+}
+
+// learn merges a description, and adds its take if that is new.
+func (c *Catalog) learn(now time.Time, d segment.Description) *take {
+	t := c.find(d.ID())
+	if t == nil {
+		return c.add(now, d)
+	}
+	c.raise(t, d)
 	return t
 }
 
@@ -178,12 +193,12 @@ func (c *Catalog) raise(t *take, to segment.Description) {
 
 // changed follows every change of a description.
 func (c *Catalog) changed(t *take) {
-	c.order = max(c.order, t.Order)
+	c.clock = max(c.clock, t.Stamps.High)
 	if !isKept(t) && t.sets != nil {
 		c.release(t)
 	}
 	if t.Removal == segment.Withdrawn {
-		t.Proof = c.config.Prove(t.ID())
+		t.Proof = c.config.Prove(t.Description)
 	}
 	if t.Kind == segment.Replay || !isKept(t) { // a live take is not saved: its encoder declares it again
 		c.rewrite(t)
@@ -249,7 +264,7 @@ func (c *Catalog) SubscribePeer(s segment.Subscriber) {
 	}
 	slices.SortFunc(all, byOrder)
 	for _, t := range all { // every name first, so that none seems for a moment to have no rival
-		s.Describe(t.Description, t.named)
+		s.Describe(t.Description, t.upToDate())
 	}
 	for _, t := range slices.Backward(all) {
 		for _, seq := range slices.Backward(t.heldSeqs()) { // so that a link does not start to fetch stale ones
@@ -270,7 +285,7 @@ func (c *Catalog) Unsubscribe(s segment.Subscriber) {
 
 func (c *Catalog) describe(t *take) {
 	for _, s := range c.subscribers {
-		s.Describe(t.Description, t.named)
+		s.Describe(t.Description, t.upToDate())
 	}
 }
 

@@ -99,24 +99,17 @@ func (c *Catalog) Wrote(now time.Time, w Write, err error) {
 
 // found notes that a description is on the disk. The take may have changed since it was written.
 func (c *Catalog) found(t *take, onDisk segment.Description) {
-	if t.write.due = false; onDisk.Merge(t.Description) {
+	if t.named, t.write.due = true, false; onDisk.Merge(t.Description) {
 		c.rewrite(t)
-	}
-	if !t.named {
-		t.named = true
+	} else {
 		c.describe(t)
-		c.settle(t)
 	}
+	c.settle(t)
 }
 
 // Restore takes in a description that was read from the disk. It may come late, if its file was at first unreadable.
 func (c *Catalog) Restore(now time.Time, d segment.Description) {
-	t := c.find(d.ID())
-	if t == nil {
-		t = c.add(now, d)
-	}
-	c.raise(t, d)
-	c.found(t, d)
+	c.found(c.learn(now, d), d)
 }
 
 // RestoreSet takes in a seq that is on the disk. It returns false if it must come again, once its take is known.

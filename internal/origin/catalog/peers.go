@@ -37,7 +37,7 @@ func (c *Catalog) Connected(from int) {
 	p := c.peers[from]
 	p.connection, p.listing, p.inTouch = p.connection+1, true, false
 	for _, t := range c.kept {
-		t.savedBy[from] = false
+		t.savedBy[from] = saving{}
 	}
 }
 
@@ -51,21 +51,18 @@ func (c *Catalog) Lost(now time.Time, from int) {
 // Described takes in a peer's description. It fails if the peer has other media under the same full name, which takes
 // an encoder that has broken the rule to draw a new take.
 func (c *Catalog) Described(now time.Time, from int, d segment.Description, saved bool) error {
-	t := c.find(d.ID())
-	switch {
-	case t == nil:
-		// The replays that origins made while apart cannot be put in their true order. Each origin counts the other's as
-		// newer than its own, and the higher count holds. So the newest of each side ends up among the newest of all.
-		if d.Kind == segment.Replay && d.Claim == segment.Pending {
-			d.Order = max(d.Order, c.order+1)
-		}
-		t = c.add(now, d)
-	case isKept(t) && d.Removal == segment.Kept && !t.SameMedia(d):
+	switch t := c.find(d.ID()); {
+	case d.Removal != segment.Kept:
+	case t == nil && d.Kind == segment.Replay && d.Claim == segment.Pending:
+		// A replay that was made while the origins were apart may be newer than any that is known here.
+		d.Stamps.High = max(d.Stamps.High, c.clock+1)
+	case t != nil && isKept(t) && !t.SameMedia(d):
 		return refuse(ErrConflict, "%v has other headers here", d.ID())
-	default:
-		c.raise(t, d)
 	}
-	t.savedBy[from] = saved
+	t := c.learn(now, d)
+	if saved {
+		t.savedBy[from] = saving{name: true, settled: d.Claim == segment.Settled}
+	}
 	c.settle(t)
 	return nil
 }
@@ -80,7 +77,7 @@ func (c *Catalog) settle(t *take) {
 		return
 	}
 	for i, p := range c.peers {
-		if !p.inTouch || !t.savedBy[i] {
+		if !p.inTouch || !t.savedBy[i].name {
 			return
 		}
 	}
@@ -129,11 +126,14 @@ func (c *Catalog) CaughtUp(now time.Time, from int) {
 	c.inform(now)
 }
 
-// Recalls tells whether a link's word that a take was withdrawn would be news. If it comes with a good proof, the take
-// is then to be withdrawn here too.
-func (c *Catalog) Recalls(id segment.ID) bool {
+// Recall takes in a withdrawal that a link has passed on, and whose proof is good. It holds even for a take that is not
+// known here, which a peer with an old disk, or a camera, may yet bring.
+func (c *Catalog) Recall(now time.Time, withdrawn segment.Description) { c.learn(now, withdrawn) }
+
+// Withdrawn tells whether a take is known to be, which saves checking a proof.
+func (c *Catalog) Withdrawn(id segment.ID) bool {
 	t := c.find(id)
-	return id.Take != 0 && t != nil && isKept(t)
+	return t != nil && t.Removal == segment.Withdrawn
 }
 
 // Informed tells whether the origin may answer encoders, operators and links. Until it has heard its peers, or given up

@@ -93,7 +93,8 @@ func (l label) upgraded(text []byte) label {
 	case l.Set != nil:
 		l.Set.Take = takeOf(l.Set.Feed)
 	case d != nil && d.Kind == segment.Replay:
-		d.Take, d.Order = takeOf(d.Feed), uint64(max(0, d.Created.UnixMilli()))
+		stamp := uint64(max(1, d.Created.UnixMilli()))
+		d.Take, d.Stamps = takeOf(d.Feed), segment.Stamps{Low: stamp, High: stamp}
 		if json.Unmarshal(text, &old) == nil && old.Feed.Withdrawn {
 			d.Removal = segment.Withdrawn
 		}

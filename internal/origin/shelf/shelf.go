@@ -150,8 +150,8 @@ func (s *Shelf) Read(ref segment.Ref) ([]byte, error) {
 
 // SaveTake saves or replaces a take's description. If the take is removed, its seqs go first, since the disk may be full.
 func (s *Shelf) SaveTake(d segment.Description) error {
-	for seq := 0; d.Removal != segment.Kept && seq < d.Length; seq++ {
-		if err := s.remove(key{d.ID(), seq}); err != nil {
+	if d.Removal != segment.Kept {
+		if err := s.removeSets(d.ID()); err != nil {
 			return err
 		}
 	}
@@ -212,17 +212,18 @@ func (s *Shelf) syncFolder(dir string) error {
 	return syncAndClose(f)
 }
 
-func (s *Shelf) remove(k key) error {
-	name := s.fileOf(k)
-	if name == "" {
-		return nil
+func (s *Shelf) removeSets(id segment.ID) error {
+	for k, name := range s.files { // only this goroutine changes it
+		if k.id != id || k.seq == described {
+			continue
+		}
+		if err := s.disk.Remove(s.path(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		delete(s.taken, name)
+		s.mu.Lock()
+		delete(s.files, k)
+		s.mu.Unlock()
 	}
-	if err := s.disk.Remove(s.path(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	delete(s.taken, name)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	delete(s.files, k)
 	return nil
 }

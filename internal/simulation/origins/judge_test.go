@@ -184,8 +184,21 @@ func (j *judge) losingDisk(lost *origin) {
 
 func (j *judge) damaged() bool {
 	for _, o := range j.origins {
+		for _, s := range o.disk.sets {
+			if s.damaged {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// beyondRepair tells whether a damaged file is the only copy. An old disk can bring back such a file of a replay that
+// was being deleted. The origins are then right to say that they are not ready.
+func (j *judge) beyondRepair() bool {
+	for _, o := range j.origins {
 		for f, s := range o.disk.sets {
-			if s.damaged && !j.removed(f.id) {
+			if s.damaged && j.removed(f.id) && !slices.ContainsFunc(o.peers, func(p *origin) bool { return p.disk.has(f) }) {
 				return true
 			}
 		}
@@ -258,18 +271,20 @@ func (j *judge) watch() {
 	}
 }
 
-// atRest follows the calm, when every node must have the same, and all that was promised.
-func (j *judge) atRest() {
+// atRest follows the calm, when every node must have the same, and all that was promised. Once the origins have been
+// filled with new replays, side by side, they must also be within their limit.
+func (j *judge) atRest(filled bool) {
 	var first []string
+	beyondRepair := j.beyondRepair()
 	for _, o := range j.origins {
-		if err := o.catalog.Ready(); err != nil {
+		if err := o.catalog.Ready(); err != nil && !beyondRepair {
 			j.breach("stuck: %s is not ready: %v", o.name, err)
 		}
 		var held []string
 		saved := 0
 		for _, s := range o.catalog.Statuses() {
 			if s.Kind == segment.Replay {
-				held = append(held, fmt.Sprint(s.ID(), s.Order, s.Claim, s.Seqs))
+				held = append(held, fmt.Sprint(s.ID(), s.Stamps, s.Claim, s.Seqs))
 			}
 			if s.Saved {
 				saved++
@@ -285,10 +300,10 @@ func (j *judge) atRest() {
 		}
 		if first == nil {
 			first = held
-		} else if !reflect.DeepEqual(first, held) {
+		} else if !reflect.DeepEqual(first, held) && !beyondRepair {
 			j.breach("stuck: the origins hold %v and %v", first, held)
 		}
-		if saved > j.limits.Replays {
+		if filled && saved > j.limits.Replays {
 			j.breach("unbounded: %s has %d replays", o.name, saved)
 		}
 		for _, f := range slices.SortedFunc(maps.Keys(j.savedOn), file.compare) {

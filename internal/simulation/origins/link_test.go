@@ -123,11 +123,15 @@ type news struct {
 func (n *news) connect(l *line) {
 	n.fits, n.first = map[segment.ID]bool{}, true
 	for _, d := range n.directory.Withdrawals() {
-		if l.life.Recalls(d.ID()) {
-			_, _ = l.life.Withdraw(d.ID())
-		}
+		l.recall(d)
 	}
 	l.life.Subscribe(l)
+}
+
+func (l *line) recall(d segment.Description) {
+	if l.life != nil && l.life == l.from.catalog {
+		l.life.Recall(l.now, segment.Description{Feed: d.Feed, Take: d.Take, Kind: d.Kind, Removal: d.Removal})
+	}
 }
 
 func (n *news) lost() {}
@@ -135,6 +139,9 @@ func (n *news) lost() {}
 func (n *news) Describe(d segment.Description, _ bool) {
 	if d.Removal == segment.Withdrawn && n.withdrawn[d.ID()].IsZero() {
 		n.withdrawn[d.ID()] = n.now
+		for _, l := range n.lines {
+			l.recall(d)
+		}
 	} else if d.Removal == segment.Kept && n.first {
 		n.judge.offered(n.origin, d.ID())
 	}

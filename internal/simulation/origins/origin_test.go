@@ -73,7 +73,7 @@ type origin struct {
 func (o *origin) start() {
 	config := catalog.Config{
 		Limits: o.limits, Complete: o.disk.complete,
-		Prove:     func(segment.ID) []byte { return []byte("proof") },
+		Prove:     func(segment.Description) []byte { return []byte("proof") },
 		Published: func(_ segment.Kind, a segment.Announcement) { o.judge.sawDigests(o.name, a) },
 	}
 	o.lines = nil

@@ -40,7 +40,7 @@ func TestNothingIsLostBackOrMixedInAnyOrder(t *testing.T) {
 			sum.expired + n.expired, sum.disks + n.disks, sum.plannedDisks + n.plannedDisks,
 		}
 		if broken[i] != nil {
-			if failed++; failed <= 200 {
+			if failed++; failed <= 20 {
 				t.Errorf("seed %d: %v", *first+uint64(i), broken[i])
 			}
 		}
@@ -68,12 +68,13 @@ func TestEveryMutantIsCaught(t *testing.T) {
 	for _, m := range []struct{ name, file, rule, without, breach string }{
 		{"a cut's take ignores its footage", catalog + "calls.go", "f.From.ID(), f.First, len", `"", 0, len`, "two contents"},
 		{"a seq takes other bytes", catalog + "calls.go", "s.Digests[m.Ref.Rung] != m.Digest", "false", "two contents"},
-		{"a name is settled alone", catalog + "peers.go", "!p.inTouch || !t.savedBy[i]", "p == nil && i < 0", "two contents"},
-		{"a name is settled before the peer has saved it", catalog + "peers.go", "t.savedBy[from] = saved", "t.savedBy[from] = true", "two contents"},
+		{"a name is settled alone", catalog + "peers.go", "!p.inTouch || !t.savedBy[i].name", "p == nil && i < 0", "two contents"},
+		{"a name is settled before the peer has saved it", catalog + "peers.go", "if saved {", "if true {", "two contents"},
 		{"a name is settled despite a rival", catalog + "peers.go", "claim = segment.Rivalled", "claim = segment.Settled", "two contents"},
 		{"a pending replay keeps the name beside a rival", segment + "take.go", "d.Claim == Pending && len(takes) == 1", "d.Claim == Pending", "two contents"},
-		{"replays are ordered by the wall clock", catalog + "calls.go", "d.Order = c.order + 1", "d.Order = uint64(d.Created.UnixMilli())", "lost"},
-		{"replays made apart keep their order", catalog + "peers.go", "d.Order = max(d.Order, c.order+1)", "_ = d", "lost"},
+		{"replays are ordered by the wall clock", catalog + "calls.go", "{Low: c.clock + 1, High: c.clock + 1}", "{Low: uint64(d.Created.UnixMilli()), High: uint64(d.Created.UnixMilli())}", "lost"},
+		{"replays made apart keep their order", catalog + "peers.go", "d.Stamps.High = max(d.Stamps.High, c.clock+1)", "_ = d", "lost"},
+		{"overlapping stamps count as newer", catalog + "bounds.go", "uncounted[0].Stamps.Low > t.Stamps.High", "uncounted[0].Stamps.High > t.Stamps.High", "lost"},
 		{"a pending replay gives way to any", catalog + "bounds.go", "newer = pending", "_ = pending", "lost"},
 		{"confirmed before it is saved", catalog + "calls.go", "done = false", "done = true", "lost"},
 		{"ready before it has copied", catalog + "peers.go", "s.heldBy[i] != 0 && (", "s.heldBy[i] < 0 && (", "lost"},
@@ -84,7 +85,7 @@ func TestEveryMutantIsCaught(t *testing.T) {
 		{"a removal is overruled", segment + "description.go", "max(d.Removal, other.Removal)", "other.Removal", "withdrawn, and back"},
 		{"a withdrawal is confirmed before it is saved", catalog + "calls.go", "t.write.due {", "t == nil {", "withdrawn, and back"},
 		{"links are answered before peers are heard", catalog + "catalog.go", "if c.informed {", "if true {", "withdrawn, and back"},
-		{"links' word of a withdrawal is ignored", catalog + "peers.go", "return id.Take != 0 && t != nil", "return false && t != nil", "withdrawn, and back"},
+		{"links' word of a withdrawal is ignored", catalog + "peers.go", "{ c.learn(now, withdrawn) }", "{}", "withdrawn, and back"},
 		{"unsaved replays have no bound", catalog + "calls.go", "&& !c.makeRoom(t, a.Bytes())", "&& false", "unbounded"},
 		{"a camera's first take keeps the name", segment + "take.go", "latest.Sub(newest) < OffAir && (best == nil || d.Compare(*best) > 0)", "(best == nil || newest.IsZero())", "stuck"},
 	} {

@@ -111,7 +111,15 @@ func run(seed uint64, story func(string, ...any)) *judge {
 	w.pass(calmTime, false, func() {})
 	w.pass(10*time.Minute, false, nil)
 	if w.judge.broken == nil {
-		w.judge.atRest()
+		w.judge.atRest(false)
+	}
+	for i := 0; i < w.limits.Replays && w.limits.Replays < 100 && w.judge.broken == nil; i++ {
+		w.judge.must(pick(w, w.origins).put(segment.ID{Feed: w.name(1), Take: w.newTake()}, 1, 0, ""))
+		w.pass(3*time.Second, false, func() {})
+	}
+	w.pass(5*time.Second, false, func() {})
+	if w.judge.broken == nil {
+		w.judge.atRest(true)
 	}
 	return w.judge
 }
