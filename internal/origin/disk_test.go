@@ -1,13 +1,16 @@
 package origin_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -195,4 +198,123 @@ func TestAHungDiskDelaysOnlyTheConfirmation(t *testing.T) {
 	}
 	release()
 	rig.Must(t, <-confirmed)
+}
+
+func waitForSaved(t *testing.T, r *rig.Rig, origin, name string) {
+	t.Helper()
+	c := r.Client(node.OperatorFolder, origin)
+	waitFor(t, origin+" has saved "+name, func() bool {
+		all, _ := c.Feeds(t.Context())
+		return slices.ContainsFunc(all, func(s ingest.Status) bool { return s.Name == name && s.Saved })
+	})
+}
+
+// Each disk is replaced as soon as the other origin says that it is ready.
+func TestARollingChangeOfDisksLosesNothing(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 1, nil)
+	r.StartOrigins()
+	film(t, r, "main", 0, 0)
+	for i := range 5 {
+		cut(t, r, fmt.Sprint("goal", i), "main")
+	}
+	for _, o := range []string{"o0", "o1"} {
+		waitForSaved(t, r, o, "goal4")
+	}
+	for _, o := range []string{"o0", "o1"} {
+		r.Stop(o)
+		r.Wipe(o)
+		r.Start(o, origin.Run)
+	}
+	r.Stop("o0")
+	l := r.StartLink(0, nil)
+	for _, name := range []string{"main", "goal0", "goal1", "goal2", "goal3", "goal4"} {
+		wantServed(t, l, name, 1, r.Rungs(1, 0))
+	}
+}
+
+func TestAnEmptyDiskCarriesLiveVideoButIsNotReadyWhileItsPeerIsAway(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 1, nil)
+	r.Wipe("o0")
+	o0 := r.Launch("o0", origin.Run)
+	film(t, r, "main", 0, 0)
+	wantServed(t, r.StartLink(0, nil), "main", 1, r.Rungs(1, 0))
+	if err := o0.Ready(); err == nil || !strings.Contains(err.Error(), "this disk is new") {
+		t.Errorf("ready: %v", err)
+	}
+	r.Start("o1", origin.Run)
+	rig.Eventually(t, o0.Ready)
+}
+
+func TestDamageIsRepairedWithNobodyWatching(t *testing.T) {
+	for name, damage := range map[string]struct{ file, after string }{
+		"a digest":      {"goal@1.kestrel", `"Digests":[[`},
+		"a description": {"goal.kestrel", `"Length":`},
+		"the video":     {"goal@1.kestrel", `]]}}`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := rig.New(t, 1, nil)
+			r.StartOrigins()
+			film(t, r, "main", 0, 0)
+			cut(t, r, "goal", "main")
+			waitForSaved(t, r, "o0", "goal")
+			waitForSaved(t, r, "o1", "goal")
+			r.Stop("o0")
+			path := filepath.Join(r.Dir("o0"), node.DataFolder, damage.file)
+			bad, err := os.ReadFile(path)
+			rig.Must(t, err)
+			bad[bytes.Index(bad, []byte(damage.after))+len(damage.after)] ^= 1
+			rig.Must(t, os.WriteFile(path, bad, 0o600))
+			o0 := r.Start("o0", origin.Run)
+			waitFor(t, "the file is written again", func() bool { now, _ := os.ReadFile(path); return !bytes.Equal(now, bad) })
+			rig.Eventually(t, o0.Ready)
+			r.Stop("o0")
+			r.Stop("o1")
+			r.Start("o0", origin.Run)
+			wantServed(t, r.StartLink(0, nil), "goal", 1, r.Rungs(1, 0))
+		})
+	}
+}
+
+// flakyDisk cannot open the files with a suffix, for as long as there is one.
+type flakyDisk struct {
+	shelf.OS
+	suffix *atomic.Value
+}
+
+func (d flakyDisk) Open(path string) (shelf.File, error) {
+	if suffix := d.suffix.Load().(string); suffix != "" && strings.HasSuffix(path, suffix) {
+		return nil, syscall.EIO
+	}
+	return d.OS.Open(path)
+}
+
+func TestAPassingReadErrorLosesNothing(t *testing.T) {
+	for _, c := range []struct {
+		file    string
+		atStart bool
+	}{{"goal@1.kestrel", false}, {"goal@1.kestrel", true}, {"goal.kestrel", true}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			r, disk := rig.New(t, 1, oneOrigin), flakyDisk{suffix: new(atomic.Value)}
+			r.Start("o0", origin.Run)
+			film(t, r, "main", 0, 0)
+			cut(t, r, "goal", "main")
+			r.Stop("o0")
+			disk.suffix.Store(map[bool]string{true: c.file}[c.atStart])
+			o0, l := r.Start("o0", origin.On(disk)), r.StartLink(0, nil)
+			if !c.atStart {
+				disk.suffix.Store(c.file)
+				wantServed(t, l, "goal", 0, r.Rungs(0, 0)[:1])
+				if _, err := l.Get(t.Context(), l.Ref("goal", 1, 2)); err == nil || o0.Ready() == nil {
+					t.Fatalf("while the file is unreadable: %v; ready: %v", err, o0.Ready())
+				}
+			}
+			disk.suffix.Store("")
+			wantServed(t, l, "goal", 1, r.Rungs(1, 0))
+			rig.Eventually(t, o0.Ready)
+		})
+	}
 }

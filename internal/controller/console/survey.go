@@ -3,6 +3,7 @@ package console
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -79,9 +80,36 @@ func (c *console) askOrigins(ctx context.Context, origins []venue.Origin) ([]ope
 		})
 	}
 	asking.Wait()
+	if len(origins) > 1 && !slices.ContainsFunc(health, func(o operator.Origin) bool { return !o.Healthy }) {
+		for i, sole := range soleCopies(lists) {
+			if sole > 0 {
+				health[i].State += fmt.Sprintf("; keep its disk, which has the only copy of %d of the replays", sole)
+			}
+		}
+	}
 	feeds := []operator.Feed{}
 	for _, f := range slices.MaxFunc(lists, func(a, b []ingest.Status) int { return len(a) - len(b) }) {
 		feeds = append(feeds, operator.Feed{Name: f.Name, Title: f.Title, Live: f.Length == 0})
 	}
 	return health, feeds
+}
+
+// soleCopies counts, for each origin's list, the replays that no other origin has saved. An origin cannot know this of
+// itself while it is cut off from the others.
+func soleCopies(lists [][]ingest.Status) []int {
+	savedOn := map[string][]int{}
+	for i, list := range lists {
+		for _, s := range list {
+			if s.Saved {
+				savedOn[s.FullName] = append(savedOn[s.FullName], i)
+			}
+		}
+	}
+	sole := make([]int, len(lists))
+	for _, origins := range savedOn {
+		if len(origins) == 1 {
+			sole[origins[0]]++
+		}
+	}
+	return sole
 }

@@ -1,0 +1,72 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/segment"
+)
+
+// The orders of calls and faults are in internal/simulation/origins. These are single cases of the bounds.
+
+const seqBytes = 1000
+
+var now = time.Unix(1e9, 0)
+
+func alone() *Catalog {
+	return New(now, Config{
+		Limits:   Limits{Ladder: plan.Ladder{4}, WindowSeqs: 4, Replays: 3, ReplayBytes: 1 << 20, MemoryBytes: 10 * seqBytes},
+		Complete: true, Published: func(segment.Kind, segment.Announcement) {},
+	})
+}
+
+// put sends a whole replay, and gives the disk's answer to every write that follows.
+func put(c *Catalog, name string, length int, created time.Time, disk error) error {
+	id := segment.ID{Feed: name, Take: 1}
+	err := c.Declare(now, segment.Description{Feed: name, Take: 1, Kind: segment.Replay, Length: length, Created: created})
+	for seq := 0; seq < length && err == nil; seq++ {
+		bytes := make([]byte, seqBytes)
+		err = c.Publish(now, []*segment.Whole{{Manifest: segment.Describe(id.Ref(seq, 0), bytes), Bytes: bytes}})
+		for w, ok := c.NextWrite(now); ok; w, ok = c.NextWrite(now) {
+			c.Wrote(now, w, disk)
+		}
+	}
+	c.Tick(now, c.config.Limits)
+	return err
+}
+
+func held(c *Catalog) (all []string) {
+	for _, s := range c.Statuses() {
+		all = append(all, fmt.Sprint(s.Feed, s.Seqs))
+	}
+	return all
+}
+
+func TestReplaysExpireInTheOrderMadeWhateverTheClockSays(t *testing.T) {
+	c := alone()
+	for i, name := range []string{"d", "c", "b", "a"} {
+		if err := put(c, name, 1, now.Add(-time.Duration(i)*time.Hour), nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if got := fmt.Sprint(held(c)); got != "[c[0] b[0] a[0]]" {
+		t.Errorf("it holds %s", got)
+	}
+}
+
+func TestWithAFullDiskTheNewestReplaysPlayFromBoundedMemoryAndTheSavedOnesStay(t *testing.T) {
+	c, full := alone(), errors.New("no space left")
+	err := put(c, "saved", 1, now, nil)
+	for _, name := range []string{"a", "b", "c", "d"} {
+		err = errors.Join(err, put(c, name, 4, now, full))
+	}
+	if got := fmt.Sprint(held(c)); err != nil || got != "[saved[0] a[] b[0 1] c[0 1 2 3] d[0 1 2 3]]" {
+		t.Errorf("it holds %s: %v", got, err)
+	}
+	if err := put(c, "long", 11, now, full); !errors.Is(err, ErrNotSaved) || c.unsavedBytes() > c.config.Limits.MemoryBytes {
+		t.Errorf("with %d bytes unsaved: %v", c.unsavedBytes(), err)
+	}
+}

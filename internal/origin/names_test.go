@@ -1,0 +1,223 @@
+package origin_test
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/kestrel-fabric/kestrel/internal/drill/rig"
+	"github.com/kestrel-fabric/kestrel/internal/ingest"
+	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/origin"
+	"github.com/kestrel-fabric/kestrel/internal/segment"
+	"github.com/kestrel-fabric/kestrel/internal/supply"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+)
+
+// film is one run of an encoder, which sends two seqs to the named origins, or to all.
+func film(t *testing.T, r *rig.Rig, feed string, first int, salt byte, origins ...string) {
+	t.Helper()
+	encoder := r.Client(node.EncoderFolder, origins...)
+	for seq := first; seq < first+2; seq++ {
+		rig.Must(t, encoder.Put(t.Context(), ingest.Feed{Name: feed}, seq, r.Rungs(seq, salt)))
+	}
+}
+
+func cut(t *testing.T, r *rig.Rig, name, feed string, origins ...string) ingest.Replay {
+	t.Helper()
+	replay, err := r.Client(node.OperatorFolder, origins...).Cut(t.Context(), ingest.Cut{Name: name, Feed: feed, Seconds: 4})
+	rig.Must(t, err)
+	return replay
+}
+
+func waitFor(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	rig.Eventually(t, func() error {
+		if !holds() {
+			return errors.New("still waiting until " + what)
+		}
+		return nil
+	})
+}
+
+func TestAnEncoderThatNumbersAgainIsANewTake(t *testing.T) {
+	for _, first := range []int{0, 1000} {
+		t.Run(fmt.Sprint("after seq ", first), func(t *testing.T) {
+			t.Parallel()
+			r := rig.New(t, 1, nil)
+			r.StartOrigins()
+			l := r.StartLink(0, nil)
+			film(t, r, "main", first, 1)
+			wantServed(t, l, "main", first+1, r.Rungs(first+1, 1))
+			before := l.Listing("main").Take
+			r.Stop("o0")
+			r.Stop("o1")
+			r.StartOrigins()
+			film(t, r, "main", 0, 2)
+			waitFor(t, "the link lists the new take", func() bool {
+				listing := l.Listing("main")
+				return listing.Take != before && len(listing.Entries) == 2
+			})
+			wantServed(t, l, "main", 1, r.Rungs(1, 2))
+		})
+	}
+}
+
+func TestACameraThatWasFarAheadReturnsAtAnySeq(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 1, nil)
+	r.StartOrigins()
+	l := r.StartLink(0, nil)
+	film(t, r, "main", 1_000_000, 1)
+	film(t, r, "main", 50, 2)
+	waitForSeqs(t, r, "o1", "main", 50, 51)
+
+	// An encoder that is running when its feed is withdrawn goes on by itself, without its old footage.
+	encoder, feed, seq := r.Client(node.EncoderFolder), ingest.Feed{Name: "main"}, 10
+	rig.Must(t, encoder.Put(t.Context(), feed, seq, r.Rungs(seq, 3)))
+	waitForSeqs(t, r, "o0", "main", 10)
+	waitForSeqs(t, r, "o1", "main", 10)
+	withdraw(t, r.Client(node.OperatorFolder), "main")
+	rig.Eventually(t, func() error { seq++; return encoder.Put(t.Context(), feed, seq, r.Rungs(seq, 3)) })
+	waitForSeqs(t, r, "o0", "main", seq)
+	wantServed(t, l, "main", seq, r.Rungs(seq, 3))
+}
+
+func TestTwoCutsAtOnceNeverShareAName(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 1, nil)
+	r.StartOrigins()
+	l := r.StartLink(0, nil)
+	for salt := range byte(2) {
+		film(t, r, fmt.Sprint("camera", salt), 0, salt)
+		waitForSeqs(t, r, "o0", fmt.Sprint("camera", salt), 0, 1)
+		waitForSeqs(t, r, "o1", fmt.Sprint("camera", salt), 0, 1)
+	}
+	// The second pair goes round the client's order of origins, as two callers of the HTTP interface might.
+	pairs := [][2]*ingest.Client{
+		{r.Client(node.OperatorFolder), r.Client(node.OperatorFolder)},
+		{r.Client(node.OperatorFolder, "o0"), r.Client(node.OperatorFolder, "o1")},
+	}
+	for i := range 16 {
+		var replays [2]ingest.Replay
+		var errs [2]error
+		var operators sync.WaitGroup
+		for salt, c := range pairs[i%2] {
+			operators.Go(func() {
+				replays[salt], errs[salt] = c.Cut(t.Context(), ingest.Cut{Name: fmt.Sprint("goal", i), Feed: fmt.Sprint("camera", salt), Seconds: 4})
+			})
+		}
+		if operators.Wait(); errs[0] == nil && errs[1] == nil && replays[0].Name == replays[1].Name {
+			t.Fatalf("both are confirmed as %s", replays[0].Name)
+		}
+		for salt, replay := range replays {
+			if errs[salt] != nil {
+				wantRefusal(t, errs[salt], http.StatusConflict, "the name")
+				continue
+			}
+			wantServed(t, l, replay.Name, 0, r.Rungs(0, byte(salt)))
+			wantServed(t, l, replay.Name, 1, r.Rungs(1, byte(salt)))
+		}
+	}
+}
+
+func TestRivalsThatWereCutApartAreBothKeptUnderTheirFullNames(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 1, nil)
+	var names []string
+	for salt, o := range []string{"o0", "o1"} {
+		r.Start(o, origin.Run)
+		film(t, r, "main", 0, byte(salt), o)
+		names = append(names, cut(t, r, "goal", "main", o).Name)
+		r.Stop(o)
+	}
+	if names[0] == names[1] || slices.Contains(names, "goal") {
+		t.Fatalf("confirmed as %v", names)
+	}
+	o0, _ := r.StartOrigins()
+	waitForSeqs(t, r, "o0", names[1], 0, 1)
+	rig.Eventually(t, o0.Ready)
+	r.Stop("o0")
+	r.Stop("o1")
+	r.Start("o0", origin.Run) // from its disk alone
+	l := r.StartLink(0, nil)
+	for salt, name := range names {
+		wantServed(t, l, name, 1, r.Rungs(1, byte(salt)))
+	}
+	if l.Listing("goal").Kind != 0 {
+		t.Error("the short name stands for one of the rivals")
+	}
+	_, err := r.Client(node.OperatorFolder, "o0").Withdraw(t.Context(), "goal")
+	wantRefusal(t, err, http.StatusConflict, "use a full name")
+}
+
+func TestAReplayCannotTakeTheNameOfACameraThatIsOffAir(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 1, func(v *venue.Venue) { v.Feeds = []venue.Feed{{Name: "bench"}} })
+	r.StartOrigins()
+	wantRefusal(t, r.Client(node.EncoderFolder).Declare(t.Context(), ingest.Feed{Name: "bench", Length: 1}), http.StatusConflict, "camera")
+}
+
+func TestAWithdrawalOutlastsTheOnlyOriginThatHeardIt(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 2, nil)
+	r.StartOrigins()
+	l := r.StartLink(0, nil)
+	film(t, r, "main", 0, 0)
+	for _, name := range []string{"injury", "goal"} {
+		cut(t, r, name, "main")
+		waitForSaved(t, r, "o1", name)
+	}
+	wantServed(t, l, "injury", 0, r.Rungs(0, 0))
+	injury := l.Ref("injury", 0, 0)
+	r.Stop("o1")
+	operator := r.Client(node.OperatorFolder)
+	if absent := operator.Absent(withdraw(t, operator, "injury")); !slices.Equal(absent, []string{"o1"}) {
+		t.Errorf("the operator is warned of %v", absent)
+	}
+	waitFor(t, "the link has saved the withdrawal", func() bool {
+		_, err := os.Stat(filepath.Join(r.Dir("L0"), node.DataFolder, "withdrawals"))
+		return err == nil
+	})
+
+	// The power fails everywhere, and o0 stays down.
+	r.Stop("o0")
+	r.Stop("L0")
+	l = r.StartLink(0, nil)
+	r.Start("o1", origin.Run)
+	wantServed(t, l, "goal", 0, r.Rungs(0, 0))
+	if _, err := l.Get(t.Context(), injury); err == nil || l.Listing("injury").Kind != 0 {
+		t.Error("the link has the replay again")
+	}
+	waitForSeqs(t, r, "o1", "injury")
+}
+
+func TestALinkCannotWithdrawWithoutAnOriginsProof(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 1, oneOrigin)
+	r.Start("o0", origin.Run)
+	goal := segment.Description{Feed: "goal", Take: 1, Kind: segment.Replay}
+	other := segment.Description{Feed: "other", Take: 1, Kind: segment.Replay}
+	for _, d := range []segment.Description{goal, other} {
+		rig.Must(t, r.Client(node.EncoderFolder).Put(t.Context(), ingest.Feed{Name: d.ID().String(), Length: 1}, 0, r.Rungs(0, 0)))
+	}
+	forged, borrowed := goal, goal
+	forged.Proof, other.Proof = goal.Prove(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))), other.Prove(r.Keys("o0").ManifestKey())
+	borrowed.Proof = other.Proof
+	thief := &supply.Peer{
+		Address: r.Venue.Origins[0].Address, TLS: r.Keys("L0").ClientTLS(trust.Origin),
+		Subscribe: func() (segment.Subscriber, []segment.Description) {
+			return nil, []segment.Description{forged, borrowed, other}
+		},
+	}
+	go thief.Run(t.Context())
+	waitForSeqs(t, r, "o0", "other") // the last of the three, whose proof is good
+	waitForSeqs(t, r, "o0", "goal", 0)
+}
