@@ -164,12 +164,14 @@ func (c *Catalog) makeRoom(newcomer *take, bytes int) bool {
 			return false
 		}
 		s := unsaved[len(unsaved)-1]
-		s.state, over = absent, over-s.Bytes()
+		over -= s.Bytes()
 		clear(s.wholes)
-		if !slices.Contains(c.lacking, s) {
-			c.lacking = append(c.lacking, s)
+		if s.checkAt.IsZero() {
+			c.lack(s, absent)
+			c.announce(segment.Announcement{ID: s.ID, Seq: s.Seq, Born: s.Born})
+		} else { // it was to replace a file, which may yet prove readable
+			c.lack(s, unreadable)
 		}
-		c.announce(segment.Announcement{ID: s.ID, Seq: s.Seq, Born: s.Born})
 	}
 	return true
 }

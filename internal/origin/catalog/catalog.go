@@ -109,13 +109,13 @@ const (
 // set is one seq of a take, at every rung.
 type set struct {
 	segment.Announcement
-	take   *take
-	state  state
-	wholes []*segment.Whole // by rung; nil where the bytes are not in memory
-	used   time.Time
-	write  write
-	// checkAt is when to read it back from the disk, and copyAt the earliest time to fetch it from a peer.
-	checkAt, copyAt time.Time
+	take    *take
+	state   state
+	wholes  []*segment.Whole // by rung; nil where the bytes are not in memory
+	used    time.Time
+	write   write
+	checkAt time.Time // when to read it back from the disk; zero if it has never been there
+	copyAt  time.Time // the earliest that it is fetched from a peer
 	// heldBy is, for each peer, the number of the connection on which it announced the seq, or 0.
 	heldBy []int
 	missed bool // a peer already had it when a connection began

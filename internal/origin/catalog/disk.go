@@ -163,10 +163,8 @@ func (c *Catalog) Checked(now time.Time, id segment.ID, seq int, err error) {
 	case err == nil:
 		s.state, s.checkAt = saved, now.Add(checkEvery)
 	default:
-		if s.state == saved && !slices.Contains(c.lacking, s) {
-			c.lacking = append(c.lacking, s)
-		}
-		s.state, s.checkAt = unreadable, now.Add(retryAfter)
+		s.checkAt = now.Add(retryAfter)
+		c.lack(s, unreadable)
 	}
 }
 

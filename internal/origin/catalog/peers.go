@@ -152,6 +152,12 @@ func (c *Catalog) inform(now time.Time) {
 	c.waiting = nil
 }
 
+func (c *Catalog) lack(s *set, how state) {
+	if s.state = how; !slices.Contains(c.lacking, s) {
+		c.lacking = append(c.lacking, s)
+	}
+}
+
 func (c *Catalog) lacks() []*set {
 	c.lacking = slices.DeleteFunc(c.lacking, func(s *set) bool { return s.state != absent && s.state != unreadable })
 	return c.lacking

@@ -32,7 +32,7 @@ type judge struct {
 }
 
 type replay struct {
-	older   map[segment.ID]bool // the replays that its origin knew when it was made
+	older   map[segment.ID]bool // the replays that each origin knew when it made this one
 	blind   bool                // an origin with a replaced disk made it
 	expired bool
 }
@@ -106,14 +106,17 @@ func (j *judge) lookAt(k *link, id segment.ID) {
 // Nothing confirmed is lost.
 
 func (j *judge) made(o *origin, d segment.Description) {
-	if j.replays[d.ID()] == nil {
-		r := &replay{older: map[segment.ID]bool{}}
-		for _, s := range o.catalog.Statuses() {
-			r.older[s.ID()] = true
-		}
+	known := map[segment.ID]bool{}
+	for _, s := range o.catalog.Statuses() {
+		known[s.ID()] = true
+	}
+	r := j.replays[d.ID()]
+	if r == nil {
+		r = &replay{older: known}
 		j.replays[d.ID()], j.order = r, append(j.order, d.ID())
 	}
-	j.replays[d.ID()].blind = j.replays[d.ID()].blind || o.replaced
+	maps.DeleteFunc(r.older, func(id segment.ID, _ bool) bool { return !known[id] }) // origins that are apart may both make it
+	r.blind = r.blind || o.replaced
 }
 
 func (j *judge) confirmed(o *origin, id segment.ID, first, length int) {
@@ -293,7 +296,8 @@ func (j *judge) atRest(filled bool) {
 				j.breach("withdrawn, and back: %v on %s", s.ID(), o.name)
 			}
 			for _, k := range j.links {
-				if t := k.directory.Find(s.ID().String()); t == nil || (k.directory.Name(t) == s.Feed) != s.Current {
+				// A link may have heard a replay settled by an origin that crashed before it saved that. The link then leaves it the name.
+				if t := k.directory.Find(s.ID().String()); t == nil || (k.directory.Name(t) == s.Feed) != (s.Current || t.Claim == segment.Settled) {
 					j.breach("stuck: %s and %s differ on %v", k.name, o.name, s.ID())
 				}
 			}

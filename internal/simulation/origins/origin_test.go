@@ -204,8 +204,9 @@ func (o *origin) declare(id segment.ID, length int) error {
 	if length > 0 {
 		d.Kind = segment.Replay
 	}
+	_, unknown := o.catalog.Description(id)
 	err := o.catalog.Declare(o.now, d)
-	if err == nil && length > 0 {
+	if err == nil && unknown != nil && length > 0 {
 		o.judge.made(o, d)
 	}
 	return err

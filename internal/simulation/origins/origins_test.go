@@ -80,7 +80,7 @@ func TestEveryMutantIsCaught(t *testing.T) {
 		{"ready before it has copied", catalog + "peers.go", "s.heldBy[i] != 0 && (", "s.heldBy[i] < 0 && (", "lost"},
 		{"ready before it has saved", catalog + "peers.go", "if s.state == inMemory {", "if s == nil {", "lost"},
 		{"ready on a new disk", catalog + "peers.go", "if !c.config.Complete {", "if false {", "lost"},
-		{"a read error drops the seq", catalog + "disk.go", "s.state, s.checkAt = unreadable, now.Add(retryAfter)", "s.state = absent", "(lost|stuck)"},
+		{"a read error drops the seq", catalog + "disk.go", "c.lack(s, unreadable)", "c.lack(s, absent)", "(lost|stuck)"},
 		{"damage is never copied again", catalog + "peers.go", "wanted := s.heldBy[from] != 0", "wanted := s.state == absent && s.heldBy[from] != 0", "(lost|stuck)"},
 		{"a removal is overruled", segment + "description.go", "max(d.Removal, other.Removal)", "other.Removal", "withdrawn, and back"},
 		{"a withdrawal is confirmed before it is saved", catalog + "calls.go", "t.write.due {", "t == nil {", "withdrawn, and back"},
