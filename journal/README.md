@@ -54,6 +54,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 
 - [Cutting segments](camera-cutting.md): ffmpeg only encodes, so a feed has no seam when its camera drops.
 - [What origins save](origin-what-is-saved.md): replays go to disk, and live feeds stay in memory.
+- [Who settles a name](origin-names.md): makers draw takes, origins settle short names, and a logical clock orders replays.
 - [The supply tree](supply-tree.md): links relay stripes, so the origins' traffic does not grow with the venue.
 
 ## How it is checked

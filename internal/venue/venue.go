@@ -35,7 +35,7 @@ type Venue struct {
 	WindowSeconds int `yaml:"window_seconds,omitempty"`
 	// WindowMB bounds the windows of all live feeds together, by making them shorter.
 	WindowMB int `yaml:"window_mb,omitempty"`
-	// MaxReplays and ReplaysMB bound the replays that an origin keeps on disk. Past either, the oldest is withdrawn.
+	// MaxReplays and ReplaysMB bound the replays that an origin keeps on disk. Past either, the oldest expires.
 	MaxReplays int `yaml:"max_replays,omitempty"`
 	ReplaysMB  int `yaml:"replays_mb,omitempty"`
 	// CacheMB bounds the segments that a link holds in memory.
