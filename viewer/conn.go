@@ -3,7 +3,6 @@ package viewer
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -25,7 +24,6 @@ const (
 	// connectWithin is short, so that a link that comes back is found sooner than by TCP's own retries.
 	connectWithin = 400 * time.Millisecond
 	greetWithin   = 8 * time.Second
-	writeWithin   = time.Second
 	// catchUpEvery is how often a quiet path is asked whether it has bytes waiting.
 	catchUpEvery = 20 * time.Millisecond
 	// The pause between two tries doubles from the first of these to the second.
@@ -95,7 +93,8 @@ func (c *conn) dial(ctx context.Context, network, address string) (net.Conn, err
 	if err != nil {
 		return nil, err
 	}
-	return quick.Wrap(tcp.(*net.TCPConn))
+	wrapped, err := quick.Wrap(tcp.(*net.TCPConn))
+	return &socket{Conn: wrapped}, err
 }
 
 // serve makes one connection, and reads from it until it fails.
@@ -152,6 +151,7 @@ func (c *conn) read(ctx context.Context, ws *websocket.Conn, first bool) error {
 	if _, err := frame.ReadFrom(reader); err != nil {
 		return err
 	}
+	socketOf(ws).unframed = 0
 	c.show(frame.Bytes())
 	v := c.viewer
 	err = net.ErrClosed
@@ -177,11 +177,7 @@ func (c *conn) behind(now time.Duration) bool {
 	if c.ws == nil || now < c.caughtUp+catchUpEvery || !c.viewer.phone.Suspects(now, c.path.Link) {
 		return false
 	}
-	under := c.ws.NetConn()
-	if secure, ok := under.(*tls.Conn); ok {
-		under = secure.NetConn()
-	}
-	if under.(*quick.Conn).Unread() {
+	if socketOf(c.ws).Unread() {
 		return true
 	}
 	c.caughtUp = now
@@ -197,7 +193,6 @@ func (c *conn) send(sends []phone.Send, frame []byte) []byte {
 	}
 	if len(frame) > 0 && c.ws != nil {
 		c.show(frame)
-		_ = c.ws.SetWriteDeadline(time.Now().Add(writeWithin))
 		if c.ws.WriteMessage(websocket.BinaryMessage, frame) != nil {
 			c.hangUp()
 		}

@@ -112,7 +112,8 @@ func Open(config Config) (*Viewer, error) {
 	return v, nil
 }
 
-// Watch ends the last viewing and starts one of feed at once. It returns the number that its segments will carry.
+// Watch ends the last viewing and starts one of feed, by its short or full name, at once. It
+// returns the number that its segments will carry.
 func (v *Viewer) Watch(feed string) (viewing int) {
 	v.do(func(now time.Duration) { viewing = v.phone.Watch(now, feed) })
 	return viewing

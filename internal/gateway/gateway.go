@@ -24,8 +24,12 @@ import (
 	"github.com/kestrel-fabric/kestrel/viewer"
 )
 
-// patience is how long the gateway waits for a link's answer, and how long it watches on after its player has gone.
-const patience = 15 * time.Second
+const (
+	// patience is how long the gateway waits for a link's answer, and how long it watches on after its player has gone.
+	patience = 15 * time.Second
+	// initWithin is shorter, since later segments wait meanwhile, and the only link that has the take may never answer.
+	initWithin = plan.SegmentTime
+)
 
 // Config says how to reach a venue.
 type Config struct {
@@ -99,6 +103,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		case <-ctx.Done():
 			return nil
 		}
+		g.describe(arrivals)
 	}
 }
 
@@ -136,6 +141,8 @@ func (g *gateway) receive(ctx context.Context, s *viewer.Segment) error {
 		v.take, v.inits = s.Take, map[int][]byte{}
 	}
 	if v.inits[int(s.Rung)] == nil {
+		ctx, cancel := context.WithTimeout(ctx, initWithin)
+		defer cancel()
 		init, err := g.guide.Init(ctx, segment.ID{Feed: s.Feed, Take: s.Take}.String(), s.Rung, g.keys)
 		if err != nil {
 			return err
@@ -146,15 +153,24 @@ func (g *gateway) receive(ctx context.Context, s *viewer.Segment) error {
 	if err != nil {
 		return err
 	}
-	v.add(stream, s.Seq == v.feed.Length-1)
+	v.add(stream)
 	return nil
+}
+
+// describe tells the viewing what the viewer knows of its feed, once every segment so far is in its playlist.
+func (g *gateway) describe(arrivals chan *viewer.Segment) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if status := g.viewer.Status(); g.current != nil {
+		g.current.describe(status.Kind == segment.Replay, status.Ended && len(arrivals) == 0)
+	}
 }
 
 // viewingOf is nil unless the gateway is watching that feed.
 func (g *gateway) viewingOf(feed string) *viewing {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.current != nil && g.current.feed.Name == feed {
+	if g.current != nil && g.current.feed == feed {
 		return g.current
 	}
 	return nil
@@ -162,27 +178,48 @@ func (g *gateway) viewingOf(feed string) *viewing {
 
 var errNoFeed = errors.New("no such feed")
 
+// find looks for a feed. Any one link's word is enough, since another may be behind, or lie.
+func (g *gateway) find(ctx context.Context, feed string) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers := make(chan error, len(g.guide.URLs))
+	for _, url := range g.guide.URLs {
+		go func() {
+			programme, err := guide.Client{HTTP: g.guide.HTTP, URLs: []string{url}}.Programme(ctx)
+			if err == nil && !slices.ContainsFunc(programme.Feeds, func(f guide.Feed) bool { return f.Name == feed }) {
+				err = errNoFeed
+			}
+			answers <- err
+		}()
+	}
+	var failures []error
+	for range g.guide.URLs {
+		err := <-answers
+		if err == nil {
+			return nil
+		}
+		failures = append(failures, err)
+	}
+	return errors.Join(failures...)
+}
+
 // watch changes to a feed, unless the gateway is watching it already. One ticket is one viewer, so the last player wins.
 func (g *gateway) watch(ctx context.Context, feed string) (*viewing, error) {
 	if v := g.viewingOf(feed); v != nil {
 		return v, nil
 	}
-	programme, err := g.guide.Programme(ctx)
-	if err != nil {
+	if err := g.find(ctx, feed); err != nil {
 		return nil, err
-	}
-	i := slices.IndexFunc(programme.Feeds, func(f guide.Feed) bool { return f.Name == feed })
-	if i < 0 {
-		return nil, errNoFeed
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.current != nil && g.current.feed.Name == feed { // another request got here first, and waits on that viewing
+	if g.current != nil && g.current.feed == feed { // another request got here first, and waits on that viewing
 		return g.current, nil
 	}
+	ready := make(chan struct{})
 	g.current = &viewing{
-		id: g.viewer.Watch(feed), feed: programme.Feeds[i],
-		ready: make(chan struct{}), inits: map[int][]byte{}, asked: time.Now(),
+		id: g.viewer.Watch(feed), feed: feed,
+		ready: ready, open: sync.OnceFunc(func() { close(ready) }), inits: map[int][]byte{}, asked: time.Now(),
 	}
 	return g.current, nil
 }
@@ -213,7 +250,7 @@ func (g *gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
 	defer cancel()
 	v, err := g.watch(ctx, r.PathValue("feed"))
 	if errors.Is(err, errNoFeed) {
-		http.Error(w, err.Error(), http.StatusNotFound)
+		http.Error(w, errNoFeed.Error(), http.StatusNotFound)
 		return
 	} else if err != nil {
 		http.Error(w, err.Error(), http.StatusBadGateway)

@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/guide"
 	"github.com/kestrel-fabric/kestrel/viewer"
@@ -37,5 +38,24 @@ func TestTwoRequestsAtOnceShareOneViewing(t *testing.T) {
 	}
 	if requests.Wait(); got[0] == nil || got[0] != got[1] {
 		t.Errorf("the requests wait on %p and %p, and only one viewing gets segments", got[0], got[1])
+	}
+}
+
+func TestOneLinkCannotHideAFeed(t *testing.T) {
+	denied := make(chan struct{})
+	liar := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		defer close(denied)
+		_ = json.NewEncoder(w).Encode(guide.Programme{})
+	}))
+	defer liar.Close()
+	honest := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		<-denied
+		time.Sleep(50 * time.Millisecond) // so that the liar's answer is all but sure to come first
+		_ = json.NewEncoder(w).Encode(guide.Programme{Feeds: []guide.Feed{{Name: "main"}}})
+	}))
+	defer honest.Close()
+	g := &gateway{guide: guide.Client{HTTP: http.DefaultClient, URLs: []string{liar.URL, honest.URL}}}
+	if err := g.find(t.Context(), "main"); err != nil {
+		t.Error(err)
 	}
 }

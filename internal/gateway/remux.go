@@ -121,6 +121,7 @@ func (r *remuxer) write(f frame) error {
 		return r.writer.WriteH264(r.video, f.pts, f.dts, units)
 	case *mp4codecs.MPEG4Audio:
 		if r.audio != nil {
+			r.audio.Codec = &tscodecs.MPEG4Audio{Config: codec.Config} // a new take may have other sound
 			return r.writer.WriteMPEG4Audio(r.audio, f.pts, [][]byte{f.sample.Payload})
 		}
 	}

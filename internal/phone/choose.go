@@ -34,47 +34,46 @@ const (
 // begin starts on the next segment, if it is time.
 func (p *Phone) begin() {
 	v := &p.viewing
-	e, ok := v.upcoming(p.now)
-	_, grant := p.grant()
-	if !ok || len(p.usable(0)) == 0 || p.awaitsListing(e) {
-		return
-	}
-	if grant.Waiting && !p.admitted {
+	o, ok := p.upcoming()
+	if !ok || p.awaitsListing(o) || p.mustWait() {
 		return
 	}
 	from := v.due - horizon
 	if !p.holdsGrant() && len(p.usable(1)) > 0 {
 		from = v.due - grantBy
 	}
-	if p.now < from {
-		p.wakeAt(from)
+	if !p.reached(from) {
 		return
 	}
-	p.start(e, p.choose(e))
+	if v.played > 0 && p.home != nil && !p.home.listing.has(o) && p.now > o.published+2*plan.Slot {
+		p.doubtHome() // it has had reports to answer since, and is the one link that is quick to tell of a new segment
+	}
+	o.chosen, o.sizes = p.now, p.sizes(o)
+	p.start(o, p.choose(o))
 }
 
-// awaitsListing holds a live viewing's start while the only listing is old, and another link has yet to answer or
-// this one may yet catch up.
-func (p *Phone) awaitsListing(e entry) bool {
+// awaitsListing holds a viewing's start while another link has yet to answer, if the only offer is distrusted or is of a
+// live feed and old. An old one's link is also given a moment to catch up.
+func (p *Phone) awaitsListing(o offer) bool {
 	v := &p.viewing
-	if v.kind != segment.Live || v.played > 0 || p.now-e.published <= staleListing {
+	stale := o.kind == segment.Live && p.now-o.published > staleListing
+	if v.played > 0 || !stale && !p.distrusts(o.from) {
 		return false
 	}
-	if p.now < v.listed+catchUp {
-		p.wakeAt(v.listed + catchUp)
-		return true
+	if stale && v.catchUp == 0 {
+		v.catchUp = p.now + catchUp
 	}
-	return slices.ContainsFunc(p.usable(0), func(a *path) bool { return a.asked != never })
+	return stale && !p.reached(v.catchUp) || slices.ContainsFunc(p.usable(0), func(a *path) bool { return a.asked != never })
 }
 
 // choose picks the highest rung that the grant allows, the links can afford, and the paths can bring in time.
-func (p *Phone) choose(e entry) plan.Rung {
-	rung := p.affordable()
+func (p *Phone) choose(o offer) plan.Rung {
+	rung := min(p.affordable(), plan.Rung(len(o.sizes)-1))
 	for ; rung > 0; rung-- {
 		if p.lastFair(rung) && len(p.usable(rung)) < len(p.paths) { // the others may well be back in time
 			break
 		}
-		if p.speed(rung).Time(e.sizes[rung]) <= max(startWithin, p.inTime(rung, margin)-p.now) {
+		if p.speed(rung).Time(o.sizes[rung]) <= max(startWithin, p.inTime(rung, margin)-p.now) {
 			break
 		}
 	}
@@ -87,7 +86,7 @@ func (p *Phone) affordable() plan.Rung {
 	_, grant := p.grant()
 	slack, best := time.Duration(0), -never
 	var shares plan.Kbps
-	for _, a := range p.usable(grant.Rung) {
+	for _, a := range p.usable(min(grant.Rung, 1)) {
 		share := max(1, grant.On(a.Link))
 		slack += a.tick.Slack.Truncate(time.Millisecond) / time.Millisecond * time.Duration(share)
 		shares, best = shares+share, max(best, a.tick.Slack)

@@ -9,8 +9,13 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/wire"
 )
 
-// retryAfter is how long a link that could not get a segment is left alone about it.
-const retryAfter = 300 * time.Millisecond
+const (
+	// retryAfter is how long a link that could not get a segment is left alone about it.
+	retryAfter = 300 * time.Millisecond
+	// mostPutOffs is how often a link is believed that puts off a request's turn once the segment is nearly due. Were
+	// there no limit, it could keep the pieces for ever by saying that they are about to come.
+	mostPutOffs = 2
+)
 
 // fetch is one segment at one rung on its way.
 //
@@ -18,15 +23,18 @@ const retryAfter = 300 * time.Millisecond
 // that has lost a piece may still fill it with bytes that were on their way, so a move throws away nothing that has
 // come. The lanes' tallies add up to what the joiner holds.
 type fetch struct {
-	entry
+	offer
 	rung        plan.Rung
 	cut         segment.Cut
 	joiner      *segment.Joiner
 	lanes       []*lane
 	requested   time.Duration
-	progress    time.Duration // when bytes were last taken
+	remindAt    time.Duration // when every link is asked for the manifest, if it has not come
 	plan        plan.ID
 	grantedRung plan.Rung
+	// tainted means that a piece from two links was bad. From then on a piece that moves starts again, so that the
+	// next bad one has one culprit.
+	tainted bool
 }
 
 // lane is one path's part in a fetch.
@@ -43,18 +51,23 @@ type lane struct {
 	// doubt is how much later than planned it is taken to be done. It outlasts the pieces that it was about.
 	doubt   time.Duration
 	refused time.Duration // until when it is not asked again
+	since   time.Duration // when it was last given pieces while it had none, but for after refusing what it lists
+	putOffs int           // how many more Queued than requests there have been since the segment was nearly due
 }
 
 // start replaces any fetch with one of this rung. It deals the pieces as the grant says, unless the fan is waiting or
 // a lane has fallen behind: then rescue deals them by speed alone.
-func (p *Phone) start(e entry, rung plan.Rung) {
+func (p *Phone) start(o offer, rung plan.Rung) {
 	var doubted []*lane
 	if p.fetch != nil {
 		doubted = slices.DeleteFunc(slices.Clone(p.fetch.lanes), func(l *lane) bool { return l.doubt == 0 })
 	}
 	p.abandon()
 	id, grant := p.grant()
-	f := &fetch{entry: e, rung: rung, cut: segment.Cut(e.sizes[rung]), requested: p.now, plan: id, grantedRung: grant.Rung}
+	f := &fetch{
+		offer: o, rung: rung, cut: segment.Cut(o.sizes[rung]), requested: p.now, remindAt: p.now + patience,
+		plan: id, grantedRung: grant.Rung,
+	}
 	f.joiner = segment.NewJoiner(f.cut, p.config.Alloc)
 	p.fetch = f
 	for _, l := range doubted {
@@ -75,6 +88,10 @@ func (p *Phone) start(e entry, rung plan.Rung) {
 		upTo := f.cut.All().Head(int((2*sum*plan.Kbps(f.cut.Count()) + total) / (2 * total)))
 		p.lane(a).pieces, dealt = upTo&^dealt, upTo
 	}
+}
+
+func (p *Phone) ref() segment.Ref {
+	return segment.Ref{Feed: p.viewing.id.Feed, Take: p.fetch.take, Seq: p.fetch.seq, Rung: p.fetch.rung}
 }
 
 // abandon gives up the fetch, if there is one.
@@ -117,26 +134,43 @@ func (p *Phone) laneOf(from *path, id int) *lane {
 func (p *Phone) ask() {
 	f := p.fetch
 	everyLink := p.now >= p.viewing.due-margin // brings a manifest, when one that is late would hold up the fan
+	remind := !f.joiner.Described() && p.reached(f.remindAt)
+	if remind {
+		f.remindAt = p.now + patience
+		p.wakeAt(f.remindAt)
+		for _, a := range p.paths {
+			p.lane(a)
+		}
+	}
+	for _, l := range f.lanes {
+		if moved := l.ever &^ l.pieces &^ f.joiner.Full(); f.tainted && moved != 0 {
+			l.ever &^= moved
+			p.drop(moved & l.tally.Pieces())
+		}
+	}
 	var manifestAsked bool
 	for _, l := range f.lanes {
 		p.cancel(l, l.asked&^l.pieces)
 		more := l.pieces &^ l.asked
-		if more == 0 {
+		if more == 0 && !(remind && p.up(l.path)) {
 			continue
 		}
 		if l.asked == 0 {
 			l.turn = p.ready(l)
 		}
+		if l.asked == 0 && (l.refused == 0 || !l.path.listing.has(f.offer)) {
+			l.since = p.now
+		}
 		if l.id == 0 {
 			p.lastID++
 			l.id = p.lastID
 		}
-		manifest := !f.joiner.Described() && !l.manifest && (everyLink || !manifestAsked)
+		manifest := remind || !f.joiner.Described() && !l.manifest && (everyLink || !manifestAsked)
 		l.manifest, manifestAsked = l.manifest || manifest, manifestAsked || manifest
 		// The deadline is the latest time to start, so that a weak path is served ahead of a strong one.
 		due := p.viewing.due - p.now - l.path.kbps().Time(f.cut.Bytes(l.pieces))
-		p.send(l.path, &wire.Request{ID: l.id, Take: f.id.Take, Seq: f.seq, Rung: f.rung, Pieces: more, Due: due, Manifest: manifest})
-		l.asked, l.ever = l.pieces, l.ever|more
+		p.send(l.path, &wire.Request{ID: l.id, Take: f.take, Seq: f.seq, Rung: f.rung, Pieces: more, Due: due, Manifest: manifest})
+		l.asked, l.ever, l.putOffs = l.pieces, l.ever|more, l.putOffs-count(more != 0)
 		l.path.question(p.now)
 		p.wakeAt(l.path.downAt())
 	}
@@ -150,7 +184,14 @@ func (p *Phone) cancel(l *lane, pieces segment.Pieces) {
 }
 
 func (p *Phone) queued(from *path, m *wire.Queued) {
-	if l := p.laneOf(from, m.ID); l != nil {
+	l := p.laneOf(from, m.ID)
+	if l == nil {
+		return
+	}
+	if l.putOffs < 0 || p.now >= p.viewing.due-handicap {
+		l.putOffs++
+	}
+	if l.putOffs <= mostPutOffs {
 		l.turn, l.doubt = p.now+max(0, m.Wait), 0
 	}
 }
@@ -160,6 +201,7 @@ func (p *Phone) refused(from *path, m *wire.Refused) {
 		from.tick.Planned = false
 	}
 	if l := p.laneOf(from, m.ID); l != nil {
+		p.letDown(l)
 		p.closeLane(l)
 		l.refused = p.now + retryAfter
 	}
@@ -168,7 +210,7 @@ func (p *Phone) refused(from *path, m *wire.Refused) {
 // closeLane ends a lane's request, and leaves its pieces for others to adopt.
 func (p *Phone) closeLane(l *lane) {
 	p.cancel(l, l.asked)
-	*l = lane{path: l.path, tally: l.tally, refused: l.refused}
+	*l = lane{path: l.path, tally: l.tally, refused: l.refused, since: l.since}
 }
 
 // drop throws away what has arrived of some pieces, unless they have been accepted. A link that was in the middle
@@ -189,13 +231,12 @@ func (p *Phone) described(from *path, m *wire.Manifest) {
 		return
 	}
 	manifest, err := p.config.Open(m.Signed, p.config.ManifestKeys)
-	if err != nil || manifest.Ref != f.id.Ref(f.seq, f.rung) {
+	if err != nil || manifest.Ref != p.ref() {
 		p.shun(l)
 		return
 	}
-	if manifest.Bytes != int(f.cut) { // the listing was wrong, and only the manifest is signed
-		f.sizes[f.rung] = manifest.Bytes
-		p.abandon()
+	if f.proven = true; manifest.Bytes != int(f.cut) {
+		p.resize(manifest.Bytes)
 		return
 	}
 	f.joiner.Describe(&manifest)
@@ -212,7 +253,7 @@ func (p *Phone) arrived(from *path, m *wire.Chunk) {
 			other.pieces &^= f.joiner.Full()
 		}
 		if taken > 0 {
-			l.turn, f.progress = min(p.now, l.turn+2*from.speed().Time(len(m.Bytes))), p.now
+			l.turn = min(p.now, l.turn+2*from.speed().Time(len(m.Bytes)))
 			l.doubt = p.doubt(l)
 		}
 		p.check()
@@ -232,6 +273,7 @@ func (p *Phone) check() {
 				p.shun(l)
 			} else if l.tally[i] > 0 {
 				p.closeLane(l)
+				f.tainted = true
 			}
 		}
 		p.drop(1 << i)
@@ -240,26 +282,9 @@ func (p *Phone) check() {
 
 func (p *Phone) shun(l *lane) {
 	l.path.shunned = p.now + max(shunFor, p.buffer())
+	p.fail(l.path)
 	p.closeLane(l)
 	p.drop(l.tally.Pieces())
-}
-
-// awaitManifest gives up a fetch whose bytes have all come, if the links that owe its manifest keep it back.
-func (p *Phone) awaitManifest() {
-	f := p.fetch
-	if f == nil || f.joiner.Full() != f.cut.All() {
-		return
-	}
-	if p.now < f.progress+patience {
-		p.wakeAt(f.progress + patience)
-		return
-	}
-	for _, l := range f.lanes {
-		if l.manifest {
-			p.shun(l)
-		}
-	}
-	p.abandon()
 }
 
 // finish hands over the segment if it is whole.
@@ -273,7 +298,7 @@ func (p *Phone) finish() {
 		return
 	}
 	s := Segment{
-		Viewing: v.number, Ref: f.id.Ref(f.seq, f.rung), Bytes: bytes, Digest: digest,
+		Viewing: v.number, Ref: p.ref(), Bytes: bytes, Digest: digest,
 		Requested: f.requested, Done: p.now, Plays: max(p.now, v.due), Plan: f.plan, GrantedRung: f.grantedRung,
 		Links: map[plan.LinkID]int{}, Wasted: p.wasted,
 	}
@@ -288,6 +313,6 @@ func (p *Phone) finish() {
 	p.admitted = p.admitted || v.played > 0 && len(p.usable(1)) == 0 // with no controller, playing is enough
 	p.fallen = f.rung < p.floor()
 	p.fetch, p.wasted = nil, 0
-	v.due, v.played = s.Plays+plan.SegmentTime, v.played+1
-	v.pass(f.seq)
+	v.due = s.Plays + plan.SegmentTime
+	v.pass(p.now, f.offer)
 }

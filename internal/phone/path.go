@@ -32,15 +32,26 @@ type Reach struct {
 type path struct {
 	Reach
 	connected bool
-	tick      wire.Tick     // the last one
-	heard     time.Duration // when the last message came
-	expected  time.Duration // when the next is due
-	asked     time.Duration // when a question left that has not been answered; never if none
-	rtt       time.Duration
-	shunned   time.Duration // until when
+	word
+	standing
+	heard    time.Duration // when the last message came
+	expected time.Duration // when the next is due
+	asked    time.Duration // when a question left that has not been answered; never if none
+	rtt      time.Duration
+	shunned  time.Duration // until when
 	// benefit is added to the patience with a link that has lately been taken for dead, and was not.
 	benefit, benefitUntil time.Duration
 	told                  plan.PathState
+}
+
+// word is what a link has said over its present connection. It counts only while the path is up.
+type word struct {
+	ladder  plan.Ladder
+	tick    wire.Tick
+	granted wire.Granted
+	listing listing
+	// ticked is when the tick came. grantedAt is the grant's date, or when the link could first have had one if that is later.
+	ticked, grantedAt time.Duration
 }
 
 // downAt is when the path will count as down, if nothing is heard.
@@ -81,6 +92,8 @@ func (a *path) state(now time.Duration) plan.PathState {
 	}
 	return plan.Up
 }
+
+func (p *Phone) up(a *path) bool { return a.state(p.now) == plan.Up }
 
 // kbps is the payload that the path carries while it has the link's attention.
 func (a *path) kbps() plan.Kbps {
@@ -134,11 +147,11 @@ func (p *Phone) Lost(now time.Duration, link plan.LinkID) {
 }
 
 func (p *Phone) welcomed(a *path, m *wire.Welcome) {
-	if a.connected || m.Link != a.Link || len(m.Ladder) == 0 || p.ladder != nil && !slices.Equal(m.Ladder, p.ladder) {
+	if a.connected || m.Link != a.Link || len(m.Ladder) == 0 {
 		p.hangUp(a)
 		return
 	}
-	p.ladder, a.connected, a.asked, a.tick = m.Ladder, true, never, wire.Tick{}
+	a.connected, a.asked, a.word = true, never, word{ladder: m.Ladder, grantedAt: p.now}
 	a.expected = never
 	a.hear(p.now)
 	p.sendWatch(a)
@@ -150,7 +163,7 @@ func (p *Phone) hangUp(a *path) {
 }
 
 func (p *Phone) sendWatch(to *path) {
-	p.send(to, &wire.Watch{Stamp: p.now, Viewing: p.viewing.number, Feed: p.viewing.feed, SignalKbps: to.SignalKbps})
+	p.send(to, &wire.Watch{Stamp: p.now, Viewing: p.viewing.number, Feed: p.viewing.name, SignalKbps: to.SignalKbps})
 	to.question(p.now)
 }
 
@@ -198,23 +211,26 @@ func (p *Phone) watchPaths() {
 	}
 }
 
-// usable lists the paths that can bring a segment of this rung, leaving out draining links if there are others.
+// usable lists the paths that can bring a segment of this rung, if one of them is trusted. Draining links are left out
+// while there are others and the segment is not late with those. Rung 1 stands for any above the lowest:
+// it needs only a plan.
 func (p *Phone) usable(rung plan.Rung) []*path {
 	return p.appendUsable(make([]*path, 0, plan.MaxPaths), rung) // inlined, so the list is on the caller's stack
 }
 
 func (p *Phone) appendUsable(paths []*path, rung plan.Rung) []*path {
+	trusted := false
 	for _, draining := range []bool{false, true} {
 		for _, a := range p.paths {
-			if a.state(p.now) == plan.Up && (rung == 0 || a.tick.Planned) && a.tick.Draining == draining {
-				paths = append(paths, a)
+			if p.up(a) && a.tick.Draining == draining && (rung == 0 || a.tick.Planned && rung <= max(1, a.ladder.Top())) {
+				paths, trusted = append(paths, a), trusted || !p.distrusts(a)
 			}
 		}
-		if len(paths) > 0 {
-			break
+		if trusted && (draining || p.fetch == nil || p.now < max(p.fetch.chosen+patience, p.viewing.due-margin)) {
+			return paths
 		}
 	}
-	return paths
+	return paths[:0] // of the paths that are up one is always trusted, so the lowest rung has none only if none is up
 }
 
 func (p *Phone) describePaths() []plan.Path {

@@ -1,8 +1,9 @@
 // Package phone is a viewer's logic, with no I/O: taps, messages and the time go in; messages and whole segments come out.
 //
-// A phone fetches one segment at a time. It picks the rung (choose.go), deals the pieces out to its paths (fetch.go),
-// and from then on keeps one estimate of when each path will be done. Everything that it does about a slow, dead or
-// lying link follows from that estimate (rescue.go), and from how far it will let its rung fall (settled.go).
+// A phone fetches one segment at a time. It picks the segment (listing.go) and the rung (grant.go, choose.go), deals the
+// pieces out to its paths (fetch.go), and from then on keeps one estimate of when each path will be done. What it does
+// about a slow or dead link follows from that estimate (rescue.go), and from how far it will let its rung fall
+// (settled.go). How it weighs one link's word against another's is in trust.go.
 //
 // Times are readings of one monotonic clock. After each input, the caller takes the Output and calls Advance no
 // later than Output.Wake.
@@ -65,12 +66,11 @@ type Output struct {
 // Phone is one viewer. It is not safe for concurrent use.
 type Phone struct {
 	config Config
-	ladder plan.Ladder // from the first link to welcome it
 	paths  []*path
 	now    time.Duration
 	out    Output
 
-	granted wire.Granted // the newest heard of, fresh or not
+	granted wire.Granted // the one that it goes by, fresh or not
 	viewing viewing
 	fetch   *fetch // nil between segments
 	lastID  int    // of requests
@@ -114,18 +114,15 @@ func (p *Phone) Receive(now time.Duration, link plan.LinkID, message wire.Messag
 		return
 	}
 	if m, ok := message.(*wire.Tick); ok {
-		from.tick = *m
+		from.tick, from.ticked = *m, now
 	}
 	from.hear(now)
 	switch m := message.(type) {
 	case *wire.Granted:
-		p.takeGrant(m)
+		from.takeGrant(now, m)
 	case *wire.Listed:
-		if m.Viewing == p.viewing.number {
-			p.viewing.list(now, m.Listing, len(p.ladder))
-		}
-		if p.fetch != nil && p.fetch.id.Take != p.viewing.take {
-			p.abandon()
+		if m.Viewing == p.viewing.number && p.viewing.fits(m.Listing) {
+			from.list(now, m.Listing)
 		}
 	case *wire.Queued:
 		p.queued(from, m)
@@ -144,9 +141,13 @@ func (p *Phone) Advance(now time.Duration) {
 	p.excuse(now - p.out.Wake)
 	p.out.Wake = never
 	p.finish()
-	p.awaitManifest()
 	p.watchPaths()
+	p.noteEnd()
+	p.weighGrants()
 	p.noteFooting()
+	if p.fetch != nil {
+		p.review()
+	}
 	if p.fetch == nil {
 		p.begin()
 	}
@@ -161,43 +162,36 @@ func (p *Phone) Advance(now time.Duration) {
 
 func (p *Phone) wakeAt(t time.Duration) { p.out.Wake = min(p.out.Wake, t) }
 
+// reached tells whether it is time t yet. If not, the phone wakes then.
+func (p *Phone) reached(t time.Duration) bool {
+	if p.now < t {
+		p.wakeAt(t)
+	}
+	return p.now >= t
+}
+
 func (p *Phone) send(to *path, m wire.Message) {
 	if to.connected {
 		p.out.Sends = append(p.out.Sends, Send{to.Link, m})
 	}
 }
 
-func (p *Phone) takeGrant(m *wire.Granted) {
-	born := min(m.Born, p.now)
-	if m.Plan == p.granted.Plan {
-		p.granted.Born = max(p.granted.Born, born) // both are lower bounds
-	} else if p.granted.Plan.Before(m.Plan) && m.Grant.Rung <= p.ladder.Top() {
-		if p.granted.Plan.Epoch != 0 { // a newer plan was made after the older one, however early this path dates it
-			born = max(born, p.granted.Born)
+// ladder is the longest that a connected link has told of, and nil if there is none.
+func (p *Phone) ladder() (longest plan.Ladder) {
+	for _, a := range p.paths {
+		if a.connected && len(a.ladder) > len(longest) {
+			longest = a.ladder
 		}
-		p.granted = wire.Granted{Plan: m.Plan, Born: born, Grant: m.Grant}
-		p.admitted = p.admitted || !m.Grant.Waiting && p.wants()
 	}
-}
-
-// holdsGrant tells whether a grant is in hand and has not expired.
-func (p *Phone) holdsGrant() bool {
-	return p.granted.Plan.Epoch != 0 && p.now < p.granted.Born+plan.GrantLife
-}
-
-// grant returns the grant in hand, or zeros.
-func (p *Phone) grant() (plan.ID, plan.Grant) {
-	if !p.holdsGrant() {
-		return plan.ID{}, plan.Grant{}
-	}
-	return p.granted.Plan, p.granted.Grant
+	return longest
 }
 
 func (p *Phone) topRung() plan.Rung {
+	top := max(0, p.ladder().Top())
 	if p.config.Rungs > 0 {
-		return min(p.ladder.Top(), plan.Rung(p.config.Rungs-1))
+		return min(top, plan.Rung(p.config.Rungs-1))
 	}
-	return p.ladder.Top()
+	return top
 }
 
 // Status is what a phone can tell its fan.
@@ -210,7 +204,7 @@ type Status struct {
 	Buffer time.Duration
 	// Waiting means that the fan has to wait for capacity.
 	Waiting bool
-	// Kind is the watched feed's, and 0 while no link has listed it.
+	// Kind is the watched feed's, and 0 until a segment has been handed over.
 	Kind segment.Kind
 	// Ended means that the last segment of a replay has been handed over.
 	Ended bool
@@ -220,7 +214,7 @@ type Status struct {
 func (p *Phone) Status() Status {
 	id, grant := p.grant()
 	return Status{
-		Ladder: p.ladder, Plan: id, Grant: grant, Paths: p.describePaths(), Buffer: p.buffer(),
-		Waiting: grant.Waiting && p.buffer() == 0 && p.viewing.feed != "", Kind: p.viewing.kind, Ended: p.viewing.ended(),
+		Ladder: p.ladder(), Plan: id, Grant: grant, Paths: p.describePaths(), Buffer: p.buffer(),
+		Waiting: grant.Waiting && p.buffer() == 0 && p.viewing.name != "", Kind: p.viewing.kind, Ended: p.viewing.ended,
 	}
 }

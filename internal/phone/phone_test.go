@@ -139,25 +139,43 @@ func (s *seat) serve(l *modelLink, inbox []wire.Message) {
 			}
 			s.tell(l, tick, &wire.Listed{Viewing: m.Viewing, Listing: listing})
 		case *wire.Request:
-			if l.open == nil || l.open.ID != m.ID || l.open.Pieces == 0 {
-				l.open, l.sent, l.turn = m, 0, s.now+l.wait
-			}
-			l.open.Pieces, l.sent = l.open.Pieces|m.Pieces, 0
-			answer := []wire.Message{&wire.Queued{ID: m.ID, Wait: l.turn - s.now}}
-			if m.Manifest {
-				manifest := segment.Describe(segment.Ref{Feed: "goal", Seq: m.Seq, Rung: m.Rung}, content(m.Seq, m.Rung))
-				answer = append(answer, &wire.Manifest{ID: m.ID, Signed: manifest.Sign(seatKey)})
-			}
-			s.tell(l, answer...)
+			s.tell(l, l.enqueue(s.now, "goal", m)...)
 		case *wire.Cancel:
-			if l.open != nil && l.open.ID == m.ID {
-				l.open.Pieces, l.sent = l.open.Pieces&^m.Pieces, 0
-			}
+			l.cancel(m)
 		}
 	}
-	for left := l.kbps.Bytes(5 * milli); left > 0 && l.open != nil && l.open.Pieces != 0 && s.now >= l.turn; {
+	l.pump(s.now, func(chunk *wire.Chunk) { s.tell(l, chunk) })
+}
+
+// enqueue takes on a request, and returns the answer.
+func (l *modelLink) enqueue(now time.Duration, feed string, m *wire.Request) []wire.Message {
+	if l.open == nil || l.open.ID != m.ID || l.open.Pieces == 0 {
+		l.open, l.sent, l.turn = m, 0, now+l.wait
+	}
+	l.open.Pieces, l.sent = l.open.Pieces|m.Pieces, 0
+	answer := []wire.Message{&wire.Queued{ID: m.ID, Wait: l.turn - now}}
+	if m.Manifest {
+		manifest := segment.Describe(segment.Ref{Feed: feed, Take: m.Take, Seq: m.Seq, Rung: m.Rung}, content(m.Seq, m.Rung))
+		answer = append(answer, &wire.Manifest{ID: m.ID, Signed: manifest.Sign(seatKey)})
+	}
+	return answer
+}
+
+func (l *modelLink) cancel(m *wire.Cancel) {
+	if l.open != nil && l.open.ID == m.ID {
+		l.open.Pieces, l.sent = l.open.Pieces&^m.Pieces, 0
+	}
+}
+
+// pump sends 5 ms worth of the open request.
+func (l *modelLink) pump(now time.Duration, send func(*wire.Chunk)) {
+	for left := l.kbps.Bytes(5 * milli); left > 0 && l.open != nil && l.open.Pieces != 0 && now >= l.turn; {
 		whole, i := content(l.open.Seq, l.open.Rung), l.open.Pieces.First()
 		from, to := segment.Cut(len(whole)).Span(i)
+		if from >= to { // the phone had the size wrong
+			l.open.Pieces = 0
+			break
+		}
 		chunk := &wire.Chunk{ID: l.open.ID, Offset: from + l.sent, Bytes: whole[from+l.sent : min(to, from+l.sent+left)]}
 		if left, l.sent = left-len(chunk.Bytes), l.sent+len(chunk.Bytes); from+l.sent == to {
 			l.open.Pieces, l.sent = l.open.Pieces&^(1<<i), 0
@@ -165,7 +183,7 @@ func (s *seat) serve(l *modelLink, inbox []wire.Message) {
 		if l.corrupt {
 			chunk.Bytes = append([]byte{^chunk.Bytes[0]}, chunk.Bytes[1:]...)
 		}
-		s.tell(l, chunk)
+		send(chunk)
 	}
 }
 

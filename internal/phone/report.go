@@ -18,7 +18,8 @@ const (
 
 // reporter is the state of a phone's reports.
 type reporter struct {
-	home     *path // takes the reports, and brings the grants
+	home     *path         // takes the reports, and brings the grants
+	allUntil time.Duration // until when every link that has a plan takes the reports too
 	reportAt time.Duration
 	reported time.Duration // when the last one left
 	inPlan   bool          // the last one was not Idle
@@ -28,12 +29,12 @@ type reporter struct {
 
 // wants tells whether the phone wants a place in the plan.
 func (p *Phone) wants() bool {
-	return p.viewing.feed != "" && (!p.viewing.ended() || p.now < p.viewing.due+linger)
+	return p.viewing.name != "" && (!p.viewing.ended || p.now < p.viewing.due+linger)
 }
 
 // waiting is for how long since the last report the fan has been waiting.
 func (p *Phone) waiting() time.Duration {
-	if p.viewing.feed == "" || p.viewing.ended() {
+	if p.viewing.name == "" || p.viewing.ended {
 		return 0
 	}
 	return max(0, p.now-max(p.viewing.due, p.reported))
@@ -60,6 +61,7 @@ func (p *Phone) report() {
 			r.Phase = plan.Starting
 		}
 		p.send(p.home, &wire.Report{Stamp: p.now, Report: r})
+		p.copyReport(r)
 		p.inPlan, p.waited, p.reported = wants, 0, p.now
 		if p.reportAt += plan.Slot; p.reportAt <= p.now || p.reportAt > p.now+plan.Slot {
 			p.reportAt = p.now + plan.Slot
@@ -67,6 +69,28 @@ func (p *Phone) report() {
 	}
 	p.wakeAt(p.reportAt)
 }
+
+// copyReport keeps the home link from being the only way to the controller. The controller gives a grant to every link
+// that a report names, so one that has a plan and no grant shows that reports are being lost. And a link whose grant
+// differs from the home link's is asked again, so that the phone goes by a higher one for no longer than it stands.
+func (p *Phone) copyReport(r plan.Report) {
+	for _, a := range p.paths {
+		if !p.inPlan || !a.tick.Planned {
+			a.grantedAt = p.now
+		} else if p.up(a) && a.ticked > a.grantedAt+plan.GrantLife+plan.Slot {
+			p.doubtHome()
+		}
+	}
+	r.WaitedMs = 0 // waits are added up
+	for _, a := range p.paths {
+		differs := p.holdsGrant() && level(a.granted.Grant) != level(p.home.granted.Grant)
+		if a != p.home && p.up(a) && a.tick.Planned && (differs || p.now < p.allUntil) {
+			p.send(a, &wire.Report{Stamp: p.now, Report: r})
+		}
+	}
+}
+
+func (p *Phone) doubtHome() { p.allUntil = p.now + usualFor }
 
 // chooseHome stays with a link that hears from the controller. If no link does, the reports go to each in turn.
 func (p *Phone) chooseHome() {

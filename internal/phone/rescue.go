@@ -38,7 +38,7 @@ type forecast struct {
 func (p *Phone) rescue() {
 	f, due := p.fetch, p.viewing.due
 	if rung := p.affordable(); rung < f.rung && p.now < due && f.joiner.Holds(f.cut.All()) == 0 && p.holdsGrant() {
-		p.start(f.entry, rung) // costs nothing yet, and lets the links catch up
+		p.start(f.offer, rung) // costs nothing yet, and lets the links catch up
 		f = p.fetch
 	}
 	lanes := p.forecasts(make([]forecast, 0, plan.MaxPaths))
@@ -52,9 +52,20 @@ func (p *Phone) rescue() {
 		p.steal(lanes)
 	}
 	if best := min(done, together(lanes, int(f.cut)-f.joiner.Holds(f.cut.All()))); best > p.inTime(f.rung, lastMargin) {
-		// A fall past the floor is put off for as long as it can be, since most hold-ups pass.
-		if rung, sooner := p.sooner(lanes); sooner < best-restartGain && (rung >= p.floor() || sooner > due-margin) {
-			p.start(f.entry, rung)
+		if carriers := p.usable(f.rung); len(carriers) < len(p.usable(min(f.rung, 1))) { // others say that there is no such rung
+			for _, a := range carriers {
+				p.fail(a)
+			}
+			p.weighGrants()
+			p.start(f.offer, min(f.rung-1, p.choose(f.offer)))
+			p.rescue()
+			return
+		}
+		// Any fall is put off while a link that lacked the segment may yet get it in good time. One past the floor is put
+		// off for as long as it can be, since most hold-ups pass.
+		hope := p.now < due-handicap && slices.ContainsFunc(f.lanes, func(l *lane) bool { return p.now < l.refused })
+		if rung, sooner := p.sooner(lanes); !hope && sooner < best-restartGain && (rung >= p.floor() || sooner > due-margin) {
+			p.start(f.offer, rung)
 			p.rescue()
 			return
 		}
@@ -65,17 +76,12 @@ func (p *Phone) rescue() {
 
 // stranded is for a fetch that no path can go on with just now.
 func (p *Phone) stranded() {
-	f, v := p.fetch, &p.viewing
-	switch {
-	case f.rung > 0 && len(p.usable(f.rung)) == 0 && len(p.usable(0)) > 0:
-		p.start(f.entry, 0)
+	if f := p.fetch; f.rung > 0 && len(p.usable(f.rung)) == 0 && len(p.usable(0)) > 0 {
+		p.start(f.offer, min(f.rung-1, p.choose(f.offer)))
 		p.rescue()
-	case v.kind == segment.Live && len(v.entries) > 0 && v.entries[0].seq > f.seq: // the feed has moved on
-		p.abandon()
-		p.wakeAt(p.now)
-	default:
-		p.wakeAt(p.now + retryAfter)
+		return
 	}
+	p.wakeAt(p.now + retryAfter)
 }
 
 // forecasts closes the lanes of lost paths, and appends forecasts for those that can go on.
@@ -89,11 +95,13 @@ func (p *Phone) forecasts(lanes []forecast) []forecast {
 		if open {
 			l.path.expected = min(l.path.expected, max(l.turn, l.path.heard))
 		}
-		// A link that has lost its plan, or is draining, still finishes what it has taken on.
-		if l.path.state(p.now) != plan.Up || !open && (p.now < l.refused || !slices.Contains(usable, l.path)) {
+		// A trusted link that has lost its plan, or is draining, still finishes what it has taken on.
+		distrusted := p.distrusts(l.path)
+		if !p.up(l.path) || (!open || distrusted) && (p.now < l.refused || !slices.Contains(usable, l.path)) {
 			if l.path.connected && l.path.state(p.now) == plan.Down {
 				l.pieces = 0 // whatever is on its way is still welcome
 			} else if l.pieces != 0 || l.id != 0 && !l.path.connected {
+				p.letDown(l)
 				p.closeLane(l)
 			}
 			continue
@@ -104,7 +112,13 @@ func (p *Phone) forecasts(lanes []forecast) []forecast {
 			p.wakeAt(l.path.downAt())
 		}
 		c := forecast{lane: l, ready: ready + l.doubt}
-		p.assign(&c, l.pieces)
+		if p.assign(&c, l.pieces); open && c.done > p.viewing.due-lastMargin {
+			p.letDown(l)
+		}
+		if distrusted {
+			c.ready += handicap
+			p.assign(&c, l.pieces)
+		}
 		lanes = append(lanes, c)
 	}
 	return lanes
@@ -179,7 +193,7 @@ func (p *Phone) adopt(lanes []forecast) {
 // sooner. Taking only when idle, and only a little, keeps a wrong forecast cheap: the next theft corrects it.
 // It takes no more than brings the segment in on time, since the thief's link has not planned for these bytes.
 func (p *Phone) steal(lanes []forecast) {
-	gain := stealGain + wasteGain/time.Millisecond*time.Duration(p.wasted)/time.Duration(p.fetch.cut)*time.Millisecond
+	waste := wasteGain / time.Millisecond * time.Duration(p.wasted) / time.Duration(p.fetch.cut) * time.Millisecond
 	for i := range lanes {
 		thief := &lanes[i]
 		queued := thief.lane.turn > p.now+stealFor // and so may be asked for more at no risk
@@ -193,6 +207,10 @@ func (p *Phone) steal(lanes []forecast) {
 				break
 			}
 			piece := segment.Pieces(1) << from.pieces.Last()
+			gain := stealGain
+			if !p.distrusts(from.lane.path) { // or it could keep its pieces by sending junk
+				gain += waste
+			}
 			if p.assign(&taking, thief.pieces|piece); taking.done > from.done-gain {
 				break
 			}

@@ -7,42 +7,39 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/segment"
 )
 
-// liveEntries is how many of a live feed's newest segments a phone keeps in mind.
-const liveEntries = 5
-
-// viewing runs from one tap to the next.
+// viewing runs from one tap to the next. Its content and places change only when a checked segment is handed over.
 type viewing struct {
 	number  int
-	feed    string // empty while not watching
-	take    segment.Take
-	kind    segment.Kind
-	length  int
-	entries []entry       // sorted by seq
-	listed  time.Duration // when the newest of them came
-	next    int           // the lowest seq that may play next
+	name    string        // as tapped, short or full; empty while not watching
+	id      segment.ID    // the name, parsed
+	content               // of the last segment
+	changed time.Duration // when the first segment of that take came
+	places  []place       // in the order in which their takes first played
+	catchUp time.Duration // until when an old listing may be renewed; 0 if none has come
 	played  int           // segments handed over
+	ended   bool          // the links say that this was a replay's last segment
 	// due is when the next segment should play: the tap, and from then on the end of the last segment.
 	due     time.Duration
 	firstID int // requests before it belong to earlier viewings
 }
 
-type entry struct {
-	id        segment.ID
-	seq       int
-	published time.Duration
-	sizes     []int
+// place is how far a viewing has come in one take.
+type place struct {
+	take segment.Take
+	next int
 }
 
-// Watch starts a new viewing, and returns its number. The empty name stops watching.
-func (p *Phone) Watch(now time.Duration, feed string) int {
+// Watch starts a new viewing of a feed, by its short or full name, and returns its number. The empty name stops watching.
+func (p *Phone) Watch(now time.Duration, name string) int {
 	p.now = now
 	p.waited += p.waiting()
 	if p.fetch != nil {
 		p.config.Free(p.fetch.joiner.Room())
 		p.fetch = nil // the Watch message cancels its requests
 	}
-	p.viewing = viewing{number: p.viewing.number + 1, feed: feed, due: now, firstID: p.lastID + 1}
+	p.viewing = viewing{number: p.viewing.number + 1, name: name, id: segment.ParseID(name), due: now, firstID: p.lastID + 1}
 	for _, a := range p.paths {
+		a.listing = listing{}
 		p.sendWatch(a)
 	}
 	p.Advance(now)
@@ -51,51 +48,35 @@ func (p *Phone) Watch(now time.Duration, feed string) int {
 
 func (p *Phone) buffer() time.Duration { return max(0, p.viewing.due-p.now) }
 
-func (v *viewing) ended() bool { return v.kind == segment.Replay && v.next >= v.length }
-
-// list merges what one link knows of the feed into what the others have said.
-func (v *viewing) list(now time.Duration, l segment.Listing, rungs int) {
-	if l.Kind == 0 || l.Feed != v.feed || v.feed == "" {
-		return
-	}
-	if l.Take != v.take {
-		if v.kind == segment.Replay && v.played > 0 {
-			return
-		}
-		v.take, v.entries, v.next = l.Take, nil, 0
-	}
-	v.kind, v.length = l.Kind, l.Length
-	id := segment.ID{Feed: segment.ParseID(v.feed).Feed, Take: l.Take}
-	for _, e := range l.Entries {
-		i, known := slices.BinarySearchFunc(v.entries, e.Seq, func(e entry, seq int) int { return e.seq - seq })
-		if !known && e.Seq >= v.next && len(e.Sizes) == rungs && slices.Min(e.Sizes) > 0 {
-			if i == len(v.entries) {
-				v.listed = now
-			}
-			v.entries = slices.Insert(v.entries, i, entry{id, e.Seq, now - e.Age, e.Sizes})
-		}
-	}
-	if v.kind == segment.Live {
-		v.entries = v.entries[max(0, len(v.entries)-liveEntries):]
-	}
+// fits tells whether a listing is of the feed that was tapped.
+func (v *viewing) fits(l segment.Listing) bool {
+	return l.Kind != 0 && v.name != "" && l.Feed == v.name && (v.id.Take == 0 || l.Take == v.id.Take)
 }
 
-// upcoming returns the segment to fetch next, if it has been published. A live viewing starts, and goes on after a
-// stall, at the second newest segment, which leaves 2 to 4 s to fetch each later one.
-func (v *viewing) upcoming(now time.Duration) (entry, bool) {
-	switch {
-	case len(v.entries) == 0:
-		return entry{}, false
-	case v.kind == segment.Replay:
-		return v.entries[0], v.entries[0].seq == v.next
-	case now >= v.due:
-		return v.entries[max(0, len(v.entries)-2)], true
+// order is a take's index in places, and their number if it has not played.
+func (v *viewing) order(take segment.Take) int {
+	if i := slices.IndexFunc(v.places, func(p place) bool { return p.take == take }); i >= 0 {
+		return i
 	}
-	return v.entries[0], true
+	return len(v.places)
 }
 
-// pass moves on to the segments after seq.
-func (v *viewing) pass(seq int) {
-	v.next = seq + 1
-	v.entries = slices.DeleteFunc(v.entries, func(e entry) bool { return e.seq <= seq })
+// next is the lowest seq of a take that may play.
+func (v *viewing) next(take segment.Take) int {
+	if i := v.order(take); i < len(v.places) {
+		return v.places[i].next
+	}
+	return 0
+}
+
+// pass moves on to the segments after one that has been handed over.
+func (v *viewing) pass(now time.Duration, o offer) {
+	i := v.order(o.take)
+	if i == len(v.places) {
+		v.places = append(v.places, place{take: o.take})
+	}
+	if v.played == 0 || o.take != v.take {
+		v.changed = now
+	}
+	v.content, v.places[i].next, v.played, v.ended = o.content, o.seq+1, v.played+1, false
 }

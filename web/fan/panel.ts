@@ -6,7 +6,7 @@ const ROWS = 6;
 const COLOURS = ["#4cb8f5", "#f5a341", "#6fd68a", "#e080d8", "#f0e060", "#f07070"];
 const STATES = { [PathState.Up]: "up", [PathState.Down]: "no answer", [PathState.Corrupt]: "sent bad bytes" };
 
-const mbit = (kbps: number) => `${(kbps / 1000).toFixed(1)} Mbit/s`;
+const mbit = (kbps = 0) => `${(kbps / 1000).toFixed(1)} Mbit/s`;
 
 function swatch(link: number | undefined): HTMLElement {
   const made = element("i");

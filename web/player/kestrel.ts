@@ -6,8 +6,7 @@ import { hlsConfig } from "./loader";
 import type { Segment, Status } from "./phone/phone";
 import { type LinkID, PathState, type Rung } from "./plan";
 import { Programme } from "./programme";
-import { Reel, initURL } from "./reel";
-import { type Ref, parseID } from "./segment";
+import { Reel } from "./reel";
 import { Viewer } from "./viewer";
 
 /** How long a link must have been of no use before another is looked for. */
@@ -25,7 +24,7 @@ export interface Options {
   rungs?: number;
 }
 
-const sleep = (ms: number) => new Promise((wake) => setTimeout(wake, ms));
+const sleep = (ms: number) => new Promise<undefined>((wake) => setTimeout(wake, ms));
 
 export class Kestrel {
   /** Pass this to `new Hls(...)`, and a feed's `source` to `hls.loadSource`. */
@@ -40,9 +39,7 @@ export class Kestrel {
   private readonly finder: Finder;
   /** When each link was last of use, or was taken on. */
   private readonly useful = new Map<LinkID, number>();
-  private reel = new Reel();
-  /** The current viewing's init segments, by URL. */
-  private readonly inits = new Map<string, Promise<Uint8Array<ArrayBuffer>>>();
+  private reel = this.newReel();
   private readonly programme = new Programme((feeds) => this.onFeeds(feeds));
   private closed = false;
 
@@ -58,7 +55,8 @@ export class Kestrel {
     this.keys = venue.manifestKeys.map(fromBase64);
     const config = { manifestKeys: this.keys, rungs: options.rungs ?? 0 };
     this.viewer = new Viewer(config, options.ticket, {
-      fetching: (ref) => void this.init(ref), // so that the init segment is here first
+      fetching: (ref) => this.reel.expect(ref),
+      ended: (ended) => this.reel.end(ended),
       segment: (segment) => this.receive(segment),
     });
     this.finder = new Finder(
@@ -102,42 +100,27 @@ export class Kestrel {
   }
 
   private watch(feed: string): void {
-    this.reel = new Reel();
-    this.inits.clear();
+    this.reel.close();
+    this.reel = this.newReel();
     this.viewer.watch(feed);
   }
 
   private receive(segment: Segment): void {
-    this.reel.add(segment.ref, segment.bytes, this.viewer.phone.viewing.ended());
+    this.reel.add(segment.ref, segment.bytes);
     this.onSegment(segment);
   }
 
   private async answer(url: URL, opening: boolean): Promise<string | ArrayBuffer> {
-    const [feed, kind, number, take] = url.href.split("?")[0].split("/").slice(3).map(decodeURIComponent);
-    if (opening) this.watch(feed);
+    const [feed, kind, number, take] = url.href.split("?")[0].split("/").slice(3);
+    if (opening) this.watch(decodeURIComponent(feed));
     if (kind === "index.m3u8") return this.reel.playlist();
-    const bytes =
-      kind === "init"
-        ? await this.init({ ...parseID(take), seq: 0, rung: Number(number) })
-        : this.reel.segment(Number(number));
+    const bytes = kind === "init" ? this.reel.init(`init/${number}/${take}`) : this.reel.segment(Number(number));
     if (!bytes) throw new Error("the player has fallen too far behind");
     return bytes.buffer;
   }
 
-  /** Never fails: it asks again until the viewing is over. */
-  private init(ref: Ref): Promise<Uint8Array<ArrayBuffer>> {
-    const { reel } = this;
-    const init =
-      this.inits.get(initURL(ref)) ??
-      new Promise((resolve) => {
-        const ask = () => {
-          if (reel !== this.reel) return;
-          getInit(this.finder.held, ref, ref.rung, this.keys).then(resolve, () => setTimeout(ask, RETRY_MS));
-        };
-        ask();
-      });
-    this.inits.set(initURL(ref), init);
-    return init;
+  private newReel(): Reel {
+    return new Reel((ref) => getInit(this.finder.held, ref, ref.rung, this.keys).catch(() => sleep(RETRY_MS)));
   }
 
   private move(links: Link[]): void {
@@ -164,7 +147,7 @@ export class Kestrel {
       await sleep(SEARCH_EVERY_MS);
       this.followProgramme();
       const working = this.finder.held.filter((link) => !this.lost(link)).length;
-      if (working === this.finder.held.length || this.viewer.refusal()) continue;
+      if (working === this.finder.held.length || this.viewer.refusedByAll()) continue;
       if (working > 0 && working >= rest.working && performance.now() < rest.until) continue;
       await this.finder.search();
       rest = { until: performance.now() + REST_MS, working };

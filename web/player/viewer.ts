@@ -18,7 +18,7 @@ const now = (): Duration => Math.round(performance.now() * MILLISECOND);
 
 /** Keeps a WebSocket open to one link. */
 class Line {
-  /** Why the link last turned the ticket away, until it takes it. */
+  /** Why the link last turned the ticket away, until a later try ends otherwise. */
   refusal = "";
   private socket?: WebSocket;
   private timer = 0;
@@ -64,7 +64,7 @@ class Line {
       this.onFrame(new Uint8Array(data));
     };
     socket.onclose = ({ code, reason }) => {
-      if (code === POLICY_VIOLATION) this.refusal = reason;
+      this.refusal = code === POLICY_VIOLATION ? reason : "";
       this.fail();
     };
   }
@@ -79,6 +79,8 @@ export interface Listener {
   /** This segment is on its way. */
   fetching(ref: Ref): void;
   segment(segment: Segment): void;
+  /** Whether the last segment of a replay has been handed over. It is called often. */
+  ended(ended: boolean): void;
 }
 
 export class Viewer {
@@ -128,6 +130,11 @@ export class Viewer {
     return [...this.lines.values()].find((line) => line.refusal)?.refusal ?? "";
   }
 
+  /** Whether there is no point in looking for other links. One link's refusal may be a lie. */
+  refusedByAll(): boolean {
+    return [...this.lines.values()].every((line) => line.refusal);
+  }
+
   private receive(link: LinkID, frame: Uint8Array): void {
     let messages;
     try {
@@ -152,6 +159,7 @@ export class Viewer {
     clearTimeout(this.timer);
     if (wake < Infinity) this.timer = window.setTimeout(() => this.advance(), Math.ceil((wake - now()) / MILLISECOND));
     for (const segment of segments) this.on.segment(segment);
+    this.on.ended(this.phone.viewing.ended);
     if (this.phone.fetch) this.on.fetching(this.phone.fetch.ref);
   }
 }

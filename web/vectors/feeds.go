@@ -16,6 +16,8 @@ const (
 	// firstSeq is past 32 bits, where JavaScript's bit operators end.
 	firstSeq = 1 << 33
 	take     = segment.MaxTake - 5
+	// restartEvery is how often the camera begins a new take.
+	restartEvery = 25 * time.Second
 )
 
 var (
@@ -48,14 +50,14 @@ func listing(feed string, now time.Duration) segment.Listing {
 		}
 		l.Entries = append(l.Entries, e)
 	}
-	switch feed {
+	switch segment.ParseID(feed).Feed {
 	case replay:
 		l.Kind, l.Length = segment.Replay, replayLength
 		for seq := range replayLength {
 			add(seq, now)
 		}
 	case camera:
-		l.Kind = segment.Live
+		l.Kind, l.Take = segment.Live, take+segment.Take(now/restartEvery)
 		for n := now/plan.SegmentTime - 4; n <= now/plan.SegmentTime; n++ {
 			add(firstSeq+int(n), now-n*plan.SegmentTime)
 		}

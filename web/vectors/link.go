@@ -27,6 +27,13 @@ const (
 	withholdsManifests
 	altersSizes
 	impostor
+	altersSeqs
+	altersTake
+	altersKind
+	altersGrants
+	altersLadder
+	withholdsGrants
+	putsOff
 	moods // any above is a healthy link
 )
 
@@ -96,9 +103,7 @@ func (l *link) hear(message wire.Message) {
 		l.call.watch = *m
 		l.sayNews()
 	case *wire.Report:
-		if l.tick.Planned && l.grant.Plan.Epoch > 0 {
-			l.say(&l.grant)
-		}
+		l.sayGrant()
 	case *wire.Request:
 		l.enqueue(m)
 	case *wire.Cancel:
@@ -110,8 +115,29 @@ func (l *link) hear(message wire.Message) {
 	}
 }
 
+func (l *link) sayGrant() {
+	g := l.grant
+	if l.mood == altersGrants {
+		g.Plan.Epoch, g.Grant.Rung, g.Grant.Waiting = plan.Epoch(l.IntN(9)), plan.Rung(l.IntN(len(ladder)+1)), l.IntN(4) == 0
+	}
+	if l.tick.Planned && g.Plan.Epoch > 0 && l.mood != withholdsGrants {
+		l.say(&g)
+	}
+}
+
 func (l *link) sayNews() {
 	known := listing(l.call.watch.Feed, l.now)
+	switch l.mood {
+	case altersSeqs:
+		by := []int{-9, 1, 1000}[l.IntN(3)]
+		for i := range known.Entries {
+			known.Entries[i].Seq = max(0, known.Entries[i].Seq+by)
+		}
+	case altersTake:
+		known.Take -= 2
+	case altersKind:
+		known.Kind, known.Length = segment.Kind(1+l.IntN(2)), l.IntN(2*replayLength)
+	}
 	if l.mood == behind {
 		known.Entries = known.Entries[:len(known.Entries)/2]
 	}
@@ -122,10 +148,11 @@ func (l *link) sayNews() {
 	}
 	l.call.ticked = l.now
 	l.say(&l.tick, &wire.Listed{Viewing: l.call.watch.Viewing, Listing: known})
+	l.sayGrant()
 }
 
 func (l *link) segment(r wire.Request) *segment.Whole {
-	return whole(segment.Ref{Feed: l.call.watch.Feed, Take: r.Take, Seq: r.Seq, Rung: r.Rung})
+	return whole(segment.Ref{Feed: segment.ParseID(l.call.watch.Feed).Feed, Take: r.Take, Seq: r.Seq, Rung: r.Rung})
 }
 
 func (l *link) enqueue(m *wire.Request) {
@@ -133,7 +160,7 @@ func (l *link) enqueue(m *wire.Request) {
 	case l.mood == unplanned && m.Rung > 0:
 		l.say(&wire.Refused{ID: m.ID, Reason: wire.NoPlan})
 		return
-	case l.mood == empty:
+	case l.mood == empty || m.Rung > ladder.Top() || m.Seq > firstSeq+int(l.now/plan.SegmentTime):
 		l.say(&wire.Refused{ID: m.ID, Reason: wire.NoSegment})
 		return
 	}
@@ -160,6 +187,8 @@ func (l *link) move() {
 		welcome := &wire.Welcome{Version: wire.Version, Link: l.id, Ladder: ladder}
 		if l.mood == impostor {
 			welcome.Link++
+		} else if l.mood == altersLadder {
+			welcome.Ladder = plan.Ladder{0, 50, 100, 200, 400}[:1+l.IntN(5)]
 		}
 		l.say(welcome)
 	case l.call == nil || l.mood == silent:
@@ -186,6 +215,10 @@ func (l *link) sendChunk() {
 		return
 	}
 	r := l.call.requests[0]
+	if l.mood == putsOff {
+		l.say(&wire.Queued{ID: r.ID})
+		return
+	}
 	s := l.segment(r.Request)
 	for budget := l.kbps.Bytes(stride); budget > 0 && r.Pieces != 0; {
 		i := r.Pieces.First()

@@ -17,6 +17,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/phone"
 	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/segment"
 	"github.com/kestrel-fabric/kestrel/internal/wire"
 )
 
@@ -105,7 +106,7 @@ func (e *evening) run() {
 }
 
 func (e *evening) tap() {
-	feed := []string{camera, camera, camera, replay, replay, ""}[e.IntN(6)]
+	feed := []string{camera, camera, camera, replay, segment.ID{Feed: replay, Take: take}.String(), ""}[e.IntN(6)]
 	e.phone.Watch(e.now, feed)
 	e.record(step{Do: "watch", Feed: feed})
 }

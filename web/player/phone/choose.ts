@@ -1,10 +1,13 @@
-import { type Kbps, MILLISECOND, type Rung, SEGMENT_TIME, div, shareOn, timeFor } from "../plan";
+import { type Kbps, MILLISECOND, type Rung, SEGMENT_TIME, SLOT, div, shareOn, timeFor } from "../plan";
 import { Kind } from "../segment";
 import { start } from "./fetch";
+import { mustWait } from "./grant";
+import { type Offer, sizes, upcoming } from "./listing";
 import { usable } from "./path";
 import type { Phone } from "./phone";
+import { doubtHome } from "./report";
 import { floor, holdsOn, inTime, lastFair, settled } from "./settled";
-import type { Entry } from "./viewing";
+import { distrusts } from "./trust";
 
 const HORIZON = 3500 * MILLISECOND;
 const START_WITHIN = 50 * MILLISECOND;
@@ -21,30 +24,28 @@ const SLACK_FOR_ANY_RUNG = -200 * MILLISECOND;
 
 export function begin(p: Phone): void {
   const v = p.viewing;
-  const e = v.upcoming(p.now);
-  const { grant } = p.grant();
-  if (!e || usable(p, 0).length === 0 || awaitsListing(p, e)) return;
-  if (grant.waiting && !p.reporter.admitted) return;
-  const from = v.due - (!p.holdsGrant() && usable(p, 1).length > 0 ? GRANT_BY : HORIZON);
-  if (p.now < from) return p.wakeAt(from);
-  start(p, e, choose(p, e));
+  const o = upcoming(p);
+  if (!o || awaitsListing(p, o) || mustWait(p)) return;
+  if (!p.reached(v.due - (!p.holdsGrant() && usable(p, 1).length > 0 ? GRANT_BY : HORIZON))) return;
+  const { home } = p.reporter;
+  if (v.played > 0 && home && !home.listing.has(o) && p.now > o.published + 2 * SLOT) doubtHome(p);
+  [o.chosen, o.sizes] = [p.now, sizes(p, o)];
+  start(p, o, choose(p, o));
 }
 
-function awaitsListing(p: Phone, e: Entry): boolean {
+function awaitsListing(p: Phone, o: Offer): boolean {
   const v = p.viewing;
-  if (v.kind !== Kind.Live || v.played > 0 || p.now - e.published <= STALE_LISTING) return false;
-  if (p.now < v.listed + CATCH_UP) {
-    p.wakeAt(v.listed + CATCH_UP);
-    return true;
-  }
-  return usable(p, 0).some((a) => a.asked !== Infinity);
+  const stale = o.kind === Kind.Live && p.now - o.published > STALE_LISTING;
+  if (v.played > 0 || (!stale && !distrusts(p, o.from))) return false;
+  if (stale) v.catchUp ||= p.now + CATCH_UP;
+  return (stale && !p.reached(v.catchUp)) || usable(p, 0).some((a) => a.asked !== Infinity);
 }
 
-function choose(p: Phone, e: Entry): Rung {
-  let rung = affordable(p);
+export function choose(p: Phone, o: Offer): Rung {
+  let rung = Math.min(affordable(p), o.sizes.length - 1);
   for (; rung > 0; rung--) {
     if (lastFair(p, rung) && usable(p, rung).length < p.paths.length) break;
-    if (timeFor(speed(p, rung), e.sizes[rung]) <= Math.max(START_WITHIN, inTime(p, rung, MARGIN) - p.now)) break;
+    if (timeFor(speed(p, rung), o.sizes[rung]) <= Math.max(START_WITHIN, inTime(p, rung, MARGIN) - p.now)) break;
   }
   return rung;
 }
@@ -54,7 +55,7 @@ export function affordable(p: Phone): Rung {
   let slack = 0;
   let shares = 0;
   let best = -Infinity;
-  for (const a of usable(p, grant.rung)) {
+  for (const a of usable(p, Math.min(grant.rung, 1))) {
     const share = Math.max(1, shareOn(grant, a.link));
     slack += div(a.tick.slack, MILLISECOND) * share;
     shares += share;

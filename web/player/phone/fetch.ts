@@ -5,14 +5,17 @@ import { div, shareOn, timeFor } from "../plan";
 import { Cut, type Pieces, type Ref, common, head, indexes, piece, sameRef, union, without } from "../segment";
 import { type Message, Reason } from "../wire";
 import { MARGIN } from "./choose";
-import { PATIENCE, type Path, SHUN_FOR, usable } from "./path";
+import { type Offer, resize } from "./listing";
+import { PATIENCE, type Path, SHUN_FOR, up, usable } from "./path";
 import type { Phone } from "./phone";
 import { waiting } from "./report";
 import { doubt, ready } from "./rescue";
 import { floor } from "./settled";
-import { type Entry, buffer } from "./viewing";
+import { HANDICAP, fail, letDown } from "./trust";
+import { buffer } from "./viewing";
 
 export const RETRY_AFTER = 300 * MILLISECOND;
+const MOST_PUT_OFFS = 2;
 
 /** One path's part in a fetch. */
 export class Lane {
@@ -25,6 +28,8 @@ export class Lane {
   turn: Duration = 0;
   doubt: Duration = 0;
   refused: Duration = 0;
+  since: Duration = 0;
+  putOffs = 0;
 
   constructor(readonly path: Path) {}
 }
@@ -35,17 +40,20 @@ export class Fetch {
   readonly cut: Cut;
   readonly joiner: Joiner;
   readonly lanes: Lane[] = [];
-  progress: Duration = 0;
+  remindAt: Duration;
+  tainted = false;
 
   constructor(
-    readonly entry: Entry,
+    feed: string,
+    readonly offer: Offer,
     readonly rung: Rung,
     readonly requested: Duration,
     readonly plan: PlanID,
     readonly grantedRung: Rung,
   ) {
-    this.ref = { ...entry.id, seq: entry.seq, rung };
-    this.cut = new Cut(entry.sizes[rung]);
+    this.ref = { feed, take: offer.take, seq: offer.seq, rung };
+    this.remindAt = requested + PATIENCE;
+    this.cut = new Cut(offer.sizes[rung]);
     this.joiner = new Joiner(this.cut);
   }
 
@@ -64,11 +72,11 @@ export class Fetch {
   }
 }
 
-export function start(p: Phone, e: Entry, rung: Rung): void {
+export function start(p: Phone, o: Offer, rung: Rung): void {
   const doubted = p.fetch?.lanes.filter((l) => l.doubt !== 0) ?? [];
   abandon(p);
   const { plan, grant } = p.grant();
-  const f = (p.fetch = new Fetch(e, rung, p.now, plan, grant.rung));
+  const f = (p.fetch = new Fetch(p.viewing.id.feed, o, rung, p.now, plan, grant.rung));
   for (const l of doubted) f.lane(l.path).doubt = l.doubt;
 
   const paths = usable(p, rung);
@@ -104,22 +112,34 @@ const laneOf = (p: Phone, from: Path, id: number) =>
 export function ask(p: Phone): void {
   const f = p.fetch!;
   const everyLink = p.now >= p.viewing.due - MARGIN;
+  const remind = !f.joiner.manifest && p.reached(f.remindAt);
+  if (remind) {
+    f.remindAt = p.now + PATIENCE;
+    p.wakeAt(f.remindAt);
+    for (const a of p.paths) f.lane(a);
+  }
+  for (const l of f.tainted ? f.lanes : []) {
+    const moved = without(without(l.ever, l.pieces), f.joiner.full);
+    l.ever = without(l.ever, moved);
+    drop(p, common(moved, l.tally.pieces()));
+  }
   let manifestAsked = false;
   for (const l of f.lanes) {
     cancel(p, l, without(l.asked, l.pieces));
     const more = without(l.pieces, l.asked);
-    if (more === 0) continue;
+    if (more === 0 && !(remind && up(p, l.path))) continue;
     if (l.asked === 0) l.turn = ready(p, l);
+    if (l.asked === 0 && (l.refused === 0 || !l.path.listing.has(f.offer))) l.since = p.now;
     l.id ||= ++p.lastID;
-    const manifest: boolean = !f.joiner.manifest && !l.manifest && (everyLink || !manifestAsked);
+    const manifest: boolean = remind || (!f.joiner.manifest && !l.manifest && (everyLink || !manifestAsked));
     l.manifest ||= manifest;
     manifestAsked ||= manifest;
     const due = p.viewing.due - p.now - timeFor(l.path.kbps(), f.cut.bytes(l.pieces));
     p.send(l.path, {
       type: "request",
       id: l.id,
-      take: f.entry.id.take,
-      seq: f.entry.seq,
+      take: f.offer.take,
+      seq: f.offer.seq,
       rung: f.rung,
       pieces: more,
       due,
@@ -127,6 +147,7 @@ export function ask(p: Phone): void {
     });
     l.asked = l.pieces;
     l.ever = union(l.ever, more);
+    l.putOffs -= Number(more !== 0);
     l.path.question(p.now);
     p.wakeAt(l.path.downAt());
   }
@@ -135,6 +156,8 @@ export function ask(p: Phone): void {
 export function queued(p: Phone, from: Path, m: Message<"queued">): void {
   const l = laneOf(p, from, m.id);
   if (!l) return;
+  if (l.putOffs < 0 || p.now >= p.viewing.due - HANDICAP) l.putOffs++;
+  if (l.putOffs > MOST_PUT_OFFS) return;
   l.turn = p.now + Math.max(0, m.wait);
   l.doubt = 0;
 }
@@ -143,13 +166,14 @@ export function refused(p: Phone, from: Path, m: Message<"refused">): void {
   if (m.reason === Reason.NoPlan) from.tick.planned = false;
   const l = laneOf(p, from, m.id);
   if (!l) return;
+  letDown(p, l);
   closeLane(p, l);
   l.refused = p.now + RETRY_AFTER;
 }
 
 export function closeLane(p: Phone, l: Lane): void {
   cancel(p, l, l.asked);
-  Object.assign(l, new Lane(l.path), { tally: l.tally, refused: l.refused });
+  Object.assign(l, new Lane(l.path), { tally: l.tally, refused: l.refused, since: l.since });
 }
 
 function drop(p: Phone, pieces: Pieces): void {
@@ -170,10 +194,8 @@ export function described(p: Phone, from: Path, m: Message<"manifest">): void {
   if (!manifest || !sameRef(manifest.ref, f.ref)) {
     return shun(p, l);
   }
-  if (manifest.cut.length !== f.cut.length) {
-    f.entry.sizes[f.rung] = manifest.cut.length;
-    return abandon(p);
-  }
+  f.offer.proven = true;
+  if (manifest.cut.length !== f.cut.length) return resize(p, manifest.cut.length);
   f.joiner.manifest = manifest;
   check(p);
 }
@@ -189,7 +211,6 @@ export function arrived(p: Phone, from: Path, m: Message<"chunk">): void {
     for (const other of f.lanes) other.pieces = without(other.pieces, f.joiner.full);
     if (taken > 0) {
       l.turn = Math.min(p.now, l.turn + 2 * timeFor(from.speed(), m.bytes.length));
-      f.progress = p.now;
       l.doubt = doubt(p, l);
     }
     check(p);
@@ -202,7 +223,10 @@ function check(p: Phone): void {
   for (const i of indexes(f.joiner.check())) {
     for (const l of f.lanes) {
       if (l.tally.of[i] === f.cut.bytes(piece(i))) shun(p, l);
-      else if (l.tally.of[i] > 0) closeLane(p, l);
+      else if (l.tally.of[i] > 0) {
+        closeLane(p, l);
+        f.tainted = true;
+      }
     }
     drop(p, piece(i));
   }
@@ -210,16 +234,9 @@ function check(p: Phone): void {
 
 function shun(p: Phone, l: Lane): void {
   l.path.shunned = p.now + Math.max(SHUN_FOR, buffer(p));
+  fail(p, l.path);
   closeLane(p, l);
   drop(p, l.tally.pieces());
-}
-
-export function awaitManifest(p: Phone): void {
-  const f = p.fetch;
-  if (!f || f.joiner.full !== f.cut.all) return;
-  if (p.now < f.progress + PATIENCE) return p.wakeAt(f.progress + PATIENCE);
-  for (const l of f.lanes) if (l.manifest) shun(p, l);
-  abandon(p);
 }
 
 export function finish(p: Phone): void {
@@ -252,6 +269,5 @@ export function finish(p: Phone): void {
   p.fetch = undefined;
   p.wasted = 0;
   v.due = plays + SEGMENT_TIME;
-  v.played++;
-  v.pass(f.entry.seq);
+  v.pass(p.now, f.offer);
 }

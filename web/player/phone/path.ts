@@ -1,15 +1,19 @@
 import { type Duration, type Kbps, type LinkID, MAX_PATHS, MILLISECOND, type PathReport } from "../plan";
 import { GUESS, PathState, type Rung, SECOND, ceiling, div } from "../plan";
 import type { Message } from "../wire";
+import { MARGIN } from "./choose";
+import { NO_GRANT } from "./grant";
+import { Listing } from "./listing";
 import type { Phone } from "./phone";
 import { REPORT_SOON } from "./report";
+import { distrusts } from "./trust";
 
 const LEAST_QUIET = 800 * MILLISECOND;
 const MOST_QUIET = 3 * SECOND;
 const TICK_GRACE = 100 * MILLISECOND;
 export const PATIENCE = 400 * MILLISECOND;
 const MOST_BENEFIT = 3 * PATIENCE;
-const BENEFIT_FOR = 10_000 * MILLISECOND;
+export const BENEFIT_FOR = 10_000 * MILLISECOND;
 const OVERSLEEP = 30 * MILLISECOND;
 const HANGUP_AFTER = 3 * SECOND;
 const HANGUP_OVERDUE = 1500 * MILLISECOND;
@@ -25,7 +29,14 @@ const noTick = () => ({ planned: false, draining: false, pathKbps: 0, spareKbps:
 
 export class Path {
   connected = false;
+  ladder: Kbps[] = [];
   tick = noTick();
+  granted = NO_GRANT;
+  listing = new Listing();
+  ticked: Duration = 0;
+  grantedAt: Duration = 0;
+  failed: Duration = 0;
+  distrustFor: Duration = 0;
   heard: Duration = 0;
   expected: Duration = 0;
   asked: Duration = Infinity;
@@ -92,6 +103,8 @@ export class Path {
   }
 }
 
+export const up = (p: Phone, a: Path): boolean => a.state(p.now) === PathState.Up;
+
 export const pathTo = (p: Phone, link: LinkID) => p.paths.find((a) => a.link === link);
 
 /** Replaces the links that the phone reaches. */
@@ -119,12 +132,12 @@ export function lost(p: Phone, now: Duration, link: LinkID): void {
 }
 
 export function welcomed(p: Phone, a: Path, m: Message<"welcome">): void {
-  const otherLadder = p.ladder.length > 0 && m.ladder.join() !== p.ladder.join();
-  if (a.connected || m.link !== a.link || m.ladder.length === 0 || otherLadder) return hangUp(p, a);
-  p.ladder = m.ladder;
+  if (a.connected || m.link !== a.link || m.ladder.length === 0) return hangUp(p, a);
+  a.ladder = m.ladder;
   a.connected = true;
   a.asked = Infinity;
   a.tick = noTick();
+  [a.granted, a.listing, a.ticked, a.grantedAt] = [NO_GRANT, new Listing(), 0, p.now];
   a.expected = Infinity;
   a.hear(p.now);
   sendWatch(p, a);
@@ -140,7 +153,7 @@ export function sendWatch(p: Phone, to: Path): void {
     type: "watch",
     stamp: p.now,
     viewing: p.viewing.number,
-    feed: p.viewing.feed,
+    feed: p.viewing.name,
     signalKbps: to.signalKbps,
   });
   to.question(p.now);
@@ -170,9 +183,14 @@ export function watchPaths(p: Phone): void {
 }
 
 export function usable(p: Phone, rung: Rung): Path[] {
-  const able = p.paths.filter((a) => a.state(p.now) === PathState.Up && (rung === 0 || a.tick.planned));
+  const able = p.paths.filter(
+    (a) => up(p, a) && (rung === 0 || (a.tick.planned && rung < Math.max(2, a.ladder.length))),
+  );
+  const trusted = (paths: Path[]) => paths.some((a) => !distrusts(p, a));
   const willing = able.filter((a) => !a.tick.draining);
-  return willing.length > 0 ? willing : able;
+  if (trusted(willing) && (!p.fetch || p.now < Math.max(p.fetch.offer.chosen + PATIENCE, p.viewing.due - MARGIN)))
+    return willing;
+  return trusted(able) ? [...willing, ...able.filter((a) => a.tick.draining)] : [];
 }
 
 export const describePaths = (p: Phone): PathReport[] =>

@@ -1,13 +1,15 @@
 // A viewer's logic, with no I/O. This folder is internal/phone, file by file and name by name, and the reasons for
 // what it does are written there. Change the Go first: phone.test.ts fails until the two decide alike again.
-import { type Duration, GRANT_LIFE, type Grant, type Kbps, type LinkID, NO_PLAN } from "../plan";
-import { type PathReport, type PlanID, type Rung, before } from "../plan";
+import { type Duration, type Grant, type Kbps, type LinkID } from "../plan";
+import { NO_GRANT, fresh, takeGrant, weighGrants } from "./grant";
+import { list, noteEnd, review } from "./listing";
+import { type PathReport, type PlanID, type Rung } from "../plan";
 import type { Kind, Ref } from "../segment";
-import type { FromLink, FromPhone, Message } from "../wire";
+import type { FromLink, FromPhone } from "../wire";
 import { begin } from "./choose";
-import { type Fetch, abandon, arrived, ask, awaitManifest, described, finish, queued, refused } from "./fetch";
+import { type Fetch, arrived, ask, described, finish, queued, refused } from "./fetch";
 import { type Path, describePaths, pathTo, watchPaths, excuse, welcomed } from "./path";
-import { Reporter, report, wants } from "./report";
+import { Reporter, report } from "./report";
 import { rescue } from "./rescue";
 import { Footing, noteFooting } from "./settled";
 import { Viewing, buffer } from "./viewing";
@@ -58,10 +60,7 @@ export interface Status {
   ended: boolean;
 }
 
-const NO_GRANT = { plan: NO_PLAN, born: 0, grant: { rung: 0, base: 0, waiting: false, split: [] } as Grant };
-
 export class Phone {
-  ladder: Kbps[] = [];
   paths: Path[] = [];
   now: Duration = 0;
   out: Output = { sends: [], segments: [], hangups: [], wake: Infinity };
@@ -89,14 +88,13 @@ export class Phone {
     if (!from) return;
     if (m.type === "welcome") welcomed(this, from, m);
     if (!from.connected) return;
-    if (m.type === "tick") from.tick = { ...m };
+    if (m.type === "tick") [from.tick, from.ticked] = [{ ...m }, now];
     from.hear(now);
     switch (m.type) {
       case "granted":
-        return this.takeGrant(m);
+        return takeGrant(from, now, m);
       case "listed":
-        if (m.viewing === this.viewing.number) this.viewing.list(now, m.listing, this.ladder.length);
-        if (this.fetch && this.fetch.entry.id.take !== this.viewing.take) abandon(this);
+        if (m.viewing === this.viewing.number && this.viewing.fits(m.listing)) list(from, now, m.listing);
         break;
       case "queued":
         return queued(this, from, m);
@@ -114,9 +112,11 @@ export class Phone {
     excuse(this, now - this.out.wake);
     this.out.wake = Infinity;
     finish(this);
-    awaitManifest(this);
     watchPaths(this);
+    noteEnd(this);
+    weighGrants(this);
     noteFooting(this);
+    if (this.fetch) review(this);
     if (!this.fetch) begin(this);
     if (this.fetch) rescue(this);
     if (this.fetch) ask(this);
@@ -127,23 +127,18 @@ export class Phone {
     this.out.wake = Math.min(this.out.wake, t);
   }
 
+  /** Whether it is time t yet. If not, the phone wakes then. */
+  reached(t: Duration): boolean {
+    if (this.now < t) this.wakeAt(t);
+    return this.now >= t;
+  }
+
   send(to: Path, message: FromPhone): void {
     if (to.connected) this.out.sends.push({ link: to.link, message });
   }
 
-  private takeGrant(m: Message<"granted">): void {
-    const born = Math.min(m.born, this.now);
-    const held = this.granted;
-    if (m.plan.epoch === held.plan.epoch && m.plan.slot === held.plan.slot) {
-      this.granted = { ...held, born: Math.max(held.born, born) };
-    } else if (before(held.plan, m.plan) && m.grant.rung < this.ladder.length) {
-      this.granted = { plan: m.plan, born: held.plan.epoch === 0 ? born : Math.max(held.born, born), grant: m.grant };
-      this.reporter.admitted ||= !m.grant.waiting && wants(this);
-    }
-  }
-
   holdsGrant(): boolean {
-    return this.granted.plan.epoch !== 0 && this.now < this.granted.born + GRANT_LIFE;
+    return fresh(this, this.granted);
   }
 
   /** The grant in hand, or zeros. */
@@ -151,22 +146,26 @@ export class Phone {
     return this.holdsGrant() ? this.granted : NO_GRANT;
   }
 
+  ladder(): Kbps[] {
+    return this.paths.reduce<Kbps[]>((most, a) => (a.connected && a.ladder.length > most.length ? a.ladder : most), []);
+  }
+
   topRung(): Rung {
-    return Math.min(this.ladder.length, this.config.rungs || Infinity) - 1;
+    return Math.min(Math.max(1, this.ladder().length), this.config.rungs || Infinity) - 1;
   }
 
   status(): Status {
     const { plan, grant } = this.grant();
     const { viewing } = this;
     return {
-      ladder: this.ladder,
+      ladder: this.ladder(),
       plan,
       grant,
       paths: describePaths(this),
       buffer: buffer(this),
-      waiting: grant.waiting && buffer(this) === 0 && viewing.feed !== "",
+      waiting: grant.waiting && buffer(this) === 0 && viewing.name !== "",
       kind: viewing.kind,
-      ended: viewing.ended(),
+      ended: viewing.ended,
     };
   }
 }

@@ -1,10 +1,12 @@
 import { type Duration, MILLISECOND, PathState, type Rung, bytesIn, div, timeFor } from "../plan";
-import { Kind, type Pieces, common, head, indexes, last, piece, size, union, without } from "../segment";
-import { LAST_MARGIN, MARGIN, affordable } from "./choose";
-import { Lane, RETRY_AFTER, abandon, closeLane, start } from "./fetch";
-import { usable } from "./path";
+import { type Pieces, common, head, indexes, last, piece, size, union, without } from "../segment";
+import { LAST_MARGIN, MARGIN, affordable, choose } from "./choose";
+import { Lane, RETRY_AFTER, closeLane, start } from "./fetch";
+import { weighGrants } from "./grant";
+import { up, usable } from "./path";
 import type { Phone } from "./phone";
 import { SHORT_STALL, floor, holdsOn, inTime } from "./settled";
+import { HANDICAP, distrusts, fail, letDown } from "./trust";
 
 const STEAL_AHEAD = 10 * MILLISECOND;
 const STEAL_FOR = 60 * MILLISECOND;
@@ -28,7 +30,7 @@ export function rescue(p: Phone): void {
   const { due } = p.viewing;
   const lower = affordable(p);
   if (lower < f.rung && p.now < due && f.joiner.holds(f.cut.all) === 0 && p.holdsGrant()) {
-    start(p, f.entry, lower);
+    start(p, f.offer, lower);
     f = p.fetch!;
   }
   const lanes = forecasts(p);
@@ -38,9 +40,17 @@ export function rescue(p: Phone): void {
   if (done > due - MARGIN) steal(p, lanes);
   const best = Math.min(done, together(lanes, f.cut.length - f.joiner.holds(f.cut.all)));
   if (best > inTime(p, f.rung, LAST_MARGIN)) {
+    const carriers = usable(p, f.rung);
+    if (carriers.length < usable(p, Math.min(f.rung, 1)).length) {
+      for (const a of carriers) fail(p, a);
+      weighGrants(p);
+      start(p, f.offer, Math.min(f.rung - 1, choose(p, f.offer)));
+      return rescue(p);
+    }
+    const hope = p.now < due - HANDICAP && f.lanes.some((l) => p.now < l.refused);
     const restart = sooner(p, lanes);
-    if (restart.done < best - RESTART_GAIN && (restart.rung >= floor(p) || restart.done > due - MARGIN)) {
-      start(p, f.entry, restart.rung);
+    if (!hope && restart.done < best - RESTART_GAIN && (restart.rung >= floor(p) || restart.done > due - MARGIN)) {
+      start(p, f.offer, restart.rung);
       return rescue(p);
     }
   }
@@ -49,13 +59,9 @@ export function rescue(p: Phone): void {
 
 function stranded(p: Phone): void {
   const f = p.fetch!;
-  const v = p.viewing;
   if (f.rung > 0 && usable(p, f.rung).length === 0 && usable(p, 0).length > 0) {
-    start(p, f.entry, 0);
+    start(p, f.offer, Math.min(f.rung - 1, choose(p, f.offer)));
     rescue(p);
-  } else if (v.kind === Kind.Live && v.entries.length > 0 && v.entries[0].seq > f.entry.seq) {
-    abandon(p);
-    p.wakeAt(p.now);
   } else {
     p.wakeAt(p.now + RETRY_AFTER);
   }
@@ -70,9 +76,13 @@ function forecasts(p: Phone): Forecast[] {
     const a = l.path;
     const open = common(l.pieces, l.asked) !== 0;
     if (open) a.expected = Math.min(a.expected, Math.max(l.turn, a.heard));
-    if (a.state(p.now) !== PathState.Up || (!open && (p.now < l.refused || !paths.includes(a)))) {
+    const distrusted = distrusts(p, a);
+    if (!up(p, a) || ((!open || distrusted) && (p.now < l.refused || !paths.includes(a)))) {
       if (a.connected && a.state(p.now) === PathState.Down) l.pieces = 0;
-      else if (l.pieces !== 0 || (l.id !== 0 && !a.connected)) closeLane(p, l);
+      else if (l.pieces !== 0 || (l.id !== 0 && !a.connected)) {
+        letDown(p, l);
+        closeLane(p, l);
+      }
       continue;
     }
     let from = ready(p, l);
@@ -81,7 +91,10 @@ function forecasts(p: Phone): Forecast[] {
       l.doubt = doubt(p, l);
       p.wakeAt(a.downAt());
     }
-    lanes.push(assign(p, { lane: l, pieces: 0, ready: from + l.doubt, done: 0 }, l.pieces));
+    const c = assign(p, { lane: l, pieces: 0, ready: from + l.doubt, done: 0 }, l.pieces);
+    if (open && c.done > p.viewing.due - LAST_MARGIN) letDown(p, l);
+    if (distrusted) c.ready += HANDICAP;
+    lanes.push(assign(p, c, l.pieces));
   }
   return lanes;
 }
@@ -127,7 +140,7 @@ function adopt(p: Phone, lanes: Forecast[]): void {
 }
 
 function steal(p: Phone, lanes: Forecast[]): void {
-  const gain = STEAL_GAIN + div((WASTE_GAIN / MILLISECOND) * p.wasted, p.fetch!.cut.length) * MILLISECOND;
+  const waste = div((WASTE_GAIN / MILLISECOND) * p.wasted, p.fetch!.cut.length) * MILLISECOND;
   for (const thief of lanes) {
     const dry = thief.done - thief.lane.path.rtt - STEAL_AHEAD;
     const queued = thief.lane.turn > p.now + STEAL_FOR;
@@ -140,6 +153,7 @@ function steal(p: Phone, lanes: Forecast[]): void {
       if (from === thief || from.pieces === 0 || from.done <= p.viewing.due - MARGIN - STEAL_FOR) break;
       const loot = piece(last(from.pieces));
       const taking = assign(p, { ...thief }, union(thief.pieces, loot));
+      const gain = STEAL_GAIN + (distrusts(p, from.lane.path) ? 0 : waste);
       if (taking.done > from.done - gain) break;
       Object.assign(thief, taking);
       assign(p, from, without(from.pieces, loot));
@@ -155,7 +169,7 @@ function sooner(p: Phone, lanes: Forecast[]): { rung: Rung; done: Duration } {
   for (let rung = Math.min(f.rung - 1, p.grant().grant.rung); rung >= lowest; rung--) {
     if (best.done <= inTime(p, best.rung, LAST_MARGIN)) break;
     if (rung === 0) lanes = withUnplanned(p, lanes);
-    best = { rung, done: together(lanes, f.entry.sizes[rung]) + latest(lanes).lane.path.rtt };
+    best = { rung, done: together(lanes, f.offer.sizes[rung]) + latest(lanes).lane.path.rtt };
   }
   return best;
 }
@@ -165,7 +179,7 @@ function least(p: Phone, lanes: Forecast[]): Rung {
   lanes = withUnplanned(p, lanes);
   const by = p.viewing.due + SHORT_STALL - MARGIN / 2;
   const silent = lanes.every((c) => c.lane.doubt !== 0);
-  return (silent && p.now < by) || together(lanes, p.fetch!.entry.sizes[0]) < by ? floor(p) : 0;
+  return (silent && p.now < by) || together(lanes, p.fetch!.offer.sizes[0]) < by ? floor(p) : 0;
 }
 
 function withUnplanned(p: Phone, lanes: Forecast[]): Forecast[] {

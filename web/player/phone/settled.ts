@@ -4,7 +4,7 @@ import type { Phone } from "./phone";
 const SETTLED_AFTER = 5;
 const HOLD_ON_FOR = 2500 * MILLISECOND;
 export const SHORT_STALL = 600 * MILLISECOND;
-const USUAL_FOR = 30_000 * MILLISECOND;
+export const USUAL_FOR = 30_000 * MILLISECOND;
 
 /** What a phone remembers of better times. */
 export class Footing {
