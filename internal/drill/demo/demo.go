@@ -61,8 +61,8 @@ type Camera struct {
 // Demo is the running hall.
 type Demo struct {
 	*drill.Hall
-	// Origins is an operator's client, and encoder the cameras'.
-	Origins, encoder *ingest.Client
+	// Origins is an operator's client, and Encoder the cameras'.
+	Origins, Encoder *ingest.Client
 	operator         *trust.Keys
 	// CameraKey is what a camera must show to push.
 	CameraKey func() string
@@ -103,7 +103,7 @@ func Open(ctx context.Context, config Config) (_ *Demo, err error) {
 	if err != nil {
 		return nil, err
 	}
-	d.encoder, d.CameraKey = encoder, keys.CameraKey
+	d.Encoder, d.CameraKey = encoder, keys.CameraKey
 	for _, c := range config.Cameras {
 		d.Film(c)
 	}
@@ -169,9 +169,9 @@ func (d *Demo) Ticket() (string, error) {
 func (d *Demo) Film(c Camera) {
 	d.run(func(ctx context.Context) error {
 		if c.Clip != "" {
-			return camera.Loop(ctx, d.encoder, ingest.Feed{Name: c.Name, Title: c.Title}, c.Clip)
+			return camera.Loop(ctx, d.Encoder, ingest.Feed{Name: c.Name, Title: c.Title}, c.Clip)
 		}
-		return camera.Run(ctx, d.encoder, d.Venue.Ladder, venue.Feed{Name: c.Name, Title: c.Title, Source: c.Source}, d.CameraKey, new(node.Loop))
+		return camera.Run(ctx, d.Encoder, d.Venue.Ladder, venue.Feed{Name: c.Name, Title: c.Title, Source: c.Source}, d.CameraKey, new(node.Loop))
 	})
 }
 
@@ -201,7 +201,7 @@ var quiet = slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug)
 func (d *Demo) Close() {
 	d.end(context.Canceled)
 	d.running.Wait()
-	for _, client := range []*ingest.Client{d.Origins, d.encoder} {
+	for _, client := range []*ingest.Client{d.Origins, d.Encoder} {
 		if client != nil {
 			client.Close()
 		}

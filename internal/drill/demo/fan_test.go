@@ -39,6 +39,7 @@ func TestAnEvening(t *testing.T) {
 		{"killing the leader causes no long stall", f.outlivesLeader},
 		{"it says when it is offline, and finds a link that it did not have", f.walks},
 		{"feeds pushed by SRT and RTMP reach the screen", f.seesPushedFeeds},
+		{"the page and a gateway follow an encoder that starts again", f.followsRestart},
 		{"a newcomer at the door waits for capacity, and then plays", f.waitsForCapacity},
 		{"with no controller it plays on at the lowest rung", f.outlivesControllers},
 		{"and stock hls.js finds that rung too", f.findsLowestRung},
