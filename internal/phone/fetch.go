@@ -9,13 +9,8 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/wire"
 )
 
-const (
-	// retryAfter is how long a link that could not get a segment is left alone about it.
-	retryAfter = 300 * time.Millisecond
-	// mostPutOffs is how often a link is believed that puts off a request's turn once the segment is nearly due. Were
-	// there no limit, it could keep the pieces for ever by saying that they are about to come.
-	mostPutOffs = 2
-)
+// retryAfter is how long a link that could not get a segment is left alone about it.
+const retryAfter = 300 * time.Millisecond
 
 // fetch is one segment at one rung on its way.
 //
@@ -51,8 +46,7 @@ type lane struct {
 	// doubt is how much later than planned it is taken to be done. It outlasts the pieces that it was about.
 	doubt   time.Duration
 	refused time.Duration // until when it is not asked again
-	since   time.Duration // when it was last given pieces while it had none, but for after refusing what it lists
-	putOffs int           // how many more Queued than requests there have been since the segment was nearly due
+	since   time.Duration // when it was last given pieces while it had none
 }
 
 // start replaces any fetch with one of this rung. It deals the pieces as the grant says, unless the fan is waiting or
@@ -156,10 +150,7 @@ func (p *Phone) ask() {
 			continue
 		}
 		if l.asked == 0 {
-			l.turn = p.ready(l)
-		}
-		if l.asked == 0 && (l.refused == 0 || !l.path.listing.has(f.offer)) {
-			l.since = p.now
+			l.turn, l.since = p.ready(l), p.now
 		}
 		if l.id == 0 {
 			p.lastID++
@@ -170,7 +161,7 @@ func (p *Phone) ask() {
 		// The deadline is the latest time to start, so that a weak path is served ahead of a strong one.
 		due := p.viewing.due - p.now - l.path.kbps().Time(f.cut.Bytes(l.pieces))
 		p.send(l.path, &wire.Request{ID: l.id, Take: f.take, Seq: f.seq, Rung: f.rung, Pieces: more, Due: due, Manifest: manifest})
-		l.asked, l.ever, l.putOffs = l.pieces, l.ever|more, l.putOffs-count(more != 0)
+		l.asked, l.ever = l.pieces, l.ever|more
 		l.path.question(p.now)
 		p.wakeAt(l.path.downAt())
 	}
@@ -184,14 +175,7 @@ func (p *Phone) cancel(l *lane, pieces segment.Pieces) {
 }
 
 func (p *Phone) queued(from *path, m *wire.Queued) {
-	l := p.laneOf(from, m.ID)
-	if l == nil {
-		return
-	}
-	if l.putOffs < 0 || p.now >= p.viewing.due-handicap {
-		l.putOffs++
-	}
-	if l.putOffs <= mostPutOffs {
+	if l := p.laneOf(from, m.ID); l != nil {
 		l.turn, l.doubt = p.now+max(0, m.Wait), 0
 	}
 }
@@ -210,7 +194,7 @@ func (p *Phone) refused(from *path, m *wire.Refused) {
 // closeLane ends a lane's request, and leaves its pieces for others to adopt.
 func (p *Phone) closeLane(l *lane) {
 	p.cancel(l, l.asked)
-	*l = lane{path: l.path, tally: l.tally, refused: l.refused, since: l.since}
+	*l = lane{path: l.path, tally: l.tally, refused: l.refused}
 }
 
 // drop throws away what has arrived of some pieces, unless they have been accepted. A link that was in the middle

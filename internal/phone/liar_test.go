@@ -253,6 +253,28 @@ func TestEachLieLeavesThePhonePlaying(t *testing.T) {
 	}
 }
 
+// These need rules of their own, and are too rare for the usual number of seeds to find.
+func TestRareLiesLeaveThePhonePlaying(t *testing.T) {
+	for _, c := range []trial{
+		{lies: []string{"slow", "all its own", "near future"}, links: 3, liar: 2, lasts: forEver, seed: 3302},
+		{lies: []string{"junk, no bytes"}, links: 2, liar: 1, from: 5829 * milli, lasts: forEver, otherDraining: true, seed: 1801},
+	} {
+		if err := c.run(); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestOneLinkCannotMakeAFanWaitWhileThereIsNoController(t *testing.T) {
+	h := newHall(2, filmed{take: rightTake, until: forEver})
+	h.links[1].unplanned = true
+	h.links[0].lie = func(m wire.Message) []wire.Message { return lies["waiting"](liar{}, m) }
+	h.tap("main")
+	if h.run(10 * time.Second); len(h.played) < 5 {
+		t.Errorf("it played %v", h.story())
+	}
+}
+
 func TestRandomLiesLeaveThePhonePlaying(t *testing.T) {
 	t.Parallel()
 	names := slices.Sorted(maps.Keys(lies))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/phone"
 	"github.com/kestrel-fabric/kestrel/internal/segment"
+	"github.com/kestrel-fabric/kestrel/internal/wire"
 )
 
 func (h *hall) takesPlayed() (takes []segment.Take) {
@@ -34,6 +35,22 @@ func TestALiveViewingFollowsARestartOnce(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestALateLinkDoesNotDrawAViewingBackWhenTheNewTakePauses(t *testing.T) {
+	h := newHall(2, filmed{take: 9, until: 60 * time.Second}, filmed{take: 4, from: 62 * time.Second, until: 72 * time.Second})
+	h.links[1].delay = 50 * milli
+	h.links[1].lie = func(m wire.Message) []wire.Message { // it never hears of the new take
+		if listed, ok := m.(*wire.Listed); ok {
+			listed.Listing = h.takes[0].listing("main", h.now)
+		}
+		return []wire.Message{m}
+	}
+	h.run(6 * time.Second)
+	h.tap("main")
+	if h.run(20 * time.Second); !slices.Equal(h.takesPlayed(), []segment.Take{4}) {
+		t.Errorf("it played %v", h.story())
 	}
 }
 

@@ -11,11 +11,10 @@ import type { Phone } from "./phone";
 import { waiting } from "./report";
 import { doubt, ready } from "./rescue";
 import { floor } from "./settled";
-import { HANDICAP, fail, letDown } from "./trust";
+import { fail, letDown } from "./trust";
 import { buffer } from "./viewing";
 
 export const RETRY_AFTER = 300 * MILLISECOND;
-const MOST_PUT_OFFS = 2;
 
 /** One path's part in a fetch. */
 export class Lane {
@@ -29,7 +28,6 @@ export class Lane {
   doubt: Duration = 0;
   refused: Duration = 0;
   since: Duration = 0;
-  putOffs = 0;
 
   constructor(readonly path: Path) {}
 }
@@ -128,8 +126,7 @@ export function ask(p: Phone): void {
     cancel(p, l, without(l.asked, l.pieces));
     const more = without(l.pieces, l.asked);
     if (more === 0 && !(remind && up(p, l.path))) continue;
-    if (l.asked === 0) l.turn = ready(p, l);
-    if (l.asked === 0 && (l.refused === 0 || !l.path.listing.has(f.offer))) l.since = p.now;
+    if (l.asked === 0) [l.turn, l.since] = [ready(p, l), p.now];
     l.id ||= ++p.lastID;
     const manifest: boolean = remind || (!f.joiner.manifest && !l.manifest && (everyLink || !manifestAsked));
     l.manifest ||= manifest;
@@ -147,7 +144,6 @@ export function ask(p: Phone): void {
     });
     l.asked = l.pieces;
     l.ever = union(l.ever, more);
-    l.putOffs -= Number(more !== 0);
     l.path.question(p.now);
     p.wakeAt(l.path.downAt());
   }
@@ -156,8 +152,6 @@ export function ask(p: Phone): void {
 export function queued(p: Phone, from: Path, m: Message<"queued">): void {
   const l = laneOf(p, from, m.id);
   if (!l) return;
-  if (l.putOffs < 0 || p.now >= p.viewing.due - HANDICAP) l.putOffs++;
-  if (l.putOffs > MOST_PUT_OFFS) return;
   l.turn = p.now + Math.max(0, m.wait);
   l.doubt = 0;
 }
@@ -173,7 +167,7 @@ export function refused(p: Phone, from: Path, m: Message<"refused">): void {
 
 export function closeLane(p: Phone, l: Lane): void {
   cancel(p, l, l.asked);
-  Object.assign(l, new Lane(l.path), { tally: l.tally, refused: l.refused, since: l.since });
+  Object.assign(l, new Lane(l.path), { tally: l.tally, refused: l.refused });
 }
 
 function drop(p: Phone, pieces: Pieces): void {
