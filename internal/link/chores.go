@@ -13,6 +13,7 @@ const choresEvery = 50 * time.Millisecond
 // chores sends the ticks that are due, and tells phones whose turn has slipped.
 func (l *link) chores(now time.Duration) {
 	l.wire.Tell(l.told())
+	l.door.expect(int(l.told() / l.ladder[0]))
 	l.chatter(int(l.door.unpaced.Swap(0)))
 	l.police(now)
 	var slipped []*request

@@ -12,11 +12,16 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/kestrel-fabric/kestrel/internal/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/plan"
 )
 
 const (
-	// maxInLobby bounds the connections that are not paths: those yet to show a ticket, and plain HTTP.
-	maxInLobby = 512
+	// The lobby is the connections that have shown no ticket. Each viewer's page keeps one to each of two links, to
+	// follow the list of feeds, and needs a third now and then: to load, or for a path that has yet to say Hello.
+	lobbyPerViewer, leastLobby = 3, 512
+	// maxHLSPerViewer bounds the HTTP connections that have shown one ticket. It allows as many again as may carry
+	// segments at once, for playlists.
+	maxHLSPerViewer = 2 * maxResponsesPerViewer
 
 	// An address may connect so often, and be sent so much that is not video. The bursts cover a stock player's start
 	// and the fan page.
@@ -45,12 +50,16 @@ var errGreedy = errors.New("the address has asked for too much")
 // Whoever goes over a limit meets only the others who have. It has a lock of its own, and is never behind the link's.
 type door struct {
 	unpaced atomic.Int64 // bytes on the wire that the link's pace has yet to allow for
+	places  atomic.Int64 // in the lobby
 
-	mu      sync.Mutex // guards the rest, and every caller's lobby
+	mu      sync.Mutex // guards the rest, and every caller's lobby and ticketed
 	common  allowance
 	ipv6    allowance
 	callers map[netip.Addr]*caller
 	inLobby int
+	// HLS connections that have shown a ticket: whose it was, and each viewer's, the least recently used first.
+	holders map[net.Conn]holder
+	held    map[plan.ViewerID][]net.Conn
 	swept   time.Time
 }
 
@@ -59,17 +68,29 @@ type allowance struct{ dials, bytes *rate.Limiter }
 // caller is one address.
 type caller struct {
 	allowance
-	ipv6  bool
-	lobby []net.Conn // the oldest first
+	ipv6     bool
+	lobby    []net.Conn    // the oldest first
+	ticketed int           // its connections among the holders
+	pageTurn chan struct{} // holds a token while one of its connections waits for the budget that all pages share
+}
+
+type holder struct {
+	caller *caller
+	viewer plan.ViewerID
 }
 
 func newDoor() *door {
-	return &door{
+	d := &door{
 		common:  allowance{rate.NewLimiter(commonDialsPerSecond, commonDialBurst), rate.NewLimiter(commonBytesPerSecond, commonAnswerBurstBytes)},
 		ipv6:    allowance{rate.NewLimiter(ipv6DialsPerSecond, ipv6DialBurst), rate.NewLimiter(ipv6BytesPerSecond, ipv6AnswerBurstBytes)},
-		callers: map[netip.Addr]*caller{},
+		callers: map[netip.Addr]*caller{}, holders: map[net.Conn]holder{}, held: map[plan.ViewerID][]net.Conn{},
 	}
+	d.expect(0)
+	return d
 }
+
+// expect sizes the lobby for the pages of so many viewers.
+func (d *door) expect(viewers int) { d.places.Store(int64(max(leastLobby, lobbyPerViewer*viewers))) }
 
 // enter puts a new connection in the lobby, or returns nil if its address dials too often. A full lobby makes room
 // at the cost of the address that has the most of it.
@@ -80,13 +101,13 @@ func (d *door) enter(from netip.Addr, conn net.Conn) *caller {
 	c := d.callers[from]
 	if c == nil {
 		c = &caller{allowance: allowance{rate.NewLimiter(dialsPerSecond, dialBurst), rate.NewLimiter(answerBytesPerSecond, pageBytes)}}
-		c.ipv6 = from.Unmap().Is6()
+		c.ipv6, c.pageTurn = from.Unmap().Is6(), make(chan struct{}, 1)
 	}
 	if own := c.dials.Allow() && (!c.ipv6 || d.ipv6.dials.Allow()); !own && !d.common.dials.Allow() {
 		return nil
 	}
 	d.callers[from] = c
-	if d.inLobby == maxInLobby {
+	if d.inLobby >= int(d.places.Load()) {
 		d.evict()
 	}
 	c.lobby = append(c.lobby, conn)
@@ -113,7 +134,7 @@ func (d *door) sweep() {
 	}
 	d.swept = time.Now()
 	for address, c := range d.callers {
-		if len(c.lobby) == 0 && full(c.dials) && full(c.bytes) {
+		if len(c.lobby)+c.ticketed == 0 && full(c.dials) && full(c.bytes) {
 			delete(d.callers, address)
 		}
 	}
@@ -121,14 +142,46 @@ func (d *door) sweep() {
 
 func full(limit *rate.Limiter) bool { return limit.Tokens() >= float64(limit.Burst()) }
 
-// leave takes a connection out of the lobby, if it is there: it has closed, or become a path.
+// leave forgets a connection: it has closed, or become a path.
 func (d *door) leave(c *caller, conn net.Conn) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.remove(c, conn)
+}
+
+// remove tells whether the door knew the connection. It needs the lock.
+func (d *door) remove(c *caller, conn net.Conn) bool {
 	if i := slices.Index(c.lobby, conn); i >= 0 {
 		c.lobby = slices.Delete(c.lobby, i, i+1)
 		d.inLobby--
+		return true
 	}
+	h, ok := d.holders[conn]
+	if ok {
+		c.ticketed--
+		delete(d.holders, conn)
+		d.held[h.viewer] = slices.DeleteFunc(d.held[h.viewer], func(other net.Conn) bool { return other == conn })
+		if len(d.held[h.viewer]) == 0 {
+			delete(d.held, h.viewer)
+		}
+	}
+	return ok
+}
+
+// admit counts an HLS connection against the viewer whose ticket it has just shown, and no longer against the lobby.
+// From then on only that viewer's other connections can push it out.
+func (d *door) admit(c *caller, conn net.Conn, viewer plan.ViewerID) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if !d.remove(c, conn) { // it has been closed
+		return
+	}
+	if held := d.held[viewer]; len(held) == maxHLSPerViewer {
+		_ = held[0].Close()
+		d.remove(d.holders[held[0]].caller, held[0])
+	}
+	c.ticketed++
+	d.holders[conn], d.held[viewer] = holder{c, viewer}, append(d.held[viewer], conn)
 }
 
 // refund gives back a dial that has brought a new viewer, so that any number of phones can come through one router.

@@ -1,14 +1,20 @@
 package link
 
 import (
+	"context"
 	"errors"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"net/netip"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/time/rate"
+
+	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/plan"
 )
 
@@ -41,7 +47,7 @@ func TestASquatterCrowdsOutOnlyItself(t *testing.T) {
 				open++
 			}
 		}
-		if open != maxInLobby-1 || len(let) > 1000 {
+		if open != leastLobby-1 || len(let) > 1000 {
 			t.Errorf("in two minutes the squatter got in %d times, and holds %d connections", len(let), open)
 		}
 		if fan.closed || d.enter(fanAddress, &closable{}) == nil {
@@ -121,6 +127,99 @@ func TestTheDoorForgetsAddresses(t *testing.T) {
 		time.Sleep(sweepEvery)
 		if d.enter(fanAddress, conn); len(d.callers) != 1 || d.inLobby != 1 {
 			t.Errorf("it knows %d addresses and %d connections", len(d.callers), d.inLobby)
+		}
+	})
+}
+
+// crowd lets in so many connections, each from an address of its own, and counts those that were then pushed out.
+func crowd(d *door, pages int) (closed int) {
+	conns, address := make([]closable, pages), netip.MustParseAddr("10.0.0.0")
+	for i := range conns {
+		address = address.Next()
+		d.enter(address, &conns[i])
+	}
+	for _, conn := range conns {
+		if conn.closed {
+			closed++
+		}
+	}
+	return closed
+}
+
+func TestTheLobbyHoldsThePagesOfAllWhomALinkCanServe(t *testing.T) {
+	n := benchNode(t)
+	n.Venue().Links[0].Kbps = 1000 * n.Venue().Ladder[0]
+	l := newLink(n, Options{})
+	l.chores(0)
+	if closed := crowd(l.door, 2*1000); closed > 0 {
+		t.Errorf("%d pages lost their place", closed)
+	}
+}
+
+func TestOnlyItsOwnViewerCanPushOutAConnectionThatHasShownATicket(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, conns := newDoor(), make([]closable, maxHLSPerViewer+1)
+		var c *caller
+		for i := range maxHLSPerViewer {
+			c = d.enter(fanAddress, &conns[i])
+			d.admit(c, &conns[i], 1)
+		}
+		crowd(d, 2*leastLobby)
+		d.admit(c, &conns[0], 1) // it is used again
+		last := &conns[maxHLSPerViewer]
+		d.admit(d.enter(fanAddress, last), last, 1)
+		for i := range conns {
+			if conns[i].closed != (i == 1) {
+				t.Errorf("connection %d closed: %v", i, conns[i].closed)
+			}
+			d.leave(c, &conns[i])
+		}
+		if d.admit(c, last, 1); len(d.holders)+len(d.held)+c.ticketed != 0 {
+			t.Errorf("after all have closed it has %v and %v", d.holders, d.held)
+		}
+	})
+}
+
+func TestAnHLSRequestWithATicketLeavesTheLobby(t *testing.T) {
+	dir := t.TempDir()
+	l := newLink(benchNodeIn(t, dir), Options{})
+	authority, err := node.Init(l.node.Venue(), dir) // which keeps the keys that are there
+	if err != nil {
+		t.Fatal(err)
+	}
+	ticket, _ := authority.Ticket("1", time.Hour)
+	s := &socket{tcp: &net.TCPConn{}}
+	s.caller = l.door.enter(fanAddress, s.tcp)
+	r := httptest.NewRequestWithContext(context.WithValue(t.Context(), socketKey{}, s), http.MethodGet, "/", nil)
+	if _, err := l.Admit(r, "forged"); err == nil || l.door.inLobby != 1 {
+		t.Errorf("a forged ticket: %v, and %d in the lobby", err, l.door.inLobby)
+	}
+	if _, err := l.Admit(r, ticket); err != nil || l.door.inLobby != 0 {
+		t.Errorf("a good ticket: %v, and %d in the lobby", err, l.door.inLobby)
+	}
+}
+
+func TestAddressesTakeTurnsAtThePagesBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const chunk, chunks = 32 << 10, 5
+		d, limit := newDoor(), rate.NewLimiter(10*chunk, chunk)
+		writer := func(from netip.Addr) pageWriter {
+			return pageWriter{&httptest.ResponseRecorder{}, t.Context(), limit, d.enter(from, &closable{})}
+		}
+		for range 200 {
+			go func(w pageWriter) {
+				for t.Context().Err() == nil {
+					_, _ = w.Write(benchBytes[:chunk])
+				}
+			}(writer(strangerAddress))
+		}
+		time.Sleep(time.Second)
+		fan, began := writer(fanAddress), time.Now()
+		for range chunks {
+			_, _ = fan.Write(benchBytes[:chunk])
+		}
+		if took := time.Since(began); took > 1100*time.Millisecond {
+			t.Errorf("a page of half a second took %v", took)
 		}
 	})
 }

@@ -78,7 +78,7 @@ func (l *link) greet(ws *websocket.Conn) (id plan.ViewerID, stamp time.Duration,
 	if hello == nil || hello.Version != wire.Version {
 		return 0, 0, fmt.Errorf("this link speaks version %d", wire.Version)
 	}
-	if id, err = l.Admit(hello.Ticket); err != nil {
+	if id, err = l.verify(hello.Ticket); err != nil {
 		return 0, 0, err
 	}
 	return id, hello.Stamp, ws.SetReadDeadline(time.Time{})

@@ -49,3 +49,5 @@ type socketKey struct{}
 func withSocket(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, socketKey{}, conn.(*tls.Conn).NetConn())
 }
+
+func socketOf(r *http.Request) *socket { return r.Context().Value(socketKey{}).(*socket) }

@@ -332,7 +332,8 @@ func TestAResponseThatHasBegunCannotBeRefused(t *testing.T) {
 	if err := (&response{}).unpack(refused); !errors.Is(err, stock.Refusal(wire.TooMany)) {
 		t.Errorf("before the header: %v", err)
 	}
-	if err := (&response{unfinished: true}).unpack(refused); !errors.Is(err, errCutShort) {
+	begun := &response{}
+	if err := errors.Join(begun.unpack(&wire.Manifest{Signed: []byte("signed")}), begun.unpack(refused)); !errors.Is(err, errCutShort) {
 		t.Errorf("in the middle of the body: %v", err)
 	}
 }

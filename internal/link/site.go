@@ -26,22 +26,30 @@ func (l *link) site(segments *cache.Cache, players *stock.Server) *http.ServeMux
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /", func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Access-Control-Allow-Origin", "*") // a venue's own page may import the library
-		pages.ServeHTTP(pageWriter{w, r.Context(), limit}, r)
+		pages.ServeHTTP(pageWriter{w, r.Context(), limit, socketOf(r).caller}, r)
 	})
 	guide.Mount(mux, l.Venue, segments)
 	players.Mount(mux)
 	return mux
 }
 
-// pageWriter holds a page to the limit.
+// pageWriter holds a page to the limit. The limit serves its waiters in order, so an address may have only one of
+// them: addresses then take turns, however many connections each has.
 type pageWriter struct {
 	http.ResponseWriter
 	request context.Context
 	limit   *rate.Limiter
+	caller  *caller
 }
 
 func (w pageWriter) Write(b []byte) (int, error) {
-	if err := w.limit.WaitN(w.request, len(b)); err != nil {
+	select {
+	case w.caller.pageTurn <- struct{}{}:
+	case <-w.request.Done():
+		return 0, w.request.Err()
+	}
+	err := w.limit.WaitN(w.request, len(b))
+	if <-w.caller.pageTurn; err != nil {
 		return 0, err
 	}
 	return w.ResponseWriter.Write(b)

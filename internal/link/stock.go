@@ -28,7 +28,16 @@ func (l *link) Venue() guide.Venue {
 }
 
 // Admit implements stock.Link.
-func (l *link) Admit(ticket string) (plan.ViewerID, error) {
+func (l *link) Admit(r *http.Request, ticket string) (plan.ViewerID, error) {
+	id, err := l.verify(ticket)
+	if err == nil {
+		s := socketOf(r)
+		l.door.admit(s.caller, s.tcp, id)
+	}
+	return id, err
+}
+
+func (l *link) verify(ticket string) (plan.ViewerID, error) {
 	id, err := l.node.Keys.VerifyTicket(ticket, time.Now())
 	if err != nil {
 		l.metrics.refusedTickets.Inc()
@@ -53,7 +62,7 @@ func (l *link) Report(r plan.Report) {
 
 // Serve implements stock.Link. It is a session of one request, which the queue cannot tell from a phone's.
 func (l *link) Serve(w http.ResponseWriter, r *http.Request, id plan.ViewerID, ref segment.Ref, due time.Duration) (plan.Kbps, error) {
-	out := newResponse(r.Context().Value(socketKey{}).(*socket))
+	out := newResponse(socketOf(r))
 	out.socket.stopBlocking()
 	defer out.socket.blockAgain()
 	s := l.open(id, 0, out, maxResponsesPerViewer)

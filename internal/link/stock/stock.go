@@ -29,7 +29,8 @@ import (
 // Link is the link that serves the players.
 type Link interface {
 	Venue() guide.Venue
-	Admit(ticket string) (plan.ViewerID, error)
+	// Admit checks the ticket that a request has shown.
+	Admit(r *http.Request, ticket string) (plan.ViewerID, error)
 	Standing(plan.ViewerID) Standing
 	// Report passes a report on to the controller.
 	Report(plan.Report)
@@ -107,7 +108,7 @@ func (s *Server) admit(serve func(http.ResponseWriter, call)) http.HandlerFunc {
 		w.Header().Set("Access-Control-Allow-Origin", "*")
 		w.Header().Set("Access-Control-Expose-Headers", hls.CMSDHeader)
 		w.Header().Set("Cache-Control", "no-store")
-		viewer, err := s.link.Admit(r.PathValue("ticket"))
+		viewer, err := s.link.Admit(r, r.PathValue("ticket"))
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusUnauthorized)
 			return

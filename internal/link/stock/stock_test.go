@@ -46,7 +46,7 @@ func (m *model) Venue() guide.Venue {
 	return v
 }
 
-func (m *model) Admit(ticket string) (plan.ViewerID, error) {
+func (m *model) Admit(_ *http.Request, ticket string) (plan.ViewerID, error) {
 	if ticket != "good" {
 		return 0, errors.New("bad ticket")
 	}
