@@ -187,7 +187,12 @@ func (d *Directory) forget(over func(*Take) bool) (gone []segment.ID) {
 		}
 	}
 	for _, id := range gone {
-		d.drop(id)
+		if t := d.kept[id]; t.Kind == segment.Replay {
+			// It may be safe on an origin that this link has not heard, so it keeps its name, as one that expired does.
+			d.Describe(time.Time{}, "", segment.Description{Feed: id.Feed, Take: id.Take, Removal: segment.Expired})
+		} else {
+			d.drop(id)
+		}
 	}
 	return gone
 }

@@ -3,6 +3,7 @@ package catalog
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -68,5 +69,22 @@ func TestWithAFullDiskTheNewestReplaysPlayFromBoundedMemoryAndTheSavedOnesStay(t
 	}
 	if err := put(c, "long", 11, now, full); !errors.Is(err, ErrNotSaved) || c.unsavedBytes() > c.config.Limits.MemoryBytes {
 		t.Errorf("with %d bytes unsaved: %v", c.unsavedBytes(), err)
+	}
+}
+
+// An origin with an empty disk makes a replay while its peer is down. It then hears the peer, which does not hear it.
+func TestAReplayMadeOnAnEmptyDiskOutlastsTheOlderOnesThatItThenCopies(t *testing.T) {
+	config := alone().config
+	config.Peers = []string{"o1"}
+	c := New(now, config)
+	err := put(c, "goal", 1, now, nil)
+	c.Connected(0)
+	for i, name := range []string{"a", "b", "c"} {
+		stamps := segment.Stamps{Low: uint64(100 + i), High: uint64(100 + i)}
+		d := segment.Description{Feed: name, Take: 1, Kind: segment.Replay, Length: 1, Stamps: stamps, Claim: segment.Settled}
+		err = errors.Join(err, c.Described(now, 0, d, true), put(c, name, 1, now, nil))
+	}
+	if got := fmt.Sprint(held(c)); err != nil || !strings.Contains(got, "goal[0]") {
+		t.Errorf("it holds %s: %v", got, err)
 	}
 }

@@ -1,0 +1,68 @@
+# Who settles a name
+
+**Problem.** An attack on `a857d0a` found seven faults in the origins, each reproduced on real processes. An encoder that
+numbered from 0 again had links serve old bytes beside new ones. Two cuts under one name were both confirmed, and played
+as a splice of two cameras. A clock that was set back deleted the newest replay. A withdrawn replay came back. An empty disk
+said that it was ready. A damaged digest was never repaired, and a full disk filled the memory. Most have one cause:
+`main/17` named whatever was last put under it, and the wall clock decided between rivals.
+
+## The name of a content
+
+| Option | Why not, or why |
+|---|---|
+| The controllers' store hands out names | Match night loses the controllers' majority and an origin at the same time, and a goal's replay must still play. So publishing cannot wait for the store, and bytes would need a name of their own anyway. Not built. |
+| Origins save each feed's highest seq | Fails with an empty or old disk, and is what kept a camera with a wrong clock off air for good. |
+| Each origin numbers its own takes | Origins that are cut apart give one camera two takes, and losing an origin becomes a break in the picture. Not built. |
+| **The maker draws the take** | Needs no agreement, disk or clock. A cut's take is a digest of what is cut, so both origins make the same one. |
+
+The price is in the interface: another encoder must send its segments to the full name that its declaration returned.
+
+## The short name of a replay
+
+Two nodes cannot both stay available and agree, so while one origin is away something must give. We let the replay play
+under its short name at once, and confirm only its full name. The short name is settled when every origin has saved the
+claim. Rivals from both sides of a split are both kept, and neither gets the short name, since it has by then meant one
+thing to some fans and another to others.
+
+The controllers' store as a third vote would settle short names with one origin down. It would add a port, a second
+protocol and a dependence of origins on controllers, only to change which of two names a command prints. Not built.
+
+## Withdrawals
+
+An origin that missed a withdrawal needs a witness while the other is down. The links are sixty witnesses that it already
+talks to. An origin signs each withdrawal, links save it, and they tell it to every origin.
+
+## The order of replays
+
+The simulation (`internal/simulation/origins`) decided this. Its judge holds that a replay expires only if enough others
+can be newer, and that the last one made never does.
+
+| Order | Seeds that lose a replay |
+|---|---|
+| The wall clock | 247 of 3,000 |
+| A logical clock alone. An origin with an empty disk starts it from 1, so its new replay looks the oldest | 47 of 3,000 |
+| The same, and an origin stamps a replay that it missed above all that it knows (`88e4af5`) | 10 of 3,000 |
+| **The lowest and the highest stamp are both kept, and only replays wholly above count as newer** | 0 of FINAL |
+
+The first two rows are the final code with that one rule changed. The third was our design until the simulation ran. It fails when one origin has old replays that the other missed,
+and both have a new one: the old ones are stamped above it. With spans, replays from the two sides of a split do not
+push each other out, so the limits can be exceeded for a while. We took that over deleting a replay that may be the newest.
+
+## What else the simulation found
+
+- An origin told links that a replay had expired, and crashed before saving that. It then kept the replay, and the links
+  hid it for good. Links now take an expired replay back.
+- Links passed withdrawals on only when they connected, and origins ignored those of takes that they did not know. A
+  camera's withdrawn take was then accepted by an origin with a new disk, and stayed dead on the links.
+- A link forgot a replay that no origin within its reach had any more, and lent the name to a rival, though the first was
+  safe on the origin that was down. One seed in 30,000 showed it.
+- With a read error and a full disk at once, the copy fetched to replace a file was given up for want of memory, and the
+  good file was forgotten with it. Two seeds in 20,000 showed it.
+
+Three of its failures were the judge's own. It let both copies of a file be damaged when a withdrawal had been asked for
+and lost. It took one maker's word for which replays were older when two origins had made the same replay. And it wanted
+links to forget that a claim was settled when the origin that said so had crashed.
+
+**Left as it is.** An origin with a disk of its own is ready when its peer is down, though it cannot know what it lacks.
+Waiting would keep the only origin unready for as long as the other is being repaired. `kestrel status` compares the two
+instead, and says whose disk must be kept.
