@@ -28,14 +28,15 @@ func (o *origin) handler() http.Handler {
 	// Controllers call on behalf of the operators who are signed in to their console.
 	operators := []trust.Role{trust.Operator, trust.Controller}
 	anyone := append([]trust.Role{trust.Encoder}, operators...)
+	open, informed := (*catalog.Catalog).Open, (*catalog.Catalog).Informed
 	mux := http.NewServeMux()
 	mux.Handle("GET "+supply.URL, only(http.HandlerFunc(o.serveSupply), trust.Link, trust.Origin))
-	mux.Handle("PUT /v1/feeds/{feed}", only(o.answer(o.serveDeclare), trust.Encoder))
-	mux.Handle("PUT /v1/feeds/{feed}/{seq}/{rung}", only(o.answer(o.servePut), trust.Encoder))
-	mux.Handle("GET /v1/feeds", only(o.answer(o.serveList), anyone...))
-	mux.Handle("GET /v1/feeds/{feed}", only(o.answer(o.serveStatus), anyone...))
-	mux.Handle("POST /v1/replays", only(o.answer(o.serveCut), anyone...))
-	mux.Handle("DELETE /v1/feeds/{feed}", only(o.answer(o.serveWithdraw), operators...))
+	mux.Handle("PUT /v1/feeds/{feed}", only(o.answer(open, o.serveDeclare), trust.Encoder))
+	mux.Handle("PUT /v1/feeds/{feed}/{seq}/{rung}", only(o.answer(open, o.servePut), trust.Encoder))
+	mux.Handle("GET /v1/feeds", only(o.answer(informed, o.serveList), anyone...))
+	mux.Handle("GET /v1/feeds/{feed}", only(o.answer(informed, o.serveStatus), anyone...))
+	mux.Handle("POST /v1/replays", only(o.answer(informed, o.serveCut), anyone...))
+	mux.Handle("DELETE /v1/feeds/{feed}", only(o.answer(informed, o.serveWithdraw), operators...))
 	return http.NewCrossOriginProtection().Handler(mux) // a browser may have been given an operator's certificate
 }
 
@@ -74,9 +75,10 @@ func httpStatus(err error) int {
 	return http.StatusInternalServerError
 }
 
-func (o *origin) answer(c call) http.HandlerFunc {
+// answer makes a call once the catalog is in a state to take it.
+func (o *origin) answer(state func(*catalog.Catalog) bool, c call) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if o.await(r.Context(), func(time.Time) (bool, error) { return o.catalog.Informed(), nil }) != nil {
+		if o.await(r.Context(), func(time.Time) (bool, error) { return state(o.catalog), nil }) != nil {
 			http.Error(w, "the origin is catching up", http.StatusServiceUnavailable)
 			return
 		}
@@ -113,7 +115,7 @@ func (o *origin) serveDeclare(r *http.Request) (int, any, error) {
 	if id.Take == 0 {
 		id.Take = ingest.NewTake()
 	}
-	return http.StatusOK, ingest.Declared{FullName: id.String()}, o.declare(id, f)
+	return http.StatusOK, ingest.Declared{FullName: id.String()}, o.declare(r.Context(), id, f)
 }
 
 func (o *origin) servePut(r *http.Request) (int, any, error) {
@@ -196,7 +198,14 @@ func (o *origin) serveCut(r *http.Request) (int, any, error) {
 
 func (o *origin) serveWithdraw(r *http.Request) (_ int, _ any, err error) {
 	var takes []segment.ID
-	if o.update(func(time.Time) { takes, err = o.catalog.Withdraw(segment.ParseID(r.PathValue("feed"))) }); err != nil {
+	name := segment.ParseID(r.PathValue("feed"))
+	if _, camera := o.node.Venue().Feed(name.Feed); camera || !plan.ValidName(name.Feed) { // so never an absent peer's replay
+		o.look(func(time.Time) { _, err = o.catalog.Description(name) })
+	}
+	if !errors.Is(err, catalog.ErrUnknown) || name.Take == 0 {
+		o.update(func(now time.Time) { takes, err = o.catalog.Withdraw(now, name) })
+	}
+	if err != nil {
 		return 0, nil, err
 	}
 	return http.StatusOK, nil, o.await(r.Context(), func(time.Time) (bool, error) { return o.catalog.Removed(takes) })

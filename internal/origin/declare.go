@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"context"
 	"net/http"
 	"time"
 
@@ -17,7 +18,7 @@ const (
 )
 
 // declare checks a declaration, and makes its take known.
-func (o *origin) declare(id segment.ID, f ingest.Feed) (err error) {
+func (o *origin) declare(ctx context.Context, id segment.ID, f ingest.Feed) (err error) {
 	d := segment.Description{Feed: id.Feed, Take: id.Take, Title: f.Title, Kind: segment.Live, Length: f.Length, Created: time.Now()}
 	if f.Length != 0 {
 		d.Kind = segment.Replay
@@ -35,9 +36,13 @@ func (o *origin) declare(id segment.ID, f ingest.Feed) (err error) {
 	for _, init := range f.Inits {
 		d.Renditions = append(d.Renditions, segment.Rendition{Init: init})
 	}
-	if err = o.signRenditions(&d); err == nil {
-		o.update(func(now time.Time) { err = o.catalog.Declare(now, d) })
+	if err := o.signRenditions(&d); err != nil {
+		return err
 	}
+	if err := o.await(ctx, func(time.Time) (bool, error) { return d.Kind == segment.Live || o.catalog.Informed(), nil }); err != nil {
+		return err
+	}
+	o.update(func(now time.Time) { err = o.catalog.Declare(now, d) })
 	return err
 }
 

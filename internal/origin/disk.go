@@ -19,20 +19,25 @@ const (
 	reloadEvery = 2 * time.Second
 	// checkPause lies between two checks of saved seqs. With the standard ladder they read 14 MB a second.
 	checkPause = 500 * time.Millisecond
+	// maxReads bounds the memory of the reads that links have asked for.
+	maxReads = 8
 )
 
 // restore gives the catalog what the shelf has not given before. Orphans are seqs whose take is not known yet, since its
 // description is unreadable. It tries those again, and returns the ones that remain.
 func (o *origin) restore(orphans []segment.Announcement) ([]segment.Announcement, error) {
-	takes, sets, err := o.shelf.Load()
+	takes, sets, unread, err := o.shelf.Load()
+	if err != nil {
+		return nil, err
+	}
 	for _, d := range takes {
 		if err := o.signRenditions(&d); err != nil {
 			slog.Error("passing over a saved replay", "replay", d.ID().String(), "error", err)
 			continue
 		}
-		o.update(func(now time.Time) { o.catalog.Restore(now, d) })
+		o.look(func(now time.Time) { o.catalog.Restore(now, d) })
 	}
-	return slices.DeleteFunc(append(orphans, sets...), func(a segment.Announcement) (taken bool) {
+	orphans = slices.DeleteFunc(append(orphans, sets...), func(a segment.Announcement) (taken bool) {
 		o.look(func(now time.Time) {
 			// Links fetch ahead for replays that are young. That is all that this date decides.
 			d, _ := o.catalog.Description(a.ID)
@@ -40,13 +45,24 @@ func (o *origin) restore(orphans []segment.Announcement) ([]segment.Announcement
 			taken = o.catalog.RestoreSet(now, a)
 		})
 		return taken
-	}), err
+	})
+	complete := o.shelf.Marked(node.CompleteMark)
+	o.update(func(now time.Time) { o.catalog.Loaded(now, complete, unread) })
+	return orphans, nil
 }
 
-// keepDisk makes the catalog's writes, one at a time, until ctx ends.
-func (o *origin) keepDisk(ctx context.Context, orphans []segment.Announcement) {
+// keepDisk reads the disk, and then makes the catalog's writes, one at a time, until ctx ends. Live video does not wait
+// for it.
+func (o *origin) keepDisk(ctx context.Context) {
+	var orphans []segment.Announcement
 	var failed error
 	for ctx.Err() == nil {
+		var err error
+		if orphans, err = o.restore(orphans); err != nil {
+			slog.Error("cannot read the data folder", "error", err)
+			sleep.For(ctx, reloadEvery)
+			continue
+		}
 		round, cancel := context.WithTimeout(ctx, reloadEvery)
 		var w catalog.Write
 		for o.await(round, func(now time.Time) (ok bool, _ error) { w, ok = o.catalog.NextWrite(now); return ok, nil }) == nil {
@@ -58,7 +74,6 @@ func (o *origin) keepDisk(ctx context.Context, orphans []segment.Announcement) {
 			o.update(func(now time.Time) { o.catalog.Wrote(now, w, err) })
 		}
 		cancel()
-		orphans, _ = o.restore(orphans) // only the first Load can fail
 	}
 }
 
@@ -101,6 +116,15 @@ func (o *origin) get(ctx context.Context, ref segment.Ref) (*segment.Whole, erro
 		return whole, nil
 	case !onDisk:
 		return nil, supply.ErrMissing
+	}
+	select {
+	case o.readers <- struct{}{}:
+		defer func() { <-o.readers }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	if o.look(func(now time.Time) { whole, _ = o.catalog.Find(now, ref) }); whole != nil { // read for another meanwhile
+		return whole, nil
 	}
 	select {
 	case read := <-o.reads.DoChan(ref.String(), func() (any, error) { return o.read(ref) }):

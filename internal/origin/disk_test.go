@@ -304,8 +304,12 @@ func TestAPassingReadErrorLosesNothing(t *testing.T) {
 			cut(t, r, "goal", "main")
 			r.Stop("o0")
 			disk.suffix.Store(map[bool]string{true: c.file}[c.atStart])
-			o0, l := r.Start("o0", origin.On(disk)), r.StartLink(0, nil)
-			if !c.atStart {
+			o0, l := r.Launch("o0", origin.On(disk)), r.StartLink(0, nil)
+			if c.atStart {
+				waitFor(t, "it names the file", func() bool { return strings.Contains(fmt.Sprint(o0.Ready()), c.file) })
+				wantRefusal(t, r.Client(node.EncoderFolder).Declare(t.Context(), ingest.Feed{Name: "goal", Length: 1}), http.StatusConflict, "taken")
+			} else {
+				rig.Eventually(t, o0.Ready)
 				disk.suffix.Store(c.file)
 				wantServed(t, l, "goal", 0, r.Rungs(0, 0)[:1])
 				if _, err := l.Get(t.Context(), l.Ref("goal", 1, 2)); err == nil || o0.Ready() == nil {
@@ -316,5 +320,53 @@ func TestAPassingReadErrorLosesNothing(t *testing.T) {
 			wantServed(t, l, "goal", 1, r.Rungs(1, 0))
 			rig.Eventually(t, o0.Ready)
 		})
+	}
+}
+
+func TestAnEmptyDiskIsNotReadyWhileItsPeerCannotReadAFile(t *testing.T) {
+	t.Parallel()
+	r, disk := rig.New(t, 1, nil), flakyDisk{suffix: new(atomic.Value)}
+	r.Start("o0", origin.Run)
+	film(t, r, "main", 0, 0, "o0")
+	name := cut(t, r, "goal", "main", "o0").Name
+	r.Stop("o0")
+	r.Wipe("o1")
+	disk.suffix.Store("goal.kestrel")
+	r.Launch("o0", origin.On(disk))
+	o1 := r.Launch("o1", origin.Run)
+	waitFor(t, "o1 says why it is not ready", func() bool { return strings.Contains(fmt.Sprint(o1.Ready()), "o0 cannot read") })
+	disk.suffix.Store("")
+	rig.Eventually(t, o1.Ready)
+	r.Stop("o0")
+	wantServed(t, r.StartLink(0, nil), name, 1, r.Rungs(1, 0))
+}
+
+func TestADiskThatHangsFromTheStartHoldsUpNoLiveVideo(t *testing.T) {
+	t.Parallel()
+	r, hung := rig.New(t, 1, oneOrigin), make(chan struct{})
+	o0 := r.Launch("o0", origin.On(newMemDisk(t, r, func() error { <-hung; return nil })))
+	defer close(hung)
+	film(t, r, "main", 0, 0)
+	wantServed(t, r.StartLink(0, nil), "main", 1, r.Rungs(1, 0))
+	if o0.Ready() == nil {
+		t.Error("it is ready without its disk")
+	}
+}
+
+func TestWithdrawingAReplayDeletesItsDamagedFilesToo(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 1, oneOrigin)
+	r.Start("o0", origin.Run)
+	film(t, r, "main", 0, 0)
+	cut(t, r, "goal", "main")
+	r.Stop("o0")
+	path := filepath.Join(r.Dir("o0"), node.DataFolder, "goal@1.kestrel")
+	rig.Must(t, os.Truncate(path, 20))
+	o0 := r.Launch("o0", origin.Run)
+	waitFor(t, "it names the file", func() bool { return strings.Contains(fmt.Sprint(o0.Ready()), path) })
+	withdraw(t, r.Client(node.OperatorFolder), "goal")
+	rig.Eventually(t, o0.Ready)
+	if _, err := os.Stat(path); err == nil {
+		t.Error("the file is still there")
 	}
 }

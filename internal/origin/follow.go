@@ -44,7 +44,10 @@ type follower struct {
 
 func (f *follower) Describe(d segment.Description, saved bool) {
 	o := f.origin
-	err := o.signRenditions(&d)
+	var err error
+	if o.look(func(time.Time) { _, err = o.catalog.Description(d.ID()) }); err != nil { // it is new here
+		err = o.signRenditions(&d)
+	}
 	if err == nil {
 		o.update(func(now time.Time) { err = o.catalog.Described(now, f.index, d, saved) })
 	}
@@ -59,13 +62,13 @@ func (f *follower) Announce(a segment.Announcement) {
 		return
 	}
 	var err error
-	if f.origin.update(func(now time.Time) { err = f.origin.catalog.Announced(now, f.index, a) }); err != nil {
+	if f.origin.look(func(now time.Time) { err = f.origin.catalog.Announced(now, f.index, a) }); err != nil {
 		slog.Error("the origins were sent different bytes: do two encoders share one take?", "origin", f.name, "error", err)
 	}
 }
 
-func (f *follower) CaughtUp() {
-	f.origin.update(func(now time.Time) { f.origin.catalog.CaughtUp(now, f.index) })
+func (f *follower) CaughtUp(whole bool) {
+	f.origin.update(func(now time.Time) { f.origin.catalog.CaughtUp(now, f.index, whole) })
 }
 
 // copy fetches a seq and publishes it. If that fails, the catalog asks for it again later.

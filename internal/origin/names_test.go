@@ -221,3 +221,22 @@ func TestALinkCannotWithdrawWithoutAnOriginsProof(t *testing.T) {
 	waitForSeqs(t, r, "o0", "other") // the last of the three, whose proof is good
 	waitForSeqs(t, r, "o0", "goal", 0)
 }
+
+func TestAReplayCanBeWithdrawnWhileTheOnlyOriginThatHasItIsDown(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 1, nil)
+	r.Start("o0", origin.Run)
+	l := r.StartLink(0, nil)
+	film(t, r, "main", 0, 0, "o0")
+	name := cut(t, r, "injury", "main", "o0").Name
+	wantServed(t, l, "injury", 0, r.Rungs(0, 0))
+	r.Stop("o0")
+	r.Start("o1", origin.Run)
+	operator := r.Client(node.OperatorFolder, "o1")
+	_, err := operator.Withdraw(t.Context(), "injury")
+	wantRefusal(t, err, http.StatusNotFound, "give its full name")
+	withdraw(t, operator, name)
+	waitFor(t, "the link drops it", func() bool { return l.Listing(name).Kind == 0 })
+	r.Start("o0", origin.Run)
+	waitForSeqs(t, r, "o0", "injury")
+}

@@ -41,6 +41,7 @@ type origin struct {
 	ladder    plan.Ladder
 	shelf     *shelf.Shelf
 	reads     singleflight.Group // so that one of the many who ask for a segment on the shelf reads it
+	readers   chan struct{}      // holds a token for each read under way
 	partials  partials
 	links     supply.Server
 	peers     supply.Server
@@ -59,9 +60,9 @@ func Run(ctx context.Context, n *node.Node) error {
 }
 
 func run(ctx context.Context, n *node.Node, disk shelf.Disk) error {
-	o := &origin{node: n, ladder: n.Venue().Ladder, shelf: shelf.New(disk, n.DataDir), changed: make(chan struct{})}
+	o := &origin{node: n, ladder: n.Venue().Ladder, shelf: shelf.New(disk, n.DataDir), changed: make(chan struct{}), readers: make(chan struct{}, maxReads)}
 	config := catalog.Config{
-		Limits: o.limits(), Complete: o.shelf.Marked(node.CompleteMark), Published: o.record,
+		Limits: o.limits(), Published: o.record,
 		Prove: func(d segment.Description) []byte { return d.Prove(n.Keys.ManifestKey()) },
 	}
 	var peers []venue.Origin
@@ -71,18 +72,14 @@ func run(ctx context.Context, n *node.Node, disk shelf.Disk) error {
 		}
 	}
 	o.catalog = catalog.New(time.Now(), config)
-	orphans, err := o.restore(nil)
-	if err != nil {
-		return err
-	}
 	self, _ := n.Venue().Origin(n.Name)
 	roles := []trust.Role{trust.Link, trust.Origin, trust.Encoder, trust.Operator, trust.Controller}
 	listener, err := supply.Listen(venue.ListenOn(self.Address), n.Keys.ServerTLS(roles...))
 	if err != nil {
 		return err
 	}
-	o.links.Get, o.links.Subscribe, o.links.Recall = o.get, o.subscriber((*catalog.Catalog).Subscribe), o.recall
-	o.peers.Get, o.peers.Subscribe = o.get, o.subscriber((*catalog.Catalog).SubscribePeer)
+	o.links.Get, o.links.Subscribe, o.links.Recall = o.get, o.subscriber(true), o.recall
+	o.peers.Get, o.peers.Subscribe = o.get, o.subscriber(false)
 	o.register(n.Metrics)
 
 	var work sync.WaitGroup
@@ -93,7 +90,7 @@ func run(ctx context.Context, n *node.Node, disk shelf.Disk) error {
 		work.Go(func() { o.follow(ctx, i, other) })
 	}
 	work.Go(func() { o.tick(ctx) })
-	work.Go(func() { o.keepDisk(ctx, orphans) })
+	work.Go(func() { o.keepDisk(ctx) })
 	work.Go(func() { o.checkDisk(ctx) })
 	n.ReadyWhen(func() (err error) {
 		o.look(func(time.Time) { err = o.catalog.Ready() })
@@ -156,9 +153,9 @@ func (o *origin) tick(ctx context.Context) {
 	}
 }
 
-func (o *origin) subscriber(subscribe func(*catalog.Catalog, segment.Subscriber)) func(segment.Subscriber) func() {
-	return func(s segment.Subscriber) (cancel func()) {
-		o.look(func(time.Time) { subscribe(o.catalog, s) })
+func (o *origin) subscriber(link bool) func(supply.Listener) func() {
+	return func(s supply.Listener) (cancel func()) {
+		o.look(func(time.Time) { o.catalog.Subscribe(s, link) })
 		return func() { o.look(func(time.Time) { o.catalog.Unsubscribe(s) }) }
 	}
 }

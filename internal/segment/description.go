@@ -142,10 +142,11 @@ func NewestRun(seqs []int, most int) (first, length int) {
 	return first, length
 }
 
-// Subscriber hears all that an origin holds, then CaughtUp, and then each change. It must not block.
+// Subscriber hears all that an origin holds, then CaughtUp, and each change meanwhile and after. It must not block.
 type Subscriber interface {
 	// Describe comes before a take's announcements. saved says that the origin has this description on its disk.
 	Describe(d Description, saved bool)
 	Announce(Announcement)
-	CaughtUp()
+	// CaughtUp is not whole while the origin cannot read all of its disk. It comes again once that has changed.
+	CaughtUp(whole bool)
 }

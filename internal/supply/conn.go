@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -65,10 +66,16 @@ func (s *socket) Write(b []byte) (int, error) {
 func (s *socket) flush() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.SetWriteDeadline(time.Now().Add(deadAfter))
-	_, err := s.Conn.Write(s.out)
-	s.out = s.out[:0]
-	return err
+	for part := range slices.Chunk(s.out, 2*stretchBytes) { // so that the deadline is for progress, however much there is
+		s.SetWriteDeadline(time.Now().Add(deadAfter))
+		if _, err := s.Conn.Write(part); err != nil {
+			return err
+		}
+	}
+	if s.out = s.out[:0]; cap(s.out) > 4*stretchBytes {
+		s.out = nil
+	}
+	return nil
 }
 
 type listener struct{ net.Listener }

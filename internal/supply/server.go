@@ -14,22 +14,37 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/segment"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/wire"
 )
+
+// Listener is a subscriber at the far end of a connection.
+type Listener interface {
+	segment.Subscriber
+	// Busy tells whether news that can wait should, since much is queued already.
+	Busy() bool
+}
 
 // Server is the serving side of supply connections. Each lasts until its request's context ends.
 type Server struct {
 	// Get may take its time, and must return when ctx ends.
 	Get func(ctx context.Context, ref segment.Ref) (*segment.Whole, error)
 	// Subscribe and Recall are nil on a link, which has no news of its own.
-	Subscribe func(segment.Subscriber) (cancel func())
+	Subscribe func(Listener) (cancel func())
 	Recall    func(withdrawn segment.Description)
 	// SentBytes counts the segments' bytes that have left.
 	SentBytes atomic.Int64
+
+	newest sync.Map // of each node's connections, by its name: the context.CancelFunc that ends it
 }
 
-// maxOpenFetches bounds the goroutines that one connection can start.
-const maxOpenFetches = 1024
+// A link may be stolen, so each node has one connection, and what that can hold here is bounded.
+const (
+	// maxOpenFetches bounds its goroutines, and maxOpenBytes the segments that it keeps in memory by reading slowly.
+	maxOpenFetches, maxOpenBytes = 1024, 128 << 20
+	// Over busyBytes of queued news, a long list waits. Over maxQueuedBytes the node is not keeping up, and is dropped.
+	busyBytes, maxQueuedBytes = 512 << 10, 32 << 20
+)
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if got := r.Header.Get("Upgrade"); got != protocol {
@@ -49,6 +64,11 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 	ctx, cancel := context.WithCancel(r.Context())
 	context.AfterFunc(ctx, func() { c.socket.Close() })
+	c.end = cancel
+	peer, _ := trust.PeerOf(c.conn.ConnectionState())
+	if end, ok := s.newest.Swap(peer.Name, cancel); ok {
+		end.(context.CancelFunc)()
+	}
 	var writer sync.WaitGroup
 	writer.Go(func() { c.write(ctx); cancel() })
 	c.read(ctx, buffered.Reader)
@@ -63,6 +83,7 @@ type client struct {
 	socket *socket
 	start  time.Time
 	wake   chan struct{}
+	end    context.CancelFunc
 
 	mu     sync.Mutex // guards frames and open
 	frames []byte     // waiting to be sent; they go before any stretch
@@ -72,6 +93,7 @@ type client struct {
 type answer struct {
 	cancel context.CancelFunc
 	rest   []byte // still to be sent; nil until the segment is here
+	bytes  int    // of the whole segment
 }
 
 func (c *client) read(ctx context.Context, r *bufio.Reader) {
@@ -116,14 +138,17 @@ func (c *client) fetch(ctx context.Context, m *wire.Fetch) error {
 		whole, err := c.server.Get(ctx, m.Ref)
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		if err != nil {
-			delete(c.open, m.ID)
-			c.frames = wire.AppendFramed(c.frames, &wire.Missing{ID: m.ID})
-		} else {
-			a.rest = whole.Bytes
-			c.frames = wire.AppendFramed(c.frames, &wire.Found{ID: m.ID, Signed: whole.Signed})
+		held := 0
+		for _, other := range c.open {
+			held += other.bytes
 		}
-		signal(c.wake)
+		if err != nil || held > maxOpenBytes {
+			delete(c.open, m.ID)
+			c.queue(&wire.Missing{ID: m.ID})
+		} else {
+			a.rest, a.bytes = whole.Bytes, len(whole.Bytes)
+			c.queue(&wire.Found{ID: m.ID, Signed: whole.Signed})
+		}
 	}()
 	return nil
 }
@@ -135,14 +160,21 @@ func (c *client) abandon(id int) {
 		a.cancel()
 		delete(c.open, id)
 	}
-	// The other side counts this one as silent until it hears something.
-	c.frames = wire.AppendFramed(c.frames, &wire.Pulse{Now: time.Since(c.start)})
-	signal(c.wake)
+	c.queue(&wire.Pulse{Now: time.Since(c.start)}) // the other side counts this one as silent until it hears something
 }
 
 func (c *client) send(m wire.Message) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.queue(m)
+}
+
+// queue needs the lock.
+func (c *client) queue(m wire.Message) {
+	if len(c.frames) > maxQueuedBytes {
+		c.end()
+		return
+	}
 	c.frames = wire.AppendFramed(c.frames, m)
 	signal(c.wake)
 }
@@ -158,7 +190,14 @@ func (c *client) Announce(a segment.Announcement) {
 }
 
 // CaughtUp implements segment.Subscriber.
-func (c *client) CaughtUp() { c.send(&wire.CaughtUp{}) }
+func (c *client) CaughtUp(whole bool) { c.send(&wire.CaughtUp{Whole: whole}) }
+
+// Busy implements Listener.
+func (c *client) Busy() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.frames) > busyBytes
+}
 
 // next takes what is to be sent now: the waiting frames, and a stretch of the segment that is nearest to its end.
 // Shortest first puts the low rungs, which start-ups wait for, in front of the high ones.

@@ -256,6 +256,6 @@ func (s *session) hear(m wire.Message, now time.Time) {
 		s.clock.observe(m.Born, now)
 		s.news.Announce(segment.Announcement{ID: m.ID, Seq: m.Seq, Born: s.clock.zero.Add(m.Born), Sizes: m.Sizes, Digests: m.Digests})
 	case *wire.CaughtUp:
-		s.news.CaughtUp()
+		s.news.CaughtUp(m.Whole)
 	}
 }

@@ -133,11 +133,11 @@ func (m *Announced) code(c *coder) {
 	})
 }
 
-// CaughtUp ends the first answer to Subscribe.
-type CaughtUp struct{}
+// CaughtUp says that the origin has told of all that it holds. Unless Whole, its disk may have more that it cannot read.
+type CaughtUp struct{ Whole bool }
 
-func (*CaughtUp) kind() byte  { return 83 }
-func (*CaughtUp) code(*coder) {}
+func (*CaughtUp) kind() byte      { return 83 }
+func (m *CaughtUp) code(c *coder) { flag(c, &m.Whole) }
 
 // Found carries the signed manifest of a fetched segment.
 type Found struct {

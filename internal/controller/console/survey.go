@@ -75,7 +75,7 @@ func (c *console) askOrigins(ctx context.Context, origins []venue.Origin) ([]ope
 			health[i] = operator.Origin{Name: origin.Name, Healthy: true, State: "serving"}
 			// An ingest.Client would hide a failed origin behind a good one.
 			if httpcall.Get(ctx, c.origins, "https://"+origin.Address+"/v1/feeds", ingest.MaxAnswerBytes, &lists[i]) != nil {
-				health[i].Healthy, health[i].State = false, silent
+				health[i].Healthy, health[i].State = false, silent+"; keep its disk, which may have the only copy of a replay"
 			}
 		})
 	}

@@ -77,7 +77,7 @@ func TestNewsIsPushedAndSegmentsAreFetchedOnce(t *testing.T) {
 	if got, want := rig.Metric(t, l.Node, "kestrel_cache_fetched_bytes_total", ""), len(bytes.Join(r.Rungs(7, 0), nil)); got != want {
 		t.Errorf("fetched %d bytes, want %d", got, want)
 	}
-	for _, ref := range []segment.Ref{{Feed: "main", Take: 1, Seq: 8}, {Feed: "other"}, {Feed: "main", Take: 1, Seq: 7, Rung: 3}} {
+	for _, ref := range []segment.Ref{{Feed: "main", Take: 1, Seq: 8}, {Feed: "other", Take: 1}, {Feed: "main", Take: 1, Seq: 7, Rung: 3}} {
 		if _, err := l.Get(t.Context(), ref); !errors.Is(err, supply.ErrMissing) {
 			t.Errorf("%v: got %v", ref, err)
 		}

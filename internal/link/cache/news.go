@@ -58,7 +58,10 @@ func (n *news) Announce(a segment.Announcement) {
 	}
 }
 
-func (n *news) CaughtUp() {
+func (n *news) CaughtUp(whole bool) {
+	if !whole {
+		return
+	}
 	c := n.cache
 	c.mu.Lock()
 	gone := c.store.Sweep(n.origin, n.fits)
@@ -92,11 +95,12 @@ func (c *Cache) loadWithdrawals() {
 }
 
 func (c *Cache) saveWithdrawals() {
-	for {
+	for again := (<-chan time.Time)(nil); ; {
 		select {
 		case <-c.life.Done():
 			return
 		case <-c.withdrawn:
+		case <-again:
 		}
 		var file []byte
 		for _, d := range c.withdrawals() {
@@ -104,6 +108,7 @@ func (c *Cache) saveWithdrawals() {
 		}
 		if err := atomicfile.Write(filepath.Join(c.node.DataDir, withdrawalsFile), file); err != nil {
 			slog.Warn("cannot save the withdrawals", "error", err)
+			again = time.After(10 * time.Second)
 		}
 	}
 }

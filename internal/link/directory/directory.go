@@ -25,6 +25,7 @@ type Take struct {
 
 	origins map[string]bool // that have described it
 	heard   time.Time       // when it was last described, or gained a seq
+	broken  bool            // it is a replay that has stopped short of its length
 }
 
 // Candidacy implements segment.Candidate.
@@ -97,7 +98,7 @@ func (d *Directory) Name(t *Take) string {
 // Shown lists what a fan can pick: each camera's current take by name, and then the replays, the newest first.
 func (d *Directory) Shown() []*Take {
 	if d.shown == nil {
-		d.shown = slices.DeleteFunc(slices.Collect(maps.Values(d.kept)), func(t *Take) bool { return t.Kind == segment.Live && d.Find(t.Feed) != t })
+		d.shown = slices.DeleteFunc(slices.Collect(maps.Values(d.kept)), func(t *Take) bool { return t.broken || t.Kind == segment.Live && d.Find(t.Feed) != t })
 		slices.SortFunc(d.shown, func(a, b *Take) int {
 			if a.Kind != b.Kind || a.Kind == segment.Live {
 				return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Feed, b.Feed))
@@ -128,7 +129,7 @@ func (d *Directory) Describe(now time.Time, origin string, desc segment.Descript
 	if t.Removal != segment.Kept {
 		delete(d.kept, t.ID())
 		if t.Entries, t.origins = nil, nil; len(desc.Proof) > 0 && !bytes.Equal(desc.Proof, t.Proof) { // as after a change of keys
-			t.Proof, changed = desc.Proof, true
+			t.Kind, t.Proof, changed = desc.Kind, desc.Proof, true
 		}
 		return changed, false
 	}
@@ -146,7 +147,7 @@ func (d *Directory) Announce(now time.Time, a segment.Announcement) bool {
 		return false
 	}
 	i, found := t.search(a.Seq)
-	if t.Kind == segment.Live && len(d.feeds[t.Feed]) > 1 {
+	if t.broken || t.Kind == segment.Live && len(d.feeds[t.Feed]) > 1 {
 		d.shown = nil
 	}
 	if found {
@@ -155,7 +156,7 @@ func (d *Directory) Announce(now time.Time, a segment.Announcement) bool {
 		}
 		return false
 	}
-	t.Entries, t.heard = slices.Insert(t.Entries, i, a), now
+	t.Entries, t.heard, t.broken = slices.Insert(t.Entries, i, a), now, false
 	if t.Kind == segment.Live && len(t.Entries) > liveEntries {
 		t.Entries = slices.Delete(t.Entries, 0, 1)
 		return i > 0
@@ -173,8 +174,14 @@ func (d *Directory) Sweep(origin string, has map[segment.ID]bool) (gone []segmen
 	})
 }
 
-// Tidy forgets the live takes that have been replaced and abandoned.
+// Tidy forgets the live takes that have been replaced and abandoned. It also stops showing a replay whose making was
+// abandoned, since a fan would be stuck at its first missing seq. What there is of it still plays by name.
 func (d *Directory) Tidy(now time.Time) (gone []segment.ID) {
+	for _, t := range d.kept {
+		if !t.broken && len(t.Entries) < t.Length && now.Sub(t.heard) > segment.Abandoned {
+			t.broken, d.shown = true, nil
+		}
+	}
 	return d.forget(func(t *Take) bool {
 		return t.Kind == segment.Live && now.Sub(t.heard) > segment.Abandoned && d.Find(t.Feed) != t
 	})

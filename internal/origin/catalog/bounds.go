@@ -45,7 +45,10 @@ func (c *Catalog) Tick(now time.Time, limits Limits) {
 	}
 	c.lacks()
 	c.cool(now.Add(-idleTime))
-	c.expire()
+	if !now.Before(c.expireAt) { // it looks at every seq of every replay
+		c.expireAt = now.Add(time.Second)
+		c.expire()
+	}
 }
 
 func (c *Catalog) liveTakes() (n int) {
@@ -80,7 +83,7 @@ func (t *take) trim(window int) {
 // have a higher stamp to come, so it gives way only to other pending ones, which were made beside it. And only replays
 // that are whole on this disk count, so nothing saved gives way to what may never be.
 func (c *Catalog) expire() {
-	replays := slices.DeleteFunc(slices.Clone(c.kept), func(t *take) bool { return t.Kind != segment.Replay })
+	replays := slices.DeleteFunc(slices.Clone(c.kept), isLive)
 	uncounted := slices.DeleteFunc(slices.Clone(replays), func(t *take) bool { return !t.whole() })
 	slices.SortFunc(replays, byOrder)
 	slices.SortFunc(uncounted, func(a, b *take) int { return cmp.Compare(b.Stamps.Low, a.Stamps.Low) })

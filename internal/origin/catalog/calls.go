@@ -9,7 +9,8 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/segment"
 )
 
-// These are the calls of encoders and operators. None may be made before the catalog is Informed.
+// These are the calls of encoders and operators. A camera's may be made once the catalog is Open, and all others once it
+// is Informed.
 
 const (
 	maxLiveTakes = 256
@@ -33,6 +34,8 @@ func (c *Catalog) Declare(now time.Time, d segment.Description) error {
 		return nil
 	case rival >= 0:
 		return refuse(ErrConflict, "the name %s is taken, by %v", d.Feed, rivals[rival].ID())
+	case d.Kind == segment.Replay && slices.ContainsFunc(c.unread, func(u Unread) bool { return u.Feed == d.Feed }):
+		return refuse(ErrConflict, "the name %s is taken, by a file that cannot be read", d.Feed)
 	case d.Kind == segment.Live && c.liveTakes() >= maxLiveTakes:
 		return refuse(ErrConflict, "there are %d live feeds already: withdraw one", maxLiveTakes)
 	}
@@ -174,22 +177,29 @@ func (c *Catalog) Name(id segment.ID) (name segment.ID, final bool, err error) {
 	switch {
 	case err != nil:
 		return id, true, err
-	case t.Claim == segment.Settled && t.upToDate() && !slices.ContainsFunc(t.savedBy, func(s saving) bool { return !s.settled }):
+	case t.Claim == segment.Settled && c.vouches(t) && !slices.ContainsFunc(t.savedBy, func(s saving) bool { return !s.settled }):
 		return segment.ID{Feed: id.Feed}, true, nil
 	case t.Claim != segment.Settled && len(c.feeds[id.Feed]) > 1:
 		return id, true, refuse(ErrConflict, "the name %s was given to another feed at the same time; this replay is kept as %v", id.Feed, id)
 	}
-	return id, slices.ContainsFunc(c.peers, func(p *peer) bool { return !p.inTouch }), nil
+	return id, !c.inTouch(), nil
 }
 
 // Withdraw removes a take for ever. A camera's short name removes all of its takes. It returns those that it removed,
-// now or earlier, for Removed.
-func (c *Catalog) Withdraw(name segment.ID) (removed []segment.ID, err error) {
+// now or earlier, for Removed. A full name may be of a replay that only an absent peer has, and that links still show.
+func (c *Catalog) Withdraw(now time.Time, name segment.ID) (removed []segment.ID, err error) {
+	if c.find(name) == nil && !slices.ContainsFunc(c.feeds[name.Feed], isLive) && !c.inTouch() {
+		if name.Take != 0 {
+			c.learn(now, segment.Description{Feed: name.Feed, Take: name.Take, Kind: segment.Replay, Removal: segment.Withdrawn})
+		} else if len(c.feeds[name.Feed]) == 0 {
+			return nil, refuse(ErrUnknown, "there is no feed %q here. If an origin that is away has it, give its full name, which links list at /v1/feeds?all", name.Feed)
+		}
+	}
 	takes := slices.Clone(c.feeds[name.Feed])
 	if t := c.find(name); t != nil && (name.Take != 0 || t.Kind == segment.Replay) {
 		takes = []*take{t}
 	} else if t != nil {
-		takes = slices.DeleteFunc(takes, func(t *take) bool { return t.Kind != segment.Live })
+		takes = slices.DeleteFunc(takes, isReplay)
 	} else if name.Take != 0 || len(takes) == 0 || slices.ContainsFunc(takes, isKept) {
 		_, err := c.lookUp(name)
 		return nil, err
@@ -198,6 +208,7 @@ func (c *Catalog) Withdraw(name segment.ID) (removed []segment.ID, err error) {
 		c.raise(t, segment.Description{Removal: segment.Withdrawn})
 		removed = append(removed, t.ID())
 	}
+	c.tellAll()
 	return removed, nil
 }
 

@@ -47,8 +47,6 @@ type Config struct {
 	Limits Limits
 	// Peers names the other origins.
 	Peers []string
-	// Complete says that the disk has at some time held all that the other origins did. A replaced one has not.
-	Complete bool
 	// Prove signs a withdrawal.
 	Prove func(segment.Description) []byte
 	// Published hears of each seq that is put, cut or copied here, before any subscriber does.
@@ -68,11 +66,18 @@ type Catalog struct {
 	lacking []*set  // those that are absent or unreadable
 	hot     []*set  // replays' seqs with bytes in memory
 
-	peers    []*peer
-	informed bool
-	mark     write // of the disk as Complete
+	peers         []*peer
+	subscriptions []*subscription
+	// open and informed stay true once they are.
+	open, informed bool
 
-	subscribers, waiting []segment.Subscriber
+	awaitsDisk bool // it has not been read, and is not yet taken for hung
+	loaded     bool // the disk has been read, but for unread
+	unread     []Unread
+	complete   bool    // the disk has at some time held all that the other origins did
+	mark       write   // of that
+	early      []*take // pending replays that were stamped before all of the disk was known
+	expireAt   time.Time
 }
 
 type take struct {
@@ -90,7 +95,8 @@ type take struct {
 // saving is what a peer has said, on its present connection, that its disk holds of a take.
 type saving struct{ name, settled bool }
 
-func (t *take) upToDate() bool { return t.named && !t.write.due }
+// vouches tells whether the disk has a take's present description, and cannot have a rival that is not known.
+func (c *Catalog) vouches(t *take) bool { return t.named && !t.write.due && c.knowsDisk() }
 
 // Candidacy implements segment.Candidate.
 func (t *take) Candidacy() (*segment.Description, time.Time) { return &t.Description, t.newest }
@@ -123,13 +129,12 @@ type set struct {
 
 func (s *set) held() bool { return s != nil && s.state != absent }
 
-// New returns an empty catalog. Restore what is on the disk before anything else.
+// New returns an empty catalog. What is on the disk comes by Restore and RestoreSet, and then Loaded.
 func New(now time.Time, config Config) *Catalog {
-	c := &Catalog{config: config, started: now, feeds: map[string][]*take{}}
+	c := &Catalog{config: config, started: now, awaitsDisk: true, feeds: map[string][]*take{}}
 	for _, name := range config.Peers {
 		c.peers = append(c.peers, &peer{name: name})
 	}
-	c.inform(now)
 	return c
 }
 
@@ -154,6 +159,10 @@ func (c *Catalog) lookUp(name segment.ID) (*take, error) {
 
 func isKept(t *take) bool { return t.Removal == segment.Kept }
 
+func isLive(t *take) bool { return t.Kind == segment.Live }
+
+func isReplay(t *take) bool { return t.Kind == segment.Replay }
+
 func ids(takes []*take) (all []segment.ID) {
 	for _, t := range takes {
 		if isKept(t) {
@@ -169,6 +178,9 @@ func (c *Catalog) add(now time.Time, d segment.Description) *take {
 	c.feeds[d.Feed] = append(c.feeds[d.Feed], t)
 	if isKept(t) {
 		t.sets, c.kept = map[int]*set{}, append(c.kept, t)
+		if isReplay(t) && t.Claim == segment.Pending && !c.knowsDisk() {
+			c.early = append(c.early, t)
+		}
 	}
 	c.changed(t)
 	return t
@@ -178,6 +190,9 @@ func (c *Catalog) add(now time.Time, d segment.Description) *take {
 func (c *Catalog) learn(now time.Time, d segment.Description) *take {
 	t := c.find(d.ID())
 	if t == nil {
+		if d.Kind == segment.Replay { // there may be thousands at once
+			c.postpone(d.Feed)
+		}
 		return c.add(now, d)
 	}
 	c.raise(t, d)
@@ -245,54 +260,6 @@ func (c *Catalog) know(now time.Time, t *take, a segment.Announcement) *set {
 		t.trim(c.window())
 	}
 	return s
-}
-
-// Subscribe tells a link all that is here, and then each change. It first waits until the catalog is Informed.
-func (c *Catalog) Subscribe(s segment.Subscriber) {
-	if c.informed {
-		c.SubscribePeer(s)
-	} else {
-		c.waiting = append(c.waiting, s)
-	}
-}
-
-// SubscribePeer is Subscribe for another origin, which cannot wait, since this one may be waiting for it.
-func (c *Catalog) SubscribePeer(s segment.Subscriber) {
-	var all []*take
-	for _, takes := range c.feeds {
-		all = append(all, takes...)
-	}
-	slices.SortFunc(all, byOrder)
-	for _, t := range all { // every name first, so that none seems for a moment to have no rival
-		s.Describe(t.Description, t.upToDate())
-	}
-	for _, t := range slices.Backward(all) {
-		for _, seq := range slices.Backward(t.heldSeqs()) { // so that a link does not start to fetch stale ones
-			s.Announce(t.sets[seq].Announcement)
-		}
-	}
-	s.CaughtUp()
-	c.subscribers = append(c.subscribers, s)
-}
-
-func byOrder(a, b *take) int { return a.Compare(b.Description) }
-
-// Unsubscribe ends either kind of subscription.
-func (c *Catalog) Unsubscribe(s segment.Subscriber) {
-	is := func(other segment.Subscriber) bool { return other == s }
-	c.subscribers, c.waiting = slices.DeleteFunc(c.subscribers, is), slices.DeleteFunc(c.waiting, is)
-}
-
-func (c *Catalog) describe(t *take) {
-	for _, s := range c.subscribers {
-		s.Describe(t.Description, t.upToDate())
-	}
-}
-
-func (c *Catalog) announce(a segment.Announcement) {
-	for _, s := range c.subscribers {
-		s.Announce(a)
-	}
 }
 
 // Find returns a published segment if it is in memory. Otherwise onDisk says that it can be read from the disk, and

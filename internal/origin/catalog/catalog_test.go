@@ -18,10 +18,16 @@ const seqBytes = 1000
 var now = time.Unix(1e9, 0)
 
 func alone() *Catalog {
-	return New(now, Config{
-		Limits:   Limits{Ladder: plan.Ladder{4}, WindowSeqs: 4, Replays: 3, ReplayBytes: 1 << 20, MemoryBytes: 10 * seqBytes},
-		Complete: true, Published: func(segment.Kind, segment.Announcement) {},
+	return loaded(Config{
+		Limits:    Limits{Ladder: plan.Ladder{4}, WindowSeqs: 4, Replays: 3, ReplayBytes: 1 << 20, MemoryBytes: 10 * seqBytes},
+		Published: func(segment.Kind, segment.Announcement) {},
 	})
+}
+
+func loaded(config Config) *Catalog {
+	c := New(now, config)
+	c.Loaded(now, true, nil)
+	return c
 }
 
 // put sends a whole replay, and gives the disk's answer to every write that follows.
@@ -35,7 +41,7 @@ func put(c *Catalog, name string, length int, created time.Time, disk error) err
 			c.Wrote(now, w, disk)
 		}
 	}
-	c.Tick(now, c.config.Limits)
+	c.expire()
 	return err
 }
 
@@ -76,7 +82,7 @@ func TestWithAFullDiskTheNewestReplaysPlayFromBoundedMemoryAndTheSavedOnesStay(t
 func TestAReplayMadeOnAnEmptyDiskOutlastsTheOlderOnesThatItThenCopies(t *testing.T) {
 	config := alone().config
 	config.Peers = []string{"o1"}
-	c := New(now, config)
+	c := loaded(config)
 	err := put(c, "goal", 1, now, nil)
 	c.Connected(0)
 	for i, name := range []string{"a", "b", "c"} {
@@ -86,5 +92,42 @@ func TestAReplayMadeOnAnEmptyDiskOutlastsTheOlderOnesThatItThenCopies(t *testing
 	}
 	if got := fmt.Sprint(held(c)); err != nil || !strings.Contains(got, "goal[0]") {
 		t.Errorf("it holds %s: %v", got, err)
+	}
+}
+
+// slowLink takes a few messages at a time.
+type slowLink struct {
+	queued    int
+	described int
+	heard     []string
+}
+
+func (l *slowLink) Describe(segment.Description, bool) {
+	l.queued, l.described = l.queued+1, l.described+1
+}
+func (l *slowLink) Announce(a segment.Announcement) { l.heard = append(l.heard, a.Feed) }
+func (l *slowLink) CaughtUp(bool)                   { l.heard = append(l.heard, "all") }
+func (l *slowLink) Busy() bool                      { return l.queued >= 10 }
+
+func TestALongListGoesAsFastAsItIsTakenAndLiveVideoPassesIt(t *testing.T) {
+	c, link := alone(), &slowLink{}
+	for i := range 100 {
+		c.Restore(now, segment.Description{Feed: fmt.Sprint("replay", i), Take: 1, Kind: segment.Replay, Length: 1, Claim: segment.Settled})
+	}
+	c.Subscribe(link, true)
+	main := segment.ID{Feed: "main", Take: 1}
+	err := errors.Join(
+		c.Declare(now, segment.Description{Feed: main.Feed, Take: main.Take, Kind: segment.Live}),
+		c.Publish(now, []*segment.Whole{{Manifest: segment.Describe(main.Ref(0, 0), []byte{1})}}),
+	)
+	if err != nil || link.described > 11 || fmt.Sprint(link.heard) != "[main]" {
+		t.Fatalf("at first it has %d descriptions and %v: %v", link.described, link.heard, err)
+	}
+	for range 10 {
+		link.queued = 0
+		c.Tick(now, c.config.Limits)
+	}
+	if link.described != 101 || fmt.Sprint(link.heard) != "[main all]" {
+		t.Errorf("in the end it has %d descriptions and %v", link.described, link.heard)
 	}
 }

@@ -34,7 +34,7 @@ type Write struct {
 	Description *segment.Description
 	Set         *segment.Announcement
 	Rungs       [][]byte
-	// Complete marks the disk, for Config.Complete.
+	// Complete marks the disk, for Loaded.
 	Complete bool
 }
 
@@ -70,8 +70,8 @@ func (c *Catalog) NextWrite(now time.Time) (Write, bool) {
 		}
 		return w, true
 	}
-	unheard := slices.ContainsFunc(c.peers, func(p *peer) bool { return !p.heard })
-	return Write{Complete: true}, !c.config.Complete && !unheard && !now.Before(c.mark.retryAt) && c.behind() == nil
+	unheard := slices.ContainsFunc(c.peers, func(p *peer) bool { return !p.whole })
+	return Write{Complete: true}, !c.complete && !unheard && !now.Before(c.mark.retryAt) && c.behind() == nil
 }
 
 // Wrote ends a Write. With no error, it will survive a power cut.
@@ -82,7 +82,7 @@ func (c *Catalog) Wrote(now time.Time, w Write, err error) {
 	}
 	switch {
 	case w.Complete:
-		c.mark, c.config.Complete = outcome, err == nil
+		c.mark, c.complete = outcome, err == nil
 	case w.Description != nil:
 		t := c.find(w.Description.ID())
 		if t.write = outcome; err == nil {
@@ -102,14 +102,53 @@ func (c *Catalog) found(t *take, onDisk segment.Description) {
 	if t.named, t.write.due = true, false; onDisk.Merge(t.Description) {
 		c.rewrite(t)
 	} else {
-		c.describe(t)
+		c.vouch(t)
 	}
 	c.settle(t)
 }
 
+// vouch tells the peers that a description is saved. Links have no use for that.
+func (c *Catalog) vouch(t *take) {
+	for _, s := range c.told(t.Feed) {
+		if !s.link {
+			s.Describe(t.Description, c.vouches(t))
+		}
+	}
+}
+
+// Unread is a file that is damaged or cannot be read. Its name says which feed it is of, but not which take.
+type Unread struct {
+	File, Feed string
+	Err        error
+}
+
+// Loaded says that all of the disk has been restored but for some files, and comes again whenever those have been tried
+// anew. complete says that the disk has the mark of a Write. No Write is asked for before the first call.
+func (c *Catalog) Loaded(now time.Time, complete bool, unread []Unread) {
+	knew := c.knowsDisk()
+	c.loaded, c.complete, c.unread = true, c.complete || complete, unread
+	if !knew && c.knowsDisk() {
+		c.early = nil
+		for _, t := range slices.DeleteFunc(slices.Clone(c.kept), isLive) {
+			c.postpone(t.Feed) // to be told again, as saved
+			c.settle(t)
+		}
+	}
+	c.inform(now)
+}
+
+// knowsDisk tells whether all that is on the disk is known. Until then any name may have a rival there, and any stamp
+// may be too low.
+func (c *Catalog) knowsDisk() bool { return c.loaded && len(c.unread) == 0 }
+
 // Restore takes in a description that was read from the disk. It may come late, if its file was at first unreadable.
 func (c *Catalog) Restore(now time.Time, d segment.Description) {
-	c.found(c.learn(now, d), d)
+	t := c.learn(now, d)
+	c.early = slices.DeleteFunc(c.early, func(other *take) bool { return other == t })
+	for _, newer := range c.early {
+		c.raise(newer, segment.Description{Stamps: segment.Stamps{High: d.Stamps.High + 1}})
+	}
+	c.found(t, d)
 }
 
 // RestoreSet takes in a seq that is on the disk. It returns false if it must come again, once its take is known.

@@ -17,6 +17,8 @@ const (
 	// aloneAfter is how long an origin that starts waits for peers that do not answer. Links and peers dial it several
 	// times in that span, so it hears of any withdrawal that it missed before it offers anything.
 	aloneAfter = time.Second
+	// hungAfter is how long it waits for its disk to be read. Ten thousand replays take about a third of that.
+	hungAfter = 30 * time.Second
 	// copyAfter gives the encoder, which sends to every origin, the time to deliver a seq itself.
 	copyAfter = 300 * time.Millisecond
 	// copyAgain is the pause before a copy that failed is tried again.
@@ -29,6 +31,7 @@ type peer struct {
 	listing    bool // it is telling all that it holds
 	inTouch    bool // it has done so, and tells each change
 	heard      bool // it has been in touch in this life
+	whole      bool // and could then read all of its disk
 	tried      bool // a connection, or an attempt at one, has ended
 }
 
@@ -64,22 +67,21 @@ func (c *Catalog) Described(now time.Time, from int, d segment.Description, save
 		t.savedBy[from] = saving{name: true, settled: d.Claim == segment.Settled}
 	}
 	c.settle(t)
+	c.tellAll()
 	return nil
 }
 
 // settle decides a replay's claim to its short name, once every origin has the claim on its disk.
 //
-// An origin refuses a replay whose name it knows, and tells its peers of takes in the order that it learned of them.
-// So any rival that a peer made is known here by the time that the peer says that it has saved this one, and after that
-// it makes none. Two replays therefore cannot both be settled.
+// An origin refuses a replay whose name it knows, and tells its peers of a feed's other takes before it says that it has
+// saved one. So any rival that a peer made is known here by then, and after that it makes none.
+// Two replays therefore cannot both be settled.
 func (c *Catalog) settle(t *take) {
-	if t.Kind != segment.Replay || t.Claim != segment.Pending || !t.named {
+	if t.Kind != segment.Replay || t.Claim != segment.Pending || !t.named || !c.knowsDisk() {
 		return
 	}
-	for i, p := range c.peers {
-		if !p.inTouch || !t.savedBy[i].name {
-			return
-		}
+	if !c.inTouch() || slices.ContainsFunc(t.savedBy, func(s saving) bool { return !s.name }) {
+		return
 	}
 	claim := segment.Settled
 	if len(c.feeds[t.Feed]) > 1 {
@@ -111,13 +113,17 @@ func (c *Catalog) Announced(now time.Time, from int, a segment.Announcement) err
 	return nil
 }
 
-// CaughtUp says that a peer has told all that it holds. Whatever it did not tell of, it no longer has.
-func (c *Catalog) CaughtUp(now time.Time, from int) {
+func (c *Catalog) inTouch() bool {
+	return !slices.ContainsFunc(c.peers, func(p *peer) bool { return !p.inTouch })
+}
+
+// CaughtUp says that a peer has told all that it holds. If that is whole, it no longer has what it did not tell of.
+func (c *Catalog) CaughtUp(now time.Time, from int, whole bool) {
 	p := c.peers[from]
-	p.listing, p.inTouch, p.heard = false, true, true
+	p.listing, p.inTouch, p.heard, p.whole = false, true, true, whole
 	for _, t := range slices.SortedFunc(slices.Values(c.kept), byOrder) {
 		for _, s := range t.sets {
-			if s.heldBy[from] != p.connection {
+			if whole && s.heldBy[from] != p.connection {
 				s.heldBy[from] = 0
 			}
 		}
@@ -128,7 +134,10 @@ func (c *Catalog) CaughtUp(now time.Time, from int) {
 
 // Recall takes in a withdrawal that a link has passed on, and whose proof is good. It holds even for a take that is not
 // known here, which a peer with an old disk, or a camera, may yet bring.
-func (c *Catalog) Recall(now time.Time, withdrawn segment.Description) { c.learn(now, withdrawn) }
+func (c *Catalog) Recall(now time.Time, withdrawn segment.Description) {
+	c.learn(now, withdrawn)
+	c.tellAll()
+}
 
 // Withdrawn tells whether a take is known to be, which saves checking a proof.
 func (c *Catalog) Withdrawn(id segment.ID) bool {
@@ -136,20 +145,19 @@ func (c *Catalog) Withdrawn(id segment.ID) bool {
 	return t != nil && t.Removal == segment.Withdrawn
 }
 
-// Informed tells whether the origin may answer encoders, operators and links. Until it has heard its peers, or given up
-// on them, it could offer what they have withdrawn, or give away a name that they have taken.
+// Open tells whether the origin may take and give live video. That waits for nothing longer than aloneAfter.
+func (c *Catalog) Open() bool { return c.open }
+
+// Informed tells whether it may deal in replays too. Until it has heard its disk and its peers, or given up on them, it
+// could offer what they have withdrawn, or give away a name that they have taken.
 func (c *Catalog) Informed() bool { return c.informed }
 
 func (c *Catalog) inform(now time.Time) {
 	awaited := func(p *peer) bool { return !p.heard && (!p.tried || p.listing || now.Sub(c.started) < aloneAfter) }
-	if c.informed || slices.ContainsFunc(c.peers, awaited) {
-		return
-	}
-	c.informed = true
-	for _, s := range c.waiting {
-		c.SubscribePeer(s)
-	}
-	c.waiting = nil
+	c.awaitsDisk = !c.loaded && now.Sub(c.started) < hungAfter
+	c.informed = c.informed || !c.awaitsDisk && !slices.ContainsFunc(c.peers, awaited)
+	c.open = c.informed || now.Sub(c.started) >= aloneAfter
+	c.tellAll()
 }
 
 func (c *Catalog) lack(s *set, how state) {
@@ -165,15 +173,18 @@ func (c *Catalog) lacks() []*set {
 
 // NextCopy picks a seq to fetch from a peer and Publish: live video first, and then the newest replay from its start.
 func (c *Catalog) NextCopy(now time.Time, from int) (segment.Announcement, bool) {
+	if !c.peers[from].inTouch {
+		return segment.Announcement{}, false
+	}
 	var best *set
-	room := c.unsavedBytes() < c.config.Limits.MemoryBytes/2
+	room := c.loaded && c.unsavedBytes() < c.config.Limits.MemoryBytes/2
 	for _, s := range c.lacks() {
 		wanted := s.heldBy[from] != 0 && !now.Before(s.copyAt) && (room || s.take.Kind == segment.Live)
 		if wanted && (best == nil || sooner(s, best) < 0) {
 			best = s
 		}
 	}
-	if best == nil || !c.peers[from].inTouch {
+	if best == nil {
 		return segment.Announcement{}, false
 	}
 	best.copyAt = now.Add(copyAgain)
@@ -201,15 +212,26 @@ func (c *Catalog) Ready() error {
 	if err := c.behind(); err != nil {
 		return err
 	}
-	if !c.config.Complete {
+	if !c.complete {
 		return cmp.Or(c.mark.failure(), errors.New("this disk is new, and has yet to be filled from the other origins"))
 	}
 	return nil
 }
 
 func (c *Catalog) behind() error {
+	if !c.loaded {
+		return errors.New("reading the disk")
+	}
+	for _, u := range c.unread {
+		return fmt.Errorf("cannot read %s (%w): if it is not soon replaced by a copy, delete it", u.File, u.Err)
+	}
 	if !c.informed || slices.ContainsFunc(c.peers, func(p *peer) bool { return p.listing }) {
 		return errors.New("asking the other origins what they hold")
+	}
+	for _, p := range c.peers {
+		if p.inTouch && !p.whole {
+			return fmt.Errorf("%s cannot read all of its disk, and may have more", p.name)
+		}
 	}
 	for _, s := range c.lacks() {
 		for i, p := range c.peers {

@@ -11,8 +11,10 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 
+	"github.com/kestrel-fabric/kestrel/internal/origin/catalog"
 	"github.com/kestrel-fabric/kestrel/internal/segment"
 )
 
@@ -45,18 +47,25 @@ func New(disk Disk, dir string) *Shelf {
 	return &Shelf{disk: disk, dir: dir, taken: map[string]bool{}, files: map[key]string{}}
 }
 
-// Load returns what is saved. A file that cannot be read, or is damaged, is passed over. Each later call tries those
-// files again, and returns only what they give.
-func (s *Shelf) Load() (takes []segment.Description, sets []segment.Announcement, err error) {
+// Load returns what is saved. A file that cannot be read, or is damaged, is returned as unread. Each later call tries
+// those files again, and returns only what they give.
+func (s *Shelf) Load() (takes []segment.Description, sets []segment.Announcement, unread []catalog.Unread, err error) {
 	if s.unread == nil {
 		if s.unread, err = s.list(); err != nil {
-			return nil, nil, err
+			return nil, nil, nil, err
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(s.unread)) {
 		l, err := s.loadLabel(name)
+		if errors.Is(err, fs.ErrNotExist) { // the operator has deleted it
+			delete(s.unread, name)
+			delete(s.taken, name)
+			continue
+		}
 		s.taken[name] = !errors.Is(err, errDamaged) // a file that only cannot be read now may yet be good
 		if err != nil {
+			feed := name[:strings.IndexAny(strings.TrimSuffix(name, extension)+"@", "@~")]
+			unread = append(unread, catalog.Unread{File: s.path(name), Feed: feed, Err: err})
 			if !s.unread[name] {
 				slog.Error("passing over a file for now", "path", s.path(name), "error", err)
 			}
@@ -72,7 +81,7 @@ func (s *Shelf) Load() (takes []segment.Description, sets []segment.Announcement
 		s.file(l.key(), name)
 	}
 	slices.SortFunc(takes, segment.Description.Compare)
-	return takes, sets, nil
+	return takes, sets, unread, nil
 }
 
 func (s *Shelf) list() (map[string]bool, error) {
@@ -122,7 +131,7 @@ func (s *Shelf) fileOf(k key) string {
 }
 
 // nameFor names a file after its feed, or after the take's full name if a rival has that. What a file holds is said
-// by its label, never by its name.
+// by its label; its name is only a hint for when that cannot be read.
 func (s *Shelf) nameFor(k key) string {
 	if name := s.fileOf(k); name != "" {
 		return name
@@ -213,6 +222,13 @@ func (s *Shelf) syncFolder(dir string) error {
 }
 
 func (s *Shelf) removeSets(id segment.ID) error {
+	for name := range s.unread { // a damaged file is known only by its name
+		if !s.taken[name] && (strings.HasPrefix(name, id.String()+"@") || strings.HasPrefix(name, id.Feed+"@") && s.fileOf(key{id, described}) == id.Feed+extension) {
+			if s.disk.Remove(s.path(name)) == nil {
+				delete(s.unread, name)
+			}
+		}
+	}
 	for k, name := range s.files { // only this goroutine changes it
 		if k.id != id || k.seq == described {
 			continue

@@ -36,7 +36,7 @@ func TestNoFlippedBitPassesForWhatWasSaved(t *testing.T) {
 		saved[bit/8] ^= 1 << (bit % 8)
 		s := New(OS{}, dir)
 		s.unread = map[string]bool{"goal@0.kestrel": false} // which spares the syncs of a first Load
-		_, sets, _ := s.Load()
+		_, sets, _, _ := s.Load()
 		if _, err := s.Read(set.Ref(0, 0)); err == nil || len(sets) > 0 && !reflect.DeepEqual(sets[0], set) {
 			t.Fatalf("with bit %d flipped it lists %v, and reading gives the error %v", bit, sets, err)
 		}
@@ -56,7 +56,7 @@ func TestReplaysThatKestrel01SavedAreKept(t *testing.T) {
 		must(t, os.WriteFile(filepath.Join(dir, name+extension), file, 0o600))
 	}
 	s := New(OS{}, dir)
-	takes, sets, err := s.Load()
+	takes, sets, _, err := s.Load()
 	must(t, err)
 	if len(takes) != 2 || takes[0].Removal != segment.Withdrawn || takes[1].Take == 0 || len(sets) != 1 || sets[0].ID != takes[1].ID() {
 		t.Fatalf("loaded %+v and %+v", takes, sets)

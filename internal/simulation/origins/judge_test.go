@@ -5,6 +5,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/plan"
@@ -22,8 +23,10 @@ type judge struct {
 
 	digests map[segment.Ref]segment.Digest
 	replays map[segment.ID]*replay
-	order   []segment.ID              // of replays, as they were made
-	names   map[segment.ID]segment.ID // that a cut was confirmed under
+	order   []segment.ID // of replays, as they were made
+	// madeApart counts the replays that two origins made, or one while the origins were not all in touch and level.
+	madeApart int
+	names     map[segment.ID]segment.ID // that a cut was confirmed under
 	// savedOn has each confirmed seq, with the origins that have answered for it. One that loses its disk is struck out.
 	savedOn map[file]map[*origin]bool
 	asked   map[segment.ID]bool // to be withdrawn
@@ -105,12 +108,15 @@ func (j *judge) lookAt(k *link, id segment.ID) {
 
 // Nothing confirmed is lost.
 
-func (j *judge) made(o *origin, d segment.Description) {
+func (j *judge) made(o *origin, d segment.Description, level bool) {
 	known := map[segment.ID]bool{}
 	for _, s := range o.catalog.Statuses() {
 		known[s.ID()] = true
 	}
 	r := j.replays[d.ID()]
+	if r != nil || !level {
+		j.madeApart++
+	}
 	if r == nil {
 		r = &replay{older: known}
 		j.replays[d.ID()], j.order = r, append(j.order, d.ID())
@@ -185,10 +191,11 @@ func (j *judge) losingDisk(lost *origin) {
 	}
 }
 
-func (j *judge) damaged() bool {
+// damaged tells whether any file is, or only any that is still wanted.
+func (j *judge) damaged(wanted bool) bool {
 	for _, o := range j.origins {
-		for _, s := range o.disk.sets {
-			if s.damaged {
+		for f, s := range o.disk.sets {
+			if s.damaged && !(wanted && j.removed(f.id)) {
 				return true
 			}
 		}
@@ -196,12 +203,12 @@ func (j *judge) damaged() bool {
 	return false
 }
 
-// beyondRepair tells whether a damaged file is the only copy. An old disk can bring back such a file of a replay that
+// beyondRepair tells whether a text names a replay of which a damaged file is the only copy. That can be so of one that
 // was being deleted. The origins are then right to say that they are not ready.
-func (j *judge) beyondRepair() bool {
+func (j *judge) beyondRepair(text string) bool {
 	for _, o := range j.origins {
 		for f, s := range o.disk.sets {
-			if s.damaged && j.removed(f.id) && !slices.ContainsFunc(o.peers, func(p *origin) bool { return p.disk.has(f) }) {
+			if s.damaged && j.removed(f.id) && strings.Contains(text, f.id.String()) && !slices.ContainsFunc(o.peers, func(p *origin) bool { return p.disk.has(f) }) {
 				return true
 			}
 		}
@@ -278,15 +285,14 @@ func (j *judge) watch() {
 // filled with new replays, side by side, they must also be within their limit.
 func (j *judge) atRest(filled bool) {
 	var first []string
-	beyondRepair := j.beyondRepair()
 	for _, o := range j.origins {
-		if err := o.catalog.Ready(); err != nil && !beyondRepair {
+		if err := o.catalog.Ready(); err != nil && !j.beyondRepair(err.Error()) {
 			j.breach("stuck: %s is not ready: %v", o.name, err)
 		}
 		var held []string
 		saved := 0
 		for _, s := range o.catalog.Statuses() {
-			if s.Kind == segment.Replay {
+			if s.Kind == segment.Replay && !j.beyondRepair(s.ID().String()) {
 				held = append(held, fmt.Sprint(s.ID(), s.Stamps, s.Claim, s.Seqs))
 			}
 			if s.Saved {
@@ -304,10 +310,10 @@ func (j *judge) atRest(filled bool) {
 		}
 		if first == nil {
 			first = held
-		} else if !reflect.DeepEqual(first, held) && !beyondRepair {
+		} else if !reflect.DeepEqual(first, held) {
 			j.breach("stuck: the origins hold %v and %v", first, held)
 		}
-		if filled && saved > j.limits.Replays {
+		if filled && saved > j.limits.Replays || saved > j.limits.Replays+j.madeApart {
 			j.breach("unbounded: %s has %d replays", o.name, saved)
 		}
 		for _, f := range slices.SortedFunc(maps.Keys(j.savedOn), file.compare) {

@@ -35,7 +35,8 @@ func (l *line) Describe(d segment.Description, saved bool) {
 func (l *line) Announce(a segment.Announcement) {
 	l.queue = append(l.queue, func() { l.to.Announce(a) })
 }
-func (l *line) CaughtUp() { l.queue = append(l.queue, l.to.CaughtUp) }
+func (l *line) CaughtUp(whole bool) { l.queue = append(l.queue, func() { l.to.CaughtUp(whole) }) }
+func (l *line) Busy() bool          { return len(l.queue) > 12 }
 
 func (l *line) close() {
 	if l.life != nil {
@@ -125,7 +126,7 @@ func (n *news) connect(l *line) {
 	for _, d := range n.directory.Withdrawals() {
 		l.recall(d)
 	}
-	l.life.Subscribe(l)
+	l.life.Subscribe(l, true)
 }
 
 func (l *line) recall(d segment.Description) {
@@ -155,8 +156,10 @@ func (n *news) Announce(a segment.Announcement) {
 	}
 }
 
-func (n *news) CaughtUp() {
-	n.first = false
+func (n *news) CaughtUp(whole bool) {
+	if n.first = false; !whole {
+		return
+	}
 	for _, id := range n.directory.Sweep(n.origin.name, n.fits) {
 		n.judge.lookAt(n.link, id)
 	}

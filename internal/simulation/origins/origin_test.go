@@ -14,6 +14,9 @@ import (
 
 var errDisk = errors.New("the disk failed")
 
+// described is the seq under which a description is filed.
+const described = -1
+
 type file struct {
 	id  segment.ID
 	seq int
@@ -65,6 +68,8 @@ type origin struct {
 	catalog *catalog.Catalog // nil while it is down
 	started time.Time
 	crashed time.Time
+	loaded  bool
+	unread  []file
 	writing *catalog.Write
 	calls   []func() (over bool) // that wait for an answer
 	lines   []*line              // from its peers, by their index
@@ -72,7 +77,7 @@ type origin struct {
 
 func (o *origin) start() {
 	config := catalog.Config{
-		Limits: o.limits, Complete: o.disk.complete,
+		Limits:    o.limits,
 		Prove:     func(segment.Description) []byte { return []byte("proof") },
 		Published: func(_ segment.Kind, a segment.Announcement) { o.judge.sawDigests(o.name, a) },
 	}
@@ -82,12 +87,33 @@ func (o *origin) start() {
 		o.lines = append(o.lines, &line{world: o.world, from: peer, to: follower{o, i}})
 	}
 	o.catalog, o.started = catalog.New(o.now, config), o.now
+	o.unread = o.disk.files()
 	for _, d := range slices.SortedFunc(maps.Values(o.disk.takes), segment.Description.Compare) {
-		o.catalog.Restore(o.now, d)
+		o.unread = append(o.unread, file{d.ID(), described})
 	}
-	for _, f := range o.disk.files() {
-		o.catalog.RestoreSet(o.now, o.disk.sets[f].Announcement)
-	}
+	slices.Reverse(o.unread)
+	o.loaded = false
+}
+
+// load gives the catalog the files that it has not had. While the disk is unreadable, each may fail.
+func (o *origin) load() {
+	var failed []catalog.Unread
+	o.unread = slices.DeleteFunc(o.unread, func(f file) bool {
+		s, there := o.disk.sets[f]
+		switch {
+		case f.seq != described && !there:
+			return true
+		case o.now.Before(o.unreadableUntil) && (o.loaded || o.chance(0.5)):
+			failed = append(failed, catalog.Unread{Feed: f.id.Feed, Err: errDisk})
+			return false
+		case f.seq == described:
+			o.catalog.Restore(o.now, o.disk.takes[f.id])
+			return true
+		}
+		return o.catalog.RestoreSet(o.now, s.Announcement)
+	})
+	o.catalog.Loaded(o.now, o.disk.complete, failed)
+	o.loaded = true
 }
 
 func (o *origin) crash(downFor time.Duration) {
@@ -118,7 +144,10 @@ func (o *origin) step() {
 			o.copy(i, l)
 		}
 	}
-	for o.now.After(o.hungUntil) && o.chance(0.7) {
+	if o.now.After(o.hungUntil) && o.writing == nil && (!o.loaded || len(o.unread) > 0 && o.chance(0.1)) {
+		o.load()
+	}
+	for o.now.After(o.hungUntil) && o.loaded && o.chance(0.7) {
 		if o.writing != nil {
 			o.catalog.Wrote(o.now, *o.writing, o.write(*o.writing))
 		}
@@ -154,7 +183,11 @@ func (o *origin) write(w catalog.Write) error {
 	case w.Complete:
 		o.disk.complete = true
 	case w.Description != nil:
-		o.disk.takes[w.Description.ID()] = *w.Description
+		d := *w.Description
+		if old, ok := o.disk.takes[d.ID()]; ok && slices.Contains(o.unread, file{d.ID(), described}) {
+			d.Merge(old) // the shelf writes beside a file that it cannot read, not over it
+		}
+		o.disk.takes[d.ID()] = d
 	default:
 		o.disk.sets[file{w.Set.ID, w.Set.Seq}] = savedSet{Announcement: *w.Set, rungs: w.Rungs}
 	}
@@ -205,9 +238,10 @@ func (o *origin) declare(id segment.ID, length int) error {
 		d.Kind = segment.Replay
 	}
 	_, unknown := o.catalog.Description(id)
+	level := !slices.ContainsFunc(o.origins, func(o *origin) bool { return !o.vouches() })
 	err := o.catalog.Declare(o.now, d)
 	if err == nil && unknown != nil && length > 0 {
-		o.judge.made(o, d)
+		o.judge.made(o, d, level)
 	}
 	return err
 }
@@ -260,7 +294,7 @@ func (o *origin) cut(name string, footage catalog.Footage) error {
 }
 
 func (o *origin) withdraw(name segment.ID) error {
-	takes, err := o.catalog.Withdraw(name)
+	takes, err := o.catalog.Withdraw(o.now, name)
 	for _, id := range takes {
 		o.judge.asked[id] = true
 	}
@@ -286,10 +320,10 @@ type follower struct {
 
 func (f follower) connect(l *line) {
 	f.catalog.Connected(f.index)
-	l.from.catalog.SubscribePeer(l)
+	l.from.catalog.Subscribe(l, false)
 }
-func (f follower) lost()     { f.catalog.Lost(f.now, f.index) }
-func (f follower) CaughtUp() { f.catalog.CaughtUp(f.now, f.index) }
+func (f follower) lost()               { f.catalog.Lost(f.now, f.index) }
+func (f follower) CaughtUp(whole bool) { f.catalog.CaughtUp(f.now, f.index, whole) }
 
 func (f follower) Describe(d segment.Description, saved bool) {
 	f.judge.must(f.catalog.Described(f.now, f.index, d, saved))

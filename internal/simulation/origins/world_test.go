@@ -129,7 +129,7 @@ func (w *world) pass(d time.Duration, stormy bool, each func()) {
 	for end := w.now.Add(d); w.now.Before(end) && w.judge.broken == nil; w.now = w.now.Add(stepTime) {
 		if each != nil {
 			each()
-		} else if !w.judge.damaged() && !slices.ContainsFunc(w.origins, func(o *origin) bool { return o.catalog.Ready() != nil }) {
+		} else if !w.judge.damaged(false) && !slices.ContainsFunc(w.origins, func(o *origin) bool { return o.catalog.Ready() != nil }) {
 			return
 		}
 		for _, c := range w.cameras {
@@ -155,7 +155,7 @@ func (w *world) film(c *camera, stormy bool) {
 	id, seq := c.id, c.seq
 	c.seq, c.due = seq+1, w.now.Add(plan.SegmentTime)
 	for _, o := range w.origins {
-		if o.answers() && (!stormy || w.chance(0.9)) && errors.Is(o.put(id, 0, seq, ""), catalog.ErrRemoved) {
+		if o.catalog != nil && o.catalog.Open() && (!stormy || w.chance(0.9)) && errors.Is(o.put(id, 0, seq, ""), catalog.ErrRemoved) {
 			c.id.Take = w.newTake()
 		}
 	}
@@ -278,7 +278,7 @@ func (w *world) replaceDisk(o *origin, downFor time.Duration) {
 		o.backup = o.disk.clone()
 		return
 	}
-	if w.judge.damaged() || slices.ContainsFunc(o.peers, func(p *origin) bool { return p.replaced }) {
+	if w.judge.damaged(true) || slices.ContainsFunc(o.peers, func(p *origin) bool { return p.replaced }) {
 		return
 	}
 	w.judge.losingDisk(o)
@@ -293,7 +293,7 @@ func compareIDs(a, b segment.ID) int { return file{id: a}.compare(file{id: b}) }
 
 // damage flips a bit in a file of which there is another copy.
 func (w *world) damage(o *origin) {
-	if files := o.disk.files(); len(files) > 0 && !w.judge.damaged() {
+	if files := o.disk.files(); len(files) > 0 && !w.judge.damaged(true) {
 		if f := pick(w, files); o.peers[0].disk.has(f) {
 			w.tell("%s's %v/%d is damaged", o.name, f.id, f.seq)
 			s := o.disk.sets[f]
