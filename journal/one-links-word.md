@@ -42,6 +42,26 @@ quick refusals against it. With either taken out no seed of 10,000 failed, so th
 The test allows a start of 1.5 s, where we had first asked for 1 s: a false offer can be tried at two rungs. It allows
 one rung less under a link that says that it is late, and any rung when the only honest link is draining.
 
+## What it costs with honest links
+
+One run of each on a shared machine, by the independent judge: `rehearsal` as it comes, and the others with 900 seats and
+6 links, for 90 s and 120 s. Every promise held.
+
+| Evening | Phone | Quality | `wait_p99_s` | `wait_p999_s` | Reports a slot | The crowd's cores |
+|---|---|---|---|---|---|---|
+| `rehearsal` | old | 0.913 | 0.125 | 0.13 | 1.00 | |
+| | new | 0.911 | 0.099 | 0.12 | 1.01 | |
+| `dying-links` | old | 0.929 | 0.121 | 4.51 | 0.99 | 1.31 |
+| | new | 0.931 | 0.111 | 4.90 | 1.02 | 1.27 |
+| `match-night` | old | 0.880 | 0.127 | 0.33 | 1.03 | 1.20 |
+| | new | 0.879 | 0.127 | 0.33 | 1.04 | 1.17 |
+
+Quality and `wait_p99_s` are the same within the noise: two more runs of the old phone gave `dying-links` 0.931 and 0.915,
+and two of a draft of the new one 0.931 and 0.921. The worst wait of `dying-links` is not. It was 4.40 and 4.12 s in those
+runs of the old phone, and 5.16 and 4.69 s in the draft's. We have not found why. Four more runs of `dying-links`, on a
+machine short of processor time, gave 0.768 and 0.823 for the old phone, and 0.767 and 0.832 for the new. Nothing was
+run at full size.
+
 ## What cannot be mended on the phone
 
 Takes are random numbers, and a manifest does not say whether its feed is live. So to a phone with two links, "A is the
