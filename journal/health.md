@@ -42,3 +42,17 @@ Ending open connections at expiry was rejected: one `init` issues all certificat
 
 Recovery needed no change. `TestExpiredCertificatesAreNamedAndAReloadMendsThem` restarts three controllers with expired
 certificates, renews them by `init` and SIGHUP, and finds every acknowledged plan.
+
+## A link is ready once it has caught up
+
+A link that had never reached an origin said that it was ready, and the plan booked grants on it, though it knew of no feed.
+
+| The link | `/readyz` | Plan and phones |
+|---|---|---|
+| Has never caught up | Not ready | It says that it is draining, so it offers nothing and phones use other links. |
+| Has caught up, and hears at least one origin | Ready | Unchanged when the other restarts. |
+| Has heard no origin for 10 s | Not ready | Unchanged. |
+
+Withdrawing the offer in the last case was rejected. A link cannot tell its own cut from the loss of all origins, and in
+the second every link would withdraw at once, and stop the replays that play from caches. The price is that a link which
+alone is cut off keeps its bookings while it lists no new segments.

@@ -18,7 +18,11 @@ median of 77 ms and at worst 85 ms; with 5 replays, 72 and 85 ms.
 
 **Two links.** A page keeps each link's list apart, shows their union, and drops a list when it drops the link. Feeds that
 differ in title or length are shown side by side, so neither link overrules the other. We did not follow all three
-links: a link has about 450 phones in reach, and 512 places for connections that are not paths.
+links: a link has about 450 phones in reach, and had 512 places for connections that were not paths.
 
-**Left as it was:** a link reads its whole catalogue ten times a second while pages wait, and the gateway asks for every
+**Reading the catalogue.** At first a link read all of it ten times a second while pages waited. Now it reads only after
+the cache has told of a change, at most ten times a second, and stops at the 30th replay. Waiting pages are woken only by a
+new version. The whole catalogue is read only for `?all`, and only after a change.
+
+**Left as it was:** the gateway asks for every
 replay at each tap.

@@ -3,6 +3,7 @@ package guide
 import (
 	"crypto/ed25519"
 	"encoding/json"
+	"iter"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -29,11 +30,10 @@ func (c *catalogue) add(feed string) {
 	c.Store(feed, segment.Description{Feed: feed, Renditions: []segment.Rendition{{Init: []byte(feed), Signed: manifest.Sign(originKey)}}})
 }
 
-func (c *catalogue) Feeds() (all []segment.Listing) {
-	for feed := range c.Range {
-		all = append(all, segment.Listing{Feed: feed.(string)})
+func (c *catalogue) Feeds() iter.Seq2[string, segment.Description] {
+	return func(yield func(string, segment.Description) bool) {
+		c.Range(func(name, d any) bool { return yield(name.(string), d.(segment.Description)) })
 	}
-	return all
 }
 
 func (c *catalogue) Describe(feed string) (segment.Description, bool) {
@@ -59,10 +59,16 @@ func (h hosts) client() Client {
 	return c
 }
 
-func mount(c Catalogue) http.Handler {
-	mux := http.NewServeMux()
-	Mount(mux, func() Venue { return Venue{} }, c)
-	return mux
+// mounted is a server and its routes.
+type mounted struct {
+	*Server
+	http.Handler
+}
+
+func mount(c Catalogue) mounted {
+	s, mux := NewServer(func() Venue { return Venue{} }, c), http.NewServeMux()
+	s.Mount(mux)
+	return mounted{s, mux}
 }
 
 func TestAPhoneThatWaitsHearsOfAReplayAtOnce(t *testing.T) {
@@ -70,16 +76,18 @@ func TestAPhoneThatWaitsHearsOfAReplayAtOnce(t *testing.T) {
 		c := &catalogue{}
 		c.add("camera")
 		c.Store("opaque", segment.Description{Feed: "opaque"})
-		client := hosts{"link": mount(c)}.client()
+		link := mount(c)
+		client := hosts{"link": link}.client()
 		before, err := client.Programme(t.Context())
 		if err != nil || len(before.Feeds) != 1 {
 			t.Fatalf("got %+v, %v", before, err)
 		}
 		cut := time.Now().Add(3 * time.Second)
-		time.AfterFunc(time.Until(cut), func() { c.add("goal") })
+		time.AfterFunc(time.Until(cut), func() { c.add("goal"); link.Changed() })
 		var after Change
 		err = httpcall.Get(t.Context(), client.HTTP, "https://link/v1/feeds?after="+before.Version, maxDocumentBytes, &after)
-		if late := time.Since(cut); err != nil || len(after.Parts) != 2 || late > 2*glance {
+		told := slices.ContainsFunc(after.Parts, func(p Part) bool { return p.Feed != nil && p.Feed.Name == "goal" })
+		if late := time.Since(cut); err != nil || len(after.Parts) != 2 || !told || late > 2*glance {
 			t.Errorf("got %+v, %v, %v after the cut", after, err, late)
 		}
 	})
@@ -120,14 +128,22 @@ func FuzzClient(f *testing.F) {
 }
 
 // archive is a camera and so many replays, each cut by a clock that was further behind.
-type archive struct{ replays atomic.Int32 }
+type archive struct {
+	replays atomic.Int32
+	read    atomic.Int32 // feeds that it has yielded
+}
 
-func (a *archive) Feeds() []segment.Listing {
-	all := []segment.Listing{{Feed: "main"}}
-	for i := a.replays.Load(); i > 0; i-- {
-		all = append(all, segment.Listing{Feed: segment.ID{Feed: "goal", Take: segment.Take(i)}.String()})
+func (a *archive) Feeds() iter.Seq2[string, segment.Description] {
+	return func(yield func(string, segment.Description) bool) {
+		name := "main"
+		for i := a.replays.Load(); i >= 0; i-- {
+			a.read.Add(1)
+			if d, _ := a.Describe(name); !yield(name, d) {
+				return
+			}
+			name = segment.ID{Feed: "goal", Take: segment.Take(i)}.String()
+		}
 	}
-	return all
 }
 
 func (a *archive) Describe(name string) (segment.Description, bool) {
@@ -157,6 +173,8 @@ func TestAPageIsSentTheChangeHoweverLargeTheArchive(t *testing.T) {
 		}
 		ask[Programme](t, other, "") // some other page follows it
 		a.replays.Add(1)
+		link.Changed()
+		other.Changed()
 		change, bytes := ask[Change](t, other, "?after="+cold.Version)
 		var feeds []Feed
 		for _, part := range change.Parts {
@@ -170,6 +188,33 @@ func TestAPageIsSentTheChangeHoweverLargeTheArchive(t *testing.T) {
 		}
 		if all, err := (hosts{"link": link}).client().Programme(t.Context()); len(all.Feeds) != 10_002 {
 			t.Errorf("the client has %d feeds, %v", len(all.Feeds), err)
+		}
+	})
+}
+
+func TestTheCatalogueIsReadOnlyAfterAChangeAndOnlyAsFarAsNeeded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := &archive{}
+		a.replays.Store(10_000)
+		link := mount(a)
+		cold, _ := ask[Programme](t, link, "?all")
+		a.read.Store(0)
+		ask[Change](t, link, "?after="+cold.Version)
+		if ask[Programme](t, link, "?all"); a.read.Load() != 0 {
+			t.Errorf("nothing changed, and it read %d feeds", a.read.Load())
+		}
+		for range 1000 {
+			a.replays.Add(1)
+			link.Changed()
+			time.Sleep(time.Millisecond)
+		}
+		time.Sleep(glance)
+		latest, _ := ask[Programme](t, link, "")
+		if read := a.read.Load(); read > 12*(1+NewestReplays) || latest.Feeds[1].Take != 11_000 {
+			t.Errorf("after a second of changes it has read %d feeds, and the newest is %+v", read, latest.Feeds[1])
+		}
+		if all, _ := ask[Programme](t, link, "?all"); len(all.Feeds) != 11_001 || all.Version != latest.Version {
+			t.Errorf("all are %d feeds, of version %s and not %s", len(all.Feeds), all.Version, latest.Version)
 		}
 	})
 }

@@ -5,10 +5,12 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
+	"iter"
 	"net/http"
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/segment"
@@ -17,7 +19,7 @@ import (
 const (
 	// longestHold is how long a request for a new programme waits before it gets the old one.
 	longestHold = 10 * time.Second
-	// glance is how often the catalogue is read, however many phones are waiting.
+	// glance is the least time between two readings of the catalogue. A link that catches up hears thousands of changes.
 	glance = 100 * time.Millisecond
 	// remembered is how many programmes a change can be told from. A page that asks without pause is one or two behind.
 	remembered = 16
@@ -25,34 +27,69 @@ const (
 
 // Catalogue is what a link knows of the feeds.
 type Catalogue interface {
-	// Feeds is in the order to show: the cameras, then the replays, the newest first.
-	Feeds() []segment.Listing
+	// Feeds yields each feed with the name to watch it by, in the order to show: the cameras, then the replays, the
+	// newest first.
+	Feeds() iter.Seq2[string, segment.Description]
 	Describe(feed string) (segment.Description, bool)
 }
 
-type server struct {
+// Server serves one link's guide. It reads the catalogue only after a change, and then only as far as a programme
+// goes, unless somebody asks for all of it.
+type Server struct {
+	venue     func() Venue
 	catalogue Catalogue
+	due       atomic.Bool // a reading is on its way
+	archive   archiveCopy
 
-	mu    sync.Mutex // guards the fields below
-	read  time.Time
-	feeds []Feed // all of them, as last read
-	last  edition
-	past  []Programme // the oldest first, and up to the last
+	mu       sync.Mutex // guards the fields below
+	read     time.Time
+	past     []Programme   // the oldest first, and up to the current one
+	outdated chan struct{} // closed when the current one is replaced
 }
 
-// edition is the answers to give while the catalogue stays the same.
-type edition struct {
-	Programme
-	// all may run to megabytes, which slow readers hold for long, so they share one copy.
-	all func() []byte
+// archiveCopy is the answer to ?all. It may run to megabytes, which slow readers hold for long, so they share one copy.
+type archiveCopy struct {
+	fresh atomic.Bool
+
+	mu    sync.Mutex // guards the fields below
+	feeds []Feed
+	text  []byte
+}
+
+// NewServer returns a server, which must then hear whenever the catalogue has Changed.
+func NewServer(venue func() Venue, catalogue Catalogue) *Server {
+	s := &Server{venue: venue, catalogue: catalogue, outdated: make(chan struct{})}
+	s.past = []Programme{programmeOf(s.feeds)}
+	return s
 }
 
 // Mount adds the guide's routes to mux.
-func Mount(mux *http.ServeMux, venue func() Venue, catalogue Catalogue) {
-	s := &server{catalogue: catalogue}
-	mux.HandleFunc("GET /v1/venue", func(w http.ResponseWriter, _ *http.Request) { answer(w, venue()) })
+func (s *Server) Mount(mux *http.ServeMux) {
+	mux.HandleFunc("GET /v1/venue", func(w http.ResponseWriter, _ *http.Request) { answer(w, s.venue()) })
 	mux.HandleFunc("GET /v1/feeds", s.serveProgramme)
 	mux.HandleFunc("GET /v1/feeds/{feed}/{rung}", s.serveRendition)
+}
+
+// Changed has the catalogue read again within a glance.
+func (s *Server) Changed() {
+	if s.due.CompareAndSwap(false, true) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		time.AfterFunc(time.Until(s.read.Add(glance)), s.refresh)
+	}
+}
+
+func (s *Server) refresh() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.read = time.Now()
+	s.due.Store(false) // before the reading, so that no change is missed
+	s.archive.fresh.Store(false)
+	if p := programmeOf(s.feeds); p.Version != s.past[len(s.past)-1].Version {
+		s.past = append(s.past[max(0, len(s.past)+1-remembered):], p)
+		close(s.outdated)
+		s.outdated = make(chan struct{})
+	}
 }
 
 func encode(document any) []byte {
@@ -70,41 +107,46 @@ func answerWith(w http.ResponseWriter, text []byte) {
 	_, _ = w.Write(text) // fails only if the phone has gone
 }
 
-func (s *server) serveProgramme(w http.ResponseWriter, r *http.Request) {
-	query, until := r.URL.Query(), time.Now().Add(longestHold)
+func (s *Server) serveProgramme(w http.ResponseWriter, r *http.Request) {
+	query := r.URL.Query()
 	known := query.Get("after")
-	current := s.current()
-	for current.Version == known && time.Now().Before(until) && r.Context().Err() == nil {
-		time.Sleep(glance)
-		current = s.current()
+	current, outdated := s.current()
+	if current.Version == known {
+		select {
+		case <-outdated:
+		case <-time.After(longestHold):
+		case <-r.Context().Done():
+		}
+		current, _ = s.current()
 	}
 	if query.Has("all") {
-		answerWith(w, current.all())
+		answerWith(w, s.all())
 	} else if old, ok := s.recall(known); ok {
 		answer(w, Change{Version: current.Version, Parts: partsOf(current.Feeds, old.Feeds)})
 	} else {
-		answer(w, current.Programme)
+		answer(w, current)
 	}
 }
 
-func (s *server) current() edition {
+func (s *Server) current() (_ Programme, outdated <-chan struct{}) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if time.Since(s.read) < glance {
-		return s.last
-	}
-	s.read = time.Now()
-	if feeds := feedsOf(s.catalogue); s.past == nil || !slices.Equal(feeds, s.feeds) {
-		p := programmeOf(feeds)
-		if p.Version != s.last.Version {
-			s.past = append(s.past[max(0, len(s.past)+1-remembered):], p)
-		}
-		s.feeds, s.last = feeds, edition{p, sync.OnceValue(func() []byte { return encode(Programme{p.Version, feeds}) })}
-	}
-	return s.last
+	return s.past[len(s.past)-1], s.outdated
 }
 
-func (s *server) recall(version string) (Programme, bool) {
+func (s *Server) all() []byte {
+	a := &s.archive
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if !a.fresh.Swap(true) {
+		if feeds := slices.AppendSeq([]Feed{}, s.feeds); a.text == nil || !slices.Equal(feeds, a.feeds) {
+			a.feeds, a.text = feeds, encode(Programme{programmeOf(slices.Values(feeds)).Version, feeds})
+		}
+	}
+	return a.text
+}
+
+func (s *Server) recall(version string) (Programme, bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if i := slices.IndexFunc(s.past, func(p Programme) bool { return p.Version == version }); i >= 0 {
@@ -113,20 +155,24 @@ func (s *server) recall(version string) (Programme, bool) {
 	return Programme{}, false
 }
 
-func feedsOf(catalogue Catalogue) []Feed {
-	listings := catalogue.Feeds()
-	feeds := make([]Feed, 0, len(listings))
-	for _, listing := range listings {
-		if d, ok := catalogue.Describe(listing.Feed); ok && len(d.Renditions) > 0 {
-			feeds = append(feeds, Feed{Name: listing.Feed, Take: d.Take, Title: cmp.Or(d.Title, d.Feed), Length: d.Length, Created: d.Created.UTC()})
+// feeds yields the catalogue's feeds that have pictures.
+func (s *Server) feeds(yield func(Feed) bool) {
+	for name, d := range s.catalogue.Feeds() {
+		if len(d.Renditions) > 0 && !yield(Feed{Name: name, Take: d.Take, Title: cmp.Or(d.Title, d.Feed), Length: d.Length, Created: d.Created.UTC()}) {
+			return
 		}
 	}
-	return feeds
 }
 
-func programmeOf(feeds []Feed) Programme {
-	if cameras := slices.IndexFunc(feeds, func(f Feed) bool { return f.Length > 0 }); cameras >= 0 {
-		feeds = slices.Clone(feeds[:min(len(feeds), cameras+NewestReplays)]) // so that the rest can be freed
+// programmeOf takes the cameras and the newest replays, and looks no further.
+func programmeOf(all iter.Seq[Feed]) Programme {
+	feeds, replays := []Feed{}, 0
+	for f := range all {
+		if feeds = append(feeds, f); f.Length > 0 {
+			if replays++; replays == NewestReplays {
+				break
+			}
+		}
 	}
 	version := sha256.Sum256(encode(feeds))
 	return Programme{Version: hex.EncodeToString(version[:8]), Feeds: feeds}
@@ -148,7 +194,7 @@ func partsOf(feeds, old []Feed) []Part {
 	return parts
 }
 
-func (s *server) serveRendition(w http.ResponseWriter, r *http.Request) {
+func (s *Server) serveRendition(w http.ResponseWriter, r *http.Request) {
 	d, _ := s.catalogue.Describe(r.PathValue("feed"))
 	rung, err := strconv.Atoi(r.PathValue("rung"))
 	if err != nil || rung < 0 || rung >= len(d.Renditions) {

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"github.com/kestrel-fabric/kestrel/internal/guide"
 	"github.com/kestrel-fabric/kestrel/internal/link/cache"
 	"github.com/kestrel-fabric/kestrel/internal/link/ledger"
 	"github.com/kestrel-fabric/kestrel/internal/link/meter"
@@ -34,6 +35,9 @@ import (
 // drainTime is how long a link that has been told to stop goes on serving, so that phones and plan can leave it.
 const drainTime = 2 * time.Second
 
+// unheardFor is how long a link may be out of touch with every origin and still be ready. It outlasts a reconnection.
+const unheardFor = 10 * time.Second
+
 // Options are for drills.
 type Options struct {
 	// Alter, if set, may change the bytes of every chunk before it is sent.
@@ -43,6 +47,8 @@ type Options struct {
 // supply is where a link gets its segments.
 type supply interface {
 	Listing(feed string) segment.Listing
+	// Heard is when it was last in touch with an origin, and zero until it has caught up with one.
+	Heard() time.Time
 	source
 }
 
@@ -93,11 +99,13 @@ func Run(ctx context.Context, n *node.Node) error { return RunWith(ctx, n, Optio
 func RunWith(ctx context.Context, n *node.Node, options Options) error {
 	l := newLink(n, options)
 	var players *stock.Server
+	var programme *guide.Server
 	segments := cache.New(n, func(feed string) {
 		l.published(feed)
 		players.Published(feed)
+		programme.Changed()
 	})
-	players = stock.New(l, segments, l.ladder)
+	players, programme = stock.New(l, segments, l.ladder), guide.NewServer(l.Venue, segments)
 	l.supply, l.aside = segments, segments.Aside()
 	n.ReadyWhen(l.ready)
 
@@ -106,7 +114,7 @@ func RunWith(ctx context.Context, n *node.Node, options Options) error {
 	group, running := errgroup.WithContext(running)
 	group.Go(func() error { return segments.Run(running) })
 	group.Go(func() error { return uplink.Run(running, n, l) })
-	group.Go(func() error { return l.serve(running, l.site(segments, players)) })
+	group.Go(func() error { return l.serve(running, l.site(programme, players)) })
 	group.Go(func() error { l.run(running); return nil })
 	go paceCollector(running)
 	select {
@@ -176,14 +184,22 @@ func (l *link) endSlot(now time.Duration, slot ledger.Slot) {
 func (l *link) ready() error {
 	now := l.lock()
 	defer l.mu.Unlock()
+	var planned, informed error
 	if id, _ := l.ledger.Accepted(); !l.ledger.Fresh(now) {
-		return fmt.Errorf("no fresh plan (the last was %v): serving the lowest rung", id)
+		planned = fmt.Errorf("no fresh plan (the last was %v): serving the lowest rung", id)
 	}
-	return nil
+	if heard := l.supply.Heard(); heard.IsZero() {
+		informed = errors.New("it has not caught up with any origin: offering nothing")
+	} else if since := time.Since(heard); since > unheardFor {
+		informed = fmt.Errorf("it has heard no origin for %v: serving what it and other links hold", since.Round(time.Second))
+	}
+	return errors.Join(informed, planned)
 }
 
-// leaving tells whether phones and plan should use other links.
-func (l *link) leaving() bool { return l.draining || l.stopping }
+// leaving tells whether phones and plan should use other links. That holds too until the link has caught up with an
+// origin, since it knows of no feed. Losing the origins later changes nothing here: it can still serve its cache and
+// what its parents have, and if the origins are down for all links, no other would do better.
+func (l *link) leaving() bool { return l.draining || l.stopping || l.supply.Heard().IsZero() }
 
 func (l *link) drainForGood() {
 	now := l.lock()

@@ -36,6 +36,8 @@ type shelf struct{}
 
 func (shelf) Listing(feed string) segment.Listing { return segment.Listing{Feed: feed} }
 
+func (shelf) Heard() time.Time { return time.Now() }
+
 func (shelf) Peek(ref segment.Ref) *segment.Whole {
 	if ref.Feed != "main" {
 		return nil

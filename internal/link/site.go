@@ -8,7 +8,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/kestrel-fabric/kestrel/internal/guide"
-	"github.com/kestrel-fabric/kestrel/internal/link/cache"
 	"github.com/kestrel-fabric/kestrel/internal/link/stock"
 	"github.com/kestrel-fabric/kestrel/web"
 )
@@ -17,7 +16,7 @@ import (
 const pagesPercent, pagesBurstBytes = 5, 512 << 10
 
 // site is all that a link serves to phones besides their paths: the fan page, the player library, the guide and HLS.
-func (l *link) site(segments *cache.Cache, players *stock.Server) *http.ServeMux {
+func (l *link) site(programme *guide.Server, players *stock.Server) *http.ServeMux {
 	pages := http.NewServeMux()
 	pages.Handle("/", web.Bundle("fan"))
 	pages.Handle("/player/", http.StripPrefix("/player", web.Bundle("player")))
@@ -28,7 +27,7 @@ func (l *link) site(segments *cache.Cache, players *stock.Server) *http.ServeMux
 		w.Header().Set("Access-Control-Allow-Origin", "*") // a venue's own page may import the library
 		pages.ServeHTTP(pageWriter{w, r.Context(), limit, socketOf(r).caller}, r)
 	})
-	guide.Mount(mux, l.Venue, segments)
+	programme.Mount(mux)
 	players.Mount(mux)
 	return mux
 }

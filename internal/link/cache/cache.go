@@ -9,10 +9,12 @@ package cache
 import (
 	"context"
 	"crypto/ed25519"
+	"iter"
 	"net/http"
 	"reflect"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -42,7 +44,8 @@ type Cache struct {
 	server    supply.Server
 	fetched   *prometheus.CounterVec
 	misses    prometheus.Counter
-	withdrawn chan struct{} // wakes the saving of withdrawals
+	withdrawn chan struct{}             // wakes the saving of withdrawals
+	heard     atomic.Pointer[time.Time] // see Heard
 
 	mu      sync.Mutex // guards the rest
 	store   *store
@@ -130,11 +133,27 @@ func (c *Cache) tidy() {
 		c.store.maxBytes = v.CacheMB << 20
 		c.connect(v)
 	}
+	if c.heard.Load() != nil && slices.ContainsFunc(c.sources.origins, (*supply.Peer).Healthy) {
+		c.hear()
+	}
 	if keys := c.node.Keys.ManifestKeys(); !reflect.DeepEqual(keys, c.keys) {
 		c.keys = keys
 		c.store.dropUnsigned(keys)
 	}
 	c.prefetch(c.store.tidy(time.Now()))
+}
+
+// Heard is when the cache was last in touch with an origin. It is zero until one has told all that it has published.
+func (c *Cache) Heard() time.Time {
+	if at := c.heard.Load(); at != nil {
+		return *at
+	}
+	return time.Time{}
+}
+
+func (c *Cache) hear() {
+	now := time.Now()
+	c.heard.Store(&now)
 }
 
 // Listing is what is published under a short or a full name: a live take's newest seqs, or all of a replay's so far.
@@ -148,16 +167,18 @@ func (c *Cache) Listing(name string) segment.Listing {
 	return segment.Listing{Feed: name}
 }
 
-// Feeds lists what a fan can pick, each under the name to watch: the cameras by name, and then the replays, the
-// newest first.
-func (c *Cache) Feeds() []segment.Listing {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	var listings []segment.Listing
-	for _, t := range c.store.Shown() {
-		listings = append(listings, t.Listing(time.Now(), c.store.Name(t)))
+// Feeds yields what a fan can pick, each with the name to watch: the cameras by name, and then the replays, the
+// newest first. The loop runs under the cache's lock, so its body must neither wait nor call the cache.
+func (c *Cache) Feeds() iter.Seq2[string, segment.Description] {
+	return func(yield func(string, segment.Description) bool) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		for _, t := range c.store.Shown() {
+			if !yield(c.store.Name(t), t.Description) {
+				return
+			}
+		}
 	}
-	return listings
 }
 
 // Describe returns what a player must know of the take that a short or a full name stands for. It must not be changed.

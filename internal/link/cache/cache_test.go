@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"sync"
 	"testing"
 	"time"
@@ -60,8 +61,8 @@ func TestNewsIsPushedAndSegmentsAreFetchedOnce(t *testing.T) {
 	rig.Must(t, r.Client(node.EncoderFolder).Put(t.Context(), live, 7, r.Rungs(7, 0)))
 	for len(l.Listing(<-news).Entries) == 0 {
 	}
-	if d, _ := l.Describe("main"); d.Title != "Main" || d.Kind != segment.Live || len(l.Feeds()) != 1 {
-		t.Errorf("described as %+v, among %+v", d, l.Feeds())
+	if d, _ := l.Describe("main"); d.Title != "Main" || d.Kind != segment.Live || len(maps.Collect(l.Feeds())) != 1 {
+		t.Errorf("described as %+v, among %+v", d, maps.Collect(l.Feeds()))
 	}
 	waitHeld(t, l, segment.Ref{Feed: "main", Take: 1, Seq: 7, Rung: 0})
 	waitHeld(t, l, segment.Ref{Feed: "main", Take: 1, Seq: 7, Rung: 1})
