@@ -65,3 +65,24 @@ been run at full size.
 After [the second round on CPU](cpu-cost.md) the same pair met its aims (`afdd705`, once): 0.158 s without and **0.278 s** with, at 96.3% of
 the bitrate, with no promise broken. The cores were 90% busy, the links took 12.9 of them, and the largest reached 265 MB.
 At `f8254ac` it was 0.151 s and 0.254 s, at 98.0%.
+
+## An honest crowd at the door
+
+A second attack showed that the door's limits hurt honest fans in two ways.
+
+**The lobby.** HLS connections stayed in the lobby after showing a ticket. When it was full the address with the most
+connections lost one, and that was a stock player, which has two. Now such a connection counts against its viewer, and
+the lobby is sized by the viewers that the link can serve. A larger lobby alone would have left strangers able to cut
+video, and the first change alone would have left pages cutting each other. The price is that strangers can hold more of a
+fast link's memory, which we have not measured.
+
+**The pages' budget.** Each connection queued for the shared budget before its address's limit applied, so one address
+with 200 connections stood 200 times ahead of a new fan. Applying the address's limit first would not be enough on a slow
+link, where one address is allowed more than the whole budget. Now an address has one place in that queue.
+
+| One run of each, on a link of 300 Mbit/s | Before | After |
+|---|---|---|
+| 560 pages: segments cut, of five players' 45 | 38 | 0 |
+| 560 pages: long polls cut | 1,150 | 0 |
+| One stranger: the slowest of four new fans' pages | 3.2 s | 0.17 s |
+| One stranger: the fastest of them | 8 ms | 22 ms |
