@@ -44,8 +44,8 @@ can be newer, and that the last one made never does.
 | The same, and an origin stamps a replay that it missed above all that it knows (`88e4af5`) | 10 of 3,000 |
 | **The lowest and the highest stamp are both kept, and only replays wholly above count as newer** | 0 of FINAL |
 
-The first two rows are the final code with that one rule changed. The third was our design until the simulation ran. It fails when one origin has old replays that the other missed,
-and both have a new one: the old ones are stamped above it. With spans, replays from the two sides of a split do not
+The first two rows are the later design with that one rule changed. The third was our design until the simulation ran.
+It fails when one origin has old replays that the other missed, and both have a new one: the old ones are stamped above it. With spans, replays from the two sides of a split do not
 push each other out, so the limits can be exceeded for a while. We took that over deleting a replay that may be the newest.
 
 ## What else the simulation found
@@ -62,6 +62,25 @@ push each other out, so the limits can be exceeded for a while. We took that ove
 Three of its failures were the judge's own. It let both copies of a file be damaged when a withdrawal had been asked for
 and lost. It took one maker's word for which replays were older when two origins had made the same replay. And it wanted
 links to forget that a claim was settled when the origin that said so had crashed.
+
+A review then found the judge too kind in two places. It excused any number of replays over the limits after a split, and
+one replay beyond repair excused them all. It now allows only as many as were made apart, and excuses each replay by itself.
+
+## What a second attack found
+
+Someone who had written none of this attacked it on real processes. Under random kills and pauses, 147 confirmed replays
+and 7,744 segments were all right. But the simulation had small catalogues, honest links and disks that could be read at
+a start, and the faults lay just outside those.
+
+| Fault | Mend |
+|---|---|
+| With thousands of replays, the list for a new subscriber overran its queue. The subscriber was dropped and asked again, for ever | The list is made as the subscriber takes it, and live news passes it |
+| A file that could not be read at a start was as good as absent. The origin was ready, and settled the name a second time | Until every file is read, it vouches for no name and is not ready |
+| A stolen link filled an origin's memory with connections and unread answers | One connection for each node, bounded in bytes |
+| A hung disk at a start stopped live video | The disk is read beside it |
+| A replay could not be withdrawn while its only holder was down | The full name needs no holder |
+
+The simulation now has unreadable files and slow disks at a start, and a subscriber that is busy.
 
 **Left as it is.** An origin with a disk of its own is ready when its peer is down, though it cannot know what it lacks.
 Waiting would keep the only origin unready for as long as the other is being repaired. `kestrel status` compares the two
