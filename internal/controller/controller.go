@@ -46,6 +46,10 @@ func New(n *node.Node) (*Controller, error) {
 		node: n, peers: peer.New(n), metrics: newMetrics(n.Metrics), started: time.Now(),
 		sessions: map[plan.LinkID]*session{}, callers: map[plan.LinkID]caller{},
 	}
+	c.intake.Verify = func(viewer plan.ViewerID, token string) bool {
+		holder, err := n.Keys.VerifyTicket(token, time.Now())
+		return err == nil && holder == viewer
+	}
 	peer.Handle(c.peers, replicaPath, func(context.Context, string) (Replica, error) { return c.replica(), nil })
 	var err error
 	if c.store, err = c.openStore(); err != nil {
@@ -103,13 +107,9 @@ func (c *Controller) waiting() error {
 func (c *Controller) witness() muster.Witness {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	w := muster.Witness{Accepted: c.intake.NewestPlan(), Listed: len(c.node.Venue().Links), Patient: c.now() > 2*plan.Slot}
-	for _, l := range c.intake.Links() {
-		if !l.Gone { // one that has gone may have been sent newer plans since
-			w.Heard++
-		}
+	return muster.Witness{
+		Accepted: c.intake.NewestPlan(), Heard: c.intake.Witnesses(), Listed: len(c.node.Venue().Links), Patient: c.now() > 2*plan.Slot,
 	}
-	return w
 }
 
 // keepHouse does what a standby needs done too, once a second.

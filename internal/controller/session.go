@@ -25,7 +25,7 @@ import (
 const (
 	handshakeTime = 5 * time.Second
 	// Each message takes the controller's lock, so a link that sends more than this is read no faster. An honest one
-	// sends two a second, and one more when it falls into step with a new leader.
+	// sends up to four a second, and two more when it falls into step with a new leader.
 	messagesPerSecond, messageBurst = 10, 20
 )
 
@@ -91,6 +91,8 @@ func (c *Controller) serveLink(ctx context.Context, socket net.Conn) {
 			if c.join(s, m); m.WantsFence {
 				helpers.Go(func() { c.fence(ctx, s) })
 			}
+		case *wire.Tickets:
+			c.show(s, m)
 		case *wire.Batch:
 			if !joined {
 				return errors.New("it sent a batch before it joined")
@@ -142,6 +144,7 @@ func (c *Controller) join(s *session, m *wire.Join) {
 	}
 	s.clock.Observe(c.now(), m.Clock)
 	c.sessions[s.link.Link] = s
+	c.intake.ForgetTickets(s.link.Link)
 	c.metrics.links.Set(float64(len(c.sessions)))
 }
 
@@ -155,15 +158,31 @@ func (c *Controller) leave(s *session) {
 	}
 }
 
+// serves is how many viewers a link's wire can serve at the lowest rung.
+func (c *Controller) serves(s *session) int {
+	v := c.node.Venue()
+	listed, _ := v.Link(s.link.Name)
+	return int(listed.Kbps / v.Ladder[0])
+}
+
+func (c *Controller) show(s *session, m *wire.Tickets) {
+	quota := intake.Quota(c.serves(s))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.sessions[s.link.Link] == s {
+		for _, t := range m.Changed[:min(len(m.Changed), 2*quota)] { // all may have left, and as many come
+			c.intake.Show(s.link.Link, t.Viewer, t.Token, quota)
+		}
+	}
+}
+
 func (c *Controller) take(s *session, b *wire.Batch) {
 	select {
 	case s.answers <- &wire.Heard{}:
 	default:
 	}
 	b.Status.Link = s.link.Link
-	v := c.node.Venue()
-	listed, _ := v.Link(s.link.Name)
-	link := intake.Link{Status: b.Status, Starved: b.Starved, Connected: b.Connected, Serves: int(listed.Kbps / v.Ladder[0])}
+	link := intake.Link{Status: b.Status, Starved: b.Starved, Serves: c.serves(s)}
 	reports := b.Reports[:min(len(b.Reports), intake.Quota(link.Serves))]
 	c.metrics.take(reports)
 	newest := plan.ID{Epoch: b.Epoch, Slot: b.Slot}
@@ -171,7 +190,7 @@ func (c *Controller) take(s *session, b *wire.Batch) {
 	c.mu.Lock()
 	genuine := c.intake.Repeat(newest, func() bool { return c.node.Keys.CheckPlan(newest, b.Signature) })
 	if now := c.now(); c.sessions[s.link.Link] == s {
-		link.Sent = s.clock.Observe(now, b.Clock)
+		link.Sent, link.Unproven = s.clock.Observe(now, b.Clock), !genuine
 		c.intake.Take(now, link, reports)
 	}
 	c.mu.Unlock()

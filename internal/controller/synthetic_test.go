@@ -2,8 +2,8 @@ package controller_test
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -17,8 +17,8 @@ import (
 
 // crowd is viewers seated round a ring of links. Each reaches its own link, the next, and half of them a third.
 type crowd struct {
-	seats     [][]plan.Report   // by the link that they report through
-	connected [][]plan.ViewerID // by link
+	seats   [][]plan.Report            // by the link that they report through
+	tickets []map[plan.ViewerID]string // by link; they have no signature, which only a dispute would show
 	// watchingPercent of each link's seats are watching.
 	watchingPercent atomic.Int64
 	// kbps is each link's rate: Kestrel Hall's 2 Mbit/s a seat, or more.
@@ -26,7 +26,10 @@ type crowd struct {
 }
 
 func newCrowd(links, viewers int) *crowd {
-	c, random := &crowd{seats: make([][]plan.Report, links), connected: make([][]plan.ViewerID, links)}, rand.New(rand.NewPCG(1, 1))
+	c, random := &crowd{seats: make([][]plan.Report, links), tickets: make([]map[plan.ViewerID]string, links)}, rand.New(rand.NewPCG(1, 1))
+	for link := range links {
+		c.tickets[link] = map[plan.ViewerID]string{}
+	}
 	c.watchingPercent.Store(100)
 	c.kbps = plan.Kbps(max(300_000, 2000*viewers/links))
 	for viewer := range viewers {
@@ -35,7 +38,7 @@ func newCrowd(links, viewers int) *crowd {
 		for _, step := range []int{0, 1, 2 + random.IntN(20)}[:min(2+random.IntN(2), links)] {
 			if link := plan.LinkID((home + step) % links); step < 2 || int(link) != home && link != r.Paths[1].Link {
 				r.Paths = append(r.Paths, plan.Path{Link: link, SignalKbps: randomSignal(random.IntN)})
-				c.connected[link] = append(c.connected[link], r.Viewer)
+				c.tickets[link][r.Viewer] = fmt.Sprintf("%200d", viewer)
 			}
 		}
 		c.seats[home] = append(c.seats[home], r)
@@ -115,7 +118,7 @@ func (l *syntheticLink) Batch() (plan.Status, []plan.Report) {
 	return plan.Status{BookableKbps: l.crowd.kbps.Payload(), DeclaredKbps: l.crowd.kbps, Accepted: l.seen.table.ID, Draining: l.seen.draining}, reports
 }
 
-func (l *syntheticLink) Connected() []plan.ViewerID { return slices.Clone(l.crowd.connected[l.id]) }
+func (l *syntheticLink) Tickets() map[plan.ViewerID]string { return l.crowd.tickets[l.id] }
 
 func (l *syntheticLink) Fence(epoch plan.Epoch) {
 	l.mu.Lock()

@@ -3,6 +3,7 @@ package link
 import (
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/link/stock"
 	"github.com/kestrel-fabric/kestrel/internal/plan"
 	"github.com/kestrel-fabric/kestrel/internal/record"
 )
@@ -27,17 +28,26 @@ func (l *link) Batch() (plan.Status, []plan.Report) {
 	return l.status(now), reports
 }
 
-// Connected implements uplink.Link.
-func (l *link) Connected() []plan.ViewerID {
-	l.lock()
+// ticket is the last that a viewer has shown.
+type ticket struct {
+	token   string
+	shownAt time.Duration
+}
+
+// Tickets implements uplink.Link. A stock player has no session between its requests, so a ticket is also kept for as
+// long after it was shown as the link reports for such a player.
+func (l *link) Tickets() map[plan.ViewerID]string {
+	now := l.lock()
 	defer l.mu.Unlock()
-	connected := make([]plan.ViewerID, 0, len(l.viewers))
-	for id, v := range l.viewers {
-		if len(v.sessions) > 0 {
-			connected = append(connected, id)
+	tokens := make(map[plan.ViewerID]string, len(l.tickets))
+	for id, t := range l.tickets {
+		if v := l.viewers[id]; v != nil && len(v.sessions) > 0 || now-t.shownAt <= stock.ReportFor {
+			tokens[id] = t.token
+		} else {
+			delete(l.tickets, id)
 		}
 	}
-	return connected
+	return tokens
 }
 
 func (l *link) status(now time.Duration) plan.Status {

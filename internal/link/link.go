@@ -76,6 +76,7 @@ type link struct {
 	load     queue.Load // as of the last survey
 	sessions map[*session]struct{}
 	viewers  map[plan.ViewerID]*viewer
+	tickets  map[plan.ViewerID]ticket
 	inFlight []*session    // those with video that is not yet acknowledged
 	observed int           // counts the times that the paths were summed up
 	strays   *rate.Limiter // bytes fetched for stray requests
@@ -134,7 +135,7 @@ func newLink(n *node.Node, options Options) *link {
 	l := &link{
 		node: n, id: n.Keys.Identity().Link, ladder: n.Venue().Ladder, options: options, started: time.Now(),
 		sessions: map[*session]struct{}{}, viewers: map[plan.ViewerID]*viewer{}, reports: map[plan.ViewerID]plan.Report{},
-		load: queue.Load{Slack: queue.MostSlack}, timer: time.NewTimer(0), door: newDoor(),
+		load: queue.Load{Slack: queue.MostSlack}, timer: time.NewTimer(0), door: newDoor(), tickets: map[plan.ViewerID]ticket{},
 	}
 	l.strays = strayLimit(l.ladder)
 	l.wire = meter.NewWire(0, l.told())

@@ -3,6 +3,7 @@ package link
 import (
 	"math"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/guide"
@@ -28,8 +29,8 @@ func (l *link) Venue() guide.Venue {
 }
 
 // Admit implements stock.Link.
-func (l *link) Admit(r *http.Request, ticket string) (plan.ViewerID, error) {
-	id, err := l.verify(ticket)
+func (l *link) Admit(r *http.Request, token string) (plan.ViewerID, error) {
+	id, err := l.verify(token)
 	if err == nil {
 		s := socketOf(r)
 		l.door.admit(s.caller, s.tcp, id)
@@ -37,12 +38,16 @@ func (l *link) Admit(r *http.Request, ticket string) (plan.ViewerID, error) {
 	return id, err
 }
 
-func (l *link) verify(ticket string) (plan.ViewerID, error) {
-	id, err := l.node.Keys.VerifyTicket(ticket, time.Now())
+func (l *link) verify(token string) (plan.ViewerID, error) {
+	id, err := l.node.Keys.VerifyTicket(token, time.Now())
 	if err != nil {
 		l.metrics.refusedTickets.Inc()
+		return 0, err
 	}
-	return id, err
+	now := l.lock()
+	defer l.mu.Unlock()
+	l.tickets[id] = ticket{token: strings.Clone(token), shownAt: now} // or it would keep a whole request in memory
+	return id, nil
 }
 
 // Standing implements stock.Link.

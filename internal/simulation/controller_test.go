@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/controller/intake"
@@ -192,14 +193,23 @@ func (c *controller) sendParts(born time.Duration) {
 }
 
 // take takes in a batch from one life of a link, which stands for one connection.
-func (c *controller) take(l *link, life int, b *wire.Batch) {
+func (c *controller) take(l *link, life int, b *wire.Batch, connected []plan.ViewerID) {
 	s, now := &c.sessions[l.id], c.clock()
 	if life < s.life {
 		return
 	} else if life > s.life {
 		*s = session{life: life}
 	}
-	c.intake.Take(now, intake.Link{Status: b.Status, Sent: s.clock.Observe(now, b.Clock), Starved: b.Starved, Connected: b.Connected}, b.Reports)
+	c.intake.Verify = func(plan.ViewerID, string) bool { return true } // these links show only what they were shown
+	c.intake.ForgetTickets(l.id)
+	for _, viewer := range connected {
+		c.intake.Show(l.id, viewer, "ticket", len(connected))
+	}
+	reports := slices.Clone(b.Reports) // the intake keeps and changes their paths, and all controllers get this batch
+	for i := range reports {
+		reports[i].Paths = slices.Clone(reports[i].Paths)
+	}
+	c.intake.Take(now, intake.Link{Status: b.Status, Sent: s.clock.Observe(now, b.Clock), Starved: b.Starved}, reports)
 	c.intake.Repeat(plan.ID{Epoch: b.Epoch, Slot: b.Slot}, func() bool { return true }) // these links repeat only what they were sent
 	if b.Epoch == 0 {
 		c.call(func(*store) bool { return false }, func(outcome leadership.Outcome, read store) {

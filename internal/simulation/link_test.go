@@ -51,14 +51,14 @@ func (l *link) batch() {
 		Status: plan.Status{Link: l.id, BookableKbps: l.ledger.Declared() * 9 / 10, Accepted: accepted},
 	}
 	l.reports = nil
+	var connected []plan.ViewerID
 	for _, p := range l.paths {
 		if !p.closed {
-			b.Connected = append(b.Connected, p.viewer.id)
+			connected = append(connected, p.viewer.id)
 		}
 	}
-	slices.Sort(b.Connected)
 	for _, c := range l.controllers {
-		l.send(&c.process, c.life, func() { c.take(l, life, b) })
+		l.send(&c.process, c.life, func() { c.take(l, life, b, connected) })
 	}
 	l.paths = slices.DeleteFunc(l.paths, func(p *path) bool { return p.closed })
 	for _, p := range l.paths {
@@ -79,22 +79,19 @@ func (l *link) turn() { l.ledger.Turn(l.clock()) }
 
 // fence and offer leave every check to the ledger.
 func (l *link) fence(epoch plan.Epoch) {
-	l.learn(plan.ID{Epoch: epoch})
+	if l.newest.Epoch == 0 {
+		l.newest.Epoch = epoch
+	}
 	l.ledger.Fence(epoch)
 }
 
 func (l *link) offer(part *wire.Part) {
 	l.turn()
-	if l.ledger.Accept(l.clock(), part.Born, plan.Plan{ID: part.ID, Grants: part.Grants}) == nil {
-		l.planned = l.clock()
-		l.learn(part.ID)
-		l.pump()
+	if l.newest.Epoch > 0 && l.newest.Before(part.ID) { // accepted or not
+		l.newest, l.planned = part.ID, l.clock()
 	}
-}
-
-func (l *link) learn(id plan.ID) {
-	if l.newest.Before(id) {
-		l.newest = id
+	if l.ledger.Accept(l.clock(), part.Born, plan.Plan{ID: part.ID, Grants: part.Grants}) == nil {
+		l.pump()
 	}
 }
 

@@ -24,6 +24,7 @@ const (
 func init() {
 	register[Join]()
 	register[Batch]()
+	register[Tickets]()
 	register[Heard]()
 	register[Fence]()
 	register[Part]()
@@ -57,8 +58,6 @@ type Batch struct {
 	// Status travels without its Link, which the controller knows from the certificate.
 	Status  plan.Status
 	Reports []plan.Report
-	// Connected is sorted, and lists the viewers that have a path to the link, whichever link they report through.
-	Connected []plan.ViewerID
 }
 
 func (*Batch) kind() byte { return 33 }
@@ -79,7 +78,24 @@ func (m *Batch) code(c *coder) {
 	})
 	upTo(c, &m.Slot, math.MaxUint64)
 	text(c, &m.Signature, signatureBytes)
-	viewers(c, &m.Connected)
+}
+
+// Tickets tells a controller which viewers have come to the link or left it, since the last Tickets on this connection.
+// It goes ahead of a Batch.
+type Tickets struct{ Changed []Ticket }
+
+// Ticket is what a viewer has shown the link. Token is empty if the viewer has left.
+type Ticket struct {
+	Viewer plan.ViewerID
+	Token  string
+}
+
+func (*Tickets) kind() byte { return 34 }
+func (m *Tickets) code(c *coder) {
+	list(c, &m.Changed, MaxViewersPerLink, func(c *coder, t *Ticket) {
+		upTo(c, &t.Viewer, math.MaxUint64)
+		text(c, &t.Token, 4096)
+	})
 }
 
 // Heard is every controller's answer to a Batch. It shows the link that the connection works.

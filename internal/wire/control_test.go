@@ -15,8 +15,9 @@ func controlStream() (messages []Message, stream []byte) {
 	id := plan.ID{Epoch: 3, Slot: 1 << 40}
 	messages = []Message{
 		&Join{Version: Version, Clock: time.Hour, WantsFence: true},
+		&Tickets{Changed: []Ticket{{Viewer: 2}, {Viewer: 1 << 63, Token: "shown"}}},
 		&Batch{
-			Clock: time.Second, Epoch: 4, Slot: 8, Signature: "signed", Starved: true, Connected: []plan.ViewerID{2, 1 << 63},
+			Clock: time.Second, Epoch: 4, Slot: 8, Signature: "signed", Starved: true,
 			Status:  plan.Status{BookableKbps: 1, DeclaredKbps: 2, GrantedKbps: 3, SentKbps: 4, Accepted: id, Phones: 5, Draining: true},
 			Reports: []plan.Report{{Viewer: 1 << 63, Phase: plan.Playing, Paths: []plan.Path{{Link: 7, SignalKbps: 9000}}}},
 		},

@@ -2,7 +2,7 @@
 // Times are on the controller's monotonic clock.
 //
 // Any one link may be stolen, so a link is believed only about itself. What it says of epochs and plans counts if a
-// controller has signed it, and what it says of viewers is held against the other links (viewers.go).
+// controller has signed it, and what it says of viewers counts if it holds their tickets (viewers.go).
 package intake
 
 import (
@@ -33,8 +33,8 @@ type Link struct {
 	// Sent is when the link said it.
 	Sent    time.Duration
 	Starved bool
-	// Connected is sorted, and lists the viewers that have a path to it.
-	Connected []plan.ViewerID
+	// Unproven says that it knows a plan newer than any proved, by a signature that no trusted key has made.
+	Unproven bool
 	// Serves is how many viewers its wire can serve at the lowest rung, by the venue file.
 	Serves int
 	// Gone says that its connection has closed since.
@@ -47,8 +47,13 @@ type Link struct {
 // Alive tells whether a plan may use the link.
 func (l Link) Alive(now time.Duration) bool { return !l.Gone && !l.late && now-l.Sent < overdueAfter }
 
-// Intake is ready to use as its zero value.
+// Intake is ready to use once it has a Verify.
 type Intake struct {
+	// Verify tells whether a ticket is good, and this viewer's.
+	Verify     func(viewer plan.ViewerID, token string) bool
+	tickets    map[plan.LinkID]map[plan.ViewerID]ticket
+	checksLeft int // calls of Verify, in this batch
+
 	links []Link // sorted
 	// These are the newest that any link has shown a signature for: a plan or the start of an epoch, and a plan.
 	newest, newestPlan plan.ID
@@ -78,7 +83,7 @@ func (in *Intake) Take(now time.Duration, link Link, reports []plan.Report) {
 		in.links = slices.Insert(in.links, i, Link{})
 	}
 	link.reporting = in.links[i].reporting
-	in.links[i] = link
+	in.links[i], in.checksLeft = link, checksPerBatch
 	for _, r := range reports {
 		in.takeReport(r, &in.links[i])
 	}
@@ -104,6 +109,17 @@ func (in *Intake) Repeat(id plan.ID, signed func() bool) bool {
 
 // NewestPlan is the newest that any link has shown to be acknowledged.
 func (in *Intake) NewestPlan() plan.ID { return in.newestPlan }
+
+// Witnesses counts the links that vouch for NewestPlan. One that has gone may have been sent newer plans since, and an
+// Unproven one says that it was.
+func (in *Intake) Witnesses() (n int) {
+	for _, l := range in.links {
+		if !l.Gone && !l.Unproven {
+			n++
+		}
+	}
+	return n
+}
 
 // link is nil for one that has never spoken, and otherwise good until the next Take.
 func (in *Intake) link(id plan.LinkID) *Link {

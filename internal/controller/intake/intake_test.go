@@ -2,10 +2,12 @@ package intake
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,9 +16,17 @@ import (
 
 const ms = time.Millisecond
 
-func from(link plan.LinkID, sent time.Duration, connected ...plan.ViewerID) Link {
-	return Link{Status: plan.Status{Link: link}, Sent: sent, Connected: connected}
+// from is a link's word, once it has shown the true tickets of these viewers and no others.
+func (in *Intake) from(link plan.LinkID, sent time.Duration, connected ...plan.ViewerID) Link {
+	in.Verify = func(viewer plan.ViewerID, token string) bool { return strings.HasPrefix(token, ticketOf(viewer)) }
+	in.ForgetTickets(link)
+	for _, viewer := range connected {
+		in.Show(link, viewer, ticketOf(viewer), leastQuota)
+	}
+	return Link{Status: plan.Status{Link: link}, Sent: sent}
 }
+
+func ticketOf(viewer plan.ViewerID) string { return fmt.Sprint(viewer, "'s ticket") }
 
 func TestReportsMatchAPlainMap(t *testing.T) {
 	var in Intake
@@ -27,7 +37,7 @@ func TestReportsMatchAPlainMap(t *testing.T) {
 			batch[i] = plan.Report{Viewer: plan.ViewerID(random.IntN(200)), Phase: plan.Phase(random.IntN(3)), BufferMs: int(now)}
 			plain[batch[i].Viewer] = entry{report: batch[i], sent: now}
 		}
-		if in.Take(now, from(0, now), batch); random.IntN(4) > 0 {
+		if in.Take(now, in.from(0, now), batch); random.IntN(4) > 0 {
 			continue
 		}
 		want := []plan.Report{}
@@ -48,8 +58,8 @@ func TestReportsMatchAPlainMap(t *testing.T) {
 
 func TestADelayedBatchIsOldNews(t *testing.T) {
 	var in Intake
-	in.Take(2000*ms, from(0, 2000*ms), []plan.Report{{Viewer: 7, Phase: plan.Idle}})
-	in.Take(2001*ms, from(1, 900*ms), []plan.Report{{Viewer: 7, Phase: plan.Playing}})
+	in.Take(2000*ms, in.from(0, 2000*ms), []plan.Report{{Viewer: 7, Phase: plan.Idle}})
+	in.Take(2001*ms, in.from(1, 900*ms, 7), []plan.Report{{Viewer: 7, Phase: plan.Playing}})
 	if reports, links := in.Reports(2002*ms), in.Statuses(2002*ms); len(reports) != 0 || len(links) != 1 {
 		t.Errorf("got %+v and %+v", reports, links)
 	}
@@ -68,8 +78,8 @@ func TestAShortStopDoesNotReachThePlan(t *testing.T) {
 		{corrupt, corrupt},
 	} {
 		now := time.Minute + time.Duration(slot)*plan.Slot
-		in.Take(now, from(1, now, 0), nil)
-		in.Take(now, from(0, now), []plan.Report{{Phase: plan.Playing, Paths: []plan.Path{{Link: 0}, {Link: 1, State: c.reported}}}})
+		in.Take(now, in.from(1, now, 0), nil)
+		in.Take(now, in.from(0, now, 0), []plan.Report{{Phase: plan.Playing, Paths: []plan.Path{{Link: 0}, {Link: 1, State: c.reported}}}})
 		if got := in.Reports(now)[0].Paths[1].State; got != c.planned {
 			t.Errorf("in slot %d the path is %v, want %v", slot, got, c.planned)
 		}
@@ -92,7 +102,7 @@ func TestSettling(t *testing.T) {
 	} {
 		now := time.Duration(c.atMs) * ms
 		if c.batch {
-			in.Take(now, from(0, now), nil)
+			in.Take(now, in.from(0, now), nil)
 		}
 		if got := in.Summary(now, 1).Settled; got != c.settled {
 			t.Errorf("at %d ms settled is %v", c.atMs, got)

@@ -8,12 +8,9 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/plan"
 )
 
-// A phone reports through one of its links, and that link may be stolen and make reports up. Three rules keep the
-// harm to the thief's own link:
-//
-//   - A path counts only if the link at its end lists the viewer as connected, so made-up viewers book nothing elsewhere.
-//   - A viewer stays with the link that reports for it, until other links bear a rival out (see yields).
-//   - A link reports for a bounded number of viewers.
+// A phone reports through one of its links, and that link may be stolen and make reports up. A report is believed as
+// far as it concerns the link that passed it on, for a bounded number of viewers. To book capacity on another link, or
+// to take a viewer from one, the link must hold the viewer's ticket (tickets.go).
 const (
 	// reportLife lets a phone whose link has died turn to another without losing its place in the plan.
 	reportLife = 3 * time.Second
@@ -43,8 +40,7 @@ type entry struct {
 func (e *entry) replace(r plan.Report, via *Link) {
 	since, kept := cmp.Or(e.downAt, via.Sent), false
 	for i, p := range r.Paths {
-		wasUp := func(old plan.Path) bool { return old.Link == p.Link && old.State == plan.Up }
-		if p.State == plan.Down && via.Sent-since < downAfter && slices.ContainsFunc(e.report.Paths, wasUp) {
+		if p.State == plan.Down && via.Sent-since < downAfter && e.isUp(p.Link) {
 			r.Paths[i].State, kept = plan.Up, true
 		}
 	}
@@ -53,47 +49,49 @@ func (e *entry) replace(r plan.Report, via *Link) {
 	}
 }
 
+func (e *entry) isUp(link plan.LinkID) bool {
+	return slices.ContainsFunc(e.report.Paths, func(p plan.Path) bool { return p.Link == link && p.State == plan.Up })
+}
+
 func (in *Intake) takeReport(r plan.Report, via *Link) {
-	switch e := in.viewers[r.Viewer]; {
+	e := in.viewers[r.Viewer]
+	switch {
 	case e != nil && via.Sent <= e.sent-plan.Slot/2: // older, though two links' batches of one slot come in no telling order
+		return
 	case e != nil && e.via == via.Link:
-		e.replace(r, via)
 	case via.reporting >= Quota(via.Serves):
+		return
 	case e == nil:
-		e = &entry{report: r, via: via.Link, sent: via.Sent}
+		e = &entry{}
 		in.viewers[r.Viewer], in.newcomers = e, append(in.newcomers, e)
 		via.reporting++
-	case in.yields(e, r, via):
+	case in.yields(e, via):
 		in.link(e.via).reporting--
 		via.reporting++
-		e.replace(r, via)
+	default:
+		return
 	}
-}
-
-// yields tells whether a report through another link replaces the one in hand. It does when the first link has given
-// the viewer up, when the phone has turned to another of the paths that it named, or when third links bear it out.
-func (in *Intake) yields(e *entry, r plan.Report, rival *Link) bool {
-	holder := in.link(e.via)
-	witnesses := func(r plan.Report) (n int) {
-		for i, p := range r.Paths {
-			if l := in.link(p.Link); l != nil && l != holder && l != rival && !names(r.Paths[:i], p.Link) && l.lists(r.Viewer) {
-				n++
-			}
+	// A path that is up already has been proved, so a report like the last one costs no look at tickets.
+	for i, p := range r.Paths {
+		if p.State != plan.Down && p.Link != via.Link && !e.isUp(p.Link) && !in.mayBook(via.Link, r.Viewer, p.Link) {
+			r.Paths[i].State = plan.Down
 		}
-		return n
 	}
-	return e.report.Phase == plan.Idle || holder.Draining ||
-		(holder.Gone || rival.Sent-e.sent > holdFor) && names(e.report.Paths, rival.Link) ||
-		witnesses(r) > witnesses(e.report)
+	e.replace(r, via)
 }
 
-func names(paths []plan.Path, link plan.LinkID) bool {
-	return slices.ContainsFunc(paths, func(p plan.Path) bool { return p.Link == link })
+// mayBook tells whether the viewer is connected to the link other, and via holds its ticket.
+func (in *Intake) mayBook(via plan.LinkID, viewer plan.ViewerID, other plan.LinkID) bool {
+	_, connected := in.tickets[other][viewer]
+	return connected && in.judge(via, viewer, other) == genuine
 }
 
-func (l *Link) lists(viewer plan.ViewerID) bool {
-	_, found := slices.BinarySearch(l.Connected, viewer)
-	return found
+// yields tells whether a viewer passes to a rival link. The rival needs the ticket. If both links have it, the first
+// keeps the viewer while it reports for it, since the rival may be a stolen link that the phone has a spare path to.
+func (in *Intake) yields(e *entry, rival *Link) bool {
+	holder, viewer := in.link(e.via), e.report.Viewer
+	givenUp := e.report.Phase == plan.Idle || holder.Draining || holder.Gone || rival.Sent-e.sent > holdFor
+	return in.judge(rival.Link, viewer, e.via) == genuine && (givenUp || in.judge(e.via, viewer, rival.Link) == forged)
 }
 
 // Taken counts all reports ever taken in.
@@ -102,55 +100,16 @@ func (in *Intake) Taken() int { return in.taken }
 // Viewers counts those that have reported lately.
 func (in *Intake) Viewers() int { return len(in.viewers) }
 
-// Reports is the newest report of every viewer that is watching, sorted by viewer. A path is down there unless its
-// link passed the report on, or lists the viewer.
+// Reports is the newest report of every viewer that is watching, sorted by viewer.
 func (in *Intake) Reports(now time.Duration) []plan.Report {
 	in.Sweep(now)
-	connected := in.connected()
 	reports := make([]plan.Report, 0, len(in.sorted))
 	for _, e := range in.sorted {
-		r, shared := e.report, true
-		if r.Phase == plan.Idle {
-			continue
+		if e.report.Phase != plan.Idle {
+			reports = append(reports, e.report)
 		}
-		for i, p := range r.Paths {
-			if p.State != plan.Down && p.Link != e.via && !connected.reach(p.Link, r.Viewer) {
-				if shared {
-					r.Paths, shared = slices.Clone(r.Paths), false
-				}
-				r.Paths[i].State = plan.Down
-			}
-		}
-		reports = append(reports, r)
 	}
 	return reports
-}
-
-// cursors holds, by LinkID, the rest of each link's list of viewers. The lists are sorted as the reports are, so one
-// pass over both does without a search for each path.
-type cursors [][]plan.ViewerID
-
-func (in *Intake) connected() (c cursors) {
-	for _, l := range slices.Backward(in.links) {
-		if c == nil {
-			c = make(cursors, int(l.Link)+1)
-		}
-		c[l.Link] = l.Connected
-	}
-	return c
-}
-
-// reach moves a link's cursor up to the viewer, and tells whether it is there.
-func (c cursors) reach(link plan.LinkID, viewer plan.ViewerID) bool {
-	if int(link) >= len(c) {
-		return false
-	}
-	rest := c[link]
-	for len(rest) > 0 && rest[0] < viewer {
-		rest = rest[1:]
-	}
-	c[link] = rest
-	return len(rest) > 0 && rest[0] == viewer
 }
 
 // Sweep forgets the viewers that have stopped reporting. A controller that never asks for Reports must call it.

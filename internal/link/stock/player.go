@@ -8,7 +8,11 @@ import (
 )
 
 const (
-	// goneAfter is how long a player keeps its place in the plan without asking for a segment.
+	// ReportFor is how long after a request for a segment the link reports for a player: until the next is a second
+	// overdue. The player may then have moved, and its new link is heard only once this one is silent. One that is
+	// merely slow keeps its place, since the controller keeps a report for 3 s more.
+	ReportFor = plan.SegmentTime + time.Second
+	// goneAfter is how long the link remembers a player that asks for no segment.
 	goneAfter = 3 * plan.SegmentTime
 	// mostBuffer bounds the guess at the buffer of a player that does not say.
 	mostBuffer = 3 * plan.SegmentTime
@@ -60,20 +64,23 @@ func (s *Server) served(viewer plan.ViewerID, measured plan.Kbps) {
 // since the player may have been steered to a link that now reports for it.
 func (s *Server) standIn(viewer plan.ViewerID, p *player) {
 	for slots := time.Tick(plan.Slot); ; <-slots {
-		report, present := s.report(viewer, p, s.link.Standing(viewer))
-		if !present {
+		report, silent := s.report(viewer, p, s.link.Standing(viewer))
+		if silent > goneAfter {
 			return
 		}
-		s.link.Report(report)
+		if silent <= ReportFor {
+			s.link.Report(report)
+		}
 	}
 }
 
-func (s *Server) report(viewer plan.ViewerID, p *player, standing Standing) (_ plan.Report, present bool) {
+// report also tells how long ago the player last asked for a segment.
+func (s *Server) report(viewer plan.ViewerID, p *player, standing Standing) (_ plan.Report, silent time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if time.Since(p.asked) > goneAfter {
+	if silent = time.Since(p.asked); silent > goneAfter {
 		delete(s.players, viewer)
-		return plan.Report{}, false
+		return plan.Report{}, silent
 	}
 	r := plan.Report{
 		Viewer: viewer, Phase: plan.Starting, MaxRung: p.maxRung, Held: standing.Grant.Rung,
@@ -85,5 +92,5 @@ func (s *Server) report(viewer plan.ViewerID, p *player, standing Standing) (_ p
 	if p.starved { // CMCD says that it stalled, but not for how long
 		r.WaitedMs, p.starved = int(plan.Slot.Milliseconds()), false
 	}
-	return r, true
+	return r, silent
 }

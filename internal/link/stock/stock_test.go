@@ -111,7 +111,7 @@ func TestTheLinkReportsForAPlayerUntilItHasGone(t *testing.T) {
 		want := plan.Report{Viewer: 7, Phase: plan.Playing, MaxRung: 2, Held: 2, BufferMs: 3000, Paths: []plan.Path{{Link: 1, MeasuredKbps: 3000}}}
 		m.mu.Lock()
 		defer m.mu.Unlock()
-		if len(m.reports) != 1+int(goneAfter/plan.Slot) || !reflect.DeepEqual(m.reports[1], want) {
+		if len(m.reports) != 1+int(ReportFor/plan.Slot) || !reflect.DeepEqual(m.reports[1], want) {
 			t.Errorf("reported %+v", m.reports)
 		}
 	})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/backhaul"
+	"github.com/kestrel-fabric/kestrel/internal/plan"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
@@ -37,7 +39,7 @@ func (ls *lines) follow(ctx context.Context) {
 	for _, c := range controllers {
 		if ls.open[c.Address] == nil {
 			ctx, stop := context.WithCancel(ctx)
-			l := &line{uplink: ls.uplink, address: c.Address, batches: make(chan []byte, 2), stop: stop}
+			l := &line{uplink: ls.uplink, address: c.Address, batches: make(chan batch, 2), stop: stop}
 			ls.open[c.Address] = l
 			ls.running.Go(func() { l.run(ctx) })
 		}
@@ -50,11 +52,17 @@ func (ls *lines) follow(ctx context.Context) {
 	}
 }
 
+// batch is one slot's news. The frame is the same for every controller, and each is sent the tickets that it lacks.
+type batch struct {
+	frame   []byte
+	tickets map[plan.ViewerID]string
+}
+
 // send never waits: a controller that is behind misses the batch.
-func (ls *lines) send(batch []byte) {
+func (ls *lines) send(b batch) {
 	for _, l := range ls.open {
 		select {
-		case l.batches <- batch:
+		case l.batches <- b:
 		default:
 		}
 	}
@@ -71,7 +79,7 @@ func (ls *lines) close() {
 type line struct {
 	uplink  *uplink
 	address string
-	batches chan []byte
+	batches chan batch
 	stop    context.CancelFunc
 }
 
@@ -134,6 +142,7 @@ func (l *line) write(ctx context.Context, conn *tls.Conn) {
 	for len(l.batches) > 0 { // these waited while the line was down
 		<-l.batches
 	}
+	var shown map[plan.ViewerID]string
 	for frame := wire.AppendFramed(nil, l.uplink.join()); ; {
 		if _, err := conn.Write(frame); err != nil {
 			return
@@ -141,7 +150,26 @@ func (l *line) write(ctx context.Context, conn *tls.Conn) {
 		select {
 		case <-ctx.Done():
 			return
-		case frame = <-l.batches:
+		case b := <-l.batches:
+			if frame = b.frame; !maps.Equal(shown, b.tickets) {
+				frame, shown = append(wire.AppendFramed(nil, changes(shown, b.tickets)), frame...), b.tickets
+			}
 		}
 	}
+}
+
+// changes lists those who have left first, so that they make room in the controller's quota.
+func changes(before, after map[plan.ViewerID]string) *wire.Tickets {
+	m := &wire.Tickets{}
+	for viewer := range before {
+		if after[viewer] == "" {
+			m.Changed = append(m.Changed, wire.Ticket{Viewer: viewer})
+		}
+	}
+	for viewer, token := range after {
+		if before[viewer] != token {
+			m.Changed = append(m.Changed, wire.Ticket{Viewer: viewer, Token: token})
+		}
+	}
+	return m
 }

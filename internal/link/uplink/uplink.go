@@ -7,7 +7,6 @@ package uplink
 import (
 	"context"
 	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
@@ -27,8 +26,8 @@ const (
 type Link interface {
 	// Batch is the link's status, and the newest report of each viewer since the last call.
 	Batch() (plan.Status, []plan.Report)
-	// Connected lists the viewers that have a path to the link, in any order. The caller may keep the list.
-	Connected() []plan.ViewerID
+	// Tickets has the ticket of every viewer that uses the link. The caller may keep the map, and will not change it.
+	Tickets() map[plan.ViewerID]string
 	// Fence gives the epoch learned from a majority since this process started. It comes once, before any Accept.
 	Fence(epoch plan.Epoch)
 	// Accept offers the link's whole table of grants, which the link may keep. born is on this process's monotonic
@@ -62,7 +61,7 @@ func Run(ctx context.Context, n *node.Node, link Link) error {
 	defer loop.Rest()
 	for last := u.started; u.waitForBatch(ctx, last); loop.Turn() {
 		last = time.Now()
-		lines.send(wire.AppendFramed(nil, u.batch()))
+		lines.send(batch{frame: wire.AppendFramed(nil, u.batch()), tickets: link.Tickets()})
 		lines.follow(ctx)
 	}
 	return nil
@@ -97,8 +96,6 @@ func nextBatch(last, born time.Time) time.Time {
 func (u *uplink) batch() *wire.Batch {
 	clock := time.Since(u.started)
 	status, reports := u.link.Batch()
-	connected := u.link.Connected()
-	slices.Sort(connected)
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	return &wire.Batch{
@@ -109,7 +106,6 @@ func (u *uplink) batch() *wire.Batch {
 		Starved:   time.Since(u.arrived) > starvedAfter,
 		Status:    status,
 		Reports:   reports,
-		Connected: connected,
 	}
 }
 

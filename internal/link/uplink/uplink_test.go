@@ -31,7 +31,7 @@ func TestBatchesFallIntoStepWithTheLeader(t *testing.T) {
 type listener struct{ told []string }
 
 func (*listener) Batch() (plan.Status, []plan.Report) { return plan.Status{}, nil }
-func (*listener) Connected() []plan.ViewerID          { return []plan.ViewerID{7, 4} }
+func (*listener) Tickets() map[plan.ViewerID]string   { return nil }
 func (l *listener) Fence(epoch plan.Epoch)            { l.told = append(l.told, fmt.Sprint("fence ", epoch)) }
 func (l *listener) Drain(on bool)                     { l.told = append(l.told, fmt.Sprint("drain ", on)) }
 func (l *listener) Accept(id plan.ID, born time.Time, _ []plan.Grant) error {
@@ -56,11 +56,18 @@ func TestWhatALinkIsTold(t *testing.T) {
 		if want := []string{"fence 3", "3.2 aged 100ms", "drain true", "2.9 aged 0s"}; !slices.Equal(link.told, want) {
 			t.Errorf("got %q, want %q", link.told, want)
 		}
-		if b := u.batch(); b.Starved || b.Epoch != 3 || b.Slot != 2 || b.Signature != "of 3.2" || !slices.IsSorted(b.Connected) || u.join().WantsFence {
+		if b := u.batch(); b.Starved || b.Epoch != 3 || b.Slot != 2 || b.Signature != "of 3.2" || u.join().WantsFence {
 			t.Errorf("just after a plan: %+v", b)
 		}
 		if time.Sleep(2 * plan.Slot); !u.batch().Starved {
 			t.Error("two slots without a plan is not starving")
 		}
 	})
+}
+
+func TestOnlyChangedTicketsAreSent(t *testing.T) {
+	got := changes(map[plan.ViewerID]string{1: "stays", 2: "leaves", 3: "old"}, map[plan.ViewerID]string{1: "stays", 3: "new"})
+	if want := []wire.Ticket{{Viewer: 2}, {Viewer: 3, Token: "new"}}; !slices.Equal(got.Changed, want) {
+		t.Errorf("got %v, want %v", got.Changed, want)
+	}
 }
