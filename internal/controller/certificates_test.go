@@ -97,3 +97,13 @@ func TestExpiredCertificatesAreNamedAndAReloadMendsThem(t *testing.T) {
 	h.awaitPlans() // and the hall checks at its end that none was lost
 	h.awaitStatus("leads epoch")
 }
+
+func TestTheStoreKeepsTheOldKeysWhenAReloadRefusesTheNew(t *testing.T) {
+	h := smallHall(t, 3).open()
+	h.expire("controller", "c0", "c1")
+	h.signal(syscall.SIGHUP, "c0", "c1")
+	h.kill("c2") // so that the two must dial it anew
+	h.start("c2")
+	h.awaitReady(h.names()...)
+	h.awaitPlans()
+}

@@ -41,7 +41,8 @@ func TestAnExistingEtcdCluster(t *testing.T) {
 	keys, err := node.Open(filepath.Join(h.dir, "c0"), "")
 	h.must(err)
 	etcd := &h.venue.Etcd
-	etcd.Cert, etcd.Key, etcd.CA = keys.Keys.Files()
+	etcd.Cert, etcd.Key, etcd.CA, err = keys.Keys.StoreFiles(t.TempDir())
+	h.must(err)
 	for range 3 {
 		etcd.Endpoints = append(etcd.Endpoints, "https://"+rig.FreeAddress(t))
 	}

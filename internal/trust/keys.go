@@ -1,14 +1,19 @@
 package trust
 
 import (
+	"bytes"
 	"crypto"
 	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
+	"maps"
+	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -20,6 +25,9 @@ type Keys struct {
 	current  atomic.Pointer[keyring]
 	revoked  atomic.Pointer[[]string]
 	refusals refusals
+
+	reloading sync.Mutex // guards storeDir, and keeps its files in step with current
+	storeDir  string     // see StoreFiles
 }
 
 // keyring is one reading of the folder. It is never changed.
@@ -36,6 +44,7 @@ type keyring struct {
 	ticketKeys   []crypto.PublicKey
 	signInKey    []byte
 	cameraKey    []byte
+	storeFiles   map[string][]byte // a controller's files for etcd, by name
 }
 
 // Load reads a folder that Authority.Issue has filled.
@@ -49,6 +58,8 @@ func Load(dir string) (*Keys, error) {
 
 // Reload reads the folder again. Open connections stay, and new ones use the new keys. On an error the old keys stay.
 func (k *Keys) Reload() error {
+	k.reloading.Lock()
+	defer k.reloading.Unlock()
 	ring, err := readKeyring(k.dir)
 	if err != nil {
 		return err
@@ -59,6 +70,11 @@ func (k *Keys) Reload() error {
 		}
 		if err := ring.valid(now); err != nil && old.valid(now) == nil {
 			return fmt.Errorf("keeping the old keys, since among the new ones %w", err)
+		}
+	}
+	if k.storeDir != "" {
+		if err := ring.copyStoreFiles(k.storeDir); err != nil {
+			return fmt.Errorf("keeping the old keys, since the store cannot be given the new ones: %w", err)
 		}
 	}
 	k.current.Store(ring)
@@ -92,10 +108,11 @@ func readKeyring(dir string) (*keyring, error) {
 	}
 	switch ring.identity.Role {
 	case Controller:
-		var errs [3]error
+		var errs [4]error
 		ring.signInKey, errs[0] = readPrivate(filepath.Join(dir, signInFile))
 		ring.planKey, errs[1] = readSigningKey(filepath.Join(dir, planKeyFile))
 		ring.planKeys, errs[2] = readPublicKeys(filepath.Join(dir, planKeysFile))
+		ring.storeFiles, errs[3] = readStoreFiles(dir, ring.node)
 		if err := errors.Join(errs[:]...); err != nil {
 			return nil, err
 		}
@@ -178,10 +195,39 @@ func (k *Keys) PhoneTLS() *tls.Config {
 	}
 }
 
-// Files names a controller's certificate, key and roots for etcd. etcd knows nothing of roles, so these roots vouch
+// StoreFiles names a controller's certificate, key and roots for etcd. etcd knows nothing of roles, so these roots vouch
 // for controllers and for no one else.
-func (k *Keys) Files() (cert, key, ca string) {
-	return filepath.Join(k.dir, nodeFile), filepath.Join(k.dir, nodeFile), filepath.Join(k.dir, storeRootsFile)
+//
+// etcd takes only files, and reads them at every dial, so in the node's own folder it would find keys that Reload has
+// refused. These are copies in dir, which from now on Reload replaces when it accepts new ones.
+func (k *Keys) StoreFiles(dir string) (cert, key, ca string, err error) {
+	k.reloading.Lock()
+	defer k.reloading.Unlock()
+	k.storeDir = dir
+	return filepath.Join(dir, nodeFile), filepath.Join(dir, nodeFile), filepath.Join(dir, storeRootsFile), k.current.Load().copyStoreFiles(dir)
+}
+
+// readStoreFiles encodes the certificate that was read and checked, since its file may have changed since.
+func readStoreFiles(dir string, node *tls.Certificate) (map[string][]byte, error) {
+	roots, err := os.ReadFile(filepath.Join(dir, storeRootsFile))
+	if err != nil {
+		return nil, err
+	}
+	if !x509.NewCertPool().AppendCertsFromPEM(roots) {
+		return nil, fmt.Errorf("%s: no certificates", filepath.Join(dir, storeRootsFile))
+	}
+	cert := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: node.Leaf.Raw})
+	return map[string][]byte{nodeFile: append(cert, encodePrivate(node.PrivateKey.(crypto.Signer))...), storeRootsFile: roots}, nil
+}
+
+// copyStoreFiles writes only what has changed, so that a full disk matters only then.
+func (r *keyring) copyStoreFiles(dir string) error {
+	changed := maps.Clone(r.storeFiles)
+	maps.DeleteFunc(changed, func(name string, text []byte) bool {
+		old, err := os.ReadFile(filepath.Join(dir, name))
+		return err == nil && bytes.Equal(old, text)
+	})
+	return writeFiles(dir, changed)
 }
 
 // ManifestKey signs manifests. All origins have the same, and other nodes have none.

@@ -102,7 +102,10 @@ func TestOnlyTheRightRoleOfTheRightVenueConnects(t *testing.T) {
 
 func TestTheStoresRootsVouchOnlyForControllers(t *testing.T) {
 	a := must(NewAuthority(t.TempDir()))
-	_, _, ca := issue(t, a, Controller).Files()
+	_, _, ca, err := issue(t, a, Controller).StoreFiles(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
 	for _, role := range []Role{Controller, Link, Origin, Encoder, Operator} {
 		_, err := issue(t, a, role).current.Load().node.Leaf.Verify(x509.VerifyOptions{Roots: poolOf(must(readRoots(ca)))})
 		if (err == nil) != (role == Controller) {

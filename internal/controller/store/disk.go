@@ -28,6 +28,7 @@ const againText = "again\n"
 type disk string
 
 func (d disk) etcdDir() string  { return filepath.Join(string(d), "etcd") }
+func (d disk) keysDir() string  { return filepath.Join(string(d), "etcd-keys") }
 func (d disk) markFile() string { return filepath.Join(string(d), node.FoundingMark) }
 
 // seatFile names the cluster, and is there only once the member is a voter. A learner's log must never be the one that

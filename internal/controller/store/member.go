@@ -58,9 +58,9 @@ type member struct {
 	stopped bool
 }
 
-func (r *replica) config() config.ServerConfig {
+func (r *replica) config() (config.ServerConfig, error) {
 	logger := zap.New(zapcore.NewCore(zapcore.NewJSONEncoder(zap.NewProductionEncoderConfig()), os.Stderr, zap.ErrorLevel)).Named("etcd")
-	cert, key, ca := r.peers.Keys.Files()
+	cert, key, ca, err := r.peers.Keys.StoreFiles(r.disk.keysDir())
 	return config.ServerConfig{
 		Name:        r.name,
 		DataDir:     r.disk.etcdDir(),
@@ -89,7 +89,7 @@ func (r *replica) config() config.ServerConfig {
 		BcryptCost:                  10,
 		V2Deprecation:               config.V2DeprDefault,
 		ServerFeatureGate:           features.NewDefaultServerFeatureGate(r.name, logger),
-	}
+	}, err
 }
 
 // startMember starts etcd, which has no word with the muted replicas (URLs by name) until unmute.

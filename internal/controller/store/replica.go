@@ -113,7 +113,10 @@ func (r *replica) takePart(ctx context.Context) error {
 
 func (r *replica) found(ctx context.Context, cluster string) error {
 	r.waitFor(errors.New("founding the cluster"))
-	config := r.config()
+	config, err := r.config()
+	if err != nil {
+		return err
+	}
 	config.NewCluster, config.InitialClusterToken, config.InitialPeerURLsMap = true, cluster, types.URLsMap{}
 	for _, name := range r.peers.Names() {
 		config.InitialPeerURLsMap[name] = types.MustNewURLs([]string{peerURL(r.peers.Address(name))})
@@ -136,7 +139,11 @@ func (r *replica) resume(ctx context.Context, cluster string, trusted []string) 
 			muted[name] = peerURL(r.peers.Address(name))
 		}
 	}
-	m, err := startMember(r.config(), muted)
+	config, err := r.config()
+	if err != nil {
+		return err
+	}
+	m, err := startMember(config, muted)
 	if err != nil {
 		return err
 	}
@@ -155,7 +162,10 @@ func (r *replica) rejoin(ctx context.Context, through string) error {
 	if err != nil {
 		return notYet(fmt.Sprintf("asking %s to rejoin: %v", through, err))
 	}
-	config := r.config()
+	config, err := r.config()
+	if err != nil {
+		return err
+	}
 	config.InitialPeerURLsMap = types.URLsMap{}
 	for i, url := range admitted.Members {
 		name := "#" + strconv.Itoa(i) // etcd goes by the URLs, and only needs to find its own name
