@@ -23,6 +23,9 @@ const (
 	deferFor = 250 * time.Millisecond
 	// trialTime is how long a new epoch has for its plans to reach the links, and their word of it to come back.
 	trialTime = 3 * plan.Slot
+	// loneAfter is how long a controller that has claimed on the word of one link waits before it does so again. The wait
+	// doubles every time, so a liar that turns to each standby gets about ten elections from each in four hours.
+	loneAfter = 15 * time.Second
 	// retryAfter is the pause after a call whose outcome is unknown.
 	retryAfter = 50 * time.Millisecond
 )
@@ -113,6 +116,9 @@ type Machine struct {
 	epochMoved time.Duration // when seen.Epoch last changed
 	term       uint64        // the newest WonTerm
 	wonUntil   time.Duration // until then, having won that term is a reason to claim
+
+	loneClaims int           // how many it has made on the word of one link
+	loneUntil  time.Duration // it makes no other before this
 }
 
 // New starts as a standby.
@@ -188,12 +194,17 @@ func (m *Machine) reasonToClaim(now time.Duration, links Links) string {
 		return "the epoch is this controller's, from an earlier life or a claim that timed out"
 	case now < m.wonUntil:
 		return "its replica won the store's election"
-	// Two leaders cannot take turns under these two: majorities of links overlap, and the count only rises.
+	// Two leaders cannot take turns under the rules that follow: majorities of links overlap, and the count only rises.
 	case tried && links.Starved*2 > max(links.Listed, links.Heard):
 		return "most links get no plans"
-	// One link alone could do it again and again, by talking to each standby in turn.
-	case tried && links.Starved > 1 && links.Starved*10 > links.Heard && links.Heard*10 > m.seen.Links*11:
+	case !tried || links.Starved*10 <= links.Heard || links.Heard*10 <= m.seen.Links*11:
+		return ""
+	case links.Starved > 1:
 		return "it hears links that the leader does not"
+	case now >= m.loneUntil:
+		m.loneUntil = now + loneAfter<<m.loneClaims
+		m.loneClaims++
+		return "it hears a link that the leader does not"
 	}
 	return ""
 }

@@ -44,7 +44,7 @@ func TestWhenAStandbyClaims(t *testing.T) {
 		{"each hears its own half", true, func(v *View) { v.Links.Starved, v.Links.Heard, v.Head.Links = 30, 30, 30 }, never, 0},
 		{"one link starves", true, func(v *View) { v.Links.Starved, v.Head.Links = 1, 59 }, never, 0},
 		{"the cluster was founded again", false, func(v *View) { v.Head = Head{} }, 10, 5},
-		{"one link of four talks only to this one", true, func(v *View) { v.Links.Starved, v.Links.Heard, v.Links.Listed, v.Head.Links = 1, 4, 4, 3 }, never, 0},
+		{"one link of four is cut from the leader", true, func(v *View) { v.Links.Starved, v.Links.Heard, v.Links.Listed, v.Head.Links = 1, 4, 4, 3 }, 10, 5},
 		{"a link shows a high epoch of a lost cluster", false, func(v *View) { v.Links.Newest.Epoch = 1 << 50 }, 860, 1<<50 + 1},
 	} {
 		m, v := New("me", 0), healthy()
@@ -114,5 +114,21 @@ func TestALeaderClimbsAboveALinkOfTheLostCluster(t *testing.T) {
 	v.Links.Newest = plan.ID{Epoch: 1, Slot: 500}
 	if step := m.Tick(ms, v); step.Action != Claim || step.Head.Epoch != 2 {
 		t.Errorf("got %+v", step)
+	}
+}
+
+// A liar talks only to this standby, and to another as soon as this one leads.
+func TestOneLinkCostsFewElections(t *testing.T) {
+	m, v, claims := New("me", 0), healthy(), 0
+	v.Links.Starved, v.Links.Heard, v.Links.Listed, v.Head.Links = 1, 3, 3, 2
+	for now := time.Duration(0); now < 4*time.Hour; now += plan.Slot {
+		v.Head.Plan.Slot++
+		if step := m.Tick(now, v); step.Action == Claim {
+			m.Claimed(now, Acknowledged)
+			v.Head.Epoch, claims = step.Head.Epoch+1, claims+1
+		}
+	}
+	if claims != 10 {
+		t.Errorf("%d claims, want 10", claims)
 	}
 }
