@@ -47,7 +47,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [Stops of the network](network-stops.md): link, plan and phone all wait a second before they give up rungs.
 - [Overload](overload.md): packets, not bytes, and why stalls fed themselves.
 - [The console](console.md): any replica answers, and the page asks every slot.
-- [A link that lies](lying-links.md): signed plan IDs instead of votes, and reports held against the other links.
+- [A link that lies](lying-links.md): signed plan IDs instead of votes, and tickets as proof for reports.
 - [Health, locks and certificates](health.md): counting missed checks, what a peer could hold up, and naming what has expired.
 - [Trust](trust.md): roles in certificates, three roots, and a password for browsers.
 

@@ -1,4 +1,4 @@
-# A link that lies: signed plan IDs, and reports held against the other links
+# A link that lies: signed plan IDs, and tickets as proof for reports
 
 **The problem.** An independent attack on `a857d0a` sent one batch with the epoch 2^40 from a link's certificate. The
 leader climbed above it, which put the real epoch over the cap that was meant to stop nonsense. After a later
@@ -27,8 +27,9 @@ signed as slot 0 of its epoch. It raises the next epoch but is no plan, since an
 The cap is gone. A signed word is kept after its link has gone, since it is the controller's word and not the link's.
 
 A link's `Starved` is one vote, but in a venue of under ten links one vote could start an election, and the liar could
-then turn to the next standby. It now takes two. The cost is that one honest link that is cut from the leader alone gets
-no plans, which was already so in a larger venue.
+then turn to the next standby. Asking for two votes was a mistake: in a venue of two or three links, an honest link that
+was cut from the leader alone then got no plans for good. One vote counts again, but a controller that has acted on one
+waits 15 s before the next time, and doubles that each time. A liar gets 10 elections from each controller in four hours.
 
 ## Reports
 
@@ -39,22 +40,27 @@ Phones do not sign their reports, so when two links report one viewer differentl
 | The newest report wins | This was the fault. |
 | Merge the two, taking the better of each field | The liar adds a fine path to itself, and the whole grant moves there. |
 | The first link keeps the viewer | Viewers' numbers are easy to guess, so a liar can claim them all before they watch. Made-up viewers still fill other links. |
-| Links show each viewer's ticket | It is the only exact answer for a viewer that never met the liar. But each controller would check a signature for each viewer, which at 56 µs is 5.6 s for 100,000 whenever it starts. Not built. |
-| **Every link lists its connected viewers. The first link keeps a viewer unless third links bear a rival out.** | Made-up viewers can book only the liar's own link. It also ends a phone's trick of naming links that it does not reach. |
+| Every link lists its connected viewers, and the first link keeps a viewer unless third links bear a rival out | Built first, and wrong. A thief that names the same third links is the mirror image of the true link. A second attack showed it taking fans who were watching, at every drain or restart, and blacking them out. Gathering 100,000 reports also went from 4.6 to 11.5 ms a slot. |
+| Phones sign their reports | The only answer to a thief that has seen the ticket, but tickets would have to name a key of the phone's, and stock players cannot do it. |
+| Links show each ticket, and controllers check them all | At 56 µs each, 5.6 s for 100,000 whenever a controller starts. |
+| **Links show each ticket, and controllers check one only when two links differ** | Honest links hold the same ticket, so they prove themselves to each other by comparison. Any key that signs tickets will do. |
 
-What it costs:
+A report that concerns only the link that sends it needs no proof. The proof is needed to take a viewer from another link,
+and to book another link. Tickets travel once on each connection, so the list of viewers has left the batch.
 
-- A phone that changes the link it reports through, while the old one is well, is heard 1.5 s after its last report
-  instead of 0.5 s. There is no delay when the old link's connection has closed, or it drains.
-- A stock player that moves between two healthy links has no witness, so the new link is heard once the old report has expired.
-- Gathering the reports of 100,000 viewers on 666 links for a solve took 11.3 to 11.8 ms, against 4.5 to 4.8 ms before
-  (three runs each, in turn, on a busy machine). That is time in every slot. Each batch is also longer by its list of viewers.
+On a busy 32-core machine, gathering 100,000 reports from 666 links takes 4.0 to 4.2 ms again. Taking their batches in
+takes 7.0 to 13.1 ms a slot in all (`BenchmarkSlot` in `intake`, three runs). A controller keeps a copy of a ticket for each path.
 
-A liar can still claim a viewer first, if no third link knows that viewer or the liar names the third link too. The two
-stories are then mirror images, and only tickets could tell them apart.
+A phone that turns to another link is heard at once if it has closed its old path, or the old link has gone or drains. If it
+keeps the old path it is still heard 1.5 s after its last report, not 0.5 s. That is kept on purpose: a stolen link that is
+one of the phone's spare paths has the ticket too, and if the newest report won it would overrule the phone in every slot.
+
+A stock player that moved had no grant for 8 s, mostly because its old link went on reporting for it for 6 s. A link now
+stops 3 s after the player's last request.
 
 ## Tests
 
 `TestAFalseEpochStopsNeitherFoundingNorReturn` and `TestForgedReportsTakeNoGrants` run a liar against real controllers,
-and `internal/controller/intake` has each rule alone. The simulation has no liar: its store is never lost, so it cannot
-reach founding or return. It runs the new intake with honest links, and held in 2,000 of 2,000 seeds.
+and `internal/controller/intake` has each rule alone, with the second attack in
+`TestALinkWithoutTheTicketNeverHoldsAViewerWhoReports`. The simulation has no liar: its store is never lost, so it cannot
+reach founding or return. It runs the intake with honest links.
