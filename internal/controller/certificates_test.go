@@ -22,12 +22,14 @@ import (
 )
 
 // expire signs the certificates in these folders again, to have run out a minute ago.
-func (h *hall) expire(root string, names ...string) {
+func (h *hall) expire(root string, names ...string) { h.expireFile("node.pem", root, names...) }
+
+func (h *hall) expireFile(base, root string, names ...string) {
 	rootFile := filepath.Join(h.dir, node.AuthorityFolder, "roots", "0001", root+"-root.pem")
 	signer, err := tls.LoadX509KeyPair(rootFile, rootFile)
 	h.must(err)
 	for _, name := range names {
-		file := filepath.Join(h.dir, name, node.KeysFolder, "node.pem")
+		file := filepath.Join(h.dir, name, node.KeysFolder, base)
 		text, err := os.ReadFile(file)
 		h.must(err)
 		block, key := pem.Decode(text)
@@ -69,6 +71,11 @@ func TestExpiredCertificatesAreNamedAndAReloadMendsThem(t *testing.T) {
 	h.links[0] = startLink(t, filepath.Join(h.dir, "L0"), h.crowd)
 	h.awaitStatus("WARNING: L0's certificate expired")
 	h.awaitReady(h.names()...)
+
+	h.links[2].stop()
+	h.expireFile("public.pem", "node", "L2") // which root signs it is nothing to a controller
+	h.links[2] = startLink(t, filepath.Join(h.dir, "L2"), h.crowd)
+	h.awaitStatus("WARNING: L2 has a certificate that is outside its dates")
 
 	h.expire("node", node.OperatorFolder)
 	h.awaitStatus("operator's certificate expired")

@@ -182,7 +182,7 @@ func (c *Controller) take(s *session, b *wire.Batch) {
 	default:
 	}
 	b.Status.Link = s.link.Link
-	link := intake.Link{Status: b.Status, Starved: b.Starved, Serves: c.serves(s)}
+	link := intake.Link{Status: b.Status, Starved: b.Starved, Lapsed: b.Lapsed, Serves: c.serves(s)}
 	reports := b.Reports[:min(len(b.Reports), intake.Quota(link.Serves))]
 	c.metrics.take(reports)
 	newest := plan.ID{Epoch: b.Epoch, Slot: b.Slot}

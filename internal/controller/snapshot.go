@@ -55,6 +55,8 @@ type Link struct {
 	Status plan.Status
 	// Alive says that plans may use it.
 	Alive bool
+	// Lapsed is its own word that one of its certificates is outside its dates.
+	Lapsed bool
 	// Drain is the operators' wish. Status.Draining says that the link has heard it.
 	Drain bool
 }
@@ -73,7 +75,7 @@ func (c *Controller) Snapshot(ctx context.Context) Snapshot {
 	now := c.now()
 	s.Reports = c.intake.Reports(now)
 	for _, l := range c.intake.Links() {
-		links[l.Link] = Link{Name: c.callers[l.Link].name, Status: l.Status, Alive: l.Alive(now), Drain: state.Draining[l.Link]}
+		links[l.Link] = Link{Name: c.callers[l.Link].name, Status: l.Status, Alive: l.Alive(now), Lapsed: l.Lapsed, Drain: state.Draining[l.Link]}
 	}
 	answers := append([]Replica{self}, c.others...)
 	c.mu.Unlock()

@@ -55,6 +55,8 @@ type Batch struct {
 	Signature string
 	// Starved says that the link's next plan is overdue.
 	Starved bool
+	// Lapsed says that one of the link's certificates is outside its dates. Controllers never see the public one.
+	Lapsed bool
 	// Status travels without its Link, which the controller knows from the certificate.
 	Status  plan.Status
 	Reports []plan.Report
@@ -65,6 +67,7 @@ func (m *Batch) code(c *coder) {
 	millis(c, &m.Clock)
 	upTo(c, &m.Epoch, math.MaxUint64)
 	flag(c, &m.Starved)
+	flag(c, &m.Lapsed)
 	count(c, &m.Status.BookableKbps)
 	count(c, &m.Status.DeclaredKbps)
 	count(c, &m.Status.GrantedKbps)

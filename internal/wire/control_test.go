@@ -17,7 +17,7 @@ func controlStream() (messages []Message, stream []byte) {
 		&Join{Version: Version, Clock: time.Hour, WantsFence: true},
 		&Tickets{Changed: []Ticket{{Viewer: 2}, {Viewer: 1 << 63, Token: "shown"}}},
 		&Batch{
-			Clock: time.Second, Epoch: 4, Slot: 8, Signature: "signed", Starved: true,
+			Clock: time.Second, Epoch: 4, Slot: 8, Signature: "signed", Starved: true, Lapsed: true,
 			Status:  plan.Status{BookableKbps: 1, DeclaredKbps: 2, GrantedKbps: 3, SentKbps: 4, Accepted: id, Phones: 5, Draining: true},
 			Reports: []plan.Report{{Viewer: 1 << 63, Phase: plan.Playing, Paths: []plan.Path{{Link: 7, SignalKbps: 9000}}}},
 		},

@@ -43,10 +43,16 @@ func (c *console) survey(ctx context.Context) operator.Status {
 		}
 		ctx = context.WithoutCancel(ctx)
 		origins, feeds := c.askOrigins(ctx, c.node.Venue().Origins)
-		status := c.snapshot(ctx).status()
+		snapshot := c.snapshot(ctx)
+		status := snapshot.status()
 		status.Via, status.Origins, status.Feeds = c.node.Name, origins, feeds
 		if lapses := errors.Join(c.node.Keys.Valid(time.Now()), c.node.Keys.Refused()); lapses != nil {
 			status.Certificates = strings.Split(lapses.Error(), "\n")
+		}
+		for _, l := range snapshot.Links {
+			if l.Alive && l.Lapsed {
+				status.Certificates = append(status.Certificates, l.Name+" has a certificate that is outside its dates, and its /readyz says which")
+			}
 		}
 		c.recent = recentSurvey{time.Now(), status}
 		return status

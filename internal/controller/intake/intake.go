@@ -31,8 +31,8 @@ const (
 type Link struct {
 	plan.Status
 	// Sent is when the link said it.
-	Sent    time.Duration
-	Starved bool
+	Sent            time.Duration
+	Starved, Lapsed bool
 	// Unproven says that it knows a plan newer than any proved, by a signature that no trusted key has made.
 	Unproven bool
 	// Serves is how many viewers its wire can serve at the lowest rung, by the venue file.

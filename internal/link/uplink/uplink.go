@@ -61,7 +61,9 @@ func Run(ctx context.Context, n *node.Node, link Link) error {
 	defer loop.Rest()
 	for last := u.started; u.waitForBatch(ctx, last); loop.Turn() {
 		last = time.Now()
-		lines.send(batch{frame: wire.AppendFramed(nil, u.batch()), tickets: link.Tickets()})
+		b := u.batch()
+		b.Lapsed = n.Keys.Valid(last) != nil
+		lines.send(batch{frame: wire.AppendFramed(nil, b), tickets: link.Tickets()})
 		lines.follow(ctx)
 	}
 	return nil
