@@ -107,10 +107,18 @@ func TestExpiredCertificatesAreNamedAndAReloadMendsThem(t *testing.T) {
 
 func TestTheStoreKeepsTheOldKeysWhenAReloadRefusesTheNew(t *testing.T) {
 	h := smallHall(t, 3).open()
-	h.expire("controller", "c0", "c1")
-	h.signal(syscall.SIGHUP, "c0", "c1")
-	h.kill("c2") // so that the two must dial it anew
-	h.start("c2")
-	h.awaitReady(h.names()...)
+	h.expire("controller", h.names()...)
+	h.signal(syscall.SIGHUP, h.names()...)
+	for _, name := range h.names() {
+		h.await(name+" refuses the keys", func() bool {
+			log, _ := os.ReadFile(h.logFile(name))
+			return bytes.Contains(log, []byte("keeping the old keys"))
+		})
+	}
+	h.pause(h.names()...)
+	time.Sleep(3 * time.Second) // so that the replicas give up their connections, and must dial again
+	h.signal(syscall.SIGCONT, h.names()...)
+	h.awaitPlans()
+	h.kill(h.leader())
 	h.awaitPlans()
 }
