@@ -9,13 +9,13 @@ RUNS ?= disks five random-7104 random-7105
 
 .PHONY: restart throughput promises bench hostile netem seeds simulate build up test race lint fuzz web deps help
 
-build: ## Build bin/kestrel
+build: ## Build bin/kestrel and bin/kestrel-lab
 	@tools/install go
-	go build -o bin/kestrel ./cmd/kestrel
+	go build -o bin/ ./cmd/...
 
 up: build ## Start a small hall to watch and to break; SOURCE=FILE|URL plays your own video
 	@tools/install ffmpeg
-	@bin/kestrel up $(if $(SOURCE),--source '$(SOURCE)')
+	@bin/kestrel-lab up $(if $(SOURCE),--source '$(SOURCE)')
 
 # Several tests build the program, and find it cached. They spend much of their time waiting for real clocks, so the
 # linters run beside them, at the lowest priority.
@@ -28,35 +28,35 @@ race:
 
 simulate: ## Run the simulation on thousands of seeds, and check that it fails when a rule is taken out
 	@tools/install go
-	go test ./internal/simulation ./internal/simulation/origins -v -timeout 30m -seeds 5000 -mutants
+	go test ./lab/sim/elections ./lab/sim/origins -v -timeout 30m -seeds 5000 -mutants
 
 seeds: build deps ## Drill a small hall amid random faults, from the first of SEEDS to the last
-	tools/seeds bin/kestrel runs/seeds $(SEEDS) $$(( ($$(nproc) + 3) / 4 ))
+	tools/seeds bin/kestrel-lab runs/seeds $(SEEDS) $$(( ($$(nproc) + 3) / 4 ))
 
 promises: build ## Tape phones amid faults, and hold the tapes against the promises; RUNS=full takes about 25 cores
-	tools/promises bin/kestrel runs/promises $(RUNS)
+	tools/promises bin/kestrel-lab runs/promises $(RUNS)
 
 bench: build ## Play match night at full size, which needs about 32 cores, and print the main number last
 	@mkdir -p runs
-	bin/kestrel scenario match-night --out runs/match-night.json.gz
-	bin/kestrel drill runs/match-night.json.gz --out runs/match-night
+	bin/kestrel-lab scenario match-night --out runs/match-night.json.gz
+	bin/kestrel-lab drill runs/match-night.json.gz --out runs/match-night
 
 hostile: build ## Play a full house twice, once with 5% of its phones hostile, and compare the honest fans
 	@mkdir -p runs
-	bin/kestrel scenario full-house --duration 60 --out runs/full-house.json.gz
-	bin/kestrel drill runs/full-house.json.gz --out runs/honest
-	bin/kestrel drill runs/full-house.json.gz --out runs/hostile --hostile 5
-	bin/kestrel check runs/hostile --against runs/honest
+	bin/kestrel-lab scenario full-house --duration 60 --out runs/full-house.json.gz
+	bin/kestrel-lab drill runs/full-house.json.gz --out runs/honest
+	bin/kestrel-lab drill runs/full-house.json.gz --out runs/hostile --hostile 5
+	bin/kestrel-lab check runs/hostile --against runs/honest
 
 restart: build ## Restart every node in turn under 900 fans at real rates, and fail on any stall
 	@mkdir -p runs
-	bin/kestrel scenario full-house --seats 900 --links 6 --duration 60 --out runs/restart.json.gz
-	bin/kestrel drill runs/restart.json.gz --out runs/restart --restart-from 15
-	bin/kestrel check runs/restart | grep -x 'stall_max_s *0'
+	bin/kestrel-lab scenario full-house --seats 900 --links 6 --duration 60 --out runs/restart.json.gz
+	bin/kestrel-lab drill runs/restart.json.gz --out runs/restart --restart-from 15
+	bin/kestrel-lab check runs/restart | grep -x 'stall_max_s *0'
 
 throughput: ## Measure what one link carries for each core, with TLS, on a fast wire
 	@tools/install go
-	go test ./cmd/kestrel -run '^$$' -bench OneLink -benchtime 1x
+	go test ./cmd/kestrel-lab -run '^$$' -bench OneLink -benchtime 1x
 
 netem: ## Test delay and loss on a kernel that has netem, under qemu
 	@tools/install go cpio qemu-system-x86_64

@@ -12,9 +12,9 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/kestrel-fabric/kestrel/internal/drill/rig"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/operator"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
 // fairRung is the rung that every fan reaches on full links.

@@ -16,30 +16,30 @@ import (
 
 	"github.com/gorilla/websocket"
 
-	"github.com/kestrel-fabric/kestrel/internal/drill/rig"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/operator"
-	"github.com/kestrel-fabric/kestrel/internal/plan"
-	"github.com/kestrel-fabric/kestrel/internal/segment"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
-	"github.com/kestrel-fabric/kestrel/internal/wire"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
 // grab is a greedy phone on one link. It asks for the top rung over and over, due at once, until the time is up or the
 // link hangs up, and returns the bytes of video that it got. before goes ahead of all else.
-func (h *hall) grab(t *testing.T, link int, lasting time.Duration, before ...wire.Message) (bytes int) {
+func (h *hall) grab(t *testing.T, link int, lasting time.Duration, before ...proto.Message) (bytes int) {
 	h.mu.Lock()
 	take, seq := h.fans[0].last.Take, h.fans[0].last.Seq
 	h.mu.Unlock()
-	ws, _, err := (&websocket.Dialer{TLSClientConfig: h.phoneTLS()}).Dial("wss://"+h.venue.Links[link].Public+wire.PathURL, nil)
+	ws, _, err := (&websocket.Dialer{TLSClientConfig: h.phoneTLS()}).Dial("wss://"+h.venue.Links[link].Public+proto.PathURL, nil)
 	if err != nil {
 		t.Error(err)
 		return 0
 	}
 	defer ws.Close()
-	send := func(m wire.Message) { _ = ws.WriteMessage(websocket.BinaryMessage, wire.Append(nil, m)) } // the reader notices
-	for _, m := range append(before, &wire.Watch{Viewing: 1, Feed: "main"}) {
+	send := func(m proto.Message) { _ = ws.WriteMessage(websocket.BinaryMessage, proto.Append(nil, m)) } // the reader notices
+	for _, m := range append(before, &proto.Watch{Viewing: 1, Feed: "main"}) {
 		send(m)
 	}
 	top := h.venue.Ladder.Top()
@@ -49,8 +49,8 @@ func (h *hall) grab(t *testing.T, link int, lasting time.Duration, before ...wir
 	defer close(done)
 	asking.Go(func() {
 		for beat := time.Tick(plan.Slot / 2); ; {
-			send(&wire.Report{Report: plan.Report{Phase: plan.Playing, MaxRung: top, BufferMs: 4000, Paths: []plan.Path{{Link: 0}, {Link: 1}, {Link: 2}}}})
-			send(&wire.Request{ID: 1, Take: take, Seq: seq, Rung: top, Pieces: ^segment.Pieces(0)})
+			send(&proto.Report{Report: plan.Report{Phase: plan.Playing, MaxRung: top, BufferMs: 4000, Paths: []plan.Path{{Link: 0}, {Link: 1}, {Link: 2}}}})
+			send(&proto.Request{ID: 1, Take: take, Seq: seq, Rung: top, Pieces: ^media.Pieces(0)})
 			select {
 			case <-beat:
 			case <-done:
@@ -63,8 +63,8 @@ func (h *hall) grab(t *testing.T, link int, lasting time.Duration, before ...wir
 		if err != nil {
 			return bytes
 		}
-		_ = wire.Each(frame, func(m wire.Message) error {
-			if chunk, ok := m.(*wire.Chunk); ok {
+		_ = proto.Each(frame, func(m proto.Message) error {
+			if chunk, ok := m.(*proto.Chunk); ok {
 				bytes += len(chunk.Bytes)
 			}
 			return nil
@@ -72,7 +72,7 @@ func (h *hall) grab(t *testing.T, link int, lasting time.Duration, before ...wir
 	}
 }
 
-func hello(ticket string) *wire.Hello { return &wire.Hello{Version: wire.Version, Ticket: ticket} }
+func hello(ticket string) *proto.Hello { return &proto.Hello{Version: proto.Version, Ticket: ticket} }
 
 func (h *hall) badTickets(t *testing.T) {
 	stranger, err := trust.NewAuthority(t.TempDir())
@@ -168,7 +168,7 @@ func (h *hall) forgePlans(t *testing.T) {
 	conn, err := listener.Accept()
 	rig.Must(t, err)
 	defer conn.Close()
-	if _, err := conn.Write(wire.AppendFramed(nil, &wire.Part{ID: plan.ID{Epoch: 99, Slot: 1}})); err == nil {
+	if _, err := conn.Write(proto.AppendFramed(nil, &proto.Part{ID: plan.ID{Epoch: 99, Slot: 1}})); err == nil {
 		t.Error("a link shook hands with another link that posed as its controller")
 	}
 }

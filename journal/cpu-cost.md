@@ -9,7 +9,7 @@ monitor thread: every ordinary system call wakes it, in case the call blocks. Ou
 | 3,150 seats, 21 links, one run each | Links | Crowd | p99 |
 |---|---|---|---|
 | One thread a link, four a crowd process | 4.30 | 6.30 | 0.183 |
-| Socket calls that the runtime is not told of (`internal/quick`, `e337fcc`) | 3.70 | 6.49 | 0.118 |
+| Socket calls that the runtime is not told of (`internal/rawsock`, `e337fcc`) | 3.70 | 6.49 | 0.118 |
 | One thread a crowd process, room for a segment only once it flows, fewer polls and timers (`16170fd`) | 3.56 | 5.35 | 0.117 |
 | 16 ms in flight on a path, not 25 | 3.10 | 4.65 | 0.107 |
 

@@ -1,6 +1,6 @@
 # A judge that trusts no node
 
-Every figure and every verdict comes from `internal/drill/judge`, which reads only the scenario and what each process
+Every figure and every verdict comes from `lab/judge`, which reads only the scenario and what each process
 wrote down. If it were wrong, so would be everything else here.
 
 - **It does not use the solver.** It has a maximum flow of its own, on the true rates that no node knows. A slow twin,

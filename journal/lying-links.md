@@ -61,6 +61,6 @@ stops 3 s after the player's last request.
 ## Tests
 
 `TestAFalseEpochStopsNeitherFoundingNorReturn` and `TestForgedReportsTakeNoGrants` run a liar against real controllers,
-and `internal/controller/intake` has each rule alone, with the second attack in
+and `internal/core/controller/intake` has each rule alone, with the second attack in
 `TestALinkWithoutTheTicketNeverHoldsAViewerWhoReports`. The simulation has no liar: its store is never lost, so it cannot
 reach founding or return. It runs the intake with honest links.

@@ -34,7 +34,7 @@ talks to. An origin signs each withdrawal, links save it, and they tell it to ev
 
 ## The order of replays
 
-The simulation (`internal/simulation/origins`) decided this. Its judge holds that a replay expires only if enough others
+The simulation (`lab/sim/origins`) decided this. Its judge holds that a replay expires only if enough others
 can be newer, and that the last one made never does.
 
 | Order | Seeds that lose a replay |

@@ -23,7 +23,7 @@ The median of 30 taps went from 182 to 129 ms, but the machine was also less bus
 
 Committed vectors would go stale at every tuning of the Go logic, and an hour of evenings is 43 MB. So `npm test` makes
 them afresh (`web/vectors`) and replays them, in about 5 s. They reached 98.9% of the statements of the first
-`internal/phone`. Times are whole nanoseconds and divisions truncate as Go's do, so the comparison is exact: every byte
+`internal/core/phone`. Times are whole nanoseconds and divisions truncate as Go's do, so the comparison is exact: every byte
 sent, every wake-up. Its first run caught a manifest read at the wrong offset of a shared buffer.
 
 Compiling the Go to WebAssembly would have needed no port, but its runtime alone is several times the 63 KB of the

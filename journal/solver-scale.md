@@ -20,7 +20,7 @@ the first plan after 80,000 of 100,000 arrived at once. With very unequal links 
 in the next plan. Under overload 59 more waited than had to, and one in the next. This is measured, not proven. A plan
 from cold, and a venue whose link numbers do not follow its seats, are solved whole and exactly.
 
-**Benchmarks** (`go test -bench . ./internal/solver`, 8ac3d5d), in ms. They ran on 14 cores of a machine with a load
+**Benchmarks** (`go test -bench . ./internal/core/solver`, 8ac3d5d), in ms. They ran on 14 cores of a machine with a load
 average of 25 to 70, so both of two runs are given, each the mean of 8 plans.
 
 | | 9,000 | 100,000 | 1,000,000 |

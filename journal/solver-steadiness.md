@@ -1,6 +1,6 @@
 # Steady plans: wobble, climbing and the odd rung
 
-The figures are from a simulated Kestrel Hall (`internal/solver/hall_test.go`), whose phones hold what they are granted.
+The figures are from a simulated Kestrel Hall (`internal/core/solver/hall_test.go`), whose phones hold what they are granted.
 
 **The odd rung** must rotate, also across a change of leader, who has nothing but the last plan. Credit for time spent
 low would be lost at each takeover, so turns follow from the slot number: viewers sit on a wheel that turns once in ten

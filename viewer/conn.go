@@ -14,10 +14,10 @@ import (
 
 	"github.com/gorilla/websocket"
 
-	"github.com/kestrel-fabric/kestrel/internal/phone"
-	"github.com/kestrel-fabric/kestrel/internal/quick"
+	"github.com/kestrel-fabric/kestrel/internal/core/phone"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/rawsock"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
-	"github.com/kestrel-fabric/kestrel/internal/wire"
 )
 
 const (
@@ -93,7 +93,7 @@ func (c *conn) dial(ctx context.Context, network, address string) (net.Conn, err
 	if err != nil {
 		return nil, err
 	}
-	wrapped, err := quick.Wrap(tcp.(*net.TCPConn))
+	wrapped, err := rawsock.Wrap(tcp.(*net.TCPConn))
 	return &socket{Conn: wrapped}, err
 }
 
@@ -109,9 +109,9 @@ func (c *conn) serve(ctx context.Context) error {
 	}
 	_ = response.Body.Close()
 	defer ws.Close()
-	ws.SetReadLimit(wire.MaxLinkFrame)
+	ws.SetReadLimit(proto.MaxLinkFrame)
 	_ = ws.SetReadDeadline(time.Now().Add(greetWithin))
-	hello := wire.Append(nil, &wire.Hello{Version: wire.Version, Ticket: v.config.Ticket, Stamp: time.Since(v.started)})
+	hello := proto.Append(nil, &proto.Hello{Version: proto.Version, Ticket: v.config.Ticket, Stamp: time.Since(v.started)})
 	c.show(hello)
 	if err := ws.WriteMessage(websocket.BinaryMessage, hello); err != nil {
 		return err
@@ -124,9 +124,9 @@ func (c *conn) serve(ctx context.Context) error {
 
 func (p Path) url() string {
 	if scheme, rest, isURL := strings.Cut(p.Address, "://"); isURL {
-		return strings.Replace(scheme, "http", "ws", 1) + "://" + rest + wire.PathURL
+		return strings.Replace(scheme, "http", "ws", 1) + "://" + rest + proto.PathURL
 	}
-	return "wss://" + p.Address + wire.PathURL
+	return "wss://" + p.Address + proto.PathURL
 }
 
 func (c *conn) prepare(network, address string, raw syscall.RawConn) error {
@@ -162,7 +162,7 @@ func (c *conn) read(ctx context.Context, ws *websocket.Conn, first bool) error {
 		if c.ws != ws {
 			return
 		}
-		err = wire.Each(frame.Bytes(), func(m wire.Message) error {
+		err = proto.Each(frame.Bytes(), func(m proto.Message) error {
 			v.phone.Receive(now, c.path.Link, m)
 			return nil
 		})
@@ -188,7 +188,7 @@ func (c *conn) behind(now time.Duration) bool {
 func (c *conn) send(sends []phone.Send, frame []byte) []byte {
 	for _, s := range sends {
 		if s.Link == c.path.Link {
-			frame = wire.Append(frame, s.Message)
+			frame = proto.Append(frame, s.Message)
 		}
 	}
 	if len(frame) > 0 && c.ws != nil {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/kestrel-fabric/kestrel/internal/segment"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 )
 
 // manifests is shared by all the viewers of a process, which mostly play the same segments, so that a signature is
@@ -20,19 +20,19 @@ type manifestMemo struct {
 }
 
 type opened struct {
-	manifest segment.Manifest // never changed
+	manifest media.Manifest // never changed
 	keys     []ed25519.PublicKey
 }
 
-// open is segment.Open.
-func (m *manifestMemo) open(signed []byte, keys []ed25519.PublicKey) (segment.Manifest, error) {
+// open is media.Open.
+func (m *manifestMemo) open(signed []byte, keys []ed25519.PublicKey) (media.Manifest, error) {
 	m.mu.Lock()
 	known, ok := m.opened[string(signed)]
 	m.mu.Unlock()
 	if ok && slices.EqualFunc(known.keys, keys, slices.Equal) {
 		return known.manifest, nil
 	}
-	manifest, err := segment.Open(signed, keys)
+	manifest, err := media.Open(signed, keys)
 	if err != nil {
 		return manifest, err
 	}

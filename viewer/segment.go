@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/phone"
+	"github.com/kestrel-fabric/kestrel/internal/core/phone"
 )
 
 // Segment is two seconds of a feed, byte for byte as its origin published it.

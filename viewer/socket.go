@@ -6,12 +6,12 @@ import (
 
 	"github.com/gorilla/websocket"
 
-	"github.com/kestrel-fabric/kestrel/internal/quick"
-	"github.com/kestrel-fabric/kestrel/internal/wire"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/rawsock"
 )
 
 // mostUnframed leaves room for one frame, with all that TLS and WebSocket add to it.
-const mostUnframed = 2 * wire.MaxLinkFrame
+const mostUnframed = 2 * proto.MaxLinkFrame
 
 var (
 	errNotReading = errors.New("the link is not reading")
@@ -20,7 +20,7 @@ var (
 
 // socket is the TCP connection under a path's TLS. It keeps one link from holding up the phone's other paths.
 type socket struct {
-	*quick.Conn
+	*rawsock.Conn
 	unframed int // bytes read since the last whole frame; only the path's reader uses it
 }
 

@@ -19,9 +19,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/phone"
-	"github.com/kestrel-fabric/kestrel/internal/plan"
-	"github.com/kestrel-fabric/kestrel/internal/segment"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/phone"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
 // The fabric's vocabulary.
@@ -35,7 +35,7 @@ type (
 	// PlanID names a plan by its epoch and slot.
 	PlanID = plan.ID
 	// Take tells apart the contents that have gone by one feed's name.
-	Take = segment.Take
+	Take = media.Take
 )
 
 // Path is the way to one link.

@@ -7,7 +7,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
 
-func init() { command("camera", "Nodes", "Encode cameras and feed the origins.", &cameraCmd{}) }
+func init() { program.Add("camera", "Nodes", "Encode cameras and feed the origins.", &cameraCmd{}) }
 
 type cameraCmd struct {
 	nodeFlags

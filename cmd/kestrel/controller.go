@@ -7,7 +7,9 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
 
-func init() { command("controller", "Nodes", "Run a controller, with its console.", &controllerCmd{}) }
+func init() {
+	program.Add("controller", "Nodes", "Run a controller, with its console.", &controllerCmd{})
+}
 
 type controllerCmd struct{ nodeFlags }
 

@@ -9,7 +9,7 @@ import (
 )
 
 func init() {
-	command("found", "Operate", "After every store is lost, mark a stopped controller to found a new cluster.", &foundCmd{})
+	program.Add("found", "Operate", "After every store is lost, mark a stopped controller to found a new cluster.", &foundCmd{})
 }
 
 type foundCmd struct {

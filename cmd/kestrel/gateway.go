@@ -12,7 +12,7 @@ import (
 )
 
 func init() {
-	command("gateway", "Operate", "Give any HLS player the multipath client, on a local address.", &gatewayCmd{})
+	program.Add("gateway", "Operate", "Give any HLS player the multipath client, on a local address.", &gatewayCmd{})
 }
 
 type gatewayCmd struct {

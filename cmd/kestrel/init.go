@@ -12,8 +12,8 @@ import (
 )
 
 func init() {
-	command("venue", "Operate", "Print an annotated venue file to start from.", &venueCmd{})
-	command("init", "Operate", "Make each node's keys and configuration from the venue file. Run it again after any change.", &initCmd{})
+	program.Add("venue", "Operate", "Print an annotated venue file to start from.", &venueCmd{})
+	program.Add("init", "Operate", "Make each node's keys and configuration from the venue file. Run it again after any change.", &initCmd{})
 }
 
 type venueCmd struct{}

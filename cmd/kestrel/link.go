@@ -7,7 +7,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
 
-func init() { command("link", "Nodes", "Run a link, which serves phones.", &linkCmd{}) }
+func init() { program.Add("link", "Nodes", "Run a link, which serves phones.", &linkCmd{}) }
 
 type linkCmd struct{ nodeFlags }
 

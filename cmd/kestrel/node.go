@@ -13,7 +13,7 @@ import (
 // nodeFlags are the flags of every node's subcommand.
 type nodeFlags struct {
 	Dir     string `required:"" type:"existingdir" help:"The node's folder, as made by kestrel init."`
-	Records string `placeholder:"DIR" help:"Write records there for kestrel check."`
+	Records string `placeholder:"DIR" help:"Write records there for kestrel-lab check."`
 }
 
 func (f *nodeFlags) run(ctx context.Context, want trust.Role, role func(context.Context, *node.Node) error) error {

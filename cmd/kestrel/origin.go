@@ -7,7 +7,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
 
-func init() { command("origin", "Nodes", "Run an origin.", &originCmd{}) }
+func init() { program.Add("origin", "Nodes", "Run an origin.", &originCmd{}) }
 
 type originCmd struct{ nodeFlags }
 

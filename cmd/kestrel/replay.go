@@ -12,8 +12,8 @@ import (
 )
 
 func init() {
-	command("replay", "Operate", "Cut the last seconds of a camera into a replay.", &replayCmd{})
-	command("withdraw", "Operate", "Take a replay or a camera's feed off the fans' screens.", &withdrawCmd{})
+	program.Add("replay", "Operate", "Cut the last seconds of a camera into a replay.", &replayCmd{})
+	program.Add("withdraw", "Operate", "Take a replay or a camera's feed off the fans' screens.", &withdrawCmd{})
 }
 
 func (f *operatorFlags) callOrigins(do func(*ingest.Client) error) error {

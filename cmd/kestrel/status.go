@@ -11,8 +11,8 @@ import (
 )
 
 func init() {
-	command("status", "Operate", "Show how the night is going, or explain one viewer's rung.", &statusCmd{})
-	command("drain", "Operate", "Move the viewers off a link, or let them back.", &drainCmd{})
+	program.Add("status", "Operate", "Show how the night is going, or explain one viewer's rung.", &statusCmd{})
+	program.Add("drain", "Operate", "Move the viewers off a link, or let them back.", &drainCmd{})
 }
 
 // operatorFlags are the flags of every subcommand that acts as the operator.

@@ -7,7 +7,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
 
-func init() { command("ticket", "Operate", "Sign tickets for fans, one a line.", &ticketCmd{}) }
+func init() { program.Add("ticket", "Operate", "Sign tickets for fans, one a line.", &ticketCmd{}) }
 
 type ticketCmd struct {
 	Subjects  []string      `arg:"" help:"Whom each is for, such as a seat's number. One subject gets one viewer's share."`

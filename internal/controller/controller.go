@@ -13,12 +13,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/kestrel-fabric/kestrel/internal/controller/intake"
 	"github.com/kestrel-fabric/kestrel/internal/controller/peer"
 	"github.com/kestrel-fabric/kestrel/internal/controller/store"
-	"github.com/kestrel-fabric/kestrel/internal/controller/store/muster"
+	"github.com/kestrel-fabric/kestrel/internal/core/controller/intake"
+	"github.com/kestrel-fabric/kestrel/internal/core/controller/rejoin"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/node"
-	"github.com/kestrel-fabric/kestrel/internal/plan"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
@@ -104,10 +104,10 @@ func (c *Controller) waiting() error {
 }
 
 // witness is the links' word on which plans have been acknowledged.
-func (c *Controller) witness() muster.Witness {
+func (c *Controller) witness() rejoin.Witness {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return muster.Witness{
+	return rejoin.Witness{
 		Accepted: c.intake.NewestPlan(), Heard: c.intake.Witnesses(), Listed: len(c.node.Venue().Links), Patient: c.now() > 2*plan.Slot,
 	}
 }

@@ -9,8 +9,8 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/kestrel-fabric/kestrel/internal/drill/rig"
 	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
 var etcdProgram = flag.String("etcd", "", "an etcd to test against, in place of the one in this module")

@@ -7,12 +7,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/controller/leadership"
 	"github.com/kestrel-fabric/kestrel/internal/controller/store"
-	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/controller/leadership"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/solver"
 	"github.com/kestrel-fabric/kestrel/internal/record"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
-	"github.com/kestrel-fabric/kestrel/internal/solver"
 )
 
 const (
@@ -30,10 +30,10 @@ type leader struct {
 	reign  *store.Reign
 	solver *solver.Solver
 
-	draft     draft
-	counted   int // the intake's count of reports at the last plan
-	sent      int // plans, in this life
-	aftermath sync.WaitGroup
+	draft      draft
+	counted    int // the intake's count of reports at the last plan
+	sent       int // plans, in this life
+	postcommit sync.WaitGroup
 }
 
 // draft is the plan under way.
@@ -48,7 +48,7 @@ type draft struct {
 
 func (c *Controller) lead(ctx context.Context) {
 	l := &leader{Controller: c, machine: leadership.New(c.node.Name, c.now())}
-	defer l.aftermath.Wait()
+	defer l.postcommit.Wait()
 	loop := c.node.Loop("the leadership loop")
 	defer loop.Rest()
 	// A step that has begun is finished, so that a leader that is told to stop leaves no commit in doubt.
@@ -181,7 +181,7 @@ func (l *leader) send(born time.Duration) {
 	l.metrics.observe(slot, d.plan)
 	l.sent++
 	whole := l.sent%wholeEvery == 1 && l.node.Records != nil
-	l.aftermath.Go(func() {
+	l.postcommit.Go(func() {
 		if time.Sleep(partsLeaveIn); whole {
 			l.node.Records.Write(describeWhole(d.plan, l.linkNames()))
 		}

@@ -10,17 +10,17 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/controller/store"
-	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
-	"github.com/kestrel-fabric/kestrel/internal/wire"
 )
 
 var thief = trust.Identity{Role: trust.Link, Name: "stolen", Link: 9}
 
 // lie has a stolen link send every controller this batch until the test ends. Its beat drifts against the slots, so
 // in some of them it has the last word.
-func (h *hall) lie(b wire.Batch) {
+func (h *hall) lie(b proto.Batch) {
 	keys, began := h.keysOf(thief), time.Now()
 	var lying sync.WaitGroup
 	h.t.Cleanup(lying.Wait)
@@ -32,10 +32,10 @@ func (h *hall) lie(b wire.Batch) {
 					continue
 				}
 				go func() { _, _ = io.Copy(io.Discard, conn) }()
-				for _, err = conn.Write(wire.AppendFramed(nil, &wire.Join{Version: wire.Version})); err == nil && pause(); {
+				for _, err = conn.Write(proto.AppendFramed(nil, &proto.Join{Version: proto.Version})); err == nil && pause(); {
 					fresh := b
 					fresh.Clock = time.Since(began)
-					_, err = conn.Write(wire.AppendFramed(nil, &fresh))
+					_, err = conn.Write(proto.AppendFramed(nil, &fresh))
 				}
 				conn.NetConn().Close()
 			}
@@ -46,7 +46,7 @@ func (h *hall) lie(b wire.Batch) {
 func TestAFalseEpochStopsNeitherFoundingNorReturn(t *testing.T) {
 	h := smallHall(t, 3)
 	huge := plan.ID{Epoch: 1 << 40, Slot: 1 << 40}
-	h.lie(wire.Batch{Epoch: huge.Epoch, Slot: huge.Slot, Signature: string(make([]byte, 64)), Starved: true, Status: plan.Status{Accepted: huge}})
+	h.lie(proto.Batch{Epoch: huge.Epoch, Slot: huge.Slot, Signature: string(make([]byte, 64)), Starved: true, Status: plan.Status{Accepted: huge}})
 	h.open()
 	h.kill(h.names()...)
 	h.open()
@@ -69,7 +69,7 @@ func TestAFalseEpochStopsNeitherFoundingNorReturn(t *testing.T) {
 
 func TestForgedReportsTakeNoGrants(t *testing.T) {
 	h := smallHall(t, 1).open()
-	var forged wire.Batch
+	var forged proto.Batch
 	for viewer := range plan.ViewerID(6000) { // the first 30 are real
 		r := plan.Report{Viewer: viewer, Phase: plan.Playing, MaxRung: 5, Paths: []plan.Path{{Link: thief.Link}, {Link: 0}}}
 		if viewer < 30 {
@@ -95,12 +95,12 @@ func TestForgedReportsTakeNoGrants(t *testing.T) {
 
 func TestALinkHasOneConnectionAndIsReadAtAPace(t *testing.T) {
 	h := smallHall(t, 1).open()
-	join := wire.AppendFramed(nil, &wire.Join{Version: wire.Version})
-	heard := func(conn *tls.Conn) error { _, err := wire.ReadFramed(conn, nil, wire.MaxControlFrame); return err }
+	join := proto.AppendFramed(nil, &proto.Join{Version: proto.Version})
+	heard := func(conn *tls.Conn) error { _, err := proto.ReadFramed(conn, nil, proto.MaxControlFrame); return err }
 
 	// This one keeps talking, so only the next connection can end it, and that one never joins.
 	first := h.dialAs(thief, "c0")
-	batch := wire.AppendFramed(nil, &wire.Batch{})
+	batch := proto.AppendFramed(nil, &proto.Batch{})
 	_, _ = first.Write(append(join, batch...))
 	h.must(heard(first))
 	h.dialAs(thief, "c0")
@@ -108,7 +108,7 @@ func TestALinkHasOneConnectionAndIsReadAtAPace(t *testing.T) {
 
 	before, began, flood := h.metric("c0", "kestrel_controller_reports_total"), time.Now(), join
 	for range 5000 {
-		flood = wire.AppendFramed(flood, &wire.Batch{Reports: make([]plan.Report, 1)})
+		flood = proto.AppendFramed(flood, &proto.Batch{Reports: make([]plan.Report, 1)})
 	}
 	conn := h.dialAs(thief, "c0")
 	go func() { _, _ = conn.Write(flood) }()

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
 // parts gives, for each link, the positions in a plan of the grants that it is sent.

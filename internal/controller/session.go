@@ -13,13 +13,13 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/kestrel-fabric/kestrel/internal/backhaul"
-	"github.com/kestrel-fabric/kestrel/internal/controller/intake"
-	"github.com/kestrel-fabric/kestrel/internal/controller/leadership"
-	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/controller/intake"
+	"github.com/kestrel-fabric/kestrel/internal/core/controller/leadership"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
-	"github.com/kestrel-fabric/kestrel/internal/wire"
 )
 
 const (
@@ -38,7 +38,7 @@ type session struct {
 
 	clock   intake.Clock // guarded by the Controller's mu
 	parts   chan part    // holds the newest only
-	answers chan wire.Message
+	answers chan proto.Message
 }
 
 func (c *Controller) serveLinks(ctx context.Context) error {
@@ -68,7 +68,7 @@ func (c *Controller) serveLink(ctx context.Context, socket net.Conn) {
 	context.AfterFunc(ctx, func() { socket.Close() })
 	backhaul.Tune(socket)
 
-	s := &session{conn: tls.Server(socket, c.node.Keys.ServerTLS(trust.Link)), end: end, parts: make(chan part, 1), answers: make(chan wire.Message, 2)}
+	s := &session{conn: tls.Server(socket, c.node.Keys.ServerTLS(trust.Link)), end: end, parts: make(chan part, 1), answers: make(chan proto.Message, 2)}
 	err := s.handshake()
 	if err != nil {
 		slog.Debug("refused a connection", "from", socket.RemoteAddr().String(), "error", err)
@@ -77,29 +77,29 @@ func (c *Controller) serveLink(ctx context.Context, socket net.Conn) {
 	pace := c.admit(s)
 	defer c.leave(s)
 	joined := false
-	err = wire.ReadControl(s.conn, func(m wire.Message) error {
+	err = proto.ReadControl(s.conn, func(m proto.Message) error {
 		if err := pace.Wait(ctx); err != nil {
 			return err
 		}
 		switch m := m.(type) {
-		case *wire.Join:
-			if joined || m.Version != wire.Version {
-				return fmt.Errorf("it joined twice, or has version %d and not %d", m.Version, wire.Version)
+		case *proto.Join:
+			if joined || m.Version != proto.Version {
+				return fmt.Errorf("it joined twice, or has version %d and not %d", m.Version, proto.Version)
 			}
 			joined = true
 			helpers.Go(func() { s.write(ctx) })
 			if c.join(s, m); m.WantsFence {
 				helpers.Go(func() { c.fence(ctx, s) })
 			}
-		case *wire.Tickets:
+		case *proto.Tickets:
 			c.show(s, m)
-		case *wire.Batch:
+		case *proto.Batch:
 			if !joined {
 				return errors.New("it sent a batch before it joined")
 			}
 			c.take(s, m)
 		}
-		return s.conn.SetReadDeadline(time.Now().Add(wire.ControlSilence))
+		return s.conn.SetReadDeadline(time.Now().Add(proto.ControlSilence))
 	})
 	if ctx.Err() == nil {
 		slog.Info("lost a link", "link", s.link.Name, "error", err)
@@ -136,7 +136,7 @@ func (c *Controller) admit(s *session) *rate.Limiter {
 	return link.pace
 }
 
-func (c *Controller) join(s *session, m *wire.Join) {
+func (c *Controller) join(s *session, m *proto.Join) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.callers[s.link.Link].newest != s {
@@ -165,7 +165,7 @@ func (c *Controller) serves(s *session) int {
 	return int(listed.Kbps / v.Ladder[0])
 }
 
-func (c *Controller) show(s *session, m *wire.Tickets) {
+func (c *Controller) show(s *session, m *proto.Tickets) {
 	quota := intake.Quota(c.serves(s))
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -176,9 +176,9 @@ func (c *Controller) show(s *session, m *wire.Tickets) {
 	}
 }
 
-func (c *Controller) take(s *session, b *wire.Batch) {
+func (c *Controller) take(s *session, b *proto.Batch) {
 	select {
-	case s.answers <- &wire.Heard{}:
+	case s.answers <- &proto.Heard{}:
 	default:
 	}
 	b.Status.Link = s.link.Link
@@ -212,7 +212,7 @@ func (c *Controller) fence(ctx context.Context, s *session) {
 		cancel()
 		if err == nil {
 			select {
-			case s.answers <- &wire.Fence{Epoch: epoch, Signature: c.node.Keys.SignPlan(plan.ID{Epoch: epoch})}:
+			case s.answers <- &proto.Fence{Epoch: epoch, Signature: c.node.Keys.SignPlan(plan.ID{Epoch: epoch})}:
 			case <-ctx.Done():
 			}
 			return
@@ -232,18 +232,18 @@ func (s *session) offer(p part) {
 func (s *session) write(ctx context.Context) {
 	defer s.end()
 	var frame []byte
-	last, next := &wire.Part{}, &wire.Part{} // the two swap their memory
+	last, next := &proto.Part{}, &proto.Part{} // the two swap their memory
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case m := <-s.answers:
-			frame = wire.AppendFramed(frame[:0], m)
+			frame = proto.AppendFramed(frame[:0], m)
 		case p := <-s.parts:
-			*next = wire.Part{ID: p.plan.ID, Signature: p.signature, Born: p.born, Drain: p.drain, Grants: p.gather(next.Grants[:0])}
-			frame, last, next = wire.AppendFramed(frame[:0], next.ChangeFrom(last)), next, last
+			*next = proto.Part{ID: p.plan.ID, Signature: p.signature, Born: p.born, Drain: p.drain, Grants: p.gather(next.Grants[:0])}
+			frame, last, next = proto.AppendFramed(frame[:0], next.ChangeFrom(last)), next, last
 		}
-		if s.conn.SetWriteDeadline(time.Now().Add(wire.ControlSilence)) != nil {
+		if s.conn.SetWriteDeadline(time.Now().Add(proto.ControlSilence)) != nil {
 			return
 		}
 		if _, err := s.conn.Write(frame); err != nil {

@@ -10,9 +10,9 @@ import (
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/internal/controller"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
-	"github.com/kestrel-fabric/kestrel/internal/wire"
 )
 
 // embed runs a controller in this process, where its methods can be called.
@@ -86,12 +86,12 @@ func TestOnlyLinksOfThisVersionAreHeard(t *testing.T) {
 		version int
 		heard   bool
 	}{
-		{trust.Identity{Role: trust.Origin, Name: "impostor"}, wire.Version, false},
-		{trust.Identity{Role: trust.Link, Name: "future", Link: 8}, wire.Version + 1, false},
-		{trust.Identity{Role: trust.Link, Name: "unlisted", Link: 9}, wire.Version, true},
+		{trust.Identity{Role: trust.Origin, Name: "impostor"}, proto.Version, false},
+		{trust.Identity{Role: trust.Link, Name: "future", Link: 8}, proto.Version + 1, false},
+		{trust.Identity{Role: trust.Link, Name: "unlisted", Link: 9}, proto.Version, true},
 	} {
 		conn := h.dialAs(c.id, "c0")
-		_, _ = conn.Write(wire.AppendFramed(wire.AppendFramed(nil, &wire.Join{Version: c.version}), &wire.Batch{}))
+		_, _ = conn.Write(proto.AppendFramed(proto.AppendFramed(nil, &proto.Join{Version: c.version}), &proto.Batch{}))
 		if answer, _ := io.ReadAll(io.LimitReader(conn, 1)); len(answer) > 0 != c.heard {
 			t.Errorf("%s: heard is %v, want %v", c.id.Name, !c.heard, c.heard)
 		}

@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/link/ledger"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/ledger"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/link/uplink"
 	"github.com/kestrel-fabric/kestrel/internal/node"
-	"github.com/kestrel-fabric/kestrel/internal/plan"
 )
 
 // crowd is viewers seated round a ring of links. Each reaches its own link, the next, and half of them a third.

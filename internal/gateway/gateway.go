@@ -17,10 +17,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/guide"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/discovery"
 	"github.com/kestrel-fabric/kestrel/internal/hls"
-	"github.com/kestrel-fabric/kestrel/internal/plan"
-	"github.com/kestrel-fabric/kestrel/internal/segment"
 	"github.com/kestrel-fabric/kestrel/viewer"
 )
 
@@ -43,7 +43,7 @@ type Config struct {
 
 type gateway struct {
 	viewer *viewer.Viewer
-	guide  guide.Client
+	guide  discovery.Client
 	keys   []ed25519.PublicKey
 
 	mu      sync.Mutex // guards current, and keeps it in step with the viewer
@@ -54,7 +54,7 @@ type gateway struct {
 func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	client := &http.Client{Transport: &http.Transport{TLSClientConfig: config.TLS.Clone()}, Timeout: patience}
 	defer client.CloseIdleConnections()
-	venue, err := guide.Client{HTTP: client, URLs: []string{strings.TrimSuffix(config.URL, "/")}}.Venue(ctx)
+	venue, err := discovery.Client{HTTP: client, URLs: []string{strings.TrimSuffix(config.URL, "/")}}.Venue(ctx)
 	if err != nil {
 		return err
 	}
@@ -62,7 +62,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	if err != nil {
 		return err
 	}
-	g := &gateway{guide: guide.Client{HTTP: client}, keys: venue.ManifestKeys}
+	g := &gateway{guide: discovery.Client{HTTP: client}, keys: venue.ManifestKeys}
 	for _, path := range paths {
 		g.guide.URLs = append(g.guide.URLs, path.Address)
 	}
@@ -107,7 +107,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	}
 }
 
-func choosePaths(venue guide.Venue, names []string) ([]viewer.Path, error) {
+func choosePaths(venue discovery.Venue, names []string) ([]viewer.Path, error) {
 	if len(names) == 0 {
 		for _, link := range venue.Nearby() {
 			names = append(names, link.Name)
@@ -119,7 +119,7 @@ func choosePaths(venue guide.Venue, names []string) ([]viewer.Path, error) {
 	var paths []viewer.Path
 	for _, name := range names {
 		name, radio, _ := strings.Cut(name, "%")
-		i := slices.IndexFunc(venue.Links, func(l guide.Link) bool { return l.Name == name })
+		i := slices.IndexFunc(venue.Links, func(l discovery.Link) bool { return l.Name == name })
 		if i < 0 {
 			return nil, fmt.Errorf("%s has no link called %q", venue.Name, name)
 		}
@@ -143,7 +143,7 @@ func (g *gateway) receive(ctx context.Context, s *viewer.Segment) error {
 	if v.inits[int(s.Rung)] == nil {
 		ctx, cancel := context.WithTimeout(ctx, initWithin)
 		defer cancel()
-		init, err := g.guide.Init(ctx, segment.ID{Feed: s.Feed, Take: s.Take}.String(), s.Rung, g.keys)
+		init, err := g.guide.Init(ctx, media.ID{Feed: s.Feed, Take: s.Take}.String(), s.Rung, g.keys)
 		if err != nil {
 			return err
 		}
@@ -162,7 +162,7 @@ func (g *gateway) describe(arrivals chan *viewer.Segment) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if status := g.viewer.Status(); g.current != nil {
-		g.current.describe(status.Kind == segment.Replay, status.Ended && len(arrivals) == 0)
+		g.current.describe(status.Kind == media.Replay, status.Ended && len(arrivals) == 0)
 	}
 }
 
@@ -185,8 +185,8 @@ func (g *gateway) find(ctx context.Context, feed string) error {
 	answers := make(chan error, len(g.guide.URLs))
 	for _, url := range g.guide.URLs {
 		go func() {
-			programme, err := guide.Client{HTTP: g.guide.HTTP, URLs: []string{url}}.Programme(ctx)
-			if err == nil && !slices.ContainsFunc(programme.Feeds, func(f guide.Feed) bool { return f.Name == feed }) {
+			programme, err := discovery.Client{HTTP: g.guide.HTTP, URLs: []string{url}}.Programme(ctx)
+			if err == nil && !slices.ContainsFunc(programme.Feeds, func(f discovery.Feed) bool { return f.Name == feed }) {
 				err = errNoFeed
 			}
 			answers <- err

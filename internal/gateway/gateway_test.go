@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/guide"
+	"github.com/kestrel-fabric/kestrel/internal/discovery"
 	"github.com/kestrel-fabric/kestrel/viewer"
 )
 
@@ -19,7 +19,7 @@ func TestTwoRequestsAtOnceShareOneViewing(t *testing.T) {
 	link := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		asking.Done()
 		asking.Wait() // until both have found that nothing is being watched
-		_ = json.NewEncoder(w).Encode(guide.Programme{Feeds: []guide.Feed{{Name: "main"}}})
+		_ = json.NewEncoder(w).Encode(discovery.Programme{Feeds: []discovery.Feed{{Name: "main"}}})
 	}))
 	defer link.Close()
 	v, err := viewer.Open(viewer.Config{
@@ -29,7 +29,7 @@ func TestTwoRequestsAtOnceShareOneViewing(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer v.Close()
-	g := &gateway{viewer: v, guide: guide.Client{HTTP: link.Client(), URLs: []string{link.URL}}}
+	g := &gateway{viewer: v, guide: discovery.Client{HTTP: link.Client(), URLs: []string{link.URL}}}
 
 	var got [2]*viewing
 	var requests sync.WaitGroup
@@ -45,16 +45,16 @@ func TestOneLinkCannotHideAFeed(t *testing.T) {
 	denied := make(chan struct{})
 	liar := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		defer close(denied)
-		_ = json.NewEncoder(w).Encode(guide.Programme{})
+		_ = json.NewEncoder(w).Encode(discovery.Programme{})
 	}))
 	defer liar.Close()
 	honest := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		<-denied
 		time.Sleep(50 * time.Millisecond) // so that the liar's answer is all but sure to come first
-		_ = json.NewEncoder(w).Encode(guide.Programme{Feeds: []guide.Feed{{Name: "main"}}})
+		_ = json.NewEncoder(w).Encode(discovery.Programme{Feeds: []discovery.Feed{{Name: "main"}}})
 	}))
 	defer honest.Close()
-	g := &gateway{guide: guide.Client{HTTP: http.DefaultClient, URLs: []string{liar.URL, honest.URL}}}
+	g := &gateway{guide: discovery.Client{HTTP: http.DefaultClient, URLs: []string{liar.URL, honest.URL}}}
 	if err := g.find(t.Context(), "main"); err != nil {
 		t.Error(err)
 	}

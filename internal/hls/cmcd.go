@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
 // CMCDHeaders are where a player may put its CMCD, instead of in the query parameter "CMCD".

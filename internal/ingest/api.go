@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"net/http"
 
-	"github.com/kestrel-fabric/kestrel/internal/segment"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 )
 
 // Feed declares a take of a feed: PUT /v1/feeds/NAME. A short name starts a new take. With a full name, declaring the
@@ -27,10 +27,10 @@ type Declared struct {
 }
 
 // NewTake draws the number of a new take.
-func NewTake() segment.Take {
+func NewTake() media.Take {
 	random := make([]byte, 8)
 	_, _ = rand.Read(random) // it never fails
-	return segment.NewTake(random)
+	return media.NewTake(random)
 }
 
 // Status is what an origin holds of one take: GET /v1/feeds/NAME, and GET /v1/feeds for a list of all.

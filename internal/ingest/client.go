@@ -16,8 +16,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/httpcall"
-	"github.com/kestrel-fabric/kestrel/internal/segment"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
@@ -78,25 +78,25 @@ func (c *Client) Close() {
 // run is one take of one feed, as this client sends it.
 type run struct {
 	feed Feed
-	id   segment.ID
+	id   media.ID
 }
 
 // takeOf is the full name under which a feed is sent. A new take begins whenever the declaration changes.
-func (c *Client) takeOf(f Feed) segment.ID {
-	if id := segment.ParseID(f.Name); id.Take != 0 {
+func (c *Client) takeOf(f Feed) media.ID {
+	if id := media.ParseID(f.Name); id.Take != 0 {
 		return id
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !reflect.DeepEqual(c.runs[f.Name].feed, f) {
-		c.runs[f.Name] = run{f, segment.ID{Feed: f.Name, Take: NewTake()}}
+		c.runs[f.Name] = run{f, media.ID{Feed: f.Name, Take: NewTake()}}
 	}
 	return c.runs[f.Name].id
 }
 
 // send declares a take to every origin, in case one has lost it, and then makes a call about it. If a camera's take
 // has been withdrawn, its next call begins a new one.
-func (c *Client) send(ctx context.Context, f Feed, call func(context.Context, venue.Origin, segment.ID) error) error {
+func (c *Client) send(ctx context.Context, f Feed, call func(context.Context, venue.Origin, media.ID) error) error {
 	id := c.takeOf(f)
 	_, err := ask(ctx, c, 0, func(ctx context.Context, o venue.Origin) (any, error) {
 		err := c.callJSON(ctx, o, http.MethodPut, feedURL(id.String()), f, nil)
@@ -115,13 +115,13 @@ func (c *Client) send(ctx context.Context, f Feed, call func(context.Context, ve
 
 // Declare makes a feed known, and returns once one origin has it.
 func (c *Client) Declare(ctx context.Context, f Feed) error {
-	return c.send(ctx, f, func(context.Context, venue.Origin, segment.ID) error { return nil })
+	return c.send(ctx, f, func(context.Context, venue.Origin, media.ID) error { return nil })
 }
 
 // Put sends one seq at every rung. It returns once one origin has published the seq and, if the feed is a replay, has
 // it on disk. Neither the feed nor the bytes may be changed afterwards.
 func (c *Client) Put(ctx context.Context, f Feed, seq int, rungs [][]byte) error {
-	return c.send(ctx, f, func(ctx context.Context, o venue.Origin, id segment.ID) error {
+	return c.send(ctx, f, func(ctx context.Context, o venue.Origin, id media.ID) error {
 		return c.put(ctx, o, id.String(), seq, rungs)
 	})
 }
@@ -201,7 +201,7 @@ func (c *Client) findFootage(ctx context.Context, cut *Cut) error {
 	cut.Feed = slices.MinFunc(found, func(a, b Status) int { return cmp.Compare(a.SilentMs, b.SilentMs) }).FullName
 	first, length := 0, 0
 	for _, s := range found {
-		f, l := segment.NewestRun(s.Seqs, cut.Seconds/2+cut.Seconds%2)
+		f, l := media.NewestRun(s.Seqs, cut.Seconds/2+cut.Seconds%2)
 		// The longer run wins, unless that is for ending more than one seq earlier.
 		if newer := f + l - (first + length); s.FullName == cut.Feed && (length == 0 || newer > 1 || newer >= -1 && cmp.Or(l-length, newer) > 0) {
 			first, length = f, l

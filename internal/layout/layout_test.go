@@ -17,40 +17,26 @@ const module = "github.com/kestrel-fabric/kestrel/"
 
 // A package may import its own layer and those under it.
 const (
-	pure   = iota // takes the time and any randomness as arguments, and does no I/O
-	shared        // what nodes have in common, and the clients of nodes
-	nodes         // each node's tree imports no other node's
-	drills
-	commands
+	pure    = iota // takes the time and any randomness as arguments, and does no I/O
+	shared         // what nodes have in common, and the clients of nodes
+	nodes          // each node's tree imports no other node's
+	product        // the program that a venue installs
+	lab
 )
 
 // layers gives each folder's layer, which its subfolders share unless they are listed.
 var layers = map[string]int{
-	"internal/plan":        pure,
-	"internal/segment":     pure,
-	"internal/wire":        pure,
-	"internal/solver":      pure,
-	"internal/phone":       pure,
-	"internal/hls":         pure,
-	"internal/link/ledger": pure,
-	"internal/link/queue":  pure,
-	"internal/link/meter":  pure,
-	"internal/cmaf":        pure,
-
-	"internal/link/directory": pure,
-	"internal/origin/catalog": pure,
-
-	"internal/controller/intake":       pure,
-	"internal/controller/leadership":   pure,
-	"internal/controller/store/delta":  pure,
-	"internal/controller/store/muster": pure,
+	"internal/core": pure,
+	"internal/hls":  pure,
+	"internal/cmaf": pure,
 
 	"internal/controller": nodes,
 	"internal/link":       nodes,
 	"internal/origin":     nodes,
+	"cmd/kestrel":         product,
 
-	"internal/drill": drills,
-	"cmd":            commands,
+	"lab":             lab,
+	"cmd/kestrel-lab": lab,
 }
 
 // place finds the listed folder that holds a package. Packages under none are shared.
@@ -75,7 +61,7 @@ func forbidden(from, to string) string {
 	case !ours:
 		return ""
 	case toLayer > fromLayer:
-		return "imports point from cmd to drill to nodes to shared to pure packages"
+		return "imports point from the lab to the product, its nodes, what they share, and the core"
 	case fromLayer == nodes && toLayer == nodes && fromFolder != toFolder:
 		return "nodes do not import each other"
 	}
@@ -87,14 +73,16 @@ func TestTheRulesCatchEachBreach(t *testing.T) {
 		from, to string
 		allowed  bool
 	}{
-		{"internal/link/cache", module + "internal/link/queue", true},
+		{"internal/link/cache", module + "internal/core/link/schedule", true},
 		{"internal/link", module + "internal/link/cache", true},
-		{"internal/drill/crowd", module + "viewer", true},
+		{"lab/drill/crowd", module + "viewer", true},
 		{"internal/link/cache", module + "internal/origin", false},
-		{"internal/controller/store", module + "internal/drill/scenario", false},
+		{"internal/controller/store", module + "lab/scenario", false},
 		{"viewer", module + "internal/link", false},
-		{"internal/solver", module + "internal/venue", false},
-		{"internal/link/queue", "net/http", false},
+		{"cmd/kestrel", module + "lab/drill", false},
+		{"cmd/kestrel-lab", module + "lab/drill", true},
+		{"internal/core/solver", module + "internal/venue", false},
+		{"internal/core/link/schedule", "net/http", false},
 	} {
 		if why := forbidden(c.from, c.to); (why == "") != c.allowed {
 			t.Errorf("%s imports %s: allowed is %v, but got %q", c.from, c.to, c.allowed, why)

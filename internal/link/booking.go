@@ -1,6 +1,6 @@
 package link
 
-import "github.com/kestrel-fabric/kestrel/internal/plan"
+import "github.com/kestrel-fabric/kestrel/internal/core/plan"
 
 // booking works out how much of a link a plan may grant. Grants are in nominal bitrates, so it allows for what else
 // the wire carries, and for segments that have lately been heavier than nominal.

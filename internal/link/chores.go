@@ -3,8 +3,8 @@ package link
 import (
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/link/queue"
-	"github.com/kestrel-fabric/kestrel/internal/wire"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/schedule"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
 // choresEvery is how often ticks and changed forecasts leave.
@@ -17,14 +17,14 @@ func (l *link) chores(now time.Duration) {
 	l.chatter(int(l.door.unpaced.Swap(0)))
 	l.police(now)
 	var slipped []*request
-	l.load = l.queue.Survey(now, l.wire.Pace().Payload(), l.liars(), func(it *queue.Item[*request], wait time.Duration) {
+	l.load = l.queue.Survey(now, l.wire.Pace().Payload(), l.liars(), func(it *schedule.Item[*request], wait time.Duration) {
 		if it.Value.slipped(now, wait) {
 			slipped = append(slipped, it.Value)
 		}
 	})
 	for _, r := range slipped {
 		s := r.session
-		s.say(now, s.news(now, wire.Append(l.frame[:0], &wire.Queued{ID: r.id, Wait: r.turn - now})))
+		s.say(now, s.news(now, proto.Append(l.frame[:0], &proto.Queued{ID: r.id, Wait: r.turn - now})))
 	}
 	for s := range l.sessions {
 		if now >= s.tickAt {

@@ -3,8 +3,8 @@ package link
 import (
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/link/stock"
-	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/link/hlsserver"
 	"github.com/kestrel-fabric/kestrel/internal/record"
 )
 
@@ -41,7 +41,7 @@ func (l *link) Tickets() map[plan.ViewerID]string {
 	defer l.mu.Unlock()
 	tokens := make(map[plan.ViewerID]string, len(l.tickets))
 	for id, t := range l.tickets {
-		if v := l.viewers[id]; v != nil && len(v.sessions) > 0 || now-t.shownAt <= stock.ReportFor {
+		if v := l.viewers[id]; v != nil && len(v.sessions) > 0 || now-t.shownAt <= hlsserver.ReportFor {
 			tokens[id] = t.token
 		} else {
 			delete(l.tickets, id)

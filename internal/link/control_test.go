@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/link/stock"
+	"github.com/kestrel-fabric/kestrel/internal/link/hlsserver"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
@@ -24,7 +24,7 @@ func TestALinkShowsATicketForAsLongAsItsViewerIsThere(t *testing.T) {
 			_, _ = l.verify(token)
 		}
 		phone := join(t, l, 1, "")
-		if time.Sleep(stock.ReportFor); len(l.Tickets()) != 2 || l.Tickets()[2] != players {
+		if time.Sleep(hlsserver.ReportFor); len(l.Tickets()) != 2 || l.Tickets()[2] != players {
 			t.Errorf("between a stock player's requests: %v", l.Tickets())
 		}
 		if time.Sleep(time.Second); len(l.Tickets()) != 1 || l.Tickets()[1] != phones {

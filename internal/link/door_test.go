@@ -14,8 +14,8 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/node"
-	"github.com/kestrel-fabric/kestrel/internal/plan"
 )
 
 type closable struct {

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/node"
-	"github.com/kestrel-fabric/kestrel/internal/plan"
-	"github.com/kestrel-fabric/kestrel/internal/wire"
 )
 
 // This runs on the real clock, since a fake one stands still while a goroutine waits for a mutex.
@@ -65,7 +65,7 @@ func TestALinkIsReadyAndBookableOnlyOnceItHasCaughtUp(t *testing.T) {
 				t.Errorf("%s: ready says %v", c.name, err)
 			}
 			status, _ := l.Batch()
-			tick := heard[*wire.Tick](join(t, l, 1, ""))[0]
+			tick := heard[*proto.Tick](join(t, l, 1, ""))[0]
 			if (status.BookableKbps > 0) != c.offered || tick.Draining == c.offered {
 				t.Errorf("%s: the plan is told %+v, and a phone %+v", c.name, status, tick)
 			}

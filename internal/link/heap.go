@@ -5,7 +5,7 @@ import (
 	"runtime/debug"
 	runtimemetrics "runtime/metrics"
 
-	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 

@@ -6,9 +6,9 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/kestrel-fabric/kestrel/internal/plan"
-	"github.com/kestrel-fabric/kestrel/internal/segment"
-	"github.com/kestrel-fabric/kestrel/internal/wire"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
 // What one ticket may cost a link besides video. Each limit is the viewer's, so more connections earn nothing.
@@ -38,7 +38,7 @@ func (l *link) police(now time.Duration) {
 		}
 		it.Stuck = s.path.Choked() || s.path.Kbps().Time(bytes) > stuckFor
 		if now > r.asked+requestLife {
-			r.refuse(now, wire.TooMany)
+			r.refuse(now, proto.TooMany)
 		}
 	}
 	l.queue.Doubt(now)
@@ -58,7 +58,7 @@ func (r *request) mayFetch(now time.Duration) bool {
 		return false
 	}
 	listing := l.supply.Listing(r.ref.ID().String())
-	r.stray = r.stray || listing.Kind == segment.Live && len(listing.Entries) > 0 && r.ref.Seq < listing.Entries[0].Seq
+	r.stray = r.stray || listing.Kind == media.Live && len(listing.Entries) > 0 && r.ref.Seq < listing.Entries[0].Seq
 	return !r.stray || l.strays.AllowN(at, int(r.nominal()))
 }
 

@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/link/queue"
-	"github.com/kestrel-fabric/kestrel/internal/plan"
-	"github.com/kestrel-fabric/kestrel/internal/segment"
-	"github.com/kestrel-fabric/kestrel/internal/wire"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/schedule"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
 func TestFalseDeadlinesDoNotHoldUpATap(t *testing.T) {
@@ -42,8 +42,8 @@ func TestPhonesThatNeverReadDoNotMakeALinkLookBusy(t *testing.T) {
 			e.ask(3, 2, 2*time.Second)
 		}
 		time.Sleep(time.Second)
-		tick := heard[*wire.Tick](join(t, l, 99, "main"))[0]
-		if tick.Backlog != 0 || tick.Slack != queue.MostSlack || tick.SpareKbps < benchKbps*9/10 {
+		tick := heard[*proto.Tick](join(t, l, 99, "main"))[0]
+		if tick.Backlog != 0 || tick.Slack != schedule.MostSlack || tick.SpareKbps < benchKbps*9/10 {
 			t.Errorf("an idle link says %+v", tick)
 		}
 	})
@@ -62,7 +62,7 @@ func TestARequestDoesNotHoldItsSegmentForever(t *testing.T) {
 		defer l.mu.Unlock()
 		refused := 0
 		for _, e := range ears {
-			refused += len(heard[*wire.Refused](e))
+			refused += len(heard[*proto.Refused](e))
 		}
 		if left := len(l.queue.Items()); left > 0 || refused == 0 {
 			t.Errorf("%d requests are left, and %d were refused", left, refused)
@@ -75,7 +75,7 @@ func TestReconnectingEarnsNoMessages(t *testing.T) {
 		taken := 0
 		for range 10 {
 			e := join(t, l, 1, "main")
-			for !errors.Is(e.say(&wire.Report{}), errFlood) {
+			for !errors.Is(e.say(&proto.Report{}), errFlood) {
 				taken++
 			}
 			e.session.end()
@@ -93,9 +93,9 @@ type emptyShelf struct {
 	fetches *atomic.Int32
 }
 
-func (emptyShelf) Peek(segment.Ref) *segment.Whole { return nil }
+func (emptyShelf) Peek(media.Ref) *media.Whole { return nil }
 
-func (s emptyShelf) Get(_ context.Context, ref segment.Ref) (*segment.Whole, error) {
+func (s emptyShelf) Get(_ context.Context, ref media.Ref) (*media.Whole, error) {
 	s.fetches.Add(1)
 	return s.shelf.Peek(ref), nil
 }
@@ -123,7 +123,7 @@ func fetch(t *testing.T, l *link, id plan.ViewerID, rung plan.Rung, within time.
 	e := join(t, l, id, "main")
 	defer e.session.end()
 	e.ask(1, rung, 0)
-	whole := len(shelf{}.Peek(segment.Ref{Feed: "main", Rung: rung}).Bytes)
+	whole := len(shelf{}.Peek(media.Ref{Feed: "main", Rung: rung}).Bytes)
 	for until := time.Now().Add(within); e.got() < whole && time.Now().Before(until); {
 		time.Sleep(10 * time.Millisecond)
 	}

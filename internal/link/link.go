@@ -19,17 +19,17 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
-	"github.com/kestrel-fabric/kestrel/internal/guide"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/ledger"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/schedule"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/discovery"
 	"github.com/kestrel-fabric/kestrel/internal/link/cache"
-	"github.com/kestrel-fabric/kestrel/internal/link/ledger"
-	"github.com/kestrel-fabric/kestrel/internal/link/meter"
-	"github.com/kestrel-fabric/kestrel/internal/link/queue"
-	"github.com/kestrel-fabric/kestrel/internal/link/stock"
+	"github.com/kestrel-fabric/kestrel/internal/link/hlsserver"
 	"github.com/kestrel-fabric/kestrel/internal/link/uplink"
 	"github.com/kestrel-fabric/kestrel/internal/node"
-	"github.com/kestrel-fabric/kestrel/internal/plan"
 	"github.com/kestrel-fabric/kestrel/internal/record"
-	"github.com/kestrel-fabric/kestrel/internal/segment"
 )
 
 // drainTime is how long a link that has been told to stop goes on serving, so that phones and plan can leave it.
@@ -46,15 +46,15 @@ type Options struct {
 
 // supply is where a link gets its segments.
 type supply interface {
-	Listing(feed string) segment.Listing
+	Listing(feed string) media.Listing
 	// Heard is when it was last in touch with an origin, and zero until it has caught up with one.
 	Heard() time.Time
 	source
 }
 
 type source interface {
-	Peek(segment.Ref) *segment.Whole
-	Get(context.Context, segment.Ref) (*segment.Whole, error)
+	Peek(media.Ref) *media.Whole
+	Get(context.Context, media.Ref) (*media.Whole, error)
 }
 
 type link struct {
@@ -70,10 +70,10 @@ type link struct {
 
 	mu       sync.Mutex // guards everything below, and all sessions, viewers and requests
 	ledger   *ledger.Ledger
-	wire     *meter.Wire
+	wire     *meter.Pacer
 	fill     meter.Fill
-	queue    queue.Queue[*request]
-	load     queue.Load // as of the last survey
+	queue    schedule.Queue[*request]
+	load     schedule.Load // as of the last survey
 	sessions map[*session]struct{}
 	viewers  map[plan.ViewerID]*viewer
 	tickets  map[plan.ViewerID]ticket
@@ -99,14 +99,14 @@ func Run(ctx context.Context, n *node.Node) error { return RunWith(ctx, n, Optio
 // RunWith is Run with options.
 func RunWith(ctx context.Context, n *node.Node, options Options) error {
 	l := newLink(n, options)
-	var players *stock.Server
-	var programme *guide.Server
+	var players *hlsserver.Server
+	var programme *discovery.Server
 	segments := cache.New(n, func(feed string) {
 		l.published(feed)
 		players.Published(feed)
 		programme.Changed()
 	})
-	players, programme = stock.New(l, segments, l.ladder), guide.NewServer(l.Venue, segments)
+	players, programme = hlsserver.New(l, segments, l.ladder), discovery.NewServer(l.Venue, segments)
 	l.supply, l.aside = segments, segments.Aside()
 	n.ReadyWhen(l.ready)
 
@@ -135,10 +135,10 @@ func newLink(n *node.Node, options Options) *link {
 	l := &link{
 		node: n, id: n.Keys.Identity().Link, ladder: n.Venue().Ladder, options: options, started: time.Now(),
 		sessions: map[*session]struct{}{}, viewers: map[plan.ViewerID]*viewer{}, reports: map[plan.ViewerID]plan.Report{},
-		load: queue.Load{Slack: queue.MostSlack}, timer: time.NewTimer(0), door: newDoor(), tickets: map[plan.ViewerID]ticket{},
+		load: schedule.Load{Slack: schedule.MostSlack}, timer: time.NewTimer(0), door: newDoor(), tickets: map[plan.ViewerID]ticket{},
 	}
 	l.strays = strayLimit(l.ladder)
-	l.wire = meter.NewWire(0, l.told())
+	l.wire = meter.NewPacer(0, l.told())
 	l.ledger = ledger.New(l.id, 0, l.declarable())
 	l.metrics = l.newMetrics()
 	return l

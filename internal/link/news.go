@@ -4,9 +4,9 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/plan"
-	"github.com/kestrel-fabric/kestrel/internal/segment"
-	"github.com/kestrel-fabric/kestrel/internal/wire"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
 // News is what a phone hears without asking: ticks, its grant, and the listing of its feed.
@@ -66,7 +66,7 @@ func (l *link) published(feed string) {
 // news adds to a frame a tick and whatever else the phone has not yet heard.
 func (s *session) news(now time.Duration, frame []byte) []byte {
 	l := s.link
-	tick := &wire.Tick{
+	tick := &proto.Tick{
 		Planned: l.ledger.Fresh(now), Draining: l.leaving(), PathKbps: s.path.Measured(),
 		SpareKbps: l.spare(now, s), Backlog: l.load.Backlog, Slack: l.load.Slack, Next: troubledTick,
 	}
@@ -75,12 +75,12 @@ func (s *session) news(now time.Duration, frame []byte) []byte {
 	} else if tick.Planned && !tick.Draining && tick.Slack >= calmSlack && tick.SpareKbps >= s.path.Kbps() {
 		tick.Next = calmTick
 	}
-	frame, s.tickAt = wire.Append(frame, tick), now+tick.Next
+	frame, s.tickAt = proto.Append(frame, tick), now+tick.Next
 	if id, born := l.ledger.Accepted(); id != s.granted.Plan {
 		if g, ok := l.ledger.Grant(now, s.viewer.id); ok {
-			s.granted = wire.Granted{Plan: id, Born: born, Grant: g}
+			s.granted = proto.Granted{Plan: id, Born: born, Grant: g}
 			margin := max(clockMargin, (now-s.stampedAt)/mostDrift)
-			frame = wire.Append(frame, &wire.Granted{Plan: id, Born: born + s.offset - margin, Grant: g})
+			frame = proto.Append(frame, &proto.Granted{Plan: id, Born: born + s.offset - margin, Grant: g})
 		}
 	}
 	if s.unlisted {
@@ -102,7 +102,7 @@ func (s *session) list(frame []byte) []byte {
 		s.take, s.listed = listing.Take, -1
 	}
 	entries := listing.Entries
-	if listing.Kind == segment.Live && s.listed < 0 {
+	if listing.Kind == media.Live && s.listed < 0 {
 		entries = entries[max(0, len(entries)-liveAtTap):]
 	}
 	for len(entries) > 0 && entries[0].Seq <= s.listed {
@@ -111,11 +111,11 @@ func (s *session) list(frame []byte) []byte {
 	listing.Entries = entries[:min(len(entries), listAtOnce)]
 	s.unlisted = len(entries) > listAtOnce
 	for _, e := range listing.Entries {
-		if listing.Kind == segment.Live || e.Seq == s.listed+1 { // a gap in a replay is yet to be filled
+		if listing.Kind == media.Live || e.Seq == s.listed+1 { // a gap in a replay is yet to be filled
 			s.listed = e.Seq
 		}
 	}
-	return wire.Append(frame, &wire.Listed{Viewing: s.viewing, Listing: listing})
+	return proto.Append(frame, &proto.Listed{Viewing: s.viewing, Listing: listing})
 }
 
 // spare is the rate that one session can expect for an urgent request: what the other urgent ones leave, or an equal share.

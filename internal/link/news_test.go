@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/segment"
-	"github.com/kestrel-fabric/kestrel/internal/wire"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
 // takes is a shelf whose feed "main" is live, and has had more than one take.
@@ -17,17 +17,17 @@ type takes struct {
 	newest sync.Map // each name's listing, of one seq
 }
 
-func (s *takes) Listing(name string) segment.Listing {
+func (s *takes) Listing(name string) media.Listing {
 	found, _ := s.newest.Load(name)
-	l, _ := found.(segment.Listing)
+	l, _ := found.(media.Listing)
 	l.Feed = name
 	return l
 }
 
-func (s *takes) publish(l *link, take segment.Take, seq int) {
-	listing := segment.Listing{Take: take, Kind: segment.Live, Entries: []segment.Entry{{Seq: seq, Sizes: []int{1}}}}
+func (s *takes) publish(l *link, take media.Take, seq int) {
+	listing := media.Listing{Take: take, Kind: media.Live, Entries: []media.Entry{{Seq: seq, Sizes: []int{1}}}}
 	s.newest.Store("main", listing)
-	s.newest.Store(segment.ID{Feed: "main", Take: take}.String(), listing)
+	s.newest.Store(media.ID{Feed: "main", Take: take}.String(), listing)
 	l.published("main")
 }
 
@@ -40,7 +40,7 @@ func withTakes(l *link) *takes {
 }
 
 func listed(e *ear) (all []string) {
-	for _, m := range heard[*wire.Listed](e) {
+	for _, m := range heard[*proto.Listed](e) {
 		for _, entry := range m.Listing.Entries {
 			all = append(all, fmt.Sprintf("%d:%d", m.Listing.Take, entry.Seq))
 		}
@@ -68,7 +68,7 @@ func TestThePastIsThatOfTheTakeAskedFor(t *testing.T) {
 		s := withTakes(l)
 		s.publish(l, 1, 100)
 		s.publish(l, 2, 0)
-		_ = join(t, l, 1, "main").say(&wire.Request{ID: 1, Take: 1, Seq: 50, Pieces: 1})
+		_ = join(t, l, 1, "main").say(&proto.Request{ID: 1, Take: 1, Seq: 50, Pieces: 1})
 		if time.Sleep(time.Millisecond); s.fetches.Load() != 0 {
 			t.Error("an old take's past was fetched as if it were on air")
 		}

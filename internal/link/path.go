@@ -12,9 +12,9 @@ import (
 
 	"github.com/gorilla/websocket"
 
-	"github.com/kestrel-fabric/kestrel/internal/link/meter"
-	"github.com/kestrel-fabric/kestrel/internal/plan"
-	"github.com/kestrel-fabric/kestrel/internal/wire"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
 var upgrader = websocket.Upgrader{
@@ -34,7 +34,7 @@ func (l *link) servePath(w http.ResponseWriter, r *http.Request) {
 func (l *link) readPath(ws *websocket.Conn) {
 	out := &path{ws: ws, socket: ws.NetConn().(*tls.Conn).NetConn().(*socket)}
 	defer out.Close()
-	ws.SetReadLimit(wire.MaxPhoneFrame)
+	ws.SetReadLimit(proto.MaxPhoneFrame)
 	id, stamp, err := l.greet(ws)
 	if err != nil {
 		reason := err.Error()
@@ -70,13 +70,13 @@ func (l *link) greet(ws *websocket.Conn) (id plan.ViewerID, stamp time.Duration,
 	if err != nil {
 		return 0, 0, err
 	}
-	var hello *wire.Hello
-	_ = wire.Each(frame, func(m wire.Message) error {
-		hello, _ = m.(*wire.Hello)
+	var hello *proto.Hello
+	_ = proto.Each(frame, func(m proto.Message) error {
+		hello, _ = m.(*proto.Hello)
 		return io.EOF
 	})
-	if hello == nil || hello.Version != wire.Version {
-		return 0, 0, fmt.Errorf("this link speaks version %d", wire.Version)
+	if hello == nil || hello.Version != proto.Version {
+		return 0, 0, fmt.Errorf("this link speaks version %d", proto.Version)
 	}
 	if id, err = l.verify(hello.Ticket); err != nil {
 		return 0, 0, err

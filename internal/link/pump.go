@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/link/meter"
-	"github.com/kestrel-fabric/kestrel/internal/link/queue"
-	"github.com/kestrel-fabric/kestrel/internal/wire"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/schedule"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
 const (
@@ -91,7 +91,7 @@ func (l *link) spend(cost int) {
 }
 
 // next picks the request to send from. It looks no further down the queue than it takes to fill the wire.
-func (l *link) next(now time.Duration) *queue.Item[*request] {
+func (l *link) next(now time.Duration) *schedule.Item[*request] {
 	pace := l.wire.Pace()
 	unfilled := l.fill.Limit(now, pace)
 	it := l.queue.Next(now, func(r *request) bool {
@@ -142,7 +142,7 @@ func (l *link) send(now time.Duration, r *request) {
 	frame, bytes := l.frame[:0], 0
 	for r.pieces != 0 && bytes < most {
 		offset, run := r.take(most - bytes)
-		if frame = wire.Append(frame, &wire.Chunk{ID: r.id, Offset: offset, Bytes: run}); l.options.Alter != nil {
+		if frame = proto.Append(frame, &proto.Chunk{ID: r.id, Offset: offset, Bytes: run}); l.options.Alter != nil {
 			l.options.Alter(frame[len(frame)-len(run):])
 		}
 		bytes += len(run)

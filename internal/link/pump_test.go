@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/link/meter"
-	"github.com/kestrel-fabric/kestrel/internal/plan"
-	"github.com/kestrel-fabric/kestrel/internal/wire"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
 const rowPathKbps = 3000
@@ -44,8 +44,8 @@ func busyRow(t *testing.T, l *link) *row {
 	govern(t, l, len(r.unacked), 3)
 	for i := range r.unacked {
 		s := l.open(plan.ViewerID(i), 0, seat{r, i}, maxSessionsPerViewer)
-		frame := wire.Append(nil, &wire.Watch{Viewing: 1, Feed: "main", SignalKbps: rowPathKbps})
-		if err := s.receive(wire.Append(frame, &wire.Request{ID: 1, Rung: 3, Pieces: 1<<32 - 1, Due: latestDue})); err != nil {
+		frame := proto.Append(nil, &proto.Watch{Viewing: 1, Feed: "main", SignalKbps: rowPathKbps})
+		if err := s.receive(proto.Append(frame, &proto.Request{ID: 1, Rung: 3, Pieces: 1<<32 - 1, Due: latestDue})); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/link/queue"
-	"github.com/kestrel-fabric/kestrel/internal/plan"
-	"github.com/kestrel-fabric/kestrel/internal/segment"
-	"github.com/kestrel-fabric/kestrel/internal/wire"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/schedule"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
 const (
@@ -21,16 +21,16 @@ const (
 
 // request is some pieces of one segment that a phone has asked for. It is in the queue and in its session's list, or in neither.
 type request struct {
-	item     queue.Item[*request]
+	item     schedule.Item[*request]
 	session  *session
 	id       int
-	ref      segment.Ref
-	whole    *segment.Whole // nil while the segment is being fetched
-	pieces   segment.Pieces // not yet sent in full
-	begun    int            // the piece of which some bytes have been sent
-	sent     int            // of that piece; 0 if there is no such piece
-	stray    bool           // it is for a segment that the plan gives its viewer no claim to
-	manifest bool           // is owed
+	ref      media.Ref
+	whole    *media.Whole // nil while the segment is being fetched
+	pieces   media.Pieces // not yet sent in full
+	begun    int          // the piece of which some bytes have been sent
+	sent     int          // of that piece; 0 if there is no such piece
+	stray    bool         // it is for a segment that the plan gives its viewer no claim to
+	manifest bool         // is owed
 	asked    time.Duration
 	turn     time.Duration // when the phone expects bytes
 }
@@ -45,17 +45,17 @@ func (s *session) find(id int) *request {
 }
 
 // request takes on a request, and adds the answer to a frame.
-func (s *session) request(now time.Duration, m *wire.Request, frame []byte) []byte {
-	l, ref := s.link, segment.Ref{Feed: s.feed.Feed, Take: m.Take, Seq: m.Seq, Rung: m.Rung}
+func (s *session) request(now time.Duration, m *proto.Request, frame []byte) []byte {
+	l, ref := s.link, media.Ref{Feed: s.feed.Feed, Take: m.Take, Seq: m.Seq, Rung: m.Rung}
 	r := s.find(m.ID)
 	if r != nil && r.ref != ref {
 		r.drop()
 		r = nil
 	}
 	if r == nil {
-		var reason wire.Reason
+		var reason proto.Reason
 		if r, reason = s.admit(now, m.ID, ref); r == nil {
-			return wire.Append(frame, &wire.Refused{ID: m.ID, Reason: reason})
+			return proto.Append(frame, &proto.Refused{ID: m.ID, Reason: reason})
 		}
 	}
 	r.pieces, r.manifest = r.pieces|m.Pieces, r.manifest || m.Manifest
@@ -64,24 +64,24 @@ func (s *session) request(now time.Duration, m *wire.Request, frame []byte) []by
 		l.queue.Claim(now, &r.item, now+min(max(m.Due, earliestDue), latestDue))
 	}
 	r.turn = now + l.queue.Wait(now, &r.item, l.wire.Pace().Payload())
-	return r.describe(wire.Append(frame, &wire.Queued{ID: r.id, Wait: max(0, r.turn-now)}))
+	return r.describe(proto.Append(frame, &proto.Queued{ID: r.id, Wait: max(0, r.turn-now)}))
 }
 
-func (s *session) admit(now time.Duration, id int, ref segment.Ref) (*request, wire.Reason) {
+func (s *session) admit(now time.Duration, id int, ref media.Ref) (*request, proto.Reason) {
 	l := s.link
 	switch {
 	case len(s.requests) == maxRequestsPerSession:
-		return nil, wire.TooMany
+		return nil, proto.TooMany
 	case ref.Feed == "" || ref.Rung > l.ladder.Top():
-		return nil, wire.NoSegment
+		return nil, proto.NoSegment
 	case ref.Rung > 0 && !l.ledger.Fresh(now):
-		return nil, wire.NoPlan
+		return nil, proto.NoPlan
 	}
 	r := &request{session: s, id: id, ref: ref, stray: ref.Rung > s.viewer.rung, asked: now}
-	r.item = queue.Item[*request]{Value: r, Account: &s.viewer.account}
+	r.item = schedule.Item[*request]{Value: r, Account: &s.viewer.account}
 	if r.whole = r.source().Peek(ref); r.whole == nil {
 		if !r.mayFetch(now) {
-			return nil, wire.TooMany
+			return nil, proto.TooMany
 		}
 		go r.load()
 	}
@@ -102,7 +102,7 @@ func (r *request) load() {
 		return
 	}
 	if err != nil {
-		r.refuse(now, wire.NoSegment)
+		r.refuse(now, proto.NoSegment)
 		return
 	}
 	r.whole = whole
@@ -118,10 +118,10 @@ func (r *request) describe(frame []byte) []byte {
 		return frame
 	}
 	r.manifest = false
-	return wire.Append(frame, &wire.Manifest{ID: r.id, Signed: r.whole.Signed})
+	return proto.Append(frame, &proto.Manifest{ID: r.id, Signed: r.whole.Signed})
 }
 
-func (s *session) cancel(m *wire.Cancel) {
+func (s *session) cancel(m *proto.Cancel) {
 	if r := s.find(m.ID); r != nil {
 		if r.pieces &^= m.Pieces; !r.pieces.Has(r.begun) {
 			r.sent = 0
@@ -134,7 +134,7 @@ func (s *session) cancel(m *wire.Cancel) {
 func (r *request) recount() {
 	cut := r.nominal()
 	if r.whole != nil {
-		cut = r.whole.Manifest.Cut()
+		cut = r.whole.Manifest.Layout()
 		r.pieces &= cut.All()
 	}
 	r.item.SegmentBytes = int(cut)
@@ -143,8 +143,8 @@ func (r *request) recount() {
 	}
 }
 
-func (r *request) nominal() segment.Cut {
-	return segment.Cut(r.session.link.ladder[r.ref.Rung].Bytes(plan.SegmentTime))
+func (r *request) nominal() media.Layout {
+	return media.Layout(r.session.link.ladder[r.ref.Rung].Bytes(plan.SegmentTime))
 }
 
 func (r *request) drop() {
@@ -154,10 +154,10 @@ func (r *request) drop() {
 }
 
 // refuse ends a request that had been taken on.
-func (r *request) refuse(now time.Duration, reason wire.Reason) {
+func (r *request) refuse(now time.Duration, reason proto.Reason) {
 	s := r.session
 	r.drop()
-	s.say(now, wire.Append(s.link.frame[:0], &wire.Refused{ID: r.id, Reason: reason}))
+	s.say(now, proto.Append(s.link.frame[:0], &proto.Refused{ID: r.id, Reason: reason}))
 }
 
 func (s *session) dropRequests() {
@@ -171,7 +171,7 @@ func (r *request) take(most int) (offset int, run []byte) {
 	if r.sent == 0 {
 		r.begun = r.pieces.First()
 	}
-	cut := r.whole.Manifest.Cut()
+	cut := r.whole.Manifest.Layout()
 	from, _ := cut.Span(r.begun)
 	offset = from + r.sent
 	end := offset

@@ -10,10 +10,10 @@ import (
 	"strconv"
 	"sync"
 
-	"github.com/kestrel-fabric/kestrel/internal/link/meter"
-	"github.com/kestrel-fabric/kestrel/internal/link/stock"
-	"github.com/kestrel-fabric/kestrel/internal/segment"
-	"github.com/kestrel-fabric/kestrel/internal/wire"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/link/hlsserver"
 )
 
 var errCutShort = errors.New("the response was cut short")
@@ -56,22 +56,22 @@ func (o *response) change(f func()) {
 func (o *response) Send(frame []byte) (bytes int, err error) {
 	o.change(func() {
 		before := len(o.body)
-		err = wire.Each(frame, o.unpack)
+		err = proto.Each(frame, o.unpack)
 		o.err, bytes = cmp.Or(o.err, err), o.socket.promise(len(o.body)-before)
 	})
 	return bytes, err
 }
 
-func (o *response) unpack(message wire.Message) error {
+func (o *response) unpack(message proto.Message) error {
 	switch m := message.(type) {
-	case *wire.Refused:
+	case *proto.Refused:
 		if o.unfinished { // it has outlasted requestLife, and it is too late for a status
 			return errCutShort
 		}
-		return stock.Refusal(m.Reason)
-	case *wire.Manifest:
+		return hlsserver.Refusal(m.Reason)
+	case *proto.Manifest:
 		o.signed, o.unfinished = slices.Clone(m.Signed), true
-	case *wire.Chunk:
+	case *proto.Chunk:
 		o.body, o.drained = append(o.body, m.Bytes...), false
 	}
 	return nil
@@ -102,7 +102,7 @@ func (o *response) writeTo(ctx context.Context, w http.ResponseWriter, keys []ed
 			return news.err
 		}
 		if news.signed != nil {
-			manifest, err := segment.Open(news.signed, keys)
+			manifest, err := media.Open(news.signed, keys)
 			if err != nil {
 				return err
 			}

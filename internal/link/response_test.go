@@ -14,9 +14,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/node"
-	"github.com/kestrel-fabric/kestrel/internal/plan"
-	"github.com/kestrel-fabric/kestrel/internal/segment"
 )
 
 // These tests need real sockets, and so the real clock. forEver only ends one that has hung.
@@ -28,9 +28,9 @@ type signedShelf struct {
 	key ed25519.PrivateKey
 }
 
-func (s signedShelf) Peek(ref segment.Ref) *segment.Whole {
-	manifest := segment.Describe(ref, benchBytes[:200_000])
-	return &segment.Whole{Manifest: manifest, Signed: manifest.Sign(s.key), Bytes: benchBytes[:200_000]}
+func (s signedShelf) Peek(ref media.Ref) *media.Whole {
+	manifest := media.Describe(ref, benchBytes[:200_000])
+	return &media.Whole{Manifest: manifest, Signed: manifest.Sign(s.key), Bytes: benchBytes[:200_000]}
 }
 
 // announced tells when a handler starts to write.
@@ -66,7 +66,7 @@ func hlsLink(t *testing.T, writing chan struct{}) (send func(text string) *bufio
 	mux.HandleFunc("GET /{viewer}", func(w http.ResponseWriter, r *http.Request) {
 		_ = http.NewResponseController(w).SetReadDeadline(time.Time{}) // so that no time-out hides a wait
 		viewer, _ := strconv.Atoi(r.PathValue("viewer"))
-		_, _ = l.Serve(announced{w, writing}, r, plan.ViewerID(viewer), segment.Ref{Feed: "main"}, 0)
+		_, _ = l.Serve(announced{w, writing}, r, plan.ViewerID(viewer), media.Ref{Feed: "main"}, 0)
 	})
 	go l.run(t.Context())
 	go func() { _ = l.serveOn(t.Context(), listener, mux) }()

@@ -10,8 +10,8 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
-	"github.com/kestrel-fabric/kestrel/internal/wire"
 )
 
 // helloWithin is how long a connection may take to show its ticket, or to send a whole request.
@@ -29,7 +29,7 @@ func (l *link) serve(ctx context.Context, mux *http.ServeMux) error {
 }
 
 func (l *link) serveOn(ctx context.Context, listener net.Listener, mux *http.ServeMux) error {
-	mux.HandleFunc("GET "+wire.PathURL, l.servePath)
+	mux.HandleFunc("GET "+proto.PathURL, l.servePath)
 	server := &http.Server{
 		Handler: mux, ConnContext: withSocket, ReadTimeout: helloWithin, IdleTimeout: time.Minute, MaxHeaderBytes: 16 << 10,
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/link/meter"
-	"github.com/kestrel-fabric/kestrel/internal/plan"
-	"github.com/kestrel-fabric/kestrel/internal/segment"
-	"github.com/kestrel-fabric/kestrel/internal/wire"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
 const (
@@ -46,13 +46,13 @@ type session struct {
 	reportedAt time.Duration
 	bufferEnd  time.Duration
 	tickAt     time.Duration
-	granted    wire.Granted // the last one sent, with Born on the link's clock
+	granted    proto.Granted // the last one sent, with Born on the link's clock
 
 	viewing  int
-	feed     segment.ID   // as the phone named it: with no Take, it stands for whichever is current
-	take     segment.Take // the one that the phone was last told of
-	listed   int          // the highest seq of that take that the phone has been told of; -1 if none
-	unlisted bool         // the feed may have a higher one, or another take
+	feed     media.ID   // as the phone named it: with no Take, it stands for whichever is current
+	take     media.Take // the one that the phone was last told of
+	listed   int        // the highest seq of that take that the phone has been told of; -1 if none
+	unlisted bool       // the feed may have a higher one, or another take
 }
 
 // open starts a session for a phone whose ticket has been checked, and ends the viewer's oldest if it has too many.
@@ -74,7 +74,7 @@ func (l *link) open(id plan.ViewerID, stamp time.Duration, out outlet, mostSessi
 	s.path.Signal(now, 0)
 	v.sessions = append(v.sessions, s)
 	l.sessions[s], v.account.Connections = struct{}{}, len(v.sessions)
-	s.say(now, s.news(now, wire.Append(l.frame[:0], &wire.Welcome{Version: wire.Version, Link: l.id, Ladder: l.ladder})))
+	s.say(now, s.news(now, proto.Append(l.frame[:0], &proto.Welcome{Version: proto.Version, Link: l.id, Ladder: l.ladder})))
 	s.watchFlight() // that the welcome drains is the first sign that a dead wire is back
 	return s
 }
@@ -111,15 +111,15 @@ func (s *session) receive(frame []byte) error {
 	if !s.viewer.messages.AllowN(l.started.Add(now), 1) {
 		return errFlood
 	}
-	err := wire.Each(frame, func(message wire.Message) error {
+	err := proto.Each(frame, func(message proto.Message) error {
 		switch m := message.(type) {
-		case *wire.Report:
+		case *proto.Report:
 			s.report(now, m)
-		case *wire.Watch:
+		case *proto.Watch:
 			s.watch(now, m)
-		case *wire.Request:
+		case *proto.Request:
 			reply, asked = s.request(now, m, reply), true
-		case *wire.Cancel:
+		case *proto.Cancel:
 			s.cancel(m)
 		}
 		if !s.viewer.messages.AllowN(l.started.Add(now), 1) {
@@ -145,7 +145,7 @@ func (s *session) stamp(now, stamp time.Duration) { s.offset, s.stampedAt = stam
 
 func (s *session) home(now time.Duration) bool { return now < s.reportedAt+homeFor }
 
-func (s *session) report(now time.Duration, m *wire.Report) {
+func (s *session) report(now time.Duration, m *proto.Report) {
 	s.stamp(now, m.Stamp)
 	s.reportedAt, s.tickAt = now, now
 	s.bufferEnd = now + time.Duration(m.Report.BufferMs)*time.Millisecond
@@ -155,8 +155,8 @@ func (s *session) report(now time.Duration, m *wire.Report) {
 	s.link.passOn(m.Report)
 }
 
-func (s *session) watch(now time.Duration, m *wire.Watch) {
-	feed := segment.ParseID(m.Feed)
+func (s *session) watch(now time.Duration, m *proto.Watch) {
+	feed := media.ParseID(m.Feed)
 	if m.Viewing != s.viewing || feed != s.feed {
 		s.dropRequests()
 	}

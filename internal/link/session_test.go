@@ -14,13 +14,13 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/kestrel-fabric/kestrel/internal/link/meter"
-	"github.com/kestrel-fabric/kestrel/internal/link/stock"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/link/hlsserver"
 	"github.com/kestrel-fabric/kestrel/internal/node"
-	"github.com/kestrel-fabric/kestrel/internal/plan"
-	"github.com/kestrel-fabric/kestrel/internal/segment"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
-	"github.com/kestrel-fabric/kestrel/internal/wire"
 )
 
 const benchKbps = 20_000
@@ -34,11 +34,11 @@ var benchBytes = func() []byte {
 // shelf has every segment of the feed "main" and none of any other. Rung 0 has 200 kB, and the others 1 MB.
 type shelf struct{}
 
-func (shelf) Listing(feed string) segment.Listing { return segment.Listing{Feed: feed} }
+func (shelf) Listing(feed string) media.Listing { return media.Listing{Feed: feed} }
 
 func (shelf) Heard() time.Time { return time.Now() }
 
-func (shelf) Peek(ref segment.Ref) *segment.Whole {
+func (shelf) Peek(ref media.Ref) *media.Whole {
 	if ref.Feed != "main" {
 		return nil
 	}
@@ -46,10 +46,10 @@ func (shelf) Peek(ref segment.Ref) *segment.Whole {
 	if ref.Rung == 0 {
 		b = b[:200_000]
 	}
-	return &segment.Whole{Manifest: segment.Manifest{Ref: ref, Bytes: len(b)}, Signed: []byte("signed"), Bytes: b}
+	return &media.Whole{Manifest: media.Manifest{Ref: ref, Bytes: len(b)}, Signed: []byte("signed"), Bytes: b}
 }
 
-func (shelf) Get(ctx context.Context, _ segment.Ref) (*segment.Whole, error) {
+func (shelf) Get(ctx context.Context, _ media.Ref) (*media.Whole, error) {
 	<-ctx.Done()
 	return nil, ctx.Err()
 }
@@ -64,7 +64,7 @@ type ear struct {
 	unacked  int
 	closed   bool
 	video    int
-	messages []wire.Message // but for chunks
+	messages []proto.Message // but for chunks
 }
 
 func (e *ear) Send(frame []byte) (int, error) {
@@ -73,8 +73,8 @@ func (e *ear) Send(frame []byte) (int, error) {
 	if e.deaf {
 		e.unacked += len(frame)
 	}
-	return len(frame), wire.Each(slices.Clone(frame), func(m wire.Message) error {
-		if chunk, ok := m.(*wire.Chunk); !ok {
+	return len(frame), proto.Each(slices.Clone(frame), func(m proto.Message) error {
+		if chunk, ok := m.(*proto.Chunk); !ok {
 			e.messages = append(e.messages, m)
 		} else if e.video += len(chunk.Bytes); !bytes.HasPrefix(benchBytes[chunk.Offset:], chunk.Bytes) {
 			e.t.Errorf("wrong bytes at %d", chunk.Offset)
@@ -102,13 +102,13 @@ func (e *ear) got() (video int) {
 	return video
 }
 
-func (e *ear) say(m wire.Message) error { return e.session.receive(wire.Append(nil, m)) }
+func (e *ear) say(m proto.Message) error { return e.session.receive(proto.Append(nil, m)) }
 
 func (e *ear) ask(id int, rung plan.Rung, due time.Duration) {
-	_ = e.say(&wire.Request{ID: id, Rung: rung, Pieces: 1<<32 - 1, Due: due})
+	_ = e.say(&proto.Request{ID: id, Rung: rung, Pieces: 1<<32 - 1, Due: due})
 }
 
-func heard[M wire.Message](e *ear) (all []M) {
+func heard[M proto.Message](e *ear) (all []M) {
 	e.with(func() {
 		for _, m := range e.messages {
 			if m, ok := m.(M); ok {
@@ -151,7 +151,7 @@ func onBench(t *testing.T, n *node.Node, test func(*testing.T, *link)) {
 func join(t testing.TB, l *link, id plan.ViewerID, feed string) *ear {
 	e := &ear{t: t}
 	e.session = l.open(id, 0, e, maxSessionsPerViewer)
-	_ = e.say(&wire.Watch{Viewing: 1, Feed: feed, SignalKbps: 100_000})
+	_ = e.say(&proto.Watch{Viewing: 1, Feed: feed, SignalKbps: 100_000})
 	return e
 }
 
@@ -191,7 +191,7 @@ func TestATapGoesAheadOfABusyQueueAndAStuckPhone(t *testing.T) {
 		if time.Sleep(100 * time.Millisecond); tap.got() != 200_000 { // 84 ms of the wire
 			t.Errorf("the tap has %d bytes", tap.got())
 		}
-		if wait := heard[*wire.Queued](buffered[3])[0].Wait; wait < 800*time.Millisecond {
+		if wait := heard[*proto.Queued](buffered[3])[0].Wait; wait < 800*time.Millisecond {
 			t.Errorf("the last in the queue was told to expect its turn in %v", wait)
 		}
 		time.Sleep(giveUpAfter + time.Second)
@@ -248,15 +248,15 @@ func TestRefusals(t *testing.T) {
 		e.ask(2, 0, 0)
 		lost.ask(1, 0, 0)
 		time.Sleep(2 * time.Second)
-		if got := heard[*wire.Refused](e); len(got) != 1 || *got[0] != (wire.Refused{ID: 1, Reason: wire.NoPlan}) || e.got() != 200_000 {
+		if got := heard[*proto.Refused](e); len(got) != 1 || *got[0] != (proto.Refused{ID: 1, Reason: proto.NoPlan}) || e.got() != 200_000 {
 			t.Errorf("with no plan: %d bytes, and refusals %v", e.got(), got)
 		}
-		if got := heard[*wire.Refused](lost); len(got) != 1 || got[0].Reason != wire.NoSegment || len(heard[*wire.Queued](lost)) < 3 {
-			t.Errorf("with no segment: refusals %v after %d signs of life", got, len(heard[*wire.Queued](lost)))
+		if got := heard[*proto.Refused](lost); len(got) != 1 || got[0].Reason != proto.NoSegment || len(heard[*proto.Queued](lost)) < 3 {
+			t.Errorf("with no segment: refusals %v after %d signs of life", got, len(heard[*proto.Queued](lost)))
 		}
 		var err error
 		for range messageBurst {
-			err = e.say(&wire.Report{})
+			err = e.say(&proto.Report{})
 		}
 		if _, reports := l.Batch(); !errors.Is(err, errFlood) || len(reports) != 1 || reports[0].Viewer != 1 {
 			t.Errorf("a flood of reports ends in %v, and passes on %v", err, reports)
@@ -269,20 +269,20 @@ func TestALinkIsNeverQuietForLongerThanItSaid(t *testing.T) {
 		e := join(t, l, 0, "main")
 		listen := func(want time.Duration) {
 			for range 5 {
-				ticks := heard[*wire.Tick](e)
+				ticks := heard[*proto.Tick](e)
 				said := ticks[len(ticks)-1].Next
-				for began := time.Now(); len(heard[*wire.Tick](e)) == len(ticks); time.Sleep(time.Millisecond) {
+				for began := time.Now(); len(heard[*proto.Tick](e)) == len(ticks); time.Sleep(time.Millisecond) {
 					if time.Since(began) > said+choresEvery+time.Millisecond {
 						t.Fatalf("no tick after %v, and the last said %v", time.Since(began), said)
 					}
 				}
 			}
-			if ticks := heard[*wire.Tick](e); ticks[len(ticks)-1].Next != want {
+			if ticks := heard[*proto.Tick](e); ticks[len(ticks)-1].Next != want {
 				t.Errorf("the ticks are %v apart, want %v", ticks[len(ticks)-1].Next, want)
 			}
 		}
 		listen(troubledTick)
-		_ = e.say(&wire.Watch{Viewing: 1, Feed: "main", SignalKbps: benchKbps / 2})
+		_ = e.say(&proto.Watch{Viewing: 1, Feed: "main", SignalKbps: benchKbps / 2})
 		govern(t, l, 1, 0)
 		listen(calmTick)
 	})
@@ -291,12 +291,12 @@ func TestALinkIsNeverQuietForLongerThanItSaid(t *testing.T) {
 func TestAGrantIsDatedOnThePhonesClock(t *testing.T) {
 	onBench(t, benchNode(t), func(t *testing.T, l *link) {
 		e := join(t, l, 0, "main")
-		_ = e.say(&wire.Report{Stamp: time.Hour})
+		_ = e.say(&proto.Report{Stamp: time.Hour})
 		time.Sleep(700 * time.Millisecond)
 		l.Fence(1)
 		_ = l.Accept(plan.ID{Epoch: 1, Slot: 1}, time.Now().Add(-300*time.Millisecond), []plan.Grant{{Rung: 2}})
 		time.Sleep(100 * time.Millisecond)
-		if got := heard[*wire.Granted](e); len(got) != 1 || got[0].Born != time.Hour+400*time.Millisecond-clockMargin {
+		if got := heard[*proto.Granted](e); len(got) != 1 || got[0].Born != time.Hour+400*time.Millisecond-clockMargin {
 			t.Errorf("got %+v", got)
 		}
 	})
@@ -309,7 +309,7 @@ func TestAnOldStampAllowsForASlowClock(t *testing.T) {
 		time.Sleep(watched)
 		govern(t, l, 1, 2)
 		time.Sleep(calmTick + choresEvery)
-		got := heard[*wire.Granted](e)[0]
+		got := heard[*proto.Granted](e)[0]
 		solved := watched + time.Duration(got.Plan.Slot-1)*plan.Slot
 		if onPhone := solved - solved/20_000; got.Born > onPhone || got.Born < onPhone-50*time.Millisecond {
 			t.Errorf("the grant is dated %v, and a clock that is 50 ppm slow read %v at its solve", got.Born, onPhone)
@@ -320,9 +320,9 @@ func TestAnOldStampAllowsForASlowClock(t *testing.T) {
 func TestTwoReportsInOneBatchKeepBothWaits(t *testing.T) {
 	onBench(t, benchNode(t), func(t *testing.T, l *link) {
 		e := join(t, l, 1, "main")
-		_ = e.say(&wire.Report{Report: plan.Report{WaitedMs: 450}})
+		_ = e.say(&proto.Report{Report: plan.Report{WaitedMs: 450}})
 		time.Sleep(20 * time.Millisecond) // a path has gone down, which brings the next one forward
-		_ = e.say(&wire.Report{Report: plan.Report{WaitedMs: 20, BufferMs: 7}})
+		_ = e.say(&proto.Report{Report: plan.Report{WaitedMs: 20, BufferMs: 7}})
 		if _, reports := l.Batch(); len(reports) != 1 || reports[0].WaitedMs != 470 || reports[0].BufferMs != 7 {
 			t.Errorf("got %+v, want the newer report with a wait of 470 ms", reports)
 		}
@@ -330,21 +330,21 @@ func TestTwoReportsInOneBatchKeepBothWaits(t *testing.T) {
 }
 
 func TestAResponseThatHasBegunCannotBeRefused(t *testing.T) {
-	refused := &wire.Refused{Reason: wire.TooMany}
-	if err := (&response{}).unpack(refused); !errors.Is(err, stock.Refusal(wire.TooMany)) {
+	refused := &proto.Refused{Reason: proto.TooMany}
+	if err := (&response{}).unpack(refused); !errors.Is(err, hlsserver.Refusal(proto.TooMany)) {
 		t.Errorf("before the header: %v", err)
 	}
 	begun := &response{}
-	if err := errors.Join(begun.unpack(&wire.Manifest{Signed: []byte("signed")}), begun.unpack(refused)); !errors.Is(err, errCutShort) {
+	if err := errors.Join(begun.unpack(&proto.Manifest{Signed: []byte("signed")}), begun.unpack(refused)); !errors.Is(err, errCutShort) {
 		t.Errorf("in the middle of the body: %v", err)
 	}
 }
 
 func FuzzSession(f *testing.F) {
 	n := benchNode(f)
-	frame := wire.Append(nil, &wire.Request{ID: 1, Pieces: 0xf0f0f0f0, Manifest: true})
-	f.Add(frame, wire.Append(wire.Append(nil, &wire.Cancel{ID: 1, Pieces: 0x30}), &wire.Request{ID: 1, Pieces: 1}))
-	f.Add(wire.Append(nil, &wire.Watch{Feed: "gone", SignalKbps: 1}), frame)
+	frame := proto.Append(nil, &proto.Request{ID: 1, Pieces: 0xf0f0f0f0, Manifest: true})
+	f.Add(frame, proto.Append(proto.Append(nil, &proto.Cancel{ID: 1, Pieces: 0x30}), &proto.Request{ID: 1, Pieces: 1}))
+	f.Add(proto.Append(nil, &proto.Watch{Feed: "gone", SignalKbps: 1}), frame)
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		onBench(t, n, func(t *testing.T, l *link) {
 			e := join(t, l, 1, "main")

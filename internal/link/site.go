@@ -7,8 +7,8 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/kestrel-fabric/kestrel/internal/guide"
-	"github.com/kestrel-fabric/kestrel/internal/link/stock"
+	"github.com/kestrel-fabric/kestrel/internal/discovery"
+	"github.com/kestrel-fabric/kestrel/internal/link/hlsserver"
 	"github.com/kestrel-fabric/kestrel/web"
 )
 
@@ -16,7 +16,7 @@ import (
 const pagesPercent, pagesBurstBytes = 5, 512 << 10
 
 // site is all that a link serves to phones besides their paths: the fan page, the player library, the guide and HLS.
-func (l *link) site(programme *guide.Server, players *stock.Server) *http.ServeMux {
+func (l *link) site(programme *discovery.Server, players *hlsserver.Server) *http.ServeMux {
 	pages := http.NewServeMux()
 	pages.Handle("/", web.Bundle("fan"))
 	pages.Handle("/player/", http.StripPrefix("/player", web.Bundle("player")))

@@ -9,8 +9,8 @@ import (
 	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
-	"github.com/kestrel-fabric/kestrel/internal/link/meter"
-	"github.com/kestrel-fabric/kestrel/internal/quick"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/rawsock"
 )
 
 const (
@@ -37,7 +37,7 @@ func (l sockets) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		s := &socket{tcp: conn.(*net.TCPConn), door: l.door, heard: rate.NewLimiter(heardBytesPerSecond, heardBurstBytes)}
-		if s.Conn, err = quick.Wrap(s.tcp); err == nil {
+		if s.Conn, err = rawsock.Wrap(s.tcp); err == nil {
 			s.caller = l.door.enter(conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr(), s.tcp)
 		}
 		if s.caller != nil {
@@ -53,7 +53,7 @@ func (l sockets) Accept() (net.Conn, error) {
 //
 // The link calls promise, flush, poll and abort under its lock, so none of them waits for a Write that is blocked.
 type socket struct {
-	*quick.Conn
+	*rawsock.Conn
 	tcp    *net.TCPConn
 	door   *door
 	caller *caller

@@ -6,11 +6,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/guide"
-	"github.com/kestrel-fabric/kestrel/internal/link/stock"
-	"github.com/kestrel-fabric/kestrel/internal/plan"
-	"github.com/kestrel-fabric/kestrel/internal/segment"
-	"github.com/kestrel-fabric/kestrel/internal/wire"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/discovery"
+	"github.com/kestrel-fabric/kestrel/internal/link/hlsserver"
 )
 
 // This is the link as stock HLS players see it.
@@ -19,11 +19,11 @@ import (
 const maxResponsesPerViewer = 12
 
 // Venue implements stock.Link.
-func (l *link) Venue() guide.Venue {
+func (l *link) Venue() discovery.Venue {
 	v := l.node.Venue()
-	g := guide.Venue{Name: v.Name, Link: l.id, ManifestKeys: l.node.Keys.ManifestKeys()}
+	g := discovery.Venue{Name: v.Name, Link: l.id, ManifestKeys: l.node.Keys.ManifestKeys()}
 	for _, link := range v.Links {
-		g.Links = append(g.Links, guide.Link{ID: link.ID, Name: link.Name, URL: "https://" + link.Public})
+		g.Links = append(g.Links, discovery.Link{ID: link.ID, Name: link.Name, URL: "https://" + link.Public})
 	}
 	return g
 }
@@ -51,11 +51,11 @@ func (l *link) verify(token string) (plan.ViewerID, error) {
 }
 
 // Standing implements stock.Link.
-func (l *link) Standing(id plan.ViewerID) stock.Standing {
+func (l *link) Standing(id plan.ViewerID) hlsserver.Standing {
 	now := l.lock()
 	defer l.mu.Unlock()
 	grant, granted := l.ledger.Grant(now, id)
-	return stock.Standing{Grant: grant, Granted: granted, Planned: l.ledger.Fresh(now), Draining: l.leaving()}
+	return hlsserver.Standing{Grant: grant, Granted: granted, Planned: l.ledger.Fresh(now), Draining: l.leaving()}
 }
 
 // Report implements stock.Link.
@@ -66,13 +66,13 @@ func (l *link) Report(r plan.Report) {
 }
 
 // Serve implements stock.Link. It is a session of one request, which the queue cannot tell from a phone's.
-func (l *link) Serve(w http.ResponseWriter, r *http.Request, id plan.ViewerID, ref segment.Ref, due time.Duration) (plan.Kbps, error) {
+func (l *link) Serve(w http.ResponseWriter, r *http.Request, id plan.ViewerID, ref media.Ref, due time.Duration) (plan.Kbps, error) {
 	out := newResponse(socketOf(r))
 	out.socket.stopBlocking()
 	defer out.socket.blockAgain()
 	s := l.open(id, 0, out, maxResponsesPerViewer)
-	frame := wire.Append(nil, &wire.Watch{Feed: ref.ID().String()})
-	frame = wire.Append(frame, &wire.Request{ID: 1, Take: ref.Take, Seq: ref.Seq, Rung: ref.Rung, Pieces: math.MaxUint32, Due: due, Manifest: true})
+	frame := proto.Append(nil, &proto.Watch{Feed: ref.ID().String()})
+	frame = proto.Append(frame, &proto.Request{ID: 1, Take: ref.Take, Seq: ref.Seq, Rung: ref.Rung, Pieces: math.MaxUint32, Due: due, Manifest: true})
 	err := s.receive(frame)
 	if err == nil {
 		err = out.writeTo(r.Context(), w, l.node.Keys.ManifestKeys())

@@ -5,14 +5,14 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/kestrel-fabric/kestrel/internal/link/queue"
-	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/schedule"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
 // viewer is one ticket. It outlives its sessions until it has rested, so reconnecting earns nothing.
 type viewer struct {
 	id       plan.ViewerID
-	account  queue.Account
+	account  schedule.Account
 	misses   *rate.Limiter // of the cache
 	messages *rate.Limiter
 	sessions []*session
@@ -33,7 +33,7 @@ func newViewer(now time.Duration, id plan.ViewerID) *viewer {
 // entitle gives a viewer what the plan in force says. One that the plan does not know, or has waiting since it had
 // no path a moment ago, gets the lowest rung, unless the link is so full that others wait for it.
 func (l *link) entitle(now time.Duration, v *viewer) {
-	var e queue.Entitlement
+	var e schedule.Entitlement
 	lowest := l.ladder[0]
 	g, granted := l.ledger.Grant(now, v.id)
 	if g.Rung >= v.rung || now > v.rungAt+plan.GrantLife {
@@ -41,9 +41,9 @@ func (l *link) entitle(now time.Duration, v *viewer) {
 	}
 	switch {
 	case granted && !g.Waiting:
-		e = queue.Entitle(l.ledger.Share(g), l.ladder[min(g.Rung, l.ladder.Top())], lowest)
+		e = schedule.Entitle(l.ledger.Share(g), l.ladder[min(g.Rung, l.ladder.Top())], lowest)
 	case !l.ledger.TurnsAway(now) || l.ledger.Granted(now) < l.booking.offered*9/10:
-		e = queue.Entitle(lowest, lowest, lowest)
+		e = schedule.Entitle(lowest, lowest, lowest)
 	}
 	v.account.Entitle(now, e)
 }

@@ -2,7 +2,7 @@
 // a terminal. The console's page reads the same messages.
 package operator
 
-import "github.com/kestrel-fabric/kestrel/internal/plan"
+import "github.com/kestrel-fabric/kestrel/internal/core/plan"
 
 // ServerName is the name that a client with a certificate asks for in its TLS handshake. Under any other name a
 // console shows its public certificate and wants the password, so that no browser is asked for a certificate.

@@ -11,11 +11,11 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/catalog"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
-	"github.com/kestrel-fabric/kestrel/internal/origin/catalog"
-	"github.com/kestrel-fabric/kestrel/internal/plan"
-	"github.com/kestrel-fabric/kestrel/internal/segment"
-	"github.com/kestrel-fabric/kestrel/internal/supply"
+	"github.com/kestrel-fabric/kestrel/internal/relay"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
 
@@ -30,7 +30,7 @@ func (o *origin) handler() http.Handler {
 	anyone := append([]trust.Role{trust.Encoder}, operators...)
 	open, informed := (*catalog.Catalog).Open, (*catalog.Catalog).Informed
 	mux := http.NewServeMux()
-	mux.Handle("GET "+supply.URL, only(http.HandlerFunc(o.serveSupply), trust.Link, trust.Origin))
+	mux.Handle("GET "+relay.URL, only(http.HandlerFunc(o.serveSupply), trust.Link, trust.Origin))
 	mux.Handle("PUT /v1/feeds/{feed}", only(o.answer(open, o.serveDeclare), trust.Encoder))
 	mux.Handle("PUT /v1/feeds/{feed}/{seq}/{rung}", only(o.answer(open, o.servePut), trust.Encoder))
 	mux.Handle("GET /v1/feeds", only(o.answer(informed, o.serveList), anyone...))
@@ -111,7 +111,7 @@ func (o *origin) serveDeclare(r *http.Request) (int, any, error) {
 	if err := decode(r, &f); err != nil {
 		return 0, nil, err
 	}
-	id := segment.ParseID(r.PathValue("feed"))
+	id := media.ParseID(r.PathValue("feed"))
 	if id.Take == 0 {
 		id.Take = ingest.NewTake()
 	}
@@ -120,8 +120,8 @@ func (o *origin) serveDeclare(r *http.Request) (int, any, error) {
 
 func (o *origin) servePut(r *http.Request) (int, any, error) {
 	// The rest is read only to be dropped: a sender that is cut off in mid-flow never sees the reason.
-	defer func() { _, _ = io.CopyN(io.Discard, r.Body, segment.MaxBytes) }()
-	id := segment.ParseID(r.PathValue("feed"))
+	defer func() { _, _ = io.CopyN(io.Discard, r.Body, media.MaxBytes) }()
+	id := media.ParseID(r.PathValue("feed"))
 	if id.Take == 0 {
 		return 0, nil, ingest.Refuse(http.StatusBadRequest, "a segment goes to the full name that declaring the feed gave, not to %q", id.Feed)
 	}
@@ -142,7 +142,7 @@ func (o *origin) servePut(r *http.Request) (int, any, error) {
 	return status, nil, err
 }
 
-func readSegment(r *http.Request, ref segment.Ref, most int) (bytes []byte, err error) {
+func readSegment(r *http.Request, ref media.Ref, most int) (bytes []byte, err error) {
 	if 0 <= r.ContentLength && r.ContentLength <= int64(most) {
 		bytes = make([]byte, r.ContentLength)
 		_, err = io.ReadFull(r.Body, bytes)
@@ -183,7 +183,7 @@ func (o *origin) serveList(*http.Request) (int, any, error) {
 
 func (o *origin) serveStatus(r *http.Request) (_ int, _ any, err error) {
 	var s catalog.Status
-	o.look(func(time.Time) { s, err = o.catalog.Status(segment.ParseID(r.PathValue("feed"))) })
+	o.look(func(time.Time) { s, err = o.catalog.Status(media.ParseID(r.PathValue("feed"))) })
 	return http.StatusOK, statusOf(time.Now(), s), err
 }
 
@@ -197,8 +197,8 @@ func (o *origin) serveCut(r *http.Request) (int, any, error) {
 }
 
 func (o *origin) serveWithdraw(r *http.Request) (_ int, _ any, err error) {
-	var takes []segment.ID
-	name := segment.ParseID(r.PathValue("feed"))
+	var takes []media.ID
+	name := media.ParseID(r.PathValue("feed"))
 	if _, camera := o.node.Venue().Feed(name.Feed); camera || !plan.ValidName(name.Feed) { // so never an absent peer's replay
 		o.look(func(time.Time) { _, err = o.catalog.Description(name) })
 	}

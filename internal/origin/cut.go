@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/cmaf"
+	"github.com/kestrel-fabric/kestrel/internal/core/catalog"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
-	"github.com/kestrel-fabric/kestrel/internal/origin/catalog"
-	"github.com/kestrel-fabric/kestrel/internal/segment"
 )
 
 // settleTime is how long a saved replay waits for the other origins to save its name, before it is confirmed under its
@@ -24,12 +24,12 @@ func (o *origin) cut(ctx context.Context, cut ingest.Cut) (_ ingest.Replay, err 
 	}
 	var footage catalog.Footage
 	o.look(func(time.Time) {
-		footage, err = o.catalog.Footage(segment.ParseID(cut.Feed), first, cut.Seconds/2+cut.Seconds%2)
+		footage, err = o.catalog.Footage(media.ParseID(cut.Feed), first, cut.Seconds/2+cut.Seconds%2)
 	})
 	if err != nil {
 		return ingest.Replay{}, err
 	}
-	id, feed := segment.ID{Feed: cut.Name, Take: footage.Take()}, ingest.Feed{Title: cut.Title, Length: len(footage.Seqs)}
+	id, feed := media.ID{Feed: cut.Name, Take: footage.Take()}, ingest.Feed{Title: cut.Title, Length: len(footage.Seqs)}
 	for _, r := range footage.From.Renditions {
 		feed.Inits = append(feed.Inits, r.Init)
 	}
@@ -49,8 +49,8 @@ func (o *origin) cut(ctx context.Context, cut ingest.Cut) (_ ingest.Replay, err 
 }
 
 // cutSeq moves one seq of a camera to its time in the replay, and publishes it.
-func (o *origin) cutSeq(ctx context.Context, id segment.ID, seq int, rungs []*segment.Whole, inits [][]byte) error {
-	var wholes []*segment.Whole
+func (o *origin) cutSeq(ctx context.Context, id media.ID, seq int, rungs []*media.Whole, inits [][]byte) error {
+	var wholes []*media.Whole
 	for _, whole := range rungs {
 		ref, bytes := whole.Manifest.Ref, whole.Bytes
 		if inits != nil {
@@ -64,10 +64,10 @@ func (o *origin) cutSeq(ctx context.Context, id segment.ID, seq int, rungs []*se
 		}
 		wholes = append(wholes, o.sign(id.Ref(seq, ref.Rung), bytes))
 	}
-	return o.publish(ctx, segment.Replay, wholes)
+	return o.publish(ctx, media.Replay, wholes)
 }
 
-func (o *origin) settledName(ctx context.Context, id segment.ID) (segment.ID, error) {
+func (o *origin) settledName(ctx context.Context, id media.ID) (media.ID, error) {
 	ctx, cancel := context.WithTimeout(ctx, settleTime)
 	defer cancel()
 	name := id

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/cmaf"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
-	"github.com/kestrel-fabric/kestrel/internal/plan"
-	"github.com/kestrel-fabric/kestrel/internal/segment"
-	"github.com/kestrel-fabric/kestrel/internal/wire"
 )
 
 const (
@@ -18,10 +18,10 @@ const (
 )
 
 // declare checks a declaration, and makes its take known.
-func (o *origin) declare(ctx context.Context, id segment.ID, f ingest.Feed) (err error) {
-	d := segment.Description{Feed: id.Feed, Take: id.Take, Title: f.Title, Kind: segment.Live, Length: f.Length, Created: time.Now()}
+func (o *origin) declare(ctx context.Context, id media.ID, f ingest.Feed) (err error) {
+	d := media.Description{Feed: id.Feed, Take: id.Take, Title: f.Title, Kind: media.Live, Length: f.Length, Created: time.Now()}
 	if f.Length != 0 {
-		d.Kind = segment.Replay
+		d.Kind = media.Replay
 	}
 	switch _, camera := o.node.Venue().Feed(id.Feed); {
 	case !plan.ValidName(id.Feed):
@@ -30,16 +30,16 @@ func (o *origin) declare(ctx context.Context, id segment.ID, f ingest.Feed) (err
 		return ingest.Refuse(http.StatusBadRequest, "the title has %d bytes, and may have %d", len(f.Title), maxTitleBytes)
 	case f.Length < 0 || f.Length > maxReplayLength:
 		return ingest.Refuse(http.StatusBadRequest, "a replay has 1 to %d segments, not %d", maxReplayLength, f.Length)
-	case camera && d.Kind == segment.Replay: // a camera that is off air is not in the catalog, and would lose its name
+	case camera && d.Kind == media.Replay: // a camera that is off air is not in the catalog, and would lose its name
 		return ingest.Refuse(http.StatusConflict, "the name %s is taken, by a camera in the venue file", id.Feed)
 	}
 	for _, init := range f.Inits {
-		d.Renditions = append(d.Renditions, segment.Rendition{Init: init})
+		d.Renditions = append(d.Renditions, media.Rendition{Init: init})
 	}
 	if err := o.signRenditions(&d); err != nil {
 		return err
 	}
-	if err := o.await(ctx, func(time.Time) (bool, error) { return d.Kind == segment.Live || o.catalog.Informed(), nil }); err != nil {
+	if err := o.await(ctx, func(time.Time) (bool, error) { return d.Kind == media.Live || o.catalog.Informed(), nil }); err != nil {
 		return err
 	}
 	o.update(func(now time.Time) { err = o.catalog.Declare(now, d) })
@@ -47,21 +47,21 @@ func (o *origin) declare(ctx context.Context, id segment.ID, f ingest.Feed) (err
 }
 
 // signRenditions reads the headers in a description, and fills in and signs its renditions.
-func (o *origin) signRenditions(d *segment.Description) error {
+func (o *origin) signRenditions(d *media.Description) error {
 	if n := len(d.Renditions); n != 0 && n != len(o.ladder) {
 		return ingest.Refuse(http.StatusBadRequest, "%s has %d headers, and the ladder has %d rungs", d.Feed, n, len(o.ladder))
 	}
-	var renditions []segment.Rendition
+	var renditions []media.Rendition
 	for rung, r := range d.Renditions {
-		if len(r.Init) > wire.MaxInitBytes {
-			return ingest.Refuse(http.StatusRequestEntityTooLarge, "rung %d: the header has over %d bytes", rung, wire.MaxInitBytes)
+		if len(r.Init) > proto.MaxInitBytes {
+			return ingest.Refuse(http.StatusRequestEntityTooLarge, "rung %d: the header has over %d bytes", rung, proto.MaxInitBytes)
 		}
 		h, err := cmaf.ParseHeader(r.Init)
 		if err != nil {
 			return ingest.Refuse(http.StatusUnprocessableEntity, "rung %d: %v", rung, err)
 		}
-		signed := o.sign(segment.InitRef(d.ID(), plan.Rung(rung)), r.Init).Signed
-		renditions = append(renditions, segment.Rendition{Init: r.Init, Signed: signed, Codecs: h.Codecs, Width: h.Width, Height: h.Height})
+		signed := o.sign(media.InitRef(d.ID(), plan.Rung(rung)), r.Init).Signed
+		renditions = append(renditions, media.Rendition{Init: r.Init, Signed: signed, Codecs: h.Codecs, Width: h.Width, Height: h.Height})
 	}
 	d.Renditions = renditions
 	return nil

@@ -6,12 +6,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/catalog"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/node"
-	"github.com/kestrel-fabric/kestrel/internal/origin/catalog"
-	"github.com/kestrel-fabric/kestrel/internal/plan"
-	"github.com/kestrel-fabric/kestrel/internal/segment"
+	"github.com/kestrel-fabric/kestrel/internal/relay"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
-	"github.com/kestrel-fabric/kestrel/internal/supply"
 )
 
 const (
@@ -25,7 +25,7 @@ const (
 
 // restore gives the catalog what the shelf has not given before. Orphans are seqs whose take is not known yet, since its
 // description is unreadable. It tries those again, and returns the ones that remain.
-func (o *origin) restore(orphans []segment.Announcement) ([]segment.Announcement, error) {
+func (o *origin) restore(orphans []media.Announcement) ([]media.Announcement, error) {
 	takes, sets, unread, err := o.shelf.Load()
 	if err != nil {
 		return nil, err
@@ -37,7 +37,7 @@ func (o *origin) restore(orphans []segment.Announcement) ([]segment.Announcement
 		}
 		o.look(func(now time.Time) { o.catalog.Restore(now, d) })
 	}
-	orphans = slices.DeleteFunc(append(orphans, sets...), func(a segment.Announcement) (taken bool) {
+	orphans = slices.DeleteFunc(append(orphans, sets...), func(a media.Announcement) (taken bool) {
 		o.look(func(now time.Time) {
 			// Links fetch ahead for replays that are young. That is all that this date decides.
 			d, _ := o.catalog.Description(a.ID)
@@ -54,7 +54,7 @@ func (o *origin) restore(orphans []segment.Announcement) ([]segment.Announcement
 // keepDisk reads the disk, and then makes the catalog's writes, one at a time, until ctx ends. Live video does not wait
 // for it.
 func (o *origin) keepDisk(ctx context.Context) {
-	var orphans []segment.Announcement
+	var orphans []media.Announcement
 	var failed error
 	for ctx.Err() == nil {
 		var err error
@@ -90,7 +90,7 @@ func (o *origin) write(w catalog.Write) error {
 // checkDisk reads saved seqs back, until ctx ends.
 func (o *origin) checkDisk(ctx context.Context) {
 	for logged := ""; sleep.For(ctx, checkPause); {
-		var a segment.Announcement
+		var a media.Announcement
 		var due bool
 		if o.look(func(now time.Time) { a, due = o.catalog.NextCheck(now) }); !due {
 			continue
@@ -108,14 +108,14 @@ func (o *origin) checkDisk(ctx context.Context) {
 }
 
 // get finds a segment for a link or a peer.
-func (o *origin) get(ctx context.Context, ref segment.Ref) (*segment.Whole, error) {
-	var whole *segment.Whole
+func (o *origin) get(ctx context.Context, ref media.Ref) (*media.Whole, error) {
+	var whole *media.Whole
 	var onDisk bool
 	switch o.look(func(now time.Time) { whole, onDisk = o.catalog.Find(now, ref) }); {
 	case whole != nil:
 		return whole, nil
 	case !onDisk:
-		return nil, supply.ErrMissing
+		return nil, relay.ErrMissing
 	}
 	select {
 	case o.readers <- struct{}{}:
@@ -128,13 +128,13 @@ func (o *origin) get(ctx context.Context, ref segment.Ref) (*segment.Whole, erro
 	}
 	select {
 	case read := <-o.reads.DoChan(ref.String(), func() (any, error) { return o.read(ref) }):
-		return read.Val.(*segment.Whole), read.Err
+		return read.Val.(*media.Whole), read.Err
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
 }
 
-func (o *origin) read(ref segment.Ref) (whole *segment.Whole, err error) {
+func (o *origin) read(ref media.Ref) (whole *media.Whole, err error) {
 	bytes, err := o.shelf.Read(ref)
 	if err == nil {
 		whole = o.sign(ref, bytes)

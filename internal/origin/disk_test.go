@@ -18,12 +18,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/kestrel-fabric/kestrel/internal/drill/rig"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/origin"
-	"github.com/kestrel-fabric/kestrel/internal/origin/shelf"
+	"github.com/kestrel-fabric/kestrel/internal/origin/replaystore"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
 // memDisk keeps, across a power cut, only what was synced. It calls step before each change, which may fail it.
@@ -50,7 +50,7 @@ type memFile struct {
 	step func() error
 }
 
-func (d memDisk) Create(path string) (shelf.File, error) {
+func (d memDisk) Create(path string) (replaystore.File, error) {
 	if err := d.step(); err != nil {
 		return nil, err
 	}
@@ -58,7 +58,7 @@ func (d memDisk) Create(path string) (shelf.File, error) {
 	return memFile{f, d.step}, err
 }
 
-func (d memDisk) Open(path string) (shelf.File, error) {
+func (d memDisk) Open(path string) (replaystore.File, error) {
 	f, err := d.MemFS.Open(path)
 	return memFile{f, d.step}, err
 }
@@ -280,11 +280,11 @@ func TestDamageIsRepairedWithNobodyWatching(t *testing.T) {
 
 // flakyDisk cannot open the files with a suffix, for as long as there is one.
 type flakyDisk struct {
-	shelf.OS
+	replaystore.OS
 	suffix *atomic.Value
 }
 
-func (d flakyDisk) Open(path string) (shelf.File, error) {
+func (d flakyDisk) Open(path string) (replaystore.File, error) {
 	if suffix := d.suffix.Load().(string); suffix != "" && strings.HasSuffix(path, suffix) {
 		return nil, syscall.EIO
 	}

@@ -4,10 +4,10 @@ import (
 	"context"
 
 	"github.com/kestrel-fabric/kestrel/internal/node"
-	"github.com/kestrel-fabric/kestrel/internal/origin/shelf"
+	"github.com/kestrel-fabric/kestrel/internal/origin/replaystore"
 )
 
 // On is the role of an origin on another disk than the real one.
-func On(disk shelf.Disk) func(context.Context, *node.Node) error {
+func On(disk replaystore.Disk) func(context.Context, *node.Node) error {
 	return func(ctx context.Context, n *node.Node) error { return run(ctx, n, disk) }
 }

@@ -8,27 +8,27 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/plan"
-	"github.com/kestrel-fabric/kestrel/internal/segment"
-	"github.com/kestrel-fabric/kestrel/internal/supply"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/relay"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
 // follow hears a peer's news, and copies from it whatever this origin lacks, until ctx ends.
 func (o *origin) follow(ctx context.Context, index int, other venue.Origin) {
-	peer := &supply.Peer{
+	peer := &relay.Peer{
 		Name: other.Name, Address: other.Address, TLS: o.node.Keys.ClientTLS(trust.Origin), ManifestKeys: o.node.Keys.ManifestKeys,
-		Subscribe: func() (segment.Subscriber, []segment.Description) {
+		Subscribe: func() (media.Subscriber, []media.Description) {
 			o.update(func(time.Time) { o.catalog.Connected(index) })
-			return &follower{o, index, other.Name, map[segment.ID]bool{}}, nil
+			return &follower{o, index, other.Name, map[media.ID]bool{}}, nil
 		},
 		Lost: func() { o.update(func(now time.Time) { o.catalog.Lost(now, index) }) },
 	}
 	var running sync.WaitGroup
 	defer running.Wait()
 	running.Go(func() { peer.Run(ctx) })
-	var a segment.Announcement
+	var a media.Announcement
 	for o.await(ctx, func(now time.Time) (ok bool, _ error) { a, ok = o.catalog.NextCopy(now, index); return ok, nil }) == nil {
 		o.copy(ctx, index, peer, a)
 	}
@@ -39,10 +39,10 @@ type follower struct {
 	origin *origin
 	index  int
 	name   string
-	misfit map[segment.ID]bool // the takes whose segments would not fit here
+	misfit map[media.ID]bool // the takes whose segments would not fit here
 }
 
-func (f *follower) Describe(d segment.Description, saved bool) {
+func (f *follower) Describe(d media.Description, saved bool) {
 	o := f.origin
 	var err error
 	if o.look(func(time.Time) { _, err = o.catalog.Description(d.ID()) }); err != nil { // it is new here
@@ -57,7 +57,7 @@ func (f *follower) Describe(d segment.Description, saved bool) {
 	}
 }
 
-func (f *follower) Announce(a segment.Announcement) {
+func (f *follower) Announce(a media.Announcement) {
 	if f.misfit[a.ID] {
 		return
 	}
@@ -72,19 +72,19 @@ func (f *follower) CaughtUp(whole bool) {
 }
 
 // copy fetches a seq and publishes it. If that fails, the catalog asks for it again later.
-func (o *origin) copy(ctx context.Context, index int, peer *supply.Peer, a segment.Announcement) {
-	wholes, errs := make([]*segment.Whole, len(a.Sizes)), make([]error, len(a.Sizes))
+func (o *origin) copy(ctx context.Context, index int, peer *relay.Peer, a media.Announcement) {
+	wholes, errs := make([]*media.Whole, len(a.Sizes)), make([]error, len(a.Sizes))
 	var fetches sync.WaitGroup
 	for rung := range a.Sizes {
-		want := supply.WantOf(a, plan.Rung(rung))
+		want := relay.WantOf(a, plan.Rung(rung))
 		want.Bytes = a.Bytes() // they share one connection
-		fetches.Go(func() { wholes[rung], _, errs[rung] = supply.Fetch(ctx, want, []*supply.Peer{peer}) })
+		fetches.Go(func() { wholes[rung], _, errs[rung] = relay.Fetch(ctx, want, []*relay.Peer{peer}) })
 	}
 	fetches.Wait()
 	o.update(func(now time.Time) {
 		if !slices.Contains(wholes, nil) {
 			_ = o.catalog.Publish(now, wholes)
-		} else if errors.Is(errors.Join(errs...), supply.ErrMissing) {
+		} else if errors.Is(errors.Join(errs...), relay.ErrMissing) {
 			o.catalog.Missing(index, a)
 		}
 	})

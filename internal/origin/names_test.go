@@ -11,14 +11,14 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/kestrel-fabric/kestrel/internal/drill/rig"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/origin"
-	"github.com/kestrel-fabric/kestrel/internal/segment"
-	"github.com/kestrel-fabric/kestrel/internal/supply"
+	"github.com/kestrel-fabric/kestrel/internal/relay"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
 // film is one run of an encoder, which sends two seqs to the named origins, or to all.
@@ -203,18 +203,18 @@ func TestALinkCannotWithdrawWithoutAnOriginsProof(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 1, oneOrigin)
 	r.Start("o0", origin.Run)
-	goal := segment.Description{Feed: "goal", Take: 1, Kind: segment.Replay}
-	other := segment.Description{Feed: "other", Take: 1, Kind: segment.Replay}
-	for _, d := range []segment.Description{goal, other} {
+	goal := media.Description{Feed: "goal", Take: 1, Kind: media.Replay}
+	other := media.Description{Feed: "other", Take: 1, Kind: media.Replay}
+	for _, d := range []media.Description{goal, other} {
 		rig.Must(t, r.Client(node.EncoderFolder).Put(t.Context(), ingest.Feed{Name: d.ID().String(), Length: 1}, 0, r.Rungs(0, 0)))
 	}
 	forged, borrowed := goal, goal
 	forged.Proof, other.Proof = goal.Prove(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))), other.Prove(r.Keys("o0").ManifestKey())
 	borrowed.Proof = other.Proof
-	thief := &supply.Peer{
+	thief := &relay.Peer{
 		Address: r.Venue.Origins[0].Address, TLS: r.Keys("L0").ClientTLS(trust.Origin),
-		Subscribe: func() (segment.Subscriber, []segment.Description) {
-			return nil, []segment.Description{forged, borrowed, other}
+		Subscribe: func() (media.Subscriber, []media.Description) {
+			return nil, []media.Description{forged, borrowed, other}
 		},
 	}
 	go thief.Run(t.Context())

@@ -18,14 +18,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/catalog"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/node"
-	"github.com/kestrel-fabric/kestrel/internal/origin/catalog"
-	"github.com/kestrel-fabric/kestrel/internal/origin/shelf"
-	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/origin/replaystore"
 	"github.com/kestrel-fabric/kestrel/internal/record"
-	"github.com/kestrel-fabric/kestrel/internal/segment"
+	"github.com/kestrel-fabric/kestrel/internal/relay"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
-	"github.com/kestrel-fabric/kestrel/internal/supply"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
@@ -39,12 +39,12 @@ const (
 type origin struct {
 	node      *node.Node
 	ladder    plan.Ladder
-	shelf     *shelf.Shelf
+	shelf     *replaystore.Shelf
 	reads     singleflight.Group // so that one of the many who ask for a segment on the shelf reads it
 	readers   chan struct{}      // holds a token for each read under way
 	partials  partials
-	links     supply.Server
-	peers     supply.Server
+	links     relay.Server
+	peers     relay.Server
 	published *prometheus.CounterVec
 	refused   prometheus.Counter
 
@@ -56,14 +56,14 @@ type origin struct {
 // Run is the role of an origin.
 func Run(ctx context.Context, n *node.Node) error {
 	debug.SetGCPercent(25) // or the window, which is nearly all of the heap and costs nothing to scan, would count twice
-	return run(ctx, n, shelf.OS{})
+	return run(ctx, n, replaystore.OS{})
 }
 
-func run(ctx context.Context, n *node.Node, disk shelf.Disk) error {
-	o := &origin{node: n, ladder: n.Venue().Ladder, shelf: shelf.New(disk, n.DataDir), changed: make(chan struct{}), readers: make(chan struct{}, maxReads)}
+func run(ctx context.Context, n *node.Node, disk replaystore.Disk) error {
+	o := &origin{node: n, ladder: n.Venue().Ladder, shelf: replaystore.New(disk, n.DataDir), changed: make(chan struct{}), readers: make(chan struct{}, maxReads)}
 	config := catalog.Config{
 		Limits: o.limits(), Published: o.record,
-		Prove: func(d segment.Description) []byte { return d.Prove(n.Keys.ManifestKey()) },
+		Prove: func(d media.Description) []byte { return d.Prove(n.Keys.ManifestKey()) },
 	}
 	var peers []venue.Origin
 	for _, other := range n.Venue().Origins {
@@ -74,7 +74,7 @@ func run(ctx context.Context, n *node.Node, disk shelf.Disk) error {
 	o.catalog = catalog.New(time.Now(), config)
 	self, _ := n.Venue().Origin(n.Name)
 	roles := []trust.Role{trust.Link, trust.Origin, trust.Encoder, trust.Operator, trust.Controller}
-	listener, err := supply.Listen(venue.ListenOn(self.Address), n.Keys.ServerTLS(roles...))
+	listener, err := relay.Listen(venue.ListenOn(self.Address), n.Keys.ServerTLS(roles...))
 	if err != nil {
 		return err
 	}
@@ -96,7 +96,7 @@ func run(ctx context.Context, n *node.Node, disk shelf.Disk) error {
 		o.look(func(time.Time) { err = o.catalog.Ready() })
 		return err
 	})
-	return supply.Serve(ctx, listener, o.handler())
+	return relay.Serve(ctx, listener, o.handler())
 }
 
 func (o *origin) limits() catalog.Limits {
@@ -153,15 +153,15 @@ func (o *origin) tick(ctx context.Context) {
 	}
 }
 
-func (o *origin) subscriber(link bool) func(supply.Listener) func() {
-	return func(s supply.Listener) (cancel func()) {
+func (o *origin) subscriber(link bool) func(relay.Listener) func() {
+	return func(s relay.Listener) (cancel func()) {
 		o.look(func(time.Time) { o.catalog.Subscribe(s, link) })
 		return func() { o.look(func(time.Time) { o.catalog.Unsubscribe(s) }) }
 	}
 }
 
 // recall takes a link's word for a withdrawal, if an origin has signed it.
-func (o *origin) recall(d segment.Description) {
+func (o *origin) recall(d media.Description) {
 	var known bool
 	if o.look(func(time.Time) { known = o.catalog.Withdrawn(d.ID()) }); !known && d.Proven(o.node.Keys.ManifestKeys()) {
 		o.update(func(now time.Time) { o.catalog.Recall(now, d) })
@@ -169,19 +169,19 @@ func (o *origin) recall(d segment.Description) {
 }
 
 // sign describes a segment and vouches for it.
-func (o *origin) sign(ref segment.Ref, bytes []byte) *segment.Whole {
-	m := segment.Describe(ref, bytes)
-	return &segment.Whole{Manifest: m, Signed: m.Sign(o.node.Keys.ManifestKey()), Bytes: bytes}
+func (o *origin) sign(ref media.Ref, bytes []byte) *media.Whole {
+	m := media.Describe(ref, bytes)
+	return &media.Whole{Manifest: m, Signed: m.Sign(o.node.Keys.ManifestKey()), Bytes: bytes}
 }
 
-func (o *origin) record(kind segment.Kind, a segment.Announcement) {
+func (o *origin) record(kind media.Kind, a media.Announcement) {
 	for rung, size := range a.Sizes {
 		o.node.Records.Write(record.Published{
 			T: record.Seconds(time.Now()), Node: o.node.Name, Feed: a.Feed, Seq: a.Seq, Rung: plan.Rung(rung),
 			Bytes: size, SHA256: hex.EncodeToString(a.Digests[rung][:]),
 		})
 	}
-	if kind == segment.Live {
+	if kind == media.Live {
 		o.published.WithLabelValues(a.Feed).Inc()
 	}
 }

@@ -12,12 +12,12 @@ import (
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/internal/cmaf/cmaftest"
-	"github.com/kestrel-fabric/kestrel/internal/drill/rig"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/origin"
-	"github.com/kestrel-fabric/kestrel/internal/plan"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
 // live has a full name, so that every client sends the same take.

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/cmaf"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
-	"github.com/kestrel-fabric/kestrel/internal/plan"
-	"github.com/kestrel-fabric/kestrel/internal/segment"
 )
 
 const (
@@ -25,14 +25,14 @@ const (
 
 // maxBytes is the largest segment that a rung may have.
 func (o *origin) maxBytes(rung plan.Rung) int {
-	return min(3*o.ladder[rung].Bytes(plan.SegmentTime)+16<<10, segment.MaxBytes)
+	return min(3*o.ladder[rung].Bytes(plan.SegmentTime)+16<<10, media.MaxBytes)
 }
 
 // put takes in one segment, and answers with an HTTP status: Accepted while the seq lacks other rungs, OK once a live
 // feed's seq is published, and Created once a replay's is also on disk. Sending the same bytes again is harmless.
-func (o *origin) put(ctx context.Context, ref segment.Ref, bytes []byte) (status int, err error) {
+func (o *origin) put(ctx context.Context, ref media.Ref, bytes []byte) (status int, err error) {
 	whole := o.sign(ref, bytes)
-	var d segment.Description
+	var d media.Description
 	var published bool
 	o.look(func(time.Time) { d, err = o.catalog.Description(ref.ID()) })
 	if err != nil {
@@ -54,14 +54,14 @@ func (o *origin) put(ctx context.Context, ref segment.Ref, bytes []byte) (status
 			return 0, err
 		}
 	}
-	if d.Kind == segment.Live {
+	if d.Kind == media.Live {
 		return http.StatusOK, nil
 	}
 	return http.StatusCreated, o.await(ctx, func(time.Time) (bool, error) { return o.catalog.Saved(ref.ID(), ref.Seq, 1) })
 }
 
-func (o *origin) publish(ctx context.Context, kind segment.Kind, wholes []*segment.Whole) (err error) {
-	if kind == segment.Replay {
+func (o *origin) publish(ctx context.Context, kind media.Kind, wholes []*media.Whole) (err error) {
+	if kind == media.Replay {
 		ctx, cancel := context.WithTimeout(ctx, backlogTime)
 		defer cancel()
 		_ = o.await(ctx, func(time.Time) (bool, error) { return !o.catalog.Backlogged(), nil })
@@ -70,7 +70,7 @@ func (o *origin) publish(ctx context.Context, kind segment.Kind, wholes []*segme
 	return err
 }
 
-func checkMedia(d segment.Description, ref segment.Ref, bytes []byte) (start float64, err error) {
+func checkMedia(d media.Description, ref media.Ref, bytes []byte) (start float64, err error) {
 	if d.Renditions == nil {
 		return 0, nil
 	}
@@ -91,22 +91,22 @@ type partials struct {
 }
 
 type partial struct {
-	first  segment.Ref      // its lowest rung
-	wholes []*segment.Whole // by rung
-	starts []float64        // by rung: where the video starts, in seconds
+	first  media.Ref      // its lowest rung
+	wholes []*media.Whole // by rung
+	starts []float64      // by rung: where the video starts, in seconds
 	bytes  int
 	since  time.Time
 }
 
 // add files a segment, and returns its seq at every rung once that is whole.
-func (ps *partials) add(now time.Time, whole *segment.Whole, start float64, rungs int) ([]*segment.Whole, error) {
+func (ps *partials) add(now time.Time, whole *media.Whole, start float64, rungs int) ([]*media.Whole, error) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	ref := whole.Manifest.Ref
 	first := ref.ID().Ref(ref.Seq, 0)
 	i := slices.IndexFunc(ps.seqs, func(p *partial) bool { return p.first == first })
 	if i < 0 {
-		i, ps.seqs = len(ps.seqs), append(ps.seqs, &partial{first: first, wholes: make([]*segment.Whole, rungs), starts: make([]float64, rungs), since: now})
+		i, ps.seqs = len(ps.seqs), append(ps.seqs, &partial{first: first, wholes: make([]*media.Whole, rungs), starts: make([]float64, rungs), since: now})
 	}
 	p := ps.seqs[i]
 	p.wholes[ref.Rung], p.starts[ref.Rung], p.bytes = whole, start, p.bytes+len(whole.Bytes)

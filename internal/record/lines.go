@@ -1,6 +1,6 @@
 package record
 
-import "github.com/kestrel-fabric/kestrel/internal/plan"
+import "github.com/kestrel-fabric/kestrel/internal/core/plan"
 
 // Start is the scenario's time 0.
 type Start struct {

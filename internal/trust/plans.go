@@ -11,7 +11,7 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
 // Controllers that have lost their stores learn from the links how far the plans had come. A link may be stolen, so
@@ -27,7 +27,7 @@ func planKeyOf(root *tls.Certificate) (ed25519.PrivateKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	seed, err := hkdf.Key(sha256.New, secret, nil, "kestrel plan key", ed25519.SeedSize)
+	seed, err := hkdf.Key(sha256.New, secret, nil, "kestrel-lab plan key", ed25519.SeedSize)
 	if err != nil {
 		return nil, err
 	}

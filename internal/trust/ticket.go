@@ -10,7 +10,7 @@ import (
 
 	"github.com/golang-jwt/jwt/v5"
 
-	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
 // ticketAudience keeps a token that the venue's system signed for another purpose from passing as a ticket.

@@ -16,7 +16,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/kestrel-fabric/kestrel/internal/atomicfile"
-	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
 // Venue is the whole file. Addresses are host:port: others dial the host, and the node listens on the port on all
@@ -66,7 +66,7 @@ func Default() *Venue {
 	}
 }
 
-// Demo is set by `kestrel up`, and has no place in a real venue.
+// Demo is set by `kestrel-lab up`, and has no place in a real venue.
 type Demo struct {
 	// Faults is the URL of a server that kills nodes: POST /kill/leader and /kill/link/NAME. It gives the console its
 	// kill buttons.

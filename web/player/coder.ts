@@ -1,4 +1,4 @@
-// The fields of a message, as in internal/wire/coder.go.
+// The fields of a message, as in internal/core/proto/coder.go.
 import { type Duration, MILLISECOND } from "./plan";
 
 const MAX_COUNT = 2 ** 31 - 1;

@@ -1,4 +1,4 @@
-// Reads a link's guide: the venue's links, its feeds, and what a decoder needs for each. See internal/guide.
+// Reads a link's guide: the venue's links, its feeds, and what a decoder needs for each. See internal/discovery.
 import { Manifest } from "./manifest";
 import type { LinkID, Rung } from "./plan";
 import { type ID, fullName, sameRef } from "./segment";

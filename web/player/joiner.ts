@@ -1,4 +1,4 @@
-// Puts one segment together from runs of bytes. internal/segment/join.go has the invariants.
+// Puts one segment together from runs of bytes. internal/core/media/join.go has the invariants.
 import type { Manifest } from "./manifest";
 import { div } from "./plan";
 import { type Cut, MAX_PIECES, type Pieces, has, indexes, piece, union, without } from "./segment";

@@ -1,4 +1,4 @@
-// Signed manifests, as in internal/segment/manifest.go. WebCrypto would need HTTPS and cannot start a hash at a
+// Signed manifests, as in internal/core/media/manifest.go. WebCrypto would need HTTPS and cannot start a hash at a
 // seam, so the hashes come from a library.
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { equalBytes } from "@noble/curves/utils.js";
@@ -11,7 +11,7 @@ const HEADER_BYTES = DIGEST_AT + 32;
 const SEAM_BYTES = 32;
 const SIGNATURE_BYTES = 64;
 
-/** A SHA-256 that can stop and go on between two blocks, as in internal/segment/seam.go. */
+/** A SHA-256 that can stop and go on between two blocks, as in internal/core/media/seam.go. */
 class Resumable extends _SHA256 {
   resume(seam: Uint8Array, offset: number): void {
     const view = new DataView(seam.buffer, seam.byteOffset);

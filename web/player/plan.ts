@@ -1,4 +1,4 @@
-// The vocabulary of internal/plan. The arithmetic rounds as Go's does, so that both viewers decide alike.
+// The vocabulary of internal/core/plan. The arithmetic rounds as Go's does, so that both viewers decide alike.
 
 /** Whole nanoseconds: a length of time, or a reading of the page's monotonic clock. Exact for 104 days. */
 export type Duration = number;

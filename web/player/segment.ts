@@ -1,4 +1,4 @@
-// Segments and their pieces, as in internal/segment/segment.go.
+// Segments and their pieces, as in internal/core/media/segment.go.
 import { type Duration, type Rung, div } from "./plan";
 
 export const MAX_TAKE = 2 ** 48 - 1;
@@ -8,7 +8,7 @@ const MIN_PIECE_BYTES = 2048;
 const HASH_BLOCK_BYTES = 64;
 const STEP = MAX_PIECES * HASH_BLOCK_BYTES;
 
-/** Names one take of a feed, and so one content for ever. See internal/segment/take.go. */
+/** Names one take of a feed, and so one content for ever. See internal/core/media/take.go. */
 export interface ID {
   /** The short name. */
   feed: string;

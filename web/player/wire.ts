@@ -1,4 +1,4 @@
-// The messages of a path. internal/wire/phone.go says what each one means.
+// The messages of a path. internal/core/proto/phone.go says what each one means.
 import { Reader, Writer } from "./coder";
 import type { Duration, Grant, Kbps, LinkID, PlanID, Report, Rung } from "./plan";
 import { MAX_PATHS, MAX_RUNGS, Phase, PathState } from "./plan";

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/plan"
-	"github.com/kestrel-fabric/kestrel/internal/segment"
-	"github.com/kestrel-fabric/kestrel/internal/wire"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
 // mood is what is wrong with a link just now.
@@ -45,20 +45,20 @@ type link struct {
 	mood    mood
 	delay   time.Duration
 	kbps    plan.Kbps
-	tick    wire.Tick
+	tick    proto.Tick
 	call    *call // nil while not connected
 }
 
 // call is one connection.
 type call struct {
-	watch    wire.Watch
+	watch    proto.Watch
 	requests []*request
 	frames   []frame // on their way to the phone
 	ticked   time.Duration
 }
 
 type request struct {
-	wire.Request
+	proto.Request
 	from time.Duration
 	sent map[int]int // by piece
 }
@@ -71,7 +71,7 @@ type frame struct {
 func (l *link) changeMood() {
 	l.mood = mood(l.IntN(2 * int(moods)))
 	l.delay, l.kbps = l.between(0, 60*time.Millisecond), plan.Kbps(200+l.IntN(5000))
-	l.tick = wire.Tick{
+	l.tick = proto.Tick{
 		Planned: l.mood != unplanned, Draining: l.mood == draining, SpareKbps: l.kbps, PathKbps: plan.Kbps(l.IntN(2)) * l.kbps,
 		Slack: l.between(500*time.Millisecond, 3*time.Second), Next: l.between(0, 4*time.Second),
 	}
@@ -83,30 +83,30 @@ func (l *link) changeMood() {
 	}
 }
 
-func (l *link) say(messages ...wire.Message) {
+func (l *link) say(messages ...proto.Message) {
 	f := frame{arrives: l.now + l.delay}
 	for _, m := range messages {
-		f.bytes = wire.Append(f.bytes, m)
+		f.bytes = proto.Append(f.bytes, m)
 	}
 	l.call.frames = append(l.call.frames, f)
 }
 
-func (l *link) hear(message wire.Message) {
+func (l *link) hear(message proto.Message) {
 	if l.call == nil {
 		return
 	}
 	switch m := message.(type) {
-	case *wire.Watch:
+	case *proto.Watch:
 		if m.Viewing != l.call.watch.Viewing {
 			l.call.requests = nil
 		}
 		l.call.watch = *m
 		l.sayNews()
-	case *wire.Report:
+	case *proto.Report:
 		l.sayGrant()
-	case *wire.Request:
+	case *proto.Request:
 		l.enqueue(m)
-	case *wire.Cancel:
+	case *proto.Cancel:
 		for _, r := range l.call.requests {
 			if r.ID == m.ID {
 				r.Pieces &^= m.Pieces
@@ -136,7 +136,7 @@ func (l *link) sayNews() {
 	case altersTake:
 		known.Take -= 2
 	case altersKind:
-		known.Kind, known.Length = segment.Kind(1+l.IntN(2)), l.IntN(2*replayLength)
+		known.Kind, known.Length = media.Kind(1+l.IntN(2)), l.IntN(2*replayLength)
 	}
 	if l.mood == behind {
 		known.Entries = known.Entries[:len(known.Entries)/2]
@@ -147,32 +147,32 @@ func (l *link) sayNews() {
 		}
 	}
 	l.call.ticked = l.now
-	l.say(&l.tick, &wire.Listed{Viewing: l.call.watch.Viewing, Listing: known})
+	l.say(&l.tick, &proto.Listed{Viewing: l.call.watch.Viewing, Listing: known})
 	l.sayGrant()
 }
 
-func (l *link) segment(r wire.Request) *segment.Whole {
-	return whole(segment.Ref{Feed: segment.ParseID(l.call.watch.Feed).Feed, Take: r.Take, Seq: r.Seq, Rung: r.Rung})
+func (l *link) segment(r proto.Request) *media.Whole {
+	return whole(media.Ref{Feed: media.ParseID(l.call.watch.Feed).Feed, Take: r.Take, Seq: r.Seq, Rung: r.Rung})
 }
 
-func (l *link) enqueue(m *wire.Request) {
+func (l *link) enqueue(m *proto.Request) {
 	switch {
 	case l.mood == unplanned && m.Rung > 0:
-		l.say(&wire.Refused{ID: m.ID, Reason: wire.NoPlan})
+		l.say(&proto.Refused{ID: m.ID, Reason: proto.NoPlan})
 		return
 	case l.mood == empty || m.Rung > ladder.Top() || m.Seq > firstSeq+int(l.now/plan.SegmentTime):
-		l.say(&wire.Refused{ID: m.ID, Reason: wire.NoSegment})
+		l.say(&proto.Refused{ID: m.ID, Reason: proto.NoSegment})
 		return
 	}
-	l.say(&wire.Queued{ID: m.ID, Wait: l.tick.Backlog})
+	l.say(&proto.Queued{ID: m.ID, Wait: l.tick.Backlog})
 	if signed := bytes.Clone(l.segment(*m).Signed); m.Manifest && l.mood != withholdsManifests {
 		if l.mood == altersManifests {
 			signed[l.IntN(len(signed))]++
 		}
-		l.say(&wire.Manifest{ID: m.ID, Signed: signed})
+		l.say(&proto.Manifest{ID: m.ID, Signed: signed})
 	}
 	r := &request{Request: *m, from: l.now + l.tick.Backlog, sent: map[int]int{}}
-	r.Pieces &= l.segment(*m).Manifest.Cut().All()
+	r.Pieces &= l.segment(*m).Manifest.Layout().All()
 	l.call.requests = append(l.call.requests, r)
 }
 
@@ -184,7 +184,7 @@ func (l *link) move() {
 	switch {
 	case l.call == nil && l.reached && l.mood != dead && l.about(200*time.Millisecond):
 		l.call = &call{ticked: l.now}
-		welcome := &wire.Welcome{Version: wire.Version, Link: l.id, Ladder: ladder}
+		welcome := &proto.Welcome{Version: proto.Version, Link: l.id, Ladder: ladder}
 		if l.mood == impostor {
 			welcome.Link++
 		} else if l.mood == altersLadder {
@@ -216,15 +216,15 @@ func (l *link) sendChunk() {
 	}
 	r := l.call.requests[0]
 	if l.mood == putsOff {
-		l.say(&wire.Queued{ID: r.ID})
+		l.say(&proto.Queued{ID: r.ID})
 		return
 	}
 	s := l.segment(r.Request)
 	for budget := l.kbps.Bytes(stride); budget > 0 && r.Pieces != 0; {
 		i := r.Pieces.First()
-		from, to := s.Manifest.Cut().Span(i)
+		from, to := s.Manifest.Layout().Span(i)
 		from += r.sent[i]
-		chunk := &wire.Chunk{ID: r.ID, Offset: from, Bytes: bytes.Clone(s.Bytes[from:min(to, from+budget)])}
+		chunk := &proto.Chunk{ID: r.ID, Offset: from, Bytes: bytes.Clone(s.Bytes[from:min(to, from+budget)])}
 		if l.mood == altersChunks && l.IntN(3) == 0 {
 			chunk.Bytes[0]++
 		}

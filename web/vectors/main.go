@@ -15,10 +15,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/phone"
-	"github.com/kestrel-fabric/kestrel/internal/plan"
-	"github.com/kestrel-fabric/kestrel/internal/segment"
-	"github.com/kestrel-fabric/kestrel/internal/wire"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/phone"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
 const (
@@ -59,7 +59,7 @@ type evening struct {
 	out   *json.Encoder
 	phone *phone.Phone
 	links []*link // by ID
-	grant wire.Granted
+	grant proto.Granted
 	now   time.Duration
 	wake  time.Duration
 }
@@ -106,7 +106,7 @@ func (e *evening) run() {
 }
 
 func (e *evening) tap() {
-	feed := []string{camera, camera, camera, replay, segment.ID{Feed: replay, Take: take}.String(), ""}[e.IntN(6)]
+	feed := []string{camera, camera, camera, replay, media.ID{Feed: replay, Take: take}.String(), ""}[e.IntN(6)]
 	e.phone.Watch(e.now, feed)
 	e.record(step{Do: "watch", Feed: feed})
 }
@@ -151,7 +151,7 @@ func (e *evening) replan() {
 }
 
 func (e *evening) deliver(from plan.LinkID, frame []byte) {
-	must(wire.Each(frame, func(m wire.Message) error {
+	must(proto.Each(frame, func(m proto.Message) error {
 		e.phone.Receive(e.now, from, m)
 		return nil
 	}))
@@ -164,7 +164,7 @@ func (e *evening) record(s step) {
 	out, status := e.phone.Take(), e.phone.Status()
 	want := func(format string, args ...any) { s.Want = append(s.Want, fmt.Sprintf(format, args...)) }
 	for _, send := range out.Sends {
-		want("send %d %x", send.Link, wire.Append(nil, send.Message))
+		want("send %d %x", send.Link, proto.Append(nil, send.Message))
 		e.links[send.Link].hear(send.Message)
 	}
 	for _, got := range out.Segments {

@@ -13,12 +13,12 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/controller"
-	"github.com/kestrel-fabric/kestrel/internal/drill/rig"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/solver"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/node"
-	"github.com/kestrel-fabric/kestrel/internal/plan"
-	"github.com/kestrel-fabric/kestrel/internal/solver"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
 // stadium stands in for a controller, so that the console can be tried at any size. The plan is a real one. L1 is

@@ -17,7 +17,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/kestrel-fabric/kestrel/internal/controller/store/muster"
+	"github.com/kestrel-fabric/kestrel/internal/core/controller/rejoin"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 )
 
@@ -35,14 +35,14 @@ func (d disk) markFile() string { return filepath.Join(string(d), node.FoundingM
 // the others wait for, since a learner cannot stand for election.
 func (d disk) seatFile() string { return filepath.Join(d.etcdDir(), "seat") }
 
-func (d disk) mark() muster.Mark {
+func (d disk) mark() rejoin.Mark {
 	switch text, err := os.ReadFile(d.markFile()); {
 	case err != nil:
-		return muster.Unmarked
+		return rejoin.Unmarked
 	case string(text) == againText:
-		return muster.Again
+		return rejoin.Again
 	}
-	return muster.First
+	return rejoin.First
 }
 
 func (d disk) removeMark() error { return removeDurably(d.markFile()) }
@@ -117,31 +117,31 @@ func syncFolderOf(path string) error {
 
 // log reads where the Raft log ends. The applied store will not do: it lacks entries that this replica has
 // acknowledged, and that may be the only copy left of a committed plan.
-func (d disk) log() (muster.Log, error) {
+func (d disk) log() (rejoin.Log, error) {
 	cluster, err := os.ReadFile(d.seatFile())
 	if errors.Is(err, fs.ErrNotExist) {
-		return muster.Log{}, nil
+		return rejoin.Log{}, nil
 	} else if err != nil {
-		return muster.Log{}, err
+		return rejoin.Log{}, err
 	}
 	files, err := filepath.Glob(filepath.Join(datadir.ToWALDir(d.etcdDir()), "*.wal"))
 	if err != nil || len(files) == 0 {
-		return muster.Log{}, err
+		return rejoin.Log{}, err
 	}
 	slices.Sort(files)
-	log := muster.Log{Cluster: string(cluster)}
+	log := rejoin.Log{Cluster: string(cluster)}
 	for _, file := range files[max(len(files)-2, 0):] { // the last file may have only just begun
 		if err := scanLog(file, &log); err != nil {
-			return muster.Log{}, fmt.Errorf("%s: %w", file, err)
+			return rejoin.Log{}, fmt.Errorf("%s: %w", file, err)
 		}
 	}
 	if log.Term == 0 { // killed while founding, before the first entries
-		return muster.Log{}, nil
+		return rejoin.Log{}, nil
 	}
 	return log, nil
 }
 
-func scanLog(path string, log *muster.Log) error {
+func scanLog(path string, log *rejoin.Log) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
@@ -167,7 +167,7 @@ func scanLog(path string, log *muster.Log) error {
 	return err
 }
 
-func scanSnapshot(data []byte, log *muster.Log) error {
+func scanSnapshot(data []byte, log *rejoin.Log) error {
 	var snapshot walpb.Snapshot
 	err := proto.Unmarshal(data, &snapshot)
 	if snapshot.GetIndex() > log.Index {
@@ -177,7 +177,7 @@ func scanSnapshot(data []byte, log *muster.Log) error {
 }
 
 // scanEntry counts a plan that was only proposed too: a log that ever held it holds every plan acknowledged before it.
-func scanEntry(data []byte, log *muster.Log) error {
+func scanEntry(data []byte, log *rejoin.Log) error {
 	var entry raftpb.Entry
 	if err := proto.Unmarshal(data, &entry); err != nil {
 		return err

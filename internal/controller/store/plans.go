@@ -8,9 +8,9 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/kestrel-fabric/kestrel/internal/controller/leadership"
-	"github.com/kestrel-fabric/kestrel/internal/controller/store/delta"
-	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/controller/delta"
+	"github.com/kestrel-fabric/kestrel/internal/core/controller/leadership"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
 const (

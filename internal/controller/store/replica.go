@@ -18,7 +18,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/kestrel-fabric/kestrel/internal/controller/peer"
-	"github.com/kestrel-fabric/kestrel/internal/controller/store/muster"
+	"github.com/kestrel-fabric/kestrel/internal/core/controller/rejoin"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
@@ -50,7 +50,7 @@ type replica struct {
 	name, address string
 	disk          disk
 	peers         *peer.Peers
-	witness       func() muster.Witness
+	witness       func() rejoin.Witness
 
 	admitting sync.Mutex // Raft takes one change of members at a time
 
@@ -61,12 +61,12 @@ type replica struct {
 }
 
 // Embedded runs one replica in this process, on the disk at dataDir. It adds its handlers to peers.
-func Embedded(dataDir string, peers *peer.Peers, witness func() muster.Witness) *Store {
+func Embedded(dataDir string, peers *peer.Peers, witness func() rejoin.Witness) *Store {
 	r := &replica{
 		name: peers.Self(), address: peers.Address(peers.Self()), disk: disk(dataDir), peers: peers, witness: witness,
 		why: errors.New("asking the other replicas where they stand"),
 	}
-	peer.Handle(peers, standingPath, func(context.Context, string) (muster.Standing, error) { return r.standing() })
+	peer.Handle(peers, standingPath, func(context.Context, string) (rejoin.Standing, error) { return r.standing() })
 	peer.Handle(peers, admitPath, r.admit)
 	peers.Mux.HandleFunc("/", r.serveRaft)
 	return newStore(r, embeddedPrefix)
@@ -97,14 +97,14 @@ func (r *replica) takePart(ctx context.Context) error {
 	if err = cmp.Or(ctx.Err(), err); err != nil {
 		return err
 	}
-	present := append(peer.AskAll[muster.Standing](ctx, r.peers, standingPath, askTime), self)
-	slices.SortFunc(present, func(a, b muster.Standing) int { return cmp.Compare(a.Name, b.Name) })
-	switch d := muster.Decide(self, r.peers.Names(), present, r.witness()); d.Action {
-	case muster.Found:
+	present := append(peer.AskAll[rejoin.Standing](ctx, r.peers, standingPath, askTime), self)
+	slices.SortFunc(present, func(a, b rejoin.Standing) int { return cmp.Compare(a.Name, b.Name) })
+	switch d := rejoin.Decide(self, r.peers.Names(), present, r.witness()); d.Action {
+	case rejoin.Found:
 		return r.found(ctx, cmp.Or(d.Cluster, rand.Text()))
-	case muster.Resume:
+	case rejoin.Resume:
 		return r.resume(ctx, self.Log.Cluster, d.Trusted)
-	case muster.Rejoin:
+	case rejoin.Rejoin:
 		return r.rejoin(ctx, d.Through)
 	default:
 		return notYet(d.Why)
@@ -275,8 +275,8 @@ func (r *replica) caughtUp() (*member, error) {
 	return r.member, r.why
 }
 
-func (r *replica) standing() (muster.Standing, error) {
-	s := muster.Standing{Name: r.name, Mark: r.disk.mark()}
+func (r *replica) standing() (rejoin.Standing, error) {
+	s := rejoin.Standing{Name: r.name, Mark: r.disk.mark()}
 	m, _ := r.voter()
 	if m != nil && m.led() {
 		s.Led, s.Leads = true, m.leads()

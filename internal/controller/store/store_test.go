@@ -12,11 +12,11 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/kestrel-fabric/kestrel/internal/controller/leadership"
 	"github.com/kestrel-fabric/kestrel/internal/controller/peer"
-	"github.com/kestrel-fabric/kestrel/internal/controller/store/muster"
+	"github.com/kestrel-fabric/kestrel/internal/core/controller/leadership"
+	"github.com/kestrel-fabric/kestrel/internal/core/controller/rejoin"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/node"
-	"github.com/kestrel-fabric/kestrel/internal/plan"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
@@ -47,7 +47,7 @@ func openStore(t *testing.T) (*Store, *deaf, disk) {
 	v.Origins, v.Links = []venue.Origin{{Name: "o0", Address: "unused:3"}}, []venue.Link{{Name: "L0", Public: "unused:4"}}
 	must(node.Init(v, dir))
 	n := must(node.Open(filepath.Join(dir, "c0"), ""))
-	etcd := Embedded(n.DataDir, peer.New(n), func() muster.Witness { return muster.Witness{Patient: true} }).etcd
+	etcd := Embedded(n.DataDir, peer.New(n), func() rejoin.Witness { return rejoin.Witness{Patient: true} }).etcd
 	var running sync.WaitGroup
 	running.Go(func() { _ = etcd.run(t.Context()) })
 	t.Cleanup(running.Wait)

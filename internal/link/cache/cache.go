@@ -20,9 +20,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/node"
-	"github.com/kestrel-fabric/kestrel/internal/segment"
-	"github.com/kestrel-fabric/kestrel/internal/supply"
+	"github.com/kestrel-fabric/kestrel/internal/relay"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
@@ -41,7 +41,7 @@ type Cache struct {
 	life      context.Context // of all fetches and connections
 	end       context.CancelFunc
 	work      sync.WaitGroup
-	server    supply.Server
+	server    relay.Server
 	fetched   *prometheus.CounterVec
 	misses    prometheus.Counter
 	withdrawn chan struct{}             // wakes the saving of withdrawals
@@ -49,7 +49,7 @@ type Cache struct {
 
 	mu      sync.Mutex // guards the rest
 	store   *store
-	flights map[segment.Ref]*flight
+	flights map[media.Ref]*flight
 	guesses int
 	sources sources
 	keys    []ed25519.PublicKey // that what is held was checked with
@@ -58,18 +58,18 @@ type Cache struct {
 // flight is a fetch under way.
 type flight struct {
 	done  chan struct{} // closed once whole and err are set
-	whole *segment.Whole
+	whole *media.Whole
 	err   error
 }
 
 // New makes an empty cache. It calls onPublish with a feed's short name, and no lock held, whenever a listing of that
 // feed has changed.
 func New(n *node.Node, onPublish func(feed string)) *Cache {
-	c := &Cache{node: n, onPublish: onPublish, store: newStore(n.Venue().Ladder), flights: map[segment.Ref]*flight{}}
+	c := &Cache{node: n, onPublish: onPublish, store: newStore(n.Venue().Ladder), flights: map[media.Ref]*flight{}}
 	c.store.maxBytes, c.withdrawn = n.Venue().CacheMB<<20, make(chan struct{}, 1)
 	c.loadWithdrawals()
 	c.life, c.end = context.WithCancel(context.Background())
-	c.server.Get = func(ctx context.Context, ref segment.Ref) (*segment.Whole, error) { return c.get(ctx, ref, false) }
+	c.server.Get = func(ctx context.Context, ref media.Ref) (*media.Whole, error) { return c.get(ctx, ref, false) }
 
 	metrics := promauto.With(n.Metrics)
 	c.fetched = metrics.NewCounterVec(prometheus.CounterOpts{Name: "kestrel_cache_fetched_bytes_total",
@@ -86,7 +86,7 @@ func New(n *node.Node, onPublish func(feed string)) *Cache {
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "kestrel_cache_healthy_origins", Help: "Origins that this link hears."}, func() float64 {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		return float64(len(slices.DeleteFunc(slices.Clone(c.sources.origins), func(p *supply.Peer) bool { return !p.Healthy() })))
+		return float64(len(slices.DeleteFunc(slices.Clone(c.sources.origins), func(p *relay.Peer) bool { return !p.Healthy() })))
 	})
 	return c
 }
@@ -96,13 +96,13 @@ func (c *Cache) Run(ctx context.Context) error {
 	defer c.stop()
 	failed := make(chan error, 1)
 	if self, _ := c.node.Venue().Link(c.node.Name); self.Address != "" {
-		listener, err := supply.Listen(venue.ListenOn(self.Address), c.node.Keys.ServerTLS(trust.Link))
+		listener, err := relay.Listen(venue.ListenOn(self.Address), c.node.Keys.ServerTLS(trust.Link))
 		if err != nil {
 			return err
 		}
 		mux := http.NewServeMux()
-		mux.Handle("GET "+supply.URL, &c.server)
-		c.work.Go(func() { failed <- supply.Serve(c.life, listener, mux) })
+		mux.Handle("GET "+relay.URL, &c.server)
+		c.work.Go(func() { failed <- relay.Serve(c.life, listener, mux) })
 	}
 	c.work.Go(c.saveWithdrawals)
 	tick := time.NewTicker(tidyEvery)
@@ -133,7 +133,7 @@ func (c *Cache) tidy() {
 		c.store.maxBytes = v.CacheMB << 20
 		c.connect(v)
 	}
-	if c.heard.Load() != nil && slices.ContainsFunc(c.sources.origins, (*supply.Peer).Healthy) {
+	if c.heard.Load() != nil && slices.ContainsFunc(c.sources.origins, (*relay.Peer).Healthy) {
 		c.hear()
 	}
 	if keys := c.node.Keys.ManifestKeys(); !reflect.DeepEqual(keys, c.keys) {
@@ -158,19 +158,19 @@ func (c *Cache) hear() {
 
 // Listing is what is published under a short or a full name: a live take's newest seqs, or all of a replay's so far.
 // Its Kind is 0 if the name stands for nothing. The entries' Sizes must not be changed.
-func (c *Cache) Listing(name string) segment.Listing {
+func (c *Cache) Listing(name string) media.Listing {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if t := c.store.Find(name); t != nil {
 		return t.Listing(time.Now(), name)
 	}
-	return segment.Listing{Feed: name}
+	return media.Listing{Feed: name}
 }
 
 // Feeds yields what a fan can pick, each with the name to watch: the cameras by name, and then the replays, the
 // newest first. The loop runs under the cache's lock, so its body must neither wait nor call the cache.
-func (c *Cache) Feeds() iter.Seq2[string, segment.Description] {
-	return func(yield func(string, segment.Description) bool) {
+func (c *Cache) Feeds() iter.Seq2[string, media.Description] {
+	return func(yield func(string, media.Description) bool) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		for _, t := range c.store.Shown() {
@@ -182,35 +182,35 @@ func (c *Cache) Feeds() iter.Seq2[string, segment.Description] {
 }
 
 // Describe returns what a player must know of the take that a short or a full name stands for. It must not be changed.
-func (c *Cache) Describe(name string) (segment.Description, bool) {
+func (c *Cache) Describe(name string) (media.Description, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if t := c.store.Find(name); t != nil {
 		return t.Description, true
 	}
-	return segment.Description{}, false
+	return media.Description{}, false
 }
 
 // Peek returns a segment that a phone wants, or nil if it is not here. It never waits.
-func (c *Cache) Peek(ref segment.Ref) *segment.Whole {
+func (c *Cache) Peek(ref media.Ref) *media.Whole {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.peek(ref, true)
 }
 
 // peek needs the lock.
-func (c *Cache) peek(ref segment.Ref, forPhone bool) *segment.Whole {
+func (c *Cache) peek(ref media.Ref, forPhone bool) *media.Whole {
 	now := time.Now()
 	if forPhone {
 		if next, ok := c.store.noteDemand(ref, now); ok {
-			c.prefetch([]segment.Ref{next})
+			c.prefetch([]media.Ref{next})
 		}
 	}
 	return c.store.use(ref, forPhone, now)
 }
 
 // Get returns a segment that a phone wants, and fetches it if need be. The fetch outlives ctx.
-func (c *Cache) Get(ctx context.Context, ref segment.Ref) (*segment.Whole, error) {
+func (c *Cache) Get(ctx context.Context, ref media.Ref) (*media.Whole, error) {
 	return c.get(ctx, ref, true)
 }
 
@@ -222,18 +222,18 @@ type Aside struct{ cache *Cache }
 func (c *Cache) Aside() Aside { return Aside{c} }
 
 // Peek is like the cache's.
-func (a Aside) Peek(ref segment.Ref) *segment.Whole {
+func (a Aside) Peek(ref media.Ref) *media.Whole {
 	a.cache.mu.Lock()
 	defer a.cache.mu.Unlock()
 	return a.cache.peek(ref, false)
 }
 
 // Get is like the cache's.
-func (a Aside) Get(ctx context.Context, ref segment.Ref) (*segment.Whole, error) {
+func (a Aside) Get(ctx context.Context, ref media.Ref) (*media.Whole, error) {
 	return a.cache.get(ctx, ref, false)
 }
 
-func (c *Cache) get(ctx context.Context, ref segment.Ref, forPhone bool) (*segment.Whole, error) {
+func (c *Cache) get(ctx context.Context, ref media.Ref, forPhone bool) (*media.Whole, error) {
 	c.mu.Lock()
 	if whole := c.peek(ref, forPhone); whole != nil {
 		c.mu.Unlock()
@@ -245,7 +245,7 @@ func (c *Cache) get(ctx context.Context, ref segment.Ref, forPhone bool) (*segme
 	f := c.fetch(ref)
 	c.mu.Unlock()
 	if f == nil {
-		return nil, supply.ErrMissing
+		return nil, relay.ErrMissing
 	}
 	select {
 	case <-f.done:
@@ -256,7 +256,7 @@ func (c *Cache) get(ctx context.Context, ref segment.Ref, forPhone bool) (*segme
 }
 
 // prefetch needs the lock.
-func (c *Cache) prefetch(refs []segment.Ref) {
+func (c *Cache) prefetch(refs []media.Ref) {
 	for _, ref := range refs {
 		if c.store.items[ref] == nil {
 			c.fetch(ref)
@@ -265,7 +265,7 @@ func (c *Cache) prefetch(refs []segment.Ref) {
 }
 
 // fetch starts or joins a flight, and returns nil if there can be none. It needs the lock.
-func (c *Cache) fetch(ref segment.Ref) *flight {
+func (c *Cache) fetch(ref media.Ref) *flight {
 	if f := c.flights[ref]; f != nil {
 		return f
 	}
@@ -280,8 +280,8 @@ func (c *Cache) fetch(ref segment.Ref) *flight {
 	c.flights[ref] = f
 	c.work.Go(func() {
 		defer close(f.done)
-		var from *supply.Peer
-		f.whole, from, f.err = supply.Fetch(c.life, want, peers)
+		var from *relay.Peer
+		f.whole, from, f.err = relay.Fetch(c.life, want, peers)
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if delete(c.flights, ref); !announced {
@@ -292,7 +292,7 @@ func (c *Cache) fetch(ref segment.Ref) *flight {
 		}
 		c.fetched.WithLabelValues(c.sources.role(from)).Add(float64(len(f.whole.Bytes)))
 		if !c.store.add(f.whole, time.Now()) {
-			f.whole, f.err = nil, supply.ErrMissing
+			f.whole, f.err = nil, relay.ErrMissing
 		}
 	})
 	return f

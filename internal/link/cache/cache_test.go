@@ -9,19 +9,19 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/drill/rig"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/origin"
-	"github.com/kestrel-fabric/kestrel/internal/plan"
-	"github.com/kestrel-fabric/kestrel/internal/segment"
-	"github.com/kestrel-fabric/kestrel/internal/supply"
+	"github.com/kestrel-fabric/kestrel/internal/relay"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
 var live = ingest.Feed{Name: "main~000000000001", Title: "Main"}
 
-func waitListed(t testing.TB, l rig.Link, feed string, seq int) (found segment.Entry) {
+func waitListed(t testing.TB, l rig.Link, feed string, seq int) (found media.Entry) {
 	t.Helper()
 	rig.Eventually(t, func() error {
 		for _, found = range l.Listing(feed).Entries {
@@ -34,7 +34,7 @@ func waitListed(t testing.TB, l rig.Link, feed string, seq int) (found segment.E
 	return found
 }
 
-func waitHeld(t testing.TB, l rig.Link, ref segment.Ref) {
+func waitHeld(t testing.TB, l rig.Link, ref media.Ref) {
 	t.Helper()
 	rig.Eventually(t, func() error {
 		if !l.Holds(ref) {
@@ -44,7 +44,7 @@ func waitHeld(t testing.TB, l rig.Link, ref segment.Ref) {
 	})
 }
 
-func wantSegment(t testing.TB, r *rig.Rig, l rig.Link, ref segment.Ref) {
+func wantSegment(t testing.TB, r *rig.Rig, l rig.Link, ref media.Ref) {
 	t.Helper()
 	whole, err := l.Get(t.Context(), ref)
 	if err != nil || !bytes.Equal(whole.Bytes, r.Rungs(ref.Seq, 0)[ref.Rung]) {
@@ -61,12 +61,12 @@ func TestNewsIsPushedAndSegmentsAreFetchedOnce(t *testing.T) {
 	rig.Must(t, r.Client(node.EncoderFolder).Put(t.Context(), live, 7, r.Rungs(7, 0)))
 	for len(l.Listing(<-news).Entries) == 0 {
 	}
-	if d, _ := l.Describe("main"); d.Title != "Main" || d.Kind != segment.Live || len(maps.Collect(l.Feeds())) != 1 {
+	if d, _ := l.Describe("main"); d.Title != "Main" || d.Kind != media.Live || len(maps.Collect(l.Feeds())) != 1 {
 		t.Errorf("described as %+v, among %+v", d, maps.Collect(l.Feeds()))
 	}
-	waitHeld(t, l, segment.Ref{Feed: "main", Take: 1, Seq: 7, Rung: 0})
-	waitHeld(t, l, segment.Ref{Feed: "main", Take: 1, Seq: 7, Rung: 1})
-	top := segment.Ref{Feed: "main", Take: 1, Seq: 7, Rung: 2}
+	waitHeld(t, l, media.Ref{Feed: "main", Take: 1, Seq: 7, Rung: 0})
+	waitHeld(t, l, media.Ref{Feed: "main", Take: 1, Seq: 7, Rung: 1})
+	top := media.Ref{Feed: "main", Take: 1, Seq: 7, Rung: 2}
 	if l.Holds(top) {
 		t.Error("it fetched a rung that nobody wants")
 	}
@@ -78,8 +78,8 @@ func TestNewsIsPushedAndSegmentsAreFetchedOnce(t *testing.T) {
 	if got, want := rig.Metric(t, l.Node, "kestrel_cache_fetched_bytes_total", ""), len(bytes.Join(r.Rungs(7, 0), nil)); got != want {
 		t.Errorf("fetched %d bytes, want %d", got, want)
 	}
-	for _, ref := range []segment.Ref{{Feed: "main", Take: 1, Seq: 8}, {Feed: "other", Take: 1}, {Feed: "main", Take: 1, Seq: 7, Rung: 3}} {
-		if _, err := l.Get(t.Context(), ref); !errors.Is(err, supply.ErrMissing) {
+	for _, ref := range []media.Ref{{Feed: "main", Take: 1, Seq: 8}, {Feed: "other", Take: 1}, {Feed: "main", Take: 1, Seq: 7, Rung: 3}} {
+		if _, err := l.Get(t.Context(), ref); !errors.Is(err, relay.ErrMissing) {
 			t.Errorf("%v: got %v", ref, err)
 		}
 	}
@@ -89,7 +89,7 @@ func TestNothingThatARetiredKeySignedStaysHeld(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 1, nil)
 	r.Start("o0", origin.Run)
-	l, start := r.StartLink(0, nil), segment.Ref{Feed: "goal", Take: 1}
+	l, start := r.StartLink(0, nil), media.Ref{Feed: "goal", Take: 1}
 	rig.Must(t, r.Client(node.EncoderFolder, "o0").Put(t.Context(), ingest.Feed{Name: "goal~000000000001", Length: 1}, 0, r.Rungs(0, 0)))
 	waitHeld(t, l, start)
 
@@ -101,7 +101,7 @@ func TestNothingThatARetiredKeySignedStaysHeld(t *testing.T) {
 	rig.Eventually(t, func() error {
 		whole, err := l.Get(t.Context(), start)
 		if err == nil {
-			_, err = segment.Open(whole.Signed, authority.ManifestKeys())
+			_, err = media.Open(whole.Signed, authority.ManifestKeys())
 		}
 		return err
 	})
@@ -157,7 +157,7 @@ func TestLosingAnOriginOrAParentLosesNoSegment(t *testing.T) {
 					rig.Must(t, encoder.Put(t.Context(), live, seq, r.Rungs(seq, 0)))
 					waitListed(t, l, "main", seq)
 					for rung := range plan.Rung(3) {
-						wantSegment(t, r, l, segment.Ref{Feed: "main", Take: 1, Seq: seq, Rung: rung})
+						wantSegment(t, r, l, media.Ref{Feed: "main", Take: 1, Seq: seq, Rung: rung})
 					}
 				}
 			})
@@ -177,12 +177,12 @@ func TestAnOriginThatComesBackEmptyTakesNoFeedAway(t *testing.T) {
 	r.Wipe("o0")
 	r.Start("o0", origin.Run)
 	rig.Eventually(t, l.Connected)
-	wantSegment(t, r, l, segment.Ref{Feed: "goal", Take: 1, Rung: 2})
+	wantSegment(t, r, l, media.Ref{Feed: "goal", Take: 1, Rung: 2})
 
 	_, err := r.Client(node.OperatorFolder).Withdraw(t.Context(), "goal")
 	rig.Must(t, err)
 	rig.Eventually(t, func() error {
-		if l.Listing("goal").Kind != 0 || l.Holds(segment.Ref{Feed: "goal", Take: 1, Rung: 2}) {
+		if l.Listing("goal").Kind != 0 || l.Holds(media.Ref{Feed: "goal", Take: 1, Rung: 2}) {
 			return errors.New("the link still has the withdrawn replay")
 		}
 		return nil

@@ -3,9 +3,9 @@ package cache
 import (
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/link/directory"
-	"github.com/kestrel-fabric/kestrel/internal/plan"
-	"github.com/kestrel-fabric/kestrel/internal/segment"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/directory"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
 const (
@@ -27,7 +27,7 @@ func (d *demand) has(rung plan.Rung, now time.Time) bool {
 }
 
 // noteDemand remembers that a phone asked for a segment, and returns the one that it will want next, if that exists.
-func (s *store) noteDemand(ref segment.Ref, now time.Time) (next segment.Ref, ok bool) {
+func (s *store) noteDemand(ref media.Ref, now time.Time) (next media.Ref, ok bool) {
 	if _, announced := s.want(ref); !announced {
 		return next, false
 	}
@@ -42,12 +42,12 @@ func (s *store) noteDemand(ref segment.Ref, now time.Time) (next segment.Ref, ok
 
 // wantedNow lists what to fetch when a seq is announced: whatever is now to be held ready and, of a live feed's newest
 // seq, the rungs that its viewers on this link are playing.
-func (s *store) wantedNow(a segment.Announcement, now time.Time) []segment.Ref {
+func (s *store) wantedNow(a media.Announcement, now time.Time) []media.Ref {
 	if now.Sub(a.Born) > demandLife {
 		return nil // old news, as on connecting: the next tidy sees to it
 	}
 	refs := s.chooseReady(now)
-	if f := s.Find(a.Feed); f != nil && f.ID() == a.ID && f.Kind == segment.Live && a.Seq == f.Entries[len(f.Entries)-1].Seq {
+	if f := s.Find(a.Feed); f != nil && f.ID() == a.ID && f.Kind == media.Live && a.Seq == f.Entries[len(f.Entries)-1].Seq {
 		for rung := range plan.Rung(len(s.ladder)) {
 			if s.asked[a.Feed].has(rung, now) {
 				refs = append(refs, a.Ref(a.Seq, rung))
@@ -58,8 +58,8 @@ func (s *store) wantedNow(a segment.Announcement, now time.Time) []segment.Ref {
 }
 
 // chooseReady picks the segments that a tap would ask for first, the likeliest first, as many as fit their share.
-func (s *store) chooseReady(now time.Time) (refs []segment.Ref) {
-	s.ready = map[segment.Ref]bool{}
+func (s *store) chooseReady(now time.Time) (refs []media.Ref) {
+	s.ready = map[media.Ref]bool{}
 	room := s.maxBytes / readyShare
 	hold := func(f *directory.Take, seq int, rung plan.Rung) {
 		ref := f.ID().Ref(seq, rung)
@@ -71,7 +71,7 @@ func (s *store) chooseReady(now time.Time) (refs []segment.Ref) {
 	for _, f := range s.Shown() {
 		switch {
 		case len(f.Entries) == 0:
-		case f.Kind == segment.Live:
+		case f.Kind == media.Live:
 			live = append(live, f)
 		case now.Sub(f.Entries[0].Born) < newReplay:
 			fresh = append(fresh, f)

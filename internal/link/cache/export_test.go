@@ -3,11 +3,11 @@ package cache
 import (
 	"errors"
 
-	"github.com/kestrel-fabric/kestrel/internal/segment"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 )
 
 // Holds looks without noting a demand.
-func (c *Cache) Holds(ref segment.Ref) bool {
+func (c *Cache) Holds(ref media.Ref) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.store.items[ref] != nil

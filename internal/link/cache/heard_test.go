@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/drill/rig"
 	"github.com/kestrel-fabric/kestrel/internal/origin"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
 func TestOneOriginIsEnoughToBeHeard(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/atomicfile"
-	"github.com/kestrel-fabric/kestrel/internal/segment"
-	"github.com/kestrel-fabric/kestrel/internal/wire"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
 // news hears one connection to an origin.
@@ -17,17 +17,17 @@ type news struct {
 	cache  *Cache
 	origin string
 	// fits has the takes that the origin has described as this link knows them.
-	fits map[segment.ID]bool
+	fits map[media.ID]bool
 }
 
-func (n *news) Describe(d segment.Description, _ bool) {
+func (n *news) Describe(d media.Description, _ bool) {
 	c := n.cache
 	c.mu.Lock()
 	changed, fits := c.store.Describe(time.Now(), n.origin, d)
-	if changed && d.Removal != segment.Kept {
+	if changed && d.Removal != media.Kept {
 		c.store.dropTakes(d.ID())
 	}
-	if changed && d.Removal == segment.Withdrawn {
+	if changed && d.Removal == media.Withdrawn {
 		for _, origin := range c.sources.origins { // one of them may be cut off from the others
 			origin.Recall(d)
 		}
@@ -45,7 +45,7 @@ func (n *news) Describe(d segment.Description, _ bool) {
 	}
 }
 
-func (n *news) Announce(a segment.Announcement) {
+func (n *news) Announce(a media.Announcement) {
 	c, now := n.cache, time.Now()
 	c.mu.Lock()
 	gained := n.fits[a.ID] && c.store.announce(now, a)
@@ -76,7 +76,7 @@ func (n *news) CaughtUp(whole bool) {
 // replay again after a power cut, for as long as the origin that knows better stays down.
 const withdrawalsFile = "withdrawals"
 
-func (c *Cache) withdrawals() []segment.Description {
+func (c *Cache) withdrawals() []media.Description {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.store.Withdrawals()
@@ -85,8 +85,8 @@ func (c *Cache) withdrawals() []segment.Description {
 // loadWithdrawals takes what it can from a file that is missing or damaged, since the origins tell all of it again.
 func (c *Cache) loadWithdrawals() {
 	saved, _ := os.ReadFile(filepath.Join(c.node.DataDir, withdrawalsFile))
-	_ = wire.ReadControl(bytes.NewReader(saved), func(m wire.Message) error {
-		if m, ok := m.(*wire.Recall); ok && m.Withdrawn.Proven(c.node.Keys.ManifestKeys()) {
+	_ = proto.ReadControl(bytes.NewReader(saved), func(m proto.Message) error {
+		if m, ok := m.(*proto.Recall); ok && m.Withdrawn.Proven(c.node.Keys.ManifestKeys()) {
 			m.Withdrawn.Proof = bytes.Clone(m.Withdrawn.Proof) // the reader uses its frame again
 			c.store.Describe(time.Now(), "", m.Withdrawn)
 		}
@@ -104,7 +104,7 @@ func (c *Cache) saveWithdrawals() {
 		}
 		var file []byte
 		for _, d := range c.withdrawals() {
-			file = wire.AppendFramed(file, &wire.Recall{Withdrawn: d})
+			file = proto.AppendFramed(file, &proto.Recall{Withdrawn: d})
 		}
 		if err := atomicfile.Write(filepath.Join(c.node.DataDir, withdrawalsFile), file); err != nil {
 			slog.Warn("cannot save the withdrawals", "error", err)

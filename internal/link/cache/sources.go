@@ -5,8 +5,8 @@ import (
 	"context"
 	"slices"
 
-	"github.com/kestrel-fabric/kestrel/internal/segment"
-	"github.com/kestrel-fabric/kestrel/internal/supply"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/relay"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
@@ -14,8 +14,8 @@ import (
 // sources is the nodes that a link keeps connections to, so that a miss never waits for a handshake.
 type sources struct {
 	venue   *venue.Venue // that they were chosen from
-	origins []*supply.Peer
-	parents [stripes]*supply.Peer // nil where the stripe comes from the origins
+	origins []*relay.Peer
+	parents [stripes]*relay.Peer // nil where the stripe comes from the origins
 	running map[target]connection
 }
 
@@ -25,12 +25,12 @@ type target struct {
 }
 
 type connection struct {
-	peer *supply.Peer
+	peer *relay.Peer
 	stop context.CancelFunc
 }
 
 // of lists whom to ask for a segment, in order. Origins stand in for a parent that fails.
-func (s *sources) of(ref segment.Ref) (peers []*supply.Peer) {
+func (s *sources) of(ref media.Ref) (peers []*relay.Peer) {
 	stripe := stripeOf(ref)
 	if s.parents[stripe] != nil {
 		peers = append(peers, s.parents[stripe])
@@ -41,7 +41,7 @@ func (s *sources) of(ref segment.Ref) (peers []*supply.Peer) {
 	return peers
 }
 
-func (s *sources) role(peer *supply.Peer) string {
+func (s *sources) role(peer *relay.Peer) string {
 	if slices.Contains(s.origins, peer) {
 		return string(trust.Origin)
 	}
@@ -52,7 +52,7 @@ func (s *sources) role(peer *supply.Peer) string {
 func (c *Cache) connect(v *venue.Venue) {
 	old := c.sources.running
 	c.sources = sources{venue: v, running: map[target]connection{}}
-	keep := func(t target) *supply.Peer {
+	keep := func(t target) *relay.Peer {
 		if _, ok := c.sources.running[t]; !ok {
 			if c.sources.running[t], ok = old[t]; !ok {
 				c.sources.running[t] = c.dial(t)
@@ -80,10 +80,10 @@ func (c *Cache) connect(v *venue.Venue) {
 }
 
 func (c *Cache) dial(t target) connection {
-	peer := &supply.Peer{Name: t.name, Address: t.address, TLS: c.node.Keys.ClientTLS(t.role), ManifestKeys: c.node.Keys.ManifestKeys}
+	peer := &relay.Peer{Name: t.name, Address: t.address, TLS: c.node.Keys.ClientTLS(t.role), ManifestKeys: c.node.Keys.ManifestKeys}
 	if t.role == trust.Origin {
-		peer.Subscribe = func() (segment.Subscriber, []segment.Description) {
-			return catchingUp{&news{cache: c, origin: t.name, fits: map[segment.ID]bool{}}, c}, c.withdrawals()
+		peer.Subscribe = func() (media.Subscriber, []media.Description) {
+			return catchingUp{&news{cache: c, origin: t.name, fits: map[media.ID]bool{}}, c}, c.withdrawals()
 		}
 	}
 	ctx, stop := context.WithCancel(c.life)
@@ -94,7 +94,7 @@ func (c *Cache) dial(t target) connection {
 // catchingUp notes when an origin's first answer has all been taken in. One that is not whole counts too, since live
 // video must not wait for an origin's disk.
 type catchingUp struct {
-	segment.Subscriber
+	media.Subscriber
 	cache *Cache
 }
 

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/plan"
-	"github.com/kestrel-fabric/kestrel/internal/segment"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
@@ -15,38 +15,38 @@ import (
 type evening struct {
 	*store
 	now     time.Time
-	fetched map[segment.Ref]int
+	fetched map[media.Ref]int
 }
 
 var zeros = make([]byte, 3_000_000)
 
 func newEvening() *evening {
-	e := &evening{newStore(venue.Default().Ladder), time.Unix(1e9, 0), map[segment.Ref]int{}}
+	e := &evening{newStore(venue.Default().Ladder), time.Unix(1e9, 0), map[media.Ref]int{}}
 	e.maxBytes = 80 << 20
 	return e
 }
 
-func (e *evening) fetch(refs ...segment.Ref) {
+func (e *evening) fetch(refs ...media.Ref) {
 	for _, ref := range refs {
 		if want, _ := e.want(ref); e.items[ref] == nil {
 			e.fetched[ref]++
-			e.add(&segment.Whole{Manifest: segment.Manifest{Ref: ref}, Bytes: zeros[:want.Bytes]}, e.now)
+			e.add(&media.Whole{Manifest: media.Manifest{Ref: ref}, Bytes: zeros[:want.Bytes]}, e.now)
 		}
 	}
 }
 
-func (e *evening) publish(feed string, kind segment.Kind, seq int) {
-	a := segment.Announcement{ID: segment.ID{Feed: feed, Take: 1}, Seq: seq, Born: e.now, Digests: make([]segment.Digest, len(e.ladder))}
+func (e *evening) publish(feed string, kind media.Kind, seq int) {
+	a := media.Announcement{ID: media.ID{Feed: feed, Take: 1}, Seq: seq, Born: e.now, Digests: make([]media.Digest, len(e.ladder))}
 	for _, kbps := range e.ladder {
 		a.Sizes = append(a.Sizes, kbps.Bytes(plan.SegmentTime))
 	}
-	e.Describe(e.now, "o0", segment.Description{Feed: feed, Take: 1, Kind: kind})
+	e.Describe(e.now, "o0", media.Description{Feed: feed, Take: 1, Kind: kind})
 	e.announce(e.now, a)
 	e.fetch(e.wantedNow(a, e.now)...)
 }
 
 // ask is a phone's request. It tells whether the segment was here.
-func (e *evening) ask(ref segment.Ref) bool {
+func (e *evening) ask(ref media.Ref) bool {
 	if next, ok := e.noteDemand(ref, e.now); ok {
 		e.fetch(next)
 	}
@@ -65,9 +65,9 @@ func (e *evening) wait(d time.Duration) {
 func TestOnlyWhatIsWatchedIsFetchedAheadAndOnlyOnce(t *testing.T) {
 	e := newEvening()
 	for seq := range 30 {
-		e.publish("main", segment.Live, seq)
-		e.publish("bench", segment.Live, seq)
-		if seq < 10 && !e.ask(segment.Ref{Feed: "main", Take: 1, Seq: seq, Rung: 4}) && seq > 0 {
+		e.publish("main", media.Live, seq)
+		e.publish("bench", media.Live, seq)
+		if seq < 10 && !e.ask(media.Ref{Feed: "main", Take: 1, Seq: seq, Rung: 4}) && seq > 0 {
 			t.Errorf("seq %d of the rung that is being watched was not ready", seq)
 		}
 		e.wait(plan.SegmentTime)
@@ -84,18 +84,18 @@ func TestOnlyWhatIsWatchedIsFetchedAheadAndOnlyOnce(t *testing.T) {
 
 func TestATapOnANewReplayFindsItsStartAndThenEachNextSegment(t *testing.T) {
 	e := newEvening()
-	e.publish("main", segment.Live, 0)
-	e.ask(segment.Ref{Feed: "main", Take: 1, Rung: 3})
+	e.publish("main", media.Live, 0)
+	e.ask(media.Ref{Feed: "main", Take: 1, Rung: 3})
 	for seq := range 8 {
-		e.publish("goal", segment.Replay, seq)
+		e.publish("goal", media.Replay, seq)
 	}
 	e.wait(plan.Slot)
-	for _, ref := range []segment.Ref{{Rung: 0}, {Rung: 1}, {Rung: 3}, {Seq: 1, Rung: 3}, {Seq: 2, Rung: 3}, {Seq: 3, Rung: 3}} {
+	for _, ref := range []media.Ref{{Rung: 0}, {Rung: 1}, {Rung: 3}, {Seq: 1, Rung: 3}, {Seq: 2, Rung: 3}, {Seq: 3, Rung: 3}} {
 		if ref.Feed, ref.Take = "goal", 1; !e.ask(ref) {
 			t.Errorf("%v was not ready", ref)
 		}
 	}
-	if e.fetched[segment.Ref{Feed: "goal", Take: 1, Rung: 5}] > 0 {
+	if e.fetched[media.Ref{Feed: "goal", Take: 1, Rung: 5}] > 0 {
 		t.Error("it fetched a rung that nobody plays")
 	}
 }
@@ -104,20 +104,20 @@ func TestAHundredFeedsAndGreedyPhonesStayInBoundsAndLeaveTheStartsReady(t *testi
 	e := newEvening()
 	for seq := range 6 {
 		for feed := range 100 {
-			e.publish(fmt.Sprint("cam", feed), segment.Live, seq)
-			if e.ask(segment.Ref{Feed: fmt.Sprint("cam", feed), Take: 1, Seq: seq, Rung: 5}); e.bytes > e.maxBytes {
+			e.publish(fmt.Sprint("cam", feed), media.Live, seq)
+			if e.ask(media.Ref{Feed: fmt.Sprint("cam", feed), Take: 1, Seq: seq, Rung: 5}); e.bytes > e.maxBytes {
 				t.Fatalf("it holds %d bytes", e.bytes)
 			}
 		}
 		e.wait(plan.SegmentTime)
 	}
 	for feed := range 100 {
-		if ref := (segment.Ref{Feed: fmt.Sprint("cam", feed), Take: 1, Seq: 5}); e.items[ref] == nil {
+		if ref := (media.Ref{Feed: fmt.Sprint("cam", feed), Take: 1, Seq: 5}); e.items[ref] == nil {
 			t.Errorf("%v is not ready", ref)
 		}
 	}
-	e.publish("goal", segment.Replay, 0)
-	if !e.ask(segment.Ref{Feed: "goal", Take: 1}) {
+	e.publish("goal", media.Replay, 0)
+	if !e.ask(media.Ref{Feed: "goal", Take: 1}) {
 		t.Error("a new replay's start is not ready")
 	}
 }

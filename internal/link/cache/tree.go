@@ -3,7 +3,7 @@ package cache
 import (
 	"hash/crc32"
 
-	"github.com/kestrel-fabric/kestrel/internal/segment"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 )
 
 // The links, in order of their IDs, stand in groups, and the segments fall into as many stripes as a group has links.
@@ -17,7 +17,7 @@ const (
 )
 
 // stripeOf spreads a feed's rungs, and a rung's seqs, over the stripes.
-func stripeOf(ref segment.Ref) int {
+func stripeOf(ref media.Ref) int {
 	return int((uint(crc32.ChecksumIEEE([]byte(ref.Feed))) + uint(ref.Seq) + 3*uint(ref.Rung)) % stripes)
 }
 

@@ -12,11 +12,11 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/backhaul"
-	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
-	"github.com/kestrel-fabric/kestrel/internal/wire"
 )
 
 const (
@@ -124,17 +124,17 @@ func (l *line) talk(ctx context.Context, conn *tls.Conn) error {
 		defer cancel()
 		l.write(ctx, conn)
 	})
-	conn.SetReadDeadline(time.Now().Add(wire.ControlSilence))
-	last := &wire.Part{} // whether the ledger took it or not
-	return wire.ReadControl(conn, func(m wire.Message) (err error) {
-		if change, ok := m.(*wire.Change); ok {
+	conn.SetReadDeadline(time.Now().Add(proto.ControlSilence))
+	last := &proto.Part{} // whether the ledger took it or not
+	return proto.ReadControl(conn, func(m proto.Message) (err error) {
+		if change, ok := m.(*proto.Change); ok {
 			if last, err = change.Apply(last); err != nil {
 				return err
 			}
 			m = last
 		}
 		l.uplink.receive(m)
-		return conn.SetReadDeadline(time.Now().Add(wire.ControlSilence))
+		return conn.SetReadDeadline(time.Now().Add(proto.ControlSilence))
 	})
 }
 
@@ -143,7 +143,7 @@ func (l *line) write(ctx context.Context, conn *tls.Conn) {
 		<-l.batches
 	}
 	var shown map[plan.ViewerID]string
-	for frame := wire.AppendFramed(nil, l.uplink.join()); ; {
+	for frame := proto.AppendFramed(nil, l.uplink.join()); ; {
 		if _, err := conn.Write(frame); err != nil {
 			return
 		}
@@ -152,23 +152,23 @@ func (l *line) write(ctx context.Context, conn *tls.Conn) {
 			return
 		case b := <-l.batches:
 			if frame = b.frame; !maps.Equal(shown, b.tickets) {
-				frame, shown = append(wire.AppendFramed(nil, changes(shown, b.tickets)), frame...), b.tickets
+				frame, shown = append(proto.AppendFramed(nil, changes(shown, b.tickets)), frame...), b.tickets
 			}
 		}
 	}
 }
 
 // changes lists those who have left first, so that they make room in the controller's quota.
-func changes(before, after map[plan.ViewerID]string) *wire.Tickets {
-	m := &wire.Tickets{}
+func changes(before, after map[plan.ViewerID]string) *proto.Tickets {
+	m := &proto.Tickets{}
 	for viewer := range before {
 		if after[viewer] == "" {
-			m.Changed = append(m.Changed, wire.Ticket{Viewer: viewer})
+			m.Changed = append(m.Changed, proto.Ticket{Viewer: viewer})
 		}
 	}
 	for viewer, token := range after {
 		if before[viewer] != token {
-			m.Changed = append(m.Changed, wire.Ticket{Viewer: viewer, Token: token})
+			m.Changed = append(m.Changed, proto.Ticket{Viewer: viewer, Token: token})
 		}
 	}
 	return m

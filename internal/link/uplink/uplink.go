@@ -10,9 +10,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/node"
-	"github.com/kestrel-fabric/kestrel/internal/plan"
-	"github.com/kestrel-fabric/kestrel/internal/wire"
 )
 
 const (
@@ -63,7 +63,7 @@ func Run(ctx context.Context, n *node.Node, link Link) error {
 		last = time.Now()
 		b := u.batch()
 		b.Lapsed = n.Keys.Valid(last) != nil
-		lines.send(batch{frame: wire.AppendFramed(nil, b), tickets: link.Tickets()})
+		lines.send(batch{frame: proto.AppendFramed(nil, b), tickets: link.Tickets()})
 		lines.follow(ctx)
 	}
 	return nil
@@ -95,12 +95,12 @@ func nextBatch(last, born time.Time) time.Time {
 	return earliest.Add((born.Add(-batchLead).Sub(earliest)%plan.Slot + plan.Slot) % plan.Slot)
 }
 
-func (u *uplink) batch() *wire.Batch {
+func (u *uplink) batch() *proto.Batch {
 	clock := time.Since(u.started)
 	status, reports := u.link.Batch()
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return &wire.Batch{
+	return &proto.Batch{
 		Clock:     clock,
 		Epoch:     u.newest.Epoch,
 		Slot:      u.newest.Slot,
@@ -111,29 +111,29 @@ func (u *uplink) batch() *wire.Batch {
 	}
 }
 
-func (u *uplink) join() *wire.Join {
+func (u *uplink) join() *proto.Join {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return &wire.Join{Version: wire.Version, Clock: time.Since(u.started), WantsFence: u.newest.Epoch == 0}
+	return &proto.Join{Version: proto.Version, Clock: time.Since(u.started), WantsFence: u.newest.Epoch == 0}
 }
 
-func (u *uplink) receive(m wire.Message) {
+func (u *uplink) receive(m proto.Message) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	switch m := m.(type) {
-	case *wire.Fence:
+	case *proto.Fence:
 		if u.newest.Epoch == 0 && m.Epoch > 0 {
 			u.newest, u.signature = plan.ID{Epoch: m.Epoch}, m.Signature
 			u.link.Fence(m.Epoch)
 		}
-	case *wire.Part:
+	case *proto.Part:
 		if u.newest.Epoch > 0 {
 			u.offer(m)
 		}
 	}
 }
 
-func (u *uplink) offer(part *wire.Part) {
+func (u *uplink) offer(part *proto.Part) {
 	born := u.started.Add(min(part.Born, time.Since(u.started)))
 	if err := u.link.Accept(part.ID, born, part.Grants); err != nil {
 		slog.Warn("refused a plan", "plan", part.ID, "error", err)

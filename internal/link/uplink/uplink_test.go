@@ -7,8 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/plan"
-	"github.com/kestrel-fabric/kestrel/internal/wire"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
 const ms = time.Millisecond
@@ -44,12 +44,12 @@ func TestWhatALinkIsTold(t *testing.T) {
 		link := &listener{}
 		u := &uplink{link: link, started: time.Now()}
 		time.Sleep(time.Second)
-		for _, m := range []wire.Message{
-			&wire.Part{ID: plan.ID{Epoch: 2, Slot: 1}}, // before the fence
-			&wire.Fence{Epoch: 3},
-			&wire.Fence{Epoch: 3}, // from another controller
-			&wire.Part{ID: plan.ID{Epoch: 3, Slot: 2}, Signature: "of 3.2", Born: 900 * ms, Drain: true},
-			&wire.Part{ID: plan.ID{Epoch: 2, Slot: 9}, Born: time.Hour}, // the ledger's to refuse, and its wish is stale
+		for _, m := range []proto.Message{
+			&proto.Part{ID: plan.ID{Epoch: 2, Slot: 1}}, // before the fence
+			&proto.Fence{Epoch: 3},
+			&proto.Fence{Epoch: 3}, // from another controller
+			&proto.Part{ID: plan.ID{Epoch: 3, Slot: 2}, Signature: "of 3.2", Born: 900 * ms, Drain: true},
+			&proto.Part{ID: plan.ID{Epoch: 2, Slot: 9}, Born: time.Hour}, // the ledger's to refuse, and its wish is stale
 		} {
 			u.receive(m)
 		}

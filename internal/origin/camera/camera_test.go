@@ -14,14 +14,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/drill/rig"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/link"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/origin/camera"
-	"github.com/kestrel-fabric/kestrel/internal/plan"
-	"github.com/kestrel-fabric/kestrel/internal/segment"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
 	"github.com/kestrel-fabric/kestrel/viewer"
 )
 
@@ -60,7 +60,7 @@ func (h hall) film(source string) {
 	})
 }
 
-func (h hall) waitFor(feed string, seqs int) (listed []segment.Entry) {
+func (h hall) waitFor(feed string, seqs int) (listed []media.Entry) {
 	h.t.Helper()
 	rig.Eventually(h.t, func() error {
 		if listed = h.link.Listing(feed).Entries; len(listed) < seqs {

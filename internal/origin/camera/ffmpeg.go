@@ -12,7 +12,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
 const (

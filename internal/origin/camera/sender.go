@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
-	"github.com/kestrel-fabric/kestrel/internal/plan"
 )
 
 // sender numbers a feed's segments and puts them to the origins, in order.

@@ -10,8 +10,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/origin/camera/push"
-	"github.com/kestrel-fabric/kestrel/internal/plan"
 )
 
 // Pattern is the source that needs no camera: moving bars with a clock, and a beep every second.

@@ -1,4 +1,4 @@
-// A viewer's logic, with no I/O. This folder is internal/phone, file by file and name by name, and the reasons for
+// A viewer's logic, with no I/O. This folder is internal/core/phone, file by file and name by name, and the reasons for
 // what it does are written there. Change the Go first: phone.test.ts fails until the two decide alike again.
 import { type Duration, type Grant, type Kbps, type LinkID } from "../plan";
 import { NO_GRANT, fresh, takeGrant, weighGrants } from "./grant";

@@ -1,0 +1,33 @@
+package main
+
+import (
+	"context"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/lab/baseline"
+)
+
+func init() {
+	lab.Add("drill-packager", "", "Write a baseline's feeds where its nginx finds them.", &drillPackagerCmd{}, "hidden")
+	lab.Add("drill-players", "", "Run a baseline's players.", &drillPlayersCmd{}, "hidden")
+}
+
+type drillPackagerCmd struct {
+	Players string    `arg:""`
+	Dir     string    `arg:""`
+	Beat    time.Time `arg:""`
+}
+
+func (c *drillPackagerCmd) Run(ctx context.Context) error {
+	return baseline.RunPackager(ctx, c.Players, c.Dir, c.Beat, runner)
+}
+
+type drillPlayersCmd struct {
+	Players string `arg:""`
+	Dir     string `arg:""`
+	Part    string `arg:""`
+}
+
+func (c *drillPlayersCmd) Run(ctx context.Context) error {
+	return baseline.RunCrowd(ctx, c.Players, c.Dir, c.Part, runner)
+}

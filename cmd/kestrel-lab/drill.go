@@ -1,0 +1,132 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"os"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/lab/baseline"
+	"github.com/kestrel-fabric/kestrel/lab/drill"
+	"github.com/kestrel-fabric/kestrel/lab/drill/crowd"
+	"github.com/kestrel-fabric/kestrel/lab/drill/cue"
+	"github.com/kestrel-fabric/kestrel/lab/drill/emulate"
+	"github.com/kestrel-fabric/kestrel/lab/drill/hostile"
+	"github.com/kestrel-fabric/kestrel/lab/drill/studio"
+	"github.com/kestrel-fabric/kestrel/lab/scenario"
+)
+
+func init() {
+	lab.Add("drill", "", "Play a scenario against the real system in an emulated venue, and judge it.", &drillCmd{})
+	lab.Add("drill-crowd", "", "Run a drill's viewers.", &drillCrowdCmd{}, "hidden")
+	lab.Add("drill-hostile", "", "Run a drill's hostile phones.", &drillHostileCmd{}, "hidden")
+	lab.Add("drill-studio", "", "Send a drill's feeds.", &drillStudioCmd{}, "hidden")
+	lab.Add("drill-link", "", "Run a link that a drill can corrupt.", &drillLinkCmd{}, "hidden")
+}
+
+type drillCmd struct {
+	Scenario    string   `arg:"" type:"existingfile" help:"A scenario, as kestrel-lab scenario writes."`
+	Out         string   `required:"" placeholder:"DIR" help:"Where the records, the logs and the report go."`
+	Baseline    bool     `xor:"baseline,disks,hostile" help:"Play it with nginx on each link and players that choose for themselves, to compare."`
+	Players     string   `enum:"tuned,one-path,all-paths" default:"tuned" help:"The baseline's players: ${enum}."`
+	Set         []string `sep:"none" placeholder:"KEY=VALUE" help:"Change a key of the venue file. May be repeated."`
+	Witness     int      `placeholder:"N" help:"Tape the phones that reach every Nth link, for kestrel-lab witness."`
+	CrowdSize   int      `default:"250" help:"The most viewers in one process."`
+	Profile     bool     `help:"Write profiles of the controllers, the origins, a link and a crowd process to DIR/profiles."`
+	ProfileFrom float64  `default:"25" placeholder:"SECONDS" help:"When the profiles' 20 s begin."`
+	RestartFrom float64  `placeholder:"SECONDS" help:"From then on, restart every node in turn, as an upgrade does."`
+	Disks       string   `xor:"disks" placeholder:"DIR" help:"Keep the nodes' folders there instead."`
+
+	Hostile      float64  `xor:"hostile" group:"With hostile phones" placeholder:"PERCENT" help:"Replace so many of the viewers, and judge the rest. Compare with kestrel-lab check --against."`
+	HostileKinds []string `group:"With hostile phones" placeholder:"KIND" help:"Only these kinds. A wrong name lists them."`
+
+	Hosts      []string  `xor:"baseline" group:"On many machines" and:"machines" help:"Every machine, in the same order on each. The first one judges."`
+	Place      int       `group:"On many machines" and:"machines" help:"This machine's place in the list, from 0."`
+	Start      time.Time `group:"On many machines" and:"machines" placeholder:"RFC3339" help:"The scenario's time 0, about a minute ahead."`
+	Authority  string    `group:"On many machines" and:"machines" type:"existingdir" placeholder:"DIR" help:"A copy of one authority folder from kestrel init."`
+	CrowdHosts int       `group:"On many machines" placeholder:"N" help:"How many of the last hosts run viewers."`
+}
+
+func (c *drillCmd) Run(ctx context.Context) error {
+	setup := drill.Setup{
+		Dir: c.Out, Disks: c.Disks, Edit: drill.Set(c.Set), CrowdSize: c.CrowdSize, WitnessEvery: c.Witness,
+		Profile: c.Profile, ProfileFromS: c.ProfileFrom, RestartFromS: c.RestartFrom, Progress: os.Stdout,
+		HostilePercent: c.Hostile, HostileKinds: c.HostileKinds,
+	}
+	if _, err := hostile.Gang(ctx, c.HostileKinds); err != nil {
+		return err
+	}
+	if c.Baseline {
+		setup.Rival = baseline.Rival(c.Players, c.Out)
+	}
+	if c.Hosts != nil {
+		setup.Machines = &drill.Machines{Hosts: c.Hosts, Place: c.Place, Crowd: c.CrowdHosts, Start: c.Start, Authority: c.Authority}
+	}
+	switch allowed := emulate.Allowed(); {
+	case !allowed && c.Hosts != nil:
+		return errors.New("a drill on many machines shapes their own interfaces, and needs root")
+	case !allowed:
+		code, err := emulate.Rerun(ctx)
+		if err != nil {
+			return err
+		}
+		os.Exit(code)
+	}
+	var err error
+	if setup.Scenario, err = scenario.Load(c.Scenario); err != nil {
+		return err
+	}
+	if err := drill.Run(ctx, setup); err != nil || c.Place != 0 {
+		return err
+	}
+	return drill.Conclude(c.Out, os.Stdout)
+}
+
+// runner is a drill's process's line to its runner.
+var runner = cue.Line{In: os.Stdin, Out: os.Stdout}
+
+type drillCrowdCmd struct {
+	Part string `arg:""`
+}
+
+func (c *drillCrowdCmd) Run(ctx context.Context) error {
+	return crowd.Run(ctx, c.Part, crowd.Viewer, runner)
+}
+
+type drillHostileCmd struct {
+	Part  string `arg:""`
+	Kinds []string
+}
+
+func (c *drillHostileCmd) Run(ctx context.Context) error {
+	open, err := hostile.Gang(ctx, c.Kinds)
+	if err != nil {
+		return err
+	}
+	return crowd.Run(ctx, c.Part, open, runner)
+}
+
+type drillStudioCmd struct {
+	Scenario string    `arg:""`
+	Encoder  string    `arg:""`
+	Beat     time.Time `arg:""`
+}
+
+func (c *drillStudioCmd) Run(ctx context.Context) error {
+	s, err := scenario.Load(c.Scenario)
+	if err != nil {
+		return err
+	}
+	return studio.Run(ctx, s, c.Encoder, c.Beat, runner)
+}
+
+type drillLinkCmd struct{ Dir, Records string }
+
+func (c *drillLinkCmd) Run(ctx context.Context) error {
+	n, err := node.Open(c.Dir, c.Records)
+	if err != nil {
+		return err
+	}
+	return n.Run(ctx, drill.CorruptibleLink)
+}

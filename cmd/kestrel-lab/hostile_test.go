@@ -1,0 +1,47 @@
+package main
+
+import (
+	"os/exec"
+	"testing"
+
+	"github.com/kestrel-fabric/kestrel/internal/trust"
+	"github.com/kestrel-fabric/kestrel/lab/drill"
+	"github.com/kestrel-fabric/kestrel/lab/judge"
+	"github.com/kestrel-fabric/kestrel/lab/scenario"
+	"github.com/kestrel-fabric/kestrel/lab/scenario/evening"
+)
+
+// play drills a scenario, and returns its verdict and its costs.
+func play(t testing.TB, s *scenario.Scenario, args ...string) (*judge.Verdict, *drill.Account) {
+	dir := t.TempDir()
+	if err := s.Save(dir + "/evening.json"); err != nil {
+		t.Fatal(err)
+	}
+	out, err := exec.Command(program, append([]string{"drill", dir + "/evening.json", "--out", dir + "/run"}, args...)...).CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	run, err := judge.Load(dir + "/run")
+	if err != nil {
+		t.Fatal(err)
+	}
+	account, err := drill.ReadAccount(dir + "/run")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return run.Judge(), account
+}
+
+// One phone of each kind is here. What they cost in waits and bitrate needs a quiet machine: see make hostile.
+func TestHonestFansPlayAmongHostilePhones(t *testing.T) {
+	s, err := evening.Make("small", evening.Options{Seats: 200, Links: 3, LinkKbps: 135_000, DurationS: 25, Thin: 4, Seed: 1})
+	must(t, err)
+	v, account := play(t, s, "--hostile", "5")
+	if !v.Held() || v.Measures["segments"] < 1500 {
+		t.Errorf("held: %v, with %v", v.Held(), v.Measures)
+	}
+	// A squatter has come and filled a lobby, and no more than that.
+	if links := account.Cost(string(trust.Link)); links.Files < 500 || links.Files > 900 || links.PeakBytes > 200e6 {
+		t.Errorf("a link held %d files and %d bytes", links.Files, links.PeakBytes)
+	}
+}

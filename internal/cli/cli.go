@@ -1,0 +1,35 @@
+// Package cli is the command line that kestrel and kestrel-lab have in common.
+package cli
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+// Program is a set of subcommands.
+type Program struct {
+	Name, Description string
+	commands          []kong.Option
+}
+
+// Add registers a subcommand. Its Run method may take a context.Context, which ends on SIGINT or SIGTERM.
+func (p *Program) Add(name, group, help string, cmd any, tags ...string) {
+	p.commands = append(p.commands, kong.DynamicCommand(name, help, group, cmd, tags...))
+}
+
+// Main runs the subcommand that the arguments name, and exits if it fails.
+func (p *Program) Main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	line := kong.Parse(&struct{}{}, append(p.commands,
+		kong.Name(p.Name),
+		kong.Description(p.Description),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
+		kong.BindTo(ctx, (*context.Context)(nil)),
+	)...)
+	line.FatalIfErrorf(line.Run())
+}

@@ -1,0 +1,180 @@
+package catalog
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+const (
+	// leastWindow is the seqs that a fan may start at, and those that one who is late still needs.
+	leastWindow = 4
+	// idleTime is how long a saved seq stays in memory unasked for.
+	idleTime = 30 * time.Second
+)
+
+// Limits bound an origin's memory and disk.
+type Limits struct {
+	Ladder plan.Ladder
+	// WindowSeqs bounds each live take, and WindowBytes all of them together.
+	WindowSeqs, WindowBytes int
+	// Replays and ReplayBytes bound the replays on the disk.
+	Replays, ReplayBytes int
+	// MemoryBytes bounds the replays in memory: those being watched, and those that the disk has yet to take.
+	MemoryBytes int
+}
+
+// Tick does what falls due with time. It is called several times a second, with the limits as they now are.
+func (c *Catalog) Tick(now time.Time, limits Limits) {
+	c.config.Limits = limits
+	c.inform(now)
+	for _, t := range slices.Clone(c.kept) {
+		if t.Kind == media.Live && now.Sub(t.active) > media.Abandoned && c.find(media.ID{Feed: t.Feed}) != t {
+			c.release(t)
+			c.feeds[t.Feed] = slices.DeleteFunc(c.feeds[t.Feed], func(other *take) bool { return other == t })
+		}
+	}
+	window := c.window()
+	for _, t := range c.kept {
+		if t.Kind == media.Live {
+			t.trim(window)
+		}
+	}
+	c.lacks()
+	c.cool(now.Add(-idleTime))
+	if !now.Before(c.expireAt) { // it looks at every seq of every replay
+		c.expireAt = now.Add(time.Second)
+		c.expire()
+	}
+}
+
+func (c *Catalog) liveTakes() (n int) {
+	for _, t := range c.kept {
+		if t.Kind == media.Live {
+			n++
+		}
+	}
+	return n
+}
+
+// window is how many seqs of a live take are kept. It goes by nominal sizes, so that all origins keep the same.
+func (c *Catalog) window() int {
+	limits, bytes := c.config.Limits, 0
+	for _, kbps := range limits.Ladder {
+		bytes += kbps.Bytes(plan.SegmentTime)
+	}
+	return max(leastWindow, min(limits.WindowSeqs, limits.WindowBytes/max(1, bytes*c.liveTakes())))
+}
+
+func (t *take) trim(window int) {
+	for seqs := t.seqs(); len(seqs) > window; seqs = seqs[1:] {
+		t.sets[seqs[0]].drop()
+		t.floor = seqs[0] + 1
+	}
+}
+
+// expire removes each replay for which the limits leave no room after the newer ones. The newest always stays.
+//
+// A replay is newer than another only if all its stamps are higher. The stamps of replays that origins made while apart
+// overlap, so those do not push each other out, and the limits are exceeded until later ones do. A pending replay may
+// have a higher stamp to come, so it gives way only to other pending ones, which were made beside it. And only replays
+// that are whole on this disk count, so nothing saved gives way to what may never be.
+func (c *Catalog) expire() {
+	replays := slices.DeleteFunc(slices.Clone(c.kept), isLive)
+	uncounted := slices.DeleteFunc(slices.Clone(replays), func(t *take) bool { return !t.whole() })
+	slices.SortFunc(replays, byOrder)
+	slices.SortFunc(uncounted, func(a, b *take) int { return cmp.Compare(b.Stamps.Low, a.Stamps.Low) })
+	type tally struct{ replays, bytes int }
+	var all, pending tally
+	for _, t := range slices.Backward(replays) {
+		for ; len(uncounted) > 0 && uncounted[0].Stamps.Low > t.Stamps.High; uncounted = uncounted[1:] {
+			bytes := uncounted[0].bytes()
+			if all = (tally{all.replays + 1, all.bytes + bytes}); uncounted[0].Claim == media.Pending {
+				pending = tally{pending.replays + 1, pending.bytes + bytes}
+			}
+		}
+		newer, limits := all, c.config.Limits
+		if t.Claim == media.Pending {
+			newer = pending
+		}
+		if newer.replays >= limits.Replays || newer.replays > 0 && newer.bytes+t.bytes() > limits.ReplayBytes {
+			c.raise(t, media.Description{Removal: media.Expired})
+		}
+	}
+}
+
+func (t *take) bytes() (sum int) {
+	for _, s := range t.sets {
+		sum += s.Bytes()
+	}
+	return sum
+}
+
+// warm notes that a replay's seq has bytes in memory.
+func (c *Catalog) warm(s *set) {
+	if !slices.Contains(c.hot, s) {
+		c.hot = append(c.hot, s)
+	}
+	c.cool(time.Time{})
+}
+
+// cool leaves on the disk alone the saved seqs that were last used before a time, or too long ago to fit.
+func (c *Catalog) cool(before time.Time) {
+	slices.SortStableFunc(c.hot, func(a, b *set) int { return b.used.Compare(a.used) })
+	bytes := c.unsavedBytes()
+	c.hot = slices.DeleteFunc(c.hot, func(s *set) bool {
+		if s.state == inMemory {
+			return false
+		}
+		for _, whole := range s.wholes {
+			if whole != nil {
+				bytes += len(whole.Bytes)
+			}
+		}
+		cold := s.state == absent || s.state == dropped || s.used.Before(before) || bytes > c.config.Limits.MemoryBytes
+		if cold {
+			clear(s.wholes)
+		}
+		return cold
+	})
+}
+
+func (c *Catalog) unsavedBytes() (bytes int) {
+	for _, s := range c.hot {
+		if s.state == inMemory {
+			bytes += s.Bytes()
+		}
+	}
+	return bytes
+}
+
+// Backlogged tells whether a disk that works is far behind, so that more of a replay had better wait for it.
+func (c *Catalog) Backlogged() bool {
+	failed := slices.ContainsFunc(c.hot, func(s *set) bool { return s.write.err != nil || s.take.write.err != nil })
+	return !failed && c.unsavedBytes() > c.config.Limits.MemoryBytes/2
+}
+
+// makeRoom gives up the oldest unsaved seqs of older replays until so many more bytes fit in memory. With a disk that
+// is full or hung, the newest replays then still play. What is given up was never confirmed by this origin.
+func (c *Catalog) makeRoom(newcomer *take, bytes int) bool {
+	unsaved := slices.DeleteFunc(slices.Clone(c.hot), func(s *set) bool { return s.state != inMemory || byOrder(s.take, newcomer) >= 0 })
+	slices.SortFunc(unsaved, sooner)
+	for over := c.unsavedBytes() + bytes - c.config.Limits.MemoryBytes; over > 0; unsaved = unsaved[:len(unsaved)-1] {
+		if len(unsaved) == 0 {
+			return false
+		}
+		s := unsaved[len(unsaved)-1]
+		over -= s.Bytes()
+		clear(s.wholes)
+		if s.checkAt.IsZero() {
+			c.lack(s, absent)
+			c.announce(media.Announcement{ID: s.ID, Seq: s.Seq, Born: s.Born})
+		} else { // it was to replace a file, which may yet prove readable
+			c.lack(s, unreadable)
+		}
+	}
+	return true
+}

@@ -1,0 +1,259 @@
+package catalog
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+)
+
+// These are the calls of encoders and operators. A camera's may be made once the catalog is Open, and all others once it
+// is Informed.
+
+const (
+	maxLiveTakes = 256
+	// maxLeap is how far a take on air may jump ahead. A mistyped seq would otherwise stay its newest.
+	maxLeap = 1800
+)
+
+// Declare makes a take known. Declaring it again changes nothing.
+func (c *Catalog) Declare(now time.Time, d media.Description) error {
+	// A camera has any number of takes, and a replay shares its name with nothing.
+	rivals := c.feeds[d.Feed]
+	rival := slices.IndexFunc(rivals, func(t *take) bool {
+		return d.Kind == media.Replay || t.Kind == media.Replay && t.Claim != media.Rivalled
+	})
+	switch t := c.find(d.ID()); {
+	case t != nil && !isKept(t):
+		return refuse(ErrRemoved, "%v has been withdrawn", d.ID())
+	case t != nil && !t.SameMedia(d):
+		return refuse(ErrConflict, "%v has other headers, or another length: declare a new take", d.ID())
+	case t != nil:
+		return nil
+	case rival >= 0:
+		return refuse(ErrConflict, "the name %s is taken, by %v", d.Feed, rivals[rival].ID())
+	case d.Kind == media.Replay && slices.ContainsFunc(c.unread, func(u Unread) bool { return u.Feed == d.Feed }):
+		return refuse(ErrConflict, "the name %s is taken, by a file that cannot be read", d.Feed)
+	case d.Kind == media.Live && c.liveTakes() >= maxLiveTakes:
+		return refuse(ErrConflict, "there are %d live feeds already: withdraw one", maxLiveTakes)
+	}
+	d.Stamps = media.Stamps{Low: c.clock + 1, High: c.clock + 1}
+	c.add(now, d)
+	return nil
+}
+
+// Description describes a take, by its short or its full name.
+func (c *Catalog) Description(name media.ID) (media.Description, error) {
+	t, err := c.lookUp(name)
+	if err != nil {
+		return media.Description{}, err
+	}
+	return t.Description, nil
+}
+
+// Admits tells whether a segment may be part of its seq, and whether that seq is published already.
+func (c *Catalog) Admits(now time.Time, m *media.Manifest) (published bool, err error) {
+	t, err := c.lookUp(m.Ref.ID())
+	if err != nil {
+		return false, err
+	}
+	seq, seqs := m.Ref.Seq, t.seqs()
+	switch s := t.sets[seq]; {
+	case s != nil && s.Digests[m.Ref.Rung] != m.Digest:
+		return false, refuse(ErrConflict, "%v is already published, with other bytes", m.Ref)
+	case s != nil:
+		return s.held() && s.state != unreadable, nil
+	case t.Kind == media.Replay && seq >= t.Length:
+		return false, refuse(ErrConflict, "%v has %d segments, so no seq %d", t.ID(), t.Length, seq)
+	case seq < t.floor:
+		return false, refuse(ErrConflict, "%v has left the window: the take goes on at seq %d or later", m.Ref, seqs[len(seqs)-1]+1)
+	case len(seqs) > 0 && seq > seqs[len(seqs)-1]+maxLeap && now.Sub(t.active) < media.OffAir:
+		return false, refuse(ErrConflict, "%v is on air at seq %d, far from %d", t.ID(), seqs[len(seqs)-1], seq)
+	}
+	return false, nil
+}
+
+// Publish takes in one seq, at every rung. A replay's plays from now on, but is safe only once it is Saved.
+func (c *Catalog) Publish(now time.Time, wholes []*media.Whole) (err error) {
+	ref := wholes[0].Manifest.Ref
+	a := media.Announcement{ID: ref.ID(), Seq: ref.Seq, Born: now}
+	published := false
+	for _, w := range wholes {
+		if published, err = c.Admits(now, &w.Manifest); err != nil {
+			return err
+		}
+		a.Sizes, a.Digests = append(a.Sizes, w.Manifest.Bytes), append(a.Digests, w.Manifest.Digest)
+	}
+	if published {
+		return nil
+	}
+	t := c.find(a.ID)
+	if t.Kind == media.Replay && !c.makeRoom(t, a.Bytes()) {
+		return refuse(ErrNotSaved, "the disk is too far behind to take %v/%d, so it is not saved", a.ID, a.Seq)
+	}
+	s := c.know(now, t, a)
+	if s.state == dropped { // it is older than the whole window
+		return nil
+	}
+	s.state, s.wholes, s.used, s.write = inMemory, slices.Clone(wholes), now, write{}
+	if t.Kind == media.Replay {
+		c.warm(s)
+	}
+	c.config.Published(t.Kind, s.Announcement)
+	c.announce(s.Announcement)
+	return nil
+}
+
+// Footage is some seqs of a live take, to cut a replay from.
+type Footage struct {
+	From  media.Description
+	First int
+	Seqs  [][]*media.Whole // by seq, then rung
+}
+
+// Take is that of the replay. It is a digest of what is cut, so the same cut is the same take on every origin, and
+// another cut is another take.
+func (f Footage) Take() media.Take {
+	digest := sha256.Sum256(fmt.Appendf(nil, "%v/%d/%d", f.From.ID(), f.First, len(f.Seqs)))
+	return media.NewTake(digest[:])
+}
+
+// Footage finds so many seqs of a live take. A negative first means its newest, as many of them as there are.
+func (c *Catalog) Footage(name media.ID, first, length int) (Footage, error) {
+	t, err := c.lookUp(name)
+	if err != nil {
+		return Footage{}, err
+	}
+	if window := c.window(); length <= 0 || length > window {
+		return Footage{}, refuse(ErrInvalid, "seconds must be from 1 to %d (window_seconds and window_mb)", 2*window)
+	}
+	if first < 0 {
+		first, length = media.NewestRun(t.heldSeqs(), length)
+	}
+	if t.Kind != media.Live || length == 0 {
+		return Footage{}, refuse(ErrConflict, "%v is not a live feed with segments", name)
+	}
+	f := Footage{From: t.Description, First: first}
+	for i := range length {
+		s := t.sets[first+i]
+		if !s.held() {
+			return Footage{}, refuse(ErrConflict, "%v/%d is not in the window", name, first+i)
+		}
+		f.Seqs = append(f.Seqs, s.wholes)
+	}
+	return f, nil
+}
+
+// Saved tells whether a replay's description, and some of its seqs, are safely on the disk. After an error they are
+// not, and there is no use in waiting.
+func (c *Catalog) Saved(id media.ID, first, length int) (bool, error) {
+	t, err := c.lookUp(id)
+	if err != nil {
+		return false, err
+	}
+	if !t.named {
+		return false, t.write.failure()
+	}
+	done := true
+	for seq := first; seq < first+length; seq++ {
+		switch s := t.sets[seq]; {
+		case !s.held() || s.state == unreadable:
+			return false, refuse(ErrNotSaved, "%v/%d was lost before the disk took it, so it is not saved", id, seq)
+		case s.state == inMemory && s.write.err != nil:
+			return false, s.write.failure()
+		case s.state == inMemory:
+			done = false
+		}
+	}
+	return done, nil
+}
+
+// Name is the name that stands for a replay for ever: the short one if every origin has saved that the replay is
+// settled, and otherwise the full one. Until final, an origin that is in touch has yet to answer, and the short name may still come.
+func (c *Catalog) Name(id media.ID) (name media.ID, final bool, err error) {
+	t, err := c.lookUp(id)
+	switch {
+	case err != nil:
+		return id, true, err
+	case t.Claim == media.Settled && c.vouches(t) && !slices.ContainsFunc(t.savedBy, func(s saving) bool { return !s.settled }):
+		return media.ID{Feed: id.Feed}, true, nil
+	case t.Claim != media.Settled && len(c.feeds[id.Feed]) > 1:
+		return id, true, refuse(ErrConflict, "the name %s was given to another feed at the same time; this replay is kept as %v", id.Feed, id)
+	}
+	return id, !c.inTouch(), nil
+}
+
+// Withdraw removes a take for ever. A camera's short name removes all of its takes. It returns those that it removed,
+// now or earlier, for Removed. A full name may be of a replay that only an absent peer has, and that links still show.
+func (c *Catalog) Withdraw(now time.Time, name media.ID) (removed []media.ID, err error) {
+	if c.find(name) == nil && !slices.ContainsFunc(c.feeds[name.Feed], isLive) && !c.inTouch() {
+		if name.Take != 0 {
+			c.learn(now, media.Description{Feed: name.Feed, Take: name.Take, Kind: media.Replay, Removal: media.Withdrawn})
+		} else if len(c.feeds[name.Feed]) == 0 {
+			return nil, refuse(ErrUnknown, "there is no feed %q here. If an origin that is away has it, give its full name, which links list at /v1/feeds?all", name.Feed)
+		}
+	}
+	takes := slices.Clone(c.feeds[name.Feed])
+	if t := c.find(name); t != nil && (name.Take != 0 || t.Kind == media.Replay) {
+		takes = []*take{t}
+	} else if t != nil {
+		takes = slices.DeleteFunc(takes, isReplay)
+	} else if name.Take != 0 || len(takes) == 0 || slices.ContainsFunc(takes, isKept) {
+		_, err := c.lookUp(name)
+		return nil, err
+	}
+	for _, t := range takes {
+		c.raise(t, media.Description{Removal: media.Withdrawn})
+		removed = append(removed, t.ID())
+	}
+	c.tellAll()
+	return removed, nil
+}
+
+// Removed is Saved for a withdrawal.
+func (c *Catalog) Removed(takes []media.ID) (bool, error) {
+	for _, id := range takes {
+		if t := c.find(id); t.write.due {
+			return false, t.write.failure()
+		}
+	}
+	return true, nil
+}
+
+// Status is what is here of one take.
+type Status struct {
+	media.Description
+	// Current says that the feed's short name stands for it.
+	Current bool
+	Seqs    []int
+	// Saved says that it is a replay, and whole on the disk.
+	Saved bool
+	// Newest is when a live take's newest seq was published.
+	Newest time.Time
+}
+
+// Status describes a take, by its short or its full name.
+func (c *Catalog) Status(name media.ID) (Status, error) {
+	t, err := c.lookUp(name)
+	if err != nil {
+		return Status{}, err
+	}
+	return c.status(t), nil
+}
+
+func (c *Catalog) status(t *take) Status {
+	current := c.find(media.ID{Feed: t.Feed}) == t
+	return Status{Description: t.Description, Current: current, Seqs: t.heldSeqs(), Saved: t.whole(), Newest: t.newest}
+}
+
+// Statuses lists every replay and each camera's current take, the oldest first.
+func (c *Catalog) Statuses() (all []Status) {
+	for _, t := range slices.SortedFunc(slices.Values(c.kept), byOrder) {
+		if s := c.status(t); s.Current || t.Kind == media.Replay {
+			all = append(all, s)
+		}
+	}
+	return all
+}

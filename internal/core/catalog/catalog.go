@@ -1,0 +1,282 @@
+// Package catalog makes every decision of an origin, and does no I/O. Calls, other origins' news, the results of disk
+// work and the time go in. News for subscribers, and the next thing to write, check or copy, come out.
+//
+// Two origins cannot both stay available and agree on everything, so nothing that must be right needs them to agree:
+//
+//   - A content's name is its take, which its maker draws. No restart, clock or rival can give it to other bytes.
+//   - What changes about a take only grows (see media.Description), so origins that were apart just merge.
+//   - Only a replay's short name is agreed on. It is settled when every origin has saved the claim (peers.go).
+//   - Replays expire in the order of a logical clock (bounds.go).
+//
+// Times are readings of a monotonic clock. A Catalog is not safe for concurrent use.
+package catalog
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+)
+
+// The kinds of refusal. Each error of this package is one of them, by errors.Is.
+var (
+	ErrUnknown  = errors.New("unknown")
+	ErrRemoved  = errors.New("removed")
+	ErrInvalid  = errors.New("invalid")
+	ErrConflict = errors.New("conflict")
+	ErrNotSaved = errors.New("not saved")
+)
+
+type refusal struct {
+	kind error
+	text string
+}
+
+func (r refusal) Error() string { return r.text }
+func (r refusal) Unwrap() error { return r.kind }
+
+func refuse(kind error, format string, args ...any) error {
+	return refusal{kind, fmt.Sprintf(format, args...)}
+}
+
+// Config is what a catalog starts from.
+type Config struct {
+	Limits Limits
+	// Peers names the other origins.
+	Peers []string
+	// Prove signs a withdrawal.
+	Prove func(media.Description) []byte
+	// Published hears of each seq that is put, cut or copied here, before any subscriber does.
+	Published func(media.Kind, media.Announcement)
+}
+
+// Catalog is all that one life of an origin holds.
+type Catalog struct {
+	config  Config
+	started time.Time
+	clock   uint64 // the highest stamp of any take known
+
+	feeds map[string][]*take // every take, removed or not
+	kept  []*take            // those that are not removed
+	// These three lists keep the work for each event from growing with the catalog. Each is a superset, pruned on use.
+	dirty   []*take // those whose description must be written
+	lacking []*set  // those that are absent or unreadable
+	hot     []*set  // replays' seqs with bytes in memory
+
+	peers         []*peer
+	subscriptions []*subscription
+	// open and informed stay true once they are.
+	open, informed bool
+
+	awaitsDisk bool // it has not been read, and is not yet taken for hung
+	loaded     bool // the disk has been read, but for unread
+	unread     []Unread
+	complete   bool    // the disk has at some time held all that the other origins did
+	mark       write   // of that
+	early      []*take // pending replays that were stamped before all of the disk was known
+	expireAt   time.Time
+}
+
+type take struct {
+	media.Description
+	sets   map[int]*set
+	floor  int       // a live take's seqs under this have left the window
+	newest time.Time // when its newest seq was published, by any origin
+	active time.Time // when it was first known, or last gained a seq
+
+	named   bool     // some description of it is on the disk
+	write   write    // of the present description
+	savedBy []saving // by peer
+}
+
+// saving is what a peer has said, on its present connection, that its disk holds of a take.
+type saving struct{ name, settled bool }
+
+// vouches tells whether the disk has a take's present description, and cannot have a rival that is not known.
+func (c *Catalog) vouches(t *take) bool { return t.named && !t.write.due && c.knowsDisk() }
+
+// Candidacy implements media.Candidate.
+func (t *take) Candidacy() (*media.Description, time.Time) { return &t.Description, t.newest }
+
+// state is what this origin has of a seq.
+type state uint8
+
+const (
+	absent     state = iota // it is only known of
+	inMemory                // as every live seq stays
+	saved                   // on the disk, and perhaps in memory too
+	unreadable              // it was saved, but the last read failed
+	dropped                 // it is no longer in its take
+)
+
+// set is one seq of a take, at every rung.
+type set struct {
+	media.Announcement
+	take    *take
+	state   state
+	wholes  []*media.Whole // by rung; nil where the bytes are not in memory
+	used    time.Time
+	write   write
+	checkAt time.Time // when to read it back from the disk; zero if it has never been there
+	copyAt  time.Time // the earliest that it is fetched from a peer
+	// heldBy is, for each peer, the number of the connection on which it announced the seq, or 0.
+	heldBy []int
+	missed bool // a peer already had it when a connection began
+}
+
+func (s *set) held() bool { return s != nil && s.state != absent }
+
+// New returns an empty catalog. What is on the disk comes by Restore and RestoreSet, and then Loaded.
+func New(now time.Time, config Config) *Catalog {
+	c := &Catalog{config: config, started: now, awaitsDisk: true, feeds: map[string][]*take{}}
+	for _, name := range config.Peers {
+		c.peers = append(c.peers, &peer{name: name})
+	}
+	return c
+}
+
+func (c *Catalog) find(id media.ID) *take {
+	t, _ := media.Resolve(c.feeds[id.Feed], id)
+	return t
+}
+
+// lookUp finds a take that has not been removed, by its short or its full name.
+func (c *Catalog) lookUp(name media.ID) (*take, error) {
+	t := c.find(name)
+	switch takes := c.feeds[name.Feed]; {
+	case t != nil && t.Removal == media.Kept:
+		return t, nil
+	case t != nil:
+		return nil, refuse(ErrRemoved, "%v has been withdrawn", name)
+	case name.Take == 0 && slices.ContainsFunc(takes, isKept):
+		return nil, refuse(ErrConflict, "rival replays are called %v: use a full name, one of %v", name, ids(takes))
+	}
+	return nil, refuse(ErrUnknown, "there is no feed %q", name.String())
+}
+
+func isKept(t *take) bool { return t.Removal == media.Kept }
+
+func isLive(t *take) bool { return t.Kind == media.Live }
+
+func isReplay(t *take) bool { return t.Kind == media.Replay }
+
+func ids(takes []*take) (all []media.ID) {
+	for _, t := range takes {
+		if isKept(t) {
+			all = append(all, t.ID())
+		}
+	}
+	return all
+}
+
+// add takes in a take that was not known.
+func (c *Catalog) add(now time.Time, d media.Description) *take {
+	t := &take{Description: d, active: now, savedBy: make([]saving, len(c.peers))}
+	c.feeds[d.Feed] = append(c.feeds[d.Feed], t)
+	if isKept(t) {
+		t.sets, c.kept = map[int]*set{}, append(c.kept, t)
+		if isReplay(t) && t.Claim == media.Pending && !c.knowsDisk() {
+			c.early = append(c.early, t)
+		}
+	}
+	c.changed(t)
+	return t
+}
+
+// learn merges a description, and adds its take if that is new.
+func (c *Catalog) learn(now time.Time, d media.Description) *take {
+	t := c.find(d.ID())
+	if t == nil {
+		if d.Kind == media.Replay { // there may be thousands at once
+			c.postpone(d.Feed)
+		}
+		return c.add(now, d)
+	}
+	c.raise(t, d)
+	return t
+}
+
+// raise merges what is now known of a take.
+func (c *Catalog) raise(t *take, to media.Description) {
+	if t.Merge(to) {
+		c.changed(t)
+	}
+}
+
+// changed follows every change of a description.
+func (c *Catalog) changed(t *take) {
+	c.clock = max(c.clock, t.Stamps.High)
+	if !isKept(t) && t.sets != nil {
+		c.release(t)
+	}
+	if t.Removal == media.Withdrawn {
+		t.Proof = c.config.Prove(t.Description)
+	}
+	if t.Kind == media.Replay || !isKept(t) { // a live take is not saved: its encoder declares it again
+		c.rewrite(t)
+	}
+	c.describe(t)
+}
+
+// release lets go of a take's seqs.
+func (c *Catalog) release(t *take) {
+	for _, s := range t.sets {
+		s.drop()
+	}
+	t.sets, c.kept = nil, slices.DeleteFunc(c.kept, func(other *take) bool { return other == t })
+}
+
+func (s *set) drop() {
+	delete(s.take.sets, s.Seq)
+	s.state, s.wholes = dropped, nil
+}
+
+// seqs lists, in rising order, a take's seqs that are known of.
+func (t *take) seqs() []int { return slices.Sorted(maps.Keys(t.sets)) }
+
+// heldSeqs lists those of them that are here.
+func (t *take) heldSeqs() []int {
+	return slices.DeleteFunc(t.seqs(), func(seq int) bool { return !t.sets[seq].held() })
+}
+
+// know returns the set that an announcement is about, which it adds as absent if it is new.
+func (c *Catalog) know(now time.Time, t *take, a media.Announcement) *set {
+	s := t.sets[a.Seq]
+	if s != nil {
+		return s
+	}
+	s = &set{Announcement: a, take: t, wholes: make([]*media.Whole, len(a.Sizes)), heldBy: make([]int, len(c.peers))}
+	t.sets[a.Seq], c.lacking = s, append(c.lacking, s)
+	if t.Kind == media.Live {
+		if now.Sub(t.active) >= media.OffAir {
+			c.describe(t) // subscribers may have forgotten it
+		}
+		if t.active = now; a.Born.After(t.newest) {
+			t.newest = a.Born
+		}
+		t.trim(c.window())
+	}
+	return s
+}
+
+// Find returns a published segment if it is in memory. Otherwise onDisk says that it can be read from the disk, and
+// the outcome of that goes to Read.
+func (c *Catalog) Find(now time.Time, ref media.Ref) (whole *media.Whole, onDisk bool) {
+	s := c.setOf(ref.ID(), ref.Seq)
+	if !s.held() || int(ref.Rung) >= len(s.wholes) {
+		return nil, false
+	}
+	s.used = now
+	return s.wholes[ref.Rung], s.state != inMemory
+}
+
+// setOf wants a full name.
+func (c *Catalog) setOf(id media.ID, seq int) *set {
+	if t := c.find(id); t != nil && id.Take != 0 {
+		return t.sets[seq]
+	}
+	return nil
+}

@@ -1,0 +1,228 @@
+package catalog
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+)
+
+const (
+	// retryAfter is the pause before a write or a read that failed is tried again.
+	retryAfter = time.Second
+	// checkEvery is how often a saved seq is read back, so that damage is found while a peer still has a good copy.
+	checkEvery = 24 * time.Hour
+)
+
+// write is the progress of one thing towards the disk.
+type write struct {
+	due     bool // only for a description; a seq's state says it
+	err     error
+	retryAt time.Time
+}
+
+func (w *write) failure() error {
+	if w.err == nil {
+		return nil
+	}
+	return refuse(ErrNotSaved, "cannot write to disk, so this is not saved: %v", w.err)
+}
+
+// Write is one piece of work for the disk. Exactly one of Description, Set and Complete is given.
+type Write struct {
+	// Description replaces the take's last one. If the take is removed, its seqs are deleted first.
+	Description *media.Description
+	Set         *media.Announcement
+	Rungs       [][]byte
+	// Complete marks the disk, for Loaded.
+	Complete bool
+}
+
+func (c *Catalog) rewrite(t *take) {
+	if !t.write.due {
+		t.write, c.dirty = write{due: true}, append(c.dirty, t)
+	}
+}
+
+func (c *Catalog) unwritten() []*take {
+	c.dirty = slices.DeleteFunc(c.dirty, func(t *take) bool { return !t.write.due })
+	return c.dirty
+}
+
+// NextWrite picks what to write: descriptions first, since they are small and removals make room. The outcome goes to
+// Wrote before the next call.
+func (c *Catalog) NextWrite(now time.Time) (Write, bool) {
+	for _, t := range c.unwritten() {
+		if !now.Before(t.write.retryAt) {
+			return Write{Description: new(t.Description)}, true
+		}
+	}
+	var best *set
+	for _, s := range c.hot {
+		if s.state == inMemory && s.take.named && !now.Before(s.write.retryAt) && (best == nil || sooner(s, best) < 0) {
+			best = s
+		}
+	}
+	if best != nil {
+		w := Write{Set: new(best.Announcement)}
+		for _, whole := range best.wholes {
+			w.Rungs = append(w.Rungs, whole.Bytes)
+		}
+		return w, true
+	}
+	unheard := slices.ContainsFunc(c.peers, func(p *peer) bool { return !p.whole })
+	return Write{Complete: true}, !c.complete && !unheard && !now.Before(c.mark.retryAt) && c.behind() == nil
+}
+
+// Wrote ends a Write. With no error, it will survive a power cut.
+func (c *Catalog) Wrote(now time.Time, w Write, err error) {
+	outcome := write{}
+	if err != nil {
+		outcome = write{due: true, err: err, retryAt: now.Add(retryAfter)}
+	}
+	switch {
+	case w.Complete:
+		c.mark, c.complete = outcome, err == nil
+	case w.Description != nil:
+		t := c.find(w.Description.ID())
+		if t.write = outcome; err == nil {
+			c.found(t, *w.Description)
+		}
+	default:
+		if s := c.setOf(w.Set.ID, w.Set.Seq); s != nil && s.state == inMemory {
+			if s.write = outcome; err == nil {
+				s.state, s.checkAt = saved, now.Add(checkEvery)
+			}
+		}
+	}
+}
+
+// found notes that a description is on the disk. The take may have changed since it was written.
+func (c *Catalog) found(t *take, onDisk media.Description) {
+	if t.named, t.write.due = true, false; onDisk.Merge(t.Description) {
+		c.rewrite(t)
+	} else {
+		c.vouch(t)
+	}
+	c.settle(t)
+}
+
+// vouch tells the peers that a description is saved. Links have no use for that.
+func (c *Catalog) vouch(t *take) {
+	for _, s := range c.told(t.Feed) {
+		if !s.link {
+			s.Describe(t.Description, c.vouches(t))
+		}
+	}
+}
+
+// Unread is a file that is damaged or cannot be read. Its name says which feed it is of, but not which take.
+type Unread struct {
+	File, Feed string
+	Err        error
+}
+
+// Loaded says that all of the disk has been restored but for some files, and comes again whenever those have been tried
+// anew. complete says that the disk has the mark of a Write. No Write is asked for before the first call.
+func (c *Catalog) Loaded(now time.Time, complete bool, unread []Unread) {
+	knew := c.knowsDisk()
+	c.loaded, c.complete, c.unread = true, c.complete || complete, unread
+	if !knew && c.knowsDisk() {
+		c.early = nil
+		for _, t := range slices.DeleteFunc(slices.Clone(c.kept), isLive) {
+			c.postpone(t.Feed) // to be told again, as saved
+			c.settle(t)
+		}
+	}
+	c.inform(now)
+}
+
+// knowsDisk tells whether all that is on the disk is known. Until then any name may have a rival there, and any stamp
+// may be too low.
+func (c *Catalog) knowsDisk() bool { return c.loaded && len(c.unread) == 0 }
+
+// Restore takes in a description that was read from the disk. It may come late, if its file was at first unreadable.
+func (c *Catalog) Restore(now time.Time, d media.Description) {
+	t := c.learn(now, d)
+	c.early = slices.DeleteFunc(c.early, func(other *take) bool { return other == t })
+	for _, newer := range c.early {
+		c.raise(newer, media.Description{Stamps: media.Stamps{High: d.Stamps.High + 1}})
+	}
+	c.found(t, d)
+}
+
+// RestoreSet takes in a seq that is on the disk. It returns false if it must come again, once its take is known.
+func (c *Catalog) RestoreSet(now time.Time, a media.Announcement) bool {
+	switch t := c.find(a.ID); {
+	case t == nil || len(a.Sizes) != len(c.config.Limits.Ladder):
+		return false
+	case !isKept(t):
+		c.rewrite(t) // which deletes it
+	default:
+		if s := c.know(now, t, a); s.state == absent && slices.Equal(s.Digests, a.Digests) {
+			s.state, s.checkAt = saved, now
+			c.announce(s.Announcement)
+		}
+	}
+	return true
+}
+
+// NextCheck picks a saved seq to read back at every rung. The outcome goes to Checked.
+func (c *Catalog) NextCheck(now time.Time) (media.Announcement, bool) {
+	var best *set
+	for _, t := range c.kept {
+		for _, s := range t.sets {
+			if due := (s.state == saved || s.state == unreadable) && !now.Before(s.checkAt); due && (best == nil || checkFirst(s, best)) {
+				best = s
+			}
+		}
+	}
+	if best == nil {
+		return media.Announcement{}, false
+	}
+	return best.Announcement, true
+}
+
+// checkFirst puts a seq that failed ahead of those that wait for their routine check, and lets failed ones take turns.
+func checkFirst(a, b *set) bool {
+	if a.state != b.state {
+		return a.state == unreadable
+	}
+	if !a.checkAt.Equal(b.checkAt) {
+		return a.checkAt.Before(b.checkAt)
+	}
+	return sooner(a, b) < 0
+}
+
+// Checked ends a check. A seq that failed stays published and stays on the disk, since the error may pass. It is read
+// again soon, and copied meanwhile if a peer has it.
+func (c *Catalog) Checked(now time.Time, id media.ID, seq int, err error) {
+	switch s := c.setOf(id, seq); {
+	case s == nil || s.state != saved && s.state != unreadable:
+	case err == nil:
+		s.state, s.checkAt = saved, now.Add(checkEvery)
+	default:
+		s.checkAt = now.Add(retryAfter)
+		c.lack(s, unreadable)
+	}
+}
+
+// Read ends the reading of a segment that Find left to the disk. It keeps the segment in memory while there is room.
+func (c *Catalog) Read(now time.Time, ref media.Ref, whole *media.Whole, err error) {
+	if s := c.setOf(ref.ID(), ref.Seq); err != nil {
+		c.Checked(now, ref.ID(), ref.Seq, err)
+	} else if s.held() {
+		s.wholes[ref.Rung] = whole
+		c.warm(s)
+	}
+}
+
+// whole tells whether the take is a replay that is all on the disk.
+func (t *take) whole() bool {
+	for seq := range t.Length {
+		if s := t.sets[seq]; s == nil || s.state != saved {
+			return false
+		}
+	}
+	return t.named
+}

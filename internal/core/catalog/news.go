@@ -1,0 +1,129 @@
+package catalog
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+)
+
+// Subscriber hears the catalog's news.
+type Subscriber interface {
+	media.Subscriber
+	// Busy tells whether it has much news queued.
+	Busy() bool
+}
+
+// subscription tells one subscriber of each feed in full, and of its changes from then on. The list of ten thousand
+// replays is 70 MB, so it goes only as fast as the subscriber takes it, and news of live video passes it.
+type subscription struct {
+	Subscriber
+	link   bool
+	queue  []string        // the feeds that it has yet to be told of
+	untold map[string]bool // the same
+	// caughtUp says that it has been told so, and whole is what it was told with that.
+	caughtUp, whole bool
+}
+
+// Subscribe adds a subscriber. A link hears of nothing until the catalog is Open, and of no replay until it is Informed.
+// Another origin cannot wait for that, since this one may be waiting for it.
+func (c *Catalog) Subscribe(to Subscriber, link bool) {
+	var all []*take
+	for _, takes := range c.feeds {
+		all = append(all, takes...)
+	}
+	// Cameras come first. Then pending replays, the oldest first, since a peer stamps them in the order that it hears of
+	// them. Then the rest, the newest first.
+	slices.SortFunc(all, func(a, b *take) int {
+		age := byOrder(b, a)
+		if a.Claim == media.Pending {
+			age = -age
+		}
+		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(min(a.Claim, media.Rivalled), min(b.Claim, media.Rivalled)), age)
+	})
+	s := &subscription{Subscriber: to, link: link, untold: map[string]bool{}}
+	for _, t := range all {
+		s.postpone(t.Feed)
+	}
+	c.subscriptions = append(c.subscriptions, s)
+	c.tell(s)
+}
+
+func byOrder(a, b *take) int { return a.Compare(b.Description) }
+
+// Unsubscribe ends a subscription.
+func (c *Catalog) Unsubscribe(to Subscriber) {
+	c.subscriptions = slices.DeleteFunc(c.subscriptions, func(s *subscription) bool { return s.Subscriber == to })
+}
+
+func (s *subscription) postpone(feed string) {
+	if !s.untold[feed] {
+		s.untold[feed], s.queue = true, append(s.queue, feed)
+	}
+}
+
+// postpone leaves a feed's news until each subscriber has time for it.
+func (c *Catalog) postpone(feed string) {
+	for _, s := range c.subscriptions {
+		s.postpone(feed)
+	}
+}
+
+func (c *Catalog) tellAll() {
+	for _, s := range c.subscriptions {
+		c.tell(s)
+	}
+}
+
+// tell goes on with a subscriber's queue.
+func (c *Catalog) tell(s *subscription) {
+	for range len(s.queue) {
+		if s.Busy() || s.link && !c.open {
+			return
+		}
+		feed := s.queue[0]
+		if s.queue = s.queue[1:]; s.link && !c.informed && slices.ContainsFunc(c.feeds[feed], isReplay) {
+			s.queue = append(s.queue, feed)
+			continue
+		}
+		delete(s.untold, feed)
+		c.tellFeed(s, c.feeds[feed])
+	}
+	whole := c.knowsDisk()
+	if len(s.queue) == 0 && !c.awaitsDisk && (!s.link || c.informed) && (!s.caughtUp || whole && !s.whole) {
+		s.caughtUp, s.whole = true, whole
+		s.CaughtUp(whole)
+	}
+}
+
+func (c *Catalog) tellFeed(s *subscription, takes []*take) {
+	for _, t := range takes[min(1, len(takes)):] { // a peer must know of every rival before it hears that one is saved
+		s.Describe(t.Description, false)
+	}
+	for _, t := range takes {
+		s.Describe(t.Description, c.vouches(t))
+		for _, seq := range slices.Backward(t.heldSeqs()) { // so that a link does not start to fetch stale ones
+			s.Announce(t.sets[seq].Announcement)
+		}
+	}
+}
+
+// told lists the subscriptions that are to hear of a change to a feed now.
+func (c *Catalog) told(feed string) []*subscription {
+	return slices.DeleteFunc(slices.Clone(c.subscriptions), func(s *subscription) bool { return s.untold[feed] })
+}
+
+func (c *Catalog) describe(t *take) {
+	if !c.open {
+		c.postpone(t.Feed)
+	}
+	for _, s := range c.told(t.Feed) {
+		s.Describe(t.Description, c.vouches(t))
+	}
+}
+
+func (c *Catalog) announce(a media.Announcement) {
+	for _, s := range c.told(a.Feed) {
+		s.Announce(a)
+	}
+}

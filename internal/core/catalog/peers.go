@@ -1,0 +1,255 @@
+package catalog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+)
+
+// Each origin subscribes to the others, its peers, and copies whatever they have and it lacks. That one rule mends an
+// empty, old or damaged disk, a cut from the encoder, and an encoder that feeds only one origin.
+
+const (
+	// aloneAfter is how long an origin that starts waits for peers that do not answer. Links and peers dial it several
+	// times in that span, so it hears of any withdrawal that it missed before it offers anything.
+	aloneAfter = time.Second
+	// hungAfter is how long it waits for its disk to be read. Ten thousand replays take about a third of that.
+	hungAfter = 30 * time.Second
+	// copyAfter gives the encoder, which sends to every origin, the time to deliver a seq itself.
+	copyAfter = 300 * time.Millisecond
+	// copyAgain is the pause before a copy that failed is tried again.
+	copyAgain = 2 * time.Second
+)
+
+type peer struct {
+	name       string
+	connection int  // counts them
+	listing    bool // it is telling all that it holds
+	inTouch    bool // it has done so, and tells each change
+	heard      bool // it has been in touch in this life
+	whole      bool // and could then read all of its disk
+	tried      bool // a connection, or an attempt at one, has ended
+}
+
+// Connected says that a new subscription to a peer, given by its index in Config.Peers, has begun.
+func (c *Catalog) Connected(from int) {
+	p := c.peers[from]
+	p.connection, p.listing, p.inTouch = p.connection+1, true, false
+	for _, t := range c.kept {
+		t.savedBy[from] = saving{}
+	}
+}
+
+// Lost says that a subscription to a peer, or an attempt at one, has ended.
+func (c *Catalog) Lost(now time.Time, from int) {
+	p := c.peers[from]
+	p.listing, p.inTouch, p.tried = false, false, true
+	c.inform(now)
+}
+
+// Described takes in a peer's description. It fails if the peer has other media under the same full name, which takes
+// an encoder that has broken the rule to draw a new take.
+func (c *Catalog) Described(now time.Time, from int, d media.Description, saved bool) error {
+	switch t := c.find(d.ID()); {
+	case d.Removal != media.Kept:
+	case t == nil && d.Kind == media.Replay && d.Claim == media.Pending:
+		// A replay that was made while the origins were apart may be newer than any that is known here.
+		d.Stamps.High = max(d.Stamps.High, c.clock+1)
+	case t != nil && isKept(t) && !t.SameMedia(d):
+		return refuse(ErrConflict, "%v has other headers here", d.ID())
+	}
+	t := c.learn(now, d)
+	if saved {
+		t.savedBy[from] = saving{name: true, settled: d.Claim == media.Settled}
+	}
+	c.settle(t)
+	c.tellAll()
+	return nil
+}
+
+// settle decides a replay's claim to its short name, once every origin has the claim on its disk.
+//
+// An origin refuses a replay whose name it knows, and tells its peers of a feed's other takes before it says that it has
+// saved one. So any rival that a peer made is known here by then, and after that it makes none.
+// Two replays therefore cannot both be settled.
+func (c *Catalog) settle(t *take) {
+	if t.Kind != media.Replay || t.Claim != media.Pending || !t.named || !c.knowsDisk() {
+		return
+	}
+	if !c.inTouch() || slices.ContainsFunc(t.savedBy, func(s saving) bool { return !s.name }) {
+		return
+	}
+	claim := media.Settled
+	if len(c.feeds[t.Feed]) > 1 {
+		claim = media.Rivalled
+	}
+	c.raise(t, media.Description{Claim: claim})
+}
+
+// Announced takes in a peer's announcement. It fails as Described does.
+func (c *Catalog) Announced(now time.Time, from int, a media.Announcement) error {
+	t, p := c.find(a.ID), c.peers[from]
+	if t == nil || !isKept(t) || a.Seq < t.floor {
+		return nil
+	}
+	if len(a.Sizes) != len(c.config.Limits.Ladder) {
+		if s := t.sets[a.Seq]; s != nil {
+			s.heldBy[from] = 0
+		}
+		return nil
+	}
+	s := c.know(now, t, a)
+	if !slices.Equal(s.Digests, a.Digests) {
+		return refuse(ErrConflict, "%v/%d has other bytes here", a.ID, a.Seq)
+	}
+	if a.Born.Before(s.Born) {
+		s.Born = a.Born
+	}
+	s.heldBy[from], s.missed, s.copyAt = p.connection, p.listing, a.Born.Add(copyAfter)
+	return nil
+}
+
+func (c *Catalog) inTouch() bool {
+	return !slices.ContainsFunc(c.peers, func(p *peer) bool { return !p.inTouch })
+}
+
+// CaughtUp says that a peer has told all that it holds. If that is whole, it no longer has what it did not tell of.
+func (c *Catalog) CaughtUp(now time.Time, from int, whole bool) {
+	p := c.peers[from]
+	p.listing, p.inTouch, p.heard, p.whole = false, true, true, whole
+	for _, t := range slices.SortedFunc(slices.Values(c.kept), byOrder) {
+		for _, s := range t.sets {
+			if whole && s.heldBy[from] != p.connection {
+				s.heldBy[from] = 0
+			}
+		}
+		c.settle(t)
+	}
+	c.inform(now)
+}
+
+// Recall takes in a withdrawal that a link has passed on, and whose proof is good. It holds even for a take that is not
+// known here, which a peer with an old disk, or a camera, may yet bring.
+func (c *Catalog) Recall(now time.Time, withdrawn media.Description) {
+	c.learn(now, withdrawn)
+	c.tellAll()
+}
+
+// Withdrawn tells whether a take is known to be, which saves checking a proof.
+func (c *Catalog) Withdrawn(id media.ID) bool {
+	t := c.find(id)
+	return t != nil && t.Removal == media.Withdrawn
+}
+
+// Open tells whether the origin may take and give live video. That waits for nothing longer than aloneAfter.
+func (c *Catalog) Open() bool { return c.open }
+
+// Informed tells whether it may deal in replays too. Until it has heard its disk and its peers, or given up on them, it
+// could offer what they have withdrawn, or give away a name that they have taken.
+func (c *Catalog) Informed() bool { return c.informed }
+
+func (c *Catalog) inform(now time.Time) {
+	awaited := func(p *peer) bool { return !p.heard && (!p.tried || p.listing || now.Sub(c.started) < aloneAfter) }
+	c.awaitsDisk = !c.loaded && now.Sub(c.started) < hungAfter
+	c.informed = c.informed || !c.awaitsDisk && !slices.ContainsFunc(c.peers, awaited)
+	c.open = c.informed || now.Sub(c.started) >= aloneAfter
+	c.tellAll()
+}
+
+func (c *Catalog) lack(s *set, how state) {
+	if s.state = how; !slices.Contains(c.lacking, s) {
+		c.lacking = append(c.lacking, s)
+	}
+}
+
+func (c *Catalog) lacks() []*set {
+	c.lacking = slices.DeleteFunc(c.lacking, func(s *set) bool { return s.state != absent && s.state != unreadable })
+	return c.lacking
+}
+
+// NextCopy picks a seq to fetch from a peer and Publish: live video first, and then the newest replay from its start.
+func (c *Catalog) NextCopy(now time.Time, from int) (media.Announcement, bool) {
+	if !c.peers[from].inTouch {
+		return media.Announcement{}, false
+	}
+	var best *set
+	room := c.loaded && c.unsavedBytes() < c.config.Limits.MemoryBytes/2
+	for _, s := range c.lacks() {
+		wanted := s.heldBy[from] != 0 && !now.Before(s.copyAt) && (room || s.take.Kind == media.Live)
+		if wanted && (best == nil || sooner(s, best) < 0) {
+			best = s
+		}
+	}
+	if best == nil {
+		return media.Announcement{}, false
+	}
+	best.copyAt = now.Add(copyAgain)
+	return best.Announcement, true
+}
+
+func sooner(a, b *set) int {
+	if a.take.Kind == media.Live && b.take.Kind == media.Live {
+		return cmp.Or(b.Born.Compare(a.Born), b.Seq-a.Seq)
+	}
+	return cmp.Or(cmp.Compare(a.take.Kind, b.take.Kind), byOrder(b.take, a.take), a.Seq-b.Seq)
+}
+
+// Missing says that a peer could not give a seq. A live one has then left its window. A replay's is asked for again:
+// the peer may have the only copy, and its disk may yet give it.
+func (c *Catalog) Missing(from int, a media.Announcement) {
+	if s := c.setOf(a.ID, a.Seq); s != nil && s.take.Kind == media.Live {
+		s.heldBy[from] = 0
+	}
+}
+
+// Ready is nil while this origin has on its disk all that it knows any origin to have saved, and has the live video
+// that they had when it met them. Another origin's disk can then be taken away. Otherwise it says what is lacking.
+func (c *Catalog) Ready() error {
+	if err := c.behind(); err != nil {
+		return err
+	}
+	if !c.complete {
+		return cmp.Or(c.mark.failure(), errors.New("this disk is new, and has yet to be filled from the other origins"))
+	}
+	return nil
+}
+
+func (c *Catalog) behind() error {
+	if !c.loaded {
+		return errors.New("reading the disk")
+	}
+	for _, u := range c.unread {
+		return fmt.Errorf("cannot read %s (%w): if it is not soon replaced by a copy, delete it", u.File, u.Err)
+	}
+	if !c.informed || slices.ContainsFunc(c.peers, func(p *peer) bool { return p.listing }) {
+		return errors.New("asking the other origins what they hold")
+	}
+	for _, p := range c.peers {
+		if p.inTouch && !p.whole {
+			return fmt.Errorf("%s cannot read all of its disk, and may have more", p.name)
+		}
+	}
+	for _, s := range c.lacks() {
+		for i, p := range c.peers {
+			if s.heldBy[i] != 0 && (s.take.Kind == media.Replay || s.missed && p.inTouch) {
+				return fmt.Errorf("has yet to copy %v/%d from %s", s.ID, s.Seq, p.name)
+			}
+		}
+		if s.state == unreadable {
+			return fmt.Errorf("cannot read %v/%d, and knows of no other copy", s.ID, s.Seq)
+		}
+	}
+	for _, t := range c.unwritten() {
+		return cmp.Or(t.write.failure(), fmt.Errorf("saving %v", t.ID()))
+	}
+	for _, s := range c.hot {
+		if s.state == inMemory {
+			return cmp.Or(s.write.failure(), fmt.Errorf("saving %v", s.ID))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,138 @@
+// Package delta encodes a plan as its changes from an earlier one. It is pure.
+//
+// A record is the ID of its base, then one change for each viewer whose grant differs, in the viewers' order. A whole
+// plan is its changes from the empty plan, whose ID is zero. A change is the gap from the last viewer, a tag, and
+// unless the grant is gone, its rung and base in one byte and its shares. Numbers are varints.
+package delta
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"math"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+// The low bits of a tag count the shares.
+const (
+	shareBits = 0x0f
+	waiting   = 0x10
+	gone      = 0x20
+)
+
+// ErrMalformed is returned for bytes that are not a record.
+var ErrMalformed = errors.New("malformed plan record")
+
+// Encode is the record that turns base into next.
+func Encode(base, next plan.Plan) []byte {
+	w := writer{b: make([]byte, 0, 32+16*max(len(next.Grants)-len(base.Grants), 0))}
+	w.b = binary.AppendUvarint(binary.AppendUvarint(w.b, uint64(base.ID.Epoch)), base.ID.Slot)
+	plan.Diff(base.Grants, next.Grants, w.grant, func(v plan.ViewerID) { w.tag(v, gone) })
+	return w.b
+}
+
+// Whole is the record of all of p.
+func Whole(p plan.Plan) []byte { return Encode(plan.Plan{}, p) }
+
+// Digest names the content of a plan, given its Whole record.
+func Digest(whole []byte) string {
+	sum := sha256.Sum256(whole)
+	return hex.EncodeToString(sum[:])
+}
+
+type writer struct {
+	b    []byte
+	last plan.ViewerID
+}
+
+func (w *writer) tag(viewer plan.ViewerID, tag byte) {
+	w.b, w.last = append(binary.AppendUvarint(w.b, uint64(viewer-w.last)), tag), viewer
+}
+
+func (w *writer) grant(g *plan.Grant) {
+	tag := byte(len(g.Split))
+	if g.Waiting {
+		tag |= waiting
+	}
+	w.tag(g.Viewer, tag)
+	w.b = append(w.b, byte(g.Rung<<4|g.Base))
+	for _, s := range g.Split {
+		w.b = binary.AppendUvarint(binary.AppendUvarint(w.b, uint64(s.Link)), uint64(s.Kbps))
+	}
+}
+
+// Base is the plan that a record changes, and the zero ID for a whole plan.
+func Base(record []byte) (plan.ID, error) {
+	r := reader{b: record}
+	return r.base(), r.err
+}
+
+// Apply is the grants of a record's plan, given those of its base, which it leaves as they are.
+func Apply(base []plan.Grant, record []byte) ([]plan.Grant, error) {
+	r := reader{b: record}
+	r.base()
+	next := make([]plan.Grant, 0, len(base))
+	for viewer, first := plan.ViewerID(0), true; len(r.b) > 0; first = false {
+		gap := plan.ViewerID(r.number(math.MaxUint64 - uint64(viewer)))
+		if gap == 0 && !first {
+			return nil, ErrMalformed
+		}
+		for viewer += gap; len(base) > 0 && base[0].Viewer <= viewer; base = base[1:] {
+			if base[0].Viewer < viewer {
+				next = append(next, base[0])
+			}
+		}
+		if tag := r.byte(); tag != gone {
+			next = append(next, r.grant(viewer, tag))
+		}
+	}
+	if r.err != nil {
+		return nil, r.err
+	}
+	return append(next, base...), nil
+}
+
+// reader takes fields from b. After a failure b is empty and every field reads as zero.
+type reader struct {
+	b   []byte
+	err error
+}
+
+func (r *reader) fail() { r.b, r.err = nil, ErrMalformed }
+
+func (r *reader) number(most uint64) uint64 {
+	n, length := binary.Uvarint(r.b)
+	if length <= 0 || n > most {
+		r.fail()
+		return 0
+	}
+	r.b = r.b[length:]
+	return n
+}
+
+func (r *reader) byte() (b byte) {
+	if len(r.b) == 0 {
+		r.fail()
+		return 0
+	}
+	b, r.b = r.b[0], r.b[1:]
+	return b
+}
+
+func (r *reader) base() plan.ID {
+	return plan.ID{Epoch: plan.Epoch(r.number(math.MaxUint64)), Slot: r.number(math.MaxUint64)}
+}
+
+func (r *reader) grant(viewer plan.ViewerID, tag byte) plan.Grant {
+	rungs := r.byte()
+	g := plan.Grant{Viewer: viewer, Rung: plan.Rung(rungs >> 4), Base: plan.Rung(rungs & 0x0f), Waiting: tag&waiting != 0}
+	if shares := tag & shareBits; shares > 0 {
+		g.Split = make([]plan.Share, shares)
+	}
+	for i := range g.Split {
+		g.Split[i] = plan.Share{Link: plan.LinkID(r.number(math.MaxUint16)), Kbps: plan.Kbps(r.number(math.MaxInt32))}
+	}
+	return g
+}

@@ -1,0 +1,129 @@
+package intake
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+const ms = time.Millisecond
+
+// from is a link's word, once it has shown the true tickets of these viewers and no others.
+func (in *Intake) from(link plan.LinkID, sent time.Duration, connected ...plan.ViewerID) Link {
+	in.Verify = func(viewer plan.ViewerID, token string) bool { return strings.HasPrefix(token, ticketOf(viewer)) }
+	in.ForgetTickets(link)
+	for _, viewer := range connected {
+		in.Show(link, viewer, ticketOf(viewer), leastQuota)
+	}
+	return Link{Status: plan.Status{Link: link}, Sent: sent}
+}
+
+func ticketOf(viewer plan.ViewerID) string { return fmt.Sprint(viewer, "'s ticket") }
+
+func TestReportsMatchAPlainMap(t *testing.T) {
+	var in Intake
+	plain, random := map[plan.ViewerID]entry{}, rand.New(rand.NewPCG(1, 2))
+	for now := time.Duration(0); now < time.Minute; now += 100 * ms {
+		batch := make([]plan.Report, random.IntN(8))
+		for i := range batch {
+			batch[i] = plan.Report{Viewer: plan.ViewerID(random.IntN(200)), Phase: plan.Phase(random.IntN(3)), BufferMs: int(now)}
+			plain[batch[i].Viewer] = entry{report: batch[i], sent: now}
+		}
+		if in.Take(now, in.from(0, now), batch); random.IntN(4) > 0 {
+			continue
+		}
+		want := []plan.Report{}
+		for e := range maps.Values(plain) {
+			if e.report.Phase != plan.Idle && now-e.sent <= reportLife {
+				want = append(want, e.report)
+			}
+		}
+		slices.SortFunc(want, func(a, b plan.Report) int { return cmp.Compare(a.Viewer, b.Viewer) })
+		if got := in.Reports(now); !reflect.DeepEqual(got, want) {
+			t.Fatalf("at %v: got %+v, want %+v", now, got, want)
+		}
+	}
+	if in.Sweep(2 * time.Minute); in.Viewers() != 0 {
+		t.Errorf("%d viewers are never forgotten", in.Viewers())
+	}
+}
+
+func TestADelayedBatchIsOldNews(t *testing.T) {
+	var in Intake
+	in.Take(2000*ms, in.from(0, 2000*ms), []plan.Report{{Viewer: 7, Phase: plan.Idle}})
+	in.Take(2001*ms, in.from(1, 900*ms, 7), []plan.Report{{Viewer: 7, Phase: plan.Playing}})
+	if reports, links := in.Reports(2002*ms), in.Statuses(2002*ms); len(reports) != 0 || len(links) != 1 {
+		t.Errorf("got %+v and %+v", reports, links)
+	}
+	if in.Drop(0); len(in.Statuses(2002*ms)) != 0 {
+		t.Error("a link whose connection has closed has capacity")
+	}
+}
+
+func TestAShortStopDoesNotReachThePlan(t *testing.T) {
+	const up, down, corrupt = plan.Up, plan.Down, plan.Corrupt
+	var in Intake
+	for slot, c := range []struct{ reported, planned plan.PathState }{
+		{down, down}, {down, down}, {up, up}, // it has yet to connect
+		{down, up}, {down, up}, {up, up}, // a stop
+		{down, up}, {down, up}, {down, down}, {down, down}, {up, up}, // a death
+		{corrupt, corrupt},
+	} {
+		now := time.Minute + time.Duration(slot)*plan.Slot
+		in.Take(now, in.from(1, now, 0), nil)
+		in.Take(now, in.from(0, now, 0), []plan.Report{{Phase: plan.Playing, Paths: []plan.Path{{Link: 0}, {Link: 1, State: c.reported}}}})
+		if got := in.Reports(now)[0].Paths[1].State; got != c.planned {
+			t.Errorf("in slot %d the path is %v, want %v", slot, got, c.planned)
+		}
+		if len(in.Statuses(now+1100*ms)) != 2 || len(in.Statuses(now+1600*ms)) != 0 {
+			t.Error("a link should lose its capacity with the third batch that it misses")
+		}
+	}
+}
+
+func TestSettling(t *testing.T) {
+	var in Intake
+	for _, c := range []struct {
+		atMs           int
+		batch, settled bool
+	}{
+		{0, false, false},
+		{100, true, false}, {600, true, false}, {1100, true, false}, {1200, false, true}, // just started
+		{1600, true, true}, {2450, false, false}, {2500, true, false}, {2600, false, true}, // a short pause
+		{7000, true, false}, {7500, true, false}, {8000, true, false}, {8100, false, true}, // a long one
+	} {
+		now := time.Duration(c.atMs) * ms
+		if c.batch {
+			in.Take(now, in.from(0, now), nil)
+		}
+		if got := in.Summary(now, 1).Settled; got != c.settled {
+			t.Errorf("at %d ms settled is %v", c.atMs, got)
+		}
+	}
+}
+
+func TestAClockNeverRunsAheadOfTheLinks(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	for _, speed := range []float64{0.9995, 1, 1.0005} {
+		onLink := func(t time.Duration) time.Duration { return 17*time.Minute + time.Duration(float64(t)*speed) }
+		var c Clock
+		for now := time.Minute; now < time.Hour; now += plan.Slot {
+			delay := ms
+			if now > time.Minute && random.IntN(2) == 0 {
+				delay = time.Duration(random.IntN(5000)) * ms
+			}
+			sent := c.Observe(now, onLink(now-delay))
+			if behind := onLink(now) - c.OnLink(now); behind < 0 || behind > 25*ms || (sent-(now-delay)).Abs() > 25*ms {
+				t.Fatalf("speed %v, at %v: %v behind, and a delay of %v was taken for %v", speed, now, behind, delay, now-sent)
+			}
+		}
+	}
+}

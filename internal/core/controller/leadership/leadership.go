@@ -1,0 +1,245 @@
+// Package leadership decides when a controller claims the next epoch, and when it may solve, commit and send a plan.
+// It is pure: times and outcomes go in, and steps come out.
+//
+// Safety rests on two rules and on no clock. Every write to the store is conditional on the Head, so an epoch has one
+// leader, who finds every plan acknowledged before it. And a plan is sent only after the store has acknowledged it.
+// The times below only decide how soon a fault is noticed.
+package leadership
+
+import (
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+const (
+	// CallTime is the longest wait for the store. A plan acknowledged later than this is too stale to send.
+	CallTime = 2 * plan.Slot
+	// lateAfter is how long the Head may stand still before a standby claims.
+	lateAfter = plan.Slot + 350*time.Millisecond
+	// resumeTime is the least that a leader, or the winner of the store's election, is given once the store works again.
+	resumeTime = 200 * time.Millisecond
+	// deferFor is how much longer a standby waits if it hears fewer links than the leader did.
+	deferFor = 250 * time.Millisecond
+	// trialTime is how long a new epoch has for its plans to reach the links, and their word of it to come back.
+	trialTime = 3 * plan.Slot
+	// loneAfter is how long a controller that has claimed on the word of one link waits before it does so again. The wait
+	// doubles every time, so a liar that turns to each standby gets about ten elections from each in four hours.
+	loneAfter = 15 * time.Second
+	// retryAfter is the pause after a call whose outcome is unknown.
+	retryAfter = 50 * time.Millisecond
+)
+
+// Head is the one value in the store that says who leads and which plan is the newest.
+type Head struct {
+	Epoch  plan.Epoch
+	Leader string
+	Plan   plan.ID
+	// Links is how many links the leader was hearing when it wrote this.
+	Links int
+	// Vacant says that the leader has resigned.
+	Vacant bool
+}
+
+// Links is what a controller hears of the links.
+type Links struct {
+	// Settled says that batches have been arriving for long enough to plan from.
+	Settled bool
+	// Heard links have sent a batch within the last slot or so. Starved ones among them say that plans are overdue.
+	Heard, Starved int
+	// Listed is the number in the venue file.
+	Listed int
+	// Newest is the newest plan, or the start of the newest epoch, for which any of them has shown a controller's signature.
+	Newest plan.ID
+}
+
+// View is all that a controller knows at one moment.
+type View struct {
+	// StoreReady says that the store is worth calling. Without it, Head and WonTerm mean nothing.
+	StoreReady bool
+	// Head may be out of date.
+	Head Head
+	// WonTerm is the Raft term in which this controller's own replica leads the store, and otherwise 0.
+	WonTerm uint64
+	Links   Links
+}
+
+// Outcome is how a call to the store ended.
+type Outcome uint8
+
+const (
+	// Unknown calls timed out. They may have taken effect, or may yet.
+	Unknown Outcome = iota
+	// Refused calls found another Head than they required.
+	Refused
+	// Acknowledged calls are on the disks of a majority.
+	Acknowledged
+)
+
+// Action is a kind of Step.
+type Action uint8
+
+const (
+	// Wait asks for nothing but another Tick.
+	Wait Action = iota
+	// Claim replaces Over with Head, if Over is still there, and reads the newest plan. Claimed takes the outcome.
+	Claim
+	// Solve makes the plan Head.Plan. Solved follows.
+	Solve
+	// Commit stores that plan and Head, if the store has the same epoch and an older plan. Committed takes the outcome.
+	Commit
+	// Send gives the links their parts of that plan.
+	Send
+)
+
+// Step is what the controller must do next.
+type Step struct {
+	Action     Action
+	Over, Head Head
+	// Born is when the solve began, for Send.
+	Born time.Duration
+	// Why is the reason for a Claim.
+	Why string
+}
+
+// Machine is one life of one controller. It has one step under way at a time. Times are on a monotonic clock.
+type Machine struct {
+	name string
+
+	leading bool
+	mine    Head          // what it last tried to write
+	born    time.Duration // when mine.Plan's solve began
+	due     time.Duration // it starts nothing before this
+
+	seen       Head
+	headMoved  time.Duration // when seen last changed
+	epochMoved time.Duration // when seen.Epoch last changed
+	term       uint64        // the newest WonTerm
+	wonUntil   time.Duration // until then, having won that term is a reason to claim
+
+	loneClaims int           // how many it has made on the word of one link
+	loneUntil  time.Duration // it makes no other before this
+}
+
+// New starts as a standby.
+func New(name string, now time.Duration) *Machine {
+	return &Machine{name: name, headMoved: now, epochMoved: now}
+}
+
+// Leading is the Head that the controller last tried to write, and whether it believes that it leads.
+func (m *Machine) Leading() (Head, bool) { return m.mine, m.leading }
+
+// Due is the earliest time at which Tick can start anything.
+func (m *Machine) Due() time.Duration { return m.due }
+
+// Tick is called often, whenever no step is under way.
+func (m *Machine) Tick(now time.Duration, v View) Step {
+	if !v.StoreReady {
+		m.headMoved = max(m.headMoved, now+resumeTime-lateAfter)
+		return Step{}
+	}
+	m.observe(now, v)
+	switch {
+	case now < m.due || !v.Links.Settled:
+		return Step{}
+	case m.leading:
+		return m.solve(now, v.Links)
+	}
+	why := m.reasonToClaim(now, v.Links)
+	if why == "" {
+		return Step{}
+	}
+	// The links' epoch is the higher one only after every store was lost and the cluster was founded again.
+	epoch := max(m.seen.Epoch, v.Links.Newest.Epoch) + 1
+	m.mine = Head{Epoch: epoch, Leader: m.name, Plan: m.seen.Plan, Links: v.Links.Heard}
+	return Step{Action: Claim, Over: m.seen, Head: m.mine, Why: why}
+}
+
+func (m *Machine) observe(now time.Duration, v View) {
+	if v.Head != m.seen {
+		m.headMoved = now
+	}
+	if v.Head.Epoch != m.seen.Epoch {
+		m.epochMoved, m.wonUntil = now, 0
+	}
+	m.seen = v.Head
+	if v.WonTerm > m.term {
+		m.term, m.wonUntil = v.WonTerm, now+lateAfter
+	}
+	outrun := v.Links.Newest.Epoch >= m.mine.Epoch && v.Links.Newest.Slot > m.mine.Plan.Slot
+	if m.leading && (max(m.seen.Epoch, v.Links.Newest.Epoch) > m.mine.Epoch || outrun) {
+		m.leading, m.due = false, now
+	}
+}
+
+// reasonToClaim is empty while the leader should be left alone.
+func (m *Machine) reasonToClaim(now time.Duration, links Links) string {
+	patience, wellPlaced := lateAfter, links.Heard*10 >= m.seen.Links*9
+	if !wellPlaced {
+		patience += deferFor
+	}
+	tried := now-m.epochMoved > trialTime
+	switch {
+	case links.Heard == 0:
+		return ""
+	case m.seen.Epoch == 0:
+		return "nobody has led yet"
+	case now-m.headMoved > patience:
+		return "plans are late"
+	case !wellPlaced:
+		return ""
+	case m.seen.Vacant:
+		return "the leader resigned"
+	case m.seen.Leader == m.name:
+		return "the epoch is this controller's, from an earlier life or a claim that timed out"
+	case now < m.wonUntil:
+		return "its replica won the store's election"
+	// Two leaders cannot take turns under the rules that follow: majorities of links overlap, and the count only rises.
+	case tried && links.Starved*2 > max(links.Listed, links.Heard):
+		return "most links get no plans"
+	case !tried || links.Starved*10 <= links.Heard || links.Heard*10 <= m.seen.Links*11:
+		return ""
+	case links.Starved > 1:
+		return "it hears links that the leader does not"
+	case now >= m.loneUntil:
+		m.loneUntil = now + loneAfter<<m.loneClaims
+		m.loneClaims++
+		return "it hears a link that the leader does not"
+	}
+	return ""
+}
+
+func (m *Machine) solve(now time.Duration, links Links) Step {
+	// Keep the beat, to which the links time their batches, but never catch up on missed slots.
+	if now-m.due > plan.Slot/10 {
+		m.due = now
+	}
+	m.due += plan.Slot
+	m.born = now
+	m.mine.Plan, m.mine.Links = plan.ID{Epoch: m.mine.Epoch, Slot: m.mine.Plan.Slot + 1}, links.Heard
+	return Step{Action: Solve, Head: m.mine}
+}
+
+// Claimed ends a Claim. A new leader plans at its next Tick.
+func (m *Machine) Claimed(now time.Duration, outcome Outcome) {
+	m.leading, m.due = outcome == Acknowledged, now
+	if outcome == Unknown {
+		m.due += retryAfter
+	}
+}
+
+// Solved ends a Solve.
+func (m *Machine) Solved() Step { return Step{Action: Commit, Head: m.mine} }
+
+// Committed ends a Commit. A slot's number is never used twice, since a commit that timed out may still take effect.
+func (m *Machine) Committed(now time.Duration, outcome Outcome) Step {
+	switch {
+	case outcome == Refused:
+		m.leading, m.due = false, now+retryAfter
+	case outcome == Unknown || now-m.born > CallTime:
+		m.due = now + retryAfter
+	default:
+		return Step{Action: Send, Head: m.mine, Born: m.born}
+	}
+	return Step{}
+}

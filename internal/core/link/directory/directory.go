@@ -1,0 +1,227 @@
+// Package directory is what a link has heard from the origins: which takes there are, what each name stands for, and
+// the digest of each segment. It does no I/O, and times are readings of a monotonic clock.
+//
+// News comes from every origin, and is merged. So an origin with an empty or an old disk takes nothing away, and
+// brings nothing back that was withdrawn.
+package directory
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+)
+
+// liveEntries is how many of a live take's newest seqs are listed.
+const liveEntries = 5
+
+// Take is what the origins have told of one take. Callers must not change it.
+type Take struct {
+	media.Description
+	Entries []media.Announcement // sorted by seq
+
+	origins map[string]bool // that have described it
+	heard   time.Time       // when it was last described, or gained a seq
+	broken  bool            // it is a replay that has stopped short of its length
+}
+
+// Candidacy implements media.Candidate.
+func (t *Take) Candidacy() (d *media.Description, newest time.Time) {
+	if len(t.Entries) > 0 {
+		newest = t.Entries[len(t.Entries)-1].Born
+	}
+	return &t.Description, newest
+}
+
+func (t *Take) search(seq int) (i int, found bool) {
+	return slices.BinarySearchFunc(t.Entries, seq, func(a media.Announcement, seq int) int { return cmp.Compare(a.Seq, seq) })
+}
+
+// Entry finds a listed seq.
+func (t *Take) Entry(seq int) (media.Announcement, bool) {
+	if i, found := t.search(seq); found {
+		return t.Entries[i], true
+	}
+	return media.Announcement{}, false
+}
+
+// Listing is the take as phones are told of it, under the name that they asked for.
+func (t *Take) Listing(now time.Time, name string) media.Listing {
+	l := media.Listing{Feed: name, Take: t.Take, Kind: t.Kind, Length: t.Length, Entries: make([]media.Entry, len(t.Entries))}
+	for i, a := range t.Entries {
+		l.Entries[i] = media.Entry{Seq: a.Seq, Age: now.Sub(a.Born), Sizes: a.Sizes}
+	}
+	return l
+}
+
+// Directory is one link's. It is not safe for concurrent use.
+type Directory struct {
+	rungs int
+	feeds map[string][]*Take // every take, removed or not
+	kept  map[media.ID]*Take
+	shown []*Take // what Shown last returned; nil after a change
+}
+
+// New returns an empty directory for a ladder of so many rungs.
+func New(rungs int) *Directory {
+	return &Directory{rungs: rungs, feeds: map[string][]*Take{}, kept: map[media.ID]*Take{}}
+}
+
+// Take finds a take by its full name. It returns nil if that is unknown or removed.
+func (d *Directory) Take(id media.ID) *Take { return d.kept[id] }
+
+// Find is Take for a short or a full name.
+func (d *Directory) Find(name string) *Take {
+	id := media.ParseID(name)
+	if t, ok := media.Resolve(d.feeds[id.Feed], id); ok && t.Removal == media.Kept {
+		return t
+	}
+	return nil
+}
+
+// Removed tells whether a take is known to have been removed.
+func (d *Directory) Removed(id media.ID) bool {
+	return d.kept[id] == nil && slices.ContainsFunc(d.feeds[id.Feed], func(t *Take) bool { return t.Take == id.Take })
+}
+
+// Name is a take's short name if that stands for it, and otherwise its full name.
+func (d *Directory) Name(t *Take) string {
+	if d.Find(t.Feed) == t {
+		return t.Feed
+	}
+	return t.ID().String()
+}
+
+// Shown lists what a fan can pick: each camera's current take by name, and then the replays, the newest first.
+func (d *Directory) Shown() []*Take {
+	if d.shown == nil {
+		d.shown = slices.DeleteFunc(slices.Collect(maps.Values(d.kept)), func(t *Take) bool { return t.broken || t.Kind == media.Live && d.Find(t.Feed) != t })
+		slices.SortFunc(d.shown, func(a, b *Take) int {
+			if a.Kind != b.Kind || a.Kind == media.Live {
+				return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Feed, b.Feed))
+			}
+			// A replay is pending while an origin is away, and its stamps may be low if the other has an empty disk.
+			return cmp.Or(cmp.Compare(min(a.Claim, media.Rivalled), min(b.Claim, media.Rivalled)), b.Compare(a.Description))
+		})
+	}
+	return d.shown
+}
+
+// Describe takes in an origin's description. It tells whether anything changed, and whether that origin's segments
+// fit the take as it is known here.
+func (d *Directory) Describe(now time.Time, origin string, desc media.Description) (changed, fits bool) {
+	t, known := media.Resolve(d.feeds[desc.Feed], desc.ID())
+	if known && t.Removal == media.Expired && desc.Removal == media.Kept {
+		// An origin that crashes may forget that a replay expired, and keep it. It does no harm if the replay is shown again.
+		d.drop(desc.ID())
+		known = false
+	}
+	if !known {
+		t = &Take{Description: desc, origins: map[string]bool{}}
+		d.feeds[desc.Feed], d.kept[desc.ID()] = append(d.feeds[desc.Feed], t), t
+	}
+	if changed = t.Merge(desc) || !known; changed {
+		d.shown = nil
+	}
+	if t.Removal != media.Kept {
+		delete(d.kept, t.ID())
+		if t.Entries, t.origins = nil, nil; len(desc.Proof) > 0 && !bytes.Equal(desc.Proof, t.Proof) { // as after a change of keys
+			t.Kind, t.Proof, changed = desc.Kind, desc.Proof, true
+		}
+		return changed, false
+	}
+	if fits = t.SameMedia(desc); fits {
+		t.origins[origin], t.heard, t.Renditions = true, now, desc.Renditions // signed with the origin's present key
+	}
+	return changed, fits
+}
+
+// Announce takes in a seq, and tells whether the listing gained it. The first digests heard for a seq are the ones
+// that hold.
+func (d *Directory) Announce(now time.Time, a media.Announcement) bool {
+	t := d.kept[a.ID]
+	if t == nil || len(a.Sizes) != d.rungs || len(a.Digests) != d.rungs {
+		return false
+	}
+	i, found := t.search(a.Seq)
+	if t.broken || t.Kind == media.Live && len(d.feeds[t.Feed]) > 1 {
+		d.shown = nil
+	}
+	if found {
+		if a.Born.Before(t.Entries[i].Born) { // the origin that told first may have come to it late
+			t.Entries[i].Born = a.Born
+		}
+		return false
+	}
+	t.Entries, t.heard, t.broken = slices.Insert(t.Entries, i, a), now, false
+	if t.Kind == media.Live && len(t.Entries) > liveEntries {
+		t.Entries = slices.Delete(t.Entries, 0, 1)
+		return i > 0
+	}
+	return true
+}
+
+// Sweep follows an origin's whole list of takes, and forgets those that no origin has any more.
+func (d *Directory) Sweep(origin string, has map[media.ID]bool) (gone []media.ID) {
+	return d.forget(func(t *Take) bool {
+		if !has[t.ID()] {
+			delete(t.origins, origin)
+		}
+		return len(t.origins) == 0
+	})
+}
+
+// Tidy forgets the live takes that have been replaced and abandoned. It also stops showing a replay whose making was
+// abandoned, since a fan would be stuck at its first missing seq. What there is of it still plays by name.
+func (d *Directory) Tidy(now time.Time) (gone []media.ID) {
+	for _, t := range d.kept {
+		if !t.broken && len(t.Entries) < t.Length && now.Sub(t.heard) > media.Abandoned {
+			t.broken, d.shown = true, nil
+		}
+	}
+	return d.forget(func(t *Take) bool {
+		return t.Kind == media.Live && now.Sub(t.heard) > media.Abandoned && d.Find(t.Feed) != t
+	})
+}
+
+func (d *Directory) forget(over func(*Take) bool) (gone []media.ID) {
+	for id, t := range d.kept {
+		if over(t) {
+			gone = append(gone, id)
+		}
+	}
+	for _, id := range gone {
+		if t := d.kept[id]; t.Kind == media.Replay {
+			// It may be safe on an origin that this link has not heard, so it keeps its name, as one that expired does.
+			d.Describe(time.Time{}, "", media.Description{Feed: id.Feed, Take: id.Take, Removal: media.Expired})
+		} else {
+			d.drop(id)
+		}
+	}
+	return gone
+}
+
+func (d *Directory) drop(id media.ID) {
+	delete(d.kept, id)
+	d.shown, d.feeds[id.Feed] = nil, slices.DeleteFunc(d.feeds[id.Feed], func(t *Take) bool { return t.Take == id.Take })
+	if len(d.feeds[id.Feed]) == 0 {
+		delete(d.feeds, id.Feed)
+	}
+}
+
+// Withdrawals lists the takes that operators have withdrawn, each with its proof. A link keeps them on its disk, and
+// tells them to every origin, which may have been away at the time or have lost its disk since.
+func (d *Directory) Withdrawals() (all []media.Description) {
+	for _, takes := range d.feeds {
+		for _, t := range takes {
+			if t.Removal == media.Withdrawn {
+				all = append(all, t.Description)
+			}
+		}
+	}
+	slices.SortFunc(all, media.Description.Compare)
+	return all
+}

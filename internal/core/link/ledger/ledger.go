@@ -1,0 +1,149 @@
+// Package ledger is a link's fence and budget: which plan it honours, and how many bytes it may still send in this slot.
+//
+// An epoch alone does not stop double-booking, since an old and a new leader can each be right for a part of one
+// slot. So the ledger keeps these, whatever order plans come in:
+//
+//   - It honours nothing until it has been told the epoch that a majority of controllers knows, and its epoch never falls.
+//   - One table of grants is in force at a time, and a newer plan replaces all of it.
+//   - The grants in force add up to no more than the link declares. If the link declares less than a plan
+//     counted on, every share shrinks alike.
+//   - There is one byte budget a slot, which no plan and no change of epoch refills.
+//
+// Times are readings of the link's monotonic clock.
+package ledger
+
+import (
+	"errors"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+// The ways in which Accept refuses a plan.
+var (
+	ErrUnfenced = errors.New("the link has not yet learned the epoch from a majority")
+	ErrOld      = errors.New("the link knows of a newer plan or epoch")
+	ErrExpired  = errors.New("the plan expired on its way")
+)
+
+// Slot is what happened in one slot. Its rates are the highest that were in force.
+type Slot struct {
+	End                       time.Duration
+	Accepted                  plan.ID
+	DeclaredKbps, GrantedKbps plan.Kbps
+	SentBytes                 int
+}
+
+// Ledger is one link's. It is not safe for concurrent use.
+type Ledger struct {
+	link     plan.LinkID
+	fenced   bool
+	epoch    plan.Epoch
+	table    plan.Plan
+	born     time.Duration
+	total    plan.Kbps // of the table's shares of this link
+	full     bool      // the table has viewers who wait, and nobody who could give up a rung for them
+	declared plan.Kbps
+	slot     Slot
+}
+
+// New returns a ledger whose first slot starts now.
+func New(link plan.LinkID, now time.Duration, declared plan.Kbps) *Ledger {
+	return &Ledger{link: link, declared: declared, slot: Slot{End: now + plan.Slot, DeclaredKbps: declared}}
+}
+
+// Fence tells the ledger the epoch that a majority of controllers knows.
+func (l *Ledger) Fence(epoch plan.Epoch) { l.fenced, l.epoch = true, max(l.epoch, epoch) }
+
+// Accept replaces the table with the link's part of a plan, whose solve had not begun at born.
+func (l *Ledger) Accept(now, born time.Duration, part plan.Plan) error {
+	switch {
+	case !l.fenced:
+		return ErrUnfenced
+	case part.ID.Epoch < l.epoch || !l.table.ID.Before(part.ID):
+		return ErrOld
+	}
+	if l.epoch = part.ID.Epoch; now >= born+plan.GrantLife {
+		return ErrExpired
+	}
+	l.table, l.born, l.total = part, min(born, now), 0
+	var waiting, roomy bool
+	for _, g := range part.Grants {
+		l.total += g.On(l.link)
+		waiting, roomy = waiting || g.Waiting, roomy || g.Rung > 0 && g.On(l.link) > 0
+	}
+	l.full = waiting && !roomy
+	l.note(now)
+	return nil
+}
+
+// Declare sets the link's capacity from now on.
+func (l *Ledger) Declare(now time.Duration, kbps plan.Kbps) {
+	l.declared = kbps
+	l.note(now)
+}
+
+func (l *Ledger) note(now time.Duration) {
+	l.slot.DeclaredKbps = max(l.slot.DeclaredKbps, l.declared)
+	l.slot.GrantedKbps = max(l.slot.GrantedKbps, l.Granted(now))
+}
+
+// Accepted returns the newest plan accepted, fresh or not, and a time at which it had not yet been made.
+func (l *Ledger) Accepted() (id plan.ID, born time.Duration) { return l.table.ID, l.born }
+
+// Fresh tells whether a plan is in force.
+func (l *Ledger) Fresh(now time.Duration) bool {
+	return l.table.ID.Epoch != 0 && l.table.ID.Epoch == l.epoch && now < l.born+plan.GrantLife
+}
+
+// Grant returns a viewer's grant, if one is in force.
+func (l *Ledger) Grant(now time.Duration, viewer plan.ViewerID) (plan.Grant, bool) {
+	if !l.Fresh(now) {
+		return plan.Grant{}, false
+	}
+	return l.table.Grant(viewer)
+}
+
+// Share is the part of the link that a grant in force is worth.
+func (l *Ledger) Share(g plan.Grant) plan.Kbps {
+	if l.total > l.declared {
+		return g.On(l.link) * l.declared / l.total
+	}
+	return g.On(l.link)
+}
+
+// Granted is the most that the shares in force add up to.
+func (l *Ledger) Granted(now time.Duration) plan.Kbps {
+	if !l.Fresh(now) {
+		return 0
+	}
+	return min(l.total, l.declared)
+}
+
+// Declared is the link's capacity.
+func (l *Ledger) Declared() plan.Kbps { return l.declared }
+
+// TurnsAway tells whether the plan in force has viewers waiting because this link is full at the lowest rung.
+func (l *Ledger) TurnsAway(now time.Duration) bool { return l.full && l.Fresh(now) }
+
+// Budget is the payload that may still be sent in this slot. Call Turn first.
+func (l *Ledger) Budget() int { return l.slot.DeclaredKbps.Bytes(plan.Slot) - l.slot.SentBytes }
+
+// Spend counts payload against the budget, which must cover it.
+func (l *Ledger) Spend(bytes int) { l.slot.SentBytes += bytes }
+
+// SlotEnd is when the budget is next refilled.
+func (l *Ledger) SlotEnd() time.Duration { return l.slot.End }
+
+// Turn starts a new slot if the last one is over, and then returns that one. Slots that passed unseen, as when the
+// process was paused, leave no budget behind.
+func (l *Ledger) Turn(now time.Duration) (Slot, bool) {
+	ended := l.slot
+	if now < ended.End {
+		return Slot{}, false
+	}
+	ended.Accepted = l.table.ID
+	l.slot = Slot{End: now + plan.Slot - (now-ended.End)%plan.Slot}
+	l.note(now)
+	return ended, true
+}

@@ -1,0 +1,152 @@
+package media
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/ed25519"
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+// Description is what is known of a take besides its segments. In a take of video, seq N covers the media time from
+// 2N to 2N+2 seconds, so a take has no discontinuity and one Rendition serves a rung throughout.
+//
+// Stamps only ever widen, and Claim and Removal only rise. So nodes that Merge what they hear come to agree, in whatever order they
+// hear it, and a node with old knowledge can undo nothing.
+type Description struct {
+	Feed  string
+	Take  Take
+	Title string
+	Kind  Kind
+	// Length is a replay's number of segments, and 0 for a live feed.
+	Length int
+	// Created is read from a wall clock, and is only for people to read.
+	Created time.Time
+	Stamps  Stamps
+	Claim   Claim
+	Removal Removal
+	// Proof is an origin's signature on a Withdrawn take, with which a link can pass the withdrawal on.
+	Proof []byte `json:"-"`
+	// Renditions is by rung. It is nil for opaque bytes, and once the take is removed.
+	Renditions []Rendition
+}
+
+// Stamps date a take on the origins' logical clocks. An origin stamps a new take above every stamp that it knows, so the
+// origins all give the same stamp unless they were apart. These are the lowest and the highest that it was given.
+type Stamps struct{ Low, High uint64 }
+
+// Claim is how far a replay has got in claiming its feed's short name.
+type Claim uint8
+
+const (
+	// Pending replays are not yet saved by every origin, so one that is away may have a rival.
+	Pending Claim = iota
+	// Rivalled replays met another take of the same feed while they were Pending. They go by their full names only.
+	Rivalled
+	// Settled replays were saved by every origin before any knew of a rival. The short name is theirs for ever.
+	Settled
+)
+
+// Removal says whether a take has been removed, and why. Origins remember a removed take for ever, so that an old disk
+// cannot bring it back.
+type Removal uint8
+
+const (
+	// Kept takes have not been removed.
+	Kept Removal = iota
+	// Expired replays have made room for newer ones.
+	Expired
+	// Withdrawn takes were removed by an operator.
+	Withdrawn
+)
+
+// Rendition describes the video at one rung.
+type Rendition struct {
+	Init          []byte // the CMAF header
+	Signed        []byte // the manifest of Init, for InitRef
+	Codecs        string // as in RFC 6381
+	Width, Height int
+}
+
+// InitRef names a rendition's header in its manifest. No feed's name has a slash, so it names no segment.
+func InitRef(id ID, rung plan.Rung) Ref {
+	return Ref{Feed: id.Feed + "/init", Take: id.Take, Rung: rung}
+}
+
+func (d Description) withdrawalRef() Ref {
+	return Ref{Feed: d.Feed + "/withdrawn", Take: d.Take, Seq: int(d.Kind)}
+}
+
+// Prove makes a Proof. It covers the take's full name and its kind.
+func (d Description) Prove(key ed25519.PrivateKey) []byte {
+	m := Describe(d.withdrawalRef(), []byte{0})
+	return m.Sign(key)
+}
+
+// Proven tells whether one of keys made the description's Proof.
+func (d Description) Proven(keys []ed25519.PublicKey) bool {
+	m, err := Open(d.Proof, keys)
+	return err == nil && m.Ref == d.withdrawalRef()
+}
+
+// ID names the take.
+func (d Description) ID() ID { return ID{d.Feed, d.Take} }
+
+// SameMedia tells whether the segments of one description fit the other.
+func (d Description) SameMedia(other Description) bool {
+	return d.Kind == other.Kind && d.Length == other.Length &&
+		slices.EqualFunc(d.Renditions, other.Renditions, func(a, b Rendition) bool { return bytes.Equal(a.Init, b.Init) })
+}
+
+// Merge adds what another description of the same take knows, and tells whether that was anything new.
+func (d *Description) Merge(other Description) (changed bool) {
+	stamps := Stamps{min(d.Stamps.Low, cmp.Or(other.Stamps.Low, d.Stamps.Low)), max(d.Stamps.High, other.Stamps.High)}
+	changed = stamps != d.Stamps || other.Claim > d.Claim || other.Removal > d.Removal
+	d.Stamps, d.Claim, d.Removal = stamps, max(d.Claim, other.Claim), max(d.Removal, other.Removal)
+	if d.Removal != Kept {
+		d.Title, d.Renditions = "", nil
+	}
+	return changed
+}
+
+// Compare orders takes by their highest stamps.
+func (d Description) Compare(other Description) int {
+	return cmp.Or(cmp.Compare(d.Stamps.High, other.Stamps.High), cmp.Compare(d.Feed, other.Feed), cmp.Compare(d.Take, other.Take))
+}
+
+// Announcement says that a seq is published, at every rung.
+type Announcement struct {
+	ID
+	Seq  int
+	Born time.Time `json:"-"` // when it was published, on this process's monotonic clock
+	// Sizes and Digests are by rung. With none, the origin takes back an earlier announcement.
+	Sizes   []int
+	Digests []Digest
+}
+
+// Bytes is the size of all rungs together.
+func (a Announcement) Bytes() (sum int) {
+	for _, size := range a.Sizes {
+		sum += size
+	}
+	return sum
+}
+
+// NewestRun finds the newest unbroken run among sorted seqs, of at most so many.
+func NewestRun(seqs []int, most int) (first, length int) {
+	for i := len(seqs) - 1; i >= 0 && length < most && (length == 0 || seqs[i] == first-1); i-- {
+		first, length = seqs[i], length+1
+	}
+	return first, length
+}
+
+// Subscriber hears all that an origin holds, then CaughtUp, and each change meanwhile and after. It must not block.
+type Subscriber interface {
+	// Describe comes before a take's announcements. saved says that the origin has this description on its disk.
+	Describe(d Description, saved bool)
+	Announce(Announcement)
+	// CaughtUp is not whole while the origin cannot read all of its disk. It comes again once that has changed.
+	CaughtUp(whole bool)
+}

@@ -1,0 +1,118 @@
+package media
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+// Digest is the SHA-256 of a whole segment.
+type Digest [sha256.Size]byte
+
+// Manifest is what an origin vouches for about one segment.
+type Manifest struct {
+	Ref    Ref
+	Bytes  int
+	Digest Digest
+	// Seams has one fewer than there are pieces: seam i lies after piece i.
+	Seams []Seam
+}
+
+// Describe computes a segment's manifest.
+func Describe(ref Ref, bytes []byte) Manifest {
+	m := Manifest{Ref: ref, Bytes: len(bytes), Seams: make([]Seam, max(0, Layout(len(bytes)).Count()-1))}
+	h := sha256.New()
+	for i := range m.Layout().Count() {
+		from, to := m.Layout().Span(i)
+		if h.Write(bytes[from:to]); i < len(m.Seams) {
+			m.Seams[i] = seamOf(h)
+		}
+	}
+	h.Sum(m.Digest[:0])
+	return m
+}
+
+// Layout is how the segment falls into pieces.
+func (m *Manifest) Layout() Layout { return Layout(m.Bytes) }
+
+// Matches tells whether bytes are the whole segment.
+func (m *Manifest) Matches(bytes []byte) bool {
+	return len(bytes) == m.Bytes && sha256.Sum256(bytes) == m.Digest
+}
+
+// end is where piece i must lead: the seam after it, or for the last piece the digest.
+func (m *Manifest) end(i int) Seam {
+	if i == len(m.Seams) {
+		return Seam(m.Digest)
+	}
+	return m.Seams[i]
+}
+
+// follow carries the segment's hash through the bytes of piece i, from the seam before it.
+func (m *Manifest) follow(i int, bytes []byte) Seam {
+	h := sha256.New()
+	if i > 0 {
+		m.Seams[i-1].resume(h, i*m.Layout().PieceBytes())
+	}
+	if h.Write(bytes); i == len(m.Seams) {
+		return Seam(h.Sum(nil))
+	}
+	return seamOf(h)
+}
+
+// A signed manifest is, in big-endian order: the format (1 byte), seq (8), rung (1), length (4), take (8), digest (32),
+// each seam (32), the feed's name, and the Ed25519 signature of all of that (64).
+const (
+	manifestFormat = 3
+	headerBytes    = 1 + 8 + 1 + 4 + 8 + sha256.Size
+	// MaxSignedBytes is more than any signed manifest takes.
+	MaxSignedBytes = 2048
+)
+
+// Sign encodes and signs the manifest. The same manifest and key always give the same bytes.
+func (m *Manifest) Sign(key ed25519.PrivateKey) []byte {
+	b := binary.BigEndian.AppendUint64([]byte{manifestFormat}, uint64(m.Ref.Seq))
+	b = binary.BigEndian.AppendUint32(append(b, byte(m.Ref.Rung)), uint32(m.Bytes))
+	b = append(binary.BigEndian.AppendUint64(b, uint64(m.Ref.Take)), m.Digest[:]...)
+	for _, seam := range m.Seams {
+		b = append(b, seam[:]...)
+	}
+	b = append(b, m.Ref.Feed...)
+	return append(b, ed25519.Sign(key, b)...)
+}
+
+// The ways in which Open fails.
+var (
+	ErrMalformed = errors.New("malformed manifest")
+	ErrSignature = errors.New("the manifest is not signed by an origin")
+)
+
+// Open decodes a manifest that one of keys has signed.
+func Open(signed []byte, keys []ed25519.PublicKey) (Manifest, error) {
+	if len(signed) < headerBytes+ed25519.SignatureSize || signed[0] != manifestFormat {
+		return Manifest{}, ErrMalformed
+	}
+	b, signature := signed[:len(signed)-ed25519.SignatureSize], signed[len(signed)-ed25519.SignatureSize:]
+	if !slices.ContainsFunc(keys, func(key ed25519.PublicKey) bool { return ed25519.Verify(key, b, signature) }) {
+		return Manifest{}, ErrSignature
+	}
+	m := Manifest{
+		Ref:    Ref{Take: Take(binary.BigEndian.Uint64(b[14:])), Seq: int(binary.BigEndian.Uint64(b[1:])), Rung: plan.Rung(b[9])},
+		Bytes:  int(binary.BigEndian.Uint32(b[10:])),
+		Digest: Digest(b[22:]),
+	}
+	b = b[headerBytes:]
+	if m.Ref.Seq < 0 || m.Bytes <= 0 || m.Bytes > MaxBytes || len(b) < (m.Layout().Count()-1)*len(Seam{}) {
+		return Manifest{}, ErrMalformed
+	}
+	m.Seams = make([]Seam, m.Layout().Count()-1)
+	for i := range m.Seams {
+		b = b[copy(m.Seams[i][:], b):]
+	}
+	m.Ref.Feed = string(b)
+	return m, nil
+}

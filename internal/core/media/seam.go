@@ -1,0 +1,34 @@
+package media
+
+import (
+	"crypto/sha256"
+	"encoding"
+	"encoding/binary"
+	"hash"
+)
+
+// Seam is the state of a segment's SHA-256 between two pieces. With the seams on both sides, a piece can be checked
+// alone and in any order. Whoever has checked every piece has then run the whole hash over the joined bytes, so no
+// byte is hashed twice. A seam depends on all the bytes before it, so a piece fits no other segment, rung or place.
+type Seam [sha256.Size]byte
+
+// A saved SHA-256 is this mark, the state, a block of bytes not yet hashed, and the length so far (8 bytes). Package
+// hash undertakes to keep that form readable.
+const (
+	savedMark  = "sha\x03"
+	savedBytes = len(savedMark) + sha256.Size + sha256.BlockSize + 8
+)
+
+// seamOf reads the state of a SHA-256 that has taken whole blocks.
+func seamOf(h hash.Hash) Seam {
+	saved, _ := h.(encoding.BinaryAppender).AppendBinary(make([]byte, 0, savedBytes)) // cannot fail
+	return Seam(saved[len(savedMark):])
+}
+
+// resume puts a SHA-256 at the seam, which lies so many bytes into its segment.
+func (s Seam) resume(h hash.Hash, offset int) {
+	var saved [savedBytes]byte
+	copy(saved[copy(saved[:], savedMark):], s[:])
+	binary.BigEndian.PutUint64(saved[savedBytes-8:], uint64(offset))
+	_ = h.(encoding.BinaryUnmarshaler).UnmarshalBinary(saved[:]) // if it failed, no piece would match
+}

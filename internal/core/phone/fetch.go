@@ -1,0 +1,302 @@
+package phone
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+)
+
+// retryAfter is how long a link that could not get a segment is left alone about it.
+const retryAfter = 300 * time.Millisecond
+
+// fetch is one segment at one rung on its way.
+//
+// Invariants: a piece that has not arrived belongs to at most one lane, which is the one that is waited for. A lane
+// that has lost a piece may still fill it with bytes that were on their way, so a move throws away nothing that has
+// come. The lanes' tallies add up to what the joiner holds.
+type fetch struct {
+	offer
+	rung        plan.Rung
+	cut         media.Layout
+	joiner      *media.Joiner
+	lanes       []*lane
+	requested   time.Duration
+	remindAt    time.Duration // when every link is asked for the manifest, if it has not come
+	plan        plan.ID
+	grantedRung plan.Rung
+	// tainted means that a piece from two links was bad. From then on a piece that moves starts again, so that the
+	// next bad one has one culprit.
+	tainted bool
+}
+
+// lane is one path's part in a fetch.
+type lane struct {
+	path     *path
+	id       int          // of its request; 0 while the link knows of none
+	pieces   media.Pieces // that it is to bring
+	asked    media.Pieces // what is left of its request at the link, as far as the phone knows
+	ever     media.Pieces // all that the request has named
+	tally    media.Tally
+	manifest bool // it has been asked for the manifest
+	// turn is when its next bytes are expected. It falls behind the clock while they come slower than they should.
+	turn time.Duration
+	// doubt is how much later than planned it is taken to be done. It outlasts the pieces that it was about.
+	doubt   time.Duration
+	refused time.Duration // until when it is not asked again
+	since   time.Duration // when it was last given pieces while it had none
+}
+
+// start replaces any fetch with one of this rung. It deals the pieces as the grant says, unless the fan is waiting or
+// a lane has fallen behind: then rescue deals them by speed alone.
+func (p *Phone) start(o offer, rung plan.Rung) {
+	var doubted []*lane
+	if p.fetch != nil {
+		doubted = slices.DeleteFunc(slices.Clone(p.fetch.lanes), func(l *lane) bool { return l.doubt == 0 })
+	}
+	p.abandon()
+	id, grant := p.grant()
+	f := &fetch{
+		offer: o, rung: rung, cut: media.Layout(o.sizes[rung]), requested: p.now, remindAt: p.now + patience,
+		plan: id, grantedRung: grant.Rung,
+	}
+	f.joiner = media.NewJoiner(f.cut, p.config.Alloc)
+	p.fetch = f
+	for _, l := range doubted {
+		p.lane(l.path).doubt = l.doubt
+	}
+
+	paths := p.usable(rung)
+	var total, sum plan.Kbps
+	for _, a := range paths {
+		total += grant.On(a.Link)
+	}
+	if total == 0 || p.now >= p.viewing.due || len(doubted) > 0 {
+		return
+	}
+	var dealt media.Pieces
+	for _, a := range paths {
+		sum += grant.On(a.Link)
+		upTo := f.cut.All().Head(int((2*sum*plan.Kbps(f.cut.Count()) + total) / (2 * total)))
+		p.lane(a).pieces, dealt = upTo&^dealt, upTo
+	}
+}
+
+func (p *Phone) ref() media.Ref {
+	return media.Ref{Feed: p.viewing.id.Feed, Take: p.fetch.take, Seq: p.fetch.seq, Rung: p.fetch.rung}
+}
+
+// abandon gives up the fetch, if there is one.
+func (p *Phone) abandon() {
+	f := p.fetch
+	if f == nil {
+		return
+	}
+	for _, l := range f.lanes {
+		p.cancel(l, l.asked)
+	}
+	p.wasted += f.joiner.Holds(f.cut.All())
+	p.config.Free(f.joiner.Room())
+	p.fetch = nil
+}
+
+// lane returns the path's lane in the fetch, which it adds if need be.
+func (p *Phone) lane(a *path) *lane {
+	f := p.fetch
+	if i := slices.IndexFunc(f.lanes, func(l *lane) bool { return l.path == a }); i >= 0 {
+		return f.lanes[i]
+	}
+	f.lanes = append(f.lanes, &lane{path: a})
+	return f.lanes[len(f.lanes)-1]
+}
+
+// laneOf finds the lane that a link's message is about, and nil if that request is over.
+func (p *Phone) laneOf(from *path, id int) *lane {
+	if p.fetch != nil && id != 0 {
+		for _, l := range p.fetch.lanes {
+			if l.path == from && l.id == id {
+				return l
+			}
+		}
+	}
+	return nil
+}
+
+// ask tells each link how its lane has changed.
+func (p *Phone) ask() {
+	f := p.fetch
+	everyLink := p.now >= p.viewing.due-margin // brings a manifest, when one that is late would hold up the fan
+	remind := !f.joiner.Described() && p.reached(f.remindAt)
+	if remind {
+		f.remindAt = p.now + patience
+		p.wakeAt(f.remindAt)
+		for _, a := range p.paths {
+			p.lane(a)
+		}
+	}
+	for _, l := range f.lanes {
+		if moved := l.ever &^ l.pieces &^ f.joiner.Full(); f.tainted && moved != 0 {
+			l.ever &^= moved
+			p.drop(moved & l.tally.Pieces())
+		}
+	}
+	var manifestAsked bool
+	for _, l := range f.lanes {
+		p.cancel(l, l.asked&^l.pieces)
+		more := l.pieces &^ l.asked
+		if more == 0 && !(remind && p.up(l.path)) {
+			continue
+		}
+		if l.asked == 0 {
+			l.turn, l.since = p.ready(l), p.now
+		}
+		if l.id == 0 {
+			p.lastID++
+			l.id = p.lastID
+		}
+		manifest := remind || !f.joiner.Described() && !l.manifest && (everyLink || !manifestAsked)
+		l.manifest, manifestAsked = l.manifest || manifest, manifestAsked || manifest
+		// The deadline is the latest time to start, so that a weak path is served ahead of a strong one.
+		due := p.viewing.due - p.now - l.path.kbps().Time(f.cut.Bytes(l.pieces))
+		p.send(l.path, &proto.Request{ID: l.id, Take: f.take, Seq: f.seq, Rung: f.rung, Pieces: more, Due: due, Manifest: manifest})
+		l.asked, l.ever = l.pieces, l.ever|more
+		l.path.question(p.now)
+		p.wakeAt(l.path.downAt())
+	}
+}
+
+func (p *Phone) cancel(l *lane, pieces media.Pieces) {
+	if pieces != 0 {
+		p.send(l.path, &proto.Cancel{ID: l.id, Pieces: pieces})
+		l.asked &^= pieces
+	}
+}
+
+func (p *Phone) queued(from *path, m *proto.Queued) {
+	if l := p.laneOf(from, m.ID); l != nil {
+		l.turn, l.doubt = p.now+max(0, m.Wait), 0
+	}
+}
+
+func (p *Phone) refused(from *path, m *proto.Refused) {
+	if m.Reason == proto.NoPlan {
+		from.tick.Planned = false
+	}
+	if l := p.laneOf(from, m.ID); l != nil {
+		p.letDown(l)
+		p.closeLane(l)
+		l.refused = p.now + retryAfter
+	}
+}
+
+// closeLane ends a lane's request, and leaves its pieces for others to adopt.
+func (p *Phone) closeLane(l *lane) {
+	p.cancel(l, l.asked)
+	*l = lane{path: l.path, tally: l.tally, refused: l.refused}
+}
+
+// drop throws away what has arrived of some pieces, unless they have been accepted. A link that was in the middle
+// of one must start it again.
+func (p *Phone) drop(pieces media.Pieces) {
+	f := p.fetch
+	pieces &^= f.joiner.Checked()
+	p.wasted += f.joiner.Drop(pieces)
+	for _, l := range f.lanes {
+		l.tally.Forget(pieces)
+		p.cancel(l, l.asked&pieces)
+	}
+}
+
+func (p *Phone) described(from *path, m *proto.Manifest) {
+	l, f := p.laneOf(from, m.ID), p.fetch
+	if l == nil || f.joiner.Described() {
+		return
+	}
+	manifest, err := p.config.Open(m.Signed, p.config.ManifestKeys)
+	if err != nil || manifest.Ref != p.ref() {
+		p.shun(l)
+		return
+	}
+	if f.proven = true; manifest.Bytes != int(f.cut) {
+		p.resize(manifest.Bytes)
+		return
+	}
+	f.joiner.Describe(&manifest)
+	p.check()
+}
+
+func (p *Phone) arrived(from *path, m *proto.Chunk) {
+	taken := 0
+	if l, f := p.laneOf(from, m.ID), p.fetch; l != nil {
+		before := f.joiner.Full()
+		taken = f.joiner.Write(m.Offset, m.Bytes, l.ever, &l.tally)
+		l.asked &^= f.joiner.Full() &^ before
+		for _, other := range f.lanes {
+			other.pieces &^= f.joiner.Full()
+		}
+		if taken > 0 {
+			l.turn = min(p.now, l.turn+2*from.speed().Time(len(m.Bytes)))
+			l.doubt = p.doubt(l)
+		}
+		p.check()
+	}
+	if m.ID >= p.viewing.firstID {
+		p.wasted += len(m.Bytes) - taken
+	}
+}
+
+// check shuns the link that brought a bad piece. If two had a hand in it, both are only asked afresh.
+func (p *Phone) check() {
+	f := p.fetch
+	for bad := f.joiner.Check(); bad != 0; bad &= bad - 1 {
+		i := bad.First()
+		for _, l := range f.lanes {
+			if l.tally[i] == f.cut.Bytes(1<<i) {
+				p.shun(l)
+			} else if l.tally[i] > 0 {
+				p.closeLane(l)
+				f.tainted = true
+			}
+		}
+		p.drop(1 << i)
+	}
+}
+
+func (p *Phone) shun(l *lane) {
+	l.path.shunned = p.now + max(shunFor, p.buffer())
+	p.fail(l.path)
+	p.closeLane(l)
+	p.drop(l.tally.Pieces())
+}
+
+// finish hands over the segment if it is whole.
+func (p *Phone) finish() {
+	f, v := p.fetch, &p.viewing
+	if f == nil {
+		return
+	}
+	bytes, digest := f.joiner.Whole()
+	if bytes == nil {
+		return
+	}
+	s := Segment{
+		Viewing: v.number, Ref: p.ref(), Bytes: bytes, Digest: digest,
+		Requested: f.requested, Done: p.now, Plays: max(p.now, v.due), Plan: f.plan, GrantedRung: f.grantedRung,
+		Links: map[plan.LinkID]int{}, Wasted: p.wasted,
+	}
+	for _, l := range f.lanes {
+		p.cancel(l, l.asked)
+		if bytes := l.tally.Bytes(f.cut.All()); bytes > 0 {
+			s.Links[l.path.Link] += bytes
+		}
+	}
+	p.out.Segments = append(p.out.Segments, s)
+	p.waited += p.waiting()
+	p.admitted = p.admitted || v.played > 0 && len(p.usable(1)) == 0 // with no controller, playing is enough
+	p.fallen = f.rung < p.floor()
+	p.fetch, p.wasted = nil, 0
+	v.due = s.Plays + plan.SegmentTime
+	v.pass(p.now, f.offer)
+}

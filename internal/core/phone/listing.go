@@ -1,0 +1,250 @@
+package phone
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+const (
+	// liveEntries is how many of a live feed's newest segments a phone keeps in mind. One that is further behind skips.
+	liveEntries = 5
+	// replayEntries is more than the longest replay has.
+	replayEntries = 1024
+	// proofWithin is how long a listed segment may go without a manifest: time to ask one link, and then all.
+	proofWithin = patience + retryAfter
+)
+
+// content is what a link says that the watched name stands for.
+type content struct {
+	take media.Take
+	kind media.Kind // 0 if it has not said
+}
+
+// listing is what one link has told of the watched feed over its present connection.
+type listing struct {
+	content
+	length  int
+	entries []entry // sorted by seq
+}
+
+type entry struct {
+	seq       int
+	published time.Duration
+	sizes     []int
+}
+
+// offer is a segment that could play next, by one link's word.
+type offer struct {
+	content
+	entry
+	from   *path
+	chosen time.Duration // when the phone began to fetch it, at whatever rung
+	proven bool          // a manifest has shown that it exists
+}
+
+func (a *path) list(now time.Duration, news media.Listing) {
+	l := &a.listing
+	if c := (content{news.Take, news.Kind}); c != l.content {
+		*l = listing{content: c}
+	}
+	l.length = news.Length
+	for _, e := range news.Entries {
+		i, known := l.find(e.Seq)
+		if !known && len(e.Sizes) == len(a.ladder) && slices.Min(e.Sizes) > 0 && len(l.entries) < replayEntries {
+			l.entries = slices.Insert(l.entries, i, entry{e.Seq, now - max(0, e.Age), e.Sizes})
+		}
+	}
+	if l.kind == media.Live {
+		l.entries = l.entries[max(0, len(l.entries)-liveEntries):]
+	}
+}
+
+// find returns where seq is or would be among the entries.
+func (l *listing) find(seq int) (int, bool) {
+	return slices.BinarySearchFunc(l.entries, seq, func(e entry, seq int) int { return cmp.Compare(e.seq, seq) })
+}
+
+func (l *listing) has(o offer) bool {
+	_, known := l.find(o.seq)
+	return known && l.content == o.content
+}
+
+// upcoming returns the segment to fetch next, if one has been published. Of the links' offers it takes that of a
+// trusted link, then that of the stronger content, then the newest.
+func (p *Phone) upcoming() (best offer, found bool) {
+	for _, a := range p.paths {
+		e, ok := p.offered(a)
+		if !ok || p.distrusts(a) && (p.viewing.ended || !p.reached(p.viewing.due-handicap)) {
+			continue
+		}
+		newer := cmp.Compare(e.seq, best.seq)
+		if a.listing.take != best.take {
+			newer = cmp.Compare(e.published, best.published)
+		}
+		if !found || cmp.Or(count(p.distrusts(best.from))-count(p.distrusts(a)), p.compare(a.listing.content, best.content), newer) > 0 {
+			best, found = offer{content: a.listing.content, entry: e, from: a}, true
+		}
+	}
+	return best, found
+}
+
+// offered returns the segment that would play next by one link's listing. A live viewing starts, and goes on after a
+// stall or in a new take, at the second newest segment, which leaves 2 to 4 s to fetch each later one.
+func (p *Phone) offered(a *path) (entry, bool) {
+	v, l := &p.viewing, &a.listing
+	next := v.next(l.take)
+	i, hasNext := l.find(next)
+	ahead := l.entries[i:]
+	if !p.up(a) || len(ahead) == 0 || v.played > 0 && l.content != v.content && !p.mayChangeTo(l, ahead) {
+		return entry{}, false
+	}
+	if l.kind == media.Replay {
+		return ahead[0], hasNext && next < l.length
+	}
+	if e := ahead[max(0, len(ahead)-2)]; p.now >= v.due || l.take != v.take || e.seq >= next+liveEntries-1 {
+		return e, true
+	}
+	return ahead[0], hasNext || p.reached(v.due-margin) // another link may yet fill the gap
+}
+
+// mayChangeTo tells whether a viewing may leave the content that it plays for a listing's, of which it has yet to play
+// the entries ahead. A live take must be on the air: it has published since the viewing last changed take. So a link
+// that is late to hear of a restart cannot draw the viewing back.
+func (p *Phone) mayChangeTo(l *listing, ahead []entry) bool {
+	v := &p.viewing
+	switch {
+	case l.kind == media.Replay && v.kind == media.Replay:
+		return false
+	case l.kind == media.Live && l.take != v.take && (len(ahead) < 2 || ahead[len(ahead)-1].published <= v.changed):
+		return false
+	}
+	return p.compare(l.content, v.content) > 0 || p.reached(v.due+proofWithin)
+}
+
+// compare is positive if content a is stronger than b: more links list it, or as many and the viewing played its take
+// first. A take that is over has no more signed segments to give, so one that still has was left by mistake.
+func (p *Phone) compare(a, b content) int {
+	v, lead := &p.viewing, 0
+	for _, c := range p.paths {
+		if p.up(c) {
+			lead += count(c.listing.content == a) - count(c.listing.content == b)
+		}
+	}
+	return cmp.Or(lead, v.order(b.take)-v.order(a.take), count(a == v.content)-count(b == v.content))
+}
+
+func count(yes bool) int {
+	if yes {
+		return 1
+	}
+	return 0
+}
+
+// size is what a link takes an offer's size to be. If it has yet to list the segment, it allows twice the bitrate.
+func (a *path) size(o offer, rung int) int {
+	if i, known := a.listing.find(o.seq); known && a.listing.content == o.content {
+		return a.listing.entries[i].sizes[rung]
+	}
+	return min(max(1, a.ladder[rung].Bytes(2*plan.SegmentTime)), media.MaxBytes)
+}
+
+// resize takes a size from a manifest, and starts again. A link that listed another, or allowed less, has failed.
+func (p *Phone) resize(bytes int) {
+	f := p.fetch
+	for _, a := range p.paths {
+		if f.rung > a.ladder.Top() {
+			continue
+		}
+		if size := a.size(f.offer, int(f.rung)); size < bytes || size > bytes && a.listing.has(f.offer) {
+			p.fail(a)
+		}
+	}
+	f.sizes[f.rung] = bytes
+	p.start(f.offer, min(f.rung, p.choose(f.offer)))
+	p.fetch.remindAt = p.now
+}
+
+// sizes gives each rung the least size that any link does. The manifest corrects a size that is too small, whereas
+// one that is too large would keep the phone from that rung and never be found out.
+func (p *Phone) sizes(o offer) []int {
+	sizes := slices.Clone(o.sizes)
+	for _, a := range p.paths {
+		if !p.up(a) || p.distrusts(a) {
+			continue
+		}
+		for rung := range a.ladder {
+			if rung == len(sizes) {
+				sizes = append(sizes, media.MaxBytes)
+			}
+			sizes[rung] = min(sizes[rung], a.size(o, rung))
+		}
+	}
+	return sizes
+}
+
+// review gives up a segment that some link does not list, for a better offer, once it has had its chance: proofWithin
+// for its manifest, and as long past its time for its bytes, or up to its own length if they are coming.
+func (p *Phone) review() {
+	f := p.fetch
+	by := f.chosen + proofWithin
+	if f.proven {
+		by = max(f.chosen, p.viewing.due) + proofWithin
+	}
+	if slices.ContainsFunc(p.paths, func(a *path) bool { return p.up(a) && a.listing.has(f.offer) }) {
+		by += (plan.SegmentTime - proofWithin) * time.Duration(f.joiner.Checked().Len()) / time.Duration(f.cut.Count())
+	}
+	overdue := p.reached(by)
+	if !overdue && (f.proven || !p.distrusts(f.from)) ||
+		!slices.ContainsFunc(p.paths, func(a *path) bool { return p.up(a) && !a.listing.has(f.offer) }) {
+		return
+	}
+	if overdue {
+		p.blame()
+	}
+	if o, ok := p.upcoming(); ok && !o.from.listing.has(f.offer) || !ok && !f.proven {
+		p.abandon()
+	}
+}
+
+// blame settles who has failed when a segment does not come: the links that listed it. But if none of those could be
+// asked for that rung, it is the links that were, and the listers get their chance at a lower one.
+func (p *Phone) blame() {
+	f, asked := p.fetch, p.usable(p.fetch.rung)
+	lists := func(a *path) bool { return a == f.from || a.listing.has(f.offer) }
+	excused := p.up(f.from) && f.rung > 0 && !slices.ContainsFunc(asked, lists)
+	for _, a := range p.paths {
+		if excused && slices.Contains(asked, a) || !excused && lists(a) {
+			p.fail(a)
+		} else {
+			a.failed = min(a.failed, f.chosen) // it was right not to bring it
+		}
+	}
+	if excused {
+		f.chosen = p.now
+	}
+}
+
+// noteEnd takes a replay for ended when most links say so, or when some do and the others bring nothing more.
+func (p *Phone) noteEnd() {
+	v := &p.viewing
+	if v.kind != media.Replay {
+		return
+	}
+	over, more := 0, 0
+	for _, a := range p.paths {
+		switch l := &a.listing; {
+		case !p.up(a):
+		case l.content == v.content && v.next(v.take) >= l.length:
+			over++
+		case l.kind != 0 || a.asked != never:
+			more++
+		}
+	}
+	if over+more > 0 {
+		v.ended = over > more || over > 0 && (p.fetch == nil || !p.fetch.proven) && p.reached(v.due+plan.SegmentTime)
+	}
+}

@@ -1,0 +1,242 @@
+package phone
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+)
+
+const (
+	// A link says how long it will stay quiet. It is given tickGrace more, and is held to this range.
+	leastQuiet, mostQuiet, tickGrace = 800 * time.Millisecond, 3 * time.Second, 100 * time.Millisecond
+	// patience is how much longer than expected a link may stay quiet before its path counts as down.
+	patience = 400 * time.Millisecond
+	// The benefit of the doubt grows to mostBenefit, and lasts benefitFor.
+	mostBenefit, benefitFor = 3 * patience, 10 * time.Second
+	// oversleep is how late a wake-up must be to show that the phone was not running.
+	oversleep = 30 * time.Millisecond
+	// After hangupAfter of silence, hangupOverdue of it unexpected, TCP's own retries have grown too rare to wait for.
+	hangupAfter, hangupOverdue = 3 * time.Second, 1500 * time.Millisecond
+	// A link that has served bad bytes is avoided for as long as the buffer lasts, and at least for shunFor.
+	shunFor = 500 * time.Millisecond
+)
+
+// Reach says that the phone reaches a link. A SignalKbps of zero means that it cannot read the signal.
+type Reach struct {
+	Link       plan.LinkID
+	SignalKbps plan.Kbps
+}
+
+type path struct {
+	Reach
+	connected bool
+	word
+	standing
+	heard    time.Duration // when the last message came
+	expected time.Duration // when the next is due
+	asked    time.Duration // when a question left that has not been answered; never if none
+	rtt      time.Duration
+	shunned  time.Duration // until when
+	// benefit is added to the patience with a link that has lately been taken for dead, and was not.
+	benefit, benefitUntil time.Duration
+	told                  plan.PathState
+}
+
+// word is what a link has said over its present connection. It counts only while the path is up.
+type word struct {
+	ladder  plan.Ladder
+	tick    proto.Tick
+	granted proto.Granted
+	listing listing
+	// ticked is when the tick came. grantedAt is the grant's date, or when the link could first have had one if that is later.
+	ticked, grantedAt time.Duration
+}
+
+// downAt is when the path will count as down, if nothing is heard.
+func (a *path) downAt() time.Duration { return a.expected + patience + a.benefit }
+
+func (a *path) hangupAt() time.Duration { return max(a.heard+hangupAfter, a.expected+hangupOverdue) }
+
+func (a *path) quiet() time.Duration { return min(max(a.tick.Next+tickGrace, leastQuiet), mostQuiet) }
+
+func (a *path) hear(now time.Duration) {
+	if now >= a.downAt() { // a false alarm, and each one costs duplicates
+		a.benefit, a.benefitUntil = min(a.benefit+patience, mostBenefit), now+benefitFor
+	} else if now >= a.benefitUntil {
+		a.benefit = 0
+	}
+	if a.asked != never {
+		// Answers wait behind video now and then, so follow a shorter round trip faster than a longer one.
+		if sample := now - a.asked; sample < a.rtt {
+			a.rtt = (a.rtt + sample) / 2
+		} else {
+			a.rtt += min(sample-a.rtt, 50*time.Millisecond) / 4
+		}
+	}
+	a.heard, a.expected, a.asked = now, now+a.quiet(), never
+}
+
+// question notes that the link owes an answer.
+func (a *path) question(now time.Duration) {
+	a.asked, a.expected = min(a.asked, now), min(a.expected, now+a.rtt)
+}
+
+func (a *path) state(now time.Duration) plan.PathState {
+	switch {
+	case now < a.shunned:
+		return plan.Corrupt
+	case !a.connected || now >= a.downAt():
+		return plan.Down
+	}
+	return plan.Up
+}
+
+func (p *Phone) up(a *path) bool { return a.state(p.now) == plan.Up }
+
+// kbps is the payload that the path carries while it has the link's attention.
+func (a *path) kbps() plan.Kbps {
+	if a.SignalKbps == 0 && a.tick.PathKbps == 0 {
+		return plan.Guess
+	}
+	return max(1, plan.Path{SignalKbps: a.SignalKbps, MeasuredKbps: a.tick.PathKbps}.Ceiling())
+}
+
+// wait guesses how long the link would keep a request waiting that is due in left.
+func (a *path) wait(left time.Duration) time.Duration {
+	return max(0, min(a.tick.Backlog, left-max(a.tick.Slack, 0)))
+}
+
+func (p *Phone) path(link plan.LinkID) *path {
+	for _, a := range p.paths {
+		if a.Link == link {
+			return a
+		}
+	}
+	return nil
+}
+
+// Move replaces the links that the phone reaches. Pieces that were to come over the others are asked for again.
+func (p *Phone) Move(now time.Duration, reach []Reach) {
+	p.now = now
+	var paths []*path
+	for _, r := range reach[:min(len(reach), plan.MaxPaths)] {
+		a := p.path(r.Link)
+		if a == nil {
+			a = &path{Reach: r, asked: never, told: plan.Down}
+		} else if a.Reach != r {
+			a.Reach, a.tick.PathKbps = r, 0
+			p.sendWatch(a)
+		}
+		paths = append(paths, a)
+	}
+	for _, a := range p.paths {
+		a.connected = a.connected && slices.Contains(paths, a)
+	}
+	p.paths = paths
+	p.Advance(now)
+}
+
+// Lost says that the connection to a link has ended. The path is back when a new one brings a Welcome.
+func (p *Phone) Lost(now time.Duration, link plan.LinkID) {
+	if a := p.path(link); a != nil {
+		a.connected = false
+	}
+	p.Advance(now)
+}
+
+func (p *Phone) welcomed(a *path, m *proto.Welcome) {
+	if a.connected || m.Link != a.Link || len(m.Ladder) == 0 {
+		p.hangUp(a)
+		return
+	}
+	a.connected, a.asked, a.word = true, never, word{ladder: m.Ladder, grantedAt: p.now}
+	a.expected = never
+	a.hear(p.now)
+	p.sendWatch(a)
+}
+
+func (p *Phone) hangUp(a *path) {
+	a.connected = false
+	p.out.Hangups = append(p.out.Hangups, a.Link)
+}
+
+func (p *Phone) sendWatch(to *path) {
+	p.send(to, &proto.Watch{Stamp: p.now, Viewing: p.viewing.number, Feed: p.viewing.name, SignalKbps: to.SignalKbps})
+	to.question(p.now)
+}
+
+// excuse gives the links as much more time as the phone itself has overslept. Their bytes may be waiting to be read,
+// and asking others for them would only give a phone that cannot keep up more to do.
+func (p *Phone) excuse(overslept time.Duration) {
+	if overslept < oversleep {
+		return
+	}
+	for _, a := range p.paths {
+		a.heard, a.expected = min(p.now, a.heard+overslept), min(p.now+a.quiet(), a.expected+overslept)
+	}
+	if p.fetch != nil {
+		for _, l := range p.fetch.lanes {
+			l.turn = max(l.turn, min(p.now, l.turn+overslept))
+		}
+	}
+}
+
+// Suspects tells whether the phone might now act on a link's silence.
+func (p *Phone) Suspects(now time.Duration, link plan.LinkID) bool {
+	const pressed = 1500 * time.Millisecond
+	a := p.path(link)
+	return a != nil && (now >= a.downAt() || p.fetch != nil && now >= p.viewing.due-pressed)
+}
+
+// watchPaths hangs up on silent links, and brings the next report forward when a path's state has changed.
+func (p *Phone) watchPaths() {
+	for _, a := range p.paths {
+		if a.connected && p.now >= a.hangupAt() {
+			p.hangUp(a)
+		}
+		state := a.state(p.now)
+		if state != a.told {
+			a.told, p.reportAt = state, min(p.reportAt, p.now+reportSoon)
+		}
+		switch {
+		case state == plan.Corrupt:
+			p.wakeAt(a.shunned)
+		case state == plan.Up:
+			p.wakeAt(a.downAt())
+		case a.connected:
+			p.wakeAt(a.hangupAt())
+		}
+	}
+}
+
+// usable lists the paths that can bring a segment of this rung, if one of them is trusted. Draining links are left out
+// while there are others and the segment is not late with those. Rung 1 stands for any above the lowest:
+// it needs only a plan.
+func (p *Phone) usable(rung plan.Rung) []*path {
+	return p.appendUsable(make([]*path, 0, plan.MaxPaths), rung) // inlined, so the list is on the caller's stack
+}
+
+func (p *Phone) appendUsable(paths []*path, rung plan.Rung) []*path {
+	trusted := false
+	for _, draining := range []bool{false, true} {
+		for _, a := range p.paths {
+			if p.up(a) && a.tick.Draining == draining && (rung == 0 || a.tick.Planned && rung <= max(1, a.ladder.Top())) {
+				paths, trusted = append(paths, a), trusted || !p.distrusts(a)
+			}
+		}
+		if trusted && (draining || p.fetch == nil || p.now < max(p.fetch.chosen+patience, p.viewing.due-margin)) {
+			return paths
+		}
+	}
+	return paths[:0] // of the paths that are up one is always trusted, so the lowest rung has none only if none is up
+}
+
+func (p *Phone) describePaths() []plan.Path {
+	paths := make([]plan.Path, len(p.paths))
+	for i, a := range p.paths {
+		paths[i] = plan.Path{Link: a.Link, State: a.state(p.now), SignalKbps: a.SignalKbps, MeasuredKbps: a.tick.PathKbps}
+	}
+	return paths
+}

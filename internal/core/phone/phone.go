@@ -1,0 +1,220 @@
+// Package phone is a viewer's logic, with no I/O: taps, messages and the time go in; messages and whole segments come out.
+//
+// A phone fetches one segment at a time. It picks the segment (listing.go) and the rung (grant.go, choose.go), deals the
+// pieces out to its paths (fetch.go), and from then on keeps one estimate of when each path will be done. What it does
+// about a slow or dead link follows from that estimate (rescue.go), and from how far it will let its rung fall
+// (settled.go). How it weighs one link's word against another's is in trust.go.
+//
+// Times are readings of one monotonic clock. After each input, the caller takes the Output and calls Advance no
+// later than Output.Wake.
+package phone
+
+import (
+	"crypto/ed25519"
+	"math"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+)
+
+const never = time.Duration(math.MaxInt64 / 4)
+
+// Config is what a phone needs to know besides its paths.
+type Config struct {
+	ManifestKeys []ed25519.PublicKey
+	// Rungs is how many of the lowest rungs the screen wants. Zero means all.
+	Rungs int
+	// Alloc returns room for a segment, and Free takes back room that no Segment came of. Both are optional.
+	Alloc func(bytes int) []byte
+	Free  func([]byte)
+	// Open, if set, stands in for media.Open.
+	Open func(signed []byte, keys []ed25519.PublicKey) (media.Manifest, error)
+}
+
+// Send is a message for one link.
+type Send struct {
+	Link    plan.LinkID
+	Message proto.Message
+}
+
+// Segment is a whole, checked segment.
+type Segment struct {
+	Viewing int
+	Ref     media.Ref
+	Bytes   []byte
+	Digest  media.Digest
+	// Plays is the later of Done and the end of the viewing's previous segment.
+	Requested, Done, Plays time.Duration
+	// Plan and GrantedRung are of the grant held at Requested, and zero if there was none.
+	Plan        plan.ID
+	GrantedRung plan.Rung
+	Links       map[plan.LinkID]int // the bytes kept from each link
+	Wasted      int                 // bytes dropped since the last Segment, but for those that a tap made useless
+}
+
+// Output is the work that a phone hands its caller.
+type Output struct {
+	Sends    []Send
+	Segments []Segment
+	// Hangups are links that have been silent so long that a new connection is the sooner way back.
+	Hangups []plan.LinkID
+	Wake    time.Duration
+}
+
+// Phone is one viewer. It is not safe for concurrent use.
+type Phone struct {
+	config Config
+	paths  []*path
+	now    time.Duration
+	out    Output
+
+	granted proto.Granted // the one that it goes by, fresh or not
+	viewing viewing
+	fetch   *fetch // nil between segments
+	lastID  int    // of requests
+	wasted  int
+	reporter
+	footing
+}
+
+// New returns a phone with no paths, which is not watching.
+func New(config Config) *Phone {
+	if config.Alloc == nil {
+		config.Alloc = func(bytes int) []byte { return make([]byte, bytes) }
+	}
+	if config.Free == nil {
+		config.Free = func([]byte) {}
+	}
+	if config.Open == nil {
+		config.Open = media.Open
+	}
+	return &Phone{config: config, out: Output{Wake: never}}
+}
+
+// Take returns the work that has come up since the last call. Its slices are valid until the next input.
+func (p *Phone) Take() Output {
+	out := p.out
+	p.out = Output{Sends: out.Sends[:0], Segments: out.Segments[:0], Hangups: out.Hangups[:0], Wake: out.Wake}
+	return out
+}
+
+// Receive takes in one message from a link. It only notes what the message says: call Advance after each frame.
+func (p *Phone) Receive(now time.Duration, link plan.LinkID, message proto.Message) {
+	p.now = now
+	from := p.path(link)
+	if from == nil {
+		return
+	}
+	if m, ok := message.(*proto.Welcome); ok {
+		p.welcomed(from, m)
+	}
+	if !from.connected {
+		return
+	}
+	if m, ok := message.(*proto.Tick); ok {
+		from.tick, from.ticked = *m, now
+	}
+	from.hear(now)
+	switch m := message.(type) {
+	case *proto.Granted:
+		from.takeGrant(now, m)
+	case *proto.Listed:
+		if m.Viewing == p.viewing.number && p.viewing.fits(m.Listing) {
+			from.list(now, m.Listing)
+		}
+	case *proto.Queued:
+		p.queued(from, m)
+	case *proto.Manifest:
+		p.described(from, m)
+	case *proto.Chunk:
+		p.arrived(from, m)
+	case *proto.Refused:
+		p.refused(from, m)
+	}
+}
+
+// Advance does whatever is due.
+func (p *Phone) Advance(now time.Duration) {
+	p.now = now
+	p.excuse(now - p.out.Wake)
+	p.out.Wake = never
+	p.finish()
+	p.watchPaths()
+	p.noteEnd()
+	p.weighGrants()
+	p.noteFooting()
+	if p.fetch != nil {
+		p.review()
+	}
+	if p.fetch == nil {
+		p.begin()
+	}
+	if p.fetch != nil {
+		p.rescue()
+	}
+	if p.fetch != nil {
+		p.ask()
+	}
+	p.report()
+}
+
+func (p *Phone) wakeAt(t time.Duration) { p.out.Wake = min(p.out.Wake, t) }
+
+// reached tells whether it is time t yet. If not, the phone wakes then.
+func (p *Phone) reached(t time.Duration) bool {
+	if p.now < t {
+		p.wakeAt(t)
+	}
+	return p.now >= t
+}
+
+func (p *Phone) send(to *path, m proto.Message) {
+	if to.connected {
+		p.out.Sends = append(p.out.Sends, Send{to.Link, m})
+	}
+}
+
+// ladder is the longest that a connected link has told of, and nil if there is none.
+func (p *Phone) ladder() (longest plan.Ladder) {
+	for _, a := range p.paths {
+		if a.connected && len(a.ladder) > len(longest) {
+			longest = a.ladder
+		}
+	}
+	return longest
+}
+
+func (p *Phone) topRung() plan.Rung {
+	top := max(0, p.ladder().Top())
+	if p.config.Rungs > 0 {
+		return min(top, plan.Rung(p.config.Rungs-1))
+	}
+	return top
+}
+
+// Status is what a phone can tell its fan.
+type Status struct {
+	Ladder plan.Ladder
+	// Plan and Grant are zero while no fresh grant is in hand.
+	Plan   plan.ID
+	Grant  plan.Grant
+	Paths  []plan.Path
+	Buffer time.Duration
+	// Waiting means that the fan has to wait for capacity.
+	Waiting bool
+	// Kind is the watched feed's, and 0 until a segment has been handed over.
+	Kind media.Kind
+	// Ended means that the last segment of a replay has been handed over.
+	Ended bool
+}
+
+// Status describes the phone as of its last input.
+func (p *Phone) Status() Status {
+	id, grant := p.grant()
+	return Status{
+		Ladder: p.ladder(), Plan: id, Grant: grant, Paths: p.describePaths(), Buffer: p.buffer(),
+		Waiting: grant.Waiting && p.buffer() == 0 && p.viewing.name != "", Kind: p.viewing.kind, Ended: p.viewing.ended,
+	}
+}

@@ -1,0 +1,109 @@
+package phone
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+)
+
+const (
+	// linger is how long a fan keeps a place in the plan after a replay has ended. Most tap again within it, and
+	// then start on a grant, while their neighbours are spared a climb and a drop.
+	linger = 4 * time.Second
+	// reportSoon gathers changes that come together into one early report.
+	reportSoon = 10 * time.Millisecond
+)
+
+// reporter is the state of a phone's reports.
+type reporter struct {
+	home     *path         // takes the reports, and brings the grants
+	allUntil time.Duration // until when every link that has a plan takes the reports too
+	reportAt time.Duration
+	reported time.Duration // when the last one left
+	inPlan   bool          // the last one was not Idle
+	admitted bool          // the fan counts as already watching
+	waited   time.Duration // in waits that have ended since the last one
+}
+
+// wants tells whether the phone wants a place in the plan.
+func (p *Phone) wants() bool {
+	return p.viewing.name != "" && (!p.viewing.ended || p.now < p.viewing.due+linger)
+}
+
+// waiting is for how long since the last report the fan has been waiting.
+func (p *Phone) waiting() time.Duration {
+	if p.viewing.name == "" || p.viewing.ended {
+		return 0
+	}
+	return max(0, p.now-max(p.viewing.due, p.reported))
+}
+
+func (p *Phone) report() {
+	wants := p.wants()
+	p.admitted = p.admitted && wants
+	if !wants && !p.inPlan {
+		return
+	}
+	if p.now >= p.reportAt || wants != p.inPlan {
+		if p.chooseHome(); p.home == nil {
+			return
+		}
+		_, grant := p.grant()
+		r := plan.Report{
+			MaxRung: p.topRung(), Held: grant.Rung, Paths: p.describePaths(),
+			BufferMs: int(p.buffer().Milliseconds()), WaitedMs: int((p.waited + p.waiting()).Milliseconds()),
+		}
+		if p.admitted {
+			r.Phase = plan.Playing
+		} else if wants {
+			r.Phase = plan.Starting
+		}
+		p.send(p.home, &proto.Report{Stamp: p.now, Report: r})
+		p.copyReport(r)
+		p.inPlan, p.waited, p.reported = wants, 0, p.now
+		if p.reportAt += plan.Slot; p.reportAt <= p.now || p.reportAt > p.now+plan.Slot {
+			p.reportAt = p.now + plan.Slot
+		}
+	}
+	p.wakeAt(p.reportAt)
+}
+
+// copyReport keeps the home link from being the only way to the controller. The controller gives a grant to every link
+// that a report names, so one that has a plan and no grant shows that reports are being lost. And a link whose grant
+// differs from the home link's is asked again, so that the phone goes by a higher one for no longer than it stands.
+func (p *Phone) copyReport(r plan.Report) {
+	for _, a := range p.paths {
+		if !p.inPlan || !a.tick.Planned {
+			a.grantedAt = p.now
+		} else if p.up(a) && a.ticked > a.grantedAt+plan.GrantLife+plan.Slot {
+			p.doubtHome()
+		}
+	}
+	r.WaitedMs = 0 // waits are added up
+	for _, a := range p.paths {
+		differs := p.holdsGrant() && level(a.granted.Grant) != level(p.home.granted.Grant)
+		if a != p.home && p.up(a) && a.tick.Planned && (differs || p.now < p.allUntil) {
+			p.send(a, &proto.Report{Stamp: p.now, Report: r})
+		}
+	}
+}
+
+func (p *Phone) doubtHome() { p.allUntil = p.now + usualFor }
+
+// chooseHome stays with a link that hears from the controller. If no link does, the reports go to each in turn.
+func (p *Phone) chooseHome() {
+	if planned := p.usable(1); len(planned) > 0 {
+		if !slices.Contains(planned, p.home) {
+			p.home = slices.MaxFunc(planned, func(a, b *path) int { return int(a.kbps() - b.kbps()) })
+		}
+		return
+	}
+	connected := slices.DeleteFunc(slices.Clone(p.paths), func(a *path) bool { return !a.connected })
+	if len(connected) == 0 {
+		p.home = nil
+		return
+	}
+	p.home = connected[(slices.Index(connected, p.home)+1)%len(connected)]
+}

@@ -1,0 +1,116 @@
+package phone_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/phone"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+)
+
+func (h *hall) takesPlayed() (takes []media.Take) {
+	for _, s := range h.played {
+		takes = append(takes, s.Ref.Take)
+	}
+	return slices.Compact(takes)
+}
+
+func TestALiveViewingFollowsARestartOnce(t *testing.T) {
+	const restart = 70 * time.Second
+	for _, lag := range []time.Duration{0, 700 * milli, 3 * time.Second, 9 * time.Second, 30 * time.Second} {
+		for late := range 3 {
+			for tap := 61 * time.Second; tap < 80*time.Second; tap += 1300 * milli {
+				h := newHall(2+late/2, filmed{take: 9, until: restart}, filmed{take: 4, from: restart + 2*time.Second, until: forEver})
+				h.links[late].lag, h.links[late].delay = lag, 0 // so that it answers first
+				h.run(tap - h.now)
+				h.tap("main")
+				h.run(110*time.Second - h.now)
+				takes, last := h.takesPlayed(), h.played[len(h.played)-1].Ref
+				hurried := h.played[0].Ref.Seq == 0 // the tap came when the take had one segment, so it has no time in hand
+				if h.disorder() != nil || len(takes) > 2 || last.Take != 4 || last.Seq < 17 || last.Rung != 2 && !hurried ||
+					h.longestStall(h.now) > 4*time.Second {
+					t.Fatalf("link %d is %v late, and the tap at %v: it stalled for %v, and played %v", late, lag, tap, h.longestStall(h.now), h.story())
+				}
+			}
+		}
+	}
+}
+
+func TestALateLinkDoesNotDrawAViewingBackWhenTheNewTakePauses(t *testing.T) {
+	h := newHall(2, filmed{take: 9, until: 60 * time.Second}, filmed{take: 4, from: 62 * time.Second, until: 72 * time.Second})
+	h.links[1].delay = 50 * milli
+	h.links[1].lie = func(m proto.Message) []proto.Message { // it never hears of the new take
+		if listed, ok := m.(*proto.Listed); ok {
+			listed.Listing = h.takes[0].listing("main", h.now)
+		}
+		return []proto.Message{m}
+	}
+	h.run(6 * time.Second)
+	h.tap("main")
+	if h.run(20 * time.Second); !slices.Equal(h.takesPlayed(), []media.Take{4}) {
+		t.Errorf("it played %v", h.story())
+	}
+}
+
+func TestAReplayKeepsItsTake(t *testing.T) {
+	h := newHall(2, filmed{take: 1, length: 5}, filmed{take: 2, length: 20, from: 63 * time.Second})
+	h.run(time.Second)
+	h.tap("main")
+	if h.run(30 * time.Second); !slices.Equal(h.takesPlayed(), []media.Take{1}) {
+		t.Errorf("it played %v", h.story())
+	}
+}
+
+func TestAFullNameStandsForOneTake(t *testing.T) {
+	for take, want := range map[media.Take]int{1: 5, 2: 0} {
+		h := newHall(2, filmed{take: 1, length: 5})
+		h.run(time.Second)
+		h.tap(media.ID{Feed: "main", Take: take}.String())
+		if h.run(15 * time.Second); len(h.played) != want || h.disorder() != nil || h.phone.Status().Ended != (want > 0) {
+			t.Errorf("of take %d it played %v", take, h.story())
+		}
+	}
+}
+
+func TestGrantsCountAfterTheEpochsStartAgain(t *testing.T) {
+	h := newHall(1, filmed{take: 1, until: forEver})
+	h.tap("main")
+	h.run(10 * time.Second)
+	h.epoch, h.grant.Rung = 1, 3
+	h.disconnect(h.links[0])
+	h.run(10 * time.Second)
+	if last := h.played[len(h.played)-1]; last.Ref.Rung != 3 || last.Plan.Epoch != 1 {
+		t.Errorf("it played %v, last on plan %v", h.story(), last.Plan)
+	}
+}
+
+func TestALowerGrantIsFollowedBeforeTheHigherOneExpires(t *testing.T) {
+	for at := 10 * time.Second; at < 12*time.Second; at += 130 * milli {
+		h := newHall(3, filmed{take: 1, until: forEver})
+		h.tap("main")
+		h.run(at)
+		h.grant.Rung = 1
+		if h.run(1100 * milli); h.phone.Status().Grant.Rung != 1 { // two reports later
+			t.Errorf("after a change at %v it holds %+v", at, h.phone.Status().Grant)
+		}
+	}
+}
+
+func TestTheGrantSurvivesTheHomeLink(t *testing.T) {
+	for at := 10 * time.Second; at < 12*time.Second; at += 130 * milli {
+		h := newHall(2, filmed{take: 1, until: forEver})
+		h.tap("main")
+		h.run(at)
+		h.links[0].dead = true
+		for range 400 {
+			if h.run(5 * milli); h.phone.Status().Grant.Rung != 2 {
+				t.Fatalf("the link died at %v, and at %v the grant was gone", at, h.now-h.tapped)
+			}
+		}
+		if slices.ContainsFunc(h.played[1:], func(s phone.Segment) bool { return s.Ref.Rung != 2 }) {
+			t.Errorf("the link died at %v, and it played %v", at, h.story())
+		}
+	}
+}

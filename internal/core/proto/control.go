@@ -1,0 +1,162 @@
+package proto
+
+import (
+	"io"
+	"math"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+// The messages between a link and a controller. They travel on a plain stream, in frames that follow their length.
+
+const (
+	// MaxViewersPerLink is the most reports in a Batch, and the most grants in a Part.
+	MaxViewersPerLink = 1 << 17
+	// MaxControlFrame holds the longest Batch or Part.
+	MaxControlFrame = 16 << 20
+	signatureBytes  = 64
+	// ControlSilence is how long either side waits to hear from the other before it closes the connection. Dialling
+	// again is faster than waiting out TCP's backoff.
+	ControlSilence = 3 * plan.Slot
+)
+
+func init() {
+	register[Join]()
+	register[Batch]()
+	register[Tickets]()
+	register[Heard]()
+	register[Fence]()
+	register[Part]()
+}
+
+// Join is a link's first message to a controller.
+type Join struct {
+	Version int
+	// Clock is a reading of the link's monotonic clock.
+	Clock time.Duration
+	// WantsFence asks for a Fence.
+	WantsFence bool
+}
+
+func (*Join) kind() byte { return 32 }
+func (m *Join) code(c *coder) {
+	count(c, &m.Version)
+	millis(c, &m.Clock)
+	flag(c, &m.WantsFence)
+}
+
+// Batch is what a link tells every controller every slot.
+type Batch struct {
+	Clock time.Duration
+	// Epoch, Slot and Signature repeat the newest Part that the link has been sent or, with Slot 0, its Fence.
+	Epoch     plan.Epoch
+	Slot      uint64
+	Signature string
+	// Starved says that the link's next plan is overdue.
+	Starved bool
+	// Lapsed says that one of the link's certificates is outside its dates. Controllers never see the public one.
+	Lapsed bool
+	// Status travels without its Link, which the controller knows from the certificate.
+	Status  plan.Status
+	Reports []plan.Report
+}
+
+func (*Batch) kind() byte { return 33 }
+func (m *Batch) code(c *coder) {
+	millis(c, &m.Clock)
+	upTo(c, &m.Epoch, math.MaxUint64)
+	flag(c, &m.Starved)
+	flag(c, &m.Lapsed)
+	count(c, &m.Status.BookableKbps)
+	count(c, &m.Status.DeclaredKbps)
+	count(c, &m.Status.GrantedKbps)
+	count(c, &m.Status.SentKbps)
+	planID(c, &m.Status.Accepted)
+	count(c, &m.Status.Phones)
+	flag(c, &m.Status.Draining)
+	list(c, &m.Reports, MaxViewersPerLink, func(c *coder, r *plan.Report) {
+		upTo(c, &r.Viewer, math.MaxUint64)
+		report(c, r)
+	})
+	upTo(c, &m.Slot, math.MaxUint64)
+	text(c, &m.Signature, signatureBytes)
+}
+
+// Tickets tells a controller which viewers have come to the link or left it, since the last Tickets on this connection.
+// It goes ahead of a Batch.
+type Tickets struct{ Changed []Ticket }
+
+// Ticket is what a viewer has shown the link. Token is empty if the viewer has left.
+type Ticket struct {
+	Viewer plan.ViewerID
+	Token  string
+}
+
+func (*Tickets) kind() byte { return 34 }
+func (m *Tickets) code(c *coder) {
+	list(c, &m.Changed, MaxViewersPerLink, func(c *coder, t *Ticket) {
+		upTo(c, &t.Viewer, math.MaxUint64)
+		text(c, &t.Token, 4096)
+	})
+}
+
+// Heard is every controller's answer to a Batch. It shows the link that the connection works.
+type Heard struct{}
+
+func (*Heard) kind() byte  { return 48 }
+func (*Heard) code(*coder) {}
+
+// Fence is the epoch that a majority of replicas confirmed after the Join arrived.
+type Fence struct {
+	Epoch plan.Epoch
+	// Signature is the controller's, of the plan ID that has this epoch and slot 0.
+	Signature string
+}
+
+func (*Fence) kind() byte { return 49 }
+func (m *Fence) code(c *coder) {
+	upTo(c, &m.Epoch, math.MaxUint64)
+	text(c, &m.Signature, signatureBytes)
+}
+
+// Part is one link's part of an acknowledged plan.
+type Part struct {
+	ID plan.ID
+	// Signature is the controller's, of ID. The link only hands it back.
+	Signature string
+	// Born is a time on the link's own clock at which the plan's solve had not begun.
+	Born   time.Duration
+	Drain  bool
+	Grants []plan.Grant // sorted by viewer
+}
+
+func (*Part) kind() byte { return 50 }
+func (m *Part) code(c *coder) {
+	planID(c, &m.ID)
+	millis(c, &m.Born)
+	flag(c, &m.Drain)
+	list(c, &m.Grants, MaxViewersPerLink, func(c *coder, g *plan.Grant) {
+		upTo(c, &g.Viewer, math.MaxUint64)
+		grant(c, g)
+	})
+	text(c, &m.Signature, signatureBytes)
+}
+
+func viewers(c *coder, all *[]plan.ViewerID) {
+	list(c, all, MaxViewersPerLink, func(c *coder, v *plan.ViewerID) { upTo(c, v, math.MaxUint64) })
+}
+
+// ReadControl calls handle for every message of a stream that AppendFramed made, until the first error.
+func ReadControl(stream io.Reader, handle func(Message) error) error {
+	var frame []byte
+	for {
+		var err error
+		if frame, err = ReadFramed(stream, frame, MaxControlFrame); err != nil {
+			return err
+		}
+		if err := Each(frame, handle); err != nil {
+			return err
+		}
+	}
+}

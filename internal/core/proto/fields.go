@@ -1,0 +1,63 @@
+package proto
+
+import (
+	"math"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+const (
+	maxNameBytes = 128
+	maxEntries   = 1024
+	maxSeq       = 1 << 48
+)
+
+func rung(c *coder, r *plan.Rung) { upTo(c, r, plan.MaxRungs-1) }
+
+func take(c *coder, t *media.Take) { upTo(c, t, media.MaxTake) }
+
+func linkID(c *coder, id *plan.LinkID) { upTo(c, id, math.MaxUint16) }
+
+func planID(c *coder, id *plan.ID) {
+	upTo(c, &id.Epoch, math.MaxUint64)
+	upTo(c, &id.Slot, math.MaxUint64)
+}
+
+// report leaves out the viewer, whom the link knows from the ticket.
+func report(c *coder, r *plan.Report) {
+	upTo(c, &r.Phase, plan.Playing)
+	rung(c, &r.MaxRung)
+	rung(c, &r.Held)
+	count(c, &r.BufferMs)
+	count(c, &r.WaitedMs)
+	list(c, &r.Paths, plan.MaxPaths, func(c *coder, p *plan.Path) {
+		linkID(c, &p.Link)
+		upTo(c, &p.State, plan.Corrupt)
+		count(c, &p.SignalKbps)
+		count(c, &p.MeasuredKbps)
+	})
+}
+
+// grant leaves out the viewer.
+func grant(c *coder, g *plan.Grant) {
+	rung(c, &g.Rung)
+	rung(c, &g.Base)
+	flag(c, &g.Waiting)
+	list(c, &g.Split, plan.MaxPaths, func(c *coder, s *plan.Share) {
+		linkID(c, &s.Link)
+		count(c, &s.Kbps)
+	})
+}
+
+func listing(c *coder, l *media.Listing) {
+	text(c, &l.Feed, maxNameBytes)
+	take(c, &l.Take)
+	upTo(c, &l.Kind, media.Replay)
+	count(c, &l.Length)
+	list(c, &l.Entries, maxEntries, func(c *coder, e *media.Entry) {
+		upTo(c, &e.Seq, maxSeq)
+		millis(c, &e.Age)
+		list(c, &e.Sizes, plan.MaxRungs, func(c *coder, size *int) { upTo(c, size, media.MaxBytes) })
+	})
+}

@@ -1,0 +1,102 @@
+package solver
+
+import "github.com/kestrel-fabric/kestrel/internal/core/plan"
+
+const (
+	// lowBufferMs is the buffer under which a viewer keeps its rung but does not climb.
+	lowBufferMs = 1000
+	// climbSlots is how many plans it takes climbing viewers to fill an empty link.
+	climbSlots = 6
+	// newSlots is how long a newcomer goes straight to its equals' rung. Its first reports may lack paths that are
+	// still connecting, and its buffer starts empty.
+	newSlots = 6
+	// echoSlots is how long a grant may take to show in the viewer's reports.
+	echoSlots = 4
+	// calmSlots is how long a reading must go without a fall before a small rise is believed.
+	calmSlots = 6
+	// A reading that rises by no more than one part in wobble may be noise.
+	wobble = 12
+)
+
+// history is all that a Solver remembers from one plan to the next.
+type history struct {
+	links   map[plan.LinkID]gauge
+	viewers []memory // sorted by viewer
+	before  []memory // the list of the plan before; the two swap their memory
+}
+
+// memory is what is remembered of one viewer.
+type memory struct {
+	viewer   plan.ViewerID
+	ceilings [plan.MaxPaths]gauge // in the order of its usable paths
+	paths    uint8                // how many of them it has
+	newFor   uint8                // slots left as a newcomer
+	echoIn   uint8                // slots left in which a report of no grant is only behind the times
+}
+
+// gauge follows the underside of a reading that wobbles, so that plans neither exceed it nor wobble with it.
+// Its zero value believes the first reading.
+type gauge struct {
+	steady, last kbps
+	calm         uint8 // readings since the last fall
+}
+
+// read takes a reading and returns the rate to plan with, which is never more.
+func (g *gauge) read(reading kbps) kbps {
+	if reading < g.last {
+		g.calm = 0
+	} else if g.calm < calmSlots {
+		g.calm++
+	}
+	g.last = reading
+	if g.calm == calmSlots || reading-g.steady > g.steady/wobble {
+		g.steady = reading
+	} else {
+		g.steady = min(reading, g.steady+g.steady>>12+1) // creeping up forgets one deep dip
+	}
+	return g.steady
+}
+
+// pace sets what the viewer keeps and how far it may climb. On entry v.top is what its screen and paths allow, and
+// last is its rung in the last plan.
+func (m *memory) pace(v *viewer, r *plan.Report, last rung) {
+	m.newFor, m.echoIn = max(m.newFor, 1)-1, max(m.echoIn, 1)-1
+	if last == none {
+		m.newFor = newSlots
+	}
+	if last > 0 && v.playing && r.Held <= 0 && m.echoIn == 0 {
+		last = 0 // its grant ran out, and the phone fell to the lowest rung
+	}
+	if last <= 0 {
+		m.echoIn = echoSlots + 1
+	}
+	v.kept = min(last, v.top)
+	v.paced = v.playing && m.newFor == 0
+	switch {
+	case v.paced && r.BufferMs < lowBufferMs:
+		v.top = v.kept
+	case v.paced:
+		v.top = min(v.top, last+1)
+	}
+}
+
+// mayStep tells whether the viewer may go up a rung. A climber may while the link of its best path takes climbers.
+func (n *sector) mayStep(v *viewer) bool {
+	if !v.paced || v.rung < v.kept {
+		return true
+	}
+	var best uint8
+	for p := range v.paths {
+		if v.ceiling[p] > v.ceiling[best] {
+			best = p
+		}
+	}
+	return n.links[v.link[best]].climbKbps > 0
+}
+
+// climbed charges the viewer's links with what it gained over before.
+func (n *sector) climbed(v *viewer, before split) {
+	for p := range v.paths {
+		n.links[v.link[p]].climbKbps -= int64(v.share[p] - before[p])
+	}
+}

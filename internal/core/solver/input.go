@@ -1,0 +1,110 @@
+package solver
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+// mostLinkKbps, a terabit a second, keeps an absurd capacity from overflowing a gauge.
+const mostLinkKbps = 1_000_000_000
+
+func (s *Solver) readLinks(statuses []plan.Status) {
+	for _, l := range s.links {
+		s.index[l.id] = 0
+	}
+	s.links = s.links[:0]
+	gauges := make(map[plan.LinkID]gauge, len(statuses))
+	for _, status := range statuses {
+		if _, repeated := gauges[status.Link]; repeated {
+			continue
+		}
+		g := s.history.links[status.Link]
+		capacity := int64(g.read(kbps(min(max(status.BookableKbps, 0), mostLinkKbps))))
+		gauges[status.Link] = g
+		if capacity == 0 {
+			continue
+		}
+		s.links = append(s.links, link{id: status.Link, capacityKbps: capacity})
+		s.index[status.Link] = int32(len(s.links))
+	}
+	s.history.links = gauges
+}
+
+func (s *Solver) readViewers(slot uint64, reports []plan.Report, last []plan.Grant) {
+	s.history.viewers, s.history.before = resize(s.history.before, len(reports)), s.history.viewers
+	s.inParts(len(reports), func(first, end int) { s.readPart(slot, reports[first:end], first, last) })
+}
+
+// readPart walks the reports from first on, the last plan and the history side by side. All are sorted by viewer.
+func (s *Solver) readPart(slot uint64, reports []plan.Report, first int, last []plan.Grant) {
+	remembered := s.history.before
+	remembered = remembered[sort.Search(len(remembered), func(i int) bool { return remembered[i].viewer >= reports[0].Viewer }):]
+	last = last[sort.Search(len(last), func(i int) bool { return last[i].Viewer >= reports[0].Viewer }):]
+	for i := range reports {
+		r, m := &reports[i], &s.history.viewers[first+i]
+		for len(remembered) > 0 && remembered[0].viewer < r.Viewer {
+			remembered = remembered[1:]
+		}
+		if len(remembered) > 0 && remembered[0].viewer == r.Viewer {
+			*m = remembered[0]
+		} else {
+			*m = memory{viewer: r.Viewer}
+		}
+		for len(last) > 0 && last[0].Viewer < r.Viewer {
+			last = last[1:]
+		}
+		held, shares := none, []plan.Share(nil)
+		if len(last) > 0 && last[0].Viewer == r.Viewer && !last[0].Waiting {
+			held, shares = s.onLadder(last[0].Rung), last[0].Split
+		}
+
+		v := &s.viewers[s.places[first+i]]
+		*v = viewer{rung: none, playing: r.Phase == plan.Playing, due: held == none || (uint64(r.Viewer)+slot)%spreadSlots == 0}
+		s.readPaths(v, r, m)
+		m.pace(v, r, held)
+		s.readWish(v, shares)
+	}
+}
+
+func (s *Solver) onLadder(r plan.Rung) rung { return rung(min(max(r, 0), s.ladder.Top())) }
+
+// readPaths takes the first plan.MaxPaths usable paths to different links, and finds the top rung that they carry.
+func (s *Solver) readPaths(v *viewer, r *plan.Report, m *memory) {
+	var reach kbps
+	for i := 0; i < len(r.Paths) && v.paths < plan.MaxPaths; i++ {
+		path := &r.Paths[i]
+		l, ceiling := s.index[path.Link]-1, kbps(path.Ceiling())
+		if l < 0 || ceiling == 0 || slices.Contains(v.link[:v.paths], uint16(l)) {
+			continue
+		}
+		ceiling = min(m.ceilings[v.paths].read(ceiling), kbps(s.links[l].capacityKbps))
+		v.link[v.paths], v.ceiling[v.paths] = uint16(l), ceiling
+		v.paths++
+		reach += ceiling
+	}
+	m.paths, v.top = v.paths, s.onLadder(r.MaxRung)
+	for v.top > none && s.rate[v.top] > reach {
+		v.top--
+	}
+}
+
+// readWish keeps the last split if it still carries the kept rung, and otherwise starts afresh.
+func (s *Solver) readWish(v *viewer, shares []plan.Share) {
+	if v.kept == none {
+		return
+	}
+	var sum kbps
+	for p := range v.paths {
+		for _, share := range shares {
+			if s.index[share.Link]-1 == int32(v.link[p]) {
+				v.wish[p] = kbps(min(max(share.Kbps, 0), plan.Kbps(v.ceiling[p])))
+			}
+		}
+		sum += v.wish[p]
+	}
+	if rate := s.rate[v.kept]; sum != rate {
+		v.ideal(&v.wish, rate)
+	}
+}

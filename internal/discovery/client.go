@@ -1,0 +1,81 @@
+package discovery
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/httpcall"
+)
+
+const maxDocumentBytes = 4 << 20
+
+// Client reads a guide from whichever of some links first gives a good answer, so a dead link costs no time.
+type Client struct {
+	HTTP *http.Client
+	URLs []string
+}
+
+// Venue asks for the venue.
+func (c Client) Venue(ctx context.Context) (Venue, error) {
+	return first(ctx, c, "/v1/venue", func(v Venue) error {
+		for _, key := range v.ManifestKeys {
+			if len(key) != ed25519.PublicKeySize {
+				return errors.New("malformed manifest key")
+			}
+		}
+		return nil
+	})
+}
+
+// Programme asks for all the feeds.
+func (c Client) Programme(ctx context.Context) (Programme, error) {
+	return first(ctx, c, "/v1/feeds?all", func(Programme) error { return nil })
+}
+
+// Init asks for one rung's init segment of a take, by its full name, which one of keys must have signed.
+func (c Client) Init(ctx context.Context, feed string, rung plan.Rung, keys []ed25519.PublicKey) ([]byte, error) {
+	r, err := first(ctx, c, fmt.Sprintf("/v1/feeds/%s/%d", url.PathEscape(feed), rung), func(r Rendition) error {
+		m, err := media.Open(r.Signed, keys)
+		if err == nil && (m.Ref != media.InitRef(media.ParseID(feed), rung) || !m.Matches(r.Init)) {
+			return errors.New("the init segment is not the one that the origin signed")
+		}
+		return err
+	})
+	return r.Init, err
+}
+
+func first[T any](ctx context.Context, c Client, path string, check func(T) error) (none T, _ error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	good, bad := make(chan T, len(c.URLs)), make(chan error, len(c.URLs))
+	for _, base := range c.URLs {
+		go func() {
+			var document T
+			err := httpcall.Get(ctx, c.HTTP, base+path, maxDocumentBytes, &document)
+			if err == nil {
+				err = check(document)
+			}
+			if err != nil {
+				bad <- fmt.Errorf("%s%s: %w", base, path, err)
+				return
+			}
+			good <- document
+		}()
+	}
+	failures := []error{errors.New("no link gave a good answer")}
+	for range c.URLs {
+		select {
+		case document := <-good:
+			return document, nil
+		case err := <-bad:
+			failures = append(failures, err)
+		}
+	}
+	return none, errors.Join(failures...)
+}

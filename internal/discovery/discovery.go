@@ -1,0 +1,86 @@
+// Package discovery is what a link tells anyone who asks over plain HTTPS: the venue's links, its feeds, and what a
+// decoder needs before a feed's first segment. None of it is video, so it takes no ticket.
+package discovery
+
+import (
+	"crypto/ed25519"
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+// Venue is the answer to GET /v1/venue.
+type Venue struct {
+	Name string `json:"name"`
+	// Link is the one that answered.
+	Link         plan.LinkID         `json:"link"`
+	Links        []Link              `json:"links"`
+	ManifestKeys []ed25519.PublicKey `json:"manifestKeys"`
+}
+
+// Link is where phones find one link.
+type Link struct {
+	ID   plan.LinkID `json:"id"`
+	Name string      `json:"name"`
+	URL  string      `json:"url"` // without a slash at the end
+}
+
+// Nearby is the link that answered, then its neighbours: the best guess at what a phone reaches, since a venue
+// lists its links in their order round the hall.
+func (v Venue) Nearby() []Link {
+	here := slices.IndexFunc(v.Links, func(l Link) bool { return l.ID == v.Link })
+	if here < 0 {
+		return nil
+	}
+	n := len(v.Links)
+	return []Link{v.Links[here], v.Links[(here+1)%n], v.Links[(here+n-1)%n]}[:min(n, 3)]
+}
+
+// NewestReplays is how many replays a programme has. A page has room for no more, and what it is sent must not grow
+// with the venue's archive.
+const NewestReplays = 30
+
+// Programme is the answer to GET /v1/feeds: the cameras by name, then the NewestReplays, the newest first. With ?all it
+// has every replay.
+//
+// With ?after=VERSION the link holds the answer back until its programme differs from that version, or for some
+// seconds. If it remembers that version, it then answers with a Change.
+type Programme struct {
+	// Version is a hash of the cameras and the newest replays, so it means the same on every link, and after a restart.
+	Version string `json:"version"`
+	Feeds   []Feed `json:"feeds"`
+}
+
+// Change says how to make a programme's feeds from those of the version that was asked after.
+type Change struct {
+	Version string `json:"version"`
+	Parts   []Part `json:"parts"`
+}
+
+// Part is a new feed, or else a run of the old ones.
+type Part struct {
+	Feed  *Feed `json:"feed,omitempty"`
+	From  int   `json:"from,omitempty"`
+	Count int   `json:"count,omitempty"`
+}
+
+// Feed is a camera or a replay that has pictures.
+type Feed struct {
+	// Name is the one to watch it by, and Take is what that name stands for now.
+	Name  string     `json:"name"`
+	Take  media.Take `json:"take"`
+	Title string     `json:"title"`
+	// Length is a replay's number of segments, and 0 for a camera.
+	Length int `json:"length"`
+	// Created is for display. Clocks can be wrong, so it orders nothing.
+	Created time.Time `json:"created"`
+}
+
+// Rendition is the answer to GET /v1/feeds/FEED/RUNG. Signed covers the take, so players ask by full name.
+type Rendition struct {
+	Init []byte `json:"init"`
+	// Signed is the origin's manifest of Init, for media.InitRef.
+	Signed []byte `json:"signed"`
+}

@@ -1,0 +1,220 @@
+package discovery
+
+import (
+	"crypto/ed25519"
+	"encoding/json"
+	"iter"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/httpcall"
+)
+
+var (
+	originKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	keys      = []ed25519.PublicKey{originKey.Public().(ed25519.PublicKey)}
+)
+
+type catalogue struct{ sync.Map }
+
+func (c *catalogue) add(feed string) {
+	manifest := media.Describe(media.InitRef(media.ParseID(feed), 0), []byte(feed))
+	c.Store(feed, media.Description{Feed: feed, Renditions: []media.Rendition{{Init: []byte(feed), Signed: manifest.Sign(originKey)}}})
+}
+
+func (c *catalogue) Feeds() iter.Seq2[string, media.Description] {
+	return func(yield func(string, media.Description) bool) {
+		c.Range(func(name, d any) bool { return yield(name.(string), d.(media.Description)) })
+	}
+}
+
+func (c *catalogue) Describe(feed string) (media.Description, bool) {
+	found, _ := c.Load(feed)
+	d, ok := found.(media.Description)
+	return d, ok
+}
+
+// hosts is a network of handlers, by host name.
+type hosts map[string]http.Handler
+
+func (h hosts) RoundTrip(r *http.Request) (*http.Response, error) {
+	w := httptest.NewRecorder()
+	h[r.URL.Host].ServeHTTP(w, r)
+	return w.Result(), nil
+}
+
+func (h hosts) client() Client {
+	c := Client{HTTP: &http.Client{Transport: h}}
+	for host := range h {
+		c.URLs = append(c.URLs, "https://"+host)
+	}
+	return c
+}
+
+// mounted is a server and its routes.
+type mounted struct {
+	*Server
+	http.Handler
+}
+
+func mount(c Catalogue) mounted {
+	s, mux := NewServer(func() Venue { return Venue{} }, c), http.NewServeMux()
+	s.Mount(mux)
+	return mounted{s, mux}
+}
+
+func TestAPhoneThatWaitsHearsOfAReplayAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &catalogue{}
+		c.add("camera")
+		c.Store("opaque", media.Description{Feed: "opaque"})
+		link := mount(c)
+		client := hosts{"link": link}.client()
+		before, err := client.Programme(t.Context())
+		if err != nil || len(before.Feeds) != 1 {
+			t.Fatalf("got %+v, %v", before, err)
+		}
+		cut := time.Now().Add(3 * time.Second)
+		time.AfterFunc(time.Until(cut), func() { c.add("goal"); link.Changed() })
+		var after Change
+		err = httpcall.Get(t.Context(), client.HTTP, "https://link/v1/feeds?after="+before.Version, maxDocumentBytes, &after)
+		told := slices.ContainsFunc(after.Parts, func(p Part) bool { return p.Feed != nil && p.Feed.Name == "goal" })
+		if late := time.Since(cut); err != nil || len(after.Parts) != 2 || !told || late > 2*glance {
+			t.Errorf("got %+v, %v, %v after the cut", after, err, late)
+		}
+	})
+}
+
+func TestOnlyTheOriginsInitSegmentIsTaken(t *testing.T) {
+	honest, altered, swapped := &catalogue{}, &catalogue{}, &catalogue{}
+	honest.add("camera")
+	altered.add("camera")
+	d, _ := altered.Describe("camera")
+	d.Renditions[0].Init[0]++
+	swapped.add("other")
+	d, _ = swapped.Describe("other")
+	swapped.Store("camera", d)
+
+	links := hosts{"altered": mount(altered), "swapped": mount(swapped), "empty": mount(&catalogue{})}
+	if init, err := links.client().Init(t.Context(), "camera", 0, keys); err == nil {
+		t.Errorf("took %q", init)
+	}
+	links["honest"] = mount(honest)
+	if init, err := links.client().Init(t.Context(), "camera", 0, keys); string(init) != "camera" {
+		t.Errorf("got %q, %v", init, err)
+	}
+}
+
+func FuzzClient(f *testing.F) {
+	f.Add(`{"link":1,"links":[{"id":1}],"manifestKeys":["AA=="],"init":"AA==","signed":"AQ=="}`)
+	f.Fuzz(func(t *testing.T, document string) {
+		client := hosts{"link": http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			http.ServeContent(w, r, "", time.Time{}, strings.NewReader(document))
+		})}.client()
+		venue, _ := client.Venue(t.Context())
+		if len(venue.Nearby()) > len(venue.Links) {
+			t.Errorf("%v are near among %v", venue.Nearby(), venue.Links)
+		}
+		_, _ = client.Init(t.Context(), "camera", 0, venue.ManifestKeys)
+	})
+}
+
+// archive is a camera and so many replays, each cut by a clock that was further behind.
+type archive struct {
+	replays atomic.Int32
+	read    atomic.Int32 // feeds that it has yielded
+}
+
+func (a *archive) Feeds() iter.Seq2[string, media.Description] {
+	return func(yield func(string, media.Description) bool) {
+		name := "main"
+		for i := a.replays.Load(); i >= 0; i-- {
+			a.read.Add(1)
+			if d, _ := a.Describe(name); !yield(name, d) {
+				return
+			}
+			name = media.ID{Feed: "goal", Take: media.Take(i)}.String()
+		}
+	}
+}
+
+func (a *archive) Describe(name string) (media.Description, bool) {
+	id := media.ParseID(name)
+	d := media.Description{Feed: id.Feed, Take: id.Take, Length: min(8, int(id.Take)), Created: time.Unix(1e9-int64(id.Take), 0)}
+	d.Renditions = make([]media.Rendition, 1)
+	return d, true
+}
+
+func ask[T any](t *testing.T, link http.Handler, query string) (document T, bytes int) {
+	w := httptest.NewRecorder()
+	link.ServeHTTP(w, httptest.NewRequest(http.MethodGet, "/v1/feeds"+query, nil))
+	if err := json.Unmarshal(w.Body.Bytes(), &document); err != nil {
+		t.Fatal(err)
+	}
+	return document, w.Body.Len()
+}
+
+func TestAPageIsSentTheChangeHoweverLargeTheArchive(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := &archive{}
+		a.replays.Store(10_000)
+		link, other := mount(a), mount(a)
+		cold, bytes := ask[Programme](t, link, "")
+		if len(cold.Feeds) != 1+NewestReplays || bytes > 4000 || cold.Feeds[1].Name != "goal~000000002710" || cold.Feeds[1].Take != 10_000 {
+			t.Errorf("a cold page is sent %d bytes, and %d feeds that start with %+v", bytes, len(cold.Feeds), cold.Feeds[:2])
+		}
+		ask[Programme](t, other, "") // some other page follows it
+		a.replays.Add(1)
+		link.Changed()
+		other.Changed()
+		change, bytes := ask[Change](t, other, "?after="+cold.Version)
+		var feeds []Feed
+		for _, part := range change.Parts {
+			if feeds = append(feeds, cold.Feeds[part.From:part.From+part.Count]...); part.Feed != nil {
+				feeds = append(feeds, *part.Feed)
+			}
+		}
+		restarted, _ := ask[Programme](t, mount(a), "?after="+cold.Version)
+		if bytes > 250 || change.Version != restarted.Version || !slices.Equal(feeds, restarted.Feeds) {
+			t.Errorf("a change of %d bytes makes %+v, and a link that has restarted says %+v", bytes, feeds, restarted)
+		}
+		if all, err := (hosts{"link": link}).client().Programme(t.Context()); len(all.Feeds) != 10_002 {
+			t.Errorf("the client has %d feeds, %v", len(all.Feeds), err)
+		}
+	})
+}
+
+func TestTheCatalogueIsReadOnlyAfterAChangeAndOnlyAsFarAsNeeded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := &archive{}
+		a.replays.Store(10_000)
+		link := mount(a)
+		cold, _ := ask[Programme](t, link, "?all")
+		a.read.Store(0)
+		ask[Change](t, link, "?after="+cold.Version)
+		if ask[Programme](t, link, "?all"); a.read.Load() != 0 {
+			t.Errorf("nothing changed, and it read %d feeds", a.read.Load())
+		}
+		for range 1000 {
+			a.replays.Add(1)
+			link.Changed()
+			time.Sleep(time.Millisecond)
+		}
+		time.Sleep(glance)
+		latest, _ := ask[Programme](t, link, "")
+		if read := a.read.Load(); read > 12*(1+NewestReplays) || latest.Feeds[1].Take != 11_000 {
+			t.Errorf("after a second of changes it has read %d feeds, and the newest is %+v", read, latest.Feeds[1])
+		}
+		if all, _ := ask[Programme](t, link, "?all"); len(all.Feeds) != 11_001 || all.Version != latest.Version {
+			t.Errorf("all are %d feeds, of version %s and not %s", len(all.Feeds), all.Version, latest.Version)
+		}
+	})
+}

@@ -1,0 +1,205 @@
+package discovery
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"iter"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+)
+
+const (
+	// longestHold is how long a request for a new programme waits before it gets the old one.
+	longestHold = 10 * time.Second
+	// glance is the least time between two readings of the catalogue. A link that catches up hears thousands of changes.
+	glance = 100 * time.Millisecond
+	// remembered is how many programmes a change can be told from. A page that asks without pause is one or two behind.
+	remembered = 16
+)
+
+// Catalogue is what a link knows of the feeds.
+type Catalogue interface {
+	// Feeds yields each feed with the name to watch it by, in the order to show: the cameras, then the replays, the
+	// newest first.
+	Feeds() iter.Seq2[string, media.Description]
+	Describe(feed string) (media.Description, bool)
+}
+
+// Server serves one link's guide. It reads the catalogue only after a change, and then only as far as a programme
+// goes, unless somebody asks for all of it.
+type Server struct {
+	venue     func() Venue
+	catalogue Catalogue
+	due       atomic.Bool // a reading is on its way
+	archive   archiveCopy
+
+	mu       sync.Mutex // guards the fields below
+	read     time.Time
+	past     []Programme   // the oldest first, and up to the current one
+	outdated chan struct{} // closed when the current one is replaced
+}
+
+// archiveCopy is the answer to ?all. It may run to megabytes, which slow readers hold for long, so they share one copy.
+type archiveCopy struct {
+	fresh atomic.Bool
+
+	mu    sync.Mutex // guards the fields below
+	feeds []Feed
+	text  []byte
+}
+
+// NewServer returns a server, which must then hear whenever the catalogue has Changed.
+func NewServer(venue func() Venue, catalogue Catalogue) *Server {
+	s := &Server{venue: venue, catalogue: catalogue, outdated: make(chan struct{})}
+	s.past = []Programme{programmeOf(s.feeds)}
+	return s
+}
+
+// Mount adds the guide's routes to mux.
+func (s *Server) Mount(mux *http.ServeMux) {
+	mux.HandleFunc("GET /v1/venue", func(w http.ResponseWriter, _ *http.Request) { answer(w, s.venue()) })
+	mux.HandleFunc("GET /v1/feeds", s.serveProgramme)
+	mux.HandleFunc("GET /v1/feeds/{feed}/{rung}", s.serveRendition)
+}
+
+// Changed has the catalogue read again within a glance.
+func (s *Server) Changed() {
+	if s.due.CompareAndSwap(false, true) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		time.AfterFunc(time.Until(s.read.Add(glance)), s.refresh)
+	}
+}
+
+func (s *Server) refresh() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.read = time.Now()
+	s.due.Store(false) // before the reading, so that no change is missed
+	s.archive.fresh.Store(false)
+	if p := programmeOf(s.feeds); p.Version != s.past[len(s.past)-1].Version {
+		s.past = append(s.past[max(0, len(s.past)+1-remembered):], p)
+		close(s.outdated)
+		s.outdated = make(chan struct{})
+	}
+}
+
+func encode(document any) []byte {
+	text, _ := json.Marshal(document) // the guide's types always encode
+	return text
+}
+
+func answer(w http.ResponseWriter, document any) { answerWith(w, encode(document)) }
+
+func answerWith(w http.ResponseWriter, text []byte) {
+	w.Header().Set("Access-Control-Allow-Origin", "*") // the page came from another link
+	w.Header().Set("Cache-Control", "no-store")
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Content-Length", strconv.Itoa(len(text)))
+	_, _ = w.Write(text) // fails only if the phone has gone
+}
+
+func (s *Server) serveProgramme(w http.ResponseWriter, r *http.Request) {
+	query := r.URL.Query()
+	known := query.Get("after")
+	current, outdated := s.current()
+	if current.Version == known {
+		select {
+		case <-outdated:
+		case <-time.After(longestHold):
+		case <-r.Context().Done():
+		}
+		current, _ = s.current()
+	}
+	if query.Has("all") {
+		answerWith(w, s.all())
+	} else if old, ok := s.recall(known); ok {
+		answer(w, Change{Version: current.Version, Parts: partsOf(current.Feeds, old.Feeds)})
+	} else {
+		answer(w, current)
+	}
+}
+
+func (s *Server) current() (_ Programme, outdated <-chan struct{}) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.past[len(s.past)-1], s.outdated
+}
+
+func (s *Server) all() []byte {
+	a := &s.archive
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if !a.fresh.Swap(true) {
+		if feeds := slices.AppendSeq([]Feed{}, s.feeds); a.text == nil || !slices.Equal(feeds, a.feeds) {
+			a.feeds, a.text = feeds, encode(Programme{programmeOf(slices.Values(feeds)).Version, feeds})
+		}
+	}
+	return a.text
+}
+
+func (s *Server) recall(version string) (Programme, bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if i := slices.IndexFunc(s.past, func(p Programme) bool { return p.Version == version }); i >= 0 {
+		return s.past[i], true
+	}
+	return Programme{}, false
+}
+
+// feeds yields the catalogue's feeds that have pictures.
+func (s *Server) feeds(yield func(Feed) bool) {
+	for name, d := range s.catalogue.Feeds() {
+		if len(d.Renditions) > 0 && !yield(Feed{Name: name, Take: d.Take, Title: cmp.Or(d.Title, d.Feed), Length: d.Length, Created: d.Created.UTC()}) {
+			return
+		}
+	}
+}
+
+// programmeOf takes the cameras and the newest replays, and looks no further.
+func programmeOf(all iter.Seq[Feed]) Programme {
+	feeds, replays := []Feed{}, 0
+	for f := range all {
+		if feeds = append(feeds, f); f.Length > 0 {
+			if replays++; replays == NewestReplays {
+				break
+			}
+		}
+	}
+	version := sha256.Sum256(encode(feeds))
+	return Programme{Version: hex.EncodeToString(version[:8]), Feeds: feeds}
+}
+
+// partsOf spells out feeds, with runs of the old ones wherever it can.
+func partsOf(feeds, old []Feed) []Part {
+	parts := []Part{}
+	for _, f := range feeds {
+		switch i, last := slices.Index(old, f), len(parts)-1; {
+		case i < 0:
+			parts = append(parts, Part{Feed: &f})
+		case last >= 0 && parts[last].Feed == nil && parts[last].From+parts[last].Count == i:
+			parts[last].Count++
+		default:
+			parts = append(parts, Part{From: i, Count: 1})
+		}
+	}
+	return parts
+}
+
+func (s *Server) serveRendition(w http.ResponseWriter, r *http.Request) {
+	d, _ := s.catalogue.Describe(r.PathValue("feed"))
+	rung, err := strconv.Atoi(r.PathValue("rung"))
+	if err != nil || rung < 0 || rung >= len(d.Renditions) {
+		http.Error(w, "no such feed or rung", http.StatusNotFound)
+		return
+	}
+	answer(w, Rendition{Init: d.Renditions[rung].Init, Signed: d.Renditions[rung].Signed})
+}

@@ -1,0 +1,219 @@
+// Package hlsserver serves standard HLS to players that know nothing of Kestrel.
+//
+// The link stands in for such a player: it reports for it, so that it has a grant, and puts its requests in the same
+// queue as any phone's. The player still picks its own rung, but beyond its grant it gets only what nobody else wants.
+//
+// A playlist cannot carry a header, so the ticket is in the address: /hls/TICKET/FEED/index.m3u8. FEED is a short name,
+// which stands for the feed's current take, or a full one.
+package hlsserver
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/discovery"
+	"github.com/kestrel-fabric/kestrel/internal/hls"
+)
+
+// Link is the link that serves the players.
+type Link interface {
+	Venue() discovery.Venue
+	// Admit checks the ticket that a request has shown.
+	Admit(r *http.Request, ticket string) (plan.ViewerID, error)
+	Standing(plan.ViewerID) Standing
+	// Report passes a report on to the controller.
+	Report(plan.Report)
+	// Serve sends a segment as the response, in its turn. It returns the path's rate if it was measured, else 0.
+	// After a Refusal it has written nothing.
+	Serve(w http.ResponseWriter, r *http.Request, viewer plan.ViewerID, ref media.Ref, due time.Duration) (plan.Kbps, error)
+}
+
+// Standing is how things stand for one viewer on the link.
+type Standing struct {
+	// Grant is zero unless Granted.
+	Grant                      plan.Grant
+	Granted, Planned, Draining bool
+}
+
+// Refusal is a link's reason for not serving a segment.
+type Refusal proto.Reason
+
+func (r Refusal) Error() string { return fmt.Sprintf("refused for reason %d", r) }
+
+// Catalogue is what the link knows of the feeds.
+type Catalogue interface {
+	Listing(feed string) media.Listing
+	Describe(feed string) (media.Description, bool)
+}
+
+// Server serves one link's stock players.
+type Server struct {
+	link      Link
+	catalogue Catalogue
+	id        plan.LinkID
+	ladder    plan.Ladder
+
+	mu        sync.Mutex // guards the maps, and what is in them
+	players   map[plan.ViewerID]*player
+	timelines map[string]timeline // of live feeds, by short name
+}
+
+// call is a request with a good ticket, for a feed and rung that exist.
+type call struct {
+	*http.Request
+	viewer plan.ViewerID
+	feed   media.Description
+	rung   plan.Rung // 0 if the address has none
+}
+
+// New returns a server, which must then hear of all that is Published.
+func New(link Link, catalogue Catalogue, ladder plan.Ladder) *Server {
+	return &Server{
+		link: link, catalogue: catalogue, id: link.Venue().Link, ladder: ladder,
+		players: map[plan.ViewerID]*player{}, timelines: map[string]timeline{},
+	}
+}
+
+// Mount adds the routes under /hls/ to mux.
+func (s *Server) Mount(mux *http.ServeMux) {
+	for route, serve := range map[string]func(http.ResponseWriter, call){
+		"index.m3u8":        s.serveMultivariant,
+		"steering.json":     s.serveSteering,
+		"{rung}/index.m3u8": s.serveMedia,
+		"{rung}/init.mp4":   s.serveInit,
+		"{rung}/{segment}":  s.serveSegment,
+	} {
+		mux.HandleFunc("GET /hls/{ticket}/{feed}/"+route, s.admit(serve))
+	}
+	mux.HandleFunc("OPTIONS /hls/", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Access-Control-Allow-Origin", "*")
+		w.Header().Set("Access-Control-Allow-Headers", strings.Join(hls.CMCDHeaders, ", "))
+		w.Header().Set("Access-Control-Max-Age", "7200")
+	})
+}
+
+func (s *Server) admit(serve func(http.ResponseWriter, call)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Access-Control-Allow-Origin", "*")
+		w.Header().Set("Access-Control-Expose-Headers", hls.CMSDHeader)
+		w.Header().Set("Cache-Control", "no-store")
+		viewer, err := s.link.Admit(r, r.PathValue("ticket"))
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusUnauthorized)
+			return
+		}
+		feed, _ := s.catalogue.Describe(r.PathValue("feed"))
+		rung, err := strconv.Atoi(cmp.Or(r.PathValue("rung"), "0"))
+		if err != nil || rung < 0 || rung >= len(feed.Renditions) || len(feed.Renditions) != len(s.ladder) {
+			http.Error(w, "no such feed or rung", http.StatusNotFound)
+			return
+		}
+		standing := s.link.Standing(viewer)
+		duress := !standing.Planned || standing.Draining || standing.Grant.Waiting
+		w.Header().Set(hls.CMSDHeader, hls.CMSD(pathway(s.id), s.ladder[min(standing.Grant.Rung, s.ladder.Top())], duress))
+		serve(w, call{r, viewer, feed, plan.Rung(rung)})
+	}
+}
+
+func pathway(link plan.LinkID) string { return fmt.Sprint("link-", link) }
+
+func (s *Server) serveMultivariant(w http.ResponseWriter, c call) {
+	playlist := hls.Multivariant{Pathway: pathway(s.id), SteeringURI: "steering.json"}
+	for rung, r := range c.feed.Renditions {
+		playlist.Variants = append(playlist.Variants, hls.Variant{
+			Kbps: s.ladder[rung], Codecs: r.Codecs, Width: r.Width, Height: r.Height, URI: fmt.Sprintf("%d/index.m3u8", rung),
+		})
+	}
+	w.Header().Set("Content-Type", hls.ContentType)
+	fmt.Fprint(w, playlist)
+}
+
+// serveSteering offers the link's neighbours as spares, and puts them first while it can do little for the player.
+func (s *Server) serveSteering(w http.ResponseWriter, c call) {
+	steering := hls.Steering{Version: 1, TTL: 1}
+	for _, link := range s.link.Venue().Nearby() {
+		if steering.Priority = append(steering.Priority, pathway(link.ID)); link.ID == s.id {
+			continue
+		}
+		clone := hls.Clone{Of: pathway(s.id), ID: pathway(link.ID)}
+		clone.Replacement.URIs = map[string]string{}
+		for rung := range s.ladder {
+			clone.Replacement.URIs[strconv.Itoa(rung)] = fmt.Sprintf("%s/hls/%s/%s/%d/index.m3u8", link.URL, c.PathValue("ticket"), c.PathValue("feed"), rung)
+		}
+		steering.Clones = append(steering.Clones, clone)
+	}
+	if standing := s.link.Standing(c.viewer); standing.Draining || standing.Grant.Waiting {
+		steering.Priority = slices.Concat(steering.Priority[min(1, len(steering.Priority)):], []string{pathway(s.id)})
+	}
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(steering) // fails only if the player has gone
+}
+
+func (s *Server) serveMedia(w http.ResponseWriter, c call) {
+	playlist := s.media(c.PathValue("feed"), c.rung)
+	if playlist.Count == 0 {
+		tryLater(w, "the feed has no pictures yet")
+		return
+	}
+	w.Header().Set("Content-Type", hls.ContentType)
+	fmt.Fprint(w, playlist)
+}
+
+func (s *Server) serveInit(w http.ResponseWriter, c call) {
+	w.Header().Set("Content-Type", "video/mp4")
+	_, _ = w.Write(c.feed.Renditions[c.rung].Init) // fails only if the player has gone
+}
+
+func (s *Server) serveSegment(w http.ResponseWriter, c call) {
+	seq, err := strconv.ParseUint(strings.TrimSuffix(c.PathValue("segment"), ".m4s"), 10, 48)
+	if err != nil {
+		http.NotFound(w, c.Request)
+		return
+	}
+	w.Header().Set("Content-Type", "video/mp4")
+	if c.Method == http.MethodHead {
+		return
+	}
+	due := s.asked(c.viewer, c.rung, cmcdOf(c.Request))
+	if s.link.Standing(c.viewer).Grant.Waiting {
+		tryLater(w, "waiting for capacity")
+		return
+	}
+	measured, err := s.link.Serve(w, c.Request, c.viewer, c.feed.ID().Ref(int(seq), c.rung), due)
+	switch {
+	case err == nil:
+		s.served(c.viewer, measured)
+	case errors.Is(err, Refusal(proto.NoPlan)): // players retry after a 5xx, but change down after a 4xx
+		http.Error(w, "this link has no plan, and serves only the lowest rung", http.StatusForbidden)
+	case errors.Is(err, Refusal(proto.NoSegment)):
+		http.NotFound(w, c.Request)
+	case errors.Is(err, Refusal(proto.TooMany)):
+		tryLater(w, "too many requests")
+	default:
+		panic(http.ErrAbortHandler) // so that the player cannot take half a segment for a whole one
+	}
+}
+
+func cmcdOf(r *http.Request) hls.CMCD {
+	parts := []string{r.URL.Query().Get("CMCD")}
+	for _, name := range hls.CMCDHeaders {
+		parts = append(parts, r.Header.Get(name))
+	}
+	return hls.ParseCMCD(strings.Join(parts, ","))
+}
+
+func tryLater(w http.ResponseWriter, why string) {
+	w.Header().Set("Retry-After", "1")
+	http.Error(w, why, http.StatusServiceUnavailable)
+}

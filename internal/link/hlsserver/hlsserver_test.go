@@ -1,0 +1,252 @@
+package hlsserver
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"reflect"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/discovery"
+	"github.com/kestrel-fabric/kestrel/internal/hls"
+)
+
+// Real players on a real link are tested in lab/demo.
+
+// model is link 1 of four, which knows one ticket and one feed.
+type model struct {
+	listing media.Listing
+	refusal error
+	server  *Server
+	served  []media.Ref
+
+	mu       sync.Mutex
+	standing Standing
+	reports  []plan.Report
+	dues     []time.Duration
+}
+
+func (m *model) Venue() discovery.Venue {
+	v := discovery.Venue{Link: 1}
+	for id := range plan.LinkID(4) {
+		v.Links = append(v.Links, discovery.Link{ID: id, URL: fmt.Sprint("https://l", id)})
+	}
+	return v
+}
+
+func (m *model) Admit(_ *http.Request, ticket string) (plan.ViewerID, error) {
+	if ticket != "good" {
+		return 0, errors.New("bad ticket")
+	}
+	return 7, nil
+}
+
+func (m *model) Standing(plan.ViewerID) Standing {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.standing
+}
+
+func (m *model) Report(r plan.Report) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.reports = append(m.reports, r)
+}
+
+func (m *model) Serve(_ http.ResponseWriter, _ *http.Request, _ plan.ViewerID, ref media.Ref, due time.Duration) (plan.Kbps, error) {
+	m.dues, m.served = append(m.dues, due), append(m.served, ref)
+	return 3000, m.refusal
+}
+
+func (m *model) Listing(string) media.Listing { return m.listing }
+
+func (m *model) Describe(feed string) (media.Description, bool) {
+	id := media.ParseID(feed)
+	if id.Feed != "camera" {
+		return media.Description{}, false
+	}
+	return media.Description{Feed: id.Feed, Take: cmp.Or(id.Take, m.listing.Take), Renditions: make([]media.Rendition, 4)}, true
+}
+
+func (m *model) open() (get func(path string) *httptest.ResponseRecorder) {
+	mux := http.NewServeMux()
+	m.server = New(m, m, plan.Ladder{800, 1400, 2400, 4000})
+	m.server.Mount(mux)
+	return func(path string) *httptest.ResponseRecorder {
+		w, address := httptest.NewRecorder(), &url.URL{}
+		address.Path, address.RawQuery, _ = strings.Cut("/hls/"+path, "?")
+		mux.ServeHTTP(w, &http.Request{Method: http.MethodGet, URL: address})
+		return w
+	}
+}
+
+// inBubble waits at the end for the stand-ins to leave.
+func inBubble(t *testing.T, test func(*testing.T)) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(2 * goneAfter)
+		test(t)
+	})
+}
+
+func TestTheLinkReportsForAPlayerUntilItHasGone(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		m := &model{standing: Standing{Grant: plan.Grant{Rung: 2}, Granted: true, Planned: true}}
+		get := m.open()
+		if advice := get("good/camera/2/5.m4s?CMCD=bl%3D1500,tb%3D2400").Header().Get(hls.CMSDHeader); advice != `"link-1";mb=2400` {
+			t.Errorf("advised %s", advice)
+		}
+		time.Sleep(time.Minute)
+		want := plan.Report{Viewer: 7, Phase: plan.Playing, MaxRung: 2, Held: 2, BufferMs: 3000, Paths: []plan.Path{{Link: 1, MeasuredKbps: 3000}}}
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		if len(m.reports) != 1+int(ReportFor/plan.Slot) || !reflect.DeepEqual(m.reports[1], want) {
+			t.Errorf("reported %+v", m.reports)
+		}
+	})
+}
+
+func TestTheDeadlineFollowsTheBufferWhetherOrNotThePlayerTellsIt(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		m := &model{}
+		get := m.open()
+		for _, query := range []string{"", "", "", "", "", "?CMCD=bl%3D300"} {
+			get("good/camera/0/5.m4s" + query)
+		}
+		if got := fmt.Sprint(m.dues); got != "[0s 2s 4s 6s 6s 300ms]" {
+			t.Errorf("the deadlines were %s", got)
+		}
+	})
+}
+
+func TestRefusals(t *testing.T) {
+	waiting := Standing{Grant: plan.Grant{Waiting: true}, Granted: true}
+	for _, c := range []struct {
+		path string
+		link *model
+		want int
+	}{
+		{"bad/camera/0/5.m4s", &model{}, http.StatusUnauthorized},
+		{"good/other/0/5.m4s", &model{}, http.StatusNotFound},
+		{"good/camera/4/5.m4s", &model{}, http.StatusNotFound},
+		{"good/camera/0/-1.m4s", &model{}, http.StatusNotFound},
+		{"good/camera/0/index.m3u8", &model{}, http.StatusServiceUnavailable},
+		{"good/camera/0/5.m4s", &model{standing: waiting}, http.StatusServiceUnavailable},
+		{"good/camera/1/5.m4s", &model{refusal: Refusal(proto.NoPlan)}, http.StatusForbidden},
+	} {
+		inBubble(t, func(t *testing.T) {
+			if got := c.link.open()(c.path).Code; got != c.want {
+				t.Errorf("%s: got status %d, want %d", c.path, got, c.want)
+			}
+		})
+	}
+}
+
+func TestADrainingLinkSteersPlayersToItsNeighbours(t *testing.T) {
+	for draining, want := range map[bool][]string{false: {"link-1", "link-2", "link-0"}, true: {"link-2", "link-0", "link-1"}} {
+		var got hls.Steering
+		m := &model{standing: Standing{Draining: draining}}
+		if err := json.NewDecoder(m.open()("good/camera/steering.json").Body).Decode(&got); err != nil {
+			t.Fatal(err)
+		}
+		if !slices.Equal(got.Priority, want) || got.Clones[0].Replacement.URIs["3"] != "https://l2/hls/good/camera/3/index.m3u8" {
+			t.Errorf("draining is %v: got %+v", draining, got)
+		}
+	}
+}
+
+func TestAPlaylistHasNoHole(t *testing.T) {
+	for _, c := range []struct {
+		kind media.Kind
+		seqs []int
+		want string
+	}{
+		{media.Live, []int{3, 4, 8, 9}, "8 2 false"},
+		{media.Replay, []int{0, 2}, "0 1 false"},
+		{media.Replay, []int{1, 2}, "0 0 false"},
+		{media.Replay, []int{0, 1, 2}, "0 3 true"},
+	} {
+		l := media.Listing{Kind: c.kind, Length: 3}
+		for _, seq := range c.seqs {
+			l.Entries = append(l.Entries, media.Entry{Seq: seq})
+		}
+		if m := playable(l); fmt.Sprint(m.First, m.Count, m.Ended) != c.want {
+			t.Errorf("%v: got %+v, want %s", c.seqs, m, c.want)
+		}
+	}
+}
+
+func FuzzAddress(f *testing.F) {
+	f.Add("camera/1/5.m4s?CMCD=bl%3D1500,tb%3D1")
+	f.Add("camera/3/init.mp4")
+	f.Fuzz(func(t *testing.T, path string) {
+		inBubble(t, func(*testing.T) { (&model{}).open()("good/" + path) })
+	})
+}
+
+func (m *model) publish(take media.Take, seqs ...int) {
+	m.listing = media.Listing{Kind: media.Live, Take: take}
+	for _, seq := range seqs {
+		m.listing.Entries = append(m.listing.Entries, media.Entry{Seq: seq})
+	}
+	m.server.Published("camera")
+}
+
+func TestAPlaylistCarriesOnAcrossTakes(t *testing.T) {
+	watched, unwatched := &model{}, &model{}
+	get, getLater := watched.open(), unwatched.open()
+	var playlist string
+	for _, step := range []struct {
+		take media.Take
+		seqs []int
+		want string
+	}{
+		{1, []int{100}, "MEDIA-SEQUENCE:100 1/init.mp4 1/100.m4s"},
+		{2, []int{105}, "MEDIA-SEQUENCE:105 2/init.mp4 2/105.m4s"},
+		{3, []int{1}, "MEDIA-SEQUENCE:106 DISCONTINUITY-SEQUENCE:0 DISCONTINUITY 3/init.mp4 3/1.m4s"},
+		{3, []int{0, 1, 2}, "MEDIA-SEQUENCE:106 DISCONTINUITY-SEQUENCE:0 DISCONTINUITY 3/init.mp4 3/1.m4s 3/2.m4s"}, // 0 came late
+		{3, []int{2, 3}, "MEDIA-SEQUENCE:107 DISCONTINUITY-SEQUENCE:1 3/init.mp4 3/2.m4s 3/3.m4s"},
+		{4, []int{3}, "MEDIA-SEQUENCE:109 DISCONTINUITY-SEQUENCE:1 DISCONTINUITY 4/init.mp4 4/3.m4s"},
+	} {
+		watched.publish(step.take, step.seqs...)
+		unwatched.publish(step.take, step.seqs...)
+		playlist = get("good/camera/2/index.m3u8").Body.String()
+		brief := strings.NewReplacer("#EXT-X-MAP:URI=", "", "#EXT-X-", "", "#EXTINF:2.000,", "", "../../camera~00000000000", "", "/2/", "/", `"`, "")
+		if got := strings.Join(strings.Fields(brief.Replace(playlist))[3:], " "); got != step.want {
+			t.Errorf("take %d with %v:\n got %s\nwant %s", step.take, step.seqs, got, step.want)
+		}
+	}
+	if other := getLater("good/camera/2/index.m3u8").Body.String(); other != playlist {
+		t.Errorf("a player that is steered to another link goes from\n%s\nto\n%s", playlist, other)
+	}
+	if full := get("good/camera~000000000004/2/index.m3u8").Body.String(); !strings.Contains(full, "MEDIA-SEQUENCE:3\n") || strings.Contains(full, "DISC") {
+		t.Errorf("by full name:\n%s", full)
+	}
+}
+
+func TestAnAddressKeepsTheTakeThatItNames(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		m := &model{}
+		get := m.open()
+		m.publish(2, 5)
+		get("good/camera/0/5.m4s")
+		get("good/camera~000000000001/0/5.m4s")
+		if got := fmt.Sprint(m.served); got != "[camera~000000000002/5/0 camera~000000000001/5/0]" {
+			t.Errorf("served %s", got)
+		}
+		if steering := get("good/camera~000000000001/steering.json").Body.String(); !strings.Contains(steering, "l2/hls/good/camera~000000000001/") {
+			t.Errorf("steered by %s", steering)
+		}
+	})
+}

@@ -1,0 +1,79 @@
+package hlsserver
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/hls"
+)
+
+// timeline lays a live feed's takes end to end, for the playlist under its short name. A player ignores a media
+// sequence number that it has passed, but a new take may number its seqs from anywhere.
+//
+// While each take begins beyond the last one's end, as the built-in camera's do, the number is the seq. Time stamps
+// follow the seq, so they are not broken either, and all links agree, even one that has just started. A take that goes
+// back is shifted to follow the last, behind a discontinuity. The links that have heard the same seqs agree on that.
+type timeline struct {
+	take   media.Take
+	shift  int // a segment's number less its seq
+	first  int // the lowest number that the take may use
+	next   int // one more than the highest number so far
+	breaks int // counts the discontinuities
+	broken int // the number after the last of them
+}
+
+// follow takes in a listing that has entries.
+func (t timeline) follow(l media.Listing) timeline {
+	if l.Take != t.take {
+		t.take, t.first = l.Take, t.next
+		if seq := l.Entries[0].Seq; seq+t.shift < t.next {
+			t.shift, t.breaks, t.broken = t.next-seq, t.breaks+1, t.next
+		}
+	}
+	t.next = max(t.next, l.Entries[len(l.Entries)-1].Seq+t.shift+1)
+	return t
+}
+
+// Published says that a feed's listing has changed. A link follows every live feed, watched or not, so that it numbers
+// like the others when a player is steered to it.
+func (s *Server) Published(feed string) { s.follow(feed) }
+
+// follow returns a name's listing and its timeline. A full name or a replay has one take, for which zero will do.
+func (s *Server) follow(name string) (media.Listing, timeline) {
+	s.mu.Lock() // before the listing is read, or an older one could be taken for a change of take
+	defer s.mu.Unlock()
+	l := s.catalogue.Listing(name)
+	if l.Kind != media.Live || len(l.Entries) == 0 || media.ParseID(name).Take != 0 {
+		return l, timeline{}
+	}
+	s.timelines[name] = s.timelines[name].follow(l)
+	return l, s.timelines[name]
+}
+
+// media is a rung's playlist. It gives every address by the take's full name, so that none ever has two contents.
+func (s *Server) media(name string, rung plan.Rung) hls.Media {
+	l, t := s.follow(name)
+	l.Entries = slices.DeleteFunc(slices.Clone(l.Entries), func(e media.Entry) bool { return e.Seq+t.shift < t.first })
+	m := playable(l)
+	if id := (media.ID{Feed: media.ParseID(name).Feed, Take: l.Take}); id.String() != name {
+		m.Folder = fmt.Sprintf("../../%v/%d/", id, rung)
+	}
+	m.Shift, m.Discontinuities, m.Discontinuous = t.shift, t.breaks, t.breaks > 0 && m.First+t.shift == t.broken
+	return m
+}
+
+// playable is the unbroken run of a listing that a playlist can show: a live feed's newest, or a replay's first.
+func playable(l media.Listing) hls.Media {
+	m := hls.Media{Suffix: ".m4s", InitURI: "init.mp4", FromStart: l.Kind == media.Replay}
+	for _, e := range l.Entries {
+		if e.Seq == m.First+m.Count {
+			m.Count++
+		} else if l.Kind == media.Live {
+			m.First, m.Count = e.Seq, 1
+		}
+	}
+	m.Ended = l.Kind == media.Replay && m.Count == l.Length
+	return m
+}

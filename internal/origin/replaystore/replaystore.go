@@ -1,0 +1,245 @@
+// Package replaystore is an origin's disk: one folder, with a file for each take's description and one for each seq of a
+// replay. A file is whole or absent after a power cut, and present once the call that saved it has returned. Every
+// byte of it is under a checksum or a digest.
+package replaystore
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/catalog"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+)
+
+const (
+	extension = ".kestrel"
+	partial   = ".partial"
+	// described is the seq under which a take's description is filed.
+	described = -1
+)
+
+type key struct {
+	id  media.ID
+	seq int
+}
+
+// Shelf is one folder. Reads may run beside anything, and all other calls one at a time.
+type Shelf struct {
+	disk Disk
+	dir  string
+	// unread has the files that Load has yet to take in, and whether it has tried. Nil means all.
+	unread map[string]bool
+	taken  map[string]bool // the files that must not be written over by another take
+
+	mu    sync.Mutex // guards files, and is never held across a call to the disk
+	files map[key]string
+}
+
+// New uses a folder that exists.
+func New(disk Disk, dir string) *Shelf {
+	return &Shelf{disk: disk, dir: dir, taken: map[string]bool{}, files: map[key]string{}}
+}
+
+// Load returns what is saved. A file that cannot be read, or is damaged, is returned as unread. Each later call tries
+// those files again, and returns only what they give.
+func (s *Shelf) Load() (takes []media.Description, sets []media.Announcement, unread []catalog.Unread, err error) {
+	if s.unread == nil {
+		if s.unread, err = s.list(); err != nil {
+			return nil, nil, nil, err
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(s.unread)) {
+		l, err := s.loadLabel(name)
+		if errors.Is(err, fs.ErrNotExist) { // the operator has deleted it
+			delete(s.unread, name)
+			delete(s.taken, name)
+			continue
+		}
+		s.taken[name] = !errors.Is(err, errDamaged) // a file that only cannot be read now may yet be good
+		if err != nil {
+			feed := name[:strings.IndexAny(strings.TrimSuffix(name, extension)+"@", "@~")]
+			unread = append(unread, catalog.Unread{File: s.path(name), Feed: feed, Err: err})
+			if !s.unread[name] {
+				slog.Error("passing over a file for now", "path", s.path(name), "error", err)
+			}
+			s.unread[name] = true
+			continue
+		}
+		delete(s.unread, name)
+		if l.Feed != nil {
+			takes = append(takes, *l.Feed)
+		} else if l.Set != nil {
+			sets = append(sets, *l.Set)
+		}
+		s.file(l.key(), name)
+	}
+	slices.SortFunc(takes, media.Description.Compare)
+	return takes, sets, unread, nil
+}
+
+func (s *Shelf) list() (map[string]bool, error) {
+	// The folder itself may be new, and is no safer than its name in its parent.
+	if err := s.syncFolder(filepath.Dir(s.dir)); err != nil {
+		return nil, err
+	}
+	names, err := s.disk.List(s.dir)
+	if err != nil {
+		return nil, err
+	}
+	files := map[string]bool{}
+	for _, name := range names {
+		switch filepath.Ext(name) {
+		case partial:
+			_ = s.disk.Remove(s.path(name)) // it only takes room
+		case extension:
+			files[name] = false
+		}
+	}
+	// A process that was killed may have left a file that is named but whose name is not yet safe.
+	return files, s.syncFolder(s.dir)
+}
+
+func (s *Shelf) path(name string) string { return filepath.Join(s.dir, name) }
+
+func (s *Shelf) loadLabel(name string) (label, error) {
+	f, err := s.disk.Open(s.path(name))
+	if err != nil {
+		return label{}, err
+	}
+	defer f.Close()
+	l, _, err := readLabel(f)
+	return l, err
+}
+
+func (s *Shelf) file(k key, name string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.files[k] = name
+}
+
+func (s *Shelf) fileOf(k key) string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.files[k]
+}
+
+// nameFor names a file after its feed, or after the take's full name if a rival has that. What a file holds is said
+// by its label; its name is only a hint for when that cannot be read.
+func (s *Shelf) nameFor(k key) string {
+	if name := s.fileOf(k); name != "" {
+		return name
+	}
+	suffix := extension
+	if k.seq != described {
+		suffix = fmt.Sprintf("@%d%s", k.seq, extension)
+	}
+	if s.taken[k.id.Feed+suffix] {
+		return k.id.String() + suffix
+	}
+	return k.id.Feed + suffix
+}
+
+// Read returns a saved segment, checked against its digest.
+func (s *Shelf) Read(ref media.Ref) ([]byte, error) {
+	k := key{ref.ID(), ref.Seq}
+	f, err := s.disk.Open(s.path(s.fileOf(k)))
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	return readRung(f, k, int(ref.Rung))
+}
+
+// SaveTake saves or replaces a take's description. If the take is removed, its seqs go first, since the disk may be full.
+func (s *Shelf) SaveTake(d media.Description) error {
+	if d.Removal != media.Kept {
+		if err := s.removeSets(d.ID()); err != nil {
+			return err
+		}
+	}
+	return s.save(label{Feed: &d}, nil)
+}
+
+// SaveSet saves one seq.
+func (s *Shelf) SaveSet(set media.Announcement, rungs [][]byte) error {
+	return s.save(label{Set: &set}, rungs)
+}
+
+func (s *Shelf) save(l label, rungs [][]byte) error {
+	head, err := l.encode()
+	if err != nil {
+		return err
+	}
+	name := s.nameFor(l.key())
+	s.file(l.key(), name) // even a write that fails may leave the file there
+	s.taken[name] = true
+	delete(s.unread, name)
+	return s.write(name, append([][]byte{head}, rungs...))
+}
+
+// Mark leaves an empty file.
+func (s *Shelf) Mark(name string) error { return s.write(name, nil) }
+
+// Marked tells whether there is such a file.
+func (s *Shelf) Marked(name string) bool {
+	f, err := s.disk.Open(s.path(name))
+	return err == nil && f.Close() == nil
+}
+
+func (s *Shelf) write(name string, parts [][]byte) error {
+	path := s.path(name)
+	f, err := s.disk.Create(path + partial)
+	if err != nil {
+		return err
+	}
+	for _, b := range parts {
+		if err == nil {
+			_, err = f.Write(b)
+		}
+	}
+	if err = errors.Join(err, syncAndClose(f)); err != nil {
+		return errors.Join(err, s.disk.Remove(path+partial))
+	}
+	if err := s.disk.Rename(path+partial, path); err != nil {
+		return err
+	}
+	return s.syncFolder(s.dir)
+}
+
+func (s *Shelf) syncFolder(dir string) error {
+	f, err := s.disk.Open(dir)
+	if err != nil {
+		return err
+	}
+	return syncAndClose(f)
+}
+
+func (s *Shelf) removeSets(id media.ID) error {
+	for name := range s.unread { // a damaged file is known only by its name
+		if !s.taken[name] && (strings.HasPrefix(name, id.String()+"@") || strings.HasPrefix(name, id.Feed+"@") && s.fileOf(key{id, described}) == id.Feed+extension) {
+			if s.disk.Remove(s.path(name)) == nil {
+				delete(s.unread, name)
+			}
+		}
+	}
+	for k, name := range s.files { // only this goroutine changes it
+		if k.id != id || k.seq == described {
+			continue
+		}
+		if err := s.disk.Remove(s.path(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		delete(s.taken, name)
+		s.mu.Lock()
+		delete(s.files, k)
+		s.mu.Unlock()
+	}
+	return nil
+}

@@ -1,0 +1,67 @@
+package replaystore
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"reflect"
+	"testing"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+)
+
+var video = []byte("video")
+
+func must(t *testing.T, err error) {
+	if t.Helper(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestNoFlippedBitPassesForWhatWasSaved(t *testing.T) {
+	defer slog.SetLogLoggerLevel(slog.SetLogLoggerLevel(slog.LevelError + 1))
+	dir := t.TempDir()
+	set := media.Announcement{ID: media.ID{Feed: "goal", Take: 7}, Sizes: []int{len(video)}, Digests: []media.Digest{sha256.Sum256(video)}}
+	must(t, New(OS{}, dir).SaveSet(set, [][]byte{video}))
+	path := filepath.Join(dir, "goal@0.kestrel")
+	saved, err := os.ReadFile(path)
+	must(t, err)
+	for bit := range 8 * len(saved) {
+		saved[bit/8] ^= 1 << (bit % 8)
+		must(t, os.WriteFile(path, saved, 0o600))
+		saved[bit/8] ^= 1 << (bit % 8)
+		s := New(OS{}, dir)
+		s.unread = map[string]bool{"goal@0.kestrel": false} // which spares the syncs of a first Load
+		_, sets, _, _ := s.Load()
+		if _, err := s.Read(set.Ref(0, 0)); err == nil || len(sets) > 0 && !reflect.DeepEqual(sets[0], set) {
+			t.Fatalf("with bit %d flipped it lists %v, and reading gives the error %v", bit, sets, err)
+		}
+	}
+}
+
+func TestReplaysThatKestrel01SavedAreKept(t *testing.T) {
+	dir := t.TempDir()
+	digest, _ := json.Marshal(sha256.Sum256(video))
+	for name, label := range map[string]string{
+		"goal":   `{"Feed":{"Feed":"goal","Kind":2,"Length":1,"Source":"main@5","Created":"2026-12-01T20:10:00Z","Withdrawn":false}}`,
+		"goal@0": fmt.Sprintf(`{"Set":{"Feed":"goal","Seq":0,"Sizes":[5],"Digests":[%s]}}`, digest),
+		"injury": `{"Feed":{"Feed":"injury","Kind":2,"Length":1,"Created":"2026-12-01T20:05:00Z","Withdrawn":true}}`,
+		"main":   `{"Feed":{"Feed":"main","Kind":1,"Created":"2026-12-01T19:00:00Z"}}`,
+	} {
+		file := append(append(binary.BigEndian.AppendUint32(nil, uint32(len(label))), label...), video...)
+		must(t, os.WriteFile(filepath.Join(dir, name+extension), file, 0o600))
+	}
+	s := New(OS{}, dir)
+	takes, sets, _, err := s.Load()
+	must(t, err)
+	if len(takes) != 2 || takes[0].Removal != media.Withdrawn || takes[1].Take == 0 || len(sets) != 1 || sets[0].ID != takes[1].ID() {
+		t.Fatalf("loaded %+v and %+v", takes, sets)
+	}
+	if got, err := s.Read(sets[0].Ref(0, 0)); string(got) != string(video) {
+		t.Errorf("read %q: %v", got, err)
+	}
+}

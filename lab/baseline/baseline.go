@@ -1,0 +1,116 @@
+// Package baseline is what Kestrel is compared with: nginx on each link, and players that choose their own bitrate by
+// hls.js's rule. It plays the same scenario on the same wires.
+//
+// Wherever it differs from a real deployment, it does so in the baseline's favour. There is no TLS and no ticket. Every
+// link has every segment the moment that it is made. Players know of it at once, without asking for a playlist.
+package baseline
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/ingest"
+	"github.com/kestrel-fabric/kestrel/internal/record"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+	"github.com/kestrel-fabric/kestrel/lab/drill"
+	"github.com/kestrel-fabric/kestrel/lab/drill/crowd"
+	"github.com/kestrel-fabric/kestrel/lab/drill/cue"
+	"github.com/kestrel-fabric/kestrel/lab/drill/studio"
+	"github.com/kestrel-fabric/kestrel/lab/scenario"
+	"github.com/kestrel-fabric/kestrel/viewer"
+)
+
+// The kinds of player.
+const (
+	// OnePath players fetch from their strongest link, and from the next when that fails.
+	OnePath = "one-path"
+	// AllPaths players fetch a range of each segment from each link.
+	AllPaths = "all-paths"
+	// Tuned players are OnePath players that start at the lowest rung and give up on a link sooner.
+	Tuned = "tuned"
+)
+
+// Rival sets a drill in dir to play the baseline. Its subcommands must call RunPackager and RunCrowd.
+func Rival(players, dir string) *drill.Rival {
+	return &drill.Rival{
+		Link: func(h *drill.Hall, link venue.Link) (*exec.Cmd, error) {
+			return nginx(h.Folder(link.Name), shelfIn(h.Dir), link.Public)
+		},
+		Studio: []string{"drill-packager", players, dir},
+		Crowd:  []string{"drill-players", players, dir},
+	}
+}
+
+// shelfIn is beside the nodes' folders, with a name that no node can have.
+func shelfIn(dir string) string { return filepath.Join(dir, drill.NodesFolder, "_shelf") }
+
+// RunPackager puts the feeds of the drill in dir on the shelf, until ctx ends.
+func RunPackager(ctx context.Context, players, dir string, beat time.Time, line cue.Line) error {
+	s, err := scenario.Load(filepath.Join(dir, drill.ScenarioFile))
+	if err != nil {
+		return err
+	}
+	records, err := record.Create(filepath.Join(dir, drill.RecordsFolder), "packager")
+	if err != nil {
+		return err
+	}
+	defer records.Close()
+	records.Write(record.Baseline{Players: players})
+	p, err := newPackager(shelfIn(dir), s.Ladder, records)
+	if err != nil {
+		return err
+	}
+	return studio.Play(ctx, s, func(_ context.Context, feed ingest.Feed, seq int, rungs [][]byte) error {
+		return p.put(feed.Name, feed.Length, seq, rungs)
+	}, beat, line)
+}
+
+// RunCrowd plays one part of the crowd of the drill in dir.
+func RunCrowd(ctx context.Context, players, dir, partFile string, line cue.Line) error {
+	lists := follow(ctx, shelfIn(dir))
+	return crowd.Run(ctx, partFile, func(config viewer.Config) (crowd.Phone, error) { return open(players, lists, config), nil }, line)
+}
+
+// One worker serves a link, which needs a twentieth of a core. Having no master leaves one process for faults to strike.
+const nginxConfig = `daemon off;
+master_process off;
+pid nginx.pid;
+events { worker_connections 16384; }
+http {
+	access_log off;
+	sendfile on;
+	tcp_nopush on;
+	keepalive_timeout 1h;
+	keepalive_requests 1000000;
+	client_body_temp_path tmp; proxy_temp_path tmp; fastcgi_temp_path tmp; uwsgi_temp_path tmp; scgi_temp_path tmp;
+	server {
+		listen %s backlog=4096;
+		root %q;
+		location = / { return 204; }
+	}
+}
+`
+
+// nginx makes the command for a link that serves the shelf on the port of its public address. It works in dir.
+func nginx(dir, shelf, public string) (*exec.Cmd, error) {
+	program, err := exec.LookPath("nginx")
+	if err != nil {
+		if program, err = exec.LookPath("/usr/sbin/nginx"); err != nil {
+			return nil, fmt.Errorf("the baseline needs nginx: %w", err)
+		}
+	}
+	_, port, err := net.SplitHostPort(public)
+	if err != nil {
+		return nil, err
+	}
+	config := filepath.Join(dir, "nginx.conf")
+	if err := os.WriteFile(config, fmt.Appendf(nil, nginxConfig, port, shelf), 0o600); err != nil {
+		return nil, err
+	}
+	return exec.Command(program, "-p", dir, "-c", config, "-e", "stderr"), nil
+}

@@ -1,0 +1,114 @@
+package baseline
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
+	"github.com/kestrel-fabric/kestrel/viewer"
+)
+
+// longestBuffer is the most that the rules of play allow between a segment's arrival and its playing.
+const longestBuffer = 3 * plan.SegmentTime
+
+// player is one fan's stock player. It is safe for concurrent use.
+type player struct {
+	kind      string
+	config    viewer.Config
+	playlists *playlists
+
+	mu       sync.Mutex // guards the rest, and what may change in a path
+	paths    []*path
+	viewings int
+	leave    context.CancelFunc
+	estimate estimator // kept from one viewing to the next
+}
+
+// open makes a player of one of the three kinds. Of the config it uses Rungs, Paths and OnSegment, which must not keep
+// a segment's bytes.
+func open(kind string, lists *playlists, config viewer.Config) *player {
+	p := &player{kind: kind, config: config, playlists: lists, leave: func() {}}
+	p.Move(config.Paths)
+	return p
+}
+
+// Watch ends the last viewing and starts another, whose number it returns.
+func (p *player) Watch(feed string) int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.leave()
+	var ctx context.Context
+	ctx, p.leave = context.WithCancel(context.Background())
+	p.viewings++
+	go p.play(ctx, p.viewings, feed)
+	return p.viewings
+}
+
+// Leave stops watching.
+func (p *player) Leave() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.leave()
+}
+
+// Move replaces the paths.
+func (p *player) Move(to []viewer.Path) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	old := p.paths
+	p.paths = nil
+	for _, reach := range to {
+		if i := slices.IndexFunc(old, func(o *path) bool { return o.Link == reach.Link }); i >= 0 {
+			old[i].SignalKbps = reach.SignalKbps
+			p.paths, old = append(p.paths, old[i]), slices.Delete(old, i, i+1)
+		} else {
+			p.paths = append(p.paths, connect(reach))
+		}
+	}
+	for _, gone := range old {
+		gone.close()
+	}
+}
+
+// Connected counts the paths that have answered.
+func (p *player) Connected() (n int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, path := range p.paths {
+		if path.answered.Load() {
+			n++
+		}
+	}
+	return n
+}
+
+func (p *player) play(ctx context.Context, viewing int, feed string) {
+	var dry time.Time // when the buffer runs out; zero before the first segment
+	for last := (&viewer.Segment{Seq: -1, Rung: plan.MaxRungs}); sleep.For(ctx, time.Until(dry.Add(-longestBuffer))); {
+		next, ok := p.playlists.next(ctx, feed, last.Seq)
+		if !ok {
+			return
+		}
+		if p.config.Rungs > 0 {
+			next.ladder = next.ladder[:min(p.config.Rungs, len(next.ladder))]
+		}
+		s := &viewer.Segment{Viewing: viewing, Feed: feed, Seq: next.seq}
+		if p.kind != Tuned || !dry.IsZero() {
+			p.mu.Lock()
+			s.Rung = choose(next.ladder, last.Rung, p.estimate.kbps(), max(0, time.Until(dry)), next.live)
+			p.mu.Unlock()
+		}
+		if !p.load(ctx, s, next, dry) {
+			return
+		}
+		if s.Plays = s.Done; dry.After(s.Done) {
+			s.Plays = dry
+		}
+		p.config.OnSegment(s)
+		recycle(s.Bytes)
+		last, dry = s, s.Plays.Add(plan.SegmentTime)
+	}
+}

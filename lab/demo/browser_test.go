@@ -1,0 +1,150 @@
+package demo_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
+)
+
+// browser is one phone-sized Chromium, which reaches the hall through its air. See testdata/.
+type browser struct {
+	commands *json.Encoder
+	answers  *json.Decoder
+}
+
+func (h *hall) openBrowser(t testing.TB) *browser {
+	cmd := exec.Command("node", "testdata/browser.mjs", h.air.url, h.door)
+	cmd.Stderr = os.Stderr
+	in, err := cmd.StdinPipe()
+	rig.Must(t, err)
+	out, err := cmd.StdoutPipe()
+	rig.Must(t, err)
+	rig.Must(t, cmd.Start())
+	t.Cleanup(func() {
+		_ = in.Close()
+		_ = cmd.Wait()
+	})
+	return &browser{json.NewEncoder(in), json.NewDecoder(out)}
+}
+
+func (b *browser) do(t testing.TB, command, argument string) json.RawMessage {
+	t.Helper()
+	var answer struct {
+		Value json.RawMessage
+		Error string
+	}
+	rig.Must(t, b.commands.Encode([]string{command, argument}))
+	if err := b.answers.Decode(&answer); err != nil || answer.Error != "" {
+		t.Fatalf("%s %s: %v %s", command, argument, err, answer.Error)
+	}
+	return answer.Value
+}
+
+func eval[T any](t testing.TB, b *browser, expression string) (value T) {
+	t.Helper()
+	rig.Must(t, json.Unmarshal(b.do(t, "eval", expression), &value))
+	return value
+}
+
+// await waits for an expression to be true in the page.
+func (b *browser) await(t testing.TB, format string, args ...any) {
+	t.Helper()
+	expression := fmt.Sprintf(format, args...)
+	for deadline := time.Now().Add(40 * time.Second); !eval[bool](t, b, "Boolean("+expression+")"); time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("never true: %s\nthe page says:\n%s", expression, eval[string](t, b, "document.body.innerText"))
+		}
+	}
+}
+
+func (b *browser) awaitNotice(t testing.TB, title string) {
+	t.Helper()
+	b.await(t, `!notice.hidden && notice.innerText.startsWith(%q)`, title)
+}
+
+func (b *browser) awaitHeight(t testing.TB, height int) {
+	t.Helper()
+	b.await(t, "spy.frames.at(-1)?.height === %d", height)
+}
+
+// awaitPlay waits until new pictures have been shown that span so many seconds of video.
+func (b *browser) awaitPlay(t testing.TB, seconds int) {
+	t.Helper()
+	b.await(t, `spy.frames.slice(%d).map((f, i, all) => f.mediaTime - all[i - 1]?.mediaTime)
+		.filter((step) => step > 0 && step < 1).reduce((a, b) => a + b, 0) >= %d`, eval[int](t, b, "spy.frames.length"), seconds)
+}
+
+func (b *browser) watch(t testing.TB, feed string) {
+	t.Helper()
+	b.do(t, "tap", "[data-feed="+feed+"]")
+}
+
+// forget starts the spy's notes again, from the picture on the screen.
+func (b *browser) forget(t testing.TB) {
+	b.do(t, "eval", "spy.frames = spy.frames.slice(-1), spy.appended = []")
+}
+
+// longestStall is the longest time between two pictures since forget.
+func (b *browser) longestStall(t testing.TB) time.Duration {
+	ms := eval[float64](t, b, "Math.max(...spy.frames.slice(1).map((f, i) => f.at - spy.frames[i].at))")
+	return time.Duration(ms * float64(time.Millisecond))
+}
+
+// decoded names the segments given to the decoder since forget. Each must be the origin's, of one of the feeds.
+func (b *browser) decoded(t testing.TB, h *hall, feeds ...string) (refs []media.Ref) {
+	t.Helper()
+	digests := eval[[]string](t, b, "spy.appended")
+	rig.Eventually(t, func() error { // the origins' records are written in batches
+		published := h.published(t)
+		refs = nil
+		for i, digest := range digests {
+			for _, feed := range feeds {
+				if ref, ok := published[feed+" "+digest]; ok && len(refs) == i {
+					refs = append(refs, ref)
+				}
+			}
+			if len(refs) == i {
+				return fmt.Errorf("after %v the decoder got %s, which no origin published in %v", refs, digest, feeds)
+			}
+		}
+		return nil
+	})
+	if len(refs) == 0 {
+		t.Fatal("the decoder got nothing")
+	}
+	return refs
+}
+
+// received is the video that has reached the page: the bytes of each segment from each link's address.
+func (b *browser) received(t testing.TB) map[media.Ref]map[string]int {
+	type frame struct {
+		Host  string
+		Frame []byte
+	}
+	var feed string
+	requests, bytes := map[int]media.Ref{}, map[media.Ref]map[string]int{}
+	for _, f := range eval[[]frame](t, b, "spy.wire") {
+		rig.Must(t, proto.Each(f.Frame, func(message proto.Message) error {
+			switch m := message.(type) {
+			case *proto.Watch:
+				feed = m.Feed
+			case *proto.Request:
+				requests[m.ID] = media.Ref{Feed: feed, Seq: m.Seq, Rung: m.Rung}
+			case *proto.Chunk:
+				if bytes[requests[m.ID]] == nil {
+					bytes[requests[m.ID]] = map[string]int{}
+				}
+				bytes[requests[m.ID]][f.Host] += len(m.Bytes)
+			}
+			return nil
+		}))
+	}
+	return bytes
+}

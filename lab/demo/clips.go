@@ -1,0 +1,99 @@
+package demo
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/origin/camera"
+)
+
+const (
+	clipSeconds = 10
+	// mostFileSeconds is how much of a user's file is encoded.
+	mostFileSeconds = 120
+)
+
+// clips encodes each source once and keeps it, since encoding as it plays would take all of a small machine.
+type clips struct {
+	dir    string
+	ladder plan.Ladder
+	say    io.Writer
+}
+
+// keep returns the folder of a clip, which it has encode fill unless an earlier run has.
+func (c clips) keep(what, identity string, encode func(dir string) error) (string, error) {
+	dir := filepath.Join(c.dir, fmt.Sprintf("%.8x", sha256.Sum256(fmt.Append(nil, identity, c.ladder))))
+	if camera.Encoded(dir) {
+		return dir, nil
+	}
+	fmt.Fprintf(c.say, "Encoding %s at %d bitrates. This is done only once.\n", what, len(c.ladder))
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return "", err
+	}
+	return dir, encode(dir)
+}
+
+func (c clips) pattern(ctx context.Context) (string, error) {
+	return c.keep("the test card", camera.Pattern, func(dir string) error {
+		return camera.Encode(ctx, camera.Pattern, clipSeconds, c.ladder, dir)
+	})
+}
+
+func (c clips) file(ctx context.Context, path string) (string, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return "", err
+	}
+	said, err := exec.CommandContext(ctx, "ffprobe", "-v", "error", "-show_entries", "format=duration", "-of", "csv=p=0", "file:"+path).Output()
+	if err != nil {
+		return "", fmt.Errorf("ffmpeg cannot read %s as a video: %w", path, err)
+	}
+	length, _ := strconv.ParseFloat(strings.TrimSpace(string(said)), 64) // some formats do not say
+	seconds := clipSeconds
+	if length > 0 {
+		seconds = max(2, int(min(length, mostFileSeconds))/2*2)
+	}
+	what := fmt.Sprintf("the first %d s of %s", seconds, info.Name())
+	return c.keep(what, fmt.Sprint(info.Name(), info.Size(), info.ModTime().UnixNano()), func(dir string) error {
+		return camera.Encode(ctx, path, seconds, c.ladder, dir)
+	})
+}
+
+func (c clips) match(ctx context.Context) (string, error) {
+	return c.keep("the match", matchGraph(), func(dir string) error {
+		drawn := filepath.Join(dir, "match.mkv")
+		defer os.Remove(drawn)
+		said, err := exec.CommandContext(ctx, "ffmpeg", "-nostdin", "-v", "error", "-y", "-filter_complex", matchGraph(),
+			"-t", strconv.Itoa(clipSeconds), "-c:v", "libx264", "-preset", "ultrafast", "-crf", "18", drawn).CombinedOutput()
+		if err != nil {
+			return fmt.Errorf("drawing the match: %w: %s", err, said)
+		}
+		return camera.Encode(ctx, drawn, clipSeconds, c.ladder, dir)
+	})
+}
+
+// matchGraph has ffmpeg draw a game from above. Everything moves in whole turns a clip, so the loop has no jump, and
+// the grain gives the higher rungs something to spend their bits on.
+func matchGraph() string {
+	graph := "color=0x2f7d3b:1280x720:30,drawbox=60:60:1160:600:white:4,drawbox=638:60:4:600:white:fill," +
+		"drawbox=60:210:170:300:white:4,drawbox=1050:210:170:300:white:4"
+	for i := range 11 {
+		colour, size, x, reach := [2]string{"0xe5484d", "0x3e8bff"}[i%2], 36, 260+i*80, 130
+		if i == 10 {
+			colour, size, x, reach = "white", 20, 630, 500
+		}
+		graph += fmt.Sprintf("[pitch%[1]d];color=%[2]s:%[3]dx%[3]d:30,format=yuva444p,"+
+			"geq='p(X,Y)':a='255*clip(W/2-hypot(X-W/2+0.5,Y-H/2+0.5),0,1)'[dot%[1]d];[pitch%[1]d][dot%[1]d]"+
+			"overlay='%[4]d+%[5]d*sin(2*PI*t/%[6]d*%[7]d+%[1]d)':'342+%[8]d*sin(2*PI*t/%[6]d*%[9]d+%[1]d*2)'",
+			i, colour, size, x, reach, clipSeconds, 1+i%2, 120+i*13, 1+i%3)
+	}
+	return graph + ",noise=c0s=7:c0f=t"
+}

@@ -1,0 +1,274 @@
+package demo_test
+
+import (
+	"fmt"
+	"maps"
+	"net/http"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/ingest"
+	"github.com/kestrel-fabric/kestrel/internal/origin/camera"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+	"github.com/kestrel-fabric/kestrel/lab/demo"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
+	"github.com/kestrel-fabric/kestrel/viewer"
+)
+
+// TestAnEvening is one story, since a hall is slow to open: each step starts where the last one ended.
+func TestAnEvening(t *testing.T) {
+	t.Setenv("no_proxy", "") // ffmpeg must use the air: outside the hall, a link's address is someone else's
+	h := openHall(t, camera.Pattern, demo.Config{Ladder: thin, LinkKbps: 3000, Fans: 2})
+	t.Run("stock players", func(t *testing.T) { stockPlayers(t, h) })
+	f := fan{h, h.openBrowser(t)}
+	for _, step := range []struct {
+		name string
+		run  func(*testing.T)
+	}{
+		{"stock hls.js plays from a link, and is steered off it when it dies", f.playsStockHLS},
+		{"a bad ticket gets words and no video", f.isTurnedAway},
+		{"the page plays the origin's bytes from several links", f.plays},
+		{"a tap switches camera", f.switchesCamera},
+		{"a replay appears, plays, and gives way to the camera", f.playsReplay},
+		{"it follows a grant down and up, with each segment at one rung", f.followsGrant},
+		{"killing a link in mid-piece causes no long stall", f.outlivesLink},
+		{"killing the leader causes no long stall", f.outlivesLeader},
+		{"it says when it is offline, and finds a link that it did not have", f.walks},
+		{"feeds pushed by SRT and RTMP reach the screen", f.seesPushedFeeds},
+		{"the page and a gateway follow an encoder that starts again", f.followsRestart},
+		{"a newcomer at the door waits for capacity, and then plays", f.waitsForCapacity},
+		{"with no controller it plays on at the lowest rung", f.outlivesControllers},
+		{"and stock hls.js finds that rung too", f.findsLowestRung},
+	} {
+		if !t.Run(step.name, step.run) {
+			return
+		}
+		if errors := eval[[]string](t, f.browser, "window.spy?.errors ?? []"); len(errors) > 0 {
+			t.Fatalf("the page threw %q", errors)
+		}
+	}
+}
+
+type fan struct {
+	*hall
+	*browser
+}
+
+func (f fan) isTurnedAway(t *testing.T) {
+	f.do(t, "goto", "https://"+f.public(1)+"/#ticket="+f.ticket(t)+"x")
+	f.awaitNotice(t, "This ticket was not accepted")
+	if got := f.received(t); len(got) > 0 {
+		t.Errorf("got video: %v", got)
+	}
+}
+
+func (f fan) plays(t *testing.T) {
+	f.do(t, "goto", "https://"+f.public(0)+"/#ticket="+f.ticket(t))
+	f.do(t, "tap", "summary")
+	f.awaitHeight(t, topHeight)
+	f.awaitPlay(t, 2)
+	decoded, received := f.decoded(t, f.hall, "camera1"), f.received(t)
+	wantUnbroken(t, decoded)
+	if !slices.ContainsFunc(decoded, func(ref media.Ref) bool { return len(received[ref]) >= 2 }) {
+		t.Errorf("no segment came over two links: %v", received)
+	}
+	f.await(t, `grant.innerText.startsWith("Granted 0.7 Mbit/s") && segments.children.length > 0`)
+}
+
+func wantUnbroken(t *testing.T, decoded []media.Ref) {
+	t.Helper()
+	for i, ref := range decoded {
+		if ref.Seq != decoded[0].Seq+i {
+			t.Fatalf("the decoder got a segment twice, or missed one: %v", decoded)
+		}
+	}
+}
+
+func (f fan) switchesCamera(t *testing.T) {
+	f.watch(t, "camera2")
+	f.forget(t)
+	f.awaitPlay(t, 3)
+	wantUnbroken(t, f.decoded(t, f.hall, "camera2"))
+	if !slices.ContainsFunc(slices.Collect(maps.Keys(f.received(t))), func(ref media.Ref) bool { return ref.Feed == "camera2" }) {
+		t.Error("nothing of camera2 came")
+	}
+}
+
+func (f fan) playsReplay(t *testing.T) {
+	_, err := f.Origins.Cut(t.Context(), ingest.Cut{Name: "goal", Title: "Goal!", Feed: "camera1", Seconds: 4})
+	rig.Must(t, err)
+	f.forget(t)
+	f.watch(t, "goal")
+	f.await(t, `now.innerText === "Two"`)
+	f.await(t, "spy.frames.some((f) => f.mediaTime > 3.5 && f.mediaTime < 4.1 && f.at > spy.tapped + 3000)")
+	replayed := slices.DeleteFunc(f.decoded(t, f.hall, "goal", "camera2"), func(ref media.Ref) bool { return ref.Feed != "goal" })
+	if wantUnbroken(t, replayed); len(replayed) != 2 {
+		t.Errorf("the decoder got %v of a replay of two segments", replayed)
+	}
+	f.awaitHeight(t, topHeight)
+}
+
+// crowd brings in viewers who reach every link, and returns how to send them away.
+func (h *hall) crowd(t *testing.T, viewers int, pause time.Duration) (leave func()) {
+	var paths []viewer.Path
+	for _, link := range h.Venue.Links {
+		paths = append(paths, viewer.Path{Link: link.ID, Address: h.door + "/" + link.Name})
+	}
+	var all []*viewer.Viewer
+	leave = func() {
+		for _, v := range all {
+			v.Leave()
+			v.Close()
+		}
+		all = nil
+	}
+	t.Cleanup(leave)
+	for range viewers {
+		v, err := viewer.Open(viewer.Config{
+			Ticket: h.ticket(t), ManifestKeys: h.Authority.ManifestKeys(), Paths: paths, OnSegment: (*viewer.Segment).Release,
+		})
+		rig.Must(t, err)
+		v.Watch("camera1")
+		all = append(all, v)
+		time.Sleep(pause)
+	}
+	return leave
+}
+
+func (f fan) followsGrant(t *testing.T) {
+	f.forget(t)
+	leave := f.crowd(t, 26, 150*time.Millisecond)
+	f.await(t, `/^Granted 0.[14]/.test(grant.innerText) && spy.frames.at(-1).height < %d`, topHeight)
+	leave()
+	f.awaitHeight(t, topHeight)
+	decoded, received := f.decoded(t, f.hall, "camera2"), f.received(t)
+	wantUnbroken(t, decoded)
+	for _, played := range decoded {
+		for ref, bytes := range received {
+			if ref.Feed == played.Feed && ref.Seq == played.Seq && ref.Rung != played.Rung {
+				t.Errorf("%v played, but bytes of %v came too: %v", played, ref, bytes)
+			}
+		}
+	}
+}
+
+// wantNoLongStall plays on for longer than the buffer lasts.
+func (f fan) wantNoLongStall(t *testing.T) []media.Ref {
+	t.Helper()
+	f.awaitPlay(t, 6)
+	stall := f.longestStall(t)
+	if t.Logf("the picture stood still for at most %v", stall); stall > time.Second {
+		t.Error("that is over 1 s")
+	}
+	decoded := f.decoded(t, f.hall, "camera2")
+	wantUnbroken(t, decoded)
+	return decoded
+}
+
+// kill presses one of the console's buttons.
+func (h *hall) kill(t *testing.T, what string) {
+	response, err := http.Post(serve(t, h.Console())+"/api/v1/demo/kill/"+what, "", nil)
+	rig.Must(t, err)
+	defer response.Body.Close()
+	if response.StatusCode >= 300 {
+		t.Fatalf("kill %s: %s", what, response.Status)
+	}
+}
+
+func (f fan) outlivesLink(t *testing.T) {
+	f.forget(t)
+	killed := make(chan venue.Link, 1)
+	f.air.setTrap(func(address string) {
+		link := f.Venue.Links[slices.IndexFunc(f.Venue.Links, func(l venue.Link) bool { return l.Public == address })]
+		if err := f.Kill(link.Name); err != nil {
+			t.Error(err)
+		}
+		killed <- link
+	})
+	select {
+	case link := <-killed:
+		decoded, received := f.wantNoLongStall(t), f.received(t)
+		rig.Must(t, f.Start(link.Name))
+		// The last segment that the dead link had a hand in is the one that it broke off.
+		for _, ref := range slices.Backward(decoded) {
+			if from := received[ref]; from[link.Public] > 0 {
+				if t.Logf("%s died in %v, which came as %v", link.Name, ref, from); len(from) < 2 {
+					t.Error("no other link finished it")
+				}
+				return
+			}
+		}
+		t.Errorf("the page had nothing of %v from %s", decoded, link.Name)
+	case <-time.After(30 * time.Second):
+		t.Fatal("no link sent a segment")
+	}
+}
+
+func (f fan) outlivesLeader(t *testing.T) {
+	f.forget(t)
+	f.kill(t, "leader")
+	f.wantNoLongStall(t)
+	f.await(t, `/by plan (?!1\.)/.test(grant.innerText)`)
+}
+
+func (f fan) walks(t *testing.T) {
+	defer f.air.walk()
+	var held, all []string
+	for _, link := range f.Venue.Links {
+		if all = append(all, link.Public); strings.Contains(eval[string](t, f.browser, "links.innerText"), link.Name) {
+			held = append(held, link.Public)
+		}
+	}
+	f.air.walk(all...)
+	f.awaitNotice(t, "You are offline")
+	f.air.walk(held...)
+	f.awaitPlay(t, 2)
+	f.await(t, "notice.hidden")
+}
+
+func (f fan) seesPushedFeeds(t *testing.T) {
+	pushes := []struct{ name, path, format, colour, is string }{
+		{"srt", "?passphrase=", "mpegts", "red", "r > 200 && b < 50"},
+		{"rtmp", "/live/", "flv", "blue", "b > 200 && r < 50"},
+	}
+	for _, p := range pushes {
+		url := p.name + "://" + rig.FreeAddress(t)
+		f.Film(demo.Camera{Name: p.name, Source: strings.Replace(url, "127.0.0.1", "0.0.0.0", 1)})
+		push := fmt.Sprintf("ffmpeg -nostdin -v quiet -re -f lavfi -i color=%s:320x180 -t 20 -c:v libx264 -preset ultrafast -g 25 -f %s %s", p.colour, p.format, url+p.path+f.CameraKey())
+		// Like a real camera, it calls until it gets through.
+		background(t, exec.Command("sh", "-c", "for try in $(seq 100); do "+push+" && break; sleep 0.2; done"))
+	}
+	for _, p := range pushes {
+		f.watch(t, p.name)
+		f.await(t, "(([r, , b]) => %s)(spy.pixels(1))", p.is)
+		f.awaitPlay(t, 1)
+	}
+}
+
+func (f fan) waitsForCapacity(t *testing.T) {
+	f.do(t, "goto", "about:blank")
+	leave := f.crowd(t, 90, 20*time.Millisecond)
+	f.do(t, "goto", f.door)
+	f.awaitNotice(t, "Waiting for capacity")
+	leave()
+	f.awaitPlay(t, 2)
+	f.await(t, "notice.hidden")
+}
+
+func (f fan) outlivesControllers(t *testing.T) {
+	f.do(t, "goto", "https://"+f.public(1)+"/#ticket="+f.ticket(t))
+	f.watch(t, "camera2")
+	f.awaitHeight(t, topHeight)
+	f.forget(t)
+	for _, c := range f.Venue.Controllers {
+		rig.Must(t, f.Kill(c.Name))
+	}
+	f.awaitHeight(t, lowestHeight)
+	if decoded := f.wantNoLongStall(t); decoded[len(decoded)-1].Rung != 0 {
+		t.Errorf("played %v", decoded)
+	}
+}

@@ -1,0 +1,191 @@
+package demo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/mdp/qrterminal/v3"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/ingest"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+	"github.com/kestrel-fabric/kestrel/lab/drill"
+	"github.com/kestrel-fabric/kestrel/lab/drill/emulate"
+)
+
+const (
+	mainCamera = "camera1"
+	// With these the crowd sits in the middle of the ladder, so the loss of a link shows in everyone's bitrate.
+	linkKbps    = 30_000
+	replayEvery = time.Minute
+	replaysKept = 3
+)
+
+// Options are those of `kestrel-lab up`.
+type Options struct {
+	// Source is a file or a URL for the first camera. Empty means a drawn match.
+	Source string
+	// Listen is the door's address. The console is on the next port, on loopback.
+	Listen string
+	Dir    string
+	Fans   int
+}
+
+// Up opens the hall, says how to get in, and runs until ctx ends.
+func Up(ctx context.Context, o Options, say io.Writer) error {
+	door, console, err := listen(o.Listen)
+	if err != nil {
+		return fmt.Errorf("%w; choose another port with --listen", err)
+	}
+	defer door.Close()
+	defer console.Close()
+	config, err := o.config(ctx, say)
+	if err != nil {
+		return unlessEnded(ctx, err)
+	}
+	fmt.Fprintf(say, "Starting 3 controllers, 2 origins, %d links, 2 cameras and %d fans.\n", links, o.Fans)
+	d, err := Open(ctx, config)
+	if err != nil {
+		return unlessEnded(ctx, err)
+	}
+	defer d.Close()
+	d.Serve(door, d.Door())
+	d.Serve(console, d.Console())
+	d.run(d.cutReplays)
+	sleep.For(d.life, plan.SegmentTime) // whoever starts before a camera's second segment keeps a thin buffer
+	if err := d.invite(say, door.Addr().(*net.TCPAddr), console.Addr().(*net.TCPAddr)); err != nil {
+		return err
+	}
+	if strings.Contains(o.Source, "://0.0.0.0") {
+		fmt.Fprintf(say, "Your camera needs the key %s: as its SRT passphrase, or at the end of its RTMP or RTSP URL.\n", d.CameraKey())
+	}
+	<-d.life.Done()
+	fmt.Fprintln(say, "\nClosing the hall.")
+	if err := context.Cause(d.life); !errors.Is(err, errOver) {
+		return unlessEnded(ctx, err)
+	}
+	return nil
+}
+
+// unlessEnded drops an error that Ctrl-C has caused.
+func unlessEnded(ctx context.Context, err error) error {
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+func listen(address string) (door, console net.Listener, err error) {
+	if door, err = net.Listen("tcp", address); err != nil {
+		return nil, nil, err
+	}
+	if console, err = net.Listen("tcp", fmt.Sprint("127.0.0.1:", door.Addr().(*net.TCPAddr).Port+1)); err != nil {
+		return nil, nil, errors.Join(err, door.Close())
+	}
+	return door, console, nil
+}
+
+func (o Options) config(ctx context.Context, say io.Writer) (Config, error) {
+	config := Config{Dir: o.Dir, Loopback: !emulate.Allowed(), Ladder: venue.Default().Ladder, LinkKbps: linkKbps, Fans: o.Fans}
+	if config.Loopback {
+		fmt.Fprintln(say, "Without root the kernel shapes no link and no path, and all nodes share loopback. "+
+			"Each link still holds itself to its rate.")
+	}
+	live := strings.Contains(o.Source, "://")
+	if live && runtime.NumCPU() < 4 {
+		config.Ladder = config.Ladder[:3]
+		fmt.Fprintln(say, "This machine has too few cores to encode six bitrates as they come, so it offers the lowest three.")
+	}
+	cache, err := os.UserCacheDir()
+	if err != nil {
+		cache = os.TempDir()
+	}
+	kept := clips{dir: filepath.Join(cache, "kestrel", "clips"), ladder: config.Ladder, say: say}
+	first, second := Camera{Name: mainCamera, Title: "Your video"}, Camera{Name: "camera2", Title: "Test card"}
+	switch {
+	case live:
+		first.Source, err = o.Source, nil
+	case o.Source != "":
+		first.Clip, err = kept.file(ctx, o.Source)
+	default:
+		first.Title = "From above"
+		first.Clip, err = kept.match(ctx)
+	}
+	if err == nil {
+		second.Clip, err = kept.pattern(ctx)
+	}
+	config.Cameras = []Camera{first, second}
+	return config, err
+}
+
+// cutReplays cuts one as soon as there is enough to cut, and then one now and then, so that fans see them appear.
+func (d *Demo) cutReplays(ctx context.Context) error {
+	name := func(n int) string { return fmt.Sprint("replay", n) }
+	for n, pause := 1, 8*time.Second; sleep.For(ctx, pause); {
+		if _, err := d.Origins.Cut(ctx, ingest.Cut{Name: name(n), Title: fmt.Sprint("Replay ", n), Feed: mainCamera, Seconds: 8}); err != nil {
+			slog.Debug("no replay", "error", err) // a user's camera may not have come yet
+			continue
+		}
+		if n > replaysKept {
+			_, _ = d.Origins.Withdraw(ctx, name(n-replaysKept)) // the origins drop old replays by themselves too
+		}
+		n, pause = n+1, replayEvery
+	}
+	return nil
+}
+
+func (d *Demo) invite(say io.Writer, door, console *net.TCPAddr) error {
+	ticket, err := d.Ticket()
+	if err != nil {
+		return err
+	}
+	port := strconv.Itoa(door.Port)
+	here, outside := "http://"+net.JoinHostPort("localhost", port), "http://"+net.JoinHostPort(door.IP.String(), port)
+	if door.IP.IsUnspecified() {
+		outside = "http://" + net.JoinHostPort(ownAddress(), port)
+	} else {
+		here = outside
+	}
+	link := here + "/" + d.Venue.Links[0].Name
+	phone := "use this machine's address and port " + port + ". Anyone who reaches it can."
+	if !strings.HasPrefix(outside, "http://localhost:") {
+		phone = outside + "  or scan the code. Anyone on your network can."
+		fmt.Fprintln(say)
+		qrterminal.GenerateHalfBlock(outside, qrterminal.L, say)
+	}
+	fmt.Fprintf(say, `
+  Watch        %s
+  On a phone   %s
+  Console      http://localhost:%d  can kill the leader, or a link that you click.
+
+  Other players need a ticket:
+    TICKET=%s
+    ffplay %s/hls/$TICKET/%s/2/index.m3u8
+    %s gateway --ticket $TICKET %[5]s
+
+Logs are in %[8]s. Ctrl-C stops it all.
+`, here, phone, console.Port, ticket, link, mainCamera, d.Program(drill.Product), d.Dir)
+	return nil
+}
+
+// ownAddress is this machine's first private address. Real interfaces come before those of containers.
+func ownAddress() string {
+	addresses, _ := net.InterfaceAddrs() // without them there is still localhost
+	for _, address := range addresses {
+		if network, ok := address.(*net.IPNet); ok && network.IP.To4() != nil && network.IP.IsPrivate() {
+			return network.IP.String()
+		}
+	}
+	return "localhost"
+}

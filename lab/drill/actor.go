@@ -1,0 +1,162 @@
+package drill
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
+	"github.com/kestrel-fabric/kestrel/lab/drill/emulate"
+	"github.com/kestrel-fabric/kestrel/lab/scenario"
+)
+
+// actor is one process of a drill, through all its lives.
+type actor struct {
+	hall       *Hall
+	name, role string
+	space      *emulate.Space
+	command    func() (*exec.Cmd, error)
+
+	// stricken is held for the length of a fault.
+	stricken sync.Mutex
+
+	mu      sync.Mutex
+	process *emulate.Process // nil while it is down
+	counted time.Duration    // the CPU time of this life that is already in the records
+}
+
+// The roles of the processes that are not nodes.
+const crowdRole, studioRole = "crowd", "studio"
+
+func (h *Hall) cast(name, role string, space *emulate.Space, command func() (*exec.Cmd, error)) *actor {
+	a := &actor{hall: h, name: name, role: role, space: space, command: command}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.actors = append(h.actors, a)
+	return a
+}
+
+// The programs that a drill starts.
+const Product, Lab = "kestrel", "kestrel-lab"
+
+// Program is the file of Product or Lab.
+func (h *Hall) Program(name string) string { return filepath.Join(h.Programs, name) }
+
+// command runs a program on a few threads: dozens of processes that each took every core would mostly spin.
+func (h *Hall) command(program string, threads int, args ...string) *exec.Cmd {
+	cmd := exec.Command(h.Program(program), args...)
+	cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", min(threads, max(2, runtime.NumCPU()))))
+	return cmd
+}
+
+func (h *Hall) nodeCommand(m member) (*exec.Cmd, error) {
+	program, subcommand, threads := Product, string(m.role), 4+len(h.Scenario.Viewers)/25_000
+	if link, ok := h.Venue.Link(m.name); ok {
+		if h.Rival != nil {
+			return h.Rival.Link(h, link)
+		}
+		threads = 1 + int(link.Kbps/1_000_000)
+		if slices.Contains(h.corrupting(), link.ID) {
+			program, subcommand = Lab, "drill-link"
+		}
+	}
+	return h.command(program, threads, subcommand, "--dir", h.Folder(m.name), "--records", h.path(RecordsFolder)), nil
+}
+
+// corrupting lists the links that will at some time alter the bytes that they send.
+func (h *Hall) corrupting() (links []plan.LinkID) {
+	for _, e := range h.Scenario.Events {
+		if link, ok := h.Venue.Link(e.Node); ok && e.Do == scenario.Corrupt && h.Rival == nil {
+			links = append(links, link.ID)
+		}
+	}
+	return links
+}
+
+func (a *actor) logFile() string { return a.hall.path(LogsFolder, a.name+".log") }
+
+func (a *actor) start() error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.process != nil {
+		return nil
+	}
+	cmd, err := a.command()
+	if err != nil {
+		return err
+	}
+	log, err := os.OpenFile(a.logFile(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	if cmd.Stderr = log; cmd.Stdout == nil {
+		cmd.Stdout = log
+	}
+	if a.process, err = a.space.Start(cmd); err != nil {
+		return fmt.Errorf("start %s: %w", a.name, err)
+	}
+	if a.role == string(trust.Controller) {
+		a.process.Favour() // a real one has a machine to itself, and does not queue for a core behind the fans' phones
+	}
+	a.counted = 0
+	go a.mourn(a.process)
+	return nil
+}
+
+// mourn fails the drill if the process ends by itself, as only the crowd may.
+func (a *actor) mourn(p *emulate.Process) {
+	err := p.Wait()
+	a.mu.Lock()
+	killed := a.process != p
+	if !killed {
+		a.process = nil
+	}
+	a.mu.Unlock()
+	if !killed && (err != nil || a.role != crowdRole) {
+		a.hall.fail(fmt.Errorf("%s ended by itself (%w); see %s: %s", a.name, cmp.Or(err, errors.New("exit status 0")), a.logFile(), lastWords(a.logFile())))
+	}
+}
+
+// lastWords is the line of a log that most likely says why its process ended.
+func lastWords(logFile string) []byte {
+	log, _ := os.ReadFile(logFile)
+	from := max(bytes.LastIndex(log, []byte("\npanic: ")), bytes.LastIndex(log, []byte("\nfatal error: ")))
+	if from < 0 {
+		from = bytes.LastIndexByte(bytes.TrimSpace(log), '\n')
+	}
+	line, _, _ := bytes.Cut(log[from+1:], []byte("\n"))
+	return line
+}
+
+func (a *actor) signal(signal syscall.Signal) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.process != nil {
+		a.process.Signal(signal)
+	}
+}
+
+// stop sends a signal, waits for the process to end, and tells how it did.
+func (a *actor) stop(signal syscall.Signal) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	p := a.process
+	if a.process = nil; p == nil {
+		return nil
+	}
+	p.Signal(signal)
+	return p.Wait()
+}
+
+func (a *actor) kill() { _ = a.stop(syscall.SIGKILL) }

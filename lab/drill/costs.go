@@ -1,0 +1,130 @@
+package drill
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"path/filepath"
+	"slices"
+
+	"github.com/kestrel-fabric/kestrel/internal/record"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
+	"github.com/kestrel-fabric/kestrel/lab/drill/courier"
+)
+
+// Account is what the runners of a drill wrote down beside the run itself: its costs, and how far it counts.
+type Account struct {
+	usage    []record.Usage
+	machines []record.Machine
+	notes    []record.Note
+}
+
+// ReadAccount reads a drill's folder.
+func ReadAccount(dir string) (*Account, error) {
+	a := &Account{}
+	runners := courier.NewTail(filepath.Join(dir, RecordsFolder, "runner*.jsonl"))
+	return a, runners.Next(func(name string, _ int64, lines []byte) error {
+		for line := range bytes.Lines(lines) {
+			if !collect(line, &a.usage) || !collect(line, &a.machines) || !collect(line, &a.notes) {
+				return fmt.Errorf("%s: cannot read %s", name, line)
+			}
+		}
+		return nil
+	})
+}
+
+// collect appends the line if it is of the list's kind, and tells whether that went well.
+func collect[L record.Line](line []byte, into *[]L) bool {
+	var l L
+	if !isKind(line, l) {
+		return true
+	}
+	err := json.Unmarshal(line, &l)
+	*into = append(*into, l)
+	return err == nil
+}
+
+// Spoiled tells whether a process ended by itself, or a fault could not be applied.
+func (a *Account) Spoiled() bool {
+	return slices.ContainsFunc(a.notes, func(n record.Note) bool { return n.Spoils })
+}
+
+// Print writes the costs, the notes and any warning.
+func (a *Account) Print(w io.Writer) {
+	fmt.Fprintf(w, "%-20s %6s %11s   %-14s %7s %6s\n", "Cost", "cores", "at the peak", "the largest: MB", "disk MB", "files")
+	sum := func(x, y float64) float64 { return x + y }
+	a.printCost(w, "links", string(trust.Link), sum)
+	a.printCost(w, "busiest controller", string(trust.Controller), func(x, y float64) float64 { return max(x, y) })
+	a.printCost(w, "all controllers", string(trust.Controller), sum)
+	a.printCost(w, "origins", string(trust.Origin), sum)
+	a.printCost(w, "crowd", crowdRole, sum)
+	a.printCost(w, "studio", studioRole, sum)
+	said := map[string]bool{}
+	for _, n := range a.notes {
+		if label := map[bool]string{false: "Note", true: "FAILED"}[n.Spoils]; !said[n.Text] {
+			fmt.Fprintf(w, "%s: %s\n", label, n.Text)
+			said[n.Text] = true
+		}
+	}
+	a.printLoad(w)
+}
+
+// Cost is the CPU time of all a role's processes together, and the most of each other thing that any one of them held.
+func (a *Account) Cost(role string) (cost record.Usage) {
+	for _, u := range a.usage {
+		if u.Role == role {
+			cost.CPUSeconds += u.CPUSeconds
+			cost.PeakBytes, cost.DiskBytes = max(cost.PeakBytes, u.PeakBytes), max(cost.DiskBytes, u.DiskBytes)
+			cost.Files = max(cost.Files, u.Files)
+		}
+	}
+	return cost
+}
+
+// printCost prints one role's line. Its cores at each moment are those of its processes, combined.
+func (a *Account) printCost(w io.Writer, label, role string, combine func(x, y float64) float64) {
+	cores := map[int64]float64{}
+	most := a.Cost(role)
+	for _, u := range a.usage {
+		if u.Role == role {
+			cores[int64(u.T)] = combine(cores[int64(u.T)], u.CPUSeconds/usageEveryS)
+		}
+	}
+	if len(cores) > 0 {
+		mean, peak := meanAndPeak(slices.Collect(maps.Values(cores)))
+		fmt.Fprintf(w, "%-20s %6.2f %11.2f   %15d %7d %6d\n", label, mean, peak, most.PeakBytes/1e6, most.DiskBytes/1e6, most.Files)
+	}
+}
+
+func meanAndPeak(values []float64) (mean, peak float64) {
+	for _, v := range values {
+		mean, peak = mean+v/float64(len(values)), max(peak, v)
+	}
+	return mean, peak
+}
+
+// A second is spoiled if a machine was this full, or a tap this late. A run with more than a few does not count.
+const (
+	fullShare, lateMs = 0.95, 100
+	fewSeconds        = 2
+)
+
+func (a *Account) printLoad(w io.Writer) {
+	var shares, lates []float64
+	spoiled := map[int64]bool{}
+	for _, m := range a.machines {
+		share := m.BusyCores / float64(m.Cores)
+		shares, lates = append(shares, 100*share), append(lates, m.LateMs)
+		if share > fullShare || m.LateMs > lateMs {
+			spoiled[int64(m.T)] = true
+		}
+	}
+	mean, peak := meanAndPeak(shares)
+	_, latest := meanAndPeak(lates)
+	fmt.Fprintf(w, "The cores were %.0f%% busy, %.0f%% at the peak. The crowd was held up for at most %.0f ms.\n", mean, peak, latest)
+	if len(spoiled) > fewSeconds {
+		fmt.Fprintf(w, "WARNING: for %d s a machine was too busy for the waits and the quality to count. The promises of safety still must hold.\n", len(spoiled))
+	}
+}

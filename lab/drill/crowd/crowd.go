@@ -1,0 +1,255 @@
+// Package crowd is a drill's fans. Each process runs some hundreds of real viewers, taps and moves for them on time, and
+// writes down what they play.
+package crowd
+
+import (
+	"context"
+	"crypto/sha256"
+	"crypto/tls"
+	"encoding/json"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"runtime/pprof"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/record"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+	"github.com/kestrel-fabric/kestrel/lab/drill/cue"
+	"github.com/kestrel-fabric/kestrel/lab/drill/emulate"
+	"github.com/kestrel-fabric/kestrel/lab/scenario"
+	"github.com/kestrel-fabric/kestrel/viewer"
+)
+
+// Part is one process's share of the crowd.
+type Part struct {
+	Name               string
+	Authority, Records string        // folders
+	Links              []venue.Link  // by LinkID
+	Corrupting         []plan.LinkID // whose segments are all hashed afresh
+	DurationS          float64
+	// Arrival is the time over which the phones connect, and Patience how much longer they are waited for.
+	Arrival, Patience time.Duration
+	Fans              []Fan
+	Profile           *Profile
+}
+
+// Fan is one viewer and all that it will do.
+type Fan struct {
+	Viewer  int
+	Phone   emulate.Phone
+	MaxRung plan.Rung
+	Paths   scenario.Paths
+	Events  map[int]scenario.Event // by their positions in the scenario
+}
+
+// Profile asks for a CPU profile.
+type Profile struct {
+	File       string
+	FromS, ToS float64
+}
+
+// Phone is what a fan holds: a viewer.Viewer, or a player to compare it with.
+type Phone interface {
+	Watch(feed string) (viewing int)
+	Leave()
+	Move([]viewer.Path)
+	// Connected counts the paths that are ready for a tap.
+	Connected() int
+}
+
+// Open makes a phone. Of a segment that it hands to OnSegment, only the length of Bytes is read.
+type Open func(viewer.Config) (Phone, error)
+
+// rehashOneIn is how many segments go by for each that is hashed afresh. A viewer's own digest rests on its checks of
+// the pieces, so it would not show a fault in those.
+const rehashOneIn = 16
+
+// Viewer opens the real client.
+func Viewer(config viewer.Config) (Phone, error) {
+	note := config.OnSegment
+	config.OnSegment = func(s *viewer.Segment) {
+		if rand.N(rehashOneIn) == 0 {
+			s.Digest = sha256.Sum256(s.Bytes)
+		}
+		note(s)
+		s.Release()
+	}
+	v, err := viewer.Open(config)
+	return realPhone{v}, err
+}
+
+type realPhone struct{ *viewer.Viewer }
+
+func (p realPhone) Connected() int { return p.Status().Connected }
+
+type crowd struct {
+	Part
+	links   map[string]venue.Link
+	records *record.Writer
+	fans    []*fan
+
+	mu     sync.Mutex
+	status cue.Status // since it was last said
+}
+
+// Run plays the part in a file. It leaves the phones open: they end with the process.
+func Run(ctx context.Context, partFile string, open Open, line cue.Line) error {
+	text, err := os.ReadFile(partFile)
+	if err != nil {
+		return err
+	}
+	c := &crowd{links: map[string]venue.Link{}}
+	if err := json.Unmarshal(text, &c.Part); err != nil {
+		return err
+	}
+	for _, link := range c.Links {
+		c.links[link.Name] = link
+	}
+	if c.records, err = record.Create(c.Records, c.Name); err != nil {
+		return err
+	}
+	defer c.records.Close()
+	if err := c.arrive(ctx, open); err != nil {
+		return err
+	}
+	line.Say(cue.Status{Unconnected: c.awaitConnections(ctx)})
+	clock, err := line.Await(ctx)
+	if err != nil {
+		return err
+	}
+	for _, f := range c.fans {
+		go f.act(ctx, clock)
+	}
+	profiled := make(chan error, 1)
+	go func() { profiled <- c.Profile.take(ctx, clock) }()
+	c.watch(ctx, clock, line)
+	return <-profiled
+}
+
+func (c *crowd) arrive(ctx context.Context, open Open) error {
+	authority, err := trust.OpenAuthority(c.Authority)
+	if err != nil {
+		return err
+	}
+	secure := &tls.Config{RootCAs: authority.PhoneRoots(), MinVersion: tls.VersionTLS13}
+	began := time.Now()
+	for i, script := range c.Fans {
+		if !sleep.For(ctx, c.Arrival*time.Duration(i)/time.Duration(len(c.Fans))-time.Since(began)) {
+			return ctx.Err()
+		}
+		ticket, err := authority.Ticket(strconv.Itoa(script.Viewer), scenario.Duration(c.DurationS)+time.Hour)
+		if err != nil {
+			return err
+		}
+		f := &fan{Fan: script, crowd: c, viewings: map[int]*viewing{}}
+		config := viewer.Config{
+			Ticket: ticket, TLS: secure, ManifestKeys: authority.ManifestKeys(),
+			Rungs: int(f.MaxRung) + 1, Paths: f.paths(f.Paths), OnSegment: f.received,
+		}
+		if f.Phone.Port != 0 {
+			config.Control = ownPorts(f.Phone)
+		}
+		if f.phone, err = open(config); err != nil {
+			return err
+		}
+		c.fans = append(c.fans, f)
+	}
+	return nil
+}
+
+// paths is what a phone's radio tells it.
+func (f *fan) paths(ceilings scenario.Paths) []viewer.Path {
+	var paths []viewer.Path
+	for _, name := range slices.Sorted(maps.Keys(ceilings)) {
+		link := f.crowd.links[name]
+		path := viewer.Path{Link: link.ID, Address: link.Public, SignalKbps: ceilings[name]}
+		if f.Phone.Port == 0 {
+			path.LocalAddress = f.Phone.Address
+		}
+		paths = append(paths, path)
+	}
+	return paths
+}
+
+// awaitConnections returns how many paths are still not connected.
+func (c *crowd) awaitConnections(ctx context.Context) int {
+	for began := time.Now(); ; {
+		missing := 0
+		for _, f := range c.fans {
+			missing += len(f.Paths) - f.phone.Connected()
+		}
+		if missing == 0 || time.Since(began) > c.Patience || !sleep.For(ctx, 50*time.Millisecond) {
+			return missing
+		}
+	}
+}
+
+// watch writes down what plays, and tells the runner how it goes, until the evening ends.
+func (c *crowd) watch(ctx context.Context, clock cue.Clock, line cue.Line) {
+	const ticksPerSecond = 10
+	for tick := 1; ; tick++ {
+		at := min(float64(tick)/ticksPerSecond, c.DurationS)
+		if !c.reach(ctx, clock, at) {
+			return
+		}
+		last := at == c.DurationS
+		for i, f := range c.fans {
+			if last || i%ticksPerSecond == tick%ticksPerSecond {
+				f.writePlayed(clock.At(at))
+			}
+		}
+		if last {
+			return
+		}
+		if tick%ticksPerSecond == 0 {
+			c.mu.Lock()
+			status := c.status
+			c.status = cue.Status{}
+			c.mu.Unlock()
+			line.Say(status)
+		}
+	}
+}
+
+// reach waits for a scenario's time, and notes how late it woke.
+func (c *crowd) reach(ctx context.Context, clock cue.Clock, seconds float64) bool {
+	if !clock.Reach(ctx, seconds) {
+		return false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.status.Late = max(c.status.Late, time.Since(clock.At(seconds)))
+	return true
+}
+
+func (c *crowd) write(played record.Segment) {
+	c.records.Write(played)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.status.Segments++
+	c.status.Bytes += played.Bytes
+}
+
+func (p *Profile) take(ctx context.Context, clock cue.Clock) error {
+	if p == nil || !clock.Reach(ctx, p.FromS) {
+		return nil
+	}
+	file, err := os.Create(p.File)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := pprof.StartCPUProfile(file); err != nil {
+		return err
+	}
+	defer pprof.StopCPUProfile()
+	clock.Reach(ctx, p.ToS)
+	return nil
+}

@@ -1,0 +1,132 @@
+package emulate
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net/netip"
+	"time"
+
+	"github.com/vishvananda/netlink"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+// Network is a whole venue's network on one machine. Each node has a namespace, with an unshaped veth to Backhaul,
+// which routes between them. Each link has a second, shaped veth straight to Phones, where every phone has an
+// address. Its methods must not be called concurrently.
+type Network struct {
+	Backhaul, Phones *Space
+	hosts            []*Host
+}
+
+// Host is one node's place in a Network.
+type Host struct {
+	Space   *Space
+	Address netip.Addr // on the backhaul
+	Uplink  *Device    // to the backhaul
+	number  int
+}
+
+var (
+	backhaulRange = netip.MustParsePrefix("10.1.0.0/16")
+	publicRange   = netip.MustParsePrefix("10.2.0.0/16")
+	phoneRange    = netip.MustParsePrefix("10.128.0.0/9")
+)
+
+func nth(addresses netip.Prefix, n int) netip.Addr {
+	return netip.AddrFrom4([4]byte(binary.BigEndian.AppendUint32(nil, number(addresses.Addr())+uint32(n)+1)))
+}
+
+// BackhaulAddress is the address of a program that runs in a Network's Backhaul.
+func BackhaulAddress() netip.Addr { return nth(backhaulRange, 0) }
+
+// PhoneAt is a viewer's phone in a Network.
+func PhoneAt(viewer int) Phone { return Phone{Address: nth(phoneRange, viewer)} }
+
+// Public is the address at which phones reach a link.
+func (h *Host) Public() netip.Addr { return nth(publicRange, h.number) }
+
+// NewNetwork makes a network with no nodes.
+func NewNetwork() (n *Network, err error) {
+	n = &Network{}
+	if n.Backhaul, err = NewSpace(); err != nil {
+		return nil, err
+	}
+	if n.Phones, err = NewSpace(); err != nil {
+		n.Backhaul.Close()
+		return nil, err
+	}
+	err = errors.Join(
+		n.Backhaul.Do(func() error { return sysctl("ipv4/ip_forward", "1") }),
+		n.Backhaul.own(BackhaulAddress()),
+		n.Phones.ownAll(phoneRange),
+	)
+	if err != nil {
+		n.Close()
+		return nil, err
+	}
+	return n, nil
+}
+
+// AddHost adds a node.
+func (n *Network) AddHost() (*Host, error) {
+	space, err := NewSpace()
+	if err != nil {
+		return nil, err
+	}
+	h := &Host{Space: space, number: len(n.hosts) + 1}
+	h.Address = nth(backhaulRange, h.number)
+	n.hosts = append(n.hosts, h)
+	var far *Device
+	h.Uplink, far, err = join(space, n.Backhaul, netlink.LinkAttrs{Name: "uplink", MTU: 9000}, fmt.Sprint("node", h.number))
+	if err != nil {
+		return nil, err
+	}
+	return h, errors.Join(
+		space.own(h.Address),
+		h.Uplink.route(backhaulRange, h.Address),
+		far.route(single(h.Address), BackhaulAddress()),
+	)
+}
+
+// The kernel hands packets to the shaper in trains, and the shaper lets a whole train go at once. Longer trains cost
+// less, but give each path a free burst. So a train is what the link sends in trainTime, within these limits.
+const (
+	trainTime                    = time.Millisecond
+	minTrainBytes, maxTrainBytes = 4 << 10, 16 << 10
+)
+
+// AddWire makes a host a link that serves phones on a port. The air must be the zero Air unless the kernel HasNetem.
+func (n *Network) AddWire(h *Host, port uint16, rate plan.Kbps, air Air) (*Wire, error) {
+	attrs := netlink.LinkAttrs{Name: "radio", MTU: 1500}
+	attrs.GSOMaxSize = uint32(min(max(rate.Bytes(trainTime), minTrainBytes), maxTrainBytes))
+	if air.LossPercent > 0 {
+		attrs.GSOMaxSegs = 1 // netem would lose whole trains
+	}
+	radio, far, err := join(h.Space, n.Phones, attrs, fmt.Sprint("link", h.number))
+	if err != nil {
+		return nil, err
+	}
+	err = errors.Join(h.Space.own(h.Public()), radio.route(phoneRange, h.Public()), far.route(single(h.Public()), netip.Addr{}))
+	if err == nil && air != (Air{}) {
+		err = far.delay(netlink.HANDLE_ROOT, air)
+	}
+	if err != nil {
+		return nil, err
+	}
+	shaper, err := radio.Shape(false)
+	if err != nil {
+		return nil, err
+	}
+	return shaper.AddWire(port, rate, air)
+}
+
+// Close lets go of every namespace.
+func (n *Network) Close() {
+	for _, h := range n.hosts {
+		h.Space.Close()
+	}
+	n.Backhaul.Close()
+	n.Phones.Close()
+}

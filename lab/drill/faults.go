@@ -1,0 +1,188 @@
+package drill
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/record"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
+	"github.com/kestrel-fabric/kestrel/lab/drill/cue"
+	"github.com/kestrel-fabric/kestrel/lab/drill/emulate"
+	"github.com/kestrel-fabric/kestrel/lab/scenario"
+)
+
+// strikeAll applies the faults of the nodes that run here, each on time, and undoes them.
+func (h *Hall) strikeAll(ctx context.Context, clock cue.Clock) {
+	var striking sync.WaitGroup
+	defer striking.Wait()
+	strickenUntil, cameBackS := map[string]float64{}, time.Since(clock.Zero).Seconds()
+	for _, i := range h.Scenario.Faults() {
+		e := h.Scenario.Events[i]
+		missed := h.late && e.AtS < cameBackS
+		if missed || h.Scenario.IsController(e.Node) && !h.runsAController() {
+			continue
+		}
+		if !clock.Reach(ctx, e.AtS) {
+			return
+		}
+		name, ok := h.resolve(ctx, e.Node, func(name string) bool { return strickenUntil[name] <= e.AtS })
+		if !ok {
+			h.fail(fmt.Errorf("event %d: no healthy controller could be the %s", i, e.Node))
+			continue
+		}
+		strickenUntil[name] = e.EndS()
+		if a := h.nodes[name]; a != nil {
+			striking.Go(func() {
+				if err := h.strike(ctx, clock, i, a); err != nil {
+					h.fail(fmt.Errorf("event %d, %s of %s: %w", i, e.Do, name, err))
+				}
+			})
+		}
+	}
+}
+
+func (h *Hall) runsAController() bool {
+	return slices.ContainsFunc(h.everyActor(), func(a *actor) bool { return a.role == string(trust.Controller) })
+}
+
+// resolve finds the node that an event names. In an election it waits a moment for the winner, and then takes any
+// healthy controller.
+func (h *Hall) resolve(ctx context.Context, name string, healthy func(string) bool) (string, bool) {
+	if name != scenario.Leader && name != scenario.Follower {
+		return name, true
+	}
+	leader, led := h.Leader()
+	for began := time.Now(); name == scenario.Leader && time.Since(began) < 800*time.Millisecond; leader, led = h.Leader() {
+		if led && healthy(leader) {
+			return leader, true
+		}
+		if !sleep.For(ctx, 20*time.Millisecond) {
+			break
+		}
+	}
+	for _, c := range h.Venue.Controllers {
+		if healthy(c.Name) && !(led && c.Name == leader) {
+			return c.Name, true
+		}
+	}
+	return "", false
+}
+
+func (h *Hall) strike(ctx context.Context, clock cue.Clock, index int, a *actor) error {
+	e := h.Scenario.Events[index]
+	a.stricken.Lock()
+	defer a.stricken.Unlock()
+	began := time.Now()
+	undo, err := h.apply(e, a)
+	if err != nil {
+		return err
+	}
+	h.records.Write(record.Fault{T: record.Seconds(began), Event: index, Node: a.name})
+	fmt.Fprintf(h.Progress, "%6.1f s  %s %s\n", e.AtS, e.Do, a.name)
+	if e.EndS() >= h.Scenario.DurationS || !clock.Reach(ctx, e.EndS()) {
+		return nil
+	}
+	return undo()
+}
+
+func (h *Hall) apply(e scenario.Event, a *actor) (undo func() error, err error) {
+	toggle := func(on, off syscall.Signal) func() error {
+		a.signal(on)
+		return func() error {
+			a.signal(off)
+			return nil
+		}
+	}
+	switch e.Do {
+	case scenario.Kill:
+		a.kill()
+		return a.start, h.swapDisk(a.name, e.Disk)
+	case scenario.Pause:
+		return toggle(syscall.SIGSTOP, syscall.SIGCONT), nil
+	case scenario.Corrupt:
+		if h.Rival != nil { // its players would not notice; it is spared that, and only loses the link
+			return h.changeRate(a, scenario.Event{})
+		}
+		return toggle(corruptOn, corruptOff), nil
+	case scenario.Cut:
+		return h.cut(a.name, e.From)
+	default:
+		return h.changeRate(a, e)
+	}
+}
+
+var errUnshaped = errors.New("a hall on loopback has no wires")
+
+func (h *Hall) changeRate(a *actor, e scenario.Event) (undo func() error, err error) {
+	wire := h.site.places[a.name].wire
+	if wire == nil {
+		return nil, errUnshaped
+	}
+	link, _ := h.Venue.Link(a.name)
+	restore := func() error { return wire.SetRate(link.Kbps) }
+	if e.Kbps == 0 {
+		restore, err = wire.Silence()
+	} else {
+		err = wire.SetRate(e.Kbps)
+	}
+	if err != nil || e.Silent || h.Rival != nil {
+		return restore, err
+	}
+	return func() error { return errors.Join(restore(), h.tellRate(a, link.ID, link.Kbps)) }, h.tellRate(a, link.ID, e.Kbps)
+}
+
+// tellRate does what an operator would: it edits the link's venue file, and has it read again.
+func (h *Hall) tellRate(a *actor, link plan.LinkID, kbps plan.Kbps) error {
+	told := *h.Venue
+	told.Links = slices.Clone(told.Links)
+	told.Links[link].Kbps = kbps
+	if err := told.Save(filepath.Join(h.Folder(a.name), node.VenueFile)); err != nil {
+		return err
+	}
+	a.signal(syscall.SIGHUP)
+	return nil
+}
+
+func (h *Hall) cut(name, from string) (undo func() error, err error) {
+	p := h.site.places[name]
+	if p.uplink == nil {
+		return nil, errUnshaped
+	}
+	restore, err := p.uplink.Drop(h.trafficBetween(name, from))
+	if err != nil || p.wire == nil || from != scenario.FromAll {
+		return restore, err
+	}
+	restoreWire, err := p.wire.Cut()
+	return func() error { return errors.Join(restore(), restoreWire()) }, err
+}
+
+func (h *Hall) trafficBetween(name, from string) (t emulate.Traffic) {
+	if p := h.site.places[name]; p.shared {
+		h.note(fmt.Sprintf("%s shared its machine, so cutting it from %s left the connections that it had opened itself", name, from))
+		if from == scenario.FromAll || from == scenario.FromLinks {
+			t.Ports = append(t.Ports, p.ports.main)
+		}
+		if from == scenario.FromAll || from == scenario.FromControllers {
+			t.Ports = append(t.Ports, p.ports.peer)
+		}
+		return t
+	}
+	for _, m := range members(h.Scenario) {
+		if m.name != name && (from == scenario.FromAll || from == string(m.role)+"s") {
+			t.Peers = append(t.Peers, h.site.places[m.name].host)
+		}
+	}
+	if from == scenario.FromAll {
+		t.Peers = append(t.Peers, h.site.studioAddress)
+	}
+	return t
+}

@@ -1,0 +1,199 @@
+package drill
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
+	"github.com/kestrel-fabric/kestrel/lab/drill/crowd"
+	"github.com/kestrel-fabric/kestrel/lab/drill/cue"
+	"github.com/kestrel-fabric/kestrel/lab/drill/emulate"
+	"github.com/kestrel-fabric/kestrel/lab/scenario"
+)
+
+// player is a process that plays a part of the scenario: the studio, or some of the crowd.
+type player struct {
+	cues    *os.File
+	ready   chan struct{}
+	readyAt time.Time     // set before ready is closed
+	done    chan struct{} // closed when it has ended
+
+	mu   sync.Mutex
+	news cue.Status // what it has said since it was last asked
+}
+
+func (h *Hall) startPlayer(name, role string, space *emulate.Space, cmd *exec.Cmd) (*player, error) {
+	stdin, cues, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	defer stdin.Close()
+	statuses, stdout, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	defer stdout.Close()
+	cmd.Stdin, cmd.Stdout = stdin, stdout
+	p := &player{cues: cues, ready: make(chan struct{}), done: make(chan struct{})}
+	go p.listen(statuses)
+	return p, h.cast(name, role, space, func() (*exec.Cmd, error) { return cmd, nil }).start()
+}
+
+func (p *player) listen(statuses *os.File) {
+	defer close(p.done)
+	defer p.cues.Close()
+	defer statuses.Close()
+	var s cue.Status
+	for decoder := json.NewDecoder(statuses); decoder.Decode(&s) == nil; {
+		p.mu.Lock()
+		p.news = add(p.news, s)
+		p.mu.Unlock()
+		if p.readyAt.IsZero() {
+			p.readyAt = time.Now()
+			close(p.ready)
+		}
+	}
+}
+
+func add(a, b cue.Status) cue.Status {
+	return cue.Status{
+		Unconnected: a.Unconnected + b.Unconnected, Segments: a.Segments + b.Segments, Bytes: a.Bytes + b.Bytes,
+		Late: max(a.Late, b.Late),
+	}
+}
+
+// newsOf sums what the players have said since they were last asked.
+func newsOf(players []*player) (sum cue.Status) {
+	for _, p := range players {
+		p.mu.Lock()
+		sum, p.news = add(sum, p.news), cue.Status{}
+		p.mu.Unlock()
+	}
+	return sum
+}
+
+func (h *Hall) startStudio() (err error) {
+	if h.OwnFeeds || h.site.studio == nil {
+		return nil
+	}
+	if h.beat.IsZero() {
+		h.beat = time.Now()
+	}
+	args := []string{"drill-studio", h.path(ScenarioFile), h.Folder(node.EncoderFolder)}
+	if h.Rival != nil {
+		args = slices.Clone(h.Rival.Studio)
+	}
+	h.studio, err = h.startPlayer("studio", studioRole, h.site.studio, h.command(Lab, 4, append(args, h.beat.Format(time.RFC3339Nano))...))
+	return err
+}
+
+// arrival waits until the phones should begin to connect. It returns the time to spread them over, and how much longer to
+// wait for the last. On many machines the house fills in the 20 s up to 10 s before time 0.
+func (h *Hall) arrival(ctx context.Context) (spread, patience time.Duration) {
+	if h.Machines == nil {
+		const perPhone = 8 * time.Millisecond // a core shakes hands for its paths, at both ends, in well under this
+		return perPhone * time.Duration(len(h.site.viewers)) / time.Duration(runtime.NumCPU()), 20 * time.Second
+	}
+	sleep.For(ctx, time.Until(h.Machines.Start)-30*time.Second)
+	left := time.Until(h.Machines.Start)
+	return left * 2 / 3, left / 5
+}
+
+// startCrowd deals this machine's viewers to processes, which connect and then wait for time 0.
+func (h *Hall) startCrowd(ctx context.Context) (players []*player, err error) {
+	viewers := h.site.viewers
+	if len(viewers) == 0 {
+		return nil, nil
+	}
+	spread, patience := h.arrival(ctx)
+	parts, honestParts := h.deal(viewers)
+	args := []string{"drill-crowd"}
+	if h.WitnessEvery > 0 {
+		args = []string{"drill-witness", h.path(RecordsFolder), strconv.Itoa(h.WitnessEvery)}
+	}
+	if h.Rival != nil {
+		args = h.Rival.Crowd
+	}
+	for i, part := range parts {
+		part.Name, part.Links, part.DurationS = fmt.Sprintf("crowd%s-%d", h.site.name, i), h.Venue.Links, h.Scenario.DurationS
+		if i >= honestParts {
+			args = []string{"drill-hostile", "--kinds=" + strings.Join(h.HostileKinds, ",")}
+		}
+		part.Authority, part.Records = h.authorityFolder(), h.path(RecordsFolder)
+		part.Arrival, part.Patience, part.Corrupting = spread, patience, h.corrupting()
+		if h.Profile && i == 0 {
+			from, to := h.profileSpan()
+			part.Profile = &crowd.Profile{File: h.path(ProfilesFolder, "crowd.cpu.pprof"), FromS: from, ToS: to}
+		}
+		text, err := json.Marshal(part)
+		if err != nil {
+			return nil, err
+		}
+		file := h.Folder(part.Name + ".json")
+		if err := os.WriteFile(file, text, 0o600); err != nil {
+			return nil, err
+		}
+		p, err := h.startPlayer(part.Name, crowdRole, h.site.phones, h.command(Lab, 1, append(slices.Clone(args), file)...))
+		if err != nil {
+			return nil, err
+		}
+		players = append(players, p)
+	}
+	return players, nil
+}
+
+// hostileCrowdSize is the most hostile phones in one process, since some of them hold thousands of connections.
+const hostileCrowdSize = 50
+
+// deal shares viewers among processes. Those of the honest fans come first.
+func (h *Hall) deal(viewers []int) (parts []crowd.Part, honestParts int) {
+	var honest, hostile []crowd.Fan
+	for _, viewer := range viewers {
+		if scenario.IsHostile(viewer, h.HostilePercent) {
+			hostile = append(hostile, h.fan(viewer))
+		} else {
+			honest = append(honest, h.fan(viewer))
+		}
+	}
+	parts = dealFans(honest, h.CrowdSize)
+	return append(parts, dealFans(hostile, hostileCrowdSize)...), len(parts)
+}
+
+func dealFans(fans []crowd.Fan, most int) []crowd.Part {
+	parts := make([]crowd.Part, (len(fans)+most-1)/most)
+	for i, f := range fans {
+		parts[i%len(parts)].Fans = append(parts[i%len(parts)].Fans, f)
+	}
+	return parts
+}
+
+func (h *Hall) fan(viewer int) crowd.Fan {
+	s := h.Scenario
+	f := crowd.Fan{Viewer: viewer, Phone: h.site.phone(viewer), MaxRung: s.MaxRung(viewer), Paths: s.Viewers[viewer].Paths}
+	f.Events = map[int]scenario.Event{}
+	for _, i := range s.EventsOf(viewer) {
+		f.Events[i] = s.Events[i]
+	}
+	return f
+}
+
+func awaitPlayers(ctx context.Context, players []*player) error {
+	for _, p := range players {
+		select {
+		case <-p.ready:
+		case <-ctx.Done():
+			return fmt.Errorf("the crowd or the studio is not ready: %w", context.Cause(ctx))
+		}
+	}
+	return nil
+}

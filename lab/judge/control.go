@@ -1,0 +1,206 @@
+package judge
+
+import (
+	"fmt"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/record"
+	"github.com/kestrel-fabric/kestrel/lab/scenario"
+)
+
+func idOf(p *record.Plan) plan.ID      { return plan.ID{Epoch: p.Epoch, Slot: p.Slot} }
+func acceptedIn(s record.Slot) plan.ID { return plan.ID{Epoch: s.Epoch, Slot: s.Slot} }
+
+func (v *Verdict) checkDurability() {
+	leaders := map[plan.Epoch]string{}
+	for _, t := range v.run.takeovers {
+		_, taken := leaders[t.Epoch]
+		v.require(!taken && t.Epoch > t.FromEpoch, durability, "an epoch is new and has one leader",
+			func() string { return fmt.Sprintf("%s took epoch %d at %.2f s", t.Node, t.Epoch, t.T) })
+		leaders[t.Epoch] = t.Node
+	}
+	v.Measures["epochs"] = float64(len(leaders))
+
+	v.acked = map[plan.ID]*record.Plan{}
+	for i := range v.run.plans {
+		p := &v.run.plans[i]
+		v.require(leaders[p.Epoch] == p.Node && v.acked[idOf(p)] == nil && p.Digest != "", durability, "a slot has one plan, by the epoch's leader",
+			func() string { return fmt.Sprintf("%s made plan %v at %.2f s", p.Node, idOf(p), p.T) })
+		v.acked[idOf(p)] = p
+	}
+	for _, t := range v.run.takeovers {
+		found := plan.ID{Epoch: t.FromEpoch, Slot: t.FromSlot}
+		for i := range v.run.plans {
+			p := &v.run.plans[i]
+			say := func() string {
+				return fmt.Sprintf("%s began epoch %d at %.2f s from plan %v (%.8s), but %v (%.8s) was acknowledged", t.Node, t.Epoch, t.T, found, t.FromDigest, idOf(p), p.Digest)
+			}
+			v.require(p.Epoch >= t.Epoch || !found.Before(idOf(p)), durability, "an acknowledged plan survives", say)
+			v.require(idOf(p) != found || p.Digest == t.FromDigest, durability, "a plan is read back as it was written", say)
+		}
+	}
+}
+
+func (v *Verdict) checkCapacity() {
+	byLink := map[string][]record.Slot{}
+	for _, s := range v.run.slots {
+		byLink[s.Link] = append(byLink[s.Link], s)
+	}
+	for i, link := range v.s.Links {
+		var highest plan.Epoch
+		for _, s := range byLink[link.ID] {
+			told := v.peakRate(link.ID, s.T-3*slotS, s.T+skewS, true)
+			say := func() string {
+				return fmt.Sprintf("%s at %.2f s, on plan %v after epoch %d: told %d, declared %d, granted %d kbit/s, sent %d bytes",
+					s.Link, s.T, acceptedIn(s), highest, told, s.DeclaredKbps, s.GrantedKbps, s.SentBytes)
+			}
+			v.require(s.Epoch == 0 || s.Epoch >= highest, capacity, "a link's epoch never goes back", say)
+			v.require(s.Epoch == 0 || v.acked[acceptedIn(s)] != nil, capacity, "a link accepts only acknowledged plans", say)
+			v.require(s.GrantedKbps <= s.DeclaredKbps, capacity, "a link is granted no more than it declares", say)
+			v.require(float64(s.SentBytes) <= bytesAt(s.DeclaredKbps, slotS), capacity, "a link sends no more than it declares", say)
+			v.require(s.DeclaredKbps <= told, capacity, "a link declares no more than its rate", say)
+			highest = max(highest, s.Epoch)
+		}
+		v.checkBooks(plan.LinkID(i), byLink[link.ID])
+	}
+}
+
+// checkBooks catches a link that stays within its slots by leaving bytes out of them, or by having too many.
+func (v *Verdict) checkBooks(id plan.LinkID, slots []record.Slot) {
+	link, lives, sent := v.s.Links[id], 1.0, 0
+	for _, i := range v.s.FaultsOf(id) {
+		if e := v.s.Events[i]; e.Do == scenario.Kill || e.Do == scenario.Pause && e.ForS == 0 {
+			lives++
+		}
+	}
+	for _, s := range slots {
+		sent += s.SentBytes
+	}
+	unwritten := lives * bytesAt(link.Kbps, slotS) // a life's last slot
+	v.require(float64(v.keptBytes[link.ID]-sent) <= unwritten, capacity, "a link's slots account for every byte",
+		func() string {
+			return fmt.Sprintf("%s wrote down %d bytes, and viewers kept %d", link.ID, sent, v.keptBytes[link.ID])
+		})
+	if len(slots) > 0 {
+		tookS := slots[len(slots)-1].T - slots[0].T
+		v.require(float64(len(slots)) <= tookS/slotS+2*lives, capacity, "a slot lasts 500 ms",
+			func() string { return fmt.Sprintf("%s had %d slots in %.1f s", link.ID, len(slots), tookS) })
+	}
+}
+
+func (v *Verdict) checkExpiry() {
+	var ungranted tally
+	for w, g := range v.played {
+		if v.steady(w.Viewer, g.Requested) && v.majorityThrough(g.Requested-settleS, g.Requested) {
+			ungranted.add(g.Epoch == 0)
+		}
+		if g.Rung == 0 {
+			continue
+		}
+		say := func() string { return describe(g) }
+		p := v.acked[grantOf(g)]
+		v.require(p != nil && g.Rung <= g.GrantedRung, expiry, "a segment is within its grant", say)
+		v.require(p == nil || g.Requested >= p.T-skewS && g.Requested <= p.T+4*slotS+skewS, expiry, "a grant holds for 4 slots from its plan", say)
+	}
+	v.Measures["ungranted"] = ungranted.share()
+}
+
+// wholePlan is one of the plans that the leader wrote out in full.
+type wholePlan struct {
+	grants map[plan.ViewerID]record.Grant
+	load   map[string]plan.Kbps
+}
+
+func total(g record.Grant) (sum plan.Kbps) {
+	for _, kbps := range g.SplitKbps {
+		sum += kbps
+	}
+	return sum
+}
+
+// checkWholePlans holds what links and viewers said of their grants against what the leader said.
+func (v *Verdict) checkWholePlans() {
+	whole := map[plan.ID]wholePlan{}
+	for _, line := range v.run.grants {
+		id := plan.ID{Epoch: line.Epoch, Slot: line.Slot}
+		whole[id] = v.checkWholePlan(id, line.Grants)
+	}
+	v.require(len(v.acked) > 0 && len(whole) >= len(v.acked)/20, fairPlay, "one plan in ten is written out whole",
+		func() string { return fmt.Sprintf("%d of %d were", len(whole), len(v.acked)) })
+
+	var planned, counted plan.Kbps
+	for _, s := range v.run.slots {
+		// A link goes on naming its last plan after the grants have expired, and then rightly counts none.
+		acked, known := v.acked[acceptedIn(s)]
+		if p, ok := whole[acceptedIn(s)]; ok && known && s.T < acked.T+plan.GrantLife.Seconds() {
+			planned, counted = planned+p.load[s.Link], counted+s.GrantedKbps
+		}
+	}
+	v.require(counted*5 >= planned*4, capacity, "links count the grants of the plans that they accept",
+		func() string { return fmt.Sprintf("they counted %d of %d kbit/s", counted, planned) })
+
+	var followed, bytes float64
+	for _, g := range v.played {
+		p, ok := whole[grantOf(g)]
+		if !ok {
+			continue
+		}
+		grant := p.grants[g.Viewer]
+		v.require(g.GrantedRung == grant.Rung, expiry, "the grant in hand is the plan's",
+			func() string { return fmt.Sprintf("%s; the plan gave rung %d", describe(g), grant.Rung) })
+		bytes += float64(g.Bytes)
+		for link, kept := range g.Links {
+			followed += min(float64(kept), float64(g.Bytes)*over(int(grant.SplitKbps[link]), int(total(grant))))
+		}
+	}
+	v.Measures["split_followed"] = over(followed, bytes)
+}
+
+func (v *Verdict) checkWholePlan(id plan.ID, grants []record.Grant) wholePlan {
+	const roundingKbps = 1
+	p := wholePlan{make(map[plan.ViewerID]record.Grant, len(grants)), map[string]plan.Kbps{}}
+	for _, g := range grants {
+		p.grants[g.Viewer] = g
+		for link, kbps := range g.SplitKbps {
+			p.load[link] += kbps
+		}
+		v.require(g.Rung <= 0 || g.Rung <= v.s.Ladder.Top() && total(g) >= v.s.Ladder[g.Rung]-roundingKbps, capacity, "a grant's split carries its rung",
+			func() string {
+				return fmt.Sprintf("plan %v gives viewer %d rung %d over %v", id, g.Viewer, g.Rung, g.SplitKbps)
+			})
+	}
+	acked := v.acked[id]
+	for link, kbps := range p.load {
+		v.require(acked != nil && kbps <= v.peakRate(link, acked.T-4*slotS, acked.T, true), capacity, "a plan fits its links",
+			func() string { return fmt.Sprintf("plan %v puts %d kbit/s on %s", id, kbps, link) })
+	}
+	return p
+}
+
+func (v *Verdict) measurePlans() {
+	reached := map[plan.ID]bool{}
+	for _, s := range v.run.slots {
+		reached[acceptedIn(s)] = true
+	}
+	var solves []float64
+	reports, marks := 0, []float64{0}
+	for _, p := range v.run.plans {
+		if p.T < 0 || p.T > v.s.DurationS {
+			continue
+		}
+		solves, reports = append(solves, p.SolveMs), reports+p.Reports
+		if reached[idOf(&p)] {
+			marks = append(marks, p.T)
+		}
+	}
+	marks = append(marks, v.s.DurationS)
+	gap := 0.0
+	for i, to := range marks[1:] {
+		if v.majorityThrough(marks[i], to) {
+			gap = max(gap, to-marks[i])
+		}
+	}
+	v.Measures["plan_gap_max_s"] = gap
+	v.Measures["solve_p99_ms"] = quantile(solves, 0.99)
+	v.Measures["reports_per_slot"] = over(float64(reports)*slotS, v.viewedS)
+}

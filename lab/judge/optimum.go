@@ -1,0 +1,77 @@
+package judge
+
+import (
+	"math"
+	"slices"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/lab/scenario"
+)
+
+// optimum is the offline fair optimum of one moment: the rates that maximise the sum of log(rate), knowing the true
+// state of every link and path.
+//
+// Under these limits that is also the max-min fair point, which is found by raising everyone's demand together and
+// seeing who gets stuck. A viewer's fair rate reaches a level if, with every demand at that level, no best routing can
+// leave the viewer short. Only the ladder's levels matter here, and nobody asks for a rung that its screen does not
+// want or that its paths could not carry even in an empty hall.
+type optimum struct {
+	fair      []int8 // by viewer: its fair rung, or -1 if it has none or is not watching
+	uncovered []bool // by viewer
+	watching  int
+	// bound is the most that the viewers' utilities can add up to, if equals take turns on the odd rung.
+	bound float64
+}
+
+func (v *Verdict) solveOptima() {
+	for _, kbps := range v.s.Ladder {
+		v.utility = append(v.utility, math.Log(float64(kbps)/float64(v.s.Ladder[0])))
+	}
+	v.optima = make([]optimum, int(math.Ceil(v.s.DurationS)))
+	inParallel(len(v.optima), func(second int) {
+		t := float64(second) + 0.5
+		var watching []int
+		for i := range v.viewings {
+			if w := &v.viewings[i]; w.TapS <= t && t < w.EndS {
+				watching = append(watching, w.Viewer)
+			}
+		}
+		v.optima[second] = solve(v.s, t, watching, v.utility)
+	})
+}
+
+func solve(s *scenario.Scenario, t float64, watching []int, utility []float64) optimum {
+	o := optimum{fair: slices.Repeat([]int8{-1}, len(s.Viewers)), uncovered: make([]bool, len(s.Viewers)), watching: len(watching)}
+
+	h := hallAt(s, t, watching)
+	heaviest := slices.Max(append([]float64{1.1}, s.SizeFactors...))
+	for i := range h.seats {
+		h.seats[i].unmet = plan.Kbps(heaviest * float64(s.Ladder[0]))
+	}
+	h.route()
+	for i, short := range h.short() {
+		o.uncovered[watching[i]] = short
+	}
+
+	h = hallAt(s, t, watching)
+	var below plan.Kbps
+	for r, kbps := range s.Ladder {
+		var climbers []int
+		for i, viewer := range watching {
+			if r == 0 || plan.Rung(r) <= s.MaxRung(viewer) && kbps <= h.seats[i].alone {
+				h.seats[i].unmet += kbps - below
+				climbers = append(climbers, i)
+			}
+		}
+		climbed := float64(h.route()) / float64(kbps-below)
+		o.bound += climbed * (utility[r] - utility[max(0, r-1)])
+		short := h.short()
+		for _, i := range climbers {
+			if !short[i] {
+				o.fair[watching[i]] = int8(r)
+			}
+		}
+		below = kbps
+	}
+	return o
+}

@@ -1,0 +1,194 @@
+package evening
+
+import (
+	"fmt"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/lab/scenario"
+)
+
+// All lists the built-in evenings.
+func All() []Evening {
+	small := func(seconds float64) Options {
+		return Options{Seats: 270, Links: 9, LinkKbps: 60_000, DurationS: seconds}
+	}
+	full := func(seconds float64) Options {
+		return Options{Seats: 9000, Links: 60, LinkKbps: 300_000, DurationS: seconds}
+	}
+	stormy, five := small(90), full(120)
+	stormy.RandomFaults, five.Controllers = true, 5
+	return []Evening{
+		{"small", "a small hall, and nothing fails", small(30), (*script).fill},
+		{"rehearsal", "a small hall loses its leader and a link", small(50), (*script).rehearsal},
+		{"random-faults", "a goal in a small hall, amid faults of every kind drawn from the seed", stormy, (*script).oneGoal},
+		{"soak", "half an hour with a goal and a fault every few minutes", Options{Seats: 600, Links: 12, LinkKbps: 100_000, DurationS: 1800}, (*script).soak},
+		{"full-house", "every seat watches, and nothing fails", full(120), (*script).fill},
+		{"match-night", "two goals, with the leader and links failing as the house taps", full(180), (*script).matchNight},
+		{"herd", "two links in three sag together, then everyone taps one replay", full(120), (*script).herd},
+		{"dying-links", "links die, crawl, freeze and alter bytes, and paths fade", full(150), (*script).dyingLinks},
+		{"dying-origins", "origins and relaying links fail just as each replay arrives", full(90), (*script).dyingOrigins},
+		{"failover", "the controllers fail in every way, and then all at once", full(190), (*script).failover},
+		{"five-controllers", "five replicas lose two at once, the leader among them", five, (*script).twoAtOnce},
+		{"worst-order", "old and empty disks come back first, and the newest plan last", full(100), (*script).worstOrder},
+		{"pile-up", "controllers, an origin and links fail together at each goal", full(110), (*script).pileUp},
+		{"second-blow", "each fault comes while the last is still being mended", full(150), (*script).secondBlow},
+		{"other-ladder", "match night on nine uneven rungs", full(180), (*script).otherLadder},
+		{"unequal-links", "match night on links from 0.15 to 3 times the usual rate", full(180), (*script).unequalLinks},
+		{"uneven-segments", "match night with segments from 0.2 to 1.9 times nominal", full(180), (*script).unevenSegments},
+		{"hopping", "fans hop over 100 feeds every few seconds", full(120), (*script).hopping},
+		{"walking", "four fans in ten walk round the hall at half time", full(120), (*script).halfTime},
+		{"overload", "the home end cannot carry even the lowest rung for a while", full(120), (*script).overload},
+	}
+}
+
+func (s *script) rehearsal() {
+	s.fill()
+	s.strike(s.part(0.4), s.part(0.16), kill(scenario.Leader, scenario.DiskKept))
+	s.strike(s.part(0.52), s.part(0.16), sag(s.link(0.5), 0))
+}
+
+func (s *script) oneGoal() {
+	s.fill()
+	s.fade(0.02)
+	s.goal(s.part(s.between(0.3, 0.7)), 0.5, 3)
+}
+
+func (s *script) matchNight() {
+	first, second := s.part(0.25), s.part(0.67)
+	s.fill()
+	s.goal(first, 0.8, 3)
+	s.goal(second, 0.8, 3)
+	s.strike(first+1.3, s.part(0.055), kill(scenario.Leader, scenario.DiskKept))
+	s.strike(s.part(0.47), s.part(0.08), sag(s.link(0.07), 0))
+	s.strike(s.part(0.47), s.part(0.08), sag(s.link(0.72), 0.2))
+	s.strike(second+1.1, s.part(0.08), kill(s.link(0.27).ID, scenario.DiskKept))
+	s.strike(second+2.4, s.part(0.022), pause(scenario.Leader))
+}
+
+func (s *script) herd() {
+	s.fill()
+	s.goal(s.part(0.62), 1, 2)
+	for _, link := range s.some(2.0/3, len(s.Links)) {
+		s.strike(s.part(0.3), s.part(0.125), sag(s.Links[link], 0.73))
+	}
+}
+
+func (s *script) dyingLinks() {
+	s.fill()
+	s.fade(0.01)
+	s.inTurn(s.part(0.23), s.part(0.82), 0.7, kill(s.link(0.22).ID, scenario.DiskEmpty), sag(s.link(0), 0), sag(s.link(0.77), 0.1),
+		pause(s.link(0.37).ID), corrupt(s.link(0.87).ID), kill(scenario.OriginName(0), scenario.DiskEmpty))
+	for _, link := range s.some(0.1, len(s.Links)) {
+		s.strike(s.part(0.83), s.part(0.05), cut(s.Links[link].ID, scenario.FromAll))
+	}
+}
+
+func (s *script) dyingOrigins() {
+	first, second, length := s.part(0.25), s.part(0.67), s.part(0.07)
+	o0, o1 := scenario.OriginName(0), scenario.OriginName(1)
+	s.fill()
+	s.goal(first, 0.8, 3)
+	s.goal(second, 0.8, 3)
+	s.strike(first-0.7, length, pause(o0))
+	s.strike(first-0.7, length, pause(s.link(0.05).ID))
+	s.strike(s.part(0.38), length, kill(o1, scenario.DiskEmpty))
+	s.strike(s.part(0.5), length, kill(o0, scenario.DiskOld))
+	s.strike(second-0.7, length, cut(o1, scenario.FromAll))
+	s.strike(second-0.7, length, kill(s.link(0.35).ID, scenario.DiskKept))
+	s.strike(s.part(0.83), length, cut(o0, scenario.FromLinks))
+}
+
+func (s *script) failover() {
+	s.fill()
+	s.inTurn(s.part(0.18), s.part(0.74), 0.4, kill(scenario.Leader, scenario.DiskKept), pause(scenario.Leader),
+		cut(scenario.Leader, scenario.FromControllers), cut(scenario.Leader, scenario.FromLinks), kill(scenario.Leader, scenario.DiskEmpty),
+		kill(scenario.Follower, scenario.DiskOld), cut(s.link(0.27).ID, scenario.FromControllers))
+	for i := range s.Controllers {
+		s.strike(s.part(0.76), s.part(0.08), kill(scenario.ControllerName(i), scenario.DiskKept))
+	}
+}
+
+func (s *script) twoAtOnce() {
+	s.fill()
+	s.goal(s.part(0.25)-1, 0.8, 3)
+	for i, pair := range [][2]scenario.Event{
+		{kill(scenario.Leader, scenario.DiskKept), kill(scenario.Follower, scenario.DiskKept)},
+		{pause(scenario.Leader), cut(scenario.Follower, scenario.FromAll)},
+		{kill(scenario.Leader, scenario.DiskEmpty), kill(scenario.Follower, scenario.DiskOld)},
+	} {
+		for _, e := range pair {
+			s.strike(s.part(0.25*float64(i+1)), s.part(0.07), e)
+		}
+	}
+}
+
+func (s *script) otherLadder() {
+	s.Ladder = plan.Ladder{350, 900, 1100, 1600, 3000, 3500, 6000, 9500, 16000}
+	for _, viewer := range s.Viewers {
+		*viewer.MaxRung = plan.Rung(2 + s.random.IntN(len(s.Ladder)-2))
+	}
+	s.matchNight()
+}
+
+func (s *script) unequalLinks() {
+	factors := []float64{0.15, 0.3, 0.5, 0.8, 1.25, 3}
+	for i, link := range s.random.Perm(len(s.Links)) {
+		s.Links[link].Kbps = scaled(s.Links[link].Kbps, factors[(i+3)%len(factors)])
+	}
+	s.matchNight()
+}
+
+func (s *script) unevenSegments() {
+	s.varySizes(0.2, 1.9)
+	s.matchNight()
+}
+
+func (s *script) hopping() {
+	for len(s.Feeds) < 12 {
+		s.addCameras(fmt.Sprint("camera-", len(s.Feeds)))
+	}
+	for len(s.Feeds) < 100 {
+		s.addReplay(max(0, s.part(s.between(-0.4, 0.8))), 2+s.random.IntN(5))
+	}
+	s.hop()
+}
+
+func (s *script) halfTime() {
+	s.tuneIn()
+	s.walk(0.4, s.part(0.25), s.part(0.75))
+}
+
+// overload throttles the home end's links, and then has the fans who had not yet tuned in do so, there and everywhere.
+func (s *script) overload() {
+	for viewer := range s.Viewers {
+		if viewer%3 == 0 {
+			s.tapCamera(s.part(s.between(0.4, 0.5)), viewer)
+		} else {
+			s.tapCamera(s.between(0, s.rampS()), viewer)
+		}
+	}
+	homeEnd := s.Links[:(len(s.Links)+2)/3]
+	if len(s.Links) >= 6*tiers {
+		homeEnd = s.Links[:3*tiers]
+	}
+	// Each link is left room for the lowest rung of half the fans whose strongest path it is.
+	fans := map[string]int{}
+	for _, viewer := range s.Viewers {
+		fans[strongest(viewer.Paths)]++
+	}
+	for _, link := range homeEnd {
+		kbps := min(link.Kbps, scaled(s.Ladder[0], 0.5*float64(fans[link.ID])))
+		s.strike(s.part(0.3), s.part(0.4), scenario.Event{Do: scenario.Rate, Node: link.ID, Kbps: kbps})
+	}
+}
+
+func (s *script) soak() {
+	const roundS = 150
+	s.fill()
+	for round := range int(s.DurationS / roundS) {
+		at, link := float64(round)*roundS, s.link(s.random.Float64())
+		s.goal(at+45, 0.8, 3)
+		// Few of these restart a process, since a restart would hide what it leaks.
+		s.strike(at+100, 6, []scenario.Event{pause(scenario.Leader), sag(link, 0), cut(link.ID, scenario.FromAll), kill(s.link(0).ID, scenario.DiskKept)}[round%4])
+	}
+}

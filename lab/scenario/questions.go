@@ -1,0 +1,162 @@
+package scenario
+
+import (
+	"math"
+	"strconv"
+	"strings"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+// index makes the questions cheap. Its lists hold positions in Events, in order.
+type index struct {
+	links    map[string]plan.LinkID
+	feeds    map[string]Feed
+	byViewer [][]int
+	byLink   [][]int
+	faults   []int
+	viewings []Viewing
+}
+
+func (s *Scenario) index() *index {
+	s.once.Do(func() {
+		x := index{
+			links: map[string]plan.LinkID{}, feeds: map[string]Feed{},
+			byViewer: make([][]int, len(s.Viewers)), byLink: make([][]int, len(s.Links)),
+		}
+		for i, link := range s.Links {
+			x.links[link.ID] = plan.LinkID(i)
+		}
+		for _, feed := range s.Feeds {
+			x.feeds[feed.ID] = feed
+		}
+		for i, e := range s.Events {
+			if !e.IsFault() {
+				x.byViewer[e.Viewer] = append(x.byViewer[e.Viewer], i)
+				continue
+			}
+			x.faults = append(x.faults, i)
+			if link, ok := x.links[e.Node]; ok {
+				x.byLink[link] = append(x.byLink[link], i)
+			}
+		}
+		for _, events := range x.byViewer {
+			x.addViewings(s, events)
+		}
+		s.built = x
+	})
+	return &s.built
+}
+
+func (x *index) addViewings(s *Scenario, events []int) {
+	open := false
+	for _, i := range events {
+		e := s.Events[i]
+		if e.Do == Move || e.AtS > s.DurationS {
+			continue
+		}
+		if open {
+			x.viewings[len(x.viewings)-1].EndS = e.AtS
+		}
+		if open = e.Do == Watch; open {
+			x.viewings = append(x.viewings, Viewing{Viewer: e.Viewer, Event: i, Feed: x.feeds[e.Feed], TapS: e.AtS, EndS: s.DurationS})
+		}
+	}
+}
+
+// LinkID finds a link by its name.
+func (s *Scenario) LinkID(name string) (plan.LinkID, bool) {
+	id, ok := s.index().links[name]
+	return id, ok
+}
+
+// Feed finds a feed by its name.
+func (s *Scenario) Feed(name string) (Feed, bool) {
+	feed, ok := s.index().feeds[name]
+	return feed, ok
+}
+
+// IsController tells whether the name is a controller's, or Leader or Follower.
+func (s *Scenario) IsController(node string) bool {
+	return node == Leader || node == Follower || numbered(node, "c", s.Controllers)
+}
+
+// IsOrigin tells whether the name is an origin's.
+func (s *Scenario) IsOrigin(node string) bool { return numbered(node, "o", s.Origins) }
+
+func numbered(node, prefix string, count int) bool {
+	i, err := strconv.Atoi(strings.TrimPrefix(node, prefix))
+	return err == nil && 0 <= i && i < count && node == prefix+strconv.Itoa(i)
+}
+
+// MaxRung is the most that the viewer's screen wants.
+func (s *Scenario) MaxRung(viewer int) plan.Rung {
+	if rung := s.Viewers[viewer].MaxRung; rung != nil {
+		return *rung
+	}
+	return s.Ladder.Top()
+}
+
+// SegmentBytes is the length of segment seq of any feed at a rung.
+func (s *Scenario) SegmentBytes(seq int, rung plan.Rung) int {
+	factor := 1.0
+	if len(s.SizeFactors) > 0 {
+		factor = s.SizeFactors[seq%len(s.SizeFactors)]
+	}
+	return int(math.Round(float64(s.Ladder[rung].Bytes(plan.SegmentTime)) * factor))
+}
+
+// EventsOf lists the positions in Events of all that one viewer does. The caller must not change the list.
+func (s *Scenario) EventsOf(viewer int) []int { return s.index().byViewer[viewer] }
+
+// Faults lists the positions in Events of every fault. The caller must not change the list.
+func (s *Scenario) Faults() []int { return s.index().faults }
+
+// FaultsOf lists the positions in Events of one link's faults. The caller must not change the list.
+func (s *Scenario) FaultsOf(link plan.LinkID) []int { return s.index().byLink[link] }
+
+// Viewing runs from a tap to the viewer's next tap, its leaving, or the end of the evening. A replay's viewing also ends
+// with its last segment, but only a run can say when that was.
+type Viewing struct {
+	Viewer     int
+	Event      int // the position of the tap in Events
+	Feed       Feed
+	TapS, EndS float64
+}
+
+// Viewings lists every viewing, by viewer and then by time. The caller must not change the list.
+func (s *Scenario) Viewings() []Viewing { return s.index().viewings }
+
+// PathsAt is the viewer's true paths at t. The caller must not change them.
+func (s *Scenario) PathsAt(viewer int, t float64) Paths {
+	paths := s.Viewers[viewer].Paths
+	for _, i := range s.EventsOf(viewer) {
+		if e := &s.Events[i]; e.AtS > t {
+			break
+		} else if e.Do == Move {
+			paths = e.Paths
+		}
+	}
+	return paths
+}
+
+// FaultAt is the fault that the link is under at t, if any.
+func (s *Scenario) FaultAt(link plan.LinkID, t float64) (Event, bool) {
+	for _, i := range s.FaultsOf(link) {
+		if s.Events[i].InForce(t) {
+			return s.Events[i], true
+		}
+	}
+	return Event{}, false
+}
+
+// RateAt is the link's true rate on the wire at t. A link under any fault but a change of rate counts as 0.
+func (s *Scenario) RateAt(link plan.LinkID, t float64) plan.Kbps {
+	switch fault, ok := s.FaultAt(link, t); {
+	case !ok:
+		return s.Links[link].Kbps
+	case fault.Do == Rate:
+		return fault.Kbps
+	}
+	return 0
+}

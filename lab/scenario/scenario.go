@@ -1,0 +1,147 @@
+// Package scenario is a venue and an evening in it, spelled out with nothing left to chance, so that two systems can be
+// given exactly the same work. Rates are kbit/s on the wire, and times are seconds from the start.
+package scenario
+
+import (
+	"math"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+// Scenario is one file's content. Its methods assume that it is valid. They are safe for concurrent use, and index it
+// on first use, after which it must not change.
+type Scenario struct {
+	Name        string      `json:"name"`
+	DurationS   float64     `json:"duration_s"`
+	Ladder      plan.Ladder `json:"ladder_kbps"`
+	SizeFactors []float64   `json:"size_factors,omitempty"`
+	Controllers int         `json:"controllers"`
+	Origins     int         `json:"origins"`
+	Feeds       []Feed      `json:"feeds"`
+	// Links is indexed by plan.LinkID.
+	Links []Link `json:"links"`
+	// Viewers is indexed by a viewer's id.
+	Viewers []Viewer `json:"viewers"`
+	// Events is sorted by time.
+	Events []Event `json:"events"`
+
+	once  sync.Once
+	built index
+}
+
+// The kinds of feed.
+const (
+	Live   = "live"
+	Replay = "replay"
+)
+
+// Feed is a camera or a replay.
+type Feed struct {
+	ID   string `json:"id"`
+	Kind string `json:"kind"`
+	// Segments is a replay's length. All of them reach the origins at ReadyS.
+	Segments int     `json:"segments,omitempty"`
+	ReadyS   float64 `json:"ready_s,omitempty"`
+}
+
+// Link is one edge link and its wire.
+type Link struct {
+	ID          string    `json:"id"`
+	Kbps        plan.Kbps `json:"kbps"`
+	DelayMs     float64   `json:"delay_ms,omitempty"` // one way
+	LossPercent float64   `json:"loss_percent,omitempty"`
+}
+
+// Paths names the links that a phone reaches, each with the ceiling that its signal allows.
+type Paths map[string]plan.Kbps
+
+// Viewer is one phone, as it is at the start.
+type Viewer struct {
+	ID    int   `json:"id"`
+	Paths Paths `json:"paths"`
+	// MaxRung is nil for the top of the ladder. Scenario.MaxRung resolves it.
+	MaxRung *plan.Rung `json:"max_rung,omitempty"`
+}
+
+// Action is what an event does.
+type Action string
+
+// What fans do, and then the faults.
+const (
+	Watch   Action = "watch"
+	Leave   Action = "leave"
+	Move    Action = "move"
+	Rate    Action = "rate"
+	Kill    Action = "kill"
+	Pause   Action = "pause"
+	Cut     Action = "cut"
+	Corrupt Action = "corrupt"
+)
+
+// Leader and Follower name whichever healthy controller has that role when the event happens.
+const (
+	Leader   = "leader"
+	Follower = "follower"
+)
+
+// The disks with which a killed node can come back.
+const (
+	DiskKept  = "kept"
+	DiskEmpty = "empty"
+	DiskOld   = "old"
+)
+
+// What a node can be cut from.
+const (
+	FromAll         = "all"
+	FromControllers = "controllers"
+	FromLinks       = "links"
+)
+
+// Event is one thing that happens. Load fills in the defaults of Disk and From.
+type Event struct {
+	AtS    float64   `json:"at_s"`
+	Do     Action    `json:"do"`
+	Viewer int       `json:"viewer"`           // watch, leave, move
+	Feed   string    `json:"feed,omitempty"`   // watch
+	Paths  Paths     `json:"paths,omitzero"`   // move
+	Node   string    `json:"node,omitempty"`   // faults
+	Kbps   plan.Kbps `json:"kbps"`             // rate
+	Silent bool      `json:"silent,omitempty"` // move, rate
+	Disk   string    `json:"disk,omitempty"`   // kill
+	From   string    `json:"from,omitempty"`   // cut
+	// ForS is how long a fault lasts. Zero means to the end.
+	ForS float64 `json:"for_s,omitempty"`
+}
+
+// IsFault tells whether the event happens to a node, not to a viewer.
+func (e Event) IsFault() bool { return e.Do != Watch && e.Do != Leave && e.Do != Move }
+
+// EndS is when a fault is undone, which is +Inf if it lasts to the end.
+func (e Event) EndS() float64 {
+	if e.ForS == 0 {
+		return math.Inf(1)
+	}
+	return e.AtS + e.ForS
+}
+
+// InForce tells whether a fault has begun and not yet ended at t.
+func (e Event) InForce(t float64) bool { return e.AtS <= t && t < e.EndS() }
+
+// Duration converts a scenario's seconds.
+func Duration(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }
+
+// ControllerName is the name of the i-th controller.
+func ControllerName(i int) string { return "c" + strconv.Itoa(i) }
+
+// OriginName is the name of the i-th origin.
+func OriginName(i int) string { return "o" + strconv.Itoa(i) }
+
+// IsHostile tells whether a viewer is among the given percentage that a drill replaces with hostile phones. They are
+// spread evenly over the seats.
+func IsHostile(viewer int, percent float64) bool {
+	return int(float64(viewer+1)*percent/100) > int(float64(viewer)*percent/100)
+}

@@ -1,0 +1,337 @@
+package origins
+
+import (
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+// tally counts what happened, so that a run in which nothing does cannot pass for a good one.
+type tally struct{ confirmed, shortNames, fullNames, withdrawn, expired, disks, plannedDisks int }
+
+// judge goes by what callers were told and by what is truly on the disks.
+type judge struct {
+	*world
+	broken error
+	tally
+
+	digests map[media.Ref]media.Digest
+	replays map[media.ID]*replay
+	order   []media.ID // of replays, as they were made
+	// madeApart counts the replays that two origins made, or one while the origins were not all in touch and level.
+	madeApart int
+	names     map[media.ID]media.ID // that a cut was confirmed under
+	// savedOn has each confirmed seq, with the origins that have answered for it. One that loses its disk is struck out.
+	savedOn map[file]map[*origin]bool
+	asked   map[media.ID]bool // to be withdrawn
+	// withdrawnOn is like savedOn, with the time of each confirmation.
+	withdrawnOn map[media.ID]map[*origin]time.Time
+}
+
+type replay struct {
+	older   map[media.ID]bool // the replays that each origin knew when it made this one
+	blind   bool              // an origin with a replaced disk made it
+	expired bool
+}
+
+func newJudge(w *world) *judge {
+	return &judge{
+		world: w, digests: map[media.Ref]media.Digest{}, replays: map[media.ID]*replay{}, names: map[media.ID]media.ID{},
+		savedOn: map[file]map[*origin]bool{}, asked: map[media.ID]bool{}, withdrawnOn: map[media.ID]map[*origin]time.Time{},
+	}
+}
+
+func (j *judge) breach(format string, args ...any) {
+	if j.broken == nil {
+		j.broken = fmt.Errorf(format, args...)
+		j.tell("%v", j.broken)
+	}
+}
+
+func (j *judge) must(err error) {
+	if err != nil {
+		j.breach("two contents: %v", err)
+	}
+}
+
+// No name has two contents.
+
+func (j *judge) sawDigest(where string, ref media.Ref, digest media.Digest) {
+	if first, ok := j.digests[ref]; ok && first != digest {
+		j.breach("two contents: %v has other bytes on %s", ref, where)
+	}
+	j.digests[ref] = digest
+}
+
+func (j *judge) sawDigests(where string, a media.Announcement) {
+	for rung, digest := range a.Digests {
+		j.sawDigest(where, a.Ref(a.Seq, plan.Rung(rung)), digest)
+	}
+}
+
+func (j *judge) named(o *origin, name, id media.ID) {
+	j.tell("%s confirms %v as %v", o.name, id, name)
+	if first, ok := j.names[name]; ok && first != id {
+		j.breach("two contents: %v was confirmed for %v and for %v", name, first, id)
+	}
+	if j.names[name] = id; name.Take == 0 {
+		j.shortNames++
+	} else {
+		j.fullNames++
+	}
+}
+
+// lookAt follows any news of a take at a link.
+func (j *judge) lookAt(k *link, id media.ID) {
+	if !k.withdrawn[id].IsZero() && k.directory.Find(id.String()) != nil {
+		j.breach("withdrawn, and back: %v on %s", id, k.name)
+	}
+	t := k.directory.Find(id.Feed)
+	if t == nil || t.Kind != media.Replay {
+		return
+	}
+	// An origin that has lost its disk, and cannot reach the others, cannot know which names are taken.
+	if owner, ok := j.names[media.ID{Feed: id.Feed}]; ok && owner != t.ID() && !j.replays[t.ID()].blind && k.played[id.Feed] != t.ID() {
+		j.breach("two contents: %s was confirmed for %v, and %s has it for %v", id.Feed, owner, k.name, t.ID())
+	}
+	if was, ok := k.played[id.Feed]; ok && was != t.ID() && len(j.savedOn[file{was, 0}]) > 0 && !j.replays[was].blind && !j.replays[t.ID()].blind {
+		j.breach("two contents: on %s, %s stood for %v and now for %v", k.name, id.Feed, was, t.ID())
+	}
+	k.played[id.Feed] = t.ID()
+}
+
+// Nothing confirmed is lost.
+
+func (j *judge) made(o *origin, d media.Description, level bool) {
+	known := map[media.ID]bool{}
+	for _, s := range o.catalog.Statuses() {
+		known[s.ID()] = true
+	}
+	r := j.replays[d.ID()]
+	if r != nil || !level {
+		j.madeApart++
+	}
+	if r == nil {
+		r = &replay{older: known}
+		j.replays[d.ID()], j.order = r, append(j.order, d.ID())
+	}
+	maps.DeleteFunc(r.older, func(id media.ID, _ bool) bool { return !known[id] }) // origins that are apart may both make it
+	r.blind = r.blind || o.replaced
+}
+
+func (j *judge) confirmed(o *origin, id media.ID, first, length int) {
+	j.tally.confirmed++
+	for f := (file{id, first}); f.seq < first+length; f.seq++ {
+		if _, ok := o.disk.sets[f]; !ok || o.disk.takes[id].Take == 0 {
+			j.breach("lost: %s confirmed %v/%d, which is not on its disk", o.name, id, f.seq)
+		}
+		if j.savedOn[f] == nil {
+			j.savedOn[f] = map[*origin]bool{}
+		}
+		j.savedOn[f][o] = true
+	}
+}
+
+// deleting comes before an origin deletes a replay's files.
+func (j *judge) deleting(d media.Description) {
+	r := j.replays[d.ID()]
+	if r == nil || j.asked[d.ID()] || r.expired {
+		return
+	}
+	r.expired = true
+	j.expired++
+	newer := slices.DeleteFunc(slices.Clone(j.order), func(id media.ID) bool { return r.older[id] })
+	if len(newer) < j.limits.Replays || d.ID() == j.order[len(j.order)-1] {
+		j.breach("lost: %v expired, though only %v can be newer, and the last made is %v", d.ID(), newer, j.order[len(j.order)-1])
+	}
+}
+
+func (j *judge) removed(id media.ID) bool { return j.asked[id] || j.replays[id].expired }
+
+// vouches tells whether an origin says that it is ready, having heard all that its peers have to say.
+func (o *origin) vouches() bool {
+	return o.catalog != nil && o.catalog.Ready() == nil && !slices.ContainsFunc(o.lines, func(l *line) bool { return !l.quiet() })
+}
+
+// losingDisk comes before an origin's disk is replaced. If another origin is ready, as it is in a rolling restart, that
+// one answers for everything from then on. Otherwise it is an accident, and what only this disk had may go with it.
+func (j *judge) losingDisk(lost *origin) {
+	j.disks++
+	for _, o := range lost.peers {
+		if !o.vouches() {
+			continue
+		}
+		j.plannedDisks++
+		for _, f := range slices.SortedFunc(maps.Keys(j.savedOn), file.compare) {
+			if len(j.savedOn[f]) > 0 && !j.removed(f.id) && !o.disk.has(f) {
+				if _, err := lost.catalog.Description(f.id); err == nil { // or else it has only just expired there
+					j.breach("lost: %s is ready without %v/%d", o.name, f.id, f.seq)
+				}
+			} else if len(j.savedOn[f]) > 0 {
+				j.savedOn[f][o] = true
+			}
+		}
+		for _, on := range j.withdrawnOn {
+			if len(on) > 0 && on[o].IsZero() {
+				on[o] = j.now
+			}
+		}
+	}
+	for _, on := range j.savedOn {
+		delete(on, lost)
+	}
+	for _, on := range j.withdrawnOn {
+		delete(on, lost)
+	}
+}
+
+// damaged tells whether any file is, or only any that is still wanted.
+func (j *judge) damaged(wanted bool) bool {
+	for _, o := range j.origins {
+		for f, s := range o.disk.sets {
+			if s.damaged && !(wanted && j.removed(f.id)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// beyondRepair tells whether a text names a replay of which a damaged file is the only copy. That can be so of one that
+// was being deleted. The origins are then right to say that they are not ready.
+func (j *judge) beyondRepair(text string) bool {
+	for _, o := range j.origins {
+		for f, s := range o.disk.sets {
+			if s.damaged && j.removed(f.id) && strings.Contains(text, f.id.String()) && !slices.ContainsFunc(o.peers, func(p *origin) bool { return p.disk.has(f) }) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// Nothing withdrawn is back.
+
+func (j *judge) withdrew(o *origin, id media.ID) {
+	j.tally.withdrawn++
+	if o.disk.takes[id].Removal != media.Withdrawn {
+		j.breach("withdrawn, and back: %s confirmed the withdrawal of %v, which is not on its disk", o.name, id)
+	}
+	if j.withdrawnOn[id] == nil {
+		j.withdrawnOn[id] = map[*origin]time.Time{}
+	}
+	j.withdrawnOn[id][o] = j.now
+}
+
+// offered is told of each take that an origin lists to a link. If the take was withdrawn before the origin started, it
+// must have heard so from any origin or link that knew and has been within reach since.
+func (j *judge) offered(o *origin, id media.ID) {
+	for _, p := range j.origins {
+		at, knew := j.withdrawnOn[id][p]
+		if knew && at.Before(o.started) && (p == o || p.catalog != nil && p.started.Before(o.started) && j.cutUntil[[2]*origin{p, o}].Before(o.started)) {
+			j.breach("withdrawn, and back: %s offers %v, though %s knows", o.name, id, p.name)
+		}
+	}
+	for _, k := range j.links {
+		if at := k.withdrawn[id]; !at.IsZero() && at.Before(o.started) && k.started.Before(o.started) && o.alone() {
+			j.breach("withdrawn, and back: %s offers %v, though %s knows", o.name, id, k.name)
+		}
+	}
+}
+
+// alone tells whether every other origin has been down for all of this one's life.
+func (o *origin) alone() bool {
+	return !slices.ContainsFunc(o.peers, func(p *origin) bool { return p.catalog != nil || p.crashed.After(o.started) })
+}
+
+// watch follows every step.
+func (j *judge) watch() {
+	for _, o := range j.origins {
+		if o.catalog == nil {
+			continue
+		}
+		if o.replaced && o.vouches() {
+			o.replaced = false
+		}
+		if o.catalog.Ready() == nil && !o.disk.complete {
+			j.breach("lost: %s is ready on a disk that was never filled", o.name)
+		}
+		if !j.chance(0.05) {
+			continue
+		}
+		bytes := 0
+		for _, s := range o.catalog.Statuses() {
+			for seq := range s.Length {
+				for rung := range plan.Rung(len(ladder)) {
+					if whole, _ := o.catalog.Find(j.now, s.ID().Ref(seq, rung)); whole != nil {
+						bytes += len(whole.Bytes)
+					}
+				}
+			}
+		}
+		if bytes > j.limits.MemoryBytes {
+			j.breach("unbounded: %s has %d bytes of replays in memory", o.name, bytes)
+		}
+	}
+}
+
+// atRest follows the calm, when every node must have the same, and all that was promised. Once the origins have been
+// filled with new replays, side by side, they must also be within their limit.
+func (j *judge) atRest(filled bool) {
+	var first []string
+	for _, o := range j.origins {
+		if err := o.catalog.Ready(); err != nil && !j.beyondRepair(err.Error()) {
+			j.breach("stuck: %s is not ready: %v", o.name, err)
+		}
+		var held []string
+		saved := 0
+		for _, s := range o.catalog.Statuses() {
+			if s.Kind == media.Replay && !j.beyondRepair(s.ID().String()) {
+				held = append(held, fmt.Sprint(s.ID(), s.Stamps, s.Claim, s.Seqs))
+			}
+			if s.Saved {
+				saved++
+			}
+			if len(j.withdrawnOn[s.ID()]) > 0 {
+				j.breach("withdrawn, and back: %v on %s", s.ID(), o.name)
+			}
+			for _, k := range j.links {
+				// A link may have heard a replay settled by an origin that crashed before it saved that. The link then leaves it the name.
+				if t := k.directory.Find(s.ID().String()); t == nil || (k.directory.Name(t) == s.Feed) != (s.Current || t.Claim == media.Settled) {
+					j.breach("stuck: %s and %s differ on %v", k.name, o.name, s.ID())
+				}
+			}
+		}
+		if first == nil {
+			first = held
+		} else if !reflect.DeepEqual(first, held) {
+			j.breach("stuck: the origins hold %v and %v", first, held)
+		}
+		if filled && saved > j.limits.Replays || saved > j.limits.Replays+j.madeApart {
+			j.breach("unbounded: %s has %d replays", o.name, saved)
+		}
+		for _, f := range slices.SortedFunc(maps.Keys(j.savedOn), file.compare) {
+			if len(j.savedOn[f]) > 0 && !j.removed(f.id) && (!o.disk.has(f) || o.get(f.id.Ref(f.seq, 1)) == nil) {
+				j.breach("lost: %s lacks %v/%d", o.name, f.id, f.seq)
+			}
+		}
+	}
+	for _, k := range j.links {
+		for _, c := range j.cameras {
+			if t := k.directory.Find(c.id.Feed); t == nil || t.ID() != c.id || t.Entries[len(t.Entries)-1].Seq < c.seq-2 {
+				j.breach("stuck: %v is not on air on %s", c.id, k.name)
+			}
+		}
+		for name, id := range j.names {
+			if t := k.directory.Find(name.String()); len(j.savedOn[file{id, 0}]) > 0 && !j.removed(id) && (t == nil || t.ID() != id) {
+				j.breach("lost: %v no longer stands for %v on %s", name, id, k.name)
+			}
+		}
+	}
+}

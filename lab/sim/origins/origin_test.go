@@ -1,0 +1,334 @@
+package origins
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/catalog"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+var errDisk = errors.New("the disk failed")
+
+// described is the seq under which a description is filed.
+const described = -1
+
+type file struct {
+	id  media.ID
+	seq int
+}
+
+func (f file) compare(g file) int {
+	return cmp.Or(cmp.Compare(f.id.Feed, g.id.Feed), cmp.Compare(f.id.Take, g.id.Take), f.seq-g.seq)
+}
+
+type savedSet struct {
+	media.Announcement
+	rungs   [][]byte
+	damaged bool
+}
+
+type disk struct {
+	complete bool
+	takes    map[media.ID]media.Description
+	sets     map[file]savedSet
+}
+
+func newDisk() disk {
+	return disk{takes: map[media.ID]media.Description{}, sets: map[file]savedSet{}}
+}
+
+func (d disk) clone() disk { return disk{d.complete, maps.Clone(d.takes), maps.Clone(d.sets)} }
+
+func (d disk) files() []file { return slices.SortedFunc(maps.Keys(d.sets), file.compare) }
+
+// has tells whether a replay's seq is there, with its description, and undamaged.
+func (d disk) has(f file) bool {
+	s, ok := d.sets[f]
+	return ok && !s.damaged && d.takes[f.id].Take != 0
+}
+
+// origin does for a catalog what package origin does, with a model of a disk and of connections.
+type origin struct {
+	*world
+	name  string
+	peers []*origin
+
+	disk, backup disk
+	// replaced says that its disk was lost or rolled back, and that it has not been ready among all its peers since.
+	replaced bool
+	wall     time.Duration // how wrong its wall clock is
+	// Each of these faults lasts until then.
+	downUntil, fullUntil, hungUntil, unreadableUntil time.Time
+
+	catalog *catalog.Catalog // nil while it is down
+	started time.Time
+	crashed time.Time
+	loaded  bool
+	unread  []file
+	writing *catalog.Write
+	calls   []func() (over bool) // that wait for an answer
+	lines   []*line              // from its peers, by their index
+}
+
+func (o *origin) start() {
+	config := catalog.Config{
+		Limits:    o.limits,
+		Prove:     func(media.Description) []byte { return []byte("proof") },
+		Published: func(_ media.Kind, a media.Announcement) { o.judge.sawDigests(o.name, a) },
+	}
+	o.lines = nil
+	for i, peer := range o.peers {
+		config.Peers = append(config.Peers, peer.name)
+		o.lines = append(o.lines, &line{world: o.world, from: peer, to: follower{o, i}})
+	}
+	o.catalog, o.started = catalog.New(o.now, config), o.now
+	o.unread = o.disk.files()
+	for _, d := range slices.SortedFunc(maps.Values(o.disk.takes), media.Description.Compare) {
+		o.unread = append(o.unread, file{d.ID(), described})
+	}
+	slices.Reverse(o.unread)
+	o.loaded = false
+}
+
+// load gives the catalog the files that it has not had. While the disk is unreadable, each may fail.
+func (o *origin) load() {
+	var failed []catalog.Unread
+	o.unread = slices.DeleteFunc(o.unread, func(f file) bool {
+		s, there := o.disk.sets[f]
+		switch {
+		case f.seq != described && !there:
+			return true
+		case o.now.Before(o.unreadableUntil) && (o.loaded || o.chance(0.5)):
+			failed = append(failed, catalog.Unread{Feed: f.id.Feed, Err: errDisk})
+			return false
+		case f.seq == described:
+			o.catalog.Restore(o.now, o.disk.takes[f.id])
+			return true
+		}
+		return o.catalog.RestoreSet(o.now, s.Announcement)
+	})
+	o.catalog.Loaded(o.now, o.disk.complete, failed)
+	o.loaded = true
+}
+
+func (o *origin) crash(downFor time.Duration) {
+	if o.writing != nil && o.chance(0.5) { // it reached the disk, and nobody heard so
+		_ = o.write(*o.writing)
+	}
+	for _, l := range o.lines {
+		l.close()
+	}
+	o.catalog, o.writing, o.calls, o.lines = nil, nil, nil, nil
+	o.crashed, o.downUntil = o.now, o.now.Add(downFor)
+}
+
+func (o *origin) answers() bool { return o.catalog != nil && o.catalog.Informed() }
+
+func (o *origin) step() {
+	if o.catalog == nil {
+		if o.now.After(o.downUntil) {
+			o.tell("%s starts", o.name)
+			o.start()
+		}
+		return
+	}
+	o.catalog.Tick(o.now, o.limits)
+	for i, l := range o.lines {
+		l.step(o.now.Before(o.cutUntil[[2]*origin{l.from, o}]))
+		if o.chance(0.6) {
+			o.copy(i, l)
+		}
+	}
+	if o.now.After(o.hungUntil) && o.writing == nil && (!o.loaded || len(o.unread) > 0 && o.chance(0.1)) {
+		o.load()
+	}
+	for o.now.After(o.hungUntil) && o.loaded && o.chance(0.7) {
+		if o.writing != nil {
+			o.catalog.Wrote(o.now, *o.writing, o.write(*o.writing))
+		}
+		if o.writing = nil; !o.nextWrite() {
+			break
+		}
+	}
+	if o.chance(0.2) {
+		if a, ok := o.catalog.NextCheck(o.now); ok {
+			_, err := o.read(a.Ref(a.Seq, 0))
+			o.catalog.Checked(o.now, a.ID, a.Seq, err)
+		}
+	}
+	o.calls = slices.DeleteFunc(o.calls, func(over func() bool) bool { return over() })
+}
+
+func (o *origin) nextWrite() bool {
+	w, ok := o.catalog.NextWrite(o.now)
+	if ok {
+		o.writing = &w
+	}
+	return ok
+}
+
+func (o *origin) write(w catalog.Write) error {
+	if d := w.Description; d != nil && d.Removal != media.Kept {
+		o.judge.deleting(*d)
+		maps.DeleteFunc(o.disk.sets, func(f file, _ savedSet) bool { return f.id == d.ID() })
+	}
+	switch {
+	case o.now.Before(o.fullUntil):
+		return errDisk
+	case w.Complete:
+		o.disk.complete = true
+	case w.Description != nil:
+		d := *w.Description
+		if old, ok := o.disk.takes[d.ID()]; ok && slices.Contains(o.unread, file{d.ID(), described}) {
+			d.Merge(old) // the shelf writes beside a file that it cannot read, not over it
+		}
+		o.disk.takes[d.ID()] = d
+	default:
+		o.disk.sets[file{w.Set.ID, w.Set.Seq}] = savedSet{Announcement: *w.Set, rungs: w.Rungs}
+	}
+	return nil
+}
+
+func (o *origin) read(ref media.Ref) (*media.Whole, error) {
+	s, ok := o.disk.sets[file{ref.ID(), ref.Seq}]
+	if !ok || s.damaged || o.now.Before(o.unreadableUntil) {
+		return nil, errDisk
+	}
+	return whole(ref, s.rungs[ref.Rung]), nil
+}
+
+// get answers a fetch.
+func (o *origin) get(ref media.Ref) *media.Whole {
+	whole, onDisk := o.catalog.Find(o.now, ref)
+	if whole == nil && onDisk {
+		var err error
+		whole, err = o.read(ref)
+		o.catalog.Read(o.now, ref, whole, err)
+	}
+	if whole != nil {
+		o.judge.sawDigest(o.name, ref, whole.Manifest.Digest)
+	}
+	return whole
+}
+
+func (o *origin) copy(from int, l *line) {
+	a, ok := o.catalog.NextCopy(o.now, from)
+	if !ok || !l.flows {
+		return
+	}
+	var wholes []*media.Whole
+	for rung := range plan.Rung(len(ladder)) {
+		wholes = append(wholes, l.from.get(a.Ref(a.Seq, rung)))
+	}
+	if slices.Contains(wholes, nil) {
+		o.catalog.Missing(from, a)
+	} else {
+		_ = o.catalog.Publish(o.now, wholes)
+	}
+}
+
+func (o *origin) declare(id media.ID, length int) error {
+	d := media.Description{Feed: id.Feed, Take: id.Take, Kind: media.Live, Length: length, Created: o.now.Add(o.wall)}
+	if length > 0 {
+		d.Kind = media.Replay
+	}
+	_, unknown := o.catalog.Description(id)
+	level := !slices.ContainsFunc(o.origins, func(o *origin) bool { return !o.vouches() })
+	err := o.catalog.Declare(o.now, d)
+	if err == nil && unknown != nil && length > 0 {
+		o.judge.made(o, d, level)
+	}
+	return err
+}
+
+// put is an encoder's call for one seq.
+func (o *origin) put(id media.ID, length, seq int, content string) error {
+	if err := cmp.Or(o.declare(id, length), o.catalog.Publish(o.now, rungs(id, seq, content))); err != nil || length == 0 {
+		return err
+	}
+	o.calls = append(o.calls, func() bool {
+		saved, err := o.catalog.Saved(id, seq, 1)
+		if saved {
+			o.judge.confirmed(o, id, seq, 1)
+		}
+		return saved || err != nil
+	})
+	return nil
+}
+
+func (o *origin) cut(name string, footage catalog.Footage) error {
+	id, length := media.ID{Feed: name, Take: footage.Take()}, len(footage.Seqs)
+	if err := o.declare(id, length); err != nil {
+		return err
+	}
+	for seq, from := range footage.Seqs {
+		var wholes []*media.Whole
+		for rung, w := range from {
+			wholes = append(wholes, whole(id.Ref(seq, plan.Rung(rung)), w.Bytes))
+		}
+		if err := o.catalog.Publish(o.now, wholes); err != nil {
+			return err
+		}
+	}
+	var savedAt time.Time
+	o.calls = append(o.calls, func() bool {
+		if savedAt.IsZero() {
+			if saved, err := o.catalog.Saved(id, 0, length); !saved {
+				return err != nil
+			}
+			o.judge.confirmed(o, id, 0, length)
+			savedAt = o.now
+		}
+		name, final, err := o.catalog.Name(id)
+		if final = final || o.now.Sub(savedAt) > time.Second; final && err == nil {
+			o.judge.named(o, name, id)
+		}
+		return final
+	})
+	return nil
+}
+
+func (o *origin) withdraw(name media.ID) error {
+	takes, err := o.catalog.Withdraw(o.now, name)
+	for _, id := range takes {
+		o.judge.asked[id] = true
+	}
+	if err == nil {
+		o.calls = append(o.calls, func() bool {
+			removed, err := o.catalog.Removed(takes)
+			for _, id := range takes {
+				if removed {
+					o.judge.withdrew(o, id)
+				}
+			}
+			return removed || err != nil
+		})
+	}
+	return err
+}
+
+// follower is an origin as the subscriber of one peer.
+type follower struct {
+	*origin
+	index int
+}
+
+func (f follower) connect(l *line) {
+	f.catalog.Connected(f.index)
+	l.from.catalog.Subscribe(l, false)
+}
+func (f follower) lost()               { f.catalog.Lost(f.now, f.index) }
+func (f follower) CaughtUp(whole bool) { f.catalog.CaughtUp(f.now, f.index, whole) }
+
+func (f follower) Describe(d media.Description, saved bool) {
+	f.judge.must(f.catalog.Described(f.now, f.index, d, saved))
+}
+
+func (f follower) Announce(a media.Announcement) {
+	f.judge.must(f.catalog.Announced(f.now, f.index, a))
+}

@@ -1,0 +1,98 @@
+package origins
+
+import (
+	"flag"
+	"runtime"
+	"sync"
+	"testing"
+
+	"github.com/kestrel-fabric/kestrel/lab/sim/mutant"
+)
+
+var (
+	first   = flag.Uint64("first", 1, "the first seed")
+	seeds   = flag.Int("seeds", 150, "how many seeds to run; one is told as a story")
+	mutants = flag.Bool("mutants", false, "also check that the simulation fails when a rule is taken out")
+)
+
+func TestNothingIsLostBackOrMixedInAnyOrder(t *testing.T) {
+	var story func(string, ...any)
+	if *seeds == 1 {
+		story = t.Logf
+	}
+	broken, tallies := make([]error, *seeds), make([]tally, *seeds)
+	var workers sync.WaitGroup
+	for worker, all := 0, runtime.GOMAXPROCS(0); worker < all; worker++ {
+		workers.Go(func() {
+			for i := worker; i < *seeds; i += all {
+				j := run(*first+uint64(i), story)
+				broken[i], tallies[i] = j.broken, j.tally
+			}
+		})
+	}
+	workers.Wait()
+
+	var sum tally
+	failed := 0
+	for i, n := range tallies {
+		sum = tally{
+			sum.confirmed + n.confirmed, sum.shortNames + n.shortNames, sum.fullNames + n.fullNames, sum.withdrawn + n.withdrawn,
+			sum.expired + n.expired, sum.disks + n.disks, sum.plannedDisks + n.plannedDisks,
+		}
+		if broken[i] != nil {
+			if failed++; failed <= 20 {
+				t.Errorf("seed %d: %v", *first+uint64(i), broken[i])
+			}
+		}
+	}
+	t.Logf("%d of %d seeds failed; in all %+v", failed, *seeds, sum)
+	if *seeds >= 100 && min(sum.shortNames, sum.fullNames, sum.withdrawn, sum.expired, sum.plannedDisks) < *seeds {
+		t.Error("too little happened for the checks to mean much")
+	}
+}
+
+func TestASeedIsOneRun(t *testing.T) {
+	for seed := range uint64(5) {
+		if a, b := run(seed, nil), run(seed, nil); a.tally != b.tally || a.random.Uint64() != b.random.Uint64() {
+			t.Errorf("seed %d: %+v, then %+v", seed, a.tally, b.tally)
+		}
+	}
+}
+
+// TestEveryMutantIsCaught takes one rule at a time out of the product's source, and runs the simulation on that.
+func TestEveryMutantIsCaught(t *testing.T) {
+	if !*mutants {
+		t.Skip("needs -mutants, as make simulate gives")
+	}
+	const core = "../../../internal/core/"
+	const catalog, segment = core + "catalog/", core + "media/"
+	for _, m := range []struct{ name, file, rule, without, breach string }{
+		{"a cut's take ignores its footage", catalog + "calls.go", "f.From.ID(), f.First, len", `"", 0, len`, "two contents"},
+		{"a seq takes other bytes", catalog + "calls.go", "s.Digests[m.Ref.Rung] != m.Digest", "false", "two contents"},
+		{"a name is settled alone", catalog + "peers.go", "!c.inTouch() || slices.ContainsFunc(t.savedBy, func(s saving) bool { return !s.name })", "false", "two contents"},
+		{"a name is settled before the peer has saved it", catalog + "peers.go", "if saved {", "if true {", "two contents"},
+		{"a name is settled despite a rival", catalog + "peers.go", "claim = segment.Rivalled", "claim = segment.Settled", "two contents"},
+		{"a pending replay keeps the name beside a rival", segment + "take.go", "d.Claim == Pending && len(takes) == 1", "d.Claim == Pending", "two contents"},
+		{"replays are ordered by the wall clock", catalog + "calls.go", "{Low: c.clock + 1, High: c.clock + 1}", "{Low: uint64(d.Created.UnixMilli()), High: uint64(d.Created.UnixMilli())}", "lost"},
+		{"replays made apart keep their order", catalog + "peers.go", "d.Stamps.High = max(d.Stamps.High, c.clock+1)", "_ = d", "lost"},
+		{"overlapping stamps count as newer", catalog + "bounds.go", "uncounted[0].Stamps.Low > t.Stamps.High", "uncounted[0].Stamps.High > t.Stamps.High", "lost"},
+		{"confirmed before it is saved", catalog + "calls.go", "done = false", "done = true", "lost"},
+		{"ready before it has copied", catalog + "peers.go", "s.heldBy[i] != 0 && (", "s.heldBy[i] < 0 && (", "lost"},
+		{"ready before it has saved", catalog + "peers.go", "if s.state == inMemory {", "if s == nil {", "lost"},
+		{"ready on a new disk", catalog + "peers.go", "if !c.complete {", "if false {", "lost"},
+		{"an unread file is no reason for doubt", catalog + "disk.go", "c.complete || complete, unread", "c.complete || complete, nil", "(lost|two contents)"},
+		{"a late file leaves stamps as they are", catalog + "disk.go", "range c.early {", "range c.early[:0] {", "lost"},
+		{"a read error drops the seq", catalog + "disk.go", "c.lack(s, unreadable)", "c.lack(s, absent)", "(lost|stuck)"},
+		{"damage is never copied again", catalog + "peers.go", "wanted := s.heldBy[from] != 0", "wanted := s.state == absent && s.heldBy[from] != 0", "(lost|stuck)"},
+		{"a link takes a withdrawn replay back", core + "link/directory/directory.go", "known && t.Removal == segment.Expired", "known && t.Removal != segment.Kept", "withdrawn, and back"},
+		{"a withdrawal is confirmed before it is saved", catalog + "calls.go", "t.write.due {", "t == nil {", "withdrawn, and back"},
+		{"links are answered before peers are heard", catalog + "news.go", "{Subscriber: to, link: link,", "{Subscriber: to,", "withdrawn, and back"},
+		{"links' word of a withdrawal is ignored", catalog + "peers.go", "c.learn(now, withdrawn)", "_ = now", "withdrawn, and back"},
+		{"unsaved replays have no bound", catalog + "calls.go", "&& !c.makeRoom(t, a.Bytes())", "&& false", "unbounded"},
+		{"a camera's first take keeps the name", segment + "take.go", "latest.Sub(newest) < OffAir && (best == nil || d.Compare(*best) > 0)", "(best == nil || newest.IsZero())", "stuck"},
+	} {
+		t.Run(m.name, func(t *testing.T) {
+			mutant.MustFail(t, m.file, m.rule, m.without, m.breach, "-run", "Order", "-seeds", "3000")
+		})
+	}
+}

@@ -1,0 +1,304 @@
+package origins
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/catalog"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+const (
+	stepTime = 100 * time.Millisecond
+	// Calls and faults come during the storm. By the end of the calm, everything must be in order again.
+	stormTime, calmTime = 90 * time.Second, 30 * time.Second
+	segmentBytes        = 40
+)
+
+var ladder = plan.Ladder{8, 16}
+
+// world is one run. Its time is the true one, and stands for every node's monotonic clock.
+type world struct {
+	random *rand.Rand
+	began  time.Time
+	now    time.Time
+	story  func(format string, args ...any) // nil unless asked for
+	later  []func() (done bool)
+
+	limits   catalog.Limits
+	origins  []*origin
+	links    []*link
+	cutUntil map[[2]*origin]time.Time // news from the first does not reach the second
+	cameras  []*camera
+	names    int // of replays, used so far
+	judge    *judge
+}
+
+type camera struct {
+	id  media.ID
+	seq int
+	due time.Time
+}
+
+func (w *world) chance(share float64) bool { return w.random.Float64() < share }
+
+func (w *world) between(low, high time.Duration) time.Duration {
+	return low + time.Duration(w.random.Int64N(int64(high-low)))
+}
+
+func pick[T any](w *world, from []T) T { return from[w.random.IntN(len(from))] }
+
+func (w *world) newTake() media.Take {
+	return 1 + media.Take(w.random.Int64N(int64(media.MaxTake)))
+}
+
+func (w *world) tell(format string, args ...any) {
+	if w.story != nil {
+		w.story("%6.1f s  %s", w.now.Sub(w.began).Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+func whole(ref media.Ref, bytes []byte) *media.Whole {
+	return &media.Whole{Manifest: media.Describe(ref, bytes), Bytes: bytes}
+}
+
+func rungs(id media.ID, seq int, content string) (wholes []*media.Whole) {
+	for rung := range plan.Rung(len(ladder)) {
+		bytes := make([]byte, segmentBytes)
+		copy(bytes, fmt.Sprint(content, id.Ref(seq, rung)))
+		wholes = append(wholes, whole(id.Ref(seq, rung), bytes))
+	}
+	return wholes
+}
+
+// run plays one seed, until a promise breaks or the time is up.
+func run(seed uint64, story func(string, ...any)) *judge {
+	w := &world{random: rand.New(rand.NewPCG(seed, 0)), began: time.Unix(1e9, 0), story: story, cutUntil: map[[2]*origin]time.Time{}}
+	w.now, w.judge = w.began, newJudge(w)
+	w.limits = catalog.Limits{
+		Ladder: ladder, WindowSeqs: 6, WindowBytes: 1 << 20,
+		Replays: pick(w, []int{3, 6, 100}), ReplayBytes: 1 << 20, MemoryBytes: pick(w, []int{6, 40}) * len(ladder) * segmentBytes,
+	}
+	for i := range pick(w, []int{2, 2, 2, 3}) {
+		o := &origin{world: w, name: fmt.Sprint("o", i), disk: newDisk()}
+		o.disk.complete = true
+		o.backup, w.origins = o.disk.clone(), append(w.origins, o)
+	}
+	for _, o := range w.origins {
+		o.peers = slices.DeleteFunc(slices.Clone(w.origins), func(other *origin) bool { return other == o })
+	}
+	for i := range 2 {
+		w.cameras = append(w.cameras, &camera{id: media.ID{Feed: fmt.Sprint("camera", i), Take: w.newTake()}})
+		w.links = append(w.links, &link{world: w, name: fmt.Sprint("L", i)})
+		w.links[i].start()
+	}
+	faults := pick(w, []float64{0.01, 0.04, 0.1})
+	w.pass(stormTime, true, func() {
+		if w.chance(faults) {
+			w.strike()
+		}
+		if w.chance(0.04) {
+			w.call()
+		}
+	})
+	w.tell("the storm ends")
+	w.now = w.now.Add(25 * time.Hour) // which ends every fault, and has every file checked again
+	w.pass(calmTime, false, func() {})
+	w.pass(10*time.Minute, false, nil)
+	if w.judge.broken == nil {
+		w.judge.atRest(false)
+	}
+	for i := 0; i < w.limits.Replays && w.limits.Replays < 100 && w.judge.broken == nil; i++ {
+		w.judge.must(pick(w, w.origins).put(media.ID{Feed: w.name(1), Take: w.newTake()}, 1, 0, ""))
+		w.pass(3*time.Second, false, func() {})
+	}
+	w.pass(5*time.Second, false, func() {})
+	if w.judge.broken == nil {
+		w.judge.atRest(true)
+	}
+	return w.judge
+}
+
+// pass lets time go by. With no function to call at each step, it stops once the disks have been checked and mended.
+func (w *world) pass(d time.Duration, stormy bool, each func()) {
+	for end := w.now.Add(d); w.now.Before(end) && w.judge.broken == nil; w.now = w.now.Add(stepTime) {
+		if each != nil {
+			each()
+		} else if !w.judge.damaged(false) && !slices.ContainsFunc(w.origins, func(o *origin) bool { return o.catalog.Ready() != nil }) {
+			return
+		}
+		for _, c := range w.cameras {
+			w.film(c, stormy)
+		}
+		for _, o := range w.origins {
+			o.step()
+		}
+		for _, k := range w.links {
+			k.step()
+		}
+		due := w.later
+		w.later = nil
+		w.later = append(slices.DeleteFunc(due, func(done func() bool) bool { return done() }), w.later...)
+		w.judge.watch()
+	}
+}
+
+func (w *world) film(c *camera, stormy bool) {
+	if w.now.Before(c.due) {
+		return
+	}
+	id, seq := c.id, c.seq
+	c.seq, c.due = seq+1, w.now.Add(plan.SegmentTime)
+	for _, o := range w.origins {
+		if o.catalog != nil && o.catalog.Open() && (!stormy || w.chance(0.9)) && errors.Is(o.put(id, 0, seq, ""), catalog.ErrRemoved) {
+			c.id.Take = w.newTake()
+		}
+	}
+}
+
+// send makes a call to some of the origins, each after a while of its own.
+func (w *world) send(what string, call func(*origin) error) {
+	for _, o := range w.origins {
+		if w.chance(0.25) {
+			continue
+		}
+		at := w.now.Add(pick(w, []time.Duration{0, 0, stepTime, w.between(0, 4*time.Second)}))
+		w.later = append(w.later, func() bool {
+			if w.now.Before(at) {
+				return false
+			}
+			if o.answers() {
+				w.tell("%s: %s: %v", o.name, what, call(o))
+			}
+			return true
+		})
+	}
+}
+
+// name is a new one, or one that has been used lately.
+func (w *world) name(isNew float64) string {
+	if w.chance(isNew) {
+		w.names++
+		return fmt.Sprint("replay", w.names)
+	}
+	return fmt.Sprint("replay", w.names-pick(w, []int{0, 0, 1, 3}))
+}
+
+func (w *world) call() {
+	switch kind := w.random.IntN(10); {
+	case kind < 5:
+		for name := w.name(0.75); ; { // two operators may press at once
+			c, length := pick(w, w.cameras), 1+w.random.IntN(3)
+			id, first := c.id, max(0, c.seq-length)
+			w.send("cut "+name+" from "+id.String(), func(o *origin) error {
+				footage, err := o.catalog.Footage(id, first, length)
+				if err != nil {
+					return err
+				}
+				return o.cut(name, footage)
+			})
+			if w.chance(0.8) {
+				return
+			}
+		}
+	case kind < 7:
+		id, length := media.ID{Feed: w.name(0.75), Take: w.newTake()}, 1+w.random.IntN(3)
+		for seq := range length {
+			w.send(fmt.Sprintf("put %v/%d", id, seq), func(o *origin) error { return o.put(id, length, seq, "") })
+		}
+	case kind < 9:
+		name := media.ID{Feed: w.name(0)}
+		if takes := w.judge.order; len(takes) > 0 && w.chance(0.5) {
+			name = pick(w, takes)
+		} else if w.chance(0.2) {
+			name.Feed = pick(w, w.cameras).id.Feed
+		}
+		w.send("withdraw "+name.String(), func(o *origin) error { return o.withdraw(name) })
+	default: // a faulty encoder sends other bytes for a seq that the origin has
+		if c, o := pick(w, w.cameras), pick(w, w.origins); o.answers() && o.get(c.id.Ref(c.seq-1, 0)) != nil {
+			if o.put(c.id, 0, c.seq-1, "other") == nil {
+				w.judge.breach("two contents: %s took other bytes for %v/%d", o.name, c.id, c.seq-1)
+			}
+		}
+	}
+}
+
+func (w *world) strike() {
+	o, lasts := pick(w, w.origins), pick(w, []time.Duration{w.between(0, 2*time.Second), w.between(0, 25*time.Second)})
+	until := w.now.Add(lasts)
+	switch w.random.IntN(13) {
+	case 0, 1:
+		w.tell("%s crashes for %v", o.name, lasts)
+		o.crash(lasts)
+	case 2, 3, 4:
+		w.replaceDisk(o, lasts)
+	case 5:
+		w.tell("%s's disk is full for %v", o.name, lasts)
+		o.fullUntil = until
+	case 6:
+		w.tell("%s's disk hangs for %v", o.name, lasts)
+		o.hungUntil = until
+	case 7:
+		w.tell("%s's disk cannot be read for %v", o.name, lasts)
+		o.unreadableUntil = until
+	case 8:
+		peer, bothWays := pick(w, o.peers), w.chance(0.7)
+		w.tell("%s is not heard by %s for %v; both ways: %v", o.name, peer.name, lasts, bothWays)
+		if w.cutUntil[[2]*origin{o, peer}] = until; bothWays {
+			w.cutUntil[[2]*origin{peer, o}] = until
+		}
+	case 9:
+		o.wall = w.between(-time.Hour, time.Hour)
+		w.tell("%s's wall clock is off by %v", o.name, o.wall)
+	case 10:
+		c := pick(w, w.cameras)
+		c.id.Take, c.seq = w.newTake(), pick(w, []int{0, c.seq, 5000})
+		w.tell("a camera starts again as %v, at seq %d", c.id, c.seq)
+	case 11:
+		k := pick(w, w.links)
+		if w.chance(0.5) {
+			k.withdrawn = nil
+		}
+		w.tell("%s restarts; with an empty disk: %v", k.name, k.withdrawn == nil)
+		k.start()
+	case 12:
+		w.damage(o)
+	}
+}
+
+// replaceDisk takes an origin's disk away, or rolls it back. It strikes only while the other disks are sound: that is
+// as many faults as the copies can cover.
+func (w *world) replaceDisk(o *origin, downFor time.Duration) {
+	if w.chance(0.3) {
+		o.backup = o.disk.clone()
+		return
+	}
+	if w.judge.damaged(true) || slices.ContainsFunc(o.peers, func(p *origin) bool { return p.replaced }) {
+		return
+	}
+	w.judge.losingDisk(o)
+	o.crash(downFor)
+	if o.disk, o.replaced = newDisk(), true; w.chance(0.5) {
+		o.disk = o.backup.clone()
+	}
+	w.tell("%s crashes for %v, and its disk is replaced by one with %v", o.name, downFor, slices.SortedFunc(maps.Keys(o.disk.takes), compareIDs))
+}
+
+func compareIDs(a, b media.ID) int { return file{id: a}.compare(file{id: b}) }
+
+// damage flips a bit in a file of which there is another copy.
+func (w *world) damage(o *origin) {
+	if files := o.disk.files(); len(files) > 0 && !w.judge.damaged(true) {
+		if f := pick(w, files); o.peers[0].disk.has(f) {
+			w.tell("%s's %v/%d is damaged", o.name, f.id, f.seq)
+			s := o.disk.sets[f]
+			s.damaged = true
+			o.disk.sets[f] = s
+		}
+	}
+}
