@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/phone"
 )
 
@@ -48,12 +49,17 @@ func (v *Viewer) segment(s phone.Segment) *Segment {
 // pools[i] holds buffers of 1<<i bytes, shared by all the viewers of a process.
 var pools [32]sync.Pool
 
-func alloc(bytes int) []byte {
+// pooled is room from the pools.
+type pooled struct{ media.Buffer }
+
+func (p pooled) Free() { free(p.Buffer) }
+
+func alloc(bytes int) media.Room {
 	class := bits.Len(uint(bytes - 1))
 	if b, ok := pools[class].Get().(*[]byte); ok {
-		return (*b)[:bytes]
+		return pooled{(*b)[:bytes]}
 	}
-	return make([]byte, bytes, 1<<class)
+	return pooled{make([]byte, bytes, 1<<class)}
 }
 
 func free(b []byte) {

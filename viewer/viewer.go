@@ -100,7 +100,7 @@ func Open(config Config) (*Viewer, error) {
 	}
 	v := &Viewer{
 		config: config, started: time.Now(),
-		phone: phone.New(phone.Config{ManifestKeys: config.ManifestKeys, Rungs: config.Rungs, Alloc: alloc, Free: free, Open: manifests.open}),
+		phone: phone.New(phone.Config{ManifestKeys: config.ManifestKeys, Rungs: config.Rungs, Alloc: alloc}),
 	}
 	v.timer = time.AfterFunc(time.Hour, func() {
 		v.do(func(now time.Duration) {

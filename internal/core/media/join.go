@@ -1,13 +1,44 @@
 package media
 
+// Room holds the bytes of a segment that is being joined, and does all the work that takes time by the byte.
+type Room interface {
+	Put(offset int, run []byte)
+	// Hash carries the segment's hash through piece i as it is here, from the manifest's seam before it.
+	Hash(m *Manifest, i int) Seam
+	Bytes() []byte
+	// Free says that no segment will come of it.
+	Free()
+}
+
+// Buffer is the plain Room. Its length is the segment's.
+type Buffer []byte
+
+// NewBuffer returns a Buffer for a segment of so many bytes.
+func NewBuffer(bytes int) Room { return make(Buffer, bytes) }
+
+// Put implements Room.
+func (b Buffer) Put(offset int, run []byte) { copy(b[offset:], run) }
+
+// Hash implements Room.
+func (b Buffer) Hash(m *Manifest, i int) Seam {
+	from, to := m.Layout().Span(i)
+	return m.follow(i, b[from:to])
+}
+
+// Bytes implements Room.
+func (b Buffer) Bytes() []byte { return b }
+
+// Free implements Room.
+func (Buffer) Free() {}
+
 // Joiner puts one segment together from runs of bytes.
 //
 // Invariants: a piece is written only from its start onwards and never past its end; once it is full, nothing more
 // is written to it unless it fails its check; only pieces that match the manifest are ever in checked.
 type Joiner struct {
 	layout   Layout
-	alloc    func(bytes int) []byte
-	bytes    []byte    // nil until the first arrive, since most segments spend most of their time in a queue
+	alloc    func(bytes int) Room
+	room     Room      // nil until bytes arrive, since most segments spend most of their time in a queue
 	manifest *Manifest // nil until it has arrived; full pieces wait for it
 	filled   Tally
 	full     Pieces
@@ -16,12 +47,16 @@ type Joiner struct {
 }
 
 // NewJoiner joins a segment in room that it gets from alloc.
-func NewJoiner(layout Layout, alloc func(bytes int) []byte) *Joiner {
+func NewJoiner(layout Layout, alloc func(bytes int) Room) *Joiner {
 	return &Joiner{layout: layout, alloc: alloc}
 }
 
-// Room is what alloc returned, and nil if it has not been called.
-func (j *Joiner) Room() []byte { return j.bytes }
+// Abandon gives back the room of a segment that will not be finished.
+func (j *Joiner) Abandon() {
+	if j.room != nil {
+		j.room.Free()
+	}
+}
 
 // Tally counts, for each piece, the bytes that came from one source.
 type Tally [maxPieces]int
@@ -54,17 +89,18 @@ func (t *Tally) Forget(pieces Pieces) {
 // Write takes from a run of bytes those that continue one of the allowed pieces, and adds them to their source's
 // tally. It returns how many it took.
 func (j *Joiner) Write(offset int, run []byte, allowed Pieces, source *Tally) (taken int) {
-	if j.bytes == nil {
-		j.bytes = j.alloc(int(j.layout))
+	if j.room == nil {
+		j.room = j.alloc(int(j.layout))
 	}
-	end := min(offset+len(run), len(j.bytes))
+	end := min(offset+len(run), int(j.layout))
 	for i := offset / j.layout.PieceBytes(); i*j.layout.PieceBytes() < end; i++ {
 		from, to := j.layout.Span(i)
 		next := from + j.filled[i]
 		if !allowed.Has(i) || next < offset || next >= min(to, end) {
 			continue
 		}
-		n := copy(j.bytes[next:to], run[next-offset:])
+		n := min(to, end) - next
+		j.room.Put(next, run[next-offset:][:n])
 		j.filled[i] += n
 		source[i] += n
 		taken += n
@@ -85,9 +121,8 @@ func (j *Joiner) Described() bool { return j.manifest != nil }
 func (j *Joiner) Check() (bad Pieces) {
 	for rest := j.full &^ j.checked; rest != 0 && j.manifest != nil; rest &= rest - 1 {
 		i := rest.First()
-		from, to := j.layout.Span(i)
-		if reached := j.manifest.follow(i, j.bytes[from:to]); reached == j.manifest.end(i) {
-			if j.checked |= 1 << i; to == int(j.layout) {
+		if reached := j.room.Hash(j.manifest, i); reached == j.manifest.End(i) {
+			if j.checked |= 1 << i; i == j.layout.Count()-1 {
 				j.digest = Digest(reached)
 			}
 		} else {
@@ -121,5 +156,5 @@ func (j *Joiner) Whole() ([]byte, Digest) {
 	if j.checked != j.layout.All() {
 		return nil, Digest{}
 	}
-	return j.bytes, j.digest
+	return j.room.Bytes(), j.digest
 }

@@ -44,8 +44,8 @@ func (m *Manifest) Matches(bytes []byte) bool {
 	return len(bytes) == m.Bytes && sha256.Sum256(bytes) == m.Digest
 }
 
-// end is where piece i must lead: the seam after it, or for the last piece the digest.
-func (m *Manifest) end(i int) Seam {
+// End is where piece i must lead: the seam after it, or for the last piece the digest.
+func (m *Manifest) End(i int) Seam {
 	if i == len(m.Seams) {
 		return Seam(m.Digest)
 	}

@@ -51,7 +51,7 @@ func TestAPieceFitsOnlyItsSegmentAndItsPlace(t *testing.T) {
 		if m.Digest != sha256.Sum256(whole) || !m.Matches(whole) || m.Matches(whole[1:]) {
 			t.Errorf("%d bytes: the digest is not the segment's SHA-256", length)
 		}
-		j := NewJoiner(m.Layout(), func(bytes int) []byte { return make([]byte, bytes) })
+		j := NewJoiner(m.Layout(), NewBuffer)
 		j.Describe(&m)
 		for i := m.Layout().Count() - 1; i >= 0; i-- {
 			from, to := m.Layout().Span(i)

@@ -98,7 +98,7 @@ func (p *Phone) abandon() {
 		p.cancel(l, l.asked)
 	}
 	p.wasted += f.joiner.Holds(f.cut.All())
-	p.config.Free(f.joiner.Room())
+	f.joiner.Abandon()
 	p.fetch = nil
 }
 

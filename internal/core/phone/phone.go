@@ -26,11 +26,9 @@ type Config struct {
 	ManifestKeys []ed25519.PublicKey
 	// Rungs is how many of the lowest rungs the screen wants. Zero means all.
 	Rungs int
-	// Alloc returns room for a segment, and Free takes back room that no Segment came of. Both are optional.
-	Alloc func(bytes int) []byte
-	Free  func([]byte)
-	// Open, if set, stands in for media.Open.
-	Open func(signed []byte, keys []ed25519.PublicKey) (media.Manifest, error)
+	// Alloc and Open do the work on bytes and signatures, which is no decision. They default to media.NewBuffer and media.Open.
+	Alloc func(bytes int) media.Room
+	Open  func(signed []byte, keys []ed25519.PublicKey) (media.Manifest, error)
 }
 
 // Send is a message for one link.
@@ -82,10 +80,7 @@ type Phone struct {
 // New returns a phone with no paths, which is not watching.
 func New(config Config) *Phone {
 	if config.Alloc == nil {
-		config.Alloc = func(bytes int) []byte { return make([]byte, bytes) }
-	}
-	if config.Free == nil {
-		config.Free = func([]byte) {}
+		config.Alloc = media.NewBuffer
 	}
 	if config.Open == nil {
 		config.Open = media.Open

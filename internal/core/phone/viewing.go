@@ -34,7 +34,7 @@ func (p *Phone) Watch(now time.Duration, name string) int {
 	p.now = now
 	p.waited += p.waiting()
 	if p.fetch != nil {
-		p.config.Free(p.fetch.joiner.Room())
+		p.fetch.joiner.Abandon()
 		p.fetch = nil // the Watch message cancels its requests
 	}
 	p.viewing = viewing{number: p.viewing.number + 1, name: name, id: media.ParseID(name), due: now, firstID: p.lastID + 1}
