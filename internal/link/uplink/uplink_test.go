@@ -67,7 +67,7 @@ func TestWhatALinkIsTold(t *testing.T) {
 
 func TestOnlyChangedTicketsAreSent(t *testing.T) {
 	got := changes(map[plan.ViewerID]string{1: "stays", 2: "leaves", 3: "old"}, map[plan.ViewerID]string{1: "stays", 3: "new"})
-	if want := []wire.Ticket{{Viewer: 2}, {Viewer: 3, Token: "new"}}; !slices.Equal(got.Changed, want) {
+	if want := []proto.Ticket{{Viewer: 2}, {Viewer: 3, Token: "new"}}; !slices.Equal(got.Changed, want) {
 		t.Errorf("got %v, want %v", got.Changed, want)
 	}
 }
