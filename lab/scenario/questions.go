@@ -1,9 +1,11 @@
 package scenario
 
 import (
+	"cmp"
 	"math"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
@@ -105,6 +107,31 @@ func (s *Scenario) SegmentBytes(seq int, rung plan.Rung) int {
 	}
 	return int(math.Round(float64(s.Ladder[rung].Bytes(plan.SegmentTime)) * factor))
 }
+
+// PartsBytes is the length of the first n parts of segment seq at a rung.
+func (s *Scenario) PartsBytes(seq int, rung plan.Rung, n int) int {
+	whole := s.SegmentBytes(seq, rung)
+	if n == Parts {
+		return whole
+	}
+	shares := s.PartShares
+	if len(shares) == 0 {
+		shares = defaultPartShares[:]
+	}
+	return int(math.Round(float64(whole) * sum(shares[:n])))
+}
+
+var defaultPartShares = [Parts]float64{0.19, 0.09, 0.09, 0.09, 0.09, 0.09, 0.09, 0.09, 0.09, 0.09}
+
+func sum(values []float64) (total float64) {
+	for _, value := range values {
+		total += value
+	}
+	return total
+}
+
+// LiveDelay is how far behind the camera the venue wants its screens.
+func (s *Scenario) LiveDelay() time.Duration { return Duration(cmp.Or(s.LiveDelayS, 2.5)) }
 
 // EventsOf lists the positions in Events of all that one viewer does. The caller must not change the list.
 func (s *Scenario) EventsOf(viewer int) []int { return s.index().byViewer[viewer] }

@@ -18,9 +18,13 @@ type Scenario struct {
 	DurationS   float64     `json:"duration_s"`
 	Ladder      plan.Ladder `json:"ladder_kbps"`
 	SizeFactors []float64   `json:"size_factors,omitempty"`
-	Controllers int         `json:"controllers"`
-	Origins     int         `json:"origins"`
-	Feeds       []Feed      `json:"feeds"`
+	// PartShares is empty, or has each part's share of a segment's bytes. Scenario.PartsBytes resolves it.
+	PartShares []float64 `json:"part_shares,omitempty"`
+	// LiveDelayS is 0 for the default. Scenario.LiveDelay resolves it.
+	LiveDelayS  float64 `json:"live_delay_s,omitempty"`
+	Controllers int     `json:"controllers"`
+	Origins     int     `json:"origins"`
+	Feeds       []Feed  `json:"feeds"`
 	// Links is indexed by plan.LinkID.
 	Links []Link `json:"links"`
 	// Viewers is indexed by a viewer's id.
@@ -31,6 +35,9 @@ type Scenario struct {
 	once  sync.Once
 	built index
 }
+
+// Parts is how many parts a segment has. They last equally long, and the first has the key frame.
+const Parts = 10
 
 // The kinds of feed.
 const (
@@ -51,8 +58,9 @@ type Feed struct {
 type Link struct {
 	ID          string    `json:"id"`
 	Kbps        plan.Kbps `json:"kbps"`
-	DelayMs     float64   `json:"delay_ms,omitempty"` // one way
-	LossPercent float64   `json:"loss_percent,omitempty"`
+	DelayMs     float64   `json:"delay_ms,omitempty"`     // one way
+	JitterMs    float64   `json:"jitter_ms,omitempty"`    // the most that is added at random to a round trip
+	LossPercent float64   `json:"loss_percent,omitempty"` // of packets, each way
 }
 
 // Paths names the links that a phone reaches, each with the ceiling that its signal allows.
@@ -64,6 +72,18 @@ type Viewer struct {
 	Paths Paths `json:"paths"`
 	// MaxRung is nil for the top of the ladder. Scenario.MaxRung resolves it.
 	MaxRung *plan.Rung `json:"max_rung,omitempty"`
+	// SignalFactor is nil for 1. Viewer.Signal applies it.
+	SignalFactor *float64 `json:"signal_factor,omitempty"`
+	// Cold is a phone that opens no connection until its first tap.
+	Cold bool `json:"cold,omitempty"`
+}
+
+// Signal is the rate that the phone's radio reports for a path with this ceiling. Zero means that it reports none.
+func (v Viewer) Signal(ceiling plan.Kbps) plan.Kbps {
+	if v.SignalFactor == nil {
+		return ceiling
+	}
+	return plan.Kbps(math.Round(float64(ceiling) * *v.SignalFactor))
 }
 
 // Action is what an event does.
@@ -77,9 +97,13 @@ const (
 	Rate    Action = "rate"
 	Kill    Action = "kill"
 	Pause   Action = "pause"
+	Starve  Action = "starve"
 	Cut     Action = "cut"
 	Corrupt Action = "corrupt"
 )
+
+// StarvePeriod is the time of which a starved process runs for Event.Percent. It is stopped for the rest.
+const StarvePeriod = 100 * time.Millisecond
 
 // Leader and Follower name whichever healthy controller has that role when the event happens.
 const (
@@ -103,16 +127,17 @@ const (
 
 // Event is one thing that happens. Load fills in the defaults of Disk and From.
 type Event struct {
-	AtS    float64   `json:"at_s"`
-	Do     Action    `json:"do"`
-	Viewer int       `json:"viewer"`           // watch, leave, move
-	Feed   string    `json:"feed,omitempty"`   // watch
-	Paths  Paths     `json:"paths,omitzero"`   // move
-	Node   string    `json:"node,omitempty"`   // faults
-	Kbps   plan.Kbps `json:"kbps"`             // rate
-	Silent bool      `json:"silent,omitempty"` // move, rate
-	Disk   string    `json:"disk,omitempty"`   // kill
-	From   string    `json:"from,omitempty"`   // cut
+	AtS     float64   `json:"at_s"`
+	Do      Action    `json:"do"`
+	Viewer  int       `json:"viewer"`            // watch, leave, move
+	Feed    string    `json:"feed,omitempty"`    // watch
+	Paths   Paths     `json:"paths,omitzero"`    // move
+	Node    string    `json:"node,omitempty"`    // faults
+	Kbps    plan.Kbps `json:"kbps"`              // rate
+	Silent  bool      `json:"silent,omitempty"`  // move, rate
+	Disk    string    `json:"disk,omitempty"`    // kill
+	From    string    `json:"from,omitempty"`    // cut
+	Percent float64   `json:"percent,omitempty"` // starve
 	// ForS is how long a fault lasts. Zero means to the end.
 	ForS float64 `json:"for_s,omitempty"`
 }

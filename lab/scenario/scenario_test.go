@@ -14,9 +14,11 @@ import (
 const example = `{
   "name": "example", "duration_s": 60, "ladder_kbps": [800, 1400, 2400], "size_factors": [1.0, 0.94],
   "controllers": 3, "origins": 2,
+  "part_shares": [0.28, 0.08, 0.08, 0.08, 0.08, 0.08, 0.08, 0.08, 0.08, 0.08], "live_delay_s": 1,
   "feeds": [{"id": "main", "kind": "live"}, {"id": "goal", "kind": "replay", "segments": 8, "ready_s": 30}],
-  "links": [{"id": "L0", "kbps": 300000, "delay_ms": 3}, {"id": "L1", "kbps": 280000}],
-  "viewers": [{"id": 0, "paths": {"L0": 40000, "L1": 9000}, "max_rung": 1}, {"id": 1, "paths": {"L1": 5000}}],
+  "links": [{"id": "L0", "kbps": 300000, "delay_ms": 3, "jitter_ms": 4, "loss_percent": 0.5}, {"id": "L1", "kbps": 280000}],
+  "viewers": [{"id": 0, "paths": {"L0": 40000, "L1": 9000}, "max_rung": 1},
+    {"id": 1, "paths": {"L1": 5000}, "signal_factor": 0, "cold": true}],
   "events": [
     {"at_s": 0.5, "do": "watch", "viewer": 0, "feed": "main"},
     {"at_s": 10, "do": "rate", "node": "L0", "kbps": 0, "silent": true, "for_s": 5},
@@ -26,7 +28,8 @@ const example = `{
     {"at_s": 32, "do": "watch", "viewer": 1, "feed": "goal"},
     {"at_s": 35, "do": "move", "viewer": 0, "paths": {"L1": 700}},
     {"at_s": 40, "do": "leave", "viewer": 0},
-    {"at_s": 50, "do": "cut", "node": "L1"}
+    {"at_s": 50, "do": "cut", "node": "L1"},
+    {"at_s": 51, "do": "starve", "node": "o1", "percent": 5}
   ]
 }`
 
@@ -47,6 +50,9 @@ func TestQuestions(t *testing.T) {
 		"paths":            {[]Paths{s.PathsAt(0, 34), s.PathsAt(0, 35)}, []Paths{{"L0": 40000, "L1": 9000}, {"L1": 700}}},
 		"rates":            {[]plan.Kbps{s.RateAt(0, 10), s.RateAt(0, 15), s.RateAt(0, 22), s.RateAt(1, 59)}, []plan.Kbps{0, 300000, 1000, 0}},
 		"sizes":            {[]int{s.SegmentBytes(2, 0), s.SegmentBytes(3, 1)}, []int{200000, 329000}},
+		"parts":            {[]int{s.PartsBytes(2, 0, 1), s.PartsBytes(2, 0, 2), s.PartsBytes(2, 0, Parts)}, []int{56000, 72000, 200000}},
+		"signals":          {[]plan.Kbps{s.Viewers[0].Signal(900), s.Viewers[1].Signal(900)}, []plan.Kbps{900, 0}},
+		"live delay":       {[]float64{s.LiveDelay().Seconds(), new(Scenario).LiveDelay().Seconds()}, []float64{1, 2.5}},
 		"screens":          {[]plan.Rung{s.MaxRung(0), s.MaxRung(1)}, []plan.Rung{1, 2}},
 		"defaults":         {[]string{s.Events[2].Disk, s.Events[8].From}, []string{DiskKept, FromAll}},
 		"controller names": {[]bool{s.IsController("c2"), s.IsController("c3"), s.IsController("c01")}, []bool{true, false, false}},
@@ -77,6 +83,11 @@ func TestMistakesNameTheFieldAndTheValue(t *testing.T) {
 		{`[800, 1400, 2400]`, `[]`, `ladder_kbps: 0 rungs`},
 		{`[800, 1400, 2400]`, `7`, `ladder_kbps: 7 is not a list`},
 		{`0.94`, `0`, `size_factors[1]: 0 is not`},
+		{`0.28, `, ``, `part_shares: 9 shares that add up to 0.72`},
+		{`"live_delay_s": 1`, `"live_delay_s": -1`, `live_delay_s: -1 is not`},
+		{`"jitter_ms": 4`, `"jitter_ms": -4`, `links[0].jitter_ms: -4`},
+		{`"signal_factor": 0`, `"signal_factor": -2`, `viewers[1].signal_factor: -2`},
+		{`, "percent": 5`, ``, `events[9].percent: 0`},
 		{`"kind": "live"`, `"kind": "dead"`, `feeds[0].kind: "dead"`},
 		{`"segments": 8`, `"segments": 0`, `feeds[1].segments: 0`},
 		{`"id": "L1"`, `"id": "L0"`, `links[1].id: "L0" is used twice`},

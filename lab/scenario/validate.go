@@ -13,10 +13,10 @@ import (
 
 // Bounds far beyond any venue, which keep every sum of rates and every time.Duration from overflowing.
 const (
-	maxSeconds    = 7 * 24 * 3600
-	maxKbps       = 1_000_000_000
-	maxSizeFactor = 100
-	maxReplicas   = 9
+	maxSeconds  = 7 * 24 * 3600
+	maxKbps     = 1_000_000_000
+	maxFactor   = 100
+	maxReplicas = 9
 )
 
 // mistakes collects what is wrong with a scenario. One slip in a generator can make a million, so only the first are kept.
@@ -84,6 +84,7 @@ func (s *Scenario) Validate() error {
 	within(&v.mistakes, field{name: "duration_s"}, s.DurationS, 0.001, maxSeconds)
 	within(&v.mistakes, field{name: "controllers"}, s.Controllers, 1, maxReplicas)
 	within(&v.mistakes, field{name: "origins"}, s.Origins, 1, maxReplicas)
+	within(&v.mistakes, field{name: "live_delay_s"}, s.LiveDelayS, 0, maxSeconds)
 	v.checkLadder()
 	v.checkFeeds()
 	v.checkLinks()
@@ -103,7 +104,13 @@ func (v *validator) checkLadder() {
 		}
 	}
 	for i, factor := range v.SizeFactors {
-		within(&v.mistakes, field{"size_factors", i, ""}, factor, 0.004, maxSizeFactor) // the least that leaves a byte
+		within(&v.mistakes, field{"size_factors", i, ""}, factor, 0.004, maxFactor) // the least that leaves a byte
+	}
+	for i, share := range v.PartShares {
+		within(&v.mistakes, field{"part_shares", i, ""}, share, 0.001, 1)
+	}
+	if n, total := len(v.PartShares), sum(v.PartShares); n > 0 && (n != Parts || math.Abs(total-1) > 0.001) {
+		v.add("part_shares: %d shares that add up to %.4g are not %d that add up to 1", n, total, Parts)
 	}
 }
 
@@ -138,6 +145,7 @@ func (v *validator) checkLinks() {
 		}
 		within(&v.mistakes, field{"links", i, "kbps"}, link.Kbps, 1, maxKbps)
 		within(&v.mistakes, field{"links", i, "delay_ms"}, link.DelayMs, 0, 10_000)
+		within(&v.mistakes, field{"links", i, "jitter_ms"}, link.JitterMs, 0, 10_000)
 		within(&v.mistakes, field{"links", i, "loss_percent"}, link.LossPercent, 0, 100)
 	}
 }
@@ -148,6 +156,9 @@ func (v *validator) checkViewers() {
 			v.add("viewers[%d].id: %d is not its position in the list", i, viewer.ID)
 		}
 		v.checkPaths(field{"viewers", i, "paths"}, viewer.Paths)
+		if viewer.SignalFactor != nil {
+			within(&v.mistakes, field{"viewers", i, "signal_factor"}, *viewer.SignalFactor, 0, maxFactor)
+		}
 		if viewer.MaxRung != nil && len(v.Ladder) > 0 {
 			within(&v.mistakes, field{"viewers", i, "max_rung"}, *viewer.MaxRung, 0, v.Ladder.Top())
 		}
@@ -176,10 +187,10 @@ func (v *validator) checkEvents() {
 		switch e.Do {
 		case Watch, Leave, Move:
 			v.checkFanEvent(i, e, moved)
-		case Rate, Kill, Pause, Cut, Corrupt:
+		case Rate, Kill, Pause, Starve, Cut, Corrupt:
 			v.checkFault(i, e, busyUntil)
 		default:
-			oneOf(&v.mistakes, field{"events", i, "do"}, e.Do, Watch, Leave, Move, Rate, Kill, Pause, Cut, Corrupt)
+			oneOf(&v.mistakes, field{"events", i, "do"}, e.Do, Watch, Leave, Move, Rate, Kill, Pause, Starve, Cut, Corrupt)
 		}
 	}
 }
@@ -215,6 +226,9 @@ func (v *validator) checkFault(i int, e Event, busyUntil map[string]float64) {
 	}
 	within(&v.mistakes, field{"events", i, "for_s"}, e.ForS, 0, maxSeconds)
 	within(&v.mistakes, field{"events", i, "kbps"}, e.Kbps, 0, maxKbps)
+	if e.Do == Starve {
+		within(&v.mistakes, field{"events", i, "percent"}, e.Percent, 0.1, 100)
+	}
 	if e.Do == Kill {
 		oneOf(&v.mistakes, field{"events", i, "disk"}, e.Disk, DiskKept, DiskEmpty, DiskOld)
 	}
