@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"strings"
 	"sync"
@@ -17,75 +16,67 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/phone"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/rawsock"
-	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
-const (
-	// connectWithin is short, so that a link that comes back is found sooner than by TCP's own retries.
-	connectWithin = 400 * time.Millisecond
-	greetWithin   = 8 * time.Second
-	// catchUpEvery is how often a quiet path is asked whether it has bytes waiting.
-	catchUpEvery = 20 * time.Millisecond
-	// The pause between two tries doubles from the first of these to the second.
-	firstPause, longestPause = 50 * time.Millisecond, 200 * time.Millisecond
-	// refusedPause follows a try that the link itself ended, which has cost it a handshake.
-	refusedPause = 3 * time.Second
-)
+// catchUpEvery is how often a quiet path is asked whether it has bytes waiting.
+const catchUpEvery = 20 * time.Millisecond
 
-// conn keeps one path connected. The Viewer's lock guards ws, err and caughtUp.
+var errHungUp = errors.New("no good answer in time")
+
+// route is a Path and its present connection. The Viewer's lock guards it.
+type route struct {
+	Path
+	conn *conn // nil between connections
+	err  error // why the last connection ended, until the next brings a frame
+}
+
+// conn is one connection, from its dial on. The phone decides when it begins and ends. The Viewer's lock guards ws and caughtUp.
 type conn struct {
 	viewer *Viewer
 	path   Path
-	cancel context.CancelFunc
-	ws     *websocket.Conn // nil between connections
-	err    error           // of the last try
+	route  *route
+	cancel context.CancelFunc // makes serve return
+	ws     *websocket.Conn    // nil until it is open
 	// caughtUp is when the path was last known to have nothing waiting to be read.
 	caughtUp time.Duration
 }
 
-func (v *Viewer) connect(path Path) *conn {
+func (v *Viewer) dial(r *route) {
+	r.hangUp(net.ErrClosed)
 	ctx, cancel := context.WithCancel(context.Background())
-	c := &conn{viewer: v, path: path, cancel: cancel}
-	go c.keep(ctx)
-	return c
-}
-
-func (c *conn) stop() {
-	c.cancel()
-	c.hangUp()
-}
-
-func (c *conn) hangUp() {
-	if c.ws != nil {
-		_ = c.ws.SetReadDeadline(time.Now()) // the reader closes it, outside the lock
-		c.ws = nil
-	}
-}
-
-func (c *conn) keep(ctx context.Context) {
-	for pause := firstPause; ; pause = min(2*pause, longestPause) {
-		began := time.Now()
+	c := &conn{viewer: v, path: r.Path, route: r, cancel: cancel}
+	r.conn = c
+	go func() {
 		err := c.serve(ctx)
-		c.viewer.do(func(now time.Duration) {
-			if c.ws, c.err = nil, fmt.Errorf("link %d: %w", c.path.Link, err); ctx.Err() == nil {
-				c.viewer.phone.Lost(now, c.path.Link)
+		c.report(func(now time.Duration) {
+			if r.hangUp(err); websocket.IsCloseError(err, websocket.ClosePolicyViolation) {
+				v.phone.Rejected(now, r.Link)
+			} else {
+				v.phone.Lost(now, r.Link)
 			}
 		})
-		if websocket.IsCloseError(err, websocket.ClosePolicyViolation) {
-			pause = refusedPause
-		} else if time.Since(began) > refusedPause {
-			pause = firstPause
-		} else if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
-			continue // waiting for an answer was pause enough
-		}
-		if !sleep.For(ctx, pause/2+rand.N(pause)) {
-			return
-		}
+	}()
+}
+
+func (r *route) hangUp(why error) {
+	if r.conn != nil {
+		r.conn.cancel()
+		r.conn, r.err = nil, fmt.Errorf("link %d: %w", r.Link, why)
 	}
+}
+
+// report gives the phone one input about this connection, unless it has been hung up on.
+func (c *conn) report(input func(now time.Duration)) (current bool) {
+	c.viewer.do(func(now time.Duration) {
+		if current = c.route.conn == c; current {
+			input(now)
+		}
+	})
+	return current
 }
 
 func (c *conn) dial(ctx context.Context, network, address string) (net.Conn, error) {
-	dialer := net.Dialer{Timeout: connectWithin, KeepAlive: -1, Control: c.prepare}
+	dialer := net.Dialer{KeepAlive: -1, Control: c.prepare}
 	if c.path.LocalAddress.IsValid() {
 		dialer.LocalAddr = &net.TCPAddr{IP: c.path.LocalAddress.AsSlice()}
 	}
@@ -93,6 +84,7 @@ func (c *conn) dial(ctx context.Context, network, address string) (net.Conn, err
 	if err != nil {
 		return nil, err
 	}
+	context.AfterFunc(ctx, func() { _ = tcp.SetReadDeadline(time.Now()) }) // the reader closes it
 	wrapped, err := rawsock.Wrap(tcp.(*net.TCPConn))
 	return &socket{Conn: wrapped}, err
 }
@@ -101,8 +93,15 @@ func (c *conn) dial(ctx context.Context, network, address string) (net.Conn, err
 func (c *conn) serve(ctx context.Context) error {
 	v := c.viewer
 	ws, response, err := (&websocket.Dialer{
-		NetDialContext: c.dial, TLSClientConfig: v.config.TLS, HandshakeTimeout: greetWithin,
-		ReadBufferSize: 1024, WriteBufferSize: 512,
+		NetDialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			socket, err := c.dial(ctx, network, address)
+			if err == nil {
+				c.report(func(now time.Duration) { v.phone.Accepted(now, c.path.Link) })
+			}
+			return socket, err
+		},
+		TLSClientConfig: v.config.TLS,
+		ReadBufferSize:  1024, WriteBufferSize: 512,
 	}).DialContext(ctx, c.path.url(), nil)
 	if err != nil {
 		return err
@@ -110,14 +109,14 @@ func (c *conn) serve(ctx context.Context) error {
 	_ = response.Body.Close()
 	defer ws.Close()
 	ws.SetReadLimit(proto.MaxLinkFrame)
-	_ = ws.SetReadDeadline(time.Now().Add(greetWithin))
-	hello := proto.Append(nil, &proto.Hello{Version: proto.Version, Ticket: v.config.Ticket, Stamp: time.Since(v.started)})
-	c.show(hello)
-	if err := ws.WriteMessage(websocket.BinaryMessage, hello); err != nil {
-		return err
+	if !c.report(func(now time.Duration) {
+		c.ws = ws
+		v.phone.Opened(now, c.path.Link)
+	}) {
+		return net.ErrClosed
 	}
-	for first := true; err == nil; first = false {
-		err = c.read(ctx, ws, first)
+	for err == nil {
+		err = c.read(ws)
 	}
 	return err
 }
@@ -139,8 +138,8 @@ func (c *conn) prepare(network, address string, raw syscall.RawConn) error {
 // frames holds read buffers, since few of a process's paths are in the middle of a frame at one time.
 var frames = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
-// read hands the phone one frame. The first one makes ws the path's connection.
-func (c *conn) read(ctx context.Context, ws *websocket.Conn, first bool) error {
+// read hands the phone one frame.
+func (c *conn) read(ws *websocket.Conn) error {
 	_, reader, err := ws.NextReader()
 	if err != nil {
 		return err
@@ -155,18 +154,12 @@ func (c *conn) read(ctx context.Context, ws *websocket.Conn, first bool) error {
 	c.show(frame.Bytes())
 	v := c.viewer
 	err = net.ErrClosed
-	v.do(func(now time.Duration) {
-		if first && ctx.Err() == nil {
-			c.ws, c.err = ws, ws.SetReadDeadline(time.Time{})
-		}
-		if c.ws != ws {
-			return
-		}
+	c.report(func(now time.Duration) {
 		err = proto.Each(frame.Bytes(), func(m proto.Message) error {
 			v.phone.Receive(now, c.path.Link, m)
 			return nil
 		})
-		c.caughtUp = now
+		c.caughtUp, c.route.err = now, nil
 		v.advance(now)
 	})
 	return err
@@ -174,7 +167,7 @@ func (c *conn) read(ctx context.Context, ws *websocket.Conn, first bool) error {
 
 // behind tells whether the path has seemed quiet only because its reader has not had its turn.
 func (c *conn) behind(now time.Duration) bool {
-	if c.ws == nil || now < c.caughtUp+catchUpEvery || !c.viewer.phone.Suspects(now, c.path.Link) {
+	if c == nil || c.ws == nil || now < c.caughtUp+catchUpEvery || !c.viewer.phone.Suspects(now, c.path.Link) {
 		return false
 	}
 	if socketOf(c.ws).Unread() {
@@ -194,7 +187,7 @@ func (c *conn) send(sends []phone.Send, frame []byte) []byte {
 	if len(frame) > 0 && c.ws != nil {
 		c.show(frame)
 		if c.ws.WriteMessage(websocket.BinaryMessage, frame) != nil {
-			c.hangUp()
+			c.cancel()
 		}
 	}
 	return frame

@@ -50,7 +50,9 @@ func TestAFloodWithNoFrameInItEndsTheConnection(t *testing.T) {
 	v, err := Open(Config{Ticket: "any", ManifestKeys: []ed25519.PublicKey{make([]byte, ed25519.PublicKeySize)}, OnSegment: func(*Segment) {}})
 	must(t, err)
 	defer v.Close()
-	if err := (&conn{viewer: v, path: Path{Address: link.URL}}).serve(t.Context()); !errors.Is(err, errNoFrames) {
+	r := &route{}
+	r.conn = &conn{viewer: v, path: Path{Address: link.URL}, route: r}
+	if err := r.conn.serve(t.Context()); !errors.Is(err, errNoFrames) {
 		t.Errorf("the connection ended with %v", err)
 	}
 }

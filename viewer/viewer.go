@@ -13,6 +13,8 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"net"
 	"net/netip"
 	"slices"
 	"sync"
@@ -74,7 +76,7 @@ type Viewer struct {
 
 	mu      sync.Mutex // guards everything below, and the connections' sockets for writing
 	phone   *phone.Phone
-	conns   []*conn
+	routes  []*route
 	timer   *time.Timer
 	timerAt time.Duration // 0 while the timer is not set
 	// putOffTo is when to look again, while the phone is kept from acting.
@@ -100,7 +102,9 @@ func Open(config Config) (*Viewer, error) {
 	}
 	v := &Viewer{
 		config: config, started: time.Now(),
-		phone: phone.New(phone.Config{ManifestKeys: config.ManifestKeys, Rungs: config.Rungs, Alloc: alloc}),
+		phone: phone.New(phone.Config{
+			Ticket: config.Ticket, ManifestKeys: config.ManifestKeys, Rungs: config.Rungs, Seed: rand.Uint32(), Alloc: alloc,
+		}),
 	}
 	v.timer = time.AfterFunc(time.Hour, func() {
 		v.do(func(now time.Duration) {
@@ -125,27 +129,29 @@ func (v *Viewer) Leave() { v.Watch("") }
 // Move replaces the paths, as when the fan walks. It uses the first four, one for each link.
 func (v *Viewer) Move(paths []Path) {
 	v.do(func(now time.Duration) {
-		var conns []*conn
+		var routes []*route
 		var reach []phone.Reach
 		for _, p := range paths {
-			if len(conns) == plan.MaxPaths || slices.ContainsFunc(conns, func(c *conn) bool { return c.path.Link == p.Link }) {
+			if slices.ContainsFunc(routes, func(r *route) bool { return r.Link == p.Link }) {
 				continue
 			}
 			reach = append(reach, phone.Reach{Link: p.Link, SignalKbps: p.SignalKbps})
 			p.SignalKbps = 0
-			if c := v.conn(p.Link); c != nil && c.path == p {
-				conns = append(conns, c)
-			} else {
-				conns = append(conns, v.connect(p))
+			r := v.route(p.Link)
+			if r == nil {
+				r = &route{}
+			} else if r.Path != p { // the link has another address
+				r.hangUp(net.ErrClosed)
+				v.phone.Lost(now, r.Link)
+			}
+			r.Path, routes = p, append(routes, r)
+		}
+		for _, r := range v.routes {
+			if !slices.Contains(routes, r) {
+				r.hangUp(net.ErrClosed)
 			}
 		}
-		for _, c := range v.conns {
-			if !slices.Contains(conns, c) {
-				c.stop()
-				v.phone.Lost(now, c.path.Link)
-			}
-		}
-		v.conns = conns
+		v.routes = routes
 		v.phone.Move(now, reach)
 	})
 }
@@ -169,9 +175,9 @@ func (v *Viewer) Status() (s Status) {
 				s.Connected++
 			}
 		}
-		for _, c := range v.conns {
-			if s.Connected == 0 && c.err != nil {
-				s.Err = c.err
+		for _, r := range v.routes {
+			if s.Connected == 0 && r.err != nil {
+				s.Err = r.err
 			}
 		}
 	})
@@ -185,15 +191,15 @@ func (v *Viewer) Close() {
 	defer v.mu.Unlock()
 	v.closed = true
 	v.timer.Stop()
-	for _, c := range v.conns {
-		c.stop()
+	for _, r := range v.routes {
+		r.hangUp(net.ErrClosed)
 	}
 }
 
-func (v *Viewer) conn(link LinkID) *conn {
-	for _, c := range v.conns {
-		if c.path.Link == link {
-			return c
+func (v *Viewer) route(link LinkID) *route {
+	for _, r := range v.routes {
+		if r.Link == link {
+			return r
 		}
 	}
 	return nil
@@ -202,7 +208,7 @@ func (v *Viewer) conn(link LinkID) *conn {
 // advance lets the phone act, unless a path has bytes waiting: its reader will then. A phone that is short of
 // processor time would otherwise take its links for late, ask others for the same bytes, and fall further behind.
 func (v *Viewer) advance(now time.Duration) {
-	if slices.ContainsFunc(v.conns, func(c *conn) bool { return c.behind(now) }) {
+	if slices.ContainsFunc(v.routes, func(r *route) bool { return r.conn.behind(now) }) {
 		v.putOffTo = now + 5*catchUpEvery
 		return
 	}
@@ -220,10 +226,15 @@ func (v *Viewer) do(input func(now time.Duration)) {
 	now := time.Since(v.started)
 	input(now)
 	out := v.phone.Take()
-	for _, c := range v.conns {
-		v.frame = c.send(out.Sends, v.frame[:0])
-		if slices.Contains(out.Hangups, c.path.Link) {
-			c.hangUp()
+	for _, r := range v.routes {
+		if r.conn != nil {
+			v.frame = r.conn.send(out.Sends, v.frame[:0])
+		}
+		if slices.Contains(out.Hangups, r.Link) {
+			r.hangUp(errHungUp)
+		}
+		if slices.Contains(out.Dials, r.Link) {
+			v.dial(r)
 		}
 	}
 	for _, s := range out.Segments {

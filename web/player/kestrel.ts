@@ -53,8 +53,8 @@ export class Kestrel {
     options: Options,
   ) {
     this.keys = venue.manifestKeys.map(fromBase64);
-    const config = { manifestKeys: this.keys, rungs: options.rungs ?? 0 };
-    this.viewer = new Viewer(config, options.ticket, {
+    const config = { ticket: options.ticket, manifestKeys: this.keys, rungs: options.rungs ?? 0 };
+    this.viewer = new Viewer(config, {
       fetching: (ref) => this.reel.expect(ref),
       ended: (ended) => this.reel.end(ended),
       segment: (segment) => this.receive(segment),

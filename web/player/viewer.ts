@@ -1,78 +1,31 @@
 // Gives the phone's logic its sockets and its clock, as the Go package viewer does.
 import type { Link } from "./guide";
-import { lost, move } from "./phone/path";
-import { type Config, Phone, type Segment } from "./phone/phone";
+import { Malformed } from "./coder";
+import { type Config, type ConnectionEvent, Phone, type Segment } from "./phone/phone";
 import { watch } from "./phone/viewing";
 import { type Duration, type LinkID, MILLISECOND } from "./plan";
 import type { Ref } from "./segment";
-import { PATH_URL, VERSION, decode, encode } from "./wire";
+import { PATH_URL, decode, encode } from "./wire";
 
-const FIRST_REDIAL_MS = 100;
-const LAST_REDIAL_MS = 2000;
-/** How long a link may take to welcome a new connection. */
-const WELCOME_WITHIN_MS = 4000;
 /** The WebSocket status with which a link turns a ticket away. */
 const POLICY_VIOLATION = 1008;
 
 const now = (): Duration => Math.round(performance.now() * MILLISECOND);
 
-/** Keeps a WebSocket open to one link. */
-class Line {
+/** A link in use, and its present connection. */
+interface Route {
+  readonly link: Link;
+  socket?: WebSocket;
   /** Why the link last turned the ticket away, until a later try ends otherwise. */
-  refusal = "";
-  private socket?: WebSocket;
-  private timer = 0;
-  private redialMs = FIRST_REDIAL_MS;
+  refusal: string;
+}
 
-  constructor(
-    private readonly link: Link,
-    private readonly ticket: string,
-    private readonly onFrame: (frame: Uint8Array) => void,
-    private readonly onLost: () => void,
-  ) {
-    this.dial();
-  }
-
-  send(frame: Uint8Array<ArrayBuffer>): void {
-    this.socket?.send(frame);
-  }
-
-  /** Ends the connection, and makes another after a pause that is random, so that a hall does not return as one. */
-  redial(): void {
-    this.close();
-    this.timer = window.setTimeout(() => this.dial(), this.redialMs * (0.5 + Math.random()));
-    this.redialMs = Math.min(2 * this.redialMs, LAST_REDIAL_MS);
-  }
-
-  close(): void {
-    clearTimeout(this.timer);
-    if (!this.socket) return;
-    this.socket.onopen = this.socket.onmessage = this.socket.onclose = null;
-    this.socket.close();
-    this.socket = undefined;
-  }
-
-  private dial(): void {
-    const socket = (this.socket = new WebSocket(this.link.url.replace(/^http/, "ws") + PATH_URL));
-    socket.binaryType = "arraybuffer";
-    this.timer = window.setTimeout(() => this.fail(), WELCOME_WITHIN_MS);
-    socket.onopen = () => socket.send(encode({ type: "hello", version: VERSION, ticket: this.ticket, stamp: now() }));
-    socket.onmessage = ({ data }) => {
-      clearTimeout(this.timer);
-      this.redialMs = FIRST_REDIAL_MS;
-      this.refusal = "";
-      this.onFrame(new Uint8Array(data));
-    };
-    socket.onclose = ({ code, reason }) => {
-      this.refusal = code === POLICY_VIOLATION ? reason : "";
-      this.fail();
-    };
-  }
-
-  fail(): void {
-    this.redial();
-    this.onLost();
-  }
+function hangUp(route: Route): void {
+  const { socket } = route;
+  if (!socket) return;
+  socket.onopen = socket.onmessage = socket.onclose = null;
+  socket.close();
+  route.socket = undefined;
 }
 
 export interface Listener {
@@ -85,15 +38,14 @@ export interface Listener {
 
 export class Viewer {
   readonly phone: Phone;
-  private readonly lines = new Map<LinkID, Line>();
+  private readonly routes = new Map<LinkID, Route>();
   private timer = 0;
 
   constructor(
-    config: Config,
-    private readonly ticket: string,
+    config: Omit<Config, "seed" | "blindDial">,
     private readonly on: Listener,
   ) {
-    this.phone = new Phone(config);
+    this.phone = new Phone({ ...config, seed: Math.floor(Math.random() * 2 ** 32), blindDial: true });
   }
 
   /** Starts a new viewing. The empty name stops watching. */
@@ -104,46 +56,54 @@ export class Viewer {
 
   /** Replaces the links in use. With none, the viewer holds no socket. */
   move(links: Link[]): void {
-    for (const [id, line] of this.lines) {
+    for (const [id, route] of this.routes) {
       if (links.some((link) => link.id === id)) continue;
-      line.close();
-      this.lines.delete(id);
+      hangUp(route);
+      this.routes.delete(id);
     }
-    for (const link of links.filter(({ id }) => !this.lines.has(id))) {
-      const onLost = () => {
-        lost(this.phone, now(), link.id);
-        this.carryOut();
-      };
-      this.lines.set(link.id, new Line(link, this.ticket, (frame) => this.receive(link.id, frame), onLost));
-    }
-    move(
-      this.phone,
-      now(),
-      links.map(({ id }) => ({ link: id, signalKbps: 0 })),
-    );
+    for (const link of links) if (!this.routes.has(link.id)) this.routes.set(link.id, { link, refusal: "" });
+    const reach = links.map(({ id }) => ({ link: id, signalKbps: 0 }));
+    this.phone.move(now(), reach);
     this.carryOut();
   }
 
   /** Why a link has turned the ticket away, if one has and none has taken it. */
   refusal(): string {
     if (this.phone.paths.some((path) => path.connected)) return "";
-    return [...this.lines.values()].find((line) => line.refusal)?.refusal ?? "";
+    return [...this.routes.values()].find((route) => route.refusal)?.refusal ?? "";
   }
 
   /** Whether there is no point in looking for other links. One link's refusal may be a lie. */
   refusedByAll(): boolean {
-    return [...this.lines.values()].every((line) => line.refusal);
+    return [...this.routes.values()].every((route) => route.refusal);
   }
 
-  private receive(link: LinkID, frame: Uint8Array): void {
-    let messages;
-    try {
-      messages = [...decode(frame)];
-    } catch {
-      return this.lines.get(link)?.fail();
-    }
+  private dial(route: Route): void {
+    const socket = (route.socket = new WebSocket(route.link.url.replace(/^http/, "ws") + PATH_URL));
+    socket.binaryType = "arraybuffer";
+    socket.onopen = () => this.report(route, "opened");
+    socket.onmessage = ({ data }) => this.receive(route, new Uint8Array(data));
+    socket.onclose = ({ code, reason }) => {
+      route.refusal = code === POLICY_VIOLATION ? reason : "";
+      this.report(route, code === POLICY_VIOLATION ? "rejected" : "lost");
+    };
+  }
+
+  private report(route: Route, event: ConnectionEvent): void {
+    if (event !== "opened") hangUp(route);
+    this.phone.connection(now(), route.link.id, event);
+    this.carryOut();
+  }
+
+  private receive(route: Route, frame: Uint8Array): void {
+    route.refusal = "";
     const arrived = now();
-    for (const message of messages) this.phone.receive(arrived, link, message);
+    try {
+      for (const message of decode(frame)) this.phone.receive(arrived, route.link.id, message);
+    } catch (error) {
+      if (error instanceof Malformed) return this.report(route, "lost");
+      throw error;
+    }
     this.advance();
   }
 
@@ -153,9 +113,12 @@ export class Viewer {
   }
 
   private carryOut(): void {
-    const { sends, hangups, segments, wake } = this.phone.take();
-    for (const { link, message } of sends) this.lines.get(link)?.send(encode(message));
-    for (const link of hangups) this.lines.get(link)?.redial();
+    const { sends, hangups, dials, segments, wake } = this.phone.take();
+    for (const { link, message } of sends) this.routes.get(link)?.socket?.send(encode(message));
+    for (const [link, route] of this.routes) {
+      if (hangups.includes(link)) hangUp(route);
+      if (dials.includes(link)) this.dial(route);
+    }
     clearTimeout(this.timer);
     if (wake < Infinity) this.timer = window.setTimeout(() => this.advance(), Math.ceil((wake - now()) / MILLISECOND));
     for (const segment of segments) this.on.segment(segment);

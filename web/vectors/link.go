@@ -34,6 +34,9 @@ const (
 	altersLadder
 	withholdsGrants
 	putsOff
+	rejects
+	neverOpens
+	neverWelcomes
 	moods // any above is a healthy link
 )
 
@@ -46,8 +49,19 @@ type link struct {
 	delay   time.Duration
 	kbps    plan.Kbps
 	tick    proto.Tick
+	dial    dial
 	call    *call // nil while not connected
 }
+
+// dial is how far the phone's dial has come.
+type dial int
+
+const (
+	none dial = iota
+	ringing
+	accepted
+	open
+)
 
 // call is one connection.
 type call struct {
@@ -96,6 +110,8 @@ func (l *link) hear(message proto.Message) {
 		return
 	}
 	switch m := message.(type) {
+	case *proto.Hello:
+		l.welcome()
 	case *proto.Watch:
 		if m.Viewing != l.call.watch.Viewing {
 			l.call.requests = nil
@@ -176,26 +192,43 @@ func (l *link) enqueue(m *proto.Request) {
 	l.call.requests = append(l.call.requests, r)
 }
 
+func (l *link) welcome() {
+	welcome := &proto.Welcome{Version: proto.Version, Link: l.id, Ladder: ladder}
+	switch l.mood {
+	case neverWelcomes:
+		return
+	case impostor:
+		welcome.Link++
+	case altersLadder:
+		welcome.Ladder = plan.Ladder{0, 50, 100, 200, 400}[:1+l.IntN(5)]
+	}
+	l.say(welcome)
+}
+
+// tell gives the phone news of its connection.
+func (l *link) tell(do string, input func(time.Duration, plan.LinkID), d dial, c *call) {
+	l.dial, l.call = d, c
+	input(l.now, l.id)
+	l.record(step{Do: do, Link: l.id})
+}
+
 // move is one stride of the link's life.
 func (l *link) move() {
-	if l.about(4 * time.Second) {
+	if l.about(4*time.Second) && (l.mood != neverOpens && l.mood != neverWelcomes || l.IntN(2) == 0) { // those need 8 s to show
 		l.changeMood()
 	}
 	switch {
-	case l.call == nil && l.reached && l.mood != dead && l.about(200*time.Millisecond):
-		l.call = &call{ticked: l.now}
-		welcome := &proto.Welcome{Version: proto.Version, Link: l.id, Ladder: ladder}
-		if l.mood == impostor {
-			welcome.Link++
-		} else if l.mood == altersLadder {
-			welcome.Ladder = plan.Ladder{0, 50, 100, 200, 400}[:1+l.IntN(5)]
-		}
-		l.say(welcome)
-	case l.call == nil || l.mood == silent:
+	case l.dial == none || l.mood == silent:
 	case l.mood == dead:
-		l.call = nil
-		l.phone.Lost(l.now, l.id)
-		l.record(step{Do: "lost", Link: l.id})
+		l.tell("lost", l.phone.Lost, none, nil)
+	case l.dial == ringing && l.about(100*time.Millisecond):
+		l.tell("accepted", l.phone.Accepted, accepted, nil)
+	case l.dial != open:
+		if l.mood != neverOpens && l.about(100*time.Millisecond) {
+			l.tell("opened", l.phone.Opened, open, &call{ticked: l.now})
+		}
+	case l.mood == rejects:
+		l.tell("rejected", l.phone.Rejected, none, nil)
 	default:
 		if l.now > l.call.ticked+900*time.Millisecond {
 			l.sayNews()

@@ -45,6 +45,8 @@ type step struct {
 	Feed  string        `json:"feed"`
 	Reach []reach       `json:"reach,omitempty"`
 	Rungs int           `json:"rungs"`
+	Seed  uint32        `json:"seed"`
+	Blind bool          `json:"blind"`
 	Bytes []byte        `json:"bytes,omitempty"`
 	Want  []string      `json:"want"`
 }
@@ -67,12 +69,13 @@ type evening struct {
 func newEvening(seed uint64, out *json.Encoder) *evening {
 	e := &evening{Rand: rand.New(rand.NewPCG(seed, 0)), out: out, now: 10 * time.Second}
 	key, rungs := originKey.Public().(ed25519.PublicKey), e.IntN(2*len(ladder))
-	e.phone = phone.New(phone.Config{ManifestKeys: []ed25519.PublicKey{key}, Rungs: rungs})
+	config := phone.Config{Ticket: "ticket", ManifestKeys: []ed25519.PublicKey{key}, Rungs: rungs, Seed: e.Uint32(), BlindDial: seed%4 == 0}
+	e.phone = phone.New(config)
 	for id := range plan.LinkID(plan.MaxPaths + 1) {
 		e.links = append(e.links, &link{evening: e, id: id})
 		e.links[id].changeMood()
 	}
-	e.print(step{Do: "new", Bytes: key, Rungs: rungs})
+	e.print(step{Do: "new", Bytes: key, Rungs: rungs, Seed: config.Seed, Blind: config.BlindDial})
 	return e
 }
 
@@ -120,10 +123,9 @@ func (e *evening) walk() {
 	}
 	for _, l := range e.links {
 		i := slices.IndexFunc(to, func(r phone.Reach) bool { return r.Link == l.id })
-		if l.reached = i >= 0 && i < plan.MaxPaths; !l.reached {
-			l.call = nil
-		}
+		l.reached = i >= 0 && i < plan.MaxPaths
 	}
+	to, s.Reach = slices.Insert(to, 1, to[0]), slices.Insert(s.Reach, 1, s.Reach[0]) // a link that is named twice counts once
 	e.phone.Move(e.now, to)
 	e.record(s)
 }
@@ -173,7 +175,11 @@ func (e *evening) record(s step) {
 	}
 	for _, link := range out.Hangups {
 		want("hangup %d", link)
-		e.links[link].call = nil
+		e.links[link].dial, e.links[link].call = none, nil
+	}
+	for _, link := range out.Dials {
+		want("dial %d", link)
+		e.links[link].dial = ringing
 	}
 	if e.wake = out.Wake; e.wake > 24*time.Hour {
 		want("wake never")

@@ -49,14 +49,14 @@ func (f filmed) listing(name string, now time.Duration) media.Listing {
 
 type hallLink struct {
 	modelLink
-	connected bool
-	draining  bool
-	delay     time.Duration // of what it says
-	lag       time.Duration // by which it is behind the origins
-	watch     proto.Watch
-	homeUntil time.Duration
-	newsAt    time.Duration
-	frames    []frame
+	dialled, connected bool
+	draining           bool
+	delay              time.Duration // of what it says
+	lag                time.Duration // by which it is behind the origins
+	watch              proto.Watch
+	homeUntil          time.Duration
+	newsAt             time.Duration
+	frames             []frame
 	// lie, if set, alters each message, and swallows keeps the reports from the controller.
 	lie      func(proto.Message) []proto.Message
 	swallows bool
@@ -82,6 +82,7 @@ func newHall(links int, takes ...filmed) *hall {
 		h.grant.Split = append(h.grant.Split, plan.Share{Link: id, Kbps: 240 / plan.Kbps(links)})
 	}
 	h.phone.Move(h.now, reach)
+	h.take()
 	return h
 }
 
@@ -97,7 +98,10 @@ func (h *hall) take() {
 		h.links[send.Link].inbox = append(h.links[send.Link].inbox, send.Message)
 	}
 	for _, link := range out.Hangups {
-		h.links[link].connected = false
+		h.links[link].dialled, h.links[link].connected = false, false
+	}
+	for _, link := range out.Dials {
+		h.links[link].dialled = true
 	}
 	h.played, h.wake = append(h.played, out.Segments...), out.Wake
 }
@@ -115,7 +119,7 @@ func (h *hall) run(span time.Duration) {
 }
 
 func (h *hall) disconnect(l *hallLink) {
-	l.connected = false
+	l.dialled, l.connected = false, false
 	h.phone.Lost(h.now, l.id)
 	h.take()
 }
@@ -123,11 +127,13 @@ func (h *hall) disconnect(l *hallLink) {
 func (h *hall) serve(l *hallLink) {
 	inbox := l.inbox
 	switch l.inbox = nil; {
-	case l.dead && l.connected:
+	case l.dead && l.dialled:
 		h.disconnect(l)
-	case l.dead:
+	case !l.dialled:
 	case !l.connected:
 		l.connected, l.frames, l.open, l.watch = true, nil, nil, proto.Watch{}
+		h.phone.Opened(h.now, l.id)
+		h.take()
 		h.say(l, &proto.Welcome{Link: l.id, Ladder: seatLadder})
 	default:
 		for _, m := range inbox {
@@ -150,6 +156,8 @@ func (h *hall) serve(l *hallLink) {
 
 func (h *hall) hear(l *hallLink, message proto.Message) {
 	switch m := message.(type) {
+	case *proto.Hello:
+		return
 	case *proto.Report:
 		if l.homeUntil = h.now + 2*plan.Slot; !l.swallows {
 			h.reported = h.now

@@ -17,8 +17,6 @@ const (
 	mostBenefit, benefitFor = 3 * patience, 10 * time.Second
 	// oversleep is how late a wake-up must be to show that the phone was not running.
 	oversleep = 30 * time.Millisecond
-	// After hangupAfter of silence, hangupOverdue of it unexpected, TCP's own retries have grown too rare to wait for.
-	hangupAfter, hangupOverdue = 3 * time.Second, 1500 * time.Millisecond
 	// A link that has served bad bytes is avoided for as long as the buffer lasts, and at least for shunFor.
 	shunFor = 500 * time.Millisecond
 )
@@ -31,7 +29,7 @@ type Reach struct {
 
 type path struct {
 	Reach
-	connected bool
+	dialer
 	word
 	standing
 	heard    time.Duration // when the last message came
@@ -56,8 +54,6 @@ type word struct {
 
 // downAt is when the path will count as down, if nothing is heard.
 func (a *path) downAt() time.Duration { return a.expected + patience + a.benefit }
-
-func (a *path) hangupAt() time.Duration { return max(a.heard+hangupAfter, a.expected+hangupOverdue) }
 
 func (a *path) quiet() time.Duration { return min(max(a.tick.Next+tickGrace, leastQuiet), mostQuiet) }
 
@@ -87,7 +83,7 @@ func (a *path) state(now time.Duration) plan.PathState {
 	switch {
 	case now < a.shunned:
 		return plan.Corrupt
-	case !a.connected || now >= a.downAt():
+	case !a.connected() || now >= a.downAt():
 		return plan.Down
 	}
 	return plan.Up
@@ -117,11 +113,15 @@ func (p *Phone) path(link plan.LinkID) *path {
 	return nil
 }
 
-// Move replaces the links that the phone reaches. Pieces that were to come over the others are asked for again.
+// Move replaces the links that the phone reaches, and uses the first plan.MaxPaths of them. It hangs up on the
+// others, and asks again for the pieces that were to come over those.
 func (p *Phone) Move(now time.Duration, reach []Reach) {
 	p.now = now
 	var paths []*path
-	for _, r := range reach[:min(len(reach), plan.MaxPaths)] {
+	for _, r := range reach {
+		if len(paths) == plan.MaxPaths || slices.ContainsFunc(paths, func(a *path) bool { return a.Link == r.Link }) {
+			continue
+		}
 		a := p.path(r.Link)
 		if a == nil {
 			a = &path{Reach: r, asked: never, told: plan.Down}
@@ -132,34 +132,12 @@ func (p *Phone) Move(now time.Duration, reach []Reach) {
 		paths = append(paths, a)
 	}
 	for _, a := range p.paths {
-		a.connected = a.connected && slices.Contains(paths, a)
+		if !slices.Contains(paths, a) {
+			p.hangUp(a)
+		}
 	}
 	p.paths = paths
 	p.Advance(now)
-}
-
-// Lost says that the connection to a link has ended. The path is back when a new one brings a Welcome.
-func (p *Phone) Lost(now time.Duration, link plan.LinkID) {
-	if a := p.path(link); a != nil {
-		a.connected = false
-	}
-	p.Advance(now)
-}
-
-func (p *Phone) welcomed(a *path, m *proto.Welcome) {
-	if a.connected || m.Link != a.Link || len(m.Ladder) == 0 {
-		p.hangUp(a)
-		return
-	}
-	a.connected, a.asked, a.word = true, never, word{ladder: m.Ladder, grantedAt: p.now}
-	a.expected = never
-	a.hear(p.now)
-	p.sendWatch(a)
-}
-
-func (p *Phone) hangUp(a *path) {
-	a.connected = false
-	p.out.Hangups = append(p.out.Hangups, a.Link)
 }
 
 func (p *Phone) sendWatch(to *path) {
@@ -190,12 +168,10 @@ func (p *Phone) Suspects(now time.Duration, link plan.LinkID) bool {
 	return a != nil && (now >= a.downAt() || p.fetch != nil && now >= p.viewing.due-pressed)
 }
 
-// watchPaths hangs up on silent links, and brings the next report forward when a path's state has changed.
+// watchPaths keeps each path connected, and brings the next report forward when a path's state has changed.
 func (p *Phone) watchPaths() {
 	for _, a := range p.paths {
-		if a.connected && p.now >= a.hangupAt() {
-			p.hangUp(a)
-		}
+		p.keepConnected(a)
 		state := a.state(p.now)
 		if state != a.told {
 			a.told, p.reportAt = state, min(p.reportAt, p.now+reportSoon)
@@ -205,7 +181,7 @@ func (p *Phone) watchPaths() {
 			p.wakeAt(a.shunned)
 		case state == plan.Up:
 			p.wakeAt(a.downAt())
-		case a.connected:
+		case a.connected():
 			p.wakeAt(a.hangupAt())
 		}
 	}

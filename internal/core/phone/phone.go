@@ -3,7 +3,7 @@
 // A phone fetches one segment at a time. It picks the segment (listing.go) and the rung (grant.go, choose.go), deals the
 // pieces out to its paths (fetch.go), and from then on keeps one estimate of when each path will be done. What it does
 // about a slow or dead link follows from that estimate (rescue.go), and from how far it will let its rung fall
-// (settled.go). How it weighs one link's word against another's is in trust.go.
+// (settled.go). How it weighs one link's word against another's is in trust.go, and when it dials and hangs up in dial.go.
 //
 // Times are readings of one monotonic clock. After each input, the caller takes the Output and calls Advance no
 // later than Output.Wake.
@@ -23,9 +23,14 @@ const never = time.Duration(math.MaxInt64 / 4)
 
 // Config is what a phone needs to know besides its paths.
 type Config struct {
+	Ticket       string
 	ManifestKeys []ed25519.PublicKey
 	// Rungs is how many of the lowest rungs the screen wants. Zero means all.
 	Rungs int
+	// Seed decides the random part of the pauses between dials. Phones need different ones, or they redial in step.
+	Seed uint32
+	// BlindDial means that the caller cannot see TCP's handshake, as in a browser, and so never calls Accepted.
+	BlindDial bool
 	// Alloc and Open do the work on bytes and signatures, which is no decision. They default to media.NewBuffer and media.Open.
 	Alloc func(bytes int) media.Room
 	Open  func(signed []byte, keys []ed25519.PublicKey) (media.Manifest, error)
@@ -52,13 +57,13 @@ type Segment struct {
 	Wasted      int                 // bytes dropped since the last Segment, but for those that a tap made useless
 }
 
-// Output is the work that a phone hands its caller.
+// Output is the work that a phone hands its caller, to be done in the order of the fields.
 type Output struct {
 	Sends    []Send
 	Segments []Segment
-	// Hangups are links that have been silent so long that a new connection is the sooner way back.
-	Hangups []plan.LinkID
-	Wake    time.Duration
+	// Hangups are the links whose connection or dial is to be ended, and Dials those to connect to. See dial.go.
+	Hangups, Dials []plan.LinkID
+	Wake           time.Duration
 }
 
 // Phone is one viewer. It is not safe for concurrent use.
@@ -67,6 +72,7 @@ type Phone struct {
 	paths  []*path
 	now    time.Duration
 	out    Output
+	seed   uint32 // the state of random
 
 	granted proto.Granted // the one that it goes by, fresh or not
 	viewing viewing
@@ -85,13 +91,13 @@ func New(config Config) *Phone {
 	if config.Open == nil {
 		config.Open = media.Open
 	}
-	return &Phone{config: config, out: Output{Wake: never}}
+	return &Phone{config: config, seed: config.Seed, out: Output{Wake: never}}
 }
 
 // Take returns the work that has come up since the last call. Its slices are valid until the next input.
 func (p *Phone) Take() Output {
 	out := p.out
-	p.out = Output{Sends: out.Sends[:0], Segments: out.Segments[:0], Hangups: out.Hangups[:0], Wake: out.Wake}
+	p.out = Output{Sends: out.Sends[:0], Segments: out.Segments[:0], Hangups: out.Hangups[:0], Dials: out.Dials[:0], Wake: out.Wake}
 	return out
 }
 
@@ -105,7 +111,7 @@ func (p *Phone) Receive(now time.Duration, link plan.LinkID, message proto.Messa
 	if m, ok := message.(*proto.Welcome); ok {
 		p.welcomed(from, m)
 	}
-	if !from.connected {
+	if !from.connected() {
 		return
 	}
 	if m, ok := message.(*proto.Tick); ok {
@@ -166,7 +172,7 @@ func (p *Phone) reached(t time.Duration) bool {
 }
 
 func (p *Phone) send(to *path, m proto.Message) {
-	if to.connected {
+	if to.connected() {
 		p.out.Sends = append(p.out.Sends, Send{to.Link, m})
 	}
 }
@@ -174,7 +180,7 @@ func (p *Phone) send(to *path, m proto.Message) {
 // ladder is the longest that a connected link has told of, and nil if there is none.
 func (p *Phone) ladder() (longest plan.Ladder) {
 	for _, a := range p.paths {
-		if a.connected && len(a.ladder) > len(longest) {
+		if a.connected() && len(a.ladder) > len(longest) {
 			longest = a.ladder
 		}
 	}

@@ -63,6 +63,7 @@ func newSeat(t *testing.T) *seat {
 	}
 	s.phone.Move(0, []phone.Reach{{Link: 0, SignalKbps: 2000}, {Link: 1, SignalKbps: 1000}})
 	for _, l := range s.links {
+		s.phone.Opened(0, l.id)
 		s.tell(l, &proto.Welcome{Link: l.id, Ladder: seatLadder})
 	}
 	s.run(10 * milli)

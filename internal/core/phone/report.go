@@ -100,7 +100,7 @@ func (p *Phone) chooseHome() {
 		}
 		return
 	}
-	connected := slices.DeleteFunc(slices.Clone(p.paths), func(a *path) bool { return !a.connected })
+	connected := slices.DeleteFunc(slices.Clone(p.paths), func(a *path) bool { return !a.connected() })
 	if len(connected) == 0 {
 		p.home = nil
 		return

@@ -98,9 +98,9 @@ func (p *Phone) forecasts(lanes []forecast) []forecast {
 		// A trusted link that has lost its plan, or is draining, still finishes what it has taken on.
 		distrusted := p.distrusts(l.path)
 		if !p.up(l.path) || (!open || distrusted) && (p.now < l.refused || !slices.Contains(usable, l.path)) {
-			if l.path.connected && l.path.state(p.now) == plan.Down {
+			if l.path.connected() && l.path.state(p.now) == plan.Down {
 				l.pieces = 0 // whatever is on its way is still welcome
-			} else if l.pieces != 0 || l.id != 0 && !l.path.connected {
+			} else if l.pieces != 0 || l.id != 0 && !l.path.connected() {
 				p.letDown(l)
 				p.closeLane(l)
 			}

@@ -49,10 +49,10 @@ type viewer struct {
 
 // path is one connection. It may lose, repeat and reorder messages, which TCP would not, and then soon breaks.
 type path struct {
-	viewer                   *viewer
-	link                     *link
-	viewerLife, linkLife     int
-	answered, closed, doomed bool
+	viewer               *viewer
+	link                 *link
+	viewerLife, linkLife int
+	closed, doomed       bool
 
 	// These are the link's.
 	offset  time.Duration
@@ -60,7 +60,7 @@ type path struct {
 }
 
 func (v *viewer) start() {
-	v.phone, v.wake = phone.New(phone.Config{ManifestKeys: []ed25519.PublicKey{origin().key}}), runEnds
+	v.phone, v.wake = phone.New(phone.Config{Seed: uint32(v.id), ManifestKeys: []ed25519.PublicKey{origin().key}}), runEnds
 	var reach []phone.Reach
 	for step := range 2 {
 		l := v.links[(int(v.id)+step)%len(v.links)]
@@ -68,9 +68,9 @@ func (v *viewer) start() {
 		if old := v.paths[l.id]; old != nil {
 			old.closed = true
 		}
-		v.dial(l)
 	}
 	v.phone.Move(v.clock(), reach)
+	v.flush()
 	v.tap()
 	v.every(plan.Slot, func() {
 		if v.mishap(0.03) {
@@ -87,10 +87,10 @@ func (v *viewer) tap() {
 func (v *viewer) dial(l *link) {
 	p := &path{viewer: v, link: l, viewerLife: v.life, linkLife: l.life}
 	v.paths[l.id] = p
-	p.up(&proto.Hello{Stamp: v.clock()})
-	v.later(time.Second, func() {
-		if !p.answered {
-			p.breakAfter(0)
+	v.later(0, func() {
+		if !p.closed {
+			v.phone.Opened(v.clock(), l.id)
+			v.flush()
 		}
 	})
 }
@@ -104,7 +104,10 @@ func (v *viewer) flush() {
 		v.judge.played(v, s)
 	}
 	for _, link := range out.Hangups {
-		v.paths[link].breakAfter(0)
+		v.paths[link].closed = true
+	}
+	for _, link := range out.Dials {
+		v.dial(v.links[link])
 	}
 	if wake := out.Wake; wake < v.wake {
 		v.wake = wake
@@ -126,7 +129,6 @@ func (p *path) down(m proto.Message) {
 	v := p.viewer
 	frame := proto.Append(nil, m) // the phone may keep and change what it is given
 	p.carry(&v.process, p.viewerLife, func() {
-		p.answered = true
 		_ = proto.Each(frame, func(m proto.Message) error {
 			v.phone.Receive(v.clock(), p.link.id, m)
 			return nil
@@ -164,7 +166,6 @@ func (p *path) breakAfter(d time.Duration) {
 			p.closed = true
 			v.phone.Lost(v.clock(), p.link.id)
 			v.flush()
-			v.later(200*ms, func() { v.dial(p.link) })
 		}
 	})
 }

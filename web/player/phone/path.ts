@@ -1,6 +1,6 @@
 import { type Duration, type Kbps, type LinkID, MAX_PATHS, MILLISECOND, type PathReport } from "../plan";
 import { GUESS, PathState, type Rung, SECOND, ceiling, div } from "../plan";
-import type { Message } from "../wire";
+import { hangUp, keepConnected } from "./dial";
 import { MARGIN } from "./choose";
 import { NO_GRANT } from "./grant";
 import { Listing } from "./listing";
@@ -27,8 +27,19 @@ export interface Reach {
 
 const noTick = () => ({ planned: false, draining: false, pathKbps: 0, spareKbps: 0, backlog: 0, slack: 0, next: 0 });
 
+export enum Stage {
+  Idle,
+  Connecting,
+  Handshaking,
+  Greeting,
+  Connected,
+}
+
 export class Path {
-  connected = false;
+  stage = Stage.Idle;
+  stageEnds: Duration = 0;
+  dialled: Duration = 0;
+  pause: Duration = 0;
   ladder: Kbps[] = [];
   tick = noTick();
   granted = NO_GRANT;
@@ -50,6 +61,18 @@ export class Path {
     readonly link: LinkID,
     public signalKbps: Kbps,
   ) {}
+
+  get connected(): boolean {
+    return this.stage === Stage.Connected;
+  }
+
+  /** Forgets all that the link said over its last connection. */
+  connect(now: Duration, ladder: Kbps[]): void {
+    [this.stage, this.asked, this.expected] = [Stage.Connected, Infinity, Infinity];
+    [this.ladder, this.tick, this.granted, this.listing] = [ladder, noTick(), NO_GRANT, new Listing()];
+    [this.ticked, this.grantedAt] = [0, now];
+    this.hear(now);
+  }
 
   downAt(): Duration {
     return this.expected + PATIENCE + this.benefit;
@@ -107,10 +130,9 @@ export const up = (p: Phone, a: Path): boolean => a.state(p.now) === PathState.U
 
 export const pathTo = (p: Phone, link: LinkID) => p.paths.find((a) => a.link === link);
 
-/** Replaces the links that the phone reaches. */
-export function move(p: Phone, now: Duration, reach: Reach[]): void {
-  p.now = now;
-  const paths = reach.slice(0, MAX_PATHS).map(({ link, signalKbps }) => {
+export function move(p: Phone, reach: Reach[]): void {
+  const distinct = reach.filter((r, i) => i === reach.findIndex(({ link }) => link === r.link));
+  const paths = distinct.slice(0, MAX_PATHS).map(({ link, signalKbps }) => {
     const a = pathTo(p, link) ?? new Path(link, signalKbps);
     if (a.signalKbps !== signalKbps) {
       a.signalKbps = signalKbps;
@@ -119,33 +141,8 @@ export function move(p: Phone, now: Duration, reach: Reach[]): void {
     }
     return a;
   });
-  for (const a of p.paths) a.connected &&= paths.includes(a);
+  for (const a of p.paths) if (!paths.includes(a)) hangUp(p, a);
   p.paths = paths;
-  p.advance(now);
-}
-
-/** Says that the connection to a link has ended. */
-export function lost(p: Phone, now: Duration, link: LinkID): void {
-  const a = pathTo(p, link);
-  if (a) a.connected = false;
-  p.advance(now);
-}
-
-export function welcomed(p: Phone, a: Path, m: Message<"welcome">): void {
-  if (a.connected || m.link !== a.link || m.ladder.length === 0) return hangUp(p, a);
-  a.ladder = m.ladder;
-  a.connected = true;
-  a.asked = Infinity;
-  a.tick = noTick();
-  [a.granted, a.listing, a.ticked, a.grantedAt] = [NO_GRANT, new Listing(), 0, p.now];
-  a.expected = Infinity;
-  a.hear(p.now);
-  sendWatch(p, a);
-}
-
-function hangUp(p: Phone, a: Path): void {
-  a.connected = false;
-  p.out.hangups.push(a.link);
 }
 
 export function sendWatch(p: Phone, to: Path): void {
@@ -170,7 +167,7 @@ export function excuse(p: Phone, overslept: Duration): void {
 
 export function watchPaths(p: Phone): void {
   for (const a of p.paths) {
-    if (a.connected && p.now >= a.hangupAt()) hangUp(p, a);
+    keepConnected(p, a);
     const state = a.state(p.now);
     if (state !== a.told) {
       a.told = state;

@@ -8,30 +8,31 @@ import { test } from "node:test";
 import { fromBase64 } from "../guide";
 import { fullName } from "../segment";
 import { decode, encode } from "../wire";
-import { type Reach, lost, move } from "./path";
-import { Phone, type Segment } from "./phone";
+import { type Reach } from "./path";
+import { type ConnectionEvent, Phone, type Segment } from "./phone";
 import { watch } from "./viewing";
 
 /** One line from web/vectors: an input, and all that came of it. */
 interface Step {
   now: number;
-  do: "new" | "move" | "lost" | "watch" | "receive" | "advance";
+  do: "new" | "move" | ConnectionEvent | "watch" | "receive" | "advance";
   link: number;
   feed: string;
   reach: Reach[];
   rungs: number;
+  seed: number;
+  blind: boolean;
   /** A frame; for "new", the manifest key. */
   bytes: string;
   want: string[];
 }
 
 function apply(p: Phone, step: Step): void {
-  if (step.do === "move") return move(p, step.now, step.reach);
-  if (step.do === "lost") return lost(p, step.now, step.link);
+  if (step.do === "move") return p.move(step.now, step.reach);
   if (step.do === "watch") return void watch(p, step.now, step.feed);
   if (step.do === "receive") {
     for (const message of decode(Buffer.from(step.bytes, "base64"))) p.receive(step.now, step.link, message);
-  }
+  } else if (step.do !== "advance" && step.do !== "new") return p.connection(step.now, step.link, step.do);
   p.advance(step.now);
 }
 
@@ -51,6 +52,7 @@ function outcome(p: Phone): string[] {
     ...out.sends.map(({ link, message }) => `send ${link} ${Buffer.from(encode(message)).toString("hex")}`),
     ...out.segments.map(describe),
     ...out.hangups.map((link) => `hangup ${link}`),
+    ...out.dials.map((link) => `dial ${link}`),
     `wake ${out.wake === Infinity ? "never" : out.wake}`,
     `status ${s.plan.epoch}.${s.plan.slot} ${s.grant.rung} ${s.buffer} ${s.waiting} ${s.kind} ${s.ended}`,
   ];
@@ -66,7 +68,13 @@ test("the phone decides as the Go phone does", async (t) => {
   for await (const line of createInterface(go.stdout)) {
     const step: Step = JSON.parse(line);
     if (step.do === "new") {
-      phone = new Phone({ manifestKeys: [fromBase64(step.bytes)], rungs: step.rungs });
+      phone = new Phone({
+        manifestKeys: [fromBase64(step.bytes)],
+        rungs: step.rungs,
+        ticket: "ticket",
+        seed: step.seed,
+        blindDial: step.blind,
+      });
       evening++;
       continue;
     }

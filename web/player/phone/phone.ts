@@ -8,16 +8,22 @@ import type { Kind, Ref } from "../segment";
 import type { FromLink, FromPhone } from "../wire";
 import { begin } from "./choose";
 import { type Fetch, arrived, ask, described, finish, queued, refused } from "./fetch";
-import { type Path, describePaths, pathTo, watchPaths, excuse, welcomed } from "./path";
+import { accepted, lost, opened, rejected, welcomed } from "./dial";
+import { type Path, type Reach, describePaths, move, pathTo, watchPaths, excuse } from "./path";
 import { Reporter, report } from "./report";
 import { rescue } from "./rescue";
 import { Footing, noteFooting } from "./settled";
 import { Viewing, buffer } from "./viewing";
 
 export interface Config {
+  ticket: string;
   manifestKeys: Uint8Array[];
   /** How many of the lowest rungs the screen wants. Zero means all. */
   rungs: number;
+  /** 32 bits, which decide the random part of the pauses between dials. */
+  seed: number;
+  /** The caller cannot see TCP's handshake, and so never reports "accepted". */
+  blindDial: boolean;
 }
 
 /** A whole, checked segment. */
@@ -38,11 +44,12 @@ export interface Segment {
   wasted: number;
 }
 
-/** The work that a phone hands its caller. */
+/** The work that a phone hands its caller, to be done in the order of the fields. */
 export interface Output {
   sends: { link: LinkID; message: FromPhone }[];
   segments: Segment[];
   hangups: LinkID[];
+  dials: LinkID[];
   /** Call advance no later than this. */
   wake: Duration;
 }
@@ -60,10 +67,12 @@ export interface Status {
   ended: boolean;
 }
 
+export type ConnectionEvent = "accepted" | "opened" | "lost" | "rejected";
+
 export class Phone {
   paths: Path[] = [];
   now: Duration = 0;
-  out: Output = { sends: [], segments: [], hangups: [], wake: Infinity };
+  out: Output = { sends: [], segments: [], hangups: [], dials: [], wake: Infinity };
 
   granted = NO_GRANT;
   viewing = new Viewing(0, "", 0, 0);
@@ -73,11 +82,30 @@ export class Phone {
   reporter = new Reporter();
   footing = new Footing();
 
-  constructor(readonly config: Config) {}
+  seed: number;
+
+  constructor(readonly config: Config) {
+    this.seed = config.seed;
+  }
+
+  /** Replaces the links that the phone reaches. */
+  move(now: Duration, reach: Reach[]): void {
+    this.now = now;
+    move(this, reach);
+    this.advance(now);
+  }
+
+  /** Says what has become of a dial or its connection. */
+  connection(now: Duration, link: LinkID, event: ConnectionEvent): void {
+    this.now = now;
+    const a = pathTo(this, link);
+    if (a) ({ accepted, opened, lost, rejected })[event](this, a);
+    this.advance(now);
+  }
 
   take(): Output {
     const { out } = this;
-    this.out = { sends: [], segments: [], hangups: [], wake: out.wake };
+    this.out = { sends: [], segments: [], hangups: [], dials: [], wake: out.wake };
     return out;
   }
 
