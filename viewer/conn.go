@@ -8,14 +8,12 @@ import (
 	"net"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/gorilla/websocket"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/phone"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
-	"github.com/kestrel-fabric/kestrel/internal/rawsock"
 )
 
 // catchUpEvery is how often a quiet path is asked whether it has bytes waiting.
@@ -75,18 +73,26 @@ func (c *conn) report(input func(now time.Duration)) (current bool) {
 	return current
 }
 
-func (c *conn) dial(ctx context.Context, network, address string) (net.Conn, error) {
-	dialer := net.Dialer{KeepAlive: -1, Control: c.prepare}
-	if c.path.LocalAddress.IsValid() {
-		dialer.LocalAddr = &net.TCPAddr{IP: c.path.LocalAddress.AsSlice()}
+// DialContext makes a TCP connection from the path's radio.
+func (p Path) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
+	dialer := net.Dialer{KeepAlive: -1, Control: p.bind}
+	if p.LocalAddress.IsValid() {
+		dialer.LocalAddr = &net.TCPAddr{IP: p.LocalAddress.AsSlice()}
 	}
-	tcp, err := dialer.DialContext(ctx, network, address)
+	return dialer.DialContext(ctx, network, address)
+}
+
+func (c *conn) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	dial := c.viewer.config.DialContext
+	if dial == nil {
+		dial = c.path.DialContext
+	}
+	dialled, err := dial(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}
-	context.AfterFunc(ctx, func() { _ = tcp.SetReadDeadline(time.Now()) }) // the reader closes it
-	wrapped, err := rawsock.Wrap(tcp.(*net.TCPConn))
-	return &socket{Conn: wrapped}, err
+	context.AfterFunc(ctx, func() { _ = dialled.SetReadDeadline(time.Now()) }) // the reader closes it
+	return newSocket(dialled)
 }
 
 // serve makes one connection, and reads from it until it fails.
@@ -128,13 +134,6 @@ func (p Path) url() string {
 	return "wss://" + p.Address + proto.PathURL
 }
 
-func (c *conn) prepare(network, address string, raw syscall.RawConn) error {
-	if err := c.path.bind(network, address, raw); err != nil || c.viewer.config.Control == nil {
-		return err
-	}
-	return c.viewer.config.Control(network, address, raw)
-}
-
 // frames holds read buffers, since few of a process's paths are in the middle of a frame at one time.
 var frames = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
@@ -151,7 +150,6 @@ func (c *conn) read(ws *websocket.Conn) error {
 		return err
 	}
 	socketOf(ws).unframed = 0
-	c.show(frame.Bytes())
 	v := c.viewer
 	err = net.ErrClosed
 	c.report(func(now time.Duration) {
@@ -185,16 +183,9 @@ func (c *conn) send(sends []phone.Send, frame []byte) []byte {
 		}
 	}
 	if len(frame) > 0 && c.ws != nil {
-		c.show(frame)
 		if c.ws.WriteMessage(websocket.BinaryMessage, frame) != nil {
 			c.cancel()
 		}
 	}
 	return frame
-}
-
-func (c *conn) show(frame []byte) {
-	if on := c.viewer.config.OnFrame; on != nil {
-		on(c.path.Link, frame)
-	}
 }

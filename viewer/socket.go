@@ -3,6 +3,8 @@ package viewer
 import (
 	"crypto/tls"
 	"errors"
+	"net"
+	"time"
 
 	"github.com/gorilla/websocket"
 
@@ -13,16 +15,40 @@ import (
 // mostUnframed leaves room for one frame, with all that TLS and WebSocket add to it.
 const mostUnframed = 2 * proto.MaxLinkFrame
 
+// writeWithin bounds a write to a connection that is not plain TCP, where there is no writing without waiting.
+const writeWithin = 100 * time.Millisecond
+
 var (
 	errNotReading = errors.New("the link is not reading")
 	errNoFrames   = errors.New("the link sends bytes, but no frame")
 )
 
-// socket is the TCP connection under a path's TLS. It keeps one link from holding up the phone's other paths.
+// socket is the connection under a path's TLS. It keeps one link from holding up the phone's other paths.
 type socket struct {
-	*rawsock.Conn
-	unframed int // bytes read since the last whole frame; only the path's reader uses it
+	net.Conn
+	tcp      *rawsock.Conn // Conn itself, or what lies under it; nil if that cannot be found
+	unframed int           // bytes read since the last whole frame; only the path's reader uses it
 }
+
+func newSocket(dialled net.Conn) (s *socket, err error) {
+	s = &socket{Conn: dialled}
+	for under := dialled; ; {
+		switch c := under.(type) {
+		case *net.TCPConn:
+			if s.tcp, err = rawsock.Wrap(c); under == dialled {
+				s.Conn = s.tcp
+			}
+			return s, err
+		case interface{ NetConn() net.Conn }:
+			under = c.NetConn()
+		default:
+			return s, nil
+		}
+	}
+}
+
+// Unread tells whether the kernel holds bytes that have not been read.
+func (s *socket) Unread() bool { return s.tcp != nil && s.tcp.Unread() }
 
 func socketOf(ws *websocket.Conn) *socket {
 	under := ws.NetConn()
@@ -35,7 +61,11 @@ func socketOf(ws *websocket.Conn) *socket {
 // Write never waits, since frames are written under the Viewer's lock, and queue behind the reader's answers to pings.
 // A phone sends under a kilobyte a second, so a link that lets the kernel's buffer fill has long stopped reading.
 func (s *socket) Write(b []byte) (int, error) {
-	n, err := s.Offer(b)
+	if s.Conn != net.Conn(s.tcp) {
+		_ = s.SetWriteDeadline(time.Now().Add(writeWithin))
+		return s.Conn.Write(b)
+	}
+	n, err := s.tcp.Offer(b)
 	if err == nil && n < len(b) {
 		err = errNotReading
 	}

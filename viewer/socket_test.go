@@ -1,11 +1,13 @@
 package viewer
 
 import (
+	"context"
 	"crypto/ed25519"
 	"errors"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"testing"
 	"time"
 
@@ -31,6 +33,40 @@ func TestAWriteNeverWaitsForALinkThatIsNotReading(t *testing.T) {
 		_, err = socket.Write(frame)
 	}
 	if !errors.Is(err, errNotReading) {
+		t.Errorf("the writes ended with %v", err)
+	}
+}
+
+type wrapped struct{ net.Conn }
+
+func (w wrapped) NetConn() net.Conn { return w.Conn }
+
+func TestAnAppsOwnConnectionIsAskedForUnreadBytesAndCannotHoldUpAWrite(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer listener.Close()
+	v := &Viewer{config: Config{DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+		tcp, err := Path{}.DialContext(ctx, network, address)
+		return wrapped{tcp}, err
+	}}}
+	dialled, err := (&conn{viewer: v}).dial(t.Context(), "tcp", listener.Addr().String())
+	must(t, err)
+	defer dialled.Close()
+	link, err := listener.Accept()
+	must(t, err)
+	defer link.Close()
+	_, err = link.Write([]byte("ab"))
+	must(t, err)
+	_, err = dialled.Read(make([]byte, 1))
+	must(t, err)
+	if !dialled.(*socket).Unread() {
+		t.Error("the second byte is not seen")
+	}
+	defer time.AfterFunc(20*time.Second, func() { _ = dialled.Close() }).Stop() // ends a write that does wait
+	for frame := make([]byte, 4096); err == nil; {
+		_, err = dialled.Write(frame)
+	}
+	if !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Errorf("the writes ended with %v", err)
 	}
 }

@@ -9,6 +9,7 @@
 package viewer
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/tls"
 	"errors"
@@ -18,7 +19,6 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
@@ -61,12 +61,12 @@ type Config struct {
 	// Rungs is how many of the lowest rungs the screen wants. Zero means all.
 	Rungs int
 	Paths []Path
-	// Control, if set, is given each new socket before it connects, as by a net.Dialer.
-	Control func(network, address string, c syscall.RawConn) error
+	// DialContext, if set, makes the connections in place of Path.DialContext, as in an http.Transport: for an app that
+	// keeps its sockets out of a VPN, say, or goes through a proxy. A *net.TCPConn costs the least. Anything else should
+	// have a NetConn method, as tls.Conn has, that leads to one.
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	// OnSegment gets each segment when it is whole and checked, in order. It must not block, or call the Viewer.
 	OnSegment func(*Segment)
-	// OnFrame, if set, is shown every frame as it is sent or received. It must not keep it, block, or call the Viewer.
-	OnFrame func(link LinkID, frame []byte)
 }
 
 // Viewer is one phone. Its methods are safe for concurrent use.

@@ -6,7 +6,6 @@ import (
 	"os"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/lab/baseline"
 	"github.com/kestrel-fabric/kestrel/lab/drill"
 	"github.com/kestrel-fabric/kestrel/lab/drill/crowd"
@@ -22,7 +21,6 @@ func init() {
 	lab.Add("drill-crowd", "", "Run a drill's viewers.", &drillCrowdCmd{}, "hidden")
 	lab.Add("drill-hostile", "", "Run a drill's hostile phones.", &drillHostileCmd{}, "hidden")
 	lab.Add("drill-studio", "", "Send a drill's feeds.", &drillStudioCmd{}, "hidden")
-	lab.Add("drill-link", "", "Run a link that a drill can corrupt.", &drillLinkCmd{}, "hidden")
 }
 
 type drillCmd struct {
@@ -119,14 +117,4 @@ func (c *drillStudioCmd) Run(ctx context.Context) error {
 		return err
 	}
 	return studio.Run(ctx, s, c.Encoder, c.Beat, runner)
-}
-
-type drillLinkCmd struct{ Dir, Records string }
-
-func (c *drillLinkCmd) Run(ctx context.Context) error {
-	n, err := node.Open(c.Dir, c.Records)
-	if err != nil {
-		return err
-	}
-	return n.Run(ctx, drill.CorruptibleLink)
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -91,6 +92,30 @@ func TestDrillHoldsEveryPromiseAsTheLeaderAndALinkFail(t *testing.T) {
 	t.Logf("%s", out)
 	must(t, err)
 	wantRehearsed(t, dir)
+}
+
+func TestPhonesRefuseWhatACorruptLinkServesAndOnlyWhileItIsCorrupt(t *testing.T) {
+	t.Parallel()
+	file, dir := smallEvening(t)
+	s, err := scenario.Load(file)
+	must(t, err)
+	s.DurationS = 15
+	s.Events = slices.DeleteFunc(s.Events, func(e scenario.Event) bool { return e.IsFault() || e.AtS > 7 })
+	s.Events = append(s.Events, scenario.Event{AtS: 7, Do: scenario.Corrupt, Node: "L1"})
+	must(t, s.Save(file))
+	out, _ := exec.Command(program, "drill", file, "--out", dir).CombinedOutput() // a busy machine may break promise 5
+	t.Logf("%s", out)
+	run, err := judge.Load(dir)
+	must(t, err)
+	v := run.Judge()
+	for _, p := range v.Promises { // one of the rules of play is that no byte is kept from a corrupt link
+		if p.Name != "Service" && len(p.Breaches) > 0 {
+			t.Errorf("%s: %+v", p.Name, p.Breaches)
+		}
+	}
+	if v.Measures["waste"] == 0 || v.KeptBytes("L1") == 0 {
+		t.Errorf("phones kept %d bytes from the link, with %v", v.KeptBytes("L1"), v.Measures)
+	}
 }
 
 func nobody() *syscall.SysProcAttr {

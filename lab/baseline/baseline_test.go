@@ -88,7 +88,9 @@ func TestPlayersGetPastABrokenLink(t *testing.T) {
 	}
 	for kind, links := range map[string]int{OnePath: 1, Tuned: 1, AllPaths: 2} {
 		arrived := make(chan viewer.Segment, 3)
-		phone := open(kind, follow(t.Context(), shelf), viewer.Config{Paths: paths, OnSegment: func(s *viewer.Segment) { arrived <- *s }})
+		phone := open(kind, follow(t.Context(), shelf), viewer.Config{
+			Paths: paths, DialContext: viewer.Path{}.DialContext, OnSegment: func(s *viewer.Segment) { arrived <- *s },
+		})
 		phone.Watch("goal")
 		var dry time.Time
 		for seq := range 3 {

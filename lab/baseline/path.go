@@ -24,12 +24,13 @@ type path struct {
 }
 
 // connect opens a connection at once, so that a tap finds it warm.
-func connect(reach viewer.Path) *path {
-	dialer := &net.Dialer{Timeout: patience, KeepAlive: -1}
-	if reach.LocalAddress.IsValid() {
-		dialer.LocalAddr = &net.TCPAddr{IP: reach.LocalAddress.AsSlice()}
+func connect(reach viewer.Path, config viewer.Config) *path {
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		return config.DialContext(ctx, network, address)
 	}
-	p := &path{Path: reach, transport: &http.Transport{DialContext: dialer.DialContext, DisableCompression: true}}
+	p := &path{Path: reach, transport: &http.Transport{DialContext: dial, DisableCompression: true}}
 	p.life, p.end = context.WithCancel(context.Background())
 	go func() {
 		if response, err := p.ask(p.life, "", ""); err == nil {

@@ -27,8 +27,8 @@ type player struct {
 	estimate estimator // kept from one viewing to the next
 }
 
-// open makes a player of one of the three kinds. Of the config it uses Rungs, Paths and OnSegment, which must not keep
-// a segment's bytes.
+// open makes a player of one of the three kinds. Of the config it uses Rungs, Paths, DialContext and OnSegment, which
+// must not keep a segment's bytes.
 func open(kind string, lists *playlists, config viewer.Config) *player {
 	p := &player{kind: kind, config: config, playlists: lists, leave: func() {}}
 	p.Move(config.Paths)
@@ -65,7 +65,7 @@ func (p *player) Move(to []viewer.Path) {
 			old[i].SignalKbps = reach.SignalKbps
 			p.paths, old = append(p.paths, old[i]), slices.Delete(old, i, i+1)
 		} else {
-			p.paths = append(p.paths, connect(reach))
+			p.paths = append(p.paths, connect(reach, p.config))
 		}
 	}
 	for _, gone := range old {

@@ -3,21 +3,19 @@ package drill
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"sync"
 	"syscall"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/lab/drill/emulate"
-	"github.com/kestrel-fabric/kestrel/lab/scenario"
 )
 
 // actor is one process of a drill, through all its lives.
@@ -52,35 +50,45 @@ const Product, Lab = "kestrel", "kestrel-lab"
 // Program is the file of Product or Lab.
 func (h *Hall) Program(name string) string { return filepath.Join(h.Programs, name) }
 
+// programsFolder is beside the nodes' folders, with a name that no node can have.
+const programsFolder = "_programs"
+
+// holdPrograms keeps the two programs open, and points to the open files from programsFolder. A node that restarts is
+// then the same program as before, even if its file has been rebuilt or removed since.
+func (h *Hall) holdPrograms(context.Context) error {
+	if err := errors.Join(os.RemoveAll(h.Folder(programsFolder)), os.MkdirAll(h.Folder(programsFolder), 0o700)); err != nil {
+		return err
+	}
+	for _, name := range []string{Product, Lab} {
+		file, err := os.Open(h.Program(name))
+		if err != nil {
+			return err
+		}
+		h.programs = append(h.programs, file)
+		held := fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), file.Fd())
+		if err := os.Symlink(held, filepath.Join(h.Folder(programsFolder), name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // command runs a program on a few threads: dozens of processes that each took every core would mostly spin.
 func (h *Hall) command(program string, threads int, args ...string) *exec.Cmd {
-	cmd := exec.Command(h.Program(program), args...)
+	cmd := exec.Command(filepath.Join(h.Folder(programsFolder), program), args...)
 	cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", min(threads, max(2, runtime.NumCPU()))))
 	return cmd
 }
 
 func (h *Hall) nodeCommand(m member) (*exec.Cmd, error) {
-	program, subcommand, threads := Product, string(m.role), 4+len(h.Scenario.Viewers)/25_000
+	threads := 4 + len(h.Scenario.Viewers)/25_000
 	if link, ok := h.Venue.Link(m.name); ok {
 		if h.Rival != nil {
 			return h.Rival.Link(h, link)
 		}
 		threads = 1 + int(link.Kbps/1_000_000)
-		if slices.Contains(h.corrupting(), link.ID) {
-			program, subcommand = Lab, "drill-link"
-		}
 	}
-	return h.command(program, threads, subcommand, "--dir", h.Folder(m.name), "--records", h.path(RecordsFolder)), nil
-}
-
-// corrupting lists the links that will at some time alter the bytes that they send.
-func (h *Hall) corrupting() (links []plan.LinkID) {
-	for _, e := range h.Scenario.Events {
-		if link, ok := h.Venue.Link(e.Node); ok && e.Do == scenario.Corrupt && h.Rival == nil {
-			links = append(links, link.ID)
-		}
-	}
-	return links
+	return h.command(Product, threads, string(m.role), "--dir", h.Folder(m.name), "--records", h.path(RecordsFolder)), nil
 }
 
 func (a *actor) logFile() string { return a.hall.path(LogsFolder, a.name+".log") }

@@ -82,7 +82,7 @@ func (h *Hall) strike(ctx context.Context, clock cue.Clock, index int, a *actor)
 	a.stricken.Lock()
 	defer a.stricken.Unlock()
 	began := time.Now()
-	undo, err := h.apply(e, a)
+	undo, err := h.apply(ctx, e, a)
 	if err != nil {
 		return err
 	}
@@ -94,29 +94,49 @@ func (h *Hall) strike(ctx context.Context, clock cue.Clock, index int, a *actor)
 	return undo()
 }
 
-func (h *Hall) apply(e scenario.Event, a *actor) (undo func() error, err error) {
-	toggle := func(on, off syscall.Signal) func() error {
-		a.signal(on)
-		return func() error {
-			a.signal(off)
-			return nil
-		}
-	}
+func (h *Hall) apply(ctx context.Context, e scenario.Event, a *actor) (undo func() error, err error) {
 	switch e.Do {
 	case scenario.Kill:
 		a.kill()
 		return a.start, h.swapDisk(a.name, e.Disk)
 	case scenario.Pause:
-		return toggle(syscall.SIGSTOP, syscall.SIGCONT), nil
+		a.signal(syscall.SIGSTOP)
+		return func() error { a.signal(syscall.SIGCONT); return nil }, nil
+	case scenario.Starve:
+		return starve(ctx, e.Percent, a.signal), nil
 	case scenario.Corrupt:
 		if h.Rival != nil { // its players would not notice; it is spared that, and only loses the link
 			return h.changeRate(a, scenario.Event{})
 		}
-		return toggle(corruptOn, corruptOff), nil
+		return func() error { return nil }, nil // the crowd does it: see corruptEvents
 	case scenario.Cut:
 		return h.cut(a.name, e.From)
 	default:
 		return h.changeRate(a, e)
+	}
+}
+
+// starve lets a process run for a percentage of each period, until it is undone or ctx ends.
+func starve(ctx context.Context, percent float64, signal func(syscall.Signal)) (undo func() error) {
+	ctx, end := context.WithCancel(ctx)
+	runs := time.Duration(float64(scenario.StarvePeriod) * percent / 100)
+	var starving sync.WaitGroup
+	starving.Go(func() {
+		periods := time.NewTicker(scenario.StarvePeriod)
+		defer periods.Stop()
+		for sleep.For(ctx, runs) {
+			signal(syscall.SIGSTOP)
+			select {
+			case <-periods.C:
+			case <-ctx.Done():
+			}
+			signal(syscall.SIGCONT)
+		}
+	})
+	return func() error {
+		end()
+		starving.Wait()
+		return nil
 	}
 }
 

@@ -82,14 +82,15 @@ type Hall struct {
 	Venue     *venue.Venue
 	Authority *trust.Authority
 
-	site    *site
-	post    *post // nil on one machine
-	late    bool  // this machine has come back after time 0
-	records *record.Writer
-	leaders *leaders
-	nodes   map[string]*actor // those that run here
-	beat    time.Time         // the phase of the live feeds
-	studio  *player           // nil if it does not run here
+	programs []*os.File // see holdPrograms
+	site     *site
+	post     *post // nil on one machine
+	late     bool  // this machine has come back after time 0
+	records  *record.Writer
+	leaders  *leaders
+	nodes    map[string]*actor // those that run here
+	beat     time.Time         // the phase of the live feeds
+	studio   *player           // nil if it does not run here
 
 	// broken ends, with the cause, when a process ends by itself.
 	broken context.Context
@@ -107,7 +108,9 @@ func Open(ctx context.Context, setup Setup) (*Hall, error) {
 		h.beat, h.late = m.Start, time.Now().After(m.Start)
 	}
 	h.broken, h.spoil = context.WithCancelCause(context.Background())
-	for _, step := range []func(context.Context) error{h.makeFolder, h.build, h.writeNodeFolders, h.openPost, h.startNodes, h.awaitNodes} {
+	for _, step := range []func(context.Context) error{
+		h.makeFolder, h.build, h.writeNodeFolders, h.holdPrograms, h.openPost, h.startNodes, h.awaitNodes,
+	} {
 		if err := step(ctx); err != nil {
 			h.Close()
 			return nil, err
@@ -326,6 +329,9 @@ func (h *Hall) Close() {
 	if h.site != nil {
 		h.site.close()
 		_ = os.RemoveAll(h.Folder(""))
+	}
+	for _, file := range h.programs {
+		_ = file.Close()
 	}
 	h.post.close()
 	_ = h.records.Close()

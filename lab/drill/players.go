@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/lab/drill/crowd"
@@ -128,9 +129,11 @@ func (h *Hall) startCrowd(ctx context.Context) (players []*player, err error) {
 		part.Name, part.Links, part.DurationS = fmt.Sprintf("crowd%s-%d", h.site.name, i), h.Venue.Links, h.Scenario.DurationS
 		if i >= honestParts {
 			args = []string{"drill-hostile", "--kinds=" + strings.Join(h.HostileKinds, ",")}
+		} else if h.Rival == nil {
+			part.Corrupt = h.corruptEvents()
 		}
 		part.Authority, part.Records = h.authorityFolder(), h.path(RecordsFolder)
-		part.Arrival, part.Patience, part.Corrupting = spread, patience, h.corrupting()
+		part.Arrival, part.Patience = spread, patience
 		if h.Profile && i == 0 {
 			from, to := h.profileSpan()
 			part.Profile = &crowd.Profile{File: h.path(ProfilesFolder, "crowd.cpu.pprof"), FromS: from, ToS: to}
@@ -150,6 +153,17 @@ func (h *Hall) startCrowd(ctx context.Context) (players []*player, err error) {
 		players = append(players, p)
 	}
 	return players, nil
+}
+
+// corruptEvents is for the crowd, which alters a corrupt link's video as it leaves the TLS at the phone's end.
+func (h *Hall) corruptEvents() map[plan.LinkID][]scenario.Event {
+	events := map[plan.LinkID][]scenario.Event{}
+	for _, e := range h.Scenario.Events {
+		if link, ok := h.Scenario.LinkID(e.Node); ok && e.Do == scenario.Corrupt {
+			events[link] = append(events[link], e)
+		}
+	}
+	return events
 }
 
 // hostileCrowdSize is the most hostile phones in one process, since some of them hold thousands of connections.
@@ -179,7 +193,7 @@ func dealFans(fans []crowd.Fan, most int) []crowd.Part {
 
 func (h *Hall) fan(viewer int) crowd.Fan {
 	s := h.Scenario
-	f := crowd.Fan{Viewer: viewer, Phone: h.site.phone(viewer), MaxRung: s.MaxRung(viewer), Paths: s.Viewers[viewer].Paths}
+	f := crowd.Fan{Viewer: s.Viewers[viewer], Phone: h.site.phone(viewer), Rungs: int(s.MaxRung(viewer)) + 1}
 	f.Events = map[int]scenario.Event{}
 	for _, i := range s.EventsOf(viewer) {
 		f.Events[i] = s.Events[i]

@@ -107,6 +107,9 @@ func (r *Run) Judge() *Verdict {
 // Scenario is the evening that was played.
 func (v *Verdict) Scenario() *scenario.Scenario { return v.s }
 
+// KeptBytes is how much of what the viewers played came from the link.
+func (v *Verdict) KeptBytes(link string) int { return v.keptBytes[link] }
+
 // require notes a breach of the rule unless it holds.
 func (v *Verdict) require(holds bool, promise int, rule string, example func() string) {
 	p := &v.Promises[promise]

@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -14,6 +15,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
@@ -30,10 +32,11 @@ import (
 // Part is one process's share of the crowd.
 type Part struct {
 	Name               string
-	Authority, Records string        // folders
-	Links              []venue.Link  // by LinkID
-	Corrupting         []plan.LinkID // whose segments are all hashed afresh
-	DurationS          float64
+	Authority, Records string       // folders
+	Links              []venue.Link // by LinkID
+	// Corrupt has the events in which links alter their video. All segments from those links are hashed afresh.
+	Corrupt   map[plan.LinkID][]scenario.Event
+	DurationS float64
 	// Arrival is the time over which the phones connect, and Patience how much longer they are waited for.
 	Arrival, Patience time.Duration
 	Fans              []Fan
@@ -42,11 +45,10 @@ type Part struct {
 
 // Fan is one viewer and all that it will do.
 type Fan struct {
-	Viewer  int
-	Phone   emulate.Phone
-	MaxRung plan.Rung
-	Paths   scenario.Paths
-	Events  map[int]scenario.Event // by their positions in the scenario
+	scenario.Viewer
+	Phone  emulate.Phone
+	Rungs  int
+	Events map[int]scenario.Event // by their positions in the scenario
 }
 
 // Profile asks for a CPU profile.
@@ -94,6 +96,7 @@ type crowd struct {
 	links   map[string]venue.Link
 	records *record.Writer
 	fans    []*fan
+	clock   atomic.Pointer[cue.Clock] // nil until time 0 is known
 
 	mu     sync.Mutex
 	status cue.Status // since it was last said
@@ -124,13 +127,20 @@ func Run(ctx context.Context, partFile string, open Open, line cue.Line) error {
 	if err != nil {
 		return err
 	}
+	c.clock.Store(&clock)
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
 	for _, f := range c.fans {
-		go f.act(ctx, clock)
+		go func() {
+			if err := f.act(ctx, clock); err != nil {
+				fail(err)
+			}
+		}()
 	}
 	profiled := make(chan error, 1)
 	go func() { profiled <- c.Profile.take(ctx, clock) }()
 	c.watch(ctx, clock, line)
-	return <-profiled
+	return errors.Join(<-profiled, context.Cause(ctx))
 }
 
 func (c *crowd) arrive(ctx context.Context, open Open) error {
@@ -144,20 +154,22 @@ func (c *crowd) arrive(ctx context.Context, open Open) error {
 		if !sleep.For(ctx, c.Arrival*time.Duration(i)/time.Duration(len(c.Fans))-time.Since(began)) {
 			return ctx.Err()
 		}
-		ticket, err := authority.Ticket(strconv.Itoa(script.Viewer), scenario.Duration(c.DurationS)+time.Hour)
+		ticket, err := authority.Ticket(strconv.Itoa(script.ID), scenario.Duration(c.DurationS)+time.Hour)
 		if err != nil {
 			return err
 		}
 		f := &fan{Fan: script, crowd: c, viewings: map[int]*viewing{}}
-		config := viewer.Config{
-			Ticket: ticket, TLS: secure, ManifestKeys: authority.ManifestKeys(),
-			Rungs: int(f.MaxRung) + 1, Paths: f.paths(f.Paths), OnSegment: f.received,
-		}
-		if f.Phone.Port != 0 {
-			config.Control = ownPorts(f.Phone)
-		}
-		if f.phone, err = open(config); err != nil {
+		f.launch = func() (err error) {
+			f.phone, err = Tapped(open, viewer.Config{
+				Ticket: ticket, TLS: secure, ManifestKeys: authority.ManifestKeys(), DialContext: dialFrom(f.Phone),
+				Rungs: f.Rungs, Paths: f.paths(), OnSegment: f.received,
+			}, c.corrupter)
 			return err
+		}
+		if !f.Cold {
+			if err := f.launch(); err != nil {
+				return err
+			}
 		}
 		c.fans = append(c.fans, f)
 	}
@@ -165,15 +177,10 @@ func (c *crowd) arrive(ctx context.Context, open Open) error {
 }
 
 // paths is what a phone's radio tells it.
-func (f *fan) paths(ceilings scenario.Paths) []viewer.Path {
-	var paths []viewer.Path
-	for _, name := range slices.Sorted(maps.Keys(ceilings)) {
+func (f *fan) paths() (paths []viewer.Path) {
+	for _, name := range slices.Sorted(maps.Keys(f.Paths)) {
 		link := f.crowd.links[name]
-		path := viewer.Path{Link: link.ID, Address: link.Public, SignalKbps: ceilings[name]}
-		if f.Phone.Port == 0 {
-			path.LocalAddress = f.Phone.Address
-		}
-		paths = append(paths, path)
+		paths = append(paths, viewer.Path{Link: link.ID, Address: link.Public, SignalKbps: f.Signal(f.Paths[name])})
 	}
 	return paths
 }
@@ -183,7 +190,9 @@ func (c *crowd) awaitConnections(ctx context.Context) int {
 	for began := time.Now(); ; {
 		missing := 0
 		for _, f := range c.fans {
-			missing += len(f.Paths) - f.phone.Connected()
+			if !f.Cold {
+				missing += len(f.Paths) - f.phone.Connected()
+			}
 		}
 		if missing == 0 || time.Since(began) > c.Patience || !sleep.For(ctx, 50*time.Millisecond) {
 			return missing

@@ -20,9 +20,10 @@ import (
 // segments wait here until it is known whether they played.
 type fan struct {
 	Fan
-	crowd *crowd
-	phone Phone
-	clock cue.Clock // set before the first tap
+	crowd  *crowd
+	phone  Phone // nil until launch is called, which for a cold viewer is at its first tap
+	launch func() error
+	clock  cue.Clock // set before the first tap
 
 	// acting is held across a tap and its entry in viewings, so that no segment is judged in between.
 	acting   sync.Mutex
@@ -46,20 +47,30 @@ type buffered struct {
 	line    record.Segment
 }
 
-func (f *fan) act(ctx context.Context, clock cue.Clock) {
+func (f *fan) act(ctx context.Context, clock cue.Clock) error {
 	f.clock = clock
 	for _, index := range slices.Sorted(maps.Keys(f.Events)) {
 		e := f.Events[index]
 		if !f.crowd.reach(ctx, clock, e.AtS) {
-			return
+			break
+		}
+		if e.Do == scenario.Move && !e.Silent {
+			f.Paths = e.Paths
+		}
+		if e.Do == scenario.Watch && f.phone == nil {
+			if err := f.launch(); err != nil {
+				return err
+			}
 		}
 		switch {
+		case f.phone == nil:
 		case e.Do != scenario.Move:
 			f.tap(index, e)
 		case !e.Silent:
-			f.phone.Move(f.paths(e.Paths))
+			f.phone.Move(f.paths())
 		}
 	}
+	return nil
 }
 
 func (f *fan) tap(index int, e scenario.Event) {
@@ -77,12 +88,15 @@ func (f *fan) tap(index int, e scenario.Event) {
 }
 
 func (f *fan) received(s *viewer.Segment) {
-	if slices.ContainsFunc(f.crowd.Corrupting, func(link plan.LinkID) bool { return s.Links[link] > 0 }) {
-		s.Digest = sha256.Sum256(s.Bytes)
+	for link := range f.crowd.Corrupt {
+		if s.Links[link] > 0 {
+			s.Digest = sha256.Sum256(s.Bytes)
+			break
+		}
 	}
 	seconds := func(t time.Time) float64 { return record.Seconds(f.clock.Wall(t)) }
 	line := record.Segment{
-		Viewer: plan.ViewerID(f.Viewer), Feed: s.Feed, Seq: s.Seq, Rung: s.Rung,
+		Viewer: plan.ViewerID(f.ID), Feed: s.Feed, Seq: s.Seq, Rung: s.Rung,
 		Bytes: len(s.Bytes), SHA256: hex.EncodeToString(s.Digest[:]),
 		Requested: seconds(s.Requested), Done: seconds(s.Done), Played: seconds(s.Plays),
 		Epoch: s.Plan.Epoch, Slot: s.Plan.Slot, GrantedRung: s.GrantedRung,

@@ -1,11 +1,13 @@
 package crowd
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/lab/drill/cue"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 	"github.com/kestrel-fabric/kestrel/viewer"
 )
@@ -18,6 +20,31 @@ type countingPhone struct {
 func (p *countingPhone) Watch(string) int {
 	p.viewings++
 	return p.viewings
+}
+
+func (*countingPhone) Move([]viewer.Path) {}
+
+func TestAColdPhoneOpensAtItsFirstTapAndMisreadsItsSignal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fan{crowd: &crowd{}, viewings: map[int]*viewing{}, Fan: Fan{
+			Viewer: scenario.Viewer{Cold: true, SignalFactor: new(1.5), Paths: scenario.Paths{"L0": 100}},
+			Events: map[int]scenario.Event{
+				0: {AtS: 1, Do: scenario.Move, Paths: scenario.Paths{"L0": 2000}},
+				1: {AtS: 2, Do: scenario.Move, Paths: scenario.Paths{"L0": 400}, Silent: true},
+				2: {AtS: 3, Do: scenario.Leave},
+				3: {AtS: 4, Do: scenario.Watch},
+				4: {AtS: 5, Do: scenario.Watch},
+			},
+		}}
+		clock, launches := cue.ClockAt(time.Now()), []string{}
+		f.launch = func() error {
+			f.phone, launches = &countingPhone{}, append(launches, fmt.Sprint(time.Since(clock.Zero), " ", f.paths()[0].SignalKbps))
+			return nil
+		}
+		if err := f.act(t.Context(), clock); err != nil || !slices.Equal(launches, []string{"4s 3000"}) {
+			t.Errorf("launched at these times, with these signals: %q, %v", launches, err)
+		}
+	})
 }
 
 func TestOnlySegmentsThatBeganToPlayAreWritten(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
@@ -50,12 +51,12 @@ func Gang(ctx context.Context, kinds []string) (crowd.Open, error) {
 			return nil, fmt.Errorf("no hostile phone is a %q: there are %v", kind, Kinds())
 		}
 	}
-	g, opened := &gang{}, 0
+	g := &gang{}
+	var opened atomic.Int64
 	return func(config viewer.Config) (crowd.Phone, error) {
 		p := &phone{config: config, gang: g}
-		tactic := tactics[kinds[opened%len(kinds)]]
+		tactic := tactics[kinds[int(opened.Add(1)-1)%len(kinds)]]
 		p.attack = sync.OnceFunc(func() { p.begin(ctx, tactic) })
-		opened++
 		return p, nil
 	}, nil
 }

@@ -27,11 +27,9 @@ type target struct {
 }
 
 func (t target) dialTCP(ctx context.Context) (net.Conn, error) {
-	dialer := net.Dialer{Timeout: patience, KeepAlive: -1, Control: t.config.Control}
-	if t.path.LocalAddress.IsValid() {
-		dialer.LocalAddr = &net.TCPAddr{IP: t.path.LocalAddress.AsSlice()}
-	}
-	conn, err := dialer.DialContext(ctx, "tcp", t.path.Address)
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	conn, err := t.config.DialContext(ctx, "tcp", t.path.Address)
 	if err != nil {
 		return nil, err
 	}

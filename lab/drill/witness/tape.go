@@ -26,6 +26,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/record"
 	"github.com/kestrel-fabric/kestrel/lab/drill/crowd"
+	"github.com/kestrel-fabric/kestrel/lab/drill/wiretap"
 	"github.com/kestrel-fabric/kestrel/viewer"
 )
 
@@ -106,8 +107,10 @@ func (t *Tape) Open(config viewer.Config) (crowd.Phone, error) {
 	if p.viewer, err = strconv.Atoi(claims.Subject); err != nil {
 		return nil, err
 	}
-	config.OnFrame, config.OnSegment = p.onFrame, p.onSegment
-	p.Phone, err = crowd.Viewer(config)
+	config.OnSegment = p.onSegment
+	p.Phone, err = crowd.Tapped(crowd.Viewer, config, func(link plan.LinkID) wiretap.Hook {
+		return func(frame []byte) { p.onFrame(link, frame) }
+	})
 	return p, err
 }
 

@@ -1,0 +1,47 @@
+package crowd
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/lab/drill/wiretap"
+	"github.com/kestrel-fabric/kestrel/lab/scenario"
+	"github.com/kestrel-fabric/kestrel/viewer"
+)
+
+// Tapped opens a phone whose frames pass through hooks, as wiretap.New describes.
+func Tapped(open Open, config viewer.Config, hookOf func(viewer.LinkID) wiretap.Hook) (Phone, error) {
+	tap := wiretap.New(&config, hookOf)
+	phone, err := open(config)
+	return tappedPhone{phone, tap}, err
+}
+
+type tappedPhone struct {
+	Phone
+	tap *wiretap.Tap
+}
+
+func (p tappedPhone) Move(paths []viewer.Path) { p.Phone.Move(p.tap.Paths(paths)) }
+
+// corrupter alters all the video that comes from a link while it is corrupt. It is nil for a link that never is.
+func (c *crowd) corrupter(link viewer.LinkID) wiretap.Hook {
+	events := c.Corrupt[link]
+	if events == nil {
+		return nil
+	}
+	return func(frame []byte) {
+		clock := c.clock.Load()
+		if clock == nil || !slices.ContainsFunc(events, func(e scenario.Event) bool { return e.InForce(time.Since(clock.Zero).Seconds()) }) {
+			return
+		}
+		_ = proto.Each(frame, func(m proto.Message) error { // a malformed frame is for the viewer to refuse
+			if chunk, ok := m.(*proto.Chunk); ok {
+				for i := range chunk.Bytes {
+					chunk.Bytes[i]++
+				}
+			}
+			return nil
+		})
+	}
+}
