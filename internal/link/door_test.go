@@ -149,7 +149,7 @@ func crowd(d *door, pages int) (closed int) {
 func TestTheLobbyHoldsThePagesOfAllWhomALinkCanServe(t *testing.T) {
 	n := benchNode(t)
 	n.Venue().Links[0].Kbps = 1000 * n.Venue().Ladder[0]
-	l := newLink(n, Options{})
+	l := newLink(n)
 	l.chores(0)
 	if closed := crowd(l.door, 2*1000); closed > 0 {
 		t.Errorf("%d pages lost their place", closed)
@@ -182,7 +182,7 @@ func TestOnlyItsOwnViewerCanPushOutAConnectionThatHasShownATicket(t *testing.T) 
 
 func TestAnHLSRequestWithATicketLeavesTheLobby(t *testing.T) {
 	dir := t.TempDir()
-	l := newLink(benchNodeIn(t, dir), Options{})
+	l := newLink(benchNodeIn(t, dir))
 	authority, err := node.Init(l.node.Venue(), dir) // which keeps the keys that are there
 	if err != nil {
 		t.Fatal(err)

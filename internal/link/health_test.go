@@ -23,7 +23,7 @@ func TestALinkWhoseLockIsStuckIsNotHealthy(t *testing.T) {
 				}
 			}
 		}
-		l := newLink(n, Options{})
+		l := newLink(n)
 		l.mu.Lock()
 		go l.run(ctx)
 		await(false)

@@ -38,12 +38,6 @@ const drainTime = 2 * time.Second
 // unheardFor is how long a link may be out of touch with every origin and still be ready. It outlasts a reconnection.
 const unheardFor = 10 * time.Second
 
-// Options are for drills.
-type Options struct {
-	// Alter, if set, may change the bytes of every chunk before it is sent.
-	Alter func(chunk []byte)
-}
-
 // supply is where a link gets its segments.
 type supply interface {
 	Listing(feed string) media.Listing
@@ -64,7 +58,6 @@ type link struct {
 	supply  supply
 	aside   source // the same, but what it is asked for is neither kept long nor fetched ahead
 	door    *door
-	options Options
 	metrics metrics
 	started time.Time // the zero of the link's clock
 
@@ -94,11 +87,8 @@ type link struct {
 }
 
 // Run runs a link until ctx ends and it has drained.
-func Run(ctx context.Context, n *node.Node) error { return RunWith(ctx, n, Options{}) }
-
-// RunWith is Run with options.
-func RunWith(ctx context.Context, n *node.Node, options Options) error {
-	l := newLink(n, options)
+func Run(ctx context.Context, n *node.Node) error {
+	l := newLink(n)
 	var players *hlsserver.Server
 	var programme *discovery.Server
 	segments := cache.New(n, func(feed string) {
@@ -131,9 +121,9 @@ func RunWith(ctx context.Context, n *node.Node, options Options) error {
 	return nil
 }
 
-func newLink(n *node.Node, options Options) *link {
+func newLink(n *node.Node) *link {
 	l := &link{
-		node: n, id: n.Keys.Identity().Link, ladder: n.Venue().Ladder, options: options, started: time.Now(),
+		node: n, id: n.Keys.Identity().Link, ladder: n.Venue().Ladder, started: time.Now(),
 		sessions: map[*session]struct{}{}, viewers: map[plan.ViewerID]*viewer{}, reports: map[plan.ViewerID]plan.Report{},
 		load: schedule.Load{Slack: schedule.MostSlack}, timer: time.NewTimer(0), door: newDoor(), tickets: map[plan.ViewerID]ticket{},
 	}

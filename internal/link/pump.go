@@ -142,9 +142,7 @@ func (l *link) send(now time.Duration, r *request) {
 	frame, bytes := l.frame[:0], 0
 	for r.pieces != 0 && bytes < most {
 		offset, run := r.take(most - bytes)
-		if frame = proto.Append(frame, &proto.Chunk{ID: r.id, Offset: offset, Bytes: run}); l.options.Alter != nil {
-			l.options.Alter(frame[len(frame)-len(run):])
-		}
+		frame = proto.Append(frame, &proto.Chunk{ID: r.id, Offset: offset, Bytes: run})
 		bytes += len(run)
 	}
 	l.ledger.Spend(bytes)

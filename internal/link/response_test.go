@@ -52,7 +52,7 @@ func (w announced) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 // hlsLink runs a link that answers GET /VIEWER with a segment. It returns a way to send it text on a new connection.
 func hlsLink(t *testing.T, writing chan struct{}) (send func(text string) *bufio.Reader) {
 	dir := t.TempDir()
-	l := newLink(benchNodeIn(t, dir), Options{})
+	l := newLink(benchNodeIn(t, dir))
 	origin, err := node.Open(filepath.Join(dir, "o0"), "")
 	if err != nil {
 		t.Fatal(err)

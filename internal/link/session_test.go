@@ -140,7 +140,7 @@ func benchNodeIn(t testing.TB, dir string) *node.Node {
 func onBench(t *testing.T, n *node.Node, test func(*testing.T, *link)) {
 	synctest.Test(t, func(t *testing.T) {
 		n.Metrics = prometheus.NewRegistry()
-		l := newLink(n, Options{})
+		l := newLink(n)
 		l.supply, l.aside = shelf{}, shelf{}
 		go l.run(t.Context())
 		test(t, l)
