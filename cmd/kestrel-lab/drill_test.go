@@ -94,7 +94,7 @@ func TestDrillHoldsEveryPromiseAsTheLeaderAndALinkFail(t *testing.T) {
 	wantRehearsed(t, dir)
 }
 
-func TestPhonesRefuseWhatACorruptLinkServesAndOnlyWhileItIsCorrupt(t *testing.T) {
+func TestPhonesRefuseWhatALinkServesOnceItIsCorrupt(t *testing.T) {
 	t.Parallel()
 	file, dir := smallEvening(t)
 	s, err := scenario.Load(file)
