@@ -27,7 +27,7 @@ func planKeyOf(root *tls.Certificate) (ed25519.PrivateKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	seed, err := hkdf.Key(sha256.New, secret, nil, "kestrel-lab plan key", ed25519.SeedSize)
+	seed, err := hkdf.Key(sha256.New, secret, nil, "kestrel plan key", ed25519.SeedSize)
 	if err != nil {
 		return nil, err
 	}
