@@ -28,6 +28,7 @@ type drillCmd struct {
 	Out         string   `required:"" placeholder:"DIR" help:"Where the records, the logs and the report go."`
 	Baseline    bool     `xor:"baseline,disks,hostile" help:"Play it with nginx on each link and players that choose for themselves, to compare."`
 	Players     string   `enum:"tuned,one-path,all-paths" default:"tuned" help:"The baseline's players: ${enum}."`
+	NoDelay     bool     `xor:"delay" help:"Leave out the links' delay, jitter and loss."`
 	Set         []string `sep:"none" placeholder:"KEY=VALUE" help:"Change a key of the venue file. May be repeated."`
 	Witness     int      `placeholder:"N" help:"Tape the phones that reach every Nth link, for kestrel-lab witness."`
 	CrowdSize   int      `default:"250" help:"The most viewers in one process."`
@@ -39,18 +40,19 @@ type drillCmd struct {
 	Hostile      float64  `xor:"hostile" group:"With hostile phones" placeholder:"PERCENT" help:"Replace so many of the viewers, and judge the rest. Compare with kestrel-lab check --against."`
 	HostileKinds []string `group:"With hostile phones" placeholder:"KIND" help:"Only these kinds. A wrong name lists them."`
 
-	Hosts      []string  `xor:"baseline" group:"On many machines" and:"machines" help:"Every machine, in the same order on each. The first one judges."`
-	Place      int       `group:"On many machines" and:"machines" help:"This machine's place in the list, from 0."`
-	Start      time.Time `group:"On many machines" and:"machines" placeholder:"RFC3339" help:"The scenario's time 0, about a minute ahead."`
-	Authority  string    `group:"On many machines" and:"machines" type:"existingdir" placeholder:"DIR" help:"A copy of one authority folder from kestrel init."`
-	CrowdHosts int       `group:"On many machines" placeholder:"N" help:"How many of the last hosts run viewers."`
+	Hosts         []string  `xor:"baseline" group:"On many machines" and:"machines" help:"Every machine, in the same order on each. The first one judges."`
+	Place         int       `group:"On many machines" and:"machines" help:"This machine's place in the list, from 0."`
+	Start         time.Time `group:"On many machines" and:"machines" placeholder:"RFC3339" help:"The scenario's time 0, about a minute ahead."`
+	Authority     string    `group:"On many machines" and:"machines" type:"existingdir" placeholder:"DIR" help:"A copy of one authority folder from kestrel init."`
+	CrowdHosts    int       `group:"On many machines" placeholder:"N" help:"How many of the last hosts run viewers."`
+	NetworkDelays bool      `xor:"delay" group:"On many machines" help:"The network between the machines has the scenario's delay, jitter and loss: mark the run as delayed."`
 }
 
 func (c *drillCmd) Run(ctx context.Context) error {
 	setup := drill.Setup{
 		Dir: c.Out, Disks: c.Disks, Edit: drill.Set(c.Set), CrowdSize: c.CrowdSize, WitnessEvery: c.Witness,
 		Profile: c.Profile, ProfileFromS: c.ProfileFrom, RestartFromS: c.RestartFrom, Progress: os.Stdout,
-		HostilePercent: c.Hostile, HostileKinds: c.HostileKinds,
+		HostilePercent: c.Hostile, HostileKinds: c.HostileKinds, NoDelay: c.NoDelay,
 	}
 	if _, err := hostile.Gang(ctx, c.HostileKinds); err != nil {
 		return err
@@ -59,7 +61,9 @@ func (c *drillCmd) Run(ctx context.Context) error {
 		setup.Rival = baseline.Rival(c.Players, c.Out)
 	}
 	if c.Hosts != nil {
-		setup.Machines = &drill.Machines{Hosts: c.Hosts, Place: c.Place, Crowd: c.CrowdHosts, Start: c.Start, Authority: c.Authority}
+		setup.Machines = &drill.Machines{
+			Hosts: c.Hosts, Place: c.Place, Crowd: c.CrowdHosts, Start: c.Start, Authority: c.Authority, NetworkDelays: c.NetworkDelays,
+		}
 	}
 	switch allowed := emulate.Allowed(); {
 	case !allowed && c.Hosts != nil:

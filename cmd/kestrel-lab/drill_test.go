@@ -135,7 +135,7 @@ func TestDrillOnManyMachines(t *testing.T) {
 	authority := filepath.Join(dir, "authority")
 	_, err := trust.NewAuthority(authority)
 	must(t, err)
-	network, err := emulate.NewNetwork()
+	network, err := emulate.NewNetwork("")
 	must(t, err)
 	defer network.Close()
 	var machines []*emulate.Host

@@ -5,6 +5,10 @@ import "github.com/kestrel-fabric/kestrel/internal/core/plan"
 // Start is the scenario's time 0.
 type Start struct {
 	T float64 `json:"t"`
+	// Delayed says that the links' delay, jitter and loss were applied.
+	Delayed bool `json:"delayed"`
+	// CongestionControl is what the links' connections to phones used, where the runner could see them.
+	CongestionControl string `json:"congestion_control,omitempty"`
 	// HostilePercent of the viewers were replaced by hostile phones.
 	HostilePercent float64 `json:"hostile_percent,omitempty"`
 }

@@ -66,6 +66,7 @@ func (h *Hall) Play(ctx context.Context) error {
 		return errors.New("interrupted")
 	}
 	h.countWires()
+	h.noteDelays()
 	return h.finishPost(ctx)
 }
 
@@ -98,9 +99,12 @@ func (h *Hall) begin(ctx context.Context, crowd []*player) (cue.Clock, error) {
 			return cue.Clock{}, fmt.Errorf("no controller makes plans: %w", context.Cause(ctx))
 		}
 	}
+	congestionControl := h.noteCongestionControl()
 	clock := cue.ClockAt(h.timeZero())
 	if h.Machines == nil || h.Machines.Place == 0 {
-		h.records.Write(record.Start{T: record.Seconds(clock.Zero), HostilePercent: h.HostilePercent})
+		h.records.Write(record.Start{
+			T: record.Seconds(clock.Zero), Delayed: h.site.delayed, CongestionControl: congestionControl, HostilePercent: h.HostilePercent,
+		})
 	}
 	for _, p := range players {
 		if err := clock.Tell(p.cues); err != nil {

@@ -42,6 +42,8 @@ type Setup struct {
 	Edit func(*venue.Venue) error
 	// Loopback runs the hall unshaped, on free ports, and needs no privilege.
 	Loopback bool
+	// NoDelay leaves out the links' delay, jitter and loss.
+	NoDelay bool
 	// Machines, if set, runs only this machine's share of the hall.
 	Machines *Machines
 	// Disks is where the nodes' folders go. The default is Dir.
@@ -167,7 +169,7 @@ func (h *Hall) build(context.Context) (err error) {
 	case h.Loopback:
 		h.site, err = onLoopback(h.Scenario)
 	default:
-		h.site, err = inNamespaces(h.Scenario)
+		h.site, err = inNamespaces(h.Scenario, !h.NoDelay)
 	}
 	if err != nil {
 		return err

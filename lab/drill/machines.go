@@ -29,6 +29,9 @@ type Machines struct {
 	Start time.Time
 	// Authority is the folder of that name from kestrel init.
 	Authority string
+	// NetworkDelays is the caller's word that the network between the machines has the scenario's delay, jitter and loss.
+	// The drill adds none there: it cannot lose single packets on an interface whose settings are not its own.
+	NetworkDelays bool
 }
 
 // Phones that share a machine's address have blocks of its upper ports.
@@ -122,6 +125,7 @@ func onMachines(s *scenario.Scenario, m *Machines) (*site, error) {
 			seat := seats.viewers[viewer]
 			return emulate.Phone{Address: hosts[seat.machine], Port: uint16(firstPhonePort + seat.number*emulate.PhonePorts)}
 		},
+		delayed: m.NetworkDelays,
 		close: func() {
 			device.Reset()
 			machine.Close()
@@ -133,7 +137,7 @@ func onMachines(s *scenario.Scenario, m *Machines) (*site, error) {
 		}
 	}
 	if m.Place == 0 {
-		st.studio, st.limits = machine, limitsOfMachines(s, seats, device)
+		st.studio, st.limits = machine, m.limits(s, seats, device)
 	}
 	st.placeNodes(s, seats, m.Place, machine)
 	if err := st.shape(s); err != nil {
@@ -164,7 +168,6 @@ func (st *site) placeNodes(s *scenario.Scenario, seats seating, here int, machin
 // shape puts the links that are here behind one shaper.
 func (st *site) shape(s *scenario.Scenario) (err error) {
 	var shaper *emulate.Shaper
-	air := st.airOf(s)
 	for _, member := range members(s) {
 		p := st.places[member.name]
 		if member.role != trust.Link || p.space == nil {
@@ -175,17 +178,22 @@ func (st *site) shape(s *scenario.Scenario) (err error) {
 				return errors.Join(err, errors.New("the interface must not have a root qdisc of somebody else's"))
 			}
 		}
-		if p.wire, err = shaper.AddWire(p.ports.front, member.link.Kbps, air(member.link)); err != nil {
+		if p.wire, err = shaper.AddWire(p.ports.front, member.link.Kbps); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func limitsOfMachines(s *scenario.Scenario, seats seating, device *emulate.Device) []string {
+func (m *Machines) limits(s *scenario.Scenario, seats seating, device *emulate.Device) []string {
 	limits := []string{
 		fmt.Sprintf("on many machines only what links send to phones is shaped, in the machines' own packets (MTU %d) and "+
 			"with their own TCP settings; the real network adds its delay and its limits", device.MTU()),
+	}
+	if m.NetworkDelays {
+		limits = append(limits, "the links' delay, jitter and loss were left to the network between the machines, and not measured")
+	} else {
+		limits = append(limits, notDelayed+"a drill on many machines adds none")
 	}
 	if seats.core < 1+s.Controllers+s.Origins {
 		limits = append(limits, "controllers and origins shared machines")

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
@@ -24,7 +23,10 @@ type site struct {
 	// studioAddress is where the origins see its segments come from.
 	studioAddress netip.Addr
 	limits        []string // what the emulation cannot enforce here
+	delayed       bool     // the links' delay, jitter and loss are applied
 	close         func()
+
+	network *emulate.Network // only in namespaces
 
 	// Only on many machines:
 	hosts  []netip.Addr
@@ -78,33 +80,18 @@ func everyViewer(s *scenario.Scenario) []int {
 	return viewers
 }
 
-// airOf is what netem should do on a link, which is nothing where the kernel lacks it.
-func (st *site) airOf(s *scenario.Scenario) func(scenario.Link) emulate.Air {
-	if emulate.HasNetem() {
-		return func(l scenario.Link) emulate.Air {
-			return emulate.Air{Delay: time.Duration(l.DelayMs * float64(time.Millisecond)), LossPercent: l.LossPercent}
-		}
-	}
-	for _, l := range s.Links {
-		if l.DelayMs > 0 || l.LossPercent > 0 {
-			st.limits = append(st.limits, "this kernel has no netem: rates and ceilings were shaped, delay and loss were not applied")
-			break
-		}
-	}
-	return func(scenario.Link) emulate.Air { return emulate.Air{} }
-}
-
 // inNamespaces gives each node a namespace of its own.
-func inNamespaces(s *scenario.Scenario) (*site, error) {
-	network, err := emulate.NewNetwork()
+func inNamespaces(s *scenario.Scenario, delay bool) (*site, error) {
+	delayer, limits := chooseDelayer(delay)
+	network, err := emulate.NewNetwork(delayer)
 	if err != nil {
 		return nil, err
 	}
 	st := &site{
 		places: map[string]*place{}, phone: emulate.PhoneAt, phones: network.Phones, viewers: everyViewer(s),
 		studio: network.Backhaul, studioAddress: emulate.BackhaulAddress(), close: network.Close,
+		network: network, delayed: delayer != "", limits: limits,
 	}
-	air := st.airOf(s)
 	for _, m := range members(s) {
 		host, err := network.AddHost()
 		if err != nil {
@@ -116,7 +103,11 @@ func inNamespaces(s *scenario.Scenario) (*site, error) {
 		if m.role != trust.Link {
 			continue
 		}
-		if p.wire, err = network.AddWire(host, p.ports.front, m.link.Kbps, air(m.link)); err != nil {
+		var air emulate.Air
+		if st.delayed {
+			air = airOf(m.link)
+		}
+		if p.wire, err = network.AddWire(host, p.ports.front, m.link.Kbps, air); err != nil {
 			network.Close()
 			return nil, err
 		}
@@ -134,7 +125,7 @@ func onLoopback(s *scenario.Scenario) (*site, error) {
 	st := &site{
 		places: map[string]*place{}, phone: func(int) emulate.Phone { return emulate.Phone{} }, phones: machine,
 		viewers: everyViewer(s), studio: machine, close: machine.Close,
-		limits: []string{"the hall ran on loopback: no link or path was shaped"},
+		limits: []string{"the hall ran on loopback: no link or path was shaped or delayed"},
 	}
 	for _, m := range members(s) {
 		p := &place{space: machine, host: here, public: here, shared: true}

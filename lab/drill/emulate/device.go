@@ -91,12 +91,11 @@ func (s *Space) ownAll(addresses netip.Prefix) error {
 	})
 }
 
-// route sends a range through the device. It names Linux's usual congestion control, so that a drill does not
-// depend on the machine's default.
+// route sends a range through the device.
 func (d *Device) route(to netip.Prefix, from netip.Addr) error {
 	return d.space.netlink.RouteAdd(&netlink.Route{
 		LinkIndex: d.index, Dst: ipNet(to), Src: from.AsSlice(),
-		Gw: anyGateway, Flags: int(netlink.FLAG_ONLINK), Congctl: "cubic",
+		Gw: anyGateway, Flags: int(netlink.FLAG_ONLINK),
 	})
 }
 

@@ -33,8 +33,8 @@ const firstDrop, maxDrops = 0x6b00, 0x400
 func (d *Device) Drop(t Traffic) (restore func() error, err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if err := d.space.netlink.QdiscAdd(d.hooks()); err != nil && !errors.Is(err, unix.EEXIST) {
-		return nil, fmt.Errorf("add a clsact qdisc: %w", err)
+	if err := d.addHooks(); err != nil {
+		return nil, err
 	}
 	d.drops++
 	out := netlink.FilterAttrs{LinkIndex: d.index, Parent: netlink.HANDLE_MIN_EGRESS, Priority: firstDrop + d.drops%maxDrops, Protocol: unix.ETH_P_IP}
@@ -65,20 +65,29 @@ func (d *Device) Reset() {
 	}
 }
 
-func (d *Device) hooks() netlink.Qdisc {
-	return &netlink.Clsact{QdiscAttrs: netlink.QdiscAttrs{
+// addHooks gives the device a place for filters on what comes in and goes out, unless it has one.
+func (d *Device) addHooks() error {
+	err := d.space.netlink.QdiscAdd(&netlink.Clsact{QdiscAttrs: netlink.QdiscAttrs{
 		LinkIndex: d.index, Parent: netlink.HANDLE_CLSACT, Handle: netlink.MakeHandle(0xffff, 0),
-	}}
+	}})
+	if err != nil && !errors.Is(err, unix.EEXIST) {
+		return fmt.Errorf("add a clsact qdisc: %w", err)
+	}
+	return nil
 }
 
-// program is a classic BPF filter, since many kernels have neither nftables nor tc's own drop action. It says
-// "stolen", because the kernel reports "shot" to the sending socket.
+// A filter's two answers. It loses a packet by saying "stolen", because the kernel reports "shot" to the sending socket.
+var (
+	steal = bpf.RetConstant{Val: uint32(netlink.TC_ACT_STOLEN)}
+	pass  = bpf.RetConstant{Val: 1<<32 - 1} // TC_ACT_UNSPEC: ask the next filter
+)
+
+// program is a classic BPF filter, since many kernels have neither nftables nor tc's own drop action.
 func (t Traffic) program(peerAt, portAt uint32) []bpf.Instruction {
 	const ipHeader = 1<<32 - 0x100000 // SKF_NET_OFF: the device may have no Ethernet header
-	const next = 1<<32 - 1            // TC_ACT_UNSPEC
 	var p []bpf.Instruction
 	stealIf := func(value uint32) {
-		p = append(p, bpf.JumpIf{Cond: bpf.JumpEqual, Val: value, SkipFalse: 1}, bpf.RetConstant{Val: uint32(netlink.TC_ACT_STOLEN)})
+		p = append(p, bpf.JumpIf{Cond: bpf.JumpEqual, Val: value, SkipFalse: 1}, steal)
 	}
 	p = append(p, bpf.LoadAbsolute{Off: ipHeader + peerAt, Size: 4})
 	for _, peer := range t.Peers {
@@ -88,7 +97,7 @@ func (t Traffic) program(peerAt, portAt uint32) []bpf.Instruction {
 	for _, port := range t.Ports {
 		stealIf(uint32(port))
 	}
-	return append(p, bpf.RetConstant{Val: next})
+	return append(p, pass)
 }
 
 func (d *Device) filter(at netlink.FilterAttrs, program []bpf.Instruction) error {

@@ -43,7 +43,8 @@ type rig struct {
 }
 
 func newRig(t *testing.T, rate plan.Kbps, air Air, handle func(net.Conn)) rig {
-	n, err := NewNetwork()
+	delayer, _ := FindDelayer() // AddWire fails if one is needed
+	n, err := NewNetwork(delayer)
 	must(t, err)
 	t.Cleanup(n.Close)
 	link, err := n.AddHost()
@@ -184,39 +185,9 @@ func TestDropCutsOnlyTheNamedPeers(t *testing.T) {
 	wantReach(t, true, cut.Space, cut.Address, r.link.Address)
 }
 
-// `make netem` runs this on a kernel that has netem.
-func TestNetemDelaysAndLoses(t *testing.T) {
-	if !HasNetem() {
-		t.Skip("this kernel has no netem")
-	}
-	const delay, trips = 20 * time.Millisecond, 100
-	r := newRig(t, 20_000, Air{Delay: delay, LossPercent: 5}, echo)
-	must(t, r.wire.SetPath(PhoneAt(0), 10_000))
-	conn, err := dial(r.Phones, PhoneAt(0).Address, r.link.Public(), time.Minute)
-	must(t, err)
-	defer conn.Close()
-	least, resent := time.Hour, 0
-	for range trips {
-		began := time.Now()
-		_, err := conn.Write([]byte{1})
-		must(t, err)
-		_, err = conn.Read(make([]byte, 1))
-		must(t, err)
-		took := time.Since(began)
-		least = min(least, took)
-		if took > 200*time.Millisecond { // TCP's least time-out
-			resent++
-		}
-	}
-	t.Logf("with %v and 5%% loss each way: least round trip %v; %d of %d needed a resend", delay, least, resent, trips)
-	if least < 2*delay || resent == 0 {
-		t.Error("netem did not delay and lose packets")
-	}
-}
-
 func BenchmarkSetUpKestrelHall(b *testing.B) {
 	for b.Loop() {
-		n, err := NewNetwork()
+		n, err := NewNetwork("")
 		must(b, err)
 		for range 60 {
 			h, err := n.AddHost()

@@ -18,6 +18,8 @@ import (
 type Network struct {
 	Backhaul, Phones *Space
 	hosts            []*Host
+	delayer          Delayer
+	queues           []*delayQueue
 }
 
 // Host is one node's place in a Network.
@@ -47,9 +49,9 @@ func PhoneAt(viewer int) Phone { return Phone{Address: nth(phoneRange, viewer)} 
 // Public is the address at which phones reach a link.
 func (h *Host) Public() netip.Addr { return nth(publicRange, h.number) }
 
-// NewNetwork makes a network with no nodes.
-func NewNetwork() (n *Network, err error) {
-	n = &Network{}
+// NewNetwork makes a network with no nodes. It needs a delayer only if a wire is to have a delay.
+func NewNetwork(delayer Delayer) (n *Network, err error) {
+	n = &Network{delayer: delayer}
 	if n.Backhaul, err = NewSpace(); err != nil {
 		return nil, err
 	}
@@ -97,21 +99,20 @@ const (
 	minTrainBytes, maxTrainBytes = 4 << 10, 16 << 10
 )
 
-// AddWire makes a host a link that serves phones on a port. The air must be the zero Air unless the kernel HasNetem.
+// AddWire makes a host a link that serves phones on a port.
 func (n *Network) AddWire(h *Host, port uint16, rate plan.Kbps, air Air) (*Wire, error) {
 	attrs := netlink.LinkAttrs{Name: "radio", MTU: 1500}
 	attrs.GSOMaxSize = uint32(min(max(rate.Bytes(trainTime), minTrainBytes), maxTrainBytes))
-	if air.LossPercent > 0 {
-		attrs.GSOMaxSegs = 1 // netem would lose whole trains
-	}
 	radio, far, err := join(h.Space, n.Phones, attrs, fmt.Sprint("link", h.number))
 	if err != nil {
 		return nil, err
 	}
-	err = errors.Join(h.Space.own(h.Public()), radio.route(phoneRange, h.Public()), far.route(single(h.Public()), netip.Addr{}))
-	if err == nil && air != (Air{}) {
-		err = far.delay(netlink.HANDLE_ROOT, air)
-	}
+	err = errors.Join(
+		h.Space.own(h.Public()),
+		radio.route(phoneRange, h.Public()),
+		far.route(single(h.Public()), netip.Addr{}),
+		n.applyAir(air, radio, far),
+	)
 	if err != nil {
 		return nil, err
 	}
@@ -119,11 +120,17 @@ func (n *Network) AddWire(h *Host, port uint16, rate plan.Kbps, air Air) (*Wire,
 	if err != nil {
 		return nil, err
 	}
-	return shaper.AddWire(port, rate, air)
+	return shaper.AddWire(port, rate)
 }
 
 // Close lets go of every namespace.
 func (n *Network) Close() {
+	for _, q := range n.queues {
+		q.closing.Store(true)
+	}
+	for _, q := range n.queues {
+		<-q.ended
+	}
 	for _, h := range n.hosts {
 		h.Space.Close()
 	}

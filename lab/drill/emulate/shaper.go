@@ -118,7 +118,6 @@ type Wire struct {
 	port   uint16
 	class  uint32
 	table  uint32 // the u32 hash table of its paths
-	air    Air
 
 	paths  map[Phone]path
 	filled [buckets]uint32 // how many filters each bucket has been given
@@ -126,8 +125,8 @@ type Wire struct {
 
 type path struct{ class, filter uint32 }
 
-// AddWire shapes what is sent from a TCP port. The air must be the zero Air unless the kernel HasNetem.
-func (s *Shaper) AddWire(port uint16, rate plan.Kbps, air Air) (*Wire, error) {
+// AddWire shapes what is sent from a TCP port.
+func (s *Shaper) AddWire(port uint16, rate plan.Kbps) (*Wire, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	class, err := s.newClass()
@@ -135,7 +134,7 @@ func (s *Shaper) AddWire(port uint16, rate plan.Kbps, air Air) (*Wire, error) {
 		return nil, err
 	}
 	s.wires++
-	w := &Wire{shaper: s, port: port, class: class, table: s.wires << 20, air: air, paths: map[Phone]path{}}
+	w := &Wire{shaper: s, port: port, class: class, table: s.wires << 20, paths: map[Phone]path{}}
 	fromPort := []netlink.TcU32Key{{Off: portsAt, Mask: 0xffff0000, Val: uint32(port) << 16}}
 	hash := &netlink.TcU32Sel{Keys: fromPort, Hoff: destinationAt, Hmask: buckets - 1}
 	if s.byPort {
@@ -195,12 +194,7 @@ func (w *Wire) addPath(phone Phone, ceiling plan.Kbps) error {
 	if err := s.setClass(class, w.class, 1, ceiling, pathBurst); err != nil {
 		return fmt.Errorf("add a path's class: %w", err)
 	}
-	if w.air != (Air{}) {
-		err = s.device.delay(class, w.air)
-	} else {
-		err = s.bound(class, queuePackets)
-	}
-	if err != nil {
+	if err := s.bound(class, queuePackets); err != nil {
 		return fmt.Errorf("add a path's queue: %w", err)
 	}
 

@@ -1,5 +1,5 @@
 // Package emulate builds a venue's network out of the Linux kernel's parts: a namespace for each node, veth wires
-// between them, a shaper for each link and path, and filters that lose packets.
+// between them, a shaper for each link and path, queues that delay packets, and filters that lose them.
 //
 // No namespace has a name. Each is held only by this process and its children, and the children die with it, so
 // nothing is left behind however it ends.

@@ -1,0 +1,97 @@
+package emulate
+
+import (
+	"errors"
+	"math"
+	"time"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/net/bpf"
+	"golang.org/x/sys/unix"
+)
+
+// Air is what happens to the packets between a link and its phones, besides their shaping.
+//
+// The whole round trip is put on what the phones send. Those packets are small and few, and the link's side of the
+// shaper then behaves the same with a delay as without.
+type Air struct {
+	// RoundTrip is how long every packet is held.
+	RoundTrip time.Duration
+	// Jitter is the most that a packet is held beyond that. Each draws its own extra, evenly from 0 up, but none
+	// overtakes an earlier packet of the same phone: a radio's retries delay frames and keep their order.
+	Jitter time.Duration
+	// LossPercent is each packet's chance of being lost, each way. One to a phone is lost after it has used the wire.
+	LossPercent float64
+}
+
+// Delayer names the part of the kernel that holds packets back.
+type Delayer string
+
+// The delayers, the preferred one first.
+const (
+	Netem   Delayer = "netem"
+	NFQueue Delayer = "nfqueue"
+)
+
+// FindDelayer tries each delayer in a spare namespace, and returns the first that this kernel has.
+func FindDelayer() (Delayer, error) {
+	var failures error
+	for _, delayer := range []Delayer{Netem, NFQueue} {
+		err := delayer.try()
+		if err == nil {
+			return delayer, nil
+		}
+		failures = errors.Join(failures, err)
+	}
+	return "", failures
+}
+
+func (by Delayer) try() error {
+	n, err := NewNetwork(by)
+	if err != nil {
+		return err
+	}
+	defer n.Close()
+	h, err := n.AddHost()
+	if err == nil {
+		_, err = n.AddWire(h, 1, 1, Air{RoundTrip: time.Millisecond})
+	}
+	return err
+}
+
+// applyAir puts the air on a veth, given the link's end and the phones'.
+func (n *Network) applyAir(air Air, radio, far *Device) error {
+	if air.LossPercent > 0 {
+		if err := errors.Join(radio.lose(air.LossPercent), far.lose(air.LossPercent)); err != nil {
+			return err
+		}
+	}
+	switch {
+	case air.RoundTrip+air.Jitter == 0:
+		return nil
+	case n.delayer == Netem:
+		return far.delayByNetem(air)
+	case n.delayer == NFQueue:
+		q, err := radio.delayByQueue(air)
+		if err == nil {
+			n.queues = append(n.queues, q)
+		}
+		return err
+	}
+	return errors.New("this network was made without a delayer")
+}
+
+// lose loses a share of the packets that come in. It also stops TCP from sending trains of packets out of the device,
+// since the other end's filter would take a train for one packet.
+func (d *Device) lose(percent float64) error {
+	if err := d.addHooks(); err != nil {
+		return err
+	}
+	at := netlink.FilterAttrs{LinkIndex: d.index, Parent: netlink.HANDLE_MIN_INGRESS, Priority: 1, Protocol: unix.ETH_P_IP}
+	return errors.Join(d.space.netlink.LinkSetGSOMaxSegs(d.link(), 1), d.filter(at, []bpf.Instruction{
+		bpf.LoadExtension{Num: bpf.ExtRand},
+		bpf.JumpIf{Cond: bpf.JumpLessOrEqual, Val: uint32(percent / 100 * math.MaxUint32), SkipFalse: 1},
+		steal,
+		pass,
+	}))
+}
