@@ -61,6 +61,7 @@ func (a *Account) Print(w io.Writer) {
 	a.printCost(w, "origins", string(trust.Origin), sum)
 	a.printCost(w, "crowd", crowdRole, sum)
 	a.printCost(w, "studio", studioRole, sum)
+	a.printCost(w, "runner and its delay", runnerRole, sum)
 	said := map[string]bool{}
 	for _, n := range a.notes {
 		if label := map[bool]string{false: "Note", true: "FAILED"}[n.Spoils]; !said[n.Text] {

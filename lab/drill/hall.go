@@ -94,6 +94,8 @@ type Hall struct {
 	beat     time.Time         // the phase of the live feeds
 	studio   *player           // nil if it does not run here
 
+	counted time.Duration // the runner's CPU time that has been written down
+
 	// broken ends, with the cause, when a process ends by itself.
 	broken context.Context
 	spoil  context.CancelCauseFunc

@@ -3,6 +3,7 @@ package drill
 import (
 	"context"
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
@@ -21,6 +22,7 @@ func (h *Hall) watch(ctx context.Context, clock cue.Clock, crowd []*player) {
 	for _, a := range h.everyActor() {
 		a.usage() // the set-up does not count
 	}
+	h.ownUsage()
 	load, shownWire := emulate.NewLoad(), h.countWires()
 	if h.Machines != nil {
 		defer h.noteDrops(h.site.device.Dropped())
@@ -85,14 +87,30 @@ func (h *Hall) countWires() (sum int64) {
 }
 
 func (h *Hall) writeUsage(t time.Time) {
+	write := func(name, role string, u emulate.Usage) {
+		h.records.Write(record.Usage{
+			T: record.Seconds(t), Node: name, Role: role, CPUSeconds: u.CPU.Seconds(),
+			MemoryBytes: u.MemoryBytes, PeakBytes: u.PeakBytes, Files: u.Files, DiskBytes: h.diskBytes(name),
+		})
+	}
 	for _, a := range h.everyActor() {
 		if u, ok := a.usage(); ok {
-			h.records.Write(record.Usage{
-				T: record.Seconds(t), Node: a.name, Role: a.role, CPUSeconds: u.CPU.Seconds(),
-				MemoryBytes: u.MemoryBytes, PeakBytes: u.PeakBytes, Files: u.Files, DiskBytes: h.diskBytes(a.name),
-			})
+			write(a.name, a.role, u)
 		}
 	}
+	write(runnerRole+h.site.name, runnerRole, h.ownUsage())
+}
+
+const runnerRole = "runner"
+
+// ownUsage is what the runner costs, with the CPU time since it was last asked. Where the runner delays packets, that
+// includes all that the links' TCP does when they come.
+func (h *Hall) ownUsage() emulate.Usage {
+	u, err := emulate.UsageOf(os.Getpid())
+	if err == nil {
+		u.CPU, h.counted = u.CPU-h.counted, u.CPU
+	}
+	return u
 }
 
 // usage is what the process costs, with the CPU time since it was last asked.

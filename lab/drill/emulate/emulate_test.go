@@ -43,7 +43,10 @@ type rig struct {
 }
 
 func newRig(t *testing.T, rate plan.Kbps, air Air, handle func(net.Conn)) rig {
-	delayer, _ := FindDelayer() // AddWire fails if one is needed
+	return newDelayedRig(t, rate, "", air, handle)
+}
+
+func newDelayedRig(t *testing.T, rate plan.Kbps, delayer Delayer, air Air, handle func(net.Conn)) rig {
 	n, err := NewNetwork(delayer)
 	must(t, err)
 	t.Cleanup(n.Close)

@@ -71,8 +71,11 @@ type Usage struct {
 }
 
 // Usage reads what the process costs now. It fails once the process has ended.
-func (p *Process) Usage() (Usage, error) {
-	proc, err := procfs.NewProc(p.cmd.Process.Pid)
+func (p *Process) Usage() (Usage, error) { return UsageOf(p.cmd.Process.Pid) }
+
+// UsageOf reads what any process costs now.
+func UsageOf(pid int) (Usage, error) {
+	proc, err := procfs.NewProc(pid)
 	if err != nil {
 		return Usage{}, err
 	}
