@@ -15,15 +15,21 @@ func All() []Evening {
 	full := func(seconds float64) Options {
 		return Options{Seats: 9000, Links: 60, LinkKbps: 300_000, DurationS: seconds}
 	}
+	part := func(seats int) Options { // of a full house
+		return Options{Seats: seats, Links: seats / 150, LinkKbps: 300_000, DurationS: 120}
+	}
 	stormy, five := small(90), full(120)
 	stormy.RandomFaults, five.Controllers = true, 5
 	return []Evening{
 		{"small", "a small hall, and nothing fails", small(30), (*script).fill},
 		{"rehearsal", "a small hall loses its leader and a link", small(50), (*script).rehearsal},
 		{"random-faults", "a goal in a small hall, amid faults of every kind drawn from the seed", stormy, (*script).oneGoal},
+		{"random-night", "the hall, the ladder, the network, the fans and the faults are all drawn from the seed", Options{}, (*script).randomNight},
 		{"soak", "half an hour with a goal and a fault every few minutes", Options{Seats: 600, Links: 12, LinkKbps: 100_000, DurationS: 1800}, (*script).soak},
 		{"full-house", "every seat watches, and nothing fails", full(120), (*script).fill},
 		{"match-night", "two goals, with the leader and links failing as the house taps", full(180), (*script).matchNight},
+		{"lossy-night", "match night with a 30 ms round trip, 0.5% loss and imperfect phones", part(1800), lossyNight(lossy)},
+		{"very-lossy-night", "the same on crowded Wi-Fi: a 60 ms round trip and 2% loss", part(900), lossyNight(veryLossy)},
 		{"herd", "two links in three sag together, then everyone taps one replay", full(120), (*script).herd},
 		{"dying-links", "links die, crawl, freeze and alter bytes, and paths fade", full(150), (*script).dyingLinks},
 		{"dying-origins", "origins and relaying links fail just as each replay arrives", full(90), (*script).dyingOrigins},
@@ -150,7 +156,11 @@ func (s *script) hopping() {
 	for len(s.Feeds) < 100 {
 		s.addReplay(max(0, s.part(s.between(-0.4, 0.8))), 2+s.random.IntN(5))
 	}
-	s.hop()
+	everyone := make([]int, len(s.Viewers))
+	for viewer := range everyone {
+		everyone[viewer] = viewer
+	}
+	s.hop(everyone)
 }
 
 func (s *script) halfTime() {

@@ -30,16 +30,17 @@ type Options struct {
 // Evening is one of the built-in evenings.
 type Evening struct {
 	Name, About string
-	own         Options
+	own         Options // zero for a hall that is drawn from the seed
 	play        func(*script)
 }
 
 // script is a scenario being written.
 type script struct {
 	*scenario.Scenario
-	random *rand.Rand
-	thin   plan.Kbps
-	spots  []spot // where each viewer starts
+	random   *rand.Rand
+	thin     plan.Kbps
+	spots    []spot // where each viewer starts
+	starving bool   // drawFaults also starves nodes of processor time
 }
 
 // Make writes the evening of that name.
@@ -49,6 +50,7 @@ func Make(name string, o Options) (*scenario.Scenario, error) {
 		return nil, fmt.Errorf("no evening is called %q; there are:\n%s", name, List())
 	}
 	e := All()[i]
+	e.own = cmp.Or(e.own, drawHall(o.Seed))
 	o.Seats, o.Links, o.LinkKbps = cmp.Or(o.Seats, e.own.Seats), cmp.Or(o.Links, e.own.Links), cmp.Or(o.LinkKbps, e.own.LinkKbps)
 	o.DurationS, o.Controllers, o.Thin = cmp.Or(o.DurationS, e.own.DurationS), cmp.Or(o.Controllers, e.own.Controllers, 3), cmp.Or(o.Thin, 1)
 	if err := o.check(); err != nil {
@@ -93,7 +95,11 @@ func (o Options) check() error {
 func List() string {
 	var b strings.Builder
 	for _, e := range All() {
-		fmt.Fprintf(&b, "  %-17s%5d seats, %2d links, %4.0f s: %s\n", e.Name, e.own.Seats, e.own.Links, e.own.DurationS, e.About)
+		size := fmt.Sprintf("%d seats, %2d links, %4.0f s", e.own.Seats, e.own.Links, e.own.DurationS)
+		if e.own == (Options{}) {
+			size = "a small hall"
+		}
+		fmt.Fprintf(&b, "  %-17s%28s: %s\n", e.Name, size, e.About)
 	}
 	return strings.TrimSuffix(b.String(), "\n")
 }

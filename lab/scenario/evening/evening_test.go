@@ -107,6 +107,23 @@ func TestRandomFaultsAreOfEveryKindAndWithinThePromises(t *testing.T) {
 	}
 }
 
+func TestRandomNightsDifferAndHaveEveryKindOfEvent(t *testing.T) {
+	kinds, ladders, losses, seats := map[scenario.Action]bool{}, map[string]bool{}, map[float64]bool{}, map[int]bool{}
+	for seed := range uint64(20) {
+		s, _ := mustMake(t, "random-night", Options{Seed: seed})
+		for _, e := range s.Events {
+			kinds[e.Do] = true
+		}
+		ladders[fmt.Sprint(s.Ladder)], losses[s.Links[0].LossPercent], seats[len(s.Viewers)] = true, true, true
+		if !slices.ContainsFunc(s.Viewers, func(v scenario.Viewer) bool { return v.Cold && v.Signal(1000) == 0 }) {
+			t.Errorf("seed %d has no cold web page", seed)
+		}
+	}
+	if len(kinds) != 9 || len(ladders) < 15 || len(losses) != 4 || len(seats) < 15 {
+		t.Errorf("events %v, %d ladders, losses %v, %d sizes of hall", kinds, len(ladders), losses, len(seats))
+	}
+}
+
 func TestBadOptionsAreNamed(t *testing.T) {
 	if _, err := Make("small", Options{Links: -3}); err == nil || !strings.Contains(err.Error(), "links: -3") {
 		t.Error(err)

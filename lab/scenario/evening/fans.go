@@ -94,9 +94,9 @@ func strongest(paths scenario.Paths) string {
 	return slices.MaxFunc(slices.Sorted(maps.Keys(paths)), func(a, b string) int { return cmp.Compare(paths[a], paths[b]) })
 }
 
-// hop has every fan tap another feed, or put the phone away, every few seconds.
-func (s *script) hop() {
-	for viewer := range s.Viewers {
+// hop has the fans tap another feed, or put the phone away, every few seconds.
+func (s *script) hop(viewers []int) {
+	for _, viewer := range viewers {
 		for at := s.between(0, s.rampS()); at < s.DurationS; at += s.between(2, 14) {
 			if feed := s.Feeds[s.random.IntN(len(s.Feeds))]; feed.ReadyS > at {
 				s.tapCamera(at, viewer)

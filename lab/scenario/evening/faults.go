@@ -47,6 +47,11 @@ func (s *script) processEpisodes(node func() string) []episode {
 	for _, from := range []string{scenario.FromAll, scenario.FromControllers, scenario.FromLinks} {
 		deck = append(deck, s.once(func() scenario.Event { return cut(node(), from) }))
 	}
+	if s.starving {
+		deck = append(deck, s.once(func() scenario.Event {
+			return scenario.Event{Do: scenario.Starve, Node: node(), Percent: pick(s.random, 2.0, 5, 10, 30)}
+		}))
+	}
 	return deck
 }
 
