@@ -2,6 +2,7 @@ package judge
 
 import (
 	"fmt"
+	"sort"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/record"
@@ -42,13 +43,13 @@ func (v *Verdict) checkDurability() {
 }
 
 func (v *Verdict) checkCapacity() {
-	byLink := map[string][]record.Slot{}
+	v.slots = map[string][]record.Slot{}
 	for _, s := range v.run.slots {
-		byLink[s.Link] = append(byLink[s.Link], s)
+		v.slots[s.Link] = append(v.slots[s.Link], s)
 	}
 	for i, link := range v.s.Links {
 		var highest plan.Epoch
-		for _, s := range byLink[link.ID] {
+		for _, s := range v.slots[link.ID] {
 			told := v.peakRate(link.ID, s.T-3*slotS, s.T+skewS, true)
 			say := func() string {
 				return fmt.Sprintf("%s at %.2f s, on plan %v after epoch %d: told %d, declared %d, granted %d kbit/s, sent %d bytes",
@@ -61,7 +62,7 @@ func (v *Verdict) checkCapacity() {
 			v.require(s.DeclaredKbps <= told, capacity, "a link declares no more than its rate", say)
 			highest = max(highest, s.Epoch)
 		}
-		v.checkBooks(plan.LinkID(i), byLink[link.ID])
+		v.checkBooks(plan.LinkID(i), v.slots[link.ID])
 	}
 }
 
@@ -130,9 +131,9 @@ func (v *Verdict) checkWholePlans() {
 
 	var planned, counted plan.Kbps
 	for _, s := range v.run.slots {
-		// A link goes on naming its last plan after the grants have expired, and then rightly counts none.
-		acked, known := v.acked[acceptedIn(s)]
-		if p, ok := whole[acceptedIn(s)]; ok && known && s.T < acked.T+plan.GrantLife.Seconds() {
+		// A link that no plan can reach goes on naming its last, and rightly counts none of its grants once they have expired.
+		acked := v.acked[acceptedIn(s)]
+		if p, ok := whole[acceptedIn(s)]; ok && (acked == nil || s.T <= acked.T+4*slotS || v.plansReach(s.Link, s.T)) {
 			planned, counted = planned+p.load[s.Link], counted+s.GrantedKbps
 		}
 	}
@@ -171,10 +172,21 @@ func (v *Verdict) checkWholePlan(id plan.ID, grants []record.Grant) wholePlan {
 	}
 	acked := v.acked[id]
 	for link, kbps := range p.load {
-		v.require(acked != nil && kbps <= v.peakRate(link, acked.T-4*slotS, acked.T, true), capacity, "a plan fits its links",
+		v.require(acked != nil && kbps <= v.peakRate(link, acked.T-4*slotS, acked.T, true) && kbps <= v.latelyDeclared(link, acked.T),
+			capacity, "a plan fits its links",
 			func() string { return fmt.Sprintf("plan %v puts %d kbit/s on %s", id, kbps, link) })
 	}
 	return p
+}
+
+// latelyDeclared is the most that the link declared in its last eight slots, up to the one that was open at t.
+func (v *Verdict) latelyDeclared(link string, t float64) (most plan.Kbps) {
+	slots := v.slots[link]
+	later := sort.Search(len(slots), func(i int) bool { return slots[i].T > t+slotS+skewS })
+	for _, s := range slots[max(0, later-8):later] {
+		most = max(most, s.DeclaredKbps)
+	}
+	return most
 }
 
 func (v *Verdict) measurePlans() {

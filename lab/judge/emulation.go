@@ -9,8 +9,8 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 )
 
-// burstBytes is what a shaper may let through at once.
-const burstBytes = 128 << 10
+// What a shaper may let through at once, on a whole link and on one path.
+const burstBytes, pathBurstBytes = 128 << 10, 24 << 10
 
 // checkEmulation looks for signs that the evening was easier than its scenario.
 func (v *Verdict) checkEmulation() {
@@ -26,11 +26,37 @@ func (v *Verdict) checkEmulation() {
 			}
 			say := func() string { return link + " in " + describe(g) }
 			ceiling := v.peakCeiling(w.Viewer, link, g.Requested-lagS, g.Done)
-			v.require(ceiling > 0 && float64(bytes) <= 1.1*bytesAt(ceiling, g.Done-g.Requested)+burstBytes, fairPlay, "a path is held to its ceiling", say)
+			v.require(ceiling > 0 && float64(bytes) <= 1.1*bytesAt(ceiling, g.Done-g.Requested)+pathBurstBytes, fairPlay, "a path is held to its ceiling", say)
 			v.require(!v.deadThrough(link, g.Requested-lagS, g.Done+skewS), fairPlay, "a dead link carries nothing", say)
 		}
 	}
 	v.checkWires()
+	if v.Measures["delayed"] = 0; v.run.starts[0].Delayed {
+		v.Measures["delayed"] = 1
+		v.checkRoundTrips()
+	}
+}
+
+// checkRoundTrips catches a run that claims a delay which its phones did not have. A viewing's first segment takes a
+// round trip to the nearest link that served it, and a cold viewer needs one more to connect.
+func (v *Verdict) checkRoundTrips() {
+	for i, w := range v.viewings {
+		if len(w.segments) == 0 {
+			continue
+		}
+		g, roundTripS := w.segments[0], math.Inf(1)
+		for name, bytes := range g.Links {
+			if link, _ := v.s.LinkID(name); bytes > 0 {
+				roundTripS = min(roundTripS, 2*v.s.Links[link].DelayMs/1000)
+			}
+		}
+		earliest := g.Requested + roundTripS
+		if firstTap := i == 0 || v.viewings[i-1].Viewer != w.Viewer; firstTap && v.s.Viewers[w.Viewer].Cold {
+			earliest = max(earliest, w.TapS+2*roundTripS)
+		}
+		v.require(g.Done >= earliest-0.001, fairPlay, "a request takes its round trip",
+			func() string { return fmt.Sprintf("%s; it could not be done before %.3f s", describe(g), earliest) })
+	}
 }
 
 func (v *Verdict) deadThrough(name string, from, to float64) bool {
@@ -47,7 +73,7 @@ func (v *Verdict) deadThrough(name string, from, to float64) bool {
 	case e.Do == scenario.Cut:
 		return e.From == scenario.FromAll
 	}
-	return true
+	return e.Do != scenario.Starve
 }
 
 func (v *Verdict) checkFault(event int) {
@@ -67,7 +93,8 @@ func (v *Verdict) checkFault(event int) {
 		v.require(!wrote, fairPlay, "a stopped node writes nothing", say)
 	}
 	const enoughS = 3
-	if end := min(e.EndS(), v.s.DurationS); e.Node == scenario.Leader && end-e.AtS > enoughS && v.majorityThrough(e.AtS, end) {
+	deposed := e.Node == scenario.Leader && e.Do != scenario.Starve // a starved leader may keep its lease
+	if end := min(e.EndS(), v.s.DurationS); deposed && end-e.AtS > enoughS && v.majorityThrough(e.AtS, end) {
 		v.require(slices.ContainsFunc(v.run.takeovers, func(l record.Takeover) bool {
 			return l.Node != victim && l.T > e.AtS-skewS && l.T < end
 		}), fairPlay, "a stricken leader is replaced", say)

@@ -21,7 +21,7 @@ import (
 const evening = `{
   "name": "test", "duration_s": 40, "ladder_kbps": [100, 200, 400], "controllers": 3, "origins": 2,
   "feeds": [{"id": "main", "kind": "live"}],
-  "links": [{"id": "L0", "kbps": 1000}, {"id": "L1", "kbps": 1000}, {"id": "L2", "kbps": 1000}],
+  "links": [{"id": "L0", "kbps": 1000, "delay_ms": 100}, {"id": "L1", "kbps": 1000, "delay_ms": 200}, {"id": "L2", "kbps": 1000}],
   "viewers": [{"id": 0, "paths": {"L0": 9000, "L1": 9000}}],
   "events": [
     {"at_s": 0.25, "do": "watch", "viewer": 0, "feed": "main"},
@@ -93,6 +93,8 @@ func TestMeasures(t *testing.T) {
 	r.playAt(15, 1)
 	r.stallBefore(16, 0.5)
 	r.segments[3].Wasted = 18750
+	r.starts[0].Delayed = true
+	r.usage = []record.Usage{{T: 20, Role: "link", CPUSeconds: 4, PeakBytes: 3 << 20}, {T: 40, Role: "link", CPUSeconds: 6}, {T: 40, Role: "crowd", CPUSeconds: 9}}
 	v := r.Judge()
 	if !v.Held() {
 		t.Fatalf("%+v", v.Promises)
@@ -102,6 +104,7 @@ func TestMeasures(t *testing.T) {
 	for name, want := range map[string]float64{
 		"wait_p99_s": 0.75, "start_p99_s": 0.25, "stall_max_s": 0.5, "long_stalls": 0, "epochs": 2, "plan_gap_max_s": 0.5,
 		"multipath": 1, "split_followed": 1, "waste": 0.01, "live_delay_p99_s": 3, "at_fair": 0.9, "ungranted": 0,
+		"live_delay_p50_s": 2.5, "delayed": 1, "link_cores": 0.25, "link_peak_mb": 3,
 		"switches_per_min": 2 * 60 / (viewedS - 10), "quality": math.Exp(-(lost + 0.25*math.Log(4)) / viewedS), // the bound counts all of second 0
 	} {
 		if got, ok := v.Measures[name]; !ok || math.Abs(got-want) > 1e-9 {
@@ -139,6 +142,12 @@ func TestEachBreachIsCaught(t *testing.T) {
 		{capacity, "account for every byte", func(r *Run) { r.slots = r.slots[20:] }},
 		{capacity, "lasts 500 ms", func(r *Run) { r.slots = slices.Insert(r.slots, 0, r.slots[0], r.slots[0]) }},
 		{capacity, "fits its links", func(r *Run) { r.grants[2].Grants[0].SplitKbps["L2"] = 1001 }},
+		{capacity, "fits its links", func(r *Run) { r.grants[2].Grants[0].SplitKbps["L2"] = 1 }}, // which has declared nothing
+		{capacity, "count the grants", func(r *Run) { // by clinging to an expired plan, with no fault to excuse it
+			for i := 84; i < len(r.slots); i++ {
+				r.slots[i].Slot, r.slots[i].GrantedKbps = 40, 0
+			}
+		}},
 		{capacity, "carries its rung", func(r *Run) { r.grants[2].Grants[0].SplitKbps["L1"] = 100 }},
 		{capacity, "count the grants", func(r *Run) {
 			for i := range r.slots {
@@ -166,6 +175,11 @@ func TestEachBreachIsCaught(t *testing.T) {
 		{fairPlay, "crossed the shaped wire", func(r *Run) { r.wires = nil }},
 		{fairPlay, "after the tap", func(r *Run) { r.segments[0].Requested = 0 }},
 		{fairPlay, "one after another", func(r *Run) { r.stallBefore(3, -0.1) }},
+		{fairPlay, "round trip", func(r *Run) { r.starts[0].Delayed, r.segments[0].Done = true, 0.44 }},
+		{fairPlay, "round trip", func(r *Run) { r.starts[0].Delayed, r.Scenario.Viewers[0].Cold = true, true }},
+		{fairPlay, "held to its ceiling", func(r *Run) { r.segments[3].Done = r.segments[3].Requested + 0.01 }},
+		{fairPlay, "as it is filmed", func(r *Run) { r.published[57].T -= 1.5 }},
+		{fairPlay, "before its filming", func(r *Run) { g := &r.segments[4]; r.playAt(4, 0); g.Requested, g.Epoch, g.Slot = 3.9, 0, 0 }},
 		{fairPlay, "has its size", func(r *Run) { r.published[0].Bytes -= 2 }},
 		{fairPlay, "written out whole", func(r *Run) { r.grants = nil }},
 		{fairPlay, "fit the scenario", func(r *Run) { r.segments[3].Rung = 7 }},
@@ -188,6 +202,28 @@ func TestServiceIsPromisedOnlyAtSteadyMoments(t *testing.T) {
 	r.playAt(8, 0)        // soon after the leader's return
 	if v := r.Judge(); !v.Held() || v.Measures["long_stalls"] != 1 {
 		t.Errorf("%+v, with %v long stalls", v.Promises, v.Measures["long_stalls"])
+	}
+}
+
+func TestPictureSkippedBeyondAStallIsWait(t *testing.T) {
+	r := flawless(t)
+	r.segments = slices.Delete(r.segments, 10, 11)
+	r.stallBefore(10, -1.5)                                                                                       // which leaves half a second's stall for the 2 s skipped
+	if m := r.Judge().Measures; m["skipped_segments"] != 1 || math.Abs(m["wait_p50_s"]-(0.25+0.5+1.5+1)) > 1e-9 { // it runs dry 1 s before the end
+		t.Errorf("got %v", m)
+	}
+}
+
+func TestAStarvedNodeNeedNotFallSilent(t *testing.T) {
+	r := flawless(t)
+	starved := strings.NewReplacer(`"kill"`, `"starve", "percent": 5`, `"node": "L2"`, `"node": "L0"`).Replace(evening)
+	s, err := scenario.Parse([]byte(starved))
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.Scenario, r.takeovers[1].T = s, 9.5
+	if v := r.Judge(); !v.Held() {
+		t.Errorf("%+v", v.Promises)
 	}
 }
 

@@ -61,6 +61,18 @@ func (v *Verdict) majorityThrough(from, to float64) bool {
 	return v.majorityAt(from)
 }
 
+// plansReach tells whether no fault can be keeping plans from the link at t, or lately was.
+func (v *Verdict) plansReach(link string, t float64) bool {
+	for _, i := range v.s.Faults() {
+		e := &v.s.Events[i]
+		offline := e.Node == link && e.Do != scenario.Rate && e.Do != scenario.Corrupt && (e.InForce(t) || disturbs(e, t))
+		if offline || disturbs(e, t) && v.s.IsController(e.Node) && e.Node != scenario.Follower {
+			return false
+		}
+	}
+	return v.majorityThrough(t-settleS, t)
+}
+
 // optimaAround is the optima from the last one solved before one time to the first one solved after another.
 func (v *Verdict) optimaAround(from, to float64) []optimum {
 	first := v.second(from - 0.5)

@@ -1,8 +1,11 @@
 package judge
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/record"
@@ -50,7 +53,7 @@ func (v *Verdict) played(yield func(*viewing, *record.Segment) bool) {
 
 func (v *Verdict) readOrigins() {
 	v.origin, v.appeared = map[segmentName]*record.Published{}, map[feedSeq]float64{}
-	owners, phases := map[string]segmentName{}, map[string]float64{}
+	owners := map[string]segmentName{}
 	for i := range v.run.published {
 		p := &v.run.published[i]
 		name := segmentName{feedSeq{p.Feed, p.Seq}, p.Rung}
@@ -72,14 +75,36 @@ func (v *Verdict) readOrigins() {
 		v.appeared[name.feedSeq] = p.T
 		feed, _ := v.s.Feed(p.Feed)
 		v.require(feed.ReadyS == 0 || p.T >= feed.ReadyS-skewS, fairPlay, "a replay exists only once it is ready", say)
-		if feed.Kind == scenario.Live && p.T >= 0 {
-			phase := p.T - float64(p.Seq)*segmentS
-			if _, ok := phases[p.Feed]; !ok {
-				phases[p.Feed] = phase
-			}
-			v.require(math.Abs(phase-phases[p.Feed]) <= lagS, fairPlay, "a live feed publishes every 2 s", say)
+	}
+}
+
+// dateFilming dates each live feed by the segment that was published the most promptly during the evening, and holds
+// the others to that. So a late origin cannot make the screens seem nearer to the camera.
+func (v *Verdict) dateFilming() {
+	v.filming = map[string]float64{}
+	for name, at := range v.appeared {
+		began := at - segmentS*float64(name.seq+1)
+		if earliest, dated := v.filming[name.feed]; at >= 0 && (!dated || began < earliest) {
+			v.filming[name.feed] = began
 		}
 	}
+	for _, name := range slices.SortedFunc(maps.Keys(v.appeared), func(a, b feedSeq) int {
+		return cmp.Or(cmp.Compare(a.seq, b.seq), cmp.Compare(a.feed, b.feed))
+	}) {
+		const earlyS = 0.05
+		at, due := v.appeared[name], v.filmed(name)+segmentS
+		feed, _ := v.s.Feed(name.feed)
+		onTime := (due < 0 || at >= due-earlyS) && (at < 0 || at <= due+lagS)
+		v.require(onTime || feed.Kind != scenario.Live, fairPlay, "a live feed publishes as it is filmed",
+			func() string {
+				return fmt.Sprintf("%s seq %d was due at %.2f s, and came at %.2f s", name.feed, name.seq, due, at)
+			})
+	}
+}
+
+// filmed is when a live feed's camera began on a segment.
+func (v *Verdict) filmed(name feedSeq) float64 {
+	return v.filming[name.feed] + segmentS*float64(name.seq)
 }
 
 func (v *Verdict) readViewings() {
@@ -91,7 +116,8 @@ func (v *Verdict) readViewings() {
 	for i := range v.run.segments {
 		g := &v.run.segments[i]
 		w := byTap[g.Watch]
-		known := w != nil && plan.ViewerID(w.Viewer) == g.Viewer && w.Feed.ID == g.Feed && g.Rung >= 0 && g.Rung <= v.s.MaxRung(w.Viewer)
+		known := w != nil && plan.ViewerID(w.Viewer) == g.Viewer && w.Feed.ID == g.Feed && g.Rung >= 0 && g.Rung <= v.s.MaxRung(w.Viewer) &&
+			g.Seq >= 0 && min(g.Requested, g.Played) >= w.TapS-lagS
 		v.require(known, fairPlay, "records fit the scenario", func() string { return describe(g) })
 		if !known || g.Played >= w.EndS {
 			continue
@@ -115,15 +141,21 @@ func (v *Verdict) readViewings() {
 func (v *Verdict) checkPlay(w *viewing, g *record.Segment) {
 	say := func() string { return fmt.Sprintf("%s; tapped %.3f s", describe(g), w.TapS) }
 	v.require(g.Requested >= w.TapS-skewS, fairPlay, "a segment is asked for after the tap", say)
-	v.require(g.Done >= g.Requested && g.Done >= v.appeared[feedSeq{g.Feed, g.Seq}]-skewS && g.Played >= g.Done-0.001,
+	v.require(g.Done >= g.Requested && g.Done >= v.appeared[feedSeq{g.Feed, g.Seq}]-skewS && g.Played >= g.Done-roundingS,
 		fairPlay, "a segment is published, asked for and done before it plays", say)
 	v.require(g.Played <= g.Done+bufferS+skewS, fairPlay, "a buffer holds 6 s at most", say)
 	if w.Feed.Kind == scenario.Replay {
-		v.require(g.Seq == len(w.segments), fairPlay, "a replay plays in order", say)
+		next := 0
+		if n := len(w.segments); n > 0 {
+			next = w.segments[n-1].Seq + 1
+		}
+		v.require(g.Seq == next, fairPlay, "a replay plays in order", say)
+	} else {
+		v.require(g.Requested >= v.filmed(feedSeq{g.Feed, g.Seq})-segmentS, fairPlay, "a segment is asked for at most 2 s before its filming", say)
 	}
 	if n := len(w.segments); n > 0 {
 		last := w.segments[n-1]
-		v.require(g.Seq > last.Seq && g.Played >= last.Played+segmentS-0.01, fairPlay, "segments play once, one after another", say)
+		v.require(g.Seq > last.Seq && g.Played >= last.Played+segmentS-roundingS, fairPlay, "segments play once, one after another", say)
 	} else if w.Feed.Kind == scenario.Live {
 		newer, exists := v.appeared[feedSeq{g.Feed, g.Seq + 2}]
 		v.require(!exists || newer >= w.TapS-slotS, fairPlay, "a live viewing starts at one of the two newest segments", say)

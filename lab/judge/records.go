@@ -31,6 +31,7 @@ type Run struct {
 	baselines []record.Baseline
 	faults    []record.Fault
 	wires     []record.Wire
+	usage     []record.Usage
 	published []record.Published
 	takeovers []record.Takeover
 	plans     []record.Plan
@@ -117,15 +118,20 @@ func (r *Run) read(from io.Reader) error {
 	}
 }
 
-func (r *Run) add(line []byte) error {
-	if bytes.HasPrefix(line, []byte(`{"ev":"segment"`)) { // nearly every line, so worth not decoding twice
-		return appendLine(&r.segments, line)
+// kindOf spares the lines that our own writer made from being decoded twice.
+func kindOf(line []byte) (string, error) {
+	if rest, ours := bytes.CutPrefix(line, []byte(`{"ev":"`)); ours {
+		kind, _, _ := bytes.Cut(rest, []byte(`"`))
+		return string(kind), nil
 	}
 	var head struct{ Ev string }
-	if err := json.Unmarshal(line, &head); err != nil {
-		return err
-	}
-	switch head.Ev {
+	err := json.Unmarshal(line, &head)
+	return head.Ev, err
+}
+
+func (r *Run) add(line []byte) error {
+	kind, err := kindOf(line)
+	switch kind {
 	case "start":
 		return appendLine(&r.starts, line)
 	case "baseline":
@@ -134,6 +140,8 @@ func (r *Run) add(line []byte) error {
 		return appendLine(&r.faults, line)
 	case "wire":
 		return appendLine(&r.wires, line)
+	case "usage":
+		return appendLine(&r.usage, line)
 	case "published":
 		return appendLine(&r.published, line)
 	case "takeover":
@@ -147,7 +155,7 @@ func (r *Run) add(line []byte) error {
 	case "segment":
 		return appendLine(&r.segments, line)
 	}
-	return nil
+	return err
 }
 
 func appendLine[L record.Line](list *[]L, line []byte) error {
@@ -163,6 +171,7 @@ func join(s *scenario.Scenario, files []Run) (*Run, error) {
 		r.baselines = append(r.baselines, f.baselines...)
 		r.faults = append(r.faults, f.faults...)
 		r.wires = append(r.wires, f.wires...)
+		r.usage = append(r.usage, f.usage...)
 		r.published = append(r.published, f.published...)
 		r.takeovers = append(r.takeovers, f.takeovers...)
 		r.plans = append(r.plans, f.plans...)
@@ -177,6 +186,7 @@ func join(s *scenario.Scenario, files []Run) (*Run, error) {
 	r.hostilePercent = r.starts[0].HostilePercent
 	order(r.faults, zero, func(l *record.Fault) *float64 { return &l.T })
 	order(r.wires, zero, func(l *record.Wire) *float64 { return &l.T })
+	order(r.usage, zero, func(l *record.Usage) *float64 { return &l.T })
 	order(r.published, zero, func(l *record.Published) *float64 { return &l.T })
 	order(r.takeovers, zero, func(l *record.Takeover) *float64 { return &l.T })
 	order(r.plans, zero, func(l *record.Plan) *float64 { return &l.T })

@@ -14,14 +14,36 @@ type gap struct{ from, to float64 }
 
 func (g gap) seconds() float64 { return max(0, g.to-g.from) }
 
-// gaps is the viewing's start-up, and then what lay after each segment, which is mostly nothing.
+// gaps is the viewing's start-up, and then what lay after each segment, which is mostly nothing. A gap that rounding
+// could explain is not counted, but is carried over to the next.
 func (w *viewing) gaps() []gap {
-	gaps := append(make([]gap, 0, len(w.segments)+1), gap{w.TapS, w.EndS})
-	for i, g := range w.segments {
-		gaps[i].to = g.Played
-		gaps = append(gaps, gap{g.Played + segmentS, w.EndS})
+	gaps, dry := make([]gap, 0, len(w.segments)+1), w.TapS
+	until := func(t float64) {
+		if len(gaps) > 0 && t-dry <= roundingS {
+			gaps, dry = append(gaps, gap{dry, dry}), min(dry, t)
+		} else {
+			gaps, dry = append(gaps, gap{dry, t}), t
+		}
 	}
+	if len(w.segments) > 0 {
+		dry = min(dry, w.segments[0].Requested) // the phone's clock may be behind the runner's
+	}
+	for _, g := range w.segments {
+		until(g.Played)
+		dry += segmentS
+	}
+	until(w.EndS)
 	return gaps
+}
+
+// unearnedS is the most picture that the viewing had skipped beyond the time that it had stalled. It counts as wait.
+func (w *viewing) unearnedS(gaps []gap) (most float64) {
+	aheadS := 0.0
+	for i := 1; i < len(w.segments); i++ {
+		aheadS += float64(w.segments[i].Seq-w.segments[i-1].Seq-1)*segmentS - gaps[i].seconds()
+		most = max(most, aheadS)
+	}
+	return most
 }
 
 // overASecond tells whether something was so for more than a second of the gap on end, to the nearest 10 ms.
@@ -44,7 +66,9 @@ func (v *Verdict) measureWaits() {
 	for i := range v.viewings {
 		w := &v.viewings[i]
 		covered := func(t float64) bool { return v.covered(w.Viewer, t, t) }
-		for j, g := range w.gaps() {
+		gaps := w.gaps()
+		w.waitS = w.unearnedS(gaps)
+		for j, g := range gaps {
 			w.waitS += g.seconds()
 			if j == 0 {
 				starts = append(starts, g.seconds())
@@ -84,8 +108,8 @@ func (v *Verdict) measureFlow() {
 	for _, w := range v.viewings {
 		settledS += max(0, w.EndS-w.TapS-settleS)
 		for i, g := range w.segments {
-			if w.Feed.Kind == scenario.Live { // its first frame was filmed a segment's length before it appeared
-				delays = append(delays, g.Played-v.appeared[feedSeq{g.Feed, g.Seq}]+segmentS)
+			if w.Feed.Kind == scenario.Live {
+				delays = append(delays, g.Played-v.filmed(feedSeq{g.Feed, g.Seq}))
 			}
 			if i == 0 {
 				continue
@@ -97,6 +121,7 @@ func (v *Verdict) measureFlow() {
 			}
 		}
 	}
+	v.Measures["live_delay_p50_s"] = quantile(delays, 0.5)
 	v.Measures["live_delay_p99_s"] = quantile(delays, 0.99)
 	v.Measures["skipped_segments"] = skipped
 	v.Measures["switches_per_min"] = over(switches*60, settledS)
@@ -150,4 +175,18 @@ func (v *Verdict) measureQuality() {
 	v.Measures["at_fair"] = atFair.share()
 	v.Measures["two_under_fair"] = float64(twoUnder.so)
 	v.Measures["steady_share"] = over(float64(atFair.all), v.Measures["segments"])
+}
+
+// measureCost sums the links' processor time and finds the largest one's memory, if the runner wrote them down.
+func (v *Verdict) measureCost() {
+	var cpuS, untilS float64
+	var peakBytes int64
+	for _, u := range v.run.usage {
+		if u.Role == "link" && u.T > 0 {
+			cpuS, untilS, peakBytes = cpuS+u.CPUSeconds, u.T, max(peakBytes, u.PeakBytes)
+		}
+	}
+	if untilS > 0 {
+		v.Measures["link_cores"], v.Measures["link_peak_mb"] = cpuS/untilS, float64(peakBytes)/(1<<20)
+	}
 }

@@ -16,12 +16,13 @@ import (
 
 // All in seconds.
 const (
-	segmentS = 2.0
-	slotS    = 0.5
-	bufferS  = 6.0  // the longest between a segment's arrival and its playing
-	settleS  = 10.0 // from a disturbance to the next steady moment
-	skewS    = 0.1  // allowed between the clocks of two machines
-	lagS     = 1.0  // allowed for the runner to apply an event
+	segmentS  = 2.0
+	slotS     = 0.5
+	bufferS   = 6.0    // the longest between a segment's arrival and its playing
+	settleS   = 10.0   // from a disturbance to the next steady moment
+	skewS     = 0.1    // allowed between the clocks of two machines
+	lagS      = 1.0    // allowed for the runner to apply an event
+	roundingS = 0.0015 // of times that were written in whole milliseconds
 )
 
 // The positions in Verdict.Promises.
@@ -46,7 +47,9 @@ type Verdict struct {
 	run       *Run
 	s         *scenario.Scenario
 	origin    map[segmentName]*record.Published
-	appeared  map[feedSeq]float64 // when any origin first had any rung of it
+	appeared  map[feedSeq]float64      // when any origin first had any rung of it
+	filming   map[string]float64       // when each live feed's camera began on seq 0
+	slots     map[string][]record.Slot // by link
 	viewings  []viewing
 	viewedS   float64   // their total length
 	optima    []optimum // for the middle of each second
@@ -87,6 +90,7 @@ func (r *Run) Judge() *Verdict {
 		fairPlay:   {"Rules of play", "The faults, the shaping, the feeds and the playing were what the scenario says.", true, []Breach{}},
 	}
 	v.readOrigins()
+	v.dateFilming()
 	v.readViewings()
 	v.solveOptima()
 	v.leaveOutHostile()
@@ -94,6 +98,7 @@ func (r *Run) Judge() *Verdict {
 	v.checkEmulation()
 	v.measureWaits()
 	v.measureQuality()
+	v.measureCost()
 	if coordinated {
 		v.checkDurability()
 		v.checkCapacity()
