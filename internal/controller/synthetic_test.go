@@ -9,8 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/link/ledger"
+	"github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/link/uplink"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 )
@@ -48,7 +49,7 @@ func newCrowd(links, viewers int) *crowd {
 
 func randomSignal(below func(int) int) plan.Kbps { return plan.Kbps(4000 + below(40_000)) }
 
-// syntheticLink is a real uplink and a real ledger, with made-up reports and no phones.
+// syntheticLink is a real uplink and a real core, with made-up reports and no phones.
 type syntheticLink struct {
 	id      plan.LinkID
 	node    *node.Node
@@ -57,7 +58,7 @@ type syntheticLink struct {
 	stop    func()
 
 	mu      sync.Mutex
-	ledger  *ledger.Ledger
+	core    *link.Link
 	seen    linkState
 	batches [2]time.Time // when the last two were made, the newest first
 }
@@ -82,7 +83,7 @@ func startLink(t testing.TB, dir string, crowd *crowd) *syntheticLink {
 		t.Fatal(err)
 	}
 	l := &syntheticLink{id: n.Keys.Identity().Link, node: n, crowd: crowd, started: time.Now()}
-	l.ledger = ledger.New(l.id, 0, crowd.kbps)
+	l.core = link.New(0, link.Config{ID: l.id, Ladder: n.Venue().Ladder, Segments: informed{}}, link.Settings{Kbps: 2 * crowd.kbps})
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { _ = uplink.Run(ctx, n, l) })
@@ -103,7 +104,7 @@ func (l *syntheticLink) state() linkState {
 	return l.seen
 }
 
-func (l *syntheticLink) Batch() (plan.Status, []plan.Report) {
+func (l *syntheticLink) Batch() *proto.Batch {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	seats := l.crowd.seats[l.id]
@@ -115,27 +116,38 @@ func (l *syntheticLink) Batch() (plan.Status, []plan.Report) {
 		}
 	}
 	l.batches = [2]time.Time{time.Now(), l.batches[0]}
-	return plan.Status{BookableKbps: l.crowd.kbps.Payload(), DeclaredKbps: l.crowd.kbps, Accepted: l.seen.table.ID, Draining: l.seen.draining}, reports
+	b := l.core.Batch(time.Since(l.started))
+	b.Status.BookableKbps, b.Status.DeclaredKbps, b.Reports = l.crowd.kbps.Payload(), l.crowd.kbps, reports
+	return b
 }
 
 func (l *syntheticLink) Tickets() map[plan.ViewerID]string { return l.crowd.tickets[l.id] }
 
-func (l *syntheticLink) Fence(epoch plan.Epoch) {
+func (l *syntheticLink) Join() *proto.Join {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.seen.fence = epoch
-	l.ledger.Fence(epoch)
+	return l.core.Join(time.Since(l.started))
 }
 
-func (l *syntheticLink) Accept(id plan.ID, born time.Time, grants []plan.Grant) error {
+func (l *syntheticLink) UntilBatch() time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	table := plan.Plan{ID: id, Grants: grants}
-	err := l.ledger.Accept(time.Since(l.started), born.Sub(l.started), table)
-	if err == nil {
-		l.seen.table, l.seen.born = table, born
-		a := arrival{id: id, batched: l.batches[0], at: time.Now()}
-		if a.batched.After(born) {
+	return l.core.BatchDue() - time.Since(l.started)
+}
+
+func (l *syntheticLink) Control(m proto.Message) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := time.Since(l.started)
+	err := l.core.Control(now, m)
+	l.seen.draining = l.core.Standing(now, 0).Draining
+	if fence, ok := m.(*proto.Fence); ok && l.seen.fence == 0 {
+		l.seen.fence = fence.Epoch
+	}
+	if part, ok := m.(*proto.Part); ok && err == nil {
+		l.seen.table, l.seen.born = plan.Plan{ID: part.ID, Grants: part.Grants}, l.started.Add(min(part.Born, now))
+		a := arrival{id: part.ID, batched: l.batches[0], at: time.Now()}
+		if a.batched.After(l.seen.born) {
 			a.batched = l.batches[1]
 		}
 		l.seen.arrivals = append(l.seen.arrivals, a)
@@ -143,8 +155,7 @@ func (l *syntheticLink) Accept(id plan.ID, born time.Time, grants []plan.Grant) 
 	return err
 }
 
-func (l *syntheticLink) Drain(on bool) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.seen.draining = on
-}
+// informed is a cache that has heard its origins, and is asked for nothing.
+type informed struct{ link.Segments }
+
+func (informed) Informed() bool { return true }

@@ -23,7 +23,7 @@ func TestALinkWhoseLockIsStuckIsNotHealthy(t *testing.T) {
 				}
 			}
 		}
-		l := newLink(n)
+		l := newLink(n, &oneSegment{})
 		l.mu.Lock()
 		go l.run(ctx)
 		await(false)
@@ -33,42 +33,23 @@ func TestALinkWhoseLockIsStuckIsNotHealthy(t *testing.T) {
 	})
 }
 
-// heardAt is a shelf that was last in touch with an origin at a given time.
-type heardAt struct {
-	shelf
-	at time.Time
-}
-
-func (h heardAt) Heard() time.Time { return h.at }
-
-func TestALinkIsReadyAndBookableOnlyOnceItHasCaughtUp(t *testing.T) {
-	onBench(t, benchNode(t), func(t *testing.T, l *link) {
-		l.Fence(1)
-		time.Sleep(2 * plan.Slot)
-		if err := l.Accept(plan.ID{Epoch: 1, Slot: 1}, time.Now(), nil); err != nil {
-			t.Fatal(err)
+func TestALinkIsReadyOnlyWhileItHearsAnOrigin(t *testing.T) {
+	segments := &oneSegment{}
+	l := newLink(benchNode(t), segments)
+	for _, c := range []struct {
+		name  string
+		heard time.Time
+		why   string // that it is not ready
+	}{
+		{"never caught up", time.Time{}, "not caught up"},
+		{"an origin restarts", time.Now().Add(-unheardFor / 2), ""},
+		{"all origins are lost", time.Now().Add(-2 * unheardFor), "heard no origin"},
+	} {
+		segments.heard, l.started = c.heard, time.Now()
+		_ = l.core.Control(0, &proto.Fence{Epoch: 1})
+		_ = l.core.Control(0, &proto.Part{ID: plan.ID{Epoch: 1, Slot: 1}})
+		if err := l.ready(); (err == nil) != (c.why == "") || err != nil && !strings.Contains(err.Error(), c.why) {
+			t.Errorf("%s: ready says %v", c.name, err)
 		}
-		for _, c := range []struct {
-			name    string
-			heard   time.Time
-			why     string // that it is not ready
-			offered bool
-		}{
-			{"never caught up", time.Time{}, "not caught up", false},
-			{"an origin restarts", time.Now().Add(-unheardFor / 2), "", true},
-			{"all origins are lost", time.Now().Add(-2 * unheardFor), "heard no origin", true},
-		} {
-			l.lock()
-			l.supply = heardAt{at: c.heard}
-			l.mu.Unlock()
-			if err := l.ready(); (err == nil) != (c.why == "") || err != nil && !strings.Contains(err.Error(), c.why) {
-				t.Errorf("%s: ready says %v", c.name, err)
-			}
-			status, _ := l.Batch()
-			tick := heard[*proto.Tick](join(t, l, 1, ""))[0]
-			if (status.BookableKbps > 0) != c.offered || tick.Draining == c.offered {
-				t.Errorf("%s: the plan is told %+v, and a phone %+v", c.name, status, tick)
-			}
-		}
-	})
+	}
 }

@@ -13,17 +13,13 @@ type metrics struct {
 func (l *link) newMetrics() metrics {
 	with := promauto.With(l.node.Metrics)
 	gauge := func(name, help string, read func() float64) {
-		with.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
-			l.lock()
-			defer l.mu.Unlock()
-			return read()
-		})
+		with.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, read)
 	}
 	counter := func(name, help string) prometheus.Counter {
 		return with.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
-	gauge("kestrel_link_phones", "Phones connected with a good ticket.", func() float64 { return float64(len(l.sessions)) })
-	gauge("kestrel_link_slack_seconds", "By how much the link expects to beat its tightest deadline.", func() float64 { return l.load.Slack.Seconds() })
+	gauge("kestrel_link_phones", "Phones connected with a good ticket.", func() float64 { return float64(l.state().Paths) })
+	gauge("kestrel_link_slack_seconds", "By how much the link expects to beat its tightest deadline.", func() float64 { return l.state().Slack.Seconds() })
 	return metrics{
 		sentBytes:      counter("kestrel_link_sent_bytes_total", "Bytes of video sent to phones."),
 		refusedTickets: counter("kestrel_link_refused_tickets_total", "Connections and HLS requests that showed a bad ticket."),

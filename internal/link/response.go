@@ -3,22 +3,19 @@ package link
 import (
 	"cmp"
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"net/http"
-	"slices"
 	"strconv"
 	"sync"
 
+	core "github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
-	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
-	"github.com/kestrel-fabric/kestrel/internal/link/hlsserver"
 )
 
 var errCutShort = errors.New("the response was cut short")
 
-// response is the outlet to a stock player, for the body of one HTTP response.
+// response is the conn to a stock player, for the body of one HTTP response.
 //
 // Any call on an http.ResponseWriter may wait for the player: the first write, for one, reads the rest of the request.
 // So the link only leaves bytes here, and the handler's own goroutine writes them, holding no lock. They count as
@@ -34,7 +31,7 @@ type response struct {
 
 // pending is what the link has left for the handler.
 type pending struct {
-	signed  []byte // the manifest, which comes once, before any of the body
+	length  int // of the whole body; 0 until it begins
 	body    []byte
 	drained bool  // the player has acknowledged all that was left so far
 	err     error // why nothing more will come
@@ -53,40 +50,34 @@ func (o *response) change(f func()) {
 	}
 }
 
-func (o *response) Send(frame []byte) (bytes int, err error) {
+func (o *response) send(send core.Send) {
 	o.change(func() {
-		before := len(o.body)
-		err = proto.Each(frame, o.unpack)
-		o.err, bytes = cmp.Or(o.err, err), o.socket.promise(len(o.body)-before)
-	})
-	return bytes, err
-}
-
-func (o *response) unpack(message proto.Message) error {
-	switch m := message.(type) {
-	case *proto.Refused:
-		if o.unfinished { // it has outlasted requestLife, and it is too late for a status
-			return errCutShort
+		for _, message := range send.Messages {
+			switch m := message.(type) {
+			case *proto.Chunk:
+				o.length, o.body, o.drained, o.unfinished = send.SegmentBytes, append(o.body, m.Bytes...), false, true
+				o.socket.promise(len(m.Bytes))
+			case *proto.Refused:
+				if o.err = core.Refusal(m.Reason); o.unfinished { // it has been open too long, and it is too late for a status
+					o.err = errCutShort
+				}
+			}
 		}
-		return hlsserver.Refusal(m.Reason)
-	case *proto.Manifest:
-		o.signed, o.unfinished = slices.Clone(m.Signed), true
-	case *proto.Chunk:
-		o.body, o.drained = append(o.body, m.Bytes...), false
-	}
-	return nil
+	})
 }
 
-func (o *response) Poll() (meter.Reading, error) {
+func (o *response) poll() (meter.Reading, error) {
 	reading, err := o.socket.poll()
-	if err == nil && reading.Unacked == 0 {
+	if err != nil {
+		o.close()
+	} else if reading.Unacked == 0 {
 		o.change(func() { o.drained = true })
 	}
 	return reading, err
 }
 
-// Close keeps the connection for the player's next request, unless the body is unfinished.
-func (o *response) Close() {
+// close keeps the connection for the player's next request, unless the body is unfinished.
+func (o *response) close() {
 	var unfinished bool
 	if o.change(func() { o.err, unfinished = cmp.Or(o.err, errCutShort), o.unfinished }); unfinished {
 		o.socket.abort()
@@ -95,21 +86,18 @@ func (o *response) Close() {
 
 // writeTo is the handler's part. It returns once the body has all been acknowledged, so that the wire's meter sees
 // every byte drain.
-func (o *response) writeTo(ctx context.Context, w http.ResponseWriter, keys []ed25519.PublicKey) error {
+func (o *response) writeTo(ctx context.Context, w http.ResponseWriter) error {
 	var news pending
 	for left := -1; left != 0; left -= len(news.body) {
 		if news = o.await(ctx, news.body); news.err != nil {
 			return news.err
 		}
-		if news.signed != nil {
-			manifest, err := media.Open(news.signed, keys)
-			if err != nil {
-				return err
-			}
-			left = manifest.Bytes
-			w.Header().Set("Content-Length", strconv.Itoa(left))
-		} else if len(news.body) == 0 {
+		if len(news.body) == 0 {
 			continue
+		}
+		if left < 0 {
+			left = news.length
+			w.Header().Set("Content-Length", strconv.Itoa(left))
 		}
 		_, err := w.Write(news.body)
 		if err = errors.Join(err, http.NewResponseController(w).Flush(), o.socket.flush()); err != nil {
@@ -132,6 +120,6 @@ func (o *response) await(ctx context.Context, spent []byte) (news pending) {
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	news, o.signed, o.body = o.pending, nil, spent[:0]
+	news, o.body = o.pending, spent[:0]
 	return news
 }

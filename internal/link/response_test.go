@@ -3,35 +3,24 @@ package link
 import (
 	"bufio"
 	"bytes"
-	"crypto/ed25519"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
-	"path/filepath"
 	"strconv"
 	"testing"
 	"time"
 
+	core "github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
-	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
 // These tests need real sockets, and so the real clock. forEver only ends one that has hung.
 const forEver = 30 * time.Second
-
-// signedShelf has one segment under every name.
-type signedShelf struct {
-	shelf
-	key ed25519.PrivateKey
-}
-
-func (s signedShelf) Peek(ref media.Ref) *media.Whole {
-	manifest := media.Describe(ref, benchBytes[:200_000])
-	return &media.Whole{Manifest: manifest, Signed: manifest.Sign(s.key), Bytes: benchBytes[:200_000]}
-}
 
 // announced tells when a handler starts to write.
 type announced struct {
@@ -51,13 +40,7 @@ func (w announced) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 // hlsLink runs a link that answers GET /VIEWER with a segment. It returns a way to send it text on a new connection.
 func hlsLink(t *testing.T, writing chan struct{}) (send func(text string) *bufio.Reader) {
-	dir := t.TempDir()
-	l := newLink(benchNodeIn(t, dir))
-	origin, err := node.Open(filepath.Join(dir, "o0"), "")
-	if err != nil {
-		t.Fatal(err)
-	}
-	l.supply = signedShelf{key: origin.Keys.ManifestKey()}
+	l := newLink(benchNode(t), &oneSegment{})
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -66,7 +49,7 @@ func hlsLink(t *testing.T, writing chan struct{}) (send func(text string) *bufio
 	mux.HandleFunc("GET /{viewer}", func(w http.ResponseWriter, r *http.Request) {
 		_ = http.NewResponseController(w).SetReadDeadline(time.Time{}) // so that no time-out hides a wait
 		viewer, _ := strconv.Atoi(r.PathValue("viewer"))
-		_, _ = l.Serve(announced{w, writing}, r, plan.ViewerID(viewer), media.Ref{Feed: "main"}, 0)
+		_ = l.Serve(announced{w, writing}, r, plan.ViewerID(viewer), media.Ref{Feed: "main"}, core.Hints{})
 	})
 	go l.run(t.Context())
 	go func() { _ = l.serveOn(t.Context(), listener, mux) }()
@@ -123,7 +106,7 @@ func TestABlockedWriteHoldsUpNothingThatTheLinkCalls(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer peer.Close()
-	conn, err := sockets{listener, newDoor()}.Accept()
+	conn, err := sockets{listener, newAdmission()}.Accept()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -148,5 +131,16 @@ func TestABlockedWriteHoldsUpNothingThatTheLinkCalls(t *testing.T) {
 		}
 	case <-time.After(forEver):
 		t.Error("the link would wait for the peer")
+	}
+}
+
+func TestAResponseThatHasBegunCannotBeRefused(t *testing.T) {
+	refused := &proto.Refused{Reason: proto.TooMany}
+	fresh, begun := newResponse(&socket{}), newResponse(&socket{})
+	if fresh.send(core.Send{Messages: []proto.Message{refused}}); !errors.Is(fresh.err, core.Refusal(proto.TooMany)) {
+		t.Errorf("before the header: %v", fresh.err)
+	}
+	if begun.send(core.Send{Messages: []proto.Message{&proto.Chunk{Bytes: []byte{1}}, refused}}); !errors.Is(begun.err, errCutShort) {
+		t.Errorf("in the middle of the body: %v", begun.err)
 	}
 }

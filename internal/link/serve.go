@@ -37,7 +37,7 @@ func (l *link) serveOn(ctx context.Context, listener net.Listener, mux *http.Ser
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	config := l.node.Keys.PhoneTLS().Clone()
 	config.DynamicRecordSizingDisabled = true
-	if err := server.Serve(tls.NewListener(sockets{listener, l.door}, config)); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.Serve(tls.NewListener(sockets{listener, l.admission}, config)); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
+	core "github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
 	"github.com/kestrel-fabric/kestrel/internal/rawsock"
 )
@@ -24,10 +25,10 @@ const (
 
 var errNotReading = errors.New("the phone is not reading")
 
-// sockets is a listener whose connections are sockets, and have come through the door.
+// sockets is a listener whose connections are sockets, and have passed admission.
 type sockets struct {
 	net.Listener
-	door *door
+	admission *admission
 }
 
 func (l sockets) Accept() (net.Conn, error) {
@@ -36,9 +37,9 @@ func (l sockets) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		s := &socket{tcp: conn.(*net.TCPConn), door: l.door, heard: rate.NewLimiter(heardBytesPerSecond, heardBurstBytes)}
+		s := &socket{tcp: conn.(*net.TCPConn), admission: l.admission, heard: rate.NewLimiter(heardBytesPerSecond, heardBurstBytes)}
 		if s.Conn, err = rawsock.Wrap(s.tcp); err == nil {
-			s.caller = l.door.enter(conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr(), s.tcp)
+			s.caller = l.admission.enter(conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr(), s.tcp)
 		}
 		if s.caller != nil {
 			return s, nil
@@ -51,13 +52,13 @@ func (l sockets) Accept() (net.Conn, error) {
 // socket is a TCP connection under TLS that can stop blocking. Writes then gather until flush, which makes all the
 // records of a frame one system call, and which leaves with the socket whatever the kernel has no room for.
 //
-// The link calls promise, flush, poll and abort under its lock, so none of them waits for a Write that is blocked.
+// The driver calls promise, flush, poll and abort, so none of them waits for a Write that is blocked.
 type socket struct {
 	*rawsock.Conn
-	tcp    *net.TCPConn
-	door   *door
-	caller *caller
-	heard  *rate.Limiter
+	tcp       *net.TCPConn
+	admission *admission
+	caller    *caller
+	heard     *rate.Limiter
 
 	// mu guards what follows, since the reader's goroutine writes too: pongs, close frames, and TLS's alerts and key
 	// updates. It is never held while waiting. TLS's own lock keeps writes in order.
@@ -65,14 +66,13 @@ type socket struct {
 	gathering bool
 	held      *[]byte      // nil when there is nothing
 	promised  int          // bytes that count as written already, and that Write has yet to be given
-	uncounted int          // bytes that Write was given beyond that, since the last promise
 	info      unix.TCPInfo // scratch
 	written   uint64       // all that the kernel has taken, or that a blocked Write has for it
 }
 
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
-func (s *socket) leaveLobby() { s.door.leave(s.caller, s.tcp) }
+func (s *socket) leaveLobby() { s.admission.leave(s.caller, s.tcp) }
 
 func (s *socket) Close() error {
 	s.leaveLobby()
@@ -82,7 +82,7 @@ func (s *socket) Close() error {
 func (s *socket) Read(b []byte) (int, error) {
 	n, err := s.Conn.Read(b)
 	if !s.heard.AllowN(time.Now(), n) {
-		return 0, errFlood
+		return 0, core.ErrFlood
 	}
 	return n, err
 }
@@ -97,7 +97,7 @@ func (s *socket) stopBlocking() {
 func (s *socket) blockAgain() {
 	s.mu.Lock()
 	holding := s.held != nil
-	s.gathering, s.uncounted = holding, 0
+	s.gathering, s.promised = holding, 0
 	s.mu.Unlock()
 	if holding {
 		s.abort()
@@ -113,7 +113,7 @@ func (s *socket) Write(b []byte) (int, error) {
 	before := s.written
 	s.written += uint64(len(b)) // after a short write the connection is of no more use
 	s.mu.Unlock()
-	if err := s.door.awaitTurn(s.caller, before, len(b)); err != nil {
+	if err := s.admission.awaitTurn(s.caller, before, len(b)); err != nil {
 		return 0, err
 	}
 	return s.Conn.Write(b)
@@ -127,19 +127,15 @@ func (s *socket) gather(b []byte) (int, error) {
 		return 0, errNotReading
 	}
 	*s.held = append(*s.held, b...)
-	kept := min(len(b), s.promised)
-	s.promised, s.uncounted = s.promised-kept, s.uncounted+len(b)-kept
+	s.promised = max(0, s.promised-len(b))
 	return len(b), nil
 }
 
-// promise says that so many bytes are about to be written. It returns how many more are in flight than at its last
-// call: these, and all that were written unpromised, such as TLS's framing.
-func (s *socket) promise(bytes int) int {
+// promise says that so many bytes are about to be written.
+func (s *socket) promise(bytes int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	more := bytes + s.uncounted
-	s.promised, s.uncounted = s.promised+bytes, 0
-	return more
+	s.promised += bytes
 }
 
 // flush hands the kernel what it will take.
@@ -167,7 +163,16 @@ func (s *socket) push() error {
 	return nil
 }
 
+// poll aborts the connection if it fails.
 func (s *socket) poll() (meter.Reading, error) {
+	reading, err := s.read()
+	if err != nil {
+		s.abort()
+	}
+	return reading, err
+}
+
+func (s *socket) read() (meter.Reading, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	info := &s.info

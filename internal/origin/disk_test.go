@@ -312,7 +312,7 @@ func TestAPassingReadErrorLosesNothing(t *testing.T) {
 				rig.Eventually(t, o0.Ready)
 				disk.suffix.Store(c.file)
 				wantServed(t, l, "goal", 0, r.Rungs(0, 0)[:1])
-				if _, err := l.Get(t.Context(), l.Ref("goal", 1, 2)); err == nil || o0.Ready() == nil {
+				if _, err := l.Get(t.Context(), l.Ref("goal", 1, 2), false); err == nil || o0.Ready() == nil {
 					t.Fatalf("while the file is unreadable: %v; ready: %v", err, o0.Ready())
 				}
 			}

@@ -76,7 +76,7 @@ func (o *origin) copy(ctx context.Context, index int, peer *relay.Peer, a media.
 	wholes, errs := make([]*media.Whole, len(a.Sizes)), make([]error, len(a.Sizes))
 	var fetches sync.WaitGroup
 	for rung := range a.Sizes {
-		want := relay.WantOf(a, plan.Rung(rung))
+		want := a.Want(plan.Rung(rung))
 		want.Bytes = a.Bytes() // they share one connection
 		fetches.Go(func() { wholes[rung], _, errs[rung] = relay.Fetch(ctx, want, []*relay.Peer{peer}) })
 	}

@@ -193,7 +193,7 @@ func TestAWithdrawalOutlastsTheOnlyOriginThatHeardIt(t *testing.T) {
 	l = r.StartLink(0, nil)
 	r.Start("o1", origin.Run)
 	wantServed(t, l, "goal", 0, r.Rungs(0, 0))
-	if _, err := l.Get(t.Context(), injury); err == nil || l.Listing("injury").Kind != 0 {
+	if _, err := l.Get(t.Context(), injury, false); err == nil || l.Listing("injury").Kind != 0 {
 		t.Error("the link has the replay again")
 	}
 	waitForSeqs(t, r, "o1", "injury")

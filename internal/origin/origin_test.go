@@ -52,7 +52,7 @@ func wantServed(t *testing.T, l rig.Link, feed string, seq int, rungs [][]byte) 
 	t.Helper()
 	for rung, want := range rungs {
 		rig.Eventually(t, func() error {
-			whole, err := l.Get(t.Context(), l.Ref(feed, seq, plan.Rung(rung)))
+			whole, err := l.Get(t.Context(), l.Ref(feed, seq, plan.Rung(rung)), false)
 			if err == nil && !bytes.Equal(whole.Bytes, want) {
 				t.Errorf("%s/%d/%d has other bytes", feed, seq, rung)
 			}

@@ -1,6 +1,11 @@
 package record
 
-import "github.com/kestrel-fabric/kestrel/internal/core/plan"
+import (
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/link/ledger"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
 
 // Start is the scenario's time 0.
 type Start struct {
@@ -106,6 +111,11 @@ type Slot struct {
 	DeclaredKbps plan.Kbps  `json:"declared_kbps"`
 	GrantedKbps  plan.Kbps  `json:"granted_kbps"`
 	SentBytes    int        `json:"sent_bytes"`
+}
+
+// SlotOf describes a slot that ended at a time.
+func SlotOf(link string, end time.Time, s ledger.Slot) Slot {
+	return Slot{Seconds(end), link, s.Accepted.Epoch, s.Accepted.Slot, s.DeclaredKbps, s.GrantedKbps, s.SentBytes}
 }
 
 // Ev implements Line.

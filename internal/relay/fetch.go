@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
-	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
 // fetchTime bounds a whole Fetch.
@@ -19,27 +18,9 @@ type attempt struct {
 	err   error
 }
 
-// Want says which segment to fetch.
-type Want struct {
-	Ref media.Ref
-	// Bytes and Digest are as an origin announced them. If none has, Bytes is a guess and Digest is zero.
-	Bytes  int
-	Digest media.Digest
-}
-
-// WantOf is one rung of an announced seq.
-func WantOf(a media.Announcement, rung plan.Rung) Want {
-	return Want{a.Ref(a.Seq, rung), a.Sizes[rung], a.Digests[rung]}
-}
-
-// Fits tells whether a manifest is that of the segment.
-func (w Want) Fits(m *media.Manifest) bool {
-	return m.Ref == w.Ref && (w.Digest == media.Digest{} || m.Digest == w.Digest)
-}
-
 // Fetch gets a segment, checked against its signed manifest, and says who sent it. It asks
 // the first healthy peer, and the next one too whenever the last has failed, is silent or is slow.
-func Fetch(ctx context.Context, want Want, peers []*Peer) (*media.Whole, *Peer, error) {
+func Fetch(ctx context.Context, want media.Want, peers []*Peer) (*media.Whole, *Peer, error) {
 	ctx, cancel := context.WithTimeout(ctx, fetchTime)
 	defer cancel()
 	peers = slices.Clone(peers)
@@ -82,7 +63,7 @@ func Fetch(ctx context.Context, want Want, peers []*Peer) (*media.Whole, *Peer, 
 	}
 }
 
-func (p *Peer) try(ctx context.Context, want Want, ended chan<- attempt) {
+func (p *Peer) try(ctx context.Context, want media.Want, ended chan<- attempt) {
 	a := attempt{peer: p, err: errLost}
 	if s := p.session.Load(); s != nil {
 		a.whole, a.err = s.get(ctx, want)

@@ -82,7 +82,7 @@ func TestAPeerThatFailsCostsLittleAndIsNotAskedFirstAgain(t *testing.T) {
 				peers := []*Peer{scripted(t, c.answer), scripted(t, honest)}
 				for _, within := range []time.Duration{c.within, 0} {
 					start := time.Now()
-					whole, from, err := Fetch(t.Context(), Want{Ref: ref, Bytes: len(content)}, peers)
+					whole, from, err := Fetch(t.Context(), media.Want{Ref: ref, Bytes: len(content)}, peers)
 					if err != nil || from != peers[1] || !bytes.Equal(whole.Bytes, content) || time.Since(start) > within {
 						t.Fatalf("after %v, want at most %v: %v", time.Since(start), within, err)
 					}
@@ -95,7 +95,7 @@ func TestAPeerThatFailsCostsLittleAndIsNotAskedFirstAgain(t *testing.T) {
 
 func TestBytesThatAreSignedButNotTheAnnouncedOnesAreRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		want := Want{Ref: ref, Bytes: len(content), Digest: media.Digest{1}}
+		want := media.Want{Ref: ref, Bytes: len(content), Digest: media.Digest{1}}
 		if _, _, err := Fetch(t.Context(), want, []*Peer{scripted(t, honest)}); !errors.Is(err, errAltered) {
 			t.Errorf("got %v", err)
 		}
@@ -105,7 +105,7 @@ func TestBytesThatAreSignedButNotTheAnnouncedOnesAreRefused(t *testing.T) {
 func TestABusyPeerIsWaitedFor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		peers := []*Peer{scripted(t, busy(200*time.Millisecond)), scripted(t, honest)}
-		if _, from, err := Fetch(t.Context(), Want{Ref: ref, Bytes: len(content)}, peers); from != peers[0] {
+		if _, from, err := Fetch(t.Context(), media.Want{Ref: ref, Bytes: len(content)}, peers); from != peers[0] {
 			t.Errorf("it turned to the next: %v", err)
 		}
 	})
@@ -131,7 +131,7 @@ func TestAPeerThatIsAlwaysLateIsGivenLongerUntilItIsQuickAgain(t *testing.T) {
 func TestAFetchEndsWhenNobodyHasTheSegment(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		missing := func(w io.Writer, id int) { w.Write(proto.AppendFramed(nil, &proto.Missing{ID: id})) }
-		if _, _, err := Fetch(t.Context(), Want{Ref: ref, Bytes: 1}, []*Peer{scripted(t, missing), {}}); !errors.Is(err, ErrMissing) {
+		if _, _, err := Fetch(t.Context(), media.Want{Ref: ref, Bytes: 1}, []*Peer{scripted(t, missing), {}}); !errors.Is(err, ErrMissing) {
 			t.Errorf("got %v", err)
 		}
 	})
@@ -154,7 +154,7 @@ func FuzzFetch(f *testing.F) {
 	f.Fuzz(func(t *testing.T, sent []byte) {
 		synctest.Test(t, func(t *testing.T) {
 			peer := scripted(t, func(w io.Writer, _ int) { w.Write(sent) })
-			if whole, _, err := Fetch(context.Background(), Want{Ref: ref, Bytes: 1}, []*Peer{peer}); err == nil && !bytes.Equal(whole.Bytes, content) {
+			if whole, _, err := Fetch(context.Background(), media.Want{Ref: ref, Bytes: 1}, []*Peer{peer}); err == nil && !bytes.Equal(whole.Bytes, content) {
 				t.Errorf("accepted %q", whole.Bytes)
 			}
 		})

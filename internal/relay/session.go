@@ -42,7 +42,7 @@ type session struct {
 }
 
 type fetch struct {
-	want  Want
+	want  media.Want
 	whole media.Whole // Bytes grows to its capacity; only the reader touches it until done
 	done  chan error
 }
@@ -88,7 +88,7 @@ func (s *session) slowAfter(bytes int) time.Duration {
 }
 
 // get fetches a segment and checks it.
-func (s *session) get(ctx context.Context, want Want) (*media.Whole, error) {
+func (s *session) get(ctx context.Context, want media.Want) (*media.Whole, error) {
 	f := &fetch{want: want, done: make(chan error, 1)}
 	s.mu.Lock()
 	if s.ended {

@@ -116,3 +116,21 @@ func Open(signed []byte, keys []ed25519.PublicKey) (Manifest, error) {
 	m.Ref.Feed = string(b)
 	return m, nil
 }
+
+// Want says which segment to fetch from another node.
+type Want struct {
+	Ref Ref
+	// Bytes and Digest are as an origin announced them. If none has, Bytes is a guess and Digest is zero.
+	Bytes  int
+	Digest Digest
+}
+
+// Want is one rung of an announced seq.
+func (a Announcement) Want(rung plan.Rung) Want {
+	return Want{a.Ref(a.Seq, rung), a.Sizes[rung], a.Digests[rung]}
+}
+
+// Fits tells whether a manifest is that of the segment.
+func (w Want) Fits(m *Manifest) bool {
+	return m.Ref == w.Ref && (w.Digest == Digest{} || m.Digest == w.Digest)
+}

@@ -11,6 +11,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -56,6 +57,24 @@ func Append(frame []byte, m Message) []byte {
 	}
 	return c.b
 }
+
+// Size is the length of a frame of the messages. It does not touch their video.
+func Size(messages ...Message) (bytes int) {
+	c := sizers.Get().(*coder)
+	defer sizers.Put(c)
+	for _, m := range messages {
+		c.b = c.b[:0]
+		m.code(c)
+		length := len(c.b)
+		if chunk, ok := m.(*Chunk); ok {
+			length += len(chunk.Bytes)
+		}
+		bytes += 1 + len(binary.AppendUvarint(c.b[:0], uint64(length))) + length
+	}
+	return bytes
+}
+
+var sizers = sync.Pool{New: func() any { return new(coder) }}
 
 // AppendFramed adds m to a stream's bytes, as a frame of its own after its length (4 bytes, big-endian).
 func AppendFramed(stream []byte, m Message) []byte {

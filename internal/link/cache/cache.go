@@ -1,5 +1,4 @@
-// Package cache is all that a link knows of origins and of other links' caches: what is published, and the segments
-// that its phones want or are about to.
+// Package cache connects a link's segstore, which decides what to hold and to fetch, to the origins and to other links.
 //
 // News comes from every origin directly, and the first to tell wins. Bytes come down a tree of links, so that the
 // origins' traffic does not grow with the venue. A segment is fetched once however many ask, and is checked against
@@ -7,6 +6,7 @@
 package cache
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"iter"
@@ -20,18 +20,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/link/segstore"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/relay"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
-)
-
-const (
-	tidyEvery = 250 * time.Millisecond
-	// maxGuesses bounds the fetches of segments that no origin has announced. A phone may hear of one from another
-	// link first, and may also make one up.
-	maxGuesses = 64
 )
 
 // Cache is safe for concurrent use.
@@ -48,9 +42,8 @@ type Cache struct {
 	heard     atomic.Pointer[time.Time] // see Heard
 
 	mu      sync.Mutex // guards the rest
-	store   *store
+	store   *segstore.Store
 	flights map[media.Ref]*flight
-	guesses int
 	sources sources
 	keys    []ed25519.PublicKey // that what is held was checked with
 }
@@ -65,11 +58,11 @@ type flight struct {
 // New makes an empty cache. It calls onPublish with a feed's short name, and no lock held, whenever a listing of that
 // feed has changed.
 func New(n *node.Node, onPublish func(feed string)) *Cache {
-	c := &Cache{node: n, onPublish: onPublish, store: newStore(n.Venue().Ladder), flights: map[media.Ref]*flight{}}
-	c.store.maxBytes, c.withdrawn = n.Venue().CacheMB<<20, make(chan struct{}, 1)
+	c := &Cache{node: n, onPublish: onPublish, store: segstore.New(n.Venue().Ladder, n.Venue().CacheMB<<20), flights: map[media.Ref]*flight{}}
+	c.withdrawn = make(chan struct{}, 1)
 	c.loadWithdrawals()
 	c.life, c.end = context.WithCancel(context.Background())
-	c.server.Get = func(ctx context.Context, ref media.Ref) (*media.Whole, error) { return c.get(ctx, ref, false) }
+	c.server.Get = func(ctx context.Context, ref media.Ref) (*media.Whole, error) { return c.Get(ctx, ref, true) }
 
 	metrics := promauto.With(n.Metrics)
 	c.fetched = metrics.NewCounterVec(prometheus.CounterOpts{Name: "kestrel_cache_fetched_bytes_total",
@@ -81,7 +74,7 @@ func New(n *node.Node, onPublish func(feed string)) *Cache {
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "kestrel_cache_bytes", Help: "Bytes of segments held."}, func() float64 {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		return float64(c.store.bytes)
+		return float64(c.store.Bytes())
 	})
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "kestrel_cache_healthy_origins", Help: "Origins that this link hears."}, func() float64 {
 		c.mu.Lock()
@@ -105,7 +98,7 @@ func (c *Cache) Run(ctx context.Context) error {
 		c.work.Go(func() { failed <- relay.Serve(c.life, listener, mux) })
 	}
 	c.work.Go(c.saveWithdrawals)
-	tick := time.NewTicker(tidyEvery)
+	tick := time.NewTicker(segstore.TidyEvery)
 	defer tick.Stop()
 	for {
 		c.tidy()
@@ -130,7 +123,7 @@ func (c *Cache) tidy() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if v := c.node.Venue(); v != c.sources.venue {
-		c.store.maxBytes = v.CacheMB << 20
+		c.store.MaxBytes = v.CacheMB << 20
 		c.connect(v)
 	}
 	if c.heard.Load() != nil && slices.ContainsFunc(c.sources.origins, (*relay.Peer).Healthy) {
@@ -138,9 +131,10 @@ func (c *Cache) tidy() {
 	}
 	if keys := c.node.Keys.ManifestKeys(); !reflect.DeepEqual(keys, c.keys) {
 		c.keys = keys
-		c.store.dropUnsigned(keys)
+		c.store.DropUnsigned(keys)
 	}
-	c.prefetch(c.store.tidy(time.Now()))
+	c.store.Tidy(time.Now())
+	c.launch()
 }
 
 // Heard is when the cache was last in touch with an origin. It is zero until one has told all that it has published.
@@ -156,15 +150,14 @@ func (c *Cache) hear() {
 	c.heard.Store(&now)
 }
 
-// Listing is what is published under a short or a full name: a live take's newest seqs, or all of a replay's so far.
-// Its Kind is 0 if the name stands for nothing. The entries' Sizes must not be changed.
+// Informed implements link.Segments.
+func (c *Cache) Informed() bool { return c.heard.Load() != nil }
+
+// Listing implements link.Segments.
 func (c *Cache) Listing(name string) media.Listing {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if t := c.store.Find(name); t != nil {
-		return t.Listing(time.Now(), name)
-	}
-	return media.Listing{Feed: name}
+	return c.store.Listing(time.Now(), name)
 }
 
 // Feeds yields what a fan can pick, each with the name to watch: the cameras by name, and then the replays, the
@@ -191,60 +184,28 @@ func (c *Cache) Describe(name string) (media.Description, bool) {
 	return media.Description{}, false
 }
 
-// Peek returns a segment that a phone wants, or nil if it is not here. It never waits.
-func (c *Cache) Peek(ref media.Ref) *media.Whole {
+// Use implements link.Segments.
+func (c *Cache) Use(ref media.Ref, stray bool) *media.Whole {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.peek(ref, true)
+	defer c.launch()
+	return c.store.Use(time.Now(), ref, !stray)
 }
 
-// peek needs the lock.
-func (c *Cache) peek(ref media.Ref, forPhone bool) *media.Whole {
-	now := time.Now()
-	if forPhone {
-		if next, ok := c.store.noteDemand(ref, now); ok {
-			c.prefetch([]media.Ref{next})
-		}
-	}
-	return c.store.use(ref, forPhone, now)
-}
-
-// Get returns a segment that a phone wants, and fetches it if need be. The fetch outlives ctx.
-func (c *Cache) Get(ctx context.Context, ref media.Ref) (*media.Whole, error) {
-	return c.get(ctx, ref, true)
-}
-
-// Aside is a cache's Peek and Get for a phone that may only be out to fill it. They are no sign of what else will be
-// wanted, and what they fetch is the first to go.
-type Aside struct{ cache *Cache }
-
-// Aside returns the cache's Aside.
-func (c *Cache) Aside() Aside { return Aside{c} }
-
-// Peek is like the cache's.
-func (a Aside) Peek(ref media.Ref) *media.Whole {
-	a.cache.mu.Lock()
-	defer a.cache.mu.Unlock()
-	return a.cache.peek(ref, false)
-}
-
-// Get is like the cache's.
-func (a Aside) Get(ctx context.Context, ref media.Ref) (*media.Whole, error) {
-	return a.cache.get(ctx, ref, false)
-}
-
-func (c *Cache) get(ctx context.Context, ref media.Ref, forPhone bool) (*media.Whole, error) {
+// Get is Use, but fetches the segment if need be. The fetch outlives ctx.
+func (c *Cache) Get(ctx context.Context, ref media.Ref, stray bool) (*media.Whole, error) {
 	c.mu.Lock()
-	if whole := c.peek(ref, forPhone); whole != nil {
-		c.mu.Unlock()
-		return whole, nil
-	}
-	if forPhone && c.flights[ref] == nil {
+	whole := c.store.Use(time.Now(), ref, !stray)
+	if whole == nil && c.flights[ref] == nil && c.store.Fetch(ref) && !stray {
 		c.misses.Inc()
 	}
-	f := c.fetch(ref)
+	c.launch()
+	f := c.flights[ref]
 	c.mu.Unlock()
-	if f == nil {
+	switch {
+	case whole != nil:
+		return whole, nil
+	case f == nil:
 		return nil, relay.ErrMissing
 	}
 	select {
@@ -255,45 +216,26 @@ func (c *Cache) get(ctx context.Context, ref media.Ref, forPhone bool) (*media.W
 	}
 }
 
-// prefetch needs the lock.
-func (c *Cache) prefetch(refs []media.Ref) {
-	for _, ref := range refs {
-		if c.store.items[ref] == nil {
-			c.fetch(ref)
-		}
-	}
-}
-
-// fetch starts or joins a flight, and returns nil if there can be none. It needs the lock.
-func (c *Cache) fetch(ref media.Ref) *flight {
-	if f := c.flights[ref]; f != nil {
-		return f
-	}
-	want, announced := c.store.want(ref)
-	if want.Bytes == 0 || c.life.Err() != nil || !announced && c.guesses >= maxGuesses {
-		return nil
-	}
-	if !announced {
-		c.guesses++
-	}
-	f, peers := &flight{done: make(chan struct{})}, c.sources.of(ref)
-	c.flights[ref] = f
-	c.work.Go(func() {
-		defer close(f.done)
-		var from *relay.Peer
-		f.whole, from, f.err = relay.Fetch(c.life, want, peers)
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		if delete(c.flights, ref); !announced {
-			c.guesses--
-		}
-		if f.err != nil {
+// launch starts the fetches that the store has asked for. It needs the lock.
+func (c *Cache) launch() {
+	for _, want := range c.store.Fetches() {
+		if c.life.Err() != nil {
 			return
 		}
-		c.fetched.WithLabelValues(c.sources.role(from)).Add(float64(len(f.whole.Bytes)))
-		if !c.store.add(f.whole, time.Now()) {
-			f.whole, f.err = nil, relay.ErrMissing
-		}
-	})
-	return f
+		f, peers := &flight{done: make(chan struct{})}, c.sources.of(want.Ref)
+		c.flights[want.Ref] = f
+		c.work.Go(func() {
+			defer close(f.done)
+			var from *relay.Peer
+			f.whole, from, f.err = relay.Fetch(c.life, want, peers)
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			if delete(c.flights, want.Ref); f.err == nil {
+				c.fetched.WithLabelValues(c.sources.role(from)).Add(float64(len(f.whole.Bytes)))
+			}
+			if !c.store.Fetched(time.Now(), want.Ref, f.whole) {
+				f.whole, f.err = nil, cmp.Or(f.err, relay.ErrMissing)
+			}
+		})
+	}
 }

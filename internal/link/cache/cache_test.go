@@ -46,7 +46,7 @@ func waitHeld(t testing.TB, l rig.Link, ref media.Ref) {
 
 func wantSegment(t testing.TB, r *rig.Rig, l rig.Link, ref media.Ref) {
 	t.Helper()
-	whole, err := l.Get(t.Context(), ref)
+	whole, err := l.Get(t.Context(), ref, false)
 	if err != nil || !bytes.Equal(whole.Bytes, r.Rungs(ref.Seq, 0)[ref.Rung]) {
 		t.Errorf("%s did not get the bytes of %v: %v", l.Node.Name, ref, err)
 	}
@@ -79,7 +79,7 @@ func TestNewsIsPushedAndSegmentsAreFetchedOnce(t *testing.T) {
 		t.Errorf("fetched %d bytes, want %d", got, want)
 	}
 	for _, ref := range []media.Ref{{Feed: "main", Take: 1, Seq: 8}, {Feed: "other", Take: 1}, {Feed: "main", Take: 1, Seq: 7, Rung: 3}} {
-		if _, err := l.Get(t.Context(), ref); !errors.Is(err, relay.ErrMissing) {
+		if _, err := l.Get(t.Context(), ref, false); !errors.Is(err, relay.ErrMissing) {
 			t.Errorf("%v: got %v", ref, err)
 		}
 	}
@@ -99,7 +99,7 @@ func TestNothingThatARetiredKeySignedStaysHeld(t *testing.T) {
 	rig.Must(t, errors.Join(err, l.Node.Keys.Reload()))
 	r.Start("o0", origin.Run)
 	rig.Eventually(t, func() error {
-		whole, err := l.Get(t.Context(), start)
+		whole, err := l.Get(t.Context(), start, false)
 		if err == nil {
 			_, err = media.Open(whole.Signed, authority.ManifestKeys())
 		}

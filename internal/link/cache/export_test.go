@@ -10,7 +10,7 @@ import (
 func (c *Cache) Holds(ref media.Ref) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.store.items[ref] != nil
+	return c.store.Holds(ref)
 }
 
 // Connected is nil once every origin and parent is healthy.

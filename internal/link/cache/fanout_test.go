@@ -45,7 +45,7 @@ func (h house) play(t testing.TB, put func(seq int) error, seq int) []time.Durat
 		phones.Go(func() {
 			start := time.Now()
 			for rung := range slices.Backward(want) {
-				whole, err := l.Get(t.Context(), media.Ref{Feed: "main", Take: 1, Seq: seq, Rung: plan.Rung(rung)})
+				whole, err := l.Get(t.Context(), media.Ref{Feed: "main", Take: 1, Seq: seq, Rung: plan.Rung(rung)}, false)
 				if err != nil || !bytes.Equal(whole.Bytes, want[rung]) {
 					t.Errorf("%s: seq %d, rung %d: %v", l.Node.Name, seq, rung, err)
 				}

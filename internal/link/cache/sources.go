@@ -83,22 +83,10 @@ func (c *Cache) dial(t target) connection {
 	peer := &relay.Peer{Name: t.name, Address: t.address, TLS: c.node.Keys.ClientTLS(t.role), ManifestKeys: c.node.Keys.ManifestKeys}
 	if t.role == trust.Origin {
 		peer.Subscribe = func() (media.Subscriber, []media.Description) {
-			return catchingUp{&news{cache: c, origin: t.name, fits: map[media.ID]bool{}}, c}, c.withdrawals()
+			return &subscription{cache: c, origin: t.name, fits: map[media.ID]bool{}}, c.withdrawals()
 		}
 	}
 	ctx, stop := context.WithCancel(c.life)
 	c.work.Go(func() { peer.Run(ctx) })
 	return connection{peer, stop}
-}
-
-// catchingUp notes when an origin's first answer has all been taken in. One that is not whole counts too, since live
-// video must not wait for an origin's disk.
-type catchingUp struct {
-	media.Subscriber
-	cache *Cache
-}
-
-func (s catchingUp) CaughtUp(whole bool) {
-	s.Subscriber.CaughtUp(whole)
-	s.cache.hear()
 }

@@ -1,8 +1,5 @@
 // Package hlsserver serves standard HLS to players that know nothing of Kestrel.
 //
-// The link stands in for such a player: it reports for it, so that it has a grant, and puts its requests in the same
-// queue as any phone's. The player still picks its own rung, but beyond its grant it gets only what nobody else wants.
-//
 // A playlist cannot carry a header, so the ticket is in the address: /hls/TICKET/FEED/index.m3u8. FEED is a short name,
 // which stands for the feed's current take, or a full one.
 package hlsserver
@@ -17,8 +14,8 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
@@ -31,25 +28,10 @@ type Link interface {
 	Venue() discovery.Venue
 	// Admit checks the ticket that a request has shown.
 	Admit(r *http.Request, ticket string) (plan.ViewerID, error)
-	Standing(plan.ViewerID) Standing
-	// Report passes a report on to the controller.
-	Report(plan.Report)
-	// Serve sends a segment as the response, in its turn. It returns the path's rate if it was measured, else 0.
-	// After a Refusal it has written nothing.
-	Serve(w http.ResponseWriter, r *http.Request, viewer plan.ViewerID, ref media.Ref, due time.Duration) (plan.Kbps, error)
+	Standing(plan.ViewerID) link.Standing
+	// Serve sends a segment as the response, in its turn. After link.ErrWaiting or a link.Refusal it has written nothing.
+	Serve(w http.ResponseWriter, r *http.Request, viewer plan.ViewerID, ref media.Ref, said link.Hints) error
 }
-
-// Standing is how things stand for one viewer on the link.
-type Standing struct {
-	// Grant is zero unless Granted.
-	Grant                      plan.Grant
-	Granted, Planned, Draining bool
-}
-
-// Refusal is a link's reason for not serving a segment.
-type Refusal proto.Reason
-
-func (r Refusal) Error() string { return fmt.Sprintf("refused for reason %d", r) }
 
 // Catalogue is what the link knows of the feeds.
 type Catalogue interface {
@@ -64,8 +46,7 @@ type Server struct {
 	id        plan.LinkID
 	ladder    plan.Ladder
 
-	mu        sync.Mutex // guards the maps, and what is in them
-	players   map[plan.ViewerID]*player
+	mu        sync.Mutex          // guards timelines
 	timelines map[string]timeline // of live feeds, by short name
 }
 
@@ -81,7 +62,7 @@ type call struct {
 func New(link Link, catalogue Catalogue, ladder plan.Ladder) *Server {
 	return &Server{
 		link: link, catalogue: catalogue, id: link.Venue().Link, ladder: ladder,
-		players: map[plan.ViewerID]*player{}, timelines: map[string]timeline{},
+		timelines: map[string]timeline{},
 	}
 }
 
@@ -185,20 +166,15 @@ func (s *Server) serveSegment(w http.ResponseWriter, c call) {
 	if c.Method == http.MethodHead {
 		return
 	}
-	due := s.asked(c.viewer, c.rung, cmcdOf(c.Request))
-	if s.link.Standing(c.viewer).Grant.Waiting {
-		tryLater(w, "waiting for capacity")
-		return
-	}
-	measured, err := s.link.Serve(w, c.Request, c.viewer, c.feed.ID().Ref(int(seq), c.rung), due)
-	switch {
+	switch err := s.link.Serve(w, c.Request, c.viewer, c.feed.ID().Ref(int(seq), c.rung), link.Hints(cmcdOf(c.Request))); {
 	case err == nil:
-		s.served(c.viewer, measured)
-	case errors.Is(err, Refusal(proto.NoPlan)): // players retry after a 5xx, but change down after a 4xx
+	case errors.Is(err, link.ErrWaiting):
+		tryLater(w, err.Error())
+	case errors.Is(err, link.Refusal(proto.NoPlan)): // players retry after a 5xx, but change down after a 4xx
 		http.Error(w, "this link has no plan, and serves only the lowest rung", http.StatusForbidden)
-	case errors.Is(err, Refusal(proto.NoSegment)):
+	case errors.Is(err, link.Refusal(proto.NoSegment)):
 		http.NotFound(w, c.Request)
-	case errors.Is(err, Refusal(proto.TooMany)):
+	case errors.Is(err, link.Refusal(proto.TooMany)):
 		tryLater(w, "too many requests")
 	default:
 		panic(http.ErrAbortHandler) // so that the player cannot take half a segment for a whole one

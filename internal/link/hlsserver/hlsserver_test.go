@@ -8,14 +8,12 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
-	"reflect"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
@@ -27,15 +25,12 @@ import (
 
 // model is link 1 of four, which knows one ticket and one feed.
 type model struct {
-	listing media.Listing
-	refusal error
-	server  *Server
-	served  []media.Ref
-
-	mu       sync.Mutex
-	standing Standing
-	reports  []plan.Report
-	dues     []time.Duration
+	listing  media.Listing
+	refusal  error
+	server   *Server
+	served   []media.Ref
+	standing link.Standing
+	said     link.Hints
 }
 
 func (m *model) Venue() discovery.Venue {
@@ -53,21 +48,11 @@ func (m *model) Admit(_ *http.Request, ticket string) (plan.ViewerID, error) {
 	return 7, nil
 }
 
-func (m *model) Standing(plan.ViewerID) Standing {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.standing
-}
+func (m *model) Standing(plan.ViewerID) link.Standing { return m.standing }
 
-func (m *model) Report(r plan.Report) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.reports = append(m.reports, r)
-}
-
-func (m *model) Serve(_ http.ResponseWriter, _ *http.Request, _ plan.ViewerID, ref media.Ref, due time.Duration) (plan.Kbps, error) {
-	m.dues, m.served = append(m.dues, due), append(m.served, ref)
-	return 3000, m.refusal
+func (m *model) Serve(_ http.ResponseWriter, _ *http.Request, _ plan.ViewerID, ref media.Ref, said link.Hints) error {
+	m.said, m.served = said, append(m.served, ref)
+	return m.refusal
 }
 
 func (m *model) Listing(string) media.Listing { return m.listing }
@@ -92,46 +77,17 @@ func (m *model) open() (get func(path string) *httptest.ResponseRecorder) {
 	}
 }
 
-// inBubble waits at the end for the stand-ins to leave.
-func inBubble(t *testing.T, test func(*testing.T)) {
-	synctest.Test(t, func(t *testing.T) {
-		defer time.Sleep(2 * goneAfter)
-		test(t)
-	})
-}
-
-func TestTheLinkReportsForAPlayerUntilItHasGone(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
-		m := &model{standing: Standing{Grant: plan.Grant{Rung: 2}, Granted: true, Planned: true}}
-		get := m.open()
-		if advice := get("good/camera/2/5.m4s?CMCD=bl%3D1500,tb%3D2400").Header().Get(hls.CMSDHeader); advice != `"link-1";mb=2400` {
-			t.Errorf("advised %s", advice)
-		}
-		time.Sleep(time.Minute)
-		want := plan.Report{Viewer: 7, Phase: plan.Playing, MaxRung: 2, Held: 2, BufferMs: 3000, Paths: []plan.Path{{Link: 1, MeasuredKbps: 3000}}}
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		if len(m.reports) != 1+int(ReportFor/plan.Slot) || !reflect.DeepEqual(m.reports[1], want) {
-			t.Errorf("reported %+v", m.reports)
-		}
-	})
-}
-
-func TestTheDeadlineFollowsTheBufferWhetherOrNotThePlayerTellsIt(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
-		m := &model{}
-		get := m.open()
-		for _, query := range []string{"", "", "", "", "", "?CMCD=bl%3D300"} {
-			get("good/camera/0/5.m4s" + query)
-		}
-		if got := fmt.Sprint(m.dues); got != "[0s 2s 4s 6s 6s 300ms]" {
-			t.Errorf("the deadlines were %s", got)
-		}
-	})
+func TestWhatAPlayerSaysAndIsAdvised(t *testing.T) {
+	m := &model{standing: link.Standing{Grant: plan.Grant{Rung: 2}, Granted: true, Planned: true}}
+	if advice := m.open()("good/camera/2/5.m4s?CMCD=bl%3D1500,tb%3D2400").Header().Get(hls.CMSDHeader); advice != `"link-1";mb=2400` {
+		t.Errorf("advised %s", advice)
+	}
+	if m.said != (link.Hints{Buffer: 1500 * time.Millisecond, HasBuffer: true, TopKbps: 2400}) {
+		t.Errorf("the link heard %+v", m.said)
+	}
 }
 
 func TestRefusals(t *testing.T) {
-	waiting := Standing{Grant: plan.Grant{Waiting: true}, Granted: true}
 	for _, c := range []struct {
 		path string
 		link *model
@@ -142,21 +98,19 @@ func TestRefusals(t *testing.T) {
 		{"good/camera/4/5.m4s", &model{}, http.StatusNotFound},
 		{"good/camera/0/-1.m4s", &model{}, http.StatusNotFound},
 		{"good/camera/0/index.m3u8", &model{}, http.StatusServiceUnavailable},
-		{"good/camera/0/5.m4s", &model{standing: waiting}, http.StatusServiceUnavailable},
-		{"good/camera/1/5.m4s", &model{refusal: Refusal(proto.NoPlan)}, http.StatusForbidden},
+		{"good/camera/0/5.m4s", &model{refusal: link.ErrWaiting}, http.StatusServiceUnavailable},
+		{"good/camera/1/5.m4s", &model{refusal: link.Refusal(proto.NoPlan)}, http.StatusForbidden},
 	} {
-		inBubble(t, func(t *testing.T) {
-			if got := c.link.open()(c.path).Code; got != c.want {
-				t.Errorf("%s: got status %d, want %d", c.path, got, c.want)
-			}
-		})
+		if got := c.link.open()(c.path).Code; got != c.want {
+			t.Errorf("%s: got status %d, want %d", c.path, got, c.want)
+		}
 	}
 }
 
 func TestADrainingLinkSteersPlayersToItsNeighbours(t *testing.T) {
 	for draining, want := range map[bool][]string{false: {"link-1", "link-2", "link-0"}, true: {"link-2", "link-0", "link-1"}} {
 		var got hls.Steering
-		m := &model{standing: Standing{Draining: draining}}
+		m := &model{standing: link.Standing{Draining: draining}}
 		if err := json.NewDecoder(m.open()("good/camera/steering.json").Body).Decode(&got); err != nil {
 			t.Fatal(err)
 		}
@@ -191,7 +145,7 @@ func FuzzAddress(f *testing.F) {
 	f.Add("camera/1/5.m4s?CMCD=bl%3D1500,tb%3D1")
 	f.Add("camera/3/init.mp4")
 	f.Fuzz(func(t *testing.T, path string) {
-		inBubble(t, func(*testing.T) { (&model{}).open()("good/" + path) })
+		(&model{}).open()("good/" + path)
 	})
 }
 
@@ -236,17 +190,15 @@ func TestAPlaylistCarriesOnAcrossTakes(t *testing.T) {
 }
 
 func TestAnAddressKeepsTheTakeThatItNames(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
-		m := &model{}
-		get := m.open()
-		m.publish(2, 5)
-		get("good/camera/0/5.m4s")
-		get("good/camera~000000000001/0/5.m4s")
-		if got := fmt.Sprint(m.served); got != "[camera~000000000002/5/0 camera~000000000001/5/0]" {
-			t.Errorf("served %s", got)
-		}
-		if steering := get("good/camera~000000000001/steering.json").Body.String(); !strings.Contains(steering, "l2/hls/good/camera~000000000001/") {
-			t.Errorf("steered by %s", steering)
-		}
-	})
+	m := &model{}
+	get := m.open()
+	m.publish(2, 5)
+	get("good/camera/0/5.m4s")
+	get("good/camera~000000000001/0/5.m4s")
+	if got := fmt.Sprint(m.served); got != "[camera~000000000002/5/0 camera~000000000001/5/0]" {
+		t.Errorf("served %s", got)
+	}
+	if steering := get("good/camera~000000000001/steering.json").Body.String(); !strings.Contains(steering, "l2/hls/good/camera~000000000001/") {
+		t.Errorf("steered by %s", steering)
+	}
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/backhaul"
+	"github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
@@ -143,7 +144,7 @@ func (l *line) write(ctx context.Context, conn *tls.Conn) {
 		<-l.batches
 	}
 	var shown map[plan.ViewerID]string
-	for frame := proto.AppendFramed(nil, l.uplink.join()); ; {
+	for frame := proto.AppendFramed(nil, l.uplink.link.Join()); ; {
 		if _, err := conn.Write(frame); err != nil {
 			return
 		}
@@ -152,24 +153,8 @@ func (l *line) write(ctx context.Context, conn *tls.Conn) {
 			return
 		case b := <-l.batches:
 			if frame = b.frame; !maps.Equal(shown, b.tickets) {
-				frame, shown = append(proto.AppendFramed(nil, changes(shown, b.tickets)), frame...), b.tickets
+				frame, shown = append(proto.AppendFramed(nil, &proto.Tickets{Changed: link.TicketChanges(shown, b.tickets)}), frame...), b.tickets
 			}
 		}
 	}
-}
-
-// changes lists those who have left first, so that they make room in the controller's quota.
-func changes(before, after map[plan.ViewerID]string) *proto.Tickets {
-	m := &proto.Tickets{}
-	for viewer := range before {
-		if after[viewer] == "" {
-			m.Changed = append(m.Changed, proto.Ticket{Viewer: viewer})
-		}
-	}
-	for viewer, token := range after {
-		if before[viewer] != token {
-			m.Changed = append(m.Changed, proto.Ticket{Viewer: viewer, Token: token})
-		}
-	}
-	return m
 }

@@ -79,7 +79,7 @@ func (h hall) wantPlays(feed string, seqs int) {
 	for rung, rendition := range d.Renditions {
 		movie := slices.Clone(rendition.Init)
 		for _, e := range listed {
-			whole, err := h.link.Get(h.t.Context(), h.link.Ref(feed, e.Seq, plan.Rung(rung)))
+			whole, err := h.link.Get(h.t.Context(), h.link.Ref(feed, e.Seq, plan.Rung(rung)), false)
 			rig.Must(h.t, err)
 			movie = append(movie, whole.Bytes...)
 		}

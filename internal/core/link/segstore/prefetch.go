@@ -1,4 +1,4 @@
-package cache
+package segstore
 
 import (
 	"time"
@@ -26,25 +26,26 @@ func (d *demand) has(rung plan.Rung, now time.Time) bool {
 	return d != nil && now.Sub(d[rung]) < demandLife
 }
 
-// noteDemand remembers that a phone asked for a segment, and returns the one that it will want next, if that exists.
-func (s *store) noteDemand(ref media.Ref, now time.Time) (next media.Ref, ok bool) {
+// noteDemand remembers that a phone asked for a segment, and fetches the one that it will want next, if that exists.
+func (s *Store) noteDemand(ref media.Ref, now time.Time) {
 	if _, announced := s.want(ref); !announced {
-		return next, false
+		return
 	}
 	if s.asked[ref.Feed] == nil {
 		s.asked[ref.Feed] = new(demand)
 	}
 	s.asked[ref.Feed][ref.Rung] = now
-	next = ref.ID().Ref(ref.Seq+1, ref.Rung)
-	_, ok = s.want(next)
-	return next, ok
+	next := ref.ID().Ref(ref.Seq+1, ref.Rung)
+	if _, announced := s.want(next); announced {
+		s.Fetch(next)
+	}
 }
 
 // wantedNow lists what to fetch when a seq is announced: whatever is now to be held ready and, of a live feed's newest
 // seq, the rungs that its viewers on this link are playing.
-func (s *store) wantedNow(a media.Announcement, now time.Time) []media.Ref {
+func (s *Store) wantedNow(a media.Announcement, now time.Time) []media.Ref {
 	if now.Sub(a.Born) > demandLife {
-		return nil // old news, as on connecting: the next tidy sees to it
+		return nil // old news, as on connecting: the next Tidy sees to it
 	}
 	refs := s.chooseReady(now)
 	if f := s.Find(a.Feed); f != nil && f.ID() == a.ID && f.Kind == media.Live && a.Seq == f.Entries[len(f.Entries)-1].Seq {
@@ -58,9 +59,9 @@ func (s *store) wantedNow(a media.Announcement, now time.Time) []media.Ref {
 }
 
 // chooseReady picks the segments that a tap would ask for first, the likeliest first, as many as fit their share.
-func (s *store) chooseReady(now time.Time) (refs []media.Ref) {
+func (s *Store) chooseReady(now time.Time) (refs []media.Ref) {
 	s.ready = map[media.Ref]bool{}
-	room := s.maxBytes / readyShare
+	room := s.MaxBytes / readyShare
 	hold := func(f *directory.Take, seq int, rung plan.Rung) {
 		ref := f.ID().Ref(seq, rung)
 		if want, announced := s.want(ref); announced && want.Bytes <= room && !s.ready[ref] {
@@ -103,7 +104,7 @@ func (s *store) chooseReady(now time.Time) (refs []media.Ref) {
 }
 
 // playing tells whether a phone has lately asked for a rung of any feed.
-func (s *store) playing(rung plan.Rung, now time.Time) bool {
+func (s *Store) playing(rung plan.Rung, now time.Time) bool {
 	for _, d := range s.asked {
 		if d.has(rung, now) {
 			return true

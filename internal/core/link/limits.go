@@ -16,6 +16,8 @@ const (
 	// An honest phone sends about five messages a second, and a few dozen in a rescue. A frame counts as one too,
 	// and so does every bytesPerMessage of the answer.
 	messagesPerSecond, messageBurst, bytesPerMessage = 50, 250, 256
+	// messagesPerDownload is what a stock player's request counts for: as much as a phone's tap.
+	messagesPerDownload = 3
 	// A viewer may make a link fetch segments only about as often as a fan can play them.
 	missesPerSecond, missBurst = 2, 12
 	// requestLife bounds the time for which a request keeps its segment in memory.
@@ -26,19 +28,28 @@ const (
 	mostWaited = 10 * time.Second
 )
 
+// dated is a reading of the link's clock as package rate takes it.
+func dated(now time.Duration) time.Time { return time.Unix(0, 0).Add(now) }
+
+func full(now time.Duration, limit *rate.Limiter) bool {
+	return limit.TokensAt(dated(now)) >= float64(limit.Burst())
+}
+
 // liars is how many of the link's viewers may lie together without being believed.
-func (l *link) liars() int { return len(l.viewers) / 12 }
+func (l *Link) liars() int { return len(l.viewers) / 12 }
 
 // police ends the requests that have had their time, and has the queue see through those that are going nowhere.
-func (l *link) police(now time.Duration) {
+func (l *Link) police(now time.Duration) {
 	for _, it := range slices.Clone(l.queue.Items()) {
-		r, s, bytes := it.Value, it.Value.session, 0
-		for _, other := range s.requests {
+		r, p, bytes := it.Value, it.Value.path, 0
+		for _, other := range p.requests {
 			bytes += other.item.Bytes
 		}
-		it.Stuck = s.path.Choked() || s.path.Kbps().Time(bytes) > stuckFor
+		it.Stuck = p.meter.Choked() || p.meter.Kbps().Time(bytes) > stuckFor
 		if now > r.asked+requestLife {
 			r.refuse(now, proto.TooMany)
+		} else if r.whole == nil && now > r.asked+fetchWithin {
+			r.refuse(now, proto.NoSegment)
 		}
 	}
 	l.queue.Doubt(now)
@@ -52,19 +63,12 @@ func strayLimit(ladder plan.Ladder) *rate.Limiter {
 
 // mayFetch tells whether a request may have its segment fetched. One for a live feed's past strays too.
 func (r *request) mayFetch(now time.Duration) bool {
-	l := r.session.link
-	at := l.started.Add(now)
-	if !r.session.viewer.misses.AllowN(at, 1) {
+	l := r.path.link
+	at := dated(now)
+	if !r.path.viewer.misses.AllowN(at, 1) {
 		return false
 	}
-	listing := l.supply.Listing(r.ref.ID().String())
+	listing := l.Segments.Listing(r.ref.ID().String())
 	r.stray = r.stray || listing.Kind == media.Live && len(listing.Entries) > 0 && r.ref.Seq < listing.Entries[0].Seq
 	return !r.stray || l.strays.AllowN(at, int(r.nominal()))
-}
-
-func (r *request) source() source {
-	if r.stray {
-		return r.session.link.aside
-	}
-	return r.session.link.supply
 }

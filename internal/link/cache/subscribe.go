@@ -12,21 +12,18 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
-// news hears one connection to an origin.
-type news struct {
+// subscription hears one connection to an origin.
+type subscription struct {
 	cache  *Cache
 	origin string
 	// fits has the takes that the origin has described as this link knows them.
 	fits map[media.ID]bool
 }
 
-func (n *news) Describe(d media.Description, _ bool) {
-	c := n.cache
+func (s *subscription) Describe(d media.Description, _ bool) {
+	c := s.cache
 	c.mu.Lock()
-	changed, fits := c.store.Describe(time.Now(), n.origin, d)
-	if changed && d.Removal != media.Kept {
-		c.store.dropTakes(d.ID())
-	}
+	changed, fits := c.store.Describe(time.Now(), s.origin, d)
 	if changed && d.Removal == media.Withdrawn {
 		for _, origin := range c.sources.origins { // one of them may be cut off from the others
 			origin.Recall(d)
@@ -37,35 +34,32 @@ func (n *news) Describe(d media.Description, _ bool) {
 		}
 	}
 	c.mu.Unlock()
-	if n.fits[d.ID()] = fits; !fits {
-		delete(n.fits, d.ID())
+	if s.fits[d.ID()] = fits; !fits {
+		delete(s.fits, d.ID())
 	}
 	if changed {
 		c.onPublish(d.Feed)
 	}
 }
 
-func (n *news) Announce(a media.Announcement) {
-	c, now := n.cache, time.Now()
+func (s *subscription) Announce(a media.Announcement) {
+	c, now := s.cache, time.Now()
 	c.mu.Lock()
-	gained := n.fits[a.ID] && c.store.announce(now, a)
-	if gained {
-		c.prefetch(c.store.wantedNow(a, now))
-	}
+	gained := s.fits[a.ID] && c.store.Announce(now, a)
+	c.launch()
 	c.mu.Unlock()
 	if gained {
 		c.onPublish(a.Feed)
 	}
 }
 
-func (n *news) CaughtUp(whole bool) {
-	if !whole {
+func (s *subscription) CaughtUp(whole bool) {
+	c := s.cache
+	if c.hear(); !whole { // that counts as heard too, since live video must not wait for an origin's disk
 		return
 	}
-	c := n.cache
 	c.mu.Lock()
-	gone := c.store.Sweep(n.origin, n.fits)
-	c.store.dropTakes(gone...)
+	gone := c.store.Sweep(s.origin, s.fits)
 	c.mu.Unlock()
 	for _, id := range gone {
 		c.onPublish(id.Feed)

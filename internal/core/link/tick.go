@@ -7,31 +7,27 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
-// choresEvery is how often ticks and changed forecasts leave.
-const choresEvery = 50 * time.Millisecond
+// tickEvery is how often the link looks at all of its requests and paths.
+const tickEvery = 50 * time.Millisecond
 
-// chores sends the ticks that are due, and tells phones whose turn has slipped.
-func (l *link) chores(now time.Duration) {
-	l.wire.Tell(l.told())
-	l.door.expect(int(l.told() / l.ladder[0]))
-	l.chatter(int(l.door.unpaced.Swap(0)))
+// tick sends the news that is due, and tells phones whose turn has slipped.
+func (l *Link) tick(now time.Duration) {
 	l.police(now)
 	var slipped []*request
-	l.load = l.queue.Survey(now, l.wire.Pace().Payload(), l.liars(), func(it *schedule.Item[*request], wait time.Duration) {
-		if it.Value.slipped(now, wait) {
+	l.load = l.queue.Survey(now, l.pacer.Pace().Payload(), l.liars(), func(it *schedule.Item[*request], wait time.Duration) {
+		if !it.Value.path.stock && it.Value.slipped(now, wait) {
 			slipped = append(slipped, it.Value)
 		}
 	})
 	for _, r := range slipped {
-		s := r.session
-		s.say(now, s.news(now, proto.Append(l.frame[:0], &proto.Queued{ID: r.id, Wait: r.turn - now})))
+		r.path.say(now, r.path.news(now, &proto.Queued{ID: r.id, Wait: r.turn - now})...)
 	}
-	for s := range l.sessions {
-		if now >= s.tickAt {
-			s.say(now, s.news(now, l.frame[:0]))
+	for _, p := range l.paths {
+		if now >= p.tickAt && !p.stock {
+			p.say(now, p.news(now)...)
 		}
-		if len(s.requests) > 0 && s.path.Room() == 0 { // as after a long listing
-			s.watchFlight()
+		if len(p.requests) > 0 && p.meter.Room() == 0 { // as after a long listing
+			p.watchFlight()
 		}
 	}
 }
@@ -40,7 +36,7 @@ func (l *link) chores(now time.Duration) {
 // just like a dead link, so the phone hears when its turn passes, and ahead of that if its deadline is in danger.
 func (r *request) slipped(now, wait time.Duration) bool {
 	const grace, notable, danger = 100 * time.Millisecond, 200 * time.Millisecond, 500 * time.Millisecond
-	if r.session.path.Room() == 0 { // it waits for its own path, and the phone can see that
+	if r.path.meter.Room() == 0 { // it waits for its own path, and the phone can see that
 		r.turn = max(r.turn, now)
 		return false
 	}

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	core "github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
@@ -21,7 +22,7 @@ const (
 	lobbyPerViewer, leastLobby = 3, 512
 	// maxHLSPerViewer bounds the HTTP connections that have shown one ticket. It allows as many again as may carry
 	// segments at once, for playlists.
-	maxHLSPerViewer = 2 * maxResponsesPerViewer
+	maxHLSPerViewer = 2 * core.MaxDownloadsPerViewer
 
 	// An address may connect so often, and be sent so much that is not video. The bursts cover a stock player's start
 	// and the fan page.
@@ -46,9 +47,9 @@ const (
 
 var errGreedy = errors.New("the address has asked for too much")
 
-// door bounds what one address can cost a link without a ticket: handshakes, open connections and bytes on the wire.
+// admission bounds what one address can cost a link without a ticket: handshakes, open connections and bytes on the wire.
 // Whoever goes over a limit meets only the others who have. It has a lock of its own, and is never behind the link's.
-type door struct {
+type admission struct {
 	unpaced atomic.Int64 // bytes on the wire that the link's pace has yet to allow for
 	places  atomic.Int64 // in the lobby
 
@@ -79,63 +80,65 @@ type holder struct {
 	viewer plan.ViewerID
 }
 
-func newDoor() *door {
-	d := &door{
+func newAdmission() *admission {
+	a := &admission{
 		common:  allowance{rate.NewLimiter(commonDialsPerSecond, commonDialBurst), rate.NewLimiter(commonBytesPerSecond, commonAnswerBurstBytes)},
 		ipv6:    allowance{rate.NewLimiter(ipv6DialsPerSecond, ipv6DialBurst), rate.NewLimiter(ipv6BytesPerSecond, ipv6AnswerBurstBytes)},
 		callers: map[netip.Addr]*caller{}, holders: map[net.Conn]holder{}, held: map[plan.ViewerID][]net.Conn{},
 	}
-	d.expect(0)
-	return d
+	a.expect(0)
+	return a
 }
 
 // expect sizes the lobby for the pages of so many viewers.
-func (d *door) expect(viewers int) { d.places.Store(int64(max(leastLobby, lobbyPerViewer*viewers))) }
+func (a *admission) expect(viewers int) {
+	a.places.Store(int64(max(leastLobby, lobbyPerViewer*viewers)))
+}
 
 // enter puts a new connection in the lobby, or returns nil if its address dials too often. A full lobby makes room
 // at the cost of the address that has the most of it.
-func (d *door) enter(from netip.Addr, conn net.Conn) *caller {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.sweep()
-	c := d.callers[from]
+func (a *admission) enter(from netip.Addr, conn net.Conn) *caller {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.sweep()
+	c := a.callers[from]
 	if c == nil {
 		c = &caller{allowance: allowance{rate.NewLimiter(dialsPerSecond, dialBurst), rate.NewLimiter(answerBytesPerSecond, pageBytes)}}
 		c.ipv6, c.pageTurn = from.Unmap().Is6(), make(chan struct{}, 1)
 	}
-	if own := c.dials.Allow() && (!c.ipv6 || d.ipv6.dials.Allow()); !own && !d.common.dials.Allow() {
+	if own := c.dials.Allow() && (!c.ipv6 || a.ipv6.dials.Allow()); !own && !a.common.dials.Allow() {
 		return nil
 	}
-	d.callers[from] = c
-	if d.inLobby >= int(d.places.Load()) {
-		d.evict()
+	a.callers[from] = c
+	if a.inLobby >= int(a.places.Load()) {
+		a.evict()
 	}
 	c.lobby = append(c.lobby, conn)
-	d.inLobby++
+	a.inLobby++
 	return c
 }
 
-func (d *door) evict() {
+func (a *admission) evict() {
 	var most *caller
-	for _, c := range d.callers {
+	for _, c := range a.callers {
 		if most == nil || len(c.lobby) > len(most.lobby) {
 			most = c
 		}
 	}
 	_ = most.lobby[0].Close()
 	most.lobby = slices.Delete(most.lobby, 0, 1)
-	d.inLobby--
+	a.inLobby--
 }
 
 // sweep forgets the addresses that are as good as new.
-func (d *door) sweep() {
-	if time.Since(d.swept) < sweepEvery {
+func (a *admission) sweep() {
+	if time.Since(a.swept) < sweepEvery {
 		return
 	}
-	d.swept = time.Now()
-	for address, c := range d.callers {
+	a.swept = time.Now()
+	for address, c := range a.callers {
 		if len(c.lobby)+c.ticketed == 0 && full(c.dials) && full(c.bytes) {
-			delete(d.callers, address)
+			delete(a.callers, address)
 		}
 	}
 }
@@ -143,26 +146,26 @@ func (d *door) sweep() {
 func full(limit *rate.Limiter) bool { return limit.Tokens() >= float64(limit.Burst()) }
 
 // leave forgets a connection: it has closed, or become a path.
-func (d *door) leave(c *caller, conn net.Conn) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.remove(c, conn)
+func (a *admission) leave(c *caller, conn net.Conn) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.remove(c, conn)
 }
 
-// remove tells whether the door knew the connection. It needs the lock.
-func (d *door) remove(c *caller, conn net.Conn) bool {
+// remove tells whether it knew the connection. It needs the lock.
+func (a *admission) remove(c *caller, conn net.Conn) bool {
 	if i := slices.Index(c.lobby, conn); i >= 0 {
 		c.lobby = slices.Delete(c.lobby, i, i+1)
-		d.inLobby--
+		a.inLobby--
 		return true
 	}
-	h, ok := d.holders[conn]
+	h, ok := a.holders[conn]
 	if ok {
 		c.ticketed--
-		delete(d.holders, conn)
-		d.held[h.viewer] = slices.DeleteFunc(d.held[h.viewer], func(other net.Conn) bool { return other == conn })
-		if len(d.held[h.viewer]) == 0 {
-			delete(d.held, h.viewer)
+		delete(a.holders, conn)
+		a.held[h.viewer] = slices.DeleteFunc(a.held[h.viewer], func(other net.Conn) bool { return other == conn })
+		if len(a.held[h.viewer]) == 0 {
+			delete(a.held, h.viewer)
 		}
 	}
 	return ok
@@ -170,35 +173,35 @@ func (d *door) remove(c *caller, conn net.Conn) bool {
 
 // admit counts an HLS connection against the viewer whose ticket it has just shown, and no longer against the lobby.
 // From then on only that viewer's other connections can push it out.
-func (d *door) admit(c *caller, conn net.Conn, viewer plan.ViewerID) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if !d.remove(c, conn) { // it has been closed
+func (a *admission) admit(c *caller, conn net.Conn, viewer plan.ViewerID) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if !a.remove(c, conn) { // it has been closed
 		return
 	}
-	if held := d.held[viewer]; len(held) == maxHLSPerViewer {
+	if held := a.held[viewer]; len(held) == maxHLSPerViewer {
 		_ = held[0].Close()
-		d.remove(d.holders[held[0]].caller, held[0])
+		a.remove(a.holders[held[0]].caller, held[0])
 	}
 	c.ticketed++
-	d.holders[conn], d.held[viewer] = holder{c, viewer}, append(d.held[viewer], conn)
+	a.holders[conn], a.held[viewer] = holder{c, viewer}, append(a.held[viewer], conn)
 }
 
 // refund gives back a dial that has brought a new viewer, so that any number of phones can come through one router.
-func (d *door) refund() { d.common.dials.AllowN(time.Now(), -1) }
+func (a *admission) refund() { a.common.dials.AllowN(time.Now(), -1) }
 
 // awaitTurn waits until some bytes may be sent on a connection that has had so many before.
-func (d *door) awaitTurn(c *caller, before uint64, bytes int) error {
+func (a *admission) awaitTurn(c *caller, before uint64, bytes int) error {
 	if before+uint64(bytes) > handshakeBytes {
 		now, counted := time.Now(), max(bytes, leastAnswerBytes)
-		sooner, later := c.bytes.ReserveN(now, counted), d.common.bytes.ReserveN(now, counted)
+		sooner, later := c.bytes.ReserveN(now, counted), a.common.bytes.ReserveN(now, counted)
 		if later.DelayFrom(now) < sooner.DelayFrom(now) {
 			sooner, later = later, sooner
 		}
 		later.CancelAt(now)
 		turns := []*rate.Reservation{sooner}
 		if c.ipv6 {
-			turns = append(turns, d.ipv6.bytes.ReserveN(now, counted))
+			turns = append(turns, a.ipv6.bytes.ReserveN(now, counted))
 		}
 		wait := max(sooner.DelayFrom(now), turns[len(turns)-1].DelayFrom(now))
 		if wait > longestAnswerWait {
@@ -209,6 +212,6 @@ func (d *door) awaitTurn(c *caller, before uint64, bytes int) error {
 		}
 		time.Sleep(wait)
 	}
-	d.unpaced.Add(int64(meter.Cost(bytes)))
+	a.unpaced.Add(int64(meter.Cost(bytes)))
 	return nil
 }

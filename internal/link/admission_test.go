@@ -32,7 +32,7 @@ var fanAddress, strangerAddress = netip.MustParseAddr("192.0.2.1"), netip.MustPa
 
 func TestASquatterCrowdsOutOnlyItself(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		d, fan := newDoor(), &closable{}
+		d, fan := newAdmission(), &closable{}
 		d.enter(fanAddress, fan)
 		var let []*closable
 		for range 120_000 {
@@ -58,7 +58,7 @@ func TestASquatterCrowdsOutOnlyItself(t *testing.T) {
 
 func TestChangingAddressEarnsNoMoreThanTheCeiling(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		d, address := newDoor(), netip.MustParseAddr("2001:db8::")
+		d, address := newAdmission(), netip.MustParseAddr("2001:db8::")
 		var let, known int
 		var scrapers sync.WaitGroup
 		for range 60_000 {
@@ -81,15 +81,17 @@ func TestChangingAddressEarnsNoMoreThanTheCeiling(t *testing.T) {
 }
 
 func TestAnyNumberOfViewersCanShareAnAddress(t *testing.T) {
-	onBench(t, benchNode(t), func(t *testing.T, l *link) {
+	n := benchNode(t)
+	synctest.Test(t, func(t *testing.T) {
+		l := newLink(n, &oneSegment{})
 		for id := range plan.ViewerID(1000) {
 			conn := &closable{}
-			caller := l.door.enter(fanAddress, conn)
+			caller := l.admission.enter(fanAddress, conn)
 			if caller == nil {
 				t.Fatalf("viewer %d was turned away", id)
 			}
-			l.door.leave(caller, conn)
-			join(t, l, id, "")
+			l.admission.leave(caller, conn)
+			l.refundIfNew(id)
 		}
 	})
 }
@@ -97,7 +99,7 @@ func TestAnyNumberOfViewersCanShareAnAddress(t *testing.T) {
 func TestAScraperWaitsAndAFanDoesNot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const record = 16 << 10
-		d, began := newDoor(), time.Now()
+		d, began := newAdmission(), time.Now()
 		var scrapers sync.WaitGroup
 		scraper := d.enter(strangerAddress, &closable{})
 		for range 100 {
@@ -120,9 +122,9 @@ func TestAScraperWaitsAndAFanDoesNot(t *testing.T) {
 	})
 }
 
-func TestTheDoorForgetsAddresses(t *testing.T) {
+func TestAdmissionForgetsAddresses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		d, conn := newDoor(), &closable{}
+		d, conn := newAdmission(), &closable{}
 		d.leave(d.enter(strangerAddress, conn), conn)
 		time.Sleep(sweepEvery)
 		if d.enter(fanAddress, conn); len(d.callers) != 1 || d.inLobby != 1 {
@@ -132,7 +134,7 @@ func TestTheDoorForgetsAddresses(t *testing.T) {
 }
 
 // crowd lets in so many connections, each from an address of its own, and counts those that were then pushed out.
-func crowd(d *door, pages int) (closed int) {
+func crowd(d *admission, pages int) (closed int) {
 	conns, address := make([]closable, pages), netip.MustParseAddr("10.0.0.0")
 	for i := range conns {
 		address = address.Next()
@@ -149,16 +151,15 @@ func crowd(d *door, pages int) (closed int) {
 func TestTheLobbyHoldsThePagesOfAllWhomALinkCanServe(t *testing.T) {
 	n := benchNode(t)
 	n.Venue().Links[0].Kbps = 1000 * n.Venue().Ladder[0]
-	l := newLink(n)
-	l.chores(0)
-	if closed := crowd(l.door, 2*1000); closed > 0 {
+	l := newLink(n, &oneSegment{})
+	if closed := crowd(l.admission, 2*1000); closed > 0 {
 		t.Errorf("%d pages lost their place", closed)
 	}
 }
 
 func TestOnlyItsOwnViewerCanPushOutAConnectionThatHasShownATicket(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		d, conns := newDoor(), make([]closable, maxHLSPerViewer+1)
+		d, conns := newAdmission(), make([]closable, maxHLSPerViewer+1)
 		var c *caller
 		for i := range maxHLSPerViewer {
 			c = d.enter(fanAddress, &conns[i])
@@ -182,27 +183,27 @@ func TestOnlyItsOwnViewerCanPushOutAConnectionThatHasShownATicket(t *testing.T) 
 
 func TestAnHLSRequestWithATicketLeavesTheLobby(t *testing.T) {
 	dir := t.TempDir()
-	l := newLink(benchNodeIn(t, dir))
+	l := newLink(benchNodeIn(t, dir), &oneSegment{})
 	authority, err := node.Init(l.node.Venue(), dir) // which keeps the keys that are there
 	if err != nil {
 		t.Fatal(err)
 	}
 	ticket, _ := authority.Ticket("1", time.Hour)
 	s := &socket{tcp: &net.TCPConn{}}
-	s.caller = l.door.enter(fanAddress, s.tcp)
+	s.caller = l.admission.enter(fanAddress, s.tcp)
 	r := httptest.NewRequestWithContext(context.WithValue(t.Context(), socketKey{}, s), http.MethodGet, "/", nil)
-	if _, err := l.Admit(r, "forged"); err == nil || l.door.inLobby != 1 {
-		t.Errorf("a forged ticket: %v, and %d in the lobby", err, l.door.inLobby)
+	if _, err := l.Admit(r, "forged"); err == nil || l.admission.inLobby != 1 {
+		t.Errorf("a forged ticket: %v, and %d in the lobby", err, l.admission.inLobby)
 	}
-	if _, err := l.Admit(r, ticket); err != nil || l.door.inLobby != 0 {
-		t.Errorf("a good ticket: %v, and %d in the lobby", err, l.door.inLobby)
+	if _, err := l.Admit(r, ticket); err != nil || l.admission.inLobby != 0 {
+		t.Errorf("a good ticket: %v, and %d in the lobby", err, l.admission.inLobby)
 	}
 }
 
 func TestAddressesTakeTurnsAtThePagesBudget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const chunk, chunks = 32 << 10, 5
-		d, limit := newDoor(), rate.NewLimiter(10*chunk, chunk)
+		d, limit := newAdmission(), rate.NewLimiter(10*chunk, chunk)
 		writer := func(from netip.Addr) pageWriter {
 			return pageWriter{&httptest.ResponseRecorder{}, t.Context(), limit, d.enter(from, &closable{})}
 		}

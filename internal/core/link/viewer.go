@@ -9,13 +9,13 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
-// viewer is one ticket. It outlives its sessions until it has rested, so reconnecting earns nothing.
+// viewer is one ticket. It outlives its paths until it has rested, so reconnecting earns nothing.
 type viewer struct {
 	id       plan.ViewerID
 	account  schedule.Account
 	misses   *rate.Limiter // of the cache
 	messages *rate.Limiter
-	sessions []*session
+	paths    []*Path
 
 	rung       plan.Rung // the highest that a grant in its hands may allow
 	rungAt     time.Duration
@@ -32,16 +32,16 @@ func newViewer(now time.Duration, id plan.ViewerID) *viewer {
 
 // entitle gives a viewer what the plan in force says. One that the plan does not know, or has waiting since it had
 // no path a moment ago, gets the lowest rung, unless the link is so full that others wait for it.
-func (l *link) entitle(now time.Duration, v *viewer) {
+func (l *Link) entitle(now time.Duration, v *viewer) {
 	var e schedule.Entitlement
-	lowest := l.ladder[0]
+	lowest := l.Ladder[0]
 	g, granted := l.ledger.Grant(now, v.id)
 	if g.Rung >= v.rung || now > v.rungAt+plan.GrantLife {
 		v.rung, v.rungAt = g.Rung, now
 	}
 	switch {
 	case granted && !g.Waiting:
-		e = schedule.Entitle(l.ledger.Share(g), l.ladder[min(g.Rung, l.ladder.Top())], lowest)
+		e = schedule.Entitle(l.ledger.Share(g), l.Ladder[min(g.Rung, l.Ladder.Top())], lowest)
 	case !l.ledger.TurnsAway(now) || l.ledger.Granted(now) < l.booking.offered*9/10:
 		e = schedule.Entitle(lowest, lowest, lowest)
 	}
@@ -49,5 +49,5 @@ func (l *link) entitle(now time.Duration, v *viewer) {
 }
 
 func (v *viewer) rested(now time.Duration) bool {
-	return len(v.sessions) == 0 && v.account.Rested(now) && full(v.messages) && full(v.misses)
+	return len(v.paths) == 0 && v.account.Rested(now) && full(now, v.messages) && full(now, v.misses)
 }

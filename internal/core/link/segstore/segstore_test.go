@@ -1,19 +1,17 @@
-package cache
+package segstore
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
-	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
 // evening drives a store as the cache does, with fetches that take no time.
 type evening struct {
-	*store
+	*Store
 	now     time.Time
 	fetched map[media.Ref]int
 }
@@ -21,17 +19,13 @@ type evening struct {
 var zeros = make([]byte, 3_000_000)
 
 func newEvening() *evening {
-	e := &evening{newStore(venue.Default().Ladder), time.Unix(1e9, 0), map[media.Ref]int{}}
-	e.maxBytes = 80 << 20
-	return e
+	return &evening{New(plan.Ladder{800, 1400, 2400, 4000, 7000, 12000}, 80<<20), time.Unix(1e9, 0), map[media.Ref]int{}}
 }
 
-func (e *evening) fetch(refs ...media.Ref) {
-	for _, ref := range refs {
-		if want, _ := e.want(ref); e.items[ref] == nil {
-			e.fetched[ref]++
-			e.add(&media.Whole{Manifest: media.Manifest{Ref: ref}, Bytes: zeros[:want.Bytes]}, e.now)
-		}
+func (e *evening) fetch() {
+	for _, want := range e.Fetches() {
+		e.fetched[want.Ref]++
+		e.Fetched(e.now, want.Ref, &media.Whole{Manifest: media.Manifest{Ref: want.Ref}, Bytes: zeros[:want.Bytes]})
 	}
 }
 
@@ -41,24 +35,23 @@ func (e *evening) publish(feed string, kind media.Kind, seq int) {
 		a.Sizes = append(a.Sizes, kbps.Bytes(plan.SegmentTime))
 	}
 	e.Describe(e.now, "o0", media.Description{Feed: feed, Take: 1, Kind: kind})
-	e.announce(e.now, a)
-	e.fetch(e.wantedNow(a, e.now)...)
+	e.Announce(e.now, a)
+	e.fetch()
 }
 
 // ask is a phone's request. It tells whether the segment was here.
 func (e *evening) ask(ref media.Ref) bool {
-	if next, ok := e.noteDemand(ref, e.now); ok {
-		e.fetch(next)
-	}
-	hit := e.use(ref, true, e.now) != nil
-	e.fetch(ref)
+	hit := e.Use(e.now, ref, true) != nil
+	e.Fetch(ref)
+	e.fetch()
 	return hit
 }
 
 func (e *evening) wait(d time.Duration) {
 	for end := e.now.Add(d); e.now.Before(end); {
-		e.now = e.now.Add(tidyEvery)
-		e.fetch(e.tidy(e.now)...)
+		e.now = e.now.Add(TidyEvery)
+		e.Tidy(e.now)
+		e.fetch()
 	}
 }
 
@@ -105,7 +98,7 @@ func TestAHundredFeedsAndGreedyPhonesStayInBoundsAndLeaveTheStartsReady(t *testi
 	for seq := range 6 {
 		for feed := range 100 {
 			e.publish(fmt.Sprint("cam", feed), media.Live, seq)
-			if e.ask(media.Ref{Feed: fmt.Sprint("cam", feed), Take: 1, Seq: seq, Rung: 5}); e.bytes > e.maxBytes {
+			if e.ask(media.Ref{Feed: fmt.Sprint("cam", feed), Take: 1, Seq: seq, Rung: 5}); e.bytes > e.MaxBytes {
 				t.Fatalf("it holds %d bytes", e.bytes)
 			}
 		}
@@ -119,33 +112,5 @@ func TestAHundredFeedsAndGreedyPhonesStayInBoundsAndLeaveTheStartsReady(t *testi
 	e.publish("goal", media.Replay, 0)
 	if !e.ask(media.Ref{Feed: "goal", Take: 1}) {
 		t.Error("a new replay's start is not ready")
-	}
-}
-
-func TestEveryLinkReachesTheOriginsAndTheirLoadIsFlat(t *testing.T) {
-	for _, links := range []int{1, 2, 7, 8, 9, 60, 64, 65, 666, 1000} {
-		children := make([]int, links)
-		for stripe := range stripes {
-			roots := 0
-			for place := range links {
-				if parent, ok := parentOf(place, links, stripe); ok {
-					children[parent]++
-				} else {
-					roots++
-				}
-				hops := 0
-				for at, ok := parentOf(place, links, stripe); ok; at, ok = parentOf(at, links, stripe) {
-					if hops++; hops > 3 || hops > 1 && links <= 64 {
-						t.Fatalf("%d links: %d is %d links from the origins", links, place, hops)
-					}
-				}
-			}
-			if roots > fanOut {
-				t.Errorf("%d links: %d fetch stripe %d from the origins", links, roots, stripe)
-			}
-		}
-		if most := slices.Max(children); most > 2*stripes {
-			t.Errorf("%d links: one relays %d stripes", links, most)
-		}
 	}
 }

@@ -5,13 +5,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"math"
 	"net/http"
 	"time"
 
 	"github.com/gorilla/websocket"
 
+	core "github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
@@ -32,8 +32,8 @@ func (l *link) servePath(w http.ResponseWriter, r *http.Request) {
 }
 
 func (l *link) readPath(ws *websocket.Conn) {
-	out := &path{ws: ws, socket: ws.NetConn().(*tls.Conn).NetConn().(*socket)}
-	defer out.Close()
+	out := &webSocket{ws: ws, socket: ws.NetConn().(*tls.Conn).NetConn().(*socket)}
+	defer out.close()
 	ws.SetReadLimit(proto.MaxPhoneFrame)
 	id, stamp, err := l.greet(ws)
 	if err != nil {
@@ -44,37 +44,60 @@ func (l *link) readPath(ws *websocket.Conn) {
 	}
 	out.socket.leaveLobby()
 	out.socket.stopBlocking()
-	s := l.open(id, stamp, out, maxSessionsPerViewer)
-	defer s.end()
+	var p *core.Path
+	l.tell(func(now time.Duration) {
+		l.refundIfNew(id)
+		p = l.core.Open(now, id, stamp, out)
+	})
+	defer l.tell(func(now time.Duration) { l.core.Closed(now, p) })
+	receive := func(messages ...proto.Message) (err error) {
+		l.tell(func(now time.Duration) { err = l.core.Receive(now, p, messages...) })
+		return err
+	}
 	pong := ws.PingHandler()
-	ws.SetPingHandler(func(data string) error { return errors.Join(s.receive(nil), pong(data)) }) // counted like any frame
-	ws.SetPongHandler(func(string) error { return s.receive(nil) })
-	for {
-		_, frame, err := ws.ReadMessage()
-		if err == nil {
-			err = s.receive(frame)
-		}
-		if errors.Is(err, errFlood) {
-			l.metrics.floods.Inc()
-		}
-		if err != nil {
-			return
+	ws.SetPingHandler(func(data string) error { return errors.Join(receive(), pong(data)) }) // counted like any frame
+	ws.SetPongHandler(func(string) error { return receive() })
+	for err == nil {
+		var messages []proto.Message
+		if messages, err = readFrame(ws); err == nil {
+			err = receive(messages...)
 		}
 	}
+	if errors.Is(err, core.ErrFlood) {
+		l.metrics.floods.Inc()
+	}
+}
+
+// refundIfNew needs the lock.
+func (l *link) refundIfNew(id plan.ViewerID) {
+	if !l.core.Knows(id) {
+		l.admission.refund()
+	}
+}
+
+func readFrame(ws *websocket.Conn) (messages []proto.Message, err error) {
+	_, frame, err := ws.ReadMessage()
+	if err != nil {
+		return nil, err
+	}
+	err = proto.Each(frame, func(m proto.Message) error {
+		messages = append(messages, m)
+		return nil
+	})
+	return messages, err
 }
 
 // greet reads a phone's Hello and checks its ticket.
 func (l *link) greet(ws *websocket.Conn) (id plan.ViewerID, stamp time.Duration, err error) {
 	_ = ws.SetReadDeadline(time.Now().Add(helloWithin))
-	_, frame, err := ws.ReadMessage()
+	messages, err := readFrame(ws)
 	if err != nil {
 		return 0, 0, err
 	}
 	var hello *proto.Hello
-	_ = proto.Each(frame, func(m proto.Message) error {
-		hello, _ = m.(*proto.Hello)
-		return io.EOF
-	})
+	if len(messages) > 0 {
+		hello, _ = messages[0].(*proto.Hello)
+	}
 	if hello == nil || hello.Version != proto.Version {
 		return 0, 0, fmt.Errorf("this link speaks version %d", proto.Version)
 	}
@@ -84,22 +107,21 @@ func (l *link) greet(ws *websocket.Conn) (id plan.ViewerID, stamp time.Duration,
 	return id, hello.Stamp, ws.SetReadDeadline(time.Time{})
 }
 
-// path is the outlet to a phone at the end of a WebSocket. The link encrypts its frames under the lock, which saves a
-// goroutine's wake-up for each. That cannot wait for the phone: the socket stops blocking for good before the session
-// opens, so whoever else holds TLS's lock for writing (the reader, with a pong or a key update) only copies bytes.
-type path struct {
+// webSocket is the conn to a phone. Writing to it cannot wait for the phone: the socket stops blocking for good before the
+// path opens, so whoever else holds TLS's lock for writing (the reader, with a pong or a key update) only copies bytes.
+type webSocket struct {
 	ws     *websocket.Conn
 	socket *socket
 }
 
-// Send writes the WebSocket's header itself. The library would write it apart from the frame, which costs both ends
+// send writes the WebSocket's header itself. The library would write it apart from the frame, which costs both ends
 // a TLS record more.
-func (p *path) Send(frame []byte) (int, error) {
+func (w *webSocket) send(send core.Send) {
 	const wholeAndBinary, length16, length64 = 0x82, 126, 127
 	buffer := buffers.Get().(*[]byte)
 	defer buffers.Put(buffer)
 	message := append((*buffer)[:0], wholeAndBinary)
-	switch length := len(frame); {
+	switch length := proto.Size(send.Messages...); {
 	case length < length16:
 		message = append(message, byte(length))
 	case length <= math.MaxUint16:
@@ -107,14 +129,15 @@ func (p *path) Send(frame []byte) (int, error) {
 	default:
 		message = binary.BigEndian.AppendUint64(append(message, length64), uint64(length))
 	}
-	message = append(message, frame...)
-	*buffer = message[:0]
-	if _, err := p.ws.NetConn().Write(message); err != nil {
-		return 0, err
+	for _, m := range send.Messages {
+		message = proto.Append(message, m)
 	}
-	return p.socket.promise(0), p.socket.flush()
+	*buffer = message[:0]
+	if _, err := w.ws.NetConn().Write(message); err != nil || w.socket.flush() != nil {
+		w.close()
+	}
 }
 
-func (p *path) Poll() (meter.Reading, error) { return p.socket.poll() }
+func (w *webSocket) poll() (meter.Reading, error) { return w.socket.poll() }
 
-func (p *path) Close() { p.socket.abort() }
+func (w *webSocket) close() { w.socket.abort() }

@@ -1,0 +1,227 @@
+package link
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+)
+
+const (
+	maxPathsPerViewer = 4
+	// homeFor is how long after a report a path counts as its phone's home: the one that it reports through.
+	homeFor = 2 * plan.Slot
+	// pollIdleAfter is how often a path with no video in flight is polled.
+	pollIdleAfter = 2 * time.Second
+	// giveUpAfter is how long a phone may acknowledge nothing before its connection is closed.
+	giveUpAfter = 8 * time.Second
+)
+
+// ErrFlood means that a viewer has sent too many messages.
+var ErrFlood = errors.New("too many messages")
+
+// Path is the link's end of one connection to a phone, or of one response to a stock player.
+type Path struct {
+	// Conn is the caller's.
+	Conn any
+
+	link     *Link
+	viewer   *viewer
+	place    int // in the link's list, unless closed
+	meter    meter.Path
+	requests []*request
+	closed   bool
+	// It is in the link's lists of these names.
+	inFlight, stale bool
+	// A stock path carries one segment and no news. It is finished once all of that has been sent.
+	stock, finished bool
+
+	// offset is the phone's clock less the link's, or something lower: a stamp is read here after it was taken.
+	offset     time.Duration
+	stampedAt  time.Duration
+	reportedAt time.Duration
+	bufferEnd  time.Duration
+	tickAt     time.Duration
+	granted    proto.Granted // the last one sent, with Born on the link's clock
+
+	viewing  int
+	feed     media.ID   // as the phone named it: with no Take, it stands for whichever is current
+	take     media.Take // the one that the phone was last told of
+	listed   int        // the highest seq of that take that the phone has been told of; -1 if none
+	unlisted bool       // the feed may have a higher one, or another take
+}
+
+// Knows tells whether a viewer has been here lately.
+func (l *Link) Knows(id plan.ViewerID) bool { return l.viewers[id] != nil }
+
+// Open starts a path for a phone that has said Hello, and whose ticket has been checked.
+func (l *Link) Open(now time.Duration, id plan.ViewerID, stamp time.Duration, conn any) *Path {
+	p := l.open(now, id, conn, maxPathsPerViewer)
+	p.stamp(now, stamp)
+	p.say(now, p.news(now, &proto.Welcome{Version: proto.Version, Link: l.ID, Ladder: l.Ladder})...)
+	p.watchFlight() // that the welcome drains is the first sign that a dead wire is back
+	return p
+}
+
+// open ends the viewer's oldest path if it has too many.
+func (l *Link) open(now time.Duration, id plan.ViewerID, conn any, mostPaths int) *Path {
+	v := l.viewers[id]
+	if v == nil {
+		v = newViewer(now, id)
+		l.viewers[id] = v
+		l.entitle(now, v)
+	}
+	if len(v.paths) >= mostPaths {
+		v.paths[0].close()
+	}
+	p := &Path{Conn: conn, link: l, viewer: v, place: len(l.paths), reportedAt: now - homeFor}
+	p.meter.Signal(now, 0)
+	l.paths, v.paths = append(l.paths, p), append(v.paths, p)
+	v.account.Connections = len(v.paths)
+	return p
+}
+
+// Closed says that a path's connection has failed, or that its response is over. It may be repeated.
+func (l *Link) Closed(now time.Duration, p *Path) {
+	if p.finished && !p.closed {
+		l.served(now, p)
+	}
+	p.close()
+}
+
+func (p *Path) close() {
+	if p.closed {
+		return
+	}
+	l, v := p.link, p.viewer
+	p.closed = true
+	p.dropRequests()
+	v.paths = slices.DeleteFunc(v.paths, func(other *Path) bool { return other == p })
+	v.account.Connections = len(v.paths)
+	last := l.paths[len(l.paths)-1]
+	l.paths[p.place], last.place = last, p.place
+	l.paths, l.work.Closes = l.paths[:len(l.paths)-1], append(l.work.Closes, p)
+}
+
+// Receive takes in the messages of one frame from a phone. A ping is a frame with none. After ErrFlood the path is closed.
+func (l *Link) Receive(now time.Duration, p *Path, messages ...proto.Message) error {
+	if p.closed {
+		return nil
+	}
+	l.Overhead(meter.AckCost)
+	if !p.viewer.messages.AllowN(dated(now), 1+len(messages)) {
+		p.close()
+		return ErrFlood
+	}
+	var reply []proto.Message
+	for _, message := range messages {
+		switch m := message.(type) {
+		case *proto.Report:
+			p.report(now, m)
+		case *proto.Watch:
+			p.watch(now, m)
+		case *proto.Request:
+			reply = append(reply, p.request(now, m)...)
+		case *proto.Cancel:
+			p.cancel(m)
+		}
+	}
+	if len(reply) > 0 {
+		l.hurry(now)
+	}
+	if len(reply) > 0 || p.tickAt <= now {
+		p.viewer.messages.ReserveN(dated(now), p.say(now, p.news(now, reply...)...)/bytesPerMessage)
+	}
+	return nil
+}
+
+func (p *Path) stamp(now, stamp time.Duration) { p.offset, p.stampedAt = stamp-now, now }
+
+func (p *Path) home(now time.Duration) bool { return now < p.reportedAt+homeFor }
+
+func (p *Path) report(now time.Duration, m *proto.Report) {
+	p.stamp(now, m.Stamp)
+	p.reportedAt, p.tickAt = now, now
+	p.bufferEnd = now + time.Duration(m.Report.BufferMs)*time.Millisecond
+	r := m.Report
+	// The waits add up to what operators are alerted by.
+	r.WaitedMs = min(r.WaitedMs, int(min(now-p.viewer.reportedAt, mostWaited).Milliseconds()))
+	r.Viewer, p.viewer.reportedAt = p.viewer.id, now
+	p.link.passOn(r)
+}
+
+func (p *Path) watch(now time.Duration, m *proto.Watch) {
+	feed := media.ParseID(m.Feed)
+	if m.Viewing != p.viewing || feed != p.feed {
+		p.dropRequests()
+	}
+	p.meter.Signal(now, m.SignalKbps)
+	p.stamp(now, m.Stamp)
+	p.viewing, p.feed = m.Viewing, feed
+	p.listed, p.unlisted, p.tickAt = -1, m.Feed != "", now
+}
+
+// say sends a frame with no video in it, and returns its length.
+func (p *Path) say(now time.Duration, messages ...proto.Message) int {
+	l, bytes := p.link, proto.Size(messages...)
+	if !p.inFlight && !p.stale && p.meter.Unpolled(now) > pollIdleAfter {
+		p.stale, l.stale = true, append(l.stale, p)
+	}
+	l.said = append(l.said, Send{Path: p, Messages: messages, Bytes: sealed(bytes)})
+	return bytes
+}
+
+// sealed is the length of a frame with WebSocket's header, and TLS 1.3's framing of each 16 KiB. If a connection adds
+// more or less, its next poll corrects the count.
+func sealed(bytes int) int {
+	const webSocket, record, perRecord = 4, 16 << 10, 22
+	return bytes + webSocket + (1+bytes/record)*perRecord
+}
+
+// write hands a frame to the caller, and returns its cost on the wire.
+func (l *Link) write(now time.Duration, send Send) int {
+	if send.Path.closed {
+		return 0
+	}
+	l.work.Sends = append(l.work.Sends, send)
+	send.Path.meter.Wrote(now, send.Bytes)
+	return meter.Cost(send.Bytes)
+}
+
+// Polls lists the paths whose connections should be read before the next Advance. The list is good until the next call.
+func (l *Link) Polls(now time.Duration) []*Path {
+	l.polls = l.polls[:0]
+	for _, p := range l.stale {
+		if p.stale = false; !p.closed && !p.inFlight {
+			l.polls = append(l.polls, p)
+		}
+	}
+	if l.stale = l.stale[:0]; l.pumpDue(now) {
+		for _, p := range l.inFlight {
+			if !p.closed && now >= p.meter.NextPoll() {
+				l.polls = append(l.polls, p)
+			}
+		}
+	}
+	return l.polls
+}
+
+// Polled takes in what the kernel says of a path's connection.
+func (l *Link) Polled(now time.Duration, p *Path, reading meter.Reading) {
+	l.drained += p.meter.Polled(now, reading, l.pacer.Suspect(now))
+	if p.meter.Quiet() > giveUpAfter {
+		p.close()
+	}
+}
+
+// watchFlight has the path polled until all that was sent on it is acknowledged.
+func (p *Path) watchFlight() {
+	if !p.inFlight && !p.closed {
+		p.inFlight = true
+		p.link.inFlight = append(p.link.inFlight, p)
+	}
+}
