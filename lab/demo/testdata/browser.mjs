@@ -4,7 +4,7 @@ import { createRequire } from "node:module";
 import { createInterface } from "node:readline";
 
 const [air, door] = process.argv.slice(2);
-const web = createRequire(new URL("../../../../web/", import.meta.url));
+const web = createRequire(new URL("../../../web/", import.meta.url));
 const browser = await web("playwright-core").chromium.launch({
   executablePath: execSync("command -v chromium").toString().trim(),
   proxy: { server: air, bypass: `<-loopback>,${new URL(door).host}` },
