@@ -1,6 +1,6 @@
 // The two ways to get a feed into the video element.
 import Hls from "hls.js/light";
-import { getVenue } from "../player/guide";
+import { getVenue } from "../player/discovery";
 import { type Feed, Kestrel, type Options, type Venue } from "../player/main";
 import { Programme } from "../player/programme";
 import { type Notice, OFFLINE, explain } from "./notice";

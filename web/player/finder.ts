@@ -1,10 +1,10 @@
-// Finds which links a page reaches. A page cannot read the signal, so all that it can do is knock.
-import type { Link } from "./guide";
+// Finds which links a page reaches. A page cannot read the signal, so all that it can do is probe them.
+import type { Link } from "./discovery";
 
 /** How many links to hold at once. */
 const WANTED = 3;
-/** How many to knock at together. */
-const KNOCKS = 4;
+/** How many to probe together. */
+const PROBES = 4;
 
 /** What a finder needs of the world. */
 export interface Surroundings {
@@ -32,7 +32,7 @@ export class Finder {
     const others = this.nearest(here).filter((link) => !this.held.includes(link));
     while (others.length > 0 && this.held.some((link) => this.world.lost(link))) {
       await Promise.all(
-        others.splice(0, KNOCKS).map(async (link) => {
+        others.splice(0, PROBES).map(async (link) => {
           if (await this.world.reaches(link)) this.adopt(link);
         }),
       );

@@ -1,7 +1,7 @@
 // Puts one segment together from runs of bytes. internal/core/media/join.go has the invariants.
 import type { Manifest } from "./manifest";
 import { div } from "./plan";
-import { type Cut, MAX_PIECES, type Pieces, has, indexes, piece, union, without } from "./segment";
+import { type Layout, MAX_PIECES, type Pieces, has, indexes, piece, union, without } from "./media";
 
 /** Counts, for each piece, the bytes that came from one source. */
 export class Tally {
@@ -31,16 +31,16 @@ export class Joiner {
   private readonly bytes: Uint8Array<ArrayBuffer>;
   private readonly filled = new Tally();
 
-  constructor(private readonly cut: Cut) {
-    this.bytes = new Uint8Array(cut.length);
+  constructor(private readonly layout: Layout) {
+    this.bytes = new Uint8Array(layout.length);
   }
 
   /** Takes from a run of bytes those that continue one of the allowed pieces, and returns how many it took. */
   write(offset: number, run: Uint8Array, allowed: Pieces, source: Tally): number {
     const end = Math.min(offset + run.length, this.bytes.length);
     let taken = 0;
-    for (let i = div(offset, this.cut.pieceBytes); i * this.cut.pieceBytes < end; i++) {
-      const [from, to] = this.cut.span(i);
+    for (let i = div(offset, this.layout.pieceBytes); i * this.layout.pieceBytes < end; i++) {
+      const [from, to] = this.layout.span(i);
       const next = from + this.filled.of[i];
       const stop = Math.min(to, end);
       if (!has(allowed, i) || next < offset || next >= stop) continue;
@@ -58,7 +58,7 @@ export class Joiner {
     let bad = 0;
     if (!this.manifest) return bad;
     for (const i of indexes(without(this.full, this.checked))) {
-      if (this.manifest.matchesPiece(i, this.bytes.subarray(...this.cut.span(i)))) {
+      if (this.manifest.matchesPiece(i, this.bytes.subarray(...this.layout.span(i)))) {
         this.checked = union(this.checked, piece(i));
       } else {
         bad = union(bad, piece(i));
@@ -83,6 +83,6 @@ export class Joiner {
 
   /** The segment, if every piece has been accepted. */
   whole(): Uint8Array<ArrayBuffer> | undefined {
-    return this.checked === this.cut.all ? this.bytes : undefined;
+    return this.checked === this.layout.all ? this.bytes : undefined;
   }
 }

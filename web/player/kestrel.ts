@@ -1,12 +1,13 @@
-// Joins the viewer, the finder and the guide into the one object that a page uses.
+// Joins the viewer, the finder and discovery into the one object that a page uses.
 import type { HlsConfig } from "hls.js";
 import { Finder } from "./finder";
-import { type Feed, type Link, type Venue, fromBase64, getInit, getVenue, reaches } from "./guide";
+import { type Feed, type Link, type Venue, fromBase64, getInit, getVenue, reaches } from "./discovery";
 import { hlsConfig } from "./loader";
-import type { Segment, Status } from "./phone/phone";
+import type { Status } from "./phone/phone";
+import type { Segment } from "./phone/state";
 import { type LinkID, PathState, type Rung } from "./plan";
 import { Programme } from "./programme";
-import { Reel } from "./reel";
+import { Playlist } from "./playlist";
 import { Viewer } from "./viewer";
 
 /** How long a link must have been of no use before another is looked for. */
@@ -39,7 +40,7 @@ export class Kestrel {
   private readonly finder: Finder;
   /** When each link was last of use, or was taken on. */
   private readonly useful = new Map<LinkID, number>();
-  private reel = this.newReel();
+  private playlist = this.newPlaylist();
   private readonly programme = new Programme((feeds) => this.onFeeds(feeds));
   private closed = false;
 
@@ -55,8 +56,8 @@ export class Kestrel {
     this.keys = venue.manifestKeys.map(fromBase64);
     const config = { ticket: options.ticket, manifestKeys: this.keys, rungs: options.rungs ?? 0 };
     this.viewer = new Viewer(config, {
-      fetching: (ref) => this.reel.expect(ref),
-      ended: (ended) => this.reel.end(ended),
+      fetching: (ref) => this.playlist.expect(ref),
+      ended: (ended) => this.playlist.end(ended),
       segment: (segment) => this.receive(segment),
     });
     this.finder = new Finder(
@@ -100,27 +101,28 @@ export class Kestrel {
   }
 
   private watch(feed: string): void {
-    this.reel.close();
-    this.reel = this.newReel();
+    this.playlist.close();
+    this.playlist = this.newPlaylist();
     this.viewer.watch(feed);
   }
 
   private receive(segment: Segment): void {
-    this.reel.add(segment.ref, segment.bytes);
+    this.playlist.add(segment.ref, segment.bytes);
     this.onSegment(segment);
   }
 
   private async answer(url: URL, opening: boolean): Promise<string | ArrayBuffer> {
     const [feed, kind, number, take] = url.href.split("?")[0].split("/").slice(3);
     if (opening) this.watch(decodeURIComponent(feed));
-    if (kind === "index.m3u8") return this.reel.playlist();
-    const bytes = kind === "init" ? this.reel.init(`init/${number}/${take}`) : this.reel.segment(Number(number));
+    if (kind === "index.m3u8") return this.playlist.text();
+    const bytes =
+      kind === "init" ? this.playlist.init(`init/${number}/${take}`) : this.playlist.segment(Number(number));
     if (!bytes) throw new Error("the player has fallen too far behind");
     return bytes.buffer;
   }
 
-  private newReel(): Reel {
-    return new Reel((ref) => getInit(this.finder.held, ref, ref.rung, this.keys).catch(() => sleep(RETRY_MS)));
+  private newPlaylist(): Playlist {
+    return new Playlist((ref) => getInit(this.finder.held, ref, ref.rung, this.keys).catch(() => sleep(RETRY_MS)));
   }
 
   private move(links: Link[]): void {

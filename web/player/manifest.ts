@@ -3,7 +3,7 @@
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { equalBytes } from "@noble/curves/utils.js";
 import { _SHA256, sha256 } from "@noble/hashes/sha2.js";
-import { Cut, MAX_SEGMENT_BYTES, type Ref } from "./segment";
+import { Layout, MAX_SEGMENT_BYTES, type Ref } from "./media";
 
 const FORMAT = 3;
 const DIGEST_AT = 22;
@@ -30,7 +30,7 @@ class Resumable extends _SHA256 {
 export class Manifest {
   private constructor(
     readonly ref: Ref,
-    readonly cut: Cut,
+    readonly layout: Layout,
     readonly digest: Uint8Array,
     private readonly seams: Uint8Array,
   ) {}
@@ -44,12 +44,12 @@ export class Manifest {
 
     const view = new DataView(body.buffer, body.byteOffset);
     const seq = Number(view.getBigInt64(1));
-    const cut = new Cut(view.getUint32(10));
-    const feedAt = HEADER_BYTES + (cut.count - 1) * SEAM_BYTES;
-    if (seq < 0 || cut.length === 0 || cut.length > MAX_SEGMENT_BYTES || body.length < feedAt) return undefined;
+    const layout = new Layout(view.getUint32(10));
+    const feedAt = HEADER_BYTES + (layout.count - 1) * SEAM_BYTES;
+    if (seq < 0 || layout.length === 0 || layout.length > MAX_SEGMENT_BYTES || body.length < feedAt) return undefined;
     const take = Number(view.getBigUint64(14));
     const ref = { feed: new TextDecoder().decode(body.subarray(feedAt)), take, seq, rung: body[9] };
-    return new Manifest(ref, cut, body.subarray(DIGEST_AT, HEADER_BYTES), body.subarray(HEADER_BYTES, feedAt));
+    return new Manifest(ref, layout, body.subarray(DIGEST_AT, HEADER_BYTES), body.subarray(HEADER_BYTES, feedAt));
   }
 
   /** Whether the bytes are the whole segment. */
@@ -60,9 +60,9 @@ export class Manifest {
   /** Whether the bytes are piece i. */
   matchesPiece(i: number, bytes: Uint8Array): boolean {
     const hash = new Resumable();
-    if (i > 0) hash.resume(this.seam(i - 1), i * this.cut.pieceBytes);
+    if (i > 0) hash.resume(this.seam(i - 1), i * this.layout.pieceBytes);
     hash.update(bytes);
-    return i === this.cut.count - 1 ? equalBytes(hash.digest(), this.digest) : equalBytes(hash.seam(), this.seam(i));
+    return i === this.layout.count - 1 ? equalBytes(hash.digest(), this.digest) : equalBytes(hash.seam(), this.seam(i));
   }
 
   private seam(i: number): Uint8Array {

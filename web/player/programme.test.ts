@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
-import type { Answer, Feed } from "./guide";
+import type { Answer, Feed } from "./discovery";
 import { Programme } from "./programme";
 
 const links = [0, 1, 2].map((id) => ({ id, name: `L${id}`, url: "" }));

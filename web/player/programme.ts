@@ -1,6 +1,6 @@
 // Keeps the list of feeds up to date. Nobody signs it, so it is asked of more than one link, and has whatever any of
 // them lists. A link that lies can then add feeds for as long as it is followed, but can hide or change none.
-import { type Feed, type Link, type Part, getProgramme } from "./guide";
+import { type Feed, type Link, type Part, getProgramme } from "./discovery";
 
 /** Two are enough against one bad link, and each holds a connection open on a link that has room for only so many. */
 const FOLLOWED = 2;

@@ -1,11 +1,11 @@
 // Gives the phone's logic its sockets and its clock, as the Go package viewer does.
-import type { Link } from "./guide";
+import type { Link } from "./discovery";
 import { Malformed } from "./coder";
-import { type Config, type ConnectionEvent, Phone, type Segment } from "./phone/phone";
-import { watch } from "./phone/viewing";
+import { type ConnectionEvent, Phone } from "./phone/phone";
+import type { Config, Segment } from "./phone/state";
 import { type Duration, type LinkID, MILLISECOND } from "./plan";
-import type { Ref } from "./segment";
-import { PATH_URL, decode, encode } from "./wire";
+import type { Ref } from "./media";
+import { PATH_URL, decode, encode } from "./proto";
 
 /** The WebSocket status with which a link turns a ticket away. */
 const POLICY_VIOLATION = 1008;
@@ -50,7 +50,7 @@ export class Viewer {
 
   /** Starts a new viewing. The empty name stops watching. */
   watch(feed: string): void {
-    watch(this.phone, now(), feed);
+    this.phone.watch(now(), feed);
     this.carryOut();
   }
 

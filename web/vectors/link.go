@@ -10,11 +10,11 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
-// mood is what is wrong with a link just now.
-type mood int
+// fault is what is wrong with a link just now.
+type fault int
 
 const (
-	dead mood = iota
+	dead fault = iota
 	silent
 	crawling
 	busy
@@ -37,7 +37,7 @@ const (
 	rejects
 	neverOpens
 	neverWelcomes
-	moods // any above is a healthy link
+	faults // any above is a healthy link
 )
 
 // link is a rough model of a link, as one phone sees it.
@@ -45,7 +45,7 @@ type link struct {
 	*evening
 	id      plan.LinkID
 	reached bool
-	mood    mood
+	fault   fault
 	delay   time.Duration
 	kbps    plan.Kbps
 	tick    proto.Tick
@@ -82,14 +82,14 @@ type frame struct {
 	bytes   []byte
 }
 
-func (l *link) changeMood() {
-	l.mood = mood(l.IntN(2 * int(moods)))
+func (l *link) changeFault() {
+	l.fault = fault(l.IntN(2 * int(faults)))
 	l.delay, l.kbps = l.between(0, 60*time.Millisecond), plan.Kbps(200+l.IntN(5000))
 	l.tick = proto.Tick{
-		Planned: l.mood != unplanned, Draining: l.mood == draining, SpareKbps: l.kbps, PathKbps: plan.Kbps(l.IntN(2)) * l.kbps,
+		Planned: l.fault != unplanned, Draining: l.fault == draining, SpareKbps: l.kbps, PathKbps: plan.Kbps(l.IntN(2)) * l.kbps,
 		Slack: l.between(500*time.Millisecond, 3*time.Second), Next: l.between(0, 4*time.Second),
 	}
-	switch l.mood {
+	switch l.fault {
 	case crawling:
 		l.kbps /= 30
 	case busy:
@@ -133,17 +133,17 @@ func (l *link) hear(message proto.Message) {
 
 func (l *link) sayGrant() {
 	g := l.grant
-	if l.mood == altersGrants {
+	if l.fault == altersGrants {
 		g.Plan.Epoch, g.Grant.Rung, g.Grant.Waiting = plan.Epoch(l.IntN(9)), plan.Rung(l.IntN(len(ladder)+1)), l.IntN(4) == 0
 	}
-	if l.tick.Planned && g.Plan.Epoch > 0 && l.mood != withholdsGrants {
+	if l.tick.Planned && g.Plan.Epoch > 0 && l.fault != withholdsGrants {
 		l.say(&g)
 	}
 }
 
 func (l *link) sayNews() {
 	known := listing(l.call.watch.Feed, l.now)
-	switch l.mood {
+	switch l.fault {
 	case altersSeqs:
 		by := []int{-9, 1, 1000}[l.IntN(3)]
 		for i := range known.Entries {
@@ -154,11 +154,11 @@ func (l *link) sayNews() {
 	case altersKind:
 		known.Kind, known.Length = media.Kind(1+l.IntN(2)), l.IntN(2*replayLength)
 	}
-	if l.mood == behind {
+	if l.fault == behind {
 		known.Entries = known.Entries[:len(known.Entries)/2]
 	}
 	for _, e := range known.Entries {
-		if l.mood == altersSizes {
+		if l.fault == altersSizes {
 			e.Sizes[l.IntN(len(e.Sizes))] += 100
 		}
 	}
@@ -173,16 +173,16 @@ func (l *link) segment(r proto.Request) *media.Whole {
 
 func (l *link) enqueue(m *proto.Request) {
 	switch {
-	case l.mood == unplanned && m.Rung > 0:
+	case l.fault == unplanned && m.Rung > 0:
 		l.say(&proto.Refused{ID: m.ID, Reason: proto.NoPlan})
 		return
-	case l.mood == empty || m.Rung > ladder.Top() || m.Seq > firstSeq+int(l.now/plan.SegmentTime):
+	case l.fault == empty || m.Rung > ladder.Top() || m.Seq > firstSeq+int(l.now/plan.SegmentTime):
 		l.say(&proto.Refused{ID: m.ID, Reason: proto.NoSegment})
 		return
 	}
 	l.say(&proto.Queued{ID: m.ID, Wait: l.tick.Backlog})
-	if signed := bytes.Clone(l.segment(*m).Signed); m.Manifest && l.mood != withholdsManifests {
-		if l.mood == altersManifests {
+	if signed := bytes.Clone(l.segment(*m).Signed); m.Manifest && l.fault != withholdsManifests {
+		if l.fault == altersManifests {
 			signed[l.IntN(len(signed))]++
 		}
 		l.say(&proto.Manifest{ID: m.ID, Signed: signed})
@@ -194,7 +194,7 @@ func (l *link) enqueue(m *proto.Request) {
 
 func (l *link) welcome() {
 	welcome := &proto.Welcome{Version: proto.Version, Link: l.id, Ladder: ladder}
-	switch l.mood {
+	switch l.fault {
 	case neverWelcomes:
 		return
 	case impostor:
@@ -214,20 +214,20 @@ func (l *link) tell(do string, input func(time.Duration, plan.LinkID), d dial, c
 
 // move is one stride of the link's life.
 func (l *link) move() {
-	if l.about(4*time.Second) && (l.mood != neverOpens && l.mood != neverWelcomes || l.IntN(2) == 0) { // those need 8 s to show
-		l.changeMood()
+	if l.about(4*time.Second) && (l.fault != neverOpens && l.fault != neverWelcomes || l.IntN(2) == 0) { // those need 8 s to show
+		l.changeFault()
 	}
 	switch {
-	case l.dial == none || l.mood == silent:
-	case l.mood == dead:
+	case l.dial == none || l.fault == silent:
+	case l.fault == dead:
 		l.tell("lost", l.phone.Lost, none, nil)
 	case l.dial == ringing && l.about(100*time.Millisecond):
 		l.tell("accepted", l.phone.Accepted, accepted, nil)
 	case l.dial != open:
-		if l.mood != neverOpens && l.about(100*time.Millisecond) {
+		if l.fault != neverOpens && l.about(100*time.Millisecond) {
 			l.tell("opened", l.phone.Opened, open, &call{ticked: l.now})
 		}
-	case l.mood == rejects:
+	case l.fault == rejects:
 		l.tell("rejected", l.phone.Rejected, none, nil)
 	default:
 		if l.now > l.call.ticked+900*time.Millisecond {
@@ -248,7 +248,7 @@ func (l *link) sendChunk() {
 		return
 	}
 	r := l.call.requests[0]
-	if l.mood == putsOff {
+	if l.fault == putsOff {
 		l.say(&proto.Queued{ID: r.ID})
 		return
 	}
@@ -258,7 +258,7 @@ func (l *link) sendChunk() {
 		from, to := s.Manifest.Layout().Span(i)
 		from += r.sent[i]
 		chunk := &proto.Chunk{ID: r.ID, Offset: from, Bytes: bytes.Clone(s.Bytes[from:min(to, from+budget)])}
-		if l.mood == altersChunks && l.IntN(3) == 0 {
+		if l.fault == altersChunks && l.IntN(3) == 0 {
 			chunk.Bytes[0]++
 		}
 		l.say(chunk)

@@ -73,7 +73,7 @@ func newEvening(seed uint64, out *json.Encoder) *evening {
 	e.phone = phone.New(config)
 	for id := range plan.LinkID(plan.MaxPaths + 1) {
 		e.links = append(e.links, &link{evening: e, id: id})
-		e.links[id].changeMood()
+		e.links[id].changeFault()
 	}
 	e.print(step{Do: "new", Bytes: key, Rungs: rungs, Seed: config.Seed, Blind: config.BlindDial})
 	return e

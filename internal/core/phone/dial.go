@@ -95,7 +95,7 @@ func (p *Phone) welcomed(a *path, m *proto.Welcome) {
 		p.hangUp(a)
 		return
 	}
-	a.stage, a.asked, a.word = connected, never, word{ladder: m.Ladder, grantedAt: p.now}
+	a.stage, a.asked, a.claims = connected, never, claims{ladder: m.Ladder, grantedAt: p.now}
 	a.expected = never
 	a.hear(p.now)
 	p.sendWatch(a)

@@ -20,7 +20,7 @@ const retryAfter = 300 * time.Millisecond
 type fetch struct {
 	offer
 	rung        plan.Rung
-	cut         media.Layout
+	layout      media.Layout
 	joiner      *media.Joiner
 	lanes       []*lane
 	requested   time.Duration
@@ -43,29 +43,35 @@ type lane struct {
 	manifest bool // it has been asked for the manifest
 	// turn is when its next bytes are expected. It falls behind the clock while they come slower than they should.
 	turn time.Duration
-	// doubt is how much later than planned it is taken to be done. It outlasts the pieces that it was about.
-	doubt   time.Duration
-	refused time.Duration // until when it is not asked again
-	since   time.Duration // when it was last given pieces while it had none
+	// lateness is how much later than planned it is taken to be done. It is kept when its pieces go to other lanes, or
+	// they would be given straight back.
+	lateness time.Duration
+	refused  time.Duration // until when it is not asked again
+	since    time.Duration // when it was last given pieces while it had none
 }
 
-// start replaces any fetch with one of this rung. It deals the pieces as the grant says, unless the fan is waiting or
-// a lane has fallen behind: then rescue deals them by speed alone.
-func (p *Phone) start(o offer, rung plan.Rung) {
-	var doubted []*lane
+// start fetches a segment at the rung that chooseRung gives, in place of any fetch under way, and tells whether it did:
+// a fetch whose rung and size still stand is left alone. It deals the pieces as the grant says, unless the fan is
+// waiting or a lane has fallen behind: then rescue deals them by speed alone.
+func (p *Phone) start(why occasion, o offer, ahead outlook) bool {
+	rung := p.chooseRung(why, o, ahead)
+	if f := p.fetch; f != nil && rung == f.rung && why != sizeCorrected {
+		return false
+	}
+	var late []*lane
 	if p.fetch != nil {
-		doubted = slices.DeleteFunc(slices.Clone(p.fetch.lanes), func(l *lane) bool { return l.doubt == 0 })
+		late = slices.DeleteFunc(slices.Clone(p.fetch.lanes), func(l *lane) bool { return l.lateness == 0 })
 	}
 	p.abandon()
 	id, grant := p.grant()
 	f := &fetch{
-		offer: o, rung: rung, cut: media.Layout(o.sizes[rung]), requested: p.now, remindAt: p.now + patience,
+		offer: o, rung: rung, layout: media.Layout(o.sizes[rung]), requested: p.now, remindAt: p.now + patience,
 		plan: id, grantedRung: grant.Rung,
 	}
-	f.joiner = media.NewJoiner(f.cut, p.config.Alloc)
+	f.joiner = media.NewJoiner(f.layout, p.config.Alloc)
 	p.fetch = f
-	for _, l := range doubted {
-		p.lane(l.path).doubt = l.doubt
+	for _, l := range late {
+		p.lane(l.path).lateness = l.lateness
 	}
 
 	paths := p.usable(rung)
@@ -73,15 +79,16 @@ func (p *Phone) start(o offer, rung plan.Rung) {
 	for _, a := range paths {
 		total += grant.On(a.Link)
 	}
-	if total == 0 || p.now >= p.viewing.due || len(doubted) > 0 {
-		return
+	if total == 0 || p.now >= p.viewing.due || len(late) > 0 {
+		return true
 	}
 	var dealt media.Pieces
 	for _, a := range paths {
 		sum += grant.On(a.Link)
-		upTo := f.cut.All().Head(int((2*sum*plan.Kbps(f.cut.Count()) + total) / (2 * total)))
+		upTo := f.layout.All().Head(int((2*sum*plan.Kbps(f.layout.Count()) + total) / (2 * total)))
 		p.lane(a).pieces, dealt = upTo&^dealt, upTo
 	}
+	return true
 }
 
 func (p *Phone) ref() media.Ref {
@@ -97,7 +104,7 @@ func (p *Phone) abandon() {
 	for _, l := range f.lanes {
 		p.cancel(l, l.asked)
 	}
-	p.wasted += f.joiner.Holds(f.cut.All())
+	p.wasted += f.joiner.Holds(f.layout.All())
 	f.joiner.Abandon()
 	p.fetch = nil
 }
@@ -159,10 +166,10 @@ func (p *Phone) ask() {
 		manifest := remind || !f.joiner.Described() && !l.manifest && (everyLink || !manifestAsked)
 		l.manifest, manifestAsked = l.manifest || manifest, manifestAsked || manifest
 		// The deadline is the latest time to start, so that a weak path is served ahead of a strong one.
-		due := p.viewing.due - p.now - l.path.kbps().Time(f.cut.Bytes(l.pieces))
+		due := p.viewing.due - p.now - l.path.kbps().Time(f.layout.Bytes(l.pieces))
 		p.send(l.path, &proto.Request{ID: l.id, Take: f.take, Seq: f.seq, Rung: f.rung, Pieces: more, Due: due, Manifest: manifest})
 		l.asked, l.ever = l.pieces, l.ever|more
-		l.path.question(p.now)
+		l.path.expectAnswer(p.now)
 		p.wakeAt(l.path.downAt())
 	}
 }
@@ -176,7 +183,7 @@ func (p *Phone) cancel(l *lane, pieces media.Pieces) {
 
 func (p *Phone) queued(from *path, m *proto.Queued) {
 	if l := p.laneOf(from, m.ID); l != nil {
-		l.turn, l.doubt = p.now+max(0, m.Wait), 0
+		l.turn, l.lateness = p.now+max(0, m.Wait), 0
 	}
 }
 
@@ -185,13 +192,13 @@ func (p *Phone) refused(from *path, m *proto.Refused) {
 		from.tick.Planned = false
 	}
 	if l := p.laneOf(from, m.ID); l != nil {
-		p.letDown(l)
+		p.noteLate(l)
 		p.closeLane(l)
 		l.refused = p.now + retryAfter
 	}
 }
 
-// closeLane ends a lane's request, and leaves its pieces for others to adopt.
+// closeLane ends a lane's request, and leaves its pieces for rescue to give to others.
 func (p *Phone) closeLane(l *lane) {
 	p.cancel(l, l.asked)
 	*l = lane{path: l.path, tally: l.tally, refused: l.refused}
@@ -209,17 +216,17 @@ func (p *Phone) drop(pieces media.Pieces) {
 	}
 }
 
-func (p *Phone) described(from *path, m *proto.Manifest) {
+func (p *Phone) takeManifest(from *path, m *proto.Manifest) {
 	l, f := p.laneOf(from, m.ID), p.fetch
 	if l == nil || f.joiner.Described() {
 		return
 	}
 	manifest, err := p.config.Open(m.Signed, p.config.ManifestKeys)
 	if err != nil || manifest.Ref != p.ref() {
-		p.shun(l)
+		p.quarantine(l)
 		return
 	}
-	if f.proven = true; manifest.Bytes != int(f.cut) {
+	if f.proven = true; manifest.Bytes != int(f.layout) {
 		p.resize(manifest.Bytes)
 		return
 	}
@@ -227,7 +234,23 @@ func (p *Phone) described(from *path, m *proto.Manifest) {
 	p.check()
 }
 
-func (p *Phone) arrived(from *path, m *proto.Chunk) {
+// resize takes a size from a manifest, and starts again. A link that listed another, or allowed less, has failed.
+func (p *Phone) resize(bytes int) {
+	f := p.fetch
+	for _, a := range p.paths {
+		if f.rung > a.ladder.Top() {
+			continue
+		}
+		if size := a.size(f.offer, int(f.rung)); size < bytes || size > bytes && a.listing.has(f.offer) {
+			p.fail(a)
+		}
+	}
+	f.sizes[f.rung] = bytes
+	p.start(sizeCorrected, f.offer, outlook{})
+	p.fetch.remindAt = p.now
+}
+
+func (p *Phone) takeChunk(from *path, m *proto.Chunk) {
 	taken := 0
 	if l, f := p.laneOf(from, m.ID), p.fetch; l != nil {
 		before := f.joiner.Full()
@@ -238,7 +261,7 @@ func (p *Phone) arrived(from *path, m *proto.Chunk) {
 		}
 		if taken > 0 {
 			l.turn = min(p.now, l.turn+2*from.speed().Time(len(m.Bytes)))
-			l.doubt = p.doubt(l)
+			l.lateness = p.lateness(l)
 		}
 		p.check()
 	}
@@ -247,14 +270,14 @@ func (p *Phone) arrived(from *path, m *proto.Chunk) {
 	}
 }
 
-// check shuns the link that brought a bad piece. If two had a hand in it, both are only asked afresh.
+// check quarantines the link that brought a bad piece. If two brought parts of it, both are only asked afresh.
 func (p *Phone) check() {
 	f := p.fetch
 	for bad := f.joiner.Check(); bad != 0; bad &= bad - 1 {
 		i := bad.First()
 		for _, l := range f.lanes {
-			if l.tally[i] == f.cut.Bytes(1<<i) {
-				p.shun(l)
+			if l.tally[i] == f.layout.Bytes(1<<i) {
+				p.quarantine(l)
 			} else if l.tally[i] > 0 {
 				p.closeLane(l)
 				f.tainted = true
@@ -264,8 +287,8 @@ func (p *Phone) check() {
 	}
 }
 
-func (p *Phone) shun(l *lane) {
-	l.path.shunned = p.now + max(shunFor, p.buffer())
+func (p *Phone) quarantine(l *lane) {
+	l.path.quarantinedUntil = p.now + max(quarantineFor, p.buffer())
 	p.fail(l.path)
 	p.closeLane(l)
 	p.drop(l.tally.Pieces())
@@ -288,14 +311,14 @@ func (p *Phone) finish() {
 	}
 	for _, l := range f.lanes {
 		p.cancel(l, l.asked)
-		if bytes := l.tally.Bytes(f.cut.All()); bytes > 0 {
+		if bytes := l.tally.Bytes(f.layout.All()); bytes > 0 {
 			s.Links[l.path.Link] += bytes
 		}
 	}
 	p.out.Segments = append(p.out.Segments, s)
 	p.waited += p.waiting()
 	p.admitted = p.admitted || v.played > 0 && len(p.usable(1)) == 0 // with no controller, playing is enough
-	p.fallen = f.rung < p.floor()
+	p.notePlayed(f.rung)
 	p.fetch, p.wasted = nil, 0
 	v.due = s.Plays + plan.SegmentTime
 	v.pass(p.now, f.offer)

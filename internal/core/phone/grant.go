@@ -64,10 +64,3 @@ func (p *Phone) grant() (plan.ID, plan.Grant) {
 	}
 	return p.granted.Plan, p.granted.Grant
 }
-
-// mustWait tells whether a newcomer has been told to wait for capacity. A link with no plan could not contradict that,
-// so while there is one the phone plays, as it would with no controller.
-func (p *Phone) mustWait() bool {
-	_, grant := p.grant()
-	return grant.Waiting && !p.admitted && len(p.usable(1)) >= len(p.usable(0))
-}

@@ -37,7 +37,7 @@ type entry struct {
 	sizes     []int
 }
 
-// offer is a segment that could play next, by one link's word.
+// offer is a segment that could play next, as one link lists it.
 type offer struct {
 	content
 	entry
@@ -46,13 +46,13 @@ type offer struct {
 	proven bool          // a manifest has shown that it exists
 }
 
-func (a *path) list(now time.Duration, news media.Listing) {
+func (a *path) list(now time.Duration, told media.Listing) {
 	l := &a.listing
-	if c := (content{news.Take, news.Kind}); c != l.content {
+	if c := (content{told.Take, told.Kind}); c != l.content {
 		*l = listing{content: c}
 	}
-	l.length = news.Length
-	for _, e := range news.Entries {
+	l.length = told.Length
+	for _, e := range told.Entries {
 		i, known := l.find(e.Seq)
 		if !known && len(e.Sizes) == len(a.ladder) && slices.Min(e.Sizes) > 0 && len(l.entries) < replayEntries {
 			l.entries = slices.Insert(l.entries, i, entry{e.Seq, now - max(0, e.Age), e.Sizes})
@@ -78,7 +78,7 @@ func (l *listing) has(o offer) bool {
 func (p *Phone) upcoming() (best offer, found bool) {
 	for _, a := range p.paths {
 		e, ok := p.offered(a)
-		if !ok || p.distrusts(a) && (p.viewing.ended || !p.reached(p.viewing.due-handicap)) {
+		if !ok || p.distrusts(a) && (p.viewing.ended || !p.reached(p.viewing.due-distrustDelay)) {
 			continue
 		}
 		newer := cmp.Compare(e.seq, best.seq)
@@ -152,22 +152,6 @@ func (a *path) size(o offer, rung int) int {
 	return min(max(1, a.ladder[rung].Bytes(2*plan.SegmentTime)), media.MaxBytes)
 }
 
-// resize takes a size from a manifest, and starts again. A link that listed another, or allowed less, has failed.
-func (p *Phone) resize(bytes int) {
-	f := p.fetch
-	for _, a := range p.paths {
-		if f.rung > a.ladder.Top() {
-			continue
-		}
-		if size := a.size(f.offer, int(f.rung)); size < bytes || size > bytes && a.listing.has(f.offer) {
-			p.fail(a)
-		}
-	}
-	f.sizes[f.rung] = bytes
-	p.start(f.offer, min(f.rung, p.choose(f.offer)))
-	p.fetch.remindAt = p.now
-}
-
 // sizes gives each rung the least size that any link does. The manifest corrects a size that is too small, whereas
 // one that is too large would keep the phone from that rung and never be found out.
 func (p *Phone) sizes(o offer) []int {
@@ -184,48 +168,6 @@ func (p *Phone) sizes(o offer) []int {
 		}
 	}
 	return sizes
-}
-
-// review gives up a segment that some link does not list, for a better offer, once it has had its chance: proofWithin
-// for its manifest, and as long past its time for its bytes, or up to its own length if they are coming.
-func (p *Phone) review() {
-	f := p.fetch
-	by := f.chosen + proofWithin
-	if f.proven {
-		by = max(f.chosen, p.viewing.due) + proofWithin
-	}
-	if slices.ContainsFunc(p.paths, func(a *path) bool { return p.up(a) && a.listing.has(f.offer) }) {
-		by += (plan.SegmentTime - proofWithin) * time.Duration(f.joiner.Checked().Len()) / time.Duration(f.cut.Count())
-	}
-	overdue := p.reached(by)
-	if !overdue && (f.proven || !p.distrusts(f.from)) ||
-		!slices.ContainsFunc(p.paths, func(a *path) bool { return p.up(a) && !a.listing.has(f.offer) }) {
-		return
-	}
-	if overdue {
-		p.blame()
-	}
-	if o, ok := p.upcoming(); ok && !o.from.listing.has(f.offer) || !ok && !f.proven {
-		p.abandon()
-	}
-}
-
-// blame settles who has failed when a segment does not come: the links that listed it. But if none of those could be
-// asked for that rung, it is the links that were, and the listers get their chance at a lower one.
-func (p *Phone) blame() {
-	f, asked := p.fetch, p.usable(p.fetch.rung)
-	lists := func(a *path) bool { return a == f.from || a.listing.has(f.offer) }
-	excused := p.up(f.from) && f.rung > 0 && !slices.ContainsFunc(asked, lists)
-	for _, a := range p.paths {
-		if excused && slices.Contains(asked, a) || !excused && lists(a) {
-			p.fail(a)
-		} else {
-			a.failed = min(a.failed, f.chosen) // it was right not to bring it
-		}
-	}
-	if excused {
-		f.chosen = p.now
-	}
 }
 
 // noteEnd takes a replay for ended when most links say so, or when some do and the others bring nothing more.

@@ -13,12 +13,12 @@ const (
 	leastQuiet, mostQuiet, tickGrace = 800 * time.Millisecond, 3 * time.Second, 100 * time.Millisecond
 	// patience is how much longer than expected a link may stay quiet before its path counts as down.
 	patience = 400 * time.Millisecond
-	// The benefit of the doubt grows to mostBenefit, and lasts benefitFor.
-	mostBenefit, benefitFor = 3 * patience, 10 * time.Second
+	// Each false alarm adds patience once more, up to mostExtraPatience, for extraPatienceFor.
+	mostExtraPatience, extraPatienceFor = 3 * patience, 10 * time.Second
 	// oversleep is how late a wake-up must be to show that the phone was not running.
 	oversleep = 30 * time.Millisecond
-	// A link that has served bad bytes is avoided for as long as the buffer lasts, and at least for shunFor.
-	shunFor = 500 * time.Millisecond
+	// A link that has served bad bytes is avoided for as long as the buffer lasts, and at least for quarantineFor.
+	quarantineFor = 500 * time.Millisecond
 )
 
 // Reach says that the phone reaches a link. A SignalKbps of zero means that it cannot read the signal.
@@ -30,20 +30,20 @@ type Reach struct {
 type path struct {
 	Reach
 	dialer
-	word
-	standing
-	heard    time.Duration // when the last message came
-	expected time.Duration // when the next is due
-	asked    time.Duration // when a question left that has not been answered; never if none
-	rtt      time.Duration
-	shunned  time.Duration // until when
-	// benefit is added to the patience with a link that has lately been taken for dead, and was not.
-	benefit, benefitUntil time.Duration
-	told                  plan.PathState
+	claims
+	failures
+	heard            time.Duration // when the last message came
+	expected         time.Duration // when the next is due
+	asked            time.Duration // when a question left that has not been answered; never if none
+	rtt              time.Duration
+	quarantinedUntil time.Duration // until when
+	// extraPatience is added to the patience with a link that has lately been taken for dead, and was not.
+	extraPatience, extraPatienceUntil time.Duration
+	told                              plan.PathState
 }
 
-// word is what a link has said over its present connection. It counts only while the path is up.
-type word struct {
+// claims is what a link has said over its present connection. It counts only while the path is up.
+type claims struct {
 	ladder  plan.Ladder
 	tick    proto.Tick
 	granted proto.Granted
@@ -53,15 +53,15 @@ type word struct {
 }
 
 // downAt is when the path will count as down, if nothing is heard.
-func (a *path) downAt() time.Duration { return a.expected + patience + a.benefit }
+func (a *path) downAt() time.Duration { return a.expected + patience + a.extraPatience }
 
 func (a *path) quiet() time.Duration { return min(max(a.tick.Next+tickGrace, leastQuiet), mostQuiet) }
 
 func (a *path) hear(now time.Duration) {
 	if now >= a.downAt() { // a false alarm, and each one costs duplicates
-		a.benefit, a.benefitUntil = min(a.benefit+patience, mostBenefit), now+benefitFor
-	} else if now >= a.benefitUntil {
-		a.benefit = 0
+		a.extraPatience, a.extraPatienceUntil = min(a.extraPatience+patience, mostExtraPatience), now+extraPatienceFor
+	} else if now >= a.extraPatienceUntil {
+		a.extraPatience = 0
 	}
 	if a.asked != never {
 		// Answers wait behind video now and then, so follow a shorter round trip faster than a longer one.
@@ -74,14 +74,14 @@ func (a *path) hear(now time.Duration) {
 	a.heard, a.expected, a.asked = now, now+a.quiet(), never
 }
 
-// question notes that the link owes an answer.
-func (a *path) question(now time.Duration) {
+// expectAnswer notes that the link owes an answer.
+func (a *path) expectAnswer(now time.Duration) {
 	a.asked, a.expected = min(a.asked, now), min(a.expected, now+a.rtt)
 }
 
 func (a *path) state(now time.Duration) plan.PathState {
 	switch {
-	case now < a.shunned:
+	case now < a.quarantinedUntil:
 		return plan.Corrupt
 	case !a.connected() || now >= a.downAt():
 		return plan.Down
@@ -91,13 +91,16 @@ func (a *path) state(now time.Duration) plan.PathState {
 
 func (p *Phone) up(a *path) bool { return a.state(p.now) == plan.Up }
 
-// kbps is the payload that the path carries while it has the link's attention.
+// kbps is the payload that the path carries while the link is sending on it.
 func (a *path) kbps() plan.Kbps {
 	if a.SignalKbps == 0 && a.tick.PathKbps == 0 {
 		return plan.Guess
 	}
 	return max(1, plan.Path{SignalKbps: a.SignalKbps, MeasuredKbps: a.tick.PathKbps}.Ceiling())
 }
+
+// speed is the path's rate, or less if the link has less to give.
+func (a *path) speed() plan.Kbps { return max(1, min(a.kbps(), a.tick.SpareKbps)) }
 
 // wait guesses how long the link would keep a request waiting that is due in left.
 func (a *path) wait(left time.Duration) time.Duration {
@@ -142,12 +145,12 @@ func (p *Phone) Move(now time.Duration, reach []Reach) {
 
 func (p *Phone) sendWatch(to *path) {
 	p.send(to, &proto.Watch{Stamp: p.now, Viewing: p.viewing.number, Feed: p.viewing.name, SignalKbps: to.SignalKbps})
-	to.question(p.now)
+	to.expectAnswer(p.now)
 }
 
-// excuse gives the links as much more time as the phone itself has overslept. Their bytes may be waiting to be read,
+// allowForOversleep gives the links as much more time as the phone itself has overslept. Their bytes may be waiting to be read,
 // and asking others for them would only give a phone that cannot keep up more to do.
-func (p *Phone) excuse(overslept time.Duration) {
+func (p *Phone) allowForOversleep(overslept time.Duration) {
 	if overslept < oversleep {
 		return
 	}
@@ -178,7 +181,7 @@ func (p *Phone) watchPaths() {
 		}
 		switch {
 		case state == plan.Corrupt:
-			p.wakeAt(a.shunned)
+			p.wakeAt(a.quarantinedUntil)
 		case state == plan.Up:
 			p.wakeAt(a.downAt())
 		case a.connected():

@@ -1,9 +1,12 @@
 // Package phone is a viewer's logic, with no I/O: taps, messages and the time go in; messages and whole segments come out.
 //
-// A phone fetches one segment at a time. It picks the segment (listing.go) and the rung (grant.go, choose.go), deals the
-// pieces out to its paths (fetch.go), and from then on keeps one estimate of when each path will be done. What it does
-// about a slow or dead link follows from that estimate (rescue.go), and from how far it will let its rung fall
-// (settled.go). How it weighs one link's word against another's is in trust.go, and when it dials and hangs up in dial.go.
+// A phone keeps a connection to each link that it reaches (dial.go), and judges which of these paths are alive
+// (path.go). It fetches one segment at a time. It learns from the links which segments exist (listing.go) and what it is
+// granted (grant.go), picks the next segment (next.go) and its rung (rung.go), and deals the pieces out to its paths
+// (fetch.go). From then on it keeps one estimate of when each path will be done (forecast.go), and what it does about a
+// slow or dead link follows from that (rescue.go). What it believes when links differ is in trust.go.
+//
+// The files in testdata show a tap, a rescue and a redial, message by message.
 //
 // Times are readings of one monotonic clock. After each input, the caller takes the Output and calls Advance no
 // later than Output.Wake.
@@ -80,7 +83,7 @@ type Phone struct {
 	lastID  int    // of requests
 	wasted  int
 	reporter
-	footing
+	rungHistory
 }
 
 // New returns a phone with no paths, which is not watching.
@@ -128,9 +131,9 @@ func (p *Phone) Receive(now time.Duration, link plan.LinkID, message proto.Messa
 	case *proto.Queued:
 		p.queued(from, m)
 	case *proto.Manifest:
-		p.described(from, m)
+		p.takeManifest(from, m)
 	case *proto.Chunk:
-		p.arrived(from, m)
+		p.takeChunk(from, m)
 	case *proto.Refused:
 		p.refused(from, m)
 	}
@@ -139,13 +142,13 @@ func (p *Phone) Receive(now time.Duration, link plan.LinkID, message proto.Messa
 // Advance does whatever is due.
 func (p *Phone) Advance(now time.Duration) {
 	p.now = now
-	p.excuse(now - p.out.Wake)
+	p.allowForOversleep(now - p.out.Wake)
 	p.out.Wake = never
 	p.finish()
 	p.watchPaths()
 	p.noteEnd()
 	p.weighGrants()
-	p.noteFooting()
+	p.noteRungHistory()
 	if p.fetch != nil {
 		p.review()
 	}
@@ -185,14 +188,6 @@ func (p *Phone) ladder() (longest plan.Ladder) {
 		}
 	}
 	return longest
-}
-
-func (p *Phone) topRung() plan.Rung {
-	top := max(0, p.ladder().Top())
-	if p.config.Rungs > 0 {
-		return min(top, plan.Rung(p.config.Rungs-1))
-	}
-	return top
 }
 
 // Status is what a phone can tell its fan.

@@ -12,6 +12,8 @@ const (
 	// linger is how long a fan keeps a place in the plan after a replay has ended. Most tap again within it, and
 	// then start on a grant, while their neighbours are spared a climb and a drop.
 	linger = 4 * time.Second
+	// reportToAllFor is how long every link gets a copy of each report, once the home link is suspected.
+	reportToAllFor = 30 * time.Second
 	// reportSoon gathers changes that come together into one early report.
 	reportSoon = 10 * time.Millisecond
 )
@@ -78,7 +80,7 @@ func (p *Phone) copyReport(r plan.Report) {
 		if !p.inPlan || !a.tick.Planned {
 			a.grantedAt = p.now
 		} else if p.up(a) && a.ticked > a.grantedAt+plan.GrantLife+plan.Slot {
-			p.doubtHome()
+			p.reportToAll()
 		}
 	}
 	r.WaitedMs = 0 // waits are added up
@@ -90,7 +92,8 @@ func (p *Phone) copyReport(r plan.Report) {
 	}
 }
 
-func (p *Phone) doubtHome() { p.allUntil = p.now + usualFor }
+// reportToAll is for when the home link seems to be losing reports, or to be behind.
+func (p *Phone) reportToAll() { p.allUntil = p.now + reportToAllFor }
 
 // chooseHome stays with a link that hears from the controller. If no link does, the reports go to each in turn.
 func (p *Phone) chooseHome() {

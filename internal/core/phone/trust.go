@@ -11,22 +11,25 @@ import (
 // manifest comes or it does not, and so do the bytes. A link that fails the test is distrusted for a while. Its listing
 // then counts last, and its bytes are expected later than it says.
 
-// handicap is how much later than it says a distrusted link is taken to deliver. If it fails again, that leaves the
+// distrustDelay is how much later than it says a distrusted link is taken to deliver. If it fails again, that leaves the
 // other links this long to bring its pieces.
-const handicap = grantBy
+const distrustDelay = grantBy
 
-// standing is the phone's own experience of a link, which a new connection does not wipe.
-type standing struct {
-	failed      time.Duration // when its word last proved wrong
+// firstDistrust is how long a link is distrusted after a failure, and how long it must then do well to start afresh.
+const firstDistrust = 10 * time.Second
+
+// failures is the record of a link's false claims. A new connection does not wipe it.
+type failures struct {
+	failed      time.Duration // when a claim last proved wrong
 	distrustFor time.Duration // from then
 }
 
-func (s standing) until() time.Duration { return s.failed + s.distrustFor }
+func (s failures) until() time.Duration { return s.failed + s.distrustFor }
 
-// fail notes that a link's word has proved wrong. One that fails again as soon as it is trusted waits twice as long.
+// fail notes that a link's claim has proved wrong. One that fails again as soon as it is trusted waits twice as long.
 func (p *Phone) fail(a *path) {
-	if p.now >= a.until()+benefitFor || a.distrustFor == 0 {
-		a.distrustFor = benefitFor
+	if p.now >= a.until()+firstDistrust || a.distrustFor == 0 {
+		a.distrustFor = firstDistrust
 	} else if p.now >= a.until() {
 		a.distrustFor *= 2
 	}
@@ -41,10 +44,10 @@ func (p *Phone) distrusts(a *path) bool {
 	})
 }
 
-// letDown is for a lane that turns out not to bring its pieces in time. That is held against its link only if it has
+// noteLate is for a lane that turns out not to bring its pieces in time. That is held against its link only if it has
 // had them for a while, and leaves the others little time.
-func (p *Phone) letDown(l *lane) {
-	if l.asked != 0 && p.now >= max(l.since+patience, p.viewing.due-handicap) {
+func (p *Phone) noteLate(l *lane) {
+	if l.asked != 0 && p.now >= max(l.since+patience, p.viewing.due-distrustDelay) {
 		p.fail(l.path)
 	}
 }

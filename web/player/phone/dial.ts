@@ -1,7 +1,7 @@
 import { type Duration, MILLISECOND, SECOND, div } from "../plan";
-import { type Message, VERSION } from "../wire";
-import { type Path, Stage, sendWatch } from "./path";
-import type { Phone } from "./phone";
+import { type Message, VERSION } from "../proto";
+import { Path, Stage } from "./path";
+import { State, sendWatch } from "./state";
 
 const CONNECT_WITHIN = 400 * MILLISECOND;
 const BLIND_CONNECT_WITHIN = 4 * SECOND;
@@ -11,11 +11,11 @@ const LONGEST_PAUSE = 200 * MILLISECOND;
 const REJECTED_PAUSE = 3 * SECOND;
 const STABLE_AFTER = 3 * SECOND;
 
-export function accepted(_: Phone, a: Path): void {
+export function accepted(_: State, a: Path): void {
   if (a.stage === Stage.Connecting) [a.stage, a.stageEnds] = [Stage.Handshaking, a.dialled + GREET_WITHIN];
 }
 
-export function opened(p: Phone, a: Path): void {
+export function opened(p: State, a: Path): void {
   if (a.stage !== Stage.Connecting && a.stage !== Stage.Handshaking) return;
   [a.stage, a.stageEnds] = [Stage.Greeting, p.now + GREET_WITHIN];
   p.out.sends.push({
@@ -24,21 +24,21 @@ export function opened(p: Phone, a: Path): void {
   });
 }
 
-export function lost(p: Phone, a: Path): void {
+export function lost(p: State, a: Path): void {
   if (a.stage !== Stage.Idle) backOff(p, a);
 }
 
-export function rejected(p: Phone, a: Path): void {
+export function rejected(p: State, a: Path): void {
   if (a.stage !== Stage.Idle) dialAfter(p, a, REJECTED_PAUSE);
 }
 
-export function welcomed(p: Phone, a: Path, m: Message<"welcome">): void {
+export function welcomed(p: State, a: Path, m: Message<"welcome">): void {
   if (a.stage !== Stage.Greeting || m.link !== a.link || m.ladder.length === 0) return hangUp(p, a);
   a.connect(p.now, m.ladder);
   sendWatch(p, a);
 }
 
-export function keepConnected(p: Phone, a: Path): void {
+export function keepConnected(p: State, a: Path): void {
   if (a.connected) {
     if (p.now < a.hangupAt()) return;
     hangUp(p, a);
@@ -55,23 +55,23 @@ export function keepConnected(p: Phone, a: Path): void {
   p.wakeAt(a.stageEnds);
 }
 
-export function hangUp(p: Phone, a: Path): void {
+export function hangUp(p: State, a: Path): void {
   if (a.stage === Stage.Idle) return;
   p.out.hangups.push(a.link);
   backOff(p, a);
 }
 
-function backOff(p: Phone, a: Path): void {
+function backOff(p: State, a: Path): void {
   dialAfter(p, a, p.now > a.dialled + STABLE_AFTER ? FIRST_PAUSE : Math.max(a.pause, FIRST_PAUSE));
 }
 
-function dialAfter(p: Phone, a: Path, pause: Duration): void {
+function dialAfter(p: State, a: Path, pause: Duration): void {
   a.stage = Stage.Idle;
   a.stageEnds = p.now + div(pause, 2) + div(pause * (random(p) >>> 22), 1 << 10);
   a.pause = Math.min(2 * pause, LONGEST_PAUSE);
 }
 
-function random(p: Phone): number {
+function random(p: State): number {
   p.seed = (p.seed + 0x9e3779b9) >>> 0;
   let x = Math.imul(p.seed ^ (p.seed >>> 16), 0x85ebca6b);
   x = Math.imul(x ^ (x >>> 13), 0xc2b2ae35);

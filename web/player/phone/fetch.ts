@@ -1,113 +1,59 @@
-import { Joiner, Tally } from "../joiner";
 import { Manifest } from "../manifest";
-import { type Duration, type LinkID, MILLISECOND, type PlanID, type Rung, SEGMENT_TIME } from "../plan";
-import { div, shareOn, timeFor } from "../plan";
-import { Cut, type Pieces, type Ref, common, head, indexes, piece, sameRef, union, without } from "../segment";
-import { type Message, Reason } from "../wire";
-import { MARGIN } from "./choose";
-import { type Offer, resize } from "./listing";
-import { PATIENCE, type Path, SHUN_FOR, up, usable } from "./path";
-import type { Phone } from "./phone";
-import { waiting } from "./report";
-import { doubt, ready } from "./rescue";
-import { floor } from "./settled";
-import { fail, letDown } from "./trust";
-import { buffer } from "./viewing";
+import { type Pieces, common, head, indexes, piece, sameRef, union, without } from "../media";
+import { type LinkID, MILLISECOND, SEGMENT_TIME, div, shareOn, timeFor } from "../plan";
+import { type Message, Reason } from "../proto";
+import { type Outlook, lateness, ready } from "./forecast";
+import { sizeBy } from "./listing";
+import { type Offer, PATIENCE, Path } from "./path";
+import { usable } from "./paths";
+import { Occasion, chooseRung, notePlayed } from "./rung";
+import { Fetch, Lane, MARGIN, State, buffer, up, waiting } from "./state";
+import { fail, noteLate } from "./trust";
 
+const QUARANTINE_FOR = 500 * MILLISECOND;
 export const RETRY_AFTER = 300 * MILLISECOND;
 
-/** One path's part in a fetch. */
-export class Lane {
-  id = 0;
-  pieces: Pieces = 0;
-  asked: Pieces = 0;
-  ever: Pieces = 0;
-  tally = new Tally();
-  manifest = false;
-  turn: Duration = 0;
-  doubt: Duration = 0;
-  refused: Duration = 0;
-  since: Duration = 0;
-
-  constructor(readonly path: Path) {}
-}
-
-/** One segment at one rung on its way. */
-export class Fetch {
-  readonly ref: Ref;
-  readonly cut: Cut;
-  readonly joiner: Joiner;
-  readonly lanes: Lane[] = [];
-  remindAt: Duration;
-  tainted = false;
-
-  constructor(
-    feed: string,
-    readonly offer: Offer,
-    readonly rung: Rung,
-    readonly requested: Duration,
-    readonly plan: PlanID,
-    readonly grantedRung: Rung,
-  ) {
-    this.ref = { feed, take: offer.take, seq: offer.seq, rung };
-    this.remindAt = requested + PATIENCE;
-    this.cut = new Cut(offer.sizes[rung]);
-    this.joiner = new Joiner(this.cut);
-  }
-
-  lane(a: Path): Lane {
-    if (!this.lanes.some((l) => l.path === a)) this.lanes.push(new Lane(a));
-    return this.lanes.find((l) => l.path === a)!;
-  }
-
-  /** The link that brought the most of each piece that has been accepted. */
-  sources(): (LinkID | undefined)[] {
-    const sources = new Array(this.cut.count).fill(undefined);
-    for (const i of indexes(this.joiner.checked)) {
-      sources[i] = this.lanes.reduce((most, l) => (l.tally.of[i] > most.tally.of[i] ? l : most)).path.link;
-    }
-    return sources;
-  }
-}
-
-export function start(p: Phone, o: Offer, rung: Rung): void {
-  const doubted = p.fetch?.lanes.filter((l) => l.doubt !== 0) ?? [];
+export function start(p: State, why: Occasion, o: Offer, ahead?: Outlook): boolean {
+  const rung = chooseRung(p, why, o, ahead);
+  if (rung === p.fetch?.rung && why !== Occasion.SizeCorrected) return false;
+  const late = p.fetch?.lanes.filter((l) => l.lateness !== 0) ?? [];
   abandon(p);
   const { plan, grant } = p.grant();
   const f = (p.fetch = new Fetch(p.viewing.id.feed, o, rung, p.now, plan, grant.rung));
-  for (const l of doubted) f.lane(l.path).doubt = l.doubt;
+  for (const l of late) f.lane(l.path).lateness = l.lateness;
 
   const paths = usable(p, rung);
   const total = paths.reduce((sum, a) => sum + shareOn(grant, a.link), 0);
-  if (total === 0 || p.now >= p.viewing.due || doubted.length > 0) return;
+  if (total === 0 || p.now >= p.viewing.due || late.length > 0) return true;
   let sum = 0;
   let dealt = 0;
   for (const a of paths) {
     sum += shareOn(grant, a.link);
-    const upTo = head(f.cut.all, div(2 * sum * f.cut.count + total, 2 * total));
+    const upTo = head(f.layout.all, div(2 * sum * f.layout.count + total, 2 * total));
     f.lane(a).pieces = without(upTo, dealt);
     dealt = upTo;
   }
+  return true;
 }
 
-export function abandon(p: Phone): void {
+export function abandon(p: State): void {
   const f = p.fetch;
   if (!f) return;
   for (const l of f.lanes) cancel(p, l, l.asked);
-  p.wasted += f.joiner.holds(f.cut.all);
+  p.wasted += f.joiner.holds(f.layout.all);
   p.fetch = undefined;
 }
 
-function cancel(p: Phone, l: Lane, pieces: Pieces): void {
+function cancel(p: State, l: Lane, pieces: Pieces): void {
   if (pieces === 0) return;
   p.send(l.path, { type: "cancel", id: l.id, pieces });
   l.asked = without(l.asked, pieces);
 }
 
-const laneOf = (p: Phone, from: Path, id: number) =>
+const laneOf = (p: State, from: Path, id: number) =>
   p.fetch?.lanes.find((l) => id !== 0 && l.path === from && l.id === id);
 
-export function ask(p: Phone): void {
+export function ask(p: State): void {
   const f = p.fetch!;
   const everyLink = p.now >= p.viewing.due - MARGIN;
   const remind = !f.joiner.manifest && p.reached(f.remindAt);
@@ -131,7 +77,7 @@ export function ask(p: Phone): void {
     const manifest: boolean = remind || (!f.joiner.manifest && !l.manifest && (everyLink || !manifestAsked));
     l.manifest ||= manifest;
     manifestAsked ||= manifest;
-    const due = p.viewing.due - p.now - timeFor(l.path.kbps(), f.cut.bytes(l.pieces));
+    const due = p.viewing.due - p.now - timeFor(l.path.kbps(), f.layout.bytes(l.pieces));
     p.send(l.path, {
       type: "request",
       id: l.id,
@@ -144,33 +90,33 @@ export function ask(p: Phone): void {
     });
     l.asked = l.pieces;
     l.ever = union(l.ever, more);
-    l.path.question(p.now);
+    l.path.expectAnswer(p.now);
     p.wakeAt(l.path.downAt());
   }
 }
 
-export function queued(p: Phone, from: Path, m: Message<"queued">): void {
+export function queued(p: State, from: Path, m: Message<"queued">): void {
   const l = laneOf(p, from, m.id);
   if (!l) return;
   l.turn = p.now + Math.max(0, m.wait);
-  l.doubt = 0;
+  l.lateness = 0;
 }
 
-export function refused(p: Phone, from: Path, m: Message<"refused">): void {
+export function refused(p: State, from: Path, m: Message<"refused">): void {
   if (m.reason === Reason.NoPlan) from.tick.planned = false;
   const l = laneOf(p, from, m.id);
   if (!l) return;
-  letDown(p, l);
+  noteLate(p, l);
   closeLane(p, l);
   l.refused = p.now + RETRY_AFTER;
 }
 
-export function closeLane(p: Phone, l: Lane): void {
+export function closeLane(p: State, l: Lane): void {
   cancel(p, l, l.asked);
   Object.assign(l, new Lane(l.path), { tally: l.tally, refused: l.refused });
 }
 
-function drop(p: Phone, pieces: Pieces): void {
+function drop(p: State, pieces: Pieces): void {
   const f = p.fetch!;
   pieces = without(pieces, f.joiner.checked);
   p.wasted += f.joiner.drop(pieces);
@@ -180,21 +126,32 @@ function drop(p: Phone, pieces: Pieces): void {
   }
 }
 
-export function described(p: Phone, from: Path, m: Message<"manifest">): void {
+export function takeManifest(p: State, from: Path, m: Message<"manifest">): void {
   const l = laneOf(p, from, m.id);
   const f = p.fetch!;
   if (!l || f.joiner.manifest) return;
   const manifest = Manifest.open(m.signed, p.config.manifestKeys);
   if (!manifest || !sameRef(manifest.ref, f.ref)) {
-    return shun(p, l);
+    return quarantine(p, l);
   }
   f.offer.proven = true;
-  if (manifest.cut.length !== f.cut.length) return resize(p, manifest.cut.length);
+  if (manifest.layout.length !== f.layout.length) return resize(p, manifest.layout.length);
   f.joiner.manifest = manifest;
   check(p);
 }
 
-export function arrived(p: Phone, from: Path, m: Message<"chunk">): void {
+function resize(p: State, bytes: number): void {
+  const { offer, rung } = p.fetch!;
+  for (const a of p.paths.filter((a) => rung < a.ladder.length)) {
+    const told = sizeBy(a, offer, rung);
+    if (told < bytes || (told > bytes && a.listing.has(offer))) fail(p, a);
+  }
+  offer.sizes[rung] = bytes;
+  start(p, Occasion.SizeCorrected, offer);
+  p.fetch!.remindAt = p.now;
+}
+
+export function takeChunk(p: State, from: Path, m: Message<"chunk">): void {
   const l = laneOf(p, from, m.id);
   let taken = 0;
   if (l) {
@@ -205,18 +162,18 @@ export function arrived(p: Phone, from: Path, m: Message<"chunk">): void {
     for (const other of f.lanes) other.pieces = without(other.pieces, f.joiner.full);
     if (taken > 0) {
       l.turn = Math.min(p.now, l.turn + 2 * timeFor(from.speed(), m.bytes.length));
-      l.doubt = doubt(p, l);
+      l.lateness = lateness(p, l);
     }
     check(p);
   }
   if (m.id >= p.viewing.firstID) p.wasted += m.bytes.length - taken;
 }
 
-function check(p: Phone): void {
+function check(p: State): void {
   const f = p.fetch!;
   for (const i of indexes(f.joiner.check())) {
     for (const l of f.lanes) {
-      if (l.tally.of[i] === f.cut.bytes(piece(i))) shun(p, l);
+      if (l.tally.of[i] === f.layout.bytes(piece(i))) quarantine(p, l);
       else if (l.tally.of[i] > 0) {
         closeLane(p, l);
         f.tainted = true;
@@ -226,21 +183,21 @@ function check(p: Phone): void {
   }
 }
 
-function shun(p: Phone, l: Lane): void {
-  l.path.shunned = p.now + Math.max(SHUN_FOR, buffer(p));
+function quarantine(p: State, l: Lane): void {
+  l.path.quarantinedUntil = p.now + Math.max(QUARANTINE_FOR, buffer(p));
   fail(p, l.path);
   closeLane(p, l);
   drop(p, l.tally.pieces());
 }
 
-export function finish(p: Phone): void {
+export function finish(p: State): void {
   const { fetch: f, viewing: v } = p;
   const bytes = f?.joiner.whole();
   if (!f || !bytes) return;
   const links = new Map<LinkID, number>();
   for (const l of f.lanes) {
     cancel(p, l, l.asked);
-    const kept = l.tally.bytes(f.cut.all);
+    const kept = l.tally.bytes(f.layout.all);
     if (kept > 0) links.set(l.path.link, (links.get(l.path.link) ?? 0) + kept);
   }
   const plays = Math.max(p.now, v.due);
@@ -259,7 +216,7 @@ export function finish(p: Phone): void {
   });
   p.reporter.waited += waiting(p);
   p.reporter.admitted ||= v.played > 0 && usable(p, 1).length === 0;
-  p.footing.fallen = f.rung < floor(p);
+  notePlayed(p, f.rung);
   p.fetch = undefined;
   p.wasted = 0;
   v.due = plays + SEGMENT_TIME;

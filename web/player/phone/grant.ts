@@ -1,15 +1,7 @@
-import { type Duration, GRANT_LIFE, type Grant, NO_PLAN, type PlanID, type Rung, before } from "../plan";
-import { type Path, up, usable } from "./path";
-import type { Phone } from "./phone";
-import { wants } from "./report";
-
-export interface Granted {
-  plan: PlanID;
-  born: Duration;
-  grant: Grant;
-}
-
-export const NO_GRANT: Granted = { plan: NO_PLAN, born: 0, grant: { rung: 0, base: 0, waiting: false, split: [] } };
+import { type Duration, type Grant, type Rung, before } from "../plan";
+import { type Granted, Path } from "./path";
+import { usable } from "./paths";
+import { State, fresh, up, wants } from "./state";
 
 export function takeGrant(a: Path, now: Duration, m: Granted): void {
   let born = Math.min(m.born, now);
@@ -26,7 +18,7 @@ function better(a: Granted, b: Granted): boolean {
   return before(b.plan, a.plan) || (!before(a.plan, b.plan) && b.born < a.born);
 }
 
-export function weighGrants(p: Phone): void {
+export function weighGrants(p: State): void {
   const told = p.paths
     .filter((a) => up(p, a) && fresh(p, a.granted) && usable(p, a.granted.grant.rung).length > 0)
     .map((a) => a.granted);
@@ -36,8 +28,3 @@ export function weighGrants(p: Phone): void {
   p.granted = { ...best, grant: { ...best.grant, base } };
   p.reporter.admitted ||= !best.grant.waiting && wants(p);
 }
-
-export const fresh = (p: Phone, g: Granted): boolean => g.plan.epoch !== 0 && p.now < g.born + GRANT_LIFE;
-
-export const mustWait = (p: Phone): boolean =>
-  p.grant().grant.waiting && !p.reporter.admitted && usable(p, 1).length >= usable(p, 0).length;

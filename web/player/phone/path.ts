@@ -1,28 +1,80 @@
-import { type Duration, type Kbps, type LinkID, MAX_PATHS, MILLISECOND, type PathReport } from "../plan";
-import { GUESS, PathState, type Rung, SECOND, ceiling, div } from "../plan";
-import { hangUp, keepConnected } from "./dial";
-import { MARGIN } from "./choose";
-import { NO_GRANT } from "./grant";
-import { Listing } from "./listing";
-import type { Phone } from "./phone";
-import { REPORT_SOON } from "./report";
-import { distrusts } from "./trust";
+import { Kind } from "../media";
+import {
+  type Duration,
+  GUESS,
+  type Grant,
+  type Kbps,
+  type LinkID,
+  MILLISECOND,
+  NO_PLAN,
+  PathState,
+  type PlanID,
+  SECOND,
+  ceiling,
+  div,
+} from "../plan";
 
 const LEAST_QUIET = 800 * MILLISECOND;
 const MOST_QUIET = 3 * SECOND;
 const TICK_GRACE = 100 * MILLISECOND;
 export const PATIENCE = 400 * MILLISECOND;
-const MOST_BENEFIT = 3 * PATIENCE;
-export const BENEFIT_FOR = 10_000 * MILLISECOND;
-const OVERSLEEP = 30 * MILLISECOND;
+const MOST_EXTRA_PATIENCE = 3 * PATIENCE;
+const EXTRA_PATIENCE_FOR = 10_000 * MILLISECOND;
 const HANGUP_AFTER = 3 * SECOND;
 const HANGUP_OVERDUE = 1500 * MILLISECOND;
-export const SHUN_FOR = 500 * MILLISECOND;
 
 /** Says that the phone reaches a link. A signal of zero means that it cannot be read. */
 export interface Reach {
   link: LinkID;
   signalKbps: Kbps;
+}
+
+export interface Granted {
+  plan: PlanID;
+  born: Duration;
+  grant: Grant;
+}
+
+export const NO_GRANT: Granted = { plan: NO_PLAN, born: 0, grant: { rung: 0, base: 0, waiting: false, split: [] } };
+
+/** What a link says that the watched name stands for. */
+export interface Content {
+  take: number;
+  kind: Kind;
+}
+
+export const same = (a: Content, b: Content) => a.take === b.take && a.kind === b.kind;
+
+export interface Entry {
+  seq: number;
+  published: Duration;
+  sizes: number[];
+}
+
+/** A segment that could play next, as one link lists it. */
+export interface Offer extends Content, Entry {
+  from: Path;
+  chosen: Duration;
+  proven: boolean;
+}
+
+/** What one link has told of the watched feed over its present connection. */
+export class Listing implements Content {
+  length = 0;
+  entries: Entry[] = [];
+
+  constructor(
+    readonly take = 0,
+    readonly kind = Kind.None,
+  ) {}
+
+  find(o: Offer): Entry | undefined {
+    return same(this, o) ? this.entries.find((e) => e.seq === o.seq) : undefined;
+  }
+
+  has(o: Offer): boolean {
+    return this.find(o) !== undefined;
+  }
 }
 
 const noTick = () => ({ planned: false, draining: false, pathKbps: 0, spareKbps: 0, backlog: 0, slack: 0, next: 0 });
@@ -52,9 +104,9 @@ export class Path {
   expected: Duration = 0;
   asked: Duration = Infinity;
   rtt: Duration = 0;
-  shunned: Duration = 0;
-  benefit: Duration = 0;
-  benefitUntil: Duration = 0;
+  quarantinedUntil: Duration = 0;
+  extraPatience: Duration = 0;
+  extraPatienceUntil: Duration = 0;
   told = PathState.Down;
 
   constructor(
@@ -75,7 +127,7 @@ export class Path {
   }
 
   downAt(): Duration {
-    return this.expected + PATIENCE + this.benefit;
+    return this.expected + PATIENCE + this.extraPatience;
   }
 
   hangupAt(): Duration {
@@ -88,9 +140,9 @@ export class Path {
 
   hear(now: Duration): void {
     if (now >= this.downAt()) {
-      this.benefit = Math.min(this.benefit + PATIENCE, MOST_BENEFIT);
-      this.benefitUntil = now + BENEFIT_FOR;
-    } else if (now >= this.benefitUntil) this.benefit = 0;
+      this.extraPatience = Math.min(this.extraPatience + PATIENCE, MOST_EXTRA_PATIENCE);
+      this.extraPatienceUntil = now + EXTRA_PATIENCE_FOR;
+    } else if (now >= this.extraPatienceUntil) this.extraPatience = 0;
     if (this.asked !== Infinity) {
       const sample = now - this.asked;
       if (sample < this.rtt) this.rtt = div(this.rtt + sample, 2);
@@ -101,13 +153,13 @@ export class Path {
     this.asked = Infinity;
   }
 
-  question(now: Duration): void {
+  expectAnswer(now: Duration): void {
     this.asked = Math.min(this.asked, now);
     this.expected = Math.min(this.expected, now + this.rtt);
   }
 
   state(now: Duration): PathState {
-    if (now < this.shunned) return PathState.Corrupt;
+    if (now < this.quarantinedUntil) return PathState.Corrupt;
     return !this.connected || now >= this.downAt() ? PathState.Down : PathState.Up;
   }
 
@@ -125,75 +177,3 @@ export class Path {
     return Math.max(0, Math.min(this.tick.backlog, left - Math.max(this.tick.slack, 0)));
   }
 }
-
-export const up = (p: Phone, a: Path): boolean => a.state(p.now) === PathState.Up;
-
-export const pathTo = (p: Phone, link: LinkID) => p.paths.find((a) => a.link === link);
-
-export function move(p: Phone, reach: Reach[]): void {
-  const distinct = reach.filter((r, i) => i === reach.findIndex(({ link }) => link === r.link));
-  const paths = distinct.slice(0, MAX_PATHS).map(({ link, signalKbps }) => {
-    const a = pathTo(p, link) ?? new Path(link, signalKbps);
-    if (a.signalKbps !== signalKbps) {
-      a.signalKbps = signalKbps;
-      a.tick.pathKbps = 0;
-      sendWatch(p, a);
-    }
-    return a;
-  });
-  for (const a of p.paths) if (!paths.includes(a)) hangUp(p, a);
-  p.paths = paths;
-}
-
-export function sendWatch(p: Phone, to: Path): void {
-  p.send(to, {
-    type: "watch",
-    stamp: p.now,
-    viewing: p.viewing.number,
-    feed: p.viewing.name,
-    signalKbps: to.signalKbps,
-  });
-  to.question(p.now);
-}
-
-export function excuse(p: Phone, overslept: Duration): void {
-  if (overslept < OVERSLEEP) return;
-  for (const a of p.paths) {
-    a.heard = Math.min(p.now, a.heard + overslept);
-    a.expected = Math.min(p.now + a.quiet(), a.expected + overslept);
-  }
-  for (const l of p.fetch?.lanes ?? []) l.turn = Math.max(l.turn, Math.min(p.now, l.turn + overslept));
-}
-
-export function watchPaths(p: Phone): void {
-  for (const a of p.paths) {
-    keepConnected(p, a);
-    const state = a.state(p.now);
-    if (state !== a.told) {
-      a.told = state;
-      p.reporter.reportAt = Math.min(p.reporter.reportAt, p.now + REPORT_SOON);
-    }
-    if (state === PathState.Corrupt) p.wakeAt(a.shunned);
-    else if (state === PathState.Up) p.wakeAt(a.downAt());
-    else if (a.connected) p.wakeAt(a.hangupAt());
-  }
-}
-
-export function usable(p: Phone, rung: Rung): Path[] {
-  const able = p.paths.filter(
-    (a) => up(p, a) && (rung === 0 || (a.tick.planned && rung < Math.max(2, a.ladder.length))),
-  );
-  const trusted = (paths: Path[]) => paths.some((a) => !distrusts(p, a));
-  const willing = able.filter((a) => !a.tick.draining);
-  if (trusted(willing) && (!p.fetch || p.now < Math.max(p.fetch.offer.chosen + PATIENCE, p.viewing.due - MARGIN)))
-    return willing;
-  return trusted(able) ? [...willing, ...able.filter((a) => a.tick.draining)] : [];
-}
-
-export const describePaths = (p: Phone): PathReport[] =>
-  p.paths.map((a) => ({
-    link: a.link,
-    state: a.state(p.now),
-    signalKbps: a.signalKbps,
-    measuredKbps: a.tick.pathKbps,
-  }));

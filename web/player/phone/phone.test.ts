@@ -5,12 +5,12 @@ import { createHash } from "node:crypto";
 import { once } from "node:events";
 import { createInterface } from "node:readline";
 import { test } from "node:test";
-import { fromBase64 } from "../guide";
-import { fullName } from "../segment";
-import { decode, encode } from "../wire";
-import { type Reach } from "./path";
-import { type ConnectionEvent, Phone, type Segment } from "./phone";
-import { watch } from "./viewing";
+import { fromBase64 } from "../discovery";
+import { fullName } from "../media";
+import { decode, encode } from "../proto";
+import type { Reach } from "./path";
+import { type ConnectionEvent, Phone } from "./phone";
+import type { Segment } from "./state";
 
 /** One line from web/vectors: an input, and all that came of it. */
 interface Step {
@@ -29,7 +29,7 @@ interface Step {
 
 function apply(p: Phone, step: Step): void {
   if (step.do === "move") return p.move(step.now, step.reach);
-  if (step.do === "watch") return void watch(p, step.now, step.feed);
+  if (step.do === "watch") return void p.watch(step.now, step.feed);
   if (step.do === "receive") {
     for (const message of decode(Buffer.from(step.bytes, "base64"))) p.receive(step.now, step.link, message);
   } else if (step.do !== "advance" && step.do !== "new") return p.connection(step.now, step.link, step.do);

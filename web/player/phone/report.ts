@@ -1,31 +1,13 @@
-import { type Duration, GRANT_LIFE, MILLISECOND, Phase, type Report, SECOND, SLOT, div } from "../plan";
+import { GRANT_LIFE, MILLISECOND, Phase, type Report, SECOND, SLOT, div } from "../plan";
 import { level } from "./grant";
-import { type Path, describePaths, up, usable } from "./path";
-import type { Phone } from "./phone";
-import { USUAL_FOR } from "./settled";
-import { buffer } from "./viewing";
+import { Path } from "./path";
+import { describePaths, usable } from "./paths";
+import { topRung } from "./rung";
+import { State, buffer, up, waiting, wants } from "./state";
 
-const LINGER = 4 * SECOND;
-export const REPORT_SOON = 10 * MILLISECOND;
+const REPORT_TO_ALL_FOR = 30 * SECOND;
 
-export class Reporter {
-  home?: Path;
-  allUntil: Duration = 0;
-  reportAt: Duration = 0;
-  reported: Duration = 0;
-  inPlan = false;
-  admitted = false;
-  waited: Duration = 0;
-}
-
-export const wants = (p: Phone) => p.viewing.name !== "" && (!p.viewing.ended || p.now < p.viewing.due + LINGER);
-
-export function waiting(p: Phone): Duration {
-  if (p.viewing.name === "" || p.viewing.ended) return 0;
-  return Math.max(0, p.now - Math.max(p.viewing.due, p.reporter.reported));
-}
-
-export function report(p: Phone): void {
+export function report(p: State): void {
   const r = p.reporter;
   const wanting = wants(p);
   r.admitted &&= wanting;
@@ -35,7 +17,7 @@ export function report(p: Phone): void {
     if (!r.home) return;
     const told = {
       phase: r.admitted ? Phase.Playing : wanting ? Phase.Starting : Phase.Idle,
-      maxRung: p.topRung(),
+      maxRung: topRung(p),
       held: p.grant().grant.rung,
       bufferMs: div(buffer(p), MILLISECOND),
       waitedMs: div(r.waited + waiting(p), MILLISECOND),
@@ -52,10 +34,10 @@ export function report(p: Phone): void {
   p.wakeAt(r.reportAt);
 }
 
-function copyReport(p: Phone, home: Path, report: Report): void {
+function copyReport(p: State, home: Path, report: Report): void {
   for (const a of p.paths) {
     if (!p.reporter.inPlan || !a.tick.planned) a.grantedAt = p.now;
-    else if (up(p, a) && a.ticked > a.grantedAt + GRANT_LIFE + SLOT) doubtHome(p);
+    else if (up(p, a) && a.ticked > a.grantedAt + GRANT_LIFE + SLOT) reportToAll(p);
   }
   for (const a of p.paths) {
     const differs = p.holdsGrant() && level(a.granted.grant) !== level(home.granted.grant);
@@ -65,11 +47,11 @@ function copyReport(p: Phone, home: Path, report: Report): void {
   }
 }
 
-export function doubtHome(p: Phone): void {
-  p.reporter.allUntil = p.now + USUAL_FOR;
+export function reportToAll(p: State): void {
+  p.reporter.allUntil = p.now + REPORT_TO_ALL_FOR;
 }
 
-function chooseHome(p: Phone): Path | undefined {
+function chooseHome(p: State): Path | undefined {
   const { home } = p.reporter;
   const planned = usable(p, 1);
   if (planned.length > 0) {

@@ -1,9 +1,6 @@
+import { type ID, Kind, parseID, type Listing as Listed } from "../media";
 import type { Duration } from "../plan";
-import { type ID, Kind, type Listing as News, parseID } from "../segment";
-import { type Content, Listing, type Offer } from "./listing";
-import { sendWatch } from "./path";
-import type { Phone } from "./phone";
-import { waiting } from "./report";
+import type { Content, Offer } from "./path";
 
 /** Runs from one tap to the next. */
 export class Viewing implements Content {
@@ -26,7 +23,7 @@ export class Viewing implements Content {
     this.id = parseID(name);
   }
 
-  fits(l: News): boolean {
+  fits(l: Listed): boolean {
     return l.kind !== Kind.None && this.name !== "" && l.feed === this.name && [0, l.take].includes(this.id.take);
   }
 
@@ -45,19 +42,3 @@ export class Viewing implements Content {
     this.played++;
   }
 }
-
-/** Starts a new viewing of a feed, by its short or full name, and returns its number. The empty name stops watching. */
-export function watch(p: Phone, now: Duration, name: string): number {
-  p.now = now;
-  p.reporter.waited += waiting(p);
-  p.fetch = undefined;
-  p.viewing = new Viewing(p.viewing.number + 1, name, now, p.lastID + 1);
-  for (const a of p.paths) {
-    a.listing = new Listing();
-    sendWatch(p, a);
-  }
-  p.advance(now);
-  return p.viewing.number;
-}
-
-export const buffer = (p: Phone): Duration => Math.max(0, p.viewing.due - p.now);

@@ -2,7 +2,7 @@
 import { Reader, Writer } from "./coder";
 import type { Duration, Grant, Kbps, LinkID, PlanID, Report, Rung } from "./plan";
 import { MAX_PATHS, MAX_RUNGS, Phase, PathState } from "./plan";
-import { Kind, type Listing, MAX_SEGMENT_BYTES, MAX_TAKE, type Pieces } from "./segment";
+import { Kind, type Listing, MAX_SEGMENT_BYTES, MAX_TAKE, type Pieces } from "./media";
 
 export const VERSION = 3;
 export const PATH_URL = "/v1/path";

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Malformed } from "./coder";
 import { Manifest } from "./manifest";
-import { decode } from "./wire";
+import { decode } from "./proto";
 
 // phone.test.ts holds good messages against Go's. These are the bad ones.
 

@@ -1,7 +1,7 @@
-// Reads a link's guide: the venue's links, its feeds, and what a decoder needs for each. See internal/discovery.
+// Asks a link for the venue's links, its feeds, and what a decoder needs for each. See internal/discovery.
 import { Manifest } from "./manifest";
 import type { LinkID, Rung } from "./plan";
-import { type ID, fullName, sameRef } from "./segment";
+import { type ID, fullName, sameRef } from "./media";
 
 export interface Link {
   id: LinkID;

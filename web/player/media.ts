@@ -81,7 +81,7 @@ export function head(set: Pieces, n: number): Pieces {
 }
 
 /** How a segment of some length falls into pieces. */
-export class Cut {
+export class Layout {
   /** The length of every piece but the last. */
   readonly pieceBytes: number;
   readonly count: number;

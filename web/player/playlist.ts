@@ -6,7 +6,7 @@
 //
 // hls.js would wait for ever on a missing init segment, so a segment is listed only once that is here too. One whose
 // take no link has an init segment for is passed over as soon as a later take's is ready.
-import type { Ref } from "./segment";
+import type { Ref } from "./media";
 
 type Bytes = Uint8Array<ArrayBuffer>;
 
@@ -25,7 +25,7 @@ interface Listed {
 /** The URL of a segment's init segment, relative to the playlist. */
 const initURL = (ref: Ref) => `init/${ref.rung}/${ref.take}`;
 
-export class Reel {
+export class Playlist {
   private listed: Listed[] = [];
   /** Segments that wait for an init segment. */
   private pending: { ref: Ref; bytes: Bytes }[] = [];
@@ -95,7 +95,7 @@ export class Reel {
   }
 
   /** Waits for a segment, or an end, that no playlist has shown, as a server that blocks reloads does. */
-  async playlist(): Promise<string> {
+  async text(): Promise<string> {
     const over = () => this.ended && this.pending.length === 0 && this.listed.length > 0;
     while ((this.listed.at(-1)?.index ?? -1) < this.shown && !over()) {
       await new Promise<void>((wake) => (this.wake = wake));
