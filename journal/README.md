@@ -19,6 +19,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [The first rung](first-rung.md): the lowest, the granted, or the highest that comes in 70 ms.
 - [Booking](booking.md): how much of a link a plan may grant, and what each point costs.
 - [Rescue](rescue.md): when a phone moves a piece to another path, and when it starts again at a lower rung.
+- [Dialling](phone-dialling.md): two clients' rules for redialling became one, in the phone's core.
 - [One link's word](one-links-word.md): a phone keeps each link's claims apart, and believes the one that can be tested.
 - [The link's meter](link-meter.md): keeping the queue in the link, and measuring wire and paths.
 - [What one link carries](link-throughput.md): about 3 Gbit/s a core, and why one process should be told less.

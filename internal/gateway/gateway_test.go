@@ -7,7 +7,7 @@ import (
 	"net/http/httptest"
 	"sync"
 	"testing"
-	"time"
+	"testing/synctest"
 
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
 	"github.com/kestrel-fabric/kestrel/viewer"
@@ -41,21 +41,27 @@ func TestTwoRequestsAtOnceShareOneViewing(t *testing.T) {
 	}
 }
 
+// handlers is a network with no sockets, from a host's name to its server.
+type handlers map[string]http.HandlerFunc
+
+func (h handlers) RoundTrip(r *http.Request) (*http.Response, error) {
+	w := httptest.NewRecorder()
+	h[r.URL.Host](w, r)
+	return w.Result(), nil
+}
+
 func TestOneLinkCannotHideAFeed(t *testing.T) {
-	denied := make(chan struct{})
-	liar := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		defer close(denied)
-		_ = json.NewEncoder(w).Encode(discovery.Programme{})
-	}))
-	defer liar.Close()
-	honest := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		<-denied
-		time.Sleep(50 * time.Millisecond) // so that the liar's answer is all but sure to come first
-		_ = json.NewEncoder(w).Encode(discovery.Programme{Feeds: []discovery.Feed{{Name: "main"}}})
-	}))
-	defer honest.Close()
-	g := &gateway{guide: discovery.Client{HTTP: http.DefaultClient, URLs: []string{liar.URL, honest.URL}}}
-	if err := g.find(t.Context(), "main"); err != nil {
-		t.Error(err)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		links := handlers{
+			"liar": func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(discovery.Programme{}) },
+			"honest": func(w http.ResponseWriter, _ *http.Request) {
+				synctest.Wait() // until the liar's answer has been taken in
+				_ = json.NewEncoder(w).Encode(discovery.Programme{Feeds: []discovery.Feed{{Name: "main"}}})
+			},
+		}
+		g := &gateway{guide: discovery.Client{HTTP: &http.Client{Transport: links}, URLs: []string{"http://liar", "http://honest"}}}
+		if err := g.find(t.Context(), "main"); err != nil {
+			t.Error(err)
+		}
+	})
 }

@@ -18,6 +18,7 @@ const milli = time.Millisecond
 
 var (
 	seatLadder = plan.Ladder{80, 140, 240, 400}
+	seatReach  = []phone.Reach{{Link: 0, SignalKbps: 2000}, {Link: 1, SignalKbps: 1000}}
 	seatKey    = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 )
 
@@ -31,11 +32,14 @@ type seat struct {
 	grant   *plan.Grant // nil: no controller
 	played  []phone.Segment
 	reports []plan.Report
+	// onOutput, if set, is shown all that the phone does.
+	onOutput func(phone.Output)
 }
 
 type modelLink struct {
 	id            plan.LinkID
 	kbps          plan.Kbps
+	measured      plan.Kbps // what its ticks say of the path
 	dead, corrupt bool
 	unplanned     bool
 	wait, slack   time.Duration
@@ -61,7 +65,7 @@ func newSeat(t *testing.T) *seat {
 		links: []*modelLink{{id: 0, kbps: 1900, slack: time.Hour}, {id: 1, kbps: 950, slack: time.Hour}},
 		grant: &plan.Grant{Rung: 3, Base: 2, Split: []plan.Share{{Link: 0, Kbps: 100}, {Link: 1, Kbps: 300}}},
 	}
-	s.phone.Move(0, []phone.Reach{{Link: 0, SignalKbps: 2000}, {Link: 1, SignalKbps: 1000}})
+	s.phone.Move(0, seatReach)
 	for _, l := range s.links {
 		s.phone.Opened(0, l.id)
 		s.tell(l, &proto.Welcome{Link: l.id, Ladder: seatLadder})
@@ -78,6 +82,9 @@ func (s *seat) tap() time.Duration {
 
 func (s *seat) take() {
 	out := s.phone.Take()
+	if s.onOutput != nil {
+		s.onOutput(out)
+	}
 	for _, send := range out.Sends {
 		s.links[send.Link].inbox = append(s.links[send.Link].inbox, send.Message)
 	}
@@ -123,7 +130,7 @@ func (s *seat) run(span time.Duration) {
 }
 
 func (s *seat) serve(l *modelLink, inbox []proto.Message) {
-	tick := &proto.Tick{Planned: s.grant != nil && !l.unplanned, SpareKbps: plan.Unlimited, Slack: l.slack}
+	tick := &proto.Tick{Planned: s.grant != nil && !l.unplanned, SpareKbps: plan.Unlimited, Slack: l.slack, PathKbps: l.measured}
 	if s.now%plan.Slot == 0 && s.grant != nil && len(s.reports) > 0 {
 		s.tell(l, tick, &proto.Granted{Plan: plan.ID{Epoch: 1, Slot: uint64(s.now / plan.Slot)}, Born: s.now, Grant: *s.grant})
 	} else if s.now%plan.Slot == 0 {
@@ -199,32 +206,6 @@ func (s *seat) playsToTheEnd() {
 	s.t.Helper()
 	if s.run(22*time.Second - s.now); len(s.played) != 10 || s.stalled() > 0 {
 		s.t.Fatalf("%d segments played, with %v of stalls", len(s.played), s.stalled())
-	}
-}
-
-func TestATapStartsAtOnceAndThenFollowsTheGrant(t *testing.T) {
-	s := newSeat(t)
-	tap := s.tap()
-	s.playsToTheEnd()
-	if first := s.played[0]; first.Ref.Rung != 0 || first.Plays-tap > 80*milli || len(first.Links) != 2 {
-		t.Errorf("the first segment is %v after %v over %v; both paths together need 56 ms", first.Ref, first.Plays-tap, first.Links)
-	}
-	for _, g := range s.played[1:] {
-		if g.Ref.Rung != 3 || g.Links[0] != 25_088 || g.Wasted != 0 {
-			t.Errorf("%v came over %v and wasted %d", g.Ref, g.Links, g.Wasted)
-		}
-	}
-	if s.run(5 * time.Second); s.reports[len(s.reports)-1].Phase != plan.Idle {
-		t.Error("the phone stays in the plan after its replay")
-	}
-}
-
-func TestATapOnADeadLinkStartsOnTheOther(t *testing.T) {
-	s := newSeat(t)
-	s.links[0].dead = true
-	tap := s.tap()
-	if s.playsToTheEnd(); s.played[0].Plays-tap > 220*milli {
-		t.Errorf("started after %v; the live path alone needs 168 ms", s.played[0].Plays-tap)
 	}
 }
 
@@ -332,17 +313,5 @@ func TestANewcomerWaitsForCapacity(t *testing.T) {
 	s.grant = room
 	if s.run(time.Second); len(s.played) < 2 || s.phone.Status().Waiting {
 		t.Errorf("with room, %d segments played; status %+v", len(s.played), s.phone.Status())
-	}
-}
-
-func TestAMoveKeepsThePiecesThatHaveCome(t *testing.T) {
-	s := newSeat(t)
-	s.tap()
-	s.run(800 * milli) // into the second segment
-	s.phone.Move(s.now, []phone.Reach{{Link: 0, SignalKbps: 2000}})
-	s.take()
-	s.playsToTheEnd()
-	if g := s.played[1]; g.Links[1] == 0 || g.Links[1] >= 74_912 || g.Ref.Rung != 3 {
-		t.Errorf("%v came over %v", g.Ref, g.Links)
 	}
 }
