@@ -176,7 +176,7 @@ func (h *hall) forgePlans(t *testing.T) {
 func (h *hall) strangers(t *testing.T) {
 	password := h.authority.Password()
 	for _, c := range h.venue.Controllers {
-		for _, call := range []string{"GET status", "GET viewers/0", "PUT links/L0/drain", "POST replays", "POST demo/kill/leader"} {
+		for _, call := range []string{"GET status", "GET viewers/0", "PUT links/L0/drain", "POST replays"} {
 			method, path, _ := strings.Cut(call, " ")
 			url := "https://" + c.Console + "/api/v1/" + path
 			for _, headers := range [][]string{nil, {"Authorization", "Bearer " + h.secrets[1]}, {"Cookie", "__Host-kestrel=" + h.secrets[1]}} {

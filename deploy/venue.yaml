@@ -75,9 +75,5 @@ etcd:
 # Serves Go's profiles under /debug/pprof/ on every `ops` port. A reload applies a change.
 profiling: false
 
-# Set by `make up`, and never in a real venue.
-demo:
-  faults: "" # a server that kills nodes, which gives the console its kill buttons
-
 # How much of each link's payload a plan may grant. The rest is left for start-ups and rescues.
 book_percent: 98

@@ -23,8 +23,6 @@ type Status struct {
 	Feeds       []Feed    `json:"feeds"`
 	// Certificates names those that are outside their dates: Via's own, and those of peers that it has lately refused.
 	Certificates []string `json:"certificates,omitempty"`
-	// Demo says that nodes can be killed through the API.
-	Demo bool `json:"demo"`
 }
 
 // Slot is the newest plan, and what it took to make.

@@ -43,7 +43,6 @@ type Venue struct {
 
 	// Revoked names nodes that were lost or stolen. No other node connects with them.
 	Revoked []string `yaml:"revoked,omitempty"`
-	Demo    Demo     `yaml:"demo,omitempty"`
 	// Etcd, if it has endpoints, is the controllers' store instead of the one that they embed.
 	Etcd Etcd `yaml:"etcd,omitempty"`
 
@@ -64,13 +63,6 @@ func Default() *Venue {
 		ReplaysMB:     12_000,
 		CacheMB:       80,
 	}
-}
-
-// Demo is set by `kestrel-lab up`, and has no place in a real venue.
-type Demo struct {
-	// Faults is the URL of a server that kills nodes: POST /kill/leader and /kill/link/NAME. It gives the console its
-	// kill buttons.
-	Faults string `yaml:"faults,omitempty"`
 }
 
 // Controller is one replica.

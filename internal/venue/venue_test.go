@@ -72,7 +72,7 @@ feeds: [{name: main}, {name: main}]
 
 func FuzzParse(f *testing.F) {
 	f.Add([]byte(smallest))
-	f.Add([]byte(smallest + "name: &a x\nrevoked: [*a]\nladder_kbps: [1, two]\ndemo: {<<: {faults: y}, z: 1}"))
+	f.Add([]byte(smallest + "name: &a x\nrevoked: [*a]\nladder_kbps: [1, two]\netcd: {<<: {endpoints: y}, z: 1}"))
 	f.Fuzz(func(t *testing.T, text []byte) {
 		v, err := Parse(text)
 		if err != nil {

@@ -82,16 +82,8 @@ func Open(ctx context.Context, config Config) (_ *Demo, err error) {
 			d.Close()
 		}
 	}()
-	faults, err := newFaults(config.Loopback)
-	if err != nil {
-		return nil, err
-	}
 	d.Hall, err = drill.Open(ctx, drill.Setup{
 		Scenario: config.scenario(), Dir: config.Dir, Programs: config.Programs, Loopback: config.Loopback, OwnFeeds: true,
-		Edit: func(v *venue.Venue) error {
-			v.Demo.Faults = "http://" + faults
-			return nil
-		},
 	})
 	if err != nil {
 		return nil, err
@@ -108,7 +100,7 @@ func Open(ctx context.Context, config Config) (_ *Demo, err error) {
 		d.Film(c)
 	}
 	d.run(d.Play)
-	return d, d.serveFaults(faults)
+	return d, nil
 }
 
 // scenario is a ring of links, with fans who each reach two or three neighbours.

@@ -72,22 +72,28 @@ func (d *Demo) readdress(response *http.Response) error {
 			pairs = append(pairs, "https://"+link.Public+end, "http://"+response.Request.Host+"/"+link.Name+end)
 		}
 	}
-	body = []byte(strings.NewReplacer(pairs...).Replace(string(body)))
-	response.Body, response.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
-	response.Header.Set("Content-Length", strconv.Itoa(len(body)))
+	setBody(response, []byte(strings.NewReplacer(pairs...).Replace(string(body))))
 	return nil
 }
 
-// Console is the console of whichever controller is alive, signed in with the operator's certificate. Serve it on
-// loopback only.
+func setBody(response *http.Response, body []byte) {
+	response.Body, response.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
+	response.Header.Set("Content-Length", strconv.Itoa(len(body)))
+}
+
+// Console is the console of whichever controller is alive, signed in with the operator's certificate, and with buttons
+// that kill nodes. Serve it on loopback only.
 func (d *Demo) Console() http.Handler {
 	config := d.operator.ClientTLS(trust.Controller)
 	config.ServerName = operator.ServerName
-	proxy := &httputil.ReverseProxy{
-		Rewrite:   func(r *httputil.ProxyRequest) { r.Out.URL.Scheme, r.Out.URL.Host = "https", config.ServerName },
-		Transport: &http.Transport{DialContext: d.dialConsole, TLSClientConfig: config, IdleConnTimeout: 30 * time.Second},
-		ErrorLog:  quiet,
-	}
+	proxy := d.killing(&httputil.ReverseProxy{
+		Rewrite: func(r *httputil.ProxyRequest) {
+			r.Out.URL.Scheme, r.Out.URL.Host = "https", config.ServerName
+			r.Out.Header.Del("Accept-Encoding") // so that the page can be edited
+		},
+		Transport:      &http.Transport{DialContext: d.dialConsole, TLSClientConfig: config, IdleConnTimeout: 30 * time.Second},
+		ModifyResponse: d.addKillButtons, ErrorLog: quiet,
+	})
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// Any site can point its own name at loopback.
 		if host, _, _ := net.SplitHostPort(r.Host); !slices.Contains([]string{"localhost", "127.0.0.1"}, host) {
@@ -98,18 +104,12 @@ func (d *Demo) Console() http.Handler {
 	})
 }
 
-// dialConsole leaves the leader to the last, so that killing it does not cut the call that asked for it.
+// dialConsole connects to the first controller that is alive.
 func (d *Demo) dialConsole(ctx context.Context, network, _ string) (conn net.Conn, err error) {
-	leader, _ := d.Leader()
-	for _, leading := range []bool{false, true} {
-		for _, c := range d.Venue.Controllers {
-			if (c.Name == leader) != leading {
-				continue
-			}
-			if conn, err = d.dialBackhaul(ctx, network, c.Console); err == nil {
-				return conn, nil
-			}
+	for _, c := range d.Venue.Controllers {
+		if conn, err = d.dialBackhaul(ctx, network, c.Console); err == nil {
+			break
 		}
 	}
-	return nil, err
+	return conn, err
 }

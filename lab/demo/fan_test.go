@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/httpcall"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/origin/camera"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
@@ -171,12 +172,15 @@ func (f fan) wantNoLongStall(t *testing.T) []media.Ref {
 
 // kill presses one of the console's buttons.
 func (h *hall) kill(t *testing.T, what string) {
-	response, err := http.Post(serve(t, h.Console())+"/api/v1/demo/kill/"+what, "", nil)
+	console := serve(t, h.Console())
+	page, err := httpcall.Do(t.Context(), http.DefaultClient, http.MethodGet, console+"/", nil, 1<<20)
 	rig.Must(t, err)
-	defer response.Body.Close()
-	if response.StatusCode >= 300 {
-		t.Fatalf("kill %s: %s", what, response.Status)
+	if !strings.Contains(string(page.Bytes), `<button value="`+what+`">`) {
+		t.Fatalf("the console has no button to kill %s", what)
 	}
+	answer, err := httpcall.Do(t.Context(), http.DefaultClient, http.MethodPost, console+"/kill/"+what, nil, 1<<20)
+	rig.Must(t, err)
+	rig.Must(t, answer.Err())
 }
 
 func (f fan) outlivesLink(t *testing.T) {

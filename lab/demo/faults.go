@@ -1,54 +1,66 @@
 package demo
 
 import (
+	"bytes"
 	"context"
+	"errors"
+	"fmt"
+	"io"
 	"log/slog"
-	"net"
 	"net/http"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
-	"github.com/kestrel-fabric/kestrel/lab/drill/emulate"
 )
 
-// downFor is how long a node that the console has killed stays dead.
+// downFor is how long a node that has been killed from the console stays dead.
 const downFor = 10 * time.Second
 
-// newFaults picks the address of the server behind the console's kill buttons, which only the controllers need reach.
-func newFaults(loopback bool) (string, error) {
-	if !loopback {
-		return emulate.BackhaulAddress().String() + ":7999", nil
+// killScript works the kill buttons. It is a file of its own, since the console allows no inline script.
+const killScript = `const output = document.querySelector("#kill output");
+for (const button of document.querySelectorAll("#kill button")) {
+  button.onclick = async () => (output.textContent = await (await fetch("kill/" + button.value, { method: "POST" })).text());
+}`
+
+// addKillButtons puts buttons on the console's page as it passes. The real console can kill nothing.
+func (d *Demo) addKillButtons(response *http.Response) error {
+	if response.Request.URL.Path != "/" || response.StatusCode != http.StatusOK {
+		return nil
 	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		return "", err
+	page, err := io.ReadAll(response.Body)
+	buttons := []byte(`<p id="kill"><button value="leader">Kill the leader</button>`)
+	for _, link := range d.Venue.Links {
+		buttons = fmt.Appendf(buttons, ` <button value="link/%s">Kill %[1]s</button>`, link.Name)
 	}
-	return listener.Addr().String(), listener.Close()
+	buttons = append(buttons, ` <output></output></p><script type="module" src="kill.js"></script></header>`...)
+	err = errors.Join(err, response.Body.Close())
+	setBody(response, bytes.Replace(page, []byte("</header>"), buttons, 1))
+	return err
 }
 
-func (d *Demo) serveFaults(address string) error {
+// killing answers the kill buttons, and passes everything else to the console.
+func (d *Demo) killing(console http.Handler) http.Handler {
 	mux := http.NewServeMux()
+	mux.Handle("/", console)
+	mux.HandleFunc("GET /kill.js", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "text/javascript")
+		_, _ = io.WriteString(w, killScript)
+	})
 	mux.HandleFunc("POST /kill/link/{name}", func(w http.ResponseWriter, r *http.Request) {
 		if link, ok := d.Venue.Link(r.PathValue("name")); ok {
 			d.strike(w, link.Name)
 		} else {
-			http.Error(w, "no such link", http.StatusNotFound)
+			http.Error(w, "No such link.", http.StatusNotFound)
 		}
 	})
 	mux.HandleFunc("POST /kill/leader", func(w http.ResponseWriter, _ *http.Request) {
 		if leader, ok := d.Leader(); ok {
 			d.strike(w, leader)
 		} else {
-			http.Error(w, "no controller leads just now", http.StatusConflict)
+			http.Error(w, "No controller leads just now.", http.StatusConflict)
 		}
 	})
-	return d.Backhaul().Do(func() error {
-		listener, err := net.Listen("tcp", address)
-		if err == nil {
-			d.Serve(listener, http.NewCrossOriginProtection().Handler(mux))
-		}
-		return err
-	})
+	return http.NewCrossOriginProtection().Handler(mux)
 }
 
 func (d *Demo) strike(w http.ResponseWriter, name string) {
@@ -58,7 +70,7 @@ func (d *Demo) strike(w http.ResponseWriter, name string) {
 	}
 	slog.Info("killed", "node", name, "for", downFor)
 	d.running.Go(func() { d.revive(d.life, name) })
-	w.WriteHeader(http.StatusNoContent)
+	fmt.Fprintf(w, "Killed %s, for %v.", name, downFor)
 }
 
 func (d *Demo) revive(ctx context.Context, name string) {

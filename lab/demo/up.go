@@ -167,7 +167,7 @@ func (d *Demo) invite(say io.Writer, door, console *net.TCPAddr) error {
 	fmt.Fprintf(say, `
   Watch        %s
   On a phone   %s
-  Console      http://localhost:%d  can kill the leader, or a link that you click.
+  Console      http://localhost:%d  can kill the leader, or a link.
 
   Other players need a ticket:
     TICKET=%s

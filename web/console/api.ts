@@ -28,7 +28,6 @@ export interface Status {
   controllers: (Health & { console: string })[];
   origins: Health[];
   feeds: { name: string; title: string; live: boolean }[];
-  demo: boolean;
 }
 
 export interface Viewer {

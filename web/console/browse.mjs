@@ -29,10 +29,6 @@ await press("L5: up");
 await press("Drain");
 await page.locator('[data-name="L5"][data-state="draining"]').waitFor();
 await sees("Use again");
-await press("Kill");
-await sees("Killed L5");
-await press("Kill the leader");
-await sees("Watch the epoch rise");
 
 await page.getByLabel("Viewer").fill("<img src=x>");
 await press("Explain");
@@ -50,13 +46,13 @@ const other = createServer((_, response) => response.end("<title>A link's page</
 await new Promise((resolve) => other.on("listening", resolve));
 const attacker = await context.newPage();
 await attacker.goto(`http://127.0.0.1:${other.address().port}/`);
-const answer = attacker.waitForResponse(/demo\/kill/);
+const answer = attacker.waitForResponse(/replays$/);
 await attacker.evaluate(async (url) => {
   const ride = { credentials: "include", body: '{"drain":true}' };
   await fetch(`${url}/api/v1/links/L6/drain`, { ...ride, method: "PUT" }).catch(() => {});
   Object.assign(document.body.appendChild(document.createElement("form")), {
     method: "POST",
-    action: `${url}/api/v1/demo/kill/leader`,
+    action: `${url}/api/v1/replays`,
   }).submit();
 }, url);
 assert.equal((await answer).status(), 403);

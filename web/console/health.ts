@@ -1,6 +1,6 @@
 // The verdict at the top of the page, and the table of controllers and origins.
-import { type Health, type Status, call } from "./api";
-import { count, find, make, report, say } from "./dom";
+import { type Health, type Status } from "./api";
+import { count, find, make, say } from "./dom";
 
 /** What is wrong, the worst first. */
 function troubles(s: Status): string[] {
@@ -36,7 +36,6 @@ export function showHealth(s: Status) {
     ...s.controllers.map((node) => row("controller", node)),
     ...s.origins.map((node) => row("origin", node)),
   );
-  find("#kill-leader").hidden = !s.demo;
 }
 
 /** Says that the page's own controller has stopped answering, and offers the others. */
@@ -48,9 +47,3 @@ export function showSilence(last: Status) {
     verdict.append(Object.assign(make("a", "", other.name), { href: `https://${other.console}/` }), " ");
   }
 }
-
-find("#kill-leader").onclick = () =>
-  report(find("#nodes output"), async () => {
-    await call("POST", "demo/kill/leader");
-    return "Killed. Watch the epoch rise.";
-  });

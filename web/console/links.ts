@@ -49,9 +49,8 @@ export function showLinks(status: Status) {
 
 function showChosen() {
   const link = latest.links.find((link) => link.name === chosen);
-  const [text, drain, kill] = [find("#chosen p"), find("#drain"), find("#kill-link")];
+  const [text, drain] = [find("#chosen p"), find("#drain")];
   drain.hidden = !link;
-  kill.hidden = !link || !latest.demo;
   if (!link) return say(text, "Choose a link for its figures, or to drain it.", "dim");
   const rates = `declared ${rate(link.declared_kbps)}, granted ${rate(link.granted_kbps)}, sent ${rate(link.sent_kbps)}`;
   say(text, `${link.name} (${link.state}): ${count(link.phones)} phones, ${rates}`, "");
@@ -61,10 +60,5 @@ function showChosen() {
     report(output, async () => {
       await call("PUT", `links/${link.name}/drain`, { drain: !draining });
       return draining ? `${link.name} is in use again.` : `Viewers are moving off ${link.name}.`;
-    });
-  kill.onclick = () =>
-    report(output, async () => {
-      await call("POST", `demo/kill/link/${link.name}`);
-      return `Killed ${link.name}. It will be started again shortly.`;
     });
 }

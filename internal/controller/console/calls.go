@@ -4,10 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
-	"strings"
-	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/httpcall"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/operator"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
@@ -57,17 +54,4 @@ func (c *console) cut(w http.ResponseWriter, r *http.Request) (any, error) {
 		return nil, refuse(refusal.Status, "%s", refusal.Reason)
 	}
 	return replay, err
-}
-
-func (c *console) kill(_ http.ResponseWriter, r *http.Request) (any, error) {
-	faults := c.node.Venue().Demo.Faults
-	if faults == "" {
-		return nil, refuse(http.StatusNotFound, "only a demo can kill nodes")
-	}
-	url := faults + strings.TrimPrefix(r.URL.EscapedPath(), "/api/v1/demo")
-	answer, err := httpcall.Do(r.Context(), &http.Client{Timeout: 5 * time.Second}, http.MethodPost, url, nil, maxBodyBytes)
-	if err != nil {
-		return nil, err
-	}
-	return nil, answer.Err()
 }

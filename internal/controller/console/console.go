@@ -102,12 +102,10 @@ func (c *console) handler() http.Handler {
 	mux.Handle("POST /api/v1/session", call(c.signIn))
 	mux.Handle("DELETE /api/v1/session", call(signOut))
 	for pattern, answer := range map[string]call{
-		"GET /api/v1/status":                 c.status,
-		"GET /api/v1/viewers/{subject}":      c.viewer,
-		"PUT /api/v1/links/{name}/drain":     c.drain,
-		"POST /api/v1/replays":               c.cut,
-		"POST /api/v1/demo/kill/leader":      c.kill,
-		"POST /api/v1/demo/kill/link/{name}": c.kill,
+		"GET /api/v1/status":             c.status,
+		"GET /api/v1/viewers/{subject}":  c.viewer,
+		"PUT /api/v1/links/{name}/drain": c.drain,
+		"POST /api/v1/replays":           c.cut,
 	} {
 		mux.Handle(pattern, c.signedIn(answer))
 	}

@@ -85,9 +85,6 @@ func TestThePageInABrowser(t *testing.T) {
 	if t.Logf("%s", out); err != nil {
 		t.Fatal(err)
 	}
-	if first, second := <-s.killed, <-s.killed; first != "/kill/link/L5" || second != "/kill/leader" {
-		t.Errorf("the demo was asked to %s and %s", first, second)
-	}
 	if links := s.stadium.Snapshot(t.Context()).Links; !links[5].Drain || links[6].Drain {
 		t.Errorf("the operator's drain is %v, and the other site's %v", links[5].Drain, links[6].Drain)
 	}

@@ -40,7 +40,7 @@ func (s snapshot) leader() string {
 
 func (s snapshot) status() operator.Status {
 	return operator.Status{
-		Venue: s.venue.Name, Ladder: s.venue.Ladder, Leader: s.leader(), Demo: s.venue.Demo.Faults != "",
+		Venue: s.venue.Name, Ladder: s.venue.Ladder, Leader: s.leader(),
 		Slot: operator.Slot{
 			Epoch: s.Epoch, Number: s.Plan.ID.Slot, SolveMs: millis(s.Slot.Solve), CommitMs: millis(s.Slot.Commit), TotalMs: millis(s.Slot.Whole),
 		},

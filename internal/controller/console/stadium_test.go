@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"net/http"
-	"net/http/httptest"
 	"slices"
 	"sync"
 	"testing"
@@ -92,16 +90,13 @@ type served struct {
 	stadium *stadium
 	node    *node.Node
 	url     string
-	killed  chan string
 }
 
 func serveStadium(t *testing.T, links, viewers int) served {
-	s := served{killed: make(chan string, 8)}
-	faults := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { s.killed <- r.URL.Path }))
-	t.Cleanup(faults.Close)
+	var s served
 	address := rig.FreeAddress(t)
 	s.Rig, s.url = rig.New(t, 0, func(v *venue.Venue) {
-		v.Ladder, v.Demo.Faults, v.Links = venue.Default().Ladder, faults.URL, nil
+		v.Ladder, v.Links = venue.Default().Ladder, nil
 		v.Controllers = []venue.Controller{
 			{Name: "c0", Address: "c0:1", Console: address}, {Name: "c1", Address: "c1:1", Console: rig.FreeAddress(t)}, {Name: "c2", Address: "c2:1"},
 		}
