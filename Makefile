@@ -5,6 +5,7 @@ export PATH := $(PATH):/usr/sbin:/sbin:/usr/local/go/bin
 FUZZTIME ?= 5m
 FUZZ ?= .
 SEEDS ?= 1 20
+EVENING ?= random-faults
 RUNS ?= disks five random-7104 random-7105
 
 .PHONY: restart throughput promises bench hostile netem seeds simulate build up test race lint fuzz web deps help
@@ -30,8 +31,8 @@ simulate: ## Run the simulation on thousands of seeds, and check that it fails w
 	@tools/install go
 	go test ./lab/sim/elections ./lab/sim/origins -v -timeout 30m -seeds 5000 -mutants
 
-seeds: build deps ## Drill a small hall amid random faults, from the first of SEEDS to the last
-	tools/seeds bin/kestrel-lab runs/seeds $(SEEDS) $$(( ($$(nproc) + 3) / 4 ))
+seeds: build deps ## Drill EVENING, a small hall amid random faults, from the first of SEEDS to the last; or try random-night
+	tools/seeds bin/kestrel-lab $(EVENING) runs/seeds $(SEEDS) $$(( ($$(nproc) + 3) / 4 ))
 
 promises: build ## Tape phones amid faults, and hold the tapes against the promises; RUNS=full takes about 25 cores
 	tools/promises bin/kestrel-lab runs/promises $(RUNS)

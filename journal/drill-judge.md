@@ -15,6 +15,6 @@ wrote down. If it were wrong, so would be everything else here.
 
 A full-size match night, 760,000 segments, is judged in 4.7 s.
 
-A number says that something is wrong, not what. So `kestrel check --slowest N` tells the story of single viewings, and
+A number says that something is wrong, not what. So `kestrel-lab check --slowest N` tells the story of single viewings, and
 `--losses` splits the whole gap to the optimum by cause and by time. The first found the flaw in
 [drill-baseline.md](drill-baseline.md).
