@@ -8,6 +8,8 @@ import (
 	"github.com/vishvananda/netlink"
 	"golang.org/x/net/bpf"
 	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
 // Air is what happens to the packets between a link and its phones, besides their shaping.
@@ -23,6 +25,9 @@ type Air struct {
 	// LossPercent is each packet's chance of being lost, each way. One to a phone is lost after it has used the wire.
 	LossPercent float64
 }
+
+// maxHeldPackets bounds a delayer's queue. It is several seconds of a busy link's acknowledgements.
+const maxHeldPackets = 1 << 17
 
 // Delayer names the part of the kernel that holds packets back.
 type Delayer string
@@ -60,7 +65,7 @@ func (by Delayer) try() error {
 }
 
 // applyAir puts the air on a veth, given the link's end and the phones'.
-func (n *Network) applyAir(air Air, radio, far *Device) error {
+func (n *Network) applyAir(air Air, rate plan.Kbps, radio, far *Device) error {
 	if air.LossPercent > 0 {
 		if err := errors.Join(radio.lose(air.LossPercent), far.lose(air.LossPercent)); err != nil {
 			return err
@@ -74,7 +79,7 @@ func (n *Network) applyAir(air Air, radio, far *Device) error {
 	case n.delayer == NFQueue:
 		q, err := radio.delayByQueue(air)
 		if err == nil {
-			n.queues = append(n.queues, q)
+			n.serve(q, rate, air)
 		}
 		return err
 	}

@@ -19,7 +19,7 @@ type Network struct {
 	Backhaul, Phones *Space
 	hosts            []*Host
 	delayer          Delayer
-	queues           []*delayQueue
+	tickers          []*ticker
 }
 
 // Host is one node's place in a Network.
@@ -111,7 +111,7 @@ func (n *Network) AddWire(h *Host, port uint16, rate plan.Kbps, air Air) (*Wire,
 		h.Space.own(h.Public()),
 		radio.route(phoneRange, h.Public()),
 		far.route(single(h.Public()), netip.Addr{}),
-		n.applyAir(air, radio, far),
+		n.applyAir(air, rate, radio, far),
 	)
 	if err != nil {
 		return nil, err
@@ -125,11 +125,8 @@ func (n *Network) AddWire(h *Host, port uint16, rate plan.Kbps, air Air) (*Wire,
 
 // Close lets go of every namespace.
 func (n *Network) Close() {
-	for _, q := range n.queues {
-		q.closing.Store(true)
-	}
-	for _, q := range n.queues {
-		<-q.ended
+	for _, t := range n.tickers {
+		t.close()
 	}
 	for _, h := range n.hosts {
 		h.Space.Close()

@@ -4,10 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"runtime"
-	"sync"
-	"sync/atomic"
+	"slices"
 	"time"
 
 	"github.com/google/nftables"
@@ -19,37 +16,17 @@ import (
 
 // delayQueue delays the packets that come in by one device, on a kernel with no netem. A netfilter rule parks each in
 // the kernel (NFQUEUE) and sends us its number and its IP header. When its time has come, we send back a verdict that
-// lets it go on.
-//
-// All that follows from a packet is done within our system call: TCP takes the acknowledgement and sends more, and
-// the phone's socket receives that. So each link has a queue and a thread of its own. The thread wakes once a tick,
-// and not for each packet, which is why it does not use a library's reader.
+// lets it go on. The libraries for this wake for each packet and make a system call for each verdict.
 type delayQueue struct {
-	socket  int
-	closing atomic.Bool
-	ended   chan struct{}
+	socket int
+	held   *timetable
+	newest uint32 // the number of the last packet that came
 
-	mu    sync.Mutex
-	stats DelayStats
+	// Kept from step to step to spare the collector:
+	message  [1024]byte
+	came     []packet
+	verdicts []byte
 }
-
-// DelayStats says how faithfully packets were delayed by NFQueue.
-type DelayStats struct {
-	// Packets were delayed. Late of them were let go over LateAfter past their time. Overflowed more were lost because
-	// their thread fell too far behind.
-	Packets, Late, Overflowed int64
-	// Err is why a thread stopped, after which its link hears nothing.
-	Err error
-}
-
-const (
-	// A packet is noticed up to a tick after it came, and let go up to a tick after it is due, so never early.
-	tick = time.Millisecond
-	// LateAfter is well beyond what the ticks explain.
-	LateAfter = 5 * tick
-	// maxHeldPackets is several seconds of a busy link's acknowledgements.
-	maxHeldPackets = 1 << 17
-)
 
 // From linux/netfilter/nfnetlink_queue.h.
 const (
@@ -61,7 +38,7 @@ const (
 )
 
 func (d *Device) delayByQueue(air Air) (*delayQueue, error) {
-	q := &delayQueue{socket: -1, ended: make(chan struct{})}
+	q := &delayQueue{socket: -1, held: newTimetable(air)}
 	err := d.space.Do(func() error {
 		if err := q.bind(); err != nil {
 			return err
@@ -72,16 +49,6 @@ func (d *Device) delayByQueue(air Air) (*delayQueue, error) {
 		_ = unix.Close(q.socket)
 		return nil, fmt.Errorf("add a netfilter queue: %w", err)
 	}
-	go func() {
-		defer close(q.ended)
-		defer unix.Close(q.socket)
-		// The thread stands in for hardware, so it goes ahead of every process. Without root it cannot.
-		runtime.LockOSThread()
-		_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), -20)
-		if err := q.run(air); err != nil {
-			q.count(DelayStats{Err: fmt.Errorf("delay a link's packets: %w", err)})
-		}
-	}()
 	return q, nil
 }
 
@@ -136,51 +103,34 @@ func (d *Device) sendToQueue() error {
 	return c.Flush()
 }
 
-func (q *delayQueue) run(air Air) error {
-	held, began := newTimetable(air, rand.Int64N), time.Now()
-	message, verdicts := make([]byte, 1024), []byte(nil)
-	var came []packet
-	var newest uint32
-	for !q.closing.Load() {
-		var stats DelayStats
-		for came = came[:0]; ; {
-			n, err := unix.Read(q.socket, message)
-			if errors.Is(err, unix.EAGAIN) {
-				break
-			} else if err != nil {
-				return err
-			}
-			if p, ok := parsePacket(message[:n]); ok {
-				stats.Overflowed += int64(p.id - newest - 1)
-				came, newest = append(came, p), p.id
-			}
+// step notes the packets that have come, and lets go of those that are due. Its times count from began.
+func (q *delayQueue) step(began time.Time, stats *DelayStats) error {
+	q.came, q.verdicts = q.came[:0], q.verdicts[:0]
+	for {
+		n, err := unix.Read(q.socket, q.message[:])
+		if errors.Is(err, unix.EAGAIN) {
+			break
+		} else if err != nil {
+			return err
 		}
-		now := time.Since(began)
-		for _, p := range came {
-			held.add(now, p)
+		if p, ok := parsePacket(q.message[:n]); ok {
+			stats.Overflowed += int64(p.id - q.newest - 1)
+			q.came, q.newest = append(q.came, p), p.id
 		}
-		verdicts = verdicts[:0]
-		held.release(now, func(id uint32, late time.Duration) {
-			verdicts = appendVerdict(verdicts, id)
-			if stats.Packets++; late > LateAfter {
-				stats.Late++
-			}
-		})
-		q.count(stats)
-		for rest := verdicts; len(rest) > 0; {
-			n, err := unix.Write(q.socket, rest[:min(len(rest), 1024*verdictBytes)]) // within any send buffer
-			if err != nil {
-				return err
-			}
-			rest = rest[n:]
+	}
+	now := time.Since(began)
+	for _, p := range q.came {
+		q.held.add(now, p)
+	}
+	q.held.release(now, func(id uint32, late time.Duration) {
+		q.verdicts = appendVerdict(q.verdicts, id)
+		if stats.Packets++; late > LateAfter {
+			stats.Late++
 		}
-		// A signal that cuts either wait short does no harm.
-		if held.count == 0 {
-			const closeWithinMs = 50
-			_, _ = unix.Poll([]unix.PollFd{{Fd: int32(q.socket), Events: unix.POLLIN}}, closeWithinMs)
-		} else if rest := now.Truncate(tick) + tick - time.Since(began); rest > 0 {
-			nap := unix.NsecToTimespec(int64(rest))
-			_ = unix.Nanosleep(&nap, nil)
+	})
+	for verdicts := range slices.Chunk(q.verdicts, 1024*verdictBytes) { // each fits in the socket's buffer
+		if _, err := unix.Write(q.socket, verdicts); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -213,24 +163,4 @@ func appendVerdict(b []byte, id uint32) []byte {
 	b = append(b, make([]byte, 8+nl.SizeofNfgenmsg)...) // no sequence number, no port, and queue 0
 	b = host.AppendUint16(host.AppendUint16(b, verdictBytes-headersBytes), attrVerdict)
 	return network.AppendUint32(network.AppendUint32(b, verdictAccept), id)
-}
-
-func (q *delayQueue) count(more DelayStats) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	q.stats = q.stats.plus(more)
-}
-
-func (s DelayStats) plus(t DelayStats) DelayStats {
-	return DelayStats{s.Packets + t.Packets, s.Late + t.Late, s.Overflowed + t.Overflowed, errors.Join(s.Err, t.Err)}
-}
-
-// DelayStats adds up every link's. It is zero with Netem.
-func (n *Network) DelayStats() (sum DelayStats) {
-	for _, q := range n.queues {
-		q.mu.Lock()
-		sum = sum.plus(q.stats)
-		q.mu.Unlock()
-	}
-	return sum
 }

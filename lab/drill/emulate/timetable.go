@@ -1,6 +1,9 @@
 package emulate
 
-import "time"
+import (
+	"math/rand/v2"
+	"time"
+)
 
 // packet is one that the kernel holds for us.
 type packet struct {
@@ -10,8 +13,7 @@ type packet struct {
 
 // timetable decides in which tick each held packet is let go. Times count from any fixed moment.
 type timetable struct {
-	air    Air
-	random func(n int64) int64 // from 0 to n-1
+	air Air
 
 	due    map[int64][]uint32 // the packets of each tick, in the order in which they came
 	spare  [][]uint32         // emptied lists, to use again
@@ -20,8 +22,8 @@ type timetable struct {
 	count  int
 }
 
-func newTimetable(air Air, random func(int64) int64) *timetable {
-	return &timetable{air: air, random: random, due: map[int64][]uint32{}, newest: map[uint32]int64{}}
+func newTimetable(air Air) *timetable {
+	return &timetable{air: air, due: map[int64][]uint32{}, newest: map[uint32]int64{}}
 }
 
 // add holds a packet that came no later than now.
@@ -29,7 +31,7 @@ func (t *timetable) add(now time.Duration, p packet) {
 	if t.count++; t.count == 1 {
 		t.next = int64(now / tick)
 	}
-	at := now + t.air.RoundTrip + time.Duration(t.random(int64(t.air.Jitter)+1))
+	at := now + t.air.RoundTrip + rand.N(t.air.Jitter+1)
 	n := max(int64((at+tick-1)/tick), t.newest[p.source], t.next)
 	t.newest[p.source] = n
 	list, ok := t.due[n]

@@ -1,0 +1,119 @@
+package emulate
+
+import (
+	"errors"
+	"fmt"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+// ticker is a thread that serves a few links' delay queues once a tick.
+//
+// All that follows from a packet is done within the system call that lets it go: TCP takes the acknowledgement and
+// sends more, and the phone's socket receives that. So one thread cannot serve a hall. But waking costs about as much
+// as a tick's work for one link, so a thread for each link would waste cores.
+type ticker struct {
+	load  plan.Kbps // the sum of its links' rates, of which a lossy one's counts lossyCost times
+	ended chan struct{}
+
+	mu      sync.Mutex // guards these, and is held throughout a tick's work
+	queues  []*delayQueue
+	stats   DelayStats
+	closing bool
+}
+
+const (
+	// A packet is noticed up to a tick after it came, and let go up to a tick after it is due, so never early.
+	tick = time.Millisecond
+	// LateAfter is well beyond what the ticks explain.
+	LateAfter = 5 * tick
+	// maxTickerLoad takes about a third of a core.
+	maxTickerLoad = 2_000_000
+	// A lossy link sends no trains, so it has several times the acknowledgements.
+	lossyCost = 4
+)
+
+// DelayStats says how faithfully packets were delayed by NFQueue.
+type DelayStats struct {
+	// Packets were delayed. Late of them were let go over LateAfter past their time. Overflowed more were lost because
+	// their thread fell too far behind.
+	Packets, Late, Overflowed int64
+	// Err is why a thread stopped, after which its links hear nothing.
+	Err error
+}
+
+// DelayStats adds up every link's. It is zero with Netem.
+func (n *Network) DelayStats() (sum DelayStats) {
+	for _, t := range n.tickers {
+		t.mu.Lock()
+		s := t.stats
+		t.mu.Unlock()
+		sum = DelayStats{sum.Packets + s.Packets, sum.Late + s.Late, sum.Overflowed + s.Overflowed, errors.Join(sum.Err, s.Err)}
+	}
+	return sum
+}
+
+// serve gives a link's queue to the newest ticker, or to a new one if that has enough.
+func (n *Network) serve(q *delayQueue, rate plan.Kbps, air Air) {
+	if air.LossPercent > 0 {
+		rate *= lossyCost
+	}
+	if len(n.tickers) == 0 || n.tickers[len(n.tickers)-1].load+rate > maxTickerLoad {
+		t := &ticker{ended: make(chan struct{})}
+		n.tickers = append(n.tickers, t)
+		go t.run()
+	}
+	t := n.tickers[len(n.tickers)-1]
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.load, t.queues = t.load+rate, append(t.queues, q)
+}
+
+func (t *ticker) run() {
+	defer close(t.ended)
+	// The thread stands in for hardware, so it goes ahead of every process. Without root it cannot.
+	runtime.LockOSThread()
+	_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_FIFO, Priority: 1, Flags: unix.SCHED_FLAG_RESET_ON_FORK}, 0)
+	var idle []unix.PollFd
+	for began := time.Now(); ; {
+		next := time.Since(began).Truncate(tick) + tick
+		t.mu.Lock()
+		idle = idle[:0]
+		for _, q := range t.queues {
+			if err := q.step(began, &t.stats); err != nil {
+				t.stats.Err, t.closing = fmt.Errorf("delay a link's packets: %w", err), true
+			}
+			if q.held.count == 0 {
+				idle = append(idle, unix.PollFd{Fd: int32(q.socket), Events: unix.POLLIN})
+			}
+		}
+		closing, allIdle := t.closing, len(idle) == len(t.queues)
+		t.mu.Unlock()
+		// A signal that cuts either wait short does no harm.
+		switch rest := next - time.Since(began); {
+		case closing:
+			return
+		case allIdle:
+			const lookAgainMs = 20 // for a new queue, or the end
+			_, _ = unix.Poll(idle, lookAgainMs)
+		case rest > 0:
+			nap := unix.NsecToTimespec(int64(rest))
+			_ = unix.Nanosleep(&nap, nil)
+		}
+	}
+}
+
+func (t *ticker) close() {
+	t.mu.Lock()
+	t.closing = true
+	t.mu.Unlock()
+	<-t.ended
+	for _, q := range t.queues {
+		_ = unix.Close(q.socket)
+	}
+}
