@@ -72,12 +72,15 @@ func smallEvening(t *testing.T) (file, dir string) {
 }
 
 // wantRehearsed checks that every promise held in a run in which something really happened.
-func wantRehearsed(t *testing.T, dir string) {
+func wantRehearsed(t *testing.T, dir string, delayed bool) {
 	run, err := judge.Load(dir)
 	must(t, err)
 	v := run.Judge()
 	if !v.Held() || v.Measures["epochs"] < 2 || v.Measures["segments"] < 400 || v.Measures["multipath"] == 0 {
 		t.Errorf("held: %v, with %v", v.Held(), v.Measures)
+	}
+	if marked := v.Measures["delayed"] == 1; marked != delayed {
+		t.Errorf("the run is marked as delayed: %v, want %v", marked, delayed)
 	}
 }
 
@@ -91,7 +94,7 @@ func TestDrillHoldsEveryPromiseAsTheLeaderAndALinkFail(t *testing.T) {
 	out, err := cmd.CombinedOutput()
 	t.Logf("%s", out)
 	must(t, err)
-	wantRehearsed(t, dir)
+	wantRehearsed(t, dir, true)
 }
 
 func TestPhonesRefuseWhatALinkServesOnceItIsCorrupt(t *testing.T) {
@@ -162,7 +165,7 @@ func TestDrillOnManyMachines(t *testing.T) {
 			t.Errorf("machine %d: %v\n%s", place, err, &outputs[place])
 		}
 	}
-	wantRehearsed(t, filepath.Join(dir, "0"))
+	wantRehearsed(t, filepath.Join(dir, "0"), false)
 }
 
 func TestDrillLeavesNoProcessBehind(t *testing.T) {

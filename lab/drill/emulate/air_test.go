@@ -154,8 +154,11 @@ func TestAPhoneGetsTheLossEachWay(t *testing.T) {
 
 // A packet socket sees what the filter that loses packets sees, where a train is one packet.
 func TestOnlyALinkWithNoLossCarriesTrains(t *testing.T) {
-	for _, air := range []Air{{}, {LossPercent: 0.01}} {
-		r := newRig(t, 1_000_000, air, echo)
+	delayer, err := FindDelayer()
+	must(t, err)
+	for _, lossPercent := range []float64{0, 0.01} {
+		air := Air{RoundTrip: 50 * time.Millisecond, LossPercent: lossPercent}
+		r := newDelayedRig(t, 1_000_000, delayer, air, echo)
 		must(t, r.wire.SetPath(PhoneAt(0), 1_000_000))
 		conn, err := dial(r.Phones, PhoneAt(0).Address, r.link.Public(), time.Minute)
 		must(t, err)
@@ -170,7 +173,8 @@ func TestOnlyALinkWithNoLossCarriesTrains(t *testing.T) {
 			for n := 0; n >= 0; n, _ = unix.Read(tap, make([]byte, 2*bytes)) {
 				largest = max(largest, n)
 			}
-			if largest < 1500 || (largest > 1500) != (air == Air{}) {
+			// Trains of only two packets would be too costly for a full hall.
+			if lossPercent > 0 && largest != 1500 || lossPercent == 0 && largest <= 2*1500 {
 				t.Errorf("with %+v, the largest packet that came to %s had %d bytes", air, end, largest)
 			}
 		}
