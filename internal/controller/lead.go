@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/controller/store"
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/leadership"
+	"github.com/kestrel-fabric/kestrel/internal/core/controller/parts"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/solver"
 	"github.com/kestrel-fabric/kestrel/internal/record"
@@ -39,7 +40,7 @@ type leader struct {
 // draft is the plan under way.
 type draft struct {
 	plan    plan.Plan
-	parts   func() parts // ready by the time that the commit is
+	parts   func() parts.Parts // ready by the time that the commit is
 	taken   int
 	receipt store.Receipt
 	// solved and committed are on the controller's clock.
@@ -154,7 +155,7 @@ func (l *leader) solve(id plan.ID) {
 	l.mu.Unlock()
 	l.solver.Late = func() bool { return l.now()-began > searchTime }
 	p := l.solver.Next(id, reports, links, l.reign.Last())
-	l.draft = draft{plan: p, taken: taken, solved: l.now(), parts: sync.OnceValue(func() parts { return divide(p, reports) })}
+	l.draft = draft{plan: p, taken: taken, solved: l.now(), parts: sync.OnceValue(func() parts.Parts { return parts.Divide(p, reports) })}
 	go l.draft.parts()
 }
 
@@ -167,12 +168,12 @@ func (l *leader) send(born time.Duration) {
 		Digest: d.receipt.Digest, SolveMs: slot.Solve.Seconds() * 1000, Reports: slot.Reports,
 		CommitMs: slot.Commit.Seconds() * 1000, CommitBytes: slot.CommitBytes,
 	})
-	parts, signature := d.parts(), l.node.Keys.SignPlan(d.plan.ID)
+	divided, signature := d.parts(), l.node.Keys.SignPlan(d.plan.ID)
 	state, _ := l.store.State()
 
 	l.mu.Lock()
 	for link, s := range l.sessions {
-		s.offer(part{plan: d.plan, signature: signature, grants: parts.of(link), born: s.clock.OnLink(born), drain: state.Draining[link]})
+		s.offer(part{id: d.plan.ID, signature: signature, of: divided, born: s.clock.OnLink(born), drain: state.Draining[link]})
 	}
 	slot.Whole = l.now() - born
 	l.slot, l.plan = slot, d.plan
@@ -180,10 +181,11 @@ func (l *leader) send(born time.Duration) {
 
 	l.metrics.observe(slot, d.plan)
 	l.sent++
-	whole := l.sent%wholeEvery == 1 && l.node.Records != nil
+	whole := l.sent%record.WholePlanEvery == 1 && l.node.Records != nil
 	l.postcommit.Go(func() {
 		if time.Sleep(partsLeaveIn); whole {
-			l.node.Records.Write(describeWhole(d.plan, l.linkNames()))
+			names := l.linkNames()
+			l.node.Records.Write(record.WholePlan(d.plan, func(link plan.LinkID) string { return names[link] }))
 		}
 		collectEarly()
 	})

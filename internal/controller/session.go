@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/backhaul"
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/intake"
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/leadership"
+	"github.com/kestrel-fabric/kestrel/internal/core/controller/parts"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
@@ -39,6 +40,15 @@ type session struct {
 	clock   intake.Clock // guarded by the Controller's mu
 	parts   chan part    // holds the newest only
 	answers chan proto.Message
+}
+
+// part is what one link is yet to be sent.
+type part struct {
+	id        plan.ID
+	signature string
+	of        parts.Parts
+	born      time.Duration // on the link's clock
+	drain     bool
 }
 
 func (c *Controller) serveLinks(ctx context.Context) error {
@@ -240,7 +250,7 @@ func (s *session) write(ctx context.Context) {
 		case m := <-s.answers:
 			frame = proto.AppendFramed(frame[:0], m)
 		case p := <-s.parts:
-			*next = proto.Part{ID: p.plan.ID, Signature: p.signature, Born: p.born, Drain: p.drain, Grants: p.gather(next.Grants[:0])}
+			*next = proto.Part{ID: p.id, Signature: p.signature, Born: p.born, Drain: p.drain, Grants: p.of.Append(next.Grants[:0], s.link.Link)}
 			frame, last, next = proto.AppendFramed(frame[:0], next.ChangeFrom(last)), next, last
 		}
 		if s.conn.SetWriteDeadline(time.Now().Add(proto.ControlSilence)) != nil {

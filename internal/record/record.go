@@ -4,6 +4,7 @@ package record
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -20,7 +21,10 @@ type Line interface {
 func Seconds(t time.Time) float64 { return float64(t.UnixMicro()) / 1e6 }
 
 // Writer writes the records of one life of one process. It is safe for concurrent use, and a nil Writer writes nothing.
-type Writer struct{ file *os.File }
+type Writer struct{ to io.Writer }
+
+// NewWriter writes to anything, and is safe for concurrent use only if that is.
+func NewWriter(to io.Writer) *Writer { return &Writer{to} }
 
 // Create starts a new file for the node in dir. With no dir it returns a nil Writer.
 func Create(dir, node string) (*Writer, error) {
@@ -46,17 +50,17 @@ func (w *Writer) Write(line Line) {
 	}
 	fields, err := json.Marshal(line)
 	if err == nil {
-		_, err = w.file.Write(fmt.Appendf(nil, "{\"ev\":%q,%s\n", line.Ev(), fields[1:]))
+		_, err = w.to.Write(fmt.Appendf(nil, "{\"ev\":%q,%s\n", line.Ev(), fields[1:]))
 	}
 	if err != nil {
 		slog.Error("cannot write a record", "ev", line.Ev(), "error", err)
 	}
 }
 
-// Close ends the file.
+// Close ends the file of a Writer that Create made.
 func (w *Writer) Close() error {
 	if w == nil {
 		return nil
 	}
-	return w.file.Close()
+	return w.to.(io.Closer).Close()
 }

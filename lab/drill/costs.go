@@ -53,6 +53,9 @@ func (a *Account) Spoiled() bool {
 
 // Print writes the costs, the notes and any warning.
 func (a *Account) Print(w io.Writer) {
+	if len(a.usage)+len(a.machines)+len(a.notes) == 0 { // as after a simulation
+		return
+	}
 	fmt.Fprintf(w, "%-20s %6s %11s   %-14s %7s %6s\n", "Cost", "cores", "at the peak", "the largest: MB", "disk MB", "files")
 	sum := func(x, y float64) float64 { return x + y }
 	a.printCost(w, "links", string(trust.Link), sum)

@@ -150,18 +150,30 @@ func (h *Hall) makeFolder(context.Context) (err error) {
 		return err
 	}
 	h.Disks = cmp.Or(h.Disks, h.Dir)
-	if there, _ := os.ReadDir(h.Dir); len(there) > 0 {
-		if _, err := os.Stat(h.path(ScenarioFile)); err != nil {
-			return fmt.Errorf("%s is neither empty nor the folder of an earlier drill", h.Dir)
-		}
+	if h.late { // the folder has this drill's earlier records
+		err = errors.Join(os.MkdirAll(h.Dir, 0o755), h.Scenario.Save(h.path(ScenarioFile)))
+	} else if _, err = Prepare(h.Dir, h.Scenario); err == nil {
+		err = os.RemoveAll(h.Folder(""))
 	}
-	if !h.late {
-		for _, folder := range []string{h.path(RecordsFolder), h.path(peersFolder), h.path(LogsFolder), h.path(ProfilesFolder), h.Folder("")} {
-			err = errors.Join(err, os.RemoveAll(folder))
-		}
+	if err != nil {
+		return err
 	}
 	h.leaders = newLeaders(h.path(RecordsFolder), h.path(peersFolder))
-	return errors.Join(err, os.MkdirAll(h.path(LogsFolder), 0o755), h.Scenario.Save(h.path(ScenarioFile)))
+	return os.MkdirAll(h.path(LogsFolder), 0o755)
+}
+
+// Prepare makes the folder of a run, in place of any earlier run there, and returns the folder for its records.
+func Prepare(dir string, s *scenario.Scenario) (records string, err error) {
+	if there, _ := os.ReadDir(dir); len(there) > 0 {
+		if _, err := os.Stat(filepath.Join(dir, ScenarioFile)); err != nil {
+			return "", fmt.Errorf("%s is neither empty nor the folder of an earlier run", dir)
+		}
+	}
+	for _, folder := range []string{RecordsFolder, peersFolder, LogsFolder, ProfilesFolder} {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(dir, folder)))
+	}
+	records = filepath.Join(dir, RecordsFolder)
+	return records, errors.Join(err, os.MkdirAll(records, 0o755), s.Save(filepath.Join(dir, ScenarioFile)))
 }
 
 func (h *Hall) build(context.Context) (err error) {

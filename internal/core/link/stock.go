@@ -49,15 +49,16 @@ type Hints struct {
 
 // Standing is how things stand for one viewer on the link.
 type Standing struct {
-	// Grant is zero unless Granted.
+	// Grant, and the part of the link that it is worth, are zero unless Granted.
 	Grant                      plan.Grant
+	ShareKbps                  plan.Kbps
 	Granted, Planned, Draining bool
 }
 
 // Standing tells how things stand for a viewer.
 func (l *Link) Standing(now time.Duration, id plan.ViewerID) Standing {
 	grant, granted := l.ledger.Grant(now, id)
-	return Standing{Grant: grant, Granted: granted, Planned: l.ledger.Fresh(now), Draining: l.leaving()}
+	return Standing{Grant: grant, ShareKbps: l.ledger.Share(grant), Granted: granted, Planned: l.ledger.Fresh(now), Draining: l.leaving()}
 }
 
 // player is what the link has gathered of one stock player.

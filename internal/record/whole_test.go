@@ -1,4 +1,4 @@
-package controller
+package record
 
 import (
 	"encoding/json"
@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
-	"github.com/kestrel-fabric/kestrel/internal/record"
 )
 
 func TestAWholePlanReadsBackAsItsRecord(t *testing.T) {
@@ -14,12 +13,12 @@ func TestAWholePlanReadsBackAsItsRecord(t *testing.T) {
 		{Viewer: 1, Waiting: true},
 		{Viewer: 1 << 63, Rung: 2, Split: []plan.Share{{Link: 0, Kbps: 400}, {Link: 9, Kbps: 2000}}},
 	}}
-	want := record.Grants{Epoch: 2, Slot: 7, Grants: []record.Grant{
+	want := Grants{Epoch: 2, Slot: 7, Grants: []Grant{
 		{Viewer: 1, SplitKbps: map[string]plan.Kbps{}},
 		{Viewer: 1 << 63, Rung: 2, SplitKbps: map[string]plan.Kbps{"L0": 400, `"north"`: 2000}},
 	}}
-	var got record.Grants
-	text, err := json.Marshal(describeWhole(p, map[plan.LinkID]string{0: "L0", 9: `"north"`}))
+	var got Grants
+	text, err := json.Marshal(WholePlan(p, func(link plan.LinkID) string { return map[plan.LinkID]string{0: "L0", 9: `"north"`}[link] }))
 	if err != nil || json.Unmarshal(text, &got) != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %s, %v", text, err)
 	}

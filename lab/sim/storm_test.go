@@ -1,4 +1,4 @@
-package elections
+package sim
 
 import (
 	"flag"

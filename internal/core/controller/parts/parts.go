@@ -1,0 +1,51 @@
+// Package parts divides a plan into the part that each link is sent.
+package parts
+
+import (
+	"slices"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+// Parts is a divided plan. It does not change, so each link's part can be gathered when its connection is ready for it.
+type Parts struct {
+	grants []plan.Grant
+	places [][]int32 // by link: the positions of its grants
+}
+
+// Divide gives a viewer's grant to every link among its paths, share or no share, so that any one of them can tell it.
+// Both the plan and the reports that it was made from are sorted by viewer.
+func Divide(p plan.Plan, reports []plan.Report) Parts {
+	var places [][]int32
+	for i, g := range p.Grants {
+		for len(reports) > 0 && reports[0].Viewer < g.Viewer {
+			reports = reports[1:]
+		}
+		if len(reports) == 0 {
+			break
+		}
+		for _, path := range reports[0].Paths {
+			if g.Waiting && path.State == plan.Down { // a link turns newcomers away while it has viewers who wait
+				continue
+			}
+			if missing := int(path.Link) + 1 - len(places); missing > 0 {
+				places = append(places, make([][]int32, missing)...)
+			}
+			if mine := places[path.Link]; len(mine) == 0 || mine[len(mine)-1] != int32(i) { // a phone may list a link twice
+				places[path.Link] = append(mine, int32(i))
+			}
+		}
+	}
+	return Parts{p.Grants, places}
+}
+
+// Append adds a link's part to some grants.
+func (ps Parts) Append(grants []plan.Grant, link plan.LinkID) []plan.Grant {
+	if int(link) < len(ps.places) {
+		grants = slices.Grow(grants, len(ps.places[link]))
+		for _, i := range ps.places[link] {
+			grants = append(grants, ps.grants[i])
+		}
+	}
+	return grants
+}

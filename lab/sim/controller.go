@@ -1,0 +1,229 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/controller/delta"
+	"github.com/kestrel-fabric/kestrel/internal/core/controller/intake"
+	"github.com/kestrel-fabric/kestrel/internal/core/controller/leadership"
+	"github.com/kestrel-fabric/kestrel/internal/core/controller/parts"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/core/solver"
+	"github.com/kestrel-fabric/kestrel/internal/record"
+	"github.com/kestrel-fabric/kestrel/lab/scenario"
+)
+
+// controller does for a controller's cores what package controller does, a step at a time, so that a fault can fall
+// between any two.
+type controller struct {
+	process
+	replica
+	controllerMemory
+}
+
+type controllerMemory struct {
+	machine *leadership.Machine
+	intake  intake.Intake
+	lines   []*line // by link; nil where there is none
+	ticker  *alarm
+	solver  *solver.Solver
+	last    plan.Plan // the newest that it knows to be in the store
+	draft   plan.Plan
+	reports []plan.Report // that the draft was made from
+	// taken is the intake's count of reports at the draft, and counted that at the last plan.
+	taken, counted int
+	solved         time.Duration
+	sent           int
+}
+
+const tickEvery = 10 * ms
+
+// solveTime is about what the solver takes on one core.
+func solveTime(viewers int) time.Duration { return ms + time.Duration(viewers)*time.Microsecond/2 }
+
+func newController(w *world, name string) *controller {
+	c := &controller{replica: newReplica()}
+	c.launch(w, name, c.begin, c.end)
+	return c
+}
+
+func (c *controller) begin() {
+	c.controllerMemory = controllerMemory{machine: leadership.New(c.name, 0), lines: make([]*line, len(c.links)), ticker: c.newAlarm(c.tick)}
+	c.intake.Verify = func(plan.ViewerID, string) bool { return true } // these links show only what they were shown
+	c.every(time.Second, func() { c.intake.Sweep(c.clock()) })
+	c.rejoin()
+	c.tick()
+}
+
+func (c *controller) end() {
+	c.voting, c.inTouch = false, 0
+	for _, n := range c.lines {
+		if n != nil {
+			n.closeAtController()
+		}
+	}
+}
+
+func (c *controller) tick() {
+	now := c.clock()
+	view := leadership.View{StoreReady: c.ready(), Head: c.glimpsed.head, Links: c.intake.Summary(now, len(c.links))}
+	if c.store.leader == c {
+		view.WonTerm = c.store.term
+	}
+	c.do(c.machine.Tick(now, view))
+}
+
+func (c *controller) do(step leadership.Step) {
+	switch step.Action {
+	case leadership.Wait:
+		next := c.clock() + tickEvery
+		if due := c.machine.Due(); due > c.clock()-ms {
+			next = min(next, due)
+		}
+		c.ticker.set(next)
+	case leadership.Claim:
+		c.claim(step)
+	case leadership.Solve:
+		now := c.clock()
+		c.reports, c.taken = c.intake.Reports(now), c.intake.Taken()
+		c.draft = c.solver.Next(step.Head.Plan, c.reports, c.intake.Statuses(now), c.last)
+		c.promises.solved(c.draft)
+		c.later(solveTime(len(c.reports)), func() {
+			c.solved = c.clock()
+			c.do(c.machine.Solved())
+		})
+	case leadership.Commit:
+		c.commit(step)
+	case leadership.Send:
+		if c.mishap(0.03) {
+			c.ambush()
+		}
+		c.later(0, func() { c.send(step.Born) })
+	}
+}
+
+// ambush is an order that chance alone seldom finds: the leader sleeps with an acknowledged plan in hand, and wakes
+// to find that a link has just started again and remembers nothing.
+func (c *controller) ambush() {
+	lasts, l := c.between(3*plan.Slot, plan.GrantLife), c.links[c.random.IntN(len(c.links))]
+	c.After(lasts, c.apply(scenario.Event{Do: scenario.Pause, ForS: lasts.Seconds()}, &c.process))
+	c.After(lasts-c.between(plan.Slot, plan.Slot*3/2), func() {
+		c.After(10*ms, c.apply(scenario.Event{Do: scenario.Kill, ForS: 0.01}, &l.process))
+	})
+}
+
+func digest(p plan.Plan) string {
+	if p.ID == (plan.ID{}) {
+		return ""
+	}
+	return delta.Digest(delta.Whole(p))
+}
+
+func (c *controller) claim(step leadership.Step) {
+	c.call(func(s *state) bool {
+		if s.head != step.Over {
+			return false
+		}
+		s.head = step.Head
+		return true
+	}, func(outcome leadership.Outcome, after state) {
+		if found := after.plan; outcome == leadership.Acknowledged {
+			c.tell("%s leads epoch %d from plan %v: %s", c.name, step.Head.Epoch, found.ID, step.Why)
+			c.last, c.solver, c.counted = found, solver.New(c.scenario.Ladder), c.intake.Taken()-c.intake.Viewers()
+			c.promises.tookOver(c.name, step.Head.Epoch, found.ID)
+			c.log.Write(record.Takeover{
+				T: c.seconds(c.Now), Node: c.name, Epoch: step.Head.Epoch, FromEpoch: found.ID.Epoch, FromSlot: found.ID.Slot, FromDigest: digest(found),
+			})
+		}
+		c.machine.Claimed(c.clock(), outcome)
+		c.do(leadership.Step{})
+	})
+}
+
+func (c *controller) commit(step leadership.Step) {
+	draft := c.draft
+	c.call(func(s *state) bool {
+		if s.head.Epoch != step.Head.Epoch || !s.head.Plan.Before(step.Head.Plan) {
+			return false
+		}
+		s.head, s.plan = step.Head, draft
+		return true
+	}, func(outcome leadership.Outcome, _ state) {
+		if outcome == leadership.Acknowledged {
+			c.last = draft
+			c.promises.acknowledged(c.name, draft.ID)
+		}
+		c.do(c.machine.Committed(c.clock(), outcome))
+	})
+}
+
+func (c *controller) send(born time.Duration) {
+	p := c.draft
+	if c.log != nil {
+		c.log.Write(record.Plan{
+			T: c.seconds(c.Now), Node: c.name, Epoch: p.ID.Epoch, Slot: p.ID.Slot, Digest: digest(p),
+			SolveMs: milliseconds(c.solved - born), Reports: c.taken - c.counted, CommitMs: milliseconds(c.clock() - c.solved),
+		})
+		if c.sent++; c.sent%record.WholePlanEvery == 1 {
+			c.log.Write(record.WholePlan(p, func(link plan.LinkID) string { return c.links[link].name }))
+		}
+	}
+	c.counted = c.taken
+	divided := parts.Divide(p, c.reports)
+	for id, n := range c.lines {
+		if n != nil {
+			n.down.send(&proto.Part{ID: p.ID, Born: n.clock.OnLink(born), Grants: divided.Append(nil, plan.LinkID(id))})
+		}
+	}
+	c.do(leadership.Step{})
+}
+
+// receive takes in a link's message, or with nil the end of its line.
+func (c *controller) receive(n *line, message proto.Message) {
+	now, id := c.clock(), n.link.id
+	serves := int(c.scenario.Links[id].Kbps / c.scenario.Ladder[0])
+	if join, ok := message.(*proto.Join); ok && c.lines[id] != n {
+		if old := c.lines[id]; old != nil {
+			old.closeAtController()
+		}
+		n.clock.Observe(now, join.Clock)
+		c.lines[id] = n
+		if c.intake.ForgetTickets(id); join.WantsFence {
+			c.fence(n)
+		}
+	}
+	if message == nil || c.lines[id] != n {
+		n.closeAtController()
+		return
+	}
+	switch m := message.(type) {
+	case *proto.Tickets:
+		for _, t := range m.Changed {
+			c.intake.Show(id, t.Viewer, t.Token, intake.Quota(serves))
+		}
+	case *proto.Batch:
+		n.down.send(&proto.Heard{})
+		m.Status.Link = id
+		c.intake.Repeat(plan.ID{Epoch: m.Epoch, Slot: m.Slot}, func() bool { return true }) // these links repeat only what they were sent
+		c.intake.Take(now, intake.Link{Status: m.Status, Sent: n.clock.Observe(now, m.Clock), Starved: m.Starved, Serves: serves}, m.Reports)
+	}
+}
+
+// fence tells a link that has just started the epoch, as soon as there is one and a majority confirms it.
+func (c *controller) fence(n *line) {
+	again := func() { c.later(20*ms, func() { c.fence(n) }) }
+	switch {
+	case n.up.closed:
+	case !c.ready() || c.glimpsed.head.Epoch == 0:
+		again()
+	default:
+		c.call(func(*state) bool { return false }, func(outcome leadership.Outcome, read state) {
+			if outcome == leadership.Unknown {
+				again()
+			} else {
+				n.down.send(&proto.Fence{Epoch: read.head.Epoch})
+			}
+		})
+	}
+}

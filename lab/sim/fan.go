@@ -1,0 +1,247 @@
+package sim
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/phone"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/record"
+	"github.com/kestrel-fabric/kestrel/lab/scenario"
+	"github.com/kestrel-fabric/kestrel/lab/sim/network"
+)
+
+// ticket is as long as a real one.
+var ticket = strings.Repeat("t", 200)
+
+// phoneFrameBytes is what WebSocket and TLS add to a phone's frame.
+const phoneFrameBytes = 6 + 22
+
+// fan is one viewer. It does for a phone's core what package viewer does, and taps and moves as the scenario says.
+type fan struct {
+	process
+	scenario.Viewer              // with the paths that its radio reports
+	routes          []*route     // to every link that it has ever reached
+	phone           *phone.Phone // nil until it has started
+	wake            *alarm
+	watching        int             // the event of the open viewing; -1 if there is none
+	buffered        []phone.Segment // of that viewing, and not yet in the records
+	wasted          int             // told with segments that never played
+}
+
+type route struct {
+	link *linkNode
+	path *network.Path
+	conn *phoneConn // nil between connections
+}
+
+func newFan(w *world, v scenario.Viewer) *fan {
+	f := &fan{Viewer: v, watching: -1}
+	f.process = process{world: w, name: fmt.Sprint("viewer ", v.ID), start: f.begin, die: f.end}
+	if f.reshape(v.Paths); !v.Cold {
+		w.After(w.between(zero/2, zero*4/5), f.boot)
+	}
+	return f
+}
+
+func (f *fan) begin() {
+	f.phone, f.wake = phone.New(phone.Config{
+		Ticket: ticket, ManifestKeys: []ed25519.PublicKey{f.contents.key.Public().(ed25519.PublicKey)},
+		Rungs: int(f.scenario.MaxRung(f.ID)) + 1, Seed: f.random.Uint32(), Alloc: f.contents.newRoom, Open: f.contents.open,
+	}), f.newAlarm(f.advance)
+	if f.move(); f.watching >= 0 { // it has crashed, and the fan taps again
+		f.tap(f.watching)
+	}
+}
+
+func (f *fan) end() {
+	f.buffered = nil
+	for _, r := range f.routes {
+		r.hangUp()
+	}
+}
+
+func (f *fan) route(id plan.LinkID) *route {
+	for _, r := range f.routes {
+		if r.link.id == id {
+			return r
+		}
+	}
+	f.routes = append(f.routes, &route{link: f.links[id], path: f.links[id].wire.NewPath(0)})
+	return f.routes[len(f.routes)-1]
+}
+
+// reshape sets the true ceilings.
+func (f *fan) reshape(paths scenario.Paths) {
+	for _, name := range slices.Sorted(maps.Keys(paths)) {
+		id, _ := f.scenario.LinkID(name)
+		f.route(id)
+	}
+	for _, r := range f.routes {
+		r.path.Kbps = paths[r.link.name]
+	}
+}
+
+// move tells the phone what its radio reports.
+func (f *fan) move() {
+	var reach []phone.Reach
+	for _, r := range f.routes {
+		if ceiling, ok := f.Paths[r.link.name]; ok {
+			reach = append(reach, phone.Reach{Link: r.link.id, SignalKbps: f.Signal(ceiling)})
+		} else {
+			r.hangUp()
+		}
+	}
+	f.phone.Move(f.clock(), reach)
+	f.work()
+}
+
+// act applies one of the scenario's events.
+func (f *fan) act(index int) {
+	switch e := f.scenario.Events[index]; {
+	case e.Do == scenario.Move:
+		if f.reshape(e.Paths); !e.Silent {
+			f.Paths = e.Paths
+			f.run(f.life, f.move)
+		}
+	case e.Do == scenario.Watch && f.life == 0:
+		f.watching = index
+		f.boot()
+	default:
+		f.run(f.life, func() { f.tap(index) })
+	}
+}
+
+func (f *fan) tap(index int) {
+	f.writePlayed()
+	for _, s := range f.buffered {
+		f.wasted += s.Wasted
+	}
+	f.buffered, f.watching = f.buffered[:0], index
+	f.phone.Watch(f.clock(), f.scenario.Events[index].Feed) // a leave has no feed
+	f.work()
+}
+
+func (f *fan) advance() {
+	f.phone.Advance(f.clock())
+	f.work()
+}
+
+// work follows every event of the phone's.
+func (f *fan) work() {
+	out := f.phone.Take()
+	for _, r := range f.routes {
+		var frame []byte
+		for _, send := range out.Sends {
+			if send.Link == r.link.id {
+				frame = proto.Append(frame, send.Message)
+			}
+		}
+		if frame != nil && r.conn != nil {
+			r.conn.socket.Write(frame, len(frame)+phoneFrameBytes)
+		}
+		if slices.Contains(out.Hangups, r.link.id) {
+			r.hangUp()
+		}
+		if slices.Contains(out.Dials, r.link.id) {
+			f.dial(r)
+		}
+	}
+	for _, s := range out.Segments {
+		f.promises.played(f, s)
+		f.writePlayed()
+		f.buffered = append(f.buffered, s)
+	}
+	f.wake.set(out.Wake)
+}
+
+// writePlayed writes down the segments that have begun to play.
+func (f *fan) writePlayed() {
+	for ; len(f.buffered) > 0 && f.trueTime(f.buffered[0].Plays) < f.Now; f.buffered = f.buffered[1:] {
+		s := f.buffered[0]
+		seconds := func(t time.Duration) float64 { return f.seconds(f.trueTime(t)) }
+		line := record.Segment{
+			Viewer: plan.ViewerID(f.ID), Watch: f.watching, Feed: s.Ref.Feed, Seq: s.Ref.Seq, Rung: s.Ref.Rung,
+			Bytes: len(s.Bytes), SHA256: hexOf(f.contents.digestOf(s.Bytes)),
+			Requested: seconds(s.Requested), Done: seconds(s.Done), Played: seconds(s.Plays),
+			Epoch: s.Plan.Epoch, Slot: s.Plan.Slot, GrantedRung: s.GrantedRung, Links: map[string]int{}, Wasted: s.Wasted + f.wasted,
+		}
+		for link, bytes := range s.Links {
+			line.Links[f.links[link].name] = bytes
+		}
+		f.wasted = 0
+		f.crowd.Write(line)
+	}
+}
+
+// phoneConn is a phone's end of a connection.
+type phoneConn struct {
+	fan    *fan
+	route  *route
+	socket *network.Socket
+}
+
+func (f *fan) dial(r *route) {
+	r.hangUp()
+	near, far := r.path.Dial()
+	r.conn = &phoneConn{f, r, near}
+	near.Handler, far.Handler = r.conn, &linkConn{node: r.link, socket: far, viewer: plan.ViewerID(f.ID)}
+	syn.write(near)
+}
+
+func (r *route) hangUp() {
+	if r.conn != nil {
+		r.conn.socket.Close()
+		r.conn = nil
+	}
+}
+
+// Received implements network.Handler.
+func (c *phoneConn) Received(frame any) {
+	if f := c.fan; f.running() {
+		c.read(frame)
+	} else {
+		f.run(f.life, func() { c.read(frame) })
+	}
+}
+
+func (c *phoneConn) read(frame any) {
+	if c.route.conn != c {
+		return
+	}
+	f, now, link := c.fan, c.fan.clock(), c.route.link.id
+	switch frame := frame.(type) {
+	case handshake:
+		if frame == switching {
+			f.phone.Opened(now, link)
+		} else if (frame + 1).write(c.socket); frame == synAck {
+			f.phone.Accepted(now, link)
+		}
+	case []proto.Message:
+		for _, m := range frame {
+			if _, video := m.(*proto.Chunk); !video { // encoding rounds its times
+				m = decode(proto.Append(nil, m))[0]
+			}
+			f.phone.Receive(now, link, m)
+		}
+		f.phone.Advance(now)
+	}
+	f.work()
+}
+
+// Reset implements network.Handler.
+func (c *phoneConn) Reset() {
+	f := c.fan
+	f.run(f.life, func() {
+		if c.route.conn == c {
+			c.route.conn = nil
+			f.phone.Lost(f.clock(), c.route.link.id)
+			f.work()
+		}
+	})
+}

@@ -1,0 +1,147 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/controller/intake"
+	"github.com/kestrel-fabric/kestrel/internal/core/link"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/lab/scenario"
+)
+
+// line is one connection between a link and a controller, with the times of package uplink. Each end closes it when it
+// has heard nothing for proto.ControlSilence.
+type line struct {
+	link       *linkNode
+	controller *controller
+	place      int // the controller's
+	up, down   pipe
+
+	shown map[plan.ViewerID]string // the link's
+	clock intake.Clock             // the controller's
+}
+
+// pipe is one direction of a line.
+type pipe struct {
+	line    *line
+	to      *process
+	life    int
+	receive func(proto.Message) // given nil when the other end has closed
+	silence *alarm
+	closed  bool // the receiving end has
+
+	queue   [][]byte // frames that TCP is yet to deliver
+	backoff time.Duration
+}
+
+const (
+	dialTime, redialAfter = 400 * ms, 100 * ms
+	// resendAfter is TCP's first timeout between nodes.
+	resendAfter = 20 * ms
+)
+
+func apart(l *linkNode, c *controller) bool {
+	return l.cut(scenario.FromControllers) || c.cut(scenario.FromLinks)
+}
+
+func (l *linkNode) redial(place int, after time.Duration) {
+	l.later(after+l.between(redialAfter, 2*redialAfter), func() { l.dial(place) })
+}
+
+func (l *linkNode) dial(place int) {
+	c := l.controllers[place]
+	switch {
+	case apart(l, c):
+		l.redial(place, dialTime)
+	case !c.running():
+		l.redial(place, 0)
+	default:
+		n := &line{link: l, controller: c, place: place}
+		n.up = pipe{line: n, to: &c.process, life: c.life, receive: func(m proto.Message) { c.receive(n, m) }, silence: c.newAlarm(n.closeAtController)}
+		n.down = pipe{line: n, to: &l.process, life: l.life, receive: n.receiveAtLink, silence: l.newAlarm(n.closeAtLink)}
+		l.lines[place] = n
+		n.down.silence.set(l.clock() + proto.ControlSilence)
+		n.up.send(l.core.Join(l.clock()))
+	}
+}
+
+func (n *line) sendBatch(frame []byte, tickets map[plan.ViewerID]string) {
+	if changed := link.TicketChanges(n.shown, tickets); changed != nil {
+		n.up.send(&proto.Tickets{Changed: changed})
+	}
+	n.shown = tickets
+	n.up.carry(frame)
+}
+
+func (n *line) receiveAtLink(m proto.Message) {
+	if m == nil {
+		n.closeAtLink()
+	} else {
+		n.link.control(m)
+	}
+}
+
+func (n *line) closeAtLink() {
+	if l := n.link; !n.down.closed {
+		n.down.closed, l.lines[n.place] = true, nil
+		n.up.carry(nil)
+		l.redial(n.place, 0)
+	}
+}
+
+func (n *line) closeAtController() {
+	if c := n.controller; !n.up.closed {
+		n.up.closed = true
+		if n.down.carry(nil); c.lines[n.link.id] == n {
+			c.lines[n.link.id] = nil
+			c.intake.Drop(n.link.id)
+		}
+	}
+}
+
+func (p *pipe) send(m proto.Message) { p.carry(proto.Append(nil, m)) }
+
+// carry sends a frame, or with nil the end of the stream. TCP would never lose, repeat or reorder one as a storm does, but
+// several connections one after the other can, so the line then soon breaks.
+func (p *pipe) carry(frame []byte) {
+	l := p.line.link
+	delays, calm := l.transit()
+	if calm {
+		if p.queue = append(p.queue, frame); len(p.queue) == 1 {
+			p.backoff = resendAfter
+			l.After(backhaulTime, p.flush)
+		}
+		return
+	}
+	for _, d := range delays {
+		l.After(d, func() { p.deliver(frame) })
+	}
+	l.After(l.between(0, 3*time.Second), func() { l.run(p.line.down.life, p.line.closeAtLink) })
+}
+
+func (p *pipe) flush() {
+	if n := p.line; apart(n.link, n.controller) {
+		n.link.After(p.backoff, p.flush)
+		p.backoff *= 2
+		return
+	}
+	queue := p.queue
+	p.queue = nil
+	for _, frame := range queue {
+		p.deliver(frame)
+	}
+}
+
+func (p *pipe) deliver(frame []byte) {
+	p.to.run(p.life, func() {
+		switch {
+		case p.closed:
+		case frame == nil:
+			p.receive(nil)
+		default:
+			p.silence.set(p.to.clock() + proto.ControlSilence)
+			p.receive(decode(frame)[0])
+		}
+	})
+}

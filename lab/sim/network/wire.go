@@ -1,0 +1,202 @@
+// Package network is the network between links and phones, packet by packet in virtual time.
+//
+// It is built as a drill's is (lab/drill/emulate). Packets to a phone queue for their path's ceiling and for their link's
+// wire, which busy paths share equally, and arrive as they leave. The whole round trip is put on the packets from the
+// phone. Either kind may be lost. Over that runs TCP as Linux has it (tcp.go), with BBR (bbr.go).
+//
+// No bytes are carried. A connection takes frames, each a value and a length, and hands them over whole and in order.
+package network
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/lab/sim/vtime"
+)
+
+const (
+	packetBytes = 1448 // of payload, with an MTU of 1,500
+	headerBytes = 66   // Ethernet, IP and TCP
+	// A wire and a path may save up this much of their rates.
+	wireBurst, pathBurst = 12 * time.Millisecond, time.Millisecond
+	// turnBytes is what one path may send while others wait.
+	turnBytes = 16 << 10
+	// hostTime is what the kernels and schedulers of both ends add to a round trip.
+	hostTime = 1500 * time.Microsecond
+)
+
+// Weather is what a link's packets meet besides queues.
+type Weather struct {
+	RoundTrip time.Duration
+	// Jitter is the most that is added at random to a round trip. It never changes the order of a phone's packets.
+	Jitter time.Duration
+	// Loss is the share of packets that is lost, each way.
+	Loss float64
+}
+
+// Wire is one link's way to its phones.
+type Wire struct {
+	// Kbps is its rate, headers included. At 0 every packet to the phones is lost.
+	Kbps plan.Kbps
+	// Cut loses every packet, both ways.
+	Cut bool
+	// SentBytes counts all that it has carried to phones, headers included.
+	SentBytes int64
+
+	Weather
+	clock  *vtime.Clock
+	random *rand.Rand
+	// train is how many packets TCP sends as one. Loss is of single packets, so with loss it is 1.
+	train int
+
+	freeAt   time.Duration // it may send from then on
+	waiting  fifo[*Path]   // those that have a packet, and wait only for the wire
+	timer    vtime.Timer
+	draining bool
+}
+
+// NewWire returns a wire with no paths.
+func NewWire(clock *vtime.Clock, random *rand.Rand, kbps plan.Kbps, weather Weather) *Wire {
+	w := &Wire{Kbps: kbps, Weather: weather, clock: clock, random: random, train: 1}
+	if w.timer = (vtime.Timer{Clock: clock, Do: w.drain}); w.Loss == 0 {
+		w.train = min(max(kbps.Bytes(time.Millisecond), 4<<10), turnBytes) / (packetBytes + headerBytes)
+	}
+	return w
+}
+
+// Path is one phone's way to one link.
+type Path struct {
+	// Kbps is its ceiling. At 0 the phone is out of reach.
+	Kbps plan.Kbps
+
+	wire      *Wire
+	freeAt    time.Duration
+	down      fifo[packet] // while this is not empty, the path waits for the wire or for its own timer
+	turn      int          // bytes left of its turn
+	downTimer vtime.Timer
+	up        fifo[packet]
+	upTimer   vtime.Timer
+}
+
+// NewPath adds a path.
+func (w *Wire) NewPath(ceiling plan.Kbps) *Path {
+	p := &Path{Kbps: ceiling, wire: w}
+	p.downTimer, p.upTimer = vtime.Timer{Clock: w.clock, Do: p.awaitWire}, vtime.Timer{Clock: w.clock, Do: p.arriveUp}
+	return p
+}
+
+// packet is one packet, or a train of them.
+type packet struct {
+	to      *Socket
+	segment int // its number in the sender's stream; none or reset if it has no payload
+	bytes   int // of payload
+	acks    int // how many of the other side's segments had arrived when it was made
+	due     time.Duration
+}
+
+const none, reset = -1, -2
+
+func packets(bytes int) int { return max(1, (bytes+packetBytes-1)/packetBytes) }
+
+func (w *Wire) loses() bool { return w.Loss > 0 && w.random.Float64() < w.Loss }
+
+func (p *Path) sendUp(k packet) {
+	w := p.wire
+	if w.Cut || w.loses() {
+		return
+	}
+	if k.due = w.clock.Now + w.RoundTrip + hostTime; w.Jitter > 0 {
+		k.due += time.Duration(w.random.Int64N(int64(w.Jitter)))
+	}
+	if p.up.push(k); p.up.len() == 1 {
+		p.upTimer.Set(k.due)
+	}
+}
+
+func (p *Path) arriveUp() {
+	for p.up.len() > 0 && p.up.at(0).due <= p.wire.clock.Now {
+		k := p.up.pop()
+		k.to.arrive(k)
+	}
+	if p.up.len() > 0 {
+		p.upTimer.Set(p.up.at(0).due)
+	}
+}
+
+func (p *Path) dark() bool { return p.Kbps == 0 || p.wire.Kbps == 0 || p.wire.Cut }
+
+func (p *Path) sendDown(k packet) {
+	if p.dark() {
+		return
+	}
+	k.to.peer.queued += k.bytes
+	if p.down.push(k); p.down.len() == 1 {
+		p.awaitWire()
+	}
+}
+
+// awaitWire has a path that has a packet join the wire's queue, as soon as its ceiling allows.
+func (p *Path) awaitWire() {
+	if p.freeAt > p.wire.clock.Now {
+		p.downTimer.Set(p.freeAt)
+		return
+	}
+	p.turn = turnBytes
+	p.wire.waiting.push(p)
+	p.wire.drain()
+}
+
+func (w *Wire) drain() {
+	if w.draining {
+		return
+	}
+	now := w.clock.Now
+	for w.draining = true; w.waiting.len() > 0 && w.freeAt <= now; {
+		p := *w.waiting.at(0)
+		k, dark := p.down.pop(), p.dark()
+		if cost := k.bytes + packets(k.bytes)*headerBytes; !dark {
+			w.SentBytes, p.turn = w.SentBytes+int64(cost), p.turn-cost
+			w.freeAt, p.freeAt = max(w.freeAt, now-wireBurst)+w.Kbps.Time(cost), max(p.freeAt, now-pathBurst)+p.Kbps.Time(cost)
+		}
+		if p.down.len() == 0 {
+			w.waiting.pop()
+		} else if p.turn <= 0 || p.freeAt > now {
+			w.waiting.pop().awaitWire()
+		}
+		if !dark && !w.loses() {
+			k.to.arrive(k)
+		}
+		k.to.peer.queued -= k.bytes
+		k.to.peer.pump()
+	}
+	if w.draining = false; w.waiting.len() > 0 {
+		w.timer.Set(w.freeAt)
+	}
+}
+
+// fifo is a queue in a ring whose length is a power of two. The zero fifo is empty.
+type fifo[T any] struct {
+	ring        []T
+	head, count int
+}
+
+func (f *fifo[T]) len() int { return f.count }
+
+func (f *fifo[T]) at(i int) *T { return &f.ring[(f.head+i)&(len(f.ring)-1)] }
+
+func (f *fifo[T]) push(v T) {
+	if f.count == len(f.ring) {
+		grown := make([]T, max(2, 2*f.count))
+		copy(grown[copy(grown, f.ring[f.head:]):], f.ring[:f.head])
+		f.ring, f.head = grown, 0
+	}
+	*f.at(f.count) = v
+	f.count++
+}
+
+func (f *fifo[T]) pop() (v T) {
+	v, *f.at(0) = *f.at(0), v
+	f.head, f.count = (f.head+1)&(len(f.ring)-1), f.count-1
+	return v
+}
