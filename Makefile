@@ -29,7 +29,7 @@ race:
 
 simulate: ## Run the simulation on thousands of seeds, and check that it fails when a rule is taken out
 	@tools/install go
-	go test ./lab/sim/elections ./lab/sim/origins -v -timeout 30m -seeds 5000 -mutants
+	go test ./lab/sim ./lab/sim/origins -v -timeout 30m -seeds 5000 -mutants
 
 seeds: build deps ## Drill EVENING, a small hall amid random faults, from the first of SEEDS to the last; or try random-night
 	tools/seeds bin/kestrel-lab $(EVENING) runs/seeds $(SEEDS) $$(( ($$(nproc) + 3) / 4 ))

@@ -2,12 +2,23 @@ package sim
 
 import (
 	"flag"
+	"fmt"
+	"math/rand/v2"
 	"runtime"
 	"sync"
 	"testing"
+	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/lab/scenario"
 	"github.com/kestrel-fabric/kestrel/lab/sim/mutant"
 )
+
+// A storm is a tiny hall that meets more than a scenario can ask for: faults that overlap and take a majority, phones that
+// crash, clocks that drift, and messages between nodes that are delayed, lost and repeated.
+//
+//	make simulate                                             # thousands of seeds, then the mutants
+//	go test ./lab/sim -run Storm -first 17 -seeds 1 -v        # one seed, with its story
 
 var (
 	first   = flag.Uint64("first", 1, "the first seed")
@@ -15,18 +26,99 @@ var (
 	mutants = flag.Bool("mutants", false, "also check that the simulation fails when a rule is taken out")
 )
 
-func TestPromisesHoldInEveryOrder(t *testing.T) {
+const (
+	// Faults fall between these times. By the end, everything must be working again.
+	stormBeginsS, stormEndsS, runEndsS = 1, 13, 27
+	// mostEvents is about five times what a run takes.
+	mostEvents = 500_000
+)
+
+// tinyHall is three slow links, and five viewers who keep them busy and tap now and then.
+func tinyHall(random *rand.Rand) *scenario.Scenario {
+	s := &scenario.Scenario{
+		DurationS: runEndsS, Ladder: plan.Ladder{64, 128, 256}, SizeFactors: []float64{1, 1.02, 0.98}, Origins: 2, Controllers: 3 + 2*random.IntN(2),
+		Feeds: []scenario.Feed{{ID: "goal", Kind: scenario.Replay, Segments: 20}, {ID: "main", Kind: scenario.Live}},
+	}
+	loss := []float64{0, 0, 1}[random.IntN(3)]
+	for i := range 3 {
+		s.Links = append(s.Links, scenario.Link{ID: fmt.Sprint("L", i), Kbps: 400, DelayMs: 2, LossPercent: loss})
+	}
+	for i := range 5 {
+		s.Viewers = append(s.Viewers, scenario.Viewer{ID: i, Paths: scenario.Paths{s.Links[i%3].ID: 1000, s.Links[(i+1)%3].ID: 1000}})
+	}
+	for at := 0.0; at < stormEndsS; at += 0.5 {
+		for i := range s.Viewers {
+			if at == 0 || random.Float64() < 0.03 {
+				s.Events = append(s.Events, scenario.Event{AtS: at, Do: scenario.Watch, Viewer: i, Feed: s.Feeds[random.IntN(2)].ID})
+			}
+		}
+	}
+	return s
+}
+
+func runStorm(seed uint64, story func(string, ...any)) *promises {
+	random := rand.New(rand.NewPCG(seed, 1))
+	level := func() float64 { return []float64{0, 0.01, 0.05, 0.2}[random.IntN(4)] }
+	from, until := zero+stormBeginsS*time.Second, zero+stormEndsS*time.Second
+	w := newWorld(tinyHall(random), seed, storm{from, until, level(), level(), level(), 400e-6}, "")
+	w.story = story
+	for range 4 + random.IntN(12) {
+		w.After(w.between(from, until-10*ms), w.strikeAnyone)
+	}
+	w.play()
+	if w.Fired > mostEvents {
+		w.promises.fail("no rest: messages are going round in circles")
+	}
+	for i, b := range w.promises.links {
+		if w.Now-b.acceptedAt > 2*plan.Slot {
+			w.promises.fail("no recovery: link %d has had no plan since %v", i, b.acceptedAt-zero)
+		}
+	}
+	for i, b := range w.promises.viewers {
+		if w.Now-b.playedAt > 3*plan.SegmentTime {
+			w.promises.fail("no recovery: viewer %d has had no segment since %v", i, b.playedAt-zero)
+		}
+	}
+	return &promises{broken: w.promises.broken, tally: w.promises.tally}
+}
+
+// strikeAnyone applies one fault. The leader is the likeliest victim.
+func (w *world) strikeAnyone() {
+	cut := func(from string) scenario.Event { return scenario.Event{Do: scenario.Cut, From: from} }
+	faults := []scenario.Event{{Do: scenario.Kill}, {Do: scenario.Pause}}
+	victim := &w.controllers[w.random.IntN(len(w.controllers))].process
+	switch n := w.random.IntN(10); {
+	case n < 4:
+		if leader := w.processes[w.store.newest.head.Leader]; leader != nil {
+			victim = leader
+		}
+		fallthrough
+	case n < 6:
+		faults = append(faults, cut(scenario.FromControllers), cut(scenario.FromLinks))
+	case n < 9:
+		victim = &w.links[w.random.IntN(len(w.links))].process
+		faults = append(faults, cut(scenario.FromControllers), scenario.Event{Do: scenario.Corrupt},
+			scenario.Event{Do: scenario.Rate, Kbps: plan.Kbps(100 + w.random.IntN(300)), Silent: w.random.IntN(2) == 0})
+	default:
+		victim = &w.fans[w.random.IntN(len(w.fans))].process
+	}
+	lasts := min(w.between(10*ms, []time.Duration{300 * ms, 4 * time.Second}[w.random.IntN(2)]), w.storm.until-w.Now)
+	fault := faults[w.random.IntN(len(faults))]
+	fault.ForS = lasts.Seconds()
+	w.After(lasts, w.apply(fault, victim))
+}
+
+func TestPromisesHoldInEveryStorm(t *testing.T) {
 	var story func(string, ...any)
 	if *seeds == 1 {
 		story = t.Logf
 	}
-	judges := make([]judge, *seeds)
+	judges := make([]*promises, *seeds)
 	var workers sync.WaitGroup
 	for worker, all := 0, runtime.GOMAXPROCS(0); worker < all; worker++ {
 		workers.Go(func() {
 			for i := worker; i < *seeds; i += all {
-				j := run(*first+uint64(i), story).judge
-				judges[i] = judge{broken: j.broken, tally: j.tally}
+				judges[i] = runStorm(*first+uint64(i), story)
 			}
 		})
 	}
@@ -35,7 +127,7 @@ func TestPromisesHoldInEveryOrder(t *testing.T) {
 	var sum tally
 	broken := 0
 	for i, j := range judges {
-		sum = tally{sum.steps + j.tally.steps, sum.plans + j.tally.plans, sum.takeovers + j.tally.takeovers, sum.segments + j.tally.segments, sum.granted + j.tally.granted}
+		sum = tally{sum.plans + j.tally.plans, sum.takeovers + j.tally.takeovers, sum.segments + j.tally.segments, sum.granted + j.tally.granted}
 		if j.broken != nil {
 			if broken++; broken <= 5 {
 				t.Errorf("seed %d: %v", *first+uint64(i), j.broken)
@@ -48,18 +140,12 @@ func TestPromisesHoldInEveryOrder(t *testing.T) {
 	}
 }
 
-func TestASeedIsOneRun(t *testing.T) {
-	if a, b := run(7, nil), run(7, nil); a.judge.tally != b.judge.tally || a.random.Uint64() != b.random.Uint64() {
-		t.Errorf("%+v, then %+v", a.judge.tally, b.judge.tally)
-	}
-}
-
 // TestEveryMutantIsCaught takes one rule at a time out of the product's source, and runs the simulation on that.
 func TestEveryMutantIsCaught(t *testing.T) {
 	if !*mutants {
 		t.Skip("needs -mutants, as make simulate gives")
 	}
-	const core = "../../../internal/core/"
+	const core = "../../internal/core/"
 	const ledger, leadership = core + "link/ledger/ledger.go", core + "controller/leadership/leadership.go"
 	for _, m := range []struct{ name, file, rule, without, breach string }{
 		{"no epoch check", ledger, "part.ID.Epoch < l.epoch || !l.table.ID.Before(part.ID)",
@@ -75,7 +161,7 @@ func TestEveryMutantIsCaught(t *testing.T) {
 		{"pieces not checked", core + "media/join.go", "reached == j.manifest.End(i)", "i >= 0", "promise 2"},
 	} {
 		t.Run(m.name, func(t *testing.T) {
-			mutant.MustFail(t, m.file, m.rule, m.without, m.breach, "-run", "Promises", "-seeds", "300")
+			mutant.MustFail(t, m.file, m.rule, m.without, m.breach, "-run", "Storm", "-seeds", "300")
 		})
 	}
 }

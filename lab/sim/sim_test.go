@@ -1,0 +1,89 @@
+package sim
+
+import (
+	"bytes"
+	"flag"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/kestrel-fabric/kestrel/lab/judge"
+	"github.com/kestrel-fabric/kestrel/lab/scenario"
+	"github.com/kestrel-fabric/kestrel/lab/scenario/evening"
+)
+
+// play returns the folder of a run.
+func play(t testing.TB, s *scenario.Scenario, seed uint64) (dir string) {
+	dir = t.TempDir()
+	records := filepath.Join(dir, "records")
+	if err := os.Mkdir(records, 0o755); err != nil {
+		t.Fatal(err)
+	}
+	if err := s.Save(filepath.Join(dir, "scenario.json.gz")); err != nil {
+		t.Fatal(err)
+	}
+	if err := Run(s, seed, records); err != nil {
+		t.Fatal(err)
+	}
+	return dir
+}
+
+func allRecords(t *testing.T, dir string) (all []byte) {
+	files, _ := filepath.Glob(filepath.Join(dir, "records", "*"))
+	for _, name := range files {
+		text, err := os.ReadFile(name)
+		if err != nil {
+			t.Fatal(err)
+		}
+		all = append(append(all, filepath.Base(name)...), text...)
+	}
+	return all
+}
+
+func small(t testing.TB, name string) *scenario.Scenario {
+	s, err := evening.Make(name, evening.Options{Seats: 24, Links: 4, LinkKbps: 12_000, Seed: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+func TestTheSameScenarioGivesTheSameRecords(t *testing.T) {
+	t.Parallel()
+	s := small(t, "lossy-night")
+	first, again, other := allRecords(t, play(t, s, 1)), allRecords(t, play(t, s, 1)), allRecords(t, play(t, s, 2))
+	if !bytes.Equal(first, again) || bytes.Equal(first, other) {
+		t.Errorf("one seed gave %d bytes and then %d, and another %d", len(first), len(again), len(other))
+	}
+}
+
+// The judge reads only the records, so it would see a fault that was not applied, or one that the model got wrong.
+func TestTheJudgeFindsNoBreachInASimulatedEvening(t *testing.T) {
+	for _, name := range []string{"match-night", "worst-order", "pile-up"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			run, err := judge.Load(play(t, small(t, name), 1))
+			if err != nil {
+				t.Fatal(err)
+			}
+			if verdict := run.Judge(); !verdict.Held() {
+				verdict.Print(t.Output())
+				t.Fail()
+			}
+		})
+	}
+}
+
+var file = flag.String("scenario", "", "the scenario for BenchmarkEvening; the default is a small lossy night")
+
+func BenchmarkEvening(b *testing.B) {
+	s, err := small(b, "lossy-night"), error(nil)
+	if *file != "" {
+		if s, err = scenario.Load(*file); err != nil {
+			b.Fatal(err)
+		}
+	}
+	for b.Loop() {
+		play(b, s, 1)
+	}
+}
