@@ -28,6 +28,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [Hostile phones](hostile-phones.md): what a few liars could make a link believe, and what stops them now.
 - [The viewer in a browser](players-in-the-browser.md): hls.js gets one level, which lists only what has arrived.
 - [Stock players and the gateway](players-stock.md): plain HLS goes through the same queue as any phone.
+- [The link's core](link-core.md): every decision in a pure state machine, and who carries out its work.
 - [A link's lock](link-lock.md): one HLS request froze a link, so a response's own goroutine now writes it.
 - [One ticket, one screen](one-ticket.md): idle capacity is rationed in playing time.
 - [The list of feeds](programme.md): pages get the newest replays, as changes, from two links.
@@ -67,4 +68,5 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [The baseline](drill-baseline.md): nginx and stock-style players, tuned until they were worth beating.
 - [Random faults](drill-random-faults.md): twenty evenings, every run, and what broke.
 - [The simulation](simulation.md): thousands of orders of faults, and the mutants that prove that it can fail.
+- [A whole evening in virtual time](simulated-evening.md): a model of TCP, segments without bytes, and how near the drill it comes.
 - [The time that tests take](test-time.md): the linters run while the tests wait, to fit ten minutes on 2 cores.

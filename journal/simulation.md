@@ -1,5 +1,8 @@
 # A simulation of the promises, and proof that it can fail
 
+This is the first simulation, with a model for the link's sending, as it was until `dbc322a`. Its storms, checks and mutants
+now run on [the real link](simulated-evening.md).
+
 Real processes meet a few dozen orders of faults in a minute. The dangerous orders are a few milliseconds wide.
 
 **What is real.** The leadership machine, the intake and its clock, the solver, the ledger and the phone, each on a

@@ -2,7 +2,7 @@
 // every slot, commits it, and only then sends each link its part.
 //
 // The decisions are in pure packages: leadership (when to claim, solve, commit and send), intake (what the links have
-// said) and store/muster (how a replica comes back). This package gives them sockets, a clock and the store.
+// said) and rejoin (how a replica comes back). This package gives them sockets, a clock and the store.
 package controller
 
 import (

@@ -15,7 +15,7 @@ import (
 
 const maxDocumentBytes = 4 << 20
 
-// Client reads a guide from whichever of some links first gives a good answer, so a dead link costs no time.
+// Client reads the venue and its feeds from whichever of some links first gives a good answer, so a dead link costs no time.
 type Client struct {
 	HTTP *http.Client
 	URLs []string

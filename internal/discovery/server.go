@@ -33,7 +33,7 @@ type Catalogue interface {
 	Describe(feed string) (media.Description, bool)
 }
 
-// Server serves one link's guide. It reads the catalogue only after a change, and then only as far as a programme
+// Server serves one link's descriptions of the venue and its feeds. It reads the catalogue only after a change, and then only as far as a programme
 // goes, unless somebody asks for all of it.
 type Server struct {
 	venue     func() Venue
@@ -63,7 +63,7 @@ func NewServer(venue func() Venue, catalogue Catalogue) *Server {
 	return s
 }
 
-// Mount adds the guide's routes to mux.
+// Mount adds the routes to mux.
 func (s *Server) Mount(mux *http.ServeMux) {
 	mux.HandleFunc("GET /v1/venue", func(w http.ResponseWriter, _ *http.Request) { answer(w, s.venue()) })
 	mux.HandleFunc("GET /v1/feeds", s.serveProgramme)
@@ -93,7 +93,7 @@ func (s *Server) refresh() {
 }
 
 func encode(document any) []byte {
-	text, _ := json.Marshal(document) // the guide's types always encode
+	text, _ := json.Marshal(document) // these types always encode
 	return text
 }
 

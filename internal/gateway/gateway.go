@@ -43,7 +43,7 @@ type Config struct {
 
 type gateway struct {
 	viewer *viewer.Viewer
-	guide  discovery.Client
+	links  discovery.Client
 	keys   []ed25519.PublicKey
 
 	mu      sync.Mutex // guards current, and keeps it in step with the viewer
@@ -62,9 +62,9 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	if err != nil {
 		return err
 	}
-	g := &gateway{guide: discovery.Client{HTTP: client}, keys: venue.ManifestKeys}
+	g := &gateway{links: discovery.Client{HTTP: client}, keys: venue.ManifestKeys}
 	for _, path := range paths {
-		g.guide.URLs = append(g.guide.URLs, path.Address)
+		g.links.URLs = append(g.links.URLs, path.Address)
 	}
 	arrivals := make(chan *viewer.Segment, window)
 	g.viewer, err = viewer.Open(viewer.Config{
@@ -143,7 +143,7 @@ func (g *gateway) receive(ctx context.Context, s *viewer.Segment) error {
 	if v.inits[int(s.Rung)] == nil {
 		ctx, cancel := context.WithTimeout(ctx, initWithin)
 		defer cancel()
-		init, err := g.guide.Init(ctx, media.ID{Feed: s.Feed, Take: s.Take}.String(), s.Rung, g.keys)
+		init, err := g.links.Init(ctx, media.ID{Feed: s.Feed, Take: s.Take}.String(), s.Rung, g.keys)
 		if err != nil {
 			return err
 		}
@@ -182,10 +182,10 @@ var errNoFeed = errors.New("no such feed")
 func (g *gateway) find(ctx context.Context, feed string) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	answers := make(chan error, len(g.guide.URLs))
-	for _, url := range g.guide.URLs {
+	answers := make(chan error, len(g.links.URLs))
+	for _, url := range g.links.URLs {
 		go func() {
-			programme, err := discovery.Client{HTTP: g.guide.HTTP, URLs: []string{url}}.Programme(ctx)
+			programme, err := discovery.Client{HTTP: g.links.HTTP, URLs: []string{url}}.Programme(ctx)
 			if err == nil && !slices.ContainsFunc(programme.Feeds, func(f discovery.Feed) bool { return f.Name == feed }) {
 				err = errNoFeed
 			}
@@ -193,7 +193,7 @@ func (g *gateway) find(ctx context.Context, feed string) error {
 		}()
 	}
 	var failures []error
-	for range g.guide.URLs {
+	for range g.links.URLs {
 		err := <-answers
 		if err == nil {
 			return nil
@@ -234,7 +234,7 @@ func (g *gateway) leaveIfAbandoned() {
 }
 
 func (g *gateway) serveIndex(w http.ResponseWriter, r *http.Request) {
-	programme, err := g.guide.Programme(r.Context())
+	programme, err := g.links.Programme(r.Context())
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusBadGateway)
 		return

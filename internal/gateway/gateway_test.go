@@ -29,7 +29,7 @@ func TestTwoRequestsAtOnceShareOneViewing(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer v.Close()
-	g := &gateway{viewer: v, guide: discovery.Client{HTTP: link.Client(), URLs: []string{link.URL}}}
+	g := &gateway{viewer: v, links: discovery.Client{HTTP: link.Client(), URLs: []string{link.URL}}}
 
 	var got [2]*viewing
 	var requests sync.WaitGroup
@@ -59,7 +59,7 @@ func TestOneLinkCannotHideAFeed(t *testing.T) {
 				_ = json.NewEncoder(w).Encode(discovery.Programme{Feeds: []discovery.Feed{{Name: "main"}}})
 			},
 		}
-		g := &gateway{guide: discovery.Client{HTTP: &http.Client{Transport: links}, URLs: []string{"http://liar", "http://honest"}}}
+		g := &gateway{links: discovery.Client{HTTP: &http.Client{Transport: links}, URLs: []string{"http://liar", "http://honest"}}}
 		if err := g.find(t.Context(), "main"); err != nil {
 			t.Error(err)
 		}

@@ -15,7 +15,7 @@ import (
 // Pages take no ticket, so together they get no more than this part of the wire, after a burst of a few.
 const pagesPercent, pagesBurstBytes = 5, 512 << 10
 
-// site is all that a link serves to phones besides their paths: the fan page, the player library, the guide and HLS.
+// site is all that a link serves to phones besides their paths: the fan page, the player library, discovery and HLS.
 func (l *link) site(programme *discovery.Server, players *hlsserver.Server) *http.ServeMux {
 	pages := http.NewServeMux()
 	pages.Handle("/", web.Bundle("fan"))

@@ -23,10 +23,10 @@ const (
 	maxReads = 8
 )
 
-// restore gives the catalog what the shelf has not given before. Orphans are seqs whose take is not known yet, since its
+// restore gives the catalog what the store has not given before. Orphans are seqs whose take is not known yet, since its
 // description is unreadable. It tries those again, and returns the ones that remain.
 func (o *origin) restore(orphans []media.Announcement) ([]media.Announcement, error) {
-	takes, sets, unread, err := o.shelf.Load()
+	takes, sets, unread, err := o.replays.Load()
 	if err != nil {
 		return nil, err
 	}
@@ -46,7 +46,7 @@ func (o *origin) restore(orphans []media.Announcement) ([]media.Announcement, er
 		})
 		return taken
 	})
-	complete := o.shelf.Marked(node.CompleteMark)
+	complete := o.replays.Marked(node.CompleteMark)
 	o.update(func(now time.Time) { o.catalog.Loaded(now, complete, unread) })
 	return orphans, nil
 }
@@ -80,11 +80,11 @@ func (o *origin) keepDisk(ctx context.Context) {
 func (o *origin) write(w catalog.Write) error {
 	switch {
 	case w.Complete:
-		return o.shelf.Mark(node.CompleteMark)
+		return o.replays.Mark(node.CompleteMark)
 	case w.Description != nil:
-		return o.shelf.SaveTake(*w.Description)
+		return o.replays.SaveTake(*w.Description)
 	}
-	return o.shelf.SaveSet(*w.Set, w.Rungs)
+	return o.replays.SaveSet(*w.Set, w.Rungs)
 }
 
 // checkDisk reads saved seqs back, until ctx ends.
@@ -97,7 +97,7 @@ func (o *origin) checkDisk(ctx context.Context) {
 		}
 		var err error
 		for rung := 0; rung < len(a.Sizes) && err == nil; rung++ {
-			_, err = o.shelf.Read(a.Ref(a.Seq, plan.Rung(rung)))
+			_, err = o.replays.Read(a.Ref(a.Seq, plan.Rung(rung)))
 		}
 		if ref := a.Ref(a.Seq, 0).String(); err != nil && ref != logged {
 			slog.Error("cannot read a saved seq", "replay", a.ID.String(), "seq", a.Seq, "error", err)
@@ -135,7 +135,7 @@ func (o *origin) get(ctx context.Context, ref media.Ref) (*media.Whole, error) {
 }
 
 func (o *origin) read(ref media.Ref) (whole *media.Whole, err error) {
-	bytes, err := o.shelf.Read(ref)
+	bytes, err := o.replays.Read(ref)
 	if err == nil {
 		whole = o.sign(ref, bytes)
 	}

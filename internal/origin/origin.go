@@ -39,8 +39,8 @@ const (
 type origin struct {
 	node      *node.Node
 	ladder    plan.Ladder
-	shelf     *replaystore.Shelf
-	reads     singleflight.Group // so that one of the many who ask for a segment on the shelf reads it
+	replays   *replaystore.Store
+	reads     singleflight.Group // so that one of the many who ask for a segment on the disk reads it
 	readers   chan struct{}      // holds a token for each read under way
 	partials  partials
 	links     relay.Server
@@ -60,7 +60,7 @@ func Run(ctx context.Context, n *node.Node) error {
 }
 
 func run(ctx context.Context, n *node.Node, disk replaystore.Disk) error {
-	o := &origin{node: n, ladder: n.Venue().Ladder, shelf: replaystore.New(disk, n.DataDir), changed: make(chan struct{}), readers: make(chan struct{}, maxReads)}
+	o := &origin{node: n, ladder: n.Venue().Ladder, replays: replaystore.New(disk, n.DataDir), changed: make(chan struct{}), readers: make(chan struct{}, maxReads)}
 	config := catalog.Config{
 		Limits: o.limits(), Published: o.record,
 		Prove: func(d media.Description) []byte { return d.Prove(n.Keys.ManifestKey()) },

@@ -21,7 +21,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
-// URL is where a node accepts supply connections.
+// URL is where a node accepts relay connections.
 const URL = "/v1/supply"
 
 var protocol = fmt.Sprintf("kestrel-supply/%d", proto.Version)

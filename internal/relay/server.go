@@ -25,7 +25,7 @@ type Listener interface {
 	Busy() bool
 }
 
-// Server is the serving side of supply connections. Each lasts until its request's context ends.
+// Server is the serving side of relay connections. Each lasts until its request's context ends.
 type Server struct {
 	// Get may take its time, and must return when ctx ends.
 	Get func(ctx context.Context, ref media.Ref) (*media.Whole, error)

@@ -57,7 +57,7 @@ func (d *Demo) welcome(w http.ResponseWriter, r *http.Request) {
 	http.Error(w, "Every link is down. Try again in a few seconds.", http.StatusServiceUnavailable)
 }
 
-// readdress changes the links' own addresses, in the guide and in steering, to those behind the door.
+// readdress changes the links' own addresses, in discovery and in steering, to those behind the door.
 func (d *Demo) readdress(response *http.Response) error {
 	if response.Header.Get("Content-Type") != "application/json" || response.Request.Method != http.MethodGet {
 		return nil

@@ -45,6 +45,7 @@ type takeover struct {
 type linkBook struct {
 	part       *proto.Part // the last that it accepted, in any life
 	acceptedAt time.Duration
+	viewers    map[plan.ViewerID]bool // all that a plan of its has named
 	// The slot is counted from the start of this life. most is the highest declared during it.
 	slot, sentBytes int
 	declared, most  plan.Kbps
@@ -141,6 +142,12 @@ func (p *promises) accepted(l *linkNode, part *proto.Part) {
 	if !p.plans[part.ID].acknowledged {
 		p.fail("promise 1: not acknowledged: %s took %v", l.name, part.ID)
 	}
+	if b.part == nil {
+		b.viewers = map[plan.ViewerID]bool{}
+	}
+	for _, g := range part.Grants {
+		b.viewers[g.Viewer] = true
+	}
 	b.part, b.acceptedAt = part, p.world.Now
 	p.checkShares(l)
 }
@@ -148,8 +155,8 @@ func (p *promises) accepted(l *linkNode, part *proto.Part) {
 // checkShares follows every change of a link's plan or of its capacity.
 func (p *promises) checkShares(l *linkNode) {
 	var granted plan.Kbps
-	for _, f := range l.fans {
-		granted += l.core.Standing(l.clock(), plan.ViewerID(f.ID)).ShareKbps
+	for viewer := range p.links[l.id].viewers {
+		granted += l.core.Standing(l.clock(), viewer).ShareKbps
 	}
 	if declared := p.links[l.id].declared; granted > declared {
 		p.fail("promise 1: overbooked: %s honours %d kbit/s and declares %d", l.name, granted, declared)

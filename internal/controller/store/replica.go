@@ -26,12 +26,12 @@ import (
 const (
 	embeddedPrefix = "/kestrel/"
 
-	askTime     = 500 * time.Millisecond
-	musterEvery = 100 * time.Millisecond
+	askTime  = 500 * time.Millisecond
+	askEvery = 100 * time.Millisecond
 	// restAfterFailure keeps a replica with a bad disk from busying the others with changes of members.
 	restAfterFailure = time.Second
 	admitTime        = 2 * time.Second
-	// A member that has not caught up in this time is stopped, and the muster begins again. A learner has more to copy.
+	// A member that has not caught up in this time is stopped, and asks the others again. A learner has more to copy.
 	resumeTime, rejoinTime = 3 * time.Second, 20 * time.Second
 
 	standingPath = "/kestrel/standing"
@@ -40,12 +40,12 @@ const (
 
 var errNoRaftLeader = errors.New("the store has no leader: this replica does not reach a majority")
 
-// notYet is a reason to hold another muster soon.
+// notYet is a reason to ask the others again soon.
 type notYet string
 
 func (n notYet) Error() string { return string(n) }
 
-// replica runs the embedded member as package muster decides, and answers for it only once it has caught up.
+// replica runs the embedded member as package rejoin decides, and answers for it only once it has caught up.
 type replica struct {
 	name, address string
 	disk          disk
@@ -84,14 +84,14 @@ func (r *replica) run(ctx context.Context) error {
 			return nil
 		}
 		if _, ok := errors.AsType[notYet](err); ok {
-			rest = musterEvery
+			rest = askEvery
 		}
 		r.waitFor(err)
 		sleep.For(ctx, rest)
 	}
 }
 
-// takePart holds one muster and, if that lets a member start, runs it until it stops. Its error says why none runs.
+// takePart asks the others where they stand and, if that lets a member start, runs it until it stops. Its error says why none runs.
 func (r *replica) takePart(ctx context.Context) error {
 	self, err := r.standing()
 	if err = cmp.Or(ctx.Err(), err); err != nil {

@@ -6,7 +6,7 @@ import (
 	"os"
 )
 
-// Disk is what a Shelf needs of a file system. Tests put one that drops unsynced writes in its place.
+// Disk is what a Store needs of a file system. Tests put one that drops unsynced writes in its place.
 type Disk interface {
 	Create(path string) (File, error)
 	// Open opens a file, or a folder so that it can be synced.

@@ -30,8 +30,8 @@ type key struct {
 	seq int
 }
 
-// Shelf is one folder. Reads may run beside anything, and all other calls one at a time.
-type Shelf struct {
+// Store is one folder. Reads may run beside anything, and all other calls one at a time.
+type Store struct {
 	disk Disk
 	dir  string
 	// unread has the files that Load has yet to take in, and whether it has tried. Nil means all.
@@ -43,13 +43,13 @@ type Shelf struct {
 }
 
 // New uses a folder that exists.
-func New(disk Disk, dir string) *Shelf {
-	return &Shelf{disk: disk, dir: dir, taken: map[string]bool{}, files: map[key]string{}}
+func New(disk Disk, dir string) *Store {
+	return &Store{disk: disk, dir: dir, taken: map[string]bool{}, files: map[key]string{}}
 }
 
 // Load returns what is saved. A file that cannot be read, or is damaged, is returned as unread. Each later call tries
 // those files again, and returns only what they give.
-func (s *Shelf) Load() (takes []media.Description, sets []media.Announcement, unread []catalog.Unread, err error) {
+func (s *Store) Load() (takes []media.Description, sets []media.Announcement, unread []catalog.Unread, err error) {
 	if s.unread == nil {
 		if s.unread, err = s.list(); err != nil {
 			return nil, nil, nil, err
@@ -84,7 +84,7 @@ func (s *Shelf) Load() (takes []media.Description, sets []media.Announcement, un
 	return takes, sets, unread, nil
 }
 
-func (s *Shelf) list() (map[string]bool, error) {
+func (s *Store) list() (map[string]bool, error) {
 	// The folder itself may be new, and is no safer than its name in its parent.
 	if err := s.syncFolder(filepath.Dir(s.dir)); err != nil {
 		return nil, err
@@ -106,9 +106,9 @@ func (s *Shelf) list() (map[string]bool, error) {
 	return files, s.syncFolder(s.dir)
 }
 
-func (s *Shelf) path(name string) string { return filepath.Join(s.dir, name) }
+func (s *Store) path(name string) string { return filepath.Join(s.dir, name) }
 
-func (s *Shelf) loadLabel(name string) (label, error) {
+func (s *Store) loadLabel(name string) (label, error) {
 	f, err := s.disk.Open(s.path(name))
 	if err != nil {
 		return label{}, err
@@ -118,13 +118,13 @@ func (s *Shelf) loadLabel(name string) (label, error) {
 	return l, err
 }
 
-func (s *Shelf) file(k key, name string) {
+func (s *Store) file(k key, name string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.files[k] = name
 }
 
-func (s *Shelf) fileOf(k key) string {
+func (s *Store) fileOf(k key) string {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.files[k]
@@ -132,7 +132,7 @@ func (s *Shelf) fileOf(k key) string {
 
 // nameFor names a file after its feed, or after the take's full name if a rival has that. What a file holds is said
 // by its label; its name is only a hint for when that cannot be read.
-func (s *Shelf) nameFor(k key) string {
+func (s *Store) nameFor(k key) string {
 	if name := s.fileOf(k); name != "" {
 		return name
 	}
@@ -147,7 +147,7 @@ func (s *Shelf) nameFor(k key) string {
 }
 
 // Read returns a saved segment, checked against its digest.
-func (s *Shelf) Read(ref media.Ref) ([]byte, error) {
+func (s *Store) Read(ref media.Ref) ([]byte, error) {
 	k := key{ref.ID(), ref.Seq}
 	f, err := s.disk.Open(s.path(s.fileOf(k)))
 	if err != nil {
@@ -158,7 +158,7 @@ func (s *Shelf) Read(ref media.Ref) ([]byte, error) {
 }
 
 // SaveTake saves or replaces a take's description. If the take is removed, its seqs go first, since the disk may be full.
-func (s *Shelf) SaveTake(d media.Description) error {
+func (s *Store) SaveTake(d media.Description) error {
 	if d.Removal != media.Kept {
 		if err := s.removeSets(d.ID()); err != nil {
 			return err
@@ -168,11 +168,11 @@ func (s *Shelf) SaveTake(d media.Description) error {
 }
 
 // SaveSet saves one seq.
-func (s *Shelf) SaveSet(set media.Announcement, rungs [][]byte) error {
+func (s *Store) SaveSet(set media.Announcement, rungs [][]byte) error {
 	return s.save(label{Set: &set}, rungs)
 }
 
-func (s *Shelf) save(l label, rungs [][]byte) error {
+func (s *Store) save(l label, rungs [][]byte) error {
 	head, err := l.encode()
 	if err != nil {
 		return err
@@ -185,15 +185,15 @@ func (s *Shelf) save(l label, rungs [][]byte) error {
 }
 
 // Mark leaves an empty file.
-func (s *Shelf) Mark(name string) error { return s.write(name, nil) }
+func (s *Store) Mark(name string) error { return s.write(name, nil) }
 
 // Marked tells whether there is such a file.
-func (s *Shelf) Marked(name string) bool {
+func (s *Store) Marked(name string) bool {
 	f, err := s.disk.Open(s.path(name))
 	return err == nil && f.Close() == nil
 }
 
-func (s *Shelf) write(name string, parts [][]byte) error {
+func (s *Store) write(name string, parts [][]byte) error {
 	path := s.path(name)
 	f, err := s.disk.Create(path + partial)
 	if err != nil {
@@ -213,7 +213,7 @@ func (s *Shelf) write(name string, parts [][]byte) error {
 	return s.syncFolder(s.dir)
 }
 
-func (s *Shelf) syncFolder(dir string) error {
+func (s *Store) syncFolder(dir string) error {
 	f, err := s.disk.Open(dir)
 	if err != nil {
 		return err
@@ -221,7 +221,7 @@ func (s *Shelf) syncFolder(dir string) error {
 	return syncAndClose(f)
 }
 
-func (s *Shelf) removeSets(id media.ID) error {
+func (s *Store) removeSets(id media.ID) error {
 	for name := range s.unread { // a damaged file is known only by its name
 		if !s.taken[name] && (strings.HasPrefix(name, id.String()+"@") || strings.HasPrefix(name, id.Feed+"@") && s.fileOf(key{id, described}) == id.Feed+extension) {
 			if s.disk.Remove(s.path(name)) == nil {
