@@ -99,7 +99,8 @@ func (c *controller) do(step leadership.Step) {
 		if c.mishap(0.03) {
 			c.ambush()
 		}
-		c.later(0, func() { c.send(step.Born) })
+		// After a pause here, what the links have sent meanwhile is read first.
+		c.later(0, func() { c.later(0, func() { c.send(step.Born) }) })
 	}
 }
 

@@ -54,7 +54,7 @@ func (l *linkNode) dial(place int) {
 	switch {
 	case apart(l, c):
 		l.redial(place, dialTime)
-	case !c.running():
+	case !c.alive(): // a paused one's kernel accepts the connection
 		l.redial(place, 0)
 	default:
 		n := &line{link: l, controller: c, place: place}

@@ -90,7 +90,7 @@ func TestTheWindowTakesRoundTripsToOpen(t *testing.T) {
 	if w.clock.RunUntil(time.Second); c.atPhone.at[0] > ms || c.atPhone.at[1] < 300*ms || c.atPhone.at[1] > 420*ms {
 		t.Errorf("the frames came at %v", c.atPhone.at)
 	}
-	if got := c.link.LeastRTT(); got < 100*ms+hostTime || got > 102*ms || c.link.Unacked() != 0 {
+	if got := c.link.LeastRTT(); got < 100*ms+hostTime || got > 101*ms+hostJitter || c.link.Unacked() != 0 {
 		t.Errorf("the round trip is %v, and %d bytes are unacknowledged", got, c.link.Unacked())
 	}
 }

@@ -22,8 +22,8 @@ const (
 	wireBurst, pathBurst = 12 * time.Millisecond, time.Millisecond
 	// turnBytes is what one path may send while others wait.
 	turnBytes = 16 << 10
-	// hostTime is what the kernels and schedulers of both ends add to a round trip.
-	hostTime = 1500 * time.Microsecond
+	// The kernels and schedulers of both ends add hostTime to a round trip, and up to hostJitter more.
+	hostTime, hostJitter = 300 * time.Microsecond, 2 * time.Millisecond
 )
 
 // Weather is what a link's packets meet besides queues.
@@ -106,9 +106,7 @@ func (p *Path) sendUp(k packet) {
 	if w.Cut || w.loses() {
 		return
 	}
-	if k.due = w.clock.Now + w.RoundTrip + hostTime; w.Jitter > 0 {
-		k.due += time.Duration(w.random.Int64N(int64(w.Jitter)))
-	}
+	k.due = w.clock.Now + w.RoundTrip + hostTime + time.Duration(w.random.Int64N(int64(w.Jitter+hostJitter)))
 	if p.up.push(k); p.up.len() == 1 {
 		p.upTimer.Set(k.due)
 	}
