@@ -1,5 +1,6 @@
 // The fan page. It is opened as https://LINK/#ticket=TICKET, and plays the first camera without a tap.
 import type { Feed } from "../player/main";
+import { CameraChoice } from "./camera";
 import { byID, setText } from "./dom";
 import { markWatched, showFeeds } from "./feeds";
 import { NO_TICKET, OFFLINE, PAUSED, showNotice } from "./notice";
@@ -11,7 +12,7 @@ const video = byID<HTMLVideoElement & { webkitEnterFullscreen?(): void }>("video
 let screen: Screen;
 let watched: Feed | undefined;
 /** Where the fan goes back to when a replay ends. */
-let camera: Feed | undefined;
+const choice = new CameraChoice();
 let paused = false;
 /** When the picture last moved, or the fan last tapped. */
 let moved = { at: performance.now(), time: 0 };
@@ -30,13 +31,17 @@ function takeTicket(): string | null {
 
 function tap(feed: Feed): void {
   watched = feed;
-  camera = feed.length === 0 ? feed : camera;
   paused = false;
   moved = { at: performance.now(), time: 0 };
   screen.play(feed.name);
   video.play().catch((error) => error.name === "NotAllowedError" && pause()); // as in an iPhone's low power mode
   setText("now", feed.title);
   markWatched(feed.name);
+}
+
+function pick(feed: Feed): void {
+  if (feed.length === 0) choice.keep(feed);
+  tap(feed);
 }
 
 function pause(): void {
@@ -48,16 +53,18 @@ function resume(): void {
   if (watched) tap(watched);
 }
 
-function takeFeeds(feeds: Feed[]): void {
-  showFeeds(feeds, tap);
+function takeFeeds(feeds: Feed[], firstCameras: Feed[]): void {
+  showFeeds(feeds, pick);
   markWatched(watched?.name ?? "");
-  const first = feeds.find((feed) => feed.length === 0);
-  // The page gives up a camera that is no longer listed, since one link may have made it up.
-  if (!first || feeds.some((feed) => feed.name === camera?.name)) return;
-  camera = first;
-  if (watched?.length) return; // a replay plays to its end
-  if (paused) watched = first;
-  else tap(first);
+  choice.suggest(firstCameras);
+  if (!watched && choice.camera) tap(choice.camera);
+}
+
+function tryCameras(): void {
+  if (paused || watched?.length !== 0) return;
+  if (screen.live()) return choice.keep(watched);
+  choice.waited(performance.now() - moved.at);
+  if (choice.camera!.name !== watched.name) tap(choice.camera!);
 }
 
 function refreshNotice(): void {
@@ -66,7 +73,7 @@ function refreshNotice(): void {
 }
 
 function wireControls(): void {
-  video.onended = () => (camera ? tap(camera) : pause());
+  video.onended = () => (choice.camera ? tap(choice.camera) : pause());
   // A change of source pauses too, but leaves nothing to play.
   video.onpause = () => video.paused && !video.ended && video.readyState > 0 && pause();
   video.onplay = () => paused && resume();
@@ -94,6 +101,7 @@ async function start(ticket: string): Promise<void> {
   setText("venue", (document.title = screen.venue.name));
   wireControls();
   setInterval(refreshNotice, 100);
+  setInterval(tryCameras, 100);
 }
 
 window.onhashchange = () => location.reload(); // the fan has scanned another ticket

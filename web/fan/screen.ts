@@ -3,6 +3,7 @@ import Hls from "hls.js/light";
 import { getVenue } from "../player/discovery";
 import { type Feed, Kestrel, type Options, type Venue } from "../player/main";
 import { Programme } from "../player/programme";
+import { Kind } from "../player/media";
 import { type Notice, OFFLINE, explain } from "./notice";
 import { runPanel } from "./panel";
 import { byID } from "./dom";
@@ -11,11 +12,13 @@ export interface Screen {
   venue: Venue;
   play(feed: string): void;
   stop(): void;
+  /** Whether the feed has given a camera's video since it was tapped. */
+  live(): boolean;
   explain(waitedMs: number): Notice | undefined;
 }
 
 export interface Events {
-  feeds(feeds: Feed[]): void;
+  feeds(feeds: Feed[], firstCameras: Feed[]): void;
   /** The player has given up, and must be started again. */
   failed(): void;
 }
@@ -37,6 +40,7 @@ async function multipath(video: HTMLVideoElement, options: Options, on: Events):
       hls.stopLoad();
       kestrel.leave();
     },
+    live: () => kestrel.status().kind === Kind.Live,
     explain: (waitedMs) => explain(kestrel.status(), waitedMs),
   };
 }
@@ -53,6 +57,7 @@ async function native(video: HTMLVideoElement, options: Options, on: Events): Pr
     venue,
     play: (feed) => (video.src = `${link.url}/hls/${options.ticket}/${encodeURIComponent(feed)}/index.m3u8`),
     stop: () => video.pause(),
+    live: () => video.readyState >= video.HAVE_CURRENT_DATA,
     explain: (waitedMs) => (waitedMs < 1000 ? undefined : programme.online() ? ["Loading…", ""] : OFFLINE),
   };
 }

@@ -48,6 +48,8 @@ interface Rendition {
   signed: string;
 }
 
+/** Over twice the longest honest answer, which lists 256 cameras and 30 replays with the longest titles. */
+const MOST_BYTES = 1 << 20;
 const PATIENCE_MS = 2000;
 /** A link holds a question about its feeds for 10 s, and may keep the answer waiting for 5 s. */
 const PROGRAMME_PATIENCE_MS = 15_000 + PATIENCE_MS;
@@ -57,7 +59,17 @@ export const fromBase64 = (text: string) => Uint8Array.from(atob(text), (c) => c
 async function get<T>(url: string, signal: AbortSignal): Promise<T> {
   const response = await fetch(url, { signal });
   if (!response.ok) throw new Error(`${url}: ${response.status}`);
-  return response.json();
+  const reader = response.body!.getReader();
+  const decoder = new TextDecoder();
+  for (let text = "", bytes = 0; ;) {
+    const { done, value } = await reader.read();
+    if (done) return JSON.parse(text);
+    if ((bytes += value.length) > MOST_BYTES) {
+      await reader.cancel();
+      throw new Error(`${url}: the answer is too long`);
+    }
+    text += decoder.decode(value, { stream: true });
+  }
 }
 
 export const getVenue = (url: string) => get<Venue>(`${url}/v1/venue`, AbortSignal.timeout(4 * PATIENCE_MS));

@@ -30,8 +30,11 @@ const sleep = (ms: number) => new Promise<undefined>((wake) => setTimeout(wake, 
 export class Kestrel {
   /** Pass this to `new Hls(...)`, and a feed's `source` to `hls.loadSource`. */
   readonly hlsConfig: Partial<HlsConfig> = hlsConfig((url, opening) => this.answer(url, opening));
-  /** Called with the cameras and the newest replays, the newest first: at the start, and at every change. */
-  onFeeds: (feeds: Feed[]) => void = () => {};
+  /**
+   * Called with the cameras and the newest replays, the newest first: at the start, and at every change. `firstCameras`
+   * has the first camera of each link that is followed. They differ if a link is behind, or has made one up.
+   */
+  onFeeds: (feeds: Feed[], firstCameras: Feed[]) => void = () => {};
   /** Called when a segment is whole and checked, which is before it plays. */
   onSegment: (segment: Segment) => void = () => {};
 
@@ -41,7 +44,7 @@ export class Kestrel {
   /** When each link was last of use, or was taken on. */
   private readonly useful = new Map<LinkID, number>();
   private playlist = this.newPlaylist();
-  private readonly programme = new Programme((feeds) => this.onFeeds(feeds));
+  private readonly programme = new Programme((...news) => this.onFeeds(...news));
   private closed = false;
 
   /** Fails if that link cannot be reached. From then on, links may come and go. */

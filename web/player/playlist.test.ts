@@ -32,6 +32,23 @@ test("a playlist marks each change of rung, each jump and each new take, and wai
   assert.equal((await last).at(-1), "#EXT-X-ENDLIST");
 });
 
+test("a new take that uses a seq again is a new segment", async () => {
+  const playlist = newPlaylist();
+  playlist.add({ feed: "camera", take: 1, seq: 0, rung: 0 }, Uint8Array.of(1));
+  playlist.add({ feed: "camera", take: 2, seq: 0, rung: 0 }, Uint8Array.of(2));
+  playlist.add({ feed: "camera", take: 3, seq: 1, rung: 0 }, Uint8Array.of(3));
+  await setImmediate();
+  assert.deepEqual(await body(playlist), [
+    ...[map(0, 1), "#EXTINF:2,", "segment/0"],
+    ...["#EXT-X-DISCONTINUITY", map(0, 2), "#EXTINF:2,", "segment/1"],
+    ...["#EXT-X-DISCONTINUITY", map(0, 3), "#EXTINF:2,", "segment/2"],
+  ]);
+  assert.deepEqual(
+    [0, 1, 2].map((index) => playlist.segment(index)![0]),
+    [1, 2, 3],
+  );
+});
+
 test("old segments leave, and the numbering holds", async () => {
   const playlist = newPlaylist();
   await add(playlist, 0);

@@ -48,3 +48,22 @@ test("a bad link hides nothing, and what it adds goes with it", async (t) => {
   assert.equal(titles(), "main goal");
   assert.equal(await say(0, { version: "4", feeds: [feed("late")] }), "main goal");
 });
+
+test("a title is cut to what an origin allows", async (t) => {
+  const { say } = open(t);
+  assert.equal((await say(0, { version: "1", feeds: [feed("goal", "W".repeat(100_000))] })).length, 200);
+});
+
+test("each link suggests one camera, however many it lists", async () => {
+  const camera = (name: string) => ({ ...feed(name), length: 0 });
+  const lists = [["fake", "false"].map(camera), [feed("goal"), camera("a"), camera("b")]];
+  let suggested: string[] = [];
+  const programme = new Programme(
+    (_, cameras) => (suggested = cameras.map(({ name }) => name)),
+    async ({ id }) => ({ version: "1", feeds: lists[id] }),
+  );
+  programme.follow(links);
+  await new Promise(setImmediate);
+  programme.follow([]);
+  assert.deepEqual(suggested, ["fake", "a"]);
+});

@@ -6,6 +6,8 @@ import { type Feed, type Link, type Part, getProgramme } from "./discovery";
 const FOLLOWED = 2;
 /** Far more than a venue's cameras and its newest replays. */
 const MOST_FEEDS = 500;
+/** The longest title that an origin takes. Laying out a much longer one would stop the picture. */
+const MOST_CHARACTERS = 200;
 /** The pause between two questions to a link, whatever it answers. */
 const PAUSE_MS = 250;
 
@@ -23,7 +25,7 @@ export class Programme {
   private shown = "";
 
   constructor(
-    private readonly changed: (feeds: Feed[]) => void,
+    private readonly changed: (feeds: Feed[], firstCameras: Feed[]) => void,
     private readonly ask = getProgramme,
   ) {}
 
@@ -44,7 +46,7 @@ export class Programme {
       try {
         const answer = await this.ask(link, version);
         source.feeds = checked(answer.feeds ?? apply(answer.parts!, source.feeds ?? []));
-        [version, source.failing] = [answer.version, false];
+        [version, source.failing] = [short(answer.version), false];
       } catch {
         source.failing = true; // the version stays, so that a break in the network costs no whole list
       }
@@ -56,24 +58,27 @@ export class Programme {
   private show(): void {
     const lists = [...this.sources.values()].flatMap((source) => (source.feeds ? [source.feeds] : []));
     const feeds = merge(lists);
-    const text = JSON.stringify(feeds);
+    const firstCameras = lists.flatMap((list) => list.find((feed) => feed.length === 0) ?? []);
+    const text = JSON.stringify([feeds, firstCameras]);
     if (lists.length === 0 || text === this.shown) return;
     this.shown = text;
-    this.changed(feeds);
+    this.changed(feeds, firstCameras);
   }
 }
 
 const apply = (parts: Part[], old: Feed[]) =>
   parts.slice(0, MOST_FEEDS).flatMap(({ feed, from = 0, count = 0 }) => feed ?? old.slice(from, from + count));
 
-/** Gives each field its type, whatever the link sent. */
+const short = (text: unknown) => String(text).slice(0, MOST_CHARACTERS);
+
+/** Gives each field its type and its bound, whatever the link sent. */
 const checked = (feeds: Feed[]): Feed[] =>
   feeds.slice(0, MOST_FEEDS).map(({ name, take, title, length, created }) => ({
-    name: String(name),
+    name: short(name),
     take: Number(take),
-    title: String(title),
+    title: short(title),
     length: Number(length),
-    created: String(created),
+    created: short(created),
   }));
 
 /** The first list, in its order. A feed that only a later list has goes after the one that it follows there. */

@@ -39,3 +39,9 @@ test("random bytes are messages or are malformed, and are never a manifest", () 
     assert.equal(Manifest.open(Uint8Array.of(1, ...bytes(random(300))), [Uint8Array.from(bytes(32))]), undefined);
   }
 });
+
+test("a frame that is longer than any link's is refused unread", () => {
+  const unknownMessages = (bytes: number) => Uint8Array.from({ length: bytes }, (_, i) => (i % 2 ? 0 : 99));
+  assert.deepEqual([...decode(unknownMessages(256 << 10))], []);
+  assert.throws(() => decode(unknownMessages((256 << 10) + 2)).next(), Malformed);
+});

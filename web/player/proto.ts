@@ -1,5 +1,5 @@
 // The messages of a path. internal/core/proto/phone.go says what each one means.
-import { Reader, Writer } from "./coder";
+import { Malformed, Reader, Writer } from "./coder";
 import type { Duration, Grant, Kbps, LinkID, PlanID, Report, Rung } from "./plan";
 import { MAX_PATHS, MAX_RUNGS, Phase, PathState } from "./plan";
 import { Kind, type Listing, MAX_SEGMENT_BYTES, MAX_TAKE, type Pieces } from "./media";
@@ -7,6 +7,7 @@ import { Kind, type Listing, MAX_SEGMENT_BYTES, MAX_TAKE, type Pieces } from "./
 export const VERSION = 3;
 export const PATH_URL = "/v1/path";
 
+const MAX_LINK_FRAME = 256 << 10;
 const MAX_NAME_BYTES = 128;
 const MAX_ENTRIES = 1024;
 const MAX_SIGNED_BYTES = 2048;
@@ -118,6 +119,7 @@ function writeReport(w: Writer, report: Report): void {
 
 /** Yields a frame's messages, whose bytes point into the frame. It skips unknown kinds, and throws Malformed. */
 export function* decode(frame: Uint8Array): Generator<FromLink> {
+  if (frame.length > MAX_LINK_FRAME) throw new Malformed();
   for (const r = new Reader(frame); r.left > 0;) {
     const [kind] = r.take(1);
     const message = readBody(new Reader(r.blob(frame.length)), kind);

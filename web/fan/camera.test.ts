@@ -1,0 +1,29 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { CameraChoice } from "./camera";
+
+const cameras = (...names: string[]) => names.map((name) => ({ name, take: 1, title: name, length: 0, created: "" }));
+
+function after(choice: CameraChoice, suggested: string[], waitedMs: number): string | undefined {
+  choice.suggest(cameras(...suggested));
+  choice.waited(waitedMs);
+  return choice.camera?.name;
+}
+
+test("a camera that was picked or has played stays, whatever is listed", () => {
+  const choice = new CameraChoice();
+  assert.equal(after(choice, ["a"], 0), "a");
+  choice.keep(cameras("b")[0]);
+  for (const suggested of [[], ["a"], ["fake", "a"]]) assert.equal(after(choice, suggested, 60_000), "b");
+});
+
+test("a suggestion that gives nothing makes way for another link's, whatever its own link says next", () => {
+  const choice = new CameraChoice();
+  assert.equal(after(choice, [], 5000), undefined);
+  assert.equal(after(choice, ["fake"], 0), "fake");
+  assert.equal(after(choice, ["fake", "a"], 1900), "fake");
+  assert.equal(after(choice, ["another fake", "a"], 2000), "a");
+  assert.equal(after(choice, ["fake", "a"], 2000), "fake");
+  assert.equal(after(choice, ["fake", "a"], 2000), "fake", "the second round is longer");
+  assert.equal(after(choice, ["fake", "a"], 4000), "a");
+});

@@ -1,0 +1,33 @@
+// Which camera the page shows while it shows no replay.
+//
+// Nobody signs the list of feeds, and an honest one lacks a camera while its encoder or the origins restart. So the list
+// only suggests where to start. A camera that the fan has picked, or that has played, is left only by a tap.
+import type { Feed } from "../player/main";
+
+/** How long a suggestion has to play. A start takes 1.5 s at most, even beside a link that holds it up. */
+const TRIAL_MS = 2000;
+
+export class CameraChoice {
+  camera?: Feed;
+  private kept = false;
+  private suggestions: Feed[] = [];
+  private trials = 0;
+
+  /** Takes one camera from each link. Links take turns, so that one cannot fill every trial. */
+  suggest(cameras: Feed[]): void {
+    this.suggestions = cameras;
+    this.camera ??= cameras[0];
+  }
+
+  keep(camera: Feed): void {
+    [this.camera, this.kept] = [camera, true];
+  }
+
+  /** Moves on if the camera has given nothing for too long. Each round of trials is longer, for a slow network's sake. */
+  waited(ms: number): void {
+    const { length } = this.suggestions;
+    if (this.kept || ms < TRIAL_MS * (1 + Math.floor(this.trials / length))) return;
+    if (this.suggestions.every(({ name }) => name === this.camera?.name)) return;
+    this.camera = this.suggestions[++this.trials % length];
+  }
+}
