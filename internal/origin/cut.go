@@ -37,7 +37,7 @@ func (o *origin) cut(ctx context.Context, cut ingest.Cut) (_ ingest.Replay, err 
 		return ingest.Replay{}, err
 	}
 	for seq, rungs := range footage.Seqs { // to the end even if the caller has gone, since fans have been told of it
-		if err := o.cutSeq(context.WithoutCancel(ctx), id, seq, rungs, feed.Inits); err != nil {
+		if err := o.cutSeq(context.WithoutCancel(ctx), id, seq, rungs, feed); err != nil {
 			return ingest.Replay{}, err
 		}
 	}
@@ -49,12 +49,12 @@ func (o *origin) cut(ctx context.Context, cut ingest.Cut) (_ ingest.Replay, err 
 }
 
 // cutSeq moves one seq of a camera to its time in the replay, and publishes it.
-func (o *origin) cutSeq(ctx context.Context, id media.ID, seq int, rungs []*media.Whole, inits [][]byte) error {
+func (o *origin) cutSeq(ctx context.Context, id media.ID, seq int, rungs []*media.Whole, feed ingest.Feed) error {
 	var wholes []*media.Whole
 	for _, whole := range rungs {
 		ref, bytes := whole.Manifest.Ref, whole.Bytes
-		if inits != nil {
-			header, err := cmaf.ParseHeader(inits[ref.Rung])
+		if feed.Inits != nil {
+			header, err := cmaf.ParseHeader(feed.Inits[ref.Rung])
 			if err == nil {
 				bytes, err = header.Move(bytes, seq-ref.Seq)
 			}
@@ -62,7 +62,7 @@ func (o *origin) cutSeq(ctx context.Context, id media.ID, seq int, rungs []*medi
 				return err
 			}
 		}
-		wholes = append(wholes, o.sign(id.Ref(seq, ref.Rung), bytes))
+		wholes = append(wholes, o.sign(id.Ref(seq, ref.Rung), feed.Length, bytes))
 	}
 	return o.publish(ctx, media.Replay, wholes)
 }

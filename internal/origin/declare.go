@@ -60,7 +60,8 @@ func (o *origin) signRenditions(d *media.Description) error {
 		if err != nil {
 			return ingest.Refuse(http.StatusUnprocessableEntity, "rung %d: %v", rung, err)
 		}
-		signed := o.sign(media.InitRef(d.ID(), plan.Rung(rung)), r.Init).Signed
+		manifest := media.Describe(media.InitRef(d.ID(), plan.Rung(rung)), r.Init)
+		signed := manifest.Sign(o.node.Keys.ManifestKey())
 		renditions = append(renditions, media.Rendition{Init: r.Init, Signed: signed, Codecs: h.Codecs, Width: h.Width, Height: h.Height})
 	}
 	d.Renditions = renditions

@@ -135,9 +135,13 @@ func (o *origin) get(ctx context.Context, ref media.Ref) (*media.Whole, error) {
 }
 
 func (o *origin) read(ref media.Ref) (whole *media.Whole, err error) {
+	var d media.Description
+	if o.look(func(time.Time) { d, err = o.catalog.Description(ref.ID()) }); err != nil { // it has just been removed
+		return nil, relay.ErrMissing
+	}
 	bytes, err := o.replays.Read(ref)
 	if err == nil {
-		whole = o.sign(ref, bytes)
+		whole = o.sign(ref, d.Length, bytes)
 	}
 	o.update(func(now time.Time) { o.catalog.Read(now, ref, whole, err) })
 	return whole, err

@@ -168,9 +168,12 @@ func (o *origin) recall(d media.Description) {
 	}
 }
 
-// sign describes a segment and vouches for it.
-func (o *origin) sign(ref media.Ref, bytes []byte) *media.Whole {
+// sign describes a segment of a take that has this length, and vouches for it.
+func (o *origin) sign(ref media.Ref, length int, bytes []byte) *media.Whole {
 	m := media.Describe(ref, bytes)
+	if m.Length = length; length == 0 {
+		m.Date = time.Now().UnixMilli()
+	}
 	return &media.Whole{Manifest: m, Signed: m.Sign(o.node.Keys.ManifestKey()), Bytes: bytes}
 }
 

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/internal/cmaf/cmaftest"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/node"
@@ -55,6 +56,9 @@ func wantServed(t *testing.T, l rig.Link, feed string, seq int, rungs [][]byte) 
 			whole, err := l.Get(t.Context(), l.Ref(feed, seq, plan.Rung(rung)), false)
 			if err == nil && !bytes.Equal(whole.Bytes, want) {
 				t.Errorf("%s/%d/%d has other bytes", feed, seq, rung)
+			}
+			if d, ok := l.Describe(feed); ok && err == nil && (whole.Manifest.Length != d.Length || (whole.Manifest.Date > 0) != (d.Kind == media.Live)) {
+				t.Errorf("%s has length %d, and is signed with length %d and date %d", feed, d.Length, whole.Manifest.Length, whole.Manifest.Date)
 			}
 			return err
 		})

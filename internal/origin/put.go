@@ -31,7 +31,6 @@ func (o *origin) maxBytes(rung plan.Rung) int {
 // put takes in one segment, and answers with an HTTP status: Accepted while the seq lacks other rungs, OK once a live
 // feed's seq is published, and Created once a replay's is also on disk. Sending the same bytes again is harmless.
 func (o *origin) put(ctx context.Context, ref media.Ref, bytes []byte) (status int, err error) {
-	whole := o.sign(ref, bytes)
 	var d media.Description
 	var published bool
 	o.look(func(time.Time) { d, err = o.catalog.Description(ref.ID()) })
@@ -42,6 +41,7 @@ func (o *origin) put(ctx context.Context, ref media.Ref, bytes []byte) (status i
 	if err != nil {
 		return 0, err
 	}
+	whole := o.sign(ref, d.Length, bytes)
 	if o.look(func(now time.Time) { published, err = o.catalog.Admits(now, &whole.Manifest) }); err != nil {
 		return 0, err
 	}

@@ -5,8 +5,8 @@ import { equalBytes } from "@noble/curves/utils.js";
 import { _SHA256, sha256 } from "@noble/hashes/sha2.js";
 import { Layout, MAX_SEGMENT_BYTES, type Ref } from "./media";
 
-const FORMAT = 3;
-const DIGEST_AT = 22;
+const FORMAT = 4;
+const DIGEST_AT = 34;
 const HEADER_BYTES = DIGEST_AT + 32;
 const SEAM_BYTES = 32;
 const SIGNATURE_BYTES = 64;
@@ -30,6 +30,9 @@ class Resumable extends _SHA256 {
 export class Manifest {
   private constructor(
     readonly ref: Ref,
+    /** The take's number of segments, and 0 if it is live. */
+    readonly length: number,
+    readonly date: number,
     readonly layout: Layout,
     readonly digest: Uint8Array,
     private readonly seams: Uint8Array,
@@ -49,7 +52,15 @@ export class Manifest {
     if (seq < 0 || layout.length === 0 || layout.length > MAX_SEGMENT_BYTES || body.length < feedAt) return undefined;
     const take = Number(view.getBigUint64(14));
     const ref = { feed: new TextDecoder().decode(body.subarray(feedAt)), take, seq, rung: body[9] };
-    return new Manifest(ref, layout, body.subarray(DIGEST_AT, HEADER_BYTES), body.subarray(HEADER_BYTES, feedAt));
+    const [length, date] = [view.getUint32(22), Number(view.getBigInt64(26))];
+    return new Manifest(
+      ref,
+      length,
+      date,
+      layout,
+      body.subarray(DIGEST_AT, HEADER_BYTES),
+      body.subarray(HEADER_BYTES, feedAt),
+    );
   }
 
   /** Whether the bytes are the whole segment. */

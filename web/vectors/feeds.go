@@ -36,6 +36,11 @@ func whole(ref media.Ref) *media.Whole {
 		bytes := make([]byte, size(ref.Seq, ref.Rung))
 		_, _ = rand.NewChaCha8([32]byte{byte(ref.Seq), byte(ref.Rung)}).Read(bytes) // never fails
 		m := media.Describe(ref, bytes)
+		if ref.Feed == replay {
+			m.Length = replayLength
+		} else { // the third take is dated before the second, as after a clock is set back
+			m.Date = 1<<41 + int64(ref.Take-take)%2*100_000 + int64(ref.Seq-firstSeq)*2000
+		}
 		published[ref] = &media.Whole{Manifest: m, Signed: m.Sign(originKey), Bytes: bytes}
 	}
 	return published[ref]

@@ -15,14 +15,19 @@ type Digest [sha256.Size]byte
 
 // Manifest is what an origin vouches for about one segment.
 type Manifest struct {
-	Ref    Ref
+	Ref Ref
+	// Length is the take's number of segments, and 0 if it is live.
+	Length int
+	// Date is when the origin took in a live segment, in milliseconds since 1970 by its wall clock, and 0 for all else.
+	// Clocks can be wrong, so it only helps a phone to choose between links that list different takes.
+	Date   int64
 	Bytes  int
 	Digest Digest
 	// Seams has one fewer than there are pieces: seam i lies after piece i.
 	Seams []Seam
 }
 
-// Describe computes a segment's manifest.
+// Describe computes a segment's manifest, but for its Length and Date.
 func Describe(ref Ref, bytes []byte) Manifest {
 	m := Manifest{Ref: ref, Bytes: len(bytes), Seams: make([]Seam, max(0, Layout(len(bytes)).Count()-1))}
 	h := sha256.New()
@@ -64,11 +69,11 @@ func (m *Manifest) follow(i int, bytes []byte) Seam {
 	return seamOf(h)
 }
 
-// A signed manifest is, in big-endian order: the format (1 byte), seq (8), rung (1), length (4), take (8), digest (32),
-// each seam (32), the feed's name, and the Ed25519 signature of all of that (64).
+// A signed manifest is, in big-endian order: the format (1 byte), seq (8), rung (1), bytes (4), take (8), length (4), date (8),
+// digest (32), each seam (32), the feed's name, and the Ed25519 signature of all of that (64).
 const (
-	manifestFormat = 3
-	headerBytes    = 1 + 8 + 1 + 4 + 8 + sha256.Size
+	manifestFormat = 4
+	headerBytes    = 1 + 8 + 1 + 4 + 8 + 4 + 8 + sha256.Size
 	// MaxSignedBytes is more than any signed manifest takes.
 	MaxSignedBytes = 2048
 )
@@ -77,7 +82,8 @@ const (
 func (m *Manifest) Sign(key ed25519.PrivateKey) []byte {
 	b := binary.BigEndian.AppendUint64([]byte{manifestFormat}, uint64(m.Ref.Seq))
 	b = binary.BigEndian.AppendUint32(append(b, byte(m.Ref.Rung)), uint32(m.Bytes))
-	b = append(binary.BigEndian.AppendUint64(b, uint64(m.Ref.Take)), m.Digest[:]...)
+	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(b, uint64(m.Ref.Take)), uint32(m.Length))
+	b = append(binary.BigEndian.AppendUint64(b, uint64(m.Date)), m.Digest[:]...)
 	for _, seam := range m.Seams {
 		b = append(b, seam[:]...)
 	}
@@ -103,7 +109,9 @@ func Open(signed []byte, keys []ed25519.PublicKey) (Manifest, error) {
 	m := Manifest{
 		Ref:    Ref{Take: Take(binary.BigEndian.Uint64(b[14:])), Seq: int(binary.BigEndian.Uint64(b[1:])), Rung: plan.Rung(b[9])},
 		Bytes:  int(binary.BigEndian.Uint32(b[10:])),
-		Digest: Digest(b[22:]),
+		Length: int(binary.BigEndian.Uint32(b[22:])),
+		Date:   int64(binary.BigEndian.Uint64(b[26:])),
+		Digest: Digest(b[34:]),
 	}
 	b = b[headerBytes:]
 	if m.Ref.Seq < 0 || m.Bytes <= 0 || m.Bytes > MaxBytes || len(b) < (m.Layout().Count()-1)*len(Seam{}) {

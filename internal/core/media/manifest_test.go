@@ -25,6 +25,7 @@ func noise(length int) []byte {
 
 func TestAManifestOpensOnlyAsItWasSigned(t *testing.T) {
 	m := Describe(Ref{Feed: "goal", Seq: 900_000_000, Rung: 3}, noise(5000))
+	m.Length, m.Date = 900_000_001, 1_800_000_000_000
 	signed := m.Sign(originKey)
 	if got, err := Open(signed, originKeys); err != nil || !reflect.DeepEqual(got, m) {
 		t.Fatalf("opened %+v, %v, want %+v", got, err, m)

@@ -226,6 +226,9 @@ func (p *Phone) takeManifest(from *path, m *proto.Manifest) {
 		p.quarantine(l)
 		return
 	}
+	if !p.confirms(&manifest) {
+		return
+	}
 	if f.proven = true; manifest.Bytes != int(f.layout) {
 		p.resize(manifest.Bytes)
 		return

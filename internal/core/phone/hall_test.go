@@ -32,6 +32,7 @@ type filmed struct {
 	take        media.Take
 	length      int
 	from, until time.Duration
+	clockError  time.Duration // of the origin that dated it
 }
 
 func (f filmed) listing(name string, now time.Duration) media.Listing {
@@ -172,7 +173,8 @@ func (h *hall) hear(l *hallLink, message proto.Message) {
 		case m.Rung > 0 && l.unplanned:
 			h.say(l, &proto.Refused{ID: m.ID, Reason: proto.NoPlan})
 		case m.Rung <= seatLadder.Top() && h.holds(l, m):
-			h.say(l, l.enqueue(h.now, "main", m)...)
+			take := h.takes[slices.IndexFunc(h.takes, func(f filmed) bool { return f.take == m.Take })]
+			h.say(l, l.enqueue(h.now, "main", take, m)...)
 		default:
 			h.say(l, &proto.Refused{ID: m.ID, Reason: proto.NoSegment})
 		}
@@ -198,6 +200,9 @@ func (h *hall) news(l *hallLink) {
 	if l.newsAt = h.now + tick.Next; !l.unplanned && (l.swallows || h.now < h.reported+3*time.Second) {
 		id := plan.ID{Epoch: h.epoch, Slot: uint64(h.now / plan.Slot)}
 		news = append(news, &proto.Granted{Plan: id, Born: h.now.Truncate(plan.Slot), Grant: h.grant})
+	}
+	if len(h.takes) == 0 {
+		news = append(news, &proto.Listed{Viewing: l.watch.Viewing, Listing: media.Listing{Feed: l.watch.Feed}})
 	}
 	for _, f := range slices.Backward(h.takes) {
 		if f.from <= h.now-l.lag {

@@ -116,6 +116,7 @@ var lies = map[string]lie{
 	"huge sizes":   entries(func(_ liar, e *media.Entry) { e.Sizes = []int{20_000, 30 << 20, 30 << 20, 30 << 20} }),
 	"tiny sizes":   entries(func(_ liar, e *media.Entry) { e.Sizes = []int{1, 1, 1, 1} }),
 	"no listing":   replaces(withholds[*proto.Listed]),
+	"withdrawn":    alters(func(_ liar, m *proto.Listed) { m.Listing = media.Listing{Feed: m.Listing.Feed} }),
 	"no such take": alters(func(l liar, m *proto.Listed) { m.Listing.Take = 100 + media.Take(l.IntN(2)) }),
 	"old take":     lists(filmed{take: oldTake, from: 50 * time.Second, until: forEver}),
 	"a replay":     lists(filmed{take: rightTake, length: 90}),
@@ -222,15 +223,10 @@ func (c trial) run() error {
 	return fmt.Errorf("%+v: %w: %v", c, err, h.story())
 }
 
-// undecidable tells whether no phone could know the truth. No signature says which take is current or of what kind it
-// is, so a liar that answers the tap first with signed segments looks like an honest link, until it goes or two others
-// outvote it. And by then a replay that it called live has lost its start, and a live viewing that it
-// began at the newest segment has too little time in hand for the higher rungs.
+// undecidable tells whether no phone could know the truth. A liar that answers the tap first can begin a live viewing at
+// the newest segment, which leaves too little time in hand for the higher rungs.
 func (c trial) undecidable() bool {
-	return c.first && c.from == 0 && slices.ContainsFunc(c.lies, func(name string) bool {
-		return c.replay && name == "live" || !c.replay && name == "near future" ||
-			!c.replay && c.links == 2 && c.lasts == forEver && (name == "old take" || name == "a replay")
-	})
+	return c.first && c.from == 0 && !c.replay && slices.Contains(c.lies, "near future")
 }
 
 func TestEachLieLeavesThePhonePlaying(t *testing.T) {

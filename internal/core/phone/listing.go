@@ -16,19 +16,24 @@ const (
 	replayEntries = 1024
 	// proofWithin is how long a listed segment may go without a manifest: time to ask one link, and then all.
 	proofWithin = patience + retryAfter
+	// goneAfter is how long a replay stalls before one link of several is believed that it is gone. That gives the
+	// others time to restart.
+	goneAfter = 10 * time.Second
 )
 
 // content is what a link says that the watched name stands for.
 type content struct {
-	take media.Take
-	kind media.Kind // 0 if it has not said
+	take   media.Take
+	length int // in segments; 0 if it is live
 }
+
+func (c content) live() bool { return c.length == 0 }
 
 // listing is what one link has told of the watched feed over its present connection.
 type listing struct {
 	content
-	length  int
 	entries []entry // sorted by seq
+	gone    bool    // the name has since come to stand for nothing
 }
 
 type entry struct {
@@ -48,17 +53,19 @@ type offer struct {
 
 func (a *path) list(now time.Duration, told media.Listing) {
 	l := &a.listing
-	if c := (content{told.Take, told.Kind}); c != l.content {
+	if l.gone = told.Kind == 0; l.gone {
+		return // the entries stay, since a take that has only lost its short name can still be fetched
+	}
+	if c := (content{told.Take, told.Length}); c != l.content {
 		*l = listing{content: c}
 	}
-	l.length = told.Length
 	for _, e := range told.Entries {
 		i, known := l.find(e.Seq)
 		if !known && len(e.Sizes) == len(a.ladder) && slices.Min(e.Sizes) > 0 && len(l.entries) < replayEntries {
 			l.entries = slices.Insert(l.entries, i, entry{e.Seq, now - max(0, e.Age), e.Sizes})
 		}
 	}
-	if l.kind == media.Live {
+	if l.live() {
 		l.entries = l.entries[max(0, len(l.entries)-liveEntries):]
 	}
 }
@@ -78,7 +85,7 @@ func (l *listing) has(o offer) bool {
 func (p *Phone) upcoming() (best offer, found bool) {
 	for _, a := range p.paths {
 		e, ok := p.offered(a)
-		if !ok || p.distrusts(a) && (p.viewing.ended || !p.reached(p.viewing.due-distrustDelay)) {
+		if !ok || p.distrusts(a) && !p.reached(p.viewing.due-distrustDelay) {
 			continue
 		}
 		newer := cmp.Compare(e.seq, best.seq)
@@ -96,13 +103,13 @@ func (p *Phone) upcoming() (best offer, found bool) {
 // stall or in a new take, at the second newest segment, which leaves 2 to 4 s to fetch each later one.
 func (p *Phone) offered(a *path) (entry, bool) {
 	v, l := &p.viewing, &a.listing
-	next := v.next(l.take)
+	next := v.next[l.take]
 	i, hasNext := l.find(next)
 	ahead := l.entries[i:]
 	if !p.up(a) || len(ahead) == 0 || v.played > 0 && l.content != v.content && !p.mayChangeTo(l, ahead) {
 		return entry{}, false
 	}
-	if l.kind == media.Replay {
+	if !l.live() {
 		return ahead[0], hasNext && next < l.length
 	}
 	if e := ahead[max(0, len(ahead)-2)]; p.now >= v.due || l.take != v.take || e.seq >= next+liveEntries-1 {
@@ -117,16 +124,19 @@ func (p *Phone) offered(a *path) (entry, bool) {
 func (p *Phone) mayChangeTo(l *listing, ahead []entry) bool {
 	v := &p.viewing
 	switch {
-	case l.kind == media.Replay && v.kind == media.Replay:
+	case l.take == v.take, !l.live() && !v.live(): // the first contradicts a signed length
 		return false
-	case l.kind == media.Live && l.take != v.take && (len(ahead) < 2 || ahead[len(ahead)-1].published <= v.changed):
+	case l.live() && (len(ahead) < 2 || ahead[len(ahead)-1].published <= v.changed):
 		return false
 	}
-	return p.compare(l.content, v.content) > 0 || p.reached(v.due+proofWithin)
+	return p.worthChanging(l.content)
 }
 
-// compare is positive if content a is stronger than b: more links list it, or as many and the viewing played its take
-// first. A take that is over has no more signed segments to give, so one that still has was left by mistake.
+func (p *Phone) worthChanging(to content) bool {
+	return p.compare(to, p.viewing.content) > 0 || p.reached(p.viewing.due+proofWithin)
+}
+
+// compare is positive if content a is stronger than b: more links list it, or as many and its take has the later date.
 func (p *Phone) compare(a, b content) int {
 	v, lead := &p.viewing, 0
 	for _, c := range p.paths {
@@ -134,7 +144,7 @@ func (p *Phone) compare(a, b content) int {
 			lead += count(c.listing.content == a) - count(c.listing.content == b)
 		}
 	}
-	return cmp.Or(lead, v.order(b.take)-v.order(a.take), count(a == v.content)-count(b == v.content))
+	return cmp.Or(lead, cmp.Compare(v.date(a.take), v.date(b.take)), count(a == v.content)-count(b == v.content))
 }
 
 func count(yes bool) int {
@@ -170,23 +180,38 @@ func (p *Phone) sizes(o offer) []int {
 	return sizes
 }
 
-// noteEnd takes a replay for ended when most links say so, or when some do and the others bring nothing more.
-func (p *Phone) noteEnd() {
-	v := &p.viewing
-	if v.kind != media.Replay {
+// confirms holds the fetch's offer against its manifest. If that shows another length, or a take that is too old to change
+// to, the link that offered it has failed and the fetch is given up.
+func (p *Phone) confirms(m *media.Manifest) bool {
+	f, v := p.fetch, &p.viewing
+	first := v.noteDate(f.take, m.Date)
+	switch {
+	case m.Length != f.length:
+		f.from.listing.entries = nil
+	case first && v.played > 0 && !p.worthChanging(f.content):
+	default:
+		return true
+	}
+	p.fail(f.from)
+	p.abandon()
+	return false
+}
+
+// noteWithdrawal ends a replay that has stalled, if links say that it is gone. A link that has just started says that too,
+// so even two are believed only after a segment's time.
+func (p *Phone) noteWithdrawal() {
+	v, gone := &p.viewing, 0
+	for _, a := range p.paths {
+		gone += count(p.up(a) && a.listing.gone)
+	}
+	if v.live() || v.ended || gone == 0 {
 		return
 	}
-	over, more := 0, 0
-	for _, a := range p.paths {
-		switch l := &a.listing; {
-		case !p.up(a):
-		case l.content == v.content && v.next(v.take) >= l.length:
-			over++
-		case l.kind != 0 || a.asked != never:
-			more++
-		}
+	wait := goneAfter
+	if gone >= min(2, len(p.paths)) {
+		wait = plan.SegmentTime
 	}
-	if over+more > 0 {
-		v.ended = over > more || over > 0 && (p.fetch == nil || !p.fetch.proven) && p.reached(v.due+plan.SegmentTime)
+	if v.ended = p.reached(v.due + wait); v.ended {
+		p.abandon()
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
@@ -25,7 +24,7 @@ const (
 func (p *Phone) begin() {
 	v := &p.viewing
 	o, ok := p.upcoming()
-	if !ok || p.awaitsListing(o) || p.mustWait() {
+	if !ok || v.ended || p.awaitsListing(o) || p.mustWait() {
 		return
 	}
 	from := v.due - horizon
@@ -46,7 +45,7 @@ func (p *Phone) begin() {
 // live feed and old. An old one's link is also given a moment to catch up.
 func (p *Phone) awaitsListing(o offer) bool {
 	v := &p.viewing
-	stale := o.kind == media.Live && p.now-o.published > staleListing
+	stale := o.live() && p.now-o.published > staleListing
 	if v.played > 0 || !stale && !p.distrusts(o.from) {
 		return false
 	}

@@ -146,7 +146,7 @@ func (p *Phone) Advance(now time.Duration) {
 	p.out.Wake = never
 	p.finish()
 	p.watchPaths()
-	p.noteEnd()
+	p.noteWithdrawal()
 	p.weighGrants()
 	p.noteRungHistory()
 	if p.fetch != nil {
@@ -202,7 +202,7 @@ type Status struct {
 	Waiting bool
 	// Kind is the watched feed's, and 0 until a segment has been handed over.
 	Kind media.Kind
-	// Ended means that the last segment of a replay has been handed over.
+	// Ended means that the last segment of a replay has been handed over, or that the rest has been withdrawn. It is final.
 	Ended bool
 }
 
@@ -211,6 +211,6 @@ func (p *Phone) Status() Status {
 	id, grant := p.grant()
 	return Status{
 		Ladder: p.ladder(), Plan: id, Grant: grant, Paths: p.describePaths(), Buffer: p.buffer(),
-		Waiting: grant.Waiting && p.buffer() == 0 && p.viewing.name != "", Kind: p.viewing.kind, Ended: p.viewing.ended,
+		Waiting: grant.Waiting && p.buffer() == 0 && p.viewing.name != "", Kind: p.viewing.kind(), Ended: p.viewing.ended,
 	}
 }

@@ -147,7 +147,7 @@ func (s *seat) serve(l *modelLink, inbox []proto.Message) {
 			}
 			s.tell(l, tick, &proto.Listed{Viewing: m.Viewing, Listing: listing})
 		case *proto.Request:
-			s.tell(l, l.enqueue(s.now, "goal", m)...)
+			s.tell(l, l.enqueue(s.now, "goal", filmed{length: 10}, m)...)
 		case *proto.Cancel:
 			l.cancel(m)
 		}
@@ -156,7 +156,7 @@ func (s *seat) serve(l *modelLink, inbox []proto.Message) {
 }
 
 // enqueue takes on a request, and returns the answer.
-func (l *modelLink) enqueue(now time.Duration, feed string, m *proto.Request) []proto.Message {
+func (l *modelLink) enqueue(now time.Duration, feed string, take filmed, m *proto.Request) []proto.Message {
 	if l.open == nil || l.open.ID != m.ID || l.open.Pieces == 0 {
 		l.open, l.sent, l.turn = m, 0, now+l.wait
 	}
@@ -164,6 +164,9 @@ func (l *modelLink) enqueue(now time.Duration, feed string, m *proto.Request) []
 	answer := []proto.Message{&proto.Queued{ID: m.ID, Wait: l.turn - now}}
 	if m.Manifest {
 		manifest := media.Describe(media.Ref{Feed: feed, Take: m.Take, Seq: m.Seq, Rung: m.Rung}, content(m.Seq, m.Rung))
+		if manifest.Length = take.length; take.length == 0 {
+			manifest.Date = (100*forEver + take.from + take.clockError + time.Duration(m.Seq)*plan.SegmentTime).Milliseconds()
+		}
 		answer = append(answer, &proto.Manifest{ID: m.ID, Signed: manifest.Sign(seatKey)})
 	}
 	return answer

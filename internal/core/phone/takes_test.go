@@ -114,3 +114,84 @@ func TestTheGrantSurvivesTheHomeLink(t *testing.T) {
 		}
 	}
 }
+
+// tells makes a link tell one of the lies.
+func (h *hall) tells(link int, lie lie) {
+	h.links[link].lie = func(m proto.Message) []proto.Message { return lie(liar{hall: h, link: h.links[link]}, m) }
+}
+
+func TestOneLinkCannotEndAReplayWhileTheOtherRestarts(t *testing.T) {
+	for _, name := range []string{"short replay", "withdrawn"} {
+		h := newHall(2, filmed{take: rightTake, length: 15})
+		h.tap("main")
+		h.run(5 * time.Second)
+		h.tells(1, lies[name])
+		h.links[0].dead = true
+		for h.now < h.tapped+15*time.Second {
+			if h.run(50 * milli); h.phone.Status().Ended {
+				t.Fatalf("%s: it ended after %v", name, h.story())
+			}
+		}
+		h.links[0].dead, h.links[1].dead = false, true
+		if h.run(30 * time.Second); len(h.played) != 15 || !h.phone.Status().Ended {
+			t.Errorf("%s: it played %v", name, h.story())
+		}
+	}
+}
+
+func TestAWithdrawnReplayEnds(t *testing.T) {
+	for name, c := range map[string]struct {
+		links  int
+		link0  func(*hall)
+		within time.Duration // a full buffer of 5.5 s, and the wait
+	}{
+		"one link":             {1, func(*hall) {}, 8 * time.Second},
+		"one of three lies":    {3, func(h *hall) { h.tells(0, lists(h.takes[0])); h.links[0].delay = 0 }, 8 * time.Second},
+		"one of two is absent": {2, func(h *hall) { h.links[0].dead = true }, 16 * time.Second},
+	} {
+		for _, feed := range []string{"main", media.ID{Feed: "main", Take: 1}.String()} {
+			h := newHall(c.links, filmed{take: 1, length: 15})
+			h.tap(feed)
+			h.run(5 * time.Second)
+			c.link0(h)
+			h.takes = nil
+			if h.run(c.within); !h.phone.Status().Ended {
+				t.Errorf("%s: %s has not ended after %v", name, feed, h.story())
+			}
+		}
+	}
+}
+
+func TestOldFootageOnlyFillsTheBreakOfARestart(t *testing.T) {
+	const restart = 70 * time.Second
+	for pause := time.Duration(0); pause < 6*time.Second; pause += 700 * milli {
+		h := newHall(2, filmed{take: oldTake, from: -3 * time.Minute}, filmed{take: 9, until: restart},
+			filmed{take: 4, from: restart + pause, until: forEver})
+		h.tap("main")
+		h.run(restart - 2*time.Second - h.now)
+		h.tells(1, lies["old take"])
+		h.run(30 * time.Second)
+		// The new take plays once it has two segments, and its third shows that it is on the air.
+		late := func(s phone.Segment) bool { return s.Ref.Take != 4 && s.Requested > restart+pause+5*time.Second }
+		early := func(s phone.Segment) bool { return s.Ref.Take == oldTake && s.Plays < restart+2*time.Second }
+		if slices.ContainsFunc(h.played, late) || slices.ContainsFunc(h.played, early) || h.longestStall(h.now) > pause+2*time.Second {
+			t.Errorf("after a pause of %v it played %v", pause, h.story())
+		}
+	}
+}
+
+func TestAClockThatIsSetBackKeepsNoCameraOffTheAir(t *testing.T) {
+	const restart = 70 * time.Second
+	for _, lag := range []time.Duration{0, 3 * time.Second, forEver} { // the last never hears of the new take
+		h := newHall(2, filmed{take: 9, until: restart}, filmed{take: 4, from: restart + 2*time.Second, until: forEver, clockError: -time.Hour})
+		if h.links[0].lag = lag; lag == forEver {
+			h.links[0].lag = 0
+			h.tells(0, lists(h.takes[0]))
+		}
+		h.tap("main")
+		h.run(50 * time.Second)
+		if !slices.Equal(h.takesPlayed(), []media.Take{9, 4}) || h.longestStall(h.now) > 4*time.Second {
+			t.Errorf("with a link %v late it stalled for %v, and played %v", lag, h.longestStall(h.now), h.story())
+		}
+	}
+}

@@ -3,7 +3,7 @@ import { type Pieces, common, head, indexes, piece, sameRef, union, without } fr
 import { type LinkID, MILLISECOND, SEGMENT_TIME, div, shareOn, timeFor } from "../plan";
 import { type Message, Reason } from "../proto";
 import { type Outlook, lateness, ready } from "./forecast";
-import { sizeBy } from "./listing";
+import { sizeBy, worthChanging } from "./listing";
 import { type Offer, PATIENCE, Path } from "./path";
 import { usable } from "./paths";
 import { Occasion, chooseRung, notePlayed } from "./rung";
@@ -134,6 +134,7 @@ export function takeManifest(p: State, from: Path, m: Message<"manifest">): void
   if (!manifest || !sameRef(manifest.ref, f.ref)) {
     return quarantine(p, l);
   }
+  if (!confirms(p, manifest)) return;
   f.offer.proven = true;
   if (manifest.layout.length !== f.layout.length) return resize(p, manifest.layout.length);
   f.joiner.manifest = manifest;
@@ -221,4 +222,14 @@ export function finish(p: State): void {
   p.wasted = 0;
   v.due = plays + SEGMENT_TIME;
   v.pass(p.now, f.offer);
+}
+
+function confirms(p: State, m: Manifest): boolean {
+  const { offer } = p.fetch!;
+  const first = p.viewing.noteDate(offer.take, m.date);
+  if (m.length !== offer.length) offer.from.listing.entries = [];
+  else if (!first || p.viewing.played === 0 || worthChanging(p, offer)) return true;
+  fail(p, offer.from);
+  abandon(p);
+  return false;
 }

@@ -1,8 +1,8 @@
-import { Kind, size } from "../media";
+import { size } from "../media";
 import { MILLISECOND, SEGMENT_TIME, SLOT, div } from "../plan";
 import { abandon, start } from "./fetch";
 import { PROOF_WITHIN, sizes, upcoming } from "./listing";
-import { type Offer, Path } from "./path";
+import { type Offer, Path, live } from "./path";
 import { usable } from "./paths";
 import { reportToAll } from "./report";
 import { Occasion } from "./rung";
@@ -12,12 +12,13 @@ import { distrusts, fail } from "./trust";
 const HORIZON = 3500 * MILLISECOND;
 const GRANT_BY = 1100 * MILLISECOND;
 const STALE_LISTING = 2 * SEGMENT_TIME + 300 * MILLISECOND;
+const GONE_AFTER = 10_000 * MILLISECOND;
 const CATCH_UP = 150 * MILLISECOND;
 
 export function begin(p: State): void {
   const v = p.viewing;
   const o = upcoming(p);
-  if (!o || awaitsListing(p, o) || mustWait(p)) return;
+  if (!o || v.ended || awaitsListing(p, o) || mustWait(p)) return;
   if (!p.reached(v.due - (!p.holdsGrant() && usable(p, 1).length > 0 ? GRANT_BY : HORIZON))) return;
   const { home } = p.reporter;
   if (v.played > 0 && home && !home.listing.has(o) && p.now > o.published + 2 * SLOT) reportToAll(p);
@@ -27,7 +28,7 @@ export function begin(p: State): void {
 
 function awaitsListing(p: State, o: Offer): boolean {
   const v = p.viewing;
-  const stale = o.kind === Kind.Live && p.now - o.published > STALE_LISTING;
+  const stale = live(o) && p.now - o.published > STALE_LISTING;
   if (v.played > 0 || (!stale && !distrusts(p, o.from))) return false;
   if (stale) v.catchUp ||= p.now + CATCH_UP;
   return (stale && !p.reached(v.catchUp)) || usable(p, 0).some((a) => a.asked !== Infinity);
@@ -60,4 +61,12 @@ function blame(p: State): void {
     else a.failed = Math.min(a.failed, offer.chosen);
   }
   if (excused) offer.chosen = p.now;
+}
+
+export function noteWithdrawal(p: State): void {
+  const v = p.viewing;
+  const gone = p.paths.filter((a) => up(p, a) && a.listing.gone).length;
+  if (live(v) || v.ended || gone === 0) return;
+  v.ended = p.reached(v.due + (gone >= Math.min(2, p.paths.length) ? SEGMENT_TIME : GONE_AFTER));
+  if (v.ended) abandon(p);
 }

@@ -1,4 +1,3 @@
-import { Kind } from "../media";
 import {
   type Duration,
   GUESS,
@@ -40,10 +39,12 @@ export const NO_GRANT: Granted = { plan: NO_PLAN, born: 0, grant: { rung: 0, bas
 /** What a link says that the watched name stands for. */
 export interface Content {
   take: number;
-  kind: Kind;
+  /** In segments; 0 if it is live. */
+  length: number;
 }
 
-export const same = (a: Content, b: Content) => a.take === b.take && a.kind === b.kind;
+export const same = (a: Content, b: Content) => a.take === b.take && a.length === b.length;
+export const live = (c: Content) => c.length === 0;
 
 export interface Entry {
   seq: number;
@@ -60,12 +61,12 @@ export interface Offer extends Content, Entry {
 
 /** What one link has told of the watched feed over its present connection. */
 export class Listing implements Content {
-  length = 0;
   entries: Entry[] = [];
+  gone = false;
 
   constructor(
     readonly take = 0,
-    readonly kind = Kind.None,
+    readonly length = 0,
   ) {}
 
   find(o: Offer): Entry | undefined {

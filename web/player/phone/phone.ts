@@ -6,8 +6,8 @@ import type { FromLink } from "../proto";
 import { accepted, lost, opened, rejected, welcomed } from "./dial";
 import { ask, finish, queued, refused, takeChunk, takeManifest } from "./fetch";
 import { takeGrant, weighGrants } from "./grant";
-import { list, noteEnd } from "./listing";
-import { begin, review } from "./next";
+import { list } from "./listing";
+import { begin, noteWithdrawal, review } from "./next";
 import { Listing, type Reach } from "./path";
 import { allowForOversleep, describePaths, move, watchPaths } from "./paths";
 import { report } from "./report";
@@ -99,7 +99,7 @@ export class Phone extends State {
     this.out.wake = Infinity;
     finish(this);
     watchPaths(this);
-    noteEnd(this);
+    noteWithdrawal(this);
     weighGrants(this);
     noteRungHistory(this);
     if (this.fetch) review(this);
@@ -119,7 +119,7 @@ export class Phone extends State {
       paths: describePaths(this),
       buffer: buffer(this),
       waiting: grant.waiting && buffer(this) === 0 && viewing.name !== "",
-      kind: viewing.kind,
+      kind: viewing.kind(),
       ended: viewing.ended,
     };
   }

@@ -1,15 +1,16 @@
 import { type ID, Kind, parseID, type Listing as Listed } from "../media";
 import type { Duration } from "../plan";
-import type { Content, Offer } from "./path";
+import { type Content, type Offer, live } from "./path";
 
 /** Runs from one tap to the next. */
 export class Viewing implements Content {
   readonly id: ID;
   take = 0;
-  kind = Kind.None;
+  length = 0;
   changed: Duration = 0;
-  /** The next seq of each take, in the order in which they first played. */
+  /** The next seq of each take. */
   private readonly places = new Map<number, number>();
+  private readonly dates = new Map<number, number>();
   catchUp: Duration = 0;
   played = 0;
   ended = false;
@@ -24,11 +25,21 @@ export class Viewing implements Content {
   }
 
   fits(l: Listed): boolean {
-    return l.kind !== Kind.None && this.name !== "" && l.feed === this.name && [0, l.take].includes(this.id.take);
+    return this.name !== "" && l.feed === this.name && (l.kind === Kind.None || [0, l.take].includes(this.id.take));
   }
 
-  order(take: number): number {
-    return this.places.has(take) ? [...this.places.keys()].indexOf(take) : this.places.size;
+  kind(): Kind {
+    return this.played === 0 ? Kind.None : live(this) ? Kind.Live : Kind.Replay;
+  }
+
+  date(take: number): number {
+    return this.dates.get(take) ?? Number.MAX_SAFE_INTEGER;
+  }
+
+  noteDate(take: number, date: number): boolean {
+    const old = this.dates.get(take);
+    this.dates.set(take, Math.max(old ?? 0, date));
+    return old === undefined;
   }
 
   next(take: number): number {
@@ -38,7 +49,7 @@ export class Viewing implements Content {
   pass(now: Duration, o: Offer): void {
     if (this.played === 0 || o.take !== this.take) this.changed = now;
     this.places.set(o.take, o.seq + 1);
-    [this.take, this.kind, this.ended] = [o.take, o.kind, false];
+    [this.take, this.length, this.ended] = [o.take, o.length, o.seq + 1 === o.length];
     this.played++;
   }
 }
