@@ -52,6 +52,7 @@ type hallLink struct {
 	modelLink
 	dialled, connected bool
 	draining           bool
+	full               bool          // so a request above the grant never gets its turn
 	delay              time.Duration // of what it says
 	lag                time.Duration // by which it is behind the origins
 	watch              proto.Watch
@@ -173,6 +174,9 @@ func (h *hall) hear(l *hallLink, message proto.Message) {
 		case m.Rung > 0 && l.unplanned:
 			h.say(l, &proto.Refused{ID: m.ID, Reason: proto.NoPlan})
 		case m.Rung <= seatLadder.Top() && h.holds(l, m):
+			if l.wait = 0; l.full && m.Rung > h.grant.Rung {
+				l.wait = forEver
+			}
 			take := h.takes[slices.IndexFunc(h.takes, func(f filmed) bool { return f.take == m.Take })]
 			h.say(l, l.enqueue(h.now, "main", take, m)...)
 		default:

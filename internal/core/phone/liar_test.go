@@ -271,6 +271,24 @@ func TestOneLinkCannotMakeAFanWaitWhileThereIsNoController(t *testing.T) {
 	}
 }
 
+func TestAGrantThatIsTooHighDoesNotPinAPhoneBesideAFullLink(t *testing.T) {
+	for _, also := range []string{"slow", "no bytes", "long wait", "refuses"} {
+		for link := range 2 {
+			h := newHall(2, filmed{take: rightTake, until: forEver})
+			h.links[1-link].full = true
+			h.links[link].lie = func(m proto.Message) []proto.Message {
+				return lies[also](liar{}, lies["top rung"](liar{}, m)[0])
+			}
+			h.tap("main")
+			h.run(80 * time.Second)
+			fair := slices.DeleteFunc(slices.Clone(h.played), func(s phone.Segment) bool { return s.Ref.Rung < h.grant.Rung })
+			if 4*len(fair) < 3*len(h.played) || h.longestStall(h.now) > time.Second {
+				t.Errorf("link %d, %s: it stalled for %v, and played %v", link, also, h.longestStall(h.now), h.story())
+			}
+		}
+	}
+}
+
 func TestRandomLiesLeaveThePhonePlaying(t *testing.T) {
 	t.Parallel()
 	names := slices.Sorted(maps.Keys(lies))

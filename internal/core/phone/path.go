@@ -40,6 +40,7 @@ type path struct {
 	// extraPatience is added to the patience with a link that has lately been taken for dead, and was not.
 	extraPatience, extraPatienceUntil time.Duration
 	told                              plan.PathState
+	strictUntil                       time.Duration // see noteFall
 }
 
 // claims is what a link has said over its present connection. It counts only while the path is up.
@@ -201,7 +202,7 @@ func (p *Phone) appendUsable(paths []*path, rung plan.Rung) []*path {
 	trusted := false
 	for _, draining := range []bool{false, true} {
 		for _, a := range p.paths {
-			if p.up(a) && a.tick.Draining == draining && (rung == 0 || a.tick.Planned && rung <= max(1, a.ladder.Top())) {
+			if p.up(a) && a.tick.Draining == draining && (rung == 0 || a.tick.Planned && rung <= max(1, p.highest(a))) {
 				paths, trusted = append(paths, a), trusted || !p.distrusts(a)
 			}
 		}

@@ -52,6 +52,7 @@ func (p *Phone) rescue() {
 			why = rungUnavailable
 		}
 		if p.start(why, f.offer, ahead) {
+			p.noteFall(f.rung)
 			p.rescue()
 			return
 		}

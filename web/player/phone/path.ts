@@ -109,6 +109,7 @@ export class Path {
   extraPatience: Duration = 0;
   extraPatienceUntil: Duration = 0;
   told = PathState.Down;
+  strictUntil: Duration = 0;
 
   constructor(
     readonly link: LinkID,

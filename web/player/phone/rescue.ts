@@ -2,7 +2,7 @@ import { common, head, indexes, last, piece, size, union, without } from "../med
 import { MILLISECOND, PathState, div } from "../plan";
 import { RETRY_AFTER, closeLane, start } from "./fetch";
 import { type Forecast, assign, lateness, latest, ready, together } from "./forecast";
-import { weighGrants } from "./grant";
+import { noteFall, weighGrants } from "./grant";
 import { usable } from "./paths";
 import { Occasion, deadline } from "./rung";
 import { LAST_MARGIN, MARGIN, State, up } from "./state";
@@ -36,7 +36,10 @@ export function rescue(p: State): void {
       weighGrants(p);
       why = Occasion.RungUnavailable;
     }
-    if (start(p, why, f.offer, ahead)) return rescue(p);
+    if (start(p, why, f.offer, ahead)) {
+      noteFall(p, f.rung);
+      return rescue(p);
+    }
   }
   p.wakeAt(p.now + Math.max(LOOK_EVERY, div(due - MARGIN - done, 2)));
 }
