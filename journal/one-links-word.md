@@ -16,7 +16,7 @@ These options were weighed and not built:
 | Option | Why not |
 |---|---|
 | Bound how far a seq or an epoch may jump | A liar takes small steps, and a new take or a new founding takes large ones. |
-| Believe most links | Many phones have two. Votes settle only the take and the kind, where nothing can be tested. |
+| Believe most links | Many phones have two. Votes settle only the take. |
 | Believe the home link, or the newest plan | A liar chooses both. |
 | Send every report to every link | It is 45,000 messages a second and not 18,000. Copies go only where links differ. |
 | Trust a link less for every late piece | Honest links run late in a surge. Only a link that has done worse than another is distrusted. |
@@ -62,11 +62,34 @@ runs of the old phone, and 5.16 and 4.69 s in the draft's. We have not found why
 machine short of processor time, gave 0.768 and 0.823 for the old phone, and 0.767 and 0.832 for the new. Nothing was
 run at full size.
 
-## What cannot be mended on the phone
+## What a second attack found
 
-Takes are random numbers, and a manifest does not say whether its feed is live. So to a phone with two links, "A is the
-current take" and "B is" look alike if both come with signed segments, and it stays with the one that it played first.
-The test leaves those cases out. Signing the kind and length, and an order among a feed's takes, would close them.
+An attack with a real browser found that the rule had not reached the page, and that three claims could not be tested.
+
+**The page followed the list of feeds.** It left a camera that was no longer listed, in case a link had made it up. But an
+honest list lacks a camera whenever the origins restart, so fans were moved with no liar at all. Now the list only suggests,
+and a signed live segment or a tap settles the camera. Links take turns to suggest, since a walk down the merged list would
+let one link put 500 false cameras first. Keeping a lost link's list until another answers was then needless.
+
+**Kind and length were voted on.** The vote could be reversed, but a player cannot take back the end of a playlist, so a
+false end outlasted its liar. The length is now in the manifest. Saved replays needed no change, since an origin signs
+them as it reads them. A withdrawal is still only links' word, and ends a replay only once that has stalled.
+
+**Nothing signed ordered takes**, so in a tie the phone stayed with the one that it had played first, and a liar could get
+there first at a tap or at a restart. These were weighed:
+
+| Order takes by | |
+|---|---|
+| The origins' logical stamps | They start again when both origins restart, since live takes are not saved. |
+| When the take began | A feed goes back to an earlier take when a later one goes off the air. |
+| Each segment's date, refusing older ones | A clock that is set back, and one link that is behind, would keep a camera off the air. |
+| Each segment's date, only to break a tie | Chosen. The price is that old footage can still fill a real break. |
+
+**A grant that was too high did gain something.** Beside a full link, which holds back whatever is above its own copy, each
+fetch was late and fell to the lowest rung, and the liar had promised no bytes and so never failed. Distrusting the higher
+granter after a fall would let a liar that grants too little get the honest link blamed. Counting each link only as far as
+its own grant, at all times, would leave out honest links for the second that a new grant takes to reach them all. So that is
+done only for 30 s after such a fall.
 
 ## The Go client's sockets
 
