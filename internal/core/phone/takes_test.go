@@ -125,7 +125,12 @@ func TestOneLinkCannotEndAReplayWhileTheOtherRestarts(t *testing.T) {
 		h := newHall(2, filmed{take: rightTake, length: 15})
 		h.tap("main")
 		h.run(5 * time.Second)
-		h.tells(1, lies[name])
+		h.tells(1, func(l liar, m proto.Message) []proto.Message {
+			if _, video := m.(*proto.Chunk); video {
+				return nil
+			}
+			return lies[name](l, m)
+		})
 		h.links[0].dead = true
 		for h.now < h.tapped+15*time.Second {
 			if h.run(50 * milli); h.phone.Status().Ended {
@@ -168,7 +173,7 @@ func TestOldFootageOnlyFillsTheBreakOfARestart(t *testing.T) {
 		h := newHall(2, filmed{take: oldTake, from: -3 * time.Minute}, filmed{take: 9, until: restart},
 			filmed{take: 4, from: restart + pause, until: forEver})
 		h.tap("main")
-		h.run(restart - 2*time.Second - h.now)
+		h.run(3 * time.Second)
 		h.tells(1, lies["old take"])
 		h.run(30 * time.Second)
 		// The new take plays once it has two segments, and its third shows that it is on the air.
