@@ -91,6 +91,17 @@ granter after a fall would let a liar that grants too little get the honest link
 its own grant, at all times, would leave out honest links for the second that a new grant takes to reach them all. So that is
 done only for 30 s after such a fall.
 
+One `rehearsal` each, on a shared machine, held every promise:
+
+| Phone | Quality | `wait_p99_s` | Waste |
+|---|---|---|---|
+| Before these changes | 0.897 | 0.117 | 0.0023 |
+| After | 0.895 | 0.111 | 0.0041 |
+
+**Still open.** With one more lie in its list the random liar draws other seeds, and 2 of 4,000 fail. Both tell "one bad
+byte", "all its own" and "top rung" together, which fails the phone from before these changes too. Every bad piece has bytes
+from two links, so neither is blamed, and each segment comes 0.1 s late.
+
 ## The Go client's sockets
 
 It wrote under its lock with a deadline of 1 s. A writer goroutine for each path would have cost the crowd a wake-up for

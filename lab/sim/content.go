@@ -41,9 +41,9 @@ func newContents(s *scenario.Scenario) contents {
 }
 
 // add makes a segment. Its digest begins with its number.
-func (c *contents) add(ref media.Ref, bytes int) *media.Whole {
+func (c *contents) add(ref media.Ref, length, bytes int) *media.Whole {
 	number := len(c.digests)
-	m := media.Manifest{Ref: ref, Bytes: bytes, Digest: sha256.Sum256([]byte(ref.String()))}
+	m := media.Manifest{Ref: ref, Length: length, Bytes: bytes, Digest: sha256.Sum256([]byte(ref.String()))}
 	binary.BigEndian.PutUint32(m.Digest[:], uint32(number))
 	m.Seams = slices.Repeat([]media.Seam{media.Seam(m.Digest)}, m.Layout().Count()-1)
 	c.digests, c.wholes[ref] = append(c.digests, m.Digest), &media.Whole{Manifest: m, Bytes: c.array[number:][:bytes]}
@@ -118,10 +118,10 @@ func (r *room) Bytes() []byte {
 func (*room) Free() {}
 
 // announce makes a seq at every rung.
-func (c *contents) announce(s *scenario.Scenario, id media.ID, seq int) media.Announcement {
-	a := media.Announcement{ID: id, Seq: seq}
+func (c *contents) announce(s *scenario.Scenario, d media.Description, seq int) media.Announcement {
+	a := media.Announcement{ID: d.ID(), Seq: seq}
 	for rung := range plan.Rung(len(s.Ladder)) {
-		m := c.add(id.Ref(seq, rung), s.SegmentBytes(seq, rung)).Manifest
+		m := c.add(a.Ref(seq, rung), d.Length, s.SegmentBytes(seq, rung)).Manifest
 		a.Sizes, a.Digests = append(a.Sizes, m.Bytes), append(a.Digests, m.Digest)
 	}
 	return a

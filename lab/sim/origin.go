@@ -68,7 +68,7 @@ func (w *world) film() {
 }
 
 func (w *world) make(d media.Description, seq int) {
-	w.films = append(w.films, film{d, w.contents.announce(w.scenario, d.ID(), seq)})
+	w.films = append(w.films, film{d, w.contents.announce(w.scenario, d, seq)})
 	for _, o := range w.origins {
 		o.publish()
 	}
