@@ -32,8 +32,7 @@ None of the rejected ones was built; they were ruled out by reading the kernel's
 Rates under a flood, as payload: a path of 4,000 kbit/s carried 3,859, one of 2,000 carried 1,827, and a link of 20,000
 carried 19,015. Headers are 4.4%, and a path's first train of packets is free. A train is therefore at most 1 ms of the link's rate, between 4 and 16 KiB.
 
-netem, on Debian's 6.1 cloud kernel under qemu (`make netem`), with 20 ms and 5% loss each way: the least round trip was
-41.0 ms, and 12 of 100 needed a resend, where 10 are expected. No whole drill has run on a kernel with netem.
+Delay, jitter and loss have [a page of their own](drill-delay.md).
 
 The crowd runs 750 viewers to a process. Other sizes were not compared.
 

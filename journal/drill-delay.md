@@ -1,0 +1,79 @@
+# Delay, jitter and loss in the drill
+
+**The problem.** The drill delayed packets only where the kernel had netem, and ours has none. So every figure from one
+machine was of a network with no round trip and no loss, with Cubic forced on the links. On separate machines, with a 60 ms
+round trip and 2% loss, the wait was 20 s, and no drill on one machine could show it.
+
+## Choices
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Which direction | The whole round trip on what phones send. | Half each way would pass all the video through the delay. netem under a path's shaper also frees packets from their socket, so that TCP fills the queue, and kernels would differ. |
+| Without netem | NFQUEUE, copying only the IP header. The rule is made with `google/nftables`. | Tap devices copy every byte twice. `iptables` is one more thing to install. `go-nfqueue` wakes for each packet and makes a system call for each verdict. |
+| Jitter | A draw for each packet, in order within a phone. | One queue in order for a whole link gives nearly every packet the whole jitter. With no order, the luckiest acknowledgement speaks for those before it. |
+| Loss | A classic BPF filter with a random number, at each end's way in, and no trains on that link. | netem's loss would be a second mechanism to test. Losing trains at a scaled chance makes losses rarer and longer than the scenario says. |
+| Many machines | Nothing is added. `--network-delays` says that their network does it. | There netem gave half the round trip, and lost whole trains in one direction. It was removed. |
+
+None of the rejected ones was measured.
+
+## What a phone gets
+
+The test asks for a round trip of 200 ms with 400 ms of jitter, 512 times, and for 10% loss on 10,000 packets each way.
+
+| | Least, ms | 10% | 50% | 90% | Lost to the link | Lost to the phones |
+|---|---|---|---|---|---|---|
+| Asked for | 200 | 240 | 400 | 560 | 10% | 10% |
+| NFQUEUE | 202.6 | 244.8 | 399.7 | 555.7 | 9.87% | 10.04% |
+| netem, on Debian's 6.1 under qemu | 202.4 | 243.1 | 403.7 | 564.6 | 10.69% | 10.31% |
+
+No whole drill has run on a kernel with netem.
+
+## What it costs
+
+**BBR cut the trains to two packets.** It ignores `tcp_min_tso_segs`, and only a round trip near zero had kept its trains
+long. `tcp_tso_rtt_log` restores them. A full house of 900 seats, with round trips of 4 to 12 ms:
+
+| | Packets delayed in 40 s | Links, cores | Crowd | Runner | Wait p99, s | Quality |
+|---|---|---|---|---|---|---|
+| No delay | | 1.02 | 1.21 | 0.00 | 0.101 | 0.900 |
+| Delay | 2,673,214 | 1.13 | 1.94 | 0.85 | 0.117 | 0.900 |
+| **Delay, with long trains** | 969,969 | 0.95 | 1.23 | 0.53 | 0.123 | 0.901 |
+
+**A thread for each link spent half its time on waking**, by `perf`. With six links to a thread, the runner of 1,800 seats
+took 0.59 cores in place of 1.04. Of what is left, 40% is TCP's own work, which the links and the crowd did before.
+
+**The threads' priority**, with a thread for each link, and 1,800 seats on six cores that were about 91% busy:
+
+| | Packets over 5 ms late | Wait p99, s |
+|---|---|---|
+| None | 2.32% | 2.53 |
+| A time slice of 0.1 ms | 0.43% | 1.91 |
+| `SCHED_FIFO` | 0.31% | 2.32 |
+| Nice -20 | 0.17% | 1.52 |
+
+All four were short of CPU, and each ran once. We took `SCHED_FIFO` on a guess that nice -20 misleads the kernel's load balancer: with
+it, a crowd process was once held up for 1.9 s on a machine with five idle cores. The guess is not proven.
+
+## Whole evenings
+
+Seed 1, with BBR, on 32 cores. Some other work shared the machine in every run. The rough and the bad night ran side by side.
+
+| Evening | Wait p99, s | Quality | Stalls over 1 s | Cores busy | Packets over 5 ms late |
+|---|---|---|---|---|---|
+| Rehearsal | 0.139 | 0.897 | 0 | 47% | 0.000% |
+| Rehearsal again | 0.107 | 0.897 | 0 | 51% | 0.014% |
+| A rough night: 1,800 seats, 30 ms, 10 ms of jitter, 0.5% loss | 2.38 | 0.755 | 50 | 74% | 0.032% |
+| A bad night: 900 seats, 60 ms, 20 ms, 2% | 27.7 | 0.556 | 1,859 | 74% | 0.075% |
+| Match night's first 70 s with 1,800 seats, no delay | 0.160 | 0.820 | 0 | 44% | |
+| The same with delay | 0.211 | 0.816 | 0 | 44% | 0.002% |
+| The same again | 0.235 | 0.818 | 0 | 49% | 0.003% |
+| Match night, no delay | 0.165 | 0.912 | 0 | 79% | |
+| Match night with delay, a thread for each link at nice -20 | **0.958** | 0.899 | 100 | 83% | 0.035% |
+| Match night with delay, six links to a thread at `SCHED_FIFO` | **1.498** | 0.839 | 7 | 88% | 0.105% |
+
+The bad night shows the collapse that separate machines did, which was 20 s at a quality of 0.55.
+
+**Match night with delay has not yet held on one machine.** Packets were let go on time and none overflowed, and a fifth of the hall
+loses only 0.05 to 0.08 s to the delay. But the delay's threads take 3 cores of a machine that was 79% busy without them, and in both runs the crowd woke over
+100 ms late in many seconds, so the drill itself warned that the waits do not count. Those two runs also differ in the
+other work on the machine, so they do not say which arrangement of threads is better.
