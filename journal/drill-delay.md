@@ -77,3 +77,7 @@ The bad night shows the collapse that separate machines did, which was 20 s at a
 loses only 0.05 to 0.08 s to the delay. But the delay's threads take 3 cores of a machine that was 79% busy without them, and in both runs the crowd woke over
 100 ms late in many seconds, so the drill itself warned that the waits do not count. Those two runs also differ in the
 other work on the machine, so they do not say which arrangement of threads is better.
+
+The sum of CPU is not the whole cause. Between 120 and 140 s, the first segment after a tap took 0.111 s at p99 with no delay, and 0.353 s with it, on 24.4
+and 25.7 busy cores. In the first 20 s it took 0.163 and 0.527 s, on 26.7 and 26.9. Two suspects are untested: that a process woken by a
+delay thread is queued on that thread's core, and that the link, which reads a longer round trip as a queue on its wire, slows down for each pause of the machine's.
