@@ -14,7 +14,10 @@ import (
 
 	"golang.org/x/time/rate"
 
+	core "github.com/kestrel-fabric/kestrel/internal/core/link"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 )
 
@@ -84,6 +87,7 @@ func TestAnyNumberOfViewersCanShareAnAddress(t *testing.T) {
 	n := benchNode(t)
 	synctest.Test(t, func(t *testing.T) {
 		l := newLink(n, &oneSegment{})
+		l.working = true // so that nothing is sent
 		for id := range plan.ViewerID(1000) {
 			conn := &closable{}
 			caller := l.admission.enter(fanAddress, conn)
@@ -91,7 +95,7 @@ func TestAnyNumberOfViewersCanShareAnAddress(t *testing.T) {
 				t.Fatalf("viewer %d was turned away", id)
 			}
 			l.admission.leave(caller, conn)
-			l.refundIfNew(id)
+			l.arrive(id, func(now time.Duration) { l.core.Open(now, id, 0, newResponse(&socket{})) })
 		}
 	})
 }
@@ -192,10 +196,10 @@ func TestAnHLSRequestWithATicketLeavesTheLobby(t *testing.T) {
 	s := &socket{tcp: &net.TCPConn{}}
 	s.caller = l.admission.enter(fanAddress, s.tcp)
 	r := httptest.NewRequestWithContext(context.WithValue(t.Context(), socketKey{}, s), http.MethodGet, "/", nil)
-	if _, err := l.Admit(r, "forged"); err == nil || l.admission.inLobby != 1 {
+	if _, err := l.Admit(r, "forged"); err == nil || l.admission.inLobby != 1 || len(l.Tickets()) != 0 {
 		t.Errorf("a forged ticket: %v, and %d in the lobby", err, l.admission.inLobby)
 	}
-	if _, err := l.Admit(r, ticket); err != nil || l.admission.inLobby != 0 {
+	if _, err := l.Admit(r, ticket); err != nil || l.admission.inLobby != 0 || l.Tickets()[1] != ticket {
 		t.Errorf("a good ticket: %v, and %d in the lobby", err, l.admission.inLobby)
 	}
 }
@@ -221,6 +225,22 @@ func TestAddressesTakeTurnsAtThePagesBudget(t *testing.T) {
 		}
 		if took := time.Since(began); took > 1100*time.Millisecond {
 			t.Errorf("a page of half a second took %v", took)
+		}
+	})
+}
+
+func TestAPlayerThatWaitsEarnsNoDials(t *testing.T) {
+	n := benchNode(t)
+	synctest.Test(t, func(t *testing.T) {
+		l := newLink(n, &oneSegment{heard: time.Now()})
+		_ = l.Control(&proto.Fence{Epoch: 1})
+		_ = l.Control(&proto.Part{ID: plan.ID{Epoch: 1, Slot: 1}, Grants: []plan.Grant{{Viewer: 7, Waiting: true}}})
+		for l.admission.common.dials.Allow() {
+		}
+		r := httptest.NewRequestWithContext(context.WithValue(t.Context(), socketKey{}, &socket{}), http.MethodGet, "/", nil)
+		err := l.Serve(httptest.NewRecorder(), r, 7, media.Ref{Feed: "main"}, core.Hints{})
+		if !errors.Is(err, core.ErrWaiting) || l.admission.common.dials.Allow() {
+			t.Errorf("it earned a dial, or was not told to wait: %v", err)
 		}
 	})
 }

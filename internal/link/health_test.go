@@ -51,5 +51,8 @@ func TestALinkIsReadyOnlyWhileItHearsAnOrigin(t *testing.T) {
 		if err := l.ready(); (err == nil) != (c.why == "") || err != nil && !strings.Contains(err.Error(), c.why) {
 			t.Errorf("%s: ready says %v", c.name, err)
 		}
+		if status := l.Batch().Status; (status.BookableKbps == 0) != c.heard.IsZero() || status.Draining != c.heard.IsZero() {
+			t.Errorf("%s: the plan is told %+v", c.name, status)
+		}
 	}
 }

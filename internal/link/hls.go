@@ -55,13 +55,11 @@ func (l *link) Serve(w http.ResponseWriter, r *http.Request, id plan.ViewerID, r
 	out.socket.stopBlocking()
 	defer out.socket.blockAgain()
 	var p *core.Path
-	l.tell(func(now time.Duration) {
-		l.refundIfNew(id)
-		p, err = l.core.Download(now, id, ref, said, out)
-	})
+	l.arrive(id, func(now time.Duration) { p, err = l.core.Download(now, id, ref, said, out) })
 	if err != nil {
 		return err
 	}
 	defer l.tell(func(now time.Duration) { l.core.Closed(now, p) })
+	defer out.close() // at once, while an abort still drops what the kernel holds
 	return out.writeTo(r.Context(), w)
 }

@@ -45,10 +45,7 @@ func (l *link) readPath(ws *websocket.Conn) {
 	out.socket.leaveLobby()
 	out.socket.stopBlocking()
 	var p *core.Path
-	l.tell(func(now time.Duration) {
-		l.refundIfNew(id)
-		p = l.core.Open(now, id, stamp, out)
-	})
+	l.arrive(id, func(now time.Duration) { p = l.core.Open(now, id, stamp, out) })
 	defer l.tell(func(now time.Duration) { l.core.Closed(now, p) })
 	receive := func(messages ...proto.Message) (err error) {
 		l.tell(func(now time.Duration) { err = l.core.Receive(now, p, messages...) })
@@ -68,11 +65,14 @@ func (l *link) readPath(ws *websocket.Conn) {
 	}
 }
 
-// refundIfNew needs the lock.
-func (l *link) refundIfNew(id plan.ViewerID) {
-	if !l.core.Knows(id) {
-		l.admission.refund()
-	}
+// arrive is tell for an event that may bring a new viewer, whose dial is then given back.
+func (l *link) arrive(id plan.ViewerID, event func(now time.Duration)) {
+	l.tell(func(now time.Duration) {
+		known := l.core.Knows(id)
+		if event(now); !known && l.core.Knows(id) {
+			l.admission.refund()
+		}
+	})
 }
 
 func readFrame(ws *websocket.Conn) (messages []proto.Message, err error) {

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
@@ -19,6 +20,7 @@ import (
 
 // contents has every segment that has been published.
 type contents struct {
+	real    bool // they have bytes after all
 	array   []byte
 	wholes  map[media.Ref]*media.Whole
 	digests []media.Digest // by number; the first is of a mixture
@@ -26,7 +28,7 @@ type contents struct {
 	key     ed25519.PrivateKey
 }
 
-func newContents(s *scenario.Scenario) contents {
+func newContents(s *scenario.Scenario, real bool) contents {
 	segments, longest := 0, 0
 	for _, feed := range s.Feeds {
 		segments += max(feed.Segments, int(s.DurationS+zero.Seconds())/2+1) * len(s.Ladder)
@@ -35,6 +37,7 @@ func newContents(s *scenario.Scenario) contents {
 		longest = max(longest, s.SegmentBytes(seq, s.Ladder.Top()))
 	}
 	return contents{
+		real:  real,
 		array: make([]byte, 2+segments+longest), wholes: map[media.Ref]*media.Whole{}, digests: make([]media.Digest, 1),
 		opened: map[string]media.Manifest{}, key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)),
 	}
@@ -42,6 +45,13 @@ func newContents(s *scenario.Scenario) contents {
 
 // add makes a segment. Its digest begins with its number.
 func (c *contents) add(ref media.Ref, length, bytes int) *media.Whole {
+	if c.real {
+		noise := make([]byte, bytes)
+		_, _ = rand.NewChaCha8(sha256.Sum256([]byte(ref.String()))).Read(noise)
+		c.wholes[ref] = &media.Whole{Manifest: media.Describe(ref, noise), Bytes: noise}
+		c.wholes[ref].Manifest.Length = length
+		return c.wholes[ref]
+	}
 	number := len(c.digests)
 	m := media.Manifest{Ref: ref, Length: length, Bytes: bytes, Digest: sha256.Sum256([]byte(ref.String()))}
 	binary.BigEndian.PutUint32(m.Digest[:], uint32(number))
@@ -71,11 +81,21 @@ func (c *contents) open(signed []byte, keys []ed25519.PublicKey) (media.Manifest
 // numberOf tells which segment a run is from, if it is at that offset.
 func (c *contents) numberOf(run []byte, offset int) int { return len(c.array) - cap(run) - offset }
 
-// altered is the same run of the next segment.
-func altered(run []byte) []byte { return run[1 : len(run)+1] }
+// altered is the same run of the next segment or, if it has bytes, the run with one bit flipped.
+func (c *contents) altered(run []byte, random *rand.Rand) []byte {
+	if !c.real {
+		return run[1 : len(run)+1]
+	}
+	run = slices.Clone(run)
+	run[random.IntN(len(run))] ^= 1
+	return run
+}
 
-// digestOf stands in for the SHA-256 of what a room returned.
+// digestOf is the SHA-256 of what a room returned, or stands in for it.
 func (c *contents) digestOf(bytes []byte) media.Digest {
+	if c.real {
+		return sha256.Sum256(bytes)
+	}
 	return c.digests[min(c.numberOf(bytes, 0), len(c.digests)-1)]
 }
 
@@ -89,6 +109,9 @@ type room struct {
 }
 
 func (c *contents) newRoom(bytes int) media.Room {
+	if c.real {
+		return media.NewBuffer(bytes)
+	}
 	return &room{contents: c, layout: media.Layout(bytes)}
 }
 

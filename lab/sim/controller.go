@@ -89,7 +89,7 @@ func (c *controller) do(step leadership.Step) {
 		c.reports, c.taken = c.intake.Reports(now), c.intake.Taken()
 		c.draft = c.solver.Next(step.Head.Plan, c.reports, c.intake.Statuses(now), c.last)
 		c.promises.solved(c.draft)
-		c.later(solveTime(len(c.reports)), func() {
+		c.later(solveTime(len(c.reports))+c.hesitation(30*ms), func() {
 			c.solved = c.clock()
 			c.do(c.machine.Solved())
 		})
@@ -100,7 +100,7 @@ func (c *controller) do(step leadership.Step) {
 			c.ambush()
 		}
 		// After a pause here, what the links have sent meanwhile is read first.
-		c.later(0, func() { c.later(0, func() { c.send(step.Born) }) })
+		c.later(0, func() { c.later(c.hesitation(20*ms), func() { c.send(step.Born) }) })
 	}
 }
 

@@ -203,10 +203,11 @@ func (r *route) hangUp() {
 
 // Received implements network.Handler.
 func (c *phoneConn) Received(frame any) {
-	if f := c.fan; f.running() {
-		c.read(frame)
-	} else {
+	f := c.fan
+	if _, ok := frame.(handshake); ok {
 		f.run(f.life, func() { c.read(frame) })
+	} else {
+		f.jumble(f.life, c.socket, func() { c.read(frame) })
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/record"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
+	"github.com/kestrel-fabric/kestrel/lab/sim/network"
 )
 
 // strike applies one of the scenario's faults, and has it undone.
@@ -105,14 +106,24 @@ func (p *process) starve(runs time.Duration) (undo func()) {
 // storm is trouble that no scenario can ask for. The zero storm has none.
 type storm struct {
 	from, until time.Duration
-	// These shares of the messages between nodes, and of the calls to the store and its answers, meet each mishap.
+	// These shares of the messages, and of the calls to the store and its answers, meet each mishap.
 	delay, loss, duplicate float64
 	// drift is the most by which a clock runs fast or slow, as a share.
 	drift float64
+	// realBytes has segments copied and hashed, which only a tiny hall can afford.
+	realBytes bool
 }
 
 func (w *world) mishap(share float64) bool {
 	return w.storm.from <= w.Now && w.Now < w.storm.until && w.random.Float64() < share
+}
+
+// hesitation is how much longer than usual a controller takes over a step.
+func (w *world) hesitation(most time.Duration) time.Duration {
+	if w.mishap(1) {
+		return w.between(0, most)
+	}
+	return 0
 }
 
 // backhaulTime is how long a message takes from one node to another.
@@ -131,4 +142,25 @@ func (w *world) transit() (delays []time.Duration, calm bool) {
 		delays = append(delays, w.between(0, 3*time.Second))
 	}
 	return delays, len(delays) == 1 && delays[0] == backhaulTime
+}
+
+// jumble has a process read a frame from a path. In a storm it may do so late, never or twice. TCP would not allow that,
+// so the connection then soon breaks.
+func (p *process) jumble(life int, socket *network.Socket, read func()) {
+	if p.Now >= p.storm.until {
+		p.run(life, read)
+		return
+	}
+	delays, calm := p.transit()
+	if calm {
+		p.run(life, read)
+		return
+	}
+	for _, d := range delays {
+		p.After(d, func() { p.run(life, read) })
+	}
+	p.After(p.between(0, 3*time.Second), func() {
+		socket.Close()
+		socket.Handler.Reset()
+	})
 }

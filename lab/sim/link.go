@@ -99,7 +99,7 @@ func (l *linkNode) work() {
 	for _, send := range work.Sends {
 		for _, m := range send.Messages {
 			if chunk, ok := m.(*proto.Chunk); ok && l.corrupt {
-				chunk.Bytes = altered(chunk.Bytes)
+				chunk.Bytes = l.contents.altered(chunk.Bytes, l.random)
 			}
 		}
 		send.Path.Conn.(*linkConn).socket.Write(send.Messages, send.Bytes)
@@ -176,6 +176,8 @@ type linkConn struct {
 func (c *linkConn) Received(frame any) {
 	l := c.node
 	switch {
+	case c.path != nil:
+		l.jumble(c.life, c.socket, func() { c.read(frame) })
 	case frame != syn:
 		l.run(c.life, func() { c.read(frame) })
 	case l.alive():

@@ -76,7 +76,7 @@ func Run(s *scenario.Scenario, seed uint64, records string) error {
 
 func newWorld(s *scenario.Scenario, seed uint64, storm storm, dir string) *world {
 	w := &world{scenario: s, random: rand.New(rand.NewPCG(seed, 0)), storm: storm, dir: dir, processes: map[string]*process{}}
-	w.promises, w.contents, w.store.world = newPromises(w), newContents(s), w
+	w.promises, w.contents, w.store.world = newPromises(w), newContents(s, storm.realBytes), w
 	w.runner, w.crowd = w.records("runner"), w.records("crowd")
 	for i := range s.Origins {
 		w.origins = append(w.origins, newOrigin(w, scenario.OriginName(i)))

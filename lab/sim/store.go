@@ -44,6 +44,7 @@ type replica struct {
 	disk, oldDisk state
 	mark          rejoin.Mark
 	voting        bool
+	learner       bool          // the cluster has taken its vote away, and does not count it towards a majority
 	trusted       []string      // the only ones that it votes for, if there are any
 	inTouch       time.Duration // until when it believes that it has a leader
 	glimpsed      state         // what its controller has seen
@@ -60,14 +61,24 @@ func (c *controller) reaches(other *controller) bool {
 // following lists the voters that would follow a controller, if they are a majority.
 func (s *store) following(c *controller) (voters []*controller) {
 	for _, v := range s.controllers {
-		if c != nil && c.voting && v.voting && c.reaches(v) && (v == c || v.trusted == nil || slices.Contains(v.trusted, c.name)) {
+		if c != nil && c.voting && !c.learner && v.voting && !v.learner && c.reaches(v) && (v == c || v.trusted == nil || slices.Contains(v.trusted, c.name)) {
 			voters = append(voters, v)
 		}
 	}
-	if 2*len(voters) <= len(s.controllers) {
+	if !s.majority(voters) {
 		return nil
 	}
 	return voters
+}
+
+func (s *store) majority(some []*controller) bool {
+	members := 0
+	for _, c := range s.controllers {
+		if !c.learner {
+			members++
+		}
+	}
+	return 2*len(some) > members
 }
 
 func (s *store) tick() {
@@ -108,7 +119,7 @@ func (s *store) elect() {
 		ahead := func(v *controller) bool {
 			return v.disk.log.Term > mine.Term || v.disk.log.Term == mine.Term && v.disk.log.Index > mine.Index
 		}
-		if 2*len(slices.DeleteFunc(s.following(c), ahead)) > len(s.controllers) {
+		if s.majority(slices.DeleteFunc(s.following(c), ahead)) {
 			s.leader, s.term = c, max(s.term, mine.Term)+1
 			c.disk.log.Term, c.disk.log.Index = s.term, mine.Index+1
 			s.replicate()
@@ -149,10 +160,14 @@ func (c *controller) rejoin() {
 	case rejoin.Wait:
 		c.later(askEvery, c.rejoin)
 	case rejoin.Rejoin:
-		c.disk, c.mark = state{}, rejoin.Unmarked
+		if c.store.following(c.store.leader) == nil { // a change of members needs a majority
+			c.later(askEvery, c.rejoin)
+			return
+		}
+		c.disk, c.mark, c.learner = state{}, rejoin.Unmarked, true
 		c.later(learnTime, func() {
 			if leader := c.store.leader; c.store.following(leader) != nil && c.reaches(leader) {
-				c.disk, c.voting = leader.disk, true
+				c.disk, c.voting, c.learner = leader.disk, true, false
 			} else {
 				c.rejoin()
 			}

@@ -15,7 +15,7 @@ import (
 )
 
 // A storm is a tiny hall that meets more than a scenario can ask for: faults that overlap and take a majority, phones that
-// crash, clocks that drift, and messages between nodes that are delayed, lost and repeated.
+// crash, clocks that drift, and messages that are delayed, lost and repeated. Its segments are real bytes.
 //
 //	make simulate                                             # thousands of seeds, then the mutants
 //	go test ./lab/sim -run Storm -first 17 -seeds 1 -v        # one seed, with its story
@@ -60,8 +60,8 @@ func runStorm(seed uint64, story func(string, ...any)) *promises {
 	random := rand.New(rand.NewPCG(seed, 1))
 	level := func() float64 { return []float64{0, 0.01, 0.05, 0.2}[random.IntN(4)] }
 	from, until := zero+stormBeginsS*time.Second, zero+stormEndsS*time.Second
-	w := newWorld(tinyHall(random), seed, storm{from, until, level(), level(), level(), 400e-6}, "")
-	w.story = story
+	w := newWorld(tinyHall(random), seed, storm{from, until, level(), level(), level(), 400e-6, true}, "")
+	w.story, w.MostFired = story, mostEvents
 	for range 4 + random.IntN(12) {
 		w.After(w.between(from, until-10*ms), w.strikeAnyone)
 	}
@@ -79,7 +79,7 @@ func runStorm(seed uint64, story func(string, ...any)) *promises {
 			w.promises.fail("no recovery: viewer %d has had no segment since %v", i, b.playedAt-zero)
 		}
 	}
-	return &promises{broken: w.promises.broken, tally: w.promises.tally}
+	return &promises{broken: w.promises.broken, tally: w.promises.tally, viewers: w.promises.viewers}
 }
 
 // strikeAnyone applies one fault. The leader is the likeliest victim.
@@ -106,6 +106,17 @@ func (w *world) strikeAnyone() {
 	fault := faults[w.random.IntN(len(faults))]
 	fault.ForS = lasts.Seconds()
 	w.After(lasts, w.apply(fault, victim))
+}
+
+func TestASeedIsOneStorm(t *testing.T) {
+	var stories [2]string
+	for i := range stories {
+		p := runStorm(7, func(format string, args ...any) { stories[i] += fmt.Sprintf(format, args...) })
+		stories[i] += fmt.Sprint(p.tally, p.viewers)
+	}
+	if stories[0] != stories[1] {
+		t.Errorf("first %s\nthen %s", stories[0], stories[1])
+	}
 }
 
 func TestPromisesHoldInEveryStorm(t *testing.T) {

@@ -54,7 +54,7 @@ type Settings struct {
 type Send struct {
 	Path     *Path
 	Messages []proto.Message
-	// Bytes is what the frame puts in flight.
+	// Bytes is the least that the frame puts in flight.
 	Bytes int
 	// SegmentBytes is the length of the segment, if the messages are chunks of one.
 	SegmentBytes int
@@ -88,7 +88,7 @@ type Link struct {
 	booking  booking
 	control  control
 	// An operator drains a link for a while; stopping drains it for good.
-	draining, stopping bool
+	draining, stopping, closed bool
 
 	paths   []*Path // open, in no order
 	viewers map[plan.ViewerID]*viewer
@@ -130,7 +130,9 @@ func (l *Link) Set(settings Settings) {
 
 // Advance does whatever is due, and returns all the work that has come up since its last call.
 func (l *Link) Advance(now time.Duration) Work {
-	l.turn(now)
+	if l.turn(now); l.closed {
+		l.CloseAll()
+	}
 	if now >= l.tickAt {
 		l.tickAt = now + tickEvery
 		l.tick(now)
@@ -179,8 +181,9 @@ func (l *Link) Stop(now time.Duration) {
 	l.notifyAll(now)
 }
 
-// CloseAll closes every path.
+// CloseAll closes every path, and any that opens later.
 func (l *Link) CloseAll() {
+	l.closed = true
 	for len(l.paths) > 0 {
 		l.paths[0].close()
 	}

@@ -175,11 +175,15 @@ func (p *Path) say(now time.Duration, messages ...proto.Message) int {
 	return bytes
 }
 
-// sealed is the length of a frame with WebSocket's header, and TLS 1.3's framing of each 16 KiB. If a connection adds
-// more or less, its next poll corrects the count.
+// sealed is the least that WebSocket and TLS make of a frame. The next poll adds whatever more they do. It must not be
+// too much: the poll would then find fewer bytes in flight, and take the difference for an acknowledgement.
 func sealed(bytes int) int {
-	const webSocket, record, perRecord = 4, 16 << 10, 22
-	return bytes + webSocket + (1+bytes/record)*perRecord
+	const shortFrame, record, perRecord = 125, 16 << 10, 21
+	if bytes > shortFrame {
+		bytes += 2
+	}
+	bytes += 2
+	return bytes + (bytes+record-1)/record*perRecord
 }
 
 // write hands a frame to the caller, and returns its cost on the wire.

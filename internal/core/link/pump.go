@@ -131,7 +131,10 @@ func (l *Link) send(now time.Duration, r *request) {
 		r.drop()
 		p.finished = p.stock
 	}
-	l.spend(l.write(now, Send{p, chunks, sealed(proto.Size(chunks...)), r.whole.Manifest.Bytes}))
+	if !p.stock {
+		bytes = sealed(proto.Size(chunks...))
+	}
+	l.spend(l.write(now, Send{p, chunks, bytes, r.whole.Manifest.Bytes}))
 	p.watchFlight()
 }
 

@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
@@ -82,6 +83,7 @@ func (l *Link) Download(now time.Duration, id plan.ViewerID, ref media.Ref, said
 	}
 	p := l.open(now, id, conn, MaxDownloadsPerViewer)
 	p.stock = true
+	l.Overhead(meter.AckCost)
 	if !p.viewer.messages.AllowN(dated(now), messagesPerDownload) {
 		p.close()
 		return nil, ErrFlood

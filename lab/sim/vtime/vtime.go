@@ -28,6 +28,8 @@ type Clock struct {
 	// Now and Fired are only to be read.
 	Now   time.Duration
 	Fired int
+	// MostFired, if set, stops the clock once so many events have fired, even within one tick.
+	MostFired int
 
 	wheel [wheelTicks][]Event
 	later map[int64][]pending // by revolution
@@ -64,9 +66,12 @@ func (c *Clock) RunUntil(end time.Duration) {
 	for c.Now < end {
 		list := &c.wheel[c.Now/Tick%wheelTicks]
 		for i := 0; i < len(*list); i++ { // it may grow meanwhile
+			if c.Fired++; c.MostFired > 0 && c.Fired > c.MostFired {
+				return
+			}
 			(*list)[i].Fire()
 		}
-		if c.Fired += len(*list); *list != nil {
+		if *list != nil {
 			clear(*list)
 			c.spare, *list = append(c.spare, (*list)[:0]), nil
 		}
