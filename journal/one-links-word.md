@@ -98,9 +98,12 @@ One `rehearsal` each, on a shared machine, held every promise:
 | Before these changes | 0.897 | 0.117 | 0.0023 |
 | After | 0.895 | 0.111 | 0.0041 |
 
-**Still open.** With one more lie in its list the random liar draws other seeds, and 2 of 4,000 fail. Both tell "one bad
-byte", "all its own" and "top rung" together, which fails the phone from before these changes too. Every bad piece has bytes
-from two links, so neither is blamed, and each segment comes 0.1 s late.
+**A bad piece from two links blamed neither.** With one more lie in its list the random liar drew other seeds, and 2 of
+4,000 failed. Both told "one bad byte", "all its own" and "top rung" together: the liar began a piece with a wrong byte, and
+the honest link finished it. The phone then stopped mixing links within a piece, but only for that fetch, so the next
+segment went the same way: 37 or 38 stalls in 80 s. Now it remembers the two links for 10 minutes, and all 4,000 seeds pass.
+The other option was to keep the bad piece and compare it with the good one. That names the liar at once, but needs a copy
+of the bytes and a record of who sent each, so it was not built. Honest links send no bad piece, and are treated as before.
 
 ## The Go client's sockets
 

@@ -12,6 +12,11 @@ import (
 // retryAfter is how long a link that could not get a segment is left alone about it.
 const retryAfter = 300 * time.Millisecond
 
+// A bad piece with bytes from two links does not show which of them lied, so both are tainted for taintedFor: a piece that
+// is taken from either starts again, and the next bad one has one culprit. This outlasts the fetch, or a liar could
+// spoil a piece of every segment unblamed. It is long, since it costs an honest link only part of a piece at each move.
+const taintedFor = 10 * time.Minute
+
 // fetch is one segment at one rung on its way.
 //
 // Invariants: a piece that has not arrived belongs to at most one lane, which is the one that is waited for. A lane
@@ -27,9 +32,6 @@ type fetch struct {
 	remindAt    time.Duration // when every link is asked for the manifest, if it has not come
 	plan        plan.ID
 	grantedRung plan.Rung
-	// tainted means that a piece from two links was bad. From then on a piece that moves starts again, so that the
-	// next bad one has one culprit.
-	tainted bool
 }
 
 // lane is one path's part in a fetch.
@@ -144,7 +146,7 @@ func (p *Phone) ask() {
 		}
 	}
 	for _, l := range f.lanes {
-		if moved := l.ever &^ l.pieces &^ f.joiner.Full(); f.tainted && moved != 0 {
+		if moved := l.ever &^ l.pieces &^ f.joiner.Full(); p.now < l.path.taintedUntil && moved != 0 {
 			l.ever &^= moved
 			p.drop(moved & l.tally.Pieces())
 		}
@@ -283,7 +285,7 @@ func (p *Phone) check() {
 				p.quarantine(l)
 			} else if l.tally[i] > 0 {
 				p.closeLane(l)
-				f.tainted = true
+				l.path.taintedUntil = p.now + taintedFor
 			}
 		}
 		p.drop(1 << i)

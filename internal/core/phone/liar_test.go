@@ -261,6 +261,32 @@ func TestRareLiesLeaveThePhonePlaying(t *testing.T) {
 	}
 }
 
+// The liar is dealt every piece and sends one wrong byte of each, so every bad piece is finished by the honest link.
+func TestALinkCannotSpoilEverySegmentBySharingItsBadPieces(t *testing.T) {
+	for link := range 2 {
+		h := newHall(2, filmed{take: rightTake, until: forEver})
+		l := liar{hall: h, link: h.links[link]}
+		l.link.lie = func(m proto.Message) []proto.Message {
+			for _, name := range []string{"one bad byte", "all its own", "top rung"} {
+				m = lies[name](l, m)[0]
+			}
+			return []proto.Message{m}
+		}
+		h.tap("main")
+		h.run(80 * time.Second)
+		stalls := 0
+		for i, s := range h.played[1:] {
+			if s.Plays > h.played[i].Plays+plan.SegmentTime {
+				stalls++
+			}
+		}
+		// It may spoil a segment at first, and each time that it is trusted again: after 10, 30 and 70 s.
+		if stalls > 4 || len(h.played) < 39 {
+			t.Errorf("link %d: it stalled %d times, and played %v", link, stalls, h.story())
+		}
+	}
+}
+
 func TestOneLinkCannotMakeAFanWaitWhileThereIsNoController(t *testing.T) {
 	h := newHall(2, filmed{take: rightTake, until: forEver})
 	h.links[1].unplanned = true

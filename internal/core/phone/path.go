@@ -37,6 +37,7 @@ type path struct {
 	asked            time.Duration // when a question left that has not been answered; never if none
 	rtt              time.Duration
 	quarantinedUntil time.Duration // until when
+	taintedUntil     time.Duration // see taintedFor
 	// extraPatience is added to the patience with a link that has lately been taken for dead, and was not.
 	extraPatience, extraPatienceUntil time.Duration
 	told                              plan.PathState

@@ -1,6 +1,6 @@
 import { Manifest } from "../manifest";
 import { type Pieces, common, head, indexes, piece, sameRef, union, without } from "../media";
-import { type LinkID, MILLISECOND, SEGMENT_TIME, div, shareOn, timeFor } from "../plan";
+import { type LinkID, MILLISECOND, SECOND, SEGMENT_TIME, div, shareOn, timeFor } from "../plan";
 import { type Message, Reason } from "../proto";
 import { type Outlook, lateness, ready } from "./forecast";
 import { sizeBy, worthChanging } from "./listing";
@@ -11,6 +11,7 @@ import { Fetch, Lane, MARGIN, State, buffer, up, waiting } from "./state";
 import { fail, noteLate } from "./trust";
 
 const QUARANTINE_FOR = 500 * MILLISECOND;
+const TAINTED_FOR = 600 * SECOND;
 export const RETRY_AFTER = 300 * MILLISECOND;
 
 export function start(p: State, why: Occasion, o: Offer, ahead?: Outlook): boolean {
@@ -62,7 +63,8 @@ export function ask(p: State): void {
     p.wakeAt(f.remindAt);
     for (const a of p.paths) f.lane(a);
   }
-  for (const l of f.tainted ? f.lanes : []) {
+  for (const l of f.lanes) {
+    if (p.now >= l.path.taintedUntil) continue;
     const moved = without(without(l.ever, l.pieces), f.joiner.full);
     l.ever = without(l.ever, moved);
     drop(p, common(moved, l.tally.pieces()));
@@ -177,7 +179,7 @@ function check(p: State): void {
       if (l.tally.of[i] === f.layout.bytes(piece(i))) quarantine(p, l);
       else if (l.tally.of[i] > 0) {
         closeLane(p, l);
-        f.tainted = true;
+        l.path.taintedUntil = p.now + TAINTED_FOR;
       }
     }
     drop(p, piece(i));

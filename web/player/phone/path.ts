@@ -106,6 +106,7 @@ export class Path {
   asked: Duration = Infinity;
   rtt: Duration = 0;
   quarantinedUntil: Duration = 0;
+  taintedUntil: Duration = 0;
   extraPatience: Duration = 0;
   extraPatienceUntil: Duration = 0;
   told = PathState.Down;

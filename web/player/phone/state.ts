@@ -84,7 +84,6 @@ export class Fetch {
   readonly joiner: Joiner;
   readonly lanes: Lane[] = [];
   remindAt: Duration;
-  tainted = false;
 
   constructor(
     feed: string,
