@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { CameraChoice } from "./camera";
+import { CameraChoice, withdrawn } from "./camera";
 
 const cameras = (...names: string[]) => names.map((name) => ({ name, take: 1, title: name, length: 0, created: "" }));
 
@@ -26,4 +26,13 @@ test("a suggestion that gives nothing makes way for another link's, whatever its
   assert.equal(after(choice, ["fake", "a"], 2000), "fake");
   assert.equal(after(choice, ["fake", "a"], 2000), "fake", "the second round is longer");
   assert.equal(after(choice, ["fake", "a"], 4000), "a");
+});
+
+test("a replay with no picture is given up only when no link lists it and it has had its time", () => {
+  const [camera] = cameras("a");
+  const replay = { ...camera, name: "goal", length: 5 };
+  assert.equal(withdrawn(replay, [camera], 2000), true);
+  assert.equal(withdrawn(replay, [camera], 1900), false);
+  assert.equal(withdrawn(replay, [camera, replay], 60_000), false);
+  assert.equal(withdrawn(camera, [], 60_000), false);
 });

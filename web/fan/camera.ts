@@ -31,3 +31,10 @@ export class CameraChoice {
     this.camera = this.suggestions[++this.trials % length];
   }
 }
+
+/**
+ * Whether to give up a replay that has had no picture since its tap. The player cannot end it: with no manifest it does
+ * not know it from a camera that is off the air, and a video with nothing in it never ends.
+ */
+export const withdrawn = (watched: Feed, listed: Feed[], waitedMs: number): boolean =>
+  watched.length > 0 && waitedMs >= TRIAL_MS && !listed.some(({ name }) => name === watched.name);

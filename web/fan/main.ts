@@ -1,6 +1,6 @@
 // The fan page. It is opened as https://LINK/#ticket=TICKET, and plays the first camera without a tap.
 import type { Feed } from "../player/main";
-import { CameraChoice } from "./camera";
+import { CameraChoice, withdrawn } from "./camera";
 import { byID, setText } from "./dom";
 import { markWatched, showFeeds } from "./feeds";
 import { NO_TICKET, OFFLINE, PAUSED, showNotice } from "./notice";
@@ -11,6 +11,7 @@ const RETRY_MS = 1000;
 const video = byID<HTMLVideoElement & { webkitEnterFullscreen?(): void }>("video");
 let screen: Screen;
 let watched: Feed | undefined;
+let listed: Feed[] = [];
 /** Where the fan goes back to when a replay ends. */
 const choice = new CameraChoice();
 let paused = false;
@@ -54,6 +55,7 @@ function resume(): void {
 }
 
 function takeFeeds(feeds: Feed[], firstCameras: Feed[]): void {
+  listed = feeds;
   showFeeds(feeds, pick);
   markWatched(watched?.name ?? "");
   choice.suggest(firstCameras);
@@ -67,13 +69,23 @@ function tryCameras(): void {
   if (choice.camera!.name !== watched.name) tap(choice.camera!);
 }
 
+function leaveReplay(): void {
+  if (choice.camera) tap(choice.camera);
+  else pause();
+}
+
+function leaveIfWithdrawn(): void {
+  if (paused || !watched || video.readyState > video.HAVE_NOTHING) return;
+  if (withdrawn(watched, listed, performance.now() - moved.at)) leaveReplay();
+}
+
 function refreshNotice(): void {
   if (video.currentTime !== moved.time) moved = { at: performance.now(), time: video.currentTime };
   showNotice(paused ? PAUSED : screen.explain(performance.now() - moved.at));
 }
 
 function wireControls(): void {
-  video.onended = () => (choice.camera ? tap(choice.camera) : pause());
+  video.onended = leaveReplay;
   // A change of source pauses too, but leaves nothing to play.
   video.onpause = () => video.paused && !video.ended && video.readyState > 0 && pause();
   video.onplay = () => paused && resume();
@@ -102,6 +114,7 @@ async function start(ticket: string): Promise<void> {
   wireControls();
   setInterval(refreshNotice, 100);
   setInterval(tryCameras, 100);
+  setInterval(leaveIfWithdrawn, 100);
 }
 
 window.onhashchange = () => location.reload(); // the fan has scanned another ticket
