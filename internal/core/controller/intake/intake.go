@@ -1,4 +1,4 @@
-// Package intake keeps what the links' batches say: each link's status and each viewer's newest report. It is pure.
+// Package intake keeps what the links' batches say: each link's status and its newest report for each viewer. It is pure.
 // Times are on the controller's monotonic clock.
 //
 // Any one link may be stolen, so a link is believed only about itself. What it says of epochs and plans counts if a
@@ -41,7 +41,7 @@ type Link struct {
 	Gone bool
 
 	late      bool // its plans would be half spent when they came
-	reporting int  // how many entries it has passed on
+	reporting int  // how many viewers it has a claim for
 }
 
 // Alive tells whether a plan may use the link.

@@ -30,12 +30,12 @@ func ticketOf(viewer plan.ViewerID) string { return fmt.Sprint(viewer, "'s ticke
 
 func TestReportsMatchAPlainMap(t *testing.T) {
 	var in Intake
-	plain, random := map[plan.ViewerID]entry{}, rand.New(rand.NewPCG(1, 2))
+	plain, random := map[plan.ViewerID]claim{}, rand.New(rand.NewPCG(1, 2))
 	for now := time.Duration(0); now < time.Minute; now += 100 * ms {
 		batch := make([]plan.Report, random.IntN(8))
 		for i := range batch {
 			batch[i] = plan.Report{Viewer: plan.ViewerID(random.IntN(200)), Phase: plan.Phase(random.IntN(3)), BufferMs: int(now)}
-			plain[batch[i].Viewer] = entry{report: batch[i], sent: now}
+			plain[batch[i].Viewer] = claim{report: batch[i], sent: now}
 		}
 		if in.Take(now, in.from(0, now), batch); random.IntN(4) > 0 {
 			continue

@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -41,75 +42,115 @@ func TestOnlyASignedPlanIsBelieved(t *testing.T) {
 	}
 }
 
-// Viewer 7 reports through link 0. Link 9 forges its reports in every slot, and always has the last word.
+// passOn takes in one report from a link that holds the viewer's ticket.
+func (in *Intake) passOn(via plan.LinkID, at time.Duration, r plan.Report) {
+	r.Paths = slices.Clone(r.Paths)
+	in.Take(at, in.from(via, at, r.Viewer), []plan.Report{r})
+}
+
+// covers tells whether the solver finds in got all that want asks for.
+func covers(got, want plan.Report) bool {
+	usable := slices.DeleteFunc(slices.Clone(got.Paths), func(p plan.Path) bool { return p.Ceiling() == 0 })
+	usable = usable[:min(len(usable), plan.MaxPaths)]
+	lost := func(p plan.Path) bool {
+		return p.State == plan.Up && !slices.ContainsFunc(usable, func(u plan.Path) bool { return u.Link == p.Link && u.Ceiling() >= p.Ceiling() })
+	}
+	return got.Phase >= want.Phase && got.MaxRung >= want.MaxRung && got.Held >= want.Held && got.BufferMs >= want.BufferMs &&
+		!slices.ContainsFunc(want.Paths, lost)
+}
+
+// Viewer 7 reports through link 0. Link 9 forges its reports in every slot, always has the last word, and may have had
+// the first. With the viewer's ticket it can only add to the true report, and only while it talks. Without, it changes nothing.
 func TestALinkCannotOverruleAnothersReport(t *testing.T) {
 	const liar = 9
-	idle, starved := plan.Report{Viewer: 7}, watching(7, liar, 0, 1, 1)
-	starved.MaxRung = 0
-	for name, c := range map[string]struct {
-		honest, forged plan.Report
-		liarFirst      bool
-	}{
-		"that the viewer has left":        {watching(7, 0, 1), idle, false},
-		"that it has only the liar":       {watching(7, 0), watching(7, liar), false},
-		"that it wants little":            {watching(7, 0, 1), starved, false},
-		"and is one of its paths":         {watching(7, 0, liar), watching(7, liar), false},
-		"from before the viewer has come": {watching(7, 0, 1), watching(7, liar, 0), true},
+	starved := plan.Report{Viewer: 7, Phase: plan.Starting, Paths: []plan.Path{{Link: liar}, {Link: 0, MeasuredKbps: 1}, {Link: 1, SignalKbps: 1}, {Link: 1}}}
+	cutOff, lastPath := watching(7, 0, 1), watching(7, 1, 2, 3, 0)
+	cutOff.Paths[0].State, cutOff.Paths[1].State = plan.Corrupt, plan.Down
+	for i := range 3 {
+		lastPath.Paths[i].State = plan.Down
+	}
+	for name, c := range map[string]struct{ honest, forged plan.Report }{
+		"that the viewer has left":       {watching(7, 0, 1), plan.Report{Viewer: 7}},
+		"that it has only the liar":      {watching(7, 0), watching(7, liar)},
+		"that it wants little":           {watching(7, 0, 1), starved},
+		"and is one of its paths":        {watching(7, 0, liar), watching(7, liar)},
+		"that it has one true path":      {watching(7, 0, 1), watching(7, liar, 0)},
+		"that its paths have failed":     {watching(7, 0, 1), cutOff},
+		"that its failed paths are fine": {lastPath, watching(7, liar, 1, 2, 3)},
 	} {
-		var in Intake
-		in.from(liar, 0, 7) // the phone may have a path to it
-		lie := func(at time.Duration) {
-			link, forged := in.from(liar, at, 7), c.forged
-			if c.liarFirst { // so it has never met the viewer
-				in.Show(liar, 7, "made up", 1)
-			}
-			forged.Paths = slices.Clone(forged.Paths)
-			in.Take(at, link, []plan.Report{forged})
-		}
-		if c.liarFirst {
-			lie(time.Minute)
-		}
-		for slot := range 20 {
-			now := time.Minute + time.Duration(slot)*plan.Slot
-			in.Take(now, in.from(1, now, 7), nil)
-			if slot%4 != 3 { // its report misses a batch
-				honest := c.honest
-				honest.Paths = slices.Clone(honest.Paths)
-				in.Take(now, in.from(0, now, 7), []plan.Report{honest})
-			}
-			for _, after := range []time.Duration{10 * ms, plan.Slot - 10*ms} {
-				lie(now + after)
-			}
-			if got := in.Reports(now + plan.Slot); len(got) != 1 || got[0].MaxRung != 5 || !slices.Equal(got[0].Paths, c.honest.Paths) {
-				t.Fatalf("a liar says %s: slot %d has %+v", name, slot, got)
+		c.honest.Held, c.honest.BufferMs = 4, 3000
+		for _, token := range []string{ticketOf(7), "made up"} {
+			for _, liarFirst := range []bool{false, true} {
+				if token != ticketOf(7) && c.honest.Paths[len(c.honest.Paths)-1].Link == liar {
+					continue // one of its paths has the ticket
+				}
+				var in Intake
+				lie := func(at time.Duration) {
+					link, forged := in.from(liar, at), c.forged
+					in.Show(liar, 7, token, 1)
+					forged.Paths = slices.Clone(forged.Paths)
+					in.Take(at, link, []plan.Report{forged})
+				}
+				in.from(liar, 0, 7)
+				if liarFirst {
+					lie(time.Minute)
+				}
+				for slot := range 24 {
+					now := time.Minute + time.Duration(slot)*plan.Slot
+					for link := plan.LinkID(1); link <= 3; link++ {
+						in.Take(now, in.from(link, now, 7), nil)
+					}
+					if slot%4 != 3 { // its report misses a batch
+						in.passOn(0, now, c.honest)
+					}
+					if slot < 20 {
+						lie(now + 10*ms)
+						lie(now + plan.Slot - 10*ms)
+					}
+					got, exact := in.Reports(now+plan.Slot), token != ticketOf(7) || slot >= 22
+					if len(got) != 1 || !covers(got[0], c.honest) || exact && !reflect.DeepEqual(got[0], c.honest) {
+						t.Fatalf("a liar with %q (first: %v) says %s: slot %d has %+v", token, liarFirst, name, slot, got)
+					}
+				}
 			}
 		}
 	}
 }
 
+// A phone is heard at once through another link. The report that it left behind counts for a moment longer.
 func TestAPhoneMayTurnToAnotherLink(t *testing.T) {
+	failed := watching(7, 1, 0)
+	failed.Paths[1].State = plan.Down
 	for name, c := range map[string]struct {
 		befall  func(*Intake)
 		next    plan.Report
-		afterMs int64
+		aloneMs int64
 	}{
-		"by choice":             {func(*Intake) {}, watching(7, 1, 0), 1500},
-		"when its link dies":    {func(in *Intake) { in.Drop(0) }, watching(7, 1, 0), 500},
-		"when its link drains":  {func(in *Intake) { in.link(0).Draining = true }, watching(7, 3), 500},
-		"when it has moved":     {func(in *Intake) { in.Show(0, 7, "", 1) }, watching(7, 3, 2), 500},
-		"with nobody's witness": {func(*Intake) {}, watching(7, 3), 1500},
+		"by choice":            {func(*Intake) {}, watching(7, 1, 0), 1500},
+		"when its link dies":   {func(in *Intake) { in.Drop(0) }, watching(7, 1, 0), 500},
+		"when its link drains": {func(in *Intake) { in.link(0).Draining = true }, watching(7, 3), 500},
+		"when its path fails":  {func(*Intake) {}, failed, 1500},
+		"when it has moved":    {func(in *Intake) { in.Show(0, 7, "", 1) }, watching(7, 3, 2), 500},
+		"to a link of its own": {func(*Intake) {}, watching(7, 3), 1500},
+		"to say that it left":  {func(*Intake) {}, plan.Report{Viewer: 7, Paths: []plan.Path{{Link: 1}}}, 1500},
 	} {
 		var in Intake
-		in.Take(0, in.from(0, 0, 7), []plan.Report{watching(7, 0, 1)})
+		in.Take(0, in.from(1, 0, 7), nil)
 		in.Take(0, in.from(2, 0, 7), nil)
+		in.passOn(0, 0, watching(7, 0, 1))
 		c.befall(&in)
-		now, home := time.Duration(0), c.next.Paths[0].Link
-		for ; now < time.Minute && (in.viewers[7] == nil || in.viewers[7].via != home); in.Sweep(now) {
-			now += plan.Slot
-			in.Take(now, in.from(home, now, 7), []plan.Report{c.next})
+		home, want := c.next.Paths[0].Link, []plan.Report{c.next}
+		if c.next.Phase == plan.Idle {
+			want = want[:0]
 		}
-		if now.Milliseconds() != c.afterMs || in.link(0).reporting != 0 || in.link(home).reporting != 1 {
-			t.Errorf("%s: heard after %v, want %d ms; links %+v", name, now, c.afterMs, in.links)
+		for now := plan.Slot; now.Milliseconds() <= c.aloneMs; now += plan.Slot {
+			in.passOn(home, now, c.next)
+			if got := in.Reports(now); len(want) > 0 && !covers(got[0], c.next) || now.Milliseconds() == c.aloneMs && !reflect.DeepEqual(got, want) {
+				t.Errorf("%s: after %v the plan has %+v", name, now, got)
+			}
+		}
+		if in.link(0).reporting != 0 || in.link(home).reporting != 1 {
+			t.Errorf("%s: links %+v", name, in.links)
 		}
 	}
 }
@@ -159,7 +200,7 @@ func TestALinkWithoutTheTicketNeverHoldsAViewerWhoReports(t *testing.T) {
 			in.Take(now, in.from(2, now, 7), nil)
 			lie(thief)
 			lie(friend)
-			if e := in.viewers[7]; e.via >= friend && e.isUp(2) {
+			if slices.ContainsFunc(in.viewers[7].claims, func(c claim) bool { return c.via >= friend && c.isUp(2) }) {
 				t.Fatalf("%s: the thief books a true link", name)
 			}
 			in.Take(now, in.from(1, now, 7), []plan.Report{watching(7, 1, 2)})
@@ -192,7 +233,7 @@ func TestSignaturesAreCheckedOnlyInADisputeAndOnce(t *testing.T) {
 		}
 	}
 	in.Show(1, 5, ticketOf(5)+", renewed", leastQuota)
-	if batch(home, 1); !in.viewers[5].isUp(1) {
+	if batch(home, 1); !in.viewers[5].claims[0].isUp(1) {
 		t.Error("a path that was opened with a newer ticket does not count")
 	}
 	for _, viewer := range viewers {
