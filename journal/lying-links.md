@@ -38,7 +38,7 @@ Phones do not sign their reports, so when two links report one viewer differentl
 | Option | Why, or why not |
 |---|---|
 | The newest report wins | This was the fault. |
-| Merge the two, taking the better of each field | The liar adds a fine path to itself, and the whole grant moves there. |
+| Merge the two, taking the better of each field, with no proof | Any liar adds a fine path to itself, and the whole grant moves there. |
 | The first link keeps the viewer | Viewers' numbers are easy to guess, so a liar can claim them all before they watch. Made-up viewers still fill other links. |
 | Every link lists its connected viewers, and the first link keeps a viewer unless third links bear a rival out | Built first, and wrong. A thief that names the same third links is the mirror image of the true link. A second attack showed it taking fans who were watching, at every drain or restart, and blacking them out. Gathering 100,000 reports also went from 4.6 to 11.5 ms a slot. |
 | Phones sign their reports | The only answer to a thief that has seen the ticket, but tickets would have to name a key of the phone's, and stock players cannot do it. |
@@ -51,9 +51,36 @@ and to book another link. Tickets travel once on each connection, so the list of
 On a busy 32-core machine, gathering 100,000 reports from 666 links takes 4.0 to 4.2 ms again. Taking their batches in
 takes 7.0 to 13.1 ms a slot in all (`BenchmarkSlot` in `intake`, three runs). A controller keeps a copy of a ticket for each path.
 
-A phone that turns to another link is heard at once if it has closed its old path, or the old link has gone or drains. If it
-keeps the old path it is still heard 1.5 s after its last report, not 0.5 s. That is kept on purpose: a stolen link that is
-one of the phone's spare paths has the ticket too, and if the newest report won it would overrule the phone in every slot.
+### When both links hold the ticket
+
+At first the link that had the viewer kept it while it went on reporting. A review showed that a stolen link with the real
+ticket, from a spare path or a former one, need only speak first: it then kept the fan, with no video if it liked, for as long
+as it talked. Our test had hidden this, since its early liar had been given a made-up ticket. The two links are mirror images,
+so any rule that picks one can pick the thief.
+
+Now the controller keeps each link's newest report and plans with their merger, in which neither can take anything away. The
+objection in the table still holds, for a thief with the ticket: it can draw the fan's share to itself, and now also when it
+speaks second, which the old rule stopped. We took that because a link gives a granted fan the lowest rung whatever its share,
+and idle capacity besides, so the worst case is a low rung and no longer a black screen. Only reports signed by phones would close it.
+
+The hope of less code was wrong: it is some 90 lines more. One time limit had to stay, since a true report that misses a batch must still count,
+and one left behind must stop counting. A phone that turns to another link is now heard with its first report, not after 1.5 s.
+What it takes back, such as a failed path, still takes up to 1.5 s. The first merger listed paths in the order of the reports,
+and a liar could fill the solver's four places by calling failed paths good, so the reports now take turns.
+
+With honest links nothing changed beyond the spread of seeds. These are simulations of 270 seats on 9 links, seeds 1 to 3.
+
+| Evening | Figure | First link keeps | Merged |
+|---|---|---|---|
+| `dying-links` | `wait_p99_s` | 0.177 to 0.209 | the same |
+| `dying-links` | `quality` | 0.9596 to 0.9599 | 0.9592 to 0.9600 |
+| `walking` | `wait_p99_s` | 0.186 to 0.218 | the same |
+| `walking` | `quality` | 0.9505 | 0.9504 to 0.9507 |
+
+In three alternating runs of `BenchmarkSlot` on two cores of a busy machine, taking batches in went from 7.6–14.6 ms to
+8.1–13.4 ms, and gathering from 8.9–11.7 ms to 10.3–13.1 ms. Its viewers report through one link each, so it times no merging.
+
+### Stock players
 
 A stock player that moved had no grant for 8 s, mostly because its old link went on reporting for it for 6 s. A link now
 stops 3 s after the player's last request.
