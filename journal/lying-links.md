@@ -63,7 +63,7 @@ objection in the table still holds, for a thief with the ticket: it can draw the
 speaks second, which the old rule stopped. We took that because a link gives a granted fan the lowest rung whatever its share,
 and idle capacity besides, so the worst case is a low rung and no longer a black screen. Only reports signed by phones would close it.
 
-The hope of less code was wrong: it is some 90 lines more. One time limit had to stay, since a true report that misses a batch must still count,
+The hope of less code was wrong: it is some 100 lines more. One time limit had to stay, since a true report that misses a batch must still count,
 and one left behind must stop counting. A phone that turns to another link is now heard with its first report, not after 1.5 s.
 What it takes back, such as a failed path, still takes up to 1.5 s. The first merger listed paths in the order of the reports,
 and a liar could fill the solver's four places by calling failed paths good, so the reports now take turns.

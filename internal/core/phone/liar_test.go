@@ -152,7 +152,6 @@ type trial struct {
 
 func (c trial) run() error {
 	const replayLength, length = 20, 44 * time.Second
-	const longestStart = 1500 * milli // a false offer may be tried at two rungs
 	h := newHall(c.links, filmed{take: oldTake, from: -3 * time.Minute}, filmed{take: rightTake, until: forEver})
 	if c.replay {
 		h.takes = []filmed{{take: rightTake, length: replayLength}}
@@ -188,24 +187,34 @@ func (c trial) run() error {
 	l.link.dead = c.lasts < length
 	h.run(h.tapped + length - h.now)
 
-	until, rungs := h.now, 0
+	until := h.now
 	if c.replay {
 		until = 0
 	}
-	for _, s := range h.played {
-		rungs += int(min(s.Ref.Rung, h.grant.Rung))
+	// These allowances are those of docs/threat-model.md, under the same conditions.
+	longestStart, mayBeOld := time.Second, 0
+	if c.from == 0 { // a false offer may be tried at two rungs
+		longestStart = 1500 * milli
 	}
-	fair := h.grant.Rung
-	if slices.Contains(c.lies, "late") { // a phone gives up a rung for any link that says that it is running late
-		fair--
+	if c.from == 0 && c.first { // it can have three segments fetched before the right take publishes its next
+		mayBeOld = 3
 	}
-	if c.otherDraining && c.links == 2 { // and goes by the liar alone while that delivers, since the other is closing
-		fair = 0
+	inThePast := slices.ContainsFunc(h.played[min(mayBeOld, len(h.played)):], func(s phone.Segment) bool { return s.Ref.Take != rightTake })
+	const mostSpoiled = 3
+	spoiled, outlasts := 0, false
+	for _, s := range h.played[min(1, len(h.played)):] { // the first is asked for before there is a grant
+		fair, asked := h.grant.Rung, s.Requested-h.tapped
+		lying := asked >= c.from && asked-c.from <= c.lasts
+		if lying && slices.Contains(c.lies, "late") { // a phone gives up a rung for any link that says that it is running late
+			fair--
+		}
+		if lying && c.otherDraining && c.links == 2 { // and goes by the liar alone while that delivers, since the other is closing
+			fair = 0
+		}
+		if s.Ref.Rung < fair {
+			spoiled, outlasts = spoiled+1, outlasts || asked-c.from > c.lasts
+		}
 	}
-	// A liar that answers the tap first can have three segments fetched before the right take publishes its next.
-	inThePast := slices.ContainsFunc(h.played[min(3, len(h.played)):], func(s phone.Segment) bool {
-		return s.Ref.Take != rightTake && (c.lasts == forEver || s.Requested > h.tapped+c.from+c.lasts)
-	})
 	err := h.disorder()
 	switch newest := int(h.now / plan.SegmentTime); {
 	case err != nil:
@@ -215,8 +224,8 @@ func (c trial) run() error {
 		err = fmt.Errorf("the replay has not ended")
 	case !c.replay && (inThePast || len(h.takesPlayed()) > 2 || h.played[len(h.played)-1].Ref.Seq < newest-2):
 		err = fmt.Errorf("it was held in the past")
-	case 4*rungs < 3*len(h.played)*int(fair):
-		err = fmt.Errorf("its mean rung is under three quarters of its grant")
+	case spoiled > mostSpoiled || outlasts:
+		err = fmt.Errorf("%d segments are under its grant (after the liar had gone: %v)", spoiled, outlasts)
 	default:
 		return nil
 	}
