@@ -118,21 +118,25 @@ type webSocket struct {
 // a TLS record more.
 func (w *webSocket) send(send core.Send) {
 	const wholeAndBinary, length16, length64 = 0x82, 126, 127
+	const room = 10 // for the longest header
 	buffer := buffers.Get().(*[]byte)
 	defer buffers.Put(buffer)
-	message := append((*buffer)[:0], wholeAndBinary)
-	switch length := proto.Size(send.Messages...); {
-	case length < length16:
-		message = append(message, byte(length))
-	case length <= math.MaxUint16:
-		message = binary.BigEndian.AppendUint16(append(message, length16), uint16(length))
-	default:
-		message = binary.BigEndian.AppendUint64(append(message, length64), uint64(length))
-	}
+	message := append((*buffer)[:0], make([]byte, room)...)
 	for _, m := range send.Messages {
 		message = proto.Append(message, m)
 	}
 	*buffer = message[:0]
+	header := append(make([]byte, 0, room), wholeAndBinary)
+	switch length := len(message) - room; {
+	case length < length16:
+		header = append(header, byte(length))
+	case length <= math.MaxUint16:
+		header = binary.BigEndian.AppendUint16(append(header, length16), uint16(length))
+	default:
+		header = binary.BigEndian.AppendUint64(append(header, length64), uint64(length))
+	}
+	message = message[room-len(header):]
+	copy(message, header)
 	if _, err := w.ws.NetConn().Write(message); err != nil || w.socket.flush() != nil {
 		w.close()
 	}

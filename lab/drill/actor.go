@@ -111,7 +111,11 @@ func (a *actor) start() error {
 	if cmd.Stderr = log; cmd.Stdout == nil {
 		cmd.Stdout = log
 	}
-	if a.process, err = a.space.Start(cmd); err != nil {
+	cores := a.hall.site.cores
+	if a.role == string(trust.Controller) {
+		cores = emulate.Cores{}
+	}
+	if a.process, err = a.space.Start(cmd, cores); err != nil {
 		return fmt.Errorf("start %s: %w", a.name, err)
 	}
 	if a.role == string(trust.Controller) {

@@ -27,6 +27,7 @@ type site struct {
 	close         func()
 
 	network *emulate.Network // only in namespaces
+	cores   emulate.Cores    // that the delay leaves to the processes
 
 	// Only on many machines:
 	hosts  []netip.Addr
@@ -112,6 +113,7 @@ func inNamespaces(s *scenario.Scenario, delay bool) (*site, error) {
 			return nil, err
 		}
 	}
+	st.cores = network.SetCoresAside()
 	return st, nil
 }
 

@@ -17,7 +17,7 @@ type Process struct {
 
 // Start runs cmd inside the namespace, in a process group of its own so that Ctrl-C reaches only the runner. A
 // program that forks should be given CLONE_NEWPID, which ends its children with it.
-func (s *Space) Start(cmd *exec.Cmd) (*Process, error) {
+func (s *Space) Start(cmd *exec.Cmd, on Cores) (*Process, error) {
 	if cmd.SysProcAttr == nil {
 		cmd.SysProcAttr = &syscall.SysProcAttr{}
 	}
@@ -27,6 +27,7 @@ func (s *Space) Start(cmd *exec.Cmd) (*Process, error) {
 	go func() {
 		// Pdeathsig fires when the thread that forked ends, so that thread is the one to wait.
 		err := s.Do(func() error {
+			on.confine()
 			if err := cmd.Start(); err != nil {
 				return err
 			}

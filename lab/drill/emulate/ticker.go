@@ -18,8 +18,9 @@ import (
 // sends more, and the phone's socket receives that. So one thread cannot serve a hall. But waking costs about as much
 // as a tick's work for one link, so a thread for each link would waste cores.
 type ticker struct {
-	load  plan.Kbps // the sum of its links' rates, of which a lossy one's counts lossyCost times
-	ended chan struct{}
+	load   plan.Kbps // the sum of its links' rates, of which a lossy one's counts lossyCost times
+	ended  chan struct{}
+	thread chan int // gives its ID, once
 
 	mu      sync.Mutex // guards these, and is held throughout a tick's work
 	queues  []*delayQueue
@@ -64,7 +65,7 @@ func (n *Network) serve(q *delayQueue, rate plan.Kbps, air Air) {
 		rate *= lossyCost
 	}
 	if len(n.tickers) == 0 || n.tickers[len(n.tickers)-1].load+rate > maxTickerLoad {
-		t := &ticker{ended: make(chan struct{})}
+		t := &ticker{ended: make(chan struct{}), thread: make(chan int, 1)}
 		n.tickers = append(n.tickers, t)
 		go t.run()
 	}
@@ -74,10 +75,47 @@ func (n *Network) serve(q *delayQueue, rate plan.Kbps, air Air) {
 	t.load, t.queues = t.load+rate, append(t.queues, q)
 }
 
+// Cores says where a process may run. The zero Cores is anywhere.
+type Cores struct{ set unix.CPUSet }
+
+// SetCoresAside gives the tickers cores of their own, if they need at least one and the machine can spare that. It returns
+// the others. Call it once, after the last AddWire.
+//
+// The kernel wakes the reader of a socket on the core that delivered to it, unless it finds an idle one. On a busy machine
+// every link and phone would so be drawn to the tickers' cores, and wait there behind them.
+func (n *Network) SetCoresAside() (others Cores) {
+	var own unix.CPUSet
+	_ = unix.SchedGetaffinity(0, &others.set) // cannot fail for the caller itself
+	need := len(n.tickers) / 3
+	if need == 0 || need > others.set.Count()/4 {
+		return Cores{}
+	}
+	for core := 0; own.Count() < need; core++ {
+		if others.set.IsSet(core) {
+			own.Set(core)
+			others.set.Clear(core)
+		}
+	}
+	for _, t := range n.tickers {
+		_ = unix.SchedSetaffinity(<-t.thread, &own) // at worst it runs anywhere
+	}
+	return others
+}
+
+// confine holds the calling thread, and all that it starts, to the cores. There they do not preempt each other when
+// they wake, so each does more for a wake-up.
+func (c Cores) confine() {
+	if c != (Cores{}) {
+		_ = unix.SchedSetaffinity(0, &c.set)
+		_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_BATCH}, 0)
+	}
+}
+
 func (t *ticker) run() {
 	defer close(t.ended)
 	// The thread stands in for hardware, so it goes ahead of every process. Without root it cannot.
 	runtime.LockOSThread()
+	t.thread <- unix.Gettid()
 	_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_FIFO, Priority: 1, Flags: unix.SCHED_FLAG_RESET_ON_FORK}, 0)
 	var idle []unix.PollFd
 	for began := time.Now(); ; {
