@@ -25,7 +25,7 @@ These options were weighed and not built:
 
 `TestRandomLiesLeaveThePhonePlaying` gives one of two or three links up to four lies, first or last to answer, from the
 tap or later, for a moment or for good. The first design failed 36 of 2,000 seeds, after its plainest faults were mended. The
-last passes 20,000. Most failures were **a liar getting the honest link blamed**:
+last passed 20,000, with the lies that were then in the list. Most failures were **a liar getting the honest link blamed**:
 
 - It listed huge sizes. The honest link's ladder capped them, the cap was not the true size, and the honest link was
   blamed for that. A cap is now held only against a segment that exceeds it.
@@ -104,6 +104,25 @@ the honest link finished it. The phone then stopped mixing links within a piece,
 segment went the same way: 37 or 38 stalls in 80 s. Now it remembers the two links for 10 minutes, and all 4,000 seeds pass.
 The other option was to keep the bad piece and compare it with the good one. That names the liar at once, but needs a copy
 of the bytes and a record of who sent each, so it was not built. Honest links send no bad piece, and are treated as before.
+
+**A draining link was excused for a segment that did not exist.** Seed 1132, the only one of 4,000 to fail, spoiled five
+segments. The liar listed each segment early and said that it was draining, so it was asked for no pieces. That counted as
+"could not be asked for that rung", and both honest links were distrusted in its place. But every link is asked for a late
+manifest, so a lister that has a plan and the rung now answers for the lack of one. We ran 1,600 viewings aimed at this:
+"near future" and "junk, no bytes" with "draining", "any tick", both, or "no plan", on two and three links, 200 seeds each.
+
+| The lister is excused | Failed, of 1,600 | |
+|---|---|---|
+| As before | 43 | |
+| Not if it owes the manifest | 9 | Chosen. All 4,000 random seeds pass. |
+| Only if at most one other link was asked | 27 | It would blame an honest link with no plan when two others are behind. |
+| Under both conditions | 3 | The same. |
+
+Never excusing a missing manifest failed at least 5 of the 4,000, with "long ladder". The 9 that remain all come from mixes
+in which the liar says at times that it has no plan, and were not traced one by one.
+An honest link with no plan, beside links that are behind, looks the
+same, so that is still open. Among honest links the rule matters only when no manifest has come for 0.7 s and the lister
+was asked for no pieces: the lister is then distrusted, and not the others. No drill was run for this change.
 
 ## The Go client's sockets
 

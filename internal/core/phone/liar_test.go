@@ -263,6 +263,8 @@ func TestRareLiesLeaveThePhonePlaying(t *testing.T) {
 	for _, c := range []trial{
 		{lies: []string{"slow", "all its own", "near future"}, links: 3, liar: 2, lasts: forEver, seed: 3302},
 		{lies: []string{"junk, no bytes"}, links: 2, liar: 1, from: 5829 * milli, lasts: forEver, otherDraining: true, seed: 1801},
+		{lies: []string{"any tick", "draining", "near future", "junk, no bytes"}, links: 3, lasts: forEver, seed: 1132},
+		{lies: []string{"draining", "near future", "junk, no bytes"}, links: 2, liar: 1, lasts: forEver, seed: 195},
 	} {
 		if err := c.run(); err != nil {
 			t.Error(err)

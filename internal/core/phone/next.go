@@ -87,11 +87,13 @@ func (p *Phone) review() {
 }
 
 // blame settles who has failed when a segment does not come: the links that listed it. But if none of those could be
-// asked for that rung, it is the links that were, and the listers get their chance at a lower one.
+// asked for that rung, it is the links that were, and the listers get their chance at a lower one. Every link is asked for
+// a manifest that is late, even one that is draining, so only having no plan or no such rung excuses the lack of that.
 func (p *Phone) blame() {
 	f, asked := p.fetch, p.usable(p.fetch.rung)
 	lists := func(a *path) bool { return a == f.from || a.listing.has(f.offer) }
-	excused := p.up(f.from) && f.rung > 0 && !slices.ContainsFunc(asked, lists)
+	owesManifest := !f.proven && f.from.tick.Planned && f.rung <= f.from.ladder.Top()
+	excused := p.up(f.from) && f.rung > 0 && !owesManifest && !slices.ContainsFunc(asked, lists)
 	for _, a := range p.paths {
 		if excused && slices.Contains(asked, a) || !excused && lists(a) {
 			p.fail(a)

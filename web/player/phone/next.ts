@@ -55,7 +55,8 @@ function blame(p: State): void {
   const { offer, rung } = p.fetch!;
   const asked = usable(p, rung);
   const lists = (a: Path) => a === offer.from || a.listing.has(offer);
-  const excused = up(p, offer.from) && rung > 0 && !asked.some(lists);
+  const owesManifest = !offer.proven && offer.from.tick.planned && rung < offer.from.ladder.length;
+  const excused = up(p, offer.from) && rung > 0 && !owesManifest && !asked.some(lists);
   for (const a of p.paths) {
     if (excused ? asked.includes(a) : lists(a)) fail(p, a);
     else a.failed = Math.min(a.failed, offer.chosen);
