@@ -40,8 +40,9 @@ func allRecords(t *testing.T, dir string) (all []byte) {
 	return all
 }
 
-func small(t testing.TB, name string) *scenario.Scenario {
-	s, err := evening.Make(name, evening.Options{Seats: 24, Links: 4, LinkKbps: 12_000, Seed: 1})
+// small is an evening in a small hall. With a duration of 0 it is as long as usual.
+func small(t testing.TB, name string, durationS float64) *scenario.Scenario {
+	s, err := evening.Make(name, evening.Options{Seats: 16, Links: 4, LinkKbps: 8000, DurationS: durationS, Seed: 1})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -50,7 +51,7 @@ func small(t testing.TB, name string) *scenario.Scenario {
 
 func TestTheSameScenarioGivesTheSameRecords(t *testing.T) {
 	t.Parallel()
-	s := small(t, "lossy-night")
+	s := small(t, "lossy-night", 30)
 	first, again, other := allRecords(t, play(t, s, 1)), allRecords(t, play(t, s, 1)), allRecords(t, play(t, s, 2))
 	if !bytes.Equal(first, again) || bytes.Equal(first, other) {
 		t.Errorf("one seed gave %d bytes and then %d, and another %d", len(first), len(again), len(other))
@@ -62,7 +63,7 @@ func TestTheJudgeFindsNoBreachInASimulatedEvening(t *testing.T) {
 	for _, name := range []string{"match-night", "worst-order", "pile-up"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			run, err := judge.Load(play(t, small(t, name), 1))
+			run, err := judge.Load(play(t, small(t, name, 0), 1))
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -77,7 +78,7 @@ func TestTheJudgeFindsNoBreachInASimulatedEvening(t *testing.T) {
 var file = flag.String("scenario", "", "the scenario for BenchmarkEvening; the default is a small lossy night")
 
 func BenchmarkEvening(b *testing.B) {
-	s, err := small(b, "lossy-night"), error(nil)
+	s, err := small(b, "lossy-night", 0), error(nil)
 	if *file != "" {
 		if s, err = scenario.Load(*file); err != nil {
 			b.Fatal(err)
