@@ -39,10 +39,10 @@ can be newer, and that the last one made never does.
 
 | Order | Seeds that lose a replay |
 |---|---|
-| The wall clock | 247 of 3,000 |
-| A logical clock alone. An origin with an empty disk starts it from 1, so its new replay looks the oldest | 47 of 3,000 |
+| The wall clock | 206 of 3,000 |
+| A logical clock alone. An origin with an empty disk starts it from 1, so its new replay looks the oldest | 26 of 3,000 |
 | The same, and an origin stamps a replay that it missed above all that it knows (`88e4af5`) | 10 of 3,000 |
-| **The lowest and the highest stamp are both kept, and only replays wholly above count as newer** | 0 of FINAL |
+| **The lowest and the highest stamp are both kept, and only replays wholly above count as newer** | 0 of 20,000 |
 
 The first two rows are the later design with that one rule changed. The third was our design until the simulation ran.
 It fails when one origin has old replays that the other missed, and both have a new one: the old ones are stamped above it. With spans, replays from the two sides of a split do not
@@ -80,7 +80,9 @@ a start, and the faults lay just outside those.
 | A hung disk at a start stopped live video | The disk is read beside it |
 | A replay could not be withdrawn while its only holder was down | The full name needs no holder |
 
-The simulation now has unreadable files and slow disks at a start, and a subscriber that is busy.
+The simulation now has unreadable files and slow disks at a start, and a subscriber that is busy. With those, the mutant
+that settles a name before the peer has saved it was no longer caught: it needs a hung disk, a power cut and a rival, in
+that order. Three runs in ten now end with that order, and it is caught in 368 seeds of 3,000.
 
 **Left as it is.** An origin with a disk of its own is ready when its peer is down, though it cannot know what it lacks.
 Waiting would keep the only origin unready for as long as the other is being repaired. `kestrel status` compares the two

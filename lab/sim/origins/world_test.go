@@ -106,6 +106,9 @@ func run(seed uint64, story func(string, ...any)) *judge {
 			w.call()
 		}
 	})
+	if w.chance(0.3) {
+		w.ambush()
+	}
 	w.tell("the storm ends")
 	w.now = w.now.Add(25 * time.Hour) // which ends every fault, and has every file checked again
 	w.pass(calmTime, false, func() {})
@@ -122,6 +125,31 @@ func run(seed uint64, story func(string, ...any)) *judge {
 		w.judge.atRest(true)
 	}
 	return w.judge
+}
+
+// ambush is an order that chance alone seldom finds. One origin hears of a replay and cannot save it, the power fails, and
+// it comes back first, to be asked for another replay of that name.
+func (w *world) ambush() {
+	maker, name := pick(w, w.origins), w.name(1)
+	slow := pick(w, maker.peers)
+	put := func(o *origin) {
+		if id := (media.ID{Feed: name, Take: w.newTake()}); o.answers() {
+			w.tell("%s: put %v: %v", o.name, id, o.put(id, 1, 0, ""))
+		}
+	}
+	w.tell("%s's disk hangs", slow.name)
+	slow.hungUntil = w.now.Add(2 * time.Second)
+	put(maker)
+	w.pass(2*time.Second-stepTime, true, func() {})
+	w.tell("the power fails, and %s comes back first", slow.name)
+	for _, o := range slow.peers {
+		o.crash(8 * time.Second)
+	}
+	slow.crash(0)
+	pick(w, w.links).start()
+	w.pass(4*time.Second, true, func() {})
+	put(slow)
+	w.pass(8*time.Second, true, func() {})
 }
 
 // pass lets time go by. With no function to call at each step, it stops once the disks have been checked and mended.
