@@ -68,6 +68,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [The judge](drill-judge.md): every verdict comes from the records, by code that trusts no node.
 - [The baseline](drill-baseline.md): nginx and stock-style players, tuned until they were worth beating.
 - [Random faults](drill-random-faults.md): twenty evenings, every run, and what broke.
+- [Checking the promises](promise-checks.md): the earlier independent checks, and verdicts on tests that were changed.
 - [The simulation](simulation.md): thousands of orders of faults, and the mutants that prove that it can fail.
 - [A whole evening in virtual time](simulated-evening.md): a model of TCP, segments without bytes, and how near the drill it comes.
 - [The time that tests take](test-time.md): the linters run while the tests wait, to fit ten minutes on 2 cores.

@@ -1,0 +1,113 @@
+# Checking the promises
+
+The promises were checked five times, each by someone new who wrote none of Kestrel. [docs/promises.md](../docs/promises.md) has the method, and the
+drills of the fifth check. Here are the rest of that check, and the earlier ones.
+
+## The fifth check, at `3fb79de`
+
+Eighteen reproductions of earlier faults, which are not in this repository, were each run once on real processes. Seventeen passed. One failed in its set-up:
+it imitates a wrong clock by editing the dates in saved files, which the checksum now takes for damage. A copy that also mends the checksum passed.
+`TestReplaysExpireInTheOrderMadeWhateverTheClockSays` stands in for it, and alone is weaker: it has one origin and no restart. `lab/sim/origins` adds both,
+and fails on 206 of 3,000 seeds if replays are ordered by the wall clock. Together they are as strict on the rule, but use no real files.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestALinkCannotOverruleAnothersReport` (`42dba31`) | Reports are merged. | Wider: seven lies, with and without the ticket, first and last. **Looser in one case**, [by design](lying-links.md): a liar with the ticket that speaks second could change nothing, and may now add to the report. |
+| `TestAPhoneMayTurnToAnotherLink` (`42dba31`) | The same. | Stricter: the phone must be heard at once. These two tests caught four of five mutants. No test of the package caught the fifth, which keeps a path's first ceiling. |
+| `liar_test.go` (`1cadce6`, `3fb79de`) | Spoiled segments are counted, in place of a mean rung. | Stricter in every rule changed. The seed that then failed was mended in the phone, and kept as a case. |
+| The simulation's store (`2bd506c`) | After a storm failed, a replica wipes its disk only once a majority has made it a learner. | Sound: the real replica does so, and no limit changed. The same commit changed the storms' random draws, so the storm that failed is not kept. |
+| The storms (`7153373`, `4417fd4`, `2bd506c`) | They run on the real link. | The same rules, and 200 new seeds held. All seven mutants are caught, but **four on fewer seeds** of 300: the slot budget on 18 (296 before), the epoch check on 92 (157), the fence on 9 (40), a grant's age on 7 (11). |
+| `TestBusyPathsFillTheWireAndNoMore` | It has one version in the history. | Nothing to compare with. It is tight on the wire's rate, and asks of each path only a quarter of an equal share. |
+
+## The fourth check, at `f8254ac`
+
+Each run was made once. It was read by the drill's judge, by an independent judge that is not in this repository, by the
+witness, and by the checker's own script, which made every played segment again from its name.
+
+| | `second-blow`, on one machine | Machines failing, on 90 of them |
+|---|---|---|
+| Commit | `f8254ac` | `e8c8b3b` |
+| Seats, length | 9,000 and two browsers, 150 s | 9,000, 400 s |
+| Failovers; longest gap between plans with a majority | 7; 0.96 s | 8; 0.79 s |
+| Segments played | 631,596 | 1,760,420 |
+| Taped: phones, grants, segments | 1,460; 609,674; 105,325 | 1,239; 1,480,171; 243,585 |
+| 1 | Held. No link was over its capacity or went back. | Held by the records. **The witness failed two rules.** |
+| 2 | Held. 1,349 taped chunks came altered, and none played. | Held. No link altered bytes. |
+| 3 | Held | Held |
+| 4 | Held. The oldest grant used was 1.98 s old. | Held, at 1.92 s. **The witness failed one rule.** |
+| 5 | Held, with 29% of the segments steady | Held, with 95% steady |
+| Wait p99, s; quality | 0.15; 0.866 | 0.14; 0.961 |
+| Waits over 1 s; the longest | **103; 8.0 s** | 0; 0.42 s |
+
+### One machine
+
+The evening and its seed, 8841, were new at `eba6573`, and were run again unchanged after the last fix. It has 19 faults and two goals. The leader is cut off, killed and paused, once as a follower comes back
+with an old disk, and itself comes back empty. The majority is lost for 7 s across a goal. Each origin is killed. Neighbouring links are
+killed, cut, paused, slowed and made to alter bytes. The cores were 67% busy, and the crowd was held up for 58 ms at most.
+
+- **At `eba6573` the independent judge failed one rule of promise 1, and here it passed by chance.** It wants links to count 80% of the grants in
+  the plans that they name, and found 76%. One plan in ten is written down whole, and there the last before the loss of the majority was such a one.
+  Links go on naming an expired plan, and count nothing for it. That has not changed, so the rule will fail about one long outage in ten.
+  Our own judge leaves expired plans out. The rest of that run was like this one: p99 0.14 s, and 104 long waits of up to 8.5 s.
+- **The 103 long waits** were all of fans with two links that had failed together, so no promise covers them. The worst lost one link to altered
+  bytes, while the other had 16 Mbit/s left for 62 such fans. All played again within 1.1 s of the faults' end.
+- **Both judges failed a rule of play**, 2,136 times: the sizes of the two real cameras' segments, which the scenario does not know of.
+- The evening's silent sags are deep, so it does not try the mild ones that `f8254ac` [is for](link-fill.md).
+
+**Two headless Chromiums** sat in that hall, on shaped paths to the links that failed. They ran the real fan page on real video, and tapped during
+the faults. A script that is not in this repository taped their frames, all that they gave the decoder, and the picture's time.
+
+| Grants | Segments decoded | Not the origin's | Altered chunks dropped | Oldest grant used | Slowest of 8 starts | Stops over 0.25 s |
+|---|---|---|---|---|---|---|
+| 954, none going back | 156 | 0 | 6 | 1.89 s | 0.29 s | 0 |
+
+They were not held to 5b, and played no replay.
+
+### Ninety machines
+
+Machines lost power, were partitioned both ways and one way, and were replaced with empty disks, as in [scale](../docs/scale.md). The majority was never lost.
+This run was not repeated after the last fixes.
+
+- **The witness assumes one clock**, and these machines' clocks differed by a few tens of milliseconds. So 2,966 grants seem to come before their plans were
+  acknowledged, by 13 ms at most, and 435 to be dated after them, by 15 ms. Every one is of an acknowledged plan.
+- 17 grants seem to follow a newer epoch from the same link, by 14 ms at most. In each case the other phone was on a machine whose
+  clock, judged by when its grants came, was further behind than that. Among phones on one machine there was none. So clocks explain all three rules, but **these tapes cannot show an order finer than the clocks**.
+- Both judges objected to two links' wire counts, which start again from 0 when a machine does.
+
+### The checks can fail
+
+`TestEachPlantedBreachIsCaught` plants a breach of each of the witness's rules. The browsers' script caught a planted byte, rung, epoch and
+freeze. In a small hall, a build whose phones check no piece handed over 106 altered segments: the witness named them, and the judge, which sees only those that play, named 78.
+
+A small `second-blow` (180 seats, 45 s, before `eba6573`) was run to prove the set-up, and broke no promise.
+
+### What failed in the earlier checks
+
+| Commit | Run | What failed |
+|---|---|---|
+| `e6aaac3` | Two small halls, starved of processor time | 4: five requests left under grants up to 3.2 s old. 5: 1,886 waits. |
+| `9a75e01`, `6241adc` | Four small halls and a full one, on a shared machine | 5: 2,305 waits, where the crowd was short of processor time. 881 segments were two rungs under, at least one through a fault in the phone's rescue, since changed. |
+| `6d0541c` | Six small halls and a full one | A link's last slot was not recorded, which failed a rule of the witness. `f699dee` records it. |
+| `6d0541c` | A quiet night | 5b, twice. |
+| `31c271c` | The same faults on 90 machines | 5b, 3,559 times: two failovers took 3.08 s. One request was 2.007 s after its plan, by two clocks. |
+| `9f0fb78` | 90 machines | 5b, 35 to 64 times a run, where the network stopped for up to a second. |
+
+## Tests that were changed before the fourth check
+
+Every change to a test up to `692921b` was read by someone who did not make it. These changed what a test asks:
+
+| Commit | Change | Verdict |
+|---|---|---|
+| `50c70e7`, `04b5b73` | Our judge no longer expects a link to count expired grants. | **Looser**, after the rule had failed a run. Expired grants are not in force, so the reason is sound. The independent judge keeps the old rule: see above. |
+| `b25d588` | The witness's rule on altered chunks, after it had failed a run. | Sound, and **not as strict in every case**: it sets no limit on how late the answer to a request made during the fault may be. The rules on played segments did not change. |
+| `67c2bdf`, `8bfc078` | A viewer's digest is carried from seam to seam, so in a record it rests on the viewer's own checks. | **Looser** at first: the judge saw 22 of 104 altered segments. Now the crowd hashes afresh all that a corrupting link had a part in, and **one in 16 of the rest**. The witness compares every byte that it tapes. |
+| `67c2bdf` | `TestAPieceFitsOnlyItsSegmentAndItsPlace` was rewritten for seams, and a mutant moved. | Stricter on pieces: six lengths, and each piece altered and misplaced. It no longer tries another rung's piece, nor a wrong whole of the right length, which tests of `supply` and `guide` catch. The mutant is still caught. |
+| `f03cb3c` | An emulated link may save up 12 ms of its rate, not 2. | **Kinder** to every system drilled on a busy machine, by up to 1.2% in a second. No limit changed. Waits before and after it do not compare. |
+| `c1fb6a4` | The test of cut connections is skipped where the kernel refuses its filter to an ordinary user. | The same as root. For such a user it could not run before either. |
+| `56126df` | The browser's link is killed in the middle of an answer, not at its start. | Stricter. It does not prove that the cut fell inside a piece. |
+| `f699dee` | A drill waits out the slot in which its last phone left. | As strict: no rule changed, and the evening is no longer. |
+| `16170fd` | A shared ticket's bound was loosened. | `248745c` restores it. |
+| `34e4e98`, `39bf204`, `a0e4852`, `7cd86bc`, `67c2bdf`, `d23a5ad` | Exact values, a wait and a mutant follow changed code, and one test was replaced with its code. | As strict. |
+
+`TestHonestFansPlayAmongHostilePhones` was changed before it landed. It failed with links of 40 Mbit/s, and has 135. The test was wrong:
+its honest fans needed more at the lowest rung than its links could carry.
