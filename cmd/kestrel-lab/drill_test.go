@@ -156,7 +156,7 @@ func TestDrillOnManyMachines(t *testing.T) {
 		cmd := exec.Command(program, "drill", file, "--out", filepath.Join(dir, fmt.Sprint(place)),
 			"--hosts", strings.Join(hosts, ","), "--place", fmt.Sprint(place), "--start", start, "--authority", authority)
 		cmd.Stdout, cmd.Stderr = &outputs[place], &outputs[place]
-		runner, err := machine.Space.Start(cmd)
+		runner, err := machine.Space.Start(cmd, emulate.Cores{})
 		must(t, err)
 		runners = append(runners, runner)
 	}
