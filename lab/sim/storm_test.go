@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -65,6 +66,7 @@ func runStorm(seed uint64, story func(string, ...any)) *promises {
 	for range 4 + random.IntN(12) {
 		w.After(w.between(from, until-10*ms), w.strikeAnyone)
 	}
+	w.After(from+time.Duration(random.Int64N(int64(until-from-time.Second))), func() { w.replaceDisk(random) })
 	w.play()
 	if w.Fired > mostEvents {
 		w.promises.fail("no rest: messages are going round in circles")
@@ -80,6 +82,15 @@ func runStorm(seed uint64, story func(string, ...any)) *promises {
 		}
 	}
 	return &promises{broken: w.promises.broken, tally: w.promises.tally, viewers: w.promises.viewers}
+}
+
+// replaceDisk may restart one controller with an old or an empty disk, if all the others have their votes.
+func (w *world) replaceDisk(random *rand.Rand) {
+	c, disk := w.controllers[random.IntN(len(w.controllers))], []string{scenario.DiskOld, scenario.DiskEmpty, ""}[random.IntN(3)]
+	if disk != "" && !slices.ContainsFunc(w.controllers, func(other *controller) bool { return !other.voting }) {
+		lasts := time.Duration(random.Int64N(int64(time.Second)))
+		w.After(lasts, w.apply(scenario.Event{Do: scenario.Kill, Disk: disk, ForS: lasts.Seconds()}, &c.process))
+	}
 }
 
 // strikeAnyone applies one fault. The leader is the likeliest victim.

@@ -283,3 +283,12 @@ func BenchmarkSlot(b *testing.B) {
 		})
 	}
 }
+
+func TestOfTwoWordsOnOnePathTheBetterCounts(t *testing.T) {
+	fast, slow := []plan.Path{{Link: 1, SignalKbps: 9000}}, []plan.Path{{Link: 1, SignalKbps: 9000, MeasuredKbps: 1}}
+	for _, got := range [][]plan.Path{mergePaths(fast, slow), mergePaths(slow, fast)} {
+		if !slices.Equal(got, fast) {
+			t.Errorf("got %+v", got)
+		}
+	}
+}
