@@ -73,11 +73,19 @@ Seed 1, with BBR, on 32 cores. Some other work shared the machine in every run. 
 
 The bad night shows the collapse that separate machines did, which was 20 s at a quality of 0.55.
 
-**Match night with delay has not yet held on one machine.** Packets were let go on time and none overflowed, and a fifth of the hall
-loses only 0.05 to 0.08 s to the delay. But the delay's threads take 3 cores of a machine that was 79% busy without them, and in both runs the crowd woke over
-100 ms late in many seconds, so the drill itself warned that the waits do not count. Those two runs also differ in the
-other work on the machine, so they do not say which arrangement of threads is better.
+## Cores of their own
 
-The sum of CPU is not the whole cause. Between 120 and 140 s, the first segment after a tap took 0.111 s at p99 with no delay, and 0.353 s with it, on 24.4
-and 25.7 busy cores. In the first 20 s it took 0.163 and 0.527 s, on 26.7 and 26.9. Two suspects are untested: that a process woken by a
-delay thread is queued on that thread's core, and that the link, which reads a longer round trip as a queue on its wire, slows down for each pause of the machine's.
+At full size the delay cost far more than its 3 cores explained. The kernel wakes the reader of a socket on the core that
+delivered to it, unless it finds an idle one, so links and phones were drawn to the delay's threads and waited behind them. The first 20 s of
+match night, once each:
+
+| | Wait: median, s | p99 | Quality |
+|---|---|---|---|
+| No delay | 0.058 | 0.178 | 0.743 |
+| Delay; 150 phones to a process, not 250 | 0.145 | 0.528 | 0.661 |
+| The crowd at nice -3 | 0.350 | 1.219 | 0.574 |
+| Links and crowd do not preempt on waking (`SCHED_BATCH`) | 0.121 | 0.451 | 0.710 |
+| That, and the links at nice -4 | 0.092 | 0.378 | 0.752 |
+| **`SCHED_BATCH`, and three cores for the delay alone** | 0.091 | 0.339 | 0.743 |
+
+With the last row the whole of match night waits [about 0.3 s](simulated-evening.md), not 1.5, on cores that are 85% busy.

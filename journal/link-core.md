@@ -27,7 +27,31 @@ Work carries messages and not bytes. HLS takes the chunks as they are, and the s
 Encryption, system calls and records are now all outside the lock. They are still on one thread at a time, so one link
 process carries no more than it did.
 
-CPU
+## What it costs
+
+Three full houses of 900 seats side by side, with no delay, once:
+
+| Link | Congestion control | Links, cores |
+|---|---|---|
+| `a857d0a` | Cubic, which its drill forced | 0.95 |
+| The pure core | Cubic | 0.95 |
+| The pure core | BBR, this machine's default | 1.10 |
+
+So the core costs nothing, and BBR costs 16%, mostly within `sendto`. Match night at full size, in turns on another machine,
+with each commit's own drill:
+
+| | Links, cores: run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| `a857d0a`, with Cubic | 11.63 | 11.73 | 11.98 |
+| `4417fd4`, with BBR | 12.01 | 12.41 | 12.49 |
+
+That machine was too small for either: both stalled for seconds, and the later one delivered less.
+
+## What a review found
+
+Our count of a frame's length was two bytes too high for short frames. Each poll took the difference for an acknowledgement,
+so a phone that acknowledged nothing was never closed. The core's tests could not see it, since they took the core's own count for
+the truth. The count is now a lower bound, and a test on a real socket holds it. A stock player that was waiting for capacity also earned a dial with each request.
 
 ## What changed in behaviour
 

@@ -1,6 +1,7 @@
 # Versions, and what each was measured at
 
 `v0.1.0` is `e337fcc`, the first commit that played match night from start to finish. Later versions are measured against it.
+`v0.2.0` is `da7546f`, the first with delay and loss in its drill. [Its figures](simulated-evening.md) are the baseline from there on.
 
 | Match night, one run each | Wait: p50 | p99 | p99.9 | Quality | Long stalls | Solve p99, ms | Links, cores |
 |---|---|---|---|---|---|---|---|
