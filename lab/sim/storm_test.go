@@ -4,15 +4,14 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"runtime"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 	"github.com/kestrel-fabric/kestrel/lab/sim/mutant"
+	"github.com/kestrel-fabric/kestrel/lab/sim/seeds"
 )
 
 // A storm is a tiny hall that meets more than a scenario can ask for: faults that overlap and take a majority, phones that
@@ -23,7 +22,7 @@ import (
 
 var (
 	first   = flag.Uint64("first", 1, "the first seed")
-	seeds   = flag.Int("seeds", 60, "how many seeds to run; one is told as a story")
+	count   = flag.Int("seeds", 60, "how many seeds to run; one is told as a story")
 	mutants = flag.Bool("mutants", false, "also check that the simulation fails when a rule is taken out")
 )
 
@@ -131,33 +130,13 @@ func TestASeedIsOneStorm(t *testing.T) {
 }
 
 func TestPromisesHoldInEveryStorm(t *testing.T) {
-	var story func(string, ...any)
-	if *seeds == 1 {
-		story = t.Logf
-	}
-	judges := make([]*promises, *seeds)
-	var workers sync.WaitGroup
-	for worker, all := 0, runtime.GOMAXPROCS(0); worker < all; worker++ {
-		workers.Go(func() {
-			for i := worker; i < *seeds; i += all {
-				judges[i] = runStorm(*first+uint64(i), story)
-			}
-		})
-	}
-	workers.Wait()
-
-	var sum tally
-	broken := 0
-	for i, j := range judges {
-		sum = tally{sum.plans + j.tally.plans, sum.takeovers + j.tally.takeovers, sum.segments + j.tally.segments, sum.granted + j.tally.granted}
-		if j.broken != nil {
-			if broken++; broken <= 5 {
-				t.Errorf("seed %d: %v", *first+uint64(i), j.broken)
-			}
-		}
-	}
-	t.Logf("%d of %d seeds failed; in all %+v", broken, *seeds, sum)
-	if *seeds >= 10 && (sum.takeovers < 2**seeds || sum.granted*10 < sum.segments) {
+	sum := seeds.Run(t, *first, *count, func(seed uint64, story seeds.Story) (tally, error) {
+		p := runStorm(seed, story)
+		return p.tally, p.broken
+	}, func(a, b tally) tally {
+		return tally{a.plans + b.plans, a.takeovers + b.takeovers, a.segments + b.segments, a.granted + b.granted}
+	})
+	if *count >= 10 && (sum.takeovers < 2**count || sum.granted*10 < sum.segments) {
 		t.Error("too little happened for the checks to mean much")
 	}
 }

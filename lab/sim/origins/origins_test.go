@@ -2,51 +2,29 @@ package origins
 
 import (
 	"flag"
-	"runtime"
-	"sync"
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/lab/sim/mutant"
+	"github.com/kestrel-fabric/kestrel/lab/sim/seeds"
 )
 
 var (
 	first   = flag.Uint64("first", 1, "the first seed")
-	seeds   = flag.Int("seeds", 150, "how many seeds to run; one is told as a story")
+	count   = flag.Int("seeds", 150, "how many seeds to run; one is told as a story")
 	mutants = flag.Bool("mutants", false, "also check that the simulation fails when a rule is taken out")
 )
 
 func TestNothingIsLostBackOrMixedInAnyOrder(t *testing.T) {
-	var story func(string, ...any)
-	if *seeds == 1 {
-		story = t.Logf
-	}
-	broken, tallies := make([]error, *seeds), make([]tally, *seeds)
-	var workers sync.WaitGroup
-	for worker, all := 0, runtime.GOMAXPROCS(0); worker < all; worker++ {
-		workers.Go(func() {
-			for i := worker; i < *seeds; i += all {
-				j := run(*first+uint64(i), story)
-				broken[i], tallies[i] = j.broken, j.tally
-			}
-		})
-	}
-	workers.Wait()
-
-	var sum tally
-	failed := 0
-	for i, n := range tallies {
-		sum = tally{
-			sum.confirmed + n.confirmed, sum.shortNames + n.shortNames, sum.fullNames + n.fullNames, sum.withdrawn + n.withdrawn,
-			sum.expired + n.expired, sum.disks + n.disks, sum.plannedDisks + n.plannedDisks,
+	sum := seeds.Run(t, *first, *count, func(seed uint64, story seeds.Story) (tally, error) {
+		j := run(seed, story)
+		return j.tally, j.broken
+	}, func(a, b tally) tally {
+		return tally{
+			a.confirmed + b.confirmed, a.shortNames + b.shortNames, a.fullNames + b.fullNames, a.withdrawn + b.withdrawn,
+			a.expired + b.expired, a.disks + b.disks, a.plannedDisks + b.plannedDisks,
 		}
-		if broken[i] != nil {
-			if failed++; failed <= 20 {
-				t.Errorf("seed %d: %v", *first+uint64(i), broken[i])
-			}
-		}
-	}
-	t.Logf("%d of %d seeds failed; in all %+v", failed, *seeds, sum)
-	if *seeds >= 100 && min(sum.shortNames, sum.fullNames, sum.withdrawn, sum.expired, sum.plannedDisks) < *seeds {
+	})
+	if *count >= 100 && min(sum.shortNames, sum.fullNames, sum.withdrawn, sum.expired, sum.plannedDisks) < *count {
 		t.Error("too little happened for the checks to mean much")
 	}
 }
