@@ -25,6 +25,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
+	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
 	"github.com/kestrel-fabric/kestrel/viewer"
 )
 
@@ -59,7 +60,7 @@ func install(t *testing.T) *hall {
 	if out, err := exec.Command("go", "build", "-o", h.path("kestrel"), "../cmd/kestrel").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
-	v, free := h.venue, func() string { return rig.FreeAddress(t) }
+	v, free := h.venue, func() string { return freeport.Address(t) }
 	v.Ladder = plan.Ladder{50, 100, 200, 400, 800}
 	for i := range 3 {
 		v.Controllers = append(v.Controllers, venue.Controller{Name: fmt.Sprint("c", i), Address: free(), Peer: free(), Console: free(), Ops: free()})
@@ -86,7 +87,7 @@ func (h *hall) listLink() {
 	id := plan.LinkID(len(h.venue.Links))
 	h.venue.Links = append(h.venue.Links, venue.Link{
 		Name: fmt.Sprint("L", id), ID: id, Kbps: plan.Kbps(*seats * kbpsPerSeat / 3),
-		Public: rig.FreeAddress(h.t), Address: rig.FreeAddress(h.t), Ops: rig.FreeAddress(h.t),
+		Public: freeport.Address(h.t), Address: freeport.Address(h.t), Ops: freeport.Address(h.t),
 	})
 }
 

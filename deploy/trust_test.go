@@ -24,6 +24,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
+	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
 )
 
 // grab is a greedy phone on one link. It asks for the top rung over and over, due at once, until the time is up or the
@@ -160,7 +161,7 @@ func (h *hall) forgePlans(t *testing.T) {
 	}
 	misled := *h.venue
 	misled.Controllers = slices.Concat(misled.Controllers, []venue.Controller{
-		{Name: "impostor", Address: listener.Addr().String()}, {Name: "odd-one", Address: rig.FreeAddress(t)},
+		{Name: "impostor", Address: listener.Addr().String()}, {Name: "odd-one", Address: freeport.Address(t)},
 	})
 	give(&misled)
 	defer give(h.venue)

@@ -18,7 +18,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/operator"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
-	"github.com/kestrel-fabric/kestrel/lab/rig"
+	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
 )
 
 // expire signs the certificates in these folders again, to have run out a minute ago.
@@ -60,9 +60,9 @@ func (h *hall) awaitStatus(text string) {
 func TestExpiredCertificatesAreNamedAndAReloadMendsThem(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 3, 3, 30, func(v *venue.Venue) {
-		v.Origins[0].Address = rig.FreeAddress(t)
+		v.Origins[0].Address = freeport.Address(t)
 		for i := range v.Controllers {
-			v.Controllers[i].Console = rig.FreeAddress(t)
+			v.Controllers[i].Console = freeport.Address(t)
 		}
 	}).open()
 

@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/internal/node"
-	"github.com/kestrel-fabric/kestrel/lab/rig"
+	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
 )
 
 var etcdProgram = flag.String("etcd", "", "an etcd to test against, in place of the one in this module")
@@ -20,7 +20,7 @@ func (h *hall) startEtcd() {
 	config := h.venue.Etcd
 	var peers []string
 	for i := range config.Endpoints {
-		peers = append(peers, fmt.Sprintf("etcd%d=http://%s", i, rig.FreeAddress(h.t)))
+		peers = append(peers, fmt.Sprintf("etcd%d=http://%s", i, freeport.Address(h.t)))
 	}
 	for i, endpoint := range config.Endpoints {
 		name, peer, _ := strings.Cut(peers[i], "=")
@@ -44,7 +44,7 @@ func TestAnExistingEtcdCluster(t *testing.T) {
 	etcd.Cert, etcd.Key, etcd.CA, err = keys.Keys.StoreFiles(t.TempDir())
 	h.must(err)
 	for range 3 {
-		etcd.Endpoints = append(etcd.Endpoints, "https://"+rig.FreeAddress(t))
+		etcd.Endpoints = append(etcd.Endpoints, "https://"+freeport.Address(t))
 	}
 	for _, name := range h.names() {
 		h.must(h.venue.Save(filepath.Join(h.dir, name, node.VenueFile)))

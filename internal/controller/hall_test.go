@@ -27,7 +27,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/record"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
-	"github.com/kestrel-fabric/kestrel/lab/rig"
+	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
 )
 
 // patience is how long anything that must happen may take on a slow machine.
@@ -71,7 +71,7 @@ func newHall(t testing.TB, controllers, links, viewers int, edits ...func(*venue
 	h.venue.Origins = []venue.Origin{{Name: "o0", Address: "unused:1"}}
 	for i := range controllers {
 		h.venue.Controllers = append(h.venue.Controllers,
-			venue.Controller{Name: fmt.Sprint("c", i), Address: rig.FreeAddress(t), Peer: rig.FreeAddress(t), Ops: rig.FreeAddress(t)})
+			venue.Controller{Name: fmt.Sprint("c", i), Address: freeport.Address(t), Peer: freeport.Address(t), Ops: freeport.Address(t)})
 	}
 	for i := range links {
 		h.venue.Links = append(h.venue.Links, venue.Link{Name: fmt.Sprint("L", i), ID: plan.LinkID(i), Kbps: h.crowd.kbps, Public: fmt.Sprint("unused:", 2+i)})

@@ -18,6 +18,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
+	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
 )
 
 func hall(links int) *venue.Venue {
@@ -93,13 +94,8 @@ func TestABadReloadChangesNothing(t *testing.T) {
 }
 
 func TestOpsAndSystemdFollowTheRole(t *testing.T) {
-	free, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	free.Close()
 	v, out := hall(1), t.TempDir()
-	v.Links[0].Ops = free.Addr().String()
+	v.Links[0].Ops = freeport.Address(t)
 	mustInit(t, v, out)
 	await := listenAsSystemd(t)
 	want := func(path string, status int, text string) {
@@ -116,7 +112,7 @@ func TestOpsAndSystemdFollowTheRole(t *testing.T) {
 
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
-	err = mustOpen(t, out, "L0").Run(ctx, func(ctx context.Context, n *Node) error {
+	err := mustOpen(t, out, "L0").Run(ctx, func(ctx context.Context, n *Node) error {
 		var ready atomic.Bool
 		n.ReadyWhen(func() error {
 			if !ready.Load() {

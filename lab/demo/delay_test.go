@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 	"github.com/kestrel-fabric/kestrel/lab/demo"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
+	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
 )
 
 var footage = flag.String("footage", camera.Pattern, "the video that the benchmarks' cameras loop")
@@ -57,7 +58,7 @@ func BenchmarkTapToFirstFrame(b *testing.B) {
 
 // BenchmarkCameraToScreen films a clock, pushes it by SRT, and reads it off the page.
 func BenchmarkCameraToScreen(b *testing.B) {
-	f, url := openFan(b), "srt://"+rig.FreeAddress(b)
+	f, url := openFan(b), "srt://"+freeport.Address(b)
 	f.Film(demo.Camera{Name: "clock", Source: strings.Replace(url, "127.0.0.1", "0.0.0.0", 1)})
 	time.Sleep(time.Second) // for it to listen
 	push := exec.Command("ffmpeg", strings.Fields("-v error -probesize 32 -f rawvideo -pix_fmt gray -s 16x1 -r 30 -i - "+

@@ -17,6 +17,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 	"github.com/kestrel-fabric/kestrel/lab/demo"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
+	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
 	"github.com/kestrel-fabric/kestrel/viewer"
 )
 
@@ -240,7 +241,7 @@ func (f fan) seesPushedFeeds(t *testing.T) {
 		{"rtmp", "/live/", "flv", "blue", "b > 200 && r < 50"},
 	}
 	for _, p := range pushes {
-		url := p.name + "://" + rig.FreeAddress(t)
+		url := p.name + "://" + freeport.Address(t)
 		f.Film(demo.Camera{Name: p.name, Source: strings.Replace(url, "127.0.0.1", "0.0.0.0", 1)})
 		push := fmt.Sprintf("ffmpeg -nostdin -v quiet -re -f lavfi -i color=%s:320x180 -t 20 -c:v libx264 -preset ultrafast -g 25 -f %s %s", p.colour, p.format, url+p.path+f.CameraKey())
 		// Like a real camera, it calls until it gets through.

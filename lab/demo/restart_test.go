@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
+	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
 )
 
 const footageLength = 5
@@ -48,7 +49,7 @@ func (f fan) followsRestart(t *testing.T) {
 	}
 	rig.Must(t, takes[0](0))
 	rig.Must(t, takes[0](1))
-	address := rig.FreeAddress(t)
+	address := freeport.Address(t)
 	background(t, exec.Command(f.Program("kestrel"), "gateway", "--ticket", f.ticket(t), "--listen", address, f.door+"/L1"))
 	playlist := "http://" + address + "/restarts/index.m3u8"
 	f.watch(t, "restarts")

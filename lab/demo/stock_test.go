@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/lab/rig"
+	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
 )
 
 func stockPlayers(t *testing.T, h *hall) {
@@ -48,7 +49,7 @@ func (h *hall) ffmpegFromLink(t *testing.T) {
 }
 
 func (h *hall) ffmpegThroughGateway(t *testing.T) {
-	address := rig.FreeAddress(t)
+	address := freeport.Address(t)
 	background(t, exec.Command(h.Program("kestrel"), "gateway", "--ticket", h.ticket(t), "--listen", address, h.door+"/L1"))
 	playlist := "http://" + address + "/camera2/index.m3u8"
 	rig.Eventually(t, func() error {

@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -22,6 +21,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/origin"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
+	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
 )
 
 // Rig is a venue with the origins o0 and o1 and the links L0, L1 and so on. Nothing runs until it is started.
@@ -39,16 +39,16 @@ type Rig struct {
 func New(t testing.TB, links int, edit func(*venue.Venue)) *Rig {
 	r := &Rig{Venue: venue.Default(), Gates: map[string]*Gate{}, t: t, dir: t.TempDir(), stops: map[string]func(){}}
 	gate := func(name string) string {
-		r.Gates[name] = newGate(t, FreeAddress(t))
+		r.Gates[name] = newGate(t, freeport.Address(t))
 		return r.Gates[name].listener.Addr().String()
 	}
 	v := r.Venue
 	v.Ladder = plan.Ladder{40, 80, 400}
-	v.Controllers = []venue.Controller{{Name: "c0", Address: FreeAddress(t)}}
+	v.Controllers = []venue.Controller{{Name: "c0", Address: freeport.Address(t)}}
 	v.Origins = []venue.Origin{{Name: "o0", Address: gate("o0")}, {Name: "o1", Address: gate("o1")}}
 	for i := range max(links, 1) {
 		name := fmt.Sprint("L", i)
-		v.Links = append(v.Links, venue.Link{Name: name, ID: plan.LinkID(i), Kbps: 100_000, Public: FreeAddress(t), Address: gate(name)})
+		v.Links = append(v.Links, venue.Link{Name: name, ID: plan.LinkID(i), Kbps: 100_000, Public: freeport.Address(t), Address: gate(name)})
 	}
 	if edit != nil {
 		edit(v)
@@ -76,25 +76,6 @@ func Eventually(t testing.TB, check func() error) {
 			t.Fatal(err)
 		}
 	}
-}
-
-// FreeAddress finds a port under those that the kernel gives to outgoing connections, so that it stays free while
-// its node is down. Until the test ends, an abstract socket of that name keeps other tests off it, in any process.
-func FreeAddress(t testing.TB) string {
-	for range 1000 {
-		port := fmt.Sprint(":", 10_000+rand.N(22_000))
-		claim, err := net.Listen("unix", "@kestrel-rig"+port)
-		if err != nil {
-			continue
-		}
-		t.Cleanup(func() { claim.Close() })
-		if l, err := net.Listen("tcp", port); err == nil {
-			l.Close()
-			return "127.0.0.1" + port
-		}
-	}
-	t.Fatal("no free port")
-	return ""
 }
 
 // Dir is a node's folder.

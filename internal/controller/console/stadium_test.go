@@ -17,6 +17,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
+	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
 )
 
 // stadium stands in for a controller, so that the console can be tried at any size. The plan is a real one. L1 is
@@ -94,11 +95,11 @@ type served struct {
 
 func serveStadium(t *testing.T, links, viewers int) served {
 	var s served
-	address := rig.FreeAddress(t)
+	address := freeport.Address(t)
 	s.Rig, s.url = rig.New(t, 0, func(v *venue.Venue) {
 		v.Ladder, v.Links = venue.Default().Ladder, nil
 		v.Controllers = []venue.Controller{
-			{Name: "c0", Address: "c0:1", Console: address}, {Name: "c1", Address: "c1:1", Console: rig.FreeAddress(t)}, {Name: "c2", Address: "c2:1"},
+			{Name: "c0", Address: "c0:1", Console: address}, {Name: "c1", Address: "c1:1", Console: freeport.Address(t)}, {Name: "c2", Address: "c2:1"},
 		}
 		for i := range links {
 			v.Links = append(v.Links, venue.Link{Name: fmt.Sprint("L", i), ID: plan.LinkID(i), Kbps: 300_000, Public: fmt.Sprintf("l%d:1", i)})

@@ -22,6 +22,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/origin/camera"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
+	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
 	"github.com/kestrel-fabric/kestrel/viewer"
 )
 
@@ -177,7 +178,7 @@ func TestAPushedFeedReachesAViewerAlsoAfterItsCameraDropsAndReturns(t *testing.T
 		"rtsp": "-f rtsp -rtsp_transport tcp rtsp://%s/live/%s",
 	} {
 		t.Run(scheme, func(t *testing.T) {
-			h, address := newHall(t), rig.FreeAddress(t)
+			h, address := newHall(t), freeport.Address(t)
 			h.film(scheme + "://" + strings.Replace(address, "127.0.0.1", "0.0.0.0", 1))
 			key := h.Keys(node.EncoderFolder).CameraKey()
 			played := h.watch()
