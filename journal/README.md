@@ -17,6 +17,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [The order of sending](link-order.md): deadline order, against equal shares and pacing.
 - [Filling the wire](link-fill.md): a link serves only as many paths as fill it, or a tap gets just an equal share.
 - [The first rung](first-rung.md): the lowest, the granted, or the highest that comes in 70 ms.
+- [Time in hand](time-in-hand.md): a live viewing that is too near the camera for its rung pauses once.
 - [Booking](booking.md): how much of a link a plan may grant, and what each point costs.
 - [Rescue](rescue.md): when a phone moves a piece to another path, and when it starts again at a lower rung.
 - [Dialling](phone-dialling.md): two clients' rules for redialling became one, in the phone's core.

@@ -20,7 +20,7 @@ type Segment struct {
 	Rung   Rung
 	Bytes  []byte
 	Digest [32]byte // the SHA-256 of Bytes
-	// Plays is the later of Done and the end of the viewing's previous segment.
+	// Plays is the later of when the viewer handed it over and the end of the viewing's previous segment.
 	Requested, Done, Plays time.Time
 	// Plan and GrantedRung are of the grant held at Requested, and zero if there was none.
 	Plan        PlanID

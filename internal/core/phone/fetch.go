@@ -299,7 +299,7 @@ func (p *Phone) quarantine(l *lane) {
 	p.drop(l.tally.Pieces())
 }
 
-// finish hands over the segment if it is whole.
+// finish ends the fetch if its segment is whole.
 func (p *Phone) finish() {
 	f, v := p.fetch, &p.viewing
 	if f == nil {
@@ -320,7 +320,7 @@ func (p *Phone) finish() {
 			s.Links[l.path.Link] += bytes
 		}
 	}
-	p.out.Segments = append(p.out.Segments, s)
+	v.hold(s, f.offer)
 	p.waited += p.waiting()
 	p.admitted = p.admitted || v.played > 0 && len(p.usable(1)) == 0 // with no controller, playing is enough
 	p.notePlayed(f.rung)

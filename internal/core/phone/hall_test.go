@@ -25,6 +25,7 @@ type hall struct {
 	reported  time.Duration // when the controller last had a report
 	tapped    time.Duration
 	played    []phone.Segment
+	handed    []time.Duration // when each of those was handed over
 }
 
 // filmed is one take. A live one publishes seq 0 at from, and the next every 2 s while that is before until.
@@ -104,6 +105,9 @@ func (h *hall) take() {
 	}
 	for _, link := range out.Dials {
 		h.links[link].dialled = true
+	}
+	for range out.Segments {
+		h.handed = append(h.handed, h.now)
 	}
 	h.played, h.wake = append(h.played, out.Segments...), out.Wake
 }
@@ -246,10 +250,16 @@ func (h *hall) longestStall(until time.Duration) (longest time.Duration) {
 	return max(longest, until-dry)
 }
 
-// disorder complains of wrong bytes, or of a segment that comes after a later one of its take.
+// disorder complains of wrong bytes, of a segment that comes after a later one of its take, or of one that a player
+// would show sooner than the phone believes.
 func (h *hall) disorder() error {
 	next := map[media.Take]int{}
-	for _, s := range h.played {
+	var ends time.Duration
+	for i, s := range h.played {
+		if shown := max(h.handed[i], ends); shown < s.Plays {
+			return fmt.Errorf("%v would be shown at %v, not %v", s.Ref, shown, s.Plays)
+		}
+		ends = s.Plays + plan.SegmentTime
 		if s.Ref.Feed != "main" || s.Ref.Seq < next[s.Ref.Take] || !bytes.Equal(s.Bytes, content(s.Ref.Seq, s.Ref.Rung)) {
 			return fmt.Errorf("it played %v wrongly", s.Ref)
 		}

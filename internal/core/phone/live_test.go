@@ -1,10 +1,13 @@
 package phone_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/phone"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
@@ -37,6 +40,47 @@ func TestALiveViewingGivesAnOldListingAMomentToBeRenewed(t *testing.T) {
 		}
 		if first != c.want {
 			t.Errorf("%s: it first asked for seq %d, want %d", name, first, c.want)
+		}
+	}
+}
+
+// stalls is the time with nothing to play between the first segment and the last.
+func (h *hall) stalls() time.Duration {
+	return h.played[len(h.played)-1].Plays - h.played[0].Plays - time.Duration(len(h.played)-1)*plan.SegmentTime
+}
+
+func TestALiveViewingWithNoTimeInHandPausesForWhatItsRungNeeds(t *testing.T) {
+	for tap := 10 * milli; tap < 2*time.Second; tap += 70 * milli {
+		h := newHall(2, filmed{take: 1, from: 62 * time.Second, until: forEver})
+		h.run(2*time.Second + tap)
+		h.tap("main")
+		h.run(30 * time.Second)
+		// A segment is listed within a slot, takes 0.15 s to fetch, and should have 0.4 s to spare and 0.2 s more.
+		needless := h.stalls() > max(0, 1250*milli-tap)
+		low := slices.ContainsFunc(h.played[3:], func(s phone.Segment) bool { return s.Ref.Rung != 2 })
+		if err := h.disorder(); err != nil || low || needless || h.longestStall(h.now) > 600*milli {
+			t.Errorf("after a tap %v into the take it stalled for %v, and played %v (%v)", tap, h.stalls(), h.story(), err)
+		}
+	}
+}
+
+// The viewing begins with a lead of 2.3 s, and then the camera is late with one segment, or with all.
+func TestALiveViewingPausesOnlyIfItsCameraStaysLate(t *testing.T) {
+	for late := 1500 * milli; late < 2*time.Second; late += 100 * milli {
+		for _, once := range []bool{true, false} {
+			h := newHall(2, filmed{take: 1, until: forEver})
+			h.run(200 * milli)
+			h.tap("main")
+			h.run(5 * time.Second)
+			h.takes[0].from = late
+			if h.run(2800 * milli); once {
+				h.takes[0].from = 0
+			}
+			h.run(30 * time.Second)
+			paused := h.stalls() >= 200*milli // no pause is shorter
+			if last := h.played[len(h.played)-1]; last.Ref.Rung != 2 || once && paused || h.disorder() != nil {
+				t.Errorf("%v late (once: %v): it stalled for %v, and played %v", late, once, h.stalls(), h.story())
+			}
 		}
 	}
 }

@@ -38,6 +38,7 @@ func (p *Phone) begin() {
 		p.reportToAll() // it has had reports to answer since, and is the one link that is quick to tell of a new segment
 	}
 	o.chosen, o.sizes = p.now, p.sizes(o)
+	p.pauseFor(o)
 	p.start(newSegment, o, outlook{})
 }
 

@@ -4,7 +4,8 @@
 // (path.go). It fetches one segment at a time. It learns from the links which segments exist (listing.go) and what it is
 // granted (grant.go), picks the next segment (next.go) and its rung (rung.go), and deals the pieces out to its paths
 // (fetch.go). From then on it keeps one estimate of when each path will be done (forecast.go), and what it does about a
-// slow or dead link follows from that (rescue.go). What it believes when links differ is in trust.go.
+// slow or dead link follows from that (rescue.go). What it believes when links differ is in trust.go,
+// and what it does when a live feed leaves it too little time in lead.go.
 //
 // The files in testdata show a tap, a rescue and a redial, message by message.
 //
@@ -51,7 +52,7 @@ type Segment struct {
 	Ref     media.Ref
 	Bytes   []byte
 	Digest  media.Digest
-	// Plays is the later of Done and the end of the viewing's previous segment.
+	// Plays is the latest of Done, the end of the viewing's previous segment, and the end of a pause (lead.go).
 	Requested, Done, Plays time.Duration
 	// Plan and GrantedRung are of the grant held at Requested, and zero if there was none.
 	Plan        plan.ID
@@ -145,6 +146,7 @@ func (p *Phone) Advance(now time.Duration) {
 	p.allowForOversleep(now - p.out.Wake)
 	p.out.Wake = never
 	p.finish()
+	p.handOver()
 	p.watchPaths()
 	p.noteWithdrawal()
 	p.weighGrants()

@@ -28,9 +28,7 @@ func TestALiveViewingFollowsARestartOnce(t *testing.T) {
 				h.tap("main")
 				h.run(110*time.Second - h.now)
 				takes, last := h.takesPlayed(), h.played[len(h.played)-1].Ref
-				hurried := h.played[0].Ref.Seq == 0 // the tap came when the take had one segment, so it has no time in hand
-				if h.disorder() != nil || len(takes) > 2 || last.Take != 4 || last.Seq < 17 || last.Rung != 2 && !hurried ||
-					h.longestStall(h.now) > 4*time.Second {
+				if h.disorder() != nil || len(takes) > 2 || last.Take != 4 || last.Seq < 17 || last.Rung != 2 || h.longestStall(h.now) > 4*time.Second {
 					t.Fatalf("link %d is %v late, and the tap at %v: it stalled for %v, and played %v", late, lag, tap, h.longestStall(h.now), h.story())
 				}
 			}

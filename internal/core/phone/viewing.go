@@ -22,6 +22,7 @@ type viewing struct {
 	// due is when the next segment should play: the tap, and from then on the end of the last segment.
 	due     time.Duration
 	firstID int // requests before it belong to earlier viewings
+	lead
 }
 
 // Watch starts a new viewing of a feed, by its short or full name, and returns its number. The empty name stops watching.

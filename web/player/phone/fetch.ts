@@ -3,6 +3,7 @@ import { type Pieces, common, head, indexes, piece, sameRef, union, without } fr
 import { type LinkID, MILLISECOND, SECOND, SEGMENT_TIME, div, shareOn, timeFor } from "../plan";
 import { type Message, Reason } from "../proto";
 import { type Outlook, lateness, ready } from "./forecast";
+import { hold } from "./lead";
 import { sizeBy, worthChanging } from "./listing";
 import { type Offer, PATIENCE, Path } from "./path";
 import { usable } from "./paths";
@@ -204,7 +205,7 @@ export function finish(p: State): void {
     if (kept > 0) links.set(l.path.link, (links.get(l.path.link) ?? 0) + kept);
   }
   const plays = Math.max(p.now, v.due);
-  p.out.segments.push({
+  const segment = {
     viewing: v.number,
     ref: f.ref,
     bytes,
@@ -216,7 +217,8 @@ export function finish(p: State): void {
     links,
     sources: f.sources() as LinkID[],
     wasted: p.wasted,
-  });
+  };
+  hold(p, segment, f.offer);
   p.reporter.waited += waiting(p);
   p.reporter.admitted ||= v.played > 0 && usable(p, 1).length === 0;
   notePlayed(p, f.rung);

@@ -1,6 +1,7 @@
 import { size } from "../media";
 import { MILLISECOND, SEGMENT_TIME, SLOT, div } from "../plan";
 import { abandon, start } from "./fetch";
+import { pauseFor } from "./lead";
 import { PROOF_WITHIN, sizes, upcoming } from "./listing";
 import { type Offer, Path, live } from "./path";
 import { usable } from "./paths";
@@ -23,6 +24,7 @@ export function begin(p: State): void {
   const { home } = p.reporter;
   if (v.played > 0 && home && !home.listing.has(o) && p.now > o.published + 2 * SLOT) reportToAll(p);
   [o.chosen, o.sizes] = [p.now, sizes(p, o)];
+  pauseFor(p, o);
   start(p, Occasion.NewSegment, o);
 }
 

@@ -6,6 +6,7 @@ import type { FromLink } from "../proto";
 import { accepted, lost, opened, rejected, welcomed } from "./dial";
 import { ask, finish, queued, refused, takeChunk, takeManifest } from "./fetch";
 import { takeGrant, weighGrants } from "./grant";
+import { handOver } from "./lead";
 import { list } from "./listing";
 import { begin, noteWithdrawal, review } from "./next";
 import { Listing, type Reach } from "./path";
@@ -36,7 +37,7 @@ export class Phone extends State {
   watch(now: Duration, name: string): number {
     this.now = now;
     this.reporter.waited += waiting(this);
-    this.fetch = undefined;
+    [this.fetch, this.held] = [undefined, []];
     this.viewing = new Viewing(this.viewing.number + 1, name, now, this.lastID + 1);
     for (const a of this.paths) {
       a.listing = new Listing();
@@ -98,6 +99,7 @@ export class Phone extends State {
     allowForOversleep(this, now - this.out.wake);
     this.out.wake = Infinity;
     finish(this);
+    handOver(this);
     watchPaths(this);
     noteWithdrawal(this);
     weighGrants(this);

@@ -20,7 +20,7 @@ const RESTART_GAIN = 80 * MILLISECOND;
 
 const SETTLED_AFTER = 5;
 const HOLD_FLOOR_FOR = 2500 * MILLISECOND;
-const SHORT_STALL = 600 * MILLISECOND;
+export const SHORT_STALL = 600 * MILLISECOND;
 const RECENT_FOR = 30_000 * MILLISECOND;
 
 /** Why a rung is being chosen. */
@@ -66,7 +66,7 @@ function highestInTime(p: State, o: Offer): Rung {
   return rung;
 }
 
-function affordable(p: State): Rung {
+export function affordable(p: State): Rung {
   const { grant } = p.grant();
   let slack = 0;
   let shares = 0;
@@ -85,7 +85,7 @@ function affordable(p: State): Rung {
   return Math.min(rung, topRung(p));
 }
 
-const speed = (p: State, rung: Rung): Kbps => usable(p, rung).reduce((kbps, a) => kbps + a.speed(), 0);
+export const speed = (p: State, rung: Rung): Kbps => usable(p, rung).reduce((kbps, a) => kbps + a.speed(), 0);
 
 export const topRung = (p: State): Rung => Math.min(Math.max(1, p.ladder().length), p.config.rungs || Infinity) - 1;
 

@@ -40,7 +40,7 @@ export interface Segment {
   bytes: Uint8Array<ArrayBuffer>;
   requested: Duration;
   done: Duration;
-  /** The later of done and the end of the viewing's previous segment. */
+  /** The latest of done, the end of the viewing's previous segment, and the end of a pause. */
   plays: Duration;
   plan: PlanID;
   grantedRung: Rung;
@@ -140,6 +140,8 @@ export class State {
   granted = NO_GRANT;
   viewing = new Viewing(0, "", 0, 0);
   fetch?: Fetch;
+  /** The viewing's segments that are whole, and not yet handed over. */
+  held: Segment[] = [];
   lastID = 0;
   wasted = 0;
   reporter = new Reporter();

@@ -14,6 +14,8 @@ export class Viewing implements Content {
   catchUp: Duration = 0;
   played = 0;
   ended = false;
+  mayPause = false;
+  resumes: Duration = 0;
 
   constructor(
     readonly number: number,
