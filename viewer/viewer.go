@@ -100,10 +100,12 @@ func Open(config Config) (*Viewer, error) {
 			return nil, fmt.Errorf("viewer: a manifest key has %d bytes, not %d", len(key), ed25519.PublicKeySize)
 		}
 	}
+	started := time.Now()
 	v := &Viewer{
-		config: config, started: time.Now(),
+		config: config, started: started,
 		phone: phone.New(phone.Config{
 			Ticket: config.Ticket, ManifestKeys: config.ManifestKeys, Rungs: config.Rungs, Seed: rand.Uint32(), Alloc: alloc,
+			ZeroMs: started.UnixMilli(),
 		}),
 	}
 	v.timer = time.AfterFunc(time.Hour, func() {

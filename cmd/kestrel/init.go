@@ -27,6 +27,7 @@ type initCmd struct {
 	Venue        string `arg:"" type:"existingfile" help:"The venue file."`
 	Out          string `required:"" placeholder:"DIR" help:"Where the authority and the nodes' folders go. Keep it private."`
 	NewTicketKey bool   `help:"Sign tickets with a new key from now on. Older tickets stay good."`
+	NewSealKey   bool   `help:"Replace the key that gives tickets their secrets. Hand out new tickets afterwards."`
 	NewPassword  bool   `help:"Replace the console's password."`
 	NewCameraKey bool   `help:"Replace the key that cameras push with."`
 	NewRoots     bool   `xor:"roots" help:"Sign certificates and manifests with the spare roots from now on. The old ones stay good."`
@@ -73,7 +74,7 @@ func (c *initCmd) rotate(authority string) error {
 		make  func(string) error
 	}{
 		{c.NewTicketKey, trust.RotateTicketKey}, {c.NewPassword, trust.RotatePassword}, {c.NewCameraKey, trust.RotateCameraKey},
-		{c.NewRoots, trust.RotateRoots}, {c.DropOldRoots, trust.DropOldRoots},
+		{c.NewSealKey, trust.RotateSealKey}, {c.NewRoots, trust.RotateRoots}, {c.DropOldRoots, trust.DropOldRoots},
 	} {
 		if change.asked {
 			if err := change.make(authority); err != nil {

@@ -50,6 +50,7 @@ func New(n *node.Node) (*Controller, error) {
 		holder, err := n.Keys.VerifyTicket(token, time.Now())
 		return err == nil && holder == viewer
 	}
+	c.intake.SealKey = n.Keys.SealKey
 	peer.Handle(c.peers, replicaPath, func(context.Context, string) (Replica, error) { return c.replica(), nil })
 	var err error
 	if c.store, err = c.openStore(); err != nil {

@@ -21,7 +21,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/atomicfile"
 )
 
-// The files of the authority's folder, besides rootsFolder, passwordFile and cameraKeyFile.
+// The files of the authority's folder, besides rootsFolder, passwordFile, cameraKeyFile and sealKeyFile.
 const (
 	ticketFile = "ticket-key.pem"
 	// Every public key in this folder may sign tickets: ticketFile's, those before it, and the venue's own.
@@ -43,6 +43,7 @@ type Authority struct {
 	ticketKey             ed25519.PrivateKey
 	ticketKeys, ownPublic []byte // as PEM
 	password, cameraKey   []byte
+	sealKey               []byte
 }
 
 // NewAuthority makes new root keys in dir, which must not hold any.
@@ -51,7 +52,7 @@ func NewAuthority(dir string) (*Authority, error) {
 		return nil, fmt.Errorf("%s already holds an authority", dir)
 	}
 	// The first roots sign, and the second are their spare.
-	for _, rotate := range []func(string) error{RotateRoots, RotateRoots, RotateTicketKey, RotatePassword, RotateCameraKey} {
+	for _, rotate := range []func(string) error{RotateRoots, RotateRoots, RotateTicketKey, RotatePassword, RotateCameraKey, RotateSealKey} {
 		if err := rotate(dir); err != nil {
 			return nil, err
 		}
@@ -73,7 +74,7 @@ func RotateTicketKey(dir string) error {
 // OpenAuthority reads a folder that NewAuthority has filled.
 func OpenAuthority(dir string) (*Authority, error) {
 	a := new(Authority)
-	var errs [6]error
+	var errs [7]error
 	if a.generations, errs[0] = readGenerations(dir); errs[0] != nil {
 		return nil, errs[0]
 	}
@@ -82,6 +83,7 @@ func OpenAuthority(dir string) (*Authority, error) {
 	a.ownPublic, errs[3] = readOwnPublic(filepath.Join(dir, ownPublicFile))
 	a.password, errs[4] = readPrivate(filepath.Join(dir, passwordFile))
 	a.cameraKey, errs[5] = readPrivate(filepath.Join(dir, cameraKeyFile))
+	a.sealKey, errs[6] = readPrivate(filepath.Join(dir, sealKeyFile))
 	if err := errors.Join(errs[:]...); err != nil {
 		return nil, err
 	}
@@ -129,6 +131,7 @@ func (a *Authority) Issue(dir string, id Identity, hosts ...string) (err error) 
 		root = signer.controller
 		files[planKeyFile] = encodePrivate(signer.planKey)
 		files[signInFile] = signInKey(string(a.password))
+		files[sealKeyFile] = a.sealKey
 	case Operator:
 		files[passwordFile] = a.password
 	case Origin:

@@ -44,6 +44,7 @@ type keyring struct {
 	ticketKeys   []crypto.PublicKey
 	signInKey    []byte
 	cameraKey    []byte
+	sealKey      string
 	storeFiles   map[string][]byte // a controller's files for etcd, by name
 }
 
@@ -108,14 +109,17 @@ func readKeyring(dir string) (*keyring, error) {
 	}
 	switch ring.identity.Role {
 	case Controller:
-		var errs [4]error
+		var errs [5]error
+		var sealKey []byte
 		ring.signInKey, errs[0] = readPrivate(filepath.Join(dir, signInFile))
 		ring.planKey, errs[1] = readSigningKey(filepath.Join(dir, planKeyFile))
 		ring.planKeys, errs[2] = readPublicKeys(filepath.Join(dir, planKeysFile))
 		ring.storeFiles, errs[3] = readStoreFiles(dir, ring.node)
+		sealKey, errs[4] = readPrivate(filepath.Join(dir, sealKeyFile))
 		if err := errors.Join(errs[:]...); err != nil {
 			return nil, err
 		}
+		ring.sealKey = string(bytes.TrimSpace(sealKey))
 		fallthrough
 	case Link:
 		ring.public, err = readCertificate(filepath.Join(dir, publicFile))

@@ -73,5 +73,6 @@ const (
 	ticketsFile     = "ticket-keys.pem"   // the public keys of tickets
 	passwordFile    = "password"          // the operator's, for the console
 	cameraKeyFile   = "camera-key"        // the encoder's: what a camera must show to push
+	sealKeyFile     = "seal-key"          // controllers: gives the secret of every ticket
 	signInFile      = "sign-in-key"       // controllers: the password's hash
 )

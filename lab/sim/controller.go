@@ -37,7 +37,10 @@ type controllerMemory struct {
 	sent           int
 }
 
-const tickEvery = 10 * ms
+const (
+	tickEvery = 10 * ms
+	sealKey   = "the simulation's"
+)
 
 // solveTime is about what the solver takes on one core.
 func solveTime(viewers int) time.Duration { return ms + time.Duration(viewers)*time.Microsecond/2 }
@@ -51,6 +54,7 @@ func newController(w *world, name string) *controller {
 func (c *controller) begin() {
 	c.controllerMemory = controllerMemory{machine: leadership.New(c.name, 0), lines: make([]*line, len(c.links)), ticker: c.newAlarm(c.tick)}
 	c.intake.Verify = func(plan.ViewerID, string) bool { return true } // these links show only what they were shown
+	c.intake.SealKey = func() string { return sealKey }
 	c.every(time.Second, func() { c.intake.Sweep(c.clock()) })
 	c.rejoin()
 	c.tick()
@@ -205,7 +209,9 @@ func (c *controller) receive(n *line, message proto.Message) {
 		}
 	case *proto.Batch:
 		n.down.send(&proto.Heard{})
-		m.Status.Link = id
+		if m.Status.Link = id; c.tamper != nil {
+			c.tamper(c, m)
+		}
 		c.intake.Repeat(plan.ID{Epoch: m.Epoch, Slot: m.Slot}, func() bool { return true }) // these links repeat only what they were sent
 		c.intake.Take(now, intake.Link{Status: m.Status, Sent: n.clock.Observe(now, m.Clock), Starved: m.Starved, Serves: serves}, m.Reports)
 	}

@@ -16,8 +16,8 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/sim/network"
 )
 
-// ticket is as long as a real one.
-var ticket = strings.Repeat("t", 200)
+// token is as long as a real one.
+var token = strings.Repeat("t", 200)
 
 // phoneFrameBytes is what WebSocket and TLS add to a phone's frame.
 const phoneFrameBytes = 6 + 22
@@ -51,8 +51,9 @@ func newFan(w *world, v scenario.Viewer) *fan {
 
 func (f *fan) begin() {
 	f.phone, f.wake = phone.New(phone.Config{
-		Ticket: ticket, ManifestKeys: []ed25519.PublicKey{f.contents.key.Public().(ed25519.PublicKey)},
-		Rungs: int(f.scenario.MaxRung(f.ID)) + 1, Seed: f.random.Uint32(), Alloc: f.contents.newRoom, Open: f.contents.open,
+		Ticket: proto.JoinTicket(proto.Secret(sealKey, plan.ViewerID(f.ID)), token), ZeroMs: f.date().UnixMilli(),
+		ManifestKeys: []ed25519.PublicKey{f.contents.key.Public().(ed25519.PublicKey)},
+		Rungs:        int(f.scenario.MaxRung(f.ID)) + 1, Seed: f.random.Uint32(), Alloc: f.contents.newRoom, Open: f.contents.open,
 	}), f.newAlarm(f.advance)
 	if f.move(); f.watching >= 0 { // it has crashed, and the fan taps again
 		f.tap(f.watching)

@@ -198,7 +198,7 @@ func (c *linkConn) read(frame any) {
 	if messages := decode(frame.([]byte)); c.path != nil {
 		_ = l.core.Receive(now, c.path, messages...) // a flood is among the Closes
 	} else {
-		l.core.Shown(now, c.viewer, "ticket")
+		l.core.Shown(now, c.viewer, messages[0].(*proto.Hello).Ticket)
 		c.path = l.core.Open(now, c.viewer, messages[0].(*proto.Hello).Stamp, c)
 	}
 	l.work()

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/record"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 	"github.com/kestrel-fabric/kestrel/lab/sim/vtime"
@@ -41,6 +42,7 @@ type world struct {
 	random   *rand.Rand
 	storm    storm
 	promises promises
+	tamper   func(*controller, *proto.Batch) // nil unless a link is stolen; it sees each batch as it arrives
 
 	contents    contents
 	films       []film // in the order that they were made

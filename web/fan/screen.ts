@@ -3,6 +3,7 @@ import Hls from "hls.js/light";
 import { getVenue } from "../player/discovery";
 import { type Feed, Kestrel, type Options, type Venue } from "../player/main";
 import { Programme } from "../player/programme";
+import { tokenOf } from "../player/seal";
 import { Kind } from "../player/media";
 import { type Notice, OFFLINE, explain } from "./notice";
 import { runPanel } from "./panel";
@@ -55,7 +56,7 @@ async function native(video: HTMLVideoElement, options: Options, on: Events): Pr
   video.onerror = on.failed;
   return {
     venue,
-    play: (feed) => (video.src = `${link.url}/hls/${options.ticket}/${encodeURIComponent(feed)}/index.m3u8`),
+    play: (feed) => (video.src = `${link.url}/hls/${tokenOf(options.ticket)}/${encodeURIComponent(feed)}/index.m3u8`),
     stop: () => video.pause(),
     live: () => video.readyState >= video.HAVE_CURRENT_DATA,
     explain: (waitedMs) => (waitedMs < 1000 ? undefined : programme.online() ? ["Loading…", ""] : OFFLINE),

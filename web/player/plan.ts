@@ -86,6 +86,7 @@ export interface Report {
   bufferMs: number;
   waitedMs: number;
   paths: PathReport[];
+  seal?: { dateMs: number; mac: Uint8Array };
 }
 
 /** The most payload that a plan may put on a path. */

@@ -4,14 +4,16 @@ import type { Duration, Grant, Kbps, LinkID, PlanID, Report, Rung } from "./plan
 import { MAX_PATHS, MAX_RUNGS, Phase, PathState } from "./plan";
 import { Kind, type Listing, MAX_SEGMENT_BYTES, MAX_TAKE, type Pieces } from "./media";
 
-export const VERSION = 3;
+export const VERSION = 4;
 export const PATH_URL = "/v1/path";
+export const MAC_BYTES = 8;
 
 const MAX_LINK_FRAME = 256 << 10;
 const MAX_NAME_BYTES = 128;
 const MAX_ENTRIES = 1024;
 const MAX_SIGNED_BYTES = 2048;
 const MAX_SEQ = 2 ** 48;
+const MAX_DATE_MS = 2 ** 47;
 const MAX_RUNG = MAX_RUNGS - 1;
 const MAX_LINK = 2 ** 16 - 1;
 const ALL_PIECES = 2 ** 32 - 1;
@@ -103,7 +105,7 @@ function writeBody(w: Writer, m: FromPhone): number {
   }
 }
 
-function writeReport(w: Writer, report: Report): void {
+export function writeReport(w: Writer, report: Report): void {
   w.upTo(report.phase, Phase.Playing);
   w.upTo(report.maxRung, MAX_RUNG);
   w.upTo(report.held, MAX_RUNG);
@@ -115,6 +117,8 @@ function writeReport(w: Writer, report: Report): void {
     w.count(path.signalKbps);
     w.count(path.measuredKbps);
   });
+  w.upTo(report.seal?.dateMs ?? 0, MAX_DATE_MS);
+  if (report.seal) w.list([...report.seal.mac], MAC_BYTES, (byte) => w.bytes.push(byte));
 }
 
 /** Yields a frame's messages, whose bytes point into the frame. It skips unknown kinds, and throws Malformed. */

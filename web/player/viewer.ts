@@ -42,10 +42,15 @@ export class Viewer {
   private timer = 0;
 
   constructor(
-    config: Omit<Config, "seed" | "blindDial">,
+    config: Omit<Config, "zeroMs" | "seed" | "blindDial">,
     private readonly on: Listener,
   ) {
-    this.phone = new Phone({ ...config, seed: Math.floor(Math.random() * 2 ** 32), blindDial: true });
+    this.phone = new Phone({
+      ...config,
+      zeroMs: Math.floor(Date.now() - performance.now()),
+      seed: Math.floor(Math.random() * 2 ** 32),
+      blindDial: true,
+    });
   }
 
   /** Starts a new viewing. The empty name stops watching. */

@@ -24,6 +24,7 @@ import (
 const (
 	evenings      = 60
 	eveningLength = 60 * time.Second
+	zeroMs        = 1_900_000_000_000
 	// stride is how often the world moves.
 	stride = 10 * time.Millisecond
 )
@@ -39,16 +40,17 @@ func main() {
 }
 
 type step struct {
-	Now   time.Duration `json:"now"`
-	Do    string        `json:"do"`
-	Link  plan.LinkID   `json:"link"`
-	Feed  string        `json:"feed"`
-	Reach []reach       `json:"reach,omitempty"`
-	Rungs int           `json:"rungs"`
-	Seed  uint32        `json:"seed"`
-	Blind bool          `json:"blind"`
-	Bytes []byte        `json:"bytes,omitempty"`
-	Want  []string      `json:"want"`
+	Now    time.Duration `json:"now"`
+	Do     string        `json:"do"`
+	Link   plan.LinkID   `json:"link"`
+	Feed   string        `json:"feed"`
+	Reach  []reach       `json:"reach,omitempty"`
+	Ticket string        `json:"ticket,omitempty"`
+	Rungs  int           `json:"rungs"`
+	Seed   uint32        `json:"seed"`
+	Blind  bool          `json:"blind"`
+	Bytes  []byte        `json:"bytes,omitempty"`
+	Want   []string      `json:"want"`
 }
 
 type reach struct {
@@ -69,13 +71,16 @@ type evening struct {
 func newEvening(seed uint64, out *json.Encoder) *evening {
 	e := &evening{Rand: rand.New(rand.NewPCG(seed, 0)), out: out, now: 10 * time.Second}
 	key, rungs := originKey.Public().(ed25519.PublicKey), e.IntN(2*len(ladder))
-	config := phone.Config{Ticket: "ticket", ManifestKeys: []ed25519.PublicKey{key}, Rungs: rungs, Seed: e.Uint32(), BlindDial: seed%4 == 0}
+	config := phone.Config{
+		Ticket: []string{"token", "secret~token"}[seed%3%2], ZeroMs: zeroMs, ManifestKeys: []ed25519.PublicKey{key},
+		Rungs: rungs, Seed: e.Uint32(), BlindDial: seed%4 == 0,
+	}
 	e.phone = phone.New(config)
 	for id := range plan.LinkID(plan.MaxPaths + 1) {
 		e.links = append(e.links, &link{evening: e, id: id})
 		e.links[id].changeFault()
 	}
-	e.print(step{Do: "new", Bytes: key, Rungs: rungs, Seed: config.Seed, Blind: config.BlindDial})
+	e.print(step{Do: "new", Ticket: config.Ticket, Bytes: key, Rungs: rungs, Seed: config.Seed, Blind: config.BlindDial})
 	return e
 }
 

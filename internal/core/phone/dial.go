@@ -67,7 +67,7 @@ func (p *Phone) Accepted(now time.Duration, link plan.LinkID) {
 func (p *Phone) Opened(now time.Duration, link plan.LinkID) {
 	if a := p.path(link); a != nil && (a.stage == connecting || a.stage == handshaking) {
 		a.stage, a.stageEnds = greeting, now+greetWithin
-		p.out.Sends = append(p.out.Sends, Send{link, &proto.Hello{Version: proto.Version, Ticket: p.config.Ticket, Stamp: now}})
+		p.out.Sends = append(p.out.Sends, Send{link, &proto.Hello{Version: proto.Version, Ticket: proto.Shown(p.config.Ticket), Stamp: now}})
 	}
 	p.Advance(now)
 }

@@ -29,6 +29,8 @@ const never = time.Duration(math.MaxInt64 / 4)
 type Config struct {
 	Ticket       string
 	ManifestKeys []ed25519.PublicKey
+	// ZeroMs is the Unix time at which the phone's clock read zero. It dates sealed reports.
+	ZeroMs int64
 	// Rungs is how many of the lowest rungs the screen wants. Zero means all.
 	Rungs int
 	// Seed decides the random part of the pauses between dials. Phones need different ones, or they redial in step.

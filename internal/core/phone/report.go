@@ -62,6 +62,9 @@ func (p *Phone) report() {
 		} else if wants {
 			r.Phase = plan.Starting
 		}
+		if secret, _ := proto.SplitTicket(p.config.Ticket); secret != "" {
+			r.Seal = proto.SealOf(r, secret, p.config.ZeroMs+p.now.Milliseconds())
+		}
 		p.send(p.home, &proto.Report{Stamp: p.now, Report: r})
 		p.copyReport(r)
 		p.inPlan, p.waited, p.reported = wants, 0, p.now

@@ -23,6 +23,14 @@ type Report struct {
 	// WaitedMs is the time since the last report in which the fan wanted video and nothing played.
 	WaitedMs int
 	Paths    []Path
+	// Seal is zero if the ticket has no secret. A link that changes anything above but WaitedMs breaks it.
+	Seal Seal
+}
+
+// Seal shows a controller that a report is the phone's own, and which of two is the newer.
+type Seal struct {
+	DateMs int64 // Unix time, by the phone's clock
+	MAC    [8]byte
 }
 
 // PathState is whether a path can be used.

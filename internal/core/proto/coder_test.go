@@ -19,6 +19,7 @@ var phoneMessages = []Message{
 	&Report{Stamp: time.Second, Report: plan.Report{
 		Phase: plan.Playing, MaxRung: 5, Held: 2, BufferMs: 3900, WaitedMs: 20,
 		Paths: []plan.Path{{Link: 665, State: plan.Corrupt, SignalKbps: 40_000, MeasuredKbps: 9000}, {}},
+		Seal:  plan.Seal{DateMs: 1_900_000_000_000, MAC: [8]byte{1, 7: 8}},
 	}},
 	&Watch{Stamp: time.Second, Viewing: 3, Feed: "goal", SignalKbps: 40_000},
 	&Request{ID: 9, Seq: 900_000_000, Rung: 4, Pieces: 0x8000_0001, Due: -30 * time.Millisecond, Manifest: true},

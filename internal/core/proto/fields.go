@@ -37,6 +37,7 @@ func report(c *coder, r *plan.Report) {
 		count(c, &p.SignalKbps)
 		count(c, &p.MeasuredKbps)
 	})
+	seal(c, &r.Seal)
 }
 
 // grant leaves out the viewer.

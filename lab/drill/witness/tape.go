@@ -99,7 +99,8 @@ func (t *Tape) Open(config viewer.Config) (crowd.Phone, error) {
 		return crowd.Viewer(config)
 	}
 	var claims jwt.RegisteredClaims
-	_, _, err := jwt.NewParser().ParseUnverified(config.Ticket, &claims)
+	_, token := proto.SplitTicket(config.Ticket)
+	_, _, err := jwt.NewParser().ParseUnverified(token, &claims)
 	if err != nil {
 		return nil, err
 	}

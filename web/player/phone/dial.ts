@@ -1,5 +1,6 @@
 import { type Duration, MILLISECOND, SECOND, div } from "../plan";
 import { type Message, VERSION } from "../proto";
+import { shown } from "../seal";
 import { Path, Stage } from "./path";
 import { State, sendWatch } from "./state";
 
@@ -20,7 +21,7 @@ export function opened(p: State, a: Path): void {
   [a.stage, a.stageEnds] = [Stage.Greeting, p.now + GREET_WITHIN];
   p.out.sends.push({
     link: a.link,
-    message: { type: "hello", version: VERSION, ticket: p.config.ticket, stamp: p.now },
+    message: { type: "hello", version: VERSION, ticket: shown(p.config.ticket), stamp: p.now },
   });
 }
 

@@ -19,6 +19,7 @@ interface Step {
   link: number;
   feed: string;
   reach: Reach[];
+  ticket: string;
   rungs: number;
   seed: number;
   blind: boolean;
@@ -71,7 +72,8 @@ test("the phone decides as the Go phone does", async (t) => {
       phone = new Phone({
         manifestKeys: [fromBase64(step.bytes)],
         rungs: step.rungs,
-        ticket: "ticket",
+        ticket: step.ticket,
+        zeroMs: 1_900_000_000_000,
         seed: step.seed,
         blindDial: step.blind,
       });

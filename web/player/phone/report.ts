@@ -1,4 +1,5 @@
 import { GRANT_LIFE, MILLISECOND, Phase, type Report, SECOND, SLOT, div } from "../plan";
+import { sealed } from "../seal";
 import { level } from "./grant";
 import { Path } from "./path";
 import { describePaths, usable } from "./paths";
@@ -15,14 +16,18 @@ export function report(p: State): void {
   if (p.now >= r.reportAt || wanting !== r.inPlan) {
     r.home = chooseHome(p);
     if (!r.home) return;
-    const told = {
-      phase: r.admitted ? Phase.Playing : wanting ? Phase.Starting : Phase.Idle,
-      maxRung: topRung(p),
-      held: p.grant().grant.rung,
-      bufferMs: div(buffer(p), MILLISECOND),
-      waitedMs: div(r.waited + waiting(p), MILLISECOND),
-      paths: describePaths(p),
-    };
+    const told = sealed(
+      {
+        phase: r.admitted ? Phase.Playing : wanting ? Phase.Starting : Phase.Idle,
+        maxRung: topRung(p),
+        held: p.grant().grant.rung,
+        bufferMs: div(buffer(p), MILLISECOND),
+        waitedMs: div(r.waited + waiting(p), MILLISECOND),
+        paths: describePaths(p),
+      },
+      p.config.ticket,
+      p.config.zeroMs + div(p.now, MILLISECOND),
+    );
     p.send(r.home, { type: "report", stamp: p.now, report: told });
     copyReport(p, r.home, told);
     r.inPlan = wanting;

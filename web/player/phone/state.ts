@@ -24,6 +24,8 @@ const LINGER = 4 * SECOND;
 
 export interface Config {
   ticket: string;
+  /** The Unix time at which the phone's clock read zero. It dates sealed reports. */
+  zeroMs: number;
   manifestKeys: Uint8Array[];
   /** How many of the lowest rungs the screen wants. Zero means all. */
   rungs: number;

@@ -2,7 +2,8 @@
 // Times are on the controller's monotonic clock.
 //
 // Any one link may be stolen, so a link is believed only about itself. What it says of epochs and plans counts if a
-// controller has signed it, and what it says of viewers counts if it holds their tickets (viewers.go).
+// controller has signed it, and what it says of viewers counts if their phones have sealed it (seals.go) or, for
+// viewers that cannot seal, if it holds their tickets (viewers.go).
 package intake
 
 import (
@@ -47,10 +48,11 @@ type Link struct {
 // Alive tells whether a plan may use the link.
 func (l Link) Alive(now time.Duration) bool { return !l.Gone && !l.late && now-l.Sent < overdueAfter }
 
-// Intake is ready to use once it has a Verify.
+// Intake is ready to use once it has a Verify and a SealKey.
 type Intake struct {
 	// Verify tells whether a ticket is good, and this viewer's.
 	Verify     func(viewer plan.ViewerID, token string) bool
+	SealKey    func() string
 	tickets    map[plan.LinkID]map[plan.ViewerID]ticket
 	checksLeft int // calls of Verify, in this batch
 

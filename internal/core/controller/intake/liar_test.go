@@ -59,17 +59,19 @@ func covers(got, want plan.Report) bool {
 		!slices.ContainsFunc(want.Paths, lost)
 }
 
-// Viewer 7 reports through link 0. Link 9 forges its reports in every slot, always has the last word, and may have had
-// the first. With the viewer's ticket it can only add to the true report, and only while it talks. Without, it changes nothing.
-func TestALinkCannotOverruleAnothersReport(t *testing.T) {
-	const liar = 9
+const liar = 9
+
+type forgery struct{ honest, forged plan.Report }
+
+// forgeries is what link 9 may say of viewer 7, who reports through link 0.
+func forgeries() map[string]forgery {
 	starved := plan.Report{Viewer: 7, Phase: plan.Starting, Paths: []plan.Path{{Link: liar}, {Link: 0, MeasuredKbps: 1}, {Link: 1, SignalKbps: 1}, {Link: 1}}}
 	cutOff, lastPath := watching(7, 0, 1), watching(7, 1, 2, 3, 0)
 	cutOff.Paths[0].State, cutOff.Paths[1].State = plan.Corrupt, plan.Down
 	for i := range 3 {
 		lastPath.Paths[i].State = plan.Down
 	}
-	for name, c := range map[string]struct{ honest, forged plan.Report }{
+	return map[string]forgery{
 		"that the viewer has left":       {watching(7, 0, 1), plan.Report{Viewer: 7}},
 		"that it has only the liar":      {watching(7, 0), watching(7, liar)},
 		"that it wants little":           {watching(7, 0, 1), starved},
@@ -77,7 +79,13 @@ func TestALinkCannotOverruleAnothersReport(t *testing.T) {
 		"that it has one true path":      {watching(7, 0, 1), watching(7, liar, 0)},
 		"that its paths have failed":     {watching(7, 0, 1), cutOff},
 		"that its failed paths are fine": {lastPath, watching(7, liar, 1, 2, 3)},
-	} {
+	}
+}
+
+// The viewer's ticket has no secret. Link 9 forges its reports in every slot, always has the last word, and may have had
+// the first. With the viewer's ticket it can only add to the true report, and only while it talks. Without, it changes nothing.
+func TestWithoutSealsALinkCanOnlyAddToAnothersReport(t *testing.T) {
+	for name, c := range forgeries() {
 		c.honest.Held, c.honest.BufferMs = 4, 3000
 		for _, token := range []string{ticketOf(7), "made up"} {
 			for _, liarFirst := range []bool{false, true} {
@@ -259,12 +267,12 @@ func TestALinkWhosePlanCannotBeCheckedIsNoWitness(t *testing.T) {
 // BenchmarkSlot times the two parts of a slot's work on 100,000 viewers, each with paths to three of 666 links.
 func BenchmarkSlot(b *testing.B) {
 	const links = 666
-	var in Intake
+	in := Intake{SealKey: func() string { return sealKey }}
 	batches := make([][]plan.Report, links)
 	for viewer := range plan.ViewerID(100_000) {
 		home := plan.LinkID(viewer % links)
 		r := watching(viewer, home, (home+1)%links, (home+7)%links)
-		batches[home] = append(batches[home], r)
+		batches[home] = append(batches[home], sealedAt(0, r))
 		for _, p := range r.Paths {
 			in.Show(p.Link, viewer, ticketOf(viewer), leastQuota)
 		}

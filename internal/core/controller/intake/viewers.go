@@ -12,8 +12,8 @@ import (
 // far as it concerns the link that passed it on, for a bounded number of viewers. To book capacity on another link, or
 // to speak of a viewer that another reports for, the link must hold the viewer's ticket (tickets.go).
 //
-// A stolen link may hold the ticket too, and nothing then tells its report from the true one. So neither wins: the
-// controller keeps each link's newest report, and plans with their merger (merge.go).
+// A stolen link may hold the ticket too, and only a seal then tells its report from the true one (seals.go). Where there
+// is none, neither wins: the controller keeps each link's newest report, and plans with their merger (merge.go).
 const (
 	// reportLife lets a phone whose link has died turn to another without losing its place in the plan.
 	reportLife = 3 * time.Second
@@ -49,14 +49,14 @@ type claim struct {
 }
 
 // replace takes in a newer report, but for the news that a path has only just gone down.
-func (c *claim) replace(r plan.Report, via *Link) {
-	since, kept := cmp.Or(c.downAt, via.Sent), false
+func (c *claim) replace(r plan.Report, via plan.LinkID, sent time.Duration) {
+	since, kept := cmp.Or(c.downAt, sent), false
 	for i, p := range r.Paths {
-		if p.State == plan.Down && via.Sent-since < downAfter && c.isUp(p.Link) {
+		if p.State == plan.Down && sent-since < downAfter && c.isUp(p.Link) {
 			r.Paths[i].State, kept = plan.Up, true
 		}
 	}
-	if *c = (claim{report: r, via: via.Link, sent: via.Sent}); kept {
+	if *c = (claim{report: r, via: via, sent: sent}); kept {
 		c.downAt = since
 	}
 }
@@ -66,29 +66,41 @@ func (c *claim) isUp(link plan.LinkID) bool {
 }
 
 func (in *Intake) takeReport(r plan.Report, via *Link) {
+	if in.isSealed(r) {
+		in.takeSealed(r, via)
+		return
+	}
 	c := in.claimFor(r.Viewer, via)
 	if c == nil {
 		return
 	}
+	r.Seal = plan.Seal{}
 	// A path that is up already has been proved, so a report like the last one costs no look at tickets.
+	r.Paths = slices.DeleteFunc(r.Paths, func(p plan.Path) bool { return !c.isUp(p.Link) && in.wantsSeal(via.Link, r.Viewer, p.Link) })
 	for i, p := range r.Paths {
 		if p.State != plan.Down && p.Link != via.Link && !c.isUp(p.Link) && !in.mayBook(via.Link, r.Viewer, p.Link) {
 			r.Paths[i].State = plan.Down
 		}
 	}
-	c.replace(r, via)
+	c.replace(r, via.Link, via.Sent)
+}
+
+// entryFor is nil for a new viewer that is beyond the link's quota.
+func (in *Intake) entryFor(viewer plan.ViewerID, via *Link) *entry {
+	e := in.viewers[viewer]
+	if e == nil && via.reporting < Quota(via.Serves) {
+		e = &entry{viewer: viewer, sent: via.Sent}
+		e.claims, in.viewers[viewer], in.newcomers = e.room[:0], e, append(in.newcomers, e)
+	}
+	return e
 }
 
 // claimFor is where a link's report for a viewer goes, or nil if it does not count. Where other links report for the
 // viewer, this one needs the ticket, and then puts out those that lack it.
 func (in *Intake) claimFor(viewer plan.ViewerID, via *Link) *claim {
-	e := in.viewers[viewer]
-	if e == nil {
-		if via.reporting >= Quota(via.Serves) {
-			return nil
-		}
-		e = &entry{viewer: viewer, sent: via.Sent}
-		e.claims, in.viewers[viewer], in.newcomers = e.room[:0], e, append(in.newcomers, e)
+	e := in.entryFor(viewer, via)
+	if e == nil || in.overruled(e, via.Link) {
+		return nil
 	}
 	own := func(c claim) bool { return c.via == via.Link }
 	if len(e.claims) != 1 || e.claims[0].via != via.Link {

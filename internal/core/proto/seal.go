@@ -1,0 +1,74 @@
+package proto
+
+import (
+	"crypto/sha256"
+	"encoding/base64"
+	"strconv"
+	"strings"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+// A phone shows its token to every link that it dials, so a stolen link can show that token too, and nothing that rests
+// on it alone tells the phone's report from the link's invention. So a ticket may be written SECRET~TOKEN. The phone
+// keeps the secret from the links, and seals each report with it. Controllers work the secret out from the venue's
+// seal key.
+//
+// Both steps are one SHA-256 of a key of fixed length and a message. The hash is cut short, so that it cannot be
+// extended, and that makes it a message authentication code at a quarter of HMAC's cost.
+
+const (
+	secretEnd   = "~"
+	secretBytes = 16
+	maxDateMs   = 1 << 47
+)
+
+// Secret is the secret of a viewer's tickets.
+func Secret(sealKey string, viewer plan.ViewerID) string {
+	sum := sha256.Sum256(strconv.AppendUint(append(make([]byte, 0, 64), sealKey...), uint64(viewer), 10))
+	var text [22]byte
+	base64.RawURLEncoding.Encode(text[:], sum[:secretBytes])
+	return string(text[:])
+}
+
+// JoinTicket makes a ticket with a secret.
+func JoinTicket(secret, token string) string { return secret + secretEnd + token }
+
+// SplitTicket takes a ticket apart. The secret is empty if it has none.
+func SplitTicket(ticket string) (secret, token string) {
+	if secret, token, found := strings.Cut(ticket, secretEnd); found {
+		return secret, token
+	}
+	return "", ticket
+}
+
+// Shown is what a phone shows of its ticket. Where it has left out a secret, the "~" stays, to say that it seals its reports.
+func Shown(ticket string) string {
+	secret, _ := SplitTicket(ticket)
+	return ticket[len(secret):]
+}
+
+// Seals tells whether the phone that has shown this seals its reports.
+func Seals(shown string) bool { return strings.HasPrefix(shown, secretEnd) }
+
+// SealOf is the seal of a report that is made at this date. It covers all that a plan is made from. It leaves out the
+// viewer, for whom the secret stands, and the waits, which links add up.
+func SealOf(r plan.Report, secret string, dateMs int64) plan.Seal {
+	r.WaitedMs, r.Seal = 0, plan.Seal{DateMs: dateMs}
+	c := sizers.Get().(*coder)
+	defer sizers.Put(c)
+	c.b = append(c.b[:0], secret...)
+	report(c, &r)
+	sum := sha256.Sum256(c.b)
+	copy(r.Seal.MAC[:], sum[:])
+	return r.Seal
+}
+
+func seal(c *coder, s *plan.Seal) {
+	if upTo(c, &s.DateMs, maxDateMs); s.DateMs > 0 {
+		mac := s.MAC[:]
+		if blob(c, &mac, len(s.MAC)); c.reading {
+			copy(s.MAC[:], mac)
+		}
+	}
+}
