@@ -61,7 +61,8 @@ so any rule that picks one can pick the thief.
 Now the controller keeps each link's newest report and plans with their merger, in which neither can take anything away. The
 objection in the table still holds, for a thief with the ticket: it can draw the fan's share to itself, and now also when it
 speaks second, which the old rule stopped. We took that because a link gives a granted fan the lowest rung whatever its share,
-and idle capacity besides, so the worst case is a low rung and no longer a black screen. Only reports signed by phones would close it.
+and idle capacity besides, so the worst case is a low rung and no longer a black screen. Only reports signed by phones would close it,
+and [seals](sealed-reports.md) later did, for tickets that have a secret.
 
 The hope of less code was wrong: it is some 100 lines more. One time limit had to stay, since a true report that misses a batch must still count,
 and one left behind must stop counting. A phone that turns to another link is now heard with its first report, not after 1.5 s.

@@ -75,6 +75,9 @@ func TestForgedReportsTakeNoGrants(t *testing.T) {
 		if viewer < 30 {
 			r.Phase = plan.Idle
 		}
+		if viewer < 15 {
+			r.Seal.DateMs = 1 << 46
+		}
 		forged.Reports = append(forged.Reports, r)
 	}
 	h.lie(forged)

@@ -195,6 +195,7 @@ func (c *Controller) take(s *session, b *proto.Batch) {
 	link := intake.Link{Status: b.Status, Starved: b.Starved, Lapsed: b.Lapsed, Serves: c.serves(s)}
 	reports := b.Reports[:min(len(b.Reports), intake.Quota(link.Serves))]
 	c.metrics.take(reports)
+	c.intake.CheckSeals(reports)
 	newest := plan.ID{Epoch: b.Epoch, Slot: b.Slot}
 
 	c.mu.Lock()

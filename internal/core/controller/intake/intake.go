@@ -68,7 +68,7 @@ type Intake struct {
 	lastBatch, settledAt time.Duration
 }
 
-// Take takes in a batch that arrived at now, and keeps its reports' paths.
+// Take takes in a batch that arrived at now and has been through CheckSeals. It keeps its reports' paths.
 func (in *Intake) Take(now time.Duration, link Link, reports []plan.Report) {
 	switch silence := now - in.lastBatch; {
 	case in.viewers == nil:

@@ -264,7 +264,7 @@ func TestALinkWhosePlanCannotBeCheckedIsNoWitness(t *testing.T) {
 	}
 }
 
-// BenchmarkSlot times the two parts of a slot's work on 100,000 viewers, each with paths to three of 666 links.
+// BenchmarkSlot times the three parts of a slot's work on 100,000 viewers, each with paths to three of 666 links.
 func BenchmarkSlot(b *testing.B) {
 	const links = 666
 	in := Intake{SealKey: func() string { return sealKey }}
@@ -282,8 +282,13 @@ func BenchmarkSlot(b *testing.B) {
 			in.Take(0, Link{Status: plan.Status{Link: plan.LinkID(link)}}, reports)
 		}
 	}
+	check := func() {
+		for _, reports := range batches {
+			in.CheckSeals(reports)
+		}
+	}
 	take()
-	for name, work := range map[string]func(){"take": take, "gather": func() { in.Reports(0) }} {
+	for name, work := range map[string]func(){"check": check, "take": take, "gather": func() { in.Reports(0) }} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				work()

@@ -13,8 +13,15 @@ import (
 
 func (c claim) sealed() bool { return c.report.Seal.DateMs > 0 }
 
-func (in *Intake) isSealed(r plan.Report) bool {
-	return r.Seal.DateMs > 0 && r.Seal == proto.SealOf(r, proto.Secret(in.SealKey(), r.Viewer), r.Seal.DateMs)
+// CheckSeals takes the bad seals off a batch's reports, which must be done before Take. It is most of a batch's cost, and
+// uses nothing but SealKey, so that many batches can be checked at once.
+func (in *Intake) CheckSeals(reports []plan.Report) {
+	key := in.SealKey()
+	for i, r := range reports {
+		if r.Seal.DateMs > 0 && r.Seal != proto.SealOf(r, proto.Secret(key, r.Viewer), r.Seal.DateMs) {
+			reports[i].Seal = plan.Seal{}
+		}
+	}
 }
 
 // takeSealed counts the report's life from its arrival. By the link's own date, a link could have it expire at once.
@@ -38,8 +45,12 @@ func (in *Intake) takeSealed(r plan.Report, via *Link) {
 		}
 	}
 	c.replace(r, via.Link, in.lastBatch)
+	if e.sent = c.sent; len(e.claims) == 1 && e.claims[0].via == via.Link {
+		e.claims[0] = c
+		return
+	}
 	in.dropClaims(e, func(old claim) bool { return old.sealed() || old.via == via.Link || !in.hasSecret(old.via, r.Viewer) })
-	e.claims, e.sent = append(e.claims, c), c.sent
+	e.claims = append(e.claims, c)
 	via.reporting++
 }
 

@@ -30,7 +30,9 @@ func sealing(links ...plan.LinkID) *Intake {
 
 func (in *Intake) carry(via plan.LinkID, at time.Duration, r plan.Report) {
 	r.Paths = slices.Clone(r.Paths)
-	in.Take(at, Link{Status: plan.Status{Link: via}, Sent: at}, []plan.Report{r})
+	batch := []plan.Report{r}
+	in.CheckSeals(batch)
+	in.Take(at, Link{Status: plan.Status{Link: via}, Sent: at}, batch)
 }
 
 func (in *Intake) wantOnly(t *testing.T, now time.Duration, want ...plan.Report) {

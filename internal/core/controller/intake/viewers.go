@@ -66,7 +66,7 @@ func (c *claim) isUp(link plan.LinkID) bool {
 }
 
 func (in *Intake) takeReport(r plan.Report, via *Link) {
-	if in.isSealed(r) {
+	if r.Seal.DateMs > 0 {
 		in.takeSealed(r, via)
 		return
 	}
@@ -74,7 +74,6 @@ func (in *Intake) takeReport(r plan.Report, via *Link) {
 	if c == nil {
 		return
 	}
-	r.Seal = plan.Seal{}
 	// A path that is up already has been proved, so a report like the last one costs no look at tickets.
 	r.Paths = slices.DeleteFunc(r.Paths, func(p plan.Path) bool { return !c.isUp(p.Link) && in.wantsSeal(via.Link, r.Viewer, p.Link) })
 	for i, p := range r.Paths {
