@@ -1,9 +1,9 @@
 # What phone and link say to each other
 
-**A tap takes two round trips, not one.** The phone says `Watch`, hears the feed's newest segments, and then asks.
-To ask at once it would need every feed's newest segment and sizes pushed to it all the time, or the links would
-have to agree on "newest" among themselves. The first round trip also shows which links are alive and how busy
-they are. It costs 0.7 ms at the median in the emulation, and one round trip on a real network.
+**A tap first took two round trips**, and now takes one ([round-trips.md](round-trips.md)). The phone said `Watch`, heard the feed's newest segments, and then asked.
+We thought that to ask at once it would need every feed's newest segment and sizes pushed to it all the time, or the links would
+have to agree on "newest" among themselves. The first round trip also showed which links were alive and how busy
+they were. It cost 0.7 ms at the median in the emulation, and one round trip on a real network.
 
 **The cut follows from the length**: at most 32 equal pieces. A set of pieces is then one 32-bit number, and the
 phone can split its requests before it has the manifest. The link sends runs of bytes, not whole pieces, so the size

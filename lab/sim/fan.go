@@ -22,6 +22,10 @@ var token = strings.Repeat("t", 200)
 // phoneFrameBytes is what WebSocket and TLS add to a phone's frame.
 const phoneFrameBytes = 6 + 22
 
+// actS is how long after its event a fan acts. A tap is at once a request, which the records, rounded down to a
+// microsecond, would otherwise date before the tap.
+const actS = 10e-6
+
 // fan is one viewer. It does for a phone's core what package viewer does, and taps and moves as the scenario says.
 type fan struct {
 	process

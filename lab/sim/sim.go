@@ -107,7 +107,7 @@ func (w *world) play() {
 		if e.IsFault() {
 			w.at(e.AtS, func() { w.strike(i) })
 		} else {
-			w.at(e.AtS, func() { w.fans[e.Viewer].act(i) })
+			w.at(e.AtS+actS, func() { w.fans[e.Viewer].act(i) })
 		}
 	}
 	w.RunUntil(zero + scenario.Duration(s.DurationS))

@@ -30,7 +30,7 @@ test("random bytes are messages or are malformed, and are never a manifest", () 
   for (let i = 0; i < 100_000; i++) {
     const body = bytes(random(24));
     try {
-      Array.from(decode(Uint8Array.of(16 + random(8), body.length, ...body)));
+      Array.from(decode(Uint8Array.of(16 + random(9), body.length, ...body)));
     } catch (error) {
       assert.ok(error instanceof Malformed, String(error));
     }

@@ -31,6 +31,7 @@ export type FromPhone =
       pieces: Pieces;
       due: Duration;
       manifest: boolean;
+      opening: boolean;
     }
   | { type: "cancel"; id: number; pieces: Pieces };
 
@@ -48,6 +49,7 @@ export type FromLink =
     }
   | { type: "granted"; plan: PlanID; born: Duration; grant: Grant }
   | { type: "listed"; viewing: number; listing: Listing }
+  | { type: "picked"; id: number; take: number; seq: number }
   | { type: "queued"; id: number; wait: Duration }
   | { type: "manifest"; id: number; signed: Uint8Array }
   | { type: "chunk"; id: number; offset: number; bytes: Uint8Array }
@@ -97,6 +99,7 @@ function writeBody(w: Writer, m: FromPhone): number {
       w.upTo(m.pieces, ALL_PIECES);
       w.millis(m.due);
       w.flag(m.manifest);
+      w.flag(m.opening);
       return 4;
     case "cancel":
       w.count(m.id);
@@ -169,6 +172,8 @@ function readBody(r: Reader, kind: number): FromLink | undefined {
       return { type: "chunk", id: r.count(), offset: r.upTo(MAX_SEGMENT_BYTES), bytes: r.take(r.left) };
     case 23:
       return { type: "refused", id: r.count(), reason: r.upTo(255) };
+    case 24:
+      return { type: "picked", id: r.count(), take: r.upTo(MAX_TAKE), seq: r.upTo(MAX_SEQ) };
   }
 }
 

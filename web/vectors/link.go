@@ -121,7 +121,9 @@ func (l *link) hear(message proto.Message) {
 	case *proto.Report:
 		l.sayGrant()
 	case *proto.Request:
-		l.enqueue(m)
+		if !m.Opening || l.pick(m) {
+			l.enqueue(m)
+		}
 	case *proto.Cancel:
 		for _, r := range l.call.requests {
 			if r.ID == m.ID {
@@ -169,6 +171,21 @@ func (l *link) sayNews() {
 
 func (l *link) segment(r proto.Request) *media.Whole {
 	return whole(media.Ref{Feed: media.ParseID(l.call.watch.Feed).Feed, Take: r.Take, Seq: r.Seq, Rung: r.Rung})
+}
+
+// pick fills in an opening request's segment, if there is one.
+func (l *link) pick(m *proto.Request) (ok bool) {
+	known := listing(l.call.watch.Feed, l.now)
+	if l.fault == behind {
+		known.Entries = known.Entries[:len(known.Entries)/2]
+	}
+	m.Take = known.Take
+	if m.Seq, ok = known.Start(); ok {
+		l.say(&proto.Picked{ID: m.ID, Take: m.Take, Seq: m.Seq})
+	} else {
+		l.say(&proto.Refused{ID: m.ID, Reason: proto.NoSegment})
+	}
+	return ok
 }
 
 func (l *link) enqueue(m *proto.Request) {

@@ -2,9 +2,12 @@ package link
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
@@ -92,6 +95,41 @@ func TestRefusals(t *testing.T) {
 	}
 	if reports := b.Batch(b.now).Reports; !errors.Is(err, ErrFlood) || len(reports) != 1 || reports[0].Viewer != 1 {
 		t.Errorf("a flood of reports ends in %v, and passes on %v", err, reports)
+	}
+}
+
+func TestAnOpeningIsServedLikeAnyRequest(t *testing.T) {
+	live := media.Listing{Take: 9, Kind: media.Live, Entries: []media.Entry{{Seq: 5}, {Seq: 6}, {Seq: 7}}}
+	replay := media.Listing{Take: 9, Kind: media.Replay, Length: 8, Entries: []media.Entry{{Seq: 0}, {Seq: 1}, {Seq: 2}}}
+	gapped := media.Listing{Take: 9, Kind: media.Replay, Length: 8, Entries: replay.Entries[1:]}
+	for name, c := range map[string]struct {
+		listing media.Listing
+		rung    plan.Rung
+		want    string
+	}{
+		"a live feed":            {live, 0, "Tick Listed Picked{1 9 6} Queued Manifest, 12544 bytes"},
+		"a replay":               {replay, 0, "Tick Listed Picked{1 9 0} Queued Manifest, 12544 bytes"},
+		"a replay with no start": {gapped, 0, "Tick Listed Refused, 0 bytes"},
+		"no such feed":           {media.Listing{}, 0, "Tick Listed Refused, 0 bytes"},
+		"a rung with no plan":    {live, 1, "Tick Listed Picked{1 9 6} Refused, 0 bytes"},
+	} {
+		b := newBench(t)
+		b.cache.listings["main"] = c.listing
+		e := b.open(1)
+		e.messages = nil
+		_ = e.say(&proto.Watch{Viewing: 1, Feed: "main"}, &proto.Request{ID: 1, Opening: true, Rung: c.rung, Pieces: 0b101, Manifest: true})
+		b.wait(20 * ms)
+		var got []string
+		for _, m := range e.messages {
+			kind := strings.TrimPrefix(fmt.Sprintf("%T", m), "*proto.")
+			if m, ok := m.(*proto.Picked); ok {
+				kind += fmt.Sprintf("{%d %d %d}", m.ID, uint64(m.Take), m.Seq)
+			}
+			got = append(got, kind)
+		}
+		if got := fmt.Sprintf("%s, %d bytes", strings.Join(got, " "), e.video); got != c.want {
+			t.Errorf("%s: the phone heard %s, want %s", name, got, c.want)
+		}
 	}
 }
 

@@ -125,7 +125,11 @@ func (l *Link) Receive(now time.Duration, p *Path, messages ...proto.Message) er
 		case *proto.Watch:
 			p.watch(now, m)
 		case *proto.Request:
-			reply = append(reply, p.request(now, m)...)
+			if m.Opening {
+				reply = append(reply, p.opening(now, *m)...)
+			} else {
+				reply = append(reply, p.request(now, m)...)
+			}
 		case *proto.Cancel:
 			p.cancel(m)
 		}
@@ -134,7 +138,8 @@ func (l *Link) Receive(now time.Duration, p *Path, messages ...proto.Message) er
 		l.hurry(now)
 	}
 	if len(reply) > 0 || p.tickAt <= now {
-		p.viewer.messages.ReserveN(dated(now), p.say(now, p.news(now, reply...)...)/bytesPerMessage)
+		reply = append(p.news(now), reply...) // a phone needs the listing to make sense of a pick
+		p.viewer.messages.ReserveN(dated(now), p.say(now, reply...)/bytesPerMessage)
 	}
 	return nil
 }

@@ -63,6 +63,17 @@ func (p *Path) request(now time.Duration, m *proto.Request) []proto.Message {
 	return r.describe(&proto.Queued{ID: r.id, Wait: max(0, r.turn-now)})
 }
 
+// opening picks the segment for a request that leaves that to the link. From there on it is a request like any other.
+func (p *Path) opening(now time.Duration, m proto.Request) []proto.Message {
+	listing := p.link.Segments.Listing(p.feed.String())
+	seq, ok := listing.Start()
+	if !ok {
+		return []proto.Message{&proto.Refused{ID: m.ID, Reason: proto.NoSegment}}
+	}
+	m.Take, m.Seq = listing.Take, seq
+	return append([]proto.Message{&proto.Picked{ID: m.ID, Take: m.Take, Seq: seq}}, p.request(now, &m)...)
+}
+
 // add adds pieces to a request, and puts it in the queue at a new deadline.
 func (r *request) add(now time.Duration, pieces media.Pieces, due time.Duration) {
 	queue := &r.path.link.queue

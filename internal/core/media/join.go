@@ -59,7 +59,7 @@ func (j *Joiner) Abandon() {
 }
 
 // Tally counts, for each piece, the bytes that came from one source.
-type Tally [maxPieces]int
+type Tally [MaxPieces]int
 
 // Pieces is those to which the source has added anything.
 func (t *Tally) Pieces() (p Pieces) {

@@ -112,7 +112,7 @@ func FuzzOpen(f *testing.F) {
 }
 
 func FuzzLayout(f *testing.F) {
-	for _, length := range []uint32{1, minPieceBytes, minPieceBytes + 1, maxPieces * minPieceBytes, maxPieces*minPieceBytes + 1, 200_000, MaxBytes} {
+	for _, length := range []uint32{1, minPieceBytes, minPieceBytes + 1, MaxPieces * minPieceBytes, MaxPieces*minPieceBytes + 1, 200_000, MaxBytes} {
 		f.Add(length-1, uint32(0xa000_0005), uint8(2))
 		f.Add(length-1, ^uint32(0), uint8(40))
 	}
@@ -129,7 +129,7 @@ func FuzzLayout(f *testing.F) {
 				chosenBytes, chosen = chosenBytes+to-from, append(chosen, i)
 			}
 		}
-		if end != int(layout) || layout.Count() > maxPieces || layout.All().Len() != layout.Count() || layout.Bytes(some) != chosenBytes {
+		if end != int(layout) || layout.Count() > MaxPieces || layout.All().Len() != layout.Count() || layout.Bytes(some) != chosenBytes {
 			t.Fatalf("%d bytes: %d pieces end at %d, and %b have %d bytes, want %d", layout, layout.Count(), end, some, layout.Bytes(some), chosenBytes)
 		}
 		var head Pieces

@@ -55,6 +55,17 @@ type Listing struct {
 	Entries []Entry
 }
 
+// Start is the seq at which a viewing starts, if it is published: a replay's first, or a live feed's second newest.
+func (l Listing) Start() (seq int, ok bool) {
+	switch {
+	case len(l.Entries) == 0:
+		return 0, false
+	case l.Kind == Live:
+		return l.Entries[max(0, len(l.Entries)-2)].Seq, true
+	}
+	return 0, l.Entries[0].Seq == 0
+}
+
 // Whole is a segment's bytes with the manifest that they were checked against. Neither is ever changed.
 type Whole struct {
 	Manifest Manifest
@@ -63,7 +74,8 @@ type Whole struct {
 }
 
 const (
-	maxPieces     = 32
+	// MaxPieces is the most that a segment is cut into.
+	MaxPieces     = 32
 	minPieceBytes = 2048
 )
 
@@ -97,7 +109,7 @@ type Layout int
 
 // PieceBytes is the length of every piece but the last. It is whole blocks of SHA-256, so that there is a Seam after each.
 func (l Layout) PieceBytes() int {
-	const step = maxPieces * sha256.BlockSize
+	const step = MaxPieces * sha256.BlockSize
 	return max(minPieceBytes, (int(l)+step-1)/step*sha256.BlockSize)
 }
 

@@ -144,6 +144,9 @@ func (p *Phone) backOff(a *path) {
 func (p *Phone) dialAfter(a *path, pause time.Duration) {
 	wait := pause/2 + pause*time.Duration(p.random()>>22)/(1<<10)
 	a.stage, a.stageEnds, a.pause = idle, p.now+wait, min(2*pause, longestPause)
+	if a.opening.request.ID != 0 { // it has gone with the connection
+		a.opening = opening{}
+	}
 }
 
 // random is a counter put through MurmurHash3's finalizer. Unlike math/rand's generators it needs only 32-bit

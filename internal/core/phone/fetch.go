@@ -65,17 +65,12 @@ func (p *Phone) start(why occasion, o offer, ahead outlook) bool {
 		late = slices.DeleteFunc(slices.Clone(p.fetch.lanes), func(l *lane) bool { return l.lateness == 0 })
 	}
 	p.abandon()
-	id, grant := p.grant()
-	f := &fetch{
-		offer: o, rung: rung, layout: media.Layout(o.sizes[rung]), requested: p.now, remindAt: p.now + patience,
-		plan: id, grantedRung: grant.Rung,
-	}
-	f.joiner = media.NewJoiner(f.layout, p.config.Alloc)
-	p.fetch = f
+	f := p.newFetch(o, rung)
 	for _, l := range late {
 		p.lane(l.path).lateness = l.lateness
 	}
 
+	_, grant := p.grant()
 	paths := p.usable(rung)
 	var total, sum plan.Kbps
 	for _, a := range paths {
@@ -91,6 +86,16 @@ func (p *Phone) start(why occasion, o offer, ahead outlook) bool {
 		p.lane(a).pieces, dealt = upTo&^dealt, upTo
 	}
 	return true
+}
+
+func (p *Phone) newFetch(o offer, rung plan.Rung) *fetch {
+	id, grant := p.grant()
+	layout := media.Layout(o.sizes[rung])
+	p.fetch = &fetch{
+		offer: o, rung: rung, layout: layout, joiner: media.NewJoiner(layout, p.config.Alloc),
+		requested: p.now, remindAt: p.now + patience, plan: id, grantedRung: grant.Rung,
+	}
+	return p.fetch
 }
 
 func (p *Phone) ref() media.Ref {
@@ -192,6 +197,9 @@ func (p *Phone) queued(from *path, m *proto.Queued) {
 func (p *Phone) refused(from *path, m *proto.Refused) {
 	if m.Reason == proto.NoPlan {
 		from.tick.Planned = false
+	}
+	if m.ID == from.opening.request.ID {
+		from.opening = opening{}
 	}
 	if l := p.laneOf(from, m.ID); l != nil {
 		p.noteLate(l)

@@ -174,6 +174,10 @@ func (h *hall) hear(l *hallLink, message proto.Message) {
 		l.cancel(m)
 		return
 	case *proto.Request:
+		if m.Opening && !h.pick(l, m) {
+			h.say(l, &proto.Refused{ID: m.ID, Reason: proto.NoSegment})
+			return
+		}
 		switch {
 		case m.Rung > 0 && l.unplanned:
 			h.say(l, &proto.Refused{ID: m.ID, Reason: proto.NoPlan})
@@ -188,6 +192,16 @@ func (h *hall) hear(l *hallLink, message proto.Message) {
 		}
 	}
 	h.news(l)
+}
+
+// pick fills in an opening request's segment, and tells the phone.
+func (h *hall) pick(l *hallLink, m *proto.Request) (ok bool) {
+	listing := h.listing(l)
+	m.Take = listing.Take
+	if m.Seq, ok = listing.Start(); ok {
+		h.say(l, &proto.Picked{ID: m.ID, Take: m.Take, Seq: m.Seq})
+	}
+	return ok
 }
 
 // holds tells whether a link has a segment. An honest one keeps 20 s of a live take, and a liar all that was published.
@@ -209,20 +223,24 @@ func (h *hall) news(l *hallLink) {
 		id := plan.ID{Epoch: h.epoch, Slot: uint64(h.now / plan.Slot)}
 		news = append(news, &proto.Granted{Plan: id, Born: h.now.Truncate(plan.Slot), Grant: h.grant})
 	}
-	if len(h.takes) == 0 {
-		news = append(news, &proto.Listed{Viewing: l.watch.Viewing, Listing: media.Listing{Feed: l.watch.Feed}})
+	if listing := h.listing(l); listing.Kind != 0 || len(h.takes) == 0 {
+		news = append(news, &proto.Listed{Viewing: l.watch.Viewing, Listing: listing})
 	}
+	h.say(l, news...)
+}
+
+// listing is what a link knows of the watched feed.
+func (h *hall) listing(l *hallLink) media.Listing {
 	for _, f := range slices.Backward(h.takes) {
 		if f.from <= h.now-l.lag {
 			listing := f.listing(l.watch.Feed, h.now-l.lag)
 			for i := range listing.Entries {
 				listing.Entries[i].Age += l.lag
 			}
-			news = append(news, &proto.Listed{Viewing: l.watch.Viewing, Listing: listing})
-			break
+			return listing
 		}
 	}
-	h.say(l, news...)
+	return media.Listing{Feed: l.watch.Feed}
 }
 
 func (h *hall) say(l *hallLink, messages ...proto.Message) {

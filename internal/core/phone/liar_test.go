@@ -123,6 +123,9 @@ var lies = map[string]lie{
 	"short replay": lists(filmed{take: rightTake, length: 1}),
 	"live":         lists(filmed{take: rightTake, from: 40 * time.Second, until: forEver}),
 
+	"no pick":    replaces(withholds[*proto.Picked]),
+	"wrong pick": alters(func(_ liar, m *proto.Picked) { m.Seq++ }),
+
 	"long wait": alters(func(_ liar, m *proto.Queued) { m.Wait = time.Hour }),
 	"any moment now": replaces(func(l liar, m *proto.Chunk) []proto.Message {
 		l.link.open.Pieces |= 1 // so that it goes on saying so

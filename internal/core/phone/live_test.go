@@ -27,6 +27,9 @@ func TestALiveViewingGivesAnOldListingAMomentToBeRenewed(t *testing.T) {
 			}
 		}
 		list(6, 7*time.Second)
+		for i, l := range s.links {
+			s.tell(l, &proto.Picked{ID: i + 1, Seq: 5})
+		}
 		if s.now += 50 * milli; c.renewed {
 			list(9, time.Second)
 		}
@@ -34,7 +37,7 @@ func TestALiveViewingGivesAnOldListingAMomentToBeRenewed(t *testing.T) {
 		s.tell(s.links[0])
 		first := -1
 		for _, m := range s.links[0].inbox {
-			if request, ok := m.(*proto.Request); ok && first < 0 {
+			if request, ok := m.(*proto.Request); ok && !request.Opening && first < 0 {
 				first = request.Seq
 			}
 		}

@@ -39,7 +39,9 @@ func (p *Phone) begin() {
 	}
 	o.chosen, o.sizes = p.now, p.sizes(o)
 	p.pauseFor(o)
-	p.start(newSegment, o, outlook{})
+	if !p.startOpened(o) {
+		p.start(newSegment, o, outlook{})
+	}
 }
 
 // awaitsListing holds a viewing's start while another link has yet to answer, if the only offer is distrusted or is of a

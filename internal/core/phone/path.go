@@ -32,6 +32,7 @@ type path struct {
 	dialer
 	claims
 	failures
+	opening          opening
 	heard            time.Duration // when the last message came
 	expected         time.Duration // when the next is due
 	asked            time.Duration // when a question left that has not been answered; never if none
@@ -147,6 +148,11 @@ func (p *Phone) Move(now time.Duration, reach []Reach) {
 
 func (p *Phone) sendWatch(to *path) {
 	p.send(to, &proto.Watch{Stamp: p.now, Viewing: p.viewing.number, Feed: p.viewing.name, SignalKbps: to.SignalKbps})
+	if to.connected() {
+		if request := p.takeOpening(to); request != nil {
+			p.send(to, request)
+		}
+	}
 	to.expectAnswer(p.now)
 }
 

@@ -5,7 +5,8 @@
 // granted (grant.go), picks the next segment (next.go) and its rung (rung.go), and deals the pieces out to its paths
 // (fetch.go). From then on it keeps one estimate of when each path will be done (forecast.go), and what it does about a
 // slow or dead link follows from that (rescue.go). What it believes when links differ is in trust.go,
-// and what it does when a live feed leaves it too little time in lead.go.
+// and what it does when a live feed leaves it too little time in lead.go. A viewing's first segment is asked for with the
+// tap, before the phone knows which it is (opening.go).
 //
 // The files in testdata show a tap, a rescue and a redial, message by message.
 //
@@ -131,6 +132,8 @@ func (p *Phone) Receive(now time.Duration, link plan.LinkID, message proto.Messa
 		if m.Viewing == p.viewing.number && p.viewing.fits(m.Listing) {
 			from.list(now, m.Listing)
 		}
+	case *proto.Picked:
+		p.picked(from, m)
 	case *proto.Queued:
 		p.queued(from, m)
 	case *proto.Manifest:

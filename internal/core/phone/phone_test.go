@@ -147,6 +147,9 @@ func (s *seat) serve(l *modelLink, inbox []proto.Message) {
 			}
 			s.tell(l, tick, &proto.Listed{Viewing: m.Viewing, Listing: listing})
 		case *proto.Request:
+			if m.Opening {
+				s.tell(l, &proto.Picked{ID: m.ID})
+			}
 			s.tell(l, l.enqueue(s.now, "goal", filmed{length: 10}, m)...)
 		case *proto.Cancel:
 			l.cancel(m)

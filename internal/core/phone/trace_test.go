@@ -141,6 +141,9 @@ func (s *script) describe(message proto.Message) string {
 		return fmt.Sprintf("Watch %q", m.Feed)
 	case *proto.Request:
 		text := fmt.Sprintf("Request %d: segment %d, rung %d, pieces %s", m.ID, m.Seq, m.Rung, runs(m.Pieces))
+		if m.Opening {
+			text = fmt.Sprintf("Request %d: the link's pick, rung %d, pieces %s", m.ID, m.Rung, runs(m.Pieces))
+		}
 		if m.Manifest {
 			text += ", and the manifest"
 		}
@@ -161,7 +164,7 @@ func (s *script) describe(message proto.Message) string {
 	return strings.TrimPrefix(fmt.Sprintf("%T", message), "*proto.")
 }
 
-// runs writes a set of pieces as "0-7 12-12".
+// runs writes a set of pieces as "0-7 12".
 func runs(set media.Pieces) string {
 	var parts []string
 	for set != 0 {
@@ -169,7 +172,7 @@ func runs(set media.Pieces) string {
 		for ; set&(1<<next) != 0; next++ {
 			set &^= 1 << next
 		}
-		parts = append(parts, fmt.Sprintf("%d-%d", first, next-1))
+		parts = append(parts, strings.TrimSuffix(fmt.Sprintf("%d-%d", first, next-1), fmt.Sprint("-", first)))
 	}
 	if parts == nil {
 		return "none"

@@ -37,6 +37,8 @@ func (p *Phone) Watch(now time.Duration, name string) int {
 		number: p.viewing.number + 1, name: name, id: media.ParseID(name), due: now, firstID: p.lastID + 1,
 		next: map[media.Take]int{}, dates: map[media.Take]int64{},
 	}
+	p.weighGrants()
+	p.dealOpenings()
 	for _, a := range p.paths {
 		a.listing = listing{}
 		p.sendWatch(a)

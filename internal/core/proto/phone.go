@@ -33,6 +33,7 @@ func init() {
 	register[Manifest]()
 	register[Chunk]()
 	register[Refused]()
+	register[Picked]()
 }
 
 // Hello is a phone's first message.
@@ -89,6 +90,8 @@ type Request struct {
 	Pieces   media.Pieces
 	Due      time.Duration // from now
 	Manifest bool          // whether to send the manifest first
+	// Opening leaves Take and Seq to the link, which picks the segment at which a viewing starts, and says so with Picked.
+	Opening bool
 }
 
 func (*Request) kind() byte { return 4 }
@@ -100,6 +103,7 @@ func (m *Request) code(c *coder) {
 	upTo(c, &m.Pieces, math.MaxUint32)
 	millis(c, &m.Due)
 	flag(c, &m.Manifest)
+	flag(c, &m.Opening)
 }
 
 // Cancel takes pieces out of a request. Bytes that have already left still arrive.
@@ -182,6 +186,21 @@ func (*Listed) kind() byte { return 19 }
 func (m *Listed) code(c *coder) {
 	count(c, &m.Viewing)
 	listing(c, &m.Listing)
+}
+
+// Picked names the segment that a link has picked for an opening request. It comes after the Listed that has that
+// segment, and before anything else about the request.
+type Picked struct {
+	ID   int
+	Take media.Take
+	Seq  int
+}
+
+func (*Picked) kind() byte { return 24 }
+func (m *Picked) code(c *coder) {
+	count(c, &m.ID)
+	take(c, &m.Take)
+	upTo(c, &m.Seq, maxSeq)
 }
 
 // Queued says how long a request will wait for others before its turn. It is sent again if that grows to matter.

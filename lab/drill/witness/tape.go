@@ -6,6 +6,7 @@ package witness
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/sha256"
@@ -104,7 +105,7 @@ func (t *Tape) Open(config viewer.Config) (crowd.Phone, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &taped{tape: t, config: config, watches: map[plan.LinkID]proto.Watch{}, asked: map[ask]media.Ref{}}
+	p := &taped{tape: t, config: config, watches: map[plan.LinkID]proto.Watch{}, asked: map[ask]media.Ref{}, openings: map[ask]entry{}}
 	if p.viewer, err = strconv.Atoi(claims.Subject); err != nil {
 		return nil, err
 	}
@@ -129,6 +130,8 @@ type taped struct {
 	zero    time.Time // of the phone's clock, or up to a millisecond later
 	watches map[plan.LinkID]proto.Watch
 	asked   map[ask]media.Ref
+	// openings are the requests that left the segment to the link, with its pick once that has come.
+	openings map[ask]entry
 }
 
 func (p *taped) Leave() { p.Watch("") }
@@ -176,8 +179,19 @@ func (p *taped) read(now time.Time, link plan.LinkID, m proto.Message) entry {
 		p.watches[link] = *m
 	case *proto.Request:
 		ref := media.Ref{Feed: media.ParseID(p.watches[link].Feed).Feed, Take: m.Take, Seq: m.Seq, Rung: m.Rung}
-		p.asked[ask{link, m.ID}] = ref
-		return entry{Kind: request, Viewing: p.watches[link].Viewing, ID: m.ID, Ref: ref, Pieces: m.Pieces}
+		e := entry{Kind: request, Link: link, Viewing: p.watches[link].Viewing, ID: m.ID, Ref: ref, Pieces: m.Pieces}
+		if m.Opening {
+			e.T = record.Seconds(now)
+			p.openings[ask{link, m.ID}], e.Pieces = e, 0 // its pieces have no lengths until the pick
+		} else {
+			p.asked[ask{link, m.ID}] = ref
+		}
+		return e
+	case *proto.Picked:
+		e := p.openings[ask{link, m.ID}]
+		e.Ref.Take, e.Ref.Seq = m.Take, m.Seq
+		p.openings[ask{link, m.ID}] = e
+		return e
 	case *proto.Queued:
 		return entry{Kind: queued, ID: m.ID}
 	case *proto.Granted:
@@ -185,19 +199,29 @@ func (p *taped) read(now time.Time, link plan.LinkID, m proto.Message) entry {
 	case *proto.Tick:
 		return entry{Kind: tick, Good: m.Planned}
 	case *proto.Manifest:
-		ref := p.asked[ask{link, m.ID}]
 		signed, err := media.Open(m.Signed, p.config.ManifestKeys)
-		return entry{Kind: manifest, ID: m.ID, Ref: ref, Bytes: signed.Bytes, Good: err == nil && signed.Ref == ref}
+		ref, good := p.answers(ask{link, m.ID}, func(ref media.Ref) bool { return err == nil && signed.Ref == ref })
+		return entry{Kind: manifest, ID: m.ID, Ref: ref, Bytes: signed.Bytes, Good: good}
 	case *proto.Chunk:
-		ref := p.asked[ask{link, m.ID}]
-		return entry{Kind: chunk, ID: m.ID, Ref: ref, Offset: m.Offset, Bytes: len(m.Bytes), Good: filmed(ref, m.Offset, m.Bytes)}
+		ref, good := p.answers(ask{link, m.ID}, func(ref media.Ref) bool { return filmed(ref, m.Offset, m.Bytes) })
+		return entry{Kind: chunk, ID: m.ID, Ref: ref, Offset: m.Offset, Bytes: len(m.Bytes), Good: good}
 	}
 	return entry{}
 }
 
+// answers finds the segment that a message is about, and tells whether it fits. A request can stand for two in turn: the
+// link's pick for an opening, and another that the phone named before it had heard of that.
+func (p *taped) answers(request ask, fits func(media.Ref) bool) (ref media.Ref, good bool) {
+	ref, named := p.asked[request]
+	if opening, ok := p.openings[request]; ok && (!named || opening.Ref != ref && fits(opening.Ref)) {
+		ref = opening.Ref
+	}
+	return ref, fits(ref)
+}
+
 func (p *taped) write(now time.Time, e entry) {
 	if t := p.tape; t.encoder != nil && t.err == nil {
-		e.T, e.Viewer = record.Seconds(now), p.viewer
+		e.T, e.Viewer = cmp.Or(e.T, record.Seconds(now)), p.viewer
 		t.err = t.encoder.Encode(&e)
 	}
 }

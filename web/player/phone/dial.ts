@@ -70,6 +70,7 @@ function dialAfter(p: State, a: Path, pause: Duration): void {
   a.stage = Stage.Idle;
   a.stageEnds = p.now + div(pause, 2) + div(pause * (random(p) >>> 22), 1 << 10);
   a.pause = Math.min(2 * pause, LONGEST_PAUSE);
+  if (a.opening?.id) a.opening = undefined;
 }
 
 function random(p: State): number {

@@ -52,7 +52,7 @@ function cancel(p: State, l: Lane, pieces: Pieces): void {
   l.asked = without(l.asked, pieces);
 }
 
-const laneOf = (p: State, from: Path, id: number) =>
+export const laneOf = (p: State, from: Path, id: number) =>
   p.fetch?.lanes.find((l) => id !== 0 && l.path === from && l.id === id);
 
 export function ask(p: State): void {
@@ -90,6 +90,7 @@ export function ask(p: State): void {
       pieces: more,
       due,
       manifest,
+      opening: false,
     });
     l.asked = l.pieces;
     l.ever = union(l.ever, more);
@@ -107,6 +108,7 @@ export function queued(p: State, from: Path, m: Message<"queued">): void {
 
 export function refused(p: State, from: Path, m: Message<"refused">): void {
   if (m.reason === Reason.NoPlan) from.tick.planned = false;
+  if (m.id === from.opening?.id) from.opening = undefined;
   const l = laneOf(p, from, m.id);
   if (!l) return;
   noteLate(p, l);

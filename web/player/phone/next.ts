@@ -3,6 +3,7 @@ import { MILLISECOND, SEGMENT_TIME, SLOT, div } from "../plan";
 import { abandon, start } from "./fetch";
 import { pauseFor } from "./lead";
 import { PROOF_WITHIN, sizes, upcoming } from "./listing";
+import { startOpened } from "./opening";
 import { type Offer, Path, live } from "./path";
 import { usable } from "./paths";
 import { reportToAll } from "./report";
@@ -25,7 +26,7 @@ export function begin(p: State): void {
   if (v.played > 0 && home && !home.listing.has(o) && p.now > o.published + 2 * SLOT) reportToAll(p);
   [o.chosen, o.sizes] = [p.now, sizes(p, o)];
   pauseFor(p, o);
-  start(p, Occasion.NewSegment, o);
+  if (!startOpened(p, o)) start(p, Occasion.NewSegment, o);
 }
 
 function awaitsListing(p: State, o: Offer): boolean {
@@ -36,7 +37,7 @@ function awaitsListing(p: State, o: Offer): boolean {
   return (stale && !p.reached(v.catchUp)) || usable(p, 0).some((a) => a.asked !== Infinity);
 }
 
-const mustWait = (p: State): boolean =>
+export const mustWait = (p: State): boolean =>
   p.grant().grant.waiting && !p.reporter.admitted && usable(p, 1).length >= usable(p, 0).length;
 
 export function review(p: State): void {

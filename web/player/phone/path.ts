@@ -1,3 +1,4 @@
+import type { Pieces } from "../media";
 import {
   type Duration,
   GUESS,
@@ -8,6 +9,7 @@ import {
   NO_PLAN,
   PathState,
   type PlanID,
+  type Rung,
   SECOND,
   ceiling,
   div,
@@ -78,6 +80,18 @@ export class Listing implements Content {
   }
 }
 
+/** A path's part in the request for a viewing's first segment. */
+export interface Opening {
+  /** 0 until it is sent. */
+  id: number;
+  rung: Rung;
+  pieces: Pieces;
+  due: Duration;
+  sent: Duration;
+  plan: PlanID;
+  grantedRung: Rung;
+}
+
 const noTick = () => ({ planned: false, draining: false, pathKbps: 0, spareKbps: 0, backlog: 0, slack: 0, next: 0 });
 
 export enum Stage {
@@ -111,6 +125,7 @@ export class Path {
   extraPatienceUntil: Duration = 0;
   told = PathState.Down;
   strictUntil: Duration = 0;
+  opening?: Opening;
 
   constructor(
     readonly link: LinkID,

@@ -8,7 +8,8 @@ import { ask, finish, queued, refused, takeChunk, takeManifest } from "./fetch";
 import { takeGrant, weighGrants } from "./grant";
 import { handOver } from "./lead";
 import { list } from "./listing";
-import { begin, noteWithdrawal, review } from "./next";
+import { begin, mustWait, noteWithdrawal, review } from "./next";
+import { dealOpenings, picked } from "./opening";
 import { Listing, type Reach } from "./path";
 import { allowForOversleep, describePaths, move, watchPaths } from "./paths";
 import { report } from "./report";
@@ -39,6 +40,9 @@ export class Phone extends State {
     this.reporter.waited += waiting(this);
     [this.fetch, this.held] = [undefined, []];
     this.viewing = new Viewing(this.viewing.number + 1, name, now, this.lastID + 1);
+    weighGrants(this);
+    for (const a of this.paths) a.opening = undefined;
+    if (!mustWait(this)) dealOpenings(this);
     for (const a of this.paths) {
       a.listing = new Listing();
       sendWatch(this, a);
@@ -83,6 +87,12 @@ export class Phone extends State {
       case "listed":
         if (m.viewing === this.viewing.number && this.viewing.fits(m.listing)) list(from, now, m.listing);
         break;
+      case "picked":
+        if (!this.fetch) {
+          weighGrants(this);
+          begin(this);
+        }
+        return picked(this, from, m);
       case "queued":
         return queued(this, from, m);
       case "manifest":

@@ -33,7 +33,7 @@ export enum Occasion {
 }
 
 /** Only FetchLate needs the outlook. It changes nothing. */
-export function chooseRung(p: State, why: Occasion, o: Offer, ahead?: Outlook): Rung {
+export function chooseRung(p: State, why: Occasion, o: Pick<Offer, "sizes">, ahead?: Outlook): Rung {
   const f = p.fetch!;
   const { due } = p.viewing;
   switch (why) {
@@ -57,7 +57,7 @@ export function chooseRung(p: State, why: Occasion, o: Offer, ahead?: Outlook): 
   }
 }
 
-function highestInTime(p: State, o: Offer): Rung {
+function highestInTime(p: State, o: Pick<Offer, "sizes">): Rung {
   let rung = Math.min(affordable(p), o.sizes.length - 1);
   for (; rung > 0; rung--) {
     if (heldAt(p, rung) && usable(p, rung).length < p.paths.length) break;

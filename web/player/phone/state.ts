@@ -91,9 +91,9 @@ export class Fetch {
     feed: string,
     readonly offer: Offer,
     readonly rung: Rung,
-    readonly requested: Duration,
-    readonly plan: PlanID,
-    readonly grantedRung: Rung,
+    public requested: Duration,
+    public plan: PlanID,
+    public grantedRung: Rung,
   ) {
     this.ref = { feed, take: offer.take, seq: offer.seq, rung };
     this.remindAt = requested + PATIENCE;
@@ -195,7 +195,17 @@ export function sendWatch(p: State, to: Path): void {
     feed: p.viewing.name,
     signalKbps: to.signalKbps,
   });
+  const request = to.connected && takeOpening(p, to);
+  if (request) p.send(to, request);
   to.expectAnswer(p.now);
+}
+
+export function takeOpening(p: State, a: Path): FromPhone | undefined {
+  const o = a.opening;
+  if (!o || o.id !== 0 || p.fetch || p.viewing.played > 0) return undefined;
+  [o.id, o.sent] = [++p.lastID, p.now];
+  const { id, rung, pieces, due } = o;
+  return { type: "request", id, take: 0, seq: 0, rung, pieces, due, manifest: true, opening: true };
 }
 
 export const buffer = (p: State): Duration => Math.max(0, p.viewing.due - p.now);
