@@ -79,7 +79,7 @@ help: ## List the targets
 	@sed -n 's/^\([a-z-]*\):.*## /\1\t/p' Makefile | expand -t 12
 
 deps: web/node_modules
-	@tools/install go gcc ffmpeg chromium strace
+	@tools/install go gcc ffmpeg chromium certutil strace
 
 # The linter has a module of its own, so that its dependencies stay out of the product's.
 bin/golangci-lint: tools/go.mod | deps

@@ -19,6 +19,13 @@ and fails on 206 of 3,000 seeds if replays are ordered by the wall clock. Togeth
 | The storms (`7153373`, `4417fd4`, `2bd506c`) | They run on the real link. | The same rules, and 200 new seeds held. All seven mutants are caught, but **four on fewer seeds** of 300: the slot budget on 18 (296 before), the epoch check on 92 (157), the fence on 9 (40), a grant's age on 7 (11). |
 | `TestBusyPathsFillTheWireAndNoMore` | It has one version in the history. | Nothing to compare with. It is tight on the wire's rate, and asks of each path only a quarter of an equal share. |
 
+### Changed since, and yet to be checked by someone else
+
+| Test | Change |
+|---|---|
+| `TestALinkCannotOverruleAnothersReport` | It again asks for the true report exactly, now also of a liar that speaks first, for phones that [seal](sealed-reports.md). The looser test stays for tickets with no secret, as `TestWithoutSealsALinkCanOnlyAddToAnothersReport`. |
+| `TestAnEvening`, where the page follows a grant | It failed once on two starved cores, since it forbade any bytes of a second rung, though a late fetch is meant to start again at a lower one. Now the chunks of the played rung alone must hash to what the decoder got, and requests may only fall. It no longer sees a fall that was needless, which `TestALowerGrantDoesNotRestartAFetchThatIsOnTime` now checks, in the Go phone. |
+
 ## The fourth check, at `f8254ac`
 
 Each run was made once. It was read by the drill's judge, by an independent judge that is not in this repository, by the

@@ -2,10 +2,6 @@ package controller_test
 
 import (
 	"bytes"
-	"crypto/rand"
-	"crypto/tls"
-	"crypto/x509"
-	"encoding/pem"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -18,6 +14,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/operator"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
 	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
 )
 
@@ -25,20 +22,8 @@ import (
 func (h *hall) expire(root string, names ...string) { h.expireFile("node.pem", root, names...) }
 
 func (h *hall) expireFile(base, root string, names ...string) {
-	rootFile := filepath.Join(h.dir, node.AuthorityFolder, "roots", "0001", root+"-root.pem")
-	signer, err := tls.LoadX509KeyPair(rootFile, rootFile)
-	h.must(err)
 	for _, name := range names {
-		file := filepath.Join(h.dir, name, node.KeysFolder, base)
-		text, err := os.ReadFile(file)
-		h.must(err)
-		block, key := pem.Decode(text)
-		cert, err := x509.ParseCertificate(block.Bytes)
-		h.must(err)
-		cert.NotAfter = time.Now().Add(-time.Minute)
-		block.Bytes, err = x509.CreateCertificate(rand.Reader, cert, signer.Leaf, cert.PublicKey, signer.PrivateKey)
-		h.must(err)
-		h.must(os.WriteFile(file, append(pem.EncodeToMemory(block), key...), 0o600))
+		rig.Expire(h.t, filepath.Join(h.dir, name), base, root, time.Now().Add(-time.Minute))
 	}
 }
 

@@ -5,22 +5,29 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
-// browser is one phone-sized Chromium, which reaches the hall through its air. See testdata/.
+// browser is one phone-sized Chromium, which reaches the hall through its air, and checks certificates as any does. See testdata/.
 type browser struct {
 	commands *json.Encoder
 	answers  *json.Decoder
 }
 
 func (h *hall) openBrowser(t testing.TB) *browser {
-	cmd := exec.Command("node", "testdata/browser.mjs", h.air.url, h.door)
+	home := t.TempDir()
+	trusted := filepath.Join(home, ".pki", "nssdb") // where Chromium finds its user's roots
+	rig.Must(t, os.MkdirAll(trusted, 0o700))
+	run(t, "certutil -d sql:%s -N --empty-password", trusted)
+	run(t, "certutil -d sql:%s -A -t C,, -n venue -i %s", trusted, filepath.Join(h.Folder(node.OperatorFolder), node.KeysFolder, "public-roots.pem"))
+	cmd := exec.Command("node", "testdata/browser.mjs", h.air.url, h.door, home)
 	cmd.Stderr = os.Stderr
 	in, err := cmd.StdinPipe()
 	rig.Must(t, err)
@@ -36,15 +43,22 @@ func (h *hall) openBrowser(t testing.TB) *browser {
 
 func (b *browser) do(t testing.TB, command, argument string) json.RawMessage {
 	t.Helper()
+	value, failure := b.try(t, command, argument)
+	if failure != "" {
+		t.Fatalf("%s %s: %s", command, argument, failure)
+	}
+	return value
+}
+
+func (b *browser) try(t testing.TB, command, argument string) (value json.RawMessage, failure string) {
+	t.Helper()
 	var answer struct {
 		Value json.RawMessage
 		Error string
 	}
 	rig.Must(t, b.commands.Encode([]string{command, argument}))
-	if err := b.answers.Decode(&answer); err != nil || answer.Error != "" {
-		t.Fatalf("%s %s: %v %s", command, argument, err, answer.Error)
-	}
-	return answer.Value
+	rig.Must(t, b.answers.Decode(&answer))
+	return answer.Value, answer.Error
 }
 
 func eval[T any](t testing.TB, b *browser, expression string) (value T) {
@@ -122,14 +136,21 @@ func (b *browser) decoded(t testing.TB, h *hall, feeds ...string) (refs []media.
 	return refs
 }
 
-// received is the video that has reached the page: the bytes of each segment from each link's address.
-func (b *browser) received(t testing.TB) map[media.Ref]map[string]int {
+// passage is a request for a segment or, if it has a chunk, some of the answer.
+type passage struct {
+	ref   media.Ref
+	host  string
+	chunk *proto.Chunk
+}
+
+// traffic is all that the page has asked for and been sent, in order.
+func (b *browser) traffic(t testing.TB) (all []passage) {
 	type frame struct {
 		Host  string
 		Frame []byte
 	}
 	var feed string
-	requests, bytes := map[int]media.Ref{}, map[media.Ref]map[string]int{}
+	requests := map[int]media.Ref{}
 	for _, f := range eval[[]frame](t, b, "spy.wire") {
 		rig.Must(t, proto.Each(f.Frame, func(message proto.Message) error {
 			switch m := message.(type) {
@@ -137,14 +158,27 @@ func (b *browser) received(t testing.TB) map[media.Ref]map[string]int {
 				feed = m.Feed
 			case *proto.Request:
 				requests[m.ID] = media.Ref{Feed: feed, Seq: m.Seq, Rung: m.Rung}
+				all = append(all, passage{requests[m.ID], f.Host, nil})
 			case *proto.Chunk:
-				if bytes[requests[m.ID]] == nil {
-					bytes[requests[m.ID]] = map[string]int{}
-				}
-				bytes[requests[m.ID]][f.Host] += len(m.Bytes)
+				all = append(all, passage{requests[m.ID], f.Host, m})
 			}
 			return nil
 		}))
+	}
+	return all
+}
+
+// received is the video that has reached the page: the bytes of each segment from each link's address.
+func (b *browser) received(t testing.TB) map[media.Ref]map[string]int {
+	bytes := map[media.Ref]map[string]int{}
+	for _, p := range b.traffic(t) {
+		if p.chunk == nil {
+			continue
+		}
+		if bytes[p.ref] == nil {
+			bytes[p.ref] = map[string]int{}
+		}
+		bytes[p.ref][p.host] += len(p.chunk.Bytes)
 	}
 	return bytes
 }

@@ -27,10 +27,7 @@ func TestAnEvening(t *testing.T) {
 	h := openHall(t, camera.Pattern, demo.Config{Ladder: thin, LinkKbps: 3000, Fans: 2})
 	t.Run("stock players", func(t *testing.T) { stockPlayers(t, h) })
 	f := fan{h, h.openBrowser(t)}
-	for _, step := range []struct {
-		name string
-		run  func(*testing.T)
-	}{
+	f.tell(t, []step{
 		{"stock hls.js plays from a link, and is steered off it when it dies", f.playsStockHLS},
 		{"a bad ticket gets words and no video", f.isTurnedAway},
 		{"the page plays the origin's bytes from several links", f.plays},
@@ -45,7 +42,17 @@ func TestAnEvening(t *testing.T) {
 		{"a newcomer at the door waits for capacity, and then plays", f.waitsForCapacity},
 		{"with no controller it plays on at the lowest rung", f.outlivesControllers},
 		{"and stock hls.js finds that rung too", f.findsLowestRung},
-	} {
+	})
+}
+
+type step struct {
+	name string
+	run  func(*testing.T)
+}
+
+// tell runs the steps of a story, up to the first that fails.
+func (f fan) tell(t *testing.T, steps []step) {
+	for _, step := range steps {
 		if !t.Run(step.name, step.run) {
 			return
 		}
@@ -147,13 +154,11 @@ func (f fan) followsGrant(t *testing.T) {
 	f.await(t, `/^Granted 0.[14]/.test(grant.innerText) && spy.frames.at(-1).height < %d`, topHeight)
 	leave()
 	f.awaitHeight(t, topHeight)
-	decoded, received := f.decoded(t, f.hall, "camera2"), f.received(t)
+	decoded, traffic, digests := f.decoded(t, f.hall, "camera2"), f.traffic(t), eval[[]string](t, f.browser, "spy.appended")
 	wantUnbroken(t, decoded)
-	for _, played := range decoded {
-		for ref, bytes := range received {
-			if ref.Feed == played.Feed && ref.Seq == played.Seq && ref.Rung != played.Rung {
-				t.Errorf("%v played, but bytes of %v came too: %v", played, ref, bytes)
-			}
+	for i, played := range decoded {
+		if err := cameAtOneRung(played, digests[i], traffic); err != nil {
+			t.Error(err)
 		}
 	}
 }

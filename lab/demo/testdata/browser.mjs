@@ -3,17 +3,17 @@ import { execSync } from "node:child_process";
 import { createRequire } from "node:module";
 import { createInterface } from "node:readline";
 
-const [air, door] = process.argv.slice(2);
+const [air, door, home] = process.argv.slice(2);
 const web = createRequire(new URL("../../../web/", import.meta.url));
 const browser = await web("playwright-core").chromium.launch({
   executablePath: execSync("command -v chromium").toString().trim(),
+  env: { ...process.env, HOME: home },
   proxy: { server: air, bypass: `<-loopback>,${new URL(door).host}` },
 });
 const context = await browser.newContext({
   viewport: { width: 390, height: 844 },
   isMobile: true,
   hasTouch: true,
-  ignoreHTTPSErrors: true,
 });
 const page = await context.newPage();
 await page.addInitScript({ path: new URL("spy.js", import.meta.url).pathname });
