@@ -159,6 +159,8 @@ func (b *browser) traffic(t testing.TB) (all []passage) {
 			case *proto.Request:
 				requests[m.ID] = media.Ref{Feed: feed, Seq: m.Seq, Rung: m.Rung}
 				all = append(all, passage{requests[m.ID], f.Host, nil})
+			case *proto.Picked:
+				requests[m.ID] = media.Ref{Feed: feed, Seq: m.Seq, Rung: requests[m.ID].Rung}
 			case *proto.Chunk:
 				all = append(all, passage{requests[m.ID], f.Host, m})
 			}
