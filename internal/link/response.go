@@ -19,7 +19,7 @@ var errCutShort = errors.New("the response was cut short")
 //
 // Any call on an http.ResponseWriter may wait for the player: the first write, for one, reads the rest of the request.
 // So the link only leaves bytes here, and the handler's own goroutine writes them, holding no lock. They count as
-// unacknowledged from the moment they are left, so a handler that is stuck is left no more than its path's window.
+// unsent from the moment they are left, so a handler that is stuck is left no more than a socket would be.
 type response struct {
 	socket *socket
 	wake   chan struct{} // holds a token when there may be news for the handler
@@ -51,6 +51,9 @@ func (o *response) change(f func()) {
 }
 
 func (o *response) send(send core.Send) {
+	if send.Restart {
+		o.socket.restart()
+	}
 	o.change(func() {
 		for _, message := range send.Messages {
 			switch m := message.(type) {
@@ -70,7 +73,7 @@ func (o *response) poll() (meter.Reading, error) {
 	reading, err := o.socket.poll()
 	if err != nil {
 		o.close()
-	} else if reading.Unacked == 0 {
+	} else if reading.Pending() == 0 {
 		o.change(func() { o.drained = true })
 	}
 	return reading, err

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/rawsock"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
@@ -24,6 +25,10 @@ func (l *link) serve(ctx context.Context, mux *http.ServeMux) error {
 	listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(ctx, "tcp", venue.ListenOn(me.Public))
 	if err != nil {
 		return fmt.Errorf("listening for phones: %w", err)
+	}
+	if err := rawsock.ChooseBBR(listener.(*net.TCPListener)); err != nil {
+		slog.Warn("this kernel does not offer BBR, so paths that lose packets will be slow: with Cubic, about 1.4 Mbit/s each at 2% loss and 70 ms",
+			"remedy", "load tcp_bbr, and add bbr to net.ipv4.tcp_allowed_congestion_control", "error", err)
 	}
 	return l.serveOn(ctx, listener, mux)
 }

@@ -11,12 +11,13 @@ import (
 
 	core "github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/rawsock"
 )
 
 const (
 	// A socket holds what the kernel would not take. Over chokedBytes it gets no more video, and over maxHeldBytes,
-	// which is more than a path's window, it fails.
+	// which is far more than a path leaves unsent, it fails.
 	chokedBytes, maxHeldBytes = 128 << 10, 2 << 20
 	// An honest phone sends under a tenth of this. It bounds the floods that hold no message to count: empty
 	// WebSocket frames, TLS's own records, and the bodies of requests.
@@ -179,17 +180,22 @@ func (s *socket) read() (meter.Reading, error) {
 	if err := errors.Join(s.push(), s.Info(info)); err != nil {
 		return meter.Reading{}, err
 	}
+	unacked, unsent := max(0, int(int64(s.written-info.Bytes_acked))), int(info.Notsent_bytes)
 	r := meter.Reading{
-		Unacked: max(0, int(int64(s.written-info.Bytes_acked))) + s.promised,
-		RTT:     min(time.Duration(info.Min_rtt)*time.Microsecond, time.Second),
-		Choked:  info.Notsent_bytes > 0 && info.Snd_wnd < 2*min(info.Snd_mss, 1500),
+		Unsent: unsent + s.promised, InFlight: max(0, unacked-unsent-int(info.Sacked*info.Snd_mss)), Resent: int(info.Bytes_retrans),
+		RTT:  min(time.Duration(info.Rtt)*time.Microsecond, time.Second),
+		Kbps: plan.Kbps(info.Delivery_rate / 125), AppLimited: rawsock.AppLimited(info),
+		Choked: info.Notsent_bytes > 0 && info.Snd_wnd < 2*min(info.Snd_mss, 1500),
 	}
 	if s.held != nil {
-		r.Unacked += len(*s.held)
+		r.Unsent += len(*s.held)
 		r.Choked = r.Choked || len(*s.held) > chokedBytes
 	}
 	return r, nil
 }
+
+// restart has the congestion control start afresh. A connection that cannot is only slower now and then.
+func (s *socket) restart() { _ = s.RestartBBR() }
 
 // abort closes the connection. Video still in the kernel is dropped, as it would take wire time that no budget covers.
 func (s *socket) abort() {

@@ -137,6 +137,9 @@ func (w *webSocket) send(send core.Send) {
 	}
 	message = message[room-len(header):]
 	copy(message, header)
+	if send.Restart {
+		w.socket.restart()
+	}
 	if _, err := w.ws.NetConn().Write(message); err != nil || w.socket.flush() != nil {
 		w.close()
 	}

@@ -91,8 +91,7 @@ func (l *linkNode) setRate(kbps plan.Kbps, silent bool) {
 func (l *linkNode) work() {
 	now := l.clock()
 	for _, p := range l.core.Polls(now) {
-		socket := p.Conn.(*linkConn).socket
-		l.core.Polled(now, p, meter.Reading{Unacked: socket.Unacked(), RTT: socket.LeastRTT()})
+		l.core.Polled(now, p, p.Conn.(*linkConn).socket.Info())
 	}
 	work := l.core.Advance(now)
 	l.promises.worked(l, now, work)
@@ -102,7 +101,11 @@ func (l *linkNode) work() {
 				chunk.Bytes = l.contents.altered(chunk.Bytes, l.random)
 			}
 		}
-		send.Path.Conn.(*linkConn).socket.Write(send.Messages, send.Bytes)
+		socket := send.Path.Conn.(*linkConn).socket
+		if send.Restart {
+			socket.Restart()
+		}
+		socket.Write(send.Messages, send.Bytes)
 	}
 	for _, p := range work.Closes {
 		p.Conn.(*linkConn).close()

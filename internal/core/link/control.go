@@ -116,7 +116,7 @@ func (l *Link) Batch(now time.Duration) *proto.Batch {
 		Reports: slices.SortedFunc(maps.Values(c.reports), func(a, b plan.Report) int { return cmp.Compare(a.Viewer, b.Viewer) }),
 	}
 	if !b.Status.Draining {
-		b.Status.BookableKbps = l.booking.bookable(l.pacer.Offered(), l.settings.BookPercent)
+		b.Status.BookableKbps = l.wire.Bookable(l.settings.BookPercent)
 	}
 	clear(c.reports)
 	c.batchedAt = now

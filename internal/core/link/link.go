@@ -58,6 +58,8 @@ type Send struct {
 	Bytes int
 	// SegmentBytes is the length of the segment, if the messages are chunks of one.
 	SegmentBytes int
+	// Restart says that the connection's congestion control should first start afresh.
+	Restart bool
 }
 
 // Fetch asks for a segment that is not in the cache. Fetched takes the outcome.
@@ -85,7 +87,6 @@ type Link struct {
 
 	ledger   *ledger.Ledger
 	lastSlot ledger.Slot
-	booking  booking
 	control  control
 	// An operator drains a link for a while; stopping drains it for good.
 	draining, stopping, closed bool
@@ -97,12 +98,9 @@ type Link struct {
 
 	queue    schedule.Queue[*request]
 	load     schedule.Load // as of the last tick
-	pacer    *meter.Pacer
-	fill     meter.Fill
-	inFlight []*Path // those with video that is not yet acknowledged
+	wire     *meter.Wire
+	inFlight []*Path // those with video that has not yet arrived
 	stale    []*Path // others, that have not been polled for long
-	observed int     // counts the times that the paths were summed up
-	drained  int     // bytes acknowledged since the pacer last heard
 
 	tickAt, pumpAt time.Duration
 	hurried        bool   // the pump should run before pumpAt
@@ -116,16 +114,16 @@ func New(now time.Duration, config Config, settings Settings) *Link {
 	l := &Link{
 		Config: config, settings: settings, random: rand.New(rand.NewPCG(config.Seed, uint64(config.ID))),
 		control: newControl(now), viewers: map[plan.ViewerID]*viewer{}, players: map[plan.ViewerID]*player{},
-		strays: strayLimit(config.Ladder), load: schedule.Load{Slack: schedule.MostSlack}, pacer: meter.NewPacer(now, settings.Kbps),
+		strays: strayLimit(config.Ladder), load: schedule.Load{Slack: schedule.MostSlack}, wire: meter.NewWire(now, settings.Kbps),
 	}
-	l.ledger = ledger.New(l.ID, now, l.declarable())
+	l.ledger = ledger.New(l.ID, now, l.wire.Declarable())
 	return l
 }
 
 // Set changes the settings.
 func (l *Link) Set(settings Settings) {
 	l.settings = settings
-	l.pacer.Tell(settings.Kbps)
+	l.wire.Tell(settings.Kbps)
 }
 
 // Advance does whatever is due, and returns all the work that has come up since its last call.
@@ -150,9 +148,6 @@ func (l *Link) Advance(now time.Duration) Work {
 	return l.handed
 }
 
-// declarable is the payload that fits the pace, with room for one burst in a slot.
-func (l *Link) declarable() plan.Kbps { return l.pacer.Pace() * 98 / 100 }
-
 // turn brings the ledger's slot up to now.
 func (l *Link) turn(now time.Duration) {
 	slot, ended := l.ledger.Turn(now)
@@ -160,7 +155,7 @@ func (l *Link) turn(now time.Duration) {
 		return
 	}
 	l.lastSlot, l.work.Slots = slot, append(l.work.Slots, slot)
-	l.booking.endSlot()
+	l.wire.EndSlot()
 	for id, v := range l.viewers {
 		if v.rested(now) {
 			delete(l.viewers, id)

@@ -67,7 +67,7 @@ func (l *Link) Published(now time.Duration, feed string) {
 func (p *Path) news(now time.Duration, messages ...proto.Message) []proto.Message {
 	l := p.link
 	tick := &proto.Tick{
-		Planned: l.ledger.Fresh(now), Draining: l.leaving(), PathKbps: p.meter.Measured(),
+		Planned: l.ledger.Fresh(now), Draining: l.leaving(), PathKbps: p.meter.Kbps(),
 		SpareKbps: l.spare(now, p), Backlog: l.load.Backlog, Slack: l.load.Slack, Next: troubledTick,
 	}
 	if p.home(now) {
@@ -120,7 +120,7 @@ func (p *Path) list() *proto.Listed {
 
 // spare is the rate that one path can expect for an urgent request: what the other urgent ones leave, or an equal share.
 func (l *Link) spare(now time.Duration, of *Path) plan.Kbps {
-	pace, sharers := l.pacer.Pace().Payload(), 1
+	pace, sharers := l.wire.Kbps().Payload(), 1
 	left := pace
 	for _, it := range l.queue.Items() {
 		if !it.Urgent(now) {

@@ -63,7 +63,6 @@ func (l *Link) Open(now time.Duration, id plan.ViewerID, stamp time.Duration, co
 	p := l.open(now, id, conn, maxPathsPerViewer)
 	p.stamp(now, stamp)
 	p.say(now, p.news(now, &proto.Welcome{Version: proto.Version, Link: l.ID, Ladder: l.Ladder})...)
-	p.watchFlight() // that the welcome drains is the first sign that a dead wire is back
 	return p
 }
 
@@ -196,8 +195,8 @@ func (l *Link) write(now time.Duration, send Send) int {
 	if send.Path.closed {
 		return 0
 	}
+	send.Restart = send.Path.meter.Wrote(now, send.Bytes)
 	l.work.Sends = append(l.work.Sends, send)
-	send.Path.meter.Wrote(now, send.Bytes)
 	return meter.Cost(send.Bytes)
 }
 
@@ -221,7 +220,7 @@ func (l *Link) Polls(now time.Duration) []*Path {
 
 // Polled takes in what the kernel says of a path's connection.
 func (l *Link) Polled(now time.Duration, p *Path, reading meter.Reading) {
-	l.drained += p.meter.Polled(now, reading, l.pacer.Suspect(now))
+	p.meter.Polled(now, reading, l.wire)
 	if p.meter.Quiet() > giveUpAfter {
 		p.close()
 	}

@@ -59,7 +59,7 @@ func (p *Path) request(now time.Duration, m *proto.Request) []proto.Message {
 	}
 	r.manifest = r.manifest || m.Manifest
 	r.add(now, m.Pieces, m.Due)
-	r.turn = now + l.queue.Wait(now, &r.item, l.pacer.Pace().Payload())
+	r.turn = now + l.queue.Wait(now, &r.item, l.wire.Kbps().Payload())
 	return r.describe(&proto.Queued{ID: r.id, Wait: max(0, r.turn-now)})
 }
 

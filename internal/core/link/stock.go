@@ -119,7 +119,7 @@ func (l *Link) asked(now time.Duration, id plan.ViewerID, rung plan.Rung, said H
 
 func (l *Link) served(now time.Duration, path *Path) {
 	if p := l.players[path.viewer.id]; p != nil {
-		p.runsDry, p.measured = now+min(p.buffer(now)+plan.SegmentTime, mostBuffer), path.meter.Measured()
+		p.runsDry, p.measured = now+min(p.buffer(now)+plan.SegmentTime, mostBuffer), path.meter.Kbps()
 	}
 }
 

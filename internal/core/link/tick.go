@@ -13,8 +13,13 @@ const tickEvery = 50 * time.Millisecond
 // tick sends the news that is due, and tells phones whose turn has slipped.
 func (l *Link) tick(now time.Duration) {
 	l.police(now)
+	before := l.wire.Kbps()
+	if l.wire.Measure(now, l.witnessed); l.wire.Kbps() > 2*before { // phones still think that the link is slow
+		l.notifyAll(now)
+	}
+	l.ledger.Declare(now, l.wire.Declarable())
 	var slipped []*request
-	l.load = l.queue.Survey(now, l.pacer.Pace().Payload(), l.liars(), func(it *schedule.Item[*request], wait time.Duration) {
+	l.load = l.queue.Survey(now, l.wire.Kbps().Payload(), l.liars(), func(it *schedule.Item[*request], wait time.Duration) {
 		if !it.Value.path.stock && it.Value.slipped(now, wait) {
 			slipped = append(slipped, it.Value)
 		}

@@ -20,7 +20,6 @@ type viewer struct {
 	rung       plan.Rung // the highest that a grant in its hands may allow
 	rungAt     time.Duration
 	reportedAt time.Duration
-	observed   int // the last count of the link's in which it was a witness
 }
 
 func newViewer(now time.Duration, id plan.ViewerID) *viewer {
@@ -42,7 +41,7 @@ func (l *Link) entitle(now time.Duration, v *viewer) {
 	switch {
 	case granted && !g.Waiting:
 		e = schedule.Entitle(l.ledger.Share(g), l.Ladder[min(g.Rung, l.Ladder.Top())], lowest)
-	case !l.ledger.TurnsAway(now) || l.ledger.Granted(now) < l.booking.offered*9/10:
+	case !l.ledger.TurnsAway(now) || l.ledger.Granted(now) < l.wire.Bookable(l.settings.BookPercent)*9/10:
 		e = schedule.Entitle(lowest, lowest, lowest)
 	}
 	v.account.Entitle(now, e)

@@ -61,19 +61,17 @@ const Unlimited Kbps = 1_000_000
 // Guess is what a phone and its link both take such a path to carry, until it has been measured.
 const Guess Kbps = 20_000
 
-// Ceiling is the most payload that a plan may put on the path.
+// Ceiling is the most payload that a plan may put on the path. The signal is only a first guess.
 func (p Path) Ceiling() Kbps {
-	if p.State != Up {
+	switch {
+	case p.State != Up:
 		return 0
+	case p.MeasuredKbps > 0:
+		return min(Unlimited, p.MeasuredKbps)
+	case p.SignalKbps > 0:
+		return min(Unlimited, p.SignalKbps.Payload())
 	}
-	ceiling := Unlimited
-	if p.SignalKbps > 0 {
-		ceiling = min(ceiling, p.SignalKbps.Payload())
-	}
-	if p.MeasuredKbps > 0 {
-		ceiling = min(ceiling, p.MeasuredKbps)
-	}
-	return ceiling
+	return Unlimited
 }
 
 // Status is what a link says of itself every slot.

@@ -58,6 +58,9 @@ type bbr struct {
 	delivery     mark
 	starvedUntil int // packets delivered; 0 if it is not starved
 	restarted    bool
+	// sampled is the last rate that was measured with enough to send, or the highest since.
+	sampled       float64
+	sampleStarved bool
 
 	round, roundEnds int
 	rates            [rateRounds]struct {
@@ -86,6 +89,17 @@ type bbr struct {
 }
 
 func newBBR(random *rand.Rand) bbr { return bbr{random: random, window: firstWindow} }
+
+// restart forgets all but what TCP itself keeps: the window, the round trips and the count of what was delivered.
+func (b *bbr) restart(now, leastRTT, srtt time.Duration) {
+	*b = bbr{
+		random: b.random, window: b.window, delivery: b.delivery, starvedUntil: b.starvedUntil, sampled: b.sampled, sampleStarved: b.sampleStarved,
+		roundEnds: b.delivery.delivered, rtt: leastRTT, rttAt: now, bunchAt: now,
+	}
+	if srtt > 0 {
+		b.pace = startupGain * float64(b.window) / srtt.Seconds()
+	}
+}
 
 func (b *bbr) bytesIn(d time.Duration) int { return int(b.pace * packetBytes * d.Seconds()) }
 
@@ -156,6 +170,9 @@ func (b *bbr) acked(now time.Duration, a ack) {
 }
 
 func (b *bbr) measureRate(rate float64, starved bool) {
+	if !starved || rate >= b.sampled {
+		b.sampled, b.sampleStarved = rate, starved
+	}
 	if starved && rate < b.rate {
 		return
 	}

@@ -3,6 +3,8 @@ package network
 import (
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/lab/sim/vtime"
 )
 
@@ -50,6 +52,7 @@ type sender struct {
 
 	inFlight, lost, sacked int // packets: in the network, waiting to be sent again, acknowledged beyond a hole
 	queued                 int // bytes in the path's queue on this host
+	resent                 int // bytes, in all
 	pacedAt                time.Duration
 	pumping                bool
 
@@ -127,11 +130,16 @@ func (s *Socket) Write(value any, bytes int) {
 	s.pump()
 }
 
-// Unacked is the bytes that have been written and not acknowledged, with those behind a loss.
-func (s *Socket) Unacked() int { return s.written - s.settled }
+// Info is what TCP_INFO says.
+func (s *Socket) Info() meter.Reading {
+	return meter.Reading{
+		Unsent: s.written - s.sent, InFlight: max(0, s.sent-s.settled-s.sacked*packetBytes), Resent: s.resent, RTT: s.srtt,
+		Kbps: plan.Kbps(s.bbr.sampled * packetBytes / 125), AppLimited: s.bbr.sampleStarved,
+	}
+}
 
-// LeastRTT is the shortest round trip so far.
-func (s *Socket) LeastRTT() time.Duration { return s.leastRTT }
+// Restart is changing the congestion control and changing it back.
+func (s *Socket) Restart() { s.bbr.restart(s.clock.Now, s.leastRTT, s.srtt) }
 
 // Close drops all that is unsent, and resets the other end.
 func (s *Socket) Close() {
@@ -201,6 +209,9 @@ func (s *Socket) transmit(i int) {
 	}
 	if !g.resent || g.lost {
 		s.inFlight += packets(g.bytes)
+	}
+	if g.resent {
+		s.resent += g.bytes
 	}
 	s.orders++
 	if g.lost, g.sentAt, g.order = false, now, s.orders; s.orders > unpacedSegments {
