@@ -33,10 +33,10 @@ const (
 	tick = time.Millisecond
 	// LateAfter is well beyond what the ticks explain.
 	LateAfter = 5 * tick
-	// maxTickerLoad takes about a third of a core.
-	maxTickerLoad = 2_000_000
-	// A lossy link sends no trains, so it has several times the acknowledgements.
-	lossyCost = 4
+	// A core keeps up with coreLoad, with time to spare. A ticker takes on links up to a third of that.
+	coreLoad, maxTickerLoad = 6_000_000, coreLoad / 3
+	// A lossy link sends no trains, so it has many times the acknowledgements.
+	lossyCost = 12
 )
 
 // DelayStats says how faithfully packets were delayed by NFQueue.
@@ -86,7 +86,11 @@ type Cores struct{ set unix.CPUSet }
 func (n *Network) SetCoresAside() (others Cores) {
 	var own unix.CPUSet
 	_ = unix.SchedGetaffinity(0, &others.set) // cannot fail for the caller itself
-	need := len(n.tickers) / 3
+	var load plan.Kbps
+	for _, t := range n.tickers {
+		load += t.load
+	}
+	need := int((load + coreLoad/2) / coreLoad)
 	if need == 0 || need > others.set.Count()/4 {
 		return Cores{}
 	}

@@ -51,6 +51,8 @@ type Reading struct {
 	// Kbps is the rate of delivery over the last round trip. If AppLimited, the path had too little to carry, and could do more.
 	Kbps       plan.Kbps
 	AppLimited bool
+	// AllowedKbps is the most that the congestion control would send now, by its window and by its pace.
+	AllowedKbps plan.Kbps
 	// Choked means that the phone is not reading, which says nothing about path or wire.
 	Choked bool
 }
@@ -65,7 +67,6 @@ type Path struct {
 	reading     Reading       // as of the last poll, plus what was written since
 	polled      time.Duration
 	progress    time.Duration // when bytes last arrived, or there were none to arrive
-	appetite    int           // twice what the kernel sent between the last two polls, if it ran dry; otherwise 0
 	restarted   time.Duration
 }
 
@@ -83,8 +84,11 @@ func (p *Path) Signal(now time.Duration, kbps plan.Kbps) {
 // Kbps is the payload that the path carries, as far as is known.
 func (p *Path) Kbps() plan.Kbps { return p.kbps }
 
+// feedKbps is the rate at which the socket must be refilled.
+func (p *Path) feedKbps() plan.Kbps { return max(p.kbps, p.reading.AllowedKbps) }
+
 func (p *Path) mostUnsent() int {
-	return min(max(p.kbps.Bytes(unsentTime), p.appetite, leastUnsentBytes), mostUnsentBytes)
+	return min(max(p.feedKbps().Bytes(unsentTime), leastUnsentBytes), mostUnsentBytes)
 }
 
 // Room is how many bytes may be written now. It is 0 until a write is worth its cost.
@@ -127,7 +131,7 @@ func (p *Path) Wrote(now time.Duration, bytes int) (restart bool) {
 func (p *Path) NextPoll() time.Duration {
 	wait := p.reading.RTT + p.kbps.Time(p.reading.Unsent)
 	if p.Room() == 0 {
-		wait = p.kbps.Time(p.reading.Unsent-p.mostUnsent()/3) * time.Duration(p.kbps.Bytes(unsentTime)+1) / time.Duration(max(p.kbps.Bytes(unsentTime), p.appetite)+1)
+		wait = p.feedKbps().Time(p.reading.Unsent - p.mostUnsent()/3)
 	}
 	return p.polled + min(max(wait, 3*time.Millisecond, p.Quiet()/8), 100*time.Millisecond)
 }
@@ -136,17 +140,13 @@ func (p *Path) NextPoll() time.Duration {
 func (p *Path) Polled(now time.Duration, r Reading, wire *Wire) {
 	arrived := max(0, p.Pending()-r.Pending())
 	wire.carry(arrived, max(0, r.Resent-p.reading.Resent))
-	if p.Room() == 0 {
-		if p.appetite = 0; r.Unsent == 0 {
-			p.appetite = 2 * p.reading.Unsent
-		}
-	}
-	if arrived > 0 && r.Kbps > 0 && (r.Kbps > p.kbps || !r.AppLimited && !r.Choked && !wire.explains(r.Kbps)) {
-		// The mean is of the time that a byte takes, as a forecast needs. So a fade shows at once, and a burst that a
-		// shaper has saved up counts for little.
-		weight := min(1, max(float64(arrived)/memoryBytes, float64(min(now-p.progress, r.Kbps.Time(arrived)))/float64(memoryTime)))
-		p.kbps, p.measured = min(max(plan.Kbps(1/((1-weight)/float64(p.kbps)+weight/float64(r.Kbps))), floorKbps), plan.Unlimited), now
-	} else if now > p.measured+forgetAfter && p.kbps < p.guess {
+	weight := min(1, max(float64(arrived)/memoryBytes, float64(min(now-p.progress, r.Kbps.Time(arrived)))/float64(memoryTime)))
+	switch was, sample := float64(p.kbps), float64(r.Kbps); {
+	case weight > 0 && r.Kbps > p.kbps:
+		p.kbps, p.measured = min(plan.Kbps(was+weight*(sample-was)), plan.Unlimited), now
+	case weight > 0 && r.Kbps > 0 && r.Unsent > 0 && !r.AppLimited && !r.Choked && !wire.explains(r.Kbps):
+		p.kbps, p.measured = max(plan.Kbps(1/((1-weight)/was+weight/sample)), floorKbps), now
+	case now > p.measured+forgetAfter && p.kbps < p.guess:
 		p.kbps, p.measured = min(2*p.kbps, p.guess), now
 	}
 	p.reading, p.polled = r, now

@@ -13,7 +13,7 @@ const (
 	// fillPercent is what the rates of the paths in use may add up to, against the pace. It grows by the pace for each
 	// widenEvery that the link is behind.
 	fillPercent = 125
-	widenEvery  = 50 * time.Millisecond
+	widenEvery  = 100 * time.Millisecond
 	// A busy link falls behind while it writes under keepUpPercent of what it is thought to carry. At slowAfter behind, it is slower.
 	keepUpPercent = 97
 	slowAfter     = 100 * time.Millisecond
@@ -48,12 +48,12 @@ type Wire struct {
 	tokens   int
 	filledAt time.Duration
 
-	// As of the pump's last run: whether it left the link busy, and the equal share of the wire if the paths in use
-	// could have taken more than all of it.
-	ranAt  time.Duration
-	busy   bool
-	share  plan.Kbps
-	behind int // bytes, since the link became busy
+	ranAt  time.Duration // the pump's last run
+	busy   bool          // as that left it
+	behind int           // bytes, since the link became busy
+	// The paths in use could last have taken more than the whole wire at crowdedAt. share was then an equal share of it.
+	crowdedAt time.Duration
+	share     plan.Kbps
 
 	from       time.Duration // when the running measurement began
 	delivered  int           // since then
@@ -130,7 +130,9 @@ func (w *Wire) carry(arrived, resent int) {
 }
 
 // explains tells whether a path's rate may be only its share of a crowded wire.
-func (w *Wire) explains(kbps plan.Kbps) bool { return w.share > 0 && kbps > w.share/2 }
+func (w *Wire) explains(kbps plan.Kbps) bool {
+	return w.share > 0 && w.ranAt < w.crowdedAt+measureTime && (kbps > w.share/2 || w.carried[0] < w.pace || w.carried[0].Time(w.behind) > slowAfter/3)
+}
 
 // Fill sums up the paths that are in use: those that have all that they can take for now, and are taking it.
 type Fill struct {
@@ -147,8 +149,8 @@ func (w *Wire) Fill() Fill { return Fill{wire: w} }
 // Add counts a path that has no room. No one phone can fill the wire.
 func (f *Fill) Add(p *Path) {
 	if w := f.wire; p.Flowing() {
-		f.paths, f.kbps = f.paths+1, f.kbps+min(p.kbps, w.pace/4)
-		f.Full = f.kbps >= w.pace*fillPercent/100+w.pace*plan.Kbps(w.carried[0].Time(w.behind))/plan.Kbps(widenEvery)
+		f.paths, f.kbps = f.paths+1, f.kbps+min(p.kbps, w.carried[0]/4)
+		f.Full = f.kbps >= w.carried[0]*fillPercent/100+w.carried[0]*plan.Kbps(w.carried[0].Time(w.behind))/plan.Kbps(widenEvery)
 	}
 }
 
@@ -165,8 +167,8 @@ func (w *Wire) Begin(now time.Duration) {
 // End ends a run. It was paced if the pace or the budget stopped it, and otherwise by the paths in use.
 func (w *Wire) End(paced bool, f Fill) {
 	crowded := !paced && (f.Full || f.kbps >= 2*w.carried[0])
-	if w.busy, w.share = paced || crowded, 0; crowded {
-		w.share = w.carried[0] / plan.Kbps(f.paths)
+	if w.busy = paced || crowded; crowded {
+		w.crowdedAt, w.share = w.ranAt, w.carried[0]/plan.Kbps(f.paths)
 	}
 }
 
@@ -180,7 +182,10 @@ func (w *Wire) Measure(now time.Duration, witnessed func() bool) {
 	}
 	kbps, slow := min(max(plan.RateOf(w.delivered, now-w.from), w.pace*leastPercent/100, 1), w.pace), w.carried[0].Time(w.behind) >= slowAfter
 	copy(w.carried[1:], w.carried[:])
-	if kbps > w.carried[0] || slow && witnessed() {
+	switch was := w.carried[0]; {
+	case was < w.pace && 10*kbps > 9*was && 9*kbps < 10*was && kbps < w.pace*keepUpPercent/100: // the same rate, measured again
+		w.carried[0] = (3*was + kbps) / 4
+	case kbps > was || slow && witnessed():
 		w.carried[0], w.behind = kbps, 0
 	}
 	w.from, w.delivered, w.measuredAt = now, 0, now
