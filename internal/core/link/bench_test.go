@@ -82,7 +82,7 @@ func newBench(t testing.TB) *bench {
 func (b *bench) work() {
 	for _, p := range b.Polls(b.now) {
 		e := p.Conn.(*ear)
-		b.Polled(b.now, p, meter.Reading{Unacked: e.unacked, Choked: e.deaf && e.unacked > 0})
+		b.Polled(b.now, p, meter.Reading{Unsent: e.unacked, Choked: e.deaf && e.unacked > 0})
 	}
 	work := b.Advance(b.now)
 	if b.wake = work.Wake; b.watch != nil {

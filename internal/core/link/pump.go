@@ -70,7 +70,7 @@ func (l *Link) pressed(now time.Duration) bool {
 // next picks the request to send from, and sums up the paths in use ahead of it. Unless a fan is waiting, it looks no
 // further down the queue than it takes to fill the wire.
 func (l *Link) next(now time.Duration) (*schedule.Item[*request], meter.Fill) {
-	fill := l.wire.Fill()
+	fill := l.wire.Fill(l.liars())
 	it := l.queue.Next(now, func(r *request) bool {
 		if r.whole == nil || fill.Full && !r.item.Urgent(now) {
 			return false

@@ -61,12 +61,12 @@ func TestFindingAShare(t *testing.T) {
 	}
 }
 
-func TestACeilingIsTheLeastThatIsKnown(t *testing.T) {
+func TestACeilingIsTheMeasurementOrElseTheSignal(t *testing.T) {
 	for path, want := range map[Path]Kbps{
 		{}:                                       Unlimited,
 		{SignalKbps: 10_000}:                     Kbps(10_000).Payload(),
 		{SignalKbps: 10_000, MeasuredKbps: 3000}: 3000,
-		{SignalKbps: 1000, MeasuredKbps: 3000}:   Kbps(1000).Payload(),
+		{SignalKbps: 1000, MeasuredKbps: 3000}:   3000,
 		{SignalKbps: 1 << 30}:                    Unlimited,
 		{State: Down, SignalKbps: 10_000}:        0,
 		{State: Corrupt, MeasuredKbps: 10_000}:   0,

@@ -90,8 +90,8 @@ func TestTheWindowTakesRoundTripsToOpen(t *testing.T) {
 	if w.clock.RunUntil(time.Second); c.atPhone.at[0] > ms || c.atPhone.at[1] < 300*ms || c.atPhone.at[1] > 420*ms {
 		t.Errorf("the frames came at %v", c.atPhone.at)
 	}
-	if got := c.link.LeastRTT(); got < 100*ms+hostTime || got > 101*ms+hostJitter || c.link.Unacked() != 0 {
-		t.Errorf("the round trip is %v, and %d bytes are unacknowledged", got, c.link.Unacked())
+	if got := c.link.leastRTT; got < 100*ms+hostTime || got > 101*ms+hostJitter || c.link.Info().Pending() != 0 {
+		t.Errorf("the round trip is %v, and %d bytes are unacknowledged", got, c.link.Info().Pending())
 	}
 }
 
@@ -141,8 +141,8 @@ func TestEverythingArrivesInOrderHoweverBadTheLoss(t *testing.T) {
 	}
 	w.clock.RunUntil(5 * time.Minute)
 	for _, c := range conns {
-		if s := c.link; len(c.atPhone.at) != 200 || len(c.atLink.at) != 200 || s.Unacked()+s.inFlight+s.lost+s.sacked+s.queued != 0 {
-			t.Errorf("%d and %d frames came; %d bytes are unacknowledged, and %d packets in flight", len(c.atPhone.at), len(c.atLink.at), s.Unacked(), s.inFlight)
+		if s := c.link; len(c.atPhone.at) != 200 || len(c.atLink.at) != 200 || s.Info().Pending()+s.inFlight+s.lost+s.sacked+s.queued != 0 {
+			t.Errorf("%d and %d frames came; %d bytes are unacknowledged, and %d packets in flight", len(c.atPhone.at), len(c.atLink.at), s.Info().Pending(), s.inFlight)
 		}
 	}
 }

@@ -66,6 +66,7 @@ type Path struct {
 	measured    time.Duration // when kbps was last set
 	reading     Reading       // as of the last poll, plus what was written since
 	polled      time.Duration
+	backlogged  bool          // the last poll found bytes unsent
 	progress    time.Duration // when bytes last arrived, or there were none to arrive
 	restarted   time.Duration
 }
@@ -112,8 +113,8 @@ func (p *Path) Choked() bool { return p.reading.Choked }
 // Quiet is for how long bytes have been pending with none arriving.
 func (p *Path) Quiet() time.Duration { return p.polled - p.progress }
 
-// Flowing tells whether the path is taking its share of the wire. One that waits out a timeout is not.
-func (p *Path) Flowing() bool { return !p.reading.Choked && p.Quiet() <= 2*(p.reading.RTT+unsentTime) }
+// flowing tells whether the path is taking its share of the wire. One that waits out a timeout is not.
+func (p *Path) flowing() bool { return p.Quiet() <= 2*(p.reading.RTT+unsentTime) }
 
 // Wrote counts bytes written to the connection, and tells whether its congestion control should first start afresh.
 func (p *Path) Wrote(now time.Duration, bytes int) (restart bool) {
@@ -140,16 +141,18 @@ func (p *Path) NextPoll() time.Duration {
 func (p *Path) Polled(now time.Duration, r Reading, wire *Wire) {
 	arrived := max(0, p.Pending()-r.Pending())
 	wire.carry(arrived, max(0, r.Resent-p.reading.Resent))
+	// A sample above the estimate always counts. One below it counts only if the path had more to carry, which leaves out
+	// the repair of a last packet, and then by the time that a byte takes, so that a fade shows at once.
 	weight := min(1, max(float64(arrived)/memoryBytes, float64(min(now-p.progress, r.Kbps.Time(arrived)))/float64(memoryTime)))
 	switch was, sample := float64(p.kbps), float64(r.Kbps); {
 	case weight > 0 && r.Kbps > p.kbps:
 		p.kbps, p.measured = min(plan.Kbps(was+weight*(sample-was)), plan.Unlimited), now
-	case weight > 0 && r.Kbps > 0 && r.Unsent > 0 && !r.AppLimited && !r.Choked && !wire.explains(r.Kbps):
+	case weight > 0 && r.Kbps > 0 && (r.Unsent > 0 || p.backlogged) && !r.AppLimited && !r.Choked && !wire.explains(r.Kbps):
 		p.kbps, p.measured = max(plan.Kbps(1/((1-weight)/was+weight/sample)), floorKbps), now
 	case now > p.measured+forgetAfter && p.kbps < p.guess:
 		p.kbps, p.measured = min(2*p.kbps, p.guess), now
 	}
-	p.reading, p.polled = r, now
+	p.reading, p.polled, p.backlogged = r, now, r.Unsent > 0
 	if arrived > 0 || r.Pending() == 0 {
 		p.progress = now
 	}

@@ -1,7 +1,6 @@
 package meter
 
 import (
-	"slices"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
@@ -10,18 +9,21 @@ import (
 const (
 	// burstTime is how much of the wire's time may be written at once, to make up for a late timer.
 	burstTime = 10 * time.Millisecond
-	// fillPercent is what the rates of the paths in use may add up to, against the pace. It grows by the pace for each
-	// widenEvery that the link is behind.
+	// fillPercent is what the rates of the paths in use may add up to, against what the link carries. It grows by 100 for each
+	// slowAfter that the link is behind.
 	fillPercent = 125
-	widenEvery  = 100 * time.Millisecond
 	// A busy link falls behind while it writes under keepUpPercent of what it is thought to carry. At slowAfter behind, it is slower.
 	keepUpPercent = 97
-	slowAfter     = 100 * time.Millisecond
+	slowAfter     = 70 * time.Millisecond
 	// measureTime is the length of one measurement. It holds some round trips, and dozens of polls.
-	measureTime = plan.Slot / 2
+	measureTime = 200 * time.Millisecond
+	// recentTime is a few polls of each path: the soonest that a fall of the wire can show.
+	recentTime = 2 * unsentTime
 	// A link that has not been busy for a measurement in forgetWireAfter, which is more than the time from one segment to
 	// the next, has room to spare. It is taken to carry its whole pace again.
 	forgetWireAfter = plan.SegmentTime + plan.Slot
+	// stopTime is the longest stop that others do not hear of, which is 1 s, and a measurement on each side of it.
+	stopTime = time.Second + 2*measureTime
 	// leastPercent of its pace is the least that a link is taken to carry.
 	leastPercent = 2
 	// heavyPercent is how far over nominal segments may run before the plan hears of it. Buffers absorb that much.
@@ -51,16 +53,18 @@ type Wire struct {
 	ranAt  time.Duration // the pump's last run
 	busy   bool          // as that left it
 	behind int           // bytes, since the link became busy
-	// The paths in use could last have taken more than the whole wire at crowdedAt. share was then an equal share of it.
-	crowdedAt time.Duration
-	share     plan.Kbps
+	recent int           // bytes delivered in about the last recentTime
+	// The paths in use could lately have taken more than the whole wire, until crowdedUntil. share was then an equal share of it.
+	crowdedUntil time.Duration
+	share        plan.Kbps
 
 	from       time.Duration // when the running measurement began
 	delivered  int           // since then
+	last       plan.Kbps     // the measurement before it, in this busy spell
 	measuredAt time.Duration
-	// carried has the estimate after each of the last measurements, the newest first. Others hear only the highest, since
-	// phones and plans that heard of every short stop of the network would give up rungs for seconds.
-	carried [3]plan.Kbps
+	// announced follows carried, which is the estimate. They last agreed, or the link was not busy, at announcedAt.
+	carried, announced plan.Kbps
+	announcedAt        time.Duration
 
 	overheadBytes int       // in this slot, other than in frames of video sent for the first time
 	overheadKbps  plan.Kbps // a moving average
@@ -83,10 +87,10 @@ func (w *Wire) Tell(told plan.Kbps) {
 	}
 }
 
-func (w *Wire) forget() { w.carried = [...]plan.Kbps{w.pace, w.pace, w.pace} }
+func (w *Wire) forget() { w.carried, w.announced = w.pace, w.pace }
 
-// Kbps is what the link carries.
-func (w *Wire) Kbps() plan.Kbps { return slices.Max(w.carried[:]) }
+// Kbps is what the link carries, as phones and plans are to hear it.
+func (w *Wire) Kbps() plan.Kbps { return w.announced }
 
 // Declarable is the link's byte budget, as payload. It fits the pace, with room for one burst in a slot. A link that
 // carries less declares half as much again as it does, or it could never find that it carries more.
@@ -125,50 +129,70 @@ func (w *Wire) Overhead(cost int) {
 }
 
 func (w *Wire) carry(arrived, resent int) {
-	w.delivered += (arrived + resent) * (packetBytes + headerBytes) / packetBytes
+	cost := (arrived + resent) * (packetBytes + headerBytes) / packetBytes
+	w.delivered, w.recent = w.delivered+cost, w.recent+cost
 	w.Overhead(Cost(resent))
 }
 
-// explains tells whether a path's rate may be only its share of a crowded wire.
+// lag is how far behind the link is.
+func (w *Wire) lag() time.Duration { return w.carried.Time(w.behind) }
+
+// explains tells whether a path's low rate may be the wire's fault. While a busy link delivers well under its pace that is
+// so for all, since congestion control gives way to other paths' queues as well as to its own. On a wire that is only
+// crowded it is so down to half of an equal share.
 func (w *Wire) explains(kbps plan.Kbps) bool {
-	return w.share > 0 && w.ranAt < w.crowdedAt+measureTime && (kbps > w.share/2 || w.carried[0] < w.pace || w.carried[0].Time(w.behind) > slowAfter/3)
+	return w.busy && w.recent < w.pace.Bytes(recentTime)*85/100 || w.ranAt < w.crowdedUntil && kbps > w.share/2
 }
 
-// Fill sums up the paths that are in use: those that have all that they can take for now, and are taking it.
+// Fill sums up the paths that are in use: those that have all that they can take for now.
 type Fill struct {
 	wire  *Wire
+	free  int // paths that are yet to be left out of flowing
 	paths int
-	kbps  plan.Kbps
+	// wanted is the sum of their rates, and flowing that of those which are not held up.
+	wanted, flowing plan.Kbps
 	// Full says that they should fill the wire.
 	Full bool
 }
 
-// Fill starts a sum.
-func (w *Wire) Fill() Fill { return Fill{wire: w} }
+// Fill starts a sum. So many paths may be slow on purpose, so a link that is well behind tries that many more before
+// it blames the wire.
+func (w *Wire) Fill(liars int) Fill {
+	if w.lag() < slowAfter/2 {
+		liars = 0
+	}
+	return Fill{wire: w, free: liars}
+}
 
-// Add counts a path that has no room. No one phone can fill the wire.
+// Add counts a path that has no room. No one phone can fill the wire, and one that is not reading takes none of it.
 func (f *Fill) Add(p *Path) {
-	if w := f.wire; p.Flowing() {
-		f.paths, f.kbps = f.paths+1, f.kbps+min(p.kbps, w.carried[0]/4)
-		f.Full = f.kbps >= w.carried[0]*fillPercent/100+w.carried[0]*plan.Kbps(w.carried[0].Time(w.behind))/plan.Kbps(widenEvery)
+	if p.Choked() {
+		return
+	}
+	carried := f.wire.carried
+	kbps := min(p.kbps, carried/4)
+	f.paths, f.wanted = f.paths+1, f.wanted+kbps
+	if f.free--; f.free < 0 && p.flowing() {
+		f.flowing += kbps
+		f.Full = f.flowing >= carried*fillPercent/100+carried*plan.Kbps(f.wire.lag())/plan.Kbps(slowAfter)
 	}
 }
 
 // Begin starts a run of the pump.
 func (w *Wire) Begin(now time.Duration) {
 	if w.busy {
-		w.behind += (w.carried[0] * keepUpPercent / 100).Bytes(now - w.ranAt)
+		w.behind += (w.carried * keepUpPercent / 100).Bytes(now - w.ranAt)
 	} else {
-		w.behind, w.from, w.delivered = 0, now, 0
+		w.behind, w.from, w.delivered, w.last, w.announcedAt = 0, now, 0, w.carried, now
 	}
-	w.ranAt = now
+	w.recent, w.ranAt = int(int64(w.recent)*int64(recentTime)/int64(recentTime+now-w.ranAt)), now
 }
 
 // End ends a run. It was paced if the pace or the budget stopped it, and otherwise by the paths in use.
 func (w *Wire) End(paced bool, f Fill) {
-	crowded := !paced && (f.Full || f.kbps >= 2*w.carried[0])
+	crowded := !paced && (f.Full || f.wanted >= 2*w.carried)
 	if w.busy = paced || crowded; crowded {
-		w.crowdedAt, w.share = w.ranAt, w.carried[0]/plan.Kbps(f.paths)
+		w.crowdedUntil, w.share = w.ranAt+measureTime, w.carried/plan.Kbps(f.paths)
 	}
 }
 
@@ -180,16 +204,29 @@ func (w *Wire) Measure(now time.Duration, witnessed func() bool) {
 		}
 		return
 	}
-	kbps, slow := min(max(plan.RateOf(w.delivered, now-w.from), w.pace*leastPercent/100, 1), w.pace), w.carried[0].Time(w.behind) >= slowAfter
-	copy(w.carried[1:], w.carried[:])
-	switch was := w.carried[0]; {
-	case was < w.pace && 10*kbps > 9*was && 9*kbps < 10*was && kbps < w.pace*keepUpPercent/100: // the same rate, measured again
-		w.carried[0] = (3*was + kbps) / 4
-	case kbps > was || slow && witnessed():
-		w.carried[0], w.behind = kbps, 0
+	kbps := min(max(plan.RateOf(w.delivered, now-w.from), w.least()), w.pace)
+	// One low measurement proves nothing, since what is written at its end arrives in the next.
+	switch slower := w.lag() >= slowAfter || !alike(max(kbps, w.last), w.carried); {
+	case kbps > w.pace*keepUpPercent/100:
+		w.carried, w.behind = w.pace, 0
+	case w.carried < w.pace && alike(kbps, w.carried):
+		w.carried = (3*w.carried + kbps) / 4
+	case kbps > w.carried: // the limit on the paths in use may hide most of the rise
+		w.carried = min(2*kbps, w.pace)
+	case slower && witnessed():
+		w.carried, w.behind = kbps, 0
 	}
-	w.from, w.delivered, w.measuredAt = now, 0, now
+	// A deep fall may be a short stop of the network, and phones that heard of every one would give up rungs for seconds.
+	// So it waits until two measurements agree that bytes still flow, or it has lasted too long for a stop.
+	if 3*kbps >= 2*w.announced || alike(kbps, w.last) && kbps > 2*w.least() || now >= w.announcedAt+stopTime {
+		w.announced, w.announcedAt = w.carried, now
+	}
+	w.from, w.delivered, w.last, w.measuredAt = now, 0, kbps, now
 }
+
+func alike(a, b plan.Kbps) bool { return 8*a > 7*b && 8*b > 7*a }
+
+func (w *Wire) least() plan.Kbps { return max(1, w.pace*leastPercent/100) }
 
 // EndSlot is called once a slot.
 func (w *Wire) EndSlot() {
