@@ -1,0 +1,248 @@
+package meter
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+const ms = time.Millisecond
+
+// bench is a link whose phones always want more, behind a wire that its paths share equally.
+type bench struct {
+	now      time.Duration
+	tickAt   time.Duration
+	wire     *Wire
+	wireKbps plan.Kbps
+	phones   []*phone
+	first    int // the phone with the earliest deadline
+}
+
+type phone struct {
+	Path
+	trueKbps plan.Kbps
+	queued   int
+	choked   bool
+}
+
+func newBench() *bench {
+	b := &bench{wire: NewWire(0, 300_000), wireKbps: 300_000}
+	for i := range 120 {
+		p := &phone{trueKbps: plan.Kbps(5000 + 500*i)}
+		p.Signal(0, p.trueKbps)
+		b.phones = append(b.phones, p)
+	}
+	return b
+}
+
+// run does what a link's pump does.
+func (b *bench) run(span time.Duration) {
+	for end := b.now + span; b.now < end; b.now += 2 * ms {
+		b.drain(2 * ms)
+		for _, p := range b.phones {
+			if p.Pending() > 0 && b.now >= p.NextPoll() {
+				p.Polled(b.now, p.read(b.now), b.wire)
+			}
+		}
+		if b.now%(20*ms) == 0 {
+			b.first += 37
+		}
+		if b.now >= b.tickAt {
+			b.tickAt = b.now + 50*ms
+			b.wire.Measure(b.now, func() bool { return true })
+		}
+		b.wire.Begin(b.now)
+		fill, paced := b.wire.Fill(len(b.phones)/12), false
+		for i := 0; i < len(b.phones) && !fill.Full && !paced; {
+			p := b.phones[(b.first/37+i*37)%len(b.phones)]
+			if p.Room() == 0 {
+				fill.Add(&p.Path)
+				i++
+			} else if paced = !b.wire.Open(b.now); !paced {
+				bytes := min(p.Room(), 64<<10)
+				p.Wrote(b.now, bytes)
+				p.queued += bytes
+				b.wire.Video(Cost(bytes))
+			}
+		}
+		b.wire.End(paced, fill)
+	}
+}
+
+// read gives the reading of a path with no round trip.
+func (p *phone) read(now time.Duration) Reading {
+	return Reading{
+		Unsent: p.queued, Kbps: plan.RateOf(p.Pending()-p.queued, p.Unpolled(now)), AppLimited: p.queued == 0,
+		AllowedKbps: p.trueKbps, Choked: p.choked,
+	}
+}
+
+func (b *bench) drain(span time.Duration) {
+	const quantum = 100
+	left := b.wireKbps.Bytes(span) * packetBytes / (packetBytes + headerBytes)
+	for round, moved := 0, true; moved; round++ {
+		moved = false
+		for i := range b.phones {
+			p := b.phones[(i+int(b.now/ms))%len(b.phones)]
+			if n := min(quantum, p.queued, left, p.trueKbps.Payload().Bytes(span)-round*quantum); n > 0 && !p.choked {
+				p.queued, left, moved = p.queued-n, left-n, true
+			}
+		}
+	}
+}
+
+func within(t *testing.T, what string, got, from, to plan.Kbps) {
+	t.Helper()
+	if got < from || got > to {
+		t.Errorf("%s is %d kbit/s, want %d to %d", what, got, from, to)
+	}
+}
+
+func TestASilentSagIsFoundAndLeft(t *testing.T) {
+	for _, kbps := range []plan.Kbps{220_000, 60_000, 30_000} {
+		b := newBench()
+		b.run(2 * time.Second)
+		within(t, "a healthy wire", b.wire.carried, 298_000, 300_000)
+		b.wireKbps = kbps
+		b.run(time.Second)
+		for range 20 {
+			within(t, "a sagging wire", b.wire.carried, kbps*88/100, kbps*108/100)
+			b.run(plan.Slot)
+		}
+		b.wireKbps = 300_000
+		b.run(6 * time.Second)
+		within(t, "a healed wire", b.wire.carried, 298_000, 300_000)
+	}
+}
+
+func TestADeadWireIsFoundAndLeft(t *testing.T) {
+	b := newBench()
+	b.run(time.Second)
+	b.wireKbps = 0
+	b.run(plan.Slot)
+	within(t, "a dead wire", b.wire.carried, 0, 6000)
+	b.run(5 * time.Second)
+	within(t, "a wire that is still dead", b.wire.carried, 0, 6000)
+	b.wireKbps = 300_000
+	b.run(time.Second)
+	within(t, "a healed wire", b.wire.carried, 298_000, 300_000)
+}
+
+// The shaper lets a train go, then pauses for its length. So the first seems to come at once.
+func TestAFadeIsFoundWhenWholeTrainsComeAtOnce(t *testing.T) {
+	const trainBytes = 16 << 10
+	var p Path
+	p.Signal(0, 5000)
+	wire, r := NewWire(0, 300_000), Reading{Kbps: 16_000, AppLimited: true}
+	for now, free := time.Duration(0), time.Duration(0); now < 2*time.Second; now = p.NextPoll() {
+		if now >= free && r.InFlight > 0 {
+			free, r.InFlight = now+plan.Kbps(400).Time(r.InFlight), 0
+		}
+		if r.InFlight == 0 {
+			r.InFlight = min(r.Unsent, trainBytes)
+			r.Unsent -= r.InFlight
+		}
+		if p.Polled(now, r, wire); free > 0 {
+			r.Kbps, r.AppLimited = 400, false
+		}
+		r.Unsent += p.Room()
+		p.Wrote(now, p.Room())
+	}
+	within(t, "the faded path", p.Kbps(), 250, 700)
+}
+
+func TestTheSignalIsOnlyAFirstGuess(t *testing.T) {
+	for _, signal := range []plan.Kbps{0, 3000, 60_000} {
+		b := newBench()
+		b.phones, b.phones[0].trueKbps = b.phones[:1], 10_000
+		b.phones[0].Signal(0, signal)
+		b.run(2 * time.Second)
+		within(t, "the path", b.phones[0].Kbps(), 8500, 10_500)
+	}
+}
+
+// A last packet that is sent again gives a sample of one packet in a timeout.
+func TestALostPacketIsNotAWeakPhone(t *testing.T) {
+	var p Path
+	p.Signal(0, 0)
+	p.Wrote(0, packetBytes)
+	p.Polled(300*ms, Reading{Resent: packetBytes, Kbps: 40}, NewWire(0, 300_000))
+	within(t, "the path", p.Kbps(), plan.Guess, plan.Guess)
+}
+
+// A process that runs for a twentieth of the time writes one burst, and what its pace allows meanwhile.
+func TestALinkThatIsShortOfTimeOffersWhatItSends(t *testing.T) {
+	b := newBench()
+	b.run(time.Second)
+	for range 30 {
+		b.drain(94 * ms)
+		b.now += 94 * ms
+		b.run(6 * ms)
+	}
+	within(t, "the tired link", b.wire.Kbps(), 35_000, 50_000)
+	b.run(2 * time.Second)
+	within(t, "the link when it has time again", b.wire.Kbps(), 298_000, 300_000)
+}
+
+func TestAHiccupIsNotASag(t *testing.T) {
+	for span := 100 * ms; span <= time.Second; span += 30 * ms {
+		b := newBench()
+		b.run(time.Second)
+		b.wireKbps = 0
+		b.run(span)
+		b.wireKbps = 300_000
+		b.run(plan.Slot)
+		within(t, "the wire after a hiccup of "+span.String(), b.wire.carried, 298_000, 300_000)
+	}
+}
+
+func TestOthersHearOfASagOrADeathButNotOfAStop(t *testing.T) {
+	for span := 100 * ms; span <= time.Second; span += 30 * ms {
+		b := newBench()
+		b.run(time.Second)
+		for b.wireKbps = 0; b.now < 3*time.Second; b.run(10 * ms) {
+			if b.now >= time.Second+span {
+				b.wireKbps = 300_000
+			}
+			within(t, "what is offered around a stop of "+span.String(), b.wire.Kbps(), 180_000, 300_000)
+		}
+	}
+	for kbps, heardIn := range map[plan.Kbps]time.Duration{0: 1600 * ms, 30_000: 700 * ms, 60_000: 700 * ms, 220_000: 700 * ms} {
+		b := newBench()
+		b.run(time.Second)
+		b.wireKbps = kbps
+		b.run(heardIn)
+		within(t, "what is offered after a fall", b.wire.Kbps(), kbps*88/100, max(6000, kbps*108/100))
+	}
+}
+
+func TestWeakAndStuckPhonesAreNotTheWire(t *testing.T) {
+	b := newBench()
+	b.run(time.Second)
+	faded := b.phones[80]
+	faded.trueKbps = 400
+	for _, p := range b.phones[100:] {
+		p.choked = true
+	}
+	for range 20 {
+		b.run(plan.Slot)
+		within(t, "the wire", b.wire.carried, 298_000, 300_000)
+	}
+	within(t, "the faded path", faded.Kbps(), 300, 500)
+	faded.trueKbps = 45_000
+	b.run(10 * time.Second)
+	within(t, "the path when it is back", faded.Kbps(), 20_000, 45_000)
+}
+
+func TestAFewFalseSignalsAreNotTheWire(t *testing.T) {
+	b := newBench()
+	b.run(time.Second)
+	for round := range 20 {
+		for _, p := range b.phones[:6] {
+			p.Signal(b.now, plan.Kbps(900_000+1000*round))
+		}
+		b.run(plan.Slot)
+		within(t, "the wire", b.wire.carried, 298_000, 300_000)
+	}
+}
