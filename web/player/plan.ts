@@ -92,9 +92,5 @@ export interface Report {
 /** The most payload that a plan may put on a path. */
 export function ceiling(path: PathReport): Kbps {
   if (path.state !== PathState.Up) return 0;
-  return Math.min(
-    UNLIMITED,
-    path.signalKbps > 0 ? payload(path.signalKbps) : UNLIMITED,
-    path.measuredKbps || UNLIMITED,
-  );
+  return Math.min(UNLIMITED, path.measuredKbps || (path.signalKbps > 0 ? payload(path.signalKbps) : UNLIMITED));
 }

@@ -138,7 +138,7 @@ type Tick struct {
 	Planned bool
 	// Draining asks the phone to use its other links.
 	Draining bool
-	// PathKbps is the payload that the path was measured to carry, and 0 if that is no less than its signal says.
+	// PathKbps is the payload that the path carries, as far as the link knows.
 	PathKbps plan.Kbps
 	// SpareKbps is the part of the link that start-ups leave free: the most that one more can expect.
 	SpareKbps plan.Kbps
