@@ -86,7 +86,7 @@ func (p *Path) Signal(now time.Duration, kbps plan.Kbps) {
 func (p *Path) Kbps() plan.Kbps { return p.kbps }
 
 // feedKbps is the rate at which the socket must be refilled.
-func (p *Path) feedKbps() plan.Kbps { return p.kbps }
+func (p *Path) feedKbps() plan.Kbps { return max(p.kbps, p.reading.AllowedKbps) }
 
 func (p *Path) mostUnsent() int {
 	return min(max(p.feedKbps().Bytes(unsentTime), leastUnsentBytes), mostUnsentBytes)
@@ -95,7 +95,7 @@ func (p *Path) mostUnsent() int {
 // Room is how many bytes may be written now. It is 0 until a write is worth its cost.
 func (p *Path) Room() int {
 	most := p.mostUnsent()
-	if room := most + p.kbps.Bytes(2*p.reading.RTT) - p.Pending(); room >= most*3/5 && !p.reading.Choked {
+	if room := most - p.reading.Unsent; room >= most*3/5 && !p.reading.Choked {
 		return room
 	}
 	return 0
@@ -132,7 +132,7 @@ func (p *Path) Wrote(now time.Duration, bytes int) (restart bool) {
 func (p *Path) NextPoll() time.Duration {
 	wait := p.reading.RTT + p.kbps.Time(p.reading.Unsent)
 	if p.Room() == 0 {
-		wait = p.feedKbps().Time(p.Pending() - p.kbps.Bytes(2*p.reading.RTT) - p.mostUnsent()/3)
+		wait = p.feedKbps().Time(p.reading.Unsent - p.mostUnsent()/3)
 	}
 	return p.polled + min(max(wait, 3*time.Millisecond, p.Quiet()/8), 100*time.Millisecond)
 }
