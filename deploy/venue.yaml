@@ -54,6 +54,7 @@ window_seconds: 30
 window_mb: 1024
 
 # The replays that an origin keeps on disk, at 3.5 MB for each second. Past either bound, the oldest expires.
+# Unfinished uploads have the same bounds again, to themselves.
 max_replays: 200
 replays_mb: 12000
 

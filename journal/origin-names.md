@@ -87,3 +87,40 @@ that order. Three runs in ten now end with that order, and it is caught in 368 s
 **Left as it is.** An origin with a disk of its own is ready when its peer is down, though it cannot know what it lacks.
 Waiting would keep the only origin unready for as long as the other is being repaired. `kestrel status` compares the two
 instead, and says whose disk must be kept.
+
+## Four faults that the second attack left
+
+**Uploads that are given up filled the disk.** Only whole replays counted toward the limits.
+
+| Option | Why not, or why |
+|---|---|
+| Count them with the whole ones | An upload that never finishes would push out a confirmed replay. |
+| Delete any that is silent for 30 s | What looks unfinished may be whole on an origin that is away, and expiry reaches every origin. |
+| Only refuse new uploads | Safe, but a night of failed uploads would block the next day's until someone withdrew them. |
+| **Limits of their own. Expire while all origins are in touch, and refuse otherwise** | The price is a disk of up to twice `replays_mb`. |
+
+Without the condition that all origins are in touch, 37 seeds of 300 lost a finished replay. One window remains, since
+a cut takes up to 3 s to notice. An upload that is over the limits, has been silent for 30 s, and is finished on the other
+origin in just those seconds, is confirmed and then expires.
+
+**Rival encoders changed places when both origins restarted.** Live takes are not saved, so they were stamped afresh in
+the order heard, while links that stayed up kept the old stamps. Saving them fails with an empty disk. The encoder's own
+clock would keep a restarted encoder off the air for 6 s if it had gone back. Putting the order into the take's number
+leaves too few random bits. So the encoder keeps the stamp that the origins gave it. Our first thought was that this is
+enough, but an encoder that starts while both origins are down would then be stamped 1, so the wall clock is a floor. It
+orders no saved data.
+
+**A broken replay stayed listed**: for 30 s on a link that never heard of the damaged seq, and for good on one that had.
+Telling links that it has expired would need no new field, but one passing read error would then end every viewing and
+empty the caches. So it is a flag that only the list heeds. Peers cannot be told that the seq is gone, or one with an empty
+disk would call itself ready. With three origins the simulation showed that a peer that had failed could be asked again
+and again before the third, so it now waits its turn.
+
+**A short name could be withdrawn falsely.** If this origin's own replay of that name was already removed, the call
+succeeded, though the absent origin had another. And the refusal sent operators to the links for a full name, which links
+do not list. The command could look the take up itself, but the links' public port is on the fans' network, with
+another certificate. Not built: the refusal says how to do it.
+
+These changes shifted the simulation's orders, and one seed in 5,000 then showed an older fault. An origin with an empty
+disk relied on its peer to stamp its new replay above the peer's older ones. The peer lost its disk first, and the newest
+replay expired. An origin now widens the stamps of its own pending replays when a peer's list brings one that it had missed.

@@ -56,12 +56,15 @@ type withdrawCmd struct {
 
 func (c *withdrawCmd) Run(ctx context.Context) error {
 	return c.callOrigins(func(client *ingest.Client) error {
-		savedOn, err := client.Withdraw(ctx, c.Name)
+		w, err := client.Withdraw(ctx, c.Name)
 		if err != nil {
 			return err
 		}
-		fmt.Printf("%s: withdrawn on %s\n", c.Name, strings.Join(savedOn, " and "))
-		warnAbsent(client, savedOn, "it will hear of this from the other origins, or from any link that is running now")
+		fmt.Printf("%s: withdrawn on %s\n", strings.Join(w.FullNames, ", "), strings.Join(w.SavedOn, " and "))
+		warnAbsent(client, w.SavedOn, "it will hear of this from the other origins, or from any link that is running now")
+		if w.Doubt != "" {
+			fmt.Fprintln(os.Stderr, "warning:", w.Doubt)
+		}
 		return nil
 	})
 }

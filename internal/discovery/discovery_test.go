@@ -93,6 +93,18 @@ func TestAPhoneThatWaitsHearsOfAReplayAtOnce(t *testing.T) {
 	})
 }
 
+func TestABrokenReplayIsNotListed(t *testing.T) {
+	var c catalogue
+	c.add("goal")
+	c.add("save")
+	d, _ := c.Describe("save")
+	d.Broken = true
+	c.Store("save", d)
+	if p, _ := ask[Programme](t, mount(&c), ""); len(p.Feeds) != 1 || p.Feeds[0].Name != "goal" {
+		t.Errorf("it lists %v", p.Feeds)
+	}
+}
+
 func TestOnlyTheOriginsInitSegmentIsTaken(t *testing.T) {
 	honest, altered, swapped := &catalogue{}, &catalogue{}, &catalogue{}
 	honest.add("camera")

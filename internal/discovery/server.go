@@ -155,10 +155,10 @@ func (s *Server) recall(version string) (Programme, bool) {
 	return Programme{}, false
 }
 
-// feeds yields the catalogue's feeds that have pictures.
+// feeds yields the catalogue's feeds that have pictures, and can be played to the end.
 func (s *Server) feeds(yield func(Feed) bool) {
 	for name, d := range s.catalogue.Feeds() {
-		if len(d.Renditions) > 0 && !yield(Feed{Name: name, Take: d.Take, Title: cmp.Or(d.Title, d.Feed), Length: d.Length, Created: d.Created.UTC()}) {
+		if len(d.Renditions) > 0 && !d.Broken && !yield(Feed{Name: name, Take: d.Take, Title: cmp.Or(d.Title, d.Feed), Length: d.Length, Created: d.Created.UTC()}) {
 			return
 		}
 	}

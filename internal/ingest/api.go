@@ -19,11 +19,15 @@ type Feed struct {
 	Length int `json:"length,omitempty"`
 	// Inits holds each rung's CMAF header. Without them the segments are opaque bytes.
 	Inits [][]byte `json:"inits,omitempty"`
+	// Stamp is the highest that any origin has Declared for this live take. A Client fills it in.
+	Stamp uint64 `json:"stamp,omitempty"`
 }
 
 // Declared answers a declaration.
 type Declared struct {
 	FullName string `json:"full_name"`
+	// Stamp orders a live take among its feed's others. Origins lose it when they all restart, so the encoder keeps it.
+	Stamp uint64 `json:"stamp,omitempty"`
 }
 
 // NewTake draws the number of a new take.
@@ -67,6 +71,16 @@ type Replay struct {
 	Seconds  int    `json:"seconds"`
 	// SavedOn names the origins that have it safely on disk.
 	SavedOn []string `json:"saved_on"`
+}
+
+// Withdrawal confirms DELETE /v1/feeds/NAME.
+type Withdrawal struct {
+	// FullNames are the takes that are withdrawn.
+	FullNames []string `json:"full_names"`
+	// SavedOn names the origins that have that safely on disk.
+	SavedOn []string `json:"saved_on"`
+	// Doubt, unless it is empty, says why another origin may still have the replay that was meant, and what to do.
+	Doubt string `json:"doubt,omitempty"`
 }
 
 // Refusal is an origin's no, with its HTTP status.

@@ -47,13 +47,14 @@ type Client struct {
 	end     context.CancelFunc
 	calls   sync.WaitGroup
 
-	mu   sync.Mutex
-	runs map[string]run // by short name
+	mu     sync.Mutex
+	runs   map[string]run      // by short name
+	stamps map[media.ID]uint64 // of live takes
 }
 
 // New makes a client for the venue's origins.
 func New(v *venue.Venue, config *tls.Config) *Client {
-	c := &Client{origins: v.Origins, runs: map[string]run{}, http: &http.Client{Transport: &http.Transport{
+	c := &Client{origins: v.Origins, runs: map[string]run{}, stamps: map[media.ID]uint64{}, http: &http.Client{Transport: &http.Transport{
 		TLSClientConfig:     config,
 		TLSHandshakeTimeout: callTime,
 		MaxIdleConnsPerHost: 256,
@@ -99,7 +100,7 @@ func (c *Client) takeOf(f Feed) media.ID {
 func (c *Client) send(ctx context.Context, f Feed, call func(context.Context, venue.Origin, media.ID) error) error {
 	id := c.takeOf(f)
 	_, err := ask(ctx, c, 0, func(ctx context.Context, o venue.Origin) (any, error) {
-		err := c.callJSON(ctx, o, http.MethodPut, feedURL(id.String()), f, nil)
+		err := c.declare(ctx, o, id, f)
 		if err == nil {
 			err = call(ctx, o, id)
 		}
@@ -110,6 +111,20 @@ func (c *Client) send(ctx context.Context, f Feed, call func(context.Context, ve
 		}
 		return nil, err
 	})
+	return err
+}
+
+func (c *Client) declare(ctx context.Context, o venue.Origin, id media.ID, f Feed) error {
+	c.mu.Lock()
+	f.Stamp = c.stamps[id]
+	c.mu.Unlock()
+	var declared Declared
+	err := c.callJSON(ctx, o, http.MethodPut, feedURL(id.String()), f, &declared)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if declared.Stamp > c.stamps[id] {
+		c.stamps[id] = declared.Stamp
+	}
 	return err
 }
 
@@ -211,11 +226,20 @@ func (c *Client) findFootage(ctx context.Context, cut *Cut) error {
 	return nil
 }
 
-// Withdraw takes a feed off the origins, and so off the links. It names the origins that have saved the withdrawal.
-func (c *Client) Withdraw(ctx context.Context, name string) (savedOn []string, err error) {
-	return ask(ctx, c, grace, func(ctx context.Context, o venue.Origin) (string, error) {
-		return o.Name, c.callJSON(ctx, o, http.MethodDelete, feedURL(name), nil, nil)
+// Withdraw takes a feed off the origins, and so off the links.
+func (c *Client) Withdraw(ctx context.Context, name string) (all Withdrawal, err error) {
+	answers, err := ask(ctx, c, grace, func(ctx context.Context, o venue.Origin) (w Withdrawal, err error) {
+		err = c.callJSON(ctx, o, http.MethodDelete, feedURL(name), nil, &w)
+		return w, err
 	})
+	for _, w := range answers {
+		all.FullNames, all.SavedOn = append(all.FullNames, w.FullNames...), append(all.SavedOn, w.SavedOn...)
+		if len(answers) < len(c.origins) {
+			all.Doubt = cmp.Or(all.Doubt, w.Doubt)
+		}
+	}
+	all.FullNames = slices.Compact(slices.Sorted(slices.Values(all.FullNames)))
+	return all, err
 }
 
 // Absent names the origins that are not among those that have saved something.

@@ -115,7 +115,11 @@ func (o *origin) serveDeclare(r *http.Request) (int, any, error) {
 	if id.Take == 0 {
 		id.Take = ingest.NewTake()
 	}
-	return http.StatusOK, ingest.Declared{FullName: id.String()}, o.declare(r.Context(), id, f)
+	declared, err := ingest.Declared{FullName: id.String()}, o.declare(r.Context(), id, f)
+	if f.Length == 0 {
+		o.look(func(time.Time) { d, _ := o.catalog.Description(id); declared.Stamp = d.Stamps.High })
+	}
+	return http.StatusOK, declared, err
 }
 
 func (o *origin) servePut(r *http.Request) (int, any, error) {
@@ -208,5 +212,10 @@ func (o *origin) serveWithdraw(r *http.Request) (_ int, _ any, err error) {
 	if err != nil {
 		return 0, nil, err
 	}
-	return http.StatusOK, nil, o.await(r.Context(), func(time.Time) (bool, error) { return o.catalog.Removed(takes) })
+	withdrawal := ingest.Withdrawal{SavedOn: []string{o.node.Name}}
+	o.look(func(time.Time) { withdrawal.Doubt = o.catalog.Doubt(name) })
+	for _, id := range takes {
+		withdrawal.FullNames = append(withdrawal.FullNames, id.String())
+	}
+	return http.StatusOK, withdrawal, o.await(r.Context(), func(time.Time) (bool, error) { return o.catalog.Removed(takes) })
 }

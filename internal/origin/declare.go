@@ -15,6 +15,8 @@ import (
 const (
 	maxTitleBytes   = 200
 	maxReplayLength = 300
+	// maxStamp leaves room above a mistyped stamp, in numbers that any reader of JSON keeps exact.
+	maxStamp = 1 << 52
 )
 
 // declare checks a declaration, and makes its take known.
@@ -22,6 +24,8 @@ func (o *origin) declare(ctx context.Context, id media.ID, f ingest.Feed) (err e
 	d := media.Description{Feed: id.Feed, Take: id.Take, Title: f.Title, Kind: media.Live, Length: f.Length, Created: time.Now()}
 	if f.Length != 0 {
 		d.Kind = media.Replay
+	} else {
+		d.Stamps.High = min(f.Stamp, maxStamp)
 	}
 	switch _, camera := o.node.Venue().Feed(id.Feed); {
 	case !plan.ValidName(id.Feed):

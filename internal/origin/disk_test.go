@@ -370,3 +370,35 @@ func TestWithdrawingAReplayDeletesItsDamagedFilesToo(t *testing.T) {
 		t.Error("the file is still there")
 	}
 }
+
+func TestAReplayWithNoGoodCopyIsBrokenUntilOneReturns(t *testing.T) {
+	for name, damage := range map[string]func([]byte) []byte{
+		"in the video": func(b []byte) []byte { return append(b[:len(b)-1:len(b)-1], ^b[len(b)-1]) },
+		"in the label": func(b []byte) []byte { return b[:20] },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := rig.New(t, 1, nil)
+			r.StartOrigins()
+			film(t, r, "main", 0, 0)
+			goal := cut(t, r, "goal", "main").Name
+			file := func(o string) string { return filepath.Join(r.Dir(o), node.DataFolder, "goal@1.kestrel") }
+			waitForSaved(t, r, "o0", "goal")
+			waitForSaved(t, r, "o1", "goal")
+			good, err := os.ReadFile(file("o1"))
+			rig.Must(t, err)
+			for _, o := range []string{"o0", "o1"} {
+				r.Stop(o)
+				rig.Must(t, os.WriteFile(file(o), damage(good), 0o600))
+			}
+			r.Launch("o0", origin.Run)
+			r.Launch("o1", origin.Run)
+			l := r.StartLink(0, nil)
+			waitFor(t, "the link knows that it is broken", func() bool { d, _ := l.Describe(goal); return d.Broken })
+			wantServed(t, l, goal, 0, r.Rungs(0, 0))
+			rig.Must(t, os.WriteFile(file("o1"), good, 0o600))
+			waitFor(t, "the link knows that it is mended", func() bool { d, ok := l.Describe(goal); return ok && !d.Broken })
+			wantServed(t, l, goal, 1, r.Rungs(1, 0))
+		})
+	}
+}

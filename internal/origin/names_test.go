@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -35,6 +36,18 @@ func cut(t *testing.T, r *rig.Rig, name, feed string, origins ...string) ingest.
 	replay, err := r.Client(node.OperatorFolder, origins...).Cut(t.Context(), ingest.Cut{Name: name, Feed: feed, Seconds: 4})
 	rig.Must(t, err)
 	return replay
+}
+
+// cutApart has each origin make a replay of one name while the other is down, and leaves both down.
+func cutApart(t *testing.T, r *rig.Rig, name string) (names []string) {
+	t.Helper()
+	for salt, o := range []string{"o0", "o1"} {
+		r.Start(o, origin.Run)
+		film(t, r, "main", 0, byte(salt), o)
+		names = append(names, cut(t, r, name, "main", o).Name)
+		r.Stop(o)
+	}
+	return names
 }
 
 func waitFor(t *testing.T, what string, holds func() bool) {
@@ -131,13 +144,7 @@ func TestTwoCutsAtOnceNeverShareAName(t *testing.T) {
 func TestRivalsThatWereCutApartAreBothKeptUnderTheirFullNames(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 1, nil)
-	var names []string
-	for salt, o := range []string{"o0", "o1"} {
-		r.Start(o, origin.Run)
-		film(t, r, "main", 0, byte(salt), o)
-		names = append(names, cut(t, r, "goal", "main", o).Name)
-		r.Stop(o)
-	}
+	names := cutApart(t, r, "goal")
 	if names[0] == names[1] || slices.Contains(names, "goal") {
 		t.Fatalf("confirmed as %v", names)
 	}
@@ -235,8 +242,57 @@ func TestAReplayCanBeWithdrawnWhileTheOnlyOriginThatHasItIsDown(t *testing.T) {
 	operator := r.Client(node.OperatorFolder, "o1")
 	_, err := operator.Withdraw(t.Context(), "injury")
 	wantRefusal(t, err, http.StatusNotFound, "give its full name")
-	withdraw(t, operator, name)
+	if w, err := r.Client(node.OperatorFolder).Withdraw(t.Context(), name); err != nil || !strings.Contains(w.Doubt, "unchecked") {
+		t.Fatalf("withdrawn as %+v: %v", w, err)
+	}
 	waitFor(t, "the link drops it", func() bool { return l.Listing(name).Kind == 0 })
 	r.Start("o0", origin.Run)
 	waitForSeqs(t, r, "o0", "injury")
+}
+
+func TestAShortNameThatMayHaveARivalIsNeverSimplyWithdrawn(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 1, nil)
+	names := cutApart(t, r, "injury")
+	r.Start("o1", origin.Run)
+	operator := r.Client(node.OperatorFolder)
+	w, err := operator.Withdraw(t.Context(), "injury")
+	if err != nil || !slices.Equal(w.FullNames, names[1:]) || !strings.Contains(w.Doubt, "give its full name") {
+		t.Errorf("withdrawn as %+v: %v", w, err)
+	}
+	_, err = operator.Withdraw(t.Context(), "injury")
+	wantRefusal(t, err, http.StatusNotFound, "nothing was withdrawn")
+}
+
+func TestTheLaterOfTwoEncodersKeepsTheFeedWhenEveryOriginRestarts(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 1, nil)
+	r.StartOrigins()
+	earlier, later := ingest.Feed{Name: "main~000000000002"}, ingest.Feed{Name: "main~000000000001"}
+	encoders := []*ingest.Client{r.Client(node.EncoderFolder, "o0"), r.Client(node.EncoderFolder, "o1")}
+	send := func(seq int, feeds ...ingest.Feed) {
+		for _, f := range feeds {
+			for _, c := range encoders {
+				rig.Must(t, c.Put(t.Context(), f, seq, r.Rungs(seq, 0)))
+			}
+		}
+	}
+	send(0, earlier, later)
+	r.Stop("o0")
+	r.Stop("o1")
+	r.StartOrigins()
+	l, seq := r.StartLink(0, nil), 0
+	rig.Eventually(t, func() error {
+		seq++
+		send(seq, later, earlier)
+		for _, c := range encoders {
+			if all, err := c.Feeds(t.Context()); err != nil || all[0].FullName != later.Name {
+				return fmt.Errorf("an origin has %v: %w", all, err)
+			}
+		}
+		if l.Listing(earlier.Name).Kind == 0 || l.Listing("main").Take != 1 {
+			return fmt.Errorf("the link has take %v", l.Listing("main").Take)
+		}
+		return nil
+	})
 }

@@ -67,9 +67,9 @@ func wantServed(t *testing.T, l rig.Link, feed string, seq int, rungs [][]byte) 
 
 func withdraw(t *testing.T, c *ingest.Client, name string) (savedOn []string) {
 	t.Helper()
-	savedOn, err := c.Withdraw(t.Context(), name)
+	w, err := c.Withdraw(t.Context(), name)
 	rig.Must(t, err)
-	return savedOn
+	return w.SavedOn
 }
 
 func wantRefusal(t *testing.T, err error, status int, words string) {
@@ -156,6 +156,19 @@ func TestTheWindowAndTheReplaysAreBounded(t *testing.T) {
 	})
 	_, err := encoder.Cut(t.Context(), ingest.Cut{Name: "a", Feed: "main", Seconds: 2})
 	wantRefusal(t, err, http.StatusConflict, "taken")
+}
+
+func TestUploadsThatAreGivenUpCannotFillTheDiskWhileAnOriginIsAway(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 1, func(v *venue.Venue) { v.MaxReplays = 1 })
+	r.Start("o0", origin.Run)
+	encoder := r.Client(node.EncoderFolder, "o0")
+	upload := func(name string, seq int) error {
+		return encoder.Put(t.Context(), ingest.Feed{Name: name, Length: 2}, seq, r.Rungs(seq, 0))
+	}
+	rig.Must(t, errors.Join(upload("a", 0), upload("b", 0)))
+	wantRefusal(t, upload("c", 0), http.StatusInsufficientStorage, "unfinished replays")
+	rig.Must(t, upload("b", 1))
 }
 
 func TestMemoryAndDiskAreBoundedInBytes(t *testing.T) {

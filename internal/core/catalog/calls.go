@@ -18,7 +18,11 @@ const (
 	maxLeap = 1800
 )
 
-// Declare makes a take known. Declaring it again changes nothing.
+// Declare makes a take known. Declaring it again changes nothing, but that a live take may bring a higher stamp.
+//
+// Origins do not save live takes, so the order of a camera's rival encoders would be lost when all origins restart. Each
+// encoder therefore keeps the stamp that it was given, and brings it whenever it declares its take. One that brings none
+// has just started, and is stamped above its rivals. The wall clock is only a floor, for rivals that are not known here yet.
 func (c *Catalog) Declare(now time.Time, d media.Description) error {
 	// A camera has any number of takes, and a replay shares its name with nothing.
 	rivals := c.feeds[d.Feed]
@@ -31,6 +35,7 @@ func (c *Catalog) Declare(now time.Time, d media.Description) error {
 	case t != nil && !t.SameMedia(d):
 		return refuse(ErrConflict, "%v has other headers, or another length: declare a new take", d.ID())
 	case t != nil:
+		c.raise(t, media.Description{Stamps: d.Stamps})
 		return nil
 	case rival >= 0:
 		return refuse(ErrConflict, "the name %s is taken, by %v", d.Feed, rivals[rival].ID())
@@ -39,8 +44,15 @@ func (c *Catalog) Declare(now time.Time, d media.Description) error {
 	case d.Kind == media.Live && c.liveTakes() >= maxLiveTakes:
 		return refuse(ErrConflict, "there are %d live feeds already: withdraw one", maxLiveTakes)
 	}
-	d.Stamps = media.Stamps{Low: c.clock + 1, High: c.clock + 1}
-	c.add(now, d)
+	if d.Kind == media.Replay {
+		d.Stamps = media.Stamps{Low: c.clock + 1, High: c.clock + 1}
+	} else if d.Stamps.High == 0 {
+		d.Stamps.High = uint64(max(1, d.Created.UnixMilli()))
+		for _, t := range rivals {
+			d.Stamps.High = max(d.Stamps.High, t.Stamps.High+1)
+		}
+	}
+	c.own = append(c.ownPending(), c.add(now, d))
 	return nil
 }
 
@@ -188,21 +200,19 @@ func (c *Catalog) Name(id media.ID) (name media.ID, final bool, err error) {
 // Withdraw removes a take for ever. A camera's short name removes all of its takes. It returns those that it removed,
 // now or earlier, for Removed. A full name may be of a replay that only an absent peer has, and that links still show.
 func (c *Catalog) Withdraw(now time.Time, name media.ID) (removed []media.ID, err error) {
-	if c.find(name) == nil && !slices.ContainsFunc(c.feeds[name.Feed], isLive) && !c.inTouch() {
-		if name.Take != 0 {
-			c.learn(now, media.Description{Feed: name.Feed, Take: name.Take, Kind: media.Replay, Removal: media.Withdrawn})
-		} else if len(c.feeds[name.Feed]) == 0 {
-			return nil, refuse(ErrUnknown, "there is no feed %q here. If an origin that is away has it, give its full name, which links list at /v1/feeds?all", name.Feed)
-		}
+	if name.Take != 0 && c.find(name) == nil && !slices.ContainsFunc(c.feeds[name.Feed], isLive) && !c.inTouch() {
+		c.learn(now, media.Description{Feed: name.Feed, Take: name.Take, Kind: media.Replay, Removal: media.Withdrawn})
 	}
 	takes := slices.Clone(c.feeds[name.Feed])
 	if t := c.find(name); t != nil && (name.Take != 0 || t.Kind == media.Replay) {
 		takes = []*take{t}
 	} else if t != nil {
 		takes = slices.DeleteFunc(takes, isReplay)
-	} else if name.Take != 0 || len(takes) == 0 || slices.ContainsFunc(takes, isKept) {
+	} else if name.Take != 0 || slices.ContainsFunc(takes, isKept) {
 		_, err := c.lookUp(name)
 		return nil, err
+	} else if !slices.ContainsFunc(takes, ownsName) { // those that were removed earlier need not be the one that is meant
+		return nil, refuse(ErrUnknown, "nothing was withdrawn: no feed %s is left here. %s", name, byFullName(name))
 	}
 	for _, t := range takes {
 		c.raise(t, media.Description{Removal: media.Withdrawn})
@@ -210,6 +220,26 @@ func (c *Catalog) Withdraw(now time.Time, name media.ID) (removed []media.ID, er
 	}
 	c.tellAll()
 	return removed, nil
+}
+
+// ownsName tells whether a take's short name is known to be its own, whatever an origin that is away holds.
+func ownsName(t *take) bool { return isLive(t) || t.Claim == media.Settled }
+
+func byFullName(name media.ID) string {
+	return fmt.Sprintf("If an origin that is away has a replay called %[1]s, give its full name: kestrel replay printed it, "+
+		"and so does printf '%[1]s~%%012x' TAKE, with the take that any link lists at /v1/feeds?all", name.Feed)
+}
+
+// Doubt follows Withdraw. It says why the replay that was meant may still be on an origin that has not confirmed, and is
+// empty if it cannot be.
+func (c *Catalog) Doubt(name media.ID) string {
+	switch {
+	case name.Take == 0 && !slices.ContainsFunc(c.feeds[name.Feed], ownsName):
+		return fmt.Sprintf("the name %s was never settled, so it may have been used twice. %s", name, byFullName(name))
+	case name.Take != 0 && isReplay(c.find(name)) && c.find(name).Length == 0:
+		return fmt.Sprintf("%v was not known here, so the name is unchecked: see that the replay has left the links' list", name)
+	}
+	return ""
 }
 
 // Removed is Saved for a withdrawal.
@@ -248,7 +278,7 @@ func (c *Catalog) status(t *take) Status {
 	return Status{Description: t.Description, Current: current, Seqs: t.heldSeqs(), Saved: t.whole(), Newest: t.newest}
 }
 
-// Statuses lists every replay and each camera's current take, the oldest first.
+// Statuses lists every replay, the oldest first, and each camera's current take.
 func (c *Catalog) Statuses() (all []Status) {
 	for _, t := range slices.SortedFunc(slices.Values(c.kept), byOrder) {
 		if s := c.status(t); s.Current || t.Kind == media.Replay {

@@ -57,12 +57,13 @@ type Config struct {
 type Catalog struct {
 	config  Config
 	started time.Time
-	clock   uint64 // the highest stamp of any take known
+	clock   uint64 // the highest stamp of any replay known
 
 	feeds map[string][]*take // every take, removed or not
 	kept  []*take            // those that are not removed
-	// These three lists keep the work for each event from growing with the catalog. Each is a superset, pruned on use.
+	// These four lists keep the work for each event from growing with the catalog. Each is a superset, pruned on use.
 	dirty   []*take // those whose description must be written
+	own     []*take // pending replays that were made here, or read from the disk
 	lacking []*set  // those that are absent or unreadable
 	hot     []*set  // replays' seqs with bytes in memory
 
@@ -86,6 +87,8 @@ type take struct {
 	floor  int       // a live take's seqs under this have left the window
 	newest time.Time // when its newest seq was published, by any origin
 	active time.Time // when it was first known, or last gained a seq
+	// idleRounds counts the rounds of expiry since an unfinished replay last gained a seq.
+	idleRounds int
 
 	named   bool     // some description of it is on the disk
 	write   write    // of the present description
@@ -124,7 +127,9 @@ type set struct {
 	copyAt  time.Time // the earliest that it is fetched from a peer
 	// heldBy is, for each peer, the number of the connection on which it announced the seq, or 0.
 	heldBy []int
-	missed bool // a peer already had it when a connection began
+	// failedAt tells, for each peer, whether it has failed to give a replay's seq since it last announced it.
+	failedAt []bool
+	missed   bool // a peer already had it when a connection began
 }
 
 func (s *set) held() bool { return s != nil && s.state != absent }
@@ -199,16 +204,18 @@ func (c *Catalog) learn(now time.Time, d media.Description) *take {
 	return t
 }
 
-// raise merges what is now known of a take.
+// raise merges what is now known of a take. Whether it is broken is left to broken.go.
 func (c *Catalog) raise(t *take, to media.Description) {
-	if t.Merge(to) {
+	if to.Broken = t.Broken; t.Merge(to) {
 		c.changed(t)
 	}
 }
 
 // changed follows every change of a description.
 func (c *Catalog) changed(t *take) {
-	c.clock = max(c.clock, t.Stamps.High)
+	if isReplay(t) {
+		c.clock = max(c.clock, t.Stamps.High)
+	}
 	if !isKept(t) && t.sets != nil {
 		c.release(t)
 	}
@@ -248,8 +255,8 @@ func (c *Catalog) know(now time.Time, t *take, a media.Announcement) *set {
 	if s != nil {
 		return s
 	}
-	s = &set{Announcement: a, take: t, wholes: make([]*media.Whole, len(a.Sizes)), heldBy: make([]int, len(c.peers))}
-	t.sets[a.Seq], c.lacking = s, append(c.lacking, s)
+	s = &set{Announcement: a, take: t, wholes: make([]*media.Whole, len(a.Sizes)), heldBy: make([]int, len(c.peers)), failedAt: make([]bool, len(c.peers))}
+	t.sets[a.Seq], t.idleRounds, c.lacking = s, 0, append(c.lacking, s)
 	if t.Kind == media.Live {
 		if now.Sub(t.active) >= media.OffAir {
 			c.describe(t) // subscribers may have forgotten it

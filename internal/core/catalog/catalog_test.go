@@ -80,18 +80,58 @@ func TestWithAFullDiskTheNewestReplaysPlayFromBoundedMemoryAndTheSavedOnesStay(t
 
 // An origin with an empty disk makes a replay while its peer is down. It then hears the peer, which does not hear it.
 func TestAReplayMadeOnAnEmptyDiskOutlastsTheOlderOnesThatItThenCopies(t *testing.T) {
-	config := alone().config
-	config.Peers = []string{"o1"}
-	c := loaded(config)
-	err := put(c, "goal", 1, now, nil)
-	c.Connected(0)
-	for i, name := range []string{"a", "b", "c"} {
-		stamps := media.Stamps{Low: uint64(100 + i), High: uint64(100 + i)}
-		d := media.Description{Feed: name, Take: 1, Kind: media.Replay, Length: 1, Stamps: stamps, Claim: media.Settled}
-		err = errors.Join(err, c.Described(now, 0, d, true), put(c, name, 1, now, nil))
+	for _, claim := range []media.Claim{media.Settled, media.Pending} {
+		config := alone().config
+		config.Peers = []string{"o1"}
+		c := loaded(config)
+		err := put(c, "goal", 1, now, nil)
+		c.Connected(0)
+		for i, name := range []string{"a", "b", "c"} {
+			stamps := media.Stamps{Low: uint64(100 + i), High: uint64(100 + i)}
+			d := media.Description{Feed: name, Take: 1, Kind: media.Replay, Length: 1, Stamps: stamps, Claim: claim}
+			err = errors.Join(err, c.Described(now, 0, d, true), put(c, name, 1, now, nil))
+		}
+		if got := fmt.Sprint(held(c)); err != nil || !strings.Contains(got, "goal[0]") {
+			t.Errorf("with claim %d it holds %s: %v", claim, got, err)
+		}
 	}
-	if got := fmt.Sprint(held(c)); err != nil || !strings.Contains(got, "goal[0]") {
-		t.Errorf("it holds %s: %v", got, err)
+}
+
+// begin sends the first of a replay's two seqs, as an upload does.
+func begin(c *Catalog, name string) error {
+	id, bytes := media.ID{Feed: name, Take: 1}, make([]byte, seqBytes)
+	if err := errors.Join(c.Declare(now, media.Description{Feed: name, Take: 1, Kind: media.Replay, Length: 2}), c.Room(id)); err != nil {
+		return err
+	}
+	return c.Publish(now, []*media.Whole{{Manifest: media.Describe(id.Ref(0, 0), bytes), Bytes: bytes}})
+}
+
+func TestUnfinishedReplaysAreBoundedAndPushOutOnlyEachOther(t *testing.T) {
+	for name, limit := range map[string]func(*Limits){
+		"in number": func(l *Limits) { l.Replays = 2 },
+		"in bytes":  func(l *Limits) { l.Replays, l.ReplayBytes = 100, 2*seqBytes },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := alone()
+			limit(&c.config.Limits)
+			if err := errors.Join(put(c, "goal", 2, now, nil), begin(c, "a"), begin(c, "b"), begin(c, "c")); err != nil {
+				t.Fatal(err)
+			}
+			// An origin that wakes from a pause has yet to hear what its peers were sent meanwhile.
+			c.Tick(now.Add(time.Hour), c.config.Limits)
+			if err := begin(c, "d"); !errors.Is(err, ErrNotSaved) || !strings.Contains(err.Error(), "withdraw some, such as a~") {
+				t.Errorf("an upload over the limit: %v", err)
+			}
+			for range patience {
+				c.expire()
+			}
+			if got := fmt.Sprint(held(c)); !strings.HasPrefix(got, "[goal[0 1] ") || strings.Contains(got, " a[") || !strings.Contains(got, "c[0]") {
+				t.Errorf("it holds %s", got)
+			}
+			if err := begin(c, "d"); err != nil {
+				t.Errorf("once there is room: %v", err)
+			}
+		})
 	}
 }
 

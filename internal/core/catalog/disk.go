@@ -99,7 +99,7 @@ func (c *Catalog) Wrote(now time.Time, w Write, err error) {
 
 // found notes that a description is on the disk. The take may have changed since it was written.
 func (c *Catalog) found(t *take, onDisk media.Description) {
-	if t.named, t.write.due = true, false; onDisk.Merge(t.Description) {
+	if t.named, t.write.due, onDisk.Broken = true, false, t.Broken; onDisk.Merge(t.Description) {
 		c.rewrite(t)
 	} else {
 		c.vouch(t)
@@ -144,6 +144,7 @@ func (c *Catalog) knowsDisk() bool { return c.loaded && len(c.unread) == 0 }
 // Restore takes in a description that was read from the disk. It may come late, if its file was at first unreadable.
 func (c *Catalog) Restore(now time.Time, d media.Description) {
 	t := c.learn(now, d)
+	c.own = append(c.own, t)
 	c.early = slices.DeleteFunc(c.early, func(other *take) bool { return other == t })
 	for _, newer := range c.early {
 		c.raise(newer, media.Description{Stamps: media.Stamps{High: d.Stamps.High + 1}})
@@ -200,6 +201,10 @@ func (c *Catalog) Checked(now time.Time, id media.ID, seq int, err error) {
 	switch s := c.setOf(id, seq); {
 	case s == nil || s.state != saved && s.state != unreadable:
 	case err == nil:
+		if s.state == unreadable { // a peer may have taken the replay for broken, and told the links
+			c.announce(s.Announcement)
+			c.describe(s.take)
+		}
 		s.state, s.checkAt = saved, now.Add(checkEvery)
 	default:
 		s.checkAt = now.Add(retryAfter)

@@ -54,6 +54,12 @@ func (c *Catalog) Lost(now time.Time, from int) {
 // Described takes in a peer's description. It fails if the peer has other media under the same full name, which takes
 // an encoder that has broken the rule to draw a new take.
 func (c *Catalog) Described(now time.Time, from int, d media.Description, saved bool) error {
+	if d.Kind == media.Replay && d.Removal == media.Kept && c.peers[from].listing && c.find(d.ID()) == nil {
+		// It may be older than those that were made here meanwhile. The peer stamps those above it, unless it loses its disk first.
+		for _, t := range c.ownPending() {
+			c.raise(t, media.Description{Stamps: media.Stamps{High: d.Stamps.Low}})
+		}
+	}
 	switch t := c.find(d.ID()); {
 	case d.Removal != media.Kept:
 	case t == nil && d.Kind == media.Replay && d.Claim == media.Pending:
@@ -63,12 +69,20 @@ func (c *Catalog) Described(now time.Time, from int, d media.Description, saved 
 		return refuse(ErrConflict, "%v has other headers here", d.ID())
 	}
 	t := c.learn(now, d)
+	if d.Broken { // the peer may know of a damaged file that it never could announce
+		c.setBroken(t, !t.playable())
+	}
 	if saved {
 		t.savedBy[from] = saving{name: true, settled: d.Claim == media.Settled}
 	}
 	c.settle(t)
 	c.tellAll()
 	return nil
+}
+
+func (c *Catalog) ownPending() []*take {
+	c.own = slices.DeleteFunc(c.own, func(t *take) bool { return !isKept(t) || !isReplay(t) || t.Claim != media.Pending })
+	return c.own
 }
 
 // settle decides a replay's claim to its short name, once every origin has the claim on its disk.
@@ -109,7 +123,7 @@ func (c *Catalog) Announced(now time.Time, from int, a media.Announcement) error
 	if a.Born.Before(s.Born) {
 		s.Born = a.Born
 	}
-	s.heldBy[from], s.missed, s.copyAt = p.connection, p.listing, a.Born.Add(copyAfter)
+	s.heldBy[from], s.failedAt[from], s.missed, s.copyAt = p.connection, false, p.listing, a.Born.Add(copyAfter)
 	return nil
 }
 
@@ -179,7 +193,11 @@ func (c *Catalog) NextCopy(now time.Time, from int) (media.Announcement, bool) {
 	var best *set
 	room := c.loaded && c.unsavedBytes() < c.config.Limits.MemoryBytes/2
 	for _, s := range c.lacks() {
-		wanted := s.heldBy[from] != 0 && !now.Before(s.copyAt) && (room || s.take.Kind == media.Live)
+		due := s.copyAt
+		if s.failedAt[from] && s.readable() { // so that a third origin has its turn
+			due = due.Add(copyAgain)
+		}
+		wanted := s.heldBy[from] != 0 && !now.Before(due) && (room || s.take.Kind == media.Live)
 		if wanted && (best == nil || sooner(s, best) < 0) {
 			best = s
 		}
@@ -203,6 +221,8 @@ func sooner(a, b *set) int {
 func (c *Catalog) Missing(from int, a media.Announcement) {
 	if s := c.setOf(a.ID, a.Seq); s != nil && s.take.Kind == media.Live {
 		s.heldBy[from] = 0
+	} else if s != nil {
+		s.failedAt[from] = true
 	}
 }
 

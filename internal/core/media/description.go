@@ -22,19 +22,23 @@ type Description struct {
 	Kind  Kind
 	// Length is a replay's number of segments, and 0 for a live feed.
 	Length int
-	// Created is read from a wall clock, and is only for people to read.
+	// Created is read from a wall clock, and never orders replays.
 	Created time.Time
 	Stamps  Stamps
 	Claim   Claim
 	Removal Removal
+	// Broken says that the replay has a seq that no origin can read, so fans are not offered it. Damage can pass, so
+	// unlike the rest this is not saved, and the latest word on it holds.
+	Broken bool `json:"-"`
 	// Proof is an origin's signature on a Withdrawn take, with which a link can pass the withdrawal on.
 	Proof []byte `json:"-"`
 	// Renditions is by rung. It is nil for opaque bytes, and once the take is removed.
 	Renditions []Rendition
 }
 
-// Stamps date a take on the origins' logical clocks. An origin stamps a new take above every stamp that it knows, so the
+// Stamps date a replay on the origins' logical clocks. An origin stamps a new one above every stamp that it knows, so the
 // origins all give the same stamp unless they were apart. These are the lowest and the highest that it was given.
+// A live take has only High, which orders it among the takes of its own feed.
 type Stamps struct{ Low, High uint64 }
 
 // Claim is how far a replay has got in claiming its feed's short name.
@@ -103,8 +107,8 @@ func (d Description) SameMedia(other Description) bool {
 // Merge adds what another description of the same take knows, and tells whether that was anything new.
 func (d *Description) Merge(other Description) (changed bool) {
 	stamps := Stamps{min(d.Stamps.Low, cmp.Or(other.Stamps.Low, d.Stamps.Low)), max(d.Stamps.High, other.Stamps.High)}
-	changed = stamps != d.Stamps || other.Claim > d.Claim || other.Removal > d.Removal
-	d.Stamps, d.Claim, d.Removal = stamps, max(d.Claim, other.Claim), max(d.Removal, other.Removal)
+	changed = stamps != d.Stamps || other.Claim > d.Claim || other.Removal > d.Removal || other.Broken != d.Broken
+	d.Stamps, d.Claim, d.Removal, d.Broken = stamps, max(d.Claim, other.Claim), max(d.Removal, other.Removal), other.Broken
 	if d.Removal != Kept {
 		d.Title, d.Renditions = "", nil
 	}

@@ -70,7 +70,7 @@ type Candidate interface {
 //
 //   - A replay has the name once it is Settled. While it is Pending it has the name only if no other take is known,
 //     not even a removed one. So the name passes from a replay to nothing, but never to another replay.
-//   - Of a camera's takes, the latest to start has the name as soon as it has a segment, and until it goes off air.
+//   - Of a camera's takes, the latest to start, by its stamp, has the name as soon as it has a segment, and until it goes off air.
 func Current[T Candidate](takes []T) (current T, ok bool) {
 	var latest time.Time
 	for _, t := range takes {

@@ -107,6 +107,7 @@ func (m *Described) code(c *coder) {
 		count(c, &r.Height)
 	})
 	flag(c, &m.Saved)
+	flag(c, &d.Broken)
 }
 
 // Announced carries a media.Announcement.

@@ -305,6 +305,8 @@ func (j *judge) atRest(filled bool) {
 				// A link may have heard a replay settled by an origin that crashed before it saved that. The link then leaves it the name.
 				if t := k.directory.Find(s.ID().String()); t == nil || (k.directory.Name(t) == s.Feed) != (s.Current || t.Claim == media.Settled) {
 					j.breach("stuck: %s and %s differ on %v", k.name, o.name, s.ID())
+				} else if s.Saved && t.Broken {
+					j.breach("hidden: %s takes %v for broken", k.name, s.ID())
 				}
 			}
 		}

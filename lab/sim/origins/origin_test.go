@@ -184,6 +184,7 @@ func (o *origin) write(w catalog.Write) error {
 		o.disk.complete = true
 	case w.Description != nil:
 		d := *w.Description
+		d.Broken = false // it is not saved
 		if old, ok := o.disk.takes[d.ID()]; ok && slices.Contains(o.unread, file{d.ID(), described}) {
 			d.Merge(old) // the shelf writes beside a file that it cannot read, not over it
 		}
@@ -237,18 +238,25 @@ func (o *origin) declare(id media.ID, length int) error {
 	if length > 0 {
 		d.Kind = media.Replay
 	}
+	d.Stamps.High = o.stamps[id]
 	_, unknown := o.catalog.Description(id)
 	level := !slices.ContainsFunc(o.origins, func(o *origin) bool { return !o.vouches() })
 	err := o.catalog.Declare(o.now, d)
 	if err == nil && unknown != nil && length > 0 {
 		o.judge.made(o, d, level)
 	}
+	if d, _ := o.catalog.Description(id); length == 0 {
+		o.stamps[id] = max(o.stamps[id], d.Stamps.High)
+	}
 	return err
 }
 
 // put is an encoder's call for one seq.
 func (o *origin) put(id media.ID, length, seq int, content string) error {
-	if err := cmp.Or(o.declare(id, length), o.catalog.Publish(o.now, rungs(id, seq, content))); err != nil || length == 0 {
+	if err := cmp.Or(o.declare(id, length), o.catalog.Room(id)); err != nil {
+		return err
+	}
+	if err := o.catalog.Publish(o.now, rungs(id, seq, content)); err != nil || length == 0 {
 		return err
 	}
 	o.calls = append(o.calls, func() bool {

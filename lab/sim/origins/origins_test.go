@@ -68,6 +68,14 @@ func TestEveryMutantIsCaught(t *testing.T) {
 		{"links are answered before peers are heard", catalog + "news.go", "{Subscriber: to, link: link,", "{Subscriber: to,", "withdrawn, and back"},
 		{"links' word of a withdrawal is ignored", catalog + "peers.go", "c.learn(now, withdrawn)", "_ = now", "withdrawn, and back"},
 		{"unsaved replays have no bound", catalog + "calls.go", "&& !c.makeRoom(t, a.Bytes())", "&& false", "unbounded"},
+		{"unfinished replays never expire", catalog + "bounds.go", "t.idleRounds > patience", "false", "unbounded"},
+		{"unfinished replays expire while an origin is away", catalog + "bounds.go", "!p.inTouch || !p.whole", "false", "lost"},
+		{"uploads always have room", catalog + "bounds.go", "!c.givenUp(t)", "false", "unbounded"},
+		{"an encoder's stamp is ignored", catalog + "calls.go", "else if d.Stamps.High == 0 {", "else {", "the wrong encoder"},
+		{"a new encoder's stamp has no floor", catalog + "calls.go", "uint64(max(1, d.Created.UnixMilli()))", "1", "the wrong encoder"},
+		{"a copy that cannot be read counts", catalog + "peers.go", "s.failedAt[from] = true", "s.failedAt[from] = false", "listed"},
+		{"a replay is broken though an origin is away", catalog + "broken.go", "!c.loaded || !c.inTouch()", "!c.loaded", "hidden"},
+		{"a broken replay stays so", catalog + "broken.go", "t.Broken && t.playable()", "false", "hidden"},
 		{"a camera's first take keeps the name", segment + "take.go", "latest.Sub(newest) < OffAir && (best == nil || d.Compare(*best) > 0)", "(best == nil || newest.IsZero())", "stuck"},
 	} {
 		t.Run(m.name, func(t *testing.T) {

@@ -35,7 +35,8 @@ type world struct {
 	links    []*link
 	cutUntil map[[2]*origin]time.Time // news from the first does not reach the second
 	cameras  []*camera
-	names    int // of replays, used so far
+	stamps   map[media.ID]uint64 // that encoders keep for their takes
+	names    int                 // of replays, used so far
 	judge    *judge
 }
 
@@ -79,7 +80,7 @@ func rungs(id media.ID, seq int, content string) (wholes []*media.Whole) {
 // run plays one seed, until a promise breaks or the time is up.
 func run(seed uint64, story func(string, ...any)) *judge {
 	w := &world{random: rand.New(rand.NewPCG(seed, 0)), began: time.Unix(1e9, 0), story: story, cutUntil: map[[2]*origin]time.Time{}}
-	w.now, w.judge = w.began, newJudge(w)
+	w.now, w.judge, w.stamps = w.began, newJudge(w), map[media.ID]uint64{}
 	w.limits = catalog.Limits{
 		Ladder: ladder, WindowSeqs: 6, WindowBytes: 1 << 20,
 		Replays: pick(w, []int{3, 6, 100}), ReplayBytes: 1 << 20, MemoryBytes: pick(w, []int{6, 40}) * len(ladder) * segmentBytes,
@@ -123,6 +124,9 @@ func run(seed uint64, story func(string, ...any)) *judge {
 	w.pass(5*time.Second, false, func() {})
 	if w.judge.broken == nil {
 		w.judge.atRest(true)
+	}
+	if w.judge.broken == nil && !w.judge.damaged(false) {
+		pick(w, []func(){w.litter, w.rivalEncoders, w.damageEveryCopy})()
 	}
 	return w.judge
 }
