@@ -28,21 +28,20 @@ import (
 )
 
 // grab is a greedy phone on one link. It asks for the top rung over and over, due at once, until the time is up or the
-// link hangs up, and returns the bytes of video that it got. before goes ahead of all else.
-func (h *hall) grab(t *testing.T, link int, lasting time.Duration, before ...proto.Message) (bytes int) {
+// link hangs up, and returns the bytes of video that it got. The greeting goes with the dial.
+func (h *hall) grab(t *testing.T, link int, lasting time.Duration, greeting ...proto.Message) (bytes int) {
 	h.mu.Lock()
 	take, seq := h.fans[0].last.Take, h.fans[0].last.Seq
 	h.mu.Unlock()
-	ws, _, err := (&websocket.Dialer{TLSClientConfig: h.phoneTLS()}).Dial("wss://"+h.venue.Links[link].Public+proto.PathURL, nil)
+	dialer := websocket.Dialer{TLSClientConfig: h.phoneTLS(), Subprotocols: proto.Subprotocols(greeting...)}
+	ws, _, err := dialer.Dial("wss://"+h.venue.Links[link].Public+proto.PathURL, nil)
 	if err != nil {
 		t.Error(err)
 		return 0
 	}
 	defer ws.Close()
 	send := func(m proto.Message) { _ = ws.WriteMessage(websocket.BinaryMessage, proto.Append(nil, m)) } // the reader notices
-	for _, m := range append(before, &proto.Watch{Viewing: 1, Feed: "main"}) {
-		send(m)
-	}
+	send(&proto.Watch{Viewing: 1, Feed: "main"})
 	top := h.venue.Ladder.Top()
 	var asking sync.WaitGroup
 	defer asking.Wait()

@@ -2,10 +2,13 @@ package viewer
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
+	"net/url"
 	"strings"
 	"sync"
 	"time"
@@ -95,30 +98,51 @@ func (c *conn) dial(ctx context.Context, network, address string) (net.Conn, err
 	return newSocket(dialled)
 }
 
+// connect does the handshakes of TCP and TLS. They are not left to the WebSocket's dialer, which wants the greeting before
+// it starts, and would so miss a tap that comes during them.
+func (c *conn) connect(ctx context.Context, to *url.URL) (net.Conn, error) {
+	v, plain := c.viewer, to.Scheme == "ws"
+	port := cmp.Or(to.Port(), map[bool]string{true: "80", false: "443"}[plain])
+	socket, err := c.dial(ctx, "tcp", net.JoinHostPort(to.Hostname(), port))
+	if err != nil {
+		return nil, err
+	}
+	if c.report(func(now time.Duration) { v.phone.Accepted(now, c.path.Link) }); plain {
+		return socket, nil
+	}
+	config := cmp.Or(v.config.TLS, &tls.Config{MinVersion: tls.VersionTLS12}).Clone()
+	config.ServerName = cmp.Or(config.ServerName, to.Hostname())
+	secure := tls.Client(socket, config)
+	return secure, secure.HandshakeContext(ctx)
+}
+
 // serve makes one connection, and reads from it until it fails.
 func (c *conn) serve(ctx context.Context) error {
-	v := c.viewer
-	ws, response, err := (&websocket.Dialer{
-		NetDialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-			socket, err := c.dial(ctx, network, address)
-			if err == nil {
-				c.report(func(now time.Duration) { v.phone.Accepted(now, c.path.Link) })
-			}
-			return socket, err
-		},
-		TLSClientConfig: v.config.TLS,
-		ReadBufferSize:  1024, WriteBufferSize: 512,
-	}).DialContext(ctx, c.path.url(), nil)
+	to, err := url.Parse(c.path.url())
+	if err != nil {
+		return err
+	}
+	socket, err := c.connect(ctx, to)
+	if socket != nil {
+		defer socket.Close()
+	}
+	if err != nil {
+		return err
+	}
+	made := func(context.Context, string, string) (net.Conn, error) { return socket, nil }
+	dialer := websocket.Dialer{NetDialContext: made, NetDialTLSContext: made, ReadBufferSize: 1024, WriteBufferSize: 512}
+	if !c.report(func(now time.Duration) {
+		dialer.Subprotocols = proto.Subprotocols(c.viewer.phone.Greeting(now, c.path.Link)...)
+	}) {
+		return net.ErrClosed
+	}
+	ws, response, err := dialer.DialContext(ctx, to.String(), nil)
 	if err != nil {
 		return err
 	}
 	_ = response.Body.Close()
-	defer ws.Close()
 	ws.SetReadLimit(proto.MaxLinkFrame)
-	if !c.report(func(now time.Duration) {
-		c.ws = ws
-		v.phone.Opened(now, c.path.Link)
-	}) {
+	if !c.report(func(time.Duration) { c.ws = ws }) {
 		return net.ErrClosed
 	}
 	for err == nil {

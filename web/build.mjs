@@ -2,7 +2,7 @@
 //
 // Every folder with a main.ts is a bundle: dist/FOLDER/ gets main.js, and the folder's HTML, CSS and SVG files.
 import { existsSync, mkdirSync, readFileSync, readdirSync, rmSync, statSync, writeFileSync } from "node:fs";
-import { dirname, join, relative } from "node:path";
+import { basename, dirname, join, relative } from "node:path";
 import { buildSync } from "esbuild";
 
 function bundle(folder) {
@@ -17,7 +17,17 @@ function bundle(folder) {
     target: ["es2022", "safari16"],
     write: false,
   });
-  return outputFiles.map((file) => [relative(".", file.path), file.contents]);
+  const files = outputFiles.map((file) => [relative(".", file.path), file.contents]);
+  return folder === "fan" ? inlined(files) : files;
+}
+
+// Puts the style and the icon into the page. Links speak HTTP/1.1, so each would cost a phone a round trip or a handshake.
+function inlined(files) {
+  const text = (name) => Buffer.from(files.find(([path]) => basename(path) === name)[1]).toString();
+  const page = text("index.html")
+    .replace('<link rel="stylesheet" href="style.css" />', () => `<style>${text("style.css").trim()}</style>`)
+    .replaceAll("icon.svg", `data:image/svg+xml,${encodeURIComponent(text("icon.svg").trim())}`);
+  return [["dist/fan/index.html", Buffer.from(page)], ...files.filter(([path]) => path.endsWith(".js"))];
 }
 
 function stale(built) {

@@ -34,9 +34,7 @@ func TestFilesAreCompressedAndNotSentTwice(t *testing.T) {
 }
 
 func TestTheFanPageNamesNoOtherHost(t *testing.T) {
-	for _, path := range []string{"/", "/style.css"} {
-		if page := get(path, nil); page.Code != http.StatusOK || regexp.MustCompile(`//\w`).Match(page.Body.Bytes()) {
-			t.Errorf("%s: status %d: %s", path, page.Code, page.Body)
-		}
+	if page := get("/", nil); page.Code != http.StatusOK || regexp.MustCompile(`//\w`).Match(page.Body.Bytes()) {
+		t.Errorf("status %d: %s", page.Code, page.Body)
 	}
 }

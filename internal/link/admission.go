@@ -18,7 +18,7 @@ import (
 
 const (
 	// The lobby is the connections that have shown no ticket. Each viewer's page keeps one to each of two links, to
-	// follow the list of feeds, and needs a third now and then: to load, or for a path that has yet to say Hello.
+	// follow the list of feeds, and needs a third now and then: to load, or for a path that is in its handshake.
 	lobbyPerViewer, leastLobby = 3, 512
 	// maxHLSPerViewer bounds the HTTP connections that have shown one ticket. It allows as many again as may carry
 	// segments at once, for playlists.

@@ -15,7 +15,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
-// helloWithin is how long a connection may take to show its ticket, or to send a whole request.
+// helloWithin is how long a connection may take to send a whole request.
 const helloWithin = 10 * time.Second
 
 // serve accepts phones until ctx ends.

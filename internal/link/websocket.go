@@ -18,24 +18,26 @@ import (
 )
 
 var upgrader = websocket.Upgrader{
-	ReadBufferSize: 512, WriteBufferSize: 1024, HandshakeTimeout: helloWithin,
+	ReadBufferSize: 512, WriteBufferSize: 1024, HandshakeTimeout: helloWithin, Subprotocols: []string{proto.Subprotocol},
 	// A page from one link opens paths to the others. The ticket is in no cookie, so another site has none to ride on.
 	CheckOrigin: func(*http.Request) bool { return true },
 }
 
+// servePath opens the WebSocket even for a bad ticket: a browser shows its page the reason for a close, and nothing of an
+// HTTP error.
 func (l *link) servePath(w http.ResponseWriter, r *http.Request) {
 	ws, err := upgrader.Upgrade(w, r, nil)
 	if err != nil {
 		return // Upgrade has answered
 	}
-	go l.readPath(ws) // so that the HTTP server lets go of its buffers
+	go l.readPath(ws, proto.Greeting(websocket.Subprotocols(r))) // so that the HTTP server lets go of its buffers
 }
 
-func (l *link) readPath(ws *websocket.Conn) {
+func (l *link) readPath(ws *websocket.Conn, greeting []byte) {
 	out := &webSocket{ws: ws, socket: ws.NetConn().(*tls.Conn).NetConn().(*socket)}
 	defer out.close()
 	ws.SetReadLimit(proto.MaxPhoneFrame)
-	id, stamp, err := l.greet(ws)
+	id, stamp, rest, err := l.greet(greeting)
 	if err != nil {
 		reason := err.Error()
 		_ = ws.WriteControl(websocket.CloseMessage,
@@ -45,7 +47,7 @@ func (l *link) readPath(ws *websocket.Conn) {
 	out.socket.leaveLobby()
 	out.socket.stopBlocking()
 	var p *core.Path
-	l.arrive(id, func(now time.Duration) { p = l.core.Open(now, id, stamp, out) })
+	l.arrive(id, func(now time.Duration) { p = l.core.Open(now, id, stamp, out, rest...) })
 	defer l.tell(func(now time.Duration) { l.core.Closed(now, p) })
 	receive := func(messages ...proto.Message) (err error) {
 		l.tell(func(now time.Duration) { err = l.core.Receive(now, p, messages...) })
@@ -75,11 +77,15 @@ func (l *link) arrive(id plan.ViewerID, event func(now time.Duration)) {
 	})
 }
 
-func readFrame(ws *websocket.Conn) (messages []proto.Message, err error) {
+func readFrame(ws *websocket.Conn) ([]proto.Message, error) {
 	_, frame, err := ws.ReadMessage()
 	if err != nil {
 		return nil, err
 	}
+	return decode(frame)
+}
+
+func decode(frame []byte) (messages []proto.Message, err error) {
 	err = proto.Each(frame, func(m proto.Message) error {
 		messages = append(messages, m)
 		return nil
@@ -87,24 +93,18 @@ func readFrame(ws *websocket.Conn) (messages []proto.Message, err error) {
 	return messages, err
 }
 
-// greet reads a phone's Hello and checks its ticket.
-func (l *link) greet(ws *websocket.Conn) (id plan.ViewerID, stamp time.Duration, err error) {
-	_ = ws.SetReadDeadline(time.Now().Add(helloWithin))
-	messages, err := readFrame(ws)
-	if err != nil {
-		return 0, 0, err
-	}
+// greet checks the Hello that starts a phone's greeting, and returns the messages after it.
+func (l *link) greet(greeting []byte) (id plan.ViewerID, stamp time.Duration, rest []proto.Message, err error) {
+	messages, err := decode(greeting)
 	var hello *proto.Hello
 	if len(messages) > 0 {
 		hello, _ = messages[0].(*proto.Hello)
 	}
-	if hello == nil || hello.Version != proto.Version {
-		return 0, 0, fmt.Errorf("this link speaks version %d", proto.Version)
+	if err != nil || hello == nil || hello.Version != proto.Version {
+		return 0, 0, nil, fmt.Errorf("this link speaks version %d", proto.Version)
 	}
-	if id, err = l.verify(hello.Ticket); err != nil {
-		return 0, 0, err
-	}
-	return id, hello.Stamp, ws.SetReadDeadline(time.Time{})
+	id, err = l.verify(hello.Ticket)
+	return id, hello.Stamp, messages[1:], err
 }
 
 // webSocket is the conn to a phone. Writing to it cannot wait for the phone: the socket stops blocking for good before the

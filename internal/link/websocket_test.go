@@ -36,12 +36,13 @@ func TestAPhoneThatAcknowledgesNothingIsClosed(t *testing.T) {
 		}
 		return c, err
 	}}
+	d.Subprotocols = proto.Subprotocols(&proto.Hello{Version: proto.Version, Ticket: token})
 	ws, _, err := d.Dial("wss://"+listener.Addr().String()+proto.PathURL, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer ws.Close()
-	for _, m := range []proto.Message{&proto.Hello{Version: proto.Version, Ticket: token}, &proto.Watch{Viewing: 1, Feed: "main", SignalKbps: 100_000},
+	for _, m := range []proto.Message{&proto.Watch{Viewing: 1, Feed: "main", SignalKbps: 100_000},
 		&proto.Request{ID: 1, Pieces: 1<<32 - 1}, &proto.Request{ID: 2, Seq: 1, Pieces: 1<<32 - 1}} {
 		_ = ws.WriteMessage(websocket.BinaryMessage, proto.Append(nil, m))
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/httpcall"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/origin/camera"
@@ -31,6 +32,7 @@ func TestAnEvening(t *testing.T) {
 		{"stock hls.js plays from a link, and is steered off it when it dies", f.playsStockHLS},
 		{"a bad ticket gets words and no video", f.isTurnedAway},
 		{"the page plays the origin's bytes from several links", f.plays},
+		{"it asked for its first segment in the handshake, and for nothing twice", f.openedAtOnce},
 		{"a tap switches camera", f.switchesCamera},
 		{"a replay appears, plays, and gives way to the camera", f.playsReplay},
 		{"it follows a grant down and up, with each segment at one rung", f.followsGrant},
@@ -86,6 +88,24 @@ func (f fan) plays(t *testing.T) {
 		t.Errorf("no segment came over two links: %v", received)
 	}
 	f.await(t, `grant.innerText.startsWith("Granted 0.7 Mbit/s") && segments.children.length > 0`)
+}
+
+func (f fan) openedAtOnce(t *testing.T) {
+	var opens bool
+	rig.Must(t, proto.Each(eval[[]byte](t, f.browser, "spy.greetings[0]"), func(m proto.Message) error {
+		request, ok := m.(*proto.Request)
+		opens = opens || ok && request.Opening
+		return nil
+	}))
+	if !opens {
+		t.Error("the first greeting has no opening")
+	}
+	// The page's own link is asked for the venue and the feeds by the preloads alone.
+	got := eval[[]string](t, f.browser, `performance.getEntriesByType("resource").map((e) => e.initiatorType + " " + e.name.replace(origin, ""))
+		.filter((name) => /^\w+ \/(v1\/venue|v1\/feeds\?after=|[\w.]+)$/.test(name)).sort()`)
+	if want := []string{"link /v1/feeds?after=", "link /v1/venue", "script /main.js"}; !slices.Equal(got, want) {
+		t.Errorf("the page loaded %q, want %q", got, want)
+	}
 }
 
 func wantUnbroken(t *testing.T, decoded []media.Ref) {

@@ -223,10 +223,13 @@ func (c *phoneConn) read(frame any) {
 	f, now, link := c.fan, c.fan.clock(), c.route.link.id
 	switch frame := frame.(type) {
 	case handshake:
-		if frame == switching {
-			f.phone.Opened(now, link)
-		} else if (frame + 1).write(c.socket); frame == synAck {
+		switch frame {
+		case synAck:
+			clientHello.write(c.socket)
 			f.phone.Accepted(now, link)
+		case serverHello:
+			greeting := proto.Subprotocols(f.phone.Greeting(now, link)...)
+			c.socket.Write(greeting, handshakeBytes[upgrade]+len(greeting[1]))
 		}
 	case []proto.Message:
 		for _, m := range frame {

@@ -193,16 +193,22 @@ func (c *linkConn) Received(frame any) {
 
 func (c *linkConn) read(frame any) {
 	l, now := c.node, c.node.clock()
-	if step, ok := frame.(handshake); ok {
-		(step + 1).write(c.socket)
-		l.core.Overhead(meter.Cost(handshakeBytes[step+1]))
-		return
+	answer := func(step handshake) {
+		step.write(c.socket)
+		l.core.Overhead(meter.Cost(handshakeBytes[step]))
 	}
-	if messages := decode(frame.([]byte)); c.path != nil {
-		_ = l.core.Receive(now, c.path, messages...) // a flood is among the Closes
-	} else {
-		l.core.Shown(now, c.viewer, messages[0].(*proto.Hello).Ticket)
-		c.path = l.core.Open(now, c.viewer, messages[0].(*proto.Hello).Stamp, c)
+	switch frame := frame.(type) {
+	case handshake:
+		answer(serverHello)
+		return
+	case []string:
+		answer(switching)
+		greeting := decode(proto.Greeting(frame))
+		hello := greeting[0].(*proto.Hello)
+		l.core.Shown(now, c.viewer, hello.Ticket)
+		c.path = l.core.Open(now, c.viewer, hello.Stamp, c, greeting[1:]...)
+	case []byte:
+		_ = l.core.Receive(now, c.path, decode(frame)...) // a flood is among the Closes
 	}
 	l.work()
 }
@@ -223,7 +229,8 @@ func (c *linkConn) close() {
 	c.node.conns = slices.DeleteFunc(c.node.conns, func(other *linkConn) bool { return other == c })
 }
 
-// handshake is a step on the way to a WebSocket. The phone and the link take turns.
+// handshake is a step on the way to a WebSocket. The phone and the link take turns. The upgrade is sent as its
+// subprotocols, which hold the greeting.
 type handshake int
 
 const (

@@ -26,7 +26,7 @@ func TestRoundTripsFromATapToItsFirstSegment(t *testing.T) {
 		s.Events, want = append(s.Events, scenario.Event{AtS: atS, Do: scenario.Watch, Viewer: viewer, Feed: feed}), append(want, roundTrips)
 	}
 	tap(3.5, 0, "main", 1)
-	tap(5.5, 1, "main", 5)
+	tap(5.5, 1, "main", 3) // TCP, TLS, and the WebSocket with the tap in it
 	tap(7.5, 0, "goal", 1)
 	tap(9.5, 1, "goal", 1)
 

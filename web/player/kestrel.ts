@@ -44,7 +44,10 @@ export class Kestrel {
   /** When each link was last of use, or was taken on. */
   private readonly useful = new Map<LinkID, number>();
   private playlist = this.newPlaylist();
-  private readonly programme = new Programme((...news) => this.onFeeds(...news));
+  private readonly programme = new Programme((...news) => {
+    this.onFeeds(...news);
+    this.dial();
+  });
   private closed = false;
 
   /** Fails if that link cannot be reached. From then on, links may come and go. */
@@ -72,7 +75,6 @@ export class Kestrel {
         move: (links) => this.move(links),
       },
     );
-    this.move(this.finder.held);
     void this.followFan();
     this.followProgramme();
   }
@@ -107,6 +109,15 @@ export class Kestrel {
     this.playlist.close();
     this.playlist = this.newPlaylist();
     this.viewer.watch(feed);
+    if (feed !== "") this.dial();
+  }
+
+  /**
+   * Connects for the first time. A browser fixes a path's greeting at the dial, so this waits for the first tap, or for
+   * the list of feeds, on which a page makes its own. The first segment then comes with the handshake.
+   */
+  private dial(): void {
+    if (this.viewer.phone.paths.length === 0) this.move(this.finder.held);
   }
 
   private receive(segment: Segment): void {
@@ -142,7 +153,7 @@ export class Kestrel {
   }
 
   private lost(link: Link): boolean {
-    if (this.works(link)) this.useful.set(link.id, performance.now());
+    if (this.works(link) || !this.useful.has(link.id)) this.useful.set(link.id, performance.now());
     return performance.now() - this.useful.get(link.id)! > LOST_AFTER_MS;
   }
 
@@ -150,6 +161,7 @@ export class Kestrel {
     let rest = { until: 0, working: 0 };
     while (!this.closed) {
       await sleep(SEARCH_EVERY_MS);
+      this.dial();
       this.followProgramme();
       const working = this.finder.held.filter((link) => !this.lost(link)).length;
       if (working === this.finder.held.length || this.viewer.refusedByAll()) continue;

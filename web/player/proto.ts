@@ -73,6 +73,12 @@ export function encode(message: FromPhone): Uint8Array<ArrayBuffer> {
   return Uint8Array.from(frame.bytes.concat(body.bytes));
 }
 
+/** What to offer in the WebSocket handshake, in order to send a greeting. See internal/core/proto/greeting.go. */
+export function subprotocols(greeting: FromPhone[]): string[] {
+  const base64 = btoa(String.fromCharCode(...greeting.flatMap((message) => [...encode(message)])));
+  return ["kestrel", base64.replaceAll("+", "-").replaceAll("/", "_").replaceAll("=", "")];
+}
+
 /** Writes a message's fields, and returns its kind. */
 function writeBody(w: Writer, m: FromPhone): number {
   switch (m.type) {

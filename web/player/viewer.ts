@@ -5,7 +5,7 @@ import { type ConnectionEvent, Phone } from "./phone/phone";
 import type { Config, Segment } from "./phone/state";
 import { type Duration, type LinkID, MILLISECOND } from "./plan";
 import type { Ref } from "./media";
-import { PATH_URL, decode, encode } from "./proto";
+import { PATH_URL, decode, encode, subprotocols } from "./proto";
 
 /** The WebSocket status with which a link turns a ticket away. */
 const POLICY_VIOLATION = 1008;
@@ -23,7 +23,7 @@ interface Route {
 function hangUp(route: Route): void {
   const { socket } = route;
   if (!socket) return;
-  socket.onopen = socket.onmessage = socket.onclose = null;
+  socket.onmessage = socket.onclose = null;
   socket.close();
   route.socket = undefined;
 }
@@ -84,9 +84,9 @@ export class Viewer {
   }
 
   private dial(route: Route): void {
-    const socket = (route.socket = new WebSocket(route.link.url.replace(/^http/, "ws") + PATH_URL));
+    const greeting = subprotocols(this.phone.greeting(now(), route.link.id));
+    const socket = (route.socket = new WebSocket(route.link.url.replace(/^http/, "ws") + PATH_URL, greeting));
     socket.binaryType = "arraybuffer";
-    socket.onopen = () => this.report(route, "opened");
     socket.onmessage = ({ data }) => this.receive(route, new Uint8Array(data));
     socket.onclose = ({ code, reason }) => {
       route.refusal = code === POLICY_VIOLATION ? reason : "";
@@ -95,7 +95,7 @@ export class Viewer {
   }
 
   private report(route: Route, event: ConnectionEvent): void {
-    if (event !== "opened") hangUp(route);
+    hangUp(route);
     this.phone.connection(now(), route.link.id, event);
     this.carryOut();
   }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"time"
 
@@ -229,6 +230,16 @@ func (l *link) tell(do string, input func(time.Duration, plan.LinkID), d dial, c
 	l.record(step{Do: do, Link: l.id})
 }
 
+func (l *link) greet() {
+	l.dial, l.call = open, &call{ticked: l.now}
+	s := step{Do: "greet", Link: l.id}
+	for _, m := range l.phone.Greeting(l.now, l.id) {
+		s.Want = append(s.Want, fmt.Sprintf("greet %x", proto.Append(nil, m)))
+		l.hear(m)
+	}
+	l.record(s)
+}
+
 // move is one stride of the link's life.
 func (l *link) move() {
 	if l.about(4*time.Second) && (l.fault != neverOpens && l.fault != neverWelcomes || l.IntN(2) == 0) { // those need 8 s to show
@@ -242,7 +253,7 @@ func (l *link) move() {
 		l.tell("accepted", l.phone.Accepted, accepted, nil)
 	case l.dial != open:
 		if l.fault != neverOpens && l.about(100*time.Millisecond) {
-			l.tell("opened", l.phone.Opened, open, &call{ticked: l.now})
+			l.greet()
 		}
 	case l.fault == rejects:
 		l.tell("rejected", l.phone.Rejected, none, nil)

@@ -12,6 +12,7 @@ import (
 	"log"
 	"math/rand/v2"
 	"os"
+	"reflect"
 	"slices"
 	"time"
 
@@ -92,8 +93,11 @@ func (e *evening) between(least, most time.Duration) time.Duration {
 }
 
 func (e *evening) run() {
-	e.walk()
-	e.tap()
+	first := []func(){e.walk, e.tap}
+	e.Shuffle(len(first), reflect.Swapper(first))
+	for _, do := range first {
+		do()
+	}
 	tapEvery := e.between(5*time.Second, 30*time.Second)
 	for end := e.now + eveningLength; e.now < end; e.now += e.between(stride/2, 3*stride/2) {
 		if e.about(15 * time.Second) {

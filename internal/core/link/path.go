@@ -58,11 +58,12 @@ type Path struct {
 // Knows tells whether a viewer has been here lately.
 func (l *Link) Knows(id plan.ViewerID) bool { return l.viewers[id] != nil }
 
-// Open starts a path for a phone that has said Hello, and whose ticket has been checked.
-func (l *Link) Open(now time.Duration, id plan.ViewerID, stamp time.Duration, conn any) *Path {
+// Open starts a path for a phone that has said Hello, and whose ticket has been checked. The rest of its greeting is
+// answered in the same frame as the Hello. If that is a flood, the path is among the Closes.
+func (l *Link) Open(now time.Duration, id plan.ViewerID, stamp time.Duration, conn any, rest ...proto.Message) *Path {
 	p := l.open(now, id, conn, maxPathsPerViewer)
 	p.stamp(now, stamp)
-	p.say(now, p.news(now, &proto.Welcome{Version: proto.Version, Link: l.ID, Ladder: l.Ladder})...)
+	_ = l.receive(now, p, rest, &proto.Welcome{Version: proto.Version, Link: l.ID, Ladder: l.Ladder})
 	return p
 }
 
@@ -108,10 +109,15 @@ func (p *Path) close() {
 
 // Receive takes in the messages of one frame from a phone. A ping is a frame with none. After ErrFlood the path is closed.
 func (l *Link) Receive(now time.Duration, p *Path, messages ...proto.Message) error {
+	l.Overhead(meter.AckCost)
+	return l.receive(now, p, messages)
+}
+
+// receive starts its answer with first.
+func (l *Link) receive(now time.Duration, p *Path, messages []proto.Message, first ...proto.Message) error {
 	if p.closed {
 		return nil
 	}
-	l.Overhead(meter.AckCost)
 	if !p.viewer.messages.AllowN(dated(now), 1+len(messages)) {
 		p.close()
 		return ErrFlood
@@ -137,7 +143,7 @@ func (l *Link) Receive(now time.Duration, p *Path, messages ...proto.Message) er
 		l.hurry(now)
 	}
 	if len(reply) > 0 || p.tickAt <= now {
-		reply = append(p.news(now), reply...) // a phone needs the listing to make sense of a pick
+		reply = append(p.news(now, first...), reply...) // a phone needs the listing to make sense of a pick
 		p.viewer.messages.ReserveN(dated(now), p.say(now, reply...)/bytesPerMessage)
 	}
 	return nil

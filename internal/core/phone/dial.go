@@ -10,8 +10,9 @@ import (
 // The phone keeps one connection to each link that it reaches. It decides when to dial and when to give up, and its
 // caller has no timers of its own: it dials and hangs up as the Output says, and reports how far each dial has come.
 //
-//	idle --Output.Dials--> connecting --Accepted--> handshaking --Opened--> greeting --Welcome--> connected
+//	idle --Output.Dials--> connecting --Accepted--> handshaking --Welcome--> connected
 //
+// On the way the caller asks for the Greeting, and puts it in the request that opens the WebSocket.
 // Lost, Rejected and Output.Hangups lead from any stage back to idle. After any of them the caller says nothing more
 // of that connection.
 
@@ -19,10 +20,10 @@ const (
 	// connectWithin limits TCP's handshake. TCP repeats a lost SYN after 1 s and then ever more rarely, so a new dial
 	// finds a link that has come back sooner.
 	connectWithin = 400 * time.Millisecond
-	// blindConnectWithin replaces it with Config.BlindDial. It covers TLS too, and ends before TCP's 4 s between two SYNs.
+	// blindConnectWithin replaces it with Config.BlindDial. It runs until the Welcome, and ends before TCP's 4 s between two SYNs.
 	blindConnectWithin = 4 * time.Second
-	// greetWithin limits the time from the dial to an open WebSocket, and again from there to the Welcome. It is long,
-	// since a link that is slow to do handshakes is only made slower by new ones.
+	// greetWithin limits the time from the dial to the Welcome. It is long, since a link
+	// that is slow to do handshakes is only made slower by new ones.
 	greetWithin = 8 * time.Second
 	// The pause between two dials doubles from firstPause to longestPause.
 	firstPause, longestPause = 50 * time.Millisecond, 200 * time.Millisecond
@@ -40,8 +41,7 @@ type stage int
 const (
 	idle        stage = iota
 	connecting        // waits for TCP
-	handshaking       // waits for TLS and WebSocket
-	greeting          // waits for the Welcome
+	handshaking       // waits for TLS and the Welcome
 	connected
 )
 
@@ -63,13 +63,15 @@ func (p *Phone) Accepted(now time.Duration, link plan.LinkID) {
 	p.Advance(now)
 }
 
-// Opened says that the connection to a link can carry messages. It implies Accepted.
-func (p *Phone) Opened(now time.Duration, link plan.LinkID) {
-	if a := p.path(link); a != nil && (a.stage == connecting || a.stage == handshaking) {
-		a.stage, a.stageEnds = greeting, now+greetWithin
-		p.out.Sends = append(p.out.Sends, Send{link, &proto.Hello{Version: proto.Version, Ticket: proto.Shown(p.config.Ticket), Stamp: now}})
+// Greeting returns a new connection's first frame: the ticket, what the fan is watching, and the opening request if a tap
+// is waiting for this link. The caller asks as late as it can, so as to catch such a tap.
+func (p *Phone) Greeting(now time.Duration, link plan.LinkID) []proto.Message {
+	p.now = now
+	greeting := []proto.Message{&proto.Hello{Version: proto.Version, Ticket: proto.Shown(p.config.Ticket), Stamp: now}}
+	if a := p.path(link); a != nil {
+		greeting = append(greeting, p.watchFor(a)...)
 	}
-	p.Advance(now)
+	return greeting
 }
 
 // Lost says that a dial has failed, or that a connection has ended or brought a malformed frame.
@@ -91,14 +93,14 @@ func (p *Phone) Rejected(now time.Duration, link plan.LinkID) {
 }
 
 func (p *Phone) welcomed(a *path, m *proto.Welcome) {
-	if a.stage != greeting || m.Link != a.Link || len(m.Ladder) == 0 {
+	if a.stage == idle || a.connected() || m.Link != a.Link || len(m.Ladder) == 0 {
 		p.hangUp(a)
 		return
 	}
 	a.stage, a.asked, a.claims = connected, never, claims{ladder: m.Ladder, grantedAt: p.now}
 	a.expected = never
 	a.hear(p.now)
-	p.sendWatch(a)
+	p.sendWatch(a) // the greeting is as old as the handshake, so its stamp is a poor bound, and a tap may have come since
 }
 
 func (a *path) hangupAt() time.Duration { return max(a.heard+hangupAfter, a.expected+hangupOverdue) }

@@ -138,8 +138,7 @@ func (h *hall) serve(l *hallLink) {
 	case !l.dialled:
 	case !l.connected:
 		l.connected, l.frames, l.open, l.watch = true, nil, nil, proto.Watch{}
-		h.phone.Opened(h.now, l.id)
-		h.take()
+		l.inbox = h.phone.Greeting(h.now, l.id)
 		h.say(l, &proto.Welcome{Link: l.id, Ladder: seatLadder})
 	default:
 		for _, m := range inbox {

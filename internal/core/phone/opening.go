@@ -66,16 +66,16 @@ func (p *Phone) dealOpenings() {
 	}
 }
 
-// takeOpening returns the path's opening for sending, and nil if it has none, or has sent it, or it is too late for one.
-func (p *Phone) takeOpening(a *path) *proto.Request {
-	o := &a.opening
+// watchFor returns a Watch that is about to be sent, and the path's opening if that has yet to be sent and is still of use.
+func (p *Phone) watchFor(a *path) []proto.Message {
+	watch, o := &proto.Watch{Stamp: p.now, Viewing: p.viewing.number, Feed: p.viewing.name, SignalKbps: a.SignalKbps}, &a.opening
 	if o.request.Pieces == 0 || o.request.ID != 0 || p.fetch != nil || p.viewing.played > 0 {
-		return nil
+		return []proto.Message{watch}
 	}
 	p.lastID++
 	o.request.ID, o.sent = p.lastID, p.now
 	request := o.request
-	return &request
+	return []proto.Message{watch, &request}
 }
 
 // awaits tells whether a path's opening is on its way, and may still become a lane.

@@ -142,16 +142,19 @@ func (p *Phone) Move(now time.Duration, reach []Reach) {
 			p.hangUp(a)
 		}
 	}
-	p.paths = paths
+	hadNone := len(p.paths) == 0
+	if p.paths = paths; hadNone { // so a tap has found nobody to ask
+		p.dealOpenings()
+	}
 	p.Advance(now)
 }
 
 func (p *Phone) sendWatch(to *path) {
-	p.send(to, &proto.Watch{Stamp: p.now, Viewing: p.viewing.number, Feed: p.viewing.name, SignalKbps: to.SignalKbps})
-	if to.connected() {
-		if request := p.takeOpening(to); request != nil {
-			p.send(to, request)
-		}
+	if !to.connected() {
+		return
+	}
+	for _, m := range p.watchFor(to) {
+		p.send(to, m)
 	}
 	to.expectAnswer(p.now)
 }

@@ -67,7 +67,6 @@ func newSeat(t *testing.T) *seat {
 	}
 	s.phone.Move(0, seatReach)
 	for _, l := range s.links {
-		s.phone.Opened(0, l.id)
 		s.tell(l, &proto.Welcome{Link: l.id, Ladder: seatLadder})
 	}
 	s.run(10 * milli)

@@ -25,7 +25,7 @@ import (
 //	run DURATION          time passes, and the model links serve the phone
 //	finish                the rest of the replay, unprinted, which must play with no stall
 //	link LINK FAULT       a model link is dead, or corrupt, or its path has slowed to kbps=N and it says so
-//	accepted|opened|welcome|lost|rejected LINK    what becomes of a dial
+//	accepted|greet|welcome|lost|rejected LINK    what becomes of a dial
 func TestTraces(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		var s *script
@@ -62,7 +62,7 @@ func (s *script) do(t *testing.T, d *datadriven.TestData) {
 		return s.links[id]
 	}
 	inputs := map[string]func(time.Duration, plan.LinkID){
-		"accepted": s.phone.Accepted, "opened": s.phone.Opened, "lost": s.phone.Lost, "rejected": s.phone.Rejected,
+		"accepted": s.phone.Accepted, "lost": s.phone.Lost, "rejected": s.phone.Rejected,
 	}
 	switch d.Cmd {
 	case "move":
@@ -88,6 +88,12 @@ func (s *script) do(t *testing.T, d *datadriven.TestData) {
 		if kbps := 0; d.MaybeScanArgs(t, "kbps", &kbps) {
 			l.kbps, l.measured = plan.Kbps(kbps), plan.Kbps(kbps)
 		}
+	case "greet":
+		var out phone.Output
+		for _, m := range s.phone.Greeting(s.now, link(0).id) {
+			out.Sends = append(out.Sends, phone.Send{Link: link(0).id, Message: m})
+		}
+		s.print(out)
 	case "welcome":
 		s.tell(link(0), &proto.Welcome{Link: link(0).id, Ladder: seatLadder})
 	default:

@@ -36,7 +36,7 @@ func init() {
 	register[Picked]()
 }
 
-// Hello is a phone's first message.
+// Hello is the first message of a phone's greeting.
 type Hello struct {
 	Version int
 	Ticket  string

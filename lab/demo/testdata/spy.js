@@ -1,6 +1,7 @@
 // Watches a page from underneath, so that a test need not take the page's word for anything.
 window.spy = {
   wire: [], // every WebSocket frame, in either direction
+  greetings: [], // the first frame of each
   appended: [], // the SHA-256 of every segment given to the decoder
   frames: [], // every picture shown
   errors: [],
@@ -11,8 +12,11 @@ const base64 = (data) => btoa(Array.from(new Uint8Array(data), (byte) => String.
 const hex = (data) => Array.from(new Uint8Array(data), (byte) => byte.toString(16).padStart(2, "0")).join("");
 
 window.WebSocket = class extends WebSocket {
-  constructor(url) {
-    super(url);
+  constructor(url, protocols) {
+    super(url, protocols);
+    const greeting = protocols[1].replaceAll("-", "+").replaceAll("_", "/");
+    spy.greetings.push(btoa(atob(greeting)));
+    this.note(Uint8Array.from(atob(greeting), (c) => c.charCodeAt(0)));
     this.addEventListener("message", ({ data }) => this.note(data));
   }
   send(data) {

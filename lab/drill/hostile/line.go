@@ -67,17 +67,21 @@ type line struct {
 	listing media.Listing
 }
 
-// connect opens a line on which a feed is listed, hands it to use, and closes it.
-func (t target) connect(ctx context.Context, signal plan.Kbps, use func(*line)) {
-	dialer := websocket.Dialer{NetDialTLSContext: t.dialTLS, HandshakeTimeout: patience}
+// connect opens a line on which a feed is listed, hands it to use, and closes it. The greeting follows the Watch.
+func (t target) connect(ctx context.Context, signal plan.Kbps, use func(*line), greeting ...proto.Message) {
+	l := &line{target: t}
+	dialer := websocket.Dialer{
+		NetDialTLSContext: t.dialTLS, HandshakeTimeout: patience,
+		Subprotocols: proto.Subprotocols(append([]proto.Message{&proto.Hello{Version: proto.Version, Ticket: t.config.Ticket}, l.watch(signal)}, greeting...)...),
+	}
 	ws, response, err := dialer.DialContext(ctx, "wss://"+t.path.Address+proto.PathURL, nil)
 	if err != nil {
 		return
 	}
 	_ = response.Body.Close()
 	defer ws.Close()
-	l := &line{target: t, ws: ws}
-	ok := l.say(&proto.Hello{Version: proto.Version, Ticket: t.config.Ticket}) && l.say(l.watch(signal))
+	l.ws = ws
+	ok := true
 	for ok && len(l.listing.Entries) == 0 {
 		ok = l.hear()
 	}
@@ -163,6 +167,11 @@ func (l *line) request(due time.Duration) *proto.Request {
 		ID: 1 + l.lastID%4, Take: l.listing.Take, Seq: entries[rand.N(len(entries))].Seq,
 		Rung: l.top, Pieces: math.MaxUint32, Due: due, Manifest: true,
 	}
+}
+
+// opening asks for all of whichever segment the link picks, at the one rung that needs no plan.
+func opening(id int) proto.Message {
+	return &proto.Request{ID: id, Opening: true, Pieces: math.MaxUint32, Due: overdue, Manifest: true}
 }
 
 // modest asks for the granted rung instead, which no link can refuse and the neighbours keep in its cache.

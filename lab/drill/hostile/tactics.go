@@ -109,14 +109,14 @@ func dawdle(ctx context.Context, t target) {
 	})
 }
 
-// churn connects, asks and hangs up, in the hope that each connection starts with a clean slate.
+// churn asks as it connects, asks again and hangs up, in the hope that each connection starts with a clean slate.
 func churn(ctx context.Context, t target) {
 	t.connect(ctx, endless, func(l *line) {
 		go l.listen()
 		if l.say(l.report(), l.request(overdue), l.request(overdue), l.request(overdue), l.request(overdue)) {
 			sleep.For(ctx, 30*time.Millisecond)
 		}
-	})
+	}, opening(1), opening(2), opening(3), opening(4))
 }
 
 // thrash asks for one piece of every rung of every feed, new, old and not yet filmed, so that the link fetches them whole.
@@ -125,7 +125,7 @@ func thrash(ctx context.Context, t target) {
 		go l.listen()
 		l.every(ctx, 100*time.Millisecond, func() []proto.Message {
 			if rand.N(10) == 0 {
-				return []proto.Message{l.watch(t.path.SignalKbps)}
+				return []proto.Message{l.watch(t.path.SignalKbps), opening(1)}
 			}
 			r := l.request(time.Second)
 			r.Pieces, r.Manifest, r.Rung = 1, false, r.Rung-min(rand.N(r.Rung+1), rand.N(r.Rung+1))

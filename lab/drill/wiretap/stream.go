@@ -1,12 +1,19 @@
 package wiretap
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/binary"
+	"net/http"
 	"slices"
+
+	"github.com/gorilla/websocket"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
-// stream finds the messages in one direction of a WebSocket (RFC 6455). One message holds one of the protocol's frames.
+// stream finds the messages in one direction of a WebSocket (RFC 6455). One message holds one of the protocol's frames,
+// and the phone's HTTP head holds its first.
 type stream struct {
 	upgraded bool   // the HTTP head has passed
 	held     []byte // from the start of a message that is not yet whole
@@ -35,6 +42,9 @@ func (s *stream) took(n int, show Hook) (whole []byte) {
 			return nil
 		}
 		s.upgraded, end = true, len(head)+4
+		if request, err := http.ReadRequest(bufio.NewReader(bytes.NewReader(s.held[:end]))); err == nil { // else it is the link's side
+			show(proto.Greeting(websocket.Subprotocols(request)))
+		}
 	}
 	var fragments []fragment // of the message that begins at end
 	for at := end; ; {

@@ -171,12 +171,12 @@ func (p *taped) onFrame(link plan.LinkID, frame []byte) {
 func (p *taped) read(now time.Time, link plan.LinkID, m proto.Message) entry {
 	switch m := m.(type) {
 	case *proto.Hello:
-		if zero := now.Add(-m.Stamp); p.zero.IsZero() || zero.Before(p.zero) {
-			p.zero = zero
-		}
 		return entry{Kind: hello}
 	case *proto.Watch:
 		p.watches[link] = *m
+		if zero := now.Add(-m.Stamp); p.zero.IsZero() || zero.Before(p.zero) {
+			p.zero = zero
+		}
 	case *proto.Request:
 		ref := media.Ref{Feed: media.ParseID(p.watches[link].Feed).Feed, Take: m.Take, Seq: m.Seq, Rung: m.Rung}
 		e := entry{Kind: request, Link: link, Viewing: p.watches[link].Viewing, ID: m.ID, Ref: ref, Pieces: m.Pieces}

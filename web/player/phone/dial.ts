@@ -1,8 +1,8 @@
 import { type Duration, MILLISECOND, SECOND, div } from "../plan";
-import { type Message, VERSION } from "../proto";
+import { type FromPhone, type Message, VERSION } from "../proto";
 import { shown } from "../seal";
 import { Path, Stage } from "./path";
-import { State, sendWatch } from "./state";
+import { State, sendWatch, watchFor } from "./state";
 
 const CONNECT_WITHIN = 400 * MILLISECOND;
 const BLIND_CONNECT_WITHIN = 4 * SECOND;
@@ -16,14 +16,10 @@ export function accepted(_: State, a: Path): void {
   if (a.stage === Stage.Connecting) [a.stage, a.stageEnds] = [Stage.Handshaking, a.dialled + GREET_WITHIN];
 }
 
-export function opened(p: State, a: Path): void {
-  if (a.stage !== Stage.Connecting && a.stage !== Stage.Handshaking) return;
-  [a.stage, a.stageEnds] = [Stage.Greeting, p.now + GREET_WITHIN];
-  p.out.sends.push({
-    link: a.link,
-    message: { type: "hello", version: VERSION, ticket: shown(p.config.ticket), stamp: p.now },
-  });
-}
+export const greeting = (p: State, a?: Path): FromPhone[] => [
+  { type: "hello", version: VERSION, ticket: shown(p.config.ticket), stamp: p.now },
+  ...(a ? watchFor(p, a) : []),
+];
 
 export function lost(p: State, a: Path): void {
   if (a.stage !== Stage.Idle) backOff(p, a);
@@ -34,7 +30,7 @@ export function rejected(p: State, a: Path): void {
 }
 
 export function welcomed(p: State, a: Path, m: Message<"welcome">): void {
-  if (a.stage !== Stage.Greeting || m.link !== a.link || m.ladder.length === 0) return hangUp(p, a);
+  if (a.stage === Stage.Idle || a.connected || m.link !== a.link || m.ladder.length === 0) return hangUp(p, a);
   a.connect(p.now, m.ladder);
   sendWatch(p, a);
 }

@@ -1,4 +1,4 @@
-// What opening.go asks of next.go is done in phone.ts here, and takeOpening is in state.ts, to keep the imports one way.
+// What opening.go asks of next.go is done in phone.ts here, and watchFor is in state.ts, to keep the imports one way.
 import { Layout, MAX_PIECES, common, piece, size, union, without } from "../media";
 import { GRANT_LIFE, SEGMENT_TIME, bytesIn, timeFor } from "../plan";
 import type { Message } from "../proto";

@@ -98,7 +98,6 @@ export enum Stage {
   Idle,
   Connecting,
   Handshaking,
-  Greeting,
   Connected,
 }
 

@@ -7,7 +7,7 @@ import { createInterface } from "node:readline";
 import { test } from "node:test";
 import { fromBase64 } from "../discovery";
 import { fullName } from "../media";
-import { decode, encode } from "../proto";
+import { type FromPhone, decode, encode } from "../proto";
 import type { Reach } from "./path";
 import { type ConnectionEvent, Phone } from "./phone";
 import type { Segment } from "./state";
@@ -15,7 +15,7 @@ import type { Segment } from "./state";
 /** One line from web/vectors: an input, and all that came of it. */
 interface Step {
   now: number;
-  do: "new" | "move" | ConnectionEvent | "watch" | "receive" | "advance";
+  do: "new" | "move" | "greet" | ConnectionEvent | "watch" | "receive" | "advance";
   link: number;
   feed: string;
   reach: Reach[];
@@ -28,7 +28,10 @@ interface Step {
   want: string[];
 }
 
+const hex = (message: FromPhone) => Buffer.from(encode(message)).toString("hex");
+
 function apply(p: Phone, step: Step): void {
+  if (step.do === "greet") return;
   if (step.do === "move") return p.move(step.now, step.reach);
   if (step.do === "watch") return void p.watch(step.now, step.feed);
   if (step.do === "receive") {
@@ -50,7 +53,7 @@ function outcome(p: Phone): string[] {
   const out = p.take();
   const s = p.status();
   return [
-    ...out.sends.map(({ link, message }) => `send ${link} ${Buffer.from(encode(message)).toString("hex")}`),
+    ...out.sends.map(({ link, message }) => `send ${link} ${hex(message)}`),
     ...out.segments.map(describe),
     ...out.hangups.map((link) => `hangup ${link}`),
     ...out.dials.map((link) => `dial ${link}`),
@@ -80,10 +83,11 @@ test("the phone decides as the Go phone does", async (t) => {
       evening++;
       continue;
     }
+    const greeting = step.do === "greet" ? phone.greeting(step.now, step.link) : [];
     apply(phone, step);
     segments += phone.out.segments.length;
     const where = `evening ${evening}: ${step.do} at ${step.now}`;
-    assert.deepEqual([where, ...outcome(phone)], [where, ...step.want]);
+    assert.deepEqual([where, ...greeting.map((m) => `greet ${hex(m)}`), ...outcome(phone)], [where, ...step.want]);
   }
   assert.deepEqual(await exit, [0, null]);
   assert.ok(segments > 500, `only ${segments} segments were played`);

@@ -2,8 +2,8 @@
 // are written there. Change the Go first: phone.test.ts fails until the two decide alike again.
 import { Kind } from "../media";
 import type { Duration, Grant, Kbps, LinkID, PathReport, PlanID } from "../plan";
-import type { FromLink } from "../proto";
-import { accepted, lost, opened, rejected, welcomed } from "./dial";
+import type { FromLink, FromPhone } from "../proto";
+import { accepted, greeting, lost, rejected, welcomed } from "./dial";
 import { ask, finish, queued, refused, takeChunk, takeManifest } from "./fetch";
 import { takeGrant, weighGrants } from "./grant";
 import { handOver } from "./lead";
@@ -31,7 +31,7 @@ export interface Status {
   ended: boolean;
 }
 
-export type ConnectionEvent = "accepted" | "opened" | "lost" | "rejected";
+export type ConnectionEvent = "accepted" | "lost" | "rejected";
 
 export class Phone extends State {
   /** Starts a new viewing of a feed, by its short or full name, and returns its number. The empty name stops watching. */
@@ -54,15 +54,23 @@ export class Phone extends State {
   /** Replaces the links that the phone reaches. */
   move(now: Duration, reach: Reach[]): void {
     this.now = now;
+    const hadNone = this.paths.length === 0;
     move(this, reach);
+    if (hadNone && !mustWait(this)) dealOpenings(this);
     this.advance(now);
+  }
+
+  /** A new connection's first frame. */
+  greeting(now: Duration, link: LinkID): FromPhone[] {
+    this.now = now;
+    return greeting(this, pathTo(this, link));
   }
 
   /** Says what has become of a dial or its connection. */
   connection(now: Duration, link: LinkID, event: ConnectionEvent): void {
     this.now = now;
     const a = pathTo(this, link);
-    if (a) ({ accepted, opened, lost, rejected })[event](this, a);
+    if (a) ({ accepted, lost, rejected })[event](this, a);
     this.advance(now);
   }
 

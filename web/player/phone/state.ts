@@ -188,24 +188,19 @@ export const up = (p: State, a: Path): boolean => a.state(p.now) === PathState.U
 export const pathTo = (p: State, link: LinkID) => p.paths.find((a) => a.link === link);
 
 export function sendWatch(p: State, to: Path): void {
-  p.send(to, {
-    type: "watch",
-    stamp: p.now,
-    viewing: p.viewing.number,
-    feed: p.viewing.name,
-    signalKbps: to.signalKbps,
-  });
-  const request = to.connected && takeOpening(p, to);
-  if (request) p.send(to, request);
+  if (!to.connected) return;
+  for (const message of watchFor(p, to)) p.send(to, message);
   to.expectAnswer(p.now);
 }
 
-export function takeOpening(p: State, a: Path): FromPhone | undefined {
+export function watchFor(p: State, a: Path): FromPhone[] {
+  const { number: viewing, name: feed, played } = p.viewing;
+  const watch: FromPhone = { type: "watch", stamp: p.now, viewing, feed, signalKbps: a.signalKbps };
   const o = a.opening;
-  if (!o || o.id !== 0 || p.fetch || p.viewing.played > 0) return undefined;
+  if (!o || o.id !== 0 || p.fetch || played > 0) return [watch];
   [o.id, o.sent] = [++p.lastID, p.now];
   const { id, rung, pieces, due } = o;
-  return { type: "request", id, take: 0, seq: 0, rung, pieces, due, manifest: true, opening: true };
+  return [watch, { type: "request", id, take: 0, seq: 0, rung, pieces, due, manifest: true, opening: true }];
 }
 
 export const buffer = (p: State): Duration => Math.max(0, p.viewing.due - p.now);
