@@ -63,6 +63,7 @@ func (l *Link) Knows(id plan.ViewerID) bool { return l.viewers[id] != nil }
 func (l *Link) Open(now time.Duration, id plan.ViewerID, stamp time.Duration, conn any, rest ...proto.Message) *Path {
 	p := l.open(now, id, conn, maxPathsPerViewer)
 	p.stamp(now, stamp)
+	p.meter.Wrote(now, 0) // the end of the handshake is still in flight, and has not been since the link started
 	_ = l.receive(now, p, rest, &proto.Welcome{Version: proto.Version, Link: l.ID, Ladder: l.Ladder})
 	return p
 }
