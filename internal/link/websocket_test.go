@@ -15,9 +15,8 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
 
-// Only a real connection shows whether the core's count of a frame's bytes can pass for an acknowledgement.
-func TestAPhoneThatAcknowledgesNothingIsClosed(t *testing.T) {
-	t.Parallel()
+// servePaths starts a link that has one segment, and returns it with the URL of its paths and a good Hello.
+func servePaths(t *testing.T) (l *link, url string, hello *proto.Hello) {
 	dir := t.TempDir()
 	n := benchNodeIn(t, dir)
 	authority, err := trust.OpenAuthority(filepath.Join(dir, node.AuthorityFolder))
@@ -25,10 +24,47 @@ func TestAPhoneThatAcknowledgesNothingIsClosed(t *testing.T) {
 		t.Fatal(err)
 	}
 	token, _ := authority.Ticket("1", time.Hour)
-	l := newLink(n, &oneSegment{heard: time.Now()})
+	l = newLink(n, &oneSegment{heard: time.Now()})
 	listener, _ := net.Listen("tcp", "127.0.0.1:0")
 	go l.run(t.Context())
 	go func() { _ = l.serveOn(t.Context(), listener, http.NewServeMux()) }()
+	return l, "wss://" + listener.Addr().String() + proto.PathURL, &proto.Hello{Version: proto.Version, Ticket: proto.Shown(token)}
+}
+
+func TestTheGreetingAloneBringsVideoOrAReason(t *testing.T) {
+	t.Parallel()
+	_, url, hello := servePaths(t)
+	greet := func(hello *proto.Hello) []string {
+		return proto.Subprotocols(hello, &proto.Watch{Viewing: 1, Feed: "main"}, &proto.Request{ID: 1, Pieces: 1})
+	}
+	for name, offered := range map[string][]string{
+		"good": greet(hello), "bad ticket": greet(&proto.Hello{Version: proto.Version, Ticket: "x"}), "none": nil, "not base64": {proto.Subprotocol, "!"},
+	} {
+		ws, _, err := (&websocket.Dialer{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, Subprotocols: offered}).Dial(url, nil)
+		if err != nil {
+			t.Fatal(name, err)
+		}
+		if offered != nil && ws.Subprotocol() != proto.Subprotocol { // or a browser would not open it
+			t.Errorf("%s: the link chose %q", name, ws.Subprotocol())
+		}
+		_ = ws.SetReadDeadline(time.Now().Add(forEver))
+		for video := false; err == nil && !video; {
+			var messages []proto.Message
+			if messages, err = readFrame(ws); err == nil {
+				_, video = messages[0].(*proto.Chunk)
+			}
+		}
+		if name == "good" && err != nil || name != "good" && !websocket.IsCloseError(err, websocket.ClosePolicyViolation) {
+			t.Errorf("%s: it ended with %v", name, err)
+		}
+		_ = ws.Close()
+	}
+}
+
+// Only a real connection shows whether the core's count of a frame's bytes can pass for an acknowledgement.
+func TestAPhoneThatAcknowledgesNothingIsClosed(t *testing.T) {
+	t.Parallel()
+	l, url, hello := servePaths(t)
 	d := websocket.Dialer{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, NetDial: func(n, a string) (net.Conn, error) {
 		c, err := net.Dial(n, a)
 		if err == nil {
@@ -36,8 +72,8 @@ func TestAPhoneThatAcknowledgesNothingIsClosed(t *testing.T) {
 		}
 		return c, err
 	}}
-	d.Subprotocols = proto.Subprotocols(&proto.Hello{Version: proto.Version, Ticket: token})
-	ws, _, err := d.Dial("wss://"+listener.Addr().String()+proto.PathURL, nil)
+	d.Subprotocols = proto.Subprotocols(hello)
+	ws, _, err := d.Dial(url, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -22,8 +22,8 @@ const (
 	connectWithin = 400 * time.Millisecond
 	// blindConnectWithin replaces it with Config.BlindDial. It runs until the Welcome, and ends before TCP's 4 s between two SYNs.
 	blindConnectWithin = 4 * time.Second
-	// greetWithin limits the time from the dial to the Welcome. It is long, since a link
-	// that is slow to do handshakes is only made slower by new ones.
+	// greetWithin limits the time from the dial to the Welcome. It is long, since a link that is slow to do handshakes is
+	// only made slower by new ones.
 	greetWithin = 8 * time.Second
 	// The pause between two dials doubles from firstPause to longestPause.
 	firstPause, longestPause = 50 * time.Millisecond, 200 * time.Millisecond
