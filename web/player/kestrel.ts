@@ -75,6 +75,7 @@ export class Kestrel {
         move: (links) => this.move(links),
       },
     );
+    for (const { id } of this.finder.held) this.useful.set(id, performance.now());
     void this.followFan();
     this.followProgramme();
   }
@@ -153,7 +154,7 @@ export class Kestrel {
   }
 
   private lost(link: Link): boolean {
-    if (this.works(link) || !this.useful.has(link.id)) this.useful.set(link.id, performance.now());
+    if (this.works(link)) this.useful.set(link.id, performance.now());
     return performance.now() - this.useful.get(link.id)! > LOST_AFTER_MS;
   }
 
@@ -161,7 +162,6 @@ export class Kestrel {
     let rest = { until: 0, working: 0 };
     while (!this.closed) {
       await sleep(SEARCH_EVERY_MS);
-      this.dial();
       this.followProgramme();
       const working = this.finder.held.filter((link) => !this.lost(link)).length;
       if (working === this.finder.held.length || this.viewer.refusedByAll()) continue;

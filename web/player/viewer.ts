@@ -80,7 +80,7 @@ export class Viewer {
 
   /** Whether there is no point in looking for other links. One link's refusal may be a lie. */
   refusedByAll(): boolean {
-    return [...this.routes.values()].every((route) => route.refusal);
+    return this.routes.size > 0 && [...this.routes.values()].every((route) => route.refusal);
   }
 
   private dial(route: Route): void {
