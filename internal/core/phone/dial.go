@@ -50,6 +50,7 @@ type dialer struct {
 	stage     stage
 	stageEnds time.Duration // when to dial if idle, and otherwise when to give up; unused once connected
 	dialled   time.Duration
+	greeted   time.Duration
 	pause     time.Duration // the mean of the next one; 0 for firstPause
 }
 
@@ -69,7 +70,7 @@ func (p *Phone) Greeting(now time.Duration, link plan.LinkID) []proto.Message {
 	p.now = now
 	greeting := []proto.Message{&proto.Hello{Version: proto.Version, Ticket: proto.Shown(p.config.Ticket), Stamp: now}}
 	if a := p.path(link); a != nil {
-		greeting = append(greeting, p.watchFor(a)...)
+		a.greeted, greeting = now, append(greeting, p.watchFor(a)...)
 	}
 	return greeting
 }
@@ -98,7 +99,10 @@ func (p *Phone) welcomed(a *path, m *proto.Welcome) {
 		return
 	}
 	a.stage, a.asked, a.claims = connected, never, claims{ladder: m.Ladder, grantedAt: p.now}
-	a.expected = never
+	a.expected, a.rtt = never, p.now-a.greeted
+	if p.config.BlindDial { // the greeting was made before the handshakes of TCP and TLS
+		a.rtt /= 3
+	}
 	a.hear(p.now)
 	p.sendWatch(a) // the greeting is as old as the handshake, so its stamp is a poor bound, and a tap may have come since
 }

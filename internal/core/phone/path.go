@@ -66,7 +66,7 @@ func (a *path) hear(now time.Duration) {
 	} else if now >= a.extraPatienceUntil {
 		a.extraPatience = 0
 	}
-	if a.asked != never {
+	if a.asked < now { // the rest of the frame that prompted a question is no answer to it
 		// Answers wait behind video now and then, so follow a shorter round trip faster than a longer one.
 		if sample := now - a.asked; sample < a.rtt {
 			a.rtt = (a.rtt + sample) / 2

@@ -16,10 +16,12 @@ export function accepted(_: State, a: Path): void {
   if (a.stage === Stage.Connecting) [a.stage, a.stageEnds] = [Stage.Handshaking, a.dialled + GREET_WITHIN];
 }
 
-export const greeting = (p: State, a?: Path): FromPhone[] => [
-  { type: "hello", version: VERSION, ticket: shown(p.config.ticket), stamp: p.now },
-  ...(a ? watchFor(p, a) : []),
-];
+export function greeting(p: State, a?: Path): FromPhone[] {
+  const hello: FromPhone = { type: "hello", version: VERSION, ticket: shown(p.config.ticket), stamp: p.now };
+  if (!a) return [hello];
+  a.greeted = p.now;
+  return [hello, ...watchFor(p, a)];
+}
 
 export function lost(p: State, a: Path): void {
   if (a.stage !== Stage.Idle) backOff(p, a);
@@ -32,6 +34,7 @@ export function rejected(p: State, a: Path): void {
 export function welcomed(p: State, a: Path, m: Message<"welcome">): void {
   if (a.stage === Stage.Idle || a.connected || m.link !== a.link || m.ladder.length === 0) return hangUp(p, a);
   a.connect(p.now, m.ladder);
+  a.rtt = div(p.now - a.greeted, p.config.blindDial ? 3 : 1);
   sendWatch(p, a);
 }
 

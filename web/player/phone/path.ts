@@ -105,6 +105,7 @@ export class Path {
   stage = Stage.Idle;
   stageEnds: Duration = 0;
   dialled: Duration = 0;
+  greeted: Duration = 0;
   pause: Duration = 0;
   ladder: Kbps[] = [];
   tick = noTick();
@@ -160,7 +161,7 @@ export class Path {
       this.extraPatience = Math.min(this.extraPatience + PATIENCE, MOST_EXTRA_PATIENCE);
       this.extraPatienceUntil = now + EXTRA_PATIENCE_FOR;
     } else if (now >= this.extraPatienceUntil) this.extraPatience = 0;
-    if (this.asked !== Infinity) {
+    if (this.asked < now) {
       const sample = now - this.asked;
       if (sample < this.rtt) this.rtt = div(this.rtt + sample, 2);
       else this.rtt += div(Math.min(sample - this.rtt, 50 * MILLISECOND), 4);
