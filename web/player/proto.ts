@@ -46,6 +46,7 @@ export type FromLink =
       backlog: Duration;
       slack: Duration;
       next: Duration;
+      omitted: boolean;
     }
   | { type: "granted"; plan: PlanID; born: Duration; grant: Grant }
   | { type: "listed"; viewing: number; listing: Listing }
@@ -160,6 +161,7 @@ function readBody(r: Reader, kind: number): FromLink | undefined {
         backlog: r.millis(),
         slack: r.millis(),
         next: r.millis(),
+        omitted: r.flag(),
       };
     case 18:
       return {

@@ -88,7 +88,7 @@ func (l *link) changeFault() {
 	l.delay, l.kbps = l.between(0, 60*time.Millisecond), plan.Kbps(200+l.IntN(5000))
 	l.tick = proto.Tick{
 		Planned: l.fault != unplanned, Draining: l.fault == draining, SpareKbps: l.kbps, PathKbps: plan.Kbps(l.IntN(2)) * l.kbps,
-		Slack: l.between(500*time.Millisecond, 3*time.Second), Next: l.between(0, 4*time.Second),
+		Slack: l.between(500*time.Millisecond, 3*time.Second), Next: l.between(0, 4*time.Second), Omitted: l.fault == withholdsGrants,
 	}
 	switch l.fault {
 	case crawling:

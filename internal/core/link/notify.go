@@ -40,10 +40,14 @@ func (l *Link) notifyAll(now time.Duration) {
 // newsAt is when the phone will next hear news: with a tick, or in answer to its next report.
 func (p *Path) newsAt() time.Duration { return min(p.tickAt, p.reportedAt+plan.Slot) }
 
-// hurryGrant brings the next tick forward if the phone's grant has changed, or would otherwise run out.
+// hurryGrant brings the next tick forward if the phone's grant has changed, or would otherwise run out. It does so
+// too if the plan has dropped a viewer who is watching. The phone's reports may be getting lost, and one that gets through
+// would hide that before a calm path's next tick.
 func (p *Path) hurryGrant(now time.Duration) {
 	g, ok := p.link.ledger.Grant(now, p.viewer.id)
-	if sent := p.granted.Grant; ok && p.home(now) &&
+	dropped := p.inPlan && !ok && p.feed.Feed != ""
+	p.inPlan = ok
+	if sent := p.granted.Grant; dropped || ok && p.home(now) &&
 		(g.Rung != sent.Rung || g.Waiting != sent.Waiting || p.granted.Plan.Epoch == 0 || p.newsAt() > p.granted.Born+3*plan.Slot) {
 		p.notifyWithin(now, spreadOver/3)
 	}
@@ -70,18 +74,18 @@ func (p *Path) news(now time.Duration, messages ...proto.Message) []proto.Messag
 		Planned: l.ledger.Fresh(now), Draining: l.leaving(), PathKbps: p.meter.Kbps(),
 		SpareKbps: l.spare(now, p), Backlog: l.load.Backlog, Slack: l.load.Slack, Next: troubledTick,
 	}
+	g, granted := l.ledger.Grant(now, p.viewer.id)
+	tick.Omitted = tick.Planned && !granted
 	if p.home(now) {
 		tick.Next = homeTick
 	} else if tick.Planned && !tick.Draining && tick.Slack >= calmSlack && tick.SpareKbps >= p.meter.Kbps() {
 		tick.Next = calmTick
 	}
 	messages, p.tickAt = append(messages, tick), now+tick.Next
-	if id, born := l.ledger.Accepted(); id != p.granted.Plan {
-		if g, ok := l.ledger.Grant(now, p.viewer.id); ok {
-			p.granted = proto.Granted{Plan: id, Born: born, Grant: g}
-			margin := max(clockMargin, (now-p.stampedAt)/mostDrift)
-			messages = append(messages, &proto.Granted{Plan: id, Born: born + p.offset - margin, Grant: g})
-		}
+	if id, born := l.ledger.Accepted(); granted && id != p.granted.Plan {
+		p.granted = proto.Granted{Plan: id, Born: born, Grant: g}
+		margin := max(clockMargin, (now-p.stampedAt)/mostDrift)
+		messages = append(messages, &proto.Granted{Plan: id, Born: born + p.offset - margin, Grant: g})
 	}
 	if p.unlisted {
 		messages = append(messages, p.list())

@@ -48,3 +48,19 @@ func TestThePastIsThatOfTheTakeAskedFor(t *testing.T) {
 		t.Error("an old take's past was fetched as if it were on air")
 	}
 }
+
+func TestAViewerWhomThePlanDropsIsToldAtOnce(t *testing.T) {
+	b := newBench(t)
+	omitted := func(e *ear) bool { ticks := heard[*proto.Tick](e); return ticks[len(ticks)-1].Omitted }
+	kept, dropped, idle := b.join(0, "main"), b.join(1, "main"), b.join(2, "")
+	if omitted(dropped) {
+		t.Error("a link with no plan says that its plan omits a viewer")
+	}
+	b.govern(3, 0)
+	b.wait(troubledTick + tickEvery) // their next ticks are now a calmTick away
+	told := len(idle.messages)
+	b.govern(1, 0)
+	if b.wait(spreadOver); omitted(kept) || !omitted(dropped) || len(idle.messages) > told {
+		t.Errorf("omitted are the kept: %v, and the dropped: %v; the idle heard %v", omitted(kept), omitted(dropped), idle.messages[told:])
+	}
+}

@@ -47,6 +47,7 @@ type Path struct {
 	bufferEnd  time.Duration
 	tickAt     time.Duration
 	granted    proto.Granted // the last one sent, with Born on the link's clock
+	inPlan     bool          // the newest plan accepted has a grant for the viewer
 
 	viewing  int
 	feed     media.ID   // as the phone named it: with no Take, it stands for whichever is current

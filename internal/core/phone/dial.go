@@ -98,7 +98,7 @@ func (p *Phone) welcomed(a *path, m *proto.Welcome) {
 		p.hangUp(a)
 		return
 	}
-	a.stage, a.asked, a.claims = connected, never, claims{ladder: m.Ladder, grantedAt: p.now}
+	a.stage, a.asked, a.claims = connected, never, claims{ladder: m.Ladder, named: p.now}
 	a.expected, a.rtt = never, p.now-a.greeted
 	if p.config.BlindDial { // the greeting was made before the handshakes of TCP and TLS
 		a.rtt /= 3

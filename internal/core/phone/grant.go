@@ -14,7 +14,7 @@ func (a *path) takeGrant(now time.Duration, m *proto.Granted) {
 		born = max(born, old.Born) // both are lower bounds, and a newer plan was made after the older one
 	}
 	if m.Grant.Rung <= a.ladder.Top() {
-		a.granted, a.grantedAt = proto.Granted{Plan: m.Plan, Born: born, Grant: m.Grant}, max(a.grantedAt, born)
+		a.granted = proto.Granted{Plan: m.Plan, Born: born, Grant: m.Grant}
 	}
 }
 

@@ -60,6 +60,7 @@ type hallLink struct {
 	homeUntil          time.Duration
 	newsAt             time.Duration
 	frames             []frame
+	reports            int // that it has been sent
 	// lie, if set, alters each message, and swallows keeps the reports from the controller.
 	lie      func(proto.Message) []proto.Message
 	swallows bool
@@ -164,6 +165,7 @@ func (h *hall) hear(l *hallLink, message proto.Message) {
 	case *proto.Hello:
 		return
 	case *proto.Report:
+		l.reports++
 		if l.homeUntil = h.now + 2*plan.Slot; !l.swallows {
 			h.reported = h.now
 		}
@@ -217,8 +219,9 @@ func (h *hall) news(l *hallLink) {
 	if h.now < l.homeUntil {
 		tick.Next = 700 * milli
 	}
+	tick.Omitted = tick.Planned && !l.swallows && h.now >= h.reported+3*time.Second
 	news := []proto.Message{tick}
-	if l.newsAt = h.now + tick.Next; !l.unplanned && (l.swallows || h.now < h.reported+3*time.Second) {
+	if l.newsAt = h.now + tick.Next; tick.Planned && !tick.Omitted {
 		id := plan.ID{Epoch: h.epoch, Slot: uint64(h.now / plan.Slot)}
 		news = append(news, &proto.Granted{Plan: id, Born: h.now.Truncate(plan.Slot), Grant: h.grant})
 	}

@@ -51,8 +51,8 @@ type claims struct {
 	tick    proto.Tick
 	granted proto.Granted
 	listing listing
-	// ticked is when the tick came. grantedAt is the grant's date, or when the link could first have had one if that is later.
-	ticked, grantedAt time.Duration
+	// omitted is when a tick last said that the plan has no grant for the viewer. For named, see noteOmissions.
+	omitted, named time.Duration
 }
 
 // downAt is when the path will count as down, if nothing is heard.

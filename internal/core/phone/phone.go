@@ -122,7 +122,9 @@ func (p *Phone) Receive(now time.Duration, link plan.LinkID, message proto.Messa
 		return
 	}
 	if m, ok := message.(*proto.Tick); ok {
-		from.tick, from.ticked = *m, now
+		if from.tick = *m; m.Omitted {
+			from.omitted = now
+		}
 	}
 	from.hear(now)
 	switch m := message.(type) {

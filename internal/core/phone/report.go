@@ -14,6 +14,9 @@ const (
 	linger = 4 * time.Second
 	// reportToAllFor is how long every link gets a copy of each report, once the home link is suspected.
 	reportToAllFor = 30 * time.Second
+	// plannedWithin is how long after a report a link may still hold a plan that was made without it: the report waits up
+	// to a slot for its batch, and the plan before that stays fresh for a grant's life.
+	plannedWithin = plan.Slot + plan.GrantLife
 	// reportSoon gathers changes that come together into one early report.
 	reportSoon = 10 * time.Millisecond
 )
@@ -66,6 +69,7 @@ func (p *Phone) report() {
 			r.Seal = proto.SealOf(r, secret, p.config.ZeroMs+p.now.Milliseconds())
 		}
 		p.send(p.home, &proto.Report{Stamp: p.now, Report: r})
+		p.noteOmissions()
 		p.copyReport(r)
 		p.inPlan, p.waited, p.reported = wants, 0, p.now
 		if p.reportAt += plan.Slot; p.reportAt <= p.now || p.reportAt > p.now+plan.Slot {
@@ -75,17 +79,24 @@ func (p *Phone) report() {
 	p.wakeAt(p.reportAt)
 }
 
-// copyReport keeps the home link from being the only way to the controller. The controller gives a grant to every link
-// that a report names, so one that has a plan and no grant shows that reports are being lost. And a link whose grant
-// differs from the home link's is asked again, so that the phone goes by a higher one for no longer than it stands.
-func (p *Phone) copyReport(r plan.Report) {
+// noteOmissions finds out that the home link is losing reports. The controller gives a grant to every link that a report
+// names, so a plan that omits the viewer shows a loss, provided that it was made after such a report was due to arrive.
+// A path's named is since when the phone has reported without a break, while the path was up and its link had a plan.
+// So a tap, a new path, a stop of the network or of the phone, and a time with no controller each start it afresh.
+func (p *Phone) noteOmissions() {
+	unbroken := p.inPlan && p.now <= p.reported+2*plan.Slot
 	for _, a := range p.paths {
-		if !p.inPlan || !a.tick.Planned {
-			a.grantedAt = p.now
-		} else if p.up(a) && a.ticked > a.grantedAt+plan.GrantLife+plan.Slot {
+		if !unbroken || !p.up(a) || !a.tick.Planned {
+			a.named = p.now
+		} else if a.omitted >= max(a.named+plannedWithin, p.reported) {
 			p.reportToAll()
 		}
 	}
+}
+
+// copyReport keeps the home link from being the only way to the controller, once it is suspected. And a link whose grant
+// differs from the home link's is asked again, so that the phone goes by a higher one for no longer than it stands.
+func (p *Phone) copyReport(r plan.Report) {
 	r.WaitedMs = 0 // waits are added up
 	for _, a := range p.paths {
 		differs := p.holdsGrant() && level(a.granted.Grant) != level(p.home.granted.Grant)

@@ -25,7 +25,7 @@ var phoneMessages = []Message{
 	&Request{ID: 9, Seq: 900_000_000, Rung: 4, Pieces: 0x8000_0001, Due: -30 * time.Millisecond, Manifest: true},
 	&Cancel{ID: 9, Pieces: 6},
 	&Welcome{Version: Version, Link: 59, Ladder: plan.Ladder{800, 1400}},
-	&Tick{Planned: true, Draining: true, PathKbps: 1, SpareKbps: 2, Slack: -time.Second},
+	&Tick{Planned: true, Draining: true, PathKbps: 1, SpareKbps: 2, Slack: -time.Second, Omitted: true},
 	&Granted{Plan: plan.ID{Epoch: 3, Slot: 1 << 40}, Born: -time.Millisecond, Grant: plan.Grant{
 		Rung: 2, Base: 1, Waiting: true, Split: []plan.Share{{Link: 1, Kbps: 2000}, {Link: 7, Kbps: 400}},
 	}},

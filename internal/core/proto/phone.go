@@ -148,6 +148,8 @@ type Tick struct {
 	Slack time.Duration
 	// Next is the longest that the link will now stay quiet.
 	Next time.Duration
+	// Omitted says that the link holds a fresh plan, and that this has no grant for the viewer.
+	Omitted bool
 }
 
 func (*Tick) kind() byte { return 17 }
@@ -159,6 +161,7 @@ func (m *Tick) code(c *coder) {
 	millis(c, &m.Backlog)
 	millis(c, &m.Slack)
 	millis(c, &m.Next)
+	flag(c, &m.Omitted)
 }
 
 // Granted carries the phone's grant.

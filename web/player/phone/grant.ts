@@ -10,7 +10,6 @@ export function takeGrant(a: Path, now: Duration, m: Granted): void {
   if (a.granted.plan.epoch !== 0 && !before(m.plan, a.granted.plan)) born = Math.max(born, a.granted.born);
   if (m.grant.rung >= a.ladder.length) return;
   a.granted = { plan: m.plan, born, grant: m.grant };
-  a.grantedAt = Math.max(a.grantedAt, born);
 }
 
 export const level = (g: Grant): Rung => (g.waiting ? -1 : g.rung);

@@ -92,7 +92,16 @@ export interface Opening {
   grantedRung: Rung;
 }
 
-const noTick = () => ({ planned: false, draining: false, pathKbps: 0, spareKbps: 0, backlog: 0, slack: 0, next: 0 });
+const noTick = () => ({
+  planned: false,
+  draining: false,
+  pathKbps: 0,
+  spareKbps: 0,
+  backlog: 0,
+  slack: 0,
+  next: 0,
+  omitted: false,
+});
 
 export enum Stage {
   Idle,
@@ -111,8 +120,8 @@ export class Path {
   tick = noTick();
   granted = NO_GRANT;
   listing = new Listing();
-  ticked: Duration = 0;
-  grantedAt: Duration = 0;
+  omitted: Duration = 0;
+  named: Duration = 0;
   failed: Duration = 0;
   distrustFor: Duration = 0;
   heard: Duration = 0;
@@ -140,7 +149,7 @@ export class Path {
   connect(now: Duration, ladder: Kbps[]): void {
     [this.stage, this.asked, this.expected] = [Stage.Connected, Infinity, Infinity];
     [this.ladder, this.tick, this.granted, this.listing] = [ladder, noTick(), NO_GRANT, new Listing()];
-    [this.ticked, this.grantedAt] = [0, now];
+    [this.omitted, this.named] = [0, now];
     this.hear(now);
   }
 

@@ -87,7 +87,10 @@ export class Phone extends State {
     if (!from) return;
     if (m.type === "welcome") welcomed(this, from, m);
     if (!from.connected) return;
-    if (m.type === "tick") [from.tick, from.ticked] = [{ ...m }, now];
+    if (m.type === "tick") {
+      from.tick = { ...m };
+      if (m.omitted) from.omitted = now;
+    }
     from.hear(now);
     switch (m.type) {
       case "granted":

@@ -7,6 +7,7 @@ import { topRung } from "./rung";
 import { State, buffer, up, waiting, wants } from "./state";
 
 const REPORT_TO_ALL_FOR = 30 * SECOND;
+const PLANNED_WITHIN = SLOT + GRANT_LIFE;
 
 export function report(p: State): void {
   const r = p.reporter;
@@ -29,6 +30,7 @@ export function report(p: State): void {
       p.config.zeroMs + div(p.now, MILLISECOND),
     );
     p.send(r.home, { type: "report", stamp: p.now, report: told });
+    noteOmissions(p);
     copyReport(p, r.home, told);
     r.inPlan = wanting;
     r.waited = 0;
@@ -39,11 +41,16 @@ export function report(p: State): void {
   p.wakeAt(r.reportAt);
 }
 
-function copyReport(p: State, home: Path, report: Report): void {
+function noteOmissions(p: State): void {
+  const { inPlan, reported } = p.reporter;
+  const unbroken = inPlan && p.now <= reported + 2 * SLOT;
   for (const a of p.paths) {
-    if (!p.reporter.inPlan || !a.tick.planned) a.grantedAt = p.now;
-    else if (up(p, a) && a.ticked > a.grantedAt + GRANT_LIFE + SLOT) reportToAll(p);
+    if (!unbroken || !up(p, a) || !a.tick.planned) a.named = p.now;
+    else if (a.omitted >= Math.max(a.named + PLANNED_WITHIN, reported)) reportToAll(p);
   }
+}
+
+function copyReport(p: State, home: Path, report: Report): void {
   for (const a of p.paths) {
     const differs = p.holdsGrant() && level(a.granted.grant) !== level(home.granted.grant);
     if (a !== home && up(p, a) && a.tick.planned && (differs || p.now < p.reporter.allUntil)) {
