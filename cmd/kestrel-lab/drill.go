@@ -29,6 +29,7 @@ type drillCmd struct {
 	Baseline    bool     `xor:"baseline,disks,hostile" help:"Play it with nginx on each link and players that choose for themselves, to compare."`
 	Players     string   `enum:"tuned,one-path,all-paths" default:"tuned" help:"The baseline's players: ${enum}."`
 	NoDelay     bool     `xor:"delay" help:"Leave out the links' delay, jitter and loss."`
+	LinkCores   int      `placeholder:"N" help:"Squeeze all links onto so many cores."`
 	Set         []string `sep:"none" placeholder:"KEY=VALUE" help:"Change a key of the venue file. May be repeated."`
 	Witness     int      `placeholder:"N" help:"Tape the phones that reach every Nth link, for kestrel-lab witness."`
 	CrowdSize   int      `default:"250" help:"The most viewers in one process."`
@@ -52,7 +53,7 @@ func (c *drillCmd) Run(ctx context.Context) error {
 	setup := drill.Setup{
 		Dir: c.Out, Disks: c.Disks, Edit: drill.Set(c.Set), CrowdSize: c.CrowdSize, WitnessEvery: c.Witness,
 		Profile: c.Profile, ProfileFromS: c.ProfileFrom, RestartFromS: c.RestartFrom, Progress: os.Stdout,
-		HostilePercent: c.Hostile, HostileKinds: c.HostileKinds, NoDelay: c.NoDelay,
+		HostilePercent: c.Hostile, HostileKinds: c.HostileKinds, NoDelay: c.NoDelay, LinkCores: c.LinkCores,
 	}
 	if _, err := hostile.Gang(ctx, c.HostileKinds); err != nil {
 		return err

@@ -112,7 +112,12 @@ func (a *actor) start() error {
 		cmd.Stdout = log
 	}
 	cores := a.hall.site.cores
-	if a.role == string(trust.Controller) {
+	if a.hall.LinkCores > 0 {
+		links, others := cores.Split(a.hall.LinkCores)
+		if cores = others; a.role == string(trust.Link) {
+			cores = links
+		}
+	} else if a.role == string(trust.Controller) {
 		cores = emulate.Cores{}
 	}
 	if a.process, err = a.space.Start(cmd, cores); err != nil {

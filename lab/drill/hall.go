@@ -44,6 +44,8 @@ type Setup struct {
 	Loopback bool
 	// NoDelay leaves out the links' delay, jitter and loss.
 	NoDelay bool
+	// LinkCores, unless 0, squeezes all of this machine's links onto so many cores.
+	LinkCores int
 	// Machines, if set, runs only this machine's share of the hall.
 	Machines *Machines
 	// Disks is where the nodes' folders go. The default is Dir.

@@ -84,26 +84,33 @@ type Cores struct{ set unix.CPUSet }
 // The kernel wakes the reader of a socket on the core that delivered to it, unless it finds an idle one. On a busy machine
 // every link and phone would so be drawn to the tickers' cores, and wait there behind them.
 func (n *Network) SetCoresAside() (others Cores) {
-	var own unix.CPUSet
-	_ = unix.SchedGetaffinity(0, &others.set) // cannot fail for the caller itself
 	var load plan.Kbps
 	for _, t := range n.tickers {
 		load += t.load
 	}
 	need := int((load + coreLoad/2) / coreLoad)
-	if need == 0 || need > others.set.Count()/4 {
+	if need == 0 || need > runtime.NumCPU()/4 {
 		return Cores{}
 	}
-	for core := 0; own.Count() < need; core++ {
-		if others.set.IsSet(core) {
-			own.Set(core)
-			others.set.Clear(core)
-		}
-	}
+	own, others := Cores{}.Split(need)
 	for _, t := range n.tickers {
-		_ = unix.SchedSetaffinity(<-t.thread, &own) // at worst it runs anywhere
+		_ = unix.SchedSetaffinity(<-t.thread, &own.set) // at worst it runs anywhere
 	}
 	return others
+}
+
+// Split returns the first n of the cores, and the rest. Where that would leave none, the rest may run anywhere.
+func (c Cores) Split(n int) (first, rest Cores) {
+	if rest = c; c == (Cores{}) {
+		_ = unix.SchedGetaffinity(0, &rest.set) // cannot fail for the caller itself
+	}
+	for core := 0; first.set.Count() < n && rest.set.Count() > 0; core++ {
+		if rest.set.IsSet(core) {
+			first.set.Set(core)
+			rest.set.Clear(core)
+		}
+	}
+	return first, rest
 }
 
 // confine holds the calling thread, and all that it starts, to the cores. There they do not preempt each other when
