@@ -33,10 +33,10 @@ const (
 	tick = time.Millisecond
 	// LateAfter is well beyond what the ticks explain.
 	LateAfter = 5 * tick
-	// A core keeps up with coreLoad, with time to spare. A ticker takes on links up to a third of that.
-	coreLoad, maxTickerLoad = 6_000_000, coreLoad / 3
+	// A core keeps up with coreLoad, with time to spare. A ticker takes on links up to maxTickerLoad.
+	coreLoad, maxTickerLoad = 5_000_000, 2_000_000
 	// A lossy link sends no trains, so it has many times the acknowledgements.
-	lossyCost = 12
+	lossyCost = 10
 )
 
 // DelayStats says how faithfully packets were delayed by NFQueue.
@@ -88,8 +88,8 @@ func (n *Network) SetCoresAside() (others Cores) {
 	for _, t := range n.tickers {
 		load += t.load
 	}
-	need := int((load + coreLoad/2) / coreLoad)
-	if need == 0 || need > runtime.NumCPU()/4 {
+	need := int((load + coreLoad - 1) / coreLoad)
+	if load < coreLoad/2 || need > runtime.NumCPU()/4 {
 		return Cores{}
 	}
 	own, others := Cores{}.Split(need)
