@@ -53,6 +53,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [The console](console.md): any replica answers, and the page asks every slot.
 - [A link that lies](lying-links.md): signed plan IDs instead of votes, and tickets as proof for reports.
 - [Sealed reports](sealed-reports.md): why no rule at the controller can tell a phone from a link that has its ticket, and the secret that does.
+- [What links say for themselves](links-own-word.md): that a plan omits a viewer, and what each path carries.
 - [Health, locks and certificates](health.md): counting missed checks, what a peer could hold up, and naming what has expired.
 - [Trust](trust.md): roles in certificates, three roots, and a password for browsers.
 

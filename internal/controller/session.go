@@ -101,8 +101,8 @@ func (c *Controller) serveLink(ctx context.Context, socket net.Conn) {
 			if c.join(s, m); m.WantsFence {
 				helpers.Go(func() { c.fence(ctx, s) })
 			}
-		case *proto.Tickets:
-			c.show(s, m)
+		case *proto.Roster:
+			c.takeRoster(s, m)
 		case *proto.Batch:
 			if !joined {
 				return errors.New("it sent a batch before it joined")
@@ -175,14 +175,12 @@ func (c *Controller) serves(s *session) int {
 	return int(listed.Kbps / v.Ladder[0])
 }
 
-func (c *Controller) show(s *session, m *proto.Tickets) {
+func (c *Controller) takeRoster(s *session, m *proto.Roster) {
 	quota := intake.Quota(c.serves(s))
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.sessions[s.link.Link] == s {
-		for _, t := range m.Changed[:min(len(m.Changed), 2*quota)] { // all may have left, and as many come
-			c.intake.Show(s.link.Link, t.Viewer, t.Token, quota)
-		}
+		c.intake.TakeRoster(s.link.Link, m, quota)
 	}
 }
 

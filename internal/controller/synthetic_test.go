@@ -18,8 +18,8 @@ import (
 
 // crowd is viewers seated round a ring of links. Each reaches its own link, the next, and half of them a third.
 type crowd struct {
-	seats   [][]plan.Report            // by the link that they report through
-	tickets []map[plan.ViewerID]string // by link; they have no signature, which only a dispute would show
+	seats   [][]plan.Report // by the link that they report through
+	rosters []link.Roster   // by link; their tickets have no signature, which only a dispute would show
 	// watchingPercent of each link's seats are watching.
 	watchingPercent atomic.Int64
 	// kbps is each link's rate: Kestrel Hall's 2 Mbit/s a seat, or more.
@@ -27,9 +27,9 @@ type crowd struct {
 }
 
 func newCrowd(links, viewers int) *crowd {
-	c, random := &crowd{seats: make([][]plan.Report, links), tickets: make([]map[plan.ViewerID]string, links)}, rand.New(rand.NewPCG(1, 1))
-	for link := range links {
-		c.tickets[link] = map[plan.ViewerID]string{}
+	c, random := &crowd{seats: make([][]plan.Report, links), rosters: make([]link.Roster, links)}, rand.New(rand.NewPCG(1, 1))
+	for id := range links {
+		c.rosters[id] = link.Roster{}
 	}
 	c.watchingPercent.Store(100)
 	c.kbps = plan.Kbps(max(300_000, 2000*viewers/links))
@@ -37,9 +37,9 @@ func newCrowd(links, viewers int) *crowd {
 		home := viewer * links / viewers
 		r := plan.Report{Viewer: plan.ViewerID(viewer), Phase: plan.Playing, MaxRung: plan.Rung(3 + random.IntN(3)), BufferMs: 3000}
 		for _, step := range []int{0, 1, 2 + random.IntN(20)}[:min(2+random.IntN(2), links)] {
-			if link := plan.LinkID((home + step) % links); step < 2 || int(link) != home && link != r.Paths[1].Link {
-				r.Paths = append(r.Paths, plan.Path{Link: link, SignalKbps: randomSignal(random.IntN)})
-				c.tickets[link][r.Viewer] = fmt.Sprintf("%200d", viewer)
+			if id := plan.LinkID((home + step) % links); step < 2 || int(id) != home && id != r.Paths[1].Link {
+				r.Paths = append(r.Paths, plan.Path{Link: id, SignalKbps: randomSignal(random.IntN)})
+				c.rosters[id][r.Viewer] = link.Member{Token: fmt.Sprintf("%200d", viewer)}
 			}
 		}
 		c.seats[home] = append(c.seats[home], r)
@@ -121,7 +121,7 @@ func (l *syntheticLink) Batch() *proto.Batch {
 	return b
 }
 
-func (l *syntheticLink) Tickets() map[plan.ViewerID]string { return l.crowd.tickets[l.id] }
+func (l *syntheticLink) Roster() link.Roster { return l.crowd.rosters[l.id] }
 
 func (l *syntheticLink) Join() *proto.Join {
 	l.mu.Lock()

@@ -196,10 +196,10 @@ func TestAnHLSRequestWithATicketLeavesTheLobby(t *testing.T) {
 	s := &socket{tcp: &net.TCPConn{}}
 	s.caller = l.admission.enter(fanAddress, s.tcp)
 	r := httptest.NewRequestWithContext(context.WithValue(t.Context(), socketKey{}, s), http.MethodGet, "/", nil)
-	if _, err := l.Admit(r, "forged"); err == nil || l.admission.inLobby != 1 || len(l.Tickets()) != 0 {
+	if _, err := l.Admit(r, "forged"); err == nil || l.admission.inLobby != 1 || len(l.Roster()) != 0 {
 		t.Errorf("a forged ticket: %v, and %d in the lobby", err, l.admission.inLobby)
 	}
-	if _, err := l.Admit(r, ticket); err != nil || l.admission.inLobby != 0 || l.Tickets()[1] != ticket {
+	if _, err := l.Admit(r, ticket); err != nil || l.admission.inLobby != 0 || l.Roster()[1].Token != ticket {
 		t.Errorf("a good ticket: %v, and %d in the lobby", err, l.admission.inLobby)
 	}
 }

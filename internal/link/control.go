@@ -3,7 +3,7 @@ package link
 import (
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	core "github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/record"
 )
@@ -19,8 +19,8 @@ func (l *link) UntilBatch() time.Duration {
 // Batch implements uplink.Link.
 func (l *link) Batch() *proto.Batch { return ask(l, l.core.Batch) }
 
-// Tickets implements uplink.Link.
-func (l *link) Tickets() map[plan.ViewerID]string { return ask(l, l.core.Tickets) }
+// Roster implements uplink.Link.
+func (l *link) Roster() core.Roster { return ask(l, l.core.Roster) }
 
 // Control implements uplink.Link.
 func (l *link) Control(m proto.Message) (err error) {

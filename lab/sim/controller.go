@@ -203,10 +203,8 @@ func (c *controller) receive(n *line, message proto.Message) {
 		return
 	}
 	switch m := message.(type) {
-	case *proto.Tickets:
-		for _, t := range m.Changed {
-			c.intake.Show(id, t.Viewer, t.Token, intake.Quota(serves))
-		}
+	case *proto.Roster:
+		c.intake.TakeRoster(id, m, intake.Quota(serves))
 	case *proto.Batch:
 		n.down.send(&proto.Heard{})
 		if m.Status.Link = id; c.tamper != nil {

@@ -5,7 +5,6 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/intake"
 	"github.com/kestrel-fabric/kestrel/internal/core/link"
-	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 )
@@ -18,8 +17,8 @@ type line struct {
 	place      int // the controller's
 	up, down   pipe
 
-	shown map[plan.ViewerID]string // the link's
-	clock intake.Clock             // the controller's
+	told  link.Roster  // the link's
+	clock intake.Clock // the controller's
 }
 
 // pipe is one direction of a line.
@@ -66,11 +65,11 @@ func (l *linkNode) dial(place int) {
 	}
 }
 
-func (n *line) sendBatch(frame []byte, tickets map[plan.ViewerID]string) {
-	if changed := link.TicketChanges(n.shown, tickets); changed != nil {
-		n.up.send(&proto.Tickets{Changed: changed})
+func (n *line) sendBatch(frame []byte, roster link.Roster) {
+	if changes := roster.Since(n.told); changes != nil {
+		n.up.send(changes)
 	}
-	n.shown = tickets
+	n.told = roster
 	n.up.carry(frame)
 }
 

@@ -259,10 +259,10 @@ func decode(frame []byte) (messages []proto.Message) {
 
 func (l *linkNode) sendBatch() {
 	now := l.clock()
-	frame, tickets := proto.Append(nil, l.core.Batch(now)), l.core.Tickets(now)
+	frame, roster := proto.Append(nil, l.core.Batch(now)), l.core.Roster(now)
 	for _, line := range l.lines {
 		if line != nil {
-			line.sendBatch(frame, tickets)
+			line.sendBatch(frame, roster)
 		}
 	}
 	l.batch.set(l.core.BatchDue())

@@ -72,14 +72,14 @@ func TestAStolenLinkDrawsNoShareFromFansWhoseTicketsItHolds(t *testing.T) {
 	})
 }
 
-// The thief has the best signal, so the phones report through it, and it says that their other paths carry next to nothing.
+// The thief has the best signal, so the phones report through it, and it says that their other paths are down, and have next to none.
 func TestAStolenHomeLinkCannotRewriteReports(t *testing.T) {
 	t.Parallel()
 	wantUnharmed(t, scenario.Paths{"L0": 2000, "L1": 2000, "L2": 2200}, func(_ *controller, b *proto.Batch) {
 		for _, r := range b.Reports {
 			for i, p := range r.Paths {
 				if p.Link != thief {
-					r.Paths[i].MeasuredKbps = 1
+					r.Paths[i].State, r.Paths[i].SignalKbps = plan.Down, 1
 				}
 			}
 		}

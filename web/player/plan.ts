@@ -17,10 +17,10 @@ export const GRANT_LIFE = 4 * SLOT;
 export const SEGMENT_TIME = 2 * SECOND;
 export const MAX_PATHS = 4;
 export const MAX_RUNGS = 16;
-/** The ceiling of a path of which nothing is known. */
-export const UNLIMITED: Kbps = 1_000_000;
-/** What such a path is taken to carry until it has been measured. */
-export const GUESS: Kbps = 20_000;
+/** More than any path is taken to carry. */
+const UNLIMITED: Kbps = 1_000_000;
+/** What a path with no signal is taken to carry, until it has been measured. */
+const GUESS: Kbps = 20_000;
 
 /** Go's division of integers, which has no negative zero. */
 export const div = (a: number, b: number) => Math.trunc(a / b) + 0;
@@ -75,7 +75,6 @@ export interface PathReport {
   link: LinkID;
   state: PathState;
   signalKbps: Kbps;
-  measuredKbps: Kbps;
 }
 
 /** What a viewer tells the controller every slot. */
@@ -89,8 +88,7 @@ export interface Report {
   seal?: { dateMs: number; mac: Uint8Array };
 }
 
-/** The most payload that a plan may put on a path. */
-export function ceiling(path: PathReport): Kbps {
-  if (path.state !== PathState.Up) return 0;
-  return Math.min(UNLIMITED, path.measuredKbps || (path.signalKbps > 0 ? payload(path.signalKbps) : UNLIMITED));
+/** What a path is taken to carry. Either argument is 0 if it is not known. */
+export function ceiling(signalKbps: Kbps, measuredKbps: Kbps): Kbps {
+  return Math.min(UNLIMITED, measuredKbps || (signalKbps > 0 ? payload(signalKbps) : GUESS));
 }

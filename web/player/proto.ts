@@ -4,7 +4,7 @@ import type { Duration, Grant, Kbps, LinkID, PlanID, Report, Rung } from "./plan
 import { MAX_PATHS, MAX_RUNGS, Phase, PathState } from "./plan";
 import { Kind, type Listing, MAX_SEGMENT_BYTES, MAX_TAKE, type Pieces } from "./media";
 
-export const VERSION = 4;
+export const VERSION = 5;
 export const PATH_URL = "/v1/path";
 export const MAC_BYTES = 8;
 
@@ -125,7 +125,6 @@ export function writeReport(w: Writer, report: Report): void {
     w.upTo(path.link, MAX_LINK);
     w.upTo(path.state, PathState.Corrupt);
     w.count(path.signalKbps);
-    w.count(path.measuredKbps);
   });
   w.upTo(report.seal?.dateMs ?? 0, MAX_DATE_MS);
   if (report.seal) w.list([...report.seal.mac], MAC_BYTES, (byte) => w.bytes.push(byte));

@@ -28,61 +28,17 @@ type control struct {
 	born, arrived time.Duration
 	batchedAt     time.Duration
 	reports       map[plan.ViewerID]plan.Report
-	tickets       map[plan.ViewerID]ticket
-}
-
-// ticket is the last that a viewer has shown.
-type ticket struct {
-	token   string
-	shownAt time.Duration
+	members       map[plan.ViewerID]*member
 }
 
 func newControl(now time.Duration) control {
-	return control{batchedAt: now, reports: map[plan.ViewerID]plan.Report{}, tickets: map[plan.ViewerID]ticket{}}
+	return control{batchedAt: now, reports: map[plan.ViewerID]plan.Report{}, members: map[plan.ViewerID]*member{}}
 }
 
 // passOn puts a report in the next batch. It replaces the viewer's last one there, but their waits add up.
 func (l *Link) passOn(r plan.Report) {
 	r.WaitedMs += l.control.reports[r.Viewer].WaitedMs
 	l.control.reports[r.Viewer] = r
-}
-
-// Shown notes a ticket that has been checked.
-func (l *Link) Shown(now time.Duration, id plan.ViewerID, token string) {
-	l.control.tickets[id] = ticket{token, now}
-}
-
-// Tickets has the ticket of every viewer that uses the link. A stock player has no path between its requests, so a
-// ticket is also kept for as long after it was shown as the link reports for such a player.
-func (l *Link) Tickets(now time.Duration) map[plan.ViewerID]string {
-	tokens := make(map[plan.ViewerID]string, len(l.control.tickets))
-	for id, t := range l.control.tickets {
-		if v := l.viewers[id]; v != nil && len(v.paths) > 0 || now-t.shownAt <= reportFor {
-			tokens[id] = t.token
-		} else {
-			delete(l.control.tickets, id)
-		}
-	}
-	return tokens
-}
-
-// TicketChanges is what a controller that has one result of Tickets lacks of a later one. Those who have left come
-// first, so that they make room in the controller's quota.
-func TicketChanges(before, after map[plan.ViewerID]string) (changed []proto.Ticket) {
-	for viewer := range before {
-		if after[viewer] == "" {
-			changed = append(changed, proto.Ticket{Viewer: viewer})
-		}
-	}
-	for viewer, token := range after {
-		if before[viewer] != token {
-			changed = append(changed, proto.Ticket{Viewer: viewer, Token: token})
-		}
-	}
-	slices.SortFunc(changed, func(a, b proto.Ticket) int {
-		return cmp.Or(min(len(a.Token), 1)-min(len(b.Token), 1), cmp.Compare(a.Viewer, b.Viewer))
-	})
-	return changed
 }
 
 // Join is the first message on a connection to a controller.

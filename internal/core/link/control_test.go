@@ -1,7 +1,6 @@
 package link
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -43,29 +42,6 @@ func TestWhatALinkRepeatsToTheControllers(t *testing.T) {
 	}
 	if b.wait(2 * plan.Slot); !b.Batch(b.now).Starved {
 		t.Error("two slots without a plan is not starving")
-	}
-}
-
-func TestOnlyChangedTicketsAreSent(t *testing.T) {
-	got := TicketChanges(map[plan.ViewerID]string{1: "stays", 3: "leaves", 2: "old"}, map[plan.ViewerID]string{1: "stays", 2: "new"})
-	if want := []proto.Ticket{{Viewer: 3}, {Viewer: 2, Token: "new"}}; !slices.Equal(got, want) {
-		t.Errorf("got %v, want %v", got, want)
-	}
-}
-
-func TestALinkShowsATicketForAsLongAsItsViewerIsThere(t *testing.T) {
-	b := newBench(t)
-	b.Shown(0, 1, "a phone's")
-	b.Shown(0, 2, "a player's")
-	phone := b.join(1, "")
-	if b.wait(reportFor); len(b.Tickets(b.now)) != 2 || b.Tickets(b.now)[2] != "a player's" {
-		t.Errorf("between a stock player's requests: %v", b.Tickets(b.now))
-	}
-	if b.wait(time.Second); len(b.Tickets(b.now)) != 1 || b.Tickets(b.now)[1] != "a phone's" {
-		t.Errorf("once the player has gone: %v", b.Tickets(b.now))
-	}
-	if phone.leave(); len(b.Tickets(b.now)) != 0 {
-		t.Errorf("once the phone has gone too: %v", b.Tickets(b.now))
 	}
 }
 

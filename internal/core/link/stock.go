@@ -119,7 +119,7 @@ func (l *Link) asked(now time.Duration, id plan.ViewerID, rung plan.Rung, said H
 
 func (l *Link) served(now time.Duration, path *Path) {
 	if p := l.players[path.viewer.id]; p != nil {
-		p.runsDry, p.measured = now+min(p.buffer(now)+plan.SegmentTime, mostBuffer), path.meter.Kbps()
+		p.runsDry, p.measured = now+min(p.buffer(now)+plan.SegmentTime, mostBuffer), path.meter.Measured()
 	}
 }
 
@@ -136,7 +136,7 @@ func (l *Link) reportForPlayers(now time.Duration) {
 		grant, granted := l.ledger.Grant(now, id)
 		r := plan.Report{
 			Viewer: id, Phase: plan.Starting, MaxRung: p.maxRung, Held: grant.Rung,
-			BufferMs: int(p.buffer(now).Milliseconds()), Paths: []plan.Path{{Link: l.ID, MeasuredKbps: p.measured}},
+			BufferMs: int(p.buffer(now).Milliseconds()), Paths: []plan.Path{{Link: l.ID}},
 		}
 		if p.admitted = p.admitted || granted && !grant.Waiting; p.admitted {
 			r.Phase = plan.Playing

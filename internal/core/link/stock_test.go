@@ -37,7 +37,7 @@ func TestTheLinkReportsForAPlayerUntilItHasGone(t *testing.T) {
 	for ; b.now < time.Minute; b.wait(plan.Slot) {
 		reports = append(reports, b.Batch(b.now).Reports...)
 	}
-	want := plan.Report{Phase: plan.Playing, MaxRung: 2, Held: 2, BufferMs: 3000, WaitedMs: 500, Paths: []plan.Path{{MeasuredKbps: plan.Guess}}}
+	want := plan.Report{Phase: plan.Playing, MaxRung: 2, Held: 2, BufferMs: 3000, WaitedMs: 500, Paths: []plan.Path{{}}}
 	if len(reports) != int(reportFor/plan.Slot) || !reflect.DeepEqual(reports[0], want) || reports[1].WaitedMs != 0 || len(b.players) > 0 {
 		t.Errorf("reported %+v", reports)
 	}

@@ -96,9 +96,6 @@ func (p *Phone) up(a *path) bool { return a.state(p.now) == plan.Up }
 
 // kbps is the payload that the path carries while the link is sending on it.
 func (a *path) kbps() plan.Kbps {
-	if a.SignalKbps == 0 && a.tick.PathKbps == 0 {
-		return plan.Guess
-	}
 	return max(1, plan.Path{SignalKbps: a.SignalKbps, MeasuredKbps: a.tick.PathKbps}.Ceiling())
 }
 
@@ -226,7 +223,7 @@ func (p *Phone) appendUsable(paths []*path, rung plan.Rung) []*path {
 func (p *Phone) describePaths() []plan.Path {
 	paths := make([]plan.Path, len(p.paths))
 	for i, a := range p.paths {
-		paths[i] = plan.Path{Link: a.Link, State: a.state(p.now), SignalKbps: a.SignalKbps, MeasuredKbps: a.tick.PathKbps}
+		paths[i] = plan.Path{Link: a.Link, State: a.state(p.now), SignalKbps: a.SignalKbps}
 	}
 	return paths
 }

@@ -63,7 +63,7 @@ func TestFindingAShare(t *testing.T) {
 
 func TestACeilingIsTheMeasurementOrElseTheSignal(t *testing.T) {
 	for path, want := range map[Path]Kbps{
-		{}:                                       Unlimited,
+		{}:                                       Guess,
 		{SignalKbps: 10_000}:                     Kbps(10_000).Payload(),
 		{SignalKbps: 10_000, MeasuredKbps: 3000}: 3000,
 		{SignalKbps: 1000, MeasuredKbps: 3000}:   3000,

@@ -23,7 +23,7 @@ type Report struct {
 	// WaitedMs is the time since the last report in which the fan wanted video and nothing played.
 	WaitedMs int
 	Paths    []Path
-	// Seal is zero if the ticket has no secret. A link that changes anything above but WaitedMs breaks it.
+	// Seal is zero if the ticket has no secret. A link that changes anything that the phone said, but for WaitedMs, breaks it.
 	Seal Seal
 }
 
@@ -45,20 +45,21 @@ const (
 	Corrupt
 )
 
-// Path is what a viewer knows of its way to one link.
+// Path is what is known of a viewer's way to one link.
 type Path struct {
 	Link  LinkID
 	State PathState
 	// SignalKbps is the rate on the wire that the radio's signal allows. Zero means that the phone cannot read it.
 	SignalKbps Kbps
-	// MeasuredKbps is the payload that the path was measured to carry. Zero means not measured.
+	// MeasuredKbps is the payload that the path was measured to carry. Zero means not measured. It is the word of the
+	// path's own link, and not of the phone: the controller fills it in.
 	MeasuredKbps Kbps
 }
 
-// Unlimited is the ceiling of a path of which nothing is known.
+// Unlimited is more than any path or rung is taken to carry.
 const Unlimited Kbps = 1_000_000
 
-// Guess is what a phone and its link both take such a path to carry, until it has been measured.
+// Guess is what phone, link and plan all take a path with no signal to carry, until it has been measured.
 const Guess Kbps = 20_000
 
 // Ceiling is the most payload that a plan may put on the path. The signal is only a first guess.
@@ -71,7 +72,7 @@ func (p Path) Ceiling() Kbps {
 	case p.SignalKbps > 0:
 		return min(Unlimited, p.SignalKbps.Payload())
 	}
-	return Unlimited
+	return Guess
 }
 
 // Status is what a link says of itself every slot.

@@ -18,7 +18,7 @@ var phoneMessages = []Message{
 	&Hello{Version: Version, Ticket: "a.b.c", Stamp: 90 * time.Minute},
 	&Report{Stamp: time.Second, Report: plan.Report{
 		Phase: plan.Playing, MaxRung: 5, Held: 2, BufferMs: 3900, WaitedMs: 20,
-		Paths: []plan.Path{{Link: 665, State: plan.Corrupt, SignalKbps: 40_000, MeasuredKbps: 9000}, {}},
+		Paths: []plan.Path{{Link: 665, State: plan.Corrupt, SignalKbps: 40_000}, {}},
 		Seal:  plan.Seal{DateMs: 1_900_000_000_000, MAC: [8]byte{1, 7: 8}},
 	}},
 	&Watch{Stamp: time.Second, Viewing: 3, Feed: "goal", SignalKbps: 40_000},

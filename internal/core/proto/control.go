@@ -24,7 +24,7 @@ const (
 func init() {
 	register[Join]()
 	register[Batch]()
-	register[Tickets]()
+	register[Roster]()
 	register[Heard]()
 	register[Fence]()
 	register[Part]()
@@ -83,9 +83,13 @@ func (m *Batch) code(c *coder) {
 	text(c, &m.Signature, signatureBytes)
 }
 
-// Tickets tells a controller which viewers have come to the link or left it, since the last Tickets on this connection.
-// It goes ahead of a Batch.
-type Tickets struct{ Changed []Ticket }
+// Roster tells a controller what has changed among the link's viewers since the last Roster on this connection. It goes
+// ahead of a Batch.
+type Roster struct {
+	Tickets []Ticket
+	// Measurements count after Tickets, each of which voids the viewer's last measurement.
+	Measurements []Measurement
+}
 
 // Ticket is what a viewer has shown the link. Token is empty if the viewer has left.
 type Ticket struct {
@@ -93,11 +97,21 @@ type Ticket struct {
 	Token  string
 }
 
-func (*Tickets) kind() byte { return 34 }
-func (m *Tickets) code(c *coder) {
-	list(c, &m.Changed, MaxViewersPerLink, func(c *coder, t *Ticket) {
+// Measurement is the payload that the link's own path to a viewer carries, and zero if that is no longer known.
+type Measurement struct {
+	Viewer plan.ViewerID
+	Kbps   plan.Kbps
+}
+
+func (*Roster) kind() byte { return 34 }
+func (m *Roster) code(c *coder) {
+	list(c, &m.Tickets, MaxViewersPerLink, func(c *coder, t *Ticket) {
 		upTo(c, &t.Viewer, math.MaxUint64)
 		text(c, &t.Token, 4096)
+	})
+	list(c, &m.Measurements, MaxViewersPerLink, func(c *coder, p *Measurement) {
+		upTo(c, &p.Viewer, math.MaxUint64)
+		count(c, &p.Kbps)
 	})
 }
 

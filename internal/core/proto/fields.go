@@ -24,7 +24,7 @@ func planID(c *coder, id *plan.ID) {
 	upTo(c, &id.Slot, math.MaxUint64)
 }
 
-// report leaves out the viewer, whom the link knows from the ticket.
+// report leaves out the viewer, whom the link knows from the ticket, and the paths' measurements, which travel in a Roster.
 func report(c *coder, r *plan.Report) {
 	upTo(c, &r.Phase, plan.Playing)
 	rung(c, &r.MaxRung)
@@ -35,7 +35,6 @@ func report(c *coder, r *plan.Report) {
 		linkID(c, &p.Link)
 		upTo(c, &p.State, plan.Corrupt)
 		count(c, &p.SignalKbps)
-		count(c, &p.MeasuredKbps)
 	})
 	seal(c, &r.Seal)
 }

@@ -95,7 +95,7 @@ func weakPaths(paths []plan.Path, rate plan.Kbps) (Explanation, bool) {
 			slow = append(slow, path.Link)
 		}
 	}
-	if bySignal < rate {
+	if max(reach, bySignal) < rate {
 		return Explanation{WeakSignal, all}, true
 	}
 	return Explanation{SlowPaths, slow}, reach < rate

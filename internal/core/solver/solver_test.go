@@ -249,6 +249,13 @@ func TestLateSolveIsFeasibleAndTheNextMakesUp(t *testing.T) {
 	}
 }
 
+func TestASignalThatWasMeasuredToBeWrongIsNotBlamed(t *testing.T) {
+	paths := []plan.Path{{SignalKbps: 1000, MeasuredKbps: 9000}}
+	if got, weak := weakPaths(paths, 4000); weak {
+		t.Errorf("got %+v", got)
+	}
+}
+
 func TestExplain(t *testing.T) {
 	for want, change := range map[Cause]func(*hall, *plan.Report){
 		NoPath:     func(h *hall, _ *plan.Report) { h.links[0].BookableKbps = 0 },

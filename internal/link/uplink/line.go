@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"log/slog"
-	"maps"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/backhaul"
 	"github.com/kestrel-fabric/kestrel/internal/core/link"
-	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
@@ -53,10 +51,10 @@ func (ls *lines) follow(ctx context.Context) {
 	}
 }
 
-// batch is one slot's news. The frame is the same for every controller, and each is sent the tickets that it lacks.
+// batch is one slot's news. The frame is the same for every controller, and each is sent what it lacks of the roster.
 type batch struct {
-	frame   []byte
-	tickets map[plan.ViewerID]string
+	frame  []byte
+	roster link.Roster
 }
 
 // send never waits: a controller that is behind misses the batch.
@@ -143,7 +141,7 @@ func (l *line) write(ctx context.Context, conn *tls.Conn) {
 	for len(l.batches) > 0 { // these waited while the line was down
 		<-l.batches
 	}
-	var shown map[plan.ViewerID]string
+	var told link.Roster
 	for frame := proto.AppendFramed(nil, l.uplink.link.Join()); ; {
 		if _, err := conn.Write(frame); err != nil {
 			return
@@ -152,8 +150,9 @@ func (l *line) write(ctx context.Context, conn *tls.Conn) {
 		case <-ctx.Done():
 			return
 		case b := <-l.batches:
-			if frame = b.frame; !maps.Equal(shown, b.tickets) {
-				frame, shown = append(proto.AppendFramed(nil, &proto.Tickets{Changed: link.TicketChanges(shown, b.tickets)}), frame...), b.tickets
+			frame = b.frame
+			if changes := b.roster.Since(told); changes != nil {
+				frame, told = append(proto.AppendFramed(nil, changes), frame...), b.roster
 			}
 		}
 	}

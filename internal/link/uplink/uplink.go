@@ -7,7 +7,7 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 )
@@ -18,8 +18,8 @@ type Link interface {
 	// UntilBatch is how long it is until Batch is due.
 	UntilBatch() time.Duration
 	Batch() *proto.Batch
-	// Tickets returns a map that the caller may keep, and will not change.
-	Tickets() map[plan.ViewerID]string
+	// Roster returns a map that the caller may keep, and will not change.
+	Roster() link.Roster
 	Control(proto.Message) error
 }
 
@@ -40,7 +40,7 @@ func Run(ctx context.Context, n *node.Node, link Link) error {
 	for ; u.waitForBatch(ctx); loop.Turn() {
 		b := link.Batch()
 		b.Lapsed = n.Keys.Valid(time.Now()) != nil
-		lines.send(batch{frame: proto.AppendFramed(nil, b), tickets: link.Tickets()})
+		lines.send(batch{frame: proto.AppendFramed(nil, b), roster: link.Roster()})
 		lines.follow(ctx)
 	}
 	return nil

@@ -1,7 +1,6 @@
 import type { Pieces } from "../media";
 import {
   type Duration,
-  GUESS,
   type Grant,
   type Kbps,
   type LinkID,
@@ -191,9 +190,7 @@ export class Path {
   }
 
   kbps(): Kbps {
-    const { link, signalKbps } = this;
-    if (signalKbps === 0 && this.tick.pathKbps === 0) return GUESS;
-    return Math.max(1, ceiling({ link, state: PathState.Up, signalKbps, measuredKbps: this.tick.pathKbps }));
+    return Math.max(1, ceiling(this.signalKbps, this.tick.pathKbps));
   }
 
   speed(): Kbps {

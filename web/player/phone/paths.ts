@@ -61,9 +61,4 @@ export function usable(p: State, rung: Rung): Path[] {
 }
 
 export const describePaths = (p: State): PathReport[] =>
-  p.paths.map((a) => ({
-    link: a.link,
-    state: a.state(p.now),
-    signalKbps: a.signalKbps,
-    measuredKbps: a.tick.pathKbps,
-  }));
+  p.paths.map((a) => ({ link: a.link, state: a.state(p.now), signalKbps: a.signalKbps }));

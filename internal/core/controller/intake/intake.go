@@ -1,5 +1,5 @@
-// Package intake keeps what the links' batches say: each link's status and its newest report for each viewer. It is pure.
-// Times are on the controller's monotonic clock.
+// Package intake keeps what the links' batches say: each link's status, its newest report for each viewer, and what it
+// has measured of its paths (roster.go). It is pure. Times are on the controller's monotonic clock.
 //
 // Any one link may be stolen, so a link is believed only about itself. What it says of epochs and plans counts if a
 // controller has signed it, and what it says of viewers counts if their phones have sealed it (seals.go) or, for

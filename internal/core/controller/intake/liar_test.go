@@ -1,12 +1,14 @@
 package intake
 
 import (
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
 func watching(viewer plan.ViewerID, links ...plan.LinkID) plan.Report {
@@ -65,7 +67,7 @@ type forgery struct{ honest, forged plan.Report }
 
 // forgeries is what link 9 may say of viewer 7, who reports through link 0.
 func forgeries() map[string]forgery {
-	starved := plan.Report{Viewer: 7, Phase: plan.Starting, Paths: []plan.Path{{Link: liar}, {Link: 0, MeasuredKbps: 1}, {Link: 1, SignalKbps: 1}, {Link: 1}}}
+	starved := plan.Report{Viewer: 7, Phase: plan.Starting, Paths: []plan.Path{{Link: liar}, {Link: 0, SignalKbps: 1}, {Link: 1, SignalKbps: 1}, {Link: 1}}}
 	cutOff, lastPath := watching(7, 0, 1), watching(7, 1, 2, 3, 0)
 	cutOff.Paths[0].State, cutOff.Paths[1].State = plan.Corrupt, plan.Down
 	for i := range 3 {
@@ -264,17 +266,21 @@ func TestALinkWhosePlanCannotBeCheckedIsNoWitness(t *testing.T) {
 	}
 }
 
-// BenchmarkSlot times the three parts of a slot's work on 100,000 viewers, each with paths to three of 666 links.
+// BenchmarkSlot times the parts of a slot's work on 100,000 viewers, each with paths to three of 666 links. One path in nine
+// has a new measurement, as on a lossy network.
 func BenchmarkSlot(b *testing.B) {
 	const links = 666
 	in := Intake{SealKey: func() string { return sealKey }}
-	batches := make([][]plan.Report, links)
+	batches, rosters := make([][]plan.Report, links), make([]proto.Roster, links)
 	for viewer := range plan.ViewerID(100_000) {
 		home := plan.LinkID(viewer % links)
 		r := watching(viewer, home, (home+1)%links, (home+7)%links)
 		batches[home] = append(batches[home], sealedAt(0, r))
 		for _, p := range r.Paths {
 			in.Show(p.Link, viewer, ticketOf(viewer), leastQuota)
+			if rand.IntN(9) == 0 {
+				rosters[p.Link].Measurements = append(rosters[p.Link].Measurements, proto.Measurement{Viewer: viewer})
+			}
 		}
 	}
 	take := func() {
@@ -287,8 +293,16 @@ func BenchmarkSlot(b *testing.B) {
 			in.CheckSeals(reports)
 		}
 	}
+	measure := func() {
+		for link := range rosters {
+			for i := range rosters[link].Measurements {
+				rosters[link].Measurements[i].Kbps++
+			}
+			in.TakeRoster(plan.LinkID(link), &rosters[link], leastQuota)
+		}
+	}
 	take()
-	for name, work := range map[string]func(){"check": check, "take": take, "gather": func() { in.Reports(0) }} {
+	for name, work := range map[string]func(){"measure": measure, "check": check, "take": take, "gather": func() { in.Reports(0) }} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				work()
@@ -298,7 +312,7 @@ func BenchmarkSlot(b *testing.B) {
 }
 
 func TestOfTwoWordsOnOnePathTheBetterCounts(t *testing.T) {
-	fast, slow := []plan.Path{{Link: 1, SignalKbps: 9000}}, []plan.Path{{Link: 1, SignalKbps: 9000, MeasuredKbps: 1}}
+	fast, slow := []plan.Path{{Link: 1, SignalKbps: 9000}}, []plan.Path{{Link: 1, SignalKbps: 1}}
 	for _, got := range [][]plan.Path{mergePaths(fast, slow), mergePaths(slow, fast)} {
 		if !slices.Equal(got, fast) {
 			t.Errorf("got %+v", got)

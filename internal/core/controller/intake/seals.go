@@ -44,6 +44,7 @@ func (in *Intake) takeSealed(r plan.Report, via *Link) {
 			r.Paths[i].State = plan.Down
 		}
 	}
+	in.fillMeasured(r, c.report.Paths)
 	c.replace(r, via.Link, in.lastBatch)
 	if e.sent = c.sent; len(e.claims) == 1 && e.claims[0].via == via.Link {
 		e.claims[0] = c

@@ -22,6 +22,7 @@ const (
 type ticket struct {
 	token   string
 	verdict verdict
+	kbps    plan.Kbps // of the link's path to the viewer (roster.go)
 }
 
 // Show notes the ticket that a viewer has shown a link or, if token is empty, that the viewer has left it. It keeps no
@@ -37,6 +38,7 @@ func (in *Intake) Show(link plan.LinkID, viewer plan.ViewerID, token string, quo
 	if delete(shown, viewer); token != "" && len(shown) < quota {
 		shown[viewer] = ticket{token: token}
 	}
+	in.remeasure(link, viewer, 0)
 }
 
 // ForgetTickets is for a link that has connected again, and will show them all anew.

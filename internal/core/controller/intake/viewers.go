@@ -81,6 +81,7 @@ func (in *Intake) takeReport(r plan.Report, via *Link) {
 			r.Paths[i].State = plan.Down
 		}
 	}
+	in.fillMeasured(r, c.report.Paths)
 	c.replace(r, via.Link, via.Sent)
 }
 

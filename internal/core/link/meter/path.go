@@ -85,6 +85,14 @@ func (p *Path) Signal(now time.Duration, kbps plan.Kbps) {
 // Kbps is the payload that the path carries, as far as is known.
 func (p *Path) Kbps() plan.Kbps { return p.kbps }
 
+// Measured is Kbps, or zero while that is only the first guess.
+func (p *Path) Measured() plan.Kbps {
+	if p.kbps == p.guess {
+		return 0
+	}
+	return p.kbps
+}
+
 // feedKbps is the rate at which the socket must be refilled.
 func (p *Path) feedKbps() plan.Kbps { return max(p.kbps, p.reading.AllowedKbps) }
 
