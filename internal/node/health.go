@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/lag"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
@@ -87,5 +88,21 @@ func (n *Node) checkLoops(ctx context.Context) {
 			slog.Info("healthy again", "node", n.Name)
 		}
 		was = err == nil
+	}
+}
+
+// Tired tells whether the process is short of processor time, as package lag decides. A restart would not cure that, so
+// a tired node stays healthy and ready, and leaves to other nodes what they can do for it.
+func (n *Node) Tired() bool { return n.tired.Load() }
+
+func (n *Node) watchLag(ctx context.Context) {
+	var meter lag.Meter
+	for began := time.Now(); sleep.For(ctx, lag.Every); {
+		meter.Woke(time.Since(began))
+		if was := n.tired.Swap(meter.Tired()); !was && meter.Tired() {
+			slog.Warn("short of processor time", "node", n.Name)
+		} else if was && !meter.Tired() {
+			slog.Info("no longer short of processor time", "node", n.Name)
+		}
 	}
 }

@@ -46,6 +46,7 @@ type Node struct {
 
 	dir   string
 	venue atomic.Pointer[venue.Venue]
+	tired atomic.Bool
 
 	mu    sync.Mutex // guards ready and loops, and is never held while a role's code runs
 	ready []func() error
@@ -159,6 +160,7 @@ func (n *Node) Run(ctx context.Context, role func(context.Context, *Node) error)
 	helpers.Go(func() { n.reloadOn(helping, hangups) })
 	helpers.Go(func() { n.watchCertificates(helping) })
 	helpers.Go(func() { n.checkLoops(helping) })
+	helpers.Go(func() { n.watchLag(helping) })
 	helpers.Go(func() { n.tellSystemd(helping, ctx.Done()) })
 	helpers.Go(func() { n.Probe(helping, "the check of readiness", func() { _ = n.unmet() }) })
 
