@@ -67,6 +67,20 @@ func TestAnotherLeadsWhenTheLeaderIsKilledPausedOrStopped(t *testing.T) {
 	wantFullPlans()
 }
 
+// A fifth of the time is enough for so small a hall's plans, and for Raft's heartbeats, so nothing else replaces the leader.
+func TestAnotherLeadsWhenTheLeaderIsShortOfProcessorTime(t *testing.T) {
+	h := smallHall(t, 3).open()
+	tired := h.leader()
+	h.await("another leads", func() bool {
+		h.signal(syscall.SIGCONT, tired)
+		time.Sleep(20 * time.Millisecond)
+		h.signal(syscall.SIGSTOP, tired)
+		time.Sleep(70 * time.Millisecond) // await adds 10 ms
+		return h.leader() != tired
+	})
+	h.awaitPlans()
+}
+
 func TestFiveSurviveLosingTwoWithTheirDisks(t *testing.T) {
 	h := smallHall(t, 5).open()
 	lost := []string{h.leader(), h.names(h.leader())[0]}

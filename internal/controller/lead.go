@@ -78,7 +78,7 @@ func (l *leader) pause() time.Duration {
 
 func (l *leader) view() leadership.View {
 	state, err := l.store.State()
-	v := leadership.View{StoreReady: err == nil, Head: state.Head, WonTerm: l.store.WonTerm()}
+	v := leadership.View{StoreReady: err == nil, Head: state.Head, WonTerm: l.store.WonTerm(), Tired: l.node.Tired()}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	v.Links = l.intake.Summary(l.now(), len(l.node.Venue().Links))
@@ -106,7 +106,7 @@ func (l *leader) do(ctx context.Context, step leadership.Step) (next leadership.
 		l.machine.Claimed(l.now(), outcome("claim", err))
 	case leadership.Solve:
 		l.solve(step.Head.Plan)
-		next = l.machine.Solved()
+		next = l.machine.Solved(l.now())
 	case leadership.Commit:
 		var err error
 		l.draft.receipt, err = l.reign.Commit(ctx, step.Head, l.draft.plan)
@@ -114,6 +114,8 @@ func (l *leader) do(ctx context.Context, step leadership.Step) (next leadership.
 		next = l.machine.Committed(l.draft.committed, outcome("commit", err))
 	case leadership.Send:
 		l.send(step.Born)
+	case leadership.Campaign:
+		l.store.Campaign(ctx)
 	}
 	return next
 }

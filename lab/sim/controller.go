@@ -7,6 +7,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/intake"
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/leadership"
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/parts"
+	"github.com/kestrel-fabric/kestrel/internal/core/lag"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/core/solver"
@@ -25,6 +26,7 @@ type controller struct {
 type controllerMemory struct {
 	machine *leadership.Machine
 	intake  intake.Intake
+	lag     lag.Meter
 	lines   []*line // by link; nil where there is none
 	ticker  *alarm
 	solver  *solver.Solver
@@ -56,6 +58,7 @@ func (c *controller) begin() {
 	c.intake.Verify = func(plan.ViewerID, string) bool { return true } // these links show only what they were shown
 	c.intake.SealKey = func() string { return sealKey }
 	c.every(time.Second, func() { c.intake.Sweep(c.clock()) })
+	c.every(lag.Every, func() { c.lag.Woke(c.clock()) })
 	c.rejoin()
 	c.tick()
 }
@@ -71,7 +74,7 @@ func (c *controller) end() {
 
 func (c *controller) tick() {
 	now := c.clock()
-	view := leadership.View{StoreReady: c.ready(), Head: c.glimpsed.head, Links: c.intake.Summary(now, len(c.links))}
+	view := leadership.View{StoreReady: c.ready(), Head: c.glimpsed.head, Links: c.intake.Summary(now, len(c.links)), Tired: c.lag.Tired()}
 	if c.store.leader == c {
 		view.WonTerm = c.store.term
 	}
@@ -95,10 +98,13 @@ func (c *controller) do(step leadership.Step) {
 		c.promises.solved(c.draft)
 		c.later(solveTime(len(c.reports))+c.hesitation(30*ms), func() {
 			c.solved = c.clock()
-			c.do(c.machine.Solved())
+			c.do(c.machine.Solved(c.solved))
 		})
 	case leadership.Commit:
 		c.commit(step)
+	case leadership.Campaign:
+		c.store.transfer(c)
+		c.do(leadership.Step{})
 	case leadership.Send:
 		if c.mishap(0.03) {
 			c.ambush()

@@ -120,12 +120,23 @@ func (s *store) elect() {
 			return v.disk.log.Term > mine.Term || v.disk.log.Term == mine.Term && v.disk.log.Index > mine.Index
 		}
 		if s.majority(slices.DeleteFunc(s.following(c), ahead)) {
-			s.leader, s.term = c, max(s.term, mine.Term)+1
-			c.disk.log.Term, c.disk.log.Index = s.term, mine.Index+1
-			s.replicate()
+			s.seat(c)
 			return
 		}
 	}
+}
+
+// transfer passes the lead to a voter that follows the leader, once that has brought it up to date.
+func (s *store) transfer(c *controller) {
+	if slices.Contains(s.following(s.leader), c) && s.replicate() {
+		s.seat(c)
+	}
+}
+
+func (s *store) seat(c *controller) {
+	s.leader, s.term = c, max(s.term, c.disk.log.Term)+1
+	c.disk.log.Term, c.disk.log.Index = s.term, c.disk.log.Index+1
+	s.replicate()
 }
 
 func (s *store) swapDisk(name, disk string) {

@@ -86,5 +86,6 @@ func (e *external) waiting() error {
 	return nil
 }
 
-func (*external) wonTerm() uint64       { return 0 }
-func (*external) yield(context.Context) {}
+func (*external) wonTerm() uint64          { return 0 }
+func (*external) campaign(context.Context) {}
+func (*external) yield(context.Context)    {}

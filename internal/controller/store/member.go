@@ -218,6 +218,14 @@ func (m *member) admit(ctx context.Context, name, url string) ([]string, error) 
 	return urls, err
 }
 
+// campaign asks Raft's leader to pass its lead to this member. The request leaves at once, and MoveLeader would only poll
+// for the outcome, so it gets one tick.
+func (m *member) campaign(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, tickMs*time.Millisecond)
+	defer cancel()
+	return m.server.MoveLeader(ctx, m.server.Lead(), uint64(m.server.MemberID()))
+}
+
 // yield passes Raft's lead, if this member has it, to the first voter that takes it.
 func (m *member) yield(ctx context.Context) {
 	self := m.server.MemberID()

@@ -324,6 +324,12 @@ func (r *replica) wonTerm() uint64 {
 	return 0
 }
 
+func (r *replica) campaign(ctx context.Context) {
+	if m, err := r.caughtUp(); err == nil {
+		_ = m.use(ctx, m.campaign) // the next plan brings another try
+	}
+}
+
 func (r *replica) yield(ctx context.Context) {
 	if m, err := r.caughtUp(); err == nil {
 		m.yield(ctx)

@@ -45,6 +45,7 @@ type backend interface {
 	// waiting is nil while etcd is worth calling, and otherwise says why not.
 	waiting() error
 	wonTerm() uint64
+	campaign(ctx context.Context)
 	yield(ctx context.Context)
 }
 
@@ -111,6 +112,9 @@ func (s *Store) State() (State, error) {
 
 // WonTerm is the Raft term in which this controller's own replica leads, and otherwise 0.
 func (s *Store) WonTerm() uint64 { return s.etcd.wonTerm() }
+
+// Campaign asks Raft to make this controller's own replica its leader, if it has one, and does not wait for the outcome.
+func (s *Store) Campaign(ctx context.Context) { s.etcd.campaign(ctx) }
 
 // Epoch is the current epoch, as confirmed by a majority after the call began.
 func (s *Store) Epoch(ctx context.Context) (plan.Epoch, error) {
@@ -225,6 +229,9 @@ const (
 	headFixedBytes = headOrderBytes + 5
 )
 
+// The bits of a Head's last fixed byte.
+const vacantBit, tiredBit = 1, 2
+
 func formatHead(h leadership.Head) string {
 	var b []byte
 	for _, n := range [...]uint64{uint64(h.Epoch), uint64(h.Plan.Epoch), h.Plan.Slot} {
@@ -232,20 +239,24 @@ func formatHead(h leadership.Head) string {
 	}
 	b = append(binary.BigEndian.AppendUint32(b, uint32(h.Links)), 0)
 	if h.Vacant {
-		b[headFixedBytes-1] = 1
+		b[headFixedBytes-1] |= vacantBit
+	}
+	if h.Tired {
+		b[headFixedBytes-1] |= tiredBit
 	}
 	return string(b) + h.Leader
 }
 
 func parseHead(b []byte) (leadership.Head, error) {
-	if len(b) < headFixedBytes || b[headFixedBytes-1] > 1 {
+	if len(b) < headFixedBytes || b[headFixedBytes-1] > vacantBit|tiredBit {
 		return leadership.Head{}, fmt.Errorf("the store's head is malformed: %q", b)
 	}
 	return leadership.Head{
 		Epoch:  plan.Epoch(binary.BigEndian.Uint64(b)),
 		Plan:   plan.ID{Epoch: plan.Epoch(binary.BigEndian.Uint64(b[8:])), Slot: binary.BigEndian.Uint64(b[16:])},
 		Links:  int(binary.BigEndian.Uint32(b[headOrderBytes:])),
-		Vacant: b[headFixedBytes-1] == 1,
+		Vacant: b[headFixedBytes-1]&vacantBit != 0,
+		Tired:  b[headFixedBytes-1]&tiredBit != 0,
 		Leader: string(b[headFixedBytes:]),
 	}, nil
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
+	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
 )
 
 // deaf carries out calls and, while told to, loses their answers.
@@ -141,8 +142,36 @@ func TestAPlanLargerThanARequest(t *testing.T) {
 	}
 }
 
+func TestACampaignMovesRaftsLead(t *testing.T) {
+	dir, v := t.TempDir(), venue.Default()
+	for _, name := range []string{"c0", "c1", "c2"} {
+		v.Controllers = append(v.Controllers, venue.Controller{Name: name, Address: "unused-" + name + ":1", Peer: freeport.Address(t)})
+	}
+	v.Origins, v.Links = []venue.Origin{{Name: "o0", Address: "unused:3"}}, []venue.Link{{Name: "L0", Public: "unused:4"}}
+	must(node.Init(v, dir))
+	var stores []*Store
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	for _, c := range v.Controllers {
+		n := must(node.Open(filepath.Join(dir, c.Name), ""))
+		peers := peer.New(n)
+		s := Embedded(n.DataDir, peers, func() rejoin.Witness { return rejoin.Witness{Patient: true} })
+		running.Go(func() { _ = peers.Serve(t.Context()) })
+		running.Go(func() { _ = s.Run(t.Context()) })
+		stores = append(stores, s)
+	}
+	for i, s := range stores {
+		for began := time.Now(); s.WonTerm() == 0; time.Sleep(100 * time.Millisecond) {
+			if s.Campaign(t.Context()); time.Since(began) > time.Minute {
+				t.Fatalf("c%d's replica did not get the lead", i)
+			}
+		}
+	}
+}
+
 func FuzzParseHead(f *testing.F) {
 	f.Add([]byte(formatHead(leadership.Head{Epoch: 3, Leader: "c1", Plan: plan.ID{Epoch: 2, Slot: 9}, Links: 60, Vacant: true})))
+	f.Add([]byte(formatHead(leadership.Head{Epoch: 3, Tired: true})))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if h, err := parseHead(b); err == nil && formatHead(h) != string(b) {
 			t.Errorf("%q comes back as %q, so no claim could match it", b, formatHead(h))

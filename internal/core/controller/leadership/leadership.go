@@ -26,6 +26,10 @@ const (
 	// loneAfter is how long a controller that has claimed on the word of one link waits before it does so again. The wait
 	// doubles every time, so a liar that turns to each standby gets about ten elections from each in four hours.
 	loneAfter = 15 * time.Second
+	// restAfter is how long a controller that was tired as the leader keeps from replacing another that is. Leading may be
+	// what tires it, as when all have the same small quota of processor time, and they would take turns for ever. So the
+	// wait doubles every time, until it has led for provenAfter without tiring.
+	restAfter, provenAfter = 10 * time.Second, time.Minute
 	// retryAfter is the pause after a call whose outcome is unknown.
 	retryAfter = 50 * time.Millisecond
 )
@@ -39,6 +43,8 @@ type Head struct {
 	Links int
 	// Vacant says that the leader has resigned.
 	Vacant bool
+	// Tired says that the leader is short of processor time. It goes on planning until a standby that is not replaces it.
+	Tired bool
 }
 
 // Links is what a controller hears of the links.
@@ -62,6 +68,8 @@ type View struct {
 	// WonTerm is the Raft term in which this controller's own replica leads the store, and otherwise 0.
 	WonTerm uint64
 	Links   Links
+	// Tired says that this process is short of processor time.
+	Tired bool
 }
 
 // Outcome is how a call to the store ended.
@@ -90,6 +98,9 @@ const (
 	Commit
 	// Send gives the links their parts of that plan.
 	Send
+	// Campaign asks Raft to make this controller's own replica its leader, and does not wait. Every commit passes through
+	// that leader, so a tired standby that held the place would slow them all.
+	Campaign
 )
 
 // Step is what the controller must do next.
@@ -119,6 +130,14 @@ type Machine struct {
 
 	loneClaims int           // how many it has made on the word of one link
 	loneUntil  time.Duration // it makes no other before this
+
+	// tiredUntil is a while after the process was last tired. If all recover at once, the leader's word of it so comes first.
+	tiredUntil time.Duration
+	freshSince time.Duration // since when it has led without tiring
+	rests      int           // how many times in a row it has tired as the leader
+	restUntil  time.Duration // the end of the last one's wait
+	sent       bool          // it has sent a plan since the last Tick
+	campaignAt time.Duration // it starts no Campaign before this
 }
 
 // New starts as a standby.
@@ -134,16 +153,23 @@ func (m *Machine) Due() time.Duration { return m.due }
 
 // Tick is called often, whenever no step is under way.
 func (m *Machine) Tick(now time.Duration, v View) Step {
+	sent := m.sent
+	if m.sent = false; v.Tired {
+		m.tiredUntil = now + trialTime
+	}
 	if !v.StoreReady {
 		m.headMoved = max(m.headMoved, now+resumeTime-lateAfter)
 		return Step{}
 	}
 	m.observe(now, v)
 	switch {
+	// Raft drops writes while its lead moves, so the time for that is just after a plan.
+	case sent && m.leading && !m.mine.Tired && now >= m.campaignAt:
+		return Step{Action: Campaign}
 	case now < m.due || !v.Links.Settled:
 		return Step{}
 	case m.leading:
-		return m.solve(now, v.Links)
+		return m.solve(now, v)
 	}
 	why := m.reasonToClaim(now, v.Links)
 	if why == "" {
@@ -151,7 +177,7 @@ func (m *Machine) Tick(now time.Duration, v View) Step {
 	}
 	// The links' epoch is the higher one only after every store was lost and the cluster was founded again.
 	epoch := max(m.seen.Epoch, v.Links.Newest.Epoch) + 1
-	m.mine = Head{Epoch: epoch, Leader: m.name, Plan: m.seen.Plan, Links: v.Links.Heard}
+	m.mine = Head{Epoch: epoch, Leader: m.name, Plan: m.seen.Plan, Links: v.Links.Heard, Tired: v.Tired}
 	return Step{Action: Claim, Over: m.seen, Head: m.mine, Why: why}
 }
 
@@ -166,6 +192,9 @@ func (m *Machine) observe(now time.Duration, v View) {
 	if v.WonTerm > m.term {
 		m.term, m.wonUntil = v.WonTerm, now+lateAfter
 	}
+	if v.WonTerm > 0 { // whoever wins the next term may claim with that reason, and a Campaign would give it back to this one
+		m.campaignAt = now + lateAfter
+	}
 	outrun := v.Links.Newest.Epoch >= m.mine.Epoch && v.Links.Newest.Slot > m.mine.Plan.Slot
 	if m.leading && (max(m.seen.Epoch, v.Links.Newest.Epoch) > m.mine.Epoch || outrun) {
 		m.leading, m.due = false, now
@@ -177,6 +206,10 @@ func (m *Machine) reasonToClaim(now time.Duration, links Links) string {
 	patience, wellPlaced := lateAfter, links.Heard*10 >= m.seen.Links*9
 	if !wellPlaced {
 		patience += deferFor
+	}
+	resting, tired := now < m.restUntil, now < m.tiredUntil
+	if m.seen.Tired && (tired || resting) { // its own plans would be as late, so it replaces only a leader that has stopped
+		patience = plan.GrantLife
 	}
 	tried := now-m.epochMoved > trialTime
 	switch {
@@ -194,6 +227,10 @@ func (m *Machine) reasonToClaim(now time.Duration, links Links) string {
 		return "the epoch is this controller's, from an earlier life or a claim that timed out"
 	case now < m.wonUntil:
 		return "its replica won the store's election"
+	case resting && (tired || m.seen.Tired):
+		return ""
+	case m.seen.Tired && !tired:
+		return "the leader is short of processor time"
 	// Two leaders cannot take turns under the rules that follow: majorities of links overlap, and the count only rises.
 	case tried && links.Starved*2 > max(links.Listed, links.Heard):
 		return "most links get no plans"
@@ -209,27 +246,38 @@ func (m *Machine) reasonToClaim(now time.Duration, links Links) string {
 	return ""
 }
 
-func (m *Machine) solve(now time.Duration, links Links) Step {
+func (m *Machine) solve(now time.Duration, v View) Step {
 	// Keep the beat, to which the links time their batches, but never catch up on missed slots.
 	if now-m.due > plan.Slot/10 {
 		m.due = now
 	}
 	m.due += plan.Slot
 	m.born = now
-	m.mine.Plan, m.mine.Links = plan.ID{Epoch: m.mine.Epoch, Slot: m.mine.Plan.Slot + 1}, links.Heard
+	m.mine.Plan, m.mine.Links, m.mine.Tired = plan.ID{Epoch: m.mine.Epoch, Slot: m.mine.Plan.Slot + 1}, v.Links.Heard, v.Tired
 	return Step{Action: Solve, Head: m.mine}
 }
 
 // Claimed ends a Claim. A new leader plans at its next Tick.
 func (m *Machine) Claimed(now time.Duration, outcome Outcome) {
-	m.leading, m.due = outcome == Acknowledged, now
+	m.leading, m.due, m.freshSince = outcome == Acknowledged, now, now
 	if outcome == Unknown {
 		m.due += retryAfter
 	}
 }
 
-// Solved ends a Solve.
-func (m *Machine) Solved() Step { return Step{Action: Commit, Head: m.mine} }
+// Solved ends a Solve. A leader that needed more than a slot for it is tired, however promptly it is woken.
+func (m *Machine) Solved(now time.Duration) Step {
+	if m.mine.Tired = m.mine.Tired || now-m.born > plan.Slot; m.mine.Tired {
+		if now-m.freshSince > provenAfter {
+			m.rests = 0
+		}
+		if now >= m.restUntil {
+			m.rests++
+		}
+		m.freshSince, m.restUntil = now, now+restAfter<<max(m.rests-1, 0)
+	}
+	return Step{Action: Commit, Head: m.mine}
+}
 
 // Committed ends a Commit. A slot's number is never used twice, since a commit that timed out may still take effect.
 func (m *Machine) Committed(now time.Duration, outcome Outcome) Step {
@@ -239,6 +287,7 @@ func (m *Machine) Committed(now time.Duration, outcome Outcome) Step {
 	case outcome == Unknown || now-m.born > CallTime:
 		m.due = now + retryAfter
 	default:
+		m.sent = true
 		return Step{Action: Send, Head: m.mine, Born: m.born}
 	}
 	return Step{}

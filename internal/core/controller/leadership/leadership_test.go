@@ -85,13 +85,13 @@ func TestALeadersLife(t *testing.T) {
 	var story strings.Builder
 	tell := func(now time.Duration, step Step) {
 		if step.Action != Wait {
-			fmt.Fprintf(&story, "%d %s %v; ", now.Milliseconds(), []string{Claim: "claim", Solve: "solve", Commit: "commit", Send: "send"}[step.Action], step.Head.Plan)
+			fmt.Fprintf(&story, "%d %s %v; ", now.Milliseconds(), []string{Claim: "claim", Solve: "solve", Commit: "commit", Send: "send", Campaign: "campaign"}[step.Action], step.Head.Plan)
 		}
 	}
 	slot := func(now, answerAt time.Duration, outcome Outcome) {
 		tell(now-ms, m.Tick(now-ms, v))
 		tell(now, m.Tick(now, v))
-		tell(now, m.Solved())
+		tell(now, m.Solved(now))
 		tell(answerAt, m.Committed(answerAt, outcome))
 	}
 	tell(0, m.Tick(0, v))
