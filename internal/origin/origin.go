@@ -78,7 +78,7 @@ func run(ctx context.Context, n *node.Node, disk replaystore.Disk) error {
 	if err != nil {
 		return err
 	}
-	o.links.Get, o.links.Subscribe, o.links.Recall = o.get, o.subscriber(true), o.recall
+	o.links.Get, o.links.Subscribe, o.links.Recall, o.links.Tired = o.get, o.subscriber(true), o.recall, n.Tired
 	o.peers.Get, o.peers.Subscribe = o.get, o.subscriber(false)
 	o.register(n.Metrics)
 

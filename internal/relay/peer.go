@@ -121,19 +121,42 @@ func upgrade(w io.Writer, in *bufio.Reader) error {
 // Healthy tells whether the peer is connected, and has lately been neither silent, slow nor wrong.
 func (p *Peer) Healthy() bool {
 	until := p.shunned.Load()
-	return !p.silent() && (until == nil || time.Now().After(*until))
+	return !p.silent(mostPatience) && (until == nil || time.Now().After(*until))
 }
 
-func (p *Peer) silent() bool {
-	s := p.session.Load()
-	return s == nil || s.silent()
-}
+// standing orders peers: a fetch asks the lowest first.
+type standing int
 
-func (p *Peer) slowAfter(bytes int) time.Duration {
-	if s := p.session.Load(); s != nil {
-		return s.slowAfter(bytes)
+const (
+	sound standing = iota
+	tired
+	failing
+)
+
+func (p *Peer) standing() standing {
+	switch s := p.session.Load(); {
+	case s == nil || !p.Healthy():
+		return failing
+	case s.tired.Load():
+		return tired
 	}
-	return 0
+	return sound
+}
+
+func (p *Peer) silent(most time.Duration) bool {
+	s := p.session.Load()
+	return s == nil || s.silent(most)
+}
+
+// patience is how long the peer may be silent while it owes an answer, by its own record.
+func (p *Peer) patience() time.Duration {
+	s := p.session.Load()
+	if s == nil {
+		return 0
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.patience.at(time.Now())
 }
 
 // shun puts the peer last for a while.

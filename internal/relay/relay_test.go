@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -126,6 +127,66 @@ func TestAPeerThatIsAlwaysLateIsGivenLongerUntilItIsQuickAgain(t *testing.T) {
 			t.Errorf("after %+v it is %v", step, p.at(now))
 		}
 	}
+}
+
+func fetchFrom(t *testing.T, peers ...*Peer) (from int, took time.Duration) {
+	t.Helper()
+	start := time.Now()
+	_, peer, err := Fetch(t.Context(), media.Want{Ref: ref, Bytes: len(content)}, peers)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return slices.Index(peers, peer), time.Since(start)
+}
+
+func TestAPeerEarnsPatienceByBeingLateOnlyIfTheNextIsLateToo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		late := func(w io.Writer, id int) { time.Sleep(95 * time.Millisecond); honest(w, id) }
+		first, second, quick := scripted(t, late), scripted(t, late), scripted(t, honest)
+		fetchFrom(t, first)
+		fetchFrom(t, second)
+		if fetchFrom(t, first, second); second.session.Load().lastID != 1 {
+			t.Error("it asked a second peer that is as late as the first")
+		}
+		if from, took := fetchFrom(t, first, quick); from != 1 || took > 50*time.Millisecond {
+			t.Errorf("peer %d answered after %v", from, took)
+		}
+	})
+}
+
+// tiring is a peer that pulses well and takes 200 ms over a segment. It tells of its state as a Server does.
+func tiring(t *testing.T, tired *atomic.Bool) *Peer {
+	c := &client{server: &Server{Tired: tired.Load}}
+	return scripted(t, func(w io.Writer, id int) {
+		if frames, _, _ := c.next(); len(frames) > 0 {
+			w.Write(frames)
+		}
+		busy(200*time.Millisecond)(w, id)
+	})
+}
+
+func TestATiredPeerIsAskedOnlyIfNoOtherWillDo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var is atomic.Bool
+		is.Store(true)
+		weary, other, quick, dead := tiring(t, &is), tiring(t, &is), scripted(t, honest), &Peer{}
+		if from, took := fetchFrom(t, weary, quick); from != 1 || took > 10*time.Millisecond {
+			t.Errorf("as it tired, peer %d answered after %v", from, took)
+		}
+		time.Sleep(300 * time.Millisecond)
+		if fetchFrom(t, weary, quick); weary.session.Load().lastID != 1 {
+			t.Error("it was asked though tired")
+		}
+		fetchFrom(t, other)
+		if from, _ := fetchFrom(t, dead, weary, other); from != 1 || other.session.Load().lastID != 1 {
+			t.Errorf("with all tired, peer %d answered, and the last was asked %d times", from, other.session.Load().lastID)
+		}
+		is.Store(false)
+		fetchFrom(t, weary)
+		if from, _ := fetchFrom(t, weary, other); from != 0 || weary.standing() != sound {
+			t.Errorf("once it has rested, peer %d answered, and its standing is %d", from, weary.standing())
+		}
+	})
 }
 
 func TestAFetchEndsWhenNobodyHasTheSegment(t *testing.T) {

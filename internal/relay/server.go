@@ -32,6 +32,8 @@ type Server struct {
 	// Subscribe and Recall are nil on a link, which has no news of its own.
 	Subscribe func(Listener) (cancel func())
 	Recall    func(withdrawn media.Description)
+	// Tired, unless nil, tells whether this node is short of processor time. Its peers are told, and then ask it last.
+	Tired func() bool
 	// SentBytes counts the segments' bytes that have left.
 	SentBytes atomic.Int64
 
@@ -85,9 +87,10 @@ type client struct {
 	wake   chan struct{}
 	end    context.CancelFunc
 
-	mu     sync.Mutex // guards frames and open
+	mu     sync.Mutex // guards the rest
 	frames []byte     // waiting to be sent; they go before any stretch
 	open   map[int]*answer
+	tired  bool // what the peer was last told
 }
 
 type answer struct {
@@ -204,6 +207,10 @@ func (c *client) Busy() bool {
 func (c *client) next() (frames, stretch []byte, owing bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.server.Tired != nil && c.server.Tired() != c.tired {
+		c.tired = !c.tired
+		c.frames = proto.AppendFramed(c.frames, &proto.Tired{Is: c.tired})
+	}
 	frames, c.frames = c.frames, nil
 	var first *answer
 	var firstID int

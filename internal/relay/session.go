@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
@@ -29,6 +30,7 @@ type session struct {
 	news  media.Subscriber // nil unless subscribed
 	clock remoteClock
 	wake  chan struct{}
+	tired atomic.Bool // by the peer's own word
 
 	mu      sync.Mutex // guards the rest
 	frames  []byte     // waiting to be sent
@@ -71,20 +73,13 @@ func (s *session) queue(m proto.Message) {
 	signal(s.wake)
 }
 
-// silent tells whether the peer should have said something by now.
-func (s *session) silent() bool {
+// silent tells whether the peer should have said something by now. Its patience is cut to most, but covers its round trip.
+func (s *session) silent(most time.Duration) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Now()
-	patience := s.patience.at(now)
+	patience := max(s.patience.least, min(s.patience.at(now), most))
 	return !s.owed.IsZero() && now.Sub(s.owed) > patience || now.Sub(s.heard) > idlePulse+4*patience
-}
-
-// slowAfter is how long the peer may take over a segment, however well it pulses.
-func (s *session) slowAfter(bytes int) time.Duration {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return 6*s.patience.at(time.Now()) + slowKbps.Time(bytes)
 }
 
 // get fetches a segment and checks it.
@@ -201,6 +196,8 @@ func (s *session) handle(m proto.Message) error {
 	switch m := m.(type) {
 	case *proto.Pulse:
 		s.clock.observe(m.Now, now)
+	case *proto.Tired:
+		s.tired.Store(m.Is)
 	case *proto.Missing:
 		s.finish(m.ID, ErrMissing)
 	case *proto.Found:

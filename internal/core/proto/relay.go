@@ -26,6 +26,7 @@ func init() {
 	register[Found]()
 	register[Stretch]()
 	register[Missing]()
+	register[Tired]()
 }
 
 // Subscribe asks an origin for all that it has published, then CaughtUp, and then each change.
@@ -170,3 +171,9 @@ type Missing struct{ ID int }
 
 func (*Missing) kind() byte      { return 86 }
 func (m *Missing) code(c *coder) { upTo(c, &m.ID, maxSeq) }
+
+// Tired says that the serving side has become short of processor time, or no longer is. It answers either way.
+type Tired struct{ Is bool }
+
+func (*Tired) kind() byte      { return 87 }
+func (m *Tired) code(c *coder) { flag(c, &m.Is) }

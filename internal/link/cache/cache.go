@@ -62,6 +62,7 @@ func New(n *node.Node, onPublish func(feed string)) *Cache {
 	c.withdrawn = make(chan struct{}, 1)
 	c.loadWithdrawals()
 	c.life, c.end = context.WithCancel(context.Background())
+	c.server.Tired = n.Tired
 	c.server.Get = func(ctx context.Context, ref media.Ref) (*media.Whole, error) { return c.Get(ctx, ref, true) }
 
 	metrics := promauto.With(n.Metrics)
