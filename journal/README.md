@@ -50,6 +50,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [Their scale](controller-scale.md): the slot at 100,000 viewers, and where it is first missed.
 - [Stops of the network](network-stops.md): link, plan and phone all wait a second before they give up rungs.
 - [Overload](overload.md): packets, not bytes, and why stalls fed themselves.
+- [Tired nodes](tired-nodes.md): a process that is short of processor time says so, and others lead and relay for it.
 - [The console](console.md): any replica answers, and the page asks every slot.
 - [A link that lies](lying-links.md): signed plan IDs instead of votes, and tickets as proof for reports.
 - [Sealed reports](sealed-reports.md): why no rule at the controller can tell a phone from a link that has its ticket, and the secret that does.
