@@ -13,7 +13,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 ## Phones and links
 
 - [The protocol](protocol.md): 32 pieces, reports over one path, news on ticks.
-- [Round trips](round-trips.md): a tap asks before it knows the segment.
+- [Round trips](round-trips.md): one for a tap and three for a cold phone, where there were two and six.
 - [Pieces and transport](pieces-and-transport.md): 32 pieces or 8, and what carries them.
 - [The order of sending](link-order.md): deadline order, against equal shares and pacing.
 - [Filling the wire](link-fill.md): a link serves only as many paths as fill it, or a tap gets just an equal share.
