@@ -96,12 +96,13 @@ instead, and says whose disk must be kept.
 |---|---|
 | Count them with the whole ones | An upload that never finishes would push out a confirmed replay. |
 | Delete any that is silent for 30 s | What looks unfinished may be whole on an origin that is away, and expiry reaches every origin. |
-| Only refuse new uploads | Safe, but a night of failed uploads would block the next day's until someone withdrew them. |
-| **Limits of their own. Expire while all origins are in touch, and refuse otherwise** | The price is a disk of up to twice `replays_mb`. |
+| Limits of their own. Expire while all origins are in touch, and refuse otherwise (`575a9c0`) | Our first choice. A cut takes up to 3 s to notice, so an upload that was finished on the other origin in those seconds was confirmed and then expired. With that order in the simulation, 27 seeds of 300 lost a replay. |
+| Drop only this origin's copy of a silent upload | Each of its seqs was confirmed as saved, and the peer would copy them back. Not built. |
+| **Limits of their own, and only refuse new uploads** | Nothing is deleted, so no timing matters: 0 seeds of 5,000. The price is a disk of about twice `replays_mb`, and that failed uploads can block later ones until an operator withdraws them, or newer cuts push them out. |
 
-Without the condition that all origins are in touch, 37 seeds of 300 lost a finished replay. One window remains, since
-a cut takes up to 3 s to notice. An upload that is over the limits, has been silent for 30 s, and is finished on the other
-origin in just those seconds, is confirmed and then expires.
+The first choice also left two holes. A declaration with no segment was not counted, though its headers are kept and sent to every link. And
+only the bytes that had arrived were counted, so 200 uploads could begin small and grow to 2 GB each. Now an upload counts from its
+declaration, at its nominal size. A segment may be three times that, so this bounds the disk only loosely.
 
 **Rival encoders changed places when both origins restarted.** Live takes are not saved, so they were stamped afresh in
 the order heard, while links that stayed up kept the old stamps. Saving them fails with an empty disk. The encoder's own
@@ -124,3 +125,14 @@ another certificate. Not built: the refusal says how to do it.
 These changes shifted the simulation's orders, and one seed in 5,000 then showed an older fault. An origin with an empty
 disk relied on its peer to stamp its new replay above the peer's older ones. The peer lost its disk first, and the newest
 replay expired. An origin now widens the stamps of its own pending replays when a peer's list brings one that it had missed.
+
+A review of those mends found three more faults.
+
+| Fault | Mend |
+|---|---|
+| A mistyped stamp was cut down to the highest allowed. So was the next encoder's after a restart, and the two tied | A stamp that is too high counts as none |
+| Each replay in a peer's list widened every pending one again. With 100 on each side, 4,954 descriptions were queued for each link at once | That news waits until the subscriber has time |
+| A mistyped full name was reported as withdrawn, with no warning, if every origin answered: while they were apart, or at a second try | An origin names only takes that it knew, and the command fails if none did |
+
+**Left as it is.** A link heeds the last word on whether a replay is broken, from whichever origin. An origin that is cut off
+keeps its word, so a link that reconnects to it can hide a replay that another has mended. The replay still plays by name.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -60,7 +61,10 @@ func (c *withdrawCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		fmt.Printf("%s: withdrawn on %s\n", strings.Join(w.FullNames, ", "), strings.Join(w.SavedOn, " and "))
+		if len(w.FullNames) == 0 && len(client.Absent(w.SavedOn)) == 0 {
+			return fmt.Errorf("nothing was withdrawn: no origin has %s", c.Name)
+		}
+		fmt.Printf("%s: withdrawn on %s\n", cmp.Or(strings.Join(w.FullNames, ", "), c.Name), strings.Join(w.SavedOn, " and "))
 		warnAbsent(client, w.SavedOn, "it will hear of this from the other origins, or from any link that is running now")
 		if w.Doubt != "" {
 			fmt.Fprintln(os.Stderr, "warning:", w.Doubt)

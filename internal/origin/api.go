@@ -115,7 +115,7 @@ func (o *origin) serveDeclare(r *http.Request) (int, any, error) {
 	if id.Take == 0 {
 		id.Take = ingest.NewTake()
 	}
-	declared, err := ingest.Declared{FullName: id.String()}, o.declare(r.Context(), id, f)
+	declared, err := ingest.Declared{FullName: id.String()}, o.declare(r.Context(), id, f, f.Length != 0)
 	if f.Length == 0 {
 		o.look(func(time.Time) { d, _ := o.catalog.Description(id); declared.Stamp = d.Stamps.High })
 	}
@@ -215,7 +215,9 @@ func (o *origin) serveWithdraw(r *http.Request) (_ int, _ any, err error) {
 	withdrawal := ingest.Withdrawal{SavedOn: []string{o.node.Name}}
 	o.look(func(time.Time) { withdrawal.Doubt = o.catalog.Doubt(name) })
 	for _, id := range takes {
-		withdrawal.FullNames = append(withdrawal.FullNames, id.String())
+		if name.Take == 0 || withdrawal.Doubt == "" { // a full name is in doubt if no such take was known here
+			withdrawal.FullNames = append(withdrawal.FullNames, id.String())
+		}
 	}
 	return http.StatusOK, withdrawal, o.await(r.Context(), func(time.Time) (bool, error) { return o.catalog.Removed(takes) })
 }

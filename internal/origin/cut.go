@@ -33,7 +33,7 @@ func (o *origin) cut(ctx context.Context, cut ingest.Cut) (_ ingest.Replay, err 
 	for _, r := range footage.From.Renditions {
 		feed.Inits = append(feed.Inits, r.Init)
 	}
-	if err := o.declare(ctx, id, feed); err != nil {
+	if err := o.declare(ctx, id, feed, false); err != nil {
 		return ingest.Replay{}, err
 	}
 	for seq, rungs := range footage.Seqs { // to the end even if the caller has gone, since fans have been told of it

@@ -15,17 +15,15 @@ import (
 const (
 	maxTitleBytes   = 200
 	maxReplayLength = 300
-	// maxStamp leaves room above a mistyped stamp, in numbers that any reader of JSON keeps exact.
-	maxStamp = 1 << 52
 )
 
-// declare checks a declaration, and makes its take known.
-func (o *origin) declare(ctx context.Context, id media.ID, f ingest.Feed) (err error) {
+// declare checks a declaration, and makes its take known. An upload is a replay whose segments an encoder has yet to send.
+func (o *origin) declare(ctx context.Context, id media.ID, f ingest.Feed, upload bool) (err error) {
 	d := media.Description{Feed: id.Feed, Take: id.Take, Title: f.Title, Kind: media.Live, Length: f.Length, Created: time.Now()}
 	if f.Length != 0 {
 		d.Kind = media.Replay
 	} else {
-		d.Stamps.High = min(f.Stamp, maxStamp)
+		d.Stamps.High = f.Stamp
 	}
 	switch _, camera := o.node.Venue().Feed(id.Feed); {
 	case !plan.ValidName(id.Feed):
@@ -46,7 +44,14 @@ func (o *origin) declare(ctx context.Context, id media.ID, f ingest.Feed) (err e
 	if err := o.await(ctx, func(time.Time) (bool, error) { return d.Kind == media.Live || o.catalog.Informed(), nil }); err != nil {
 		return err
 	}
-	o.update(func(now time.Time) { err = o.catalog.Declare(now, d) })
+	o.update(func(now time.Time) {
+		if upload {
+			err = o.catalog.Room(id)
+		}
+		if err == nil {
+			err = o.catalog.Declare(now, d)
+		}
+	})
 	return err
 }
 

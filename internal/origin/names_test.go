@@ -250,6 +250,18 @@ func TestAReplayCanBeWithdrawnWhileTheOnlyOriginThatHasItIsDown(t *testing.T) {
 	waitForSeqs(t, r, "o0", "injury")
 }
 
+func TestAFullNameThatNoOriginHasHadIsNotReportedAsWithdrawn(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 1, nil)
+	const mistyped = "injury~000000000001"
+	r.Start("o1", origin.Run)
+	withdraw(t, r.Client(node.OperatorFolder, "o1"), mistyped)
+	r.Start("o0", origin.Run)
+	if w, err := r.Client(node.OperatorFolder).Withdraw(t.Context(), mistyped); err != nil || len(w.FullNames) > 0 {
+		t.Errorf("withdrawn as %+v: %v", w, err)
+	}
+}
+
 func TestAShortNameThatMayHaveARivalIsNeverSimplyWithdrawn(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 1, nil)

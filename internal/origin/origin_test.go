@@ -168,6 +168,7 @@ func TestUploadsThatAreGivenUpCannotFillTheDiskWhileAnOriginIsAway(t *testing.T)
 	}
 	rig.Must(t, errors.Join(upload("a", 0), upload("b", 0)))
 	wantRefusal(t, upload("c", 0), http.StatusInsufficientStorage, "unfinished replays")
+	wantRefusal(t, encoder.Declare(t.Context(), ingest.Feed{Name: "d", Length: 1}), http.StatusInsufficientStorage, "unfinished replays")
 	rig.Must(t, upload("b", 1))
 }
 

@@ -1,7 +1,6 @@
 package origin
 
 import (
-	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -43,11 +42,7 @@ func (o *origin) put(ctx context.Context, ref media.Ref, bytes []byte) (status i
 		return 0, err
 	}
 	whole := o.sign(ref, d.Length, bytes)
-	o.look(func(now time.Time) {
-		published, err = o.catalog.Admits(now, &whole.Manifest)
-		err = cmp.Or(err, o.catalog.Room(ref.ID()))
-	})
-	if err != nil {
+	if o.look(func(now time.Time) { published, err = o.catalog.Admits(now, &whole.Manifest) }); err != nil {
 		return 0, err
 	}
 	if !published {

@@ -14,9 +14,6 @@ const (
 	leastWindow = 4
 	// idleTime is how long a saved seq stays in memory unasked for.
 	idleTime = 30 * time.Second
-	// patience is how many rounds of expiry, a second apart, an unfinished replay may go without a new seq before it
-	// counts as given up. Rounds are counted instead of time, so that an origin that was paused hears its peers first.
-	patience = int(media.Abandoned / time.Second)
 )
 
 // Limits bound an origin's memory and disk.
@@ -28,6 +25,14 @@ type Limits struct {
 	Replays, ReplayBytes int
 	// MemoryBytes bounds the replays in memory: those being watched, and those that the disk has yet to take.
 	MemoryBytes int
+}
+
+// seqBytes is the nominal size of one seq, at every rung.
+func (l Limits) seqBytes() (bytes int) {
+	for _, kbps := range l.Ladder {
+		bytes += kbps.Bytes(plan.SegmentTime)
+	}
+	return bytes
 }
 
 // Tick does what falls due with time. It is called several times a second, with the limits as they now are.
@@ -66,11 +71,8 @@ func (c *Catalog) liveTakes() (n int) {
 
 // window is how many seqs of a live take are kept. It goes by nominal sizes, so that all origins keep the same.
 func (c *Catalog) window() int {
-	limits, bytes := c.config.Limits, 0
-	for _, kbps := range limits.Ladder {
-		bytes += kbps.Bytes(plan.SegmentTime)
-	}
-	return max(leastWindow, min(limits.WindowSeqs, limits.WindowBytes/max(1, bytes*c.liveTakes())))
+	limits := c.config.Limits
+	return max(leastWindow, min(limits.WindowSeqs, limits.WindowBytes/max(1, limits.seqBytes()*c.liveTakes())))
 }
 
 func (t *take) trim(window int) {
@@ -80,62 +82,15 @@ func (t *take) trim(window int) {
 	}
 }
 
-// expire removes each replay for which the limits leave no room after the newer ones that are whole on this disk. So
-// nothing saved gives way to what may never be.
-//
-// Unfinished replays push out only each other, and only once they are given up.
-func (c *Catalog) expire() {
-	replays := slices.DeleteFunc(slices.Clone(c.kept), isLive)
-	for _, t := range c.surplus(replays, (*take).whole) {
-		c.raise(t, media.Description{Removal: media.Expired})
-	}
-	unfinished := c.unfinished()
-	for _, t := range unfinished {
-		t.idleRounds++
-	}
-	for _, t := range c.surplus(unfinished, begun) {
-		if c.givenUp(t) {
-			c.raise(t, media.Description{Removal: media.Expired})
-		}
-	}
-}
-
-// unfinished lists the replays with a seq that no origin is known to have had.
-func (c *Catalog) unfinished() []*take {
-	return slices.DeleteFunc(slices.Clone(c.kept), func(t *take) bool { return len(t.sets) >= t.Length })
-}
-
-// begun tells whether a replay has a seq. Until then it takes no more of the disk than its name does for ever.
-func begun(t *take) bool { return len(t.sets) > 0 }
-
-// givenUp is false while a disk is unread or an origin is away, since the replay may be whole there, and confirmed.
-func (c *Catalog) givenUp(t *take) bool {
-	away := slices.ContainsFunc(c.peers, func(p *peer) bool { return !p.inTouch || !p.whole })
-	return t.idleRounds > patience && c.knowsDisk() && !away
-}
-
-// Room refuses to begin an upload while unfinished replays are over the limits and cannot expire yet. That bounds them
-// while an origin is away, or while an encoder gives up one after another. An upload that has begun always goes on.
-func (c *Catalog) Room(id media.ID) error {
-	if t := c.find(id); t == nil || begun(t) || t.Length < 2 { // one that short cannot stop half-way
-		return nil
-	}
-	for _, t := range c.surplus(c.unfinished(), begun) {
-		if begun(t) && !c.givenUp(t) {
-			return refuse(ErrNotSaved, "unfinished replays are over max_replays or replays_mb: finish or withdraw some, such as %v", t.ID())
-		}
-	}
-	return nil
-}
-
-// surplus picks each of some replays for which the limits leave no room after the newer ones that count. The newest
-// always has room.
+// expire removes each replay for which the limits leave no room after the newer ones. The newest always stays.
 //
 // A replay is newer than another only if all its stamps are higher. The stamps of replays that origins made while apart
 // overlap, so those do not push each other out, and the limits are exceeded until later ones do. A pending replay may
-// have a higher stamp to come, so it gives way only to other pending ones, which were made beside it.
-func (c *Catalog) surplus(replays []*take, counts func(*take) bool) (over []*take) {
-	uncounted := slices.DeleteFunc(slices.Clone(replays), func(t *take) bool { return !counts(t) })
+// have a higher stamp to come, so it gives way only to other pending ones, which were made beside it. And only replays
+// that are whole on this disk count, so nothing saved gives way to what may never be.
+func (c *Catalog) expire() {
+	replays := slices.DeleteFunc(slices.Clone(c.kept), isLive)
+	uncounted := slices.DeleteFunc(slices.Clone(replays), func(t *take) bool { return !t.whole() })
 	slices.SortFunc(replays, byOrder)
 	slices.SortFunc(uncounted, func(a, b *take) int { return cmp.Compare(b.Stamps.Low, a.Stamps.Low) })
 	type tally struct{ replays, bytes int }
@@ -152,10 +107,28 @@ func (c *Catalog) surplus(replays []*take, counts func(*take) bool) (over []*tak
 			newer = pending
 		}
 		if newer.replays >= limits.Replays || newer.replays > 0 && newer.bytes+t.bytes() > limits.ReplayBytes {
-			over = append(over, t)
+			c.raise(t, media.Description{Removal: media.Expired})
 		}
 	}
-	return over
+}
+
+// Room comes before an encoder declares a replay, and refuses a new one while the unfinished ones are over the limits.
+// None is removed to make room: however long it has been silent here, another origin may just have confirmed the rest.
+// Each counts at the nominal size of its whole length, so an upload that has been let in can always be finished.
+func (c *Catalog) Room(id media.ID) error {
+	if c.find(id) != nil {
+		return nil
+	}
+	unfinished := slices.DeleteFunc(slices.Clone(c.kept), func(t *take) bool { return len(t.sets) >= t.Length })
+	seqs := 0
+	for _, t := range unfinished {
+		seqs += t.Length
+	}
+	if limits := c.config.Limits; len(unfinished) > limits.Replays || seqs*limits.seqBytes() > limits.ReplayBytes {
+		oldest := slices.MinFunc(unfinished, byOrder)
+		return refuse(ErrNotSaved, "unfinished replays are over max_replays or replays_mb: finish or withdraw some, such as %v", oldest.ID())
+	}
+	return nil
 }
 
 func (t *take) bytes() (sum int) {

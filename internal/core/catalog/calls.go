@@ -16,6 +16,9 @@ const (
 	maxLiveTakes = 256
 	// maxLeap is how far a take on air may jump ahead. A mistyped seq would otherwise stay its newest.
 	maxLeap = 1800
+	// maxStamp is the highest stamp that an encoder can bring. One above it is mistyped, and counts as none. That leaves
+	// room for later encoders, in numbers that any reader of JSON keeps exact.
+	maxStamp = 1 << 52
 )
 
 // Declare makes a take known. Declaring it again changes nothing, but that a live take may bring a higher stamp.
@@ -24,6 +27,9 @@ const (
 // encoder therefore keeps the stamp that it was given, and brings it whenever it declares its take. One that brings none
 // has just started, and is stamped above its rivals. The wall clock is only a floor, for rivals that are not known here yet.
 func (c *Catalog) Declare(now time.Time, d media.Description) error {
+	if d.Stamps.High > maxStamp {
+		d.Stamps.High = 0
+	}
 	// A camera has any number of takes, and a replay shares its name with nothing.
 	rivals := c.feeds[d.Feed]
 	rival := slices.IndexFunc(rivals, func(t *take) bool {

@@ -87,8 +87,6 @@ type take struct {
 	floor  int       // a live take's seqs under this have left the window
 	newest time.Time // when its newest seq was published, by any origin
 	active time.Time // when it was first known, or last gained a seq
-	// idleRounds counts the rounds of expiry since an unfinished replay last gained a seq.
-	idleRounds int
 
 	named   bool     // some description of it is on the disk
 	write   write    // of the present description
@@ -256,7 +254,7 @@ func (c *Catalog) know(now time.Time, t *take, a media.Announcement) *set {
 		return s
 	}
 	s = &set{Announcement: a, take: t, wholes: make([]*media.Whole, len(a.Sizes)), heldBy: make([]int, len(c.peers)), failedAt: make([]bool, len(c.peers))}
-	t.sets[a.Seq], t.idleRounds, c.lacking = s, 0, append(c.lacking, s)
+	t.sets[a.Seq], c.lacking = s, append(c.lacking, s)
 	if t.Kind == media.Live {
 		if now.Sub(t.active) >= media.OffAir {
 			c.describe(t) // subscribers may have forgotten it

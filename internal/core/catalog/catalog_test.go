@@ -97,41 +97,86 @@ func TestAReplayMadeOnAnEmptyDiskOutlastsTheOlderOnesThatItThenCopies(t *testing
 	}
 }
 
-// begin sends the first of a replay's two seqs, as an upload does.
-func begin(c *Catalog, name string) error {
-	id, bytes := media.ID{Feed: name, Take: 1}, make([]byte, seqBytes)
-	if err := errors.Join(c.Declare(now, media.Description{Feed: name, Take: 1, Kind: media.Replay, Length: 2}), c.Room(id)); err != nil {
+// offer declares a replay, as an upload does.
+func offer(c *Catalog, name string, length int) error {
+	if err := c.Room(media.ID{Feed: name, Take: 1}); err != nil {
 		return err
 	}
+	return c.Declare(now, media.Description{Feed: name, Take: 1, Kind: media.Replay, Length: length})
+}
+
+// begin also sends the first of its two seqs.
+func begin(c *Catalog, name string) error {
+	if err := offer(c, name, 2); err != nil {
+		return err
+	}
+	id, bytes := media.ID{Feed: name, Take: 1}, make([]byte, seqBytes)
 	return c.Publish(now, []*media.Whole{{Manifest: media.Describe(id.Ref(0, 0), bytes), Bytes: bytes}})
 }
 
-func TestUnfinishedReplaysAreBoundedAndPushOutOnlyEachOther(t *testing.T) {
-	for name, limit := range map[string]func(*Limits){
-		"in number": func(l *Limits) { l.Replays = 2 },
-		"in bytes":  func(l *Limits) { l.Replays, l.ReplayBytes = 100, 2*seqBytes },
+func TestUnfinishedReplaysAreBoundedAndPushOutNothing(t *testing.T) {
+	for name, test := range map[string]struct {
+		replays, bytes int
+		start          func(*Catalog, string) error
+	}{
+		"in number":                 {2, 1 << 20, begin},
+		"in bytes still to be sent": {100, 4 * seqBytes, begin},
+		"with no segment":           {2, 1 << 20, func(c *Catalog, name string) error { return offer(c, name, 2) }},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := alone()
-			limit(&c.config.Limits)
-			if err := errors.Join(put(c, "goal", 2, now, nil), begin(c, "a"), begin(c, "b"), begin(c, "c")); err != nil {
+			c, start := alone(), test.start
+			c.config.Limits.Replays, c.config.Limits.ReplayBytes = test.replays, test.bytes
+			if err := errors.Join(put(c, "goal", 2, now, nil), start(c, "a"), start(c, "b"), start(c, "c")); err != nil {
 				t.Fatal(err)
 			}
-			// An origin that wakes from a pause has yet to hear what its peers were sent meanwhile.
 			c.Tick(now.Add(time.Hour), c.config.Limits)
-			if err := begin(c, "d"); !errors.Is(err, ErrNotSaved) || !strings.Contains(err.Error(), "withdraw some, such as a~") {
+			if err := start(c, "d"); !errors.Is(err, ErrNotSaved) || !strings.Contains(err.Error(), "withdraw some, such as a~") {
 				t.Errorf("an upload over the limit: %v", err)
 			}
-			for range patience {
-				c.expire()
-			}
-			if got := fmt.Sprint(held(c)); !strings.HasPrefix(got, "[goal[0 1] ") || strings.Contains(got, " a[") || !strings.Contains(got, "c[0]") {
+			if got := held(c); len(got) != 4 || got[0] != "goal[0 1]" {
 				t.Errorf("it holds %s", got)
 			}
-			if err := begin(c, "d"); err != nil {
-				t.Errorf("once there is room: %v", err)
+			if err := errors.Join(offer(c, "a", 2), put(c, "a", 2, now, nil), start(c, "d")); err != nil {
+				t.Errorf("once one is finished: %v", err)
 			}
 		})
+	}
+}
+
+// The network is cut, and an old upload is finished on the peer before this origin has noticed.
+func TestAnUploadThatIsFinishedUnheardOnAnotherOriginIsNotLost(t *testing.T) {
+	config := alone().config
+	config.Peers, config.Limits.Replays = []string{"o1"}, 1
+	c := loaded(config)
+	c.Connected(0)
+	c.CaughtUp(now, 0, true)
+	if err := errors.Join(begin(c, "slow"), begin(c, "other")); err != nil {
+		t.Fatal(err)
+	}
+	for second := range time.Duration(3600) {
+		c.Tick(now.Add(second*time.Second), config.Limits)
+	}
+	// A removal would reach the peer when the network returns, and delete what it has confirmed.
+	if err := put(c, "slow", 2, now, nil); err != nil || !strings.Contains(fmt.Sprint(held(c)), "slow[0 1]") {
+		t.Errorf("it holds %s: %v", held(c), err)
+	}
+}
+
+func TestAMistypedStampLeavesRoomForLaterEncoders(t *testing.T) {
+	declare := func(c *Catalog, take media.Take, stamp uint64) uint64 {
+		d := media.Description{Feed: "main", Take: take, Kind: media.Live, Created: now, Stamps: media.Stamps{High: stamp}}
+		if err := c.Declare(now, d); err != nil {
+			t.Fatal(err)
+		}
+		return c.find(d.ID()).Stamps.High
+	}
+	c, restarted := alone(), alone()
+	earlier := declare(c, 2, uint64(now.UnixNano()))
+	later := declare(c, 1, 0)
+	declare(restarted, 1, later)
+	declare(restarted, 2, earlier)
+	if d, err := restarted.Description(media.ID{Feed: "main"}); d.Take != 1 || later > 1<<53 {
+		t.Errorf("with stamps %d and %d the feed is take %v: %v", earlier, later, d.Take, err)
 	}
 }
 
@@ -169,5 +214,31 @@ func TestALongListGoesAsFastAsItIsTakenAndLiveVideoPassesIt(t *testing.T) {
 	}
 	if link.described != 101 || fmt.Sprint(link.heard) != "[main all]" {
 		t.Errorf("in the end it has %d descriptions and %v", link.described, link.heard)
+	}
+}
+
+// Each of the peer's replays widens the stamps of all that were made here. A link that is told of every step is overrun.
+func TestOriginsThatMeetAfterALongSplitDoNotFloodALink(t *testing.T) {
+	config, link := alone().config, &slowLink{}
+	config.Peers, config.Limits.Replays = []string{"o1"}, 100
+	c := loaded(config)
+	c.Lost(now.Add(aloneAfter), 0)
+	for i := range 100 {
+		if err := put(c, fmt.Sprint("here", i), 1, now, nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for c.Subscribe(link, true); link.queued > 0; c.tellAll() {
+		link.queued = 0
+	}
+	c.Connected(0)
+	for i := range uint64(100) {
+		d := media.Description{Feed: fmt.Sprint("there", i), Take: 1, Kind: media.Replay, Length: 1, Stamps: media.Stamps{Low: i + 1, High: i + 1}}
+		if err := c.Described(now, 0, d, true); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if link.queued > 10 {
+		t.Errorf("%d descriptions are queued", link.queued)
 	}
 }

@@ -57,7 +57,10 @@ func (c *Catalog) Described(now time.Time, from int, d media.Description, saved 
 	if d.Kind == media.Replay && d.Removal == media.Kept && c.peers[from].listing && c.find(d.ID()) == nil {
 		// It may be older than those that were made here meanwhile. The peer stamps those above it, unless it loses its disk first.
 		for _, t := range c.ownPending() {
-			c.raise(t, media.Description{Stamps: media.Stamps{High: d.Stamps.Low}})
+			if t.Stamps.High < d.Stamps.Low {
+				c.postpone(t.Feed) // every replay in the list may raise it again
+				c.raise(t, media.Description{Stamps: media.Stamps{High: d.Stamps.Low}})
+			}
 		}
 	}
 	switch t := c.find(d.ID()); {

@@ -1,8 +1,8 @@
 // Package origins is a test: two or three origins' real catalogs, and two links' real directories, meet seeded orders
 // of puts, cuts and withdrawals amid crashes, cuts of the network, clock jumps, and disks that are empty, old, full,
 // hung, unreadable or damaged. The judge checks that nothing confirmed is lost, that nothing withdrawn is back, and
-// that no name has two contents. Each run then ends with uploads that are given up, rival encoders, or a segment that is
-// damaged everywhere.
+// that no name has two contents. Each run then ends with uploads that are given up, one that is finished just as the
+// network is cut, rival encoders, or a segment that is damaged everywhere.
 //
 // Disks and connections are models: a file is written whole or not at all, and news arrives in order. The real ones are
 // tested in package origin.

@@ -36,7 +36,8 @@ type judge struct {
 
 type replay struct {
 	older   map[media.ID]bool // the replays that each origin knew when it made this one
-	blind   bool              // an origin with a replaced disk made it
+	length  int
+	blind   bool // an origin with a replaced disk made it
 	expired bool
 }
 
@@ -118,7 +119,7 @@ func (j *judge) made(o *origin, d media.Description, level bool) {
 		j.madeApart++
 	}
 	if r == nil {
-		r = &replay{older: known}
+		r = &replay{older: known, length: d.Length}
 		j.replays[d.ID()], j.order = r, append(j.order, d.ID())
 	}
 	maps.DeleteFunc(r.older, func(id media.ID, _ bool) bool { return !known[id] }) // origins that are apart may both make it
@@ -146,10 +147,20 @@ func (j *judge) deleting(d media.Description) {
 	}
 	r.expired = true
 	j.expired++
-	newer := slices.DeleteFunc(slices.Clone(j.order), func(id media.ID) bool { return r.older[id] })
+	newer := slices.DeleteFunc(slices.Clone(j.order), func(id media.ID) bool { return r.older[id] || id != d.ID() && !j.finished(id) })
 	if len(newer) < j.limits.Replays || d.ID() == j.order[len(j.order)-1] {
 		j.breach("lost: %v expired, though only %v can be newer, and the last made is %v", d.ID(), newer, j.order[len(j.order)-1])
 	}
+}
+
+// finished tells whether each seq of a replay has been published somewhere. Until then it may push out no other.
+func (j *judge) finished(id media.ID) bool {
+	for seq := range j.replays[id].length {
+		if _, ok := j.digests[id.Ref(seq, 0)]; !ok {
+			return false
+		}
+	}
+	return true
 }
 
 func (j *judge) removed(id media.ID) bool { return j.asked[id] || j.replays[id].expired }

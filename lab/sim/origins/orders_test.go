@@ -51,7 +51,10 @@ func (w *world) litter() {
 	w.wait(40 * time.Second)
 	wantAtMost(w.limits.Replays + 1)
 	w.wait(20 * time.Second)
-	for range 3 { // all are in touch, so each pushes out an older one
+	for _, id := range made { // all are in touch, and an operator clears them away
+		w.tell("%s: withdraw %v: %v", o.name, id, o.withdraw(id))
+	}
+	for range 3 {
 		if err := giveUp(); err != nil {
 			w.judge.breach("unbounded, and so stuck: %s takes no more uploads: %v", o.name, err)
 		}
@@ -60,6 +63,31 @@ func (w *world) litter() {
 	wantAtMost(w.limits.Replays)
 	if status, err := o.catalog.Status(slow); began && !status.Saved {
 		w.judge.breach("lost: %v was finished, and is not on %s: %v", slow, o.name, err)
+	}
+}
+
+// finishUnheard leaves the oldest of too many uploads silent for half a minute. It is then finished on one origin, just as
+// the network is cut, so that the others believe for a while that they are in touch and that it is unfinished.
+func (w *world) finishUnheard() {
+	if w.limits.Replays == 100 {
+		return
+	}
+	o, slow := pick(w, w.origins), media.ID{Feed: w.name(1), Take: w.newTake()}
+	w.judge.must(o.put(slow, 2, 0, ""))
+	cutAt := w.now.Add(w.between(media.Abandoned-deadAfter, media.Abandoned))
+	w.wait(5 * time.Second) // for the disk: a seq that is not saved yet may give way to newer ones
+	for range w.limits.Replays {
+		w.wait(stepTime)
+		w.tell("%s: an upload is given up: %v", o.name, o.put(media.ID{Feed: w.name(1), Take: w.newTake()}, 2, 0, ""))
+	}
+	w.wait(cutAt.Sub(w.now))
+	w.split(o, 6*time.Second)
+	w.tell("%s: %v is finished: %v", o.name, slow, o.put(slow, 2, 1, ""))
+	w.wait(12 * time.Second)
+	for _, o := range w.origins {
+		if status, err := o.catalog.Status(slow); !status.Saved {
+			w.judge.breach("lost: %v was finished, and is not on %s: %v", slow, o.name, err)
+		}
 	}
 }
 

@@ -253,7 +253,10 @@ func (o *origin) declare(id media.ID, length int) error {
 
 // put is an encoder's call for one seq.
 func (o *origin) put(id media.ID, length, seq int, content string) error {
-	if err := cmp.Or(o.declare(id, length), o.catalog.Room(id)); err != nil {
+	if err := o.catalog.Room(id); err != nil && length > 0 {
+		return err
+	}
+	if err := o.declare(id, length); err != nil {
 		return err
 	}
 	if err := o.catalog.Publish(o.now, rungs(id, seq, content)); err != nil || length == 0 {

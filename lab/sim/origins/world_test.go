@@ -118,7 +118,7 @@ func run(seed uint64, story func(string, ...any)) *judge {
 		w.judge.atRest(false)
 	}
 	for i := 0; i < w.limits.Replays && w.limits.Replays < 100 && w.judge.broken == nil; i++ {
-		w.judge.must(pick(w, w.origins).put(media.ID{Feed: w.name(1), Take: w.newTake()}, 1, 0, ""))
+		w.judge.must(w.addReplay(pick(w, w.origins), media.ID{Feed: w.name(1), Take: w.newTake()}))
 		w.pass(3*time.Second, false, func() {})
 	}
 	w.pass(5*time.Second, false, func() {})
@@ -126,9 +126,22 @@ func run(seed uint64, story func(string, ...any)) *judge {
 		w.judge.atRest(true)
 	}
 	if w.judge.broken == nil && !w.judge.damaged(false) {
-		pick(w, []func(){w.litter, w.rivalEncoders, w.damageEveryCopy})()
+		pick(w, []func(){w.litter, w.finishUnheard, w.rivalEncoders, w.damageEveryCopy})()
 	}
 	return w.judge
+}
+
+// addReplay uploads a replay. If the storm has left too many unfinished, that may be refused, and a cut must do instead.
+func (w *world) addReplay(o *origin, id media.ID) error {
+	unfinished := slices.DeleteFunc(o.catalog.Statuses(), func(s catalog.Status) bool { return len(s.Seqs) >= s.Length })
+	if err := o.put(id, 1, 0, ""); !errors.Is(err, catalog.ErrNotSaved) || len(unfinished) <= w.limits.Replays {
+		return err
+	}
+	footage, err := o.catalog.Footage(w.cameras[0].id, -1, 1)
+	if err != nil {
+		return err
+	}
+	return o.cut(id.Feed, footage)
 }
 
 // ambush is an order that chance alone seldom finds. One origin hears of a replay and cannot save it, the power fails, and
