@@ -172,6 +172,17 @@ func TestUploadsThatAreGivenUpCannotFillTheDiskWhileAnOriginIsAway(t *testing.T)
 	rig.Must(t, upload("b", 1))
 }
 
+func TestACutIsMadeHoweverManyUploadsAreUnfinished(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 1, func(v *venue.Venue) { v.MaxReplays = 1 })
+	r.Start("o0", origin.Run)
+	for _, name := range []string{"a", "b"} {
+		rig.Must(t, r.Client(node.EncoderFolder, "o0").Declare(t.Context(), ingest.Feed{Name: name, Length: 2}))
+	}
+	film(t, r, "main", 0, 0, "o0")
+	cut(t, r, "goal", "main", "o0")
+}
+
 func TestMemoryAndDiskAreBoundedInBytes(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 1, func(v *venue.Venue) { v.WindowMB, v.ReplaysMB = 1, 1 }) // eight seqs of 130 kB
