@@ -1,24 +1,14 @@
 // Puts one segment together from runs of bytes. internal/core/media/join.go has the invariants.
 import type { Manifest } from "./manifest";
-import { div } from "./plan";
-import { type Layout, MAX_PIECES, type Pieces, has, indexes, piece, union, without } from "./media";
+import { type LinkID, div } from "./plan";
+import { type Layout, type Pieces, has, indexes, piece, union, without } from "./media";
 
-/** Counts, for each piece, the bytes that came from one source. */
-export class Tally {
-  readonly of: number[] = new Array(MAX_PIECES).fill(0);
-
-  /** Those to which the source has added anything. */
-  pieces(): Pieces {
-    return this.of.reduce((set, bytes, i) => (bytes > 0 ? union(set, piece(i)) : set), 0);
-  }
-
-  bytes(pieces: Pieces): number {
-    return indexes(pieces).reduce((bytes, i) => bytes + this.of[i], 0);
-  }
-
-  forget(pieces: Pieces): void {
-    for (const i of indexes(pieces)) this.of[i] = 0;
-  }
+/** How much of a piece has arrived. */
+interface Progress {
+  filled: number;
+  owned: number;
+  owner: LinkID;
+  furthest: LinkID;
 }
 
 export class Joiner {
@@ -29,31 +19,35 @@ export class Joiner {
   /** The pieces that have been accepted. */
   checked: Pieces = 0;
   private readonly bytes: Uint8Array<ArrayBuffer>;
-  private readonly filled = new Tally();
+  private readonly pieces: Progress[];
 
   constructor(private readonly layout: Layout) {
     this.bytes = new Uint8Array(layout.length);
+    this.pieces = indexes(layout.all).map(() => ({ filled: 0, owned: 0, owner: 0, furthest: 0 }));
   }
 
-  /** Takes from a run of bytes those that continue one of the allowed pieces, and returns how many it took. */
-  write(offset: number, run: Uint8Array, allowed: Pieces, source: Tally): number {
+  /** Takes from a link's run of bytes those that continue one of the allowed pieces, and returns how many were new. */
+  write(link: LinkID, offset: number, run: Uint8Array, allowed: Pieces, awaited: Pieces): number {
     const end = Math.min(offset + run.length, this.bytes.length);
     let taken = 0;
     for (let i = div(offset, this.layout.pieceBytes); i * this.layout.pieceBytes < end; i++) {
+      if (!has(allowed, i) || has(this.full, i)) continue;
+      const p = this.pieces[i];
       const [from, to] = this.layout.span(i);
-      const next = from + this.filled.of[i];
+      if (link !== p.owner && from >= offset && (p.filled === 0 || has(awaited, i))) [p.owner, p.owned] = [link, 0];
+      const next = from + (link === p.owner ? p.owned : p.filled);
       const stop = Math.min(to, end);
-      if (!has(allowed, i) || next < offset || next >= stop) continue;
+      if (next < offset || next >= stop) continue;
       this.bytes.set(run.subarray(next - offset, stop - offset), next);
-      this.filled.of[i] += stop - next;
-      source.of[i] += stop - next;
-      taken += stop - next;
+      if (link === p.owner) p.owned = stop - from;
+      const more = stop - from - p.filled;
+      if (more > 0) [p.filled, p.furthest, taken] = [stop - from, link, taken + more];
       if (stop === to) this.full = union(this.full, piece(i));
     }
     return taken;
   }
 
-  /** Checks the full pieces that have not been checked, and returns those that failed. The caller drops them. */
+  /** Checks the full pieces that have not been checked, and returns those that failed. The caller rejects them. */
   check(): Pieces {
     let bad = 0;
     if (!this.manifest) return bad;
@@ -67,18 +61,30 @@ export class Joiner {
     return bad;
   }
 
-  /** Forgets what has arrived of some pieces, unless they have passed their check, and returns its length. */
-  drop(pieces: Pieces): number {
-    pieces = without(pieces, this.checked);
-    const bytes = this.holds(pieces);
-    this.full = without(this.full, pieces);
-    this.filled.forget(pieces);
-    return bytes;
+  /** Throws away what cannot be trusted of a bad piece. If that is the whole piece as one link sent it, it names that link. */
+  reject(i: number): { bytes: number; liar?: LinkID } {
+    const p = this.pieces[i];
+    const named = p.owned === p.filled;
+    if (named) p.owned = 0;
+    const bytes = p.filled - p.owned;
+    [p.filled, p.furthest] = [p.owned, p.owner];
+    this.full = without(this.full, piece(i));
+    return { bytes, liar: named ? p.owner : undefined };
   }
 
   /** The number of bytes that have arrived of some pieces. */
   holds(pieces: Pieces): number {
-    return this.filled.bytes(pieces);
+    return indexes(pieces).reduce((bytes, i) => bytes + this.pieces[i].filled, 0);
+  }
+
+  /** The pieces in which a link has got furthest. It has sent all that has arrived of them. */
+  from(link: LinkID): Pieces {
+    return this.pieces.reduce((set, p, i) => (p.filled > 0 && p.furthest === link ? union(set, piece(i)) : set), 0);
+  }
+
+  /** The link that brought each piece that has been accepted. */
+  sources(): (LinkID | undefined)[] {
+    return this.pieces.map((p, i) => (has(this.checked, i) ? p.furthest : undefined));
   }
 
   /** The segment, if every piece has been accepted. */

@@ -103,7 +103,7 @@ export class Kestrel {
   /** The segment that is on its way, with the link that brought each piece so far. */
   arriving(): { rung: Rung; sources: (LinkID | undefined)[] } | undefined {
     const { fetch } = this.viewer.phone;
-    return fetch && { rung: fetch.rung, sources: fetch.sources() };
+    return fetch && { rung: fetch.rung, sources: fetch.joiner.sources() };
   }
 
   private watch(feed: string): void {

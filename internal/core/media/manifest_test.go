@@ -63,21 +63,42 @@ func TestAPieceFitsOnlyItsSegmentAndItsPlace(t *testing.T) {
 				wrong = append(wrong, whole[:to-from]) // the first piece, out of its place
 			}
 			for _, piece := range wrong {
-				j.Write(from, piece, m.Layout().All(), &Tally{})
-				if bad := j.Check(); bad != 1<<i || j.Drop(bad) != to-from {
+				j.Write(0, from, piece, m.Layout().All(), 0)
+				bad := j.Check()
+				if dropped, _, named := j.Reject(i); bad != 1<<i || dropped != to-from || !named {
 					t.Fatalf("%d bytes: with piece %d wrong, %b were found bad", length, i, bad)
 				}
 			}
 			if bytes, _ := j.Whole(); bytes != nil {
 				t.Fatalf("%d bytes: whole without piece %d", length, i)
 			}
-			if j.Write(from, whole[from:to], m.Layout().All(), &Tally{}); j.Check() != 0 {
+			if j.Write(0, from, whole[from:to], m.Layout().All(), 0); j.Check() != 0 {
 				t.Fatalf("%d bytes: piece %d was refused", length, i)
 			}
 		}
 		if joined, digest := j.Whole(); !bytes.Equal(joined, whole) || digest != sha256.Sum256(whole) {
 			t.Errorf("%d bytes: joined wrongly", length)
 		}
+	}
+}
+
+func TestABadPieceFromTwoLinksBlamesNeitherAndDelaysNothing(t *testing.T) {
+	const honest, liar = 1, 2
+	whole := noise(minPieceBytes)
+	m := Describe(Ref{}, whole)
+	j := NewJoiner(m.Layout(), NewBuffer)
+	j.Describe(&m)
+	junk := make([]byte, len(whole))
+	j.Write(liar, 0, junk[:200], 1, 1)
+	j.Write(honest, 0, whole[:100], 1, 1) // the piece has been moved
+	j.Write(liar, 200, junk[200:], 1, 0)
+	bad := j.Check()
+	if dropped, _, named := j.Reject(0); bad != 1 || named || dropped != len(whole)-100 {
+		t.Fatalf("bad: %b, dropped: %d, blamed: %v", bad, dropped, named)
+	}
+	j.Write(honest, 100, whole[100:], 1, 1)
+	if j.Check() != 0 || j.Checked() != 1 || j.From(honest) != 1 {
+		t.Error("the honest link's piece was not accepted")
 	}
 }
 

@@ -12,16 +12,10 @@ import (
 // retryAfter is how long a link that could not get a segment is left alone about it.
 const retryAfter = 300 * time.Millisecond
 
-// A bad piece with bytes from two links does not show which of them lied, so both are tainted for taintedFor: a piece that
-// is taken from either starts again, and the next bad one has one culprit. This outlasts the fetch, or a liar could
-// spoil a piece of every segment unblamed. It is long, since it costs an honest link only part of a piece at each move.
-const taintedFor = 10 * time.Minute
-
 // fetch is one segment at one rung on its way.
 //
 // Invariants: a piece that has not arrived belongs to at most one lane, which is the one that is waited for. A lane
-// that has lost a piece may still fill it with bytes that were on their way, so a move throws away nothing that has
-// come. The lanes' tallies add up to what the joiner holds.
+// that has lost a piece may still fill it with bytes that were on their way, so a move throws away nothing that has come.
 type fetch struct {
 	offer
 	rung        plan.Rung
@@ -41,8 +35,7 @@ type lane struct {
 	pieces   media.Pieces // that it is to bring
 	asked    media.Pieces // what is left of its request at the link, as far as the phone knows
 	ever     media.Pieces // all that the request has named
-	tally    media.Tally
-	manifest bool // it has been asked for the manifest
+	manifest bool         // it has been asked for the manifest
 	// turn is when its next bytes are expected. It falls behind the clock while they come slower than they should.
 	turn time.Duration
 	// lateness is how much later than planned it is taken to be done. It is kept when its pieces go to other lanes, or
@@ -50,6 +43,7 @@ type lane struct {
 	lateness time.Duration
 	refused  time.Duration // until when it is not asked again
 	since    time.Duration // when it was last given pieces while it had none
+	standing
 }
 
 // start fetches a segment at the rung that chooseRung gives, in place of any fetch under way, and tells whether it did:
@@ -91,9 +85,13 @@ func (p *Phone) start(why occasion, o offer, ahead outlook) bool {
 func (p *Phone) newFetch(o offer, rung plan.Rung) *fetch {
 	id, grant := p.grant()
 	layout := media.Layout(o.sizes[rung])
+	remindAt := p.now + patience
+	if !o.proven { // starting again at a lower rung does not put off the test of the listing
+		remindAt = o.chosen + patience
+	}
 	p.fetch = &fetch{
 		offer: o, rung: rung, layout: layout, joiner: media.NewJoiner(layout, p.config.Alloc),
-		requested: p.now, remindAt: p.now + patience, plan: id, grantedRung: grant.Rung,
+		requested: p.now, remindAt: remindAt, plan: id, grantedRung: grant.Rung,
 	}
 	return p.fetch
 }
@@ -150,12 +148,6 @@ func (p *Phone) ask() {
 			p.lane(a)
 		}
 	}
-	for _, l := range f.lanes {
-		if moved := l.ever &^ l.pieces &^ f.joiner.Full(); p.now < l.path.taintedUntil && moved != 0 {
-			l.ever &^= moved
-			p.drop(moved & l.tally.Pieces())
-		}
-	}
 	var manifestAsked bool
 	for _, l := range f.lanes {
 		p.cancel(l, l.asked&^l.pieces)
@@ -170,11 +162,15 @@ func (p *Phone) ask() {
 			p.lastID++
 			l.id = p.lastID
 		}
+		rung := f.rung
+		if l.pieces == 0 && rung > l.path.top() { // any link that has the segment can prove that at the lowest rung
+			rung = 0
+		}
 		manifest := remind || !f.joiner.Described() && !l.manifest && (everyLink || !manifestAsked)
 		l.manifest, manifestAsked = l.manifest || manifest, manifestAsked || manifest
 		// The deadline is the latest time to start, so that a weak path is served ahead of a strong one.
 		due := p.viewing.due - p.now - l.path.kbps().Time(f.layout.Bytes(l.pieces))
-		p.send(l.path, &proto.Request{ID: l.id, Take: f.take, Seq: f.seq, Rung: f.rung, Pieces: more, Due: due, Manifest: manifest})
+		p.send(l.path, &proto.Request{ID: l.id, Take: f.take, Seq: f.seq, Rung: rung, Pieces: more, Due: due, Manifest: manifest})
 		l.asked, l.ever = l.pieces, l.ever|more
 		l.path.expectAnswer(p.now)
 		p.wakeAt(l.path.downAt())
@@ -190,7 +186,7 @@ func (p *Phone) cancel(l *lane, pieces media.Pieces) {
 
 func (p *Phone) queued(from *path, m *proto.Queued) {
 	if l := p.laneOf(from, m.ID); l != nil {
-		l.turn, l.lateness = p.now+max(0, m.Wait), 0
+		l.turn, l.lateness, l.delivering = p.now+max(0, m.Wait), 0, false
 	}
 }
 
@@ -211,19 +207,7 @@ func (p *Phone) refused(from *path, m *proto.Refused) {
 // closeLane ends a lane's request, and leaves its pieces for rescue to give to others.
 func (p *Phone) closeLane(l *lane) {
 	p.cancel(l, l.asked)
-	*l = lane{path: l.path, tally: l.tally, refused: l.refused}
-}
-
-// drop throws away what has arrived of some pieces, unless they have been accepted. A link that was in the middle
-// of one must start it again.
-func (p *Phone) drop(pieces media.Pieces) {
-	f := p.fetch
-	pieces &^= f.joiner.Checked()
-	p.wasted += f.joiner.Drop(pieces)
-	for _, l := range f.lanes {
-		l.tally.Forget(pieces)
-		p.cancel(l, l.asked&pieces)
-	}
+	*l = lane{path: l.path, refused: l.refused, standing: l.standing}
 }
 
 func (p *Phone) takeManifest(from *path, m *proto.Manifest) {
@@ -232,14 +216,18 @@ func (p *Phone) takeManifest(from *path, m *proto.Manifest) {
 		return
 	}
 	manifest, err := p.config.Open(m.Signed, p.config.ManifestKeys)
-	if err != nil || manifest.Ref != p.ref() {
+	want := p.ref()
+	if want.Rung = manifest.Ref.Rung; err != nil || manifest.Ref != want {
 		p.quarantine(l)
 		return
 	}
 	if !p.confirms(&manifest) {
 		return
 	}
-	if f.proven = true; manifest.Bytes != int(f.layout) {
+	if f.proven = true; want.Rung != f.rung { // it only shows that the segment exists
+		return
+	}
+	if manifest.Bytes != int(f.layout) {
 		p.resize(manifest.Bytes)
 		return
 	}
@@ -267,36 +255,30 @@ func (p *Phone) takeChunk(from *path, m *proto.Chunk) {
 	taken := 0
 	if l, f := p.laneOf(from, m.ID), p.fetch; l != nil {
 		before := f.joiner.Full()
-		taken = f.joiner.Write(m.Offset, m.Bytes, l.ever, &l.tally)
-		l.asked &^= f.joiner.Full() &^ before
-		for _, other := range f.lanes {
-			other.pieces &^= f.joiner.Full()
-		}
-		if taken > 0 {
+		if taken = f.joiner.Write(from.Link, m.Offset, m.Bytes, l.ever, l.pieces); taken > 0 {
 			l.turn = min(p.now, l.turn+2*from.speed().Time(len(m.Bytes)))
 			l.lateness = p.lateness(l)
 		}
 		p.check()
+		if filled := f.joiner.Full() &^ before; filled != 0 {
+			l.asked, l.delivering = l.asked&^filled, true
+			for _, other := range f.lanes {
+				other.pieces &^= filled
+			}
+		}
 	}
 	if m.ID >= p.viewing.firstID {
 		p.wasted += len(m.Bytes) - taken
 	}
 }
 
-// check quarantines the link that brought a bad piece. If two brought parts of it, both are only asked afresh.
+// check quarantines each link that has brought a bad piece.
 func (p *Phone) check() {
-	f := p.fetch
-	for bad := f.joiner.Check(); bad != 0; bad &= bad - 1 {
-		i := bad.First()
-		for _, l := range f.lanes {
-			if l.tally[i] == f.layout.Bytes(1<<i) {
-				p.quarantine(l)
-			} else if l.tally[i] > 0 {
-				p.closeLane(l)
-				l.path.taintedUntil = p.now + taintedFor
-			}
+	for bad := p.fetch.joiner.Check(); bad != 0; bad &= bad - 1 {
+		bytes, liar, named := p.fetch.joiner.Reject(bad.First())
+		if p.wasted += bytes; named && p.path(liar) != nil {
+			p.quarantine(p.lane(p.path(liar)))
 		}
-		p.drop(1 << i)
 	}
 }
 
@@ -304,7 +286,6 @@ func (p *Phone) quarantine(l *lane) {
 	l.path.quarantinedUntil = p.now + max(quarantineFor, p.buffer())
 	p.fail(l.path)
 	p.closeLane(l)
-	p.drop(l.tally.Pieces())
 }
 
 // finish ends the fetch if its segment is whole.
@@ -324,8 +305,8 @@ func (p *Phone) finish() {
 	}
 	for _, l := range f.lanes {
 		p.cancel(l, l.asked)
-		if bytes := l.tally.Bytes(f.layout.All()); bytes > 0 {
-			s.Links[l.path.Link] += bytes
+		if bytes := f.joiner.Holds(f.joiner.From(l.path.Link)); bytes > 0 {
+			s.Links[l.path.Link] = bytes
 		}
 	}
 	v.hold(s, f.offer)

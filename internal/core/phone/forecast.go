@@ -59,13 +59,17 @@ func latest(lanes []forecast) *forecast {
 	return last
 }
 
-// withUnplanned adds the paths whose links have no plan, and so can bring only the lowest rung.
-func (p *Phone) withUnplanned(lanes []forecast) []forecast {
-	for _, a := range p.usable(0) {
-		if !a.tick.Planned && !slices.ContainsFunc(lanes, func(c forecast) bool { return c.lane.path == a }) {
-			l := &lane{path: a}
-			lanes = append(slices.Clip(lanes), forecast{lane: l, ready: p.ready(l)})
+// atLower turns the fetch's forecasts into those for starting again at a lower rung. They differ for a link that grants
+// that rung and not the fetch's. It has been left out, or may be holding the request back, so it is forecast afresh.
+func (p *Phone) atLower(lanes []forecast, rung plan.Rung) []forecast {
+	for _, a := range p.usable(rung) {
+		old := p.lane(a)
+		isOld := func(c forecast) bool { return c.lane == old }
+		if grants := p.grants(a); grants < rung || grants >= p.fetch.rung || old.vouched && slices.ContainsFunc(lanes, isOld) {
+			continue
 		}
+		l := &lane{path: a}
+		lanes = append(slices.DeleteFunc(slices.Clone(lanes), isOld), forecast{lane: l, ready: p.ready(l) + old.lateness + p.doubt(l)})
 	}
 	return lanes
 }

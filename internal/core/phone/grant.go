@@ -27,7 +27,7 @@ func level(g plan.Grant) plan.Rung {
 }
 
 // weighGrants holds the best fresh grant that a link which is up has told and some path can bring, and of equals the
-// newest. A grant that is too good gains nothing, since each link enforces its own copy (see noteFall). If there is none, the
+// newest. A grant that is too good gains nothing, since each link enforces its own copy. If there is none, the
 // last one is held until it expires.
 func (p *Phone) weighGrants() {
 	var best *proto.Granted
@@ -48,29 +48,6 @@ func (p *Phone) weighGrants() {
 		p.granted.Grant.Base = min(base, best.Grant.Rung)
 		p.admitted = p.admitted || !best.Grant.Waiting && p.wants()
 	}
-}
-
-// strictFor is how long noteFall lasts. A grant that is too high spoils one segment in that time.
-const strictFor = 30 * time.Second
-
-// noteFall follows a late fetch's fall from a rung. A full link sends nothing above its own copy of the grant, so the
-// phone may have believed a grant that is too high. For a while, each link that granted less counts only towards the rungs
-// that it grants, and a higher grant must be made good by the links that tell it. That is not the rule at all times,
-// because honest links hear of a new grant up to a second apart.
-func (p *Phone) noteFall(from plan.Rung) {
-	for _, a := range p.paths {
-		if p.fresh(&a.granted) && a.granted.Grant.Rung < from {
-			a.strictUntil = p.now + strictFor
-		}
-	}
-}
-
-// highest is the highest rung for which a link with a plan is counted on.
-func (p *Phone) highest(a *path) plan.Rung {
-	if p.now < a.strictUntil && p.fresh(&a.granted) {
-		return a.granted.Grant.Rung
-	}
-	return a.ladder.Top()
 }
 
 func (p *Phone) fresh(g *proto.Granted) bool {

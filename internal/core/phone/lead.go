@@ -39,7 +39,7 @@ func (p *Phone) pauseFor(o offer) {
 		return
 	}
 	rung := min(p.affordable(), plan.Rung(len(o.sizes)-1))
-	needs := p.now + max(1, p.speed(rung)).Time(o.sizes[rung]) + margin
+	needs := p.now + p.speed(rung).Time(o.sizes[rung]) + margin
 	if needs <= v.due {
 		return
 	}

@@ -17,7 +17,10 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
-var liars = flag.Uint64("liars", 150, "how many seeds of random lies to run")
+var (
+	liars = flag.Uint64("liars", 150, "how many seeds of random lies to run")
+	aimed = flag.Uint64("aimed", 10, "how many seeds to run of each lie that is aimed at the other links")
+)
 
 // The feed's present take, and one that is over, of which the liar has kept every segment.
 const rightTake, oldTake = 5, 7
@@ -45,6 +48,21 @@ func replaces[M proto.Message](with func(liar, M) []proto.Message) lie {
 			return with(l, m)
 		}
 		return []proto.Message{message}
+	}
+}
+
+// all makes one lie of several, each told of what the last has left.
+func all(lies []lie) lie {
+	return func(l liar, m proto.Message) []proto.Message {
+		said := []proto.Message{m}
+		for _, lie := range lies {
+			var next []proto.Message
+			for _, m := range said {
+				next = append(next, lie(l, m)...)
+			}
+			said = next
+		}
+		return said
 	}
 }
 
@@ -164,18 +182,12 @@ func (c trial) run() error {
 		l.link.delay = 0
 	}
 	h.links[(c.liar+1)%c.links].draining = c.otherDraining
+	var told []lie
+	for _, name := range c.lies {
+		told = append(told, lies[name])
+	}
 	turn := func() {
-		l.link.lie = func(m proto.Message) []proto.Message {
-			said := []proto.Message{m}
-			for _, name := range c.lies {
-				var next []proto.Message
-				for _, m := range said {
-					next = append(next, lies[name](l, m)...)
-				}
-				said = next
-			}
-			return said
-		}
+		l.link.lie = func(m proto.Message) []proto.Message { return all(told)(l, m) }
 	}
 	if c.from == 0 {
 		turn()
@@ -195,15 +207,15 @@ func (c trial) run() error {
 		until = 0
 	}
 	// These allowances are those of docs/threat-model.md, under the same conditions.
-	longestStart, mayBeOld := time.Second, 0
-	if c.from == 0 { // a false offer may be tried at two rungs
-		longestStart = 1500 * milli
-	}
+	mayBeOld := 0
 	if c.from == 0 && c.first { // it can have three segments fetched before the right take publishes its next
 		mayBeOld = 3
 	}
 	inThePast := slices.ContainsFunc(h.played[min(mayBeOld, len(h.played)):], func(s phone.Segment) bool { return s.Ref.Take != rightTake })
-	const mostSpoiled = 3
+	mostSpoiled := 1
+	if slices.Contains(c.lies, "any tick") || slices.Contains(c.lies, "lost reports") { // it is late at times, or puts off the first grant
+		mostSpoiled = 3
+	}
 	spoiled, outlasts := 0, false
 	for _, s := range h.played[min(1, len(h.played)):] { // the first is asked for before there is a grant
 		fair, asked := h.grant.Rung, s.Requested-h.tapped
@@ -221,7 +233,7 @@ func (c trial) run() error {
 	err := h.disorder()
 	switch newest := int(h.now / plan.SegmentTime); {
 	case err != nil:
-	case len(h.played) < replayLength || h.played[0].Plays-h.tapped > longestStart || h.longestStall(until) > time.Second:
+	case len(h.played) < replayLength || h.played[0].Plays-h.tapped > time.Second || h.longestStall(until) > time.Second:
 		err = fmt.Errorf("it was slow to start, or stalled for %v", h.longestStall(until))
 	case c.replay && !h.phone.Status().Ended:
 		err = fmt.Errorf("the replay has not ended")
@@ -261,13 +273,20 @@ func TestEachLieLeavesThePhonePlaying(t *testing.T) {
 	}
 }
 
-// These need rules of their own, and are too rare for the usual number of seeds to find.
+// Each of these once failed, and is too rare for the usual number of seeds to find.
 func TestRareLiesLeaveThePhonePlaying(t *testing.T) {
 	for _, c := range []trial{
 		{lies: []string{"slow", "all its own", "near future"}, links: 3, liar: 2, lasts: forEver, seed: 3302},
 		{lies: []string{"junk, no bytes"}, links: 2, liar: 1, from: 5829 * milli, lasts: forEver, otherDraining: true, seed: 1801},
 		{lies: []string{"any tick", "draining", "near future", "junk, no bytes"}, links: 3, lasts: forEver, seed: 1132},
 		{lies: []string{"draining", "near future", "junk, no bytes"}, links: 2, liar: 1, lasts: forEver, seed: 195},
+		{lies: []string{"no plan", "near future", "junk, no bytes"}, links: 3, liar: 2, lasts: forEver, seed: 74},
+		{lies: []string{"no plan", "near future", "junk, no bytes"}, links: 3, liar: 1, lasts: forEver, seed: 136},
+		{lies: []string{"any tick", "near future", "junk, no bytes"}, links: 2, liar: 1, lasts: forEver, seed: 27},
+		{lies: []string{"any tick", "near future", "junk, no bytes"}, links: 3, liar: 1, lasts: forEver, seed: 103},
+		{lies: []string{"any tick", "draining", "near future", "junk, no bytes"}, links: 3, lasts: forEver, seed: 45},
+		{lies: []string{"long ladder"}, links: 3, first: true, from: 3675 * milli, lasts: forEver, otherDraining: true, seed: 177},
+		{lies: []string{"long ladder", "refuses late", "far future"}, links: 2, lasts: forEver, seed: 1324},
 	} {
 		if err := c.run(); err != nil {
 			t.Error(err)
@@ -275,7 +294,7 @@ func TestRareLiesLeaveThePhonePlaying(t *testing.T) {
 	}
 }
 
-// The liar is dealt every piece and sends one wrong byte of each, so every bad piece is finished by the honest link.
+// The liar is dealt every piece and sends one wrong byte of each, which the honest link must not build on.
 func TestALinkCannotSpoilEverySegmentBySharingItsBadPieces(t *testing.T) {
 	for link := range 2 {
 		h := newHall(2, filmed{take: rightTake, until: forEver})
@@ -288,15 +307,8 @@ func TestALinkCannotSpoilEverySegmentBySharingItsBadPieces(t *testing.T) {
 		}
 		h.tap("main")
 		h.run(80 * time.Second)
-		stalls := 0
-		for i, s := range h.played[1:] {
-			if s.Plays > h.played[i].Plays+plan.SegmentTime {
-				stalls++
-			}
-		}
-		// It may spoil a segment at first, and each time that it is trusted again: after 10, 30 and 70 s.
-		if stalls > 4 || len(h.played) < 39 {
-			t.Errorf("link %d: it stalled %d times, and played %v", link, stalls, h.story())
+		if h.longestStall(h.now) > 0 || len(h.played) < 39 {
+			t.Errorf("link %d: it stalled for %v, and played %v", link, h.longestStall(h.now), h.story())
 		}
 	}
 }
@@ -313,18 +325,50 @@ func TestOneLinkCannotMakeAFanWaitWhileThereIsNoController(t *testing.T) {
 
 func TestAGrantThatIsTooHighDoesNotPinAPhoneBesideAFullLink(t *testing.T) {
 	for _, also := range []string{"slow", "no bytes", "long wait", "refuses"} {
-		for link := range 2 {
-			h := newHall(2, filmed{take: rightTake, until: forEver})
+		for i := range 4 {
+			h, link := newHall(2, filmed{take: rightTake, until: forEver}), i%2
+			h.grant.Rung, h.grant.Base = plan.Rung(1+i/2), plan.Rung(1+i/2)
 			h.links[1-link].full = true
 			h.links[link].lie = func(m proto.Message) []proto.Message {
 				return lies[also](liar{}, lies["top rung"](liar{}, m)[0])
 			}
 			h.tap("main")
 			h.run(80 * time.Second)
-			fair := slices.DeleteFunc(slices.Clone(h.played), func(s phone.Segment) bool { return s.Ref.Rung < h.grant.Rung })
-			if 4*len(fair) < 3*len(h.played) || h.longestStall(h.now) > time.Second {
+			if slices.ContainsFunc(h.played[1:], func(s phone.Segment) bool { return s.Ref.Rung < h.grant.Rung }) || h.longestStall(h.now) > 0 {
 				t.Errorf("link %d, %s: it stalled for %v, and played %v", link, also, h.longestStall(h.now), h.story())
 			}
+		}
+	}
+}
+
+// The honest path needs most of a second for a segment, so the phone cannot wait to find out what the liar will do.
+func TestAPromiseThatALinkNeedNotKeepIsNotCountedOn(t *testing.T) {
+	// Bytes that flow end the doubt of a link, so this lie sends one true piece before it puts off the rest.
+	onePiece := func() lie {
+		sent := map[int]int{}
+		return replaces(func(l liar, m *proto.Chunk) []proto.Message {
+			if sent[m.ID] += len(m.Bytes); sent[m.ID] > 4000 {
+				return lies["puts off"](l, &proto.Queued{ID: m.ID})
+			}
+			return []proto.Message{m}
+		})
+	}
+	for name, told := range map[string][]lie{
+		"it lists nothing":        {lies["no listing"], lies["puts off"]},
+		"it grants nothing":       {lies["false slot"], lies["puts off"]},
+		"it sends one piece":      {lies["no listing"], onePiece()},
+		"it refuses its own rung": {lies["long ladder"], lies["refuses"]},
+	} {
+		h := newHall(2, filmed{take: rightTake, until: forEver})
+		h.links[0].kbps = plan.Kbps(600).Payload()
+		h.phone.Move(h.now, []phone.Reach{{Link: 0, SignalKbps: 600}, {Link: 1, SignalKbps: 1700}})
+		h.take()
+		h.tells(1, all(append(told, lies["all its own"])))
+		h.run(time.Second)
+		h.tap("main")
+		h.run(44 * time.Second)
+		if slices.ContainsFunc(h.played[1:], func(s phone.Segment) bool { return s.Ref.Rung < h.grant.Rung }) || h.longestStall(h.now) > 0 {
+			t.Errorf("%s: it stalled for %v, and played %v", name, h.longestStall(h.now), h.story())
 		}
 	}
 }
@@ -351,5 +395,26 @@ func TestRandomLiesLeaveThePhonePlaying(t *testing.T) {
 				t.Error(err)
 			}
 		})
+	}
+}
+
+// A link that lists segments early and says that it is draining, or has no plan, is asked for few pieces or none, so it
+// is the honest links that fail to bring what it has listed.
+func TestAnEarlyListingCostsTheOtherLinksNothing(t *testing.T) {
+	t.Parallel()
+	for _, excuse := range [][]string{{"draining"}, {"any tick"}, {"any tick", "draining"}, {"no plan"}} {
+		for links := 2; links <= 3; links++ {
+			t.Run(fmt.Sprint(excuse, links), func(t *testing.T) {
+				t.Parallel()
+				for seed := range *aimed {
+					c := trial{
+						lies: append(slices.Clone(excuse), "near future", "junk, no bytes"), links: links, liar: int(seed) % links, lasts: forEver, seed: seed,
+					}
+					if err := c.run(); err != nil {
+						t.Error(err)
+					}
+				}
+			})
+		}
 	}
 }

@@ -76,7 +76,7 @@ func TestALiveViewingPausesOnlyIfItsCameraStaysLate(t *testing.T) {
 			h.tap("main")
 			h.run(5 * time.Second)
 			h.takes[0].from = late
-			if h.run(2800 * milli); once {
+			if h.run(3100 * milli); once {
 				h.takes[0].from = 0
 			}
 			h.run(30 * time.Second)

@@ -66,7 +66,8 @@ func (p *Phone) mustWait() bool {
 }
 
 // review gives up a segment that some link does not list, for a better offer, once it has had its chance: proofWithin
-// for its manifest, and as long past its time for its bytes, or up to its own length if they are coming.
+// for its manifest, and as long past its time for its bytes, or up to its own length if they are coming. The links that
+// listed it have then failed. None has an excuse, since every link is asked for a late manifest at a rung that it can bring.
 func (p *Phone) review() {
 	f := p.fetch
 	by := f.chosen + proofWithin
@@ -81,30 +82,12 @@ func (p *Phone) review() {
 		!slices.ContainsFunc(p.paths, func(a *path) bool { return p.up(a) && !a.listing.has(f.offer) }) {
 		return
 	}
-	if overdue {
-		p.blame()
+	for _, a := range p.paths {
+		if overdue && (a == f.from || a.listing.has(f.offer)) {
+			p.fail(a)
+		}
 	}
 	if o, ok := p.upcoming(); ok && !o.from.listing.has(f.offer) || !ok && !f.proven {
 		p.abandon()
-	}
-}
-
-// blame settles who has failed when a segment does not come: the links that listed it. But if none of those could be
-// asked for that rung, it is the links that were, and the listers get their chance at a lower one. Every link is asked for
-// a manifest that is late, even one that is draining, so only having no plan or no such rung excuses the lack of that.
-func (p *Phone) blame() {
-	f, asked := p.fetch, p.usable(p.fetch.rung)
-	lists := func(a *path) bool { return a == f.from || a.listing.has(f.offer) }
-	owesManifest := !f.proven && f.from.tick.Planned && f.rung <= f.from.ladder.Top()
-	excused := p.up(f.from) && f.rung > 0 && !owesManifest && !slices.ContainsFunc(asked, lists)
-	for _, a := range p.paths {
-		if excused && slices.Contains(asked, a) || !excused && lists(a) {
-			p.fail(a)
-		} else {
-			a.failed = min(a.failed, f.chosen) // it was right not to bring it
-		}
-	}
-	if excused {
-		f.chosen = p.now
 	}
 }

@@ -104,7 +104,7 @@ func (p *Phone) adopt(a *path) {
 	asked := o.request.Pieces & f.layout.All()
 	pieces := asked
 	for _, other := range f.lanes {
-		pieces &^= other.tally.Pieces()
+		pieces &^= f.joiner.From(other.path.Link)
 	}
 	for _, other := range f.lanes {
 		other.pieces &^= pieces

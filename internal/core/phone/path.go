@@ -38,11 +38,9 @@ type path struct {
 	asked            time.Duration // when a question left that has not been answered; never if none
 	rtt              time.Duration
 	quarantinedUntil time.Duration // until when
-	taintedUntil     time.Duration // see taintedFor
 	// extraPatience is added to the patience with a link that has lately been taken for dead, and was not.
 	extraPatience, extraPatienceUntil time.Duration
 	told                              plan.PathState
-	strictUntil                       time.Duration // see noteFall
 }
 
 // claims is what a link has said over its present connection. It counts only while the path is up.
@@ -53,6 +51,14 @@ type claims struct {
 	listing listing
 	// omitted is when a tick last said that the plan has no grant for the viewer. For named, see noteOmissions.
 	omitted, named time.Duration
+}
+
+// top is the highest rung that the link can be asked for. Rung 1 stands for any above the lowest: it needs only a plan.
+func (c *claims) top() plan.Rung {
+	if !c.tick.Planned {
+		return 0
+	}
+	return max(1, c.ladder.Top())
 }
 
 // downAt is when the path will count as down, if nothing is heard.
@@ -199,8 +205,7 @@ func (p *Phone) watchPaths() {
 }
 
 // usable lists the paths that can bring a segment of this rung, if one of them is trusted. Draining links are left out
-// while there are others and the segment is not late with those. Rung 1 stands for any above the lowest:
-// it needs only a plan.
+// while there are others and the segment is not late with those.
 func (p *Phone) usable(rung plan.Rung) []*path {
 	return p.appendUsable(make([]*path, 0, plan.MaxPaths), rung) // inlined, so the list is on the caller's stack
 }
@@ -209,7 +214,7 @@ func (p *Phone) appendUsable(paths []*path, rung plan.Rung) []*path {
 	trusted := false
 	for _, draining := range []bool{false, true} {
 		for _, a := range p.paths {
-			if p.up(a) && a.tick.Draining == draining && (rung == 0 || a.tick.Planned && rung <= max(1, p.highest(a))) {
+			if p.up(a) && a.tick.Draining == draining && rung <= a.top() {
 				paths, trusted = append(paths, a), trusted || !p.distrusts(a)
 			}
 		}

@@ -109,9 +109,9 @@ func (p *Phone) copyReport(r plan.Report) {
 // reportToAll is for when the home link seems to be losing reports, or to be behind.
 func (p *Phone) reportToAll() { p.allUntil = p.now + reportToAllFor }
 
-// chooseHome stays with a link that hears from the controller. If no link does, the reports go to each in turn.
+// chooseHome stays with a trusted link that hears from the controller. If no link hears from it, the reports go to each in turn.
 func (p *Phone) chooseHome() {
-	if planned := p.usable(1); len(planned) > 0 {
+	if planned := slices.DeleteFunc(p.usable(1), p.distrusts); len(planned) > 0 {
 		if !slices.Contains(planned, p.home) {
 			p.home = slices.MaxFunc(planned, func(a, b *path) int { return int(a.kbps() - b.kbps()) })
 		}

@@ -42,20 +42,9 @@ func (p *Phone) rescue() {
 		p.steal(lanes)
 	}
 	ahead := outlook{lanes, min(done, together(lanes, int(f.layout)-f.joiner.Holds(f.layout.All())))}
-	if ahead.done > p.deadline(f.rung, lastMargin) {
-		why := fetchLate
-		if carriers := p.usable(f.rung); len(carriers) < len(p.usable(min(f.rung, 1))) { // others say that there is no such rung
-			for _, a := range carriers {
-				p.fail(a)
-			}
-			p.weighGrants()
-			why = rungUnavailable
-		}
-		if p.start(why, f.offer, ahead) {
-			p.noteFall(f.rung)
-			p.rescue()
-			return
-		}
+	if ahead.done > p.deadline(f.rung, lastMargin) && p.start(fetchLate, f.offer, ahead) {
+		p.rescue()
+		return
 	}
 	// While a lane is silent, its forecast slips by twice the time that passes.
 	p.wakeAt(p.now + max(lookEvery, (due-margin-done)/2))
@@ -72,9 +61,9 @@ func (p *Phone) forecasts(lanes []forecast) []forecast {
 		if open {
 			l.path.expected = min(l.path.expected, max(l.turn, l.path.heard))
 		}
+		p.noteVouching(l)
 		// A trusted link that has lost its plan, or is draining, still finishes what it has taken on.
-		distrusted := p.distrusts(l.path)
-		if !p.up(l.path) || (!open || distrusted) && (p.now < l.refused || !slices.Contains(usable, l.path)) {
+		if !p.up(l.path) || (!open || p.distrusts(l.path)) && (p.now < l.refused || !slices.Contains(usable, l.path)) {
 			if l.path.connected() && l.path.state(p.now) == plan.Down {
 				l.pieces = 0 // whatever is on its way is still welcome
 			} else if l.pieces != 0 || l.id != 0 && !l.path.connected() {
@@ -92,8 +81,8 @@ func (p *Phone) forecasts(lanes []forecast) []forecast {
 		if p.assign(&c, l.pieces); open && c.done > p.viewing.due-lastMargin {
 			p.noteLate(l)
 		}
-		if distrusted {
-			c.ready += distrustDelay
+		if doubt := p.doubt(l); doubt > 0 {
+			c.ready += doubt
 			p.assign(&c, l.pieces)
 		}
 		lanes = append(lanes, c)
@@ -154,7 +143,7 @@ func (p *Phone) steal(lanes []forecast) {
 			}
 			piece := media.Pieces(1) << from.pieces.Last()
 			gain := stealGain
-			if !p.distrusts(from.lane.path) { // or it could keep its pieces by sending junk
+			if p.doubt(from.lane) == 0 { // or it could keep its pieces by sending junk
 				gain += waste
 			}
 			if p.assign(&taking, thief.pieces|piece); taking.done > from.done-gain {

@@ -115,7 +115,7 @@ func (p *Phone) affordable() plan.Rung {
 	case best < slackForAnyRung && !p.holdsFloor():
 		rung = 0
 	case slack < slackForSettled, slack < slackForBaseRung && !p.settled():
-		rung = p.floor()
+		rung = p.fairFloor()
 	case slack < slackForOddRung:
 		rung = max(rung-1, min(rung, grant.Base))
 	}
@@ -146,10 +146,8 @@ func (p *Phone) lowerInTime(lanes []forecast) (rung plan.Rung, done time.Duratio
 	_, grant := p.grant()
 	done = never
 	for r, least := min(f.rung-1, grant.Rung), p.lowestAllowed(lanes); r >= least && done > p.deadline(rung, lastMargin); r-- {
-		if r == 0 {
-			lanes = p.withUnplanned(lanes)
-		}
-		rung, done = r, together(lanes, f.sizes[r])+latest(lanes).lane.path.rtt
+		lower := p.atLower(lanes, r)
+		rung, done = r, together(lower, f.sizes[r])+latest(lower).lane.path.rtt
 	}
 	return rung, done
 }
@@ -160,7 +158,7 @@ func (p *Phone) lowestAllowed(lanes []forecast) plan.Rung {
 	if !p.holdsFloor() {
 		return 0
 	}
-	lanes, by := p.withUnplanned(lanes), p.viewing.due+shortStall-margin/2
+	lanes, by := p.atLower(lanes, 0), p.viewing.due+shortStall-margin/2
 	silent := !slices.ContainsFunc(lanes, func(c forecast) bool { return c.lane.lateness == 0 })
 	if silent && p.now < by || together(lanes, p.fetch.sizes[0]) < by {
 		return p.floor()
@@ -176,9 +174,12 @@ func (p *Phone) deadline(rung plan.Rung, spare time.Duration) time.Duration {
 	return p.viewing.due - spare
 }
 
-// floor is one under the fair rung. A newcomer takes that to be the grant's Base, which all of its equals were granted.
+// floor is the rung that is held in trouble. It is never one that some link has not granted, since that may never come.
+func (p *Phone) floor() plan.Rung { return min(p.fairFloor(), p.leastGranted()) }
+
+// fairFloor is one under the fair rung. A newcomer takes that to be the grant's Base, which all of its equals were granted.
 // A settled fan takes its best recent grant: a plan books less than the links have, so even an odd rung may be fair.
-func (p *Phone) floor() plan.Rung {
+func (p *Phone) fairFloor() plan.Rung {
 	_, grant := p.grant()
 	if p.settled() {
 		return max(0, min(grant.Rung, p.recentBest-1))

@@ -1,12 +1,14 @@
 package phone_test
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/phone"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
@@ -196,5 +198,51 @@ func TestAClockThatIsSetBackKeepsNoCameraOffTheAir(t *testing.T) {
 		if !slices.Equal(h.takesPlayed(), []media.Take{9, 4}) || h.longestStall(h.now) > 4*time.Second {
 			t.Errorf("with a link %v late it stalled for %v, and played %v", lag, h.longestStall(h.now), h.story())
 		}
+	}
+}
+
+// A lost packet holds up all that follows it, which can make an honest link fail. Both paths are needed for the granted rung.
+func TestAHoldOnAnHonestPathCostsNoSegmentButItsOwn(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		r := rand.New(rand.NewPCG(seed, 2))
+		h := newHall(2, filmed{take: 1, until: forEver})
+		h.phone.Move(h.now, []phone.Reach{{Link: 0, SignalKbps: 180}, {Link: 1, SignalKbps: 160}})
+		h.take()
+		for i, l := range h.links {
+			l.kbps, l.delay = plan.Kbps(180-20*i).Payload(), 60*milli
+		}
+		h.run(2*time.Second + time.Duration(r.IntN(500))*milli) // so that it has little time in hand
+		h.tap("main")
+		var holds [][2]time.Duration
+		for range 10 {
+			h.run(time.Duration(6000+r.IntN(4000)) * milli)
+			l, span := h.links[r.IntN(2)], time.Duration(300+r.IntN(300))*milli
+			holds = append(holds, [2]time.Duration{h.now, h.now + span + 120*milli})
+			l.delay += span
+			h.run(60 * milli)
+			l.delay -= span
+		}
+		for i, s := range h.played[2:] {
+			previous := h.played[i+1]
+			held := slices.ContainsFunc(holds, func(hold [2]time.Duration) bool { return hold[0] < s.Done && hold[1] > previous.Done })
+			if !held && (s.Ref.Rung != 2 || s.Plays > previous.Plays+plan.SegmentTime) {
+				t.Errorf("seed %d: %v met no hold, and played after a stall of %v", seed, s.Ref, s.Plays-previous.Plays-plan.SegmentTime)
+			}
+		}
+	}
+}
+
+func TestTheLowestRungPlaysIfOnlyALinkWithNoPlanHasTheFeed(t *testing.T) {
+	h := newHall(2, filmed{take: 1, until: forEver})
+	h.links[0].unplanned, h.links[1].lag = true, time.Minute
+	h.tells(1, replaces(func(l liar, m *proto.Queued) []proto.Message {
+		l.link.open = nil
+		return []proto.Message{&proto.Refused{ID: m.ID, Reason: proto.NoSegment}}
+	}))
+	h.run(time.Second)
+	h.tap("main")
+	if h.run(30 * time.Second); len(h.played) < 15 || h.longestStall(h.now) > 0 {
+		t.Errorf("it stalled for %v, and played %v", h.longestStall(h.now), h.story())
 	}
 }

@@ -1,6 +1,6 @@
 import { Manifest } from "../manifest";
-import { type Pieces, common, head, indexes, piece, sameRef, union, without } from "../media";
-import { type LinkID, MILLISECOND, SECOND, SEGMENT_TIME, div, shareOn, timeFor } from "../plan";
+import { type Pieces, head, indexes, sameRef, union, without } from "../media";
+import { type LinkID, MILLISECOND, SEGMENT_TIME, div, shareOn, timeFor } from "../plan";
 import { type Message, Reason } from "../proto";
 import { type Outlook, lateness, ready } from "./forecast";
 import { hold } from "./lead";
@@ -12,7 +12,6 @@ import { Fetch, Lane, MARGIN, State, buffer, up, waiting } from "./state";
 import { fail, noteLate } from "./trust";
 
 const QUARANTINE_FOR = 500 * MILLISECOND;
-const TAINTED_FOR = 600 * SECOND;
 export const RETRY_AFTER = 300 * MILLISECOND;
 
 export function start(p: State, why: Occasion, o: Offer, ahead?: Outlook): boolean {
@@ -64,12 +63,6 @@ export function ask(p: State): void {
     p.wakeAt(f.remindAt);
     for (const a of p.paths) f.lane(a);
   }
-  for (const l of f.lanes) {
-    if (p.now >= l.path.taintedUntil) continue;
-    const moved = without(without(l.ever, l.pieces), f.joiner.full);
-    l.ever = without(l.ever, moved);
-    drop(p, common(moved, l.tally.pieces()));
-  }
   let manifestAsked = false;
   for (const l of f.lanes) {
     cancel(p, l, without(l.asked, l.pieces));
@@ -86,7 +79,7 @@ export function ask(p: State): void {
       id: l.id,
       take: f.offer.take,
       seq: f.offer.seq,
-      rung: f.rung,
+      rung: l.pieces === 0 && f.rung > l.path.top() ? 0 : f.rung,
       pieces: more,
       due,
       manifest,
@@ -104,6 +97,7 @@ export function queued(p: State, from: Path, m: Message<"queued">): void {
   if (!l) return;
   l.turn = p.now + Math.max(0, m.wait);
   l.lateness = 0;
+  l.standing.delivering = false;
 }
 
 export function refused(p: State, from: Path, m: Message<"refused">): void {
@@ -118,17 +112,7 @@ export function refused(p: State, from: Path, m: Message<"refused">): void {
 
 export function closeLane(p: State, l: Lane): void {
   cancel(p, l, l.asked);
-  Object.assign(l, new Lane(l.path), { tally: l.tally, refused: l.refused });
-}
-
-function drop(p: State, pieces: Pieces): void {
-  const f = p.fetch!;
-  pieces = without(pieces, f.joiner.checked);
-  p.wasted += f.joiner.drop(pieces);
-  for (const l of f.lanes) {
-    l.tally.forget(pieces);
-    cancel(p, l, common(l.asked, pieces));
-  }
+  Object.assign(l, new Lane(l.path), { refused: l.refused, standing: l.standing });
 }
 
 export function takeManifest(p: State, from: Path, m: Message<"manifest">): void {
@@ -136,11 +120,12 @@ export function takeManifest(p: State, from: Path, m: Message<"manifest">): void
   const f = p.fetch!;
   if (!l || f.joiner.manifest) return;
   const manifest = Manifest.open(m.signed, p.config.manifestKeys);
-  if (!manifest || !sameRef(manifest.ref, f.ref)) {
+  if (!manifest || !sameRef(manifest.ref, { ...f.ref, rung: manifest.ref.rung })) {
     return quarantine(p, l);
   }
   if (!confirms(p, manifest)) return;
   f.offer.proven = true;
+  if (manifest.ref.rung !== f.rung) return;
   if (manifest.layout.length !== f.layout.length) return resize(p, manifest.layout.length);
   f.joiner.manifest = manifest;
   check(p);
@@ -163,14 +148,16 @@ export function takeChunk(p: State, from: Path, m: Message<"chunk">): void {
   if (l) {
     const f = p.fetch!;
     const before = f.joiner.full;
-    taken = f.joiner.write(m.offset, m.bytes, l.ever, l.tally);
-    l.asked = without(l.asked, without(f.joiner.full, before));
-    for (const other of f.lanes) other.pieces = without(other.pieces, f.joiner.full);
+    taken = f.joiner.write(from.link, m.offset, m.bytes, l.ever, l.pieces);
     if (taken > 0) {
       l.turn = Math.min(p.now, l.turn + 2 * timeFor(from.speed(), m.bytes.length));
       l.lateness = lateness(p, l);
     }
     check(p);
+    const filled = without(f.joiner.full, before);
+    l.asked = without(l.asked, filled);
+    l.standing.delivering ||= filled !== 0;
+    for (const other of f.lanes) other.pieces = without(other.pieces, filled);
   }
   if (m.id >= p.viewing.firstID) p.wasted += m.bytes.length - taken;
 }
@@ -178,14 +165,10 @@ export function takeChunk(p: State, from: Path, m: Message<"chunk">): void {
 function check(p: State): void {
   const f = p.fetch!;
   for (const i of indexes(f.joiner.check())) {
-    for (const l of f.lanes) {
-      if (l.tally.of[i] === f.layout.bytes(piece(i))) quarantine(p, l);
-      else if (l.tally.of[i] > 0) {
-        closeLane(p, l);
-        l.path.taintedUntil = p.now + TAINTED_FOR;
-      }
-    }
-    drop(p, piece(i));
+    const { bytes, liar } = f.joiner.reject(i);
+    p.wasted += bytes;
+    const a = p.paths.find((a) => a.link === liar);
+    if (a) quarantine(p, f.lane(a));
   }
 }
 
@@ -193,7 +176,6 @@ function quarantine(p: State, l: Lane): void {
   l.path.quarantinedUntil = p.now + Math.max(QUARANTINE_FOR, buffer(p));
   fail(p, l.path);
   closeLane(p, l);
-  drop(p, l.tally.pieces());
 }
 
 export function finish(p: State): void {
@@ -203,8 +185,8 @@ export function finish(p: State): void {
   const links = new Map<LinkID, number>();
   for (const l of f.lanes) {
     cancel(p, l, l.asked);
-    const kept = l.tally.bytes(f.layout.all);
-    if (kept > 0) links.set(l.path.link, (links.get(l.path.link) ?? 0) + kept);
+    const kept = f.joiner.holds(f.joiner.from(l.path.link));
+    if (kept > 0) links.set(l.path.link, kept);
   }
   const plays = Math.max(p.now, v.due);
   const segment = {
@@ -217,7 +199,7 @@ export function finish(p: State): void {
     plan: f.plan,
     grantedRung: f.grantedRung,
     links,
-    sources: f.sources() as LinkID[],
+    sources: f.joiner.sources() as LinkID[],
     wasted: p.wasted,
   };
   hold(p, segment, f.offer);

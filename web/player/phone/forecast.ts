@@ -1,7 +1,8 @@
 import { type Pieces, common } from "../media";
-import { type Duration, MILLISECOND, bytesIn, timeFor } from "../plan";
+import { type Duration, MILLISECOND, type Rung, bytesIn, timeFor } from "../plan";
 import { usable } from "./paths";
 import { Lane, State } from "./state";
+import { doubt, grants } from "./trust";
 
 const CHUNK_GAP = 30 * MILLISECOND;
 const CHUNK_BYTES = 4096;
@@ -38,11 +39,17 @@ export function assign(p: State, c: Forecast, pieces: Pieces): Forecast {
 
 export const latest = (lanes: Forecast[]) => lanes.reduce((worst, c) => (c.done > worst.done ? c : worst));
 
-export function withUnplanned(p: State, lanes: Forecast[]): Forecast[] {
-  const unplanned = usable(p, 0).filter((a) => !a.tick.planned && !lanes.some((c) => c.lane.path === a));
-  return lanes.concat(
-    unplanned.map((a) => new Lane(a)).map((lane) => ({ lane, pieces: 0, ready: ready(p, lane), done: 0 })),
-  );
+export function atLower(p: State, lanes: Forecast[], rung: Rung): Forecast[] {
+  const f = p.fetch!;
+  for (const a of usable(p, rung)) {
+    const old = f.lane(a);
+    const others = lanes.filter((c) => c.lane !== old);
+    if (grants(p, a) < rung || grants(p, a) >= f.rung || (old.standing.vouched && others.length < lanes.length))
+      continue;
+    const lane = new Lane(a);
+    lanes = [...others, { lane, pieces: 0, ready: ready(p, lane) + old.lateness + doubt(p, lane), done: 0 }];
+  }
+  return lanes;
 }
 
 export function together(lanes: Forecast[], bytes: number): Duration {

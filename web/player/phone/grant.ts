@@ -1,9 +1,7 @@
-import { type Duration, type Grant, MILLISECOND, type Rung, before } from "../plan";
+import { type Duration, type Grant, type Rung, before } from "../plan";
 import { type Granted, Path } from "./path";
 import { usable } from "./paths";
 import { State, fresh, up, wants } from "./state";
-
-const STRICT_FOR = 30_000 * MILLISECOND;
 
 export function takeGrant(a: Path, now: Duration, m: Granted): void {
   let born = Math.min(m.born, now);
@@ -28,8 +26,4 @@ export function weighGrants(p: State): void {
   const base = Math.min(Math.max(...told.map((g) => g.grant.base)), best.grant.rung);
   p.granted = { ...best, grant: { ...best.grant, base } };
   p.reporter.admitted ||= !best.grant.waiting && wants(p);
-}
-
-export function noteFall(p: State, from: Rung): void {
-  for (const a of p.paths) if (fresh(p, a.granted) && a.granted.grant.rung < from) a.strictUntil = p.now + STRICT_FOR;
 }

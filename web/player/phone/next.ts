@@ -4,7 +4,7 @@ import { abandon, start } from "./fetch";
 import { pauseFor } from "./lead";
 import { PROOF_WITHIN, sizes, upcoming } from "./listing";
 import { startOpened } from "./opening";
-import { type Offer, Path, live } from "./path";
+import { type Offer, live } from "./path";
 import { usable } from "./paths";
 import { reportToAll } from "./report";
 import { Occasion } from "./rung";
@@ -49,22 +49,9 @@ export function review(p: State): void {
   const overdue = p.reached(by);
   if (!overdue && (offer.proven || !distrusts(p, offer.from))) return;
   if (!p.paths.some((a) => up(p, a) && !a.listing.has(offer))) return;
-  if (overdue) blame(p);
+  for (const a of p.paths) if (overdue && (a === offer.from || a.listing.has(offer))) fail(p, a);
   const next = upcoming(p);
   if (next ? !next.from.listing.has(offer) : !offer.proven) abandon(p);
-}
-
-function blame(p: State): void {
-  const { offer, rung } = p.fetch!;
-  const asked = usable(p, rung);
-  const lists = (a: Path) => a === offer.from || a.listing.has(offer);
-  const owesManifest = !offer.proven && offer.from.tick.planned && rung < offer.from.ladder.length;
-  const excused = up(p, offer.from) && rung > 0 && !owesManifest && !asked.some(lists);
-  for (const a of p.paths) {
-    if (excused ? asked.includes(a) : lists(a)) fail(p, a);
-    else a.failed = Math.min(a.failed, offer.chosen);
-  }
-  if (excused) offer.chosen = p.now;
 }
 
 export function noteWithdrawal(p: State): void {

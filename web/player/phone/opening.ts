@@ -50,7 +50,7 @@ export function startOpened(p: State, o: Offer): boolean {
 function adopt(p: State, a: Path): void {
   const [f, o] = [p.fetch!, a.opening!];
   const asked = common(o.pieces, f.layout.all);
-  const pieces = f.lanes.reduce((left, other) => without(left, other.tally.pieces()), asked);
+  const pieces = f.lanes.reduce((left, other) => without(left, f.joiner.from(other.path.link)), asked);
   for (const other of f.lanes) other.pieces = without(other.pieces, pieces);
   const l = f.lane(a);
   [l.id, l.pieces, l.asked, l.ever, l.manifest] = [o.id, pieces, asked, asked, true];

@@ -128,11 +128,9 @@ export class Path {
   asked: Duration = Infinity;
   rtt: Duration = 0;
   quarantinedUntil: Duration = 0;
-  taintedUntil: Duration = 0;
   extraPatience: Duration = 0;
   extraPatienceUntil: Duration = 0;
   told = PathState.Down;
-  strictUntil: Duration = 0;
   opening?: Opening;
 
   constructor(
@@ -150,6 +148,10 @@ export class Path {
     [this.ladder, this.tick, this.granted, this.listing] = [ladder, noTick(), NO_GRANT, new Listing()];
     [this.omitted, this.named] = [0, now];
     this.hear(now);
+  }
+
+  top(): Rung {
+    return this.tick.planned ? Math.max(1, this.ladder.length - 1) : 0;
   }
 
   downAt(): Duration {

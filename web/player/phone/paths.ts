@@ -2,7 +2,7 @@
 import { type Duration, MAX_PATHS, MILLISECOND, type PathReport, PathState, type Rung } from "../plan";
 import { hangUp, keepConnected } from "./dial";
 import { PATIENCE, Path, type Reach } from "./path";
-import { MARGIN, State, fresh, pathTo, sendWatch, up } from "./state";
+import { MARGIN, State, pathTo, sendWatch, up } from "./state";
 import { distrusts } from "./trust";
 
 const OVERSLEEP = 30 * MILLISECOND;
@@ -46,13 +46,8 @@ export function watchPaths(p: State): void {
   }
 }
 
-const highest = (p: State, a: Path): Rung =>
-  p.now < a.strictUntil && fresh(p, a.granted) ? a.granted.grant.rung : a.ladder.length - 1;
-
 export function usable(p: State, rung: Rung): Path[] {
-  const able = p.paths.filter(
-    (a) => up(p, a) && (rung === 0 || (a.tick.planned && rung <= Math.max(1, highest(p, a)))),
-  );
+  const able = p.paths.filter((a) => up(p, a) && rung <= a.top());
   const trusted = (paths: Path[]) => paths.some((a) => !distrusts(p, a));
   const willing = able.filter((a) => !a.tick.draining);
   if (trusted(willing) && (!p.fetch || p.now < Math.max(p.fetch.offer.chosen + PATIENCE, p.viewing.due - MARGIN)))

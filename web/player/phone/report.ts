@@ -5,6 +5,7 @@ import { Path } from "./path";
 import { describePaths, usable } from "./paths";
 import { topRung } from "./rung";
 import { State, buffer, up, waiting, wants } from "./state";
+import { distrusts } from "./trust";
 
 const REPORT_TO_ALL_FOR = 30 * SECOND;
 const PLANNED_WITHIN = SLOT + GRANT_LIFE;
@@ -65,7 +66,7 @@ export function reportToAll(p: State): void {
 
 function chooseHome(p: State): Path | undefined {
   const { home } = p.reporter;
-  const planned = usable(p, 1);
+  const planned = usable(p, 1).filter((a) => !distrusts(p, a));
   if (planned.length > 0) {
     return planned.find((a) => a === home) ?? planned.reduce((best, a) => (a.kbps() > best.kbps() ? a : best));
   }

@@ -2,11 +2,10 @@ import { common, head, indexes, last, piece, size, union, without } from "../med
 import { MILLISECOND, PathState, div } from "../plan";
 import { RETRY_AFTER, closeLane, start } from "./fetch";
 import { type Forecast, assign, lateness, latest, ready, together } from "./forecast";
-import { noteFall, weighGrants } from "./grant";
 import { usable } from "./paths";
 import { Occasion, deadline } from "./rung";
 import { LAST_MARGIN, MARGIN, State, up } from "./state";
-import { DISTRUST_DELAY, distrusts, fail, noteLate } from "./trust";
+import { distrusts, doubt, noteLate, noteVouching } from "./trust";
 
 const STEAL_AHEAD = 10 * MILLISECOND;
 const STEAL_FOR = 60 * MILLISECOND;
@@ -28,19 +27,7 @@ export function rescue(p: State): void {
   const { done } = latest(lanes);
   if (done > due - MARGIN) steal(p, lanes);
   const ahead = { lanes, done: Math.min(done, together(lanes, f.layout.length - f.joiner.holds(f.layout.all))) };
-  if (ahead.done > deadline(p, f.rung, LAST_MARGIN)) {
-    let why = Occasion.FetchLate;
-    const carriers = usable(p, f.rung);
-    if (carriers.length < usable(p, Math.min(f.rung, 1)).length) {
-      for (const a of carriers) fail(p, a);
-      weighGrants(p);
-      why = Occasion.RungUnavailable;
-    }
-    if (start(p, why, f.offer, ahead)) {
-      noteFall(p, f.rung);
-      return rescue(p);
-    }
-  }
+  if (ahead.done > deadline(p, f.rung, LAST_MARGIN) && start(p, Occasion.FetchLate, f.offer, ahead)) return rescue(p);
   p.wakeAt(p.now + Math.max(LOOK_EVERY, div(due - MARGIN - done, 2)));
 }
 
@@ -53,8 +40,8 @@ function forecasts(p: State): Forecast[] {
     const a = l.path;
     const open = common(l.pieces, l.asked) !== 0;
     if (open) a.expected = Math.min(a.expected, Math.max(l.turn, a.heard));
-    const distrusted = distrusts(p, a);
-    if (!up(p, a) || ((!open || distrusted) && (p.now < l.refused || !paths.includes(a)))) {
+    noteVouching(p, l);
+    if (!up(p, a) || ((!open || distrusts(p, a)) && (p.now < l.refused || !paths.includes(a)))) {
       if (a.connected && a.state(p.now) === PathState.Down) l.pieces = 0;
       else if (l.pieces !== 0 || (l.id !== 0 && !a.connected)) {
         noteLate(p, l);
@@ -70,7 +57,7 @@ function forecasts(p: State): Forecast[] {
     }
     const c = assign(p, { lane: l, pieces: 0, ready: from + l.lateness, done: 0 }, l.pieces);
     if (open && c.done > p.viewing.due - LAST_MARGIN) noteLate(p, l);
-    if (distrusted) c.ready += DISTRUST_DELAY;
+    c.ready += doubt(p, l);
     lanes.push(assign(p, c, l.pieces));
   }
   return lanes;
@@ -112,7 +99,7 @@ function steal(p: State, lanes: Forecast[]): void {
       if (from === thief || from.pieces === 0 || from.done <= p.viewing.due - MARGIN - STEAL_FOR) break;
       const stolen = piece(last(from.pieces));
       const taking = assign(p, { ...thief }, union(thief.pieces, stolen));
-      const gain = STEAL_GAIN + (distrusts(p, from.lane.path) ? 0 : waste);
+      const gain = STEAL_GAIN + (doubt(p, from.lane) > 0 ? 0 : waste);
       if (taking.done > from.done - gain) break;
       Object.assign(thief, taking);
       assign(p, from, without(from.pieces, stolen));

@@ -4,11 +4,11 @@
 // before its deadline. Once a fetch has begun, its rung can only fall. A fan who has settled in holds its floor for a
 // short while, even at the price of a short stall.
 import { type Duration, type Kbps, MILLISECOND, type Rung, div, shareOn, timeFor } from "../plan";
-import { type Forecast, type Outlook, latest, together, withUnplanned } from "./forecast";
+import { type Forecast, type Outlook, atLower, latest, together } from "./forecast";
 import type { Offer } from "./path";
 import { usable } from "./paths";
 import { LAST_MARGIN, MARGIN, State, up } from "./state";
-import { DISTRUST_DELAY } from "./trust";
+import { DISTRUST_DELAY, leastGranted } from "./trust";
 
 const SLACK_FOR_ODD_RUNG = 900 * MILLISECOND;
 const SLACK_FOR_BASE_RUNG = 400 * MILLISECOND;
@@ -80,7 +80,7 @@ export function affordable(p: State): Rung {
   slack = div(slack, Math.max(1, shares)) * MILLISECOND;
   let { rung } = grant;
   if (best < SLACK_FOR_ANY_RUNG && !holdsFloor(p)) rung = 0;
-  else if (slack < SLACK_FOR_SETTLED || (slack < SLACK_FOR_BASE_RUNG && !settled(p))) rung = floor(p);
+  else if (slack < SLACK_FOR_SETTLED || (slack < SLACK_FOR_BASE_RUNG && !settled(p))) rung = fairFloor(p);
   else if (slack < SLACK_FOR_ODD_RUNG) rung = Math.max(rung - 1, Math.min(rung, grant.base));
   return Math.min(rung, topRung(p));
 }
@@ -95,15 +95,15 @@ function lowerInTime(p: State, lanes: Forecast[]): { rung: Rung; done: Duration 
   const lowest = lowestAllowed(p, lanes);
   for (let rung = Math.min(f.rung - 1, p.grant().grant.rung); rung >= lowest; rung--) {
     if (best.done <= deadline(p, best.rung, LAST_MARGIN)) break;
-    if (rung === 0) lanes = withUnplanned(p, lanes);
-    best = { rung, done: together(lanes, f.offer.sizes[rung]) + latest(lanes).lane.path.rtt };
+    const lower = atLower(p, lanes, rung);
+    best = { rung, done: together(lower, f.offer.sizes[rung]) + latest(lower).lane.path.rtt };
   }
   return best;
 }
 
 function lowestAllowed(p: State, lanes: Forecast[]): Rung {
   if (!holdsFloor(p)) return 0;
-  lanes = withUnplanned(p, lanes);
+  lanes = atLower(p, lanes, 0);
   const by = p.viewing.due + SHORT_STALL - MARGIN / 2;
   const silent = lanes.every((c) => c.lane.lateness !== 0);
   return (silent && p.now < by) || together(lanes, p.fetch!.offer.sizes[0]) < by ? floor(p) : 0;
@@ -114,7 +114,9 @@ const settled = (p: State): boolean => p.viewing.played >= SETTLED_AFTER;
 const holdsFloor = (p: State): boolean =>
   settled(p) && !p.rungHistory.belowFloor && p.now < p.rungHistory.healthyAt + HOLD_FLOOR_FOR;
 
-function floor(p: State): Rung {
+const floor = (p: State): Rung => Math.min(fairFloor(p), leastGranted(p));
+
+function fairFloor(p: State): Rung {
   const { grant } = p.grant();
   return Math.max(
     0,

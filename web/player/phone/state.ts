@@ -1,7 +1,7 @@
 // All that a phone knows. In Go each of these types stands beside the code that changes it. Here they are gathered, with
 // path.ts and viewing.ts, under the files that decide, so that no two files import each other.
-import { Joiner, Tally } from "../joiner";
-import { Layout, type Pieces, type Ref, indexes } from "../media";
+import { Joiner } from "../joiner";
+import { Layout, type Pieces, type Ref } from "../media";
 import {
   type Duration,
   GRANT_LIFE,
@@ -48,7 +48,7 @@ export interface Segment {
   grantedRung: Rung;
   /** The bytes kept from each link. */
   links: Map<LinkID, number>;
-  /** The link that brought the most of each piece. */
+  /** The link that brought each piece. */
   sources: LinkID[];
   wasted: number;
 }
@@ -69,12 +69,12 @@ export class Lane {
   pieces: Pieces = 0;
   asked: Pieces = 0;
   ever: Pieces = 0;
-  tally = new Tally();
   manifest = false;
   turn: Duration = 0;
   lateness: Duration = 0;
   refused: Duration = 0;
   since: Duration = 0;
+  standing = { answerBy: 0, vouched: false, delivering: false };
 
   constructor(readonly path: Path) {}
 }
@@ -96,7 +96,7 @@ export class Fetch {
     public grantedRung: Rung,
   ) {
     this.ref = { feed, take: offer.take, seq: offer.seq, rung };
-    this.remindAt = requested + PATIENCE;
+    this.remindAt = (offer.proven ? requested : offer.chosen) + PATIENCE;
     this.layout = new Layout(offer.sizes[rung]);
     this.joiner = new Joiner(this.layout);
   }
@@ -104,15 +104,6 @@ export class Fetch {
   lane(a: Path): Lane {
     if (!this.lanes.some((l) => l.path === a)) this.lanes.push(new Lane(a));
     return this.lanes.find((l) => l.path === a)!;
-  }
-
-  /** The link that brought the most of each piece that has been accepted. */
-  sources(): (LinkID | undefined)[] {
-    const sources = new Array(this.layout.count).fill(undefined);
-    for (const i of indexes(this.joiner.checked)) {
-      sources[i] = this.lanes.reduce((most, l) => (l.tally.of[i] > most.tally.of[i] ? l : most)).path.link;
-    }
-    return sources;
   }
 }
 

@@ -1,6 +1,6 @@
-import { MILLISECOND, SECOND } from "../plan";
+import { type Duration, MILLISECOND, type Rung, SECOND } from "../plan";
 import { PATIENCE, Path } from "./path";
-import { Lane, State, up } from "./state";
+import { Lane, State, fresh, up } from "./state";
 
 export const DISTRUST_DELAY = 1100 * MILLISECOND;
 const FIRST_DISTRUST = 10 * SECOND;
@@ -16,6 +16,30 @@ export function fail(p: State, a: Path): void {
 export const distrusts = (p: State, a: Path): boolean =>
   p.now < until(a) && p.paths.some((b) => up(p, b) && (p.now >= until(b) || b.failed + PATIENCE < a.failed));
 
+export const grants = (p: State, a: Path): Rung =>
+  Math.min(a.top(), fresh(p, a.granted) ? a.granted.grant.rung : Infinity);
+
+export const leastGranted = (p: State): Rung =>
+  Math.min(
+    p.granted.grant.rung,
+    ...p.paths.filter((a) => up(p, a) && fresh(p, a.granted)).map((a) => a.granted.grant.rung),
+  );
+
+export function noteVouching(p: State, l: Lane): void {
+  const f = p.fetch!;
+  if (l.id !== 0) l.standing.answerBy ||= l.since + PATIENCE;
+  l.standing.vouched ||= l.path.listing.has(f.offer) && grants(p, l.path) >= f.rung;
+}
+
+export function doubt(p: State, l: Lane): Duration {
+  const { answerBy, vouched, delivering } = l.standing;
+  const answering = answerBy === 0 || !p.reached(answerBy);
+  if (delivering || (answering && p.now < p.viewing.due - DISTRUST_DELAY)) return 0;
+  const declined = l.refused !== 0 || (!vouched && !answering && l.path.heard >= l.since);
+  return declined || distrusts(p, l.path) ? DISTRUST_DELAY : 0;
+}
+
 export function noteLate(p: State, l: Lane): void {
-  if (l.asked !== 0 && p.now >= Math.max(l.since + PATIENCE, p.viewing.due - DISTRUST_DELAY)) fail(p, l.path);
+  if (l.standing.vouched && l.asked !== 0 && p.now >= Math.max(l.since + PATIENCE, p.viewing.due - DISTRUST_DELAY))
+    fail(p, l.path);
 }
