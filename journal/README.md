@@ -23,6 +23,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [Rescue](rescue.md): when a phone moves a piece to another path, and when it starts again at a lower rung.
 - [Dialling](phone-dialling.md): two clients' rules for redialling became one, in the phone's core.
 - [One link's word](one-links-word.md): a phone keeps each link's claims apart, and believes the one that can be tested.
+- [Who answers for a late segment](distrust.md): a link fails only by its own word, which replaced a rule for each lie.
 - [The link's meter](link-meter.md): keeping the queue in the link, and measuring wire and paths.
 - [What one link carries](link-throughput.md): about 3 Gbit/s a core, and why one process should be told less.
 - [The cost in CPU](cpu-cost.md): what a full house costs, and where it goes.

@@ -121,7 +121,7 @@ manifest, so a lister that has a plan and the rung now answers for the lack of o
 Never excusing a missing manifest failed at least 5 of the 4,000, with "long ladder". The 9 that remain all come from mixes
 in which the liar says at times that it has no plan, and were not traced one by one.
 An honest link with no plan, beside links that are behind, looks the
-same, so that is still open. Among honest links the rule matters only when no manifest has come for 0.7 s and the lister
+same, so that stayed open until [the rules were replaced](distrust.md). Among honest links the rule matters only when no manifest has come for 0.7 s and the lister
 was asked for no pieces: the lister is then distrusted, and not the others. No drill was run for this change.
 
 ## The Go client's sockets
