@@ -44,7 +44,7 @@ It counts the segments, in 20 viewings, that met no hold and still lost a rung o
 
 Taking a distrusted link's listing at once, for the next seq, did as well as changing the home link, but spoiled more segments under
 early listings. Before the links' meter was mended for loss, the old distrust was an accidental safety margin: with none at all, quality on
-four lossy evenings rose by about 0.01, and time stalled by 8 to 61%.
+four lossy evenings rose by about 0.01, and time stalled by 8 to 44%.
 
 ## Whole evenings
 
