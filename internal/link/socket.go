@@ -156,7 +156,7 @@ func (s *socket) push() error {
 	}
 	s.written += uint64(n)
 	if *s.held = (*s.held)[:copy(*s.held, (*s.held)[n:])]; len(*s.held) == 0 {
-		if cap(*s.held) <= chokedBytes {
+		if cap(*s.held) <= maxHeldBytes/4 {
 			buffers.Put(s.held)
 		}
 		s.held = nil

@@ -140,7 +140,7 @@ func (w *webSocket) send(send core.Send) {
 	if send.Restart {
 		w.socket.restart()
 	}
-	if _, err := w.ws.NetConn().Write(message); err != nil || w.socket.flush() != nil {
+	if _, err := w.ws.NetConn().Write(message); err != nil || !send.More && w.socket.flush() != nil {
 		w.close()
 	}
 }

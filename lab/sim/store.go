@@ -208,13 +208,16 @@ func (c *controller) call(write func(*state) bool, done func(leadership.Outcome,
 		}
 	}
 	c.later(leadership.CallTime, func() { answer(leadership.Unknown, state{}) })
-	if !slices.Contains(s.following(s.leader), c) {
+	// A leader of the store that is only paused finds the call in its socket when it runs again.
+	leader := s.leader
+	held := leader != nil && leader.pauses > 0 && c.ready() && !c.cut(scenario.FromControllers)
+	if !held && !slices.Contains(s.following(leader), c) {
 		c.later(electionTime, func() { answer(leadership.Unknown, state{}) })
 		return
 	}
 	there, _ := c.transit()
 	for _, d := range there {
-		c.After(d+syncTime, func() {
+		carryOut := func() {
 			if s.following(s.leader) == nil {
 				return
 			}
@@ -228,6 +231,7 @@ func (c *controller) call(write func(*state) bool, done func(leadership.Outcome,
 			for _, d := range back {
 				c.After(d, func() { c.run(life, func() { answer(outcome, after) }) })
 			}
-		})
+		}
+		c.After(d+syncTime, func() { leader.run(leader.life, carryOut) })
 	}
 }

@@ -41,6 +41,7 @@ export type FromLink =
       type: "tick";
       planned: boolean;
       draining: boolean;
+      overloaded: boolean;
       pathKbps: Kbps;
       spareKbps: Kbps;
       backlog: Duration;
@@ -155,6 +156,7 @@ function readBody(r: Reader, kind: number): FromLink | undefined {
         type: "tick",
         planned: r.flag(),
         draining: r.flag(),
+        overloaded: r.flag(),
         pathKbps: r.count(),
         spareKbps: r.count(),
         backlog: r.millis(),

@@ -87,7 +87,8 @@ func (l *link) changeFault() {
 	l.fault = fault(l.IntN(2 * int(faults)))
 	l.delay, l.kbps = l.between(0, 60*time.Millisecond), plan.Kbps(200+l.IntN(5000))
 	l.tick = proto.Tick{
-		Planned: l.fault != unplanned, Draining: l.fault == draining, SpareKbps: l.kbps, PathKbps: plan.Kbps(l.IntN(2)) * l.kbps,
+		Planned: l.fault != unplanned, Draining: l.fault == draining, Overloaded: l.fault == busy || l.IntN(4) == 0,
+		SpareKbps: l.kbps, PathKbps: plan.Kbps(l.IntN(2)) * l.kbps,
 		Slack: l.between(500*time.Millisecond, 3*time.Second), Next: l.between(0, 4*time.Second), Omitted: l.fault == withholdsGrants,
 	}
 	switch l.fault {

@@ -60,6 +60,8 @@ type Send struct {
 	SegmentBytes int
 	// Restart says that the connection's congestion control should first start afresh.
 	Restart bool
+	// More says that the same Work has a later frame for the path, with which this one can share a system call.
+	More bool
 }
 
 // Fetch asks for a segment that is not in the cache. Fetched takes the outcome.
@@ -155,7 +157,7 @@ func (l *Link) turn(now time.Duration) {
 		return
 	}
 	l.lastSlot, l.work.Slots = slot, append(l.work.Slots, slot)
-	l.wire.EndSlot()
+	l.wire.EndSlot(slot.GrantedKbps, l.Ladder[0]*plan.Kbps(l.ledger.Viewers()))
 	for id, v := range l.viewers {
 		if v.rested(now) {
 			delete(l.viewers, id)

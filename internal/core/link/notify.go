@@ -12,9 +12,10 @@ import (
 
 const (
 	// A message costs a link and a phone far more than its bytes, so ticks ride on answers: to each report on the
-	// home path, and to each request. A tick of its own leaves after this much quiet: on the home path, on another
-	// while the link is in trouble, and on another while it is calm.
-	homeTick, troubledTick, calmTick = plan.Slot + 200*time.Millisecond, 900 * time.Millisecond, plan.SegmentTime + 600*time.Millisecond
+	// home path, and to each request. A tick of its own leaves on the home path when a report is reportGrace
+	// overdue. On another it leaves after troubledTick of quiet while the link is in trouble, and otherwise after calmTick.
+	// A link that is short of processor time is always calm, or its trouble would feed itself.
+	reportGrace, troubledTick, calmTick = 200 * time.Millisecond, 900 * time.Millisecond, plan.SegmentTime + 600*time.Millisecond
 	// calmSlack is more than makes any phone lower its rung.
 	calmSlack = time.Second
 	// spreadOver is the time over which news for many phones leaves, so that their answers do not come all at once.
@@ -37,8 +38,10 @@ func (l *Link) notifyAll(now time.Duration) {
 	}
 }
 
+func (l *Link) reportEvery() time.Duration { return proto.ReportEvery(l.wire.Overloaded()) }
+
 // newsAt is when the phone will next hear news: with a tick, or in answer to its next report.
-func (p *Path) newsAt() time.Duration { return min(p.tickAt, p.reportedAt+plan.Slot) }
+func (p *Path) newsAt() time.Duration { return min(p.tickAt, p.reportedAt+p.link.reportEvery()) }
 
 // hurryGrant brings the next tick forward if the phone's grant has changed, or would otherwise run out. It does so
 // too if the plan has dropped a viewer who is watching. The phone's reports may be getting lost, and one that gets through
@@ -71,14 +74,17 @@ func (l *Link) Published(now time.Duration, feed string) {
 func (p *Path) news(now time.Duration, messages ...proto.Message) []proto.Message {
 	l := p.link
 	tick := &proto.Tick{
-		Planned: l.ledger.Fresh(now), Draining: l.leaving(), PathKbps: p.meter.Kbps(),
+		Planned: l.ledger.Fresh(now), Draining: l.leaving(), Overloaded: l.wire.Overloaded(), PathKbps: p.meter.Kbps(),
 		SpareKbps: l.spare(now, p), Backlog: l.load.Backlog, Slack: l.load.Slack, Next: troubledTick,
+	}
+	if tick.Overloaded { // the plan needs some slots to follow, and phones can give up their rungs at once
+		tick.Slack = min(tick.Slack, -calmSlack)
 	}
 	g, granted := l.ledger.Grant(now, p.viewer.id)
 	tick.Omitted = tick.Planned && !granted
 	if p.home(now) {
-		tick.Next = homeTick
-	} else if tick.Planned && !tick.Draining && tick.Slack >= calmSlack && tick.SpareKbps >= p.meter.Kbps() {
+		tick.Next = l.reportEvery() + reportGrace
+	} else if tick.Overloaded || tick.Planned && !tick.Draining && tick.Slack >= calmSlack && tick.SpareKbps >= p.meter.Kbps() {
 		tick.Next = calmTick
 	}
 	messages, p.tickAt = append(messages, tick), now+tick.Next

@@ -13,8 +13,6 @@ import (
 
 const (
 	maxPathsPerViewer = 4
-	// homeFor is how long after a report a path counts as its phone's home: the one that it reports through.
-	homeFor = 2 * plan.Slot
 	// pollIdleAfter is how often a path with no video in flight is polled.
 	pollIdleAfter = 2 * time.Second
 	// giveUpAfter is how long a phone may acknowledge nothing before its connection is closed.
@@ -34,6 +32,7 @@ type Path struct {
 	place    int // in the link's list, unless closed
 	meter    meter.Path
 	requests []*request
+	lastSend int // the place of its last frame among the Sends, which may be of an earlier Work
 	closed   bool
 	// It is in the link's lists of these names.
 	inFlight, stale bool
@@ -80,7 +79,7 @@ func (l *Link) open(now time.Duration, id plan.ViewerID, conn any, mostPaths int
 	if len(v.paths) >= mostPaths {
 		v.paths[0].close()
 	}
-	p := &Path{Conn: conn, link: l, viewer: v, place: len(l.paths), reportedAt: now - homeFor}
+	p := &Path{Conn: conn, link: l, viewer: v, place: len(l.paths), meter: meter.Path{Wire: l.wire}, reportedAt: now - mostWaited}
 	p.meter.Signal(now, 0)
 	l.paths, v.paths = append(l.paths, p), append(v.paths, p)
 	v.account.Connections = len(v.paths)
@@ -153,7 +152,8 @@ func (l *Link) receive(now time.Duration, p *Path, messages []proto.Message, fir
 
 func (p *Path) stamp(now, stamp time.Duration) { p.offset, p.stampedAt = stamp-now, now }
 
-func (p *Path) home(now time.Duration) bool { return now < p.reportedAt+homeFor }
+// home tells whether the phone reports through this path.
+func (p *Path) home(now time.Duration) bool { return now < p.reportedAt+2*p.link.reportEvery() }
 
 func (p *Path) report(now time.Duration, m *proto.Report) {
 	p.stamp(now, m.Stamp)
@@ -204,7 +204,10 @@ func (l *Link) write(now time.Duration, send Send) int {
 		return 0
 	}
 	send.Restart = send.Path.meter.Wrote(now, send.Bytes)
-	l.work.Sends = append(l.work.Sends, send)
+	if last := send.Path.lastSend; last < len(l.work.Sends) && l.work.Sends[last].Path == send.Path {
+		l.work.Sends[last].More = true
+	}
+	send.Path.lastSend, l.work.Sends = len(l.work.Sends), append(l.work.Sends, send)
 	return meter.Cost(send.Bytes)
 }
 
@@ -228,7 +231,7 @@ func (l *Link) Polls(now time.Duration) []*Path {
 
 // Polled takes in what the kernel says of a path's connection.
 func (l *Link) Polled(now time.Duration, p *Path, reading meter.Reading) {
-	p.meter.Polled(now, reading, l.wire)
+	p.meter.Polled(now, reading)
 	if p.meter.Quiet() > giveUpAfter {
 		p.close()
 	}

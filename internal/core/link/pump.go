@@ -27,7 +27,7 @@ func (l *Link) pumpDue(now time.Duration) bool { return l.hurried || now >= l.pu
 
 // pump sends video for as long as the wire's pace, the slot's budget and the sockets allow.
 func (l *Link) pump(now time.Duration) {
-	l.wire.Begin(now)
+	l.wire.Begin(now, l.pumpAt)
 	wake := l.tickAt
 	for {
 		it, fill := l.next(now)

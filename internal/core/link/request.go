@@ -59,7 +59,7 @@ func (p *Path) request(now time.Duration, m *proto.Request) []proto.Message {
 	}
 	r.manifest = r.manifest || m.Manifest
 	r.add(now, m.Pieces, m.Due)
-	r.turn = now + l.queue.Wait(now, &r.item, l.wire.Kbps().Payload())
+	r.turn = now + l.leeway() + l.queue.Wait(now, &r.item, l.wire.Kbps().Payload())
 	return r.describe(&proto.Queued{ID: r.id, Wait: max(0, r.turn-now)})
 }
 
@@ -95,9 +95,12 @@ func (p *Path) admit(now time.Duration, id int, ref media.Ref) (*request, proto.
 		return nil, proto.NoPlan
 	}
 	r := &request{path: p, id: id, ref: ref, stray: ref.Rung > p.viewer.rung, asked: now}
+	// Relaying and checking a segment costs as much as sending it to several phones, and those of the higher rungs have few.
+	shed := ref.Rung > 1 && l.wire.Overloaded()
+	r.stray = r.stray || shed
 	r.item = schedule.Item[*request]{Value: r, Account: &p.viewer.account}
 	if r.whole = l.Segments.Use(ref, r.stray); r.whole == nil {
-		if !r.mayFetch(now) {
+		if shed || !r.mayFetch(now) {
 			return nil, proto.TooMany
 		}
 		l.work.Fetches = append(l.work.Fetches, Fetch{ref, r.stray})

@@ -37,6 +37,14 @@ func (l *Link) tick(now time.Duration) {
 	}
 }
 
+// leeway is added to every wait that an overloaded link tells of. Each one that proves too short costs it another message.
+func (l *Link) leeway() time.Duration {
+	if !l.wire.Overloaded() {
+		return 0
+	}
+	return 3 * l.wire.Late()
+}
+
 // slipped tells whether the phone must hear of a later turn, and if so notes that turn. A request that waits looks
 // just like a dead link, so the phone hears when its turn passes, and ahead of that if its deadline is in danger.
 func (r *request) slipped(now, wait time.Duration) bool {
@@ -51,6 +59,6 @@ func (r *request) slipped(now, wait time.Duration) bool {
 	if now < r.turn+grace && (now+wait < r.turn+notable || now+wait < r.item.Due()-danger) {
 		return false
 	}
-	r.turn = now + wait
+	r.turn = now + wait + r.path.link.leeway()
 	return true
 }

@@ -32,8 +32,8 @@ const (
 	// A connection that has lasted stableAfter starts the pauses afresh. A Welcome alone does not, or a link that
 	// welcomes and then fails would be dialled at the highest rate for ever.
 	stableAfter = 3 * time.Second
-	// After hangupAfter of silence, hangupOverdue of it unexpected, TCP's own retries have grown too rare to wait for.
-	hangupAfter, hangupOverdue = 3 * time.Second, 1500 * time.Millisecond
+	// After hangupAfter of silence, hangupOverdue of it down, TCP's own retries have grown too rare to wait for.
+	hangupAfter, hangupOverdue = 3 * time.Second, 1100 * time.Millisecond
 )
 
 type stage int
@@ -107,7 +107,9 @@ func (p *Phone) welcomed(a *path, m *proto.Welcome) {
 	p.sendWatch(a) // the greeting is as old as the handshake, so its stamp is a poor bound, and a tap may have come since
 }
 
-func (a *path) hangupAt() time.Duration { return max(a.heard+hangupAfter, a.expected+hangupOverdue) }
+func (a *path) hangupAt() time.Duration {
+	return max(a.heard+hangupAfter, a.downAt()+hangupOverdue)
+}
 
 // keepConnected dials a link, or gives up on its connection, if it is time.
 func (p *Phone) keepConnected(a *path) {

@@ -73,6 +73,11 @@ func (p *Phone) start(why occasion, o offer, ahead outlook) bool {
 	if total == 0 || p.now >= p.viewing.due || len(late) > 0 {
 		return true
 	}
+	if !slices.ContainsFunc(paths, func(a *path) bool { return !a.tick.Overloaded }) { // every request costs them, so it makes only one
+		most := slices.MaxFunc(paths, func(a, b *path) int { return int(grant.On(a.Link) - grant.On(b.Link)) })
+		p.lane(most).pieces = f.layout.All()
+		return true
+	}
 	var dealt media.Pieces
 	for _, a := range paths {
 		sum += grant.On(a.Link)
@@ -85,9 +90,9 @@ func (p *Phone) start(why occasion, o offer, ahead outlook) bool {
 func (p *Phone) newFetch(o offer, rung plan.Rung) *fetch {
 	id, grant := p.grant()
 	layout := media.Layout(o.sizes[rung])
-	remindAt := p.now + patience
+	remindAt := p.now + repairTime
 	if !o.proven { // starting again at a lower rung does not put off the test of the listing
-		remindAt = o.chosen + patience
+		remindAt = o.chosen + repairTime
 	}
 	p.fetch = &fetch{
 		offer: o, rung: rung, layout: layout, joiner: media.NewJoiner(layout, p.config.Alloc),
@@ -142,7 +147,7 @@ func (p *Phone) ask() {
 	everyLink := p.now >= p.viewing.due-margin // brings a manifest, when one that is late would hold up the fan
 	remind := !f.joiner.Described() && p.reached(f.remindAt)
 	if remind {
-		f.remindAt = p.now + patience
+		f.remindAt = p.now + repairTime
 		p.wakeAt(f.remindAt)
 		for _, a := range p.paths {
 			p.lane(a)

@@ -15,7 +15,7 @@ const (
 	// replayEntries is more than the longest replay has.
 	replayEntries = 1024
 	// proofWithin is how long a listed segment may go without a manifest: time to ask one link, and then all.
-	proofWithin = patience + retryAfter
+	proofWithin = repairTime + retryAfter
 	// goneAfter is how long a replay stalls before one link of several is believed that it is gone. That gives the
 	// others time to restart.
 	goneAfter = 10 * time.Second

@@ -11,10 +11,10 @@ import (
 const (
 	// A link says how long it will stay quiet. It is given tickGrace more, and is held to this range.
 	leastQuiet, mostQuiet, tickGrace = 800 * time.Millisecond, 3 * time.Second, 100 * time.Millisecond
-	// patience is how much longer than expected a link may stay quiet before its path counts as down.
-	patience = 400 * time.Millisecond
-	// Each false alarm adds patience once more, up to mostExtraPatience, for extraPatienceFor.
-	mostExtraPatience, extraPatienceFor = 3 * patience, 10 * time.Second
+	// repairTime is twice the 200 ms that TCP's timeout adds to the round trip.
+	repairTime = 400 * time.Millisecond
+	// A message that came later than expected, by up to mostHoldUp, is remembered for holdUpFor.
+	mostHoldUp, holdUpFor = 3 * repairTime, 10 * time.Second
 	// oversleep is how late a wake-up must be to show that the phone was not running.
 	oversleep = 30 * time.Millisecond
 	// A link that has served bad bytes is avoided for as long as the buffer lasts, and at least for quarantineFor.
@@ -32,15 +32,14 @@ type path struct {
 	dialer
 	claims
 	failures
-	opening          opening
-	heard            time.Duration // when the last message came
-	expected         time.Duration // when the next is due
-	asked            time.Duration // when a question left that has not been answered; never if none
-	rtt              time.Duration
-	quarantinedUntil time.Duration // until when
-	// extraPatience is added to the patience with a link that has lately been taken for dead, and was not.
-	extraPatience, extraPatienceUntil time.Duration
-	told                              plan.PathState
+	opening             opening
+	heard               time.Duration // when the last message came
+	expected            time.Duration // when the next is due
+	asked               time.Duration // when a question left that has not been answered; never if none
+	rtt                 time.Duration
+	quarantinedUntil    time.Duration // until when
+	holdUp, holdUpUntil time.Duration // see patience
+	told                plan.PathState
 }
 
 // claims is what a link has said over its present connection. It counts only while the path is up.
@@ -61,16 +60,24 @@ func (c *claims) top() plan.Rung {
 	return max(1, c.ladder.Top())
 }
 
+// patience is how much longer than expected the link may stay quiet before the path counts as down. A lost packet holds
+// up all behind it until TCP's timeout, and the question or the answer may be the one that is lost. So this is two
+// timeouts, and the longest hold-up lately. A link that is overloaded is known to be slow.
+func (a *path) patience() time.Duration {
+	if a.tick.Overloaded {
+		return repairTime + 2*a.rtt + mostHoldUp
+	}
+	return repairTime + 2*a.rtt + a.holdUp
+}
+
 // downAt is when the path will count as down, if nothing is heard.
-func (a *path) downAt() time.Duration { return a.expected + patience + a.extraPatience }
+func (a *path) downAt() time.Duration { return a.expected + a.patience() }
 
 func (a *path) quiet() time.Duration { return min(max(a.tick.Next+tickGrace, leastQuiet), mostQuiet) }
 
 func (a *path) hear(now time.Duration) {
-	if now >= a.downAt() { // a false alarm, and each one costs duplicates
-		a.extraPatience, a.extraPatienceUntil = min(a.extraPatience+patience, mostExtraPatience), now+extraPatienceFor
-	} else if now >= a.extraPatienceUntil {
-		a.extraPatience = 0
+	if late := min(now-a.expected, mostHoldUp); late >= a.holdUp || now >= a.holdUpUntil {
+		a.holdUp, a.holdUpUntil = max(0, late), now+holdUpFor
 	}
 	if a.asked < now { // the rest of the frame that prompted a question is no answer to it
 		// Answers wait behind video now and then, so follow a shorter round trip faster than a longer one.
@@ -218,7 +225,7 @@ func (p *Phone) appendUsable(paths []*path, rung plan.Rung) []*path {
 				paths, trusted = append(paths, a), trusted || !p.distrusts(a)
 			}
 		}
-		if trusted && (draining || p.fetch == nil || p.now < max(p.fetch.chosen+patience, p.viewing.due-margin)) {
+		if trusted && (draining || p.fetch == nil || p.now < max(p.fetch.chosen+repairTime, p.viewing.due-margin)) {
 			return paths
 		}
 	}

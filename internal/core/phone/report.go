@@ -72,8 +72,9 @@ func (p *Phone) report() {
 		p.noteOmissions()
 		p.copyReport(r)
 		p.inPlan, p.waited, p.reported = wants, 0, p.now
-		if p.reportAt += plan.Slot; p.reportAt <= p.now || p.reportAt > p.now+plan.Slot {
-			p.reportAt = p.now + plan.Slot
+		every := proto.ReportEvery(p.home.tick.Overloaded)
+		if p.reportAt += every; p.reportAt <= p.now || p.reportAt > p.now+every {
+			p.reportAt = p.now + every
 		}
 	}
 	p.wakeAt(p.reportAt)

@@ -131,6 +131,9 @@ func (p *Phone) steal(lanes []forecast) {
 	waste := wasteGain / time.Millisecond * time.Duration(p.wasted) / time.Duration(p.fetch.layout) * time.Millisecond
 	for i := range lanes {
 		thief := &lanes[i]
+		if thief.lane.path.tick.Overloaded { // moving pieces to it would only give it more messages to answer
+			continue
+		}
 		queued := thief.lane.turn > p.now+stealFor // and so may be asked for more at no risk
 		if dry := thief.done - thief.lane.path.rtt - stealAhead; p.now < dry && !queued {
 			p.wakeAt(max(dry, p.now+lookEvery))

@@ -48,7 +48,7 @@ func (p *Phone) fail(a *path) {
 // as in a stop of the network, stay equal.
 func (p *Phone) distrusts(a *path) bool {
 	return p.now < a.until() && slices.ContainsFunc(p.paths, func(b *path) bool {
-		return p.up(b) && (p.now >= b.until() || b.failed+patience < a.failed)
+		return p.up(b) && (p.now >= b.until() || b.failed+repairTime < a.failed)
 	})
 }
 
@@ -81,7 +81,7 @@ type standing struct {
 // noteVouching relies on a link's answer to a request having its newest listing and grant.
 func (p *Phone) noteVouching(l *lane) {
 	if l.answerBy == 0 && l.id != 0 {
-		l.answerBy = l.since + patience
+		l.answerBy = l.since + repairTime
 	}
 	l.vouched = l.vouched || l.path.listing.has(p.fetch.offer) && p.grants(l.path) >= p.fetch.rung
 }
@@ -103,7 +103,7 @@ func (p *Phone) doubt(l *lane) time.Duration {
 // noteLate is for a lane that turns out not to bring its pieces in time. That is held against its link only if it has
 // vouched for them, has had them for a while, and leaves the others little time.
 func (p *Phone) noteLate(l *lane) {
-	if l.vouched && l.asked != 0 && p.now >= max(l.since+patience, p.viewing.due-distrustDelay) {
+	if l.vouched && l.asked != 0 && p.now >= max(l.since+repairTime, p.viewing.due-distrustDelay) {
 		p.fail(l.path)
 	}
 }

@@ -56,6 +56,14 @@ type Report struct {
 	Report plan.Report
 }
 
+// ReportEvery is the time between a phone's reports. A link that is overloaded gets half as many.
+func ReportEvery(overloaded bool) time.Duration {
+	if overloaded {
+		return 2 * plan.Slot
+	}
+	return plan.Slot
+}
+
 func (*Report) kind() byte { return 2 }
 func (m *Report) code(c *coder) {
 	millis(c, &m.Stamp)
@@ -138,6 +146,8 @@ type Tick struct {
 	Planned bool
 	// Draining asks the phone to use its other links.
 	Draining bool
+	// Overloaded says that the link is short of processor time. See ReportEvery.
+	Overloaded bool
 	// PathKbps is the payload that the path carries, as far as the link knows.
 	PathKbps plan.Kbps
 	// SpareKbps is the part of the link that start-ups leave free: the most that one more can expect.
@@ -156,6 +166,7 @@ func (*Tick) kind() byte { return 17 }
 func (m *Tick) code(c *coder) {
 	flag(c, &m.Planned)
 	flag(c, &m.Draining)
+	flag(c, &m.Overloaded)
 	count(c, &m.PathKbps)
 	count(c, &m.SpareKbps)
 	millis(c, &m.Backlog)

@@ -5,7 +5,7 @@ import { type Message, Reason } from "../proto";
 import { type Outlook, lateness, ready } from "./forecast";
 import { hold } from "./lead";
 import { sizeBy, worthChanging } from "./listing";
-import { type Offer, PATIENCE, Path } from "./path";
+import { type Offer, REPAIR_TIME, Path } from "./path";
 import { usable } from "./paths";
 import { Occasion, chooseRung, notePlayed } from "./rung";
 import { Fetch, Lane, MARGIN, State, buffer, up, waiting } from "./state";
@@ -26,6 +26,11 @@ export function start(p: State, why: Occasion, o: Offer, ahead?: Outlook): boole
   const paths = usable(p, rung);
   const total = paths.reduce((sum, a) => sum + shareOn(grant, a.link), 0);
   if (total === 0 || p.now >= p.viewing.due || late.length > 0) return true;
+  if (paths.every((a) => a.tick.overloaded)) {
+    const most = paths.reduce((best, a) => (shareOn(grant, a.link) > shareOn(grant, best.link) ? a : best));
+    f.lane(most).pieces = f.layout.all;
+    return true;
+  }
   let sum = 0;
   let dealt = 0;
   for (const a of paths) {
@@ -59,7 +64,7 @@ export function ask(p: State): void {
   const everyLink = p.now >= p.viewing.due - MARGIN;
   const remind = !f.joiner.manifest && p.reached(f.remindAt);
   if (remind) {
-    f.remindAt = p.now + PATIENCE;
+    f.remindAt = p.now + REPAIR_TIME;
     p.wakeAt(f.remindAt);
     for (const a of p.paths) f.lane(a);
   }

@@ -17,11 +17,11 @@ import {
 const LEAST_QUIET = 800 * MILLISECOND;
 const MOST_QUIET = 3 * SECOND;
 const TICK_GRACE = 100 * MILLISECOND;
-export const PATIENCE = 400 * MILLISECOND;
-const MOST_EXTRA_PATIENCE = 3 * PATIENCE;
-const EXTRA_PATIENCE_FOR = 10_000 * MILLISECOND;
+export const REPAIR_TIME = 400 * MILLISECOND;
+const MOST_HOLD_UP = 3 * REPAIR_TIME;
+const HOLD_UP_FOR = 10 * SECOND;
 const HANGUP_AFTER = 3 * SECOND;
-const HANGUP_OVERDUE = 1500 * MILLISECOND;
+const HANGUP_OVERDUE = 1100 * MILLISECOND;
 
 /** Says that the phone reaches a link. A signal of zero means that it cannot be read. */
 export interface Reach {
@@ -94,6 +94,7 @@ export interface Opening {
 const noTick = () => ({
   planned: false,
   draining: false,
+  overloaded: false,
   pathKbps: 0,
   spareKbps: 0,
   backlog: 0,
@@ -128,8 +129,8 @@ export class Path {
   asked: Duration = Infinity;
   rtt: Duration = 0;
   quarantinedUntil: Duration = 0;
-  extraPatience: Duration = 0;
-  extraPatienceUntil: Duration = 0;
+  holdUp: Duration = 0;
+  holdUpUntil: Duration = 0;
   told = PathState.Down;
   opening?: Opening;
 
@@ -155,11 +156,11 @@ export class Path {
   }
 
   downAt(): Duration {
-    return this.expected + PATIENCE + this.extraPatience;
+    return this.expected + REPAIR_TIME + 2 * this.rtt + (this.tick.overloaded ? MOST_HOLD_UP : this.holdUp);
   }
 
   hangupAt(): Duration {
-    return Math.max(this.heard + HANGUP_AFTER, this.expected + HANGUP_OVERDUE);
+    return Math.max(this.heard + HANGUP_AFTER, this.downAt() + HANGUP_OVERDUE);
   }
 
   quiet(): Duration {
@@ -167,10 +168,10 @@ export class Path {
   }
 
   hear(now: Duration): void {
-    if (now >= this.downAt()) {
-      this.extraPatience = Math.min(this.extraPatience + PATIENCE, MOST_EXTRA_PATIENCE);
-      this.extraPatienceUntil = now + EXTRA_PATIENCE_FOR;
-    } else if (now >= this.extraPatienceUntil) this.extraPatience = 0;
+    const late = Math.min(now - this.expected, MOST_HOLD_UP);
+    if (late >= this.holdUp || now >= this.holdUpUntil) {
+      [this.holdUp, this.holdUpUntil] = [Math.max(0, late), now + HOLD_UP_FOR];
+    }
     if (this.asked < now) {
       const sample = now - this.asked;
       if (sample < this.rtt) this.rtt = div(this.rtt + sample, 2);

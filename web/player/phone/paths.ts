@@ -1,7 +1,7 @@
 // The part of path.go that looks at all of a phone's paths.
 import { type Duration, MAX_PATHS, MILLISECOND, type PathReport, PathState, type Rung } from "../plan";
 import { hangUp, keepConnected } from "./dial";
-import { PATIENCE, Path, type Reach } from "./path";
+import { REPAIR_TIME, Path, type Reach } from "./path";
 import { MARGIN, State, pathTo, sendWatch, up } from "./state";
 import { distrusts } from "./trust";
 
@@ -50,7 +50,7 @@ export function usable(p: State, rung: Rung): Path[] {
   const able = p.paths.filter((a) => up(p, a) && rung <= a.top());
   const trusted = (paths: Path[]) => paths.some((a) => !distrusts(p, a));
   const willing = able.filter((a) => !a.tick.draining);
-  if (trusted(willing) && (!p.fetch || p.now < Math.max(p.fetch.offer.chosen + PATIENCE, p.viewing.due - MARGIN)))
+  if (trusted(willing) && (!p.fetch || p.now < Math.max(p.fetch.offer.chosen + REPAIR_TIME, p.viewing.due - MARGIN)))
     return willing;
   return trusted(able) ? [...willing, ...able.filter((a) => a.tick.draining)] : [];
 }

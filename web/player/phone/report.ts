@@ -36,8 +36,9 @@ export function report(p: State): void {
     r.inPlan = wanting;
     r.waited = 0;
     r.reported = p.now;
-    r.reportAt += SLOT;
-    if (r.reportAt <= p.now || r.reportAt > p.now + SLOT) r.reportAt = p.now + SLOT;
+    const every = r.home.tick.overloaded ? 2 * SLOT : SLOT;
+    r.reportAt += every;
+    if (r.reportAt <= p.now || r.reportAt > p.now + every) r.reportAt = p.now + every;
   }
   p.wakeAt(r.reportAt);
 }

@@ -15,7 +15,7 @@ import {
   SECOND,
 } from "../plan";
 import type { FromPhone } from "../proto";
-import { type Granted, NO_GRANT, type Offer, PATIENCE, Path } from "./path";
+import { type Granted, NO_GRANT, type Offer, REPAIR_TIME, Path } from "./path";
 import { Viewing } from "./viewing";
 
 export const MARGIN = 400 * MILLISECOND;
@@ -96,7 +96,7 @@ export class Fetch {
     public grantedRung: Rung,
   ) {
     this.ref = { feed, take: offer.take, seq: offer.seq, rung };
-    this.remindAt = (offer.proven ? requested : offer.chosen) + PATIENCE;
+    this.remindAt = (offer.proven ? requested : offer.chosen) + REPAIR_TIME;
     this.layout = new Layout(offer.sizes[rung]);
     this.joiner = new Joiner(this.layout);
   }

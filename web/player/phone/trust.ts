@@ -1,5 +1,5 @@
 import { type Duration, MILLISECOND, type Rung, SECOND } from "../plan";
-import { PATIENCE, Path } from "./path";
+import { REPAIR_TIME, Path } from "./path";
 import { Lane, State, fresh, up } from "./state";
 
 export const DISTRUST_DELAY = 1100 * MILLISECOND;
@@ -14,7 +14,7 @@ export function fail(p: State, a: Path): void {
 }
 
 export const distrusts = (p: State, a: Path): boolean =>
-  p.now < until(a) && p.paths.some((b) => up(p, b) && (p.now >= until(b) || b.failed + PATIENCE < a.failed));
+  p.now < until(a) && p.paths.some((b) => up(p, b) && (p.now >= until(b) || b.failed + REPAIR_TIME < a.failed));
 
 export const grants = (p: State, a: Path): Rung =>
   Math.min(a.top(), fresh(p, a.granted) ? a.granted.grant.rung : Infinity);
@@ -27,7 +27,7 @@ export const leastGranted = (p: State): Rung =>
 
 export function noteVouching(p: State, l: Lane): void {
   const f = p.fetch!;
-  if (l.id !== 0) l.standing.answerBy ||= l.since + PATIENCE;
+  if (l.id !== 0) l.standing.answerBy ||= l.since + REPAIR_TIME;
   l.standing.vouched ||= l.path.listing.has(f.offer) && grants(p, l.path) >= f.rung;
 }
 
@@ -40,6 +40,6 @@ export function doubt(p: State, l: Lane): Duration {
 }
 
 export function noteLate(p: State, l: Lane): void {
-  if (l.standing.vouched && l.asked !== 0 && p.now >= Math.max(l.since + PATIENCE, p.viewing.due - DISTRUST_DELAY))
+  if (l.standing.vouched && l.asked !== 0 && p.now >= Math.max(l.since + REPAIR_TIME, p.viewing.due - DISTRUST_DELAY))
     fail(p, l.path);
 }

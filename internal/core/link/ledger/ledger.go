@@ -120,6 +120,9 @@ func (l *Ledger) Granted(now time.Duration) plan.Kbps {
 	return min(l.total, l.declared)
 }
 
+// Viewers counts those in the newest plan that reach the link, with a share of it or not.
+func (l *Ledger) Viewers() int { return len(l.table.Grants) }
+
 // Declared is the link's capacity.
 func (l *Ledger) Declared() plan.Kbps { return l.declared }
 

@@ -11,12 +11,15 @@ const ms = time.Millisecond
 
 // bench is a link whose phones always want more, behind a wire that its paths share equally.
 type bench struct {
-	now      time.Duration
-	tickAt   time.Duration
-	wire     *Wire
-	wireKbps plan.Kbps
-	phones   []*phone
-	first    int // the phone with the earliest deadline
+	now           time.Duration
+	tickAt, dueAt time.Duration
+	wire          *Wire
+	wireKbps      plan.Kbps
+	phones        []*phone
+	first         int // the phone with the earliest deadline
+
+	mostBytes    int // in one run of the pump, unless 0
+	sent, writes int
 }
 
 type phone struct {
@@ -29,7 +32,7 @@ type phone struct {
 func newBench() *bench {
 	b := &bench{wire: NewWire(0, 300_000), wireKbps: 300_000}
 	for i := range 120 {
-		p := &phone{trueKbps: plan.Kbps(5000 + 500*i)}
+		p := &phone{Path: Path{Wire: b.wire}, trueKbps: plan.Kbps(5000 + 500*i)}
 		p.Signal(0, p.trueKbps)
 		b.phones = append(b.phones, p)
 	}
@@ -42,7 +45,7 @@ func (b *bench) run(span time.Duration) {
 		b.drain(2 * ms)
 		for _, p := range b.phones {
 			if p.Pending() > 0 && b.now >= p.NextPoll() {
-				p.Polled(b.now, p.read(b.now), b.wire)
+				p.Polled(b.now, p.read(b.now))
 			}
 		}
 		if b.now%(20*ms) == 0 {
@@ -52,17 +55,18 @@ func (b *bench) run(span time.Duration) {
 			b.tickAt = b.now + 50*ms
 			b.wire.Measure(b.now, func() bool { return true })
 		}
-		b.wire.Begin(b.now)
-		fill, paced := b.wire.Fill(len(b.phones)/12), false
+		b.wire.Begin(b.now, b.dueAt)
+		b.dueAt = b.now + 2*ms
+		fill, paced, before := b.wire.Fill(len(b.phones)/12), false, b.sent
 		for i := 0; i < len(b.phones) && !fill.Full && !paced; {
 			p := b.phones[(b.first/37+i*37)%len(b.phones)]
 			if p.Room() == 0 {
 				fill.Add(&p.Path)
 				i++
-			} else if paced = !b.wire.Open(b.now); !paced {
+			} else if paced = !b.wire.Open(b.now) || b.mostBytes > 0 && b.sent >= before+b.mostBytes; !paced {
 				bytes := min(p.Room(), 64<<10)
 				p.Wrote(b.now, bytes)
-				p.queued += bytes
+				p.queued, b.sent, b.writes = p.queued+bytes, b.sent+bytes, b.writes+1
 				b.wire.Video(Cost(bytes))
 			}
 		}
@@ -132,9 +136,9 @@ func TestADeadWireIsFoundAndLeft(t *testing.T) {
 // The shaper lets a train go, then pauses for its length. So the first seems to come at once.
 func TestAFadeIsFoundWhenWholeTrainsComeAtOnce(t *testing.T) {
 	const trainBytes = 16 << 10
-	var p Path
+	p := Path{Wire: NewWire(0, 300_000)}
 	p.Signal(0, 5000)
-	wire, r := NewWire(0, 300_000), Reading{Kbps: 16_000, AppLimited: true}
+	r := Reading{Kbps: 16_000, AppLimited: true}
 	for now, free := time.Duration(0), time.Duration(0); now < 2*time.Second; now = p.NextPoll() {
 		if now >= free && r.InFlight > 0 {
 			free, r.InFlight = now+plan.Kbps(400).Time(r.InFlight), 0
@@ -143,7 +147,7 @@ func TestAFadeIsFoundWhenWholeTrainsComeAtOnce(t *testing.T) {
 			r.InFlight = min(r.Unsent, trainBytes)
 			r.Unsent -= r.InFlight
 		}
-		if p.Polled(now, r, wire); free > 0 {
+		if p.Polled(now, r); free > 0 {
 			r.Kbps, r.AppLimited = 400, false
 		}
 		r.Unsent += p.Room()
@@ -164,25 +168,53 @@ func TestTheSignalIsOnlyAFirstGuess(t *testing.T) {
 
 // A last packet that is sent again gives a sample of one packet in a timeout.
 func TestALostPacketIsNotAWeakPhone(t *testing.T) {
-	var p Path
+	p := Path{Wire: NewWire(0, 300_000)}
 	p.Signal(0, 0)
 	p.Wrote(0, packetBytes)
-	p.Polled(300*ms, Reading{Resent: packetBytes, Kbps: 40}, NewWire(0, 300_000))
+	p.Polled(300*ms, Reading{Resent: packetBytes, Kbps: 40})
 	within(t, "the path", p.Kbps(), plan.Guess, plan.Guess)
 }
 
-// A process that runs for a twentieth of the time writes one burst, and what its pace allows meanwhile.
+// starve lets the process run only at every tenth of a second, and then write no more than so many bytes.
+func (b *bench) starve(span time.Duration, bytes int) {
+	for range span / (100 * ms) {
+		for range 49 {
+			b.drain(2 * ms)
+			b.now += 2 * ms
+		}
+		b.mostBytes = bytes
+		b.run(2 * ms)
+	}
+	b.mostBytes = 0
+}
+
+func TestALinkThatRunsSeldomWritesMoreAtATime(t *testing.T) {
+	b := newBench()
+	b.run(time.Second)
+	b.starve(3*time.Second, 1<<30)
+	b.sent, b.writes = 0, 0
+	b.starve(time.Second, 1<<30)
+	if kbps := plan.RateOf(b.sent, time.Second); !b.wire.Overloaded() || kbps < 200_000 || b.sent/b.writes < 48<<10 {
+		t.Errorf("overloaded is %v, and it sends %d kbit/s in %d writes", b.wire.Overloaded(), kbps, b.writes)
+	}
+}
+
 func TestALinkThatIsShortOfTimeOffersWhatItSends(t *testing.T) {
 	b := newBench()
 	b.run(time.Second)
-	for range 30 {
-		b.drain(94 * ms)
-		b.now += 94 * ms
-		b.run(6 * ms)
+	b.starve(4*time.Second, 500_000)
+	within(t, "the starved link", b.wire.Kbps(), 35_000, 50_000)
+	if b.run(3 * time.Second); b.wire.Overloaded() {
+		t.Error("it is still overloaded")
 	}
-	within(t, "the tired link", b.wire.Kbps(), 35_000, 50_000)
-	b.run(2 * time.Second)
 	within(t, "the link when it has time again", b.wire.Kbps(), 298_000, 300_000)
+}
+
+func TestOneStopIsNoOverload(t *testing.T) {
+	w := NewWire(0, 300_000)
+	if w.Begin(5*time.Second, 0); w.Overloaded() {
+		t.Error("it is overloaded")
+	}
 }
 
 func TestAHiccupIsNotASag(t *testing.T) {

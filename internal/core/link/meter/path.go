@@ -60,8 +60,10 @@ type Reading struct {
 // Pending is the bytes that have been written and are not known to have arrived.
 func (r Reading) Pending() int { return r.Unsent + r.InFlight }
 
-// Path is the flow of bytes to one phone. Call Signal before anything else.
+// Path is the flow of bytes to one phone. Set Wire, and call Signal before anything else.
 type Path struct {
+	Wire *Wire
+
 	guess, kbps plan.Kbps
 	measured    time.Duration // when kbps was last set
 	reading     Reading       // as of the last poll, plus what was written since
@@ -97,7 +99,7 @@ func (p *Path) Measured() plan.Kbps {
 func (p *Path) feedKbps() plan.Kbps { return max(p.kbps, p.reading.AllowedKbps) }
 
 func (p *Path) mostUnsent() int {
-	return min(max(p.feedKbps().Bytes(unsentTime), leastUnsentBytes), mostUnsentBytes)
+	return min(max(p.feedKbps().Bytes(unsentTime+p.Wire.Late()), leastUnsentBytes), mostUnsentBytes)
 }
 
 // Room is how many bytes may be written now. It is 0 until a write is worth its cost.
@@ -146,16 +148,16 @@ func (p *Path) NextPoll() time.Duration {
 }
 
 // Polled takes in a reading, and tells the wire what it has carried since the last.
-func (p *Path) Polled(now time.Duration, r Reading, wire *Wire) {
+func (p *Path) Polled(now time.Duration, r Reading) {
 	arrived := max(0, p.Pending()-r.Pending())
-	wire.carry(arrived, max(0, r.Resent-p.reading.Resent))
+	p.Wire.carry(arrived, max(0, r.Resent-p.reading.Resent))
 	// A sample above the estimate always counts. One below it counts only if the path had more to carry, which leaves out
 	// the repair of a last packet, and then by the time that a byte takes, so that a fade shows at once.
 	weight := min(1, max(float64(arrived)/memoryBytes, float64(min(now-p.progress, r.Kbps.Time(arrived)))/float64(memoryTime)))
 	switch was, sample := float64(p.kbps), float64(r.Kbps); {
 	case weight > 0 && r.Kbps > p.kbps:
 		p.kbps, p.measured = min(plan.Kbps(was+weight*(sample-was)), plan.Unlimited), now
-	case weight > 0 && r.Kbps > 0 && (r.Unsent > 0 || p.backlogged) && !r.AppLimited && !r.Choked && !wire.explains(r.Kbps):
+	case weight > 0 && r.Kbps > 0 && (r.Unsent > 0 || p.backlogged) && !r.AppLimited && !r.Choked && !p.Wire.explains(r.Kbps):
 		p.kbps, p.measured = max(plan.Kbps(1/((1-weight)/was+weight/sample)), floorKbps), now
 	case now > p.measured+forgetAfter && p.kbps < p.guess:
 		p.kbps, p.measured = min(2*p.kbps, p.guess), now

@@ -24,6 +24,8 @@ const (
 	forgetWireAfter = plan.SegmentTime + plan.Slot
 	// stopTime is the longest stop that others do not hear of, which is 1 s, and a measurement on each side of it.
 	stopTime = time.Second + 2*measureTime
+	// How late the pump runs is a mean over lateMemory, so that one stop counts for little. It is made up for to mostLate.
+	lateMemory, mostLate = plan.Slot, 125 * time.Millisecond
 	// leastPercent of its pace is the least that a link is taken to carry.
 	leastPercent = 2
 	// heavyPercent is how far over nominal segments may run before the plan hears of it. Buffers absorb that much.
@@ -50,10 +52,12 @@ type Wire struct {
 	tokens   int
 	filledAt time.Duration
 
-	ranAt  time.Duration // the pump's last run
-	busy   bool          // as that left it
-	behind int           // bytes, since the link became busy
-	recent int           // bytes delivered in about the last recentTime
+	ranAt      time.Duration // the pump's last run
+	late       time.Duration // how long after its time it has lately run
+	overloaded bool
+	busy       bool // as that left it
+	behind     int  // bytes, since the link became busy
+	recent     int  // bytes delivered in about the last recentTime
 	// The paths in use could lately have taken more than the whole wire, until crowdedUntil. share was then an equal share of it.
 	crowdedUntil time.Duration
 	share        plan.Kbps
@@ -66,6 +70,7 @@ type Wire struct {
 	carried, announced plan.Kbps
 	announcedAt        time.Duration
 
+	stamina       plan.Kbps // the most that the processor is thought to be good for
 	overheadBytes int       // in this slot, other than in frames of video sent for the first time
 	overheadKbps  plan.Kbps // a moving average
 	// The video sent, as published and as nominal. Both fade by a fortieth every slot.
@@ -82,7 +87,7 @@ func NewWire(now time.Duration, told plan.Kbps) *Wire {
 // Tell sets the rate that the wire is said to carry. A change voids the measurement.
 func (w *Wire) Tell(told plan.Kbps) {
 	if pace := told * 995 / 1000; pace != w.pace { // just under, so that a backlog in the network always shrinks
-		w.pace = pace
+		w.pace, w.stamina = pace, pace
 		w.forget()
 	}
 }
@@ -99,7 +104,7 @@ func (w *Wire) Declarable() plan.Kbps { return min(w.pace*98/100, w.Kbps()*3/2) 
 // Open tells whether the link may write video now.
 func (w *Wire) Open(now time.Duration) bool {
 	if more := w.pace.Bytes(now - w.filledAt); more > 0 {
-		w.tokens, w.filledAt = min(w.tokens+more, w.pace.Bytes(burstTime)+packetBytes), now
+		w.tokens, w.filledAt = min(w.tokens+more, w.pace.Bytes(burstTime+w.Late())+packetBytes), now
 	}
 	return w.tokens > 0
 }
@@ -108,7 +113,7 @@ func (w *Wire) Open(now time.Duration) bool {
 func (w *Wire) OpensIn() time.Duration { return w.pace.Time(max(0, 1-w.tokens)) }
 
 // MostBytes is the longest write that keeps the pace smooth.
-func (w *Wire) MostBytes() int { return max(w.pace.Bytes(burstTime/2), 2*packetBytes) }
+func (w *Wire) MostBytes() int { return max(w.pace.Bytes((burstTime+w.Late())/2), 2*packetBytes) }
 
 // Video counts a frame that costs so much on the wire.
 func (w *Wire) Video(cost int) {
@@ -178,8 +183,18 @@ func (f *Fill) Add(p *Path) {
 	}
 }
 
-// Begin starts a run of the pump.
-func (w *Wire) Begin(now time.Duration) {
+// Late is how long the link may well be kept from running. It writes that much more at a time, both in all and to each
+// socket. So a link that is short of processor time makes fewer and longer writes, which cost less.
+func (w *Wire) Late() time.Duration { return 2 * w.late }
+
+// Overloaded tells whether the link is short of processor time: from when it is usually late by more than a socket's bytes
+// last, until that is down to a quarter.
+func (w *Wire) Overloaded() bool { return w.overloaded }
+
+// Begin starts a run of the pump, which was due at due.
+func (w *Wire) Begin(now, due time.Duration) {
+	w.late += (min(max(0, now-due), mostLate) - w.late) * min(now-w.ranAt, lateMemory/10) / lateMemory
+	w.overloaded = w.late > unsentTime || w.overloaded && w.late > unsentTime/4
 	if w.busy {
 		w.behind += (w.carried * keepUpPercent / 100).Bytes(now - w.ranAt)
 	} else {
@@ -198,7 +213,7 @@ func (w *Wire) End(paced bool, f Fill) {
 
 // Measure ends a measurement if one is due. witnessed tells whether too many viewers are waiting for all to be liars.
 func (w *Wire) Measure(now time.Duration, witnessed func() bool) {
-	if !w.busy || now < w.from+measureTime {
+	if !w.busy || now < w.from+measureTime+4*w.Late() {
 		if now > w.measuredAt+forgetWireAfter {
 			w.forget()
 		}
@@ -228,8 +243,18 @@ func alike(a, b plan.Kbps) bool { return 8*a > 7*b && 8*b > 7*a }
 
 func (w *Wire) least() plan.Kbps { return max(1, w.pace*leastPercent/100) }
 
-// EndSlot is called once a slot.
-func (w *Wire) EndSlot() {
+// EndSlot is called once a slot, with the rate that is granted, and the lowest rung for all who reach the link.
+//
+// A processor that is nearly always busy serves everyone late, long before the link falls behind. So an overloaded link asks
+// for a quarter less each slot, and for a quarter more once it runs on time. That takes only bitrate away: it leaves room
+// for half of everyone's lowest rung, and a phone has two links or more.
+func (w *Wire) EndSlot(granted, lowest plan.Kbps) {
+	if w.overloaded {
+		w.stamina = min(w.stamina, granted) * 3 / 4
+	} else {
+		w.stamina = w.stamina * 5 / 4
+	}
+	w.stamina = min(max(w.stamina, lowest/2, w.pace/10), w.pace)
 	w.overheadKbps += (plan.RateOf(w.overheadBytes, plan.Slot) - w.overheadKbps) / 8
 	w.overheadBytes = 0
 	w.realBytes -= w.realBytes / 40
@@ -243,5 +268,5 @@ func (w *Wire) Bookable(percent int) plan.Kbps {
 	if allowed := w.nominalBytes * heavyPercent / 100; w.realBytes > allowed {
 		kbps = plan.Kbps(float64(kbps) * float64(allowed) / float64(w.realBytes))
 	}
-	return kbps
+	return min(kbps, w.stamina)
 }
