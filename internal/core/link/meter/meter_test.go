@@ -210,6 +210,14 @@ func TestALinkThatIsShortOfTimeOffersWhatItSends(t *testing.T) {
 	within(t, "the link when it has time again", b.wire.Kbps(), 298_000, 300_000)
 }
 
+func TestAWireThatIsToldToCarryNothingOffersNothing(t *testing.T) {
+	b := newBench()
+	b.wire.Tell(0)
+	b.run(time.Second)
+	b.wire.End(false, b.wire.Fill(0))
+	within(t, "what is offered", b.wire.Bookable(100), 0, 0)
+}
+
 func TestOneStopIsNoOverload(t *testing.T) {
 	w := NewWire(0, 300_000)
 	if w.Begin(5*time.Second, 0); w.Overloaded() {

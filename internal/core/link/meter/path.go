@@ -1,11 +1,12 @@
-// Package meter estimates what a link's wire carries (wire.go), and what each path over it does (path.go).
+// Package meter estimates what a link's wire carries (wire.go), whether its processor keeps up (overload.go),
+// and what each path over it carries (path.go).
 //
 // The kernel's congestion control owns each path: it alone decides how many bytes are in flight, and it repairs losses.
 // The link decides only whose bytes go next, and how fast it writes in all. Order counts only for bytes that are still
 // in the link's process, so it leaves a socket no more unsent bytes than the path takes in a moment.
 //
-// Neither estimate limits what is sent, so a wrong one cannot prove itself right. They go to the plan, and into
-// forecasts. Both are of rates alone, with bytes that have arrived beyond a lost packet counted as delivered. So jitter
+// No estimate sets a window or the pace. They go to the plan, into forecasts, and into how many paths are served at
+// once (fill.go). They are of rates alone, with bytes that have arrived beyond a lost packet counted as delivered. So jitter
 // and loss, which make bytes late and leave rates as they were, are not taken for a slow wire.
 //
 // Times are readings of the link's monotonic clock.

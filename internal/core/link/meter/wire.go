@@ -24,8 +24,6 @@ const (
 	forgetWireAfter = plan.SegmentTime + plan.Slot
 	// stopTime is the longest stop that others do not hear of, which is 1 s, and a measurement on each side of it.
 	stopTime = time.Second + 2*measureTime
-	// How late the pump runs is a mean over lateMemory, so that one stop counts for little. It is made up for to mostLate.
-	lateMemory, mostLate = plan.Slot, 125 * time.Millisecond
 	// leastPercent of its pace is the least that a link is taken to carry.
 	leastPercent = 2
 	// heavyPercent is how far over nominal segments may run before the plan hears of it. Buffers absorb that much.
@@ -48,16 +46,15 @@ const AckCost = headerBytes
 // there no end to that, a wire that is only a little slow would draw in every path, and a tap would get only an equal
 // share of it. So the link serves no more paths at once than should fill the wire, and more as it falls behind.
 type Wire struct {
+	processor
 	pace     plan.Kbps
 	tokens   int
 	filledAt time.Duration
 
-	ranAt      time.Duration // the pump's last run
-	late       time.Duration // how long after its time it has lately run
-	overloaded bool
-	busy       bool // as that left it
-	behind     int  // bytes, since the link became busy
-	recent     int  // bytes delivered in about the last recentTime
+	ranAt  time.Duration // the pump's last run
+	busy   bool          // as that left it
+	behind int           // bytes, since the link became busy
+	recent int           // bytes delivered in about the last recentTime
 	// The paths in use could lately have taken more than the whole wire, until crowdedUntil. share was then an equal share of it.
 	crowdedUntil time.Duration
 	share        plan.Kbps
@@ -70,7 +67,6 @@ type Wire struct {
 	carried, announced plan.Kbps
 	announcedAt        time.Duration
 
-	stamina       plan.Kbps // the most that the processor is thought to be good for
 	overheadBytes int       // in this slot, other than in frames of video sent for the first time
 	overheadKbps  plan.Kbps // a moving average
 	// The video sent, as published and as nominal. Both fade by a fortieth every slot.
@@ -87,7 +83,7 @@ func NewWire(now time.Duration, told plan.Kbps) *Wire {
 // Tell sets the rate that the wire is said to carry. A change voids the measurement.
 func (w *Wire) Tell(told plan.Kbps) {
 	if pace := told * 995 / 1000; pace != w.pace { // just under, so that a backlog in the network always shrinks
-		w.pace, w.stamina = pace, pace
+		w.pace, w.allowance = pace, pace
 		w.forget()
 	}
 }
@@ -149,52 +145,9 @@ func (w *Wire) explains(kbps plan.Kbps) bool {
 	return w.busy && w.recent < w.pace.Bytes(recentTime)*85/100 || w.ranAt < w.crowdedUntil && kbps > w.share/2
 }
 
-// Fill sums up the paths that are in use: those that have all that they can take for now.
-type Fill struct {
-	wire  *Wire
-	free  int // paths that are yet to be left out of flowing
-	paths int
-	// wanted is the sum of their rates, and flowing that of those which are not held up.
-	wanted, flowing plan.Kbps
-	// Full says that they should fill the wire.
-	Full bool
-}
-
-// Fill starts a sum. So many paths may be slow on purpose, so a link that is well behind tries that many more before
-// it blames the wire.
-func (w *Wire) Fill(liars int) Fill {
-	if w.lag() < slowAfter/2 {
-		liars = 0
-	}
-	return Fill{wire: w, free: liars}
-}
-
-// Add counts a path that has no room. No one phone can fill the wire, and one that is not reading takes none of it.
-func (f *Fill) Add(p *Path) {
-	if p.Choked() {
-		return
-	}
-	carried := f.wire.carried
-	kbps := min(p.kbps, carried/4)
-	f.paths, f.wanted = f.paths+1, f.wanted+kbps
-	if f.free--; f.free < 0 && p.flowing() {
-		f.flowing += kbps
-		f.Full = f.flowing >= carried*fillPercent/100+carried*plan.Kbps(f.wire.lag())/plan.Kbps(slowAfter)
-	}
-}
-
-// Late is how long the link may well be kept from running. It writes that much more at a time, both in all and to each
-// socket. So a link that is short of processor time makes fewer and longer writes, which cost less.
-func (w *Wire) Late() time.Duration { return 2 * w.late }
-
-// Overloaded tells whether the link is short of processor time: from when it is usually late by more than a socket's bytes
-// last, until that is down to a quarter.
-func (w *Wire) Overloaded() bool { return w.overloaded }
-
 // Begin starts a run of the pump, which was due at due.
 func (w *Wire) Begin(now, due time.Duration) {
-	w.late += (min(max(0, now-due), mostLate) - w.late) * min(now-w.ranAt, lateMemory/10) / lateMemory
-	w.overloaded = w.late > unsentTime || w.overloaded && w.late > unsentTime/4
+	w.woke(now-w.ranAt, now-due)
 	if w.busy {
 		w.behind += (w.carried * keepUpPercent / 100).Bytes(now - w.ranAt)
 	} else {
@@ -207,7 +160,7 @@ func (w *Wire) Begin(now, due time.Duration) {
 func (w *Wire) End(paced bool, f Fill) {
 	crowded := !paced && (f.Full || f.wanted >= 2*w.carried)
 	if w.busy = paced || crowded; crowded {
-		w.crowdedUntil, w.share = w.ranAt+measureTime, w.carried/plan.Kbps(f.paths)
+		w.crowdedUntil, w.share = w.ranAt+measureTime, w.carried/plan.Kbps(max(1, f.paths))
 	}
 }
 
@@ -243,18 +196,10 @@ func alike(a, b plan.Kbps) bool { return 8*a > 7*b && 8*b > 7*a }
 
 func (w *Wire) least() plan.Kbps { return max(1, w.pace*leastPercent/100) }
 
-// EndSlot is called once a slot, with the rate that is granted, and the lowest rung for all who reach the link.
-//
-// A processor that is nearly always busy serves everyone late, long before the link falls behind. So an overloaded link asks
-// for a quarter less each slot, and for a quarter more once it runs on time. That takes only bitrate away: it leaves room
-// for half of everyone's lowest rung, and a phone has two links or more.
+// EndSlot is called once a slot, with the rate that is granted, and the lowest rung for all who reach the link. A phone has two
+// links or more, so overload takes only bitrate away while the link offers half of that.
 func (w *Wire) EndSlot(granted, lowest plan.Kbps) {
-	if w.overloaded {
-		w.stamina = min(w.stamina, granted) * 3 / 4
-	} else {
-		w.stamina = w.stamina * 5 / 4
-	}
-	w.stamina = min(max(w.stamina, lowest/2, w.pace/10), w.pace)
+	w.adjust(granted, max(lowest/2, w.pace/10), w.pace)
 	w.overheadKbps += (plan.RateOf(w.overheadBytes, plan.Slot) - w.overheadKbps) / 8
 	w.overheadBytes = 0
 	w.realBytes -= w.realBytes / 40
@@ -268,5 +213,5 @@ func (w *Wire) Bookable(percent int) plan.Kbps {
 	if allowed := w.nominalBytes * heavyPercent / 100; w.realBytes > allowed {
 		kbps = plan.Kbps(float64(kbps) * float64(allowed) / float64(w.realBytes))
 	}
-	return min(kbps, w.stamina)
+	return min(kbps, w.allowance)
 }
