@@ -35,8 +35,8 @@ const (
 	LateAfter = 5 * tick
 	// A core keeps up with coreLoad, with time to spare. A ticker takes on links up to maxTickerLoad.
 	coreLoad, maxTickerLoad = 5_000_000, 2_000_000
-	// A lossy link sends no trains, so it has many times the acknowledgements.
-	lossyCost = 10
+	// A lossy link sends no trains, so it has many times the acknowledgements, and one of 300 Mbit/s needs a core.
+	lossyCost = 16
 )
 
 // DelayStats says how faithfully packets were delayed by NFQueue.
@@ -89,7 +89,7 @@ func (n *Network) SetCoresAside() (others Cores) {
 		load += t.load
 	}
 	need := int((load + coreLoad - 1) / coreLoad)
-	if load < coreLoad/2 || need > runtime.NumCPU()/4 {
+	if load < coreLoad/2 || need > runtime.NumCPU()/2 {
 		return Cores{}
 	}
 	own, others := Cores{}.Split(need)

@@ -218,6 +218,21 @@ func TestAWireThatIsToldToCarryNothingOffersNothing(t *testing.T) {
 	within(t, "what is offered", b.wire.Bookable(100), 0, 0)
 }
 
+func TestThePlanHearsOfLightSegmentsAtOnceAndOfHeavyOnesSlowly(t *testing.T) {
+	w := NewWire(0, 300_000)
+	send := func(percent, slots int) plan.Kbps {
+		for range slots {
+			w.Weigh(percent*100_000, 100*100_000)
+			w.EndSlot(0, 0)
+		}
+		return w.Bookable(98)
+	}
+	usual := send(100, 80)
+	within(t, "the offer after a light second", send(60, 2), w.Declarable(), w.Declarable())
+	within(t, "the offer after a heavy segment", send(140, 4), usual, usual)
+	within(t, "the offer after a heavy minute", send(140, 120), usual*72/100, usual*77/100)
+}
+
 func TestOneStopIsNoOverload(t *testing.T) {
 	w := NewWire(0, 300_000)
 	if w.Begin(5*time.Second, 0); w.Overloaded() {

@@ -10,8 +10,9 @@ const (
 	// How late the pump runs is a mean over lateMemory. One run counts for a tenth of that at most, and for no later than
 	// mostLate, so a single stop of any length is no overload.
 	lateMemory, mostLate = plan.Slot, 125 * time.Millisecond
-	// A link is overloaded from when it is usually late by more than a socket's unsent bytes last, until that is down to a quarter.
-	overloadedAbove, relievedBelow = unsentTime, unsentTime / 4
+	// A link is overloaded from when it is usually late by twice what a socket's unsent bytes last, until that is down to a
+	// quarter. On a busy machine that keeps up, a link is late by up to 7 ms.
+	overloadedAbove, relievedBelow = 2 * unsentTime, unsentTime / 2
 )
 
 // processor tells from how late the pump runs whether the link is short of processor time. A processor that is nearly

@@ -26,8 +26,8 @@ const (
 	stopTime = time.Second + 2*measureTime
 	// leastPercent of its pace is the least that a link is taken to carry.
 	leastPercent = 2
-	// heavyPercent is how far over nominal segments may run before the plan hears of it. Buffers absorb that much.
-	heavyPercent = 104
+	// Segments may run between lightPercent and heavyPercent of nominal before the plan hears of it.
+	lightPercent, heavyPercent = 92, 104
 )
 
 // Cost is what a write of so many bytes takes on the wire.
@@ -67,10 +67,9 @@ type Wire struct {
 	carried, announced plan.Kbps
 	announcedAt        time.Duration
 
-	overheadBytes int       // in this slot, other than in frames of video sent for the first time
-	overheadKbps  plan.Kbps // a moving average
-	// The video sent, as published and as nominal. Both fade by a fortieth every slot.
-	realBytes, nominalBytes int
+	overheadBytes   int       // in this slot, other than in frames of video sent for the first time
+	overheadKbps    plan.Kbps // a moving average
+	lately, justNow weights   // of the last 20 s or so, and of the last second
 }
 
 // NewWire returns the meter of a wire that is said to carry told.
@@ -119,8 +118,8 @@ func (w *Wire) Video(cost int) {
 
 // Weigh counts video as it was published, and as it would be at its rung's nominal bitrate.
 func (w *Wire) Weigh(real, nominal int) {
-	w.realBytes += real
-	w.nominalBytes += nominal
+	w.lately = weights{w.lately.real + real, w.lately.nominal + nominal}
+	w.justNow = weights{w.justNow.real + real, w.justNow.nominal + nominal}
 }
 
 // Overhead counts bytes on the wire that bring no new video.
@@ -202,16 +201,32 @@ func (w *Wire) EndSlot(granted, lowest plan.Kbps) {
 	w.adjust(granted, max(lowest/2, w.pace/10), w.pace)
 	w.overheadKbps += (plan.RateOf(w.overheadBytes, plan.Slot) - w.overheadKbps) / 8
 	w.overheadBytes = 0
-	w.realBytes -= w.realBytes / 40
-	w.nominalBytes -= w.nominalBytes / 40
+	w.lately.fade(40)
+	w.justNow.fade(2)
 }
 
 // Bookable is so many percent of what a plan could grant. Grants are in nominal bitrates, so it allows for what else
-// the wire carries, and for segments that have lately been heavier than nominal.
+// the wire carries, and for segments that are not of their nominal size. It follows light ones quickly, since time that
+// the wire stands idle is lost. It follows heavy ones slowly, since buffers and the phones themselves deal with a few.
 func (w *Wire) Bookable(percent int) plan.Kbps {
 	kbps := max(0, w.Kbps()-w.overheadKbps).Payload() * plan.Kbps(percent) / 100
-	if allowed := w.nominalBytes * heavyPercent / 100; w.realBytes > allowed {
-		kbps = plan.Kbps(float64(kbps) * float64(allowed) / float64(w.realBytes))
+	scale := min(1, w.lately.lightness()*heavyPercent/100) * max(1, w.justNow.lightness()*lightPercent/100)
+	return min(plan.Kbps(float64(kbps)*scale), w.Declarable(), w.allowance)
+}
+
+// weights adds up video as it was published, and as it would be at its rung's nominal bitrate.
+type weights struct{ real, nominal int }
+
+// fade forgets one part in so many.
+func (s *weights) fade(slots int) {
+	s.real -= s.real / slots
+	s.nominal -= s.nominal / slots
+}
+
+// lightness is 1 if nothing was sent.
+func (s *weights) lightness() float64 {
+	if s.real <= 1 {
+		return 1
 	}
-	return min(kbps, w.allowance)
+	return float64(s.nominal) / float64(s.real)
 }
