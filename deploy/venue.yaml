@@ -78,3 +78,7 @@ profiling: false
 
 # How much of each link's payload a plan may grant. The rest is left for start-ups and rescues.
 book_percent: 98
+
+# What links use towards phones, by the kernel's name for it. BBR keeps its rate when a radio loses packets, and Cubic
+# does not. A link whose kernel does not offer it says so at its start, and uses the machine's default.
+congestion_control: bbr

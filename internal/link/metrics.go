@@ -20,6 +20,12 @@ func (l *link) newMetrics() metrics {
 	}
 	gauge("kestrel_link_phones", "Phones connected with a good ticket.", func() float64 { return float64(l.state().Paths) })
 	gauge("kestrel_link_slack_seconds", "By how much the link expects to beat its tightest deadline.", func() float64 { return l.state().Slack.Seconds() })
+	gauge("kestrel_link_overloaded", "1 while the link is short of processor time, and sheds bitrate.", func() float64 {
+		if l.state().Overloaded {
+			return 1
+		}
+		return 0
+	})
 	return metrics{
 		sentBytes:      counter("kestrel_link_sent_bytes_total", "Bytes of video sent to phones."),
 		refusedTickets: counter("kestrel_link_refused_tickets_total", "Connections and HLS requests that showed a bad ticket."),

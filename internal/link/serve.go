@@ -26,9 +26,11 @@ func (l *link) serve(ctx context.Context, mux *http.ServeMux) error {
 	if err != nil {
 		return fmt.Errorf("listening for phones: %w", err)
 	}
-	if err := rawsock.ChooseBBR(listener.(*net.TCPListener)); err != nil {
-		slog.Warn("this kernel does not offer BBR, so paths that lose packets will be slow: with Cubic, about 1.4 Mbit/s each at 2% loss and 70 ms",
-			"remedy", "load tcp_bbr, and add bbr to net.ipv4.tcp_allowed_congestion_control", "error", err)
+	wanted := l.node.Venue().CongestionControl
+	if err := rawsock.Choose(listener.(*net.TCPListener), wanted); err != nil {
+		slog.Warn("the kernel does not offer this congestion control, so the link uses the machine's default. "+
+			"With Cubic, a path that loses 2% of its packets over a round trip of 70 ms carries only about 1.4 Mbit/s",
+			"wanted", wanted, "remedy", "install kestrel-link.sysctl", "error", err)
 	}
 	return l.serveOn(ctx, listener, mux)
 }

@@ -9,14 +9,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// ChooseBBR has the connections that a listener accepts use BBR, whatever the machine's default.
-func ChooseBBR(listener *net.TCPListener) error {
+// Choose has the connections that a listener accepts use a congestion control, whatever the machine's default.
+func Choose(listener *net.TCPListener, name string) error {
 	raw, err := listener.SyscallConn()
 	if err != nil {
 		return err
 	}
 	var refused error
-	err = raw.Control(func(fd uintptr) { refused = choose(fd, "bbr") })
+	err = raw.Control(func(fd uintptr) { refused = choose(fd, name) })
 	return errors.Join(err, refused)
 }
 

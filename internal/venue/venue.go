@@ -31,6 +31,8 @@ type Venue struct {
 
 	// BookPercent is how much of each link's payload a plan may grant. The rest is for start-ups and rescues.
 	BookPercent int `yaml:"book_percent,omitempty"`
+	// CongestionControl is the kernel's name for the one that links use towards phones.
+	CongestionControl string `yaml:"congestion_control,omitempty"`
 	// WindowSeconds is how much of each live feed an origin holds in memory, and so the longest replay that can be cut.
 	WindowSeconds int `yaml:"window_seconds,omitempty"`
 	// WindowMB bounds the windows of all live feeds together, by making them shorter.
@@ -53,15 +55,16 @@ type Venue struct {
 // Default is the value of every key that the file may leave out.
 func Default() *Venue {
 	return &Venue{
-		Name:          "Kestrel Hall",
-		Ladder:        plan.Ladder{800, 1400, 2400, 4000, 7000, 12000},
-		Etcd:          Etcd{Prefix: "/kestrel/"},
-		BookPercent:   98,
-		WindowSeconds: 30,
-		WindowMB:      1024,
-		MaxReplays:    200,
-		ReplaysMB:     12_000,
-		CacheMB:       80,
+		Name:              "Kestrel Hall",
+		Ladder:            plan.Ladder{800, 1400, 2400, 4000, 7000, 12000},
+		Etcd:              Etcd{Prefix: "/kestrel/"},
+		BookPercent:       98,
+		CongestionControl: "bbr",
+		WindowSeconds:     30,
+		WindowMB:          1024,
+		MaxReplays:        200,
+		ReplaysMB:         12_000,
+		CacheMB:           80,
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"flag"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/lab/judge"
@@ -72,6 +73,24 @@ func TestTheJudgeFindsNoBreachInASimulatedEvening(t *testing.T) {
 				t.Fail()
 			}
 		})
+	}
+}
+
+// A link that counted the bytes behind a lost packet against a window of its own had such fans wait for many seconds.
+func TestLossCostsRoundTripsAndNoCollapse(t *testing.T) {
+	t.Parallel()
+	s, err := evening.Make("very-lossy-night", evening.Options{Seats: 60, Links: 3, LinkKbps: 40_000, DurationS: 40, Seed: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.Events, s.SizeFactors = slices.DeleteFunc(s.Events, scenario.Event.IsFault), []float64{1} // so that loss is the only trouble
+	run, err := judge.Load(play(t, s, 1))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if verdict := run.Judge(); !verdict.Held() || verdict.Measures["wait_p99_s"] > 1.5 || verdict.Measures["waste"] > 0.05 {
+		verdict.Print(t.Output())
+		t.Fail()
 	}
 }
 

@@ -191,6 +191,8 @@ type State struct {
 	Paths int
 	// Slack is by how much it expects to beat its tightest deadline.
 	Slack time.Duration
+	// Overloaded means that it is short of processor time.
+	Overloaded bool
 	// Accepted is the newest plan that it took, and Fresh says that this is in force.
 	Accepted                  plan.ID
 	Fresh                     bool
@@ -202,7 +204,7 @@ type State struct {
 func (l *Link) State(now time.Duration) State {
 	accepted, _ := l.ledger.Accepted()
 	return State{
-		Paths: len(l.paths), Slack: l.load.Slack, Accepted: accepted, Fresh: l.ledger.Fresh(now),
+		Paths: len(l.paths), Slack: l.load.Slack, Overloaded: l.wire.Overloaded(), Accepted: accepted, Fresh: l.ledger.Fresh(now),
 		DeclaredKbps: l.ledger.Declared(), GrantedKbps: l.ledger.Granted(now), SlotEnd: l.ledger.SlotEnd(),
 	}
 }

@@ -22,13 +22,14 @@ func (w *Wire) Fill(liars int) Fill {
 	return Fill{wire: w, free: liars}
 }
 
-// Add counts a path that has no room. No one phone can fill the wire, and one that is not reading takes none of it.
+// Add counts a path that has no room. No one phone can fill the wire, nor take more than its socket is given, and one
+// that is not reading takes none of it.
 func (f *Fill) Add(p *Path) {
 	if p.Choked() {
 		return
 	}
 	carried := f.wire.carried
-	kbps := min(p.kbps, carried/4)
+	kbps := min(p.kbps, carried/4, plan.RateOf(mostUnsentBytes, unsentTime+f.wire.Late()))
 	f.paths, f.wanted = f.paths+1, f.wanted+kbps
 	if f.free--; f.free < 0 && p.flowing() {
 		f.flowing += kbps

@@ -74,11 +74,11 @@ func (b *bench) run(span time.Duration) {
 	}
 }
 
-// read gives the reading of a path with no round trip.
+// read gives the reading of a path whose round trip is one poll.
 func (p *phone) read(now time.Duration) Reading {
 	return Reading{
 		Unsent: p.queued, Kbps: plan.RateOf(p.Pending()-p.queued, p.Unpolled(now)), AppLimited: p.queued == 0,
-		AllowedKbps: p.trueKbps, Choked: p.choked,
+		RTT: 10 * ms, AllowedKbps: p.trueKbps, Choked: p.choked,
 	}
 }
 

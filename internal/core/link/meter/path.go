@@ -133,6 +133,7 @@ func (p *Path) Wrote(now time.Duration, bytes int) (restart bool) {
 		p.polled, p.progress = now, now
 	}
 	p.reading.Unsent += bytes
+	p.Wire.pend(bytes)
 	if restart = now >= p.restarted+restartEvery; restart {
 		p.restarted = now
 	}
@@ -151,15 +152,22 @@ func (p *Path) NextPoll() time.Duration {
 // Polled takes in a reading, and tells the wire what it has carried since the last.
 func (p *Path) Polled(now time.Duration, r Reading) {
 	arrived := max(0, p.Pending()-r.Pending())
-	p.Wire.carry(arrived, max(0, r.Resent-p.reading.Resent))
-	// A sample above the estimate always counts. One below it counts only if the path had more to carry, which leaves out
-	// the repair of a last packet, and then by the time that a byte takes, so that a fade shows at once.
+	p.Wire.pend(-arrived)
+	p.Wire.Overhead(Cost(max(0, r.Resent-p.reading.Resent)))
+	// A sample above the estimate always counts, but a short burst's only for what it has beyond two packets, which even a
+	// slow path passes at once after a rest. One below it counts only if the path had more to carry, which leaves out the
+	// repair of a last packet, and then by the time that a byte takes, so that a fade shows at once.
 	weight := min(1, max(float64(arrived)/memoryBytes, float64(min(now-p.progress, r.Kbps.Time(arrived)))/float64(memoryTime)))
-	switch was, sample := float64(p.kbps), float64(r.Kbps); {
-	case weight > 0 && r.Kbps > p.kbps:
-		p.kbps, p.measured = min(plan.Kbps(was+weight*(sample-was)), plan.Unlimited), now
-	case weight > 0 && r.Kbps > 0 && (r.Unsent > 0 || p.backlogged) && !r.AppLimited && !r.Choked && !p.Wire.explains(r.Kbps):
-		p.kbps, p.measured = max(plan.Kbps(1/((1-weight)/was+weight/sample)), floorKbps), now
+	proven := r.Kbps
+	if r.AppLimited {
+		proven -= plan.RateOf(2*packetBytes, r.RTT)
+	}
+	limited := r.Kbps > 0 && (r.Unsent > 0 || p.backlogged) && !r.AppLimited && !r.Choked
+	switch was := float64(p.kbps); {
+	case weight > 0 && proven > p.kbps:
+		p.kbps, p.measured = min(plan.Kbps(was+weight*(float64(proven)-was)), plan.Unlimited), now
+	case weight > 0 && limited && r.Kbps < p.kbps && !p.Wire.explains(r.Kbps):
+		p.kbps, p.measured = max(plan.Kbps(1/((1-weight)/was+weight/float64(r.Kbps))), floorKbps), now
 	case now > p.measured+forgetAfter && p.kbps < p.guess:
 		p.kbps, p.measured = min(2*p.kbps, p.guess), now
 	}

@@ -112,6 +112,7 @@ func (w *Wire) MostBytes() int { return max(w.pace.Bytes((burstTime+w.Late())/2)
 
 // Video counts a frame that costs so much on the wire.
 func (w *Wire) Video(cost int) {
+	w.deliver(cost)
 	w.tokens -= cost
 	w.behind = max(0, w.behind-cost)
 }
@@ -128,11 +129,11 @@ func (w *Wire) Overhead(cost int) {
 	w.overheadBytes += cost
 }
 
-func (w *Wire) carry(arrived, resent int) {
-	cost := (arrived + resent) * (packetBytes + headerBytes) / packetBytes
-	w.delivered, w.recent = w.delivered+cost, w.recent+cost
-	w.Overhead(Cost(resent))
-}
+// pend follows the bytes that are written and have not arrived. What the wire has delivered is all that was spent on it,
+// which includes the headers of short packets, less these.
+func (w *Wire) pend(more int) { w.deliver(-more * (packetBytes + headerBytes) / packetBytes) }
+
+func (w *Wire) deliver(cost int) { w.delivered, w.recent = w.delivered+cost, w.recent+cost }
 
 // lag is how far behind the link is.
 func (w *Wire) lag() time.Duration { return w.carried.Time(w.behind) }

@@ -1,0 +1,69 @@
+package rawsock
+
+import (
+	"io"
+	"net"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+// accepted returns both ends of a connection to a listener that has chosen a congestion control, or why it could not.
+func accepted(t *testing.T, name string) (near *Conn, far net.Conn, refused error) {
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	refused = Choose(listener, name)
+	if far, err = net.Dial("tcp", listener.Addr().String()); err != nil {
+		t.Fatal(err)
+	}
+	tcp, err := listener.AcceptTCP()
+	if err == nil {
+		near, err = Wrap(tcp)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _, _ = near.Close(), far.Close() })
+	return near, far, refused
+}
+
+func (c *Conn) congestionControl() (name string) {
+	_ = c.raw.Control(func(fd uintptr) { name, _ = unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION) })
+	return name
+}
+
+func TestAConnectionKeepsTheCongestionControlThatWasChosen(t *testing.T) {
+	for _, name := range []string{"reno", "bbr"} {
+		conn, _, refused := accepted(t, name)
+		if refused != nil && name == "bbr" {
+			t.Skip("this kernel does not offer BBR")
+		}
+		if err := conn.RestartBBR(); err != nil || conn.congestionControl() != name {
+			t.Errorf("%s became %s: %v", name, conn.congestionControl(), err)
+		}
+	}
+}
+
+func TestWithoutTheChosenCongestionControlBytesStillFlow(t *testing.T) {
+	conn, far, refused := accepted(t, "none-such")
+	if refused == nil {
+		t.Error("the kernel offers it")
+	}
+	// Each byte is acknowledged by its echo, and one byte is far less than a window.
+	go func() { _, _ = io.Copy(far, far) }()
+	for range 3 {
+		if _, err := conn.Write([]byte{1}); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := conn.Read([]byte{0}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	var info unix.TCPInfo
+	if err := conn.Info(&info); err != nil || !AppLimited(&info) {
+		t.Errorf("a trickle does not count as limited by its sender: %v", err)
+	}
+}
