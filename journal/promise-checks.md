@@ -3,6 +3,33 @@
 The promises were checked five times, each by someone new who wrote none of Kestrel. [docs/promises.md](../docs/promises.md) has the method, and the
 drills of the fifth check. Here are the rest of that check, and the earlier ones.
 
+## Tests that were changed between `3fb79de` and `5eb09f1`
+
+Someone who made none of these changes read them all. Five had become looser with no need, and were tightened:
+
+| Test | Change | Now |
+|---|---|---|
+| `TestThePlanGoesByWhatTheLinkMeasures` | Before it landed it failed, and was widened to take 900 to 4,000 kbit/s for a path of 1,500. | It takes 1,300 to 2,000, which is **still too loose, and hides a fault**. Over ten seeds the meter read 1,451 to 1,899. With a rung of 1,550, the plan granted that rung on each of five seeds. |
+| The meter's test of the limit on paths (`27c8bba`) | It left with the old estimator. | It is back with the same phases and bounds, and fails if the limit ignores how far behind the link is. |
+| The simulation's store (`f90c6bb`) | A call waits for a paused leader, which is sound. But a call whose leader died was always dropped. | Such a call may again be carried out late. 300 storms hold and all seven mutants are caught, a grant's age on only 5 of them. |
+| The simulated evenings (`a9bff6a`) | They had 16 seats, not 24. | They have 24, and pass. The test of equal records stays at 30 s. |
+| `TestALiveViewingPausesOnlyIfItsCameraStaysLate` (`af302b9`) | The camera was late for 3.1 s, not 2.8. | It tries both. |
+
+These ask something else than they did, and stand:
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestAnEvening`, where the page follows a grant | It failed on two starved cores, since it forbade any bytes of a second rung, though a late fetch is meant to start again at a lower one. | Stricter on mixed rungs: the played rung's chunks alone must hash to what the decoder got. **Looser on waste**: a needless fall is now seen only in the Go phone, by `TestALowerGrantDoesNotRestartAFetchThatIsOnTime`. |
+| `TestALinkCannotOverruleAnothersReport` | It asks for the true report exactly, of phones that [seal](sealed-reports.md). | Stricter. The old test stays as `TestWithoutSealsALinkCanOnlyAddToAnothersReport`. |
+| The forged reports, in `intake` and `TestAStolenHomeLinkCannotRewriteReports` | They forge a state or a signal, since a report no longer carries a measurement. | As strict. On 21 seeds the honest links kept at least 94% of their bytes and 99% of their shares. |
+| The meter's other tests | They run on a new estimator. | The same bounds. The test of a fade is handed the kernel's rate, so it no longer shows that a rate is found from trains. |
+| `testdata/sag` | On a wire that has sagged to 10,000 kbit/s the link declares 14,902, not 9,095. | What the plan is offered is as before. The byte budget is **no longer under what the wire carries**, by design. |
+| The phone's liars | One spoiled segment and a start of 1 s are allowed, not three and 1.5 s. Two lies keep the three. | Stricter. |
+| The origins' simulation | Unfinished uploads no longer expire, so three mutants became two, and an upload over the limit may be refused. | Stricter on loss: an unfinished replay may push out no other. |
+| The witness and the wiretap | They read greetings and picks. | As strict: an opening is dated from when it was asked. |
+
+The rest follow changed code, or add faults and cases.
+
 ## The fifth check, at `3fb79de`
 
 Eighteen reproductions of earlier faults, which are not in this repository, were each run once on real processes. Seventeen passed. One failed in its set-up:
@@ -18,13 +45,6 @@ and fails on 206 of 3,000 seeds if replays are ordered by the wall clock. Togeth
 | The simulation's store (`2bd506c`) | After a storm failed, a replica wipes its disk only once a majority has made it a learner. | Sound: the real replica does so, and no limit changed. The same commit changed the storms' random draws, so the storm that failed is not kept. |
 | The storms (`7153373`, `4417fd4`, `2bd506c`) | They run on the real link. | The same rules, and 200 new seeds held. All seven mutants are caught, but **four on fewer seeds** of 300: the slot budget on 18 (296 before), the epoch check on 92 (157), the fence on 9 (40), a grant's age on 7 (11). |
 | `TestBusyPathsFillTheWireAndNoMore` | It has one version in the history. | Nothing to compare with. It is tight on the wire's rate, and asks of each path only a quarter of an equal share. |
-
-### Changed since, and yet to be checked by someone else
-
-| Test | Change |
-|---|---|
-| `TestALinkCannotOverruleAnothersReport` | It again asks for the true report exactly, now also of a liar that speaks first, for phones that [seal](sealed-reports.md). The looser test stays for tickets with no secret, as `TestWithoutSealsALinkCanOnlyAddToAnothersReport`. |
-| `TestAnEvening`, where the page follows a grant | It failed once on two starved cores, since it forbade any bytes of a second rung, though a late fetch is meant to start again at a lower one. Now the chunks of the played rung alone must hash to what the decoder got, and requests may only fall. It no longer sees a fall that was needless, which `TestALowerGrantDoesNotRestartAFetchThatIsOnTime` now checks, in the Go phone. |
 
 ## The fourth check, at `f8254ac`
 

@@ -43,7 +43,7 @@ func allRecords(t *testing.T, dir string) (all []byte) {
 
 // small is an evening in a small hall. With a duration of 0 it is as long as usual.
 func small(t testing.TB, name string, durationS float64) *scenario.Scenario {
-	s, err := evening.Make(name, evening.Options{Seats: 16, Links: 4, LinkKbps: 8000, DurationS: durationS, Seed: 1})
+	s, err := evening.Make(name, evening.Options{Seats: 24, Links: 4, LinkKbps: 12_000, DurationS: durationS, Seed: 1})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -232,6 +232,12 @@ func (c *controller) call(write func(*state) bool, done func(leadership.Outcome,
 				c.After(d, func() { c.run(life, func() { answer(outcome, after) }) })
 			}
 		}
-		c.After(d+syncTime, func() { leader.run(leader.life, carryOut) })
+		c.After(d+syncTime, func() {
+			if leader.alive() {
+				leader.run(leader.life, carryOut)
+			} else { // it may have passed the write on before it died
+				carryOut()
+			}
+		})
 	}
 }

@@ -70,19 +70,19 @@ func TestALiveViewingWithNoTimeInHandPausesForWhatItsRungNeeds(t *testing.T) {
 // The viewing begins with a lead of 2.3 s, and then the camera is late with one segment, or with all.
 func TestALiveViewingPausesOnlyIfItsCameraStaysLate(t *testing.T) {
 	for late := 1500 * milli; late < 2*time.Second; late += 100 * milli {
-		for _, once := range []bool{true, false} {
-			h := newHall(2, filmed{take: 1, until: forEver})
+		for _, lasts := range []time.Duration{2800 * milli, 3100 * milli, 0} { // 0 is for good
+			h, once := newHall(2, filmed{take: 1, until: forEver}), lasts > 0
 			h.run(200 * milli)
 			h.tap("main")
 			h.run(5 * time.Second)
 			h.takes[0].from = late
-			if h.run(3100 * milli); once {
+			if h.run(lasts); once {
 				h.takes[0].from = 0
 			}
 			h.run(30 * time.Second)
 			paused := h.stalls() >= 200*milli // no pause is shorter
 			if last := h.played[len(h.played)-1]; last.Ref.Rung != 2 || once && paused || h.disorder() != nil {
-				t.Errorf("%v late (once: %v): it stalled for %v, and played %v", late, once, h.stalls(), h.story())
+				t.Errorf("%v late (for %v): it stalled for %v, and played %v", late, lasts, h.stalls(), h.story())
 			}
 		}
 	}

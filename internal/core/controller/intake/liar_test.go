@@ -67,7 +67,7 @@ type forgery struct{ honest, forged plan.Report }
 
 // forgeries is what link 9 may say of viewer 7, who reports through link 0.
 func forgeries() map[string]forgery {
-	starved := plan.Report{Viewer: 7, Phase: plan.Starting, Paths: []plan.Path{{Link: liar}, {Link: 0, SignalKbps: 1}, {Link: 1, SignalKbps: 1}, {Link: 1}}}
+	starved := plan.Report{Viewer: 7, Phase: plan.Starting, Paths: []plan.Path{{Link: liar}, {Link: 0, SignalKbps: 1, MeasuredKbps: 1}, {Link: 1, SignalKbps: 1}, {Link: 1}}}
 	cutOff, lastPath := watching(7, 0, 1), watching(7, 1, 2, 3, 0)
 	cutOff.Paths[0].State, cutOff.Paths[1].State = plan.Corrupt, plan.Down
 	for i := range 3 {
