@@ -11,11 +11,10 @@ import (
 
 // Each fan's one path carries 1.5 Mbit/s. One phone has no signal, and the other reads ten times too much. So only the
 // link's measurements can keep the plan off the top rung, and controllers that have all started again must be told them anew.
-// The meter reads such a path up to a third too high, which is a fault. The upper bound allows for it.
 func TestThePlanGoesByWhatTheLinkMeasures(t *testing.T) {
 	t.Parallel()
 	s := &scenario.Scenario{
-		DurationS: 30, Ladder: plan.Ladder{400, 900, 4000}, SizeFactors: []float64{1}, Origins: 1, Controllers: 3,
+		DurationS: 30, Ladder: plan.Ladder{400, 900, 1550}, SizeFactors: []float64{1}, Origins: 1, Controllers: 3,
 		Feeds: []scenario.Feed{{ID: "main", Kind: scenario.Live}},
 		Links: []scenario.Link{{ID: "L0", Kbps: 100_000, DelayMs: 2}},
 	}
@@ -33,7 +32,7 @@ func TestThePlanGoesByWhatTheLinkMeasures(t *testing.T) {
 			leader := slices.MaxFunc(w.controllers, func(a, b *controller) int { return cmp.Compare(a.draft.ID.Epoch, b.draft.ID.Epoch) })
 			epochs = append(epochs, leader.draft.ID.Epoch)
 			for i, r := range leader.reports {
-				if kbps, g := r.Paths[0].MeasuredKbps, leader.draft.Grants[i]; kbps < 1300 || kbps > 2000 || g.Rung > 1 {
+				if kbps, g := r.Paths[0].MeasuredKbps, leader.draft.Grants[i]; kbps < 1300 || kbps >= s.Ladder[2] || g.Rung > 1 {
 					t.Errorf("at %v s viewer %d is taken to carry %d kbit/s, and has rung %d", second, r.Viewer, kbps, g.Rung)
 				}
 			}
