@@ -184,7 +184,7 @@ func (s *socket) read() (meter.Reading, error) {
 	r := meter.Reading{
 		Unsent: unsent + s.promised, InFlight: max(0, unacked-unsent-int(info.Sacked*info.Snd_mss)), Resent: int(info.Bytes_retrans),
 		RTT:  min(time.Duration(info.Rtt)*time.Microsecond, time.Second),
-		Kbps: plan.Kbps(info.Delivery_rate / 125), AppLimited: rawsock.AppLimited(info),
+		Kbps: plan.Kbps(info.Delivery_rate / 125), LeastRTT: min(time.Duration(info.Min_rtt)*time.Microsecond, time.Second),
 		Choked: info.Notsent_bytes > 0 && info.Snd_wnd < 2*min(info.Snd_mss, 1500),
 	}
 	r.AllowedKbps = min(plan.RateOf(int(info.Snd_cwnd)*int(info.Snd_mss), r.RTT), plan.Kbps(info.Pacing_rate/125))

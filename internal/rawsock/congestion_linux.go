@@ -1,10 +1,8 @@
 package rawsock
 
 import (
-	"encoding/binary"
 	"errors"
 	"net"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -34,14 +32,4 @@ func (c *Conn) RestartBBR() error {
 
 func choose(fd uintptr, name string) error {
 	return unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, name)
-}
-
-// AppLimited reads tcpi_delivery_rate_app_limited, a bit field that unix.TCPInfo has no name for. It is the first
-// bit of the eighth byte, counted from the end at which the machine's words begin.
-func AppLimited(info *unix.TCPInfo) bool {
-	first := byte(1)
-	if binary.NativeEndian.Uint16([]byte{0, 1}) == 1 {
-		first = 0x80
-	}
-	return (*[8]byte)(unsafe.Pointer(info))[7]&first != 0
 }

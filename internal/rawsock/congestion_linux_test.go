@@ -1,7 +1,6 @@
 package rawsock
 
 import (
-	"io"
 	"net"
 	"testing"
 
@@ -52,18 +51,10 @@ func TestWithoutTheChosenCongestionControlBytesStillFlow(t *testing.T) {
 	if refused == nil {
 		t.Error("the kernel offers it")
 	}
-	// Each byte is acknowledged by its echo, and one byte is far less than a window.
-	go func() { _, _ = io.Copy(far, far) }()
-	for range 3 {
-		if _, err := conn.Write([]byte{1}); err != nil {
-			t.Fatal(err)
-		}
-		if _, err := conn.Read([]byte{0}); err != nil {
-			t.Fatal(err)
-		}
+	if _, err := conn.Write([]byte{1}); err != nil {
+		t.Fatal(err)
 	}
-	var info unix.TCPInfo
-	if err := conn.Info(&info); err != nil || !AppLimited(&info) {
-		t.Errorf("a trickle does not count as limited by its sender: %v", err)
+	if _, err := far.Read([]byte{0}); err != nil {
+		t.Fatal(err)
 	}
 }

@@ -59,8 +59,7 @@ type bbr struct {
 	starvedUntil int // packets delivered; 0 if it is not starved
 	restarted    bool
 	// sampled is the last rate that was measured with enough to send, or the highest since.
-	sampled       float64
-	sampleStarved bool
+	sampled float64
 
 	round, roundEnds int
 	rates            [rateRounds]struct {
@@ -93,7 +92,7 @@ func newBBR(random *rand.Rand) bbr { return bbr{random: random, window: firstWin
 // restart forgets all but what TCP itself keeps: the window, the round trips and the count of what was delivered.
 func (b *bbr) restart(now, leastRTT, srtt time.Duration) {
 	*b = bbr{
-		random: b.random, window: b.window, delivery: b.delivery, starvedUntil: b.starvedUntil, sampled: b.sampled, sampleStarved: b.sampleStarved,
+		random: b.random, window: b.window, delivery: b.delivery, starvedUntil: b.starvedUntil, sampled: b.sampled,
 		roundEnds: b.delivery.delivered, rtt: leastRTT, rttAt: now, bunchAt: now,
 	}
 	if srtt > 0 {
@@ -171,7 +170,7 @@ func (b *bbr) acked(now time.Duration, a ack) {
 
 func (b *bbr) measureRate(rate float64, starved bool) {
 	if !starved || rate >= b.sampled {
-		b.sampled, b.sampleStarved = rate, starved
+		b.sampled = rate
 	}
 	if starved && rate < b.rate {
 		return

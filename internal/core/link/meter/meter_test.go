@@ -74,11 +74,11 @@ func (b *bench) run(span time.Duration) {
 	}
 }
 
-// read gives the reading of a path whose round trip is one poll.
+// read gives the reading of a path with no round trip.
 func (p *phone) read(now time.Duration) Reading {
 	return Reading{
-		Unsent: p.queued, Kbps: plan.RateOf(p.Pending()-p.queued, p.Unpolled(now)), AppLimited: p.queued == 0,
-		RTT: 10 * ms, AllowedKbps: p.trueKbps, Choked: p.choked,
+		Unsent: p.queued, Kbps: plan.RateOf(p.Pending()-p.queued, p.Unpolled(now)),
+		AllowedKbps: p.trueKbps, Choked: p.choked,
 	}
 }
 
@@ -138,7 +138,7 @@ func TestAFadeIsFoundWhenWholeTrainsComeAtOnce(t *testing.T) {
 	const trainBytes = 16 << 10
 	p := Path{Wire: NewWire(0, 300_000)}
 	p.Signal(0, 5000)
-	r := Reading{Kbps: 16_000, AppLimited: true}
+	r := Reading{Kbps: 16_000, LeastRTT: 8 * ms}
 	for now, free := time.Duration(0), time.Duration(0); now < 2*time.Second; now = p.NextPoll() {
 		if now >= free && r.InFlight > 0 {
 			free, r.InFlight = now+plan.Kbps(400).Time(r.InFlight), 0
@@ -147,9 +147,7 @@ func TestAFadeIsFoundWhenWholeTrainsComeAtOnce(t *testing.T) {
 			r.InFlight = min(r.Unsent, trainBytes)
 			r.Unsent -= r.InFlight
 		}
-		if p.Polled(now, r); free > 0 {
-			r.Kbps, r.AppLimited = 400, false
-		}
+		p.Polled(now, r)
 		r.Unsent += p.Room()
 		p.Wrote(now, p.Room())
 	}

@@ -1,11 +1,11 @@
 // Package meter estimates what a link's wire carries (wire.go), whether its processor keeps up (overload.go),
-// and what each path over it carries (path.go).
+// and what each path over it carries (path.go, sample.go).
 //
-// The kernel's congestion control owns each path: it alone decides how many bytes are in flight, and it repairs losses.
+// The kernel's congestion control owns each path: it decides how many bytes are in flight, and it repairs losses.
 // The link decides only whose bytes go next, and how fast it writes in all. Order counts only for bytes that are still
 // in the link's process, so it leaves a socket no more unsent bytes than the path takes in a moment.
 //
-// No estimate sets a window or the pace. They go to the plan, into forecasts, and into how many paths are served at
+// No estimate sets the pace. They go to the plan, into forecasts, and into how many paths are served at
 // once (fill.go). They are of rates alone, with bytes that have arrived beyond a lost packet counted as delivered. So jitter
 // and loss, which make bytes late and leave rates as they were, are not taken for a slow wire.
 //
@@ -27,9 +27,6 @@ const (
 	unsentTime                        = 16 * time.Millisecond
 	leastUnsentBytes, mostUnsentBytes = 4 * packetBytes, 256 << 10
 
-	// A path's rate is a mean over about its last memoryBytes, or its last memoryTime of sending if that is less.
-	memoryBytes = 256 << 10
-	memoryTime  = 500 * time.Millisecond
 	// forgetAfter is when a rate that nothing has confirmed is doubled, up to the first guess, so that the path is tried again.
 	forgetAfter = 10 * time.Second
 	// A signal is believed up to trustedKbps, and no rate falls under floorKbps.
@@ -47,11 +44,10 @@ type Reading struct {
 	// Of the bytes written, Unsent have not left, and InFlight have left and are not known to have arrived.
 	Unsent, InFlight int
 	// Resent counts all the bytes that the connection has sent again.
-	Resent int
-	RTT    time.Duration // smoothed
-	// Kbps is the rate of delivery over the last round trip. If AppLimited, the path had too little to carry, and could do more.
-	Kbps       plan.Kbps
-	AppLimited bool
+	Resent        int
+	RTT, LeastRTT time.Duration // the first is smoothed
+	// Kbps is the rate of delivery over a recent round trip.
+	Kbps plan.Kbps
 	// AllowedKbps is the most that the congestion control would send now, by its window and by its pace.
 	AllowedKbps plan.Kbps
 	// Choked means that the phone is not reading, which says nothing about path or wire.
@@ -69,9 +65,9 @@ type Path struct {
 	measured    time.Duration // when kbps was last set
 	reading     Reading       // as of the last poll, plus what was written since
 	polled      time.Duration
-	backlogged  bool          // the last poll found bytes unsent
-	progress    time.Duration // when bytes last arrived, or there were none to arrive
-	restarted   time.Duration
+	sampler
+	progress  time.Duration // when bytes last arrived, or there were none to arrive
+	restarted time.Duration
 }
 
 // Signal takes the rate that the phone's radio reports, zero if none, as a first guess. A change voids the measurement.
@@ -81,7 +77,7 @@ func (p *Path) Signal(now time.Duration, kbps plan.Kbps) {
 		guess = min(max(kbps.Payload(), floorKbps), trustedKbps)
 	}
 	if guess != p.guess {
-		p.guess, p.kbps, p.measured = guess, guess, now
+		p.guess, p.kbps, p.lastSample, p.measured = guess, guess, guess, now
 	}
 }
 
@@ -96,8 +92,15 @@ func (p *Path) Measured() plan.Kbps {
 	return p.kbps
 }
 
-// feedKbps is the rate at which the socket must be refilled.
-func (p *Path) feedKbps() plan.Kbps { return max(p.kbps, p.reading.AllowedKbps) }
+// feedKbps is the rate at which the socket must be refilled. It may be twice the estimate, so that one that is too low
+// is found out.
+func (p *Path) feedKbps() plan.Kbps { return min(max(p.kbps, p.reading.AllowedKbps), 2*p.kbps) }
+
+// waiting is the bytes that stand in a queue. Those are the unsent ones, and any in flight beyond three round trips. BBR
+// keeps less than that, unless a burst on a very short round trip has made it take the path for far faster than it is.
+func (p *Path) waiting() int {
+	return p.reading.Unsent + max(0, p.reading.InFlight-p.feedKbps().Bytes(3*p.reading.LeastRTT))
+}
 
 func (p *Path) mostUnsent() int {
 	return min(max(p.feedKbps().Bytes(unsentTime+p.Wire.Late()), leastUnsentBytes), mostUnsentBytes)
@@ -106,7 +109,7 @@ func (p *Path) mostUnsent() int {
 // Room is how many bytes may be written now. It is 0 until a write is worth its cost.
 func (p *Path) Room() int {
 	most := p.mostUnsent()
-	if room := most - p.reading.Unsent; room >= most*3/5 && !p.reading.Choked {
+	if room := most - p.waiting(); room >= most*3/5 && !p.reading.Choked {
 		return room
 	}
 	return 0
@@ -144,7 +147,7 @@ func (p *Path) Wrote(now time.Duration, bytes int) (restart bool) {
 func (p *Path) NextPoll() time.Duration {
 	wait := p.reading.RTT + p.kbps.Time(p.reading.Unsent)
 	if p.Room() == 0 {
-		wait = p.feedKbps().Time(p.reading.Unsent - p.mostUnsent()/3)
+		wait = p.feedKbps().Time(p.waiting() - p.mostUnsent()/3)
 	}
 	return p.polled + min(max(wait, 3*time.Millisecond, p.Quiet()/8), 100*time.Millisecond)
 }
@@ -154,24 +157,8 @@ func (p *Path) Polled(now time.Duration, r Reading) {
 	arrived := max(0, p.Pending()-r.Pending())
 	p.Wire.pend(-arrived)
 	p.Wire.Overhead(Cost(max(0, r.Resent-p.reading.Resent)))
-	// A sample above the estimate always counts, but a short burst's only for what it has beyond two packets, which even a
-	// slow path passes at once after a rest. One below it counts only if the path had more to carry, which leaves out the
-	// repair of a last packet, and then by the time that a byte takes, so that a fade shows at once.
-	weight := min(1, max(float64(arrived)/memoryBytes, float64(min(now-p.progress, r.Kbps.Time(arrived)))/float64(memoryTime)))
-	proven := r.Kbps
-	if r.AppLimited {
-		proven -= plan.RateOf(2*packetBytes, r.RTT)
-	}
-	limited := r.Kbps > 0 && (r.Unsent > 0 || p.backlogged) && !r.AppLimited && !r.Choked
-	switch was := float64(p.kbps); {
-	case weight > 0 && proven > p.kbps:
-		p.kbps, p.measured = min(plan.Kbps(was+weight*(float64(proven)-was)), plan.Unlimited), now
-	case weight > 0 && limited && r.Kbps < p.kbps && !p.Wire.explains(r.Kbps):
-		p.kbps, p.measured = max(plan.Kbps(1/((1-weight)/was+weight/float64(r.Kbps))), floorKbps), now
-	case now > p.measured+forgetAfter && p.kbps < p.guess:
-		p.kbps, p.measured = min(2*p.kbps, p.guess), now
-	}
-	p.reading, p.polled, p.backlogged = r, now, r.Unsent > 0
+	p.measure(now, r, arrived)
+	p.reading, p.polled = r, now
 	if arrived > 0 || r.Pending() == 0 {
 		p.progress = now
 	}
