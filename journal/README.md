@@ -25,6 +25,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [One link's word](one-links-word.md): a phone keeps each link's claims apart, and believes the one that can be tested.
 - [Who answers for a late segment](distrust.md): a link fails only by its own word, which replaced a rule for each lie.
 - [The link's meter](link-meter.md): keeping the queue in the link, and measuring wire and paths.
+- [Who owns a path](who-owns-a-path.md): the kernel's window against our own, and the estimator that replaced that meter.
 - [What one link carries](link-throughput.md): about 3 Gbit/s a core, and why one process should be told less.
 - [The cost in CPU](cpu-cost.md): what a full house costs, and where it goes.
 - [Hashing once](seams.md): pieces are checked at the seams of the segment's own hash.
@@ -50,7 +51,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [Empty and old disks](controller-disks.md): a replica rejoins as a learner, and the best log binds the election.
 - [Their scale](controller-scale.md): the slot at 100,000 viewers, and where it is first missed.
 - [Stops of the network](network-stops.md): link, plan and phone all wait a second before they give up rungs.
-- [Overload](overload.md): packets, not bytes, and why stalls fed themselves.
+- [Overload](overload.md): packets, not bytes, why stalls fed themselves, and what a link now sheds.
 - [Tired nodes](tired-nodes.md): a process that is short of processor time says so, and others lead and relay for it.
 - [The console](console.md): any replica answers, and the page asks every slot.
 - [A link that lies](lying-links.md): signed plan IDs instead of votes, and tickets as proof for reports.

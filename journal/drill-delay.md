@@ -89,3 +89,7 @@ match night, once each:
 | **`SCHED_BATCH`, and three cores for the delay alone** | 0.091 | 0.339 | 0.743 |
 
 With the last row the whole of match night waits [about 0.3 s](simulated-evening.md), not 1.5, on cores that are 85% busy.
+
+**Too few of them.** Once links no longer collapsed under loss, the delay's threads did: with two cores for six lossy links 47% of packets were over 5 ms late,
+and with one core for 21 clean links 95%. Both looked like faults of the product, with waits of 1.8 and 36 s. With two thirds of a core for each lossy link,
+6% were late and both lossy evenings missed their bars. Now each gets a whole core, and clean links one for every 5 Gbit/s.

@@ -18,4 +18,28 @@ We guessed that the machines' BBR made it worse. With Cubic the wait was 51 s.
 
 The stadium then held at its first try, with a wait of 0.15 s. We did not run these apart.
 
-**Not fixed.** A link that is short of processor time does not offer less, and nothing limits its forecasts. The overload is avoided, not survived.
+That avoided the overload. A link that was short of processor time still did not offer less.
+
+## Surviving it
+
+**The test.** A third of the hall, 3,000 seats on 21 links, takes 3.4 cores and 3.9 at its peak. `--link-cores 2` gives it about half.
+Each row is one drill of 35 or 70 s, and adds to the row above. Other work shared the machine in all of them.
+
+| Change | Sent, Gbit/s | Stalls over 1 s | What the links did |
+|---|---|---|---|
+| None: a link measures what it delivers, and offers that | 1.6 | 4,375 in 35 s | The sending loop ran 2 to 10 times a second, and wrote 10 ms of the wire each time. It sent twice the usual messages |
+| Write more when late; half the reports; fewer ticks | 2.4 | 1,453 in 35 s | One round of work took up to 15 s. Phones hung up, and their handshakes took the rest |
+| Say at once that the link is late, and relay no high rung; phones wait longer and move nothing to it | 2.4 | 563 in 35 s | It offered less than the lowest rung needed, so the plan turned fans away |
+| Offer no less than the lowest rung needs | 2.4 | 5,129 in 70 s | All were let in, and the lowest rung alone took 1.9 cores |
+| One link for each segment; one system call for a path's frames | 2.7 | 470 in 70 s, all at the goal and the return from it | |
+
+**What we had wrong.** We thought that measuring what the link manages to send would do, as it does for a slow wire. But a processor that is nearly
+always busy makes every answer late long before the rate falls, and late answers breed messages. Lateness is the signal, as a queue is on a network.
+And we had not counted relaying: at the top rungs, fetching and checking six feeds costs a link about as much as its phones do.
+
+**Tried and dropped.** Putting taps behind those who are playing, while overloaded: 535 long stalls, and a wait p99 of 7.0 s where it had been 4.4. A floor that
+follows the link's present shares: it only ever rose on the busiest link, so the floor is now half the lowest rung for all in reach.
+
+**Too eager.** At first a link was overloaded at 16 ms late. On a machine that was half busy links were up to 7 ms late, and some shed bitrate now and then. It is now 32 ms.
+
+SQUEEZE

@@ -69,8 +69,7 @@ overdue, and the probe begins with the first two short frames that are in flight
 **A wrong guess.** We let the first 1,500 bytes of video ride with the answer to a tap, so that its acknowledgement would count. The
 wait stayed at 0.23 s: the probe had mostly begun with the frames before it. Doing so for every request also cost 0.015 of quality.
 
-The last row is what switching a socket's congestion control away and back should do. It is only simulated, and not in
-the product.
+The last row is what switching a socket's congestion control away and back should do. Links [now do so](who-owns-a-path.md).
 
 ## Speed
 

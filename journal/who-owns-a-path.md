@@ -1,0 +1,97 @@
+# Who owns a path
+
+**The problem.** With a 60 ms round trip and 2% loss the slowest 1% waited over 20 s, on a network where plain TCP carried
+the same load easily. The link kept a window of its own above TCP's: the measured rate times the least round trip, over all
+unacknowledged bytes. One lost packet held that window shut, the measured rate fell, and the window shrank again
+([the old meter](link-meter.md), [the old limit on paths](link-fill.md)).
+
+All figures are simulated unless they say otherwise, one run each. The small evenings have 900 to 1,800 seats for 60 to 80 s.
+
+## The two designs
+
+- **The kernel's window.** The link bounds only what is *unsent* in a socket, to 16 ms.
+- **Our own, done right** (`ae38145`). Two smoothed round trips and 16 ms of the measured rate, not counting what has
+  arrived beyond a loss.
+
+| Evening | Design | Wait p99, s | Quality | Waste |
+|---|---|---|---|---|
+| Clean, with a goal and a deep sag | `v0.2.0` | 0.214 | 0.870 | 0.4% |
+| | The kernel's | 0.126 | 0.874 | 0.3% |
+| | Our own | 0.122 | 0.875 | 0.9% |
+| 30 ms, 0.5% loss | `v0.2.0` | 2.09 | 0.806 | 2.0% |
+| | The kernel's | 0.367 | 0.843 | 1.1% |
+| | Our own | 0.388 | 0.837 | 2.1% |
+| 60 ms, 2% loss | `v0.2.0` | 13.5 | 0.572 | 13.9% |
+| | The kernel's | 0.732 | 0.842 | 1.8% |
+| | Our own | 0.724 | 0.835 | 3.0% |
+| Six links of nine sag by a quarter | `v0.2.0` | 0.248 | 0.919 | 0.3% |
+| | The kernel's | 0.126 | 0.927 | 0.1% |
+| | Our own | **6.98** | 0.882 | 4.5% |
+| Twelve random nights, the mean | The kernel's | 0.382 | 0.785 | 1.3% |
+| | Our own | 0.398 | 0.782 | 1.9% |
+
+RIVALCPU
+
+We kept the kernel's. Under loss the two wait alike, so the cause was counting the bytes behind a loss, more than having a window.
+Ours wastes more, since bytes that have left cannot be moved. Its collapse in a sag is partly unfair: it was given the other's rules
+for measuring, and a window made of the smoothed round trip grows with the queue that it causes. We did not mend that, and did not build QUIC.
+
+**Not `TCP_NOTSENT_LOWAT`.** The link reads `TCP_INFO` anyway, and its core takes no wake-ups from sockets. We did not measure the difference.
+
+**BBR's probe.** [It cost a tenth of a second](simulated-evening.md), so links now restart BBR on each connection every 6 s.
+
+## One estimator of the wire
+
+| Tried | What happened |
+|---|---|
+| Serve as many paths as would fill the *told* rate, so that the estimate limits nothing | In a sag 70 paths shared the wire. BBR sizes its window by the least round trip, so behind that queue a path of 17 Mbit/s fell to 0.3. Wait p99 0.80 s |
+| **Fill the *measured* rate, and keep the pace** | 0.16 s, and 0.13 once the limit widened more slowly |
+| That, and a pace 5% above the measured rate | No gain in wait, and 0.006 less quality |
+| That, and a pace that probes up and down | 0.05 to 0.08 less quality |
+| Never lower a path's rate while the wire looks crowded | Under loss, rates that were too high made it look crowded for good: twice the waste |
+
+Three mistakes that tests found:
+
+- In a deep sag every path's rate fell before the wire was blamed, and then the link no longer looked busy. Now no path is
+  blamed while a busy link delivers under 85% of its pace.
+- A link that is judged only by what it *writes* hears of a sag late, since sockets soak up the difference. Two low
+  measurements of what *arrives* now count too.
+- On wires of 15 Mbit/s the headers of short packets are 13% of the traffic. They were not counted as delivered, so healthy links sagged.
+
+**Light segments.** On a night whose segments run from 0.6 to 1.4 times nominal, wires stood half idle in light scenes. Offering more at once,
+up to what the link declares, gained 0.005 to 0.013 of quality, for an eighth more changes of rung and the same wait. Following heavy scenes
+quickly too lost 0.01 on one evening of three, and ignoring them broke promise 5 on another.
+
+## A path's rate
+
+We first took the kernel's own samples (`tcpi_delivery_rate`), and that passed every lossy drill. It was wrong twice over.
+A shaper lets 16 kB through at once after a rest, so with no delay the kernel read gigabits: a third of the hall waited 0.35 s where it had
+waited 0.10, and broke promise 5. And a path of 1.5 Mbit/s read as 1.9. A test had shown the second, and its bound had been widened.
+
+Now the link times a path itself, while its socket is kept full. At first that took a wait for a timeout for the path's rate,
+and one such sample turned 28 Mbit/s into 1.5. So waits for repairs are left out, and it takes two low samples in a row.
+
+How far to trust the kernel's window, with no delay in a drill, and simulated with a 4 ms round trip, 40 ms of jitter and 1% loss:
+
+| A socket is refilled at | In flight beyond three round trips | No delay: wait p99, s | Jitter: wait p99, s | Jitter: quality |
+|---|---|---|---|---|
+| The kernel's rate | Is not counted | 0.169 | 0.674 | 0.678 |
+| That, up to twice the estimate | Is not counted | 0.147 | 0.498 | 0.732 |
+| **That, up to twice the estimate** | **Counts as unsent** | 0.123 | 0.473 | 0.773 |
+| The estimate | Counts as unsent | 0.126 | 0.557 | **0.620** |
+
+So a loose bound of our own came back. The last row is the old fault again, in a milder form. With the final way of measuring,
+the third row's quality under jitter is 0.733, and promise 5 still breaks there for 4 segments. Jitter of ten times the round trip is the worst network that we know for this design.
+
+## The phone's patience
+
+It was 400 ms, and 400 more for each false alarm. It is now 400 ms, two round trips and the longest recent hold-up. On the lossy evenings that
+moved the wait p99 by 0.02 s. We also tried to give a link two round trips more to vouch for a fetch, and took that back when a test of lying links failed.
+
+## What was left
+
+Five of 26 random nights still break promise 5, for 1 to about 150 segments. The large cases are runs of segments at 1.4 times nominal: links are late at every rung,
+and a late fetch falls straight to the lowest. Four rules for that (hold the floor for longer, settle sooner, fall only for a real gain, fall one rung at a time)
+mended at most one evening each, and none was kept.
+
+RESULTS
