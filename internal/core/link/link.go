@@ -101,6 +101,7 @@ type Link struct {
 	queue    schedule.Queue[*request]
 	load     schedule.Load // as of the last tick
 	wire     *meter.Wire
+	fills    int     // counts the sums of the paths in use
 	inFlight []*Path // those with video that has not yet arrived
 	stale    []*Path // others, that have not been polled for long
 

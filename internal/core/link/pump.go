@@ -71,6 +71,7 @@ func (l *Link) pressed(now time.Duration) bool {
 // further down the queue than it takes to fill the wire.
 func (l *Link) next(now time.Duration) (*schedule.Item[*request], meter.Fill) {
 	fill := l.wire.Fill(l.liars())
+	l.fills++
 	it := l.queue.Next(now, func(r *request) bool {
 		if r.whole == nil || fill.Full && !r.item.Urgent(now) {
 			return false
@@ -78,7 +79,10 @@ func (l *Link) next(now time.Duration) (*schedule.Item[*request], meter.Fill) {
 		if r.path.meter.Room() > 0 {
 			return true
 		}
-		fill.Add(&r.path.meter)
+		if v := r.path.viewer; v.fill != l.fills {
+			v.fill = l.fills
+			fill.Add(&r.path.meter)
+		}
 		return false
 	})
 	return it, fill

@@ -20,6 +20,7 @@ type viewer struct {
 	rung       plan.Rung // the highest that a grant in its hands may allow
 	rungAt     time.Duration
 	reportedAt time.Duration
+	fill       int // the last of the link's fills that counted it
 }
 
 func newViewer(now time.Duration, id plan.ViewerID) *viewer {

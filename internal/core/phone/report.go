@@ -85,7 +85,7 @@ func (p *Phone) report() {
 // A path's named is since when the phone has reported without a break, while the path was up and its link had a plan.
 // So a tap, a new path, a stop of the network or of the phone, and a time with no controller each start it afresh.
 func (p *Phone) noteOmissions() {
-	unbroken := p.inPlan && p.now <= p.reported+2*plan.Slot
+	unbroken := p.inPlan && p.now <= p.reported+proto.ReportEvery(p.home.tick.Overloaded)+plan.Slot
 	for _, a := range p.paths {
 		if !unbroken || !p.up(a) || !a.tick.Planned {
 			a.named = p.now

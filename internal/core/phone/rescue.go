@@ -131,7 +131,7 @@ func (p *Phone) steal(lanes []forecast) {
 	waste := wasteGain / time.Millisecond * time.Duration(p.wasted) / time.Duration(p.fetch.layout) * time.Millisecond
 	for i := range lanes {
 		thief := &lanes[i]
-		if thief.lane.path.tick.Overloaded { // moving pieces to it would only give it more messages to answer
+		if thief.lane.path.tick.Overloaded && !p.reached(p.viewing.due-margin) { // each move gives it more to answer
 			continue
 		}
 		queued := thief.lane.turn > p.now+stealFor // and so may be asked for more at no risk

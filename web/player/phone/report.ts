@@ -10,6 +10,8 @@ import { distrusts } from "./trust";
 const REPORT_TO_ALL_FOR = 30 * SECOND;
 const PLANNED_WITHIN = SLOT + GRANT_LIFE;
 
+const reportEvery = (home: Path) => (home.tick.overloaded ? 2 * SLOT : SLOT);
+
 export function report(p: State): void {
   const r = p.reporter;
   const wanting = wants(p);
@@ -31,21 +33,21 @@ export function report(p: State): void {
       p.config.zeroMs + div(p.now, MILLISECOND),
     );
     p.send(r.home, { type: "report", stamp: p.now, report: told });
-    noteOmissions(p);
+    noteOmissions(p, r.home);
     copyReport(p, r.home, told);
     r.inPlan = wanting;
     r.waited = 0;
     r.reported = p.now;
-    const every = r.home.tick.overloaded ? 2 * SLOT : SLOT;
+    const every = reportEvery(r.home);
     r.reportAt += every;
     if (r.reportAt <= p.now || r.reportAt > p.now + every) r.reportAt = p.now + every;
   }
   p.wakeAt(r.reportAt);
 }
 
-function noteOmissions(p: State): void {
+function noteOmissions(p: State, home: Path): void {
   const { inPlan, reported } = p.reporter;
-  const unbroken = inPlan && p.now <= reported + 2 * SLOT;
+  const unbroken = inPlan && p.now <= reported + reportEvery(home) + SLOT;
   for (const a of p.paths) {
     if (!unbroken || !up(p, a) || !a.tick.planned) a.named = p.now;
     else if (a.omitted >= Math.max(a.named + PLANNED_WITHIN, reported)) reportToAll(p);

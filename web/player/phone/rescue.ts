@@ -88,7 +88,7 @@ function distribute(p: State, lanes: Forecast[]): void {
 function steal(p: State, lanes: Forecast[]): void {
   const waste = div((WASTE_GAIN / MILLISECOND) * p.wasted, p.fetch!.layout.length) * MILLISECOND;
   for (const thief of lanes) {
-    if (thief.lane.path.tick.overloaded) continue;
+    if (thief.lane.path.tick.overloaded && !p.reached(p.viewing.due - MARGIN)) continue;
     const dry = thief.done - thief.lane.path.rtt - STEAL_AHEAD;
     const queued = thief.lane.turn > p.now + STEAL_FOR;
     if (p.now < dry && !queued) {

@@ -37,13 +37,16 @@ func (p *processor) Late() time.Duration { return 2 * p.late }
 // Overloaded tells whether the link is short of processor time.
 func (p *processor) Overloaded() bool { return p.overloaded }
 
-// adjust asks for a quarter less each slot while the link is overloaded, and otherwise for a third more. That is back
-// from a tenth of the wire in 4 s.
+// adjust asks for a quarter less each slot while the link is overloaded. Once it runs on time it asks for half as much
+// again, which is back from a tenth of the wire in 3 s. In between the processor is nearly full, and it feels its way.
 func (p *processor) adjust(granted, least, most plan.Kbps) {
-	if p.overloaded {
+	switch {
+	case p.overloaded:
 		p.allowance = min(p.allowance, granted) * 3 / 4
-	} else {
-		p.allowance = p.allowance * 4 / 3
+	case p.late > relievedBelow/4:
+		p.allowance += p.allowance / 16
+	default:
+		p.allowance += p.allowance / 2
 	}
 	p.allowance = min(max(p.allowance, least), most)
 }

@@ -65,6 +65,7 @@ type Path struct {
 	measured    time.Duration // when kbps was last set
 	reading     Reading       // as of the last poll, plus what was written since
 	polled      time.Duration
+	read        bool // there has been a poll
 	sampler
 	progress  time.Duration // when bytes last arrived, or there were none to arrive
 	restarted time.Duration
@@ -156,9 +157,11 @@ func (p *Path) NextPoll() time.Duration {
 func (p *Path) Polled(now time.Duration, r Reading) {
 	arrived := max(0, p.Pending()-r.Pending())
 	p.Wire.pend(-arrived)
-	p.Wire.Overhead(Cost(max(0, r.Resent-p.reading.Resent)))
+	if p.read { // a stock player's connection has a history
+		p.Wire.Overhead(Cost(max(0, r.Resent-p.reading.Resent)))
+	}
 	p.measure(now, r, arrived)
-	p.reading, p.polled = r, now
+	p.reading, p.polled, p.read = r, now, true
 	if arrived > 0 || r.Pending() == 0 {
 		p.progress = now
 	}

@@ -98,7 +98,7 @@ func (w *Wire) Declarable() plan.Kbps { return min(w.pace*98/100, w.Kbps()*3/2) 
 
 // Open tells whether the link may write video now.
 func (w *Wire) Open(now time.Duration) bool {
-	if more := w.pace.Bytes(now - w.filledAt); more > 0 {
+	if more := w.pace.Bytes(min(now-w.filledAt, time.Second)); more > 0 {
 		w.tokens, w.filledAt = min(w.tokens+more, w.pace.Bytes(burstTime+w.Late())+packetBytes), now
 	}
 	return w.tokens > 0
@@ -149,7 +149,7 @@ func (w *Wire) explains(kbps plan.Kbps) bool {
 func (w *Wire) Begin(now, due time.Duration) {
 	w.woke(now-w.ranAt, now-due)
 	if w.busy {
-		w.behind += (w.carried * keepUpPercent / 100).Bytes(now - w.ranAt)
+		w.behind = min(w.behind+(w.carried*keepUpPercent/100).Bytes(min(now-w.ranAt, time.Second)), w.pace.Bytes(time.Second))
 	} else {
 		w.behind, w.from, w.delivered, w.last, w.announcedAt = 0, now, 0, w.carried, now
 	}
