@@ -187,7 +187,8 @@ func (s *socket) read() (meter.Reading, error) {
 		Kbps: plan.Kbps(info.Delivery_rate / 125), LeastRTT: min(time.Duration(info.Min_rtt)*time.Microsecond, time.Second),
 		Choked: info.Notsent_bytes > 0 && info.Snd_wnd < 2*min(info.Snd_mss, 1500),
 	}
-	r.AllowedKbps = min(plan.RateOf(int(info.Snd_cwnd)*int(info.Snd_mss), r.RTT), plan.Kbps(info.Pacing_rate/125))
+	r.WindowBytes = int(info.Snd_cwnd) * int(info.Snd_mss)
+	r.AllowedKbps = min(plan.RateOf(r.WindowBytes, r.RTT), plan.Kbps(info.Pacing_rate/125))
 	if s.held != nil {
 		r.Unsent += len(*s.held)
 		r.Choked = r.Choked || len(*s.held) > chokedBytes

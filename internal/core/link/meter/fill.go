@@ -25,6 +25,9 @@ func (f *Fill) Add(p *Path) {
 	}
 	carried := f.wire.carried
 	kbps := min(p.kbps, carried/4, plan.RateOf(mostUnsentBytes, unsentTime+f.wire.Late()))
+	if r := p.reading; r.WindowBytes > 0 { // Cubic's, under loss, is far less than the first guess
+		kbps = min(kbps, plan.RateOf(r.WindowBytes, r.LeastRTT))
+	}
 	if f.paths++; f.paths > f.liars {
 		f.wanted += kbps
 	}

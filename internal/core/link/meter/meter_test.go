@@ -27,6 +27,7 @@ type phone struct {
 	trueKbps plan.Kbps
 	queued   int
 	choked   bool
+	rtt      time.Duration // if not 0, its window is what holds it to trueKbps
 }
 
 func newBench() *bench {
@@ -74,11 +75,11 @@ func (b *bench) run(span time.Duration) {
 	}
 }
 
-// read gives the reading of a path with no round trip.
+// read gives the reading of a path whose bytes arrive as they leave.
 func (p *phone) read(now time.Duration) Reading {
 	return Reading{
 		Unsent: p.queued, Kbps: plan.RateOf(p.Pending()-p.queued, p.Unpolled(now)),
-		AllowedKbps: p.trueKbps, Choked: p.choked,
+		RTT: p.rtt, LeastRTT: p.rtt, WindowBytes: p.trueKbps.Bytes(p.rtt), AllowedKbps: p.trueKbps, Choked: p.choked,
 	}
 }
 
@@ -286,6 +287,19 @@ func TestWeakAndStuckPhonesAreNotTheWire(t *testing.T) {
 	faded.trueKbps = 45_000
 	b.run(10 * time.Second)
 	within(t, "the path when it is back", faded.Kbps(), 20_000, 45_000)
+}
+
+// So it is with Cubic under loss.
+func TestPathsThatAreAllSlowWithNoQueueAreNotTheWire(t *testing.T) {
+	b := newBench()
+	for _, p := range b.phones {
+		p.trueKbps, p.rtt = 1400, 70*ms
+	}
+	for range 10 {
+		b.run(plan.Slot)
+		within(t, "the wire", b.wire.Kbps(), 298_000, 300_000)
+	}
+	within(t, "a path", b.phones[80].Kbps(), 1100, 1500)
 }
 
 func TestAFewFalseSignalsAreNotTheWire(t *testing.T) {

@@ -48,6 +48,8 @@ type Reading struct {
 	RTT, LeastRTT time.Duration // the first is smoothed
 	// Kbps is the rate of delivery over a recent round trip.
 	Kbps plan.Kbps
+	// WindowBytes is the congestion window.
+	WindowBytes int
 	// AllowedKbps is the most that the congestion control would send now, by its window and by its pace.
 	AllowedKbps plan.Kbps
 	// Choked means that the phone is not reading, which says nothing about path or wire.
