@@ -40,6 +40,7 @@ func (l sockets) Accept() (net.Conn, error) {
 		}
 		s := &socket{tcp: conn.(*net.TCPConn), admission: l.admission, heard: rate.NewLimiter(heardBytesPerSecond, heardBurstBytes)}
 		if s.Conn, err = rawsock.Wrap(s.tcp); err == nil {
+			s.bbr = s.UsesBBR()
 			s.caller = l.admission.enter(conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr(), s.tcp)
 		}
 		if s.caller != nil {
@@ -60,6 +61,7 @@ type socket struct {
 	admission *admission
 	caller    *caller
 	heard     *rate.Limiter
+	bbr       bool
 
 	// mu guards what follows, since the reader's goroutine writes too: pongs, close frames, and TLS's alerts and key
 	// updates. It is never held while waiting. TLS's own lock keeps writes in order.
@@ -187,8 +189,10 @@ func (s *socket) read() (meter.Reading, error) {
 		Kbps: plan.Kbps(info.Delivery_rate / 125), LeastRTT: min(time.Duration(info.Min_rtt)*time.Microsecond, time.Second),
 		Choked: info.Notsent_bytes > 0 && info.Snd_wnd < 2*min(info.Snd_mss, 1500),
 	}
-	r.WindowBytes = int(info.Snd_cwnd) * int(info.Snd_mss)
-	r.AllowedKbps = min(plan.RateOf(r.WindowBytes, r.RTT), plan.Kbps(info.Pacing_rate/125))
+	window := int(info.Snd_cwnd) * int(info.Snd_mss)
+	if r.AllowedKbps = min(plan.RateOf(window, r.RTT), plan.Kbps(info.Pacing_rate/125)); !s.bbr {
+		r.WindowBytes = window
+	}
 	if s.held != nil {
 		r.Unsent += len(*s.held)
 		r.Choked = r.Choked || len(*s.held) > chokedBytes
@@ -196,8 +200,12 @@ func (s *socket) read() (meter.Reading, error) {
 	return r, nil
 }
 
-// restart has the congestion control start afresh. A connection that cannot is only slower now and then.
-func (s *socket) restart() { _ = s.RestartBBR() }
+// restart has BBR start afresh. A connection that cannot is only slower now and then.
+func (s *socket) restart() {
+	if s.bbr {
+		_ = s.RestartBBR()
+	}
+}
 
 // abort closes the connection. Video still in the kernel is dropped, as it would take wire time that no budget covers.
 func (s *socket) abort() {

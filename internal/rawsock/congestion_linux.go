@@ -18,15 +18,17 @@ func Choose(listener *net.TCPListener, name string) error {
 	return errors.Join(err, refused)
 }
 
-// RestartBBR has BBR forget what it has measured, by changing to Reno, which every kernel allows, and back. The window
-// stays. It does nothing to a connection that does not use BBR.
+// UsesBBR tells whether BBR is the connection's congestion control.
+func (c *Conn) UsesBBR() bool {
+	var name string
+	_ = c.raw.Control(func(fd uintptr) { name, _ = unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION) })
+	return name == "bbr"
+}
+
+// RestartBBR has BBR forget what it has measured, by changing to Reno, which every kernel allows, and back. The window stays.
 func (c *Conn) RestartBBR() error {
 	var refused error
-	err := c.raw.Control(func(fd uintptr) {
-		if name, _ := unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION); name == "bbr" {
-			refused = errors.Join(choose(fd, "reno"), choose(fd, name))
-		}
-	})
+	err := c.raw.Control(func(fd uintptr) { refused = errors.Join(choose(fd, "reno"), choose(fd, "bbr")) })
 	return errors.Join(err, refused)
 }
 

@@ -13,6 +13,7 @@ package link
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -60,7 +61,7 @@ type Send struct {
 	SegmentBytes int
 	// Restart says that the connection's congestion control should first start afresh.
 	Restart bool
-	// More says that the same Work has a later frame for the path, with which this one can share a system call.
+	// More says that the next frame is for the same path, and so can share a system call.
 	More bool
 }
 
@@ -143,6 +144,11 @@ func (l *Link) Advance(now time.Duration) Work {
 	}
 	if l.said = l.said[:0]; l.pumpDue(now) {
 		l.pump(now)
+	}
+	sends := l.work.Sends
+	slices.SortStableFunc(sends, func(a, b Send) int { return a.Path.lastSend - b.Path.lastSend })
+	for i := 1; i < len(sends); i++ {
+		sends[i-1].More = sends[i-1].Path == sends[i].Path
 	}
 	spent := l.handed
 	clear(spent.Sends) // or they would keep their segments in memory

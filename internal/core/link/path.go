@@ -32,7 +32,7 @@ type Path struct {
 	place    int // in the link's list, unless closed
 	meter    meter.Path
 	requests []*request
-	lastSend int // the place of its last frame among the Sends, which may be of an earlier Work
+	lastSend int // the place of its last frame among the Sends
 	closed   bool
 	// It is in the link's lists of these names.
 	inFlight, stale bool
@@ -204,9 +204,6 @@ func (l *Link) write(now time.Duration, send Send) int {
 		return 0
 	}
 	send.Restart = send.Path.meter.Wrote(now, send.Bytes)
-	if last := send.Path.lastSend; last < len(l.work.Sends) && l.work.Sends[last].Path == send.Path {
-		l.work.Sends[last].More = true
-	}
 	send.Path.lastSend, l.work.Sends = len(l.work.Sends), append(l.work.Sends, send)
 	return meter.Cost(send.Bytes)
 }

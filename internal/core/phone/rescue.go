@@ -131,7 +131,9 @@ func (p *Phone) steal(lanes []forecast) {
 	waste := wasteGain / time.Millisecond * time.Duration(p.wasted) / time.Duration(p.fetch.layout) * time.Millisecond
 	for i := range lanes {
 		thief := &lanes[i]
-		if thief.lane.path.tick.Overloaded && !p.reached(p.viewing.due-margin) { // each move gives it more to answer
+		// Each move gives a link more to answer. So one that is overloaded takes pieces late, only when it has none, and in one go.
+		overloaded := thief.lane.path.tick.Overloaded
+		if overloaded && (thief.pieces != 0 || !p.reached(p.viewing.due-margin)) {
 			continue
 		}
 		queued := thief.lane.turn > p.now+stealFor // and so may be asked for more at no risk
@@ -139,7 +141,7 @@ func (p *Phone) steal(lanes []forecast) {
 			p.wakeAt(max(dry, p.now+lookEvery))
 			continue
 		}
-		for thief.done < thief.ready+stealAhead+stealFor {
+		for overloaded || thief.done < thief.ready+stealAhead+stealFor {
 			from, taking := latest(lanes), *thief
 			if from == thief || from.pieces == 0 || from.done <= p.viewing.due-margin-stealFor {
 				break

@@ -135,7 +135,6 @@ func (s *Socket) Info() meter.Reading {
 	return meter.Reading{
 		Unsent: s.written - s.sent, InFlight: max(0, s.sent-s.settled-s.sacked*packetBytes), Resent: s.resent, RTT: s.srtt,
 		Kbps: plan.Kbps(s.bbr.sampled * packetBytes / 125), LeastRTT: s.leastRTT,
-		WindowBytes: s.bbr.window * packetBytes,
 		AllowedKbps: min(plan.RateOf(s.bbr.window*packetBytes, s.srtt), plan.RateOf(s.bbr.bytesIn(time.Second), time.Second)),
 	}
 }

@@ -88,14 +88,15 @@ function distribute(p: State, lanes: Forecast[]): void {
 function steal(p: State, lanes: Forecast[]): void {
   const waste = div((WASTE_GAIN / MILLISECOND) * p.wasted, p.fetch!.layout.length) * MILLISECOND;
   for (const thief of lanes) {
-    if (thief.lane.path.tick.overloaded && !p.reached(p.viewing.due - MARGIN)) continue;
+    const { overloaded } = thief.lane.path.tick;
+    if (overloaded && (thief.pieces !== 0 || !p.reached(p.viewing.due - MARGIN))) continue;
     const dry = thief.done - thief.lane.path.rtt - STEAL_AHEAD;
     const queued = thief.lane.turn > p.now + STEAL_FOR;
     if (p.now < dry && !queued) {
       p.wakeAt(Math.max(dry, p.now + LOOK_EVERY));
       continue;
     }
-    while (thief.done < thief.ready + STEAL_AHEAD + STEAL_FOR) {
+    while (overloaded || thief.done < thief.ready + STEAL_AHEAD + STEAL_FOR) {
       const from = latest(lanes);
       if (from === thief || from.pieces === 0 || from.done <= p.viewing.due - MARGIN - STEAL_FOR) break;
       const stolen = piece(last(from.pieces));

@@ -17,17 +17,14 @@ type Fill struct {
 // Fill starts a sum.
 func (w *Wire) Fill(liars int) Fill { return Fill{wire: w, liars: liars} }
 
-// Add counts a path that has no room. No one phone can fill the wire, nor take more than its socket is given, and one
+// Add counts a path that has no room. No one phone can fill the wire, nor take more than its socket is given or its window allows, and one
 // that is not reading takes none of it.
 func (f *Fill) Add(p *Path) {
 	if p.Choked() {
 		return
 	}
 	carried := f.wire.carried
-	kbps := min(p.kbps, carried/4, plan.RateOf(mostUnsentBytes, unsentTime+f.wire.Late()))
-	if r := p.reading; r.WindowBytes > 0 { // Cubic's, under loss, is far less than the first guess
-		kbps = min(kbps, plan.RateOf(r.WindowBytes, r.LeastRTT))
-	}
+	kbps := min(p.kbps, p.reading.windowKbps(), carried/4, plan.RateOf(mostUnsentBytes, unsentTime+f.wire.Late()))
 	if f.paths++; f.paths > f.liars {
 		f.wanted += kbps
 	}

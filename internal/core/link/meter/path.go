@@ -48,7 +48,8 @@ type Reading struct {
 	RTT, LeastRTT time.Duration // the first is smoothed
 	// Kbps is the rate of delivery over a recent round trip.
 	Kbps plan.Kbps
-	// WindowBytes is the congestion window.
+	// WindowBytes is the congestion window, unless that is BBR's. Others shrink with every loss, and so are often what limits
+	// a path. BBR's only follows what the path has been getting, which says nothing on whose fault that was.
 	WindowBytes int
 	// AllowedKbps is the most that the congestion control would send now, by its window and by its pace.
 	AllowedKbps plan.Kbps
@@ -58,6 +59,14 @@ type Reading struct {
 
 // Pending is the bytes that have been written and are not known to have arrived.
 func (r Reading) Pending() int { return r.Unsent + r.InFlight }
+
+// windowKbps is what the congestion window would carry with no queue in the way.
+func (r Reading) windowKbps() plan.Kbps {
+	if r.WindowBytes == 0 {
+		return plan.Unlimited
+	}
+	return plan.RateOf(r.WindowBytes, r.LeastRTT)
+}
 
 // Path is the flow of bytes to one phone. Set Wire, and call Signal before anything else.
 type Path struct {

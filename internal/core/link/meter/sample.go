@@ -61,12 +61,12 @@ func (p *Path) measure(now time.Duration, r Reading, arrived int) {
 	}
 }
 
-// endSample lowers the rate only on two low samples in a row that the wire does not explain. It explains none unless
-// the path's packets stand in a queue: if loss has made every path slow, there is none. The mean is of the time that a
+// endSample lowers the rate only on two low samples in a row that the wire does not explain. It explains none that is
+// near all that the congestion window allows, as Cubic's is under loss. The mean is of the time that a
 // byte takes, as a forecast needs, so a fade shows at once.
 func (p *Path) endSample(now time.Duration, r Reading) {
 	sample := max(plan.RateOf(p.sampleBytes, p.sampleTime), floorKbps)
-	if kbps := max(sample, min(p.lastSample, p.kbps)); kbps > p.kbps || 2*r.RTT < 3*r.LeastRTT || !p.Wire.explains(kbps) {
+	if kbps := max(sample, min(p.lastSample, p.kbps)); kbps > p.kbps || 5*kbps > 3*r.windowKbps() || !p.Wire.explains(kbps) {
 		weight := min(1, max(float64(p.sampleBytes)/memoryBytes, float64(p.sampleTime)/float64(memoryTime)))
 		p.set(now, plan.Kbps(0.5+1/((1-weight)/float64(p.kbps)+weight/float64(kbps))))
 	}

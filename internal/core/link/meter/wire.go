@@ -93,8 +93,15 @@ func (w *Wire) forget() { w.carried, w.announced = w.pace, w.pace }
 func (w *Wire) Kbps() plan.Kbps { return w.announced }
 
 // Declarable is the link's byte budget, as payload. It fits the pace, with room for one burst in a slot. A link that
-// carries less declares half as much again as it does, or it could never find that it carries more.
-func (w *Wire) Declarable() plan.Kbps { return min(w.pace*98/100, w.Kbps()*3/2) }
+// carries less declares half as much again as it does, or it could never find that it carries more. An overloaded
+// one sends in fewer slots than there are, and needs twice that.
+func (w *Wire) Declarable() plan.Kbps {
+	kbps := w.Kbps() * 3 / 2
+	if w.overloaded {
+		kbps *= 2
+	}
+	return min(w.pace*98/100, kbps)
+}
 
 // Open tells whether the link may write video now.
 func (w *Wire) Open(now time.Duration) bool {
