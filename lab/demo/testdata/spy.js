@@ -16,7 +16,8 @@ window.WebSocket = class extends WebSocket {
     super(url, protocols);
     const greeting = protocols[1].replaceAll("-", "+").replaceAll("_", "/");
     spy.greetings.push(btoa(atob(greeting)));
-    this.note(Uint8Array.from(atob(greeting), (c) => c.charCodeAt(0)));
+    // A dial that fails, as at an expired certificate, has sent nothing.
+    this.addEventListener("open", () => this.note(Uint8Array.from(atob(greeting), (c) => c.charCodeAt(0))));
     this.addEventListener("message", ({ data }) => this.note(data));
   }
   send(data) {
