@@ -1,7 +1,32 @@
 # Checking the promises
 
-The promises were checked five times, each by someone new who wrote none of Kestrel. [docs/promises.md](../docs/promises.md) has the method, and the
-drills of the fifth check. Here are the rest of that check, and the earlier ones.
+The promises were checked six times, each by someone new who wrote none of Kestrel. [docs/promises.md](../docs/promises.md) has the method, and the
+drills of the sixth check. Here are the rest of that check, and the earlier ones.
+
+## The sixth check, at `3b8fb41`
+
+Three of its eleven drills [failed](../docs/promises.md#what-failed), and none was run again. The checker also read these changes to tests:
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestLossCostsRoundTripsAndNoCollapse` (`18e6009`) | Its first draft, never committed, kept the evening's faults and uneven segments, and wasted 6.7% against a bound of 5%. Both were then taken out. | **Looser: the workload was eased after a failure.** It is a fair test of loss alone, and its limits did not move. But the draft's evening still misses the bound, and no test has these bounds for loss and faults together. See below. |
+| `TestCertificatesRunOut` (`3b8fb41`) | It failed on a dial that TLS had refused. The page's spy now notes a greeting when its socket opens, not when it is made. | The old spy was wrong: it counted bytes that never left. The new one is as strict against these links, which answer every greeting with a 101, so a dial that passed TLS would open and be noted. **It proves less than "is shown no ticket"**: the ticket leaves before the socket opens, so a dial that passed TLS and was then refused or given up would go unseen. Only the link's side can show that. |
+| `TestThePlanGoesByWhatTheLinkMeasures` (`47632af`) | A path of 1,500 kbit/s must measure from 1,300 to under 1,550, not 2,000, and the top rung is 1,550, not 4,000. | Stricter. It closes the fault noted below. |
+| The meter's tests | Their readings follow the new fields, and one case is new. | The same bounds. Stricter on a fade, whose rate is no longer handed to the meter. |
+| The roster's tests | A path is measured by draining a backlog, not by handing over a rate. | As strict, but for a stock player's rate, which may be 30,000 to 30,999 where it had to be 30,000. That is **a little looser**. The other test still wants exact rates. |
+| `testdata/sag` | On a wire of 10,000 kbit/s the link offers 9,287, not 9,233, and declares 15,016, not 14,932. | As strict: it is still an exact trace, and the offer is still under the wire's payload. |
+
+The loss test's evening, simulated once each way on this commit. Its bounds are 5% and 1.5 s. No promise broke in any.
+
+| Loss | Faults | Uneven segments | Waste | `wait_p99_s` |
+|---|---|---|---|---|
+| 2% | No | No (the test) | 4.1% | 0.72 |
+| 2% | No | Yes | 4.7% | 0.70 |
+| 2% | Yes | No | **5.4%** | **2.01** |
+| 2% | Yes | Yes (the draft) | **6.5%** | 1.25 |
+| None | Yes | Yes | 4.8% | 1.30 |
+
+So the waste stays under 5% with loss or with faults, and not with both.
 
 ## Tests that were changed between `3fb79de` and `5eb09f1`
 
@@ -9,7 +34,7 @@ Someone who made none of these changes read them all. Five had become looser wit
 
 | Test | Change | Now |
 |---|---|---|
-| `TestThePlanGoesByWhatTheLinkMeasures` | Before it landed it failed, and was widened to take 900 to 4,000 kbit/s for a path of 1,500. | It takes 1,300 to 2,000, which is **still too loose, and hides a fault**. Over ten seeds the meter read 1,451 to 1,899. With a rung of 1,550, the plan granted that rung on each of five seeds. |
+| `TestThePlanGoesByWhatTheLinkMeasures` | Before it landed it failed, and was widened to take 900 to 4,000 kbit/s for a path of 1,500. | It was tightened to 2,000, which still hid a fault: over ten seeds the meter read 1,451 to 1,899, and the plan granted a rung of 1,550 on each of five. `d5a3a86` mended the meter, and the test now takes only 1,300 to under 1,550. |
 | The meter's test of the limit on paths (`27c8bba`) | It left with the old estimator. | It is back with the same phases and bounds, and fails if the limit ignores how far behind the link is. |
 | The simulation's store (`f90c6bb`) | A call waits for a paused leader, which is sound. But a call whose leader died was always dropped. | Such a call may again be carried out late. 300 storms hold and all seven mutants are caught, a grant's age on only 5 of them. |
 | The simulated evenings (`a9bff6a`) | They had 16 seats, not 24. | They have 24, and pass. The test of equal records stays at 30 s. |
@@ -22,7 +47,7 @@ These ask something else than they did, and stand:
 | `TestAnEvening`, where the page follows a grant | It failed on two starved cores, since it forbade any bytes of a second rung, though a late fetch is meant to start again at a lower one. | Stricter on mixed rungs: the played rung's chunks alone must hash to what the decoder got. **Looser on waste**: a needless fall is now seen only in the Go phone, by `TestALowerGrantDoesNotRestartAFetchThatIsOnTime`. |
 | `TestALinkCannotOverruleAnothersReport` | It asks for the true report exactly, of phones that [seal](sealed-reports.md). | Stricter. The old test stays as `TestWithoutSealsALinkCanOnlyAddToAnothersReport`. |
 | The forged reports, in `intake` and `TestAStolenHomeLinkCannotRewriteReports` | They forge a state or a signal, since a report no longer carries a measurement. | As strict. On 21 seeds the honest links kept at least 94% of their bytes and 99% of their shares. |
-| The meter's other tests | They run on a new estimator. | The same bounds. The test of a fade is handed the kernel's rate, so it no longer shows that a rate is found from trains. |
+| The meter's other tests | They run on a new estimator. | The same bounds. The test of a fade was handed the kernel's rate, so for a time it did not show that a rate is found from trains. |
 | `testdata/sag` | On a wire that has sagged to 10,000 kbit/s the link declares 14,902, not 9,095. | What the plan is offered is as before. The byte budget is **no longer under what the wire carries**, by design. |
 | The phone's liars | One spoiled segment and a start of 1 s are allowed, not three and 1.5 s. Two lies keep the three. | Stricter. |
 | The origins' simulation | Unfinished uploads no longer expire, so three mutants became two, and an upload over the limit may be refused. | Stricter on loss: an unfinished replay may push out no other. |
@@ -31,6 +56,10 @@ These ask something else than they did, and stand:
 The rest follow changed code, or add faults and cases.
 
 ## The fifth check, at `3fb79de`
+
+Nine halls of 270 seats, with delay and no loss, held all five promises: `worst-order` and `pile-up` twice each, `second-blow`, `dying-origins` and three of `random-faults`.
+They had 49 failovers, with at most 1.13 s between plans. The wait's p99 was 0.21 to 0.33 s in six, and 1.91 to 2.79 s in three. None of the 41 waits over 1 s was steady, and in 36
+both of the fan's links had a fault. The tapes held 682,563 grants and 121,964 segments. 4,293 chunks came altered, and none played.
 
 Eighteen reproductions of earlier faults, which are not in this repository, were each run once on real processes. Seventeen passed. One failed in its set-up:
 it imitates a wrong clock by editing the dates in saved files, which the checksum now takes for damage. A copy that also mends the checksum passed.
