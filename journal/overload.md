@@ -42,4 +42,7 @@ follows the link's present shares: it only ever rose on the busiest link, so the
 
 **Too eager.** At first a link was overloaded at 16 ms late. On a machine that was half busy links were up to 7 ms late, and some shed bitrate now and then. It is now 32 ms.
 
-SQUEEZE
+**It does not hold yet.** The lowest rung alone needs about all of two cores, so the result follows the machine. With no goal, one drill had 6 long stalls in 60 s and a
+wait p99 of 1.4 s. Three later ones had 4,629 to 6,197 and waits of 35 to 56 s. Unsqueezed, the links then took 4.7 cores where they had taken 3.4, so they had 43% of their need.
+We changed the link between those runs too, and cannot tell the two apart. Once a round of work takes over a second, the link does not recover while the load lasts.
+What is missing is a cheaper link, or turning fans away.

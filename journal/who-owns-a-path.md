@@ -30,7 +30,7 @@ All figures are simulated unless they say otherwise, one run each. The small eve
 | Twelve random nights, the mean | The kernel's | 0.382 | 0.785 | 1.3% |
 | | Our own | 0.398 | 0.782 | 1.9% |
 
-RIVALCPU
+In drills the two took the same CPU on a clean network, side by side (2.22 and 2.16 cores for nine links), on a machine too busy for their waits to count.
 
 We kept the kernel's. Under loss the two wait alike, so the cause was counting the bytes behind a loss, more than having a window.
 Ours wastes more, since bytes that have left cannot be moved. Its collapse in a sag is partly unfair: it was given the other's rules
@@ -90,8 +90,41 @@ moved the wait p99 by 0.02 s. We also tried to give a link two round trips more 
 
 ## What was left
 
-Five of 26 random nights still break promise 5, for 1 to about 150 segments. The large cases are runs of segments at 1.4 times nominal: links are late at every rung,
+Five or six of 26 random nights still break promise 5, for 1 to about 150 segments. The large cases are runs of segments at 1.4 times nominal: links are late at every rung,
 and a late fetch falls straight to the lowest. Four rules for that (hold the floor for longer, settle sooner, fall only for a real gain, fall one rung at a time)
 mended at most one evening each, and none was kept.
 
-RESULTS
+A sag on a lossy network is weak too. With 60 ms and 2% loss, and three links of six sagging for 15 s, the wait p99 was 1.1 to 1.4 s over three seeds, with up to two
+long stalls, and one seed broke promise 5. Paths' rates drift down during the sag, so the link serves ever more of them at once.
+
+## Cubic
+
+With Cubic and 2% loss every path carries about 1 Mbit/s. At first the link took that for a slow wire, since it had guessed 20 for each: the wait p99 was 29 s.
+Now a path that runs at its congestion window is not put down to the wire, and the first 40 s of the same evening wait 2.1 s, with 35 to 41 long stalls, all but one or two in the
+first 15 s. Trusting BBR's window in the same way doubled the wait in a sag on a lossy network, so only other windows count.
+
+## Whole evenings
+
+The drills are of `5eb09f1`, on two seeds, and every promise held. The machines are 21 separate ones with packets of 1,500 bytes, a few commits earlier. The simulation is of `3b8fb41`.
+
+| Evening | Run | Wait p99, s | Quality | Waste |
+|---|---|---|---|---|
+| Rough night: 30 ms, 0.5% | Drill, seed 1 | 0.286 | 0.851 | 0.7% |
+| | Drill, seed 2 | 0.293 | 0.863 | 0.8% |
+| | Simulation | 0.262 | 0.849 | 0.5% |
+| Bad night: 60 ms, 2% | Drill, seed 1 | 0.606 | 0.891 | 1.1% |
+| | Drill, seed 2 | 0.531 | 0.893 | 0.9% |
+| | Separate machines | 0.640 | 0.893 | 1.1% |
+| | Simulation | 0.582 | 0.892 | 0.9% |
+| Tired links | Drill, seed 1 | 0.192 | 0.917 | 0.4% |
+| | Drill, seed 2 | 0.200 | 0.923 | 0.4% |
+| | Simulation | 0.156 | 0.928 | 0.2% |
+| Match night | Simulation | 0.110 | 0.919 | 0.1% |
+
+**The lossy drills did not hold at `3b8fb41`.** The same machine then needed 1.6 to 1.9 times the CPU for the same evenings, and the drill's delay let 19% of packets go over 5 ms late.
+The rough night waited 0.65 s at a quality of 0.685, the bad night 0.81 s at 0.842, and each broke promise 5 for two segments. The two commits then took turns on the rough night's
+first 45 s, twice each, and were alike in CPU and in late packets: `5eb09f1` waited 0.56 and 0.63 s at 0.83 and 0.81, and `3b8fb41` 0.46 and 0.54 s at 0.82 and 0.79.
+So we put it down to the machine. The later commit has yet to be drilled on a quiet one.
+
+**Match night's drill does not hold.** It waited 0.40 s at 0.915 on 32 cores that were 77% busy, with every promise kept. At 84 to 88% busy it waited 2.5, 3.3, 2.0 and 1.9 s,
+at qualities of 0.66 to 0.83, with the crowd held up for seconds. `v0.2.0` was not run beside it, so we do not know whether shedding bitrate makes such a machine better or worse.
