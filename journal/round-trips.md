@@ -53,5 +53,5 @@ answer. At 60 ms a first segment came with 34 kB of duplicates, where it had 10 
   the kernel's window replaced ours, and BBR began to be restarted before its probes. We did not find out which of the two did it.
 - **The link closed every cold connection at once.** An opening runs the pump, which polled the socket before the path's first write,
   found the 101 unacknowledged, and dated that silence from the link's start.
-- **The referee took first segments for steady ones.** A simulated request at the very instant of its tap was rounded down to
+- **An independent judge took first segments for steady ones.** A simulated request at the very instant of its tap was rounded down to
   before it. Simulated fans now act 10 µs after their events.

@@ -100,12 +100,12 @@ long stalls, and one seed broke promise 5. Paths' rates drift down during the sa
 ## Cubic
 
 With Cubic and 2% loss every path carries about 1 Mbit/s. At first the link took that for a slow wire, since it had guessed 20 for each: the wait p99 was 29 s.
-Now a path that runs at its congestion window is not put down to the wire, and the first 40 s of the same evening wait 2.1 s, with 35 to 41 long stalls, all but one or two in the
-first 15 s. Trusting BBR's window in the same way doubled the wait in a sag on a lossy network, so only other windows count.
+Now a path that runs at its congestion window is not put down to the wire, and the first 40 s of the same evening wait 2.1 s, with 35 and 41 long stalls in two drills. In the first, all but one came
+within 15 s. Trusting BBR's window in the same way doubled the wait in a sag on a lossy network, so only other windows count.
 
 ## Whole evenings
 
-The drills are of `5eb09f1`, on two seeds, and every promise held. The machines are 21 separate ones with packets of 1,500 bytes, a few commits earlier. The simulation is of `3b8fb41`.
+The drills are of `5eb09f1` on seed 1 and `18e6009` on seed 2, and every promise held. The machines are 21 separate ones with packets of 1,500 bytes, a few commits earlier. The simulation is of `3b8fb41`.
 
 | Evening | Run | Wait p99, s | Quality | Waste |
 |---|---|---|---|---|
