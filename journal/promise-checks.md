@@ -13,7 +13,7 @@ Three of its eleven drills [failed](../docs/promises.md#what-failed), and none w
 | `TestCertificatesRunOut` (`3b8fb41`) | It failed on a dial that TLS had refused. The page's spy now notes a greeting when its socket opens, not when it is made. | The old spy was wrong: it counted bytes that never left. The new one is as strict against these links, which answer every greeting with a 101, so a dial that passed TLS would open and be noted. **It proves less than "is shown no ticket"**: the ticket leaves before the socket opens, so a dial that passed TLS and was then refused or given up would go unseen. Only the link's side can show that. |
 | `TestThePlanGoesByWhatTheLinkMeasures` (`47632af`) | A path of 1,500 kbit/s must measure from 1,300 to under 1,550, not 2,000, and the top rung is 1,550, not 4,000. | Stricter. It closes the fault noted below. |
 | The meter's tests | Their readings follow the new fields, and one case is new. | The same bounds. Stricter on a fade, whose rate is no longer handed to the meter. |
-| The roster's tests | A path is measured by draining a backlog, not by handing over a rate. | As strict, but for a stock player's rate, which may be 30,000 to 30,999 where it had to be 30,000. That is **a little looser**. The other test still wants exact rates. |
+| The roster's tests | A path is measured by draining a backlog, not by handing over a rate. | As strict, but for a stock player's rate, which may be 30,000 to 30,999 where it had to be 30,000. That is **a little looser**. The other test still wants exact rates, and this one now does again. |
 | `testdata/sag` | On a wire of 10,000 kbit/s the link offers 9,287, not 9,233, and declares 15,016, not 14,932. | As strict: it is still an exact trace, and the offer is still under the wire's payload. |
 
 The loss test's evening, simulated once each way on this commit. Its bounds are 5% and 1.5 s. No promise broke in any.

@@ -44,10 +44,12 @@ func TestALinkShowsATicketForAsLongAsItsViewerIsThere(t *testing.T) {
 
 // measure has a backlog drain from a path for a second at a rate above its estimate, which is enough to be believed in full.
 func (b *bench) measure(p *Path, kbps plan.Kbps) {
-	b.Polled(b.now, p, meter.Reading{Choked: true}) // which ends any earlier spell
-	p.meter.Wrote(b.now, kbps.Bytes(time.Second)+2)
-	b.Polled(b.now-time.Second, p, meter.Reading{Unsent: kbps.Bytes(time.Second) + 1})
-	b.Polled(b.now, p, meter.Reading{Unsent: 1})
+	for range 3 { // the first sample has what was left of earlier bytes, and it takes two to undo that
+		b.Polled(b.now, p, meter.Reading{Choked: true}) // which ends any earlier spell
+		p.meter.Wrote(b.now, kbps.Bytes(time.Second)+2)
+		b.Polled(b.now-time.Second, p, meter.Reading{Unsent: kbps.Bytes(time.Second) + 1})
+		b.Polled(b.now, p, meter.Reading{Unsent: 1})
+	}
 }
 
 func TestTheRosterHasWhatWasMeasuredAndNoGuess(t *testing.T) {
@@ -79,11 +81,11 @@ func TestAStockPlayersMeasurementOutlastsItsDownload(t *testing.T) {
 		e := &ear{bench: b}
 		e.path, _ = b.Download(b.now, 1, media.Ref{Feed: "main"}, Hints{}, e)
 		b.wait(plan.Slot)
-		if b.now > plan.Slot && b.Roster(b.now)[1].Kbps/1000 != 30 {
+		if b.now > plan.Slot && b.Roster(b.now)[1].Kbps != 30_000 {
 			t.Errorf("during its next download the roster is %v", b.Roster(b.now))
 		}
 		b.measure(e.path, 30_000)
-		if e.leave(); b.Roster(b.now)[1].Kbps/1000 != 30 {
+		if e.leave(); b.Roster(b.now)[1].Kbps != 30_000 {
 			t.Errorf("after a download the roster is %v", b.Roster(b.now))
 		}
 	}
