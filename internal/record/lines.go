@@ -1,6 +1,7 @@
 package record
 
 import (
+	"math"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/link/ledger"
@@ -12,6 +13,8 @@ type Start struct {
 	T float64 `json:"t"`
 	// Delayed says that the links' delay, jitter and loss were applied.
 	Delayed bool `json:"delayed"`
+	// Filming has, for each live feed, when its camera began on segment 0. A run that writes Part records needs it.
+	Filming map[string]float64 `json:"filming,omitempty"`
 	// CongestionControl is what the links' connections to phones used, where the runner could see them.
 	CongestionControl string `json:"congestion_control,omitempty"`
 	// HostilePercent of the viewers were replaced by hostile phones.
@@ -54,6 +57,16 @@ type Published struct {
 
 // Ev implements Line.
 func (Published) Ev() string { return "published" }
+
+// Part says that an origin may now send one of a segment's parts. Bytes and SHA256 are of the segment up to that
+// part's end. Parts count from 0, and the last has no such record, since Published says the same.
+type Part struct {
+	Published
+	Part int `json:"part"`
+}
+
+// Ev implements Line.
+func (Part) Ev() string { return "part" }
 
 // Takeover names a new leader, and the newest plan that it read back from the store.
 type Takeover struct {
@@ -134,7 +147,8 @@ type Accepted struct {
 // Ev implements Line.
 func (Accepted) Ev() string { return "accepted" }
 
-// Segment says that a segment began to play.
+// Segment says that a segment began to play. A viewer that plays only whole segments gives Done and Played. One that
+// plays part by part gives Parts instead, and then Bytes, SHA256 and Links are of those parts alone.
 type Segment struct {
 	Viewer      plan.ViewerID  `json:"viewer"`
 	Watch       int            `json:"watch"`
@@ -144,8 +158,9 @@ type Segment struct {
 	Bytes       int            `json:"bytes"`
 	SHA256      string         `json:"sha256"`
 	Requested   float64        `json:"requested"`
-	Done        float64        `json:"done"`
-	Played      float64        `json:"played"`
+	Done        float64        `json:"done,omitempty"`
+	Played      float64        `json:"played,omitempty"`
+	Parts       []PartTimes    `json:"parts,omitempty"`
 	Epoch       plan.Epoch     `json:"epoch"`
 	Slot        uint64         `json:"slot"`
 	GrantedRung plan.Rung      `json:"granted_rung"`
@@ -155,6 +170,15 @@ type Segment struct {
 
 // Ev implements Line.
 func (Segment) Ev() string { return "segment" }
+
+// PartTimes is when a part was whole and checked, and when it began to play, in ms after its segment's Requested.
+type PartTimes [2]float64
+
+// AddPart notes that the segment's next part began to play. Both times are Unix seconds, and Requested must be set.
+func (g *Segment) AddPart(done, played float64) {
+	afterMs := func(t float64) float64 { return math.Round((t-g.Requested)*1e5) / 100 }
+	g.Parts = append(g.Parts, PartTimes{afterMs(done), afterMs(played)})
+}
 
 // Baseline marks a run with no controller, in which stock players chose their own bitrate.
 type Baseline struct {
