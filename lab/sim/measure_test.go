@@ -11,10 +11,35 @@ import (
 
 // Each fan's one path carries 1.5 Mbit/s. One phone has no signal, and the other reads ten times too much. So only the
 // link's measurements can keep the plan off the top rung, and controllers that have all started again must be told them anew.
+//
+// The meter's readings scatter by about a tenth, which is more than the top rung's margin. So it is the median of a dozen
+// evenings that must keep off that rung, at each of the three moments.
 func TestThePlanGoesByWhatTheLinkMeasures(t *testing.T) {
 	t.Parallel()
+	const topKbps = 1550
+	readings := map[float64][]reading{}
+	for seed := range uint64(12) {
+		measureTwoSlowPaths(t, seed+1, topKbps, func(second float64, r reading) { readings[second] = append(readings[second], r) })
+	}
+	for second, all := range readings {
+		slices.SortFunc(all, func(a, b reading) int { return cmp.Compare(a.kbps, b.kbps) })
+		least, median, most := all[0].kbps, all[len(all)/2].kbps, all[len(all)-1].kbps
+		wrongRung := slices.ContainsFunc(all, func(r reading) bool { return r.kbps < topKbps && r.rung > 1 })
+		if median < 1300 || median >= topKbps || least < 1000 || most > 1700 || wrongRung {
+			t.Errorf("at %v s the paths' rates and the viewers' rungs are %v", second, all)
+		}
+	}
+}
+
+// reading is what the leader takes a viewer's path to carry, and the rung that it grants.
+type reading struct {
+	kbps plan.Kbps
+	rung plan.Rung
+}
+
+func measureTwoSlowPaths(t *testing.T, seed uint64, topKbps plan.Kbps, note func(second float64, r reading)) {
 	s := &scenario.Scenario{
-		DurationS: 30, Ladder: plan.Ladder{400, 900, 1550}, SizeFactors: []float64{1}, Origins: 1, Controllers: 3,
+		DurationS: 30, Ladder: plan.Ladder{400, 900, topKbps}, SizeFactors: []float64{1}, Origins: 1, Controllers: 3,
 		Feeds: []scenario.Feed{{ID: "main", Kind: scenario.Live}},
 		Links: []scenario.Link{{ID: "L0", Kbps: 100_000, DelayMs: 2}},
 	}
@@ -25,16 +50,14 @@ func TestThePlanGoesByWhatTheLinkMeasures(t *testing.T) {
 	for i := range s.Controllers {
 		s.Events = append(s.Events, scenario.Event{AtS: 15, Do: scenario.Kill, Node: scenario.ControllerName(i), ForS: 1})
 	}
-	w := newWorld(s, 1, storm{}, "")
+	w := newWorld(s, seed, storm{}, "")
 	var epochs []plan.Epoch
 	for _, second := range []float64{14, 19, 29} {
 		w.at(second, func() {
 			leader := slices.MaxFunc(w.controllers, func(a, b *controller) int { return cmp.Compare(a.draft.ID.Epoch, b.draft.ID.Epoch) })
 			epochs = append(epochs, leader.draft.ID.Epoch)
 			for i, r := range leader.reports {
-				if kbps, g := r.Paths[0].MeasuredKbps, leader.draft.Grants[i]; kbps < 1300 || kbps >= s.Ladder[2] || g.Rung > 1 {
-					t.Errorf("at %v s viewer %d is taken to carry %d kbit/s, and has rung %d", second, r.Viewer, kbps, g.Rung)
-				}
+				note(second, reading{r.Paths[0].MeasuredKbps, leader.draft.Grants[i].Rung})
 			}
 			if len(leader.reports) != 2 {
 				t.Errorf("at %v s the plan is made from %v", second, leader.reports)

@@ -67,6 +67,54 @@ func TestAPathKeepsToItsCeiling(t *testing.T) {
 	}
 }
 
+// Bursts of frames are written with pauses between them, in which a shaper would save up. Every run of frames is timed
+// from the writing of its first.
+func TestNoRunOfBytesComesFasterThanTheCeiling(t *testing.T) {
+	const graceBytes, frames = 4 << 10, 300
+	for _, weather := range []Weather{{}, {RoundTrip: 8 * ms}, {RoundTrip: 30 * ms, Jitter: 10 * ms, Loss: 0.02}} {
+		for _, ceiling := range []plan.Kbps{400, 1500, 10_000, 100_000} {
+			w := newWire(300_000, weather)
+			c := dial(t, w, ceiling)
+			var written [frames]time.Duration
+			var ends [frames + 1]int
+			for i := range frames {
+				if i%3 == 0 {
+					w.clock.RunUntil(w.clock.Now + ceiling.Time(w.random.IntN(100_000)))
+				}
+				bytes := 1 + w.random.IntN(20_000)
+				written[i], ends[i+1] = w.clock.Now, ends[i]+bytes
+				c.link.Write(i, bytes)
+			}
+			w.clock.RunUntil(w.clock.Now + time.Minute)
+			gift := 0
+			for first := range frames {
+				for last := first; last < frames; last++ {
+					gift = max(gift, ends[last+1]-ends[first]-ceiling.Bytes(c.atPhone.at[last]-written[first]))
+				}
+			}
+			if gift > graceBytes {
+				t.Errorf("at %d kbit/s in %+v, a run was %d bytes ahead of the ceiling", ceiling, weather, gift)
+			}
+		}
+	}
+}
+
+func TestFramesInOneTrainComeEachAtItsOwnTimeAndBeforeAReset(t *testing.T) {
+	w := newWire(300_000, Weather{RoundTrip: 8 * ms})
+	c := dial(t, w, 5000)
+	c.link.pumping = true // so that the three share a train
+	c.link.Write(0, 100)
+	c.link.Write(1, 6000)
+	c.link.pumping = false
+	c.link.Write(2, 6000)
+	w.clock.After(ms, func() { c.link.peer.arrive(packet{segment: reset}) })
+	w.clock.RunUntil(time.Second)
+	// 6,000 bytes take 10 ms, and the packet of grace is 2.4 ms.
+	if at := c.atPhone.at; len(at) != 3 || at[0] > ms || (at[1]-8*ms).Abs() > ms || (at[2]-18*ms).Abs() > ms || !c.atPhone.reset {
+		t.Errorf("the frames came at %v; reset: %v", at, c.atPhone.reset)
+	}
+}
+
 // BBR's shares of a full wire are uneven, so this asks only that nobody starves.
 func TestBusyPathsFillTheWireAndNoMore(t *testing.T) {
 	w := newWire(60_000, Weather{RoundTrip: 4 * ms})

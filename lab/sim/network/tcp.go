@@ -82,12 +82,13 @@ const (
 type frame struct {
 	value any
 	end   int
+	due   time.Duration // when it may be handed over, once it is whole
 }
 
 type segment struct {
 	end, bytes                   int
-	order                        int // counts transmissions
-	sentAt                       time.Duration
+	order                        int           // counts transmissions
+	sentAt, due                  time.Duration // due is that of the packet that arrived
 	mark                         mark
 	arrived, acked, lost, resent bool
 }
@@ -99,6 +100,11 @@ type receiver struct {
 	heardAt  time.Duration
 	chatty   bool // it answers what it hears, so acknowledgements wait for an answer to ride on
 	ackTimer vtime.Timer
+
+	// The first held of the peer's frames are whole, and wait for the path's clock. All are due by wholeAt.
+	held      int
+	wholeAt   time.Duration
+	holdTimer vtime.Timer
 }
 
 // Dial makes a connection. The caller sets the handlers, and writes the handshake as frames.
@@ -108,6 +114,7 @@ func (p *Path) Dial() (phone, link *Socket) {
 		s, clock := &pair[i], p.wire.clock
 		s.path, s.clock, s.peer, s.bbr = p, clock, &pair[1-i], newBBR(p.wire.random)
 		s.pacer, s.lossTimer = vtime.Timer{Clock: clock, Do: s.pump}, vtime.Timer{Clock: clock, Do: func() { s.alarm(s) }}
+		s.holdTimer = vtime.Timer{Clock: clock, Do: s.handOver}
 		s.ackTimer = vtime.Timer{Clock: clock, Do: func() {
 			s.chatty = false
 			s.output(none, 0)
@@ -126,7 +133,7 @@ func (s *Socket) Write(value any, bytes int) {
 	}
 	s.chatty = s.chatty || s.clock.Now < s.heardAt+ackDelay
 	s.written += bytes
-	s.frames.push(frame{value, s.written})
+	s.frames.push(frame{value: value, end: s.written})
 	s.pump()
 }
 
@@ -366,6 +373,8 @@ func (s *Socket) measure(rtt time.Duration) {
 
 func (s *Socket) arrive(k packet) {
 	switch {
+	case k.segment == reset && !s.closed && s.held > 0: // it does not overtake what was sent before it
+		s.clock.At(s.wholeAt+vtime.Tick, vtime.Func(func() { s.arrive(packet{segment: reset}) }))
 	case k.segment == reset && !s.closed:
 		s.shut()
 		s.Handler.Reset()
@@ -388,22 +397,45 @@ func (s *Socket) receive(k packet) {
 	s.heardAt, s.unacked = s.clock.Now, s.unacked+k.bytes
 	inOrder := k.segment == s.next && s.arrived == s.next
 	if i := k.segment - from.first; i >= 0 && !from.segments.at(i).arrived {
-		from.segments.at(i).arrived = true
+		from.segments.at(i).arrived, from.segments.at(i).due = true, k.due
 		from.arrivals.push(k.segment)
 		s.arrived++
 	}
-	whole := 0
 	for ; s.next-from.first < from.segments.len() && from.segments.at(s.next-from.first).arrived; s.next++ {
-		whole = from.segments.at(s.next - from.first).end
+		s.complete(from.segments.at(s.next - from.first))
 	}
-	for from.frames.len() > 0 && from.frames.at(0).end <= whole && !s.closed {
-		s.Handler.Received(from.frames.pop().value)
-	}
+	s.handOver()
 	switch {
 	case s.closed || s.unacked == 0: // the acknowledgement has left with an answer
 	case !inOrder || s.unacked > packetBytes || k.bytes < packetBytes && !s.chatty:
 		s.output(none, 0)
 	case !s.ackTimer.IsSet():
 		s.ackTimer.Set(s.clock.Now + ackDelay)
+	}
+}
+
+// complete dates the frames that end in the next segment of the stream.
+func (s *Socket) complete(g *segment) {
+	frames := &s.peer.frames
+	for ; s.held < frames.len() && frames.at(s.held).end <= g.end; s.held++ {
+		f := frames.at(s.held)
+		f.due = g.due
+		if ceiling := s.path.Kbps; f.end < g.end && ceiling > 0 {
+			f.due -= ceiling.Time(g.end - f.end)
+		}
+		f.due = max(f.due, s.wholeAt)
+	}
+	s.wholeAt = max(s.wholeAt, g.due)
+}
+
+// handOver gives the program the frames that are due.
+func (s *Socket) handOver() {
+	for frames := &s.peer.frames; s.held > 0 && !s.closed; {
+		if due := frames.at(0).due; due > s.clock.Now {
+			s.holdTimer.Set(due)
+			return
+		}
+		s.held--
+		s.Handler.Received(frames.pop().value)
 	}
 }

@@ -4,6 +4,10 @@
 // wire, which busy paths share equally, and arrive as they leave. The whole round trip is put on the packets from the
 // phone. Either kind may be lost. Over that runs TCP as Linux has it (tcp.go), with BBR (bbr.go).
 //
+// To save events, packets leave in trains, and a whole train at once would be a gift to a slow path. So each path has a
+// clock that runs at its ceiling. TCP takes a train as it leaves, but the phone's program is handed no frame until that
+// clock is within one packet of the frame's end.
+//
 // No bytes are carried. A connection takes frames, each a value and a length, and hands them over whole and in order.
 package network
 
@@ -72,8 +76,9 @@ type Path struct {
 
 	wire      *Wire
 	freeAt    time.Duration
-	down      fifo[packet] // while this is not empty, the path waits for the wire or for its own timer
-	turn      int          // bytes left of its turn
+	passedAt  time.Duration // the path's clock: when all that has left would have passed at the ceiling
+	down      fifo[packet]  // while this is not empty, the path waits for the wire or for its own timer
+	turn      int           // bytes left of its turn
 	downTimer vtime.Timer
 	up        fifo[packet]
 	upTimer   vtime.Timer
@@ -92,7 +97,8 @@ type packet struct {
 	segment int // its number in the sender's stream; none or reset if it has no payload
 	bytes   int // of payload
 	acks    int // how many of the other side's segments had arrived when it was made
-	due     time.Duration
+	// due is when it arrives, if it is from a phone. If it is to one, it is when the program may see its last byte.
+	due time.Duration
 }
 
 const none, reset = -1, -2
@@ -145,6 +151,13 @@ func (p *Path) awaitWire() {
 	p.wire.drain()
 }
 
+// pass charges the path for a train of so many bytes on the wire, and returns when its last packet begins to pass.
+func (p *Path) pass(now time.Duration, bytes int) time.Duration {
+	takes := p.Kbps.Time(bytes)
+	p.freeAt, p.passedAt = max(p.freeAt, now-pathBurst)+takes, max(p.passedAt, now)+takes
+	return p.passedAt - p.Kbps.Time(packetBytes+headerBytes)
+}
+
 func (w *Wire) drain() {
 	if w.draining {
 		return
@@ -155,7 +168,8 @@ func (w *Wire) drain() {
 		k, dark := p.down.pop(), p.dark()
 		if cost := k.bytes + packets(k.bytes)*headerBytes; !dark {
 			w.SentBytes, p.turn = w.SentBytes+int64(cost), p.turn-cost
-			w.freeAt, p.freeAt = max(w.freeAt, now-wireBurst)+w.Kbps.Time(cost), max(p.freeAt, now-pathBurst)+p.Kbps.Time(cost)
+			w.freeAt = max(w.freeAt, now-wireBurst) + w.Kbps.Time(cost)
+			k.due = p.pass(now, cost)
 		}
 		if p.down.len() == 0 {
 			w.waiting.pop()
