@@ -98,8 +98,8 @@ func (v *Verdict) checkExpiry() {
 		if g.Rung == 0 {
 			continue
 		}
-		say := func() string { return describe(g) }
-		p := v.acked[grantOf(g)]
+		say := g.String
+		p := v.acked[g.grant()]
 		v.require(p != nil && g.Rung <= g.GrantedRung, expiry, "a segment is within its grant", say)
 		v.require(p == nil || g.Requested >= p.T-skewS && g.Requested <= p.T+4*slotS+skewS, expiry, "a grant holds for 4 slots from its plan", say)
 	}
@@ -142,13 +142,13 @@ func (v *Verdict) checkWholePlans() {
 
 	var followed, bytes float64
 	for _, g := range v.played {
-		p, ok := whole[grantOf(g)]
+		p, ok := whole[g.grant()]
 		if !ok {
 			continue
 		}
 		grant := p.grants[g.Viewer]
 		v.require(g.GrantedRung == grant.Rung, expiry, "the grant in hand is the plan's",
-			func() string { return fmt.Sprintf("%s; the plan gave rung %d", describe(g), grant.Rung) })
+			func() string { return fmt.Sprintf("%v; the plan gave rung %d", g, grant.Rung) })
 		bytes += float64(g.Bytes)
 		for link, kept := range g.Links {
 			followed += min(float64(kept), float64(g.Bytes)*over(int(grant.SplitKbps[link]), int(total(grant))))

@@ -5,12 +5,20 @@ import (
 	"math"
 	"slices"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/record"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 )
 
 // What a shaper may let through at once, on a whole link and on one path.
 const burstBytes, pathBurstBytes = 128 << 10, 24 << 10
+
+// partsBurstBytes is all that a path may add to a run of parts. A shaper's burst would bring most of a viewing's first
+// part for nothing, so an emulated phone that plays part by part has to hold it back.
+const partsBurstBytes = 4 << 10
+
+// ceilingSlack is how far over its ceiling a path may seem to be.
+const ceilingSlack = 1.1
 
 // checkEmulation looks for signs that the evening was easier than its scenario.
 func (v *Verdict) checkEmulation() {
@@ -20,15 +28,7 @@ func (v *Verdict) checkEmulation() {
 		}
 	}
 	for w, g := range v.played {
-		for link, bytes := range g.Links {
-			if bytes <= 0 {
-				continue
-			}
-			say := func() string { return link + " in " + describe(g) }
-			ceiling := v.peakCeiling(w.Viewer, link, g.Requested-lagS, g.Done)
-			v.require(ceiling > 0 && float64(bytes) <= 1.1*bytesAt(ceiling, g.Done-g.Requested)+pathBurstBytes, fairPlay, "a path is held to its ceiling", say)
-			v.require(!v.deadThrough(link, g.Requested-lagS, g.Done+skewS), fairPlay, "a dead link carries nothing", say)
-		}
+		v.checkPaths(w.Viewer, g)
 	}
 	v.checkWires()
 	if v.Measures["delayed"] = 0; v.run.starts[0].Delayed {
@@ -37,7 +37,62 @@ func (v *Verdict) checkEmulation() {
 	}
 }
 
-// checkRoundTrips catches a run that claims a delay which its phones did not have. A viewing's first segment takes a
+// pathUse is what a path brought of one segment, and the most that it could carry meanwhile.
+type pathUse struct {
+	keptBytes float64
+	ceiling   plan.Kbps
+}
+
+func (p pathUse) mostBytes(seconds float64) float64 {
+	return ceilingSlack * bytesAt(p.ceiling, seconds)
+}
+
+// checkPaths holds what each link brought of a segment to what the viewer's path to it allowed.
+func (v *Verdict) checkPaths(viewer int, g *segment) {
+	arrived, paths := g.arrived(), make([]pathUse, 0, 4)
+	for link, bytes := range g.Links {
+		if bytes <= 0 {
+			continue
+		}
+		say := func() string { return link + " in " + g.String() }
+		path := pathUse{float64(bytes), v.peakCeiling(viewer, link, g.Requested-lagS, arrived)}
+		v.require(path.ceiling > 0 && path.keptBytes <= path.mostBytes(arrived-g.Requested)+pathBurstBytes, fairPlay, "a path is held to its ceiling", say)
+		v.require(!v.deadThrough(link, g.Requested-lagS, arrived+skewS), fairPlay, "a dead link carries nothing", say)
+		paths = append(paths, path)
+	}
+	if g.inParts() {
+		first, last, found := v.tooFast(g, paths)
+		v.require(!found, fairPlay, "no run of parts comes faster than its paths allow",
+			func() string { return fmt.Sprintf("parts %d to %d of %v", first, last, g) })
+	}
+}
+
+// tooFast finds consecutive parts that the paths could not have brought in the time from the request, or from when
+// the first of them was published, until all were done. The record does not say which path brought which part, so each
+// is credited with all that it could have.
+func (v *Verdict) tooFast(g *segment, paths []pathUse) (first, last int, found bool) {
+	var offsets [scenario.Parts + 1]int // of each part in the segment
+	for part := range g.parts() {
+		offsets[part+1] = v.s.PartsBytes(g.Seq, g.Rung, part+1)
+	}
+	appeared := v.appeared[g.feedSeq()]
+	for first := range g.parts() {
+		began, tookS := max(g.Requested, appeared.of(first)-skewS), 0.0
+		for last := first; last < g.parts(); last++ {
+			tookS = max(tookS, g.doneAt(last)-began)
+			unexplained := float64(offsets[last+1] - offsets[first] - 2*paddingBytes)
+			for _, path := range paths {
+				unexplained -= min(path.keptBytes, path.mostBytes(tookS)+partsBurstBytes)
+			}
+			if unexplained > 0 {
+				return first, last, true
+			}
+		}
+	}
+	return 0, 0, false
+}
+
+// checkRoundTrips catches a run that claims a delay which its phones did not have. A viewing's first part takes a
 // round trip to the nearest link that served it, and a cold viewer needs one more to connect.
 func (v *Verdict) checkRoundTrips() {
 	for i, w := range v.viewings {
@@ -54,8 +109,8 @@ func (v *Verdict) checkRoundTrips() {
 		if firstTap := i == 0 || v.viewings[i-1].Viewer != w.Viewer; firstTap && v.s.Viewers[w.Viewer].Cold {
 			earliest = max(earliest, w.TapS+2*roundTripS)
 		}
-		v.require(g.Done >= earliest-0.001, fairPlay, "a request takes its round trip",
-			func() string { return fmt.Sprintf("%s; it could not be done before %.3f s", describe(g), earliest) })
+		v.require(g.doneAt(0) >= earliest-0.001, fairPlay, "a request takes its round trip",
+			func() string { return fmt.Sprintf("%v; its first part could not be done before %.3f s", g, earliest) })
 	}
 }
 
@@ -89,7 +144,8 @@ func (v *Verdict) checkFault(event int) {
 		stopped := func(node string, t float64) bool { return node == victim && spans(e, t-lagS, t+skewS) }
 		wrote := slices.ContainsFunc(v.run.plans, func(l record.Plan) bool { return stopped(l.Node, l.T) }) ||
 			slices.ContainsFunc(v.run.slots, func(l record.Slot) bool { return stopped(l.Link, l.T) }) ||
-			slices.ContainsFunc(v.run.published, func(l record.Published) bool { return stopped(l.Node, l.T) })
+			slices.ContainsFunc(v.run.published, func(l record.Published) bool { return stopped(l.Node, l.T) }) ||
+			slices.ContainsFunc(v.run.parts, func(l record.Part) bool { return stopped(l.Node, l.T) })
 		v.require(!wrote, fairPlay, "a stopped node writes nothing", say)
 	}
 	const enoughS = 3

@@ -1,47 +1,15 @@
 package judge
 
 import (
-	"cmp"
 	"fmt"
-	"maps"
 	"math"
-	"slices"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
-	"github.com/kestrel-fabric/kestrel/internal/record"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 )
 
-type feedSeq struct {
-	feed string
-	seq  int
-}
-
-type segmentName struct {
-	feedSeq
-	rung plan.Rung
-}
-
-func (n segmentName) String() string { return fmt.Sprintf("%s seq %d rung %d", n.feed, n.seq, n.rung) }
-
-func nameOf(g *record.Segment) segmentName { return segmentName{feedSeq{g.Feed, g.Seq}, g.Rung} }
-
-func describe(g *record.Segment) string {
-	return fmt.Sprintf("viewer %d, %v: asked %.3f s, done %.3f s, played %.3f s, grant %v of rung %d, %d bytes from %v",
-		g.Viewer, nameOf(g), g.Requested, g.Done, g.Played, grantOf(g), g.GrantedRung, g.Bytes, g.Links)
-}
-
-func grantOf(g *record.Segment) plan.ID { return plan.ID{Epoch: g.Epoch, Slot: g.Slot} }
-
-// viewing is one of the scenario's viewings, with what played in it. A replay's EndS is when it really ended.
-type viewing struct {
-	scenario.Viewing
-	segments []*record.Segment
-	waitS    float64
-}
-
 // played yields every segment that played within its viewing.
-func (v *Verdict) played(yield func(*viewing, *record.Segment) bool) {
+func (v *Verdict) played(yield func(*viewing, *segment) bool) {
 	for i := range v.viewings {
 		for _, g := range v.viewings[i].segments {
 			if !yield(&v.viewings[i], g) {
@@ -51,81 +19,21 @@ func (v *Verdict) played(yield func(*viewing, *record.Segment) bool) {
 	}
 }
 
-func (v *Verdict) readOrigins() {
-	v.origin, v.appeared = map[segmentName]*record.Published{}, map[feedSeq]float64{}
-	owners := map[string]segmentName{}
-	for i := range v.run.published {
-		p := &v.run.published[i]
-		name := segmentName{feedSeq{p.Feed, p.Seq}, p.Rung}
-		say := func() string { return fmt.Sprintf("%s published %v at %.2f s, %d bytes", p.Node, name, p.T, p.Bytes) }
-		known := p.Seq >= 0 && p.Rung >= 0 && p.Rung <= v.s.Ladder.Top()
-		if v.require(known, fairPlay, "records fit the scenario", say); !known {
-			continue
-		}
-		other, again := v.origin[name]
-		v.require(!again || other.SHA256 == p.SHA256, integrity, "origins agree", say)
-		owner, used := owners[p.SHA256]
-		v.require(!used || owner == name || v.Baseline != "", fairPlay, "a segment has content of its own", say)
-		v.require(math.Abs(float64(p.Bytes-v.s.SegmentBytes(p.Seq, p.Rung))) <= 1, fairPlay, "a segment has its size", say)
-		v.origin[name], owners[p.SHA256] = p, name
-
-		if _, ok := v.appeared[name.feedSeq]; ok {
-			continue
-		}
-		v.appeared[name.feedSeq] = p.T
-		feed, _ := v.s.Feed(p.Feed)
-		v.require(feed.ReadyS == 0 || p.T >= feed.ReadyS-skewS, fairPlay, "a replay exists only once it is ready", say)
-	}
-}
-
-// dateFilming dates each live feed by the segment that was published the most promptly during the evening, and holds
-// the others to that. So a late origin cannot make the screens seem nearer to the camera.
-func (v *Verdict) dateFilming() {
-	v.filming = map[string]float64{}
-	for name, at := range v.appeared {
-		began := at - segmentS*float64(name.seq+1)
-		if earliest, dated := v.filming[name.feed]; at >= 0 && (!dated || began < earliest) {
-			v.filming[name.feed] = began
-		}
-	}
-	for _, name := range slices.SortedFunc(maps.Keys(v.appeared), func(a, b feedSeq) int {
-		return cmp.Or(cmp.Compare(a.seq, b.seq), cmp.Compare(a.feed, b.feed))
-	}) {
-		const earlyS = 0.05
-		at, due := v.appeared[name], v.filmed(name)+segmentS
-		feed, _ := v.s.Feed(name.feed)
-		onTime := (due < 0 || at >= due-earlyS) && (at < 0 || at <= due+lagS)
-		v.require(onTime || feed.Kind != scenario.Live, fairPlay, "a live feed publishes as it is filmed",
-			func() string {
-				return fmt.Sprintf("%s seq %d was due at %.2f s, and came at %.2f s", name.feed, name.seq, due, at)
-			})
-	}
-}
-
-// filmed is when a live feed's camera began on a segment.
-func (v *Verdict) filmed(name feedSeq) float64 {
-	return v.filming[name.feed] + segmentS*float64(name.seq)
-}
-
 func (v *Verdict) readViewings() {
 	v.viewings = make([]viewing, len(v.s.Viewings()))
 	byTap := map[int]*viewing{}
 	for i, w := range v.s.Viewings() {
-		v.viewings[i].Viewing, byTap[w.Event] = w, &v.viewings[i]
+		v.viewings[i], byTap[w.Event] = newViewing(w), &v.viewings[i]
 	}
 	for i := range v.run.segments {
-		g := &v.run.segments[i]
+		g := (*segment)(&v.run.segments[i])
 		w := byTap[g.Watch]
-		known := w != nil && plan.ViewerID(w.Viewer) == g.Viewer && w.Feed.ID == g.Feed && g.Rung >= 0 && g.Rung <= v.s.MaxRung(w.Viewer) &&
-			g.Seq >= 0 && min(g.Requested, g.Played) >= w.TapS-lagS
-		v.require(known, fairPlay, "records fit the scenario", func() string { return describe(g) })
-		if !known || g.Played >= w.EndS {
-			continue
-		}
-		v.checkPlay(w, g)
-		w.segments = append(w.segments, g)
-		if w.Feed.Kind == scenario.Replay && g.Seq == w.Feed.Segments-1 {
-			w.EndS = min(w.EndS, g.Played+segmentS)
+		known := w != nil && v.fits(w, g)
+		v.require(known, fairPlay, "records fit the scenario", g.String)
+		if known && g.playedAt(0) < w.EndS {
+			v.checkSegment(w, g)
+			v.checkParts(w, g)
+			w.play(g)
 		}
 	}
 	for i := range v.viewings {
@@ -133,33 +41,61 @@ func (v *Verdict) readViewings() {
 		if v.hostile(*w) && w.Feed.Kind == scenario.Replay { // as if it had played
 			w.EndS = min(w.EndS, w.TapS+float64(w.Feed.Segments)*segmentS)
 		}
+		w.end()
 		v.viewedS += w.EndS - w.TapS
 	}
 }
 
-// checkPlay holds a viewing's next segment to the rules of play.
-func (v *Verdict) checkPlay(w *viewing, g *record.Segment) {
-	say := func() string { return fmt.Sprintf("%s; tapped %.3f s", describe(g), w.TapS) }
+// fits tells whether the segment can be one of this viewing's at all.
+func (v *Verdict) fits(w *viewing, g *segment) bool {
+	return g.Viewer == plan.ViewerID(w.Viewer) && g.Feed == w.Feed.ID && g.Seq >= 0 && g.Rung >= 0 && g.Rung <= v.s.MaxRung(w.Viewer) &&
+		g.parts() <= scenario.Parts && min(g.Requested, g.playedAt(0)) >= w.TapS-lagS
+}
+
+// checkSegment holds a viewing's next segment to the rules on which one it may be, and when it may be asked for.
+func (v *Verdict) checkSegment(w *viewing, g *segment) {
+	say := func() string { return fmt.Sprintf("%v; tapped %.3f s", g, w.TapS) }
 	v.require(g.Requested >= w.TapS-skewS, fairPlay, "a segment is asked for after the tap", say)
-	v.require(g.Done >= g.Requested && g.Done >= v.appeared[feedSeq{g.Feed, g.Seq}]-skewS && g.Played >= g.Done-roundingS,
-		fairPlay, "a segment is published, asked for and done before it plays", say)
-	v.require(g.Played <= g.Done+bufferS+skewS, fairPlay, "a buffer holds 6 s at most", say)
+	// A phone that could date its request as early as it liked could also excuse any rung by an old grant.
+	v.require(g.playedAt(0)-g.Requested <= requestS+w.waitedBy(g.playedAt(0)), fairPlay, "a segment is asked for at most 10 s before it plays", say)
+
+	last := w.last()
 	if w.Feed.Kind == scenario.Replay {
-		next := 0
-		if n := len(w.segments); n > 0 {
-			next = w.segments[n-1].Seq + 1
-		}
-		v.require(g.Seq == next, fairPlay, "a replay plays in order", say)
-	} else {
-		v.require(g.Requested >= v.filmed(feedSeq{g.Feed, g.Seq})-segmentS, fairPlay, "a segment is asked for at most 2 s before its filming", say)
+		inOrder := last == nil && g.Seq == 0 || last != nil && last.finished() && g.Seq == last.Seq+1
+		v.require(inOrder, fairPlay, "a replay plays in order", say)
+		return
 	}
-	if n := len(w.segments); n > 0 {
-		last := w.segments[n-1]
-		v.require(g.Seq > last.Seq && g.Played >= last.Played+segmentS-roundingS, fairPlay, "segments play once, one after another", say)
-	} else if w.Feed.Kind == scenario.Live {
-		newer, exists := v.appeared[feedSeq{g.Feed, g.Seq + 2}]
-		v.require(!exists || newer >= w.TapS-slotS, fairPlay, "a live viewing starts at one of the two newest segments", say)
+	v.require(g.Requested >= v.filmed(g.feedSeq())-segmentS, fairPlay, "a segment is asked for at most 2 s before its filming", say)
+	if last == nil {
+		stale := v.appeared[feedSeq{g.Feed, g.Seq + 2}].wholeBefore(w.TapS - slotS)
+		v.require(!stale, fairPlay, "a live viewing starts at one of the two newest segments", say)
 	}
+}
+
+// checkParts holds a viewing's next segment to the rules on when each of its parts may come and play.
+func (v *Verdict) checkParts(w *viewing, g *segment) {
+	leastS := partS // from one part's playing to the next one's
+	if w.Feed.Kind == scenario.Live && g.inParts() {
+		leastS = partS / catchUpSpeed
+	}
+	inOrder, inBuffer, inTurn := true, true, true
+	previous, playable := math.Inf(-1), math.Inf(-1)
+	if last := w.last(); last != nil {
+		previous, inTurn = last.playedAt(last.parts()-1), g.Seq > last.Seq
+	}
+	appeared := v.appeared[g.feedSeq()]
+	for part := range g.parts() {
+		done, played := g.doneAt(part), g.playedAt(part)
+		playable = max(playable, done)
+		inOrder = inOrder && done >= g.Requested && done >= appeared.of(part)-skewS && played >= done-roundingS
+		// A segment that comes all at once holds each part for longer than the one before.
+		inBuffer = inBuffer && played-playable <= bufferS+float64(part)*partS+skewS
+		inTurn = inTurn && played >= previous+leastS-roundingS
+		previous = played
+	}
+	v.require(inOrder, fairPlay, "a part is published, asked for and done before it plays", g.String)
+	v.require(inBuffer, fairPlay, "a buffer holds 6 s at most", g.String)
+	v.require(inTurn, fairPlay, "parts play once, one after another", g.String)
 }
 
 func (v *Verdict) checkBytes() {
@@ -172,8 +108,8 @@ func (v *Verdict) checkBytes() {
 			v.keptBytes[link] += bytes
 			pieces, links = pieces+bytes, links+min(bytes, 1)
 		}
-		say := func() string { return describe(g) }
-		p := v.origin[nameOf(g)]
+		say := g.String
+		p := v.origin[g.content()]
 		v.require(p != nil && len(p.SHA256) == 64 && p.SHA256 == g.SHA256 && p.Bytes == g.Bytes, integrity, "a segment's length and digest are the origin's", say)
 		v.require(pieces == g.Bytes, integrity, "its pieces add up to its length", say)
 		multipath.add(links > 1)

@@ -33,6 +33,7 @@ type Run struct {
 	wires     []record.Wire
 	usage     []record.Usage
 	published []record.Published
+	parts     []record.Part
 	takeovers []record.Takeover
 	plans     []record.Plan
 	grants    []record.Grants
@@ -144,6 +145,8 @@ func (r *Run) add(line []byte) error {
 		return appendLine(&r.usage, line)
 	case "published":
 		return appendLine(&r.published, line)
+	case "part":
+		return appendLine(&r.parts, line)
 	case "takeover":
 		return appendLine(&r.takeovers, line)
 	case "plan":
@@ -173,6 +176,7 @@ func join(s *scenario.Scenario, files []Run) (*Run, error) {
 		r.wires = append(r.wires, f.wires...)
 		r.usage = append(r.usage, f.usage...)
 		r.published = append(r.published, f.published...)
+		r.parts = append(r.parts, f.parts...)
 		r.takeovers = append(r.takeovers, f.takeovers...)
 		r.plans = append(r.plans, f.plans...)
 		r.grants = append(r.grants, f.grants...)
@@ -184,10 +188,14 @@ func join(s *scenario.Scenario, files []Run) (*Run, error) {
 	}
 	zero := r.starts[0].T
 	r.hostilePercent = r.starts[0].HostilePercent
+	for feed := range r.starts[0].Filming {
+		r.starts[0].Filming[feed] -= zero
+	}
 	order(r.faults, zero, func(l *record.Fault) *float64 { return &l.T })
 	order(r.wires, zero, func(l *record.Wire) *float64 { return &l.T })
 	order(r.usage, zero, func(l *record.Usage) *float64 { return &l.T })
 	order(r.published, zero, func(l *record.Published) *float64 { return &l.T })
+	order(r.parts, zero, func(l *record.Part) *float64 { return &l.T })
 	order(r.takeovers, zero, func(l *record.Takeover) *float64 { return &l.T })
 	order(r.plans, zero, func(l *record.Plan) *float64 { return &l.T })
 	order(r.slots, zero, func(l *record.Slot) *float64 { return &l.T })
@@ -196,7 +204,7 @@ func join(s *scenario.Scenario, files []Run) (*Run, error) {
 		g.Requested, g.Done, g.Played = g.Requested-zero, g.Done-zero, g.Played-zero
 	}
 	slices.SortFunc(r.segments, func(a, b record.Segment) int {
-		return cmp.Or(cmp.Compare(a.Watch, b.Watch), cmp.Compare(a.Played, b.Played))
+		return cmp.Or(cmp.Compare(a.Watch, b.Watch), cmp.Compare((*segment)(&a).playedAt(0), (*segment)(&b).playedAt(0)))
 	})
 	return r, nil
 }

@@ -16,7 +16,7 @@ const noticeableS = 0.001
 
 // PrintSlowest writes what the slowest 1% of viewings have in common, then the story of each of the n slowest.
 func (v *Verdict) PrintSlowest(w io.Writer, n int) {
-	slowest := slices.SortedStableFunc(slices.Values(v.viewings), func(a, b viewing) int { return cmp.Compare(b.waitS, a.waitS) })
+	slowest := slices.SortedStableFunc(slices.Values(v.viewings), func(a, b viewing) int { return cmp.Compare(b.waitS(), a.waitS()) })
 	var b strings.Builder
 	v.sumUp(&b, slowest[:(len(slowest)+99)/100])
 	for _, one := range slowest[:min(n, len(slowest))] {
@@ -44,11 +44,10 @@ func (v *Verdict) sumUp(b *strings.Builder, slow []viewing) {
 	type group struct{ starts, stalls, onFault int }
 	groups, step := map[int]group{}, 2*(1+len(v.optima)/300)
 	for _, w := range slow {
-		gaps := w.gaps()
-		worst := slices.MaxFunc(gaps, func(a, b gap) int { return cmp.Compare(a.seconds(), b.seconds()) })
+		worst := slices.MaxFunc(w.gaps, func(a, b gap) int { return cmp.Compare(a.seconds(), b.seconds()) })
 		at := v.second(worst.from) / step * step
 		g := groups[at]
-		if worst == gaps[0] {
+		if worst == w.startUp() {
 			g.starts++
 		} else {
 			g.stalls++
@@ -79,25 +78,25 @@ func (v *Verdict) faultsNear(viewer int, g gap) (near []scenario.Event) {
 // tell writes one viewing, with the segments around its waits.
 func (v *Verdict) tell(b *strings.Builder, w *viewing) {
 	v.tellSetting(b, w)
-	gaps := w.gaps()
 	for i := range w.segments {
-		if slices.ContainsFunc(gaps[max(0, i-1):min(len(gaps), i+3)], func(g gap) bool { return g.seconds() >= noticeableS }) {
+		// The two segments that began last before a wait, and the next two.
+		near := func(g gap) bool { return g.seconds() >= noticeableS && g.segments-2 <= i && i < g.segments+2 }
+		if slices.ContainsFunc(w.gaps, near) {
 			v.tellSegment(b, w, i)
 		}
 	}
 }
 
 func (v *Verdict) tellSetting(b *strings.Builder, w *viewing) {
-	gaps := w.gaps()
 	fmt.Fprintf(b, "\nviewer %d waited %.3f s on %s from %.3f s to %.1f s, of which %.3f s to start\n  paths %s\n",
-		w.Viewer, w.waitS, w.Feed.ID, w.TapS, w.EndS, gaps[0].seconds(), byName(v.s.PathsAt(w.Viewer, w.TapS)))
+		w.Viewer, w.waitS(), w.Feed.ID, w.TapS, w.EndS, w.startUp().seconds(), byName(v.s.PathsAt(w.Viewer, w.TapS)))
 	for _, i := range v.s.EventsOf(w.Viewer) {
 		if e := v.s.Events[i]; e.Do == scenario.Move && e.AtS > w.TapS-settleS && e.AtS < w.EndS {
 			fmt.Fprintf(b, "  moved at %.3f s to %s (silently: %t)\n", e.AtS, byName(e.Paths), e.Silent)
 		}
 	}
 	var faults []string
-	for i, g := range gaps {
+	for i, g := range w.gaps {
 		if g.seconds() < noticeableS {
 			continue
 		}
@@ -110,16 +109,29 @@ func (v *Verdict) tellSetting(b *strings.Builder, w *viewing) {
 			}
 		}
 	}
+	if w.skippedS > 0 {
+		fmt.Fprintf(b, "  skipped %.1f s of picture, of which %.3f s count as wait\n", w.skippedS, w.unearnedS)
+	}
 	if len(faults) > 0 {
 		fmt.Fprintf(b, "  faults: %s\n", strings.Join(faults, "; "))
 	}
 }
 
+// tellSegment writes a line on the viewing's i-th segment. If that played in parts, the line gives when the first was
+// published, and a second line has them all.
 func (v *Verdict) tellSegment(b *strings.Builder, w *viewing, i int) {
 	g := w.segments[i]
-	fmt.Fprintf(b, "    #%-3d published %8.3f  asked %8.3f  took %6.3f  played %8.3f  rung %d (granted %d by %v, fair %d)  %s  wasted %d\n",
-		i, v.appeared[feedSeq{g.Feed, g.Seq}], g.Requested, g.Done-g.Requested, g.Played,
-		g.Rung, g.GrantedRung, grantOf(g), v.optima[v.second(g.Played)].fair[w.Viewer], byName(g.Links), g.Wasted)
+	fmt.Fprintf(b, "    seq %-3d published %8.3f  asked %8.3f  took %6.3f  played %8.3f  rung %d (granted %d by %v, fair %d)  %s  wasted %d\n",
+		g.Seq, v.appeared[g.feedSeq()].of(0), g.Requested, g.arrived()-g.Requested, g.playedAt(0),
+		g.Rung, g.GrantedRung, g.grant(), v.optima[v.second(g.playedAt(0))].fair[w.Viewer], byName(g.Links), g.Wasted)
+	if !g.inParts() {
+		return
+	}
+	b.WriteString("            parts done (and ms to spare)")
+	for part := range g.parts() {
+		fmt.Fprintf(b, "  %.3f (%.0f)", g.doneAt(part), 1000*(g.playedAt(part)-g.doneAt(part)))
+	}
+	b.WriteString("\n")
 }
 
 func byName[M ~map[string]N, N ~int](amounts M) string {

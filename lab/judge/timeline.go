@@ -39,7 +39,7 @@ func (v *Verdict) Timeline() []Second {
 	for i := range v.viewings {
 		w := &v.viewings[i]
 		v.eachSecond(w.TapS, w.EndS, func(s int, part float64) { seconds[s].Watching += part })
-		for _, g := range w.gaps() {
+		for _, g := range w.gaps {
 			v.eachSecond(g.from, g.to, func(s int, part float64) {
 				seconds[s].Waiting += part
 				seconds[s].lost[lostWaiting] += part * due(w.Viewer, s)
@@ -53,15 +53,16 @@ func (v *Verdict) Timeline() []Second {
 				under, grant = lostFirst, lostFirst
 			case g.Epoch == 0:
 				under, grant = lostUngranted, lostUngranted
-			case g.Played < w.TapS+settleS:
+			case g.playedAt(0) < w.TapS+settleS:
 				under, grant = lostUnderEarly, lostGrantEarly
 			}
-			from, to := w.playingOf(g)
-			v.eachSecond(from, to, func(s int, part float64) {
-				played[s] += part * got
-				seconds[s].lost[under] += part * (granted - got)
-				seconds[s].lost[grant] += part * (due(w.Viewer, s) - granted)
-			})
+			for from, to := range w.playing(j) {
+				v.eachSecond(from, to, func(s int, part float64) {
+					played[s] += part * got
+					seconds[s].lost[under] += part * (granted - got)
+					seconds[s].lost[grant] += part * (due(w.Viewer, s) - granted)
+				})
+			}
 		}
 	}
 	for s, o := range v.optima {
@@ -136,7 +137,7 @@ func (v *Verdict) PrintLosses(w io.Writer) {
 func (v *Verdict) Waits() []float64 {
 	waits := make([]float64, len(v.viewings))
 	for i, w := range v.viewings {
-		waits[i] = w.waitS
+		waits[i] = w.waitS()
 	}
 	slices.Sort(waits)
 	return waits

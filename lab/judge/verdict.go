@@ -17,13 +17,18 @@ import (
 // All in seconds.
 const (
 	segmentS  = 2.0
+	partS     = segmentS / scenario.Parts
 	slotS     = 0.5
 	bufferS   = 6.0    // the longest between a segment's arrival and its playing
+	requestS  = 10.0   // the longest between the request for a segment and its playing, waits aside
 	settleS   = 10.0   // from a disturbance to the next steady moment
 	skewS     = 0.1    // allowed between the clocks of two machines
 	lagS      = 1.0    // allowed for the runner to apply an event
 	roundingS = 0.0015 // of times that were written in whole milliseconds
 )
+
+// catchUpSpeed is how fast a live feed may play, to get nearer to the camera.
+const catchUpSpeed = 1.1
 
 // The positions in Verdict.Promises.
 const (
@@ -46,8 +51,8 @@ type Verdict struct {
 
 	run       *Run
 	s         *scenario.Scenario
-	origin    map[segmentName]*record.Published
-	appeared  map[feedSeq]float64      // when any origin first had any rung of it
+	origin    map[content]*record.Published
+	appeared  map[feedSeq]appearance
 	filming   map[string]float64       // when each live feed's camera began on seq 0
 	slots     map[string][]record.Slot // by link
 	viewings  []viewing
@@ -91,6 +96,7 @@ func (r *Run) Judge() *Verdict {
 	}
 	v.readOrigins()
 	v.dateFilming()
+	v.checkFilming()
 	v.readViewings()
 	v.solveOptima()
 	v.leaveOutHostile()
