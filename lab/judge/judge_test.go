@@ -87,6 +87,8 @@ func (r *Run) stallBefore(seq int, seconds float64) {
 	}
 }
 
+func near(a, b float64) bool { return math.Abs(a-b) < 1e-9 }
+
 func TestMeasures(t *testing.T) {
 	r := flawless(t)
 	r.playAt(0, 0)
@@ -119,7 +121,7 @@ func TestMeasures(t *testing.T) {
 		}
 	}
 	want := [lossCauses]float64{lostWaiting: 1.5, lostFirst: 4, lostUnderLater: 2}
-	if !slices.EqualFunc(byCause[:], want[:], func(a, b float64) bool { return math.Abs(a-b) < 1e-9 }) {
+	if !slices.EqualFunc(byCause[:], want[:], near) {
 		t.Errorf("lost %v halvings, want %v", byCause, want)
 	}
 	var story strings.Builder
@@ -178,6 +180,9 @@ func TestEachBreachIsCaught(t *testing.T) {
 		{fairPlay, "round trip", func(r *Run) { r.starts[0].Delayed, r.segments[0].Done = true, 0.44 }},
 		{fairPlay, "round trip", func(r *Run) { r.starts[0].Delayed, r.Scenario.Viewers[0].Cold = true, true }},
 		{fairPlay, "held to its ceiling", func(r *Run) { r.segments[3].Done = r.segments[3].Requested + 0.01 }},
+		{fairPlay, "dead link", func(r *Run) {
+			r.Scenario.Viewers[0].Paths["L2"], r.segments[12].Links = 9000, map[string]int{"L2": 100_000}
+		}},
 		{fairPlay, "as it is filmed", func(r *Run) { r.published[57].T -= 1.5 }},
 		{fairPlay, "before its filming", func(r *Run) { g := &r.segments[4]; r.playAt(4, 0); g.Requested, g.Epoch, g.Slot = 3.9, 0, 0 }},
 		{fairPlay, "has its size", func(r *Run) { r.published[0].Bytes -= 2 }},
@@ -186,12 +191,17 @@ func TestEachBreachIsCaught(t *testing.T) {
 	} {
 		r := flawless(t)
 		c.spoil(r)
-		v := r.Judge()
-		for promise, p := range v.Promises {
-			caught := slices.ContainsFunc(p.Breaches, func(b Breach) bool { return strings.Contains(b.Rule, c.rule) })
-			if promise == c.promise && (!caught || v.Held()) || promise != c.promise && len(p.Breaches) > 0 {
-				t.Errorf("breaking %q: %s has %+v", c.rule, p.Name, p.Breaches)
-			}
+		wantBreach(t, r.Judge(), c.promise, c.rule)
+	}
+}
+
+// wantBreach requires that a rule of one promise was broken, and that all other promises held.
+func wantBreach(t *testing.T, v *Verdict, broken int, rule string) {
+	t.Helper()
+	for promise, p := range v.Promises {
+		caught := slices.ContainsFunc(p.Breaches, func(b Breach) bool { return strings.Contains(b.Rule, rule) })
+		if promise == broken && (!caught || v.Held()) || promise != broken && len(p.Breaches) > 0 {
+			t.Errorf("breaking %q: %s has %+v", rule, p.Name, p.Breaches)
 		}
 	}
 }
@@ -259,6 +269,7 @@ func (r *Run) save(t testing.TB) (dir, file string) {
 	writeAll(w, r.faults)
 	writeAll(w, r.wires)
 	writeAll(w, r.published)
+	writeAll(w, r.parts)
 	writeAll(w, r.takeovers)
 	writeAll(w, r.plans)
 	writeAll(w, r.grants)
@@ -291,7 +302,8 @@ func TestLoadForgivesOnlyALastLineCutShort(t *testing.T) {
 }
 
 func FuzzRecords(f *testing.F) {
-	r := flawless(f)
+	r := inParts(f)
+	r.parts, r.segments[0] = r.parts[:2], flawless(f).segments[0]
 	r.wires, r.published, r.plans, r.slots, r.segments, r.grants = r.wires[:3], r.published[:3], r.plans[:2], r.slots[:2], r.segments[:2], r.grants[:1]
 	_, file := r.save(f)
 	seed, err := os.ReadFile(file)
