@@ -1,8 +1,6 @@
 package evening
 
 import (
-	"fmt"
-
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 )
@@ -18,8 +16,8 @@ func All() []Evening {
 	part := func(seats int) Options { // of a full house
 		return Options{Seats: seats, Links: seats / 150, LinkKbps: 300_000, DurationS: 120}
 	}
-	stormy, five := small(90), full(120)
-	stormy.RandomFaults, five.Controllers = true, 5
+	stormy, five, quiet := small(90), full(120), full(90)
+	stormy.RandomFaults, five.Controllers, quiet.Seats = true, 5, 1500
 	return []Evening{
 		{"small", "a small hall, and nothing fails", small(30), (*script).fill},
 		{"rehearsal", "a small hall loses its leader and a link", small(50), (*script).rehearsal},
@@ -27,12 +25,15 @@ func All() []Evening {
 		{"random-night", "the hall, the ladder, the network, the fans and the faults are all drawn from the seed", Options{}, (*script).randomNight},
 		{"soak", "half an hour with a goal and a fault every few minutes", Options{Seats: 600, Links: 12, LinkKbps: 100_000, DurationS: 1800}, (*script).soak},
 		{"full-house", "every seat watches, and nothing fails", full(120), (*script).fill},
+		{"quiet-night", "one seat in six watches, and nothing fails", quiet, (*script).fill},
 		{"match-night", "two goals, with the leader and links failing as the house taps", full(180), (*script).matchNight},
+		{"near-live", "match night with the screens 1 s behind the camera", full(180), (*script).nearLive},
 		{"lossy-night", "match night with a 30 ms round trip, 0.5% loss and imperfect phones", part(1800), lossyNight(lossy)},
 		{"very-lossy-night", "the same on crowded Wi-Fi: a 60 ms round trip and 2% loss", part(900), lossyNight(veryLossy)},
 		{"herd", "two links in three sag together, then everyone taps one replay", full(120), (*script).herd},
 		{"dying-links", "links die, crawl, freeze and alter bytes, and paths fade", full(150), (*script).dyingLinks},
 		{"dying-origins", "origins and relaying links fail just as each replay arrives", full(90), (*script).dyingOrigins},
+		{"starved-nodes", "links, the leader and an origin run short of processor time", part(3000), (*script).starvedNodes},
 		{"failover", "the controllers fail in every way, and then all at once", full(190), (*script).failover},
 		{"five-controllers", "five replicas lose two at once, the leader among them", five, (*script).twoAtOnce},
 		{"worst-order", "old and empty disks come back first, and the newest plan last", full(100), (*script).worstOrder},
@@ -42,6 +43,7 @@ func All() []Evening {
 		{"unequal-links", "match night on links from 0.15 to 3 times the usual rate", full(180), (*script).unequalLinks},
 		{"uneven-segments", "match night with segments from 0.2 to 1.9 times nominal", full(180), (*script).unevenSegments},
 		{"hopping", "fans hop over 100 feeds every few seconds", full(120), (*script).hopping},
+		{"many-feeds", "a third of the fans hop over 30 cameras and 100 clips, and an origin dies at a goal", Options{Seats: 3000, Links: 30, LinkKbps: 300_000, DurationS: 120}, (*script).manyFeeds},
 		{"walking", "four fans in ten walk round the hall at half time", full(120), (*script).halfTime},
 		{"overload", "the home end cannot carry even the lowest rung for a while", full(120), (*script).overload},
 	}
@@ -69,6 +71,11 @@ func (s *script) matchNight() {
 	s.strike(s.part(0.47), s.part(0.08), sag(s.link(0.72), 0.2))
 	s.strike(second+1.1, s.part(0.08), kill(s.link(0.27).ID, scenario.DiskKept))
 	s.strike(second+2.4, s.part(0.022), pause(scenario.Leader))
+}
+
+func (s *script) nearLive() {
+	s.LiveDelayS = 1
+	s.matchNight()
 }
 
 func (s *script) herd() {
@@ -102,6 +109,19 @@ func (s *script) dyingOrigins() {
 	s.strike(second-0.7, length, cut(o1, scenario.FromAll))
 	s.strike(second-0.7, length, kill(s.link(0.35).ID, scenario.DiskKept))
 	s.strike(s.part(0.83), length, cut(o0, scenario.FromLinks))
+}
+
+// starvedNodes starves links on an ordinary evening, then the leader, and then an origin and other links at a goal.
+func (s *script) starvedNodes() {
+	goal := s.part(0.7)
+	s.fill()
+	s.goal(goal, 0.8, 3)
+	for _, round := range []float64{0.05, 0.4, 0.7} {
+		s.strike(s.part(0.25), s.part(0.2), starve(s.link(round).ID, 5))
+		s.strike(goal-1, s.part(0.17), starve(s.link(round+0.1).ID, 10))
+	}
+	s.strike(s.part(0.5), s.part(0.125), starve(scenario.Leader, 2))
+	s.strike(goal-s.part(0.04), s.part(0.17), starve(scenario.OriginName(1), 2))
 }
 
 func (s *script) failover() {
@@ -150,9 +170,7 @@ func (s *script) unevenSegments() {
 }
 
 func (s *script) hopping() {
-	for len(s.Feeds) < 12 {
-		s.addCameras(fmt.Sprint("camera-", len(s.Feeds)))
-	}
+	s.addCamerasUpTo(12)
 	for len(s.Feeds) < 100 {
 		s.addReplay(max(0, s.part(s.between(-0.4, 0.8))), 2+s.random.IntN(5))
 	}
@@ -161,6 +179,20 @@ func (s *script) hopping() {
 		everyone[viewer] = viewer
 	}
 	s.hop(everyone)
+}
+
+// manyFeeds has a far larger catalogue than any one link's phones watch. Half of its clips arrive during the evening.
+func (s *script) manyFeeds() {
+	goal := s.part(0.58)
+	s.varyScenes(0.45)
+	s.addCamerasUpTo(30)
+	for range 100 {
+		s.addReplay(max(0, s.part(s.between(-1, 1))), 1+s.random.IntN(10))
+	}
+	s.fill()
+	s.hop(s.some(1.0/3, len(s.Viewers)))
+	s.goal(goal, 0.8, 3)
+	s.strike(goal+1.2, s.part(0.08), kill(scenario.OriginName(0), scenario.DiskKept))
 }
 
 func (s *script) halfTime() {

@@ -16,6 +16,13 @@ func (s *script) addCameras(names ...string) {
 	}
 }
 
+// addCamerasUpTo adds cameras until there are so many feeds.
+func (s *script) addCamerasUpTo(feeds int) {
+	for len(s.Feeds) < feeds {
+		s.addCameras(fmt.Sprint("camera-", len(s.Feeds)))
+	}
+}
+
 func (s *script) addReplay(readyS float64, segments int) string {
 	name := fmt.Sprint("replay-", len(s.Feeds))
 	s.Feeds = append(s.Feeds, scenario.Feed{ID: name, Kind: scenario.Replay, Segments: segments, ReadyS: toMillisecond(readyS)})

@@ -49,7 +49,7 @@ func (s *script) processEpisodes(node func() string) []episode {
 	}
 	if s.starving {
 		deck = append(deck, s.once(func() scenario.Event {
-			return scenario.Event{Do: scenario.Starve, Node: node(), Percent: pick(s.random, 2.0, 5, 10, 30)}
+			return starve(node(), pick(s.random, 2.0, 5, 10, 30))
 		}))
 	}
 	return deck

@@ -1,7 +1,6 @@
 package evening
 
 import (
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -77,9 +76,7 @@ func (s *script) randomNight() {
 	s.useRadio(pick(s.random, clean, good, lossy, veryLossy))
 
 	s.Feeds = nil
-	for i := range pick(s.random, 1, 3, 6, 12) {
-		s.addCameras(fmt.Sprint("camera-", i))
-	}
+	s.addCamerasUpTo(pick(s.random, 1, 3, 6, 12))
 	for range s.random.IntN(30) {
 		s.addReplay(max(0, s.part(s.between(-1, 1))), 1+s.random.IntN(10))
 	}

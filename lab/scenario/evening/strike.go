@@ -25,6 +25,9 @@ func pause(node string) scenario.Event { return scenario.Event{Do: scenario.Paus
 func cut(node, from string) scenario.Event {
 	return scenario.Event{Do: scenario.Cut, Node: node, From: from}
 }
+func starve(node string, percent float64) scenario.Event {
+	return scenario.Event{Do: scenario.Starve, Node: node, Percent: percent}
+}
 func corrupt(node string) scenario.Event { return scenario.Event{Do: scenario.Corrupt, Node: node} }
 
 // sag leaves a link a share of its rate, and does not tell it.
