@@ -18,3 +18,28 @@ A full-size match night, 760,000 segments, is judged in 4.7 s.
 A number says that something is wrong, not what. So `kestrel-lab check --slowest N` tells the story of single viewings, and
 `--losses` splits the whole gap to the optimum by cause and by time. The first found the flaw in
 [drill-baseline.md](drill-baseline.md).
+
+## Parts
+
+Viewers are moving from whole segments to parts of 200 ms, and for a while both kinds write records. Two sets of rules would
+drift apart, so the judge reads a whole segment as ten parts that came together, and has one set. That made one rule stricter for
+whole segments too: stalls with less than 2 s of picture between them add up. Without it, a phone that froze for 0.9 s before
+every part would never have a long stall.
+
+No viewer wrote parts yet, so the check against the second judge used simulated runs rewritten into parts, with catching up, stalls
+inside segments, unfinished segments and skips drawn at random.
+
+| Runs | How many | Measures that differ | Verdicts that differ |
+|---|---|---|---|
+| Whole segments, simulated, and one drill | 19 | 0 | 0 |
+| Rewritten into parts | 14 | 0 | 0 |
+| In parts, and then spoiled in one place by a random amount | 550 | 0 | 0 |
+
+Of the spoiled runs, 342 broke something. In 8 the two judges failed the run for different lists of rules. In all 8 two origins'
+records contradicted each other, which both reported, and the judges went on to believe different ones.
+
+"At most 10 s before it plays, stalls aside" can be read in two ways. This judge excuses all that the viewing has waited so far. The
+second excuses the time since the tap less 2 s for each segment, which is less after catching up. They agreed on every run.
+
+Match night in parts is judged in 15 s on two cores, against 11 s in whole segments. Decoding 390 MB of JSON takes 10 s of that, on one
+core, since a simulated crowd writes one file. That is little beside the minutes that it takes to simulate, so it was left.
