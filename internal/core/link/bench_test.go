@@ -28,6 +28,7 @@ type cache struct {
 	listings map[string]media.Listing
 	// An empty cache has to fetch them all.
 	empty, uninformed bool
+	hints             int // uses after which a real cache would fetch the next segment
 }
 
 func (c *cache) Informed() bool { return !c.uninformed }
@@ -38,7 +39,10 @@ func (c *cache) Listing(name string) media.Listing {
 	return l
 }
 
-func (c *cache) Use(ref media.Ref, _ bool) *media.Whole {
+func (c *cache) Use(ref media.Ref, stray bool) *media.Whole {
+	if !stray {
+		c.hints++
+	}
 	if c.empty {
 		return nil
 	}

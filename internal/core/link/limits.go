@@ -18,7 +18,7 @@ const (
 	messagesPerSecond, messageBurst, bytesPerMessage = 50, 250, 256
 	// messagesPerDownload is what a stock player's request counts for: as much as a phone's tap.
 	messagesPerDownload = 3
-	// A viewer may make a link fetch segments only about as often as a fan can play them.
+	// A viewer may make a link fetch segments only about as often as a fan can play them, and as many again ahead.
 	missesPerSecond, missBurst = 2, 12
 	// requestLife bounds the time for which a request keeps its segment in memory.
 	requestLife = 10 * time.Second

@@ -98,6 +98,26 @@ func TestRungsAboveTheGrantShareOneSmallBudgetOfFetches(t *testing.T) {
 	}
 }
 
+// A segment that was fetched ahead is no miss, so the limit on misses alone would let a phone walk through a whole replay.
+func TestOneViewerHasOnlySoMuchFetchedAhead(t *testing.T) {
+	for _, empty := range []bool{false, true} {
+		b := newBench(t)
+		b.cache.empty = empty
+		b.govern(1, 1)
+		for range 10 {
+			e := b.join(0, "main")
+			for id := range 10 {
+				e.ask(id, 1, time.Second)
+			}
+			b.wait(200 * time.Millisecond)
+			e.leave()
+		}
+		if most := missBurst + 2*missesPerSecond; b.cache.hints < missBurst || b.cache.hints > most {
+			t.Errorf("100 requests in 2 s had %d segments fetched ahead, want %d to %d", b.cache.hints, missBurst, most)
+		}
+	}
+}
+
 // fetch takes one segment on a connection of its own, and tells whether it came in time.
 func (b *bench) fetch(id plan.ViewerID, rung plan.Rung, within time.Duration) bool {
 	e := b.join(id, "main")

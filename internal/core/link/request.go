@@ -99,11 +99,13 @@ func (p *Path) admit(now time.Duration, id int, ref media.Ref) (*request, proto.
 	shed := ref.Rung > 1 && l.wire.Overloaded()
 	r.stray = r.stray || shed
 	r.item = schedule.Item[*request]{Value: r, Account: &p.viewer.account}
-	if r.whole = l.Segments.Use(ref, r.stray); r.whole == nil {
+	// The cache fetches ahead for any request but a stray one, whether it has this segment or not.
+	noHint := r.stray || !p.viewer.hints.AllowN(dated(now), 1)
+	if r.whole = l.Segments.Use(ref, noHint); r.whole == nil {
 		if shed || !r.mayFetch(now) {
 			return nil, proto.TooMany
 		}
-		l.work.Fetches = append(l.work.Fetches, Fetch{ref, r.stray})
+		l.work.Fetches = append(l.work.Fetches, Fetch{ref, r.stray || noHint})
 	}
 	p.requests = append(p.requests, r)
 	return r, 0

@@ -14,6 +14,7 @@ type viewer struct {
 	id       plan.ViewerID
 	account  schedule.Account
 	misses   *rate.Limiter // of the cache
+	hints    *rate.Limiter // of requests after which the cache fetches the next segment
 	messages *rate.Limiter
 	paths    []*Path
 
@@ -26,7 +27,8 @@ type viewer struct {
 func newViewer(now time.Duration, id plan.ViewerID) *viewer {
 	return &viewer{
 		id: id, reportedAt: now - mostWaited,
-		misses: rate.NewLimiter(missesPerSecond, missBurst), messages: rate.NewLimiter(messagesPerSecond, messageBurst),
+		misses: rate.NewLimiter(missesPerSecond, missBurst), hints: rate.NewLimiter(missesPerSecond, missBurst),
+		messages: rate.NewLimiter(messagesPerSecond, messageBurst),
 	}
 }
 
@@ -49,5 +51,5 @@ func (l *Link) entitle(now time.Duration, v *viewer) {
 }
 
 func (v *viewer) rested(now time.Duration) bool {
-	return len(v.paths) == 0 && v.account.Rested(now) && full(now, v.messages) && full(now, v.misses)
+	return len(v.paths) == 0 && v.account.Rested(now) && full(now, v.messages) && full(now, v.misses) && full(now, v.hints)
 }
