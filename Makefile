@@ -8,7 +8,7 @@ SEEDS ?= 1 20
 EVENING ?= random-faults
 RUNS ?= disks five random-7104 random-7105
 
-.PHONY: restart throughput promises bench hostile netem seeds simulate build up test race lint fuzz web deps help
+.PHONY: faults restart throughput promises bench hostile netem seeds simulate build up test race lint fuzz web deps help
 
 build: ## Build bin/kestrel and bin/kestrel-lab
 	@tools/install go
@@ -30,6 +30,11 @@ race:
 simulate: ## Run the simulation on thousands of seeds, and check that it fails when a rule is taken out
 	@tools/install go
 	go test ./lab/sim ./lab/sim/origins -v -timeout 30m -seeds 5000 -mutants
+
+faults: ## Run the slow tests of real processes, and 500 rounds of random faults on three controllers and on five
+	@tools/install go
+	go test ./internal/controller ./lab/attack -count=1 -timeout 30m -slow
+	go test ./internal/controller -count=1 -timeout 0 -run RandomFaults -halls 20 -rounds 25 -parallel $$(( 2 * $$(nproc) ))
 
 seeds: build deps ## Drill EVENING, a small hall amid random faults, from the first of SEEDS to the last; or try random-night
 	tools/seeds bin/kestrel-lab $(EVENING) runs/seeds $(SEEDS) $$(( ($$(nproc) + 3) / 4 ))

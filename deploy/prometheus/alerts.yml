@@ -8,6 +8,20 @@ groups:
         labels: { severity: page }
         annotations: { summary: "No controller is making plans, so every viewer is on the lowest rung." }
 
+      - alert: KestrelControllersWaiting
+        expr: max by (missing) (kestrel_controller_waiting_for) == 1
+        for: 15s
+        labels: { severity: page }
+        annotations:
+          summary: >-
+            The controllers wait for {{ $labels.missing }}, which may hold the only copy of a plan. Start it, with an empty disk
+            if need be. Or, if a majority is running, switch it off and run `kestrel resume` on one of them.
+
+      - alert: KestrelPlansMayBeLost
+        expr: time() - max(kestrel_controller_loss_timestamp_seconds > 0) < 3600
+        labels: { severity: warn }
+        annotations: { summary: "The controllers went on from a store that may have lost plans. Check the drains." }
+
       - alert: KestrelFansStalled
         # Every controller hears every report, hence max. One stalled viewer adds 2 a second.
         expr: max(rate(kestrel_controller_stalls_total[30s])) / 2 > 0.01 * clamp_min(sum(kestrel_controller_viewers), 100)

@@ -129,3 +129,32 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warn }
             exp_annotations: { summary: "A certificate runs out within three weeks." }
+
+  - interval: 5s
+    input_series:
+      - { series: 'kestrel_controller_waiting_for{instance="c0",missing="c1"}', values: 0+0x21 1 1 0+0x40 }
+      - { series: 'kestrel_controller_waiting_for{instance="c0",missing="c2"}', values: 0+0x24 1+0x39 }
+      - { series: 'kestrel_controller_waiting_for{instance="c1",missing="c2"}', values: 0+0x24 1+0x39 }
+    alert_rule_test:
+      - { alertname: KestrelControllersWaiting, eval_time: 2m }
+      - alertname: KestrelControllersWaiting
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { missing: c2, severity: page }
+            exp_annotations:
+              summary: >-
+                The controllers wait for c2, which may hold the only copy of a plan. Start it, with an empty disk
+                if need be. Or, if a majority is running, switch it off and run `kestrel resume` on one of them.
+
+  - interval: 5s
+    input_series:
+      - { series: 'kestrel_controller_loss_timestamp_seconds{instance="c0"}', values: 0+0x24 125+0x800 }
+      - { series: 'kestrel_controller_loss_timestamp_seconds{instance="c1"}', values: 0+0x825 }
+    alert_rule_test:
+      - { alertname: KestrelPlansMayBeLost, eval_time: 2m }
+      - alertname: KestrelPlansMayBeLost
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { severity: warn }
+            exp_annotations: { summary: "The controllers went on from a store that may have lost plans. Check the drains." }
+      - { alertname: KestrelPlansMayBeLost, eval_time: 65m }

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/record"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
@@ -180,7 +181,7 @@ func BenchmarkFailover(b *testing.B) {
 			b.ReportMetric(0, "ns/op")
 			b.ReportMetric(gaps[len(gaps)/2].Seconds(), "median-gap-s")
 			b.ReportMetric(slices.Max(gaps).Seconds(), "worst-gap-s")
-			b.ReportMetric(float64(h.newestTakeover().Epoch-1)/float64(len(gaps)), "epochs/fault")
+			b.ReportMetric(float64(len(records[record.Takeover](h))-1)/float64(len(gaps)), "epochs/fault")
 		})
 	}
 }

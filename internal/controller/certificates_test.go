@@ -27,6 +27,16 @@ func (h *hall) expireFile(base, root string, names ...string) {
 	}
 }
 
+// withConsoles gives a hall what awaitStatus needs.
+func withConsoles(t *testing.T) func(*venue.Venue) {
+	return func(v *venue.Venue) {
+		v.Origins[0].Address = freeport.Address(t)
+		for i := range v.Controllers {
+			v.Controllers[i].Console = freeport.Address(t)
+		}
+	}
+}
+
 // awaitStatus returns once `kestrel status` would print this, or fail with it.
 func (h *hall) awaitStatus(text string) {
 	h.t.Helper()
@@ -44,12 +54,7 @@ func (h *hall) awaitStatus(text string) {
 
 func TestExpiredCertificatesAreNamedAndAReloadMendsThem(t *testing.T) {
 	t.Parallel()
-	h := newHall(t, 3, 3, 30, func(v *venue.Venue) {
-		v.Origins[0].Address = freeport.Address(t)
-		for i := range v.Controllers {
-			v.Controllers[i].Console = freeport.Address(t)
-		}
-	}).open()
+	h := newHall(t, 3, 3, 30, withConsoles(t)).open()
 
 	h.links[0].stop()
 	h.expire("node", "L0")

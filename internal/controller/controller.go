@@ -28,6 +28,7 @@ type Controller struct {
 	peers   *peer.Peers
 	store   *store.Store
 	metrics metrics
+	loss    *lossNote
 	started time.Time // the zero of the controller's monotonic clock
 
 	mu       sync.Mutex // guards the rest
@@ -43,7 +44,7 @@ type Controller struct {
 // New makes a controller that does nothing until Run.
 func New(n *node.Node) (*Controller, error) {
 	c := &Controller{
-		node: n, peers: peer.New(n), metrics: newMetrics(n.Metrics), started: time.Now(),
+		node: n, peers: peer.New(n), metrics: newMetrics(n.Metrics), loss: openLossNote(n.DataDir), started: time.Now(),
 		sessions: map[plan.LinkID]*session{}, callers: map[plan.LinkID]caller{},
 	}
 	c.intake.Verify = func(viewer plan.ViewerID, token string) bool {
@@ -51,12 +52,13 @@ func New(n *node.Node) (*Controller, error) {
 		return err == nil && holder == viewer
 	}
 	c.intake.SealKey = n.Keys.SealKey
-	peer.Handle(c.peers, replicaPath, func(context.Context, string) (Replica, error) { return c.replica(), nil })
+	peer.Handle(c.peers, replicaPath, func(context.Context) (Replica, error) { return c.replica(), nil })
 	var err error
 	if c.store, err = c.openStore(); err != nil {
 		return nil, err
 	}
 	n.ReadyWhen(c.waiting)
+	n.Metrics.MustRegister(storeTrouble{c})
 	return c, nil
 }
 
@@ -70,7 +72,7 @@ func (c *Controller) openStore() (*store.Store, error) {
 			return nil, fmt.Errorf("controllers[%d].peer: is empty, but the embedded store needs it", i)
 		}
 	}
-	return store.Embedded(c.node.DataDir, c.peers, c.witness), nil
+	return store.Embedded(c.node.DataDir, c.peers, storeHost{c}), nil
 }
 
 // Run returns when ctx has ended and the controller has handed over, or when a part of it cannot start.
@@ -104,13 +106,15 @@ func (c *Controller) waiting() error {
 	return err
 }
 
-// witness is the links' word on which plans have been acknowledged.
-func (c *Controller) witness() rejoin.Witness {
+// storeHost is what the embedded store sees of its controller.
+type storeHost struct{ *Controller }
+
+func (c storeHost) NoteLoss(why string) { c.loss.write(why) }
+
+func (c storeHost) Links() rejoin.Links {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return rejoin.Witness{
-		Accepted: c.intake.NewestPlan(), Heard: c.intake.Witnesses(), Listed: len(c.node.Venue().Links), Patient: c.now() > 2*plan.Slot,
-	}
+	return rejoin.Links{Newest: c.intake.NewestPlan(), Vouching: c.intake.Witnesses(), Listed: len(c.node.Venue().Links)}
 }
 
 // keepHouse does what a standby needs done too, once a second.

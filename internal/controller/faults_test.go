@@ -16,7 +16,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/kestrel-fabric/kestrel/internal/controller/store"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
@@ -165,36 +164,6 @@ func TestKeptDisksResumeTogetherOrAsAMajority(t *testing.T) {
 	h.kill(h.names()...)
 	h.start(h.names(away)...)
 	h.awaitPlans()
-}
-
-func TestFoundingAgainStartsAboveTheLinks(t *testing.T) {
-	h := smallHall(t, 3)
-	var restore []func()
-	for _, name := range h.names() {
-		restore = append(restore, h.copyDisk(name))
-	}
-	h.open()
-	if store.FoundAgain(h.dataDir("c0")) == nil {
-		t.Fatal("marked a controller that is running")
-	}
-	h.kill(h.names()...)
-	lost := h.links[0].state().table.ID
-	h.must(os.RemoveAll(filepath.Join(h.dir, "records"))) // promise 3 ends with the last store
-
-	for _, restore := range restore {
-		restore()
-	}
-	h.start(h.names()...)
-	h.awaitWaiting("c0", "kestrel found")
-	h.kill(h.names()...)
-
-	for _, name := range h.names() {
-		h.must(store.FoundAgain(h.dataDir(name)))
-	}
-	h.open()
-	if got := h.links[0].state().table.ID; got.Epoch <= lost.Epoch {
-		t.Errorf("the new cluster plans %v, and the old one had reached %v", got, lost)
-	}
 }
 
 func TestALinkLearnsTheEpochOnlyFromAMajority(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"flag"
 	"fmt"
 	"io"
 	"log/slog"
@@ -32,6 +33,14 @@ import (
 
 // patience is how long anything that must happen may take on a slow machine.
 const patience = 60 * time.Second
+
+var slow = flag.Bool("slow", false, "also run the tests that take a minute or more, as make faults does")
+
+func skipUnlessSlow(t *testing.T) {
+	if !*slow {
+		t.Skip("needs -slow, as make faults gives")
+	}
+}
 
 // TestMain lets this binary stand in for `kestrel controller` and for etcd, so that faults are real signals to real processes.
 func TestMain(m *testing.M) {
@@ -179,6 +188,28 @@ func (h *hall) wipe(names ...string) {
 	for _, name := range names {
 		h.must(os.RemoveAll(h.dataDir(name)))
 	}
+}
+
+// restartLink replaces a link with one that remembers nothing.
+func (h *hall) restartLink(i int) {
+	h.links[i].stop()
+	h.links[i] = startLink(h.t, filepath.Join(h.dir, h.venue.Links[i].Name), h.crowd)
+}
+
+// forgetPlans holds the records against promise 3 and then drops them, before a fault that the promise does not cover. No
+// controller may be running.
+func (h *hall) forgetPlans() {
+	h.checkDurability()
+	h.must(os.RemoveAll(filepath.Join(h.dir, "records")))
+}
+
+// logged counts a text in all the controllers' logs.
+func (h *hall) logged(text string) (n int) {
+	for _, name := range h.names() {
+		log, _ := os.ReadFile(h.logFile(name))
+		n += bytes.Count(log, []byte(text))
+	}
+	return n
 }
 
 // copyDisk copies a controller's disk as it is now, and returns a function that puts the copy back.

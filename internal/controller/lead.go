@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync"
 	"time"
@@ -48,7 +49,7 @@ type draft struct {
 }
 
 func (c *Controller) lead(ctx context.Context) {
-	l := &leader{Controller: c, machine: leadership.New(c.node.Name, c.now())}
+	l := &leader{Controller: c, machine: leadership.New(c.node.Name, c.peers.Names(), c.now())}
 	defer l.postcommit.Wait()
 	loop := c.node.Loop("the leadership loop")
 	defer loop.Rest()
@@ -132,6 +133,9 @@ func outcome(call string, err error) leadership.Outcome {
 }
 
 func (l *leader) claim(ctx context.Context, step leadership.Step) error {
+	l.mu.Lock()
+	acknowledged := l.intake.NewestPlan()
+	l.mu.Unlock()
 	reign, err := l.store.Claim(ctx, step.Over, step.Head)
 	if err != nil {
 		return err
@@ -141,6 +145,9 @@ func (l *leader) claim(ctx context.Context, step leadership.Step) error {
 	l.counted = l.intake.Taken() - l.intake.Viewers() // the earlier ones were the last leader's to count
 	l.mu.Unlock()
 	found := reign.Last()
+	if found.ID.Before(acknowledged) {
+		l.loss.write(fmt.Sprintf("a link has accepted plan %v, but the store ended at plan %v", acknowledged, found.ID))
+	}
 	l.node.Records.Write(record.Takeover{
 		T: record.Seconds(time.Now()), Node: l.node.Name, Epoch: step.Head.Epoch,
 		FromEpoch: found.ID.Epoch, FromSlot: found.ID.Slot, FromDigest: store.Digest(found),

@@ -3,13 +3,10 @@ package controller_test
 import (
 	"crypto/tls"
 	"io"
-	"os"
-	"path/filepath"
 	"sync"
 	"testing"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/controller/store"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
@@ -53,13 +50,10 @@ func TestAFalseEpochStopsNeitherFoundingNorReturn(t *testing.T) {
 
 	h.kill(h.names()...)
 	lost := h.links[0].state().table.ID
-	h.must(os.RemoveAll(filepath.Join(h.dir, "records"))) // promise 3 ends with the last store
-	for _, name := range h.names() {
-		h.must(store.FoundAgain(h.dataDir(name)))
-	}
+	h.forgetPlans()
+	h.wipe(h.names()...)
 	for i := 1; i < len(h.links); i++ { // so that one link alone knows the epoch
-		h.links[i].stop()
-		h.links[i] = startLink(t, filepath.Join(h.dir, h.venue.Links[i].Name), h.crowd)
+		h.restartLink(i)
 	}
 	h.open()
 	if got := h.links[0].state().table.ID; got.Epoch <= lost.Epoch || got.Epoch >= huge.Epoch {

@@ -7,6 +7,8 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
+const metricPrefix = "kestrel_controller_"
+
 type metrics struct {
 	leading, epoch, links, viewers, waiting prometheus.Gauge
 	takeovers, reports, commitBytes         prometheus.Counter
@@ -15,17 +17,16 @@ type metrics struct {
 }
 
 func newMetrics(registry prometheus.Registerer) metrics {
-	const prefix = "kestrel_controller_"
 	with := promauto.With(registry)
 	gauge := func(name, help string) prometheus.Gauge {
-		return with.NewGauge(prometheus.GaugeOpts{Name: prefix + name, Help: help})
+		return with.NewGauge(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help})
 	}
 	counter := func(name, help string) prometheus.Counter {
-		return with.NewCounter(prometheus.CounterOpts{Name: prefix + name, Help: help})
+		return with.NewCounter(prometheus.CounterOpts{Name: metricPrefix + name, Help: help})
 	}
 	seconds := func(name, help string) prometheus.Histogram {
 		buckets := []float64{0.002, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1}
-		return with.NewHistogram(prometheus.HistogramOpts{Name: prefix + name, Help: help, Buckets: buckets})
+		return with.NewHistogram(prometheus.HistogramOpts{Name: metricPrefix + name, Help: help, Buckets: buckets})
 	}
 	return metrics{
 		leading:     gauge("leading", "1 while this controller believes that it leads."),

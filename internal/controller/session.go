@@ -190,7 +190,7 @@ func (c *Controller) take(s *session, b *proto.Batch) {
 	default:
 	}
 	b.Status.Link = s.link.Link
-	link := intake.Link{Status: b.Status, Starved: b.Starved, Lapsed: b.Lapsed, Serves: c.serves(s)}
+	link := intake.Link{Status: b.Status, Starved: b.Starved, Lapsed: b.Lapsed, SawPlan: b.Slot > 0, Serves: c.serves(s)}
 	reports := b.Reports[:min(len(b.Reports), intake.Quota(link.Serves))]
 	c.metrics.take(reports)
 	c.intake.CheckSeals(reports)

@@ -45,7 +45,9 @@ type Replica struct {
 	Leading bool
 	// Waiting says why it could not lead now, and is empty if it could.
 	Waiting string
-	Slot    Slot
+	// Loss says why acknowledged plans may have been lost within the last hour, and is otherwise empty.
+	Loss string
+	Slot Slot
 }
 
 // Link is one link as the controller sees it.
@@ -104,7 +106,7 @@ func (c *Controller) replica() Replica {
 	err := c.waiting()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	r := Replica{Name: c.node.Name, Answers: true, Leading: c.leading && err == nil, Slot: c.slot}
+	r := Replica{Name: c.node.Name, Answers: true, Leading: c.leading && err == nil, Loss: c.loss.recent(), Slot: c.slot}
 	if err != nil {
 		r.Waiting = err.Error()
 	} else if !c.intake.Summary(c.now(), 0).Settled {

@@ -28,8 +28,8 @@ const (
 	VenueFile  = "venue.yaml"
 	KeysFolder = "keys"
 	DataFolder = "data"
-	// FoundingMark is a file in a controller's data folder that lets it found the cluster. The controller removes it,
-	// so that an empty disk never passes for a new cluster.
+	// FoundingMark is a file in a controller's data folder that says that the venue is new. The controller removes it,
+	// so that a disk that is empty later counts as lost.
 	FoundingMark = "found"
 	// CompleteMark is a file in an origin's data folder. It says that the disk is the venue's first, or has since been
 	// filled from the other origins. Without it the origin is not ready.

@@ -17,7 +17,8 @@ type Gate struct {
 	open chan struct{} // closed while the gate is open
 }
 
-func newGate(t testing.TB, behind string) *Gate {
+// NewGate returns an open gate, which lasts until the test ends.
+func NewGate(t testing.TB, behind string) *Gate {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	Must(t, err)
 	g := &Gate{listener: listener, behind: behind, open: make(chan struct{})}
@@ -34,6 +35,9 @@ func newGate(t testing.TB, behind string) *Gate {
 	}()
 	return g
 }
+
+// Address is where to dial the node through the gate.
+func (g *Gate) Address() string { return g.listener.Addr().String() }
 
 func (g *Gate) pass(front net.Conn) {
 	defer front.Close()

@@ -39,8 +39,8 @@ type Rig struct {
 func New(t testing.TB, links int, edit func(*venue.Venue)) *Rig {
 	r := &Rig{Venue: venue.Default(), Gates: map[string]*Gate{}, t: t, dir: t.TempDir(), stops: map[string]func(){}}
 	gate := func(name string) string {
-		r.Gates[name] = newGate(t, freeport.Address(t))
-		return r.Gates[name].listener.Addr().String()
+		r.Gates[name] = NewGate(t, freeport.Address(t))
+		return r.Gates[name].Address()
 	}
 	v := r.Venue
 	v.Ladder = plan.Ladder{40, 80, 400}

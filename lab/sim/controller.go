@@ -48,23 +48,23 @@ const (
 func solveTime(viewers int) time.Duration { return ms + time.Duration(viewers)*time.Microsecond/2 }
 
 func newController(w *world, name string) *controller {
-	c := &controller{replica: newReplica()}
+	c := &controller{}
 	c.launch(w, name, c.begin, c.end)
 	return c
 }
 
 func (c *controller) begin() {
-	c.controllerMemory = controllerMemory{machine: leadership.New(c.name, 0), lines: make([]*line, len(c.links)), ticker: c.newAlarm(c.tick)}
+	c.controllerMemory = controllerMemory{machine: leadership.New(c.name, c.controllerNames(), 0), lines: make([]*line, len(c.links)), ticker: c.newAlarm(c.tick)}
 	c.intake.Verify = func(plan.ViewerID, string) bool { return true } // these links show only what they were shown
 	c.intake.SealKey = func() string { return sealKey }
 	c.every(time.Second, func() { c.intake.Sweep(c.clock()) })
 	c.every(lag.Every, func() { c.lag.Woke(c.clock()) })
-	c.rejoin()
+	c.later(0, c.rejoin)
 	c.tick()
 }
 
 func (c *controller) end() {
-	c.voting, c.inTouch = false, 0
+	c.voting, c.proven, c.inTouch = false, false, 0
 	for _, n := range c.lines {
 		if n != nil {
 			n.closeAtController()
@@ -218,7 +218,7 @@ func (c *controller) receive(n *line, message proto.Message) {
 		}
 		c.intake.CheckSeals(m.Reports)
 		c.intake.Repeat(plan.ID{Epoch: m.Epoch, Slot: m.Slot}, func() bool { return true }) // these links repeat only what they were sent
-		c.intake.Take(now, intake.Link{Status: m.Status, Sent: n.clock.Observe(now, m.Clock), Starved: m.Starved, Serves: serves}, m.Reports)
+		c.intake.Take(now, intake.Link{Status: m.Status, Sent: n.clock.Observe(now, m.Clock), Starved: m.Starved, SawPlan: m.Slot > 0, Serves: serves}, m.Reports)
 	}
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -11,17 +12,19 @@ import (
 )
 
 // The store is Raft as seen from outside. The voter with the best log that reaches a majority wins an election, and its
-// state is then the store's. A write takes effect on a majority's disks at once, or not at all. Which replicas vote after
-// a start is for the real package rejoin to decide, so if it let an old disk in, a plan would be lost here too. Real etcd
-// on real disks is tested in package controller.
+// state is then the store's. A write takes effect on a majority's disks at once, or not at all. When a replica votes again
+// after a start, and with whose log, is for the real package rejoin to decide, so if it let an old disk in, a plan would be
+// lost here too. Real etcd on real disks is tested in package controller.
 
 const (
 	// An election is held between one and two times electionTime after the leader was last in touch with a majority.
 	electionTime = 200 * ms
-	// syncTime is what the disks add to a write, and learnTime what a learner takes to be added, catch up and be promoted.
-	syncTime, learnTime = 2 * ms, 500 * ms
-	// askEvery is how often a replica that does not vote asks the others where they stand.
+	// syncTime is what the disks add to a write, and copyTime what a replica takes to copy a log and start on it.
+	syncTime, copyTime = 2 * ms, 100 * ms
+	// askEvery is how often a replica that does not vote asks the others what they hold.
 	askEvery = 100 * ms
+	// stopAfter is how long a replica runs without a leader before it comes back as after a restart.
+	stopAfter = 8 * time.Second
 )
 
 // state is what a log adds up to.
@@ -31,10 +34,13 @@ type state struct {
 	plan plan.Plan
 }
 
+// grow adds an entry to the leader's log.
+func (s *state) grow() { s.log.End = rejoin.Position{Term: s.log.Term, Index: s.log.End.Index + 1} }
+
 type store struct {
 	*world
 	leader  *controller // nil if there is none
-	term    uint64
+	term    uint64      // the leader's
 	electAt time.Duration
 	newest  state // as of the last write
 }
@@ -42,15 +48,12 @@ type store struct {
 // replica is one controller's part in the store.
 type replica struct {
 	disk, oldDisk state
-	mark          rejoin.Mark
+	used          bool // its disk is no longer a new venue's
 	voting        bool
-	learner       bool          // the cluster has taken its vote away, and does not count it towards a majority
-	trusted       []string      // the only ones that it votes for, if there are any
+	proven        bool          // it has voted in this life
 	inTouch       time.Duration // until when it believes that it has a leader
 	glimpsed      state         // what its controller has seen
 }
-
-func newReplica() replica { return replica{mark: rejoin.First} }
 
 func (c *controller) ready() bool { return c.voting && c.Now < c.inTouch }
 
@@ -61,24 +64,23 @@ func (c *controller) reaches(other *controller) bool {
 // following lists the voters that would follow a controller, if they are a majority.
 func (s *store) following(c *controller) (voters []*controller) {
 	for _, v := range s.controllers {
-		if c != nil && c.voting && !c.learner && v.voting && !v.learner && c.reaches(v) && (v == c || v.trusted == nil || slices.Contains(v.trusted, c.name)) {
+		if c != nil && c.voting && v.voting && c.reaches(v) {
 			voters = append(voters, v)
 		}
 	}
-	if !s.majority(voters) {
+	if !s.majority(voters) || c == s.leader && highestTerm(voters) > s.term {
 		return nil
 	}
 	return voters
 }
 
-func (s *store) majority(some []*controller) bool {
-	members := 0
-	for _, c := range s.controllers {
-		if !c.learner {
-			members++
-		}
+func (s *store) majority(some []*controller) bool { return 2*len(some) > len(s.controllers) }
+
+func highestTerm(some []*controller) (term uint64) {
+	for _, c := range some {
+		term = max(term, c.disk.log.Term)
 	}
-	return 2*len(some) > members
+	return term
 }
 
 func (s *store) tick() {
@@ -100,7 +102,7 @@ func (s *store) tick() {
 func (s *store) replicate() bool {
 	voters := s.following(s.leader)
 	for _, v := range voters {
-		v.disk, v.trusted, v.inTouch = s.leader.disk, nil, s.Now+2*electionTime
+		v.disk, v.inTouch = s.leader.disk, s.Now+2*electionTime
 		if !s.mishap(s.storm.delay) {
 			v.glimpsed = v.disk
 		}
@@ -115,11 +117,7 @@ func (s *store) elect() {
 	s.leader = nil
 	for _, i := range s.random.Perm(len(s.controllers)) {
 		c := s.controllers[i]
-		mine := c.disk.log
-		ahead := func(v *controller) bool {
-			return v.disk.log.Term > mine.Term || v.disk.log.Term == mine.Term && v.disk.log.Index > mine.Index
-		}
-		if s.majority(slices.DeleteFunc(s.following(c), ahead)) {
+		if s.majority(slices.DeleteFunc(s.following(c), func(v *controller) bool { return c.disk.log.End.Before(v.disk.log.End) })) {
 			s.seat(c)
 			return
 		}
@@ -134,9 +132,20 @@ func (s *store) transfer(c *controller) {
 }
 
 func (s *store) seat(c *controller) {
-	s.leader, s.term = c, max(s.term, c.disk.log.Term)+1
-	c.disk.log.Term, c.disk.log.Index = s.term, c.disk.log.Index+1
+	s.leader, s.term = c, highestTerm(s.following(c))+1
+	c.disk.log.Term = s.term
+	c.disk.grow()
 	s.replicate()
+}
+
+// commitFor commits an entry at once, if a replica follows a leader that has a majority.
+func (s *store) commitFor(c *controller, write func(*state)) bool {
+	if !slices.Contains(s.following(s.leader), c) {
+		return false
+	}
+	write(&s.leader.disk)
+	s.leader.disk.grow()
+	return s.replicate()
 }
 
 func (s *store) swapDisk(name, disk string) {
@@ -149,51 +158,67 @@ func (s *store) swapDisk(name, disk string) {
 	}
 }
 
-// rejoin asks the others where they stand until the replica may vote.
-func (c *controller) rejoin() {
-	var self rejoin.Standing
-	var all []string
-	var present []rejoin.Standing
-	for _, other := range c.controllers {
-		s := rejoin.Standing{Name: other.name, Mark: other.mark, Led: other.ready(), Leads: other.ready() && c.store.leader == other}
-		if !s.Led {
-			s.Log = other.disk.log
-		}
-		if all = append(all, other.name); other == c {
-			self = s
-		}
-		if c.reaches(other) {
-			present = append(present, s)
+func (c *controller) survey() rejoin.Survey {
+	s := rejoin.Survey{Self: c.name, Controllers: c.controllerNames(), Uptime: c.clock(), Date: c.date()}
+	for _, o := range c.controllers {
+		if c.reaches(o) {
+			s.Present = append(s.Present, rejoin.Replica{
+				Name: o.name, Led: o.ready(), Log: o.disk.log, Proven: o.proven, New: !o.used,
+				Links: rejoin.Links{Newest: o.intake.NewestPlan(), Vouching: o.intake.Witnesses(), Listed: len(c.links)},
+			})
 		}
 	}
-	links := rejoin.Witness{Accepted: c.intake.NewestPlan(), Heard: c.intake.Witnesses(), Listed: len(c.links), Patient: c.clock() > 2*plan.Slot}
-	switch d := rejoin.Decide(self, all, present, links); d.Action {
-	case rejoin.Wait:
+	return s
+}
+
+func (w *world) controllerNames() (names []string) {
+	for _, c := range w.controllers {
+		names = append(names, c.name)
+	}
+	return names
+}
+
+// rejoin asks the others what they hold until the replica may vote.
+func (c *controller) rejoin() {
+	d := rejoin.Decide(c.survey())
+	copied, ok := state{log: rejoin.Log{End: rejoin.Position{Term: 1, Index: 1}}}, d.Action != rejoin.Wait
+	if len(d.From) > 0 {
+		from := c.controllers[slices.Index(c.controllerNames(), d.From[c.random.IntN(len(d.From))])]
+		ok = d.Action == rejoin.Resume || c.store.commitFor(from, func(*state) {})
+		copied = from.disk
+	}
+	if !ok {
 		c.later(askEvery, c.rejoin)
-	case rejoin.Rejoin:
-		if c.store.following(c.store.leader) == nil { // a change of members needs a majority
-			c.later(askEvery, c.rejoin)
+		return
+	}
+	c.later(copyTime, func() {
+		c.tell("%s's replica starts on a log of %v, which ends at plan %v. %s", c.name, d.From, copied.log.Plan, d.Loss)
+		copied.log.Term = max(d.Term, copied.log.End.Term)
+		c.disk, c.used, c.voting, c.proven = copied, true, true, true
+		c.checkIn(leadership.Head{}, c.Now)
+	})
+}
+
+// checkIn tells the store, once a slot if the Head has moved, how much the disk holds.
+func (c *controller) checkIn(checked leadership.Head, succeeded time.Duration) {
+	c.later(plan.Slot, func() {
+		head, held := c.disk.head, c.disk.log.End
+		if c.store.commitFor(c, func(s *state) {
+			if head != checked {
+				all := map[string]rejoin.Position{} // other disks share the old map
+				maps.Copy(all, s.log.Held)
+				all[c.name], s.log.Held = held, all
+			}
+		}) {
+			checked, succeeded = head, c.Now
+		}
+		if c.Now-succeeded < stopAfter {
+			c.checkIn(checked, succeeded)
 			return
 		}
-		c.disk, c.mark, c.learner = state{}, rejoin.Unmarked, true
-		c.later(learnTime, func() {
-			if leader := c.store.leader; c.store.following(leader) != nil && c.reaches(leader) {
-				c.disk, c.voting, c.learner = leader.disk, true, false
-			} else {
-				c.rejoin()
-			}
-		})
-	case rejoin.Found:
-		c.disk, c.mark, c.voting = state{log: rejoin.Log{Cluster: "the cluster", Term: 1}}, rejoin.Unmarked, true
-	case rejoin.Resume:
-		c.voting, c.trusted = true, d.Trusted
-		c.later(3*time.Second, func() { // a member that has not caught up by then is stopped
-			if c.inTouch == 0 {
-				c.voting = false
-				c.rejoin()
-			}
-		})
-	}
+		c.voting, c.inTouch = false, 0
+		c.rejoin()
+	})
 }
 
 // call runs a conditional write in the store some time, maybe twice, maybe long after the caller has given up on it.
@@ -201,7 +226,7 @@ func (c *controller) call(write func(*state) bool, done func(leadership.Outcome,
 	s, life, answered := &c.store, c.life, false
 	answer := func(outcome leadership.Outcome, after state) {
 		if !answered {
-			if answered = true; after.log.Index > c.glimpsed.log.Index {
+			if answered = true; c.glimpsed.log.End.Before(after.log.End) {
 				c.glimpsed = after
 			}
 			done(outcome, after)
@@ -223,7 +248,8 @@ func (c *controller) call(write func(*state) bool, done func(leadership.Outcome,
 			}
 			outcome, disk := leadership.Refused, &s.leader.disk
 			if write(disk) {
-				outcome, disk.log.Index, disk.log.Plan = leadership.Acknowledged, disk.log.Index+1, disk.plan.ID
+				outcome, disk.log.Plan = leadership.Acknowledged, disk.plan.ID
+				disk.grow()
 			}
 			s.replicate()
 			after := *disk

@@ -4,7 +4,6 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
@@ -83,10 +82,10 @@ func runStorm(seed uint64, story func(string, ...any)) *promises {
 	return &promises{broken: w.promises.broken, tally: w.promises.tally, viewers: w.promises.viewers}
 }
 
-// replaceDisk may restart one controller with an old or an empty disk, if all the others have their votes.
+// replaceDisk may restart one controller with an old or an empty disk, whatever state the others are in.
 func (w *world) replaceDisk(random *rand.Rand) {
 	c, disk := w.controllers[random.IntN(len(w.controllers))], []string{scenario.DiskOld, scenario.DiskEmpty, ""}[random.IntN(3)]
-	if disk != "" && !slices.ContainsFunc(w.controllers, func(other *controller) bool { return !other.voting }) {
+	if disk != "" {
 		lasts := time.Duration(random.Int64N(int64(time.Second)))
 		w.After(lasts, w.apply(scenario.Event{Do: scenario.Kill, Disk: disk, ForS: lasts.Seconds()}, &c.process))
 	}

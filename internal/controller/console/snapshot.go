@@ -64,6 +64,9 @@ func (s snapshot) replicas() (all []operator.Replica) {
 		default:
 			replica.State = "standing by"
 		}
+		if r.Loss != "" {
+			replica.State += "; plans and drains may have been lost: " + r.Loss
+		}
 		all = append(all, replica)
 	}
 	return all

@@ -4,9 +4,11 @@ package peer
 import (
 	"context"
 	"crypto/tls"
+	"encoding/gob"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -102,19 +104,24 @@ func (c impatientConn) Write(b []byte) (int, error) {
 	return c.Conn.Write(b)
 }
 
-// Handle answers a question at path. from is the name in the asker's certificate.
-func Handle[Answer any](p *Peers, path string, answer func(ctx context.Context, from string) (Answer, error)) {
+// Handle answers a question at path.
+func Handle[Answer any](p *Peers, path string, answer func(context.Context) (Answer, error)) {
+	handle(p, path, answer, func(w io.Writer, a any) error { return json.NewEncoder(w).Encode(a) })
+}
+
+// HandleLarge is Handle for an answer of megabytes.
+func HandleLarge[Answer any](p *Peers, path string, answer func(context.Context) (Answer, error)) {
+	handle(p, path, answer, func(w io.Writer, a any) error { return gob.NewEncoder(w).Encode(a) })
+}
+
+func handle[Answer any](p *Peers, path string, answer func(context.Context) (Answer, error), encode func(io.Writer, any) error) {
 	p.Mux.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) {
-		var a Answer
-		from, err := trust.PeerOf(*r.TLS)
-		if err == nil {
-			a, err = answer(r.Context(), from.Name)
-		}
+		a, err := answer(r.Context())
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 			return
 		}
-		_ = json.NewEncoder(w).Encode(a) // the asker notices a broken answer
+		_ = encode(w, a) // the asker notices a broken answer
 	})
 }
 
@@ -126,12 +133,55 @@ func Ask[Answer any](ctx context.Context, p *Peers, name, path string, limit tim
 	if err != nil {
 		return a, err
 	}
-	// One replica at two addresses would count twice towards a majority.
-	if from, err := trust.PeerOf(*response.TLS); err != nil || from.Name != name {
-		return a, fmt.Errorf("%q answered at %s's address", from.Name, name)
+	if err := checkAnswerer(response.Response, name); err != nil {
+		return a, err
 	}
 	err = response.Decode(&a)
 	return a, err
+}
+
+// checkAnswerer keeps one replica at two addresses from counting twice towards a majority.
+func checkAnswerer(response *http.Response, name string) error {
+	if from, err := trust.PeerOf(*response.TLS); err != nil || from.Name != name {
+		return fmt.Errorf("%q answered at %s's address", from.Name, name)
+	}
+	return nil
+}
+
+// AskLarge puts a question that HandleLarge answers. The answer may take any time, as long as it never stops for silence.
+func AskLarge[Answer any](ctx context.Context, p *Peers, name, path string, silence time.Duration) (a Answer, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	giveUp := time.AfterFunc(silence, cancel)
+	defer giveUp.Stop()
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+p.Address(name)+path, nil)
+	if err != nil {
+		return a, err
+	}
+	response, err := p.client.Do(request)
+	if err != nil {
+		return a, err
+	}
+	defer response.Body.Close()
+	if err := checkAnswerer(response, name); err != nil {
+		return a, err
+	}
+	if response.StatusCode != http.StatusOK {
+		why, _ := io.ReadAll(io.LimitReader(response.Body, maxAnswerBytes))
+		return a, httpcall.Answer{Response: response, Bytes: why}.Err()
+	}
+	err = gob.NewDecoder(watchedReader{response.Body, func() { giveUp.Reset(silence) }}).Decode(&a)
+	return a, err
+}
+
+type watchedReader struct {
+	io.Reader
+	progress func()
+}
+
+func (r watchedReader) Read(b []byte) (int, error) {
+	defer r.progress()
+	return r.Reader.Read(b)
 }
 
 // AskAll puts a question to all other controllers at once, and returns the answers that came in time, in any order.

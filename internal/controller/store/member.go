@@ -2,14 +2,11 @@ package store
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
-	"maps"
+	"fmt"
 	"net/http"
 	"os"
-	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
@@ -18,7 +15,6 @@ import (
 	"go.etcd.io/etcd/server/v3/config"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 	"go.etcd.io/etcd/server/v3/features"
@@ -26,6 +22,7 @@ import (
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/controller/rejoin"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
@@ -44,15 +41,29 @@ func init() {
 
 var errStopped = errors.New("the store's replica has stopped")
 
-func peerURL(address string) string { return "https://" + address }
+// heldPrefix and a controller's name are the key at which its replica says how much its disk holds (see rejoin.Log).
+const heldPrefix = embeddedPrefix + "held/"
+
+func formatHeld(p rejoin.Position) string { return fmt.Sprint(p.Term, p.Index) }
+
+// parseHeld is zero, which proves nothing, for a malformed value.
+func parseHeld(value []byte) (p rejoin.Position) {
+	if _, err := fmt.Sscan(string(value), &p.Term, &p.Index); err != nil {
+		return rejoin.Position{}
+	}
+	return p
+}
+
+// nothing takes an entry in the log like any write, but adds no revision to the database.
+var nothing = clientv3.OpDelete(embeddedPrefix + "nothing")
 
 // member is one life of the embedded etcd server.
 type member struct {
 	server  *etcdserver.EtcdServer
 	client  *clientv3.Client
 	handler http.Handler
-	muted   atomic.Pointer[map[string]string]
-	cut     []types.ID
+	// checkedHead is the Head as of the last checkIn, which alone uses it.
+	checkedHead string
 
 	calls   sync.RWMutex // held shared by every call, since etcd must not be called once it has stopped
 	stopped bool
@@ -62,19 +73,15 @@ func (r *replica) config() (config.ServerConfig, error) {
 	logger := zap.New(zapcore.NewCore(zapcore.NewJSONEncoder(zap.NewProductionEncoderConfig()), os.Stderr, zap.ErrorLevel)).Named("etcd")
 	cert, key, ca, err := r.peers.Keys.StoreFiles(r.disk.keysDir())
 	return config.ServerConfig{
-		Name:        r.name,
+		Name:        r.cluster.self,
 		DataDir:     r.disk.etcdDir(),
-		PeerURLs:    types.MustNewURLs([]string{peerURL(r.address)}),
+		PeerURLs:    types.MustNewURLs([]string{r.cluster.urls[r.cluster.self]}),
 		PeerTLSInfo: transport.TLSInfo{CertFile: cert, KeyFile: key, TrustedCAFile: ca},
 		Logger:      logger,
 
-		TickMs:           tickMs,
-		ElectionTicks:    electionTicks,
-		PreVote:          true,
-		BootstrapTimeout: askTime,
-		// StrictReconfigCheck stays off. It would make a replica wait 5 s to rejoin, and has nothing to guard: the only
-		// member ever removed is the one that asks, which is not running, and it is added as a learner.
-		MaxLearners: len(r.peers.Names()),
+		TickMs:        tickMs,
+		ElectionTicks: electionTicks,
+		PreVote:       true,
 
 		SnapshotCount:          100,
 		SnapshotCatchUpEntries: 40,
@@ -88,40 +95,17 @@ func (r *replica) config() (config.ServerConfig, error) {
 		WarningUnaryRequestDuration: time.Minute,
 		BcryptCost:                  10,
 		V2Deprecation:               config.V2DeprDefault,
-		ServerFeatureGate:           features.NewDefaultServerFeatureGate(r.name, logger),
+		ServerFeatureGate:           features.NewDefaultServerFeatureGate(r.cluster.self, logger),
 	}, err
 }
 
-// startMember starts etcd, which has no word with the muted replicas (URLs by name) until unmute.
-func startMember(config config.ServerConfig, muted map[string]string) (*member, error) {
+func startMember(config config.ServerConfig) (*member, error) {
 	server, err := etcdserver.NewServer(config)
 	if err != nil {
 		return nil, err
 	}
-	m := &member{server: server, handler: etcdhttp.NewPeerHandler(config.Logger, server)}
-	m.muted.Store(&muted)
-	for _, peer := range server.Cluster().Members() {
-		if slices.Contains(slices.Collect(maps.Values(muted)), peer.PeerURLs[0]) {
-			server.CutPeer(peer.ID)
-			m.cut = append(m.cut, peer.ID)
-		}
-	}
 	server.Start()
-	m.client = v3client.New(server)
-	return m, nil
-}
-
-// hears is the other half of muting. A replica that has rejoined since this disk was written has an ID that the
-// member does not know and so cannot cut, and etcd would answer its call for votes.
-func (m *member) hears(name string) bool { return (*m.muted.Load())[name] == "" }
-
-func (m *member) unmute() {
-	m.muted.Store(new(map[string]string))
-	for _, id := range m.cut {
-		if m.server.IsMemberExist(id) { // mending a peer that is not cut makes etcd hang when it stops
-			m.server.MendPeer(id)
-		}
-	}
+	return &member{server: server, client: v3client.New(server), handler: etcdhttp.NewPeerHandler(config.Logger, server)}, nil
 }
 
 func (m *member) stop() {
@@ -160,62 +144,71 @@ func (m *member) use(ctx context.Context, f func(context.Context) error) error {
 	return f(ctx)
 }
 
-// catchUp returns once the member has applied all that was committed when the call began, and is a voter.
-func (m *member) catchUp(ctx context.Context) error {
+// applied is a committed entry in the member's log, or a position before one. The term is read first, since both only rise.
+func (m *member) applied() rejoin.Position {
+	term := m.server.Term()
+	return rejoin.Position{Term: term, Index: m.server.AppliedIndex()}
+}
+
+// commit returns once the member has applied a write, and so all that was committed when the call began. The position is
+// at or after that write. It gives up as soon as the member has no leader.
+func (m *member) commit(ctx context.Context, write clientv3.Op) (at rejoin.Position, err error) {
+	if !m.led() {
+		return rejoin.Position{}, errNoRaftLeader
+	}
+	ctx, cancel := context.WithTimeout(ctx, writeTime)
+	defer cancel()
+	go func() {
+		for sleep.For(ctx, tickMs*time.Millisecond) {
+			if !m.led() {
+				cancel()
+			}
+		}
+	}()
+	err = m.use(ctx, func(ctx context.Context) error {
+		if _, err := m.client.Do(ctx, write); err != nil {
+			return err
+		}
+		// etcd answers a write before it counts it as applied. A read waits for that.
+		_, err := m.client.Get(ctx, embeddedPrefix+headName)
+		return err
+	})
+	return m.applied(), err
+}
+
+// checkIn commits an entry, and tries for writeTime. If the Head has moved, the entry tells every log how much this disk
+// holds. That is never too much: Raft syncs the entries that it has handed over before it sends any later proposal.
+func (m *member) checkIn(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, writeTime)
+	defer cancel()
 	for {
-		attempt, cancel := context.WithTimeout(ctx, time.Second)
-		err := m.use(attempt, m.readAndPromote)
-		cancel()
+		head, err := m.head(ctx)
+		write := nothing // nobody compacts the database while nobody plans
+		if head != m.checkedHead {
+			write = clientv3.OpPut(heldPrefix+m.server.Cfg.Name, formatHeld(m.applied()))
+		}
+		if err == nil {
+			_, err = m.commit(ctx, write)
+		}
+		if err == nil {
+			m.checkedHead = head
+		}
 		if err == nil || errors.Is(err, errStopped) || !sleep.For(ctx, 2*tickMs*time.Millisecond) {
 			return err
 		}
 	}
 }
 
-// confirm returns once a majority has answered, and the member has applied all that they had committed.
-func (m *member) confirm(ctx context.Context) error {
-	_, err := m.client.Get(ctx, embeddedPrefix+headName)
-	return err
-}
-
-func (m *member) readAndPromote(ctx context.Context) error {
-	if err := m.confirm(ctx); err != nil {
-		return err
-	}
-	self := m.server.Cluster().Member(m.server.MemberID())
-	if self == nil {
-		return errors.New("the member is not in its own cluster")
-	}
-	if self.IsLearner {
-		_, err := m.server.PromoteMember(ctx, uint64(self.ID))
-		return err
-	}
-	return nil
-}
-
-// admit gives a replica a new identity as a learner, and returns the URLs of all members. The old identity goes, and
-// with it every vote and acknowledgement that the replica may have forgotten.
-func (m *member) admit(ctx context.Context, name, url string) ([]string, error) {
-	// A leader that has just lost its majority does not know it yet. A removal left in its log would be committed with
-	// the vote of the very replica that it removes, and leave too few voters running.
-	if err := m.confirm(ctx); err != nil {
-		return nil, err
-	}
-	for _, old := range m.server.Cluster().Members() {
-		if old.Name == name || old.PeerURLs[0] == url {
-			if _, err := m.server.RemoveMember(ctx, uint64(old.ID)); err != nil {
-				return nil, err
-			}
+// head is the Head's bytes, as far as this member knows.
+func (m *member) head(ctx context.Context) (head string, err error) {
+	err = m.use(ctx, func(ctx context.Context) error {
+		answer, err := m.client.Get(ctx, embeddedPrefix+headName, clientv3.WithSerializable())
+		if err == nil && len(answer.Kvs) > 0 {
+			head = string(answer.Kvs[0].Value)
 		}
-	}
-	now := time.Now()
-	// etcd makes the ID from these, and never takes a removed one again, so it must not rest on the clock alone.
-	members, err := m.server.AddMember(ctx, *membership.NewMemberAsLearner("", types.MustNewURLs([]string{url}), rand.Text(), &now))
-	var urls []string
-	for _, peer := range members {
-		urls = append(urls, peer.PeerURLs[0])
-	}
-	return urls, err
+		return err
+	})
+	return head, err
 }
 
 // campaign asks Raft's leader to pass its lead to this member. The request leaves at once, and MoveLeader would only poll
@@ -230,7 +223,7 @@ func (m *member) campaign(ctx context.Context) error {
 func (m *member) yield(ctx context.Context) {
 	self := m.server.MemberID()
 	for _, peer := range m.server.Cluster().Members() {
-		if peer.ID != self && !peer.IsLearner && m.leads() {
+		if peer.ID != self && m.leads() {
 			ctx, cancel := context.WithTimeout(ctx, (electionTicks+2)*tickMs*time.Millisecond)
 			_ = m.server.MoveLeader(ctx, uint64(self), uint64(peer.ID)) // at worst there is an election
 			cancel()

@@ -1,26 +1,22 @@
 package store
 
 import (
-	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net/http"
-	"os"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
-	"go.etcd.io/etcd/client/pkg/v3/types"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/kestrel-fabric/kestrel/internal/controller/peer"
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/rejoin"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
-	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
 
 const (
@@ -28,219 +24,228 @@ const (
 
 	askTime  = 500 * time.Millisecond
 	askEvery = 100 * time.Millisecond
-	// restAfterFailure keeps a replica with a bad disk from busying the others with changes of members.
+	// restAfterFailure keeps a replica with a bad disk from busying the others with copies.
 	restAfterFailure = time.Second
-	admitTime        = 2 * time.Second
-	// A member that has not caught up in this time is stopped, and asks the others again. A learner has more to copy.
-	resumeTime, rejoinTime = 3 * time.Second, 20 * time.Second
+	// writeTime is how long a member may take to commit an entry of its own.
+	writeTime = 2 * time.Second
+	// A member that has failed at that mostFailures times in a row is stopped, and comes back as after a restart. Its
+	// controller can then say what is missing, and a log that Raft cannot mend is replaced.
+	mostFailures = 4
 
-	standingPath = "/kestrel/standing"
-	admitPath    = "/kestrel/admit"
+	surveyPath = "/kestrel/survey"
+	commitPath = "/kestrel/commit"
+	imagePath  = "/kestrel/image"
 )
 
-var errNoRaftLeader = errors.New("the store has no leader: this replica does not reach a majority")
+var (
+	errNoRaftLeader = errors.New("the store has no leader: this replica does not reach a majority of the controllers")
+	errCatchingUp   = errors.New("the store's replica is catching up, or waits for an election")
+)
 
-// notYet is a reason to ask the others again soon.
-type notYet string
+// Waiting is why a replica does not start yet. It soon asks the others again.
+type Waiting struct {
+	Why string
+	// Missing is the controllers that it needs an answer from, if that is why.
+	Missing []string
+}
 
-func (n notYet) Error() string { return string(n) }
+func (w Waiting) Error() string { return w.Why }
+
+// Controller is what a replica needs of the controller that it is a part of.
+type Controller interface {
+	// Links is their word on which plans have been acknowledged.
+	Links() rejoin.Links
+	// NoteLoss tells the operators that acknowledged plans may have been lost.
+	NoteLoss(why string)
+}
 
 // replica runs the embedded member as package rejoin decides, and answers for it only once it has caught up.
 type replica struct {
-	name, address string
-	disk          disk
-	peers         *peer.Peers
-	witness       func() rejoin.Witness
+	disk       disk
+	peers      *peer.Peers
+	controller Controller
+	cluster    cluster // as the venue file had it when the process started
+	started    time.Time
+	// suspected is the last decision's Loss. Answers come at different times, so a replica that has caught up since its own
+	// can look old in another's. A loss therefore counts only if two surveys in a row show it.
+	suspected string
 
-	admitting sync.Mutex // Raft takes one change of members at a time
+	stopped sync.Mutex // held to read the disk while no member runs, and to replace it and start one
 
-	mu      sync.Mutex // guards the rest
-	member  *member    // nil while none is running
-	cluster string     // set while the member may vote
-	why     error      // nil once the member has caught up
+	mu     sync.Mutex  // guards the rest
+	member *member     // nil while none is running
+	onDisk *rejoin.Log // nil while a member is running, and until the disk has been read
+	proven bool        // see rejoin.Replica
+	why    error       // nil once the member has caught up
 }
 
 // Embedded runs one replica in this process, on the disk at dataDir. It adds its handlers to peers.
-func Embedded(dataDir string, peers *peer.Peers, witness func() rejoin.Witness) *Store {
+func Embedded(dataDir string, peers *peer.Peers, controller Controller) *Store {
 	r := &replica{
-		name: peers.Self(), address: peers.Address(peers.Self()), disk: disk(dataDir), peers: peers, witness: witness,
-		why: errors.New("asking the other replicas where they stand"),
+		disk: disk(dataDir), peers: peers, controller: controller, cluster: cluster{self: peers.Self(), urls: map[string]string{}},
+		started: time.Now(), why: errors.New("asking the other controllers what they hold"),
 	}
-	peer.Handle(peers, standingPath, func(context.Context, string) (rejoin.Standing, error) { return r.standing() })
-	peer.Handle(peers, admitPath, r.admit)
+	for _, name := range peers.Names() {
+		r.cluster.urls[name] = "https://" + peers.Address(name)
+	}
+	// Replicas that list other controllers find none of these paths, and so do not count each other.
+	peer.Handle(peers, r.path(surveyPath), r.describe)
+	peer.Handle(peers, r.path(commitPath), r.commit)
+	peer.HandleLarge(peers, r.path(imagePath), r.image)
 	peers.Mux.HandleFunc("/", r.serveRaft)
 	return newStore(r, embeddedPrefix)
 }
 
+func (r *replica) path(question string) string { return fmt.Sprintf("%s/%x", question, r.cluster.id()) }
+
 func (r *replica) run(ctx context.Context) error {
+	if err := r.disk.forgetOverrule(); err != nil {
+		return err
+	}
 	lock, err := r.disk.lock()
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
 	for {
-		err, rest := r.takePart(ctx), restAfterFailure
+		m, err := r.comeBack(ctx)
+		if err == nil {
+			err = r.serve(ctx, m)
+		}
 		if ctx.Err() != nil {
 			return nil
 		}
-		if _, ok := errors.AsType[notYet](err); ok {
-			rest = askEvery
-		}
 		r.waitFor(err)
-		sleep.For(ctx, rest)
-	}
-}
-
-// takePart asks the others where they stand and, if that lets a member start, runs it until it stops. Its error says why none runs.
-func (r *replica) takePart(ctx context.Context) error {
-	self, err := r.standing()
-	if err = cmp.Or(ctx.Err(), err); err != nil {
-		return err
-	}
-	present := append(peer.AskAll[rejoin.Standing](ctx, r.peers, standingPath, askTime), self)
-	slices.SortFunc(present, func(a, b rejoin.Standing) int { return cmp.Compare(a.Name, b.Name) })
-	switch d := rejoin.Decide(self, r.peers.Names(), present, r.witness()); d.Action {
-	case rejoin.Found:
-		return r.found(ctx, cmp.Or(d.Cluster, rand.Text()))
-	case rejoin.Resume:
-		return r.resume(ctx, self.Log.Cluster, d.Trusted)
-	case rejoin.Rejoin:
-		return r.rejoin(ctx, d.Through)
-	default:
-		return notYet(d.Why)
-	}
-}
-
-func (r *replica) found(ctx context.Context, cluster string) error {
-	r.waitFor(errors.New("founding the cluster"))
-	config, err := r.config()
-	if err != nil {
-		return err
-	}
-	config.NewCluster, config.InitialClusterToken, config.InitialPeerURLsMap = true, cluster, types.URLsMap{}
-	for _, name := range r.peers.Names() {
-		config.InitialPeerURLsMap[name] = types.MustNewURLs([]string{peerURL(r.peers.Address(name))})
-	}
-	if err := errors.Join(r.disk.wipe(), os.Mkdir(r.disk.etcdDir(), 0o700), r.disk.takeSeat(cluster)); err != nil {
-		return err
-	}
-	m, err := startMember(config, nil)
-	if err != nil {
-		return err
-	}
-	return r.serve(ctx, m, cluster, false)
-}
-
-func (r *replica) resume(ctx context.Context, cluster string, trusted []string) error {
-	r.waitFor(errors.New("resuming from the disk, and waiting for the holder of the best log to be elected"))
-	muted := map[string]string{}
-	for _, name := range r.peers.Names() {
-		if len(trusted) > 0 && !slices.Contains(trusted, name) {
-			muted[name] = peerURL(r.peers.Address(name))
-		}
-	}
-	config, err := r.config()
-	if err != nil {
-		return err
-	}
-	m, err := startMember(config, muted)
-	if err != nil {
-		return err
-	}
-	return r.serve(ctx, m, cluster, false)
-}
-
-// admission is the Raft leader's answer to a replica that asks to rejoin.
-type admission struct {
-	Cluster string
-	Members []string
-}
-
-func (r *replica) rejoin(ctx context.Context, through string) error {
-	r.waitFor(fmt.Errorf("rejoining as a learner through %s, and catching up", through))
-	admitted, err := peer.Ask[admission](ctx, r.peers, through, admitPath, 2*admitTime)
-	if err != nil {
-		return notYet(fmt.Sprintf("asking %s to rejoin: %v", through, err))
-	}
-	config, err := r.config()
-	if err != nil {
-		return err
-	}
-	config.InitialPeerURLsMap = types.URLsMap{}
-	for i, url := range admitted.Members {
-		name := "#" + strconv.Itoa(i) // etcd goes by the URLs, and only needs to find its own name
-		if url == peerURL(r.address) {
-			name = r.name
-		}
-		if config.InitialPeerURLsMap[name], err = types.NewURLs([]string{url}); err != nil {
-			return err
-		}
-	}
-	// etcd asks any one member for the list again, which may not have heard of the change yet.
-	for tries := 1; ; tries++ {
-		if err := r.disk.wipe(); err != nil {
-			return err
-		}
-		m, err := startMember(config, nil)
-		if err == nil {
-			return r.serve(ctx, m, admitted.Cluster, true)
-		}
-		if tries == 10 || !sleep.For(ctx, 30*time.Millisecond) {
-			return err
+		if _, soon := errors.AsType[Waiting](err); soon {
+			sleep.For(ctx, askEvery)
+		} else {
+			sleep.For(ctx, restAfterFailure)
 		}
 	}
 }
 
-func (r *replica) admit(ctx context.Context, name string) (admitted admission, err error) {
-	r.admitting.Lock()
-	defer r.admitting.Unlock()
-	m, cluster := r.voter()
-	if m == nil || !m.leads() {
-		return admission{}, errors.New("this replica does not lead the store")
+// comeBack asks the others what they hold and, if that allows it, starts a member. Its error says why none runs.
+func (r *replica) comeBack(ctx context.Context) (*member, error) {
+	if err := r.readDisk(); err != nil {
+		return nil, err
 	}
-	address := r.peers.Address(name)
-	if address == "" || name == r.name {
-		return admission{}, fmt.Errorf("%s's venue file does not list another controller named %s", r.name, name)
+	others := peer.AskAll[rejoin.Replica](ctx, r.peers, r.path(surveyPath), askTime)
+	others = slices.DeleteFunc(others, func(o rejoin.Replica) bool { return r.cluster.urls[o.Name] == "" })
+	self, err := r.describe(ctx)
+	if err != nil {
+		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, admitTime)
-	defer cancel()
-	admitted.Cluster = cluster
-	err = m.use(ctx, func(ctx context.Context) (err error) {
-		admitted.Members, err = m.admit(ctx, name, peerURL(address))
-		return err
+	d := rejoin.Decide(rejoin.Survey{
+		Self: self.Name, Controllers: r.cluster.names(), Present: append(others, self), Uptime: time.Since(r.started), Date: time.Now(),
 	})
-	return admitted, err
+	confirmed := d.Loss == r.suspected
+	if r.suspected = d.Loss; d.Action == rejoin.Wait {
+		return nil, Waiting{d.Why, d.Missing}
+	}
+	if d.Loss != "" && !confirmed {
+		return nil, Waiting{Why: "asking again, since it seems that " + d.Loss}
+	}
+	copied := blankImage()
+	if len(d.From) > 0 {
+		from := d.From[rand.IntN(len(d.From))] // so that one with a bad disk holds nobody up for long
+		if copied, err = r.copyFrom(ctx, from, d); err != nil {
+			return nil, Waiting{Why: fmt.Sprintf("copying the store from %s: %v", from, err)}
+		}
+		slog.Info("copied the store", "from", from, "led", d.Action == rejoin.Follow, "end", copied.Log.end(), "had", self.Log.End)
+	}
+	if d.Loss != "" { // before the evidence for it is overwritten
+		r.controller.NoteLoss(d.Loss)
+	}
+	return r.start(copied, d.Term)
 }
 
-// serve lets a member that has started catch up, and then answer, until it stops.
-func (r *replica) serve(ctx context.Context, m *member, cluster string, learner bool) error {
+// readDisk does its work once for each time that the member has stopped.
+func (r *replica) readDisk() error {
+	if _, onDisk := r.current(); onDisk != nil {
+		return nil
+	}
+	r.stopped.Lock()
+	defer r.stopped.Unlock()
+	if err := r.disk.finishReplacing(); err != nil {
+		return err
+	}
+	_, log, err := readStopped(r.disk.etcdDir())
+	if err != nil && exists(r.disk.etcdDir()) {
+		slog.Error("cannot read the store, so its disk counts as empty", "error", err)
+	}
+	r.set(func() { r.onDisk, r.proven = &log, r.proven && err == nil })
+	return nil
+}
+
+func (r *replica) copyFrom(ctx context.Context, from string, d rejoin.Decision) (copied image, err error) {
+	end := d.End
+	if d.Action == rejoin.Follow {
+		if end, err = peer.Ask[rejoin.Position](ctx, r.peers, from, r.path(commitPath), writeTime); err != nil {
+			return image{}, err
+		}
+	}
+	if from == r.cluster.self {
+		copied, err = r.image(ctx)
+	} else {
+		copied, err = peer.AskLarge[image](ctx, r.peers, from, r.path(imagePath), writeTime)
+	}
+	if err == nil && copied.Log.end().Before(end) {
+		err = fmt.Errorf("its log ends at %v, short of %v", copied.Log.end(), end)
+	}
+	return copied, err
+}
+
+func (r *replica) start(copied image, term uint64) (*member, error) {
+	r.stopped.Lock()
+	defer r.stopped.Unlock()
+	var m *member
+	defer r.set(func() { r.member, r.onDisk, r.proven = m, nil, r.proven || m != nil })
+	config, err := r.config()
+	if err != nil {
+		return nil, err
+	}
+	if err := r.disk.replace(func(dir string) error { return r.cluster.write(dir, copied, term) }); err != nil {
+		return nil, fmt.Errorf("writing the store: %w", err)
+	}
+	m, err = startMember(config)
+	return m, err
+}
+
+// serve lets a member answer once it has committed an entry, and so caught up, and stops it when it no longer can.
+func (r *replica) serve(ctx context.Context, m *member) error {
+	defer r.set(func() { r.member, r.why = nil, errStopped })
 	defer m.stop()
-	defer r.set(func() { r.member, r.cluster, r.why = nil, "", cmp.Or(r.why, errStopped) })
-	limit := rejoinTime
-	r.set(func() {
-		if r.member = m; !learner {
-			r.cluster, limit = cluster, resumeTime
+	r.waitFor(errCatchingUp)
+	for failures := 0; failures < mostFailures; {
+		err := m.checkIn(ctx)
+		switch {
+		case errors.Is(err, errStopped):
+			return err
+		case err != nil:
+			failures++
+		default:
+			failures = 0
+			r.noteCaughtUp()
+			sleep.For(ctx, plan.Slot)
 		}
+		if ctx.Err() != nil {
+			m.yield(context.WithoutCancel(ctx))
+			return errStopped
+		}
+	}
+	return Waiting{Why: errNoRaftLeader.Error()}
+}
+
+func (r *replica) noteCaughtUp() {
+	if err := r.disk.forgetOverrule(); err != nil {
+		slog.Error("cannot remove the operator's order to resume", "error", err)
+	}
+	r.set(func() {
+		if r.why != nil {
+			slog.Info("the store's replica has caught up")
+		}
+		r.why = nil
 	})
-	catching, cancel := context.WithTimeout(ctx, limit)
-	defer cancel()
-	if err := m.catchUp(catching); errors.Is(err, errStopped) {
-		return errors.New("the cluster has replaced this disk's member, so it can rejoin only when a majority is running without it")
-	} else if err != nil {
-		return notYet("the replica did not catch up: " + err.Error())
-	}
-	m.unmute()
-	if err := errors.Join(r.disk.takeSeat(cluster), r.disk.removeMark()); err != nil {
-		return err
-	}
-	r.set(func() { r.cluster, r.why = cluster, nil })
-	slog.Info("the store's replica has caught up")
-	select {
-	case <-ctx.Done():
-		m.yield(context.WithoutCancel(ctx))
-	case <-m.server.StoppingNotify():
-	}
-	return errStopped
 }
 
 func (r *replica) set(change func()) {
@@ -258,14 +263,11 @@ func (r *replica) waitFor(why error) {
 	})
 }
 
-// voter is the member, if it is running and may vote.
-func (r *replica) voter() (*member, string) {
+// current has at most one result that is not nil.
+func (r *replica) current() (*member, *rejoin.Log) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.cluster == "" {
-		return nil, ""
-	}
-	return r.member, r.cluster
+	return r.member, r.onDisk
 }
 
 // caughtUp is the member, if it may answer.
@@ -275,26 +277,58 @@ func (r *replica) caughtUp() (*member, error) {
 	return r.member, r.why
 }
 
-func (r *replica) standing() (rejoin.Standing, error) {
-	s := rejoin.Standing{Name: r.name, Mark: r.disk.mark()}
-	m, _ := r.voter()
+// describe fails while the replica does not know what it holds. It then counts as absent, and not as empty.
+func (r *replica) describe(ctx context.Context) (self rejoin.Replica, err error) {
+	m, onDisk := r.current()
 	if m != nil && m.led() {
-		s.Led, s.Leads = true, m.leads()
-		return s, nil
+		return rejoin.Replica{Name: r.cluster.self, Led: true}, nil
 	}
-	log, err := r.disk.log()
-	if err != nil && m != nil {
-		return s, err
-	} else if err != nil { // a damaged disk is an empty one
-		slog.Error("cannot read the store's log", "error", err)
+	self = rejoin.Replica{Name: r.cluster.self, New: r.disk.isNew(), Overruled: r.disk.overruled(), Links: r.controller.Links()}
+	r.set(func() { self.Proven = r.proven })
+	switch {
+	case m != nil:
+		err = m.use(ctx, func(context.Context) (err error) {
+			self.Log, err = m.summary()
+			return err
+		})
+	case onDisk != nil:
+		self.Log = *onDisk
+	default:
+		err = errors.New("this replica is reading its disk")
 	}
-	s.Log = log
-	return s, nil
+	return self, err
+}
+
+// commit returns a position in the member's log at or after an entry that was made and committed during the call.
+func (r *replica) commit(ctx context.Context) (rejoin.Position, error) {
+	m, _ := r.current()
+	if m == nil {
+		return rejoin.Position{}, errStopped
+	}
+	return m.commit(ctx, nothing)
+}
+
+func (r *replica) image(ctx context.Context) (copied image, err error) {
+	r.stopped.Lock()
+	defer r.stopped.Unlock()
+	m, onDisk := r.current()
+	switch {
+	case m != nil:
+		err = m.use(ctx, func(context.Context) (err error) {
+			copied, err = m.image()
+			return err
+		})
+	case onDisk != nil:
+		copied, _, err = readStopped(r.disk.etcdDir())
+	default:
+		err = errors.New("this replica is reading its disk")
+	}
+	return copied, err
 }
 
 func (r *replica) serveRaft(w http.ResponseWriter, request *http.Request) {
-	m, _ := r.caughtUp()
-	if from, err := trust.PeerOf(*request.TLS); err != nil || m == nil || !m.hears(from.Name) {
+	m, _ := r.current()
+	if m == nil {
 		http.Error(w, "this replica is not listening yet", http.StatusServiceUnavailable)
 		return
 	}

@@ -5,6 +5,7 @@
 //	state/head                    the leadership.Head; every write of a leader is conditional on it
 //	state/drain/LINK              one for each link that an operator is draining
 //	plan/EPOCH.SLOT/PART          a plan's record (see package delta), in parts that each fit one request
+//	held/CONTROLLER               how much of the log that controller's disk has held, in the embedded store only
 //
 // Every call takes a context with a deadline, since a write sent towards a dead leader hangs for seconds. An error
 // other than ErrRefused means that the outcome is unknown.

@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"errors"
-	"os"
 	"path/filepath"
 	"reflect"
 	"sync"
@@ -34,6 +33,17 @@ func (d *deaf) call(ctx context.Context, f func(context.Context, clientv3.KV) er
 	return context.DeadlineExceeded
 }
 
+func (d *deaf) member() *member {
+	m, _ := d.backend.(*replica).current()
+	return m
+}
+
+// linkless is a controller that hears no links.
+type linkless struct{}
+
+func (linkless) Links() rejoin.Links { return rejoin.Links{} }
+func (linkless) NoteLoss(string)     {}
+
 func must[T any](value T, err error) T {
 	if err != nil {
 		panic(err)
@@ -48,7 +58,7 @@ func openStore(t *testing.T) (*Store, *deaf, disk) {
 	v.Origins, v.Links = []venue.Origin{{Name: "o0", Address: "unused:3"}}, []venue.Link{{Name: "L0", Public: "unused:4"}}
 	must(node.Init(v, dir))
 	n := must(node.Open(filepath.Join(dir, "c0"), ""))
-	etcd := Embedded(n.DataDir, peer.New(n), func() rejoin.Witness { return rejoin.Witness{Patient: true} }).etcd
+	etcd := Embedded(n.DataDir, peer.New(n), linkless{}).etcd
 	var running sync.WaitGroup
 	running.Go(func() { _ = etcd.run(t.Context()) })
 	t.Cleanup(running.Wait)
@@ -84,7 +94,7 @@ func commit(t *testing.T, r *Reign, p plan.Plan) (Receipt, error) {
 }
 
 func TestOnlyTheNewestEpochAndSlotAreWritten(t *testing.T) {
-	s, _, disk := openStore(t)
+	s, etcd, disk := openStore(t)
 	old, _ := claim(t, s)
 	receipt := must(commit(t, old, makePlan(1, 2, 5)))
 	if _, err := commit(t, old, makePlan(1, 1, 5)); !errors.Is(err, ErrRefused) {
@@ -101,10 +111,10 @@ func TestOnlyTheNewestEpochAndSlotAreWritten(t *testing.T) {
 		t.Errorf("a deposed leader's commit: %v", err)
 	}
 	must(commit(t, reign, makePlan(2, 3, 5)))
-	if got := must(disk.log()).Plan; got != (plan.ID{Epoch: 2, Slot: 3}) {
+	if got := must(etcd.member().summary()).Plan; got != (plan.ID{Epoch: 2, Slot: 3}) {
 		t.Errorf("the log ends at plan %v", got)
 	}
-	if _, err := os.Stat(disk.markFile()); err == nil {
+	if disk.isNew() {
 		t.Error("the founding mark outlived the founding")
 	}
 }
@@ -155,7 +165,7 @@ func TestACampaignMovesRaftsLead(t *testing.T) {
 	for _, c := range v.Controllers {
 		n := must(node.Open(filepath.Join(dir, c.Name), ""))
 		peers := peer.New(n)
-		s := Embedded(n.DataDir, peers, func() rejoin.Witness { return rejoin.Witness{Patient: true} })
+		s := Embedded(n.DataDir, peers, linkless{})
 		running.Go(func() { _ = peers.Serve(t.Context()) })
 		running.Go(func() { _ = s.Run(t.Context()) })
 		stores = append(stores, s)

@@ -254,11 +254,11 @@ func TestSignaturesAreCheckedOnlyInADisputeAndOnce(t *testing.T) {
 	}
 }
 
-func TestALinkWhosePlanCannotBeCheckedIsNoWitness(t *testing.T) {
+func TestALinkIsAWitnessOnlyWithAPlanThatCanBeChecked(t *testing.T) {
 	var in Intake
-	for link := range plan.LinkID(3) {
+	for link := range plan.LinkID(4) {
 		l := in.from(link, 0)
-		l.Unproven = link == 1
+		l.Unproven, l.SawPlan = link == 1, link != 3
 		in.Take(0, l, nil)
 	}
 	if in.Drop(2); in.Witnesses() != 1 {

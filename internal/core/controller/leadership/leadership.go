@@ -7,6 +7,7 @@
 package leadership
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
@@ -116,6 +117,9 @@ type Step struct {
 // Machine is one life of one controller. It has one step under way at a time. Times are on a monotonic clock.
 type Machine struct {
 	name string
+	// It claims only every turns-th epoch, starting with first. So even a store that has lost a claim cannot give that
+	// epoch to another controller.
+	first, turns plan.Epoch
 
 	leading bool
 	mine    Head          // what it last tried to write
@@ -140,9 +144,18 @@ type Machine struct {
 	campaignAt time.Duration // it starts no Campaign before this
 }
 
-// New starts as a standby.
-func New(name string, now time.Duration) *Machine {
-	return &Machine{name: name, headMoved: now, epochMoved: now}
+// New starts as a standby. controllers is the names of all, its own among them.
+func New(name string, controllers []string, now time.Duration) *Machine {
+	place := slices.Index(slices.Sorted(slices.Values(controllers)), name)
+	return &Machine{name: name, first: plan.Epoch(place + 1), turns: plan.Epoch(len(controllers)), headMoved: now, epochMoved: now}
+}
+
+// epochAfter is the first of this controller's epochs that is above a given one.
+func (m *Machine) epochAfter(epoch plan.Epoch) plan.Epoch {
+	if epoch < m.first {
+		return m.first
+	}
+	return epoch + m.turns - (epoch-m.first)%m.turns
 }
 
 // Leading is the Head that the controller last tried to write, and whether it believes that it leads.
@@ -175,8 +188,8 @@ func (m *Machine) Tick(now time.Duration, v View) Step {
 	if why == "" {
 		return Step{}
 	}
-	// The links' epoch is the higher one only after every store was lost and the cluster was founded again.
-	epoch := max(m.seen.Epoch, v.Links.Newest.Epoch) + 1
+	// The links' epoch is the higher one if the Head is out of date, or the store has lost plans.
+	epoch := m.epochAfter(max(m.seen.Epoch, v.Links.Newest.Epoch))
 	m.mine = Head{Epoch: epoch, Leader: m.name, Plan: m.seen.Plan, Links: v.Links.Heard, Tired: v.Tired}
 	return Step{Action: Claim, Over: m.seen, Head: m.mine, Why: why}
 }

@@ -20,6 +20,21 @@ func healthy() View {
 	}
 }
 
+func TestNoTwoControllersCanClaimOneEpoch(t *testing.T) {
+	all, claimers := []string{"c", "a", "e", "b", "d"}, map[plan.Epoch]string{}
+	for _, name := range all {
+		for seen := range plan.Epoch(20) {
+			v := healthy()
+			v.Head.Epoch, v.Head.Vacant, v.Links.Newest = seen, true, plan.ID{}
+			epoch := New(name, all, 0).Tick(ms, v).Head.Epoch
+			if other := claimers[epoch]; epoch <= seen || epoch > seen+5 || other != "" && other != name {
+				t.Errorf("after epoch %d, %s claims epoch %d, as may %q", seen, name, epoch, other)
+			}
+			claimers[epoch] = name
+		}
+	}
+}
+
 func TestWhenAStandbyClaims(t *testing.T) {
 	const never = -1
 	for _, c := range []struct {
@@ -47,7 +62,7 @@ func TestWhenAStandbyClaims(t *testing.T) {
 		{"one link of four is cut from the leader", true, func(v *View) { v.Links.Starved, v.Links.Heard, v.Links.Listed, v.Head.Links = 1, 4, 4, 3 }, 10, 5},
 		{"a link shows a high epoch of a lost cluster", false, func(v *View) { v.Links.Newest.Epoch = 1 << 50 }, 860, 1<<50 + 1},
 	} {
-		m, v := New("me", 0), healthy()
+		m, v := New("me", []string{"me"}, 0), healthy()
 		const fault = 2 * time.Second // just after a plan
 		afterMs, epoch := never, plan.Epoch(0)
 		for now := time.Duration(0); now < 3*fault && afterMs == never; now += 10 * ms {
@@ -68,7 +83,7 @@ func TestWhenAStandbyClaims(t *testing.T) {
 }
 
 func TestAStandbyStepsInForAWinnerThatDoesNotClaim(t *testing.T) {
-	m, v := New("me", 0), healthy()
+	m, v := New("me", []string{"me"}, 0), healthy()
 	const elected = 900 * ms
 	now := time.Duration(0)
 	for ; now < time.Minute && m.Tick(now, v).Action != Claim; now += 10 * ms {
@@ -80,7 +95,7 @@ func TestAStandbyStepsInForAWinnerThatDoesNotClaim(t *testing.T) {
 }
 
 func TestALeadersLife(t *testing.T) {
-	m, v := New("me", 0), healthy()
+	m, v := New("me", []string{"me"}, 0), healthy()
 	v.WonTerm = 7
 	var story strings.Builder
 	tell := func(now time.Duration, step Step) {
@@ -108,7 +123,7 @@ func TestALeadersLife(t *testing.T) {
 }
 
 func TestALeaderClimbsAboveALinkOfTheLostCluster(t *testing.T) {
-	m, v := New("me", 0), View{StoreReady: true, Links: Links{Settled: true, Heard: 1}}
+	m, v := New("me", []string{"me"}, 0), View{StoreReady: true, Links: Links{Settled: true, Heard: 1}}
 	v.Head = m.Tick(0, v).Head
 	m.Claimed(0, Acknowledged)
 	v.Links.Newest = plan.ID{Epoch: 1, Slot: 500}
@@ -119,7 +134,7 @@ func TestALeaderClimbsAboveALinkOfTheLostCluster(t *testing.T) {
 
 // A liar talks only to this standby, and to another as soon as this one leads.
 func TestOneLinkCostsFewElections(t *testing.T) {
-	m, v, claims := New("me", 0), healthy(), 0
+	m, v, claims := New("me", []string{"me"}, 0), healthy(), 0
 	v.Links.Starved, v.Links.Heard, v.Links.Listed, v.Head.Links = 1, 3, 3, 2
 	for now := time.Duration(0); now < 4*time.Hour; now += plan.Slot {
 		v.Head.Plan.Slot++

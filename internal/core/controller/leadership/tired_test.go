@@ -18,7 +18,8 @@ type evening struct {
 func (e evening) claims() string {
 	var story []string
 	var head Head
-	machines, solvedAt := []*Machine{New("a", 0), New("b", 0), New("c", 0)}, map[*Machine]time.Duration{}
+	all := []string{"a", "b", "c"}
+	machines, solvedAt := []*Machine{New("a", all, 0), New("b", all, 0), New("c", all, 0)}, map[*Machine]time.Duration{}
 	for now, planned := time.Duration(0), time.Duration(0); now < e.lasts; now += 10 * ms {
 		for _, m := range machines {
 			if at, solving := solvedAt[m]; solving {
@@ -128,7 +129,7 @@ func TestALeaderThatIsNotTiredDrawsRaftsLeadToItsOwnReplica(t *testing.T) {
 		{"its own has just lost to one whose controller may claim", false, 400 * ms, "[1510]"},
 		{"it is tired", true, 0, "[]"},
 	} {
-		m, v := New("me", 0), healthy()
+		m, v := New("me", []string{"me"}, 0), healthy()
 		v.Head.Vacant, v.Tired = true, c.tired
 		var campaigns []int64
 		for now := time.Duration(0); now < 2*time.Second; now += 10 * ms {

@@ -1,168 +1,230 @@
-// Package rejoin decides how a replica that has just started may take part in the store. It is pure.
+// Package rejoin decides how a replica that is not running comes back into the store. It is pure.
 //
-// etcd lets a replica vote with whatever its disk holds, and an old disk looks like a kept one from inside. So no
-// replica trusts its own disk. It asks the others where they stand, and then:
+// Raft is safe only if no replica forgets an entry or a vote, and an old disk looks like a kept one from inside. So a
+// returning replica stays silent until it holds a log that makes up for whatever it may have forgotten, as in Viewstamped
+// Replication. It stays a member meanwhile: the members are always the venue's controllers, so every majority is one of
+// them. Its disk stays as it is until a log that is at least as good is on that disk, whole.
 //
-//   - If a majority is running without it, it gives up its disk and its vote, and rejoins as a learner.
-//   - If not, the replicas compare their Raft logs. They start only if the best log holds the newest plan that any link
-//     has accepted, and until they have caught up they listen only to the holders of that log, so nobody else can win.
-//   - A cluster is founded only by replicas that carry the founding mark, with all present and none holding a log.
+// There are three ways to such a log.
+//
+//  1. Another replica has a leader. It commits an entry, and the returning replica copies its log. The entry was made after
+//     the replica stopped and is on a majority without it. So the copy holds all that the replica ever acknowledged, and any
+//     candidate that it ever voted for lacks that entry and can no longer win. It does not matter what the disk held.
+//  2. There is no leader, and every controller answers. The replica takes the best of all logs, the one that Raft would
+//     elect. An acknowledged entry is on a majority of disks, so unless a majority was lost, that log has it. If a majority was
+//     lost there is nothing better to wait for, so this is also how a cluster is founded, and founded again.
+//  3. There is no leader, and some do not answer. They may hold the only copy of a plan, so the replica takes the best log only
+//     if a majority has disks that seem kept, and most links vouch that this log has the newest plan that they were sent.
+//
+// A disk seems kept unless it is empty, or holds less than some log says that it once held (Log.Held). Only way 3 rests on
+// evidence and not on proof. docs/controllers.md says what can get past it.
+//
+// Taking a better log never harms Raft. If the replica's own log held a committed entry, the better one is either longer in
+// the same term or comes from a later leader, and has that entry too. The replica then starts in a term that no replica that
+// answered has passed, and counts its vote in that term as spent.
 package rejoin
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
-// Mark is the permission to found a cluster.
-type Mark uint8
+// Position is a place in a Raft log.
+type Position struct{ Term, Index uint64 }
 
-const (
-	// Unmarked replicas never found one.
-	Unmarked Mark = iota
-	// First is the mark of a new venue. A copy of a disk may still carry it, so the links' word overrules it.
-	First
-	// Again is an operator's word that every store is lost.
-	Again
-)
+// Compare orders the ends of logs as an election does.
+func (p Position) Compare(o Position) int {
+	return cmp.Or(cmp.Compare(p.Term, o.Term), cmp.Compare(p.Index, o.Index))
+}
 
-// Log is where a replica's Raft log ends. The zero Log means that it has none that it may vote with.
+// Before tells whether a log that ends at p is worse than one that ends at o.
+func (p Position) Before(o Position) bool { return p.Compare(o) < 0 }
+
+// Log sums up a replica's disk. The zero Log is an empty or unreadable one.
 type Log struct {
-	// Cluster is chosen at random when the cluster is founded.
-	Cluster     string
-	Term, Index uint64
-	// Plan is the newest in the log, committed or not.
+	End Position
+	// Term is the highest that the replica has heard of.
+	Term uint64
+	// Plan is the newest on the disk, committed or not.
 	Plan plan.ID
+	// Held is, by name, a committed entry that each replica has had on its own disk. Running replicas write it to the store.
+	Held map[string]Position
 }
 
-// foundingTerm is the term of the entries that a cluster is founded with, before its first election.
-const foundingTerm = 1
+func (l Log) empty() bool { return l.End == Position{} }
 
-func (l Log) endsBefore(o Log) bool { return l.Term < o.Term || l.Term == o.Term && l.Index < o.Index }
+// Links is what the links have told one controller.
+type Links struct {
+	// Newest is the newest plan for which any of them has shown a controller's signature.
+	Newest plan.ID
+	// Vouching links are connected and have been sent a plan since they started, of Listed in the venue file.
+	Vouching, Listed int
+}
 
-// Standing is a replica's answer when it is asked where it stands.
-type Standing struct {
+// Replica is a replica's word on itself.
+type Replica struct {
 	Name string
-	Mark Mark
-	// Led says that its member is running and has a Raft leader, and Leads that this is itself.
-	Led, Leads bool
-	// Log is given only by a replica that is not Led.
+	// Led says that it is running and has a Raft leader, which may be itself. It then leaves out the rest.
+	Led bool
 	Log Log
+	// Proven says that its process has run on this disk, which therefore has not been swapped for an old one.
+	Proven bool
+	// New says that the disk is as `kestrel init` left it, so being empty is no loss.
+	New bool
+	// Overruled says that an operator has told it to go on without the controllers that do not answer.
+	Overruled bool
+	Links     Links
 }
 
-// Witness is what the links say.
-type Witness struct {
-	// Accepted is the newest plan for which any link has shown a controller's signature.
-	Accepted plan.ID
-	// Heard links have spoken and are still connected, of Listed in the venue file.
-	Heard, Listed int
-	// Patient says that links that are running have had the time to speak.
-	Patient bool
+// Survey is all that a returning replica knows.
+type Survey struct {
+	Self string
+	// Controllers is the venue's. Present is those that answered, Self among them.
+	Controllers []string
+	Present     []Replica
+	// Uptime is the age of the process, and Date is by the wall clock.
+	Uptime time.Duration
+	Date   time.Time
 }
 
 // Action is a kind of Decision.
 type Action uint8
 
 const (
-	// Wait and ask again, for the reason Why.
+	// Wait and ask again.
 	Wait Action = iota
-	// Rejoin as a learner, by asking the replica Through.
-	Rejoin
-	// Resume from the disk, listening only to the replicas Trusted until caught up. No Trusted means all.
+	// Follow has any one of From commit an entry, and then copies its log.
+	Follow
+	// Resume copies the log of any one of From, which may be the replica itself, if it still reaches End. With no From, it
+	// begins with a blank log.
 	Resume
-	// Found the cluster named Cluster. With no name, choose one.
-	Found
 )
 
 // Decision is what a replica does next.
 type Decision struct {
-	Action  Action
+	Action Action
+	From   []string
+
+	// End and Term are for Resume, which starts in that term.
+	End  Position
+	Term uint64
+	// Loss is empty unless resuming may lose acknowledged plans, and then says why.
+	Loss string
+
+	// Why is for Wait. Missing is the controllers that it waits for.
 	Why     string
-	Through string
-	Trusted []string
-	Cluster string
+	Missing []string
 }
 
-func wait(format string, args ...any) Decision { return Decision{Why: fmt.Sprintf(format, args...)} }
+// electionTime is ample for a running majority to elect a leader. A replica that resumed meanwhile would spoil the election.
+const electionTime = time.Second
 
-// Decide is given the venue's controllers, the standing of those that answered, self among them, and the links' word.
-func Decide(self Standing, all []string, present []Standing, links Witness) Decision {
-	if i := slices.IndexFunc(present, func(s Standing) bool { return s.Leads }); i >= 0 {
-		return Decision{Action: Rejoin, Through: present[i].Name}
+// Decide is called again and again, until its decision has been carried out.
+func Decide(s Survey) Decision {
+	if led := s.names(func(r Replica) bool { return r.Led }); len(led) > 0 {
+		return Decision{Action: Follow, From: led}
 	}
-	if i := slices.IndexFunc(present, func(s Standing) bool { return s.Led }); i >= 0 {
-		return wait("%s follows a leader that does not answer", present[i].Name)
+	proven := s.majority(s.names(func(r Replica) bool { return r.Proven }))
+	if proven && s.Uptime < electionTime {
+		return Decision{Why: "the other controllers are electing a leader"}
 	}
-	absent := slices.DeleteFunc(slices.Clone(all), func(name string) bool {
-		return slices.ContainsFunc(present, func(s Standing) bool { return s.Name == name })
-	})
-	best := bestLog(present)
-	founding := self.Mark != Unmarked && best.Term <= foundingTerm
-	switch missing := strings.Join(absent, ", "); {
-	case founding && self.Log == Log{} && len(absent) > 0:
-		return wait("founding the cluster needs every controller, and there is no answer from %s", missing)
-	case founding && self.Mark == Again: // the operator overrules the links
-	case best.Plan.Before(links.Accepted) && len(absent) > 0:
-		return wait("a link has accepted plan %v, the best log here ends at plan %v, and there is no answer from %s", links.Accepted, best.Plan, missing)
-	case best.Plan.Before(links.Accepted):
-		return wait("a link has accepted plan %v, but the best log of all ends at plan %v: %s", links.Accepted, best.Plan, foundAgain)
-	case links.Heard*2 <= links.Listed && links.Listed > 0 && len(absent) > 0:
-		return wait("there is no answer from %s, and only %d of %d links can vouch for the logs here", missing, links.Heard, links.Listed)
-	case links.Heard*2 <= links.Listed && !links.Patient:
-		return wait("listening for the links")
+	d, missing := s.resume(), s.missing()
+	if len(missing) == 0 {
+		if lost := s.names(s.lost); s.majority(lost) {
+			d.Loss = "the disks of " + list(lost) + " were empty or old"
+		}
+		return d
 	}
-	if founding && self.Log == (Log{}) {
-		return found(self, all, best)
+	doubt := s.doubt(proven)
+	switch {
+	case doubt == "":
+		return d
+	case !s.majority(s.names(func(Replica) bool { return true })):
+		return Decision{Missing: missing, Why: fmt.Sprintf("no answer from %s, and the rest are no majority: start them, with empty disks if need be", list(missing))}
+	case slices.ContainsFunc(s.Present, func(r Replica) bool { return r.Overruled }):
+		d.Loss = "an operator went on without " + list(missing)
+		return d
 	}
-	return resume(self, all, present, best)
+	return Decision{Missing: missing, Why: fmt.Sprintf("no answer from %[1]s, and %[2]s: start %[1]s, with an empty disk if need be, "+
+		"or switch it off and run `kestrel resume` here, which may lose the newest plans", list(missing), doubt)}
 }
 
-const foundAgain = "if every store is lost, run `kestrel found` on each controller"
-
-// bestLog is the one that Raft would elect. Logs of different clusters cannot be compared that way, so the newest
-// plan picks the cluster: a cluster that is founded again starts above the old one's epochs.
-func bestLog(present []Standing) (best Log) {
-	for _, s := range present {
-		if best.Cluster == "" || best.Plan.Before(s.Log.Plan) {
-			best = s.Log
-		}
-	}
-	for _, s := range present {
-		if s.Log.Cluster == best.Cluster && best.endsBefore(s.Log) {
-			best = s.Log
-		}
-	}
-	return best
+func (s Survey) best() Log {
+	return slices.MaxFunc(s.Present, func(a, b Replica) int { return a.Log.End.Compare(b.Log.End) }).Log
 }
 
-func found(self Standing, all []string, best Log) Decision {
-	if best.Cluster == "" && self.Name != all[0] {
-		return wait("waiting for %s to found the cluster", all[0])
+func (s Survey) resume() Decision {
+	// Terms rise far more slowly than milliseconds. So the date is above any term that only an absent controller or a lost
+	// disk knows, and a log from before a loss never outranks one from after it. Ways 1 and 2 keep every plan whatever the
+	// clock says.
+	d := Decision{Action: Resume, End: s.best().End, Term: uint64(max(s.Date.UnixMilli(), 0))}
+	for _, r := range s.Present {
+		d.Term = max(d.Term, r.Log.Term, r.Log.End.Term)
 	}
-	return Decision{Action: Found, Cluster: best.Cluster}
-}
-
-func resume(self Standing, all []string, present []Standing, best Log) Decision {
-	if best.Cluster == "" {
-		return wait("no controller that answers has a store: %s", foundAgain)
-	}
-	if self.Log.Cluster != best.Cluster {
-		return wait("this disk has no log of the cluster, so it can rejoin only when a majority is running without it")
-	}
-	d, voters := Decision{Action: Resume}, 0
-	for _, s := range present {
-		if s.Log.Cluster != best.Cluster {
-			continue
-		}
-		if voters++; self.Log.endsBefore(best) && !s.Log.endsBefore(best) {
-			d.Trusted = append(d.Trusted, s.Name)
-		}
-	}
-	if voters*2 <= len(all) && best.Term > foundingTerm {
-		return wait("only %d of %d controllers answer and have a log, which is no majority", voters, len(all))
+	d.From = s.names(func(r Replica) bool { return !r.Log.empty() && r.Log.End == d.End })
+	if slices.Contains(d.From, s.Self) {
+		d.From = []string{s.Self}
 	}
 	return d
 }
+
+// doubt is empty if the controllers that answer may go on without the others. A majority that is proven needs no links.
+func (s Survey) doubt(proven bool) string {
+	links, best := s.links(), s.best()
+	kept := s.names(func(r Replica) bool { return !r.Log.empty() && !s.old(r) })
+	switch {
+	case !proven && best.Plan.Before(links.Newest):
+		return fmt.Sprintf("a link has accepted plan %v, but the best log here ends at plan %v", links.Newest, best.Plan)
+	case !s.majority(kept):
+		return fmt.Sprintf("only %d of the %d controllers answer with a disk that is neither empty nor old", len(kept), len(s.Controllers))
+	case !proven && 2*links.Vouching <= links.Listed:
+		return fmt.Sprintf("only %d of %d links have seen a plan and can vouch for the logs here", links.Vouching, links.Listed)
+	case !slices.Contains(kept, s.Self):
+		return "this disk is empty or old, and the others have no leader yet"
+	}
+	return ""
+}
+
+// links pools what the controllers have heard, since one may be cut off from the links.
+func (s Survey) links() (all Links) {
+	for _, r := range s.Present {
+		if all.Newest.Before(r.Links.Newest) {
+			all.Newest = r.Links.Newest
+		}
+		all.Vouching, all.Listed = max(all.Vouching, r.Links.Vouching), max(all.Listed, r.Links.Listed)
+	}
+	return all
+}
+
+// old tells whether a replica's disk holds less than it is known to have held.
+func (s Survey) old(r Replica) bool {
+	return !r.Proven && slices.ContainsFunc(s.Present, func(o Replica) bool { return r.Log.End.Before(o.Log.Held[r.Name]) })
+}
+
+func (s Survey) lost(r Replica) bool { return s.old(r) || r.Log.empty() && !r.New }
+
+func (s Survey) majority(names []string) bool { return 2*len(names) > len(s.Controllers) }
+
+// names lists, in order, the present replicas of which something holds.
+func (s Survey) names(holds func(Replica) bool) (names []string) {
+	for _, r := range s.Present {
+		if holds(r) {
+			names = append(names, r.Name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+func (s Survey) missing() []string {
+	return slices.DeleteFunc(slices.Clone(s.Controllers), func(name string) bool {
+		return slices.ContainsFunc(s.Present, func(r Replica) bool { return r.Name == name })
+	})
+}
+
+func list(names []string) string { return strings.Join(names, ", ") }

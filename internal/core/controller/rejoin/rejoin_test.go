@@ -5,90 +5,121 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
-var three = []string{"a", "b", "c"}
+// at is the position of the plan of a slot.
+func at(slot uint64) Position { return Position{Term: 2 + slot/100, Index: 10 + slot} }
 
 // holding is a replica whose log ends with the plan of this slot. Slot 0 is an empty disk.
-func holding(name string, slot uint64) Standing {
+func holding(name string, slot uint64) Replica {
 	if slot == 0 {
-		return Standing{Name: name}
+		return Replica{Name: name}
 	}
-	return Standing{Name: name, Log: Log{Cluster: "x", Term: 2 + slot/100, Index: 10 + slot, Plan: plan.ID{Epoch: 1, Slot: slot}}}
+	return Replica{Name: name, Log: Log{End: at(slot), Term: at(slot).Term, Plan: plan.ID{Epoch: 1, Slot: slot}}}
 }
 
-func vouching(slot uint64) Witness {
-	return Witness{Accepted: holding("", slot).Log.Plan, Heard: 60, Listed: 60}
+func (r Replica) knowing(name string, held uint64) Replica {
+	r.Log.Held = map[string]Position{name: at(held)}
+	return r
+}
+
+func (r Replica) proven() Replica    { r.Proven = true; return r }
+func (r Replica) overruled() Replica { r.Overruled = true; return r }
+
+func vouching(slot uint64) Links {
+	return Links{Newest: plan.ID{Epoch: 1, Slot: slot}, Vouching: 31, Listed: 60}
+}
+
+// survey is made by the first of present. The last one alone hears the links.
+func survey(controllers string, links Links, present ...Replica) Survey {
+	present[len(present)-1].Links = links
+	return Survey{Self: present[0].Name, Controllers: strings.Split(controllers, ""), Present: present, Uptime: time.Minute}
 }
 
 func TestDecisions(t *testing.T) {
-	marked := func(name string, mark Mark) Standing { return Standing{Name: name, Mark: mark} }
-	founder := Standing{Name: "a", Mark: First, Log: Log{Cluster: "x", Term: 1, Index: 3}}
-	lost := Standing{Name: "a", Log: Log{Cluster: "lost", Term: 99, Index: 9999, Plan: plan.ID{Epoch: 1, Slot: 5}}}
+	fresh, isNew := Links{Listed: 60}, func(name string) Replica { return Replica{Name: name, New: true} }
+	three := func(links Links, present ...Replica) Survey { return survey("abc", links, present...) }
+	justStarted := three(vouching(9), holding("a", 9), holding("b", 9).proven(), holding("c", 9).proven())
+	justStarted.Uptime = 0
 	for _, c := range []struct {
-		name    string
-		present []Standing // the first decides
-		links   Witness
-		want    string
+		name string
+		Survey
+		want string // the start of it, or all of it if it ends in a full stop
 	}{
-		{"a kept disk beside a running majority", []Standing{holding("a", 9), {Name: "b", Led: true}, {Name: "c", Led: true, Leads: true}}, vouching(9), "rejoin c"},
-		{"a leader out of reach", []Standing{holding("a", 9), {Name: "b", Led: true}}, vouching(9), "wait b follows"},
-		{"alone", []Standing{holding("a", 9)}, vouching(9), "wait only 1 of 3"},
-		{"the best of a majority", []Standing{holding("a", 9), holding("b", 8)}, vouching(9), "resume []"},
-		{"the other of a majority", []Standing{holding("b", 8), holding("a", 9)}, vouching(9), "resume [a]"},
-		{"a majority that lacks a plan", []Standing{holding("a", 1), holding("b", 8)}, vouching(9), "wait a link has accepted plan 1.9"},
-		{"a majority with no links to vouch", []Standing{holding("a", 9), holding("b", 9)}, Witness{Listed: 60, Patient: true}, "wait there is no answer from c"},
-		{"all present, with no links", []Standing{holding("a", 1), holding("b", 8), holding("c", 9)}, Witness{Listed: 60, Patient: true}, "resume [c]"},
-		{"all present, and all old", []Standing{holding("a", 1), holding("b", 1), holding("c", 1)}, vouching(9), "wait a link has accepted"},
-		{"an empty disk", []Standing{holding("a", 0), holding("b", 9), holding("c", 9)}, vouching(9), "wait this disk has no log"},
-		{"a disk of a lost cluster", []Standing{lost, holding("b", 9), holding("c", 9)}, vouching(9), "wait this disk has no log"},
-		{"beside a disk of a lost cluster", []Standing{holding("b", 9), lost, holding("c", 9)}, vouching(9), "resume []"},
-		{"all empty", []Standing{holding("a", 0), holding("b", 0), holding("c", 0)}, vouching(0), "wait no controller"},
-		{"a new venue", []Standing{marked("a", First), marked("b", First), marked("c", First)}, vouching(0), "found "},
-		{"its second controller", []Standing{marked("b", First), marked("a", First), marked("c", First)}, vouching(0), "wait waiting for a"},
-		{"once the first has begun", []Standing{marked("b", First), founder, marked("c", First)}, vouching(0), "found x"},
-		{"marks on a majority only", []Standing{marked("a", First), marked("b", First)}, vouching(0), "wait founding the cluster needs every"},
-		{"an old mark beside a log", []Standing{marked("a", First), marked("b", First), holding("c", 9)}, vouching(0), "wait this disk has no log"},
-		{"old marks on all", []Standing{marked("a", First), marked("b", First), marked("c", First)}, vouching(9), "wait a link has accepted"},
-		{"the operator's word", []Standing{marked("a", Again), marked("b", Again), marked("c", Again)}, vouching(9), "found "},
+		{"beside a leader", three(fresh, holding("a", 9), Replica{Name: "b", Led: true}, Replica{Name: "c", Led: true}), "follow [b c]."},
+		{"an empty disk beside a follower", three(fresh, holding("a", 0), Replica{Name: "b", Led: true}), "follow [b]."},
+		{"during an election", justStarted, "wait []: the other controllers are electing"},
+		{"alone", three(vouching(9), holding("a", 9)), "wait [b c]: no answer from b, c, and the rest are no majority"},
+
+		{"the best of a majority", three(vouching(9), holding("a", 9), holding("b", 8)), "resume [a]."},
+		{"the other of a majority", three(vouching(9), holding("b", 8), holding("a", 9)), "resume [a]."},
+		{"equals", three(vouching(9), holding("b", 9), holding("a", 9)), "resume [b]."},
+		{"a disk that was only away", three(vouching(9), holding("a", 3), holding("b", 9).knowing("a", 3)), "resume [b]."},
+		{"an old disk", three(vouching(9), holding("a", 3), holding("b", 9).knowing("a", 4)), "wait [c]: no answer from c, and only 1 of the 3"},
+		{"beside an old disk", three(vouching(9), holding("b", 9).knowing("a", 4), holding("a", 3)), "wait [c]: no answer from c, and only 1 of the 3"},
+		{"an empty disk", three(vouching(9), holding("a", 0), holding("b", 9)), "wait [c]: no answer from c, and only 1 of the 3"},
+		{"an empty disk beside a majority", survey("abcde", vouching(9), holding("a", 0), holding("b", 9), holding("c", 9), holding("d", 9)),
+			"wait [e]: no answer from e, and this disk is empty or old"},
+		{"a majority that lacks a plan", three(vouching(9), holding("a", 1), holding("b", 8)), "wait [c]: no answer from c, and a link has accepted plan 1.9"},
+		{"links that have just started", three(fresh, holding("a", 9), holding("b", 9)), "wait [c]: no answer from c, and only 0 of 60 links"},
+		{"half the links", three(Links{Vouching: 30, Listed: 60}, holding("a", 9), holding("b", 9)), "wait [c]: no answer from c, and only 30 of 60 links"},
+		{"a majority that never restarted", three(fresh, holding("a", 8).proven(), holding("b", 9).proven()), "resume [b]."},
+		{"an operator's word", three(vouching(9), holding("a", 0), holding("b", 8).overruled()), "resume [b] an operator went on without c."},
+		{"an operator's word to a minority", three(vouching(9), holding("a", 9).overruled()), "wait [b c]"},
+
+		{"all present, with no links", three(fresh, holding("a", 1), holding("b", 8), holding("c", 9)), "resume [c]."},
+		{"all present, and one empty", three(vouching(9), holding("a", 0), holding("b", 9), holding("c", 9)), "resume [b c]."},
+		{"all present, and two lost", three(fresh, holding("a", 0), holding("b", 1), holding("c", 9).knowing("b", 8)), "resume [c] the disks of a, b were empty or old."},
+		{"all empty", three(vouching(9), holding("a", 0), holding("b", 0), holding("c", 0)), "resume [] the disks of a, b, c were empty or old."},
+		{"a new venue", three(fresh, isNew("a"), isNew("b"), isNew("c")), "resume []."},
+		{"once one has begun", three(fresh, isNew("a"), isNew("b"), holding("c", 1)), "resume [c]."},
+		{"a new venue that lacks one", three(fresh, isNew("a"), isNew("b")), "wait [c]"},
 	} {
-		d := Decide(c.present[0], three, c.present, c.links)
-		got := []string{Wait: "wait " + d.Why, Rejoin: "rejoin " + d.Through, Resume: fmt.Sprint("resume ", d.Trusted), Found: "found " + d.Cluster}[d.Action]
-		if !strings.HasPrefix(got, c.want) {
+		d := Decide(c.Survey)
+		got := []string{Wait: fmt.Sprint("wait ", d.Missing, ": ", d.Why), Follow: fmt.Sprint("follow ", d.From), Resume: fmt.Sprint("resume ", d.From, " ", d.Loss)}[d.Action]
+		if got = strings.TrimSpace(got) + "."; !strings.HasPrefix(got, c.want) {
 			t.Errorf("%s: got %q, want %q", c.name, got, c.want)
 		}
 	}
 }
 
-// Each replica may see any of the others, so they need not agree on who is present. Whatever their disks hold, one
-// that lacks the plan that a link accepted must talk only to replicas that have it, which will not vote for it.
-func TestNoReplicaWithoutThePlanCanBeElected(t *testing.T) {
-	five, slots := []string{"a", "b", "c", "d", "e"}, []uint64{0, 1, 150, 151}
+func TestAReplicaResumesAboveEveryTermAndTheDate(t *testing.T) {
+	candidate := holding("c", 1)
+	candidate.Log.Term = 7000
+	s := survey("abc", Links{}, holding("a", 0), holding("b", 150), candidate)
+	for date, want := range map[int64]uint64{-1: 7000, 5000: 7000, 9000: 9000} {
+		if s.Date = time.UnixMilli(date); Decide(s).Term != want {
+			t.Errorf("at %d ms it resumes in term %d, want %d", date, Decide(s).Term, want)
+		}
+	}
+}
+
+// Each replica may see any of the others, so they need not agree on who is present. Whatever their disks hold, none may
+// start without the plan that a link accepted while a controller that may hold it is absent. With a majority that has kept
+// its disks and that plan, each of those must start.
+func TestNoReplicaStartsWithoutThePlan(t *testing.T) {
+	five, slots := strings.Split("abcde", ""), []uint64{0, 1, 150, 151}
 	const accepted = 150
-	resumed := 0
 	for disks := range 4 * 4 * 4 * 4 * 4 {
 		slotOf := func(name string) uint64 { return slots[disks>>(2*slices.Index(five, name))&3] }
 		for seen := 1; seen < 1<<5; seen += 2 {
-			var present []Standing
+			var present []Replica
+			kept, newest := 0, uint64(0)
 			for i, name := range five {
 				if seen>>i&1 == 1 {
 					present = append(present, holding(name, slotOf(name)))
+					kept, newest = kept+int(min(slotOf(name), 1)), max(newest, slotOf(name))
 				}
 			}
-			d := Decide(present[0], five, present, vouching(accepted))
-			if d.Action == Wait {
-				continue
-			}
-			resumed++
-			lacking := func(name string) bool { return slotOf(name) < accepted }
-			if d.Action != Resume || lacking("a") && (len(d.Trusted) == 0 || slices.ContainsFunc(d.Trusted, lacking)) {
+			d := Decide(survey("abcde", vouching(accepted), present...))
+			want := len(present) == 5 || kept >= 3 && slotOf("a") > 0 && newest >= accepted
+			worse := func(name string) bool { return slotOf(name) < newest }
+			if (d.Action == Resume) != want || want && (slices.ContainsFunc(d.From, worse) || len(d.From) == 0 && newest > 0) {
 				t.Fatalf("%+v decides %+v", present, d)
 			}
 		}
-	}
-	if resumed == 0 {
-		t.Error("nobody ever resumes")
 	}
 }

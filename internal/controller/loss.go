@@ -1,0 +1,98 @@
+package controller
+
+import (
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/kestrel-fabric/kestrel/internal/controller/store"
+)
+
+// lossShownFor is how long the console shows a loss, as the alert KestrelPlansMayBeLost does.
+const lossShownFor = time.Hour
+
+// loss is a finding that acknowledged plans may have been lost. The zero loss is none.
+type loss struct {
+	At  time.Time
+	Why string
+}
+
+// lossNote is this controller's last loss. It is kept in a file, since a controller that has met such trouble may well
+// restart again before anyone has looked.
+type lossNote struct {
+	path string
+
+	mu   sync.Mutex // guards last
+	last loss
+}
+
+func openLossNote(dataDir string) *lossNote {
+	n := &lossNote{path: filepath.Join(dataDir, "loss")}
+	if text, err := os.ReadFile(n.path); err == nil {
+		_ = json.Unmarshal(text, &n.last) // a torn note is no reason not to plan
+	}
+	return n
+}
+
+func (n *lossNote) write(why string) {
+	slog.Error("acknowledged plans and drains may have been lost: planning goes on, so check the drains", "why", why)
+	found := loss{time.Now(), why}
+	n.mu.Lock()
+	n.last = found
+	n.mu.Unlock()
+	file, err := os.OpenFile(n.path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC|os.O_SYNC, 0o600)
+	if err == nil {
+		err = errors.Join(json.NewEncoder(file).Encode(found), file.Close())
+	}
+	if err != nil {
+		slog.Error("cannot keep the note of that loss", "error", err)
+	}
+}
+
+func (n *lossNote) read() loss {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.last
+}
+
+// recent is why, or empty if that was over lossShownFor ago.
+func (n *lossNote) recent() string {
+	if last := n.read(); time.Since(last.At) < lossShownFor {
+		return last.Why
+	}
+	return ""
+}
+
+var (
+	lossMetric = prometheus.NewDesc(metricPrefix+"loss_timestamp_seconds",
+		"When this controller last found that acknowledged plans may have been lost; 0 if it never has.", nil, nil)
+	missingMetric = prometheus.NewDesc(metricPrefix+"waiting_for",
+		"1 while this controller's replica of the store cannot start without an answer from another.", []string{"missing"}, nil)
+)
+
+// storeTrouble gives the metrics that say what is wrong with the store.
+type storeTrouble struct{ *Controller }
+
+func (storeTrouble) Describe(descriptions chan<- *prometheus.Desc) {
+	descriptions <- lossMetric
+	descriptions <- missingMetric
+}
+
+func (c storeTrouble) Collect(samples chan<- prometheus.Metric) {
+	samples <- prometheus.MustNewConstMetric(lossMetric, prometheus.GaugeValue, float64(max(c.loss.read().At.Unix(), 0)))
+	waiting, _ := errors.AsType[store.Waiting](c.waiting())
+	for _, name := range c.peers.Names() {
+		missing := 0.0
+		if slices.Contains(waiting.Missing, name) {
+			missing = 1
+		}
+		samples <- prometheus.MustNewConstMetric(missingMetric, prometheus.GaugeValue, missing, name)
+	}
+}

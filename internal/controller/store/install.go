@@ -1,0 +1,156 @@
+package store
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"hash/fnv"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	bolt "go.etcd.io/bbolt"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/controller/rejoin"
+)
+
+// cluster is who Raft's members are. Their IDs follow from the controllers' names alone, so a member stays the same
+// whatever becomes of its disk, and Raft is never asked to add or remove one.
+type cluster struct {
+	self string
+	urls map[string]string // by name
+}
+
+func idOf(name string) uint64 {
+	hash := fnv.New64a()
+	hash.Write([]byte(name))
+	return hash.Sum64()
+}
+
+func (c cluster) names() []string { return slices.Sorted(maps.Keys(c.urls)) }
+
+// id differs between replicas whose venue files list other controllers, and which would disagree on what a majority is.
+func (c cluster) id() uint64 { return idOf(strings.Join(c.names(), "\n")) }
+
+// write makes a folder from which etcd starts as c.self, with an image's content and in at least the given term. It is
+// what `etcdutl snapshot restore` does, but keeps the entries and their positions.
+func (c cluster) write(dir string, copied image, term uint64) (err error) {
+	defer survive(&err)()
+	if err := os.MkdirAll(datadir.ToSnapDir(dir), fileutil.PrivateDirMode); err != nil {
+		return err
+	}
+	if err := c.writeDatabase(datadir.ToBackendFileName(dir), &copied); err != nil {
+		return err
+	}
+	if err := c.writeLog(datadir.ToWALDir(dir), copied.Log, term); err != nil {
+		return err
+	}
+	return errors.Join(syncFolder(datadir.ToSnapDir(dir)), syncFolder(datadir.ToMemberDir(dir)), syncFolder(dir))
+}
+
+func (c cluster) writeDatabase(path string, copied *image) error {
+	db, err := bolt.Open(path, fileutil.PrivateFileMode, &bolt.Options{NoSync: true, NoGrowSync: true})
+	if err != nil {
+		return err
+	}
+	defer db.Close()
+	if copied.Database != nil {
+		if err := fill(db, copied.Database); err != nil {
+			return err
+		}
+	}
+	err = db.Update(func(tx *bolt.Tx) error {
+		for _, bucket := range schema.AllBuckets {
+			if _, err := tx.CreateBucketIfNotExists(bucket.Name()); err != nil {
+				return err
+			}
+		}
+		if copied.Database == nil {
+			meta, base := tx.Bucket(schema.Meta.Name()), copied.Log.Base
+			if err := errors.Join(meta.Put(schema.MetaTermKeyName, binary.BigEndian.AppendUint64(nil, base.Term)),
+				meta.Put(schema.MetaConsistentIndexKeyName, binary.BigEndian.AppendUint64(nil, base.Index))); err != nil {
+				return err
+			}
+		}
+		return errors.Join(copied.Log.meet(appliedIn(tx)), c.putMembers(tx))
+	})
+	return errors.Join(err, db.Sync())
+}
+
+// fill copies a database key by key, so that a damaged one fails here and not inside etcd.
+func fill(db *bolt.DB, database []byte) error {
+	path := filepath.Join(filepath.Dir(db.Path()), "received")
+	defer os.Remove(path)
+	if err := os.WriteFile(path, database, fileutil.PrivateFileMode); err != nil {
+		return err
+	}
+	received, err := openToRead(path)
+	if err != nil {
+		return err
+	}
+	defer received.Close()
+	return bolt.Compact(db, received, 0)
+}
+
+// appliedIn is the last entry that a database has applied.
+func appliedIn(tx *bolt.Tx) rejoin.Position {
+	meta := tx.Bucket(schema.Meta.Name())
+	return rejoin.Position{
+		Term:  binary.BigEndian.Uint64(meta.Get(schema.MetaTermKeyName)),
+		Index: binary.BigEndian.Uint64(meta.Get(schema.MetaConsistentIndexKeyName)),
+	}
+}
+
+func (c cluster) putMembers(tx *bolt.Tx) error {
+	if err := tx.DeleteBucket(schema.Members.Name()); err != nil {
+		return err
+	}
+	members, err := tx.CreateBucket(schema.Members.Name())
+	if err != nil {
+		return err
+	}
+	for name, url := range c.urls {
+		m := membership.Member{ID: types.ID(idOf(name))}
+		m.Name, m.PeerURLs = name, []string{url}
+		text, err := json.Marshal(m)
+		if err := errors.Join(err, members.Put(schema.BackendMemberKey(m.ID), text)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c cluster) writeLog(dir string, l raftLog, term uint64) error {
+	metadata, err := proto.Marshal(&pb.Metadata{NodeID: new(idOf(c.self)), ClusterID: new(c.id())})
+	if err != nil {
+		return err
+	}
+	files, err := wal.Create(zap.NewNop(), dir, metadata)
+	if err != nil {
+		return err
+	}
+	base := &walpb.Snapshot{Term: &l.Base.Term, Index: &l.Base.Index, ConfState: &raftpb.ConfState{}}
+	for _, name := range c.names() {
+		base.ConfState.Voters = append(base.ConfState.Voters, idOf(name))
+	}
+	var entries []*raftpb.Entry
+	for _, e := range l.Entries {
+		entries = append(entries, &raftpb.Entry{Term: &e.At.Term, Index: &e.At.Index, Type: &e.Type, Data: e.Data})
+	}
+	// The replica may have voted in this term and forgotten it. A vote for itself keeps it from voting again.
+	state := &raftpb.HardState{Term: new(max(term, l.end().Term)), Vote: new(idOf(c.self)), Commit: new(min(l.Commit, l.end().Index))}
+	return errors.Join(files.SaveSnapshot(base), files.Save(state, entries), files.Close())
+}
