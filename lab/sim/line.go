@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/intake"
-	"github.com/kestrel-fabric/kestrel/internal/core/link"
+	"github.com/kestrel-fabric/kestrel/internal/core/next/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 )

@@ -46,6 +46,7 @@ type world struct {
 
 	contents    contents
 	films       []film // in the order that they were made
+	recorded    int    // of those
 	store       store
 	origins     []*origin
 	controllers []*controller
@@ -67,6 +68,7 @@ var ErrBroken = errors.New("the simulation saw a breach")
 func Run(s *scenario.Scenario, seed uint64, records string) error {
 	w := newWorld(s, seed, storm{}, records)
 	w.play()
+	w.traceWrites()
 	for _, finish := range w.finishes {
 		w.failure = errors.Join(w.failure, finish())
 	}
@@ -81,7 +83,7 @@ func newWorld(s *scenario.Scenario, seed uint64, storm storm, dir string) *world
 	w.promises, w.contents, w.store.world = newPromises(w), newContents(s, storm.realBytes), w
 	w.runner, w.crowd = w.records("runner"), w.records("crowd")
 	for i := range s.Origins {
-		w.origins = append(w.origins, newOrigin(w, scenario.OriginName(i)))
+		w.origins = append(w.origins, newOrigin(w, i))
 	}
 	for i := range s.Controllers {
 		w.controllers = append(w.controllers, newController(w, scenario.ControllerName(i)))
@@ -98,8 +100,10 @@ func newWorld(s *scenario.Scenario, seed uint64, storm storm, dir string) *world
 func (w *world) play() {
 	s := w.scenario
 	w.store.tick()
-	w.film()
-	w.at(0, func() { w.runner.Write(record.Start{T: w.seconds(w.Now), Delayed: true, CongestionControl: "bbr"}) })
+	filming := w.film()
+	w.at(0, func() {
+		w.runner.Write(record.Start{T: w.seconds(w.Now), Delayed: true, Filming: filming, CongestionControl: "bbr"})
+	})
 	for second := 0.0; second < s.DurationS; second++ {
 		w.at(second, w.countWires)
 	}
@@ -113,7 +117,16 @@ func (w *world) play() {
 	w.RunUntil(zero + scenario.Duration(s.DurationS))
 	w.countWires()
 	for _, f := range w.fans {
-		f.writePlayed()
+		f.endViewing()
+	}
+}
+
+// writes counts the frames that a process writes to its sockets once the evening has begun.
+type writes struct{ frames, bytes int }
+
+func (c *writes) count(now time.Duration, bytes int) {
+	if now >= zero {
+		c.frames, c.bytes = c.frames+1, c.bytes+bytes
 	}
 }
 

@@ -97,14 +97,26 @@ var (
 	ErrSignature = errors.New("the manifest is not signed by an origin")
 )
 
-// Open decodes a manifest that one of keys has signed.
-func Open(signed []byte, keys []ed25519.PublicKey) (Manifest, error) {
-	if len(signed) < headerBytes+ed25519.SignatureSize || signed[0] != manifestFormat {
-		return Manifest{}, ErrMalformed
+// verified takes the signature off bytes that start with a format, if one of keys made it.
+func verified(signed []byte, format byte, keys []ed25519.PublicKey) ([]byte, error) {
+	if len(signed) <= ed25519.SignatureSize || signed[0] != format {
+		return nil, ErrMalformed
 	}
 	b, signature := signed[:len(signed)-ed25519.SignatureSize], signed[len(signed)-ed25519.SignatureSize:]
 	if !slices.ContainsFunc(keys, func(key ed25519.PublicKey) bool { return ed25519.Verify(key, b, signature) }) {
-		return Manifest{}, ErrSignature
+		return nil, ErrSignature
+	}
+	return b, nil
+}
+
+// Open decodes a manifest that one of keys has signed.
+func Open(signed []byte, keys []ed25519.PublicKey) (Manifest, error) {
+	if len(signed) < headerBytes+ed25519.SignatureSize {
+		return Manifest{}, ErrMalformed
+	}
+	b, err := verified(signed, manifestFormat, keys)
+	if err != nil {
+		return Manifest{}, err
 	}
 	m := Manifest{
 		Ref:    Ref{Take: Take(binary.BigEndian.Uint64(b[14:])), Seq: int(binary.BigEndian.Uint64(b[1:])), Rung: plan.Rung(b[9])},

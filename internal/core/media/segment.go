@@ -10,8 +10,12 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
-// MaxBytes is the largest segment.
-const MaxBytes = 32 << 20
+const (
+	// MaxBytes is the largest segment.
+	MaxBytes = 32 << 20
+	// MaxSeq is the highest seq of a take that is played in parts: 68 years of video, which a time.Duration holds.
+	MaxSeq = 1 << 30
+)
 
 // Ref names one segment at one rung.
 type Ref struct {

@@ -1,0 +1,104 @@
+package link
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+)
+
+// A link sends every controller the same batch. So a standby is as well informed as the leader, and no link has to find
+// out who leads: it takes plans from whoever sends them, and its ledger judges them.
+
+const (
+	// batchLead is how long before the leader's next solve a batch is sent.
+	batchLead = plan.Slot / 10
+	// starvedAfter is how long a link goes without a plan before it tells the standbys.
+	starvedAfter = plan.Slot * 3 / 2
+)
+
+// control is what a link has heard from the controllers, and has yet to tell them.
+type control struct {
+	newest    plan.ID // the newest plan that arrived, accepted or not, or the fence with slot 0; zero until fenced
+	signature string  // the controller's, of newest
+	// born is a time before newest's solve. Both mean nothing until newest has a slot.
+	born, arrived time.Duration
+	batchedAt     time.Duration
+	reports       map[plan.ViewerID]plan.Report
+	roster        Roster
+}
+
+func newControl(now time.Duration) control {
+	return control{batchedAt: now, reports: map[plan.ViewerID]plan.Report{}, roster: Roster{}}
+}
+
+// passOn puts a report in the next batch. It replaces the viewer's last one there, but their waits add up.
+func (c *control) passOn(r plan.Report) {
+	r.WaitedMs += c.reports[r.Viewer].WaitedMs
+	c.reports[r.Viewer] = r
+}
+
+// Join is the first message on a connection to a controller.
+func (l *Link) Join(now time.Duration) *proto.Join {
+	return &proto.Join{Version: proto.Version, Clock: now, WantsFence: l.control.newest.Epoch == 0}
+}
+
+// BatchDue is when to call Batch: just ahead of one of the leader's solves, which come a slot apart. While the link falls
+// into step with a new leader, batches come sooner than a slot apart, never much later. Control may change it.
+func (l *Link) BatchDue() time.Duration {
+	c := &l.control
+	if c.newest.Slot == 0 {
+		return c.batchedAt + plan.Slot
+	}
+	earliest := c.batchedAt + batchLead
+	return earliest + ((c.born-batchLead-earliest)%plan.Slot+plan.Slot)%plan.Slot
+}
+
+// Batch is the link's status, and the newest report of each viewer since the last call.
+func (l *Link) Batch(now time.Duration) *proto.Batch {
+	l.turn(now)
+	c, state := &l.control, l.State(now)
+	b := &proto.Batch{
+		Clock: now, Epoch: c.newest.Epoch, Slot: c.newest.Slot, Signature: c.signature,
+		Starved: c.newest.Slot == 0 || now-c.arrived > starvedAfter,
+		Status: plan.Status{
+			Link: l.ID, DeclaredKbps: state.DeclaredKbps, GrantedKbps: state.GrantedKbps, Accepted: state.Accepted,
+			SentKbps: plan.RateOf(l.lastSlot.SentBytes, plan.Slot), Phones: state.Paths, Draining: l.leaving(),
+		},
+		Reports: slices.SortedFunc(maps.Values(c.reports), func(a, b plan.Report) int { return cmp.Compare(a.Viewer, b.Viewer) }),
+	}
+	if s := &b.Status; !s.Draining {
+		s.BookableKbps = l.wire.Bookable(l.settings.BookPercent)
+		s.ReservedKbps = l.offer.reserve(s.BookableKbps, l.wire.Kbps().Payload(), l.weight(now), l.settings.LiveDelay)
+	}
+	clear(c.reports)
+	c.batchedAt = now
+	return b
+}
+
+// Control takes in a message from any controller. For a Part, which it may keep, it returns why the ledger refused it.
+func (l *Link) Control(now time.Duration, message proto.Message) error {
+	c := &l.control
+	switch m := message.(type) {
+	case *proto.Fence:
+		if c.newest.Epoch == 0 && m.Epoch > 0 {
+			c.newest, c.signature = plan.ID{Epoch: m.Epoch}, m.Signature
+			l.ledger.Fence(m.Epoch)
+		}
+	case *proto.Part:
+		if c.newest.Epoch > 0 && c.newest.Before(m.ID) {
+			c.newest, c.signature, c.born, c.arrived, l.draining = m.ID, m.Signature, min(m.Born, now), now, m.Drain
+		}
+		l.turn(now)
+		if err := l.ledger.Accept(now, m.Born, plan.Plan{ID: m.ID, Grants: m.Grants}); err != nil {
+			return err
+		}
+		for _, v := range l.viewers {
+			l.entitle(now, v)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,218 @@
+// Package link makes every decision of a link about its phones: what it sends to whom and when, what phones are told, and
+// what goes to the controllers. It does no I/O, and times are readings of one monotonic clock.
+//
+// Events go in through a Link's methods, which only take note. All sending is done on a tick, since a wake-up for each
+// message would cost more than the message. Every TickEvery the caller reads the connections that Polls lists, gives each
+// reading to Polled, calls Advance, and carries out its Work.
+//
+// A subscription comes in by path.go, and wishes.go works out which piece it is owed next. pump.go sends those pieces: in
+// the order of queue.go, within each viewer's account (account.go) and the budget of package ledger, and at the rates of
+// package meter. A report goes up in control.go's next batch, with what the link offers the plan (offer.go). The plan comes
+// down there, and the grant leaves in a status (status.go).
+package link
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/link/ledger"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+)
+
+const (
+	// TickEvery is how often to call Advance. On average it adds half of itself to a tap.
+	TickEvery = 4 * time.Millisecond
+	// reviewEvery is how often the link looks at every path, and not only at those that it owes a piece.
+	reviewEvery = media.PartTime / 4
+)
+
+// Store has the link's video, and knows what exists. Package relay is one. Its methods answer from memory.
+type Store interface {
+	// Informed tells whether any origin has told all that it has published.
+	Informed() bool
+	Feed(name string) proto.Feed
+	Knows(media.ID) bool
+	// Expects tells whether a segment can be fetched, and Weight how heavy it is against its rung's nominal bitrate.
+	Expects(media.Ref) bool
+	Weight(id media.ID, seq int) float64
+	// Parts returns those of a segment that are here. It is false until Fetch has been called for it.
+	Parts(now time.Duration, ref media.Ref) ([]*media.Part, bool)
+	Fetch(now time.Duration, ref media.Ref) bool
+}
+
+// Config is what stays the same for one life of a link.
+type Config struct {
+	ID     plan.LinkID
+	Ladder plan.Ladder
+	Store  Store
+}
+
+// Settings are from the venue file, and may change.
+type Settings struct {
+	// Kbps is the rate that the wire is said to carry.
+	Kbps        plan.Kbps
+	BookPercent int
+	LiveDelay   time.Duration
+}
+
+// Send is one frame for a path, and its only one in this tick.
+type Send struct {
+	Path     *Path
+	Messages []proto.Message
+	// Bytes is the least that the frame puts in flight.
+	Bytes int
+	// Restart says that the connection's congestion control should first start afresh.
+	Restart bool
+}
+
+// Work is what a link asks of its caller, in the order of the fields. Its lists are good until the next call of any method,
+// and a Send's messages for ever.
+type Work struct {
+	Sends  []Send
+	Closes []*Path
+	// Slots have ended, and are for the records.
+	Slots []ledger.Slot
+}
+
+// Link is one life of one link. It is not safe for concurrent use.
+type Link struct {
+	Config
+	settings Settings
+
+	ledger   *ledger.Ledger
+	lastSlot ledger.Slot
+	wire     *meter.Wire
+	control  control
+	offer    offer
+	// An operator drains a link for a while. Stopping drains it for good.
+	draining, stopping bool
+
+	viewers map[plan.ViewerID]*viewer
+	paths   []*Path // open, in the order in which they opened
+	// Every path that is owed a piece is in the queue if the store has that piece, and otherwise awaits its segment.
+	queue    queue
+	awaiting map[media.Ref][]*Path
+	greeted  []*Path // those that have yet to be welcomed
+	inFlight []*Path // those that are polled, since they have bytes that have not arrived
+	polls    []*Path
+
+	tickedAt, reviewAt time.Duration
+	fills              int // counts the sums of the paths in use
+	work               Work
+}
+
+// New returns a link with no paths and no plan.
+func New(now time.Duration, config Config, settings Settings) *Link {
+	l := &Link{
+		Config: config, settings: settings, wire: meter.NewWire(now, settings.Kbps), control: newControl(now), offer: newOffer(config.Ladder),
+		viewers: map[plan.ViewerID]*viewer{}, awaiting: map[media.Ref][]*Path{}, tickedAt: now,
+	}
+	l.ledger = ledger.New(l.ID, now, l.wire.Declarable())
+	return l
+}
+
+// Set changes the settings.
+func (l *Link) Set(settings Settings) {
+	l.settings = settings
+	l.wire.Tell(settings.Kbps)
+}
+
+// Stop asks phones and plan to leave, for good. The link goes on serving.
+func (l *Link) Stop() { l.stopping = true }
+
+// leaving tells whether phones and plan should use other links. That holds too until the link has caught up with an
+// origin, since it knows of no feed. Losing the origins later changes nothing, since no other link might do better.
+func (l *Link) leaving() bool { return l.draining || l.stopping || !l.Store.Informed() }
+
+// Advance is one tick.
+func (l *Link) Advance(now time.Duration) Work {
+	l.turn(now)
+	for _, p := range l.greeted {
+		p.welcome(now)
+	}
+	l.greeted = l.greeted[:0]
+	l.pump(now)
+	if now >= l.reviewAt {
+		l.reviewAt = now + reviewEvery
+		l.review(now)
+	}
+	for _, send := range l.work.Sends {
+		send.Path.frame = 0
+	}
+	work := l.work
+	l.tickedAt, l.work = now, Work{Sends: work.Sends[:0], Closes: work.Closes[:0], Slots: work.Slots[:0]}
+	return work
+}
+
+// review measures the wire, and sees to the paths that the pump has not.
+func (l *Link) review(now time.Duration) {
+	l.wire.Measure(now, func() bool { return l.queue.viewers() > max(l.liars(), leastWitnesses) })
+	l.ledger.Declare(now, l.wire.Declarable())
+	for _, p := range l.paths {
+		p.review(now)
+	}
+}
+
+// turn brings the ledger's slot up to now.
+func (l *Link) turn(now time.Duration) {
+	slot, ended := l.ledger.Turn(now)
+	if !ended {
+		return
+	}
+	l.lastSlot, l.work.Slots = slot, append(l.work.Slots, slot)
+	l.wire.EndSlot(slot.GrantedKbps, l.Ladder[0]*plan.Kbps(l.ledger.Viewers()))
+	for id, v := range l.viewers {
+		if v.rested(now) {
+			delete(l.viewers, id)
+		} else {
+			l.entitle(now, v) // its grant may have expired
+		}
+	}
+	for ref, paths := range l.awaiting {
+		if !slices.ContainsFunc(paths, func(p *Path) bool { return p.awaits == ref }) {
+			delete(l.awaiting, ref)
+		}
+	}
+}
+
+// Grown says that the store has another part of a segment.
+func (l *Link) Grown(now time.Duration, ref media.Ref) {
+	paths := l.awaiting[ref]
+	delete(l.awaiting, ref)
+	for _, p := range paths {
+		if p.awaits == ref {
+			p.awaits = media.Ref{}
+			p.requeue(now)
+		}
+	}
+}
+
+// State is what a link can say of itself without changing.
+type State struct {
+	Paths int
+	Slack time.Duration // as in proto.Status
+	// Overloaded means that it is short of processor time.
+	Overloaded bool
+	// Accepted is the newest plan that it took, and Fresh says that this is in force.
+	Accepted                  plan.ID
+	Fresh                     bool
+	DeclaredKbps, GrantedKbps plan.Kbps
+}
+
+// State describes the link.
+func (l *Link) State(now time.Duration) State {
+	accepted, _ := l.ledger.Accepted()
+	return State{
+		Paths: len(l.paths), Slack: l.offer.slack(), Overloaded: l.wire.Overloaded(), Accepted: accepted, Fresh: l.ledger.Fresh(now),
+		DeclaredKbps: l.ledger.Declared(), GrantedKbps: l.ledger.Granted(now),
+	}
+}
+
+// Share is the part of the link that a viewer's grant is worth now.
+func (l *Link) Share(now time.Duration, id plan.ViewerID) plan.Kbps {
+	grant, _ := l.ledger.Grant(now, id)
+	return l.ledger.Share(grant)
+}

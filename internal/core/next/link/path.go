@@ -1,0 +1,216 @@
+package link
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+)
+
+// ErrFlood means that a viewer has sent too many messages.
+var ErrFlood = errors.New("too many messages")
+
+// Path is the link's end of one connection to a phone.
+type Path struct {
+	// Conn is the caller's.
+	Conn any
+
+	link   *Link
+	viewer *viewer
+	closed bool
+	meter  meter.Path
+	clock  proto.Clock // the phone's
+	rtt    time.Duration
+
+	wishes wishes
+	// next is the piece that it is owed, and has a part while the path is in the queue. Otherwise awaits names the segment
+	// that the store is fetching for it, or blocked says that no fetch could be begun.
+	next    owed
+	awaits  media.Ref
+	blocked bool
+
+	frame    int // 1 + its place among this tick's Sends, or 0
+	bytes    int // of the messages in that frame
+	inFlight bool
+	told     told
+}
+
+// Open starts a path for a phone that has said Hello, and whose ticket has been checked. If the rest of its greeting is a
+// flood, the path is among the next Closes. A viewer that has too many paths loses its oldest.
+func (l *Link) Open(now time.Duration, id plan.ViewerID, hello *proto.Hello, conn any, rest ...proto.Message) *Path {
+	v := l.viewers[id]
+	if v == nil {
+		v = newViewer(now, id)
+		l.viewers[id] = v
+		l.entitle(now, v)
+	}
+	if len(v.paths) == plan.MaxPaths {
+		l.Closed(v.paths[0])
+	}
+	p := &Path{Conn: conn, link: l, viewer: v, meter: meter.Path{Wire: l.wire}}
+	p.clock.Observe(now, hello.Stamp)
+	p.meter.Signal(now, 0)
+	p.meter.Wrote(now, 0) // the end of the handshake is in flight
+	l.paths, v.paths, l.greeted = append(l.paths, p), append(v.paths, p), append(l.greeted, p)
+	l.control.shown(id, hello.Ticket)
+	_ = l.Receive(now, p, rest...)
+	return p
+}
+
+// Closed says that a path's connection has failed. It may be repeated.
+func (l *Link) Closed(p *Path) {
+	if p.closed {
+		return
+	}
+	l.queue.remove(p)
+	p.closed, p.wishes, p.awaits = true, wishes{}, media.Ref{}
+	is := func(other *Path) bool { return other == p }
+	p.viewer.paths, l.paths = slices.DeleteFunc(p.viewer.paths, is), slices.DeleteFunc(l.paths, is)
+	l.work.Closes = append(l.work.Closes, p)
+}
+
+// Receive takes in the messages of one frame from a phone. A ping is a frame with none. After ErrFlood the path is closed.
+func (l *Link) Receive(now time.Duration, p *Path, messages ...proto.Message) error {
+	if p.closed {
+		return nil
+	}
+	l.Overhead(meter.AckCost)
+	if !p.viewer.messages.AllowN(dated(now), 1+len(messages)) {
+		l.Closed(p)
+		return ErrFlood
+	}
+	for _, message := range messages {
+		switch m := message.(type) {
+		case *proto.Report:
+			p.clock.Observe(now, m.Stamp)
+			l.control.passOn(p.viewer.vouchFor(now, m.Report))
+		case *proto.Subscription:
+			p.clock.Observe(now, m.Stamp)
+			p.meter.Signal(now, m.SignalKbps)
+			p.wishes.replace(now, m, now-p.clock.OnPeer(now))
+			p.requeue(now)
+		}
+	}
+	return nil
+}
+
+// Overhead counts bytes on the wire that carry no video. The caller adds those that it sends itself: handshakes and pages.
+func (l *Link) Overhead(cost int) { l.wire.Overhead(cost) }
+
+// requeue finds the piece that the path is owed next, and puts the path where that says.
+func (p *Path) requeue(now time.Duration) {
+	l := p.link
+	l.queue.remove(p)
+	p.blocked = !p.wishes.resolve(now, l.Store, l.settings.LiveDelay)
+	if p.blocked {
+		return
+	}
+	var awaits media.Ref
+	for i := range p.wishes.list {
+		w := &p.wishes.list[i]
+		index := w.firstPart()
+		if index == media.Parts {
+			continue
+		}
+		if index == 0 && w.Rung > 0 && !l.ledger.Fresh(now) {
+			p.blocked = true
+			continue
+		}
+		ref := p.wishes.ref(w)
+		parts, fetched := l.Store.Parts(now, ref)
+		switch {
+		case !fetched && !p.fetch(now, ref):
+			p.blocked = true
+		case p.next.part != nil: // the store has begun on this segment, which is all that it needs for now
+		case index < len(parts):
+			p.next = owed{wish: w, part: parts[index], due: p.due(now, w, parts[index])}
+			l.queue.add(p)
+		case awaits == media.Ref{}:
+			awaits = ref
+		}
+	}
+	if awaits != p.awaits && awaits != (media.Ref{}) {
+		l.awaiting[awaits] = append(l.awaiting[awaits], p)
+	}
+	p.awaits = awaits
+}
+
+// fetch has the store fetch a segment, if the viewer may cause that.
+func (p *Path) fetch(now time.Duration, ref media.Ref) bool {
+	l := p.link
+	return l.Store.Expects(ref) && p.viewer.mayFetch(now, l.Ladder[ref.Rung]) && l.Store.Fetch(now, ref)
+}
+
+// due is when a part must leave in order to play on time, but no sooner than the viewer can truly need it.
+func (p *Path) due(now time.Duration, w *wish, part *media.Part) time.Duration {
+	bytes := part.Bytes * w.Slices[part.Index].Len() / media.SlicesPerPart
+	travel := min(p.meter.Kbps().Time(bytes), media.PartTime)
+	return max(p.wishes.plays(w, part.Index)-travel, p.viewer.account.earliest(now))
+}
+
+// review is for what no event brings about.
+func (p *Path) review(now time.Duration) {
+	quiet := p.wishes.feed != "" && now+reviewEvery+TickEvery > p.told.wroteAt+proto.MostQuiet
+	if p.blocked || quiet && p.next.part == nil { // the store may have dropped the segment that it awaits
+		p.requeue(now)
+	}
+	if quiet || p.wishes.take != 0 && (p.told.viewing != p.wishes.viewing || p.told.level != p.viewer.level) {
+		p.tell(now)
+	}
+}
+
+// write adds a message to the path's frame of this tick, and returns what that costs on the wire.
+func (p *Path) write(now time.Duration, m proto.Message) int {
+	l := p.link
+	if p.frame == 0 {
+		l.work.Sends = append(l.work.Sends, Send{Path: p})
+		p.frame, p.bytes = len(l.work.Sends), 0
+	}
+	send := &l.work.Sends[p.frame-1]
+	p.bytes += proto.Size(m)
+	before := send.Bytes
+	send.Messages, send.Bytes = append(send.Messages, m), onWire(p.bytes)
+	send.Restart = p.meter.Wrote(now, send.Bytes-before) || send.Restart
+	p.told.wroteAt = now
+	if !p.inFlight {
+		p.inFlight, l.inFlight = true, append(l.inFlight, p)
+	}
+	return meter.Cost(send.Bytes) - meter.Cost(before)
+}
+
+// onWire is the least that WebSocket and TLS make of a frame. The next poll adds whatever more they do. It must not be
+// too much: the poll would then find fewer bytes in flight, and take the difference for an acknowledgement.
+func onWire(bytes int) int {
+	const shortFrame, record, perRecord = 125, 16 << 10, 21
+	if bytes > shortFrame {
+		bytes += 2
+	}
+	bytes += 2
+	return bytes + (bytes+record-1)/record*perRecord
+}
+
+// Polls lists the paths whose connections should be read before the next Advance. The list is good until the next call.
+func (l *Link) Polls(now time.Duration) []*Path {
+	l.polls = l.polls[:0]
+	l.inFlight = slices.DeleteFunc(l.inFlight, func(p *Path) bool {
+		p.inFlight = !p.closed && (p.meter.Pending() > 0 || p.meter.Room() == 0)
+		if p.inFlight && now >= p.meter.NextPoll() {
+			l.polls = append(l.polls, p)
+		}
+		return !p.inFlight
+	})
+	return l.polls
+}
+
+// Polled takes in what the kernel says of a path's connection.
+func (l *Link) Polled(now time.Duration, p *Path, reading meter.Reading) {
+	p.meter.Polled(now, reading)
+	p.rtt = reading.RTT
+	if p.meter.Quiet() > proto.GiveUpAfter {
+		l.Closed(p)
+	}
+}

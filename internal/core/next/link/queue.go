@@ -1,0 +1,45 @@
+package link
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+)
+
+// owed is the next piece of one path.
+type owed struct {
+	wish *wish
+	part *media.Part
+	due  time.Duration
+}
+
+// urgentWithin is the deadline under which a fan is waiting, or nearly so.
+const urgentWithin = media.PartTime / 2
+
+func (o owed) urgent(now time.Duration) bool { return o.due <= now+urgentWithin }
+
+// queue has the paths whose next piece is at hand, the earliest deadline first, and of equals the first to come.
+type queue []*Path
+
+func (q *queue) add(p *Path) {
+	*q = slices.Insert(*q, sort.Search(len(*q), func(i int) bool { return (*q)[i].next.due > p.next.due }), p)
+}
+
+// remove takes a path out, if it is in.
+func (q *queue) remove(p *Path) {
+	if p.next.part != nil {
+		i := slices.Index(*q, p)
+		*q, p.next = slices.Delete(*q, i, i+1), owed{}
+	}
+}
+
+// viewers counts those that have a path in the queue.
+func (q queue) viewers() int {
+	seen := map[*viewer]bool{}
+	for _, p := range q {
+		seen[p.viewer] = true
+	}
+	return len(seen)
+}

@@ -1,0 +1,92 @@
+package link
+
+import (
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+)
+
+const (
+	// An honest phone sends a link about three messages a second, and a few dozen in a rescue. A frame counts as one too.
+	// A viewer can save up for burstTime.
+	messagesPerSecond = 30
+	// A viewer may make the link fetch a segment of its own rung every slot, which is four times what it can play, and
+	// a higher rung as much less often as it is larger. It can save up for a full buffer's time.
+	fetchBurst = int(proto.MostBuffer / plan.Slot)
+	// onePhone is the most connections that one phone has: a new one, and the one that it replaces.
+	onePhone = 2
+)
+
+// viewer is one ticket. Every limit is the viewer's, and it outlives its paths until it has rested, so neither more
+// connections nor reconnecting earn anything.
+type viewer struct {
+	id                plan.ViewerID
+	paths             []*Path
+	account           account
+	messages, fetches *rate.Limiter
+
+	// bitrate is the highest that the viewer was granted in the time that a wish can last, at bitrateAt.
+	bitrate   plan.Kbps
+	bitrateAt time.Duration
+	// level differs whenever the grant does in a way that the phone should hear of at once.
+	level      int
+	reportedAt time.Duration
+	fill       int // the last of the link's fills that counted it
+}
+
+func newViewer(now time.Duration, id plan.ViewerID) *viewer {
+	return &viewer{
+		id: id, reportedAt: now - proto.GiveUpAfter,
+		messages: rate.NewLimiter(messagesPerSecond, messagesPerSecond*int(burstTime/time.Second)),
+		fetches:  rate.NewLimiter(rate.Every(plan.Slot), fetchBurst),
+	}
+}
+
+// dated is a reading of the link's clock as package rate takes it.
+func dated(now time.Duration) time.Time { return time.Unix(0, 0).Add(now) }
+
+// entitle gives a viewer what the plan in force says, and always enough for the lowest rung, since this may be its last good
+// path. One that the plan does not know, or has waiting, gets nothing only where the link is so full that others wait for it.
+func (l *Link) entitle(now time.Duration, v *viewer) {
+	g, granted := l.ledger.Grant(now, v.id)
+	if bitrate := l.Ladder[min(g.Rung, l.Ladder.Top())]; bitrate >= v.bitrate || now > v.bitrateAt+proto.MostBuffer {
+		v.bitrate, v.bitrateAt = bitrate, now
+	}
+	v.level = 0
+	if granted && g.Waiting {
+		v.level = -1
+	} else if granted {
+		v.level = 1 + int(g.Rung)
+	}
+	var share plan.Kbps
+	full := l.ledger.TurnsAway(now) && l.ledger.Granted(now) >= l.wire.Bookable(l.settings.BookPercent)*9/10
+	if granted && !g.Waiting || !full {
+		share = plan.Kbps(headroom * float64(max(l.ledger.Share(g)+l.Ladder[0]/2, l.Ladder[0])))
+	}
+	v.account.entitle(now, share, v.bitrate)
+}
+
+func (v *viewer) mayUseIdle(now time.Duration) bool {
+	return len(v.paths) <= onePhone && v.account.playedAt < now+mostAhead
+}
+
+// mayFetch charges the viewer for a segment of some bitrate, if it can pay.
+func (v *viewer) mayFetch(now time.Duration, bitrate plan.Kbps) bool {
+	return v.fetches.AllowN(dated(now), min(max(int(bitrate/v.bitrate), 1), fetchBurst))
+}
+
+// vouchFor puts the viewer's name to a report. Waits add up to what operators are alerted by, so it can tell of no more than
+// the time since its last.
+func (v *viewer) vouchFor(now time.Duration, r plan.Report) plan.Report {
+	r.WaitedMs = min(r.WaitedMs, int(min(now-v.reportedAt, proto.GiveUpAfter).Milliseconds()))
+	r.Viewer, v.reportedAt = v.id, now
+	return r
+}
+
+func (v *viewer) rested(now time.Duration) bool {
+	full := func(limit *rate.Limiter) bool { return limit.TokensAt(dated(now)) >= float64(limit.Burst()) }
+	return len(v.paths) == 0 && v.account.rested(now) && full(v.messages) && full(v.fetches)
+}

@@ -1,0 +1,60 @@
+package phone
+
+import (
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+)
+
+// reportWithin is the longest time between two reports. A report that is half due rides with a subscription. This is a little
+// over a slot, so that every fourth report finds the next segment's subscription, and needs no write of its own.
+const reportWithin = plan.Slot + plan.Slot/16
+
+// reporter sends each report through another link, so no one link can keep a viewer out of the plan.
+type reporter struct {
+	sentAt   time.Duration
+	turn     int           // the place of the path that took the last one
+	inPlan   bool          // the last one was not Idle
+	admitted bool          // the fan counts as already watching
+	waited   time.Duration // since the last one
+}
+
+// carrier is the path that is to take a report now, or nil.
+func (r *reporter) carrier(c *clock, ps *paths, wants bool) *path {
+	if !wants && !r.inPlan {
+		return nil
+	}
+	var next *path
+	for i := range ps.all {
+		a := ps.all[(r.turn+1+i)%len(ps.all)]
+		switch {
+		case a.stage != connected || a.grade > ps.best:
+		case a.outdated && c.now >= r.sentAt+plan.Slot/2:
+			return a
+		case next == nil:
+			next = a
+		}
+	}
+	if wants != r.inPlan || c.reached(r.sentAt+reportWithin) {
+		return next
+	}
+	return nil
+}
+
+// report completes and seals one.
+func (r *reporter) report(c *clock, config Config, wants bool, granted proto.Granted, report plan.Report) *proto.Report {
+	r.admitted = wants && (r.admitted || granted.Plan.Epoch != 0 && !granted.Grant.Waiting)
+	if r.admitted {
+		report.Phase = plan.Playing
+	} else if wants {
+		report.Phase = plan.Starting
+	}
+	report.WaitedMs = int(r.waited.Milliseconds())
+	if secret, _ := proto.SplitTicket(config.Ticket); secret != "" {
+		report.Seal = proto.SealOf(report, secret, config.ZeroMs+c.now.Milliseconds())
+	}
+	r.sentAt, r.turn, r.inPlan, r.waited = c.now, r.turn+1, wants, 0
+	c.reached(c.now + reportWithin)
+	return &proto.Report{Stamp: c.now, Report: report}
+}
