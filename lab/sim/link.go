@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/knob"
-	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/core/next/link/meter"
 	"github.com/kestrel-fabric/kestrel/internal/core/next/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/next/relay"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"

@@ -107,6 +107,8 @@ func (w *world) play() {
 	for second := 0.0; second < s.DurationS; second++ {
 		w.at(second, w.countWires)
 	}
+	w.at(20, w.traceMeter)
+	w.at(60, w.traceMeter)
 	for i, e := range s.Events {
 		if e.IsFault() {
 			w.at(e.AtS, func() { w.strike(i) })

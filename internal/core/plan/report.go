@@ -80,8 +80,6 @@ type Status struct {
 	Link LinkID
 	// BookableKbps is the most that a plan may grant on the link, with the link's own slack already taken off.
 	BookableKbps Kbps
-	// ReservedKbps of that is needed for heavy pictures or to refill buffers. It may be granted only for the lowest rung.
-	ReservedKbps Kbps
 	// DeclaredKbps is its byte budget, GrantedKbps the sum of the grants in force, SentKbps its last slot's payload.
 	DeclaredKbps, GrantedKbps, SentKbps Kbps
 	// Accepted is the newest plan that it has accepted since it started.

@@ -81,7 +81,6 @@ func (m *Batch) code(c *coder) {
 	})
 	upTo(c, &m.Slot, math.MaxUint64)
 	text(c, &m.Signature, signatureBytes)
-	count(c, &m.Status.ReservedKbps)
 }
 
 // Roster tells a controller what has changed among the link's viewers since the last Roster on this connection. It goes

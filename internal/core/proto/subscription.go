@@ -101,7 +101,8 @@ type Status struct {
 	PathKbps  plan.Kbps
 	RoundTrip time.Duration
 	// Slack is how long before their deadlines the link is sending its pieces, and MostBuffer if none has to wait.
-	Slack time.Duration
+	Slack   time.Duration
+	Ceiling Ceiling
 	// LiveDelay is the venue's setting for how far behind the camera screens should be.
 	LiveDelay time.Duration
 
@@ -111,6 +112,16 @@ type Status struct {
 	Lacks bool
 	Feed  Feed
 }
+
+// Ceiling is the highest rung that a link has room for at present, in hundredths. At 130, three phones in ten that are granted
+// more should take rung 2, and the others rung 1.
+type Ceiling int
+
+// NoCeiling says that the link has room for all that the plan grants.
+const NoCeiling Ceiling = 100 * plan.MaxRungs
+
+// CeilingAt is exactly one rung.
+func CeilingAt(rung plan.Rung) Ceiling { return 100 * Ceiling(rung) }
 
 // Feed is what a link knows of the take that a name now stands for. It is zero if there is none.
 type Feed struct {
@@ -142,6 +153,7 @@ func (m *Status) code(c *coder) {
 	count(c, &m.PathKbps)
 	millis(c, &m.RoundTrip)
 	millis(c, &m.Slack)
+	upTo(c, &m.Ceiling, NoCeiling)
 	millis(c, &m.LiveDelay)
 	count(c, &m.Viewing)
 	flag(c, &m.Lacks)

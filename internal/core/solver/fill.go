@@ -11,11 +11,6 @@ type queues struct {
 // fill hands out the rungs, lowest first.
 func (n *sector) fill(top rung) {
 	n.fillLowest()
-	for i := range n.links {
-		l := &n.links[i]
-		unused := min(l.reservedKbps, l.roomKbps)
-		l.capacityKbps, l.roomKbps = l.capacityKbps-unused, l.roomKbps-unused
-	}
 	for r := rung(1); r <= top; r++ {
 		if wanted := n.fillRung(r); !wanted {
 			break

@@ -26,7 +26,7 @@ func (s *Solver) readLinks(statuses []plan.Status) {
 		if capacity == 0 {
 			continue
 		}
-		s.links = append(s.links, link{id: status.Link, capacityKbps: capacity, reservedKbps: min(int64(max(status.ReservedKbps, 0)), capacity)})
+		s.links = append(s.links, link{id: status.Link, capacityKbps: capacity})
 		s.index[status.Link] = int32(len(s.links))
 	}
 	s.history.links = gauges

@@ -43,19 +43,16 @@ type viewer struct {
 type link struct {
 	roomKbps     int64 // capacity less the viewers' shares; never negative
 	capacityKbps int64
-	reservedKbps int64 // of the capacity, for the lowest rung only
 	climbKbps    int64 // how much more may go to climbing viewers in this plan
 	id           plan.LinkID
 	// closedAt is the rung at which a search found that no more room can be brought to this link, or never.
 	closedAt [efforts]rung
 }
 
-// emptyLink is so much of a link's capacity, with as much of its reserve.
-func emptyLink(whole link, capacityKbps int64) link {
+func emptyLink(id plan.LinkID, capacityKbps int64) link {
 	return link{
-		id: whole.id, capacityKbps: capacityKbps, roomKbps: capacityKbps, climbKbps: capacityKbps/climbSlots + 1,
-		reservedKbps: whole.reservedKbps * capacityKbps / whole.capacityKbps,
-		closedAt:     [efforts]rung{never, never, never},
+		id: id, capacityKbps: capacityKbps, roomKbps: capacityKbps, climbKbps: capacityKbps/climbSlots + 1,
+		closedAt: [efforts]rung{never, never, never},
 	}
 }
 

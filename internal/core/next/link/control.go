@@ -72,7 +72,6 @@ func (l *Link) Batch(now time.Duration) *proto.Batch {
 	}
 	if s := &b.Status; !s.Draining {
 		s.BookableKbps = l.wire.Bookable(l.settings.BookPercent)
-		s.ReservedKbps = l.offer.reserve(s.BookableKbps, l.wire.Kbps().Payload(), l.weight(now), l.settings.LiveDelay)
 	}
 	clear(c.reports)
 	c.batchedAt = now
@@ -96,6 +95,7 @@ func (l *Link) Control(now time.Duration, message proto.Message) error {
 		if err := l.ledger.Accept(now, m.Born, plan.Plan{ID: m.ID, Grants: m.Grants}); err != nil {
 			return err
 		}
+		l.demand = demandOf(m.Grants, l.ID, l.Ladder)
 		for _, v := range l.viewers {
 			l.entitle(now, v)
 		}

@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/link/ledger"
-	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/core/next/link/meter"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
@@ -86,7 +86,12 @@ type Link struct {
 	lastSlot ledger.Slot
 	wire     *meter.Wire
 	control  control
-	offer    offer
+	demand   demand
+	// These are as of the last review.
+	slack   time.Duration
+	ceiling proto.Ceiling
+	weighed float64
+	weighAt time.Duration
 	// An operator drains a link for a while. Stopping drains it for good.
 	draining, stopping bool
 
@@ -107,7 +112,7 @@ type Link struct {
 // New returns a link with no paths and no plan.
 func New(now time.Duration, config Config, settings Settings) *Link {
 	l := &Link{
-		Config: config, settings: settings, wire: meter.NewWire(now, settings.Kbps), control: newControl(now), offer: newOffer(config.Ladder),
+		Config: config, settings: settings, wire: meter.NewWire(now, settings.Kbps), control: newControl(now), slack: proto.MostBuffer, ceiling: proto.NoCeiling,
 		viewers: map[plan.ViewerID]*viewer{}, awaiting: map[media.Ref][]*Path{}, tickedAt: now,
 	}
 	l.ledger = ledger.New(l.ID, now, l.wire.Declarable())
@@ -151,6 +156,7 @@ func (l *Link) Advance(now time.Duration) Work {
 func (l *Link) review(now time.Duration) {
 	l.wire.Measure(now, func() bool { return l.queue.viewers() > max(l.liars(), leastWitnesses) })
 	l.ledger.Declare(now, l.wire.Declarable())
+	l.shed(now)
 	for _, p := range l.paths {
 		p.review(now)
 	}
@@ -193,7 +199,9 @@ func (l *Link) Grown(now time.Duration, ref media.Ref) {
 // State is what a link can say of itself without changing.
 type State struct {
 	Paths int
-	Slack time.Duration // as in proto.Status
+	// Slack and Ceiling are as in proto.Status.
+	Slack   time.Duration
+	Ceiling proto.Ceiling
 	// Overloaded means that it is short of processor time.
 	Overloaded bool
 	// Accepted is the newest plan that it took, and Fresh says that this is in force.
@@ -206,7 +214,7 @@ type State struct {
 func (l *Link) State(now time.Duration) State {
 	accepted, _ := l.ledger.Accepted()
 	return State{
-		Paths: len(l.paths), Slack: l.offer.slack(), Overloaded: l.wire.Overloaded(), Accepted: accepted, Fresh: l.ledger.Fresh(now),
+		Paths: len(l.paths), Slack: l.slack, Ceiling: l.ceiling, Overloaded: l.wire.Overloaded(), Accepted: accepted, Fresh: l.ledger.Fresh(now),
 		DeclaredKbps: l.ledger.Declared(), GrantedKbps: l.ledger.Granted(now),
 	}
 }

@@ -5,11 +5,14 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/core/knob"
+	"github.com/kestrel-fabric/kestrel/internal/core/next/link/meter"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
+
+var mostTravel = knob.D("travel", 500)
 
 // ErrFlood means that a viewer has sent too many messages.
 var ErrFlood = errors.New("too many messages")
@@ -148,7 +151,7 @@ func (p *Path) fetch(now time.Duration, ref media.Ref) bool {
 // due is when a part must leave in order to play on time, but no sooner than the viewer can truly need it.
 func (p *Path) due(now time.Duration, w *wish, part *media.Part) time.Duration {
 	bytes := part.Bytes * w.Slices[part.Index].Len() / media.SlicesPerPart
-	travel := min(p.meter.Kbps().Time(bytes), media.PartTime)
+	travel := min(p.meter.Kbps().Time(bytes), mostTravel)
 	return max(p.wishes.plays(w, part.Index)-travel, p.viewer.account.earliest(now))
 }
 

@@ -3,7 +3,7 @@ package link
 import (
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/core/next/link/meter"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 )
 
@@ -21,7 +21,6 @@ func (l *Link) pump(now time.Duration) {
 		paced := p != nil && !(l.wire.Open(now) && l.send(now, p))
 		if p == nil || paced {
 			l.wire.End(paced, fill)
-			l.offer.sentUpTo(now, l.frontier(now, paced || fill.Full))
 			return
 		}
 	}
@@ -51,18 +50,6 @@ func (l *Link) pick(now time.Duration) (*Path, meter.Fill) {
 		}
 	}
 	return beyond, fill
-}
-
-// frontier is the earliest deadline that has to wait for the link, and not for its own path or account.
-func (l *Link) frontier(now time.Duration, busy bool) time.Duration {
-	if busy {
-		for _, p := range l.queue {
-			if p.meter.Room() > 0 && p.viewer.account.within(now, p.next.urgent(now)) {
-				return p.next.due
-			}
-		}
-	}
-	return never
 }
 
 // send writes a path's next piece, and is false if the slot's budget is too small. A write costs far more than its bytes, so

@@ -36,7 +36,7 @@ func (p *Path) tell(now time.Duration) {
 	accepted, born := l.ledger.Accepted()
 	s := &proto.Status{
 		Planned: l.ledger.Fresh(now), Draining: l.leaving(), PathKbps: p.meter.Kbps(), RoundTrip: p.rtt,
-		Slack: l.offer.slack(), LiveDelay: l.settings.LiveDelay, Viewing: ws.viewing,
+		Slack: l.slack, Ceiling: l.ceiling, LiveDelay: l.settings.LiveDelay, Viewing: ws.viewing,
 	}
 	if g, granted := l.ledger.Grant(now, p.viewer.id); granted {
 		s.Granted = proto.Granted{Plan: accepted, Born: p.clock.OnPeer(born), Grant: g}

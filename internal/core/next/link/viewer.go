@@ -34,6 +34,7 @@ type viewer struct {
 	// level differs whenever the grant does in a way that the phone should hear of at once.
 	level      int
 	reportedAt time.Duration
+	playing bool // by its last report
 	fill       int // the last of the link's fills that counted it
 }
 
@@ -70,7 +71,7 @@ func (l *Link) entitle(now time.Duration, v *viewer) {
 }
 
 func (v *viewer) mayUseIdle(now time.Duration) bool {
-	return len(v.paths) <= onePhone && v.account.playedAt < now+mostAhead
+	return (v.account.share > 0 || v.playing) && len(v.paths) <= onePhone && v.account.playedAt < now+mostAhead
 }
 
 // mayFetch charges the viewer for a segment of some bitrate, if it can pay.
@@ -82,7 +83,7 @@ func (v *viewer) mayFetch(now time.Duration, bitrate plan.Kbps) bool {
 // the time since its last.
 func (v *viewer) vouchFor(now time.Duration, r plan.Report) plan.Report {
 	r.WaitedMs = min(r.WaitedMs, int(min(now-v.reportedAt, proto.GiveUpAfter).Milliseconds()))
-	r.Viewer, v.reportedAt = v.id, now
+	r.Viewer, v.reportedAt, v.playing = v.id, now, r.Phase == plan.Playing
 	return r
 }
 

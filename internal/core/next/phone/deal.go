@@ -6,6 +6,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/knob"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
 // Parts go to the paths by the grant's split. Each write costs processor time and airtime, so a part goes whole to one
@@ -43,8 +44,10 @@ func hands(now time.Duration, ps *paths) []hand {
 		switch {
 		case a.grade == down && (ps.best < down || a.stage == connected && a.corrupt(now)):
 			continue
+		case a.corrupt(now):
+			h.free += proto.MostQuiet
 		case a.grade == benched:
-			h.free += a.lateBy
+			h.free += now - a.heard
 		}
 		switch {
 		case a.grade > ps.best:

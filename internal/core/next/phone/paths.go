@@ -10,6 +10,8 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
+var reachBenched = knob.On("reachBenched")
+
 // benchTime is how long a path that was late or wrong is used only for what the others cannot bring.
 var benchTime = knob.D("benchTime", 2000)
 
@@ -38,7 +40,7 @@ type path struct {
 	grade grade
 
 	// It is benched until benchedUntil, and was last behind by lateBy. It last sent bytes that no origin signed at wrongAt.
-	benchedUntil, lateBy, wrongAt time.Duration
+	benchedUntil, wrongAt time.Duration
 }
 
 // connection is what a link has said over the present one, and so ends with it.
@@ -61,14 +63,13 @@ func (a *path) takeStatus(now time.Duration, m *proto.Status) {
 	}
 }
 
-func (a *path) late(now, by time.Duration) { a.benchedUntil, a.lateBy = now+benchTime, by }
+func (a *path) late(now time.Duration) { a.benchedUntil = max(a.benchedUntil, now+benchTime) }
 
-func (a *path) wrong(now time.Duration) {
-	a.late(now, proto.MostQuiet)
-	a.wrongAt = now
-}
+func (a *path) wrong(now time.Duration) { a.wrongAt, a.benchedUntil = now, now+wrongTime }
 
-func (a *path) corrupt(now time.Duration) bool { return a.wrongAt > 0 && now < a.wrongAt+benchTime }
+var wrongTime = knob.D("wrongTime", 6000)
+
+func (a *path) corrupt(now time.Duration) bool { return a.wrongAt > 0 && now < a.wrongAt+wrongTime }
 
 func (a *path) silentAt() time.Duration { return a.heard + proto.SilentAfter + 2*a.status.RoundTrip }
 
@@ -154,7 +155,7 @@ func (ps *paths) grade(c *clock, watching bool) (fell bool) {
 // reach is what the paths carry together, but for those that are down and, if there are others, those that are benched.
 func (ps *paths) reach() (kbps plan.Kbps) {
 	for _, a := range ps.all {
-		if a.grade <= max(ps.best, second) {
+		if a.grade <= max(ps.best, second) || reachBenched && a.grade == benched && !a.corrupt(a.heard) {
 			kbps += a.kbps()
 		}
 	}
@@ -189,6 +190,20 @@ func (ps *paths) granted(now time.Duration) (best proto.Granted) {
 		}
 	}
 	return best
+}
+
+// ceiling is that of the links together, each by its share of a grant.
+func (ps *paths) ceiling(g plan.Grant) proto.Ceiling {
+	var sum, shares proto.Ceiling
+	for _, a := range ps.all {
+		if share := proto.Ceiling(g.On(a.Link)); a.grade != down {
+			sum, shares = sum+share*min(a.status.Ceiling, proto.CeilingAt(g.Rung)), shares+share
+		}
+	}
+	if shares == 0 {
+		return proto.NoCeiling
+	}
+	return sum / shares
 }
 
 // believed is the status to go by for what a viewing's feed is now, or nil. It is that of the fittest path, and of equals the one

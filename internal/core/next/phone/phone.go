@@ -90,13 +90,15 @@ type Phone struct {
 }
 
 // New returns a phone with no paths, which is not watching.
-func New(config Config) *Phone { return &Phone{config: config} }
+func New(config Config) *Phone {
+	return &Phone{config: config, chooser: chooser{turn: proto.Ceiling(config.Seed % 100)}}
+}
 
 // Move replaces the links that the phone reaches, and uses the first plan.MaxPaths of them.
 func (p *Phone) Move(now time.Duration, reach []Reach) {
 	for _, left := range p.paths.replace(reach, p.config) {
 		p.work.Hangups = append(p.work.Hangups, left.Link)
-		p.viewing.withdraw(left)
+		p.viewing.withdraw(left, 0)
 	}
 	p.chooser.disturb(now)
 }
@@ -139,7 +141,7 @@ func (p *Phone) Lost(now time.Duration, link plan.LinkID, rejected bool) {
 
 func (p *Phone) disconnected(a *path) {
 	a.connection = connection{}
-	p.viewing.withdraw(a)
+	p.viewing.withdraw(a, 0)
 }
 
 // Receive takes in one message from a link, and may keep it.
@@ -215,6 +217,11 @@ func (p *Phone) Advance(now time.Duration) Work {
 		p.rescue(c)
 		p.extend(c)
 		p.dealer.deal(now, &p.viewing, &p.paths, &p.chooser.sizes)
+		for _, a := range p.paths.all {
+			if a.outdated {
+				c.reached(max(now+time.Millisecond, debtOf(now, a, &p.viewing, &p.paths, &p.chooser.sizes).overdue))
+			}
+		}
 	}
 	p.send(c)
 	work := p.work
@@ -287,7 +294,8 @@ func (p *Phone) rescue(c *clock) {
 		}
 		choice := p.choose(c.now)
 		refused := s.Rung > 0 && !s.parts[0].whole && !p.paths.planned()
-		if refused || p.chooser.sizes.segment(choice.Rung) < s.lacking(&p.chooser.sizes) && choice.Rung < s.Rung {
+		fresh, lead, sizes := segment{Choice: choice}, v.plays(c.now, media.PositionOf(v.next.Seq()+i, 0))-c.now, &p.chooser.sizes
+		if refused || rechoose && choice.Rung < s.Rung && fresh.lacking(sizes) < s.lacking(sizes) && fresh.needs(sizes, p.paths.reach()/2) <= max(lead-rescueLead, s.needs(sizes, p.paths.reach()/2)) {
 			p.wasted += v.replace(i, choice)
 			p.paths.outdate()
 		}
@@ -301,11 +309,7 @@ func (p *Phone) extend(c *clock) {
 	if !v.wantsAnother(c) {
 		return
 	}
-	granted := p.paths.granted(c.now)
-	switch {
-	case granted.Grant.Waiting:
-	case granted.Plan.Epoch == 0 && !c.reached(c.now+v.inHand(c.now)-p.aim.at(c.now)/2):
-	default:
+	if p.paths.granted(c.now).Plan.Epoch != 0 || c.reached(c.now+v.inHand(c.now)-p.aim.at(c.now)/2) {
 		v.add(p.choose(c.now))
 	}
 }
@@ -313,7 +317,7 @@ func (p *Phone) extend(c *clock) {
 func (p *Phone) choose(now time.Duration) Choice {
 	granted := p.paths.granted(now)
 	rung := p.chooser.choose(situation{
-		now: now, grant: granted.Grant, top: p.top(), planned: p.paths.planned(), reach: p.paths.reach(),
+		now: now, grant: granted.Grant, ceiling: p.paths.ceiling(granted.Grant), top: p.top(), planned: p.paths.planned(), reach: p.paths.reach(),
 		inHand: p.viewing.inHand(now), aim: p.aim.at(now), stalled: p.viewing.stalls + p.viewing.stalled(now),
 	})
 	return Choice{Rung: rung, Requested: now, Plan: granted.Plan, GrantedRung: granted.Grant.Rung}

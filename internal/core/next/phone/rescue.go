@@ -22,29 +22,45 @@ var (
 	slackOn  = knob.On("slack")
 )
 
-// debt is the first part that a path owes.
+var moveLater = knob.On("moveLater")
+
+// debt is the first part that a path owes, and no other has been asked for as well.
 type debt struct {
-	part *part // nil if there is none
-	// It could have left at since, is overdue at overdue, and plays at plays.
-	since, overdue, plays time.Duration
+	part           *part // nil if there is none
+	at             media.Position
+	bytes          int
+	overdue, plays time.Duration
 }
 
 func debtOf(now time.Duration, a *path, v *viewing, ps *paths, sizes *sizes) debt {
 	for at, s := range v.pending {
 		p := &s.parts[at.Index()]
-		if p.owed[a.slot] == 0 {
+		alone := p.alone(a)
+		if alone == 0 {
 			continue
 		}
-		d := debt{part: p, plays: v.plays(now, at)}
-		d.since = max(p.dealt, a.connectedAt, min(filmedAt(v.feed, at+1), v.due))
-		needs := 2*(a.status.RoundTrip+ps.reach().Time(sizes.of(s.Rung, at.Index(), media.AllSlices))) + grace
-		if at > v.next || v.due > now {
-			d.since = max(d.since, min(filmedAt(v.feed, at+1), d.plays))
-		}
-		d.overdue = max(d.since+min(needs<<min(p.deals-1, 8), proto.SilentAfter), d.plays-min((d.plays-d.since)/3, rescueLead))
+		d := debt{part: p, at: at, plays: v.plays(now, at), bytes: sizes.of(s.Rung, at.Index(), alone)}
+		since := max(p.dealt, a.connectedAt, min(filmedAt(v.feed, at+1), v.due+v.next.Until(at)))
+		needs := time.Duration(needsRTT*float64(a.status.RoundTrip)) + 2*ps.reach().Time(sizes.of(s.Rung, at.Index(), media.AllSlices)) + grace
+		lead := rescueLead + max(ps.reach()-a.kbps(), a.kbps()/4).Time(d.bytes)
+		d.overdue = max(since+min(needs, proto.SilentAfter), d.plays-min(time.Duration(float64(d.plays-since)*leadShare), lead))
 		return d
 	}
 	return debt{overdue: never}
+}
+
+var needsRTT = knob.F("needsRTT", 2)
+var leadShare = knob.F("leadShare", 0.33)
+
+// alone is the slices that a path owes and no other does.
+func (p *part) alone(a *path) media.Slices {
+	alone := p.owed[a.slot]
+	for slot, owed := range p.owed {
+		if slot != a.slot {
+			alone &^= owed
+		}
+	}
+	return alone
 }
 
 // rescue takes back the parts of paths that are down or late, for the next deal. It tells whether the viewing is in trouble.
@@ -53,27 +69,36 @@ func rescue(c *clock, v *viewing, ps *paths, sizes *sizes) (trouble bool) {
 		return false
 	}
 	for _, a := range ps.all {
+		if a.grade == down && a.stage == connected {
+			trouble = v.withdraw(a, 0) || trouble
+			continue
+		}
 		d := debtOf(c.now, a, v, ps, sizes)
 		if d.part == nil {
 			continue
 		}
-		refused := !a.status.Planned && a.stage == connected && d.part.beginsAboveLowest(v)
-		if a.grade == down && a.stage == connected || refused {
-			trouble = v.withdraw(a) || trouble
+		if !a.status.Planned && a.stage == connected && d.part.beginsAboveLowest(v) {
+			trouble = v.withdraw(a, 0) || trouble
 			continue
 		}
 		if !c.reached(d.overdue) || !rescueOn {
 			continue
 		}
 		trouble = true
-		if betterThan(c.now, a, d, v, ps, sizes) || v.waiting(c.now) > proto.SilentAfter && c.now > a.delivered+proto.SilentAfter {
-			a.late(c.now, 2*(c.now-d.since))
-			v.withdraw(a)
+		if helper := helperFor(c.now, a, d, v, ps, sizes); helper != nil {
+			d.part.owed[helper.slot], helper.outdated = d.part.owed[helper.slot]|d.part.alone(a), true
+			a.late(c.now)
 			ps.grade(c, true)
+			if moveLater {
+				v.withdraw(a, d.at+1)
+			}
 		} else {
 			d.part.dealt = c.now
-			c.reached(debtOf(c.now, a, v, ps, sizes).overdue)
+			if v.waiting(c.now) > proto.SilentAfter && c.now > a.delivered+proto.SilentAfter {
+				a.late(c.now)
+			}
 		}
+		c.reached(max(c.now+time.Millisecond, debtOf(c.now, a, v, ps, sizes).overdue))
 	}
 	return trouble
 }
@@ -87,12 +112,15 @@ func (p *part) beginsAboveLowest(v *viewing) bool {
 	return false
 }
 
-// betterThan tells whether some other path is not overdue itself, and has a link that would serve a debt at once.
-func betterThan(now time.Duration, late *path, d debt, v *viewing, ps *paths, sizes *sizes) bool {
+// helperFor is the fastest other path that is not overdue itself, and has a link that would serve a debt at once.
+func helperFor(now time.Duration, late *path, d debt, v *viewing, ps *paths, sizes *sizes) (best *path) {
 	for _, a := range ps.all {
-		if a != late && a.grade != down && (!slackOn || a.status.Slack >= d.plays-now) && debtOf(now, a, v, ps, sizes).overdue > now {
-			return true
+		if a == late || a.grade == down || slackOn && a.status.Slack < d.plays-now || debtOf(now, a, v, ps, sizes).overdue <= now || !a.status.Planned && d.part.beginsAboveLowest(v) {
+			continue
+		}
+		if best == nil || a.grade < best.grade || a.grade == best.grade && a.kbps() > best.kbps() {
+			best = a
 		}
 	}
-	return false
+	return best
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/knob"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
 // This is the only place where a phone chooses a rung. It takes the granted one, which is fair and which the links have room
@@ -26,9 +27,10 @@ const settleTime = 10 * time.Second
 
 // situation is all that the choice depends on, besides the chooser's own state.
 type situation struct {
-	now   time.Duration
-	grant plan.Grant
-	top   plan.Rung
+	now     time.Duration
+	grant   plan.Grant
+	top     plan.Rung
+	ceiling proto.Ceiling
 	// planned says that some link can serve more than the lowest rung, and reach is what the paths carry together.
 	planned bool
 	reach   plan.Kbps
@@ -39,6 +41,7 @@ type situation struct {
 type chooser struct {
 	sizes     sizes
 	settledAt time.Duration
+	turn      proto.Ceiling
 }
 
 func (c *chooser) disturb(now time.Duration) { c.settledAt = now + settleTime }
@@ -52,6 +55,8 @@ func (c *chooser) choose(s situation) plan.Rung {
 	if settled {
 		floor = max(0, min(s.grant.Base, rung)-1)
 	}
+	turn := (c.turn + proto.Ceiling(s.now/time.Second)) % proto.CeilingAt(1)
+	rung = max(floor, min(rung, plan.Rung((s.ceiling+turn)/proto.CeilingAt(1))))
 	thin := time.Duration(float64(s.aim) * thinShare)
 	switch {
 	case s.inHand == 0 && !settled:
@@ -62,7 +67,7 @@ func (c *chooser) choose(s situation) plan.Rung {
 	case s.inHand < thin && settled:
 		rung = min(rung, s.grant.Base)
 	case s.inHand < thin:
-		rung = max(0, rung-1)
+		rung = min(rung, max(0, min(s.grant.Rung, s.top)-1))
 	}
 	for fitOn && rung > floor && s.reach.Time(c.sizes.segment(rung)) > plan.SegmentTime+(s.inHand-thin)/2 {
 		rung--

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/knob"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
@@ -40,6 +41,18 @@ func (s *segment) lacking(sizes *sizes) (bytes int) {
 		bytes += sizes.of(s.Rung, i, ^s.parts[i].have)
 	}
 	return bytes
+}
+
+var rechoose = knob.On("rechoose")
+
+// needs is how long before its first part plays the rest of the segment must begin to come, at some rate.
+func (s *segment) needs(sizes *sizes, kbps plan.Kbps) (lead time.Duration) {
+	bytes := 0
+	for i := range s.parts {
+		bytes += sizes.of(s.Rung, i, ^s.parts[i].have)
+		lead = max(lead, kbps.Time(bytes)-time.Duration(i)*media.PartTime)
+	}
+	return lead
 }
 
 // Piece is a run of a part's bytes, and the link that brought it.

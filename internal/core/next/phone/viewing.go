@@ -17,6 +17,7 @@ var (
 	leaveAfter = knob.D("leaveAfter", 500)
 	// linger is how long a fan keeps a place in the plan after a replay has ended. Most tap again within it, and
 	// then start on a grant, while their neighbours are spared a climb and a drop.
+	lookAhead = knob.D("lookAhead", 1000)
 	linger = knob.D("linger", 4000)
 )
 
@@ -123,7 +124,8 @@ func (v *viewing) wantsAnother(c *clock) bool {
 		}
 	}
 	return v.active() && lacking <= fewParts && len(v.segments) < proto.MaxWishes && (v.length == 0 || seq < v.length) &&
-		c.reached(v.plays(c.now, media.PositionOf(seq+1, 0))-proto.MostBuffer)
+		c.reached(v.plays(c.now, media.PositionOf(seq+1, 0))-proto.MostBuffer) &&
+		c.reached(filmedAt(v.feed, media.PositionOf(seq, 0))-lookAhead)
 }
 
 func (v *viewing) add(choice Choice) {
@@ -138,8 +140,11 @@ func (v *viewing) replace(i int, choice Choice) (dropped int) {
 }
 
 // withdraw takes back all that a path owes, and tells whether that was anything.
-func (v *viewing) withdraw(a *path) (any bool) {
+func (v *viewing) withdraw(a *path, from media.Position) (any bool) {
 	for at, s := range v.pending {
+		if at < from {
+			continue
+		}
 		owed := &s.parts[at.Index()].owed[a.slot]
 		any, *owed = any || *owed != 0, 0
 	}

@@ -1,0 +1,187 @@
+// Package meter estimates what a link's wire carries (wire.go), whether its processor keeps up (overload.go),
+// and what each path over it carries (path.go, sample.go).
+//
+// The kernel's congestion control owns each path: it decides how many bytes are in flight, and it repairs losses.
+// The link decides only whose bytes go next, and how fast it writes in all. Order counts only for bytes that are still
+// in the link's process, so it leaves a socket no more unsent bytes than the path takes in a moment.
+//
+// No estimate sets the pace. They go to the plan, into forecasts, and into how many paths are served at
+// once (fill.go). They are of rates alone, with bytes that have arrived beyond a lost packet counted as delivered. So jitter
+// and loss, which make bytes late and leave rates as they were, are not taken for a slow wire.
+//
+// Times are readings of the link's monotonic clock.
+package meter
+
+import (
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+"github.com/kestrel-fabric/kestrel/internal/core/knob"
+)
+
+const (
+	packetBytes = 1448 // of a full TCP segment
+	headerBytes = 66   // Ethernet, IP and TCP
+
+	// unsentTime is how much of a path's time may wait unsent in its socket. That must last from one poll to the next,
+	// and it is what a tap can find in its way.
+	unsentTime                        = 16 * time.Millisecond
+	leastUnsentBytes, mostUnsentBytes = 4 * packetBytes, 256 << 10
+
+	// forgetAfter is when a rate that nothing has confirmed is doubled, up to the first guess, so that the path is tried again.
+	forgetAfter = 10 * time.Second
+	// A signal is believed up to trustedKbps, and no rate falls under floorKbps.
+	trustedKbps, floorKbps plan.Kbps = 64_000, 20
+
+	// restartEvery is how often a connection's congestion control starts afresh. When the least round trip that BBR knows
+	// is 10 s old, it sends four packets a round trip for 200 ms, to empty the queue and measure again. A path is idle
+	// between segments and has no queue to empty, so that would only hold up whatever tap came then. A restart keeps the
+	// window. It goes with a write, and a path is never quiet for as long as the 4 s that this leaves.
+)
+var restartEvery = knob.D("restart", 6000)
+var restartIdle = knob.D("restartIdle", 500)
+var peakTime = knob.D("peak", 5000)
+var capOn = knob.On("capacity")
+
+// Reading is what the kernel says of one connection.
+type Reading struct {
+	// Of the bytes written, Unsent have not left, and InFlight have left and are not known to have arrived.
+	Unsent, InFlight int
+	// Resent counts all the bytes that the connection has sent again.
+	Resent        int
+	RTT, LeastRTT time.Duration // the first is smoothed
+	// Kbps is the rate of delivery over a recent round trip.
+	Kbps plan.Kbps
+	// WindowBytes is the congestion window, unless that is BBR's. Others shrink with every loss, and so are often what limits
+	// a path. BBR's only follows what the path has been getting, which says nothing on whose fault that was.
+	WindowBytes int
+	// AllowedKbps is the most that the congestion control would send now, by its window and by its pace.
+	AllowedKbps plan.Kbps
+	// Choked means that the phone is not reading, which says nothing about path or wire.
+	Choked bool
+}
+
+// Pending is the bytes that have been written and are not known to have arrived.
+func (r Reading) Pending() int { return r.Unsent + r.InFlight }
+
+// windowKbps is what the congestion window would carry with no queue in the way.
+func (r Reading) windowKbps() plan.Kbps {
+	if r.WindowBytes == 0 {
+		return plan.Unlimited
+	}
+	return plan.RateOf(r.WindowBytes, r.LeastRTT)
+}
+
+// Path is the flow of bytes to one phone. Set Wire, and call Signal before anything else.
+type Path struct {
+	Wire *Wire
+
+	guess, kbps plan.Kbps
+	peaks [2]plan.Kbps
+ peakEnds time.Duration
+	measured    time.Duration // when kbps was last set
+	reading     Reading       // as of the last poll, plus what was written since
+	polled      time.Duration
+	read        bool // there has been a poll
+	sampler
+	progress  time.Duration // when bytes last arrived, or there were none to arrive
+	restarted time.Duration
+}
+
+// Signal takes the rate that the phone's radio reports, zero if none, as a first guess. A change voids the measurement.
+func (p *Path) Signal(now time.Duration, kbps plan.Kbps) {
+	guess := plan.Guess
+	if kbps > 0 {
+		guess = min(max(kbps.Payload(), floorKbps), trustedKbps)
+	}
+	if guess != p.guess {
+		p.guess, p.kbps, p.lastSample, p.measured = guess, guess, guess, now
+p.peaks = [2]plan.Kbps{guess, guess}
+	}
+}
+
+// Kbps is the payload that the path carries, as far as is known.
+func (p *Path) Kbps() plan.Kbps { return p.kbps }
+
+// Measured is Kbps, or zero while that is only the first guess.
+func (p *Path) Measured() plan.Kbps {
+	if peak := max(p.peaks[0], p.peaks[1]); peak != p.guess {
+		return peak
+	}
+	return 0
+}
+
+// feedKbps is the rate at which the socket must be refilled. It may be twice the estimate, so that one that is too low
+// is found out.
+func (p *Path) feedKbps() plan.Kbps { return min(max(p.kbps, p.reading.AllowedKbps), 2*p.kbps) }
+
+// waiting is the bytes that stand in a queue. Those are the unsent ones, and any in flight beyond three round trips. BBR
+// keeps less than that, unless a burst on a very short round trip has made it take the path for far faster than it is.
+func (p *Path) waiting() int {
+	return p.reading.Unsent + max(0, p.reading.InFlight-p.feedKbps().Bytes(3*p.reading.LeastRTT))
+}
+
+func (p *Path) mostUnsent() int {
+	return min(max(p.feedKbps().Bytes(unsentTime+p.Wire.Late()), leastUnsentBytes), mostUnsentBytes)
+}
+
+// Room is how many bytes may be written now. It is 0 until a write is worth its cost.
+func (p *Path) Room() int {
+	most := p.mostUnsent()
+	if room := most - p.waiting(); room >= most*3/5 && !p.reading.Choked {
+		return room
+	}
+	return 0
+}
+
+// Pending is the bytes that had not arrived at the last poll, and those written since.
+func (p *Path) Pending() int { return p.reading.Pending() }
+
+// Unpolled is how long it has been since anything was known to have arrived or not.
+func (p *Path) Unpolled(now time.Duration) time.Duration { return now - p.polled }
+
+// Choked tells whether the phone had stopped reading at the last poll.
+func (p *Path) Choked() bool { return p.reading.Choked }
+
+// Quiet is for how long bytes have been pending with none arriving.
+func (p *Path) Quiet() time.Duration { return p.polled - p.progress }
+
+// flowing tells whether the path is taking its share of the wire. One that waits out a timeout is not.
+func (p *Path) flowing() bool { return p.Quiet() <= 2*(p.reading.RTT+unsentTime) }
+
+// Wrote counts bytes written to the connection, and tells whether its congestion control should first start afresh.
+func (p *Path) Wrote(now time.Duration, bytes int) (restart bool) {
+	restart = now >= p.restarted+restartEvery
+	if p.Pending() == 0 {
+		p.polled, p.progress, restart = now, now, now >= p.restarted+restartIdle
+	}
+	p.reading.Unsent += bytes
+	p.Wire.pend(bytes)
+	if restart {
+		p.restarted = now
+	}
+	return restart
+}
+
+// NextPoll is when a poll is likely to find room, or to find that everything has arrived if there is room already.
+func (p *Path) NextPoll() time.Duration {
+	wait := p.reading.RTT + p.kbps.Time(p.reading.Unsent)
+	if p.Room() == 0 {
+		wait = p.feedKbps().Time(p.waiting() - p.mostUnsent()/3)
+	}
+	return p.polled + min(max(wait, 3*time.Millisecond, p.Quiet()/8), 100*time.Millisecond)
+}
+
+// Polled takes in a reading, and tells the wire what it has carried since the last.
+func (p *Path) Polled(now time.Duration, r Reading) {
+	arrived := max(0, p.Pending()-r.Pending())
+	p.Wire.pend(-arrived)
+	if p.read { // a stock player's connection has a history
+		p.Wire.Overhead(Cost(max(0, r.Resent-p.reading.Resent)))
+	}
+	p.measure(now, r, arrived)
+	p.reading, p.polled, p.read = r, now, true
+	if arrived > 0 || r.Pending() == 0 {
+		p.progress = now
+	}
+}
