@@ -136,13 +136,13 @@ type Feed struct {
 
 // StartAt is the seq at which a viewing starts, for a viewer that aims to be so far behind the camera. That is a replay's
 // first segment, or a live feed's newest that is old enough. Key frames are 2 s apart, so a viewing starts up to that much
-// further back, and then catches up. It cannot fall back unnoticed, so it starts no nearer than three quarters of its aim.
+// further back, and then catches up. It cannot fall back unnoticed, so it starts no nearer than seven tenths of its aim.
 func (f Feed) StartAt(now, aim time.Duration) int {
 	if f.Kind != media.Live {
 		return 0
 	}
 	filmed := media.Position(0).Until(f.End) + min(max(now-f.EndAt, 0), media.PartTime)
-	return int(max(0, filmed-min(aim*3/4, MostBuffer-plan.SegmentTime)) / plan.SegmentTime)
+	return int(max(0, filmed-min(aim*7/10, MostBuffer-plan.SegmentTime)) / plan.SegmentTime)
 }
 
 func (*Status) kind() byte { return 26 }

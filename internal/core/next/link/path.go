@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/knob"
-	"github.com/kestrel-fabric/kestrel/internal/core/next/link/meter"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/next/link/meter"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
@@ -199,8 +199,10 @@ func onWire(bytes int) int {
 // Polls lists the paths whose connections should be read before the next Advance. The list is good until the next call.
 func (l *Link) Polls(now time.Duration) []*Path {
 	l.polls = l.polls[:0]
+	l.wire.Recount()
 	l.inFlight = slices.DeleteFunc(l.inFlight, func(p *Path) bool {
 		p.inFlight = !p.closed && (p.meter.Pending() > 0 || p.meter.Room() == 0)
+		l.wire.Count(&p.meter)
 		if p.inFlight && now >= p.meter.NextPoll() {
 			l.polls = append(l.polls, p)
 		}

@@ -3,8 +3,8 @@ package link
 import (
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/next/link/meter"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/next/link/meter"
 )
 
 // leastWitnesses is how many phones may well be slow at once, however few a link has.

@@ -42,7 +42,7 @@ func (q queue) slack(now time.Duration, leftOut int) time.Duration {
 	for _, p := range q {
 		if p == p.viewer.paths[0] && p.viewer.account.within(now, p.next.urgent(now)) && !p.meter.Choked() {
 			if leftOut--; leftOut < 0 {
-				return max(0, p.next.due-now)
+				return p.next.due - now
 			}
 		}
 	}

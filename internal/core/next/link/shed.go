@@ -60,7 +60,7 @@ func (d *demand) ceiling(room, payload plan.Kbps) proto.Ceiling {
 // shed works out the link's slack and its ceiling.
 func (l *Link) shed(now time.Duration) {
 	l.slack = l.queue.slack(now, max(l.liars(), leastWitnesses))
-	lacking := max(0, 1-float64(l.slack)/(wantShare*float64(l.settings.LiveDelay)))
+	lacking := max(0, 1-float64(max(l.slack, 0))/(wantShare*float64(l.settings.LiveDelay)))
 	room := float64(l.wire.Bookable(l.settings.BookPercent)) * (1 - slackGain*lacking)
 	if weight := l.weight(now); weight > usualWeight {
 		room /= weight

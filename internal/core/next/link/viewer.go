@@ -34,8 +34,8 @@ type viewer struct {
 	// level differs whenever the grant does in a way that the phone should hear of at once.
 	level      int
 	reportedAt time.Duration
-	playing bool // by its last report
-	fill       int // the last of the link's fills that counted it
+	playing    bool // by its last report
+	fill       int  // the last of the link's fills that counted it
 }
 
 func newViewer(now time.Duration, id plan.ViewerID) *viewer {

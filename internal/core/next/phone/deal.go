@@ -6,7 +6,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/knob"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
-	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
 // Parts go to the paths by the grant's split. Each write costs processor time and airtime, so a part goes whole to one
@@ -42,10 +41,8 @@ func hands(now time.Duration, ps *paths) []hand {
 	for _, a := range ps.all {
 		h := hand{path: a, free: now + a.status.RoundTrip}
 		switch {
-		case a.grade == down && (ps.best < down || a.stage == connected && a.corrupt(now)):
+		case a.grade == down && (ps.best < down || a.probe != nil):
 			continue
-		case a.corrupt(now):
-			h.free += proto.MostQuiet
 		case a.grade == benched:
 			h.free += now - a.heard
 		}

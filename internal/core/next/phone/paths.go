@@ -12,6 +12,8 @@ import (
 
 var reachBenched = knob.On("reachBenched")
 
+var downDrop = proto.Ceiling(knob.F("downDrop", 200))
+
 // benchTime is how long a path that was late or wrong is used only for what the others cannot bring.
 var benchTime = knob.D("benchTime", 2000)
 
@@ -40,7 +42,8 @@ type path struct {
 	grade grade
 
 	// It is benched until benchedUntil, and was last behind by lateBy. It last sent bytes that no origin signed at wrongAt.
-	benchedUntil, wrongAt time.Duration
+	benchedUntil time.Duration
+	probe        *probe
 }
 
 // connection is what a link has said over the present one, and so ends with it.
@@ -65,11 +68,9 @@ func (a *path) takeStatus(now time.Duration, m *proto.Status) {
 
 func (a *path) late(now time.Duration) { a.benchedUntil = max(a.benchedUntil, now+benchTime) }
 
-func (a *path) wrong(now time.Duration) { a.wrongAt, a.benchedUntil = now, now+wrongTime }
-
-var wrongTime = knob.D("wrongTime", 6000)
-
-func (a *path) corrupt(now time.Duration) bool { return a.wrongAt > 0 && now < a.wrongAt+wrongTime }
+func (a *path) wrong(now time.Duration) {
+	a.probe, a.outdated = &probe{askAt: now + proto.MostQuiet}, true
+}
 
 func (a *path) silentAt() time.Duration { return a.heard + proto.SilentAfter + 2*a.status.RoundTrip }
 
@@ -138,7 +139,7 @@ func (ps *paths) grade(c *clock, watching bool) (fell bool) {
 	for _, a := range ps.all {
 		before := a.grade
 		switch {
-		case a.stage != connected || watching && c.reached(a.silentAt()) || a.status.Lacks || a.wrongAt > 0 && !c.reached(a.wrongAt+proto.MostQuiet):
+		case a.stage != connected || watching && c.reached(a.silentAt()) || a.status.Lacks || a.probe != nil:
 			a.grade = down
 		case !c.reached(a.benchedUntil):
 			a.grade = benched
@@ -147,7 +148,7 @@ func (ps *paths) grade(c *clock, watching bool) (fell bool) {
 		default:
 			a.grade = good
 		}
-		ps.best, fell = min(ps.best, a.grade), fell || a.grade == down && before != down
+		ps.best, fell = min(ps.best, a.grade), fell || a.stage != connected && before != down || a.probe != nil
 	}
 	return fell
 }
@@ -155,7 +156,7 @@ func (ps *paths) grade(c *clock, watching bool) (fell bool) {
 // reach is what the paths carry together, but for those that are down and, if there are others, those that are benched.
 func (ps *paths) reach() (kbps plan.Kbps) {
 	for _, a := range ps.all {
-		if a.grade <= max(ps.best, second) || reachBenched && a.grade == benched && !a.corrupt(a.heard) {
+		if a.grade <= max(ps.best, second) || reachBenched && a.grade == benched {
 			kbps += a.kbps()
 		}
 	}
@@ -196,9 +197,11 @@ func (ps *paths) granted(now time.Duration) (best proto.Granted) {
 func (ps *paths) ceiling(g plan.Grant) proto.Ceiling {
 	var sum, shares proto.Ceiling
 	for _, a := range ps.all {
-		if share := proto.Ceiling(g.On(a.Link)); a.grade != down {
-			sum, shares = sum+share*min(a.status.Ceiling, proto.CeilingAt(g.Rung)), shares+share
+		share, ceiling := proto.Ceiling(g.On(a.Link)), min(a.status.Ceiling, proto.CeilingAt(g.Rung))
+		if a.grade == down {
+			ceiling = max(0, proto.CeilingAt(g.Rung)-downDrop)
 		}
+		sum, shares = sum+share*ceiling, shares+share
 	}
 	if shares == 0 {
 		return proto.NoCeiling
@@ -251,7 +254,7 @@ func (ps *paths) describe(now time.Duration) []plan.Path {
 	described := make([]plan.Path, len(ps.all))
 	for i, a := range ps.all {
 		described[i] = plan.Path{Link: a.Link, SignalKbps: a.SignalKbps}
-		if a.corrupt(now) {
+		if a.probe != nil {
 			described[i].State = plan.Corrupt
 		} else if a.grade == down {
 			described[i].State = plan.Down

@@ -86,6 +86,7 @@ type Phone struct {
 	dealer   dealer
 	reporter reporter
 	wasted   int
+	taps     int
 	work     Work
 }
 
@@ -108,6 +109,7 @@ func (p *Phone) Watch(now time.Duration, name string) {
 	if p.viewing.name == "" {
 		p.paths.expectWord(now)
 	}
+	p.taps++
 	p.viewing = newViewing(now, p.viewing.number+1, name)
 	p.paths.outdate()
 	p.chooser.disturb(now)
@@ -179,6 +181,14 @@ func (p *Phone) takePiece(now time.Duration, from *path, m *proto.Piece) {
 		from.wrong(now)
 		return
 	}
+	if from.probe != nil {
+		if done, intact := from.probe.take(from, h, m, p.config.Checker); intact {
+			from.probe = nil
+		} else if done {
+			from.wrong(now)
+		}
+		return
+	}
 	part := p.viewing.find(h)
 	if part == nil {
 		return
@@ -243,6 +253,10 @@ func (p *Phone) keepConnected(c *clock, a *path) {
 // follow keeps the viewing on the feed, by what the links say of that.
 func (p *Phone) follow(c *clock) {
 	v := &p.viewing
+	if v.take == 0 && len(v.segments) > 0 && c.reached(v.segments[0].Requested+plan.SegmentTime) {
+		v.number, v.segments = v.number+1, nil
+		p.paths.outdate()
+	}
 	status := p.paths.believed(c.now, v.number, v.take)
 	if status == nil {
 		return
@@ -274,7 +288,7 @@ func (p *Phone) play(c *clock) {
 		if v.next.Index() == 0 {
 			v.pace(c.now, v.feed, p.aim.at(c.now), v.inHand(c.now))
 		}
-		out := Part{Viewing: v.number, Header: part.header, Pieces: part.pieces, Choice: v.segments[0].Choice, Done: part.done, PartTime: v.partTime}
+		out := Part{Viewing: p.taps, Header: part.header, Pieces: part.pieces, Choice: v.segments[0].Choice, Done: part.done, PartTime: v.partTime}
 		if out.Plays = v.advance(c.now, part.header); part.header.Bytes > 0 {
 			out.Wasted, p.wasted = p.wasted, 0
 			p.work.Parts = append(p.work.Parts, out)
@@ -285,7 +299,11 @@ func (p *Phone) play(c *clock) {
 // rescue takes parts away from the paths that are unfit or late, and then looks again at the rungs that can still be changed.
 func (p *Phone) rescue(c *clock) {
 	v := &p.viewing
-	if !rescue(c, v, &p.paths, &p.chooser.sizes) {
+	if dropped := v.dropStale(c.now); dropped > 0 {
+		p.wasted += dropped
+		p.paths.outdate()
+	}
+	if !rescue(c, v, &p.paths, &p.chooser.sizes) && !v.undealt {
 		return
 	}
 	for i, s := range v.segments {
@@ -336,9 +354,13 @@ func (p *Phone) top() plan.Rung {
 func (p *Phone) subscription(now time.Duration, a *path) *proto.Subscription {
 	v := &p.viewing
 	a.outdated = false
+	wishes := v.wishes(now, a)
+	if a.probe != nil && v.active() {
+		wishes = a.probe.wishes(now, v.next.Seq())
+	}
 	return &proto.Subscription{
 		Stamp: now, Viewing: v.number, Feed: v.name, Take: v.take, Behind: p.aim.extra(now), SignalKbps: a.SignalKbps,
-		Seen: a.seen, PartTime: v.partTime, Wishes: v.wishes(now, a),
+		Seen: a.seen, PartTime: v.partTime, Wishes: wishes,
 	}
 }
 
@@ -348,6 +370,7 @@ func (p *Phone) send(c *clock) {
 	carrier := p.reporter.carrier(c, &p.paths, wants)
 	for _, a := range p.paths.all {
 		var messages []proto.Message
+		a.outdated = a.probe != nil && a.probe.due(c) || a.outdated
 		if a.stage == connected && a.outdated {
 			messages = append(messages, p.subscription(c.now, a))
 		}

@@ -49,6 +49,8 @@ func debtOf(now time.Duration, a *path, v *viewing, ps *paths, sizes *sizes) deb
 	return debt{overdue: never}
 }
 
+var busyOn = knob.On("busy")
+var busyBy = knob.D("busyBy", 300)
 var needsRTT = knob.F("needsRTT", 2)
 var leadShare = knob.F("leadShare", 0.33)
 
@@ -65,11 +67,8 @@ func (p *part) alone(a *path) media.Slices {
 
 // rescue takes back the parts of paths that are down or late, for the next deal. It tells whether the viewing is in trouble.
 func rescue(c *clock, v *viewing, ps *paths, sizes *sizes) (trouble bool) {
-	if ps.best == down {
-		return false
-	}
 	for _, a := range ps.all {
-		if a.grade == down && a.stage == connected {
+		if a.probe != nil || a.grade == down && a.stage == connected && ps.best < down {
 			trouble = v.withdraw(a, 0) || trouble
 			continue
 		}
@@ -88,7 +87,11 @@ func rescue(c *clock, v *viewing, ps *paths, sizes *sizes) (trouble bool) {
 		if helper := helperFor(c.now, a, d, v, ps, sizes); helper != nil {
 			d.part.owed[helper.slot], helper.outdated = d.part.owed[helper.slot]|d.part.alone(a), true
 			a.late(c.now)
-			ps.grade(c, true)
+			a.grade = max(a.grade, benched)
+			ps.best = down
+			for _, b := range ps.all {
+				ps.best = min(ps.best, b.grade)
+			}
 			if moveLater {
 				v.withdraw(a, d.at+1)
 			}
@@ -115,7 +118,7 @@ func (p *part) beginsAboveLowest(v *viewing) bool {
 // helperFor is the fastest other path that is not overdue itself, and has a link that would serve a debt at once.
 func helperFor(now time.Duration, late *path, d debt, v *viewing, ps *paths, sizes *sizes) (best *path) {
 	for _, a := range ps.all {
-		if a == late || a.grade == down || slackOn && a.status.Slack < d.plays-now || debtOf(now, a, v, ps, sizes).overdue <= now || !a.status.Planned && d.part.beginsAboveLowest(v) {
+		if a == late || a.grade == down || slackOn && (a.status.Slack < d.plays-now || busyOn && late.status.Slack < d.plays-now+busyBy && a.status.Slack < late.status.Slack+busyBy && now < late.heard+proto.MostQuiet) || debtOf(now, a, v, ps, sizes).overdue <= now || !a.status.Planned && d.part.beginsAboveLowest(v) {
 			continue
 		}
 		if best == nil || a.grade < best.grade || a.grade == best.grade && a.kbps() > best.kbps() {

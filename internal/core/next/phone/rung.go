@@ -18,6 +18,7 @@ var (
 	startWithin = knob.D("startWithin", 40)
 	thinShare   = knob.F("thinShare", 0.33)
 	giveWay     = knob.On("giveWay")
+	thinMore    = knob.On("thinMore")
 	fitOn       = knob.On("fit")
 	floorOn     = knob.On("floor")
 )
@@ -66,6 +67,8 @@ func (c *chooser) choose(s situation) plan.Rung {
 	case !giveWay:
 	case s.inHand < thin && settled:
 		rung = min(rung, s.grant.Base)
+	case s.inHand < thin && thinMore:
+		rung = max(0, rung-1)
 	case s.inHand < thin:
 		rung = min(rung, max(0, min(s.grant.Rung, s.top)-1))
 	}

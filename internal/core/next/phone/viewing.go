@@ -18,7 +18,7 @@ var (
 	// linger is how long a fan keeps a place in the plan after a replay has ended. Most tap again within it, and
 	// then start on a grant, while their neighbours are spared a climb and a drop.
 	lookAhead = knob.D("lookAhead", 1000)
-	linger = knob.D("linger", 4000)
+	linger    = knob.D("linger", 4000)
 )
 
 // viewing is what follows one tap.
@@ -182,6 +182,20 @@ func (v *viewing) recover(c *clock, feed proto.Feed, aim time.Duration) (dropped
 	case v.next.Index() > 0 && v.segments[0].Rung > 0 && feed.End.Seq() > seq && c.reached(v.due+leaveAfter-v.stalls):
 		dropped = v.skip(1) // its rung cannot change, but the next segment's can
 		v.next = media.PositionOf(seq+1, 0)
+	}
+	return dropped
+}
+
+// dropStale drops the segments that a long stall has put further ahead than a buffer may reach, and returns their bytes.
+func (v *viewing) dropStale(now time.Duration) (dropped int) {
+	for i := len(v.segments) - 1; i > 0; i-- {
+		first := &v.segments[i].parts[0]
+		if first.whole && v.plays(now, media.PositionOf(v.next.Seq()+i, 0)) > first.done+proto.MostBuffer {
+			for _, s := range v.segments[i:] {
+				dropped += s.held(0)
+			}
+			v.segments = v.segments[:i]
+		}
 	}
 	return dropped
 }

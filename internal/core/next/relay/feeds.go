@@ -147,11 +147,12 @@ func (f *feeds) published(ref media.Ref, index int) bool {
 }
 
 // tidy forgets takes that are gone, once a slot.
-func (f *feeds) tidy(now time.Duration) {
+func (f *feeds) tidy(now time.Duration) (due bool) {
 	if now < f.tidiedAt+plan.Slot {
-		return
+		return false
 	}
 	f.tidiedAt = now
 	f.Tidy(dated(now))
 	maps.DeleteFunc(f.edges, func(id media.ID, _ *edge) bool { return !f.Knows(id) })
+	return true
 }

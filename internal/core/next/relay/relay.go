@@ -205,8 +205,9 @@ func (r *Relay) Lost(now time.Duration, source Source) {
 
 // Advance leaves the sources that are late, and drops what is no longer wanted. Call it several times in leastPatience.
 func (r *Relay) Advance(now time.Duration) {
-	r.tidy(now)
-	r.dropWhere(func(s *segment) bool { return now > s.used+keepFor || r.Removed(s.ref.ID()) })
+	if r.tidy(now) {
+		r.dropWhere(func(s *segment) bool { return now > s.used+keepFor || r.Removed(s.ref.ID()) })
+	}
 	for _, s := range r.held {
 		switch {
 		case s.whole():

@@ -15,8 +15,8 @@ package meter
 import (
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/knob"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
-"github.com/kestrel-fabric/kestrel/internal/core/knob"
 )
 
 const (
@@ -38,6 +38,7 @@ const (
 	// between segments and has no queue to empty, so that would only hold up whatever tap came then. A restart keeps the
 	// window. It goes with a write, and a path is never quiet for as long as the 4 s that this leaves.
 )
+
 var restartEvery = knob.D("restart", 6000)
 var restartIdle = knob.D("restartIdle", 500)
 var peakTime = knob.D("peak", 5000)
@@ -77,8 +78,8 @@ type Path struct {
 	Wire *Wire
 
 	guess, kbps plan.Kbps
-	peaks [2]plan.Kbps
- peakEnds time.Duration
+	peaks       [2]plan.Kbps
+	peakEnds    time.Duration
 	measured    time.Duration // when kbps was last set
 	reading     Reading       // as of the last poll, plus what was written since
 	polled      time.Duration
@@ -96,7 +97,7 @@ func (p *Path) Signal(now time.Duration, kbps plan.Kbps) {
 	}
 	if guess != p.guess {
 		p.guess, p.kbps, p.lastSample, p.measured = guess, guess, guess, now
-p.peaks = [2]plan.Kbps{guess, guess}
+		p.peaks = [2]plan.Kbps{guess, guess}
 	}
 }
 

@@ -3,6 +3,7 @@ package meter
 import (
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/knob"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
@@ -47,9 +48,11 @@ const AckCost = headerBytes
 // share of it. So the link serves no more paths at once than should fill the wire, and more as it falls behind.
 type Wire struct {
 	processor
-	pace     plan.Kbps
-	tokens   int
-	filledAt time.Duration
+	pace          plan.Kbps
+	tokens        int
+	flying, flows int
+	rtts          time.Duration
+	filledAt      time.Duration
 
 	ranAt  time.Duration // the pump's last run
 	busy   bool          // as that left it
@@ -108,7 +111,20 @@ func (w *Wire) Open(now time.Duration) bool {
 	if more := w.pace.Bytes(min(now-w.filledAt, time.Second)); more > 0 {
 		w.tokens, w.filledAt = min(w.tokens+more, w.pace.Bytes(burstTime+w.Late())+packetBytes), now
 	}
-	return w.tokens > 0
+	return w.tokens > 0 && (w.carried == w.pace || !windowOn || w.flying < w.carried.Bytes(2*w.rtts/time.Duration(max(1, w.flows))+windowTime))
+}
+
+var windowOn = knob.On("window")
+var windowTime = knob.D("windowTime", 50)
+
+// Recount starts a count of the bytes in flight.
+func (w *Wire) Recount() { w.flying, w.flows, w.rtts = 0, 0, 0 }
+
+// Count adds a path.
+func (w *Wire) Count(p *Path) {
+	if !p.Choked() && p.flowing() {
+		w.flying, w.flows, w.rtts = w.flying+p.Pending(), w.flows+1, w.rtts+p.reading.LeastRTT
+	}
 }
 
 // OpensIn is how long it will be before Open, which has just returned false, may be true.
@@ -121,6 +137,7 @@ func (w *Wire) MostBytes() int { return max(w.pace.Bytes((burstTime+w.Late())/2)
 func (w *Wire) Video(cost int) {
 	w.deliver(cost)
 	w.tokens -= cost
+	w.flying += cost
 	w.behind = max(0, w.behind-cost)
 }
 
