@@ -111,7 +111,7 @@ func (w *world) play() {
 	w.at(60, w.traceMeter)
 	for i, e := range s.Events {
 		if e.IsFault() {
-			w.at(e.AtS, func() { w.strike(i) })
+			w.at(e.AtS+actS, func() { w.strike(i) })
 		} else {
 			w.at(e.AtS+actS, func() { w.fans[e.Viewer].act(i) })
 		}

@@ -37,6 +37,8 @@ type Subscription struct {
 	// PartTime is how long each part plays, which is not media.PartTime in slow motion or while catching up.
 	PartTime time.Duration
 	Wishes   []Wish
+	// Standing says that the last wish holds for every later segment too.
+	Standing bool
 }
 
 // Wish is one link's share of what a phone lacks of one segment.
@@ -58,7 +60,8 @@ func (m *Subscription) code(c *coder) {
 	count(c, &m.SignalKbps)
 	count(c, &m.Seen)
 	millis(c, &m.PartTime)
-	list(c, &m.Wishes, MaxWishes, func(c *coder, w *Wish) {
+	flag(c, &m.Standing)
+	list(c, &m.Wishes, MaxWishes+1, func(c *coder, w *Wish) {
 		upTo(c, &w.Seq, media.MaxSeq)
 		rung(c, &w.Rung)
 		millis(c, &w.Plays)

@@ -3,9 +3,12 @@ package link
 import (
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/knob"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/next/link/meter"
 )
+
+var fillOn = knob.On("fill")
 
 // leastWitnesses is how many phones may well be slow at once, however few a link has.
 const leastWitnesses = 3
@@ -36,7 +39,7 @@ func (l *Link) pick(now time.Duration) (*Path, meter.Fill) {
 	for _, p := range l.queue {
 		v, urgent := p.viewer, p.next.urgent(now)
 		switch {
-		case fill.Full && !urgent:
+		case fillOn && fill.Full && !urgent:
 			return nil, fill
 		case p.meter.Room() == 0:
 			if v.fill != l.fills {

@@ -16,6 +16,7 @@ import (
 var usualWeight = knob.F("usualWeight", 1.1)
 var wantShare = knob.F("wantShare", 0.5)
 var slackGain = knob.F("slackGain", 0.33)
+var roomGain = knob.F("roomGain", 1.01)
 var fairMargin = knob.F("fairMargin", 1.05)
 
 // demand is what the plan in force asks of a link.
@@ -65,7 +66,7 @@ func (l *Link) shed(now time.Duration) {
 	if weight := l.weight(now); weight > usualWeight {
 		room /= weight
 	}
-	l.ceiling = l.demand.ceiling(plan.Kbps(room*1.01), l.wire.Kbps().Payload())
+	l.ceiling = l.demand.ceiling(plan.Kbps(room*roomGain), l.wire.Kbps().Payload())
 }
 
 // weight is the mean weight of the segments that the link's viewers will wish for next, each by its share.

@@ -86,6 +86,10 @@ func (d *dealer) deal(now time.Duration, v *viewing, ps *paths, sizes *sizes) {
 		from := max(now, exists)
 		by := from + (v.plays(now, at)-from)/2
 		d.dealPart(p, takers, sizes.of(s.Rung, at.Index(), 1)+1, by, at.Index() == 0 && sliceKeys || sliceAll)
+		if p.deals == 0 {
+			s.pattern[at.Index()] = p.owed
+		}
+		v.last = s
 		p.dealt, p.deals = now, p.deals+1
 	}
 }

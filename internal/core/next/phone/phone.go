@@ -16,6 +16,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/knob"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
@@ -86,6 +87,8 @@ type Phone struct {
 	dealer   dealer
 	reporter reporter
 	wasted   int
+	split    []plan.Share
+	stands   int
 	taps     int
 	work     Work
 }
@@ -188,6 +191,9 @@ func (p *Phone) takePiece(now time.Duration, from *path, m *proto.Piece) {
 			from.wrong(now)
 		}
 		return
+	}
+	if v := &p.viewing; standing && v.active() && h.Ref.Seq == v.next.Seq()+len(v.segments) && len(v.segments) < proto.MaxWishes {
+		p.add(now)
 	}
 	part := p.viewing.find(h)
 	if part == nil {
@@ -327,8 +333,33 @@ func (p *Phone) extend(c *clock) {
 	if !v.wantsAnother(c) {
 		return
 	}
-	if p.paths.granted(c.now).Plan.Epoch != 0 || c.reached(c.now+v.inHand(c.now)-p.aim.at(c.now)/2) {
-		v.add(p.choose(c.now))
+	if !postpone || p.paths.granted(c.now).Plan.Epoch != 0 || c.reached(c.now+v.inHand(c.now)-p.aim.at(c.now)/2) {
+		p.add(c.now)
+	}
+}
+
+var standing = knob.F("standing", 0) != 0
+
+// add goes on with the standing subscription if the rung and the paths are as they were.
+func (p *Phone) add(now time.Duration) {
+	v, choice := &p.viewing, p.choose(now)
+	split := p.paths.granted(now).Grant.Split
+	same := standing && v.last != nil && v.take != 0 && v.last.Rung == choice.Rung && len(split) == len(p.split) && p.stands == v.next.Seq()+len(v.segments)
+	for i := range split {
+		same = same && split[i].Link == p.split[i].Link && max(split[i].Kbps-p.split[i].Kbps, p.split[i].Kbps-split[i].Kbps) < p.paths.ladder()[choice.Rung]/10
+	}
+	for _, a := range p.paths.all {
+		same = same && a.grade == good
+	}
+	v.add(choice)
+	if s := v.segments[len(v.segments)-1]; same {
+		s.pattern, v.last, p.stands = v.last.pattern, s, p.stands+1
+		for i := range s.parts {
+			s.parts[i].owed, s.parts[i].dealt, s.parts[i].deals = s.pattern[i], now, 1
+		}
+	} else if standing {
+		p.split = split
+		p.paths.outdate()
 	}
 }
 
@@ -358,8 +389,18 @@ func (p *Phone) subscription(now time.Duration, a *path) *proto.Subscription {
 	if a.probe != nil && v.active() {
 		wishes = a.probe.wishes(now, v.next.Seq())
 	}
+	seq := v.next.Seq() + len(v.segments)
+	stands := standing && v.active() && v.take != 0 && a.probe == nil && len(v.segments) > 0 && v.last == v.segments[len(v.segments)-1] && v.started
+	if p.stands = 0; stands {
+		w := proto.Wish{Seq: seq, Rung: v.last.Rung, Plays: v.plays(now, media.PositionOf(seq, 0))}
+		for i := range w.Slices {
+			w.Slices[i] = v.last.pattern[i][a.slot]
+		}
+		wishes, p.stands = append(wishes, w), seq
+	}
 	return &proto.Subscription{
-		Stamp: now, Viewing: v.number, Feed: v.name, Take: v.take, Behind: p.aim.extra(now), SignalKbps: a.SignalKbps,
+		Standing: stands,
+		Stamp:    now, Viewing: v.number, Feed: v.name, Take: v.take, Behind: p.aim.extra(now), SignalKbps: a.SignalKbps,
 		Seen: a.seen, PartTime: v.partTime, Wishes: wishes,
 	}
 }

@@ -22,7 +22,8 @@ type Choice struct {
 // segment is one whose rung is settled.
 type segment struct {
 	Choice
-	parts [media.Parts]part
+	parts   [media.Parts]part
+	pattern [media.Parts][plan.MaxPaths]media.Slices
 }
 
 // held is the bytes that have come of the parts from one on.

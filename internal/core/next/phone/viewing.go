@@ -17,6 +17,8 @@ var (
 	leaveAfter = knob.D("leaveAfter", 500)
 	// linger is how long a fan keeps a place in the plan after a replay has ended. Most tap again within it, and
 	// then start on a grant, while their neighbours are spared a climb and a drop.
+	leaveOn   = knob.On("leave")
+	postpone  = knob.On("postpone")
 	lookAhead = knob.D("lookAhead", 1000)
 	linger    = knob.D("linger", 4000)
 )
@@ -35,6 +37,7 @@ type viewing struct {
 	ended  bool
 	// segments has those with a rung, from the playhead's on and with none left out.
 	segments []*segment
+	last     *segment
 	undealt  bool // some slice is neither in hand nor owed
 }
 
@@ -179,7 +182,7 @@ func (v *viewing) recover(c *clock, feed proto.Feed, aim time.Duration) (dropped
 	case start > seq+1 || seq > feed.End.Seq()+1 && v.next > v.played: // it is far behind the camera, or was led ahead of it
 		dropped = v.skip(len(v.segments))
 		v.next = media.PositionOf(max(start, (v.played+media.Parts-1).Seq()), 0)
-	case v.next.Index() > 0 && v.segments[0].Rung > 0 && feed.End.Seq() > seq && c.reached(v.due+leaveAfter-v.stalls):
+	case leaveOn && v.next.Index() > 0 && v.segments[0].Rung > 0 && feed.End.Seq() > seq && c.reached(v.due+leaveAfter-v.stalls):
 		dropped = v.skip(1) // its rung cannot change, but the next segment's can
 		v.next = media.PositionOf(seq+1, 0)
 	}

@@ -65,11 +65,12 @@ func (p *Path) measure(now time.Duration, r Reading, arrived int) {
 // near all that the congestion window allows, as Cubic's is under loss. The mean is of the time that a
 // byte takes, as a forecast needs, so a fade shows at once.
 func (p *Path) endSample(now time.Duration, r Reading) {
+	queued := r.RTT-r.LeastRTT > r.LeastRTT/4+unsentTime+p.Wire.queueing()
 	sample := max(plan.RateOf(p.sampleBytes, p.sampleTime), floorKbps)
-	if kbps := max(sample, min(p.lastSample, p.kbps)); kbps > p.kbps || 5*kbps > 3*r.windowKbps() || !p.Wire.explains(kbps) {
+	if kbps := max(sample, min(p.lastSample, p.kbps)); kbps > p.kbps || 5*kbps > 3*r.windowKbps() || !p.Wire.explains(kbps) && (queued || !p.Wire.sagging()) {
 		weight := min(1, max(float64(p.sampleBytes)/memoryBytes, float64(p.sampleTime)/float64(memoryTime)))
 		p.set(now, plan.Kbps(0.5+1/((1-weight)/float64(p.kbps)+weight/float64(kbps))))
-		if !capOn || r.RTT > r.LeastRTT*5/4+unsentTime || 5*kbps > 3*r.windowKbps() {
+		if !capOn || queued || 5*kbps > 3*r.windowKbps() {
 			p.peaks = [2]plan.Kbps{p.kbps, p.kbps}
 		}
 	}

@@ -51,7 +51,7 @@ type Wire struct {
 	pace          plan.Kbps
 	tokens        int
 	flying, flows int
-	rtts          time.Duration
+	rtts, queues  time.Duration
 	filledAt      time.Duration
 
 	ranAt  time.Duration // the pump's last run
@@ -118,12 +118,17 @@ var windowOn = knob.On("window")
 var windowTime = knob.D("windowTime", 50)
 
 // Recount starts a count of the bytes in flight.
-func (w *Wire) Recount() { w.flying, w.flows, w.rtts = 0, 0, 0 }
+func (w *Wire) Recount() { w.flying, w.flows, w.rtts, w.queues = 0, 0, 0, 0 }
+
+func (w *Wire) sagging() bool { return w.carried < w.pace }
+
+func (w *Wire) queueing() time.Duration { return w.queues / time.Duration(max(4, w.flows)) }
 
 // Count adds a path.
 func (w *Wire) Count(p *Path) {
 	if !p.Choked() && p.flowing() {
 		w.flying, w.flows, w.rtts = w.flying+p.Pending(), w.flows+1, w.rtts+p.reading.LeastRTT
+		w.queues += p.reading.RTT - p.reading.LeastRTT
 	}
 }
 
