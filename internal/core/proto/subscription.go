@@ -37,8 +37,6 @@ type Subscription struct {
 	// PartTime is how long each part plays, which is not media.PartTime in slow motion or while catching up.
 	PartTime time.Duration
 	Wishes   []Wish
-	// Standing says that the last wish holds for every later segment too.
-	Standing bool
 }
 
 // Wish is one link's share of what a phone lacks of one segment.
@@ -60,8 +58,7 @@ func (m *Subscription) code(c *coder) {
 	count(c, &m.SignalKbps)
 	count(c, &m.Seen)
 	millis(c, &m.PartTime)
-	flag(c, &m.Standing)
-	list(c, &m.Wishes, MaxWishes+1, func(c *coder, w *Wish) {
+	list(c, &m.Wishes, MaxWishes, func(c *coder, w *Wish) {
 		upTo(c, &w.Seq, media.MaxSeq)
 		rung(c, &w.Rung)
 		millis(c, &w.Plays)
@@ -135,6 +132,14 @@ type Feed struct {
 	// End is the position after the newest part. A live feed's camera had filmed up to there at EndAt.
 	End   media.Position
 	EndAt time.Duration
+}
+
+// FilmedAt is when a live feed's camera began on a part, or will. Any other feed's parts were filmed before any clock began.
+func (f Feed) FilmedAt(at media.Position) time.Duration {
+	if f.Kind != media.Live {
+		return -MostBuffer
+	}
+	return f.EndAt + f.End.Until(at)
 }
 
 // StartAt is the seq at which a viewing starts, for a viewer that aims to be so far behind the camera. That is a replay's

@@ -112,7 +112,6 @@ func (p *Path) requeue(now time.Duration) {
 	if p.blocked {
 		return
 	}
-	p.blocked = p.wishes.renew(now)
 	var awaits media.Ref
 	for i := range p.wishes.list {
 		w := &p.wishes.list[i]

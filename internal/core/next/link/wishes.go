@@ -27,7 +27,6 @@ type wishes struct {
 	// tapped is what the link took this viewing's tap for, so that a tap that is sent again means the same.
 	tapped proto.Feed
 
-	standing *proto.Wish
 	numbered int    // the pieces sent
 	unseen   []sent // the last of them, in order, as far as the phone may not have had them
 }
@@ -64,28 +63,9 @@ func (ws *wishes) replace(now time.Duration, m *proto.Subscription, toLink time.
 		w.Plays += toLink
 		ws.list = append(ws.list, wish{w})
 	}
-	if ws.standing = nil; m.Standing {
-		last := ws.list[len(ws.list)-1].Wish
-		ws.standing, ws.list = &last, ws.list[:len(ws.list)-1]
-	}
 	if ws.take != 0 {
 		ws.subtractUnseen()
 	}
-}
-
-// renew begins the next segment of a standing subscription, once the others are sent and the buffer has room.
-func (ws *wishes) renew(now time.Duration) (later bool) {
-	if ws.standing == nil || slices.ContainsFunc(ws.list, func(w wish) bool { return w.firstPart() < media.Parts }) {
-		return false
-	}
-	if ws.standing.Plays > now+proto.MostBuffer*2/3 {
-		return true
-	}
-	ws.list, ws.heardAt = append(ws.list[:0], wish{*ws.standing}), now
-	ws.subtractUnseen()
-	ws.standing.Seq++
-	ws.standing.Plays += media.Parts * ws.partTime
-	return false
 }
 
 // resolve works out what a tap is for, and is false while that cannot be told. A camera that seems to have stopped may only

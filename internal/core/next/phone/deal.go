@@ -3,7 +3,6 @@ package phone
 import (
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/knob"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
@@ -12,50 +11,47 @@ import (
 // path, unless it is a key frame or that path could not bring it in half the time there is. It is then sliced. Slices that no
 // path has such room for, as at a tap, go wherever they will arrive soonest.
 
-var sliceAll = knob.F("sliceAll", 0) != 0
-var sliceKeys = knob.On("sliceKeys")
+// mostCredit is by how many parts a path may run ahead of its share or behind it.
+const mostCredit = 4
 
 // dealer shares parts out among paths.
 type dealer struct {
 	// credit is by how many bytes each path is behind its share. Ten unequal parts follow a split only coarsely, so the
 	// remainder is carried over.
-	credit [plan.MaxPaths]float64
+	credit [plan.MaxPaths]int
 }
 
 // hand is one path during a deal.
 type hand struct {
 	*path
-	share float64       // of the bytes; 0 for a path that is to get only what no other has room for
+	share plan.Kbps     // 0 for a path that is to get only what no other has room for
 	free  time.Duration // when it will have brought all that it has been dealt so far
 }
 
-// hands lists the paths that can be dealt to. Those of the best grade share by the split or, if that has none of them, by their rates.
-func hands(now time.Duration, ps *paths) []hand {
-	all, grant := make([]hand, 0, plan.MaxPaths), ps.granted(now).Grant
-	var granted, carried plan.Kbps
+func (h *hand) arrival(bytes int) time.Duration { return h.free + h.kbps().Time(bytes) }
+
+// handsOf lists the paths that can be dealt to. Those of the best grade share by the split or, if that has none of them, by
+// their rates. While all are down they are dealt to nonetheless, so that a greeting can carry a subscription.
+func handsOf(now time.Duration, ps *paths) (hands []*hand) {
+	grant, inSplit := ps.granted(now).Grant, false
 	for _, a := range ps.all {
-		if a.grade == ps.best {
-			granted, carried = granted+grant.On(a.Link), carried+a.kbps()
-		}
+		inSplit = inSplit || a.grade == ps.best && grant.On(a.Link) > 0
 	}
 	for _, a := range ps.all {
-		h := hand{path: a, free: now + a.status.RoundTrip}
-		switch {
-		case a.grade == down && (ps.best < down || a.probe != nil):
-			continue
-		case a.grade == benched:
+		h := &hand{path: a, free: now + a.status.RoundTrip}
+		if a.grade == benched {
 			h.free += now - a.heard
 		}
-		switch {
-		case a.grade > ps.best:
-		case granted > 0:
-			h.share = float64(grant.On(a.Link)) / float64(granted)
-		default:
-			h.share = float64(a.kbps()) / float64(carried)
+		if a.grade == ps.best && inSplit {
+			h.share = grant.On(a.Link)
+		} else if a.grade == ps.best {
+			h.share = a.kbps()
 		}
-		all = append(all, h)
+		if a.grade != down || ps.best == down && a.probe == nil {
+			hands = append(hands, h)
+		}
 	}
-	return all
+	return hands
 }
 
 // deal gives out every slice that is neither in hand nor owed.
@@ -63,58 +59,44 @@ func (d *dealer) deal(now time.Duration, v *viewing, ps *paths, sizes *sizes) {
 	if !v.undealt {
 		return
 	}
-	all := hands(now, ps)
-	v.undealt = len(all) == 0
+	hands := handsOf(now, ps)
+	v.undealt = false
 	for at, s := range v.pending {
-		p, exists := &s.parts[at.Index()], filmedAt(v.feed, at+1)
-		takers := make([]*hand, 0, plan.MaxPaths)
-		for i := range all {
-			h := &all[i]
-			h.free = max(h.free, exists) + h.kbps().Time(sizes.of(s.Rung, at.Index(), p.owed[h.slot]))
-			if at.Index() > 0 || s.Rung == 0 || h.status.Planned {
+		p, from := &s.parts[at.Index()], max(now, v.feed.FilmedAt(at+1))
+		var takers []*hand
+		for _, h := range hands {
+			h.free = max(h.free, from) + h.kbps().Time(sizes.of(s.Rung, at.Index(), p.owed[h.slot]))
+			if h.serves(s, at.Index()) {
 				takers = append(takers, h)
 			}
 		}
-		left := p.undealt()
-		if left == 0 {
-			continue
-		}
-		if len(takers) == 0 {
+		if left := ^p.Have &^ p.owedExcept(-1); left != 0 && len(takers) > 0 {
+			d.dealPart(p, left, takers, sizes.of(s.Rung, at.Index(), 1)+1, (from+v.plays(now, at))/2, at.Index() == 0)
+			p.dealt = now
+		} else if left != 0 {
 			v.undealt = true
-			continue
 		}
-		from := max(now, exists)
-		by := from + (v.plays(now, at)-from)/2
-		d.dealPart(p, takers, sizes.of(s.Rung, at.Index(), 1)+1, by, at.Index() == 0 && sliceKeys || sliceAll)
-		if p.deals == 0 {
-			s.pattern[at.Index()] = p.owed
-		}
-		v.last = s
-		p.dealt, p.deals = now, p.deals+1
 	}
 }
 
-// dealPart gives out one part's slices, each of about so many bytes, which should arrive by some time.
-func (d *dealer) dealPart(p *part, takers []*hand, sliceBytes int, by time.Duration, sliced bool) {
-	left := p.undealt()
-	bytes := left.Len() * sliceBytes
+// dealPart gives out some slices of a part, each of about so many bytes, which should arrive by some time.
+func (d *dealer) dealPart(p *part, left media.Slices, takers []*hand, sliceBytes int, by time.Duration, key bool) {
+	var shares plan.Kbps
 	for _, h := range takers {
-		d.credit[h.slot] = min(max(d.credit[h.slot]+h.share*float64(bytes), -4*float64(sliceBytes*media.SlicesPerPart)), 4*float64(sliceBytes*media.SlicesPerPart))
+		shares += h.share
+	}
+	bytes, most := left.Len()*sliceBytes, mostCredit*media.SlicesPerPart*sliceBytes
+	for _, h := range takers {
+		d.credit[h.slot] = min(max(d.credit[h.slot]+bytes*int(h.share)/int(max(shares, 1)), -most), most)
+	}
+	step := 1
+	if h := d.taker(takers, 0, never); p.spoiled || !key && h.share > 0 && h.arrival(bytes) <= by {
+		step = left.Len()
 	}
 	var counts [plan.MaxPaths]int
-	give := func(h *hand, slices int) {
-		counts[h.slot] += slices
-		d.credit[h.slot] -= float64(slices * sliceBytes)
-		h.free += h.kbps().Time(slices * sliceBytes)
-	}
-	if h := d.neediest(takers, 0, never); p.spoiled {
-		give(d.taker(takers, bytes, by), left.Len())
-	} else if !sliced && h != nil && h.arrival(bytes) <= by {
-		give(h, left.Len())
-	} else {
-		for range left.Len() {
-			give(d.taker(takers, sliceBytes, by), 1)
-		}
+	for range left.Len() / step {
+		h := d.taker(takers, step*sliceBytes, by)
+		counts[h.slot], d.credit[h.slot], h.free = counts[h.slot]+step, d.credit[h.slot]-step*sliceBytes, h.arrival(step*sliceBytes)
 	}
 	for _, h := range takers {
 		share := left.Head(counts[h.slot])
@@ -122,26 +104,13 @@ func (d *dealer) dealPart(p *part, takers []*hand, sliceBytes int, by time.Durat
 	}
 }
 
-func (h *hand) arrival(bytes int) time.Duration { return h.free + h.kbps().Time(bytes) }
-
-// neediest is the path that is furthest behind its share, among those that have one and can bring some bytes in time.
-func (d *dealer) neediest(takers []*hand, bytes int, by time.Duration) (best *hand) {
-	for _, h := range takers {
-		if h.share > 0 && h.arrival(bytes) <= by && (best == nil || d.credit[h.slot] > d.credit[best.slot]) {
-			best = h
-		}
-	}
-	return best
-}
-
-// taker is the neediest path, or else the one by which the bytes will arrive soonest.
+// taker is the path that is furthest behind its share, of those that have one and can bring some bytes in time. If there is
+// none, it is the one by which they will arrive soonest.
 func (d *dealer) taker(takers []*hand, bytes int, by time.Duration) *hand {
-	best := d.neediest(takers, bytes, by)
-	if best != nil {
-		return best
-	}
-	for _, h := range takers {
-		if best == nil || h.arrival(bytes) < best.arrival(bytes) {
+	hasRoom := func(h *hand) bool { return h.share > 0 && h.arrival(bytes) <= by }
+	best := takers[0]
+	for _, h := range takers[1:] {
+		if hasRoom(best) && hasRoom(h) && d.credit[h.slot] > d.credit[best.slot] || !hasRoom(best) && (hasRoom(h) || h.arrival(bytes) < best.arrival(bytes)) {
 			best = h
 		}
 	}

@@ -13,7 +13,7 @@ import "time"
 const (
 	// connectWithin limits TCP's handshake. TCP repeats a lost SYN after 1 s and then ever more rarely, so a new dial
 	// finds a link that has come back sooner.
-	connectWithin = 400 * time.Millisecond
+	connectWithin = 250 * time.Millisecond
 	// greetWithin limits the time from the dial to the Welcome. It is long, since a link that is slow to do handshakes is
 	// only made slower by new ones. A blind dial gets half, which ends before TCP's 4 s between two SYNs.
 	greetWithin = 8 * time.Second
@@ -32,27 +32,10 @@ const (
 
 // dialer is the stage of one path's connection.
 type dialer struct {
-	blind bool
-	seed  uint32 // the state of random
-
-	stage   stage
-	dialAt  time.Duration // when to dial if it is idle, and otherwise when it did
-	greeted time.Duration
-}
-
-func (d *dialer) accepted() {
-	if d.stage == connecting {
-		d.stage = handshaking
-	}
-}
-
-// welcomed is false if no Welcome was expected.
-func (d *dialer) welcomed() bool {
-	expected := d.stage == connecting || d.stage == handshaking
-	if expected {
-		d.stage = connected
-	}
-	return expected
+	blind  bool
+	seed   uint32 // the state of random
+	stage  stage
+	dialAt time.Duration // when to dial if it is idle, and otherwise when it did
 }
 
 // lost waits for between a half and one and a half of the pause, so that a link's phones do not all return at once.
@@ -64,16 +47,23 @@ func (d *dialer) lost(now time.Duration, rejected bool) {
 	d.stage, d.dialAt = idle, now+pause/2+pause*time.Duration(d.random()>>22)/(1<<10)
 }
 
-// next says what is to be done now. dead says that a connection has been silent for too long.
-func (d *dialer) next(c *clock, dead bool) (hangUp, dial bool) {
-	if dead || d.stage != idle && d.stage != connected && c.reached(d.giveUpAt()) {
-		d.stage, d.dialAt, hangUp = idle, c.now, true // waiting for an answer was pause enough
+// giveUp tells whether to hang up now, on a dial that has taken too long or a connection that is dead. That wait was pause enough.
+func (d *dialer) giveUp(c *clock, dead bool) bool {
+	over := dead || (d.stage == connecting || d.stage == handshaking) && c.reached(d.giveUpAt())
+	if over {
+		d.stage, d.dialAt = idle, c.now
 	}
-	if d.stage == idle && c.reached(d.dialAt) {
-		d.stage, d.dialAt, dial = connecting, c.now, true
+	return over
+}
+
+// dial tells whether to dial now.
+func (d *dialer) dial(c *clock) bool {
+	due := d.stage == idle && c.reached(d.dialAt)
+	if due {
+		d.stage, d.dialAt = connecting, c.now
 		c.reached(d.giveUpAt())
 	}
-	return hangUp, dial
+	return due
 }
 
 func (d *dialer) giveUpAt() time.Duration {

@@ -4,18 +4,17 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/knob"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
-var reachBenched = knob.On("reachBenched")
-
-var downDrop = proto.Ceiling(knob.F("downDrop", 200))
-
-// benchTime is how long a path that was late or wrong is used only for what the others cannot bring.
-var benchTime = knob.D("benchTime", 2000)
+const (
+	// benchTime is how long a path that was late is dealt only what the others have no room for.
+	benchTime = plan.SegmentTime
+	// probeIndex is the part that a path which was wrong must bring: a small one that is soon filmed.
+	probeIndex = 1
+)
 
 // Reach says that the phone reaches a link. A SignalKbps of zero means that it cannot read the signal.
 type Reach struct {
@@ -29,8 +28,8 @@ type grade int
 const (
 	good    grade = iota
 	second        // its link has no plan, or asks to be left
-	benched       // it was late, or wrong a while ago
-	down          // it is silent or not connected, its link lacks the take, or it has just been wrong
+	benched       // it has been late
+	down          // it is silent, wrong or not connected, or its link lacks the take
 )
 
 // path is the way to one link.
@@ -38,12 +37,13 @@ type path struct {
 	Reach
 	dialer
 	connection
-	slot  int // its place in arrays that are by path
-	grade grade
-
-	// It is benched until benchedUntil, and was last behind by lateBy. It last sent bytes that no origin signed at wrongAt.
+	slot         int // its place in arrays that are by path
+	grade        grade
 	benchedUntil time.Duration
-	probe        *probe
+	// probe is set once the path has sent bytes that no origin signed. Nothing from it is then played until it has brought
+	// one part of the lowest rung intact. It is asked for that at probeAt, which is never once it has been.
+	probe   *media.PartJoiner
+	probeAt time.Duration
 }
 
 // connection is what a link has said over the present one, and so ends with it.
@@ -57,26 +57,54 @@ type connection struct {
 	outdated bool
 }
 
-func (a *path) takeStatus(now time.Duration, m *proto.Status) {
-	before := a.status
-	a.status = *m
-	a.status.Granted.Born, a.status.Feed.EndAt = min(m.Granted.Born, now), min(m.Feed.EndAt, now)
-	if m.RoundTrip <= 0 || m.RoundTrip > proto.MostQuiet {
-		a.status.RoundTrip = min(before.RoundTrip, proto.MostQuiet)
+// hear notes what a message says of the path, and is false if the link has not yet welcomed the phone.
+func (a *path) hear(now time.Duration, message proto.Message) bool {
+	if m, ok := message.(*proto.Welcome); ok && m.Link == a.Link && len(m.Ladder) > 0 && a.stage != idle && a.stage != connected {
+		a.stage, a.ladder, a.connectedAt, a.status.RoundTrip = connected, m.Ladder, now, now-a.heard
 	}
+	if a.stage != connected {
+		return false
+	}
+	a.heard = now
+	switch m := message.(type) {
+	case *proto.Piece:
+		a.seen = m.Number
+	case *proto.Status:
+		s := *m
+		if s.RoundTrip <= 0 {
+			s.RoundTrip = a.status.RoundTrip
+		}
+		s.RoundTrip, s.Granted.Born, s.Feed.EndAt = min(s.RoundTrip, proto.MostQuiet), min(s.Granted.Born, now), min(s.Feed.EndAt, now)
+		a.status = s
+	}
+	return true
 }
-
-func (a *path) late(now time.Duration) { a.benchedUntil = max(a.benchedUntil, now+benchTime) }
 
 func (a *path) wrong(now time.Duration) {
-	a.probe, a.outdated = &probe{askAt: now + proto.MostQuiet}, true
+	a.probe, a.probeAt, a.outdated = &media.PartJoiner{}, now+proto.MostQuiet, true
 }
 
-func (a *path) silentAt() time.Duration { return a.heard + proto.SilentAfter + 2*a.status.RoundTrip }
+// takeProbe is false if the path is still wrong.
+func (a *path) takeProbe(h *media.Header, piece media.Piece, checker media.Checker) bool {
+	if a.probeAt != never || h.Ref.Rung > 0 || h.Index != probeIndex {
+		return true
+	}
+	if a.probe.Put(h, piece) > 0 && a.probe.Have == media.AllSlices {
+		ok, _ := a.probe.Check(checker)
+		a.probe = nil
+		return ok
+	}
+	return true
+}
 
 // kbps is the payload that the path carries while its link is sending on it.
 func (a *path) kbps() plan.Kbps {
 	return max(1, plan.Path{SignalKbps: a.SignalKbps, MeasuredKbps: a.status.PathKbps}.Ceiling())
+}
+
+// serves tells whether the link will send a part. Without a plan it begins no segment above the lowest rung.
+func (a *path) serves(s *segment, index int) bool {
+	return a.status.Planned || s.Rung == 0 || index > 0
 }
 
 // paths is all of a phone's.
@@ -86,10 +114,8 @@ type paths struct {
 }
 
 func (ps *paths) to(link plan.LinkID) *path {
-	for _, a := range ps.all {
-		if a.Link == link {
-			return a
-		}
+	if i := slices.IndexFunc(ps.all, func(a *path) bool { return a.Link == link }); i >= 0 {
+		return ps.all[i]
 	}
 	return nil
 }
@@ -97,13 +123,9 @@ func (ps *paths) to(link plan.LinkID) *path {
 // replace keeps the paths that are still in reach, adds the new ones, and returns the others.
 func (ps *paths) replace(reach []Reach, config Config) (left []*path) {
 	reach = reach[:min(len(reach), plan.MaxPaths)]
-	ps.all = slices.DeleteFunc(ps.all, func(a *path) bool {
-		gone := !slices.ContainsFunc(reach, func(r Reach) bool { return r.Link == a.Link })
-		if gone {
-			left = append(left, a)
-		}
-		return gone
-	})
+	gone := func(a *path) bool { return !slices.ContainsFunc(reach, func(r Reach) bool { return r.Link == a.Link }) }
+	left = slices.DeleteFunc(slices.Clone(ps.all), func(a *path) bool { return !gone(a) })
+	ps.all = slices.DeleteFunc(ps.all, gone)
 	for _, r := range reach {
 		a := ps.to(r.Link)
 		if a == nil {
@@ -126,20 +148,14 @@ func (ps *paths) outdate() {
 	}
 }
 
-// expectWord starts the count of silence, since links say nothing to a phone that is not watching.
-func (ps *paths) expectWord(now time.Duration) {
-	for _, a := range ps.all {
-		a.heard = now
-	}
-}
-
-// grade judges every path, and tells whether one has gone down.
-func (ps *paths) grade(c *clock, watching bool) (fell bool) {
+func (ps *paths) grade(c *clock, watching bool) {
 	ps.best = down
 	for _, a := range ps.all {
-		before := a.grade
+		if a.probe != nil && c.reached(a.probeAt) {
+			a.probeAt, a.outdated = never, true
+		}
 		switch {
-		case a.stage != connected || watching && c.reached(a.silentAt()) || a.status.Lacks || a.probe != nil:
+		case a.stage != connected || a.probe != nil || a.status.Lacks || watching && c.reached(a.heard+proto.SilentAfter+2*a.status.RoundTrip):
 			a.grade = down
 		case !c.reached(a.benchedUntil):
 			a.grade = benched
@@ -148,22 +164,21 @@ func (ps *paths) grade(c *clock, watching bool) (fell bool) {
 		default:
 			a.grade = good
 		}
-		ps.best, fell = min(ps.best, a.grade), fell || a.stage != connected && before != down || a.probe != nil
+		ps.best = min(ps.best, a.grade)
 	}
-	return fell
 }
 
-// reach is what the paths carry together, but for those that are down and, if there are others, those that are benched.
+// reach is what the paths that are not down carry together.
 func (ps *paths) reach() (kbps plan.Kbps) {
 	for _, a := range ps.all {
-		if a.grade <= max(ps.best, second) || reachBenched && a.grade == benched {
+		if a.grade != down {
 			kbps += a.kbps()
 		}
 	}
 	return kbps
 }
 
-// planned tells whether any link can begin a segment above the lowest rung.
+// planned tells whether any link will begin a segment above the lowest rung.
 func (ps *paths) planned() bool {
 	return slices.ContainsFunc(ps.all, func(a *path) bool { return a.grade != down && a.status.Planned })
 }
@@ -179,78 +194,44 @@ func (ps *paths) ladder() (longest plan.Ladder) {
 }
 
 // granted is the youngest fresh grant, and zero if there is none. It goes by age and not by the plan's number, since epochs
-// start again when a venue is founded again. The fan waits only if no link says otherwise.
+// start again when a venue is founded again.
 func (ps *paths) granted(now time.Duration) (best proto.Granted) {
 	for _, a := range ps.all {
-		g := &a.status.Granted
-		if g.Plan.Epoch == 0 || now >= g.Born+plan.GrantLife {
-			continue
-		}
-		if best.Plan.Epoch == 0 || best.Grant.Waiting && !g.Grant.Waiting || g.Born > best.Born && g.Grant.Waiting == best.Grant.Waiting {
+		if g := &a.status.Granted; g.Plan.Epoch != 0 && now < g.Born+plan.GrantLife && (best.Plan.Epoch == 0 || g.Born > best.Born) {
 			best = *g
 		}
 	}
 	return best
 }
 
-// ceiling is that of the links together, each by its share of a grant.
-func (ps *paths) ceiling(g plan.Grant) proto.Ceiling {
-	var sum, shares proto.Ceiling
-	for _, a := range ps.all {
-		share, ceiling := proto.Ceiling(g.On(a.Link)), min(a.status.Ceiling, proto.CeilingAt(g.Rung))
-		if a.grade == down {
-			ceiling = max(0, proto.CeilingAt(g.Rung)-downDrop)
-		}
-		sum, shares = sum+share*ceiling, shares+share
-	}
-	if shares == 0 {
-		return proto.NoCeiling
-	}
-	return sum / shares
-}
-
-// believed is the status to go by for what a viewing's feed is now, or nil. It is that of the fittest path, and of equals the one
+// believed is the status to go by for what a viewing's feed is now, or nil. Of the paths that are not benched or down, it is that
 // with the newest pictures. Another take than the viewing's must be clearly newer, or two links could pull it to and fro.
-func (ps *paths) believed(now time.Duration, viewing int, take media.Take) *proto.Status {
-	var best *path
+func (ps *paths) believed(now time.Duration, viewing int, take media.Take) (best *proto.Status) {
 	var bestAt time.Duration
 	for _, a := range ps.all {
-		s, at := &a.status, a.status.Feed.EndAt
-		if s.Viewing != viewing || s.Feed.Take == 0 && !s.Lacks {
-			continue
-		}
-		if s.Feed.Take == take {
+		at := a.status.Feed.EndAt
+		if a.status.Feed.Take == take {
 			at += proto.SilentAfter
 		}
-		if now < a.benchedUntil || now >= a.silentAt() || s.Feed.Take == 0 {
+		if now < a.benchedUntil || a.grade == down && !a.status.Lacks {
 			at -= never
 		}
-		if best == nil || at > bestAt {
-			best, bestAt = a, at
+		if a.status.Viewing == viewing && a.status.Feed.Take != 0 && (best == nil || at > bestAt) {
+			best, bestAt = &a.status, at
 		}
 	}
-	if best == nil {
-		return nil
-	}
-	return &best.status
+	return best
 }
 
-// lack tells whether every link says that a viewing's take is gone. Once it is hopeless, links that say nothing do not count.
-func (ps *paths) lack(viewing int, hopeless bool) bool {
-	said := false
-	for _, a := range ps.all {
-		s := &a.status
-		gone := s.Viewing == viewing && s.Lacks && s.Feed.Take == 0 && !s.Draining
-		if !gone && (a.grade != down || !hopeless) {
-			return false
-		}
-		said = said || gone
-	}
-	return said
+// lack tells whether every link says that the feed is gone. Once waiting is hopeless, links that are down do not count.
+func (ps *paths) lack(hopeless bool) bool {
+	gone := func(a *path) bool { return a.status.Lacks && a.status.Feed.Take == 0 && !a.status.Draining }
+	objects := func(a *path) bool { return !gone(a) && (a.grade != down || !hopeless) }
+	return slices.ContainsFunc(ps.all, gone) && !slices.ContainsFunc(ps.all, objects)
 }
 
-// describe is for the controller. A path that was merely late stays up, since its link sees to that.
-func (ps *paths) describe(now time.Duration) []plan.Path {
+// describe is for the controller. A path that was merely late stays up, since its own link sees to that.
+func (ps *paths) describe() []plan.Path {
 	described := make([]plan.Path, len(ps.all))
 	for i, a := range ps.all {
 		described[i] = plan.Path{Link: a.Link, SignalKbps: a.SignalKbps}

@@ -1,12 +1,10 @@
 // Package phone is a viewer's logic, with no I/O: taps, messages and the time go in, and subscriptions and checked parts come out.
 //
 // A phone keeps a connection to each link that it reaches (dial.go), and knows which of these paths are fit to use
-// (paths.go). A tap opens a viewing (viewing.go), which has a playhead (playhead.go) and the next few segments. For each
-// segment the phone chooses a rung once (rung.go), deals the parts out to its paths by the grant's split (deal.go), and
-// subscribes to them. Pieces are joined and checked as they come (segment.go). A path that is late with one is benched, and
-// its parts are dealt again (rescue.go). Twice a second the phone reports to the controller, through its links in turn (report.go).
-//
-// The files in testdata show a tap and a rescue, message by message.
+// (paths.go). A tap opens a viewing (viewing.go), which has a playhead (playhead.go) and the next few segments (segment.go).
+// For each segment the phone chooses a rung (rung.go), deals the parts out to its paths by the grant's split (deal.go), and
+// subscribes to them. A part that is late is asked of a second path (rescue.go). Twice a second the phone reports to the
+// controller (report.go). The files in testdata show a tap and a rescue, message by message.
 //
 // Times are readings of one monotonic clock. After each input the caller calls Advance and carries out its Work, and it
 // calls Advance again no later than Work.Wake.
@@ -16,7 +14,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/knob"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
@@ -32,7 +29,7 @@ type Config struct {
 	ZeroMs int64
 	// Rungs is how many of the lowest rungs the screen wants. Zero means all.
 	Rungs int
-	// Seed decides the random part of the pauses between dials. Phones need different ones, or they redial in step.
+	// Seed must differ between phones, or they redial and give up rungs in step.
 	Seed uint32
 	// BlindDial means that the caller cannot see TCP's handshake, as in a browser, and so never calls Accepted.
 	BlindDial bool
@@ -46,10 +43,9 @@ type Send struct {
 
 // Part is a whole, checked part, for the player. Parts come in the order in which they play.
 type Part struct {
-	Viewing int
+	Viewing int // counts calls of Watch
 	*media.Header
-	// Pieces make up its bytes, in order.
-	Pieces []Piece
+	Pieces []media.Piece // its bytes, in order
 	Choice
 	// It was whole at Done, plays at Plays, and takes PartTime.
 	Done, Plays, PartTime time.Duration
@@ -79,24 +75,19 @@ func (c *clock) reached(t time.Duration) bool {
 
 // Phone is one viewer. It is not safe for concurrent use.
 type Phone struct {
-	config   Config
-	paths    paths
-	viewing  viewing
-	aim      aim
-	chooser  chooser
-	dealer   dealer
-	reporter reporter
-	wasted   int
-	split    []plan.Share
-	stands   int
-	taps     int
-	work     Work
+	config       Config
+	paths        paths
+	viewing      viewing
+	aim          aim
+	chooser      chooser
+	dealer       dealer
+	reporter     reporter
+	taps, wasted int
+	work         Work
 }
 
 // New returns a phone with no paths, which is not watching.
-func New(config Config) *Phone {
-	return &Phone{config: config, chooser: chooser{turn: proto.Ceiling(config.Seed % 100)}}
-}
+func New(config Config) *Phone { return &Phone{config: config, chooser: newChooser(config)} }
 
 // Move replaces the links that the phone reaches, and uses the first plan.MaxPaths of them.
 func (p *Phone) Move(now time.Duration, reach []Reach) {
@@ -109,19 +100,21 @@ func (p *Phone) Move(now time.Duration, reach []Reach) {
 
 // Watch is a tap on a feed, by its short or its full name. The empty name stops watching.
 func (p *Phone) Watch(now time.Duration, name string) {
-	if p.viewing.name == "" {
-		p.paths.expectWord(now)
+	for _, a := range p.paths.all {
+		a.outdated, a.status.Lacks = true, false
+		if p.viewing.name == "" { // links say nothing to a phone that is not watching
+			a.heard = now
+		}
 	}
-	p.taps++
-	p.viewing = newViewing(now, p.viewing.number+1, name)
-	p.paths.outdate()
+	p.reporter.waited += p.viewing.stalled(now)
+	p.taps, p.viewing = p.taps+1, newViewing(now, p.viewing.number+1, name)
 	p.chooser.disturb(now)
 }
 
 // Accepted says that a link has answered TCP's handshake.
 func (p *Phone) Accepted(link plan.LinkID) {
-	if a := p.paths.to(link); a != nil {
-		a.accepted()
+	if a := p.paths.to(link); a != nil && a.stage == connecting {
+		a.stage = handshaking
 	}
 }
 
@@ -130,7 +123,7 @@ func (p *Phone) Accepted(link plan.LinkID) {
 func (p *Phone) Greeting(now time.Duration, link plan.LinkID) []proto.Message {
 	greeting := []proto.Message{&proto.Hello{Version: proto.Version, Ticket: proto.Shown(p.config.Ticket), Stamp: now}}
 	if a := p.paths.to(link); a != nil {
-		a.greeted, greeting = now, append(greeting, p.subscription(now, a))
+		a.heard, greeting = now, append(greeting, p.subscription(now, a))
 	}
 	return greeting
 }
@@ -140,11 +133,14 @@ func (p *Phone) Greeting(now time.Duration, link plan.LinkID) []proto.Message {
 func (p *Phone) Lost(now time.Duration, link plan.LinkID, rejected bool) {
 	if a := p.paths.to(link); a != nil && a.stage != idle {
 		a.lost(now, rejected)
-		p.disconnected(a)
+		p.disconnected(now, a)
 	}
 }
 
-func (p *Phone) disconnected(a *path) {
+func (p *Phone) disconnected(now time.Duration, a *path) {
+	if a.ladder != nil {
+		p.chooser.disturb(now)
+	}
 	a.connection = connection{}
 	p.viewing.withdraw(a, 0)
 }
@@ -152,92 +148,81 @@ func (p *Phone) disconnected(a *path) {
 // Receive takes in one message from a link, and may keep it.
 func (p *Phone) Receive(now time.Duration, link plan.LinkID, message proto.Message) {
 	a := p.paths.to(link)
-	if a == nil {
+	if a == nil || !a.hear(now, message) {
 		return
 	}
-	if m, ok := message.(*proto.Welcome); ok && m.Link == link && len(m.Ladder) > 0 && a.welcomed() {
-		a.ladder, a.connectedAt, a.status.RoundTrip = m.Ladder, now, now-a.greeted
-	}
-	if a.stage != connected {
-		return
-	}
-	a.heard = now
 	switch m := message.(type) {
 	case *proto.Status:
-		a.takeStatus(now, m)
-		if p.viewing.take == 0 && m.Viewing == p.viewing.number && m.Feed.Take != 0 {
-			p.viewing.identify(m.Feed)
+		if p.viewing.identify(m) {
 			p.paths.outdate()
 		}
 	case *proto.Piece:
-		a.seen = m.Number
-		if m.Viewing == p.viewing.number {
-			p.takePiece(now, a, m)
+		if m.Viewing == p.viewing.number && !p.takePiece(now, a, m) {
+			if a.probe == nil {
+				p.chooser.disturb(now)
+			}
+			a.wrong(now)
 		}
 	}
 }
 
-func (p *Phone) takePiece(now time.Duration, from *path, m *proto.Piece) {
+// takePiece is false if the path has shown itself to be wrong.
+func (p *Phone) takePiece(now time.Duration, from *path, m *proto.Piece) bool {
 	p.wasted += len(m.Video) // until it is kept
+	piece := media.Piece{Link: from.Link, Slices: m.Slices, Video: m.Video}
 	h, err := p.config.Checker.Open(m.Signed)
-	if err != nil || !fits(m, h) {
-		from.wrong(now)
-		return
+	if err != nil || !piece.Fits(h) {
+		return false
 	}
 	if from.probe != nil {
-		if done, intact := from.probe.take(from, h, m, p.config.Checker); intact {
-			from.probe = nil
-		} else if done {
-			from.wrong(now)
-		}
-		return
-	}
-	if v := &p.viewing; standing && v.active() && h.Ref.Seq == v.next.Seq()+len(v.segments) && len(v.segments) < proto.MaxWishes {
-		p.add(now)
+		return from.takeProbe(h, piece, p.config.Checker)
 	}
 	part := p.viewing.find(h)
-	if part == nil {
-		return
+	if part == nil || part.Whole {
+		return true
 	}
 	from.delivered = now
-	p.wasted -= part.put(from, h, m)
-	for _, a := range p.paths.all {
-		a.outdated = part.forgive(a) || a.outdated
+	p.wasted -= part.put(h, piece, from, &p.paths)
+	if part.Have != media.AllSlices {
+		return true
 	}
-	if part.have != media.AllSlices || part.whole {
-		return
+	ok, mixed := part.Check(p.config.Checker)
+	if ok {
+		part.done = now
+		p.chooser.sizes.learn(h)
+	} else {
+		p.wasted, part.spoiled, p.viewing.undealt = p.wasted+h.Bytes, true, true
 	}
-	if part.check(now, p.config.Checker) {
-		p.chooser.weigh(h, from.ladder)
-		return
-	}
-	p.wasted += h.Bytes
-	if culprit, alone := part.reject(); alone && culprit == from.Link {
-		from.wrong(now)
-	}
-	p.viewing.undealt = true
+	return ok || mixed
 }
 
 // Advance does whatever is due, and returns all the work that has come up since its last call.
 func (p *Phone) Advance(now time.Duration) Work {
-	c := &clock{now, never}
+	c, v, watching := &clock{now, never}, &p.viewing, p.viewing.name != ""
 	for _, a := range p.paths.all {
-		p.keepConnected(c, a)
+		if a.giveUp(c, watching && a.stage == connected && c.reached(a.heard+proto.HangUpAfter)) {
+			p.work.Hangups = append(p.work.Hangups, a.Link)
+			p.disconnected(now, a)
+		}
+		if a.dial(c) {
+			p.work.Dials = append(p.work.Dials, a.Link)
+		}
 	}
-	if p.paths.grade(c, p.viewing.name != "") {
-		p.chooser.disturb(now)
-	}
-	if p.viewing.active() {
+	p.paths.grade(c, watching)
+	p.chooser.sizes.ladder = p.paths.ladder()
+	if v.active() {
 		p.follow(c)
 		p.play(c)
-		p.rescue(c)
-		p.extend(c)
-		p.dealer.deal(now, &p.viewing, &p.paths, &p.chooser.sizes)
-		for _, a := range p.paths.all {
-			if a.outdated {
-				c.reached(max(now+time.Millisecond, debtOf(now, a, &p.viewing, &p.paths, &p.chooser.sizes).overdue))
-			}
+		rescuer := rescuer{c, v, &p.paths, &p.chooser.sizes}
+		if rescuer.rescue() || v.undealt {
+			p.chooseAgain(now)
 		}
+		// Without a grant the choice waits for as long as the buffer allows, since one is most likely on its way.
+		if v.wantsAnother(c) && (p.paths.granted(now).Plan.Epoch != 0 || c.reached(now+v.inHand(now)-p.aim.at(now)/2)) {
+			v.set(len(v.segments), p.choose(now))
+		}
+		p.dealer.deal(now, v, &p.paths, &p.chooser.sizes)
+		rescuer.watch()
 	}
 	p.send(c)
 	work := p.work
@@ -245,40 +230,19 @@ func (p *Phone) Advance(now time.Duration) Work {
 	return work
 }
 
-func (p *Phone) keepConnected(c *clock, a *path) {
-	hangUp, dial := a.next(c, p.viewing.name != "" && a.stage == connected && c.reached(a.heard+proto.HangUpAfter))
-	if hangUp {
-		p.work.Hangups = append(p.work.Hangups, a.Link)
-		p.disconnected(a)
-	}
-	if dial {
-		p.work.Dials = append(p.work.Dials, a.Link)
-	}
-}
-
-// follow keeps the viewing on the feed, by what the links say of that.
+// follow keeps the viewing on its feed, by what the links say of that.
 func (p *Phone) follow(c *clock) {
 	v := &p.viewing
-	if v.take == 0 && len(v.segments) > 0 && c.reached(v.segments[0].Requested+plan.SegmentTime) {
-		v.number, v.segments = v.number+1, nil
+	var feed proto.Feed
+	if status := p.paths.believed(c.now, v.number, v.feed.Take); status != nil {
+		feed, p.aim.venue = status.Feed, status.LiveDelay
+	}
+	if dropped, moved := v.follow(c, feed, p.aim.at(c.now)); moved {
+		p.wasted += dropped
 		p.paths.outdate()
 	}
-	status := p.paths.believed(c.now, v.number, v.take)
-	if status == nil {
-		return
-	}
-	p.aim.venue = status.LiveDelay
-	if status.Feed.Take == v.take {
-		v.feed = status.Feed
-	}
-	if c.reached(v.due) && v.first() != nil && v.first().whole || c.now < v.due {
-		return
-	}
-	before := v.next
-	p.wasted += v.recover(c, status.Feed, p.aim.at(c.now))
-	v.ended = p.paths.lack(v.number, c.reached(v.due+proto.GiveUpAfter))
-	if v.next != before || v.ended {
-		p.paths.outdate()
+	if c.now >= v.due && p.paths.lack(c.reached(v.due+proto.GiveUpAfter)) {
+		v.ended = true
 	}
 }
 
@@ -286,141 +250,54 @@ func (p *Phone) follow(c *clock) {
 func (p *Phone) play(c *clock) {
 	v := &p.viewing
 	for part := v.playable(c); part != nil; part = v.playable(c) {
-		stalled := v.stalled(c.now)
-		p.reporter.waited += max(0, c.now-max(v.due, p.reporter.sentAt))
-		if v.started && stalled > 0 {
-			p.aim.raise(c.now, stalled)
+		p.reporter.waited += v.stalled(c.now)
+		if v.started {
+			p.aim.raise(c.now, v.stalled(c.now))
 		}
-		if v.next.Index() == 0 {
-			v.pace(c.now, v.feed, p.aim.at(c.now), v.inHand(c.now))
-		}
-		out := Part{Viewing: p.taps, Header: part.header, Pieces: part.pieces, Choice: v.segments[0].Choice, Done: part.done, PartTime: v.partTime}
-		if out.Plays = v.advance(c.now, part.header); part.header.Bytes > 0 {
-			out.Wasted, p.wasted = p.wasted, 0
-			p.work.Parts = append(p.work.Parts, out)
+		out := Part{Viewing: p.taps, Header: part.Header, Pieces: part.Pieces, Choice: v.segments[0].Choice, Done: part.done, Wasted: p.wasted}
+		out.Plays, out.PartTime = v.advance(c.now, p.aim.at(c.now))
+		if out.Bytes > 0 {
+			p.wasted, p.work.Parts = 0, append(p.work.Parts, out)
 		}
 	}
 }
 
-// rescue takes parts away from the paths that are unfit or late, and then looks again at the rungs that can still be changed.
-func (p *Phone) rescue(c *clock) {
+func (p *Phone) choose(now time.Duration) Choice {
+	return p.chooser.choose(now, &p.paths, &p.viewing, p.aim.at(now))
+}
+
+// chooseAgain follows trouble, and starts a segment that has not begun to play again at a lower rung if that will help.
+func (p *Phone) chooseAgain(now time.Duration) {
 	v := &p.viewing
-	if dropped := v.dropStale(c.now); dropped > 0 {
-		p.wasted += dropped
-		p.paths.outdate()
-	}
-	if !rescue(c, v, &p.paths, &p.chooser.sizes) && !v.undealt {
-		return
-	}
 	for i, s := range v.segments {
-		if i == 0 && v.next.Index() > 0 {
-			continue
-		}
-		choice := p.choose(c.now)
-		refused := s.Rung > 0 && !s.parts[0].whole && !p.paths.planned()
-		fresh, lead, sizes := segment{Choice: choice}, v.plays(c.now, media.PositionOf(v.next.Seq()+i, 0))-c.now, &p.chooser.sizes
-		if refused || rechoose && choice.Rung < s.Rung && fresh.lacking(sizes) < s.lacking(sizes) && fresh.needs(sizes, p.paths.reach()/2) <= max(lead-rescueLead, s.needs(sizes, p.paths.reach()/2)) {
-			p.wasted += v.replace(i, choice)
+		choice, lead := p.choose(now), v.plays(now, v.start(i))-now
+		if v.start(i) >= v.next && p.chooser.prefers(choice.Rung, s, lead, &p.paths) {
+			p.wasted += v.set(i, choice)
 			p.paths.outdate()
 		}
 	}
 }
 
-// extend settles the next segment's rung, when it is time. Without a grant that waits for as long as the buffer allows,
-// since one is most likely on its way.
-func (p *Phone) extend(c *clock) {
-	v := &p.viewing
-	if !v.wantsAnother(c) {
-		return
-	}
-	if !postpone || p.paths.granted(c.now).Plan.Epoch != 0 || c.reached(c.now+v.inHand(c.now)-p.aim.at(c.now)/2) {
-		p.add(c.now)
-	}
-}
-
-var standing = knob.F("standing", 0) != 0
-
-// add goes on with the standing subscription if the rung and the paths are as they were.
-func (p *Phone) add(now time.Duration) {
-	v, choice := &p.viewing, p.choose(now)
-	split := p.paths.granted(now).Grant.Split
-	same := standing && v.last != nil && v.take != 0 && v.last.Rung == choice.Rung && len(split) == len(p.split) && p.stands == v.next.Seq()+len(v.segments)
-	for i := range split {
-		same = same && split[i].Link == p.split[i].Link && max(split[i].Kbps-p.split[i].Kbps, p.split[i].Kbps-split[i].Kbps) < p.paths.ladder()[choice.Rung]/10
-	}
-	for _, a := range p.paths.all {
-		same = same && a.grade == good
-	}
-	v.add(choice)
-	if s := v.segments[len(v.segments)-1]; same {
-		s.pattern, v.last, p.stands = v.last.pattern, s, p.stands+1
-		for i := range s.parts {
-			s.parts[i].owed, s.parts[i].dealt, s.parts[i].deals = s.pattern[i], now, 1
-		}
-	} else if standing {
-		p.split = split
-		p.paths.outdate()
-	}
-}
-
-func (p *Phone) choose(now time.Duration) Choice {
-	granted := p.paths.granted(now)
-	rung := p.chooser.choose(situation{
-		now: now, grant: granted.Grant, ceiling: p.paths.ceiling(granted.Grant), top: p.top(), planned: p.paths.planned(), reach: p.paths.reach(),
-		inHand: p.viewing.inHand(now), aim: p.aim.at(now), stalled: p.viewing.stalls + p.viewing.stalled(now),
-	})
-	return Choice{Rung: rung, Requested: now, Plan: granted.Plan, GrantedRung: granted.Grant.Rung}
-}
-
-// top is the highest rung that the screen wants, and that there is.
-func (p *Phone) top() plan.Rung {
-	rungs := max(1, len(p.paths.ladder()))
-	p.chooser.sizes.ladder = p.paths.ladder()
-	if p.config.Rungs > 0 {
-		rungs = min(rungs, p.config.Rungs)
-	}
-	return plan.Rung(rungs - 1)
-}
-
 func (p *Phone) subscription(now time.Duration, a *path) *proto.Subscription {
 	v := &p.viewing
 	a.outdated = false
-	wishes := v.wishes(now, a)
-	if a.probe != nil && v.active() {
-		wishes = a.probe.wishes(now, v.next.Seq())
-	}
-	seq := v.next.Seq() + len(v.segments)
-	stands := standing && v.active() && v.take != 0 && a.probe == nil && len(v.segments) > 0 && v.last == v.segments[len(v.segments)-1] && v.started
-	if p.stands = 0; stands {
-		w := proto.Wish{Seq: seq, Rung: v.last.Rung, Plays: v.plays(now, media.PositionOf(seq, 0))}
-		for i := range w.Slices {
-			w.Slices[i] = v.last.pattern[i][a.slot]
-		}
-		wishes, p.stands = append(wishes, w), seq
-	}
 	return &proto.Subscription{
-		Standing: stands,
-		Stamp:    now, Viewing: v.number, Feed: v.name, Take: v.take, Behind: p.aim.extra(now), SignalKbps: a.SignalKbps,
-		Seen: a.seen, PartTime: v.partTime, Wishes: wishes,
+		Stamp: now, Viewing: v.number, Feed: v.name, Take: v.feed.Take, Behind: p.aim.extra(now), SignalKbps: a.SignalKbps,
+		Seen: a.seen, PartTime: v.partTime, Wishes: v.wishes(now, a),
 	}
 }
 
-// send writes one frame to each link whose subscription has changed, and the report to one of them or, if it is due, to any.
+// send writes one frame to each link whose subscription has changed, or whose turn it is to take a report.
 func (p *Phone) send(c *clock) {
 	wants := p.viewing.wantsGrant(c)
 	carrier := p.reporter.carrier(c, &p.paths, wants)
 	for _, a := range p.paths.all {
 		var messages []proto.Message
-		a.outdated = a.probe != nil && a.probe.due(c) || a.outdated
 		if a.stage == connected && a.outdated {
 			messages = append(messages, p.subscription(c.now, a))
 		}
 		if a == carrier {
-			granted := p.paths.granted(c.now)
-			p.reporter.waited += min(p.viewing.stalled(c.now), c.now-p.reporter.sentAt)
-			messages = append(messages, p.reporter.report(c, p.config, wants, granted, plan.Report{
-				MaxRung: p.top(), Held: granted.Grant.Rung, BufferMs: int(p.viewing.inHand(c.now).Milliseconds()), Paths: p.paths.describe(c.now),
-			}))
+			messages = append(messages, p.reporter.report(c, p.config, wants, p.Status(c.now), p.chooser.top(), p.viewing.stalled(c.now)))
 		}
 		if messages != nil {
 			p.work.Sends = append(p.work.Sends, Send{a.Link, messages})
@@ -448,7 +325,7 @@ type Status struct {
 func (p *Phone) Status(now time.Duration) Status {
 	granted, v := p.paths.granted(now), &p.viewing
 	return Status{
-		Ladder: p.paths.ladder(), Plan: granted.Plan, Grant: granted.Grant, Paths: p.paths.describe(now), Buffer: v.inHand(now),
-		Waiting: granted.Grant.Waiting && v.active() && now >= v.due, Kind: v.feed.Kind, Ended: v.ended,
+		Ladder: p.paths.ladder(), Plan: granted.Plan, Grant: granted.Grant, Paths: p.paths.describe(), Buffer: v.inHand(now),
+		Waiting: granted.Grant.Waiting && v.stalled(now) > 0, Kind: v.feed.Kind, Ended: v.ended,
 	}
 }

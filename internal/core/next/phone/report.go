@@ -14,10 +14,11 @@ const reportWithin = plan.Slot + plan.Slot/16
 // reporter sends each report through another link, so no one link can keep a viewer out of the plan.
 type reporter struct {
 	sentAt   time.Duration
-	turn     int           // the place of the path that took the last one
-	inPlan   bool          // the last one was not Idle
-	admitted bool          // the fan counts as already watching
-	waited   time.Duration // since the last one
+	turn     int  // the place of the path that took the last one
+	inPlan   bool // the last one was not Idle
+	admitted bool // the fan counts as already watching
+	// waited adds up all the stalls that are over, and told is how much waiting has been reported.
+	waited, told time.Duration
 }
 
 // carrier is the path that is to take a report now, or nil.
@@ -42,19 +43,22 @@ func (r *reporter) carrier(c *clock, ps *paths, wants bool) *path {
 	return nil
 }
 
-// report completes and seals one.
-func (r *reporter) report(c *clock, config Config, wants bool, granted proto.Granted, report plan.Report) *proto.Report {
-	r.admitted = wants && (r.admitted || granted.Plan.Epoch != 0 && !granted.Grant.Waiting)
+// report makes and seals one. stalled is for how long the fan has now been waiting.
+func (r *reporter) report(c *clock, config Config, wants bool, s Status, top plan.Rung, stalled time.Duration) *proto.Report {
+	report := plan.Report{
+		MaxRung: top, Held: s.Grant.Rung, Paths: s.Paths,
+		BufferMs: int(s.Buffer.Milliseconds()), WaitedMs: int(max(0, r.waited+stalled-r.told).Milliseconds()),
+	}
+	r.admitted = wants && (r.admitted || s.Plan.Epoch != 0 && !s.Grant.Waiting)
 	if r.admitted {
 		report.Phase = plan.Playing
 	} else if wants {
 		report.Phase = plan.Starting
 	}
-	report.WaitedMs = int(r.waited.Milliseconds())
 	if secret, _ := proto.SplitTicket(config.Ticket); secret != "" {
 		report.Seal = proto.SealOf(report, secret, config.ZeroMs+c.now.Milliseconds())
 	}
-	r.sentAt, r.turn, r.inPlan, r.waited = c.now, r.turn+1, wants, 0
+	r.sentAt, r.turn, r.inPlan, r.told = c.now, r.turn+1, wants, r.waited+stalled
 	c.reached(c.now + reportWithin)
 	return &proto.Report{Stamp: c.now, Report: report}
 }

@@ -10,113 +10,131 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
-// This is the only place where a phone chooses a rung. It takes the granted one, which is fair and which the links have room
-// for, unless that would keep its own fan waiting.
+// This is the only place where a phone chooses a rung. It takes the granted one, which is fair, unless its links say that they
+// have no room for that at present, or it would keep its own fan waiting.
 
-var (
-	// startWithin is how long a fan who is waiting may wait for the bytes of a key frame.
-	startWithin = knob.D("startWithin", 40)
-	thinShare   = knob.F("thinShare", 0.33)
-	giveWay     = knob.On("giveWay")
-	thinMore    = knob.On("thinMore")
-	fitOn       = knob.On("fit")
-	floorOn     = knob.On("floor")
+const (
+	// settleTime is how long after a tap, a move or the loss of a path a viewer is in the steady state of promise 5. It then
+	// goes no more than one rung under its base.
+	settleTime = 10 * time.Second
 )
 
-// settleTime is how long after a tap, a move or the loss of a path a viewer is in the steady state of promise 5.
-const settleTime = 10 * time.Second
+// startWithin is how long a fan who is waiting may wait for the bytes of a key frame.
+var startWithin = knob.D("startWithin", 40)
+var startRTT = time.Duration(knob.F("startRTT", 0))
 
-// situation is all that the choice depends on, besides the chooser's own state.
-type situation struct {
-	now     time.Duration
-	grant   plan.Grant
-	top     plan.Rung
-	ceiling proto.Ceiling
-	// planned says that some link can serve more than the lowest rung, and reach is what the paths carry together.
-	planned bool
-	reach   plan.Kbps
-	// inHand is how long the viewing can play on, and stalled how long it has waited within this segment.
-	inHand, aim, stalled time.Duration
+// Choice is a segment's rung, and how the phone came by it.
+type Choice struct {
+	Rung      plan.Rung
+	Requested time.Duration
+	// Plan and GrantedRung are of the grant held at Requested, and zero if there was none.
+	Plan        plan.ID
+	GrantedRung plan.Rung
 }
 
 type chooser struct {
 	sizes     sizes
+	rungs     int           // as in Config
+	turn      proto.Ceiling // this phone's place among those that share a ceiling, at time zero
 	settledAt time.Duration
-	turn      proto.Ceiling
+}
+
+func newChooser(config Config) chooser {
+	return chooser{sizes: sizes{keyPercent: 200, otherPercent: 90}, rungs: config.Rungs, turn: proto.Ceiling(config.Seed % 100)}
 }
 
 func (c *chooser) disturb(now time.Duration) { c.settledAt = now + settleTime }
 
-func (c *chooser) choose(s situation) plan.Rung {
-	if !s.planned {
-		return 0
+// top is the highest rung that the screen wants, and that there is.
+func (c *chooser) top() plan.Rung {
+	return plan.Rung(max(1, min(len(c.sizes.ladder), cmp.Or(c.rungs, plan.MaxRungs))) - 1)
+}
+
+func (c *chooser) choose(now time.Duration, ps *paths, v *viewing, aim time.Duration) Choice {
+	granted := ps.granted(now)
+	choice := Choice{Requested: now, Plan: granted.Plan, GrantedRung: granted.Grant.Rung}
+	if !ps.planned() {
+		return choice
 	}
-	rung, floor := min(s.grant.Rung, s.top), plan.Rung(0)
-	settled := floorOn && s.now >= c.settledAt && s.stalled < leaveAfter
-	if settled {
-		floor = max(0, min(s.grant.Base, rung)-1)
-	}
-	turn := (c.turn + proto.Ceiling(s.now/time.Second)) % proto.CeilingAt(1)
-	rung = max(floor, min(rung, plan.Rung((s.ceiling+turn)/proto.CeilingAt(1))))
-	thin := time.Duration(float64(s.aim) * thinShare)
+	rung, floor := min(granted.Grant.Rung, c.top(), c.ceiling(now, ps, granted.Grant)), plan.Rung(0)
+	inHand := v.inHand(now)
 	switch {
-	case s.inHand == 0 && !settled:
-		for rung > 0 && s.reach.Time(c.sizes.of(rung, 0, media.AllSlices)) > startWithin {
+	case now >= c.settledAt && v.stalls+v.stalled(now) < leaveAfter:
+		floor = min(granted.Grant.Base, granted.Grant.Rung, c.top()) - 1
+	case inHand == 0:
+		for rung > 0 && ps.reach().Time(c.sizes.of(rung, 0, media.AllSlices)) > max(startWithin, ps.all[0].status.RoundTrip*startRTT/100) {
 			rung--
 		}
-	case !giveWay:
-	case s.inHand < thin && settled:
-		rung = min(rung, s.grant.Base)
-	case s.inHand < thin && thinMore:
-		rung = max(0, rung-1)
-	case s.inHand < thin:
-		rung = min(rung, max(0, min(s.grant.Rung, s.top)-1))
-	}
-	for fitOn && rung > floor && s.reach.Time(c.sizes.segment(rung)) > plan.SegmentTime+(s.inHand-thin)/2 {
+	case inHand < aim/3:
 		rung--
 	}
-	return rung
+	choice.Rung = max(rung, floor, 0)
+	return choice
 }
 
-func (c *chooser) weigh(h *media.Header, ladder plan.Ladder) { c.sizes.learn(h, ladder) }
+// ceiling is the highest rung that the links have room for, each by its share of the grant. The share of a path that is down
+// falls on links that have no room for it, so it counts as two rungs less. Phones take turns at rounding up.
+func (c *chooser) ceiling(now time.Duration, ps *paths, g plan.Grant) plan.Rung {
+	var sum, shares proto.Ceiling
+	for _, a := range ps.all {
+		share, ceiling := proto.Ceiling(g.On(a.Link)), min(a.status.Ceiling, proto.CeilingAt(g.Rung))
+		if a.grade == down {
+			ceiling = proto.CeilingAt(max(0, g.Rung-2))
+		}
+		sum, shares = sum+share*ceiling, shares+share
+	}
+	turn := (c.turn + proto.Ceiling(now/time.Second)) % proto.CeilingAt(1)
+	return plan.Rung((sum/max(shares, 1) + turn) / proto.CeilingAt(1))
+}
 
-// sizes foretells the length of parts from the last ones.
+// prefers tells whether a segment that plays after some lead should begin again at a rung. That must take fewer bytes than going
+// on, and be no later, supposing that the paths bring half of what they can.
+func (c *chooser) prefers(rung plan.Rung, s *segment, lead time.Duration, ps *paths) bool {
+	needs := func(s *segment) (lead time.Duration) {
+		for i := range media.Parts {
+			lead = max(lead, (ps.reach()/2).Time(c.sizes.lacking(s, i+1))-time.Duration(i)*media.PartTime)
+		}
+		return lead
+	}
+	fresh, refused := &segment{Choice: Choice{Rung: rung}}, !s.parts[0].Whole && !ps.planned()
+	return rung < s.Rung && (refused ||
+		c.sizes.lacking(fresh, media.Parts) < c.sizes.lacking(s, media.Parts) && needs(fresh) <= max(lead-rescueLead, needs(s)))
+}
+
+// sizes foretells the length of parts from the last ones, as percentages of the nominal length of a part.
 type sizes struct {
-	ladder plan.Ladder
-	// key and other are the length of a segment's first part and of any other over the nominal length of a part, or 0 until one has come.
-	key, other float64
+	ladder                   plan.Ladder
+	keyPercent, otherPercent int
 }
 
-func (z *sizes) learn(h *media.Header, ladder plan.Ladder) {
-	if h.Bytes == 0 || h.Ref.Rung > ladder.Top() {
-		return
+func (z *sizes) nominal(rung plan.Rung) int {
+	if len(z.ladder) == 0 {
+		return 0
 	}
-	weight := float64(h.Bytes) / float64(ladder[h.Ref.Rung].Bytes(media.PartTime))
-	if h.Index == 0 {
-		z.key = weight
+	return z.ladder[min(rung, z.ladder.Top())].Bytes(media.PartTime)
+}
+
+func (z *sizes) learn(h *media.Header) {
+	if percent := h.Bytes * 100 / max(z.nominal(h.Ref.Rung), 1); h.Index == 0 {
+		z.keyPercent = percent
 	} else {
-		z.other = (weight + cmp.Or(z.other, weight)) / 2
+		z.otherPercent = (z.otherPercent + percent) / 2
 	}
 }
 
-// of is about how long some slices of a part are. A key frame is at first taken for twice a part.
+// of is about how long some slices of a part are.
 func (z *sizes) of(rung plan.Rung, index int, slices media.Slices) int {
-	weight := z.other
-	switch {
-	case z.key == 0 && index == 0:
-		weight = 2
-	case index == 0:
-		weight = z.key
-	case z.other == 0:
-		weight = 1
+	percent := z.otherPercent
+	if index == 0 {
+		percent = z.keyPercent
 	}
-	bitrate := plan.Kbps(800)
-	if len(z.ladder) > 0 {
-		bitrate = z.ladder[min(rung, z.ladder.Top())]
-	}
-	return int(weight*float64(bitrate.Bytes(media.PartTime))) * slices.Len() / media.SlicesPerPart
+	return z.nominal(rung) * percent / 100 * slices.Len() / media.SlicesPerPart
 }
 
-func (z *sizes) segment(rung plan.Rung) int {
-	return z.of(rung, 0, media.AllSlices) + (media.Parts-1)*z.of(rung, 1, media.AllSlices)
+// lacking is about how many bytes are yet to come of a segment's first few parts.
+func (z *sizes) lacking(s *segment, parts int) (bytes int) {
+	for i := range parts {
+		bytes += z.of(s.Rung, i, ^s.parts[i].Have)
+	}
+	return bytes
 }

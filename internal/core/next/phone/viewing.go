@@ -4,40 +4,34 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/knob"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
-var (
-	// The next segment's rung is settled when no more than fewParts are still to come, so that the links never run dry
-	// and the choice is as late as it can be.
-	fewParts = int(knob.F("fewParts", 2))
-	// leaveAfter is how long a live segment may stall before the viewing gives the rest of it up.
-	leaveAfter = knob.D("leaveAfter", 500)
-	// linger is how long a fan keeps a place in the plan after a replay has ended. Most tap again within it, and
-	// then start on a grant, while their neighbours are spared a climb and a drop.
-	leaveOn   = knob.On("leave")
-	postpone  = knob.On("postpone")
-	lookAhead = knob.D("lookAhead", 1000)
-	linger    = knob.D("linger", 4000)
+const (
+	// The next segment's rung is chosen once no more than fewParts are still to come. That is as late as it can be
+	// without leaving the links idle.
+	fewParts = 2
+	// leaveAfter is how long a live segment may stall before the viewing gives up the rest of it.
+	leaveAfter = plan.Slot
+	// linger is how long a fan keeps a place in the plan after a replay has ended. Most tap again within it, and then start on a grant.
+	linger = 2 * plan.SegmentTime
 )
 
 // viewing is what follows one tap.
 type viewing struct {
-	number int
+	number int    // by which the links know it
 	name   string // as it was tapped; empty if the fan is not watching
-	// take is zero until a link has said what the tap is for. Positions then count from the segment at which the viewing starts.
-	take   media.Take
-	feed   proto.Feed // the last word on that take
-	length int        // of a replay, in segments, by the origin's signature; 0 if not known
+	// feed is the last word on its take. Until a link has said which that is, positions count from the segment at which it starts.
+	feed   proto.Feed
+	length int // of a replay, in segments, by the origin's signature; 0 if not known
 
 	playhead
 	played media.Position // the end of what has been played of the take
 	ended  bool
 	// segments has those with a rung, from the playhead's on and with none left out.
 	segments []*segment
-	last     *segment
 	undealt  bool // some slice is neither in hand nor owed
 }
 
@@ -54,33 +48,31 @@ func (v *viewing) stalled(now time.Duration) time.Duration {
 	if !v.active() {
 		return 0
 	}
-	return v.waiting(now)
+	return max(0, now-v.due)
 }
 
-// identify takes a link's word for what the tap was for.
-func (v *viewing) identify(feed proto.Feed) {
-	v.take, v.feed, v.next = feed.Take, feed, media.PositionOf(feed.Start, 0)
+// identify takes the first word of any link for what the tap was for, and tells whether this is that.
+func (v *viewing) identify(m *proto.Status) bool {
+	first := v.feed.Take == 0 && m.Viewing == v.number && m.Feed.Take != 0
+	if first {
+		v.feed, v.next = m.Feed, media.PositionOf(m.Feed.Start, 0)
+	}
+	return first
 }
+
+// start is the first position of the segment at a place in segments.
+func (v *viewing) start(i int) media.Position { return media.PositionOf(v.next.Seq()+i, 0) }
 
 // pending yields the parts that the player has not been given, in order, with their segments.
 func (v *viewing) pending(yield func(at media.Position, s *segment) bool) {
-	first := v.next.Seq()
-	for at := v.next; at.Seq()-first < len(v.segments) && yield(at, v.segments[at.Seq()-first]); at++ {
+	for at, end := v.next, v.start(len(v.segments)); at < end && yield(at, v.segments[at.Seq()-v.next.Seq()]); at++ {
 	}
-}
-
-// first is the part at the playhead, or nil if its segment has no rung yet.
-func (v *viewing) first() *part {
-	if len(v.segments) == 0 {
-		return nil
-	}
-	return &v.segments[0].parts[v.next.Index()]
 }
 
 // find returns the part that a header is for, or nil if that is not wanted.
 func (v *viewing) find(h *media.Header) *part {
-	i := h.Ref.Seq - v.next.Seq()
-	if h.Ref.Take != v.take || h.Ref.Feed != media.ParseID(v.name).Feed || h.Position() < v.next || i >= len(v.segments) || v.segments[i].Rung != h.Ref.Rung {
+	i, id := h.Ref.Seq-v.next.Seq(), media.ID{Feed: media.ParseID(v.name).Feed, Take: v.feed.Take}
+	if h.Ref.ID() != id || h.Position() < v.next || i >= len(v.segments) || v.segments[i].Rung != h.Ref.Rung {
 		return nil
 	}
 	v.length = h.Length
@@ -91,7 +83,7 @@ func (v *viewing) find(h *media.Header) *part {
 func (v *viewing) inHand(now time.Duration) time.Duration {
 	end := v.next
 	for at, s := range v.pending {
-		if !s.parts[at.Index()].whole {
+		if !s.parts[at.Index()].Whole {
 			break
 		}
 		end++
@@ -102,113 +94,113 @@ func (v *viewing) inHand(now time.Duration) time.Duration {
 // playable is the part to give the player now, or nil. A segment's rung can be changed until its first part has been given, so
 // that one is held back until just before it plays.
 func (v *viewing) playable(c *clock) *part {
-	if p := v.first(); p != nil && p.whole && (v.next.Index() > 0 || c.reached(v.due-media.PartTime)) {
-		return p
+	index := v.next.Index()
+	if len(v.segments) == 0 || v.ended || !v.segments[0].parts[index].Whole || index == 0 && !c.reached(v.due-media.PartTime) {
+		return nil
 	}
-	return nil
+	return &v.segments[0].parts[index]
 }
 
-// advance moves past the playable part, and returns when that plays.
-func (v *viewing) advance(now time.Duration, h *media.Header) time.Duration {
-	plays := v.step(now, h.Bytes == 0)
+// advance moves past the playable part, and returns when and for how long that plays. A live viewing catches up only while
+// it has half of its aim in hand.
+func (v *viewing) advance(now, aim time.Duration) (plays, takes time.Duration) {
+	h := v.segments[0].parts[v.next.Index()].Header
+	if h.Index == 0 && v.feed.Kind == media.Live && v.inHand(now) >= aim/2 {
+		v.pace(v.plays(now, v.next) - v.feed.FilmedAt(v.next) - aim)
+	} else if h.Index == 0 {
+		v.pace(0)
+	}
+	plays = v.step(now, h.Bytes == 0)
 	if v.next.Index() == 0 {
 		v.segments = slices.Delete(v.segments, 0, 1)
 	}
 	v.played, v.ended = v.next, v.next == media.PositionOf(h.Length, 0)
-	return plays
+	return plays, v.partTime
 }
 
-// wantsAnother tells whether it is time to settle the rung of one more segment.
+// wantsAnother tells whether it is time to choose the rung of one more segment.
 func (v *viewing) wantsAnother(c *clock) bool {
-	seq, lacking := v.next.Seq()+len(v.segments), 0
+	n, lacking := len(v.segments), 0
 	for at, s := range v.pending {
-		if !s.parts[at.Index()].whole {
+		if !s.parts[at.Index()].Whole {
 			lacking++
 		}
 	}
-	return v.active() && lacking <= fewParts && len(v.segments) < proto.MaxWishes && (v.length == 0 || seq < v.length) &&
-		c.reached(v.plays(c.now, media.PositionOf(seq+1, 0))-proto.MostBuffer) &&
-		c.reached(filmedAt(v.feed, media.PositionOf(seq, 0))-lookAhead)
+	return v.active() && lacking <= fewParts && n < proto.MaxWishes && (v.length == 0 || v.start(n).Seq() < v.length) &&
+		c.reached(v.plays(c.now, v.start(n+1))-proto.MostBuffer) && c.reached(v.feed.FilmedAt(v.start(n))-plan.SegmentTime/2)
 }
 
-func (v *viewing) add(choice Choice) {
-	v.segments, v.undealt = append(v.segments, &segment{Choice: choice}), true
-}
-
-// replace starts a segment again at another rung, and returns the bytes that are dropped.
-func (v *viewing) replace(i int, choice Choice) (dropped int) {
-	dropped = v.segments[i].held(0)
-	v.segments[i], v.undealt = &segment{Choice: choice}, true
+// set begins the segment at a place in segments, or begins it again, and returns the bytes that are dropped.
+func (v *viewing) set(i int, choice Choice) (dropped int) {
+	dropped = v.drop(i, min(i+1, len(v.segments)))
+	v.segments, v.undealt = slices.Insert(v.segments, i, &segment{Choice: choice}), true
 	return dropped
 }
 
-// withdraw takes back all that a path owes, and tells whether that was anything.
-func (v *viewing) withdraw(a *path, from media.Position) (any bool) {
+// drop takes out the segments between two places, and returns the bytes that they held and had not played.
+func (v *viewing) drop(from, to int) (dropped int) {
 	for at, s := range v.pending {
-		if at < from {
-			continue
+		if v.start(from) <= at && at < v.start(to) {
+			dropped += s.parts[at.Index()].Bytes()
 		}
-		owed := &s.parts[at.Index()].owed[a.slot]
-		any, *owed = any || *owed != 0, 0
 	}
-	a.outdated, v.undealt = a.outdated || any, v.undealt || any
-	return any
+	v.segments = slices.Delete(v.segments, from, to)
+	return dropped
 }
 
-// wishes is what a path owes.
+// withdraw takes back what a path owes from a position on, for the next deal.
+func (v *viewing) withdraw(a *path, from media.Position) {
+	for at, s := range v.pending {
+		if owed := &s.parts[at.Index()].owed[a.slot]; at >= from && *owed != 0 {
+			*owed, a.outdated, v.undealt = 0, true, true
+		}
+	}
+}
+
+// wishes is what a path owes, or else its probe.
 func (v *viewing) wishes(now time.Duration, a *path) (wishes []proto.Wish) {
 	for i, s := range v.segments {
-		seq := v.next.Seq() + i
-		w := proto.Wish{Seq: seq, Rung: s.Rung, Plays: v.plays(now, media.PositionOf(seq, 0))}
+		w := proto.Wish{Seq: v.start(i).Seq(), Rung: s.Rung, Plays: v.plays(now, v.start(i))}
 		for index := range s.parts {
 			w.Slices[index] = s.parts[index].owed[a.slot]
 		}
-		if w.Slices != [media.Parts]media.Slices{} && v.active() {
+		if i == 0 && a.probe != nil && a.probeAt == never {
+			*a.probe, w.Rung, w.Slices[probeIndex] = media.PartJoiner{}, 0, media.AllSlices
+		}
+		if w.Slices != [media.Parts]media.Slices{} {
 			wishes = append(wishes, w)
 		}
 	}
 	return wishes
 }
 
-// recover is for a viewing that has nothing to play, and moves it if waiting is not the way on. It returns the bytes that are
-// dropped. A replay plays in order, so one that has begun can only wait.
-func (v *viewing) recover(c *clock, feed proto.Feed, aim time.Duration) (dropped int) {
-	seq, start := v.next.Seq(), feed.StartAt(c.now, aim)
-	switch {
+// follow takes the latest word on the feed, which may be zero. If the viewing has nothing to play and waiting is not the way on,
+// it moves, and returns the bytes that it has dropped. A replay plays in order, so one that has begun can only wait.
+func (v *viewing) follow(c *clock, feed proto.Feed, aim time.Duration) (dropped int, moved bool) {
+	if feed.Take == v.feed.Take {
+		v.feed = feed
+	}
+	n, seq, start := len(v.segments), v.next.Seq(), feed.StartAt(c.now, aim)
+	skip := func(segments, to int) (int, bool) {
+		dropped := v.drop(0, segments)
+		v.next, v.stalls = media.PositionOf(to, 0), 0
+		return dropped, true
+	}
+	switch last := v.start(n - 1); {
+	case !c.reached(v.due) || v.playable(c) != nil:
+	case n > 1 && v.segments[n-1].parts[0].Whole && c.now+v.next.Until(last) > v.segments[n-1].parts[0].done+proto.MostBuffer-proto.MostQuiet:
+		return v.drop(n-1, n), true // the stall has put it further ahead than a buffer may reach
+	case v.feed.Take == 0 && n > 0 && c.reached(v.segments[0].Requested+plan.SegmentTime): // no link has answered the tap, so it is made anew
+		v.number++
+		return skip(n, 0)
 	case feed.Take == 0 || v.length > 0 && v.started:
-	case feed.Take != v.take: // the camera has started again
-		dropped = v.skip(len(v.segments))
-		v.take, v.feed, v.played, v.next = feed.Take, feed, 0, media.PositionOf(start, 0)
+	case feed.Take != v.feed.Take: // the camera has started again
+		v.feed, v.played = feed, 0
+		return skip(n, start)
 	case start > seq+1 || seq > feed.End.Seq()+1 && v.next > v.played: // it is far behind the camera, or was led ahead of it
-		dropped = v.skip(len(v.segments))
-		v.next = media.PositionOf(max(start, (v.played+media.Parts-1).Seq()), 0)
-	case leaveOn && v.next.Index() > 0 && v.segments[0].Rung > 0 && feed.End.Seq() > seq && c.reached(v.due+leaveAfter-v.stalls):
-		dropped = v.skip(1) // its rung cannot change, but the next segment's can
-		v.next = media.PositionOf(seq+1, 0)
+		return skip(n, max(start, (v.played+media.Parts-1).Seq()))
+	case v.next.Index() > 0 && v.segments[0].Rung > 0 && feed.End.Seq() > seq && c.reached(v.due+leaveAfter-v.stalls):
+		return skip(1, seq+1) // its rung cannot change, but the next segment's can
 	}
-	return dropped
-}
-
-// dropStale drops the segments that a long stall has put further ahead than a buffer may reach, and returns their bytes.
-func (v *viewing) dropStale(now time.Duration) (dropped int) {
-	for i := len(v.segments) - 1; i > 0; i-- {
-		first := &v.segments[i].parts[0]
-		if first.whole && v.plays(now, media.PositionOf(v.next.Seq()+i, 0)) > first.done+proto.MostBuffer {
-			for _, s := range v.segments[i:] {
-				dropped += s.held(0)
-			}
-			v.segments = v.segments[:i]
-		}
-	}
-	return dropped
-}
-
-// skip drops the first segments, and returns the bytes that they held and had not played.
-func (v *viewing) skip(segments int) (dropped int) {
-	from := v.next.Index()
-	for _, s := range v.segments[:segments] {
-		dropped, from = dropped+s.held(from), 0
-	}
-	v.segments, v.stalls = slices.Delete(v.segments, 0, segments), 0
-	return dropped
+	return 0, false
 }

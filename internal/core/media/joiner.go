@@ -1,0 +1,69 @@
+package media
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+// Piece is a run of a part's slices, and the link that brought it.
+type Piece struct {
+	Link   plan.LinkID
+	Slices Slices
+	Video  []byte
+}
+
+// Fits tells whether a piece is one run, with the length that a header gives it.
+func (p Piece) Fits(h *Header) bool {
+	from, to := p.Slices.Span(h.Bytes)
+	return p.Slices != 0 && p.Slices == p.Slices.Run() && len(p.Video) == to-from
+}
+
+// PartJoiner puts one part together from pieces, without copying them. The zero PartJoiner has none.
+//
+// Invariants: Pieces holds each slice of Have once, whoever sends what, and all were sent under the same Header. Whole is
+// set only once those bytes, in order, have matched that header, and nothing changes after that.
+type PartJoiner struct {
+	Header *Header // nil until a piece has come
+	Pieces []Piece
+	Have   Slices
+	Whole  bool
+}
+
+// Put keeps the slices that are new of a piece that Fits its header, and returns their length.
+func (j *PartJoiner) Put(h *Header, p Piece) (kept int) {
+	j.Header = cmp.Or(j.Header, h)
+	if *h != *j.Header {
+		return 0
+	}
+	start, _ := p.Slices.Span(h.Bytes)
+	for fresh := p.Slices &^ j.Have; fresh != 0; fresh &^= fresh.Run() {
+		from, to := fresh.Run().Span(h.Bytes)
+		j.Pieces, kept = append(j.Pieces, Piece{p.Link, fresh.Run(), p.Video[from-start : to-start]}), kept+to-from
+	}
+	j.Have |= p.Slices
+	return kept
+}
+
+// Bytes is the length of what has been kept.
+func (j *PartJoiner) Bytes() (bytes int) {
+	for _, p := range j.Pieces {
+		bytes += len(p.Video)
+	}
+	return bytes
+}
+
+// Check holds a part that has all its slices against its header. One that fails is emptied, and mixed then tells whether
+// more than one link had a hand in it.
+func (j *PartJoiner) Check(checker Checker) (ok, mixed bool) {
+	slices.SortFunc(j.Pieces, func(a, b Piece) int { return cmp.Compare(a.Slices, b.Slices) })
+	runs := make([][]byte, len(j.Pieces))
+	for i, p := range j.Pieces {
+		runs[i], mixed = p.Video, mixed || p.Link != j.Pieces[0].Link
+	}
+	if j.Whole = checker.Matches(j.Header, runs); !j.Whole {
+		*j = PartJoiner{}
+	}
+	return j.Whole, mixed
+}
