@@ -105,14 +105,13 @@ type Link struct {
 	polls    []*Path
 
 	tickedAt, reviewAt time.Duration
-	fills              int // counts the sums of the paths in use
 	work               Work
 }
 
 // New returns a link with no paths and no plan.
 func New(now time.Duration, config Config, settings Settings) *Link {
 	l := &Link{
-		Config: config, settings: settings, wire: meter.NewWire(now, settings.Kbps), control: newControl(now), slack: proto.MostBuffer, ceiling: proto.NoCeiling,
+		Config: config, settings: settings, wire: meter.NewWire(now, settings.Kbps), control: newControl(now), slack: proto.MostBuffer, ceiling: proto.NoCeiling, weighed: 1,
 		viewers: map[plan.ViewerID]*viewer{}, awaiting: map[media.Ref][]*Path{}, tickedAt: now,
 	}
 	l.ledger = ledger.New(l.ID, now, l.wire.Declarable())
@@ -154,7 +153,6 @@ func (l *Link) Advance(now time.Duration) Work {
 
 // review measures the wire, and sees to the paths that the pump has not.
 func (l *Link) review(now time.Duration) {
-	l.wire.Measure(now, func() bool { return l.queue.viewers() > max(l.liars(), leastWitnesses) })
 	l.ledger.Declare(now, l.wire.Declarable())
 	l.shed(now)
 	for _, p := range l.paths {

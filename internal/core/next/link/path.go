@@ -202,7 +202,9 @@ func (l *Link) Polls(now time.Duration) []*Path {
 	l.wire.Recount()
 	l.inFlight = slices.DeleteFunc(l.inFlight, func(p *Path) bool {
 		p.inFlight = !p.closed && (p.meter.Pending() > 0 || p.meter.Room() == 0)
-		l.wire.Count(&p.meter)
+		if p.inFlight && p == p.viewer.paths[len(p.viewer.paths)-1] {
+			l.wire.Count(&p.meter)
+		}
 		if p.inFlight && now >= p.meter.NextPoll() {
 			l.polls = append(l.polls, p)
 		}

@@ -1,17 +1,9 @@
 package link
 
 import (
-	"time"
-
-	"github.com/kestrel-fabric/kestrel/internal/core/knob"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
-	"github.com/kestrel-fabric/kestrel/internal/core/next/link/meter"
+	"time"
 )
-
-var fillOn = knob.On("fill")
-
-// leastWitnesses is how many phones may well be slow at once, however few a link has.
-const leastWitnesses = 3
 
 // liars is how many of the link's viewers may be slow on purpose without being taken for a slow wire.
 func (l *Link) liars() int { return len(l.viewers) / 12 }
@@ -19,40 +11,26 @@ func (l *Link) liars() int { return len(l.viewers) / 12 }
 // pump sends pieces for as long as the wire's pace, the slot's budget and the sockets allow.
 func (l *Link) pump(now time.Duration) {
 	l.wire.Begin(now, l.tickedAt+TickEvery)
-	for {
-		p, fill := l.pick(now)
-		paced := p != nil && !(l.wire.Open(now) && l.send(now, p))
-		if p == nil || paced {
-			l.wire.End(paced, fill)
-			return
-		}
+	p := l.pick(now)
+	for p != nil && l.wire.Open() && l.send(now, p) {
+		p = l.pick(now)
 	}
+	l.wire.End(now, p != nil, l.liars())
 }
 
-// pick finds the path to send to: the earliest deadline among the viewers that are within their grants, or else among those
-// that may use idle capacity. It sums up the paths in use on the way, and unless a fan is waiting it looks no further than it
-// takes to fill the wire.
-func (l *Link) pick(now time.Duration) (*Path, meter.Fill) {
-	fill := l.wire.Fill(l.liars())
-	l.fills++
-	var beyond *Path
+// pick finds the path to send to, among those whose sockets have room: the earliest deadline of the viewers that are within
+// their grants, or else of those that may use idle capacity.
+func (l *Link) pick(now time.Duration) (beyond *Path) {
 	for _, p := range l.queue {
-		v, urgent := p.viewer, p.next.urgent(now)
-		switch {
-		case fillOn && fill.Full && !urgent:
-			return nil, fill
+		switch v := p.viewer; {
 		case p.meter.Room() == 0:
-			if v.fill != l.fills {
-				v.fill = l.fills
-				fill.Add(&p.meter)
-			}
-		case v.account.within(now, urgent):
-			return p, fill
+		case v.account.within(now, p.next.urgent(now)):
+			return p
 		case beyond == nil && v.mayUseIdle(now):
 			beyond = p
 		}
 	}
-	return beyond, fill
+	return beyond
 }
 
 // send writes a path's next piece, and is false if the slot's budget is too small. A write costs far more than its bytes, so

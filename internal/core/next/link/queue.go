@@ -48,12 +48,3 @@ func (q queue) slack(now time.Duration, leftOut int) time.Duration {
 	}
 	return proto.MostBuffer
 }
-
-// viewers counts those that have a path in the queue.
-func (q queue) viewers() int {
-	seen := map[*viewer]bool{}
-	for _, p := range q {
-		seen[p.viewer] = true
-	}
-	return len(seen)
-}

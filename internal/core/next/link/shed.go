@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/knob"
+	"github.com/kestrel-fabric/kestrel/internal/core/next/link/meter"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
@@ -60,7 +61,7 @@ func (d *demand) ceiling(room, payload plan.Kbps) proto.Ceiling {
 
 // shed works out the link's slack and its ceiling.
 func (l *Link) shed(now time.Duration) {
-	l.slack = l.queue.slack(now, max(l.liars(), leastWitnesses))
+	l.slack = l.queue.slack(now, max(l.liars(), meter.LeastWitnesses))
 	lacking := max(0, 1-float64(max(l.slack, 0))/(wantShare*float64(l.settings.LiveDelay)))
 	room := float64(l.wire.Bookable(l.settings.BookPercent)) * (1 - slackGain*lacking)
 	if weight := l.weight(now); weight > usualWeight {

@@ -35,7 +35,6 @@ type viewer struct {
 	level      int
 	reportedAt time.Duration
 	playing    bool // by its last report
-	fill       int  // the last of the link's fills that counted it
 }
 
 func newViewer(now time.Duration, id plan.ViewerID) *viewer {

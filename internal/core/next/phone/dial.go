@@ -33,7 +33,7 @@ const (
 // dialer is the stage of one path's connection.
 type dialer struct {
 	blind  bool
-	seed   uint32 // the state of random
+	seed   uint32
 	stage  stage
 	dialAt time.Duration // when to dial if it is idle, and otherwise when it did
 }
@@ -44,7 +44,8 @@ func (d *dialer) lost(now time.Duration, rejected bool) {
 	if rejected {
 		pause = rejectedPause
 	}
-	d.stage, d.dialAt = idle, now+pause/2+pause*time.Duration(d.random()>>22)/(1<<10)
+	d.seed = d.seed*1664525 + 1013904223 // a generator that a browser can follow, in 32 bits
+	d.stage, d.dialAt = idle, now+pause/2+pause*time.Duration(d.seed>>22)/(1<<10)
 }
 
 // giveUp tells whether to hang up now, on a dial that has taken too long or a connection that is dead. That wait was pause enough.
@@ -74,13 +75,4 @@ func (d *dialer) giveUpAt() time.Duration {
 		return d.dialAt + connectWithin
 	}
 	return d.dialAt + greetWithin
-}
-
-// random is a counter put through MurmurHash3's finalizer. Unlike math/rand's generators it needs only 32-bit
-// arithmetic, so a phone in a browser can draw the same numbers.
-func (d *dialer) random() uint32 {
-	d.seed += 0x9e3779b9
-	x := (d.seed ^ d.seed>>16) * 0x85ebca6b
-	x = (x ^ x>>13) * 0xc2b2ae35
-	return x ^ x>>16
 }

@@ -1,6 +1,7 @@
 package phone
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -9,12 +10,8 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
-const (
-	// benchTime is how long a path that was late is dealt only what the others have no room for.
-	benchTime = plan.SegmentTime
-	// probeIndex is the part that a path which was wrong must bring: a small one that is soon filmed.
-	probeIndex = 1
-)
+// probeIndex is the part that a path which was wrong must bring: a small one that is soon filmed.
+const probeIndex = 1
 
 // Reach says that the phone reaches a link. A SignalKbps of zero means that it cannot read the signal.
 type Reach struct {
@@ -27,8 +24,7 @@ type grade int
 
 const (
 	good    grade = iota
-	second        // its link has no plan, or asks to be left
-	benched       // it has been late
+	benched       // it was late, or its link has no plan or asks to be left: it gets what others have no room for
 	down          // it is silent, wrong or not connected, or its link lacks the take
 )
 
@@ -50,9 +46,8 @@ type path struct {
 type connection struct {
 	ladder plan.Ladder
 	status proto.Status
-	seen   int // the Number of the last piece
-	// heard is when anything last came, and delivered when a piece that was wanted did.
-	connectedAt, heard, delivered time.Duration
+	seen   int           // the Number of the last piece
+	heard  time.Duration // when anything last came, or the greeting left
 	// outdated says that the link's subscription is no longer what the phone wants.
 	outdated bool
 }
@@ -60,7 +55,7 @@ type connection struct {
 // hear notes what a message says of the path, and is false if the link has not yet welcomed the phone.
 func (a *path) hear(now time.Duration, message proto.Message) bool {
 	if m, ok := message.(*proto.Welcome); ok && m.Link == a.Link && len(m.Ladder) > 0 && a.stage != idle && a.stage != connected {
-		a.stage, a.ladder, a.connectedAt, a.status.RoundTrip = connected, m.Ladder, now, now-a.heard
+		a.stage, a.ladder, a.status.RoundTrip = connected, m.Ladder, now-a.heard
 	}
 	if a.stage != connected {
 		return false
@@ -70,12 +65,9 @@ func (a *path) hear(now time.Duration, message proto.Message) bool {
 	case *proto.Piece:
 		a.seen = m.Number
 	case *proto.Status:
-		s := *m
-		if s.RoundTrip <= 0 {
-			s.RoundTrip = a.status.RoundTrip
-		}
-		s.RoundTrip, s.Granted.Born, s.Feed.EndAt = min(s.RoundTrip, proto.MostQuiet), min(s.Granted.Born, now), min(s.Feed.EndAt, now)
-		a.status = s
+		roundTrip := min(cmp.Or(m.RoundTrip, a.status.RoundTrip).Abs(), proto.MostQuiet)
+		a.status = *m
+		a.status.RoundTrip, a.status.Granted.Born, a.status.Feed.EndAt = roundTrip, min(m.Granted.Born, now), min(m.Feed.EndAt, now)
 	}
 	return true
 }
@@ -157,10 +149,8 @@ func (ps *paths) grade(c *clock, watching bool) {
 		switch {
 		case a.stage != connected || a.probe != nil || a.status.Lacks || watching && c.reached(a.heard+proto.SilentAfter+2*a.status.RoundTrip):
 			a.grade = down
-		case !c.reached(a.benchedUntil):
+		case !c.reached(a.benchedUntil) || !a.status.Planned || a.status.Draining:
 			a.grade = benched
-		case !a.status.Planned || a.status.Draining:
-			a.grade = second
 		default:
 			a.grade = good
 		}

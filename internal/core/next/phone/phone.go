@@ -181,7 +181,6 @@ func (p *Phone) takePiece(now time.Duration, from *path, m *proto.Piece) bool {
 	if part == nil || part.Whole {
 		return true
 	}
-	from.delivered = now
 	p.wasted -= part.put(h, piece, from, &p.paths)
 	if part.Have != media.AllSlices {
 		return true

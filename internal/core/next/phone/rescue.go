@@ -4,12 +4,13 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
 // A phone does not guess when a piece will come. It knows when the piece must be there, and waits for as long as another path
 // could still bring it. It then asks that path as well, and takes whichever comes first, so a false alarm costs only some bytes.
-// The late path is benched, and its later parts are dealt again.
+// The late path is benched for a slot, and its later parts are dealt again.
 //
 // If every phone left a busy link for another as busy, rescues would feed themselves. So a second path is asked only if its
 // link says that it would serve the part at once, and clearly sooner than the first.
@@ -44,7 +45,7 @@ func (r rescuer) debtOf(a *path) debt {
 		p := &s.parts[at.Index()]
 		if alone := p.owed[a.slot] &^ p.owedExcept(a.slot); alone != 0 {
 			reach, plays := r.paths.reach(), r.v.plays(r.now, at)
-			since := max(p.dealt, a.connectedAt, min(r.v.feed.FilmedAt(at+1), r.v.due+r.v.next.Until(at)))
+			since := max(p.dealt, min(r.v.feed.FilmedAt(at+1), r.v.due+r.v.next.Until(at)))
 			needs := 2*(a.status.RoundTrip+reach.Time(r.sizes.of(s.Rung, at.Index(), media.AllSlices))) + grace
 			lead := rescueLead + max(reach-a.kbps(), a.kbps()/4).Time(r.sizes.of(s.Rung, at.Index(), alone))
 			return debt{s, at, alone, max(since+min(needs, proto.SilentAfter), plays-min((plays-since)/3, lead))}
@@ -66,17 +67,14 @@ func (r rescuer) rescue() (late bool) {
 			continue
 		}
 		part, helper := &d.segment.parts[d.at.Index()], r.helperFor(a, d)
-		late = true
 		if helper != nil {
 			part.owed[helper.slot], helper.outdated = part.owed[helper.slot]|d.slices, true
 			r.v.withdraw(a, d.at+1)
 		} else {
 			part.dealt = r.now
 		}
-		if helper != nil || min(r.v.stalled(r.now), r.now-a.delivered) > proto.SilentAfter {
-			a.benchedUntil = r.now + benchTime
-			r.paths.grade(r.clock, true)
-		}
+		late, a.benchedUntil = true, r.now+plan.Slot
+		r.paths.grade(r.clock, true)
 	}
 	return late
 }

@@ -114,7 +114,12 @@ func (z *sizes) nominal(rung plan.Rung) int {
 	return z.ladder[min(rung, z.ladder.Top())].Bytes(media.PartTime)
 }
 
+var learnOn = knob.On("learn")
+
 func (z *sizes) learn(h *media.Header) {
+	if !learnOn {
+		return
+	}
 	if percent := h.Bytes * 100 / max(z.nominal(h.Ref.Rung), 1); h.Index == 0 {
 		z.keyPercent = percent
 	} else {

@@ -5,18 +5,16 @@
 // The link decides only whose bytes go next, and how fast it writes in all. Order counts only for bytes that are still
 // in the link's process, so it leaves a socket no more unsent bytes than the path takes in a moment.
 //
-// No estimate sets the pace. They go to the plan, into forecasts, and into how many paths are served at
-// once (fill.go). They are of rates alone, with bytes that have arrived beyond a lost packet counted as delivered. So jitter
+// No estimate sets the pace. They go to the plan, to the phones, and into how many bytes may be in
+// flight (flight.go). They are of rates alone, with bytes that have arrived beyond a lost packet counted as delivered. So jitter
 // and loss, which make bytes late and leave rates as they were, are not taken for a slow wire.
 //
 // Times are readings of the link's monotonic clock.
 package meter
 
 import (
-	"time"
-
-	"github.com/kestrel-fabric/kestrel/internal/core/knob"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"time"
 )
 
 const (
@@ -28,21 +26,12 @@ const (
 	unsentTime                        = 16 * time.Millisecond
 	leastUnsentBytes, mostUnsentBytes = 4 * packetBytes, 256 << 10
 
-	// forgetAfter is when a rate that nothing has confirmed is doubled, up to the first guess, so that the path is tried again.
+	// forgetAfter is how long a path's peak is kept, and when a rate that nothing has confirmed is doubled, up to the first
+	// guess, so that the path is tried again.
 	forgetAfter = 10 * time.Second
 	// A signal is believed up to trustedKbps, and no rate falls under floorKbps.
 	trustedKbps, floorKbps plan.Kbps = 64_000, 20
-
-	// restartEvery is how often a connection's congestion control starts afresh. When the least round trip that BBR knows
-	// is 10 s old, it sends four packets a round trip for 200 ms, to empty the queue and measure again. A path is idle
-	// between segments and has no queue to empty, so that would only hold up whatever tap came then. A restart keeps the
-	// window. It goes with a write, and a path is never quiet for as long as the 4 s that this leaves.
 )
-
-var restartEvery = knob.D("restart", 6000)
-var restartIdle = knob.D("restartIdle", 500)
-var peakTime = knob.D("peak", 5000)
-var capOn = knob.On("capacity")
 
 // Reading is what the kernel says of one connection.
 type Reading struct {
@@ -78,12 +67,13 @@ type Path struct {
 	Wire *Wire
 
 	guess, kbps plan.Kbps
-	peaks       [2]plan.Kbps
-	peakEnds    time.Duration
-	measured    time.Duration // when kbps was last set
-	reading     Reading       // as of the last poll, plus what was written since
-	polled      time.Duration
-	read        bool // there has been a poll
+	// peaks is the highest rate in the span of time that ends at peakEnds, and in the one before it.
+	peaks    [2]plan.Kbps
+	peakEnds time.Duration
+	measured time.Duration // when kbps was last set
+	reading  Reading       // as of the last poll, plus what was written since
+	polled   time.Duration
+	read     bool // there has been a poll
 	sampler
 	progress  time.Duration // when bytes last arrived, or there were none to arrive
 	restarted time.Duration
@@ -104,10 +94,13 @@ func (p *Path) Signal(now time.Duration, kbps plan.Kbps) {
 // Kbps is the payload that the path carries, as far as is known.
 func (p *Path) Kbps() plan.Kbps { return p.kbps }
 
-// Measured is Kbps, or zero while that is only the first guess.
+// peak is what the path can carry. Lost packets hold a short burst up for round trips, so its rate is then far under that.
+func (p *Path) peak() plan.Kbps { return max(p.peaks[0], p.peaks[1]) }
+
+// Measured is the peak, for the plan, or zero while that is only the first guess.
 func (p *Path) Measured() plan.Kbps {
-	if peak := max(p.peaks[0], p.peaks[1]); peak != p.guess {
-		return peak
+	if p.peak() != p.guess {
+		return p.peak()
 	}
 	return 0
 }
@@ -138,9 +131,6 @@ func (p *Path) Room() int {
 // Pending is the bytes that had not arrived at the last poll, and those written since.
 func (p *Path) Pending() int { return p.reading.Pending() }
 
-// Unpolled is how long it has been since anything was known to have arrived or not.
-func (p *Path) Unpolled(now time.Duration) time.Duration { return now - p.polled }
-
 // Choked tells whether the phone had stopped reading at the last poll.
 func (p *Path) Choked() bool { return p.reading.Choked }
 
@@ -150,11 +140,20 @@ func (p *Path) Quiet() time.Duration { return p.polled - p.progress }
 // flowing tells whether the path is taking its share of the wire. One that waits out a timeout is not.
 func (p *Path) flowing() bool { return p.Quiet() <= 2*(p.reading.RTT+unsentTime) }
 
+// queued tells whether the path's packets wait in a queue of its own, which shows that it is given all that it can carry.
+func (p *Path) queued(r Reading) bool {
+	return r.RTT-r.LeastRTT > r.LeastRTT/4+unsentTime+p.Wire.flight.queueTime()
+}
+
 // Wrote counts bytes written to the connection, and tells whether its congestion control should first start afresh.
+//
+// That is so once a slot, unless the path has a queue. BBR takes each part that met a loss for a sign of a slower path, and
+// parts are too short for it to find out otherwise, so its estimate would only ever fall. It would also nearly stop for 200 ms in
+// every 10 s to measure the round trip, and hold up any tap that came then. A restart keeps the window.
 func (p *Path) Wrote(now time.Duration, bytes int) (restart bool) {
-	restart = now >= p.restarted+restartEvery
+	restart = now >= p.restarted+plan.Slot && (p.Pending() == 0 || !p.queued(p.reading))
 	if p.Pending() == 0 {
-		p.polled, p.progress, restart = now, now, now >= p.restarted+restartIdle
+		p.polled, p.progress = now, now
 	}
 	p.reading.Unsent += bytes
 	p.Wire.pend(bytes)

@@ -11,11 +11,8 @@ import (
 // the path carries more than was thought.
 
 const (
-	// A path's rate is a mean over about its last memoryBytes, or its last memoryTime of sending if that is less.
+	// A path's rate is a mean over about its last memoryBytes, or its last slot of sending if that is less.
 	memoryBytes = 256 << 10
-	memoryTime  = 500 * time.Millisecond
-	// A sample covers several polls, so that it matters little when in them the bytes came.
-	leastSampleTime = 2 * unsentTime
 	// trainBytes may pass even a slow path at once, after a rest: a radio sends frames together, and a shaper saves up.
 	trainBytes = 16 << 10
 )
@@ -51,26 +48,26 @@ func (p *Path) measure(now time.Duration, r Reading, arrived int) {
 	}
 
 	switch {
-	case p.sampleTime >= leastSampleTime:
+	case p.sampleTime >= 2*unsentTime: // several polls, so that it matters little when in them the bytes came
 		p.endSample(now, r)
 	case arrived > 0 && !backlogged && proven > p.kbps:
-		memory := min(memoryBytes, p.kbps.Bytes(memoryTime)+trainBytes)
+		memory := min(memoryBytes, p.kbps.Bytes(plan.Slot)+trainBytes)
 		p.set(now, p.kbps+(min(proven, 4*p.kbps)-p.kbps)*plan.Kbps(min(arrived, memory))/plan.Kbps(memory))
 	case now > p.measured+forgetAfter && p.kbps < p.guess:
 		p.set(now, min(2*p.kbps, p.guess))
 	}
 }
 
-// endSample lowers the rate only on two low samples in a row that the wire does not explain. It explains none that is
-// near all that the congestion window allows, as Cubic's is under loss. The mean is of the time that a
-// byte takes, as a forecast needs, so a fade shows at once.
+// endSample lowers the rate only on two low samples in a row, and does not blame a path for a wire that is slow or crowded unless
+// the path has a queue of its own, or was sending nearly all that its congestion window allows, as Cubic does under loss. Only
+// then does it lower the peak too. The mean is of the time that a byte takes, so a fade shows at once.
 func (p *Path) endSample(now time.Duration, r Reading) {
-	queued := r.RTT-r.LeastRTT > r.LeastRTT/4+unsentTime+p.Wire.queueing()
 	sample := max(plan.RateOf(p.sampleBytes, p.sampleTime), floorKbps)
-	if kbps := max(sample, min(p.lastSample, p.kbps)); kbps > p.kbps || 5*kbps > 3*r.windowKbps() || !p.Wire.explains(kbps) && (queued || !p.Wire.sagging()) {
-		weight := min(1, max(float64(p.sampleBytes)/memoryBytes, float64(p.sampleTime)/float64(memoryTime)))
+	kbps := max(sample, min(p.lastSample, p.kbps))
+	if own := p.queued(r) || 5*kbps > 3*r.windowKbps(); own || kbps > p.kbps || !p.Wire.crowded && !p.Wire.slow() {
+		weight := min(1, max(float64(p.sampleBytes)/memoryBytes, float64(p.sampleTime)/float64(plan.Slot)))
 		p.set(now, plan.Kbps(0.5+1/((1-weight)/float64(p.kbps)+weight/float64(kbps))))
-		if !capOn || queued || 5*kbps > 3*r.windowKbps() {
+		if own {
 			p.peaks = [2]plan.Kbps{p.kbps, p.kbps}
 		}
 	}
@@ -80,7 +77,7 @@ func (p *Path) endSample(now time.Duration, r Reading) {
 func (p *Path) set(now time.Duration, kbps plan.Kbps) {
 	p.kbps, p.measured = min(kbps, plan.Unlimited), now
 	if now >= p.peakEnds {
-		p.peaks, p.peakEnds = [2]plan.Kbps{0, p.peaks[0]}, now+peakTime
+		p.peaks, p.peakEnds = [2]plan.Kbps{0, p.peaks[0]}, now+forgetAfter/2
 	}
 	p.peaks[0] = max(p.peaks[0], p.kbps)
 }
