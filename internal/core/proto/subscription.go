@@ -117,7 +117,7 @@ type Status struct {
 // more should take rung 2, and the others rung 1.
 type Ceiling int
 
-// NoCeiling says that the link has room for all that the plan grants.
+// NoCeiling says that the link has room for half as much again as the plan grants.
 const NoCeiling Ceiling = 100 * plan.MaxRungs
 
 // CeilingAt is exactly one rung.

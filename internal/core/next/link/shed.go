@@ -45,8 +45,11 @@ func demandOf(grants []plan.Grant, link plan.LinkID, ladder plan.Ladder) (d dema
 
 // ceiling is that at which the load is room. payload is what the wire carries with nothing taken off, which tells the fair rung.
 func (d *demand) ceiling(room, payload plan.Kbps) proto.Ceiling {
-	if d.capped[d.top] <= room {
+	if d.capped[d.top]*3/2 <= room {
 		return proto.NoCeiling
+	}
+	if d.capped[d.top] <= room {
+		return proto.CeilingAt(plan.MaxRungs - 1)
 	}
 	for rung := d.top - 1; rung >= 0; rung-- {
 		if d.capped[rung] <= room {

@@ -194,29 +194,24 @@ func (ps *paths) granted(now time.Duration) (best proto.Granted) {
 	return best
 }
 
-// believed is the status to go by for what a viewing's feed is now, or nil. Of the paths that are not benched or down, it is that
-// with the newest pictures. Another take than the viewing's must be clearly newer, or two links could pull it to and fro.
-func (ps *paths) believed(now time.Duration, viewing int, take media.Take) (best *proto.Status) {
-	var bestAt time.Duration
+// believed is the status to go by for what a viewing's feed is now: the one with the newest pictures, of those whose paths have
+// not just failed. It is zero if no link has said.
+func (ps *paths) believed(now time.Duration, viewing int) (best proto.Status) {
+	bestFailed := true
 	for _, a := range ps.all {
-		at := a.status.Feed.EndAt
-		if a.status.Feed.Take == take {
-			at += proto.SilentAfter
-		}
-		if now < a.benchedUntil || a.grade == down && !a.status.Lacks {
-			at -= never
-		}
-		if a.status.Viewing == viewing && a.status.Feed.Take != 0 && (best == nil || at > bestAt) {
-			best, bestAt = &a.status, at
+		feed, failed := a.status.Feed, now < a.benchedUntil || a.grade == down && !a.status.Lacks
+		newer := feed.Take == best.Feed.Take && feed.End > best.Feed.End || feed.Take != best.Feed.Take && feed.EndAt > best.Feed.EndAt
+		if a.status.Viewing == viewing && feed.Take != 0 && (best.Feed.Take == 0 || bestFailed && !failed || bestFailed == failed && newer) {
+			best, bestFailed = a.status, failed
 		}
 	}
 	return best
 }
 
-// lack tells whether every link says that the feed is gone. Once waiting is hopeless, links that are down do not count.
+// lack tells whether every link says that the feed is gone. Once waiting is hopeless, paths that are failing do not count.
 func (ps *paths) lack(hopeless bool) bool {
 	gone := func(a *path) bool { return a.status.Lacks && a.status.Feed.Take == 0 && !a.status.Draining }
-	objects := func(a *path) bool { return !gone(a) && (a.grade != down || !hopeless) }
+	objects := func(a *path) bool { return !gone(a) && (a.grade == good || !hopeless) }
 	return slices.ContainsFunc(ps.all, gone) && !slices.ContainsFunc(ps.all, objects)
 }
 

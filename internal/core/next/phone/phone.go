@@ -11,6 +11,7 @@
 package phone
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -153,7 +154,7 @@ func (p *Phone) Receive(now time.Duration, link plan.LinkID, message proto.Messa
 	}
 	switch m := message.(type) {
 	case *proto.Status:
-		if p.viewing.identify(m) {
+		if p.viewing.identify(&a.status) {
 			p.paths.outdate()
 		}
 	case *proto.Piece:
@@ -199,6 +200,7 @@ func (p *Phone) takePiece(now time.Duration, from *path, m *proto.Piece) bool {
 func (p *Phone) Advance(now time.Duration) Work {
 	c, v, watching := &clock{now, never}, &p.viewing, p.viewing.name != ""
 	for _, a := range p.paths.all {
+		a.heard = min(now, a.heard+max(0, now-p.work.Wake)) // what a link sent while the phone was not running may lie unread
 		if a.giveUp(c, watching && a.stage == connected && c.reached(a.heard+proto.HangUpAfter)) {
 			p.work.Hangups = append(p.work.Hangups, a.Link)
 			p.disconnected(now, a)
@@ -225,18 +227,16 @@ func (p *Phone) Advance(now time.Duration) Work {
 	}
 	p.send(c)
 	work := p.work
-	work.Wake, p.work = c.wake, Work{Sends: work.Sends[:0], Parts: work.Parts[:0], Hangups: work.Hangups[:0], Dials: work.Dials[:0]}
+	work.Wake, p.work = c.wake, Work{Wake: c.wake, Sends: work.Sends[:0], Parts: work.Parts[:0], Hangups: work.Hangups[:0], Dials: work.Dials[:0]}
 	return work
 }
 
 // follow keeps the viewing on its feed, by what the links say of that.
 func (p *Phone) follow(c *clock) {
 	v := &p.viewing
-	var feed proto.Feed
-	if status := p.paths.believed(c.now, v.number, v.feed.Take); status != nil {
-		feed, p.aim.venue = status.Feed, status.LiveDelay
-	}
-	if dropped, moved := v.follow(c, feed, p.aim.at(c.now)); moved {
+	status := p.paths.believed(c.now, v.number)
+	p.aim.venue = cmp.Or(status.LiveDelay, p.aim.venue)
+	if dropped, moved := v.follow(c, status.Feed, p.aim.at(c.now)); moved {
 		p.wasted += dropped
 		p.paths.outdate()
 	}

@@ -73,8 +73,11 @@ func (r rescuer) rescue() (late bool) {
 		} else {
 			part.dealt = r.now
 		}
-		late, a.benchedUntil = true, r.now+plan.Slot
-		r.paths.grade(r.clock, true)
+		late = true
+		if helper != nil || d.at < a.status.Feed.End {
+			a.benchedUntil = r.now + plan.Slot
+			r.paths.grade(r.clock, true)
+		}
 	}
 	return late
 }

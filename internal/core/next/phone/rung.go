@@ -2,6 +2,7 @@ package phone
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/knob"
@@ -73,12 +74,13 @@ func (c *chooser) choose(now time.Duration, ps *paths, v *viewing, aim time.Dura
 }
 
 // ceiling is the highest rung that the links have room for, each by its share of the grant. The share of a path that is down
-// falls on links that have no room for it, so it counts as two rungs less. Phones take turns at rounding up.
+// falls on the others, and counts as two rungs less unless one has room to spare. Phones take turns at rounding up.
 func (c *chooser) ceiling(now time.Duration, ps *paths, g plan.Grant) plan.Rung {
 	var sum, shares proto.Ceiling
+	roomy := slices.ContainsFunc(ps.all, func(a *path) bool { return a.grade == good && a.status.Ceiling == proto.NoCeiling })
 	for _, a := range ps.all {
 		share, ceiling := proto.Ceiling(g.On(a.Link)), min(a.status.Ceiling, proto.CeilingAt(g.Rung))
-		if a.grade == down {
+		if a.grade == down && !roomy {
 			ceiling = proto.CeilingAt(max(0, g.Rung-2))
 		}
 		sum, shares = sum+share*ceiling, shares+share
@@ -128,12 +130,12 @@ func (z *sizes) learn(h *media.Header) {
 }
 
 // of is about how long some slices of a part are.
-func (z *sizes) of(rung plan.Rung, index int, slices media.Slices) int {
+func (z *sizes) of(rung plan.Rung, index int, some media.Slices) int {
 	percent := z.otherPercent
 	if index == 0 {
 		percent = z.keyPercent
 	}
-	return z.nominal(rung) * percent / 100 * slices.Len() / media.SlicesPerPart
+	return z.nominal(rung) * percent / 100 * some.Len() / media.SlicesPerPart
 }
 
 // lacking is about how many bytes are yet to come of a segment's first few parts.

@@ -51,8 +51,12 @@ func (v *viewing) stalled(now time.Duration) time.Duration {
 	return max(0, now-v.due)
 }
 
-// identify takes the first word of any link for what the tap was for, and tells whether this is that.
+// identify takes the first word of any link for what the tap was for, and tells whether this is that. A full name stands for
+// one take, so it strikes any other out of the status.
 func (v *viewing) identify(m *proto.Status) bool {
+	if take := media.ParseID(v.name).Take; take != 0 && take != m.Feed.Take {
+		m.Feed = proto.Feed{}
+	}
 	first := v.feed.Take == 0 && m.Viewing == v.number && m.Feed.Take != 0
 	if first {
 		v.feed, v.next = m.Feed, media.PositionOf(m.Feed.Start, 0)
@@ -180,26 +184,31 @@ func (v *viewing) follow(c *clock, feed proto.Feed, aim time.Duration) (dropped 
 	if feed.Take == v.feed.Take {
 		v.feed = feed
 	}
+	if v.length > 0 { // the origin has signed that, whatever a link says
+		feed.Kind, v.feed.Kind = media.Replay, media.Replay
+	}
 	n, seq, start := len(v.segments), v.next.Seq(), feed.StartAt(c.now, aim)
 	skip := func(segments, to int) (int, bool) {
 		dropped := v.drop(0, segments)
 		v.next, v.stalls = media.PositionOf(to, 0), 0
 		return dropped, true
 	}
-	switch last := v.start(n - 1); {
-	case !c.reached(v.due) || v.playable(c) != nil:
-	case n > 1 && v.segments[n-1].parts[0].Whole && c.now+v.next.Until(last) > v.segments[n-1].parts[0].done+proto.MostBuffer-proto.MostQuiet:
+	ahead := seq > feed.End.Seq()+1 || feed.Kind == media.Replay && seq > 0
+	switch {
+	case !c.reached(v.due):
+	case n > 1 && v.segments[n-1].parts[0].Whole && v.plays(c.now, v.start(n-1)) > v.segments[n-1].parts[0].done+proto.MostBuffer-proto.MostQuiet:
 		return v.drop(n-1, n), true // the stall has put it further ahead than a buffer may reach
-	case v.feed.Take == 0 && n > 0 && c.reached(v.segments[0].Requested+plan.SegmentTime): // no link has answered the tap, so it is made anew
+	case v.feed.Take == 0 && n > 0 && c.reached(v.segments[0].Requested+plan.SegmentTime): // no link has answered, so it taps anew
 		v.number++
 		return skip(n, 0)
 	case feed.Take == 0 || v.length > 0 && v.started:
-	case feed.Take != v.feed.Take: // the camera has started again
-		v.feed, v.played = feed, 0
+	case feed.Take != v.feed.Take && (feed.Kind == media.Replay || feed.EndAt > v.feed.EndAt+proto.MostQuiet): // a camera has started again
+		v.feed, v.played, v.length = feed, 0, 0
 		return skip(n, start)
-	case start > seq+1 || seq > feed.End.Seq()+1 && v.next > v.played: // it is far behind the camera, or was led ahead of it
+	case feed.Take != v.feed.Take:
+	case start > seq+1 || ahead && v.next > v.played: // it is far behind the camera, or a link has led it astray
 		return skip(n, max(start, (v.played+media.Parts-1).Seq()))
-	case v.next.Index() > 0 && v.segments[0].Rung > 0 && feed.End.Seq() > seq && c.reached(v.due+leaveAfter-v.stalls):
+	case v.next.Index() > 0 && v.playable(c) == nil && v.segments[0].Rung > 0 && feed.End.Seq() > seq && c.reached(v.due+leaveAfter-v.stalls):
 		return skip(1, seq+1) // its rung cannot change, but the next segment's can
 	}
 	return 0, false
