@@ -154,7 +154,7 @@ func (c *Controller) join(s *session, m *proto.Join) {
 	}
 	s.clock.Observe(c.now(), m.Clock)
 	c.sessions[s.link.Link] = s
-	c.intake.ForgetTickets(s.link.Link)
+	c.intake.ForgetRoster(s.link.Link)
 	c.metrics.links.Set(float64(len(c.sessions)))
 }
 

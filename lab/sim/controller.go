@@ -55,7 +55,6 @@ func newController(w *world, name string) *controller {
 
 func (c *controller) begin() {
 	c.controllerMemory = controllerMemory{machine: leadership.New(c.name, c.controllerNames(), 0), lines: make([]*line, len(c.links)), ticker: c.newAlarm(c.tick)}
-	c.intake.Verify = func(plan.ViewerID, string) bool { return true } // these links show only what they were shown
 	c.intake.SealKey = func() string { return sealKey }
 	c.every(time.Second, func() { c.intake.Sweep(c.clock()) })
 	c.every(lag.Every, func() { c.lag.Woke(c.clock()) })
@@ -200,7 +199,7 @@ func (c *controller) receive(n *line, message proto.Message) {
 		}
 		n.clock.Observe(now, join.Clock)
 		c.lines[id] = n
-		if c.intake.ForgetTickets(id); join.WantsFence {
+		if c.intake.ForgetRoster(id); join.WantsFence {
 			c.fence(n)
 		}
 	}
