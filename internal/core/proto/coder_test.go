@@ -36,6 +36,16 @@ var phoneMessages = []Message{
 	&Manifest{ID: 9, Signed: bytes.Repeat([]byte{7}, 600)},
 	&Chunk{ID: 9, Offset: 1 << 20, Bytes: bytes.Repeat([]byte{8}, 300)},
 	&Refused{ID: 9, Reason: TooMany},
+	&Subscription{
+		Stamp: time.Hour, Viewing: 3, Feed: "goal", Take: media.MaxTake, Behind: time.Second, SignalKbps: 40_000, Seen: 77, PartTime: 800 * time.Millisecond,
+		Wishes: []Wish{{Seq: 900_000_000, Rung: 4, Plays: -30 * time.Millisecond, Slices: [media.Parts]media.Slices{media.AllSlices, 9: 6}}, {}},
+	},
+	&Status{
+		Planned: true, Draining: true, PathKbps: 1, RoundTrip: 40 * time.Millisecond, Slack: -time.Second, Ceiling: NoCeiling, LiveDelay: time.Second,
+		Granted: Granted{Plan: plan.ID{Epoch: 3, Slot: 1 << 40}, Born: -time.Millisecond, Grant: plan.Grant{Rung: 2, Split: []plan.Share{{Link: 1, Kbps: 2000}}}},
+		Viewing: 3, Lacks: true, Feed: Feed{Take: media.MaxTake, Kind: media.Replay, Start: 5, End: 61, EndAt: -time.Minute},
+	},
+	&Piece{Viewing: 3, Number: 78, Slices: media.AllSlices, Signed: bytes.Repeat([]byte{7}, 160), Video: bytes.Repeat([]byte{8}, 300)},
 }
 
 func frameOf(messages ...Message) (frame []byte) {
@@ -70,6 +80,15 @@ func TestPhoneMessagesSurviveTheWire(t *testing.T) {
 	wantMessages(t, frameOf(phoneMessages...), phoneMessages...)
 }
 
+// A link charges its wire by Size, and never encodes a piece's video.
+func TestSizeIsTheEncodedLength(t *testing.T) {
+	for _, m := range phoneMessages {
+		if Size(m) != len(frameOf(m)) {
+			t.Errorf("%T has a size of %d, and is %d bytes", m, Size(m), len(frameOf(m)))
+		}
+	}
+}
+
 func TestChunksOfEveryPrefixLength(t *testing.T) {
 	for _, edge := range []int{3, 1 << 7, 1 << 14, 1 << 21} {
 		for length := edge - 3; length <= edge; length++ {
@@ -93,6 +112,7 @@ func TestMalformedFramesAreRefused(t *testing.T) {
 		"a rung above any ladder":     {4, 6, 0, 0, plan.MaxRungs, 0, 0, 0},
 		"a list longer than its body": {16, 3, 1, 1, 9},
 		"a text longer than its body": {3, 4, 0, 0, 9, 'a'},
+		"too many wishes":             append([]byte{6, 9 + 13*(MaxWishes+1), 8: 0, 0, MaxWishes + 1}, make([]byte, 13*(MaxWishes+1))...),
 		"a body that ends early":      {5, 1, 9},
 		"a length past all memory":    binary.AppendUvarint([]byte{5}, 1<<63),
 	}
