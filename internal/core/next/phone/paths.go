@@ -47,6 +47,7 @@ type connection struct {
 	ladder plan.Ladder
 	status proto.Status
 	seen   int           // the Number of the last piece
+	named  int           // the last viewing whose take the phone has from this link
 	heard  time.Duration // when anything last came, or the greeting left
 	// outdated says that the link's subscription is no longer what the phone wants.
 	outdated bool
@@ -66,6 +67,11 @@ func (a *path) hear(now time.Duration, message proto.Message) bool {
 		a.seen = m.Number
 	case *proto.Status:
 		roundTrip := min(cmp.Or(m.RoundTrip, a.status.RoundTrip).Abs(), proto.MostQuiet)
+		if m.Lacks && m.Viewing == a.named { // it has named a take that it cannot send
+			a.benchedUntil = now + plan.SegmentTime
+		} else if m.Lacks { // which is why it was late
+			a.benchedUntil = 0
+		}
 		a.status = *m
 		a.status.RoundTrip, a.status.Granted.Born, a.status.Feed.EndAt = roundTrip, min(m.Granted.Born, now), min(m.Feed.EndAt, now)
 	}
@@ -173,14 +179,14 @@ func (ps *paths) planned() bool {
 	return slices.ContainsFunc(ps.all, func(a *path) bool { return a.grade != down && a.status.Planned })
 }
 
-// ladder is the longest that any link has told of.
-func (ps *paths) ladder() (longest plan.Ladder) {
+// ladder is the shortest that any link has told of, so every link has each of its rungs.
+func (ps *paths) ladder() (shortest plan.Ladder) {
 	for _, a := range ps.all {
-		if len(a.ladder) > len(longest) {
-			longest = a.ladder
+		if shortest == nil || a.ladder != nil && len(a.ladder) < len(shortest) {
+			shortest = a.ladder
 		}
 	}
-	return longest
+	return shortest
 }
 
 // granted is the youngest fresh grant, and zero if there is none. It goes by age and not by the plan's number, since epochs
@@ -200,7 +206,8 @@ func (ps *paths) believed(now time.Duration, viewing int) (best proto.Status) {
 	bestFailed := true
 	for _, a := range ps.all {
 		feed, failed := a.status.Feed, now < a.benchedUntil || a.grade == down && !a.status.Lacks
-		newer := feed.Take == best.Feed.Take && feed.End > best.Feed.End || feed.Take != best.Feed.Take && feed.EndAt > best.Feed.EndAt
+		further := cmp.Or(cmp.Compare(best.Feed.Kind, feed.Kind), cmp.Compare(feed.End, best.Feed.End)) > 0 // a header can disprove "live"
+		newer := feed.Take == best.Feed.Take && further || feed.Take != best.Feed.Take && feed.EndAt > best.Feed.EndAt
 		if a.status.Viewing == viewing && feed.Take != 0 && (best.Feed.Take == 0 || bestFailed && !failed || bestFailed == failed && newer) {
 			best, bestFailed = a.status, failed
 		}

@@ -155,6 +155,7 @@ func (p *Phone) Receive(now time.Duration, link plan.LinkID, message proto.Messa
 	switch m := message.(type) {
 	case *proto.Status:
 		if p.viewing.identify(&a.status) {
+			a.named = m.Viewing
 			p.paths.outdate()
 		}
 	case *proto.Piece:

@@ -74,7 +74,7 @@ func (r rescuer) rescue() (late bool) {
 			part.dealt = r.now
 		}
 		late = true
-		if helper != nil || d.at < a.status.Feed.End {
+		if helper != nil || d.at < a.status.Feed.End && !a.status.Lacks {
 			a.benchedUntil = r.now + plan.Slot
 			r.paths.grade(r.clock, true)
 		}

@@ -77,10 +77,14 @@ func (c *chooser) choose(now time.Duration, ps *paths, v *viewing, aim time.Dura
 // falls on the others, and counts as two rungs less unless one has room to spare. Phones take turns at rounding up.
 func (c *chooser) ceiling(now time.Duration, ps *paths, g plan.Grant) plan.Rung {
 	var sum, shares proto.Ceiling
-	roomy := slices.ContainsFunc(ps.all, func(a *path) bool { return a.grade == good && a.status.Ceiling == proto.NoCeiling })
+	roomy := slices.ContainsFunc(ps.all, func(a *path) bool {
+		return a.grade == good && a.status.Ceiling == proto.NoCeiling && a.kbps().Bytes(media.PartTime) > c.sizes.nominal(g.Rung)
+	})
 	for _, a := range ps.all {
 		share, ceiling := proto.Ceiling(g.On(a.Link)), min(a.status.Ceiling, proto.CeilingAt(g.Rung))
-		if a.grade == down && !roomy {
+		if a.grade == down && roomy {
+			ceiling = proto.CeilingAt(g.Rung)
+		} else if a.grade == down {
 			ceiling = proto.CeilingAt(max(0, g.Rung-2))
 		}
 		sum, shares = sum+share*ceiling, shares+share

@@ -202,7 +202,8 @@ func (v *viewing) follow(c *clock, feed proto.Feed, aim time.Duration) (dropped 
 		v.number++
 		return skip(n, 0)
 	case feed.Take == 0 || v.length > 0 && v.started:
-	case feed.Take != v.feed.Take && (feed.Kind == media.Replay || feed.EndAt > v.feed.EndAt+proto.MostQuiet): // a camera has started again
+	case feed.Take != v.feed.Take && (feed.Kind == media.Replay || feed.EndAt > v.feed.EndAt+proto.MostQuiet || v.played == 0 && c.reached(v.due+leaveAfter)):
+		// A camera has started again, or nothing has come of the take that a link named.
 		v.feed, v.played, v.length = feed, 0, 0
 		return skip(n, start)
 	case feed.Take != v.feed.Take:
