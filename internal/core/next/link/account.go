@@ -17,8 +17,8 @@ import (
 
 const (
 	// burstTime is how much of its whole bitrate a viewer may take at once: a full buffer, as when it has lost its other links,
-	// and the segment that a tap then needs.
-	burstTime = proto.MostBuffer + plan.SegmentTime
+	// and the first parts that a tap then needs.
+	burstTime = proto.MostBuffer + 4*media.PartTime
 	// headroom is by how much a viewer may outrun real time in the long run, to refill a buffer and have pieces sent twice.
 	headroom = 1.25
 	// mostAhead is how far ahead of one screen a viewer may get on idle capacity. Each tap throws a buffer away.
@@ -49,7 +49,7 @@ func (a *account) owing(now time.Duration) time.Duration {
 	return max(0, a.owed-(now-a.owedAt)*time.Duration(a.share)/time.Duration(a.bitrate))
 }
 
-// within tells whether the viewer is within its entitlement. The last segment's worth is kept for urgent pieces, so that a
+// within tells whether the viewer is within its entitlement. The end of the burst is kept for urgent pieces, so that a
 // tap never pays for an earlier rescue.
 func (a *account) within(now time.Duration, urgent bool) bool {
 	owing := a.owing(now)
@@ -61,16 +61,17 @@ func (a *account) earliest(now time.Duration) time.Duration {
 	return now + min(max(a.urgentAt-media.PartTime-now, 0), mostDoubt)
 }
 
-// charge counts so much playing time at a bitrate as sent. What was beyond the entitlement was nobody else's, and is not taken from it.
-func (a *account) charge(now time.Duration, bitrate plan.Kbps, playTime time.Duration, urgent bool) {
+// charge counts so much playing time at a bitrate as sent. The share pays for its bytes, as they would be in a segment of nominal
+// length, or a phone could take several times its share in key frames. What was beyond the entitlement was nobody else's,
+// and is not taken from it.
+func (a *account) charge(now time.Duration, bitrate plan.Kbps, playTime time.Duration, bytes int, urgent bool) {
 	a.playedAt = min(max(a.playedAt, now)+time.Duration(float64(playTime)/headroom), now+mostAhead+plan.SegmentTime)
 	if !a.within(now, urgent) {
 		return
 	}
-	cost := playTime * time.Duration(bitrate) / time.Duration(a.bitrate)
-	a.owed, a.owedAt = a.owing(now)+cost, now
+	a.owed, a.owedAt = a.owing(now)+a.bitrate.Time(bytes), now
 	if urgent {
-		a.urgentAt = max(a.urgentAt, now) + cost
+		a.urgentAt = max(a.urgentAt, now) + playTime*time.Duration(bitrate)/time.Duration(a.bitrate)
 	}
 }
 

@@ -15,6 +15,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/kestrel-fabric/kestrel/internal/core/link/ledger"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/next/link/meter"
@@ -87,6 +89,8 @@ type Link struct {
 	wire     *meter.Wire
 	control  control
 	demand   demand
+	// aboveGrants counts the bytes of the segments that are fetched for rungs which their viewers were not granted.
+	aboveGrants *rate.Limiter
 	// These are as of the last review.
 	slack   time.Duration
 	ceiling proto.Ceiling
@@ -114,6 +118,8 @@ func New(now time.Duration, config Config, settings Settings) *Link {
 		Config: config, settings: settings, wire: meter.NewWire(now, settings.Kbps), control: newControl(now), slack: proto.MostBuffer, ceiling: proto.NoCeiling, weighed: 1,
 		viewers: map[plan.ViewerID]*viewer{}, awaiting: map[media.Ref][]*Path{}, tickedAt: now,
 	}
+	top := l.Ladder[l.Ladder.Top()]
+	l.aboveGrants = rate.NewLimiter(rate.Limit(top.Bytes(time.Second)), top.Bytes(8*plan.SegmentTime))
 	l.ledger = ledger.New(l.ID, now, l.wire.Declarable())
 	return l
 }

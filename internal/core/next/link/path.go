@@ -142,10 +142,20 @@ func (p *Path) requeue(now time.Duration) {
 	p.awaits = awaits
 }
 
-// fetch has the store fetch a segment, if the viewer may cause that.
+// fetch has the store fetch a segment, if the viewer may cause that. Rungs above their grants cost all viewers together no more
+// than one screen at the top rung.
 func (p *Path) fetch(now time.Duration, ref media.Ref) bool {
 	l := p.link
-	return l.Store.Expects(ref) && p.viewer.mayFetch(now, l.Ladder[ref.Rung]) && l.Store.Fetch(now, ref)
+	if !l.Store.Expects(ref) {
+		return false
+	}
+	bitrate := l.Ladder[ref.Rung]
+	above := 0
+	if bitrate > p.viewer.bitrate {
+		above = bitrate.Bytes(plan.SegmentTime)
+	}
+	return l.aboveGrants.TokensAt(dated(now)) >= float64(above) && p.viewer.mayFetch(now, bitrate) &&
+		l.aboveGrants.AllowN(dated(now), above) && l.Store.Fetch(now, ref)
 }
 
 // due is when a part must leave in order to play on time, but no sooner than the viewer can truly need it.

@@ -52,7 +52,8 @@ func (l *Link) send(now time.Duration, p *Path) bool {
 	l.ledger.Spend(len(piece.Video))
 	l.wire.Video(p.write(now, piece))
 	playTime := media.PartTime * time.Duration(run.Len()) / media.SlicesPerPart
-	p.viewer.account.charge(now, l.Ladder[next.wish.Rung], playTime, next.urgent(now))
+	usualBytes := float64(len(piece.Video)) / max(1, l.Store.Weight(next.part.Ref.ID(), next.part.Ref.Seq))
+	p.viewer.account.charge(now, l.Ladder[next.wish.Rung], playTime, int(usualBytes), next.urgent(now))
 	p.requeue(now)
 	return true
 }

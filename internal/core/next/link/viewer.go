@@ -11,7 +11,7 @@ import (
 
 const (
 	// An honest phone sends a link about three messages a second, and a few dozen in a rescue. A frame counts as one too.
-	// A viewer can save up for burstTime.
+	// A viewer can save up for proto.GiveUpAfter.
 	messagesPerSecond = 30
 	// A viewer may make the link fetch a segment of its own rung every slot, which is four times what it can play, and
 	// a higher rung as much less often as it is larger. It can save up for a full buffer's time.
@@ -40,7 +40,7 @@ type viewer struct {
 func newViewer(now time.Duration, id plan.ViewerID) *viewer {
 	return &viewer{
 		id: id, reportedAt: now - proto.GiveUpAfter,
-		messages: rate.NewLimiter(messagesPerSecond, messagesPerSecond*int(burstTime/time.Second)),
+		messages: rate.NewLimiter(messagesPerSecond, messagesPerSecond*int(proto.GiveUpAfter/time.Second)),
 		fetches:  rate.NewLimiter(rate.Every(plan.Slot), fetchBurst),
 	}
 }
@@ -64,7 +64,7 @@ func (l *Link) entitle(now time.Duration, v *viewer) {
 	var share plan.Kbps
 	full := l.ledger.TurnsAway(now) && l.ledger.Granted(now) >= l.wire.Bookable(l.settings.BookPercent)*9/10
 	if granted && !g.Waiting || !full {
-		share = plan.Kbps(headroom * float64(max(l.ledger.Share(g)+l.Ladder[0]/2, l.Ladder[0])))
+		share = plan.Kbps(max(headroom*float64(l.ledger.Share(g))+float64(l.Ladder[0])/2, headroom*float64(l.Ladder[0])))
 	}
 	v.account.entitle(now, share, v.bitrate)
 }
@@ -75,7 +75,7 @@ func (v *viewer) mayUseIdle(now time.Duration) bool {
 
 // mayFetch charges the viewer for a segment of some bitrate, if it can pay.
 func (v *viewer) mayFetch(now time.Duration, bitrate plan.Kbps) bool {
-	return v.fetches.AllowN(dated(now), min(max(int(bitrate/v.bitrate), 1), fetchBurst))
+	return v.fetches.AllowN(dated(now), min(int((bitrate+v.bitrate-1)/v.bitrate), fetchBurst))
 }
 
 // vouchFor puts the viewer's name to a report. Waits add up to what operators are alerted by, so it can tell of no more than

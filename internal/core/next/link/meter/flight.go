@@ -39,7 +39,8 @@ func (f *flight) queueTime() time.Duration {
 	return f.queueTimes / time.Duration(max(LeastWitnesses+1, f.paths))
 }
 
-// full tells whether more is in flight than a wire of some rate should have: two round trips, and a little for late polls.
-func (f *flight) full(kbps plan.Kbps) bool {
-	return f.bytes >= kbps.Bytes(2*f.leastRTTs/time.Duration(max(1, f.paths))+3*unsentTime)
+// full tells whether more is in flight than a wire of some rate should have: two round trips, and a little for late polls
+// and ticks.
+func (f *flight) full(kbps plan.Kbps, late time.Duration) bool {
+	return f.bytes >= kbps.Bytes(2*f.leastRTTs/time.Duration(max(1, f.paths))+3*unsentTime+late)
 }

@@ -100,7 +100,7 @@ func (w *Wire) Begin(now, due time.Duration) {
 }
 
 // Open tells whether the link may write more video in this tick.
-func (w *Wire) Open() bool { return w.tokens > 0 && !(w.slow() && w.flight.full(w.carried)) }
+func (w *Wire) Open() bool { return w.tokens > 0 && !(w.slow() && w.flight.full(w.carried, w.Late())) }
 
 // MostBytes is the longest write that keeps the pace smooth.
 func (w *Wire) MostBytes() int { return max(w.pace.Bytes((burstTime+w.Late())/2), 2*packetBytes) }
