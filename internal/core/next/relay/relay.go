@@ -156,7 +156,7 @@ func (r *Relay) Serve(now time.Duration, place int, ref media.Ref, from int) {
 func (r *Relay) Receive(now time.Duration, from Source, signed, video []byte) {
 	h, err := r.config.Checker.Open(signed)
 	if err != nil {
-		r.Lost(now, from)
+		r.wrong(now, from)
 		return
 	}
 	s := r.segments[h.Ref]
@@ -164,7 +164,7 @@ func (r *Relay) Receive(now time.Duration, from Source, signed, video []byte) {
 		return
 	}
 	if !r.config.Checker.Matches(h, [][]byte{video}) {
-		r.Lost(now, from)
+		r.wrong(now, from)
 		return
 	}
 	r.sources.answered(now, from)
@@ -182,6 +182,14 @@ func (r *Relay) Receive(now time.Duration, from Source, signed, video []byte) {
 	for r.bytes > r.config.MaxBytes && len(r.held) > 1 {
 		oldest := slices.MinFunc(r.held, func(a, b *segment) int { return int(a.used - b.used) })
 		r.dropWhere(func(other *segment) bool { return other == oldest })
+	}
+}
+
+// wrong leaves a source that has sent what no origin signed. If it was the last resort already, it is instead found late in
+// due course, or sources that are all wrong would be asked in a tight loop.
+func (r *Relay) wrong(now time.Duration, source Source) {
+	if now >= r.sources.benched[source] {
+		r.Lost(now, source)
 	}
 }
 
