@@ -160,7 +160,8 @@ func (o *origin) serve(l *linkNode, r relay.Request) {
 
 func (o *origin) supply(s *subscriber) {
 	for ; s.from < media.Parts && media.PositionOf(s.ref.Seq, s.from) < o.ends[s.ref.ID()]; s.from++ {
-		o.reply(s.link, s.ref, o.contents.signed(o.contents.segments[s.ref][s.from]))
+		feed, _ := o.scenario.Feed(s.ref.Feed)
+		o.reply(s.link, s.ref, o.contents.signed(o.contents.film(o.scenario, s.ref, feed.Segments)[s.from]))
 	}
 }
 
