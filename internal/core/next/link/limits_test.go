@@ -317,6 +317,21 @@ func TestAFanWhoMustWaitTakesNothingFromThoseWhoPlay(t *testing.T) {
 	}
 }
 
+func TestAFanWhoWasPlayingIsNotCutOffAtOnce(t *testing.T) {
+	t.Parallel()
+	b := newBench(t)
+	b.govern(24, 0)
+	e := b.open(23)
+	b.grants[23] = plan.Grant{Viewer: 23, Waiting: true}
+	b.wait(time.Second)
+	e.ask(1, 0, 0)
+	b.wait(plan.SegmentTime)
+	e.ask(2, 0, 0)
+	if b.wait(time.Second); e.video != bytesOf(0) {
+		t.Errorf("it got %d bytes of two segments, and is owed the first", e.video)
+	}
+}
+
 func TestAPhoneCannotReportMoreWaitingThanHasPassed(t *testing.T) {
 	t.Parallel()
 	b := newBench(t)

@@ -33,6 +33,7 @@ type viewer struct {
 	bitrateAt time.Duration
 	// level differs whenever the grant does in a way that the phone should hear of at once.
 	level      int
+	keptUntil  time.Duration // a segment after it last had a share in a plan
 	reportedAt time.Duration
 	playing    bool // by its last report
 }
@@ -50,6 +51,7 @@ func dated(now time.Duration) time.Time { return time.Unix(0, 0).Add(now) }
 
 // entitle gives a viewer what the plan in force says, and always enough for the lowest rung, since this may be its last good
 // path. One that the plan does not know, or has waiting, gets nothing only where the link is so full that others wait for it.
+// Even there a viewer keeps the lowest rung for a segment after its last grant, so that all buffers share the cost of a short sag.
 func (l *Link) entitle(now time.Duration, v *viewer) {
 	g, granted := l.ledger.Grant(now, v.id)
 	if bitrate := l.Ladder[min(g.Rung, l.Ladder.Top())]; bitrate >= v.bitrate || now > v.bitrateAt+proto.MostBuffer {
@@ -63,7 +65,10 @@ func (l *Link) entitle(now time.Duration, v *viewer) {
 	}
 	var share plan.Kbps
 	full := l.ledger.TurnsAway(now) && l.ledger.Granted(now) >= l.wire.Bookable(l.settings.BookPercent)*9/10
-	if granted && !g.Waiting || !full {
+	if granted && !g.Waiting {
+		v.keptUntil = now + plan.SegmentTime
+	}
+	if now < v.keptUntil || !full {
 		share = plan.Kbps(max(headroom*float64(l.ledger.Share(g))+float64(l.Ladder[0])/2, headroom*float64(l.Ladder[0])))
 	}
 	v.account.entitle(now, share, v.bitrate)
