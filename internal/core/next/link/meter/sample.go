@@ -24,9 +24,10 @@ type sampler struct {
 	drained    bool // since the last backlog, a poll has found that all of a full socket had arrived
 	resent     int  // as of the last arrival
 
-	sampleBytes int
-	sampleTime  time.Duration
-	lastSample  plan.Kbps
+	sampleBytes  int
+	sampleTime   time.Duration
+	limitedUntil time.Duration // it was lately given all that it can carry
+	lastSample   plan.Kbps
 }
 
 // measure takes in a reading before it replaces the last.
@@ -39,7 +40,8 @@ func (p *Path) measure(now time.Duration, r Reading, arrived int) {
 		p.sampleBytes, p.sampleTime = p.sampleBytes+arrived, p.sampleTime+took
 	}
 	proven, drained := r.Kbps-plan.RateOf(trainBytes, r.LeastRTT), full && r.Pending() == 0
-	if drained && p.drained { // once may have been a train
+	// Once may have been a train. So may any number of short parts, on a path that has just shown its limit.
+	if drained && p.drained && now >= p.limitedUntil {
 		proven = max(proven, kbps)
 	}
 	p.timing = !r.Choked && (backlogged || full) && (p.timing || arrived > 0)
@@ -64,10 +66,14 @@ func (p *Path) measure(now time.Duration, r Reading, arrived int) {
 func (p *Path) endSample(now time.Duration, r Reading) {
 	sample := max(plan.RateOf(p.sampleBytes, p.sampleTime), floorKbps)
 	kbps := max(sample, min(p.lastSample, p.kbps))
+	if now < p.limitedUntil { // one high sample may hold the end of a train
+		kbps = min(kbps, max(p.lastSample, p.kbps))
+	}
 	if own := p.queued(r) || 5*kbps > 3*r.windowKbps(); own || kbps > p.kbps || !p.Wire.crowded && !p.Wire.slow() {
 		weight := min(1, max(float64(p.sampleBytes)/memoryBytes, float64(p.sampleTime)/float64(plan.Slot)))
 		p.set(now, plan.Kbps(0.5+1/((1-weight)/float64(p.kbps)+weight/float64(kbps))))
 		if own {
+			p.limitedUntil = now + forgetAfter/2
 			p.peaks = [2]plan.Kbps{p.kbps, p.kbps}
 		}
 	}
