@@ -54,7 +54,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [Overload](overload.md): packets, not bytes, why stalls fed themselves, and what a link now sheds.
 - [Tired nodes](tired-nodes.md): a process that is short of processor time says so, and others lead and relay for it.
 - [The console](console.md): any replica answers, and the page asks every slot.
-- [A link that lies](lying-links.md): signed plan IDs instead of votes, and tickets as proof for reports.
+- [A link that lies](lying-links.md): signed plan IDs instead of votes, and tickets as proof for reports (replaced by the seal alone).
 - [Sealed reports](sealed-reports.md): why no rule at the controller can tell a phone from a link that has its ticket, and the secret that does.
 - [What links say for themselves](links-own-word.md): that a plan omits a viewer, and what each path carries.
 - [Health, locks and certificates](health.md): counting missed checks, what a peer could hold up, and naming what has expired.
@@ -78,4 +78,5 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [Checking the promises](promise-checks.md): the earlier independent checks, and verdicts on tests that were changed.
 - [The simulation](simulation.md): thousands of orders of faults, and the mutants that prove that it can fail.
 - [A whole evening in virtual time](simulated-evening.md): a model of TCP, segments without bytes, and how near the drill it comes.
+- [Testing the cores that play parts](testing-parts.md): what the old tests found in the new cores, which bounds moved, and one report for each viewer.
 - [The time that tests take](test-time.md): the linters run while the tests wait, to fit ten minutes on 2 cores.

@@ -156,11 +156,11 @@ func TestABusyLinkIsNotLeft(t *testing.T) {
 // A lost packet holds up all that follows it. Both paths are needed for the granted rung.
 func TestAHoldOnAnHonestPathCostsNoSegmentButItsOwn(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(10) {
+	for seed := range uint64(20) {
 		r := rand.New(rand.NewPCG(seed, 2))
 		h := newHall(t, 2, live(1, 0, 0))
-		h.move(200, 180)
-		h.links[0].delay, h.links[1].delay = 30*ms, 30*ms
+		h.move(180, 160)
+		h.links[0].delay, h.links[1].delay = 30*ms, 30*ms // the round trip is 60 ms
 		h.run(2*time.Second + time.Duration(r.IntN(500))*ms)
 		h.tap("main")
 		var holds [][2]time.Duration
