@@ -2,17 +2,13 @@ package link
 
 import (
 	"errors"
-	"slices"
-	"time"
-
-	"github.com/kestrel-fabric/kestrel/internal/core/knob"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/next/link/meter"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"slices"
+	"time"
 )
-
-var mostTravel = knob.D("travel", 500)
 
 // ErrFlood means that a viewer has sent too many messages.
 var ErrFlood = errors.New("too many messages")
@@ -130,7 +126,7 @@ func (p *Path) requeue(now time.Duration) {
 			p.blocked = true
 		case p.next.part != nil: // the store has begun on this segment, which is all that it needs for now
 		case index < len(parts):
-			p.next = owed{wish: w, part: parts[index], due: p.due(now, w, parts[index])}
+			p.next = owed{wish: w, part: parts[index], due: max(p.wishes.plays(w, index), p.viewer.account.earliest(now))}
 			l.queue.add(p)
 		case awaits == media.Ref{}:
 			awaits = ref
@@ -156,13 +152,6 @@ func (p *Path) fetch(now time.Duration, ref media.Ref) bool {
 	}
 	return l.aboveGrants.TokensAt(dated(now)) >= float64(above) && p.viewer.mayFetch(now, bitrate) &&
 		l.aboveGrants.AllowN(dated(now), above) && l.Store.Fetch(now, ref)
-}
-
-// due is when a part must leave in order to play on time, but no sooner than the viewer can truly need it.
-func (p *Path) due(now time.Duration, w *wish, part *media.Part) time.Duration {
-	bytes := part.Bytes * w.Slices[part.Index].Len() / media.SlicesPerPart
-	travel := min(p.meter.Kbps().Time(bytes), mostTravel)
-	return max(p.wishes.plays(w, part.Index)-travel, p.viewer.account.earliest(now))
 }
 
 // review is for what no event brings about.

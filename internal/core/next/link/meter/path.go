@@ -13,6 +13,7 @@
 package meter
 
 import (
+	"github.com/kestrel-fabric/kestrel/internal/core/knob"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"time"
 )
@@ -32,6 +33,8 @@ const (
 	// A signal is believed up to trustedKbps, and no rate falls under floorKbps.
 	trustedKbps, floorKbps plan.Kbps = 64_000, 20
 )
+
+var peakOn = knob.On("capacity")
 
 // Reading is what the kernel says of one connection.
 type Reading struct {
@@ -99,6 +102,12 @@ func (p *Path) peak() plan.Kbps { return max(p.peaks[0], p.peaks[1]) }
 
 // Measured is the peak, for the plan, or zero while that is only the first guess.
 func (p *Path) Measured() plan.Kbps {
+	if !peakOn {
+		if p.kbps == p.guess {
+			return 0
+		}
+		return p.kbps
+	}
 	if p.peak() != p.guess {
 		return p.peak()
 	}
