@@ -70,6 +70,15 @@ func (s Slices) Span(partBytes int) (from, to int) {
 	return partBytes * first / SlicesPerPart, partBytes * (first + s.Len()) / SlicesPerPart
 }
 
+// UsualBytes is about how long some slices of a part are at a bitrate. A key frame makes the first part twice as long as the others.
+func UsualBytes(bitrate plan.Kbps, index int, some Slices) int {
+	bytes := bitrate.Bytes(plan.SegmentTime) / (Parts + 1) * some.Len() / SlicesPerPart
+	if index == 0 {
+		return 2 * bytes
+	}
+	return bytes
+}
+
 // Header is what an origin signs of one part. It is all that it takes to check that part.
 type Header struct {
 	Ref   Ref

@@ -53,6 +53,10 @@ func (l *Link) Open(now time.Duration, id plan.ViewerID, hello *proto.Hello, con
 	p := &Path{Conn: conn, link: l, viewer: v, meter: meter.Path{Wire: l.wire}}
 	p.clock.Observe(now, hello.Stamp)
 	p.meter.Signal(now, 0)
+	if v.newest != nil {
+		p.meter.Resume(&v.newest.meter)
+	}
+	v.newest = p
 	p.meter.Wrote(now, 0) // the end of the handshake is in flight
 	l.paths, v.paths, l.greeted = append(l.paths, p), append(v.paths, p), append(l.greeted, p)
 	l.control.shown(id, hello.Ticket)

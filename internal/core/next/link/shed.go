@@ -14,10 +14,10 @@ import (
 // rungs give way first, which is the plan's own fairness. The ceiling never goes more than one rung under the link's fair
 // rung, which is promise 5.
 
-var usualWeight = knob.F("usualWeight", 1.1)
-var wantShare = knob.F("wantShare", 0.5)
+var usualWeight = knob.F("usualWeight", 1.15)
+var wantShare = knob.F("wantShare", 0.55)
 var slackGain = knob.F("slackGain", 0.33)
-var roomGain = knob.F("roomGain", 1.01)
+var roomGain = knob.F("roomGain", 1.03)
 var fairMargin = knob.F("fairMargin", 1.05)
 
 // demand is what the plan in force asks of a link.

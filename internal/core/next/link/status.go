@@ -38,6 +38,9 @@ func (p *Path) tell(now time.Duration) {
 		Planned: l.ledger.Fresh(now), Draining: l.leaving(), PathKbps: p.meter.Kbps(), RoundTrip: p.rtt,
 		Slack: l.slack, Ceiling: l.ceiling, LiveDelay: l.settings.LiveDelay, Viewing: ws.viewing,
 	}
+	if account := &p.viewer.account; l.slack < proto.MostBuffer && account.owing(now) > proto.MostBuffer-plan.SegmentTime/2 {
+		s.PathKbps = min(s.PathKbps, account.share) // that is all that it will soon get here
+	}
 	if g, granted := l.ledger.Grant(now, p.viewer.id); granted {
 		s.Granted = proto.Granted{Plan: accepted, Born: p.clock.OnPeer(born), Grant: g}
 	}

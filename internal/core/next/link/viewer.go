@@ -25,6 +25,7 @@ const (
 type viewer struct {
 	id                plan.ViewerID
 	paths             []*Path
+	newest            *Path // open or not
 	account           account
 	messages, fetches *rate.Limiter
 

@@ -55,7 +55,7 @@ func handsOf(now time.Duration, ps *paths) (hands []*hand) {
 }
 
 // deal gives out every slice that is neither in hand nor owed.
-func (d *dealer) deal(now time.Duration, v *viewing, ps *paths, sizes *sizes) {
+func (d *dealer) deal(now time.Duration, v *viewing, ps *paths) {
 	if !v.undealt {
 		return
 	}
@@ -65,13 +65,13 @@ func (d *dealer) deal(now time.Duration, v *viewing, ps *paths, sizes *sizes) {
 		p, from := &s.parts[at.Index()], max(now, v.feed.FilmedAt(at+1))
 		var takers []*hand
 		for _, h := range hands {
-			h.free = max(h.free, from) + h.kbps().Time(sizes.of(s.Rung, at.Index(), p.owed[h.slot]))
+			h.free = max(h.free, from) + h.kbps().Time(s.bytes(at, p.owed[h.slot]))
 			if h.serves(s, at.Index()) {
 				takers = append(takers, h)
 			}
 		}
 		if left := ^p.Have &^ p.owedExcept(-1); left != 0 && len(takers) > 0 {
-			d.dealPart(p, left, takers, sizes.of(s.Rung, at.Index(), 1)+1, (from+v.plays(now, at))/2, at.Index() == 0)
+			d.dealPart(p, left, takers, s.bytes(at, 1)+1, (from+v.plays(now, at))/2, at.Index() == 0)
 			p.dealt = now
 		} else if left != 0 {
 			v.undealt = true

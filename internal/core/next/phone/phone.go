@@ -88,7 +88,9 @@ type Phone struct {
 }
 
 // New returns a phone with no paths, which is not watching.
-func New(config Config) *Phone { return &Phone{config: config, chooser: newChooser(config)} }
+func New(config Config) *Phone {
+	return &Phone{config: config, chooser: chooser{rungs: config.Rungs, turn: proto.Ceiling(config.Seed % 100)}}
+}
 
 // Move replaces the links that the phone reaches, and uses the first plan.MaxPaths of them.
 func (p *Phone) Move(now time.Duration, reach []Reach) {
@@ -134,13 +136,13 @@ func (p *Phone) Greeting(now time.Duration, link plan.LinkID) []proto.Message {
 func (p *Phone) Lost(now time.Duration, link plan.LinkID, rejected bool) {
 	if a := p.paths.to(link); a != nil && a.stage != idle {
 		a.lost(now, rejected)
-		p.disconnected(now, a)
+		p.disconnected(a)
 	}
 }
 
-func (p *Phone) disconnected(now time.Duration, a *path) {
+func (p *Phone) disconnected(a *path) {
 	if a.ladder != nil {
-		p.chooser.disturb(now)
+		p.chooser.disturb(a.heard)
 	}
 	a.connection = connection{}
 	p.viewing.withdraw(a, 0)
@@ -190,7 +192,6 @@ func (p *Phone) takePiece(now time.Duration, from *path, m *proto.Piece) bool {
 	ok, mixed := part.Check(p.config.Checker)
 	if ok {
 		part.done = now
-		p.chooser.sizes.learn(h)
 	} else {
 		p.wasted, part.spoiled, p.viewing.undealt = p.wasted+h.Bytes, true, true
 	}
@@ -204,26 +205,25 @@ func (p *Phone) Advance(now time.Duration) Work {
 		a.heard = min(now, a.heard+max(0, now-p.work.Wake)) // what a link sent while the phone was not running may lie unread
 		if a.giveUp(c, watching && a.stage == connected && c.reached(a.heard+proto.HangUpAfter)) {
 			p.work.Hangups = append(p.work.Hangups, a.Link)
-			p.disconnected(now, a)
+			p.disconnected(a)
 		}
 		if a.dial(c) {
 			p.work.Dials = append(p.work.Dials, a.Link)
 		}
 	}
 	p.paths.grade(c, watching)
-	p.chooser.sizes.ladder = p.paths.ladder()
 	if v.active() {
 		p.follow(c)
 		p.play(c)
-		rescuer := rescuer{c, v, &p.paths, &p.chooser.sizes}
+		rescuer := rescuer{c, v, &p.paths}
 		if rescuer.rescue() || v.undealt {
 			p.chooseAgain(now)
 		}
 		// Without a grant the choice waits for as long as the buffer allows, since one is most likely on its way.
 		if v.wantsAnother(c) && (p.paths.granted(now).Plan.Epoch != 0 || c.reached(now+v.inHand(now)-p.aim.at(now)/2)) {
-			v.set(len(v.segments), p.choose(now))
+			v.set(len(v.segments), p.chooser.choose(now, &p.paths, v, p.aim.at(now)))
 		}
-		p.dealer.deal(now, v, &p.paths, &p.chooser.sizes)
+		p.dealer.deal(now, v, &p.paths)
 		rescuer.watch()
 	}
 	p.send(c)
@@ -262,16 +262,12 @@ func (p *Phone) play(c *clock) {
 	}
 }
 
-func (p *Phone) choose(now time.Duration) Choice {
-	return p.chooser.choose(now, &p.paths, &p.viewing, p.aim.at(now))
-}
-
 // chooseAgain follows trouble, and starts a segment that has not begun to play again at a lower rung if that will help.
 func (p *Phone) chooseAgain(now time.Duration) {
 	v := &p.viewing
 	for i, s := range v.segments {
-		choice, lead := p.choose(now), v.plays(now, v.start(i))-now
-		if v.start(i) >= v.next && p.chooser.prefers(choice.Rung, s, lead, &p.paths) {
+		choice, lead := p.chooser.choose(now, &p.paths, v, p.aim.at(now)), v.plays(now, v.start(i))-now
+		if v.start(i) >= v.next && choice.better(s, lead, &p.paths) {
 			p.wasted += v.set(i, choice)
 			p.paths.outdate()
 		}
@@ -297,7 +293,7 @@ func (p *Phone) send(c *clock) {
 			messages = append(messages, p.subscription(c.now, a))
 		}
 		if a == carrier {
-			messages = append(messages, p.reporter.report(c, p.config, wants, p.Status(c.now), p.chooser.top(), p.viewing.stalled(c.now)))
+			messages = append(messages, p.reporter.report(c, p.config, wants, p.Status(c.now), p.chooser.top(p.paths.ladder()), p.viewing.stalled(c.now)))
 		}
 		if messages != nil {
 			p.work.Sends = append(p.work.Sends, Send{a.Link, messages})

@@ -27,7 +27,6 @@ type rescuer struct {
 	*clock
 	v     *viewing
 	paths *paths
-	sizes *sizes
 }
 
 // debt is the first part that one path alone owes slices of.
@@ -46,8 +45,8 @@ func (r rescuer) debtOf(a *path) debt {
 		if alone := p.owed[a.slot] &^ p.owedExcept(a.slot); alone != 0 {
 			reach, plays := r.paths.reach(), r.v.plays(r.now, at)
 			since := max(p.dealt, min(r.v.feed.FilmedAt(at+1), r.v.due+r.v.next.Until(at)))
-			needs := 2*(a.status.RoundTrip+reach.Time(r.sizes.of(s.Rung, at.Index(), media.AllSlices))) + grace
-			lead := rescueLead + max(reach-a.kbps(), a.kbps()/4).Time(r.sizes.of(s.Rung, at.Index(), alone))
+			needs := 2*(a.status.RoundTrip+reach.Time(s.bytes(at, media.AllSlices))) + grace
+			lead := rescueLead + max(reach-a.kbps(), a.kbps()/4).Time(s.bytes(at, alone))
 			return debt{s, at, alone, max(since+min(needs, proto.SilentAfter), plays-min((plays-since)/3, lead))}
 		}
 	}

@@ -13,6 +13,20 @@ type segment struct {
 	parts [media.Parts]part
 }
 
+// bytes is about how long some slices of the part at a position are.
+func (s *segment) bytes(at media.Position, some media.Slices) int {
+	return media.UsualBytes(s.bitrate, at.Index(), some)
+}
+
+// lacks is about how many bytes are yet to come, and how long before the segment plays they must begin to, at some rate.
+func (s *segment) lacks(kbps plan.Kbps) (bytes int, lead time.Duration) {
+	for at := range media.Position(media.Parts) {
+		bytes += s.bytes(at, ^s.parts[at].Have)
+		lead = max(lead, kbps.Time(bytes)+at.Until(0))
+	}
+	return bytes, lead
+}
+
 // part is one that is being fetched. Each of its slices is in hand, or owed by some path, or yet to be dealt.
 type part struct {
 	media.PartJoiner

@@ -60,6 +60,8 @@ func (v *viewing) identify(m *proto.Status) bool {
 	first := v.feed.Take == 0 && m.Viewing == v.number && m.Feed.Take != 0
 	if first {
 		v.feed, v.next = m.Feed, media.PositionOf(m.Feed.Start, 0)
+	} else if v.played == 0 && len(v.segments) == 1 && m.Viewing == v.number && m.Feed.Start == v.next.Seq()+1 {
+		v.set(1, v.segments[0].Choice) // this link heard the tap a moment later, and is sending the next segment for it
 	}
 	return first
 }
@@ -193,11 +195,15 @@ func (v *viewing) follow(c *clock, feed proto.Feed, aim time.Duration) (dropped 
 		v.next, v.stalls = media.PositionOf(to, 0), 0
 		return dropped, true
 	}
+	stale := slices.IndexFunc(v.segments, func(s *segment) bool {
+		at := v.start(slices.Index(v.segments, s))
+		return at >= v.next && s.parts[0].Whole && v.plays(c.now, at) > s.parts[0].done+proto.MostBuffer-proto.MostQuiet
+	})
 	ahead := seq > feed.End.Seq()+1 || feed.Kind == media.Replay && seq > 0
 	switch {
+	case stale >= 0: // stalls have put it further ahead than a buffer may reach
+		return v.drop(stale, n), true
 	case !c.reached(v.due):
-	case n > 1 && v.segments[n-1].parts[0].Whole && v.plays(c.now, v.start(n-1)) > v.segments[n-1].parts[0].done+proto.MostBuffer-proto.MostQuiet:
-		return v.drop(n-1, n), true // the stall has put it further ahead than a buffer may reach
 	case v.feed.Take == 0 && n > 0 && c.reached(v.segments[0].Requested+plan.SegmentTime): // no link has answered, so it taps anew
 		v.number++
 		return skip(n, 0)

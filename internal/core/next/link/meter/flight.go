@@ -3,8 +3,11 @@ package meter
 import (
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/knob"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
+
+var winQ, winRTT, winT = knob.D("winQ", 8), time.Duration(knob.F("winRTT", 150)), knob.D("winT", 32)
 
 // flight sums up the paths that have bytes on their way. It is counted afresh at each tick.
 type flight struct {
@@ -26,7 +29,7 @@ func (w *Wire) Count(p *Path) {
 	if r.Choked || r.Pending() == 0 {
 		return
 	}
-	rate := plan.RateOf(r.Pending(), r.LeastRTT+p.peak().Time(r.Pending()))
+	rate := plan.RateOf(r.Pending(), r.LeastRTT+p.kbps.Time(r.Pending()))
 	f.wanted, f.waiting = f.wanted+min(rate, r.windowKbps(), w.carried/4), f.waiting+1
 	if p.flowing() {
 		f.bytes, f.paths = f.bytes+r.Pending(), f.paths+1
@@ -42,5 +45,5 @@ func (f *flight) queueTime() time.Duration {
 // full tells whether more is in flight than a wire of some rate should have: two round trips, and a little for late polls
 // and ticks.
 func (f *flight) full(kbps plan.Kbps, late time.Duration) bool {
-	return f.bytes >= kbps.Bytes(2*f.leastRTTs/time.Duration(max(1, f.paths))+3*unsentTime+late)
+	return f.queueTime() > winQ && f.bytes >= kbps.Bytes(f.leastRTTs*winRTT/100/time.Duration(max(1, f.paths))+winT+late)
 }

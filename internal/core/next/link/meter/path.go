@@ -27,14 +27,11 @@ const (
 	unsentTime                        = 16 * time.Millisecond
 	leastUnsentBytes, mostUnsentBytes = 4 * packetBytes, 256 << 10
 
-	// forgetAfter is how long a path's peak is kept, and when a rate that nothing has confirmed is doubled, up to the first
-	// guess, so that the path is tried again.
+	// forgetAfter is when a rate that nothing has confirmed is doubled, up to the first guess, so that the path is tried again.
 	forgetAfter = 10 * time.Second
 	// A signal is believed up to trustedKbps, and no rate falls under floorKbps.
 	trustedKbps, floorKbps plan.Kbps = 64_000, 20
 )
-
-var peakOn = knob.On("capacity")
 
 // Reading is what the kernel says of one connection.
 type Reading struct {
@@ -70,13 +67,10 @@ type Path struct {
 	Wire *Wire
 
 	guess, kbps plan.Kbps
-	// peaks is the highest rate in the span of time that ends at peakEnds, and in the one before it.
-	peaks    [2]plan.Kbps
-	peakEnds time.Duration
-	measured time.Duration // when kbps was last set
-	reading  Reading       // as of the last poll, plus what was written since
-	polled   time.Duration
-	read     bool // there has been a poll
+	measured    time.Duration // when kbps was last set
+	reading     Reading       // as of the last poll, plus what was written since
+	polled      time.Duration
+	read        bool // there has been a poll
 	sampler
 	progress  time.Duration // when bytes last arrived, or there were none to arrive
 	restarted time.Duration
@@ -90,28 +84,30 @@ func (p *Path) Signal(now time.Duration, kbps plan.Kbps) {
 	}
 	if guess != p.guess {
 		p.guess, p.kbps, p.lastSample, p.measured = guess, guess, guess, now
-		p.peaks = [2]plan.Kbps{guess, guess}
 	}
 }
 
 // Kbps is the payload that the path carries, as far as is known.
 func (p *Path) Kbps() plan.Kbps { return p.kbps }
 
-// peak is what the path can carry. Lost packets hold a short burst up for round trips, so its rate is then far under that.
-func (p *Path) peak() plan.Kbps { return max(p.peaks[0], p.peaks[1]) }
-
-// Measured is the peak, for the plan, or zero while that is only the first guess.
+// Measured is what the plan is told, or zero while there is only the first guess. A lost packet holds a part up for a round trip,
+// so a path that loses packets and builds no queue can carry more than its parts have shown.
 func (p *Path) Measured() plan.Kbps {
-	if !peakOn {
-		if p.kbps == p.guess {
-			return 0
-		}
-		return p.kbps
+	if p.kbps == p.guess {
+		return 0
 	}
-	if p.peak() != p.guess {
-		return p.peak()
+	if p.reading.Resent > 0 && p.polled >= p.limitedUntil {
+		return p.kbps * lossy / 100
 	}
-	return 0
+	return p.kbps
+}
+
+var lossy = plan.Kbps(knob.F("lossy", 150))
+
+// Resume takes over what an earlier connection has shown of the same path. A path that has faded is often the reason why
+// a phone dials again, and its first guess would choke it again.
+func (p *Path) Resume(earlier *Path) {
+	p.guess, p.kbps, p.lastSample, p.measured = earlier.guess, earlier.kbps, earlier.lastSample, earlier.measured
 }
 
 // feedKbps is the rate at which the socket must be refilled. It may be twice the estimate, so that one that is too low

@@ -21,7 +21,6 @@ const (
 type sampler struct {
 	timing     bool // bytes have arrived, and the socket has been kept full since
 	backlogged bool // as of the last poll
-	drained    bool // since the last backlog, a poll has found that all of a full socket had arrived
 	resent     int  // as of the last arrival
 
 	sampleBytes  int
@@ -39,13 +38,10 @@ func (p *Path) measure(now time.Duration, r Reading, arrived int) {
 	if p.timing && arrived > 0 && !repaired && (backlogged || p.backlogged || kbps > p.kbps) {
 		p.sampleBytes, p.sampleTime = p.sampleBytes+arrived, p.sampleTime+took
 	}
-	proven, drained := r.Kbps-plan.RateOf(trainBytes, r.LeastRTT), full && r.Pending() == 0
-	// Once may have been a train. So may any number of short parts, on a path that has just shown its limit.
-	if drained && p.drained && now >= p.limitedUntil {
-		proven = max(proven, kbps)
-	}
+	proven := r.Kbps - plan.RateOf(trainBytes, r.LeastRTT)
 	p.timing = !r.Choked && (backlogged || full) && (p.timing || arrived > 0)
-	if p.backlogged, p.drained = backlogged, drained || p.drained && !backlogged; arrived > 0 {
+	p.backlogged = backlogged
+	if arrived > 0 {
 		p.resent = r.Resent
 	}
 
@@ -61,8 +57,8 @@ func (p *Path) measure(now time.Duration, r Reading, arrived int) {
 }
 
 // endSample lowers the rate only on two low samples in a row, and does not blame a path for a wire that is slow or crowded unless
-// the path has a queue of its own, or was sending nearly all that its congestion window allows, as Cubic does under loss. Only
-// then does it lower the peak too. The mean is of the time that a byte takes, so a fade shows at once.
+// the path has a queue of its own, or was sending nearly all that its congestion window allows, as Cubic does under loss.
+// The mean is of the time that a byte takes, so a fade shows at once.
 func (p *Path) endSample(now time.Duration, r Reading) {
 	sample := max(plan.RateOf(p.sampleBytes, p.sampleTime), floorKbps)
 	kbps := max(sample, min(p.lastSample, p.kbps))
@@ -74,7 +70,6 @@ func (p *Path) endSample(now time.Duration, r Reading) {
 		p.set(now, plan.Kbps(0.5+1/((1-weight)/float64(p.kbps)+weight/float64(kbps))))
 		if own {
 			p.limitedUntil = now + forgetAfter/2
-			p.peaks = [2]plan.Kbps{p.kbps, p.kbps}
 		}
 	}
 	p.sampleBytes, p.sampleTime, p.lastSample = 0, 0, sample
@@ -82,8 +77,4 @@ func (p *Path) endSample(now time.Duration, r Reading) {
 
 func (p *Path) set(now time.Duration, kbps plan.Kbps) {
 	p.kbps, p.measured = min(kbps, plan.Unlimited), now
-	if now >= p.peakEnds {
-		p.peaks, p.peakEnds = [2]plan.Kbps{0, p.peaks[0]}, now+forgetAfter/2
-	}
-	p.peaks[0] = max(p.peaks[0], p.kbps)
 }
