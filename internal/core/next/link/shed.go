@@ -18,6 +18,9 @@ var usualWeight = knob.F("usualWeight", 1.15)
 var wantShare = knob.F("wantShare", 0.55)
 var slackGain = knob.F("slackGain", 0.33)
 var roomGain = knob.F("roomGain", 1.03)
+var fade = knob.D("fade", 20000)
+var idleFade = knob.D("idleFade", 500)
+var memCap = knob.F("memCap", 0.1)
 var fairMargin = knob.F("fairMargin", 1.05)
 
 // demand is what the plan in force asks of a link.
@@ -66,7 +69,11 @@ func (d *demand) ceiling(room, payload plan.Kbps) proto.Ceiling {
 func (l *Link) shed(now time.Duration) {
 	l.slack = l.queue.slack(now, max(l.liars(), meter.LeastWitnesses))
 	lacking := max(0, 1-float64(max(l.slack, 0))/(wantShare*float64(l.settings.LiveDelay)))
-	room := float64(l.wire.Bookable(l.settings.BookPercent)) * (1 - slackGain*lacking)
+	if l.slack == proto.MostBuffer {
+		l.lacking -= l.lacking * float64(reviewEvery) / float64(idleFade)
+	}
+	l.lacking = max(lacking, min(memCap, l.lacking)-l.lacking*float64(reviewEvery)/float64(fade))
+	room := float64(l.wire.Bookable(l.settings.BookPercent)) * (1 - slackGain*l.lacking)
 	if weight := l.weight(now); weight > usualWeight {
 		room /= weight
 	}

@@ -1,17 +1,13 @@
 package meter
 
 import (
-	"time"
-
-	"github.com/kestrel-fabric/kestrel/internal/core/knob"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"time"
 )
-
-var winQ, winRTT, winT = knob.D("winQ", 8), time.Duration(knob.F("winRTT", 150)), knob.D("winT", 32)
 
 // flight sums up the paths that have bytes on their way. It is counted afresh at each tick.
 type flight struct {
-	// These are of the paths that are moving.
+	// These are of the paths that are moving. Bytes beyond what a path's own rate explains wait for that path, and are left out.
 	bytes, paths          int
 	leastRTTs, queueTimes time.Duration
 	// wanted is what all would deliver if the wire were no limit, and waiting is how many they are.
@@ -32,7 +28,7 @@ func (w *Wire) Count(p *Path) {
 	rate := plan.RateOf(r.Pending(), r.LeastRTT+p.kbps.Time(r.Pending()))
 	f.wanted, f.waiting = f.wanted+min(rate, r.windowKbps(), w.carried/4), f.waiting+1
 	if p.flowing() {
-		f.bytes, f.paths = f.bytes+r.Pending(), f.paths+1
+		f.bytes, f.paths = f.bytes+min(r.Pending(), p.kbps.Bytes(2*(r.LeastRTT+unsentTime))), f.paths+1
 		f.leastRTTs, f.queueTimes = f.leastRTTs+r.LeastRTT, f.queueTimes+r.RTT-r.LeastRTT
 	}
 }
@@ -42,8 +38,8 @@ func (f *flight) queueTime() time.Duration {
 	return f.queueTimes / time.Duration(max(LeastWitnesses+1, f.paths))
 }
 
-// full tells whether more is in flight than a wire of some rate should have: two round trips, and a little for late polls
+// full tells whether more is in flight than a wire of some rate should have: a round trip and a half, and a little for late polls
 // and ticks.
 func (f *flight) full(kbps plan.Kbps, late time.Duration) bool {
-	return f.queueTime() > winQ && f.bytes >= kbps.Bytes(f.leastRTTs*winRTT/100/time.Duration(max(1, f.paths))+winT+late)
+	return f.bytes >= kbps.Bytes(f.leastRTTs*3/2/time.Duration(max(1, f.paths))+2*unsentTime+late)
 }

@@ -13,7 +13,6 @@
 package meter
 
 import (
-	"github.com/kestrel-fabric/kestrel/internal/core/knob"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"time"
 )
@@ -97,12 +96,10 @@ func (p *Path) Measured() plan.Kbps {
 		return 0
 	}
 	if p.reading.Resent > 0 && p.polled >= p.limitedUntil {
-		return p.kbps * lossy / 100
+		return p.kbps * 3 / 2
 	}
 	return p.kbps
 }
-
-var lossy = plan.Kbps(knob.F("lossy", 150))
 
 // Resume takes over what an earlier connection has shown of the same path. A path that has faded is often the reason why
 // a phone dials again, and its first guess would choke it again.

@@ -21,6 +21,7 @@ const (
 type sampler struct {
 	timing     bool // bytes have arrived, and the socket has been kept full since
 	backlogged bool // as of the last poll
+	drained    bool // since the last backlog, a poll has found that all of a full socket had arrived
 	resent     int  // as of the last arrival
 
 	sampleBytes  int
@@ -38,9 +39,13 @@ func (p *Path) measure(now time.Duration, r Reading, arrived int) {
 	if p.timing && arrived > 0 && !repaired && (backlogged || p.backlogged || kbps > p.kbps) {
 		p.sampleBytes, p.sampleTime = p.sampleBytes+arrived, p.sampleTime+took
 	}
-	proven := r.Kbps - plan.RateOf(trainBytes, r.LeastRTT)
+	proven, drained := r.Kbps-plan.RateOf(trainBytes, r.LeastRTT), full && r.Pending() == 0
+	// Once may have been a train. So may any number of short parts, on a path that has just shown its limit.
+	if drained && p.drained && now >= p.limitedUntil {
+		proven = max(proven, kbps)
+	}
 	p.timing = !r.Choked && (backlogged || full) && (p.timing || arrived > 0)
-	p.backlogged = backlogged
+	p.backlogged, p.drained = backlogged, drained || p.drained && !backlogged
 	if arrived > 0 {
 		p.resent = r.Resent
 	}

@@ -128,16 +128,19 @@ func (w *Wire) pend(more int) { w.deliver(-more * (packetBytes + headerBytes) / 
 func (w *Wire) End(now time.Duration, held bool, liars int) {
 	f := &w.flight
 	witnesses := f.waiting - max(liars, LeastWitnesses)
-	w.crowded = witnesses > 0 && f.wanted*plan.Kbps(witnesses)/plan.Kbps(f.waiting) >= max(w.carried, 2*plan.RateOf(w.recent, measureTime/2))
+	recent := plan.RateOf(w.recent, measureTime/2)
+	w.crowded = witnesses > 0 && f.wanted*plan.Kbps(witnesses)/plan.Kbps(f.waiting) >= max(w.carried, 2*recent)
 	w.busy = held || w.crowded
 	switch {
 	case w.busy && now >= w.from+measureTime+4*w.Late():
-		w.measure(now, witnesses > 0 || w.overloaded)
+		w.measure(now, witnesses > 0 && 2*f.wanted >= 3*recent || w.overloaded)
 	case now > w.measuredAt+plan.SegmentTime+plan.Slot: // not even a key frame has kept it busy, so it has room to spare
 		w.carried, w.announced = w.pace, w.pace
 	}
 }
 
+// measure ends a measurement. witnessed says that the link is visibly held up. Without that, it may be only its own bound on the
+// bytes in flight that it has measured, and believing that would lower the bound again and again.
 func (w *Wire) measure(now time.Duration, witnessed bool) {
 	least := max(1, w.pace/50)
 	kbps := min(max(plan.RateOf(w.delivered, now-w.from), least), w.pace)
@@ -145,7 +148,7 @@ func (w *Wire) measure(now time.Duration, witnessed bool) {
 	switch {
 	case kbps > w.pace*keepUpPercent/100:
 		w.carried = w.pace
-	case w.slow() && alike(kbps, w.carried):
+	case w.slow() && alike(kbps, w.carried) && (witnessed || kbps > w.carried):
 		w.carried = (3*w.carried + kbps) / 4
 	case kbps > w.carried: // the bound on the bytes in flight may hide most of the rise
 		w.carried = min(kbps*3/2, w.pace)
