@@ -31,8 +31,5 @@ func (c *simCmd) Run() error {
 	if err = sim.Run(s, c.Seed, records); err != nil && !errors.Is(err, sim.ErrBroken) {
 		return err
 	}
-	if os.Getenv("K_nojudge") != "" {
-		return err
-	}
 	return errors.Join(drill.Conclude(c.Out, os.Stdout), err)
 }

@@ -135,7 +135,6 @@ func (f *fan) work() {
 		var frame []byte
 		for _, m := range send.Messages {
 			frame = proto.Append(frame, m)
-			f.trace("to", send.Link, m)
 		}
 		if conn := f.route(send.Link).conn; conn != nil {
 			conn.socket.Write(frame, len(frame)+phoneFrameBytes)
@@ -144,7 +143,6 @@ func (f *fan) work() {
 	}
 	for _, part := range work.Parts {
 		f.promises.played(f, part)
-		f.trace("plays", 0, part)
 		f.played = append(f.played, part)
 		if part.Index == 0 {
 			f.writePlayed(1)
@@ -250,7 +248,6 @@ func (c *phoneConn) read(frame any) {
 		}
 	case []proto.Message:
 		for _, m := range frame {
-			f.trace("from", link, m)
 			if _, video := m.(*proto.Piece); !video { // encoding rounds its times
 				m = decode(proto.Append(nil, m))[0]
 			}

@@ -1,12 +1,8 @@
 package sim
 
 import (
-	"slices"
-	"time"
-
-	"github.com/kestrel-fabric/kestrel/internal/core/knob"
-	"github.com/kestrel-fabric/kestrel/internal/core/next/link/meter"
 	"github.com/kestrel-fabric/kestrel/internal/core/next/link"
+	"github.com/kestrel-fabric/kestrel/internal/core/next/link/meter"
 	"github.com/kestrel-fabric/kestrel/internal/core/next/relay"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
@@ -15,6 +11,8 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 	"github.com/kestrel-fabric/kestrel/lab/sim/network"
 	"github.com/kestrel-fabric/kestrel/lab/sim/vtime"
+	"slices"
+	"time"
 )
 
 // linkNode does for a link's cores what package link does.
@@ -51,7 +49,7 @@ func newLink(w *world, id plan.LinkID) *linkNode {
 }
 
 func (l *linkNode) settings() link.Settings {
-	return link.Settings{Kbps: l.told, BookPercent: int(knob.F("book", 100)), LiveDelay: l.scenario.LiveDelay()}
+	return link.Settings{Kbps: l.told, BookPercent: venue.Default().BookPercent, LiveDelay: l.scenario.LiveDelay()}
 }
 
 func (l *linkNode) begin() {
@@ -212,9 +210,7 @@ func decode(frame []byte) (messages []proto.Message) {
 
 func (l *linkNode) sendBatch() {
 	now := l.clock()
-	batch := l.core.Batch(now)
-	l.traceBatch(batch)
-	frame, roster := proto.Append(nil, batch), l.core.Roster()
+	frame, roster := proto.Append(nil, l.core.Batch(now)), l.core.Roster()
 	for _, line := range l.lines {
 		if line != nil {
 			line.sendBatch(frame, roster)

@@ -68,7 +68,6 @@ var ErrBroken = errors.New("the simulation saw a breach")
 func Run(s *scenario.Scenario, seed uint64, records string) error {
 	w := newWorld(s, seed, storm{}, records)
 	w.play()
-	w.traceWrites()
 	for _, finish := range w.finishes {
 		w.failure = errors.Join(w.failure, finish())
 	}
@@ -107,8 +106,6 @@ func (w *world) play() {
 	for second := 0.0; second < s.DurationS; second++ {
 		w.at(second, w.countWires)
 	}
-	w.at(20, w.traceMeter)
-	w.at(60, w.traceMeter)
 	for i, e := range s.Events {
 		if e.IsFault() {
 			w.at(e.AtS+actS, func() { w.strike(i) })

@@ -127,7 +127,7 @@ func CeilingAt(rung plan.Rung) Ceiling { return 100 * Ceiling(rung) }
 type Feed struct {
 	Take media.Take
 	Kind media.Kind
-	// Start is the seq from which the link counts the wishes of this viewing's tap.
+	// Start is the seq from which the link counts the wishes of this viewing's tap, and 0 if it heard none.
 	Start int
 	// End is the position after the newest part. A live feed's camera had filmed up to there at EndAt.
 	End   media.Position

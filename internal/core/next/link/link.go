@@ -94,7 +94,6 @@ type Link struct {
 	// These are as of the last review.
 	slack   time.Duration
 	ceiling proto.Ceiling
-	lacking float64
 	weighed float64
 	weighAt time.Duration
 	// An operator drains a link for a while. Stopping drains it for good.

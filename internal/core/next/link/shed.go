@@ -1,12 +1,10 @@
 package link
 
 import (
-	"time"
-
-	"github.com/kestrel-fabric/kestrel/internal/core/knob"
 	"github.com/kestrel-fabric/kestrel/internal/core/next/link/meter"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"time"
 )
 
 // Deadline order cannot make bytes. When pictures run heavy, or a goal has emptied the buffers, somebody must take less than
@@ -14,14 +12,13 @@ import (
 // rungs give way first, which is the plan's own fairness. The ceiling never goes more than one rung under the link's fair
 // rung, which is promise 5.
 
-var usualWeight = knob.F("usualWeight", 1.15)
-var wantShare = knob.F("wantShare", 0.55)
-var slackGain = knob.F("slackGain", 0.33)
-var roomGain = knob.F("roomGain", 1.03)
-var fade = knob.D("fade", 20000)
-var idleFade = knob.D("idleFade", 500)
-var memCap = knob.F("memCap", 0.1)
-var fairMargin = knob.F("fairMargin", 1.05)
+const (
+	// usualWeight is how far over nominal segments may run before the link makes room for them. Buffers absorb that much, and
+	// a ceiling that followed every segment would change rungs all the time.
+	usualWeight = 1.15
+	// tolerance is how far the link's own reckoning of its capacity may be under the truth.
+	tolerance = 1.04
+)
 
 // demand is what the plan in force asks of a link.
 type demand struct {
@@ -58,26 +55,23 @@ func (d *demand) ceiling(room, payload plan.Kbps) proto.Ceiling {
 		if d.capped[rung] <= room {
 			return proto.CeilingAt(rung) + proto.CeilingAt(1)*proto.Ceiling(room-d.capped[rung])/proto.Ceiling(d.capped[rung+1]-d.capped[rung])
 		}
-		if float64(d.raised[rung+1]) <= fairMargin*float64(payload) {
+		if float64(d.raised[rung+1]) <= tolerance*float64(payload) {
 			return proto.CeilingAt(rung)
 		}
 	}
 	return 0
 }
 
-// shed works out the link's slack and its ceiling.
+// shed works out the link's slack and its ceiling. Once its viewers have less than half of the venue's live delay in hand, it
+// keeps capacity back to refill their buffers: the more the less they have, up to two fifths.
 func (l *Link) shed(now time.Duration) {
 	l.slack = l.queue.slack(now, max(l.liars(), meter.LeastWitnesses))
-	lacking := max(0, 1-float64(max(l.slack, 0))/(wantShare*float64(l.settings.LiveDelay)))
-	if l.slack == proto.MostBuffer {
-		l.lacking -= l.lacking * float64(reviewEvery) / float64(idleFade)
-	}
-	l.lacking = max(lacking, min(memCap, l.lacking)-l.lacking*float64(reviewEvery)/float64(fade))
-	room := float64(l.wire.Bookable(l.settings.BookPercent)) * (1 - slackGain*l.lacking)
+	lacking := 1 - min(max(2*l.slack.Seconds()/l.settings.LiveDelay.Seconds(), 0), 1)
+	room := float64(l.wire.Bookable(l.settings.BookPercent)) * (1 - lacking*2/5)
 	if weight := l.weight(now); weight > usualWeight {
 		room /= weight
 	}
-	l.ceiling = l.demand.ceiling(plan.Kbps(room*roomGain), l.wire.Kbps().Payload())
+	l.ceiling = l.demand.ceiling(plan.Kbps(room*tolerance), l.wire.Kbps().Payload())
 }
 
 // weight is the mean weight of the segments that the link's viewers will wish for next, each by its share.

@@ -46,7 +46,6 @@ func (p *Path) tell(now time.Duration) {
 	}
 	if ws.take != 0 {
 		s.Lacks, s.Feed = !l.Store.Knows(ws.id()), l.Store.Feed(ws.feed)
-		s.Feed.Start = s.Feed.StartAt(now, l.settings.LiveDelay+ws.behind)
 		if s.Feed.Take == ws.tapped.Take {
 			s.Feed.Start = ws.tapped.Start
 		}

@@ -220,7 +220,7 @@ func (p *Phone) Advance(now time.Duration) Work {
 			p.chooseAgain(now)
 		}
 		// Without a grant the choice waits for as long as the buffer allows, since one is most likely on its way.
-		if v.wantsAnother(c) && (p.paths.granted(now).Plan.Epoch != 0 || c.reached(now+v.inHand(now)-p.aim.at(now)/2)) {
+		if v.wantsAnother(c) && (p.paths.granted(now).Plan.Epoch != 0 || c.reached(v.plays(now, v.start(len(v.segments)))-p.aim.at(now)/2)) {
 			v.set(len(v.segments), p.chooser.choose(now, &p.paths, v, p.aim.at(now)))
 		}
 		p.dealer.deal(now, v, &p.paths)

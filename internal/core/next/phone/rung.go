@@ -2,7 +2,6 @@ package phone
 
 import (
 	"cmp"
-	"github.com/kestrel-fabric/kestrel/internal/core/knob"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
@@ -20,8 +19,6 @@ const (
 	// goes no more than one rung under its base.
 	settleTime = 4 * plan.SegmentTime
 )
-
-var jam = time.Duration(knob.F("jam", 8))
 
 // Choice is a segment's rung, and how the phone came by it.
 type Choice struct {
@@ -62,7 +59,7 @@ func (c *chooser) choose(now time.Duration, ps *paths, v *viewing, aim time.Dura
 			rung--
 		}
 		rung = max(rung, min(g.Base, g.Rung)-1, 0)
-	case !slices.ContainsFunc(ps.all, func(a *path) bool { return a.grade != down && a.status.Slack > aim/jam }):
+	case !slices.ContainsFunc(ps.all, func(a *path) bool { return a.grade != down && a.status.Slack > aim/8 }): // every link is jammed
 		rung = 0
 	case inHand == 0:
 		for rung > 0 && ps.reach().Time(media.UsualBytes(ladder[rung], 0, media.AllSlices)) > startWithin {
@@ -76,7 +73,7 @@ func (c *chooser) choose(now time.Duration, ps *paths, v *viewing, aim time.Dura
 }
 
 // ceiling is the highest rung that the links have room for, each by its share of the grant. The share of a path that is down
-// falls on the others, and counts as two rungs less unless one has room to spare. Phones take turns at rounding up.
+// falls on the others, and counts as two rungs less unless one has room to spare. Phones take turns of some minutes at rounding up.
 func (c *chooser) ceiling(now time.Duration, ps *paths, g plan.Grant, bitrate plan.Kbps) plan.Rung {
 	var sum, shares proto.Ceiling
 	roomy := slices.ContainsFunc(ps.all, func(a *path) bool {
@@ -91,7 +88,7 @@ func (c *chooser) ceiling(now time.Duration, ps *paths, g plan.Grant, bitrate pl
 		}
 		sum, shares = sum+share*ceiling, shares+share
 	}
-	turn := (c.turn + proto.Ceiling(now/time.Second)) % proto.CeilingAt(1)
+	turn := (c.turn + proto.Ceiling(now/proto.MostBuffer)) % proto.CeilingAt(1)
 	return plan.Rung((sum/max(shares, 1) + turn) / proto.CeilingAt(1))
 }
 

@@ -60,8 +60,13 @@ func (v *viewing) identify(m *proto.Status) bool {
 	first := v.feed.Take == 0 && m.Viewing == v.number && m.Feed.Take != 0
 	if first {
 		v.feed, v.next = m.Feed, media.PositionOf(m.Feed.Start, 0)
-	} else if v.played == 0 && len(v.segments) == 1 && m.Viewing == v.number && m.Feed.Start == v.next.Seq()+1 {
-		v.set(1, v.segments[0].Choice) // this link heard the tap a moment later, and is sending the next segment for it
+	}
+	// A link that heard the tap a moment later is sending the next segment for it, so that was asked for with the tap.
+	if n := len(v.segments); m.Viewing == v.number && m.Feed.Start == v.next.Seq()+1 && (n == 1 || n > 1 && v.segments[1].Rung == v.segments[0].Rung) {
+		if n == 1 {
+			v.set(1, Choice{})
+		}
+		v.segments[1].Choice = v.segments[0].Choice
 	}
 	return first
 }
