@@ -31,7 +31,7 @@ import (
 // link hangs up, and returns the bytes of video that it got. The greeting goes with the dial.
 func (h *hall) grab(t *testing.T, link int, lasting time.Duration, greeting ...proto.Message) (bytes int) {
 	h.mu.Lock()
-	take, seq := h.fans[0].last.Take, h.fans[0].last.Seq
+	take, seq := h.fans[0].last.Ref.Take, h.fans[0].last.Ref.Seq
 	h.mu.Unlock()
 	dialer := websocket.Dialer{TLSClientConfig: h.phoneTLS(), Subprotocols: proto.Subprotocols(greeting...)}
 	ws, _, err := dialer.Dial("wss://"+h.venue.Links[link].Public+proto.PathURL, nil)

@@ -115,7 +115,11 @@ func (f *lapsing) shunsExpiredLink(t *testing.T) {
 	var err error
 	f.app, err = viewer.Open(viewer.Config{
 		Ticket: f.ticket(t), TLS: &tls.Config{RootCAs: f.Authority.PhoneRoots()}, ManifestKeys: f.Authority.ManifestKeys(), Paths: paths,
-		DialContext: f.DialLink, OnSegment: func(s *viewer.Segment) { f.appPlays.Add(1); s.Release() },
+		DialContext: f.DialLink, OnPart: func(p *viewer.Part) {
+			if p.Index == 0 {
+				f.appPlays.Add(1)
+			}
+		},
 	})
 	rig.Must(t, err)
 	f.app.Watch("camera2")

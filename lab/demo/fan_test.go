@@ -158,7 +158,7 @@ func (h *hall) crowd(t *testing.T, viewers int, pause time.Duration) (leave func
 	t.Cleanup(leave)
 	for range viewers {
 		v, err := viewer.Open(viewer.Config{
-			Ticket: h.ticket(t), ManifestKeys: h.Authority.ManifestKeys(), Paths: paths, OnSegment: (*viewer.Segment).Release,
+			Ticket: h.ticket(t), ManifestKeys: h.Authority.ManifestKeys(), Paths: paths, OnPart: func(*viewer.Part) {},
 		})
 		rig.Must(t, err)
 		v.Watch("camera1")

@@ -25,6 +25,14 @@ func seamOf(h hash.Hash) Seam {
 	return Seam(saved[len(savedMark):])
 }
 
+// Before is the SHA-256 of the segment's bytes before the part. If that is the previous part's Digest, then checking the two
+// has run one hash over both.
+func (h *Header) Before() Digest {
+	sum := sha256.New()
+	h.Start.resume(sum, h.Offset)
+	return Digest(sum.Sum(nil))
+}
+
 // resume puts a SHA-256 at the seam, which lies so many bytes into its segment.
 func (s Seam) resume(h hash.Hash, offset int) {
 	var saved [savedBytes]byte

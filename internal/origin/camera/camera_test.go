@@ -100,25 +100,35 @@ func (h hall) wantPlays(feed string, seqs int) {
 	}
 }
 
+// segment is as much of one as a phone has played.
+type segment struct {
+	media.Ref
+	Bytes []byte
+}
+
 // watch opens a phone on the feed, and returns a look at what it has played.
-func (h hall) watch() (played func() []*viewer.Segment) {
+func (h hall) watch() (played func() []segment) {
 	ticket, err := h.Authority.Ticket("1", time.Hour)
 	rig.Must(h.t, err)
 	var mu sync.Mutex
-	var segments []*viewer.Segment
+	var segments []segment
 	phone, err := viewer.Open(viewer.Config{
 		Ticket: ticket, TLS: &tls.Config{RootCAs: h.Authority.PhoneRoots()}, ManifestKeys: h.Authority.ManifestKeys(),
 		Paths: []viewer.Path{{Link: 1, Address: h.Venue.Links[1].Public}},
-		OnSegment: func(s *viewer.Segment) {
+		OnPart: func(p *viewer.Part) {
 			mu.Lock()
 			defer mu.Unlock()
-			segments = append(segments, s)
+			if p.Index == 0 {
+				segments = append(segments, segment{Ref: p.Ref})
+			}
+			last := &segments[len(segments)-1]
+			last.Bytes = p.AppendTo(last.Bytes)
 		},
 	})
 	rig.Must(h.t, err)
 	h.t.Cleanup(phone.Close)
 	phone.Watch(feed.Name)
-	return func() []*viewer.Segment {
+	return func() []segment {
 		mu.Lock()
 		defer mu.Unlock()
 		return slices.Clone(segments)
@@ -126,7 +136,7 @@ func (h hall) watch() (played func() []*viewer.Segment) {
 }
 
 // wantSeen waits until the phone has played on past the camera's return, and decodes what it got.
-func (h hall) wantSeen(played func() []*viewer.Segment) {
+func (h hall) wantSeen(played func() []segment) {
 	h.t.Helper()
 	last := h.waitFor(feed.Name, 4)[3].Seq
 	rig.Eventually(h.t, func() error {
