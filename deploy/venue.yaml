@@ -10,6 +10,10 @@ name: Kestrel Hall
 # The bitrates on offer, rising, 1 to 16 of them. Changing them takes a restart of every node.
 ladder_kbps: [800, 1400, 2400, 4000, 7000, 12000]
 
+# How far behind the camera screens aim to be, from 0.6 to 6 seconds. A phone can hold no more than this in hand, so a
+# lower setting costs picture quality, and a failed link shows for longer. A reload applies a change.
+live_delay_s: 2.5
+
 # Three survive the loss of one, and five the loss of two. Give each its own machine and disk.
 controllers:
   - name: c0

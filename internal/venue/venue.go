@@ -6,12 +6,14 @@ package venue
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"os"
 	"slices"
+	"time"
 
 	"go.yaml.in/yaml/v3"
 
@@ -29,6 +31,8 @@ type Venue struct {
 	Links       []Link       `yaml:"links"`
 	Feeds       []Feed       `yaml:"feeds,omitempty"`
 
+	// LiveDelaySeconds is how far behind the camera screens aim to be.
+	LiveDelaySeconds float64 `yaml:"live_delay_s,omitempty"`
 	// BookPercent is how much of each link's payload a plan may grant. The rest is for start-ups and rescues.
 	BookPercent int `yaml:"book_percent,omitempty"`
 	// CongestionControl is the kernel's name for the one that links use towards phones.
@@ -58,6 +62,7 @@ func Default() *Venue {
 		Name:              "Kestrel Hall",
 		Ladder:            plan.Ladder{800, 1400, 2400, 4000, 7000, 12000},
 		Etcd:              Etcd{Prefix: "/kestrel/"},
+		LiveDelaySeconds:  2.5,
 		BookPercent:       98,
 		CongestionControl: "bbr",
 		WindowSeconds:     30,
@@ -66,6 +71,11 @@ func Default() *Venue {
 		ReplaysMB:         12_000,
 		CacheMB:           80,
 	}
+}
+
+// LiveDelay is LiveDelaySeconds as a duration.
+func (v *Venue) LiveDelay() time.Duration {
+	return time.Duration(cmp.Or(v.LiveDelaySeconds, Default().LiveDelaySeconds) * float64(time.Second)).Round(time.Millisecond)
 }
 
 // Controller is one replica.

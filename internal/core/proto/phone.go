@@ -16,7 +16,7 @@ const (
 	PathURL = "/v1/path"
 	// MaxPhoneFrame and MaxLinkFrame are the longest frames that each side sends.
 	MaxPhoneFrame = 8 << 10
-	MaxLinkFrame  = 256 << 10
+	MaxLinkFrame  = 512 << 10
 )
 
 func init() {
