@@ -26,24 +26,21 @@ var (
 // socket is the connection under a path's TLS. It keeps one link from holding up the phone's other paths.
 type socket struct {
 	net.Conn
-	tcp      *rawsock.Conn // Conn itself, or what lies under it; nil if that cannot be found
-	unframed int           // bytes read since the last whole frame; only the path's reader uses it
+	tcp      rawsock.Socket // Conn itself, or what lies under it; nil if that cannot be found
+	unframed int            // bytes read since the last whole frame; only the path's reader uses it
 }
 
 func newSocket(dialled net.Conn) (s *socket, err error) {
 	s = &socket{Conn: dialled}
 	for under := dialled; ; {
-		switch c := under.(type) {
-		case *net.TCPConn:
-			if s.tcp, err = rawsock.Wrap(c); under == dialled {
-				s.Conn = s.tcp
-			}
-			return s, err
-		case interface{ NetConn() net.Conn }:
-			under = c.NetConn()
-		default:
-			return s, nil
+		if s.tcp, err = rawsock.SocketOf(under); s.tcp != nil && under == dialled {
+			s.Conn = s.tcp
 		}
+		layer, layered := under.(interface{ NetConn() net.Conn })
+		if s.tcp != nil || !layered {
+			return s, err
+		}
+		under = layer.NetConn()
 	}
 }
 

@@ -63,7 +63,8 @@ type Config struct {
 	Paths []Path
 	// DialContext, if set, makes the connections in place of Path.DialContext, as in an http.Transport: for an app that
 	// keeps its sockets out of a VPN, say, or goes through a proxy. A *net.TCPConn costs the least. Anything else should
-	// have a NetConn method, as tls.Conn has, that leads to one.
+	// have a NetConn method, as tls.Conn has, that leads to one. Or it may answer for itself, with the methods
+	// Offer([]byte) (int, error), which writes what there is room for without waiting, and Unread() bool.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	// OnSegment gets each segment when it is whole and checked, in order. It must not block, or call the Viewer.
 	OnSegment func(*Segment)

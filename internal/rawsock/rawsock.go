@@ -20,3 +20,21 @@ func Wrap(conn *net.TCPConn) (*Conn, error) {
 	raw, err := conn.SyscallConn()
 	return &Conn{conn, raw}, err
 }
+
+// Socket is a connection that can be written to without waiting, and asked whether it has bytes waiting. A Conn is one.
+type Socket interface {
+	net.Conn
+	// Offer writes as much as there is room for now.
+	Offer(b []byte) (written int, err error)
+	// Unread tells whether bytes have arrived that have not been read.
+	Unread() bool
+}
+
+// SocketOf returns a TCP connection wrapped, a Socket as it is, and nil for any other.
+func SocketOf(conn net.Conn) (Socket, error) {
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		return Wrap(tcp)
+	}
+	socket, _ := conn.(Socket)
+	return socket, nil
+}

@@ -45,7 +45,7 @@ func New(config *viewer.Config, hookOf func(viewer.LinkID) Hook) *Tap {
 		}
 		c, ok := under.(*conn)
 		if !ok {
-			if c, err = open(under.(*net.TCPConn), address, secure); err != nil {
+			if c, err = open(under, address, secure); err != nil {
 				return nil, err
 			}
 		}
@@ -76,8 +76,8 @@ type conn struct {
 	ready          []byte // has been through the hooks, and waits for the viewer
 }
 
-func open(tcp *net.TCPConn, address string, secure *tls.Config) (*conn, error) {
-	raw, err := rawsock.Wrap(tcp)
+func open(tcp net.Conn, address string, secure *tls.Config) (*conn, error) {
+	raw, err := rawsock.SocketOf(tcp)
 	secure = secure.Clone()
 	secure.ServerName, _, _ = net.SplitHostPort(address)
 	return &conn{Conn: tls.Client(impatient{raw}, secure)}, err
@@ -110,9 +110,7 @@ func (c *conn) show(frame []byte) {
 }
 
 // impatient fails a write that would wait, as the viewer does on a socket of its own.
-type impatient struct{ *rawsock.Conn }
-
-func (c impatient) NetConn() net.Conn { return c.Conn.Conn }
+type impatient struct{ rawsock.Socket }
 
 func (c impatient) Write(b []byte) (int, error) {
 	n, err := c.Offer(b)
