@@ -1,0 +1,318 @@
+package receiver
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+// Path is what a connection runs over.
+type Path struct {
+	// Ceiling gives the path's rate now, headers included, which must be above 0.
+	Ceiling func() plan.Kbps
+	// Lossy says that packets may be lost. To allow for that costs one more system call for each read.
+	Lossy bool
+}
+
+const (
+	headerBytes = 66 // Ethernet, IP and TCP
+	// A read has room for the longest train.
+	readBytes = 64 << 10
+	// Beyond mostBuffered the bytes stay in the kernel, so that TCP stops a link whose phone is not reading.
+	mostBuffered = 1 << 20
+)
+
+// Conn is a net.Conn that its Receiver reads. A write never waits, and fails if the kernel has no room for it.
+type Conn struct {
+	receiver      *Receiver
+	path          Path
+	local, remote net.Addr
+	packetBytes   int // of payload
+
+	fd int // -1 once it is closed
+	// The program has read buffer up to read, and may read it up to released. It is nil while it would be empty.
+	buffer         []byte
+	read, released int
+	readable       sync.Cond
+	err            error // follows the last byte
+	place          int   // in the receiver's waitlist, from 1; 0 if it is not there
+	began, isTLS   bool  // the first byte has come, and was that of a TLS handshake
+	clock          clock
+	repairs        repairs
+	deadline       time.Time
+	alarm          *time.Timer // for the deadline
+}
+
+// Adopt takes over a connection on which nothing has been read. It closes tcp, whose socket would still wake Go's poller.
+func (r *Receiver) Adopt(tcp *net.TCPConn, path Path) (*Conn, error) {
+	defer tcp.Close()
+	c := &Conn{receiver: r, path: path, local: tcp.LocalAddr(), remote: tcp.RemoteAddr(), fd: -1}
+	c.readable.L = &r.mu
+	raw, err := tcp.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	var refused error
+	if err := raw.Control(func(fd uintptr) { c.fd, refused = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) }); err != nil || refused != nil {
+		return nil, fmt.Errorf("adopt a socket: %w", errors.Join(err, refused))
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	info, err := unix.GetsockoptTCPInfo(c.fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	err = errors.Join(err,
+		unix.SetsockoptInt(c.fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1),
+		unix.EpollCtl(r.epoll, unix.EPOLL_CTL_ADD, c.fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(c.fd)}),
+	)
+	if err != nil {
+		c.unwatch()
+		return nil, errors.Join(fmt.Errorf("adopt a socket: %w", err), unix.Close(c.fd))
+	}
+	c.packetBytes, r.conns[int32(c.fd)] = int(info.Advmss), c
+	return c, nil
+}
+
+func (c *Conn) unwatch() { _ = unix.EpollCtl(c.receiver.epoll, unix.EPOLL_CTL_DEL, c.fd, nil) }
+
+func (c *Conn) bytesPerSecond() float64 {
+	return float64(c.path.Ceiling()) * 125 * float64(c.packetBytes) / float64(c.packetBytes+headerBytes)
+}
+
+// pull takes in what the kernel has, and puts it on the clock.
+func (c *Conn) pull() {
+	waited := 0
+	if c.path.Lossy {
+		waited = c.waited()
+	}
+	for more := true; more && c.err == nil && len(c.buffer)-c.read < mostBuffered; {
+		room := c.room()
+		n, arrived, err := receive(c.fd, room)
+		if err != nil {
+			c.err = err
+			c.unwatch()
+		}
+		c.buffer, more = c.buffer[:len(c.buffer)+n], n == len(room)
+		if !c.began && n > 0 {
+			c.began, c.isTLS = true, room[0] == tlsHandshake
+		}
+		free := min(waited, n)
+		if free > 0 { // the kernel's date is not that of the repair
+			arrived = time.Now()
+		}
+		if waited -= free; n > 0 {
+			c.clock.add(arrived, n-free, c.bytesPerSecond())
+		}
+	}
+	c.release(time.Now())
+}
+
+func (c *Conn) waited() int {
+	var info unix.TCPInfo
+	size := uint32(unix.SizeofTCPInfo)
+	_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(c.fd), unix.IPPROTO_TCP, unix.TCP_INFO,
+		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	if errno != 0 {
+		return 0
+	}
+	return c.repairs.waited(info.Bytes_received, info.Data_segs_in-info.Rcv_ooopack, c.packetBytes)
+}
+
+// room is where the next bytes go.
+func (c *Conn) room() []byte {
+	if spare := &c.receiver.spare; c.buffer == nil && len(*spare) > 0 {
+		c.buffer, *spare = (*spare)[len(*spare)-1], (*spare)[:len(*spare)-1]
+	}
+	if c.buffer == nil {
+		c.buffer = make([]byte, 0, 2*readBytes)
+	}
+	if cap(c.buffer)-len(c.buffer) < readBytes {
+		c.buffer = slices.Grow(c.buffer[:copy(c.buffer, c.buffer[c.read:])], readBytes)
+		c.read, c.released = 0, c.released-c.read
+	}
+	return c.buffer[len(c.buffer):cap(c.buffer)]
+}
+
+// receive reads a socket without waiting, and tells when the last of the bytes arrived.
+func receive(fd int, into []byte) (n int, arrived time.Time, err error) {
+	var control struct {
+		unix.Cmsghdr
+		at unix.Timespec
+	}
+	vector := unix.Iovec{Base: &into[0]}
+	vector.SetLen(len(into))
+	message := unix.Msghdr{Iov: &vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&control))}
+	message.SetControllen(int(unsafe.Sizeof(control)))
+	got, _, errno := unix.RawSyscall(unix.SYS_RECVMSG, uintptr(fd), uintptr(unsafe.Pointer(&message)), 0)
+	switch arrived = time.Now(); {
+	case errno == unix.EAGAIN || errno == unix.EINTR:
+		return 0, arrived, nil
+	case errno != 0:
+		return 0, arrived, os.NewSyscallError("recvmsg", errno)
+	case got == 0:
+		return 0, arrived, io.EOF
+	case control.Type == unix.SCM_TIMESTAMPNS:
+		arrived = arrived.Add(-time.Duration(max(0, arrived.UnixNano()-control.at.Nano())))
+	}
+	return int(got), arrived, nil
+}
+
+// release lets the program have what the clock has passed, and notes when there will be more.
+func (c *Conn) release(now time.Time) {
+	rate, before := c.bytesPerSecond(), c.released
+	passed := len(c.buffer) - c.clock.hidden(now, rate)
+	for c.nextStop() <= passed {
+		if c.byRecords() {
+			c.released = c.nextStop()
+		} else {
+			c.released = passed
+		}
+	}
+	if next := c.nextStop(); next <= len(c.buffer) {
+		c.receiver.holding.set(c, now.Add(time.Duration(float64(next-passed)/rate*float64(time.Second))))
+	} else {
+		c.receiver.holding.remove(c)
+	}
+	if c.released > before || c.err != nil {
+		c.readable.Broadcast()
+	}
+}
+
+const tlsHandshake, tlsHeaderBytes = 22, 5
+
+// byRecords tells whether only whole TLS records are released. A reader can do nothing with a part of one, and would be
+// woken for nothing.
+func (c *Conn) byRecords() bool { return c.isTLS && c.err == nil }
+
+// nextStop is the least that released can grow to. It may lie beyond what has come.
+func (c *Conn) nextStop() int {
+	switch rest := c.buffer[c.released:]; {
+	case !c.byRecords():
+		return c.released + 1
+	case len(rest) < tlsHeaderBytes:
+		return c.released + tlsHeaderBytes
+	default:
+		return c.released + tlsHeaderBytes + int(binary.BigEndian.Uint16(rest[3:]))
+	}
+}
+
+func (c *Conn) Read(b []byte) (int, error) {
+	r := c.receiver
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for {
+		switch {
+		case c.fd < 0:
+			return 0, net.ErrClosed
+		case !c.deadline.IsZero() && time.Until(c.deadline) <= 0:
+			return 0, os.ErrDeadlineExceeded
+		case c.read < c.released:
+			n := copy(b, c.buffer[c.read:c.released])
+			if c.read += n; c.read == len(c.buffer) {
+				c.dropBuffer()
+			}
+			return n, nil
+		case c.err != nil && c.read == len(c.buffer):
+			return 0, c.err
+		}
+		c.readable.Wait()
+	}
+}
+
+func (c *Conn) dropBuffer() {
+	if c.buffer != nil {
+		c.receiver.spare = append(c.receiver.spare, c.buffer[:0])
+	}
+	c.buffer, c.read, c.released = nil, 0, 0
+}
+
+// Unread tells whether there are bytes that the program would have read by now, had it had the processor.
+func (c *Conn) Unread() bool {
+	r := c.receiver
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if c.fd >= 0 && time.Since(r.tickedAt) > 2*Tick {
+		c.pull()
+	}
+	return c.read < c.released
+}
+
+// Offer writes as much as the kernel has room for now.
+func (c *Conn) Offer(b []byte) (int, error) {
+	c.receiver.mu.Lock()
+	defer c.receiver.mu.Unlock()
+	if c.fd < 0 {
+		return 0, net.ErrClosed
+	}
+	n, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(c.fd), uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)), unix.MSG_NOSIGNAL, 0, 0)
+	switch errno {
+	case 0:
+		return int(n), nil
+	case unix.EAGAIN:
+		return 0, nil
+	}
+	return 0, os.NewSyscallError("sendto", errno)
+}
+
+func (c *Conn) Write(b []byte) (int, error) {
+	n, err := c.Offer(b)
+	if err == nil && n < len(b) {
+		err = io.ErrShortWrite
+	}
+	return n, err
+}
+
+// Close implements net.Conn.
+func (c *Conn) Close() error {
+	c.receiver.mu.Lock()
+	defer c.receiver.mu.Unlock()
+	if c.fd < 0 {
+		return net.ErrClosed
+	}
+	c.unwatch()
+	c.receiver.holding.remove(c)
+	delete(c.receiver.conns, int32(c.fd))
+	err := unix.Close(c.fd)
+	c.fd = -1
+	c.dropBuffer()
+	c.readable.Broadcast()
+	return err
+}
+
+// SetReadDeadline implements net.Conn.
+func (c *Conn) SetReadDeadline(t time.Time) error {
+	c.receiver.mu.Lock()
+	defer c.receiver.mu.Unlock()
+	if c.alarm != nil {
+		c.alarm.Stop()
+	}
+	if c.deadline = t; !t.IsZero() {
+		c.alarm = time.AfterFunc(time.Until(t), func() {
+			c.receiver.mu.Lock()
+			defer c.receiver.mu.Unlock()
+			c.readable.Broadcast()
+		})
+	}
+	return nil
+}
+
+// SetWriteDeadline does nothing, since no write waits.
+func (c *Conn) SetWriteDeadline(time.Time) error { return nil }
+
+// SetDeadline implements net.Conn.
+func (c *Conn) SetDeadline(t time.Time) error { return c.SetReadDeadline(t) }
+
+// LocalAddr implements net.Conn.
+func (c *Conn) LocalAddr() net.Addr { return c.local }
+
+// RemoteAddr implements net.Conn.
+func (c *Conn) RemoteAddr() net.Addr { return c.remote }
