@@ -42,10 +42,9 @@ seeds: build deps ## Drill EVENING, a small hall amid random faults, from the fi
 promises: build ## Tape phones amid faults, and hold the tapes against the promises; RUNS=full takes about 25 cores
 	tools/promises bin/kestrel-lab runs/promises $(RUNS)
 
-bench: build ## Play match night at full size, which needs about 32 cores, and print the main number last
-	@mkdir -p runs
-	bin/kestrel-lab scenario match-night --out runs/match-night.json.gz
-	bin/kestrel-lab drill runs/match-night.json.gz --out runs/match-night
+bench: build ## Play match night in the largest hall that this machine keeps up with, or with SEATS=N; BASELINE=1 plays nginx
+	@$(if $(BASELINE),tools/install nginx)
+	bin/kestrel-lab bench --out runs/match-night$(if $(BASELINE),-baseline --baseline) $(if $(SEATS),--seats $(SEATS))
 
 hostile: build ## Play a full house twice, once with 5% of its phones hostile, and compare the honest fans
 	@mkdir -p runs

@@ -3,9 +3,12 @@ package main
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 
+	"github.com/kestrel-fabric/kestrel/lab/drill"
 	"github.com/kestrel-fabric/kestrel/lab/judge"
+	"github.com/kestrel-fabric/kestrel/lab/scenario"
 )
 
 func init() {
@@ -47,9 +50,21 @@ func (c *checkCmd) Run() error {
 		err = json.NewEncoder(os.Stdout).Encode(verdict)
 	} else {
 		verdict.Print(os.Stdout)
+		err = printOverload(c.Dir, run.Scenario)
 	}
 	if !verdict.Held() {
 		return errors.New("a promise or a rule was broken")
 	}
 	return err
+}
+
+func printOverload(dir string, s *scenario.Scenario) error {
+	account, err := drill.ReadAccount(dir)
+	if err != nil {
+		return err
+	}
+	if overload := account.Overload(s); overload != nil {
+		fmt.Println(overload)
+	}
+	return nil
 }

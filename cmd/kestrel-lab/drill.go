@@ -32,7 +32,7 @@ type drillCmd struct {
 	LinkCores   int      `placeholder:"N" help:"Squeeze all links onto so many cores."`
 	Set         []string `sep:"none" placeholder:"KEY=VALUE" help:"Change a key of the venue file. May be repeated."`
 	Witness     int      `placeholder:"N" help:"Tape the phones that reach every Nth link, for kestrel-lab witness."`
-	CrowdSize   int      `default:"250" help:"The most viewers in one process."`
+	CrowdSize   int      `default:"500" help:"The most viewers in one process."`
 	Profile     bool     `help:"Write profiles of the controllers, the origins, a link and a crowd process to DIR/profiles."`
 	ProfileFrom float64  `default:"25" placeholder:"SECONDS" help:"When the profiles' 20 s begin."`
 	RestartFrom float64  `placeholder:"SECONDS" help:"From then on, restart every node in turn, as an upgrade does."`
@@ -66,15 +66,11 @@ func (c *drillCmd) Run(ctx context.Context) error {
 			Hosts: c.Hosts, Place: c.Place, Crowd: c.CrowdHosts, Start: c.Start, Authority: c.Authority, NetworkDelays: c.NetworkDelays,
 		}
 	}
-	switch allowed := emulate.Allowed(); {
-	case !allowed && c.Hosts != nil:
+	if c.Hosts != nil && !emulate.Allowed() {
 		return errors.New("a drill on many machines shapes their own interfaces, and needs root")
-	case !allowed:
-		code, err := emulate.Rerun(ctx)
-		if err != nil {
-			return err
-		}
-		os.Exit(code)
+	}
+	if err := becomeAllowed(ctx); err != nil {
+		return err
 	}
 	var err error
 	if setup.Scenario, err = scenario.Load(c.Scenario); err != nil {
@@ -84,6 +80,18 @@ func (c *drillCmd) Run(ctx context.Context) error {
 		return err
 	}
 	return drill.Conclude(c.Out, os.Stdout)
+}
+
+// becomeAllowed returns at once if this process may make namespaces. Otherwise it runs the command again where it may, and exits.
+func becomeAllowed(ctx context.Context) error {
+	if emulate.Allowed() {
+		return nil
+	}
+	code, err := emulate.Rerun(ctx)
+	if err == nil {
+		os.Exit(code)
+	}
+	return err
 }
 
 // runner is a drill's process's line to its runner.

@@ -22,6 +22,11 @@ type Machine struct {
 	BusyCores float64 `json:"busy_cores"`
 	// LateMs is the longest that a tap or a timer of the crowd was held up.
 	LateMs float64 `json:"late_ms"`
+	// StalledShare is the share of the time for which a phone's sockets went unread, because its process did not run.
+	StalledShare float64 `json:"stalled_share"`
+	// DelayedPackets were held for their round trip by the runner, and LatePackets of those too long, or lost for want of room.
+	DelayedPackets int64 `json:"delayed_packets"`
+	LatePackets    int64 `json:"late_packets"`
 	// In a drill on many machines: its place in the list, and the running count of what it has sent to the others.
 	Place     int   `json:"place,omitempty"`
 	SentBytes int64 `json:"sent_bytes,omitempty"`

@@ -111,14 +111,12 @@ func (a *actor) start() error {
 	if cmd.Stderr = log; cmd.Stdout == nil {
 		cmd.Stdout = log
 	}
-	cores := a.hall.site.cores
+	var cores emulate.Cores
 	if a.hall.LinkCores > 0 {
-		links, others := cores.Split(a.hall.LinkCores)
+		links, others := emulate.SplitCores(a.hall.LinkCores)
 		if cores = others; a.role == string(trust.Link) {
 			cores = links
 		}
-	} else if a.role == string(trust.Controller) {
-		cores = emulate.Cores{}
 	}
 	if a.process, err = a.space.Start(cmd, cores); err != nil {
 		return fmt.Errorf("start %s: %w", a.name, err)

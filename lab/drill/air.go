@@ -53,13 +53,17 @@ func (h *Hall) noteCongestionControl() string {
 
 // noteDelays says how far the emulation's own timing was off, which no judge can see.
 func (h *Hall) noteDelays() {
-	if h.site.network == nil {
-		return
-	}
-	stats := h.site.network.DelayStats()
+	stats := h.delayStats()
 	h.fail(stats.Err)
 	if stats.Packets > 0 {
 		h.note(fmt.Sprintf("of %d packets delayed by NFQUEUE, %.3f%% were held over %v too long, and %d more were lost for want of room",
 			stats.Packets, 100*float64(stats.Late)/float64(stats.Packets), emulate.LateAfter, stats.Overflowed))
 	}
+}
+
+func (h *Hall) delayStats() emulate.DelayStats {
+	if h.site.network == nil {
+		return emulate.DelayStats{}
+	}
+	return h.site.network.DelayStats()
 }

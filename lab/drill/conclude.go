@@ -10,7 +10,8 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/report"
 )
 
-// Conclude judges the drill in a folder. It prints the verdict and the costs, and fails if anything was broken.
+// Conclude judges the drill in a folder. It prints the verdict and the costs, and fails if anything was broken. If a machine
+// could not keep up, the last line says so.
 func Conclude(dir string, w io.Writer) error {
 	run, err := judge.Load(dir)
 	if err != nil {
@@ -27,12 +28,18 @@ func Conclude(dir string, w io.Writer) error {
 		return err
 	}
 	fmt.Fprintf(w, "The report is %s\n\n", filepath.Join(dir, "report.html"))
-	verdict.Print(w) // last, since it ends with the main number
+	verdict.Print(w) // which ends with the main number
 	switch {
 	case account.Spoiled():
-		return errors.New("the drill failed")
+		err = errors.New("the drill failed")
 	case !verdict.Held():
-		return errors.New("a promise or a rule was broken")
+		err = errors.New("a promise or a rule was broken")
 	}
-	return nil
+	if overload := account.Overload(run.Scenario); overload != nil {
+		fmt.Fprintln(w, overload)
+		if err != nil { // which is printed later still
+			err = fmt.Errorf("%w. %v", err, overload)
+		}
+	}
+	return err
 }

@@ -17,7 +17,7 @@ import (
 // Account is what the runners of a drill wrote down beside the run itself: its costs, and how far it counts.
 type Account struct {
 	usage    []record.Usage
-	machines []record.Machine
+	machines load
 	notes    []record.Note
 }
 
@@ -27,7 +27,7 @@ func ReadAccount(dir string) (*Account, error) {
 	runners := courier.NewTail(filepath.Join(dir, RecordsFolder, "runner*.jsonl"))
 	return a, runners.Next(func(name string, _ int64, lines []byte) error {
 		for line := range bytes.Lines(lines) {
-			if !collect(line, &a.usage) || !collect(line, &a.machines) || !collect(line, &a.notes) {
+			if !collect(line, &a.usage) || !collect(line, (*[]record.Machine)(&a.machines)) || !collect(line, &a.notes) {
 				return fmt.Errorf("%s: cannot read %s", name, line)
 			}
 		}
@@ -51,7 +51,7 @@ func (a *Account) Spoiled() bool {
 	return slices.ContainsFunc(a.notes, func(n record.Note) bool { return n.Spoils })
 }
 
-// Print writes the costs, the notes and any warning.
+// Print writes the costs and the notes.
 func (a *Account) Print(w io.Writer) {
 	if len(a.usage)+len(a.machines)+len(a.notes) == 0 { // as after a simulation
 		return
@@ -109,26 +109,12 @@ func meanAndPeak(values []float64) (mean, peak float64) {
 	return mean, peak
 }
 
-// A second is spoiled if a machine was this full, or a tap this late. A run with more than a few does not count.
-const (
-	fullShare, lateMs = 0.95, 100
-	fewSeconds        = 2
-)
-
 func (a *Account) printLoad(w io.Writer) {
 	var shares, lates []float64
-	spoiled := map[int64]bool{}
 	for _, m := range a.machines {
-		share := m.BusyCores / float64(m.Cores)
-		shares, lates = append(shares, 100*share), append(lates, m.LateMs)
-		if share > fullShare || m.LateMs > lateMs {
-			spoiled[int64(m.T)] = true
-		}
+		shares, lates = append(shares, 100*m.BusyCores/float64(m.Cores)), append(lates, m.LateMs)
 	}
 	mean, peak := meanAndPeak(shares)
 	_, latest := meanAndPeak(lates)
 	fmt.Fprintf(w, "The cores were %.0f%% busy, %.0f%% at the peak. The crowd was held up for at most %.0f ms.\n", mean, peak, latest)
-	if len(spoiled) > fewSeconds {
-		fmt.Fprintf(w, "WARNING: for %d s a machine was too busy for the waits and the quality to count. The promises of safety still must hold.\n", len(spoiled))
-	}
 }

@@ -52,9 +52,12 @@ func (h *Hall) Play(ctx context.Context) error {
 	running.Go(func() { h.moveAll(evening, clock) })
 	running.Go(func() { h.profile(evening, clock) })
 	running.Go(func() { h.restartAll(evening, clock) })
-	h.watch(ctx, clock, crowd)
+	err = h.watch(ctx, clock, crowd)
 	end()
 	running.Wait()
+	if err != nil {
+		return err
+	}
 	for _, p := range crowd {
 		select {
 		case <-p.done:

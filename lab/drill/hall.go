@@ -59,13 +59,15 @@ type Setup struct {
 	HostileKinds   []string
 	// WitnessEvery, if set, tapes the phones that reach every so-manyth link.
 	WitnessEvery int
-	// CrowdSize is the most viewers in one process. The default is 250.
+	// CrowdSize is the most viewers in one process. The default is 500.
 	CrowdSize int
 	// Profile takes CPU profiles for 20 s from ProfileFromS.
 	Profile      bool
 	ProfileFromS float64
 	// RestartFromS, if set, is when a rolling restart begins. The judge is not told of it.
 	RestartFromS float64
+	// GiveUp ends the drill with ErrOverloaded as soon as it is clear that the machine does not keep up.
+	GiveUp bool
 	// Progress is told how the drill goes. The default is nobody.
 	Progress io.Writer
 }
@@ -140,7 +142,7 @@ func (h *Hall) authorityFolder() string {
 }
 
 func (h *Hall) makeFolder(context.Context) (err error) {
-	h.Progress, h.CrowdSize = cmp.Or(h.Progress, io.Discard), cmp.Or(h.CrowdSize, 250)
+	h.Progress, h.CrowdSize = cmp.Or(h.Progress, io.Discard), cmp.Or(h.CrowdSize, 500)
 	if h.Programs == "" {
 		self, err := os.Executable()
 		if err != nil {
@@ -185,7 +187,7 @@ func (h *Hall) build(context.Context) (err error) {
 	case h.Loopback:
 		h.site, err = onLoopback(h.Scenario)
 	default:
-		h.site, err = inNamespaces(h.Scenario, !h.NoDelay)
+		h.site, err = inNamespaces(h.Scenario, !h.NoDelay, h.Rival == nil)
 	}
 	if err != nil {
 		return err

@@ -13,6 +13,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
@@ -69,7 +71,7 @@ func (p *player) listen(statuses *os.File) {
 func add(a, b cue.Status) cue.Status {
 	return cue.Status{
 		Unconnected: a.Unconnected + b.Unconnected, Segments: a.Segments + b.Segments, Bytes: a.Bytes + b.Bytes,
-		Late: max(a.Late, b.Late),
+		Late: max(a.Late, b.Late), Stalled: a.Stalled + b.Stalled,
 	}
 }
 
@@ -132,6 +134,9 @@ func (h *Hall) startCrowd(ctx context.Context) (players []*player, err error) {
 		} else if h.Rival == nil {
 			part.Corrupt = h.corruptEvents()
 		}
+		if !h.Loopback && i < honestParts {
+			part.Emulation = &crowd.Emulation{Lossy: h.lossyLinks(), HeapBytes: len(part.Fans) * h.heapPerPhone()}
+		}
 		part.Authority, part.Records = h.authorityFolder(), h.path(RecordsFolder)
 		part.Arrival, part.Patience = spread, patience
 		if h.Profile && i == 0 {
@@ -153,6 +158,27 @@ func (h *Hall) startCrowd(ctx context.Context) (players []*player, err error) {
 		players = append(players, p)
 	}
 	return players, nil
+}
+
+// heapPerPhone is what a phone needs for its connections, and for three segments at its share of the links. All the phones
+// here together are given at most half of the machine's memory.
+func (h *Hall) heapPerPhone() int {
+	s := h.Scenario
+	share := min(linksKbps(s)/plan.Kbps(len(s.Viewers)), s.Ladder[s.Ladder.Top()])
+	var machine unix.Sysinfo_t
+	_ = unix.Sysinfo(&machine) // cannot fail
+	return min(300<<10+3*share.Bytes(plan.SegmentTime), int(machine.Totalram)*int(machine.Unit)/2/len(h.site.viewers))
+}
+
+// lossyLinks has every link on many machines, whose real network may lose packets whatever the scenario says.
+func (h *Hall) lossyLinks() map[string]bool {
+	lossy := map[string]bool{}
+	for _, link := range h.Scenario.Links {
+		if link.LossPercent > 0 || h.Machines != nil {
+			lossy[link.ID] = true
+		}
+	}
+	return lossy
 }
 
 // corruptEvents is for the crowd, which alters a corrupt link's video as it leaves the TLS at the phone's end.

@@ -27,7 +27,6 @@ type site struct {
 	close         func()
 
 	network *emulate.Network // only in namespaces
-	cores   emulate.Cores    // that the delay leaves to the processes
 
 	// Only on many machines:
 	hosts  []netip.Addr
@@ -81,13 +80,14 @@ func everyViewer(s *scenario.Scenario) []int {
 	return viewers
 }
 
-// inNamespaces gives each node a namespace of its own.
-func inNamespaces(s *scenario.Scenario, delay bool) (*site, error) {
+// inNamespaces gives each node a namespace of its own. paced says that the links keep under their wires' rates by themselves.
+func inNamespaces(s *scenario.Scenario, delay, paced bool) (*site, error) {
 	delayer, limits := chooseDelayer(delay)
 	network, err := emulate.NewNetwork(delayer)
 	if err != nil {
 		return nil, err
 	}
+	network.LongTrains = paced
 	st := &site{
 		places: map[string]*place{}, phone: emulate.PhoneAt, phones: network.Phones, viewers: everyViewer(s),
 		studio: network.Backhaul, studioAddress: emulate.BackhaulAddress(), close: network.Close,
@@ -113,7 +113,6 @@ func inNamespaces(s *scenario.Scenario, delay bool) (*site, error) {
 			return nil, err
 		}
 	}
-	st.cores = network.SetCoresAside()
 	return st, nil
 }
 

@@ -15,35 +15,62 @@ import (
 const usageEveryS, progressEveryS = 2, 10
 
 // watch writes down the wires' counts and the processes' costs, and shows progress, until the evening ends.
-func (h *Hall) watch(ctx context.Context, clock cue.Clock, crowd []*player) {
+func (h *Hall) watch(ctx context.Context, clock cue.Clock, crowd []*player) error {
 	if !clock.Reach(ctx, 0) {
-		return
+		return nil
 	}
 	for _, a := range h.everyActor() {
 		a.usage() // the set-up does not count
 	}
 	h.ownUsage()
-	load, shownWire := emulate.NewLoad(), h.countWires()
+	gauge, shownWire := &gauge{hall: h, cores: emulate.NewLoad(), delays: h.delayStats()}, h.countWires()
 	if h.Machines != nil {
 		defer h.noteDrops(h.site.device.Dropped())
 	}
 	var shown cue.Status
+	var measured load
 	for second := int(time.Since(clock.Zero).Seconds()) + 1; clock.Reach(ctx, min(float64(second), h.Scenario.DurationS)) && float64(second) < h.Scenario.DurationS; second++ {
 		wire, news := h.countWires(), newsOf(crowd)
-		busy := load.Busy()
-		machine := record.Machine{T: record.Seconds(clock.At(float64(second))), Cores: load.Cores(), BusyCores: busy, LateMs: news.Late.Seconds() * 1000}
-		if h.Machines != nil {
-			machine.Place, machine.SentBytes = h.Machines.Place, h.site.device.SentBytes()
-		}
-		h.records.Write(machine)
 		if second%usageEveryS == 0 {
-			h.writeUsage(clock.At(float64(second)))
+			gauge.ownCores = h.writeUsage(clock.At(float64(second))).Seconds() / usageEveryS
 		}
+		machine := gauge.read(clock.At(float64(second)), news, len(crowd))
+		h.records.Write(machine)
 		if shown = add(shown, news); second%progressEveryS == 0 {
 			h.show(second, shown, wire-shownWire, machine)
 			shown, shownWire = cue.Status{}, wire
 		}
+		measured = append(measured, machine)
+		if h.GiveUp && measured.overloadedSeconds() > fewSeconds {
+			return ErrOverloaded
+		}
 	}
+	return nil
+}
+
+// gauge measures this machine's load, a second at a time.
+type gauge struct {
+	hall  *Hall
+	cores *emulate.Load
+	// ownCores is what the drill's processes have lately used, by their own clocks. The kernel's count of idle time is
+	// sampled, and misses some of the work of programs that tick.
+	ownCores float64
+	delays   emulate.DelayStats // as of the last reading
+}
+
+func (g *gauge) read(t time.Time, crowd cue.Status, processes int) record.Machine {
+	h, before := g.hall, g.delays
+	g.delays = h.delayStats()
+	overflowed := g.delays.Overflowed - before.Overflowed
+	m := record.Machine{
+		T: record.Seconds(t), Cores: g.cores.Cores(), BusyCores: min(max(g.cores.Busy(), g.ownCores), float64(g.cores.Cores())),
+		LateMs: crowd.Late.Seconds() * 1000, StalledShare: crowd.Stalled.Seconds() / float64(max(1, processes)),
+		DelayedPackets: g.delays.Packets - before.Packets + overflowed, LatePackets: g.delays.Late - before.Late + overflowed,
+	}
+	if h.Machines != nil {
+		m.Place, m.SentBytes = h.Machines.Place, h.site.device.SentBytes()
+	}
+	return m
 }
 
 // noteDrops says so if this machine's network could not carry its share, which no judge can see.
@@ -86,8 +113,10 @@ func (h *Hall) countWires() (sum int64) {
 	return sum
 }
 
-func (h *Hall) writeUsage(t time.Time) {
+// writeUsage writes down what each process here costs, and returns the sum of their CPU time since it last did.
+func (h *Hall) writeUsage(t time.Time) (cpu time.Duration) {
 	write := func(name, role string, u emulate.Usage) {
+		cpu += u.CPU
 		h.records.Write(record.Usage{
 			T: record.Seconds(t), Node: name, Role: role, CPUSeconds: u.CPU.Seconds(),
 			MemoryBytes: u.MemoryBytes, PeakBytes: u.PeakBytes, Files: u.Files, DiskBytes: h.diskBytes(name),
@@ -99,6 +128,7 @@ func (h *Hall) writeUsage(t time.Time) {
 		}
 	}
 	write(runnerRole+h.site.name, runnerRole, h.ownUsage())
+	return cpu
 }
 
 const runnerRole = "runner"

@@ -25,6 +25,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 	"github.com/kestrel-fabric/kestrel/lab/drill/cue"
 	"github.com/kestrel-fabric/kestrel/lab/drill/emulate"
+	"github.com/kestrel-fabric/kestrel/lab/drill/receiver"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 	"github.com/kestrel-fabric/kestrel/viewer"
 )
@@ -35,12 +36,23 @@ type Part struct {
 	Authority, Records string       // folders
 	Links              []venue.Link // by LinkID
 	// Corrupt has the events in which links alter their video. All segments from those links are hashed afresh.
-	Corrupt   map[plan.LinkID][]scenario.Event
+	Corrupt map[plan.LinkID][]scenario.Event
+	// Emulation is nil for phones whose waits do not count: those of a hall that is not shaped, and hostile ones. They
+	// read their own sockets.
+	Emulation *Emulation
 	DurationS float64
 	// Arrival is the time over which the phones connect, and Patience how much longer they are waited for.
 	Arrival, Patience time.Duration
 	Fans              []Fan
 	Profile           *Profile
+}
+
+// Emulation is what a process needs to give its phones the waits that real ones would have.
+type Emulation struct {
+	// Lossy has the names of the links that may lose packets.
+	Lossy map[string]bool
+	// HeapBytes is about the most memory that the phones will need.
+	HeapBytes int
 }
 
 // Fan is one viewer and all that it will do.
@@ -93,10 +105,12 @@ func (p realPhone) Connected() int { return p.Status().Connected }
 
 type crowd struct {
 	Part
-	links   map[string]venue.Link
-	records *record.Writer
-	fans    []*fan
-	clock   atomic.Pointer[cue.Clock] // nil until time 0 is known
+	links    map[string]venue.Link
+	names    map[string]string  // of the links, by their public addresses
+	receiver *receiver.Receiver // nil with no Emulation
+	records  *record.Writer
+	fans     []*fan
+	clock    atomic.Pointer[cue.Clock] // nil until time 0 is known
 
 	mu     sync.Mutex
 	status cue.Status // since it was last said
@@ -108,12 +122,18 @@ func Run(ctx context.Context, partFile string, open Open, line cue.Line) error {
 	if err != nil {
 		return err
 	}
-	c := &crowd{links: map[string]venue.Link{}}
+	c := &crowd{links: map[string]venue.Link{}, names: map[string]string{}}
 	if err := json.Unmarshal(text, &c.Part); err != nil {
 		return err
 	}
 	for _, link := range c.Links {
-		c.links[link.Name] = link
+		c.links[link.Name], c.names[link.Public] = link, link.Name
+	}
+	if c.Emulation != nil {
+		go reserveHeap(c.Emulation.HeapBytes).keep(ctx)
+		if c.receiver, err = receiver.New(); err != nil {
+			return err
+		}
 	}
 	if c.records, err = record.Create(c.Records, c.Name); err != nil {
 		return err
@@ -128,6 +148,7 @@ func Run(ctx context.Context, partFile string, open Open, line cue.Line) error {
 		return err
 	}
 	c.clock.Store(&clock)
+	c.stalled() // the set-up does not count
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	for _, f := range c.fans {
@@ -159,9 +180,10 @@ func (c *crowd) arrive(ctx context.Context, open Open) error {
 			return err
 		}
 		f := &fan{Fan: script, crowd: c, viewings: map[int]*viewing{}}
+		f.ceilings.set(f.Paths)
 		f.launch = func() (err error) {
 			f.phone, err = Tapped(open, viewer.Config{
-				Ticket: ticket, TLS: secure, ManifestKeys: authority.ManifestKeys(), DialContext: dialFrom(f.Phone),
+				Ticket: ticket, TLS: secure, ManifestKeys: authority.ManifestKeys(), DialContext: f.dialer(),
 				Rungs: f.Rungs, Paths: f.paths(), OnSegment: f.received,
 			}, c.corrupter)
 			return err
@@ -222,9 +244,17 @@ func (c *crowd) watch(ctx context.Context, clock cue.Clock, line cue.Line) {
 			status := c.status
 			c.status = cue.Status{}
 			c.mu.Unlock()
+			status.Stalled = c.stalled()
 			line.Say(status)
 		}
 	}
+}
+
+func (c *crowd) stalled() time.Duration {
+	if c.receiver == nil {
+		return 0
+	}
+	return c.receiver.Stalled()
 }
 
 // reach waits for a scenario's time, and notes how late it woke.

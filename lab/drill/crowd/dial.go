@@ -5,14 +5,69 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/lab/drill/emulate"
+	"github.com/kestrel-fabric/kestrel/lab/drill/receiver"
+	"github.com/kestrel-fabric/kestrel/lab/scenario"
 	"github.com/kestrel-fabric/kestrel/viewer"
 )
 
+type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
+
+// dialer makes the fan's connections, and has the crowd's receiver read them.
+func (f *fan) dialer() dialFunc {
+	c, dial := f.crowd, dialFrom(f.Phone)
+	if c.Emulation == nil {
+		return dial
+	}
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		tcp, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		link := c.names[address]
+		conn, err := c.receiver.Adopt(tcp.(*net.TCPConn), receiver.Path{Ceiling: f.ceilings.of(link).get, Lossy: c.Emulation.Lossy[link]})
+		if err != nil {
+			return nil, err
+		}
+		return conn, nil
+	}
+}
+
+// ceilings has the true rate of each of a fan's paths, whatever its radio says. A path that is gone keeps its last one,
+// for the bytes that had already left.
+type ceilings struct {
+	mu     sync.Mutex
+	byLink map[string]*ceiling
+}
+
+type ceiling struct{ kbps atomic.Int64 }
+
+func (c *ceiling) get() plan.Kbps { return plan.Kbps(c.kbps.Load()) }
+
+func (c *ceilings) of(link string) *ceiling {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.byLink == nil {
+		c.byLink = map[string]*ceiling{}
+	}
+	if c.byLink[link] == nil {
+		c.byLink[link] = &ceiling{}
+	}
+	return c.byLink[link]
+}
+
+func (c *ceilings) set(paths scenario.Paths) {
+	for link, kbps := range paths {
+		c.of(link).kbps.Store(int64(kbps))
+	}
+}
+
 // dialFrom makes connections that the links' shapers know as this phone's.
-func dialFrom(phone emulate.Phone) func(ctx context.Context, network, address string) (net.Conn, error) {
+func dialFrom(phone emulate.Phone) dialFunc {
 	if phone.Port == 0 {
 		return viewer.Path{LocalAddress: phone.Address}.DialContext
 	}

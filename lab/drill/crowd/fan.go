@@ -20,10 +20,11 @@ import (
 // segments wait here until it is known whether they played.
 type fan struct {
 	Fan
-	crowd  *crowd
-	phone  Phone // nil until launch is called, which for a cold viewer is at its first tap
-	launch func() error
-	clock  cue.Clock // set before the first tap
+	crowd    *crowd
+	phone    Phone // nil until launch is called, which for a cold viewer is at its first tap
+	launch   func() error
+	clock    cue.Clock // set before the first tap
+	ceilings ceilings
 
 	// acting is held across a tap and its entry in viewings, so that no segment is judged in between.
 	acting   sync.Mutex
@@ -53,6 +54,9 @@ func (f *fan) act(ctx context.Context, clock cue.Clock) error {
 		e := f.Events[index]
 		if !f.crowd.reach(ctx, clock, e.AtS) {
 			break
+		}
+		if e.Do == scenario.Move {
+			f.ceilings.set(e.Paths)
 		}
 		if e.Do == scenario.Move && !e.Silent {
 			f.Paths = e.Paths

@@ -2,12 +2,17 @@ package crowd
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/httpcall"
 	"github.com/kestrel-fabric/kestrel/lab/drill/cue"
+	"github.com/kestrel-fabric/kestrel/lab/drill/receiver"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 	"github.com/kestrel-fabric/kestrel/viewer"
 )
@@ -78,4 +83,29 @@ func TestOnlySegmentsThatBeganToPlayAreWritten(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		want([3]int{40, 1, 5}, [3]int{41, 9, 730})
 	})
+}
+
+// Both the real viewer and the baseline's players dial this way.
+func TestAFansConnectionsKeepToTheTrueCeilingAfterASilentMove(t *testing.T) {
+	const bytes, ceiling = 20_000, plan.Kbps(1000)
+	link := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(make([]byte, bytes)) }))
+	defer link.Close()
+	r, err := receiver.New()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer r.Close()
+	f := &fan{
+		crowd: &crowd{Part: Part{Emulation: &Emulation{}}, receiver: r, names: map[string]string{link.Listener.Addr().String(): "L0"}},
+		Fan:   Fan{Events: map[int]scenario.Event{0: {Do: scenario.Move, Paths: scenario.Paths{"L0": ceiling}, Silent: true}}},
+	}
+	f.ceilings.set(scenario.Paths{"L0": 1_000_000})
+	if err := f.act(t.Context(), cue.ClockAt(time.Now())); err != nil {
+		t.Fatal(err)
+	}
+	began := time.Now()
+	answer, err := httpcall.Do(t.Context(), &http.Client{Transport: &http.Transport{DialContext: f.dialer(), DisableKeepAlives: true}}, http.MethodGet, link.URL, nil, bytes)
+	if took := time.Since(began); err != nil || len(answer.Bytes) != bytes || took < ceiling.Time(bytes-4<<10) {
+		t.Errorf("it took %v: %v", took, err)
+	}
 }

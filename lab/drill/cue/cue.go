@@ -21,6 +21,8 @@ type Status struct {
 	Segments, Bytes int
 	// Late is the longest that a tap or a timer was held up since the last Status.
 	Late time.Duration
+	// Stalled is how much of that time its phones' sockets went unread, as receiver.Receiver counts it.
+	Stalled time.Duration
 }
 
 // Line is a process's end of the talk.

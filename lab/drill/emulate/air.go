@@ -2,12 +2,7 @@ package emulate
 
 import (
 	"errors"
-	"math"
 	"time"
-
-	"github.com/vishvananda/netlink"
-	"golang.org/x/net/bpf"
-	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
@@ -67,7 +62,7 @@ func (by Delayer) try() error {
 // applyAir puts the air on a veth, given the link's end and the phones'.
 func (n *Network) applyAir(air Air, rate plan.Kbps, radio, far *Device) error {
 	if air.LossPercent > 0 {
-		if err := errors.Join(radio.lose(air.LossPercent), far.lose(air.LossPercent)); err != nil {
+		if err := applyLoss(air.LossPercent/100, radio, far); err != nil {
 			return err
 		}
 	}
@@ -84,19 +79,4 @@ func (n *Network) applyAir(air Air, rate plan.Kbps, radio, far *Device) error {
 		return err
 	}
 	return errors.New("this network was made without a delayer")
-}
-
-// lose loses a share of the packets that come in. It also stops TCP from sending trains of packets out of the device,
-// since the other end's filter would take a train for one packet.
-func (d *Device) lose(percent float64) error {
-	if err := d.addHooks(); err != nil {
-		return err
-	}
-	at := netlink.FilterAttrs{LinkIndex: d.index, Parent: netlink.HANDLE_MIN_INGRESS, Priority: 1, Protocol: unix.ETH_P_IP}
-	return errors.Join(d.space.netlink.LinkSetGSOMaxSegs(d.link(), 1), d.filter(at, []bpf.Instruction{
-		bpf.LoadExtension{Num: bpf.ExtRand},
-		bpf.JumpIf{Cond: bpf.JumpLessOrEqual, Val: uint32(percent / 100 * math.MaxUint32), SkipFalse: 1},
-		steal,
-		pass,
-	}))
 }

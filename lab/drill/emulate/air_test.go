@@ -152,33 +152,39 @@ func TestAPhoneGetsTheLossEachWay(t *testing.T) {
 	}
 }
 
-// A packet socket sees what the filter that loses packets sees, where a train is one packet.
-func TestOnlyALinkWithNoLossCarriesTrains(t *testing.T) {
+// A packet socket sees what the filters that lose packets see, where a train is one packet.
+func TestLossShortensALinksTrainsAndPhonesThenSendNone(t *testing.T) {
 	delayer, err := FindDelayer()
 	must(t, err)
-	for _, lossPercent := range []float64{0, 0.01} {
+	for lossPercent, want := range map[float64]map[string][2]int{
+		0:    {"the link": {2 * mtu, longTrainBytes}, "the phone": {shortTrainBytes, longTrainBytes}},
+		0.01: {"the link": {mtu - 1, mtu}, "the phone": {2 * mtu, shortTrainBytes}},
+	} {
 		air := Air{RoundTrip: 50 * time.Millisecond, LossPercent: lossPercent}
-		r := newDelayedRig(t, 1_000_000, delayer, air, echo)
-		must(t, r.wire.SetPath(PhoneAt(0), 1_000_000))
-		conn, err := dial(r.Phones, PhoneAt(0).Address, r.link.Public(), time.Minute)
+		r := newDelayedRig(t, 1_000_000, delayer, air, answer)
+		conn := r.connect(t, 0, 1_000_000)
+		taps := map[string]int{"the link": tap(t, r.link.Space)}
+		ask(t, conn, 100) // which opens the window
+		taps["the phone"] = tap(t, r.Phones)
+		ask(t, conn, 40)
+		_, err = conn.Write(make([]byte, 10_000))
 		must(t, err)
-		defer conn.Close()
-		taps := map[string]int{"the link": tap(t, r.link.Space), "the phone": tap(t, r.Phones)}
-		const bytes = 32 << 10
-		conn.Write(make([]byte, bytes))
-		_, err = io.CopyN(io.Discard, conn, bytes)
+		_, err = io.CopyN(io.Discard, conn, 10_000)
 		must(t, err)
 		for end, tap := range taps {
-			largest := 0
-			for n := 0; n >= 0; n, _ = unix.Read(tap, make([]byte, 2*bytes)) {
-				largest = max(largest, n)
-			}
-			// Trains of only two packets would be too costly for a full hall.
-			if lossPercent > 0 && largest != 1500 || lossPercent == 0 && largest <= 2*1500 {
+			if largest := slices.Max(sizesAt(tap)); largest <= want[end][0] || largest > want[end][1] {
 				t.Errorf("with %+v, the largest packet that came to %s had %d bytes", air, end, largest)
 			}
 		}
 	}
+}
+
+// sizesAt lists the sizes of the packets that a tap has kept, and a 0.
+func sizesAt(tap int) (sizes []int) {
+	for n, packet := 0, make([]byte, 1<<16); n >= 0; n, _ = unix.Read(tap, packet) {
+		sizes = append(sizes, n)
+	}
+	return sizes
 }
 
 // tap opens a socket that gets a copy of each IP packet that comes into the namespace.

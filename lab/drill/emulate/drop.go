@@ -22,9 +22,13 @@ type Traffic struct {
 
 // Offsets into an IPv4 packet that has no options.
 const (
+	idAt                    = 4
 	sourceAt, destinationAt = 12, 16
 	portsAt                 = 20
 )
+
+// ipHeader is where a filter finds the packet. It is SKF_NET_OFF, since the device may have no Ethernet header.
+const ipHeader = 1<<32 - 0x100000
 
 // Drop's filters have these priorities, by which Reset knows them.
 const firstDrop, maxDrops = 0x6b00, 0x400
@@ -84,7 +88,6 @@ var (
 
 // program is a classic BPF filter, since many kernels have neither nftables nor tc's own drop action.
 func (t Traffic) program(peerAt, portAt uint32) []bpf.Instruction {
-	const ipHeader = 1<<32 - 0x100000 // SKF_NET_OFF: the device may have no Ethernet header
 	var p []bpf.Instruction
 	stealIf := func(value uint32) {
 		p = append(p, bpf.JumpIf{Cond: bpf.JumpEqual, Val: value, SkipFalse: 1}, steal)
@@ -100,7 +103,21 @@ func (t Traffic) program(peerAt, portAt uint32) []bpf.Instruction {
 	return append(p, pass)
 }
 
+// filter adds a program whose answer is what becomes of the packet.
 func (d *Device) filter(at netlink.FilterAttrs, program []bpf.Instruction) error {
+	return d.addProgram(at, program, nl.NewRtAttr(nl.TCA_BPF_FLAGS, nl.Uint32Attr(nl.TCA_BPF_FLAG_ACT_DIRECT)))
+}
+
+// redirect adds a program that answers yes or no, and sends the packets to which it says yes out of another device.
+func (d *Device) redirect(at netlink.FilterAttrs, program []bpf.Instruction, to *Device) error {
+	actions := nl.NewRtAttr(nl.TCA_BPF_ACT, nil)
+	if err := netlink.EncodeActions(actions, []netlink.Action{netlink.NewMirredAction(to.index)}); err != nil {
+		return err
+	}
+	return d.addProgram(at, program, actions)
+}
+
+func (d *Device) addProgram(at netlink.FilterAttrs, program []bpf.Instruction, use *nl.RtAttr) error {
 	raw, err := bpf.Assemble(program)
 	if err != nil {
 		return err
@@ -112,7 +129,7 @@ func (d *Device) filter(at netlink.FilterAttrs, program []bpf.Instruction) error
 	options := nl.NewRtAttr(nl.TCA_OPTIONS, nil)
 	options.AddRtAttr(nl.TCA_BPF_OPS_LEN, nl.Uint16Attr(uint16(len(raw))))
 	options.AddRtAttr(nl.TCA_BPF_OPS, code)
-	options.AddRtAttr(nl.TCA_BPF_FLAGS, nl.Uint32Attr(nl.TCA_BPF_FLAG_ACT_DIRECT))
+	options.AddChild(use)
 	r := d.space.request(unix.RTM_NEWTFILTER, unix.NLM_F_CREATE|unix.NLM_F_EXCL|unix.NLM_F_ACK)
 	r.AddData(&nl.TcMsg{Ifindex: int32(d.index), Parent: at.Parent, Info: netlink.MakeHandle(at.Priority, nl.Swap16(at.Protocol))})
 	r.AddData(nl.NewRtAttr(nl.TCA_KIND, nl.ZeroTerminated("bpf")))

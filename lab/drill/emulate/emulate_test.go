@@ -50,6 +50,7 @@ func newDelayedRig(t *testing.T, rate plan.Kbps, delayer Delayer, air Air, handl
 	n, err := NewNetwork(delayer)
 	must(t, err)
 	t.Cleanup(n.Close)
+	n.LongTrains = true
 	link, err := n.AddHost()
 	must(t, err)
 	wire, err := n.AddWire(link, port, rate, air)

@@ -17,9 +17,12 @@ import (
 // address. Its methods must not be called concurrently.
 type Network struct {
 	Backhaul, Phones *Space
-	hosts            []*Host
-	delayer          Delayer
-	tickers          []*ticker
+	// LongTrains says that the links to be added keep under their wires' rates by themselves.
+	LongTrains bool
+
+	hosts   []*Host
+	delayer Delayer
+	tickers []*ticker
 }
 
 // Host is one node's place in a Network.
@@ -93,16 +96,23 @@ func (n *Network) AddHost() (*Host, error) {
 }
 
 // The kernel hands packets to the shaper in trains, and the shaper lets a whole train go at once. Longer trains cost
-// less, but give each path a free burst. So a train is what the link sends in trainTime, within these limits.
-const (
-	trainTime                    = time.Millisecond
-	minTrainBytes, maxTrainBytes = 4 << 10, 16 << 10
-)
+// less. The phone's receiver holds their bytes back (lab/drill/receiver), but they still have two effects. Paths that
+// queue for a wire take turns a train at a time, so long ones slow a server that leaves its queue to the kernel. And a
+// train is acknowledged early, so long ones would have losses repaired early. Neither holds for a link that paces itself
+// and loses nothing, and only that gets long trains.
+const leastTrainBytes, shortTrainBytes, longTrainBytes = 4 << 10, 16 << 10, 32 << 10
+
+// trainBytes is what a wire sends in a millisecond or two, within those limits.
+func (n *Network) trainBytes(rate plan.Kbps, air Air) int {
+	if n.LongTrains && air.LossPercent == 0 {
+		return min(max(rate.Bytes(2*time.Millisecond), leastTrainBytes), longTrainBytes)
+	}
+	return min(max(rate.Bytes(time.Millisecond), leastTrainBytes), shortTrainBytes)
+}
 
 // AddWire makes a host a link that serves phones on a port.
 func (n *Network) AddWire(h *Host, port uint16, rate plan.Kbps, air Air) (*Wire, error) {
-	attrs := netlink.LinkAttrs{Name: "radio", MTU: 1500}
-	attrs.GSOMaxSize = uint32(min(max(rate.Bytes(trainTime), minTrainBytes), maxTrainBytes))
+	attrs := netlink.LinkAttrs{Name: "radio", MTU: mtu, GSOMaxSize: uint32(n.trainBytes(rate, air))}
 	radio, far, err := join(h.Space, n.Phones, attrs, fmt.Sprint("link", h.number))
 	if err != nil {
 		return nil, err

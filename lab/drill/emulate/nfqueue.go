@@ -2,10 +2,10 @@ package emulate
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
+	"unsafe"
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
@@ -23,22 +23,38 @@ type delayQueue struct {
 	newest uint32 // the number of the last packet that came
 
 	// Kept from step to step to spare the collector:
-	message  [1024]byte
+	messages [batch][512]byte
+	vectors  [batch]unix.Iovec
+	headers  [batch]mmsghdr
 	came     []packet
 	verdicts []byte
 }
 
+// batch is how many messages one system call reads.
+const batch = 64
+
+// mmsghdr is the kernel's, for recvmmsg.
+type mmsghdr struct {
+	unix.Msghdr
+	length uint32
+}
+
 // From linux/netfilter/nfnetlink_queue.h.
 const (
-	msgPacket, msgVerdict, msgConfig                       = unix.NFNL_SUBSYS_QUEUE << 8, msgPacket + 1, msgPacket + 2
-	cfgCommand, cfgParams, cfgMaxLength, cfgMask, cfgFlags = 1, 2, 3, 4, 5
-	attrPacketHeader, attrVerdict, attrPayload             = 1, 2, 10
-	commandBind, copyPacket, flagKeepTrains, verdictAccept = 1, 2, 4, 1
-	headersBytes                                           = unix.SizeofNlMsghdr + nl.SizeofNfgenmsg
+	msgPacket, msgVerdict, msgConfig, msgVerdictUpTo          = unix.NFNL_SUBSYS_QUEUE << 8, msgPacket + 1, msgPacket + 2, msgPacket + 3
+	cfgCommand, cfgParams, cfgMaxLength, cfgMask, cfgFlags    = 1, 2, 3, 4, 5
+	attrPacketHeader, attrVerdict, attrTimestamp, attrPayload = 1, 2, 4, 10
+	commandBind, copyPacket, flagKeepTrains, verdictAccept    = 1, 2, 4, 1
+	headersBytes                                              = unix.SizeofNlMsghdr + nl.SizeofNfgenmsg
 )
 
 func (d *Device) delayByQueue(air Air) (*delayQueue, error) {
 	q := &delayQueue{socket: -1, held: newTimetable(air)}
+	for i := range q.headers {
+		q.vectors[i].Base = &q.messages[i][0]
+		q.vectors[i].SetLen(len(q.messages[i]))
+		q.headers[i].Iov, q.headers[i].Iovlen = &q.vectors[i], 1
+	}
 	err := d.space.Do(func() error {
 		if err := q.bind(); err != nil {
 			return err
@@ -63,6 +79,7 @@ func (q *delayQueue) bind() (err error) {
 		_ = unix.SetsockoptInt(q.socket, unix.SOL_SOCKET, unix.SO_RCVBUF, bufferBytes)
 	}
 	_ = unix.SetsockoptInt(q.socket, unix.SOL_NETLINK, unix.NETLINK_NO_ENOBUFS, 1) // gaps in the numbers tell us more
+	_ = unix.SetsockoptInt(q.socket, unix.SOL_SOCKET, unix.SO_TIMESTAMP, 1)        // has the kernel date the packets
 	config := nl.NewNetlinkRequest(msgConfig, unix.NLM_F_ACK)
 	config.AddData(&nl.Nfgenmsg{})
 	config.AddData(nl.NewRtAttr(cfgCommand, []byte{commandBind, 0, 0, 0}))
@@ -106,24 +123,33 @@ func (d *Device) sendToQueue() error {
 // step notes the packets that have come, and lets go of those that are due. Its times count from began.
 func (q *delayQueue) step(began time.Time, stats *DelayStats) error {
 	q.came, q.verdicts = q.came[:0], q.verdicts[:0]
-	for {
-		n, err := unix.Read(q.socket, q.message[:])
-		if errors.Is(err, unix.EAGAIN) {
-			break
-		} else if err != nil {
+	for n := batch; n == batch; {
+		var err error
+		if n, err = q.receive(); err != nil {
 			return err
 		}
-		if p, ok := parsePacket(q.message[:n]); ok {
-			stats.Overflowed += int64(p.id - q.newest - 1)
-			q.came, q.newest = append(q.came, p), p.id
+		for i := range n {
+			if p, ok := parsePacket(q.messages[i][:q.headers[i].length]); ok {
+				stats.Overflowed += int64(p.id - q.newest - 1)
+				q.came, q.newest = append(q.came, p), p.id
+			}
 		}
 	}
-	now := time.Since(began)
+	wall := time.Now()
+	now := wall.Sub(began)
 	for _, p := range q.came {
-		q.held.add(now, p)
+		var waited time.Duration // to be read
+		if !p.came.IsZero() {
+			waited = max(0, wall.Sub(p.came))
+		}
+		q.held.add(now-waited, p)
 	}
 	q.held.release(now, func(id uint32, late time.Duration) {
-		q.verdicts = appendVerdict(q.verdicts, id)
+		if q.held.inOrder() { // one verdict does for all
+			q.verdicts = appendVerdict(q.verdicts[:0], msgVerdictUpTo, id)
+		} else {
+			q.verdicts = appendVerdict(q.verdicts, msgVerdict, id)
+		}
 		if stats.Packets++; late > LateAfter {
 			stats.Late++
 		}
@@ -134,6 +160,18 @@ func (q *delayQueue) step(began time.Time, stats *DelayStats) error {
 		}
 	}
 	return nil
+}
+
+// receive reads as many messages as have come, up to a batch.
+func (q *delayQueue) receive() (int, error) {
+	n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(q.socket), uintptr(unsafe.Pointer(&q.headers)), batch, unix.MSG_DONTWAIT, 0, 0)
+	switch errno {
+	case 0:
+		return int(n), nil
+	case unix.EAGAIN, unix.EINTR:
+		return 0, nil
+	}
+	return 0, errno
 }
 
 // parsePacket reads a message from the kernel. One that is not a packet says that a verdict came for a packet that had
@@ -147,6 +185,8 @@ func parsePacket(message []byte) (p packet, ok bool) {
 		switch binary.NativeEndian.Uint16(attrs[2:]) {
 		case attrPacketHeader:
 			p.id = binary.BigEndian.Uint32(value)
+		case attrTimestamp:
+			p.came = time.Unix(int64(binary.BigEndian.Uint64(value)), 1000*int64(binary.BigEndian.Uint64(value[8:]))).Add(time.Microsecond)
 		case attrPayload:
 			p.source = binary.BigEndian.Uint32(value[sourceAt:])
 		}
@@ -157,9 +197,9 @@ func parsePacket(message []byte) (p packet, ok bool) {
 
 const verdictBytes = headersBytes + unix.SizeofNlAttr + 8
 
-func appendVerdict(b []byte, id uint32) []byte {
+func appendVerdict(b []byte, kind uint16, id uint32) []byte {
 	host, network := binary.NativeEndian, binary.BigEndian
-	b = host.AppendUint16(host.AppendUint16(host.AppendUint32(b, verdictBytes), msgVerdict), unix.NLM_F_REQUEST)
+	b = host.AppendUint16(host.AppendUint16(host.AppendUint32(b, verdictBytes), kind), unix.NLM_F_REQUEST)
 	b = append(b, make([]byte, 8+nl.SizeofNfgenmsg)...) // no sequence number, no port, and queue 0
 	b = host.AppendUint16(host.AppendUint16(b, verdictBytes-headersBytes), attrVerdict)
 	return network.AppendUint32(network.AppendUint32(b, verdictAccept), id)

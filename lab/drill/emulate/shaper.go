@@ -87,7 +87,7 @@ func (s *Shaper) setClass(id, parent uint32, rate, ceiling plan.Kbps, burst time
 		return nl.TcRateSpec{Rate: uint32(min(uint64(k)*125, math.MaxUint32)), Linklayer: nl.LINKLAYER_ETHERNET}
 	}
 	ticks := uint32(burst / 64) // the kernel's unit
-	class := nl.TcHtbCopt{Rate: spec(rate), Ceil: spec(ceiling), Buffer: ticks, Cbuffer: ticks, Quantum: maxTrainBytes}
+	class := nl.TcHtbCopt{Rate: spec(rate), Ceil: spec(ceiling), Buffer: ticks, Cbuffer: ticks, Quantum: shortTrainBytes}
 	options := nl.NewRtAttr(nl.TCA_OPTIONS, nil)
 	options.AddRtAttr(nl.TCA_HTB_PARMS, class.Serialize())
 	r := s.device.space.request(unix.RTM_NEWTCLASS, unix.NLM_F_CREATE|unix.NLM_F_ACK)

@@ -56,8 +56,10 @@ func NewSpace() (*Space, error) {
 			sysctl("ipv4/tcp_slow_start_after_idle", "0"),
 			// A connection keeps two trains in the shaper. One opened while its link was busy would choose short ones,
 			// and get a fifth of an older connection's share for the rest of its life.
-			sysctl("ipv4/tcp_min_tso_segs", strconv.Itoa(maxTrainBytes/1448)),
+			sysctl("ipv4/tcp_min_tso_segs", strconv.Itoa(longTrainBytes/payloadBytes)),
 			sysctl("ipv4/ip_forward", "0"),
+			// What a lossy link sends comes in by another device than the answers leave by.
+			sysctl("ipv4/conf/all/rp_filter", "0"), sysctl("ipv4/conf/default/rp_filter", "0"),
 			s.netlink.LinkSetUp(loopback),
 		)
 	})

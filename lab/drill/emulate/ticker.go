@@ -16,11 +16,10 @@ import (
 //
 // All that follows from a packet is done within the system call that lets it go: TCP takes the acknowledgement and
 // sends more, and the phone's socket receives that. So one thread cannot serve a hall. But waking costs about as much
-// as a tick's work for one link, so a thread for each link would waste cores.
+// as a tick's work for one link, so a thread for each link would waste cores. The threads may run on any core.
 type ticker struct {
-	load   plan.Kbps // the sum of its links' rates, of which a lossy one's counts lossyCost times
-	ended  chan struct{}
-	thread chan int // gives its ID, once
+	load  plan.Kbps // the sum of its links' rates, each times its cost
+	ended chan struct{}
 
 	mu      sync.Mutex // guards these, and is held throughout a tick's work
 	queues  []*delayQueue
@@ -29,14 +28,14 @@ type ticker struct {
 }
 
 const (
-	// A packet is noticed up to a tick after it came, and let go up to a tick after it is due, so never early.
-	tick = time.Millisecond
+	// A packet is let go up to a tick after it is due, and never early.
+	tick = 2 * time.Millisecond
 	// LateAfter is well beyond what the ticks explain.
-	LateAfter = 5 * tick
-	// A core keeps up with coreLoad, with time to spare. A ticker takes on links up to maxTickerLoad.
-	coreLoad, maxTickerLoad = 5_000_000, 2_000_000
-	// A lossy link sends no trains, so it has many times the acknowledgements, and one of 300 Mbit/s needs a core.
-	lossyCost = 16
+	LateAfter = 5 * time.Millisecond
+	// A ticker takes on links up to maxTickerLoad, which keeps its core under half busy.
+	maxTickerLoad = 4_000_000
+	// A link with short trains, or with loss, costs about so many times what one with long trains does.
+	shortTrainsCost, lossyCost = 2, 6
 )
 
 // DelayStats says how faithfully packets were delayed by NFQueue.
@@ -61,11 +60,14 @@ func (n *Network) DelayStats() (sum DelayStats) {
 
 // serve gives a link's queue to the newest ticker, or to a new one if that has enough.
 func (n *Network) serve(q *delayQueue, rate plan.Kbps, air Air) {
-	if air.LossPercent > 0 {
+	switch {
+	case air.LossPercent > 0:
 		rate *= lossyCost
+	case !n.LongTrains:
+		rate *= shortTrainsCost
 	}
 	if len(n.tickers) == 0 || n.tickers[len(n.tickers)-1].load+rate > maxTickerLoad {
-		t := &ticker{ended: make(chan struct{}), thread: make(chan int, 1)}
+		t := &ticker{ended: make(chan struct{})}
 		n.tickers = append(n.tickers, t)
 		go t.run()
 	}
@@ -75,58 +77,10 @@ func (n *Network) serve(q *delayQueue, rate plan.Kbps, air Air) {
 	t.load, t.queues = t.load+rate, append(t.queues, q)
 }
 
-// Cores says where a process may run. The zero Cores is anywhere.
-type Cores struct{ set unix.CPUSet }
-
-// SetCoresAside gives the tickers cores of their own, if they need at least one and the machine can spare that. It returns
-// the others. Call it once, after the last AddWire.
-//
-// The kernel wakes the reader of a socket on the core that delivered to it, unless it finds an idle one. On a busy machine
-// every link and phone would so be drawn to the tickers' cores, and wait there behind them.
-func (n *Network) SetCoresAside() (others Cores) {
-	var load plan.Kbps
-	for _, t := range n.tickers {
-		load += t.load
-	}
-	need := int((load + coreLoad - 1) / coreLoad)
-	if load < coreLoad/2 || need > runtime.NumCPU()/2 {
-		return Cores{}
-	}
-	own, others := Cores{}.Split(need)
-	for _, t := range n.tickers {
-		_ = unix.SchedSetaffinity(<-t.thread, &own.set) // at worst it runs anywhere
-	}
-	return others
-}
-
-// Split returns the first n of the cores, and the rest. Where that would leave none, the rest may run anywhere.
-func (c Cores) Split(n int) (first, rest Cores) {
-	if rest = c; c == (Cores{}) {
-		_ = unix.SchedGetaffinity(0, &rest.set) // cannot fail for the caller itself
-	}
-	for core := 0; first.set.Count() < n && rest.set.Count() > 0; core++ {
-		if rest.set.IsSet(core) {
-			first.set.Set(core)
-			rest.set.Clear(core)
-		}
-	}
-	return first, rest
-}
-
-// confine holds the calling thread, and all that it starts, to the cores. There they do not preempt each other when
-// they wake, so each does more for a wake-up.
-func (c Cores) confine() {
-	if c != (Cores{}) {
-		_ = unix.SchedSetaffinity(0, &c.set)
-		_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_BATCH}, 0)
-	}
-}
-
 func (t *ticker) run() {
 	defer close(t.ended)
 	// The thread stands in for hardware, so it goes ahead of every process. Without root it cannot.
 	runtime.LockOSThread()
-	t.thread <- unix.Gettid()
 	_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_FIFO, Priority: 1, Flags: unix.SCHED_FLAG_RESET_ON_FORK}, 0)
 	var idle []unix.PollFd
 	for began := time.Now(); ; {
