@@ -4,14 +4,19 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/httpcall"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 	"github.com/kestrel-fabric/kestrel/lab/drill/cue"
+	"github.com/kestrel-fabric/kestrel/lab/drill/receiver"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 	"github.com/kestrel-fabric/kestrel/viewer"
 )
@@ -129,5 +134,30 @@ func TestADigestIsNotTakenOnTrust(t *testing.T) {
 		if s.line(3, cue.Clock{}, []venue.Link{{}}).SHA256 == digestOf(3) {
 			t.Errorf("%s went unnoticed", name)
 		}
+	}
+}
+
+// Both the real viewer and the baseline's players dial this way.
+func TestAFansConnectionsKeepToTheTrueCeilingAfterASilentMove(t *testing.T) {
+	const bytes, ceiling = 20_000, plan.Kbps(1000)
+	link := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(make([]byte, bytes)) }))
+	defer link.Close()
+	r, err := receiver.New()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer r.Close()
+	f := &fan{
+		crowd: &crowd{Part: Part{Emulation: &Emulation{}}, receiver: r, names: map[string]string{link.Listener.Addr().String(): "L0"}},
+		Fan:   Fan{Events: map[int]scenario.Event{0: {Do: scenario.Move, Paths: scenario.Paths{"L0": ceiling}, Silent: true}}},
+	}
+	f.ceilings.set(scenario.Paths{"L0": 1_000_000})
+	if err := f.act(t.Context(), cue.ClockAt(time.Now())); err != nil {
+		t.Fatal(err)
+	}
+	began := time.Now()
+	answer, err := httpcall.Do(t.Context(), &http.Client{Transport: &http.Transport{DialContext: f.dialer(), DisableKeepAlives: true}}, http.MethodGet, link.URL, nil, bytes)
+	if took := time.Since(began); err != nil || len(answer.Bytes) != bytes || took < ceiling.Time(bytes-4<<10) {
+		t.Errorf("it took %v: %v", took, err)
 	}
 }
