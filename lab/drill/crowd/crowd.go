@@ -223,6 +223,7 @@ func (c *crowd) watch(ctx context.Context, clock cue.Clock, line cue.Line) {
 			}
 		}
 		if last {
+			c.records.Write(c.steadyWrites())
 			return
 		}
 		if tick%ticksPerSecond == 0 {

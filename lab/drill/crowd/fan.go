@@ -25,6 +25,7 @@ type fan struct {
 	launch   func() error
 	clock    cue.Clock // set before the first tap
 	ceilings ceilings
+	writes   writes
 
 	reachesCorrupt bool // at some time in the evening
 
@@ -32,7 +33,8 @@ type fan struct {
 	acting   sync.Mutex
 	viewings map[int]*viewing // by the phone's number for each
 	open     *viewing
-	wasted   int // told with segments that never played
+	actedAt  time.Time // of the last event
+	wasted   int       // told with segments that never played
 
 	// mu guards buffered alone, since the phone may hand over a part while it is being tapped.
 	mu       sync.Mutex
@@ -51,6 +53,9 @@ func (f *fan) act(ctx context.Context, clock cue.Clock) error {
 		if !f.crowd.reach(ctx, clock, e.AtS) {
 			break
 		}
+		f.acting.Lock()
+		f.actedAt = time.Now()
+		f.acting.Unlock()
 		if e.Do == scenario.Move {
 			f.ceilings.set(e.Paths)
 		}
@@ -111,6 +116,7 @@ func (f *fan) played(now time.Time, eveningOver bool) (lines []record.Segment) {
 	defer f.acting.Unlock()
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.writes.sample(now, f.actedAt, f.open != nil && len(f.buffered) > 0)
 	for ; len(f.buffered) > 0; f.buffered = slices.Delete(f.buffered, 0, 1) {
 		s := f.buffered[0]
 		v, n := f.viewings[s.first.Viewing], s.playedBefore(now)

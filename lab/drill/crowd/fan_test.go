@@ -161,3 +161,15 @@ func TestAFansConnectionsKeepToTheTrueCeilingAfterASilentMove(t *testing.T) {
 		t.Errorf("it took %v: %v", took, err)
 	}
 }
+
+func TestOnlyASteadyPhonesWritesAreCounted(t *testing.T) {
+	var w writes
+	tap := time.Now()
+	for second := range 20 {
+		w.unsampled.Add(3)
+		w.sample(tap.Add(time.Duration(second)*time.Second), tap, second < 15)
+	}
+	if w.steady.Writes != 12 || w.steady.Seconds != 4 {
+		t.Errorf("counted %+v", w.steady)
+	}
+}
