@@ -52,7 +52,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	var l *link
 	var players *hlsserver.Server
 	var programme *discovery.Server
-	segments := cache.New(n, func(feed string) {
+	segments := cache.New(n, time.Now(), func(feed string) {
 		l.tell(func(now time.Duration) { l.core.Published(now, feed) })
 		players.Published(feed)
 		programme.Changed()

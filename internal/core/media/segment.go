@@ -45,6 +45,9 @@ type Entry struct {
 	Seq   int
 	Age   time.Duration // since it was published
 	Sizes []int         // in bytes, by rung
+	// Parts counts those that have bytes, and Open says that more may come.
+	Parts int
+	Open  bool
 }
 
 // Listing is what is published of one feed.

@@ -59,6 +59,8 @@ func videoOf(m Message) []byte {
 		return m.Bytes
 	case *Piece:
 		return m.Video
+	case *Supplied:
+		return m.Video
 	}
 	return nil
 }

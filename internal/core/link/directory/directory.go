@@ -52,7 +52,7 @@ func (t *Take) Entry(seq int) (media.Announcement, bool) {
 func (t *Take) Listing(now time.Time, name string) media.Listing {
 	l := media.Listing{Feed: name, Take: t.Take, Kind: t.Kind, Length: t.Length, Entries: make([]media.Entry, len(t.Entries))}
 	for i, a := range t.Entries {
-		l.Entries[i] = media.Entry{Seq: a.Seq, Age: now.Sub(a.Born), Sizes: a.Sizes}
+		l.Entries[i] = media.Entry{Seq: a.Seq, Age: now.Sub(a.Born), Sizes: a.Sizes, Parts: a.Filled(), Open: a.Parts() < media.Parts}
 	}
 	return l
 }
@@ -151,7 +151,9 @@ func (d *Directory) Announce(now time.Time, a media.Announcement) bool {
 		d.shown = nil
 	}
 	if found {
-		if a.Born.Before(t.Entries[i].Born) { // the origin that told first may have come to it late
+		if a.Parts() > t.Entries[i].Parts() {
+			t.Entries[i], t.heard = a, now
+		} else if a.Parts() == t.Entries[i].Parts() && a.Born.Before(t.Entries[i].Born) { // the origin that told first may have come to it late
 			t.Entries[i].Born = a.Born
 		}
 		return false

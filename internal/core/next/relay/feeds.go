@@ -46,8 +46,8 @@ type edge struct {
 func dated(now time.Duration) time.Time { return time.Unix(0, 0).Add(now) }
 
 // Describe takes in an origin's description of a take, which comes before any news of it.
-func (f *feeds) Describe(now time.Duration, origin string, d media.Description) {
-	f.Directory.Describe(dated(now), origin, d)
+func (f *feeds) Describe(now time.Duration, origin string, d media.Description) (changed, fits bool) {
+	return f.Directory.Describe(dated(now), origin, d)
 }
 
 // CaughtUp says that an origin has told all that it holds.

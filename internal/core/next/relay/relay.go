@@ -159,19 +159,23 @@ func (r *Relay) Receive(now time.Duration, from Source, signed, video []byte) {
 		r.Lost(now, from)
 		return
 	}
-	s := r.segments[h.Ref]
-	if s == nil || h.Index != len(s.parts) { // a source that was left may still answer
-		return
-	}
 	if !r.config.Checker.Matches(h, [][]byte{video}) {
 		r.Lost(now, from)
 		return
 	}
+	r.Keep(now, from, &media.Part{Header: *h, Signed: signed, Video: video})
+}
+
+// Keep is Receive for a part that the caller has checked.
+func (r *Relay) Keep(now time.Duration, from Source, part *media.Part) {
+	s := r.segments[part.Ref]
+	if s == nil || part.Index != len(s.parts) { // a source that was left may still answer
+		return
+	}
 	r.sources.answered(now, from)
-	part := &media.Part{Header: *h, Signed: signed, Video: video}
-	s.parts, s.waiting, r.bytes = append(s.parts, part), now, r.bytes+len(video)
+	s.parts, s.waiting, r.bytes = append(s.parts, part), now, r.bytes+len(part.Video)
 	for _, c := range s.children {
-		if h.Index >= c.from {
+		if part.Index >= c.from {
 			r.work.Replies = append(r.work.Replies, Reply{c.place, s.ref, part})
 		}
 	}
