@@ -16,7 +16,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/record"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
@@ -68,12 +67,9 @@ func RunPackager(ctx context.Context, players, dir string, beat time.Time, line 
 	if err != nil {
 		return err
 	}
-	return studio.Play(ctx, s, func(_ context.Context, feed ingest.Feed, seq int, rungs [][]byte) error {
-		parts := make([][][]byte, scenario.Parts)
-		for i := range parts {
-			for rung, bytes := range rungs {
-				parts[i] = append(parts[i], bytes[s.PartsBytes(seq, plan.Rung(rung), i):s.PartsBytes(seq, plan.Rung(rung), i+1)])
-			}
+	return studio.Play(ctx, s, func(_ context.Context, feed ingest.Feed, seq int, parts []ingest.Part, _ int) error {
+		if len(parts) < scenario.Parts {
+			return nil
 		}
 		return p.put(feed.Name, feed.Length, seq, parts)
 	}, beat, line)
