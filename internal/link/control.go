@@ -3,7 +3,7 @@ package link
 import (
 	"time"
 
-	core "github.com/kestrel-fabric/kestrel/internal/core/link"
+	core "github.com/kestrel-fabric/kestrel/internal/core/next/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/record"
 )
@@ -20,7 +20,9 @@ func (l *link) UntilBatch() time.Duration {
 func (l *link) Batch() *proto.Batch { return ask(l, l.core.Batch) }
 
 // Roster implements uplink.Link.
-func (l *link) Roster() core.Roster { return ask(l, l.core.Roster) }
+func (l *link) Roster() core.Roster {
+	return ask(l, func(time.Duration) core.Roster { return l.core.Roster() })
+}
 
 // Control implements uplink.Link.
 func (l *link) Control(m proto.Message) (err error) {

@@ -8,9 +8,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	core "github.com/kestrel-fabric/kestrel/internal/core/link"
-	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	core "github.com/kestrel-fabric/kestrel/internal/core/next/link"
+	"github.com/kestrel-fabric/kestrel/internal/core/next/link/meter"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )

@@ -13,8 +13,8 @@ import (
 	"testing"
 	"time"
 
-	core "github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	core "github.com/kestrel-fabric/kestrel/internal/core/next/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )

@@ -40,6 +40,12 @@ func register[M any, P interface {
 
 // Append adds m to a frame.
 func Append(frame []byte, m Message) []byte {
+	frame, video := AppendFields(frame, m)
+	return append(frame, video...)
+}
+
+// AppendFields adds all of m to a frame but its video, which must follow.
+func AppendFields(frame []byte, m Message) (fields, video []byte) {
 	start := len(frame) + 2
 	c := coder{b: append(frame, m.kind(), 0)}
 	m.code(&c)
@@ -49,7 +55,7 @@ func Append(frame []byte, m Message) []byte {
 	c.b = append(c.b, prefix[1:n]...)
 	copy(c.b[start+n-1:], c.b[start:])
 	copy(c.b[start-1:], prefix[:n])
-	return append(c.b, videoOf(m)...) // last, so that it is copied once
+	return c.b, videoOf(m)
 }
 
 // videoOf is the rest of a message's body, which follows its fields with no length before it.

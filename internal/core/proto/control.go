@@ -81,6 +81,9 @@ func (m *Batch) code(c *coder) {
 	})
 	upTo(c, &m.Slot, math.MaxUint64)
 	text(c, &m.Signature, signatureBytes)
+	count(c, &m.Status.Behind.Phones)
+	count(c, &m.Status.Behind.MedianMs)
+	count(c, &m.Status.Behind.P95Ms)
 }
 
 // Roster tells a controller what has changed among the link's viewers since the last Roster on this connection. It goes

@@ -13,8 +13,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/next/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/discovery"

@@ -60,13 +60,15 @@ func (l *Link) BatchDue() time.Duration {
 // Batch is the link's status, and the newest report of each viewer since the last call.
 func (l *Link) Batch(now time.Duration) *proto.Batch {
 	l.turn(now)
+	l.reportForPlayers(now)
+	l.lastBehind = l.behind()
 	c, state := &l.control, l.State(now)
 	b := &proto.Batch{
 		Clock: now, Epoch: c.newest.Epoch, Slot: c.newest.Slot, Signature: c.signature,
 		Starved: c.newest.Slot == 0 || now-c.arrived > starvedAfter,
 		Status: plan.Status{
 			Link: l.ID, DeclaredKbps: state.DeclaredKbps, GrantedKbps: state.GrantedKbps, Accepted: state.Accepted,
-			SentKbps: plan.RateOf(l.lastSlot.SentBytes, plan.Slot), Phones: state.Paths, Draining: l.leaving(),
+			SentKbps: plan.RateOf(l.lastSlot.SentBytes, plan.Slot), Phones: state.Paths, Draining: l.leaving(), Behind: state.Behind,
 		},
 		Reports: slices.SortedFunc(maps.Values(c.reports), func(a, b plan.Report) int { return cmp.Compare(a.Viewer, b.Viewer) }),
 	}

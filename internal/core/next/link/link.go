@@ -82,11 +82,12 @@ type Link struct {
 	Config
 	settings Settings
 
-	ledger   *ledger.Ledger
-	lastSlot ledger.Slot
-	wire     *meter.Wire
-	control  control
-	demand   demand
+	ledger     *ledger.Ledger
+	lastSlot   ledger.Slot
+	wire       *meter.Wire
+	control    control
+	demand     demand
+	lastBehind plan.Behind // as of the last batch
 	// These are as of the last review.
 	slack   time.Duration
 	ceiling proto.Ceiling
@@ -208,6 +209,7 @@ type State struct {
 	Accepted                  plan.ID
 	Fresh                     bool
 	DeclaredKbps, GrantedKbps plan.Kbps
+	Behind                    plan.Behind
 }
 
 // State describes the link.
@@ -215,7 +217,7 @@ func (l *Link) State(now time.Duration) State {
 	accepted, _ := l.ledger.Accepted()
 	return State{
 		Paths: len(l.paths), Slack: l.slack, Ceiling: l.ceiling, Overloaded: l.wire.Overloaded(), Accepted: accepted, Fresh: l.ledger.Fresh(now),
-		DeclaredKbps: l.ledger.Declared(), GrantedKbps: l.ledger.Granted(now),
+		DeclaredKbps: l.ledger.Declared(), GrantedKbps: l.ledger.Granted(now), Behind: l.lastBehind,
 	}
 }
 

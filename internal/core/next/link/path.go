@@ -25,6 +25,7 @@ type Path struct {
 	link   *Link
 	viewer *viewer
 	closed bool
+	stock  bool
 	meter  meter.Path
 	clock  proto.Clock // the phone's
 	rtt    time.Duration
@@ -45,24 +46,36 @@ type Path struct {
 // Open starts a path for a phone that has said Hello, and whose ticket has been checked. If the rest of its greeting is a
 // flood, the path is among the next Closes. A viewer that has too many paths loses its oldest.
 func (l *Link) Open(now time.Duration, id plan.ViewerID, hello *proto.Hello, conn any, rest ...proto.Message) *Path {
+	p := l.open(now, id, hello.Ticket, conn, plan.MaxPaths)
+	p.clock.Observe(now, hello.Stamp)
+	p.meter.Wrote(now, 0) // the end of the handshake is in flight
+	l.greeted = append(l.greeted, p)
+	_ = l.Receive(now, p, rest...)
+	return p
+}
+
+func (l *Link) open(now time.Duration, id plan.ViewerID, ticket string, conn any, mostPaths int) *Path {
 	v := l.viewers[id]
 	if v == nil {
 		v = newViewer(now, id)
 		l.viewers[id] = v
 		l.entitle(now, v)
 	}
-	if len(v.paths) == plan.MaxPaths {
+	for len(v.paths) >= mostPaths {
 		l.Closed(v.paths[0])
 	}
 	p := &Path{Conn: conn, link: l, viewer: v, meter: meter.Path{Wire: l.wire}}
-	p.clock.Observe(now, hello.Stamp)
 	p.meter.Signal(now, 0)
-	p.meter.Wrote(now, 0) // the end of the handshake is in flight
-	l.paths, v.paths, l.greeted = append(l.paths, p), append(v.paths, p), append(l.greeted, p)
-	l.control.shown(id, hello.Ticket)
-	_ = l.Receive(now, p, rest...)
+	l.paths, v.paths = append(l.paths, p), append(v.paths, p)
+	l.control.shown(id, ticket)
 	return p
 }
+
+// Knows tells whether the link remembers a viewer, which it does until all that the viewer has used is paid off.
+func (l *Link) Knows(id plan.ViewerID) bool { return l.viewers[id] != nil }
+
+// Closed tells whether the path has ended.
+func (p *Path) Closed() bool { return p.closed }
 
 // Closed says that a path's connection has failed. It may be repeated.
 func (l *Link) Closed(p *Path) {

@@ -26,7 +26,9 @@ func (l *Link) Roster() Roster {
 	for id, member := range roster {
 		v := l.viewers[id]
 		if v == nil || len(v.paths) == 0 {
-			delete(roster, id)
+			if v == nil || l.tickedAt >= v.player.goneAt { // a stock player may have no connection between its requests
+				delete(roster, id)
+			}
 			continue
 		}
 		if kbps := v.paths[len(v.paths)-1].meter.Measured(); max(kbps-member.Kbps, member.Kbps-kbps) > member.Kbps/notableChange {

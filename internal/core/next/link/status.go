@@ -32,6 +32,9 @@ func (p *Path) hasNews(now time.Duration) bool {
 
 // tell writes a status.
 func (p *Path) tell(now time.Duration) {
+	if p.stock {
+		return
+	}
 	l, ws := p.link, &p.wishes
 	accepted, born := l.ledger.Accepted()
 	s := &proto.Status{

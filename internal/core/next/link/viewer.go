@@ -26,6 +26,7 @@ type viewer struct {
 	id                plan.ViewerID
 	paths             []*Path
 	account           account
+	player            player
 	messages, fetches *rate.Limiter
 
 	// bitrate is the highest that the viewer was granted in the time that a wish can last, at bitrateAt.
@@ -71,7 +72,7 @@ func (l *Link) entitle(now time.Duration, v *viewer) {
 }
 
 func (v *viewer) mayUseIdle(now time.Duration) bool {
-	return (v.account.share > 0 || v.playing) && len(v.paths) <= onePhone && v.account.playedAt < now+mostAhead
+	return (v.account.share > 0 || v.playing) && v.phones() <= onePhone && v.account.playedAt < now+mostAhead
 }
 
 // mayFetch charges the viewer for a segment of some bitrate, if it can pay.
@@ -89,5 +90,5 @@ func (v *viewer) vouchFor(now time.Duration, r plan.Report) plan.Report {
 
 func (v *viewer) rested(now time.Duration) bool {
 	full := func(limit *rate.Limiter) bool { return limit.TokensAt(dated(now)) >= float64(limit.Burst()) }
-	return len(v.paths) == 0 && v.account.rested(now) && full(v.messages) && full(v.fetches)
+	return len(v.paths) == 0 && now >= v.player.goneAt && v.account.rested(now) && full(v.messages) && full(v.fetches)
 }
