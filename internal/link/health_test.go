@@ -23,7 +23,7 @@ func TestALinkWhoseLockIsStuckIsNotHealthy(t *testing.T) {
 				}
 			}
 		}
-		l := newLink(n, &oneSegment{})
+		l := newLink(n, time.Now(), &oneSegment{})
 		l.mu.Lock()
 		go l.run(ctx)
 		await(false)
@@ -35,7 +35,7 @@ func TestALinkWhoseLockIsStuckIsNotHealthy(t *testing.T) {
 
 func TestALinkIsReadyOnlyWhileItHearsAnOrigin(t *testing.T) {
 	segments := &oneSegment{}
-	l := newLink(benchNode(t), segments)
+	l := newLink(benchNode(t), time.Now(), segments)
 	for _, c := range []struct {
 		name  string
 		heard time.Time

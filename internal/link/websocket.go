@@ -54,11 +54,12 @@ func (l *link) servePath(w http.ResponseWriter, r *http.Request) {
 	})
 }
 
-// arrive is tell for an event that may bring a new viewer, whose dial is then given back.
+// arrive is tell for an event that may bring a new viewer, whose dial is then given back, unless the plan has it waiting.
 func (l *link) arrive(id plan.ViewerID, event func(now time.Duration)) {
 	l.tell(func(now time.Duration) {
 		known := l.core.Knows(id)
-		if event(now); !known && l.core.Knows(id) {
+		event(now)
+		if !known && l.core.Knows(id) && !l.core.Standing(now, id).Grant.Waiting {
 			l.admission.refund()
 		}
 	})

@@ -81,7 +81,7 @@ func (m *Batch) code(c *coder) {
 	})
 	upTo(c, &m.Slot, math.MaxUint64)
 	text(c, &m.Signature, signatureBytes)
-	count(c, &m.Status.Behind.Phones)
+	upTo(c, &m.Status.Behind.Phones, MaxViewersPerLink)
 	count(c, &m.Status.Behind.MedianMs)
 	count(c, &m.Status.Behind.P95Ms)
 }
