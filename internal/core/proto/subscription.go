@@ -117,7 +117,7 @@ type Status struct {
 // more should take rung 2, and the others rung 1.
 type Ceiling int
 
-// NoCeiling says that the link has room for all that the plan grants.
+// NoCeiling says that the link has room for half as much again as the plan grants.
 const NoCeiling Ceiling = 100 * plan.MaxRungs
 
 // CeilingAt is exactly one rung.
@@ -132,6 +132,14 @@ type Feed struct {
 	// End is the position after the newest part. A live feed's camera had filmed up to there at EndAt.
 	End   media.Position
 	EndAt time.Duration
+}
+
+// FilmedAt is when a live feed's camera began on a part, or will. Any other feed's parts were filmed before any clock began.
+func (f Feed) FilmedAt(at media.Position) time.Duration {
+	if f.Kind != media.Live {
+		return -MostBuffer
+	}
+	return f.EndAt + f.End.Until(at)
 }
 
 // StartAt is the seq at which a viewing starts, for a viewer that aims to be so far behind the camera. That is a replay's

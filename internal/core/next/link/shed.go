@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/knob"
+	"github.com/kestrel-fabric/kestrel/internal/core/next/link/meter"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
@@ -16,6 +17,7 @@ import (
 var usualWeight = knob.F("usualWeight", 1.1)
 var wantShare = knob.F("wantShare", 0.5)
 var slackGain = knob.F("slackGain", 0.33)
+var roomGain = knob.F("roomGain", 1.01)
 var fairMargin = knob.F("fairMargin", 1.05)
 
 // demand is what the plan in force asks of a link.
@@ -43,8 +45,11 @@ func demandOf(grants []plan.Grant, link plan.LinkID, ladder plan.Ladder) (d dema
 
 // ceiling is that at which the load is room. payload is what the wire carries with nothing taken off, which tells the fair rung.
 func (d *demand) ceiling(room, payload plan.Kbps) proto.Ceiling {
-	if d.capped[d.top] <= room {
+	if d.capped[d.top]*3/2 <= room {
 		return proto.NoCeiling
+	}
+	if d.capped[d.top] <= room {
+		return proto.CeilingAt(plan.MaxRungs - 1)
 	}
 	for rung := d.top - 1; rung >= 0; rung-- {
 		if d.capped[rung] <= room {
@@ -59,13 +64,13 @@ func (d *demand) ceiling(room, payload plan.Kbps) proto.Ceiling {
 
 // shed works out the link's slack and its ceiling.
 func (l *Link) shed(now time.Duration) {
-	l.slack = l.queue.slack(now, max(l.liars(), leastWitnesses))
+	l.slack = l.queue.slack(now, max(l.liars(), meter.LeastWitnesses))
 	lacking := max(0, 1-float64(max(l.slack, 0))/(wantShare*float64(l.settings.LiveDelay)))
 	room := float64(l.wire.Bookable(l.settings.BookPercent)) * (1 - slackGain*lacking)
 	if weight := l.weight(now); weight > usualWeight {
 		room /= weight
 	}
-	l.ceiling = l.demand.ceiling(plan.Kbps(room*1.01), l.wire.Kbps().Payload())
+	l.ceiling = l.demand.ceiling(plan.Kbps(room*roomGain), l.wire.Kbps().Payload())
 }
 
 // weight is the mean weight of the segments that the link's viewers will wish for next, each by its share.
