@@ -32,7 +32,7 @@ type (
 	// Header describes a part.
 	Header = media.Header
 	// Piece is a run of a part's bytes (Video), and the Link that brought it.
-	Piece = phone.Piece
+	Piece = media.Piece
 )
 
 // AppendTo appends the part's bytes to b.
