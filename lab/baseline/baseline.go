@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
+	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/record"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 	"github.com/kestrel-fabric/kestrel/lab/drill"
@@ -117,7 +118,7 @@ func nginx(dir, shelf, public string) (*exec.Cmd, error) {
 		return nil, err
 	}
 	config := filepath.Join(dir, "nginx.conf")
-	if err := os.WriteFile(config, fmt.Appendf(nil, nginxConfig, port, shelf, filepath.Join(dir, "public.pem")), 0o600); err != nil {
+	if err := os.WriteFile(config, fmt.Appendf(nil, nginxConfig, port, shelf, filepath.Join(dir, node.KeysFolder, "public.pem")), 0o600); err != nil {
 		return nil, err
 	}
 	return exec.Command(program, "-p", dir, "-c", config, "-e", "stderr"), nil
