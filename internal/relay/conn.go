@@ -34,9 +34,9 @@ const (
 	pulseEvery = 500 * time.Millisecond
 	// deadAfter is the silence after which a connection is replaced. TCP alone would take minutes.
 	deadAfter = 3 * time.Second
-	// Over busyBytes of queued news, a long list waits. Over maxQueuedBytes of news and video, the other node is not
-	// keeping up, and is dropped.
-	busyBytes, maxQueuedBytes = 512 << 10, 128 << 20
+	// Over busyBytes of queued news, a long list waits. Over maxNewsBytes, or maxQueuedBytes of video, the other node is
+	// not keeping up, and is dropped.
+	busyBytes, maxNewsBytes, maxQueuedBytes = 512 << 10, 32 << 20, 128 << 20
 )
 
 // Conn is either end of a connection. Its methods never wait, and are safe for concurrent use.
@@ -75,7 +75,7 @@ func (c *Conn) Supply(part *media.Part) {
 func (c *Conn) queue(add func()) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.frames)+c.partBytes > maxQueuedBytes {
+	if len(c.frames) > maxNewsBytes || c.partBytes > maxQueuedBytes {
 		c.end()
 		return
 	}

@@ -183,6 +183,12 @@ func (l Link) Await(ctx context.Context, ref media.Ref, count int) ([]*media.Par
 	return nil, ctx.Err()
 }
 
+// Holds tells whether the link has subscribed to a segment.
+func (l Link) Holds(ref media.Ref) bool {
+	_, subscribed := l.Parts(time.Since(l.started), ref)
+	return subscribed
+}
+
 // Video is Await for a whole segment's bytes.
 func (l Link) Video(ctx context.Context, ref media.Ref) (video []byte, err error) {
 	parts, err := l.Await(ctx, ref, media.Parts)
@@ -225,6 +231,25 @@ func (r *Rig) Rungs(seq int, salt byte) (rungs [][]byte) {
 		rungs = append(rungs, b)
 	}
 	return rungs
+}
+
+// Parts cuts the same segments into parts, of which the first is the longest, as with a key frame.
+func (r *Rig) Parts(seq int, salt byte) []ingest.Part {
+	parts := make([]ingest.Part, media.Parts)
+	for _, rest := range r.Rungs(seq, salt) {
+		size := len(rest) / (media.Parts + 1) / media.PartAlign * media.PartAlign
+		for i := range parts {
+			n := size
+			switch i {
+			case 0:
+				n *= 2
+			case media.Parts - 1:
+				n = len(rest)
+			}
+			parts[i], rest = append(parts[i], rest[:n]), rest[n:]
+		}
+	}
+	return parts
 }
 
 // Metric adds up a node's counters or gauges of one name, or only those with the given value of a label.

@@ -137,8 +137,8 @@ func (c *Cache) carryOut() {
 			}
 		}
 		for _, r := range work.Requests {
-			if conn := c.sources[r.To].conn; conn != nil {
-				conn.Send(&proto.Fetch{Ref: r.Ref, From: r.From})
+			if s := c.sources[r.To]; s.conn != nil {
+				s.ask(r.Ref, r.From)
 			} else {
 				c.core.Refused(time.Since(c.started), r.To, r.Ref)
 				again = true

@@ -28,6 +28,24 @@ type source struct {
 	// These are guarded by the cache's lock.
 	place core.Source // it has none any more unless Cache.sources agrees
 	conn  *relay.Conn // nil while there is none
+	// owed has the index of the next part that conn will bring, of each segment that it has been asked for.
+	owed map[media.Ref]int
+}
+
+// ask subscribes to a segment. A source that is only slow may be asked again, and must not then send everything twice.
+func (s *source) ask(ref media.Ref, from int) {
+	if next, owes := s.owed[ref]; !owes || next > from {
+		s.owed[ref] = from
+		s.conn.Send(&proto.Fetch{Ref: ref, From: from})
+	}
+}
+
+func (s *source) brought(h *media.Header) {
+	if _, owes := s.owed[h.Ref]; owes && h.Index < media.Parts-1 {
+		s.owed[h.Ref] = h.Index + 1
+	} else {
+		delete(s.owed, h.Ref)
+	}
 }
 
 // connect finds this link's place in a venue, and keeps the connections that it still needs. It needs the lock.
@@ -105,7 +123,7 @@ func (c *Cache) updateFor(s *source, f func(now time.Duration)) {
 var errAltered = errors.New("it sent a part that no origin has signed")
 
 func (c *Cache) connected(s *source, conn *relay.Conn) (hear func(proto.Message) error) {
-	c.update(func(time.Duration) { s.conn = conn }) // first, so that no withdrawal falls between the list and the connection
+	c.update(func(time.Duration) { s.conn, s.owed = conn, map[media.Ref]int{} }) // first, so that no withdrawal falls between the list and the connection
 	var news *relay.News
 	if s.role == trust.Origin {
 		for _, d := range c.withdrawals() {
@@ -123,10 +141,14 @@ func (c *Cache) connected(s *source, conn *relay.Conn) (hear func(proto.Message)
 			}
 			fetched.Add(float64(len(m.Video)))
 			c.updateFor(s, func(now time.Duration) {
+				s.brought(h)
 				c.core.Keep(now, s.place, &media.Part{Header: *h, Signed: m.Signed, Video: m.Video})
 			})
 		case *proto.Missing:
-			c.updateFor(s, func(now time.Duration) { c.core.Refused(now, s.place, m.Ref) })
+			c.updateFor(s, func(now time.Duration) {
+				delete(s.owed, m.Ref)
+				c.core.Refused(now, s.place, m.Ref)
+			})
 		default:
 			if news != nil {
 				news.Hear(m)
