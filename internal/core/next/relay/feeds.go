@@ -26,7 +26,8 @@ type feeds struct {
 	ladder   plan.Ladder
 	edges    map[media.ID]*edge
 	informed bool
-	tidiedAt time.Duration
+	// now is the latest time that it has been told.
+	now, tidiedAt time.Duration
 }
 
 // edge is how far a take has got.
@@ -66,18 +67,21 @@ func (f *feeds) Hear(now time.Duration, n News) {
 	if _, listed := take.Entry(n.Seq); !listed {
 		f.Announce(dated(now), media.Announcement{ID: n.ID, Seq: n.Seq, Born: dated(at), Sizes: n.Sizes, Digests: make([]media.Digest, len(n.Sizes))})
 	}
-	e, from := f.edges[n.ID], at-media.Position(0).Until(end)
+	e := f.edges[n.ID]
 	if e == nil {
-		e = &edge{filmedFrom: from, weights: map[int]float64{}}
+		e = &edge{filmedFrom: at, weights: map[int]float64{}}
 		f.edges[n.ID] = e
 	}
 	if end <= e.end && take.Kind == media.Live {
 		return
 	}
+	// Of parts that come together it is the first that dates the camera. So one that sends whole segments is like any other,
+	// but a segment further back, and its viewers have as much in hand.
+	from := at - media.Position(0).Until(max(e.end, media.PositionOf(n.Seq, 0))+1)
 	if from < e.filmedFrom || now > e.datedAt+plan.SegmentTime {
 		e.filmedFrom, e.datedAt = from, now
 	}
-	e.end = max(e.end, end)
+	e.end, f.now = max(e.end, end), now
 	e.weigh(n, f.ladder)
 	if take.Kind == media.Live {
 		delete(e.weights, n.Seq-proto.MaxWishes)
@@ -121,7 +125,8 @@ func (f *feeds) Feed(name string) proto.Feed {
 	e := f.edges[take.ID()]
 	feed := proto.Feed{Take: take.Take, Kind: take.Kind, End: e.end}
 	if take.Kind == media.Live {
-		feed.EndAt = e.filmedFrom + media.Position(0).Until(e.end)
+		feed.End = min(e.end, media.Position((f.now-e.filmedFrom)/media.PartTime))
+		feed.EndAt = e.filmedFrom + media.Position(0).Until(feed.End)
 	}
 	return feed
 }
@@ -148,6 +153,7 @@ func (f *feeds) published(ref media.Ref, index int) bool {
 
 // tidy forgets takes that are gone, once a slot.
 func (f *feeds) tidy(now time.Duration) (due bool) {
+	f.now = now
 	if now < f.tidiedAt+plan.Slot {
 		return false
 	}
