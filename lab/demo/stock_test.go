@@ -102,7 +102,7 @@ func (f fan) openStockHLS(t *testing.T, config string) {
 func (f fan) findsLowestRung(t *testing.T) {
 	f.openStockHLS(t, "{ startLevel: 2 }")
 	f.awaitPlay(t, 4)
-	for _, ref := range f.decoded(t, f.hall, "camera1") {
+	for _, ref := range f.decodedSegments(t, f.hall, "camera1") {
 		if ref.Rung != 0 {
 			t.Errorf("a link with no plan served %v", ref)
 		}
@@ -112,7 +112,7 @@ func (f fan) findsLowestRung(t *testing.T) {
 func (f fan) playsStockHLS(t *testing.T) {
 	f.openStockHLS(t, "{ cmcd: {} }")
 	f.awaitPlay(t, 2)
-	f.decoded(t, f.hall, "camera1")
+	f.decodedSegments(t, f.hall, "camera1")
 	f.await(t, `loaded.some(({ url, advice }) => url.includes("CMCD=") && advice.includes("mb=700"))`) // it has a grant
 
 	rig.Must(t, f.Kill("L3"))

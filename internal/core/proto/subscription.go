@@ -168,6 +168,6 @@ func (m *Status) code(c *coder) {
 	take(c, &m.Feed.Take)
 	upTo(c, &m.Feed.Kind, media.Replay)
 	upTo(c, &m.Feed.Start, media.MaxSeq)
-	upTo(c, &m.Feed.End, media.PositionOf(media.MaxSeq, 0))
+	upTo(c, &m.Feed.End, media.MaxSeq*media.Parts)
 	millis(c, &m.Feed.EndAt)
 }

@@ -1,4 +1,4 @@
-// Vectors prints the test vectors that keep the TypeScript viewer in step with this one.
+// Vectors prints the test vectors that keep the TypeScript viewer in step with the Go one.
 //
 // It leads a phone through some random evenings among links that misbehave in every way that the phone knows of,
 // and prints each input with all that came of it, one JSON object a line. `npm test` in web/ replays them.
@@ -7,6 +7,7 @@ package main
 import (
 	"bufio"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"log"
@@ -17,7 +18,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
-	"github.com/kestrel-fabric/kestrel/internal/core/phone"
+	"github.com/kestrel-fabric/kestrel/internal/core/next/phone"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
@@ -29,6 +30,8 @@ const (
 	// stride is how often the world moves.
 	stride = 10 * time.Millisecond
 )
+
+var opened = map[string]*media.Header{}
 
 func main() {
 	out := bufio.NewWriter(os.Stdout)
@@ -67,13 +70,16 @@ type evening struct {
 	grant proto.Granted
 	now   time.Duration
 	wake  time.Duration
+
+	liveDelay, faultEvery time.Duration
 }
 
 func newEvening(seed uint64, out *json.Encoder) *evening {
 	e := &evening{Rand: rand.New(rand.NewPCG(seed, 0)), out: out, now: 10 * time.Second}
+	e.liveDelay, e.faultEvery = e.between(0, 4*time.Second), e.between(2*time.Second, 20*time.Second)
 	key, rungs := originKey.Public().(ed25519.PublicKey), e.IntN(2*len(ladder))
 	config := phone.Config{
-		Ticket: []string{"token", "secret~token"}[seed%3%2], ZeroMs: zeroMs, ManifestKeys: []ed25519.PublicKey{key},
+		Ticket: []string{"token", "secret~token"}[seed%3%2], ZeroMs: zeroMs, Checker: checker{media.Keys{key}, opened},
 		Rungs: rungs, Seed: e.Uint32(), BlindDial: seed%4 == 0,
 	}
 	e.phone = phone.New(config)
@@ -111,7 +117,6 @@ func (e *evening) run() {
 			l.move()
 		}
 		if e.now >= e.wake {
-			e.phone.Advance(e.now)
 			e.record(step{Do: "advance"})
 		}
 	}
@@ -134,7 +139,6 @@ func (e *evening) walk() {
 		i := slices.IndexFunc(to, func(r phone.Reach) bool { return r.Link == l.id })
 		l.reached = i >= 0 && i < plan.MaxPaths
 	}
-	to, s.Reach = slices.Insert(to, 1, to[0]), slices.Insert(s.Reach, 1, s.Reach[0]) // a link that is named twice counts once
 	e.phone.Move(e.now, to)
 	e.record(s)
 }
@@ -166,21 +170,27 @@ func (e *evening) deliver(from plan.LinkID, frame []byte) {
 		e.phone.Receive(e.now, from, m)
 		return nil
 	}))
-	e.phone.Advance(e.now)
 	e.record(step{Do: "receive", Link: from, Bytes: frame})
 }
 
-// record prints an input with the phone's output, and carries that out.
+// record follows every input. It prints that with the phone's work, and carries this out.
 func (e *evening) record(s step) {
-	out, status := e.phone.Take(), e.phone.Status()
+	out := e.phone.Advance(e.now)
+	status := e.phone.Status(e.now)
 	want := func(format string, args ...any) { s.Want = append(s.Want, fmt.Sprintf(format, args...)) }
 	for _, send := range out.Sends {
-		want("send %d %x", send.Link, proto.Append(nil, send.Message))
-		e.links[send.Link].hear(send.Message)
+		var frame []byte
+		for _, m := range send.Messages {
+			frame = proto.Append(frame, m)
+			e.links[send.Link].hear(m)
+		}
+		want("send %d %x", send.Link, frame)
 	}
-	for _, got := range out.Segments {
-		want("segment %d %v %x %d %d %d %v %d %v %d", got.Viewing, got.Ref, got.Digest,
-			got.Requested, got.Done, got.Plays, got.Plan, got.GrantedRung, got.Links, got.Wasted)
+	for _, part := range out.Parts {
+		want("part %v %d %d %d %d", part.Ref, part.Index, part.Done, part.Plays, part.PartTime)
+		for _, piece := range part.Pieces {
+			want("piece %d %x", piece.Link, sha256.Sum256(piece.Video))
+		}
 	}
 	for _, link := range out.Hangups {
 		want("hangup %d", link)
