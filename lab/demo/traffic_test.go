@@ -3,7 +3,9 @@ package demo_test
 import (
 	"crypto/sha256"
 	"fmt"
+	"net/http"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
@@ -107,25 +109,37 @@ func wantUnbroken(t *testing.T, decoded []*media.Header) {
 	}
 }
 
-// decodedSegments is decoded for a stock player, which sees no headers. All that it has appended, whole or in parts, must be
-// segments that an origin has written down, but for the parts of the last one so far.
+// decodedSegments is decoded for a stock player, which sees no headers, and may take any parts of a segment. So the segments
+// that it has asked for are fetched whole, and all that it has appended must lie in those that an origin has written down.
 func (b *browser) decodedSegments(t testing.TB, h *hall, feed string) (refs []media.Ref) {
 	t.Helper()
-	appended := eval[[][]byte](t, b, "spy.appended")
+	appended, ticket, whole := eval[[][]byte](t, b, "spy.appended"), h.ticket(t), map[string]string{}
+	asked := eval[[]string](t, b, `performance.getEntriesByType("resource")
+		.flatMap(({ name }) => /[^/]+~\w+\/\d+\/\d+(?=(\.\d)?\.m4s)/.exec(name)?.[0] ?? [])`)
 	rig.Eventually(t, func() error {
-		published, sum, parts := h.published(t), sha256.New(), 0
-		refs = nil
-		for _, video := range appended {
-			sum.Write(video)
-			parts++
-			if ref, ok := published[fmt.Sprintf("%s %x", feed, sum.Sum(nil))]; ok {
-				refs, sum, parts = append(refs, ref), sha256.New(), 0
+		for _, name := range asked {
+			if whole[name] == "" {
+				if status, body := get(h.door + "/L2/hls/" + ticket + "/" + name + ".m4s"); status == http.StatusOK {
+					whole[name] = body
+				}
 			}
 		}
-		if parts >= media.Parts || len(refs) == 0 {
-			return fmt.Errorf("after %v the decoder got %d parts that no origin published in %s", refs, parts, feed)
+		published := h.published(t)
+		refs = nil
+		for i, video := range appended {
+			for _, segment := range whole {
+				if ref, ok := published[fmt.Sprintf("%s %x", feed, sha256.Sum256([]byte(segment)))]; ok && len(refs) == i && strings.Contains(segment, string(video)) {
+					refs = append(refs, ref)
+				}
+			}
+			if len(refs) == i {
+				return fmt.Errorf("after %v the decoder got %d bytes that no origin published in any of %v", refs, len(video), asked)
+			}
 		}
 		return nil
 	})
+	if len(refs) == 0 {
+		t.Fatal("the decoder got nothing")
+	}
 	return refs
 }
