@@ -21,6 +21,7 @@ func (c *control) shown(id plan.ViewerID, token string) {
 }
 
 // Roster returns a map that the caller may keep. It goes by each phone's newest connection, since an older one may be dead.
+// A stock player may connect anew for each request, so its measurement stands until there is another.
 func (l *Link) Roster() Roster {
 	roster := l.control.roster
 	for id, member := range roster {
@@ -31,7 +32,8 @@ func (l *Link) Roster() Roster {
 			}
 			continue
 		}
-		if kbps := v.paths[len(v.paths)-1].meter.Measured(); max(kbps-member.Kbps, member.Kbps-kbps) > member.Kbps/notableChange {
+		newest := v.paths[len(v.paths)-1]
+		if kbps := newest.meter.Measured(); max(kbps-member.Kbps, member.Kbps-kbps) > member.Kbps/notableChange && (kbps > 0 || !newest.stock) {
 			member.Kbps = kbps
 			roster[id] = member
 		}

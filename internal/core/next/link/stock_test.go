@@ -138,3 +138,16 @@ func TestALinkTellsHowFarBehindTheCameraItsPhonesPlay(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+func TestAStockPlayersMeasurementOutlastsItsConnection(t *testing.T) {
+	b := newStockBench(t)
+	b.control.roster = Roster{0: {Token: "ticket", Kbps: 30_000}}
+	for range 2 {
+		b.download(wholeSegment(0, 0, Hints{}))
+		during := b.Roster()[0].Kbps
+		if b.Closed(b.path); during != 30_000 || b.Roster()[0].Kbps != 30_000 {
+			t.Errorf("at %v it was %d during a download, and the roster after it is %v", b.now, during, b.Roster())
+		}
+		b.path = b.OpenStock(b.now, 0, "ticket", nil)
+	}
+}
