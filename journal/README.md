@@ -52,7 +52,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [Their scale](controller-scale.md): the slot at 100,000 viewers, and where it is first missed.
 - [Stops of the network](network-stops.md): link, plan and phone all wait a second before they give up rungs.
 - [Overload](overload.md): packets, not bytes, why stalls fed themselves, and what a link now sheds.
-- [Tired nodes](tired-nodes.md): a process that is short of processor time says so, and others lead and relay for it.
+- [Tired nodes](tired-nodes.md): a process that is short of processor time says so, and others lead for it. Its part on origins and relays is replaced by [the relay's own rule](supply-parts.md).
 - [The console](console.md): any replica answers, and the page asks every slot.
 - [A link that lies](lying-links.md): signed plan IDs instead of votes, and tickets as proof for reports.
 - [Sealed reports](sealed-reports.md): why no rule at the controller can tell a phone from a link that has its ticket, and the secret that does.
@@ -65,7 +65,8 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [Cutting segments](camera-cutting.md): ffmpeg only encodes, so a feed has no seam when its camera drops.
 - [What origins save](origin-what-is-saved.md): replays go to disk, and live feeds stay in memory.
 - [Who settles a name](origin-names.md): makers draw takes, origins settle short names, and a logical clock orders replays.
-- [The supply tree](supply-tree.md): links relay stripes, so the origins' traffic does not grow with the venue.
+- [The supply tree](supply-tree.md): links relay stripes, so the origins' traffic does not grow with the venue. Its fetching ahead and its patience are replaced by the next entry.
+- [Parts from camera to link](supply-parts.md): who ends a segment short, old replays, and half a second that ffmpeg was holding.
 
 ## How it is checked
 
