@@ -29,6 +29,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [What one link carries](link-throughput.md): about 3 Gbit/s a core, and why one process should be told less.
 - [The cost in CPU](cpu-cost.md): what a full house costs, and where it goes.
 - [Hashing once](seams.md): pieces are checked at the seams of the segment's own hash.
+- [The Go client's buffers](client-buffers.md): video stays where it was read, and no signature is checked twice.
 - [Hostile phones](hostile-phones.md): what a few liars could make a link believe, and what stops them now.
 - [The viewer in a browser](players-in-the-browser.md): hls.js gets one level, which lists only what has arrived.
 - [Stock players and the gateway](players-stock.md): plain HLS goes through the same queue as any phone.
