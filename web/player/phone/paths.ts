@@ -7,6 +7,7 @@ import {
   MOST_QUIET,
   PROBE_INDEX,
   PathState,
+  SEGMENT_TIME,
   SILENT_AFTER,
   Stage,
   type Status,
@@ -56,6 +57,7 @@ export class Path {
   ladder: Kbps[] = [];
   status = noStatus();
   seen = 0;
+  named = 0;
   heard: Duration = 0;
   outdated = false;
 
@@ -75,7 +77,7 @@ export class Path {
   }
 
   forgetConnection(): void {
-    [this.ladder, this.status, this.seen, this.heard, this.outdated] = [[], noStatus(), 0, 0, false];
+    [this.ladder, this.status, this.seen, this.named, this.heard, this.outdated] = [[], noStatus(), 0, 0, 0, false];
   }
 
   hear(now: Duration, m: FromLink): boolean {
@@ -86,6 +88,7 @@ export class Path {
     this.heard = now;
     if (m.type === "piece") this.seen = m.number;
     if (m.type === "status") {
+      if (m.lacks) this.benchedUntil = m.viewing === this.named ? now + SEGMENT_TIME : 0;
       this.status = {
         ...m,
         roundTrip: Math.min(Math.abs(m.roundTrip || this.status.roundTrip), MOST_QUIET),
@@ -161,7 +164,8 @@ export class Paths {
   }
 
   ladder(): Kbps[] {
-    return this.all.reduce((longest: Kbps[], a) => (a.ladder.length > longest.length ? a.ladder : longest), []);
+    const told = this.all.map((a) => a.ladder).filter((ladder) => ladder.length > 0);
+    return told.sort((a, b) => a.length - b.length)[0] ?? [];
   }
 
   granted(now: Duration): Granted {
@@ -176,7 +180,7 @@ export class Paths {
     let [best, bestFailed] = [noStatus(), true];
     for (const { status, benchedUntil, grade } of this.all) {
       const [{ feed }, failed] = [status, now < benchedUntil || (grade === Grade.Down && !status.lacks)];
-      const newer = feed.take === best.feed.take ? feed.end > best.feed.end : feed.endAt > best.feed.endAt;
+      const newer = feed.take === best.feed.take ? (best.feed.kind - feed.kind || feed.end - best.feed.end) > 0 : feed.endAt > best.feed.endAt;
       const better = best.feed.take === 0 || (bestFailed === failed ? newer : bestFailed);
       if (status.viewing === viewing && feed.take !== 0 && better) [best, bestFailed] = [status, failed];
     }

@@ -128,7 +128,10 @@ export class Phone {
   receive(now: Duration, link: LinkID, m: FromLink): void {
     const a = this.paths.to(link);
     if (!a?.hear(now, m)) return;
-    if (m.type === "status" && this.viewing.identify(a.status)) this.paths.outdate();
+    if (m.type === "status" && this.viewing.identify(a.status)) {
+      a.named = m.viewing;
+      this.paths.outdate();
+    }
     if (m.type === "piece" && m.viewing === this.viewing.number && !this.takePiece(now, a, m)) {
       if (!a.probe) this.chooser.disturb(now);
       a.wrong(now);

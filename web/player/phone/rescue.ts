@@ -46,7 +46,7 @@ export class Rescuer {
         d.part.dealt = clock.now;
       }
       late = true;
-      if (helper || d.at < a.status.feed.end) {
+      if (helper || (d.at < a.status.feed.end && !a.status.lacks)) {
         a.benchedUntil = clock.now + SLOT;
         paths.grade(clock, true);
       }

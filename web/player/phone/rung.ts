@@ -14,7 +14,7 @@ import {
 import type { Header } from "../header";
 import { type Slices, size, without } from "../media";
 import { type Duration, type Grant, type Kbps, type Rung, SECOND, bytesIn, div, shareOn, timeFor } from "../plan";
-import type { Paths } from "./paths";
+import type { Path, Paths } from "./paths";
 import { Segment } from "./segment";
 import type { Viewing } from "./viewing";
 
@@ -55,12 +55,11 @@ export class Chooser {
 
   private ceiling(now: Duration, paths: Paths, grant: Grant): Rung {
     let [sum, shares] = [0, 0];
-    const roomy = paths.all.some((a) => a.grade === Grade.Good && a.status.ceiling === NO_CEILING);
+    const carries = (a: Path) => bytesIn(a.kbps, PART_TIME) > this.sizes.nominal(grant.rung);
+    const roomy = paths.all.some((a) => a.grade === Grade.Good && a.status.ceiling === NO_CEILING && carries(a));
     for (const a of paths.all) {
-      const burden = a.grade === Grade.Down && !roomy;
-      const ceiling = burden
-        ? ONE_RUNG * Math.max(0, grant.rung - 2)
-        : Math.min(a.status.ceiling, ONE_RUNG * grant.rung);
+      let ceiling = Math.min(a.status.ceiling, ONE_RUNG * grant.rung);
+      if (a.grade === Grade.Down) ceiling = ONE_RUNG * (roomy ? grant.rung : Math.max(0, grant.rung - 2));
       [sum, shares] = [sum + shareOn(grant, a.link) * ceiling, shares + shareOn(grant, a.link)];
     }
     return div(div(sum, Math.max(shares, 1)) + ((this.seed + div(now, SECOND)) % ONE_RUNG), ONE_RUNG);
@@ -101,7 +100,7 @@ export class Sizes {
       .reduce((bytes, part, i) => bytes + this.of(rung, i, without(ALL_SLICES, part.have)), 0);
   }
 
-  private nominal(rung: Rung): number {
+  nominal(rung: Rung): number {
     return bytesIn(this.ladder[Math.min(rung, this.ladder.length - 1)] ?? 0, PART_TIME);
   }
 }
