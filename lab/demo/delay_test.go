@@ -61,13 +61,14 @@ func BenchmarkTapToFirstFrame(b *testing.B) {
 	report(b, ms)
 }
 
-// filmClock films a clock, and pushes it by SRT.
+// filmClock films a clock, and pushes it by SRT, with the settings for the least delay.
 func (f fan) filmClock(b *testing.B) {
 	url := "srt://" + freeport.Address(b)
 	f.Film(demo.Camera{Name: "clock", Source: strings.Replace(url, "127.0.0.1", "0.0.0.0", 1)})
 	time.Sleep(time.Second) // for it to listen
 	push := exec.Command("ffmpeg", strings.Fields("-v error -probesize 32 -f rawvideo -pix_fmt gray -s 16x1 -r 30 -i - "+
-		"-vf scale=1280:720:flags=neighbor,setsar=1,format=yuv420p -c:v libx264 -preset ultrafast -tune zerolatency -g 30 -f mpegts "+url+"?passphrase="+f.CameraKey())...)
+		"-vf scale=1280:720:flags=neighbor,setsar=1,format=yuv420p -c:v libx264 -preset ultrafast -tune zerolatency -g 30 "+
+		"-muxdelay 0 -pes_payload_size 0 -flush_packets 1 -f mpegts "+url+"?latency=20000&passphrase="+f.CameraKey())...)
 	lens, err := push.StdinPipe()
 	rig.Must(b, err)
 	background(b, push)

@@ -27,6 +27,7 @@ const (
 	altersVideo
 	altersHeaders
 	altersSlices
+	overreaches
 	impostor
 	altersSeqs
 	altersTake
@@ -258,11 +259,17 @@ func (l *link) sendPiece() {
 	for i := range m.Wishes {
 		w := &m.Wishes[i]
 		index := slices.IndexFunc(w.Slices[:], func(s media.Slices) bool { return s != 0 })
-		if index < 0 || w.Rung > ladder.Top() || media.PositionOf(w.Seq, index) >= feedAt(m.Feed, l.now).End || index == 0 && w.Rung > 0 && !l.status.Planned {
+		if index < 0 || index == l.stuck && l.now < l.stuckUntil {
+			continue
+		}
+		if w.Rung > ladder.Top() || media.PositionOf(w.Seq, index) >= feedAt(m.Feed, l.now).End || index == 0 && w.Rung > 0 && !l.status.Planned {
 			continue
 		}
 		part := partsOf(media.Ref{Feed: media.ParseID(m.Feed).Feed, Take: m.Take, Seq: w.Seq, Rung: w.Rung})[index]
 		run := w.Slices[index].Run().Head(4 + l.IntN(4*media.SlicesPerPart))
+		if l.fault == overreaches {
+			run = media.AllSlices
+		}
 		from, to := run.Span(part.Bytes)
 		w.Slices[index] &^= run
 		l.call.sent, l.call.busyUntil = append(l.call.sent, sent{part, run}), l.now+l.kbps.Time(to-from)
@@ -274,7 +281,7 @@ func (l *link) sendPiece() {
 func (l *link) alter(piece *proto.Piece) *proto.Piece {
 	switch {
 	case l.IntN(2) == 0:
-	case l.fault == altersVideo && len(piece.Video) > 0:
+	case (l.fault == altersVideo || l.fault == overreaches) && len(piece.Video) > 0:
 		piece.Video[0]++
 	case l.fault == altersHeaders:
 		piece.Signed[l.IntN(len(piece.Signed))]++

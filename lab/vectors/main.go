@@ -72,6 +72,9 @@ type evening struct {
 	wake  time.Duration
 
 	liveDelay, faultEvery time.Duration
+	// No link sends a part with the index stuck before stuckUntil, as when the supply is held up.
+	stuck      int
+	stuckUntil time.Duration
 }
 
 func newEvening(seed uint64, out *json.Encoder) *evening {
@@ -111,6 +114,9 @@ func (e *evening) run() {
 		}
 		if e.about(tapEvery) {
 			e.tap()
+		}
+		if e.about(e.faultEvery) {
+			e.stuck, e.stuckUntil = e.IntN(media.Parts), e.now+e.between(0, 6*time.Second)
 		}
 		e.replan()
 		for _, l := range e.links {

@@ -180,7 +180,10 @@ export class Paths {
     let [best, bestFailed] = [noStatus(), true];
     for (const { status, benchedUntil, grade } of this.all) {
       const [{ feed }, failed] = [status, now < benchedUntil || (grade === Grade.Down && !status.lacks)];
-      const newer = feed.take === best.feed.take ? (best.feed.kind - feed.kind || feed.end - best.feed.end) > 0 : feed.endAt > best.feed.endAt;
+      const newer =
+        feed.take === best.feed.take
+          ? (best.feed.kind - feed.kind || feed.end - best.feed.end) > 0
+          : feed.endAt > best.feed.endAt;
       const better = best.feed.take === 0 || (bestFailed === failed ? newer : bestFailed);
       if (status.viewing === viewing && feed.take !== 0 && better) [best, bestFailed] = [status, failed];
     }
