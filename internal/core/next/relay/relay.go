@@ -90,7 +90,7 @@ func New(config Config) *Relay {
 	return &Relay{
 		config: config, segments: map[media.Ref]*segment{},
 		feeds:   feeds{Directory: directory.New(len(config.Ladder)), ladder: config.Ladder, edges: map[media.ID]*edge{}},
-		sources: sources{config: config, benched: map[Source]time.Duration{}, heardAt: map[Source]time.Duration{}},
+		sources: sources{config: config, benched: map[Source]time.Duration{}, answers: map[Source]answers{}},
 	}
 }
 
@@ -172,7 +172,7 @@ func (r *Relay) Keep(now time.Duration, from Source, part *media.Part) {
 	if s == nil || part.Index != len(s.parts) { // a source that was left may still answer
 		return
 	}
-	r.sources.answered(now, from)
+	r.sources.answered(now, from, now-s.waiting)
 	s.parts, s.waiting, r.bytes = append(s.parts, part), now, r.bytes+len(part.Video)
 	for _, c := range s.children {
 		if part.Index >= c.from {
@@ -225,7 +225,7 @@ func (r *Relay) Advance(now time.Duration) {
 		case s.whole():
 		case !r.published(s.ref, len(s.parts)):
 			s.waiting = now
-		case r.sources.late(now, s.source, s.waiting):
+		case r.sources.late(now, s.ref, s.source, s.waiting):
 			r.Lost(now, s.source)
 			return
 		}

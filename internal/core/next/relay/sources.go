@@ -26,8 +26,14 @@ type Source struct {
 type sources struct {
 	config  Config
 	benched map[Source]time.Duration // until when
-	// heardAt is when each last sent a good part.
-	heardAt map[Source]time.Duration
+	answers map[Source]answers
+}
+
+// answers is how a source has lately done.
+type answers struct {
+	last time.Duration // when it last sent a good part
+	// longest is the most that it has kept a part waiting, which is remembered until then.
+	longest, until time.Duration
 }
 
 // best is the first of a segment's parent and the origins that is not benched, or else the one that was benched first.
@@ -50,20 +56,34 @@ func (s *sources) best(now time.Duration, ref media.Ref, except []Source) (best 
 
 func (s *sources) bench(now time.Duration, source Source) { s.benched[source] = now + benchTime }
 
-func (s *sources) answered(now time.Duration, source Source) {
-	s.heardAt[source] = now
+// answered notes a good part, which the source kept waiting so long.
+func (s *sources) answered(now time.Duration, source Source, waited time.Duration) {
+	a := s.answers[source]
+	if a.last = now; waited >= a.longest || now > a.until {
+		a.longest, a.until = waited, now+benchTime
+	}
+	s.answers[source] = a
 }
 
-// late tells whether a source that has owed a part since some time should be left. One that is sending other parts is only
-// busy, and one that is benched already was the last resort, so both get as long as a part lasts. That also keeps links from
-// asking ever more when all nodes are slow. A link gets twice an origin's time, since it may itself be waiting for one.
-func (s *sources) late(now time.Duration, source Source, since time.Duration) bool {
+// late tells whether a source that has owed a part since some time should be left. A link gets twice an origin's time,
+// since it may itself be waiting for one. One that is sending other parts is only busy, and one that is benched already
+// was the last resort, so both get as long as a part lasts.
+//
+// Nor is a source left while the next would be no quicker. When all nodes are slow, links that turned to the origins would
+// make them slower still. A source that alone is slow earns nothing by this.
+func (s *sources) late(now time.Duration, ref media.Ref, source Source, since time.Duration) bool {
+	if now <= since+leastPatience {
+		return false
+	}
 	patience := leastPatience
+	if next, ok := s.best(now, ref, []Source{source}); ok && now <= s.answers[next].until {
+		patience = max(patience, 2*s.answers[next].longest)
+	}
 	if !source.Origin {
 		patience *= 2
 	}
-	if now < s.benched[source] || now < s.heardAt[source]+patience {
+	if now < s.benched[source] || now < s.answers[source].last+patience {
 		patience = media.PartTime
 	}
-	return now > since+patience
+	return now > since+min(patience, media.PartTime)
 }

@@ -7,19 +7,24 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 )
 
-// A process that is short of processor time runs in bursts. One that is only busy sends other parts all the time.
-func TestASourceThatAnswersInBurstsIsLeftAndABusyOneIsWaitedFor(t *testing.T) {
+func TestHowLongAParentIsWaitedFor(t *testing.T) {
 	const ms = time.Millisecond
-	for sendsEvery, want := range map[time.Duration]time.Duration{100 * ms: 2 * leastPatience, 5 * ms: media.PartTime} {
-		s, parent := sources{benched: map[Source]time.Duration{}, heardAt: map[Source]time.Duration{}}, Source{Place: 1}
+	for name, c := range map[string]struct{ sendsEvery, parentTook, originTook, want time.Duration }{
+		"short of processor time, so it runs in bursts": {100 * ms, 100 * ms, ms, 2 * leastPatience},
+		"busy with other parts":                         {5 * ms, ms, ms, media.PartTime},
+		"slow, as the origin is too":                    {time.Second, 30 * ms, 30 * ms, 120 * ms},
+		"slow, as the origin is by far":                 {time.Second, 30 * ms, time.Second, media.PartTime},
+	} {
+		s, parent := sources{Config{Links: 1, Origins: 1}, map[Source]time.Duration{}, map[Source]answers{}}, Source{Place: 1}
+		s.answered(0, Source{Origin: true}, c.originTook)
 		now := time.Duration(0)
-		for ; !s.late(now, parent, 0); now += ms {
-			if now%sendsEvery == 0 {
-				s.answered(now, parent)
+		for ; !s.late(now, media.Ref{}, parent, 0); now += ms {
+			if now%c.sendsEvery == 0 {
+				s.answered(now, parent, c.parentTook)
 			}
 		}
-		if now != want+ms {
-			t.Errorf("a parent that sends other parts every %v is left after %v", sendsEvery, now)
+		if now != c.want+ms {
+			t.Errorf("one that is %s is left after %v, want %v", name, now, c.want)
 		}
 	}
 }
