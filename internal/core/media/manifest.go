@@ -4,14 +4,10 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
-	"slices"
+	"math/bits"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
-
-// Digest is the SHA-256 of a whole segment.
-type Digest [sha256.Size]byte
 
 // Manifest is what an origin vouches for about one segment.
 type Manifest struct {
@@ -74,8 +70,6 @@ func (m *Manifest) follow(i int, bytes []byte) Seam {
 const (
 	manifestFormat = 4
 	headerBytes    = 1 + 8 + 1 + 4 + 8 + 4 + 8 + sha256.Size
-	// MaxSignedBytes is more than any signed manifest takes.
-	MaxSignedBytes = 2048
 )
 
 // Sign encodes and signs the manifest. The same manifest and key always give the same bytes.
@@ -89,24 +83,6 @@ func (m *Manifest) Sign(key ed25519.PrivateKey) []byte {
 	}
 	b = append(b, m.Ref.Feed...)
 	return append(b, ed25519.Sign(key, b)...)
-}
-
-// The ways in which Open fails.
-var (
-	ErrMalformed = errors.New("malformed manifest")
-	ErrSignature = errors.New("the manifest is not signed by an origin")
-)
-
-// verified takes the signature off bytes that start with a format, if one of keys made it.
-func verified(signed []byte, format byte, keys []ed25519.PublicKey) ([]byte, error) {
-	if len(signed) <= ed25519.SignatureSize || signed[0] != format {
-		return nil, ErrMalformed
-	}
-	b, signature := signed[:len(signed)-ed25519.SignatureSize], signed[len(signed)-ed25519.SignatureSize:]
-	if !slices.ContainsFunc(keys, func(key ed25519.PublicKey) bool { return ed25519.Verify(key, b, signature) }) {
-		return nil, ErrSignature
-	}
-	return b, nil
 }
 
 // Open decodes a manifest that one of keys has signed.
@@ -153,4 +129,72 @@ func (a Announcement) Want(rung plan.Rung) Want {
 // Fits tells whether a manifest is that of the segment.
 func (w Want) Fits(m *Manifest) bool {
 	return m.Ref == w.Ref && (w.Digest == Digest{} || m.Digest == w.Digest)
+}
+
+// Whole is a segment's bytes with the manifest that they were checked against. Neither is ever changed.
+type Whole struct {
+	Manifest Manifest
+	Signed   []byte // the manifest as the origin encoded and signed it
+	Bytes    []byte
+}
+
+const (
+	// MaxPieces is the most that a segment is cut into.
+	MaxPieces     = 32
+	minPieceBytes = 2048
+)
+
+// Pieces is a set of a segment's pieces: bit i stands for piece i.
+type Pieces uint32
+
+// Len counts the pieces.
+func (p Pieces) Len() int { return bits.OnesCount32(uint32(p)) }
+
+// First is the lowest index in the set, which must not be empty.
+func (p Pieces) First() int { return bits.TrailingZeros32(uint32(p)) }
+
+// Last is the highest index in the set, which must not be empty.
+func (p Pieces) Last() int { return bits.Len32(uint32(p)) - 1 }
+
+// Has tells whether piece i is in the set.
+func (p Pieces) Has(i int) bool { return p&(1<<i) != 0 }
+
+// Head is the set's lowest n pieces.
+func (p Pieces) Head(n int) Pieces {
+	rest := p
+	for ; n > 0 && rest != 0; n-- {
+		rest &= rest - 1
+	}
+	return p &^ rest
+}
+
+// Layout is how a segment of this many bytes falls into pieces. It follows from the length alone, so a phone can
+// split its requests before it has the manifest.
+type Layout int
+
+// PieceBytes is the length of every piece but the last. It is whole blocks of SHA-256, so that there is a Seam after each.
+func (l Layout) PieceBytes() int {
+	const step = MaxPieces * sha256.BlockSize
+	return max(minPieceBytes, (int(l)+step-1)/step*sha256.BlockSize)
+}
+
+// Count is the number of pieces.
+func (l Layout) Count() int { return (int(l) + l.PieceBytes() - 1) / l.PieceBytes() }
+
+// All is the set of all pieces.
+func (l Layout) All() Pieces { return Pieces(uint64(1)<<l.Count() - 1) }
+
+// Span is where piece i starts and ends.
+func (l Layout) Span(i int) (from, to int) {
+	return i * l.PieceBytes(), min((i+1)*l.PieceBytes(), int(l))
+}
+
+// Bytes is the length of the given pieces together.
+func (l Layout) Bytes(p Pieces) int {
+	p &= l.All()
+	bytes := p.Len() * l.PieceBytes()
+	if p != 0 && p.Last() == l.Count()-1 {
+		bytes -= l.Count()*l.PieceBytes() - int(l)
+	}
+	return bytes
 }

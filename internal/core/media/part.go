@@ -129,7 +129,7 @@ func (d *Describer) Next(video []byte) Header {
 }
 
 // A signed header is its format (1 byte), the numbers of Header.numbers as varints, Start (32), Digest (32), the feed's
-// name, and the Ed25519 signature of all of that (64). The format differs from a manifest's, so neither can pass for the other.
+// name, and the Ed25519 signature of all of that (64).
 const headerFormat = 5
 
 func (h *Header) numbers() [7]uint64 {

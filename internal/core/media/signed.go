@@ -2,7 +2,21 @@ package media
 
 import (
 	"crypto/ed25519"
+	"crypto/sha256"
+	"errors"
 	"slices"
+)
+
+// Digest is the SHA-256 of a segment, or of its first parts.
+type Digest [sha256.Size]byte
+
+// MaxSignedBytes is more than any signed header takes.
+const MaxSignedBytes = 2048
+
+// The ways in which OpenHeader fails.
+var (
+	ErrMalformed = errors.New("malformed header")
+	ErrSignature = errors.New("the header is not signed by an origin")
 )
 
 // Segment is one rung of one seq as an origin holds it, whole or as far as it has been filmed. It is never changed.
@@ -68,4 +82,16 @@ func Vouch(key ed25519.PrivateKey, ref Ref, bytes []byte) (signed []byte) {
 func Vouched(keys []ed25519.PublicKey, signed []byte, ref Ref, bytes []byte) bool {
 	h, err := OpenHeader(signed, keys)
 	return err == nil && h.Ref == ref && h.Matches([][]byte{bytes})
+}
+
+// verified takes the signature off bytes that start with a format, if one of keys made it.
+func verified(signed []byte, format byte, keys []ed25519.PublicKey) ([]byte, error) {
+	if len(signed) <= ed25519.SignatureSize || signed[0] != format {
+		return nil, ErrMalformed
+	}
+	b, signature := signed[:len(signed)-ed25519.SignatureSize], signed[len(signed)-ed25519.SignatureSize:]
+	if !slices.ContainsFunc(keys, func(key ed25519.PublicKey) bool { return ed25519.Verify(key, b, signature) }) {
+		return nil, ErrSignature
+	}
+	return b, nil
 }
