@@ -62,8 +62,8 @@ window_mb: 1024
 max_replays: 200
 replays_mb: 12000
 
-# The most that a link holds of segments, in memory.
-cache_mb: 80
+# The most video that a link holds in memory. The whole process takes up to about 65 MB more.
+cache_mb: 52
 
 # The names of nodes that were lost or stolen. No other node connects with them. Give the replacement a new name.
 revoked: []
