@@ -116,7 +116,7 @@ func (e *evening) run() {
 			e.tap()
 		}
 		if e.about(e.faultEvery) {
-			e.stuck, e.stuckUntil = e.IntN(media.Parts), e.now+e.between(0, 6*time.Second)
+			e.stuck, e.stuckUntil = min(e.IntN(2*media.Parts), media.Parts-1), e.now+e.between(0, 6*time.Second)
 		}
 		e.replan()
 		for _, l := range e.links {
