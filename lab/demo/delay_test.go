@@ -21,12 +21,13 @@ import (
 
 var (
 	footage   = flag.String("footage", camera.Pattern, "the video that the benchmarks' cameras loop")
+	rungs     = flag.Int("rungs", len(venue.Default().Ladder), "how many of the lowest rungs the benchmarks encode; all take about 3 cores")
 	liveDelay = flag.Float64("live-delay", 0, "the benchmarks' live_delay_s; 0 is the default")
 )
 
 // openFan is a browser that is watching in the hall of `kestrel-lab up`.
 func openFan(b *testing.B) fan {
-	h := openHall(b, *footage, demo.Config{Ladder: venue.Default().Ladder, LinkKbps: 30_000, Fans: 24, LiveDelayS: *liveDelay})
+	h := openHall(b, *footage, demo.Config{Ladder: venue.Default().Ladder[:*rungs], LinkKbps: 30_000, Fans: 24, LiveDelayS: *liveDelay})
 	f := fan{h, h.openBrowser(b)}
 	f.do(b, "goto", "https://"+h.public(0)+"/#ticket="+h.ticket(b))
 	f.do(b, "eval", "spy.wire = null") // noting it takes time

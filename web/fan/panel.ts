@@ -17,8 +17,11 @@ function swatch(link: number, width = 0): HTMLElement {
 
 /** One segment: its bitrate, and a cell for each part, which is shared among the links that brought it. */
 function row(parts: Part[], ladder: number[]): HTMLElement {
-  const pieces = (part?: Part) => part?.pieces.map(({ link, video }) => swatch(link, video.length)) ?? [];
-  const cells = Array.from({ length: PARTS }, (_, index) => element("span", ...pieces(parts[index])));
+  const cells = Array.from({ length: PARTS }, (_, index) => {
+    const bytes = new Map<number, number>();
+    for (const { link, video } of parts[index]?.pieces ?? []) bytes.set(link, (bytes.get(link) ?? 0) + video.length);
+    return element("span", ...[...bytes].map(([link, width]) => swatch(link, width)));
+  });
   return element("div", element("small", mbit(ladder[parts[0].header.rung])), ...cells);
 }
 
