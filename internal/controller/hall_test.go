@@ -219,6 +219,7 @@ func (h *hall) copyDisk(name string) (restore func()) {
 		defer h.signal(syscall.SIGCONT, name)
 	}
 	copied := h.t.TempDir()
+	h.must(os.MkdirAll(h.dataDir(name), 0o700)) // it may have been wiped just now
 	h.must(os.CopyFS(copied, os.DirFS(h.dataDir(name))))
 	return func() {
 		h.wipe(name)
