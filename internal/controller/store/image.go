@@ -144,15 +144,14 @@ func readStopped(dir string) (copied image, sum rejoin.Log, err error) {
 	if copied.Log, err = readLog(dir); err != nil {
 		return image{}, rejoin.Log{}, err
 	}
+	path := datadir.ToBackendFileName(dir)
+	applied, keys, err := readDatabase(path)
 	// A snapshot from the leader is entered in the log before its file takes the database's place.
-	path, err := snap.New(zap.NewNop(), datadir.ToSnapDir(dir)).DBFilePath(copied.Log.Base.Index)
-	applied, keys, readErr := readDatabase(datadir.ToBackendFileName(dir))
-	if err == nil && applied.Index < copied.Log.Base.Index {
-		applied, keys, readErr = readDatabase(path)
-	} else {
-		path = datadir.ToBackendFileName(dir)
+	if received, missing := snap.New(zap.NewNop(), datadir.ToSnapDir(dir)).DBFilePath(copied.Log.Base.Index); missing == nil && applied.Index < copied.Log.Base.Index {
+		path = received
+		applied, keys, err = readDatabase(path)
 	}
-	if err := errors.Join(readErr, copied.Log.meet(applied)); err != nil {
+	if err := errors.Join(err, copied.Log.meet(applied)); err != nil {
 		return image{}, rejoin.Log{}, err
 	}
 	keys.addLog(copied.Log)

@@ -58,7 +58,12 @@ func (c cluster) write(dir string, copied image, term uint64) (err error) {
 	if err := c.writeLog(datadir.ToWALDir(dir), copied.Log, term); err != nil {
 		return err
 	}
-	return errors.Join(syncFolder(datadir.ToSnapDir(dir)), syncFolder(datadir.ToMemberDir(dir)), syncFolder(dir))
+	for _, folder := range []string{datadir.ToSnapDir(dir), datadir.ToWALDir(dir), datadir.ToMemberDir(dir), dir} {
+		if err := syncFolder(folder); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c cluster) writeDatabase(path string, copied *image) error {

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
@@ -39,6 +38,7 @@ const (
 
 var (
 	errNoRaftLeader = errors.New("the store has no leader: this replica does not reach a majority of the controllers")
+	errReading      = errors.New("this replica is reading its disk")
 	errCatchingUp   = errors.New("the store's replica is catching up, or waits for an election")
 )
 
@@ -130,7 +130,6 @@ func (r *replica) comeBack(ctx context.Context) (*member, error) {
 		return nil, err
 	}
 	others := peer.AskAll[rejoin.Replica](ctx, r.peers, r.path(surveyPath), askTime)
-	others = slices.DeleteFunc(others, func(o rejoin.Replica) bool { return r.cluster.urls[o.Name] == "" })
 	self, err := r.describe(ctx)
 	if err != nil {
 		return nil, err
@@ -294,7 +293,7 @@ func (r *replica) describe(ctx context.Context) (self rejoin.Replica, err error)
 	case onDisk != nil:
 		self.Log = *onDisk
 	default:
-		err = errors.New("this replica is reading its disk")
+		err = errReading
 	}
 	return self, err
 }
@@ -321,7 +320,7 @@ func (r *replica) image(ctx context.Context) (copied image, err error) {
 	case onDisk != nil:
 		copied, _, err = readStopped(r.disk.etcdDir())
 	default:
-		err = errors.New("this replica is reading its disk")
+		err = errReading
 	}
 	return copied, err
 }
