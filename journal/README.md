@@ -48,7 +48,8 @@ Figures are from the commit and machine that the entry names, and are not kept u
 ## The controllers
 
 - [Failover](controller-failover.md): every controller hears every link, so a standby plans at once.
-- [Empty and old disks](controller-disks.md): a replica rejoins as a learner, and the best log binds the election.
+- [Restarts](controller-restarts.md): the members never change, and a replica that returns copies a log before it votes.
+- [Empty and old disks](controller-disks.md) (replaced by the entry above): a replica rejoined as a learner.
 - [Their scale](controller-scale.md): the slot at 100,000 viewers, and where it is first missed.
 - [Stops of the network](network-stops.md): link, plan and phone all wait a second before they give up rungs.
 - [Overload](overload.md): packets, not bytes, why stalls fed themselves, and what a link now sheds.

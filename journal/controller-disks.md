@@ -1,5 +1,7 @@
 # Coming back with an empty or old disk
 
+**This design has been [replaced](controller-restarts.md).** Giving up a disk at every restart could lose plans. `7725995` holds it.
+
 etcd lets any disk vote, and an old disk cannot be told from a kept one from inside. The rules that we ended with are
 in `docs/controllers.md`; `store/muster` decides them. This is how we got there.
 

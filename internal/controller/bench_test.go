@@ -164,10 +164,13 @@ func BenchmarkFailover(b *testing.B) {
 	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGSTOP, syscall.SIGTERM} {
 		b.Run(unix.SignalName(signal), func(b *testing.B) {
 			h := newHall(b, 3, 60, 9000).open()
-			var gaps []time.Duration
+			// A gap depends mostly on where in a slot the fault falls. The time from the fault to the new leader's claim does not.
+			var gaps, claims []time.Duration
 			for range *failovers {
 				leader := h.leader()
-				gaps = append(gaps, h.gapAfter(func() { h.signal(signal, leader) }))
+				var struck time.Time
+				gaps = append(gaps, h.gapAfter(func() { struck = time.Now(); h.signal(signal, leader) }))
+				claims = append(claims, time.UnixMicro(int64(1e6*h.newestTakeover().T)).Sub(struck))
 				if signal == syscall.SIGSTOP {
 					h.signal(syscall.SIGCONT, leader)
 				} else {
@@ -178,7 +181,10 @@ func BenchmarkFailover(b *testing.B) {
 				time.Sleep(2 * plan.Slot) // for it to hear the links again
 			}
 			slices.Sort(gaps)
+			slices.Sort(claims)
 			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(claims[len(claims)/2].Seconds(), "median-claim-s")
+			b.ReportMetric(claims[len(claims)*9/10].Seconds(), "p90-claim-s")
 			b.ReportMetric(gaps[len(gaps)/2].Seconds(), "median-gap-s")
 			b.ReportMetric(slices.Max(gaps).Seconds(), "worst-gap-s")
 			b.ReportMetric(float64(len(records[record.Takeover](h))-1)/float64(len(gaps)), "epochs/fault")
