@@ -7,8 +7,8 @@ This replaces [rejoining as a learner](controller-disks.md). The rules are in `d
 
 At `7725995` every controller that restarted wiped its disk and had itself removed from the cluster. So an ordinary restart was a lost
 disk for a moment, and shrank the quorum. Tests on real processes showed two of five acknowledging plans, an old disk losing
-acknowledged plans on the word of links that had just started, and no leader after restarts that lost no disk at all. One storm in
-5,000 had two leaders in an epoch, and the storms never replaced a disk while another replica was rejoining.
+acknowledged plans on the word of links that had just started, and no leader after restarts that lost no disk at all. The storm of
+seed 1498 had two leaders in an epoch, and the storms never replaced a disk while another replica was rejoining.
 
 ## The options
 
@@ -25,7 +25,7 @@ so an upgrade of etcd must pass `image_test.go`. And every restart copies the st
 
 ## Smaller choices
 
-- **Replicas say what they hold.** The leader's record of each follower is not exposed by etcd, and is gone after an election. So after each plan every
+- **Replicas say what they hold.** The leader's record of each follower is not in etcd's API, and is gone after an election. So after each plan every
   replica writes its own applied position to the store, where it reaches every log. It writes none while nobody plans, since nobody compacts then.
 - **Terms start at the date.** After a loss, an old copy of a disk may have a higher term than the cluster that went on. A random name for each
   cluster told them apart, but the replicas had to agree on it, and a crash half-way could leave no majority under any name. A term in milliseconds needs no agreement.
@@ -44,6 +44,7 @@ is SIGKILL to all, so writes that were not synced survive it. It puts back only 
 | Seeds 1001 to 1015, before `5730fda` | 528 | One false alert of a loss. A survey's answers came 0.5 s apart, so a replica that had caught up since its own looked old in another's. A loss must now show in two surveys in a row. |
 | Seeds 1 to 20, at `5730fda` | 953 | No breach. Three halls ended early, since the test could not copy a folder that it had just removed. It now makes that folder. |
 | Seeds 1 to 20, with that and one more sync | 500 of three controllers, 500 of five | All held: 1,270 lost disks, 833 power cuts, and 147 rounds that lost a majority. |
+| Seeds 1001 to 1015 again, five controllers | 270 | All held. |
 
 With the rule for absent controllers taken out, 2 of 12 halls fail within 8 rounds, and 6 of 3,000 storms. So the real processes find
 in a minute what the storms barely find at all. With it, 0 of 5,000 storms fail, now that a disk may be replaced at any moment.
