@@ -71,3 +71,5 @@ In runs of 32 on a busier machine, fixed patience gave 26 to 45 and the chosen r
 The benchmark now checks ten signatures where it checked one, and so starves itself, and one late part benches a parent for 4 s.
 
 A test also showed a slow origin being asked again for a segment that it was sending. A link now remembers what each connection owes it.
+Another, with an origin frozen in mid-segment, lost that segment: the second origin had refused it a moment before it heard of the take, and was never asked
+again. Refusals are now forgotten when a source fails.

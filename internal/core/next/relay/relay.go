@@ -210,6 +210,7 @@ func (r *Relay) Lost(now time.Duration, source Source) {
 	r.sources.bench(now, source)
 	for _, s := range slices.Clone(r.held) {
 		if !s.whole() && s.source == source {
+			s.refused = nil // they may have it by now
 			r.subscribe(now, s)
 		}
 	}

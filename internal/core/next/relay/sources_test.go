@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
 func TestHowLongAParentIsWaitedFor(t *testing.T) {
@@ -26,5 +27,20 @@ func TestHowLongAParentIsWaitedFor(t *testing.T) {
 		if now != c.want+ms {
 			t.Errorf("one that is %s is left after %v, want %v", name, now, c.want)
 		}
+	}
+}
+
+// An origin refuses a take of which it has not yet heard, though it is about to.
+func TestAnOriginThatRefusedIsAskedAgainWhenTheOtherFails(t *testing.T) {
+	r, ref := New(Config{Links: 1, Origins: 2, Ladder: plan.Ladder{800}}), media.Ref{Feed: "main", Take: 1}
+	r.Describe(0, "o0", media.Description{Feed: "main", Take: 1, Kind: media.Live})
+	r.Hear(0, News{ID: ref.ID(), Sizes: []int{64}})
+	r.Fetch(0, ref)
+	first := r.Work().Requests[0].To
+	r.Refused(0, first, ref)
+	r.Work()
+	r.Advance(2 * leastPatience)
+	if asked := r.Work().Requests; len(asked) != 1 || asked[0].To != first {
+		t.Errorf("with the second origin silent, it asks %v", asked)
 	}
 }
