@@ -29,6 +29,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [What one link carries](link-throughput.md): about 3 Gbit/s a core, and why one process should be told less.
 - [The cost in CPU](cpu-cost.md): what a full house costs, and where it goes.
 - [Hashing once](seams.md): pieces are checked at the seams of the segment's own hash.
+- [The Go client's buffers](client-buffers.md): video stays where it was read, and no signature is checked twice.
 - [Hostile phones](hostile-phones.md): what a few liars could make a link believe, and what stops them now.
 - [The viewer in a browser](players-in-the-browser.md): hls.js gets one level, which lists only what has arrived.
 - [Stock players and the gateway](players-stock.md): plain HLS goes through the same queue as any phone.
@@ -48,11 +49,12 @@ Figures are from the commit and machine that the entry names, and are not kept u
 ## The controllers
 
 - [Failover](controller-failover.md): every controller hears every link, so a standby plans at once.
-- [Empty and old disks](controller-disks.md): a replica rejoins as a learner, and the best log binds the election.
+- [Restarts](controller-restarts.md): the members never change, and a replica that returns copies a log before it votes.
+- [Empty and old disks](controller-disks.md) (replaced by the entry above): a replica rejoined as a learner.
 - [Their scale](controller-scale.md): the slot at 100,000 viewers, and where it is first missed.
 - [Stops of the network](network-stops.md): link, plan and phone all wait a second before they give up rungs.
 - [Overload](overload.md): packets, not bytes, why stalls fed themselves, and what a link now sheds.
-- [Tired nodes](tired-nodes.md): a process that is short of processor time says so, and others lead and relay for it.
+- [Tired nodes](tired-nodes.md): a process that is short of processor time says so, and others lead for it. Its part on origins and relays is replaced by [the relay's own rule](supply-parts.md).
 - [The console](console.md): any replica answers, and the page asks every slot.
 - [A link that lies](lying-links.md): signed plan IDs instead of votes, and tickets as proof for reports (replaced by the seal alone).
 - [Sealed reports](sealed-reports.md): why no rule at the controller can tell a phone from a link that has its ticket, and the secret that does.
@@ -65,7 +67,8 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [Cutting segments](camera-cutting.md): ffmpeg only encodes, so a feed has no seam when its camera drops.
 - [What origins save](origin-what-is-saved.md): replays go to disk, and live feeds stay in memory.
 - [Who settles a name](origin-names.md): makers draw takes, origins settle short names, and a logical clock orders replays.
-- [The supply tree](supply-tree.md): links relay stripes, so the origins' traffic does not grow with the venue.
+- [The supply tree](supply-tree.md): links relay stripes, so the origins' traffic does not grow with the venue. Its fetching ahead and its patience are replaced by the next entry.
+- [Parts from camera to link](supply-parts.md): who ends a segment short, old replays, and half a second that ffmpeg was holding.
 
 ## How it is checked
 

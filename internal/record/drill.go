@@ -22,6 +22,11 @@ type Machine struct {
 	BusyCores float64 `json:"busy_cores"`
 	// LateMs is the longest that a tap or a timer of the crowd was held up.
 	LateMs float64 `json:"late_ms"`
+	// StalledShare is the share of the time for which a phone's sockets went unread, because its process did not run.
+	StalledShare float64 `json:"stalled_share"`
+	// DelayedPackets were held for their round trip by the runner, and LatePackets of those too long, or lost for want of room.
+	DelayedPackets int64 `json:"delayed_packets"`
+	LatePackets    int64 `json:"late_packets"`
 	// In a drill on many machines: its place in the list, and the running count of what it has sent to the others.
 	Place     int   `json:"place,omitempty"`
 	SentBytes int64 `json:"sent_bytes,omitempty"`
@@ -29,6 +34,16 @@ type Machine struct {
 
 // Ev implements Line.
 func (Machine) Ev() string { return "machine" }
+
+// Writes is how often the phones of one crowd process wrote to their sockets while they were steady, and for how long in all
+// they were that: playing, and 10 s or more past a tap or a move.
+type Writes struct {
+	Writes  int     `json:"writes"`
+	Seconds float64 `json:"seconds"`
+}
+
+// Ev implements Line.
+func (Writes) Ev() string { return "writes" }
 
 // Note is something that the reader of a drill's result must know, such as what the emulation could not enforce.
 type Note struct {

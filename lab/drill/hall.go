@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/record"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
@@ -59,13 +60,15 @@ type Setup struct {
 	HostileKinds   []string
 	// WitnessEvery, if set, tapes the phones that reach every so-manyth link.
 	WitnessEvery int
-	// CrowdSize is the most viewers in one process. The default is 250.
+	// CrowdSize is the most viewers in one process. The default is 500.
 	CrowdSize int
 	// Profile takes CPU profiles for 20 s from ProfileFromS.
 	Profile      bool
 	ProfileFromS float64
 	// RestartFromS, if set, is when a rolling restart begins. The judge is not told of it.
 	RestartFromS float64
+	// GiveUp ends the drill with ErrOverloaded as soon as it is clear that the machine does not keep up.
+	GiveUp bool
 	// Progress is told how the drill goes. The default is nobody.
 	Progress io.Writer
 }
@@ -93,7 +96,7 @@ type Hall struct {
 	records  *record.Writer
 	leaders  *leaders
 	nodes    map[string]*actor // those that run here
-	beat     time.Time         // the phase of the live feeds
+	beat     time.Time         // when the first camera began
 	studio   *player           // nil if it does not run here
 
 	counted time.Duration // the runner's CPU time that has been written down
@@ -111,7 +114,8 @@ type Hall struct {
 func Open(ctx context.Context, setup Setup) (*Hall, error) {
 	h := &Hall{Setup: setup, nodes: map[string]*actor{}}
 	if m := h.Machines; m != nil {
-		h.beat, h.late = m.Start, time.Now().After(m.Start)
+		const filmingAhead = 100 * plan.SegmentTime // so that the cameras are rolling whenever the studio starts
+		h.beat, h.late = m.Start.Add(-filmingAhead), time.Now().After(m.Start)
 	}
 	h.broken, h.spoil = context.WithCancelCause(context.Background())
 	for _, step := range []func(context.Context) error{
@@ -140,7 +144,7 @@ func (h *Hall) authorityFolder() string {
 }
 
 func (h *Hall) makeFolder(context.Context) (err error) {
-	h.Progress, h.CrowdSize = cmp.Or(h.Progress, io.Discard), cmp.Or(h.CrowdSize, 250)
+	h.Progress, h.CrowdSize = cmp.Or(h.Progress, io.Discard), cmp.Or(h.CrowdSize, 500)
 	if h.Programs == "" {
 		self, err := os.Executable()
 		if err != nil {
@@ -185,7 +189,7 @@ func (h *Hall) build(context.Context) (err error) {
 	case h.Loopback:
 		h.site, err = onLoopback(h.Scenario)
 	default:
-		h.site, err = inNamespaces(h.Scenario, !h.NoDelay)
+		h.site, err = inNamespaces(h.Scenario, !h.NoDelay, h.Rival == nil)
 	}
 	if err != nil {
 		return err

@@ -27,7 +27,6 @@ type site struct {
 	close         func()
 
 	network *emulate.Network // only in namespaces
-	cores   emulate.Cores    // that the delay leaves to the processes
 
 	// Only on many machines:
 	hosts  []netip.Addr
@@ -81,13 +80,14 @@ func everyViewer(s *scenario.Scenario) []int {
 	return viewers
 }
 
-// inNamespaces gives each node a namespace of its own.
-func inNamespaces(s *scenario.Scenario, delay bool) (*site, error) {
+// inNamespaces gives each node a namespace of its own. paced says that the links keep under their wires' rates by themselves.
+func inNamespaces(s *scenario.Scenario, delay, paced bool) (*site, error) {
 	delayer, limits := chooseDelayer(delay)
 	network, err := emulate.NewNetwork(delayer)
 	if err != nil {
 		return nil, err
 	}
+	network.LongTrains = paced
 	st := &site{
 		places: map[string]*place{}, phone: emulate.PhoneAt, phones: network.Phones, viewers: everyViewer(s),
 		studio: network.Backhaul, studioAddress: emulate.BackhaulAddress(), close: network.Close,
@@ -113,7 +113,6 @@ func inNamespaces(s *scenario.Scenario, delay bool) (*site, error) {
 			return nil, err
 		}
 	}
-	st.cores = network.SetCoresAside()
 	return st, nil
 }
 
@@ -158,10 +157,10 @@ func (st *site) setPaths(viewer int, paths scenario.Paths) (err error) {
 	return nil
 }
 
-// venue is all that the nodes are told of the scenario: the ladder, the nodes, the cameras and the links' first rates.
+// venue is all that the nodes are told of the scenario: the ladder, the delay, the nodes, the cameras and the links' first rates.
 func (st *site) venue(s *scenario.Scenario) *venue.Venue {
 	v := venue.Default()
-	v.Ladder = s.Ladder
+	v.Ladder, v.LiveDelaySeconds = s.Ladder, s.LiveDelay().Seconds()
 	for _, m := range members(s) {
 		p := st.places[m.name]
 		main, ops := p.address(p.ports.main), p.address(p.ports.ops)

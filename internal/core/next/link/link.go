@@ -84,11 +84,12 @@ type Link struct {
 	Config
 	settings Settings
 
-	ledger   *ledger.Ledger
-	lastSlot ledger.Slot
-	wire     *meter.Wire
-	control  control
-	demand   demand
+	ledger     *ledger.Ledger
+	lastSlot   ledger.Slot
+	wire       *meter.Wire
+	control    control
+	demand     demand
+	lastBehind plan.Behind // as of the last batch
 	// aboveGrants counts the bytes of the segments that are fetched for rungs which their viewers were not granted.
 	aboveGrants *rate.Limiter
 	// These are as of the last review.
@@ -212,6 +213,7 @@ type State struct {
 	Accepted                  plan.ID
 	Fresh                     bool
 	DeclaredKbps, GrantedKbps plan.Kbps
+	Behind                    plan.Behind
 }
 
 // State describes the link.
@@ -219,7 +221,7 @@ func (l *Link) State(now time.Duration) State {
 	accepted, _ := l.ledger.Accepted()
 	return State{
 		Paths: len(l.paths), Slack: l.slack, Ceiling: l.ceiling, Overloaded: l.wire.Overloaded(), Accepted: accepted, Fresh: l.ledger.Fresh(now),
-		DeclaredKbps: l.ledger.Declared(), GrantedKbps: l.ledger.Granted(now),
+		DeclaredKbps: l.ledger.Declared(), GrantedKbps: l.ledger.Granted(now), Behind: l.lastBehind,
 	}
 }
 

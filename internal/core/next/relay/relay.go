@@ -90,7 +90,7 @@ func New(config Config) *Relay {
 	return &Relay{
 		config: config, segments: map[media.Ref]*segment{},
 		feeds:   feeds{Directory: directory.New(len(config.Ladder)), ladder: config.Ladder, edges: map[media.ID]*edge{}},
-		sources: sources{config: config, benched: map[Source]time.Duration{}, heardAt: map[Source]time.Duration{}},
+		sources: sources{config: config, benched: map[Source]time.Duration{}, answers: map[Source]answers{}},
 	}
 }
 
@@ -159,19 +159,23 @@ func (r *Relay) Receive(now time.Duration, from Source, signed, video []byte) {
 		r.wrong(now, from)
 		return
 	}
-	s := r.segments[h.Ref]
-	if s == nil || h.Index != len(s.parts) { // a source that was left may still answer
-		return
-	}
 	if !r.config.Checker.Matches(h, [][]byte{video}) {
 		r.wrong(now, from)
 		return
 	}
-	r.sources.answered(now, from)
-	part := &media.Part{Header: *h, Signed: signed, Video: video}
-	s.parts, s.waiting, r.bytes = append(s.parts, part), now, r.bytes+len(video)
+	r.Keep(now, from, &media.Part{Header: *h, Signed: signed, Video: video})
+}
+
+// Keep is Receive for a part that the caller has checked.
+func (r *Relay) Keep(now time.Duration, from Source, part *media.Part) {
+	s := r.segments[part.Ref]
+	if s == nil || part.Index != len(s.parts) { // a source that was left may still answer
+		return
+	}
+	r.sources.answered(now, from, now-s.waiting)
+	s.parts, s.waiting, r.bytes = append(s.parts, part), now, r.bytes+len(part.Video)
 	for _, c := range s.children {
-		if h.Index >= c.from {
+		if part.Index >= c.from {
 			r.work.Replies = append(r.work.Replies, Reply{c.place, s.ref, part})
 		}
 	}
@@ -206,6 +210,7 @@ func (r *Relay) Lost(now time.Duration, source Source) {
 	r.sources.bench(now, source)
 	for _, s := range slices.Clone(r.held) {
 		if !s.whole() && s.source == source {
+			s.refused = nil // they may have it by now
 			r.subscribe(now, s)
 		}
 	}
@@ -221,7 +226,7 @@ func (r *Relay) Advance(now time.Duration) {
 		case s.whole():
 		case !r.published(s.ref, len(s.parts)):
 			s.waiting = now
-		case r.sources.late(now, s.source, s.waiting):
+		case r.sources.late(now, s.ref, s.source, s.waiting):
 			r.Lost(now, s.source)
 			return
 		}
