@@ -80,8 +80,8 @@ etcd:
 # Serves Go's profiles under /debug/pprof/ on every `ops` port. A reload applies a change.
 profiling: false
 
-# How much of each link's payload a plan may grant. The rest is left for start-ups and rescues.
-book_percent: 98
+# How much of each link's payload a plan may grant. Start-ups and rescues need none kept back, since they go first.
+book_percent: 100
 
 # What links use towards phones, by the kernel's name for it. BBR keeps its rate when a radio loses packets, and Cubic
 # does not. A link whose kernel does not offer it says so at its start, and uses the machine's default.

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
-	"github.com/kestrel-fabric/kestrel/internal/core/next/phone"
+	"github.com/kestrel-fabric/kestrel/internal/core/phone"
 )
 
 // Part is 200 ms of a feed, byte for byte as its origin published it. Ten parts make a segment, which has one rung and

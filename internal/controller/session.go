@@ -37,8 +37,8 @@ type session struct {
 	end    context.CancelFunc
 	forged bool // it has sent a bad signature, and that has been logged
 
-	clock   intake.Clock // guarded by the Controller's mu
-	parts   chan part    // holds the newest only
+	clock   proto.Clock // guarded by the Controller's mu
+	parts   chan part   // holds the newest only
 	answers chan proto.Message
 }
 

@@ -3,7 +3,7 @@ package link
 import (
 	"time"
 
-	core "github.com/kestrel-fabric/kestrel/internal/core/next/link"
+	core "github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/record"
 )

@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
+	core "github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/link/ledger"
-	core "github.com/kestrel-fabric/kestrel/internal/core/next/link"
-	"github.com/kestrel-fabric/kestrel/internal/core/next/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
 	"github.com/kestrel-fabric/kestrel/internal/rawsock"
 	"github.com/kestrel-fabric/kestrel/internal/record"
 )

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"time"
 
-	core "github.com/kestrel-fabric/kestrel/internal/core/next/link"
+	core "github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
 )

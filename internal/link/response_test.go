@@ -15,7 +15,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	core "github.com/kestrel-fabric/kestrel/internal/core/next/link"
+	core "github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/rawsock"

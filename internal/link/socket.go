@@ -8,8 +8,8 @@ import (
 	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
-	core "github.com/kestrel-fabric/kestrel/internal/core/next/link"
-	"github.com/kestrel-fabric/kestrel/internal/core/next/link/meter"
+	core "github.com/kestrel-fabric/kestrel/internal/core/link"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/rawsock"
 )

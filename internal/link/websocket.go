@@ -9,7 +9,7 @@ import (
 
 	"github.com/gorilla/websocket"
 
-	core "github.com/kestrel-fabric/kestrel/internal/core/next/link"
+	core "github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )

@@ -124,7 +124,7 @@ type Slot struct {
 	DeclaredKbps plan.Kbps  `json:"declared_kbps"`
 	GrantedKbps  plan.Kbps  `json:"granted_kbps"`
 	SentBytes    int        `json:"sent_bytes"`
-	// Writes counts the system calls that wrote to phones' sockets. Only a real link fills it in.
+	// Writes counts the system calls that wrote to phones' sockets.
 	Writes int `json:"writes,omitempty"`
 }
 

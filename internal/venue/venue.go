@@ -33,7 +33,7 @@ type Venue struct {
 
 	// LiveDelaySeconds is how far behind the camera screens aim to be.
 	LiveDelaySeconds float64 `yaml:"live_delay_s,omitempty"`
-	// BookPercent is how much of each link's payload a plan may grant. The rest is for start-ups and rescues.
+	// BookPercent is how much of each link's payload a plan may grant.
 	BookPercent int `yaml:"book_percent,omitempty"`
 	// CongestionControl is the kernel's name for the one that links use towards phones.
 	CongestionControl string `yaml:"congestion_control,omitempty"`
@@ -63,7 +63,7 @@ func Default() *Venue {
 		Ladder:            plan.Ladder{800, 1400, 2400, 4000, 7000, 12000},
 		Etcd:              Etcd{Prefix: "/kestrel/"},
 		LiveDelaySeconds:  2.5,
-		BookPercent:       98,
+		BookPercent:       100,
 		CongestionControl: "bbr",
 		WindowSeconds:     30,
 		WindowMB:          1024,

@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
-	"github.com/kestrel-fabric/kestrel/internal/core/next/relay"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/relay"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 )
 
@@ -17,8 +17,6 @@ type backhaul struct {
 	process *process
 	source  relay.Source
 	freeAt  map[*linkNode]time.Duration
-	// SentBytes counts the video.
-	sentBytes int
 }
 
 // together tells whether packets pass between a source and a link.
@@ -37,7 +35,7 @@ func (b *backhaul) reply(to *linkNode, ref media.Ref, part *media.Part) {
 	}
 	b.freeAt[to] = max(b.freeAt[to], w.Now)
 	if part != nil {
-		b.freeAt[to], b.sentBytes = b.freeAt[to]+backhaulKbps.Time(part.Bytes), b.sentBytes+part.Bytes
+		b.freeAt[to] += backhaulKbps.Time(part.Bytes)
 	}
 	to.later(b.freeAt[to]-w.Now+backhaulTime, func() {
 		if part == nil {

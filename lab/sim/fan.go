@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/next/phone"
+	"github.com/kestrel-fabric/kestrel/internal/core/phone"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/record"
@@ -35,7 +35,6 @@ type fan struct {
 	watching        int          // the event of the open viewing; -1 if there is none
 	played          []phone.Part // handed over in that viewing, and not yet in the records
 	wasted          int          // told with parts that never played
-	writes          writes
 }
 
 type route struct {
@@ -138,7 +137,6 @@ func (f *fan) work() {
 		}
 		if conn := f.route(send.Link).conn; conn != nil {
 			conn.socket.Write(frame, len(frame)+phoneFrameBytes)
-			f.writes.count(f.Now, len(frame))
 		}
 	}
 	for _, part := range work.Parts {

@@ -1,18 +1,19 @@
 package sim
 
 import (
-	"github.com/kestrel-fabric/kestrel/internal/core/next/link"
-	"github.com/kestrel-fabric/kestrel/internal/core/next/link/meter"
-	"github.com/kestrel-fabric/kestrel/internal/core/next/relay"
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/link"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/core/relay"
 	"github.com/kestrel-fabric/kestrel/internal/record"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 	"github.com/kestrel-fabric/kestrel/lab/sim/network"
 	"github.com/kestrel-fabric/kestrel/lab/sim/vtime"
-	"slices"
-	"time"
 )
 
 // linkNode does for a link's cores what package link does.
@@ -23,7 +24,7 @@ type linkNode struct {
 	wire    *network.Wire
 	told    plan.Kbps
 	corrupt bool
-	writes  writes
+	writes  int // in this slot
 	linkMemory
 }
 
@@ -108,13 +109,15 @@ func (l *linkNode) work() {
 			socket.Restart()
 		}
 		socket.Write(send.Messages, send.Bytes)
-		l.writes.count(l.Now, send.Bytes)
+		l.writes++
 	}
 	for _, p := range work.Closes {
 		p.Conn.(*linkConn).close()
 	}
 	for _, slot := range work.Slots {
-		l.log.Write(record.SlotOf(l.name, began.Add(l.trueTime(slot.End)), slot))
+		line := record.SlotOf(l.name, began.Add(l.trueTime(slot.End)), slot)
+		line.Writes, l.writes = l.writes, 0
+		l.log.Write(line)
 	}
 	l.fetch()
 	l.tick.set(now + link.TickEvery - vtime.Tick/2)

@@ -120,15 +120,6 @@ func (w *world) play() {
 	}
 }
 
-// writes counts the frames that a process writes to its sockets once the evening has begun.
-type writes struct{ frames, bytes int }
-
-func (c *writes) count(now time.Duration, bytes int) {
-	if now >= zero {
-		c.frames, c.bytes = c.frames+1, c.bytes+bytes
-	}
-}
-
 // at calls a function at one of the scenario's times.
 func (w *world) at(seconds float64, do func()) { w.At(zero+scenario.Duration(seconds), vtime.Func(do)) }
 

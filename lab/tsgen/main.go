@@ -23,7 +23,7 @@ const (
 	planPath  = "github.com/kestrel-fabric/kestrel/internal/core/plan"
 	mediaPath = "github.com/kestrel-fabric/kestrel/internal/core/media"
 	protoPath = "github.com/kestrel-fabric/kestrel/internal/core/proto"
-	phonePath = "github.com/kestrel-fabric/kestrel/internal/core/next/phone"
+	phonePath = "github.com/kestrel-fabric/kestrel/internal/core/phone"
 )
 
 var messages = []string{"Hello", "Report", "Subscription", "Welcome", "Status", "Piece"}

@@ -32,7 +32,7 @@ export enum Kind {
 }
 export const MAX_TAKE = 281474976710655;
 
-export const VERSION = 5;
+export const VERSION = 6;
 export const SUBPROTOCOL = "kestrel";
 export const PATH_URL = "/v1/path";
 export const MAX_PHONE_FRAME = 8192;
@@ -69,7 +69,7 @@ export const AIM_FADE = 60;
 export const REPORT_WITHIN = 531250000;
 export const RESCUE_LEAD = 600000000;
 export const GRACE = 20000000;
-export const SETTLE_TIME = 10000000000;
+export const SETTLE_TIME = 8000000000;
 export const FEW_PARTS = 2;
 export const LEAVE_AFTER = 500000000;
 export const LINGER = 4000000000;

@@ -1,4 +1,4 @@
-package link
+package link_test
 
 import (
 	"testing"
@@ -9,12 +9,14 @@ import (
 )
 
 func TestBatchesFallIntoStepWithTheLeader(t *testing.T) {
+	t.Parallel()
+	const lead = plan.Slot / 10
 	for phase := time.Duration(0); phase < plan.Slot; phase += 7 * ms {
 		b, born := newBench(t), phase-time.Hour
 		_ = b.Control(0, &proto.Fence{Epoch: 1})
 		_ = b.Control(0, &proto.Part{ID: plan.ID{Epoch: 1, Slot: 1}, Born: born})
 		next := b.BatchDue()
-		if next < batchLead || next >= plan.Slot+batchLead || (next+batchLead-born)%plan.Slot != 0 {
+		if next < lead || next >= plan.Slot+lead || (next+lead-born)%plan.Slot != 0 {
 			t.Errorf("with solves at %v, the next batch is at %v", phase, next)
 		}
 		if b.Batch(next + ms); b.BatchDue()-next != plan.Slot {
@@ -24,6 +26,7 @@ func TestBatchesFallIntoStepWithTheLeader(t *testing.T) {
 }
 
 func TestWhatALinkRepeatsToTheControllers(t *testing.T) {
+	t.Parallel()
 	b := newBench(t)
 	b.wait(time.Second)
 	for _, m := range []proto.Message{
@@ -45,13 +48,53 @@ func TestWhatALinkRepeatsToTheControllers(t *testing.T) {
 	}
 }
 
-func TestALinkThatKnowsOfNoFeedSendsPhonesAndPlanElsewhere(t *testing.T) {
-	for _, uninformed := range []bool{true, false} {
+func TestALinkThatKnowsOfNoFeedOrIsStoppingSendsPhonesAndPlanElsewhere(t *testing.T) {
+	t.Parallel()
+	for name, befall := range map[string]func(*bench){"well": nil, "uninformed": func(b *bench) { b.origin.Stopped = true }, "stopping": (*bench).Stop} {
 		b := newBench(t)
-		b.cache.uninformed = uninformed
-		status, tick := b.Batch(0).Status, heard[*proto.Tick](b.join(1, ""))[0]
-		if (status.BookableKbps == 0) != uninformed || tick.Draining != uninformed {
-			t.Errorf("uninformed is %v: the plan is told %+v, and a phone %+v", uninformed, status, tick)
+		if befall != nil {
+			befall(b)
 		}
+		e := b.open(1)
+		b.wait(ms)
+		if status, leaving := b.Batch(b.now).Status, befall != nil; (status.BookableKbps == 0) != leaving || e.status().Draining != leaving {
+			t.Errorf("%s: the plan is told %+v, and a phone %+v", name, status, e.status())
+		}
+	}
+}
+
+func TestTwoReportsInOneBatchKeepBothWaits(t *testing.T) {
+	t.Parallel()
+	b := newBench(t)
+	e := b.open(1)
+	_ = e.say(&proto.Report{Report: plan.Report{WaitedMs: 450}})
+	b.wait(20 * ms)
+	_ = e.say(&proto.Report{Report: plan.Report{WaitedMs: 20, BufferMs: 7}})
+	if reports := b.Batch(b.now).Reports; len(reports) != 1 || reports[0].WaitedMs != 470 || reports[0].BufferMs != 7 {
+		t.Errorf("got %+v, want the newer report with a wait of 470 ms", reports)
+	}
+}
+
+func TestTheRosterHasAViewerWhileItIsThereWithWhatWasMeasuredAndNoGuess(t *testing.T) {
+	t.Parallel()
+	b := newBench(t)
+	b.govern(1, 3)
+	e := b.open(0)
+	e.manual, e.wants.SignalKbps = true, 10_000
+	e.subscribe()
+	if member, listed := b.Roster()[0]; !listed || member.Kbps != 0 {
+		t.Errorf("after a signal the roster is %v", b.Roster())
+	}
+	e.ask(1, 3, 0).ask(2, 3, 0).ask(3, 3, 0).ask(4, 3, 0)
+	row{e}.carry(benchKbps, 11*time.Second)
+	if got, want := b.Roster()[0].Kbps, plan.Kbps(rowPathKbps).Payload(); got < want*9/10 || got > want*11/10 {
+		t.Errorf("a path of %d kbit/s is listed with %d", want, got)
+	}
+	e.wants.SignalKbps = 2000
+	if e.subscribe(); b.Roster()[0].Kbps != 0 {
+		t.Errorf("after another signal the roster is %v", b.Roster())
+	}
+	if e.leave(); len(b.Roster()) != 0 {
+		t.Errorf("once the phone has gone the roster is %v", b.Roster())
 	}
 }

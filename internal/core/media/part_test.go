@@ -65,9 +65,9 @@ func TestNoOtherBytesPassForAPart(t *testing.T) {
 }
 
 func TestNoOtherHeaderOpens(t *testing.T) {
-	parts, whole := partsOf(128, 128)
-	manifest, signed := media.Describe(partRef, whole), parts[1].Signed
-	wrong := [][]byte{manifest.Sign(partKey), parts[1].Sign(ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, ed25519.SeedSize)))}
+	parts, _ := partsOf(128, 128)
+	signed := parts[1].Signed
+	wrong := [][]byte{parts[1].Sign(ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, ed25519.SeedSize)))}
 	for i := range signed {
 		flipped := slices.Clone(signed)
 		flipped[i] ^= 1
@@ -77,9 +77,6 @@ func TestNoOtherHeaderOpens(t *testing.T) {
 		if h, err := partKeys.Open(b); err == nil {
 			t.Fatalf("%x opens as %+v", b, h)
 		}
-	}
-	if m, err := media.Open(signed, partKeys); err == nil {
-		t.Errorf("a header opens as the manifest %+v", m)
 	}
 }
 

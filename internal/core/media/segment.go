@@ -40,9 +40,8 @@ const (
 
 // Entry says that a feed's seq is published, at every rung.
 type Entry struct {
-	Seq   int
-	Age   time.Duration // since it was published
-	Sizes []int         // in bytes, by rung
+	Seq int
+	Age time.Duration // since it was published
 	// Parts counts those that have bytes, and Open says that more may come.
 	Parts int
 	Open  bool
@@ -58,15 +57,4 @@ type Listing struct {
 	Length int
 	// Entries is sorted by seq. A live feed's may have gaps.
 	Entries []Entry
-}
-
-// Start is the seq at which a viewing starts, if it is published: a replay's first, or a live feed's second newest.
-func (l Listing) Start() (seq int, ok bool) {
-	switch {
-	case len(l.Entries) == 0:
-		return 0, false
-	case l.Kind == Live:
-		return l.Entries[max(0, len(l.Entries)-2)].Seq, true
-	}
-	return 0, l.Entries[0].Seq == 0
 }

@@ -16,7 +16,7 @@ import (
 )
 
 // Version is sent in the first message of every connection. Peers of different versions refuse each other.
-const Version = 5
+const Version = 6
 
 // ErrMalformed is returned for bytes that are not a message.
 var ErrMalformed = errors.New("malformed message")
@@ -60,13 +60,8 @@ func AppendFields(frame []byte, m Message) (fields, video []byte) {
 
 // videoOf is the rest of a message's body, which follows its fields with no length before it.
 func videoOf(m Message) []byte {
-	switch m := m.(type) {
-	case *Chunk:
-		return m.Bytes
-	case *Piece:
-		return m.Video
-	case *Supplied:
-		return m.Video
+	if piece, ok := m.(*Piece); ok {
+		return piece.Video
 	}
 	return nil
 }

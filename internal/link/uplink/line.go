@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/backhaul"
-	"github.com/kestrel-fabric/kestrel/internal/core/next/link"
+	"github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/trust"

@@ -3,7 +3,7 @@ package network
 import (
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/next/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/lab/sim/vtime"
 )

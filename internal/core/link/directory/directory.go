@@ -52,7 +52,7 @@ func (t *Take) Entry(seq int) (media.Announcement, bool) {
 func (t *Take) Listing(now time.Time, name string) media.Listing {
 	l := media.Listing{Feed: name, Take: t.Take, Kind: t.Kind, Length: t.Length, Entries: make([]media.Entry, len(t.Entries))}
 	for i, a := range t.Entries {
-		l.Entries[i] = media.Entry{Seq: a.Seq, Age: now.Sub(a.Born), Sizes: a.Sizes, Parts: a.Filled(), Open: a.Parts() < media.Parts}
+		l.Entries[i] = media.Entry{Seq: a.Seq, Age: now.Sub(a.Born), Parts: a.Filled(), Open: a.Parts() < media.Parts}
 	}
 	return l
 }
