@@ -19,6 +19,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/backhaul"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/rawsock"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
 
@@ -171,9 +172,10 @@ type socket struct {
 	out    []byte
 }
 
-func newSocket(c net.Conn, in io.Reader) *socket {
+func newSocket(c net.Conn) *socket {
 	backhaul.Tune(c)
-	return &socket{Conn: c, in: in}
+	c = rawsock.Over(c)
+	return &socket{Conn: c, in: c}
 }
 
 func (s *socket) Read(b []byte) (int, error) { return s.in.Read(b) }

@@ -73,7 +73,9 @@ func (p *Peer) connect(ctx context.Context) (*tls.Conn, *bufio.Reader, error) {
 		return nil, nil, err
 	}
 	defer context.AfterFunc(ctx, func() { tcp.Close() })()
-	conn := tls.Client(newSocket(tcp, bufio.NewReaderSize(tcp, writeBytes)), p.TLS)
+	socket := newSocket(tcp)
+	socket.in = bufio.NewReaderSize(socket.in, writeBytes)
+	conn := tls.Client(socket, p.TLS)
 	in := bufio.NewReaderSize(conn, 1024)
 	if err := upgrade(conn, in); err != nil {
 		tcp.Close()

@@ -63,7 +63,7 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newSocket(c, c), nil
+	return newSocket(c), nil
 }
 
 // Listen opens the listener that a Server must be served on.

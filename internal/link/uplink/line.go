@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/backhaul"
 	"github.com/kestrel-fabric/kestrel/internal/core/next/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/rawsock"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
@@ -104,7 +105,7 @@ func (l *line) dial(ctx context.Context) (*tls.Conn, error) {
 	backhaul.Tune(socket)
 	ctx, cancel := context.WithTimeout(ctx, handshakeTime)
 	defer cancel()
-	conn := tls.Client(socket, l.uplink.node.Keys.ClientTLS(trust.Controller))
+	conn := tls.Client(rawsock.Over(socket), l.uplink.node.Keys.ClientTLS(trust.Controller))
 	if err := conn.HandshakeContext(ctx); err != nil {
 		socket.Close()
 		return nil, err
