@@ -146,21 +146,29 @@ func (s studio) send(ctx context.Context, feed scenario.Feed, seq int, parts []i
 	return err == nil
 }
 
-// generate makes a seq's parts, each with content of its own that will not compress.
+// generate makes a seq's parts at every rung.
 func (s studio) generate(feed scenario.Feed, seq int) []ingest.Part {
 	parts := make([]ingest.Part, media.Parts)
 	for rung := range plan.Rung(len(s.scenario.Ladder)) {
-		seed := sha256.Sum256([]byte(media.Ref{Feed: feed.ID, Seq: seq, Rung: rung}.String()))
-		block, _ := aes.NewCipher(seed[:16]) // fails only on a key's length
-		bytes, from := make([]byte, s.scenario.SegmentBytes(seq, rung)), 0
-		cipher.NewCTR(block, seed[16:]).XORKeyStream(bytes, bytes)
-		for i := range parts {
-			to := len(bytes)
-			if i < media.Parts-1 {
-				to = s.scenario.PartsBytes(seq, rung, i+1) / media.PartAlign * media.PartAlign
-			}
-			parts[i], from = append(parts[i], bytes[from:to]), to
+		for i, video := range Segment(s.scenario, feed.ID, seq, rung) {
+			parts[i] = append(parts[i], video)
 		}
+	}
+	return parts
+}
+
+// Segment makes one segment's parts, each with content of its own that will not compress.
+func Segment(s *scenario.Scenario, feed string, seq int, rung plan.Rung) (parts [media.Parts][]byte) {
+	seed := sha256.Sum256([]byte(media.Ref{Feed: feed, Seq: seq, Rung: rung}.String()))
+	block, _ := aes.NewCipher(seed[:16]) // fails only on a key's length
+	bytes, from := make([]byte, s.SegmentBytes(seq, rung)), 0
+	cipher.NewCTR(block, seed[16:]).XORKeyStream(bytes, bytes)
+	for i := range parts {
+		to := len(bytes)
+		if i < media.Parts-1 {
+			to = s.PartsBytes(seq, rung, i+1) / media.PartAlign * media.PartAlign
+		}
+		parts[i], from = bytes[from:to], to
 	}
 	return parts
 }
