@@ -12,14 +12,19 @@ import (
 // Each fan's one path carries 1.5 Mbit/s. One phone has no signal, and the other reads ten times too much. So only the
 // link's measurements can keep the plan off the top rung, and controllers that have all started again must be told them anew.
 //
-// The meter's readings scatter by about a tenth, which is more than the top rung's margin. So it is the median of a dozen
-// evenings that must keep off that rung, at each of the three moments.
+// On the first evening every reading must keep off that rung. The meter's readings scatter by about a tenth, which is more
+// than the rung's margin, so of a dozen evenings it is the median that must, at each of the three moments.
 func TestThePlanGoesByWhatTheLinkMeasures(t *testing.T) {
 	t.Parallel()
 	const topKbps = 1550
 	readings := map[float64][]reading{}
 	for seed := range uint64(12) {
-		measureTwoSlowPaths(t, seed+1, topKbps, func(second float64, r reading) { readings[second] = append(readings[second], r) })
+		measureTwoSlowPaths(t, seed+1, topKbps, func(second float64, r reading) {
+			readings[second] = append(readings[second], r)
+			if seed == 0 && (r.kbps < 1300 || r.kbps >= topKbps || r.rung > 1) {
+				t.Errorf("at %v s of the first evening a path is taken to carry %d kbit/s, and its viewer has rung %d", second, r.kbps, r.rung)
+			}
+		})
 	}
 	for second, all := range readings {
 		slices.SortFunc(all, func(a, b reading) int { return cmp.Compare(a.kbps, b.kbps) })
