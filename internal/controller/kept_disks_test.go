@@ -52,12 +52,14 @@ type moment string
 const (
 	atItsStart      moment = "at its start"
 	writingItsStore moment = "while it writes its store"
+	onItsNewStore   moment = "once it has swapped its store"
+	whenItIsReady   moment = "when it is ready"
 )
 
 // atEachMoment runs a test on a new hall for each moment. pause restarts a controller on its own disk, and pauses it then.
 func atEachMoment(t *testing.T, controllers int, test func(h *hall, pause func(name string))) {
 	t.Parallel()
-	for _, when := range []moment{atItsStart, writingItsStore} {
+	for _, when := range []moment{atItsStart, writingItsStore, onItsNewStore, whenItIsReady} {
 		t.Run(string(when), func(t *testing.T) {
 			if when != atItsStart {
 				skipUnlessSlow(t)
@@ -70,16 +72,33 @@ func atEachMoment(t *testing.T, controllers int, test func(h *hall, pause func(n
 
 func (h *hall) restartAndPause(name string, when moment) {
 	h.t.Helper()
-	reached := func() bool { return when == atItsStart || exists(filepath.Join(h.dataDir(name), "etcd.part")) }
 	for range 20 {
 		h.kill(name)
+		reached := h.watchFor(name, when)
 		h.start(name)
 		h.untilOrReady(name, reached)
-		if h.pause(name); reached() {
+		if h.pause(name); when == whenItIsReady || reached() {
 			return
 		}
 	}
 	h.t.Fatalf("%s was never caught %s", name, when)
+}
+
+// watchFor is called while a controller is down. Its result tells whether the disk shows that a moment has come.
+func (h *hall) watchFor(name string, when moment) (reached func() bool) {
+	store := filepath.Join(h.dataDir(name), "etcd")
+	before, _ := os.Stat(store) // there is none if it was killed in the middle of a swap
+	return func() bool {
+		switch when {
+		case writingItsStore:
+			return exists(store + ".part")
+		case onItsNewStore:
+			now, err := os.Stat(store)
+			return err == nil && !os.SameFile(before, now)
+		default:
+			return when == atItsStart
+		}
+	}
 }
 
 // wantPlans fails, with each controller's reason, unless plans flow again by themselves.

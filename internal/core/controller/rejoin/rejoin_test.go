@@ -44,6 +44,14 @@ func TestDecisions(t *testing.T) {
 	three := func(links Links, present ...Replica) Survey { return survey("abc", links, present...) }
 	justStarted := three(vouching(9), holding("a", 9), holding("b", 9).proven(), holding("c", 9).proven())
 	justStarted.Uptime = 0
+	// A long log from before all disks were lost, and one of the cluster that was founded afterwards, in a term from the date.
+	beforeALoss := Replica{Name: "a", Log: Log{End: Position{Term: 99, Index: 9999}, Term: 99, Plan: plan.ID{Epoch: 1, Slot: 5}}}
+	afterALoss := func(name string) Replica {
+		r := holding(name, 9)
+		r.Log.End.Term = 9000
+		r.Log.Held = map[string]Position{"a": r.Log.End}
+		return r
+	}
 	for _, c := range []struct {
 		name string
 		Survey
@@ -72,6 +80,9 @@ func TestDecisions(t *testing.T) {
 
 		{"all present, with no links", three(fresh, holding("a", 1), holding("b", 8), holding("c", 9)), "resume [c]."},
 		{"all present, and one empty", three(vouching(9), holding("a", 0), holding("b", 9), holding("c", 9)), "resume [b c]."},
+		{"a disk of a lost cluster", three(vouching(9), beforeALoss, afterALoss("b"), afterALoss("c")), "resume [b c]."},
+		{"beside a disk of a lost cluster", three(vouching(9), afterALoss("b"), beforeALoss, afterALoss("c")), "resume [b]."},
+		{"a disk of a lost cluster makes no majority", three(vouching(9), afterALoss("b"), beforeALoss), "wait [c]: no answer from c, and only 1 of the 3"},
 		{"all present, and two lost", three(fresh, holding("a", 0), holding("b", 1), holding("c", 9).knowing("b", 8)), "resume [c] the disks of a, b were empty or old."},
 		{"all empty", three(vouching(9), holding("a", 0), holding("b", 0), holding("c", 0)), "resume [] the disks of a, b, c were empty or old."},
 		{"a new venue", three(fresh, isNew("a"), isNew("b"), isNew("c")), "resume []."},
