@@ -3,6 +3,29 @@
 The promises were checked six times, each by someone new who wrote none of Kestrel. [docs/promises.md](../docs/promises.md) has the method, and the
 drills of the sixth check. Here are the rest of that check, and the earlier ones.
 
+## The controllers' restarts, at `0ebcfe8`
+
+Someone who wrote none of [that design](controller-restarts.md) read it, and the tests that changed with it. This was no check of the other promises.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestFoundingAgainStartsAboveTheLinks` | It expects no operator. | Stricter: four states of the disks where it had one, no plan while a controller is absent, every new epoch above the links', and an alert that outlasts a restart. Two of the four are in `make faults` only. |
+| `kept_disks_test.go` | Its drafts paused a controller by a file that no longer exists. It paused one at its start, or while it wrote its store. | The same demands, but **looser in its moments**: the drafts also caught a controller that had its new log, or was ready. It now pauses at all four, three of them in `make faults` only. |
+| `rejoin_test.go` | Rewritten with its code. | Stricter: the search of all disks now says who must start, as well as who may not. Waits that became resumptions are the design. **Two cases with a disk of a lost cluster had gone**, and are back. |
+| `TestAFalseEpochStopsNeitherFoundingNorReturn` | It wipes the disks, where an operator marked them. | As strict. It also holds the records against promise 3 before it drops them. |
+| `TestALinkIsAWitnessOnlyWithAPlanThatCanBeChecked` | A fourth link has seen no plan. | Stricter. |
+| `TestRandomFaults` (`bcebc2c`) | After three halls ended early, it makes a wiped folder before it copies it. | The test was wrong, and is as strict: the copy is an empty disk, and no seed, fault or limit moved. `fce8cf0` took its rounds in `make test` from three to two. |
+| `TestThePlanGoesByWhatTheLinkMeasures` (`c74b350`) | Exact bounds on one evening became bounds on the median of twelve. | **Looser without need**: that evening still meets the exact bounds, and is held to them again beside the median. Ten of the other eleven do not. In nine, a path of 1,500 kbit/s reads up to 1,596 and is granted the rung of 1,550. That is the meter's fault, and is not mended. |
+
+The drafts of the restart tests all passed, as did 60 rounds of random faults: ten on each of seeds 24001 to 24003, with three controllers and with five.
+
+No order of restarts was found that strands a majority of good disks, or gives two controllers one epoch. But `docs/controllers.md` said too little of what cannot be detected.
+Both of these were shown on real processes, and it now covers them:
+
+- **A copy need not be fresh to pass for a kept disk.** One was made while its replica was paused, and a second replica heard five more seconds of plans before it was killed.
+  The first woke, and helped to acknowledge plans that one link saw. With that link and the third controller gone, and the copy put back, those plans were lost with no alert.
+- **Lost disks need not be of one moment to raise no alert.** One was empty, one old and one had been away, and the links had restarted.
+
 ## The sixth check, at `3b8fb41`
 
 Three of its eleven drills [failed](../docs/promises.md#what-failed), and none was run again. The checker also read these changes to tests:

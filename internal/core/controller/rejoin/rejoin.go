@@ -3,7 +3,7 @@
 // Raft is safe only if no replica forgets an entry or a vote, and an old disk looks like a kept one from inside. So a
 // returning replica stays silent until it holds a log that makes up for whatever it may have forgotten, as in Viewstamped
 // Replication. It stays a member meanwhile: the members are always the venue's controllers, so every majority is one of
-// them. Its disk stays as it is until a log that is at least as good is on that disk, whole.
+// them. Its disk stays as it is until the log that it takes is on that disk, whole.
 //
 // There are three ways to such a log.
 //
@@ -160,8 +160,8 @@ func (s Survey) best() Log {
 
 func (s Survey) resume() Decision {
 	// Terms rise far more slowly than milliseconds. So the date is above any term that only an absent controller or a lost
-	// disk knows, and a log from before a loss never outranks one from after it. Ways 1 and 2 keep every plan whatever the
-	// clock says.
+	// disk knows, and a log from before a loss never outranks one from after it. That is all that ways 1 and 2 need of
+	// the clock.
 	d := Decision{Action: Resume, End: s.best().End, Term: uint64(max(s.Date.UnixMilli(), 0))}
 	for _, r := range s.Present {
 		d.Term = max(d.Term, r.Log.Term, r.Log.End.Term)
