@@ -35,6 +35,9 @@ func (p *Path) measure(now time.Duration, r Reading, arrived int) {
 	// A lost packet or two at the end of a burst are no backlog, and the wait for a repair is not the path's rate.
 	backlogged := r.Unsent > 0 || r.InFlight > 2*p.kbps.Bytes(r.LeastRTT)+2*packetBytes
 	took, full := now-p.progress, p.Room() == 0
+	if r.Pending() == 0 { // the last byte came at some time since the last poll, so only a rate that none of those fits is news
+		took = min(max(p.kbps.Time(arrived), p.polled-p.progress), took)
+	}
 	kbps, repaired := plan.RateOf(arrived, took), r.Resent > p.resent && took > r.RTT
 	if p.timing && arrived > 0 && !repaired && (backlogged || p.backlogged || kbps > p.kbps) {
 		p.sampleBytes, p.sampleTime = p.sampleBytes+arrived, p.sampleTime+took
