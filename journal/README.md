@@ -12,18 +12,12 @@ Figures are from the commit and machine that the entry names, and are not kept u
 
 ## Phones and links
 
-- [The protocol](protocol.md): 32 pieces, reports over one path, news on ticks.
+- [Subscriptions and parts](parts.md): the protocol, both sides of four trade-offs, and what each rule buys.
+- [Shedding](shedding.md): a link's ceiling, against a plan that books less.
+- [A second path](second-path.md): a late part is asked for twice, and not moved.
 - [Round trips](round-trips.md): one for a tap and three for a cold phone, where there were two and six.
-- [Pieces and transport](pieces-and-transport.md): 32 pieces or 8, and what carries them.
 - [The order of sending](link-order.md): deadline order, against equal shares and pacing.
-- [Filling the wire](link-fill.md): a link serves only as many paths as fill it, or a tap gets just an equal share.
-- [The first rung](first-rung.md): the lowest, the granted, or the highest that comes in 70 ms.
-- [Time in hand](time-in-hand.md): a live viewing that is too near the camera for its rung pauses once.
-- [Booking](booking.md): how much of a link a plan may grant, and what each point costs.
-- [Rescue](rescue.md): when a phone moves a piece to another path, and when it starts again at a lower rung.
 - [Dialling](phone-dialling.md): two clients' rules for redialling became one, in the phone's core.
-- [One link's word](one-links-word.md): a phone keeps each link's claims apart, and believes the one that can be tested.
-- [Who answers for a late segment](distrust.md): a link fails only by its own word, which replaced a rule for each lie.
 - [The link's meter](link-meter.md): keeping the queue in the link, and measuring wire and paths.
 - [Who owns a path](who-owns-a-path.md): the kernel's window against our own, and the estimator that replaced that meter.
 - [What one link carries](link-throughput.md): about 3 Gbit/s a core, and why one process should be told less.
@@ -83,3 +77,15 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [A whole evening in virtual time](simulated-evening.md): a model of TCP, segments without bytes, and how near the drill it comes.
 - [Testing the cores that play parts](testing-parts.md): what the old tests found in the new cores, which bounds moved, and one report for each viewer.
 - [The time that tests take](test-time.md): the linters run while the tests wait, to fit ten minutes on 2 cores.
+
+## Replaced: phones that fetched whole segments
+
+- [The protocol](protocol.md): 32 pieces, reports over one path, news on ticks.
+- [The first rung](first-rung.md): the lowest, the granted, or the highest that comes in 70 ms.
+- [Time in hand](time-in-hand.md): a live viewing that is too near the camera for its rung pauses once.
+- [Booking](booking.md): how much of a link a plan may grant, and what each point costs.
+- [Filling the wire](link-fill.md): a link serves only as many paths as fill it, or a tap gets just an equal share.
+- [Rescue](rescue.md): when a phone moves a piece to another path, and when it starts again at a lower rung.
+- [One link's word](one-links-word.md): a phone keeps each link's claims apart, and believes the one that can be tested.
+- [Who answers for a late segment](distrust.md): a link fails only by its own word, which replaced a rule for each lie.
+- [Pieces and transport](pieces-and-transport.md): 32 pieces or 8, and what carries them.

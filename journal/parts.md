@@ -1,0 +1,85 @@
+# Subscriptions and parts
+
+**The problem.** A phone asked for whole segments, and played one only when all of it had come. That set three floors.
+A tap took 0.095 s for the first segment's bytes alone. Screens were 5 s behind the camera. And to know whether a segment
+would come in time, the phone kept a model of each link's queue, which had grown to 2,328 lines and 56 constants and still broke
+promise 5 on 22 of 120 random evenings.
+
+**The design.** An origin signs each 200 ms of a segment as a part that can be checked and played alone. A phone tells each link all
+that it wants, in one message that replaces the last, and the link pushes parts as it gets them. The phone knows only when each part
+must be there. It never guesses when one will come. [The protocol](../docs/protocol.md) has the six messages that are left.
+
+Two neighbouring entries have the hard halves: [what gives when there is too little](shedding.md), and [rescue](second-path.md).
+
+## How it was tried
+
+Every figure here is simulated. Rules were tried on random evenings (`any-night`) from the start, since match night is an easy evening.
+The tables are from `2f81be6`, which has a switch for each choice, on two sets:
+
+- **Hard evenings**: 20 random ones, among them all that had broken an earlier build. A long stall is one of over 1 s, and
+  is counted in 10,000 viewings. The wait is each evening's 99th percentile.
+- **A fifth of match night**: 1,800 seats, with its goals and faults, once.
+
+Between builds that should not differ, long stalls range from 1 to 4, and the median wait by 0.03 s. So only larger differences count.
+
+## The trade-offs
+
+| | Hard: broken | Long stalls | Wait: median, worst in 20 | Quality | Fifth: wait | Quality | |
+|---|---|---|---|---|---|---|---|
+| **As chosen** | 2 | 2.3 | 0.28, 0.51 | 0.856 | 0.064 | 0.942 | 2.75 writes a second, 24.6 kB a write |
+| A standing subscription | \* | 3.2 | 0.26, 0.49 | 0.846 | 0.070 | 0.937 | 2.09 writes, four times the waste |
+| Every part in slices | 2 | 3.4 | 0.25, 0.52 | 0.860 | 0.074 | 0.939 | 17.9 kB a write |
+| First rung: the lowest | 1 | 0.5 | 0.19, 0.47 | 0.804 | 0.065 | 0.922 | |
+| First rung: the granted | 2 | 4.6 | 0.30, 0.69 | 0.857 | 0.070 | 0.942 | |
+| Book 95% of a link | 1 | 0 | 0.26, 0.45 | 0.828 | 0.062 | 0.913 | |
+| Book 103% | 2 | 16.4 | 0.32, 0.48 | 0.868 | 0.065 | 0.944 | |
+
+\* The trial dated a renewed wish wrongly in its records, which the judge took for a broken rule on every evening.
+
+- **A wish for each segment.** A standing subscription saves a quarter of the phone's writes. But the link then begins each segment before
+  the phone has chosen its rung, and every change throws bytes away. The wish rides with a report, so it costs little.
+- **Whole parts, but for key frames and haste.** Slices follow a split more closely and are a little better on weak paths. They cost a
+  third more writes, and a part is as late as its latest slice.
+- **The first rung is the highest whose key frame takes 35 ms.** The lowest is safer, and costs 0.02 to 0.05 of quality, since a
+  replay has only eight segments.
+- **All of a link is booked.** Nothing needs keeping back for taps, which go first. Heavy pictures are met [when they come](shedding.md).
+
+## What each rule buys
+
+Each was taken out in turn. Empty cells did not move.
+
+| Without this rule | Broken | Long stalls | Wait, worst in 20 | Quality | Verdict |
+|---|---|---|---|---|---|
+| (all rules in) | 2 | 2.3 | 0.51 | 0.856 | |
+| A segment that has not begun to play starts again lower | | 14.6 | 0.98 | | Kept |
+| A second path is asked only if its link has slack | | 15.3 | 0.91 | | Kept |
+| And only if that link is clearly less busy | | 5.0 | 0.65 | | Kept |
+| A phone with little in hand gives up a rung | | | 0.80 | 0.860 | Kept |
+| The share of a path that is down counts two rungs less | | 6.8 | | | Kept |
+| No steady phone goes more than one rung under its base | 13 | 0.7 | | | Kept: it is promise 5 |
+| A link's ceiling falls with its slack | | 8.4 | 0.56 | 0.862 | Kept. Without it a full house waits 2.5 s |
+| It falls for heavy segments too | 4 | 4.8 | 0.85 | | Kept |
+| Without a grant, the choice of rung waits | | 0.7 | 0.46 | 0.845 | Kept, for the quality |
+| A fan keeps a place in the plan for 4 s after a replay | | 4.6 | | 0.849 | Kept |
+| A viewing catches up only with half its delay in hand | | | | 0.852 | Kept |
+| A live segment that stalls for a slot is left | | 4.1 | | | Kept: nothing else bounds that stall |
+| A phone that has stalled stays further back | | | | | Kept. It buys nothing at 2.5 s, and is for delays under 1 s |
+| A late path is benched for seconds | 0 | 1.4 | 0.48 | | **It did harm.** Now one slot |
+| The rung must fit the paths' measured rates | | | | | **Deleted** |
+| The link sends early by the path's travel time | | | | | **Deleted** |
+| The link serves only as many paths as fill its wire | | | | | **Deleted**. [It mattered](link-fill.md) for whole segments |
+| The plan hears each path's peak rate | | 0.9 | | | **Deleted** |
+
+The phone's learning of parts' sizes, and a memory in the link's shedding, went later for the same reason.
+
+## Wrong guesses
+
+- **We expected the phone to need the sizes of parts.** It needs only that a key frame is about a quarter of a segment.
+- **Restarting BBR once in 10 s was not enough.** A part is too short for BBR to find that a path is faster than it thinks, so under 1% loss
+  its estimate only fell: the link measured 0.15 of a path's true rate with no restarts, 0.4 with rare ones, and 0.55 to 0.7 with one a
+  slot. That is still too low, so the plan is told half as much again for a path that loses packets and builds no queue.
+- **The meter read every path 7% low**, since it counted the wait for the poll that found a burst finished as part of the burst. With
+  whole segments that was lost in the noise. Leaving those spells out hid a fade behind a shaper. Now such a spell counts with whichever
+  length, of those that the two polls allow, is nearest to the estimate.
+- **A wire seemed to sag whenever the link had bounded its own bytes in flight**, which lowered the bound again. A low reading now counts only
+  if enough viewers were kept waiting by the wire itself.
