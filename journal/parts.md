@@ -74,7 +74,7 @@ The phone's learning of parts' sizes, and a memory in the link's shedding, went 
 
 ## Wrong guesses
 
-- **We expected the phone to need the sizes of parts.** It needs only that a key frame is about a quarter of a segment.
+- **We expected the phone to need the sizes of parts.** It needs only that a key frame makes the first about twice as long.
 - **Restarting BBR once in 10 s was not enough.** A part is too short for BBR to find that a path is faster than it thinks, so under 1% loss
   its estimate only fell: the link measured 0.15 of a path's true rate with no restarts, 0.4 with rare ones, and 0.55 to 0.7 with one a
   slot. That is still too low, so the plan is told half as much again for a path that loses packets and builds no queue.
