@@ -69,6 +69,7 @@ export const AIM_FADE = 60;
 export const REPORT_WITHIN = 531250000;
 export const RESCUE_LEAD = 600000000;
 export const GRACE = 20000000;
+export const START_WITHIN = 35000000;
 export const SETTLE_TIME = 8000000000;
 export const FEW_PARTS = 2;
 export const LEAVE_AFTER = 500000000;

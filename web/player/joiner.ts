@@ -1,4 +1,4 @@
-// Puts one part together from pieces, without copying them. internal/core/media/joiner.go has the invariants.
+// Puts one part together from pieces, without copying them. internal/core/media/join.go has the invariants.
 import { type Header, matches, sameHeader } from "./header";
 import { type Slices, run, span, union, without } from "./media";
 import type { LinkID } from "./plan";

@@ -1,6 +1,6 @@
 // Names, positions and slices, as in internal/core/media.
-import { PARTS, SLICES_PER_PART } from "./generated";
-import { type Rung, div } from "./plan";
+import { PARTS, SEGMENT_TIME, SLICES_PER_PART } from "./generated";
+import { type Kbps, type Rung, bytesIn, div } from "./plan";
 
 /** Names one take of a feed, and so one content for ever. See internal/core/media/take.go. */
 export interface ID {
@@ -59,3 +59,7 @@ export function span(set: Slices, partBytes: number): [from: number, to: number]
   const first = size(without(set - 1, set));
   return [div(partBytes * first, SLICES_PER_PART), div(partBytes * (first + size(set)), SLICES_PER_PART)];
 }
+
+/** About how long some slices of a part are at a bitrate. */
+export const usualBytes = (bitrate: Kbps, index: number, some: Slices) =>
+  div(div(bytesIn(bitrate, SEGMENT_TIME), PARTS + 1) * size(some), SLICES_PER_PART) * (index === 0 ? 2 : 1);

@@ -4,7 +4,6 @@ import { type Slices, head, indexOf, size, union, without } from "../media";
 import { type Duration, type Kbps, div, shareOn, timeFor } from "../plan";
 import { filmedAt } from "./feed";
 import type { Path, Paths } from "./paths";
-import type { Sizes } from "./rung";
 import type { Fetch } from "./segment";
 import type { Viewing } from "./viewing";
 
@@ -31,27 +30,20 @@ function handsOf(now: Duration, { all, best }: Paths, granted: (path: Path) => K
 export class Dealer {
   private readonly credit: number[] = Array(MAX_PATHS).fill(0);
 
-  deal(now: Duration, v: Viewing, paths: Paths, sizes: Sizes): void {
+  deal(now: Duration, v: Viewing, paths: Paths): void {
     if (!v.undealt) return;
     const hands = handsOf(now, paths, (path) => shareOn(paths.granted(now).grant, path.link));
     v.undealt = false;
     for (const { at, segment, part } of v.pending()) {
       const [index, from] = [indexOf(at), Math.max(now, filmedAt(v.feed, at + 1))];
       for (const h of hands)
-        h.free = Math.max(h.free, from) + timeFor(h.path.kbps, sizes.of(segment.rung, index, part.owed[h.path.slot]));
+        h.free = Math.max(h.free, from) + timeFor(h.path.kbps, segment.bytes(at, part.owed[h.path.slot]));
       const takers = hands.filter((h) => h.path.serves(segment.rung, index));
       const left = without(ALL_SLICES, union(part.have, part.owedExcept(-1)));
       if (left === 0) continue;
       v.undealt ||= takers.length === 0;
       if (takers.length === 0) continue;
-      this.dealPart(
-        part,
-        left,
-        takers,
-        sizes.of(segment.rung, index, 1) + 1,
-        div(from + v.plays(now, at), 2),
-        index === 0,
-      );
+      this.dealPart(part, left, takers, segment.bytes(at, 1) + 1, div(from + v.plays(now, at), 2), index === 0);
       part.dealt = now;
     }
   }

@@ -21,8 +21,8 @@ import { type Path, Paths, type Reach } from "./paths";
 import { Aim } from "./playhead";
 import { Reporter } from "./report";
 import { Rescuer } from "./rescue";
-import { Chooser } from "./rung";
-import { Segment } from "./segment";
+import { Chooser, better } from "./rung";
+import type { Segment } from "./segment";
 import { Viewing } from "./viewing";
 
 export interface Config {
@@ -122,7 +122,7 @@ export class Phone {
     const a = this.paths.to(link);
     if (!a || a.dialer.stage === Stage.Idle) return;
     a.dialer.lost(now, rejected);
-    this.disconnected(now, a);
+    this.disconnected(a);
   }
 
   receive(now: Duration, link: LinkID, m: FromLink): void {
@@ -139,30 +139,30 @@ export class Phone {
   }
 
   advance(now: Duration): Work {
-    const { viewing: v, paths, work, chooser } = this;
+    const { viewing: v, paths, work } = this;
     const [c, watching] = [new Clock(now), v.name !== ""];
     for (const a of paths.all) {
       a.heard = Math.min(now, a.heard + Math.max(0, now - work.wake));
       if (a.dialer.giveUp(c, watching && a.connected && c.reached(a.heard + HANG_UP_AFTER))) {
         work.hangups.push(a.link);
-        this.disconnected(now, a);
+        this.disconnected(a);
       }
       if (a.dialer.dial(c)) work.dials.push(a.link);
     }
     paths.grade(c, watching);
-    chooser.sizes.ladder = paths.ladder();
     if (v.active) {
       this.follow(c);
       this.play(c);
-      const rescuer = new Rescuer(c, v, paths, chooser.sizes);
+      const rescuer = new Rescuer(c, v, paths);
       if (rescuer.rescue() || v.undealt) this.chooseAgain(now);
       if (
         v.wantsAnother(c) &&
-        (paths.granted(now).plan.epoch !== 0 || c.reached(now + v.inHand(now) - div(this.aim.at(now), 2)))
+        (paths.granted(now).plan.epoch !== 0 ||
+          c.reached(v.plays(now, v.start(v.segments.length)) - div(this.aim.at(now), 2)))
       ) {
         v.set(v.segments.length, this.choose(now));
       }
-      this.dealer.deal(now, v, paths, chooser.sizes);
+      this.dealer.deal(now, v, paths);
       rescuer.watch();
     }
     this.send(c);
@@ -185,8 +185,8 @@ export class Phone {
     };
   }
 
-  private disconnected(now: Duration, a: Path): void {
-    if (a.ladder.length > 0) this.chooser.disturb(now);
+  private disconnected(a: Path): void {
+    if (a.ladder.length > 0) this.chooser.disturb(a.heard);
     a.forgetConnection();
     this.viewing.withdraw(a, 0);
   }
@@ -201,12 +201,8 @@ export class Phone {
     part.take(header, piece, from, this.paths);
     if (part.have !== ALL_SLICES) return true;
     const { ok, mixed } = part.check();
-    if (ok) {
-      part.done = now;
-      this.chooser.sizes.learn(header);
-    } else {
-      [part.spoiled, this.viewing.undealt] = [true, true];
-    }
+    if (ok) part.done = now;
+    else [part.spoiled, this.viewing.undealt] = [true, true];
     return ok || mixed;
   }
 
@@ -230,15 +226,14 @@ export class Phone {
   }
 
   private choose(now: Duration): Segment {
-    return new Segment(this.chooser.choose(now, this.paths, this.viewing, this.aim.at(now)), now);
+    return this.chooser.choose(now, this.paths, this.viewing, this.aim.at(now));
   }
 
   private chooseAgain(now: Duration): void {
     const v = this.viewing;
     v.segments.forEach((segment, i) => {
       const fresh = this.choose(now);
-      if (v.start(i) < v.next || !this.chooser.prefers(fresh, segment, v.plays(now, v.start(i)) - now, this.paths))
-        return;
+      if (v.start(i) < v.next || !better(fresh, segment, v.plays(now, v.start(i)) - now, this.paths)) return;
       v.set(i, fresh);
       this.paths.outdate();
     });
@@ -268,7 +263,7 @@ export class Phone {
     for (const a of paths.all) {
       const messages: FromPhone[] = [];
       if (a.connected && a.outdated) messages.push(this.subscription(c.now, a));
-      if (a === carrier) messages.push(reporter.report(c, wants, paths, v, this.chooser.top()));
+      if (a === carrier) messages.push(reporter.report(c, wants, paths, v, this.chooser.top(paths.ladder())));
       if (messages.length > 0) this.work.sends.push({ link: a.link, messages });
     }
   }

@@ -5,7 +5,6 @@ import { type Duration, MILLISECOND, type Rung, div, timeFor } from "../plan";
 import type { Clock } from "./clock";
 import { filmedAt } from "./feed";
 import type { Path, Paths } from "./paths";
-import type { Sizes } from "./rung";
 import type { Fetch } from "./segment";
 import type { Viewing } from "./viewing";
 
@@ -23,7 +22,6 @@ export class Rescuer {
     private readonly clock: Clock,
     private readonly v: Viewing,
     private readonly paths: Paths,
-    private readonly sizes: Sizes,
   ) {}
 
   /** Tells whether any path was late. */
@@ -63,14 +61,14 @@ export class Rescuer {
   }
 
   private debtOf(a: Path): Debt | undefined {
-    const { v, sizes } = this;
+    const { v } = this;
     for (const { at, segment, part } of v.pending()) {
       const slices = without(part.owed[a.slot], part.owedExcept(a.slot));
       if (slices === 0) continue;
       const [{ rung }, reach, plays] = [segment, this.paths.reach(), v.plays(this.clock.now, at)];
       const since = Math.max(part.dealt, Math.min(filmedAt(v.feed, at + 1), v.due + (at - v.next) * PART_TIME));
-      const needs = 2 * (a.status.roundTrip + timeFor(reach, sizes.of(rung, indexOf(at), ALL_SLICES))) + GRACE;
-      const lead = RESCUE_LEAD + timeFor(Math.max(reach - a.kbps, div(a.kbps, 4)), sizes.of(rung, indexOf(at), slices));
+      const needs = 2 * (a.status.roundTrip + timeFor(reach, segment.bytes(at, ALL_SLICES))) + GRACE;
+      const lead = RESCUE_LEAD + timeFor(Math.max(reach - a.kbps, div(a.kbps, 4)), segment.bytes(at, slices));
       const overdue = Math.max(since + Math.min(needs, SILENT_AFTER), plays - Math.min(div(plays - since, 3), lead));
       return { part, rung, at, slices, overdue };
     }

@@ -1,18 +1,38 @@
 // The parts that are being fetched, as in segment.go.
-import { MAX_PATHS, PARTS } from "../generated";
+import { ALL_SLICES, MAX_PATHS, PARTS, PART_TIME } from "../generated";
 import type { Header } from "../header";
 import { Joiner, type Piece } from "../joiner";
-import { type Slices, common, union, without } from "../media";
-import type { Duration, Rung } from "../plan";
+import { type Position, type Slices, common, indexOf, union, usualBytes, without } from "../media";
+import { type Duration, type Kbps, type Rung, timeFor } from "../plan";
 import type { Path, Paths } from "./paths";
+
+export interface Choice {
+  rung: Rung;
+  bitrate: Kbps;
+  requested: Duration;
+}
 
 export class Segment {
   readonly parts = Array.from({ length: PARTS }, () => new Fetch());
 
-  constructor(
-    readonly rung: Rung,
-    readonly requested: Duration,
-  ) {}
+  constructor(public choice: Choice) {}
+
+  get rung(): Rung {
+    return this.choice.rung;
+  }
+
+  bytes(at: Position, some: Slices): number {
+    return usualBytes(this.choice.bitrate, indexOf(at), some);
+  }
+
+  lacks(kbps: Kbps): { bytes: number; lead: Duration } {
+    let [bytes, lead] = [0, 0];
+    this.parts.forEach((part, at) => {
+      bytes += this.bytes(at, without(ALL_SLICES, part.have));
+      lead = Math.max(lead, timeFor(kbps, bytes) - at * PART_TIME);
+    });
+    return { bytes, lead };
+  }
 }
 
 /** One part. Each of its slices is in hand, or owed by some path, or yet to be dealt. */

@@ -23,7 +23,7 @@ import type { Clock } from "./clock";
 import { type Feed, NO_FEED, filmedAt, startAt } from "./feed";
 import type { Path } from "./paths";
 import { Playhead } from "./playhead";
-import type { Fetch, Segment } from "./segment";
+import { type Fetch, Segment } from "./segment";
 
 export class Viewing extends Playhead {
   feed = NO_FEED;
@@ -58,6 +58,11 @@ export class Viewing extends Playhead {
     if (take !== 0 && take !== m.feed.take) m.feed = NO_FEED;
     const first = this.feed.take === 0 && m.viewing === this.number && m.feed.take !== 0;
     if (first) [this.feed, this.next] = [m.feed, positionOf(m.feed.start)];
+    const [tapped, second] = this.segments;
+    if (tapped && m.viewing === this.number && m.feed.start === seqOf(this.next) + 1) {
+      if (!second) this.set(1, new Segment(tapped.choice));
+      else if (second.rung === tapped.rung) second.choice = tapped.choice;
+    }
     return first;
   }
 
@@ -139,14 +144,13 @@ export class Viewing extends Playhead {
   follow(c: Clock, feed: Feed, aim: Duration): boolean {
     if (feed.take === this.feed.take) this.feed = feed;
     if (this.length > 0) [feed, this.feed] = [feed, this.feed].map((word) => ({ ...word, kind: Kind.Replay }));
-    if (!c.reached(this.due)) return false;
+    const stale = this.segments.findIndex(({ parts: [{ whole, done }] }, i) => {
+      return this.start(i) >= this.next && whole && this.plays(c.now, this.start(i)) > done + MOST_BUFFER - MOST_QUIET;
+    });
+    if (stale >= 0) this.segments.splice(stale);
+    if (stale >= 0 || !c.reached(this.due)) return stale >= 0;
     const [n, seq, start] = [this.segments.length, seqOf(this.next), startAt(feed, c.now, aim)];
-    const last = this.segments.at(-1)?.parts[0];
-    if (n > 1 && last!.whole && this.plays(c.now, this.start(n - 1)) > last!.done + MOST_BUFFER - MOST_QUIET) {
-      this.segments.pop();
-      return true;
-    }
-    if (this.feed.take === 0 && n > 0 && c.reached(this.segments[0].requested + SEGMENT_TIME)) {
+    if (this.feed.take === 0 && n > 0 && c.reached(this.segments[0].choice.requested + SEGMENT_TIME)) {
       this.number++;
       return this.skip(n, 0);
     }
