@@ -249,7 +249,11 @@ func (v *Evidence) checkDates(f *Findings) {
 }
 
 func (v *Evidence) checkLinksWithoutPlans(f *Findings) {
+	var lingeredS float64
 	for e := range v.all {
+		if h := e.Handed; h != nil && h.Part.Rung > 0 {
+			lingeredS = max(lingeredS, h.Plays-v.newestPlanAt(h.Plays))
+		}
 		claims := e.Status != nil && e.Status.Planned
 		begins := e.Piece != nil && e.Piece.Part.Index == 0 && e.Piece.Part.Rung > 0
 		if claims || begins {
@@ -257,6 +261,7 @@ func (v *Evidence) checkLinksWithoutPlans(f *Findings) {
 			f.require(linkHasPlan, e.sentAfter <= made+grantLifeS, e.T, e, "sent after a plan aged", e.sentAfter-made, e.Piece)
 		}
 	}
+	f.notef("A rung above the lowest was due to play at most %.1f s after the newest plan.", lingeredS)
 }
 
 // newestPlanAt is when the last plan before t was acknowledged, and zero if none was.
