@@ -60,8 +60,11 @@ func AppendFields(frame []byte, m Message) (fields, video []byte) {
 
 // videoOf is the rest of a message's body, which follows its fields with no length before it.
 func videoOf(m Message) []byte {
-	if piece, ok := m.(*Piece); ok {
-		return piece.Video
+	switch m := m.(type) {
+	case *Piece:
+		return m.Video
+	case *Supplied:
+		return m.Video
 	}
 	return nil
 }

@@ -136,3 +136,8 @@ func FuzzEach(f *testing.F) {
 		}
 	})
 }
+
+func TestASuppliedPartKeepsItsVideo(t *testing.T) {
+	part := &Supplied{Signed: []byte("header"), Video: []byte("video")}
+	wantMessages(t, frameOf(part), part)
+}
