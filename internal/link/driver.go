@@ -90,16 +90,17 @@ func (l *link) hangUp(time.Duration) {
 }
 
 // tick returns the slots that have ended.
-func (l *link) tick(now time.Duration) []ledger.Slot {
+func (l *link) tick(time.Duration) []ledger.Slot {
 	for _, fd := range l.poller.Ready() {
 		w := l.phones[fd]
-		if err := w.read(now); err != nil {
+		if err := w.read(); err != nil {
 			l.core.Closed(w.path)
 			if errors.Is(err, core.ErrFlood) {
 				l.metrics.floods.Inc()
 			}
 		}
 	}
+	now := l.now()
 	for _, ref := range l.store.Advance(now) {
 		l.core.Grown(now, ref)
 	}

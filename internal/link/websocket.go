@@ -96,8 +96,9 @@ type webSocket struct {
 	frames frameReader
 }
 
-// read gives the core all that the phone has sent.
-func (w *webSocket) read(now time.Duration) error {
+// read gives the core all that the phone has sent. The time is read after each frame, or a stop of this process in between would
+// make the phone's clock seem further on than it is, and its grants younger.
+func (w *webSocket) read() error {
 	w.readable = true
 	defer w.flush() // pongs, and TLS's own answers
 	return w.frames.read(w.tls, func(opcode byte, payload []byte) (err error) {
@@ -114,7 +115,7 @@ func (w *webSocket) read(now time.Duration) error {
 		if err != nil {
 			return err
 		}
-		return w.driver.core.Receive(now, w.path, messages...)
+		return w.driver.core.Receive(time.Since(w.driver.started), w.path, messages...)
 	})
 }
 
