@@ -207,7 +207,7 @@ func (v *viewing) follow(c *clock, feed proto.Feed, aim time.Duration) (dropped 
 	ahead := seq > feed.End.Seq()+1 || feed.Kind == media.Replay && seq > 0
 	switch {
 	case stale >= 0: // stalls have put it further ahead than a buffer may reach
-		return v.drop(stale, n), true
+		return v.set(stale, v.segments[stale].Choice), true
 	case !c.reached(v.due):
 	case v.feed.Take == 0 && n > 0 && c.reached(v.segments[0].Requested+plan.SegmentTime): // no link has answered, so it taps anew
 		v.number++
@@ -218,7 +218,9 @@ func (v *viewing) follow(c *clock, feed proto.Feed, aim time.Duration) (dropped 
 		v.feed, v.played, v.length = feed, 0, 0
 		return skip(n, start)
 	case feed.Take != v.feed.Take:
-	case start > seq+1 || ahead && v.next > v.played: // it is far behind the camera, or a link has led it astray
+	case start > seq+1: // it is far behind the camera
+		return skip(min(n, start-seq), start)
+	case ahead && v.next > v.played: // a link has led it astray
 		return skip(n, max(start, (v.played+media.Parts-1).Seq()))
 	case v.next.Index() > 0 && v.playable(c) == nil && v.segments[0].Rung > 0 && feed.End.Seq() > seq && c.reached(v.due+leaveAfter-v.stalls):
 		return skip(1, seq+1) // its rung cannot change, but the next segment's can
