@@ -21,13 +21,14 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [The link's meter](link-meter.md): keeping the queue in the link, and measuring wire and paths.
 - [Who owns a path](who-owns-a-path.md): the kernel's window against our own, and the estimator that replaced that meter.
 - [What one link carries](link-throughput.md): about 3 Gbit/s a core, and why one process should be told less.
-- [The cost in CPU](cpu-cost.md): what a full house costs, and where it goes.
+- [The cost in CPU](cpu-cost.md): what a full house costs, and where it goes. The link's part is replaced by [the tick](link-tick.md).
 - [Hashing once](seams.md): pieces are checked at the seams of the segment's own hash.
 - [The Go client's buffers](client-buffers.md): video stays where it was read, and no signature is checked twice.
 - [Hostile phones](hostile-phones.md): what a few liars could make a link believe, and what stops them now.
 - [The viewer in a browser](players-in-the-browser.md): hls.js gets one level, which lists only what has arrived.
 - [Stock players and the gateway](players-stock.md): plain HLS goes through the same queue as any phone.
-- [The link's core](link-core.md): every decision in a pure state machine, and who carries out its work.
+- [The link's core](link-core.md): every decision in a pure state machine, and who carries out its work. That driver is replaced by [the tick](link-tick.md).
+- [A link that runs on a tick](link-tick.md): no goroutine for a phone, where the processor time still goes, and BBR on a real kernel.
 - [A link's lock](link-lock.md): one HLS request froze a link, so a response's own goroutine now writes it.
 - [One ticket, one screen](one-ticket.md): idle capacity is rationed in playing time.
 - [The list of feeds](programme.md): pages get the newest replays, as changes, from two links.
