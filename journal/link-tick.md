@@ -14,6 +14,9 @@ resumes the record later. Video goes to TLS straight from the store, and all the
 | A `timerfd` in place of Go's ticker | Not built. It would wake the process less. But a process with one thread looks at its poller only when nothing else can run, so a storm of handshakes would hold up the tick. |
 | Relay and controller sockets through `rawsock` too | Kept: 0.512 to 0.493 cores for each Gbit/s, side by side, once. Each ordinary system call set the runtime's monitor spinning, which was 7% of a link. |
 
+**A fault of the first version.** It read the clock once a tick. A stop between that and a socket's read made the phone's stamp seem newer than it could be,
+and so made its grants look younger, against promise 4. The judge missed it, and the witness caught it in both of its drills. The clock is now read after each frame and each poll.
+
 ## The aim for processor time is missed
 
 Match night with 900 seats on 6 links for 100 s, once each, in turn, on 10 cores that others kept about 80% busy:

@@ -89,7 +89,8 @@ func (l *link) hangUp(time.Duration) {
 	}
 }
 
-// tick returns the slots that have ended.
+// tick returns the slots that have ended. The process may be stopped at any point in it, so whatever comes from a socket is
+// dated after it has been read.
 func (l *link) tick(time.Duration) []ledger.Slot {
 	for _, fd := range l.poller.Ready() {
 		w := l.phones[fd]
@@ -107,12 +108,12 @@ func (l *link) tick(time.Duration) []ledger.Slot {
 	l.core.Overhead(int(l.admission.unpaced.Swap(0)))
 	for _, p := range l.core.Polls(now) {
 		if reading, err := p.Conn.(conn).poll(); err == nil {
-			l.core.Polled(now, p, reading)
+			l.core.Polled(l.now(), p, reading)
 		} else {
 			l.core.Closed(p)
 		}
 	}
-	work := l.core.Advance(now)
+	work := l.core.Advance(l.now())
 	for _, send := range work.Sends {
 		send.Path.Conn.(conn).send(send)
 	}

@@ -6,14 +6,18 @@ import (
 	"net"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/gorilla/websocket"
+	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
@@ -150,4 +154,39 @@ func TestAPhoneThatAcknowledgesNothingIsClosed(t *testing.T) {
 			}
 		}
 	}
+}
+
+// stoppedRead is a connection whose first read is held up, as by a stop of the process, and then finds a newer report.
+type stoppedRead struct {
+	net.Conn
+	link *link
+	done bool
+}
+
+func (c *stoppedRead) Read(b []byte) (int, error) {
+	if c.done {
+		return 0, unix.EAGAIN
+	}
+	time.Sleep(time.Second)
+	report := proto.Append(nil, &proto.Report{Stamp: c.link.now()}) // the phone's clock is the link's
+	c.done = true
+	return copy(b, slices.Concat([]byte{0x82, maskedBit | byte(len(report))}, []byte(noMask), report)), nil
+}
+
+func TestAStopWhileALinkReadsMakesNoGrantYounger(t *testing.T) {
+	n := benchNode(t)
+	synctest.Test(t, func(t *testing.T) {
+		l := newLink(n, time.Now(), &oneSegment{})
+		_ = l.Control(&proto.Fence{Epoch: 1})
+		_ = l.Control(&proto.Part{ID: plan.ID{Epoch: 1, Slot: 1}, Grants: []plan.Grant{{Viewer: 7}}})
+		w := &webSocket{detachedSocket: &detachedSocket{}, driver: &l.driver, tls: &stoppedRead{link: l}}
+		w.path = l.core.Open(0, 7, &proto.Hello{}, w)
+		if err := w.read(); err != nil {
+			t.Fatal(err)
+		}
+		granted := l.core.Advance(l.now()).Sends[0].Messages[1].(*proto.Status).Granted
+		if granted.Plan.Epoch != 1 || granted.Born > 0 {
+			t.Errorf("a plan of time 0 was passed on as %+v", granted)
+		}
+	})
 }
