@@ -16,5 +16,9 @@ part at once, and clearly sooner than the first. Without that, hard evenings had
 **We thought that a late path should be avoided for some seconds.** That moved its load to the phone's other link, off the plan's split, and made that one late.
 No bench at all was better than a long one ([the table](parts.md#what-each-rule-buys)). It is now one slot: long enough to deal the path's other parts elsewhere.
 
+**A link that carried only slices could spoil every part and never be blamed.** We had thought that asking one path alone for a failed part would show
+who was wrong. But that path is the fastest, and a slow link is never it. One fan in 160 random evenings fetched every part twice for 10 s, and
+stalled. The phone now keeps the failed pieces, and compares them with the part once that has passed.
+
 **A path that has sent wrong bytes** is down until it has brought one small part intact (`844cdf9`). Before, it was tried again with real parts, and each try
 was a chance of a stall. With the link's bound on bytes in flight, from the same commit, the worst evening's long stalls fell from 15 to 3.

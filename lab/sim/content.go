@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
@@ -21,6 +22,7 @@ import (
 type contents struct {
 	real     bool // they have bytes after all
 	array    []byte
+	wrong    []byte // longer than array, so that no stretch of it passes for a segment's
 	segments map[media.Ref][]*media.Part
 	opened   map[string]*media.Header
 	key      ed25519.PrivateKey
@@ -36,8 +38,9 @@ func newContents(s *scenario.Scenario, real bool) contents {
 		longest = max(longest, s.SegmentBytes(seq, s.Ladder.Top()))
 	}
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	array := make([]byte, 2+segments+longest)
 	return contents{
-		real: real, array: make([]byte, 2+segments+longest), segments: map[media.Ref][]*media.Part{},
+		real: real, array: array, wrong: slices.Clip(bytes.Repeat([]byte{1}, len(array)+1)), segments: map[media.Ref][]*media.Part{},
 		opened: map[string]*media.Header{}, key: key, keys: media.Keys{key.Public().(ed25519.PublicKey)},
 	}
 }
@@ -112,13 +115,13 @@ func (c *contents) genuine(h *media.Header, runs [][]byte) bool {
 	return at == end
 }
 
-// altered is the same run of the next segment or, if it has bytes, the run with one bit flipped.
+// altered is as many bytes that are not zero or, if the run has real bytes, the run with one bit flipped.
 func (c *contents) altered(run []byte, random *rand.Rand) []byte {
 	switch {
 	case len(run) == 0:
 		return run
 	case !c.real:
-		return run[1 : len(run)+1]
+		return c.wrong[:len(run)]
 	}
 	run = slices.Clone(run)
 	run[random.IntN(len(run))] ^= 1

@@ -20,6 +20,8 @@ export class Joiner {
   pieces: Piece[] = [];
   have: Slices = 0;
   whole = false;
+  /** The pieces with which the part has failed its check. */
+  doubted?: Piece[];
 
   /** Keeps the slices that are new of a piece that fits its header, and returns their length. */
   put(header: Header, { link, slices, video }: Piece): number {
@@ -35,14 +37,26 @@ export class Joiner {
     return kept;
   }
 
-  /** Holds a part that has all its slices against its header, and empties one that fails. */
-  check(): { ok: boolean; mixed: boolean } {
+  /** Holds a part that has all its slices against its header, empties one that fails, and returns the links now known to be wrong. */
+  check(): LinkID[] {
     const pieces = this.pieces.sort((a, b) => a.slices - b.slices);
-    this.whole = matches(
-      this.header!,
-      pieces.map((piece) => piece.video),
-    );
-    if (!this.whole) [this.header, this.pieces, this.have] = [undefined, [], 0];
-    return { ok: this.whole, mixed: pieces.some((piece) => piece.link !== pieces[0].link) };
+    const runs = pieces.map((piece) => piece.video);
+    this.whole = matches(this.header!, runs);
+    if (this.whole) return this.doubted ? unlike(this.doubted, runs, this.header!.bytes) : [];
+    [this.header, this.pieces, this.have] = [undefined, [], 0];
+    if (pieces.every((piece) => piece.link === pieces[0].link)) return [pieces[0].link];
+    this.doubted = pieces;
+    return [];
   }
+}
+
+/** The links of the pieces that differ from a part's true bytes. */
+function unlike(pieces: Piece[], runs: Uint8Array[], bytes: number): LinkID[] {
+  const part = new Uint8Array(bytes);
+  runs.reduce((at, run) => (part.set(run, at), at + run.length), 0);
+  const differs = ({ slices, video }: Piece) => {
+    const right = part.subarray(...span(slices, bytes));
+    return video.length !== right.length || video.some((byte, i) => byte !== right[i]);
+  };
+  return pieces.filter(differs).map((piece) => piece.link);
 }

@@ -1,6 +1,7 @@
 package media
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -29,6 +30,8 @@ type Joiner struct {
 	Pieces []Piece
 	Have   Slices
 	Whole  bool
+	// Doubted has copies of the pieces with which the part has failed its check.
+	Doubted []Piece
 }
 
 // Put keeps the slices that are new of a piece that Fits its header, and returns their length.
@@ -47,23 +50,38 @@ func (j *Joiner) Put(h *Header, p Piece) (kept int) {
 }
 
 // Bytes is the length of what has been kept.
-func (j *Joiner) Bytes() (bytes int) {
+func (j *Joiner) Bytes() (kept int) {
 	for _, p := range j.Pieces {
-		bytes += len(p.Video)
+		kept += len(p.Video)
 	}
-	return bytes
+	return kept
 }
 
-// Check holds a part that has all its slices against its header. One that fails is emptied, and mixed then tells whether
-// more than one link had a hand in it.
-func (j *Joiner) Check(checker Checker) (ok, mixed bool) {
+// Check holds a part that has all its slices against its header, and empties one that fails. It returns the links that are now known
+// to have sent wrong bytes. If several had a hand in a failure, that is known only once the part has passed.
+func (j *Joiner) Check(checker Checker) (wrong []plan.LinkID) {
 	slices.SortFunc(j.Pieces, func(a, b Piece) int { return cmp.Compare(a.Slices, b.Slices) })
-	runs := make([][]byte, len(j.Pieces))
+	runs, mixed := make([][]byte, len(j.Pieces)), false
 	for i, p := range j.Pieces {
 		runs[i], mixed = p.Video, mixed || p.Link != j.Pieces[0].Link
 	}
-	if j.Whole = checker.Matches(j.Header, runs); !j.Whole {
-		*j = Joiner{}
+	j.Whole = checker.Matches(j.Header, runs)
+	switch {
+	case !j.Whole && mixed:
+		*j = Joiner{Doubted: j.Pieces}
+		for i, run := range runs {
+			j.Doubted[i].Video = slices.Clone(run)
+		}
+	case !j.Whole:
+		wrong = []plan.LinkID{j.Pieces[0].Link}
+		*j = Joiner{Doubted: j.Doubted}
+	case j.Doubted != nil:
+		video := slices.Concat(runs...)
+		for _, p := range j.Doubted {
+			if from, to := p.Slices.Span(len(video)); !bytes.Equal(p.Video, video[from:to]) {
+				wrong = append(wrong, p.Link)
+			}
+		}
 	}
-	return j.Whole, mixed
+	return wrong
 }

@@ -90,7 +90,7 @@ func (d *dealer) dealPart(p *part, left media.Slices, takers []*hand, sliceBytes
 		d.credit[h.slot] = min(max(d.credit[h.slot]+bytes*int(h.share)/int(max(shares, 1)), -most), most)
 	}
 	step := 1
-	if h := d.taker(takers, 0, never); p.spoiled || !key && h.share > 0 && h.arrival(bytes) <= by {
+	if h := d.taker(takers, 0, never); p.Doubted != nil || !key && h.share > 0 && h.arrival(bytes) <= by {
 		step = left.Len()
 	}
 	var counts [plan.MaxPaths]int

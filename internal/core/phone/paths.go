@@ -78,19 +78,13 @@ func (a *path) hear(now time.Duration, message proto.Message) bool {
 	return true
 }
 
-func (a *path) wrong(now time.Duration) {
-	a.probe, a.probeAt, a.outdated = &media.Joiner{}, now+proto.MostQuiet, true
-}
-
 // takeProbe is false if the path is still wrong.
 func (a *path) takeProbe(h *media.Header, piece media.Piece, checker media.Checker) bool {
-	if a.probeAt != never || h.Ref.Rung > 0 || h.Index != probeIndex {
-		return true
-	}
-	if a.probe.Put(h, piece) > 0 && a.probe.Have == media.AllSlices {
-		ok, _ := a.probe.Check(checker)
+	if a.probeAt == never && h.Ref.Rung == 0 && h.Index == probeIndex && a.probe.Put(h, piece) > 0 && a.probe.Have == media.AllSlices {
+		if a.probe.Check(checker) != nil {
+			return false
+		}
 		a.probe = nil
-		return ok
 	}
 	return true
 }

@@ -161,41 +161,44 @@ func (p *Phone) Receive(now time.Duration, link plan.LinkID, message proto.Messa
 			p.paths.outdate()
 		}
 	case *proto.Piece:
-		if m.Viewing == p.viewing.number && !p.takePiece(now, a, m) {
-			if a.probe == nil {
-				p.chooser.disturb(now)
-			}
-			a.wrong(now)
+		if m.Viewing == p.viewing.number {
+			p.takePiece(now, a, m)
 		}
 	}
 }
 
-// takePiece is false if the path has shown itself to be wrong.
-func (p *Phone) takePiece(now time.Duration, from *path, m *proto.Piece) bool {
+func (p *Phone) takePiece(now time.Duration, from *path, m *proto.Piece) {
 	p.wasted += len(m.Video) // until it is kept
-	piece := media.Piece{Link: from.Link, Slices: m.Slices, Video: m.Video}
+	piece, probing := media.Piece{Link: from.Link, Slices: m.Slices, Video: m.Video}, from.probe != nil
 	h, err := p.config.Checker.Open(m.Signed)
-	if err != nil || !piece.Fits(h) {
-		return false
-	}
-	if from.probe != nil {
-		return from.takeProbe(h, piece, p.config.Checker)
+	if err != nil || !piece.Fits(h) || probing && !from.takeProbe(h, piece, p.config.Checker) {
+		p.blame(now, from)
+		return
 	}
 	part := p.viewing.find(h)
-	if part == nil || part.Whole {
-		return true
+	if part == nil || part.Whole || probing {
+		return
 	}
-	p.wasted -= part.put(h, piece, from, &p.paths)
-	if part.Have != media.AllSlices {
-		return true
+	if p.wasted -= part.put(h, piece, from, &p.paths); part.Have != media.AllSlices {
+		return
 	}
-	ok, mixed := part.Check(p.config.Checker)
-	if ok {
-		part.done = now
-	} else {
-		p.wasted, part.spoiled, p.viewing.undealt = p.wasted+h.Bytes, true, true
+	for _, link := range part.Check(p.config.Checker) {
+		p.blame(now, p.paths.to(link))
 	}
-	return ok || mixed
+	if part.done = now; !part.Whole {
+		p.wasted, p.viewing.undealt = p.wasted+h.Bytes, true
+	}
+}
+
+// blame puts a path that has sent wrong bytes on probation, if it is still in reach.
+func (p *Phone) blame(now time.Duration, a *path) {
+	if a == nil {
+		return
+	}
+	if a.probe == nil {
+		p.chooser.disturb(now)
+	}
+	a.probe, a.probeAt, a.outdated = &media.Joiner{}, now+proto.MostQuiet, true
 }
 
 // Advance does whatever is due, and returns all the work that has come up since its last call.

@@ -27,13 +27,12 @@ func (s *segment) lacks(kbps plan.Kbps) (bytes int, lead time.Duration) {
 	return bytes, lead
 }
 
-// part is one that is being fetched. Each of its slices is in hand, or owed by some path, or yet to be dealt.
+// part is one that is being fetched. Each of its slices is in hand, or owed by some path, or yet to be dealt. One that has failed
+// its check is taken from one path alone.
 type part struct {
 	media.Joiner
 	owed        [plan.MaxPaths]media.Slices // by slot
 	dealt, done time.Duration
-	// spoiled says that it has failed its check. It is then taken from one path alone, which shows who is to blame.
-	spoiled bool
 }
 
 // owedExcept is the slices that are owed by any path but the one in a slot.
@@ -48,7 +47,7 @@ func (p *part) owedExcept(slot int) (owed media.Slices) {
 
 // put keeps what is new of a piece, whoever owed it, and returns its length. Other paths are let off what it has brought.
 func (p *part) put(h *media.Header, piece media.Piece, from *path, ps *paths) (kept int) {
-	if p.spoiled && piece.Slices&^p.owed[from.slot] != 0 {
+	if p.Doubted != nil && piece.Slices&^p.owed[from.slot] != 0 {
 		return 0
 	}
 	kept = p.Put(h, piece)

@@ -56,7 +56,7 @@ export class Dealer {
       credit[path.slot] = Math.min(Math.max(credit[path.slot] + div(bytes * share, Math.max(shares, 1)), -most), most);
     }
     const first = this.taker(takers, 0, Infinity);
-    const step = part.spoiled || (!key && first.share > 0 && arrival(first, bytes) <= by) ? size(left) : 1;
+    const step = part.doubted || (!key && first.share > 0 && arrival(first, bytes) <= by) ? size(left) : 1;
     const counts = Array(MAX_PATHS).fill(0);
     for (let dealt = 0; dealt < size(left); dealt += step) {
       const h = this.taker(takers, step * sliceBytes, by);

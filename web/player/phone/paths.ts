@@ -108,8 +108,9 @@ export class Path {
     const probe = this.probe!;
     if (this.probeAt !== Infinity || header.rung > 0 || header.index !== PROBE_INDEX) return true;
     if (probe.put(header, piece) === 0 || probe.have !== ALL_SLICES) return true;
+    if (probe.check().length > 0) return false;
     this.probe = undefined;
-    return probe.check().ok;
+    return true;
   }
 
   serves(rung: Rung, index: number): boolean {

@@ -132,10 +132,7 @@ export class Phone {
       a.named = m.viewing;
       this.paths.outdate();
     }
-    if (m.type === "piece" && m.viewing === this.viewing.number && !this.takePiece(now, a, m)) {
-      if (!a.probe) this.chooser.disturb(now);
-      a.wrong(now);
-    }
+    if (m.type === "piece" && m.viewing === this.viewing.number) this.takePiece(now, a, m);
   }
 
   advance(now: Duration): Work {
@@ -191,19 +188,23 @@ export class Phone {
     this.viewing.withdraw(a, 0);
   }
 
-  /** False if the path has shown itself to be wrong. */
-  private takePiece(now: Duration, from: Path, { slices, video, signed }: PieceMessage): boolean {
+  private takePiece(now: Duration, from: Path, { slices, video, signed }: PieceMessage): void {
     const [piece, header] = [{ link: from.link, slices, video }, this.config.keys.open(signed)];
-    if (!header || !fits(piece, header)) return false;
-    if (from.probe) return from.takeProbe(header, piece);
+    const probing = from.probe !== undefined;
+    if (!header || !fits(piece, header) || (probing && !from.takeProbe(header, piece))) return this.blame(now, from);
     const part = this.viewing.find(header);
-    if (!part || part.whole) return true;
+    if (!part || part.whole || probing) return;
     part.take(header, piece, from, this.paths);
-    if (part.have !== ALL_SLICES) return true;
-    const { ok, mixed } = part.check();
-    if (ok) part.done = now;
-    else [part.spoiled, this.viewing.undealt] = [true, true];
-    return ok || mixed;
+    if (part.have !== ALL_SLICES) return;
+    for (const link of part.check()) this.blame(now, this.paths.to(link));
+    part.done = now;
+    this.viewing.undealt ||= !part.whole;
+  }
+
+  /** Puts a path that has sent wrong bytes on probation, if it is still in reach. */
+  private blame(now: Duration, a: Path | undefined): void {
+    if (a && !a.probe) this.chooser.disturb(now);
+    a?.wrong(now);
   }
 
   private follow(c: Clock): void {

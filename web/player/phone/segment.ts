@@ -41,14 +41,13 @@ export class Fetch extends Joiner {
   readonly owed: Slices[] = Array(MAX_PATHS).fill(0);
   dealt: Duration = 0;
   done: Duration = 0;
-  spoiled = false;
 
   owedExcept(slot: number): Slices {
     return this.owed.reduce((all, owed, i) => (i === slot ? all : union(all, owed)), 0);
   }
 
   take(header: Header, piece: Piece, from: Path, paths: Paths): void {
-    if (this.spoiled && without(piece.slices, this.owed[from.slot]) !== 0) return;
+    if (this.doubted && without(piece.slices, this.owed[from.slot]) !== 0) return;
     this.put(header, piece);
     for (const a of paths.all) {
       a.outdated ||= a !== from && common(this.owed[a.slot], this.have) !== 0;

@@ -147,7 +147,7 @@ export class Viewing extends Playhead {
     const stale = this.segments.findIndex(({ parts: [{ whole, done }] }, i) => {
       return this.start(i) >= this.next && whole && this.plays(c.now, this.start(i)) > done + MOST_BUFFER - MOST_QUIET;
     });
-    if (stale >= 0) this.segments.splice(stale);
+    if (stale >= 0) this.set(stale, new Segment(this.segments[stale].choice));
     if (stale >= 0 || !c.reached(this.due)) return stale >= 0;
     const [n, seq, start] = [this.segments.length, seqOf(this.next), startAt(feed, c.now, aim)];
     if (this.feed.take === 0 && n > 0 && c.reached(this.segments[0].choice.requested + SEGMENT_TIME)) {
@@ -162,8 +162,8 @@ export class Viewing extends Playhead {
       return this.skip(n, start);
     }
     const ahead = seq > seqOf(feed.end) + 1 || (feed.kind === Kind.Replay && seq > 0);
-    if (start > seq + 1 || (ahead && this.next > this.played))
-      return this.skip(n, Math.max(start, seqOf(this.played + PARTS - 1)));
+    if (start > seq + 1) return this.skip(Math.min(n, start - seq), start);
+    if (ahead && this.next > this.played) return this.skip(n, Math.max(start, seqOf(this.played + PARTS - 1)));
     const stuck = indexOf(this.next) > 0 && !this.playable(c) && this.segments[0].rung > 0 && seqOf(feed.end) > seq;
     return stuck && c.reached(this.due + LEAVE_AFTER - this.stalls) && this.skip(1, seq + 1);
   }
