@@ -63,12 +63,12 @@ func (d *demand) ceiling(room, payload plan.Kbps) proto.Ceiling {
 	return 0
 }
 
-// shed works out the link's slack and its ceiling. Once its viewers have less than half of the venue's live delay in hand, it
-// keeps capacity back to refill their buffers: the more the less they have, up to two fifths.
+// shed works out the link's slack and its ceiling. The less of the venue's live delay its viewers have in hand, the more capacity it keeps
+// back to refill their buffers, up to a third. That begins gently, since phones follow a segment later and would otherwise overshoot.
 func (l *Link) shed(now time.Duration) {
 	l.slack = l.queue.slack(now, max(l.liars(), meter.LeastWitnesses))
-	lacking := 1 - min(max(2*l.slack.Seconds()/l.settings.LiveDelay.Seconds(), 0), 1)
-	room := float64(l.wire.Bookable(l.settings.BookPercent)) * (1 - lacking*2/5)
+	lacking := 1 - min(max(l.slack.Seconds()/l.settings.LiveDelay.Seconds(), 0), 1)
+	room := float64(l.wire.Bookable(l.settings.BookPercent)) * (1 - lacking*lacking/3)
 	if weight := l.weight(now); weight > usualWeight {
 		room /= weight
 	}

@@ -97,7 +97,7 @@ func (p *Path) Measured() plan.Kbps {
 		return 0
 	}
 	if p.reading.Resent > 0 && p.polled >= p.limitedUntil {
-		return p.kbps * 3 / 2
+		return 2 * p.kbps
 	}
 	return p.kbps
 }
