@@ -120,7 +120,7 @@ func (l *Link) Overhead(cost int) { l.wire.Overhead(cost) }
 
 // requeue finds the piece that the path is owed next, and puts the path where that says.
 func (p *Path) requeue(now time.Duration) {
-	l := p.link
+	l, before := p.link, p.next
 	l.queue.remove(p)
 	p.blocked = !p.wishes.resolve(now, l.Store, l.settings.LiveDelay)
 	if p.blocked {
@@ -144,7 +144,8 @@ func (p *Path) requeue(now time.Duration) {
 			p.blocked = true
 		case p.next.part != nil: // the store has begun on this segment, which is all that it needs for now
 		case index < len(parts):
-			p.next = owed{wish: w, part: parts[index], due: max(p.wishes.plays(w, index), p.viewer.account.earliest(now))}
+			p.next = owed{wish: w, part: parts[index], slices: w.Slices[index], due: max(p.wishes.plays(w, index), p.viewer.account.earliest(now))}
+			p.next.inherit(before)
 			l.queue.add(p)
 		case awaits == media.Ref{}:
 			awaits = ref

@@ -11,9 +11,18 @@ import (
 
 // owed is the next piece of one path.
 type owed struct {
-	wish *wish
-	part *media.Part
-	due  time.Duration
+	wish   *wish
+	part   *media.Part
+	slices media.Slices // all that is wished for of the part
+	due    time.Duration
+}
+
+// inherit lets the rest of a part keep its deadline. Late pieces are served in turn, and a slow path takes a part in many small
+// pieces, so it would otherwise wait a turn for each.
+func (o *owed) inherit(before owed) {
+	if o.part == before.part && o.slices&^before.slices == 0 {
+		o.due = min(o.due, before.due)
+	}
 }
 
 // urgentWithin is the deadline under which a fan is waiting, or nearly so.
