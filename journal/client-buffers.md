@@ -34,6 +34,11 @@ One crowd process of 300 phones, on a machine that was 97% busy, one profile of 
 
 Neither the collector nor signatures were among the 70 costliest calls.
 
+The crowd still makes about 20 kB of garbage a second for each phone, and holds 0.85 MB for each on `bad-night`. That was half of
+the heap that a crowd process touches beforehand, and it collected at twice the live heap. So it grew into untouched pages, and
+in two drills on a busy machine it stood still for 1 s and 3 s just as it did. Buffers of dropped video are now forgotten after 6 s,
+the reserve is half as large again, and it is left only when two thirds of it are live.
+
 ## The digest in a record
 
 A record must have the SHA-256 that the viewer computed over the joined bytes. The viewer checks each part from the state that its

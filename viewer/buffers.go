@@ -7,6 +7,7 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
@@ -70,20 +71,21 @@ type loans []loan
 type loan struct {
 	*buffer
 	unplayed int
+	since    time.Duration
 }
 
 // mostLoans is two pieces for each part that a phone can hold.
 const mostLoans = 2 * proto.MaxWishes * media.Parts
 
-func (l *loans) add(b *buffer, videoBytes int) {
+func (l *loans) add(now time.Duration, b *buffer, videoBytes int) {
 	if videoBytes == 0 {
 		b.free()
 		return
 	}
-	if len(*l) == mostLoans {
+	for len(*l) == mostLoans || len(*l) > 0 && now > (*l)[0].since+proto.MostBuffer {
 		*l = slices.Delete(*l, 0, 1)
 	}
-	*l = append(*l, loan{b, videoBytes})
+	*l = append(*l, loan{b, videoBytes, now})
 }
 
 func (l *loans) takeBack(played []byte) {

@@ -37,8 +37,8 @@ func FuzzAFrameIsCutIntoItsMessages(f *testing.F) {
 func TestABufferIsKeptUntilAllItsVideoHasPlayed(t *testing.T) {
 	var lent loans
 	first, second := newBuffer(100), newBuffer(100)
-	lent.add(first, 90)
-	lent.add(second, 90)
+	lent.add(0, first, 90)
+	lent.add(0, second, 90)
 	lent.takeBack(second.bytes[10:40])
 	lent.takeBack(first.bytes[10:70])
 	lent.takeBack(make([]byte, 30))
@@ -50,10 +50,14 @@ func TestABufferIsKeptUntilAllItsVideoHasPlayed(t *testing.T) {
 		t.Fatalf("these are still lent: %v", lent)
 	}
 	for range 2 * mostLoans {
-		lent.add(newBuffer(100), 90)
+		lent.add(0, newBuffer(100), 90)
 	}
 	if len(lent) > mostLoans {
 		t.Errorf("%d buffers are kept for video that never plays", len(lent))
+	}
+	lent.add(2*proto.MostBuffer, newBuffer(100), 90)
+	if len(lent) != 1 {
+		t.Errorf("%d buffers are kept long after they would have played", len(lent)-1)
 	}
 }
 

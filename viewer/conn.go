@@ -192,7 +192,7 @@ func (c *conn) receive(now time.Duration) error {
 		if err != nil {
 			return err
 		}
-		c.viewer.lent.add(message, videoBytes)
+		c.viewer.lent.add(now, message, videoBytes)
 	}
 	return nil
 }
