@@ -141,3 +141,17 @@ func TestTrainsLoseTheirShareOfPacketsAndOnlyThoseThatAreHitAreCut(t *testing.T)
 		t.Errorf("the longest train had %d bytes", slices.Max(sizes))
 	}
 }
+
+func TestATrainsOneAcknowledgementWaitsAsLongAsTheUnluckiestOfMany(t *testing.T) {
+	const draws = 10_000
+	table := newTimetable(Air{Jitter: 70 * ms, LossPercent: 1})
+	for packets, want := range map[uint32]time.Duration{0: 35 * ms, 1: 35 * ms, 10: 60 * ms} { // the most of n draws has a mean of n/(n+1)
+		var sum time.Duration
+		for range draws {
+			sum += table.jitter(packets * payloadBytes)
+		}
+		if mean := sum / draws; (mean - want).Abs() > 2*ms {
+			t.Errorf("the acknowledgement of %d packets waited %v on average", packets, mean)
+		}
+	}
+}

@@ -34,8 +34,8 @@ const (
 	LateAfter = 5 * time.Millisecond
 	// A ticker takes on links up to maxTickerLoad, which keeps its core under half busy.
 	maxTickerLoad = 4_000_000
-	// A link with short trains, or with loss, costs about so many times what one with long trains does.
-	shortTrainsCost, lossyCost = 2, 6
+	// A link with short trains, or with loss, costs up to so many times what one with long trains does.
+	shortTrainsCost, lossyCost = 4, 6
 )
 
 // DelayStats says how faithfully packets were delayed by NFQueue.
