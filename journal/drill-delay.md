@@ -93,3 +93,49 @@ With the last row the whole of match night waits [about 0.3 s](simulated-evening
 **Too few of them.** Once links no longer collapsed under loss, the delay's threads did: with two cores for six lossy links 47% of packets were over 5 ms late,
 and with one core for 21 clean links 95%. Both looked like faults of the product, with waits of 1.8 and 36 s. With two thirds of a core for each lossy link,
 6% were late and both lossy evenings missed their bars. Now each gets a whole core, and clean links one for every 5 Gbit/s.
+
+## Independent review
+
+Someone who wrote none of the code read every change from `7725995` (old) to `fe72880` (new), and ran the two side by side:
+one link with BBR, and 10 to 50 phones that each ask for a burst again and again. No whole drill was run for this, and nothing with netem.
+
+**Verdict.** Without loss, no burst that was tried reached a phone sooner than before. With loss, whole segments take as long as before, but
+**small bursts come sooner, so there the new emulation is kinder.** BBR spaces out what it sends. A lossy link used to send
+single packets at that pace. Now a train of 11 leaves at once and the pause follows it, and the phone's clock holds it only
+to the path's ceiling. Links restart BBR every 6 s, which keeps its pace high and makes the gift smaller.
+
+Mean time from asking to the last byte, in ms. Paths are of 20 Mbit/s unless a row says otherwise. Each cell is one run, of 200 to 2,800
+bursts, or of 150 for 500 kB. Runs that were repeated differed by up to 5%.
+
+| Round trip, jitter, loss | Burst | BBR restarts | Old | New | New, with trains of 2 packets |
+|---|---|---|---|---|---|
+| 8 ms | 1 byte, at 10 Mbit/s | Never | 10.0 | 10.5 | |
+| 8 ms | 15 kB | Never | 10 | 17 | 20 |
+| 8 ms | 40 kB, at 3 Mbit/s | Never | 98 | 119 | |
+| 30 ms, 10 ms | 30 kB | Never | 42 | 50 | 56 |
+| 30 ms, 10 ms, 0.5% | 15 kB | Never | 65 | **53** | 67 |
+| 30 ms, 10 ms, 0.5% | 15 kB | Every 6 s | 52 | 50 | |
+| 30 ms, 10 ms, 0.5% | 500 kB | Every 2 s | 254 | 258 | 260 |
+| 60 ms, 20 ms, 2% | 15 kB | Never | 164 | **111** | 168 |
+| 60 ms, 20 ms, 2% | 15 kB | Every 6 s | 139 | **106** | |
+| 60 ms, 20 ms, 2% | 15 kB | Every 2 s | 114 | 107 | |
+| 60 ms, 20 ms, 2% | 40 kB | Every 6 s | 159 | 154 | |
+
+Trains of two packets on lossy links remove the gift. A run with them took 0.88 s of processor time, against 0.59 s new and 1.67 s old, once each.
+
+**Also kinder**
+- Links without loss skip the pace too, as they always did. A burst comes 2 to 6 ms sooner than with the short trains of a real network.
+- A train is acknowledged as it leaves, so a link overrates a slow path. After 40 kB at 3 Mbit/s, TCP reports 8.6 times the ceiling. It was
+  4.4 times, and is 0.9 with single packets. A lossy link had single packets, and now reports 4.3 times.
+  This may help a link or harm it, but a drill cannot show that its measure of a slow path is right.
+- By the code, and not measured: a train that has left still arrives when its link is cut, and that is now up to 32 KiB, not 16. With netem, a
+  train's acknowledgement draws its jitter once, and not once for each pair of packets.
+
+**Harsher**
+- Phones read on a tick, which adds up to 4 ms, and the ceiling now holds within a train, which adds 3 to 21 ms to the bursts tried.
+- A packet's lateness counts from when it was due, and includes its wait to be read.
+
+**The same**
+- No round trip was shorter than asked for. TCP sent 0.5 to 0.7% again for 0.5% loss, and 1.9 to 2.4% for 2%. Before, it was 0.4 to 0.6% and 1.7 to 2.1%.
+- Faults and the shaper's rates are unchanged. The simulation only hands frames over later than it did.
+- The baseline keeps its trains of 16 KiB, and is read on the same tick. With those trains 500 kB took 429 ms, with Kestrel's 428, and before 422.
