@@ -24,14 +24,15 @@ func (*venueCmd) Run() error {
 }
 
 type initCmd struct {
-	Venue        string `arg:"" type:"existingfile" help:"The venue file."`
-	Out          string `required:"" placeholder:"DIR" help:"Where the authority and the nodes' folders go. Keep it private."`
-	NewTicketKey bool   `help:"Sign tickets with a new key from now on. Older tickets stay good."`
-	NewSealKey   bool   `help:"Replace the key that gives tickets their secrets. Hand out new tickets afterwards."`
-	NewPassword  bool   `help:"Replace the console's password."`
-	NewCameraKey bool   `help:"Replace the key that cameras push with."`
-	NewRoots     bool   `xor:"roots" help:"Sign certificates and manifests with the spare roots from now on. The old ones stay good."`
-	DropOldRoots bool   `xor:"roots" help:"Stop trusting the old roots, once every node has been restarted under the new."`
+	Venue            string `arg:"" type:"existingfile" help:"The venue file."`
+	Out              string `required:"" placeholder:"DIR" help:"Where the authority and the nodes' folders go. Keep it private."`
+	KeepCertificates bool   `help:"Keep each certificate that still fits its node and has half a year left."`
+	NewTicketKey     bool   `help:"Sign tickets with a new key from now on. Older tickets stay good."`
+	NewSealKey       bool   `help:"Replace the key that gives tickets their secrets. Hand out new tickets afterwards."`
+	NewPassword      bool   `help:"Replace the console's password."`
+	NewCameraKey     bool   `help:"Replace the key that cameras push with."`
+	NewRoots         bool   `xor:"roots" help:"Sign certificates and manifests with the spare roots from now on. The old ones stay good."`
+	DropOldRoots     bool   `xor:"roots" help:"Stop trusting the old roots, once every node has been restarted under the new."`
 }
 
 func (c *initCmd) Run() error {
@@ -50,7 +51,11 @@ func (c *initCmd) Run() error {
 			return err
 		}
 	}
-	if _, err := node.Init(v, c.Out); err != nil {
+	fill := node.Init
+	if c.KeepCertificates {
+		fill = node.Refresh
+	}
+	if _, err := fill(v, c.Out); err != nil {
 		return err
 	}
 	fmt.Printf("%s: %d controllers, %d origins and %d links, each with a folder in %s.\n",

@@ -29,6 +29,18 @@ const (
 // each origin a CompleteMark. A later one keeps the authority, leaves no mark and touches no data. It gives every node, new or old, the new venue
 // file and fresh certificates.
 func Init(v *venue.Venue, out string) (*trust.Authority, error) {
+	return fillAll(v, out, (*trust.Authority).Issue)
+}
+
+// Refresh is Init, but keeps the certificates that are still good. It changes only the folders that need it.
+func Refresh(v *venue.Venue, out string) (*trust.Authority, error) {
+	return fillAll(v, out, (*trust.Authority).Refresh)
+}
+
+// issuer is how an authority fills a folder of keys.
+type issuer func(a *trust.Authority, dir string, id trust.Identity, hosts ...string) error
+
+func fillAll(v *venue.Venue, out string, issue issuer) (*trust.Authority, error) {
 	text, err := v.Text()
 	if err != nil {
 		return nil, err
@@ -47,7 +59,7 @@ func Init(v *venue.Venue, out string) (*trust.Authority, error) {
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for _, m := range members(v) {
-		group.Go(func() error { return m.fill(filepath.Join(out, m.Name), authority, text, founding) })
+		group.Go(func() error { return m.fill(filepath.Join(out, m.Name), authority, issue, text, founding) })
 	}
 	return authority, group.Wait()
 }
@@ -60,7 +72,7 @@ func InitSome(v *venue.Venue, out string, authority *trust.Authority, founding b
 	}
 	for _, m := range members(v) {
 		if slices.Contains(names, m.Name) {
-			err = errors.Join(err, m.fill(filepath.Join(out, m.Name), authority, text, founding))
+			err = errors.Join(err, m.fill(filepath.Join(out, m.Name), authority, (*trust.Authority).Issue, text, founding))
 		}
 	}
 	return err
@@ -99,8 +111,8 @@ func members(v *venue.Venue) []member {
 	return all
 }
 
-func (m member) fill(dir string, authority *trust.Authority, venueText []byte, founding bool) error {
-	if err := authority.Issue(filepath.Join(dir, KeysFolder), m.Identity, m.hosts()...); err != nil {
+func (m member) fill(dir string, authority *trust.Authority, issue issuer, venueText []byte, founding bool) error {
+	if err := issue(authority, filepath.Join(dir, KeysFolder), m.Identity, m.hosts()...); err != nil {
 		return err
 	}
 	if err := atomicfile.Write(filepath.Join(dir, VenueFile), venueText); err != nil {

@@ -44,9 +44,10 @@ type Node struct {
 	Records *record.Writer // nil outside drills
 	Metrics *prometheus.Registry
 
-	dir   string
-	venue atomic.Pointer[venue.Venue]
-	tired atomic.Bool
+	dir    string
+	opened Fingerprint // of the folder as Open found it
+	venue  atomic.Pointer[venue.Venue]
+	tired  atomic.Bool
 
 	mu    sync.Mutex // guards ready and loops, and is never held while a role's code runs
 	ready []func() error
@@ -63,6 +64,7 @@ func Open(dir, recordsDir string) (*Node, error) {
 	if err := n.loadVenue(); err != nil {
 		return nil, err
 	}
+	n.opened = n.fingerprintAtStart()
 	if err := os.MkdirAll(n.DataDir, 0o700); err != nil {
 		return nil, err
 	}
@@ -174,6 +176,7 @@ func (n *Node) Run(ctx context.Context, role func(context.Context, *Node) error)
 
 func (n *Node) reloadOn(ctx context.Context, hangups <-chan os.Signal) {
 	for {
+		n.publishFingerprint()
 		select {
 		case <-ctx.Done():
 			return

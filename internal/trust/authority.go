@@ -122,7 +122,45 @@ func readOwnPublic(path string) ([]byte, error) {
 
 // Issue fills dir with fresh certificates for id, valid for the given host names and addresses, and with the other
 // keys that its role needs.
-func (a *Authority) Issue(dir string, id Identity, hosts ...string) (err error) {
+func (a *Authority) Issue(dir string, id Identity, hosts ...string) error {
+	files, err := a.filesFor(id, hosts)
+	if err != nil {
+		return err
+	}
+	return writeFiles(dir, files)
+}
+
+// Refresh is Issue, but keeps each certificate in dir that says what a fresh one would, and has half its life left.
+// So it leaves the same bytes until something has changed.
+func (a *Authority) Refresh(dir string, id Identity, hosts ...string) error {
+	files, err := a.filesFor(id, hosts)
+	if err != nil {
+		return err
+	}
+	for _, name := range []string{nodeFile, publicFile} {
+		if files[name] == nil || name == publicFile && a.ownPublic != nil {
+			continue
+		}
+		fresh, err := tls.X509KeyPair(files[name], files[name])
+		if err != nil {
+			return err
+		}
+		if old, err := readCertificate(filepath.Join(dir, name)); err == nil && standsFor(old.Leaf, fresh.Leaf, time.Now()) {
+			delete(files, name)
+		}
+	}
+	return writeFiles(dir, files)
+}
+
+// standsFor tells whether an old certificate has the signer and the names of a fresh one, and half its life left.
+func standsFor(old, fresh *x509.Certificate, now time.Time) bool {
+	names := func(c *x509.Certificate) string {
+		return fmt.Sprint(c.AuthorityKeyId, c.URIs, c.DNSNames, c.IPAddresses)
+	}
+	return names(old) == names(fresh) && now.After(old.NotBefore) && old.NotAfter.Sub(now) > certLife/2
+}
+
+func (a *Authority) filesFor(id Identity, hosts []string) (_ map[string][]byte, err error) {
 	files, signer := a.trusted(), a.generations[0]
 	files[ticketsFile] = a.ticketKeys
 	root := signer.node
@@ -140,20 +178,18 @@ func (a *Authority) Issue(dir string, id Identity, hosts ...string) (err error) 
 		files[cameraKeyFile] = a.cameraKey
 	}
 	if err := lapse("the root that signs", root.Leaf, time.Now()); err != nil {
-		return fmt.Errorf("%w: if this machine's clock is right, run init with --new-roots until this passes", err)
+		return nil, fmt.Errorf("%w: if this machine's clock is right, run init with --new-roots until this passes", err)
 	}
 	if id.Role == Link || id.Role == Controller {
 		if files[publicFile], err = a.publicCertificate(id.Name, hosts); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	cert := leaf(id.Name, hosts)
 	cert.URIs = []*url.URL{id.uri()}
 	cert.ExtKeyUsage = append(cert.ExtKeyUsage, x509.ExtKeyUsageClientAuth)
-	if files[nodeFile], err = certify(cert, root); err != nil {
-		return err
-	}
-	return writeFiles(dir, files)
+	files[nodeFile], err = certify(cert, root)
+	return files, err
 }
 
 func (a *Authority) publicCertificate(name string, hosts []string) ([]byte, error) {

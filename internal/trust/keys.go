@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
@@ -30,7 +31,7 @@ type Keys struct {
 	storeDir  string     // see StoreFiles
 }
 
-// keyring is one reading of the folder. It is never changed.
+// keyring is one reading of the folder. It is never changed. Digest must cover all that is in it.
 type keyring struct {
 	identity     Identity
 	node, public *tls.Certificate // public is nil for roles that no browser meets
@@ -145,6 +146,26 @@ func readCertificate(path string) (*tls.Certificate, error) {
 
 // Identity is who this node is.
 func (k *Keys) Identity() Identity { return k.current.Load().identity }
+
+// Signer names the root that signed this node's certificate.
+func (k *Keys) Signer() []byte { return k.current.Load().node.Leaf.AuthorityKeyId }
+
+// Digest is the same for two Keys only if they have loaded the same keys. It gives none of them away.
+func (k *Keys) Digest() []byte {
+	r, hash := k.current.Load(), sha256.New()
+	certificates := append([]*x509.Certificate{r.node.Leaf}, r.rootList...)
+	if r.public != nil {
+		fmt.Fprintln(hash, r.public.Certificate) // with its chain
+	}
+	for _, certificate := range certificates {
+		fmt.Fprintln(hash, certificate.Raw)
+	}
+	for _, key := range slices.Concat(r.ticketKeys, r.planKeys) {
+		hash.Write(encodePublic(key))
+	}
+	fmt.Fprintln(hash, r.manifestKey, r.manifestKeys, r.planKey, r.signInKey, r.cameraKey, r.sealKey, r.storeFiles)
+	return hash.Sum(nil)
+}
 
 // ServerTLS admits only clients that have one of the allowed roles.
 func (k *Keys) ServerTLS(allow ...Role) *tls.Config {
