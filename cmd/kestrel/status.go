@@ -13,6 +13,7 @@ import (
 func init() {
 	program.Add("status", "Operate", "Show how the night is going, or explain one viewer's rung.", &statusCmd{})
 	program.Add("drain", "Operate", "Move the viewers off a link, or let them back.", &drainCmd{})
+	program.Add("can-stop", "Operate", "Fail, and say why, unless the venue can spare a node now.", &canStopCmd{})
 }
 
 // operatorFlags are the flags of every subcommand that acts as the operator.
@@ -75,4 +76,18 @@ func (c *drainCmd) Run(ctx context.Context) error {
 		fmt.Println("Done. kestrel status shows how much the link still sends.")
 	}
 	return err
+}
+
+type canStopCmd struct {
+	operatorFlags
+	Node    string   `arg:"" help:"The name of a controller, an origin or a link."`
+	Without []string `placeholder:"NAME" help:"Nodes that are known to be away. They count as lost."`
+}
+
+func (c *canStopCmd) Run(ctx context.Context) error {
+	client, err := c.client()
+	if err != nil {
+		return err
+	}
+	return client.CanStop(ctx, c.Node, c.Without)
 }

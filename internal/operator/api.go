@@ -88,6 +88,8 @@ type Origin struct {
 	Name    string `json:"name"`
 	Healthy bool   `json:"healthy"`
 	State   string `json:"state"`
+	// SoleCopies counts the replays that no other origin that answers has saved.
+	SoleCopies int `json:"sole_copies,omitempty"`
 }
 
 // Feed is a camera or a replay.

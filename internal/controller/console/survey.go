@@ -86,11 +86,11 @@ func (c *console) askOrigins(ctx context.Context, origins []venue.Origin) ([]ope
 		})
 	}
 	asking.Wait()
-	if len(origins) > 1 && !slices.ContainsFunc(health, func(o operator.Origin) bool { return !o.Healthy }) {
-		for i, sole := range soleCopies(lists) {
-			if sole > 0 {
-				health[i].State += fmt.Sprintf("; keep its disk, which has the only copy of %d of the replays", sole)
-			}
+	allAnswer := !slices.ContainsFunc(health, func(o operator.Origin) bool { return !o.Healthy })
+	for i, sole := range soleCopies(lists) {
+		health[i].SoleCopies = sole
+		if sole > 0 && allAnswer && len(origins) > 1 {
+			health[i].State += fmt.Sprintf("; keep its disk, which has the only copy of %d of the replays", sole)
 		}
 	}
 	feeds := []operator.Feed{}
