@@ -1,4 +1,5 @@
-// Package deploy is what a venue installs: the annotated venue file, systemd units, alert rules and a dashboard.
+// Package deploy is what a venue installs: the annotated venue file, systemd units, the Debian package, the Ansible
+// playbook, alert rules and a dashboard.
 package deploy
 
 import _ "embed"

@@ -41,6 +41,7 @@ links:
 feeds:
   - name: main
     title: Main camera # what fans see
+    host: encoder.hall.example # the machine that encodes it; leave it out, and the playbook installs no encoder for it
     # An srt, rtmp or rtsp URL, a file to play on a loop, or `pattern`. With the host 0.0.0.0 it waits for the camera
     # to push, with the key in encoder/keys/camera-key. Every node gets this file, so give a URL that holds a password
     # to --source instead.

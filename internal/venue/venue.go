@@ -108,6 +108,7 @@ type Link struct {
 type Feed struct {
 	Name   string `yaml:"name"`
 	Title  string `yaml:"title,omitempty"`  // what fans see
+	Host   string `yaml:"host,omitempty"`   // where the playbook installs its encoder
 	Source string `yaml:"source,omitempty"` // what `kestrel camera` reads
 	Preset string `yaml:"preset,omitempty"` // x264's; empty picks one by the machine's cores
 }

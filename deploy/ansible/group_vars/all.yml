@@ -1,0 +1,17 @@
+# The options, to give with -e. Paths are on the machine that runs the playbook.
+
+# The venue file.
+venue: venue.yaml
+# The folder of `kestrel init`, with the venue's keys. The first run makes it.
+hall: "{{ venue | realpath | dirname }}/hall"
+# The folder that holds the Debian packages.
+packages: dist
+# Nodes to leave alone, with commas between them, such as one whose machine is away. They count as lost.
+skip: ""
+# Nodes to restart even if nothing has changed: names, or controllers, origins, links, cameras or nodes.
+restart: ""
+# Stops the whole venue first. It is for changes that cannot be made one node at a time.
+stop_all: false
+# How long a node may take to be ready, and how long the venue may take to be able to spare one.
+ready_seconds: 120
+spare_seconds: 20

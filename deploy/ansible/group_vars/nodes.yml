@@ -1,0 +1,29 @@
+# What follows from a node's role and name. Each node is one of Ansible's hosts, also where several share a machine.
+
+ansible_become: true
+ansible_pipelining: true
+# Without this, a command on a machine that has died would wait for as long as TCP does.
+ansible_ssh_extra_args: -o ServerAliveInterval=5
+
+camera: "{{ role == 'encoder' }}"
+unit: "{{ 'kestrel-' ~ inventory_hostname if camera else 'kestrel@' ~ role }}"
+folder: /var/lib/kestrel/{{ role }}
+hall_folder: "{{ hall | realpath }}/{{ 'encoder' if camera else inventory_hostname }}"
+
+# tasks/survey.yml sets `survey`, and tasks/decide.yml sets `wanted`, the fingerprint of hall_folder.
+node: "{{ survey.stdout | from_yaml }}"
+stopped: "{{ node.state in ['inactive', 'failed'] }}"
+ready: "{{ node.state == 'active' and node.status == 'ready' }}"
+outdated: "{{ node.running | combine({'loaded': wanted.loaded}) != wanted }}"
+settled: "{{ ready and (node.running == wanted or camera and step == 'keep') }}"
+package: "{{ packages | realpath }}/kestrel_{{ wanted.version }}_{{ node.architecture }}.deb"
+
+# Prints YAML. `running` is the fingerprint of the process, and `installed` that of the program and folder on the disk.
+survey_script: |
+  echo "architecture: $(dpkg --print-architecture)"
+  echo "state: $(systemctl is-active {{ unit }})"
+  echo "status: '$(systemctl show --value --property StatusText {{ unit }} | sed "s/'/''/g")'"
+  echo "running: $(cat /run/{{ unit | replace('@', '-') }}/fingerprint.json || echo {})"
+  echo "installed: $(runuser -u kestrel -- /usr/bin/kestrel fingerprint --dir {{ folder }} || echo {})"
+
+run_again: Mend that and run the playbook again, which goes on from here.

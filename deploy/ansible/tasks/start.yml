@@ -1,0 +1,22 @@
+- name: Stop the whole venue
+  ansible.builtin.systemd: { name: "{{ unit }}", state: stopped }
+  when: not stopped
+
+- ansible.builtin.import_tasks: deliver.yml
+
+# The first `kestrel init` leaves a mark in the data folder of each controller and origin, which says that an empty
+# disk is the venue's first and not a lost one. A mark must never be used twice. So it is deleted here before the node
+# starts, and one that comes back from a backup is not delivered while a node of its role is in service.
+- name: Deliver the mark of a new venue
+  ansible.builtin.shell: '[ -n "$(ls -A {{ folder }}/data)" ] || install -o kestrel -g kestrel -m 600 /dev/null {{ folder }}/data/{{ item | basename }}'
+  loop: "{{ query('fileglob', hall_folder ~ '/data/*') }}"
+  when: groups[role ~ 's'] | map('extract', hostvars, 'has_served') | select | list == []
+  changed_when: true
+
+- name: Delete it here
+  ansible.builtin.file: { path: "{{ item }}", state: absent }
+  loop: "{{ query('fileglob', hall_folder ~ '/data/*') }}"
+  delegate_to: localhost
+
+- name: Start the node
+  ansible.builtin.systemd: { name: "{{ unit }}", state: started, enabled: true, no_block: true }
