@@ -7,12 +7,17 @@ FUZZ ?= .
 SEEDS ?= 1 20
 EVENING ?= random-faults
 RUNS ?= disks five random-7104 random-7105
+# The newest release in the changelog, and then the commit. A release gives its own: make dist VERSION=1.2.3
+VERSION ?= $(shell sed -n 's/^## v\([0-9.]*\).*/\1/p' CHANGELOG.md | head -1)$(shell TZ=UTC git log -1 --date=format-local:%Y%m%d%H%M --format=+%cd.%h 2>/dev/null)
 
-.PHONY: faults restart throughput promises bench hostile netem seeds simulate build up test race lint fuzz web deps help
+.PHONY: dist test-install faults restart throughput promises bench hostile netem seeds simulate build up test race lint fuzz web deps help
 
 build: ## Build bin/kestrel and bin/kestrel-lab
 	@tools/install go
 	go build -o bin/ ./cmd/...
+
+dist: bin/nfpm ## Build the program and its Debian package for amd64 and arm64, into dist/
+	tools/dist dist '$(VERSION)' amd64 arm64
 
 up: build ## Start a small hall to watch and to break; SOURCE=FILE|URL plays your own video
 	@tools/install ffmpeg
@@ -59,6 +64,12 @@ restart: build ## Restart every node in turn under 900 fans at real rates, and f
 	bin/kestrel-lab drill runs/restart.json.gz --out runs/restart --restart-from 15
 	bin/kestrel-lab check runs/restart | grep -x 'stall_max_s *0'
 
+test-install: bin/nfpm ## Install, change and upgrade a venue of containers with the playbook while fans watch; needs root
+	@tools/install ansible-playbook systemd-nspawn mmdebstrap ssh ip
+	for version in 1.0.0 1.1.0; do tools/dist bin/test-install/dist $$version $$(dpkg --print-architecture) || exit; done
+	go test -c -o bin/test-install/install.test ./lab/install
+	$$([ $$(id -u) = 0 ] || echo sudo) tools/test-install
+
 throughput: ## Measure what one link carries for each core, with TLS, on a fast wire
 	@tools/install go
 	go test ./cmd/kestrel-lab -run '^$$' -bench OneLink -benchtime 1x
@@ -80,14 +91,18 @@ web: web/node_modules ## Rebuild web/dist, which is committed
 	cd web && npm run build
 
 help: ## List the targets
-	@sed -n 's/^\([a-z-]*\):.*## /\1\t/p' Makefile | expand -t 12
+	@sed -n 's/^\([a-z-]*\):.*## /\1\t/p' Makefile | expand -t 14
 
 deps: web/node_modules
 	@tools/install go gcc ffmpeg chromium certutil strace
 
-# The linter has a module of its own, so that its dependencies stay out of the product's.
+# The linter and the packager have modules of their own, so that their dependencies stay out of the product's.
 bin/golangci-lint: tools/go.mod | deps
 	nice -n 19 go build -C tools -buildvcs=false -ldflags=-w -o ../$@ github.com/golangci/golangci-lint/v2/cmd/golangci-lint
+
+bin/nfpm: tools/nfpm/go.mod
+	@tools/install go
+	go build -C tools/nfpm -buildvcs=false -ldflags=-w -o ../../$@ github.com/goreleaser/nfpm/v2/cmd/nfpm
 
 bin/promtool:
 	tools/promtool
