@@ -68,6 +68,10 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [Who settles a name](origin-names.md): makers draw takes, origins settle short names, and a logical clock orders replays.
 - [The supply tree](supply-tree.md): links relay stripes, so the origins' traffic does not grow with the venue.
 
+## Running a venue
+
+- [Installing](installing.md): the playbook asks each process what it runs, and the controllers whether a node can stop.
+
 ## How it is checked
 
 - [Emulating a venue](drill-emulation.md): namespaces and shaped paths that are cheap and leave nothing behind.
