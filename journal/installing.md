@@ -28,7 +28,7 @@ disk, and an older program refuses a venue file with a newer key.
 
 ## Cameras are left running
 
-Restarting the encoder stalled all 120 fans, by at most 2.8, 0.7, 1.4, 1.5 and 2.1 s in five runs. A second encoder could take over first, but not from a camera that pushes to
+Restarting the encoder stalled all 120 fans, by at most 2.8, 0.7, 1.4, 1.5, 2.1, 2.8 and 2.7 s in seven runs. A second encoder could take over first, but not from a camera that pushes to
 one port. So the playbook installs, and restarts a camera only when it is asked to. This is the one part of an upgrade that fans can see.
 
 ## The test
@@ -56,6 +56,8 @@ Installing took 46 to 53 s, and a run with nothing to do 16 to 18 s. A controlle
   other origin connects again. The check that only one node is away at a time failed three times on that, with no stall, while systemd's log had 8 s between one origin's
   return and the other's stop. The last failure did not record the answer, but in ten more restarts of an origin the other gave only the second. The check now excuses those two answers for up to a second, from an origin that was ready, and also holds systemd's own times
   of each stop and each readiness against the order. The playbook had made the same mistake, in which node goes first and in whether a venue is new.
+- **The same check then caught a second controller not ready,** in the 12 ms in which the leader handed over to it. In twelve more restarts, polled every millisecond,
+  the others said ten times that the store had no leader, for 2 to 5 ms. That is true during any election, so the check excuses it for 250 ms.
 - **The controllers' `healthy` for an origin means only that it answers.** So the status now counts each origin's sole copies, and `can-stop` reads that.
 
 Not tried: real machines, a venue of full size, arm64 beyond starting the program under qemu, and the step that installs ffmpeg, since the test hosts reach no mirror.

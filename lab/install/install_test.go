@@ -135,12 +135,23 @@ func (h *hall) wantEachReadyBeforeTheNextStopped() {
 	}
 }
 
-// takingStock is what an origin that serves answers for a moment after each cut, and when it meets the other origin
-// again. An origin is ready only while the other's disk could be taken away.
+// takingStock is what an origin answers after each cut, and when it meets the other origin again. It is ready only
+// while the other's disk could be taken away.
 var takingStock = regexp.MustCompile(`^(saving goal-\S+|has yet to copy goal-\S+ from o\d|asking the other origins what they hold)\n$`)
 
+// grace is how long a node that serves may give this answer in place of being ready.
+func grace(answer string) time.Duration {
+	switch {
+	case takingStock.MatchString(answer):
+		return time.Second
+	case strings.HasPrefix(answer, "the store has no leader"): // a controller that stops hands over by an election
+		return 250 * time.Millisecond
+	}
+	return 0
+}
+
 // watchReadiness notes each new set of nodes that are away together, until stop returns them in order. A node is away
-// from when it is not ready until it is ready again. Only an origin that was ready may take stock, for up to a second.
+// from when it is not ready, beyond its grace, until it is ready again.
 func (h *hall) watchReadiness() (stop func() []string) {
 	ctx, cancel := context.WithCancel(h.t.Context())
 	var sets []string
@@ -156,7 +167,7 @@ func (h *hall) watchReadiness() (stop func() []string) {
 				if answer, unready := answers[name]; !unready {
 					delete(away, name)
 					lastReady[name] = time.Now()
-				} else if !away[name] && (!takingStock.MatchString(answer) || time.Since(lastReady[name]) > time.Second) {
+				} else if !away[name] && time.Since(lastReady[name]) >= grace(answer) {
 					h.t.Logf("%s is away: %q", name, answer)
 					away[name] = true
 				}
