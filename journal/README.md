@@ -65,6 +65,10 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [The supply tree](supply-tree.md): links relay stripes, so the origins' traffic does not grow with the venue. Its fetching ahead and its patience are replaced by the next entry.
 - [Parts from camera to link](supply-parts.md): who ends a segment short, old replays, and half a second that ffmpeg was holding.
 
+## Running a venue
+
+- [Installing](installing.md): the playbook asks each process what it runs, and the controllers whether a node can stop.
+
 ## How it is checked
 
 - [Emulating a venue](drill-emulation.md): namespaces and shaped paths that are cheap and leave nothing behind.
