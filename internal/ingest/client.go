@@ -54,11 +54,12 @@ type Client struct {
 	mu     sync.Mutex
 	runs   map[string]run      // by short name
 	stamps map[media.ID]uint64 // of live takes
+	newest map[string]turns    // of the last PutParts for each live feed
 }
 
 // New makes a client for the venue's origins.
 func New(v *venue.Venue, config *tls.Config) *Client {
-	c := &Client{origins: v.Origins, runs: map[string]run{}, stamps: map[media.ID]uint64{}, http: &http.Client{Transport: &http.Transport{
+	c := &Client{origins: v.Origins, runs: map[string]run{}, stamps: map[media.ID]uint64{}, newest: map[string]turns{}, http: &http.Client{Transport: &http.Transport{
 		TLSClientConfig:     config,
 		TLSHandshakeTimeout: callTime,
 		MaxIdleConnsPerHost: 256,
@@ -152,8 +153,11 @@ func (c *Client) PutParts(ctx context.Context, f Feed, seq int, parts []Part, se
 	if len(parts) < media.Parts && len(parts[len(parts)-1][0]) > 0 {
 		limit = partTime
 	}
+	before, mine := c.takeTurns(f)
 	return c.send(ctx, f, limit, func(ctx context.Context, o venue.Origin, id media.ID) error {
+		defer mine[o.Name].end()
 		if sent > 0 {
+			before[o.Name].await(ctx)
 			err := c.putParts(ctx, o, id, seq, sent, parts[sent:])
 			if refusal, ok := errors.AsType[*Refusal](err); !ok || refusal.Status != http.StatusNotFound && refusal.Status != http.StatusPreconditionFailed {
 				return err

@@ -104,15 +104,19 @@ func (s studio) film(ctx context.Context, feed scenario.Feed, began time.Time, o
 	defer onAir()
 	for seq := int(max(0, time.Since(began)) / plan.SegmentTime); ; seq++ {
 		parts := s.generate(feed, seq)
-		for index := range parts {
-			if !sleep.For(ctx, time.Until(began.Add(media.Position(0).Until(media.PositionOf(seq, index+1))))) {
+		filmedAt := func(index int) time.Time { return began.Add(media.Position(0).Until(media.PositionOf(seq, index+1))) }
+		for sent := 0; sent < len(parts); {
+			if !sleep.For(ctx, time.Until(filmedAt(sent))) {
 				return
 			}
-			go func() { // a camera does not wait
-				if s.send(ctx, feed, seq, parts[:index+1], index) {
-					onAir()
-				}
-			}()
+			filmed := sent + 1
+			for filmed < len(parts) && time.Since(filmedAt(filmed)) >= 0 { // those that have piled up go together
+				filmed++
+			}
+			if s.send(ctx, feed, seq, parts[:filmed], sent) {
+				onAir()
+			}
+			sent = filmed
 		}
 	}
 }
