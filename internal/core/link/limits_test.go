@@ -2,12 +2,15 @@ package link_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/link"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/core/relay"
 	"github.com/kestrel-fabric/kestrel/internal/core/relay/relaytest"
 )
 
@@ -122,7 +125,7 @@ func TestAWishDoesNotHoldItsSegmentForever(t *testing.T) {
 	t.Parallel()
 	b := newBench(t)
 	b.govern(30, 0)
-	for id := range 30 { // each reads just enough to stay connected
+	for id := range 30 { // none reads anything
 		b.open(plan.ViewerID(id)).ask(id%4, 1, time.Hour).manual = true
 	}
 	if b.wait(time.Second); b.origin.Relay.Bytes() != 4*bytesOf(1) {
@@ -341,5 +344,64 @@ func TestAPhoneCannotReportMoreWaitingThanHasPassed(t *testing.T) {
 	_ = e.say(&proto.Report{Report: plan.Report{WaitedMs: 1 << 30}})
 	if reports := b.Batch(b.now).Reports; reports[0].WaitedMs != 100 {
 		t.Errorf("it passes on %+v", reports)
+	}
+}
+
+// One phone walks through a camera's past, by its present take and by the last, and takes nothing.
+func TestACamerasPastIsFetchedWithinTheSameLimit(t *testing.T) {
+	t.Parallel()
+	for _, asked := range []media.Take{take, 2} {
+		b := newBench(t, relaytest.Live(take, -4*time.Minute, -2*time.Minute), relaytest.Live(2, -2*time.Minute, 0))
+		b.govern(1, 1)
+		for connection := range 10 {
+			e := b.open(0)
+			e.wants.Take = asked
+			for i := range 5 {
+				e.ask(5*connection+i, 1, time.Second).deaf = true
+			}
+			b.wait(200 * ms)
+			e.leave()
+		}
+		if most := 16 * bytesOf(1); len(b.origin.Requests) == 0 || b.fetchedBytes() > most {
+			t.Errorf("50 wishes of take %d had %d bytes fetched, and %d are allowed", asked, b.fetchedBytes(), most)
+		}
+	}
+}
+
+// Ten tickets with the top rung each keep as many segments of a replay wished for as they can, and read next to nothing. That is
+// many times what the link may hold.
+func TestGreedyPhonesPushOutNothingThatAFanIsWatching(t *testing.T) {
+	t.Parallel()
+	const mostBytes = 52 << 20
+	camera, goal := relaytest.Live(take, -time.Minute, 0), &relaytest.Take{ID: media.ID{Feed: "goal", Take: 2}, Length: 40}
+	b := newBench(t, camera, goal)
+	b.origin.Relay = relay.New(relay.Config{Links: 1, Origins: 1, Ladder: ladder, Checker: relaytest.Checker{}, MaxBytes: mostBytes})
+	b.Link = link.New(0, link.Config{Ladder: ladder, Store: b.origin.Relay}, settings(300_000))
+	b.govern(11, ladder.Top())
+	fan, greedy := b.open(10), make([]*ear, 10)
+	for id := range greedy {
+		e := b.open(plan.ViewerID(id))
+		e.manual, e.wants.Feed, e.wants.Take, greedy[id] = true, goal.Feed, goal.Take, e
+		for i := range proto.MaxWishes {
+			e.ask(proto.MaxWishes*id+i, ladder.Top(), -time.Hour)
+		}
+	}
+	for seq := 30; seq < 40; seq++ {
+		fan.ask(seq, ladder.Top(), liveDelay)
+		for range 25 {
+			for _, e := range greedy {
+				e.unacked = max(0, e.unacked-100)
+				e.subscribe()
+			}
+			if b.wait(80 * ms); b.origin.Relay.Bytes() > mostBytes {
+				t.Fatalf("the link holds %d bytes", b.origin.Relay.Bytes())
+			}
+		}
+	}
+	b.wait(liveDelay)
+	late := func(p piece) bool { return p.at > camera.FilmedAt(p.Position())+liveDelay }
+	fetches := slices.DeleteFunc(b.origin.Requests, func(r relay.Request) bool { return r.Ref.Feed != camera.Feed })
+	if fan.video != 10*bytesOf(ladder.Top()) || slices.ContainsFunc(fan.pieces, late) || len(fetches) != 10 {
+		t.Errorf("the fan's ten segments took %d fetches, and %d bytes came (any late: %v)", len(fetches), fan.video, slices.ContainsFunc(fan.pieces, late))
 	}
 }

@@ -10,6 +10,7 @@
 package relay
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -69,13 +70,13 @@ type Relay struct {
 
 // segment is one that is held, whole or as far as it has come.
 type segment struct {
-	ref   media.Ref
-	parts []*media.Part
-	used  time.Duration
+	ref     media.Ref
+	parts   []*media.Part
+	used    time.Duration
+	waiting time.Duration // since when the source has owed its next part, or when it brought the last
 
 	// These matter until it is whole.
 	source   Source
-	waiting  time.Duration // since when the source has owed its next part
 	refused  []Source
 	children []child
 }
@@ -84,6 +85,12 @@ type segment struct {
 type child struct{ place, from int }
 
 func (s *segment) whole() bool { return len(s.parts) == media.Parts }
+
+// byUse puts first the segment that can best be spared. One that is being filmed is in use, though its viewers have nothing
+// to read between two parts.
+func byUse(a, b *segment) int {
+	return cmp.Or(cmp.Compare(max(a.used, a.waiting), max(b.used, b.waiting)), len(b.parts)-len(a.parts))
+}
 
 // New returns a relay that knows of no feed.
 func New(config Config) *Relay {
@@ -184,7 +191,7 @@ func (r *Relay) Keep(now time.Duration, from Source, part *media.Part) {
 	}
 	r.work.Grown = append(r.work.Grown, s.ref)
 	for r.bytes > r.config.MaxBytes && len(r.held) > 1 {
-		oldest := slices.MinFunc(r.held, func(a, b *segment) int { return int(a.used - b.used) })
+		oldest := slices.MinFunc(r.held, byUse)
 		r.dropWhere(func(other *segment) bool { return other == oldest })
 	}
 }
