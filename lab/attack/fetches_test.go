@@ -100,8 +100,12 @@ func TestOnePhoneCannotMakeALinkFetchMoreThanItMay(t *testing.T) {
 	t.Logf("without the phone: the origins send %d kbit/s, and fans play %v", calmKbps, calm)
 	t.Logf("with it:           the origins send %d kbit/s, and fans play %v", attackedKbps, attacked)
 
+	top := a.venue.Ladder[a.venue.Ladder.Top()]
+	if calm.segments < 15*int(while/plan.SegmentTime)*3/4 || calmKbps < top/2 || attackedKbps < calmKbps+top/2 {
+		t.Fatal("too little was played or fetched for the test to mean much")
+	}
 	// Two segments a second, each with the one after it, would be eight times the top bitrate. This allows nearly twice that.
-	if allowed := 15 * a.venue.Ladder[a.venue.Ladder.Top()]; attackedKbps > calmKbps+allowed {
+	if attackedKbps > calmKbps+15*top {
 		t.Errorf("one phone makes the origins send %d kbit/s more", attackedKbps-calmKbps)
 	}
 	if attacked.longStalls > 0 || attacked.kbps < calm.kbps*3/4 {
