@@ -33,7 +33,7 @@ simulate: ## Run the simulation on thousands of seeds, and check that it fails w
 
 faults: ## Run the slow tests of real processes, and 500 rounds of random faults on three controllers and on five
 	@tools/install go
-	go test ./internal/controller ./lab/attack -count=1 -timeout 30m -slow
+	go test ./internal/controller ./internal/core/phone ./lab/attack -count=1 -timeout 30m -slow
 	go test ./internal/controller -count=1 -timeout 0 -run RandomFaults -halls 20 -rounds 25 -parallel $$(( 2 * $$(nproc) ))
 
 seeds: build deps ## Drill EVENING, a small hall amid random faults, from the first of SEEDS to the last; or try random-night

@@ -1,9 +1,11 @@
 package link_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/link/ledger"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
@@ -96,5 +98,36 @@ func TestTheRosterHasAViewerWhileItIsThereWithWhatWasMeasuredAndNoGuess(t *testi
 	}
 	if e.leave(); len(b.Roster()) != 0 {
 		t.Errorf("once the phone has gone the roster is %v", b.Roster())
+	}
+}
+
+// A link that has just started honours nothing until a majority has told it the epoch. The leader then changes twice in one slot.
+func TestALinkNeverHonoursTwoLeadersAtOnce(t *testing.T) {
+	t.Parallel()
+	b := newBench(t)
+	part := func(epoch plan.Epoch, slot uint64, age time.Duration, grants []plan.Grant) *proto.Part {
+		return &proto.Part{ID: plan.ID{Epoch: epoch, Slot: slot}, Born: -age, Grants: grants}
+	}
+	for _, step := range []struct {
+		name    string
+		message proto.Message
+		err     error
+		granted plan.Kbps
+	}{
+		{"a plan before the fence", part(1, 7, 0, grantsOf(4, 3)), ledger.ErrUnfenced, 0},
+		{"the fence", &proto.Fence{Epoch: 1}, nil, 0},
+		{"the first leader's plan", part(1, 8, 0, grantsOf(4, 3)), nil, 16_000},
+		{"the second leader's", part(2, 9, 0, grantsOf(2, 4)), nil, 14_000},
+		{"the first leader's again", part(1, 9, 0, grantsOf(4, 3)), ledger.ErrOld, 14_000},
+		{"a third's that lay in a socket", part(3, 10, plan.GrantLife, grantsOf(2, 4)), ledger.ErrExpired, 0},
+	} {
+		err := b.Control(b.now, step.message)
+		if state := b.State(b.now); !errors.Is(err, step.err) || state.GrantedKbps != step.granted || state.Fresh != (step.granted > 0) {
+			t.Errorf("after %s (%v) it is %+v", step.name, err, state)
+		}
+	}
+	e := b.open(0).ask(1, 4, time.Second)
+	if b.wait(time.Second); e.video > 0 || e.status().Planned {
+		t.Errorf("with no plan it sent %d bytes of rung 4, and says %+v", e.video, e.status())
 	}
 }

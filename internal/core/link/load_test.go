@@ -75,7 +75,7 @@ func TestASagIsSeenThoughFewPathsAreServedAtOnce(t *testing.T) {
 // lied runs 120 viewers on a healthy wire of 300 Mbit/s, and returns the least that the link offers the plan. The liars claim a
 // strong signal and acknowledge slowly.
 func lied(t *testing.T, liars, paths, wishes int) (least plan.Kbps) {
-	const viewers, steps, step = 120, 1000, 3 * link.TickEvery
+	const viewers, steps, step = 120, 1667, 3 * link.TickEvery
 	b := newBench(t)
 	b.Set(settings(300_000))
 	b.govern(viewers, 0)
@@ -98,10 +98,10 @@ func lied(t *testing.T, liars, paths, wishes int) (least plan.Kbps) {
 			}
 		}
 		for _, e := range lying {
-			if e.unacked = max(0, e.unacked-240); n%40 != 0 {
+			if e.unacked = max(0, e.unacked-240); n%16 != 0 {
 				continue
 			}
-			if e.wants.SignalKbps = plan.Kbps(60_000 + n%80*10); n%160 == 0 {
+			if e.wants.SignalKbps = plan.Kbps(60_000 + n%32*10); n%160 == 0 {
 				e.wants.Wishes = nil
 				for seq := range wishes {
 					e.wants.Wishes = append(e.wants.Wishes, wish(seq, 0, b.now+300*ms))

@@ -2,6 +2,7 @@ package phone_test
 
 import (
 	"bytes"
+	"flag"
 	"fmt"
 	"slices"
 	"strings"
@@ -24,6 +25,8 @@ const (
 	opens     = time.Minute
 	liveDelay = 2500 * ms
 )
+
+var slow = flag.Bool("slow", false, "run every case of the longer tests, as make faults does")
 
 var (
 	ladder       = plan.Ladder{80, 140, 240, 400}

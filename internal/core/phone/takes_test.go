@@ -18,8 +18,11 @@ func TestALiveViewingFollowsARestartOnce(t *testing.T) {
 	for _, lag := range []time.Duration{0, 700 * ms, 3 * time.Second, 9 * time.Second, 30 * time.Second} {
 		t.Run(lag.String(), func(t *testing.T) {
 			t.Parallel()
-			for i, tap := 0, opens+time.Second; tap < opens+20*time.Second; i, tap = i+1, tap+1300*ms {
-				late := i % 3
+			for i := range 3 * 15 {
+				late, tap := i%3, opens+time.Second+time.Duration(i/3)*1300*ms
+				if !*slow && late != i/3%3 {
+					continue
+				}
 				h := newHall(t, 2+late/2, live(9, 0, restart), live(4, restart, 0))
 				h.links[late].origin.Lag, h.links[late].delay = lag, 0 // so that it answers first
 				h.run(tap - h.now)

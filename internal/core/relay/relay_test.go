@@ -322,3 +322,32 @@ func TestACamerasTimeIsThatOfFilmingNotOfHearing(t *testing.T) {
 		t.Errorf("it says %+v", feed)
 	}
 }
+
+// Whatever its sources send first, a link ends with the signed bytes, and passes on no others.
+func FuzzSupply(f *testing.F) {
+	goal := relaytest.Replay(1, 8)
+	ref := goal.Ref(0, 0)
+	for _, part := range slices.Concat(goal.Parts(ladder, 0, 0)[:2], goal.Parts(ladder, 0, 1)[:1], goal.Parts(ladder, 1, 0)[:1]) {
+		f.Add(proto.Append(nil, &proto.Supplied{Signed: part.Signed, Video: part.Video}))
+		f.Add(proto.Append(nil, &proto.Supplied{Signed: part.Signed, Video: part.Video[1:]}))
+	}
+	f.Add(proto.Append(nil, &proto.Missing{Ref: ref}))
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		b, from := newBackhaul(t, 2, 1<<30, goal), relay.Source{Origin: true}
+		for _, r := range b.relays {
+			r.Fetch(b.now, ref)
+			_ = proto.Each(frame, func(message proto.Message) error {
+				switch m := message.(type) {
+				case *proto.Supplied:
+					r.Receive(b.now, from, m.Signed, m.Video)
+				case *proto.Missing:
+					r.Refused(b.now, from, m.Ref)
+				}
+				return nil
+			})
+		}
+		if b.run(100 * ms); b.held(0, ref) != media.Parts || b.held(1, ref) != media.Parts {
+			t.Errorf("the links have %d and %d parts", b.held(0, ref), b.held(1, ref))
+		}
+	})
+}
