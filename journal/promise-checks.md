@@ -3,6 +3,45 @@
 The promises were checked six times, each by someone new who wrote none of Kestrel. [docs/promises.md](../docs/promises.md) has the method, and the
 drills of the sixth check. Here are the rest of that check, and the earlier ones.
 
+## The change to parts
+
+Someone who wrote none of the new cores compared every test at `7725995` with its counterpart, leaving out the controllers' restarts
+(below). This was no drill. The six tests that had to stay are all there. Tests of the origins, their disks, the ledger, the
+judge, the storms, the wire format, the witness and the browser are as strict or stricter, and the drill's hostile phones keep every tactic.
+
+These were looser without need, or could not fail:
+
+| Test | What had happened | Now |
+|---|---|---|
+| `TestOnePhoneCannotMakeALinkFetchMoreThanItMay` | **It passed while no fan played anything.** Origins also dropped the padding of its segments, and so nearly all of its load. | It films nominal sizes, and fails if little plays. The origins sent 12 Mbit/s without the phone and 60 with it, of 192 allowed, and no fan stalled. |
+| The mutant "pieces not checked" | It named a file that does not exist. | It is caught on 96 of 300 seeds. |
+| Random lies | 40 seeds, not 150. | **Seed 112 failed**: a live viewing stayed a minute back after the liar had gone. |
+| A grant that is too high, beside a full link | Gone with its bound on bitrate, though it also bounded stalls. | **It failed**, with 27 s of stalls in 80. |
+| Greedy phones in a full cache | Only one segment, read at every tick, had to stay. | **It failed**: ten live segments took 42 fetches. The relay now drops a segment that is being filmed last. |
+| Rare lies; early news of parts; a liar beside a weak path; a bad path beside a busy link | Gone with their bounds on bitrate. | Back with their other bounds, and they pass. |
+| A live viewing across a restart | A third of its cases. | All of them, in `make faults`. |
+| The busy link | It held parts for 0.2 s, not 1.5. | Both. At 1.5 s nothing stalls, but the phone now leaves that link, by design. |
+| Slow acknowledgements; the grant when a link dies | 12 s, not 20, with fewer false signals; the second segment was excused. | As they were. |
+| The joining of pieces; fuzzing of what a relay is sent; a link's failover; a camera's past | Gone. | Back. A camera's past now has the limit of a replay, since a subscription may name any point of a take. |
+
+`TestLossCostsRoundTripsAndNoCollapse` has its first faults, uneven segments and bounds. It has little room: one change to the meter took
+its wait p99 to 1.54 s, against 1.5.
+
+Random lies were also tried far beyond their 150 seeds. Seed 717 stalled for 27 s on a false ladder. On seeds 1098 and 1467 a link that tells of
+a far future, with random statuses, kept a viewing from starting, for good and for 18 s.
+
+These are still looser, or gone:
+
+| Test | Verdict |
+|---|---|
+| Old footage | **Looser, and by more than a bound on bitrate.** A link that answers first can show an old take for any time, not three segments, since parts carry no signed date. The threat model says so. |
+| Bytes that are signed but not the announced ones | **Gone.** Neither link nor phone checks that a part continues the one before. If an encoder gave two origins different bytes for one segment, the two could be spliced. Encoders are trusted. |
+| A link that has the ticket's secret, or speaks first for a stock player | Looser, with the merging of reports and the checking of tickets, which were withdrawn. The threat model says so. |
+| A withdrawn replay that one link denies | 16 s, not 8. Votes were withdrawn. |
+| A grant's date after ten minutes with no stamp | Up to 1 s early, not 50 ms. It is never late, which is what promise 4 needs. |
+| A wire that stands still for 40 ms | It would fail: 16 paths are drawn in, against 11. That limit went with the old pump, and a lasting sag is held to 11. |
+| Bounds on a liar's cost in bitrate; openings, listings, forecasts, fetching ahead, and patience with tired peers | Rightly gone, with their mechanisms. |
+
 ## The controllers' restarts, at `0ebcfe8`
 
 Someone who wrote none of [that design](controller-restarts.md) read it, and the tests that changed with it. This was no check of the other promises.
