@@ -13,6 +13,7 @@ package phone
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
@@ -237,7 +238,11 @@ func (p *Phone) follow(c *clock) {
 	v := &p.viewing
 	status := p.paths.believed(c.now, v.number)
 	p.aim.venue = cmp.Or(status.LiveDelay, p.aim.venue)
-	if dropped, moved := v.follow(c, status.Feed, p.aim.at(c.now)); moved {
+	// It is in the past if every link that can be heard says so.
+	past := status.Feed.Kind == media.Live && !slices.ContainsFunc(p.paths.all, func(a *path) bool {
+		return a.grade != down && a.status.Feed.End <= v.next+2*proto.MaxWishes*media.Parts
+	})
+	if dropped, moved := v.follow(c, status.Feed, p.aim.at(c.now), past); moved {
 		p.wasted += dropped
 		p.paths.outdate()
 	}

@@ -51,6 +51,11 @@ func (c *chooser) choose(now time.Duration, ps *paths, v *viewing, aim time.Dura
 		return choice
 	}
 	g.Rung = min(g.Rung, c.top(ladder))
+	for _, a := range ps.all { // one link cannot have the phone ask the others for more than they have granted
+		if told := a.status.Granted; a.grade != down && told.Plan.Epoch != 0 && now < told.Born+plan.GrantLife {
+			g.Rung = min(g.Rung, told.Grant.Rung)
+		}
+	}
 	rung := min(g.Rung, c.ceiling(now, ps, g, ladder[g.Rung]))
 	switch {
 	case !ps.planned():

@@ -187,7 +187,7 @@ func (v *viewing) wishes(now time.Duration, a *path) (wishes []proto.Wish) {
 
 // follow takes the latest word on the feed, which may be zero. If the viewing has nothing to play and waiting is not the way on,
 // it moves, and returns the bytes that it has dropped. A replay plays in order, so one that has begun can only wait.
-func (v *viewing) follow(c *clock, feed proto.Feed, aim time.Duration) (dropped int, moved bool) {
+func (v *viewing) follow(c *clock, feed proto.Feed, aim time.Duration, past bool) (dropped int, moved bool) {
 	if feed.Take == v.feed.Take {
 		v.feed = feed
 	}
@@ -208,7 +208,7 @@ func (v *viewing) follow(c *clock, feed proto.Feed, aim time.Duration) (dropped 
 	switch {
 	case stale >= 0: // stalls have put it further ahead than a buffer may reach
 		return v.drop(stale, n), true
-	case !c.reached(v.due):
+	case !c.reached(v.due) && !(past && v.next.Index() == 0):
 	case v.feed.Take == 0 && n > 0 && c.reached(v.segments[0].Requested+plan.SegmentTime): // no link has answered, so it taps anew
 		v.number++
 		return skip(n, 0)
