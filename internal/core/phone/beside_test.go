@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
@@ -25,6 +26,7 @@ func TestRareLiesLeaveThePhonePlaying(t *testing.T) {
 		{lies: []string{"any status", "draining", "near future", "others' slices"}, links: 3, lasts: forEver, seed: 45},
 		{lies: []string{"long ladder"}, links: 3, first: true, from: 3675 * ms, lasts: forEver, otherDraining: true, seed: 177},
 		{lies: []string{"long ladder", "no bytes", "far future"}, links: 2, lasts: forEver, seed: 1324},
+		{lies: []string{"old seqs", "short replay", "tiny ladder"}, links: 2, first: true, lasts: 3 * time.Second, otherDraining: true, seed: 112},
 	} {
 		c.run(t)
 	}
@@ -98,4 +100,22 @@ func TestALinkThatKeepsEachPartForLongCostsNoStall(t *testing.T) {
 	h.run(2 * time.Second)
 	h.links[1].delay = 1500 * ms
 	h.playsToTheEnd()
+}
+
+// The honest link has room for the true grant and no more.
+func TestAGrantThatIsTooHighCostsNoStallBesideAFullLink(t *testing.T) {
+	t.Parallel()
+	for _, also := range []string{"slow", "no bytes"} {
+		for i := range 4 {
+			h, liar := newHall(t, 2, live(rightTake, 0, 0)), i%2
+			h.grant.Rung, h.grant.Base = plan.Rung(1+i/2), plan.Rung(1+i/2)
+			h.links[1-liar].kbps = ladder[h.grant.Rung] * 5 / 4
+			h.links[1-liar].lie = says(func(m *proto.Status) { m.Ceiling = proto.CeilingAt(h.grant.Rung) })
+			h.tells(liar, "top rung", also)
+			h.tap("main")
+			if h.run(80 * time.Second); h.longestStall() > 0 {
+				t.Errorf("link %d, %s: %s", liar, also, h.story())
+			}
+		}
+	}
 }

@@ -20,7 +20,7 @@ import (
 
 // A phone with one honest link plays on, whatever another sends. At which rung it plays is not promised.
 
-var liars = flag.Uint64("liars", 40, "how many seeds of random lies to run")
+var liars = flag.Uint64("liars", 150, "how many seeds of random lies to run with -slow")
 
 // The feed's present take, and one that is over, of which the liar has kept every segment.
 const rightTake, oldTake = 5, 7
@@ -265,6 +265,9 @@ func TestRandomLiesLeaveThePhonePlaying(t *testing.T) {
 	t.Parallel()
 	names := slices.Sorted(maps.Keys(lies))
 	for seed := range *liars {
+		if !*slow && seed >= 40 {
+			break
+		}
 		r := rand.New(rand.NewPCG(seed, 0))
 		c := trial{
 			links: 2 + r.IntN(2), replay: r.IntN(2) == 0, first: r.IntN(2) == 0, otherDraining: r.IntN(10) == 0, seed: seed,
