@@ -27,6 +27,7 @@ func TestRareLiesLeaveThePhonePlaying(t *testing.T) {
 		{lies: []string{"long ladder"}, links: 3, first: true, from: 3675 * ms, lasts: forEver, otherDraining: true, seed: 177},
 		{lies: []string{"long ladder", "no bytes", "far future"}, links: 2, lasts: forEver, seed: 1324},
 		{lies: []string{"old seqs", "short replay", "tiny ladder"}, links: 2, first: true, lasts: 3 * time.Second, otherDraining: true, seed: 112},
+		{lies: []string{"no plan", "huge ladder", "all its own", "no bytes"}, links: 3, first: true, lasts: forEver, seed: 717},
 	} {
 		c.run(t)
 	}

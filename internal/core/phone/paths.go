@@ -179,10 +179,11 @@ func (ps *paths) planned() bool {
 	return slices.ContainsFunc(ps.all, func(a *path) bool { return a.grade != down && a.status.Planned })
 }
 
-// ladder is the shortest that any link has told of, so every link has each of its rungs.
+// ladder is the shortest that any link has told of, so every link has each of its rungs. Of equals it is the lowest, since
+// a false high one would have the phone wait long for every part.
 func (ps *paths) ladder() (shortest plan.Ladder) {
 	for _, a := range ps.all {
-		if shortest == nil || a.ladder != nil && len(a.ladder) < len(shortest) {
+		if shortest == nil || a.ladder != nil && cmp.Or(len(a.ladder)-len(shortest), slices.Compare(a.ladder, shortest)) < 0 {
 			shortest = a.ladder
 		}
 	}
