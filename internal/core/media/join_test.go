@@ -40,8 +40,8 @@ func TestAPieceFitsOnlyItsPartAndItsPlace(t *testing.T) {
 				var j media.Joiner
 				j.Put(&part.Header, piece)
 				j.Put(&part.Header, pieceOf(part, 1, media.AllSlices)) // of which the rest is kept
-				ok, mixed := j.Check(partKeys)
-				if ok != bytes.Equal(piece.Video, good.Video) || mixed || ok && !bytes.Equal(joined(&j), part.Video) || !ok && j.Bytes() > 0 {
+				wrong := j.Check(partKeys)
+				if ok := j.Whole; ok != bytes.Equal(piece.Video, good.Video) || ok != (len(wrong) == 0) || ok && !bytes.Equal(joined(&j), part.Video) || !ok && j.Bytes() > 0 {
 					t.Fatalf("%d bytes: with slice %d as %x the part passes: %v, and %d bytes are kept", length, i, piece.Video, ok, j.Bytes())
 				}
 			}
@@ -58,19 +58,31 @@ func TestPiecesUnderTwoHeadersAreNotJoined(t *testing.T) {
 	}
 }
 
-func TestABadPartFromTwoLinksBlamesNeither(t *testing.T) {
-	const honest, liar = 1, 2
+// A link that only ever carries a few slices of each part would otherwise spoil them all, and never be found out.
+func TestALinkThatSpoilsOneSliceIsFoundOnceThePartHasPassed(t *testing.T) {
+	const honest, liar, third = 1, 2, 3
 	parts, _ := partsOf(6400)
-	part, junk := parts[0], pieceOf(parts[0], liar, 0xffff)
-	clear(junk.Video)
+	part := &parts[0]
 	var j media.Joiner
-	j.Put(&part.Header, junk)
-	j.Put(&part.Header, pieceOf(part, honest, media.AllSlices))
-	if ok, mixed := j.Check(partKeys); ok || !mixed {
-		t.Fatalf("it passes: %v, and is mixed: %v", ok, mixed)
+	put := func(link plan.LinkID, some media.Slices) {
+		from, to := some.Span(part.Bytes)
+		video := slices.Clone(part.Video[from:to])
+		if link == liar {
+			video[7] ^= 1
+		}
+		j.Put(&part.Header, media.Piece{Link: link, Slices: some, Video: video})
 	}
-	j.Put(&part.Header, pieceOf(part, honest, media.AllSlices))
-	if ok, _ := j.Check(partKeys); !ok || !bytes.Equal(joined(&j), part.Video) {
-		t.Error("the honest link's part was not accepted")
+	want := func(whole bool, wrong ...plan.LinkID) {
+		t.Helper()
+		if got := j.Check(partKeys); j.Whole != whole || !slices.Equal(got, wrong) {
+			t.Fatalf("the part is whole: %v, and the wrong links are %v", j.Whole, got)
+		}
 	}
+	put(liar, 1)
+	put(honest, media.AllSlices&^1)
+	want(false)
+	put(liar, media.AllSlices)
+	want(false, liar)
+	put(third, media.AllSlices)
+	want(true, liar)
 }
