@@ -29,7 +29,7 @@ its wait p99 to 1.54 s, against 1.5.
 
 Random lies were also tried far beyond their 150 seeds. Seed 717 stalled for 27 s on a false ladder. On seeds 1098 and 1467 a link that tells of
 a far future, with random statuses, kept a viewing from starting, for good and for 18 s.
-None of these faults of the phone is mended yet, so the suite has only 40 seeds, and lacks the test of the grant.
+**Those two are not mended.** The others are: a viewing leaves the past while it plays, and the phone goes by the lowest of its links' grants and ladders.
 
 These are still looser, or gone:
 
