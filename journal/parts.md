@@ -77,9 +77,12 @@ The phone's learning of parts' sizes, and a memory in the link's shedding, went 
 - **We expected the phone to need the sizes of parts.** It needs only that a key frame makes the first about twice as long.
 - **Restarting BBR once in 10 s was not enough.** A part is too short for BBR to find that a path is faster than it thinks, so under 1% loss
   its estimate only fell: the link measured 0.15 of a path's true rate with no restarts, 0.4 with rare ones, and 0.55 to 0.7 with one a
-  slot. That is still too low, so the plan is told half as much again for a path that loses packets and builds no queue.
+  slot. That is still too low, so the plan is told twice that for a path that loses packets and builds no queue.
 - **The meter read every path 7% low**, since it counted the wait for the poll that found a burst finished as part of the burst. With
   whole segments that was lost in the noise. Leaving those spells out hid a fade behind a shaper. Now such a spell counts with whichever
   length, of those that the two polls allow, is nearest to the estimate.
+- **Late pieces took turns, which we took for fair.** But a slow path takes a part in many small pieces, and waited a turn for each. Now the rest of a part keeps
+  its deadline. On the two worst evenings of 160, long stalls fell from 19 and 8 to 3 and 0, and on a third they rose from 3 to 11, with other changes. Putting late
+  parts of high rungs back instead helped the first and hurt the second. Ordering them by the viewer's account did nothing.
 - **A wire seemed to sag whenever the link had bounded its own bytes in flight**, which lowered the bound again. A low reading now counts only
   if enough viewers were kept waiting by the wire itself.

@@ -23,7 +23,16 @@ at all slid into stalls of 2.5 s.
 ## What it costs
 
 Rungs change more often. A ceiling that followed every segment changed each phone's rung three times a minute after a goal. So it ignores weights under 1.15,
-and slack above half the live delay, and a phone keeps its turn at rounding for minutes.
+and a phone keeps its turn at rounding for minutes.
+
+The shape of the curve matters too. We first shed nothing until half the live delay was gone, and then steeply. Phones follow a segment later, so that overshot.
+With *x* the share of the live delay that is missing, simulated at full size, once each:
+
+| Capacity kept back | Full house: changes of rung a minute | Match night: quality |
+|---|---|---|
+| 0.4 (2*x* - 1), from *x* = 0.5 | 1.18 | 0.943, on an earlier build |
+| 0.33 *x*² | 0.89 | 0.9397 |
+| **0.4 *x*^2.5** | 0.92 | 0.942 |
 
 ## What is not solved
 

@@ -241,7 +241,7 @@ func (s *session) offer(p part) {
 func (s *session) write(ctx context.Context) {
 	defer s.end()
 	var frame []byte
-	last, next := &proto.Part{}, &proto.Part{} // the two swap their memory
+	last, next := &proto.Table{}, &proto.Table{} // the two swap their memory
 	for {
 		select {
 		case <-ctx.Done():
@@ -249,7 +249,7 @@ func (s *session) write(ctx context.Context) {
 		case m := <-s.answers:
 			frame = proto.AppendFramed(frame[:0], m)
 		case p := <-s.parts:
-			*next = proto.Part{ID: p.id, Signature: p.signature, Born: p.born, Drain: p.drain, Grants: p.of.Append(next.Grants[:0], s.link.Link)}
+			*next = proto.Table{ID: p.id, Signature: p.signature, Born: p.born, Drain: p.drain, Grants: p.of.Append(next.Grants[:0], s.link.Link)}
 			frame, last, next = proto.AppendFramed(frame[:0], next.ChangeFrom(last)), next, last
 		}
 		if s.conn.SetWriteDeadline(time.Now().Add(proto.ControlSilence)) != nil {

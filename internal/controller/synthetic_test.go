@@ -144,7 +144,7 @@ func (l *syntheticLink) Control(m proto.Message) error {
 	if fence, ok := m.(*proto.Fence); ok && l.seen.fence == 0 {
 		l.seen.fence = fence.Epoch
 	}
-	if part, ok := m.(*proto.Part); ok && err == nil {
+	if part, ok := m.(*proto.Table); ok && err == nil {
 		l.seen.table, l.seen.born = plan.Plan{ID: part.ID, Grants: part.Grants}, l.started.Add(min(part.Born, now))
 		a := arrival{id: part.ID, batched: l.batches[0], at: time.Now()}
 		if a.batched.After(l.seen.born) {

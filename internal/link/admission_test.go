@@ -236,7 +236,7 @@ func TestAPlayerThatWaitsEarnsNoDials(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newLink(n, time.Now(), &oneSegment{heard: time.Now()})
 		_ = l.Control(&proto.Fence{Epoch: 1})
-		_ = l.Control(&proto.Part{ID: plan.ID{Epoch: 1, Slot: 1}, Grants: []plan.Grant{{Viewer: 7, Waiting: true}}})
+		_ = l.Control(&proto.Table{ID: plan.ID{Epoch: 1, Slot: 1}, Grants: []plan.Grant{{Viewer: 7, Waiting: true}}})
 		for l.admission.common.dials.Allow() {
 		}
 		for range 3 {

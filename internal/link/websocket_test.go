@@ -178,7 +178,7 @@ func TestAStopWhileALinkReadsMakesNoGrantYounger(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newLink(n, time.Now(), &oneSegment{})
 		_ = l.Control(&proto.Fence{Epoch: 1})
-		_ = l.Control(&proto.Part{ID: plan.ID{Epoch: 1, Slot: 1}, Grants: []plan.Grant{{Viewer: 7}}})
+		_ = l.Control(&proto.Table{ID: plan.ID{Epoch: 1, Slot: 1}, Grants: []plan.Grant{{Viewer: 7}}})
 		w := &webSocket{detachedSocket: &detachedSocket{}, driver: &l.driver, tls: &stoppedRead{link: l}}
 		w.path = l.core.Open(0, 7, &proto.Hello{}, w)
 		if err := w.read(); err != nil {

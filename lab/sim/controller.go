@@ -183,7 +183,7 @@ func (c *controller) send(born time.Duration) {
 	divided := parts.Divide(p, c.reports)
 	for id, n := range c.lines {
 		if n != nil {
-			n.down.send(&proto.Part{ID: p.ID, Born: n.clock.OnPeer(born), Grants: divided.Append(nil, plan.LinkID(id))})
+			n.down.send(&proto.Table{ID: p.ID, Born: n.clock.OnPeer(born), Grants: divided.Append(nil, plan.LinkID(id))})
 		}
 	}
 	c.do(leadership.Step{})

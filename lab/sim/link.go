@@ -225,7 +225,7 @@ func (l *linkNode) sendBatch() {
 func (l *linkNode) control(m proto.Message) {
 	now := l.clock()
 	err := l.core.Control(now, m)
-	if part, ok := m.(*proto.Part); ok && err == nil {
+	if part, ok := m.(*proto.Table); ok && err == nil {
 		l.promises.accepted(l, part)
 		age := max(0, now-part.Born)
 		l.log.Write(record.Accepted{T: l.seconds(l.Now), Link: l.name, Epoch: part.ID.Epoch, Slot: part.ID.Slot, AgeMs: milliseconds(age)})

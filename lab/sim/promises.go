@@ -44,7 +44,7 @@ type takeover struct {
 }
 
 type linkBook struct {
-	part       *proto.Part // the last that it accepted, in any life
+	part       *proto.Table // the last that it accepted, in any life
 	acceptedAt time.Duration
 	viewers    map[plan.ViewerID]bool // all that a plan of its has named
 	// The slot is counted from the start of this life. most is the highest declared during it.
@@ -137,7 +137,7 @@ func (p *promises) worked(l *linkNode, now time.Duration, work link.Work) {
 	}
 }
 
-func (p *promises) accepted(l *linkNode, part *proto.Part) {
+func (p *promises) accepted(l *linkNode, part *proto.Table) {
 	b := &p.links[l.id]
 	if b.part != nil && part.ID.Epoch < b.part.ID.Epoch {
 		p.fail("promise 1: an epoch went back: %s took %v after %v", l.name, part.ID, b.part.ID)

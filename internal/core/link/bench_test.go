@@ -57,7 +57,7 @@ func settings(kbps plan.Kbps) link.Settings {
 func (b *bench) tick() {
 	if b.grants != nil && b.now >= b.planAt {
 		b.slot, b.planAt = b.slot+1, b.now+plan.Slot
-		_ = b.Control(b.now, &proto.Part{ID: plan.ID{Epoch: 1, Slot: b.slot}, Born: b.now, Grants: b.grants})
+		_ = b.Control(b.now, &proto.Table{ID: plan.ID{Epoch: 1, Slot: b.slot}, Born: b.now, Grants: b.grants})
 	}
 	for _, ref := range b.origin.Supply(b.now) {
 		b.Grown(b.now, ref)

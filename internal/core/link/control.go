@@ -89,7 +89,7 @@ func (l *Link) Control(now time.Duration, message proto.Message) error {
 			c.newest, c.signature = plan.ID{Epoch: m.Epoch}, m.Signature
 			l.ledger.Fence(m.Epoch)
 		}
-	case *proto.Part:
+	case *proto.Table:
 		if c.newest.Epoch > 0 && c.newest.Before(m.ID) {
 			c.newest, c.signature, c.born, c.arrived, l.draining = m.ID, m.Signature, min(m.Born, now), now, m.Drain
 		}

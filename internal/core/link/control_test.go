@@ -16,7 +16,7 @@ func TestBatchesFallIntoStepWithTheLeader(t *testing.T) {
 	for phase := time.Duration(0); phase < plan.Slot; phase += 7 * ms {
 		b, born := newBench(t), phase-time.Hour
 		_ = b.Control(0, &proto.Fence{Epoch: 1})
-		_ = b.Control(0, &proto.Part{ID: plan.ID{Epoch: 1, Slot: 1}, Born: born})
+		_ = b.Control(0, &proto.Table{ID: plan.ID{Epoch: 1, Slot: 1}, Born: born})
 		next := b.BatchDue()
 		if next < lead || next >= plan.Slot+lead || (next+lead-born)%plan.Slot != 0 {
 			t.Errorf("with solves at %v, the next batch is at %v", phase, next)
@@ -32,11 +32,11 @@ func TestWhatALinkRepeatsToTheControllers(t *testing.T) {
 	b := newBench(t)
 	b.wait(time.Second)
 	for _, m := range []proto.Message{
-		&proto.Part{ID: plan.ID{Epoch: 4, Slot: 1}}, // before the fence
+		&proto.Table{ID: plan.ID{Epoch: 4, Slot: 1}}, // before the fence
 		&proto.Fence{Epoch: 3},
 		&proto.Fence{Epoch: 3}, // from another controller
-		&proto.Part{ID: plan.ID{Epoch: 3, Slot: 2}, Signature: "of 3.2", Born: 900 * ms, Drain: true},
-		&proto.Part{ID: plan.ID{Epoch: 2, Slot: 9}, Born: time.Hour}, // its wish is stale
+		&proto.Table{ID: plan.ID{Epoch: 3, Slot: 2}, Signature: "of 3.2", Born: 900 * ms, Drain: true},
+		&proto.Table{ID: plan.ID{Epoch: 2, Slot: 9}, Born: time.Hour}, // its wish is stale
 	} {
 		_ = b.Control(b.now, m)
 	}
@@ -105,8 +105,8 @@ func TestTheRosterHasAViewerWhileItIsThereWithWhatWasMeasuredAndNoGuess(t *testi
 func TestALinkNeverHonoursTwoLeadersAtOnce(t *testing.T) {
 	t.Parallel()
 	b := newBench(t)
-	part := func(epoch plan.Epoch, slot uint64, age time.Duration, grants []plan.Grant) *proto.Part {
-		return &proto.Part{ID: plan.ID{Epoch: epoch, Slot: slot}, Born: -age, Grants: grants}
+	part := func(epoch plan.Epoch, slot uint64, age time.Duration, grants []plan.Grant) *proto.Table {
+		return &proto.Table{ID: plan.ID{Epoch: epoch, Slot: slot}, Born: -age, Grants: grants}
 	}
 	for _, step := range []struct {
 		name    string

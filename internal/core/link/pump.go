@@ -43,7 +43,8 @@ func (l *Link) send(now time.Duration, p *Path) bool {
 	if fits := max(1, min(p.meter.Room(), l.wire.MostBytes())/sliceBytes); 2*run.Len() > 3*fits {
 		run = run.Head(fits)
 	}
-	if run = run.Head(l.ledger.Budget() / sliceBytes); run == 0 {
+	run = run.Head(l.ledger.Budget() / sliceBytes)
+	if run == 0 {
 		return false
 	}
 	if p.hasNews(now) {

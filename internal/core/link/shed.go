@@ -1,6 +1,7 @@
 package link
 
 import (
+	"math"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
@@ -19,6 +20,9 @@ const (
 	usualWeight = 1.15
 	// tolerance is how far the link's own reckoning of its capacity may be under the truth.
 	tolerance = 1.04
+	// A link whose viewers have nothing in hand keeps back mostShed of its capacity. Short of that it keeps back far less, by the power
+	// shedCurve, since phones follow a segment later and would otherwise overshoot.
+	mostShed, shedCurve = 0.4, 2.5
 )
 
 // demand is what the plan in force asks of a link.
@@ -64,11 +68,11 @@ func (d *demand) ceiling(room, payload plan.Kbps) proto.Ceiling {
 }
 
 // shed works out the link's slack and its ceiling. The less of the venue's live delay its viewers have in hand, the more capacity it keeps
-// back to refill their buffers, up to a third. That begins gently, since phones follow a segment later and would otherwise overshoot.
+// back to refill their buffers.
 func (l *Link) shed(now time.Duration) {
 	l.slack = l.queue.slack(now, max(l.liars(), meter.LeastWitnesses))
 	lacking := 1 - min(max(l.slack.Seconds()/l.settings.LiveDelay.Seconds(), 0), 1)
-	room := float64(l.wire.Bookable(l.settings.BookPercent)) * (1 - lacking*lacking/3)
+	room := float64(l.wire.Bookable(l.settings.BookPercent)) * (1 - math.Pow(lacking, shedCurve)*mostShed)
 	if weight := l.weight(now); weight > usualWeight {
 		room /= weight
 	}

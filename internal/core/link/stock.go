@@ -126,7 +126,8 @@ func (l *Link) reportForPlayers(now time.Duration) {
 			Viewer: id, Phase: plan.Starting, MaxRung: p.maxRung, Held: grant.Rung,
 			BufferMs: int(max(0, p.runsDry-now).Milliseconds()), Paths: []plan.Path{{Link: l.ID}},
 		}
-		if p.admitted = p.admitted || granted && !grant.Waiting; p.admitted {
+		p.admitted = p.admitted || granted && !grant.Waiting
+		if p.admitted {
 			r.Phase = plan.Playing
 		}
 		if p.starved { // the player says that it stalled, but not for how long

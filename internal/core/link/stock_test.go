@@ -42,7 +42,7 @@ func newStockBench(t *testing.T, grants ...plan.Grant) *stockBench {
 	l := New(0, Config{Ladder: plan.Ladder{800, 1400, 2400, 4000}, Store: oneCamera{}}, Settings{Kbps: 100_000, BookPercent: 98})
 	if grants != nil {
 		_ = l.Control(0, &proto.Fence{Epoch: 1})
-		if err := l.Control(0, &proto.Part{ID: plan.ID{Epoch: 1, Slot: 1}, Grants: grants}); err != nil {
+		if err := l.Control(0, &proto.Table{ID: plan.ID{Epoch: 1, Slot: 1}, Grants: grants}); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -34,7 +34,8 @@ func SignParts(key ed25519.PrivateKey, ref Ref, length int, before []*Part, vide
 	s, d := &Segment{Parts: slices.Clone(before)}, NewDescriber(ref, length)
 	if len(before) > 0 {
 		last := before[len(before)-1]
-		if d.next = last.Header; last.Offset > 0 {
+		d.next = last.Header
+		if last.Offset > 0 {
 			last.Start.resume(d.sum, last.Offset)
 		}
 		d.Next(last.Video)
@@ -66,7 +67,8 @@ func Announce(rungs []*Segment) Announcement {
 		for i, run := range s.Runs {
 			cuts[i] = len(run)
 		}
-		if a.Sizes, a.Digests = append(a.Sizes, s.Size()), append(a.Digests, s.Digest); len(s.Runs) == len(s.Parts) {
+		a.Sizes, a.Digests = append(a.Sizes, s.Size()), append(a.Digests, s.Digest)
+		if len(s.Runs) == len(s.Parts) {
 			a.Cuts = append(a.Cuts, cuts)
 		}
 	}

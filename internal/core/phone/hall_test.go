@@ -241,7 +241,7 @@ func (h *hall) plan() {
 	}
 	for _, n := range reached {
 		_ = n.core.Control(h.now, &proto.Fence{Epoch: h.epoch})
-		_ = n.core.Control(h.now, &proto.Part{ID: id, Born: h.now, Grants: grants, Drain: n.draining})
+		_ = n.core.Control(h.now, &proto.Table{ID: id, Born: h.now, Grants: grants, Drain: n.draining})
 	}
 }
 

@@ -180,13 +180,15 @@ func (p *Phone) takePiece(now time.Duration, from *path, m *proto.Piece) {
 	if part == nil || part.Whole || probing {
 		return
 	}
-	if p.wasted -= part.put(h, piece, from, &p.paths); part.Have != media.AllSlices {
+	p.wasted -= part.put(h, piece, from, &p.paths)
+	if part.Have != media.AllSlices {
 		return
 	}
 	for _, link := range part.Check(p.config.Checker) {
 		p.blame(now, p.paths.to(link))
 	}
-	if part.done = now; !part.Whole {
+	part.done = now
+	if !part.Whole {
 		p.wasted, p.viewing.undealt = p.wasted+h.Bytes, true
 	}
 }

@@ -40,7 +40,8 @@ func (r *Relay) Configure(now time.Duration, config Config) {
 	r.config, r.sources.config = config, config
 	clear(r.sources.benched)
 	for _, s := range slices.Clone(r.held) {
-		if s.refused = nil; !s.whole() {
+		s.refused = nil
+		if !s.whole() {
 			r.subscribe(now, s)
 		}
 	}

@@ -59,7 +59,8 @@ func (s *sources) bench(now time.Duration, source Source) { s.benched[source] = 
 // answered notes a good part, which the source kept waiting so long.
 func (s *sources) answered(now time.Duration, source Source, waited time.Duration) {
 	a := s.answers[source]
-	if a.last = now; waited >= a.longest || now > a.until {
+	a.last = now
+	if waited >= a.longest || now > a.until {
 		a.longest, a.until = waited, now+benchTime
 	}
 	s.answers[source] = a

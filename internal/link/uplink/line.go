@@ -125,7 +125,7 @@ func (l *line) talk(ctx context.Context, conn *tls.Conn) error {
 		l.write(ctx, conn)
 	})
 	conn.SetReadDeadline(time.Now().Add(proto.ControlSilence))
-	last := &proto.Part{} // whether the ledger took it or not
+	last := &proto.Table{} // whether the ledger took it or not
 	return proto.ReadControl(conn, func(m proto.Message) (err error) {
 		if change, ok := m.(*proto.Change); ok {
 			if last, err = change.Apply(last); err != nil {

@@ -166,7 +166,8 @@ export class Paths {
 
   ladder(): Kbps[] {
     const told = this.all.map((a) => a.ladder).filter((ladder) => ladder.length > 0);
-    return told.sort((a, b) => a.length - b.length)[0] ?? [];
+    const lower = (a: Kbps[], b: Kbps[]) => a.map((kbps, i) => kbps - b[i]).find(Boolean) ?? 0;
+    return told.sort((a, b) => a.length - b.length || lower(a, b))[0] ?? [];
   }
 
   granted(now: Duration): Granted {

@@ -3,8 +3,11 @@
 import {
   ALL_SLICES,
   GIVE_UP_AFTER,
+  Grade,
   HANG_UP_AFTER,
-  type Kind,
+  Kind,
+  MAX_WISHES,
+  PARTS,
   Stage,
   type Piece as PieceMessage,
   type Subscription,
@@ -211,7 +214,9 @@ export class Phone {
     const { viewing: v, paths, aim } = this;
     const status = paths.believed(c.now, v.number);
     aim.venue = status.liveDelay || aim.venue;
-    if (v.follow(c, status.feed, aim.at(c.now))) paths.outdate();
+    const far = (a: Path) => a.grade === Grade.Down || a.status.feed.end > v.next + 2 * MAX_WISHES * PARTS;
+    const past = status.feed.kind === Kind.Live && paths.all.every(far);
+    if (v.follow(c, status.feed, aim.at(c.now), past)) paths.outdate();
     if (c.now >= v.due && paths.lack(c.reached(v.due + GIVE_UP_AFTER))) v.ended = true;
   }
 

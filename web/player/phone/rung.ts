@@ -1,6 +1,7 @@
 // The choice of rung, as in rung.go.
 import {
   ALL_SLICES,
+  GRANT_LIFE,
   Grade,
   LEAVE_AFTER,
   MAX_RUNGS,
@@ -39,6 +40,11 @@ export class Chooser {
     const [granted, ladder, inHand] = [paths.granted(now).grant, paths.ladder(), v.inHand(now)];
     if (ladder.length === 0) return new Segment({ rung: 0, bitrate: 0, requested: now });
     const grant = { ...granted, rung: Math.min(granted.rung, this.top(ladder)) };
+    for (const { grade, status } of paths.all) {
+      const { plan, born, grant: told } = status.granted;
+      if (grade !== Grade.Down && plan.epoch !== 0 && now < born + GRANT_LIFE)
+        grant.rung = Math.min(grant.rung, told.rung);
+    }
     let rung = Math.min(grant.rung, this.ceiling(now, paths, grant, ladder[grant.rung]));
     if (!paths.planned()) {
       rung = 0;

@@ -141,14 +141,14 @@ export class Viewing extends Playhead {
   }
 
   /** Takes the latest word on the feed, and tells whether the viewing has moved. */
-  follow(c: Clock, feed: Feed, aim: Duration): boolean {
+  follow(c: Clock, feed: Feed, aim: Duration, past: boolean): boolean {
     if (feed.take === this.feed.take) this.feed = feed;
     if (this.length > 0) [feed, this.feed] = [feed, this.feed].map((word) => ({ ...word, kind: Kind.Replay }));
     const stale = this.segments.findIndex(({ parts: [{ whole, done }] }, i) => {
       return this.start(i) >= this.next && whole && this.plays(c.now, this.start(i)) > done + MOST_BUFFER - MOST_QUIET;
     });
     if (stale >= 0) this.set(stale, new Segment(this.segments[stale].choice));
-    if (stale >= 0 || !c.reached(this.due)) return stale >= 0;
+    if (stale >= 0 || (!c.reached(this.due) && !(past && indexOf(this.next) === 0))) return stale >= 0;
     const [n, seq, start] = [this.segments.length, seqOf(this.next), startAt(feed, c.now, aim)];
     if (this.feed.take === 0 && n > 0 && c.reached(this.segments[0].choice.requested + SEGMENT_TIME)) {
       this.number++;

@@ -123,17 +123,20 @@ func (d *Directory) Describe(now time.Time, origin string, desc media.Descriptio
 		t = &Take{Description: desc, origins: map[string]bool{}}
 		d.feeds[desc.Feed], d.kept[desc.ID()] = append(d.feeds[desc.Feed], t), t
 	}
-	if changed = t.Merge(desc) || !known; changed {
+	changed = t.Merge(desc) || !known
+	if changed {
 		d.shown = nil
 	}
 	if t.Removal != media.Kept {
 		delete(d.kept, t.ID())
-		if t.Entries, t.origins = nil, nil; len(desc.Proof) > 0 && !bytes.Equal(desc.Proof, t.Proof) { // as after a change of keys
+		t.Entries, t.origins = nil, nil
+		if len(desc.Proof) > 0 && !bytes.Equal(desc.Proof, t.Proof) { // as after a change of keys
 			t.Kind, t.Proof, changed = desc.Kind, desc.Proof, true
 		}
 		return changed, false
 	}
-	if fits = t.SameMedia(desc); fits {
+	fits = t.SameMedia(desc)
+	if fits {
 		t.origins[origin], t.heard, t.Renditions = true, now, desc.Renditions // signed with the origin's present key
 	}
 	return changed, fits
