@@ -37,7 +37,8 @@ Neither the collector nor signatures were among the 70 costliest calls.
 The crowd still makes about 20 kB of garbage a second for each phone, and holds 0.85 MB for each on `bad-night`. That was half of
 the heap that a crowd process touches beforehand, and it collected at twice the live heap. So it grew into untouched pages, and
 in two drills on a busy machine it stood still for 1 s and 3 s just as it did. Buffers of dropped video are now forgotten after 6 s,
-the reserve is half as large again, and it is left only when two thirds of it are live.
+the reserve is half as large again, and it is left only when two thirds of it are live. That this growth caused the
+stops is not shown: a later drill that stayed within its reserve stood still as long, when other work filled its cores.
 
 ## The digest in a record
 
