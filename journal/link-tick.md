@@ -45,8 +45,8 @@ Nothing there is large enough to close the gap. What is left is by the byte, and
 ## Memory
 
 A link is 23 MB of program, its heap, and about 15 MB that the runtime keeps. The heap is nearly all cached video, and is largest while the hall fills,
-when viewers pass through every rung. With `cache_mb` at 80 and 30% of room for garbage, a link reached 148 MB. With 52 and 12%, the largest in seven
-drills was 115 MB. In the simulation the smaller cache changed nothing: over eight seeds of a small quiet night the mean `wait_p99_s` was 0.070 with both.
+when viewers pass through every rung. With `cache_mb` at 80 and 30% of room for garbage, a link reached 148 MB. With 52 and 12%, the largest in any
+honest drill was 115 MB. With hostile phones on a starved machine it was 129. In the simulation the smaller cache changed nothing: over eight seeds of a small quiet night the mean `wait_p99_s` was 0.070 with both.
 
 ## Starting BBR afresh, on a real kernel
 
