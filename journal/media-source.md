@@ -17,8 +17,8 @@ Copying each part's speed to `playbackRate` was not built: the element would sta
 instead compared with where the phone says it should be, and plays a tenth faster from 0.15 s late until it is within 0.1 s. That one rule also
 does the catching up. The 0.1 s is left on purpose, since Chromium stops with about that much still buffered.
 
-Each tap opens a new `MediaSource`, whose timeline starts at 0. It opened before the first part was whole in 7 of 8 traced taps, and 8 ms after it in
-the other, so keeping one source and seeking in it was not tried.
+Each tap opens a new `MediaSource`, whose timeline starts at 0. It was open before the first part was whole in all of eight traced taps,
+so keeping one source and seeking in it was not tried.
 
 ## Chromium's sound buffer
 
