@@ -32,7 +32,12 @@ The time to ask for 40 kB and get it, with BBR, in ms. Each figure is the mean o
 | | 50 | 175 | **166** | 173 |
 
 **Trains had made lossy links kinder**, which we had not foreseen. A train is acknowledged once, so it drew one jitter where five acknowledgements had each waited for
-the unluckiest. It now draws for all five. A fast path at 0.5% is still 5 ms quicker than it was, and we have not shown why.
+the unluckiest. `fe72880` drew for all five, and a fast path at 0.5% was still 5 ms quicker. The [review](drill-delay.md#independent-review) found the larger cause: a train
+runs ahead of BBR's pace, so 15 kB at 2% came in 111 ms and not 164. **A lossy link's trains are now of two packets**, and the extra draws are gone. Side by side with `7725995`,
+15 kB then took 128 ms against 128 at 2%, and 57 against 55 at 0.5%. Over twelve such cases the means were from 4% lower to 4% higher.
+
+The rough night then takes 6.8 cores in place of 4.2. **No whole lossy evening has yet been drilled so on a quiet machine.** The five that were shared their cores with
+other drills, said that the machine fell behind, and waited 1.7 to 4.7 s. The lossy rows below are with trains of 16 KiB.
 
 ## What the crowd costs
 

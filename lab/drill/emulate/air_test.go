@@ -158,7 +158,7 @@ func TestLossShortensALinksTrainsAndPhonesThenSendNone(t *testing.T) {
 	must(t, err)
 	for lossPercent, want := range map[float64]map[string][2]int{
 		0:    {"the link": {2 * mtu, longTrainBytes}, "the phone": {shortTrainBytes, longTrainBytes}},
-		0.01: {"the link": {mtu - 1, mtu}, "the phone": {2 * mtu, shortTrainBytes}},
+		0.01: {"the link": {mtu - 1, mtu}, "the phone": {mtu, 2 * mtu}},
 	} {
 		air := Air{RoundTrip: 50 * time.Millisecond, LossPercent: lossPercent}
 		r := newDelayedRig(t, 1_000_000, delayer, air, answer)

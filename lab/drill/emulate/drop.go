@@ -24,7 +24,7 @@ type Traffic struct {
 const (
 	idAt                    = 4
 	sourceAt, destinationAt = 12, 16
-	portsAt, ackedAt        = 20, 28
+	portsAt                 = 20
 )
 
 // ipHeader is where a filter finds the packet. It is SKF_NET_OFF, since the device may have no Ethernet header.

@@ -78,7 +78,7 @@ func (l lottery) loseAlone() []bpf.Instruction {
 // once for each packet that a train can have.
 func (l lottery) hitsTrain() []bpf.Instruction {
 	p := l.begin()
-	for i := range uint32(shortTrainBytes/payloadBytes + 1) {
+	for i := range uint32(leastTrainBytes/payloadBytes + 1) {
 		p = append(p,
 			bpf.LoadExtension{Num: bpf.ExtLen},
 			bpf.JumpIf{Cond: bpf.JumpGreaterThan, Val: max(1, i)*payloadBytes + headerBytes, SkipTrue: 1},

@@ -98,13 +98,16 @@ func (n *Network) AddHost() (*Host, error) {
 // The kernel hands packets to the shaper in trains, and the shaper lets a whole train go at once. Longer trains cost
 // less. The phone's receiver holds their bytes back (lab/drill/receiver), but they still have two effects. Paths that
 // queue for a wire take turns a train at a time, so long ones slow a server that leaves its queue to the kernel. And a
-// train is acknowledged early, so long ones would have losses repaired early. Neither holds for a link that paces itself
-// and loses nothing, and only that gets long trains.
+// train leaves ahead of TCP's pace, which under loss is what times a short burst. So a lossy link's trains are of two
+// packets, as Linux's own would be, and only a link that paces itself and loses nothing gets long ones.
 const leastTrainBytes, shortTrainBytes, longTrainBytes = 4 << 10, 16 << 10, 32 << 10
 
 // trainBytes is what a wire sends in a millisecond or two, within those limits.
 func (n *Network) trainBytes(rate plan.Kbps, air Air) int {
-	if n.LongTrains && air.LossPercent == 0 {
+	switch {
+	case air.LossPercent > 0:
+		return leastTrainBytes
+	case n.LongTrains:
 		return min(max(rate.Bytes(2*time.Millisecond), leastTrainBytes), longTrainBytes)
 	}
 	return min(max(rate.Bytes(time.Millisecond), leastTrainBytes), shortTrainBytes)

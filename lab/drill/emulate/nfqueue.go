@@ -15,7 +15,7 @@ import (
 )
 
 // delayQueue delays the packets that come in by one device, on a kernel with no netem. A netfilter rule parks each in
-// the kernel (NFQUEUE) and sends us its number and its headers. When its time has come, we send back a verdict that
+// the kernel (NFQUEUE) and sends us its number and its IP header. When its time has come, we send back a verdict that
 // lets it go on. The libraries for this wake for each packet and make a system call for each verdict.
 type delayQueue struct {
 	socket int
@@ -83,7 +83,7 @@ func (q *delayQueue) bind() (err error) {
 	config := nl.NewNetlinkRequest(msgConfig, unix.NLM_F_ACK)
 	config.AddData(&nl.Nfgenmsg{})
 	config.AddData(nl.NewRtAttr(cfgCommand, []byte{commandBind, 0, 0, 0}))
-	config.AddData(nl.NewRtAttr(cfgParams, append(nl.BEUint32Attr(ackedAt+4), copyPacket)))
+	config.AddData(nl.NewRtAttr(cfgParams, append(nl.BEUint32Attr(portsAt), copyPacket)))
 	config.AddData(nl.NewRtAttr(cfgMaxLength, nl.BEUint32Attr(maxHeldPackets)))
 	config.AddData(nl.NewRtAttr(cfgMask, nl.BEUint32Attr(flagKeepTrains)))
 	config.AddData(nl.NewRtAttr(cfgFlags, nl.BEUint32Attr(flagKeepTrains)))
@@ -189,9 +189,6 @@ func parsePacket(message []byte) (p packet, ok bool) {
 			p.came = time.Unix(int64(binary.BigEndian.Uint64(value)), 1000*int64(binary.BigEndian.Uint64(value[8:]))).Add(time.Microsecond)
 		case attrPayload:
 			p.source = binary.BigEndian.Uint32(value[sourceAt:])
-			if length >= unix.SizeofNlAttr+ackedAt+4 {
-				p.acked = binary.BigEndian.Uint32(value[ackedAt:])
-			}
 		}
 		attrs = attrs[min(len(attrs), (length+3)&^3):]
 	}

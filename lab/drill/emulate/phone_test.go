@@ -137,21 +137,7 @@ func TestTrainsLoseTheirShareOfPacketsAndOnlyThoseThatAreHitAreCut(t *testing.T)
 	if chance := fiveSigma(share, sent); math.Abs(lost-share) > chance {
 		t.Errorf("that is not within %.2f", 100*chance)
 	}
-	if sizes := sizesAt(wire); slices.Max(sizes) <= 2*mtu || slices.Max(sizes) > shortTrainBytes {
+	if sizes := sizesAt(wire); slices.Max(sizes) <= mtu || slices.Max(sizes) > 2*mtu {
 		t.Errorf("the longest train had %d bytes", slices.Max(sizes))
-	}
-}
-
-func TestATrainsOneAcknowledgementWaitsAsLongAsTheUnluckiestOfMany(t *testing.T) {
-	const draws = 10_000
-	table := newTimetable(Air{Jitter: 70 * ms, LossPercent: 1})
-	for packets, want := range map[uint32]time.Duration{0: 35 * ms, 1: 35 * ms, 10: 60 * ms} { // the most of n draws has a mean of n/(n+1)
-		var sum time.Duration
-		for range draws {
-			sum += table.jitter(packets * payloadBytes)
-		}
-		if mean := sum / draws; (mean - want).Abs() > 2*ms {
-			t.Errorf("the acknowledgement of %d packets waited %v on average", packets, mean)
-		}
 	}
 }

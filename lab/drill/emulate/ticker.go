@@ -35,7 +35,7 @@ const (
 	// A ticker takes on links up to maxTickerLoad, which keeps its core under half busy.
 	maxTickerLoad = 4_000_000
 	// A link with short trains, or with loss, costs up to so many times what one with long trains does.
-	shortTrainsCost, lossyCost = 4, 6
+	shortTrainsCost, lossyCost = 4, 8
 )
 
 // DelayStats says how faithfully packets were delayed by NFQueue.

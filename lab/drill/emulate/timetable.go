@@ -9,7 +9,6 @@ import (
 type packet struct {
 	id     uint32
 	source uint32    // the phone's address
-	acked  uint32    // TCP's acknowledgement number
 	came   time.Time // zero if the kernel does not say
 }
 
@@ -19,24 +18,19 @@ type held struct {
 	at time.Duration
 }
 
-type lastPacket struct {
-	at    time.Duration // when it should go on
-	acked uint32
-}
-
 // timetable decides in which tick each held packet is let go. Times count from any fixed moment.
 type timetable struct {
 	air Air
 
-	due    map[int64][]held      // the packets of each tick, in the order in which they came
-	spare  [][]held              // emptied lists, to use again
-	newest map[uint32]lastPacket // of each phone
-	next   int64                 // no packet is due in an earlier tick
+	due    map[int64][]held         // the packets of each tick, in the order in which they came
+	spare  [][]held                 // emptied lists, to use again
+	newest map[uint32]time.Duration // when each phone's last packet should go on
+	next   int64                    // no packet is due in an earlier tick
 	count  int
 }
 
 func newTimetable(air Air) *timetable {
-	return &timetable{air: air, due: map[int64][]held{}, newest: map[uint32]lastPacket{}}
+	return &timetable{air: air, due: map[int64][]held{}, newest: map[uint32]time.Duration{}}
 }
 
 // inOrder tells whether all packets go on in the order in which they came, and not only each phone's.
@@ -50,30 +44,14 @@ func (t *timetable) add(came time.Duration, p packet) {
 	if t.inOrder() {
 		p.source = 0
 	}
-	last := t.newest[p.source]
-	at := max(came+t.air.RoundTrip+t.jitter(p.acked-last.acked), last.at)
-	t.newest[p.source] = lastPacket{at, p.acked}
+	at := max(came+t.air.RoundTrip+rand.N(t.air.Jitter+1), t.newest[p.source])
+	t.newest[p.source] = at
 	n := max(int64((at+tick-1)/tick), t.next)
 	list, ok := t.due[n]
 	if last := len(t.spare) - 1; !ok && last >= 0 {
 		list, t.spare = t.spare[last], t.spare[:last]
 	}
 	t.due[n] = append(list, held{p.id, at})
-}
-
-// jitter draws the extra delay of a packet that acknowledges so many new bytes.
-//
-// A phone that is sent single packets acknowledges every second one, and the last acknowledgement waits behind the
-// unluckiest. One that is sent a train acknowledges it once. So that trains do not make a lossy link kinder, that packet
-// draws once for each acknowledgement that it stands for.
-func (t *timetable) jitter(ackedBytes uint32) time.Duration {
-	extra := rand.N(t.air.Jitter + 1)
-	if t.air.LossPercent > 0 && ackedBytes <= shortTrainBytes { // or it is of another connection, or follows a repair
-		for range ackedBytes / (2 * payloadBytes) {
-			extra = max(extra, rand.N(t.air.Jitter+1))
-		}
-	}
-	return extra
 }
 
 // release hands over every packet that is due, and says how long it has been.
