@@ -43,6 +43,29 @@ These are still looser, or gone:
 | A wire that stands still for 40 ms | It would fail: 16 paths are drawn in, against 11. That limit went with the old pump, and a lasting sag is held to 11. |
 | Bounds on a liar's cost in bitrate; openings, listings, forecasts, fetching ahead, and patience with tired peers | Rightly gone, with their mechanisms. |
 
+### The links, the browser, the install and the emulation
+
+A second reader, who also wrote none of it, compared these. The browser's tests and the install's were read, and not run.
+
+| Test | Verdict |
+|---|---|
+| `watchReadiness`, in the install | **Alone it is looser**: it failed four times, and now excuses an origin that takes stock for 1 s and a controller with no leader for 250 ms. A node that is stopping, down or starting is never excused. |
+| With `wantEachReadyBeforeTheNextStopped` | As strict as "one node at a time" needs. By systemd's times, and with no grace, each node is ready before the next is told to stop. Neither shows that an origin is never stopped while the other takes stock. Only the check of every replay would see a loss from that. |
+| The install's crowd | Stricter on stalls, which it counts between parts. A replay counts as played on the last part of each segment, so a part that was skipped would go unseen here. |
+| `TestManyPhonesAtOnceEachGetTheirBytesInOrder` | Stricter on bytes: real sockets, and their content. **It had lost the path that opens after a stop.** `TestAPhoneThatComesWhileALinkStopsIsSentNothing` has that now, and fails if a link hangs up only once. |
+| `TestABlockedWriteHoldsUpNothingThatTheLinkCalls` | As strict: the two calls that left it no longer exist. It now also restarts BBR, as the tick does. |
+| `TestAResponseThatHasBegunCannotBeRefused`, `TestAnHLSRequestWithATicketLeavesTheLobby` | As strict. A response now ends for want of pieces, not by a message, and a ticket is passed on at the first request for video. |
+| The stock players' core tests, `TestAPlaylistCarriesOnAcrossTakes` | As strict, with exact figures still. The playlist's expected text leaves out the lines of parts, but two links must agree on those too. **No test pins that a link with no plan refuses only a segment's first part.** It served the other nine of the top rung to a player that never had the first. |
+| The page's waste as it follows a grant | Stricter: it is again the check from before `d096c27`, that no bytes of another rung came, so a needless fall fails it. So would a needed one, as once happened on starved cores. `rungs_test.go` held only the eased check, and is rightly gone. |
+| `decoded` | As strict. Each append must match a signed header, and each segment's last part an origin's record. Appends that begin with no `moof` are now seen too. |
+| What stock hls.js appends | **A little looser**: any run of a published segment's bytes passes, so a part that was cut short would. Not mended. |
+| The kill in mid-piece | The same limit on the stall, and the trap still cuts a read in half. **Its proof is looser**: the dead link need only owe a part that played, which is nearly always so, since a page subscribes ahead. It had to have sent some of a segment that others finished. Not mended. |
+| `TestLossShortensALinksTrainsAndPhonesThenSendNone` | Stricter without loss. With loss it allows two packets in place of one, and no more, as the [review](drill-delay.md#independent-review) advised. |
+
+`7f7f15a` does give every lossy link trains of two packets, the baseline's too, which now has a test. It also takes out the extra draws of jitter, which the review
+had not asked for. That is a little kinder than the commit before, and is the rule of `7725995`: one draw for each packet. Nothing else in it is kinder.
+The test of those draws left with them. Its side-by-side figures were not measured again.
+
 ## The controllers' restarts, at `0ebcfe8`
 
 Someone who wrote none of [that design](controller-restarts.md) read it, and the tests that changed with it. This was no check of the other promises.

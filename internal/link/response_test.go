@@ -115,6 +115,7 @@ func TestABlockedWriteHoldsUpNothingThatTheLinkCalls(t *testing.T) {
 	_, _ = peer.Read(make([]byte, 1)) // so it has begun
 	go func() {
 		s.promise(1)
+		_ = s.Use(rawsock.FD.RestartBBR)
 		_, _ = s.poll()
 		s.abort()
 	}()

@@ -2,6 +2,7 @@ package link
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
 	"net"
 	"net/http"
@@ -16,6 +17,8 @@ import (
 	"github.com/gorilla/websocket"
 	"golang.org/x/sys/unix"
 
+	core "github.com/kestrel-fabric/kestrel/internal/core/link"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
@@ -105,6 +108,30 @@ func TestManyPhonesAtOnceEachGetTheirBytesInOrder(t *testing.T) {
 	if h.stop(); h.state().Paths != 0 || len(h.phones) != 0 {
 		t.Errorf("after it has stopped, it has %d paths and %d sockets", h.state().Paths, len(h.phones))
 	}
+}
+
+// notedConn notes what a link does with it.
+type notedConn struct{ sent, closed bool }
+
+func (c *notedConn) send(core.Send)             { c.sent = true }
+func (*notedConn) poll() (meter.Reading, error) { return meter.Reading{}, nil }
+func (c *notedConn) close()                     { c.closed = true }
+
+func TestAPhoneThatComesWhileALinkStopsIsSentNothing(t *testing.T) {
+	n := benchNode(t)
+	synctest.Test(t, func(t *testing.T) {
+		l, late := newLink(n, time.Now(), &oneSegment{heard: time.Now()}), &notedConn{}
+		ctx, stop := context.WithCancel(t.Context())
+		stop()
+		time.AfterFunc(3*core.TickEvery/2, func() { // the link has hung up once, and its last slot goes on
+			l.tell(func(now time.Duration) {
+				l.phones[1<<30] = &webSocket{path: l.core.Open(now, 7, &proto.Hello{}, late, tap(1))}
+			})
+		})
+		if l.run(ctx); late.sent || !late.closed || l.state().Paths != 0 {
+			t.Errorf("the link has %d paths, and the phone has %+v", l.state().Paths, *late)
+		}
+	})
 }
 
 func TestTheGreetingAloneBringsVideoOrAReason(t *testing.T) {
