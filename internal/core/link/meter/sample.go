@@ -32,8 +32,9 @@ type sampler struct {
 
 // measure takes in a reading before it replaces the last.
 func (p *Path) measure(now time.Duration, r Reading, arrived int) {
-	// A lost packet or two at the end of a burst are no backlog, and the wait for a repair is not the path's rate.
-	backlogged := r.Unsent > 0 || r.InFlight > 2*p.kbps.Bytes(r.LeastRTT)+2*packetBytes
+	// A lost packet or two at the end of a burst are no backlog, and the wait for a repair is not the path's rate. An estimate
+	// that is far too high explains any number of bytes in flight, so a queue counts as well.
+	backlogged := r.Unsent > 0 || r.InFlight > 2*p.kbps.Bytes(r.LeastRTT)+2*packetBytes || r.InFlight > trainBytes && p.queued(r)
 	took, full := now-p.progress, p.Room() == 0
 	if r.Pending() == 0 { // the last byte came at some time since the last poll, so only a rate that none of those fits is news
 		took = min(max(p.kbps.Time(arrived), p.polled-p.progress), took)
