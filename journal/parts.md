@@ -81,6 +81,9 @@ The phone's learning of parts' sizes, and a memory in the link's shedding, went 
 - **The meter read every path 7% low**, since it counted the wait for the poll that found a burst finished as part of the burst. With
   whole segments that was lost in the noise. Leaving those spells out hid a fade behind a shaper. Now such a spell counts with whichever
   length, of those that the two polls allow, is nearest to the estimate.
+- **A path that faded from 60 Mbit/s to 0.4 was never found out**, on 3 of 300 random evenings. The link wrote it 100 kB at once, the phone heard nothing
+  for 2 s and dialled again, and so on for ever. There were three causes. The bytes were all in flight, which the old estimate explained. TCP timed out on every
+  train, which the meter took for repairs. And the link forgot the viewer, with what it had measured, before the slow handshake was over.
 - **Late pieces took turns, which we took for fair.** But a slow path takes a part in many small pieces, and waited a turn for each. Now the rest of a part keeps
   its deadline. On the two worst evenings of 160, long stalls fell from 19 and 8 to 3 and 0, and on a third they rose from 3 to 11, with other changes. Putting late
   parts of high rungs back instead helped the first and hurt the second. Ordering them by the viewer's account did nothing.

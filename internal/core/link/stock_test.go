@@ -151,3 +151,18 @@ func TestAStockPlayersMeasurementOutlastsItsConnection(t *testing.T) {
 		b.path = b.OpenStock(b.now, 0, "ticket", nil)
 	}
 }
+
+// A phone that hangs up on a faded path needs a while for its next handshake, and the first guess would choke the path again.
+func TestAViewerThatHasHungUpIsRememberedWhileItDialsAgain(t *testing.T) {
+	l := New(0, Config{Ladder: plan.Ladder{800}, Store: oneCamera{}}, Settings{Kbps: 100_000, BookPercent: 100})
+	l.Closed(l.Open(0, 7, &proto.Hello{}, nil))
+	for now := time.Duration(0); now < 2*proto.HangUpAfter; now += reviewEvery {
+		l.Advance(now)
+		if now < proto.HangUpAfter && !l.Knows(7) {
+			t.Fatalf("it is forgotten at %v", now)
+		}
+	}
+	if l.Knows(7) {
+		t.Error("it is never forgotten")
+	}
+}

@@ -23,9 +23,11 @@ const (
 // viewer is one ticket. Every limit is the viewer's, and it outlives its paths until it has rested, so neither more
 // connections nor reconnecting earn anything.
 type viewer struct {
-	id                plan.ViewerID
-	paths             []*Path
-	newest            *Path // open or not
+	id     plan.ViewerID
+	paths  []*Path
+	newest *Path // open or not
+	// returnsBy is until when a phone that has hung up may be dialling again, and so needs what was measured of its path.
+	returnsBy         time.Duration
 	account           account
 	player            player
 	messages, fetches *rate.Limiter
@@ -95,5 +97,5 @@ func (v *viewer) vouchFor(now time.Duration, r plan.Report) plan.Report {
 
 func (v *viewer) rested(now time.Duration) bool {
 	full := func(limit *rate.Limiter) bool { return limit.TokensAt(dated(now)) >= float64(limit.Burst()) }
-	return len(v.paths) == 0 && now >= v.player.goneAt && v.account.rested(now) && full(v.messages) && full(v.fetches)
+	return len(v.paths) == 0 && now >= max(v.player.goneAt, v.returnsBy) && v.account.rested(now) && full(v.messages) && full(v.fetches)
 }

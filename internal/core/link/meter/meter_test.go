@@ -154,6 +154,21 @@ func TestAFadeIsFoundWhenWholeTrainsComeAtOnce(t *testing.T) {
 	within(t, "the faded path", p.Kbps(), 250, 700)
 }
 
+// Each train takes longer than TCP's timeout, so it is sent twice. A link that took those for repairs never found the fade, and its
+// phone hung up and dialled again for as long as it sat there.
+func TestAFadeIsFoundThoughTCPTimesOutOnEveryTrain(t *testing.T) {
+	const train = 10 * packetBytes
+	p := Path{Wire: NewWire(0, 300_000)}
+	p.Signal(0, 60_000)
+	p.Wrote(0, 8*train)
+	r := Reading{Unsent: 6 * train, InFlight: 2 * train, RTT: 50 * ms, LeastRTT: 6 * ms}
+	for now := 300 * ms; now < 2*time.Second; now += 300 * ms {
+		r.Unsent, r.Resent = r.Unsent-train, r.Resent+train
+		p.Polled(now, r)
+	}
+	within(t, "the faded path", p.Kbps(), 250, 700)
+}
+
 func TestTheSignalIsOnlyAFirstGuess(t *testing.T) {
 	for _, signal := range []plan.Kbps{0, 3000, 60_000} {
 		b := newBench()

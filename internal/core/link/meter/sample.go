@@ -39,7 +39,9 @@ func (p *Path) measure(now time.Duration, r Reading, arrived int) {
 	if r.Pending() == 0 { // the last byte came at some time since the last poll, so only a rate that none of those fits is news
 		took = min(max(p.kbps.Time(arrived), p.polled-p.progress), took)
 	}
-	kbps, repaired := plan.RateOf(arrived, took), r.Resent > p.resent && took > r.RTT
+	// A path that has faded is so slow that TCP times out and sends whole trains again. That is no repair, and shows its rate.
+	resent := r.Resent - p.resent
+	kbps, repaired := plan.RateOf(arrived, took), 0 < resent && resent < trainBytes/2 && took > r.RTT
 	if p.timing && arrived > 0 && !repaired && (backlogged || p.backlogged || kbps > p.kbps) {
 		p.sampleBytes, p.sampleTime = p.sampleBytes+arrived, p.sampleTime+took
 	}
