@@ -89,3 +89,47 @@ The phone's learning of parts' sizes, and a memory in the link's shedding, went 
   parts of high rungs back instead helped the first and hurt the second. Ordering them by the viewer's account did nothing.
 - **A wire seemed to sag whenever the link had bounded its own bytes in flight**, which lowered the bound again. A low reading now counts only
   if enough viewers were kept waiting by the wire itself.
+
+## Where it stands
+
+Simulated at full size, on `afc438f`. Each cell has seeds 1 and 2, and **bold** misses its aim.
+
+| Evening | Wait p99, s | Quality |
+|---|---|---|
+| Match night | 0.060, 0.067 | 0.942, 0.942 |
+| The same, 1 s behind the camera | 0.105, 0.127 | 0.934, 0.936 |
+| A full house | 0.054, 0.054 | 0.958, 0.963 |
+| Dying links | 0.055, 0.055 | 0.962, 0.955 |
+| A herd | 0.060, 0.059 | 0.929, 0.928 |
+| Failover | 0.055, 0.054 | 0.904, 0.905 |
+| A quiet night | 0.079, **0.082** | 0.928, 0.929 |
+| 0.5% loss | 0.200, 0.196 | 0.869, 0.884 |
+| 2% loss | 0.421, 0.354 | 0.911, 0.913 |
+| Starved links | 0.171, 0.191 | 0.967, 0.965 |
+| Many feeds | 0.104, 0.097 | 0.874, **0.830** |
+
+| Random evenings | Broke promise 5 | Long stalls in 10,000 | Wait: median, worst in 20 | Quality: median, worst in 20 |
+|---|---|---|---|---|
+| Seeds 1 to 300, most of them seen while tuning, on `afc438f` | **5** | 0.38 | 0.19, 0.49 | 0.863, 0.795 |
+| Seeds 1001 to 1300, never seen, on `38e9f7b` | **10** | 0.62 | 0.20, 0.46 | 0.861, 0.789 |
+
+Three of the five were the deep fade above, and hold on `38e9f7b`. In seed 19, 1% loss hides what a fast path can carry, and the plan grants too little. In seed 41 two links
+are dead together, and a small one is left with their fans. The ten are not yet understood: 1010, 1040, 1057, 1072, 1100, 1139, 1168, 1189, 1268 and 1290.
+Eight of them fall two rungs, for one to three segments.
+
+The phone's core has 1,393 lines, against an aim of 1,300, and 17 constants. The link's has 43.
+`TestLossCostsRoundTripsAndNoCollapse` holds with little to spare: its evening waits 1.26 to 1.56 s over six seeds of the network, against a bound of 1.5 on the first.
+
+Drilled at full size on 32 cores, in turn with `v0.2.1`:
+
+| | `v0.2.1` | | | `afc438f` | | |
+|---|---|---|---|---|---|---|
+| The machine fell behind | Yes | Yes | Yes | No | Yes | No |
+| Wait p99, s | 5.31 | 1.42 | 3.34 | 0.116 | 0.738 | 0.113 |
+| Quality | 0.819 | 0.889 | 0.797 | 0.9396 | 0.937 | 0.9396 |
+| Long stalls | 7,150 | 151 | 1,398 | 0 | 61 | 0 |
+| Links' cores for each Gbit/s | 0.83 | 0.77 | 0.82 | 0.66 | 0.69 | 0.67 |
+| Largest link, MB | 198 | 186 | 188 | 124 | 125 | 124 |
+| Cores busy | 83% | 84% | 82% | 77% | 79% | 78% |
+
+The emulation took 11 of the 32 cores in every run. The host withheld more time from `v0.2.1`, so the waits cannot be compared. The second run of `afc438f` broke promise 5.
