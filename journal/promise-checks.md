@@ -1,7 +1,44 @@
 # Checking the promises
 
-The promises were checked six times, each by someone new who wrote none of Kestrel. [docs/promises.md](../docs/promises.md) has the method, and the
-drills of the sixth check. Here are the rest of that check, and the earlier ones.
+The promises were checked seven times, each by someone new who wrote none of Kestrel. [docs/promises.md](../docs/promises.md) has the method, and the
+last drills of the seventh check. Here are the rest of that check, and the earlier ones.
+
+## The seventh check, at `38e9f7b`
+
+The witness was written afresh for subscriptions and parts. The one for requests and chunks is at `7725995`. No rule or bound of the new one was changed after a run.
+
+- It tapes a CRC of each piece and part, and makes the cameras' bytes again afterwards. So the taped phones do little extra work.
+- No rule allows for delay. Each message has a time before which it cannot have been sent: its greeting, its tap, or the filming of the part before it.
+- It learns each phone's clock from its stamps, and so checks a grant's date itself, not only its use. That found the first fault below.
+
+Four faults were put into a copy of the product at once, and drilled with 40 seats. The witness caught each:
+
+| Fault | Breaches |
+|---|---|
+| Grants live 8 slots | 26 wishes under an old grant, and 185 messages from links with no plan |
+| Phones accept any bytes | 632 parts |
+| Links ignore which pieces a phone has seen | 1,742 pieces sent twice |
+| Grants are dated 0.2 s late | 13,558 statuses |
+
+It then ran on four builds. Runs of one name have the same scenario and seed.
+
+| Build | Runs | Cores busy | Result |
+|---|---|---|---|
+| `aa84379`, with `Supplied` mended | 7 | 57 to 85%, shared with other drills | **Six broke promise 5, and five dated grants late.** The drill warned in those six that the machine could not keep up. Promises 1 to 3 held. |
+| `a1dda7d` | 5 | 21 to 46% | All held. |
+| `2cd1bf5` | 6 | 16 to 26% | All held. |
+| `38e9f7b` | 11 | 23 to 45% | All held. |
+
+What it found:
+
+| Finding | Cause | Now |
+|---|---|---|
+| **Nothing played** at `476246f`. | `Supplied` lost its video when the old messages were deleted, and no test of the codec noticed. | Mended, with a test. |
+| **2,608 grants were dated later than their plans**, by up to 0.14 s in those that were looked at, and for 30 s and more on one path. That breaks promise 4, and the judge did not see it. | A link read its clock, was held up, and then read stamps that were taken meanwhile. It took the phone's clock to be that much ahead. | It reads the clock after each frame (`TestAStopWhileALinkReadsMakesNoGrantYounger`). No later run had one, `starved` included. 42 pauses of lightly loaded links had not brought it about either. |
+| **992 steady stalls of over 1 s**, in five starved runs. Two starved runs also had viewers two rungs under their fair one. | A short hold-up let a camera's parts overtake each other. Each was refused and sent its whole segment again, so every feed ran up to 2 s late. | Calls to an origin take turns (`afc438f`). The later runs do not show that this helps: they were not starved, and `a1dda7d` held without it. |
+| One wish left 2.08 s after its plan. | The phone chose at 1.83 s, and its process was then held up before it wrote. | Left. The link refuses such a wish if it has no plan. |
+| Parts were recorded as done 0.1 ms after their segment was asked for, in two starved runs. | A segment that was chosen again at the same rung got a new time. | Changed, and not seen in the later runs here. Another starved drill still showed it once, at `eb94ec7`. |
+| Pausing one of three links for 1.1 s cost 6 epochs in 42 pauses. | A standby hears the link wake before the leader does, and claims. | Left. It broke no promise. |
 
 ## The change to parts
 
@@ -91,7 +128,13 @@ Both of these were shown on real processes, and it now covers them:
 
 ## The sixth check, at `3b8fb41`
 
-Three of its eleven drills [failed](../docs/promises.md#what-failed), and none was run again. The checker also read these changes to tests:
+Eleven evenings of 220 to 270 seats held promises 1 to 4. Three failed otherwise, and none was run again. `docs/promises.md` at `7725995` has their figures.
+
+- In `second-blow` two controllers lost their disks within a second, and nobody led for the last 103 s. That build gave up a disk at every restart.
+- Promise 5a broke 112 times at 2% loss and a 60 ms round trip, on a busy machine.
+- In `dying-links` one steady viewer was handed a segment 1.02 s late, after its process had been held up.
+
+The checker also read these changes to tests:
 
 | Test | Change | Verdict |
 |---|---|---|
