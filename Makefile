@@ -26,7 +26,7 @@ up: build ## Start a small hall to watch and to break; SOURCE=FILE|URL plays you
 # Several tests build the program, and find it cached. They spend much of their time waiting for real clocks, so the
 # linters and the tests in virtual time run beside them, at the lowest priority. The installed venue allows no stall at all, and
 # so does not share the machine with a drill that attacks it.
-test: deps build ## Run the linters and every test, with the race detector wherever there are goroutines
+test: deps build ## Run the linters and every test, with the race detector but for those in virtual time
 	cd web && npm test
 	go test -race -count=1 -vet=off ./deploy
 	@$(MAKE) --no-print-directory -j3 race virtual lint

@@ -25,4 +25,7 @@ while the drill with hostile phones ran beside it, and the first time that drill
 **The cause is not proved.** The test passed alone on 2 cores, even beside three busy loops. Beside that drill it passed four times of five, and stalled once for 17 ms
 as a viewing began. In the first failure `kestrel init` seems to have taken 8 s as well, so more than the video had stopped.
 
-The test and its bounds are as they were. It now runs before the others, and the tests that have no goroutines run without the race detector, at the lowest priority.
+The test and its bounds are as they were. It now runs before the others, and the tests in virtual time run without the race detector, at the lowest priority.
+
+On 24 cores it then took 4 min 9 s, and `TestAnEvening` failed for the first time in six runs. As a crowd arrived, the page began a segment again at a lower rung, and the test
+allows no bytes of a rung that is not played. Whether that fall was needed is not known, and neither the phone nor the test has been changed.
