@@ -133,3 +133,7 @@ Drilled at full size on 32 cores, in turn with `v0.2.1`:
 | Cores busy | 83% | 84% | 82% | 77% | 79% | 78% |
 
 The emulation took 11 of the 32 cores in every run. The host withheld more time from `v0.2.1`, so the waits cannot be compared. The second run of `afc438f` broke promise 5.
+
+**No lossy evening with parts has been drilled on a machine that kept up.** We ran three evenings side by side, three times, in turn with `v0.2.1`, which overloaded
+32 cores in all 18 drills. Parts then had more long stalls in every pair: 49 to 336 against 0 to 28 on the rough night. A screen with 2.5 s in hand outlasts a starved machine
+less well than one with 5.
