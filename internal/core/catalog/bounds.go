@@ -154,17 +154,14 @@ func (c *Catalog) cool(before time.Time) {
 		if s.state == inMemory {
 			return false
 		}
-		for rung, segment := range s.rungs {
-			if segment != nil {
-				bytes += s.Sizes[rung]
-			}
-			if segment != nil && s.Cuts == nil { // its parts are a second copy
-				bytes += s.Sizes[rung]
+		for _, whole := range s.wholes {
+			if whole != nil {
+				bytes += len(whole.Bytes)
 			}
 		}
 		cold := s.state == absent || s.state == dropped || s.used.Before(before) || bytes > c.config.Limits.MemoryBytes
 		if cold {
-			clear(s.rungs)
+			clear(s.wholes)
 		}
 		return cold
 	})
@@ -196,7 +193,7 @@ func (c *Catalog) makeRoom(newcomer *take, bytes int) bool {
 		}
 		s := unsaved[len(unsaved)-1]
 		over -= s.Bytes()
-		clear(s.rungs)
+		clear(s.wholes)
 		if s.checkAt.IsZero() {
 			c.lack(s, absent)
 			c.announce(media.Announcement{ID: s.ID, Seq: s.Seq, Born: s.Born})

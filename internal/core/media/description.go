@@ -69,12 +69,12 @@ const (
 // Rendition describes the video at one rung.
 type Rendition struct {
 	Init          []byte // the CMAF header
-	Signed        []byte // vouches for Init, under InitRef
+	Signed        []byte // the manifest of Init, for InitRef
 	Codecs        string // as in RFC 6381
 	Width, Height int
 }
 
-// InitRef is the name under which a rendition's Init is signed. No feed's name has a slash, so it names no segment.
+// InitRef names a rendition's header in its manifest. No feed's name has a slash, so it names no segment.
 func InitRef(id ID, rung plan.Rung) Ref {
 	return Ref{Feed: id.Feed + "/init", Take: id.Take, Rung: rung}
 }
@@ -84,11 +84,15 @@ func (d Description) withdrawalRef() Ref {
 }
 
 // Prove makes a Proof. It covers the take's full name and its kind.
-func (d Description) Prove(key ed25519.PrivateKey) []byte { return Vouch(key, d.withdrawalRef(), nil) }
+func (d Description) Prove(key ed25519.PrivateKey) []byte {
+	m := Describe(d.withdrawalRef(), []byte{0})
+	return m.Sign(key)
+}
 
 // Proven tells whether one of keys made the description's Proof.
 func (d Description) Proven(keys []ed25519.PublicKey) bool {
-	return Vouched(keys, d.Proof, d.withdrawalRef(), nil)
+	m, err := Open(d.Proof, keys)
+	return err == nil && m.Ref == d.withdrawalRef()
 }
 
 // ID names the take.
@@ -116,7 +120,7 @@ func (d Description) Compare(other Description) int {
 	return cmp.Or(cmp.Compare(d.Stamps.High, other.Stamps.High), cmp.Compare(d.Feed, other.Feed), cmp.Compare(d.Take, other.Take))
 }
 
-// Announcement says that a seq is published at every rung, whole or up to one of its parts.
+// Announcement says that a seq is published, at every rung.
 type Announcement struct {
 	ID
 	Seq  int
@@ -124,24 +128,6 @@ type Announcement struct {
 	// Sizes and Digests are by rung. With none, the origin takes back an earlier announcement.
 	Sizes   []int
 	Digests []Digest
-	// Cuts has the length of each part so far, by rung. A replay that was saved before there were parts has none.
-	Cuts [][]int `json:",omitempty"`
-}
-
-// Parts is how many of the seq's parts are published.
-func (a Announcement) Parts() int {
-	if len(a.Cuts) == 0 {
-		return Parts
-	}
-	return len(a.Cuts[0])
-}
-
-// Filled is how many of those have bytes.
-func (a Announcement) Filled() int {
-	if len(a.Cuts) > 0 && slices.Contains(a.Cuts[0], 0) {
-		return slices.Index(a.Cuts[0], 0)
-	}
-	return a.Parts()
 }
 
 // Bytes is the size of all rungs together.

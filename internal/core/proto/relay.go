@@ -8,7 +8,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
-// The messages that carry parts from origins to links and between links, and the origins' news. Their times are
+// The messages that carry segments from origins to links, between links, and between origins. Their times are
 // readings of the serving side's monotonic clock, counted from the start of the connection. Kinds 64 to 95 belong here.
 
 // MaxInitBytes is the longest CMAF header.
@@ -17,13 +17,16 @@ const MaxInitBytes = 8 << 10
 func init() {
 	register[Subscribe]()
 	register[Fetch]()
+	register[Abandon]()
 	register[Recall]()
 	register[Pulse]()
 	register[Described]()
 	register[Announced]()
 	register[CaughtUp]()
-	register[Supplied]()
+	register[Found]()
+	register[Stretch]()
 	register[Missing]()
+	register[Tired]()
 }
 
 // Subscribe asks an origin for all that it has published, then CaughtUp, and then each change.
@@ -32,24 +35,26 @@ type Subscribe struct{}
 func (*Subscribe) kind() byte  { return 64 }
 func (*Subscribe) code(*coder) {}
 
-// Fetch asks for a segment's parts from one on. Each is Supplied, in order, as soon as it exists, unless Missing comes first.
+// Fetch asks for a whole segment. The answer is Missing, or Found and then every Stretch in order.
 type Fetch struct {
-	Ref  media.Ref
-	From int
+	ID  int
+	Ref media.Ref
 }
 
 func (*Fetch) kind() byte { return 65 }
 func (m *Fetch) code(c *coder) {
-	segment(c, &m.Ref)
-	upTo(c, &m.From, media.Parts-1)
+	upTo(c, &m.ID, maxSeq)
+	text(c, &m.Ref.Feed, maxNameBytes)
+	take(c, &m.Ref.Take)
+	upTo(c, &m.Ref.Seq, maxSeq)
+	rung(c, &m.Ref.Rung)
 }
 
-func segment(c *coder, ref *media.Ref) {
-	text(c, &ref.Feed, maxNameBytes)
-	take(c, &ref.Take)
-	upTo(c, &ref.Seq, media.MaxSeq)
-	rung(c, &ref.Rung)
-}
+// Abandon ends a Fetch early.
+type Abandon struct{ ID int }
+
+func (*Abandon) kind() byte      { return 66 }
+func (m *Abandon) code(c *coder) { upTo(c, &m.ID, maxSeq) }
 
 // Recall is a link's word to an origin that a take has been withdrawn. Only what the proof covers is sent.
 type Recall struct{ Withdrawn media.Description }
@@ -106,21 +111,22 @@ func (m *Described) code(c *coder) {
 	flag(c, &d.Broken)
 }
 
-// Announced carries an announcement, which was made At a reading of the origin's clock.
+// Announced carries a media.Announcement.
 type Announced struct {
-	media.Announcement
-	At time.Duration
+	ID      media.ID
+	Seq     int
+	Born    time.Duration
+	Sizes   []int
+	Digests []media.Digest
 }
 
 func (*Announced) kind() byte { return 82 }
 func (m *Announced) code(c *coder) {
-	text(c, &m.Feed, maxNameBytes)
-	take(c, &m.Take)
-	upTo(c, &m.Seq, media.MaxSeq)
-	millis(c, &m.At)
-	size := func(c *coder, bytes *int) { upTo(c, bytes, media.MaxBytes) }
-	list(c, &m.Cuts, plan.MaxRungs, func(c *coder, cuts *[]int) { list(c, cuts, media.Parts, size) })
-	list(c, &m.Sizes, plan.MaxRungs, size)
+	text(c, &m.ID.Feed, maxNameBytes)
+	take(c, &m.ID.Take)
+	upTo(c, &m.Seq, maxSeq)
+	millis(c, &m.Born)
+	list(c, &m.Sizes, plan.MaxRungs, func(c *coder, size *int) { upTo(c, size, media.MaxBytes) })
 	list(c, &m.Digests, plan.MaxRungs, func(c *coder, d *media.Digest) {
 		b := d[:]
 		if blob(c, &b, len(d)); c.reading {
@@ -135,21 +141,39 @@ type CaughtUp struct{ Whole bool }
 func (*CaughtUp) kind() byte      { return 83 }
 func (m *CaughtUp) code(c *coder) { flag(c, &m.Whole) }
 
-// Supplied is one part of a fetched segment, with the header that an origin signed.
-type Supplied struct {
+// Found carries the signed manifest of a fetched segment.
+type Found struct {
+	ID     int
 	Signed []byte
-	Video  []byte // the rest of the body, with no length before it
 }
 
-func (*Supplied) kind() byte { return 84 }
-func (m *Supplied) code(c *coder) {
-	if blob(c, &m.Signed, media.MaxSignedBytes); c.reading {
-		m.Video = c.b
-	}
+func (*Found) kind() byte { return 84 }
+func (m *Found) code(c *coder) {
+	upTo(c, &m.ID, maxSeq)
+	blob(c, &m.Signed, media.MaxSignedBytes)
 }
 
-// Missing says that the serving side cannot get the rest of a segment.
-type Missing struct{ Ref media.Ref }
+// Stretch is the last message of its frame. The segment's next Bytes bytes follow the frame bare, so that neither side
+// has to copy them.
+type Stretch struct {
+	ID    int
+	Bytes int
+}
+
+func (*Stretch) kind() byte { return 85 }
+func (m *Stretch) code(c *coder) {
+	upTo(c, &m.ID, maxSeq)
+	upTo(c, &m.Bytes, media.MaxBytes)
+}
+
+// Missing says that the serving side cannot get the segment.
+type Missing struct{ ID int }
 
 func (*Missing) kind() byte      { return 86 }
-func (m *Missing) code(c *coder) { segment(c, &m.Ref) }
+func (m *Missing) code(c *coder) { upTo(c, &m.ID, maxSeq) }
+
+// Tired says that the serving side has become short of processor time, or no longer is. It answers either way.
+type Tired struct{ Is bool }
+
+func (*Tired) kind() byte      { return 87 }
+func (m *Tired) code(c *coder) { flag(c, &m.Is) }

@@ -63,8 +63,7 @@ func (l *Ledger) Accept(now, born time.Duration, part plan.Plan) error {
 	case part.ID.Epoch < l.epoch || !l.table.ID.Before(part.ID):
 		return ErrOld
 	}
-	l.epoch = part.ID.Epoch
-	if now >= born+plan.GrantLife {
+	if l.epoch = part.ID.Epoch; now >= born+plan.GrantLife {
 		return ErrExpired
 	}
 	l.table, l.born, l.total = part, min(born, now), 0
