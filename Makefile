@@ -10,7 +10,7 @@ RUNS ?= disks five random-7104 random-7105
 # The newest release in the changelog, and then the commit. A release gives its own: make dist VERSION=1.2.3
 VERSION ?= $(shell sed -n 's/^## v\([0-9.]*\).*/\1/p' CHANGELOG.md | head -1)$(shell TZ=UTC git log -1 --date=format-local:%Y%m%d%H%M --format=+%cd.%h 2>/dev/null)
 
-.PHONY: dist test-install faults restart throughput promises bench hostile netem seeds simulate build up test race lint fuzz web deps help
+.PHONY: dist test-install faults restart throughput promises bench hostile netem seeds simulate build up test race virtual lint fuzz web deps help
 
 build: ## Build bin/kestrel and bin/kestrel-lab
 	@tools/install go
@@ -24,13 +24,20 @@ up: build ## Start a small hall to watch and to break; SOURCE=FILE|URL plays you
 	@bin/kestrel-lab up $(if $(SOURCE),--source '$(SOURCE)')
 
 # Several tests build the program, and find it cached. They spend much of their time waiting for real clocks, so the
-# linters run beside them, at the lowest priority.
-test: deps build ## Run the linters, and every test with the race detector
+# linters and the tests in virtual time run beside them, at the lowest priority. The installed venue allows no stall at all, and
+# so does not share the machine with a drill that attacks it.
+test: deps build ## Run the linters and every test, with the race detector but for those in virtual time
 	cd web && npm test
-	@$(MAKE) --no-print-directory -j2 race lint
+	go test -race -count=1 -vet=off ./deploy
+	@$(MAKE) --no-print-directory -j3 race virtual lint
+
+VIRTUAL = /lab/sim|/internal/core/(link|phone)
 
 race:
-	go test -race -count=1 -vet=off ./...
+	go test -race -count=1 -vet=off $$(go list ./... | grep -Ev '$(VIRTUAL)|/deploy$$')
+
+virtual:
+	nice -n 19 go test -count=1 -vet=off $$(go list ./... | grep -E '$(VIRTUAL)')
 
 simulate: ## Run the simulation on thousands of seeds, and check that it fails when a rule is taken out
 	@tools/install go
@@ -38,7 +45,7 @@ simulate: ## Run the simulation on thousands of seeds, and check that it fails w
 
 faults: ## Run the slow tests of real processes, and 500 rounds of random faults on three controllers and on five
 	@tools/install go
-	go test ./internal/controller ./lab/attack -count=1 -timeout 30m -slow
+	go test ./internal/controller ./internal/core/phone ./lab/attack -count=1 -timeout 30m -slow
 	go test ./internal/controller -count=1 -timeout 0 -run RandomFaults -halls 20 -rounds 25 -parallel $$(( 2 * $$(nproc) ))
 
 seeds: build deps ## Drill EVENING, a small hall amid random faults, from the first of SEEDS to the last; or try random-night

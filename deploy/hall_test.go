@@ -51,7 +51,7 @@ type hall struct {
 
 type fan struct {
 	*viewer.Viewer
-	last   viewer.Segment
+	last   viewer.Part // without its pieces
 	stalls []time.Duration
 }
 
@@ -226,14 +226,14 @@ func (h *hall) film() {
 // seat has a fan watch "main" over the given links until the test ends.
 func (h *hall) seat(ticket string, links ...int) *fan {
 	f := new(fan)
-	config := viewer.Config{Ticket: ticket, TLS: h.phoneTLS(), ManifestKeys: h.authority.ManifestKeys(), OnSegment: func(s *viewer.Segment) {
+	config := viewer.Config{Ticket: ticket, TLS: h.phoneTLS(), ManifestKeys: h.authority.ManifestKeys(), OnPart: func(p *viewer.Part) {
 		h.mu.Lock()
 		defer h.mu.Unlock()
-		if gap := s.Plays.Sub(f.last.Plays) - plan.SegmentTime; f.last.Feed != "" && gap > 0 {
+		if gap := p.Plays.Sub(f.last.Plays) - f.last.PlayTime; f.last.Ref.Feed != "" && gap > 0 {
 			f.stalls = append(f.stalls, gap)
 		}
-		s.Release()
-		f.last = *s
+		f.last = *p
+		f.last.Pieces = nil
 	}}
 	for _, i := range links {
 		config.Paths = append(config.Paths, viewer.Path{Link: h.venue.Links[i].ID, Address: h.venue.Links[i].Public})
@@ -255,7 +255,7 @@ func (h *hall) wantPlaying(t *testing.T, rung plan.Rung) {
 	rig.Eventually(t, func() error {
 		h.mu.Lock()
 		defer h.mu.Unlock()
-		waiting = slices.DeleteFunc(waiting, func(f *fan) bool { return f.last.Requested.After(began) && f.last.Rung >= rung })
+		waiting = slices.DeleteFunc(waiting, func(f *fan) bool { return f.last.Requested.After(began) && f.last.Ref.Rung >= rung })
 		if len(waiting) > 0 {
 			return fmt.Errorf("%d fans do not get rung %d; one last had %+v", len(waiting), rung, waiting[0].last)
 		}

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"io/fs"
+	"math"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -31,7 +32,7 @@ import (
 // link hangs up, and returns the bytes of video that it got. The greeting goes with the dial.
 func (h *hall) grab(t *testing.T, link int, lasting time.Duration, greeting ...proto.Message) (bytes int) {
 	h.mu.Lock()
-	take, seq := h.fans[0].last.Take, h.fans[0].last.Seq
+	take, seq := h.fans[0].last.Ref.Take, h.fans[0].last.Ref.Seq
 	h.mu.Unlock()
 	dialer := websocket.Dialer{TLSClientConfig: h.phoneTLS(), Subprotocols: proto.Subprotocols(greeting...)}
 	ws, _, err := dialer.Dial("wss://"+h.venue.Links[link].Public+proto.PathURL, nil)
@@ -41,8 +42,11 @@ func (h *hall) grab(t *testing.T, link int, lasting time.Duration, greeting ...p
 	}
 	defer ws.Close()
 	send := func(m proto.Message) { _ = ws.WriteMessage(websocket.BinaryMessage, proto.Append(nil, m)) } // the reader notices
-	send(&proto.Watch{Viewing: 1, Feed: "main"})
 	top := h.venue.Ladder.Top()
+	all := proto.Wish{Seq: seq - 1, Rung: top}
+	for i := range all.Slices {
+		all.Slices[i] = media.AllSlices
+	}
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	done := make(chan struct{})
@@ -50,7 +54,7 @@ func (h *hall) grab(t *testing.T, link int, lasting time.Duration, greeting ...p
 	asking.Go(func() {
 		for beat := time.Tick(plan.Slot / 2); ; {
 			send(&proto.Report{Report: plan.Report{Phase: plan.Playing, MaxRung: top, BufferMs: 4000, Paths: []plan.Path{{Link: 0}, {Link: 1}, {Link: 2}}}})
-			send(&proto.Request{ID: 1, Take: take, Seq: seq, Rung: top, Pieces: ^media.Pieces(0)})
+			send(&proto.Subscription{Viewing: 1, Feed: "main", Take: take, Seen: math.MaxInt32, Wishes: []proto.Wish{all}})
 			select {
 			case <-beat:
 			case <-done:
@@ -64,8 +68,8 @@ func (h *hall) grab(t *testing.T, link int, lasting time.Duration, greeting ...p
 			return bytes
 		}
 		_ = proto.Each(frame, func(m proto.Message) error {
-			if chunk, ok := m.(*proto.Chunk); ok {
-				bytes += len(chunk.Bytes)
+			if piece, ok := m.(*proto.Piece); ok {
+				bytes += len(piece.Video)
 			}
 			return nil
 		})
@@ -168,7 +172,7 @@ func (h *hall) forgePlans(t *testing.T) {
 	conn, err := listener.Accept()
 	rig.Must(t, err)
 	defer conn.Close()
-	if _, err := conn.Write(proto.AppendFramed(nil, &proto.Part{ID: plan.ID{Epoch: 99, Slot: 1}})); err == nil {
+	if _, err := conn.Write(proto.AppendFramed(nil, &proto.Table{ID: plan.ID{Epoch: 99, Slot: 1}})); err == nil {
 		t.Error("a link shook hands with another link that posed as its controller")
 	}
 }

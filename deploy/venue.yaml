@@ -10,6 +10,10 @@ name: Kestrel Hall
 # The bitrates on offer, rising, 1 to 16 of them. Changing them takes a restart of every node.
 ladder_kbps: [800, 1400, 2400, 4000, 7000, 12000]
 
+# How far behind the camera screens aim to be, from 0.6 to 6 seconds. A phone can hold no more than this in hand, so a
+# lower setting costs picture quality, and a failed link shows for longer. A reload applies a change.
+live_delay_s: 2.5
+
 # Three survive the loss of one, and five the loss of two. Give each its own machine and disk.
 controllers:
   - name: c0
@@ -59,8 +63,8 @@ window_mb: 1024
 max_replays: 200
 replays_mb: 12000
 
-# The most that a link holds of segments, in memory.
-cache_mb: 80
+# The most video that a link holds in memory. The whole process takes up to about 65 MB more.
+cache_mb: 52
 
 # The names of nodes that were lost or stolen. No other node connects with them. Give the replacement a new name.
 revoked: []
@@ -77,8 +81,8 @@ etcd:
 # Serves Go's profiles under /debug/pprof/ on every `ops` port. A reload applies a change.
 profiling: false
 
-# How much of each link's payload a plan may grant. The rest is left for start-ups and rescues.
-book_percent: 98
+# How much of each link's payload a plan may grant. Start-ups and rescues need none kept back, since they go first.
+book_percent: 100
 
 # What links use towards phones, by the kernel's name for it. BBR keeps its rate when a radio loses packets, and Cubic
 # does not. A link whose kernel does not offer it says so at its start, and uses the machine's default.

@@ -12,28 +12,24 @@ Figures are from the commit and machine that the entry names, and are not kept u
 
 ## Phones and links
 
-- [Parts are built, and held back](parts-held-back.md): where the next protocol is, and which tests keep it out.
-- [The protocol](protocol.md): 32 pieces, reports over one path, news on ticks.
+- [Subscriptions and parts](parts.md): the protocol, both sides of four trade-offs, and what each rule buys.
+- [Shedding](shedding.md): a link's ceiling, against a plan that books less.
+- [A second path](second-path.md): a late part is asked for twice, and not moved.
 - [Round trips](round-trips.md): one for a tap and three for a cold phone, where there were two and six.
-- [Pieces and transport](pieces-and-transport.md): 32 pieces or 8, and what carries them.
 - [The order of sending](link-order.md): deadline order, against equal shares and pacing.
-- [Filling the wire](link-fill.md): a link serves only as many paths as fill it, or a tap gets just an equal share.
-- [The first rung](first-rung.md): the lowest, the granted, or the highest that comes in 70 ms.
-- [Time in hand](time-in-hand.md): a live viewing that is too near the camera for its rung pauses once.
-- [Booking](booking.md): how much of a link a plan may grant, and what each point costs.
-- [Rescue](rescue.md): when a phone moves a piece to another path, and when it starts again at a lower rung.
 - [Dialling](phone-dialling.md): two clients' rules for redialling became one, in the phone's core.
-- [One link's word](one-links-word.md): a phone keeps each link's claims apart, and believes the one that can be tested.
-- [Who answers for a late segment](distrust.md): a link fails only by its own word, which replaced a rule for each lie.
 - [The link's meter](link-meter.md): keeping the queue in the link, and measuring wire and paths.
 - [Who owns a path](who-owns-a-path.md): the kernel's window against our own, and the estimator that replaced that meter.
 - [What one link carries](link-throughput.md): about 3 Gbit/s a core, and why one process should be told less.
-- [The cost in CPU](cpu-cost.md): what a full house costs, and where it goes.
+- [The cost in CPU](cpu-cost.md): what a full house costs, and where it goes. The link's part is replaced by [the tick](link-tick.md).
 - [Hashing once](seams.md): pieces are checked at the seams of the segment's own hash.
+- [The Go client's buffers](client-buffers.md): video stays where it was read, and no signature is checked twice.
 - [Hostile phones](hostile-phones.md): what a few liars could make a link believe, and what stops them now.
-- [The viewer in a browser](players-in-the-browser.md): hls.js gets one level, which lists only what has arrived.
+- [The viewer in a browser](players-in-the-browser.md): hls.js gets one level, which lists only what has arrived. The fan page has left hls.js: see the next.
+- [Parts in the browser](media-source.md): straight to Media Source, kept to the phone's time, with a codec made from the Go.
 - [Stock players and the gateway](players-stock.md): plain HLS goes through the same queue as any phone.
-- [The link's core](link-core.md): every decision in a pure state machine, and who carries out its work.
+- [The link's core](link-core.md): every decision in a pure state machine, and who carries out its work. That driver is replaced by [the tick](link-tick.md).
+- [A link that runs on a tick](link-tick.md): no goroutine for a phone, where the processor time still goes, and BBR on a real kernel.
 - [A link's lock](link-lock.md): one HLS request froze a link, so a response's own goroutine now writes it.
 - [One ticket, one screen](one-ticket.md): idle capacity is rationed in playing time.
 - [The list of feeds](programme.md): pages get the newest replays, as changes, from two links.
@@ -54,9 +50,9 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [Their scale](controller-scale.md): the slot at 100,000 viewers, and where it is first missed.
 - [Stops of the network](network-stops.md): link, plan and phone all wait a second before they give up rungs.
 - [Overload](overload.md): packets, not bytes, why stalls fed themselves, and what a link now sheds.
-- [Tired nodes](tired-nodes.md): a process that is short of processor time says so, and others lead and relay for it.
+- [Tired nodes](tired-nodes.md): a process that is short of processor time says so, and others lead for it. Its part on origins and relays is replaced by [the relay's own rule](supply-parts.md).
 - [The console](console.md): any replica answers, and the page asks every slot.
-- [A link that lies](lying-links.md): signed plan IDs instead of votes, and tickets as proof for reports.
+- [A link that lies](lying-links.md): signed plan IDs instead of votes, and tickets as proof for reports (replaced by the seal alone).
 - [Sealed reports](sealed-reports.md): why no rule at the controller can tell a phone from a link that has its ticket, and the secret that does.
 - [What links say for themselves](links-own-word.md): that a plan omits a viewer, and what each path carries.
 - [Health, locks and certificates](health.md): counting missed checks, what a peer could hold up, and naming what has expired.
@@ -67,7 +63,8 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [Cutting segments](camera-cutting.md): ffmpeg only encodes, so a feed has no seam when its camera drops.
 - [What origins save](origin-what-is-saved.md): replays go to disk, and live feeds stay in memory.
 - [Who settles a name](origin-names.md): makers draw takes, origins settle short names, and a logical clock orders replays.
-- [The supply tree](supply-tree.md): links relay stripes, so the origins' traffic does not grow with the venue.
+- [The supply tree](supply-tree.md): links relay stripes, so the origins' traffic does not grow with the venue. Its fetching ahead and its patience are replaced by the next entry.
+- [Parts from camera to link](supply-parts.md): who ends a segment short, old replays, and half a second that ffmpeg was holding.
 
 ## Running a venue
 
@@ -85,4 +82,17 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [Checking the promises](promise-checks.md): the earlier independent checks, and verdicts on tests that were changed.
 - [The simulation](simulation.md): thousands of orders of faults, and the mutants that prove that it can fail.
 - [A whole evening in virtual time](simulated-evening.md): a model of TCP, segments without bytes, and how near the drill it comes.
+- [Testing the cores that play parts](testing-parts.md): what the old tests found in the new cores, which bounds moved, and one report for each viewer.
 - [The time that tests take](test-time.md): the linters run while the tests wait, to fit ten minutes on 2 cores.
+
+## Replaced: phones that fetched whole segments
+
+- [The protocol](protocol.md): 32 pieces, reports over one path, news on ticks.
+- [The first rung](first-rung.md): the lowest, the granted, or the highest that comes in 70 ms.
+- [Time in hand](time-in-hand.md): a live viewing that is too near the camera for its rung pauses once.
+- [Booking](booking.md): how much of a link a plan may grant, and what each point costs.
+- [Filling the wire](link-fill.md): a link serves only as many paths as fill it, or a tap gets just an equal share.
+- [Rescue](rescue.md): when a phone moves a piece to another path, and when it starts again at a lower rung.
+- [One link's word](one-links-word.md): a phone keeps each link's claims apart, and believes the one that can be tested.
+- [Who answers for a late segment](distrust.md): a link fails only by its own word, which replaced a rule for each lie.
+- [Pieces and transport](pieces-and-transport.md): 32 pieces or 8, and what carries them.

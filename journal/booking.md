@@ -1,5 +1,7 @@
 # How much of a link a plan may book
 
+**This design has been [replaced](parts.md).** It fetched whole segments. `7725995` holds it.
+
 **The problem.** What the plan books becomes bitrate. What it leaves is all that a link has for taps, rescues and heavy
 segments. `book_percent` sets the part of a link's payload that is booked.
 

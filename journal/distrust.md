@@ -1,5 +1,7 @@
 # Who answers for a late segment
 
+**This design has been [replaced](parts.md).** It fetched whole segments. `7725995` holds it.
+
 **The problem.** [One link's word](one-links-word.md) left the phone with a rule for each lie that had got through: when a
 lister is excused and the links that were asked are blamed, when it is not excused after all, 30 s of strictness after a fall,
 blame for the only links that have a rung, and 10 minutes of taint after a bad piece from two links. It still failed 9 of 1,600

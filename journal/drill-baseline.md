@@ -52,3 +52,19 @@ goal, and the rest are on the two failing links. During a replay everyone fills 
 falls, and bitrates stay about 30% under the optimum until it ends: that is the herd.
 
 Match night shrunk to 6 links is no guide to it, because the same faults then take a third of the hall.
+
+## The same chance, once Kestrel played parts
+
+Kestrel now starts on 200 ms of video, so the baseline's players do too. They play each part of a segment as its bytes come. In
+return nginx pays for TLS, as links do.
+
+They could also have fetched part by part at Kestrel's distance from the camera, as LL-HLS does. That was not built: it takes ten
+times the requests and leaves less in hand, so it could only have made the baseline's wait worse. Its delay behind the camera is therefore
+the price of its wait, and not the least that HLS can do.
+
+`rehearsal` with its delay, tuned players, side by side, one run each:
+
+| | `wait_p99_s` | Median wait | `quality` | `long_stalls` | Behind the camera | nginx, cores |
+|---|---|---|---|---|---|---|
+| Whole segments, no TLS | 2.17 | 0.59 | 0.735 | 8 | 5.6 s | 0.05 |
+| From the first part, TLS | 1.03 | 0.12 | 0.746 | 2 | 5.1 s | 0.12 |

@@ -1,5 +1,7 @@
 # The rung of a viewing's first segment
 
+**This design has been [replaced](parts.md).** It fetched whole segments. `7725995` holds it.
+
 **The problem.** Nothing plays until the first segment is whole, so its size is the wait. But a replay has only eight
 segments, so the first is also an eighth of its quality.
 

@@ -1,5 +1,7 @@
 # How many paths a link serves at once
 
+**This design has been [replaced](parts.md).** It fetched whole segments. `7725995` holds it.
+
 **The problem.** With cores to spare, match night waited 0.097 s, which is the floor. At full size it waited 0.12 to 0.15,
 and we had put all of that down to processes queueing for cores. Then longer writes, tried [to save CPU](cpu-cost.md), took
 a hall with idle cores from 0.097 to 0.113. So it was not only the cores.

@@ -1,5 +1,7 @@
 # One link's word
 
+**This design has been [replaced](parts.md).** It fetched whole segments. `7725995` holds it.
+
 **The problem.** A phone merged what its links said into one state: one list of segments, one newest plan, one ladder.
 Anything merged stayed, whoever had said it. An attack on real processes showed three results. One listing of seqs near
 2^40 stopped a phone for good. One grant with the highest epoch pinned it to the lowest rung. And with no liar at all,

@@ -1,5 +1,7 @@
 # How large a piece is, and what carries it
 
+**This design has been [replaced](parts.md).** It fetched whole segments. `7725995` holds it.
+
 **The problem.** A piece is the least that a phone can ask of one link, check, or move. Small pieces follow a grant
 closely and make a rescue cheap. Each also costs a digest, and a short run of them costs a request and a write.
 

@@ -1,7 +1,107 @@
 # Checking the promises
 
-The promises were checked six times, each by someone new who wrote none of Kestrel. [docs/promises.md](../docs/promises.md) has the method, and the
-drills of the sixth check. Here are the rest of that check, and the earlier ones.
+The promises were checked seven times, each by someone new who wrote none of Kestrel. [docs/promises.md](../docs/promises.md) has the method, and the
+last drills of the seventh check. Here are the rest of that check, and the earlier ones.
+
+## The seventh check, at `38e9f7b`
+
+The witness was written afresh for subscriptions and parts. The one for requests and chunks is at `7725995`. No rule or bound of the new one was changed after a run.
+
+- It tapes a CRC of each piece and part, and makes the cameras' bytes again afterwards. So the taped phones do little extra work.
+- No rule allows for delay. Each message has a time before which it cannot have been sent: its greeting, its tap, or the filming of the part before it.
+- It learns each phone's clock from its stamps, and so checks a grant's date itself, not only its use. That found the first fault below.
+
+Four faults were put into a copy of the product at once, and drilled with 40 seats. The witness caught each:
+
+| Fault | Breaches |
+|---|---|
+| Grants live 8 slots | 26 wishes under an old grant, and 185 messages from links with no plan |
+| Phones accept any bytes | 632 parts |
+| Links ignore which pieces a phone has seen | 1,742 pieces sent twice |
+| Grants are dated 0.2 s late | 13,558 statuses |
+
+It then ran on four builds. Runs of one name have the same scenario and seed.
+
+| Build | Runs | Cores busy | Result |
+|---|---|---|---|
+| `aa84379`, with `Supplied` mended | 7 | 57 to 85%, shared with other drills | **Six broke promise 5, and five dated grants late.** The drill warned in those six that the machine could not keep up. Promises 1 to 3 held. |
+| `a1dda7d` | 5 | 21 to 46% | All held. |
+| `2cd1bf5` | 6 | 16 to 26% | All held. |
+| `38e9f7b` | 11 | 23 to 45% | All held. |
+
+What it found:
+
+| Finding | Cause | Now |
+|---|---|---|
+| **Nothing played** at `476246f`. | `Supplied` lost its video when the old messages were deleted, and no test of the codec noticed. | Mended, with a test. |
+| **2,608 grants were dated later than their plans**, by up to 0.14 s in those that were looked at, and for 30 s and more on one path. That breaks promise 4, and the judge did not see it. | A link read its clock, was held up, and then read stamps that were taken meanwhile. It took the phone's clock to be that much ahead. | It reads the clock after each frame (`TestAStopWhileALinkReadsMakesNoGrantYounger`). No later run had one, `starved` included. 42 pauses of lightly loaded links had not brought it about either. |
+| **992 steady stalls of over 1 s**, in five starved runs. Two starved runs also had viewers two rungs under their fair one. | A short hold-up let a camera's parts overtake each other. Each was refused and sent its whole segment again, so every feed ran up to 2 s late. | Calls to an origin take turns (`afc438f`). The later runs do not show that this helps: they were not starved, and `a1dda7d` held without it. |
+| One wish left 2.08 s after its plan. | The phone chose at 1.83 s, and its process was then held up before it wrote. | Left. The link refuses such a wish if it has no plan. |
+| Parts were recorded as done 0.1 ms after their segment was asked for, in two starved runs. | A segment that was chosen again at the same rung got a new time. | Changed, and not seen in the later runs here. Another starved drill still showed it once, at `eb94ec7`. |
+| Pausing one of three links for 1.1 s cost 6 epochs in 42 pauses. | A standby hears the link wake before the leader does, and claims. | Left. It broke no promise. |
+
+## The change to parts
+
+Someone who wrote none of the new cores compared every test at `7725995` with its counterpart, leaving out the controllers' restarts
+(below). This was no drill. The six tests that had to stay are all there. Tests of the origins, their disks, the ledger, the
+judge, the storms, the wire format, the witness and the browser are as strict or stricter, and the drill's hostile phones keep every tactic.
+
+These were looser without need, or could not fail:
+
+| Test | What had happened | Now |
+|---|---|---|
+| `TestOnePhoneCannotMakeALinkFetchMoreThanItMay` | **It passed while no fan played anything.** Origins also dropped the padding of its segments, and so nearly all of its load. | It films nominal sizes, and fails if little plays. The origins sent 12 Mbit/s without the phone and 60 with it, of 192 allowed, and no fan stalled. |
+| The mutant "pieces not checked" | It named a file that does not exist. | It is caught on 96 of 300 seeds. |
+| Random lies | 40 seeds, not 150. | **Seed 112 failed**: a live viewing stayed a minute back after the liar had gone. |
+| A grant that is too high, beside a full link | Gone with its bound on bitrate, though it also bounded stalls. | **It failed**, with 27 s of stalls in 80. |
+| Greedy phones in a full cache | Only one segment, read at every tick, had to stay. | **It failed**: ten live segments took 42 fetches. The relay now drops a segment that is being filmed last. |
+| Rare lies; early news of parts; a liar beside a weak path; a bad path beside a busy link | Gone with their bounds on bitrate. | Back with their other bounds, and they pass. |
+| A live viewing across a restart | A third of its cases. | All of them, in `make faults`. |
+| The busy link | It held parts for 0.2 s, not 1.5. | Both. At 1.5 s nothing stalls, but the phone now leaves that link, by design. |
+| Slow acknowledgements; the grant when a link dies | 12 s, not 20, with fewer false signals; the second segment was excused. | As they were. |
+| The joining of pieces; fuzzing of what a relay is sent; a link's failover; a camera's past | Gone. | Back. A camera's past now has the limit of a replay, since a subscription may name any point of a take. |
+
+`TestLossCostsRoundTripsAndNoCollapse` has its first faults, uneven segments and bounds. It has little room: one change to the meter took
+its wait p99 to 1.54 s, against 1.5.
+
+Random lies were also tried far beyond their 150 seeds. Seed 717 stalled for 27 s on a false ladder. On seeds 1098 and 1467 a link that tells of
+a far future, with random statuses, kept a viewing from starting, for good and for 18 s.
+**Those two are not mended.** The others are: a viewing leaves the past while it plays, and the phone goes by the lowest of its links' grants and ladders.
+
+These are still looser, or gone:
+
+| Test | Verdict |
+|---|---|
+| Old footage | **Looser, and by more than a bound on bitrate.** A link that answers first can show an old take for any time, not three segments, since parts carry no signed date. The threat model says so. |
+| Bytes that are signed but not the announced ones | **Gone.** Neither link nor phone checks that a part continues the one before. If an encoder gave two origins different bytes for one segment, the two could be spliced. Encoders are trusted. |
+| A link that has the ticket's secret, or speaks first for a stock player | Looser, with the merging of reports and the checking of tickets, which were withdrawn. The threat model says so. |
+| A withdrawn replay that one link denies | 16 s, not 8. Votes were withdrawn. |
+| A grant's date after ten minutes with no stamp | Up to 1 s early, not 50 ms. It is never late, which is what promise 4 needs. |
+| A wire that stands still for 40 ms | It would fail: 16 paths are drawn in, against 11. That limit went with the old pump, and a lasting sag is held to 11. |
+| Bounds on a liar's cost in bitrate; openings, listings, forecasts, fetching ahead, and patience with tired peers | Rightly gone, with their mechanisms. |
+
+### The links, the browser, the install and the emulation
+
+A second reader, who also wrote none of it, compared these. The browser's tests and the install's were read, and not run.
+
+| Test | Verdict |
+|---|---|
+| `watchReadiness`, in the install | **Alone it is looser**: it failed four times, and now excuses an origin that takes stock for 1 s and a controller with no leader for 250 ms. A node that is stopping, down or starting is never excused. |
+| With `wantEachReadyBeforeTheNextStopped` | As strict as "one node at a time" needs. By systemd's times, and with no grace, each node is ready before the next is told to stop. Neither shows that an origin is never stopped while the other takes stock. Only the check of every replay would see a loss from that. |
+| The install's crowd | Stricter on stalls, which it counts between parts. A replay counts as played on the last part of each segment, so a part that was skipped would go unseen here. |
+| `TestManyPhonesAtOnceEachGetTheirBytesInOrder` | Stricter on bytes: real sockets, and their content. **It had lost the path that opens after a stop.** `TestAPhoneThatComesWhileALinkStopsIsSentNothing` has that now, and fails if a link hangs up only once. |
+| `TestABlockedWriteHoldsUpNothingThatTheLinkCalls` | As strict: the two calls that left it no longer exist. It now also restarts BBR, as the tick does. |
+| `TestAResponseThatHasBegunCannotBeRefused`, `TestAnHLSRequestWithATicketLeavesTheLobby` | As strict. A response now ends for want of pieces, not by a message, and a ticket is passed on at the first request for video. |
+| The stock players' core tests, `TestAPlaylistCarriesOnAcrossTakes` | As strict, with exact figures still. The playlist's expected text leaves out the lines of parts, but two links must agree on those too. **No test pins that a link with no plan refuses only a segment's first part.** It served the other nine of the top rung to a player that never had the first. |
+| The page's waste as it follows a grant | Stricter: it is again the check from before `d096c27`, that no bytes of another rung came, so a needless fall fails it. So would a needed one, as once happened on starved cores. `rungs_test.go` held only the eased check, and is rightly gone. |
+| `decoded` | As strict. Each append must match a signed header, and each segment's last part an origin's record. Appends that begin with no `moof` are now seen too. |
+| What stock hls.js appends | **A little looser**: any run of a published segment's bytes passes, so a part that was cut short would. Not mended. |
+| The kill in mid-piece | The same limit on the stall, and the trap still cuts a read in half. **Its proof is looser**: the dead link need only owe a part that played, which is nearly always so, since a page subscribes ahead. It had to have sent some of a segment that others finished. Not mended. |
+| `TestLossShortensALinksTrainsAndPhonesThenSendNone` | Stricter without loss. With loss it allows two packets in place of one, and no more, as the [review](drill-delay.md#independent-review) advised. |
+
+`7f7f15a` does give every lossy link trains of two packets, the baseline's too, which now has a test. It also takes out the extra draws of jitter, which the review
+had not asked for. That is a little kinder than the commit before, and is the rule of `7725995`: one draw for each packet. Nothing else in it is kinder.
+The test of those draws left with them. Its side-by-side figures were not measured again.
 
 ## The controllers' restarts, at `0ebcfe8`
 
@@ -28,7 +128,13 @@ Both of these were shown on real processes, and it now covers them:
 
 ## The sixth check, at `3b8fb41`
 
-Three of its eleven drills [failed](../docs/promises.md#what-failed), and none was run again. The checker also read these changes to tests:
+Eleven evenings of 220 to 270 seats held promises 1 to 4. Three failed otherwise, and none was run again. `docs/promises.md` at `7725995` has their figures.
+
+- In `second-blow` two controllers lost their disks within a second, and nobody led for the last 103 s. That build gave up a disk at every restart.
+- Promise 5a broke 112 times at 2% loss and a 60 ms round trip, on a busy machine.
+- In `dying-links` one steady viewer was handed a segment 1.02 s late, after its process had been held up.
+
+The checker also read these changes to tests:
 
 | Test | Change | Verdict |
 |---|---|---|

@@ -1,5 +1,7 @@
 # What phone and link say to each other
 
+**This design has been [replaced](parts.md).** It fetched whole segments. `7725995` holds it.
+
 **A tap first took two round trips**, and now takes one ([round-trips.md](round-trips.md)). The phone said `Watch`, heard the feed's newest segments, and then asked.
 We thought that to ask at once it would need every feed's newest segment and sizes pushed to it all the time, or the links would
 have to agree on "newest" among themselves. The first round trip also showed which links were alive and how busy

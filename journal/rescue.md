@@ -1,5 +1,7 @@
 # When a phone moves a piece, and when it starts again lower
 
+**This design has been [replaced](second-path.md).** It fetched whole segments. `7725995` holds it.
+
 **The problem.** A link that is busy, one that crawls and one that is dead look alike from a phone: nothing comes.
 Leaving too late stalls the fan. Leaving too early sends every byte twice, just when links are fullest.
 

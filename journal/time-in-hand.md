@@ -1,5 +1,7 @@
 # Time in hand
 
+**This design has been [replaced](parts.md).** It fetched whole segments. `7725995` holds it.
+
 **The problem.** With honest links, a live tap in a take's first 2 s finds one segment and starts there. Each later one is
 then published only just before it is due, so the phone never had time for more than the lowest rung, under a grant of 2.
 `TestALiveViewingFollowsARestartOnce` had failed on this, and had been given an exemption for such taps. A camera that

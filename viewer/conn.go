@@ -1,21 +1,19 @@
 package viewer
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/url"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/gorilla/websocket"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/phone"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
@@ -40,6 +38,10 @@ type conn struct {
 	ws     *websocket.Conn    // nil until it is open
 	// caughtUp is when the path was last known to have nothing waiting to be read.
 	caughtUp time.Duration
+
+	// Only the goroutine that reads uses these.
+	reader messageReader
+	frame  []*buffer
 }
 
 func (v *Viewer) dial(r *route) {
@@ -50,11 +52,8 @@ func (v *Viewer) dial(r *route) {
 	go func() {
 		err := c.serve(ctx)
 		c.report(func(now time.Duration) {
-			if r.hangUp(err); websocket.IsCloseError(err, websocket.ClosePolicyViolation) {
-				v.phone.Rejected(now, r.Link)
-			} else {
-				v.phone.Lost(now, r.Link)
-			}
+			r.hangUp(err)
+			v.phone.Lost(now, r.Link, websocket.IsCloseError(err, websocket.ClosePolicyViolation))
 		})
 	}()
 }
@@ -107,7 +106,8 @@ func (c *conn) connect(ctx context.Context, to *url.URL) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	if c.report(func(now time.Duration) { v.phone.Accepted(now, c.path.Link) }); plain {
+	c.report(func(time.Duration) { v.phone.Accepted(c.path.Link) })
+	if plain {
 		return socket, nil
 	}
 	config := cmp.Or(v.config.TLS, &tls.Config{MinVersion: tls.VersionTLS12}).Clone()
@@ -158,38 +158,48 @@ func (p Path) url() string {
 	return "wss://" + p.Address + proto.PathURL
 }
 
-// frames holds read buffers, since few of a process's paths are in the middle of a frame at one time.
-var frames = sync.Pool{New: func() any { return new(bytes.Buffer) }}
-
 // read hands the phone one frame.
 func (c *conn) read(ws *websocket.Conn) error {
-	_, reader, err := ws.NextReader()
-	if err != nil {
-		return err
+	_, frame, err := ws.NextReader()
+	c.frame = c.frame[:0]
+	for err == nil {
+		var message *buffer
+		if message, err = c.reader.next(frame); err == nil {
+			c.frame = append(c.frame, message)
+		}
 	}
-	frame := frames.Get().(*bytes.Buffer)
-	defer frames.Put(frame)
-	frame.Reset()
-	if _, err := frame.ReadFrom(reader); err != nil {
+	if frame == nil || !errors.Is(err, io.EOF) {
 		return err
 	}
 	socketOf(ws).unframed = 0
-	v := c.viewer
 	err = net.ErrClosed
-	c.report(func(now time.Duration) {
-		err = proto.Each(frame.Bytes(), func(m proto.Message) error {
-			v.phone.Receive(now, c.path.Link, m)
+	c.report(func(now time.Duration) { err = c.receive(now) })
+	clear(c.frame)
+	return err
+}
+
+func (c *conn) receive(now time.Duration) error {
+	c.caughtUp, c.route.err = now, nil
+	for _, message := range c.frame {
+		videoBytes := 0
+		err := proto.Each(message.bytes, func(m proto.Message) error {
+			if piece, ok := m.(*proto.Piece); ok {
+				videoBytes = len(piece.Video)
+			}
+			c.viewer.phone.Receive(now, c.path.Link, m)
 			return nil
 		})
-		c.caughtUp, c.route.err = now, nil
-		v.advance(now)
-	})
-	return err
+		if err != nil {
+			return err
+		}
+		c.viewer.lent.add(now, message, videoBytes)
+	}
+	return nil
 }
 
 // behind tells whether the path has seemed quiet only because its reader has not had its turn.
 func (c *conn) behind(now time.Duration) bool {
-	if c == nil || c.ws == nil || now < c.caughtUp+catchUpEvery || !c.viewer.phone.Suspects(now, c.path.Link) {
+	if c == nil || c.ws == nil || now < c.caughtUp+catchUpEvery {
 		return false
 	}
 	if socketOf(c.ws).Unread() {
@@ -199,17 +209,13 @@ func (c *conn) behind(now time.Duration) bool {
 	return false
 }
 
-// send writes this link's part of the phone's messages as one frame, and returns the buffer that it used.
-func (c *conn) send(sends []phone.Send, frame []byte) []byte {
-	for _, s := range sends {
-		if s.Link == c.path.Link {
-			frame = proto.Append(frame, s.Message)
-		}
+// send writes the messages as one frame, and returns the buffer that it used.
+func (c *conn) send(messages []proto.Message, frame []byte) []byte {
+	for _, m := range messages {
+		frame = proto.Append(frame, m)
 	}
-	if len(frame) > 0 && c.ws != nil {
-		if c.ws.WriteMessage(websocket.BinaryMessage, frame) != nil {
-			c.cancel()
-		}
+	if c.ws != nil && c.ws.WriteMessage(websocket.BinaryMessage, frame) != nil {
+		c.cancel()
 	}
 	return frame
 }

@@ -83,7 +83,7 @@ func TestAFloodWithNoFrameInItEndsTheConnection(t *testing.T) {
 		}
 	}))
 	defer link.Close()
-	v, err := Open(Config{Ticket: "any", ManifestKeys: []ed25519.PublicKey{make([]byte, ed25519.PublicKeySize)}, OnSegment: func(*Segment) {}})
+	v, err := Open(Config{Ticket: "any", ManifestKeys: []ed25519.PublicKey{make([]byte, ed25519.PublicKeySize)}, OnPart: func(*Part) {}})
 	must(t, err)
 	defer v.Close()
 	r := &route{}

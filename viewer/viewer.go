@@ -1,9 +1,10 @@
 // Package viewer is Kestrel's client: one fan's phone.
 //
-// A Viewer keeps a connection to each link that it reaches, reports every slot, fetches each segment in pieces over
-// those links as its grant says, checks the pieces, and hands over whole segments in the order that they play.
+// A Viewer keeps a connection to each link that it reaches, and reports every slot. It subscribes to a share of each
+// segment's parts at each of those links, as its grant says. It checks every part against the origin's signature, and
+// hands them over in the order that they play.
 //
-//	v, err := viewer.Open(viewer.Config{Ticket: ticket, ManifestKeys: keys, Paths: paths, OnSegment: play})
+//	v, err := viewer.Open(viewer.Config{Ticket: ticket, ManifestKeys: keys, Paths: paths, OnPart: play})
 //	...
 //	v.Watch("main")
 package viewer
@@ -14,6 +15,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -66,8 +68,9 @@ type Config struct {
 	// have a NetConn method, as tls.Conn has, that leads to one. Or it may answer for itself, with the methods
 	// Offer([]byte) (int, error), which writes what there is room for without waiting, and Unread() bool.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
-	// OnSegment gets each segment when it is whole and checked, in order. It must not block, or call the Viewer.
-	OnSegment func(*Segment)
+	// OnPart gets each part when it is whole and checked, in order. The Part and its bytes are good only during the call,
+	// which must not block, or call the Viewer.
+	OnPart func(*Part)
 }
 
 // Viewer is one phone. Its methods are safe for concurrent use.
@@ -80,10 +83,12 @@ type Viewer struct {
 	routes  []*route
 	timer   *time.Timer
 	timerAt time.Duration // 0 while the timer is not set
-	// putOffTo is when to look again, while the phone is kept from acting.
-	putOffTo time.Duration
-	closed   bool
-	frame    []byte // scratch
+	wake    time.Duration // when the phone next has something due
+	taps    int
+	closed  bool
+	lent    loans
+	frame   []byte // scratch
+	part    Part   // scratch
 }
 
 // Open starts a viewer. It connects in the background, and goes on trying for as long as it is open.
@@ -93,8 +98,8 @@ func Open(config Config) (*Viewer, error) {
 		return nil, errors.New("viewer: no Ticket")
 	case len(config.ManifestKeys) == 0:
 		return nil, errors.New("viewer: no ManifestKeys")
-	case config.OnSegment == nil:
-		return nil, errors.New("viewer: no OnSegment")
+	case config.OnPart == nil:
+		return nil, errors.New("viewer: no OnPart")
 	}
 	for _, key := range config.ManifestKeys {
 		if len(key) != ed25519.PublicKeySize {
@@ -105,24 +110,22 @@ func Open(config Config) (*Viewer, error) {
 	v := &Viewer{
 		config: config, started: started,
 		phone: phone.New(phone.Config{
-			Ticket: config.Ticket, ManifestKeys: config.ManifestKeys, Rungs: config.Rungs, Seed: rand.Uint32(), Alloc: alloc,
-			ZeroMs: started.UnixMilli(),
+			Ticket: config.Ticket, Checker: checker{config.ManifestKeys}, Rungs: config.Rungs, Seed: rand.Uint32(), ZeroMs: started.UnixMilli(),
 		}),
 	}
-	v.timer = time.AfterFunc(time.Hour, func() {
-		v.do(func(now time.Duration) {
-			v.timerAt = 0
-			v.advance(now)
-		})
-	})
+	v.timer = time.AfterFunc(time.Hour, func() { v.do(func(time.Duration) { v.timerAt = 0 }) })
 	v.Move(config.Paths)
 	return v, nil
 }
 
 // Watch ends the last viewing and starts one of feed, by its short or full name, at once. It
-// returns the number that its segments will carry.
+// returns the number that its parts will carry.
 func (v *Viewer) Watch(feed string) (viewing int) {
-	v.do(func(now time.Duration) { viewing = v.phone.Watch(now, feed) })
+	v.do(func(now time.Duration) {
+		v.phone.Watch(now, feed)
+		v.taps, v.lent, v.wake = v.taps+1, nil, math.MaxInt64 // a tap is never put off
+		viewing = v.taps
+	})
 	return viewing
 }
 
@@ -145,7 +148,7 @@ func (v *Viewer) Move(paths []Path) {
 				r = &route{}
 			} else if r.Path != p { // the link has another address
 				r.hangUp(net.ErrClosed)
-				v.phone.Lost(now, r.Link)
+				v.phone.Lost(now, r.Link, false)
 			}
 			r.Path, routes = p, append(routes, r)
 		}
@@ -171,8 +174,7 @@ type Status struct {
 // Status describes the viewer now.
 func (v *Viewer) Status() (s Status) {
 	v.do(func(now time.Duration) {
-		v.phone.Advance(now)
-		s.Status = v.phone.Status()
+		s.Status = v.phone.Status(now)
 		for _, p := range s.Paths {
 			if p.State == plan.Up {
 				s.Connected++
@@ -187,7 +189,7 @@ func (v *Viewer) Status() (s Status) {
 	return s
 }
 
-// Close leaves, and closes the connections. OnSegment is not called after it returns.
+// Close leaves, and closes the connections. OnPart is not called after it returns.
 func (v *Viewer) Close() {
 	v.Leave()
 	v.mu.Lock()
@@ -208,18 +210,7 @@ func (v *Viewer) route(link LinkID) *route {
 	return nil
 }
 
-// advance lets the phone act, unless a path has bytes waiting: its reader will then. A phone that is short of
-// processor time would otherwise take its links for late, ask others for the same bytes, and fall further behind.
-func (v *Viewer) advance(now time.Duration) {
-	if slices.ContainsFunc(v.routes, func(r *route) bool { return r.conn.behind(now) }) {
-		v.putOffTo = now + 5*catchUpEvery
-		return
-	}
-	v.putOffTo = 0
-	v.phone.Advance(now)
-}
-
-// do gives the phone one input, and carries out the work that comes of it.
+// do gives the phone one input, and lets it act.
 func (v *Viewer) do(input func(now time.Duration)) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -228,26 +219,35 @@ func (v *Viewer) do(input func(now time.Duration)) {
 	}
 	now := time.Since(v.started)
 	input(now)
-	out := v.phone.Take()
-	for _, r := range v.routes {
-		if r.conn != nil {
-			v.frame = r.conn.send(out.Sends, v.frame[:0])
+	// Nothing falls due while a path has bytes waiting. A phone that is short of processor time would otherwise take its
+	// links for late, ask others for the same bytes, and fall further behind.
+	next := now + time.Millisecond
+	if now < v.wake || !slices.ContainsFunc(v.routes, func(r *route) bool { return r.conn.behind(now) }) {
+		v.carryOut(v.phone.Advance(now))
+		next = v.wake
+	}
+	if v.timerAt == 0 || next < v.timerAt { // a wake-up that comes too early does no harm
+		v.timerAt = max(1, next)
+		v.timer.Reset(next - now)
+	}
+}
+
+func (v *Viewer) carryOut(work phone.Work) {
+	for _, send := range work.Sends {
+		if r := v.route(send.Link); r != nil && r.conn != nil {
+			v.frame = r.conn.send(send.Messages, v.frame[:0])
 		}
-		if slices.Contains(out.Hangups, r.Link) {
+	}
+	for _, part := range work.Parts {
+		v.handOver(part)
+	}
+	for _, r := range v.routes {
+		if slices.Contains(work.Hangups, r.Link) {
 			r.hangUp(errHungUp)
 		}
-		if slices.Contains(out.Dials, r.Link) {
+		if slices.Contains(work.Dials, r.Link) {
 			v.dial(r)
 		}
 	}
-	for _, s := range out.Segments {
-		v.config.OnSegment(v.segment(s))
-	}
-	if v.putOffTo > 0 {
-		out.Wake = v.putOffTo
-	}
-	if v.timerAt == 0 || out.Wake < v.timerAt { // a wake-up that comes too early does no harm
-		v.timerAt = max(1, out.Wake)
-		v.timer.Reset(out.Wake - now)
-	}
+	v.wake = work.Wake
 }

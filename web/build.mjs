@@ -1,9 +1,22 @@
-// Builds dist/, which is committed so that `go build` needs no Node. With --check it only says whether dist/ is fresh.
+// Builds player/generated.ts from the Go, and then dist/. Both are committed, so that `go build` needs no Node. With
+// --check it only says whether they are fresh.
 //
 // Every folder with a main.ts is a bundle: dist/FOLDER/ gets main.js, and the folder's HTML, CSS and SVG files.
+import { execFileSync } from "node:child_process";
 import { existsSync, mkdirSync, readFileSync, readdirSync, rmSync, statSync, writeFileSync } from "node:fs";
 import { basename, dirname, join, relative } from "node:path";
 import { buildSync } from "esbuild";
+import { format, resolveConfig } from "prettier";
+
+const GENERATED = "player/generated.ts";
+
+async function generate() {
+  const users = readdirSync("player", { recursive: true })
+    .map((name) => join("player", name))
+    .filter((path) => path.endsWith(".ts") && path !== GENERATED);
+  const text = execFileSync("go", ["run", "../lab/tsgen", ...users], { encoding: "utf8" });
+  return Buffer.from(await format(text, { ...(await resolveConfig(GENERATED)), filepath: GENERATED }));
+}
 
 function bundle(folder) {
   const assets = readdirSync(folder).filter((name) => /\.(html|css|svg)$/.test(name));
@@ -38,10 +51,13 @@ function stale(built) {
   return [...new Set([...present, ...built.keys()])].filter((path) => !fresh(path));
 }
 
+const checking = process.argv.includes("--check");
+const generated = await generate();
+if (!checking) writeFileSync(GENERATED, generated);
 const folders = readdirSync(".").filter((name) => existsSync(join(name, "main.ts")));
-const built = new Map(folders.flatMap(bundle));
+const built = new Map([[GENERATED, generated], ...folders.flatMap(bundle)]);
 
-if (process.argv.includes("--check")) {
+if (checking) {
   for (const path of stale(built)) {
     console.error(`web/${path} is stale: run "npm run build" in web/`);
     process.exitCode = 1;

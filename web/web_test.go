@@ -38,3 +38,10 @@ func TestTheFanPageNamesNoOtherHost(t *testing.T) {
 		t.Errorf("status %d: %s", page.Code, page.Body)
 	}
 }
+
+// A full house loads the script at once, over the links that carry the video.
+func TestTheFanPagesScriptIsSmall(t *testing.T) {
+	if bytes := get("/main.js", http.Header{"Accept-Encoding": {"gzip"}}).Body.Len(); bytes > 50_000 {
+		t.Errorf("it is %d bytes, compressed", bytes)
+	}
+}

@@ -33,9 +33,9 @@ type drillWitnessCmd struct {
 }
 
 func (c *drillWitnessCmd) Run(ctx context.Context) error {
-	tape, err := witness.NewTape(c.Records, c.Every)
+	recorder, err := witness.NewRecorder(c.Records, c.Every)
 	if err != nil {
 		return err
 	}
-	return errors.Join(crowd.Run(ctx, c.Part, tape.Open, runner), tape.Close())
+	return errors.Join(crowd.Run(ctx, c.Part, recorder.Open, runner), recorder.Close())
 }

@@ -1,4 +1,4 @@
-// Package cmaf checks fragmented MP4 with H.264 and AAC, and moves its segments in time. It does no I/O.
+// Package cmaf checks fragmented MP4 with H.264 and AAC, cuts it into parts, and moves it in time. It does no I/O.
 package cmaf
 
 import (
@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -13,8 +14,10 @@ import (
 	"github.com/abema/go-mp4"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4/seekablebuffer"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
@@ -67,70 +70,103 @@ func ParseHeader(init []byte) (*Header, error) {
 	return h, nil
 }
 
-// span is the part of one track that a segment holds, in the track's ticks.
-type span struct {
-	start  uint64
-	length int64
-	first  *fmp4.Sample
-}
-
-// Check tells why a segment cannot be seq: each track must run from 2 seq seconds for 2 s, and the video must open
-// with a key frame. It returns the video's start in seconds, on which all rungs of a seq must agree.
-func (h *Header) Check(segment []byte, seq int) (start float64, err error) {
-	spans, err := h.spans(segment)
+// Check tells why some video cannot be so many parts from a position on: each track must run for just that time, and a
+// segment must open with a key frame. It returns the video's start in seconds, on which all rungs must agree.
+func (h *Header) Check(video []byte, at media.Position, parts int) (start float64, err error) {
+	tracks, err := h.tracks(video)
 	if err != nil {
 		return 0, fmt.Errorf("%w segment: %w", ErrMalformed, err)
 	}
-	for id, scale := range h.scales {
-		s, want := spans[id], plan.SegmentTime.Seconds()
-		from, length := float64(s.start)/float64(scale), float64(s.length)/float64(scale)
-		if far(from, want*float64(seq)) || far(length, want) {
-			return 0, fmt.Errorf("%w segment: track %d runs from %.3f s for %.3f s, and seq %d must run from %.0f s for %.0f s",
-				ErrMisaligned, id, from, length, seq, want*float64(seq), want)
+	wantFrom, wantLength := float64(at)*media.PartTime.Seconds(), float64(parts)*media.PartTime.Seconds()
+	var first []byte
+	for _, track := range tracks {
+		scale := float64(h.scales[track.ID])
+		from, length := float64(track.BaseTime)/scale, 0.0
+		for _, sample := range track.Samples {
+			length += float64(sample.Duration) / scale
+		}
+		if far(from, wantFrom) || far(length, wantLength) {
+			return 0, fmt.Errorf("%w segment: track %d runs from %.3f s for %.3f s, and must run from %.1f s for %.1f s",
+				ErrMisaligned, track.ID, from, length, wantFrom, wantLength)
+		}
+		if track.ID == h.video {
+			start, first = from, track.Samples[0].Payload
 		}
 	}
 	var frame h264.AVCC
-	if err := frame.Unmarshal(spans[h.video].first.Payload); err != nil {
+	if err := frame.Unmarshal(first); err != nil {
 		return 0, fmt.Errorf("%w segment: %w", ErrMalformed, err)
 	}
-	if !h264.IsRandomAccess(frame) {
+	if at.Index() == 0 && !h264.IsRandomAccess(frame) {
 		return 0, fmt.Errorf("%w segment: it does not open with a key frame", ErrMisaligned)
 	}
-	return float64(spans[h.video].start) / float64(h.scales[h.video]), nil
+	return start, nil
 }
 
 func far(a, b float64) bool { return max(a-b, b-a) > tolerance.Seconds() }
 
-func (h *Header) spans(segment []byte) (map[int]span, error) {
-	var parts fmp4.Parts
-	if err := parts.Unmarshal(segment); err != nil {
+// tracks joins the fragments of each of the header's tracks, and returns them in the order of their IDs.
+func (h *Header) tracks(video []byte) (tracks []*fmp4.PartTrack, err error) {
+	var fragments fmp4.Parts
+	if err := fragments.Unmarshal(video); err != nil {
 		return nil, err
 	}
-	spans := map[int]span{}
-	for _, part := range parts {
-		for _, track := range part.Tracks {
+	joined := map[int]*fmp4.PartTrack{}
+	for _, fragment := range fragments {
+		for _, track := range fragment.Tracks {
 			if h.scales[track.ID] == 0 {
 				return nil, fmt.Errorf("track %d is not in the header", track.ID)
+			} else if earlier := joined[track.ID]; earlier != nil {
+				earlier.Samples = append(earlier.Samples, track.Samples...)
+			} else if len(track.Samples) > 0 {
+				joined[track.ID] = track
 			}
-			s := spans[track.ID]
-			for _, sample := range track.Samples {
-				if s.first == nil {
-					s.start, s.first = track.BaseTime, sample
-				}
-				s.length += int64(sample.Duration)
-			}
-			spans[track.ID] = s
 		}
 	}
-	for id := range h.scales {
-		if spans[id].first == nil {
+	for _, id := range slices.Sorted(maps.Keys(h.scales)) {
+		if joined[id] == nil {
 			return nil, fmt.Errorf("track %d has no samples", id)
 		}
+		tracks = append(tracks, joined[id])
 	}
-	return spans, nil
+	return tracks, nil
 }
 
-// Move returns a copy of a segment that plays the given number of seqs later, or earlier. Only its times differ.
+// Split puts the samples of a whole segment, which has passed Check, into a chunk for each part. Origins that split the
+// same segment must get the same bytes, so the outcome must never change.
+func (h *Header) Split(segment []byte, seq int) (parts [][]byte, err error) {
+	tracks, err := h.tracks(segment)
+	for index := 0; index < media.Parts && err == nil; index++ {
+		var chunk []*fmp4.PartTrack
+		for _, rest := range tracks {
+			scale, taken := h.scales[rest.ID], &fmp4.PartTrack{ID: rest.ID, BaseTime: rest.BaseTime}
+			end := uint64(int64(media.PositionOf(seq, index+1)) * scale / int64(time.Second/media.PartTime))
+			for ; len(rest.Samples) > 0 && (rest.BaseTime < end || index == media.Parts-1); rest.Samples = rest.Samples[1:] {
+				taken.Samples, rest.BaseTime = append(taken.Samples, rest.Samples[0]), rest.BaseTime+uint64(rest.Samples[0].Duration)
+			}
+			if len(taken.Samples) > 0 {
+				chunk = append(chunk, taken)
+			}
+		}
+		var part []byte
+		part, err = Chunk(media.PositionOf(seq, index), chunk...)
+		parts = append(parts, part)
+	}
+	return parts, err
+}
+
+// Chunk encodes the part at a position, and pads it with a free box to a multiple of media.PartAlign.
+func Chunk(at media.Position, tracks ...*fmp4.PartTrack) ([]byte, error) {
+	var b seekablebuffer.Buffer
+	if err := (&fmp4.Part{SequenceNumber: uint32(at + 1), Tracks: tracks}).Marshal(&b); err != nil {
+		return nil, err
+	}
+	const boxHeader = 8
+	padding := (media.PartAlign - (len(b.Bytes())+boxHeader)%media.PartAlign) % media.PartAlign
+	return slices.Concat(b.Bytes(), binary.BigEndian.AppendUint32(nil, uint32(boxHeader+padding)), []byte("free"), make([]byte, padding)), nil
+}
+
+// Move returns a copy of a part that plays the given number of seqs later, or earlier. Only its times differ.
 func (h *Header) Move(segment []byte, seqs int) ([]byte, error) {
 	moved := slices.Clone(segment)
 	var scale int64

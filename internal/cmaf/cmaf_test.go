@@ -2,9 +2,14 @@ package cmaf
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/internal/cmaf/cmaftest"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 )
 
 func header(t testing.TB) *Header {
@@ -29,11 +34,30 @@ func TestMovingChangesOnlyTheTime(t *testing.T) {
 	}
 }
 
+// Origins of different versions split the same saved replay, so the digest here must never change.
+func TestSplittingGivesAlignedPartsWithTheSameFrames(t *testing.T) {
+	h, segment := header(t), cmaftest.Segment{Start: 6}.Bytes()
+	parts, err := h.Split(segment, 3)
+	for index, part := range parts {
+		if _, err := h.Check(part, media.PositionOf(3, index), 1); err != nil || len(part)%media.PartAlign != 0 {
+			t.Errorf("part %d has %d bytes: %v", index, len(part), err)
+		}
+	}
+	before, _ := h.tracks(segment)
+	after, _ := h.tracks(slices.Concat(parts...))
+	if err != nil || len(parts) != media.Parts || !reflect.DeepEqual(before, after) {
+		t.Errorf("its %d parts have other frames: %v", len(parts), err)
+	}
+	if got := fmt.Sprintf("%.8x", sha256.Sum256(slices.Concat(parts...))); got != "581def4de96f49cc" {
+		t.Errorf("their digest is %s", got)
+	}
+}
+
 func FuzzParseHeader(f *testing.F) {
 	f.Add(cmaftest.Header())
 	f.Fuzz(func(t *testing.T, init []byte) {
 		if h, err := ParseHeader(init); err == nil {
-			_, _ = h.Check(cmaftest.Segment{}.Bytes(), 0) // it must not panic
+			_, _ = h.Check(cmaftest.Segment{}.Bytes(), 0, media.Parts) // it must not panic
 		}
 	})
 }
@@ -43,12 +67,13 @@ func FuzzCheck(f *testing.F) {
 	h := header(f)
 	f.Add(cmaftest.Segment{Start: 10}.Bytes())
 	f.Fuzz(func(t *testing.T, segment []byte) {
-		if _, err := h.Check(segment, 5); err != nil {
+		if _, err := h.Check(segment, media.PositionOf(5, 0), media.Parts); err != nil {
 			return
 		}
+		_, _ = h.Split(segment, 5) // it must not panic
 		moved, err := h.Move(segment, -5)
 		if err == nil {
-			_, err = h.Check(moved, 0)
+			_, err = h.Check(moved, 0, media.Parts)
 		}
 		if err != nil {
 			t.Error(err)

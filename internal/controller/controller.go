@@ -47,10 +47,6 @@ func New(n *node.Node) (*Controller, error) {
 		node: n, peers: peer.New(n), metrics: newMetrics(n.Metrics), loss: openLossNote(n.DataDir), started: time.Now(),
 		sessions: map[plan.LinkID]*session{}, callers: map[plan.LinkID]caller{},
 	}
-	c.intake.Verify = func(viewer plan.ViewerID, token string) bool {
-		holder, err := n.Keys.VerifyTicket(token, time.Now())
-		return err == nil && holder == viewer
-	}
 	c.intake.SealKey = n.Keys.SealKey
 	peer.Handle(c.peers, replicaPath, func(context.Context) (Replica, error) { return c.replica(), nil })
 	var err error

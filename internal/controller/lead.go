@@ -182,7 +182,7 @@ func (l *leader) send(born time.Duration) {
 
 	l.mu.Lock()
 	for link, s := range l.sessions {
-		s.offer(part{id: d.plan.ID, signature: signature, of: divided, born: s.clock.OnLink(born), drain: state.Draining[link]})
+		s.offer(part{id: d.plan.ID, signature: signature, of: divided, born: s.clock.OnPeer(born), drain: state.Draining[link]})
 	}
 	slot.Whole = l.now() - born
 	l.slot, l.plan = slot, d.plan

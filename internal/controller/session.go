@@ -37,8 +37,8 @@ type session struct {
 	end    context.CancelFunc
 	forged bool // it has sent a bad signature, and that has been logged
 
-	clock   intake.Clock // guarded by the Controller's mu
-	parts   chan part    // holds the newest only
+	clock   proto.Clock // guarded by the Controller's mu
+	parts   chan part   // holds the newest only
 	answers chan proto.Message
 }
 
@@ -154,7 +154,7 @@ func (c *Controller) join(s *session, m *proto.Join) {
 	}
 	s.clock.Observe(c.now(), m.Clock)
 	c.sessions[s.link.Link] = s
-	c.intake.ForgetTickets(s.link.Link)
+	c.intake.ForgetRoster(s.link.Link)
 	c.metrics.links.Set(float64(len(c.sessions)))
 }
 
@@ -241,7 +241,7 @@ func (s *session) offer(p part) {
 func (s *session) write(ctx context.Context) {
 	defer s.end()
 	var frame []byte
-	last, next := &proto.Part{}, &proto.Part{} // the two swap their memory
+	last, next := &proto.Table{}, &proto.Table{} // the two swap their memory
 	for {
 		select {
 		case <-ctx.Done():
@@ -249,7 +249,7 @@ func (s *session) write(ctx context.Context) {
 		case m := <-s.answers:
 			frame = proto.AppendFramed(frame[:0], m)
 		case p := <-s.parts:
-			*next = proto.Part{ID: p.id, Signature: p.signature, Born: p.born, Drain: p.drain, Grants: p.of.Append(next.Grants[:0], s.link.Link)}
+			*next = proto.Table{ID: p.id, Signature: p.signature, Born: p.born, Drain: p.drain, Grants: p.of.Append(next.Grants[:0], s.link.Link)}
 			frame, last, next = proto.AppendFramed(frame[:0], next.ChangeFrom(last)), next, last
 		}
 		if s.conn.SetWriteDeadline(time.Now().Add(proto.ControlSilence)) != nil {

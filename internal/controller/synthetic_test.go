@@ -83,7 +83,7 @@ func startLink(t testing.TB, dir string, crowd *crowd) *syntheticLink {
 		t.Fatal(err)
 	}
 	l := &syntheticLink{id: n.Keys.Identity().Link, node: n, crowd: crowd, started: time.Now()}
-	l.core = link.New(0, link.Config{ID: l.id, Ladder: n.Venue().Ladder, Segments: informed{}}, link.Settings{Kbps: 2 * crowd.kbps})
+	l.core = link.New(0, link.Config{ID: l.id, Ladder: n.Venue().Ladder, Store: informed{}}, link.Settings{Kbps: 2 * crowd.kbps})
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { _ = uplink.Run(ctx, n, l) })
@@ -144,7 +144,7 @@ func (l *syntheticLink) Control(m proto.Message) error {
 	if fence, ok := m.(*proto.Fence); ok && l.seen.fence == 0 {
 		l.seen.fence = fence.Epoch
 	}
-	if part, ok := m.(*proto.Part); ok && err == nil {
+	if part, ok := m.(*proto.Table); ok && err == nil {
 		l.seen.table, l.seen.born = plan.Plan{ID: part.ID, Grants: part.Grants}, l.started.Add(min(part.Born, now))
 		a := arrival{id: part.ID, batched: l.batches[0], at: time.Now()}
 		if a.batched.After(l.seen.born) {
@@ -156,6 +156,6 @@ func (l *syntheticLink) Control(m proto.Message) error {
 }
 
 // informed is a cache that has heard its origins, and is asked for nothing.
-type informed struct{ link.Segments }
+type informed struct{ link.Store }
 
 func (informed) Informed() bool { return true }

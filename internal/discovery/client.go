@@ -41,11 +41,10 @@ func (c Client) Programme(ctx context.Context) (Programme, error) {
 // Init asks for one rung's init segment of a take, by its full name, which one of keys must have signed.
 func (c Client) Init(ctx context.Context, feed string, rung plan.Rung, keys []ed25519.PublicKey) ([]byte, error) {
 	r, err := first(ctx, c, fmt.Sprintf("/v1/feeds/%s/%d", url.PathEscape(feed), rung), func(r Rendition) error {
-		m, err := media.Open(r.Signed, keys)
-		if err == nil && (m.Ref != media.InitRef(media.ParseID(feed), rung) || !m.Matches(r.Init)) {
+		if !media.Vouched(keys, r.Signed, media.InitRef(media.ParseID(feed), rung), r.Init) {
 			return errors.New("the init segment is not the one that the origin signed")
 		}
-		return err
+		return nil
 	})
 	return r.Init, err
 }

@@ -26,8 +26,8 @@ var (
 type catalogue struct{ sync.Map }
 
 func (c *catalogue) add(feed string) {
-	manifest := media.Describe(media.InitRef(media.ParseID(feed), 0), []byte(feed))
-	c.Store(feed, media.Description{Feed: feed, Renditions: []media.Rendition{{Init: []byte(feed), Signed: manifest.Sign(originKey)}}})
+	signed := media.Vouch(originKey, media.InitRef(media.ParseID(feed), 0), []byte(feed))
+	c.Store(feed, media.Description{Feed: feed, Renditions: []media.Rendition{{Init: []byte(feed), Signed: signed}}})
 }
 
 func (c *catalogue) Feeds() iter.Seq2[string, media.Description] {

@@ -1,5 +1,5 @@
-// Package gateway gives any HLS player the whole multipath client: it is one viewer, and serves what that viewer
-// has fetched and checked on a local address.
+// Package gateway gives any HLS player the whole multipath client: it is one viewer, and passes on each part
+// that the viewer has checked, on a local address.
 package gateway
 
 import (
@@ -27,7 +27,7 @@ import (
 const (
 	// patience is how long the gateway waits for a link's answer, and how long it watches on after its player has gone.
 	patience = 15 * time.Second
-	// initWithin is shorter, since later segments wait meanwhile, and the only link that has the take may never answer.
+	// initWithin is shorter, since later parts wait meanwhile, and the only link that has the take may never answer.
 	initWithin = plan.SegmentTime
 )
 
@@ -66,13 +66,13 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	for _, path := range paths {
 		g.links.URLs = append(g.links.URLs, path.Address)
 	}
-	arrivals := make(chan *viewer.Segment, window)
+	arrivals := make(chan arrival, window*media.Parts)
 	g.viewer, err = viewer.Open(viewer.Config{
 		Ticket: config.Ticket, TLS: config.TLS, ManifestKeys: g.keys, Paths: paths,
-		OnSegment: func(s *viewer.Segment) {
+		OnPart: func(p *viewer.Part) {
 			select {
-			case arrivals <- s:
-			default: // no link has given an init segment for a whole window; the stream skips this segment
+			case arrivals <- arrival{p.Viewing, p.Header, p.AppendTo(nil)}:
+			default: // no link has given an init segment for a whole window; the stream skips the rest of this segment
 			}
 		},
 	})
@@ -92,9 +92,9 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 
 	for check := time.Tick(time.Second); ; {
 		select {
-		case s := <-arrivals:
-			if err := g.receive(ctx, s); err != nil {
-				slog.Warn("skipped a segment", "feed", s.Feed, "seq", s.Seq, "error", err)
+		case part := <-arrivals:
+			if err := g.receive(ctx, part); err != nil {
+				slog.Warn("skipped the rest of a segment", "segment", part.Ref, "error", err)
 			}
 		case <-check:
 			g.leaveIfAbandoned()
@@ -129,36 +129,44 @@ func choosePaths(venue discovery.Venue, names []string) ([]viewer.Path, error) {
 	return paths, nil
 }
 
-func (g *gateway) receive(ctx context.Context, s *viewer.Segment) error {
-	defer s.Release()
+// arrival is a copy of a part that the viewer has handed over.
+type arrival struct {
+	viewing int
+	media.Header
+	video []byte
+}
+
+func (g *gateway) receive(ctx context.Context, part arrival) error {
 	g.mu.Lock()
 	v := g.current
 	g.mu.Unlock()
-	if v == nil || v.id != s.Viewing {
+	if v == nil || v.id != part.viewing || part.Index > 0 && (part.Ref != v.last.Ref || part.Index != v.last.Index+1) {
 		return nil
 	}
-	if s.Take != v.take {
-		v.take, v.inits = s.Take, map[int][]byte{}
+	if part.Ref.Take != v.last.Ref.Take {
+		v.inits = map[plan.Rung][]byte{}
 	}
-	if v.inits[int(s.Rung)] == nil {
+	rung := part.Ref.Rung
+	if v.inits[rung] == nil {
 		ctx, cancel := context.WithTimeout(ctx, initWithin)
 		defer cancel()
-		init, err := g.links.Init(ctx, media.ID{Feed: s.Feed, Take: s.Take}.String(), s.Rung, g.keys)
+		init, err := g.links.Init(ctx, media.ID{Feed: part.Ref.Feed, Take: part.Ref.Take}.String(), rung, g.keys)
 		if err != nil {
 			return err
 		}
-		v.inits[int(s.Rung)] = init
+		v.inits[rung] = init
 	}
-	stream, err := v.remuxer.remux(v.inits[int(s.Rung)], s.Bytes, s.Seq)
+	stream, err := v.remuxer.remux(v.inits[rung], part.video, part.Position())
 	if err != nil {
 		return err
 	}
-	v.add(stream)
+	v.last = part.Header
+	v.add(part.Index, stream)
 	return nil
 }
 
-// describe tells the viewing what the viewer knows of its feed, once every segment so far is in its playlist.
-func (g *gateway) describe(arrivals chan *viewer.Segment) {
+// describe tells the viewing what the viewer knows of its feed, once it has every part so far.
+func (g *gateway) describe(arrivals chan arrival) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if status := g.viewer.Status(); g.current != nil {
@@ -216,11 +224,7 @@ func (g *gateway) watch(ctx context.Context, feed string) (*viewing, error) {
 	if g.current != nil && g.current.feed == feed { // another request got here first, and waits on that viewing
 		return g.current, nil
 	}
-	ready := make(chan struct{})
-	g.current = &viewing{
-		id: g.viewer.Watch(feed), feed: feed,
-		ready: ready, open: sync.OnceFunc(func() { close(ready) }), inits: map[int][]byte{}, asked: time.Now(),
-	}
+	g.current = newViewing(g.viewer.Watch(feed), feed)
 	return g.current, nil
 }
 
@@ -277,16 +281,20 @@ func (g *gateway) whyNoVideo() string {
 	}
 }
 
+// serveSegment passes on each of a segment's parts as it comes.
 func (g *gateway) serveSegment(w http.ResponseWriter, r *http.Request) {
 	number, err := strconv.Atoi(strings.TrimSuffix(r.PathValue("segment"), ".ts"))
-	if v := g.viewingOf(r.PathValue("feed")); v != nil && err == nil {
-		if stream, ok := v.segment(number); ok {
-			w.Header().Set("Content-Type", "video/mp2t")
-			w.Header().Set("Cache-Control", "no-store") // each viewing numbers its segments from 0
-			w.Header().Set("Content-Length", strconv.Itoa(len(stream)))
-			_, _ = w.Write(stream) // fails only if the player has gone
-			return
-		}
+	v := g.viewingOf(r.PathValue("feed"))
+	if v == nil || err != nil || !v.lists(number) {
+		http.NotFound(w, r)
+		return
 	}
-	http.NotFound(w, r)
+	w.Header().Set("Content-Type", "video/mp2t")
+	w.Header().Set("Cache-Control", "no-store") // each viewing numbers its segments from 0
+	ctx, cancel := context.WithTimeout(r.Context(), patience)
+	defer cancel()
+	for stream := range v.parts(ctx, number) {
+		_, _ = w.Write(stream) // these fail only if the player has gone, which ends ctx
+		_ = http.NewResponseController(w).Flush()
+	}
 }

@@ -23,7 +23,7 @@ func TestTwoRequestsAtOnceShareOneViewing(t *testing.T) {
 	}))
 	defer link.Close()
 	v, err := viewer.Open(viewer.Config{
-		Ticket: "any", ManifestKeys: []ed25519.PublicKey{make([]byte, ed25519.PublicKeySize)}, OnSegment: func(*viewer.Segment) {},
+		Ticket: "any", ManifestKeys: []ed25519.PublicKey{make([]byte, ed25519.PublicKeySize)}, OnPart: func(*viewer.Part) {},
 	})
 	if err != nil {
 		t.Fatal(err)
@@ -63,5 +63,31 @@ func TestOneLinkCannotHideAFeed(t *testing.T) {
 		if err := g.find(t.Context(), "main"); err != nil {
 			t.Error(err)
 		}
+	})
+}
+
+func TestASegmentIsPassedOnPartByPartUntilTheNextBegins(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := newViewing(1, "main")
+		v.add(0, []byte("a"))
+		got := make(chan string, 9)
+		go func() {
+			for stream := range v.parts(t.Context(), 0) {
+				got <- string(stream)
+			}
+			got <- "end"
+		}()
+		want := func(next string) {
+			t.Helper()
+			synctest.Wait()
+			if len(got) != 1 || <-got != next {
+				t.Fatalf("the player did not get %q, and only that", next)
+			}
+		}
+		want("a")
+		v.add(1, []byte("b"))
+		want("b")
+		v.add(0, []byte("c"))
+		want("end")
 	})
 }

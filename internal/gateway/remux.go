@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -11,24 +12,28 @@ import (
 	mp4codecs "github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts"
 	tscodecs "github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts/codecs"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 )
 
 const (
-	ticksPerSecond  = 90000 // MPEG-TS's clock
-	ticksPerSegment = 2 * ticksPerSecond
+	ticksPerSecond = 90000 // MPEG-TS's clock
+	ticksPerPart   = 2 * ticksPerSecond / media.Parts
 	// firstTick leaves room for sound that starts a little before its picture.
 	firstTick = ticksPerSecond
 )
 
-// remuxer repacks one viewing's segments as one unbroken MPEG-TS stream, with the same pictures and sound.
+// remuxer repacks one viewing's parts as one unbroken MPEG-TS stream, with the same pictures and sound.
 //
 // The rung changes under the player. In fMP4 that means a new init segment, which ffmpeg ignores and then decodes
 // garbage. MPEG-TS carries the decoder's parameters in each key frame, and every player follows those.
 type remuxer struct {
 	out          bytes.Buffer
-	writer       *mpegts.Writer // nil before the first segment
+	writer       *mpegts.Writer // nil before the first part
 	video, audio *mpegts.Track
-	segments     int
+	parts        int
+	// rest is the start of a CMAF chunk. A segment that was put whole is cut into parts with no regard for its chunks.
+	rest []byte
 }
 
 // frame is one sample, timed on the stream's clock.
@@ -38,11 +43,16 @@ type frame struct {
 	dts, pts int64
 }
 
-// remux takes the segment whose media time starts at 2*seq seconds.
-func (r *remuxer) remux(init, segment []byte, seq int) ([]byte, error) {
+// remux takes the part at a position in its take. Segment seq's media time starts at 2*seq seconds.
+func (r *remuxer) remux(init, part []byte, at media.Position) ([]byte, error) {
+	if at.Index() == 0 {
+		r.rest = nil
+	}
+	chunks, rest := cutChunks(append(r.rest, part...))
+	r.rest = rest
 	var header fmp4.Init
 	var parts fmp4.Parts
-	if err := errors.Join(header.Unmarshal(bytes.NewReader(init)), parts.Unmarshal(segment)); err != nil {
+	if err := errors.Join(header.Unmarshal(bytes.NewReader(init)), parts.Unmarshal(chunks)); err != nil {
 		return nil, err
 	}
 	if r.writer == nil {
@@ -51,13 +61,29 @@ func (r *remuxer) remux(init, segment []byte, seq int) ([]byte, error) {
 		}
 	}
 	r.out.Reset()
-	for _, f := range frames(header, parts, seq, int64(firstTick+r.segments*ticksPerSegment)) {
+	for _, f := range frames(header, parts, at.Seq(), int64(firstTick+(r.parts-at.Index())*ticksPerPart)) {
 		if err := r.write(f); err != nil {
 			return nil, err
 		}
 	}
-	r.segments++
+	r.parts++
 	return bytes.Clone(r.out.Bytes()), nil
+}
+
+// cutChunks cuts after the last whole mdat box.
+func cutChunks(b []byte) (chunks, rest []byte) {
+	end := 0
+	for at := 0; at+8 <= len(b); {
+		size, kind := int(binary.BigEndian.Uint32(b[at:])), string(b[at+4:at+8])
+		if size < 8 || size > len(b)-at {
+			break
+		}
+		at += size
+		if kind == "mdat" {
+			end = at
+		}
+	}
+	return b[:end], b[end:]
 }
 
 func (r *remuxer) start(header fmp4.Init) error {
@@ -72,7 +98,7 @@ func (r *remuxer) start(header fmp4.Init) error {
 	return r.writer.Initialize()
 }
 
-// frames interleaves a segment's samples by time, with the key frame first, since it brings the stream's tables.
+// frames interleaves some chunks' samples by time, with the key frame first, since it brings the stream's tables.
 func frames(header fmp4.Init, parts fmp4.Parts, seq int, start int64) []frame {
 	var all []frame
 	for _, track := range header.Tracks {

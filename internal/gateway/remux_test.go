@@ -9,6 +9,8 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4/seekablebuffer"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 )
 
 // That players decode the result is tested with ffmpeg, in lab/demo.
@@ -33,9 +35,18 @@ func TestTheStreamHasNoGapAndCarriesEachRungsParameters(t *testing.T) {
 	var stream []byte
 	for i, seq := range []int{900_000_000, 900_000_001, 900_000_007} {
 		init, segment := oneFrame(t, seq, byte(i+1))
-		packets, err := r.remux(init, segment, seq)
-		if err != nil || !bytes.Contains(packets, []byte{0, 0, 1, 0x68, byte(i + 1)}) {
-			t.Fatalf("seq %d lacks its parameters: %v", seq, err)
+		var packets []byte
+		for index := range []int{10, 4, 10}[i] { // the second is left unfinished
+			bytesPerPart := len(segment)/3 + 1 // so no part is a whole chunk
+			part := segment[min(index*bytesPerPart, len(segment)):min((index+1)*bytesPerPart, len(segment))]
+			more, err := r.remux(init, part, media.PositionOf(seq, index))
+			if err != nil {
+				t.Fatal(err)
+			}
+			packets = append(packets, more...)
+		}
+		if !bytes.Contains(packets, []byte{0, 0, 1, 0x68, byte(i + 1)}) {
+			t.Fatalf("seq %d lacks its parameters", seq)
 		}
 		stream = append(stream, packets...)
 	}
@@ -43,15 +54,15 @@ func TestTheStreamHasNoGapAndCarriesEachRungsParameters(t *testing.T) {
 	if err := reader.Initialize(); err != nil {
 		t.Fatal(err)
 	}
-	var seconds []int64
+	var millis []int64
 	reader.OnDataH264(reader.Tracks()[0], func(pts, _ int64, _ [][]byte) error {
-		seconds = append(seconds, pts/ticksPerSecond)
+		millis = append(millis, pts*1000/ticksPerSecond)
 		return nil
 	})
 	for reader.Read() == nil {
 	}
-	if !slices.Equal(seconds, []int64{1, 3, 5}) {
-		t.Errorf("the frames are at %v s", seconds)
+	if !slices.Equal(millis, []int64{1000, 3000, 3800}) {
+		t.Errorf("the frames are at %v ms", millis)
 	}
 }
 
@@ -59,7 +70,7 @@ func FuzzRemux(f *testing.F) {
 	init, segment := oneFrame(f, 1, 1)
 	f.Add(init, segment)
 	f.Fuzz(func(t *testing.T, init, segment []byte) {
-		if packets, err := new(remuxer).remux(init, segment, 1); err == nil && len(packets)%188 != 0 {
+		if packets, err := new(remuxer).remux(init, segment, media.PositionOf(1, 0)); err == nil && len(packets)%188 != 0 {
 			t.Errorf("%d bytes are not whole packets", len(packets))
 		}
 	})

@@ -2,75 +2,114 @@ package gateway
 
 import (
 	"context"
+	"iter"
 	"sync"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/hls"
-	"github.com/kestrel-fabric/kestrel/viewer"
 )
 
 // window is how many segments the playlist keeps. A player starts three from its end.
 const window = 8
 
-// viewing is the stream that the gateway has made of one feed since a player asked for it.
+// viewing is the stream that the gateway has made of one feed since a player asked for it. A segment is in the playlist
+// from its first part on.
 type viewing struct {
-	id    int // the viewer's count of viewings
-	feed  string
-	ready <-chan struct{} // closed at the first segment
-	open  func()          // closes ready; it may be called again
+	id   int // the viewer's count of viewings
+	feed string
 
-	// Only the goroutine that receives segments uses these three.
+	// Only the goroutine that receives parts uses these three.
 	remuxer remuxer
-	take    viewer.Take
-	inits   map[int][]byte // of that take, by rung
+	last    media.Header         // of the last part that was added
+	inits   map[plan.Rung][]byte // of its take
 
-	mu            sync.Mutex // guards the fields below
-	first         int        // the number of segments[0]
-	segments      [][]byte
-	replay, ended bool
-	asked         time.Time // when a player last asked for anything
+	mu                   sync.Mutex // guards the fields below
+	changed              sync.Cond
+	first                int        // the number of segments[0]
+	segments             [][][]byte // the parts of each
+	ready, replay, ended bool
+	asked                time.Time // when a player last asked for anything
 }
 
-func (v *viewing) add(stream []byte) {
+func newViewing(id int, feed string) *viewing {
+	v := &viewing{id: id, feed: feed, asked: time.Now()}
+	v.changed.L = &v.mu
+	return v
+}
+
+func (v *viewing) add(index int, stream []byte) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.segments = append(v.segments, stream)
+	if index == 0 {
+		v.segments = append(v.segments, nil)
+	}
+	newest := &v.segments[len(v.segments)-1]
+	*newest = append(*newest, stream)
 	if len(v.segments) > window {
 		v.segments[0] = nil
 		v.segments, v.first = v.segments[1:], v.first+1
 	}
+	v.changed.Broadcast()
 }
 
 // describe also lets the first playlist out, which must already say whether to play from the start.
 func (v *viewing) describe(replay, ended bool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.replay, v.ended = replay, ended; len(v.segments) > 0 {
-		v.open()
-	}
+	v.ready, v.replay, v.ended = len(v.segments) > 0, replay, ended
+	v.changed.Broadcast()
 }
 
-// playlist waits for the first segment, since players give up on an empty playlist.
-func (v *viewing) playlist(ctx context.Context) (hls.Media, error) {
-	select {
-	case <-v.ready:
-	case <-ctx.Done():
-		return hls.Media{}, ctx.Err()
+// await calls done under the lock, until it is true or ctx ends.
+func (v *viewing) await(ctx context.Context, done func() bool) error {
+	defer context.AfterFunc(ctx, func() {
+		v.mu.Lock()
+		defer v.mu.Unlock()
+		v.changed.Broadcast()
+	})()
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for ctx.Err() == nil && !done() {
+		v.changed.Wait()
 	}
+	return ctx.Err()
+}
+
+// playlist waits for the first part, since players give up on an empty playlist.
+func (v *viewing) playlist(ctx context.Context) (playlist hls.Media, err error) {
+	err = v.await(ctx, func() bool {
+		v.asked = time.Now()
+		playlist = hls.Media{First: v.first, Count: len(v.segments), Suffix: ".ts", FromStart: v.replay, Ended: v.ended}
+		return v.ready
+	})
+	return playlist, err
+}
+
+func (v *viewing) lists(number int) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.asked = time.Now()
-	return hls.Media{First: v.first, Count: len(v.segments), Suffix: ".ts", FromStart: v.replay, Ended: v.ended}, nil
+	return number >= v.first && number < v.first+len(v.segments)
 }
 
-func (v *viewing) segment(number int) ([]byte, bool) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	v.asked = time.Now()
-	if number < v.first || number >= v.first+len(v.segments) {
-		return nil, false
+// parts yields the parts of a listed segment as they come, until it is over or ctx ends.
+func (v *viewing) parts(ctx context.Context, number int) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for index := range media.Parts {
+			var parts [][]byte
+			err := v.await(ctx, func() bool {
+				if number >= v.first {
+					parts = v.segments[number-v.first]
+				}
+				return index < len(parts) || v.ended || number < v.first+len(v.segments)-1
+			})
+			if err != nil || index >= len(parts) || !yield(parts[index]) {
+				return
+			}
+		}
 	}
-	return v.segments[number-v.first], true
 }
 
 func (v *viewing) abandoned() bool {

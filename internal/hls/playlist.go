@@ -5,7 +5,9 @@ package hls
 import (
 	"fmt"
 	"strings"
+	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
@@ -69,11 +71,25 @@ type Media struct {
 	// FromStart makes a player begin at the first segment although more are to come, as it must for a replay.
 	FromStart bool
 	Ended     bool
+
+	// HoldBack, unless it is zero, makes this a low-latency playlist, and is how far from its end a player should stay. Parts
+	// are called NUMBER.INDEX+Suffix.
+	HoldBack time.Duration
+	// Filled has, for each segment, how many of its parts have video. Begun is that for the next, which is being filmed.
+	Filled []int
+	Begun  int
 }
+
+// partsListed is for how many whole segments a low-latency playlist also lists the parts. Further back a player takes whole ones.
+const partsListed = 2
 
 func (m Media) String() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-TARGETDURATION:%.0f\n#EXT-X-MEDIA-SEQUENCE:%d\n", plan.SegmentTime.Seconds(), m.First+m.Shift)
+	if m.HoldBack > 0 {
+		fmt.Fprintf(&b, "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK=%.3f\n#EXT-X-PART-INF:PART-TARGET=%v\n",
+			m.HoldBack.Seconds(), media.PartTime.Seconds())
+	}
 	if m.FromStart {
 		b.WriteString("#EXT-X-START:TIME-OFFSET=0\n")
 	}
@@ -86,10 +102,29 @@ func (m Media) String() string {
 		fmt.Fprintf(&b, "#EXT-X-MAP:URI=%q\n", m.Folder+m.InitURI)
 	}
 	for i := range m.Count {
+		if m.HoldBack > 0 && i >= m.Count-partsListed {
+			m.listParts(&b, m.First+i, media.Parts, m.Filled[i])
+		}
 		fmt.Fprintf(&b, "#EXTINF:%.3f,\n%s%d%s\n", plan.SegmentTime.Seconds(), m.Folder, m.First+i, m.Suffix)
+	}
+	if next := m.First + m.Count; m.HoldBack > 0 {
+		m.listParts(&b, next, m.Begun, m.Begun)
+		fmt.Fprintf(&b, "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"%s%d.%d%s\"\n", m.Folder, next, m.Begun, m.Suffix)
 	}
 	if m.Ended {
 		b.WriteString("#EXT-X-ENDLIST\n")
 	}
 	return b.String()
+}
+
+func (m Media) listParts(b *strings.Builder, number, count, filled int) {
+	for i := range count {
+		fmt.Fprintf(b, "#EXT-X-PART:DURATION=%v,URI=\"%s%d.%d%s\"", media.PartTime.Seconds(), m.Folder, number, i, m.Suffix)
+		if i >= filled {
+			b.WriteString(",GAP=YES")
+		} else if i == 0 {
+			b.WriteString(",INDEPENDENT=YES")
+		}
+		b.WriteByte('\n')
+	}
 }

@@ -30,6 +30,12 @@ type Declared struct {
 	Stamp uint64 `json:"stamp,omitempty"`
 }
 
+// Part is one part of a seq, by rung. One with no bytes ends the seq short.
+//
+// Parts go to PUT /v1/feeds/NAME/SEQ?part=INDEX&sizes=A,B,C. The body is the part at each rung, and then perhaps the
+// parts that follow it, and sizes has their lengths in the same order.
+type Part = [][]byte
+
 // NewTake draws the number of a new take.
 func NewTake() media.Take {
 	random := make([]byte, 8)

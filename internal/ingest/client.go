@@ -13,6 +13,8 @@ import (
 	"net/url"
 	"reflect"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -25,6 +27,8 @@ import (
 const (
 	// callTime bounds a call to one origin with all its retries. An origin that is away longer copies from the other.
 	callTime = 8 * time.Second
+	// partTime is the same for a part that is not its seq's last, since the next part's call makes up for it.
+	partTime = time.Second
 	retry    = 200 * time.Millisecond
 	// grace is how long a call that wants every origin's answer waits for the rest after the first.
 	grace = time.Second
@@ -50,11 +54,12 @@ type Client struct {
 	mu     sync.Mutex
 	runs   map[string]run      // by short name
 	stamps map[media.ID]uint64 // of live takes
+	newest map[string]turns    // of the last PutParts for each live feed
 }
 
 // New makes a client for the venue's origins.
 func New(v *venue.Venue, config *tls.Config) *Client {
-	c := &Client{origins: v.Origins, runs: map[string]run{}, stamps: map[media.ID]uint64{}, http: &http.Client{Transport: &http.Transport{
+	c := &Client{origins: v.Origins, runs: map[string]run{}, stamps: map[media.ID]uint64{}, newest: map[string]turns{}, http: &http.Client{Transport: &http.Transport{
 		TLSClientConfig:     config,
 		TLSHandshakeTimeout: callTime,
 		MaxIdleConnsPerHost: 256,
@@ -95,15 +100,12 @@ func (c *Client) takeOf(f Feed) media.ID {
 	return c.runs[f.Name].id
 }
 
-// send declares a take to every origin, in case one has lost it, and then makes a call about it. If a camera's take
-// has been withdrawn, its next call begins a new one.
-func (c *Client) send(ctx context.Context, f Feed, call func(context.Context, venue.Origin, media.ID) error) error {
+// send makes a call about a take to every origin, and keeps trying each for some time. If a camera's take has been
+// withdrawn, its next call begins a new one.
+func (c *Client) send(ctx context.Context, f Feed, limit time.Duration, call func(context.Context, venue.Origin, media.ID) error) error {
 	id := c.takeOf(f)
-	_, err := ask(ctx, c, 0, func(ctx context.Context, o venue.Origin) (any, error) {
-		err := c.declare(ctx, o, id, f)
-		if err == nil {
-			err = call(ctx, o, id)
-		}
+	_, err := askFor(ctx, c, limit, 0, func(ctx context.Context, o venue.Origin) (any, error) {
+		err := call(ctx, o, id)
 		if refusal, ok := errors.AsType[*Refusal](err); ok && refusal.Status == http.StatusGone && f.Length == 0 {
 			c.mu.Lock()
 			defer c.mu.Unlock()
@@ -130,15 +132,53 @@ func (c *Client) declare(ctx context.Context, o venue.Origin, id media.ID, f Fee
 
 // Declare makes a feed known, and returns once one origin has it.
 func (c *Client) Declare(ctx context.Context, f Feed) error {
-	return c.send(ctx, f, func(context.Context, venue.Origin, media.ID) error { return nil })
+	return c.send(ctx, f, callTime, func(ctx context.Context, o venue.Origin, id media.ID) error { return c.declare(ctx, o, id, f) })
 }
 
-// Put sends one seq at every rung. It returns once one origin has published the seq and, if the feed is a replay, has
+// Put sends one whole seq at every rung. It returns once one origin has published the seq and, if the feed is a replay, has
 // it on disk. Neither the feed nor the bytes may be changed afterwards.
 func (c *Client) Put(ctx context.Context, f Feed, seq int, rungs [][]byte) error {
-	return c.send(ctx, f, func(ctx context.Context, o venue.Origin, id media.ID) error {
+	return c.send(ctx, f, callTime, func(ctx context.Context, o venue.Origin, id media.ID) error {
+		if err := c.declare(ctx, o, id, f); err != nil { // each time, in case the origin has lost the take
+			return err
+		}
 		return c.put(ctx, o, id.String(), seq, rungs)
 	})
+}
+
+// PutParts is Put for a seq's parts so far, of which the first so many have been given before. Those are sent again only
+// to an origin that lacks them. A replay's parts must all come at once.
+func (c *Client) PutParts(ctx context.Context, f Feed, seq int, parts []Part, sent int) error {
+	limit := callTime
+	if len(parts) < media.Parts && len(parts[len(parts)-1][0]) > 0 {
+		limit = partTime
+	}
+	before, mine := c.takeTurns(f)
+	return c.send(ctx, f, limit, func(ctx context.Context, o venue.Origin, id media.ID) error {
+		defer mine[o.Name].end()
+		if sent > 0 {
+			before[o.Name].await(ctx)
+			err := c.putParts(ctx, o, id, seq, sent, parts[sent:])
+			if refusal, ok := errors.AsType[*Refusal](err); !ok || refusal.Status != http.StatusNotFound && refusal.Status != http.StatusPreconditionFailed {
+				return err
+			}
+		}
+		if err := c.declare(ctx, o, id, f); err != nil {
+			return err
+		}
+		return c.putParts(ctx, o, id, seq, 0, parts)
+	})
+}
+
+func (c *Client) putParts(ctx context.Context, o venue.Origin, id media.ID, seq, first int, parts []Part) error {
+	videos := slices.Concat(parts...)
+	sizes := make([]string, len(videos))
+	for i, video := range videos {
+		sizes[i] = strconv.Itoa(len(video))
+	}
+	path := fmt.Sprintf("%s/%d?part=%d&sizes=%s", feedURL(id.String()), seq, first, strings.Join(sizes, ","))
+	_, err := c.call(ctx, o, http.MethodPut, path, slices.Concat(videos...), nil)
+	return err
 }
 
 // put sends the rungs side by side, so that the origin digests them side by side.
@@ -262,9 +302,14 @@ type answer[T any] struct {
 // ask makes a call to every origin. It returns the good answers that came within linger of the first, or else what
 // went wrong. After a refusal it waits only a moment for an origin that may be down.
 func ask[T any](ctx context.Context, c *Client, linger time.Duration, call func(context.Context, venue.Origin) (T, error)) ([]T, error) {
+	return askFor(ctx, c, callTime, linger, call)
+}
+
+// askFor is ask with its own limit on the time for each origin.
+func askFor[T any](ctx context.Context, c *Client, limit, linger time.Duration, call func(context.Context, venue.Origin) (T, error)) ([]T, error) {
 	answers := make(chan answer[T], len(c.origins))
 	for _, o := range c.origins {
-		c.calls.Go(func() { answers <- persist(c.life, o, call) })
+		c.calls.Go(func() { answers <- persist(c.life, limit, o, call) })
 	}
 	var values []T
 	var errs []error
@@ -290,8 +335,8 @@ func ask[T any](ctx context.Context, c *Client, linger time.Duration, call func(
 }
 
 // persist repeats a call until it is answered, refused for good, or out of time.
-func persist[T any](ctx context.Context, o venue.Origin, call func(context.Context, venue.Origin) (T, error)) answer[T] {
-	ctx, cancel := context.WithTimeout(ctx, callTime)
+func persist[T any](ctx context.Context, limit time.Duration, o venue.Origin, call func(context.Context, venue.Origin) (T, error)) answer[T] {
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	for {
 		value, err := call(ctx, o)

@@ -2,6 +2,7 @@ package link
 
 import (
 	"errors"
+	"maps"
 	"net"
 	"net/netip"
 	"slices"
@@ -22,7 +23,9 @@ const (
 	lobbyPerViewer, leastLobby = 3, 512
 	// maxHLSPerViewer bounds the HTTP connections that have shown one ticket. It allows as many again as may carry
 	// segments at once, for playlists.
-	maxHLSPerViewer = 2 * core.MaxDownloadsPerViewer
+	maxHLSPerViewer = 2 * core.MaxStockPaths
+	// A low-latency player loads a playlist of about 2 kB for every part. A viewer has an allowance for that, on top of its address's.
+	playlistBytesPerSecond, playlistBurstBytes = 24 << 10, 32 << 10
 
 	// An address may connect so often, and be sent so much that is not video. The bursts cover a stock player's start
 	// and the fan page.
@@ -59,9 +62,10 @@ type admission struct {
 	callers map[netip.Addr]*caller
 	inLobby int
 	// HLS connections that have shown a ticket: whose it was, and each viewer's, the least recently used first.
-	holders map[net.Conn]holder
-	held    map[plan.ViewerID][]net.Conn
-	swept   time.Time
+	holders   map[net.Conn]holder
+	held      map[plan.ViewerID][]net.Conn
+	playlists map[plan.ViewerID]*rate.Limiter
+	swept     time.Time
 }
 
 type allowance struct{ dials, bytes *rate.Limiter }
@@ -85,6 +89,7 @@ func newAdmission() *admission {
 		common:  allowance{rate.NewLimiter(commonDialsPerSecond, commonDialBurst), rate.NewLimiter(commonBytesPerSecond, commonAnswerBurstBytes)},
 		ipv6:    allowance{rate.NewLimiter(ipv6DialsPerSecond, ipv6DialBurst), rate.NewLimiter(ipv6BytesPerSecond, ipv6AnswerBurstBytes)},
 		callers: map[netip.Addr]*caller{}, holders: map[net.Conn]holder{}, held: map[plan.ViewerID][]net.Conn{},
+		playlists: map[plan.ViewerID]*rate.Limiter{},
 	}
 	a.expect(0)
 	return a
@@ -136,6 +141,7 @@ func (a *admission) sweep() {
 		return
 	}
 	a.swept = time.Now()
+	maps.DeleteFunc(a.playlists, func(viewer plan.ViewerID, limit *rate.Limiter) bool { return a.held[viewer] == nil && full(limit) })
 	for address, c := range a.callers {
 		if len(c.lobby)+c.ticketed == 0 && full(c.dials) && full(c.bytes) {
 			delete(a.callers, address)
@@ -172,12 +178,15 @@ func (a *admission) remove(c *caller, conn net.Conn) bool {
 }
 
 // admit counts an HLS connection against the viewer whose ticket it has just shown, and no longer against the lobby.
-// From then on only that viewer's other connections can push it out.
-func (a *admission) admit(c *caller, conn net.Conn, viewer plan.ViewerID) {
+// From then on only that viewer's other connections can push it out. It returns the viewer's allowance for playlists.
+func (a *admission) admit(c *caller, conn net.Conn, viewer plan.ViewerID) *rate.Limiter {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if a.playlists[viewer] == nil {
+		a.playlists[viewer] = rate.NewLimiter(playlistBytesPerSecond, playlistBurstBytes)
+	}
 	if !a.remove(c, conn) { // it has been closed
-		return
+		return nil
 	}
 	if held := a.held[viewer]; len(held) == maxHLSPerViewer {
 		_ = held[0].Close()
@@ -185,6 +194,16 @@ func (a *admission) admit(c *caller, conn net.Conn, viewer plan.ViewerID) {
 	}
 	c.ticketed++
 	a.holders[conn], a.held[viewer] = holder{c, viewer}, append(a.held[viewer], conn)
+	return a.playlists[viewer]
+}
+
+// spend takes an answer's bytes from a viewer's allowance, if there is one and it has them now.
+func (a *admission) spend(playlists *rate.Limiter, bytes int) bool {
+	if playlists == nil || !playlists.AllowN(time.Now(), max(bytes, leastAnswerBytes)) {
+		return false
+	}
+	a.unpaced.Add(int64(meter.Cost(bytes)))
+	return true
 }
 
 // refund gives back a dial that has brought a new viewer, so that any number of phones can come through one router.

@@ -86,8 +86,7 @@ func TestChangingAddressEarnsNoMoreThanTheCeiling(t *testing.T) {
 func TestAnyNumberOfViewersCanShareAnAddress(t *testing.T) {
 	n := benchNode(t)
 	synctest.Test(t, func(t *testing.T) {
-		l := newLink(n, &oneSegment{})
-		l.working = true // so that nothing is sent
+		l := newLink(n, time.Now(), &oneSegment{})
 		for id := range plan.ViewerID(1000) {
 			conn := &closable{}
 			caller := l.admission.enter(fanAddress, conn)
@@ -95,7 +94,7 @@ func TestAnyNumberOfViewersCanShareAnAddress(t *testing.T) {
 				t.Fatalf("viewer %d was turned away", id)
 			}
 			l.admission.leave(caller, conn)
-			l.arrive(id, func(now time.Duration) { l.core.Open(now, id, 0, newResponse(&socket{})) })
+			l.arrive(id, func(now time.Duration) { l.core.Open(now, id, &proto.Hello{}, nil) })
 		}
 	})
 }
@@ -155,7 +154,7 @@ func crowd(d *admission, pages int) (closed int) {
 func TestTheLobbyHoldsThePagesOfAllWhomALinkCanServe(t *testing.T) {
 	n := benchNode(t)
 	n.Venue().Links[0].Kbps = 1000 * n.Venue().Ladder[0]
-	l := newLink(n, &oneSegment{})
+	l := newLink(n, time.Now(), &oneSegment{})
 	if closed := crowd(l.admission, 2*1000); closed > 0 {
 		t.Errorf("%d pages lost their place", closed)
 	}
@@ -187,7 +186,7 @@ func TestOnlyItsOwnViewerCanPushOutAConnectionThatHasShownATicket(t *testing.T) 
 
 func TestAnHLSRequestWithATicketLeavesTheLobby(t *testing.T) {
 	dir := t.TempDir()
-	l := newLink(benchNodeIn(t, dir), &oneSegment{})
+	l := newLink(benchNodeIn(t, dir), time.Now(), &oneSegment{})
 	authority, err := node.Init(l.node.Venue(), dir) // which keeps the keys that are there
 	if err != nil {
 		t.Fatal(err)
@@ -199,8 +198,11 @@ func TestAnHLSRequestWithATicketLeavesTheLobby(t *testing.T) {
 	if _, err := l.Admit(r, "forged"); err == nil || l.admission.inLobby != 1 || len(l.Roster()) != 0 {
 		t.Errorf("a forged ticket: %v, and %d in the lobby", err, l.admission.inLobby)
 	}
-	if _, err := l.Admit(r, ticket); err != nil || l.admission.inLobby != 0 || l.Roster()[1].Token != ticket {
+	if _, err := l.Admit(r, ticket); err != nil || l.admission.inLobby != 0 {
 		t.Errorf("a good ticket: %v, and %d in the lobby", err, l.admission.inLobby)
+	}
+	if err := l.Serve(nil, r, 1, ticket, core.Download{Ref: media.Ref{Rung: 1}}); l.Roster()[1].Token != ticket {
+		t.Errorf("after a request for video (%v), the controllers are not told of the ticket", err)
 	}
 }
 
@@ -232,15 +234,34 @@ func TestAddressesTakeTurnsAtThePagesBudget(t *testing.T) {
 func TestAPlayerThatWaitsEarnsNoDials(t *testing.T) {
 	n := benchNode(t)
 	synctest.Test(t, func(t *testing.T) {
-		l := newLink(n, &oneSegment{heard: time.Now()})
+		l := newLink(n, time.Now(), &oneSegment{heard: time.Now()})
 		_ = l.Control(&proto.Fence{Epoch: 1})
-		_ = l.Control(&proto.Part{ID: plan.ID{Epoch: 1, Slot: 1}, Grants: []plan.Grant{{Viewer: 7, Waiting: true}}})
+		_ = l.Control(&proto.Table{ID: plan.ID{Epoch: 1, Slot: 1}, Grants: []plan.Grant{{Viewer: 7, Waiting: true}}})
 		for l.admission.common.dials.Allow() {
 		}
-		r := httptest.NewRequestWithContext(context.WithValue(t.Context(), socketKey{}, &socket{}), http.MethodGet, "/", nil)
-		err := l.Serve(httptest.NewRecorder(), r, 7, media.Ref{Feed: "main"}, core.Hints{})
-		if !errors.Is(err, core.ErrWaiting) || l.admission.common.dials.Allow() {
-			t.Errorf("it earned a dial, or was not told to wait: %v", err)
+		for range 3 {
+			r := httptest.NewRequestWithContext(context.WithValue(t.Context(), socketKey{}, &socket{}), http.MethodGet, "/", nil)
+			err := l.Serve(httptest.NewRecorder(), r, 7, "", wholeSegment)
+			if !errors.Is(err, core.ErrWaiting) || l.admission.common.dials.Allow() {
+				t.Errorf("it earned a dial, or was not told to wait: %v", err)
+			}
+		}
+	})
+}
+
+func TestAViewerHasOneAllowanceForPlaylists(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newAdmission()
+		for range 600 {
+			conn := &closable{}
+			c := d.enter(fanAddress, conn)
+			for limit := d.admit(c, conn, 1); d.spend(limit, 2000); {
+			}
+			d.leave(c, conn)
+			time.Sleep(time.Second)
+		}
+		if perSecond := d.unpaced.Load() / 600; perSecond < 5*3000 || perSecond > 27<<10 {
+			t.Errorf("it was sent %d bytes a second", perSecond)
 		}
 	})
 }

@@ -20,13 +20,15 @@ func (l *link) UntilBatch() time.Duration {
 func (l *link) Batch() *proto.Batch { return ask(l, l.core.Batch) }
 
 // Roster implements uplink.Link.
-func (l *link) Roster() core.Roster { return ask(l, l.core.Roster) }
+func (l *link) Roster() core.Roster {
+	return ask(l, func(time.Duration) core.Roster { return l.core.Roster() })
+}
 
 // Control implements uplink.Link.
 func (l *link) Control(m proto.Message) (err error) {
 	var at time.Time
 	l.tell(func(now time.Duration) { at, err = time.Now(), l.core.Control(now, m) })
-	if part, ok := m.(*proto.Part); ok && err == nil {
+	if part, ok := m.(*proto.Table); ok && err == nil {
 		l.node.Records.Write(record.Accepted{
 			T: record.Seconds(at), Link: l.node.Name, Epoch: part.ID.Epoch, Slot: part.ID.Slot,
 			AgeMs: max(0, at.Sub(l.started)-part.Born).Seconds() * 1000,

@@ -23,7 +23,7 @@ func TestALinkWhoseLockIsStuckIsNotHealthy(t *testing.T) {
 				}
 			}
 		}
-		l := newLink(n, &oneSegment{})
+		l := newLink(n, time.Now(), &oneSegment{})
 		l.mu.Lock()
 		go l.run(ctx)
 		await(false)
@@ -35,7 +35,7 @@ func TestALinkWhoseLockIsStuckIsNotHealthy(t *testing.T) {
 
 func TestALinkIsReadyOnlyWhileItHearsAnOrigin(t *testing.T) {
 	segments := &oneSegment{}
-	l := newLink(benchNode(t), segments)
+	l := newLink(benchNode(t), time.Now(), segments)
 	for _, c := range []struct {
 		name  string
 		heard time.Time
@@ -47,7 +47,7 @@ func TestALinkIsReadyOnlyWhileItHearsAnOrigin(t *testing.T) {
 	} {
 		segments.heard, l.started = c.heard, time.Now()
 		_ = l.core.Control(0, &proto.Fence{Epoch: 1})
-		_ = l.core.Control(0, &proto.Part{ID: plan.ID{Epoch: 1, Slot: 1}})
+		_ = l.core.Control(0, &proto.Table{ID: plan.ID{Epoch: 1, Slot: 1}})
 		if err := l.ready(); (err == nil) != (c.why == "") || err != nil && !strings.Contains(err.Error(), c.why) {
 			t.Errorf("%s: ready says %v", c.name, err)
 		}

@@ -9,9 +9,9 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
-// A collection holds up a link for about 10 ms whatever the heap's size, since the heap is mostly segments, which
-// cost nothing to scan. So the heap may always grow to roomyBytes, and beyond that by leastGrowthPercent.
-const roomyBytes, leastGrowthPercent = 70 << 20, 30
+// A collection takes about 5 ms whatever the heap's size, since the heap is mostly video, which costs nothing to scan.
+// So the heap may always grow to roomyBytes, and beyond that by only leastGrowthPercent.
+const roomyBytes, leastGrowthPercent = 64 << 20, 12
 
 // paceCollector keeps the garbage collector to those limits until ctx ends.
 func paceCollector(ctx context.Context) {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	core "github.com/kestrel-fabric/kestrel/internal/core/link"
-	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
 )
@@ -28,7 +27,7 @@ func (l *link) Admit(r *http.Request, token string) (plan.ViewerID, error) {
 	id, err := l.verify(token)
 	if err == nil {
 		s := socketOf(r)
-		l.admission.admit(s.caller, s.tcp, id)
+		s.ticketed.Store(l.admission.admit(s.caller, s.tcp, id))
 	}
 	return id, err
 }
@@ -37,12 +36,12 @@ func (l *link) verify(token string) (plan.ViewerID, error) {
 	id, err := l.node.Keys.VerifyTicket(token, time.Now())
 	if err != nil {
 		l.metrics.refusedTickets.Inc()
-		return 0, err
 	}
-	token = strings.Clone(token) // or it would keep a whole request in memory
-	l.tell(func(now time.Duration) { l.core.Shown(now, id, token) })
-	return id, nil
+	return id, err
 }
+
+// LiveDelay implements hlsserver.Link.
+func (l *link) LiveDelay() time.Duration { return l.node.Venue().LiveDelay() }
 
 // Standing implements hlsserver.Link.
 func (l *link) Standing(id plan.ViewerID) core.Standing {
@@ -50,16 +49,18 @@ func (l *link) Standing(id plan.ViewerID) core.Standing {
 }
 
 // Serve implements hlsserver.Link.
-func (l *link) Serve(w http.ResponseWriter, r *http.Request, id plan.ViewerID, ref media.Ref, said core.Hints) (err error) {
-	out := newResponse(socketOf(r))
-	out.socket.stopBlocking()
-	defer out.socket.blockAgain()
-	var p *core.Path
-	l.arrive(id, func(now time.Duration) { p, err = l.core.Download(now, id, ref, said, out) })
+func (l *link) Serve(w http.ResponseWriter, r *http.Request, id plan.ViewerID, ticket string, d core.Download) (err error) {
+	s := socketOf(r)
+	l.arrive(id, func(now time.Duration) {
+		if c := s.stock; c == nil || c.viewer != id || c.path.Closed() {
+			l.closeStock(s)
+			s.stock = &stockConn{socket: s, viewer: id, wake: make(chan struct{}, 1)}
+			s.stock.path = l.core.OpenStock(now, id, strings.Clone(ticket), s.stock) // or it would keep a whole request in memory
+		}
+		err = l.core.Download(now, s.stock.path, d)
+	})
 	if err != nil {
 		return err
 	}
-	defer l.tell(func(now time.Duration) { l.core.Closed(now, p) })
-	defer out.close() // at once, while an abort still drops what the kernel holds
-	return out.writeTo(r.Context(), w)
+	return l.respond(r.Context(), w, s.stock, d.Count)
 }

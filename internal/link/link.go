@@ -1,15 +1,14 @@
 // Package link is the edge node. It gives package core/link, which makes every decision, a clock and sockets: to phones
 // (websocket.go), to stock players (hls.go), to the controllers (control.go, uplink) and to the origins (cache).
 //
-// Nothing waits for a peer: bytes for a phone go to a socket that never blocks, and bytes for a stock player are left for
-// its HTTP handler to write.
+// All video is sent on one tick (driver.go), in which nothing waits for a peer: bytes for a phone go to a socket that never
+// blocks, and bytes for a stock player are left for its HTTP handler to write.
 package link
 
 import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,6 +21,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/link/hlsserver"
 	"github.com/kestrel-fabric/kestrel/internal/link/uplink"
 	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/rawsock"
 )
 
 const (
@@ -31,17 +31,18 @@ const (
 	unheardFor = 10 * time.Second
 )
 
-// segments is where a link gets its segments.
-type segments interface {
-	core.Segments
-	Get(ctx context.Context, ref media.Ref, stray bool) (*media.Whole, error)
+// store is where a link gets its video.
+type store interface {
+	core.Store
+	// Advance is called on every tick, and lists the segments that have gained a part.
+	Advance(now time.Duration) []media.Ref
 	// Heard is when it was last in touch with an origin, and zero until it has caught up with one.
 	Heard() time.Time
 }
 
 type link struct {
 	node      *node.Node
-	segments  segments
+	store     store
 	admission *admission
 	metrics   metrics
 	driver
@@ -49,47 +50,43 @@ type link struct {
 
 // Run runs a link until ctx ends and it has drained.
 func Run(ctx context.Context, n *node.Node) error {
-	var l *link
 	var players *hlsserver.Server
 	var programme *discovery.Server
-	segments := cache.New(n, func(feed string) {
-		l.tell(func(now time.Duration) { l.core.Published(now, feed) })
+	started := time.Now()
+	store := cache.New(n, started, func(feed string) {
 		players.Published(feed)
 		programme.Changed()
 	})
-	l = newLink(n, segments)
-	players, programme = hlsserver.New(l, segments, n.Venue().Ladder), discovery.NewServer(l.Venue, segments)
+	l := newLink(n, started, store)
+	players, programme = hlsserver.New(l, store, n.Venue().Ladder), discovery.NewServer(l.Venue, store)
 	n.ReadyWhen(l.ready)
 
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	group, running := errgroup.WithContext(running)
-	group.Go(func() error { return segments.Run(running) })
+	group.Go(func() error { return store.Run(running) })
 	group.Go(func() error { return uplink.Run(running, n, l) })
 	group.Go(func() error { return l.serve(running, l.site(programme, players)) })
+	group.Go(func() error { l.run(running); return nil })
 	go paceCollector(running)
-	pumping, stopPump := context.WithCancel(context.WithoutCancel(ctx))
-	defer stopPump()
-	go l.run(pumping)
 	select {
 	case <-running.Done():
 	case <-ctx.Done():
-		if l.tell(l.core.Stop); l.state().Paths > 0 {
+		l.tell(func(time.Duration) { l.core.Stop() })
+		if l.state().Paths > 0 {
 			time.Sleep(drainTime)
 		}
 		stop()
 	}
-	l.tell(func(time.Duration) { l.core.CloseAll() })
-	defer l.endLastSlot()
 	if err := group.Wait(); !errors.Is(err, context.Canceled) {
 		return err
 	}
 	return nil
 }
 
-func newLink(n *node.Node, segments segments) *link {
-	l := &link{node: n, segments: segments, admission: newAdmission(), driver: driver{started: time.Now(), timer: time.NewTimer(0)}}
-	l.core = core.New(0, core.Config{ID: n.Keys.Identity().Link, Ladder: n.Venue().Ladder, Segments: segments, Seed: rand.Uint64()}, l.settle())
+func newLink(n *node.Node, started time.Time, store store) *link {
+	l := &link{node: n, store: store, admission: newAdmission(), driver: driver{started: started, phones: map[rawsock.FD]*webSocket{}}}
+	l.core = core.New(0, core.Config{ID: n.Keys.Identity().Link, Ladder: n.Venue().Ladder, Store: store}, l.settle())
 	l.metrics = l.newMetrics()
 	return l
 }
@@ -98,7 +95,7 @@ func newLink(n *node.Node, segments segments) *link {
 func (l *link) settle() core.Settings {
 	v := l.node.Venue()
 	l.admission.expect(int(l.told() / v.Ladder[0]))
-	return core.Settings{Kbps: l.told(), BookPercent: v.BookPercent}
+	return core.Settings{Kbps: l.told(), BookPercent: v.BookPercent, LiveDelay: v.LiveDelay()}
 }
 
 func (l *link) told() plan.Kbps {
@@ -113,18 +110,10 @@ func (l *link) ready() error {
 	if state := l.state(); !state.Fresh {
 		planned = fmt.Errorf("no fresh plan (the last was %v): serving the lowest rung", state.Accepted)
 	}
-	if heard := l.segments.Heard(); heard.IsZero() {
+	if heard := l.store.Heard(); heard.IsZero() {
 		informed = errors.New("it has not caught up with any origin: offering nothing")
 	} else if since := time.Since(heard); since > unheardFor {
 		informed = fmt.Errorf("it has heard no origin for %v: serving what it and other links hold", since.Round(time.Second))
 	}
 	return errors.Join(informed, planned)
-}
-
-// endLastSlot waits until the slot has ended and been recorded, so that the next life's first slot does not overlap it.
-func (l *link) endLastSlot() {
-	time.Sleep(l.state().SlotEnd - l.now())
-	for recorded := false; !recorded; time.Sleep(time.Millisecond) {
-		l.tell(func(time.Duration) { recorded = !l.working })
-	}
 }

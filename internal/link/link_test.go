@@ -3,11 +3,17 @@ package link
 import (
 	"context"
 	"math/rand/v2"
+	"net"
+	"net/http"
 	"path/filepath"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
+	core "github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
@@ -18,21 +24,43 @@ var benchBytes = func() []byte {
 	return b
 }()
 
-// oneSegment is a cache that has the same 200 kB under every name.
+// oneSegment is a store that has the same 200 kB as every segment of a replay.
 type oneSegment struct{ heard time.Time }
 
-func (s *oneSegment) Heard() time.Time { return s.heard }
+const segmentBytes = 200_000
 
-func (s *oneSegment) Informed() bool { return !s.heard.IsZero() }
+func (s *oneSegment) Heard() time.Time                  { return s.heard }
+func (s *oneSegment) Informed() bool                    { return !s.heard.IsZero() }
+func (*oneSegment) Advance(time.Duration) []media.Ref   { return nil }
+func (*oneSegment) Knows(media.ID) bool                 { return true }
+func (*oneSegment) Expects(media.Ref) bool              { return true }
+func (*oneSegment) Weight(media.ID, int) float64        { return 1 }
+func (*oneSegment) Fetch(time.Duration, media.Ref) bool { return true }
 
-func (*oneSegment) Listing(name string) media.Listing { return media.Listing{Feed: name} }
-
-func (*oneSegment) Use(ref media.Ref, _ bool) *media.Whole {
-	return &media.Whole{Manifest: media.Manifest{Ref: ref, Bytes: 200_000}, Bytes: benchBytes[:200_000]}
+func (*oneSegment) Feed(string) proto.Feed {
+	return proto.Feed{Take: 1, Kind: media.Replay, End: media.PositionOf(10, 0)}
 }
 
-func (s *oneSegment) Get(_ context.Context, ref media.Ref, stray bool) (*media.Whole, error) {
-	return s.Use(ref, stray), nil
+func (*oneSegment) Parts(_ time.Duration, ref media.Ref) (parts []*media.Part, fetched bool) {
+	for video := range slices.Chunk(benchBytes[:segmentBytes], segmentBytes/media.Parts) {
+		parts = append(parts, &media.Part{Header: media.Header{Ref: ref, Index: len(parts), Bytes: len(video)}, Video: video})
+	}
+	return parts, true
+}
+
+var wholeSegment = core.Download{Ref: media.Ref{Feed: "main", Take: 1}, Count: media.Parts}
+
+// start runs a link's tick and serves mux, until the test ends or stop is called. It returns the link's address.
+func start(t *testing.T, l *link, mux *http.ServeMux) (address string, stop func()) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	var ticking sync.WaitGroup
+	ticking.Go(func() { l.run(ctx) })
+	go func() { _ = l.serveOn(t.Context(), listener, mux) }()
+	return listener.Addr().String(), func() { cancel(); ticking.Wait() }
 }
 
 func benchNode(t testing.TB) *node.Node { return benchNodeIn(t, t.TempDir()) }

@@ -1,128 +1,113 @@
 package link
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"net/http"
-	"strconv"
-	"sync"
+	"time"
 
 	core "github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/rawsock"
 )
+
+// longestGap is how long a response waits for its next piece. HLS has a server hold a request for three segments' time at most.
+const longestGap = 3 * plan.SegmentTime
 
 var errCutShort = errors.New("the response was cut short")
 
-// response is the conn to a stock player, for the body of one HTTP response.
+// stockConn is the conn to a stock player: one HTTP connection, which carries one response at a time.
 //
 // Any call on an http.ResponseWriter may wait for the player: the first write, for one, reads the rest of the request.
-// So the link only leaves bytes here, and the handler's own goroutine writes them, holding no lock. They count as
+// So the tick only leaves pieces here, and the handler's own goroutine writes them, holding no lock. They count as
 // unsent from the moment they are left, so a handler that is stuck is left no more than a socket would be.
-type response struct {
+type stockConn struct {
 	socket *socket
+	viewer plan.ViewerID
+	path   *core.Path
 	wake   chan struct{} // holds a token when there may be news for the handler
 
-	mu sync.Mutex // guards the rest, and is never held across I/O
-	pending
-	unfinished bool // the body has begun, and has not all been written
+	// The link's lock guards these.
+	pieces     []*proto.Piece
+	unfinished bool // a body has begun, and has not all been written
+	closed     bool
 }
 
-// pending is what the link has left for the handler.
-type pending struct {
-	length  int // of the whole body; 0 until it begins
-	body    []byte
-	drained bool  // the player has acknowledged all that was left so far
-	err     error // why nothing more will come
-}
-
-func newResponse(s *socket) *response { return &response{socket: s, wake: make(chan struct{}, 1)} }
-
-// change makes a change that the handler must hear of.
-func (o *response) change(f func()) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	f()
+func (c *stockConn) signal() {
 	select {
-	case o.wake <- struct{}{}:
+	case c.wake <- struct{}{}:
 	default:
 	}
 }
 
-func (o *response) send(send core.Send) {
-	if send.Restart {
-		o.socket.restart()
+func (c *stockConn) send(send core.Send) {
+	if send.Restart && c.socket.bbr {
+		_ = c.socket.Use(rawsock.FD.RestartBBR) // a connection that cannot is only slower now and then
 	}
-	o.change(func() {
-		for _, message := range send.Messages {
-			switch m := message.(type) {
-			case *proto.Chunk:
-				o.length, o.body, o.drained, o.unfinished = send.SegmentBytes, append(o.body, m.Bytes...), false, true
-				o.socket.promise(len(m.Bytes))
-			case *proto.Refused:
-				if o.err = core.Refusal(m.Reason); o.unfinished { // it has been open too long, and it is too late for a status
-					o.err = errCutShort
-				}
+	for _, m := range send.Messages {
+		piece := m.(*proto.Piece)
+		c.pieces, c.unfinished = append(c.pieces, piece), true
+		c.socket.promise(len(piece.Video))
+	}
+	c.signal()
+}
+
+func (c *stockConn) poll() (meter.Reading, error) { return c.socket.poll() }
+
+// close keeps the connection for the player's next request, unless a body is unfinished.
+func (c *stockConn) close() {
+	if !c.closed && c.unfinished {
+		c.socket.abort()
+	}
+	c.closed = true
+	c.signal()
+}
+
+// closeStock ends the path of a connection, if it has one. It needs the lock.
+func (l *link) closeStock(s *socket) {
+	if c := s.stock; c != nil {
+		l.core.Closed(c.path)
+		c.close()
+	}
+}
+
+// respond writes the pieces of so many parts as they come. If it has written nothing, it fails with core.ErrNoSegment.
+func (l *link) respond(ctx context.Context, w http.ResponseWriter, c *stockConn, parts int) error {
+	gap := time.NewTimer(longestGap)
+	defer gap.Stop()
+	for left := parts * media.SlicesPerPart; left > 0; {
+		var pieces []*proto.Piece
+		var over, begun bool
+		select {
+		case <-c.wake:
+		case <-gap.C:
+			over = true
+		case <-ctx.Done():
+			over = true
+		}
+		l.tell(func(time.Duration) {
+			if over = over || c.closed; over {
+				l.closeStock(c.socket)
 			}
+			pieces, c.pieces, begun = c.pieces, nil, c.unfinished
+		})
+		if over && begun {
+			return errCutShort
+		} else if over {
+			return core.ErrNoSegment
 		}
-	})
-}
-
-func (o *response) poll() (meter.Reading, error) {
-	reading, err := o.socket.poll()
-	if err != nil {
-		o.close()
-	} else if reading.Pending() == 0 {
-		o.change(func() { o.drained = true })
-	}
-	return reading, err
-}
-
-// close keeps the connection for the player's next request, unless the body is unfinished.
-func (o *response) close() {
-	var unfinished bool
-	if o.change(func() { o.err, unfinished = cmp.Or(o.err, errCutShort), o.unfinished }); unfinished {
-		o.socket.abort()
-	}
-}
-
-// writeTo is the handler's part. It returns once the body has all been acknowledged, so that the wire's meter sees
-// every byte drain.
-func (o *response) writeTo(ctx context.Context, w http.ResponseWriter) error {
-	var news pending
-	for left := -1; left != 0; left -= len(news.body) {
-		if news = o.await(ctx, news.body); news.err != nil {
-			return news.err
+		for _, piece := range pieces {
+			_, _ = w.Write(piece.Video) // a failure ends ctx
+			left -= piece.Slices.Len()
+			gap.Reset(longestGap)
 		}
-		if len(news.body) == 0 {
-			continue
-		}
-		if left < 0 {
-			left = news.length
-			w.Header().Set("Content-Length", strconv.Itoa(left))
-		}
-		_, err := w.Write(news.body)
-		if err = errors.Join(err, http.NewResponseController(w).Flush(), o.socket.flush()); err != nil {
-			return err
+		if len(pieces) > 0 && left > 0 {
+			_ = http.NewResponseController(w).Flush()
 		}
 	}
-	o.change(func() { o.unfinished = false })
-	for !news.drained && news.err == nil {
-		news = o.await(ctx, nil)
-	}
+	l.tell(func(time.Duration) { c.unfinished = false })
 	return nil
-}
-
-// await takes what the link has left, and gives it a spent buffer for more.
-func (o *response) await(ctx context.Context, spent []byte) (news pending) {
-	select {
-	case <-o.wake:
-	case <-ctx.Done():
-		return pending{err: errCutShort}
-	}
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	news, o.body = o.pending, spent[:0]
-	return news
 }

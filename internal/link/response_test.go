@@ -9,14 +9,16 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"strconv"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	core "github.com/kestrel-fabric/kestrel/internal/core/link"
-	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/rawsock"
 )
 
 // These tests need real sockets, and so the real clock. forEver only ends one that has hung.
@@ -40,21 +42,16 @@ func (w announced) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 // hlsLink runs a link that answers GET /VIEWER with a segment. It returns a way to send it text on a new connection.
 func hlsLink(t *testing.T, writing chan struct{}) (send func(text string) *bufio.Reader) {
-	l := newLink(benchNode(t), &oneSegment{})
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
+	l := newLink(benchNode(t), time.Now(), &oneSegment{})
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /{viewer}", func(w http.ResponseWriter, r *http.Request) {
 		_ = http.NewResponseController(w).SetReadDeadline(time.Time{}) // so that no time-out hides a wait
 		viewer, _ := strconv.Atoi(r.PathValue("viewer"))
-		_ = l.Serve(announced{w, writing}, r, plan.ViewerID(viewer), media.Ref{Feed: "main"}, core.Hints{})
+		_ = l.Serve(announced{w, writing}, r, plan.ViewerID(viewer), "", wholeSegment)
 	})
-	go l.run(t.Context())
-	go func() { _ = l.serveOn(t.Context(), listener, mux) }()
+	address, _ := start(t, l, mux)
 	return func(text string) *bufio.Reader {
-		conn, err := tls.Dial("tcp", listener.Addr().String(), &tls.Config{InsecureSkipVerify: true})
+		conn, err := tls.Dial("tcp", address, &tls.Config{InsecureSkipVerify: true})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -94,7 +91,6 @@ func TestNoHLSRequestHoldsUpAnother(t *testing.T) {
 	}
 }
 
-// TLS answers a key update from the reader's goroutine, so a write can be blocked when the link turns to a socket.
 func TestABlockedWriteHoldsUpNothingThatTheLinkCalls(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -118,9 +114,8 @@ func TestABlockedWriteHoldsUpNothingThatTheLinkCalls(t *testing.T) {
 	}()
 	_, _ = peer.Read(make([]byte, 1)) // so it has begun
 	go func() {
-		s.stopBlocking()
 		s.promise(1)
-		_ = s.flush()
+		_ = s.Use(rawsock.FD.RestartBBR)
 		_, _ = s.poll()
 		s.abort()
 	}()
@@ -135,12 +130,20 @@ func TestABlockedWriteHoldsUpNothingThatTheLinkCalls(t *testing.T) {
 }
 
 func TestAResponseThatHasBegunCannotBeRefused(t *testing.T) {
-	refused := &proto.Refused{Reason: proto.TooMany}
-	fresh, begun := newResponse(&socket{}), newResponse(&socket{})
-	if fresh.send(core.Send{Messages: []proto.Message{refused}}); !errors.Is(fresh.err, core.Refusal(proto.TooMany)) {
-		t.Errorf("before the header: %v", fresh.err)
-	}
-	if begun.send(core.Send{Messages: []proto.Message{&proto.Chunk{Bytes: []byte{1}}, refused}}); !errors.Is(begun.err, errCutShort) {
-		t.Errorf("in the middle of the body: %v", begun.err)
-	}
+	n := benchNode(t)
+	synctest.Test(t, func(t *testing.T) {
+		l := newLink(n, time.Now(), &oneSegment{})
+		for pieces, want := range []error{core.ErrNoSegment, errCutShort} {
+			tcp := &net.TCPConn{}
+			s := &socket{Conn: &rawsock.Conn{Conn: tcp}, tcp: tcp, admission: l.admission, caller: &caller{}}
+			s.stock = &stockConn{socket: s, wake: make(chan struct{}, 1)}
+			s.stock.path = l.core.OpenStock(0, 1, "", s.stock)
+			for range pieces {
+				s.stock.send(core.Send{Messages: []proto.Message{&proto.Piece{Slices: 1, Video: []byte{1}}}})
+			}
+			if err := l.respond(t.Context(), httptest.NewRecorder(), s.stock, 1); !errors.Is(err, want) || l.state().Paths != 0 {
+				t.Errorf("after %d pieces and no more: %v", pieces, err)
+			}
+		}
+	})
 }

@@ -21,7 +21,7 @@ const helloWithin = 10 * time.Second
 // serve accepts phones until ctx ends.
 func (l *link) serve(ctx context.Context, mux *http.ServeMux) error {
 	me, _ := l.node.Venue().Link(l.node.Name)
-	// Ticks find dead phones sooner than TCP's keep-alives would.
+	// Statuses find dead phones sooner than TCP's keep-alives would.
 	listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(ctx, "tcp", venue.ListenOn(me.Public))
 	if err != nil {
 		return fmt.Errorf("listening for phones: %w", err)
@@ -38,7 +38,7 @@ func (l *link) serve(ctx context.Context, mux *http.ServeMux) error {
 func (l *link) serveOn(ctx context.Context, listener net.Listener, mux *http.ServeMux) error {
 	mux.HandleFunc("GET "+proto.PathURL, l.servePath)
 	server := &http.Server{
-		Handler: mux, ConnContext: withSocket, ReadTimeout: helloWithin, IdleTimeout: time.Minute, MaxHeaderBytes: 16 << 10,
+		Handler: mux, ConnContext: withSocket, ConnState: l.connChanged, ReadTimeout: helloWithin, IdleTimeout: time.Minute, MaxHeaderBytes: 16 << 10,
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
@@ -48,6 +48,13 @@ func (l *link) serveOn(ctx context.Context, listener net.Listener, mux *http.Ser
 		return err
 	}
 	return nil
+}
+
+// connChanged ends a stock player's path once its connection carries HTTP no more.
+func (l *link) connChanged(conn net.Conn, state http.ConnState) {
+	if s := conn.(*tls.Conn).NetConn().(*socket); (state == http.StateClosed || state == http.StateHijacked) && s.stock != nil {
+		l.tell(func(time.Duration) { l.closeStock(s) })
+	}
 }
 
 type socketKey struct{}

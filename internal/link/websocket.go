@@ -1,21 +1,20 @@
 package link
 
 import (
-	"crypto/tls"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
+	"net"
 	"net/http"
 	"time"
 
 	"github.com/gorilla/websocket"
 
 	core "github.com/kestrel-fabric/kestrel/internal/core/link"
-	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
+
+var errClosedByPhone = errors.New("the phone has closed its WebSocket, or sent text")
 
 var upgrader = websocket.Upgrader{
 	ReadBufferSize: 512, WriteBufferSize: 1024, HandshakeTimeout: helloWithin, Subprotocols: []string{proto.Subprotocol},
@@ -30,59 +29,40 @@ func (l *link) servePath(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		return // Upgrade has answered
 	}
-	go l.readPath(ws, proto.Greeting(websocket.Subprotocols(r))) // so that the HTTP server lets go of its buffers
-}
-
-func (l *link) readPath(ws *websocket.Conn, greeting []byte) {
-	out := &webSocket{ws: ws, socket: ws.NetConn().(*tls.Conn).NetConn().(*socket)}
-	defer out.close()
-	ws.SetReadLimit(proto.MaxPhoneFrame)
-	id, stamp, rest, err := l.greet(greeting)
+	s, conn := socketOf(r), ws.NetConn()
+	id, hello, rest, err := l.greet(proto.Greeting(websocket.Subprotocols(r)))
 	if err != nil {
 		reason := err.Error()
 		_ = ws.WriteControl(websocket.CloseMessage,
 			websocket.FormatCloseMessage(websocket.ClosePolicyViolation, reason[:min(len(reason), 120)]), time.Now().Add(time.Second))
+		_ = s.Close()
 		return
 	}
-	out.socket.leaveLobby()
-	out.socket.stopBlocking()
-	var p *core.Path
-	l.arrive(id, func(now time.Duration) { p = l.core.Open(now, id, stamp, out, rest...) })
-	defer l.tell(func(now time.Duration) { l.core.Closed(now, p) })
-	receive := func(messages ...proto.Message) (err error) {
-		l.tell(func(now time.Duration) { err = l.core.Receive(now, p, messages...) })
-		return err
+	s.leaveLobby()
+	fd, err := s.Detach()
+	if err != nil {
+		return
 	}
-	pong := ws.PingHandler()
-	ws.SetPingHandler(func(data string) error { return errors.Join(receive(), pong(data)) }) // counted like any frame
-	ws.SetPongHandler(func(string) error { return receive() })
-	for err == nil {
-		var messages []proto.Message
-		if messages, err = readFrame(ws); err == nil {
-			err = receive(messages...)
+	s.detached = &detachedSocket{fd: fd, bbr: s.bbr, written: s.written.Load(), writes: &l.writes}
+	l.arrive(id, func(now time.Duration) {
+		if l.poller.Add(fd) != nil {
+			fd.Abort()
+			return
 		}
-	}
-	if errors.Is(err, core.ErrFlood) {
-		l.metrics.floods.Inc()
-	}
-}
-
-// arrive is tell for an event that may bring a new viewer, whose dial is then given back.
-func (l *link) arrive(id plan.ViewerID, event func(now time.Duration)) {
-	l.tell(func(now time.Duration) {
-		known := l.core.Knows(id)
-		if event(now); !known && l.core.Knows(id) {
-			l.admission.refund()
-		}
+		w := &webSocket{detachedSocket: s.detached, driver: &l.driver, tls: conn}
+		l.phones[fd], w.path = w, l.core.Open(now, id, hello, w, rest...)
 	})
 }
 
-func readFrame(ws *websocket.Conn) ([]proto.Message, error) {
-	_, frame, err := ws.ReadMessage()
-	if err != nil {
-		return nil, err
-	}
-	return decode(frame)
+// arrive is tell for an event that may bring a new viewer, whose dial is then given back, unless the plan has it waiting.
+func (l *link) arrive(id plan.ViewerID, event func(now time.Duration)) {
+	l.tell(func(now time.Duration) {
+		known := l.core.Knows(id)
+		event(now)
+		if !known && l.core.Knows(id) && !l.core.Standing(now, id).Grant.Waiting {
+			l.admission.refund()
+		}
+	})
 }
 
 func decode(frame []byte) (messages []proto.Message, err error) {
@@ -94,57 +74,82 @@ func decode(frame []byte) (messages []proto.Message, err error) {
 }
 
 // greet checks the Hello that starts a phone's greeting, and returns the messages after it.
-func (l *link) greet(greeting []byte) (id plan.ViewerID, stamp time.Duration, rest []proto.Message, err error) {
+func (l *link) greet(greeting []byte) (id plan.ViewerID, hello *proto.Hello, rest []proto.Message, err error) {
 	messages, err := decode(greeting)
-	var hello *proto.Hello
 	if len(messages) > 0 {
 		hello, _ = messages[0].(*proto.Hello)
 	}
 	if err != nil || hello == nil || hello.Version != proto.Version {
-		return 0, 0, nil, fmt.Errorf("this link speaks version %d", proto.Version)
+		return 0, nil, nil, fmt.Errorf("this link speaks version %d", proto.Version)
 	}
 	id, err = l.verify(hello.Ticket)
-	return id, hello.Stamp, messages[1:], err
+	return id, hello, messages[1:], err
 }
 
-// webSocket is the conn to a phone. Writing to it cannot wait for the phone: the socket stops blocking for good before the
-// path opens, so whoever else holds TLS's lock for writing (the reader, with a pong or a key update) only copies bytes.
+// webSocket is the conn to a phone. The library opens it, but can read only by blocking and copies all that it writes, so
+// the frames are made and read in frames.go.
 type webSocket struct {
-	ws     *websocket.Conn
-	socket *socket
+	*detachedSocket
+	driver *driver
+	tls    net.Conn
+	path   *core.Path
+	frames frameReader
 }
 
-// send writes the WebSocket's header itself. The library would write it apart from the frame, which costs both ends
-// a TLS record more.
+// read gives the core all that the phone has sent. The time is read after each frame, or a stop of this process in between would
+// make the phone's clock seem further on than it is, and its grants younger.
+func (w *webSocket) read() error {
+	w.readable = true
+	defer w.flush() // pongs, and TLS's own answers
+	return w.frames.read(w.tls, func(opcode byte, payload []byte) (err error) {
+		var messages []proto.Message
+		switch opcode {
+		case websocket.BinaryMessage:
+			messages, err = decode(payload)
+		case websocket.PingMessage:
+			_, err = w.tls.Write(append(appendHeader(nil, websocket.PongMessage, len(payload)), payload...))
+		case websocket.PongMessage:
+		default:
+			return errClosedByPhone
+		}
+		if err != nil {
+			return err
+		}
+		return w.driver.core.Receive(time.Since(w.driver.started), w.path, messages...)
+	})
+}
+
+// send gives TLS each piece's video where it lies in the store. The fields before it go in a short record of their own, which
+// costs less than copying the video in behind them.
 func (w *webSocket) send(send core.Send) {
-	const wholeAndBinary, length16, length64 = 0x82, 126, 127
-	const room = 10 // for the longest header
-	buffer := buffers.Get().(*[]byte)
-	defer buffers.Put(buffer)
-	message := append((*buffer)[:0], make([]byte, room)...)
+	if send.Restart && w.bbr {
+		_ = w.fd.RestartBBR() // a connection that cannot is only slower now and then
+	}
+	fields := appendHeader(w.driver.scratch[:0], websocket.BinaryMessage, proto.Size(send.Messages...))
 	for _, m := range send.Messages {
-		message = proto.Append(message, m)
+		var video []byte
+		if fields, video = proto.AppendFields(fields, m); len(video) > 0 {
+			w.write(fields)
+			w.write(video)
+			fields = fields[:0]
+		}
 	}
-	*buffer = message[:0]
-	header := append(make([]byte, 0, room), wholeAndBinary)
-	switch length := len(message) - room; {
-	case length < length16:
-		header = append(header, byte(length))
-	case length <= math.MaxUint16:
-		header = binary.BigEndian.AppendUint16(append(header, length16), uint16(length))
-	default:
-		header = binary.BigEndian.AppendUint64(append(header, length64), uint64(length))
+	if len(fields) > 0 {
+		w.write(fields)
 	}
-	message = message[room-len(header):]
-	copy(message, header)
-	if send.Restart {
-		w.socket.restart()
-	}
-	if _, err := w.ws.NetConn().Write(message); err != nil || !send.More && w.socket.flush() != nil {
-		w.close()
+	w.driver.scratch = fields
+	w.flush()
+}
+
+func (w *webSocket) write(b []byte) {
+	if _, err := w.tls.Write(b); err != nil {
+		w.failed = err
 	}
 }
 
-func (w *webSocket) poll() (meter.Reading, error) { return w.socket.poll() }
-
-func (w *webSocket) close() { w.socket.abort() }
+// close drops the video that is still in the kernel, as it would take wire time that no budget covers.
+func (w *webSocket) close() {
+	delete(w.driver.phones, w.fd)
+	w.driver.poller.Remove(w.fd)
+	w.fd.Abort()
+}

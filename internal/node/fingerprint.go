@@ -57,7 +57,7 @@ func readAtStart(v venue.Venue, id trust.Identity) *venue.Venue {
 	self, _ := v.Link(id.Name)
 	self.Kbps = 0
 	v.Links = []venue.Link{self}
-	v.Name, v.Revoked, v.BookPercent, v.Profiling = "", nil, 0, false
+	v.Name, v.Revoked, v.LiveDelaySeconds, v.BookPercent, v.Profiling = "", nil, 0, 0, false
 	v.WindowSeconds, v.WindowMB, v.MaxReplays, v.ReplaysMB = 0, 0, 0, 0
 	if id.Role != trust.Link {
 		v.CacheMB, v.CongestionControl = 0, ""

@@ -46,6 +46,10 @@ type Viewers struct {
 	Stalled int `json:"stalled"`
 	// WaitMs is the sum of their waits.
 	WaitMs int `json:"wait_ms"`
+	// BehindMs is how far behind the camera those on live feeds play: the mean of the links' medians, by their phones.
+	// FurthestMs is the highest of the links' 95th percentiles. Both are 0 if nobody watches a live feed.
+	BehindMs   int `json:"behind_ms"`
+	FurthestMs int `json:"furthest_ms"`
 }
 
 // LinkState is a link's health in one word.

@@ -40,6 +40,9 @@ func (s Status) Print(out io.Writer, allLinks bool) error {
 func (s Status) printViewers(w io.Writer) {
 	v := s.Viewers
 	fmt.Fprintf(w, "\n%d viewers. In the last slot %d waited, %d stalled and %d had no capacity.\n", v.Total, v.Waited, v.Stalled, v.NoCapacity)
+	if v.BehindMs > 0 {
+		fmt.Fprintf(w, "Live feeds play %.1f s behind the camera, and up to %.1f s.\n", float64(v.BehindMs)/1000, float64(v.FurthestMs)/1000)
+	}
 	for rung, count := range slices.Backward(v.ByRung[:min(len(v.ByRung), len(s.Ladder))]) {
 		fmt.Fprintf(w, "%5s Mbit/s\t%6d\t%s\n", mbps(s.Ladder[rung]), count, strings.Repeat("█", count*40/max(v.Total, 1)))
 	}

@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -30,22 +31,16 @@ func (o *origin) handler() http.Handler {
 	anyone := append([]trust.Role{trust.Encoder}, operators...)
 	open, informed := (*catalog.Catalog).Open, (*catalog.Catalog).Informed
 	mux := http.NewServeMux()
-	mux.Handle("GET "+relay.URL, only(http.HandlerFunc(o.serveSupply), trust.Link, trust.Origin))
+	mux.Handle("GET "+relay.URL, only(&o.server, trust.Link, trust.Origin))
 	mux.Handle("PUT /v1/feeds/{feed}", only(o.answer(open, o.serveDeclare), trust.Encoder))
 	mux.Handle("PUT /v1/feeds/{feed}/{seq}/{rung}", only(o.answer(open, o.servePut), trust.Encoder))
+	mux.Handle("PUT /v1/feeds/{feed}/{seq}", only(o.answer(open, o.servePutParts), trust.Encoder))
+	mux.Handle("GET /v1/feeds/{feed}/{seq}/{rung}", only(http.HandlerFunc(o.serveCopy), trust.Origin))
 	mux.Handle("GET /v1/feeds", only(o.answer(informed, o.serveList), anyone...))
 	mux.Handle("GET /v1/feeds/{feed}", only(o.answer(informed, o.serveStatus), anyone...))
 	mux.Handle("POST /v1/replays", only(o.answer(informed, o.serveCut), anyone...))
 	mux.Handle("DELETE /v1/feeds/{feed}", only(o.answer(informed, o.serveWithdraw), operators...))
 	return http.NewCrossOriginProtection().Handler(mux) // a browser may have been given an operator's certificate
-}
-
-func (o *origin) serveSupply(w http.ResponseWriter, r *http.Request) {
-	if peer, _ := trust.PeerOf(*r.TLS); peer.Role == trust.Origin {
-		o.peers.ServeHTTP(w, r)
-	} else {
-		o.links.ServeHTTP(w, r)
-	}
 }
 
 func only(h http.Handler, roles ...trust.Role) http.HandlerFunc {
@@ -117,36 +112,74 @@ func (o *origin) serveDeclare(r *http.Request) (int, any, error) {
 	}
 	declared, err := ingest.Declared{FullName: id.String()}, o.declare(r.Context(), id, f, f.Length != 0)
 	if f.Length == 0 {
-		o.look(func(time.Time) { d, _ := o.catalog.Description(id); declared.Stamp = d.Stamps.High })
+		d, _ := o.describe(id)
+		declared.Stamp = d.Stamps.High
 	}
 	return http.StatusOK, declared, err
 }
 
-func (o *origin) servePut(r *http.Request) (int, any, error) {
-	// The rest is read only to be dropped: a sender that is cut off in mid-flow never sees the reason.
-	defer func() { _, _ = io.CopyN(io.Discard, r.Body, media.MaxBytes) }()
+// refOf reads the segment in a call's path. Its rung is 0 if the path has none.
+func (o *origin) refOf(r *http.Request) (media.Ref, error) {
 	id := media.ParseID(r.PathValue("feed"))
 	if id.Take == 0 {
-		return 0, nil, ingest.Refuse(http.StatusBadRequest, "a segment goes to the full name that declaring the feed gave, not to %q", id.Feed)
+		return media.Ref{}, ingest.Refuse(http.StatusBadRequest, "a segment goes to the full name that declaring the feed gave, not to %q", id.Feed)
 	}
 	seq, err := strconv.Atoi(r.PathValue("seq"))
-	if err != nil || seq < 0 || seq > maxSeq {
-		return 0, nil, ingest.Refuse(http.StatusBadRequest, "the seq must be from 0 to %d, not %q", maxSeq, r.PathValue("seq"))
+	if err != nil || seq < 0 || seq >= media.MaxSeq {
+		return media.Ref{}, ingest.Refuse(http.StatusBadRequest, "the seq must be from 0 to %d, not %q", media.MaxSeq-1, r.PathValue("seq"))
 	}
-	rung, err := strconv.Atoi(r.PathValue("rung"))
+	rung, err := strconv.Atoi(cmp.Or(r.PathValue("rung"), "0"))
 	if top := int(o.ladder.Top()); err != nil || rung < 0 || rung > top {
-		return 0, nil, ingest.Refuse(http.StatusBadRequest, "the rung must be from 0 to %d, not %q", top, r.PathValue("rung"))
+		return media.Ref{}, ingest.Refuse(http.StatusBadRequest, "the rung must be from 0 to %d, not %q", top, r.PathValue("rung"))
 	}
-	ref := id.Ref(seq, plan.Rung(rung))
-	bytes, err := readSegment(r, ref, o.maxBytes(ref.Rung))
+	return id.Ref(seq, plan.Rung(rung)), nil
+}
+
+// drain reads the rest of a body only to drop it: a sender that is cut off in mid-flow never sees the reason.
+func drain(r *http.Request) { _, _ = io.CopyN(io.Discard, r.Body, media.MaxBytes) }
+
+func (o *origin) servePut(r *http.Request) (int, any, error) {
+	defer drain(r)
+	ref, err := o.refOf(r)
 	if err != nil {
 		return 0, nil, err
+	}
+	bytes, err := readVideo(r, ref, o.maxBytes(ref.Rung))
+	if err != nil {
+		return 0, nil, err
+	} else if len(bytes) == 0 {
+		return 0, nil, ingest.Refuse(http.StatusUnprocessableEntity, "%v is empty", ref)
 	}
 	status, err := o.put(r.Context(), ref, bytes)
 	return status, nil, err
 }
 
-func readSegment(r *http.Request, ref media.Ref, most int) (bytes []byte, err error) {
+func (o *origin) servePutParts(r *http.Request) (int, any, error) {
+	defer drain(r)
+	ref, err := o.refOf(r)
+	if err != nil {
+		return 0, nil, err
+	}
+	query := r.URL.Query()
+	var sizes []int
+	first, err := strconv.Atoi(query.Get("part"))
+	err = errors.Join(err, json.Unmarshal([]byte("["+query.Get("sizes")+"]"), &sizes))
+	if n := len(o.ladder); err != nil || first < 0 || len(sizes) == 0 || len(sizes)%n != 0 || len(sizes)/n > media.Parts-first {
+		return 0, nil, ingest.Refuse(http.StatusBadRequest, "give a part from 0 to %d, and %d sizes for it and for each part that follows it", media.Parts-1, n)
+	}
+	bytes, err := readVideo(r, ref, len(o.ladder)*o.maxBytes(o.ladder.Top()))
+	if err != nil {
+		return 0, nil, err
+	}
+	videos, err := cutAt(bytes, sizes)
+	if err != nil {
+		return 0, nil, err
+	}
+	status, err := o.putParts(r.Context(), ref, first, slices.Collect(slices.Chunk(videos, len(o.ladder))))
+	return status, nil, err
+}
+
+func readVideo(r *http.Request, ref media.Ref, most int) (bytes []byte, err error) {
 	if 0 <= r.ContentLength && r.ContentLength <= int64(most) {
 		bytes = make([]byte, r.ContentLength)
 		_, err = io.ReadFull(r.Body, bytes)
@@ -156,10 +189,8 @@ func readSegment(r *http.Request, ref media.Ref, most int) (bytes []byte, err er
 	switch {
 	case err != nil:
 		return nil, ingest.Refuse(http.StatusServiceUnavailable, "%v was cut short: %v", ref, err)
-	case len(bytes) == 0:
-		return nil, ingest.Refuse(http.StatusUnprocessableEntity, "%v is empty", ref)
 	case len(bytes) > most:
-		return nil, ingest.Refuse(http.StatusRequestEntityTooLarge, "%v is oversized: this rung takes at most %d bytes", ref, most)
+		return nil, oversized(ref, most)
 	}
 	return bytes, nil
 }
@@ -204,7 +235,7 @@ func (o *origin) serveWithdraw(r *http.Request) (_ int, _ any, err error) {
 	var takes []media.ID
 	name := media.ParseID(r.PathValue("feed"))
 	if _, camera := o.node.Venue().Feed(name.Feed); camera || !plan.ValidName(name.Feed) { // so never an absent peer's replay
-		o.look(func(time.Time) { _, err = o.catalog.Description(name) })
+		_, err = o.describe(name)
 	}
 	if !errors.Is(err, catalog.ErrUnknown) || name.Take == 0 {
 		o.update(func(now time.Time) { takes, err = o.catalog.Withdraw(now, name) })

@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/cmaf"
 	"github.com/kestrel-fabric/kestrel/internal/core/catalog"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 )
 
@@ -37,7 +38,7 @@ func (o *origin) cut(ctx context.Context, cut ingest.Cut) (_ ingest.Replay, err 
 		return ingest.Replay{}, err
 	}
 	for seq, rungs := range footage.Seqs { // to the end even if the caller has gone, since fans have been told of it
-		if err := o.cutSeq(context.WithoutCancel(ctx), id, seq, rungs, feed); err != nil {
+		if err := o.cutSeq(context.WithoutCancel(ctx), id, seq, rungs); err != nil {
 			return ingest.Replay{}, err
 		}
 	}
@@ -49,22 +50,29 @@ func (o *origin) cut(ctx context.Context, cut ingest.Cut) (_ ingest.Replay, err 
 }
 
 // cutSeq moves one seq of a camera to its time in the replay, and publishes it.
-func (o *origin) cutSeq(ctx context.Context, id media.ID, seq int, rungs []*media.Whole, feed ingest.Feed) error {
-	var wholes []*media.Whole
-	for _, whole := range rungs {
-		ref, bytes := whole.Manifest.Ref, whole.Bytes
-		if feed.Inits != nil {
-			header, err := cmaf.ParseHeader(feed.Inits[ref.Rung])
+func (o *origin) cutSeq(ctx context.Context, id media.ID, seq int, filmed []*media.Segment) error {
+	d, err := o.describe(id)
+	if err != nil {
+		return err
+	}
+	rungs, err := o.eachRung(func(rung plan.Rung) (*media.Segment, error) {
+		if d.Renditions == nil {
+			return o.sign(d, seq, rung, nil, filmed[rung].Runs), nil
+		}
+		header, err := cmaf.ParseHeader(d.Renditions[rung].Init)
+		videos := make([][]byte, media.Parts)
+		for _, part := range filmed[rung].Parts {
 			if err == nil {
-				bytes, err = header.Move(bytes, seq-ref.Seq)
-			}
-			if err != nil {
-				return err
+				videos[part.Index], err = header.Move(part.Video, seq-part.Ref.Seq)
 			}
 		}
-		wholes = append(wholes, o.sign(id.Ref(seq, ref.Rung), feed.Length, bytes))
+		return o.sign(d, seq, rung, nil, videos), err
+	})
+	if err != nil {
+		return err
 	}
-	return o.publish(ctx, media.Replay, wholes)
+	o.awaitDisk(ctx)
+	return o.publish(rungs)
 }
 
 func (o *origin) settledName(ctx context.Context, id media.ID) (media.ID, error) {

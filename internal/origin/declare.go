@@ -55,6 +55,11 @@ func (o *origin) declare(ctx context.Context, id media.ID, f ingest.Feed, upload
 	return err
 }
 
+func (o *origin) describe(name media.ID) (d media.Description, err error) {
+	o.look(func(time.Time) { d, err = o.catalog.Description(name) })
+	return d, err
+}
+
 // signRenditions reads the headers in a description, and fills in and signs its renditions.
 func (o *origin) signRenditions(d *media.Description) error {
 	if n := len(d.Renditions); n != 0 && n != len(o.ladder) {
@@ -69,8 +74,7 @@ func (o *origin) signRenditions(d *media.Description) error {
 		if err != nil {
 			return ingest.Refuse(http.StatusUnprocessableEntity, "rung %d: %v", rung, err)
 		}
-		manifest := media.Describe(media.InitRef(d.ID(), plan.Rung(rung)), r.Init)
-		signed := manifest.Sign(o.node.Keys.ManifestKey())
+		signed := media.Vouch(o.node.Keys.ManifestKey(), media.InitRef(d.ID(), plan.Rung(rung)), r.Init)
 		renditions = append(renditions, media.Rendition{Init: r.Init, Signed: signed, Codecs: h.Codecs, Width: h.Width, Height: h.Height})
 	}
 	d.Renditions = renditions

@@ -10,7 +10,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/node"
-	"github.com/kestrel-fabric/kestrel/internal/relay"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
@@ -39,7 +38,7 @@ func (o *origin) restore(orphans []media.Announcement) ([]media.Announcement, er
 	}
 	orphans = slices.DeleteFunc(append(orphans, sets...), func(a media.Announcement) (taken bool) {
 		o.look(func(now time.Time) {
-			// Links fetch ahead for replays that are young. That is all that this date decides.
+			// This date decides nothing but the order of copies.
 			d, _ := o.catalog.Description(a.ID)
 			a.Born = now.Add(-min(max(0, now.Sub(d.Created)), time.Hour))
 			taken = o.catalog.RestoreSet(now, a)
@@ -84,7 +83,7 @@ func (o *origin) write(w catalog.Write) error {
 	case w.Description != nil:
 		return o.replays.SaveTake(*w.Description)
 	}
-	return o.replays.SaveSet(*w.Set, w.Rungs)
+	return o.replays.SaveSet(*w.Set, w.Runs)
 }
 
 // checkDisk reads saved seqs back, until ctx ends.
@@ -97,7 +96,7 @@ func (o *origin) checkDisk(ctx context.Context) {
 		}
 		var err error
 		for rung := 0; rung < len(a.Sizes) && err == nil; rung++ {
-			_, err = o.replays.Read(a.Ref(a.Seq, plan.Rung(rung)))
+			_, _, err = o.replays.Read(a.Ref(a.Seq, plan.Rung(rung)))
 		}
 		if ref := a.Ref(a.Seq, 0).String(); err != nil && ref != logged {
 			slog.Error("cannot read a saved seq", "replay", a.ID.String(), "seq", a.Seq, "error", err)
@@ -107,42 +106,57 @@ func (o *origin) checkDisk(ctx context.Context) {
 	}
 }
 
-// get finds a segment for a link or a peer.
-func (o *origin) get(ctx context.Context, ref media.Ref) (*media.Whole, error) {
-	var whole *media.Whole
-	var onDisk bool
-	switch o.look(func(now time.Time) { whole, onDisk = o.catalog.Find(now, ref) }); {
-	case whole != nil:
-		return whole, nil
-	case !onDisk:
-		return nil, relay.ErrMissing
+// get finds a whole segment for a link or a peer.
+func (o *origin) get(ctx context.Context, ref media.Ref) (segment *media.Segment, err error) {
+	var where catalog.Whereabouts
+	find := func(now time.Time) { segment, where = o.catalog.Find(now, ref) }
+	if o.look(find); where == catalog.OnDisk {
+		select {
+		case o.readers <- struct{}{}:
+			defer func() { <-o.readers }()
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		o.look(find) // it may have been read for another meanwhile
 	}
-	select {
-	case o.readers <- struct{}{}:
-		defer func() { <-o.readers }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	if o.look(func(now time.Time) { whole, _ = o.catalog.Find(now, ref) }); whole != nil { // read for another meanwhile
-		return whole, nil
+	if where == catalog.InMemory {
+		return segment, nil
+	} else if where != catalog.OnDisk {
+		return nil, catalog.ErrUnknown
 	}
 	select {
 	case read := <-o.reads.DoChan(ref.String(), func() (any, error) { return o.read(ref) }):
-		return read.Val.(*media.Whole), read.Err
+		return read.Val.(*media.Segment), read.Err
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
 }
 
-func (o *origin) read(ref media.Ref) (whole *media.Whole, err error) {
-	var d media.Description
-	if o.look(func(time.Time) { d, err = o.catalog.Description(ref.ID()) }); err != nil { // it has just been removed
-		return nil, relay.ErrMissing
+func (o *origin) read(ref media.Ref) (segment *media.Segment, err error) {
+	d, err := o.describe(ref.ID())
+	if err != nil { // it has just been removed
+		return nil, err
 	}
-	bytes, err := o.replays.Read(ref)
+	bytes, saved, err := o.replays.Read(ref)
 	if err == nil {
-		whole = o.sign(ref, d.Length, bytes)
+		segment, err = o.signSaved(d, *saved, ref.Rung, bytes)
 	}
-	o.update(func(now time.Time) { o.catalog.Read(now, ref, whole, err) })
-	return whole, err
+	o.update(func(now time.Time) { o.catalog.Read(now, ref, segment, err) })
+	return segment, err
+}
+
+// signSaved makes the parts of a segment that has been read or copied, and checked against its announcement.
+func (o *origin) signSaved(d media.Description, a media.Announcement, rung plan.Rung, bytes []byte) (*media.Segment, error) {
+	if int(rung) < len(a.Cuts) {
+		videos, err := cutAt(bytes, a.Cuts[rung])
+		if err != nil {
+			return nil, err
+		}
+		return o.sign(d, a.Seq, rung, nil, videos), nil
+	}
+	videos, _, err := split(d, a.Ref(a.Seq, rung), bytes)
+	if err != nil {
+		return nil, err
+	}
+	return &media.Segment{Parts: o.sign(d, a.Seq, rung, nil, videos).Parts, Runs: [][]byte{bytes}, Digest: a.Digests[rung]}, nil
 }

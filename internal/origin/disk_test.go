@@ -114,6 +114,7 @@ func TestWhatWasConfirmedSurvivesAPowerCut(t *testing.T) {
 	encoder, pushed := r.Client(node.EncoderFolder), ingest.Feed{Name: "pushed", Length: 2}
 	confirm("pushed", []int{0}, encoder.Put(t.Context(), pushed, 0, r.Rungs(0, 0)))
 	confirm("pushed", []int{0, 1}, encoder.Put(t.Context(), pushed, 1, r.Rungs(1, 0)))
+	confirm("parts", []int{0}, encoder.PutParts(t.Context(), ingest.Feed{Name: "parts", Length: 1}, 0, r.Parts(0, 0), 0))
 	rig.Must(t, encoder.Put(t.Context(), live, 0, r.Rungs(0, 0)))
 	rig.Must(t, encoder.Put(t.Context(), live, 1, r.Rungs(1, 0)))
 	_, err := encoder.Cut(t.Context(), ingest.Cut{Name: "cut", Feed: "main", Seconds: 4})
@@ -249,9 +250,10 @@ func TestAnEmptyDiskCarriesLiveVideoButIsNotReadyWhileItsPeerIsAway(t *testing.T
 
 func TestDamageIsRepairedWithNobodyWatching(t *testing.T) {
 	for name, damage := range map[string]struct{ file, after string }{
-		"a digest":      {"goal@1.kestrel", `"Digests":[[`},
-		"a description": {"goal.kestrel", `"Length":`},
-		"the video":     {"goal@1.kestrel", `]]}}`},
+		"a digest":        {"goal@1.kestrel", `"Digests":[[`},
+		"a part's length": {"goal@1.kestrel", `"Cuts":[[`},
+		"a description":   {"goal.kestrel", `"Length":`},
+		"the video":       {"goal@1.kestrel", `]]}}`},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -312,7 +314,7 @@ func TestAPassingReadErrorLosesNothing(t *testing.T) {
 				rig.Eventually(t, o0.Ready)
 				disk.suffix.Store(c.file)
 				wantServed(t, l, "goal", 0, r.Rungs(0, 0)[:1])
-				if _, err := l.Get(t.Context(), l.Ref("goal", 1, 2), false); err == nil || o0.Ready() == nil {
+				if _, err := l.Video(t.Context(), l.Ref("goal", 1, 2)); err == nil || o0.Ready() == nil {
 					t.Fatalf("while the file is unreadable: %v; ready: %v", err, o0.Ready())
 				}
 			}

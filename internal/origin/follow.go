@@ -2,26 +2,38 @@ package origin
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"log/slog"
-	"slices"
+	"net/http"
 	"sync"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/catalog"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/httpcall"
 	"github.com/kestrel-fabric/kestrel/internal/relay"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
+// copyTime bounds the copy of one segment.
+const copyTime = 5 * time.Second
+
 // follow hears a peer's news, and copies from it whatever this origin lacks, until ctx ends.
 func (o *origin) follow(ctx context.Context, index int, other venue.Origin) {
+	config := o.node.Keys.ClientTLS(trust.Origin)
+	copier := &http.Client{Transport: &http.Transport{TLSClientConfig: config, MaxIdleConnsPerHost: plan.MaxRungs}, Timeout: copyTime}
+	defer copier.CloseIdleConnections()
 	peer := &relay.Peer{
-		Name: other.Name, Address: other.Address, TLS: o.node.Keys.ClientTLS(trust.Origin), ManifestKeys: o.node.Keys.ManifestKeys,
-		Subscribe: func() (media.Subscriber, []media.Description) {
+		Name: other.Name, Address: other.Address, TLS: config,
+		Connected: func(conn *relay.Conn) func(proto.Message) error {
 			o.update(func(time.Time) { o.catalog.Connected(index) })
-			return &follower{o, index, other.Name, map[media.ID]bool{}}, nil
+			news := conn.Subscribe(&follower{o, index, other.Name, map[media.ID]bool{}})
+			return func(m proto.Message) error { news.Hear(m); return nil }
 		},
 		Lost: func() { o.update(func(now time.Time) { o.catalog.Lost(now, index) }) },
 	}
@@ -30,7 +42,7 @@ func (o *origin) follow(ctx context.Context, index int, other venue.Origin) {
 	running.Go(func() { peer.Run(ctx) })
 	var a media.Announcement
 	for o.await(ctx, func(now time.Time) (ok bool, _ error) { a, ok = o.catalog.NextCopy(now, index); return ok, nil }) == nil {
-		o.copy(ctx, index, peer, a)
+		o.copy(ctx, index, copier, other, a)
 	}
 }
 
@@ -44,8 +56,8 @@ type follower struct {
 
 func (f *follower) Describe(d media.Description, saved bool) {
 	o := f.origin
-	var err error
-	if o.look(func(time.Time) { _, err = o.catalog.Description(d.ID()) }); err != nil { // it is new here
+	_, err := o.describe(d.ID())
+	if err != nil { // it is new here
 		err = o.signRenditions(&d)
 	}
 	if err == nil {
@@ -72,20 +84,41 @@ func (f *follower) CaughtUp(whole bool) {
 }
 
 // copy fetches a seq and publishes it. If that fails, the catalog asks for it again later.
-func (o *origin) copy(ctx context.Context, index int, peer *relay.Peer, a media.Announcement) {
-	wholes, errs := make([]*media.Whole, len(a.Sizes)), make([]error, len(a.Sizes))
-	var fetches sync.WaitGroup
-	for rung := range a.Sizes {
-		want := a.Want(plan.Rung(rung))
-		want.Bytes = a.Bytes() // they share one connection
-		fetches.Go(func() { wholes[rung], _, errs[rung] = relay.Fetch(ctx, want, []*relay.Peer{peer}) })
+func (o *origin) copy(ctx context.Context, index int, client *http.Client, from venue.Origin, a media.Announcement) {
+	d, err := o.describe(a.ID)
+	if err != nil {
+		return
 	}
-	fetches.Wait()
-	o.update(func(now time.Time) {
-		if !slices.Contains(wholes, nil) {
-			_ = o.catalog.Publish(now, wholes)
-		} else if errors.Is(errors.Join(errs...), relay.ErrMissing) {
-			o.catalog.Missing(index, a)
+	rungs, err := o.eachRung(func(rung plan.Rung) (*media.Segment, error) {
+		address := fmt.Sprintf("https://%s/v1/feeds/%v", from.Address, a.Ref(a.Seq, rung))
+		answer, err := httpcall.Do(ctx, client, http.MethodGet, address, nil, media.MaxBytes)
+		if err != nil {
+			return nil, err
+		} else if answer.Err() != nil || sha256.Sum256(answer.Bytes) != a.Digests[rung] {
+			return nil, catalog.ErrUnknown
 		}
+		return o.signSaved(d, a, rung, answer.Bytes)
 	})
+	if err == nil {
+		_ = o.publish(rungs)
+	} else if errors.Is(err, catalog.ErrUnknown) {
+		o.update(func(time.Time) { o.catalog.Missing(index, a) })
+	}
+}
+
+// serveCopy gives a peer a segment as it is saved.
+func (o *origin) serveCopy(w http.ResponseWriter, r *http.Request) {
+	ref, err := o.refOf(r)
+	var segment *media.Segment
+	if err == nil {
+		segment, err = o.get(r.Context(), ref)
+	}
+	if err != nil {
+		http.Error(w, err.Error(), httpStatus(err))
+		return
+	}
+	for _, run := range segment.Runs {
+		n, _ := w.Write(run) // it fails only if the peer has gone
+		o.server.SentBytes.Add(int64(n))
+	}
 }

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/origin"
@@ -200,7 +201,7 @@ func TestAWithdrawalOutlastsTheOnlyOriginThatHeardIt(t *testing.T) {
 	l = r.StartLink(0, nil)
 	r.Start("o1", origin.Run)
 	wantServed(t, l, "goal", 0, r.Rungs(0, 0))
-	if _, err := l.Get(t.Context(), injury, false); err == nil || l.Listing("injury").Kind != 0 {
+	if _, err := l.Video(t.Context(), injury); err == nil || l.Listing("injury").Kind != 0 {
 		t.Error("the link has the replay again")
 	}
 	waitForSeqs(t, r, "o1", "injury")
@@ -220,9 +221,13 @@ func TestALinkCannotWithdrawWithoutAnOriginsProof(t *testing.T) {
 	borrowed.Proof = other.Proof
 	thief := &relay.Peer{
 		Address: r.Venue.Origins[0].Address, TLS: r.Keys("L0").ClientTLS(trust.Origin),
-		Subscribe: func() (media.Subscriber, []media.Description) {
-			return nil, []media.Description{forged, borrowed, other}
+		Connected: func(conn *relay.Conn) func(proto.Message) error {
+			for _, d := range []media.Description{forged, borrowed, other} {
+				conn.Send(&proto.Recall{Withdrawn: d})
+			}
+			return func(proto.Message) error { return nil }
 		},
+		Lost: func() {},
 	}
 	go thief.Run(t.Context())
 	waitForSeqs(t, r, "o0", "other") // the last of the three, whose proof is good

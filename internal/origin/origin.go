@@ -1,10 +1,11 @@
-// Package origin is the node that takes segments in, signs their manifests and supplies them to links.
+// Package origin is the node that takes video in, signs each part and supplies it to links.
 //
-// A seq is published when all its rungs are in, and never changes afterwards. Live feeds are held in memory for a
+// A part is published when it is in at every rung, and never changes afterwards. Live feeds are held in memory for a
 // bounded window. Replays are also written to disk: they are published at once, and confirmed only when they are
 // synced. Origins are equals, and each copies from the others whatever it lacks.
 //
-// Package catalog makes the decisions. This one gives it calls (api.go), a disk (disk.go) and its peers (follow.go).
+// Package catalog makes the decisions. This one gives it calls (api.go), a disk (disk.go), its peers (follow.go) and
+// the links (supply.go).
 package origin
 
 import (
@@ -21,6 +22,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/catalog"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/origin/replaystore"
 	"github.com/kestrel-fabric/kestrel/internal/record"
@@ -43,13 +45,13 @@ type origin struct {
 	reads     singleflight.Group // so that one of the many who ask for a segment on the disk reads it
 	readers   chan struct{}      // holds a token for each read under way
 	partials  partials
-	links     relay.Server
-	peers     relay.Server
+	server    relay.Server
 	published *prometheus.CounterVec
 	refused   prometheus.Counter
 
 	mu      sync.Mutex // guards the rest. It is never held across a digest, the disk or a socket.
 	catalog *catalog.Catalog
+	clients []*client
 	changed chan struct{} // closed, and replaced, after each update
 }
 
@@ -78,8 +80,7 @@ func run(ctx context.Context, n *node.Node, disk replaystore.Disk) error {
 	if err != nil {
 		return err
 	}
-	o.links.Get, o.links.Subscribe, o.links.Recall, o.links.Tired = o.get, o.subscriber(true), o.recall, n.Tired
-	o.peers.Get, o.peers.Subscribe = o.get, o.subscriber(false)
+	o.server.Accept = func(conn *relay.Conn) (func(proto.Message), func()) { return o.accept(ctx, conn) }
 	o.register(n.Metrics)
 
 	var work sync.WaitGroup
@@ -147,52 +148,38 @@ func (o *origin) tick(ctx context.Context) {
 	loop := o.node.Loop("the catalog")
 	defer loop.Rest()
 	for sleep.For(ctx, tickEvery) {
-		o.update(func(now time.Time) { o.catalog.Tick(now, o.limits()) })
+		o.update(func(now time.Time) {
+			o.catalog.Tick(now, o.limits())
+			o.supplyWaiting(now)
+		})
 		o.partials.expire(time.Now())
 		loop.Turn()
 	}
 }
 
-func (o *origin) subscriber(link bool) func(relay.Listener) func() {
-	return func(s relay.Listener) (cancel func()) {
-		o.look(func(time.Time) { o.catalog.Subscribe(s, link) })
-		return func() { o.look(func(time.Time) { o.catalog.Unsubscribe(s) }) }
+func (o *origin) record(kind media.Kind, rungs []*media.Segment, from int) {
+	for _, segment := range rungs {
+		for _, part := range segment.Parts[from:] {
+			line := record.Published{
+				T: record.Seconds(time.Now()), Node: o.node.Name, Feed: part.Ref.Feed, Seq: part.Ref.Seq, Rung: part.Ref.Rung,
+				Bytes: part.Offset + part.Bytes, SHA256: hex.EncodeToString(part.Digest[:]),
+			}
+			if part.Index < media.Parts-1 {
+				o.node.Records.Write(record.Part{Published: line, Part: part.Index})
+			} else {
+				o.node.Records.Write(line)
+			}
+		}
 	}
-}
-
-// recall takes a link's word for a withdrawal, if an origin has signed it.
-func (o *origin) recall(d media.Description) {
-	var known bool
-	if o.look(func(time.Time) { known = o.catalog.Withdrawn(d.ID()) }); !known && d.Proven(o.node.Keys.ManifestKeys()) {
-		o.update(func(now time.Time) { o.catalog.Recall(now, d) })
-	}
-}
-
-// sign describes a segment of a take that has this length, and vouches for it.
-func (o *origin) sign(ref media.Ref, length int, bytes []byte) *media.Whole {
-	m := media.Describe(ref, bytes)
-	if m.Length = length; length == 0 {
-		m.Date = time.Now().UnixMilli()
-	}
-	return &media.Whole{Manifest: m, Signed: m.Sign(o.node.Keys.ManifestKey()), Bytes: bytes}
-}
-
-func (o *origin) record(kind media.Kind, a media.Announcement) {
-	for rung, size := range a.Sizes {
-		o.node.Records.Write(record.Published{
-			T: record.Seconds(time.Now()), Node: o.node.Name, Feed: a.Feed, Seq: a.Seq, Rung: plan.Rung(rung),
-			Bytes: size, SHA256: hex.EncodeToString(a.Digests[rung][:]),
-		})
-	}
-	if kind == media.Live {
-		o.published.WithLabelValues(a.Feed).Inc()
+	if parts := rungs[0].Parts; kind == media.Live && len(parts) == media.Parts {
+		o.published.WithLabelValues(parts[0].Ref.Feed).Inc()
 	}
 }
 
 func (o *origin) register(registry *prometheus.Registry) {
 	metrics := promauto.With(registry)
-	metrics.NewCounterFunc(prometheus.CounterOpts{Name: "kestrel_origin_sent_bytes_total", Help: "Bytes of segments sent to links and other origins."},
-		func() float64 { return float64(o.links.SentBytes.Load() + o.peers.SentBytes.Load()) })
+	metrics.NewCounterFunc(prometheus.CounterOpts{Name: "kestrel_origin_sent_bytes_total", Help: "Bytes of video sent to links and other origins."},
+		func() float64 { return float64(o.server.SentBytes.Load()) })
 	o.refused = metrics.NewCounter(prometheus.CounterOpts{Name: "kestrel_origin_refusals_total", Help: "Calls of encoders and operators that were refused."})
 	o.published = metrics.NewCounterVec(prometheus.CounterOpts{Name: "kestrel_origin_published_total", Help: "Seqs of a live feed that were published."}, []string{"feed"})
 }

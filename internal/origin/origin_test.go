@@ -53,12 +53,16 @@ func wantServed(t *testing.T, l rig.Link, feed string, seq int, rungs [][]byte) 
 	t.Helper()
 	for rung, want := range rungs {
 		rig.Eventually(t, func() error {
-			whole, err := l.Get(t.Context(), l.Ref(feed, seq, plan.Rung(rung)), false)
-			if err == nil && !bytes.Equal(whole.Bytes, want) {
-				t.Errorf("%s/%d/%d has other bytes", feed, seq, rung)
+			parts, err := l.Await(t.Context(), l.Ref(feed, seq, plan.Rung(rung)), media.Parts)
+			var video []byte
+			for _, part := range parts {
+				video = append(video, part.Video...)
+				if d, ok := l.Describe(feed); ok && part.Length != d.Length {
+					t.Errorf("%s has length %d, and is signed with length %d", feed, d.Length, part.Length)
+				}
 			}
-			if d, ok := l.Describe(feed); ok && err == nil && (whole.Manifest.Length != d.Length || (whole.Manifest.Date > 0) != (d.Kind == media.Live)) {
-				t.Errorf("%s has length %d, and is signed with length %d and date %d", feed, d.Length, whole.Manifest.Length, whole.Manifest.Date)
+			if err == nil && !bytes.Equal(video, want) {
+				t.Errorf("%s/%d/%d has other bytes", feed, seq, rung)
 			}
 			return err
 		})
@@ -88,6 +92,9 @@ func TestBadSegmentsAreRefusedAndTheFeedGoesOn(t *testing.T) {
 	good := func(seq int) [][]byte {
 		return slices.Repeat([][]byte{cmaftest.Segment{Start: 2 * float64(seq)}.Bytes()}, 3)
 	}
+	inParts := func(seq int) [][]byte {
+		return slices.Repeat([][]byte{slices.Concat(chunks(t, good(seq)[0], seq)...)}, 3)
+	}
 	for seq, c := range []struct {
 		top    []byte
 		status int
@@ -96,7 +103,7 @@ func TestBadSegmentsAreRefusedAndTheFeedGoesOn(t *testing.T) {
 		{[]byte("not video"), http.StatusUnprocessableEntity, "malformed"},
 		{good(1)[0][:500], http.StatusUnprocessableEntity, "malformed"},
 		{[]byte{}, http.StatusUnprocessableEntity, "empty"},
-		{cmaftest.Segment{Start: 7}.Bytes(), http.StatusUnprocessableEntity, "must run from 6 s"},
+		{cmaftest.Segment{Start: 7}.Bytes(), http.StatusUnprocessableEntity, "must run from 6.0 s"},
 		{cmaftest.Segment{Start: 8, Frames: 45}.Bytes(), http.StatusUnprocessableEntity, "for 1.500 s"},
 		{cmaftest.Segment{Start: 10, NoKeyFrame: true}.Bytes(), http.StatusUnprocessableEntity, "key frame"},
 		{cmaftest.Segment{Start: 12.04}.Bytes(), http.StatusUnprocessableEntity, "misaligned rungs"},
@@ -107,7 +114,7 @@ func TestBadSegmentsAreRefusedAndTheFeedGoesOn(t *testing.T) {
 			t.Errorf("seq %d was published without its top rung", seq)
 		}
 		rig.Must(t, encoder.Put(t.Context(), video, seq, good(seq)))
-		wantServed(t, l, "main", seq, good(seq))
+		wantServed(t, l, "main", seq, inParts(seq))
 	}
 	other := cmaftest.Segment{Start: 14, Fill: 1}.Bytes()
 	wantRefusal(t, encoder.Put(t.Context(), video, 7, append(good(7)[:2], other)), http.StatusConflict, "other bytes")
@@ -117,7 +124,7 @@ func TestBadSegmentsAreRefusedAndTheFeedGoesOn(t *testing.T) {
 	wantRefusal(t, encoder.Declare(t.Context(), ingest.Feed{Name: "x", Inits: good(0)}), http.StatusUnprocessableEntity, "malformed header")
 	wantRefusal(t, encoder.Declare(t.Context(), ingest.Feed{Name: "../x"}), http.StatusBadRequest, "the name")
 	wantRefusal(t, encoder.Put(t.Context(), ingest.Feed{Name: "goal", Length: 2}, 2, good(2)), http.StatusConflict, "no seq 2")
-	wantServed(t, l, "main", 7, good(7))
+	wantServed(t, l, "main", 7, inParts(7))
 }
 
 func TestEachCallNeedsItsRole(t *testing.T) {
@@ -125,6 +132,7 @@ func TestEachCallNeedsItsRole(t *testing.T) {
 	r := rig.New(t, 1, nil)
 	r.StartOrigins()
 	wantRefusal(t, r.Client("L0").Put(t.Context(), live, 0, r.Rungs(0, 0)), http.StatusForbidden, "role")
+	wantRefusal(t, r.Client("L0").PutParts(t.Context(), live, 0, r.Parts(0, 0), 1), http.StatusForbidden, "role")
 	wantRefusal(t, r.Client(node.OperatorFolder).Declare(t.Context(), live), http.StatusForbidden, "role")
 	_, err := r.Client(node.EncoderFolder).Withdraw(t.Context(), "main")
 	wantRefusal(t, err, http.StatusForbidden, "role")

@@ -3,6 +3,7 @@ package rawsock
 import (
 	"errors"
 	"net"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -26,12 +27,15 @@ func (c *Conn) UsesBBR() bool {
 }
 
 // RestartBBR has BBR forget what it has measured, by changing to Reno, which every kernel allows, and back. The window stays.
-func (c *Conn) RestartBBR() error {
-	var refused error
-	err := c.raw.Control(func(fd uintptr) { refused = errors.Join(choose(fd, "reno"), choose(fd, "bbr")) })
-	return errors.Join(err, refused)
+func (fd FD) RestartBBR() error {
+	return errors.Join(choose(uintptr(fd), "reno"), choose(uintptr(fd), "bbr"))
 }
 
 func choose(fd uintptr, name string) error {
-	return unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, name)
+	_, _, errno := unix.RawSyscall6(unix.SYS_SETSOCKOPT, fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION,
+		uintptr(unsafe.Pointer(unsafe.StringData(name))), uintptr(len(name)), 0)
+	if errno != 0 {
+		return errno
+	}
+	return nil
 }

@@ -35,7 +35,7 @@ func TestAConnectionKeepsTheCongestionControlThatWasChosen(t *testing.T) {
 	if refused != nil {
 		t.Skip("this kernel does not offer BBR")
 	}
-	if before, err := conn.UsesBBR(), conn.RestartBBR(); !before || err != nil || !conn.UsesBBR() {
+	if before, err := conn.UsesBBR(), conn.Use(FD.RestartBBR); !before || err != nil || !conn.UsesBBR() {
 		t.Errorf("it does not use BBR both before and after a restart: %v", err)
 	}
 }

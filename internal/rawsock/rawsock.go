@@ -38,3 +38,13 @@ func SocketOf(conn net.Conn) (Socket, error) {
 	socket, _ := conn.(Socket)
 	return socket, nil
 }
+
+// Over is Wrap for a connection of any kind. One that cannot be wrapped is returned as it is.
+func Over(conn net.Conn) net.Conn {
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		if c, err := Wrap(tcp); err == nil {
+			return c
+		}
+	}
+	return conn
+}

@@ -73,20 +73,6 @@ func send(fd uintptr, b []byte) (written int, err error) {
 	return written, nil
 }
 
-// Info fills in what the kernel knows of the connection.
-func (c *Conn) Info(info *unix.TCPInfo) error {
-	var errno unix.Errno
-	err := c.raw.Control(func(fd uintptr) {
-		size := uint32(unix.SizeofTCPInfo)
-		_, _, errno = unix.RawSyscall6(unix.SYS_GETSOCKOPT, fd, unix.IPPROTO_TCP, unix.TCP_INFO,
-			uintptr(unsafe.Pointer(info)), uintptr(unsafe.Pointer(&size)), 0)
-	})
-	if err == nil && errno != 0 {
-		err = os.NewSyscallError("getsockopt", errno)
-	}
-	return err
-}
-
 // Unread tells whether bytes have arrived that have not been read.
 func (c *Conn) Unread() bool {
 	var bytes int32

@@ -35,6 +35,16 @@ type Machine struct {
 // Ev implements Line.
 func (Machine) Ev() string { return "machine" }
 
+// Writes is how often the phones of one crowd process wrote to their sockets while they were steady, and for how long in all
+// they were that: playing, and 10 s or more past a tap or a move.
+type Writes struct {
+	Writes  int     `json:"writes"`
+	Seconds float64 `json:"seconds"`
+}
+
+// Ev implements Line.
+func (Writes) Ev() string { return "writes" }
+
 // Note is something that the reader of a drill's result must know, such as what the emulation could not enforce.
 type Note struct {
 	T    float64 `json:"t"`

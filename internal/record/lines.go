@@ -124,11 +124,13 @@ type Slot struct {
 	DeclaredKbps plan.Kbps  `json:"declared_kbps"`
 	GrantedKbps  plan.Kbps  `json:"granted_kbps"`
 	SentBytes    int        `json:"sent_bytes"`
+	// Writes counts the system calls that wrote to phones' sockets.
+	Writes int `json:"writes,omitempty"`
 }
 
 // SlotOf describes a slot that ended at a time.
 func SlotOf(link string, end time.Time, s ledger.Slot) Slot {
-	return Slot{Seconds(end), link, s.Accepted.Epoch, s.Accepted.Slot, s.DeclaredKbps, s.GrantedKbps, s.SentBytes}
+	return Slot{Seconds(end), link, s.Accepted.Epoch, s.Accepted.Slot, s.DeclaredKbps, s.GrantedKbps, s.SentBytes, 0}
 }
 
 // Ev implements Line.

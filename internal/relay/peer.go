@@ -3,7 +3,6 @@ package relay
 import (
 	"bufio"
 	"context"
-	"crypto/ed25519"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -12,7 +11,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
@@ -27,78 +25,63 @@ const (
 	redial = 200 * time.Millisecond
 )
 
-// Peer is the fetching side of the connection to one node. Set its public fields, then call Run.
+// Peer is the dialling side of the connection to one node. Set its fields, then call Run.
 type Peer struct {
 	Name, Address string
 	TLS           *tls.Config
-	ManifestKeys  func() []ed25519.PublicKey
-	// Subscribe, unless nil, is called for each new connection. It returns who hears that origin's news, and the
-	// withdrawals that the origin is to be told of first.
-	Subscribe func() (news media.Subscriber, withdrawn []media.Description)
-	// Lost, unless nil, is called when a connection, or an attempt at one, has ended.
+	// Connected is called for each new connection, and returns who hears its messages. An error ends the connection.
+	Connected func(*Conn) (hear func(proto.Message) error)
+	// Lost is called when a connection, or an attempt at one, has ended.
 	Lost func()
-
-	session atomic.Pointer[session] // nil while there is no connection
-	shunned atomic.Pointer[time.Time]
 }
 
 // Run keeps the peer connected until ctx ends.
 func (p *Peer) Run(ctx context.Context) {
 	for logged := false; ; {
 		began := time.Now()
-		s, err := p.connect(ctx)
+		conn, in, err := p.connect(ctx)
 		if err == nil {
-			logged, err = false, p.use(ctx, s)
+			logged, err = false, p.use(ctx, conn, in)
 		}
 		if !logged && ctx.Err() == nil {
-			slog.Info("no segments from a peer", "peer", p.Name, "error", err)
+			slog.Info("no connection to a peer", "peer", p.Name, "error", err)
 			logged = true
 		}
-		if p.Lost != nil {
-			p.Lost()
-		}
+		p.Lost()
 		if !sleep.For(ctx, redial/2+rand.N(redial)-time.Since(began)) {
 			return
 		}
 	}
 }
 
-func (p *Peer) use(ctx context.Context, s *session) error {
-	defer context.AfterFunc(ctx, func() { s.conn.Close() })()
-	p.session.Store(s) // first, so that no Recall falls between the list and the session
-	defer p.session.Store(nil)
-	if p.Subscribe != nil {
-		s.subscribe(p.Subscribe())
+func (p *Peer) use(ctx context.Context, conn *tls.Conn, in io.Reader) (err error) {
+	c, ctx := newConn(ctx, conn)
+	defer c.end()
+	go c.write(ctx, nil, nil)
+	for hear := p.Connected(c); err == nil; {
+		conn.SetReadDeadline(time.Now().Add(deadAfter))
+		err = readFrame(in, media.MaxBytes, hear)
 	}
-	return s.run()
+	return err
 }
 
-// Recall tells an origin of a withdrawal, if it is connected. It does not wait.
-func (p *Peer) Recall(withdrawn media.Description) {
-	if s := p.session.Load(); s != nil {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.queue(&proto.Recall{Withdrawn: withdrawn})
-	}
-}
-
-func (p *Peer) connect(ctx context.Context) (*session, error) {
+func (p *Peer) connect(ctx context.Context) (*tls.Conn, *bufio.Reader, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTime)
 	defer cancel()
-	start := time.Now()
 	tcp, err := (&net.Dialer{Timeout: answerTime}).DialContext(ctx, "tcp", p.Address)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	roundTrip := min(time.Since(start), 100*time.Millisecond)
 	defer context.AfterFunc(ctx, func() { tcp.Close() })()
-	conn := tls.Client(&socket{Conn: tcp, in: bufio.NewReaderSize(tcp, stretchBytes)}, p.TLS)
+	socket := newSocket(tcp)
+	socket.in = bufio.NewReaderSize(socket.in, writeBytes)
+	conn := tls.Client(socket, p.TLS)
 	in := bufio.NewReaderSize(conn, 1024)
 	if err := upgrade(conn, in); err != nil {
 		tcp.Close()
-		return nil, err
+		return nil, nil, err
 	}
-	return newSession(conn, in, p.ManifestKeys, roundTrip), nil
+	return conn, in, nil
 }
 
 func upgrade(w io.Writer, in *bufio.Reader) error {
@@ -116,51 +99,4 @@ func upgrade(w io.Writer, in *bufio.Reader) error {
 		return errors.New(response.Status + ": " + string(why))
 	}
 	return nil
-}
-
-// Healthy tells whether the peer is connected, and has lately been neither silent, slow nor wrong.
-func (p *Peer) Healthy() bool {
-	until := p.shunned.Load()
-	return !p.silent(mostPatience) && (until == nil || time.Now().After(*until))
-}
-
-// standing orders peers: a fetch asks the lowest first.
-type standing int
-
-const (
-	sound standing = iota
-	tired
-	failing
-)
-
-func (p *Peer) standing() standing {
-	switch s := p.session.Load(); {
-	case s == nil || !p.Healthy():
-		return failing
-	case s.tired.Load():
-		return tired
-	}
-	return sound
-}
-
-func (p *Peer) silent(most time.Duration) bool {
-	s := p.session.Load()
-	return s == nil || s.silent(most)
-}
-
-// patience is how long the peer may be silent while it owes an answer, by its own record.
-func (p *Peer) patience() time.Duration {
-	s := p.session.Load()
-	if s == nil {
-		return 0
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.patience.at(time.Now())
-}
-
-// shun puts the peer last for a while.
-func (p *Peer) shun() {
-	until := time.Now().Add(5 * time.Second)
-	p.shunned.Store(&until)
 }

@@ -12,6 +12,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
 // Validate reports every mistake at once, each with its key and its value.
@@ -20,6 +21,9 @@ func (v *Venue) Validate() error {
 	m.checkLadder(v.Ladder)
 	m.checkNodes(v)
 	m.checkFeeds(v.Feeds)
+	if delay := v.LiveDelay(); delay < proto.LeastLiveDelay || delay > proto.MostBuffer {
+		m.add("live_delay_s", "is %v, want %v to %v", v.LiveDelaySeconds, proto.LeastLiveDelay.Seconds(), proto.MostBuffer.Seconds())
+	}
 	if v.BookPercent != 0 && (v.BookPercent < 50 || v.BookPercent > 100) {
 		m.add("book_percent", "is %d, want 50 to 100", v.BookPercent)
 	}

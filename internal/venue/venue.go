@@ -6,12 +6,14 @@ package venue
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"os"
 	"slices"
+	"time"
 
 	"go.yaml.in/yaml/v3"
 
@@ -29,7 +31,9 @@ type Venue struct {
 	Links       []Link       `yaml:"links"`
 	Feeds       []Feed       `yaml:"feeds,omitempty"`
 
-	// BookPercent is how much of each link's payload a plan may grant. The rest is for start-ups and rescues.
+	// LiveDelaySeconds is how far behind the camera screens aim to be.
+	LiveDelaySeconds float64 `yaml:"live_delay_s,omitempty"`
+	// BookPercent is how much of each link's payload a plan may grant.
 	BookPercent int `yaml:"book_percent,omitempty"`
 	// CongestionControl is the kernel's name for the one that links use towards phones.
 	CongestionControl string `yaml:"congestion_control,omitempty"`
@@ -58,14 +62,20 @@ func Default() *Venue {
 		Name:              "Kestrel Hall",
 		Ladder:            plan.Ladder{800, 1400, 2400, 4000, 7000, 12000},
 		Etcd:              Etcd{Prefix: "/kestrel/"},
-		BookPercent:       98,
+		LiveDelaySeconds:  2.5,
+		BookPercent:       100,
 		CongestionControl: "bbr",
 		WindowSeconds:     30,
 		WindowMB:          1024,
 		MaxReplays:        200,
 		ReplaysMB:         12_000,
-		CacheMB:           80,
+		CacheMB:           52,
 	}
+}
+
+// LiveDelay is LiveDelaySeconds as a duration.
+func (v *Venue) LiveDelay() time.Duration {
+	return time.Duration(cmp.Or(v.LiveDelaySeconds, Default().LiveDelaySeconds) * float64(time.Second)).Round(time.Millisecond)
 }
 
 // Controller is one replica.

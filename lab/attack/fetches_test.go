@@ -38,8 +38,8 @@ func (a *arena) cutReplays(camera string, count int) (replays []ingest.Status) {
 	return replays
 }
 
-// leaf is a phone that leafs through the replays. It asks for no pieces, only ever at its granted rung, and keeps under the
-// limit on messages. It stops when ctx ends.
+// leaf is a phone that leafs through the replays. It asks for one slice of as many segments as it may, only ever at its
+// granted rung, and keeps under the limit on messages. It stops when ctx ends.
 func (a *arena) leaf(ctx context.Context, seat int, replays []ingest.Status) {
 	hello := &proto.Hello{Version: proto.Version, Ticket: proto.Shown(a.ticket(seat))}
 	dialer := websocket.Dialer{TLSClientConfig: a.phoneTLS(), Subprotocols: proto.Subprotocols(hello)}
@@ -49,8 +49,8 @@ func (a *arena) leaf(ctx context.Context, seat int, replays []ingest.Status) {
 	go func() {
 		for _, frame, err := ws.ReadMessage(); err == nil; _, frame, err = ws.ReadMessage() {
 			_ = proto.Each(frame, func(m proto.Message) error {
-				if m, ok := m.(*proto.Granted); ok {
-					granted.Store(int64(m.Grant.Rung))
+				if m, ok := m.(*proto.Status); ok {
+					granted.Store(int64(m.Granted.Grant.Rung))
 				}
 				return nil
 			})
@@ -61,10 +61,12 @@ func (a *arena) leaf(ctx context.Context, seat int, replays []ingest.Status) {
 		for turn := seat; ; turn++ {
 			replay, rung := replays[turn%len(replays)], plan.Rung(granted.Load())
 			report := plan.Report{Phase: plan.Playing, MaxRung: a.venue.Ladder.Top(), Held: rung, BufferMs: 4000, Paths: []plan.Path{{}}}
-			frame := proto.Append(proto.Append(nil, &proto.Report{Report: report}), &proto.Watch{Viewing: turn, Feed: replay.FullName})
-			for seq := range replay.Length - 1 {
-				frame = proto.Append(frame, &proto.Request{ID: seq, Take: media.ParseID(replay.FullName).Take, Seq: seq, Rung: rung})
+			wants := &proto.Subscription{Viewing: turn, Feed: replay.FullName, Take: media.ParseID(replay.FullName).Take, PartTime: media.PartTime}
+			for i := range proto.MaxWishes {
+				seq := (turn/len(replays)*proto.MaxWishes + i) % replay.Length
+				wants.Wishes = append(wants.Wishes, proto.Wish{Seq: seq, Rung: rung, Slices: [media.Parts]media.Slices{1}})
 			}
+			frame := proto.Append(proto.Append(nil, &proto.Report{Report: report}), wants)
 			if ws.WriteMessage(websocket.BinaryMessage, frame) != nil || !sleep.For(ctx, 400*time.Millisecond) {
 				return
 			}
@@ -72,8 +74,7 @@ func (a *arena) leaf(ctx context.Context, seat int, replays []ingest.Status) {
 	}()
 }
 
-// A viewer may make a link fetch two segments a second. A request has the link fetch the next segment too, so that
-// needs a limit as well, even for a request that is refused.
+// A viewer may make a link fetch two segments a second. That holds however little of them it wishes for.
 func TestOnePhoneCannotMakeALinkFetchMoreThanItMay(t *testing.T) {
 	if !*slow {
 		t.Skip("needs -slow, as make faults gives")
@@ -99,8 +100,12 @@ func TestOnePhoneCannotMakeALinkFetchMoreThanItMay(t *testing.T) {
 	t.Logf("without the phone: the origins send %d kbit/s, and fans play %v", calmKbps, calm)
 	t.Logf("with it:           the origins send %d kbit/s, and fans play %v", attackedKbps, attacked)
 
-	// Two segments a second, each with the one after it, are eight times the top bitrate. This allows nearly twice that.
-	if allowed := 15 * a.venue.Ladder[a.venue.Ladder.Top()]; attackedKbps > calmKbps+allowed {
+	top := a.venue.Ladder[a.venue.Ladder.Top()]
+	if calm.segments < 15*int(while/plan.SegmentTime)*3/4 || calmKbps < top/2 || attackedKbps < calmKbps+top/2 {
+		t.Fatal("too little was played or fetched for the test to mean much")
+	}
+	// Two segments a second, each with the one after it, would be eight times the top bitrate. This allows nearly twice that.
+	if attackedKbps > calmKbps+15*top {
 		t.Errorf("one phone makes the origins send %d kbit/s more", attackedKbps-calmKbps)
 	}
 	if attacked.longStalls > 0 || attacked.kbps < calm.kbps*3/4 {

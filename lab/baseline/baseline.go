@@ -1,8 +1,10 @@
 // Package baseline is what Kestrel is compared with: nginx on each link, and players that choose their own bitrate by
 // hls.js's rule. It plays the same scenario on the same wires.
 //
-// Wherever it differs from a real deployment, it does so in the baseline's favour. There is no TLS and no ticket. Every
-// link has every segment the moment that it is made. Players know of it at once, without asking for a playlist.
+// It has TLS, as Kestrel has, and its players start on a segment's first part. Wherever it differs from a real deployment, it
+// does so in the baseline's favour. There is no ticket. Every link has every segment the moment that it is made. Players know
+// of it at once, without asking for a playlist. And they stay as far behind the camera as the rules of play allow, so that
+// they have more in hand than Kestrel's, and fetch whole segments.
 package baseline
 
 import (
@@ -15,6 +17,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
+	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/record"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 	"github.com/kestrel-fabric/kestrel/lab/drill"
@@ -65,8 +68,11 @@ func RunPackager(ctx context.Context, players, dir string, beat time.Time, line 
 	if err != nil {
 		return err
 	}
-	return studio.Play(ctx, s, func(_ context.Context, feed ingest.Feed, seq int, rungs [][]byte) error {
-		return p.put(feed.Name, feed.Length, seq, rungs)
+	return studio.Play(ctx, s, func(_ context.Context, feed ingest.Feed, seq int, parts []ingest.Part, _ int) error {
+		if len(parts) < scenario.Parts {
+			return nil
+		}
+		return p.put(feed.Name, feed.Length, seq, parts)
 	}, beat, line)
 }
 
@@ -76,27 +82,30 @@ func RunCrowd(ctx context.Context, players, dir, partFile string, line cue.Line)
 	return crowd.Run(ctx, partFile, func(config viewer.Config) (crowd.Phone, error) { return open(players, lists, config), nil }, line)
 }
 
-// One worker serves a link, which needs a twentieth of a core. Having no master leaves one process for faults to strike.
+// One worker serves a link, which needs well under a core. Having no master leaves one process for faults to strike.
 const nginxConfig = `daemon off;
 master_process off;
 pid nginx.pid;
 events { worker_connections 16384; }
 http {
 	access_log off;
-	sendfile on;
-	tcp_nopush on;
+	ssl_protocols TLSv1.3;
+	ssl_conf_command Ciphersuites TLS_AES_128_GCM_SHA256;
+	ssl_certificate %[3]q;
+	ssl_certificate_key %[3]q;
 	keepalive_timeout 1h;
 	keepalive_requests 1000000;
 	client_body_temp_path tmp; proxy_temp_path tmp; fastcgi_temp_path tmp; uwsgi_temp_path tmp; scgi_temp_path tmp;
 	server {
-		listen %s backlog=4096;
-		root %q;
+		listen %[1]s ssl backlog=4096;
+		root %[2]q;
 		location = / { return 204; }
 	}
 }
 `
 
-// nginx makes the command for a link that serves the shelf on the port of its public address. It works in dir.
+// nginx makes the command for a link that serves the shelf on the port of its public address. It works in dir,
+// the link's folder, which has its certificate.
 func nginx(dir, shelf, public string) (*exec.Cmd, error) {
 	program, err := exec.LookPath("nginx")
 	if err != nil {
@@ -109,7 +118,7 @@ func nginx(dir, shelf, public string) (*exec.Cmd, error) {
 		return nil, err
 	}
 	config := filepath.Join(dir, "nginx.conf")
-	if err := os.WriteFile(config, fmt.Appendf(nil, nginxConfig, port, shelf), 0o600); err != nil {
+	if err := os.WriteFile(config, fmt.Appendf(nil, nginxConfig, port, shelf, filepath.Join(dir, node.KeysFolder, "public.pem")), 0o600); err != nil {
 		return nil, err
 	}
 	return exec.Command(program, "-p", dir, "-c", config, "-e", "stderr"), nil

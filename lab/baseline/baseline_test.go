@@ -3,12 +3,15 @@ package baseline
 import (
 	"bytes"
 	"crypto/sha256"
+	"crypto/tls"
 	"math"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/viewer"
 )
@@ -68,37 +71,71 @@ func TestGivingUp(t *testing.T) {
 	}
 }
 
-func TestPlayersGetPastABrokenLink(t *testing.T) {
-	content := func(seq int, rung plan.Rung) []byte {
-		return bytes.Repeat([]byte{byte(seq), byte(rung), 7}, 1000*int(rung+1))
+func content(seq int, rung plan.Rung) []byte {
+	return bytes.Repeat([]byte{byte(seq), byte(rung), 7}, 100*int(rung+1))
+}
+
+func twoRungs(seq int) [][][]byte {
+	return slices.Repeat([][][]byte{{content(seq, 0), content(seq, 1)}}, media.Parts)
+}
+
+func TestAPlayerStartsOnTheFirstPartAndThenKeepsItsRung(t *testing.T) {
+	var played []viewer.Part
+	d := newDownload(&viewing{}, listed{ends: index{{100, 200, 300}}}, 0, func(p *viewer.Part) { played = append(played, *p) })
+	d.came(1, 150, 300)
+	d.came(0, 0, 99)
+	if len(played) > 0 {
+		t.Fatal("a part played before it was whole")
 	}
+	d.came(0, 99, 120)
+	if len(played) != 1 || played[0].Plays != played[0].Done || d.stopIf(func(int) bool { return true }) {
+		t.Fatalf("%d parts played, and the segment was given up: %t", len(played), d.stopped)
+	}
+	d.came(2, 120, 150)
+	if len(played) != 3 || len(played[1].Pieces) != 3 || played[2].Plays.Sub(played[1].Plays) != media.PartTime {
+		t.Errorf("played %+v", played)
+	}
+}
+
+func TestPlayersGetPastABrokenLink(t *testing.T) {
 	shelf := t.TempDir()
 	p, err := newPackager(shelf, ladder[:2], nil)
 	for seq := 0; seq < 3 && err == nil; seq++ {
-		err = p.put("goal", 3, seq, [][]byte{content(seq, 0), content(seq, 1)})
+		err = p.put("goal", 3, seq, twoRungs(seq))
 	}
 	if err != nil {
 		t.Fatal(err)
 	}
 	var paths []viewer.Path
+	var secure *tls.Config
 	for i, handler := range []http.Handler{http.NotFoundHandler(), http.FileServer(http.Dir(shelf)), http.FileServer(http.Dir(shelf))} {
-		link := httptest.NewServer(handler)
+		link := httptest.NewTLSServer(handler)
+		secure = link.Client().Transport.(*http.Transport).TLSClientConfig
 		defer link.Close()
 		paths = append(paths, viewer.Path{Link: plan.LinkID(i), Address: link.Listener.Addr().String(), SignalKbps: plan.Kbps(9000 - i)})
 	}
 	for kind, links := range map[string]int{OnePath: 1, Tuned: 1, AllPaths: 2} {
-		arrived := make(chan viewer.Segment, 3)
+		arrived := make(chan viewer.Part, 3*media.Parts)
 		phone := open(kind, follow(t.Context(), shelf), viewer.Config{
-			Paths: paths, DialContext: viewer.Path{}.DialContext, OnSegment: func(s *viewer.Segment) { arrived <- *s },
+			Paths: paths, TLS: secure, DialContext: viewer.Path{}.DialContext, OnPart: func(p *viewer.Part) { arrived <- *p },
 		})
 		phone.Watch("goal")
 		var dry time.Time
 		for seq := range 3 {
-			s := <-arrived
-			if s.Seq != seq || s.Digest != sha256.Sum256(content(seq, s.Rung)) || s.Plays.Before(dry) || len(s.Links) != links || s.Links[0] > 0 {
-				t.Errorf("%s: segment %d came as seq %d from %v, to play at %v", kind, seq, s.Seq, s.Links, s.Plays)
+			used := map[plan.LinkID]bool{}
+			for i := range media.Parts {
+				p := <-arrived
+				if p.Position() != media.PositionOf(seq, i) || p.Digest != sha256.Sum256(bytes.Repeat(content(seq, p.Ref.Rung), i+1)) || p.Plays.Before(dry) {
+					t.Errorf("%s: part %d of segment %d came as %+v, to play at %v", kind, i, seq, p.Header, p.Plays)
+				}
+				for _, piece := range p.Pieces {
+					used[piece.Link] = true
+				}
+				dry = p.Plays.Add(media.PartTime)
 			}
-			dry = s.Plays.Add(plan.SegmentTime)
+			if len(used) != links || used[0] {
+				t.Errorf("%s: segment %d came from %v", kind, seq, used)
+			}
 		}
 		phone.Move(nil)
 	}

@@ -3,16 +3,13 @@ package baseline
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"math/bits"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
-	"github.com/kestrel-fabric/kestrel/viewer"
 )
 
 const (
@@ -23,47 +20,36 @@ const (
 	shunFor = 10 * time.Second
 )
 
-// download is one try at one rung of a segment.
-type download struct {
-	file     string
-	bytes    []byte
-	received atomic.Int64
-	answered atomic.Pointer[time.Time] // by the first link to do so
-	links    map[plan.LinkID]int       // guarded by the player's lock
-}
-
-// load fills in the segment, at its rung or a lower one. It fails only when ctx ends.
-func (p *player) load(ctx context.Context, s *viewer.Segment, of listed, dry time.Time) bool {
+// load plays a segment, at a rung or a lower one, which it returns. It gives up only when ctx ends.
+func (p *player) load(ctx context.Context, v *viewing, of listed, rung plan.Rung) plan.Rung {
 	for ctx.Err() == nil {
-		d := &download{file: segmentFile(s.Feed, s.Seq, s.Rung), bytes: allocate(of.sizes[s.Rung]), links: map[plan.LinkID]int{}}
-		s.Requested = time.Now()
-		lower := s.Rung
-		p.fetch(ctx, d, func() (giveUp bool) {
-			if !dry.IsZero() { // hls.js does not give up while nothing has played
-				lower, giveUp = giveUpFor(of.ladder, s.Rung, int(d.received.Load()), len(d.bytes), time.Since(s.Requested), max(0, time.Until(dry)))
-			}
-			return giveUp
+		d := newDownload(v, of, rung, p.config.OnPart)
+		lower := rung
+		p.fetch(ctx, d, func() bool {
+			return d.stopIf(func(got int) (giveUp bool) {
+				lower, giveUp = giveUpFor(of.ladder, rung, got, len(d.bytes), time.Since(d.requested), v.buffer())
+				return giveUp
+			})
 		})
-		got := int(d.received.Load())
-		if got > 0 && ctx.Err() == nil {
+		if d.got > 0 && ctx.Err() == nil {
 			p.mu.Lock()
-			p.estimate.sample(got, time.Since(s.Requested)-p.estimate.usualDelay(d.answered.Load().Sub(s.Requested)))
+			p.estimate.sample(d.got, time.Since(d.requested)-p.estimate.usualDelay(d.answered.Sub(d.requested)))
 			p.mu.Unlock()
 		}
-		if got == len(d.bytes) {
-			s.Bytes, s.Links, s.Digest = d.bytes, d.links, sha256.Sum256(d.bytes)
-			s.Done = time.Now()
-			return true
+		if d.got == len(d.bytes) && !d.stopped {
+			d.playRest()
+			recycle(d.bytes)
+			break
 		}
 		p.mu.Lock()
 		if ctx.Err() == nil && climbShare*p.estimate.kbps() > float64(of.ladder[lower]) {
 			p.estimate = estimator{first: of.ladder[lower]}
 		}
 		p.mu.Unlock()
-		s.Rung, s.Wasted = lower, s.Wasted+got
+		rung, v.wasted = lower, v.wasted+d.got
 		recycle(d.bytes)
 	}
-	return false
+	return rung
 }
 
 // fetch returns when the download is whole, or has been given up and has stopped.
@@ -75,7 +61,8 @@ func (p *player) fetch(ctx context.Context, d *download, giveUp func() bool) {
 	paths, ends := p.split(len(d.bytes))
 	for i, path := range paths {
 		parts.Go(func() {
-			if p.fetchRange(ctx, d, path, ends[i], ends[i+1]); int(d.received.Load()) == len(d.bytes) {
+			p.fetchRange(ctx, d, path, ends[i], ends[i+1])
+			if d.whole() {
 				stop()
 			}
 		})
@@ -101,7 +88,6 @@ func (p *player) fetchRange(ctx context.Context, d *download, over *path, from, 
 
 		p.mu.Lock()
 		if got > 0 {
-			d.links[over.Link] += got
 			over.estimate.sample(got, time.Since(began))
 		}
 		if failed {

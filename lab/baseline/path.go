@@ -30,7 +30,7 @@ func connect(reach viewer.Path, config viewer.Config) *path {
 		defer cancel()
 		return config.DialContext(ctx, network, address)
 	}
-	p := &path{Path: reach, transport: &http.Transport{DialContext: dial, DisableCompression: true}}
+	p := &path{Path: reach, transport: &http.Transport{DialContext: dial, TLSClientConfig: config.TLS, TLSHandshakeTimeout: patience, DisableCompression: true}}
 	p.life, p.end = context.WithCancel(context.Background())
 	go func() {
 		if response, err := p.ask(p.life, "", ""); err == nil {
@@ -54,7 +54,7 @@ func (p *path) speed() int {
 }
 
 func (p *path) ask(ctx context.Context, file, bytes string) (*http.Response, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+p.Address+"/"+file, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+p.Address+"/"+file, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -74,12 +74,11 @@ func (p *path) get(ctx context.Context, d *download, from, to int, silence time.
 		return 0
 	}
 	defer response.Body.Close()
-	d.answered.CompareAndSwap(nil, new(time.Now()))
 	for response.StatusCode == http.StatusPartialContent && from+got < to && err == nil {
 		var n int
 		n, err = response.Body.Read(d.bytes[from+got : to])
+		d.came(p.Link, from+got, from+got+n)
 		got += n
-		d.received.Add(int64(n))
 		watchdog.Reset(silence)
 	}
 	return got

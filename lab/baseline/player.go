@@ -27,8 +27,7 @@ type player struct {
 	estimate estimator // kept from one viewing to the next
 }
 
-// open makes a player of one of the three kinds. Of the config it uses Rungs, Paths, DialContext and OnSegment, which
-// must not keep a segment's bytes.
+// open makes a player of one of the three kinds. Of the config it uses Rungs, Paths, TLS, DialContext and OnPart.
 func open(kind string, lists *playlists, config viewer.Config) *player {
 	p := &player{kind: kind, config: config, playlists: lists, leave: func() {}}
 	p.Move(config.Paths)
@@ -43,7 +42,7 @@ func (p *player) Watch(feed string) int {
 	var ctx context.Context
 	ctx, p.leave = context.WithCancel(context.Background())
 	p.viewings++
-	go p.play(ctx, p.viewings, feed)
+	go p.play(ctx, &viewing{number: p.viewings, feed: feed, rung: plan.MaxRungs})
 	return p.viewings
 }
 
@@ -85,30 +84,32 @@ func (p *player) Connected() (n int) {
 	return n
 }
 
-func (p *player) play(ctx context.Context, viewing int, feed string) {
-	var dry time.Time // when the buffer runs out; zero before the first segment
-	for last := (&viewer.Segment{Seq: -1, Rung: plan.MaxRungs}); sleep.For(ctx, time.Until(dry.Add(-longestBuffer))); {
-		next, ok := p.playlists.next(ctx, feed, last.Seq)
+// viewing is what follows one tap.
+type viewing struct {
+	number int
+	feed   string
+	rung   plan.Rung // of the last segment
+	dry    time.Time // when the buffer runs out; zero before the first part
+	wasted int       // since the last part
+}
+
+func (v *viewing) buffer() time.Duration { return max(0, time.Until(v.dry)) }
+
+func (p *player) play(ctx context.Context, v *viewing) {
+	for seq := -1; sleep.For(ctx, v.buffer()-longestBuffer); {
+		next, ok := p.playlists.next(ctx, v.feed, seq)
 		if !ok {
 			return
 		}
 		if p.config.Rungs > 0 {
 			next.ladder = next.ladder[:min(p.config.Rungs, len(next.ladder))]
 		}
-		s := &viewer.Segment{Viewing: viewing, Feed: feed, Seq: next.seq}
-		if p.kind != Tuned || !dry.IsZero() {
+		var rung plan.Rung
+		if p.kind != Tuned || !v.dry.IsZero() {
 			p.mu.Lock()
-			s.Rung = choose(next.ladder, last.Rung, p.estimate.kbps(), max(0, time.Until(dry)), next.live)
+			rung = choose(next.ladder, v.rung, p.estimate.kbps(), v.buffer(), next.live)
 			p.mu.Unlock()
 		}
-		if !p.load(ctx, s, next, dry) {
-			return
-		}
-		if s.Plays = s.Done; dry.After(s.Done) {
-			s.Plays = dry
-		}
-		p.config.OnSegment(s)
-		recycle(s.Bytes)
-		last, dry = s, s.Plays.Add(plan.SegmentTime)
+		seq, v.rung = next.seq, p.load(ctx, v, next, rung)
 	}
 }

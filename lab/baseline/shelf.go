@@ -2,7 +2,6 @@ package baseline
 
 import (
 	"context"
-	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -14,11 +13,13 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/atomicfile"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/record"
 )
 
-// The shelf is the folder that every nginx serves: a file for each segment, and a catalogue that stands for the playlists.
+// The shelf is the folder that every nginx serves: a file for each segment. A catalogue, and an index of where each
+// segment's parts end, stand for the playlists.
 const (
 	catalogueFile = "catalogue.json"
 	liveWindow    = 15 // segments
@@ -28,9 +29,15 @@ func segmentFile(feed string, seq int, rung plan.Rung) string {
 	return fmt.Sprintf("%s-%d-%d.m4s", feed, seq, rung)
 }
 
+func indexFile(feed string, seq int) string { return fmt.Sprintf("%s-%d.json", feed, seq) }
+
+// index is where a segment's parts end, by rung and part.
+type index [][]int
+
 type catalogue struct {
-	Ladder plan.Ladder
-	Feeds  map[string]playlist
+	Edition int
+	Ladder  plan.Ladder
+	Feeds   map[string]playlist
 
 	replaced chan struct{} // closed when there is a newer one
 }
@@ -38,7 +45,6 @@ type catalogue struct {
 type playlist struct {
 	Length int // of a replay; 0 for a live feed
 	Newest int
-	Sizes  map[int][]int // by seq and rung
 }
 
 // packager fills the shelf, in place of the origins. It is safe for concurrent use.
@@ -55,53 +61,75 @@ func newPackager(shelf string, ladder plan.Ladder, records *record.Writer) (*pac
 	return &packager{shelf: shelf, records: records, catalogue: catalogue{Ladder: ladder, Feeds: map[string]playlist{}}}, os.MkdirAll(shelf, 0o755)
 }
 
-// put publishes one segment at every rung. The length is a replay's, and 0 for a live feed.
-func (p *packager) put(feed string, length, seq int, rungs [][]byte) error {
-	var sizes []int
-	var lines []record.Published
-	for i, bytes := range rungs {
-		if err := os.WriteFile(filepath.Join(p.shelf, segmentFile(feed, seq, plan.Rung(i))), bytes, 0o644); err != nil {
+// put publishes one whole segment, which comes by part and rung. The length is a replay's, and 0 for a live feed.
+func (p *packager) put(feed string, length, seq int, parts [][][]byte) error {
+	ends := make(index, len(parts[0]))
+	var lines []record.Part
+	for i := range ends {
+		rung, describer := plan.Rung(i), media.NewDescriber(media.Ref{}, 0)
+		var bytes []byte
+		for _, part := range parts {
+			h := describer.Next(part[i])
+			bytes = append(bytes, part[i]...)
+			ends[i] = append(ends[i], len(bytes))
+			lines = append(lines, record.Part{Part: h.Index, Published: record.Published{
+				Node: "packager", Feed: feed, Seq: seq, Rung: rung, Bytes: len(bytes), SHA256: hex.EncodeToString(h.Digest[:]),
+			}})
+		}
+		if err := os.WriteFile(filepath.Join(p.shelf, segmentFile(feed, seq, rung)), bytes, 0o644); err != nil {
 			return err
 		}
-		digest := sha256.Sum256(bytes)
-		sizes = append(sizes, len(bytes))
-		lines = append(lines, record.Published{Node: "packager", Feed: feed, Seq: seq, Rung: plan.Rung(i), Bytes: len(bytes), SHA256: hex.EncodeToString(digest[:])})
 		if length == 0 { // a fetch of it may go on a while after it leaves the playlist
-			_ = os.Remove(filepath.Join(p.shelf, segmentFile(feed, seq-2*liveWindow, plan.Rung(i))))
+			_ = os.Remove(filepath.Join(p.shelf, segmentFile(feed, seq-2*liveWindow, rung)))
 		}
 	}
-	if err := p.list(feed, length, seq, sizes); err != nil {
+	text, err := json.Marshal(ends)
+	at := record.Seconds(time.Now())
+	if err := errors.Join(err, atomicfile.Write(filepath.Join(p.shelf, indexFile(feed, seq)), text), p.list(feed, length, seq)); err != nil {
 		return err
 	}
 	for _, line := range lines {
-		line.T = record.Seconds(time.Now())
-		p.records.Write(line)
+		line.T = at
+		if line.Part < media.Parts-1 {
+			p.records.Write(line)
+		} else {
+			p.records.Write(line.Published)
+		}
 	}
 	return nil
 }
 
-func (p *packager) list(feed string, length, seq int, sizes []int) error {
+func (p *packager) list(feed string, length, seq int) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	list, known := p.catalogue.Feeds[feed]
-	if !known {
-		list = playlist{Length: length, Sizes: map[int][]int{}}
-	}
-	list.Newest, list.Sizes[seq] = max(list.Newest, seq), sizes
-	if length == 0 {
-		delete(list.Sizes, seq-liveWindow)
-	}
-	p.catalogue.Feeds[feed] = list
+	p.catalogue.Feeds[feed] = playlist{Length: length, Newest: max(p.catalogue.Feeds[feed].Newest, seq)}
+	p.catalogue.Edition++
 	text, err := json.Marshal(p.catalogue)
 	return errors.Join(err, atomicfile.Write(filepath.Join(p.shelf, catalogueFile), text))
 }
 
 // playlists is what all the players of one process know of the shelf.
-type playlists struct{ newest atomic.Pointer[catalogue] }
+type playlists struct {
+	shelf   string
+	newest  atomic.Pointer[catalogue]
+	indexes sync.Map // by file
+}
+
+// index is nil until the segment has been published.
+func (p *playlists) index(feed string, seq int) (ends index) {
+	file := indexFile(feed, seq)
+	if known, ok := p.indexes.Load(file); ok {
+		return known.(index)
+	}
+	if text, err := os.ReadFile(filepath.Join(p.shelf, file)); err == nil && json.Unmarshal(text, &ends) == nil {
+		p.indexes.Store(file, ends)
+	}
+	return ends
+}
 
 // follow reads the shelf's catalogue until ctx ends.
 func follow(ctx context.Context, shelf string) *playlists {
-	p := &playlists{}
+	p := &playlists{shelf: shelf}
 	p.newest.Store(&catalogue{replaced: make(chan struct{})})
 	go func() {
 		var known string
@@ -119,7 +147,7 @@ func follow(ctx context.Context, shelf string) *playlists {
 // listed is a segment that can be fetched.
 type listed struct {
 	seq    int
-	sizes  []int
+	ends   index
 	ladder plan.Ladder
 	live   bool
 }
@@ -128,15 +156,16 @@ type listed struct {
 func (p *playlists) next(ctx context.Context, feed string, seq int) (listed, bool) {
 	for {
 		c := p.newest.Load()
-		list, want := c.Feeds[feed], seq+1
+		list, known := c.Feeds[feed]
+		want := seq + 1
 		switch live := list.Length == 0; {
 		case !live && want == list.Length:
 			return listed{}, false
 		case live && (seq < 0 || want <= list.Newest-liveWindow): // as far from the camera as the rules of play allow
 			want = max(0, list.Newest-1)
 		}
-		if sizes, ok := list.Sizes[want]; ok {
-			return listed{want, sizes, c.Ladder, list.Length == 0}, true
+		if known && want <= list.Newest && p.index(feed, want) != nil {
+			return listed{want, p.index(feed, want), c.Ladder, list.Length == 0}, true
 		}
 		select {
 		case <-c.replaced:

@@ -9,8 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/media"
-	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
@@ -109,78 +107,4 @@ func (b *browser) forget(t testing.TB) {
 func (b *browser) longestStall(t testing.TB) time.Duration {
 	ms := eval[float64](t, b, "Math.max(...spy.frames.slice(1).map((f, i) => f.at - spy.frames[i].at))")
 	return time.Duration(ms * float64(time.Millisecond))
-}
-
-// decoded names the segments given to the decoder since forget. Each must be the origin's, of one of the feeds.
-func (b *browser) decoded(t testing.TB, h *hall, feeds ...string) (refs []media.Ref) {
-	t.Helper()
-	digests := eval[[]string](t, b, "spy.appended")
-	rig.Eventually(t, func() error { // the origins' records are written in batches
-		published := h.published(t)
-		refs = nil
-		for i, digest := range digests {
-			for _, feed := range feeds {
-				if ref, ok := published[feed+" "+digest]; ok && len(refs) == i {
-					refs = append(refs, ref)
-				}
-			}
-			if len(refs) == i {
-				return fmt.Errorf("after %v the decoder got %s, which no origin published in %v", refs, digest, feeds)
-			}
-		}
-		return nil
-	})
-	if len(refs) == 0 {
-		t.Fatal("the decoder got nothing")
-	}
-	return refs
-}
-
-// passage is a request for a segment or, if it has a chunk, some of the answer.
-type passage struct {
-	ref   media.Ref
-	host  string
-	chunk *proto.Chunk
-}
-
-// traffic is all that the page has asked for and been sent, in order.
-func (b *browser) traffic(t testing.TB) (all []passage) {
-	type frame struct {
-		Host  string
-		Frame []byte
-	}
-	var feed string
-	requests := map[int]media.Ref{}
-	for _, f := range eval[[]frame](t, b, "spy.wire") {
-		rig.Must(t, proto.Each(f.Frame, func(message proto.Message) error {
-			switch m := message.(type) {
-			case *proto.Watch:
-				feed = m.Feed
-			case *proto.Request:
-				requests[m.ID] = media.Ref{Feed: feed, Seq: m.Seq, Rung: m.Rung}
-				all = append(all, passage{requests[m.ID], f.Host, nil})
-			case *proto.Picked:
-				requests[m.ID] = media.Ref{Feed: feed, Seq: m.Seq, Rung: requests[m.ID].Rung}
-			case *proto.Chunk:
-				all = append(all, passage{requests[m.ID], f.Host, m})
-			}
-			return nil
-		}))
-	}
-	return all
-}
-
-// received is the video that has reached the page: the bytes of each segment from each link's address.
-func (b *browser) received(t testing.TB) map[media.Ref]map[string]int {
-	bytes := map[media.Ref]map[string]int{}
-	for _, p := range b.traffic(t) {
-		if p.chunk == nil {
-			continue
-		}
-		if bytes[p.ref] == nil {
-			bytes[p.ref] = map[string]int{}
-		}
-		bytes[p.ref][p.host] += len(p.chunk.Bytes)
-	}
-	return bytes
 }

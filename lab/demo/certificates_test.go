@@ -69,7 +69,7 @@ func (f *lapsing) awaitHandshake(t *testing.T, link int, want string) {
 	})
 }
 
-// wantBothPlay fails unless the page and the app play on, and the page has had no word with these links since spy.wire was emptied.
+// wantBothPlay fails unless the page and the app play on, and the page has had no word with these links since spy.hosts was emptied.
 func (f *lapsing) wantBothPlay(t *testing.T, without ...int) {
 	t.Helper()
 	before := f.appPlays.Load()
@@ -85,7 +85,7 @@ func (f *lapsing) wantBothPlay(t *testing.T, without ...int) {
 
 func (f *lapsing) wantNoWordWith(t *testing.T, links ...int) {
 	t.Helper()
-	hosts := eval[[]string](t, f.browser, "[...new Set(spy.wire.map((frame) => frame.host))]")
+	hosts := eval[[]string](t, f.browser, "[...spy.hosts]")
 	for _, link := range links {
 		if slices.Contains(hosts, f.public(link)) {
 			t.Errorf("the page has a path to L%d", link)
@@ -115,7 +115,11 @@ func (f *lapsing) shunsExpiredLink(t *testing.T) {
 	var err error
 	f.app, err = viewer.Open(viewer.Config{
 		Ticket: f.ticket(t), TLS: &tls.Config{RootCAs: f.Authority.PhoneRoots()}, ManifestKeys: f.Authority.ManifestKeys(), Paths: paths,
-		DialContext: f.DialLink, OnSegment: func(s *viewer.Segment) { f.appPlays.Add(1); s.Release() },
+		DialContext: f.DialLink, OnPart: func(p *viewer.Part) {
+			if p.Index == 0 {
+				f.appPlays.Add(1)
+			}
+		},
 	})
 	rig.Must(t, err)
 	f.app.Watch("camera2")
@@ -132,15 +136,15 @@ func (f *lapsing) shunsExpiredLink(t *testing.T) {
 func (f *lapsing) outlivesOwnCertificate(t *testing.T) {
 	f.forget(t)
 	f.redate(t, 15*time.Second, "public.pem", "public", "L0")
-	f.do(t, "eval", "spy.wire = []")
-	f.await(t, "spy.wire.some((frame) => frame.host === %q)", f.public(0))
+	f.do(t, "eval", "spy.hosts.clear()")
+	f.await(t, "spy.hosts.has(%q)", f.public(0))
 	f.awaitHandshake(t, 0, "expired")
 
 	// Open connections go on, and Chromium remembers for a while that it has accepted this certificate. So it is shown another.
 	f.redate(t, -time.Minute, "public.pem", "public", "L0")
 	f.awaitHandshake(t, 0, "expired")
 	f.awaitPlay(t, 1)
-	f.do(t, "eval", "spy.wire = []")
+	f.do(t, "eval", "spy.hosts.clear()")
 	f.wantBothPlay(t, 0, 1)
 
 	// The page needs nothing more from its own link: not the list of feeds, nor what a decoder needs for a new one.
@@ -150,12 +154,12 @@ func (f *lapsing) outlivesOwnCertificate(t *testing.T) {
 	f.watch(t, "goal")
 	f.await(t, `now.innerText === "Two"`)
 	f.awaitPlay(t, 1)
-	if decoded := f.decoded(t, f.hall, "goal", "camera2"); !slices.ContainsFunc(decoded, func(ref media.Ref) bool { return ref.Feed == "goal" }) {
+	if decoded := f.decoded(t, f.hall, "goal", "camera2"); !slices.ContainsFunc(decoded, func(part *media.Header) bool { return part.Ref.Feed == "goal" }) {
 		t.Errorf("the decoder got %v", decoded)
 	}
 }
 
-// An origin's certificate is between it and the other nodes. Manifests are signed by a bare key, which has no dates.
+// An origin's certificate is between it and the other nodes. Parts are signed by a bare key, which has no dates.
 func (f *lapsing) outlivesOriginCertificate(t *testing.T) {
 	f.forget(t)
 	f.redate(t, -time.Minute, "node.pem", "node", f.Venue.Origins[0].Name)
@@ -187,7 +191,7 @@ func (f *lapsing) waitsForLinks(t *testing.T) {
 	f.forget(t)
 	f.redate(t, -time.Minute, "public.pem", "public", "L0", "L1", "L2", "L3")
 	f.awaitNotice(t, "You are offline")
-	f.do(t, "eval", "spy.wire = []")
+	f.do(t, "eval", "spy.hosts.clear()")
 	for link := range f.Venue.Links {
 		f.awaitHandshake(t, link, "expired")
 	}

@@ -2,6 +2,7 @@ package demo_test
 
 import (
 	"bytes"
+	"errors"
 	"flag"
 	"math/rand/v2"
 	"os/exec"
@@ -18,11 +19,15 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
 )
 
-var footage = flag.String("footage", camera.Pattern, "the video that the benchmarks' cameras loop")
+var (
+	footage   = flag.String("footage", camera.Pattern, "the video that the benchmarks' cameras loop")
+	rungs     = flag.Int("rungs", len(venue.Default().Ladder), "how many of the lowest rungs the benchmarks encode; all take about 3 cores")
+	liveDelay = flag.Float64("live-delay", 0, "the benchmarks' live_delay_s; 0 is the default")
+)
 
 // openFan is a browser that is watching in the hall of `kestrel-lab up`.
 func openFan(b *testing.B) fan {
-	h := openHall(b, *footage, demo.Config{Ladder: venue.Default().Ladder, LinkKbps: 30_000, Fans: 24})
+	h := openHall(b, *footage, demo.Config{Ladder: venue.Default().Ladder[:*rungs], LinkKbps: 30_000, Fans: 24, LiveDelayS: *liveDelay})
 	f := fan{h, h.openBrowser(b)}
 	f.do(b, "goto", "https://"+h.public(0)+"/#ticket="+h.ticket(b))
 	f.do(b, "eval", "spy.wire = null") // noting it takes time
@@ -40,6 +45,7 @@ func (f fan) tap(b *testing.B, feed string) float64 {
 }
 
 func report(b *testing.B, ms []float64) {
+	b.Logf("in turn: %.0f ms", ms)
 	slices.Sort(ms)
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(ms[0], "least-ms")
@@ -56,13 +62,14 @@ func BenchmarkTapToFirstFrame(b *testing.B) {
 	report(b, ms)
 }
 
-// BenchmarkCameraToScreen films a clock, pushes it by SRT, and reads it off the page.
-func BenchmarkCameraToScreen(b *testing.B) {
-	f, url := openFan(b), "srt://"+freeport.Address(b)
+// filmClock films a clock, and pushes it by SRT, with the settings for the least delay.
+func (f fan) filmClock(b *testing.B) {
+	url := "srt://" + freeport.Address(b)
 	f.Film(demo.Camera{Name: "clock", Source: strings.Replace(url, "127.0.0.1", "0.0.0.0", 1)})
 	time.Sleep(time.Second) // for it to listen
 	push := exec.Command("ffmpeg", strings.Fields("-v error -probesize 32 -f rawvideo -pix_fmt gray -s 16x1 -r 30 -i - "+
-		"-vf scale=1280:720:flags=neighbor,setsar=1,format=yuv420p -c:v libx264 -preset ultrafast -tune zerolatency -g 30 -f mpegts "+url+"?passphrase="+f.CameraKey())...)
+		"-vf scale=1280:720:flags=neighbor,setsar=1,format=yuv420p -c:v libx264 -preset ultrafast -tune zerolatency -g 30 "+
+		"-muxdelay 0 -pes_payload_size 0 -flush_packets 1 -f mpegts "+url+"?latency=20000&passphrase="+f.CameraKey())...)
 	lens, err := push.StdinPipe()
 	rig.Must(b, err)
 	background(b, push)
@@ -74,13 +81,60 @@ func BenchmarkCameraToScreen(b *testing.B) {
 		}
 	}()
 	f.awaitFeed(b, "clock")
+}
+
+// behind reads the clock off the screen, for a second, and returns the median of how many milliseconds it is slow.
+func (f fan) behind(b *testing.B) float64 {
 	var ms []float64
-	for b.Loop() {
-		f.tap(b, "clock")
-		f.awaitPlay(b, 1)
+	for range 9 {
 		ms = append(ms, eval[float64](b, f.browser, `(Date.now() - spy.pixels(16).filter((_, i) => i % 4 === 0)
 			.reduce((time, red, bit) => time + (red > 128) * 2 ** bit, 0)) % 2 ** 16`))
+		time.Sleep(100 * time.Millisecond)
 	}
+	slices.Sort(ms)
+	return ms[len(ms)/2]
+}
+
+// catchUp is how long a viewing may take to reach its aim: it starts up to a segment further back, and plays a tenth faster.
+const catchUp = 12 * plan.SegmentTime
+
+// BenchmarkCameraToScreen measures each viewing once it has caught up, and logs where it started.
+func BenchmarkCameraToScreen(b *testing.B) {
+	f := openFan(b)
+	f.filmClock(b)
+	var first, ms []float64
+	for b.Loop() {
+		f.tap(b, "clock")
+		first = append(first, f.behind(b))
+		time.Sleep(catchUp)
+		ms = append(ms, f.behind(b))
+	}
+	b.Logf("just after the tap: %.0f ms", first)
+	report(b, ms)
+}
+
+// BenchmarkFreeze kills the leader, and a link in mid-piece, again and again within one viewing. It measures the longest time
+// between two pictures, which with no fault is 33 ms.
+func BenchmarkFreeze(b *testing.B) {
+	f := openFan(b)
+	f.filmClock(b)
+	f.tap(b, "clock")
+	var ms, behind []float64
+	for b.Loop() {
+		time.Sleep(catchUp)
+		behind = append(behind, f.behind(b))
+		leader, ok := f.Leader()
+		if !ok {
+			b.Fatal("no controller leads")
+		}
+		f.forget(b)
+		link := f.killLinkInMidPiece(b)
+		rig.Must(b, f.Kill(leader))
+		f.awaitPlay(b, 8)
+		ms = append(ms, f.longestStall(b).Seconds()*1000)
+		rig.Must(b, errors.Join(f.Start(link.Name), f.Start(leader)))
+	}
+	b.Logf("behind the camera before each: %.0f ms", behind)
 	report(b, ms)
 }
 

@@ -47,6 +47,8 @@ type Config struct {
 	Loopback bool
 	Ladder   plan.Ladder
 	LinkKbps plan.Kbps
+	// LiveDelayS is the venue's live_delay_s, or 0 for the default.
+	LiveDelayS float64
 	// Fans is the size of the crowd, which hops between the Cameras.
 	Fans    int
 	Cameras []Camera
@@ -105,7 +107,7 @@ func Open(ctx context.Context, config Config) (_ *Demo, err error) {
 
 // scenario is a ring of links, with fans who each reach two or three neighbours.
 func (c Config) scenario() *scenario.Scenario {
-	s := &scenario.Scenario{Name: "up", DurationS: evening.Seconds(), Ladder: c.Ladder, Controllers: 3, Origins: 2}
+	s := &scenario.Scenario{Name: "up", DurationS: evening.Seconds(), Ladder: c.Ladder, LiveDelayS: c.LiveDelayS, Controllers: 3, Origins: 2}
 	s.Viewers = []scenario.Viewer{{ID: guest, Paths: scenario.Paths{}}}
 	for i := range links {
 		s.Links = append(s.Links, scenario.Link{ID: fmt.Sprint("L", i), Kbps: c.LinkKbps})

@@ -1,8 +1,8 @@
 package demo_test
 
 import (
+	"cmp"
 	"fmt"
-	"maps"
 	"net/http"
 	"os/exec"
 	"slices"
@@ -32,7 +32,7 @@ func TestAnEvening(t *testing.T) {
 		{"stock hls.js plays from a link, and is steered off it when it dies", f.playsStockHLS},
 		{"a bad ticket gets words and no video", f.isTurnedAway},
 		{"the page plays the origin's bytes from several links", f.plays},
-		{"it asked for its first segment in the handshake, and for nothing twice", f.openedAtOnce},
+		{"it asked for its first parts in the handshake, and for nothing twice", f.openedAtOnce},
 		{"a tap switches camera", f.switchesCamera},
 		{"a replay appears, plays, and gives way to the camera", f.playsReplay},
 		{"it follows a grant down and up, with each segment at one rung", f.followsGrant},
@@ -41,6 +41,7 @@ func TestAnEvening(t *testing.T) {
 		{"it says when it is offline, and finds a link that it did not have", f.walks},
 		{"feeds pushed by SRT and RTMP reach the screen", f.seesPushedFeeds},
 		{"the page and a gateway follow an encoder that starts again", f.followsRestart},
+		{"a page's own hls.js plays from the library", f.playsOwnHLS},
 		{"a newcomer at the door waits for capacity, and then plays", f.waitsForCapacity},
 		{"with no controller it plays on at the lowest rung", f.outlivesControllers},
 		{"and stock hls.js finds that rung too", f.findsLowestRung},
@@ -72,7 +73,7 @@ type fan struct {
 func (f fan) isTurnedAway(t *testing.T) {
 	f.do(t, "goto", "https://"+f.public(1)+"/#ticket="+f.ticket(t)+"x")
 	f.awaitNotice(t, "This ticket was not accepted")
-	if got := f.received(t); len(got) > 0 {
+	if got := f.received(t, f.hall); len(got) > 0 {
 		t.Errorf("got video: %v", got)
 	}
 }
@@ -82,10 +83,15 @@ func (f fan) plays(t *testing.T) {
 	f.do(t, "tap", "summary")
 	f.awaitHeight(t, topHeight)
 	f.awaitPlay(t, 2)
-	decoded, received := f.decoded(t, f.hall, "camera1"), f.received(t)
+	decoded, links := f.decoded(t, f.hall, "camera1"), map[media.Ref]string{}
 	wantUnbroken(t, decoded)
-	if !slices.ContainsFunc(decoded, func(ref media.Ref) bool { return len(received[ref]) >= 2 }) {
-		t.Errorf("no segment came over two links: %v", received)
+	var shared bool
+	for _, p := range f.received(t, f.hall) {
+		links[p.ref] = cmp.Or(links[p.ref], p.host)
+		shared = shared || links[p.ref] != p.host && slices.ContainsFunc(decoded, p.isOf)
+	}
+	if !shared {
+		t.Error("no segment came over two links")
 	}
 	f.await(t, `grant.innerText.startsWith("Granted 0.7 Mbit/s") && segments.children.length > 0`)
 }
@@ -93,12 +99,12 @@ func (f fan) plays(t *testing.T) {
 func (f fan) openedAtOnce(t *testing.T) {
 	var opens bool
 	rig.Must(t, proto.Each(eval[[]byte](t, f.browser, "spy.greetings[0]"), func(m proto.Message) error {
-		request, ok := m.(*proto.Request)
-		opens = opens || ok && request.Opening
+		subscription, ok := m.(*proto.Subscription)
+		opens = opens || ok && len(subscription.Wishes) > 0
 		return nil
 	}))
 	if !opens {
-		t.Error("the first greeting has no opening")
+		t.Error("the first greeting wishes for nothing")
 	}
 	// The page's own link is asked for the venue and the feeds by the preloads alone.
 	got := eval[[]string](t, f.browser, `performance.getEntriesByType("resource").map((e) => e.initiatorType + " " + e.name.replace(origin, ""))
@@ -108,21 +114,12 @@ func (f fan) openedAtOnce(t *testing.T) {
 	}
 }
 
-func wantUnbroken(t *testing.T, decoded []media.Ref) {
-	t.Helper()
-	for i, ref := range decoded {
-		if ref.Seq != decoded[0].Seq+i {
-			t.Fatalf("the decoder got a segment twice, or missed one: %v", decoded)
-		}
-	}
-}
-
 func (f fan) switchesCamera(t *testing.T) {
 	f.watch(t, "camera2")
 	f.forget(t)
 	f.awaitPlay(t, 3)
 	wantUnbroken(t, f.decoded(t, f.hall, "camera2"))
-	if !slices.ContainsFunc(slices.Collect(maps.Keys(f.received(t))), func(ref media.Ref) bool { return ref.Feed == "camera2" }) {
+	if !slices.ContainsFunc(f.received(t, f.hall), func(p passage) bool { return p.ref.Feed == "camera2" }) {
 		t.Error("nothing of camera2 came")
 	}
 }
@@ -134,9 +131,9 @@ func (f fan) playsReplay(t *testing.T) {
 	f.watch(t, "goal")
 	f.await(t, `now.innerText === "Two"`)
 	f.await(t, "spy.frames.some((f) => f.mediaTime > 3.5 && f.mediaTime < 4.1 && f.at > spy.tapped + 3000)")
-	replayed := slices.DeleteFunc(f.decoded(t, f.hall, "goal", "camera2"), func(ref media.Ref) bool { return ref.Feed != "goal" })
-	if wantUnbroken(t, replayed); len(replayed) != 2 {
-		t.Errorf("the decoder got %v of a replay of two segments", replayed)
+	replayed := slices.DeleteFunc(f.decoded(t, f.hall, "goal", "camera2"), func(part *media.Header) bool { return part.Ref.Feed != "goal" })
+	if wantUnbroken(t, replayed); len(replayed) != 2*media.Parts {
+		t.Errorf("the decoder got %d parts of a replay of two segments", len(replayed))
 	}
 	f.awaitHeight(t, topHeight)
 }
@@ -158,7 +155,7 @@ func (h *hall) crowd(t *testing.T, viewers int, pause time.Duration) (leave func
 	t.Cleanup(leave)
 	for range viewers {
 		v, err := viewer.Open(viewer.Config{
-			Ticket: h.ticket(t), ManifestKeys: h.Authority.ManifestKeys(), Paths: paths, OnSegment: (*viewer.Segment).Release,
+			Ticket: h.ticket(t), ManifestKeys: h.Authority.ManifestKeys(), Paths: paths, OnPart: func(*viewer.Part) {},
 		})
 		rig.Must(t, err)
 		v.Watch("camera1")
@@ -174,17 +171,20 @@ func (f fan) followsGrant(t *testing.T) {
 	f.await(t, `/^Granted 0.[14]/.test(grant.innerText) && spy.frames.at(-1).height < %d`, topHeight)
 	leave()
 	f.awaitHeight(t, topHeight)
-	decoded, traffic, digests := f.decoded(t, f.hall, "camera2"), f.traffic(t), eval[[]string](t, f.browser, "spy.appended")
+	decoded := f.decoded(t, f.hall, "camera2")
 	wantUnbroken(t, decoded)
-	for i, played := range decoded {
-		if err := cameAtOneRung(played, digests[i], traffic); err != nil {
-			t.Error(err)
+	for _, p := range f.received(t, f.hall) {
+		for _, played := range decoded {
+			if p.ref.Feed == played.Ref.Feed && p.ref.Seq == played.Ref.Seq && p.ref.Rung != played.Ref.Rung {
+				t.Errorf("%v played, but bytes of %v came too, from %s", played.Ref, p.ref, p.host)
+				break
+			}
 		}
 	}
 }
 
 // wantNoLongStall plays on for longer than the buffer lasts.
-func (f fan) wantNoLongStall(t *testing.T) []media.Ref {
+func (f fan) wantNoLongStall(t *testing.T) []*media.Header {
 	t.Helper()
 	f.awaitPlay(t, 6)
 	stall := f.longestStall(t)
@@ -209,33 +209,35 @@ func (h *hall) kill(t *testing.T, what string) {
 	rig.Must(t, answer.Err())
 }
 
-func (f fan) outlivesLink(t *testing.T) {
-	f.forget(t)
+func (h *hall) killLinkInMidPiece(t testing.TB) (link venue.Link) {
 	killed := make(chan venue.Link, 1)
-	f.air.setTrap(func(address string) {
-		link := f.Venue.Links[slices.IndexFunc(f.Venue.Links, func(l venue.Link) bool { return l.Public == address })]
-		if err := f.Kill(link.Name); err != nil {
+	h.air.setTrap(func(address string) {
+		link := h.Venue.Links[slices.IndexFunc(h.Venue.Links, func(l venue.Link) bool { return l.Public == address })]
+		if err := h.Kill(link.Name); err != nil {
 			t.Error(err)
 		}
 		killed <- link
 	})
 	select {
-	case link := <-killed:
-		decoded, received := f.wantNoLongStall(t), f.received(t)
-		rig.Must(t, f.Start(link.Name))
-		// The last segment that the dead link had a hand in is the one that it broke off.
-		for _, ref := range slices.Backward(decoded) {
-			if from := received[ref]; from[link.Public] > 0 {
-				if t.Logf("%s died in %v, which came as %v", link.Name, ref, from); len(from) < 2 {
-					t.Error("no other link finished it")
-				}
-				return
-			}
-		}
-		t.Errorf("the page had nothing of %v from %s", decoded, link.Name)
+	case link = <-killed:
 	case <-time.After(30 * time.Second):
-		t.Fatal("no link sent a segment")
+		t.Fatal("no link sent video")
 	}
+	return link
+}
+
+func (f fan) outlivesLink(t *testing.T) {
+	f.forget(t)
+	link := f.killLinkInMidPiece(t)
+	decoded, traffic := f.wantNoLongStall(t), f.traffic(t, f.hall)
+	rig.Must(t, f.Start(link.Name))
+	for _, part := range decoded {
+		if owed(traffic, link.Public, part) != 0 {
+			t.Logf("%s died owing part %d of %v, which the others brought", link.Name, part.Index, part.Ref)
+			return
+		}
+	}
+	t.Errorf("%s owed nothing that was played, so the test showed less than it should", link.Name)
 }
 
 func (f fan) outlivesLeader(t *testing.T) {
@@ -279,6 +281,21 @@ func (f fan) seesPushedFeeds(t *testing.T) {
 	}
 }
 
+// playsOwnHLS borrows the video element of a page that has no ticket.
+func (f fan) playsOwnHLS(t *testing.T) {
+	f.do(t, "goto", "https://"+f.public(2))
+	f.awaitNotice(t, "You need a ticket")
+	f.do(t, "load", "hls.js/dist/hls.min.js")
+	f.do(t, "eval", fmt.Sprintf(`import("/player/main.js").then(async ({ Kestrel }) => {
+		const kestrel = await Kestrel.connect({ url: origin, ticket: %q }), hls = new Hls(kestrel.hlsConfig);
+		hls.attachMedia(video), hls.loadSource(kestrel.source("camera2"));
+	})`, f.ticket(t)))
+	f.awaitHeight(t, topHeight)
+	wantUnbroken(t, f.decoded(t, f.hall, "camera2"))
+	f.forget(t)
+	f.wantNoLongStall(t)
+}
+
 func (f fan) waitsForCapacity(t *testing.T) {
 	f.do(t, "goto", "about:blank")
 	leave := f.crowd(t, 90, 20*time.Millisecond)
@@ -298,7 +315,7 @@ func (f fan) outlivesControllers(t *testing.T) {
 		rig.Must(t, f.Kill(c.Name))
 	}
 	f.awaitHeight(t, lowestHeight)
-	if decoded := f.wantNoLongStall(t); decoded[len(decoded)-1].Rung != 0 {
-		t.Errorf("played %v", decoded)
+	if decoded := f.wantNoLongStall(t); decoded[len(decoded)-1].Ref.Rung != 0 {
+		t.Errorf("played %v", decoded[len(decoded)-1].Ref)
 	}
 }

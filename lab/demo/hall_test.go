@@ -18,7 +18,6 @@ import (
 	"sync"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
@@ -139,16 +138,13 @@ type air struct {
 	mu    sync.Mutex
 	conns map[net.Conn]string // to the link at each address
 	far   []string            // addresses that are out of reach
-	// trap, if set, is sprung once, by the first link that is in the middle of an answer: the player has had some of
-	// it, and gets half of what has just come. All the rest is lost.
+	// trap, if set, is sprung once, by the first link that sends video: the player gets half of what has just come. All the
+	// rest is lost.
 	trap func(address string)
 }
 
 // longestChatter is more than a link sends at once when it sends no video.
 const longestChatter = 1200
-
-// longestPause is far less than the time between two segments, and someBytes than a link's share of one.
-const longestPause, someBytes = 300 * time.Millisecond, 20_000
 
 func (a *air) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	link, err := a.hall.DialLink(r.Context(), "tcp", r.Host)
@@ -167,20 +163,12 @@ func (a *air) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		_, _ = io.Copy(link, phone)
 		_ = link.Close()
 	}()
-	var answered int // bytes of the answer that is under way
-	var lastVideo time.Time
 	for buffer := make([]byte, 16<<10); ; {
 		n, err := link.Read(buffer)
-		if n > longestChatter {
-			if time.Since(lastVideo) > longestPause {
-				answered = 0
-			}
-			if trap := a.takeTrap(answered > someBytes); trap != nil {
-				_, _ = phone.Write(buffer[:n/2])
-				trap(r.Host)
-				return
-			}
-			answered, lastVideo = answered+n, time.Now()
+		if trap := a.takeTrap(n > longestChatter); trap != nil {
+			_, _ = phone.Write(buffer[:n/2])
+			trap(r.Host)
+			return
 		}
 		if _, failed := phone.Write(buffer[:n]); err != nil || failed != nil {
 			return
@@ -217,10 +205,10 @@ func (a *air) setTrap(trap func(address string)) {
 	a.trap = trap
 }
 
-func (a *air) takeTrap(midAnswer bool) (trap func(address string)) {
+func (a *air) takeTrap(video bool) (trap func(address string)) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if midAnswer {
+	if video {
 		trap, a.trap = a.trap, nil
 	}
 	return trap

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 
@@ -66,8 +67,9 @@ func (h *hall) ffmpegThroughGateway(t *testing.T) {
 func (h *hall) noTicketNoHLS(t *testing.T) {
 	good := h.ticket(t)
 	_, playlist := get(h.door + "/L2/hls/" + good + "/camera1/0/index.m3u8")
-	lines := strings.Fields(playlist)
-	for _, file := range []string{"index.m3u8", "0/index.m3u8", "0/" + lines[len(lines)-1]} {
+	lines := slices.DeleteFunc(strings.Fields(playlist), func(line string) bool { return line[0] == '#' })
+	segment := "0/" + lines[len(lines)-1]
+	for _, file := range []string{"index.m3u8", "0/index.m3u8", segment, strings.Replace(segment, ".m4s", ".1.m4s", 1)} {
 		for ticket, want := range map[string]int{good: http.StatusOK, good + "x": http.StatusUnauthorized} {
 			if status, _ := get(h.door + "/L2/hls/" + ticket + "/camera1/" + file); status != want {
 				t.Errorf("%s: got status %d, want %d", file, status, want)
@@ -100,7 +102,7 @@ func (f fan) openStockHLS(t *testing.T, config string) {
 func (f fan) findsLowestRung(t *testing.T) {
 	f.openStockHLS(t, "{ startLevel: 2 }")
 	f.awaitPlay(t, 4)
-	for _, ref := range f.decoded(t, f.hall, "camera1") {
+	for _, ref := range f.decodedSegments(t, f.hall, "camera1") {
 		if ref.Rung != 0 {
 			t.Errorf("a link with no plan served %v", ref)
 		}
@@ -110,7 +112,7 @@ func (f fan) findsLowestRung(t *testing.T) {
 func (f fan) playsStockHLS(t *testing.T) {
 	f.openStockHLS(t, "{ cmcd: {} }")
 	f.awaitPlay(t, 2)
-	f.decoded(t, f.hall, "camera1")
+	f.decodedSegments(t, f.hall, "camera1")
 	f.await(t, `loaded.some(({ url, advice }) => url.includes("CMCD=") && advice.includes("mb=700"))`) // it has a grant
 
 	rig.Must(t, f.Kill("L3"))

@@ -106,7 +106,8 @@ func (h *Hall) begin(ctx context.Context, crowd []*player) (cue.Clock, error) {
 	clock := cue.ClockAt(h.timeZero())
 	if h.Machines == nil || h.Machines.Place == 0 {
 		h.records.Write(record.Start{
-			T: record.Seconds(clock.Zero), Delayed: h.site.delayed, CongestionControl: congestionControl, HostilePercent: h.HostilePercent,
+			T: record.Seconds(clock.Zero), Filming: h.filming(),
+			Delayed: h.site.delayed, CongestionControl: congestionControl, HostilePercent: h.HostilePercent,
 		})
 	}
 	for _, p := range players {
@@ -115,6 +116,18 @@ func (h *Hall) begin(ctx context.Context, crowd []*player) (cue.Clock, error) {
 		}
 	}
 	return clock, nil
+}
+
+// filming is when each of the studio's cameras began, in Unix seconds.
+func (h *Hall) filming() map[string]float64 {
+	if h.OwnFeeds {
+		return nil
+	}
+	began := map[string]float64{}
+	for feed, at := range studio.Filming(h.Scenario, h.beat) {
+		began[feed] = record.Seconds(at)
+	}
+	return began
 }
 
 // timeZero is soon, and on the live feeds' beat, so that they have the same phase in every run.

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/record"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
@@ -95,7 +96,7 @@ type Hall struct {
 	records  *record.Writer
 	leaders  *leaders
 	nodes    map[string]*actor // those that run here
-	beat     time.Time         // the phase of the live feeds
+	beat     time.Time         // when the first camera began
 	studio   *player           // nil if it does not run here
 
 	counted time.Duration // the runner's CPU time that has been written down
@@ -113,7 +114,8 @@ type Hall struct {
 func Open(ctx context.Context, setup Setup) (*Hall, error) {
 	h := &Hall{Setup: setup, nodes: map[string]*actor{}}
 	if m := h.Machines; m != nil {
-		h.beat, h.late = m.Start, time.Now().After(m.Start)
+		const filmingAhead = 100 * plan.SegmentTime // so that the cameras are rolling whenever the studio starts
+		h.beat, h.late = m.Start.Add(-filmingAhead), time.Now().After(m.Start)
 	}
 	h.broken, h.spoil = context.WithCancelCause(context.Background())
 	for _, step := range []func(context.Context) error{

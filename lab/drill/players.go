@@ -160,14 +160,14 @@ func (h *Hall) startCrowd(ctx context.Context) (players []*player, err error) {
 	return players, nil
 }
 
-// heapPerPhone is what a phone needs for its connections, and for three segments at its share of the links. All the phones
+// heapPerPhone is what a phone needs for its connections, and for four segments at its share of the links. All the phones
 // here together are given at most half of the machine's memory.
 func (h *Hall) heapPerPhone() int {
 	s := h.Scenario
 	share := min(linksKbps(s)/plan.Kbps(len(s.Viewers)), s.Ladder[s.Ladder.Top()])
 	var machine unix.Sysinfo_t
 	_ = unix.Sysinfo(&machine) // cannot fail
-	return min(300<<10+3*share.Bytes(plan.SegmentTime), int(machine.Totalram)*int(machine.Unit)/2/len(h.site.viewers))
+	return min(500<<10+4*share.Bytes(plan.SegmentTime), int(machine.Totalram)*int(machine.Unit)/2/len(h.site.viewers))
 }
 
 // lossyLinks has every link on many machines, whose real network may lose packets whatever the scenario says.

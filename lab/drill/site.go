@@ -157,10 +157,10 @@ func (st *site) setPaths(viewer int, paths scenario.Paths) (err error) {
 	return nil
 }
 
-// venue is all that the nodes are told of the scenario: the ladder, the nodes, the cameras and the links' first rates.
+// venue is all that the nodes are told of the scenario: the ladder, the delay, the nodes, the cameras and the links' first rates.
 func (st *site) venue(s *scenario.Scenario) *venue.Venue {
 	v := venue.Default()
-	v.Ladder = s.Ladder
+	v.Ladder, v.LiveDelaySeconds = s.Ladder, s.LiveDelay().Seconds()
 	for _, m := range members(s) {
 		p := st.places[m.name]
 		main, ops := p.address(p.ports.main), p.address(p.ports.ops)

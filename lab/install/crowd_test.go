@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
@@ -31,8 +31,9 @@ const (
 type fan struct {
 	*viewer.Viewer
 
-	mu     sync.Mutex       // guards the rest
-	played []viewer.Segment // of the newest viewing, without their bytes
+	mu     sync.Mutex    // guards the rest
+	played []viewer.Part // the last part of each segment of the newest viewing, without its bytes
+	newest viewer.Part
 	stalls []time.Duration
 }
 
@@ -42,7 +43,7 @@ func (h *hall) newFan(seat int) *fan {
 	ticket, err := authority.Ticket(fmt.Sprint(seat), time.Hour)
 	rig.Must(h.t, err)
 	f := new(fan)
-	config := viewer.Config{Ticket: ticket, TLS: &tls.Config{RootCAs: authority.PhoneRoots()}, ManifestKeys: authority.ManifestKeys(), OnSegment: f.play}
+	config := viewer.Config{Ticket: ticket, TLS: &tls.Config{RootCAs: authority.PhoneRoots()}, ManifestKeys: authority.ManifestKeys(), OnPart: f.play}
 	for i := range 2 {
 		link := h.venue.Links[(seat+i)%len(h.venue.Links)]
 		config.Paths = append(config.Paths, viewer.Path{Link: link.ID, Address: link.Public})
@@ -53,19 +54,22 @@ func (h *hall) newFan(seat int) *fan {
 	return f
 }
 
-func (f *fan) play(s *viewer.Segment) {
-	s.Release()
+func (f *fan) play(p *viewer.Part) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if n := len(f.played); n == 0 || f.played[n-1].Viewing != s.Viewing {
+	if f.newest.Viewing != p.Viewing {
 		f.played = nil
-	} else if gap := s.Plays.Sub(f.played[n-1].Plays) - plan.SegmentTime; gap > 0 {
+	} else if gap := p.Plays.Sub(f.newest.Plays) - f.newest.PlayTime; gap > 0 {
 		f.stalls = append(f.stalls, gap)
 	}
-	f.played = append(f.played, *s)
+	f.newest = *p
+	f.newest.Pieces = nil
+	if p.Index == media.Parts-1 {
+		f.played = append(f.played, f.newest)
+	}
 }
 
-func (f *fan) segments() []viewer.Segment {
+func (f *fan) segments() []viewer.Part {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.played

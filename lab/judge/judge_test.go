@@ -97,6 +97,10 @@ func TestMeasures(t *testing.T) {
 	r.segments[3].Wasted = 18750
 	r.starts[0].Delayed = true
 	r.usage = []record.Usage{{T: 20, Role: "link", CPUSeconds: 4, PeakBytes: 3 << 20}, {T: 40, Role: "link", CPUSeconds: 6}, {T: 40, Role: "crowd", CPUSeconds: 9}}
+	r.writes = []record.Writes{{Writes: 50, Seconds: 10}, {Writes: 50, Seconds: 30}}
+	for i := range r.slots {
+		r.slots[i].Writes = 5
+	}
 	v := r.Judge()
 	if !v.Held() {
 		t.Fatalf("%+v", v.Promises)
@@ -106,7 +110,7 @@ func TestMeasures(t *testing.T) {
 	for name, want := range map[string]float64{
 		"wait_p99_s": 0.75, "start_p99_s": 0.25, "stall_max_s": 0.5, "long_stalls": 0, "epochs": 2, "plan_gap_max_s": 0.5,
 		"multipath": 1, "split_followed": 1, "waste": 0.01, "live_delay_p99_s": 3, "at_fair": 0.9, "ungranted": 0,
-		"live_delay_p50_s": 2.5, "delayed": 1, "link_cores": 0.25, "link_peak_mb": 3,
+		"live_delay_p50_s": 2.5, "delayed": 1, "link_cores": 0.25, "link_peak_mb": 3, "phone_writes_per_s": 2.5, "link_write_kb": 2.5,
 		"switches_per_min": 2 * 60 / (viewedS - 10), "quality": math.Exp(-(lost + 0.25*math.Log(4)) / viewedS), // the bound counts all of second 0
 	} {
 		if got, ok := v.Measures[name]; !ok || math.Abs(got-want) > 1e-9 {

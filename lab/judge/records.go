@@ -32,6 +32,7 @@ type Run struct {
 	faults    []record.Fault
 	wires     []record.Wire
 	usage     []record.Usage
+	writes    []record.Writes
 	published []record.Published
 	parts     []record.Part
 	takeovers []record.Takeover
@@ -143,6 +144,8 @@ func (r *Run) add(line []byte) error {
 		return appendLine(&r.wires, line)
 	case "usage":
 		return appendLine(&r.usage, line)
+	case "writes":
+		return appendLine(&r.writes, line)
 	case "published":
 		return appendLine(&r.published, line)
 	case "part":
@@ -175,6 +178,7 @@ func join(s *scenario.Scenario, files []Run) (*Run, error) {
 		r.faults = append(r.faults, f.faults...)
 		r.wires = append(r.wires, f.wires...)
 		r.usage = append(r.usage, f.usage...)
+		r.writes = append(r.writes, f.writes...)
 		r.published = append(r.published, f.published...)
 		r.parts = append(r.parts, f.parts...)
 		r.takeovers = append(r.takeovers, f.takeovers...)

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/record"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 )
 
@@ -138,5 +139,25 @@ func (v *Verdict) measureCost() {
 	}
 	if untilS > 0 {
 		v.Measures["link_cores"], v.Measures["link_peak_mb"] = cpuS/untilS, float64(peakBytes)/(1<<20)
+	}
+}
+
+// measureWrites goes by the sockets' own counts, if there are any. Processor time and a radio's airtime both go by the write.
+func (v *Verdict) measureWrites() {
+	var phones record.Writes
+	for _, w := range v.run.writes {
+		phones.Writes, phones.Seconds = phones.Writes+w.Writes, phones.Seconds+w.Seconds
+	}
+	if phones.Writes > 0 {
+		v.Measures["phone_writes_per_s"] = float64(phones.Writes) / phones.Seconds
+	}
+	var links record.Slot
+	for _, s := range v.run.slots {
+		if s.T > 0 {
+			links.SentBytes, links.Writes = links.SentBytes+s.SentBytes, links.Writes+s.Writes
+		}
+	}
+	if links.Writes > 0 {
+		v.Measures["link_write_kb"] = over(links.SentBytes, links.Writes) / 1000
 	}
 }

@@ -105,6 +105,7 @@ func (r *Run) Judge() *Verdict {
 	v.measureWaits()
 	v.measureQuality()
 	v.measureCost()
+	v.measureWrites()
 	if coordinated {
 		v.checkDurability()
 		v.checkCapacity()

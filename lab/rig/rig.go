@@ -4,6 +4,7 @@ package rig
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -13,12 +14,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/link/cache"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/origin"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
@@ -137,7 +140,8 @@ func (r *Rig) StartOrigins() (o0, o1 *node.Node) {
 // Link is a link's cache.
 type Link struct {
 	*cache.Cache
-	Node *node.Node
+	Node    *node.Node
+	started time.Time
 }
 
 // Ref names a segment of the take that a name stands for on this link.
@@ -151,9 +155,47 @@ func (r *Rig) StartLink(i int, onPublish func(feed string)) Link {
 		onPublish = func(string) {}
 	}
 	n := r.open(r.Venue.Links[i].Name)
-	c := cache.New(n, onPublish)
-	r.run(n, c.Run)
-	return Link{c, n}
+	started := time.Now()
+	c := cache.New(n, started, onPublish)
+	r.run(n, func(ctx context.Context) error {
+		go func() {
+			for sleep.For(ctx, link.TickEvery) {
+				c.Advance(time.Since(started))
+			}
+		}()
+		return c.Run(ctx)
+	})
+	return Link{c, n, started}
+}
+
+// ErrMissing means that a link cannot get a segment.
+var ErrMissing = errors.New("no such segment")
+
+// Await has the link fetch a segment, and waits for so many of its parts.
+func (l Link) Await(ctx context.Context, ref media.Ref, count int) ([]*media.Part, error) {
+	for l.Cache.Fetch(time.Since(l.started), ref); ctx.Err() == nil; time.Sleep(time.Millisecond) {
+		if parts, subscribed := l.Parts(time.Since(l.started), ref); !subscribed {
+			return nil, ErrMissing
+		} else if len(parts) >= count {
+			return parts, nil
+		}
+	}
+	return nil, ctx.Err()
+}
+
+// Holds tells whether the link has subscribed to a segment.
+func (l Link) Holds(ref media.Ref) bool {
+	_, subscribed := l.Parts(time.Since(l.started), ref)
+	return subscribed
+}
+
+// Video is Await for a whole segment's bytes.
+func (l Link) Video(ctx context.Context, ref media.Ref) (video []byte, err error) {
+	parts, err := l.Await(ctx, ref, media.Parts)
+	for _, part := range parts {
+		video = append(video, part.Video...)
+	}
+	return video, err
 }
 
 // Stop ends a node.
@@ -189,6 +231,25 @@ func (r *Rig) Rungs(seq int, salt byte) (rungs [][]byte) {
 		rungs = append(rungs, b)
 	}
 	return rungs
+}
+
+// Parts cuts the same segments into parts, of which the first is the longest, as with a key frame.
+func (r *Rig) Parts(seq int, salt byte) []ingest.Part {
+	parts := make([]ingest.Part, media.Parts)
+	for _, rest := range r.Rungs(seq, salt) {
+		size := len(rest) / (media.Parts + 1) / media.PartAlign * media.PartAlign
+		for i := range parts {
+			n := size
+			switch i {
+			case 0:
+				n *= 2
+			case media.Parts - 1:
+				n = len(rest)
+			}
+			parts[i], rest = append(parts[i], rest[:n]), rest[n:]
+		}
+	}
+	return parts
 }
 
 // Metric adds up a node's counters or gauges of one name, or only those with the given value of a label.

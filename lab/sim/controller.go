@@ -55,7 +55,6 @@ func newController(w *world, name string) *controller {
 
 func (c *controller) begin() {
 	c.controllerMemory = controllerMemory{machine: leadership.New(c.name, c.controllerNames(), 0), lines: make([]*line, len(c.links)), ticker: c.newAlarm(c.tick)}
-	c.intake.Verify = func(plan.ViewerID, string) bool { return true } // these links show only what they were shown
 	c.intake.SealKey = func() string { return sealKey }
 	c.every(time.Second, func() { c.intake.Sweep(c.clock()) })
 	c.every(lag.Every, func() { c.lag.Woke(c.clock()) })
@@ -184,7 +183,7 @@ func (c *controller) send(born time.Duration) {
 	divided := parts.Divide(p, c.reports)
 	for id, n := range c.lines {
 		if n != nil {
-			n.down.send(&proto.Part{ID: p.ID, Born: n.clock.OnLink(born), Grants: divided.Append(nil, plan.LinkID(id))})
+			n.down.send(&proto.Table{ID: p.ID, Born: n.clock.OnPeer(born), Grants: divided.Append(nil, plan.LinkID(id))})
 		}
 	}
 	c.do(leadership.Step{})
@@ -200,7 +199,7 @@ func (c *controller) receive(n *line, message proto.Message) {
 		}
 		n.clock.Observe(now, join.Clock)
 		c.lines[id] = n
-		if c.intake.ForgetTickets(id); join.WantsFence {
+		if c.intake.ForgetRoster(id); join.WantsFence {
 			c.fence(n)
 		}
 	}

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"crypto/ed25519"
 	"fmt"
 	"maps"
 	"slices"
@@ -33,9 +32,9 @@ type fan struct {
 	routes          []*route     // to every link that it has ever reached
 	phone           *phone.Phone // nil until it has started
 	wake            *alarm
-	watching        int             // the event of the open viewing; -1 if there is none
-	buffered        []phone.Segment // of that viewing, and not yet in the records
-	wasted          int             // told with segments that never played
+	watching        int          // the event of the open viewing; -1 if there is none
+	played          []phone.Part // handed over in that viewing, and not yet in the records
+	wasted          int          // told with parts that never played
 }
 
 type route struct {
@@ -56,16 +55,15 @@ func newFan(w *world, v scenario.Viewer) *fan {
 func (f *fan) begin() {
 	f.phone, f.wake = phone.New(phone.Config{
 		Ticket: proto.JoinTicket(proto.Secret(sealKey, plan.ViewerID(f.ID)), token), ZeroMs: f.date().UnixMilli(),
-		ManifestKeys: []ed25519.PublicKey{f.contents.key.Public().(ed25519.PublicKey)},
-		Rungs:        int(f.scenario.MaxRung(f.ID)) + 1, Seed: f.random.Uint32(), Alloc: f.contents.newRoom, Open: f.contents.open,
-	}), f.newAlarm(f.advance)
+		Checker: &f.contents, Rungs: int(f.scenario.MaxRung(f.ID)) + 1, Seed: f.random.Uint32(),
+	}), f.newAlarm(f.work)
 	if f.move(); f.watching >= 0 { // it has crashed, and the fan taps again
 		f.tap(f.watching)
 	}
 }
 
 func (f *fan) end() {
-	f.buffered = nil
+	f.played = nil
 	for _, r := range f.routes {
 		r.hangUp()
 	}
@@ -123,64 +121,79 @@ func (f *fan) act(index int) {
 }
 
 func (f *fan) tap(index int) {
-	f.writePlayed()
-	for _, s := range f.buffered {
-		f.wasted += s.Wasted
-	}
-	f.buffered, f.watching = f.buffered[:0], index
+	f.endViewing()
+	f.watching = index
 	f.phone.Watch(f.clock(), f.scenario.Events[index].Feed) // a leave has no feed
-	f.work()
-}
-
-func (f *fan) advance() {
-	f.phone.Advance(f.clock())
 	f.work()
 }
 
 // work follows every event of the phone's.
 func (f *fan) work() {
-	out := f.phone.Take()
-	for _, r := range f.routes {
+	work := f.phone.Advance(f.clock())
+	for _, send := range work.Sends {
 		var frame []byte
-		for _, send := range out.Sends {
-			if send.Link == r.link.id {
-				frame = proto.Append(frame, send.Message)
-			}
+		for _, m := range send.Messages {
+			frame = proto.Append(frame, m)
 		}
-		if frame != nil && r.conn != nil {
-			r.conn.socket.Write(frame, len(frame)+phoneFrameBytes)
-		}
-		if slices.Contains(out.Hangups, r.link.id) {
-			r.hangUp()
-		}
-		if slices.Contains(out.Dials, r.link.id) {
-			f.dial(r)
+		if conn := f.route(send.Link).conn; conn != nil {
+			conn.socket.Write(frame, len(frame)+phoneFrameBytes)
 		}
 	}
-	for _, s := range out.Segments {
-		f.promises.played(f, s)
-		f.writePlayed()
-		f.buffered = append(f.buffered, s)
+	for _, part := range work.Parts {
+		f.promises.played(f, part)
+		f.played = append(f.played, part)
+		if part.Index == 0 {
+			f.writePlayed(1)
+		}
 	}
-	f.wake.set(out.Wake)
+	for _, link := range work.Hangups {
+		f.route(link).hangUp()
+	}
+	for _, link := range work.Dials {
+		f.dial(f.route(link))
+	}
+	f.wake.set(work.Wake)
 }
 
-// writePlayed writes down the segments that have begun to play.
-func (f *fan) writePlayed() {
-	for ; len(f.buffered) > 0 && f.trueTime(f.buffered[0].Plays) < f.Now; f.buffered = f.buffered[1:] {
-		s := f.buffered[0]
-		seconds := func(t time.Duration) float64 { return f.seconds(f.trueTime(t)) }
+// endViewing writes down the parts that have begun to play, and forgets the others.
+func (f *fan) endViewing() {
+	f.played = slices.DeleteFunc(f.played, func(part phone.Part) bool {
+		unplayed := f.trueTime(part.Plays) >= f.Now
+		if unplayed {
+			f.wasted += part.Wasted
+		}
+		return unplayed
+	})
+	f.writePlayed(0)
+}
+
+// writePlayed writes down the segments that have been handed over and have played, but for the last few parts.
+func (f *fan) writePlayed(except int) {
+	seconds := func(t time.Duration) float64 { return f.seconds(f.trueTime(t)) }
+	for len(f.played) > except {
+		first, n := f.played[0], 1
+		for n < len(f.played) && f.played[n].Index > 0 {
+			n++
+		}
+		last := f.played[n-1]
+		if f.trueTime(last.Plays) > f.Now {
+			return
+		}
 		line := record.Segment{
-			Viewer: plan.ViewerID(f.ID), Watch: f.watching, Feed: s.Ref.Feed, Seq: s.Ref.Seq, Rung: s.Ref.Rung,
-			Bytes: len(s.Bytes), SHA256: hexOf(f.contents.digestOf(s.Bytes)),
-			Requested: seconds(s.Requested), Done: seconds(s.Done), Played: seconds(s.Plays),
-			Epoch: s.Plan.Epoch, Slot: s.Plan.Slot, GrantedRung: s.GrantedRung, Links: map[string]int{}, Wasted: s.Wasted + f.wasted,
+			Viewer: plan.ViewerID(f.ID), Watch: f.watching, Feed: first.Ref.Feed, Seq: first.Ref.Seq, Rung: first.Ref.Rung,
+			SHA256: hexOf(last.Digest), Requested: seconds(first.Requested),
+			Epoch: first.Plan.Epoch, Slot: first.Plan.Slot, GrantedRung: first.GrantedRung, Links: map[string]int{}, Wasted: f.wasted,
 		}
-		for link, bytes := range s.Links {
-			line.Links[f.links[link].name] = bytes
+		for _, part := range f.played[:n] {
+			line.AddPart(seconds(part.Done), seconds(part.Plays))
+			line.Wasted += part.Wasted
+			for _, piece := range part.Pieces {
+				line.Links[f.links[piece.Link].name] += len(piece.Video)
+				line.Bytes += len(piece.Video)
+			}
 		}
-		f.wasted = 0
 		f.crowd.Write(line)
+		f.played, f.wasted = slices.Delete(f.played, 0, n), 0
 	}
 }
 
@@ -226,19 +239,18 @@ func (c *phoneConn) read(frame any) {
 		switch frame {
 		case synAck:
 			clientHello.write(c.socket)
-			f.phone.Accepted(now, link)
+			f.phone.Accepted(link)
 		case serverHello:
 			greeting := proto.Subprotocols(f.phone.Greeting(now, link)...)
 			c.socket.Write(greeting, handshakeBytes[upgrade]+len(greeting[1]))
 		}
 	case []proto.Message:
 		for _, m := range frame {
-			if _, video := m.(*proto.Chunk); !video { // encoding rounds its times
+			if _, video := m.(*proto.Piece); !video { // encoding rounds its times
 				m = decode(proto.Append(nil, m))[0]
 			}
 			f.phone.Receive(now, link, m)
 		}
-		f.phone.Advance(now)
 	}
 	f.work()
 }
@@ -249,7 +261,7 @@ func (c *phoneConn) Reset() {
 	f.run(f.life, func() {
 		if c.route.conn == c {
 			c.route.conn = nil
-			f.phone.Lost(f.clock(), c.route.link.id)
+			f.phone.Lost(f.clock(), c.route.link.id, false)
 			f.work()
 		}
 	})

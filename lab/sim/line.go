@@ -3,7 +3,6 @@ package sim
 import (
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/controller/intake"
 	"github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
@@ -17,8 +16,8 @@ type line struct {
 	place      int // the controller's
 	up, down   pipe
 
-	told  link.Roster  // the link's
-	clock intake.Clock // the controller's
+	told  link.Roster // the link's
+	clock proto.Clock // the controller's
 }
 
 // pipe is one direction of a line.

@@ -6,34 +6,36 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
-	"github.com/kestrel-fabric/kestrel/internal/core/link/segstore"
-	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/core/relay"
 	"github.com/kestrel-fabric/kestrel/internal/record"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 	"github.com/kestrel-fabric/kestrel/lab/sim/network"
+	"github.com/kestrel-fabric/kestrel/lab/sim/vtime"
 )
 
 // linkNode does for a link's cores what package link does.
 type linkNode struct {
 	process
+	backhaul
 	id      plan.LinkID
 	wire    *network.Wire
 	told    plan.Kbps
 	corrupt bool
+	writes  int // in this slot
 	linkMemory
 }
 
 type linkMemory struct {
 	core        *link.Link
-	cache       *segstore.Store
-	wake, batch *alarm
+	relay       *relay.Relay
+	tick, batch *alarm
 	conns       []*linkConn
 	lines       []*line // by controller; nil where there is none
-	heard       int     // of the world's films
-	informed    bool
+	ticks       int
+	heard       int // of the world's films
 }
 
 func newLink(w *world, id plan.LinkID) *linkNode {
@@ -42,27 +44,24 @@ func newLink(w *world, id plan.LinkID) *linkNode {
 	l.wire = network.NewWire(&w.Clock, w.random, given.Kbps, network.Weather{
 		RoundTrip: scenario.Duration(2 * given.DelayMs / 1000), Jitter: scenario.Duration(given.JitterMs / 1000), Loss: given.LossPercent / 100,
 	})
+	l.backhaul = backhaul{process: &l.process, source: relay.Source{Place: int(id)}}
 	l.launch(w, given.ID, l.begin, l.end)
 	return l
 }
 
 func (l *linkNode) settings() link.Settings {
-	return link.Settings{Kbps: l.told, BookPercent: venue.Default().BookPercent}
+	return link.Settings{Kbps: l.told, BookPercent: venue.Default().BookPercent, LiveDelay: l.scenario.LiveDelay()}
 }
 
 func (l *linkNode) begin() {
 	ladder := l.scenario.Ladder
-	l.linkMemory = linkMemory{
-		cache: segstore.New(ladder, venue.Default().CacheMB<<20), lines: make([]*line, len(l.controllers)),
-		wake: l.newAlarm(l.work), batch: l.newAlarm(l.sendBatch),
-	}
-	l.core = link.New(0, link.Config{ID: l.id, Ladder: ladder, Segments: l, Seed: l.random.Uint64()}, l.settings())
+	l.linkMemory = linkMemory{lines: make([]*line, len(l.controllers)), tick: l.newAlarm(func() { l.later(0, l.work) }), batch: l.newAlarm(l.sendBatch)}
+	l.relay = relay.New(relay.Config{
+		Place: int(l.id), Links: len(l.links), Origins: len(l.origins), Ladder: ladder, Checker: &l.contents, MaxBytes: venue.Default().CacheMB << 20,
+	})
+	l.core = link.New(0, link.Config{ID: l.id, Ladder: ladder, Store: l.relay}, l.settings())
 	l.promises.started(l)
 	l.batch.set(l.core.BatchDue())
-	l.every(segstore.TidyEvery, func() {
-		l.cache.Tidy(l.date())
-		l.fetch()
-	})
 	for i := range l.controllers {
 		l.dial(i)
 	}
@@ -70,6 +69,7 @@ func (l *linkNode) begin() {
 }
 
 func (l *linkNode) end() {
+	l.hangUp()
 	for _, c := range slices.Clone(l.conns) {
 		c.close()
 	}
@@ -87,9 +87,12 @@ func (l *linkNode) setRate(kbps plan.Kbps, silent bool) {
 	}
 }
 
-// work follows every event of the core's.
+// work is one tick. The first after a pause comes once all that has arrived meanwhile has been read.
 func (l *linkNode) work() {
 	now := l.clock()
+	if l.ticks++; l.ticks%2 == 0 {
+		l.relay.Advance(now)
+	}
 	for _, p := range l.core.Polls(now) {
 		l.core.Polled(now, p, p.Conn.(*linkConn).socket.Info())
 	}
@@ -97,8 +100,8 @@ func (l *linkNode) work() {
 	l.promises.worked(l, now, work)
 	for _, send := range work.Sends {
 		for _, m := range send.Messages {
-			if chunk, ok := m.(*proto.Chunk); ok && l.corrupt {
-				chunk.Bytes = l.contents.altered(chunk.Bytes, l.random)
+			if piece, ok := m.(*proto.Piece); ok && l.corrupt {
+				piece.Video = l.contents.altered(piece.Video, l.random)
 			}
 		}
 		socket := send.Path.Conn.(*linkConn).socket
@@ -106,64 +109,18 @@ func (l *linkNode) work() {
 			socket.Restart()
 		}
 		socket.Write(send.Messages, send.Bytes)
+		l.writes++
 	}
 	for _, p := range work.Closes {
 		p.Conn.(*linkConn).close()
 	}
-	for _, f := range work.Fetches {
-		if !l.cache.Fetch(f.Ref) {
-			l.later(0, func() { l.fetched(f.Ref, nil) })
-		}
-	}
 	for _, slot := range work.Slots {
-		l.log.Write(record.SlotOf(l.name, began.Add(l.trueTime(slot.End)), slot))
+		line := record.SlotOf(l.name, began.Add(l.trueTime(slot.End)), slot)
+		line.Writes, l.writes = l.writes, 0
+		l.log.Write(line)
 	}
 	l.fetch()
-	l.wake.set(work.Wake)
-}
-
-// Informed implements link.Segments.
-func (l *linkNode) Informed() bool { return l.informed }
-
-// Listing implements link.Segments.
-func (l *linkNode) Listing(name string) media.Listing { return l.cache.Listing(l.date(), name) }
-
-// Use implements link.Segments.
-func (l *linkNode) Use(ref media.Ref, stray bool) *media.Whole {
-	return l.cache.Use(l.date(), ref, !stray)
-}
-
-// hear takes in an origin's news.
-func (l *linkNode) hear(o *origin) {
-	for l.informed = true; l.heard < o.published; l.heard++ {
-		f := l.films[l.heard]
-		l.cache.Describe(l.date(), o.name, f.Description)
-		if l.cache.Announce(l.date(), f.Announcement) {
-			l.core.Published(l.clock(), f.Description.Feed)
-		}
-	}
-	l.work()
-}
-
-// fetch carries out what the cache has asked for. With no origin in reach a fetch fails, after a while.
-func (l *linkNode) fetch() {
-	for _, want := range l.cache.Fetches() {
-		whole, took := l.contents.signed(want.Ref), 4*backhaulTime+relayKbps.Time(want.Bytes)
-		if !slices.ContainsFunc(l.origins, func(o *origin) bool { return o.reaches(l) }) {
-			whole, took = nil, plan.Slot
-		}
-		l.later(took, func() {
-			if !l.cache.Fetched(l.date(), want.Ref, whole) {
-				whole = nil
-			}
-			l.fetched(want.Ref, whole)
-		})
-	}
-}
-
-func (l *linkNode) fetched(ref media.Ref, whole *media.Whole) {
-	l.core.Fetched(l.clock(), ref, whole)
-	l.work()
+	l.tick.set(now + link.TickEvery - vtime.Tick/2)
 }
 
 // linkConn is a link's end of a phone's connection.
@@ -204,13 +161,11 @@ func (c *linkConn) read(frame any) {
 	case []string:
 		answer(switching)
 		greeting := decode(proto.Greeting(frame))
-		hello := greeting[0].(*proto.Hello)
-		l.core.Shown(now, c.viewer, hello.Ticket)
-		c.path = l.core.Open(now, c.viewer, hello.Stamp, c, greeting[1:]...)
+		c.path = l.core.Open(now, c.viewer, greeting[0].(*proto.Hello), c, greeting[1:]...)
 	case []byte:
 		_ = l.core.Receive(now, c.path, decode(frame)...) // a flood is among the Closes
 	}
-	l.work()
+	l.fetch()
 }
 
 // Reset implements network.Handler.
@@ -218,8 +173,7 @@ func (c *linkConn) Reset() {
 	l := c.node
 	l.run(c.life, func() {
 		if c.close(); c.path != nil {
-			l.core.Closed(l.clock(), c.path)
-			l.work()
+			l.core.Closed(c.path)
 		}
 	})
 }
@@ -259,7 +213,7 @@ func decode(frame []byte) (messages []proto.Message) {
 
 func (l *linkNode) sendBatch() {
 	now := l.clock()
-	frame, roster := proto.Append(nil, l.core.Batch(now)), l.core.Roster(now)
+	frame, roster := proto.Append(nil, l.core.Batch(now)), l.core.Roster()
 	for _, line := range l.lines {
 		if line != nil {
 			line.sendBatch(frame, roster)
@@ -271,13 +225,12 @@ func (l *linkNode) sendBatch() {
 func (l *linkNode) control(m proto.Message) {
 	now := l.clock()
 	err := l.core.Control(now, m)
-	if part, ok := m.(*proto.Part); ok && err == nil {
+	if part, ok := m.(*proto.Table); ok && err == nil {
 		l.promises.accepted(l, part)
 		age := max(0, now-part.Born)
 		l.log.Write(record.Accepted{T: l.seconds(l.Now), Link: l.name, Epoch: part.ID.Epoch, Slot: part.ID.Slot, AgeMs: milliseconds(age)})
 	}
 	l.batch.set(l.core.BatchDue())
-	l.work()
 }
 
 func milliseconds(d time.Duration) float64 { return d.Seconds() * 1000 }

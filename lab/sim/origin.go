@@ -1,17 +1,19 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/relay"
 	"github.com/kestrel-fabric/kestrel/internal/record"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 )
 
 const (
-	// An origin takes in segments, and a link fetches them, at these rates. A fetch goes through one other link.
-	ingestKbps, relayKbps plan.Kbps = 4_000_000, 2_000_000
+	// ingestKbps is the rate at which an origin takes in a replay.
+	ingestKbps plan.Kbps = 4_000_000
 	// reconnectEvery is how often an origin and a link that have been apart look for each other.
 	reconnectEvery = 100 * ms
 )
@@ -20,26 +22,41 @@ const (
 // The other origin or the encoder supplies whatever it has missed or lost.
 type origin struct {
 	process
-	published int // of the world's films
+	backhaul
+	published  int // of the world's films
+	ends       map[media.ID]media.Position
+	subscribed []subscriber
 }
 
-// film is one seq of one feed.
+// subscriber is a link that waits for a segment's parts, from one on.
+type subscriber struct {
+	link *linkNode
+	ref  media.Ref
+	from int
+}
+
+// film is one part of one feed at every rung or, of a replay, a whole segment.
 type film struct {
 	media.Description
-	media.Announcement
+	from, end media.Position
+	at        time.Duration
 }
 
-func newOrigin(w *world, name string) *origin {
-	o := &origin{}
-	o.launch(w, name, func() { o.every(reconnectEvery, o.publish) }, nil)
+func newOrigin(w *world, place int) *origin {
+	o := &origin{ends: map[media.ID]media.Position{}}
+	o.backhaul = backhaul{process: &o.process, source: relay.Source{Origin: true, Place: place}}
+	o.launch(w, scenario.OriginName(place), func() { o.every(reconnectEvery, o.publish) }, func() {
+		o.subscribed = nil
+		o.hangUp()
+	})
 	return o
 }
 
-// film has each live feed make a seq every two seconds, evenly out of phase, and each replay all of its own when it is ready.
-func (w *world) film() {
-	feeds := w.scenario.Feeds
+// film has the live feeds make a part every 200 ms, evenly out of phase, and each replay all of its own when it is ready. It
+// returns when each camera began.
+func (w *world) film() map[string]float64 {
 	var live []media.Description
-	for _, feed := range feeds {
+	for _, feed := range w.scenario.Feeds {
 		d := media.Description{Feed: feed.ID, Take: 1, Kind: media.Live}
 		if feed.Kind == scenario.Live {
 			live = append(live, d)
@@ -56,22 +73,43 @@ func (w *world) film() {
 			for rung := range plan.Rung(len(w.scenario.Ladder)) {
 				at += ingestKbps.Time(w.scenario.SegmentBytes(seq, rung))
 			}
-			w.After(at, func() { w.make(d, seq) })
+			w.make(film{d, media.PositionOf(seq, 0), media.PositionOf(seq+1, 0), at})
 		}
 	}
+	filming := map[string]float64{}
 	for i, d := range live {
-		at := plan.SegmentTime + plan.SegmentTime*time.Duration(i)/time.Duration(len(live))
-		for seq := 0; at < zero+scenario.Duration(w.scenario.DurationS); seq, at = seq+1, at+plan.SegmentTime {
-			w.After(at, func() { w.make(d, seq) })
+		began := (plan.SegmentTime * time.Duration(i) / time.Duration(len(live))).Truncate(ms)
+		filming[d.Feed] = w.seconds(began)
+		for at := media.Position(0); began+media.Position(0).Until(at+1) < zero+scenario.Duration(w.scenario.DurationS); at++ {
+			w.make(film{d, at, at + 1, began + media.Position(0).Until(at+1)})
 		}
 	}
+	return filming
 }
 
-func (w *world) make(d media.Description, seq int) {
-	w.films = append(w.films, film{d, w.contents.announce(w.scenario, d, seq)})
-	for _, o := range w.origins {
-		o.publish()
+func (w *world) make(f film) {
+	w.After(f.at, func() {
+		w.films = append(w.films, f)
+		for _, o := range w.origins {
+			o.publish()
+		}
+	})
+}
+
+// part is one of a film's.
+func (w *world) part(f *film, at media.Position, rung plan.Rung) *media.Part {
+	return w.contents.film(w.scenario, f.ID().Ref(at.Seq(), rung), f.Length)[at.Index()]
+}
+
+// news is what origins tell links of a film.
+func (w *world) news(f *film) relay.News {
+	last := f.end - 1
+	n := relay.News{ID: f.ID(), Seq: last.Seq(), Index: last.Index(), Age: w.Now - f.at}
+	for rung := range plan.Rung(len(w.scenario.Ladder)) {
+		part := w.part(f, last, rung)
+		n.Sizes = append(n.Sizes, part.Offset+part.Bytes)
 	}
+	return n
 }
 
 func (o *origin) publish() {
@@ -79,23 +117,52 @@ func (o *origin) publish() {
 		return
 	}
 	for ; o.published < len(o.films); o.published++ {
-		a := &o.films[o.published].Announcement
-		if a.Born.IsZero() {
-			a.Born = o.date()
-		}
-		for rung, bytes := range a.Sizes {
-			o.log.Write(record.Published{
-				T: o.seconds(o.Now), Node: o.name, Feed: a.Feed, Seq: a.Seq, Rung: plan.Rung(rung), Bytes: bytes, SHA256: hexOf(a.Digests[rung]),
-			})
-		}
+		f := &o.films[o.published]
+		o.ends[f.ID()] = f.end
+		o.record(f)
+	}
+	o.subscribed = slices.DeleteFunc(o.subscribed, func(s subscriber) bool { return s.from == media.Parts })
+	for i := range o.subscribed {
+		o.supply(&o.subscribed[i])
 	}
 	for _, l := range o.links {
-		if l.alive() && o.reaches(l) && (l.heard < o.published || !l.informed) {
+		if l.alive() && o.reaches(l) && (l.heard < o.published || !l.relay.Informed()) {
 			l.later(backhaulTime, func() { l.hear(o) })
 		}
 	}
 }
 
-func (o *origin) reaches(l *linkNode) bool {
-	return o.running() && !o.cut(scenario.FromLinks) && l.cutFrom != scenario.FromAll
+// record writes a film down, unless the other origin has. The judge takes the first word.
+func (o *origin) record(f *film) {
+	if o.log == nil || o.published < o.recorded {
+		return
+	}
+	o.recorded++
+	for at := f.from; at < f.end; at++ {
+		for rung := range plan.Rung(len(o.scenario.Ladder)) {
+			part := o.part(f, at, rung)
+			line := record.Published{
+				T: o.seconds(o.Now), Node: o.name, Feed: f.Feed, Seq: at.Seq(), Rung: rung, Bytes: part.Offset + part.Bytes, SHA256: hexOf(part.Digest),
+			}
+			if at.Index() == media.Parts-1 {
+				o.log.Write(line)
+			} else {
+				o.log.Write(record.Part{Published: line, Part: at.Index()})
+			}
+		}
+	}
 }
+
+func (o *origin) serve(l *linkNode, r relay.Request) {
+	o.subscribed = append(o.subscribed, subscriber{l, r.Ref, r.From})
+	o.supply(&o.subscribed[len(o.subscribed)-1])
+}
+
+func (o *origin) supply(s *subscriber) {
+	for ; s.from < media.Parts && media.PositionOf(s.ref.Seq, s.from) < o.ends[s.ref.ID()]; s.from++ {
+		feed, _ := o.scenario.Feed(s.ref.Feed)
+		o.reply(s.link, s.ref, o.contents.signed(o.contents.film(o.scenario, s.ref, feed.Segments)[s.from]))
+	}
+}
+
+func (o *origin) reaches(l *linkNode) bool { return o.running() && together(&o.process, &l.process) }

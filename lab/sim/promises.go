@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/link"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/phone"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
@@ -43,7 +44,7 @@ type takeover struct {
 }
 
 type linkBook struct {
-	part       *proto.Part // the last that it accepted, in any life
+	part       *proto.Table // the last that it accepted, in any life
 	acceptedAt time.Duration
 	viewers    map[plan.ViewerID]bool // all that a plan of its has named
 	// The slot is counted from the start of this life. most is the highest declared during it.
@@ -52,8 +53,10 @@ type linkBook struct {
 }
 
 type viewerBook struct {
-	life, viewing, next int
-	playedAt            time.Duration
+	life, viewing int
+	next          media.Position
+	rung          plan.Rung // of the segment that next is in, unless next begins it
+	playedAt      time.Duration
 }
 
 func newPromises(w *world) promises {
@@ -124,8 +127,8 @@ func (p *promises) worked(l *linkNode, now time.Duration, work link.Work) {
 	}
 	for _, send := range work.Sends {
 		for _, m := range send.Messages {
-			if chunk, ok := m.(*proto.Chunk); ok {
-				b.sentBytes += len(chunk.Bytes)
+			if piece, ok := m.(*proto.Piece); ok {
+				b.sentBytes += len(piece.Video)
 			}
 		}
 	}
@@ -134,7 +137,7 @@ func (p *promises) worked(l *linkNode, now time.Duration, work link.Work) {
 	}
 }
 
-func (p *promises) accepted(l *linkNode, part *proto.Part) {
+func (p *promises) accepted(l *linkNode, part *proto.Table) {
 	b := &p.links[l.id]
 	if b.part != nil && part.ID.Epoch < b.part.ID.Epoch {
 		p.fail("promise 1: an epoch went back: %s took %v after %v", l.name, part.ID, b.part.ID)
@@ -156,30 +159,33 @@ func (p *promises) accepted(l *linkNode, part *proto.Part) {
 func (p *promises) checkShares(l *linkNode) {
 	var granted plan.Kbps
 	for viewer := range p.links[l.id].viewers {
-		granted += l.core.Standing(l.clock(), viewer).ShareKbps
+		granted += l.core.Share(l.clock(), viewer)
 	}
 	if declared := p.links[l.id].declared; granted > declared {
 		p.fail("promise 1: overbooked: %s honours %d kbit/s and declares %d", l.name, granted, declared)
 	}
 }
 
-func (p *promises) played(f *fan, s phone.Segment) {
+func (p *promises) played(f *fan, s phone.Part) {
 	b := &p.viewers[f.ID]
 	if b.life != f.life || b.viewing != s.Viewing {
 		*b = viewerBook{life: f.life, viewing: s.Viewing}
 	}
-	kept := 0
-	for _, bytes := range s.Links {
-		kept += bytes
+	runs := make([][]byte, len(s.Pieces))
+	for i, piece := range s.Pieces {
+		runs[i] = piece.Video
 	}
 	feed, _ := f.scenario.Feed(f.scenario.Events[f.watching].Feed)
-	inOrder := s.Ref.Feed == feed.ID && (s.Ref.Seq == b.next || feed.Kind == scenario.Live && s.Ref.Seq > b.next)
-	whole := f.contents.wholes[s.Ref]
-	if !inOrder || whole == nil || kept != len(s.Bytes) || kept != len(whole.Bytes) || f.contents.digestOf(s.Bytes) != whole.Manifest.Digest {
-		p.fail("promise 2: %s played %v wrongly: seq %d was next, and it kept %d bytes of %d", f.name, s.Ref, b.next, kept, len(s.Bytes))
+	follows := s.Position() == b.next && (s.Index == 0 || s.Ref.Rung == b.rung)
+	skips := feed.Kind == scenario.Live && s.Index == 0 && s.Position() > b.next
+	if s.Ref.Feed != feed.ID || !follows && !skips || s.Ref.Rung != s.Rung || !f.contents.genuine(s.Header, runs) {
+		p.fail("promise 2: %s played part %d of %v wrongly: position %d was next", f.name, s.Index, s.Ref, b.next)
 	}
-	b.next, b.playedAt = s.Ref.Seq+1, p.world.Now
-	if p.tally.segments++; s.Ref.Rung == 0 {
+	b.next, b.rung, b.playedAt = s.Position()+1, s.Rung, p.world.Now
+	if s.Index > 0 {
+		return
+	}
+	if p.tally.segments++; s.Rung == 0 {
 		return
 	}
 	p.tally.granted++

@@ -46,6 +46,7 @@ type world struct {
 
 	contents    contents
 	films       []film // in the order that they were made
+	recorded    int    // of those
 	store       store
 	origins     []*origin
 	controllers []*controller
@@ -81,7 +82,7 @@ func newWorld(s *scenario.Scenario, seed uint64, storm storm, dir string) *world
 	w.promises, w.contents, w.store.world = newPromises(w), newContents(s, storm.realBytes), w
 	w.runner, w.crowd = w.records("runner"), w.records("crowd")
 	for i := range s.Origins {
-		w.origins = append(w.origins, newOrigin(w, scenario.OriginName(i)))
+		w.origins = append(w.origins, newOrigin(w, i))
 	}
 	for i := range s.Controllers {
 		w.controllers = append(w.controllers, newController(w, scenario.ControllerName(i)))
@@ -98,14 +99,16 @@ func newWorld(s *scenario.Scenario, seed uint64, storm storm, dir string) *world
 func (w *world) play() {
 	s := w.scenario
 	w.store.tick()
-	w.film()
-	w.at(0, func() { w.runner.Write(record.Start{T: w.seconds(w.Now), Delayed: true, CongestionControl: "bbr"}) })
+	filming := w.film()
+	w.at(0, func() {
+		w.runner.Write(record.Start{T: w.seconds(w.Now), Delayed: true, Filming: filming, CongestionControl: "bbr"})
+	})
 	for second := 0.0; second < s.DurationS; second++ {
 		w.at(second, w.countWires)
 	}
 	for i, e := range s.Events {
 		if e.IsFault() {
-			w.at(e.AtS, func() { w.strike(i) })
+			w.at(e.AtS+actS, func() { w.strike(i) })
 		} else {
 			w.at(e.AtS+actS, func() { w.fans[e.Viewer].act(i) })
 		}
@@ -113,7 +116,7 @@ func (w *world) play() {
 	w.RunUntil(zero + scenario.Duration(s.DurationS))
 	w.countWires()
 	for _, f := range w.fans {
-		f.writePlayed()
+		f.endViewing()
 	}
 }
 

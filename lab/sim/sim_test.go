@@ -5,7 +5,6 @@ import (
 	"flag"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/lab/judge"
@@ -83,7 +82,6 @@ func TestLossCostsRoundTripsAndNoCollapse(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	s.Events, s.SizeFactors = slices.DeleteFunc(s.Events, scenario.Event.IsFault), []float64{1} // so that loss is the only trouble
 	run, err := judge.Load(play(t, s, 1))
 	if err != nil {
 		t.Fatal(err)

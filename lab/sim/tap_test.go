@@ -11,7 +11,7 @@ import (
 )
 
 // The segments fit in TCP's first window and the round trip is long, so a viewing's wait is a count of round trips.
-func TestRoundTripsFromATapToItsFirstSegment(t *testing.T) {
+func TestRoundTripsFromATapToItsFirstPart(t *testing.T) {
 	t.Parallel()
 	const roundTripS = 0.1
 	paths := scenario.Paths{"L0": 50_000, "L1": 30_000}
@@ -33,13 +33,13 @@ func TestRoundTripsFromATapToItsFirstSegment(t *testing.T) {
 	first := map[int]record.Segment{}
 	for line := range bytes.Lines(allRecords(t, play(t, s, 1))) {
 		var g record.Segment
-		if json.Unmarshal(line[bytes.IndexByte(line, '{'):], &g) == nil && g.Done > 0 && first[g.Watch].Done == 0 {
+		if json.Unmarshal(line[bytes.IndexByte(line, '{'):], &g) == nil && g.Parts != nil && first[g.Watch].Parts == nil {
 			first[g.Watch] = g
 		}
 	}
 	for i, e := range s.Events {
 		g := first[i]
-		if got := (g.Done - record.Seconds(began.Add(zero)) - e.AtS) / roundTripS; int(got) != want[i] || len(g.Links) != 2 || g.Wasted > 0 {
+		if got := (g.Requested + g.Parts[0][0]/1000 - record.Seconds(began.Add(zero)) - e.AtS) / roundTripS; int(got) != want[i] || len(g.Links) != 2 || g.Wasted > 0 {
 			t.Errorf("the tap at %.1f s took %.2f round trips, want %d; it kept %v and wasted %d bytes", e.AtS, got, want[i], g.Links, g.Wasted)
 		}
 	}

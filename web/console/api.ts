@@ -23,7 +23,16 @@ export interface Status {
   via: string;
   leader: string;
   slot: { epoch: number; number: number; solve_ms: number; commit_ms: number; total_ms: number };
-  viewers: { total: number; by_rung: number[]; no_capacity: number; waited: number; stalled: number; wait_ms: number };
+  viewers: {
+    total: number;
+    by_rung: number[];
+    no_capacity: number;
+    waited: number;
+    stalled: number;
+    wait_ms: number;
+    behind_ms: number;
+    furthest_ms: number;
+  };
   links: Link[];
   controllers: (Health & { console: string })[];
   origins: Health[];

@@ -22,6 +22,10 @@ function meanKbps({ viewers, ladder_kbps }: Status): number {
   return viewers.by_rung.reduce((sum, n, rung) => sum + n * ladder_kbps[rung], 0) / (viewers.total || 1);
 }
 
+function seconds(ms: number): string {
+  return ms ? `${(ms / 1000).toFixed(1)} s` : "–";
+}
+
 const FIGURES: Figure[] = [
   {
     title: "Viewers",
@@ -36,6 +40,13 @@ const FIGURES: Figure[] = [
     format: rate,
     scale: 1,
     note: (s) => `of ${rate(total(s, "declared_kbps"))} declared`,
+  },
+  {
+    title: "Behind the camera",
+    value: (s) => s.viewers.behind_ms,
+    format: seconds,
+    scale: 6000,
+    note: (s) => (s.viewers.furthest_ms ? `up to ${seconds(s.viewers.furthest_ms)}` : "nobody watches live"),
   },
   {
     title: "Waited this slot",

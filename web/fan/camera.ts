@@ -33,7 +33,7 @@ export class CameraChoice {
 }
 
 /**
- * Whether to give up a replay that has had no picture since its tap. The player cannot end it: with no manifest it does
+ * Whether to give up a replay that has had no picture since its tap. The player cannot end it: with no part it does
  * not know it from a camera that is off the air, and a video with nothing in it never ends.
  */
 export const withdrawn = (watched: Feed, listed: Feed[], waitedMs: number): boolean =>

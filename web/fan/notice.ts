@@ -13,7 +13,7 @@ export const OFFLINE: Notice = ["You are offline", "Check that you are on the ve
 export const PAUSED: Notice = ["Paused", ""];
 
 /** Says why a fan has been waiting for a picture so long, if it is time to say anything. */
-export function explain(status: Status & { refusal: string }, waitedMs: number): Notice | undefined {
+export function explain(status: Status, waitedMs: number): Notice | undefined {
   if (status.refusal) return ["This ticket was not accepted", "It may have expired. Scan your QR code again."];
   if (waitedMs < QUIET_MS) return undefined;
   if (status.waiting)

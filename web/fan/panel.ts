@@ -1,5 +1,5 @@
-// The optional panel: the grant, and the pieces as they arrive over each link.
-import { type Kestrel, PathState, type Segment, type Status } from "../player/main";
+// The optional panel: the grant, and the parts with the links that brought them.
+import { type Kestrel, PARTS, PathState, type Part, type Status } from "../player/main";
 import { byID, element, setText } from "./dom";
 
 const ROWS = 6;
@@ -8,10 +8,21 @@ const STATES = { [PathState.Up]: "up", [PathState.Down]: "no answer", [PathState
 
 const mbit = (kbps = 0) => `${(kbps / 1000).toFixed(1)} Mbit/s`;
 
-function swatch(link: number | undefined): HTMLElement {
+function swatch(link: number, width = 0): HTMLElement {
   const made = element("i");
-  if (link !== undefined) made.style.background = COLOURS[link % COLOURS.length];
+  made.style.background = COLOURS[link % COLOURS.length];
+  made.style.flexGrow = String(width);
   return made;
+}
+
+/** One segment: its bitrate, and a cell for each part, which is shared among the links that brought it. */
+function row(parts: Part[], ladder: number[]): HTMLElement {
+  const cells = Array.from({ length: PARTS }, (_, index) => {
+    const bytes = new Map<number, number>();
+    for (const { link, video } of parts[index]?.pieces ?? []) bytes.set(link, (bytes.get(link) ?? 0) + video.length);
+    return element("span", ...[...bytes].map(([link, width]) => swatch(link, width)));
+  });
+  return element("div", element("small", mbit(ladder[parts[0].header.rung])), ...cells);
 }
 
 function describeGrant({ plan, grant, ladder, buffer }: Status): string {
@@ -22,8 +33,11 @@ function describeGrant({ plan, grant, ladder, buffer }: Status): string {
 }
 
 export function runPanel(kestrel: Kestrel): void {
-  let recent: Pick<Segment, "ref" | "sources">[] = [];
-  kestrel.onSegment = ({ ref, sources }) => (recent = [{ ref, sources }, ...recent].slice(0, ROWS));
+  let recent: Part[][] = [];
+  kestrel.onPart = (part) => {
+    if (part.header.index === 0) recent = [[], ...recent].slice(0, ROWS);
+    recent[0].push(part);
+  };
   setInterval(() => {
     if (!byID<HTMLDetailsElement>("panel").open) return;
     const status = kestrel.status();
@@ -32,18 +46,10 @@ export function runPanel(kestrel: Kestrel): void {
       ...status.paths.map(({ link, state }) => {
         const share = status.grant.split.find((s) => s.link === link);
         const name = kestrel.venue.links.find((l) => l.id === link)!.name;
-        const detail = state === PathState.Up && share ? mbit(share.kbps) : STATES[state];
+        const detail = state === PathState.Up && share ? mbit(share.kbps) : STATES[state as PathState];
         return element("li", swatch(link), name, element("small", detail));
       }),
     );
-    const arriving = kestrel.arriving();
-    const rows = [...(arriving ? [arriving] : []), ...recent.map(({ ref, sources }) => ({ rung: ref.rung, sources }))];
-    byID("segments").replaceChildren(
-      ...rows
-        .slice(0, ROWS)
-        .map(({ rung, sources }) =>
-          element("div", element("small", mbit(status.ladder[rung])), ...sources.map(swatch)),
-        ),
-    );
+    byID("segments").replaceChildren(...recent.map((parts) => row(parts, status.ladder)));
   }, 100);
 }

@@ -1,10 +1,8 @@
 // The two ways to get a feed into the video element.
-import Hls from "hls.js/light";
 import { getVenue } from "../player/discovery";
-import { type Feed, Kestrel, type Options, type Venue } from "../player/main";
+import { type Feed, Kestrel, Kind, type Options, type Venue, hasMediaSource } from "../player/main";
 import { Programme } from "../player/programme";
 import { tokenOf } from "../player/seal";
-import { Kind } from "../player/media";
 import { type Notice, OFFLINE, explain } from "./notice";
 import { runPanel } from "./panel";
 import { byID } from "./dom";
@@ -25,22 +23,17 @@ export interface Events {
 }
 
 export const openScreen = (video: HTMLVideoElement, options: Options, on: Events): Promise<Screen> =>
-  Hls.isSupported() ? multipath(video, options, on) : native(video, options, on);
+  hasMediaSource() ? multipath(video, options, on) : native(video, options, on);
 
 async function multipath(video: HTMLVideoElement, options: Options, on: Events): Promise<Screen> {
   const kestrel = await Kestrel.connect(options);
   kestrel.onFeeds = on.feeds;
   runPanel(kestrel);
-  const hls = new Hls(kestrel.hlsConfig);
-  hls.on(Hls.Events.ERROR, (_, error) => error.fatal && on.failed());
-  hls.attachMedia(video);
+  video.onerror = on.failed;
   return {
     venue: kestrel.venue,
-    play: (feed) => hls.loadSource(kestrel.source(feed)),
-    stop() {
-      hls.stopLoad();
-      kestrel.leave();
-    },
+    play: (feed) => kestrel.play(video, feed),
+    stop: () => kestrel.leave(),
     live: () => kestrel.status().kind === Kind.Live,
     explain: (waitedMs) => explain(kestrel.status(), waitedMs),
   };

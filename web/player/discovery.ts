@@ -1,7 +1,7 @@
 // Asks a link for the venue's links, its feeds, and what a decoder needs for each. See internal/discovery.
-import { Manifest } from "./manifest";
-import type { LinkID, Rung } from "./plan";
-import { type ID, fullName, sameRef } from "./media";
+import { type Keys, matches } from "./header";
+import { type Rendition, renditionName } from "./media";
+import type { LinkID } from "./plan";
 
 export interface Link {
   id: LinkID;
@@ -43,11 +43,6 @@ export interface Part {
   count?: number;
 }
 
-interface Rendition {
-  init: string;
-  signed: string;
-}
-
 /** Over twice the longest honest answer, which lists 256 cameras and 30 replays with the longest titles. */
 const MOST_BYTES = 1 << 20;
 const PATIENCE_MS = 2000;
@@ -84,22 +79,12 @@ export const reaches = (link: Link) =>
     () => false,
   );
 
-/** Fetches one rung's init segment from whichever link first gives one that an origin has signed. */
-export function getInit(links: Link[], id: ID, rung: Rung, keys: Uint8Array[]): Promise<Uint8Array<ArrayBuffer>> {
-  return Promise.any(
-    links.map(async (link) => {
-      const url = `${link.url}/v1/feeds/${encodeURIComponent(fullName(id))}/${rung}`;
-      const rendition = await get<Rendition>(url, AbortSignal.timeout(PATIENCE_MS));
-      const init = fromBase64(rendition.init);
-      const manifest = Manifest.open(fromBase64(rendition.signed), keys);
-      if (
-        !manifest ||
-        !sameRef(manifest.ref, { feed: `${id.feed}/init`, take: id.take, seq: 0, rung }) ||
-        !manifest.matches(init)
-      ) {
-        throw new Error(`${link.name} sent an init segment that no origin signed`);
-      }
-      return init;
-    }),
-  );
+/** Fetches an init segment, and fails unless an origin has signed it for that rendition. */
+export async function getInit(link: Link, rendition: Rendition, keys: Keys): Promise<Uint8Array<ArrayBuffer>> {
+  const url = `${link.url}/v1/feeds/${renditionName(rendition)}`;
+  const answer = await get<{ init: string; signed: string }>(url, AbortSignal.timeout(PATIENCE_MS));
+  const [init, header] = [fromBase64(answer.init), keys.open(fromBase64(answer.signed))];
+  const name = renditionName({ ...rendition, feed: `${rendition.feed}/init` });
+  if (header && renditionName(header) === name && matches(header, [init])) return init;
+  throw new Error(`${link.name} sent an init segment that no origin signed`);
 }

@@ -22,5 +22,5 @@ test("no files import each other in a circle, even for types", () => {
       if (name.endsWith(".ts")) visit(join(folder, name), []);
     }
   }
-  assert.ok(imports("player/phone/phone.ts").includes("player/phone/state.ts"), "the imports were not found");
+  assert.ok(imports("player/phone/phone.ts").includes("player/phone/viewing.ts"), "the imports were not found");
 });

@@ -1,13 +1,18 @@
 // Joins the viewer, the finder and discovery into the one object that a page uses.
 import type { HlsConfig } from "hls.js";
+import { type Feed, type Link, type Venue, fromBase64, getVenue, reaches } from "./discovery";
+import { Feeder, type Player } from "./feeder";
 import { Finder } from "./finder";
-import { type Feed, type Link, type Venue, fromBase64, getInit, getVenue, reaches } from "./discovery";
+import { Grade } from "./generated";
+import { Keys } from "./header";
+import { Inits } from "./inits";
 import { hlsConfig } from "./loader";
-import type { Status } from "./phone/phone";
-import type { Segment } from "./phone/state";
-import { type LinkID, PathState, type Rung } from "./plan";
-import { Programme } from "./programme";
+import { parseID } from "./media";
+import { MediaSourcePlayer } from "./mediasource";
+import type { Part, PhoneStatus } from "./phone/phone";
+import type { LinkID } from "./plan";
 import { Playlist } from "./playlist";
+import { Programme } from "./programme";
 import { Viewer } from "./viewer";
 
 /** How long a link must have been of no use before another is looked for. */
@@ -15,7 +20,8 @@ const LOST_AFTER_MS = 2000;
 const SEARCH_EVERY_MS = 1000;
 /** The pause after a search that found nothing, while some link still works. */
 const REST_MS = 10_000;
-const RETRY_MS = 250;
+/** How many of the first cameras' init segments are fetched before any tap on them. */
+const READY_CAMERAS = 8;
 
 export interface Options {
   /** Any link, as https://HOST:PORT. */
@@ -25,27 +31,35 @@ export interface Options {
   rungs?: number;
 }
 
+export interface Status extends PhoneStatus {
+  /** Why a link has turned the ticket away, if one has and none has taken it. */
+  refusal: string;
+}
+
 const sleep = (ms: number) => new Promise<undefined>((wake) => setTimeout(wake, ms));
 
 export class Kestrel {
-  /** Pass this to `new Hls(...)`, and a feed's `source` to `hls.loadSource`. */
+  /** For a page that plays with its own hls.js instead of `play`: pass this to `new Hls(...)`, and a feed's `source` to `hls.loadSource`. */
   readonly hlsConfig: Partial<HlsConfig> = hlsConfig((url, opening) => this.answer(url, opening));
   /**
    * Called with the cameras and the newest replays, the newest first: at the start, and at every change. `firstCameras`
    * has the first camera of each link that is followed. They differ if a link is behind, or has made one up.
    */
   onFeeds: (feeds: Feed[], firstCameras: Feed[]) => void = () => {};
-  /** Called when a segment is whole and checked, which is before it plays. */
-  onSegment: (segment: Segment) => void = () => {};
+  /** Called when a part has been checked, and goes to the player. */
+  onPart: (part: Part) => void = () => {};
 
-  private readonly keys: Uint8Array[];
+  private readonly inits: Inits;
   private readonly viewer: Viewer;
   private readonly finder: Finder;
   /** When each link was last of use, or was taken on. */
   private readonly useful = new Map<LinkID, number>();
-  private playlist = this.newPlaylist();
-  private readonly programme = new Programme((...news) => {
-    this.onFeeds(...news);
+  /** Undefined while the fan is not watching. */
+  private feeder?: Feeder;
+  private feeds: Feed[] = [];
+  private readonly programme = new Programme((feeds, firstCameras) => {
+    this.feeds = feeds;
+    this.onFeeds(feeds, firstCameras);
     this.dial();
   });
   private closed = false;
@@ -59,13 +73,12 @@ export class Kestrel {
     readonly venue: Venue,
     options: Options,
   ) {
-    this.keys = venue.manifestKeys.map(fromBase64);
-    const config = { ticket: options.ticket, manifestKeys: this.keys, rungs: options.rungs ?? 0 };
-    this.viewer = new Viewer(config, {
-      fetching: (ref) => this.playlist.expect(ref),
-      ended: (ended) => this.playlist.end(ended),
-      segment: (segment) => this.receive(segment),
-    });
+    const keys = new Keys(venue.manifestKeys.map(fromBase64));
+    const fittestFirst = () => [...this.finder.held].sort((a, b) => Number(this.works(b)) - Number(this.works(a)));
+    this.inits = new Inits(keys, fittestFirst, () => this.feeder?.release());
+    this.viewer = new Viewer({ ticket: options.ticket, keys, rungs: options.rungs ?? 0 }, (parts) =>
+      this.advanced(parts),
+    );
     this.finder = new Finder(
       venue.links,
       venue.links.find((link) => link.id === venue.link)!,
@@ -80,11 +93,16 @@ export class Kestrel {
     this.followProgramme();
   }
 
+  /** A tap: plays a feed, by its short or its full name, in a video element. It needs Media Source. */
+  play(video: HTMLVideoElement, feed: string): void {
+    this.watch(feed, new MediaSourcePlayer(video));
+  }
+
   source(feed: string): string {
     return `kestrel://venue/${encodeURIComponent(feed)}/index.m3u8`;
   }
 
-  /** Stops watching, which frees the fan's share. Call it with `hls.stopLoad`. */
+  /** Stops watching, which frees the fan's share. With hls.js, call `hls.stopLoad` too. */
   leave(): void {
     this.watch("");
   }
@@ -96,61 +114,69 @@ export class Kestrel {
     this.closed = true;
   }
 
-  status(): Status & { refusal: string } {
-    return { ...this.viewer.phone.status(), refusal: this.viewer.refusal() };
+  status(): Status {
+    return { ...this.viewer.status(), refusal: this.viewer.refusal() };
   }
 
-  /** The segment that is on its way, with the link that brought each piece so far. */
-  arriving(): { rung: Rung; sources: (LinkID | undefined)[] } | undefined {
-    const { fetch } = this.viewer.phone;
-    return fetch && { rung: fetch.rung, sources: fetch.joiner.sources() };
-  }
-
-  private watch(feed: string): void {
-    this.playlist.close();
-    this.playlist = this.newPlaylist();
+  private watch(feed: string, player?: Player): void {
+    this.feeder?.player.close();
+    this.feeder = player && new Feeder(player, (rendition) => this.inits.get(rendition));
     this.viewer.watch(feed);
     if (feed !== "") this.dial();
   }
 
   /**
    * Connects for the first time. A browser fixes a path's greeting at the dial, so this waits for the first tap, or for
-   * the list of feeds, on which a page makes its own. The first segment then comes with the handshake.
+   * the list of feeds, on which a page makes its own. The first part then comes with the handshake.
    */
   private dial(): void {
-    if (this.viewer.phone.paths.length === 0) this.move(this.finder.held);
+    if (this.viewer.phone.paths.all.length === 0) this.move(this.finder.held);
   }
 
-  private receive(segment: Segment): void {
-    this.playlist.add(segment.ref, segment.bytes);
-    this.onSegment(segment);
+  private advanced(parts: Part[]): void {
+    for (const part of parts) {
+      this.feeder?.add(part);
+      this.onPart(part);
+    }
+    const { name, feed, segments, ended } = this.viewer.phone.viewing;
+    if (ended) this.feeder?.end();
+    // An init segment that is not here is asked for as soon as its rung is chosen, so that it travels beside the video.
+    const id = { feed: parseID(name).feed, take: feed.take || parseID(name).take || this.listedTake(name) };
+    if (id.take > 0) for (const { rung } of segments) this.inits.get({ ...id, rung });
+    if (parts.some(({ header }) => header.index === 1)) this.readyCameras();
+  }
+
+  private listedTake(name: string): number {
+    return this.feeds.find((feed) => feed.name === name)?.take ?? 0;
+  }
+
+  /** Fetches the init segments that a tap on a camera could start with, one camera's at a time. */
+  private readyCameras(): void {
+    const rungs = [...Array(this.status().grant.rung + 1).keys()];
+    for (const { name, take } of this.feeds.filter((feed) => feed.length === 0).slice(0, READY_CAMERAS)) {
+      if (rungs.map((rung) => this.inits.get({ feed: parseID(name).feed, take, rung })).includes(undefined)) return;
+    }
   }
 
   private async answer(url: URL, opening: boolean): Promise<string | ArrayBuffer> {
-    const [feed, kind, number, take] = url.href.split("?")[0].split("/").slice(3);
-    if (opening) this.watch(decodeURIComponent(feed));
-    if (kind === "index.m3u8") return this.playlist.text();
-    const bytes =
-      kind === "init" ? this.playlist.init(`init/${number}/${take}`) : this.playlist.segment(Number(number));
-    if (!bytes) throw new Error("the player has fallen too far behind");
-    return bytes.buffer;
-  }
-
-  private newPlaylist(): Playlist {
-    return new Playlist((ref) => getInit(this.finder.held, ref, ref.rung, this.keys).catch(() => sleep(RETRY_MS)));
+    const [feed, ...file] = url.href.split("?")[0].split("/").slice(3);
+    if (opening) this.watch(decodeURIComponent(feed), new Playlist());
+    const playlist = this.feeder?.player;
+    if (!(playlist instanceof Playlist)) throw new Error("nothing is being watched");
+    return playlist.file(file.join("/"));
   }
 
   private move(links: Link[]): void {
     if (this.closed) return;
     for (const link of links) {
-      if (!this.viewer.phone.paths.some((path) => path.link === link.id)) this.useful.set(link.id, performance.now());
+      if (!this.viewer.phone.paths.to(link.id)) this.useful.set(link.id, performance.now());
     }
     this.viewer.move(links);
   }
 
   private works(link: Link): boolean {
-    const { paths, now } = this.viewer.phone;
-    return paths.some((path) => path.link === link.id && path.state(now) === PathState.Up && !path.tick.draining);
+    const path = this.viewer.phone.paths.to(link.id);
+    return path !== undefined && path.grade !== Grade.Down && !path.status.draining;
   }
 
   private lost(link: Link): boolean {

@@ -24,7 +24,7 @@ export function hlsConfig(answer: Answer): Partial<HlsConfig> {
     stats = newStats();
     private callbacks?: LoaderCallbacks<LoaderContext>;
 
-    // It never times out: a late segment is the viewer's to rescue.
+    // It never times out: a late part is the viewer's to rescue.
     load(context: LoaderContext, _: unknown, callbacks: LoaderCallbacks<LoaderContext>): void {
       const { stats } = this;
       this.context = context;
@@ -55,7 +55,7 @@ export function hlsConfig(answer: Answer): Partial<HlsConfig> {
 
   return {
     loader: KestrelLoader,
-    enableWorker: false, // the segments need no remuxing, and a worker would take their bytes away
+    enableWorker: false, // the parts need no remuxing, and a worker would take their bytes away
     lowLatencyMode: true, // reload the playlist as soon as it has been answered
     startPosition: 0,
     backBufferLength: 10,

@@ -1,66 +1,82 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { setImmediate } from "node:timers/promises";
+import { Feeder } from "./feeder";
+import type { Header } from "./header";
+import { type Rendition, indexOf, seqOf } from "./media";
+import type { Part } from "./phone/phone";
 import { Playlist } from "./playlist";
 
-const newPlaylist = () => new Playlist(async (ref) => Uint8Array.of(ref.take, ref.rung));
+const initOf = ({ take, rung }: Rendition) => Uint8Array.of(take, rung);
 const map = (rung: number, take: number) => `#EXT-X-MAP:URI="init/${rung}/${take}"`;
-const body = async (playlist: Playlist) => (await playlist.text()).split("\n").slice(6);
+const entry = (index: number) => ["#EXTINF:0.2,", `part/${index}`];
+const JUMP = "#EXT-X-DISCONTINUITY";
 
-async function add(playlist: Playlist, seq: number, { rung = 0, take = 1 } = {}): Promise<void> {
-  playlist.add({ feed: "camera", take, seq, rung }, Uint8Array.of(seq));
-  await setImmediate();
+function viewing(init: (rendition: Rendition) => Uint8Array<ArrayBuffer> | undefined = initOf) {
+  const playlist = new Playlist();
+  const feeder = new Feeder(playlist, init);
+  const text = async () => (await playlist.file("index.m3u8")) as string;
+  return {
+    feeder,
+    text,
+    body: async () => (await text()).split("\n").slice(6),
+    bytes: async (url: string) => [...new Uint8Array((await playlist.file(url)) as ArrayBuffer)],
+    add(from: number, to: number, { rung = 0, take = 1 } = {}) {
+      for (let at = from; at <= to; at++) {
+        const header = { feed: "camera", take, rung, seq: seqOf(at), index: indexOf(at) } as Header;
+        feeder.add({ header, pieces: [take, at].map((byte) => ({ video: Uint8Array.of(byte) })) } as unknown as Part);
+      }
+    },
+  };
 }
 
 test("a playlist marks each change of rung, each jump and each new take, and waits for news", async () => {
-  const playlist = newPlaylist();
-  await add(playlist, 7);
-  await add(playlist, 8, { rung: 2 });
-  await add(playlist, 11, { rung: 2 });
-  await playlist.text();
-  const next = body(playlist);
-  await add(playlist, 12, { rung: 2, take: 2 });
-  assert.deepEqual(await next, [
-    ...[map(0, 1), "#EXTINF:2,", "segment/0"],
-    ...[map(2, 1), "#EXTINF:2,", "segment/1"],
-    ...["#EXT-X-DISCONTINUITY", "#EXTINF:2,", "segment/2"],
-    ...["#EXT-X-DISCONTINUITY", map(2, 2), "#EXTINF:2,", "segment/3"],
+  const v = viewing();
+  v.add(70, 79);
+  v.add(80, 80, { rung: 2 });
+  v.add(90, 90, { rung: 2 });
+  await v.text();
+  const next = v.body();
+  v.add(100, 100, { rung: 2, take: 2 });
+  assert.deepEqual((await next).slice(19), [
+    ...entry(9),
+    ...[map(2, 1), ...entry(10)],
+    ...[JUMP, ...entry(11)],
+    ...[JUMP, map(2, 2), ...entry(12)],
   ]);
-  assert.deepEqual(playlist.init("init/2/2"), Uint8Array.of(2, 2));
-  const last = body(playlist);
-  playlist.end(true);
+  assert.deepEqual(await v.bytes("init/2/2"), [2, 2]);
+  const last = v.body();
+  v.feeder.end();
   assert.equal((await last).at(-1), "#EXT-X-ENDLIST");
 });
 
-test("a new take that uses a seq again is a new segment", async () => {
-  const playlist = newPlaylist();
-  playlist.add({ feed: "camera", take: 1, seq: 0, rung: 0 }, Uint8Array.of(1));
-  playlist.add({ feed: "camera", take: 2, seq: 0, rung: 0 }, Uint8Array.of(2));
-  playlist.add({ feed: "camera", take: 3, seq: 1, rung: 0 }, Uint8Array.of(3));
-  await setImmediate();
-  assert.deepEqual(await body(playlist), [
-    ...[map(0, 1), "#EXTINF:2,", "segment/0"],
-    ...["#EXT-X-DISCONTINUITY", map(0, 2), "#EXTINF:2,", "segment/1"],
-    ...["#EXT-X-DISCONTINUITY", map(0, 3), "#EXTINF:2,", "segment/2"],
-  ]);
-  assert.deepEqual(
-    [0, 1, 2].map((index) => playlist.segment(index)![0]),
-    [1, 2, 3],
-  );
+test("a new take that uses a seq again is a new part", async () => {
+  const v = viewing();
+  for (const take of [1, 2]) v.add(0, 0, { take });
+  assert.deepEqual(await v.body(), [map(0, 1), ...entry(0), JUMP, map(0, 2), ...entry(1)]);
+  assert.deepEqual([await v.bytes("part/0"), await v.bytes("part/1")].flat(), [1, 0, 2, 0]);
 });
 
-test("old segments leave, and the numbering holds", async () => {
-  const playlist = newPlaylist();
-  await add(playlist, 0);
-  for (let seq = 5; seq < 25; seq++) await add(playlist, seq);
-  assert.match(await playlist.text(), /MEDIA-SEQUENCE:9\n.*DISCONTINUITY-SEQUENCE:1\n.*init\/0.*\n.*\nsegment\/9\n/);
-  assert.equal(playlist.segment(8), undefined);
-  assert.deepEqual(playlist.segment(9), Uint8Array.of(13));
+test("old parts leave, and the numbering holds", async () => {
+  const v = viewing();
+  v.add(0, 0);
+  v.add(50, 147);
+  assert.match(await v.text(), /MEDIA-SEQUENCE:9\n.*DISCONTINUITY-SEQUENCE:1\n.*init\/0.*\n.*\npart\/9\n/);
+  await assert.rejects(v.bytes("part/8"));
+  assert.deepEqual(await v.bytes("part/9"), [1, 58]);
 });
 
 test("a take whose init segment no link has does not hold up the next", async () => {
-  const playlist = new Playlist((ref) => setImmediate(ref.take === 1 ? undefined : Uint8Array.of(0)));
-  await add(playlist, 5);
-  await add(playlist, 0, { take: 2 });
-  assert.deepEqual(await body(playlist), [map(0, 2), "#EXTINF:2,", "segment/0"]);
+  const v = viewing((rendition) => (rendition.take === 1 ? undefined : initOf(rendition)));
+  v.add(50, 52);
+  v.add(0, 0, { take: 2 });
+  assert.deepEqual(await v.body(), [map(0, 2), ...entry(0)]);
+});
+
+test("after a long wait for an init segment, playing starts at a key frame", async () => {
+  let here = false;
+  const v = viewing((rendition) => (here ? initOf(rendition) : undefined));
+  v.add(0, 34);
+  here = true;
+  v.feeder.release();
+  assert.deepEqual(await v.bytes("part/0"), [1, 10]);
 });

@@ -1,11 +1,10 @@
 // Gives the phone's logic its sockets and its clock, as the Go package viewer does.
 import type { Link } from "./discovery";
 import { Malformed } from "./coder";
-import { type ConnectionEvent, Phone } from "./phone/phone";
-import type { Config, Segment } from "./phone/state";
+import { PATH_URL } from "./generated";
+import { type Config, type Part, Phone, type PhoneStatus } from "./phone/phone";
 import { type Duration, type LinkID, MILLISECOND } from "./plan";
-import type { Ref } from "./media";
-import { PATH_URL, decode, encode, subprotocols } from "./proto";
+import { decode, encode, subprotocols } from "./proto";
 
 /** The WebSocket status with which a link turns a ticket away. */
 const POLICY_VIOLATION = 1008;
@@ -28,22 +27,15 @@ function hangUp(route: Route): void {
   route.socket = undefined;
 }
 
-export interface Listener {
-  /** This segment is on its way. */
-  fetching(ref: Ref): void;
-  segment(segment: Segment): void;
-  /** Whether the last segment of a replay has been handed over. It is called often. */
-  ended(ended: boolean): void;
-}
-
 export class Viewer {
   readonly phone: Phone;
   private readonly routes = new Map<LinkID, Route>();
   private timer = 0;
 
+  /** `advanced` is called after each step of the phone's, with the parts that have come up to play. */
   constructor(
     config: Omit<Config, "zeroMs" | "seed" | "blindDial">,
-    private readonly on: Listener,
+    private readonly advanced: (parts: Part[]) => void,
   ) {
     this.phone = new Phone({
       ...config,
@@ -56,7 +48,7 @@ export class Viewer {
   /** Starts a new viewing. The empty name stops watching. */
   watch(feed: string): void {
     this.phone.watch(now(), feed);
-    this.carryOut();
+    this.advance();
   }
 
   /** Replaces the links in use. With none, the viewer holds no socket. */
@@ -69,12 +61,16 @@ export class Viewer {
     for (const link of links) if (!this.routes.has(link.id)) this.routes.set(link.id, { link, refusal: "" });
     const reach = links.map(({ id }) => ({ link: id, signalKbps: 0 }));
     this.phone.move(now(), reach);
-    this.carryOut();
+    this.advance();
+  }
+
+  status(): PhoneStatus {
+    return this.phone.status(now());
   }
 
   /** Why a link has turned the ticket away, if one has and none has taken it. */
   refusal(): string {
-    if (this.phone.paths.some((path) => path.connected)) return "";
+    if (this.phone.paths.all.some((path) => path.connected)) return "";
     return [...this.routes.values()].find((route) => route.refusal)?.refusal ?? "";
   }
 
@@ -90,14 +86,14 @@ export class Viewer {
     socket.onmessage = ({ data }) => this.receive(route, new Uint8Array(data));
     socket.onclose = ({ code, reason }) => {
       route.refusal = code === POLICY_VIOLATION ? reason : "";
-      this.report(route, code === POLICY_VIOLATION ? "rejected" : "lost");
+      this.lose(route, code === POLICY_VIOLATION);
     };
   }
 
-  private report(route: Route, event: ConnectionEvent): void {
+  private lose(route: Route, rejected: boolean): void {
     hangUp(route);
-    this.phone.connection(now(), route.link.id, event);
-    this.carryOut();
+    this.phone.lost(now(), route.link.id, rejected);
+    this.advance();
   }
 
   private receive(route: Route, frame: Uint8Array): void {
@@ -106,28 +102,21 @@ export class Viewer {
     try {
       for (const message of decode(frame)) this.phone.receive(arrived, route.link.id, message);
     } catch (error) {
-      if (error instanceof Malformed) return this.report(route, "lost");
+      if (error instanceof Malformed) return this.lose(route, false);
       throw error;
     }
     this.advance();
   }
 
   private advance(): void {
-    this.phone.advance(now());
-    this.carryOut();
-  }
-
-  private carryOut(): void {
-    const { sends, hangups, dials, segments, wake } = this.phone.take();
-    for (const { link, message } of sends) this.routes.get(link)?.socket?.send(encode(message));
+    const { sends, hangups, dials, parts, wake } = this.phone.advance(now());
+    for (const { link, messages } of sends) this.routes.get(link)?.socket?.send(encode(messages));
     for (const [link, route] of this.routes) {
       if (hangups.includes(link)) hangUp(route);
       if (dials.includes(link)) this.dial(route);
     }
     clearTimeout(this.timer);
     if (wake < Infinity) this.timer = window.setTimeout(() => this.advance(), Math.ceil((wake - now()) / MILLISECOND));
-    for (const segment of segments) this.on.segment(segment);
-    this.on.ended(this.phone.viewing.ended);
-    if (this.phone.fetch) this.on.fetching(this.phone.fetch.ref);
+    this.advanced(parts);
   }
 }

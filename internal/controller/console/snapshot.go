@@ -90,6 +90,14 @@ func (s snapshot) viewers() operator.Viewers {
 			all.ByRung[min(r.Held, ladder.Top())]++
 		}
 	}
+	var phones int
+	for _, l := range s.Links {
+		if behind := l.Status.Behind; l.Alive {
+			phones, all.BehindMs = phones+behind.Phones, all.BehindMs+behind.Phones*behind.MedianMs
+			all.FurthestMs = max(all.FurthestMs, behind.P95Ms)
+		}
+	}
+	all.BehindMs /= max(phones, 1)
 	return all
 }
 

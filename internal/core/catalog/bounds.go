@@ -154,14 +154,17 @@ func (c *Catalog) cool(before time.Time) {
 		if s.state == inMemory {
 			return false
 		}
-		for _, whole := range s.wholes {
-			if whole != nil {
-				bytes += len(whole.Bytes)
+		for rung, segment := range s.rungs {
+			if segment != nil {
+				bytes += s.Sizes[rung]
+			}
+			if segment != nil && s.Cuts == nil { // its parts are a second copy
+				bytes += s.Sizes[rung]
 			}
 		}
 		cold := s.state == absent || s.state == dropped || s.used.Before(before) || bytes > c.config.Limits.MemoryBytes
 		if cold {
-			clear(s.wholes)
+			clear(s.rungs)
 		}
 		return cold
 	})
@@ -193,7 +196,7 @@ func (c *Catalog) makeRoom(newcomer *take, bytes int) bool {
 		}
 		s := unsaved[len(unsaved)-1]
 		over -= s.Bytes()
-		clear(s.wholes)
+		clear(s.rungs)
 		if s.checkAt.IsZero() {
 			c.lack(s, absent)
 			c.announce(media.Announcement{ID: s.ID, Seq: s.Seq, Born: s.Born})

@@ -71,55 +71,60 @@ func (c *Catalog) Description(name media.ID) (media.Description, error) {
 	return t.Description, nil
 }
 
-// Admits tells whether a segment may be part of its seq, and whether that seq is published already.
-func (c *Catalog) Admits(now time.Time, m *media.Manifest) (published bool, err error) {
-	t, err := c.lookUp(m.Ref.ID())
+// Admits tells whether a segment, or its first parts, may be published, and whether its whole seq is already.
+func (c *Catalog) Admits(now time.Time, segment *media.Segment) (published bool, err error) {
+	ref, whole := segment.Parts[0].Ref, len(segment.Parts) == media.Parts
+	t, err := c.lookUp(ref.ID())
 	if err != nil {
 		return false, err
 	}
-	seq, seqs := m.Ref.Seq, t.seqs()
-	switch s := t.sets[seq]; {
-	case s != nil && s.Digests[m.Ref.Rung] != m.Digest:
-		return false, refuse(ErrConflict, "%v is already published, with other bytes", m.Ref)
+	switch s := t.sets[ref.Seq]; {
+	case !t.agrees(segment) || s != nil && whole && s.Digests[ref.Rung] != segment.Digest:
+		return false, refuse(ErrConflict, "%v is already published, with other bytes", ref)
+	case isReplay(t) && !whole:
+		return false, refuse(ErrInvalid, "%v is a replay, so all of a seq's parts must come at once", t.ID())
 	case s != nil:
 		return s.held() && s.state != unreadable, nil
-	case t.Kind == media.Replay && seq >= t.Length:
-		return false, refuse(ErrConflict, "%v has %d segments, so no seq %d", t.ID(), t.Length, seq)
-	case seq < t.floor:
-		return false, refuse(ErrConflict, "%v has left the window: the take goes on at seq %d or later", m.Ref, seqs[len(seqs)-1]+1)
-	case len(seqs) > 0 && seq > seqs[len(seqs)-1]+maxLeap && now.Sub(t.active) < media.OffAir:
-		return false, refuse(ErrConflict, "%v is on air at seq %d, far from %d", t.ID(), seqs[len(seqs)-1], seq)
+	case isReplay(t) && ref.Seq >= t.Length:
+		return false, refuse(ErrConflict, "%v has %d segments, so no seq %d", t.ID(), t.Length, ref.Seq)
+	case ref.Seq < t.floor:
+		return false, refuse(ErrConflict, "%v has left the window: the take goes on at seq %d or later", ref, t.front+1)
+	case len(t.sets)+len(t.begun) > 0 && ref.Seq > t.front+maxLeap && now.Sub(t.active) < media.OffAir:
+		return false, refuse(ErrConflict, "%v is on air at seq %d, far from %d", t.ID(), t.front, ref.Seq)
 	}
 	return false, nil
 }
 
-// Publish takes in one seq, at every rung. A replay's plays from now on, but is safe only once it is Saved.
-func (c *Catalog) Publish(now time.Time, wholes []*media.Whole) (err error) {
-	ref := wholes[0].Manifest.Ref
-	a := media.Announcement{ID: ref.ID(), Seq: ref.Seq, Born: now}
+// Publish takes in one seq at every rung: whole or, of a live take, as far as it has been filmed. A replay's plays from
+// now on, but is safe only once it is Saved.
+func (c *Catalog) Publish(now time.Time, rungs []*media.Segment) (err error) {
 	published := false
-	for _, w := range wholes {
-		if published, err = c.Admits(now, &w.Manifest); err != nil {
+	for _, segment := range rungs {
+		if published, err = c.Admits(now, segment); err != nil {
 			return err
 		}
-		a.Sizes, a.Digests = append(a.Sizes, w.Manifest.Bytes), append(a.Digests, w.Manifest.Digest)
 	}
-	if published {
-		return nil
-	}
+	a := media.Announce(rungs)
+	a.Born = now
 	t := c.find(a.ID)
-	if t.Kind == media.Replay && !c.makeRoom(t, a.Bytes()) {
+	switch {
+	case published:
+		return nil
+	case a.Parts() < media.Parts:
+		c.extend(now, t, a, rungs)
+		return nil
+	case isReplay(t) && !c.makeRoom(t, a.Bytes()):
 		return refuse(ErrNotSaved, "the disk is too far behind to take %v/%d, so it is not saved", a.ID, a.Seq)
 	}
-	s := c.know(now, t, a)
-	if s.state == dropped { // it is older than the whole window
+	s, had := c.know(now, t, a), t.begun[a.Seq].parts()
+	if delete(t.begun, a.Seq); s.state == dropped { // it is older than the whole window
 		return nil
 	}
-	s.state, s.wholes, s.used, s.write = inMemory, slices.Clone(wholes), now, write{}
-	if t.Kind == media.Replay {
+	s.state, s.rungs, s.Cuts, s.used, s.write = inMemory, slices.Clone(rungs), a.Cuts, now, write{}
+	if isReplay(t) {
 		c.warm(s)
 	}
-	c.config.Published(t.Kind, s.Announcement)
+	c.config.Published(t.Kind, rungs, had)
 	c.announce(s.Announcement)
 	return nil
 }
@@ -128,7 +133,7 @@ func (c *Catalog) Publish(now time.Time, wholes []*media.Whole) (err error) {
 type Footage struct {
 	From  media.Description
 	First int
-	Seqs  [][]*media.Whole // by seq, then rung
+	Seqs  [][]*media.Segment // by seq, then rung
 }
 
 // Take is that of the replay. It is a digest of what is cut, so the same cut is the same take on every origin, and
@@ -159,7 +164,7 @@ func (c *Catalog) Footage(name media.ID, first, length int) (Footage, error) {
 		if !s.held() {
 			return Footage{}, refuse(ErrConflict, "%v/%d is not in the window", name, first+i)
 		}
-		f.Seqs = append(f.Seqs, s.wholes)
+		f.Seqs = append(f.Seqs, s.rungs)
 	}
 	return f, nil
 }

@@ -49,8 +49,8 @@ type Config struct {
 	Peers []string
 	// Prove signs a withdrawal.
 	Prove func(media.Description) []byte
-	// Published hears of each seq that is put, cut or copied here, before any subscriber does.
-	Published func(media.Kind, media.Announcement)
+	// Published hears of all that is put, cut or copied here, before any subscriber does: a seq's parts from one on.
+	Published func(kind media.Kind, rungs []*media.Segment, from int)
 }
 
 // Catalog is all that one life of an origin holds.
@@ -84,9 +84,11 @@ type Catalog struct {
 type take struct {
 	media.Description
 	sets   map[int]*set
+	begun  map[int]*begunSeq
+	front  int       // a live take's highest seq, begun or whole
 	floor  int       // a live take's seqs under this have left the window
 	newest time.Time // when its newest seq was published, by any origin
-	active time.Time // when it was first known, or last gained a seq
+	active time.Time // when it was first known, or last gained a part
 
 	named   bool     // some description of it is on the disk
 	write   write    // of the present description
@@ -118,7 +120,7 @@ type set struct {
 	media.Announcement
 	take    *take
 	state   state
-	wholes  []*media.Whole // by rung; nil where the bytes are not in memory
+	rungs   []*media.Segment // by rung; nil where the bytes are not in memory
 	used    time.Time
 	write   write
 	checkAt time.Time // when to read it back from the disk; zero if it has never been there
@@ -180,7 +182,7 @@ func (c *Catalog) add(now time.Time, d media.Description) *take {
 	t := &take{Description: d, active: now, savedBy: make([]saving, len(c.peers))}
 	c.feeds[d.Feed] = append(c.feeds[d.Feed], t)
 	if isKept(t) {
-		t.sets, c.kept = map[int]*set{}, append(c.kept, t)
+		t.sets, t.begun, c.kept = map[int]*set{}, map[int]*begunSeq{}, append(c.kept, t)
 		if isReplay(t) && t.Claim == media.Pending && !c.knowsDisk() {
 			c.early = append(c.early, t)
 		}
@@ -231,12 +233,12 @@ func (c *Catalog) release(t *take) {
 	for _, s := range t.sets {
 		s.drop()
 	}
-	t.sets, c.kept = nil, slices.DeleteFunc(c.kept, func(other *take) bool { return other == t })
+	t.sets, t.begun, c.kept = nil, nil, slices.DeleteFunc(c.kept, func(other *take) bool { return other == t })
 }
 
 func (s *set) drop() {
 	delete(s.take.sets, s.Seq)
-	s.state, s.wholes = dropped, nil
+	s.state, s.rungs = dropped, nil
 }
 
 // seqs lists, in rising order, a take's seqs that are known of.
@@ -253,29 +255,15 @@ func (c *Catalog) know(now time.Time, t *take, a media.Announcement) *set {
 	if s != nil {
 		return s
 	}
-	s = &set{Announcement: a, take: t, wholes: make([]*media.Whole, len(a.Sizes)), heldBy: make([]int, len(c.peers)), failedAt: make([]bool, len(c.peers))}
+	s = &set{Announcement: a, take: t, rungs: make([]*media.Segment, len(a.Sizes)), heldBy: make([]int, len(c.peers)), failedAt: make([]bool, len(c.peers))}
 	t.sets[a.Seq], c.lacking = s, append(c.lacking, s)
 	if t.Kind == media.Live {
-		if now.Sub(t.active) >= media.OffAir {
-			c.describe(t) // subscribers may have forgotten it
-		}
-		if t.active = now; a.Born.After(t.newest) {
+		if c.stir(now, t, a.Seq); a.Born.After(t.newest) {
 			t.newest = a.Born
 		}
 		t.trim(c.window())
 	}
 	return s
-}
-
-// Find returns a published segment if it is in memory. Otherwise onDisk says that it can be read from the disk, and
-// the outcome of that goes to Read.
-func (c *Catalog) Find(now time.Time, ref media.Ref) (whole *media.Whole, onDisk bool) {
-	s := c.setOf(ref.ID(), ref.Seq)
-	if !s.held() || int(ref.Rung) >= len(s.wholes) {
-		return nil, false
-	}
-	s.used = now
-	return s.wholes[ref.Rung], s.state != inMemory
 }
 
 // setOf wants a full name.

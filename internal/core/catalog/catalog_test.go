@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"strings"
@@ -20,7 +21,7 @@ var now = time.Unix(1e9, 0)
 func alone() *Catalog {
 	return loaded(Config{
 		Limits:    Limits{Ladder: plan.Ladder{4}, WindowSeqs: 4, Replays: 3, ReplayBytes: 1 << 20, MemoryBytes: 10 * seqBytes},
-		Published: func(media.Kind, media.Announcement) {},
+		Published: func(media.Kind, []*media.Segment, int) {},
 	})
 }
 
@@ -30,13 +31,20 @@ func loaded(config Config) *Catalog {
 	return c
 }
 
+// oneRung is a whole seq with all its bytes in the first part.
+func oneRung(ref media.Ref, bytes []byte) []*media.Segment {
+	videos := make([][]byte, media.Parts)
+	videos[0] = bytes
+	return []*media.Segment{media.SignParts(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), ref, 0, nil, videos)}
+}
+
 // put sends a whole replay, and gives the disk's answer to every write that follows.
 func put(c *Catalog, name string, length int, created time.Time, disk error) error {
 	id := media.ID{Feed: name, Take: 1}
 	err := c.Declare(now, media.Description{Feed: name, Take: 1, Kind: media.Replay, Length: length, Created: created})
 	for seq := 0; seq < length && err == nil; seq++ {
 		bytes := make([]byte, seqBytes)
-		err = c.Publish(now, []*media.Whole{{Manifest: media.Describe(id.Ref(seq, 0), bytes), Bytes: bytes}})
+		err = c.Publish(now, oneRung(id.Ref(seq, 0), bytes))
 		for w, ok := c.NextWrite(now); ok; w, ok = c.NextWrite(now) {
 			c.Wrote(now, w, disk)
 		}
@@ -111,7 +119,7 @@ func begin(c *Catalog, name string) error {
 		return err
 	}
 	id, bytes := media.ID{Feed: name, Take: 1}, make([]byte, seqBytes)
-	return c.Publish(now, []*media.Whole{{Manifest: media.Describe(id.Ref(0, 0), bytes), Bytes: bytes}})
+	return c.Publish(now, oneRung(id.Ref(0, 0), bytes))
 }
 
 func TestUnfinishedReplaysAreBoundedAndPushOutNothing(t *testing.T) {
@@ -203,7 +211,7 @@ func TestALongListGoesAsFastAsItIsTakenAndLiveVideoPassesIt(t *testing.T) {
 	main := media.ID{Feed: "main", Take: 1}
 	err := errors.Join(
 		c.Declare(now, media.Description{Feed: main.Feed, Take: main.Take, Kind: media.Live}),
-		c.Publish(now, []*media.Whole{{Manifest: media.Describe(main.Ref(0, 0), []byte{1})}}),
+		c.Publish(now, oneRung(main.Ref(0, 0), []byte{1})),
 	)
 	if err != nil || link.described > 11 || fmt.Sprint(link.heard) != "[main]" {
 		t.Fatalf("at first it has %d descriptions and %v: %v", link.described, link.heard, err)

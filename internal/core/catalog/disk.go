@@ -33,7 +33,7 @@ type Write struct {
 	// Description replaces the take's last one. If the take is removed, its seqs are deleted first.
 	Description *media.Description
 	Set         *media.Announcement
-	Rungs       [][]byte
+	Runs        [][]byte // the Set's bytes, rung after rung
 	// Complete marks the disk, for Loaded.
 	Complete bool
 }
@@ -65,8 +65,8 @@ func (c *Catalog) NextWrite(now time.Time) (Write, bool) {
 	}
 	if best != nil {
 		w := Write{Set: new(best.Announcement)}
-		for _, whole := range best.wholes {
-			w.Rungs = append(w.Rungs, whole.Bytes)
+		for _, segment := range best.rungs {
+			w.Runs = append(w.Runs, segment.Runs...)
 		}
 		return w, true
 	}
@@ -213,11 +213,11 @@ func (c *Catalog) Checked(now time.Time, id media.ID, seq int, err error) {
 }
 
 // Read ends the reading of a segment that Find left to the disk. It keeps the segment in memory while there is room.
-func (c *Catalog) Read(now time.Time, ref media.Ref, whole *media.Whole, err error) {
+func (c *Catalog) Read(now time.Time, ref media.Ref, segment *media.Segment, err error) {
 	if s := c.setOf(ref.ID(), ref.Seq); err != nil {
 		c.Checked(now, ref.ID(), ref.Seq, err)
 	} else if s.held() {
-		s.wholes[ref.Rung] = whole
+		s.rungs[ref.Rung] = segment
 		c.warm(s)
 	}
 }

@@ -102,7 +102,10 @@ func (c *Catalog) tellFeed(s *subscription, takes []*take) {
 	}
 	for _, t := range takes {
 		s.Describe(t.Description, c.vouches(t))
-		for _, seq := range slices.Backward(t.heldSeqs()) { // so that a link does not start to fetch stale ones
+		if begun := t.begun[t.front]; begun != nil && s.link {
+			s.Announce(begun.Announcement)
+		}
+		for _, seq := range slices.Backward(t.heldSeqs()) { // so that no viewing starts at a stale one
 			s.Announce(t.sets[seq].Announcement)
 		}
 	}

@@ -1,96 +1,77 @@
-package link
+package link_test
 
 import (
 	"bytes"
-	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/core/relay/relaytest"
 )
 
 const (
 	ms        = time.Millisecond
 	benchKbps = 20_000
+	// The bench's replay has this take and length.
+	take, length = 1, 100
+	liveDelay    = 2500 * ms
 )
 
-var benchBytes = func() []byte {
-	b := make([]byte, 1_000_003)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(b)
-	return b
-}()
+var ladder = plan.Ladder{800, 1400, 2400, 4000, 7000, 12000}
 
-// cache has every segment of the feed "main" and none of any other. Rung 0 has 200 kB, and the others 1 MB.
-type cache struct {
-	listings map[string]media.Listing
-	// An empty cache has to fetch them all.
-	empty, uninformed bool
-	hints             int // uses after which a real cache would fetch the next segment
-}
+func bytesOf(rung plan.Rung) int { return ladder[rung].Bytes(plan.SegmentTime) }
 
-func (c *cache) Informed() bool { return !c.uninformed }
-
-func (c *cache) Listing(name string) media.Listing {
-	l := c.listings[name]
-	l.Feed = name
-	return l
-}
-
-func (c *cache) Use(ref media.Ref, stray bool) *media.Whole {
-	if !stray {
-		c.hints++
-	}
-	if c.empty {
-		return nil
-	}
-	return segment(ref)
-}
-
-func segment(ref media.Ref) *media.Whole {
-	if ref.Feed != "main" {
-		return nil
-	}
-	b := benchBytes
-	if ref.Rung == 0 {
-		b = b[:200_000]
-	}
-	return &media.Whole{Manifest: media.Manifest{Ref: ref, Bytes: len(b)}, Signed: []byte("signed"), Bytes: b}
-}
-
-// bench drives a link in virtual time.
+// bench drives a link and its relay in virtual time. It fails the test if a piece is not what was filmed, or if a slot has
+// more video than the link declared for it.
 type bench struct {
-	*Link
-	t         testing.TB
-	cache     cache
-	now, wake time.Duration
-	fetches   []Fetch
+	*link.Link
+	t      testing.TB
+	origin *relaytest.Origin
+	now    time.Duration
 	// While there are grants, a plan of them comes every slot.
 	grants []plan.Grant
 	planAt time.Duration
 	slot   uint64
-	// watch, if set, is shown all work.
-	watch func(Work)
+	sent   int // bytes of video that no slot's record has accounted for
 }
 
-func newBench(t testing.TB) *bench {
-	b := &bench{t: t, cache: cache{listings: map[string]media.Listing{}}}
-	b.Link = New(0, Config{Ladder: plan.Ladder{800, 1400, 2400, 4000, 7000, 12000}, Segments: &b.cache}, Settings{benchKbps, 98})
-	b.work()
+// newBench has the feed "main", which is a replay unless takes are given.
+func newBench(t testing.TB, takes ...*relaytest.Take) *bench {
+	if takes == nil {
+		takes = append(takes, relaytest.Replay(take, length))
+	}
+	b := &bench{t: t, origin: relaytest.NewOrigin(ladder, takes...)}
+	b.Link = link.New(0, link.Config{Ladder: ladder, Store: b.origin.Relay}, settings(benchKbps))
 	return b
 }
 
-// work follows every event. A fetch of a segment that exists takes no time, and one of any other never ends.
-func (b *bench) work() {
+func settings(kbps plan.Kbps) link.Settings {
+	return link.Settings{Kbps: kbps, BookPercent: 98, LiveDelay: liveDelay}
+}
+
+func (b *bench) tick() {
+	if b.grants != nil && b.now >= b.planAt {
+		b.slot, b.planAt = b.slot+1, b.now+plan.Slot
+		_ = b.Control(b.now, &proto.Table{ID: plan.ID{Epoch: 1, Slot: b.slot}, Born: b.now, Grants: b.grants})
+	}
+	for _, ref := range b.origin.Supply(b.now) {
+		b.Grown(b.now, ref)
+	}
 	for _, p := range b.Polls(b.now) {
 		e := p.Conn.(*ear)
 		b.Polled(b.now, p, meter.Reading{Unsent: e.unacked, Choked: e.deaf && e.unacked > 0})
 	}
 	work := b.Advance(b.now)
-	if b.wake = work.Wake; b.watch != nil {
-		b.watch(work)
+	for _, slot := range work.Slots {
+		if b.sent > slot.DeclaredKbps.Bytes(plan.Slot) || b.sent != slot.SentBytes {
+			b.t.Errorf("%d bytes of video were sent in the slot %+v", b.sent, slot)
+		}
+		b.sent = 0
 	}
 	for _, send := range work.Sends {
 		send.Path.Conn.(*ear).hear(send)
@@ -98,102 +79,142 @@ func (b *bench) work() {
 	for _, p := range work.Closes {
 		p.Conn.(*ear).closed = true
 	}
-	for _, f := range work.Fetches {
-		if b.fetches = append(b.fetches, f); segment(f.Ref) != nil {
-			b.Fetched(b.now, f.Ref, segment(f.Ref))
-			b.wake = b.now
-		}
-	}
 }
 
 func (b *bench) wait(d time.Duration) {
-	for end := b.now + d; ; b.work() {
-		next := b.wake
-		if b.grants != nil {
-			next = min(next, b.planAt)
-		}
-		if b.now = min(max(b.now, next), end); next > end {
-			return
-		}
-		if b.grants != nil && b.now >= b.planAt {
-			b.slot, b.planAt = b.slot+1, b.now+plan.Slot
-			_ = b.Control(b.now, &proto.Part{ID: plan.ID{Epoch: 1, Slot: b.slot}, Born: b.now, Grants: b.grants})
-		}
+	for end := b.now + d; b.now < end; b.tick() {
+		b.now += link.TickEvery
 	}
 }
 
-func (b *bench) grantsOf(viewers int, rung plan.Rung) []plan.Grant {
+func grantsOf(viewers int, rung plan.Rung) []plan.Grant {
 	grants := make([]plan.Grant, viewers)
 	for i := range grants {
-		grants[i] = plan.Grant{Viewer: plan.ViewerID(i), Rung: rung, Split: []plan.Share{{Kbps: b.Ladder[rung]}}}
+		grants[i] = plan.Grant{Viewer: plan.ViewerID(i), Rung: rung, Base: rung, Split: []plan.Share{{Kbps: ladder[rung]}}}
 	}
 	return grants
 }
 
 // govern gives each of so many viewers the same share of the link, every slot.
 func (b *bench) govern(viewers int, rung plan.Rung) {
-	b.grants, b.planAt = b.grantsOf(viewers, rung), b.now
+	b.grants, b.planAt = grantsOf(viewers, rung), b.now
 	_ = b.Control(b.now, &proto.Fence{Epoch: 1})
-	b.wait(0)
+	b.wait(ms)
 }
 
-// ear is a phone. It acknowledges everything at once, unless it is deaf or the test does that for it.
+// ear is a phone whose clock is the link's. It acknowledges everything at once, unless it is deaf or the test does that for it.
 type ear struct {
 	bench        *bench
-	id           plan.ViewerID
-	path         *Path
+	path         *link.Path
 	deaf, manual bool
 	unacked      int
 	closed       bool
-	video        int
-	messages     []proto.Message // but for chunks
+
+	wants    proto.Subscription // less what has come
+	video    int
+	pieces   []piece
+	statuses []*proto.Status
+	heardAt  time.Duration
 }
 
+type piece struct {
+	*media.Header
+	slices media.Slices
+	at     time.Duration
+}
+
+// open connects a phone that has not yet subscribed.
 func (b *bench) open(id plan.ViewerID) *ear {
-	e := &ear{bench: b, id: id}
-	e.path = b.Open(b.now, id, 0, e)
-	b.work()
+	e := &ear{bench: b, wants: proto.Subscription{Viewing: 1, Feed: "main", Take: take, SignalKbps: 100_000, PartTime: media.PartTime}}
+	e.path = b.Open(b.now, id, &proto.Hello{Ticket: "a ticket", Stamp: b.now}, e)
 	return e
 }
 
-func (b *bench) join(id plan.ViewerID, feed string) *ear {
-	e := b.open(id)
-	_ = e.say(&proto.Watch{Viewing: 1, Feed: feed, SignalKbps: 100_000})
-	return e
-}
-
-func (e *ear) hear(send Send) {
-	if e.deaf || e.manual {
+func (e *ear) hear(send link.Send) {
+	if e.heardAt = e.bench.now; e.deaf || e.manual {
 		e.unacked += send.Bytes
 	}
-	for _, m := range send.Messages {
-		if chunk, ok := m.(*proto.Chunk); !ok {
-			e.messages = append(e.messages, m)
-		} else if e.video += len(chunk.Bytes); !bytes.HasPrefix(benchBytes[chunk.Offset:], chunk.Bytes) {
-			e.bench.t.Errorf("wrong bytes at %d", chunk.Offset)
+	for _, message := range send.Messages {
+		switch m := message.(type) {
+		case *proto.Status:
+			e.statuses = append(e.statuses, m)
+		case *proto.Piece:
+			e.take(m)
+		}
+	}
+}
+
+func (e *ear) take(m *proto.Piece) {
+	b := e.bench
+	h, err := relaytest.Checker{}.Open(m.Signed)
+	if err != nil {
+		b.t.Fatal(err)
+	}
+	filmed := b.origin.Takes[slices.IndexFunc(b.origin.Takes, func(t *relaytest.Take) bool { return t.ID == h.Ref.ID() })]
+	from, to := m.Slices.Span(h.Bytes)
+	if m.Slices != m.Slices.Run() || !bytes.Equal(m.Video, filmed.Parts(ladder, h.Ref.Seq, h.Ref.Rung)[h.Index].Video[from:to]) {
+		b.t.Errorf("wrong bytes in part %d of %v", h.Index, h.Ref)
+	}
+	b.sent, e.video, e.wants.Seen = b.sent+len(m.Video), e.video+len(m.Video), m.Number
+	e.pieces = append(e.pieces, piece{h, m.Slices, b.now})
+	for i := range e.wants.Wishes {
+		if w := &e.wants.Wishes[i]; w.Seq == h.Ref.Seq && w.Rung == h.Ref.Rung {
+			w.Slices[h.Index] &^= m.Slices
 		}
 	}
 }
 
 func (e *ear) say(messages ...proto.Message) error {
-	defer e.bench.work()
 	return e.bench.Receive(e.bench.now, e.path, messages...)
 }
 
-func (e *ear) ask(id int, rung plan.Rung, due time.Duration) {
-	_ = e.say(&proto.Request{ID: id, Rung: rung, Pieces: 1<<32 - 1, Due: due})
+func (e *ear) subscribe() {
+	wants := e.wants
+	wants.Stamp, wants.Wishes = e.bench.now, slices.Clone(wants.Wishes)
+	_ = e.say(&wants)
 }
 
-func (e *ear) leave() {
-	e.bench.Closed(e.bench.now, e.path)
-	e.bench.work()
-}
-
-func heard[M proto.Message](e *ear) (all []M) {
-	for _, m := range e.messages {
-		if m, ok := m.(M); ok {
-			all = append(all, m)
-		}
+// wish is for all of a segment.
+func wish(seq int, rung plan.Rung, plays time.Duration) proto.Wish {
+	w := proto.Wish{Seq: seq, Rung: rung, Plays: plays}
+	for i := range w.Slices {
+		w.Slices[i] = media.AllSlices
 	}
-	return all
+	return w
+}
+
+// ask subscribes to one more segment, which is due in so long. It gives up the oldest if there are too many.
+func (e *ear) ask(seq int, rung plan.Rung, due time.Duration) *ear {
+	wishes := append(e.wants.Wishes, wish(seq, rung, e.bench.now+due)) //nolint:gocritic // it is stored below
+	e.wants.Wishes = wishes[max(0, len(wishes)-proto.MaxWishes):]
+	e.subscribe()
+	return e
+}
+
+// tap asks for the first segment of whatever the feed's name stands for.
+func (e *ear) tap(name string, rung plan.Rung) *ear {
+	e.wants.Viewing, e.wants.Feed, e.wants.Take, e.wants.Wishes = e.wants.Viewing+1, name, 0, nil
+	return e.ask(0, rung, 0)
+}
+
+func (e *ear) leave() { e.bench.Closed(e.path) }
+
+func (e *ear) status() *proto.Status { return e.statuses[len(e.statuses)-1] }
+
+// wait is how long a fan who tapped at some time would have waited in all for the first segment, or an hour if it is not whole.
+func (e *ear) wait(tapped time.Duration) (longest time.Duration) {
+	if len(e.pieces) == 0 || e.video < bytesOf(e.pieces[0].Ref.Rung) {
+		return time.Hour
+	}
+	for _, p := range e.pieces {
+		longest = max(longest, p.at-tapped-time.Duration(p.Index)*media.PartTime)
+	}
+	return longest
+}
+
+func videoOf(ears []*ear) (bytes int) {
+	for _, e := range ears {
+		bytes += e.video
+	}
+	return bytes
 }

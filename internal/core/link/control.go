@@ -15,7 +15,7 @@ import (
 
 const (
 	// batchLead is how long before the leader's next solve a batch is sent.
-	batchLead = 50 * time.Millisecond
+	batchLead = plan.Slot / 10
 	// starvedAfter is how long a link goes without a plan before it tells the standbys.
 	starvedAfter = plan.Slot * 3 / 2
 )
@@ -28,17 +28,17 @@ type control struct {
 	born, arrived time.Duration
 	batchedAt     time.Duration
 	reports       map[plan.ViewerID]plan.Report
-	members       map[plan.ViewerID]*member
+	roster        Roster
 }
 
 func newControl(now time.Duration) control {
-	return control{batchedAt: now, reports: map[plan.ViewerID]plan.Report{}, members: map[plan.ViewerID]*member{}}
+	return control{batchedAt: now, reports: map[plan.ViewerID]plan.Report{}, roster: Roster{}}
 }
 
 // passOn puts a report in the next batch. It replaces the viewer's last one there, but their waits add up.
-func (l *Link) passOn(r plan.Report) {
-	r.WaitedMs += l.control.reports[r.Viewer].WaitedMs
-	l.control.reports[r.Viewer] = r
+func (c *control) passOn(r plan.Report) {
+	r.WaitedMs += c.reports[r.Viewer].WaitedMs
+	c.reports[r.Viewer] = r
 }
 
 // Join is the first message on a connection to a controller.
@@ -61,18 +61,19 @@ func (l *Link) BatchDue() time.Duration {
 func (l *Link) Batch(now time.Duration) *proto.Batch {
 	l.turn(now)
 	l.reportForPlayers(now)
+	l.lastBehind = l.behind()
 	c, state := &l.control, l.State(now)
 	b := &proto.Batch{
 		Clock: now, Epoch: c.newest.Epoch, Slot: c.newest.Slot, Signature: c.signature,
 		Starved: c.newest.Slot == 0 || now-c.arrived > starvedAfter,
 		Status: plan.Status{
 			Link: l.ID, DeclaredKbps: state.DeclaredKbps, GrantedKbps: state.GrantedKbps, Accepted: state.Accepted,
-			SentKbps: plan.RateOf(l.lastSlot.SentBytes, plan.Slot), Phones: state.Paths, Draining: l.leaving(),
+			SentKbps: plan.RateOf(l.lastSlot.SentBytes, plan.Slot), Phones: state.Paths, Draining: l.leaving(), Behind: state.Behind,
 		},
 		Reports: slices.SortedFunc(maps.Values(c.reports), func(a, b plan.Report) int { return cmp.Compare(a.Viewer, b.Viewer) }),
 	}
-	if !b.Status.Draining {
-		b.Status.BookableKbps = l.wire.Bookable(l.settings.BookPercent)
+	if s := &b.Status; !s.Draining {
+		s.BookableKbps = l.wire.Bookable(l.settings.BookPercent)
 	}
 	clear(c.reports)
 	c.batchedAt = now
@@ -88,29 +89,18 @@ func (l *Link) Control(now time.Duration, message proto.Message) error {
 			c.newest, c.signature = plan.ID{Epoch: m.Epoch}, m.Signature
 			l.ledger.Fence(m.Epoch)
 		}
-	case *proto.Part:
+	case *proto.Table:
 		if c.newest.Epoch > 0 && c.newest.Before(m.ID) {
-			c.newest, c.signature, c.born, c.arrived = m.ID, m.Signature, min(m.Born, now), now
-			if m.Drain != l.draining {
-				l.draining = m.Drain
-				l.notifyAll(now)
-			}
+			c.newest, c.signature, c.born, c.arrived, l.draining = m.ID, m.Signature, min(m.Born, now), now, m.Drain
 		}
-		return l.accept(now, m)
-	}
-	return nil
-}
-
-func (l *Link) accept(now time.Duration, part *proto.Part) error {
-	l.turn(now)
-	if err := l.ledger.Accept(now, part.Born, plan.Plan{ID: part.ID, Grants: part.Grants}); err != nil {
-		return err
-	}
-	for _, v := range l.viewers {
-		l.entitle(now, v)
-	}
-	for _, p := range l.paths {
-		p.hurryGrant(now)
+		l.turn(now)
+		if err := l.ledger.Accept(now, m.Born, plan.Plan{ID: m.ID, Grants: m.Grants}); err != nil {
+			return err
+		}
+		l.demand = demandOf(m.Grants, l.ID, l.Ladder)
+		for _, v := range l.viewers {
+			l.entitle(now, v)
+		}
 	}
 	return nil
 }

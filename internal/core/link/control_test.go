@@ -1,20 +1,24 @@
-package link
+package link_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/link/ledger"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
 func TestBatchesFallIntoStepWithTheLeader(t *testing.T) {
+	t.Parallel()
+	const lead = plan.Slot / 10
 	for phase := time.Duration(0); phase < plan.Slot; phase += 7 * ms {
 		b, born := newBench(t), phase-time.Hour
 		_ = b.Control(0, &proto.Fence{Epoch: 1})
-		_ = b.Control(0, &proto.Part{ID: plan.ID{Epoch: 1, Slot: 1}, Born: born})
+		_ = b.Control(0, &proto.Table{ID: plan.ID{Epoch: 1, Slot: 1}, Born: born})
 		next := b.BatchDue()
-		if next < batchLead || next >= plan.Slot+batchLead || (next+batchLead-born)%plan.Slot != 0 {
+		if next < lead || next >= plan.Slot+lead || (next+lead-born)%plan.Slot != 0 {
 			t.Errorf("with solves at %v, the next batch is at %v", phase, next)
 		}
 		if b.Batch(next + ms); b.BatchDue()-next != plan.Slot {
@@ -24,14 +28,15 @@ func TestBatchesFallIntoStepWithTheLeader(t *testing.T) {
 }
 
 func TestWhatALinkRepeatsToTheControllers(t *testing.T) {
+	t.Parallel()
 	b := newBench(t)
 	b.wait(time.Second)
 	for _, m := range []proto.Message{
-		&proto.Part{ID: plan.ID{Epoch: 4, Slot: 1}}, // before the fence
+		&proto.Table{ID: plan.ID{Epoch: 4, Slot: 1}}, // before the fence
 		&proto.Fence{Epoch: 3},
 		&proto.Fence{Epoch: 3}, // from another controller
-		&proto.Part{ID: plan.ID{Epoch: 3, Slot: 2}, Signature: "of 3.2", Born: 900 * ms, Drain: true},
-		&proto.Part{ID: plan.ID{Epoch: 2, Slot: 9}, Born: time.Hour}, // its wish is stale
+		&proto.Table{ID: plan.ID{Epoch: 3, Slot: 2}, Signature: "of 3.2", Born: 900 * ms, Drain: true},
+		&proto.Table{ID: plan.ID{Epoch: 2, Slot: 9}, Born: time.Hour}, // its wish is stale
 	} {
 		_ = b.Control(b.now, m)
 	}
@@ -45,13 +50,84 @@ func TestWhatALinkRepeatsToTheControllers(t *testing.T) {
 	}
 }
 
-func TestALinkThatKnowsOfNoFeedSendsPhonesAndPlanElsewhere(t *testing.T) {
-	for _, uninformed := range []bool{true, false} {
+func TestALinkThatKnowsOfNoFeedOrIsStoppingSendsPhonesAndPlanElsewhere(t *testing.T) {
+	t.Parallel()
+	for name, befall := range map[string]func(*bench){"well": nil, "uninformed": func(b *bench) { b.origin.Stopped = true }, "stopping": (*bench).Stop} {
 		b := newBench(t)
-		b.cache.uninformed = uninformed
-		status, tick := b.Batch(0).Status, heard[*proto.Tick](b.join(1, ""))[0]
-		if (status.BookableKbps == 0) != uninformed || tick.Draining != uninformed {
-			t.Errorf("uninformed is %v: the plan is told %+v, and a phone %+v", uninformed, status, tick)
+		if befall != nil {
+			befall(b)
 		}
+		e := b.open(1)
+		b.wait(ms)
+		if status, leaving := b.Batch(b.now).Status, befall != nil; (status.BookableKbps == 0) != leaving || e.status().Draining != leaving {
+			t.Errorf("%s: the plan is told %+v, and a phone %+v", name, status, e.status())
+		}
+	}
+}
+
+func TestTwoReportsInOneBatchKeepBothWaits(t *testing.T) {
+	t.Parallel()
+	b := newBench(t)
+	e := b.open(1)
+	_ = e.say(&proto.Report{Report: plan.Report{WaitedMs: 450}})
+	b.wait(20 * ms)
+	_ = e.say(&proto.Report{Report: plan.Report{WaitedMs: 20, BufferMs: 7}})
+	if reports := b.Batch(b.now).Reports; len(reports) != 1 || reports[0].WaitedMs != 470 || reports[0].BufferMs != 7 {
+		t.Errorf("got %+v, want the newer report with a wait of 470 ms", reports)
+	}
+}
+
+func TestTheRosterHasAViewerWhileItIsThereWithWhatWasMeasuredAndNoGuess(t *testing.T) {
+	t.Parallel()
+	b := newBench(t)
+	b.govern(1, 3)
+	e := b.open(0)
+	e.manual, e.wants.SignalKbps = true, 10_000
+	e.subscribe()
+	if member, listed := b.Roster()[0]; !listed || member.Kbps != 0 {
+		t.Errorf("after a signal the roster is %v", b.Roster())
+	}
+	e.ask(1, 3, 0).ask(2, 3, 0).ask(3, 3, 0).ask(4, 3, 0)
+	row{e}.carry(benchKbps, 11*time.Second)
+	if got, want := b.Roster()[0].Kbps, plan.Kbps(rowPathKbps).Payload(); got < want*9/10 || got > want*11/10 {
+		t.Errorf("a path of %d kbit/s is listed with %d", want, got)
+	}
+	e.wants.SignalKbps = 2000
+	if e.subscribe(); b.Roster()[0].Kbps != 0 {
+		t.Errorf("after another signal the roster is %v", b.Roster())
+	}
+	if e.leave(); len(b.Roster()) != 0 {
+		t.Errorf("once the phone has gone the roster is %v", b.Roster())
+	}
+}
+
+// A link that has just started honours nothing until a majority has told it the epoch. The leader then changes twice in one slot.
+func TestALinkNeverHonoursTwoLeadersAtOnce(t *testing.T) {
+	t.Parallel()
+	b := newBench(t)
+	part := func(epoch plan.Epoch, slot uint64, age time.Duration, grants []plan.Grant) *proto.Table {
+		return &proto.Table{ID: plan.ID{Epoch: epoch, Slot: slot}, Born: -age, Grants: grants}
+	}
+	for _, step := range []struct {
+		name    string
+		message proto.Message
+		err     error
+		granted plan.Kbps
+	}{
+		{"a plan before the fence", part(1, 7, 0, grantsOf(4, 3)), ledger.ErrUnfenced, 0},
+		{"the fence", &proto.Fence{Epoch: 1}, nil, 0},
+		{"the first leader's plan", part(1, 8, 0, grantsOf(4, 3)), nil, 16_000},
+		{"the second leader's", part(2, 9, 0, grantsOf(2, 4)), nil, 14_000},
+		{"the first leader's again", part(1, 9, 0, grantsOf(4, 3)), ledger.ErrOld, 14_000},
+		{"a third's that lay in a socket", part(3, 10, plan.GrantLife, grantsOf(2, 4)), ledger.ErrExpired, 0},
+	} {
+		err := b.Control(b.now, step.message)
+		if state := b.State(b.now); !errors.Is(err, step.err) || state.GrantedKbps != step.granted || state.Fresh != (step.granted > 0) {
+			t.Errorf("after %s (%v) it is %+v", step.name, err, state)
+		}
+	}
+	e := b.open(0).ask(1, 4, time.Second)
+	if b.wait(time.Second); e.video > 0 || e.status().Planned {
+		t.Errorf("with no plan it sent %d bytes of rung 4, and says %+v", e.video, e.status())
 	}
 }

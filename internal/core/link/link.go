@@ -1,18 +1,17 @@
-// Package link makes every decision of a link: whom it lets in, what it sends to whom and when, what phones are told,
-// and what goes to the controllers. It does no I/O.
+// Package link makes every decision of a link about its phones: what it sends to whom and when, what phones are told, and
+// what goes to the controllers. It does no I/O, and times are readings of one monotonic clock.
 //
-// Events go in through a Link's methods, each with a reading of one monotonic clock. After any of them, and at
-// Work.Wake, the caller reads the connections that Polls lists, gives each reading to Polled, and then calls Advance
-// and carries out its Work. It must have made all the Sends of one Work before it next reads a connection, since
-// they count as in flight.
+// Events go in through a Link's methods, which only take note. All sending is done on a tick, since a wake-up for each
+// message would cost more than the message. Every TickEvery the caller reads the connections that Polls lists, gives each
+// reading to Polled, calls Advance, and carries out its Work.
 //
-// A report comes in by path.go and goes up in control.go's next batch. The plan comes down there, and the grant leaves
-// with notify.go's next tick. A request is taken on in request.go, and pump.go sends its bytes: within the budget of
-// package ledger, in the order of package schedule, and at the rates of package meter.
+// A subscription comes in by path.go, and wishes.go works out which piece it is owed next. pump.go sends those pieces: in
+// the order of queue.go, within each viewer's account (account.go) and the budget of package ledger, and at the rates of
+// package meter. A report goes up in control.go's next batch, with what the link offers the plan (shed.go). The plan comes
+// down there, and the grant leaves in a status (status.go).
 package link
 
 import (
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -20,28 +19,37 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/link/ledger"
 	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
-	"github.com/kestrel-fabric/kestrel/internal/core/link/schedule"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
-// Segments is the link's cache, as package segstore keeps it. Its methods answer from memory.
-type Segments interface {
+const (
+	// TickEvery is how often to call Advance. On average it adds half of itself to a tap.
+	TickEvery = 4 * time.Millisecond
+	// reviewEvery is how often the link looks at every path, and not only at those that it owes a piece.
+	reviewEvery = media.PartTime / 4
+)
+
+// Store has the link's video, and knows what exists. Package relay is one. Its methods answer from memory.
+type Store interface {
 	// Informed tells whether any origin has told all that it has published.
 	Informed() bool
-	Listing(name string) media.Listing
-	// Use returns a segment, or nil if it is not here. A stray one is no sign of what else will be wanted.
-	Use(ref media.Ref, stray bool) *media.Whole
+	Feed(name string) proto.Feed
+	Knows(media.ID) bool
+	// Expects tells whether a segment can be fetched, and Weight how heavy it is against its rung's nominal bitrate.
+	Expects(media.Ref) bool
+	Weight(id media.ID, seq int) float64
+	// Parts returns those of a segment that are here. It is false until Fetch has been called for it.
+	Parts(now time.Duration, ref media.Ref) ([]*media.Part, bool)
+	Fetch(now time.Duration, ref media.Ref) bool
 }
 
 // Config is what stays the same for one life of a link.
 type Config struct {
-	ID       plan.LinkID
-	Ladder   plan.Ladder
-	Segments Segments
-	// Seed is for spreading messages over time.
-	Seed uint64
+	ID     plan.LinkID
+	Ladder plan.Ladder
+	Store  Store
 }
 
 // Settings are from the venue file, and may change.
@@ -49,77 +57,70 @@ type Settings struct {
 	// Kbps is the rate that the wire is said to carry.
 	Kbps        plan.Kbps
 	BookPercent int
+	LiveDelay   time.Duration
 }
 
-// Send is one frame for a path.
+// Send is one frame for a path, and its only one in this tick.
 type Send struct {
 	Path     *Path
 	Messages []proto.Message
 	// Bytes is the least that the frame puts in flight.
 	Bytes int
-	// SegmentBytes is the length of the segment, if the messages are chunks of one.
-	SegmentBytes int
 	// Restart says that the connection's congestion control should first start afresh.
 	Restart bool
-	// More says that the next frame is for the same path, and so can share a system call.
-	More bool
 }
 
-// Fetch asks for a segment that is not in the cache. Fetched takes the outcome.
-type Fetch struct {
-	Ref   media.Ref
-	Stray bool
-}
-
-// Work is what a link asks of its caller, in the order of the fields. Its lists are good until the next Advance, and
-// a Send's messages for ever.
+// Work is what a link asks of its caller, in the order of the fields. Its lists are good until the next call of any method,
+// and a Send's messages for ever.
 type Work struct {
-	Sends   []Send
-	Closes  []*Path
-	Fetches []Fetch
+	Sends  []Send
+	Closes []*Path
 	// Slots have ended, and are for the records.
 	Slots []ledger.Slot
-	Wake  time.Duration
 }
 
 // Link is one life of one link. It is not safe for concurrent use.
 type Link struct {
 	Config
 	settings Settings
-	random   *rand.Rand
 
-	ledger   *ledger.Ledger
-	lastSlot ledger.Slot
-	control  control
-	// An operator drains a link for a while; stopping drains it for good.
-	draining, stopping, closed bool
+	ledger     *ledger.Ledger
+	lastSlot   ledger.Slot
+	wire       *meter.Wire
+	control    control
+	demand     demand
+	lastBehind plan.Behind // as of the last batch
+	// aboveGrants counts the bytes of the segments that are fetched for rungs which their viewers were not granted.
+	aboveGrants *rate.Limiter
+	// These are as of the last review.
+	slack   time.Duration
+	ceiling proto.Ceiling
+	weighed float64
+	weighAt time.Duration
+	// An operator drains a link for a while. Stopping drains it for good.
+	draining, stopping bool
 
-	paths   []*Path // open, in no order
 	viewers map[plan.ViewerID]*viewer
-	players map[plan.ViewerID]*player
-	strays  *rate.Limiter // bytes fetched for stray requests
+	paths   []*Path // open, in the order in which they opened
+	// Every path that is owed a piece is in the queue if the store has that piece, and otherwise awaits its segment.
+	queue    queue
+	awaiting map[media.Ref][]*Path
+	greeted  []*Path // those that have yet to be welcomed
+	inFlight []*Path // those that are polled, since they have bytes that have not arrived
+	polls    []*Path
 
-	queue    schedule.Queue[*request]
-	load     schedule.Load // as of the last tick
-	wire     *meter.Wire
-	fills    int     // counts the sums of the paths in use
-	inFlight []*Path // those with video that has not yet arrived
-	stale    []*Path // others, that have not been polled for long
-
-	tickAt, pumpAt time.Duration
-	hurried        bool   // the pump should run before pumpAt
-	said           []Send // frames with no video, which do not yet count as in flight
-	work, handed   Work   // the two swap their memory
-	polls          []*Path
+	tickedAt, reviewAt time.Duration
+	work               Work
 }
 
 // New returns a link with no paths and no plan.
 func New(now time.Duration, config Config, settings Settings) *Link {
 	l := &Link{
-		Config: config, settings: settings, random: rand.New(rand.NewPCG(config.Seed, uint64(config.ID))),
-		control: newControl(now), viewers: map[plan.ViewerID]*viewer{}, players: map[plan.ViewerID]*player{},
-		strays: strayLimit(config.Ladder), load: schedule.Load{Slack: schedule.MostSlack}, wire: meter.NewWire(now, settings.Kbps),
+		Config: config, settings: settings, wire: meter.NewWire(now, settings.Kbps), control: newControl(now), slack: proto.MostBuffer, ceiling: proto.NoCeiling, weighed: 1,
+		viewers: map[plan.ViewerID]*viewer{}, awaiting: map[media.Ref][]*Path{}, tickedAt: now,
 	}
+	top := l.Ladder[l.Ladder.Top()]
+	l.aboveGrants = rate.NewLimiter(rate.Limit(top.Bytes(time.Second)), top.Bytes(8*plan.SegmentTime))
 	l.ledger = ledger.New(l.ID, now, l.wire.Declarable())
 	return l
 }
@@ -130,31 +131,40 @@ func (l *Link) Set(settings Settings) {
 	l.wire.Tell(settings.Kbps)
 }
 
-// Advance does whatever is due, and returns all the work that has come up since its last call.
+// Stop asks phones and plan to leave, for good. The link goes on serving.
+func (l *Link) Stop() { l.stopping = true }
+
+// leaving tells whether phones and plan should use other links. That holds too until the link has caught up with an
+// origin, since it knows of no feed. Losing the origins later changes nothing, since no other link might do better.
+func (l *Link) leaving() bool { return l.draining || l.stopping || !l.Store.Informed() }
+
+// Advance is one tick.
 func (l *Link) Advance(now time.Duration) Work {
-	if l.turn(now); l.closed {
-		l.CloseAll()
+	l.turn(now)
+	for _, p := range l.greeted {
+		p.welcome(now)
 	}
-	if now >= l.tickAt {
-		l.tickAt = now + tickEvery
-		l.tick(now)
+	l.greeted = l.greeted[:0]
+	l.pump(now)
+	if now >= l.reviewAt {
+		l.reviewAt = now + reviewEvery
+		l.review(now)
 	}
-	for _, send := range l.said {
-		l.Overhead(l.write(now, send))
+	for _, send := range l.work.Sends {
+		send.Path.frame = 0
 	}
-	if l.said = l.said[:0]; l.pumpDue(now) {
-		l.pump(now)
+	work := l.work
+	l.tickedAt, l.work = now, Work{Sends: work.Sends[:0], Closes: work.Closes[:0], Slots: work.Slots[:0]}
+	return work
+}
+
+// review measures the wire, and sees to the paths that the pump has not.
+func (l *Link) review(now time.Duration) {
+	l.ledger.Declare(now, l.wire.Declarable())
+	l.shed(now)
+	for _, p := range l.paths {
+		p.review(now)
 	}
-	sends := l.work.Sends
-	slices.SortStableFunc(sends, func(a, b Send) int { return a.Path.lastSend - b.Path.lastSend })
-	for i := 1; i < len(sends); i++ {
-		sends[i-1].More = sends[i-1].Path == sends[i].Path
-	}
-	spent := l.handed
-	clear(spent.Sends) // or they would keep their segments in memory
-	l.handed, l.work = l.work, Work{Sends: spent.Sends[:0], Closes: spent.Closes[:0], Fetches: spent.Fetches[:0], Slots: spent.Slots[:0]}
-	l.handed.Wake = l.pumpAt
-	return l.handed
 }
 
 // turn brings the ledger's slot up to now.
@@ -172,46 +182,51 @@ func (l *Link) turn(now time.Duration) {
 			l.entitle(now, v) // its grant may have expired
 		}
 	}
+	for ref, paths := range l.awaiting {
+		if !slices.ContainsFunc(paths, func(p *Path) bool { return p.awaits == ref }) {
+			delete(l.awaiting, ref)
+		}
+	}
 }
 
-// leaving tells whether phones and plan should use other links. That holds too until the link has caught up with an
-// origin, since it knows of no feed. Losing the origins later changes nothing here: it can still serve its cache and
-// what its parents have, and if the origins are down for all links, no other would do better.
-func (l *Link) leaving() bool { return l.draining || l.stopping || !l.Segments.Informed() }
-
-// Stop asks phones and plan to leave, for good. The link goes on serving.
-func (l *Link) Stop(now time.Duration) {
-	l.stopping = true
-	l.notifyAll(now)
-}
-
-// CloseAll closes every path, and any that opens later.
-func (l *Link) CloseAll() {
-	l.closed = true
-	for len(l.paths) > 0 {
-		l.paths[0].close()
+// Grown says that the store has another part of a segment.
+func (l *Link) Grown(now time.Duration, ref media.Ref) {
+	paths := l.awaiting[ref]
+	delete(l.awaiting, ref)
+	for _, p := range paths {
+		if p.awaits == ref {
+			p.awaits = media.Ref{}
+			p.requeue(now)
+		}
 	}
 }
 
 // State is what a link can say of itself without changing.
 type State struct {
 	Paths int
-	// Slack is by how much it expects to beat its tightest deadline.
-	Slack time.Duration
+	// Slack and Ceiling are as in proto.Status.
+	Slack   time.Duration
+	Ceiling proto.Ceiling
 	// Overloaded means that it is short of processor time.
 	Overloaded bool
 	// Accepted is the newest plan that it took, and Fresh says that this is in force.
 	Accepted                  plan.ID
 	Fresh                     bool
 	DeclaredKbps, GrantedKbps plan.Kbps
-	SlotEnd                   time.Duration
+	Behind                    plan.Behind
 }
 
 // State describes the link.
 func (l *Link) State(now time.Duration) State {
 	accepted, _ := l.ledger.Accepted()
 	return State{
-		Paths: len(l.paths), Slack: l.load.Slack, Overloaded: l.wire.Overloaded(), Accepted: accepted, Fresh: l.ledger.Fresh(now),
-		DeclaredKbps: l.ledger.Declared(), GrantedKbps: l.ledger.Granted(now), SlotEnd: l.ledger.SlotEnd(),
+		Paths: len(l.paths), Slack: l.slack, Ceiling: l.ceiling, Overloaded: l.wire.Overloaded(), Accepted: accepted, Fresh: l.ledger.Fresh(now),
+		DeclaredKbps: l.ledger.Declared(), GrantedKbps: l.ledger.Granted(now), Behind: l.lastBehind,
 	}
+}
+
+// Share is the part of the link that a viewer's grant is worth now.
+func (l *Link) Share(now time.Duration, id plan.ViewerID) plan.Kbps {
+	grant, _ := l.ledger.Grant(now, id)
+	return l.ledger.Share(grant)
 }

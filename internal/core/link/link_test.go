@@ -1,206 +1,303 @@
-package link
+package link_test
 
 import (
-	"errors"
-	"fmt"
-	"strings"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/core/relay/relaytest"
 )
 
 func TestATapGoesAheadOfABusyQueueAndAStuckPhone(t *testing.T) {
+	t.Parallel()
 	b := newBench(t)
 	b.govern(4, 3)
 	var buffered []*ear
-	for id := range plan.ViewerID(4) {
-		buffered = append(buffered, b.join(id, "main"))
+	for id := range 4 {
+		buffered = append(buffered, b.open(plan.ViewerID(id)).ask(1, 3, time.Duration(id)*time.Second))
 	}
 	buffered[0].deaf = true
-	for i, e := range buffered {
-		e.ask(1, 3, time.Duration(i)*time.Second)
+	b.wait(100 * ms)
+	tapped, tap := b.now, b.open(99).tap("main", 0)         // no plan knows of it
+	if b.wait(plan.SegmentTime); tap.wait(tapped) > 30*ms { // its key frame takes 15 ms of the wire
+		t.Errorf("the tap waited %v", tap.wait(tapped))
 	}
-	b.wait(100 * time.Millisecond)
-	tap := b.join(99, "main") // no plan knows of it
-	tap.ask(1, 0, 0)
-	if b.wait(100 * time.Millisecond); tap.video != 200_000 { // 84 ms of the wire
-		t.Errorf("the tap has %d bytes", tap.video)
-	}
-	if wait := heard[*proto.Queued](buffered[3])[0].Wait; wait < 800*time.Millisecond {
-		t.Errorf("the last in the queue was told to expect its turn in %v", wait)
-	}
-	b.wait(giveUpAfter + time.Second)
-	if !buffered[0].closed {
+	if b.wait(proto.GiveUpAfter - time.Second); !buffered[0].closed {
 		t.Error("the stuck phone is still connected")
 	}
-	if buffered[3].video != len(benchBytes) {
+	if buffered[3].video != bytesOf(3) {
 		t.Errorf("the last in the queue has %d bytes", buffered[3].video)
 	}
 }
 
-func TestOneTicketOnManyPhonesGetsOneShare(t *testing.T) {
+func TestTheEarliestDeadlineGoesFirst(t *testing.T) {
+	t.Parallel()
 	b := newBench(t)
-	b.govern(20, 0)
-	var honest, liars []*ear
-	for id := range plan.ViewerID(19) {
-		honest = append(honest, b.join(id+1, "main"))
-	}
-	for range 10 {
-		liars = append(liars, b.join(0, "main"))
-	}
-	const span = 40 * time.Second
-	for id := 1; id <= int(span/time.Second); id++ { // everyone asks for more than the wire has
-		for _, e := range honest {
-			e.ask(id, 0, 3*time.Second)
+	b.govern(3, 2)
+	late, early, between := b.open(0).ask(1, 2, 4*time.Second), b.open(1).ask(1, 2, 0), b.open(2).ask(1, 2, 2*time.Second)
+	b.wait(time.Second)
+	for _, pair := range [][2]*ear{{early, between}, {between, late}} {
+		if last, first := pair[0].pieces[len(pair[0].pieces)-1], pair[1].pieces[0]; last.at > first.at+4*link.TickEvery {
+			t.Errorf("a part went at %v, and an earlier one only at %v", first.at, last.at)
 		}
-		for _, e := range liars {
-			e.ask(id, 5, -time.Hour)
-		}
-		b.wait(time.Second)
-	}
-	lied, sent := 0, 0
-	for _, e := range liars {
-		lied += e.video
-	}
-	for _, e := range honest {
-		sent += e.video
-	}
-	if most := plan.Kbps(1400).Bytes(span) + 700_000; lied > most {
-		t.Errorf("the shared ticket got %d bytes, and is entitled to %d", lied, most)
-	}
-	if wire := plan.Kbps(benchKbps).Bytes(span); sent+lied > wire*96/100 || sent+lied < wire*92/100 {
-		t.Errorf("%d bytes were sent on a wire that carries %d", sent+lied, wire)
 	}
 }
 
-func TestRefusals(t *testing.T) {
+// The bench holds every slot against the budget. Plans, epochs and a falling rate all come while the link is at full stretch.
+func TestNoPlanOrEpochRefillsTheBudget(t *testing.T) {
+	t.Parallel()
 	b := newBench(t)
-	e, lost := b.join(1, "main"), b.join(2, "gone")
-	e.ask(1, 1, 0)
-	e.ask(2, 0, 0)
-	lost.ask(1, 0, 0)
-	b.wait(2 * time.Second)
-	if got := heard[*proto.Refused](e); len(got) != 1 || *got[0] != (proto.Refused{ID: 1, Reason: proto.NoPlan}) || e.video != 200_000 {
-		t.Errorf("with no plan: %d bytes, and refusals %v", e.video, got)
+	_ = b.Control(0, &proto.Fence{Epoch: 1})
+	var ears []*ear
+	for id := range plan.ViewerID(8) {
+		ears = append(ears, b.open(id))
 	}
-	if got := heard[*proto.Refused](lost); len(got) != 1 || got[0].Reason != proto.NoSegment || len(heard[*proto.Queued](lost)) < 3 {
-		t.Errorf("with no segment: refusals %v after %d signs of life", got, len(heard[*proto.Queued](lost)))
+	for step := range 60 {
+		_ = b.Control(b.now, &proto.Table{ID: plan.ID{Epoch: plan.Epoch(1 + step), Slot: 1}, Born: b.now, Grants: grantsOf(8, 3)})
+		ears[step%8].ask(step/8, 3, 0)
+		if step == 30 {
+			b.Set(settings(benchKbps / 2))
+		}
+		b.wait(100 * ms)
+		var shares plan.Kbps
+		for id := range plan.ViewerID(8) {
+			shares += b.Share(b.now, id)
+		}
+		if declared := b.State(b.now).DeclaredKbps; shares > declared || shares < declared*9/10 {
+			t.Fatalf("at %v it honours %d kbit/s of a plan of 32,000, and declares %d", b.now, shares, declared)
+		}
 	}
-	var err error
-	for range messageBurst {
-		err = errors.Join(err, e.say(&proto.Report{}))
-	}
-	if reports := b.Batch(b.now).Reports; !errors.Is(err, ErrFlood) || len(reports) != 1 || reports[0].Viewer != 1 {
-		t.Errorf("a flood of reports ends in %v, and passes on %v", err, reports)
+	if wire := plan.Kbps(benchKbps * 3 / 4).Bytes(b.now); videoOf(ears) > wire || videoOf(ears) < wire*85/100 {
+		t.Errorf("%d bytes were sent on a wire that carries %d", videoOf(ears), wire)
 	}
 }
 
-func TestAnOpeningIsServedLikeAnyRequest(t *testing.T) {
-	live := media.Listing{Take: 9, Kind: media.Live, Entries: []media.Entry{{Seq: 5}, {Seq: 6}, {Seq: 7}}}
-	replay := media.Listing{Take: 9, Kind: media.Replay, Length: 8, Entries: []media.Entry{{Seq: 0}, {Seq: 1}, {Seq: 2}}}
-	gapped := media.Listing{Take: 9, Kind: media.Replay, Length: 8, Entries: replay.Entries[1:]}
+func TestWithNoPlanOnlyTheLowestRungBegins(t *testing.T) {
+	t.Parallel()
+	b := newBench(t)
+	e := b.open(0).ask(1, 1, 0).ask(2, 0, 0)
+	if b.wait(time.Second); e.video != bytesOf(0) || e.status().Planned {
+		t.Fatalf("it sent %d bytes, and says %+v", e.video, e.status())
+	}
+	b.govern(1, 1)
+	if b.wait(time.Second); e.video != bytesOf(0)+bytesOf(1) || !e.status().Planned {
+		t.Fatalf("with a plan it has sent %d bytes, and says %+v", e.video, e.status())
+	}
+
+	b.grants, e.video = nil, 0
+	b.wait(plan.GrantLife)
+	begun := wish(3, 1, b.now)
+	begun.Slices[0] = 0
+	e.wants.Wishes = []proto.Wish{begun}
+	e.ask(4, 1, plan.SegmentTime)
+	b.wait(time.Second)
+	if last := e.pieces[len(e.pieces)-1]; last.Position() != media.PositionOf(3, media.Parts-1) || e.status().Planned || e.status().Granted.Plan.Epoch != 0 {
+		t.Errorf("once the plan has expired it last sent part %d of %v, and says %+v", last.Index, last.Ref, e.status())
+	}
+}
+
+func TestASubscriptionThatIsSentTwiceDoesNoHarm(t *testing.T) {
+	t.Parallel()
+	for name, asks := range map[string]media.Take{"a tap": 0, "a wish": take} {
+		b := newBench(t, relaytest.Live(take, -time.Minute, 0))
+		b.govern(1, 2)
+		e := b.open(0)
+		m := &proto.Subscription{Stamp: b.now, Viewing: 1, Feed: "main", Take: asks, PartTime: media.PartTime, Wishes: []proto.Wish{wish(29*int(asks), 2, b.now)}}
+		for range 30 { // which is long enough for a new tap to mean another segment
+			_ = e.say(m)
+			b.wait(100 * ms)
+		}
+		if e.video != bytesOf(2) || e.pieces[0].Ref != e.pieces[len(e.pieces)-1].Ref {
+			t.Errorf("%s for %d bytes brought %d", name, bytesOf(2), e.video)
+		}
+	}
+}
+
+func TestTheNewestSubscriptionReplacesAllOthers(t *testing.T) {
+	t.Parallel()
+	b := newBench(t)
+	b.govern(1, 3)
+	e := b.open(0).ask(1, 3, 0).ask(2, 3, plan.SegmentTime)
+	b.wait(100 * ms)
+	before := len(e.pieces)
+	e.wants.Wishes = nil
+	e.ask(7, 1, 0)
+	b.wait(time.Second)
+	if before == 0 || slices.ContainsFunc(e.pieces[before:], func(p piece) bool { return p.Ref.Seq != 7 }) {
+		t.Errorf("it sent %d pieces before the change, and some of the old wishes after it", before)
+	}
+	e.video, e.wants.Wishes = 0, nil
+	e.ask(7, 1, 0) // as when the pieces have failed their check
+	if b.wait(time.Second); e.video != bytesOf(1) {
+		t.Errorf("a wish for pieces that the phone has seen brought %d bytes", e.video)
+	}
+}
+
+func TestALinkSendsOnlyTheSlicesThatAreWishedOfIt(t *testing.T) {
+	t.Parallel()
+	b := newBench(t)
+	e, want := b.open(0), [media.Parts]media.Slices{0: 0x0ff0_f00f, 3: media.AllSlices, 9: 1 << 31}
+	e.wants.Wishes = []proto.Wish{{Seq: 5, Slices: want}}
+	e.subscribe()
+	b.wait(time.Second)
+	var got [media.Parts]media.Slices
+	for _, p := range e.pieces {
+		got[p.Index] ^= p.slices
+	}
+	if got != want {
+		t.Errorf("it sent %x, want %x", got, want)
+	}
+}
+
+// Two phones have sought the same point, in the middle of a segment, and the wire can keep up with only the faster.
+func TestASubscriptionCanNameAnyPointOfATakeAtAnySpeed(t *testing.T) {
+	t.Parallel()
+	for name, filmed := range map[string]*relaytest.Take{"a replay": relaytest.Replay(take, length), "a camera's past": relaytest.Live(take, -3*time.Minute, 0)} {
+		b := newBench(t, filmed)
+		b.govern(2, 5)
+		seek := func(id plan.ViewerID, partTime time.Duration) *ear {
+			e, w := b.open(id), wish(70, 5, b.now+300*ms-4*partTime)
+			clear(w.Slices[:4])
+			e.wants.PartTime, e.wants.Wishes = partTime, []proto.Wish{w}
+			e.subscribe()
+			return e
+		}
+		began, slow, fast := b.now, seek(0, 4*media.PartTime), seek(1, media.PartTime*3/4)
+		b.wait(3 * time.Second)
+		for _, e := range []*ear{slow, fast} {
+			late := func(p piece) bool { return p.at > began+300*ms+time.Duration(p.Index-4)*e.wants.PartTime }
+			if len(e.pieces) == 0 || e.pieces[0].Position() != media.PositionOf(70, 4) || e.wants.Wishes[0].Slices != [media.Parts]media.Slices{} || slices.ContainsFunc(e.pieces, late) {
+				t.Errorf("%s at %v a part: the pieces are late, or not those from part 4 on", name, e.wants.PartTime)
+			}
+		}
+	}
+}
+
+func TestATapIsForTheFeedsCurrentTake(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
-		listing media.Listing
-		rung    plan.Rung
-		want    string
+		filmed []*relaytest.Take
+		behind time.Duration
+		want   media.Ref
 	}{
-		"a live feed":            {live, 0, "Tick Listed Picked{1 9 6} Queued Manifest, 12544 bytes"},
-		"a replay":               {replay, 0, "Tick Listed Picked{1 9 0} Queued Manifest, 12544 bytes"},
-		"a replay with no start": {gapped, 0, "Tick Listed Refused, 0 bytes"},
-		"no such feed":           {media.Listing{}, 0, "Tick Listed Refused, 0 bytes"},
-		"a rung with no plan":    {live, 1, "Tick Listed Picked{1 9 6} Refused, 0 bytes"},
+		"a replay":            {[]*relaytest.Take{relaytest.Replay(9, 8)}, 0, media.Ref{Take: 9}},
+		"a camera":            {[]*relaytest.Take{relaytest.Live(9, -21*time.Second, 0)}, 0, media.Ref{Take: 9, Seq: 9}},
+		"from further back":   {[]*relaytest.Take{relaytest.Live(9, -21*time.Second, 0)}, 2500 * ms, media.Ref{Take: 9, Seq: 8}},
+		"a restarted camera":  {[]*relaytest.Take{relaytest.Live(9, -time.Minute, -4*time.Second), relaytest.Live(4, -3*time.Second, 0)}, 0, media.Ref{Take: 4}},
+		"a take that is gone": {[]*relaytest.Take{{ID: media.ID{Feed: "main", Take: 9}, Length: 8, Withdrawn: true}}, 0, media.Ref{}},
 	} {
-		b := newBench(t)
-		b.cache.listings["main"] = c.listing
-		e := b.open(1)
-		e.messages = nil
-		_ = e.say(&proto.Watch{Viewing: 1, Feed: "main"}, &proto.Request{ID: 1, Opening: true, Rung: c.rung, Pieces: 0b101, Manifest: true})
-		b.wait(20 * ms)
-		var got []string
-		for _, m := range e.messages {
-			kind := strings.TrimPrefix(fmt.Sprintf("%T", m), "*proto.")
-			if m, ok := m.(*proto.Picked); ok {
-				kind += fmt.Sprintf("{%d %d %d}", m.ID, uint64(m.Take), m.Seq)
-			}
-			got = append(got, kind)
+		b := newBench(t, c.filmed...)
+		b.wait(ms)
+		e := b.open(0)
+		e.wants.Behind = c.behind
+		e.tap("main", 0)
+		b.wait(3 * link.TickEvery) // nothing of it is at the link yet
+		var got media.Ref
+		if len(e.pieces) > 0 {
+			got = media.Ref{Take: e.pieces[0].Ref.Take, Seq: e.pieces[0].Ref.Seq}
 		}
-		if got := fmt.Sprintf("%s, %d bytes", strings.Join(got, " "), e.video); got != c.want {
-			t.Errorf("%s: the phone heard %s, want %s", name, got, c.want)
+		if feed := e.status().Feed; got != c.want || feed.Take != c.want.Take || feed.Start != c.want.Seq {
+			t.Errorf("%s: it sent %v and says %+v, want %v", name, got, feed, c.want)
 		}
 	}
 }
 
-func TestALinkIsNeverQuietForLongerThanItSaid(t *testing.T) {
-	b := newBench(t)
-	e := b.join(0, "main")
-	listen := func(want time.Duration) {
-		for range 5 {
-			ticks := heard[*proto.Tick](e)
-			said := ticks[len(ticks)-1].Next
-			for began := b.now; len(heard[*proto.Tick](e)) == len(ticks); b.wait(time.Millisecond) {
-				if (b.now - began) > said+tickEvery+time.Millisecond {
-					t.Fatalf("no tick after %v, and the last said %v", (b.now - began), said)
-				}
-			}
-		}
-		if ticks := heard[*proto.Tick](e); ticks[len(ticks)-1].Next != want {
-			t.Errorf("the ticks are %v apart, want %v", ticks[len(ticks)-1].Next, want)
-		}
-	}
-	listen(troubledTick)
-	_ = e.say(&proto.Watch{Viewing: 1, Feed: "main", SignalKbps: benchKbps / 2})
-	b.govern(1, 0)
-	listen(calmTick)
-}
-
-func TestAGrantIsDatedOnThePhonesClock(t *testing.T) {
-	b := newBench(t)
-	e := b.join(0, "main")
-	_ = e.say(&proto.Report{Stamp: time.Hour})
-	b.wait(700 * time.Millisecond)
-	_ = b.Control(b.now, &proto.Fence{Epoch: 1})
-	_ = b.Control(b.now, &proto.Part{ID: plan.ID{Epoch: 1, Slot: 1}, Born: b.now - 300*ms, Grants: []plan.Grant{{Rung: 2}}})
-	b.wait(100 * time.Millisecond)
-	if got := heard[*proto.Granted](e); len(got) != 1 || got[0].Born != time.Hour+400*time.Millisecond-clockMargin {
-		t.Errorf("got %+v", got)
+func TestALivePartIsPushedAsSoonAsItIsFilmed(t *testing.T) {
+	t.Parallel()
+	filmed := relaytest.Live(take, -time.Minute, 0)
+	b := newBench(t, filmed)
+	b.wait(ms)
+	e := b.open(0).ask(30, 0, liveDelay).ask(31, 0, liveDelay+plan.SegmentTime)
+	b.wait(2*plan.SegmentTime + 100*ms)
+	if e.video != 2*bytesOf(0) || slices.ContainsFunc(e.pieces, func(p piece) bool { return p.at > filmed.FilmedAt(p.Position()+1)+20*ms }) {
+		t.Errorf("of %d bytes %d came, or came late", 2*bytesOf(0), e.video)
 	}
 }
 
-func TestAnOldStampAllowsForASlowClock(t *testing.T) {
+func TestAShortNameFollowsTheTakeAndAFullNameKeepsIt(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, relaytest.Live(take, -time.Minute, time.Second), relaytest.Live(2, time.Second, 0))
+	b.wait(ms)
+	short, full := b.open(0).tap("main", 0), b.open(1).tap("main~000000000001", 0)
+	if b.wait(2 * time.Second); short.status().Feed.Take != 2 || full.status().Feed.Take != take {
+		t.Errorf("by short and by full name, phones have heard of %+v and %+v", short.status().Feed, full.status().Feed)
+	}
+}
+
+func TestAWithdrawnTakeIsSentNoMore(t *testing.T) {
+	t.Parallel()
 	b := newBench(t)
-	e := b.join(0, "main") // and no report on this path
-	const watched = 10 * time.Minute
-	b.wait(watched)
+	b.open(0).ask(1, 0, 0)
+	b.wait(time.Second) // so that the link holds the segment
+	b.origin.Takes[0].Withdrawn = true
+	b.wait(plan.Slot + 10*ms)
+	e := b.open(1).ask(1, 0, 0)
+	if b.wait(time.Second); e.video > 0 || !e.status().Lacks {
+		t.Errorf("it sent %d bytes, and says %+v", e.video, e.status())
+	}
+}
+
+func TestALinkIsNeverQuietForLongOnAWatchedPath(t *testing.T) {
+	t.Parallel()
+	b := newBench(t)
+	b.wait(ms)
+	watching, lost, idle := b.open(0).ask(1, 0, 0), b.open(1).tap("gone", 0), b.open(2)
+	opened := b.now
+	for b.wait(ms); b.now < 5*time.Second; b.wait(ms) {
+		if b.now-min(watching.heardAt, lost.heardAt) > proto.MostQuiet {
+			t.Fatalf("at %v the phones last heard it at %v and %v", b.now, watching.heardAt, lost.heardAt)
+		}
+	}
+	if len(watching.statuses) > 15 || idle.heardAt > opened+link.TickEvery {
+		t.Errorf("it sent %d statuses in 10 slots, and wrote to a phone that is not watching at %v", len(watching.statuses), idle.heardAt)
+	}
+}
+
+func TestAChangeOfGrantIsToldAtOnce(t *testing.T) {
+	t.Parallel()
+	b := newBench(t)
+	b.govern(2, 1)
+	kept, dropped := b.open(0).ask(1, 0, 0), b.open(1).ask(1, 0, 0)
+	b.wait(time.Second)
 	b.govern(1, 2)
-	b.wait(calmTick + tickEvery)
-	got := heard[*proto.Granted](e)[0]
-	solved := watched + time.Duration(got.Plan.Slot-1)*plan.Slot
-	if onPhone := solved - solved/20_000; got.Born > onPhone || got.Born < onPhone-50*time.Millisecond {
-		t.Errorf("the grant is dated %v, and a clock that is 50 ppm slow read %v at its solve", got.Born, onPhone)
+	if b.wait(100 * ms); kept.status().Granted.Grant.Rung != 2 || dropped.status().Granted.Plan.Epoch != 0 {
+		t.Errorf("one holds %+v, and one whom the plan has dropped %+v", kept.status().Granted, dropped.status().Granted)
 	}
 }
 
-func TestTwoReportsInOneBatchKeepBothWaits(t *testing.T) {
-	b := newBench(t)
-	e := b.join(1, "main")
-	_ = e.say(&proto.Report{Report: plan.Report{WaitedMs: 450}})
-	b.wait(20 * time.Millisecond) // a path has gone down, which brings the next one forward
-	_ = e.say(&proto.Report{Report: plan.Report{WaitedMs: 20, BufferMs: 7}})
-	if reports := b.Batch(b.now).Reports; len(reports) != 1 || reports[0].WaitedMs != 470 || reports[0].BufferMs != 7 {
-		t.Errorf("got %+v, want the newer report with a wait of 470 ms", reports)
+// The phone's clock may be 50 ppm slow, and a grant must not seem younger to it than it is.
+func TestAGrantIsDatedOnThePhonesClock(t *testing.T) {
+	t.Parallel()
+	for stamped, margin := range map[time.Duration]time.Duration{700 * ms: 2 * ms, 10 * time.Minute: time.Second} {
+		b := newBench(t)
+		e := b.open(0)
+		_ = e.say(&proto.Subscription{Stamp: time.Hour, Feed: "main"})
+		b.now = stamped
+		_ = b.Control(b.now, &proto.Fence{Epoch: 1})
+		_ = b.Control(b.now, &proto.Table{ID: plan.ID{Epoch: 1, Slot: 1}, Born: b.now - 300*ms, Grants: []plan.Grant{{Rung: 2}}})
+		b.wait(100 * ms)
+		solved := stamped - 300*ms
+		if got, onPhone := e.status().Granted.Born, time.Hour+solved-solved/20_000; got > onPhone || got < onPhone-margin {
+			t.Errorf("the grant is dated %v, and the phone's clock read %v at its solve", got, onPhone)
+		}
 	}
 }
 
 func FuzzPath(f *testing.F) {
-	frame := proto.Append(nil, &proto.Request{ID: 1, Pieces: 0xf0f0f0f0, Manifest: true})
-	f.Add(frame, proto.Append(proto.Append(nil, &proto.Cancel{ID: 1, Pieces: 0x30}), &proto.Request{ID: 1, Pieces: 1}))
-	f.Add(proto.Append(nil, &proto.Watch{Feed: "gone", SignalKbps: 1}), frame)
+	of := func(m proto.Subscription) []byte { return proto.Append(nil, &m) }
+	whole := of(proto.Subscription{Feed: "main", Take: take, Wishes: []proto.Wish{wish(1, 0, 0), wish(1, 0, 0)}})
+	f.Add(whole, of(proto.Subscription{Feed: "main", Take: take, Seen: 1 << 30, Wishes: []proto.Wish{{Seq: 1, Slices: [media.Parts]media.Slices{0xf0f0}}}}))
+	f.Add(of(proto.Subscription{Feed: "gone", SignalKbps: 1, Stamp: -time.Hour}), whole)
+	f.Add(of(proto.Subscription{Feed: "main", PartTime: -time.Hour, Behind: 1 << 60, Wishes: []proto.Wish{wish(media.MaxSeq, plan.MaxRungs-1, 1<<60)}}), whole)
+	f.Add(of(proto.Subscription{Feed: "main", Take: take, Wishes: []proto.Wish{wish(0, plan.MaxRungs-1, 0)}}), proto.Append(nil, &proto.Report{Stamp: 1 << 60}))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		b := newBench(t)
-		e := b.join(1, "main")
+		b.govern(1, 1)
+		e := b.open(0)
 		for _, frame := range [][]byte{first, second} {
 			var messages []proto.Message
 			_ = proto.Each(frame, func(m proto.Message) error {
@@ -208,8 +305,8 @@ func FuzzPath(f *testing.F) {
 				return nil
 			})
 			_ = e.say(messages...)
-			b.wait(5 * ms)
+			b.wait(10 * ms)
 		}
-		b.wait(fetchWithin + tickEvery)
+		b.wait(2 * plan.Slot)
 	})
 }

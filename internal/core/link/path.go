@@ -11,185 +11,201 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
-const (
-	maxPathsPerViewer = 4
-	// pollIdleAfter is how often a path with no video in flight is polled.
-	pollIdleAfter = 2 * time.Second
-	// giveUpAfter is how long a phone may acknowledge nothing before its connection is closed.
-	giveUpAfter = 8 * time.Second
-)
-
 // ErrFlood means that a viewer has sent too many messages.
 var ErrFlood = errors.New("too many messages")
 
-// Path is the link's end of one connection to a phone, or of one response to a stock player.
+// Path is the link's end of one connection to a phone.
 type Path struct {
 	// Conn is the caller's.
 	Conn any
 
-	link     *Link
-	viewer   *viewer
-	place    int // in the link's list, unless closed
-	meter    meter.Path
-	requests []*request
-	lastSend int // the place of its last frame among the Sends
-	closed   bool
-	// It is in the link's lists of these names.
-	inFlight, stale bool
-	// A stock path carries one segment and no news. It is finished once all of that has been sent.
-	stock, finished bool
+	link   *Link
+	viewer *viewer
+	closed bool
+	stock  bool
+	meter  meter.Path
+	clock  proto.Clock // the phone's
+	rtt    time.Duration
 
-	// offset is the phone's clock less the link's, or something lower: a stamp is read here after it was taken.
-	offset     time.Duration
-	stampedAt  time.Duration
-	reportedAt time.Duration
-	bufferEnd  time.Duration
-	tickAt     time.Duration
-	granted    proto.Granted // the last one sent, with Born on the link's clock
-	inPlan     bool          // the newest plan accepted has a grant for the viewer
+	wishes wishes
+	// next is the piece that it is owed, and has a part while the path is in the queue. Otherwise awaits names the segment
+	// that the store is fetching for it, or blocked says that no fetch could be begun.
+	next    owed
+	awaits  media.Ref
+	blocked bool
 
-	viewing  int
-	feed     media.ID   // as the phone named it: with no Take, it stands for whichever is current
-	take     media.Take // the one that the phone was last told of
-	listed   int        // the highest seq of that take that the phone has been told of; -1 if none
-	unlisted bool       // the feed may have a higher one, or another take
+	frame    int // 1 + its place among this tick's Sends, or 0
+	bytes    int // of the messages in that frame
+	inFlight bool
+	told     told
 }
 
-// Knows tells whether a viewer has been here lately.
-func (l *Link) Knows(id plan.ViewerID) bool { return l.viewers[id] != nil }
-
-// Open starts a path for a phone that has said Hello, and whose ticket has been checked. The rest of its greeting is
-// answered in the same frame as the Hello. If that is a flood, the path is among the Closes.
-func (l *Link) Open(now time.Duration, id plan.ViewerID, stamp time.Duration, conn any, rest ...proto.Message) *Path {
-	p := l.open(now, id, conn, maxPathsPerViewer)
-	p.stamp(now, stamp)
-	p.meter.Wrote(now, 0) // the end of the handshake is still in flight, and has not been since the link started
-	_ = l.receive(now, p, rest, &proto.Welcome{Version: proto.Version, Link: l.ID, Ladder: l.Ladder})
+// Open starts a path for a phone that has said Hello, and whose ticket has been checked. If the rest of its greeting is a
+// flood, the path is among the next Closes. A viewer that has too many paths loses its oldest.
+func (l *Link) Open(now time.Duration, id plan.ViewerID, hello *proto.Hello, conn any, rest ...proto.Message) *Path {
+	p := l.open(now, id, hello.Ticket, conn, plan.MaxPaths)
+	p.clock.Observe(now, hello.Stamp)
+	p.meter.Wrote(now, 0) // the end of the handshake is in flight
+	l.greeted = append(l.greeted, p)
+	_ = l.Receive(now, p, rest...)
 	return p
 }
 
-// open ends the viewer's oldest path if it has too many.
-func (l *Link) open(now time.Duration, id plan.ViewerID, conn any, mostPaths int) *Path {
+func (l *Link) open(now time.Duration, id plan.ViewerID, ticket string, conn any, mostPaths int) *Path {
 	v := l.viewers[id]
 	if v == nil {
 		v = newViewer(now, id)
 		l.viewers[id] = v
 		l.entitle(now, v)
 	}
-	if len(v.paths) >= mostPaths {
-		v.paths[0].close()
+	for len(v.paths) >= mostPaths {
+		l.Closed(v.paths[0])
 	}
-	p := &Path{Conn: conn, link: l, viewer: v, place: len(l.paths), meter: meter.Path{Wire: l.wire}, reportedAt: now - mostWaited}
+	p := &Path{Conn: conn, link: l, viewer: v, meter: meter.Path{Wire: l.wire}}
 	p.meter.Signal(now, 0)
+	if v.newest != nil {
+		p.meter.Resume(&v.newest.meter)
+	}
+	v.newest = p
 	l.paths, v.paths = append(l.paths, p), append(v.paths, p)
-	v.account.Connections = len(v.paths)
+	l.control.shown(id, ticket)
 	return p
 }
 
-// Closed says that a path's connection has failed, or that its response is over. It may be repeated.
-func (l *Link) Closed(now time.Duration, p *Path) {
-	if p.finished && !p.closed {
-		l.served(now, p)
-	}
-	p.close()
-}
+// Knows tells whether the link remembers a viewer, which it does until all that the viewer has used is paid off.
+func (l *Link) Knows(id plan.ViewerID) bool { return l.viewers[id] != nil }
 
-func (p *Path) close() {
+// Closed tells whether the path has ended.
+func (p *Path) Closed() bool { return p.closed }
+
+// Closed says that a path's connection has failed. It may be repeated.
+func (l *Link) Closed(p *Path) {
 	if p.closed {
 		return
 	}
-	l, v := p.link, p.viewer
-	p.closed = true
-	p.dropRequests()
-	v.paths = slices.DeleteFunc(v.paths, func(other *Path) bool { return other == p })
-	v.account.Connections = len(v.paths)
-	last := l.paths[len(l.paths)-1]
-	l.paths[p.place], last.place = last, p.place
-	l.paths, l.work.Closes = l.paths[:len(l.paths)-1], append(l.work.Closes, p)
+	l.queue.remove(p)
+	p.closed, p.wishes, p.awaits = true, wishes{}, media.Ref{}
+	is := func(other *Path) bool { return other == p }
+	p.viewer.paths, l.paths = slices.DeleteFunc(p.viewer.paths, is), slices.DeleteFunc(l.paths, is)
+	p.viewer.returnsBy, l.work.Closes = l.tickedAt+proto.HangUpAfter, append(l.work.Closes, p)
 }
 
 // Receive takes in the messages of one frame from a phone. A ping is a frame with none. After ErrFlood the path is closed.
 func (l *Link) Receive(now time.Duration, p *Path, messages ...proto.Message) error {
-	l.Overhead(meter.AckCost)
-	return l.receive(now, p, messages)
-}
-
-// receive starts its answer with first.
-func (l *Link) receive(now time.Duration, p *Path, messages []proto.Message, first ...proto.Message) error {
 	if p.closed {
 		return nil
 	}
+	l.Overhead(meter.AckCost)
 	if !p.viewer.messages.AllowN(dated(now), 1+len(messages)) {
-		p.close()
+		l.Closed(p)
 		return ErrFlood
 	}
-	var reply []proto.Message
 	for _, message := range messages {
 		switch m := message.(type) {
 		case *proto.Report:
-			p.report(now, m)
-		case *proto.Watch:
-			p.watch(now, m)
-		case *proto.Request:
-			if m.Opening {
-				reply = append(reply, p.opening(now, *m)...)
-			} else {
-				reply = append(reply, p.request(now, m)...)
-			}
-		case *proto.Cancel:
-			p.cancel(m)
+			p.clock.Observe(now, m.Stamp)
+			l.control.passOn(p.viewer.vouchFor(now, m.Report))
+		case *proto.Subscription:
+			p.clock.Observe(now, m.Stamp)
+			p.meter.Signal(now, m.SignalKbps)
+			p.wishes.replace(now, m, now-p.clock.OnPeer(now))
+			p.requeue(now)
 		}
-	}
-	if len(reply) > 0 {
-		l.hurry(now)
-	}
-	if len(reply) > 0 || p.tickAt <= now {
-		reply = append(p.news(now, first...), reply...) // a phone needs the listing to make sense of a pick
-		p.viewer.messages.ReserveN(dated(now), p.say(now, reply...)/bytesPerMessage)
 	}
 	return nil
 }
 
-func (p *Path) stamp(now, stamp time.Duration) { p.offset, p.stampedAt = stamp-now, now }
+// Overhead counts bytes on the wire that carry no video. The caller adds those that it sends itself: handshakes and pages.
+func (l *Link) Overhead(cost int) { l.wire.Overhead(cost) }
 
-// home tells whether the phone reports through this path.
-func (p *Path) home(now time.Duration) bool { return now < p.reportedAt+2*p.link.reportEvery() }
-
-func (p *Path) report(now time.Duration, m *proto.Report) {
-	p.stamp(now, m.Stamp)
-	p.reportedAt, p.tickAt = now, now
-	p.bufferEnd = now + time.Duration(m.Report.BufferMs)*time.Millisecond
-	r := m.Report
-	// The waits add up to what operators are alerted by.
-	r.WaitedMs = min(r.WaitedMs, int(min(now-p.viewer.reportedAt, mostWaited).Milliseconds()))
-	r.Viewer, p.viewer.reportedAt = p.viewer.id, now
-	p.link.passOn(r)
-}
-
-func (p *Path) watch(now time.Duration, m *proto.Watch) {
-	feed := media.ParseID(m.Feed)
-	if m.Viewing != p.viewing || feed != p.feed {
-		p.dropRequests()
+// requeue finds the piece that the path is owed next, and puts the path where that says.
+func (p *Path) requeue(now time.Duration) {
+	l, before := p.link, p.next
+	l.queue.remove(p)
+	p.blocked = !p.wishes.resolve(now, l.Store, l.settings.LiveDelay)
+	if p.blocked {
+		return
 	}
-	p.meter.Signal(now, m.SignalKbps)
-	p.stamp(now, m.Stamp)
-	p.viewing, p.feed = m.Viewing, feed
-	p.listed, p.unlisted, p.tickAt = -1, m.Feed != "", now
-}
-
-// say sends a frame with no video in it, and returns its length.
-func (p *Path) say(now time.Duration, messages ...proto.Message) int {
-	l, bytes := p.link, proto.Size(messages...)
-	if !p.inFlight && !p.stale && p.meter.Unpolled(now) > pollIdleAfter {
-		p.stale, l.stale = true, append(l.stale, p)
+	var awaits media.Ref
+	for i := range p.wishes.list {
+		w := &p.wishes.list[i]
+		index := w.firstPart()
+		if index == media.Parts {
+			continue
+		}
+		if index == 0 && w.Rung > 0 && !l.ledger.Fresh(now) {
+			p.blocked = true
+			continue
+		}
+		ref := p.wishes.ref(w)
+		parts, fetched := l.Store.Parts(now, ref)
+		switch {
+		case !fetched && !p.fetch(now, ref):
+			p.blocked = true
+		case p.next.part != nil: // the store has begun on this segment, which is all that it needs for now
+		case index < len(parts):
+			p.next = owed{wish: w, part: parts[index], slices: w.Slices[index], due: max(p.wishes.plays(w, index), p.viewer.account.earliest(now))}
+			p.next.inherit(before)
+			l.queue.add(p)
+		case awaits == media.Ref{}:
+			awaits = ref
+		}
 	}
-	l.said = append(l.said, Send{Path: p, Messages: messages, Bytes: sealed(bytes)})
-	return bytes
+	if awaits != p.awaits && awaits != (media.Ref{}) {
+		l.awaiting[awaits] = append(l.awaiting[awaits], p)
+	}
+	p.awaits = awaits
 }
 
-// sealed is the least that WebSocket and TLS make of a frame. The next poll adds whatever more they do. It must not be
+// fetch has the store fetch a segment, if the viewer may cause that. Rungs above their grants cost all viewers together no more
+// than one screen at the top rung.
+func (p *Path) fetch(now time.Duration, ref media.Ref) bool {
+	l := p.link
+	if !l.Store.Expects(ref) {
+		return false
+	}
+	bitrate := l.Ladder[ref.Rung]
+	above := 0
+	if bitrate > p.viewer.bitrate {
+		above = bitrate.Bytes(plan.SegmentTime)
+	}
+	return l.aboveGrants.TokensAt(dated(now)) >= float64(above) && p.viewer.mayFetch(now, bitrate) &&
+		l.aboveGrants.AllowN(dated(now), above) && l.Store.Fetch(now, ref)
+}
+
+// review is for what no event brings about.
+func (p *Path) review(now time.Duration) {
+	quiet := p.wishes.feed != "" && now+reviewEvery+TickEvery > p.told.wroteAt+proto.MostQuiet
+	if p.blocked || quiet && p.next.part == nil { // the store may have dropped the segment that it awaits
+		p.requeue(now)
+	}
+	if quiet || p.wishes.take != 0 && (p.told.viewing != p.wishes.viewing || p.told.level != p.viewer.level) {
+		p.tell(now)
+	}
+}
+
+// write adds a message to the path's frame of this tick, and returns what that costs on the wire.
+func (p *Path) write(now time.Duration, m proto.Message) int {
+	l := p.link
+	if p.frame == 0 {
+		l.work.Sends = append(l.work.Sends, Send{Path: p})
+		p.frame, p.bytes = len(l.work.Sends), 0
+	}
+	send := &l.work.Sends[p.frame-1]
+	p.bytes += proto.Size(m)
+	before := send.Bytes
+	send.Messages, send.Bytes = append(send.Messages, m), onWire(p.bytes)
+	send.Restart = p.meter.Wrote(now, send.Bytes-before) || send.Restart
+	p.told.wroteAt = now
+	if !p.inFlight {
+		p.inFlight, l.inFlight = true, append(l.inFlight, p)
+	}
+	return meter.Cost(send.Bytes) - meter.Cost(before)
+}
+
+// onWire is the least that WebSocket and TLS make of a frame. The next poll adds whatever more they do. It must not be
 // too much: the poll would then find fewer bytes in flight, and take the difference for an acknowledgement.
-func sealed(bytes int) int {
+func onWire(bytes int) int {
 	const shortFrame, record, perRecord = 125, 16 << 10, 21
 	if bytes > shortFrame {
 		bytes += 2
@@ -198,46 +214,28 @@ func sealed(bytes int) int {
 	return bytes + (bytes+record-1)/record*perRecord
 }
 
-// write hands a frame to the caller, and returns its cost on the wire.
-func (l *Link) write(now time.Duration, send Send) int {
-	if send.Path.closed {
-		return 0
-	}
-	send.Restart = send.Path.meter.Wrote(now, send.Bytes)
-	send.Path.lastSend, l.work.Sends = len(l.work.Sends), append(l.work.Sends, send)
-	return meter.Cost(send.Bytes)
-}
-
 // Polls lists the paths whose connections should be read before the next Advance. The list is good until the next call.
 func (l *Link) Polls(now time.Duration) []*Path {
 	l.polls = l.polls[:0]
-	for _, p := range l.stale {
-		if p.stale = false; !p.closed && !p.inFlight {
+	l.wire.Recount()
+	l.inFlight = slices.DeleteFunc(l.inFlight, func(p *Path) bool {
+		p.inFlight = !p.closed && (p.meter.Pending() > 0 || p.meter.Room() == 0)
+		if p.inFlight && p == p.viewer.paths[len(p.viewer.paths)-1] {
+			l.wire.Count(&p.meter)
+		}
+		if p.inFlight && now >= p.meter.NextPoll() {
 			l.polls = append(l.polls, p)
 		}
-	}
-	if l.stale = l.stale[:0]; l.pumpDue(now) {
-		for _, p := range l.inFlight {
-			if !p.closed && now >= p.meter.NextPoll() {
-				l.polls = append(l.polls, p)
-			}
-		}
-	}
+		return !p.inFlight
+	})
 	return l.polls
 }
 
 // Polled takes in what the kernel says of a path's connection.
 func (l *Link) Polled(now time.Duration, p *Path, reading meter.Reading) {
 	p.meter.Polled(now, reading)
-	if p.meter.Quiet() > giveUpAfter {
-		p.close()
-	}
-}
-
-// watchFlight has the path polled until all that was sent on it is acknowledged.
-func (p *Path) watchFlight() {
-	if !p.inFlight && !p.closed {
-		p.inFlight = true
-		p.link.inFlight = append(p.link.inFlight, p)
+	p.rtt = reading.RTT
+	if p.meter.Quiet() > proto.GiveUpAfter {
+		l.Closed(p)
 	}
 }

@@ -2,8 +2,8 @@ package link
 
 import (
 	"cmp"
+	"maps"
 	"slices"
-	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
@@ -14,7 +14,7 @@ import (
 // a new one gets all of it with its first batch, and a path that has not changed costs nothing.
 
 // A measurement enters the roster once it differs by over one part in notableChange from the one that is there. An
-// estimate moves a little with every segment, and neighbouring rungs are far further apart than this.
+// estimate moves a little with every part, and neighbouring rungs are far further apart than this.
 const notableChange = 16
 
 // Roster has every viewer that uses a link.
@@ -26,53 +26,31 @@ type Member struct {
 	Kbps  plan.Kbps
 }
 
-type member struct {
-	Member
-	shownAt time.Duration
+func (c *control) shown(id plan.ViewerID, token string) {
+	member := c.roster[id]
+	member.Token = token
+	c.roster[id] = member
 }
 
-// Shown notes a ticket that has been checked.
-func (l *Link) Shown(now time.Duration, id plan.ViewerID, token string) {
-	m := l.control.members[id]
-	if m == nil {
-		m = &member{}
-		l.control.members[id] = m
-	}
-	m.Token, m.shownAt = token, now
-}
-
-// Roster returns a map that the caller may keep. A stock player has no path between its requests, so a viewer also stays
-// for as long after its ticket was shown as the link reports for such a player.
-func (l *Link) Roster(now time.Duration) Roster {
-	roster := make(Roster, len(l.control.members))
-	for id, m := range l.control.members {
-		var paths []*Path
-		if v := l.viewers[id]; v != nil {
-			paths = v.paths
-		}
-		if len(paths) == 0 && now-m.shownAt > reportFor {
-			delete(l.control.members, id)
+// Roster returns a map that the caller may keep. It goes by each phone's newest connection, since an older one may be dead.
+// A stock player may connect anew for each request, so its measurement stands until there is another.
+func (l *Link) Roster() Roster {
+	roster := l.control.roster
+	for id, member := range roster {
+		v := l.viewers[id]
+		if v == nil || len(v.paths) == 0 {
+			if v == nil || l.tickedAt >= v.player.goneAt { // a stock player may have no connection between its requests
+				delete(roster, id)
+			}
 			continue
 		}
-		if kbps := measured(paths, l.players[id]); max(kbps-m.Kbps, m.Kbps-kbps) > m.Kbps/notableChange {
-			m.Kbps = kbps
-		}
-		roster[id] = m.Member
-	}
-	return roster
-}
-
-// measured goes by a phone's newest connection, since an older one may be dead, or else by a stock player's last download.
-func measured(paths []*Path, stock *player) plan.Kbps {
-	for _, p := range slices.Backward(paths) {
-		if !p.stock {
-			return p.meter.Measured()
+		newest := v.paths[len(v.paths)-1]
+		if kbps := newest.meter.Measured(); max(kbps-member.Kbps, member.Kbps-kbps) > member.Kbps/notableChange && (kbps > 0 || !newest.stock) {
+			member.Kbps = kbps
+			roster[id] = member
 		}
 	}
-	if stock != nil {
-		return stock.measured
-	}
-	return 0
+	return maps.Clone(roster)
 }
 
 // Since is what a controller that has an earlier roster lacks of this one, or nil. Those who have left come first, so that

@@ -7,61 +7,162 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
-// download has a stock player take one segment, and returns the deadline that it was given.
-func (b *bench) download(id plan.ViewerID, rung plan.Rung, said Hints) (due time.Duration) {
-	e, ref := &ear{bench: b}, media.Ref{Feed: "main", Rung: rung}
-	var err error
-	if e.path, err = b.Download(b.now, id, ref, said, e); err != nil {
+// oneCamera is a store with one live take, whose camera began at time zero. It has ten segments, of 1 kB a part.
+type oneCamera struct{}
+
+func (oneCamera) Informed() bool                      { return true }
+func (oneCamera) Knows(media.ID) bool                 { return true }
+func (oneCamera) Expects(ref media.Ref) bool          { return ref.Seq < 10 }
+func (oneCamera) Weight(media.ID, int) float64        { return 1 }
+func (oneCamera) Fetch(time.Duration, media.Ref) bool { return true }
+func (oneCamera) Feed(string) proto.Feed              { return proto.Feed{Take: 1, Kind: media.Live} }
+
+func (oneCamera) Parts(_ time.Duration, ref media.Ref) (parts []*media.Part, fetched bool) {
+	for index := range media.Parts {
+		parts = append(parts, &media.Part{Header: media.Header{Ref: ref, Index: index, Bytes: 1000}, Video: make([]byte, 1000)})
+	}
+	return parts, true
+}
+
+// stockBench is a link with one stock player, which is viewer 0.
+type stockBench struct {
+	*Link
+	t    *testing.T
+	now  time.Duration
+	path *Path
+}
+
+func newStockBench(t *testing.T, grants ...plan.Grant) *stockBench {
+	l := New(0, Config{Ladder: plan.Ladder{800, 1400, 2400, 4000}, Store: oneCamera{}}, Settings{Kbps: 100_000, BookPercent: 98})
+	if grants != nil {
+		_ = l.Control(0, &proto.Fence{Epoch: 1})
+		if err := l.Control(0, &proto.Table{ID: plan.ID{Epoch: 1, Slot: 1}, Grants: grants}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return &stockBench{Link: l, t: t, path: l.OpenStock(0, 0, "ticket", nil)}
+}
+
+func wholeSegment(seq int, rung plan.Rung, said Hints) Download {
+	return Download{Ref: media.Ref{Feed: "main", Take: 1, Seq: seq, Rung: rung}, Count: media.Parts, Said: said}
+}
+
+// download gives a request 100 ms, and returns how soon its first part was to play.
+func (b *stockBench) download(d Download) time.Duration {
+	if err := b.Download(b.now, b.path, d); err != nil {
 		b.t.Fatal(err)
 	}
-	due = e.path.requests[0].item.Due() - b.now
-	for b.work(); e.video < len(segment(ref).Bytes); {
-		b.wait(100 * ms)
+	ws, video := &b.path.wishes, 0
+	due := ws.plays(&ws.list[0], d.First) - b.now
+	for end := b.now + 100*time.Millisecond; b.now < end; b.now += TickEvery {
+		for _, p := range b.Polls(b.now) {
+			b.Polled(b.now, p, meter.Reading{})
+		}
+		for _, send := range b.Advance(b.now).Sends {
+			for _, m := range send.Messages {
+				video += len(m.(*proto.Piece).Video) // a stock player is sent nothing else
+			}
+		}
 	}
-	if e.leave(); len(e.messages) > 0 {
-		b.t.Errorf("a stock player was sent %v", e.messages)
+	if video != 1000*d.Count {
+		b.t.Errorf("%+v brought %d bytes", d, video)
 	}
 	return due
 }
 
 func TestTheLinkReportsForAPlayerUntilItHasGone(t *testing.T) {
-	b := newBench(t)
-	b.govern(1, 2)
-	b.download(0, 2, Hints{Buffer: 1500 * ms, HasBuffer: true, TopKbps: 2400, Starved: true})
+	b := newStockBench(t, plan.Grant{Rung: 2, Split: []plan.Share{{Kbps: 2400}}})
+	b.download(wholeSegment(0, 2, Hints{Buffer: 1500 * time.Millisecond, HasBuffer: true, TopKbps: 2400, Starved: true}))
+	b.Closed(b.path)
 	var reports []plan.Report
-	for ; b.now < time.Minute; b.wait(plan.Slot) {
-		reports = append(reports, b.Batch(b.now).Reports...)
+	for ; b.now < time.Minute; b.now += plan.Slot {
+		b.Advance(b.now)
+		batch := b.Batch(b.now)
+		if reports = append(reports, batch.Reports...); len(b.Roster()) != len(batch.Reports) {
+			t.Errorf("at %v it has %d reports, and the roster %v", b.now, len(batch.Reports), b.Roster())
+		}
 	}
-	want := plan.Report{Phase: plan.Playing, MaxRung: 2, Held: 2, BufferMs: 3000, WaitedMs: 500, Paths: []plan.Path{{}}}
-	if len(reports) != int(reportFor/plan.Slot) || !reflect.DeepEqual(reports[0], want) || reports[1].WaitedMs != 0 || len(b.players) > 0 {
+	want := plan.Report{Phase: plan.Playing, MaxRung: 2, Held: 2, BufferMs: 3400, WaitedMs: 500, Paths: []plan.Path{{}}}
+	if len(reports) != int(reportFor/plan.Slot) || !reflect.DeepEqual(reports[0], want) || reports[1].WaitedMs != 0 || b.Knows(0) {
 		t.Errorf("reported %+v", reports)
 	}
 }
 
 func TestTheDeadlineFollowsTheBufferWhetherOrNotThePlayerTellsIt(t *testing.T) {
-	b := newBench(t)
+	b := newStockBench(t)
 	var dues []time.Duration
-	for _, said := range []Hints{{}, {}, {}, {}, {}, {Buffer: 300 * ms, HasBuffer: true}} {
-		dues = append(dues, b.download(0, 0, said)) // each takes 100 ms
+	for _, said := range []Hints{{}, {}, {}, {}, {}, {Buffer: 300 * time.Millisecond, HasBuffer: true}} {
+		dues = append(dues, b.download(wholeSegment(0, 0, said)))
 	}
-	if got := fmt.Sprint(dues); got != "[0s 2s 3.9s 5.8s 6s 300ms]" {
+	for index := range 2 {
+		dues = append(dues, b.download(Download{Ref: media.Ref{Feed: "main", Take: 1, Seq: 1}, First: index, Count: 1}))
+	}
+	if got := fmt.Sprint(dues); got != "[0s 1.9s 3.8s 5.7s 5.9s 300ms 2.2s 2.3s]" {
 		t.Errorf("the deadlines were %s", got)
 	}
 }
 
 func TestWhyADownloadIsRefused(t *testing.T) {
-	b := newBench(t)
-	if _, err := b.Download(0, 0, media.Ref{Feed: "main", Rung: 1}, Hints{}, &ear{}); !errors.Is(err, Refusal(proto.NoPlan)) {
-		t.Errorf("with no plan: %v", err)
+	for _, c := range []struct {
+		bench *stockBench
+		Download
+		want error
+	}{
+		{newStockBench(t), wholeSegment(0, 1, Hints{}), ErrNoPlan},
+		{newStockBench(t), wholeSegment(10, 0, Hints{}), ErrNoSegment},
+		{newStockBench(t, plan.Grant{Waiting: true}), wholeSegment(0, 0, Hints{}), ErrWaiting},
+	} {
+		if err := c.bench.Download(0, c.bench.path, c.Download); !errors.Is(err, c.want) || len(c.bench.Advance(TickEvery).Sends) > 0 {
+			t.Errorf("got %v, want %v and nothing sent", err, c.want)
+		}
 	}
-	b.govern(1, 0)
-	b.grants[0].Waiting = true
-	if _, err := b.Download(0, 0, media.Ref{Feed: "main"}, Hints{}, &ear{}); !errors.Is(err, ErrWaiting) || b.State(0).Paths != 0 {
-		t.Errorf("while it waits: %v, and %d paths", err, b.State(0).Paths)
+}
+
+func TestALinkTellsHowFarBehindTheCameraItsPhonesPlay(t *testing.T) {
+	b := newStockBench(t)
+	b.download(wholeSegment(0, 0, Hints{}))
+	const phonesClock = time.Hour
+	for id := range plan.ViewerID(21) {
+		plays := phonesClock + 2*plan.SegmentTime + time.Duration(id)*100*time.Millisecond
+		stamp := phonesClock + b.now
+		b.Open(b.now, 1+id, &proto.Hello{Stamp: stamp}, nil,
+			&proto.Subscription{Stamp: stamp, Feed: "main", Take: 1, Wishes: []proto.Wish{{Seq: 1, Plays: plays}}})
+	}
+	if got := b.Batch(b.now).Status.Behind; got != (plan.Behind{Phones: 21, MedianMs: 3000, P95Ms: 3900}) {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestAStockPlayersMeasurementOutlastsItsConnection(t *testing.T) {
+	b := newStockBench(t)
+	b.control.roster = Roster{0: {Token: "ticket", Kbps: 30_000}}
+	for range 2 {
+		b.download(wholeSegment(0, 0, Hints{}))
+		during := b.Roster()[0].Kbps
+		if b.Closed(b.path); during != 30_000 || b.Roster()[0].Kbps != 30_000 {
+			t.Errorf("at %v it was %d during a download, and the roster after it is %v", b.now, during, b.Roster())
+		}
+		b.path = b.OpenStock(b.now, 0, "ticket", nil)
+	}
+}
+
+// A phone that hangs up on a faded path needs a while for its next handshake, and the first guess would choke the path again.
+func TestAViewerThatHasHungUpIsRememberedWhileItDialsAgain(t *testing.T) {
+	l := New(0, Config{Ladder: plan.Ladder{800}, Store: oneCamera{}}, Settings{Kbps: 100_000, BookPercent: 100})
+	l.Closed(l.Open(0, 7, &proto.Hello{}, nil))
+	for now := time.Duration(0); now < 2*proto.HangUpAfter; now += reviewEvery {
+		l.Advance(now)
+		if now < proto.HangUpAfter && !l.Knows(7) {
+			t.Fatalf("it is forgotten at %v", now)
+		}
+	}
+	if l.Knows(7) {
+		t.Error("it is never forgotten")
 	}
 }

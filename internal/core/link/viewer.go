@@ -5,51 +5,97 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/link/schedule"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
-// viewer is one ticket. It outlives its paths until it has rested, so reconnecting earns nothing.
-type viewer struct {
-	id       plan.ViewerID
-	account  schedule.Account
-	misses   *rate.Limiter // of the cache
-	hints    *rate.Limiter // of requests after which the cache fetches the next segment
-	messages *rate.Limiter
-	paths    []*Path
+const (
+	// An honest phone sends a link about three messages a second, and a few dozen in a rescue. A frame counts as one too.
+	// A viewer can save up for proto.GiveUpAfter.
+	messagesPerSecond = 30
+	// A viewer may make the link fetch a segment of its own rung every slot, which is four times what it can play, and
+	// a higher rung as much less often as it is larger. It can save up for a full buffer's time.
+	fetchBurst = int(proto.MostBuffer / plan.Slot)
+	// onePhone is the most connections that one phone has: a new one, and the one that it replaces.
+	onePhone = 2
+)
 
-	rung       plan.Rung // the highest that a grant in its hands may allow
-	rungAt     time.Duration
+// viewer is one ticket. Every limit is the viewer's, and it outlives its paths until it has rested, so neither more
+// connections nor reconnecting earn anything.
+type viewer struct {
+	id     plan.ViewerID
+	paths  []*Path
+	newest *Path // open or not
+	// returnsBy is until when a phone that has hung up may be dialling again, and so needs what was measured of its path.
+	returnsBy         time.Duration
+	account           account
+	player            player
+	messages, fetches *rate.Limiter
+
+	// bitrate is the highest that the viewer was granted in the time that a wish can last, at bitrateAt.
+	bitrate   plan.Kbps
+	bitrateAt time.Duration
+	// level differs whenever the grant does in a way that the phone should hear of at once.
+	level      int
+	keptUntil  time.Duration // a segment after it last had a share in a plan
 	reportedAt time.Duration
-	fill       int // the last of the link's fills that counted it
+	playing    bool // by its last report
 }
 
 func newViewer(now time.Duration, id plan.ViewerID) *viewer {
 	return &viewer{
-		id: id, reportedAt: now - mostWaited,
-		misses: rate.NewLimiter(missesPerSecond, missBurst), hints: rate.NewLimiter(missesPerSecond, missBurst),
-		messages: rate.NewLimiter(messagesPerSecond, messageBurst),
+		id: id, reportedAt: now - proto.GiveUpAfter,
+		messages: rate.NewLimiter(messagesPerSecond, messagesPerSecond*int(proto.GiveUpAfter/time.Second)),
+		fetches:  rate.NewLimiter(rate.Every(plan.Slot), fetchBurst),
 	}
 }
 
-// entitle gives a viewer what the plan in force says. One that the plan does not know, or has waiting since it had
-// no path a moment ago, gets the lowest rung, unless the link is so full that others wait for it.
+// dated is a reading of the link's clock as package rate takes it.
+func dated(now time.Duration) time.Time { return time.Unix(0, 0).Add(now) }
+
+// entitle gives a viewer what the plan in force says, and always enough for the lowest rung, since this may be its last good
+// path. One that the plan does not know, or has waiting, gets nothing only where the link is so full that others wait for it.
+// Even there a viewer keeps the lowest rung for a segment after its last grant, so that all buffers share the cost of a short sag.
 func (l *Link) entitle(now time.Duration, v *viewer) {
-	var e schedule.Entitlement
-	lowest := l.Ladder[0]
 	g, granted := l.ledger.Grant(now, v.id)
-	if g.Rung >= v.rung || now > v.rungAt+plan.GrantLife {
-		v.rung, v.rungAt = g.Rung, now
+	if bitrate := l.Ladder[min(g.Rung, l.Ladder.Top())]; bitrate >= v.bitrate || now > v.bitrateAt+proto.MostBuffer {
+		v.bitrate, v.bitrateAt = bitrate, now
 	}
-	switch {
-	case granted && !g.Waiting:
-		e = schedule.Entitle(l.ledger.Share(g), l.Ladder[min(g.Rung, l.Ladder.Top())], lowest)
-	case !l.ledger.TurnsAway(now) || l.ledger.Granted(now) < l.wire.Bookable(l.settings.BookPercent)*9/10:
-		e = schedule.Entitle(lowest, lowest, lowest)
+	v.level = 0
+	if granted && g.Waiting {
+		v.level = -1
+	} else if granted {
+		v.level = 1 + int(g.Rung)
 	}
-	v.account.Entitle(now, e)
+	var share plan.Kbps
+	full := l.ledger.TurnsAway(now) && l.ledger.Granted(now) >= l.wire.Bookable(l.settings.BookPercent)*9/10
+	if granted && !g.Waiting {
+		v.keptUntil = now + plan.SegmentTime
+	}
+	if now < v.keptUntil || !full {
+		share = plan.Kbps(max(headroom*float64(l.ledger.Share(g))+float64(l.Ladder[0])/2, headroom*float64(l.Ladder[0])))
+	}
+	v.account.entitle(now, share, v.bitrate)
+}
+
+func (v *viewer) mayUseIdle(now time.Duration) bool {
+	return (v.account.share > 0 || v.playing) && v.phones() <= onePhone && v.account.playedAt < now+mostAhead
+}
+
+// mayFetch charges the viewer for a segment of some bitrate, if it can pay.
+func (v *viewer) mayFetch(now time.Duration, bitrate plan.Kbps) bool {
+	return v.fetches.AllowN(dated(now), min(int((bitrate+v.bitrate-1)/v.bitrate), fetchBurst))
+}
+
+// vouchFor puts the viewer's name to a report. Waits add up to what operators are alerted by, so it can tell of no more than
+// the time since its last.
+func (v *viewer) vouchFor(now time.Duration, r plan.Report) plan.Report {
+	r.WaitedMs = min(r.WaitedMs, int(min(now-v.reportedAt, proto.GiveUpAfter).Milliseconds()))
+	r.Viewer, v.reportedAt, v.playing = v.id, now, r.Phase == plan.Playing
+	return r
 }
 
 func (v *viewer) rested(now time.Duration) bool {
-	return len(v.paths) == 0 && v.account.Rested(now) && full(now, v.messages) && full(now, v.misses) && full(now, v.hints)
+	full := func(limit *rate.Limiter) bool { return limit.TokensAt(dated(now)) >= float64(limit.Burst()) }
+	return len(v.paths) == 0 && now >= max(v.player.goneAt, v.returnsBy) && v.account.rested(now) && full(v.messages) && full(v.fetches)
 }

@@ -69,12 +69,12 @@ const (
 // Rendition describes the video at one rung.
 type Rendition struct {
 	Init          []byte // the CMAF header
-	Signed        []byte // the manifest of Init, for InitRef
+	Signed        []byte // vouches for Init, under InitRef
 	Codecs        string // as in RFC 6381
 	Width, Height int
 }
 
-// InitRef names a rendition's header in its manifest. No feed's name has a slash, so it names no segment.
+// InitRef is the name under which a rendition's Init is signed. No feed's name has a slash, so it names no segment.
 func InitRef(id ID, rung plan.Rung) Ref {
 	return Ref{Feed: id.Feed + "/init", Take: id.Take, Rung: rung}
 }
@@ -84,15 +84,11 @@ func (d Description) withdrawalRef() Ref {
 }
 
 // Prove makes a Proof. It covers the take's full name and its kind.
-func (d Description) Prove(key ed25519.PrivateKey) []byte {
-	m := Describe(d.withdrawalRef(), []byte{0})
-	return m.Sign(key)
-}
+func (d Description) Prove(key ed25519.PrivateKey) []byte { return Vouch(key, d.withdrawalRef(), nil) }
 
 // Proven tells whether one of keys made the description's Proof.
 func (d Description) Proven(keys []ed25519.PublicKey) bool {
-	m, err := Open(d.Proof, keys)
-	return err == nil && m.Ref == d.withdrawalRef()
+	return Vouched(keys, d.Proof, d.withdrawalRef(), nil)
 }
 
 // ID names the take.
@@ -120,7 +116,7 @@ func (d Description) Compare(other Description) int {
 	return cmp.Or(cmp.Compare(d.Stamps.High, other.Stamps.High), cmp.Compare(d.Feed, other.Feed), cmp.Compare(d.Take, other.Take))
 }
 
-// Announcement says that a seq is published, at every rung.
+// Announcement says that a seq is published at every rung, whole or up to one of its parts.
 type Announcement struct {
 	ID
 	Seq  int
@@ -128,6 +124,24 @@ type Announcement struct {
 	// Sizes and Digests are by rung. With none, the origin takes back an earlier announcement.
 	Sizes   []int
 	Digests []Digest
+	// Cuts has the length of each part so far, by rung. A replay that was saved before there were parts has none.
+	Cuts [][]int `json:",omitempty"`
+}
+
+// Parts is how many of the seq's parts are published.
+func (a Announcement) Parts() int {
+	if len(a.Cuts) == 0 {
+		return Parts
+	}
+	return len(a.Cuts[0])
+}
+
+// Filled is how many of those have bytes.
+func (a Announcement) Filled() int {
+	if len(a.Cuts) > 0 && slices.Contains(a.Cuts[0], 0) {
+		return slices.Index(a.Cuts[0], 0)
+	}
+	return a.Parts()
 }
 
 // Bytes is the size of all rungs together.

@@ -7,9 +7,9 @@ import (
 	"hash"
 )
 
-// Seam is the state of a segment's SHA-256 between two pieces. With the seams on both sides, a piece can be checked
-// alone and in any order. Whoever has checked every piece has then run the whole hash over the joined bytes, so no
-// byte is hashed twice. A seam depends on all the bytes before it, so a piece fits no other segment, rung or place.
+// Seam is the state of a segment's SHA-256 between two parts. With the seam before it, a part can be checked
+// alone and in any order. Whoever has checked every part has then run the whole hash over the joined bytes, so no
+// byte is hashed twice. A seam depends on all the bytes before it, so a part fits no other segment, rung or place.
 type Seam [sha256.Size]byte
 
 // A saved SHA-256 is this mark, the state, a block of bytes not yet hashed, and the length so far (8 bytes). Package
@@ -25,10 +25,18 @@ func seamOf(h hash.Hash) Seam {
 	return Seam(saved[len(savedMark):])
 }
 
+// Before is the SHA-256 of the segment's bytes before the part. If that is the previous part's Digest, then checking the two
+// has run one hash over both.
+func (h *Header) Before() Digest {
+	sum := sha256.New()
+	h.Start.resume(sum, h.Offset)
+	return Digest(sum.Sum(nil))
+}
+
 // resume puts a SHA-256 at the seam, which lies so many bytes into its segment.
 func (s Seam) resume(h hash.Hash, offset int) {
 	var saved [savedBytes]byte
 	copy(saved[copy(saved[:], savedMark):], s[:])
 	binary.BigEndian.PutUint64(saved[savedBytes-8:], uint64(offset))
-	_ = h.(encoding.BinaryUnmarshaler).UnmarshalBinary(saved[:]) // if it failed, no piece would match
+	_ = h.(encoding.BinaryUnmarshaler).UnmarshalBinary(saved[:]) // if it failed, no part would match
 }

@@ -38,7 +38,10 @@ func (id ID) String() string {
 
 // ParseID undoes String. Any other text is taken whole as a short name, which no feed can have if it holds a '~'.
 func ParseID(name string) ID {
-	feed, digits, _ := strings.Cut(name, "~")
+	feed, digits, full := strings.Cut(name, "~")
+	if !full {
+		return ID{Feed: name}
+	}
 	take, err := strconv.ParseUint(digits, 16, 48)
 	if id := (ID{feed, Take(take)}); err == nil && id.String() == name {
 		return id

@@ -2,296 +2,436 @@ package phone_test
 
 import (
 	"bytes"
-	"crypto/ed25519"
+	"flag"
 	"fmt"
 	"slices"
+	"strings"
+	"testing"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/link"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/phone"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/core/relay/relaytest"
 )
 
-// hall is one phone, its links, a controller and one feed, "main". Unlike a seat's, its links each have a view of their
-// own and are as sparing with news as real ones, and its controller grants only while reports reach it.
+const (
+	ms      = time.Millisecond
+	forEver = time.Hour
+	// opens is the time at which every hall starts, so that its cameras can have a past.
+	opens     = time.Minute
+	liveDelay = 2500 * ms
+)
+
+var slow = flag.Bool("slow", false, "run every case of the longer tests, as make faults does")
+
+var (
+	ladder       = plan.Ladder{80, 140, 240, 400}
+	live, replay = relaytest.Live, relaytest.Replay
+)
+
+// hall is one phone and one feed, "main". The links and their relays are the real cores, each with an origin of its own. The
+// controller grants what the test says, for as long as reports reach it. A test fails as soon as the phone plays a byte that
+// was not filmed, a part out of order or, while no link lies, a rung that was not granted.
 type hall struct {
+	t         *testing.T
 	now, wake time.Duration
 	phone     *phone.Phone
-	links     []*hallLink
-	takes     []filmed // in order; a link lists the last that it has heard of
-	epoch     plan.Epoch
-	grant     plan.Grant
-	reported  time.Duration // when the controller last had a report
-	tapped    time.Duration
-	played    []phone.Segment
-	handed    []time.Duration // when each of those was handed over
+	links     []*node
+	takes     []*relaytest.Take
+	liveDelay time.Duration
+
+	epoch    plan.Epoch // 0 while there is no controller
+	grant    plan.Grant
+	others   plan.Kbps // of link 0, granted to other fans at the lowest rung
+	plans    map[plan.ID]solved
+	planAt   time.Duration
+	reports  []plan.Report
+	reported time.Duration // when the controller last had one
+
+	tapped time.Duration
+	played []phone.Part // since the tap
+	lied   bool
+	// watch, if set, is shown all that the phone does, and overhear all that it is told.
+	watch    func(phone.Work)
+	overhear func(plan.LinkID, proto.Message)
 }
 
-// filmed is one take. A live one publishes seq 0 at from, and the next every 2 s while that is before until.
-type filmed struct {
-	take        media.Take
-	length      int
-	from, until time.Duration
-	clockError  time.Duration // of the origin that dated it
+type solved struct {
+	at   time.Duration
+	rung plan.Rung
 }
 
-func (f filmed) listing(name string, now time.Duration) media.Listing {
-	l, first, last := media.Listing{Feed: name, Take: f.take, Kind: media.Replay, Length: f.length}, 0, f.length-1
-	if f.length == 0 {
-		last = int((min(now, f.until) - f.from) / plan.SegmentTime)
-		l.Kind, first = media.Live, max(0, last-2)
-	}
-	for seq := first; seq <= last; seq++ {
-		age := now - f.from - time.Duration(seq)*plan.SegmentTime
-		l.Entries = append(l.Entries, media.Entry{Seq: seq, Age: age, Sizes: []int{20_000, 35_000, 60_000, 100_000}})
-	}
-	return l
-}
-
-type hallLink struct {
-	modelLink
-	dialled, connected bool
-	draining           bool
-	full               bool          // so a request above the grant never gets its turn
-	delay              time.Duration // of what it says
-	lag                time.Duration // by which it is behind the origins
-	watch              proto.Watch
-	homeUntil          time.Duration
-	newsAt             time.Duration
-	frames             []frame
-	reports            int // that it has been sent
+// node is one link, and the phone's path to it.
+type node struct {
+	id     plan.LinkID
+	core   *link.Link
+	origin *relaytest.Origin
+	kbps   plan.Kbps     // that the path carries
+	delay  time.Duration // one way
+	// A dead link refuses connections, and a paused one does nothing at all. An unplanned one is cut off from the controller.
+	dead, paused, unplanned, draining bool
 	// lie, if set, alters each message, and swallows keeps the reports from the controller.
-	lie      func(proto.Message) []proto.Message
+	lie      lie
 	swallows bool
+
+	conn    *conn // nil if the phone has none
+	reports int   // that it has been sent
+}
+
+type conn struct {
+	path     *link.Path // nil until the greeting has come
+	unsent   []frame    // in the link's socket
+	up, down []frame    // on their way to the link, and to the phone
 }
 
 type frame struct {
-	arrives time.Duration
 	bytes   []byte
+	left    int // to be sent
+	arrives time.Duration
 }
 
-const forEver = time.Hour
-
-func newHall(links int, takes ...filmed) *hall {
+// newHall connects a phone to so many links, and gives it a grant of rung 2 in equal shares once it reports.
+func newHall(t *testing.T, links int, takes ...*relaytest.Take) *hall {
 	h := &hall{
-		now: time.Minute, takes: takes, epoch: 2, grant: plan.Grant{Rung: 2, Base: 2},
-		phone: phone.New(phone.Config{ManifestKeys: []ed25519.PublicKey{seatKey.Public().(ed25519.PublicKey)}}),
+		t: t, now: opens, takes: takes, liveDelay: liveDelay, epoch: 2, grant: plan.Grant{Rung: 2, Base: 2}, plans: map[plan.ID]solved{},
+		phone: phone.New(phone.Config{Checker: relaytest.Checker{}}),
 	}
-	var reach []phone.Reach
+	var signals []plan.Kbps
 	for id := range plan.LinkID(links) {
-		signal := 2000 - 300*plan.Kbps(id) // so link 0 is the home link
-		h.links = append(h.links, &hallLink{modelLink: modelLink{id: id, kbps: signal.Payload()}, delay: 10 * milli})
-		reach = append(reach, phone.Reach{Link: id, SignalKbps: signal})
+		h.links, signals = append(h.links, &node{id: id, delay: 8 * ms}), append(signals, 2000-300*plan.Kbps(id))
+		h.start(h.links[id], takes...)
 		h.grant.Split = append(h.grant.Split, plan.Share{Link: id, Kbps: 240 / plan.Kbps(links)})
 	}
-	h.phone.Move(h.now, reach)
-	h.take()
+	h.move(signals...)
 	return h
 }
 
+// start gives a link a new life, in which it knows of these takes.
+func (h *hall) start(n *node, takes ...*relaytest.Take) {
+	h.disconnect(n)
+	n.dead, n.origin = false, relaytest.NewOrigin(ladder, takes...)
+	n.core = link.New(h.now, link.Config{ID: n.id, Ladder: ladder, Store: n.origin.Relay}, h.settings())
+}
+
+func (h *hall) settings() link.Settings {
+	return link.Settings{Kbps: 100_000, BookPercent: 98, LiveDelay: h.liveDelay}
+}
+
+// move gives the paths these rates, and tells the phone so.
+func (h *hall) move(signals ...plan.Kbps) {
+	var reach []phone.Reach
+	for i, signal := range signals {
+		h.links[i].kbps, reach = signal.Payload(), append(reach, phone.Reach{Link: plan.LinkID(i), SignalKbps: signal})
+	}
+	h.phone.Move(h.now, reach)
+	h.work()
+}
+
 func (h *hall) tap(name string) {
-	h.tapped = h.now
+	h.tapped, h.played = h.now, nil
 	h.phone.Watch(h.now, name)
-	h.take()
+	h.work()
 }
 
-func (h *hall) take() {
-	out := h.phone.Take()
-	for _, send := range out.Sends {
-		h.links[send.Link].inbox = append(h.links[send.Link].inbox, send.Message)
+// work follows every event of the phone's.
+func (h *hall) work() {
+	work := h.phone.Advance(h.now)
+	if h.watch != nil {
+		h.watch(work)
 	}
-	for _, link := range out.Hangups {
-		h.links[link].dialled, h.links[link].connected = false, false
+	for _, send := range work.Sends {
+		if n := h.links[send.Link]; n.conn != nil {
+			n.conn.up = append(n.conn.up, frame{bytes: encode(send.Messages), arrives: h.now + n.delay})
+		}
 	}
-	for _, link := range out.Dials {
-		h.links[link].dialled = true
+	for _, part := range work.Parts {
+		if err := h.check(part); err != nil {
+			h.t.Fatalf("at %v it played part %d of %v %v, after %v", h.now-h.tapped, part.Index, part.Ref, err, h.story())
+		}
+		h.played = append(h.played, part)
 	}
-	for range out.Segments {
-		h.handed = append(h.handed, h.now)
+	for _, id := range work.Hangups {
+		h.links[id].hangUp()
 	}
-	h.played, h.wake = append(h.played, out.Segments...), out.Wake
+	for _, id := range work.Dials {
+		h.links[id].conn = &conn{}
+	}
+	h.wake = work.Wake
 }
 
-func (h *hall) run(span time.Duration) {
-	for end := h.now + span; h.now < end; {
-		if h.now += 5 * milli; h.now >= h.wake {
-			h.phone.Advance(h.now)
-			h.take()
-		}
-		for _, l := range h.links {
-			h.serve(l)
+// check holds a part against promises 2 and 4.
+func (h *hall) check(p phone.Part) error {
+	var video []byte
+	for _, piece := range p.Pieces {
+		video = append(video, piece.Video...)
+	}
+	take := h.take(p.Ref.Take)
+	if !bytes.Equal(video, take.Parts(ladder, p.Ref.Seq, p.Rung)[p.Index].Video) {
+		return fmt.Errorf("with wrong bytes")
+	}
+	if g, known := h.plans[p.Plan]; p.Rung > 0 && !h.lied && (!known || g.rung < p.Rung || p.Requested >= g.at+plan.GrantLife) {
+		return fmt.Errorf("above its grant: it was asked for at %v, and plan %v is %+v", p.Requested, p.Plan, g)
+	}
+	var last phone.Part // of the same take
+	ends := h.tapped
+	if len(h.played) > 0 {
+		ends = h.played[len(h.played)-1].Plays + h.played[len(h.played)-1].PartTime
+	}
+	if p.Plays != max(h.now, ends) {
+		return fmt.Errorf("for %v, and a player would show it at %v", p.Plays, max(h.now, ends))
+	}
+	next := media.Position(0)
+	for _, last = range slices.Backward(h.played) {
+		if last.Ref.Take == p.Ref.Take {
+			next = last.Position() + 1
+			break
 		}
 	}
-}
-
-func (h *hall) disconnect(l *hallLink) {
-	l.dialled, l.connected = false, false
-	h.phone.Lost(h.now, l.id)
-	h.take()
-}
-
-func (h *hall) serve(l *hallLink) {
-	inbox := l.inbox
-	switch l.inbox = nil; {
-	case l.dead && l.dialled:
-		h.disconnect(l)
-	case !l.dialled:
-	case !l.connected:
-		l.connected, l.frames, l.open, l.watch = true, nil, nil, proto.Watch{}
-		l.inbox = h.phone.Greeting(h.now, l.id)
-		h.say(l, &proto.Welcome{Link: l.id, Ladder: seatLadder})
-	default:
-		for _, m := range inbox {
-			h.hear(l, m)
-		}
-		if h.now >= l.newsAt {
-			h.news(l)
-		}
-		l.pump(h.now, func(chunk *proto.Chunk) { h.say(l, chunk) })
-		for ; l.connected && len(l.frames) > 0 && l.frames[0].arrives <= h.now; l.frames = l.frames[1:] {
-			_ = proto.Each(l.frames[0].bytes, func(m proto.Message) error {
-				h.phone.Receive(h.now, l.id, m)
-				return nil
-			})
-			h.phone.Advance(h.now)
-			h.take()
-		}
+	if filled, short := take.Short[next.Seq()]; short && next.Index() == filled {
+		next = media.PositionOf(next.Seq()+1, 0)
 	}
-}
-
-func (h *hall) hear(l *hallLink, message proto.Message) {
-	switch m := message.(type) {
-	case *proto.Hello:
-		return
-	case *proto.Report:
-		l.reports++
-		if l.homeUntil = h.now + 2*plan.Slot; !l.swallows {
-			h.reported = h.now
-		}
-	case *proto.Watch:
-		l.watch = *m
-	case *proto.Cancel:
-		l.cancel(m)
-		return
-	case *proto.Request:
-		if m.Opening && !h.pick(l, m) {
-			h.say(l, &proto.Refused{ID: m.ID, Reason: proto.NoSegment})
-			return
-		}
-		switch {
-		case m.Rung > 0 && l.unplanned:
-			h.say(l, &proto.Refused{ID: m.ID, Reason: proto.NoPlan})
-		case m.Rung <= seatLadder.Top() && h.holds(l, m):
-			if l.wait = 0; l.full && m.Rung > h.grant.Rung {
-				l.wait = forEver
-			}
-			take := h.takes[slices.IndexFunc(h.takes, func(f filmed) bool { return f.take == m.Take })]
-			h.say(l, l.enqueue(h.now, "main", take, m)...)
-		default:
-			h.say(l, &proto.Refused{ID: m.ID, Reason: proto.NoSegment})
-		}
-	}
-	h.news(l)
-}
-
-// pick fills in an opening request's segment, and tells the phone.
-func (h *hall) pick(l *hallLink, m *proto.Request) (ok bool) {
-	listing := h.listing(l)
-	m.Take = listing.Take
-	if m.Seq, ok = listing.Start(); ok {
-		h.say(l, &proto.Picked{ID: m.ID, Take: m.Take, Seq: m.Seq})
-	}
-	return ok
-}
-
-// holds tells whether a link has a segment. An honest one keeps 20 s of a live take, and a liar all that was published.
-func (h *hall) holds(l *hallLink, m *proto.Request) bool {
-	return slices.ContainsFunc(h.takes, func(f filmed) bool {
-		at := f.from + time.Duration(m.Seq)*plan.SegmentTime
-		return f.take == m.Take && (m.Seq < f.length ||
-			f.length == 0 && m.Seq < 100 && at <= min(h.now, f.until) && (l.lie != nil || at > h.now-20*time.Second))
-	})
-}
-
-func (h *hall) news(l *hallLink) {
-	tick := &proto.Tick{Planned: !l.unplanned, Draining: l.draining, SpareKbps: plan.Unlimited, Slack: time.Minute, Next: 2600 * milli}
-	if h.now < l.homeUntil {
-		tick.Next = 700 * milli
-	}
-	tick.Omitted = tick.Planned && !l.swallows && h.now >= h.reported+3*time.Second
-	news := []proto.Message{tick}
-	if l.newsAt = h.now + tick.Next; tick.Planned && !tick.Omitted {
-		id := plan.ID{Epoch: h.epoch, Slot: uint64(h.now / plan.Slot)}
-		news = append(news, &proto.Granted{Plan: id, Born: h.now.Truncate(plan.Slot), Grant: h.grant})
-	}
-	if listing := h.listing(l); listing.Kind != 0 || len(h.takes) == 0 {
-		news = append(news, &proto.Listed{Viewing: l.watch.Viewing, Listing: listing})
-	}
-	h.say(l, news...)
-}
-
-// listing is what a link knows of the watched feed.
-func (h *hall) listing(l *hallLink) media.Listing {
-	for _, f := range slices.Backward(h.takes) {
-		if f.from <= h.now-l.lag {
-			listing := f.listing(l.watch.Feed, h.now-l.lag)
-			for i := range listing.Entries {
-				listing.Entries[i].Age += l.lag
-			}
-			return listing
-		}
-	}
-	return media.Listing{Feed: l.watch.Feed}
-}
-
-func (h *hall) say(l *hallLink, messages ...proto.Message) {
-	f := frame{arrives: h.now + l.delay}
-	for _, m := range messages {
-		said := []proto.Message{m}
-		if l.lie != nil {
-			said = l.lie(m)
-		}
-		for _, m := range said {
-			f.bytes = proto.Append(f.bytes, m)
-		}
-	}
-	if len(f.bytes) > 0 {
-		l.frames = append(l.frames, f)
-	}
-}
-
-// longestStall is the longest time with nothing to play, from the first segment until the given time.
-func (h *hall) longestStall(until time.Duration) (longest time.Duration) {
-	dry := forEver
-	for _, s := range h.played {
-		longest, dry = max(longest, s.Plays-dry), s.Plays+plan.SegmentTime
-	}
-	return max(longest, until-dry)
-}
-
-// disorder complains of wrong bytes, of a segment that comes after a later one of its take, or of one that a player
-// would show sooner than the phone believes.
-func (h *hall) disorder() error {
-	next := map[media.Take]int{}
-	var ends time.Duration
-	for i, s := range h.played {
-		if shown := max(h.handed[i], ends); shown < s.Plays {
-			return fmt.Errorf("%v would be shown at %v, not %v", s.Ref, shown, s.Plays)
-		}
-		ends = s.Plays + plan.SegmentTime
-		if s.Ref.Feed != "main" || s.Ref.Seq < next[s.Ref.Take] || !bytes.Equal(s.Bytes, content(s.Ref.Seq, s.Ref.Rung)) {
-			return fmt.Errorf("it played %v wrongly", s.Ref)
-		}
-		next[s.Ref.Take] = s.Ref.Seq + 1
+	follows := p.Position() == next && (p.Index == 0 || p.Ref == h.played[len(h.played)-1].Ref)
+	if skips := take.Length == 0 && p.Index == 0 && p.Position() > next; !follows && !skips {
+		return fmt.Errorf("out of order")
 	}
 	return nil
 }
 
-// story lists what was played, as take/seq/rung.
-func (h *hall) story() (story []string) {
-	for _, s := range h.played {
-		story = append(story, fmt.Sprintf("%d/%d/%d", uint64(s.Ref.Take), s.Ref.Seq, s.Ref.Rung))
+func (h *hall) take(take media.Take) *relaytest.Take {
+	return h.takes[slices.IndexFunc(h.takes, func(t *relaytest.Take) bool { return t.Take == take })]
+}
+
+func (h *hall) run(span time.Duration) {
+	for end := h.now + span; h.now < end; {
+		h.now += link.TickEvery
+		if h.now >= h.planAt {
+			h.plan()
+		}
+		for _, n := range h.links {
+			h.serve(n)
+		}
+		if h.now >= h.wake {
+			h.work()
+		}
 	}
-	return story
+}
+
+// runUntil runs until so long after the tap.
+func (h *hall) runUntil(sinceTap time.Duration) { h.run(h.tapped + sinceTap - h.now) }
+
+// plan is the controller's work of one slot.
+func (h *hall) plan() {
+	h.planAt = h.now.Truncate(plan.Slot) + plan.Slot
+	reached := slices.DeleteFunc(slices.Clone(h.links), func(n *node) bool { return h.epoch == 0 || n.dead || n.paused || n.unplanned })
+	for _, n := range reached {
+		if reports := n.core.Batch(h.now).Reports; len(reports) > 0 && !n.swallows {
+			h.reports, h.reported = append(h.reports, reports...), h.now
+		}
+	}
+	id, grants := plan.ID{Epoch: h.epoch, Slot: uint64(h.now / plan.Slot)}, []plan.Grant(nil)
+	if h.now < h.reported+3*time.Second {
+		h.plans[id], grants = solved{h.now, h.grant.Rung}, []plan.Grant{h.grant}
+	}
+	if h.others > 0 {
+		grants = append(grants, plan.Grant{Viewer: 1, Split: []plan.Share{{Kbps: h.others}}}, plan.Grant{Viewer: 2, Waiting: true})
+	}
+	for _, n := range reached {
+		_ = n.core.Control(h.now, &proto.Fence{Epoch: h.epoch})
+		_ = n.core.Control(h.now, &proto.Table{ID: id, Born: h.now, Grants: grants, Drain: n.draining})
+	}
+}
+
+// serve is one tick of a link and of its path.
+func (h *hall) serve(n *node) {
+	switch {
+	case n.dead:
+		h.disconnect(n)
+		return
+	case !n.paused:
+		h.read(n)
+		h.tick(n)
+	}
+	c := n.conn
+	if c == nil {
+		return
+	}
+	for left := n.kbps.Bytes(link.TickEvery); len(c.unsent) > 0 && left > 0; {
+		f := &c.unsent[0]
+		sent := min(left, f.left)
+		if left, f.left = left-sent, f.left-sent; f.left == 0 {
+			f.arrives = h.now + n.delay
+			c.down, c.unsent = append(c.down, *f), c.unsent[1:]
+		}
+	}
+	for ; n.conn == c && len(c.down) > 0 && c.down[0].arrives <= h.now; c.down = c.down[1:] {
+		for _, m := range h.decode(c.down[0].bytes) {
+			if h.overhear != nil {
+				h.overhear(n.id, m)
+			}
+			h.phone.Receive(h.now, n.id, m)
+		}
+		h.work()
+	}
+}
+
+// read gives a link what the phone has sent. The handshake takes no time.
+func (h *hall) read(n *node) {
+	c := n.conn
+	if c == nil {
+		return
+	}
+	if c.path == nil {
+		h.phone.Accepted(n.id)
+		greeting := h.decode(encode(h.phone.Greeting(h.now, n.id)))
+		c.path = n.core.Open(h.now, 0, greeting[0].(*proto.Hello), c, greeting[1:]...)
+	}
+	for ; len(c.up) > 0 && c.up[0].arrives <= h.now; c.up = c.up[1:] {
+		messages := h.decode(c.up[0].bytes)
+		if _, report := messages[len(messages)-1].(*proto.Report); report {
+			n.reports++
+		}
+		if err := n.core.Receive(h.now, c.path, messages...); err != nil && !h.lied {
+			h.t.Fatalf("link %d: %v", n.id, err)
+		}
+	}
+}
+
+func (h *hall) tick(n *node) {
+	for _, ref := range n.origin.Supply(h.now) {
+		n.core.Grown(h.now, ref)
+	}
+	for _, p := range n.core.Polls(h.now) {
+		reading := meter.Reading{RTT: 2*n.delay + ms, LeastRTT: 2*n.delay + ms}
+		for _, f := range p.Conn.(*conn).unsent {
+			reading.Unsent += f.left
+		}
+		n.core.Polled(h.now, p, reading)
+	}
+	work := n.core.Advance(h.now)
+	for _, send := range work.Sends {
+		messages := send.Messages
+		if n.lie != nil {
+			messages = n.lie.tell(h, messages)
+		}
+		c := send.Path.Conn.(*conn)
+		c.unsent = append(c.unsent, frame{bytes: encode(messages), left: send.Bytes})
+	}
+	for _, p := range work.Closes {
+		if p.Conn == n.conn {
+			h.disconnect(n)
+		}
+	}
+}
+
+func (n *node) hangUp() {
+	if n.conn != nil && n.conn.path != nil {
+		n.core.Closed(n.conn.path)
+	}
+	n.conn = nil
+}
+
+// disconnect ends the phone's connection or dial, if it has one.
+func (h *hall) disconnect(n *node) {
+	if n.conn != nil {
+		n.hangUp()
+		h.phone.Lost(h.now, n.id, false)
+		h.work()
+	}
+}
+
+func encode(messages []proto.Message) (frame []byte) {
+	for _, m := range messages {
+		frame = proto.Append(frame, m)
+	}
+	return frame
+}
+
+func (h *hall) decode(frame []byte) (messages []proto.Message) {
+	err := proto.Each(frame, func(m proto.Message) error {
+		messages = append(messages, m)
+		return nil
+	})
+	if err != nil {
+		h.t.Fatal(err)
+	}
+	return messages
+}
+
+func (h *hall) status() phone.Status { return h.phone.Status(h.now) }
+
+// segments is the first part of each that has been played.
+func (h *hall) segments() []phone.Part {
+	return slices.DeleteFunc(slices.Clone(h.played), func(p phone.Part) bool { return p.Index > 0 })
+}
+
+// last is the newest part that has been played.
+func (h *hall) last() phone.Part {
+	if len(h.played) == 0 {
+		h.t.Helper()
+		h.t.Fatal("it has played nothing")
+	}
+	return h.played[len(h.played)-1]
+}
+
+// startedIn is the time from the tap to the first part.
+func (h *hall) startedIn() time.Duration {
+	if len(h.played) == 0 {
+		return forEver
+	}
+	return h.played[0].Plays - h.tapped
+}
+
+// stalls is the time with nothing to play, from the first part until now or the end of the replay.
+func (h *hall) stalls() (longest, total time.Duration) {
+	dry := forEver
+	stall := func(until time.Duration) { longest, total = max(longest, until-dry), total+max(0, until-dry) }
+	for _, p := range h.played {
+		stall(p.Plays)
+		dry = p.Plays + p.PartTime
+	}
+	if !h.status().Ended {
+		stall(h.now)
+	}
+	return longest, total
+}
+
+func (h *hall) longestStall() time.Duration {
+	longest, _ := h.stalls()
+	return longest
+}
+
+// behind is how long after its filming a live part plays.
+func (h *hall) behind(p phone.Part) time.Duration {
+	return p.Plays - h.take(p.Ref.Take).FilmedAt(p.Position())
+}
+
+func (h *hall) takesPlayed() (takes []media.Take) {
+	for _, p := range h.played {
+		takes = append(takes, p.Ref.Take)
+	}
+	return slices.Compact(takes)
+}
+
+// bytesBy is how much of some parts each link brought.
+func bytesBy(parts []phone.Part) (bytes [plan.MaxPaths]int) {
+	for _, p := range parts {
+		for _, piece := range p.Pieces {
+			bytes[piece.Link] += len(piece.Video)
+		}
+	}
+	return bytes
+}
+
+// story tells of the waits, and lists the segments that were played as take/seq/rung.
+func (h *hall) story() string {
+	var segments []string
+	for _, p := range h.segments() {
+		segments = append(segments, fmt.Sprintf("%d/%d/%d", uint64(p.Ref.Take), p.Ref.Seq, p.Rung))
+	}
+	longest, total := h.stalls()
+	return fmt.Sprintf("a start in %v, stalls of %v (the longest %v), and %s", h.startedIn(), total, longest, strings.Join(segments, " "))
 }

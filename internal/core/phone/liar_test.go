@@ -15,149 +15,174 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/phone"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/core/relay/relaytest"
 )
 
-var (
-	liars = flag.Uint64("liars", 150, "how many seeds of random lies to run")
-	aimed = flag.Uint64("aimed", 10, "how many seeds to run of each lie that is aimed at the other links")
-)
+// A phone with one honest link plays on, whatever another sends. At which rung it plays is not promised.
+
+var liars = flag.Uint64("liars", 150, "how many seeds of random lies to run with -slow")
 
 // The feed's present take, and one that is over, of which the liar has kept every segment.
 const rightTake, oldTake = 5, 7
 
-// liar is what a lie can use.
-type liar struct {
-	*hall
-	*rand.Rand
-	link *hallLink
+// lie alters a message, and is false if the message is to be withheld.
+type lie func(*hall, proto.Message) bool
+
+func (l lie) tell(h *hall, messages []proto.Message) []proto.Message {
+	return slices.DeleteFunc(h.decode(encode(messages)), func(m proto.Message) bool { return !l(h, m) })
 }
 
-type lie func(liar, proto.Message) []proto.Message
-
-// alters makes a lie that changes one kind of message.
-func alters[M proto.Message](change func(liar, M)) lie {
-	return replaces(func(l liar, m M) []proto.Message {
-		change(l, m)
-		return []proto.Message{m}
-	})
-}
-
-func replaces[M proto.Message](with func(liar, M) []proto.Message) lie {
-	return func(l liar, message proto.Message) []proto.Message {
+func alters[M proto.Message](change func(*hall, M)) lie {
+	return func(h *hall, message proto.Message) bool {
 		if m, ok := message.(M); ok {
-			return with(l, m)
+			change(h, m)
 		}
-		return []proto.Message{message}
+		return true
 	}
 }
 
-// all makes one lie of several, each told of what the last has left.
-func all(lies []lie) lie {
-	return func(l liar, m proto.Message) []proto.Message {
-		said := []proto.Message{m}
-		for _, lie := range lies {
-			var next []proto.Message
-			for _, m := range said {
-				next = append(next, lie(l, m)...)
-			}
-			said = next
-		}
-		return said
-	}
+func withholds[M proto.Message](_ *hall, message proto.Message) bool {
+	_, is := message.(M)
+	return !is
 }
 
-func withholds[M proto.Message](liar, M) []proto.Message { return nil }
-
-func entries(change func(liar, *media.Entry)) lie {
-	return alters(func(l liar, m *proto.Listed) {
-		for i := range m.Listing.Entries {
-			change(l, &m.Listing.Entries[i])
-		}
-	})
+func says(change func(*proto.Status)) lie {
+	return alters(func(_ *hall, m *proto.Status) { change(m) })
 }
 
-// lists makes a lie that lists a take of the liar's own making.
-func lists(f filmed) lie {
-	return alters(func(l liar, m *proto.Listed) { m.Listing = f.listing(m.Listing.Feed, l.now) })
-}
+// chance draws from the time, so that a trial can be repeated.
+func (h *hall) chance() *rand.Rand { return rand.New(rand.NewPCG(uint64(h.now), 1)) }
 
-// atTheLastMoment makes a lie that promises a turn just in time, and then says something else.
-func atTheLastMoment(then func(id int) proto.Message) lie {
-	return replaces(func(l liar, m *proto.Queued) []proto.Message {
-		m.Wait = max(0, l.phone.Status().Buffer-800*milli)
-		l.link.open = nil
-		l.link.frames = append(l.link.frames, frame{l.now, proto.Append(nil, m)}, frame{l.now + m.Wait, proto.Append(nil, then(m.ID))})
-		return nil
+func moved(segments int) lie {
+	return says(func(m *proto.Status) {
+		m.Feed.Start, m.Feed.End = max(0, m.Feed.Start+segments), max(0, m.Feed.End+media.PositionOf(segments, 0))
 	})
 }
 
 var lies = map[string]lie{
-	"short ladder": alters(func(_ liar, m *proto.Welcome) { m.Ladder = m.Ladder[:1] }),
-	"tiny ladder":  alters(func(_ liar, m *proto.Welcome) { m.Ladder = plan.Ladder{0, 1, 2, 3} }),
-	"long ladder": func(_ liar, message proto.Message) []proto.Message {
+	"short ladder": alters(func(_ *hall, m *proto.Welcome) { m.Ladder = m.Ladder[:1] }),
+	"tiny ladder":  alters(func(_ *hall, m *proto.Welcome) { m.Ladder = plan.Ladder{0, 1, 2, 3} }),
+	"huge ladder":  alters(func(_ *hall, m *proto.Welcome) { m.Ladder = plan.Ladder{1 << 30, 1 << 30, 1 << 30, 1 << 30} }),
+	"long ladder": func(_ *hall, message proto.Message) bool {
 		switch m := message.(type) {
 		case *proto.Welcome:
-			m.Ladder = append(slices.Clone(m.Ladder), 401, 402)
-		case *proto.Granted:
-			m.Grant.Rung = 5
+			m.Ladder = append(m.Ladder, 401, 402)
+		case *proto.Status:
+			m.Granted.Grant.Rung = 5
 		}
-		return []proto.Message{message}
+		return true
 	},
 
-	"no plan":  alters(func(_ liar, m *proto.Tick) { m.Planned = false }),
-	"draining": alters(func(_ liar, m *proto.Tick) { m.Draining = true }),
-	"late":     alters(func(_ liar, m *proto.Tick) { m.Slack, m.Backlog = -time.Hour, time.Hour }),
-	"slow":     alters(func(_ liar, m *proto.Tick) { m.SpareKbps, m.PathKbps = 0, 1 }),
-	"any tick": alters(func(l liar, m *proto.Tick) {
-		some := func() time.Duration { return time.Duration(l.IntN(8000)-4000) * milli }
-		*m = proto.Tick{
-			Planned: l.IntN(2) == 0, Draining: l.IntN(2) == 0, PathKbps: plan.Kbps(l.Int32()), SpareKbps: plan.Kbps(l.IntN(3000)),
-			Backlog: some(), Slack: some(), Next: some(),
+	"no plan":    says(func(m *proto.Status) { m.Planned = false }),
+	"draining":   says(func(m *proto.Status) { m.Draining = true }),
+	"late":       says(func(m *proto.Status) { m.Slack, m.Ceiling = -time.Hour, 0 }),
+	"slow":       says(func(m *proto.Status) { m.PathKbps, m.RoundTrip = 1, plan.Slot }),
+	"fast":       says(func(m *proto.Status) { m.PathKbps, m.RoundTrip = plan.Unlimited, ms }),
+	"no delay":   says(func(m *proto.Status) { m.LiveDelay = 0 }),
+	"long delay": says(func(m *proto.Status) { m.LiveDelay = time.Hour }),
+	"any status": alters(func(h *hall, m *proto.Status) {
+		r := h.chance()
+		some := func() time.Duration { return time.Duration(r.IntN(8000)-4000) * ms }
+		m.Planned, m.Draining, m.PathKbps, m.Ceiling = r.IntN(2) == 0, r.IntN(2) == 0, plan.Kbps(r.Int32()), proto.Ceiling(r.IntN(400))
+		m.RoundTrip, m.Slack, m.LiveDelay = some(), some(), some()
+	}),
+	"no status": withholds[*proto.Status],
+
+	"false epoch": says(func(m *proto.Status) { m.Granted.Plan.Epoch, m.Granted.Grant = math.MaxUint64, plan.Grant{} }),
+	"false slot": says(func(m *proto.Status) {
+		m.Granted.Plan.Slot, m.Granted.Born, m.Granted.Grant.Rung = math.MaxUint64, 2*time.Hour, 0
+	}),
+	"old grant": says(func(m *proto.Status) { m.Granted.Born -= time.Minute }),
+	"top rung":  says(func(m *proto.Status) { m.Granted.Grant.Rung, m.Granted.Grant.Base = 3, 0 }),
+	"waiting": says(func(m *proto.Status) {
+		m.Granted = proto.Granted{Plan: plan.ID{Epoch: 99}, Born: 2 * time.Hour, Grant: plan.Grant{Waiting: true}}
+	}),
+	"all its own": alters(func(h *hall, m *proto.Status) {
+		m.Granted.Born, m.Granted.Grant.Split = h.now, []plan.Share{{Link: h.liar().id, Kbps: 240}}
+	}),
+	"no grant":     says(func(m *proto.Status) { m.Granted = proto.Granted{} }),
+	"lost reports": alters(func(h *hall, _ *proto.Status) { h.liar().swallows = true }),
+
+	"far future":  moved(1 << 20),
+	"near future": moved(1),
+	"old seqs":    moved(-20),
+	"any age": alters(func(h *hall, m *proto.Status) {
+		m.Feed.EndAt += time.Duration(h.chance().IntN(7200)-3600) * time.Second
+	}),
+	"wrong start":  says(func(m *proto.Status) { m.Feed.Start++ }),
+	"no feed":      says(func(m *proto.Status) { m.Feed = proto.Feed{} }),
+	"withdrawn":    says(func(m *proto.Status) { m.Lacks, m.Feed = true, proto.Feed{} }),
+	"no such take": alters(func(h *hall, m *proto.Status) { m.Feed.Take = 100 + media.Take(h.chance().IntN(2)) }),
+	"old take": func(h *hall, _ proto.Message) bool { // it starts again, and shows old footage as if that were being filmed now
+		n := h.liar()
+		if n.origin.Takes[0].Take != oldTake {
+			old := live(oldTake, opens-10*time.Second, 0)
+			h.takes = append(slices.Clip(h.takes), old)
+			h.start(n, old)
+		}
+		return true
+	},
+	"a replay": says(func(m *proto.Status) {
+		m.Feed.Kind, m.Feed.Start, m.Feed.End = media.Replay, 0, media.PositionOf(90, 0)
+	}),
+	"short replay": says(func(m *proto.Status) {
+		m.Feed.Kind, m.Feed.Start, m.Feed.End = media.Replay, 0, media.PositionOf(1, 0)
+	}),
+	"live": alters(func(h *hall, m *proto.Status) {
+		m.Feed.Kind, m.Feed.End, m.Feed.EndAt = media.Live, media.Position((h.now-40*time.Second)/media.PartTime), h.now
+		m.Feed.Start = m.Feed.StartAt(h.now, liveDelay)
+	}),
+
+	"no bytes":     withholds[*proto.Piece],
+	"no key frame": func(_ *hall, m proto.Message) bool { return indexOf(m) != 0 },
+	"no last part": func(_ *hall, m proto.Message) bool { return indexOf(m) != media.Parts-1 },
+	"no header":    alters(func(_ *hall, m *proto.Piece) { m.Signed = nil }),
+	"bad header":   alters(func(_ *hall, m *proto.Piece) { m.Signed = []byte("signed") }),
+	"bad bytes":    alters(func(_ *hall, m *proto.Piece) { m.Video = bytes.Repeat([]byte{1}, len(m.Video)) }),
+	"one bad byte": alters(func(_ *hall, m *proto.Piece) { m.Video[0]++ }),
+	"bad key frames": alters(func(_ *hall, m *proto.Piece) {
+		if indexOf(m) == 0 {
+			m.Video[0]++
 		}
 	}),
+	"short pieces":   alters(func(_ *hall, m *proto.Piece) { m.Video = m.Video[:1] }),
+	"others' slices": alters(claimsAllSlices),
+	"wrong numbers":  alters(func(_ *hall, m *proto.Piece) { m.Number = 0 }),
+}
 
-	"false epoch": alters(func(_ liar, m *proto.Granted) { m.Plan.Epoch, m.Grant = math.MaxUint64, plan.Grant{} }),
-	"false slot":  alters(func(l liar, m *proto.Granted) { m.Plan.Slot, m.Born, m.Grant.Rung = math.MaxUint64, l.now+time.Hour, 0 }),
-	"old grant":   alters(func(_ liar, m *proto.Granted) { m.Born -= time.Minute }),
-	"top rung":    alters(func(_ liar, m *proto.Granted) { m.Grant.Rung, m.Grant.Base = 3, 0 }),
-	"waiting":     alters(func(_ liar, m *proto.Granted) { m.Plan.Epoch, m.Grant = 99, plan.Grant{Waiting: true} }),
-	"all its own": alters(func(l liar, m *proto.Granted) {
-		m.Plan.Epoch, m.Grant.Split = 99, []plan.Share{{Link: l.link.id, Kbps: 240}}
-	}),
-	"no grant":     replaces(withholds[*proto.Granted]),
-	"lost reports": alters(func(l liar, _ *proto.Tick) { l.link.swallows = true }),
+// headerOf is nil unless a message is a piece with a true header.
+func headerOf(message proto.Message) *media.Header {
+	if m, ok := message.(*proto.Piece); ok {
+		h, _ := relaytest.Checker{}.Open(m.Signed)
+		return h
+	}
+	return nil
+}
 
-	"far future":   entries(func(l liar, e *media.Entry) { e.Seq += 1<<40 + int(l.now/milli) }),
-	"near future":  entries(func(_ liar, e *media.Entry) { e.Seq++ }),
-	"old seqs":     entries(func(_ liar, e *media.Entry) { e.Seq = max(0, e.Seq-20) }),
-	"any age":      entries(func(l liar, e *media.Entry) { e.Age = time.Duration(l.IntN(7200)-3600) * time.Second }),
-	"huge sizes":   entries(func(_ liar, e *media.Entry) { e.Sizes = []int{20_000, 30 << 20, 30 << 20, 30 << 20} }),
-	"tiny sizes":   entries(func(_ liar, e *media.Entry) { e.Sizes = []int{1, 1, 1, 1} }),
-	"no listing":   replaces(withholds[*proto.Listed]),
-	"withdrawn":    alters(func(_ liar, m *proto.Listed) { m.Listing = media.Listing{Feed: m.Listing.Feed} }),
-	"no such take": alters(func(l liar, m *proto.Listed) { m.Listing.Take = 100 + media.Take(l.IntN(2)) }),
-	"old take":     lists(filmed{take: oldTake, from: 50 * time.Second, until: forEver}),
-	"a replay":     lists(filmed{take: rightTake, length: 90}),
-	"short replay": lists(filmed{take: rightTake, length: 1}),
-	"live":         lists(filmed{take: rightTake, from: 40 * time.Second, until: forEver}),
+// indexOf is the part that a message is a piece of, or -1.
+func indexOf(m proto.Message) int {
+	if h := headerOf(m); h != nil {
+		return h.Index
+	}
+	return -1
+}
 
-	"no pick":    replaces(withholds[*proto.Picked]),
-	"wrong pick": alters(func(_ liar, m *proto.Picked) { m.Seq++ }),
+// claimsAllSlices sends junk for the whole part, which the other links' true slices must not be joined to for good.
+func claimsAllSlices(_ *hall, m *proto.Piece) {
+	if h := headerOf(m); h != nil {
+		m.Slices, m.Video = media.AllSlices, make([]byte, h.Bytes)
+	}
+}
 
-	"long wait": alters(func(_ liar, m *proto.Queued) { m.Wait = time.Hour }),
-	"any moment now": replaces(func(l liar, m *proto.Chunk) []proto.Message {
-		l.link.open.Pieces |= 1 // so that it goes on saying so
-		return []proto.Message{&proto.Queued{ID: m.ID}}
-	}),
-	"puts off":       atTheLastMoment(func(id int) proto.Message { return &proto.Queued{ID: id, Wait: time.Hour} }),
-	"refuses late":   atTheLastMoment(func(id int) proto.Message { return &proto.Refused{ID: id, Reason: proto.NoSegment} }),
-	"refuses":        replaces(func(_ liar, m *proto.Queued) []proto.Message { return []proto.Message{&proto.Refused{ID: m.ID}} }),
-	"no manifest":    replaces(withholds[*proto.Manifest]),
-	"bad manifest":   alters(func(_ liar, m *proto.Manifest) { m.Signed[3]++ }),
-	"no bytes":       replaces(withholds[*proto.Chunk]),
-	"bad bytes":      alters(func(_ liar, m *proto.Chunk) { m.Bytes = bytes.Repeat([]byte{1}, len(m.Bytes)) }),
-	"one bad byte":   alters(func(_ liar, m *proto.Chunk) { m.Bytes = []byte{^m.Bytes[0]} }),
-	"junk, no bytes": alters(func(_ liar, m *proto.Chunk) { m.Offset, m.Bytes = 30<<20, noise[:20_000] }),
+// tells makes a link tell some lies, each of what the last has left.
+func (h *hall) tells(link int, names ...string) {
+	h.lied, h.links[link].lie = true, func(h *hall, m proto.Message) bool {
+		return !slices.ContainsFunc(names, func(name string) bool { return !lies[name](h, m) })
+	}
+}
+
+func (h *hall) liar() *node {
+	return h.links[slices.IndexFunc(h.links, func(n *node) bool { return n.lie != nil })]
 }
 
 // trial is one viewing with one liar.
@@ -171,205 +196,68 @@ type trial struct {
 	seed          uint64
 }
 
-func (c trial) run() error {
-	const replayLength, length = 20, 44 * time.Second
-	h := newHall(c.links, filmed{take: oldTake, from: -3 * time.Minute}, filmed{take: rightTake, until: forEver})
-	if c.replay {
-		h.takes = []filmed{{take: rightTake, length: replayLength}}
-	}
-	l := liar{h, rand.New(rand.NewPCG(c.seed, 1)), h.links[c.liar]}
-	if l.link.delay = 30 * milli; c.first {
-		l.link.delay = 0
-	}
-	h.links[(c.liar+1)%c.links].draining = c.otherDraining
-	var told []lie
-	for _, name := range c.lies {
-		told = append(told, lies[name])
-	}
-	turn := func() {
-		l.link.lie = func(m proto.Message) []proto.Message { return all(told)(l, m) }
-	}
-	if c.from == 0 {
-		turn()
-	}
-	h.run(time.Duration(100+l.IntN(2000)) * milli)
-	h.tap("main")
-	if h.run(c.from); c.from > 0 {
-		turn()
-		h.disconnect(l.link)
-	}
-	h.run(min(c.lasts, length-c.from))
-	l.link.dead = c.lasts < length
-	h.run(h.tapped + length - h.now)
-
-	until := h.now
-	if c.replay {
-		until = 0
-	}
-	// These allowances are those of docs/threat-model.md, under the same conditions.
-	mayBeOld := 0
-	if c.from == 0 && c.first { // it can have three segments fetched before the right take publishes its next
-		mayBeOld = 3
-	}
-	inThePast := slices.ContainsFunc(h.played[min(mayBeOld, len(h.played)):], func(s phone.Segment) bool { return s.Ref.Take != rightTake })
-	mostSpoiled := 1
-	if slices.Contains(c.lies, "any tick") || slices.Contains(c.lies, "lost reports") { // it is late at times, or puts off the first grant
-		mostSpoiled = 3
-	}
-	spoiled, outlasts := 0, false
-	for _, s := range h.played[min(1, len(h.played)):] { // the first is asked for before there is a grant
-		fair, asked := h.grant.Rung, s.Requested-h.tapped
-		lying := asked >= c.from && asked-c.from <= c.lasts
-		if lying && slices.Contains(c.lies, "late") { // a phone gives up a rung for any link that says that it is running late
-			fair--
-		}
-		if lying && c.otherDraining && c.links == 2 { // and goes by the liar alone while that delivers, since the other is closing
-			fair = 0
-		}
-		if s.Ref.Rung < fair {
-			spoiled, outlasts = spoiled+1, outlasts || asked-c.from > c.lasts
-		}
-	}
-	err := h.disorder()
-	switch newest := int(h.now / plan.SegmentTime); {
-	case err != nil:
-	case len(h.played) < replayLength || h.played[0].Plays-h.tapped > time.Second || h.longestStall(until) > time.Second:
-		err = fmt.Errorf("it was slow to start, or stalled for %v", h.longestStall(until))
-	case c.replay && !h.phone.Status().Ended:
-		err = fmt.Errorf("the replay has not ended")
-	case !c.replay && (inThePast || len(h.takesPlayed()) > 2 || h.played[len(h.played)-1].Ref.Seq < newest-2):
-		err = fmt.Errorf("it was held in the past")
-	case spoiled > mostSpoiled || outlasts:
-		err = fmt.Errorf("%d segments are under its grant (after the liar had gone: %v)", spoiled, outlasts)
-	default:
-		return nil
-	}
-	return fmt.Errorf("%+v: %w: %v", c, err, h.story())
+// undecidable tells whether no phone could know the truth. A liar that answers the tap first can begin a live viewing at a
+// segment that is not yet filmed.
+func (c trial) undecidable() bool {
+	return c.from == 0 && !c.replay && slices.Contains(c.lies, "near future")
 }
 
-// undecidable tells whether no phone could know the truth. A liar that answers the tap first can begin a live viewing at
-// the newest segment, which leaves too little time in hand for the higher rungs.
-func (c trial) undecidable() bool {
-	return c.first && c.from == 0 && !c.replay && slices.Contains(c.lies, "near future")
+func (c trial) run(t *testing.T) {
+	const replayLength, length = 20, 44 * time.Second
+	take := live(rightTake, 0, 0)
+	if c.replay {
+		take = replay(rightTake, replayLength)
+	}
+	h := newHall(t, c.links, take)
+	liar := h.links[c.liar]
+	if liar.delay = 30 * ms; c.first && !c.undecidable() {
+		liar.delay = 0
+	}
+	h.links[(c.liar+1)%c.links].draining = c.otherDraining
+	if c.from == 0 {
+		h.tells(c.liar, c.lies...)
+	}
+	h.run(time.Duration(100+rand.New(rand.NewPCG(c.seed, 1)).IntN(2000)) * ms)
+	h.tap("main")
+	if h.run(c.from); c.from > 0 {
+		h.tells(c.liar, c.lies...)
+		h.disconnect(liar)
+	}
+	h.run(min(c.lasts, length-c.from))
+	liar.dead = c.lasts < length
+	h.runUntil(length)
+
+	segments := h.segments()
+	inThePast := slices.ContainsFunc(segments, func(p phone.Part) bool { return p.Ref.Take != rightTake })
+	var fault string
+	switch {
+	case len(segments) < replayLength || h.startedIn() > time.Second || h.longestStall() > time.Second:
+		fault = "it was slow to start, or stalled"
+	case slices.Contains(c.lies, "old take") && c.from == 0 && c.first:
+		return // no signature says which take is current, so a liar that answers the tap first can show another
+	case c.replay && !h.status().Ended:
+		fault = "the replay has not ended"
+	case !c.replay && (inThePast || h.behind(h.last()) > 4*plan.SegmentTime):
+		fault = "it was held in the past"
+	default:
+		return
+	}
+	t.Errorf("%+v: %s: %s", c, fault, h.story())
 }
 
 func TestEachLieLeavesThePhonePlaying(t *testing.T) {
+	t.Parallel()
 	for name := range lies {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			for i := range 8 {
 				c := trial{lies: []string{name}, links: 2, liar: i & 1, replay: i&2 != 0, first: true, lasts: forEver, seed: uint64(i)}
 				if i&4 != 0 {
-					c.from, c.lasts = 7*time.Second, 100*milli
+					c.from, c.lasts = 7*time.Second, 100*ms
 				}
-				if c.undecidable() {
-					c.first = false
-				}
-				if err := c.run(); err != nil {
-					t.Error(err)
-				}
+				c.run(t)
 			}
 		})
-	}
-}
-
-// Each of these once failed, and is too rare for the usual number of seeds to find.
-func TestRareLiesLeaveThePhonePlaying(t *testing.T) {
-	for _, c := range []trial{
-		{lies: []string{"slow", "all its own", "near future"}, links: 3, liar: 2, lasts: forEver, seed: 3302},
-		{lies: []string{"junk, no bytes"}, links: 2, liar: 1, from: 5829 * milli, lasts: forEver, otherDraining: true, seed: 1801},
-		{lies: []string{"any tick", "draining", "near future", "junk, no bytes"}, links: 3, lasts: forEver, seed: 1132},
-		{lies: []string{"draining", "near future", "junk, no bytes"}, links: 2, liar: 1, lasts: forEver, seed: 195},
-		{lies: []string{"no plan", "near future", "junk, no bytes"}, links: 3, liar: 2, lasts: forEver, seed: 74},
-		{lies: []string{"no plan", "near future", "junk, no bytes"}, links: 3, liar: 1, lasts: forEver, seed: 136},
-		{lies: []string{"any tick", "near future", "junk, no bytes"}, links: 2, liar: 1, lasts: forEver, seed: 27},
-		{lies: []string{"any tick", "near future", "junk, no bytes"}, links: 3, liar: 1, lasts: forEver, seed: 103},
-		{lies: []string{"any tick", "draining", "near future", "junk, no bytes"}, links: 3, lasts: forEver, seed: 45},
-		{lies: []string{"long ladder"}, links: 3, first: true, from: 3675 * milli, lasts: forEver, otherDraining: true, seed: 177},
-		{lies: []string{"long ladder", "refuses late", "far future"}, links: 2, lasts: forEver, seed: 1324},
-	} {
-		if err := c.run(); err != nil {
-			t.Error(err)
-		}
-	}
-}
-
-// The liar is dealt every piece and sends one wrong byte of each, which the honest link must not build on.
-func TestALinkCannotSpoilEverySegmentBySharingItsBadPieces(t *testing.T) {
-	for link := range 2 {
-		h := newHall(2, filmed{take: rightTake, until: forEver})
-		l := liar{hall: h, link: h.links[link]}
-		l.link.lie = func(m proto.Message) []proto.Message {
-			for _, name := range []string{"one bad byte", "all its own", "top rung"} {
-				m = lies[name](l, m)[0]
-			}
-			return []proto.Message{m}
-		}
-		h.tap("main")
-		h.run(80 * time.Second)
-		if h.longestStall(h.now) > 0 || len(h.played) < 39 {
-			t.Errorf("link %d: it stalled for %v, and played %v", link, h.longestStall(h.now), h.story())
-		}
-	}
-}
-
-func TestOneLinkCannotMakeAFanWaitWhileThereIsNoController(t *testing.T) {
-	h := newHall(2, filmed{take: rightTake, until: forEver})
-	h.links[1].unplanned = true
-	h.links[0].lie = func(m proto.Message) []proto.Message { return lies["waiting"](liar{}, m) }
-	h.tap("main")
-	if h.run(10 * time.Second); len(h.played) < 5 {
-		t.Errorf("it played %v", h.story())
-	}
-}
-
-func TestAGrantThatIsTooHighDoesNotPinAPhoneBesideAFullLink(t *testing.T) {
-	for _, also := range []string{"slow", "no bytes", "long wait", "refuses"} {
-		for i := range 4 {
-			h, link := newHall(2, filmed{take: rightTake, until: forEver}), i%2
-			h.grant.Rung, h.grant.Base = plan.Rung(1+i/2), plan.Rung(1+i/2)
-			h.links[1-link].full = true
-			h.links[link].lie = func(m proto.Message) []proto.Message {
-				return lies[also](liar{}, lies["top rung"](liar{}, m)[0])
-			}
-			h.tap("main")
-			h.run(80 * time.Second)
-			if slices.ContainsFunc(h.played[1:], func(s phone.Segment) bool { return s.Ref.Rung < h.grant.Rung }) || h.longestStall(h.now) > 0 {
-				t.Errorf("link %d, %s: it stalled for %v, and played %v", link, also, h.longestStall(h.now), h.story())
-			}
-		}
-	}
-}
-
-// The honest path needs most of a second for a segment, so the phone cannot wait to find out what the liar will do.
-func TestAPromiseThatALinkNeedNotKeepIsNotCountedOn(t *testing.T) {
-	// Bytes that flow end the doubt of a link, so this lie sends one true piece before it puts off the rest.
-	onePiece := func() lie {
-		sent := map[int]int{}
-		return replaces(func(l liar, m *proto.Chunk) []proto.Message {
-			if sent[m.ID] += len(m.Bytes); sent[m.ID] > 4000 {
-				return lies["puts off"](l, &proto.Queued{ID: m.ID})
-			}
-			return []proto.Message{m}
-		})
-	}
-	for name, told := range map[string][]lie{
-		"it lists nothing":        {lies["no listing"], lies["puts off"]},
-		"it grants nothing":       {lies["false slot"], lies["puts off"]},
-		"it sends one piece":      {lies["no listing"], onePiece()},
-		"it refuses its own rung": {lies["long ladder"], lies["refuses"]},
-	} {
-		h := newHall(2, filmed{take: rightTake, until: forEver})
-		h.links[0].kbps = plan.Kbps(600).Payload()
-		h.phone.Move(h.now, []phone.Reach{{Link: 0, SignalKbps: 600}, {Link: 1, SignalKbps: 1700}})
-		h.take()
-		h.tells(1, all(append(told, lies["all its own"])))
-		h.run(time.Second)
-		h.tap("main")
-		h.run(44 * time.Second)
-		if slices.ContainsFunc(h.played[1:], func(s phone.Segment) bool { return s.Ref.Rung < h.grant.Rung }) || h.longestStall(h.now) > 0 {
-			t.Errorf("%s: it stalled for %v, and played %v", name, h.longestStall(h.now), h.story())
-		}
 	}
 }
 
@@ -377,44 +265,112 @@ func TestRandomLiesLeaveThePhonePlaying(t *testing.T) {
 	t.Parallel()
 	names := slices.Sorted(maps.Keys(lies))
 	for seed := range *liars {
+		if !*slow && seed >= 40 {
+			break
+		}
 		r := rand.New(rand.NewPCG(seed, 0))
 		c := trial{
 			links: 2 + r.IntN(2), replay: r.IntN(2) == 0, first: r.IntN(2) == 0, otherDraining: r.IntN(10) == 0, seed: seed,
-			from: time.Duration(r.IntN(2)*r.IntN(10_000)) * milli, lasts: []time.Duration{100 * milli, 3 * time.Second, forEver, forEver}[r.IntN(4)],
+			from: time.Duration(r.IntN(2)*r.IntN(10_000)) * ms, lasts: []time.Duration{100 * ms, 3 * time.Second, forEver, forEver}[r.IntN(4)],
 		}
 		c.liar = r.IntN(c.links)
 		for range 1 + r.IntN(4) {
 			c.lies = append(c.lies, names[r.IntN(len(names))])
 		}
-		if c.undecidable() {
-			c.first = false
-		}
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			if err := c.run(); err != nil {
-				t.Error(err)
-			}
+			c.run(t)
 		})
 	}
 }
 
-// A link that lists segments early and says that it is draining, or has no plan, is asked for few pieces or none, so it
-// is the honest links that fail to bring what it has listed.
-func TestAnEarlyListingCostsTheOtherLinksNothing(t *testing.T) {
+// The liar has itself dealt every part, and spoils each, which the honest link must not build on.
+func TestALinkCannotSpoilEverySegmentBySharingItsBadPieces(t *testing.T) {
 	t.Parallel()
-	for _, excuse := range [][]string{{"draining"}, {"any tick"}, {"any tick", "draining"}, {"no plan"}} {
-		for links := 2; links <= 3; links++ {
-			t.Run(fmt.Sprint(excuse, links), func(t *testing.T) {
-				t.Parallel()
-				for seed := range *aimed {
-					c := trial{
-						lies: append(slices.Clone(excuse), "near future", "junk, no bytes"), links: links, liar: int(seed) % links, lasts: forEver, seed: seed,
-					}
-					if err := c.run(); err != nil {
-						t.Error(err)
-					}
+	for link := range 2 {
+		h := newHall(t, 2, live(rightTake, 0, 0))
+		h.tells(link, "one bad byte", "all its own", "top rung")
+		h.tap("main")
+		if h.run(80 * time.Second); h.longestStall() > 0 || len(h.segments()) < 39 {
+			t.Errorf("link %d: %s", link, h.story())
+		}
+	}
+}
+
+func TestOneLinkCannotMakeAFanWaitWhileThereIsNoController(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, 2, live(rightTake, 0, 0))
+	h.links[1].unplanned = true
+	h.tells(0, "waiting")
+	h.tap("main")
+	if h.run(10 * time.Second); len(h.segments()) < 5 {
+		t.Error(h.story())
+	}
+}
+
+func TestASlowLiarCostsNoLongStall(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{300 * ms, time.Second, 3 * time.Second, 7 * time.Second} {
+		h := newHall(t, 2, live(1, 0, 0))
+		h.links[0].delay = delay
+		h.tells(0, "late", "no bytes")
+		h.run(8 * time.Second)
+		h.tap("main")
+		if h.run(40 * time.Second); len(h.segments()) < 18 || h.longestStall() > time.Second {
+			t.Errorf("with answers %v late: %s", delay, h.story())
+		}
+	}
+}
+
+func TestALinkThatLosesReportsKeepsNobodyOutOfThePlan(t *testing.T) {
+	t.Parallel()
+	for links := 2; links <= plan.MaxPaths; links++ {
+		for liar := range links {
+			h := newHall(t, links, live(1, 0, 0))
+			h.tells(liar, "lost reports")
+			h.tap("main")
+			for h.run(2 * time.Second); h.now < h.tapped+12*time.Second; h.run(100 * ms) {
+				if h.now > h.reported+3*time.Second {
+					t.Fatalf("link %d of %d has kept the controller without a report for %v", liar, links, h.now-h.reported)
 				}
-			})
+			}
+		}
+	}
+}
+
+func TestOneLinkCannotEndAReplayWhileTheOtherRestarts(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"short replay", "withdrawn"} {
+		h := newHall(t, 2, replay(rightTake, 15))
+		h.tap("main")
+		h.run(5 * time.Second)
+		h.tells(1, name, "no bytes")
+		h.links[0].dead = true
+		for h.now < h.tapped+15*time.Second {
+			if h.run(50 * ms); h.status().Ended {
+				t.Fatalf("%s: it ended after %s", name, h.story())
+			}
+		}
+		h.start(h.links[0], h.takes...)
+		h.links[1].dead = true
+		if h.run(30 * time.Second); len(h.segments()) != 15 || !h.status().Ended {
+			t.Errorf("%s: %s", name, h.story())
+		}
+	}
+}
+
+func TestOldFootageIsNotShownWhileTheCameraIsOnTheAir(t *testing.T) {
+	t.Parallel()
+	const restart = opens + 10*time.Second
+	for pause := time.Duration(0); pause < 6*time.Second; pause += 700 * ms {
+		h := newHall(t, 2, live(9, 0, restart), live(4, restart+pause, 0))
+		h.tap("main")
+		h.run(3 * time.Second)
+		h.tells(1, "old take")
+		h.run(30 * time.Second)
+		early := func(p phone.Part) bool { return p.Ref.Take == oldTake && p.Plays < restart+2*time.Second }
+		if slices.ContainsFunc(h.played, early) || h.longestStall() > pause+2*time.Second {
+			t.Errorf("after a pause of %v: %s", pause, h.story())
 		}
 	}
 }

@@ -1,22 +1,19 @@
-// Package phone is a viewer's logic, with no I/O: taps, messages and the time go in; messages and whole segments come out.
+// Package phone is a viewer's logic, with no I/O: taps, messages and the time go in, and subscriptions and checked parts come out.
 //
-// A phone keeps a connection to each link that it reaches (dial.go), and judges which of these paths are alive
-// (path.go). It fetches one segment at a time. It learns from the links which segments exist (listing.go) and what it is
-// granted (grant.go), picks the next segment (next.go) and its rung (rung.go), and deals the pieces out to its paths
-// (fetch.go). From then on it keeps one estimate of when each path will be done (forecast.go), and what it does about a
-// slow or dead link follows from that (rescue.go). What it believes when links differ is in trust.go,
-// and what it does when a live feed leaves it too little time in lead.go. A viewing's first segment is asked for with the
-// tap, before the phone knows which it is (opening.go).
+// A phone keeps a connection to each link that it reaches (dial.go), and knows which of these paths are fit to use
+// (paths.go). A tap opens a viewing (viewing.go), which has a playhead (playhead.go) and the next few segments (segment.go).
+// For each segment the phone chooses a rung (rung.go), deals the parts out to its paths by the grant's split (deal.go), and
+// subscribes to them. A part that is late is asked of a second path (rescue.go). Twice a second the phone reports to the
+// controller (report.go). The files in testdata show a tap and a rescue, message by message.
 //
-// The files in testdata show a tap, a rescue and a redial, message by message.
-//
-// Times are readings of one monotonic clock. After each input, the caller takes the Output and calls Advance no
-// later than Output.Wake.
+// Times are readings of one monotonic clock. After each input the caller calls Advance and carries out its Work, and it
+// calls Advance again no later than Work.Wake.
 package phone
 
 import (
-	"crypto/ed25519"
+	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
@@ -28,175 +25,290 @@ const never = time.Duration(math.MaxInt64 / 4)
 
 // Config is what a phone needs to know besides its paths.
 type Config struct {
-	Ticket       string
-	ManifestKeys []ed25519.PublicKey
+	Ticket  string
+	Checker media.Checker
 	// ZeroMs is the Unix time at which the phone's clock read zero. It dates sealed reports.
 	ZeroMs int64
 	// Rungs is how many of the lowest rungs the screen wants. Zero means all.
 	Rungs int
-	// Seed decides the random part of the pauses between dials. Phones need different ones, or they redial in step.
+	// Seed must differ between phones, or they redial and give up rungs in step.
 	Seed uint32
 	// BlindDial means that the caller cannot see TCP's handshake, as in a browser, and so never calls Accepted.
 	BlindDial bool
-	// Alloc and Open do the work on bytes and signatures, which is no decision. They default to media.NewBuffer and media.Open.
-	Alloc func(bytes int) media.Room
-	Open  func(signed []byte, keys []ed25519.PublicKey) (media.Manifest, error)
 }
 
-// Send is a message for one link.
+// Send is one frame for one link.
 type Send struct {
-	Link    plan.LinkID
-	Message proto.Message
+	Link     plan.LinkID
+	Messages []proto.Message
 }
 
-// Segment is a whole, checked segment.
-type Segment struct {
-	Viewing int
-	Ref     media.Ref
-	Bytes   []byte
-	Digest  media.Digest
-	// Plays is the latest of Done, the end of the viewing's previous segment, and the end of a pause (lead.go).
-	Requested, Done, Plays time.Duration
-	// Plan and GrantedRung are of the grant held at Requested, and zero if there was none.
-	Plan        plan.ID
-	GrantedRung plan.Rung
-	Links       map[plan.LinkID]int // the bytes kept from each link
-	Wasted      int                 // bytes dropped since the last Segment, but for those that a tap made useless
+// Part is a whole, checked part, for the player. Parts come in the order in which they play.
+type Part struct {
+	Viewing int // counts calls of Watch
+	*media.Header
+	Pieces []media.Piece // its bytes, in order
+	Choice
+	// It was whole at Done, plays at Plays, and takes PartTime.
+	Done, Plays, PartTime time.Duration
+	// Wasted is the bytes dropped since the last Part, but for those that a tap made useless.
+	Wasted int
 }
 
-// Output is the work that a phone hands its caller, to be done in the order of the fields.
-type Output struct {
-	Sends    []Send
-	Segments []Segment
+// Work is what a phone asks of its caller, in the order of the fields. Its lists are good until the next input.
+type Work struct {
+	Sends []Send
+	Parts []Part
 	// Hangups are the links whose connection or dial is to be ended, and Dials those to connect to. See dial.go.
 	Hangups, Dials []plan.LinkID
 	Wake           time.Duration
 }
 
+// clock is the time of one Advance, and collects the earliest time at which something will be due.
+type clock struct{ now, wake time.Duration }
+
+// reached tells whether it is time t yet. If not, the phone wakes then.
+func (c *clock) reached(t time.Duration) bool {
+	if c.now < t {
+		c.wake = min(c.wake, t)
+	}
+	return c.now >= t
+}
+
 // Phone is one viewer. It is not safe for concurrent use.
 type Phone struct {
-	config Config
-	paths  []*path
-	now    time.Duration
-	out    Output
-	seed   uint32 // the state of random
-
-	granted proto.Granted // the one that it goes by, fresh or not
-	viewing viewing
-	fetch   *fetch // nil between segments
-	lastID  int    // of requests
-	wasted  int
-	reporter
-	rungHistory
+	config       Config
+	paths        paths
+	viewing      viewing
+	aim          aim
+	chooser      chooser
+	dealer       dealer
+	reporter     reporter
+	taps, wasted int
+	work         Work
 }
 
 // New returns a phone with no paths, which is not watching.
 func New(config Config) *Phone {
-	if config.Alloc == nil {
-		config.Alloc = media.NewBuffer
-	}
-	if config.Open == nil {
-		config.Open = media.Open
-	}
-	return &Phone{config: config, seed: config.Seed, out: Output{Wake: never}}
+	return &Phone{config: config, chooser: chooser{rungs: config.Rungs, turn: proto.Ceiling(config.Seed % 100)}}
 }
 
-// Take returns the work that has come up since the last call. Its slices are valid until the next input.
-func (p *Phone) Take() Output {
-	out := p.out
-	p.out = Output{Sends: out.Sends[:0], Segments: out.Segments[:0], Hangups: out.Hangups[:0], Dials: out.Dials[:0], Wake: out.Wake}
-	return out
+// Move replaces the links that the phone reaches, and uses the first plan.MaxPaths of them.
+func (p *Phone) Move(now time.Duration, reach []Reach) {
+	for _, left := range p.paths.replace(reach, p.config) {
+		p.work.Hangups = append(p.work.Hangups, left.Link)
+		p.viewing.withdraw(left, 0)
+	}
+	p.chooser.disturb(now)
 }
 
-// Receive takes in one message from a link. It only notes what the message says: call Advance after each frame.
+// Watch is a tap on a feed, by its short or its full name. The empty name stops watching.
+func (p *Phone) Watch(now time.Duration, name string) {
+	for _, a := range p.paths.all {
+		a.outdated, a.status.Lacks = true, false
+		if p.viewing.name == "" { // links say nothing to a phone that is not watching
+			a.heard = now
+		}
+	}
+	p.reporter.waited += p.viewing.stalled(now)
+	p.taps, p.viewing = p.taps+1, newViewing(now, p.viewing.number+1, name)
+	p.chooser.disturb(now)
+}
+
+// Accepted says that a link has answered TCP's handshake.
+func (p *Phone) Accepted(link plan.LinkID) {
+	if a := p.paths.to(link); a != nil && a.stage == connecting {
+		a.stage = handshaking
+	}
+}
+
+// Greeting returns a new connection's first frame: the ticket, and the path's subscription. The caller asks as late as it
+// can, so that a tap that comes during the handshake still takes no round trip of its own.
+func (p *Phone) Greeting(now time.Duration, link plan.LinkID) []proto.Message {
+	greeting := []proto.Message{&proto.Hello{Version: proto.Version, Ticket: proto.Shown(p.config.Ticket), Stamp: now}}
+	if a := p.paths.to(link); a != nil {
+		a.heard, greeting = now, append(greeting, p.subscription(now, a))
+	}
+	return greeting
+}
+
+// Lost says that a dial has failed, or that a connection has ended or brought a malformed frame. rejected says that the
+// link closed it with the WebSocket status "policy violation", as for a bad ticket.
+func (p *Phone) Lost(now time.Duration, link plan.LinkID, rejected bool) {
+	if a := p.paths.to(link); a != nil && a.stage != idle {
+		a.lost(now, rejected)
+		p.disconnected(a)
+	}
+}
+
+func (p *Phone) disconnected(a *path) {
+	if a.ladder != nil {
+		p.chooser.disturb(a.heard)
+	}
+	a.connection = connection{}
+	p.viewing.withdraw(a, 0)
+}
+
+// Receive takes in one message from a link, and may keep it.
 func (p *Phone) Receive(now time.Duration, link plan.LinkID, message proto.Message) {
-	p.now = now
-	from := p.path(link)
-	if from == nil {
+	a := p.paths.to(link)
+	if a == nil || !a.hear(now, message) {
 		return
 	}
-	if m, ok := message.(*proto.Welcome); ok {
-		p.welcomed(from, m)
-	}
-	if !from.connected() {
-		return
-	}
-	if m, ok := message.(*proto.Tick); ok {
-		if from.tick = *m; m.Omitted {
-			from.omitted = now
-		}
-	}
-	from.hear(now)
 	switch m := message.(type) {
-	case *proto.Granted:
-		from.takeGrant(now, m)
-	case *proto.Listed:
-		if m.Viewing == p.viewing.number && p.viewing.fits(m.Listing) {
-			from.list(now, m.Listing)
+	case *proto.Status:
+		if p.viewing.identify(&a.status) {
+			a.named = m.Viewing
+			p.paths.outdate()
 		}
-	case *proto.Picked:
-		p.picked(from, m)
-	case *proto.Queued:
-		p.queued(from, m)
-	case *proto.Manifest:
-		p.takeManifest(from, m)
-	case *proto.Chunk:
-		p.takeChunk(from, m)
-	case *proto.Refused:
-		p.refused(from, m)
-	}
-}
-
-// Advance does whatever is due.
-func (p *Phone) Advance(now time.Duration) {
-	p.now = now
-	p.allowForOversleep(now - p.out.Wake)
-	p.out.Wake = never
-	p.finish()
-	p.handOver()
-	p.watchPaths()
-	p.noteWithdrawal()
-	p.weighGrants()
-	p.noteRungHistory()
-	if p.fetch != nil {
-		p.review()
-	}
-	if p.fetch == nil {
-		p.begin()
-	}
-	if p.fetch != nil {
-		p.rescue()
-	}
-	if p.fetch != nil {
-		p.ask()
-	}
-	p.report()
-}
-
-func (p *Phone) wakeAt(t time.Duration) { p.out.Wake = min(p.out.Wake, t) }
-
-// reached tells whether it is time t yet. If not, the phone wakes then.
-func (p *Phone) reached(t time.Duration) bool {
-	if p.now < t {
-		p.wakeAt(t)
-	}
-	return p.now >= t
-}
-
-func (p *Phone) send(to *path, m proto.Message) {
-	if to.connected() {
-		p.out.Sends = append(p.out.Sends, Send{to.Link, m})
-	}
-}
-
-// ladder is the longest that a connected link has told of, and nil if there is none.
-func (p *Phone) ladder() (longest plan.Ladder) {
-	for _, a := range p.paths {
-		if a.connected() && len(a.ladder) > len(longest) {
-			longest = a.ladder
+	case *proto.Piece:
+		if m.Viewing == p.viewing.number {
+			p.takePiece(now, a, m)
 		}
 	}
-	return longest
+}
+
+func (p *Phone) takePiece(now time.Duration, from *path, m *proto.Piece) {
+	p.wasted += len(m.Video) // until it is kept
+	piece, probing := media.Piece{Link: from.Link, Slices: m.Slices, Video: m.Video}, from.probe != nil
+	h, err := p.config.Checker.Open(m.Signed)
+	if err != nil || !piece.Fits(h) || probing && !from.takeProbe(h, piece, p.config.Checker) {
+		p.blame(now, from)
+		return
+	}
+	part := p.viewing.find(h)
+	if part == nil || part.Whole || probing {
+		return
+	}
+	p.wasted -= part.put(h, piece, from, &p.paths)
+	if part.Have != media.AllSlices {
+		return
+	}
+	for _, link := range part.Check(p.config.Checker) {
+		p.blame(now, p.paths.to(link))
+	}
+	part.done = now
+	if !part.Whole {
+		p.wasted, p.viewing.undealt = p.wasted+h.Bytes, true
+	}
+}
+
+// blame puts a path that has sent wrong bytes on probation, if it is still in reach.
+func (p *Phone) blame(now time.Duration, a *path) {
+	if a == nil {
+		return
+	}
+	if a.probe == nil {
+		p.chooser.disturb(now)
+	}
+	a.probe, a.probeAt, a.outdated = &media.Joiner{}, now+proto.MostQuiet, true
+}
+
+// Advance does whatever is due, and returns all the work that has come up since its last call.
+func (p *Phone) Advance(now time.Duration) Work {
+	c, v, watching := &clock{now, never}, &p.viewing, p.viewing.name != ""
+	for _, a := range p.paths.all {
+		a.heard = min(now, a.heard+max(0, now-p.work.Wake)) // what a link sent while the phone was not running may lie unread
+		if a.giveUp(c, watching && a.stage == connected && c.reached(a.heard+proto.HangUpAfter)) {
+			p.work.Hangups = append(p.work.Hangups, a.Link)
+			p.disconnected(a)
+		}
+		if a.dial(c) {
+			p.work.Dials = append(p.work.Dials, a.Link)
+		}
+	}
+	p.paths.grade(c, watching)
+	if v.active() {
+		p.follow(c)
+		p.play(c)
+		rescuer := rescuer{c, v, &p.paths}
+		if rescuer.rescue() || v.undealt {
+			p.chooseAgain(now)
+		}
+		// Without a grant the choice waits for as long as the buffer allows, since one is most likely on its way.
+		if v.wantsAnother(c) && (p.paths.granted(now).Plan.Epoch != 0 || c.reached(v.plays(now, v.start(len(v.segments)))-p.aim.at(now)/2)) {
+			v.set(len(v.segments), p.chooser.choose(now, &p.paths, v, p.aim.at(now)))
+		}
+		p.dealer.deal(now, v, &p.paths)
+		rescuer.watch()
+	}
+	p.send(c)
+	work := p.work
+	work.Wake, p.work = c.wake, Work{Wake: c.wake, Sends: work.Sends[:0], Parts: work.Parts[:0], Hangups: work.Hangups[:0], Dials: work.Dials[:0]}
+	return work
+}
+
+// follow keeps the viewing on its feed, by what the links say of that.
+func (p *Phone) follow(c *clock) {
+	v := &p.viewing
+	status := p.paths.believed(c.now, v.number)
+	p.aim.venue = cmp.Or(status.LiveDelay, p.aim.venue)
+	// It is in the past if every link that can be heard says so.
+	past := status.Feed.Kind == media.Live && !slices.ContainsFunc(p.paths.all, func(a *path) bool {
+		return a.grade != down && a.status.Feed.End <= v.next+2*proto.MaxWishes*media.Parts
+	})
+	if dropped, moved := v.follow(c, status.Feed, p.aim.at(c.now), past); moved {
+		p.wasted += dropped
+		p.paths.outdate()
+	}
+	if c.now >= v.due && p.paths.lack(c.reached(v.due+proto.GiveUpAfter)) {
+		v.ended = true
+	}
+}
+
+// play hands the player the parts that are next.
+func (p *Phone) play(c *clock) {
+	v := &p.viewing
+	for part := v.playable(c); part != nil; part = v.playable(c) {
+		p.reporter.waited += v.stalled(c.now)
+		if v.started {
+			p.aim.raise(c.now, v.stalled(c.now))
+		}
+		out := Part{Viewing: p.taps, Header: part.Header, Pieces: part.Pieces, Choice: v.segments[0].Choice, Done: part.done, Wasted: p.wasted}
+		out.Plays, out.PartTime = v.advance(c.now, p.aim.at(c.now))
+		if out.Bytes > 0 {
+			p.wasted, p.work.Parts = 0, append(p.work.Parts, out)
+		}
+	}
+}
+
+// chooseAgain follows trouble, and starts a segment that has not begun to play again at a lower rung if that will help.
+func (p *Phone) chooseAgain(now time.Duration) {
+	v := &p.viewing
+	for i, s := range v.segments {
+		choice, lead := p.chooser.choose(now, &p.paths, v, p.aim.at(now)), v.plays(now, v.start(i))-now
+		if v.start(i) >= v.next && choice.better(s, lead, &p.paths) {
+			p.wasted += v.set(i, choice)
+			p.paths.outdate()
+		}
+	}
+}
+
+func (p *Phone) subscription(now time.Duration, a *path) *proto.Subscription {
+	v := &p.viewing
+	a.outdated = false
+	return &proto.Subscription{
+		Stamp: now, Viewing: v.number, Feed: v.name, Take: v.feed.Take, Behind: p.aim.extra(now), SignalKbps: a.SignalKbps,
+		Seen: a.seen, PartTime: v.partTime, Wishes: v.wishes(now, a),
+	}
+}
+
+// send writes one frame to each link whose subscription has changed, or whose turn it is to take a report.
+func (p *Phone) send(c *clock) {
+	wants := p.viewing.wantsGrant(c)
+	carrier := p.reporter.carrier(c, &p.paths, wants)
+	for _, a := range p.paths.all {
+		var messages []proto.Message
+		if a.stage == connected && a.outdated {
+			messages = append(messages, p.subscription(c.now, a))
+		}
+		if a == carrier {
+			messages = append(messages, p.reporter.report(c, p.config, wants, p.Status(c.now), p.chooser.top(p.paths.ladder()), p.viewing.stalled(c.now)))
+		}
+		if messages != nil {
+			p.work.Sends = append(p.work.Sends, Send{a.Link, messages})
+		}
+	}
 }
 
 // Status is what a phone can tell its fan.
@@ -209,17 +321,17 @@ type Status struct {
 	Buffer time.Duration
 	// Waiting means that the fan has to wait for capacity.
 	Waiting bool
-	// Kind is the watched feed's, and 0 until a segment has been handed over.
+	// Kind is the watched feed's, and 0 until a link has told it.
 	Kind media.Kind
-	// Ended means that the last segment of a replay has been handed over, or that the rest has been withdrawn. It is final.
+	// Ended means that a replay's last part has been handed over, or that the rest has been withdrawn. It is final.
 	Ended bool
 }
 
-// Status describes the phone as of its last input.
-func (p *Phone) Status() Status {
-	id, grant := p.grant()
+// Status describes the phone.
+func (p *Phone) Status(now time.Duration) Status {
+	granted, v := p.paths.granted(now), &p.viewing
 	return Status{
-		Ladder: p.ladder(), Plan: id, Grant: grant, Paths: p.describePaths(), Buffer: p.buffer(),
-		Waiting: grant.Waiting && p.buffer() == 0 && p.viewing.name != "", Kind: p.viewing.kind(), Ended: p.viewing.ended,
+		Ladder: p.paths.ladder(), Plan: granted.Plan, Grant: granted.Grant, Paths: p.paths.describe(), Buffer: v.inHand(now),
+		Waiting: granted.Grant.Waiting && v.stalled(now) > 0, Kind: v.feed.Kind, Ended: v.ended,
 	}
 }

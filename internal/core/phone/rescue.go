@@ -1,164 +1,103 @@
 package phone
 
 import (
-	"slices"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
+
+// A phone does not guess when a piece will come. It knows when the piece must be there, and waits for as long as another path
+// could still bring it. It then asks that path as well, and takes whichever comes first, so a false alarm costs only some bytes.
+// The late path is benched for a slot, and its later parts are dealt again.
+//
+// If every phone left a busy link for another as busy, rescues would feed themselves. So a second path is asked only if its
+// link says that it would serve the part at once, and clearly sooner than the first.
 
 const (
-	// A lane that has stealAhead of work left may take on stealFor more.
-	stealAhead = 10 * time.Millisecond
-	stealFor   = 60 * time.Millisecond
-	// Stealing must bring a piece stealGain sooner, or it only makes duplicates.
-	stealGain = 15 * time.Millisecond
-	// It must gain wasteGain more for each segment's worth of duplicates so far. Without that, a phone that is
-	// slow to read takes every link for late, and fills them all.
-	wasteGain = 300 * time.Millisecond
-	// lookEvery is how often a late fetch is looked at again when no message comes.
-	lookEvery = 10 * time.Millisecond
+	// rescueLead is the most time that is kept for a rescue, besides that of the bytes: a round trip, and two lost packets.
+	rescueLead = 3 * proto.RepairTime
+	// grace is for the link's tick, and the scheduling at both ends.
+	grace = 20 * time.Millisecond
 )
 
-// rescue keeps the fetch on course. It finds lanes for pieces that have none; and if the segment is going to be
-// late it moves pieces to sooner paths, or starts again at a lower rung if that is sooner still.
-func (p *Phone) rescue() {
-	p.start(linksLate, p.fetch.offer, outlook{})
-	f, due := p.fetch, p.viewing.due
-	lanes := p.forecasts(make([]forecast, 0, plan.MaxPaths))
-	if len(lanes) == 0 {
-		if f.rung > 0 && len(p.usable(f.rung)) == 0 && len(p.usable(0)) > 0 {
-			p.start(rungUnavailable, f.offer, outlook{})
-			p.rescue()
-		} else {
-			p.wakeAt(p.now + retryAfter)
-		}
-		return
-	}
-	p.distribute(lanes)
-	done := latest(lanes).done
-	if done > due-margin {
-		p.steal(lanes)
-	}
-	ahead := outlook{lanes, min(done, together(lanes, int(f.layout)-f.joiner.Holds(f.layout.All())))}
-	if ahead.done > p.deadline(f.rung, lastMargin) && p.start(fetchLate, f.offer, ahead) {
-		p.rescue()
-		return
-	}
-	// While a lane is silent, its forecast slips by twice the time that passes.
-	p.wakeAt(p.now + max(lookEvery, (due-margin-done)/2))
+// rescuer is what one Advance needs to find the parts that are late.
+type rescuer struct {
+	*clock
+	v     *viewing
+	paths *paths
 }
 
-// forecasts closes the lanes of lost paths, and appends forecasts for those that can go on.
-func (p *Phone) forecasts(lanes []forecast) []forecast {
-	f, usable := p.fetch, p.usable(p.fetch.rung)
-	for _, a := range usable {
-		p.lane(a)
-	}
-	for _, l := range f.lanes {
-		open := l.pieces&l.asked != 0
-		if open {
-			l.path.expected = min(l.path.expected, max(l.turn, l.path.heard))
+// debt is the first part that one path alone owes slices of.
+type debt struct {
+	segment *segment // nil if there is none
+	at      media.Position
+	slices  media.Slices
+	overdue time.Duration
+}
+
+// debtOf gives a path two thirds of the time that it had, or all but the lead for a rescue if that is more. It never gives less than
+// twice what a round trip and the part's bytes should take.
+func (r rescuer) debtOf(a *path) debt {
+	for at, s := range r.v.pending {
+		p := &s.parts[at.Index()]
+		if alone := p.owed[a.slot] &^ p.owedExcept(a.slot); alone != 0 {
+			reach, plays := r.paths.reach(), r.v.plays(r.now, at)
+			since := max(p.dealt, min(r.v.feed.FilmedAt(at+1), r.v.due+r.v.next.Until(at)))
+			needs := 2*(a.status.RoundTrip+reach.Time(s.bytes(at, media.AllSlices))) + grace
+			lead := rescueLead + max(reach-a.kbps(), a.kbps()/4).Time(s.bytes(at, alone))
+			return debt{s, at, alone, max(since+min(needs, proto.SilentAfter), plays-min((plays-since)/3, lead))}
 		}
-		p.noteVouching(l)
-		// A trusted link that has lost its plan, or is draining, still finishes what it has taken on.
-		if !p.up(l.path) || (!open || p.distrusts(l.path)) && (p.now < l.refused || !slices.Contains(usable, l.path)) {
-			if l.path.connected() && l.path.state(p.now) == plan.Down {
-				l.pieces = 0 // whatever is on its way is still welcome
-			} else if l.pieces != 0 || l.id != 0 && !l.path.connected() {
-				p.noteLate(l)
-				p.closeLane(l)
-			}
+	}
+	return debt{overdue: never}
+}
+
+// rescue sees to the parts of paths that are down or late, and tells whether any was late.
+func (r rescuer) rescue() (late bool) {
+	for _, a := range r.paths.all {
+		d := r.debtOf(a)
+		refuses := d.segment != nil && a.stage == connected && !a.serves(d.segment, d.at.Index())
+		if refuses || a.probe != nil || a.grade == down && a.stage == connected && r.paths.best < down {
+			r.v.withdraw(a, 0)
 			continue
 		}
-		ready := p.ready(l)
-		if open {
-			ready, l.lateness = max(p.now, l.turn), p.lateness(l)
-			p.wakeAt(l.path.downAt())
+		if r.now < d.overdue {
+			continue
 		}
-		c := forecast{lane: l, ready: ready + l.lateness}
-		if p.assign(&c, l.pieces); open && c.done > p.viewing.due-lastMargin {
-			p.noteLate(l)
+		part, helper := &d.segment.parts[d.at.Index()], r.helperFor(a, d)
+		if helper != nil {
+			part.owed[helper.slot], helper.outdated = part.owed[helper.slot]|d.slices, true
+			r.v.withdraw(a, d.at+1)
+		} else {
+			part.dealt = r.now
 		}
-		if doubt := p.doubt(l); doubt > 0 {
-			c.ready += doubt
-			p.assign(&c, l.pieces)
+		late = true
+		if helper != nil || d.at < a.status.Feed.End && !a.status.Lacks {
+			a.benchedUntil = r.now + plan.Slot
+			r.paths.grade(r.clock, true)
 		}
-		lanes = append(lanes, c)
 	}
-	return lanes
+	return late
 }
 
-// soonest returns the lane that would be done first if it had piece i too.
-func (p *Phone) soonest(lanes []forecast, i int) (best *forecast) {
-	done := never
-	for k := range lanes {
-		c := lanes[k]
-		if p.assign(&c, c.pieces|1<<i); c.done < done {
-			best, done = &lanes[k], c.done
+// helperFor is the fittest and fastest other path that can help with a debt, or nil.
+func (r rescuer) helperFor(late *path, d debt) (best *path) {
+	lead := r.v.plays(r.now, d.at) - r.now
+	busy := late.status.Slack < lead+rescueLead/2 && r.now < late.heard+proto.MostQuiet
+	for _, a := range r.paths.all {
+		sooner := a.status.Slack >= lead && (!busy || a.status.Slack >= late.status.Slack+rescueLead/2)
+		able := a != late && a.grade != down && a.serves(d.segment, d.at.Index()) && r.debtOf(a).overdue > r.now
+		if sooner && able && (best == nil || a.grade < best.grade || a.grade == best.grade && a.kbps() > best.kbps()) {
+			best = a
 		}
 	}
 	return best
 }
 
-// distribute shares out the pieces that no lane has, by speed, and in runs, so that each link sends few chunks.
-func (p *Phone) distribute(lanes []forecast) {
-	unassigned := p.fetch.layout.All() &^ p.fetch.joiner.Full()
-	for _, l := range p.fetch.lanes {
-		unassigned &^= l.pieces
-	}
-	if unassigned == 0 {
-		return
-	}
-	for rest := unassigned; rest != 0; rest &= rest - 1 {
-		c := p.soonest(lanes, rest.First())
-		p.assign(c, c.pieces|1<<rest.First())
-	}
-	rest := unassigned
-	for i := range lanes {
-		c := &lanes[i]
-		run := rest.Head((c.pieces & unassigned).Len())
-		c.lane.pieces, rest = c.lane.pieces|run, rest&^run
-		p.assign(c, c.pieces&^unassigned|run)
-	}
-}
-
-// steal lets each lane that is about to run dry take a few pieces from the end of the latest, if it would bring them
-// sooner. Taking only when idle, and only a little, keeps a wrong forecast cheap: the next steal corrects it.
-// It takes no more than brings the segment in on time, since the thief's link has not planned for these bytes.
-func (p *Phone) steal(lanes []forecast) {
-	waste := wasteGain / time.Millisecond * time.Duration(p.wasted) / time.Duration(p.fetch.layout) * time.Millisecond
-	for i := range lanes {
-		thief := &lanes[i]
-		// Each move gives a link more to answer. So one that is overloaded takes pieces late, only when it has none, and in one go.
-		overloaded := thief.lane.path.tick.Overloaded
-		if overloaded && (thief.pieces != 0 || !p.reached(p.viewing.due-margin)) {
-			continue
-		}
-		queued := thief.lane.turn > p.now+stealFor // and so may be asked for more at no risk
-		if dry := thief.done - thief.lane.path.rtt - stealAhead; p.now < dry && !queued {
-			p.wakeAt(max(dry, p.now+lookEvery))
-			continue
-		}
-		for overloaded || thief.done < thief.ready+stealAhead+stealFor {
-			from, taking := latest(lanes), *thief
-			if from == thief || from.pieces == 0 || from.done <= p.viewing.due-margin-stealFor {
-				break
-			}
-			piece := media.Pieces(1) << from.pieces.Last()
-			gain := stealGain
-			if p.doubt(from.lane) == 0 { // or it could keep its pieces by sending junk
-				gain += waste
-			}
-			if p.assign(&taking, thief.pieces|piece); taking.done > from.done-gain {
-				break
-			}
-			*thief = taking
-			p.assign(from, from.pieces&^piece)
-		}
-	}
-	for _, c := range lanes {
-		c.lane.pieces = c.pieces
+// watch has the phone wake when the next debt is overdue.
+func (r rescuer) watch() {
+	for _, a := range r.paths.all {
+		r.reached(max(r.now+time.Millisecond, r.debtOf(a).overdue))
 	}
 }

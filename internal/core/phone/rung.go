@@ -1,216 +1,108 @@
 package phone
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
-// This file decides which rung is fetched. Every fetch gets its rung from chooseRung, by this rule.
-//
-// A new segment takes the highest rung that passes four limits:
-//
-//  1. The grant in hand (see weighGrants). With none, that is the lowest rung.
-//  2. The screen, and the ladder.
-//  3. The links' slack, which is how early they are serving requests. A link that has been asked for more bytes than it
-//     can send is late in whatever order it sends them, so those who ask next must ask for fewer. As slack shrinks the
-//     phone gives up first its odd rung (the one above the grant's Base, which its equals hold in turns), then all above
-//     its floor, and then the rest.
-//  4. Time. The paths together must bring the segment before its deadline.
-//
-// Once a fetch has begun, its rung can only fall, on one of the occasions below. A fall throws away what has arrived, so
-// a late fetch falls only if the lower rung would be done clearly sooner.
-//
-// The floor is the least rung that is still fair: one under the fan's fair rung. A fan who has settled in is promised
-// that rung, and no stall of over a second. Most trouble is a stop of the network that is over within that second. So for
-// a short while such a fan holds its floor: it accepts a short stall there, and goes lower only when nothing else would
-// keep the stall short.
+// This is the only place where a phone chooses a rung. It takes the granted one, which is fair, unless its links say that they
+// have no room for that at present, or it would keep its own fan waiting.
 
 const (
-	// The steps of limit 3. The slack is the mean over the links, weighted by the grant's split, but the last step needs
-	// every link to be that late.
-	slackForOddRung  = 900 * time.Millisecond
-	slackForBaseRung = 400 * time.Millisecond
-	slackForSettled  = 150 * time.Millisecond // replaces slackForBaseRung for a fan who has settled in
-	slackForAnyRung  = -200 * time.Millisecond
-
-	// startWithin is the most that a fan who is waiting is made to wait for a rung above the lowest.
-	startWithin = 50 * time.Millisecond
-	// restartGain is how much sooner a lower rung must be done for a late fetch to start again.
-	restartGain = 80 * time.Millisecond
-
-	// settledAfter is how many segments a fan has played when it has settled in.
-	settledAfter = 5
-	// It holds its floor for holdFloorFor after its paths were last healthy, at the price of a stall of up to shortStall.
-	holdFloorFor, shortStall = 2500 * time.Millisecond, 600 * time.Millisecond
-	// recentFor is how long a lost rung still counts as the fair one. Where nearly all hold the odd rung it is their fair
-	// one, and each is without it for less than this.
-	recentFor = 30 * time.Second
+	// startWithin is how long a fan who is waiting may wait for the bytes of a key frame.
+	startWithin = 35 * time.Millisecond
+	// settleTime is how long after a tap, a move or the loss of a path a viewer is in the steady state of promise 5. It then
+	// goes no more than one rung under its base.
+	settleTime = 4 * plan.SegmentTime
 )
 
-// occasion is why a rung is being chosen.
-type occasion int
-
-const (
-	newSegment      occasion = iota
-	sizeCorrected            // the manifest gives another size than the listing did
-	rungUnavailable          // no path that is believed can bring the fetch's rung
-	linksLate                // the slack or the grant may have shrunk since the fetch began
-	fetchLate                // the fetch is forecast to miss its deadline
-)
-
-// chooseRung returns the rung at which to fetch o. On all occasions but newSegment, o is the offer of the fetch under
-// way. Only fetchLate needs the outlook. It changes nothing.
-func (p *Phone) chooseRung(why occasion, o offer, ahead outlook) plan.Rung {
-	f, due := p.fetch, p.viewing.due
-	switch why {
-	case newSegment:
-		return p.highestInTime(o)
-	case sizeCorrected:
-		return min(f.rung, p.highestInTime(o))
-	case rungUnavailable:
-		return min(f.rung-1, p.highestInTime(o))
-	case linksLate:
-		if p.now < due && f.joiner.Holds(f.layout.All()) == 0 && p.holdsGrant() { // nothing has arrived, so a fall wastes nothing
-			return min(f.rung, p.affordable())
-		}
-	case fetchLate:
-		// Any fall is put off while a link that lacked the segment may yet get it in good time. One past the floor is put
-		// off for as long as it can be, since most hold-ups pass.
-		retrying := p.now < due-distrustDelay && slices.ContainsFunc(f.lanes, func(l *lane) bool { return p.now < l.refused })
-		if rung, done := p.lowerInTime(ahead.lanes); !retrying && done < ahead.done-restartGain && (rung >= p.floor() || done > due-margin) {
-			return rung
-		}
-	}
-	return f.rung
+// Choice is a segment's rung, and how the phone came by it.
+type Choice struct {
+	Rung      plan.Rung
+	bitrate   plan.Kbps // 0 if no link has told the ladder yet
+	Requested time.Duration
+	// Plan and GrantedRung are of the grant held at Requested, and zero if there was none.
+	Plan        plan.ID
+	GrantedRung plan.Rung
 }
 
-// highestInTime applies all four limits.
-func (p *Phone) highestInTime(o offer) plan.Rung {
-	rung := min(p.affordable(), plan.Rung(len(o.sizes)-1))
-	for ; rung > 0; rung-- {
-		if p.heldAt(rung) && len(p.usable(rung)) < len(p.paths) { // the other paths may well be back in time
-			break
-		}
-		if p.speed(rung).Time(o.sizes[rung]) <= max(startWithin, p.deadline(rung, margin)-p.now) {
-			break
-		}
-	}
-	return rung
+type chooser struct {
+	rungs     int           // as in Config
+	turn      proto.Ceiling // this phone's place among those that share a ceiling, at time zero
+	settledAt time.Duration
 }
 
-// affordable applies limits 1 to 3.
-func (p *Phone) affordable() plan.Rung {
-	_, grant := p.grant()
-	slack, best := time.Duration(0), -never
-	var shares plan.Kbps
-	for _, a := range p.usable(min(grant.Rung, 1)) {
-		share := max(1, grant.On(a.Link))
-		slack += a.tick.Slack.Truncate(time.Millisecond) / time.Millisecond * time.Duration(share)
-		shares, best = shares+share, max(best, a.tick.Slack)
+func (c *chooser) disturb(now time.Duration) { c.settledAt = max(c.settledAt, now+settleTime) }
+
+// top is the highest rung that the screen wants, and that there is.
+func (c *chooser) top(ladder plan.Ladder) plan.Rung {
+	return plan.Rung(max(1, min(len(ladder), cmp.Or(c.rungs, plan.MaxRungs))) - 1)
+}
+
+func (c *chooser) choose(now time.Duration, ps *paths, v *viewing, aim time.Duration) Choice {
+	granted, ladder, inHand := ps.granted(now), ps.ladder(), v.inHand(now)
+	choice, g := Choice{Requested: now, Plan: granted.Plan, GrantedRung: granted.Grant.Rung}, granted.Grant
+	if ladder == nil {
+		return choice
 	}
-	rung := grant.Rung
-	switch slack = slack / time.Duration(max(1, shares)) * time.Millisecond; {
-	case best < slackForAnyRung && !p.holdsFloor():
+	g.Rung = min(g.Rung, c.top(ladder))
+	for _, a := range ps.all { // one link cannot have the phone ask the others for more than they have granted
+		if told := a.status.Granted; a.grade != down && told.Plan.Epoch != 0 && now < told.Born+plan.GrantLife {
+			g.Rung = min(g.Rung, told.Grant.Rung)
+		}
+	}
+	rung := min(g.Rung, c.ceiling(now, ps, g, ladder[g.Rung]))
+	switch {
+	case !ps.planned():
 		rung = 0
-	case slack < slackForSettled, slack < slackForBaseRung && !p.settled():
-		rung = p.fairFloor()
-	case slack < slackForOddRung:
-		rung = max(rung-1, min(rung, grant.Base))
+	case now >= c.settledAt && v.stalls+v.stalled(now) < leaveAfter:
+		if inHand < aim/2 && ps.reach() < ladder[rung]*3/2 { // its own paths cannot keep up with a heavy picture
+			rung--
+		}
+		rung = max(rung, min(g.Base, g.Rung)-1, 0)
+	case !slices.ContainsFunc(ps.all, func(a *path) bool { return a.grade != down && a.status.Slack > aim/8 }): // every link is jammed
+		rung = 0
+	case inHand == 0:
+		for rung > 0 && ps.reach().Time(media.UsualBytes(ladder[rung], 0, media.AllSlices)) > startWithin {
+			rung--
+		}
+	case inHand < aim/3:
+		rung = max(0, rung-1)
 	}
-	return min(rung, p.topRung())
+	choice.Rung, choice.bitrate = rung, ladder[rung]
+	return choice
 }
 
-// topRung is limit 2.
-func (p *Phone) topRung() plan.Rung {
-	top := max(0, p.ladder().Top())
-	if p.config.Rungs > 0 {
-		return min(top, plan.Rung(p.config.Rungs-1))
+// ceiling is the highest rung that the links have room for, each by its share of the grant. The share of a path that is down
+// falls on the others, and counts as two rungs less unless one has room to spare. Phones take turns of some minutes at rounding up.
+func (c *chooser) ceiling(now time.Duration, ps *paths, g plan.Grant, bitrate plan.Kbps) plan.Rung {
+	var sum, shares proto.Ceiling
+	roomy := slices.ContainsFunc(ps.all, func(a *path) bool {
+		return a.grade == good && a.status.Ceiling == proto.NoCeiling && a.kbps() > bitrate
+	})
+	for _, a := range ps.all {
+		share, ceiling := proto.Ceiling(g.On(a.Link)), min(a.status.Ceiling, proto.CeilingAt(g.Rung))
+		if a.grade == down && roomy {
+			ceiling = proto.CeilingAt(g.Rung)
+		} else if a.grade == down {
+			ceiling = proto.CeilingAt(max(0, g.Rung-2))
+		}
+		sum, shares = sum+share*ceiling, shares+share
 	}
-	return top
+	turn := (c.turn + proto.Ceiling(now/proto.MostBuffer)) % proto.CeilingAt(1)
+	return plan.Rung((sum/max(shares, 1) + turn) / proto.CeilingAt(1))
 }
 
-// speed is the rate of all the paths that can bring a segment of this rung.
-func (p *Phone) speed(rung plan.Rung) (kbps plan.Kbps) {
-	for _, a := range p.usable(rung) {
-		kbps += a.speed()
-	}
-	return kbps
+// better tells whether a segment that plays after some lead should begin again by a new choice. That must take fewer bytes than
+// going on, and be no later, supposing that the paths bring half of what they can.
+func (choice Choice) better(than *segment, lead time.Duration, ps *paths) bool {
+	bytes, needs := (&segment{Choice: choice}).lacks(ps.reach() / 2)
+	oldBytes, oldNeeds := than.lacks(ps.reach() / 2)
+	refused := !than.parts[0].Whole && !ps.planned()
+	return choice.Rung < than.Rung && (refused || bytes < oldBytes && needs <= max(lead-rescueLead, oldNeeds))
 }
-
-// lowerInTime returns the highest rung under the fetch's that would be in time, or else the lowest allowed, and when it
-// would be done. That is never if none is allowed.
-func (p *Phone) lowerInTime(lanes []forecast) (rung plan.Rung, done time.Duration) {
-	f := p.fetch
-	_, grant := p.grant()
-	done = never
-	for r, least := min(f.rung-1, grant.Rung), p.lowestAllowed(lanes); r >= least && done > p.deadline(rung, lastMargin); r-- {
-		lower := p.atLower(lanes, r)
-		rung, done = r, together(lower, f.sizes[r])+latest(lower).lane.path.rtt
-	}
-	return rung, done
-}
-
-// lowestAllowed is how far a late fetch may fall for now. A fan that holds its floor does so until the last moment at
-// which the lowest rung would keep the stall short, or, while every lane is silent, until the stall would be too long.
-func (p *Phone) lowestAllowed(lanes []forecast) plan.Rung {
-	if !p.holdsFloor() {
-		return 0
-	}
-	lanes, by := p.atLower(lanes, 0), p.viewing.due+shortStall-margin/2
-	silent := !slices.ContainsFunc(lanes, func(c forecast) bool { return c.lane.lateness == 0 })
-	if silent && p.now < by || together(lanes, p.fetch.sizes[0]) < by {
-		return p.floor()
-	}
-	return 0
-}
-
-// deadline is the latest that a segment of this rung may be done, if it is to have so much time to spare.
-func (p *Phone) deadline(rung plan.Rung, spare time.Duration) time.Duration {
-	if p.heldAt(rung) {
-		return p.viewing.due + shortStall
-	}
-	return p.viewing.due - spare
-}
-
-// floor is the rung that is held in trouble. It is never one that some link has not granted, since that may never come.
-func (p *Phone) floor() plan.Rung { return min(p.fairFloor(), p.leastGranted()) }
-
-// fairFloor is one under the fair rung. A newcomer takes that to be the grant's Base, which all of its equals were granted.
-// A settled fan takes its best recent grant: a plan books less than the links have, so even an odd rung may be fair.
-func (p *Phone) fairFloor() plan.Rung {
-	_, grant := p.grant()
-	if p.settled() {
-		return max(0, min(grant.Rung, p.recentBest-1))
-	}
-	return max(0, min(grant.Rung, grant.Base)-1)
-}
-
-func (p *Phone) settled() bool { return p.viewing.played >= settledAfter }
-
-func (p *Phone) holdsFloor() bool {
-	return p.settled() && !p.belowFloor && p.now < p.healthyAt+holdFloorFor
-}
-
-// heldAt tells whether a short stall is better than going under this rung.
-func (p *Phone) heldAt(rung plan.Rung) bool { return rung == p.floor() && p.holdsFloor() }
-
-// rungHistory is what the floor, and the holding of it, depend on besides the present grant.
-type rungHistory struct {
-	recentBest  plan.Rung // the highest lately granted
-	recentUntil time.Duration
-	healthyAt   time.Duration // when all paths last were up and on time
-	belowFloor  bool          // the last segment was
-}
-
-func (p *Phone) noteRungHistory() {
-	if _, grant := p.grant(); grant.Rung >= p.recentBest || p.now >= p.recentUntil {
-		p.recentBest, p.recentUntil = grant.Rung, p.now+recentFor
-	}
-	if !slices.ContainsFunc(p.paths, func(a *path) bool { return !p.up(a) || a.tick.Slack < 0 }) {
-		p.healthyAt = p.now
-	}
-}
-
-func (p *Phone) notePlayed(rung plan.Rung) { p.belowFloor = rung < p.floor() }

@@ -2,6 +2,7 @@ package phone_test
 
 import (
 	"fmt"
+	"math/bits"
 	"strconv"
 	"strings"
 	"testing"
@@ -15,31 +16,27 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
-// TestTraces plays the scripts in testdata. Each command is followed by all that the phone did because of it, but for
-// reports that repeat the last one's phase and paths. `go test -run Traces -rewrite` writes the outputs afresh.
+// TestTraces plays the scripts in testdata. Each command is followed by all that the phone heard and did because of it, but
+// for reports and statuses that have no news. `go test -run Traces -rewrite` writes the outputs afresh.
 //
-//	seat                  a new phone, connected to the two model links of newSeat
-//	phone [blind]         a new phone with no paths, whose links the script plays by hand
-//	move LINK...          the phone reaches these links
-//	tap                   the fan taps a replay of ten segments
-//	run DURATION          time passes, and the model links serve the phone
-//	finish                the rest of the replay, unprinted, which must play with no stall
-//	link LINK FAULT       a model link is dead, or corrupt, or its path has slowed to kbps=N and it says so
-//	accepted|greet|welcome|lost|rejected LINK    what becomes of a dial
+//	seat              a new phone, connected to the two links of newSeat
+//	tap               the fan taps a replay of ten segments
+//	run DURATION      time passes
+//	skip DURATION     the same, unprinted
+//	finish            the rest of the replay, unprinted, which must play with no stall
+//	link LINK FAULT   a link is dead, frozen or corrupt from now on
 func TestTraces(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		var s *script
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
-			switch d.Cmd {
-			case "seat":
-				s = &script{seat: newSeat(t), modelled: true}
-			case "phone":
-				s = &script{seat: &seat{t: t, phone: phone.New(phone.Config{BlindDial: d.HasArg("blind")})}}
-				s.links = []*modelLink{{id: 0}, {id: 1}}
-			default:
-				s.log.Reset()
-				s.onOutput = s.print
-				s.do(t, d)
+			if d.Cmd == "seat" {
+				s = &script{hall: untappedSeat(t), said: map[string]string{}}
+				s.watch, s.overhear = s.printWork, s.printHeard
+				return ""
+			}
+			s.log.Reset()
+			if s.do(t, d); d.Cmd == "skip" || d.Cmd == "finish" {
+				return ""
 			}
 			return s.log.String()
 		})
@@ -47,141 +44,127 @@ func TestTraces(t *testing.T) {
 }
 
 type script struct {
-	*seat
-	modelled   bool
-	log        strings.Builder
-	lastReport string
+	*hall
+	log  strings.Builder
+	said map[string]string // the last line on each subject
 }
 
 func (s *script) do(t *testing.T, d *datadriven.TestData) {
-	link := func(i int) *modelLink {
-		id, err := strconv.Atoi(d.CmdArgs[i].Key)
-		if err != nil {
-			d.Fatalf(t, "%v", err)
-		}
-		return s.links[id]
-	}
-	inputs := map[string]func(time.Duration, plan.LinkID){
-		"accepted": s.phone.Accepted, "lost": s.phone.Lost, "rejected": s.phone.Rejected,
-	}
 	switch d.Cmd {
-	case "move":
-		var reach []phone.Reach
-		for i := range d.CmdArgs {
-			reach = append(reach, seatReach[link(i).id])
-		}
-		s.phone.Move(s.now, reach)
 	case "tap":
-		s.tap()
+		s.tap("main")
 	case "finish":
-		s.onOutput = nil
 		s.playsToTheEnd()
-	case "run":
+	case "run", "skip":
 		span, err := time.ParseDuration(d.CmdArgs[0].Key)
 		if err != nil {
 			d.Fatalf(t, "%v", err)
 		}
-		s.pass(span)
-	case "link":
-		l := link(0)
-		l.dead, l.corrupt = d.HasArg("dead"), d.HasArg("corrupt")
-		if kbps := 0; d.MaybeScanArgs(t, "kbps", &kbps) {
-			l.kbps, l.measured = plan.Kbps(kbps), plan.Kbps(kbps)
-		}
-	case "greet":
-		var out phone.Output
-		for _, m := range s.phone.Greeting(s.now, link(0).id) {
-			out.Sends = append(out.Sends, phone.Send{Link: link(0).id, Message: m})
-		}
-		s.print(out)
-	case "welcome":
-		s.tell(link(0), &proto.Welcome{Link: link(0).id, Ladder: seatLadder})
-	default:
-		if inputs[d.Cmd] == nil {
-			d.Fatalf(t, "unknown command %q", d.Cmd)
-		}
-		inputs[d.Cmd](s.now, link(0).id)
-	}
-	s.take()
-}
-
-// pass lets time go by. With no model links the phone is woken only, and exactly, when it has asked to be.
-func (s *script) pass(span time.Duration) {
-	if s.modelled {
 		s.run(span)
-		return
-	}
-	end := s.now + span
-	for s.wake <= end {
-		s.now = s.wake
-		s.phone.Advance(s.now)
-		s.take()
-	}
-	s.now = end
-}
-
-func (s *script) print(out phone.Output) {
-	say := func(format string, args ...any) {
-		fmt.Fprintf(&s.log, "%6.3f %s\n", s.now.Seconds(), fmt.Sprintf(format, args...))
-	}
-	for _, g := range out.Segments {
-		say("segment %d is whole: rung %d, bytes by link %s, wasted %d, plays at %.3f",
-			g.Ref.Seq, g.Ref.Rung, strings.TrimPrefix(fmt.Sprint(g.Links), "map"), g.Wasted, g.Plays.Seconds())
-	}
-	for _, send := range out.Sends {
-		if text := s.describe(send.Message); text != "" {
-			say("to %d: %s", send.Link, text)
+	case "link":
+		id, err := strconv.Atoi(d.CmdArgs[0].Key)
+		if err != nil {
+			d.Fatalf(t, "%v", err)
 		}
-	}
-	for _, link := range out.Hangups {
-		say("hang up on %d", link)
-	}
-	for _, link := range out.Dials {
-		say("dial %d", link)
+		n := s.links[id]
+		if n.dead, n.paused = d.HasArg("dead"), d.HasArg("frozen"); d.HasArg("corrupt") {
+			n.lie = lies["one bad byte"]
+		}
+	default:
+		d.Fatalf(t, "unknown command %q", d.Cmd)
 	}
 }
 
-func (s *script) describe(message proto.Message) string {
+func (s *script) say(format string, args ...any) {
+	fmt.Fprintf(&s.log, "%6.3f %s\n", (s.now - s.tapped).Seconds(), fmt.Sprintf(format, args...))
+}
+
+// isNews tells whether a line differs from the last on its subject.
+func (s *script) isNews(subject, line string) bool {
+	news := s.said[subject] != line
+	s.said[subject] = line
+	return news
+}
+
+func (s *script) printHeard(from plan.LinkID, message proto.Message) {
 	switch m := message.(type) {
-	case *proto.Watch:
-		return fmt.Sprintf("Watch %q", m.Feed)
-	case *proto.Request:
-		text := fmt.Sprintf("Request %d: segment %d, rung %d, pieces %s", m.ID, m.Seq, m.Rung, runs(m.Pieces))
-		if m.Opening {
-			text = fmt.Sprintf("Request %d: the link's pick, rung %d, pieces %s", m.ID, m.Rung, runs(m.Pieces))
+	case *proto.Piece:
+		h := headerOf(m)
+		s.say("from %d: Piece of segment %d, rung %d: part %s", from, h.Ref.Seq, h.Ref.Rung, partText(h.Index, m.Slices))
+	case *proto.Status:
+		line := fmt.Sprintf("from %d: Status: take %d", from, uint64(m.Feed.Take))
+		if m.Granted.Plan.Epoch != 0 {
+			line += fmt.Sprintf(", and a grant of rung %d", m.Granted.Grant.Rung)
 		}
-		if m.Manifest {
-			text += ", and the manifest"
+		if s.isNews(fmt.Sprint("status ", from), line) {
+			s.say("%s", line)
 		}
-		return text
-	case *proto.Cancel:
-		return fmt.Sprintf("Cancel %d: pieces %s", m.ID, runs(m.Pieces))
-	case *proto.Report:
-		text := "Report: " + map[plan.Phase]string{plan.Idle: "idle", plan.Starting: "starting", plan.Playing: "playing"}[m.Report.Phase]
-		for _, p := range m.Report.Paths {
-			text += fmt.Sprintf(", %d is %s", p.Link, map[plan.PathState]string{plan.Up: "up", plan.Down: "down", plan.Corrupt: "corrupt"}[p.State])
-		}
-		if text == s.lastReport {
-			return ""
-		}
-		s.lastReport = text
-		return text
 	}
-	return strings.TrimPrefix(fmt.Sprintf("%T", message), "*proto.")
 }
 
-// runs writes a set of pieces as "0-7 12".
-func runs(set media.Pieces) string {
-	var parts []string
-	for set != 0 {
-		first, next := set.First(), set.First()
-		for ; set&(1<<next) != 0; next++ {
-			set &^= 1 << next
+func (s *script) printWork(work phone.Work) {
+	for _, p := range work.Parts {
+		if p.Index == 0 || p.Wasted > 0 {
+			s.say("the player gets part %d of segment %d, for %.3f, after %d wasted bytes", p.Index, p.Ref.Seq, (p.Plays - s.tapped).Seconds(), p.Wasted)
 		}
-		parts = append(parts, strings.TrimSuffix(fmt.Sprintf("%d-%d", first, next-1), fmt.Sprint("-", first)))
 	}
-	if parts == nil {
-		return "none"
+	for _, send := range work.Sends {
+		for _, message := range send.Messages {
+			switch m := message.(type) {
+			case *proto.Subscription:
+				s.say("to %d: Subscription to %s", send.Link, wishesText(m))
+			case *proto.Report:
+				if line := reportText(m.Report); s.isNews("report", line) {
+					s.say("to %d: Report: %s", send.Link, line)
+				}
+			}
+		}
 	}
-	return strings.Join(parts, " ")
+	for _, link := range work.Hangups {
+		s.say("hang up on %d", link)
+	}
+	for _, link := range work.Dials {
+		s.say("dial %d", link)
+	}
+}
+
+func reportText(r plan.Report) string {
+	text := map[plan.Phase]string{plan.Idle: "idle", plan.Starting: "starting", plan.Playing: "playing"}[r.Phase]
+	for _, p := range r.Paths {
+		text += fmt.Sprintf(", %d is %s", p.Link, map[plan.PathState]string{plan.Up: "up", plan.Down: "down", plan.Corrupt: "corrupt"}[p.State])
+	}
+	return text
+}
+
+func wishesText(m *proto.Subscription) string {
+	var wishes []string
+	for _, w := range m.Wishes {
+		text := fmt.Sprintf("segment %d, rung %d: parts", w.Seq, w.Rung)
+		if m.Take == 0 {
+			text = fmt.Sprintf("the start of %q, rung %d: parts", m.Feed, w.Rung)
+		}
+		for index, slices := range w.Slices {
+			if slices != 0 {
+				text += " " + partText(index, slices)
+			}
+		}
+		wishes = append(wishes, text)
+	}
+	if wishes == nil {
+		return "nothing"
+	}
+	return strings.Join(wishes, "; ")
+}
+
+// partText writes a whole part as "3", and some of its slices as "3[0-7,12-15]".
+func partText(index int, slices media.Slices) string {
+	if slices == media.AllSlices {
+		return strconv.Itoa(index)
+	}
+	var runs []string
+	for ; slices != 0; slices &^= slices.Run() {
+		first := bits.TrailingZeros32(uint32(slices))
+		runs = append(runs, fmt.Sprintf("%d-%d", first, first+slices.Run().Len()-1))
+	}
+	return fmt.Sprintf("%d[%s]", index, strings.Join(runs, ","))
 }

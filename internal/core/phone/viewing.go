@@ -1,88 +1,229 @@
 package phone
 
 import (
-	"math"
+	"slices"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
-// viewing runs from one tap to the next. Its content and next change only when a checked segment is handed over.
+const (
+	// The next segment's rung is chosen once no more than fewParts are still to come. That is as late as it can be
+	// without leaving the links idle.
+	fewParts = 2
+	// leaveAfter is how long a live segment may stall before the viewing gives up the rest of it.
+	leaveAfter = plan.Slot
+	// linger is how long a fan keeps a place in the plan after a replay has ended. Most tap again within it, and then start on a grant.
+	linger = 2 * plan.SegmentTime
+)
+
+// viewing is what follows one tap.
 type viewing struct {
-	number  int
-	name    string               // as tapped, short or full; empty while not watching
-	id      media.ID             // the name, parsed
-	content                      // of the last segment
-	changed time.Duration        // when the first segment of that take came
-	next    map[media.Take]int   // the lowest seq of each take that may play
-	dates   map[media.Take]int64 // see date
-	catchUp time.Duration        // until when an old listing may be renewed; 0 if none has come
-	played  int                  // segments handed over
-	ended   bool                 // the replay has no more to play
-	// due is when the next segment should play: the tap, and from then on the end of the last segment.
-	due     time.Duration
-	firstID int // requests before it belong to earlier viewings
-	lead
+	number int    // by which the links know it
+	name   string // as it was tapped; empty if the fan is not watching
+	// feed is the last word on its take. Until a link has said which that is, positions count from the segment at which it starts.
+	feed   proto.Feed
+	length int // of a replay, in segments, by the origin's signature; 0 if not known
+
+	playhead
+	played media.Position // the end of what has been played of the take
+	ended  bool
+	// segments has those with a rung, from the playhead's on and with none left out.
+	segments []*segment
+	undealt  bool // some slice is neither in hand nor owed
 }
 
-// Watch starts a new viewing of a feed, by its short or full name, and returns its number. The empty name stops watching.
-func (p *Phone) Watch(now time.Duration, name string) int {
-	p.now = now
-	p.waited += p.waiting()
-	if p.fetch != nil {
-		p.fetch.joiner.Abandon()
-		p.fetch = nil // the Watch message cancels its requests
-	}
-	p.viewing = viewing{
-		number: p.viewing.number + 1, name: name, id: media.ParseID(name), due: now, firstID: p.lastID + 1,
-		next: map[media.Take]int{}, dates: map[media.Take]int64{},
-	}
-	p.weighGrants()
-	p.dealOpenings()
-	for _, a := range p.paths {
-		a.listing = listing{}
-		p.sendWatch(a)
-	}
-	p.Advance(now)
-	return p.viewing.number
+func newViewing(now time.Duration, number int, name string) viewing {
+	return viewing{number: number, name: name, playhead: playhead{due: now, partTime: media.PartTime}}
 }
 
-func (p *Phone) buffer() time.Duration { return max(0, p.viewing.due-p.now) }
+func (v *viewing) active() bool { return v.name != "" && !v.ended }
 
-// fits tells whether a listing is of the feed that was tapped.
-func (v *viewing) fits(l media.Listing) bool {
-	return v.name != "" && l.Feed == v.name && (l.Kind == 0 || v.id.Take == 0 || l.Take == v.id.Take)
-}
+func (v *viewing) wantsGrant(c *clock) bool { return v.active() || v.ended && !c.reached(v.due+linger) }
 
-func (v *viewing) kind() media.Kind {
-	switch {
-	case v.played == 0:
+// stalled is for how long the fan has now been waiting.
+func (v *viewing) stalled(now time.Duration) time.Duration {
+	if !v.active() {
 		return 0
-	case v.live():
-		return media.Live
 	}
-	return media.Replay
+	return max(0, now-v.due)
 }
 
-// date is the latest in any manifest of a take. A take with none yet counts as the newest, so that it is put to the test.
-func (v *viewing) date(take media.Take) int64 {
-	if date, ok := v.dates[take]; ok {
-		return date
+// identify takes the first word of any link for what the tap was for, and tells whether this is that. A full name stands for
+// one take, so it strikes any other out of the status.
+func (v *viewing) identify(m *proto.Status) bool {
+	if take := media.ParseID(v.name).Take; take != 0 && take != m.Feed.Take {
+		m.Feed = proto.Feed{}
 	}
-	return math.MaxInt64
+	first := v.feed.Take == 0 && m.Viewing == v.number && m.Feed.Take != 0
+	if first {
+		v.feed, v.next = m.Feed, media.PositionOf(m.Feed.Start, 0)
+	}
+	// A link that heard the tap a moment later is sending the next segment for it, so that was asked for with the tap.
+	if n := len(v.segments); m.Viewing == v.number && m.Feed.Start == v.next.Seq()+1 && (n == 1 || n > 1 && v.segments[1].Rung == v.segments[0].Rung) {
+		if n == 1 {
+			v.set(1, Choice{})
+		}
+		v.segments[1].Choice = v.segments[0].Choice
+	}
+	return first
 }
 
-// noteDate takes in a manifest's date, and tells whether it is the take's first.
-func (v *viewing) noteDate(take media.Take, date int64) (first bool) {
-	old, known := v.dates[take]
-	v.dates[take] = max(old, date)
-	return !known
+// start is the first position of the segment at a place in segments.
+func (v *viewing) start(i int) media.Position { return media.PositionOf(v.next.Seq()+i, 0) }
+
+// pending yields the parts that the player has not been given, in order, with their segments.
+func (v *viewing) pending(yield func(at media.Position, s *segment) bool) {
+	for at, end := v.next, v.start(len(v.segments)); at < end && yield(at, v.segments[at.Seq()-v.next.Seq()]); at++ {
+	}
 }
 
-// pass moves on to the segments after one that has been handed over.
-func (v *viewing) pass(now time.Duration, o offer) {
-	if v.played == 0 || o.take != v.take {
-		v.changed = now
+// find returns the part that a header is for, or nil if that is not wanted.
+func (v *viewing) find(h *media.Header) *part {
+	i, id := h.Ref.Seq-v.next.Seq(), media.ID{Feed: media.ParseID(v.name).Feed, Take: v.feed.Take}
+	if h.Ref.ID() != id || h.Position() < v.next || i >= len(v.segments) || v.segments[i].Rung != h.Ref.Rung {
+		return nil
 	}
-	v.content, v.next[o.take], v.played, v.ended = o.content, o.seq+1, v.played+1, o.seq+1 == o.length
+	v.length = h.Length
+	return &v.segments[i].parts[h.Index]
+}
+
+// inHand is for how long the viewing can play on with what it has.
+func (v *viewing) inHand(now time.Duration) time.Duration {
+	end := v.next
+	for at, s := range v.pending {
+		if !s.parts[at.Index()].Whole {
+			break
+		}
+		end++
+	}
+	return v.plays(now, end) - now
+}
+
+// playable is the part to give the player now, or nil. A segment's rung can be changed until its first part has been given, so
+// that one is held back until just before it plays.
+func (v *viewing) playable(c *clock) *part {
+	index := v.next.Index()
+	if len(v.segments) == 0 || v.ended || !v.segments[0].parts[index].Whole || index == 0 && !c.reached(v.due-media.PartTime) {
+		return nil
+	}
+	return &v.segments[0].parts[index]
+}
+
+// advance moves past the playable part, and returns when and for how long that plays. A live viewing catches up only while
+// it has half of its aim in hand.
+func (v *viewing) advance(now, aim time.Duration) (plays, takes time.Duration) {
+	h := v.segments[0].parts[v.next.Index()].Header
+	if h.Index == 0 && v.feed.Kind == media.Live && v.inHand(now) >= aim/2 {
+		v.pace(v.plays(now, v.next) - v.feed.FilmedAt(v.next) - aim)
+	} else if h.Index == 0 {
+		v.pace(0)
+	}
+	plays = v.step(now, h.Bytes == 0)
+	if v.next.Index() == 0 {
+		v.segments = slices.Delete(v.segments, 0, 1)
+	}
+	v.played, v.ended = v.next, v.next == media.PositionOf(h.Length, 0)
+	return plays, v.partTime
+}
+
+// wantsAnother tells whether it is time to choose the rung of one more segment.
+func (v *viewing) wantsAnother(c *clock) bool {
+	n, lacking := len(v.segments), 0
+	for at, s := range v.pending {
+		if !s.parts[at.Index()].Whole {
+			lacking++
+		}
+	}
+	return v.active() && lacking <= fewParts && n < proto.MaxWishes && (v.length == 0 || v.start(n).Seq() < v.length) &&
+		c.reached(v.plays(c.now, v.start(n+1))-proto.MostBuffer) && c.reached(v.feed.FilmedAt(v.start(n))-plan.SegmentTime/2)
+}
+
+// set begins the segment at a place in segments, or begins it again, and returns the bytes that are dropped.
+func (v *viewing) set(i int, choice Choice) (dropped int) {
+	dropped = v.drop(i, min(i+1, len(v.segments)))
+	v.segments, v.undealt = slices.Insert(v.segments, i, &segment{Choice: choice}), true
+	return dropped
+}
+
+// drop takes out the segments between two places, and returns the bytes that they held and had not played.
+func (v *viewing) drop(from, to int) (dropped int) {
+	for at, s := range v.pending {
+		if v.start(from) <= at && at < v.start(to) {
+			dropped += s.parts[at.Index()].Bytes()
+		}
+	}
+	v.segments = slices.Delete(v.segments, from, to)
+	return dropped
+}
+
+// withdraw takes back what a path owes from a position on, for the next deal.
+func (v *viewing) withdraw(a *path, from media.Position) {
+	for at, s := range v.pending {
+		if owed := &s.parts[at.Index()].owed[a.slot]; at >= from && *owed != 0 {
+			*owed, a.outdated, v.undealt = 0, true, true
+		}
+	}
+}
+
+// wishes is what a path owes, or else its probe.
+func (v *viewing) wishes(now time.Duration, a *path) (wishes []proto.Wish) {
+	for i, s := range v.segments {
+		w := proto.Wish{Seq: v.start(i).Seq(), Rung: s.Rung, Plays: v.plays(now, v.start(i))}
+		for index := range s.parts {
+			w.Slices[index] = s.parts[index].owed[a.slot]
+		}
+		if i == 0 && a.probe != nil && a.probeAt == never {
+			*a.probe, w.Rung, w.Slices[probeIndex] = media.Joiner{}, 0, media.AllSlices
+		}
+		if w.Slices != [media.Parts]media.Slices{} {
+			wishes = append(wishes, w)
+		}
+	}
+	return wishes
+}
+
+// follow takes the latest word on the feed, which may be zero. If the viewing has nothing to play and waiting is not the way on,
+// it moves, and returns the bytes that it has dropped. A replay plays in order, so one that has begun can only wait.
+func (v *viewing) follow(c *clock, feed proto.Feed, aim time.Duration, past bool) (dropped int, moved bool) {
+	if feed.Take == v.feed.Take {
+		v.feed = feed
+	}
+	if v.length > 0 { // the origin has signed that, whatever a link says
+		feed.Kind, v.feed.Kind = media.Replay, media.Replay
+	}
+	n, seq, start := len(v.segments), v.next.Seq(), feed.StartAt(c.now, aim)
+	skip := func(segments, to int) (int, bool) {
+		dropped := v.drop(0, segments)
+		v.next, v.stalls = media.PositionOf(to, 0), 0
+		return dropped, true
+	}
+	stale := slices.IndexFunc(v.segments, func(s *segment) bool {
+		at := v.start(slices.Index(v.segments, s))
+		return at >= v.next && s.parts[0].Whole && v.plays(c.now, at) > s.parts[0].done+proto.MostBuffer-proto.MostQuiet
+	})
+	ahead := seq > feed.End.Seq()+1 || feed.Kind == media.Replay && seq > 0
+	switch {
+	case stale >= 0: // stalls have put it further ahead than a buffer may reach
+		return v.set(stale, v.segments[stale].Choice), true
+	case !c.reached(v.due) && !(past && v.next.Index() == 0):
+	case v.feed.Take == 0 && n > 0 && c.reached(v.segments[0].Requested+plan.SegmentTime): // no link has answered, so it taps anew
+		v.number++
+		return skip(n, 0)
+	case feed.Take == 0 || v.length > 0 && v.started:
+	case feed.Take != v.feed.Take && (feed.Kind == media.Replay || feed.EndAt > v.feed.EndAt+proto.MostQuiet || v.played == 0 && c.reached(v.due+leaveAfter)):
+		// A camera has started again, or nothing has come of the take that a link named.
+		v.feed, v.played, v.length = feed, 0, 0
+		return skip(n, start)
+	case feed.Take != v.feed.Take:
+	case start > seq+1: // it is far behind the camera
+		return skip(min(n, start-seq), start)
+	case ahead && v.next > v.played: // a link has led it astray
+		return skip(n, max(start, (v.played+media.Parts-1).Seq()))
+	case v.next.Index() > 0 && v.playable(c) == nil && v.segments[0].Rung > 0 && feed.End.Seq() > seq && c.reached(v.due+leaveAfter-v.stalls):
+		return skip(1, seq+1) // its rung cannot change, but the next segment's can
+	}
+	return 0, false
 }

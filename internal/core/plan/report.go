@@ -86,4 +86,11 @@ type Status struct {
 	Accepted ID
 	Phones   int
 	Draining bool
+	Behind   Behind
+}
+
+// Behind is how far behind the camera some phones play: the time from a picture's reaching an origin to its being on screen.
+type Behind struct {
+	Phones          int // that are watching a live feed
+	MedianMs, P95Ms int
 }

@@ -8,14 +8,14 @@ import (
 
 func init() { register[Change]() }
 
-// ErrMisfit is returned for a Change that does not follow from the Part before it.
+// ErrMisfit is returned for a Change that does not follow from the Table before it.
 var ErrMisfit = errors.New("the change does not fit the part before it")
 
-// Change is a Part, told as its differences from the one before it on the same connection. Few grants change in a
+// Change is a Table, told as its differences from the one before it on the same connection. Few grants change in a
 // slot, and a leader that sent a stadium's links all of theirs at once would overflow its own interface.
 type Change struct {
-	// Part has only the grants that are new or differ.
-	Part
+	// Table has only the grants that are new or differ.
+	Table
 	// Since names the part before.
 	Since plan.ID
 	// Gone is sorted, and lists the viewers who no longer have a grant here.
@@ -24,14 +24,14 @@ type Change struct {
 
 func (*Change) kind() byte { return 51 }
 func (m *Change) code(c *coder) {
-	m.Part.code(c)
+	m.Table.code(c)
 	planID(c, &m.Since)
 	viewers(c, &m.Gone)
 }
 
 // ChangeFrom is the Change that turns last into m.
-func (m *Part) ChangeFrom(last *Part) *Change {
-	change := &Change{Part: *m, Since: last.ID}
+func (m *Table) ChangeFrom(last *Table) *Change {
+	change := &Change{Table: *m, Since: last.ID}
 	change.Grants = nil
 	plan.Diff(last.Grants, m.Grants,
 		func(g *plan.Grant) { change.Grants = append(change.Grants, *g) },
@@ -39,9 +39,9 @@ func (m *Part) ChangeFrom(last *Part) *Change {
 	return change
 }
 
-// Apply returns the whole Part. It leaves last as it is.
-func (m *Change) Apply(last *Part) (*Part, error) {
-	whole, changed, gone := m.Part, m.Grants, m.Gone
+// Apply returns the whole Table. It leaves last as it is.
+func (m *Change) Apply(last *Table) (*Table, error) {
+	whole, changed, gone := m.Table, m.Grants, m.Gone
 	whole.Grants = make([]plan.Grant, 0, len(last.Grants)+len(changed))
 	for _, g := range last.Grants {
 		for ; len(changed) > 0 && changed[0].Viewer < g.Viewer; changed = changed[1:] {

@@ -11,8 +11,8 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
-func randomPart(random *rand.Rand, slot uint64) *Part {
-	part := &Part{ID: plan.ID{Epoch: 2, Slot: slot}, Born: time.Duration(slot) * plan.Slot, Drain: slot%2 == 0}
+func randomTable(random *rand.Rand, slot uint64) *Table {
+	part := &Table{ID: plan.ID{Epoch: 2, Slot: slot}, Born: time.Duration(slot) * plan.Slot, Drain: slot%2 == 0}
 	for viewer := range plan.ViewerID(6) {
 		g := plan.Grant{Viewer: viewer, Rung: 2, Base: 1, Split: []plan.Share{{Link: 7, Kbps: 2400}}}
 		switch random.IntN(8) {
@@ -32,9 +32,9 @@ func randomPart(random *rand.Rand, slot uint64) *Part {
 
 func TestChangesRebuildEveryPart(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	sent, held := &Part{}, &Part{}
+	sent, held := &Table{}, &Table{}
 	for slot := range uint64(2000) {
-		next := randomPart(random, slot)
+		next := randomTable(random, slot)
 		before, kept := held, slices.Clone(held.Grants)
 		err := Each(Append(nil, next.ChangeFrom(sent)), func(m Message) (err error) {
 			held, err = m.(*Change).Apply(held)
@@ -53,11 +53,11 @@ func TestChangesRebuildEveryPart(t *testing.T) {
 }
 
 func TestAChangeFitsOnlyThePartBeforeIt(t *testing.T) {
-	last := &Part{ID: plan.ID{Epoch: 2, Slot: 5}, Grants: []plan.Grant{{Viewer: 3}}}
+	last := &Table{ID: plan.ID{Epoch: 2, Slot: 5}, Grants: []plan.Grant{{Viewer: 3}}}
 	for name, change := range map[string]*Change{
 		"another plan":      {Since: plan.ID{Epoch: 2, Slot: 4}},
 		"an unknown viewer": {Since: last.ID, Gone: []plan.ViewerID{4}},
-		"too many grants":   {Since: last.ID, Part: Part{Grants: make([]plan.Grant, MaxViewersPerLink)}},
+		"too many grants":   {Since: last.ID, Table: Table{Grants: make([]plan.Grant, MaxViewersPerLink)}},
 	} {
 		if _, err := change.Apply(last); !errors.Is(err, ErrMisfit) {
 			t.Errorf("%s: %v", name, err)
@@ -67,8 +67,8 @@ func TestAChangeFitsOnlyThePartBeforeIt(t *testing.T) {
 
 func FuzzChange(f *testing.F) {
 	random := rand.New(rand.NewPCG(3, 4))
-	last := randomPart(random, 1)
-	f.Add(Append(nil, randomPart(random, 2).ChangeFrom(last)))
+	last := randomTable(random, 1)
+	f.Add(Append(nil, randomTable(random, 2).ChangeFrom(last)))
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		_ = Each(frame, func(m Message) error {
 			if change, ok := m.(*Change); ok {

@@ -16,7 +16,7 @@ import (
 )
 
 // Version is sent in the first message of every connection. Peers of different versions refuse each other.
-const Version = 5
+const Version = 6
 
 // ErrMalformed is returned for bytes that are not a message.
 var ErrMalformed = errors.New("malformed message")
@@ -40,22 +40,33 @@ func register[M any, P interface {
 
 // Append adds m to a frame.
 func Append(frame []byte, m Message) []byte {
+	frame, video := AppendFields(frame, m)
+	return append(frame, video...)
+}
+
+// AppendFields adds all of m to a frame but its video, which must follow.
+func AppendFields(frame []byte, m Message) (fields, video []byte) {
 	start := len(frame) + 2
 	c := coder{b: append(frame, m.kind(), 0)}
 	m.code(&c)
-	length := len(c.b) - start
-	if chunk, ok := m.(*Chunk); ok {
-		length += len(chunk.Bytes)
-	}
+	length := len(c.b) - start + len(videoOf(m))
 	var prefix [binary.MaxVarintLen64]byte
 	n := binary.PutUvarint(prefix[:], uint64(length))
 	c.b = append(c.b, prefix[1:n]...)
 	copy(c.b[start+n-1:], c.b[start:])
 	copy(c.b[start-1:], prefix[:n])
-	if chunk, ok := m.(*Chunk); ok { // last, so that the video is copied once
-		return append(c.b, chunk.Bytes...)
+	return c.b, videoOf(m)
+}
+
+// videoOf is the rest of a message's body, which follows its fields with no length before it.
+func videoOf(m Message) []byte {
+	switch m := m.(type) {
+	case *Piece:
+		return m.Video
+	case *Supplied:
+		return m.Video
 	}
-	return c.b
+	return nil
 }
 
 // Size is the length of a frame of the messages. It does not touch their video.
@@ -65,10 +76,7 @@ func Size(messages ...Message) (bytes int) {
 	for _, m := range messages {
 		c.b = c.b[:0]
 		m.code(c)
-		length := len(c.b)
-		if chunk, ok := m.(*Chunk); ok {
-			length += len(chunk.Bytes)
-		}
+		length := len(c.b) + len(videoOf(m))
 		bytes += 1 + len(binary.AppendUvarint(c.b[:0], uint64(length))) + length
 	}
 	return bytes

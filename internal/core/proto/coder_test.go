@@ -21,21 +21,19 @@ var phoneMessages = []Message{
 		Paths: []plan.Path{{Link: 665, State: plan.Corrupt, SignalKbps: 40_000}, {}},
 		Seal:  plan.Seal{DateMs: 1_900_000_000_000, MAC: [8]byte{1, 7: 8}},
 	}},
-	&Watch{Stamp: time.Second, Viewing: 3, Feed: "goal", SignalKbps: 40_000},
-	&Request{ID: 9, Seq: 900_000_000, Rung: 4, Pieces: 0x8000_0001, Due: -30 * time.Millisecond, Manifest: true},
-	&Cancel{ID: 9, Pieces: 6},
 	&Welcome{Version: Version, Link: 59, Ladder: plan.Ladder{800, 1400}},
-	&Tick{Planned: true, Draining: true, PathKbps: 1, SpareKbps: 2, Slack: -time.Second, Omitted: true},
-	&Granted{Plan: plan.ID{Epoch: 3, Slot: 1 << 40}, Born: -time.Millisecond, Grant: plan.Grant{
-		Rung: 2, Base: 1, Waiting: true, Split: []plan.Share{{Link: 1, Kbps: 2000}, {Link: 7, Kbps: 400}},
-	}},
-	&Listed{Viewing: 3, Listing: media.Listing{
-		Feed: "goal", Kind: media.Replay, Length: 8, Entries: []media.Entry{{Seq: 1, Age: time.Second, Sizes: []int{200_000, 350_000}}},
-	}},
-	&Queued{ID: 9, Wait: 40 * time.Millisecond},
-	&Manifest{ID: 9, Signed: bytes.Repeat([]byte{7}, 600)},
-	&Chunk{ID: 9, Offset: 1 << 20, Bytes: bytes.Repeat([]byte{8}, 300)},
-	&Refused{ID: 9, Reason: TooMany},
+	&Subscription{
+		Stamp: time.Hour, Viewing: 3, Feed: "goal", Take: media.MaxTake, Behind: time.Second, SignalKbps: 40_000, Seen: 77, PartTime: 800 * time.Millisecond,
+		Wishes: []Wish{{Seq: 900_000_000, Rung: 4, Plays: -30 * time.Millisecond, Slices: [media.Parts]media.Slices{media.AllSlices, 9: 6}}, {}},
+	},
+	&Status{
+		Planned: true, Draining: true, PathKbps: 1, RoundTrip: 40 * time.Millisecond, Slack: -time.Second, Ceiling: NoCeiling, LiveDelay: time.Second,
+		Granted: Granted{Plan: plan.ID{Epoch: 3, Slot: 1 << 40}, Born: -time.Millisecond, Grant: plan.Grant{
+			Rung: 2, Base: 1, Waiting: true, Split: []plan.Share{{Link: 1, Kbps: 2000}, {Link: 7, Kbps: 400}},
+		}},
+		Viewing: 3, Lacks: true, Feed: Feed{Take: media.MaxTake, Kind: media.Replay, Start: 5, End: 61, EndAt: -time.Minute},
+	},
+	&Piece{Viewing: 3, Number: 78, Slices: media.AllSlices, Signed: bytes.Repeat([]byte{7}, 160), Video: bytes.Repeat([]byte{8}, 300)},
 }
 
 func frameOf(messages ...Message) (frame []byte) {
@@ -70,31 +68,42 @@ func TestPhoneMessagesSurviveTheWire(t *testing.T) {
 	wantMessages(t, frameOf(phoneMessages...), phoneMessages...)
 }
 
-func TestChunksOfEveryPrefixLength(t *testing.T) {
-	for _, edge := range []int{3, 1 << 7, 1 << 14, 1 << 21} {
-		for length := edge - 3; length <= edge; length++ {
-			chunk, after := &Chunk{ID: 1, Offset: 2, Bytes: bytes.Repeat([]byte{9}, length)}, &Cancel{ID: 4}
-			wantMessages(t, frameOf(after, chunk, after), after, chunk, after)
+// A link charges its wire by Size, and never encodes a piece's video.
+func TestSizeIsTheEncodedLength(t *testing.T) {
+	for _, m := range phoneMessages {
+		if Size(m) != len(frameOf(m)) {
+			t.Errorf("%T has a size of %d, and is %d bytes", m, Size(m), len(frameOf(m)))
+		}
+	}
+}
+
+func TestPiecesOfEveryPrefixLength(t *testing.T) {
+	for _, edge := range []int{5, 1 << 7, 1 << 14, 1 << 21} {
+		for length := edge - 5; length <= edge; length++ {
+			piece, after := &Piece{Viewing: 1, Number: 2, Signed: []byte{3}, Video: bytes.Repeat([]byte{9}, length)}, &Hello{Version: 4}
+			wantMessages(t, frameOf(after, piece, after), after, piece, after)
 		}
 	}
 }
 
 func TestANewerPeerIsUnderstood(t *testing.T) {
-	const unknownKind, cancelKind = 255, 5
-	wantMessages(t, []byte{unknownKind, 2, 1, 2, cancelKind, 3, 9, 6, 99}, &Cancel{ID: 9, Pieces: 6})
+	const unknownKind, helloKind = 255, 1
+	wantMessages(t, []byte{unknownKind, 2, 1, 2, helloKind, 4, 9, 0, 0, 99}, &Hello{Version: 9})
 }
 
 func TestWhatIsOutOfRangeIsSentAsTheNearest(t *testing.T) {
-	wantMessages(t, frameOf(&Request{ID: -1, Rung: 99, Due: -time.Microsecond}), &Request{Rung: plan.MaxRungs - 1, Due: -time.Millisecond})
+	sent := &Subscription{Viewing: -1, Wishes: []Wish{{Rung: 99, Plays: -time.Microsecond}}}
+	wantMessages(t, frameOf(sent), &Subscription{Wishes: []Wish{{Rung: plan.MaxRungs - 1, Plays: -time.Millisecond}}})
 }
 
 func TestMalformedFramesAreRefused(t *testing.T) {
 	frames := map[string][]byte{
-		"a rung above any ladder":     {4, 6, 0, 0, plan.MaxRungs, 0, 0, 0},
+		"a rung above any ladder":     {6, 9 + 13, 10: 1, 0, plan.MaxRungs, 23: 0},
 		"a list longer than its body": {16, 3, 1, 1, 9},
-		"a text longer than its body": {3, 4, 0, 0, 9, 'a'},
-		"a body that ends early":      {5, 1, 9},
-		"a length past all memory":    binary.AppendUvarint([]byte{5}, 1<<63),
+		"a text longer than its body": {1, 3, 0, 9, 'a'},
+		"too many wishes":             append([]byte{6, 9 + 13*(MaxWishes+1), 10: MaxWishes + 1}, make([]byte, 13*(MaxWishes+1))...),
+		"a body that ends early":      {1, 1, 9},
+		"a length past all memory":    binary.AppendUvarint([]byte{1}, 1<<63),
 	}
 	for name, frame := range frames {
 		if got, err := messagesOf(frame); !errors.Is(err, ErrMalformed) {
@@ -126,4 +135,9 @@ func FuzzEach(f *testing.F) {
 			wantMessages(t, frameOf(messages...), messages...)
 		}
 	})
+}
+
+func TestASuppliedPartKeepsItsVideo(t *testing.T) {
+	part := &Supplied{Signed: []byte("header"), Video: []byte("video")}
+	wantMessages(t, frameOf(part), part)
 }

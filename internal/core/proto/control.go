@@ -11,9 +11,9 @@ import (
 // The messages between a link and a controller. They travel on a plain stream, in frames that follow their length.
 
 const (
-	// MaxViewersPerLink is the most reports in a Batch, and the most grants in a Part.
+	// MaxViewersPerLink is the most reports in a Batch, and the most grants in a Table.
 	MaxViewersPerLink = 1 << 17
-	// MaxControlFrame holds the longest Batch or Part.
+	// MaxControlFrame holds the longest Batch or Table.
 	MaxControlFrame = 16 << 20
 	signatureBytes  = 64
 	// ControlSilence is how long either side waits to hear from the other before it closes the connection. Dialling
@@ -27,7 +27,7 @@ func init() {
 	register[Roster]()
 	register[Heard]()
 	register[Fence]()
-	register[Part]()
+	register[Table]()
 }
 
 // Join is a link's first message to a controller.
@@ -49,7 +49,7 @@ func (m *Join) code(c *coder) {
 // Batch is what a link tells every controller every slot.
 type Batch struct {
 	Clock time.Duration
-	// Epoch, Slot and Signature repeat the newest Part that the link has been sent or, with Slot 0, its Fence.
+	// Epoch, Slot and Signature repeat the newest Table that the link has been sent or, with Slot 0, its Fence.
 	Epoch     plan.Epoch
 	Slot      uint64
 	Signature string
@@ -81,6 +81,9 @@ func (m *Batch) code(c *coder) {
 	})
 	upTo(c, &m.Slot, math.MaxUint64)
 	text(c, &m.Signature, signatureBytes)
+	upTo(c, &m.Status.Behind.Phones, MaxViewersPerLink)
+	count(c, &m.Status.Behind.MedianMs)
+	count(c, &m.Status.Behind.P95Ms)
 }
 
 // Roster tells a controller what has changed among the link's viewers since the last Roster on this connection. It goes
@@ -134,8 +137,8 @@ func (m *Fence) code(c *coder) {
 	text(c, &m.Signature, signatureBytes)
 }
 
-// Part is one link's part of an acknowledged plan.
-type Part struct {
+// Table is one link's part of an acknowledged plan.
+type Table struct {
 	ID plan.ID
 	// Signature is the controller's, of ID. The link only hands it back.
 	Signature string
@@ -145,8 +148,8 @@ type Part struct {
 	Grants []plan.Grant // sorted by viewer
 }
 
-func (*Part) kind() byte { return 50 }
-func (m *Part) code(c *coder) {
+func (*Table) kind() byte { return 50 }
+func (m *Table) code(c *coder) {
 	planID(c, &m.ID)
 	millis(c, &m.Born)
 	flag(c, &m.Drain)

@@ -49,15 +49,3 @@ func grant(c *coder, g *plan.Grant) {
 		count(c, &s.Kbps)
 	})
 }
-
-func listing(c *coder, l *media.Listing) {
-	text(c, &l.Feed, maxNameBytes)
-	take(c, &l.Take)
-	upTo(c, &l.Kind, media.Replay)
-	count(c, &l.Length)
-	list(c, &l.Entries, maxEntries, func(c *coder, e *media.Entry) {
-		upTo(c, &e.Seq, maxSeq)
-		millis(c, &e.Age)
-		list(c, &e.Sizes, plan.MaxRungs, func(c *coder, size *int) { upTo(c, size, media.MaxBytes) })
-	})
-}

@@ -8,7 +8,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
-// The messages that carry segments from origins to links, between links, and between origins. Their times are
+// The messages that carry parts from origins to links and between links, and the origins' news. Their times are
 // readings of the serving side's monotonic clock, counted from the start of the connection. Kinds 64 to 95 belong here.
 
 // MaxInitBytes is the longest CMAF header.
@@ -17,16 +17,13 @@ const MaxInitBytes = 8 << 10
 func init() {
 	register[Subscribe]()
 	register[Fetch]()
-	register[Abandon]()
 	register[Recall]()
 	register[Pulse]()
 	register[Described]()
 	register[Announced]()
 	register[CaughtUp]()
-	register[Found]()
-	register[Stretch]()
+	register[Supplied]()
 	register[Missing]()
-	register[Tired]()
 }
 
 // Subscribe asks an origin for all that it has published, then CaughtUp, and then each change.
@@ -35,26 +32,24 @@ type Subscribe struct{}
 func (*Subscribe) kind() byte  { return 64 }
 func (*Subscribe) code(*coder) {}
 
-// Fetch asks for a whole segment. The answer is Missing, or Found and then every Stretch in order.
+// Fetch asks for a segment's parts from one on. Each is Supplied, in order, as soon as it exists, unless Missing comes first.
 type Fetch struct {
-	ID  int
-	Ref media.Ref
+	Ref  media.Ref
+	From int
 }
 
 func (*Fetch) kind() byte { return 65 }
 func (m *Fetch) code(c *coder) {
-	upTo(c, &m.ID, maxSeq)
-	text(c, &m.Ref.Feed, maxNameBytes)
-	take(c, &m.Ref.Take)
-	upTo(c, &m.Ref.Seq, maxSeq)
-	rung(c, &m.Ref.Rung)
+	segment(c, &m.Ref)
+	upTo(c, &m.From, media.Parts-1)
 }
 
-// Abandon ends a Fetch early.
-type Abandon struct{ ID int }
-
-func (*Abandon) kind() byte      { return 66 }
-func (m *Abandon) code(c *coder) { upTo(c, &m.ID, maxSeq) }
+func segment(c *coder, ref *media.Ref) {
+	text(c, &ref.Feed, maxNameBytes)
+	take(c, &ref.Take)
+	upTo(c, &ref.Seq, media.MaxSeq)
+	rung(c, &ref.Rung)
+}
 
 // Recall is a link's word to an origin that a take has been withdrawn. Only what the proof covers is sent.
 type Recall struct{ Withdrawn media.Description }
@@ -111,22 +106,21 @@ func (m *Described) code(c *coder) {
 	flag(c, &d.Broken)
 }
 
-// Announced carries a media.Announcement.
+// Announced carries an announcement, which was made At a reading of the origin's clock.
 type Announced struct {
-	ID      media.ID
-	Seq     int
-	Born    time.Duration
-	Sizes   []int
-	Digests []media.Digest
+	media.Announcement
+	At time.Duration
 }
 
 func (*Announced) kind() byte { return 82 }
 func (m *Announced) code(c *coder) {
-	text(c, &m.ID.Feed, maxNameBytes)
-	take(c, &m.ID.Take)
-	upTo(c, &m.Seq, maxSeq)
-	millis(c, &m.Born)
-	list(c, &m.Sizes, plan.MaxRungs, func(c *coder, size *int) { upTo(c, size, media.MaxBytes) })
+	text(c, &m.Feed, maxNameBytes)
+	take(c, &m.Take)
+	upTo(c, &m.Seq, media.MaxSeq)
+	millis(c, &m.At)
+	size := func(c *coder, bytes *int) { upTo(c, bytes, media.MaxBytes) }
+	list(c, &m.Cuts, plan.MaxRungs, func(c *coder, cuts *[]int) { list(c, cuts, media.Parts, size) })
+	list(c, &m.Sizes, plan.MaxRungs, size)
 	list(c, &m.Digests, plan.MaxRungs, func(c *coder, d *media.Digest) {
 		b := d[:]
 		if blob(c, &b, len(d)); c.reading {
@@ -141,39 +135,21 @@ type CaughtUp struct{ Whole bool }
 func (*CaughtUp) kind() byte      { return 83 }
 func (m *CaughtUp) code(c *coder) { flag(c, &m.Whole) }
 
-// Found carries the signed manifest of a fetched segment.
-type Found struct {
-	ID     int
+// Supplied is one part of a fetched segment, with the header that an origin signed.
+type Supplied struct {
 	Signed []byte
+	Video  []byte // the rest of the body, with no length before it
 }
 
-func (*Found) kind() byte { return 84 }
-func (m *Found) code(c *coder) {
-	upTo(c, &m.ID, maxSeq)
-	blob(c, &m.Signed, media.MaxSignedBytes)
+func (*Supplied) kind() byte { return 84 }
+func (m *Supplied) code(c *coder) {
+	if blob(c, &m.Signed, media.MaxSignedBytes); c.reading {
+		m.Video = c.b
+	}
 }
 
-// Stretch is the last message of its frame. The segment's next Bytes bytes follow the frame bare, so that neither side
-// has to copy them.
-type Stretch struct {
-	ID    int
-	Bytes int
-}
-
-func (*Stretch) kind() byte { return 85 }
-func (m *Stretch) code(c *coder) {
-	upTo(c, &m.ID, maxSeq)
-	upTo(c, &m.Bytes, media.MaxBytes)
-}
-
-// Missing says that the serving side cannot get the segment.
-type Missing struct{ ID int }
+// Missing says that the serving side cannot get the rest of a segment.
+type Missing struct{ Ref media.Ref }
 
 func (*Missing) kind() byte      { return 86 }
-func (m *Missing) code(c *coder) { upTo(c, &m.ID, maxSeq) }
-
-// Tired says that the serving side has become short of processor time, or no longer is. It answers either way.
-type Tired struct{ Is bool }
-
-func (*Tired) kind() byte      { return 87 }
-func (m *Tired) code(c *coder) { flag(c, &m.Is) }
+func (m *Missing) code(c *coder) { segment(c, &m.Ref) }

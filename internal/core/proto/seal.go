@@ -42,14 +42,11 @@ func SplitTicket(ticket string) (secret, token string) {
 	return "", ticket
 }
 
-// Shown is what a phone shows of its ticket. Where it has left out a secret, the "~" stays, to say that it seals its reports.
+// Shown is what a phone shows of its ticket. That is all but the secret.
 func Shown(ticket string) string {
 	secret, _ := SplitTicket(ticket)
 	return ticket[len(secret):]
 }
-
-// Seals tells whether the phone that has shown this seals its reports.
-func Seals(shown string) bool { return strings.HasPrefix(shown, secretEnd) }
 
 // SealOf is the seal of a report that is made at this date. It covers all that a plan is made from. It leaves out the
 // viewer, for whom the secret stands, and the waits, which links add up.

@@ -3,8 +3,9 @@ package solver
 import "github.com/kestrel-fabric/kestrel/internal/core/plan"
 
 const (
-	// lowBufferMs is the buffer under which a viewer keeps its rung but does not climb.
-	lowBufferMs = 1000
+	// lowBufferMs is the buffer under which a viewer keeps its rung but does not climb. It is two parts, which is
+	// all that a venue near the camera has.
+	lowBufferMs = 400
 	// climbSlots is how many plans it takes climbing viewers to fill an empty link.
 	climbSlots = 6
 	// newSlots is how long a newcomer goes straight to its equals' rung. Its first reports may lack paths that are

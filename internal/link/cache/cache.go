@@ -1,18 +1,17 @@
-// Package cache connects a link's segstore, which decides what to hold and to fetch, to the origins and to other links.
+// Package cache gives a link its video. It connects package core/relay, which decides what to fetch, from whom and how
+// long to keep it, to the origins and to other links.
 //
-// News comes from every origin directly, and the first to tell wins. Bytes come down a tree of links, so that the
-// origins' traffic does not grow with the venue. A segment is fetched once however many ask, and is checked against
-// its origin's signature whoever sent it.
+// News comes from every origin directly, and the first to tell wins. Parts come down a tree of links. Each is checked
+// against its origin's signature, once, by the connection that brought it and with no lock held. From then on phones
+// and other links are all sent the same bytes in memory.
 package cache
 
 import (
-	"cmp"
 	"context"
 	"crypto/ed25519"
 	"iter"
 	"net/http"
 	"reflect"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,74 +19,60 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/link/segstore"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	core "github.com/kestrel-fabric/kestrel/internal/core/relay"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/relay"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
-// Cache is safe for concurrent use.
+// Cache is safe for concurrent use. Its times are readings of the link's clock.
 type Cache struct {
 	node      *node.Node
-	onPublish func(feed string)
-	life      context.Context // of all fetches and connections
-	end       context.CancelFunc
+	started   time.Time
+	changed   func(feed string)
 	work      sync.WaitGroup
 	server    relay.Server
 	fetched   *prometheus.CounterVec
-	misses    prometheus.Counter
 	withdrawn chan struct{}             // wakes the saving of withdrawals
 	heard     atomic.Pointer[time.Time] // see Heard
 
-	mu      sync.Mutex // guards the rest
-	store   *segstore.Store
-	flights map[media.Ref]*flight
-	sources sources
-	keys    []ed25519.PublicKey // that what is held was checked with
+	mu       sync.Mutex // guards the rest. It is never held across a digest, the disk or a socket.
+	core     *core.Relay
+	grown    []media.Ref
+	sources  map[core.Source]*source
+	children map[int]*relay.Conn // the links that fetch from this one, by their IDs
+	venue    *venue.Venue        // that the sources were chosen from
+	keys     []ed25519.PublicKey // that what is held was checked with
 }
 
-// flight is a fetch under way.
-type flight struct {
-	done  chan struct{} // closed once whole and err are set
-	whole *media.Whole
-	err   error
-}
-
-// New makes an empty cache. It calls onPublish with a feed's short name, and no lock held, whenever a listing of that
-// feed has changed.
-func New(n *node.Node, onPublish func(feed string)) *Cache {
-	c := &Cache{node: n, onPublish: onPublish, store: segstore.New(n.Venue().Ladder, n.Venue().CacheMB<<20), flights: map[media.Ref]*flight{}}
-	c.withdrawn = make(chan struct{}, 1)
+// New makes an empty cache, for a link whose clock counts from started. It calls changed with a feed's short name, and no
+// lock held, whenever there is news of that feed.
+func New(n *node.Node, started time.Time, changed func(feed string)) *Cache {
+	c := &Cache{node: n, started: started, changed: changed, withdrawn: make(chan struct{}, 1), children: map[int]*relay.Conn{}}
+	c.core, c.server.Accept = core.New(core.Config{Ladder: n.Venue().Ladder, Links: 1}), c.acceptChild
 	c.loadWithdrawals()
-	c.life, c.end = context.WithCancel(context.Background())
-	c.server.Tired = n.Tired
-	c.server.Get = func(ctx context.Context, ref media.Ref) (*media.Whole, error) { return c.Get(ctx, ref, true) }
 
 	metrics := promauto.With(n.Metrics)
 	c.fetched = metrics.NewCounterVec(prometheus.CounterOpts{Name: "kestrel_cache_fetched_bytes_total",
-		Help: "Bytes of segments fetched, from an origin or from a link."}, []string{"from"})
-	c.misses = metrics.NewCounter(prometheus.CounterOpts{Name: "kestrel_cache_misses_total",
-		Help: "Segments that a phone asked for before their fetch had begun."})
-	metrics.NewCounterFunc(prometheus.CounterOpts{Name: "kestrel_cache_relayed_bytes_total", Help: "Bytes of segments sent to other links."},
+		Help: "Bytes of video fetched, from an origin or from a link."}, []string{"from"})
+	metrics.NewCounterFunc(prometheus.CounterOpts{Name: "kestrel_cache_relayed_bytes_total", Help: "Bytes of video sent to other links."},
 		func() float64 { return float64(c.server.SentBytes.Load()) })
-	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "kestrel_cache_bytes", Help: "Bytes of segments held."}, func() float64 {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		return float64(c.store.Bytes())
-	})
-	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "kestrel_cache_healthy_origins", Help: "Origins that this link hears."}, func() float64 {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		return float64(len(slices.DeleteFunc(slices.Clone(c.sources.origins), func(p *relay.Peer) bool { return !p.Healthy() })))
-	})
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "kestrel_cache_bytes", Help: "Bytes of video held."},
+		func() float64 { defer c.lock()(); return float64(c.core.Bytes()) })
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "kestrel_cache_healthy_origins", Help: "Origins that this link hears."},
+		func() float64 { defer c.lock()(); return float64(len(c.origins())) })
 	return c
 }
 
 // Run follows the origins and serves other links until ctx ends. It may be called once.
 func (c *Cache) Run(ctx context.Context) error {
-	defer c.stop()
+	defer c.work.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
 	failed := make(chan error, 1)
 	if self, _ := c.node.Venue().Link(c.node.Name); self.Address != "" {
 		listener, err := relay.Listen(venue.ListenOn(self.Address), c.node.Keys.ServerTLS(trust.Link))
@@ -96,46 +81,95 @@ func (c *Cache) Run(ctx context.Context) error {
 		}
 		mux := http.NewServeMux()
 		mux.Handle("GET "+relay.URL, &c.server)
-		c.work.Go(func() { failed <- relay.Serve(c.life, listener, mux) })
+		c.work.Go(func() { failed <- relay.Serve(ctx, listener, mux) })
 	}
-	c.work.Go(c.saveWithdrawals)
-	tick := time.NewTicker(segstore.TidyEvery)
-	defer tick.Stop()
-	for {
-		c.tidy()
+	c.work.Go(func() { c.saveWithdrawals(ctx) })
+	for review := time.Tick(plan.Slot); ; {
+		c.review(ctx)
 		select {
 		case <-ctx.Done():
 			return nil
 		case err := <-failed:
 			return err
-		case <-tick.C:
+		case <-review:
 		}
 	}
 }
 
-func (c *Cache) stop() {
-	c.mu.Lock()
-	c.end() // under the lock, so that no fetch starts during the wait
-	c.mu.Unlock()
-	c.work.Wait()
+// review follows changes of the venue file and of the keys.
+func (c *Cache) review(ctx context.Context) {
+	v, keys := c.node.Venue(), c.node.Keys.ManifestKeys()
+	c.update(func(now time.Duration) {
+		if v != c.venue {
+			c.connect(ctx, now, v)
+		}
+		if !reflect.DeepEqual(keys, c.keys) {
+			c.keys = keys
+			c.core.DropAll()
+		}
+		if c.core.Informed() && len(c.origins()) > 0 {
+			c.heard.Store(new(time.Now()))
+		}
+	})
 }
 
-func (c *Cache) tidy() {
+func (c *Cache) lock() (unlock func()) {
 	c.mu.Lock()
-	defer c.mu.Unlock()
-	if v := c.node.Venue(); v != c.sources.venue {
-		c.store.MaxBytes = v.CacheMB << 20
-		c.connect(v)
+	return c.mu.Unlock
+}
+
+func (c *Cache) update(f func(now time.Duration)) {
+	defer c.lock()()
+	f(time.Since(c.started))
+	c.carryOut()
+}
+
+// carryOut does the core's work, which only queues messages. It needs the lock.
+func (c *Cache) carryOut() {
+	for again := true; again; {
+		work := c.core.Work()
+		c.grown, again = append(c.grown, work.Grown...), false
+		for _, r := range work.Replies {
+			if child := c.children[r.To]; child != nil && r.Part != nil {
+				child.Supply(r.Part)
+			} else if child != nil {
+				child.Send(&proto.Missing{Ref: r.Ref})
+			}
+		}
+		for _, r := range work.Requests {
+			if s := c.sources[r.To]; s.conn != nil {
+				s.ask(r.Ref, r.From)
+			} else {
+				c.core.Refused(time.Since(c.started), r.To, r.Ref)
+				again = true
+			}
+		}
 	}
-	if c.heard.Load() != nil && slices.ContainsFunc(c.sources.origins, (*relay.Peer).Healthy) {
-		c.hear()
+}
+
+func (c *Cache) acceptChild(conn *relay.Conn) (hear func(proto.Message), ended func()) {
+	id := int(conn.Peer.Link)
+	c.update(func(time.Duration) { c.children[id] = conn })
+	hear = func(m proto.Message) {
+		if m, ok := m.(*proto.Fetch); ok {
+			c.update(func(now time.Duration) { c.core.Serve(now, id, m.Ref, m.From) })
+		}
 	}
-	if keys := c.node.Keys.ManifestKeys(); !reflect.DeepEqual(keys, c.keys) {
-		c.keys = keys
-		c.store.DropUnsigned(keys)
+	return hear, func() {
+		defer c.lock()()
+		if c.children[id] == conn {
+			delete(c.children, id)
+		}
 	}
-	c.store.Tidy(time.Now())
-	c.launch()
+}
+
+// Advance is called on each of the link's ticks. It returns the segments that have gained a part since the last.
+func (c *Cache) Advance(now time.Duration) (grown []media.Ref) {
+	defer c.lock()()
+	c.core.Advance(now)
+	c.carryOut()
+	grown, c.grown = c.grown, nil
+	return grown
 }
 
 // Heard is when the cache was last in touch with an origin. It is zero until one has told all that it has published.
@@ -146,29 +180,59 @@ func (c *Cache) Heard() time.Time {
 	return time.Time{}
 }
 
-func (c *Cache) hear() {
-	now := time.Now()
-	c.heard.Store(&now)
-}
-
-// Informed implements link.Segments.
+// Informed implements link.Store.
 func (c *Cache) Informed() bool { return c.heard.Load() != nil }
 
-// Listing implements link.Segments.
+// Feed implements link.Store.
+func (c *Cache) Feed(name string) proto.Feed {
+	defer c.lock()()
+	return c.core.Feed(name)
+}
+
+// Knows implements link.Store.
+func (c *Cache) Knows(id media.ID) bool {
+	defer c.lock()()
+	return c.core.Knows(id)
+}
+
+// Expects implements link.Store.
+func (c *Cache) Expects(ref media.Ref) bool {
+	defer c.lock()()
+	return c.core.Expects(ref)
+}
+
+// Weight implements link.Store.
+func (c *Cache) Weight(id media.ID, seq int) float64 {
+	defer c.lock()()
+	return c.core.Weight(id, seq)
+}
+
+// Parts implements link.Store.
+func (c *Cache) Parts(now time.Duration, ref media.Ref) ([]*media.Part, bool) {
+	defer c.lock()()
+	return c.core.Parts(now, ref)
+}
+
+// Fetch implements link.Store. The request leaves at once, since a fan who has tapped may be waiting.
+func (c *Cache) Fetch(now time.Duration, ref media.Ref) bool {
+	defer c.lock()()
+	defer c.carryOut()
+	return c.core.Fetch(now, ref)
+}
+
+// Listing lists the segments of the take that a short or a full name stands for.
 func (c *Cache) Listing(name string) media.Listing {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.store.Listing(time.Now(), name)
+	defer c.lock()()
+	return c.core.Listing(time.Since(c.started), name)
 }
 
 // Feeds yields what a fan can pick, each with the name to watch: the cameras by name, and then the replays, the
 // newest first. The loop runs under the cache's lock, so its body must neither wait nor call the cache.
 func (c *Cache) Feeds() iter.Seq2[string, media.Description] {
 	return func(yield func(string, media.Description) bool) {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		for _, t := range c.store.Shown() {
-			if !yield(c.store.Name(t), t.Description) {
+		defer c.lock()()
+		for _, t := range c.core.Shown() {
+			if !yield(c.core.Name(t), t.Description) {
 				return
 			}
 		}
@@ -177,66 +241,9 @@ func (c *Cache) Feeds() iter.Seq2[string, media.Description] {
 
 // Describe returns what a player must know of the take that a short or a full name stands for. It must not be changed.
 func (c *Cache) Describe(name string) (media.Description, bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if t := c.store.Find(name); t != nil {
+	defer c.lock()()
+	if t := c.core.Find(name); t != nil {
 		return t.Description, true
 	}
 	return media.Description{}, false
-}
-
-// Use implements link.Segments.
-func (c *Cache) Use(ref media.Ref, stray bool) *media.Whole {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	defer c.launch()
-	return c.store.Use(time.Now(), ref, !stray)
-}
-
-// Get is Use, but fetches the segment if need be. The fetch outlives ctx.
-func (c *Cache) Get(ctx context.Context, ref media.Ref, stray bool) (*media.Whole, error) {
-	c.mu.Lock()
-	whole := c.store.Use(time.Now(), ref, !stray)
-	if whole == nil && c.flights[ref] == nil && c.store.Fetch(ref) && !stray {
-		c.misses.Inc()
-	}
-	c.launch()
-	f := c.flights[ref]
-	c.mu.Unlock()
-	switch {
-	case whole != nil:
-		return whole, nil
-	case f == nil:
-		return nil, relay.ErrMissing
-	}
-	select {
-	case <-f.done:
-		return f.whole, f.err
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-}
-
-// launch starts the fetches that the store has asked for. It needs the lock.
-func (c *Cache) launch() {
-	for _, want := range c.store.Fetches() {
-		if c.life.Err() != nil {
-			return
-		}
-		f, peers := &flight{done: make(chan struct{})}, c.sources.of(want.Ref)
-		c.flights[want.Ref] = f
-		c.work.Go(func() {
-			defer close(f.done)
-			var from *relay.Peer
-			f.whole, from, f.err = relay.Fetch(c.life, want, peers)
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			if delete(c.flights, want.Ref); f.err == nil {
-				c.fetched.WithLabelValues(c.sources.role(from)).Add(float64(len(f.whole.Bytes)))
-			}
-			if !c.store.Fetched(time.Now(), want.Ref, f.whole) {
-				f.whole, f.err = nil, cmp.Or(f.err, relay.ErrMissing)
-			}
-		})
-	}
 }

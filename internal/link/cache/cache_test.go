@@ -14,8 +14,8 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/origin"
-	"github.com/kestrel-fabric/kestrel/internal/relay"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
@@ -34,28 +34,23 @@ func waitListed(t testing.TB, l rig.Link, feed string, seq int) (found media.Ent
 	return found
 }
 
-func waitHeld(t testing.TB, l rig.Link, ref media.Ref) {
-	t.Helper()
-	rig.Eventually(t, func() error {
-		if !l.Holds(ref) {
-			return fmt.Errorf("%s does not hold %v", l.Node.Name, ref)
-		}
-		return nil
-	})
+var faults = map[string]func(r *rig.Rig, victim string){
+	"killed": (*rig.Rig).Stop,
+	"frozen": func(r *rig.Rig, victim string) { r.Gates[victim].Shut() },
 }
 
 func wantSegment(t testing.TB, r *rig.Rig, l rig.Link, ref media.Ref) {
 	t.Helper()
-	whole, err := l.Get(t.Context(), ref, false)
-	if err != nil || !bytes.Equal(whole.Bytes, r.Rungs(ref.Seq, 0)[ref.Rung]) {
+	video, err := l.Video(t.Context(), ref)
+	if err != nil || !bytes.Equal(video, r.Rungs(ref.Seq, 0)[ref.Rung]) {
 		t.Errorf("%s did not get the bytes of %v: %v", l.Node.Name, ref, err)
 	}
 }
 
 func TestNewsIsPushedAndSegmentsAreFetchedOnce(t *testing.T) {
 	t.Parallel()
-	r := rig.New(t, 1, nil)
-	r.StartOrigins()
+	r := rig.New(t, 1, func(v *venue.Venue) { v.Origins = v.Origins[:1] })
+	r.Start("o0", origin.Run)
 	news := make(chan string, 100)
 	l := r.StartLink(0, func(feed string) { news <- feed })
 	rig.Must(t, r.Client(node.EncoderFolder).Put(t.Context(), live, 7, r.Rungs(7, 0)))
@@ -64,8 +59,6 @@ func TestNewsIsPushedAndSegmentsAreFetchedOnce(t *testing.T) {
 	if d, _ := l.Describe("main"); d.Title != "Main" || d.Kind != media.Live || len(maps.Collect(l.Feeds())) != 1 {
 		t.Errorf("described as %+v, among %+v", d, maps.Collect(l.Feeds()))
 	}
-	waitHeld(t, l, media.Ref{Feed: "main", Take: 1, Seq: 7, Rung: 0})
-	waitHeld(t, l, media.Ref{Feed: "main", Take: 1, Seq: 7, Rung: 1})
 	top := media.Ref{Feed: "main", Take: 1, Seq: 7, Rung: 2}
 	if l.Holds(top) {
 		t.Error("it fetched a rung that nobody wants")
@@ -75,11 +68,11 @@ func TestNewsIsPushedAndSegmentsAreFetchedOnce(t *testing.T) {
 		phones.Go(func() { wantSegment(t, r, l, top) })
 	}
 	phones.Wait()
-	if got, want := rig.Metric(t, l.Node, "kestrel_cache_fetched_bytes_total", ""), len(bytes.Join(r.Rungs(7, 0), nil)); got != want {
+	if got, want := rig.Metric(t, l.Node, "kestrel_cache_fetched_bytes_total", ""), len(r.Rungs(7, 0)[2]); got != want {
 		t.Errorf("fetched %d bytes, want %d", got, want)
 	}
-	for _, ref := range []media.Ref{{Feed: "main", Take: 1, Seq: 8}, {Feed: "other", Take: 1}, {Feed: "main", Take: 1, Seq: 7, Rung: 3}} {
-		if _, err := l.Get(t.Context(), ref, false); !errors.Is(err, relay.ErrMissing) {
+	for _, ref := range []media.Ref{{Feed: "main", Take: 1, Seq: 6}, {Feed: "main", Take: 1, Seq: 10}, {Feed: "other", Take: 1}, {Feed: "main", Take: 1, Seq: 7, Rung: 3}} {
+		if _, err := l.Video(t.Context(), ref); !errors.Is(err, rig.ErrMissing) {
 			t.Errorf("%v: got %v", ref, err)
 		}
 	}
@@ -91,7 +84,8 @@ func TestNothingThatARetiredKeySignedStaysHeld(t *testing.T) {
 	r.Start("o0", origin.Run)
 	l, start := r.StartLink(0, nil), media.Ref{Feed: "goal", Take: 1}
 	rig.Must(t, r.Client(node.EncoderFolder, "o0").Put(t.Context(), ingest.Feed{Name: "goal~000000000001", Length: 1}, 0, r.Rungs(0, 0)))
-	waitHeld(t, l, start)
+	waitListed(t, l, "goal", 0)
+	wantSegment(t, r, l, start)
 
 	r.Stop("o0")
 	rig.Must(t, errors.Join(trust.RotateRoots(r.Dir(node.AuthorityFolder)), trust.DropOldRoots(r.Dir(node.AuthorityFolder))))
@@ -99,9 +93,9 @@ func TestNothingThatARetiredKeySignedStaysHeld(t *testing.T) {
 	rig.Must(t, errors.Join(err, l.Node.Keys.Reload()))
 	r.Start("o0", origin.Run)
 	rig.Eventually(t, func() error {
-		whole, err := l.Get(t.Context(), start, false)
+		parts, err := l.Await(t.Context(), start, 1)
 		if err == nil {
-			_, err = media.Open(whole.Signed, authority.ManifestKeys())
+			_, err = media.OpenHeader(parts[0].Signed, authority.ManifestKeys())
 		}
 		return err
 	})
@@ -141,10 +135,7 @@ func TestAgeCountsFromPublishingNotFromHearing(t *testing.T) {
 func TestLosingAnOriginOrAParentLosesNoSegment(t *testing.T) {
 	t.Parallel()
 	for _, victim := range []string{"o0", "o1", "L1"} {
-		for fault, strike := range map[string]func(*rig.Rig){
-			"killed": func(r *rig.Rig) { r.Stop(victim) },
-			"frozen": func(r *rig.Rig) { r.Gates[victim].Shut() },
-		} {
+		for fault, strike := range faults {
 			t.Run(victim+" "+fault, func(t *testing.T) {
 				t.Parallel()
 				r := rig.New(t, 2, nil)
@@ -152,7 +143,7 @@ func TestLosingAnOriginOrAParentLosesNoSegment(t *testing.T) {
 				l, encoder := r.StartLink(0, nil), r.Client(node.EncoderFolder)
 				r.StartLink(1, nil)
 				rig.Eventually(t, l.Connected)
-				strike(r)
+				strike(r, victim)
 				for seq := range 8 { // every stripe
 					rig.Must(t, encoder.Put(t.Context(), live, seq, r.Rungs(seq, 0)))
 					waitListed(t, l, "main", seq)

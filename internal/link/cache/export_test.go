@@ -1,28 +1,16 @@
 package cache
 
-import (
-	"errors"
+import "errors"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/media"
-)
-
-// Holds looks without noting a demand.
-func (c *Cache) Holds(ref media.Ref) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.store.Holds(ref)
-}
-
-// Connected is nil once every origin and parent is healthy.
+// Connected is nil once there is a connection to every origin and parent.
 func (c *Cache) Connected() error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for t, connection := range c.sources.running {
-		if !connection.peer.Healthy() {
-			return errors.New(t.name + " is not healthy")
+	defer c.lock()()
+	for _, s := range c.sources {
+		if s.conn == nil {
+			return errors.New(s.name + " is not connected")
 		}
 	}
-	if c.sources.venue == nil {
+	if c.venue == nil {
 		return errors.New("not running")
 	}
 	return nil

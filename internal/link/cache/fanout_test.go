@@ -35,18 +35,18 @@ func newHouse(t testing.TB, links int, edit func(*venue.Venue)) house {
 	return h
 }
 
-// play publishes a seq and has a phone on each link ask for every rung. It returns how long each waited for the top
-// one, which no link holds ready at first.
+// play publishes a seq and has a phone on each link ask for every rung. It returns how long each waited for the top one.
 func (h house) play(t testing.TB, put func(seq int) error, seq int) []time.Duration {
 	rig.Must(t, put(seq))
 	want, waits := h.Rungs(seq, 0), make([]time.Duration, len(h.links))
 	var phones sync.WaitGroup
 	for i, l := range h.links {
 		phones.Go(func() {
+			waitListed(t, l, "main", seq)
 			start := time.Now()
 			for rung := range slices.Backward(want) {
-				whole, err := l.Get(t.Context(), media.Ref{Feed: "main", Take: 1, Seq: seq, Rung: plan.Rung(rung)}, false)
-				if err != nil || !bytes.Equal(whole.Bytes, want[rung]) {
+				video, err := l.Video(t.Context(), media.Ref{Feed: "main", Take: 1, Seq: seq, Rung: plan.Rung(rung)})
+				if err != nil || !bytes.Equal(video, want[rung]) {
 					t.Errorf("%s: seq %d, rung %d: %v", l.Node.Name, seq, rung, err)
 				}
 				if waits[i] == 0 {

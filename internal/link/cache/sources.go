@@ -3,90 +3,157 @@ package cache
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	core "github.com/kestrel-fabric/kestrel/internal/core/relay"
 	"github.com/kestrel-fabric/kestrel/internal/relay"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
-
-// sources is the nodes that a link keeps connections to, so that a miss never waits for a handshake.
-type sources struct {
-	venue   *venue.Venue // that they were chosen from
-	origins []*relay.Peer
-	parents [stripes]*relay.Peer // nil where the stripe comes from the origins
-	running map[target]connection
-}
 
 type target struct {
 	role          trust.Role
 	name, address string
 }
 
-type connection struct {
-	peer *relay.Peer
+// source is a node that this link fetches from.
+type source struct {
+	target
 	stop context.CancelFunc
+
+	// These are guarded by the cache's lock.
+	place core.Source // it has none any more unless Cache.sources agrees
+	conn  *relay.Conn // nil while there is none
+	// owed has the index of the next part that conn will bring, of each segment that it has been asked for.
+	owed map[media.Ref]int
 }
 
-// of lists whom to ask for a segment, in order. Origins stand in for a parent that fails.
-func (s *sources) of(ref media.Ref) (peers []*relay.Peer) {
-	stripe := stripeOf(ref)
-	if s.parents[stripe] != nil {
-		peers = append(peers, s.parents[stripe])
+// ask subscribes to a segment. A source that is only slow may be asked again, and must not then send everything twice.
+func (s *source) ask(ref media.Ref, from int) {
+	if next, owes := s.owed[ref]; !owes || next > from {
+		s.owed[ref] = from
+		s.conn.Send(&proto.Fetch{Ref: ref, From: from})
 	}
-	for i := range s.origins {
-		peers = append(peers, s.origins[(stripe+i)%len(s.origins)])
-	}
-	return peers
 }
 
-func (s *sources) role(peer *relay.Peer) string {
-	if slices.Contains(s.origins, peer) {
-		return string(trust.Origin)
+func (s *source) brought(h *media.Header) {
+	if _, owes := s.owed[h.Ref]; owes && h.Index < media.Parts-1 {
+		s.owed[h.Ref] = h.Index + 1
+	} else {
+		delete(s.owed, h.Ref)
 	}
-	return string(trust.Link)
 }
 
 // connect finds this link's place in a venue, and keeps the connections that it still needs. It needs the lock.
-func (c *Cache) connect(v *venue.Venue) {
-	old := c.sources.running
-	c.sources = sources{venue: v, running: map[target]connection{}}
-	keep := func(t target) *relay.Peer {
-		if _, ok := c.sources.running[t]; !ok {
-			if c.sources.running[t], ok = old[t]; !ok {
-				c.sources.running[t] = c.dial(t)
-			}
-			delete(old, t)
-		}
-		return c.sources.running[t].peer
-	}
-	for _, o := range v.Origins {
-		c.sources.origins = append(c.sources.origins, keep(target{trust.Origin, o.Name, o.Address}))
-	}
-	// A link with no address for other links stays out of the tree.
+func (c *Cache) connect(ctx context.Context, now time.Duration, v *venue.Venue) {
 	tree := slices.DeleteFunc(slices.Clone(v.Links), func(l venue.Link) bool { return l.Address == "" })
 	slices.SortFunc(tree, func(a, b venue.Link) int { return cmp.Compare(a.ID, b.ID) })
+	config := core.Config{Links: 1, Origins: len(v.Origins), Ladder: v.Ladder, MaxBytes: v.CacheMB << 20}
+	// A link with no address for other links stays out of the tree.
 	if place := slices.IndexFunc(tree, func(l venue.Link) bool { return l.Name == c.node.Name }); place >= 0 {
-		for stripe := range stripes {
-			if parent, ok := parentOf(place, len(tree), stripe); ok {
-				c.sources.parents[stripe] = keep(target{trust.Link, tree[parent].Name, tree[parent].Address})
-			}
-		}
+		config.Place, config.Links = place, len(tree)
 	}
-	for _, unused := range old {
-		unused.stop()
+	c.core.Configure(now, config)
+
+	unused := map[target]*source{}
+	for _, s := range c.sources {
+		unused[s.target] = s
+	}
+	c.venue, c.sources = v, map[core.Source]*source{}
+	for _, place := range c.core.Sources() {
+		var t target
+		if place.Origin {
+			t = target{trust.Origin, v.Origins[place.Place].Name, v.Origins[place.Place].Address}
+		} else {
+			t = target{trust.Link, tree[place.Place].Name, tree[place.Place].Address}
+		}
+		s := unused[t]
+		if delete(unused, t); s == nil {
+			s = c.dial(ctx, t)
+		}
+		s.place, c.sources[place] = place, s
+	}
+	for _, s := range unused {
+		s.stop()
 	}
 }
 
-func (c *Cache) dial(t target) connection {
-	peer := &relay.Peer{Name: t.name, Address: t.address, TLS: c.node.Keys.ClientTLS(t.role), ManifestKeys: c.node.Keys.ManifestKeys}
-	if t.role == trust.Origin {
-		peer.Subscribe = func() (media.Subscriber, []media.Description) {
-			return &subscription{cache: c, origin: t.name, fits: map[media.ID]bool{}}, c.withdrawals()
+// origins lists the connections to origins. It needs the lock.
+func (c *Cache) origins() (all []*relay.Conn) {
+	for place, s := range c.sources {
+		if place.Origin && s.conn != nil {
+			all = append(all, s.conn)
 		}
 	}
-	ctx, stop := context.WithCancel(c.life)
+	return all
+}
+
+func (c *Cache) dial(ctx context.Context, t target) *source {
+	ctx, stop := context.WithCancel(ctx)
+	s := &source{target: t, stop: stop}
+	peer := &relay.Peer{
+		Name: t.name, Address: t.address, TLS: c.node.Keys.ClientTLS(t.role),
+		Connected: func(conn *relay.Conn) func(proto.Message) error { return c.connected(s, conn) },
+		Lost: func() {
+			c.updateFor(s, func(now time.Duration) {
+				if s.conn != nil {
+					s.conn = nil
+					c.core.Lost(now, s.place)
+				}
+			})
+		},
+	}
 	c.work.Go(func() { peer.Run(ctx) })
-	return connection{peer, stop}
+	return s
+}
+
+// updateFor is update, unless the source has left the venue.
+func (c *Cache) updateFor(s *source, f func(now time.Duration)) {
+	c.update(func(now time.Duration) {
+		if c.sources[s.place] == s {
+			f(now)
+		}
+	})
+}
+
+var errAltered = errors.New("it sent a part that no origin has signed")
+
+func (c *Cache) connected(s *source, conn *relay.Conn) (hear func(proto.Message) error) {
+	c.update(func(time.Duration) { s.conn, s.owed = conn, map[media.Ref]int{} }) // first, so that no withdrawal falls between the list and the connection
+	var news *relay.News
+	if s.role == trust.Origin {
+		for _, d := range c.withdrawals() {
+			conn.Send(&proto.Recall{Withdrawn: d})
+		}
+		news = conn.Subscribe(&subscription{cache: c, origin: s.name, fits: map[media.ID]bool{}})
+	}
+	fetched := c.fetched.WithLabelValues(string(s.role))
+	return func(m proto.Message) error {
+		switch m := m.(type) {
+		case *proto.Supplied:
+			h, err := media.OpenHeader(m.Signed, c.node.Keys.ManifestKeys())
+			if err != nil || !h.Matches([][]byte{m.Video}) {
+				return errAltered
+			}
+			fetched.Add(float64(len(m.Video)))
+			c.updateFor(s, func(now time.Duration) {
+				s.brought(h)
+				c.core.Keep(now, s.place, &media.Part{Header: *h, Signed: m.Signed, Video: m.Video})
+			})
+		case *proto.Missing:
+			c.updateFor(s, func(now time.Duration) {
+				delete(s.owed, m.Ref)
+				c.core.Refused(now, s.place, m.Ref)
+			})
+		default:
+			if news != nil {
+				news.Hear(m)
+			}
+		}
+		return nil
+	}
 }

@@ -2,6 +2,7 @@ package cache
 
 import (
 	"bytes"
+	"context"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -23,10 +24,10 @@ type subscription struct {
 func (s *subscription) Describe(d media.Description, _ bool) {
 	c := s.cache
 	c.mu.Lock()
-	changed, fits := c.store.Describe(time.Now(), s.origin, d)
+	changed, fits := c.core.Describe(time.Since(c.started), s.origin, d)
 	if changed && d.Removal == media.Withdrawn {
-		for _, origin := range c.sources.origins { // one of them may be cut off from the others
-			origin.Recall(d)
+		for _, origin := range c.origins() { // one of them may be cut off from the others
+			origin.Send(&proto.Recall{Withdrawn: d})
 		}
 		select {
 		case c.withdrawn <- struct{}{}:
@@ -38,31 +39,29 @@ func (s *subscription) Describe(d media.Description, _ bool) {
 		delete(s.fits, d.ID())
 	}
 	if changed {
-		c.onPublish(d.Feed)
+		c.changed(d.Feed)
 	}
 }
 
 func (s *subscription) Announce(a media.Announcement) {
-	c, now := s.cache, time.Now()
-	c.mu.Lock()
-	gained := s.fits[a.ID] && c.store.Announce(now, a)
-	c.launch()
-	c.mu.Unlock()
-	if gained {
-		c.onPublish(a.Feed)
+	if c := s.cache; s.fits[a.ID] {
+		c.update(func(now time.Duration) { c.core.Announced(now, time.Since(a.Born), a) })
+		c.changed(a.Feed)
 	}
 }
 
+// CaughtUp counts as heard even if it is not whole, since live video must not wait for an origin's disk.
 func (s *subscription) CaughtUp(whole bool) {
 	c := s.cache
-	if c.hear(); !whole { // that counts as heard too, since live video must not wait for an origin's disk
-		return
-	}
-	c.mu.Lock()
-	gone := c.store.Sweep(s.origin, s.fits)
-	c.mu.Unlock()
+	var gone []media.ID
+	c.update(func(time.Duration) {
+		if c.core.CaughtUp(); whole {
+			gone = c.core.Sweep(s.origin, s.fits)
+		}
+	})
+	c.heard.Store(new(time.Now()))
 	for _, id := range gone {
-		c.onPublish(id.Feed)
+		c.changed(id.Feed)
 	}
 }
 
@@ -71,9 +70,8 @@ func (s *subscription) CaughtUp(whole bool) {
 const withdrawalsFile = "withdrawals"
 
 func (c *Cache) withdrawals() []media.Description {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.store.Withdrawals()
+	defer c.lock()()
+	return c.core.Withdrawals()
 }
 
 // loadWithdrawals takes what it can from a file that is missing or damaged, since the origins tell all of it again.
@@ -82,16 +80,16 @@ func (c *Cache) loadWithdrawals() {
 	_ = proto.ReadControl(bytes.NewReader(saved), func(m proto.Message) error {
 		if m, ok := m.(*proto.Recall); ok && m.Withdrawn.Proven(c.node.Keys.ManifestKeys()) {
 			m.Withdrawn.Proof = bytes.Clone(m.Withdrawn.Proof) // the reader uses its frame again
-			c.store.Describe(time.Now(), "", m.Withdrawn)
+			c.core.Describe(0, "", m.Withdrawn)
 		}
 		return nil
 	})
 }
 
-func (c *Cache) saveWithdrawals() {
+func (c *Cache) saveWithdrawals(ctx context.Context) {
 	for again := (<-chan time.Time)(nil); ; {
 		select {
-		case <-c.life.Done():
+		case <-ctx.Done():
 			return
 		case <-c.withdrawn:
 		case <-again:

@@ -1,4 +1,5 @@
-// Package hlsserver serves standard HLS to players that know nothing of Kestrel.
+// Package hlsserver serves standard HLS to players that know nothing of Kestrel. A live feed's playlists are low-latency
+// ones (LL-HLS), and a player that does not know their tags plays whole segments. Sound is in the same parts as the picture.
 //
 // A playlist cannot carry a header, so the ticket is in the address: /hls/TICKET/FEED/index.m3u8. FEED is a short name,
 // which stands for the feed's current take, or a full one.
@@ -6,22 +7,27 @@ package hlsserver
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
-	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
 	"github.com/kestrel-fabric/kestrel/internal/hls"
 )
+
+// longestHold is how long a request may wait for a newer playlist, by the standard.
+const longestHold = 3 * plan.SegmentTime
 
 // Link is the link that serves the players.
 type Link interface {
@@ -29,8 +35,9 @@ type Link interface {
 	// Admit checks the ticket that a request has shown.
 	Admit(r *http.Request, ticket string) (plan.ViewerID, error)
 	Standing(plan.ViewerID) link.Standing
-	// Serve sends a segment as the response, in its turn. After link.ErrWaiting or a link.Refusal it has written nothing.
-	Serve(w http.ResponseWriter, r *http.Request, viewer plan.ViewerID, ref media.Ref, said link.Hints) error
+	LiveDelay() time.Duration
+	// Serve sends video as the response, in its turn. After one of package link's refusals it has written nothing.
+	Serve(w http.ResponseWriter, r *http.Request, viewer plan.ViewerID, ticket string, d link.Download) error
 }
 
 // Catalogue is what the link knows of the feeds.
@@ -46,8 +53,9 @@ type Server struct {
 	id        plan.LinkID
 	ladder    plan.Ladder
 
-	mu        sync.Mutex          // guards timelines
-	timelines map[string]timeline // of live feeds, by short name
+	mu        sync.Mutex               // guards the rest
+	timelines map[string]timeline      // of live feeds, by short name
+	awaited   map[string]chan struct{} // the same, for those whose next change a request has waited for
 }
 
 // call is a request with a good ticket, for a feed and rung that exist.
@@ -62,7 +70,7 @@ type call struct {
 func New(link Link, catalogue Catalogue, ladder plan.Ladder) *Server {
 	return &Server{
 		link: link, catalogue: catalogue, id: link.Venue().Link, ladder: ladder,
-		timelines: map[string]timeline{},
+		timelines: map[string]timeline{}, awaited: map[string]chan struct{}{},
 	}
 }
 
@@ -141,14 +149,44 @@ func (s *Server) serveSteering(w http.ResponseWriter, c call) {
 	_ = json.NewEncoder(w).Encode(steering) // fails only if the player has gone
 }
 
+// serveMedia holds a request for a playlist until that has the part or the segment that the player has named, if any.
 func (s *Server) serveMedia(w http.ResponseWriter, c call) {
-	playlist := s.media(c.PathValue("feed"), c.rung)
-	if playlist.Count == 0 {
-		tryLater(w, "the feed has no pictures yet")
-		return
+	wanted, blocking := awaitedEnd(c.URL.Query())
+	held, cancel := context.WithTimeout(c.Context(), longestHold)
+	defer cancel()
+	for {
+		changed, playlist := s.nextChange(c.feed.Feed), s.media(c.PathValue("feed"), c.rung)
+		end := media.PositionOf(playlist.First+playlist.Shift+playlist.Count, playlist.Begun)
+		switch {
+		case playlist.Count > 0 && (end >= wanted || playlist.HoldBack == 0):
+			w.Header().Set("Content-Type", hls.ContentType)
+			fmt.Fprint(w, playlist)
+			return
+		case !blocking || held.Err() != nil:
+			tryLater(w, "the feed has no new pictures")
+			return
+		case playlist.Count > 0 && end.Until(wanted) > longestHold:
+			http.Error(w, "that segment is too far ahead", http.StatusBadRequest)
+			return
+		}
+		select {
+		case <-changed:
+		case <-held.Done():
+		}
 	}
-	w.Header().Set("Content-Type", hls.ContentType)
-	fmt.Fprint(w, playlist)
+}
+
+// awaitedEnd is the position, by media sequence number, that a request wants its playlist to have reached.
+func awaitedEnd(query url.Values) (end media.Position, named bool) {
+	number, err := strconv.ParseUint(query.Get("_HLS_msn"), 10, 48)
+	if err != nil {
+		return 0, false
+	}
+	index, err := strconv.ParseUint(query.Get("_HLS_part"), 10, 16)
+	if err != nil {
+		index = media.Parts - 1
+	}
+	return media.PositionOf(int(number), min(int(index), media.Parts)+1), true
 }
 
 func (s *Server) serveInit(w http.ResponseWriter, c call) {
@@ -156,26 +194,31 @@ func (s *Server) serveInit(w http.ResponseWriter, c call) {
 	_, _ = w.Write(c.feed.Renditions[c.rung].Init) // fails only if the player has gone
 }
 
+// serveSegment serves SEQ.m4s, or one part of it as SEQ.INDEX.m4s.
 func (s *Server) serveSegment(w http.ResponseWriter, c call) {
-	seq, err := strconv.ParseUint(strings.TrimSuffix(c.PathValue("segment"), ".m4s"), 10, 48)
-	if err != nil {
+	number, part, isPart := strings.Cut(strings.TrimSuffix(c.PathValue("segment"), ".m4s"), ".")
+	seq, badSeq := strconv.ParseUint(number, 10, 48)
+	index, badIndex := strconv.ParseUint(cmp.Or(part, "0"), 10, 8)
+	if badSeq != nil || badIndex != nil || index >= media.Parts {
 		http.NotFound(w, c.Request)
 		return
+	}
+	download := link.Download{Ref: c.feed.ID().Ref(int(seq), c.rung), First: int(index), Count: media.Parts, Said: link.Hints(cmcdOf(c.Request))}
+	if isPart {
+		download.Count = 1
 	}
 	w.Header().Set("Content-Type", "video/mp4")
 	if c.Method == http.MethodHead {
 		return
 	}
-	switch err := s.link.Serve(w, c.Request, c.viewer, c.feed.ID().Ref(int(seq), c.rung), link.Hints(cmcdOf(c.Request))); {
+	switch err := s.link.Serve(w, c.Request, c.viewer, c.PathValue("ticket"), download); {
 	case err == nil:
 	case errors.Is(err, link.ErrWaiting):
 		tryLater(w, err.Error())
-	case errors.Is(err, link.Refusal(proto.NoPlan)): // players retry after a 5xx, but change down after a 4xx
-		http.Error(w, "this link has no plan, and serves only the lowest rung", http.StatusForbidden)
-	case errors.Is(err, link.Refusal(proto.NoSegment)):
+	case errors.Is(err, link.ErrNoPlan): // players retry after a 5xx, but change down after a 4xx
+		http.Error(w, err.Error(), http.StatusForbidden)
+	case errors.Is(err, link.ErrNoSegment):
 		http.NotFound(w, c.Request)
-	case errors.Is(err, link.Refusal(proto.TooMany)):
-		tryLater(w, "too many requests")
 	default:
 		panic(http.ErrAbortHandler) // so that the player cannot take half a segment for a whole one
 	}

@@ -8,15 +8,16 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
-	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
 	"github.com/kestrel-fabric/kestrel/internal/hls"
 )
@@ -29,8 +30,8 @@ type model struct {
 	refusal  error
 	server   *Server
 	served   []media.Ref
+	last     link.Download
 	standing link.Standing
-	said     link.Hints
 }
 
 func (m *model) Venue() discovery.Venue {
@@ -50,8 +51,10 @@ func (m *model) Admit(_ *http.Request, ticket string) (plan.ViewerID, error) {
 
 func (m *model) Standing(plan.ViewerID) link.Standing { return m.standing }
 
-func (m *model) Serve(_ http.ResponseWriter, _ *http.Request, _ plan.ViewerID, ref media.Ref, said link.Hints) error {
-	m.said, m.served = said, append(m.served, ref)
+func (*model) LiveDelay() time.Duration { return time.Second }
+
+func (m *model) Serve(_ http.ResponseWriter, _ *http.Request, _ plan.ViewerID, _ string, d link.Download) error {
+	m.last, m.served = d, append(m.served, d.Ref)
 	return m.refusal
 }
 
@@ -78,12 +81,12 @@ func (m *model) open() (get func(path string) *httptest.ResponseRecorder) {
 }
 
 func TestWhatAPlayerSaysAndIsAdvised(t *testing.T) {
-	m := &model{standing: link.Standing{Grant: plan.Grant{Rung: 2}, Granted: true, Planned: true}}
+	m := &model{standing: link.Standing{Grant: plan.Grant{Rung: 2}, Planned: true}}
 	if advice := m.open()("good/camera/2/5.m4s?CMCD=bl%3D1500,tb%3D2400").Header().Get(hls.CMSDHeader); advice != `"link-1";mb=2400` {
 		t.Errorf("advised %s", advice)
 	}
-	if m.said != (link.Hints{Buffer: 1500 * time.Millisecond, HasBuffer: true, TopKbps: 2400}) {
-		t.Errorf("the link heard %+v", m.said)
+	if m.last.Said != (link.Hints{Buffer: 1500 * time.Millisecond, HasBuffer: true, TopKbps: 2400}) {
+		t.Errorf("the link heard %+v", m.last.Said)
 	}
 }
 
@@ -99,7 +102,9 @@ func TestRefusals(t *testing.T) {
 		{"good/camera/0/-1.m4s", &model{}, http.StatusNotFound},
 		{"good/camera/0/index.m3u8", &model{}, http.StatusServiceUnavailable},
 		{"good/camera/0/5.m4s", &model{refusal: link.ErrWaiting}, http.StatusServiceUnavailable},
-		{"good/camera/1/5.m4s", &model{refusal: link.Refusal(proto.NoPlan)}, http.StatusForbidden},
+		{"good/camera/1/5.m4s", &model{refusal: link.ErrNoPlan}, http.StatusForbidden},
+		{"good/camera/0/5.10.m4s", &model{}, http.StatusNotFound},
+		{"good/camera/0/5.m4s", &model{refusal: link.ErrNoSegment}, http.StatusNotFound},
 	} {
 		if got := c.link.open()(c.path).Code; got != c.want {
 			t.Errorf("%s: got status %d, want %d", c.path, got, c.want)
@@ -145,16 +150,67 @@ func FuzzAddress(f *testing.F) {
 	f.Add("camera/1/5.m4s?CMCD=bl%3D1500,tb%3D1")
 	f.Add("camera/3/init.mp4")
 	f.Fuzz(func(t *testing.T, path string) {
-		(&model{}).open()("good/" + path)
+		synctest.Test(t, func(*testing.T) { (&model{}).open()("good/" + path) })
 	})
 }
 
 func (m *model) publish(take media.Take, seqs ...int) {
-	m.listing = media.Listing{Kind: media.Live, Take: take}
+	var entries []media.Entry
 	for _, seq := range seqs {
-		m.listing.Entries = append(m.listing.Entries, media.Entry{Seq: seq})
+		entries = append(entries, media.Entry{Seq: seq, Parts: media.Parts})
 	}
+	m.list(take, entries...)
+}
+
+func (m *model) list(take media.Take, entries ...media.Entry) {
+	m.listing = media.Listing{Kind: media.Live, Take: take, Entries: entries}
 	m.server.Published("camera")
+}
+
+var lowLatencyTags = regexp.MustCompile("#EXT-X-(PART|PRELOAD|SERVER).*")
+
+func TestALivePlaylistListsItsNewestParts(t *testing.T) {
+	m := &model{}
+	get := m.open()
+	m.list(1, media.Entry{Seq: 2, Parts: 3, Open: true}, media.Entry{Seq: 3, Parts: 10}, media.Entry{Seq: 4, Parts: 10},
+		media.Entry{Seq: 5, Parts: 8}, media.Entry{Seq: 6, Parts: 2, Open: true})
+	playlist := get("good/camera~000000000001/0/index.m3u8").Body.String()
+	for _, want := range []string{
+		"MEDIA-SEQUENCE:3\n#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK=1.000\n#EXT-X-PART-INF:PART-TARGET=0.2\n",
+		"init.mp4\"\n#EXTINF:2.000,\n3.m4s\n#EXT-X-PART:DURATION=0.2,URI=\"4.0.m4s\",INDEPENDENT=YES\n",
+		"5.7.m4s\"\n#EXT-X-PART:DURATION=0.2,URI=\"5.8.m4s\",GAP=YES\n",
+		"6.1.m4s\"\n#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"6.2.m4s\"\n",
+	} {
+		if !strings.Contains(playlist, want) {
+			t.Errorf("no %q in\n%s", want, playlist)
+		}
+	}
+	if get("good/camera/1/6.2.m4s"); m.last.Ref.Seq != 6 || m.last.First != 2 || m.last.Count != 1 {
+		t.Errorf("a part was served as %+v", m.last)
+	}
+}
+
+func TestARequestForALaterPlaylistWaitsForIt(t *testing.T) {
+	for query, want := range map[string]string{
+		"5&_HLS_part=9": "200 0s", "6&_HLS_part=0": "200 200ms", "6&_HLS_part=1": "200 400ms", "6": "503 6s", "9": "400 0s",
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			m, began, answered := &model{}, time.Now(), make(chan string, 1)
+			get := m.open()
+			m.publish(1, 5)
+			go func() {
+				answered <- fmt.Sprint(get("good/camera/0/index.m3u8?_HLS_msn="+query).Code, time.Since(began))
+			}()
+			for parts := 1; parts <= 3; parts++ {
+				time.Sleep(media.PartTime)
+				synctest.Wait()
+				m.list(1, m.listing.Entries[0], media.Entry{Seq: 6, Parts: parts, Open: true})
+			}
+			if got := <-answered; got != want {
+				t.Errorf("%s: got %s, want %s", query, got, want)
+			}
+		})
+	}
 }
 
 func TestAPlaylistCarriesOnAcrossTakes(t *testing.T) {
@@ -177,7 +233,7 @@ func TestAPlaylistCarriesOnAcrossTakes(t *testing.T) {
 		unwatched.publish(step.take, step.seqs...)
 		playlist = get("good/camera/2/index.m3u8").Body.String()
 		brief := strings.NewReplacer("#EXT-X-MAP:URI=", "", "#EXT-X-", "", "#EXTINF:2.000,", "", "../../camera~00000000000", "", "/2/", "/", `"`, "")
-		if got := strings.Join(strings.Fields(brief.Replace(playlist))[3:], " "); got != step.want {
+		if got := strings.Join(strings.Fields(brief.Replace(lowLatencyTags.ReplaceAllString(playlist, "")))[3:], " "); got != step.want {
 			t.Errorf("take %d with %v:\n got %s\nwant %s", step.take, step.seqs, got, step.want)
 		}
 	}

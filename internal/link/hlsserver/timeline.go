@@ -38,7 +38,25 @@ func (t timeline) follow(l media.Listing) timeline {
 
 // Published says that a feed's listing has changed. A link follows every live feed, watched or not, so that it numbers
 // like the others when a player is steered to it.
-func (s *Server) Published(feed string) { s.follow(feed) }
+func (s *Server) Published(feed string) {
+	s.follow(feed)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if waiting := s.awaited[feed]; waiting != nil {
+		close(waiting)
+		delete(s.awaited, feed)
+	}
+}
+
+// nextChange is closed when a feed's listing next changes.
+func (s *Server) nextChange(feed string) <-chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.awaited[feed] == nil {
+		s.awaited[feed] = make(chan struct{})
+	}
+	return s.awaited[feed]
+}
 
 // follow returns a name's listing and its timeline. A full name or a replay has one take, for which zero will do.
 func (s *Server) follow(name string) (media.Listing, timeline) {
@@ -57,6 +75,9 @@ func (s *Server) media(name string, rung plan.Rung) hls.Media {
 	l, t := s.follow(name)
 	l.Entries = slices.DeleteFunc(slices.Clone(l.Entries), func(e media.Entry) bool { return e.Seq+t.shift < t.first })
 	m := playable(l)
+	if l.Kind == media.Live {
+		m.HoldBack = s.link.LiveDelay()
+	}
 	if id := (media.ID{Feed: media.ParseID(name).Feed, Take: l.Take}); id.String() != name {
 		m.Folder = fmt.Sprintf("../../%v/%d/", id, rung)
 	}
@@ -67,11 +88,16 @@ func (s *Server) media(name string, rung plan.Rung) hls.Media {
 // playable is the unbroken run of a listing that a playlist can show: a live feed's newest, or a replay's first.
 func playable(l media.Listing) hls.Media {
 	m := hls.Media{Suffix: ".m4s", InitURI: "init.mp4", FromStart: l.Kind == media.Replay}
-	for _, e := range l.Entries {
-		if e.Seq == m.First+m.Count {
-			m.Count++
-		} else if l.Kind == media.Live {
-			m.First, m.Count = e.Seq, 1
+	for i, e := range l.Entries {
+		if e.Seq != m.First+m.Count && l.Kind == media.Live {
+			m.First, m.Count, m.Filled = e.Seq, 0, nil
+		}
+		switch {
+		case e.Seq != m.First+m.Count:
+		case !e.Open:
+			m.Count, m.Filled = m.Count+1, append(m.Filled, e.Parts)
+		case i == len(l.Entries)-1: // an earlier one has been abandoned, and is a hole
+			m.Begun = e.Parts
 		}
 	}
 	m.Ended = l.Kind == media.Replay && m.Count == l.Length

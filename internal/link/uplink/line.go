@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/backhaul"
 	"github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/rawsock"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
@@ -104,7 +105,7 @@ func (l *line) dial(ctx context.Context) (*tls.Conn, error) {
 	backhaul.Tune(socket)
 	ctx, cancel := context.WithTimeout(ctx, handshakeTime)
 	defer cancel()
-	conn := tls.Client(socket, l.uplink.node.Keys.ClientTLS(trust.Controller))
+	conn := tls.Client(rawsock.Over(socket), l.uplink.node.Keys.ClientTLS(trust.Controller))
 	if err := conn.HandshakeContext(ctx); err != nil {
 		socket.Close()
 		return nil, err
@@ -124,7 +125,7 @@ func (l *line) talk(ctx context.Context, conn *tls.Conn) error {
 		l.write(ctx, conn)
 	})
 	conn.SetReadDeadline(time.Now().Add(proto.ControlSilence))
-	last := &proto.Part{} // whether the ledger took it or not
+	last := &proto.Table{} // whether the ledger took it or not
 	return proto.ReadControl(conn, func(m proto.Message) (err error) {
 		if change, ok := m.(*proto.Change); ok {
 			if last, err = change.Apply(last); err != nil {

@@ -1,9 +1,9 @@
 // Package camera turns a source of video into a live feed: a supervised ffmpeg encodes it once into every rung, and
 // the same bytes go to every origin.
 //
-// ffmpeg only encodes. It writes all rungs and the sound into one stream, and this package cuts that into segments
-// by counting frames. So the rungs are aligned, the headers stay the same, and the feed's time has no seam, however
-// often the source drops and whatever it sends.
+// ffmpeg only encodes. It writes all rungs and the sound into one stream, and this package cuts that into parts
+// by counting frames. So the rungs are aligned, the headers stay the same, and each seq has its own media time, however
+// often the source drops and whatever it sends. A drop in the middle of a segment ends that one short.
 package camera
 
 import (
@@ -20,6 +20,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/node"
@@ -30,8 +31,8 @@ import (
 const (
 	// restartPause is short, since a camera that pushes by SRT is turned away while no ffmpeg listens.
 	restartPause = 250 * time.Millisecond
-	// queueLength is how many seqs may wait for the origins. The encoder is never held up: older ones are dropped.
-	queueLength = 3
+	// queueLength is how many parts may wait for the origins. The encoder is never held up: older ones are dropped.
+	queueLength = 3 * media.Parts
 )
 
 // Run feeds the origins from a source until ctx ends, and starts again whenever the source drops. The source is
@@ -50,6 +51,7 @@ func Run(ctx context.Context, client *ingest.Client, ladder plan.Ladder, feed ve
 		first, shown := s.next, key()
 		err := take(ctx, func(input []string) error {
 			defer loop.Rest()
+			defer s.endShort()
 			return ffmpeg(ctx, slices.Concat(input, output), func(stream io.Reader) error { return cut(resting{stream, loop}, s.send) })
 		})
 		if ctx.Err() != nil {
@@ -92,14 +94,11 @@ func Encode(ctx context.Context, source string, seconds int, ladder plan.Ladder,
 		return err
 	}
 	defer os.Remove(file.Name())
-	seqs := 0
+	var seqs int
 	args := slices.Concat(input, []string{"-t", strconv.Itoa(seconds)}, outputArgs(ladder, presetFor(1)))
-	err = ffmpeg(ctx, args, func(stream io.Reader) error {
-		return cut(io.TeeReader(stream, file), func(f *footage) error {
-			seqs++
-			_, err := f.take(seqs)
-			return err
-		})
+	err = ffmpeg(ctx, args, func(stream io.Reader) (err error) {
+		seqs, err = wholeSegments(io.TeeReader(stream, file))
+		return err
 	})
 	if err == nil && seqs == 0 {
 		err = errors.New("it has less than 2 s of video")
@@ -108,6 +107,16 @@ func Encode(ctx context.Context, source string, seconds int, ladder plan.Ladder,
 		return fmt.Errorf("cannot encode the source: %s", redact(err, source))
 	}
 	return os.Rename(file.Name(), clipPath(dir))
+}
+
+func wholeSegments(clip io.Reader) (int, error) {
+	var end media.Position
+	err := cut(clip, func(f *footage) error {
+		_, err := f.take(end)
+		end++
+		return err
+	})
+	return end.Seq(), err
 }
 
 // Encoded tells whether dir holds a clip.
@@ -123,29 +132,29 @@ func Loop(ctx context.Context, client *ingest.Client, feed ingest.Feed, dir stri
 		return err
 	}
 	defer file.Close()
+	seqs, err := wholeSegments(file)
+	if err != nil || seqs == 0 {
+		return fmt.Errorf("%s: %w", file.Name(), cmp.Or(err, errors.New("it holds no whole segment")))
+	}
 	s := startSender(ctx, client, feed)
 	defer s.stop()
-	tick := time.NewTicker(plan.SegmentTime)
-	defer tick.Stop()
-	paced := func(f *footage) error {
-		if err := s.send(f); err != nil {
-			return err
-		}
-		select {
-		case <-tick.C:
-		case <-ctx.Done():
-		}
-		return ctx.Err()
+	for tick := time.Tick(media.PartTime); err == nil; {
+		end := s.next + media.PositionOf(seqs, 0)
+		err = cut(io.NewSectionReader(file, 0, 1<<62), func(f *footage) error {
+			if s.next == end { // the rest is less than a segment
+				_, err := f.take(end)
+				return err
+			}
+			select {
+			case <-tick:
+				return s.send(f)
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		})
 	}
-	for {
-		first := s.next
-		switch err := cut(io.NewSectionReader(file, 0, 1<<62), paced); {
-		case ctx.Err() != nil:
-			return nil
-		case err != nil:
-			return fmt.Errorf("%s: %w", file.Name(), err)
-		case s.next == first:
-			return fmt.Errorf("%s holds no whole segment", file.Name())
-		}
+	if ctx.Err() != nil {
+		return nil
 	}
+	return fmt.Errorf("%s: %w", file.Name(), err)
 }

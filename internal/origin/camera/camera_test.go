@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -19,6 +20,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/link"
 	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/origin"
 	"github.com/kestrel-fabric/kestrel/internal/origin/camera"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
@@ -61,10 +63,11 @@ func (h hall) film(source string) {
 	})
 }
 
+// waitFor waits until a feed has so many seqs that have ended, in full or short.
 func (h hall) waitFor(feed string, seqs int) (listed []media.Entry) {
 	h.t.Helper()
 	rig.Eventually(h.t, func() error {
-		if listed = h.link.Listing(feed).Entries; len(listed) < seqs {
+		if listed = slices.DeleteFunc(h.link.Listing(feed).Entries, func(e media.Entry) bool { return e.Open }); len(listed) < seqs {
 			return fmt.Errorf("%s has %d seqs, want %d", feed, len(listed), seqs)
 		}
 		return nil
@@ -72,26 +75,34 @@ func (h hall) waitFor(feed string, seqs int) (listed []media.Entry) {
 	return listed[:seqs]
 }
 
-// wantPlays decodes a feed's first seqs at every rung, and checks that no frame is missing or out of its time.
-func (h hall) wantPlays(feed string, seqs int) {
+// wantPlays decodes a feed's first seqs at every rung, and checks that no frame is missing or out of its time. Only so
+// many of the seqs may have ended short.
+func (h hall) wantPlays(feed string, seqs, short int) {
 	h.t.Helper()
 	listed := h.waitFor(feed, seqs)
+	var want []string
+	for i, e := range listed {
+		for frame := range 6 * e.Parts {
+			want = append(want, fmt.Sprint((listed[0].Seq+i)*180_000+frame*3000))
+		}
+		if e.Parts < media.Parts {
+			short--
+		}
+	}
+	if short < 0 {
+		h.t.Fatalf("too many seqs ended short: %+v", listed)
+	}
 	d, _ := h.link.Describe(feed)
 	for rung, rendition := range d.Renditions {
 		movie := slices.Clone(rendition.Init)
 		for _, e := range listed {
-			whole, err := h.link.Get(h.t.Context(), h.link.Ref(feed, e.Seq, plan.Rung(rung)), false)
+			video, err := h.link.Video(h.t.Context(), h.link.Ref(feed, e.Seq, plan.Rung(rung)))
 			rig.Must(h.t, err)
-			movie = append(movie, whole.Bytes...)
+			movie = append(movie, video...)
 		}
 		times := strings.Fields(run(h.t, movie, "ffprobe -select_streams v -show_entries frame=pts -of default=nk=1:nw=1 -"))
-		if len(times) != 60*seqs {
-			h.t.Fatalf("rung %d decodes to %d frames, want %d", rung, len(times), 60*seqs)
-		}
-		for i, got := range times {
-			if want := fmt.Sprint(listed[0].Seq*180_000 + i*3000); got != want {
-				h.t.Fatalf("rung %d: frame %d is at %s, want %s", rung, i, got, want)
-			}
+		if !slices.Equal(times, want) {
+			h.t.Fatalf("rung %d decodes to frames at %v, want %v", rung, times, want)
 		}
 		run(h.t, movie, "ffmpeg -xerror -i - -map 0:v -map 0:a -f null -")
 	}
@@ -100,25 +111,35 @@ func (h hall) wantPlays(feed string, seqs int) {
 	}
 }
 
+// segment is as much of one as a phone has played.
+type segment struct {
+	media.Ref
+	Bytes []byte
+}
+
 // watch opens a phone on the feed, and returns a look at what it has played.
-func (h hall) watch() (played func() []*viewer.Segment) {
+func (h hall) watch() (played func() []segment) {
 	ticket, err := h.Authority.Ticket("1", time.Hour)
 	rig.Must(h.t, err)
 	var mu sync.Mutex
-	var segments []*viewer.Segment
+	var segments []segment
 	phone, err := viewer.Open(viewer.Config{
 		Ticket: ticket, TLS: &tls.Config{RootCAs: h.Authority.PhoneRoots()}, ManifestKeys: h.Authority.ManifestKeys(),
 		Paths: []viewer.Path{{Link: 1, Address: h.Venue.Links[1].Public}},
-		OnSegment: func(s *viewer.Segment) {
+		OnPart: func(p *viewer.Part) {
 			mu.Lock()
 			defer mu.Unlock()
-			segments = append(segments, s)
+			if p.Index == 0 {
+				segments = append(segments, segment{Ref: p.Ref})
+			}
+			last := &segments[len(segments)-1]
+			last.Bytes = p.AppendTo(last.Bytes)
 		},
 	})
 	rig.Must(h.t, err)
 	h.t.Cleanup(phone.Close)
 	phone.Watch(feed.Name)
-	return func() []*viewer.Segment {
+	return func() []segment {
 		mu.Lock()
 		defer mu.Unlock()
 		return slices.Clone(segments)
@@ -126,7 +147,7 @@ func (h hall) watch() (played func() []*viewer.Segment) {
 }
 
 // wantSeen waits until the phone has played on past the camera's return, and decodes what it got.
-func (h hall) wantSeen(played func() []*viewer.Segment) {
+func (h hall) wantSeen(played func() []segment) {
 	h.t.Helper()
 	last := h.waitFor(feed.Name, 4)[3].Seq
 	rig.Eventually(h.t, func() error {
@@ -185,7 +206,7 @@ func TestAPushedFeedReachesAViewerAlsoAfterItsCameraDropsAndReturns(t *testing.T
 			h.push("-re -f lavfi -i testsrc2=320x180:25 -f lavfi -i sine", fmt.Sprintf(output, address, key))
 			h.waitFor("main", 2)
 			h.push("-re -f lavfi -i testsrc2=160x120:60", fmt.Sprintf(output, address, key)) // other shape and rate, no sound
-			h.wantPlays("main", 4)
+			h.wantPlays("main", 4, 1)
 			h.wantSeen(played)
 			stranger := "ffmpeg -re -f lavfi -i testsrc2=160x120:25 -t 3 -c:v libx264 " + fmt.Sprintf(output, address, "not-the-cameras-key")
 			if command(t.Context(), stranger).Run() == nil {
@@ -200,12 +221,12 @@ func TestAFileLoopsAndAReplayOfItStartsAtZero(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "short.mp4")
 	run(t, nil, "ffmpeg -f lavfi -i testsrc2=180x320:24 -f lavfi -i sine -t 1.5 "+file)
 	h.film(file)
-	h.wantPlays("main", 3)
+	h.wantPlays("main", 3, 0)
 	replay, err := h.Client(node.OperatorFolder).Cut(t.Context(), ingest.Cut{Name: "goal", Feed: "main", Seconds: 4})
 	if err != nil || replay.Seconds != 4 {
 		t.Fatalf("cut %+v: %v", replay, err)
 	}
-	h.wantPlays("goal", 2)
+	h.wantPlays("goal", 2, 0)
 }
 
 func TestAnEncodedClipLoopsWithoutASeam(t *testing.T) {
@@ -213,7 +234,36 @@ func TestAnEncodedClipLoopsWithoutASeam(t *testing.T) {
 	rig.Must(t, camera.Encode(t.Context(), camera.Pattern, 4, h.Venue.Ladder, dir))
 	encoder := h.Client(node.EncoderFolder)
 	h.background(func(ctx context.Context) error { return camera.Loop(ctx, encoder, feed, dir) })
-	h.wantPlays("main", 4)
+	h.wantPlays("main", 4, 0)
+}
+
+// The files are an origin's data folder as v0.2.1 wrote it, with one fragment for each segment.
+func TestAReplayThatWasSavedBeforePartsIsCopiedAndPlaysInParts(t *testing.T) {
+	h := newHall(t)
+	h.Stop("o0")
+	h.Wipe("o0")
+	rig.Must(t, os.CopyFS(filepath.Join(h.Dir("o0"), node.DataFolder), os.DirFS("testdata/v0.2.1")))
+	h.Start("o0", origin.Run)
+	h.wantPlays("goal", 2, 0)
+	first, err := h.link.Await(t.Context(), h.link.Ref("goal", 1, 1), media.Parts)
+	rig.Must(t, err)
+	d, _ := h.link.Describe("goal")
+	if frames := run(t, slices.Concat(d.Renditions[1].Init, first[0].Video), "ffprobe -select_streams v -show_entries frame=pts -of default=nk=1:nw=1 -"); len(strings.Fields(frames)) != 6 {
+		t.Errorf("a first part alone decodes to %q", frames)
+	}
+
+	h.Stop("o1")
+	h.Wipe("o1")
+	h.Start("o1", origin.Run)
+	for _, name := range []string{"o0", "o1", "L0"} {
+		h.Stop(name)
+	}
+	h.Start("o1", origin.Run)
+	h.link = h.StartLink(0, nil)
+	h.wantPlays("goal", 2, 0)
+	if copied, err := h.link.Await(t.Context(), h.link.Ref("goal", 1, 1), media.Parts); err != nil || !reflect.DeepEqual(copied, first) {
+		t.Errorf("the copy has other parts: %v", err)
+	}
 }
 
 func TestASourceThatIsNoVideoLeavesNoClip(t *testing.T) {

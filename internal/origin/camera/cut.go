@@ -13,15 +13,20 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4/seekablebuffer"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
+
+	"github.com/kestrel-fabric/kestrel/internal/cmaf"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/ingest"
 )
 
 const (
 	frameRate     = 30
 	segmentFrames = 2 * frameRate
+	partFrames    = segmentFrames / media.Parts
 	videoScale    = 90_000
 	soundRate     = 48_000
 	soundFrame    = mpeg4audio.SamplesPerAccessUnit
-	// soundWait is how many frames of video may pass while a segment waits for its sound, before silence stands in.
+	// soundWait is how many frames of video may pass while a part waits for its sound, before silence stands in.
 	soundWait = frameRate / 2
 	// maxSoundFrames bounds the sound that is held while no picture comes: about 20 s.
 	maxSoundFrames = 1000
@@ -33,10 +38,12 @@ const (
 // silence is one frame of stereo AAC-LC.
 var silence = []byte{0x21, 0x10, 0x04, 0x60, 0x8c, 0x1c}
 
-// firstSoundFrame is the first frame of sound in a seq. Two seconds are 93.75 frames, so seqs have 93 or 94.
-func firstSoundFrame(seq int) int { return (seq*2*soundRate + soundFrame - 1) / soundFrame }
+// firstSoundFrame is the first frame of sound in a part. 200 ms are 9.375 frames, so parts have 9 or 10.
+func firstSoundFrame(at media.Position) int {
+	return (int(at)*partFrames*(soundRate/frameRate) + soundFrame - 1) / soundFrame
+}
 
-// footage is what ffmpeg has encoded and no segment has yet taken.
+// footage is what ffmpeg has encoded and no part has yet taken.
 type footage struct {
 	inits   [][]byte    // by rung
 	rungOf  map[int]int // by ffmpeg's track ID
@@ -47,7 +54,8 @@ type footage struct {
 	skip int
 }
 
-// cut reads ffmpeg's stream to its end, and calls use whenever a segment can be taken. Use must take it.
+// cut reads ffmpeg's stream to its end, and calls use whenever a part can be taken. Use must take it. The first part
+// must go to the start of a segment, since it has a key frame.
 func cut(stream io.Reader, use func(*footage) error) error {
 	in := bufio.NewReader(stream)
 	header, err := readThrough(in, "moov")
@@ -150,13 +158,13 @@ func (f *footage) add(fragment []byte) error {
 func (f *footage) ready(ended bool) bool {
 	frames := len(slices.MinFunc(f.frames, func(a, b [][]byte) int { return len(a) - len(b) }))
 	hasSound := f.soundID == 0 || len(f.sound) >= firstSoundFrame(1)
-	return frames >= segmentFrames+soundWait || frames >= segmentFrames && (hasSound || ended)
+	return frames >= partFrames+soundWait || frames >= partFrames && (hasSound || ended)
 }
 
-// take makes the oldest two seconds into a seq, at every rung.
-func (f *footage) take(seq int) (rungs [][]byte, err error) {
-	sound := &fmp4.PartTrack{ID: soundTrack, BaseTime: uint64(firstSoundFrame(seq) * soundFrame)}
-	for range firstSoundFrame(seq+1) - firstSoundFrame(seq) {
+// take makes the oldest 200 ms into the part at a position.
+func (f *footage) take(at media.Position) (part ingest.Part, err error) {
+	sound := &fmp4.PartTrack{ID: soundTrack, BaseTime: uint64(firstSoundFrame(at) * soundFrame)}
+	for range firstSoundFrame(at+1) - firstSoundFrame(at) {
 		frame := silence
 		if len(f.sound) > 0 {
 			frame, f.sound = f.sound[0], f.sound[1:]
@@ -166,16 +174,16 @@ func (f *footage) take(seq int) (rungs [][]byte, err error) {
 		sound.Samples = append(sound.Samples, &fmp4.Sample{Duration: soundFrame, Payload: frame})
 	}
 	for rung, frames := range f.frames {
-		video := &fmp4.PartTrack{ID: videoTrack, BaseTime: uint64(seq) * 2 * videoScale}
-		for i, frame := range frames[:segmentFrames] {
-			video.Samples = append(video.Samples, &fmp4.Sample{Duration: videoScale / frameRate, IsNonSyncSample: i > 0, Payload: frame})
+		video := &fmp4.PartTrack{ID: videoTrack, BaseTime: uint64(at) * partFrames * (videoScale / frameRate)}
+		for i, frame := range frames[:partFrames] {
+			video.Samples = append(video.Samples, &fmp4.Sample{Duration: videoScale / frameRate, IsNonSyncSample: at.Index()+i > 0, Payload: frame})
 		}
-		f.frames[rung] = frames[segmentFrames:]
-		var b seekablebuffer.Buffer
-		if err := (&fmp4.Part{SequenceNumber: uint32(seq + 1), Tracks: []*fmp4.PartTrack{video, sound}}).Marshal(&b); err != nil {
+		f.frames[rung] = frames[partFrames:]
+		chunk, err := cmaf.Chunk(at, video, sound)
+		if err != nil {
 			return nil, err
 		}
-		rungs = append(rungs, b.Bytes())
+		part = append(part, chunk)
 	}
-	return rungs, nil
+	return part, nil
 }

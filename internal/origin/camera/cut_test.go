@@ -9,16 +9,16 @@ import (
 )
 
 func TestSoundThatComesLateStaysInStep(t *testing.T) {
-	f := &footage{frames: [][][]byte{slices.Repeat([][]byte{{1}}, segmentFrames)}, soundID: 2, sound: [][]byte{{2}}}
+	f := &footage{frames: [][][]byte{slices.Repeat([][]byte{{1}}, partFrames)}, soundID: 2, sound: [][]byte{{2}}}
 	if f.ready(false) {
 		t.Fatal("it did not wait for the sound")
 	}
-	f.frames[0] = slices.Repeat([][]byte{{1}}, segmentFrames+soundWait)
+	f.frames[0] = slices.Repeat([][]byte{{1}}, partFrames+soundWait)
 	if !f.ready(false) {
 		t.Fatal("it waits for the sound for ever")
 	}
 	rungs, err := f.take(0)
-	if silent := bytes.Count(rungs[0], silence); err != nil || silent != 93 || f.skip != 93 {
+	if silent := bytes.Count(rungs[0], silence); err != nil || silent != 9 || f.skip != 9 {
 		t.Errorf("%d frames of silence, and %d to skip: %v", silent, f.skip, err)
 	}
 }

@@ -64,16 +64,17 @@ func outputArgs(ladder plan.Ladder, preset string) []string {
 	for rung, kbps := range ladder {
 		graph += fmt.Sprintf("[in%d]", rung)
 		scales += fmt.Sprintf(";[in%[1]d]scale=%d:%d:flags=bilinear,setsar=1[out%[1]d]", rung, sizeAt(kbps).width, sizeAt(kbps).height)
-		// A rate buffer of half a second keeps a segment within about 1.1 times its nominal size.
+		// A rate buffer of a quarter of a second bounds the key frame, which all of a camera's viewers get at the same moment.
 		video := max(kbps*98/100-soundKbps-8, 8)
-		maps += fmt.Sprintf(" -map [out%[1]d] -b:v:%[1]d %[2]dk -maxrate:v:%[1]d %[2]dk -bufsize:v:%[1]d %[3]dk", rung, video, video/2)
+		maps += fmt.Sprintf(" -map [out%[1]d] -b:v:%[1]d %[2]dk -maxrate:v:%[1]d %[2]dk -bufsize:v:%[1]d %[3]dk", rung, video, video/4)
 	}
 	// Each rung gets threads of its own: with the sliced ones of zerolatency, ffmpeg encodes the rungs one at a time.
+	// The muxer passes each frame on at once, since cut waits for the sound itself.
 	return strings.Fields(fmt.Sprintf("-filter_complex %s%s%s"+
 		" -c:v libx264 -preset %s -tune zerolatency -threads:v 3 -x264-params sliced-threads=0 -bf 0 -g %[5]d -keyint_min %[5]d -sc_threshold 0 -chroma_sample_location left"+
 		" -map 0:a:0? -af aresample=%[6]d:async=1:first_pts=0 -ac 2 -c:a aac -b:a %[7]dk"+
-		" -map_metadata -1 -map_chapters -1 -max_interleave_delta 300000 -max_muxing_queue_size 4096 -flush_packets 1"+
-		" -f mp4 -movflags empty_moov+default_base_moof -frag_duration 100000 pipe:1",
+		" -map_metadata -1 -map_chapters -1 -max_interleave_delta 1 -max_muxing_queue_size 4096 -flush_packets 1"+
+		" -f mp4 -movflags empty_moov+default_base_moof+frag_every_frame pipe:1",
 		graph, scales, maps, preset, segmentFrames, soundRate, soundKbps))
 }
 

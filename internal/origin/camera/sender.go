@@ -6,36 +6,42 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 )
 
-// sender numbers a feed's segments and puts them to the origins, in order.
+// sender numbers a feed's parts and puts them to the origins, in order.
 type sender struct {
-	next  int // the seq of the next footage
+	next  media.Position
 	feed  ingest.Feed
+	parts []ingest.Part // of the segment that is being filmed
 	queue chan parcel
 	done  chan struct{}
 }
 
+// parcel is a segment up to its newest part.
 type parcel struct {
 	feed  ingest.Feed
 	seq   int
-	rungs [][]byte
+	parts []ingest.Part
 }
 
 func startSender(ctx context.Context, client *ingest.Client, feed ingest.Feed) *sender {
-	s := &sender{next: firstSeq(ctx, client, feed.Name), feed: feed, queue: make(chan parcel, queueLength), done: make(chan struct{})}
+	s := &sender{next: media.PositionOf(firstSeq(ctx, client, feed.Name), 0), feed: feed, queue: make(chan parcel, queueLength), done: make(chan struct{})}
 	go func() {
 		defer close(s.done)
 		for p := range s.queue {
-			if err := client.Put(ctx, p.feed, p.seq, p.rungs); err != nil && ctx.Err() == nil {
-				slog.Error("no origin took a segment", "feed", feed.Name, "seq", p.seq, "error", err)
+			if err := client.PutParts(ctx, p.feed, p.seq, p.parts, len(p.parts)-1); err != nil && ctx.Err() == nil {
+				slog.Error("no origin took a part", "feed", feed.Name, "seq", p.seq, "part", len(p.parts)-1, "error", err)
 			}
 		}
 	}()
 	return s
 }
+
+// seqZero is the date from which cameras count. Seqs last for 68 years from it.
+var seqZero = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // firstSeq tries to number on from the feed's last take, which keeps stock players' playlists moving forward. The clock
 // does that even if the origins have lost everything, and the origins even if the clock has gone back. Nothing else
@@ -44,32 +50,48 @@ func firstSeq(ctx context.Context, client *ingest.Client, name string) int {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	feeds, _ := client.Feeds(ctx) // with no origin up, the clock must do
-	seq := int(time.Now().Unix() / int64(plan.SegmentTime/time.Second))
+	seq := int(max(0, time.Since(seqZero)/plan.SegmentTime))
 	for _, f := range feeds {
 		if f.Name == name && len(f.Seqs) > 0 {
-			seq = max(seq, slices.Max(f.Seqs)+1)
+			seq = max(seq, slices.Max(f.Seqs)+2) // past one that is only begun
 		}
 	}
 	return seq
 }
 
-// send makes footage the feed's next seq. It never waits.
+// send makes footage the feed's next part. It never waits.
 func (s *sender) send(f *footage) error {
-	rungs, err := f.take(s.next)
-	if err != nil {
-		return err
+	part, err := f.take(s.next)
+	if err == nil {
+		s.feed.Inits = f.inits
+		s.post(part, s.next+1)
 	}
-	p := parcel{s.feed, s.next, rungs}
-	p.feed.Inits = f.inits
-	for s.next++; ; {
+	return err
+}
+
+// endShort ends the segment that is being filmed, if there is one, so that the next part can have a key frame.
+func (s *sender) endShort() {
+	if len(s.parts) > 0 {
+		s.post(make(ingest.Part, len(s.parts[0])), media.PositionOf(s.next.Seq()+1, 0))
+	}
+}
+
+func (s *sender) post(part ingest.Part, next media.Position) {
+	p := parcel{s.feed, s.next.Seq(), append(s.parts, part)}
+	if s.next, s.parts = next, p.parts; next.Index() == 0 {
+		s.parts = nil
+	}
+	for {
 		select {
 		case s.queue <- p:
-			return nil
+			return
 		default:
 		}
 		select {
 		case late := <-s.queue:
-			slog.Error("dropping a segment that the origins are too late for", "feed", s.feed.Name, "seq", late.seq)
+			if len(late.parts) == media.Parts { // a later parcel makes up for any other
+				slog.Error("dropping a segment that the origins are too late for", "feed", s.feed.Name, "seq", late.seq)
+			}
 		default:
 		}
 	}

@@ -18,7 +18,8 @@ import (
 const Pattern = "pattern"
 
 // liveArgs' queue has ffmpeg read on while its encoders are behind. SRT drops whatever is unread when a camera hangs up.
-var liveArgs = []string{"-analyzeduration", "2500000", "-thread_queue_size", "512"}
+// The decoder's threads share a frame, since otherwise each would hold one back.
+var liveArgs = []string{"-thread_type", "slice", "-analyzeduration", "2500000", "-thread_queue_size", "512"}
 
 // A take reads a source once, from when it comes until it drops, by giving read the options for ffmpeg's input.
 type take func(ctx context.Context, read func(input []string) error) error
@@ -35,7 +36,8 @@ func open(ctx context.Context, source string, ladder plan.Ladder, key func() str
 		return func(_ context.Context, read func([]string) error) error { return read(input) }, nil
 	case u.Scheme == "srt":
 		return func(_ context.Context, read func([]string) error) error {
-			return read(slices.Concat([]string{"-mode", "listener", "-passphrase", key()}, input))
+			// SRT takes the longer of the two ends' latencies, so a short one here leaves the choice to the camera.
+			return read(slices.Concat([]string{"-mode", "listener", "-latency", "20000", "-passphrase", key()}, input))
 		}, nil
 	}
 	port, err := push.Listen(ctx, u, key)

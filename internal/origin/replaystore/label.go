@@ -104,20 +104,20 @@ func (l label) upgraded(text []byte) label {
 	return l
 }
 
-func readRung(f File, k key, rung int) ([]byte, error) {
+func readRung(f File, k key, rung int) ([]byte, *media.Announcement, error) {
 	l, offset, err := readLabel(f)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if l.Set == nil || l.key() != k || rung >= len(l.Set.Sizes) {
-		return nil, fmt.Errorf("%w: it holds another segment", errDamaged)
+		return nil, nil, fmt.Errorf("%w: it holds another segment", errDamaged)
 	}
 	for _, size := range l.Set.Sizes[:rung] {
 		offset += int64(size)
 	}
 	b, err := readAt(f, offset, l.Set.Sizes[rung])
 	if err == nil && sha256.Sum256(b) != l.Set.Digests[rung] {
-		return nil, fmt.Errorf("%w: its bytes are not those that were saved", errDamaged)
+		return nil, nil, fmt.Errorf("%w: its bytes are not those that were saved", errDamaged)
 	}
-	return b, err
+	return b, l.Set, err
 }

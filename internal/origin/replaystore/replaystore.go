@@ -146,12 +146,12 @@ func (s *Store) nameFor(k key) string {
 	return k.id.Feed + suffix
 }
 
-// Read returns a saved segment, checked against its digest.
-func (s *Store) Read(ref media.Ref) ([]byte, error) {
+// Read returns a saved segment, checked against its digest, and what was saved with it.
+func (s *Store) Read(ref media.Ref) ([]byte, *media.Announcement, error) {
 	k := key{ref.ID(), ref.Seq}
 	f, err := s.disk.Open(s.path(s.fileOf(k)))
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer f.Close()
 	return readRung(f, k, int(ref.Rung))
@@ -167,12 +167,12 @@ func (s *Store) SaveTake(d media.Description) error {
 	return s.save(label{Feed: &d}, nil)
 }
 
-// SaveSet saves one seq.
-func (s *Store) SaveSet(set media.Announcement, rungs [][]byte) error {
-	return s.save(label{Set: &set}, rungs)
+// SaveSet saves one seq, whose bytes are given rung after rung.
+func (s *Store) SaveSet(set media.Announcement, runs [][]byte) error {
+	return s.save(label{Set: &set}, runs)
 }
 
-func (s *Store) save(l label, rungs [][]byte) error {
+func (s *Store) save(l label, runs [][]byte) error {
 	head, err := l.encode()
 	if err != nil {
 		return err
@@ -181,7 +181,7 @@ func (s *Store) save(l label, rungs [][]byte) error {
 	s.file(l.key(), name) // even a write that fails may leave the file there
 	s.taken[name] = true
 	delete(s.unread, name)
-	return s.write(name, append([][]byte{head}, rungs...))
+	return s.write(name, append([][]byte{head}, runs...))
 }
 
 // Mark leaves an empty file.

@@ -26,6 +26,7 @@ func TestNoFlippedBitPassesForWhatWasSaved(t *testing.T) {
 	defer slog.SetLogLoggerLevel(slog.SetLogLoggerLevel(slog.LevelError + 1))
 	dir := t.TempDir()
 	set := media.Announcement{ID: media.ID{Feed: "goal", Take: 7}, Sizes: []int{len(video)}, Digests: []media.Digest{sha256.Sum256(video)}}
+	set.Cuts = [][]int{{len(video), 0, 0, 0, 0, 0, 0, 0, 0, 0}}
 	must(t, New(OS{}, dir).SaveSet(set, [][]byte{video}))
 	path := filepath.Join(dir, "goal@0.kestrel")
 	saved, err := os.ReadFile(path)
@@ -37,7 +38,7 @@ func TestNoFlippedBitPassesForWhatWasSaved(t *testing.T) {
 		s := New(OS{}, dir)
 		s.unread = map[string]bool{"goal@0.kestrel": false} // which spares the syncs of a first Load
 		_, sets, _, _ := s.Load()
-		if _, err := s.Read(set.Ref(0, 0)); err == nil || len(sets) > 0 && !reflect.DeepEqual(sets[0], set) {
+		if _, _, err := s.Read(set.Ref(0, 0)); err == nil || len(sets) > 0 && !reflect.DeepEqual(sets[0], set) {
 			t.Fatalf("with bit %d flipped it lists %v, and reading gives the error %v", bit, sets, err)
 		}
 	}
@@ -61,7 +62,7 @@ func TestReplaysThatKestrel01SavedAreKept(t *testing.T) {
 	if len(takes) != 2 || takes[0].Removal != media.Withdrawn || takes[1].Take == 0 || len(sets) != 1 || sets[0].ID != takes[1].ID() {
 		t.Fatalf("loaded %+v and %+v", takes, sets)
 	}
-	if got, err := s.Read(sets[0].Ref(0, 0)); string(got) != string(video) {
+	if got, _, err := s.Read(sets[0].Ref(0, 0)); string(got) != string(video) {
 		t.Errorf("read %q: %v", got, err)
 	}
 }

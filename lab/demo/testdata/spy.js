@@ -2,14 +2,14 @@
 window.spy = {
   wire: [], // every WebSocket frame, in either direction
   greetings: [], // the first frame of each
-  appended: [], // the SHA-256 of every segment given to the decoder
+  hosts: new Set(), // with which a frame has passed
+  appended: [], // all that has been given to the decoder, but for init segments
   frames: [], // every picture shown
   errors: [],
   tapped: 0,
 };
 
 const base64 = (data) => btoa(Array.from(new Uint8Array(data), (byte) => String.fromCharCode(byte)).join(""));
-const hex = (data) => Array.from(new Uint8Array(data), (byte) => byte.toString(16).padStart(2, "0")).join("");
 
 window.WebSocket = class extends WebSocket {
   constructor(url, protocols) {
@@ -25,14 +25,19 @@ window.WebSocket = class extends WebSocket {
     super.send(data);
   }
   note(data) {
-    if (spy.wire) spy.wire.push({ host: new URL(this.url).host, frame: base64(data) });
+    const { host } = new URL(this.url);
+    spy.hosts.add(host);
+    spy.wire?.push({ host, frame: base64(data) });
   }
 };
 
 const append = SourceBuffer.prototype.appendBuffer;
 SourceBuffer.prototype.appendBuffer = function (data) {
-  const isSegment = String.fromCharCode(...data.subarray(4, 8)) === "moof";
-  if (isSegment && spy.wire) crypto.subtle?.digest("SHA-256", data).then((sum) => spy.appended.push(hex(sum)));
+  let media = data;
+  while (["ftyp", "moov"].includes(String.fromCharCode(...media.subarray(4, 8)))) {
+    media = media.subarray(new DataView(media.buffer, media.byteOffset).getUint32(0));
+  }
+  if (media.length > 0 && spy.wire) spy.appended.push(base64(media));
   append.call(this, data);
 };
 

@@ -36,12 +36,26 @@ func (c *crowd) corrupter(link viewer.LinkID) wiretap.Hook {
 			return
 		}
 		_ = proto.Each(frame, func(m proto.Message) error { // a malformed frame is for the viewer to refuse
-			if chunk, ok := m.(*proto.Chunk); ok {
-				for i := range chunk.Bytes {
-					chunk.Bytes[i]++
+			if piece, ok := m.(*proto.Piece); ok {
+				for i := range piece.Video {
+					piece.Video[i]++
 				}
 			}
 			return nil
 		})
 	}
+}
+
+func (c *crowd) reachesCorrupt(f Fan) bool {
+	for link := range c.Corrupt {
+		name := c.Links[link].Name
+		reaches := f.Paths[name] > 0
+		for _, e := range f.Events {
+			reaches = reaches || e.Paths[name] > 0
+		}
+		if reaches {
+			return true
+		}
+	}
+	return false
 }

@@ -4,12 +4,10 @@ package crowd
 
 import (
 	"context"
-	"crypto/sha256"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"maps"
-	"math/rand/v2"
 	"os"
 	"runtime/pprof"
 	"slices"
@@ -35,7 +33,7 @@ type Part struct {
 	Name               string
 	Authority, Records string       // folders
 	Links              []venue.Link // by LinkID
-	// Corrupt has the events in which links alter their video. All segments from those links are hashed afresh.
+	// Corrupt has the events in which links alter their video.
 	Corrupt map[plan.LinkID][]scenario.Event
 	// Emulation is nil for phones whose waits do not count: those of a hall that is not shaped, and hostile ones. They
 	// read their own sockets.
@@ -78,23 +76,11 @@ type Phone interface {
 	Connected() int
 }
 
-// Open makes a phone. Of a segment that it hands to OnSegment, only the length of Bytes is read.
+// Open makes a phone.
 type Open func(viewer.Config) (Phone, error)
-
-// rehashOneIn is how many segments go by for each that is hashed afresh. A viewer's own digest rests on its checks of
-// the pieces, so it would not show a fault in those.
-const rehashOneIn = 16
 
 // Viewer opens the real client.
 func Viewer(config viewer.Config) (Phone, error) {
-	note := config.OnSegment
-	config.OnSegment = func(s *viewer.Segment) {
-		if rand.N(rehashOneIn) == 0 {
-			s.Digest = sha256.Sum256(s.Bytes)
-		}
-		note(s)
-		s.Release()
-	}
 	v, err := viewer.Open(config)
 	return realPhone{v}, err
 }
@@ -179,12 +165,12 @@ func (c *crowd) arrive(ctx context.Context, open Open) error {
 		if err != nil {
 			return err
 		}
-		f := &fan{Fan: script, crowd: c, viewings: map[int]*viewing{}}
+		f := &fan{Fan: script, crowd: c, reachesCorrupt: c.reachesCorrupt(script), viewings: map[int]*viewing{}}
 		f.ceilings.set(f.Paths)
 		f.launch = func() (err error) {
 			f.phone, err = Tapped(open, viewer.Config{
 				Ticket: ticket, TLS: secure, ManifestKeys: authority.ManifestKeys(), DialContext: f.dialer(),
-				Rungs: f.Rungs, Paths: f.paths(), OnSegment: f.received,
+				Rungs: f.Rungs, Paths: f.paths(), OnPart: f.received,
 			}, c.corrupter)
 			return err
 		}
@@ -233,10 +219,11 @@ func (c *crowd) watch(ctx context.Context, clock cue.Clock, line cue.Line) {
 		last := at == c.DurationS
 		for i, f := range c.fans {
 			if last || i%ticksPerSecond == tick%ticksPerSecond {
-				f.writePlayed(clock.At(at))
+				f.writePlayed(clock.At(at), last)
 			}
 		}
 		if last {
+			c.records.Write(c.steadyWrites())
 			return
 		}
 		if tick%ticksPerSecond == 0 {

@@ -29,7 +29,7 @@ func (f *fan) dialer() dialFunc {
 			return nil, err
 		}
 		link := c.names[address]
-		conn, err := c.receiver.Adopt(tcp.(*net.TCPConn), receiver.Path{Ceiling: f.ceilings.of(link).get, Lossy: c.Emulation.Lossy[link]})
+		conn, err := c.receiver.Adopt(tcp.(*net.TCPConn), receiver.Path{Ceiling: f.ceilings.of(link).get, Lossy: c.Emulation.Lossy[link], Writes: &f.writes.unsampled})
 		if err != nil {
 			return nil, err
 		}

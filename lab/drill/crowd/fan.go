@@ -2,13 +2,13 @@ package crowd
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/record"
 	"github.com/kestrel-fabric/kestrel/lab/drill/cue"
@@ -16,7 +16,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/viewer"
 )
 
-// fan works one phone. A phone hands over a segment some seconds before it plays, and the fan may tap in between, so
+// fan works one phone. A phone hands over a part up to some seconds before it plays, and the fan may tap in between, so
 // segments wait here until it is known whether they played.
 type fan struct {
 	Fan
@@ -25,27 +25,25 @@ type fan struct {
 	launch   func() error
 	clock    cue.Clock // set before the first tap
 	ceilings ceilings
+	writes   writes
+
+	reachesCorrupt bool // at some time in the evening
 
 	// acting is held across a tap and its entry in viewings, so that no segment is judged in between.
 	acting   sync.Mutex
 	viewings map[int]*viewing // by the phone's number for each
 	open     *viewing
-	wasted   int // told with segments that never played
+	actedAt  time.Time // of the last event
+	wasted   int       // told with segments that never played
 
-	// mu guards buffered alone, since the phone may hand over a segment while it is being tapped.
+	// mu guards buffered alone, since the phone may hand over a part while it is being tapped.
 	mu       sync.Mutex
-	buffered []buffered
+	buffered []*segment
 }
 
 type viewing struct {
 	event int
 	ended time.Time // zero while it is open
-}
-
-type buffered struct {
-	viewing int
-	plays   time.Time
-	line    record.Segment
 }
 
 func (f *fan) act(ctx context.Context, clock cue.Clock) error {
@@ -55,6 +53,9 @@ func (f *fan) act(ctx context.Context, clock cue.Clock) error {
 		if !f.crowd.reach(ctx, clock, e.AtS) {
 			break
 		}
+		f.acting.Lock()
+		f.actedAt = time.Now()
+		f.acting.Unlock()
 		if e.Do == scenario.Move {
 			f.ceilings.set(e.Paths)
 		}
@@ -91,52 +92,44 @@ func (f *fan) tap(index int, e scenario.Event) {
 	f.viewings[f.phone.Watch(e.Feed)] = f.open
 }
 
-func (f *fan) received(s *viewer.Segment) {
-	for link := range f.crowd.Corrupt {
-		if s.Links[link] > 0 {
-			s.Digest = sha256.Sum256(s.Bytes)
-			break
-		}
-	}
-	seconds := func(t time.Time) float64 { return record.Seconds(f.clock.Wall(t)) }
-	line := record.Segment{
-		Viewer: plan.ViewerID(f.ID), Feed: s.Feed, Seq: s.Seq, Rung: s.Rung,
-		Bytes: len(s.Bytes), SHA256: hex.EncodeToString(s.Digest[:]),
-		Requested: seconds(s.Requested), Done: seconds(s.Done), Played: seconds(s.Plays),
-		Epoch: s.Plan.Epoch, Slot: s.Plan.Slot, GrantedRung: s.GrantedRung,
-		Links: make(map[string]int, len(s.Links)), Wasted: s.Wasted,
-	}
-	for link, bytes := range s.Links {
-		line.Links[f.crowd.Links[link].Name] = bytes
-	}
+// afreshOneIn is how many segments go by for each that is hashed afresh. Where a link is corrupt, all are.
+const afreshOneIn = 16
+
+func (f *fan) received(p *viewer.Part) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.buffered = append(f.buffered, buffered{s.Viewing, s.Plays, line})
+	if len(f.buffered) == 0 || !f.buffered[len(f.buffered)-1].continuedBy(p) {
+		f.buffered = append(f.buffered, newSegment(p, f.reachesCorrupt || rand.N(afreshOneIn) == 0))
+	}
+	f.buffered[len(f.buffered)-1].add(p)
 }
 
-// writePlayed writes down the segments that have begun to play by now, and forgets those that never will.
-func (f *fan) writePlayed(now time.Time) {
-	for _, line := range f.played(now) {
+// writePlayed writes down the segments that have played all that they will by now, and forgets the parts that never will.
+func (f *fan) writePlayed(now time.Time, eveningOver bool) {
+	for _, line := range f.played(now, eveningOver) {
 		f.crowd.write(line)
 	}
 }
 
-func (f *fan) played(now time.Time) (lines []record.Segment) {
+func (f *fan) played(now time.Time, eveningOver bool) (lines []record.Segment) {
 	f.acting.Lock()
 	defer f.acting.Unlock()
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for ; len(f.buffered) > 0; f.buffered = f.buffered[1:] {
-		b := f.buffered[0]
-		v := f.viewings[b.viewing]
-		switch {
-		case v != f.open && !b.plays.Before(v.ended):
-			f.wasted += b.line.Wasted
-		case b.plays.After(now):
-			return lines
-		default:
-			b.line.Watch, b.line.Wasted, f.wasted = v.event, b.line.Wasted+f.wasted, 0
-			lines = append(lines, b.line)
+	f.writes.sample(now, f.actedAt, f.open != nil && len(f.buffered) > 0)
+	for ; len(f.buffered) > 0; f.buffered = slices.Delete(f.buffered, 0, 1) {
+		s := f.buffered[0]
+		v, n := f.viewings[s.first.Viewing], s.playedBefore(now)
+		if v != f.open && !v.ended.After(now) {
+			n = s.playedBefore(v.ended)
+		} else if mayGrow := len(s.parts) < media.Parts && len(f.buffered) == 1; !eveningOver && (n < len(s.parts) || mayGrow) {
+			break
+		}
+		f.wasted += s.wasted()
+		if n > 0 {
+			line := s.line(n, f.clock, f.crowd.Links)
+			line.Viewer, line.Watch, line.Wasted, f.wasted = plan.ViewerID(f.ID), v.event, f.wasted, 0
+			lines = append(lines, line)
 		}
 	}
 	return lines

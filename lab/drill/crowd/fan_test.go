@@ -1,6 +1,8 @@
 package crowd
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -9,8 +11,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/httpcall"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
 	"github.com/kestrel-fabric/kestrel/lab/drill/cue"
 	"github.com/kestrel-fabric/kestrel/lab/drill/receiver"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
@@ -52,37 +56,85 @@ func TestAColdPhoneOpensAtItsFirstTapAndMisreadsItsSignal(t *testing.T) {
 	})
 }
 
-func TestOnlySegmentsThatBeganToPlayAreWritten(t *testing.T) {
+var video = bytes.Repeat([]byte{7}, media.PartAlign)
+
+// film makes the first parts of a segment, which plays from a time on.
+func film(viewing, seq, parts int, plays time.Time) (all []*viewer.Part) {
+	describer := media.NewDescriber(media.Ref{Seq: seq}, 0)
+	for i := range parts {
+		all = append(all, &viewer.Part{
+			Viewing: viewing, Header: describer.Next(video), Pieces: []viewer.Piece{{Video: video}},
+			Plays: plays.Add(time.Duration(i) * media.PartTime),
+		})
+	}
+	return all
+}
+
+func digestOf(parts int) string { return fmt.Sprintf("%x", sha256.Sum256(bytes.Repeat(video, parts))) }
+
+func TestOnlyPartsThatBeganToPlayAreWritten(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := &fan{crowd: &crowd{}, phone: &countingPhone{}, viewings: map[int]*viewing{}}
+		f := &fan{crowd: &crowd{Part: Part{Links: []venue.Link{{Name: "L0"}}}}, phone: &countingPhone{}, viewings: map[int]*viewing{}}
 		began := time.Now()
-		receive := func(viewing, seq int, playsS float64, wasted int) {
-			f.received(&viewer.Segment{Viewing: viewing, Seq: seq, Plays: began.Add(scenario.Duration(playsS)), Wasted: wasted})
+		receive := func(viewing, seq, parts int, playsS float64, wasted int) {
+			all := film(viewing, seq, parts, began.Add(scenario.Duration(playsS)))
+			all[parts-1].Wasted = wasted
+			for _, p := range all {
+				f.received(p)
+			}
 		}
-		want := func(lines ...[3]int) {
+		want := func(eveningOver bool, lines ...[4]int) {
 			t.Helper()
-			var got [][3]int
-			for _, line := range f.played(time.Now()) {
-				got = append(got, [3]int{line.Watch, line.Seq, line.Wasted})
+			var got [][4]int
+			for _, line := range f.played(time.Now(), eveningOver) {
+				n := len(line.Parts)
+				got = append(got, [4]int{line.Watch, line.Seq, n, line.Wasted})
+				if line.Bytes != n*len(video) || line.Links["L0"] != line.Bytes || line.SHA256 != digestOf(n) {
+					t.Errorf("this is not of the parts that played: %+v", line)
+				}
 			}
 			if !slices.Equal(got, lines) {
-				t.Fatalf("watch, seq and wasted are %v, want %v", got, lines)
+				t.Fatalf("watch, seq, parts and wasted are %v, want %v", got, lines)
 			}
 		}
 
 		f.tap(40, scenario.Event{Do: scenario.Watch})
-		receive(1, 0, 0, 0)
-		receive(1, 1, 2, 5)
-		receive(1, 2, 4, 700)
+		receive(1, 0, 10, 0, 0)
+		receive(1, 1, 10, 2, 5)
+		receive(1, 2, 1, 4, 700)
 		time.Sleep(time.Second)
-		want([3]int{40, 0, 0})
+		want(false)
+		time.Sleep(time.Second)
+		want(false, [4]int{40, 0, 10, 0})
 
-		time.Sleep(2 * time.Second)
+		time.Sleep(900 * time.Millisecond)
 		f.tap(41, scenario.Event{Do: scenario.Watch})
-		receive(2, 9, 3.1, 30)
+		receive(2, 9, 3, 3, 30) // it is left unfinished
+		receive(2, 10, 2, 4, 0)
 		time.Sleep(2 * time.Second)
-		want([3]int{40, 1, 5}, [3]int{41, 9, 730})
+		want(false, [4]int{40, 1, 5, 5}, [4]int{41, 9, 3, 730})
+		want(true, [4]int{41, 10, 2, 0})
 	})
+}
+
+func TestADigestIsNotTakenOnTrust(t *testing.T) {
+	for name, c := range map[string]struct {
+		afresh bool
+		spoil  func(*viewer.Part)
+	}{
+		"a part that starts elsewhere": {false, func(p *viewer.Part) { p.Start[0]++ }},
+		"bytes that were not checked":  {true, func(p *viewer.Part) { p.Pieces[0].Video = make([]byte, len(video)) }},
+	} {
+		parts := film(1, 0, 3, time.Now())
+		c.spoil(parts[1])
+		s := newSegment(parts[0], c.afresh)
+		for _, p := range parts {
+			s.add(p)
+		}
+		if s.line(3, cue.Clock{}, []venue.Link{{}}).SHA256 == digestOf(3) {
+			t.Errorf("%s went unnoticed", name)
+		}
+	}
 }
 
 // Both the real viewer and the baseline's players dial this way.
@@ -107,5 +159,17 @@ func TestAFansConnectionsKeepToTheTrueCeilingAfterASilentMove(t *testing.T) {
 	answer, err := httpcall.Do(t.Context(), &http.Client{Transport: &http.Transport{DialContext: f.dialer(), DisableKeepAlives: true}}, http.MethodGet, link.URL, nil, bytes)
 	if took := time.Since(began); err != nil || len(answer.Bytes) != bytes || took < ceiling.Time(bytes-4<<10) {
 		t.Errorf("it took %v: %v", took, err)
+	}
+}
+
+func TestOnlyASteadyPhonesWritesAreCounted(t *testing.T) {
+	var w writes
+	tap := time.Now()
+	for second := range 20 {
+		w.unsampled.Add(3)
+		w.sample(tap.Add(time.Duration(second)*time.Second), tap, second < 15)
+	}
+	if w.steady.Writes != 12 || w.steady.Seconds != 4 {
+		t.Errorf("counted %+v", w.steady)
 	}
 }

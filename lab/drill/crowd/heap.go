@@ -31,13 +31,13 @@ func reserveHeap(bytes int) heap {
 	return heap{bytes}
 }
 
-// keep has garbage collected when the reserve is used up, or at twice the live heap if that is more, until ctx ends.
+// keep has garbage collected when the reserve is used up, or at 1.5 times the live heap if that is more, until ctx ends.
 func (h heap) keep(ctx context.Context) {
 	const runtimeBytes = 48 << 20 // its own needs count against its limit
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	for limit := 0; ; {
 		metrics.Read(live)
-		if next := max(h.reservedBytes, 2*int(live[0].Value.Uint64())) + runtimeBytes; next != limit {
+		if next := max(h.reservedBytes, int(live[0].Value.Uint64())*3/2) + runtimeBytes; next != limit {
 			limit = next
 			debug.SetMemoryLimit(int64(limit))
 		}

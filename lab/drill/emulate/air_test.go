@@ -179,6 +179,13 @@ func TestLossShortensALinksTrainsAndPhonesThenSendNone(t *testing.T) {
 	}
 }
 
+func TestLossShortensTheBaselinesTrainsAsMuch(t *testing.T) {
+	lossy, paced, baseline := Air{LossPercent: 0.01}, &Network{LongTrains: true}, &Network{}
+	if got, want := baseline.trainBytes(1_000_000, lossy), paced.trainBytes(1_000_000, lossy); got != want {
+		t.Errorf("its trains have %d bytes, and a link's %d", got, want)
+	}
+}
+
 // sizesAt lists the sizes of the packets that a tap has kept, and a 0.
 func sizesAt(tap int) (sizes []int) {
 	for n, packet := 0, make([]byte, 1<<16); n >= 0; n, _ = unix.Read(tap, packet) {

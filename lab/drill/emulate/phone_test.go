@@ -100,9 +100,9 @@ func TestASlowPhoneGetsItsRoundTripAndNoGiftFromATrain(t *testing.T) {
 }
 
 func tcpInfo(t *testing.T, conn net.Conn) (info unix.TCPInfo) {
-	raw, err := rawsock.Wrap(conn.(*net.TCPConn))
+	raw, err := conn.(*net.TCPConn).SyscallConn()
 	must(t, err)
-	must(t, raw.Info(&info))
+	must(t, raw.Control(func(fd uintptr) { must(t, rawsock.FD(fd).Info(&info)) }))
 	return info
 }
 

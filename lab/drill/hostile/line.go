@@ -57,22 +57,25 @@ func (t target) dialTLS(ctx context.Context, _, _ string) (net.Conn, error) {
 type line struct {
 	target
 	ws       *websocket.Conn
-	viewing  int
-	lastID   int
+	opened   time.Time // the zero of its clock
 	reported time.Time
 
-	mu      sync.Mutex // guards what it has heard
+	mu      sync.Mutex // guards what it has tapped and heard
+	viewing int
+	name    string
+	signal  plan.Kbps
 	top     plan.Rung
 	granted plan.Rung
-	listing media.Listing
+	feed    proto.Feed // zero until the link has answered the tap
 }
 
-// connect opens a line on which a feed is listed, hands it to use, and closes it. The greeting follows the Watch.
-func (t target) connect(ctx context.Context, signal plan.Kbps, use func(*line), greeting ...proto.Message) {
-	l := &line{target: t}
+// connect opens a line with a tap, hands it to use once the link has answered that, and closes it.
+func (t target) connect(ctx context.Context, signal plan.Kbps, use func(*line), wishes ...proto.Wish) {
+	l := &line{target: t, opened: time.Now(), signal: signal}
+	l.tap()
 	dialer := websocket.Dialer{
 		NetDialTLSContext: t.dialTLS, HandshakeTimeout: patience,
-		Subprotocols: proto.Subprotocols(append([]proto.Message{&proto.Hello{Version: proto.Version, Ticket: t.config.Ticket}, l.watch(signal)}, greeting...)...),
+		Subprotocols: proto.Subprotocols(&proto.Hello{Version: proto.Version, Ticket: t.config.Ticket}, l.subscribe(wishes...)),
 	}
 	ws, response, err := dialer.DialContext(ctx, "wss://"+t.path.Address+proto.PathURL, nil)
 	if err != nil {
@@ -82,7 +85,7 @@ func (t target) connect(ctx context.Context, signal plan.Kbps, use func(*line), 
 	defer ws.Close()
 	l.ws = ws
 	ok := true
-	for ok && len(l.listing.Entries) == 0 {
+	for ok && l.feed.Take == 0 {
 		ok = l.hear()
 	}
 	if ok {
@@ -110,11 +113,10 @@ func (l *line) hear() bool {
 		switch m := message.(type) {
 		case *proto.Welcome:
 			l.top = m.Ladder.Top()
-		case *proto.Granted:
-			l.granted = m.Grant.Rung
-		case *proto.Listed:
-			if len(m.Listing.Entries) > 0 {
-				l.listing = m.Listing
+		case *proto.Status:
+			l.granted = m.Granted.Grant.Rung
+			if m.Viewing == l.viewing && m.Feed.Take != 0 {
+				l.feed = m.Feed
 			}
 		}
 		return nil
@@ -148,43 +150,62 @@ func (l *line) report() proto.Message {
 		r.Paths = append(r.Paths, plan.Path{Link: path.Link, SignalKbps: math.MaxInt32})
 	}
 	r.Paths = append(r.Paths, plan.Path{SignalKbps: math.MaxInt32})
-	return &proto.Report{Report: r}
+	return &proto.Report{Stamp: time.Since(l.opened), Report: r}
 }
 
-// watch taps any feed.
-func (l *line) watch(signal plan.Kbps) proto.Message {
-	l.viewing++
-	return &proto.Watch{Viewing: l.viewing, Feed: l.gang.anyFeed(), SignalKbps: signal}
-}
-
-// request asks for all of one of the listed segments, at the top rung. It replaces the fourth request before it.
-func (l *line) request(due time.Duration) *proto.Request {
+// tap chooses any feed for the next subscriptions.
+func (l *line) tap() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.lastID++
-	entries := l.listing.Entries
-	return &proto.Request{
-		ID: 1 + l.lastID%4, Take: l.listing.Take, Seq: entries[rand.N(len(entries))].Seq,
-		Rung: l.top, Pieces: math.MaxUint32, Due: due, Manifest: true,
+	l.viewing, l.name, l.feed = l.viewing+1, l.gang.anyFeed(), proto.Feed{}
+}
+
+// subscribe takes wishes whose Plays count from now, and has all their parts due at once. It claims to have seen every piece
+// so far, so that the link sends them again.
+func (l *line) subscribe(wishes ...proto.Wish) proto.Message {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	m := &proto.Subscription{
+		Stamp: time.Since(l.opened), Viewing: l.viewing, Feed: l.name, Take: l.feed.Take, SignalKbps: l.signal, Seen: math.MaxInt32,
 	}
+	for _, w := range wishes {
+		w.Plays += m.Stamp
+		m.Wishes = append(m.Wishes, w)
+	}
+	return m
 }
 
-// opening asks for all of whichever segment the link picks, at the one rung that needs no plan.
-func opening(id int) proto.Message {
-	return &proto.Request{ID: id, Opening: true, Pieces: math.MaxUint32, Due: overdue, Manifest: true}
+// whole wishes for all of a segment.
+func whole(seq int, rung plan.Rung, due time.Duration) proto.Wish {
+	w := proto.Wish{Seq: seq, Rung: rung, Plays: due}
+	for i := range w.Slices {
+		w.Slices[i] = media.AllSlices
+	}
+	return w
 }
 
-// modest asks for the granted rung instead, which no link can refuse and the neighbours keep in its cache.
-func (l *line) modest(due time.Duration) *proto.Request {
-	r := l.request(due)
+// greedy wishes for one of the feed's last whole segments, at the top rung.
+func (l *line) greedy(due time.Duration) proto.Wish {
+	const last = 4
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	r.Rung = l.granted
-	return r
+	return whole(max(0, l.feed.End.Seq()-1-rand.N(last)), l.top, due)
 }
 
-func (l *line) feed() string {
+// modest wishes for the granted rung instead, which no link can refuse and the neighbours keep in its cache.
+func (l *line) modest(due time.Duration) proto.Wish {
+	w := l.greedy(due)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.listing.Feed
+	w.Rung = l.granted
+	return w
+}
+
+// most subscribes to as many segments as a subscription holds.
+func (l *line) most(wish func(due time.Duration) proto.Wish, due time.Duration) []proto.Message {
+	var wishes [proto.MaxWishes]proto.Wish
+	for i := range wishes {
+		wishes[i] = wish(due)
+	}
+	return []proto.Message{l.subscribe(wishes[:]...)}
 }

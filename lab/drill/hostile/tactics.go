@@ -8,9 +8,11 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
@@ -27,10 +29,9 @@ const (
 func lie(ctx context.Context, t target) {
 	t.connect(ctx, endless, func(l *line) {
 		go l.listen()
-		watch := proto.Watch{Viewing: l.viewing, Feed: l.feed()}
 		l.every(ctx, plan.Slot, func() []proto.Message {
-			watch.SignalKbps = endless + rand.N(endless/10)
-			return []proto.Message{&watch, l.request(overdue), l.modest(overdue)}
+			l.signal = endless + rand.N(endless/10)
+			return []proto.Message{l.subscribe(l.modest(overdue), l.greedy(overdue), l.modest(overdue), l.greedy(overdue))}
 		})
 	})
 }
@@ -49,36 +50,41 @@ func ambush(ctx context.Context, t target) {
 				return nil
 			}
 			last = turn()
-			due := dues[last%int64(len(dues))]
-			return []proto.Message{l.modest(due), l.modest(due), l.modest(due), l.modest(due)}
+			return l.most(l.modest, dues[last%int64(len(dues))])
 		})
 	})
 }
 
-// flood sends 20,000 reports and requests a second, for as long as it is let.
+// flood sends 20,000 reports and subscriptions a second, for as long as it is let.
 func flood(ctx context.Context, t target) {
 	t.connect(ctx, endless, func(l *line) {
 		go l.listen()
 		l.every(ctx, 5*time.Millisecond, func() (messages []proto.Message) {
 			for range 50 {
-				messages = append(messages, l.report(), l.request(overdue))
+				messages = append(messages, l.report(), l.subscribe(l.greedy(overdue)))
 			}
 			return messages
 		})
 	})
 }
 
-// nag asks for the longest answers that hold no video: listings and manifests. Each time that it is thrown out it
-// comes back a little slower, so it ends up just under whatever the limit is.
+// nag asks for the most answers with the least video: a status for each tap, and every other slice of each part, which takes
+// sixteen pieces and as many headers. Each time that it is thrown out it comes back a little slower, so it ends up just under
+// whatever the limit is.
 func nag(ctx context.Context, t target) {
+	crumbs := func(due time.Duration) proto.Wish {
+		w := whole(rand.N(2), 0, due)
+		for i := range w.Slices {
+			w.Slices[i] = media.AllSlices / 3
+		}
+		return w
+	}
 	for period := 100 * time.Millisecond; ctx.Err() == nil; {
 		t.connect(ctx, t.path.SignalKbps, func(l *line) {
 			go l.listen()
-			watch := &proto.Watch{Viewing: l.viewing, Feed: l.feed()}
 			l.every(ctx, period, func() []proto.Message {
-				manifest := l.modest(overdue)
-				manifest.Pieces = 0
-				return []proto.Message{watch, manifest, manifest, manifest}
+				l.tap()
+				return slices.Repeat(l.most(crumbs, overdue), 4)
 			})
 			period += period / 4
 		})
@@ -90,21 +96,21 @@ func nag(ctx context.Context, t target) {
 func neverRead(ctx context.Context, t target) {
 	t.connect(ctx, endless, func(l *line) {
 		due := []time.Duration{overdue, time.Second}[rand.N(2)]
-		l.every(ctx, plan.Slot, func() []proto.Message { return []proto.Message{l.request(due)} })
+		l.every(ctx, plan.Slot, func() []proto.Message { return l.most(l.greedy, due) })
 	})
 }
 
-// dawdle claims next to no signal. It acknowledges all that comes, so it is never thrown out, and its requests hold
+// dawdle claims next to no signal. It acknowledges all that comes, so it is never thrown out, and its wishes hold
 // their places and their segments for minutes.
 func dawdle(ctx context.Context, t target) {
 	t.connect(ctx, 1, func(l *line) {
 		go l.listen()
 		asked := 0
 		l.every(ctx, plan.Slot, func() []proto.Message {
-			if asked++; asked%40 > 4 {
+			if asked++; asked%40 != 1 {
 				return nil
 			}
-			return []proto.Message{l.request(overdue)}
+			return l.most(l.greedy, overdue)
 		})
 	})
 }
@@ -113,26 +119,29 @@ func dawdle(ctx context.Context, t target) {
 func churn(ctx context.Context, t target) {
 	t.connect(ctx, endless, func(l *line) {
 		go l.listen()
-		if l.say(l.report(), l.request(overdue), l.request(overdue), l.request(overdue), l.request(overdue)) {
+		if l.say(append(l.most(l.greedy, overdue), l.report())...) {
 			sleep.For(ctx, 30*time.Millisecond)
 		}
-	}, opening(1), opening(2), opening(3), opening(4))
+	}, slices.Repeat([]proto.Wish{whole(0, 0, overdue)}, proto.MaxWishes)...) // the one rung that needs no plan
 }
 
-// thrash asks for one piece of every rung of every feed, new, old and not yet filmed, so that the link fetches them whole.
+// thrash asks for one slice of every rung of every feed, new, old and not yet filmed, so that the link fetches them whole.
 func thrash(ctx context.Context, t target) {
 	t.connect(ctx, t.path.SignalKbps, func(l *line) {
 		go l.listen()
 		l.every(ctx, 100*time.Millisecond, func() []proto.Message {
 			if rand.N(10) == 0 {
-				return []proto.Message{l.watch(t.path.SignalKbps), opening(1)}
+				l.tap()
+				return []proto.Message{l.subscribe(whole(0, 0, overdue))}
 			}
-			r := l.request(time.Second)
-			r.Pieces, r.Manifest, r.Rung = 1, false, r.Rung-min(rand.N(r.Rung+1), rand.N(r.Rung+1))
-			if rand.N(2) == 0 {
-				r.Seq = max(0, r.Seq+5-rand.N(30))
-			}
-			return []proto.Message{r}
+			return l.most(func(due time.Duration) proto.Wish {
+				w := l.greedy(due)
+				w.Slices, w.Rung = [media.Parts]media.Slices{1}, w.Rung-min(rand.N(w.Rung+1), rand.N(w.Rung+1))
+				if rand.N(2) == 0 {
+					w.Seq = max(0, w.Seq+5-rand.N(30))
+				}
+				return w
+			}, time.Second)
 		})
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -23,6 +24,8 @@ type Path struct {
 	Ceiling func() plan.Kbps
 	// Lossy says that packets may be lost. To allow for that costs one more system call for each read.
 	Lossy bool
+	// Writes, if set, counts the writes to the socket.
+	Writes *atomic.Int64
 }
 
 const (
@@ -252,6 +255,9 @@ func (c *Conn) Offer(b []byte) (int, error) {
 	defer c.receiver.mu.Unlock()
 	if c.fd < 0 {
 		return 0, net.ErrClosed
+	}
+	if c.path.Writes != nil {
+		c.path.Writes.Add(1)
 	}
 	n, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(c.fd), uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)), unix.MSG_NOSIGNAL, 0, 0)
 	switch errno {

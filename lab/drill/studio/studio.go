@@ -1,4 +1,4 @@
-// Package studio stands in for a drill's cameras and replay desk. It sends generated segments of the scenario's sizes
+// Package studio stands in for a drill's cameras and replay desk. It sends generated parts of the scenario's sizes
 // through the ingest that real video takes.
 package studio
 
@@ -8,6 +8,7 @@ import (
 	"crypto/cipher"
 	"crypto/sha256"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,23 +24,22 @@ import (
 
 const (
 	// Lead is how long the studio must have been ready before time 0.
-	Lead = 2 * plan.SegmentTime
+	Lead = 3 * plan.SegmentTime
 	// A replay is generated this long before it is due.
 	makeAheadS = 3
 	// A segment that no origin has taken in this time is given up.
 	patience = time.Minute
 )
 
-// Put publishes one segment at every rung.
-type Put func(ctx context.Context, feed ingest.Feed, seq int, rungs [][]byte) error
+// Put publishes a seq's parts so far, of which the first so many were given before. A replay's all come at once.
+type Put func(ctx context.Context, feed ingest.Feed, seq int, parts []ingest.Part, sent int) error
 
 type studio struct {
 	scenario *scenario.Scenario
 	put      Put
 }
 
-// Run plays the scenario's feeds, with the keys in an encoder's folder, until ctx ends. The live feeds are spread evenly
-// over the 2 s that follow beat.
+// Run plays the scenario's feeds, with the keys in an encoder's folder, until ctx ends.
 func Run(ctx context.Context, s *scenario.Scenario, encoderDir string, beat time.Time, line cue.Line) error {
 	n, err := node.Open(encoderDir, "")
 	if err != nil {
@@ -47,7 +47,7 @@ func Run(ctx context.Context, s *scenario.Scenario, encoderDir string, beat time
 	}
 	client := ingest.New(n.Venue(), n.Keys.ClientTLS(trust.Origin))
 	defer client.Close()
-	return Play(ctx, s, client.Put, beat, line)
+	return Play(ctx, s, client.PutParts, beat, line)
 }
 
 // Play is Run for feeds that go somewhere other than the origins.
@@ -55,9 +55,19 @@ func Play(ctx context.Context, s *scenario.Scenario, put Put, beat time.Time, li
 	return studio{s, put}.run(ctx, cue.ClockAt(beat), line)
 }
 
+// Filming is when each live feed's camera began on seq 0. They are spread evenly over the 2 s that follow beat. A studio
+// that starts later leaves out the seqs that are over by then.
+func Filming(s *scenario.Scenario, beat time.Time) map[string]time.Time {
+	live := slices.DeleteFunc(slices.Clone(s.Feeds), func(feed scenario.Feed) bool { return feed.Kind != scenario.Live })
+	began := map[string]time.Time{}
+	for i, feed := range live {
+		began[feed.ID] = beat.Add(plan.SegmentTime * time.Duration(i) / time.Duration(len(live)))
+	}
+	return began
+}
+
 func (s studio) run(ctx context.Context, beat cue.Clock, line cue.Line) error {
 	var live, later []scenario.Feed
-	var opening, running sync.WaitGroup
 	for _, feed := range s.scenario.Feeds {
 		switch {
 		case feed.Kind == scenario.Live:
@@ -66,18 +76,16 @@ func (s studio) run(ctx context.Context, beat cue.Clock, line cue.Line) error {
 			later = append(later, feed)
 		default:
 			for seq := range feed.Segments {
-				s.send(ctx, feed, seq, s.generate(feed, seq))
+				s.send(ctx, feed, seq, s.generate(feed, seq), 0)
 			}
 		}
 	}
+	var opening, running sync.WaitGroup
 	for _, feed := range live {
-		opening.Go(func() { s.send(ctx, feed, 0, s.generate(feed, 0)) })
+		opening.Add(1)
+		running.Go(func() { s.film(ctx, feed, Filming(s.scenario, beat.Zero)[feed.ID], sync.OnceFunc(opening.Done)) })
 	}
 	opening.Wait()
-	for i, feed := range live {
-		phase := plan.SegmentTime * time.Duration(i) / time.Duration(len(live))
-		running.Go(func() { s.film(ctx, feed, beat.Zero.Add(phase)) })
-	}
 	line.Say(cue.Status{})
 	clock, err := line.Await(ctx)
 	if err != nil {
@@ -91,16 +99,25 @@ func (s studio) run(ctx context.Context, beat cue.Clock, line cue.Line) error {
 	return nil
 }
 
-// film sends a live feed from seq 1, a segment at each moment that is a whole number of segments from beat.
-func (s studio) film(ctx context.Context, feed scenario.Feed, beat time.Time) {
-	due := beat.Add(time.Since(beat).Truncate(plan.SegmentTime))
-	for seq := 1; ; seq++ {
-		rungs := s.generate(feed, seq)
-		due = due.Add(plan.SegmentTime)
-		if !sleep.For(ctx, time.Until(due)) {
-			return
+// film sends each part of a live feed when its time is over. It calls onAir when an origin has taken one, or at the end.
+func (s studio) film(ctx context.Context, feed scenario.Feed, began time.Time, onAir func()) {
+	defer onAir()
+	for seq := int(max(0, time.Since(began)) / plan.SegmentTime); ; seq++ {
+		parts := s.generate(feed, seq)
+		filmedAt := func(index int) time.Time { return began.Add(media.Position(0).Until(media.PositionOf(seq, index+1))) }
+		for sent := 0; sent < len(parts); {
+			if !sleep.For(ctx, time.Until(filmedAt(sent))) {
+				return
+			}
+			filmed := sent + 1
+			for filmed < len(parts) && time.Since(filmedAt(filmed)) >= 0 { // those that have piled up go together
+				filmed++
+			}
+			if s.send(ctx, feed, seq, parts[:filmed], sent) {
+				onAir()
+			}
+			sent = filmed
 		}
-		go s.send(ctx, feed, seq, rungs) // a camera does not wait
 	}
 }
 
@@ -108,38 +125,54 @@ func (s studio) replay(ctx context.Context, feed scenario.Feed, clock cue.Clock)
 	if !clock.Reach(ctx, feed.ReadyS-makeAheadS) {
 		return
 	}
-	segments := make([][][]byte, feed.Segments)
+	segments := make([][]ingest.Part, feed.Segments)
 	for seq := range segments {
 		segments[seq] = s.generate(feed, seq)
 	}
 	if !clock.Reach(ctx, feed.ReadyS) {
 		return
 	}
-	for seq, rungs := range segments {
+	for seq, parts := range segments {
 		// Each goes out ahead of the next, but a slow disk's confirmation holds up none.
 		confirmed, stop := context.WithCancel(ctx)
-		go func() { s.send(ctx, feed, seq, rungs); stop() }()
+		go func() { s.send(ctx, feed, seq, parts, 0); stop() }()
 		sleep.For(confirmed, plan.Slot)
 	}
 }
 
-func (s studio) send(ctx context.Context, feed scenario.Feed, seq int, rungs [][]byte) {
-	// The time-out is never cancelled early, since the slower origin is still being sent to when put returns.
-	ctx, cancel := context.WithCancel(ctx)
-	time.AfterFunc(patience, cancel)
-	if err := s.put(ctx, ingest.Feed{Name: feed.ID, Title: feed.ID, Length: feed.Segments}, seq, rungs); err != nil {
-		slog.Warn("no origin took a segment", "feed", feed.ID, "seq", seq, "error", err)
+func (s studio) send(ctx context.Context, feed scenario.Feed, seq int, parts []ingest.Part, sent int) (taken bool) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	err := s.put(ctx, ingest.Feed{Name: feed.ID, Title: feed.ID, Length: feed.Segments}, seq, parts, sent)
+	if err != nil {
+		slog.Warn("no origin took a part", "feed", feed.ID, "seq", seq, "part", sent, "error", err)
 	}
+	return err == nil
 }
 
-// generate makes a segment at every rung, each with content of its own that will not compress.
-func (s studio) generate(feed scenario.Feed, seq int) [][]byte {
-	rungs := make([][]byte, len(s.scenario.Ladder))
-	for i := range rungs {
-		seed := sha256.Sum256([]byte(media.Ref{Feed: feed.ID, Seq: seq, Rung: plan.Rung(i)}.String()))
-		block, _ := aes.NewCipher(seed[:16]) // fails only on a key's length
-		rungs[i] = make([]byte, s.scenario.SegmentBytes(seq, plan.Rung(i)))
-		cipher.NewCTR(block, seed[16:]).XORKeyStream(rungs[i], rungs[i])
+// generate makes a seq's parts at every rung.
+func (s studio) generate(feed scenario.Feed, seq int) []ingest.Part {
+	parts := make([]ingest.Part, media.Parts)
+	for rung := range plan.Rung(len(s.scenario.Ladder)) {
+		for i, video := range Segment(s.scenario, feed.ID, seq, rung) {
+			parts[i] = append(parts[i], video)
+		}
 	}
-	return rungs
+	return parts
+}
+
+// Segment makes one segment's parts, each with content of its own that will not compress.
+func Segment(s *scenario.Scenario, feed string, seq int, rung plan.Rung) (parts [media.Parts][]byte) {
+	seed := sha256.Sum256([]byte(media.Ref{Feed: feed, Seq: seq, Rung: rung}.String()))
+	block, _ := aes.NewCipher(seed[:16]) // fails only on a key's length
+	bytes, from := make([]byte, s.SegmentBytes(seq, rung)), 0
+	cipher.NewCTR(block, seed[16:]).XORKeyStream(bytes, bytes)
+	for i := range parts {
+		to := len(bytes)
+		if i < media.Parts-1 {
+			to = s.PartsBytes(seq, rung, i+1) / media.PartAlign * media.PartAlign
+		}
+		parts[i], from = bytes[from:to], to
+	}
+	return parts
 }

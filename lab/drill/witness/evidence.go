@@ -13,154 +13,212 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/record"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 )
 
-// Evidence is a drill's tapes, and the few of the nodes' records that they are held against.
+// Evidence is a drill's scenario, its tapes, and the records that they are held against.
 type Evidence struct {
-	scenario  *scenario.Scenario
-	zero      float64
-	phones    map[int][]entry // each in order of time
-	plans     map[plan.ID]record.Plan
-	whole     map[plan.ID]map[int]record.Grant // one plan in ten
+	scenario *scenario.Scenario
+	tapes    map[int][]*entry // by viewer
+
+	start     record.Start
+	plans     []record.Plan
+	grants    []record.Grants
 	takeovers []record.Takeover
-	slots     map[string][]record.Slot // by link, in order of time
+	slots     []record.Slot
+	segments  []record.Segment
+
+	acknowledged map[plan.ID]record.Plan // Check fills it in
 }
 
-// Load reads a drill's folder.
+// Load reads the folder of a drill.
 func Load(dir string) (*Evidence, error) {
 	s, err := scenario.Load(filepath.Join(dir, "scenario.json.gz"))
 	if err != nil {
 		return nil, err
 	}
-	v := &Evidence{
-		scenario: s, phones: map[int][]entry{}, plans: map[plan.ID]record.Plan{},
-		whole: map[plan.ID]map[int]record.Grant{}, slots: map[string][]record.Slot{},
+	v := &Evidence{scenario: s, tapes: map[int][]*entry{}}
+	err = errors.Join(readAll(dir, "*.tape", v.readTape), readAll(dir, "*.jsonl", v.readRecords))
+	if err == nil && len(v.tapes) == 0 {
+		err = fmt.Errorf("no phone was taped in %s: run the drill with --witness", dir)
 	}
-	for pattern, read := range map[string]func(io.Reader) error{"*.tape": v.readTape, "*.jsonl": v.readRecords} {
-		names, _ := filepath.Glob(filepath.Join(dir, "records", pattern))
-		if len(names) == 0 {
-			return nil, fmt.Errorf("%s has no records/%s", dir, pattern)
+	return v, err
+}
+
+func readAll(dir, pattern string, read func(io.Reader) error) error {
+	names, _ := filepath.Glob(filepath.Join(dir, "records", pattern)) // fails only on a bad pattern
+	for _, name := range names {
+		file, err := os.Open(name)
+		if err != nil {
+			return err
 		}
-		for _, name := range names {
-			file, err := os.Open(name)
-			if err != nil {
-				return nil, err
-			}
-			if err := errors.Join(read(bufio.NewReader(file)), file.Close()); err != nil {
-				return nil, fmt.Errorf("%s: %w", name, err)
-			}
+		if err := errors.Join(read(bufio.NewReader(file)), file.Close()); err != nil {
+			return fmt.Errorf("%s: %w", name, err)
 		}
 	}
-	for _, entries := range v.phones {
-		slices.SortStableFunc(entries, func(a, b entry) int { return cmp.Compare(a.T, b.T) })
-	}
-	for _, slots := range v.slots {
-		slices.SortFunc(slots, func(a, b record.Slot) int { return cmp.Compare(a.T, b.T) })
-	}
-	return v, nil
+	return nil
 }
 
 func (v *Evidence) readTape(r io.Reader) error {
 	for decoder := gob.NewDecoder(r); ; {
-		var e entry
-		if err := decoder.Decode(&e); errors.Is(err, io.EOF) {
+		e := &entry{}
+		if err := decoder.Decode(e); errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return err
 		}
-		v.phones[e.Viewer] = append(v.phones[e.Viewer], e)
+		v.tapes[e.Viewer] = append(v.tapes[e.Viewer], e)
 	}
 }
 
 func (v *Evidence) readRecords(r io.Reader) error {
-	lines := bufio.NewScanner(r)
-	lines.Buffer(nil, 1<<28)
-	for lines.Scan() {
-		if err := v.readRecord(lines.Bytes()); err != nil {
+	for decoder := json.NewDecoder(r); decoder.More(); {
+		var line json.RawMessage
+		var head struct{ Ev string }
+		if err := decoder.Decode(&line); err != nil {
+			return err
+		}
+		err := json.Unmarshal(line, &head)
+		switch head.Ev {
+		case "start":
+			err = json.Unmarshal(line, &v.start)
+		case "plan":
+			err = add(&v.plans, line)
+		case "grants":
+			err = add(&v.grants, line)
+		case "takeover":
+			err = add(&v.takeovers, line)
+		case "slot":
+			err = add(&v.slots, line)
+		case "segment":
+			err = add(&v.segments, line)
+		}
+		if err != nil {
 			return err
 		}
 	}
-	return lines.Err()
+	return nil
 }
 
-func (v *Evidence) readRecord(line []byte) error {
-	var head struct {
-		Ev string
-		T  float64
-		plan.ID
-	}
-	err := json.Unmarshal(line, &head)
-	switch head.Ev {
-	case "start":
-		v.zero = head.T
-	case "plan":
-		v.plans[head.ID] = decode[record.Plan](line, &err)
-	case "takeover":
-		v.takeovers = append(v.takeovers, decode[record.Takeover](line, &err))
-	case "slot":
-		slot := decode[record.Slot](line, &err)
-		v.slots[slot.Link] = append(v.slots[slot.Link], slot)
-	case "grants":
-		v.whole[head.ID] = map[int]record.Grant{}
-		for _, g := range decode[record.Grants](line, &err).Grants {
-			v.whole[head.ID][int(g.Viewer)] = g
-		}
-	}
-	return err
-}
-
-func decode[T any](line []byte, err *error) (value T) {
-	*err = json.Unmarshal(line, &value)
-	return value
-}
-
-// Findings is how often each rule was put to the test, and how it was broken.
-type Findings struct {
-	zero     float64
-	tested   map[string]int
-	breaches map[string][]string
-	figures  []string
+func add[T any](list *[]T, line []byte) error {
+	*list = append(*list, *new(T))
+	return json.Unmarshal(line, &(*list)[len(*list)-1])
 }
 
 // Check holds the tapes against every rule.
 func (v *Evidence) Check() *Findings {
-	f := &Findings{zero: v.zero, tested: map[string]int{}, breaches: map[string][]string{}}
-	f.notef("%d phones were taped", len(v.phones))
-	for _, check := range []func(*Findings){v.checkEpochs, v.checkGrants, v.checkBytes, v.checkTakeovers, v.checkExpiry, v.checkWaits} {
+	v.acknowledged = map[plan.ID]record.Plan{}
+	for _, p := range v.plans {
+		v.acknowledged[plan.ID{Epoch: p.Epoch, Slot: p.Slot}] = p
+	}
+	slices.SortFunc(v.plans, func(a, b record.Plan) int { return cmp.Compare(a.T, b.T) })
+	slices.SortFunc(v.slots, func(a, b record.Slot) int { return cmp.Compare(a.T, b.T) })
+	for _, tape := range v.tapes {
+		slices.SortStableFunc(tape, byTime)
+		v.date(tape)
+	}
+	f := &Findings{zero: v.start.T, tested: map[string]int{}, breaches: map[string][]string{}}
+	f.notef("%d phones were taped, under %d plans and %d leaders.", len(v.tapes), len(v.plans), len(v.takeovers))
+	for _, check := range []func(*Findings){
+		v.checkEpochs, v.checkGrants, v.checkBudgets, v.checkBytes, v.checkOrder, v.checkPieces,
+		v.checkTakeovers, v.checkWishes, v.checkDates, v.checkLinksWithoutPlans, v.checkWaits, v.checkRecords,
+	} {
 		check(f)
 	}
 	return f
 }
 
-// hold tests one rule at one entry. The details are shown only if it is broken.
-func (f *Findings) hold(rule string, held bool, e *entry, details ...any) {
-	if f.tested[rule]++; !held {
-		text := fmt.Sprintf("at %.3f s, viewer %d, link %d: %v", e.T-f.zero, e.Viewer, e.Link, details)
-		f.breaches[rule] = append(f.breaches[rule], text)
+func byTime(a, b *entry) int { return cmp.Compare(a.T, b.T) }
+
+// date sets sentAfter, so that no rule has to allow for the network's delay. A link sends nothing before the greeting, nothing
+// of a viewing before its tap, no part before it is filmed, and everything in order.
+func (v *Evidence) date(tape []*entry) {
+	tapped, bound := map[int]float64{}, map[plan.LinkID]float64{}
+	for _, e := range tape {
+		var after float64
+		switch {
+		case e.Tap != nil:
+			tapped[e.Tap.Viewing] = e.T
+		case e.Hello:
+			after = e.T
+		case e.Status != nil && e.Status.Viewing != 0:
+			after = tapped[e.Status.Viewing]
+		case e.Piece != nil:
+			after = tapped[e.Piece.Viewing]
+			if began, live := v.start.Filming[e.Piece.Part.Feed]; live {
+				after = max(after, began+media.Position(0).Until(e.Piece.Part.position()).Seconds())
+			}
+		}
+		bound[e.Link] = max(bound[e.Link], after)
+		e.sentAfter = bound[e.Link]
 	}
+}
+
+// all yields every entry, a phone at a time.
+func (v *Evidence) all(yield func(*entry) bool) {
+	for _, viewer := range slices.Sorted(maps.Keys(v.tapes)) {
+		for _, e := range v.tapes[viewer] {
+			if !yield(e) {
+				return
+			}
+		}
+	}
+}
+
+// struck tells whether a link was under a fault of this kind at some moment between two times.
+func (v *Evidence) struck(link plan.LinkID, by scenario.Action, from, to float64) bool {
+	return slices.ContainsFunc(v.scenario.FaultsOf(link), func(i int) bool {
+		fault := v.scenario.Events[i]
+		return fault.Do == by && fault.AtS <= to-v.start.T && from-v.start.T <= fault.EndS()
+	})
+}
+
+// Findings is how often each rule was put to the test, and where it was broken.
+type Findings struct {
+	zero     float64
+	tested   map[string]int
+	breaches map[string][]string
+	notes    []string
+}
+
+// require tests a rule at time t. The details are shown if it is broken.
+func (f *Findings) require(rule string, held bool, t float64, details ...any) {
+	f.tested[rule]++
+	if !held {
+		f.breaches[rule] = append(f.breaches[rule], fmt.Sprintf("at %.3f s: %s", t-f.zero, fmt.Sprintln(details...)))
+	}
+}
+
+// String says whose entry it is, for the details of a breach.
+func (e *entry) String() string {
+	if e.Tap != nil || e.Handed != nil {
+		return fmt.Sprintf("viewer %d:", e.Viewer)
+	}
+	return fmt.Sprintf("viewer %d, link %d:", e.Viewer, e.Link)
 }
 
 func (f *Findings) notef(format string, args ...any) {
-	f.figures = append(f.figures, fmt.Sprintf(format, args...))
+	f.notes = append(f.notes, fmt.Sprintf(format, args...))
 }
 
-// Print lists the findings, and fails if a rule was broken.
+// Print lists the rules with their first few breaches. It returns an error if any rule was broken.
 func (f *Findings) Print(w io.Writer) error {
+	const shown = 5
 	for _, rule := range slices.Sorted(maps.Keys(f.tested)) {
 		breaches := f.breaches[rule]
-		fmt.Fprintf(w, "%6d broken of %8d  %s\n", len(breaches), f.tested[rule], rule)
-		for _, text := range breaches[:min(5, len(breaches))] {
-			fmt.Fprintln(w, "         ", text)
+		fmt.Fprintf(w, "%6d of %8d broke  %s\n", len(breaches), f.tested[rule], rule)
+		for _, breach := range breaches[:min(shown, len(breaches))] {
+			fmt.Fprint(w, "          ", breach)
 		}
 	}
-	for _, figure := range f.figures {
-		fmt.Fprintln(w, figure)
+	for _, note := range f.notes {
+		fmt.Fprintln(w, note)
 	}
 	if len(f.breaches) > 0 {
-		return fmt.Errorf("the tapes break %d rules", len(f.breaches))
+		return fmt.Errorf("the tapes break %d of the rules", len(f.breaches))
 	}
 	return nil
 }

@@ -1,22 +1,18 @@
-// Package witness is a second opinion on a drill. It tapes what real viewers send and get back at their sockets, and
-// holds the tapes against the promises. It shares no code with the judge, the phone's logic or the studio, and believes
-// a node's own record only where no phone can see: when a plan was acknowledged, and what a link declared.
+// Package witness is a second opinion on a drill. It tapes the messages on some phones' sockets, and the parts that those
+// phones hand to their players, and afterwards holds the tapes against the promises.
+//
+// It times everything with its own clock, and compares video with what the drill's cameras sent. It shares the codec with
+// the product, and none of its decisions. From the nodes' records it takes only what no phone can see: when plans were
+// acknowledged, what new leaders found, and what links declared.
 package witness
 
 import (
 	"bufio"
-	"bytes"
-	"cmp"
-	"crypto/aes"
-	"crypto/cipher"
-	"crypto/sha256"
-	"encoding/binary"
 	"encoding/gob"
 	"errors"
-	"fmt"
+	"hash/crc32"
 	"os"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
@@ -26,221 +22,207 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/record"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/lab/drill/crowd"
 	"github.com/kestrel-fabric/kestrel/lab/drill/wiretap"
 	"github.com/kestrel-fabric/kestrel/viewer"
 )
 
-type kind uint8
-
-// A tap is the fan's, and a segment is what the viewer hands its player. The rest are messages.
-const (
-	tap kind = iota + 1
-	handed
-	hello
-	request
-	queued
-	granted
-	tick
-	manifest
-	chunk
-)
-
-// entry is one thing on a tape. Times are Unix seconds.
+// entry is one thing that happened on a phone. Exactly one of the fields after Link is set.
 type entry struct {
-	T             float64
-	Kind          kind
-	Viewer        int
-	Link          plan.LinkID
-	Viewing       int                 // tap, handed, request
-	ID            int                 // of the request
-	Ref           media.Ref           // a tap has only the feed, and none if the fan leaves
-	Pieces        media.Pieces        // request
-	Offset, Bytes int                 // chunk; manifest and handed have only Bytes
-	Good          bool                // the bytes are the camera's, the manifest is signed and names Ref, or the tick has a plan
-	Plan          plan.ID             // granted
-	Born          float64             // granted
-	Grant         *plan.Grant         // granted
-	Kept          map[plan.LinkID]int // handed
+	T      float64 // Unix seconds
+	Viewer int
+	Link   plan.LinkID // of a message
+
+	Hello        bool // begins a connection
+	Subscription *proto.Subscription
+	Status       *proto.Status
+	Piece        *piece
+	Tap          *tap
+	Handed       *handed
+
+	// sentAfter is a time before which the link cannot have sent this message. Evidence.date works it out.
+	sentAfter float64
 }
 
-// Tape records the phones of one crowd process.
-type Tape struct {
-	every int
-	file  *os.File
+// partID names a part. A drill's cameras never restart, so it needs no take.
+type partID struct {
+	Feed  string
+	Seq   int
+	Rung  plan.Rung
+	Index int
+}
 
-	mu      sync.Mutex // guards everything below, and the taped phones
+func partOf(h *media.Header) partID { return partID{h.Ref.Feed, h.Ref.Seq, h.Ref.Rung, h.Index} }
+
+func (p partID) position() media.Position { return media.PositionOf(p.Seq, p.Index) }
+
+// video stands for some bytes. Only accidents alter them in a drill, so a CRC will do, and costs the phones little time.
+type video struct {
+	Bytes int
+	CRC   uint32
+}
+
+func (v video) add(b []byte) video {
+	return video{v.Bytes + len(b), crc32.Update(v.CRC, crc32.IEEETable, b)}
+}
+
+// piece is a proto.Piece. Its Part is zero if no origin signed its header.
+type piece struct {
+	Viewing, Number int
+	Part            partID
+	Slices          media.Slices
+	Video           video
+}
+
+// tap begins a viewing, or only ends one if Feed is empty.
+type tap struct {
+	Viewing int
+	Feed    string
+}
+
+// handed is a part that the phone gave to its player.
+type handed struct {
+	Viewing  int
+	Part     partID
+	Video    video
+	Kept     []kept
+	Plays    float64
+	PlayTime time.Duration
+}
+
+// kept is a run of a handed part's bytes, and the link that the phone says brought it.
+type kept struct {
+	Link  plan.LinkID
+	Bytes int
+}
+
+// Recorder writes the tape of one crowd process. It is safe for concurrent use.
+type Recorder struct {
+	every int
+
+	mu      sync.Mutex
+	file    *os.File
 	buffer  *bufio.Writer
 	encoder *gob.Encoder // nil once closed
 	err     error
+	parts   map[string]partID // by signed header, so that each signature is checked once
 }
 
-// NewTape starts a tape in a folder, of the phones that begin in reach of every so-manyth link. So it has all that those
-// links say to anyone.
-func NewTape(dir string, every int) (*Tape, error) {
-	file, err := os.CreateTemp(dir, "*.tape")
+// NewRecorder starts a tape in dir, for the phones that begin the evening in reach of every so-manyth link.
+func NewRecorder(dir string, every int) (*Recorder, error) {
+	file, err := os.CreateTemp(dir, "crowd.*.tape")
 	if err != nil {
 		return nil, err
 	}
 	buffer := bufio.NewWriterSize(file, 1<<16)
-	return &Tape{every: every, file: file, buffer: buffer, encoder: gob.NewEncoder(buffer)}, nil
+	return &Recorder{every: every, file: file, buffer: buffer, encoder: gob.NewEncoder(buffer), parts: map[string]partID{}}, nil
 }
 
-// Close ends the tape. The phones may go on.
-func (t *Tape) Close() error {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.encoder = nil
-	return errors.Join(t.err, t.buffer.Flush(), t.file.Close())
+// Close ends the tape. Phones may still be running.
+func (r *Recorder) Close() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.encoder = nil
+	return errors.Join(r.err, r.buffer.Flush(), r.file.Close())
 }
 
-// Open is a crowd.Open.
-func (t *Tape) Open(config viewer.Config) (crowd.Phone, error) {
-	if !slices.ContainsFunc(config.Paths, func(p viewer.Path) bool { return int(p.Link)%t.every == 0 }) {
+// Open is a crowd.Open for real viewers.
+func (r *Recorder) Open(config viewer.Config) (crowd.Phone, error) {
+	if !slices.ContainsFunc(config.Paths, func(p viewer.Path) bool { return int(p.Link)%r.every == 0 }) {
 		return crowd.Viewer(config)
 	}
 	var claims jwt.RegisteredClaims
 	_, token := proto.SplitTicket(config.Ticket)
-	_, _, err := jwt.NewParser().ParseUnverified(token, &claims)
-	if err != nil {
+	if _, _, err := jwt.NewParser().ParseUnverified(token, &claims); err != nil {
 		return nil, err
 	}
-	p := &taped{tape: t, config: config, watches: map[plan.LinkID]proto.Watch{}, asked: map[ask]media.Ref{}, openings: map[ask]entry{}}
-	if p.viewer, err = strconv.Atoi(claims.Subject); err != nil {
-		return nil, err
+	p := &phone{recorder: r, id: int(trust.ViewerOf(claims.Subject)), keys: config.ManifestKeys}
+	play := config.OnPart
+	config.OnPart = func(part *viewer.Part) {
+		p.hand(part)
+		play(part)
 	}
-	config.OnSegment = p.onSegment
-	p.Phone, err = crowd.Tapped(crowd.Viewer, config, func(link plan.LinkID) wiretap.Hook {
-		return func(frame []byte) { p.onFrame(link, frame) }
-	})
+	var err error
+	p.Phone, err = crowd.Tapped(crowd.Viewer, config, p.hook)
 	return p, err
 }
 
-// ask names a request among those of one phone.
-type ask struct {
-	link plan.LinkID
-	id   int
+func (r *Recorder) write(e entry) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.encoder != nil && r.err == nil {
+		r.err = r.encoder.Encode(e)
+	}
 }
 
-type taped struct {
+func (r *Recorder) part(signed []byte, keys media.Keys) partID {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	id, known := r.parts[string(signed)]
+	if !known {
+		if header, err := keys.Open(signed); err == nil {
+			id = partOf(header)
+		}
+		r.parts[string(signed)] = id
+	}
+	return id
+}
+
+// phone is a taped viewer.
+type phone struct {
 	crowd.Phone
-	tape    *Tape
-	config  viewer.Config
-	viewer  int
-	zero    time.Time // of the phone's clock, or up to a millisecond later
-	watches map[plan.LinkID]proto.Watch
-	asked   map[ask]media.Ref
-	// openings are the requests that left the segment to the link, with its pick once that has come.
-	openings map[ask]entry
+	recorder *Recorder
+	id       int
+	keys     media.Keys
 }
 
-func (p *taped) Leave() { p.Watch("") }
+func (p *phone) now() entry { return entry{T: record.Seconds(time.Now()), Viewer: p.id} }
 
-func (p *taped) Watch(feed string) int {
-	now := time.Now()
-	viewing := p.Phone.Watch(feed)
-	p.tape.mu.Lock()
-	defer p.tape.mu.Unlock()
-	p.write(now, entry{Kind: tap, Viewing: viewing, Ref: media.Ref{Feed: feed}})
-	return viewing
+func (p *phone) Watch(feed string) int {
+	e := p.now()
+	e.Tap = &tap{p.Phone.Watch(feed), feed}
+	p.recorder.write(e)
+	return e.Tap.Viewing
 }
 
-func (p *taped) onSegment(s *viewer.Segment) {
-	now, ref := time.Now(), media.Ref{Feed: s.Feed, Take: s.Take, Seq: s.Seq, Rung: s.Rung}
-	e := entry{Kind: handed, Viewing: s.Viewing, Ref: ref, Bytes: len(s.Bytes), Good: filmed(ref, 0, s.Bytes), Kept: s.Links}
-	p.config.OnSegment(s)
-	p.tape.mu.Lock()
-	defer p.tape.mu.Unlock()
-	p.write(now, e)
+func (p *phone) Leave() {
+	e := p.now()
+	e.Tap = &tap{}
+	p.Phone.Leave()
+	p.recorder.write(e)
 }
 
-func (p *taped) onFrame(link plan.LinkID, frame []byte) {
-	now := time.Now()
-	p.tape.mu.Lock()
-	defer p.tape.mu.Unlock()
-	err := proto.Each(frame, func(m proto.Message) error {
-		if e := p.read(now, link, m); e.Kind != 0 {
-			e.Link = link
-			p.write(now, e)
-		}
-		return nil
-	})
-	p.tape.err = errors.Join(p.tape.err, err)
-}
-
-func (p *taped) read(now time.Time, link plan.LinkID, m proto.Message) entry {
-	switch m := m.(type) {
-	case *proto.Hello:
-		return entry{Kind: hello}
-	case *proto.Watch:
-		p.watches[link] = *m
-		if zero := now.Add(-m.Stamp); p.zero.IsZero() || zero.Before(p.zero) {
-			p.zero = zero
-		}
-	case *proto.Request:
-		ref := media.Ref{Feed: media.ParseID(p.watches[link].Feed).Feed, Take: m.Take, Seq: m.Seq, Rung: m.Rung}
-		e := entry{Kind: request, Link: link, Viewing: p.watches[link].Viewing, ID: m.ID, Ref: ref, Pieces: m.Pieces}
-		if m.Opening {
-			e.T = record.Seconds(now)
-			p.openings[ask{link, m.ID}], e.Pieces = e, 0 // its pieces have no lengths until the pick
-		} else {
-			p.asked[ask{link, m.ID}] = ref
-		}
-		return e
-	case *proto.Picked:
-		e := p.openings[ask{link, m.ID}]
-		e.Ref.Take, e.Ref.Seq = m.Take, m.Seq
-		p.openings[ask{link, m.ID}] = e
-		return e
-	case *proto.Queued:
-		return entry{Kind: queued, ID: m.ID}
-	case *proto.Granted:
-		return entry{Kind: granted, Plan: m.Plan, Born: record.Seconds(p.zero.Add(m.Born)), Grant: &m.Grant}
-	case *proto.Tick:
-		return entry{Kind: tick, Good: m.Planned}
-	case *proto.Manifest:
-		signed, err := media.Open(m.Signed, p.config.ManifestKeys)
-		ref, good := p.answers(ask{link, m.ID}, func(ref media.Ref) bool { return err == nil && signed.Ref == ref })
-		return entry{Kind: manifest, ID: m.ID, Ref: ref, Bytes: signed.Bytes, Good: good}
-	case *proto.Chunk:
-		ref, good := p.answers(ask{link, m.ID}, func(ref media.Ref) bool { return filmed(ref, m.Offset, m.Bytes) })
-		return entry{Kind: chunk, ID: m.ID, Ref: ref, Offset: m.Offset, Bytes: len(m.Bytes), Good: good}
+func (p *phone) hand(part *viewer.Part) {
+	e := p.now()
+	h := &handed{Viewing: part.Viewing, Part: partOf(&part.Header), Plays: record.Seconds(part.Plays), PlayTime: part.PlayTime}
+	for _, run := range part.Pieces {
+		h.Video, h.Kept = h.Video.add(run.Video), append(h.Kept, kept{run.Link, len(run.Video)})
 	}
-	return entry{}
+	e.Handed = h
+	p.recorder.write(e)
 }
 
-// answers finds the segment that a message is about, and tells whether it fits. A request can stand for two in turn: the
-// link's pick for an opening, and another that the phone named before it had heard of that.
-func (p *taped) answers(request ask, fits func(media.Ref) bool) (ref media.Ref, good bool) {
-	ref, named := p.asked[request]
-	if opening, ok := p.openings[request]; ok && (!named || opening.Ref != ref && fits(opening.Ref)) {
-		ref = opening.Ref
+func (p *phone) hook(link viewer.LinkID) wiretap.Hook {
+	return func(frame []byte) {
+		at := p.now()
+		at.Link = link
+		_ = proto.Each(frame, func(m proto.Message) error { // the viewer refuses a malformed frame too
+			e := at
+			switch m := m.(type) {
+			case *proto.Hello:
+				e.Hello = true
+			case *proto.Subscription:
+				e.Subscription = m
+			case *proto.Status:
+				e.Status = m
+			case *proto.Piece:
+				e.Piece = &piece{m.Viewing, m.Number, p.recorder.part(m.Signed, p.keys), m.Slices, video{}.add(m.Video)}
+			default:
+				return nil
+			}
+			p.recorder.write(e)
+			return nil
+		})
 	}
-	return ref, fits(ref)
-}
-
-func (p *taped) write(now time.Time, e entry) {
-	if t := p.tape; t.encoder != nil && t.err == nil {
-		e.T, e.Viewer = cmp.Or(e.T, record.Seconds(now)), p.viewer
-		t.err = t.encoder.Encode(&e)
-	}
-}
-
-// filmed tells whether a run of bytes is what a drill's camera made at that offset. The content is AES-CTR under a
-// hash of the segment's name, so any run can be made again without asking an origin.
-func filmed(ref media.Ref, offset int, run []byte) bool {
-	seed := sha256.Sum256(fmt.Appendf(nil, "%s/%d/%d", ref.Feed, ref.Seq, ref.Rung))
-	block, _ := aes.NewCipher(seed[:16]) // fails only on a key's length
-	// No segment is long enough for a carry into the counter's upper half to be likely.
-	binary.BigEndian.PutUint64(seed[24:], binary.BigEndian.Uint64(seed[24:])+uint64(offset/aes.BlockSize))
-	stream := cipher.NewCTR(block, seed[16:])
-	var scratch [4096]byte
-	stream.XORKeyStream(scratch[:offset%aes.BlockSize], scratch[:offset%aes.BlockSize])
-	for part := range slices.Chunk(run, len(scratch)) {
-		stream.XORKeyStream(scratch[:], part)
-		if bytes.Count(scratch[:len(part)], []byte{0}) != len(part) {
-			return false
-		}
-	}
-	return true
 }

@@ -1,113 +1,281 @@
 package witness
 
 import (
-	"crypto/aes"
-	"crypto/cipher"
-	"crypto/sha256"
-	"io"
+	"bytes"
+	"crypto/ed25519"
+	"errors"
+	"maps"
+	"os"
 	"slices"
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/record"
+	"github.com/kestrel-fabric/kestrel/lab/drill/crowd"
+	"github.com/kestrel-fabric/kestrel/lab/drill/studio"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
+	"github.com/kestrel-fabric/kestrel/viewer"
 )
 
-// The places of the entries on an honest tape, at which breaches are planted.
 const (
-	oldGrant = iota + 2
-	newGrant
-	asking
-	_
-	itsManifest
-	itsChunk
-	itsSegment
+	zero = 1000.0 // the scenario's time 0, at which the phones' clocks begin too
+	// The first leader's last plan is made at lastPlanS, and the second takes over at takeoverS.
+	lastPlanS, takeoverS = 5.5, 12
 )
 
-// honest is a phone that is granted a rung by two leaders in turn, and plays a replay of one segment.
-func honest(t *testing.T) *Evidence {
-	s, err := scenario.Parse([]byte(`{"name": "t", "duration_s": 20, "ladder_kbps": [8, 16], "controllers": 3, "origins": 1,
-		"feeds": [{"id": "goal", "kind": "replay", "segments": 1}], "links": [{"id": "L0", "kbps": 100}],
-		"viewers": [{"id": 0, "paths": {"L0": 100}}], "events": [{"at_s": 1, "do": "watch", "viewer": 0, "feed": "goal"}]}`))
-	if err != nil {
-		t.Fatal(err)
+// evening is 20 s that keep every promise. Two fans watch a camera over one link, and the second taps while there is no plan.
+type evening struct{ *Evidence }
+
+func newEvening() evening {
+	paths := scenario.Paths{"L0": 5000}
+	v := evening{&Evidence{
+		scenario: &scenario.Scenario{
+			DurationS: 20, Ladder: plan.Ladder{80, 140, 240}, Feeds: []scenario.Feed{{ID: "main", Kind: scenario.Live}},
+			Links: []scenario.Link{{ID: "L0", Kbps: 1000}}, Viewers: []scenario.Viewer{{Paths: paths}, {ID: 1, Paths: paths}},
+		},
+		tapes: map[int][]*entry{},
+		start: record.Start{T: zero, Filming: map[string]float64{"main": zero - 0.2}},
+		takeovers: []record.Takeover{
+			{T: zero - 1, Node: "c0", Epoch: 1},
+			{T: zero + takeoverS, Node: "c1", Epoch: 2, FromEpoch: 1, FromSlot: 11, FromDigest: "c0"},
+		},
+	}}
+	for at := 0.0; at < 20; at += slotS {
+		if id, made := planAt(at); made == at {
+			node := v.takeovers[id.Epoch-1].Node
+			v.plans = append(v.plans, record.Plan{T: zero + at, Node: node, Epoch: id.Epoch, Slot: id.Slot, Digest: node})
+		}
+		v.slots = append(v.slots, record.Slot{T: zero + at + slotS, Link: "L0", DeclaredKbps: 900, SentBytes: 20_000})
 	}
-	first, second, ref := plan.ID{Epoch: 1, Slot: 1}, plan.ID{Epoch: 2, Slot: 2}, media.Ref{Feed: "goal", Rung: 1}
-	grant := &plan.Grant{Rung: 1, Split: []plan.Share{{Kbps: 16}}}
-	return &Evidence{
-		scenario: s,
-		phones: map[int][]entry{0: {
-			{T: 0.5, Kind: hello},
-			{T: 1, Kind: tap, Ref: media.Ref{Feed: "goal"}},
-			{T: 1.1, Kind: granted, Plan: first, Grant: grant},
-			{T: 1.6, Kind: granted, Plan: second, Grant: grant},
-			{T: 1.7, Kind: request, ID: 1, Ref: ref, Pieces: 3},
-			{T: 1.71, Kind: queued, ID: 1},
-			{T: 1.72, Kind: manifest, ID: 1, Ref: ref, Bytes: 4000, Good: true},
-			{T: 1.73, Kind: chunk, ID: 1, Ref: ref, Bytes: 4000, Good: true},
-			{T: 1.74, Kind: handed, Ref: ref, Bytes: 4000, Good: true, Kept: map[plan.LinkID]int{0: 4000}},
-		}},
-		plans:     map[plan.ID]record.Plan{first: {T: 1, Node: "c0", Epoch: 1, Digest: "a"}, second: {T: 1.5, Node: "c1", Epoch: 2}},
-		whole:     map[plan.ID]map[int]record.Grant{first: {0: {Rung: 1, SplitKbps: map[string]plan.Kbps{"L0": 16}}}},
-		takeovers: []record.Takeover{{Node: "c0", Epoch: 1}, {Node: "c1", Epoch: 2, FromEpoch: 1, FromSlot: 1, FromDigest: "a"}},
-		slots:     map[string][]record.Slot{"L0": {{T: 1, DeclaredKbps: 95, SentBytes: 4000}}},
+	v.watch(0, 0)
+	v.watch(1, 4)
+	return v
+}
+
+// planAt is the newest plan at a time, and when it was made.
+func planAt(at float64) (id plan.ID, made float64) {
+	id = plan.ID{Epoch: 2, Slot: uint64(at / slotS)}
+	if at < takeoverS {
+		id = plan.ID{Epoch: 1, Slot: uint64(min(at, lastPlanS) / slotS)}
+	}
+	return id, float64(id.Slot) * slotS
+}
+
+func (v evening) watch(viewer, firstSeq int) {
+	note := func(at float64, e entry) {
+		e.T, e.Viewer = zero+at, viewer
+		v.tapes[viewer] = append(v.tapes[viewer], &e)
+	}
+	note(-1, entry{Hello: true})
+	note(float64(2*firstSeq), entry{Tap: &tap{1, "main"}})
+	var rung plan.Rung
+	for number, at := 0, media.PositionOf(firstSeq, 0); at < media.PositionOf(10, 0); number, at = number+1, at+1 {
+		t, status := float64(at)/5+0.01, &proto.Status{Viewing: 1}
+		if id, made := planAt(t); t < made+grantLifeS {
+			grant := plan.Grant{Rung: 1, Split: []plan.Share{{Kbps: 140}}}
+			status.Planned, status.Granted = true, proto.Granted{Plan: id, Born: scenario.Duration(made - 0.01), Grant: grant}
+		}
+		note(t, entry{Status: status})
+		if at.Index() == 0 {
+			rung = status.Granted.Grant.Rung
+			wish := proto.Wish{Seq: at.Seq(), Rung: rung, Slices: [media.Parts]media.Slices(slices.Repeat([]media.Slices{media.AllSlices}, media.Parts))}
+			note(t, entry{Subscription: &proto.Subscription{Stamp: scenario.Duration(t), Viewing: 1, Take: 1, Seen: number, Wishes: []proto.Wish{wish}}})
+			v.segments = append(v.segments, record.Segment{
+				Viewer: plan.ViewerID(viewer), Feed: "main", Seq: at.Seq(), Rung: rung, Parts: make([]record.PartTimes, 1),
+			})
+		}
+		id := partID{"main", at.Seq(), rung, at.Index()}
+		filmed := video{}.add(studio.Segment(v.scenario, "main", id.Seq, rung)[id.Index])
+		note(t+0.01, entry{Piece: &piece{1, number + 1, id, media.AllSlices, filmed}})
+		note(t+0.02, entry{Handed: &handed{1, id, filmed, []kept{{0, filmed.Bytes}}, zero + t + 0.02, media.PartTime}})
 	}
 }
 
-func TestAnHonestTapeBreaksNoRule(t *testing.T) {
-	if f := honest(t).Check(); f.Print(io.Discard) != nil {
-		t.Error(f.breaches)
+// next is the first entry of a kind on a viewer's tape from some time on.
+func (v evening) next(viewer int, at float64, is func(*entry) bool) *entry {
+	tape := v.tapes[viewer]
+	return tape[slices.IndexFunc(tape, func(e *entry) bool { return e.T >= zero+at && is(e) })]
+}
+
+func (v evening) status(viewer int, at float64) *proto.Status {
+	return v.next(viewer, at, func(e *entry) bool { return e.Status != nil }).Status
+}
+
+func (v evening) subscription(at float64) *proto.Subscription {
+	return v.next(0, at, func(e *entry) bool { return e.Subscription != nil }).Subscription
+}
+
+func (v evening) piece(at float64) *entry {
+	return v.next(0, at, func(e *entry) bool { return e.Piece != nil })
+}
+
+func (v evening) handed(viewer int, at float64) *entry {
+	return v.next(viewer, at, func(e *entry) bool { return e.Handed != nil })
+}
+
+func (v evening) repeat(e *entry) {
+	again := *e
+	v.tapes[e.Viewer] = append(v.tapes[e.Viewer], &again)
+}
+
+// stall holds back the parts that a viewer is handed from some time on.
+func (v evening) stall(viewer int, at, seconds float64) {
+	for _, e := range v.tapes[viewer] {
+		if e.Handed != nil && e.T >= zero+at {
+			e.T += seconds
+		}
+	}
+}
+
+// plants has, for each rule, ways to break it.
+var plants = map[string][]func(evening){
+	pathGoesForward: {func(v evening) { v.status(0, 3).Granted = v.status(0, 2).Granted }},
+	linkGoesForward: {func(v evening) { v.status(1, 13).Granted = v.status(0, 5).Granted }},
+	grantAcknowledged: {
+		func(v evening) { v.status(0, 3).Granted.Plan.Slot = 13 },
+		func(v evening) { v.plans[6].T += 0.1 },
+	},
+	grantAgreed: {
+		func(v evening) { v.status(0, 3.2).Granted.Grant.Rung = 2 },
+		func(v evening) {
+			v.grants = []record.Grants{{Epoch: 1, Slot: 2, Grants: []record.Grant{{Rung: 1, SplitKbps: map[string]plan.Kbps{"L0": 1}}}}}
+		},
+	},
+	planFits: {func(v evening) { // each of the two grants fits
+		for i := 26; i < 32; i++ {
+			v.slots[i].DeclaredKbps = 279
+		}
+	}},
+	slotFits: {
+		func(v evening) { v.slots[5].SentBytes = 60_000 },
+		func(v evening) { v.slots[5].DeclaredKbps = 1001 },
+		func(v evening) { v.slots[0].SentBytes, v.slots[1].SentBytes = 0, 0 },
+	},
+	pieceSound: {
+		func(v evening) { v.piece(3).Piece.Video.CRC++ },
+		func(v evening) { v.piece(3).Piece.Part = partID{} },
+	},
+	pieceAsked: {
+		func(v evening) { v.repeat(v.piece(3)) },
+		func(v evening) { v.subscription(2).Wishes[0].Slices[4]-- },
+	},
+	partSound: {func(v evening) { v.handed(0, 3).Handed.Video.CRC++ }},
+	partCame: {
+		func(v evening) { v.handed(0, 3).Handed.Kept[0].Link = 1 },
+		func(v evening) { v.piece(3).Piece.Video.CRC++ },
+	},
+	partInTurn: {
+		func(v evening) { v.repeat(v.handed(0, 2)) },
+		func(v evening) { v.handed(0, 3).Handed.Part.Rung = 0 },
+		func(v evening) { v.handed(0, 3).Handed.Part.Feed = "other" },
+		func(v evening) { v.scenario.Feeds[0].Kind = scenario.Replay }, // the second fan does not start at seq 0
+	},
+	oneLeader: {
+		func(v evening) { v.takeovers = append(v.takeovers, v.takeovers[1]) },
+		func(v evening) { v.plans[3].Node = "c2" },
+	},
+	planSurvives: {
+		func(v evening) { v.takeovers[1].FromSlot-- },
+		func(v evening) { v.takeovers[1].FromDigest = "other" },
+		func(v evening) { v.status(0, 6).Granted.Plan.Slot++ }, // no record has this plan
+	},
+	wishGranted: {
+		func(v evening) { v.subscription(8).Wishes[0].Rung = 1 },
+		func(v evening) { v.subscription(2).Wishes[0].Rung = 2 },
+	},
+	grantDated: {func(v evening) { v.status(0, 3).Granted.Born += media.PartTime }},
+	linkHasPlan: {
+		func(v evening) { v.status(0, 8.2).Planned = true },
+		func(v evening) { v.piece(8).Piece.Part.Rung = 1 },
+	},
+	tapNeedsNoPlan: {func(v evening) { v.stall(1, 8, 2) }},
+	noLongStall: {
+		func(v evening) { v.stall(0, 12, 1.05) },
+		func(v evening) { v.stall(0, 12, 0.6); v.stall(0, 14, 0.6) },
+		func(v evening) { v.scenario.DurationS += 1.1 }, // nothing more comes
+	},
+	recordTrue: {func(v evening) { v.segments[2].Rung++ }},
+}
+
+func TestASoundEveningTestsEveryRuleAndBreaksNone(t *testing.T) {
+	f := newEvening().Check()
+	var report bytes.Buffer
+	if err := f.Print(&report); err != nil {
+		t.Errorf("%v:\n%s", err, &report)
+	}
+	if tested, planted := slices.Sorted(maps.Keys(f.tested)), slices.Sorted(maps.Keys(plants)); !slices.Equal(tested, planted) {
+		t.Errorf("it tests %q, and breaches are planted of %q", tested, planted)
 	}
 }
 
 func TestEachPlantedBreachIsCaught(t *testing.T) {
-	add := func(v *Evidence, e ...entry) { v.phones[0] = append(v.phones[0], e...) }
-	delay := func(tape []entry) {
-		for i := asking; i < len(tape); i++ {
-			tape[i].T += 12
-		}
-	}
-	for rule, plant := range map[string]func(*Evidence, []entry){
-		ruleOrder: func(v *Evidence, tape []entry) { add(v, tape[oldGrant]) },
-		ruleFence: func(v *Evidence, tape []entry) {
-			v.phones[1] = []entry{{T: 2, Kind: hello}, {T: 2.1, Kind: granted, Plan: tape[oldGrant].Plan, Grant: tape[oldGrant].Grant}}
-		},
-		ruleAcked:    func(_ *Evidence, tape []entry) { tape[newGrant].T = 1.4 },
-		ruleSame:     func(_ *Evidence, tape []entry) { tape[oldGrant].Grant.Split[0].Kbps++ },
-		ruleCapacity: func(v *Evidence, _ []entry) { v.slots["L0"][0].DeclaredKbps = 15 },
-		ruleDeclared: func(v *Evidence, _ []entry) { v.slots["L0"][0].DeclaredKbps = 101 },
-		ruleCounted:  func(v *Evidence, _ []entry) { v.slots["L0"][0].SentBytes-- },
-		ruleManifest: func(_ *Evidence, tape []entry) { tape[itsManifest].Bytes++ },
-		ruleChunk:    func(_ *Evidence, tape []entry) { tape[itsChunk].Good = false },
-		ruleAsked:    func(v *Evidence, tape []entry) { add(v, tape[itsChunk]) },
-		ruleSegment:  func(_ *Evidence, tape []entry) { tape[itsSegment].Good = false },
-		ruleJoined:   func(_ *Evidence, tape []entry) { tape[itsChunk].Ref.Rung = 0 },
-		ruleOnce:     func(v *Evidence, tape []entry) { add(v, tape[itsSegment]) },
-		ruleSurvives: func(v *Evidence, _ []entry) { v.takeovers[1].FromSlot = 0 },
-		ruleLeader:   func(v *Evidence, _ []entry) { v.takeovers[1].Node = "c2" },
-		ruleDated:    func(_ *Evidence, tape []entry) { tape[newGrant].Born = 1.55 },
-		ruleExpiry:   func(_ *Evidence, tape []entry) { delay(tape) },
-		ruleRefuses:  func(_ *Evidence, tape []entry) { delay(tape) },
-		ruleStall:    func(_ *Evidence, tape []entry) { delay(tape) },
-		ruleTicks:    func(v *Evidence, _ []entry) { add(v, entry{T: 9, Kind: hello}, entry{T: 9.1, Kind: tick, Good: true}) },
-	} {
-		v := honest(t)
-		plant(v, v.phones[0])
-		if f := v.Check(); len(f.breaches[rule]) == 0 || f.Print(io.Discard) == nil {
-			t.Errorf("not caught: %s", rule)
+	for rule, ways := range plants {
+		for i, plant := range ways {
+			v := newEvening()
+			plant(v)
+			if f := v.Check(); f.breaches[rule] == nil || f.Print(&bytes.Buffer{}) == nil {
+				t.Errorf("way %d goes unnoticed: %s", i, rule)
+			}
 		}
 	}
 }
 
-func TestARunOfBytesFitsOnlyItsPlace(t *testing.T) {
-	ref, seed, content := media.Ref{Feed: "main", Seq: 7, Rung: 2}, sha256.Sum256([]byte("main/7/2")), make([]byte, 20_000)
-	block, _ := aes.NewCipher(seed[:16])
-	cipher.NewCTR(block, seed[16:]).XORKeyStream(content, content)
-	run := content[5001:]
-	altered := slices.Clone(run)
-	altered[len(run)-1] ^= 1
-	if !filmed(ref, 5001, run) || filmed(ref, 5000, run) || filmed(ref, 5001, altered) || filmed(media.Ref{Feed: "main", Seq: 7}, 5001, run) {
-		t.Error("only the true bytes, at their own offset and rung, may pass")
+func TestOnlySteadyStallsOverASecondCount(t *testing.T) {
+	for name, excused := range map[string]func(evening){
+		"short":       func(v evening) { v.stall(0, 12, 0.95) },
+		"far apart":   func(v evening) { v.stall(0, 12, 0.6); v.stall(0, 16, 0.6) },
+		"just tapped": func(v evening) { v.stall(0, 5, 3) },
+		"its link was cut": func(v evening) {
+			v.scenario.Events = []scenario.Event{{AtS: 11, ForS: 1, Do: scenario.Cut, Node: "L0"}}
+			v.stall(0, 12, 3)
+		},
+	} {
+		v := newEvening()
+		excused(v)
+		if breaches := v.Check().breaches[noLongStall]; breaches != nil {
+			t.Errorf("%s: %q", name, breaches)
+		}
 	}
 }
+
+func TestTheTapeHasWhatPassed(t *testing.T) {
+	recorder, err := NewRecorder(t.TempDir(), 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	p := &phone{recorder: recorder, id: 7, keys: media.Keys{key.Public().(ed25519.PublicKey)}}
+	header := media.NewDescriber(media.Ref{Feed: "main", Take: 1, Seq: 3, Rung: 2}, 0).Next([]byte("abcd"))
+	signed := header.Sign(key)
+	frame := proto.Append(nil, &proto.Status{})
+	frame = proto.Append(frame, &proto.Piece{Signed: signed, Video: []byte("abcd")})
+	frame = proto.Append(frame, &proto.Piece{Signed: append(signed, 0)})
+	p.hook(4)(frame)
+	p.hand(&viewer.Part{Header: header, Pieces: []viewer.Piece{{Link: 4, Video: []byte("ab")}, {Link: 5, Video: []byte("cd")}}})
+	p.Phone = silent{}
+	p.Leave()
+	if err := recorder.Close(); err != nil {
+		t.Fatal(err)
+	}
+	text, err := os.ReadFile(recorder.file.Name())
+	v := &Evidence{tapes: map[int][]*entry{}}
+	if err := errors.Join(err, v.readTape(bytes.NewReader(text))); err != nil {
+		t.Fatal(err)
+	}
+	tape, id, abcd := v.tapes[7], partID{"main", 3, 2, 0}, video{}.add([]byte("abcd"))
+	if len(tape) != 5 || tape[0].Status == nil || tape[4].Tap == nil {
+		t.Fatalf("the tape is %v", tape)
+	}
+	if good, forged := tape[1], tape[2]; good.Link != 4 || good.Piece.Part != id || good.Piece.Video != abcd || forged.Piece.Part != (partID{}) {
+		t.Errorf("the pieces are %+v and %+v", good.Piece, forged.Piece)
+	}
+	if h := tape[3].Handed; h.Part != id || h.Video != abcd || !slices.Equal(h.Kept, []kept{{4, 2}, {5, 2}}) {
+		t.Errorf("the part is %+v", h)
+	}
+}
+
+type silent struct{ crowd.Phone }
+
+func (silent) Leave() {}

@@ -21,7 +21,7 @@ type judge struct {
 	broken error
 	tally
 
-	digests map[media.Ref]media.Digest
+	digests map[prefix]media.Digest
 	replays map[media.ID]*replay
 	order   []media.ID // of replays, as they were made
 	// madeApart counts the replays that two origins made, or one while the origins were not all in touch and level.
@@ -34,6 +34,12 @@ type judge struct {
 	withdrawnOn map[media.ID]map[*origin]time.Time
 }
 
+// prefix names a segment's first parts.
+type prefix struct {
+	media.Ref
+	parts int
+}
+
 type replay struct {
 	older   map[media.ID]bool // the replays that each origin knew when it made this one
 	length  int
@@ -43,7 +49,7 @@ type replay struct {
 
 func newJudge(w *world) *judge {
 	return &judge{
-		world: w, digests: map[media.Ref]media.Digest{}, replays: map[media.ID]*replay{}, names: map[media.ID]media.ID{},
+		world: w, digests: map[prefix]media.Digest{}, replays: map[media.ID]*replay{}, names: map[media.ID]media.ID{},
 		savedOn: map[file]map[*origin]bool{}, asked: map[media.ID]bool{}, withdrawnOn: map[media.ID]map[*origin]time.Time{},
 	}
 }
@@ -63,16 +69,16 @@ func (j *judge) must(err error) {
 
 // No name has two contents.
 
-func (j *judge) sawDigest(where string, ref media.Ref, digest media.Digest) {
-	if first, ok := j.digests[ref]; ok && first != digest {
+func (j *judge) sawDigest(where string, ref media.Ref, parts int, digest media.Digest) {
+	if first, ok := j.digests[prefix{ref, parts}]; ok && first != digest {
 		j.breach("two contents: %v has other bytes on %s", ref, where)
 	}
-	j.digests[ref] = digest
+	j.digests[prefix{ref, parts}] = digest
 }
 
 func (j *judge) sawDigests(where string, a media.Announcement) {
 	for rung, digest := range a.Digests {
-		j.sawDigest(where, a.Ref(a.Seq, plan.Rung(rung)), digest)
+		j.sawDigest(where, a.Ref(a.Seq, plan.Rung(rung)), a.Parts(), digest)
 	}
 }
 
@@ -156,7 +162,7 @@ func (j *judge) deleting(d media.Description) {
 // finished tells whether each seq of a replay has been published somewhere. Until then it may push out no other.
 func (j *judge) finished(id media.ID) bool {
 	for seq := range j.replays[id].length {
-		if _, ok := j.digests[id.Ref(seq, 0)]; !ok {
+		if _, ok := j.digests[prefix{id.Ref(seq, 0), media.Parts}]; !ok {
 			return false
 		}
 	}
@@ -281,7 +287,7 @@ func (j *judge) watch() {
 			for seq := range s.Length {
 				for rung := range plan.Rung(len(ladder)) {
 					if whole, _ := o.catalog.Find(j.now, s.ID().Ref(seq, rung)); whole != nil {
-						bytes += len(whole.Bytes)
+						bytes += whole.Size()
 					}
 				}
 			}

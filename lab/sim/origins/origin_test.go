@@ -28,7 +28,7 @@ func (f file) compare(g file) int {
 
 type savedSet struct {
 	media.Announcement
-	rungs   [][]byte
+	bytes   []byte // rung after rung
 	damaged bool
 }
 
@@ -79,7 +79,7 @@ func (o *origin) start() {
 	config := catalog.Config{
 		Limits:    o.limits,
 		Prove:     func(media.Description) []byte { return []byte("proof") },
-		Published: func(_ media.Kind, a media.Announcement) { o.judge.sawDigests(o.name, a) },
+		Published: func(_ media.Kind, rungs []*media.Segment, _ int) { o.judge.sawDigests(o.name, media.Announce(rungs)) },
 	}
 	o.lines = nil
 	for i, peer := range o.peers {
@@ -190,29 +190,31 @@ func (o *origin) write(w catalog.Write) error {
 		}
 		o.disk.takes[d.ID()] = d
 	default:
-		o.disk.sets[file{w.Set.ID, w.Set.Seq}] = savedSet{Announcement: *w.Set, rungs: w.Rungs}
+		o.disk.sets[file{w.Set.ID, w.Set.Seq}] = savedSet{Announcement: *w.Set, bytes: slices.Concat(w.Runs...)}
 	}
 	return nil
 }
 
-func (o *origin) read(ref media.Ref) (*media.Whole, error) {
+func (o *origin) read(ref media.Ref) (*media.Segment, error) {
 	s, ok := o.disk.sets[file{ref.ID(), ref.Seq}]
 	if !ok || s.damaged || o.now.Before(o.unreadableUntil) {
 		return nil, errDisk
 	}
-	return whole(ref, s.rungs[ref.Rung]), nil
+	return segment(ref, s.bytes[int(ref.Rung)*segmentBytes:][:segmentBytes]), nil
 }
 
-// get answers a fetch.
-func (o *origin) get(ref media.Ref) *media.Whole {
-	whole, onDisk := o.catalog.Find(o.now, ref)
-	if whole == nil && onDisk {
+// get answers a fetch of a whole segment.
+func (o *origin) get(ref media.Ref) *media.Segment {
+	whole, where := o.catalog.Find(o.now, ref)
+	if where == catalog.Coming || where == catalog.Nowhere {
+		return nil
+	} else if where == catalog.OnDisk {
 		var err error
 		whole, err = o.read(ref)
 		o.catalog.Read(o.now, ref, whole, err)
 	}
 	if whole != nil {
-		o.judge.sawDigest(o.name, ref, whole.Manifest.Digest)
+		o.judge.sawDigest(o.name, ref, media.Parts, whole.Digest)
 	}
 	return whole
 }
@@ -222,7 +224,7 @@ func (o *origin) copy(from int, l *line) {
 	if !ok || !l.flows {
 		return
 	}
-	var wholes []*media.Whole
+	var wholes []*media.Segment
 	for rung := range plan.Rung(len(ladder)) {
 		wholes = append(wholes, l.from.get(a.Ref(a.Seq, rung)))
 	}
@@ -259,7 +261,7 @@ func (o *origin) put(id media.ID, length, seq int, content string) error {
 	if err := o.declare(id, length); err != nil {
 		return err
 	}
-	if err := o.catalog.Publish(o.now, rungs(id, seq, content)); err != nil || length == 0 {
+	if err := o.catalog.Publish(o.now, rungs(id, seq, media.Parts, content)); err != nil || length == 0 {
 		return err
 	}
 	o.calls = append(o.calls, func() bool {
@@ -278,9 +280,9 @@ func (o *origin) cut(name string, footage catalog.Footage) error {
 		return err
 	}
 	for seq, from := range footage.Seqs {
-		var wholes []*media.Whole
+		var wholes []*media.Segment
 		for rung, w := range from {
-			wholes = append(wholes, whole(id.Ref(seq, plan.Rung(rung)), w.Bytes))
+			wholes = append(wholes, segment(id.Ref(seq, plan.Rung(rung)), slices.Concat(w.Runs...)))
 		}
 		if err := o.catalog.Publish(o.now, wholes); err != nil {
 			return err

@@ -14,9 +14,13 @@ var (
 	mutants = flag.Bool("mutants", false, "also check that the simulation fails when a rule is taken out")
 )
 
-func TestNothingIsLostBackOrMixedInAnyOrder(t *testing.T) {
-	sum := seeds.Run(t, *first, *count, func(seed uint64, story seeds.Story) (tally, error) {
-		j := run(seed, story)
+func TestNothingIsLostBackOrMixedInAnyOrder(t *testing.T) { simulate(t, false, *count) }
+
+func TestTheSameHoldsForPartsInAnyOrder(t *testing.T) { simulate(t, true, (*count+2)/3) }
+
+func simulate(t *testing.T, inParts bool, count int) {
+	sum := seeds.Run(t, *first, count, func(seed uint64, story seeds.Story) (tally, error) {
+		j := run(seed, inParts, story)
 		return j.tally, j.broken
 	}, func(a, b tally) tally {
 		return tally{
@@ -24,14 +28,14 @@ func TestNothingIsLostBackOrMixedInAnyOrder(t *testing.T) {
 			a.expired + b.expired, a.disks + b.disks, a.plannedDisks + b.plannedDisks,
 		}
 	})
-	if *count >= 100 && min(sum.shortNames, sum.fullNames, sum.withdrawn, sum.expired, sum.plannedDisks) < *count {
+	if count >= 50 && min(sum.shortNames, sum.fullNames, sum.withdrawn, sum.expired, sum.plannedDisks) < count {
 		t.Error("too little happened for the checks to mean much")
 	}
 }
 
 func TestASeedIsOneRun(t *testing.T) {
 	for seed := range uint64(5) {
-		if a, b := run(seed, nil), run(seed, nil); a.tally != b.tally || a.random.Uint64() != b.random.Uint64() {
+		if a, b := run(seed, seed%2 == 1, nil), run(seed, seed%2 == 1, nil); a.tally != b.tally || a.random.Uint64() != b.random.Uint64() {
 			t.Errorf("seed %d: %+v, then %+v", seed, a.tally, b.tally)
 		}
 	}
@@ -46,7 +50,8 @@ func TestEveryMutantIsCaught(t *testing.T) {
 	const catalog, segment = core + "catalog/", core + "media/"
 	for _, m := range []struct{ name, file, rule, without, breach string }{
 		{"a cut's take ignores its footage", catalog + "calls.go", "f.From.ID(), f.First, len", `"", 0, len`, "two contents"},
-		{"a seq takes other bytes", catalog + "calls.go", "s.Digests[m.Ref.Rung] != m.Digest", "false", "two contents"},
+		{"a seq takes other bytes", catalog + "calls.go", "!t.agrees(segment) || s != nil && whole && s.Digests[ref.Rung] != segment.Digest", "false", "two contents"},
+		{"a begun seq takes other parts", catalog + "calls.go", "!t.agrees(segment) || ", "", "two contents"},
 		{"a name is settled alone", catalog + "peers.go", "!c.inTouch() || slices.ContainsFunc(t.savedBy, func(s saving) bool { return !s.name })", "false", "two contents"},
 		{"a name is settled before the peer has saved it", catalog + "peers.go", "if saved {", "if true {", "two contents"},
 		{"a name is settled despite a rival", catalog + "peers.go", "claim = media.Rivalled", "claim = media.Settled", "two contents"},

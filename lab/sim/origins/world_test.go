@@ -1,6 +1,7 @@
 package origins
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
@@ -30,6 +31,7 @@ type world struct {
 	story  func(format string, args ...any) // nil unless asked for
 	later  []func() (done bool)
 
+	inParts  bool
 	limits   catalog.Limits
 	origins  []*origin
 	links    []*link
@@ -64,22 +66,30 @@ func (w *world) tell(format string, args ...any) {
 	}
 }
 
-func whole(ref media.Ref, bytes []byte) *media.Whole {
-	return &media.Whole{Manifest: media.Describe(ref, bytes), Bytes: bytes}
+// segment cuts the first bytes of a segment into parts of one length. Nothing here reads a signature or a seam.
+func segment(ref media.Ref, bytes []byte) *media.Segment {
+	const partBytes = segmentBytes / media.Parts
+	s := &media.Segment{Runs: slices.Collect(slices.Chunk(bytes, partBytes))}
+	for index := range s.Runs {
+		s.Digest = sha256.Sum256(bytes[:(index+1)*partBytes])
+		s.Parts = append(s.Parts, &media.Part{Header: media.Header{Ref: ref, Index: index, Digest: s.Digest}})
+	}
+	return s
 }
 
-func rungs(id media.ID, seq int, content string) (wholes []*media.Whole) {
+// rungs is the first parts of a seq.
+func rungs(id media.ID, seq, parts int, content string) (segments []*media.Segment) {
 	for rung := range plan.Rung(len(ladder)) {
 		bytes := make([]byte, segmentBytes)
 		copy(bytes, fmt.Sprint(content, id.Ref(seq, rung)))
-		wholes = append(wholes, whole(id.Ref(seq, rung), bytes))
+		segments = append(segments, segment(id.Ref(seq, rung), bytes[:parts*segmentBytes/media.Parts]))
 	}
-	return wholes
+	return segments
 }
 
-// run plays one seed, until a promise breaks or the time is up.
-func run(seed uint64, story func(string, ...any)) *judge {
-	w := &world{random: rand.New(rand.NewPCG(seed, 0)), began: time.Unix(1e9, 0), story: story, cutUntil: map[[2]*origin]time.Time{}}
+// run plays one seed, until a promise breaks or the time is up. Cameras send whole seqs, or part by part.
+func run(seed uint64, inParts bool, story func(string, ...any)) *judge {
+	w := &world{random: rand.New(rand.NewPCG(seed, 0)), began: time.Unix(1e9, 0), inParts: inParts, story: story, cutUntil: map[[2]*origin]time.Time{}}
 	w.now, w.judge, w.stamps = w.began, newJudge(w), map[media.ID]uint64{}
 	w.limits = catalog.Limits{
 		Ladder: ladder, WindowSeqs: 6, WindowBytes: 1 << 20,
@@ -195,6 +205,9 @@ func (w *world) pass(d time.Duration, stormy bool, each func()) {
 
 func (w *world) film(c *camera, stormy bool) {
 	if w.now.Before(c.due) {
+		if parts := media.Parts - int(c.due.Sub(w.now)/media.PartTime); w.inParts && parts > 0 && c.due.Sub(w.now)%media.PartTime == 0 {
+			w.filmPart(c, parts, stormy)
+		}
 		return
 	}
 	id, seq := c.id, c.seq
@@ -202,6 +215,20 @@ func (w *world) film(c *camera, stormy bool) {
 	for _, o := range w.origins {
 		if o.catalog != nil && o.catalog.Open() && (!stormy || w.chance(0.9)) && errors.Is(o.put(id, 0, seq, ""), catalog.ErrRemoved) {
 			c.id.Take = w.newTake()
+		}
+	}
+}
+
+// filmPart sends the first parts of the seq that is not yet due. A faulty encoder may follow them with other bytes.
+func (w *world) filmPart(c *camera, parts int, stormy bool) {
+	for _, o := range w.origins {
+		if o.catalog == nil || !o.catalog.Open() || stormy && w.chance(0.1) || o.declare(c.id, 0) != nil {
+			continue
+		}
+		if o.catalog.Publish(w.now, rungs(c.id, c.seq, parts, "")) == nil && stormy && w.chance(0.02) {
+			if o.catalog.Publish(w.now, rungs(c.id, c.seq, parts+1, "other")) == nil {
+				w.judge.breach("two contents: %s took other parts for %v/%d", o.name, c.id, c.seq)
+			}
 		}
 	}
 }

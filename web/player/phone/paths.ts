@@ -1,59 +1,209 @@
-// The part of path.go that looks at all of a phone's paths.
-import { type Duration, MAX_PATHS, MILLISECOND, type PathReport, PathState, type Rung } from "../plan";
-import { hangUp, keepConnected } from "./dial";
-import { REPAIR_TIME, Path, type Reach } from "./path";
-import { MARGIN, State, pathTo, sendWatch, up } from "./state";
-import { distrusts } from "./trust";
+// The ways to the links, and how fit each is, as in paths.go.
+import {
+  ALL_SLICES,
+  GRANT_LIFE,
+  Grade,
+  MAX_PATHS,
+  MOST_QUIET,
+  PROBE_INDEX,
+  PathState,
+  SEGMENT_TIME,
+  SILENT_AFTER,
+  Stage,
+  type Status,
+} from "../generated";
+import type { Header } from "../header";
+import { Joiner, type Piece } from "../joiner";
+import { type Duration, type Granted, type Kbps, type LinkID, type PathReport, type Rung, ceiling } from "../plan";
+import type { FromLink } from "../proto";
+import type { Clock } from "./clock";
+import { Dialer } from "./dial";
+import { NO_FEED } from "./feed";
 
-const OVERSLEEP = 30 * MILLISECOND;
-const REPORT_SOON = 10 * MILLISECOND;
-
-export function move(p: State, reach: Reach[]): void {
-  const distinct = reach.filter((r, i) => i === reach.findIndex(({ link }) => link === r.link));
-  const paths = distinct.slice(0, MAX_PATHS).map(({ link, signalKbps }) => {
-    const a = pathTo(p, link) ?? new Path(link, signalKbps);
-    if (a.signalKbps !== signalKbps) {
-      a.signalKbps = signalKbps;
-      a.tick.pathKbps = 0;
-      sendWatch(p, a);
-    }
-    return a;
-  });
-  for (const a of p.paths) if (!paths.includes(a)) hangUp(p, a);
-  p.paths = paths;
+/** A signalKbps of zero means that the phone cannot read the signal. */
+export interface Reach {
+  link: LinkID;
+  signalKbps: Kbps;
 }
 
-export function allowForOversleep(p: State, overslept: Duration): void {
-  if (overslept < OVERSLEEP) return;
-  for (const a of p.paths) {
-    a.heard = Math.min(p.now, a.heard + overslept);
-    a.expected = Math.min(p.now + a.quiet(), a.expected + overslept);
+const NO_GRANT: Granted = {
+  plan: { epoch: 0, slot: 0 },
+  born: 0,
+  grant: { rung: 0, base: 0, waiting: false, split: [] },
+};
+
+const noStatus = (): Status => ({
+  type: "status",
+  planned: false,
+  draining: false,
+  granted: NO_GRANT,
+  pathKbps: 0,
+  roundTrip: 0,
+  slack: 0,
+  ceiling: 0,
+  liveDelay: 0,
+  viewing: 0,
+  lacks: false,
+  feed: NO_FEED,
+});
+
+export class Path {
+  grade = Grade.Down;
+  benchedUntil: Duration = 0;
+  probe?: Joiner;
+  probeAt: Duration = 0;
+
+  // These end with the connection.
+  ladder: Kbps[] = [];
+  status = noStatus();
+  seen = 0;
+  named = 0;
+  heard: Duration = 0;
+  outdated = false;
+
+  constructor(
+    readonly link: LinkID,
+    public signalKbps: Kbps,
+    readonly slot: number,
+    readonly dialer: Dialer,
+  ) {}
+
+  get connected(): boolean {
+    return this.dialer.stage === Stage.Connected;
   }
-  for (const l of p.fetch?.lanes ?? []) l.turn = Math.max(l.turn, Math.min(p.now, l.turn + overslept));
-}
 
-export function watchPaths(p: State): void {
-  for (const a of p.paths) {
-    keepConnected(p, a);
-    const state = a.state(p.now);
-    if (state !== a.told) {
-      a.told = state;
-      p.reporter.reportAt = Math.min(p.reporter.reportAt, p.now + REPORT_SOON);
+  get kbps(): Kbps {
+    return Math.max(1, ceiling(this.signalKbps, this.status.pathKbps));
+  }
+
+  forgetConnection(): void {
+    [this.ladder, this.status, this.seen, this.named, this.heard, this.outdated] = [[], noStatus(), 0, 0, 0, false];
+  }
+
+  hear(now: Duration, m: FromLink): boolean {
+    if (m.type === "welcome" && m.link === this.link && m.ladder.length > 0 && this.dialer.dialling) {
+      [this.dialer.stage, this.ladder, this.status.roundTrip] = [Stage.Connected, m.ladder, now - this.heard];
     }
-    if (state === PathState.Corrupt) p.wakeAt(a.quarantinedUntil);
-    else if (state === PathState.Up) p.wakeAt(a.downAt());
-    else if (a.connected) p.wakeAt(a.hangupAt());
+    if (!this.connected) return false;
+    this.heard = now;
+    if (m.type === "piece") this.seen = m.number;
+    if (m.type === "status") {
+      if (m.lacks) this.benchedUntil = m.viewing === this.named ? now + SEGMENT_TIME : 0;
+      this.status = {
+        ...m,
+        roundTrip: Math.min(Math.abs(m.roundTrip || this.status.roundTrip), MOST_QUIET),
+        granted: { ...m.granted, born: Math.min(m.granted.born, now) },
+        feed: { ...m.feed, endAt: Math.min(m.feed.endAt, now) },
+      };
+    }
+    return true;
+  }
+
+  wrong(now: Duration): void {
+    [this.probe, this.probeAt, this.outdated] = [new Joiner(), now + MOST_QUIET, true];
+  }
+
+  /** False if the path is still wrong. */
+  takeProbe(header: Header, piece: Piece): boolean {
+    const probe = this.probe!;
+    if (this.probeAt !== Infinity || header.rung > 0 || header.index !== PROBE_INDEX) return true;
+    if (probe.put(header, piece) === 0 || probe.have !== ALL_SLICES) return true;
+    if (probe.check().length > 0) return false;
+    this.probe = undefined;
+    return true;
+  }
+
+  serves(rung: Rung, index: number): boolean {
+    return this.status.planned || rung === 0 || index > 0;
   }
 }
 
-export function usable(p: State, rung: Rung): Path[] {
-  const able = p.paths.filter((a) => up(p, a) && rung <= a.top());
-  const trusted = (paths: Path[]) => paths.some((a) => !distrusts(p, a));
-  const willing = able.filter((a) => !a.tick.draining);
-  if (trusted(willing) && (!p.fetch || p.now < Math.max(p.fetch.offer.chosen + REPAIR_TIME, p.viewing.due - MARGIN)))
-    return willing;
-  return trusted(able) ? [...willing, ...able.filter((a) => a.tick.draining)] : [];
-}
+export class Paths {
+  all: Path[] = [];
+  best = Grade.Good;
 
-export const describePaths = (p: State): PathReport[] =>
-  p.paths.map((a) => ({ link: a.link, state: a.state(p.now), signalKbps: a.signalKbps }));
+  to(link: LinkID): Path | undefined {
+    return this.all.find((a) => a.link === link);
+  }
+
+  /** Returns the paths that are no longer in reach. */
+  replace(reach: Reach[], blind: boolean, seed: number): Path[] {
+    reach = reach.slice(0, MAX_PATHS);
+    const left = this.all.filter((a) => !reach.some(({ link }) => link === a.link));
+    this.all = this.all.filter((a) => !left.includes(a));
+    for (const { link, signalKbps } of reach) {
+      let slot = 0;
+      while (this.all.some((a) => a.slot === slot)) slot++;
+      const a = this.to(link);
+      if (!a) this.all.push(new Path(link, signalKbps, slot, new Dialer(blind, seed + link)));
+      else if (a.signalKbps !== signalKbps) [a.signalKbps, a.status.pathKbps, a.outdated] = [signalKbps, 0, true];
+    }
+    return left;
+  }
+
+  outdate(): void {
+    for (const a of this.all) a.outdated = true;
+  }
+
+  grade(c: Clock, watching: boolean): void {
+    for (const a of this.all) {
+      if (a.probe && c.reached(a.probeAt)) [a.probeAt, a.outdated] = [Infinity, true];
+      const { lacks, roundTrip, planned, draining } = a.status;
+      if (!a.connected || a.probe || lacks || (watching && c.reached(a.heard + SILENT_AFTER + 2 * roundTrip)))
+        a.grade = Grade.Down;
+      else a.grade = !c.reached(a.benchedUntil) || !planned || draining ? Grade.Benched : Grade.Good;
+    }
+    this.best = Math.min(Grade.Down, ...this.all.map((a) => a.grade));
+  }
+
+  reach(): Kbps {
+    return this.all.reduce((sum, a) => sum + (a.grade === Grade.Down ? 0 : a.kbps), 0);
+  }
+
+  planned(): boolean {
+    return this.all.some((a) => a.grade !== Grade.Down && a.status.planned);
+  }
+
+  ladder(): Kbps[] {
+    const told = this.all.map((a) => a.ladder).filter((ladder) => ladder.length > 0);
+    const lower = (a: Kbps[], b: Kbps[]) => a.map((kbps, i) => kbps - b[i]).find(Boolean) ?? 0;
+    return told.sort((a, b) => a.length - b.length || lower(a, b))[0] ?? [];
+  }
+
+  granted(now: Duration): Granted {
+    let best = NO_GRANT;
+    for (const { granted: g } of this.all.map((a) => a.status)) {
+      if (g.plan.epoch !== 0 && now < g.born + GRANT_LIFE && (best === NO_GRANT || g.born > best.born)) best = g;
+    }
+    return best;
+  }
+
+  believed(now: Duration, viewing: number): Status {
+    let [best, bestFailed] = [noStatus(), true];
+    for (const { status, benchedUntil, grade } of this.all) {
+      const [{ feed }, failed] = [status, now < benchedUntil || (grade === Grade.Down && !status.lacks)];
+      const newer =
+        feed.take === best.feed.take
+          ? (best.feed.kind - feed.kind || feed.end - best.feed.end) > 0
+          : feed.endAt > best.feed.endAt;
+      const better = best.feed.take === 0 || (bestFailed === failed ? newer : bestFailed);
+      if (status.viewing === viewing && feed.take !== 0 && better) [best, bestFailed] = [status, failed];
+    }
+    return best;
+  }
+
+  lack(hopeless: boolean): boolean {
+    const gone = ({ status }: Path) => status.lacks && status.feed.take === 0 && !status.draining;
+    return this.all.some(gone) && !this.all.some((a) => !gone(a) && (a.grade === Grade.Good || !hopeless));
+  }
+
+  describe(): PathReport[] {
+    return this.all.map(({ link, signalKbps, probe, grade }) => {
+      return {
+        link,
+        signalKbps,
+        state: probe ? PathState.Corrupt : grade === Grade.Down ? PathState.Down : PathState.Up,
+      };
+    });
+  }
+}

@@ -6,16 +6,16 @@ import { once } from "node:events";
 import { createInterface } from "node:readline";
 import { test } from "node:test";
 import { fromBase64 } from "../discovery";
+import { type Header, Keys } from "../header";
 import { fullName } from "../media";
 import { type FromPhone, decode, encode } from "../proto";
-import type { Reach } from "./path";
-import { type ConnectionEvent, Phone } from "./phone";
-import type { Segment } from "./state";
+import type { Reach } from "./paths";
+import { type Part, Phone } from "./phone";
 
-/** One line from web/vectors: an input, and all that came of it. */
+/** One line from lab/vectors: an input, and all that came of it. */
 interface Step {
   now: number;
-  do: "new" | "move" | "greet" | ConnectionEvent | "watch" | "receive" | "advance";
+  do: "new" | "move" | "greet" | "accepted" | "lost" | "rejected" | "watch" | "receive" | "advance";
   link: number;
   feed: string;
   reach: Reach[];
@@ -23,57 +23,67 @@ interface Step {
   rungs: number;
   seed: number;
   blind: boolean;
-  /** A frame; for "new", the manifest key. */
+  /** A frame; for "new", the origins' key. */
   bytes: string;
   want: string[];
 }
 
-const hex = (message: FromPhone) => Buffer.from(encode(message)).toString("hex");
+const A_DAY = 24 * 3600e9;
 
-function apply(p: Phone, step: Step): void {
-  if (step.do === "greet") return;
-  if (step.do === "move") return p.move(step.now, step.reach);
-  if (step.do === "watch") return void p.watch(step.now, step.feed);
-  if (step.do === "receive") {
-    for (const message of decode(Buffer.from(step.bytes, "base64"))) p.receive(step.now, step.link, message);
-  } else if (step.do !== "advance" && step.do !== "new") return p.connection(step.now, step.link, step.do);
-  p.advance(step.now);
+const opened = new Map<string, Header | undefined>();
+
+/** Evenings share their parts, and checking each signature again would take most of the test's time. */
+class RememberingKeys extends Keys {
+  open(signed: Uint8Array): Header | undefined {
+    const name = Buffer.from(signed).toString("base64");
+    if (!opened.has(name)) opened.set(name, super.open(signed));
+    return opened.get(name);
+  }
 }
 
-function describe(s: Segment): string {
-  const links = [...s.links].sort(([a], [b]) => a - b).map((pair) => pair.join(":"));
-  const digest = createHash("sha256").update(s.bytes).digest("hex");
-  return (
-    `segment ${s.viewing} ${fullName(s.ref)}/${s.ref.seq}/${s.ref.rung} ${digest} ${s.requested} ${s.done} ${s.plays} ` +
-    `${s.plan.epoch}.${s.plan.slot} ${s.grantedRung} map[${links.join(" ")}] ${s.wasted}`
-  );
+const hex = (messages: FromPhone[]) => Buffer.from(encode(messages)).toString("hex");
+
+function apply(p: Phone, { do: input, now, link, ...step }: Step): string[] {
+  if (input === "greet") return p.greeting(now, link).map((message) => `greet ${hex([message])}`);
+  if (input === "move") p.move(now, step.reach);
+  if (input === "watch") p.watch(now, step.feed);
+  if (input === "accepted") p.accepted(link);
+  if (input === "lost" || input === "rejected") p.lost(now, link, input === "rejected");
+  if (input === "receive")
+    for (const message of decode(Buffer.from(step.bytes, "base64"))) p.receive(now, link, message);
+  return [];
 }
 
-function outcome(p: Phone): string[] {
-  const out = p.take();
-  const s = p.status();
+const describe = ({ header: h, pieces, done, plays, partTime }: Part) => [
+  `part ${fullName(h)}/${h.seq}/${h.rung} ${h.index} ${done} ${plays} ${partTime}`,
+  ...pieces.map(({ link, video }) => `piece ${link} ${createHash("sha256").update(video).digest("hex")}`),
+];
+
+function outcome(p: Phone, now: number): string[] {
+  const out = p.advance(now);
+  const s = p.status(now);
   return [
-    ...out.sends.map(({ link, message }) => `send ${link} ${hex(message)}`),
-    ...out.segments.map(describe),
+    ...out.sends.map(({ link, messages }) => `send ${link} ${hex(messages)}`),
+    ...out.parts.flatMap(describe),
     ...out.hangups.map((link) => `hangup ${link}`),
     ...out.dials.map((link) => `dial ${link}`),
-    `wake ${out.wake === Infinity ? "never" : out.wake}`,
+    `wake ${out.wake > A_DAY ? "never" : out.wake}`,
     `status ${s.plan.epoch}.${s.plan.slot} ${s.grant.rung} ${s.buffer} ${s.waiting} ${s.kind} ${s.ended}`,
   ];
 }
 
 test("the phone decides as the Go phone does", async (t) => {
-  const go = spawn("go", ["run", "./vectors"], { stdio: ["ignore", "pipe", "inherit"] });
+  const go = spawn("go", ["run", "../lab/vectors"], { stdio: ["ignore", "pipe", "inherit"] });
   t.after(() => go.stdout.destroy());
   const exit = once(go, "exit");
   let phone!: Phone;
   let evening = 0;
-  let segments = 0;
+  let parts = 0;
   for await (const line of createInterface(go.stdout)) {
     const step: Step = JSON.parse(line);
     if (step.do === "new") {
       phone = new Phone({
-        manifestKeys: [fromBase64(step.bytes)],
+        keys: new RememberingKeys([fromBase64(step.bytes)]),
         rungs: step.rungs,
         ticket: step.ticket,
         zeroMs: 1_900_000_000_000,
@@ -83,12 +93,10 @@ test("the phone decides as the Go phone does", async (t) => {
       evening++;
       continue;
     }
-    const greeting = step.do === "greet" ? phone.greeting(step.now, step.link) : [];
-    apply(phone, step);
-    segments += phone.out.segments.length;
     const where = `evening ${evening}: ${step.do} at ${step.now}`;
-    assert.deepEqual([where, ...greeting.map((m) => `greet ${hex(m)}`), ...outcome(phone)], [where, ...step.want]);
+    assert.deepEqual([where, ...apply(phone, step), ...outcome(phone, step.now)], [where, ...step.want]);
+    parts += step.want.filter((line) => line.startsWith("part")).length;
   }
   assert.deepEqual(await exit, [0, null]);
-  assert.ok(segments > 500, `only ${segments} segments were played`);
+  assert.ok(parts > 5000, `only ${parts} parts were played`);
 });

@@ -1,149 +1,276 @@
-// A viewer's logic, with no I/O. This folder follows internal/core/phone name by name, and the reasons for what it does
-// are written there. Change the Go first: phone.test.ts fails until the two decide alike again.
-import { Kind } from "../media";
-import type { Duration, Grant, Kbps, LinkID, PathReport, PlanID } from "../plan";
+// A viewer's logic, with no I/O. It is a port of the Go package phone, file for file, and that explains every rule. It leaves
+// out only what a drill writes down: wasted bytes, and the plan behind each choice. phone.test.ts holds the two together.
+import {
+  ALL_SLICES,
+  GIVE_UP_AFTER,
+  Grade,
+  HANG_UP_AFTER,
+  Kind,
+  MAX_WISHES,
+  PARTS,
+  Stage,
+  type Piece as PieceMessage,
+  type Subscription,
+  VERSION,
+} from "../generated";
+import type { Header, Keys } from "../header";
+import { type Piece, fits } from "../joiner";
+import { type Duration, type Grant, type Kbps, type LinkID, type PathReport, type PlanID, div } from "../plan";
 import type { FromLink, FromPhone } from "../proto";
-import { accepted, greeting, lost, rejected, welcomed } from "./dial";
-import { ask, finish, queued, refused, takeChunk, takeManifest } from "./fetch";
-import { takeGrant, weighGrants } from "./grant";
-import { handOver } from "./lead";
-import { list } from "./listing";
-import { begin, mustWait, noteWithdrawal, review } from "./next";
-import { dealOpenings, picked } from "./opening";
-import { Listing, type Reach } from "./path";
-import { allowForOversleep, describePaths, move, watchPaths } from "./paths";
-import { report } from "./report";
-import { rescue } from "./rescue";
-import { noteRungHistory } from "./rung";
-import { type Output, State, buffer, pathTo, sendWatch, waiting } from "./state";
+import { shown } from "../seal";
+import { Clock } from "./clock";
+import { Dealer } from "./deal";
+import { type Path, Paths, type Reach } from "./paths";
+import { Aim } from "./playhead";
+import { Reporter } from "./report";
+import { Rescuer } from "./rescue";
+import { Chooser, better } from "./rung";
+import type { Segment } from "./segment";
 import { Viewing } from "./viewing";
 
-export interface Status {
+export interface Config {
+  ticket: string;
+  keys: Keys;
+  /** The Unix time at which the phone's clock read zero. */
+  zeroMs: number;
+  /** How many of the lowest rungs the screen wants. Zero means all. */
+  rungs: number;
+  seed: number;
+  blindDial: boolean;
+}
+
+/** A whole, checked part. It was whole at `done`, plays at `plays`, and takes `partTime`. */
+export interface Part {
+  header: Header;
+  /** Its bytes, in order. */
+  pieces: Piece[];
+  done: Duration;
+  plays: Duration;
+  partTime: Duration;
+}
+
+/** What a phone asks of its caller. */
+export class Work {
+  readonly sends: { link: LinkID; messages: FromPhone[] }[] = [];
+  readonly parts: Part[] = [];
+  readonly hangups: LinkID[] = [];
+  readonly dials: LinkID[] = [];
+
+  constructor(public wake: Duration) {}
+}
+
+export interface PhoneStatus {
   ladder: Kbps[];
-  /** Plan and grant are zero while no fresh grant is in hand. */
+  /** These two are zero while no fresh grant is in hand. */
   plan: PlanID;
   grant: Grant;
   paths: PathReport[];
   buffer: Duration;
   /** The fan has to wait for capacity. */
   waiting: boolean;
+  /** The watched feed's, and 0 until a link has told it. */
   kind: Kind;
+  /** A replay's last part has been handed over, or the rest has been withdrawn. */
   ended: boolean;
 }
 
-export type ConnectionEvent = "accepted" | "lost" | "rejected";
+export class Phone {
+  readonly paths = new Paths();
+  viewing = new Viewing(0, 0, "");
+  private readonly aim = new Aim();
+  private readonly dealer = new Dealer();
+  private readonly chooser: Chooser;
+  private readonly reporter: Reporter;
+  private work = new Work(0);
 
-export class Phone extends State {
-  /** Starts a new viewing of a feed, by its short or full name, and returns its number. The empty name stops watching. */
-  watch(now: Duration, name: string): number {
-    this.now = now;
-    this.reporter.waited += waiting(this);
-    [this.fetch, this.held] = [undefined, []];
-    this.viewing = new Viewing(this.viewing.number + 1, name, now, this.lastID + 1);
-    weighGrants(this);
-    for (const a of this.paths) a.opening = undefined;
-    if (!mustWait(this)) dealOpenings(this);
-    for (const a of this.paths) {
-      a.listing = new Listing();
-      sendWatch(this, a);
-    }
-    this.advance(now);
-    return this.viewing.number;
+  constructor(private readonly config: Config) {
+    this.chooser = new Chooser(config.rungs, config.seed);
+    this.reporter = new Reporter(config.ticket, config.zeroMs);
+    this.viewing.partTime = 0;
   }
 
-  /** Replaces the links that the phone reaches. */
   move(now: Duration, reach: Reach[]): void {
-    this.now = now;
-    const hadNone = this.paths.length === 0;
-    move(this, reach);
-    if (hadNone && !mustWait(this)) dealOpenings(this);
-    this.advance(now);
+    for (const left of this.paths.replace(reach, this.config.blindDial, this.config.seed)) {
+      this.work.hangups.push(left.link);
+      this.viewing.withdraw(left, 0);
+    }
+    this.chooser.disturb(now);
   }
 
-  /** A new connection's first frame. */
+  watch(now: Duration, name: string): void {
+    for (const a of this.paths.all) {
+      [a.outdated, a.status.lacks] = [true, false];
+      if (this.viewing.name === "") a.heard = now;
+    }
+    this.reporter.waited += this.viewing.stalled(now);
+    this.viewing = new Viewing(now, this.viewing.number + 1, name);
+    this.chooser.disturb(now);
+  }
+
+  accepted(link: LinkID): void {
+    const dialer = this.paths.to(link)?.dialer;
+    if (dialer?.stage === Stage.Connecting) dialer.stage = Stage.Handshaking;
+  }
+
   greeting(now: Duration, link: LinkID): FromPhone[] {
-    this.now = now;
-    return greeting(this, pathTo(this, link));
+    const a = this.paths.to(link);
+    if (a) a.heard = now;
+    return [
+      { type: "hello", version: VERSION, ticket: shown(this.config.ticket), stamp: now },
+      ...(a ? [this.subscription(now, a)] : []),
+    ];
   }
 
-  /** Says what has become of a dial or its connection. */
-  connection(now: Duration, link: LinkID, event: ConnectionEvent): void {
-    this.now = now;
-    const a = pathTo(this, link);
-    if (a) ({ accepted, lost, rejected })[event](this, a);
-    this.advance(now);
+  lost(now: Duration, link: LinkID, rejected: boolean): void {
+    const a = this.paths.to(link);
+    if (!a || a.dialer.stage === Stage.Idle) return;
+    a.dialer.lost(now, rejected);
+    this.disconnected(a);
   }
 
-  take(): Output {
-    const { out } = this;
-    this.out = { sends: [], segments: [], hangups: [], dials: [], wake: out.wake };
-    return out;
-  }
-
-  /** Only notes what a message says: call advance after each frame. */
   receive(now: Duration, link: LinkID, m: FromLink): void {
-    this.now = now;
-    const from = pathTo(this, link);
-    if (!from) return;
-    if (m.type === "welcome") welcomed(this, from, m);
-    if (!from.connected) return;
-    if (m.type === "tick") {
-      from.tick = { ...m };
-      if (m.omitted) from.omitted = now;
+    const a = this.paths.to(link);
+    if (!a?.hear(now, m)) return;
+    if (m.type === "status" && this.viewing.identify(a.status)) {
+      a.named = m.viewing;
+      this.paths.outdate();
     }
-    from.hear(now);
-    switch (m.type) {
-      case "granted":
-        return takeGrant(from, now, m);
-      case "listed":
-        if (m.viewing === this.viewing.number && this.viewing.fits(m.listing)) list(from, now, m.listing);
-        break;
-      case "picked":
-        if (!this.fetch) {
-          weighGrants(this);
-          begin(this);
-        }
-        return picked(this, from, m);
-      case "queued":
-        return queued(this, from, m);
-      case "manifest":
-        return takeManifest(this, from, m);
-      case "chunk":
-        return takeChunk(this, from, m);
-      case "refused":
-        return refused(this, from, m);
-    }
+    if (m.type === "piece" && m.viewing === this.viewing.number) this.takePiece(now, a, m);
   }
 
-  advance(now: Duration): void {
-    this.now = now;
-    allowForOversleep(this, now - this.out.wake);
-    this.out.wake = Infinity;
-    finish(this);
-    handOver(this);
-    watchPaths(this);
-    noteWithdrawal(this);
-    weighGrants(this);
-    noteRungHistory(this);
-    if (this.fetch) review(this);
-    if (!this.fetch) begin(this);
-    if (this.fetch) rescue(this);
-    if (this.fetch) ask(this);
-    report(this);
+  advance(now: Duration): Work {
+    const { viewing: v, paths, work } = this;
+    const [c, watching] = [new Clock(now), v.name !== ""];
+    for (const a of paths.all) {
+      a.heard = Math.min(now, a.heard + Math.max(0, now - work.wake));
+      if (a.dialer.giveUp(c, watching && a.connected && c.reached(a.heard + HANG_UP_AFTER))) {
+        work.hangups.push(a.link);
+        this.disconnected(a);
+      }
+      if (a.dialer.dial(c)) work.dials.push(a.link);
+    }
+    paths.grade(c, watching);
+    if (v.active) {
+      this.follow(c);
+      this.play(c);
+      const rescuer = new Rescuer(c, v, paths);
+      if (rescuer.rescue() || v.undealt) this.chooseAgain(now);
+      if (
+        v.wantsAnother(c) &&
+        (paths.granted(now).plan.epoch !== 0 ||
+          c.reached(v.plays(now, v.start(v.segments.length)) - div(this.aim.at(now), 2)))
+      ) {
+        v.set(v.segments.length, this.choose(now));
+      }
+      this.dealer.deal(now, v, paths);
+      rescuer.watch();
+    }
+    this.send(c);
+    [work.wake, this.work] = [c.wake, new Work(c.wake)];
+    return work;
   }
 
-  status(): Status {
-    const { plan, grant } = this.grant();
-    const { viewing } = this;
+  status(now: Duration): PhoneStatus {
+    const [{ plan, grant }, { paths, viewing: v }] = [this.paths.granted(now), this];
+    const waiting = grant.waiting && v.stalled(now) > 0;
     return {
-      ladder: this.ladder(),
+      ladder: paths.ladder(),
       plan,
       grant,
-      paths: describePaths(this),
-      buffer: buffer(this),
-      waiting: grant.waiting && buffer(this) === 0 && viewing.name !== "",
-      kind: viewing.kind(),
-      ended: viewing.ended,
+      paths: paths.describe(),
+      buffer: v.inHand(now),
+      waiting,
+      kind: v.feed.kind,
+      ended: v.ended,
     };
+  }
+
+  private disconnected(a: Path): void {
+    if (a.ladder.length > 0) this.chooser.disturb(a.heard);
+    a.forgetConnection();
+    this.viewing.withdraw(a, 0);
+  }
+
+  private takePiece(now: Duration, from: Path, { slices, video, signed }: PieceMessage): void {
+    const [piece, header] = [{ link: from.link, slices, video }, this.config.keys.open(signed)];
+    const probing = from.probe !== undefined;
+    if (!header || !fits(piece, header) || (probing && !from.takeProbe(header, piece))) return this.blame(now, from);
+    const part = this.viewing.find(header);
+    if (!part || part.whole || probing) return;
+    part.take(header, piece, from, this.paths);
+    if (part.have !== ALL_SLICES) return;
+    for (const link of part.check()) this.blame(now, this.paths.to(link));
+    part.done = now;
+    this.viewing.undealt ||= !part.whole;
+  }
+
+  /** Puts a path that has sent wrong bytes on probation, if it is still in reach. */
+  private blame(now: Duration, a: Path | undefined): void {
+    if (a && !a.probe) this.chooser.disturb(now);
+    a?.wrong(now);
+  }
+
+  private follow(c: Clock): void {
+    const { viewing: v, paths, aim } = this;
+    const status = paths.believed(c.now, v.number);
+    aim.venue = status.liveDelay || aim.venue;
+    const far = (a: Path) => a.grade === Grade.Down || a.status.feed.end > v.next + 2 * MAX_WISHES * PARTS;
+    const past = status.feed.kind === Kind.Live && paths.all.every(far);
+    if (v.follow(c, status.feed, aim.at(c.now), past)) paths.outdate();
+    if (c.now >= v.due && paths.lack(c.reached(v.due + GIVE_UP_AFTER))) v.ended = true;
+  }
+
+  private play(c: Clock): void {
+    const v = this.viewing;
+    for (let part = v.playable(c); part; part = v.playable(c)) {
+      this.reporter.waited += v.stalled(c.now);
+      if (v.started) this.aim.raise(c.now, v.stalled(c.now));
+      const [header, plays] = [part.header!, v.advance(c.now, this.aim.at(c.now))];
+      if (header.bytes > 0)
+        this.work.parts.push({ header, pieces: part.pieces, done: part.done, plays, partTime: v.partTime });
+    }
+  }
+
+  private choose(now: Duration): Segment {
+    return this.chooser.choose(now, this.paths, this.viewing, this.aim.at(now));
+  }
+
+  private chooseAgain(now: Duration): void {
+    const v = this.viewing;
+    v.segments.forEach((segment, i) => {
+      const fresh = this.choose(now);
+      if (v.start(i) < v.next || !better(fresh, segment, v.plays(now, v.start(i)) - now, this.paths)) return;
+      v.set(i, fresh);
+      this.paths.outdate();
+    });
+  }
+
+  private subscription(now: Duration, a: Path): Subscription {
+    const v = this.viewing;
+    a.outdated = false;
+    return {
+      type: "subscription",
+      stamp: now,
+      viewing: v.number,
+      feed: v.name,
+      take: v.feed.take,
+      behind: this.aim.extra(now),
+      signalKbps: a.signalKbps,
+      seen: a.seen,
+      partTime: v.partTime,
+      wishes: v.wishes(now, a),
+    };
+  }
+
+  private send(c: Clock): void {
+    const { viewing: v, paths, reporter } = this;
+    const wants = v.wantsGrant(c);
+    const carrier = reporter.carrier(c, paths, wants);
+    for (const a of paths.all) {
+      const messages: FromPhone[] = [];
+      if (a.connected && a.outdated) messages.push(this.subscription(c.now, a));
+      if (a === carrier) messages.push(reporter.report(c, wants, paths, v, this.chooser.top(paths.ladder())));
+      if (messages.length > 0) this.work.sends.push({ link: a.link, messages });
+    }
   }
 }

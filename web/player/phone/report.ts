@@ -1,78 +1,48 @@
-import { GRANT_LIFE, MILLISECOND, Phase, type Report, SECOND, SLOT, div } from "../plan";
+// Reports to the controller, through each link in turn, as in report.go.
+import { Phase, REPORT_WITHIN, type Report, SLOT } from "../generated";
+import { type Duration, MILLISECOND, type Rung, div } from "../plan";
 import { sealed } from "../seal";
-import { level } from "./grant";
-import { Path } from "./path";
-import { describePaths, usable } from "./paths";
-import { topRung } from "./rung";
-import { State, buffer, up, waiting, wants } from "./state";
-import { distrusts } from "./trust";
+import type { Clock } from "./clock";
+import type { Path, Paths } from "./paths";
+import type { Viewing } from "./viewing";
 
-const REPORT_TO_ALL_FOR = 30 * SECOND;
-const PLANNED_WITHIN = SLOT + GRANT_LIFE;
+export class Reporter {
+  /** All the stalls that are over. */
+  waited: Duration = 0;
+  private told: Duration = 0;
+  private sentAt: Duration = 0;
+  private turn = 0;
+  private inPlan = false;
+  private admitted = false;
 
-const reportEvery = (home: Path) => (home.tick.overloaded ? 2 * SLOT : SLOT);
+  constructor(
+    private readonly ticket: string,
+    private readonly zeroMs: number,
+  ) {}
 
-export function report(p: State): void {
-  const r = p.reporter;
-  const wanting = wants(p);
-  r.admitted &&= wanting;
-  if (!wanting && !r.inPlan) return;
-  if (p.now >= r.reportAt || wanting !== r.inPlan) {
-    r.home = chooseHome(p);
-    if (!r.home) return;
-    const told = sealed(
-      {
-        phase: r.admitted ? Phase.Playing : wanting ? Phase.Starting : Phase.Idle,
-        maxRung: topRung(p),
-        held: p.grant().grant.rung,
-        bufferMs: div(buffer(p), MILLISECOND),
-        waitedMs: div(r.waited + waiting(p), MILLISECOND),
-        paths: describePaths(p),
-      },
-      p.config.ticket,
-      p.config.zeroMs + div(p.now, MILLISECOND),
-    );
-    p.send(r.home, { type: "report", stamp: p.now, report: told });
-    noteOmissions(p, r.home);
-    copyReport(p, r.home, told);
-    r.inPlan = wanting;
-    r.waited = 0;
-    r.reported = p.now;
-    const every = reportEvery(r.home);
-    r.reportAt += every;
-    if (r.reportAt <= p.now || r.reportAt > p.now + every) r.reportAt = p.now + every;
+  /** The path that is to take a report now, if any. */
+  carrier(c: Clock, { all, best }: Paths, wants: boolean): Path | undefined {
+    if (!wants && !this.inPlan) return undefined;
+    const inTurn = all
+      .map((_, i) => all[(this.turn + 1 + i) % all.length])
+      .filter((a) => a.connected && a.grade <= best);
+    const writing = inTurn.find((a) => a.outdated && c.now >= this.sentAt + SLOT / 2);
+    return writing ?? (wants !== this.inPlan || c.reached(this.sentAt + REPORT_WITHIN) ? inTurn[0] : undefined);
   }
-  p.wakeAt(r.reportAt);
-}
 
-function noteOmissions(p: State, home: Path): void {
-  const { inPlan, reported } = p.reporter;
-  const unbroken = inPlan && p.now <= reported + reportEvery(home) + SLOT;
-  for (const a of p.paths) {
-    if (!unbroken || !up(p, a) || !a.tick.planned) a.named = p.now;
-    else if (a.omitted >= Math.max(a.named + PLANNED_WITHIN, reported)) reportToAll(p);
+  report(c: Clock, wants: boolean, paths: Paths, v: Viewing, top: Rung): Report {
+    const [{ plan, grant }, waited] = [paths.granted(c.now), this.waited + v.stalled(c.now)];
+    this.admitted = wants && (this.admitted || (plan.epoch !== 0 && !grant.waiting));
+    const report = {
+      phase: this.admitted ? Phase.Playing : wants ? Phase.Starting : Phase.Idle,
+      maxRung: top,
+      held: grant.rung,
+      bufferMs: div(v.inHand(c.now), MILLISECOND),
+      waitedMs: div(Math.max(0, waited - this.told), MILLISECOND),
+      paths: paths.describe(),
+    };
+    [this.sentAt, this.turn, this.inPlan, this.told] = [c.now, this.turn + 1, wants, waited];
+    c.reached(c.now + REPORT_WITHIN);
+    return { type: "report", stamp: c.now, report: sealed(report, this.ticket, this.zeroMs + div(c.now, MILLISECOND)) };
   }
-}
-
-function copyReport(p: State, home: Path, report: Report): void {
-  for (const a of p.paths) {
-    const differs = p.holdsGrant() && level(a.granted.grant) !== level(home.granted.grant);
-    if (a !== home && up(p, a) && a.tick.planned && (differs || p.now < p.reporter.allUntil)) {
-      p.send(a, { type: "report", stamp: p.now, report: { ...report, waitedMs: 0 } });
-    }
-  }
-}
-
-export function reportToAll(p: State): void {
-  p.reporter.allUntil = p.now + REPORT_TO_ALL_FOR;
-}
-
-function chooseHome(p: State): Path | undefined {
-  const { home } = p.reporter;
-  const planned = usable(p, 1).filter((a) => !distrusts(p, a));
-  if (planned.length > 0) {
-    return planned.find((a) => a === home) ?? planned.reduce((best, a) => (a.kbps() > best.kbps() ? a : best));
-  }
-  const connected = p.paths.filter((a) => a.connected);
-  return connected[(connected.findIndex((a) => a === home) + 1) % connected.length];
 }

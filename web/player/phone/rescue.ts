@@ -1,111 +1,86 @@
-import { common, head, indexes, last, piece, size, union, without } from "../media";
-import { MILLISECOND, PathState, div } from "../plan";
-import { RETRY_AFTER, closeLane, start } from "./fetch";
-import { type Forecast, assign, lateness, latest, ready, together } from "./forecast";
-import { usable } from "./paths";
-import { Occasion, deadline } from "./rung";
-import { LAST_MARGIN, MARGIN, State, up } from "./state";
-import { distrusts, doubt, noteLate, noteVouching } from "./trust";
+// Asks a second path for a part that is late, as in rescue.go.
+import { ALL_SLICES, GRACE, Grade, MOST_QUIET, PART_TIME, RESCUE_LEAD, SILENT_AFTER, SLOT } from "../generated";
+import { type Position, type Slices, indexOf, union, without } from "../media";
+import { type Duration, MILLISECOND, type Rung, div, timeFor } from "../plan";
+import type { Clock } from "./clock";
+import { filmedAt } from "./feed";
+import type { Path, Paths } from "./paths";
+import type { Fetch } from "./segment";
+import type { Viewing } from "./viewing";
 
-const STEAL_AHEAD = 10 * MILLISECOND;
-const STEAL_FOR = 60 * MILLISECOND;
-const STEAL_GAIN = 15 * MILLISECOND;
-const WASTE_GAIN = 300 * MILLISECOND;
-const LOOK_EVERY = 10 * MILLISECOND;
-
-export function rescue(p: State): void {
-  start(p, Occasion.LinksLate, p.fetch!.offer);
-  const f = p.fetch!;
-  const { due } = p.viewing;
-  const lanes = forecasts(p);
-  if (lanes.length === 0) {
-    if (f.rung === 0 || usable(p, f.rung).length > 0 || usable(p, 0).length === 0) return p.wakeAt(p.now + RETRY_AFTER);
-    start(p, Occasion.RungUnavailable, f.offer);
-    return rescue(p);
-  }
-  distribute(p, lanes);
-  const { done } = latest(lanes);
-  if (done > due - MARGIN) steal(p, lanes);
-  const ahead = { lanes, done: Math.min(done, together(lanes, f.layout.length - f.joiner.holds(f.layout.all))) };
-  if (ahead.done > deadline(p, f.rung, LAST_MARGIN) && start(p, Occasion.FetchLate, f.offer, ahead)) return rescue(p);
-  p.wakeAt(p.now + Math.max(LOOK_EVERY, div(due - MARGIN - done, 2)));
+/** The first part that one path alone owes slices of. */
+interface Debt {
+  part: Fetch;
+  rung: Rung;
+  at: Position;
+  slices: Slices;
+  overdue: Duration;
 }
 
-function forecasts(p: State): Forecast[] {
-  const f = p.fetch!;
-  const paths = usable(p, f.rung);
-  for (const a of paths) f.lane(a);
-  const lanes: Forecast[] = [];
-  for (const l of f.lanes) {
-    const a = l.path;
-    const open = common(l.pieces, l.asked) !== 0;
-    if (open) a.expected = Math.min(a.expected, Math.max(l.turn, a.heard));
-    noteVouching(p, l);
-    if (!up(p, a) || ((!open || distrusts(p, a)) && (p.now < l.refused || !paths.includes(a)))) {
-      if (a.connected && a.state(p.now) === PathState.Down) l.pieces = 0;
-      else if (l.pieces !== 0 || (l.id !== 0 && !a.connected)) {
-        noteLate(p, l);
-        closeLane(p, l);
+export class Rescuer {
+  constructor(
+    private readonly clock: Clock,
+    private readonly v: Viewing,
+    private readonly paths: Paths,
+  ) {}
+
+  /** Tells whether any path was late. */
+  rescue(): boolean {
+    const { clock, v, paths } = this;
+    let late = false;
+    for (const a of paths.all) {
+      const d = this.debtOf(a);
+      const refuses = d && a.connected && !a.serves(d.rung, indexOf(d.at));
+      if (refuses || a.probe || (a.grade === Grade.Down && a.connected && paths.best < Grade.Down)) {
+        v.withdraw(a, 0);
+        continue;
       }
-      continue;
+      if (!d || clock.now < d.overdue) continue;
+      const helper = this.helperFor(a, d);
+      if (helper) {
+        [d.part.owed[helper.slot], helper.outdated] = [union(d.part.owed[helper.slot], d.slices), true];
+        v.withdraw(a, d.at + 1);
+      } else {
+        d.part.dealt = clock.now;
+      }
+      late = true;
+      if (helper || (d.at < a.status.feed.end && !a.status.lacks)) {
+        a.benchedUntil = clock.now + SLOT;
+        paths.grade(clock, true);
+      }
     }
-    let from = ready(p, l);
-    if (open) {
-      from = Math.max(p.now, l.turn);
-      l.lateness = lateness(p, l);
-      p.wakeAt(a.downAt());
-    }
-    const c = assign(p, { lane: l, pieces: 0, ready: from + l.lateness, done: 0 }, l.pieces);
-    if (open && c.done > p.viewing.due - LAST_MARGIN) noteLate(p, l);
-    c.ready += doubt(p, l);
-    lanes.push(assign(p, c, l.pieces));
+    return late;
   }
-  return lanes;
-}
 
-function soonest(p: State, lanes: Forecast[], i: number): Forecast {
-  const doneWith = (c: Forecast) => assign(p, { ...c }, union(c.pieces, piece(i))).done;
-  return lanes.reduce((best, c) => (doneWith(c) < doneWith(best) ? c : best));
-}
-
-function distribute(p: State, lanes: Forecast[]): void {
-  const f = p.fetch!;
-  const unassigned = f.lanes.reduce((rest, l) => without(rest, l.pieces), without(f.layout.all, f.joiner.full));
-  if (unassigned === 0) return;
-  for (const i of indexes(unassigned)) {
-    const to = soonest(p, lanes, i);
-    assign(p, to, union(to.pieces, piece(i)));
+  watch(): void {
+    for (const a of this.paths.all) this.clock.reached(Math.max(this.clock.now + MILLISECOND, this.overdue(a)));
   }
-  let rest = unassigned;
-  for (const c of lanes) {
-    const run = head(rest, size(common(c.pieces, unassigned)));
-    c.lane.pieces = union(c.lane.pieces, run);
-    rest = without(rest, run);
-    assign(p, c, union(without(c.pieces, unassigned), run));
-  }
-}
 
-function steal(p: State, lanes: Forecast[]): void {
-  const waste = div((WASTE_GAIN / MILLISECOND) * p.wasted, p.fetch!.layout.length) * MILLISECOND;
-  for (const thief of lanes) {
-    const { overloaded } = thief.lane.path.tick;
-    if (overloaded && (thief.pieces !== 0 || !p.reached(p.viewing.due - MARGIN))) continue;
-    const dry = thief.done - thief.lane.path.rtt - STEAL_AHEAD;
-    const queued = thief.lane.turn > p.now + STEAL_FOR;
-    if (p.now < dry && !queued) {
-      p.wakeAt(Math.max(dry, p.now + LOOK_EVERY));
-      continue;
-    }
-    while (overloaded || thief.done < thief.ready + STEAL_AHEAD + STEAL_FOR) {
-      const from = latest(lanes);
-      if (from === thief || from.pieces === 0 || from.done <= p.viewing.due - MARGIN - STEAL_FOR) break;
-      const stolen = piece(last(from.pieces));
-      const taking = assign(p, { ...thief }, union(thief.pieces, stolen));
-      const gain = STEAL_GAIN + (doubt(p, from.lane) > 0 ? 0 : waste);
-      if (taking.done > from.done - gain) break;
-      Object.assign(thief, taking);
-      assign(p, from, without(from.pieces, stolen));
+  private overdue(a: Path): Duration {
+    return this.debtOf(a)?.overdue ?? Infinity;
+  }
+
+  private debtOf(a: Path): Debt | undefined {
+    const { v } = this;
+    for (const { at, segment, part } of v.pending()) {
+      const slices = without(part.owed[a.slot], part.owedExcept(a.slot));
+      if (slices === 0) continue;
+      const [{ rung }, reach, plays] = [segment, this.paths.reach(), v.plays(this.clock.now, at)];
+      const since = Math.max(part.dealt, Math.min(filmedAt(v.feed, at + 1), v.due + (at - v.next) * PART_TIME));
+      const needs = 2 * (a.status.roundTrip + timeFor(reach, segment.bytes(at, ALL_SLICES))) + GRACE;
+      const lead = RESCUE_LEAD + timeFor(Math.max(reach - a.kbps, div(a.kbps, 4)), segment.bytes(at, slices));
+      const overdue = Math.max(since + Math.min(needs, SILENT_AFTER), plays - Math.min(div(plays - since, 3), lead));
+      return { part, rung, at, slices, overdue };
     }
   }
-  for (const c of lanes) c.lane.pieces = c.pieces;
+
+  private helperFor(late: Path, d: Debt): Path | undefined {
+    const { now } = this.clock;
+    const lead = this.v.plays(now, d.at) - now;
+    const busy = late.status.slack < lead + RESCUE_LEAD / 2 && now < late.heard + MOST_QUIET;
+    return this.paths.all
+      .filter(({ status }) => status.slack >= lead && (!busy || status.slack >= late.status.slack + RESCUE_LEAD / 2))
+      .filter((a) => a !== late && a.grade !== Grade.Down && a.serves(d.rung, indexOf(d.at)) && this.overdue(a) > now)
+      .sort((a, b) => a.grade - b.grade || b.kbps - a.kbps)[0];
+  }
 }

@@ -1,57 +1,175 @@
-import { type ID, Kind, parseID, type Listing as Listed } from "../media";
-import type { Duration } from "../plan";
-import { type Content, type Offer, live } from "./path";
+// What follows one tap, as in viewing.go.
+import {
+  ALL_SLICES,
+  FEW_PARTS,
+  Kind,
+  LEAVE_AFTER,
+  LINGER,
+  MAX_WISHES,
+  MOST_BUFFER,
+  MOST_QUIET,
+  PARTS,
+  PART_TIME,
+  PROBE_INDEX,
+  SEGMENT_TIME,
+  type Status,
+  type Subscription,
+} from "../generated";
+import type { Header } from "../header";
+import { Joiner } from "../joiner";
+import { type Position, indexOf, parseID, positionOf, seqOf } from "../media";
+import { type Duration, div } from "../plan";
+import type { Clock } from "./clock";
+import { type Feed, NO_FEED, filmedAt, startAt } from "./feed";
+import type { Path } from "./paths";
+import { Playhead } from "./playhead";
+import { type Fetch, Segment } from "./segment";
 
-/** Runs from one tap to the next. */
-export class Viewing implements Content {
-  readonly id: ID;
-  take = 0;
-  length = 0;
-  changed: Duration = 0;
-  /** The next seq of each take. */
-  private readonly places = new Map<number, number>();
-  private readonly dates = new Map<number, number>();
-  catchUp: Duration = 0;
-  played = 0;
+export class Viewing extends Playhead {
+  feed = NO_FEED;
   ended = false;
-  mayPause = false;
-  resumes: Duration = 0;
+  segments: Segment[] = [];
+  undealt = false;
+  private length = 0;
+  private played: Position = 0;
 
   constructor(
-    readonly number: number,
+    now: Duration,
+    public number: number,
     readonly name: string,
-    public due: Duration,
-    readonly firstID: number,
   ) {
-    this.id = parseID(name);
+    super(now);
   }
 
-  fits(l: Listed): boolean {
-    return this.name !== "" && l.feed === this.name && (l.kind === Kind.None || [0, l.take].includes(this.id.take));
+  get active(): boolean {
+    return this.name !== "" && !this.ended;
   }
 
-  kind(): Kind {
-    return this.played === 0 ? Kind.None : live(this) ? Kind.Live : Kind.Replay;
+  wantsGrant(c: Clock): boolean {
+    return this.active || (this.ended && !c.reached(this.due + LINGER));
   }
 
-  date(take: number): number {
-    return this.dates.get(take) ?? Number.MAX_SAFE_INTEGER;
+  stalled(now: Duration): Duration {
+    return this.active ? Math.max(0, now - this.due) : 0;
   }
 
-  noteDate(take: number, date: number): boolean {
-    const old = this.dates.get(take);
-    this.dates.set(take, Math.max(old ?? 0, date));
-    return old === undefined;
+  identify(m: Status): boolean {
+    const { take } = parseID(this.name);
+    if (take !== 0 && take !== m.feed.take) m.feed = NO_FEED;
+    const first = this.feed.take === 0 && m.viewing === this.number && m.feed.take !== 0;
+    if (first) [this.feed, this.next] = [m.feed, positionOf(m.feed.start)];
+    const [tapped, second] = this.segments;
+    if (tapped && m.viewing === this.number && m.feed.start === seqOf(this.next) + 1) {
+      if (!second) this.set(1, new Segment(tapped.choice));
+      else if (second.rung === tapped.rung) second.choice = tapped.choice;
+    }
+    return first;
   }
 
-  next(take: number): number {
-    return this.places.get(take) ?? 0;
+  start(i: number): Position {
+    return positionOf(seqOf(this.next) + i);
   }
 
-  pass(now: Duration, o: Offer): void {
-    if (this.played === 0 || o.take !== this.take) this.changed = now;
-    this.places.set(o.take, o.seq + 1);
-    [this.take, this.length, this.ended] = [o.take, o.length, o.seq + 1 === o.length];
-    this.played++;
+  /** The parts that the player has not been given, in order. */
+  pending(): { at: Position; segment: Segment; part: Fetch }[] {
+    return this.segments
+      .flatMap((segment, i) => segment.parts.map((part, index) => ({ at: this.start(i) + index, segment, part })))
+      .slice(indexOf(this.next));
+  }
+
+  find(h: Header): Fetch | undefined {
+    const segment = this.segments[h.seq - seqOf(this.next)];
+    const mine = h.feed === parseID(this.name).feed && h.take === this.feed.take;
+    if (!mine || positionOf(h.seq, h.index) < this.next || segment?.rung !== h.rung) return undefined;
+    this.length = h.length;
+    return segment.parts[h.index];
+  }
+
+  inHand(now: Duration): Duration {
+    const pending = this.pending();
+    return this.plays(now, pending.find(({ part }) => !part.whole)?.at ?? this.next + pending.length) - now;
+  }
+
+  playable(c: Clock): Fetch | undefined {
+    const part = this.segments[0]?.parts[indexOf(this.next)];
+    return !this.ended && part?.whole && (indexOf(this.next) > 0 || c.reached(this.due - PART_TIME)) ? part : undefined;
+  }
+
+  /** Moves past the playable part, and returns when that plays. */
+  advance(now: Duration, aim: Duration): Duration {
+    const h = this.segments[0].parts[indexOf(this.next)].header!;
+    if (h.index === 0) {
+      const mayHurry = this.feed.kind === Kind.Live && this.inHand(now) >= div(aim, 2);
+      this.pace(mayHurry ? this.plays(now, this.next) - filmedAt(this.feed, this.next) - aim : 0);
+    }
+    const plays = this.step(now, h.bytes === 0);
+    if (indexOf(this.next) === 0) this.segments.shift();
+    [this.played, this.ended] = [this.next, this.next === positionOf(h.length)];
+    return plays;
+  }
+
+  wantsAnother(c: Clock): boolean {
+    const [n, lacking] = [this.segments.length, this.pending().filter(({ part }) => !part.whole).length];
+    const more = this.active && n < MAX_WISHES && (this.length === 0 || seqOf(this.start(n)) < this.length);
+    return (
+      more &&
+      lacking <= FEW_PARTS &&
+      c.reached(this.plays(c.now, this.start(n + 1)) - MOST_BUFFER) &&
+      c.reached(filmedAt(this.feed, this.start(n)) - SEGMENT_TIME / 2)
+    );
+  }
+
+  set(i: number, segment: Segment): void {
+    [this.segments[i], this.undealt] = [segment, true];
+  }
+
+  withdraw(a: Path, from: Position): void {
+    for (const { at, part } of this.pending()) {
+      if (at >= from && part.owed[a.slot] !== 0) [part.owed[a.slot], a.outdated, this.undealt] = [0, true, true];
+    }
+  }
+
+  wishes(now: Duration, a: Path): Subscription["wishes"] {
+    return this.segments.flatMap(({ rung, parts }, i) => {
+      const slices = parts.map((part) => part.owed[a.slot]);
+      if (i === 0 && a.probe && a.probeAt === Infinity)
+        [a.probe, rung, slices[PROBE_INDEX]] = [new Joiner(), 0, ALL_SLICES];
+      return slices.some(Boolean)
+        ? { seq: seqOf(this.start(i)), rung, plays: this.plays(now, this.start(i)), slices }
+        : [];
+    });
+  }
+
+  /** Takes the latest word on the feed, and tells whether the viewing has moved. */
+  follow(c: Clock, feed: Feed, aim: Duration, past: boolean): boolean {
+    if (feed.take === this.feed.take) this.feed = feed;
+    if (this.length > 0) [feed, this.feed] = [feed, this.feed].map((word) => ({ ...word, kind: Kind.Replay }));
+    const stale = this.segments.findIndex(({ parts: [{ whole, done }] }, i) => {
+      return this.start(i) >= this.next && whole && this.plays(c.now, this.start(i)) > done + MOST_BUFFER - MOST_QUIET;
+    });
+    if (stale >= 0) this.set(stale, new Segment(this.segments[stale].choice));
+    if (stale >= 0 || (!c.reached(this.due) && !(past && indexOf(this.next) === 0))) return stale >= 0;
+    const [n, seq, start] = [this.segments.length, seqOf(this.next), startAt(feed, c.now, aim)];
+    if (this.feed.take === 0 && n > 0 && c.reached(this.segments[0].choice.requested + SEGMENT_TIME)) {
+      this.number++;
+      return this.skip(n, 0);
+    }
+    if (feed.take === 0 || (this.length > 0 && this.started)) return false;
+    if (feed.take !== this.feed.take) {
+      const newer = feed.kind === Kind.Replay || feed.endAt > this.feed.endAt + MOST_QUIET;
+      if (!newer && !(this.played === 0 && c.reached(this.due + LEAVE_AFTER))) return false;
+      [this.feed, this.played, this.length] = [feed, 0, 0];
+      return this.skip(n, start);
+    }
+    const ahead = seq > seqOf(feed.end) + 1 || (feed.kind === Kind.Replay && seq > 0);
+    if (start > seq + 1) return this.skip(Math.min(n, start - seq), start);
+    if (ahead && this.next > this.played) return this.skip(n, Math.max(start, seqOf(this.played + PARTS - 1)));
+    const stuck = indexOf(this.next) > 0 && !this.playable(c) && this.segments[0].rung > 0 && seqOf(feed.end) > seq;
+    return stuck && c.reached(this.due + LEAVE_AFTER - this.stalls) && this.skip(1, seq + 1);
+  }
+
+  private skip(segments: number, to: number): true {
+    [this.segments, this.next, this.stalls] = [this.segments.slice(segments), positionOf(to), 0];
+    return true;
   }
 }

@@ -1,9 +1,8 @@
-// Package intake keeps what the links' batches say: each link's status, its newest report for each viewer, and what it
+// Package intake keeps what the links' batches say: each link's status, each viewer's newest report, and what it
 // has measured of its paths (roster.go). It is pure. Times are on the controller's monotonic clock.
 //
 // Any one link may be stolen, so a link is believed only about itself. What it says of epochs and plans counts if a
-// controller has signed it, and what it says of viewers counts if their phones have sealed it (seals.go) or, for
-// viewers that cannot seal, if it holds their tickets (viewers.go).
+// controller has signed it, and a viewer's report counts for other links only if the phone has sealed it (viewers.go).
 package intake
 
 import (
@@ -44,19 +43,17 @@ type Link struct {
 	Gone bool
 
 	late      bool // its plans would be half spent when they came
-	reporting int  // how many viewers it has a claim for
+	reporting int  // how many of the reports that are held came through it
 }
 
 // Alive tells whether a plan may use the link.
 func (l Link) Alive(now time.Duration) bool { return !l.Gone && !l.late && now-l.Sent < overdueAfter }
 
-// Intake is ready to use once it has a Verify and a SealKey.
+// Intake is ready to use once it has a SealKey.
 type Intake struct {
-	// Verify tells whether a ticket is good, and this viewer's.
-	Verify     func(viewer plan.ViewerID, token string) bool
-	SealKey    func() string
-	tickets    map[plan.LinkID]map[plan.ViewerID]ticket
-	checksLeft int // calls of Verify, in this batch
+	SealKey func() string
+	// rosters has each link's viewers, and what its path to each was measured to carry, or zero.
+	rosters map[plan.LinkID]map[plan.ViewerID]plan.Kbps
 
 	links []Link // sorted
 	// These are the newest that any link has shown a signature for: a plan or the start of an epoch, and a plan.
@@ -87,7 +84,7 @@ func (in *Intake) Take(now time.Duration, link Link, reports []plan.Report) {
 		in.links = slices.Insert(in.links, i, Link{})
 	}
 	link.reporting = in.links[i].reporting
-	in.links[i], in.checksLeft = link, checksPerBatch
+	in.links[i] = link
 	for _, r := range reports {
 		in.takeReport(r, &in.links[i])
 	}

@@ -2,40 +2,40 @@ package intake
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"math/rand/v2"
 	"reflect"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
 const ms = time.Millisecond
 
-// from is a link's word, once it has shown the true tickets of these viewers and no others.
+// from is a link's word, once it has these viewers connected and no others.
 func (in *Intake) from(link plan.LinkID, sent time.Duration, connected ...plan.ViewerID) Link {
-	in.Verify = func(viewer plan.ViewerID, token string) bool { return strings.HasPrefix(token, ticketOf(viewer)) }
-	in.ForgetTickets(link)
+	in.ForgetRoster(link)
 	for _, viewer := range connected {
-		in.Show(link, viewer, ticketOf(viewer), leastQuota)
+		in.connect(link, viewer)
 	}
 	return Link{Status: plan.Status{Link: link}, Sent: sent}
 }
 
-func ticketOf(viewer plan.ViewerID) string { return fmt.Sprint(viewer, "'s ticket") }
+func (in *Intake) connect(link plan.LinkID, viewer plan.ViewerID) {
+	in.TakeRoster(link, &proto.Roster{Tickets: []proto.Ticket{{Viewer: viewer, Token: "a ticket"}}}, leastQuota)
+}
 
 func TestReportsMatchAPlainMap(t *testing.T) {
 	var in Intake
-	plain, random := map[plan.ViewerID]claim{}, rand.New(rand.NewPCG(1, 2))
+	plain, random := map[plan.ViewerID]entry{}, rand.New(rand.NewPCG(1, 2))
 	for now := time.Duration(0); now < time.Minute; now += 100 * ms {
 		batch := make([]plan.Report, random.IntN(8))
 		for i := range batch {
 			batch[i] = plan.Report{Viewer: plan.ViewerID(random.IntN(200)), Phase: plan.Phase(random.IntN(3)), BufferMs: int(now)}
-			plain[batch[i].Viewer] = claim{report: batch[i], sent: now}
+			plain[batch[i].Viewer] = entry{report: batch[i], sent: now}
 		}
 		if in.Take(now, in.from(0, now), batch); random.IntN(4) > 0 {
 			continue
@@ -79,7 +79,7 @@ func TestAShortStopDoesNotReachThePlan(t *testing.T) {
 	} {
 		now := time.Minute + time.Duration(slot)*plan.Slot
 		in.Take(now, in.from(1, now, 0), nil)
-		in.Take(now, in.from(0, now, 0), []plan.Report{{Phase: plan.Playing, Paths: []plan.Path{{Link: 0}, {Link: 1, State: c.reported}}}})
+		in.Take(now, in.from(0, now, 0), []plan.Report{sealedAt(now, plan.Report{Phase: plan.Playing, Paths: []plan.Path{{Link: 0}, {Link: 1, State: c.reported}}})})
 		if got := in.Reports(now)[0].Paths[1].State; got != c.planned {
 			t.Errorf("in slot %d the path is %v, want %v", slot, got, c.planned)
 		}
@@ -106,24 +106,6 @@ func TestSettling(t *testing.T) {
 		}
 		if got := in.Summary(now, 1).Settled; got != c.settled {
 			t.Errorf("at %d ms settled is %v", c.atMs, got)
-		}
-	}
-}
-
-func TestAClockNeverRunsAheadOfTheLinks(t *testing.T) {
-	random := rand.New(rand.NewPCG(3, 4))
-	for _, speed := range []float64{0.9995, 1, 1.0005} {
-		onLink := func(t time.Duration) time.Duration { return 17*time.Minute + time.Duration(float64(t)*speed) }
-		var c Clock
-		for now := time.Minute; now < time.Hour; now += plan.Slot {
-			delay := ms
-			if now > time.Minute && random.IntN(2) == 0 {
-				delay = time.Duration(random.IntN(5000)) * ms
-			}
-			sent := c.Observe(now, onLink(now-delay))
-			if behind := onLink(now) - c.OnLink(now); behind < 0 || behind > 25*ms || (sent-(now-delay)).Abs() > 25*ms {
-				t.Fatalf("speed %v, at %v: %v behind, and a delay of %v was taken for %v", speed, now, behind, delay, now-sent)
-			}
 		}
 	}
 }

@@ -7,50 +7,64 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
-// What a path carries is the word of its own link, and of no other. It is kept with the ticket that the link has shown, so
-// it counts against the same quota and goes when the viewer leaves. The solver reads it from the viewer's report. To look
-// it up for every path in every slot would cost more than all else that is done with a report, so a report takes it over
-// from the one before, and a new measurement is written into the reports that are held.
+// What a path carries is the word of its own link, and of no other. It is kept in that link's roster, so it counts against
+// the link's quota and goes when the viewer leaves. The solver reads it from the viewer's report. To look it up for every
+// path in every slot would cost more than all else that is done with a report, so a report takes it over from the one
+// before, and a new measurement is written into the report that is held.
 
 // TakeRoster takes in the changes among a link's viewers, of whom it keeps no more than quota.
 func (in *Intake) TakeRoster(link plan.LinkID, changes *proto.Roster, quota int) {
-	for _, t := range changes.Tickets[:min(len(changes.Tickets), 2*quota)] { // all may have left, and as many come
-		in.Show(link, t.Viewer, t.Token, quota)
+	if in.rosters == nil {
+		in.rosters = map[plan.LinkID]map[plan.ViewerID]plan.Kbps{}
 	}
-	shown := in.tickets[link]
+	if in.rosters[link] == nil {
+		in.rosters[link] = map[plan.ViewerID]plan.Kbps{}
+	}
+	roster := in.rosters[link]
+	for _, t := range changes.Tickets[:min(len(changes.Tickets), 2*quota)] { // all may have left, and as many come
+		delete(roster, t.Viewer)
+		if t.Token != "" && len(roster) < quota {
+			roster[t.Viewer] = 0
+		}
+		in.remeasure(link, t.Viewer, 0)
+	}
 	for _, m := range changes.Measurements[:min(len(changes.Measurements), quota)] {
-		if t, ok := shown[m.Viewer]; ok {
-			t.kbps = m.Kbps
-			shown[m.Viewer] = t
+		if in.connected(link, m.Viewer) {
+			roster[m.Viewer] = m.Kbps
 			in.remeasure(link, m.Viewer, m.Kbps)
 		}
 	}
 }
 
-// remeasure changes a copy of each report's paths, since a solve may be reading them.
+// ForgetRoster is for a link that has connected again, and will send all of it anew.
+func (in *Intake) ForgetRoster(link plan.LinkID) { delete(in.rosters, link) }
+
+func (in *Intake) connected(link plan.LinkID, viewer plan.ViewerID) bool {
+	_, listed := in.rosters[link][viewer]
+	return listed
+}
+
+// remeasure changes a copy of the report's paths, since a solve may be reading them.
 func (in *Intake) remeasure(link plan.LinkID, viewer plan.ViewerID, kbps plan.Kbps) {
 	e := in.viewers[viewer]
 	if e == nil {
 		return
 	}
-	for i := range e.claims {
-		r := &e.claims[i].report
-		for j, p := range r.Paths {
-			if p.Link == link && p.MeasuredKbps != kbps {
-				r.Paths = slices.Clone(r.Paths)
-				r.Paths[j].MeasuredKbps = kbps
-			}
+	for i, p := range e.report.Paths {
+		if p.Link == link && p.MeasuredKbps != kbps {
+			e.report.Paths = slices.Clone(e.report.Paths)
+			e.report.Paths[i].MeasuredKbps = kbps
 		}
 	}
 }
 
-// fillMeasured completes a new report, given the paths of one that is held for the same viewer.
+// fillMeasured completes a new report, given the paths of the one that is held for the same viewer.
 func (in *Intake) fillMeasured(r plan.Report, held []plan.Path) {
 	for i := range r.Paths {
 		if p := &r.Paths[i]; i < len(held) && held[i].Link == p.Link {
 			p.MeasuredKbps = held[i].MeasuredKbps
 		} else {
-			p.MeasuredKbps = in.tickets[p.Link][r.Viewer].kbps
+			p.MeasuredKbps = in.rosters[p.Link][r.Viewer]
 		}
 	}
 }

@@ -25,7 +25,7 @@ func TestAPathIsMeasuredByItsOwnLinkAlone(t *testing.T) {
 		p := path{plan.LinkID(random.IntN(4)), plan.ViewerID(random.IntN(20))}
 		switch random.IntN(8) {
 		case 0:
-			token := []string{"", ticketOf(p.viewer), ticketOf(p.viewer)}[random.IntN(3)]
+			token := []string{"", "a ticket", "a ticket"}[random.IntN(3)]
 			in.TakeRoster(p.link, &proto.Roster{Tickets: []proto.Ticket{{Viewer: p.viewer, Token: token}}}, leastQuota)
 			if delete(plain, p); token != "" {
 				plain[p] = 0

@@ -12,8 +12,6 @@ import (
 
 const sealKey = "the venue's"
 
-var wholeTicket = proto.JoinTicket(proto.Secret(sealKey, 7), ticketOf(7))
-
 func sealedAt(at time.Duration, r plan.Report) plan.Report {
 	r.Seal = proto.SealOf(r, proto.Secret(sealKey, r.Viewer), (time.Hour + at).Milliseconds())
 	return r
@@ -21,9 +19,9 @@ func sealedAt(at time.Duration, r plan.Report) plan.Report {
 
 // sealing is an Intake that knows of viewer 7's phone, which seals, on these links.
 func sealing(links ...plan.LinkID) *Intake {
-	in := &Intake{SealKey: func() string { return sealKey }, Verify: func(plan.ViewerID, string) bool { return true }}
+	in := &Intake{SealKey: func() string { return sealKey }}
 	for _, link := range links {
-		in.Show(link, 7, proto.Shown(wholeTicket), 1)
+		in.connect(link, 7)
 	}
 	return in
 }
@@ -112,21 +110,9 @@ func TestASealedReportBooksOnlyLinksThatHaveTheViewer(t *testing.T) {
 	in.wantOnly(t, 0, r)
 }
 
-// Were link 0 named at all, even as down, it would be sent the grant, and the phone would go on reporting through the liar.
-func TestAHomeLinkThatForgesLeavesTheOthersWithNoGrant(t *testing.T) {
-	in, forged := sealing(0, 1, liar), watching(7, liar, 0, 1)
-	forged.Paths[1].State = plan.Down
-	in.carry(liar, 0, forged)
-	in.wantOnly(t, 0, watching(7, liar))
-}
-
-// A stock player that is given the whole ticket gives the secret away. It is then no worse off than with none.
-func TestALinkThatHasTheSecretIsNotOverruled(t *testing.T) {
-	in := sealing(liar)
-	in.Show(0, 7, wholeTicket, 1)
-	for now := time.Duration(0); now < time.Minute; now += plan.Slot {
-		in.carry(0, now, watching(7, 0))
-		in.carry(liar, now, sealedAt(time.Hour, plan.Report{Viewer: 7}))
-		in.wantOnly(t, now, watching(7, 0))
-	}
+func TestAReportWithNoSealCountsOnlyForTheLinkThatBroughtIt(t *testing.T) {
+	in, want := sealing(0, 1, liar), watching(7, liar, 0, 1)
+	in.carry(liar, 0, want)
+	want.Paths[1].State, want.Paths[2].State = plan.Down, plan.Down
+	in.wantOnly(t, 0, want)
 }

@@ -52,7 +52,7 @@ func (t *Take) Entry(seq int) (media.Announcement, bool) {
 func (t *Take) Listing(now time.Time, name string) media.Listing {
 	l := media.Listing{Feed: name, Take: t.Take, Kind: t.Kind, Length: t.Length, Entries: make([]media.Entry, len(t.Entries))}
 	for i, a := range t.Entries {
-		l.Entries[i] = media.Entry{Seq: a.Seq, Age: now.Sub(a.Born), Sizes: a.Sizes}
+		l.Entries[i] = media.Entry{Seq: a.Seq, Age: now.Sub(a.Born), Parts: a.Filled(), Open: a.Parts() < media.Parts}
 	}
 	return l
 }
@@ -123,17 +123,20 @@ func (d *Directory) Describe(now time.Time, origin string, desc media.Descriptio
 		t = &Take{Description: desc, origins: map[string]bool{}}
 		d.feeds[desc.Feed], d.kept[desc.ID()] = append(d.feeds[desc.Feed], t), t
 	}
-	if changed = t.Merge(desc) || !known; changed {
+	changed = t.Merge(desc) || !known
+	if changed {
 		d.shown = nil
 	}
 	if t.Removal != media.Kept {
 		delete(d.kept, t.ID())
-		if t.Entries, t.origins = nil, nil; len(desc.Proof) > 0 && !bytes.Equal(desc.Proof, t.Proof) { // as after a change of keys
+		t.Entries, t.origins = nil, nil
+		if len(desc.Proof) > 0 && !bytes.Equal(desc.Proof, t.Proof) { // as after a change of keys
 			t.Kind, t.Proof, changed = desc.Kind, desc.Proof, true
 		}
 		return changed, false
 	}
-	if fits = t.SameMedia(desc); fits {
+	fits = t.SameMedia(desc)
+	if fits {
 		t.origins[origin], t.heard, t.Renditions = true, now, desc.Renditions // signed with the origin's present key
 	}
 	return changed, fits
@@ -151,7 +154,9 @@ func (d *Directory) Announce(now time.Time, a media.Announcement) bool {
 		d.shown = nil
 	}
 	if found {
-		if a.Born.Before(t.Entries[i].Born) { // the origin that told first may have come to it late
+		if a.Parts() > t.Entries[i].Parts() {
+			t.Entries[i], t.heard = a, now
+		} else if a.Parts() == t.Entries[i].Parts() && a.Born.Before(t.Entries[i].Born) { // the origin that told first may have come to it late
 			t.Entries[i].Born = a.Born
 		}
 		return false

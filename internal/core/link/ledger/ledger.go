@@ -63,7 +63,8 @@ func (l *Ledger) Accept(now, born time.Duration, part plan.Plan) error {
 	case part.ID.Epoch < l.epoch || !l.table.ID.Before(part.ID):
 		return ErrOld
 	}
-	if l.epoch = part.ID.Epoch; now >= born+plan.GrantLife {
+	l.epoch = part.ID.Epoch
+	if now >= born+plan.GrantLife {
 		return ErrExpired
 	}
 	l.table, l.born, l.total = part, min(born, now), 0

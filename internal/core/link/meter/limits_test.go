@@ -9,33 +9,34 @@ import (
 
 func TestAWireOpensAfterALongRest(t *testing.T) {
 	for told, rest := range map[plan.Kbps]time.Duration{10_000_000: 14 * 24 * time.Hour, 100_000_000: 30 * time.Hour} {
-		if w := NewWire(0, told); !w.Open(rest) && !w.Open(rest+time.Hour) {
-			t.Errorf("a wire of %d kbit/s is shut after %v with no video, and an hour later", told, rest)
+		w := NewWire(0, told)
+		if w.Begin(rest, rest); !w.Open() {
+			t.Errorf("a wire of %d kbit/s is shut after %v with no video", told, rest)
 		}
 	}
 }
 
-// Even were one viewer counted once for each of its 16 requests.
+// Even were one viewer counted once for each of its paths.
 func TestOneViewerCannotHideOtherPathsFades(t *testing.T) {
-	faded := func(requests int) plan.Kbps {
+	faded := func(paths int) plan.Kbps {
 		w := NewWire(0, 300_000)
 		liar, p := Path{Wire: w}, Path{Wire: w}
 		liar.Signal(0, 100_000)
 		p.Signal(0, 20_000)
 		for now := 10 * ms; now < 5*time.Second; now += 10 * ms {
 			p.Polled(now, Reading{Unsent: max(0, p.Pending()-plan.Kbps(1000).Bytes(10*ms))})
-			w.Measure(now, func() bool { return false })
 			w.Begin(now, now)
 			w.Video(Cost(p.Room()))
 			p.Wrote(now, p.Room())
-			fill := w.Fill(10)
-			for range requests {
-				fill.Add(&liar)
+			w.Recount()
+			liar.Wrote(now, liar.Room())
+			for range paths {
+				w.Count(&liar)
 			}
-			w.End(false, fill)
+			w.End(now, false, 10)
 		}
 		return p.Kbps()
 	}
 	within(t, "a path of 1 Mbit/s", faded(0), 800, 1200)
-	within(t, "the same beside a liar", faded(16), 800, 1200)
+	within(t, "the same beside a liar", faded(plan.MaxPaths), 800, 1200)
 }

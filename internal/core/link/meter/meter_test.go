@@ -11,12 +11,12 @@ const ms = time.Millisecond
 
 // bench is a link whose phones always want more, behind a wire that its paths share equally.
 type bench struct {
-	now           time.Duration
-	tickAt, dueAt time.Duration
-	wire          *Wire
-	wireKbps      plan.Kbps
-	phones        []*phone
-	first         int // the phone with the earliest deadline
+	now      time.Duration
+	dueAt    time.Duration
+	wire     *Wire
+	wireKbps plan.Kbps
+	phones   []*phone
+	first    int // the phone with the earliest deadline
 
 	mostBytes    int // in one run of the pump, unless 0
 	sent, writes int
@@ -44,7 +44,11 @@ func newBench() *bench {
 func (b *bench) run(span time.Duration) {
 	for end := b.now + span; b.now < end; b.now += 2 * ms {
 		b.drain(2 * ms)
+		b.wire.Recount()
 		for _, p := range b.phones {
+			if p.Pending() > 0 {
+				b.wire.Count(&p.Path)
+			}
 			if p.Pending() > 0 && b.now >= p.NextPoll() {
 				p.Polled(b.now, p.read(b.now))
 			}
@@ -52,33 +56,28 @@ func (b *bench) run(span time.Duration) {
 		if b.now%(20*ms) == 0 {
 			b.first += 37
 		}
-		if b.now >= b.tickAt {
-			b.tickAt = b.now + 50*ms
-			b.wire.Measure(b.now, func() bool { return true })
-		}
 		b.wire.Begin(b.now, b.dueAt)
 		b.dueAt = b.now + 2*ms
-		fill, paced, before := b.wire.Fill(len(b.phones)/12), false, b.sent
-		for i := 0; i < len(b.phones) && !fill.Full && !paced; {
+		held, before := false, b.sent
+		for i := 0; i < len(b.phones) && !held; {
 			p := b.phones[(b.first/37+i*37)%len(b.phones)]
 			if p.Room() == 0 {
-				fill.Add(&p.Path)
 				i++
-			} else if paced = !b.wire.Open(b.now) || b.mostBytes > 0 && b.sent >= before+b.mostBytes; !paced {
+			} else if held = !b.wire.Open() || b.mostBytes > 0 && b.sent >= before+b.mostBytes; !held {
 				bytes := min(p.Room(), 64<<10)
 				p.Wrote(b.now, bytes)
 				p.queued, b.sent, b.writes = p.queued+bytes, b.sent+bytes, b.writes+1
 				b.wire.Video(Cost(bytes))
 			}
 		}
-		b.wire.End(paced, fill)
+		b.wire.End(b.now, held, len(b.phones)/12)
 	}
 }
 
 // read gives the reading of a path whose bytes arrive as they leave.
 func (p *phone) read(now time.Duration) Reading {
 	return Reading{
-		Unsent: p.queued, Kbps: plan.RateOf(p.Pending()-p.queued, p.Unpolled(now)),
+		Unsent: p.queued, Kbps: plan.RateOf(p.Pending()-p.queued, now-p.polled),
 		RTT: p.rtt, LeastRTT: p.rtt, WindowBytes: p.trueKbps.Bytes(p.rtt), AllowedKbps: p.trueKbps, Choked: p.choked,
 	}
 }
@@ -155,6 +154,21 @@ func TestAFadeIsFoundWhenWholeTrainsComeAtOnce(t *testing.T) {
 	within(t, "the faded path", p.Kbps(), 250, 700)
 }
 
+// Each train takes longer than TCP's timeout, so it is sent twice. A link that took those for repairs never found the fade, and its
+// phone hung up and dialled again for as long as it sat there.
+func TestAFadeIsFoundThoughTCPTimesOutOnEveryTrain(t *testing.T) {
+	const train = 10 * packetBytes
+	p := Path{Wire: NewWire(0, 300_000)}
+	p.Signal(0, 60_000)
+	p.Wrote(0, 8*train)
+	r := Reading{Unsent: 6 * train, InFlight: 2 * train, RTT: 50 * ms, LeastRTT: 6 * ms}
+	for now := 300 * ms; now < 2*time.Second; now += 300 * ms {
+		r.Unsent, r.Resent = r.Unsent-train, r.Resent+train
+		p.Polled(now, r)
+	}
+	within(t, "the faded path", p.Kbps(), 250, 700)
+}
+
 func TestTheSignalIsOnlyAFirstGuess(t *testing.T) {
 	for _, signal := range []plan.Kbps{0, 3000, 60_000} {
 		b := newBench()
@@ -213,23 +227,8 @@ func TestAWireThatIsToldToCarryNothingOffersNothing(t *testing.T) {
 	b := newBench()
 	b.wire.Tell(0)
 	b.run(time.Second)
-	b.wire.End(false, b.wire.Fill(0))
+	b.wire.End(b.now, false, 0)
 	within(t, "what is offered", b.wire.Bookable(100), 0, 0)
-}
-
-func TestThePlanHearsOfLightSegmentsAtOnceAndOfHeavyOnesSlowly(t *testing.T) {
-	w := NewWire(0, 300_000)
-	send := func(percent, slots int) plan.Kbps {
-		for range slots {
-			w.Weigh(percent*100_000, 100*100_000)
-			w.EndSlot(0, 0)
-		}
-		return w.Bookable(98)
-	}
-	usual := send(100, 80)
-	within(t, "the offer after a light second", send(60, 2), w.Declarable(), w.Declarable())
-	within(t, "the offer after a heavy segment", send(140, 4), usual, usual)
-	within(t, "the offer after a heavy minute", send(140, 120), usual*72/100, usual*77/100)
 }
 
 func TestOneStopIsNoOverload(t *testing.T) {

@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	// How late the pump runs is a mean over lateMemory. One run counts for a tenth of that at most, and for no later than
+	// How late the pump runs is a mean over a slot. One tick counts for a tenth of that at most, and for no later than
 	// mostLate, so a single stop of any length is no overload.
-	lateMemory, mostLate = plan.Slot, 125 * time.Millisecond
+	mostLate = plan.Slot / 4
 	// A link is overloaded from when it is usually late by twice what a socket's unsent bytes last, until that is down to a
 	// quarter. On a busy machine that keeps up, a link is late by up to 7 ms.
 	overloadedAbove, relievedBelow = 2 * unsentTime, unsentTime / 2
@@ -26,7 +26,7 @@ type processor struct {
 
 // woke takes in a run of the pump: the time since the last, and how long after its time it is.
 func (p *processor) woke(passed, late time.Duration) {
-	p.late += (min(max(0, late), mostLate) - p.late) * min(passed, lateMemory/10) / lateMemory
+	p.late += (min(max(0, late), mostLate) - p.late) * min(passed, plan.Slot/10) / plan.Slot
 	p.overloaded = p.late > overloadedAbove || p.overloaded && p.late > relievedBelow
 }
 

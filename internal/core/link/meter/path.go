@@ -5,8 +5,8 @@
 // The link decides only whose bytes go next, and how fast it writes in all. Order counts only for bytes that are still
 // in the link's process, so it leaves a socket no more unsent bytes than the path takes in a moment.
 //
-// No estimate sets the pace. They go to the plan, into forecasts, and into how many paths are served at
-// once (fill.go). They are of rates alone, with bytes that have arrived beyond a lost packet counted as delivered. So jitter
+// No estimate sets the pace. They go to the plan, to the phones, and into how many bytes may be in
+// flight (flight.go). They are of rates alone, with bytes that have arrived beyond a lost packet counted as delivered. So jitter
 // and loss, which make bytes late and leave rates as they were, are not taken for a slow wire.
 //
 // Times are readings of the link's monotonic clock.
@@ -31,12 +31,6 @@ const (
 	forgetAfter = 10 * time.Second
 	// A signal is believed up to trustedKbps, and no rate falls under floorKbps.
 	trustedKbps, floorKbps plan.Kbps = 64_000, 20
-
-	// restartEvery is how often a connection's congestion control starts afresh. When the least round trip that BBR knows
-	// is 10 s old, it sends four packets a round trip for 200 ms, to empty the queue and measure again. A path is idle
-	// between segments and has no queue to empty, so that would only hold up whatever tap came then. A restart keeps the
-	// window. It goes with a write, and a path is never quiet for as long as the 4 s that this leaves.
-	restartEvery = 6 * time.Second
 )
 
 // Reading is what the kernel says of one connection.
@@ -96,12 +90,22 @@ func (p *Path) Signal(now time.Duration, kbps plan.Kbps) {
 // Kbps is the payload that the path carries, as far as is known.
 func (p *Path) Kbps() plan.Kbps { return p.kbps }
 
-// Measured is Kbps, or zero while that is only the first guess.
+// Measured is what the plan is told, or zero while there is only the first guess. A lost packet holds a part up for a round trip,
+// so a path that loses packets and builds no queue can carry more than its parts have shown.
 func (p *Path) Measured() plan.Kbps {
 	if p.kbps == p.guess {
 		return 0
 	}
+	if p.reading.Resent > 0 && p.polled >= p.limitedUntil {
+		return 2 * p.kbps
+	}
 	return p.kbps
+}
+
+// Resume takes over what an earlier connection has shown of the same path. A path that has faded is often the reason why
+// a phone dials again, and its first guess would choke it again.
+func (p *Path) Resume(earlier *Path) {
+	p.guess, p.kbps, p.lastSample, p.measured = earlier.guess, earlier.kbps, earlier.lastSample, earlier.measured
 }
 
 // feedKbps is the rate at which the socket must be refilled. It may be twice the estimate, so that one that is too low
@@ -130,9 +134,6 @@ func (p *Path) Room() int {
 // Pending is the bytes that had not arrived at the last poll, and those written since.
 func (p *Path) Pending() int { return p.reading.Pending() }
 
-// Unpolled is how long it has been since anything was known to have arrived or not.
-func (p *Path) Unpolled(now time.Duration) time.Duration { return now - p.polled }
-
 // Choked tells whether the phone had stopped reading at the last poll.
 func (p *Path) Choked() bool { return p.reading.Choked }
 
@@ -142,14 +143,24 @@ func (p *Path) Quiet() time.Duration { return p.polled - p.progress }
 // flowing tells whether the path is taking its share of the wire. One that waits out a timeout is not.
 func (p *Path) flowing() bool { return p.Quiet() <= 2*(p.reading.RTT+unsentTime) }
 
+// queued tells whether the path's packets wait in a queue of its own, which shows that it is given all that it can carry.
+func (p *Path) queued(r Reading) bool {
+	return r.RTT-r.LeastRTT > r.LeastRTT/4+unsentTime+p.Wire.flight.queueTime()
+}
+
 // Wrote counts bytes written to the connection, and tells whether its congestion control should first start afresh.
+//
+// That is so once a slot, unless the path has a queue. BBR takes each part that met a loss for a sign of a slower path, and
+// parts are too short for it to find out otherwise, so its estimate would only ever fall. It would also nearly stop for 200 ms in
+// every 10 s to measure the round trip, and hold up any tap that came then. A restart keeps the window.
 func (p *Path) Wrote(now time.Duration, bytes int) (restart bool) {
+	restart = now >= p.restarted+plan.Slot && (p.Pending() == 0 || !p.queued(p.reading))
 	if p.Pending() == 0 {
 		p.polled, p.progress = now, now
 	}
 	p.reading.Unsent += bytes
 	p.Wire.pend(bytes)
-	if restart = now >= p.restarted+restartEvery; restart {
+	if restart {
 		p.restarted = now
 	}
 	return restart

@@ -11,11 +11,8 @@ import (
 // the path carries more than was thought.
 
 const (
-	// A path's rate is a mean over about its last memoryBytes, or its last memoryTime of sending if that is less.
+	// A path's rate is a mean over about its last memoryBytes, or its last slot of sending if that is less.
 	memoryBytes = 256 << 10
-	memoryTime  = 500 * time.Millisecond
-	// A sample covers several polls, so that it matters little when in them the bytes came.
-	leastSampleTime = 2 * unsentTime
 	// trainBytes may pass even a slow path at once, after a rest: a radio sends frames together, and a shaper saves up.
 	trainBytes = 16 << 10
 )
@@ -27,48 +24,64 @@ type sampler struct {
 	drained    bool // since the last backlog, a poll has found that all of a full socket had arrived
 	resent     int  // as of the last arrival
 
-	sampleBytes int
-	sampleTime  time.Duration
-	lastSample  plan.Kbps
+	sampleBytes  int
+	sampleTime   time.Duration
+	limitedUntil time.Duration // it was lately given all that it can carry
+	lastSample   plan.Kbps
 }
 
 // measure takes in a reading before it replaces the last.
 func (p *Path) measure(now time.Duration, r Reading, arrived int) {
-	// A lost packet or two at the end of a burst are no backlog, and the wait for a repair is not the path's rate.
-	backlogged := r.Unsent > 0 || r.InFlight > 2*p.kbps.Bytes(r.LeastRTT)+2*packetBytes
+	// A lost packet or two at the end of a burst are no backlog, and the wait for a repair is not the path's rate. An estimate
+	// that is far too high explains any number of bytes in flight, so a queue counts as well.
+	backlogged := r.Unsent > 0 || r.InFlight > 2*p.kbps.Bytes(r.LeastRTT)+2*packetBytes || r.InFlight > trainBytes && p.queued(r)
 	took, full := now-p.progress, p.Room() == 0
-	kbps, repaired := plan.RateOf(arrived, took), r.Resent > p.resent && took > r.RTT
+	if r.Pending() == 0 { // the last byte came at some time since the last poll, so only a rate that none of those fits is news
+		took = min(max(p.kbps.Time(arrived), p.polled-p.progress), took)
+	}
+	// A path that has faded is so slow that TCP times out and sends whole trains again. That is no repair, and shows its rate.
+	resent := r.Resent - p.resent
+	kbps, repaired := plan.RateOf(arrived, took), 0 < resent && resent < trainBytes/2 && took > r.RTT
 	if p.timing && arrived > 0 && !repaired && (backlogged || p.backlogged || kbps > p.kbps) {
 		p.sampleBytes, p.sampleTime = p.sampleBytes+arrived, p.sampleTime+took
 	}
 	proven, drained := r.Kbps-plan.RateOf(trainBytes, r.LeastRTT), full && r.Pending() == 0
-	if drained && p.drained { // once may have been a train
+	// Once may have been a train. So may any number of short parts, on a path that has just shown its limit.
+	if drained && p.drained && now >= p.limitedUntil {
 		proven = max(proven, kbps)
 	}
 	p.timing = !r.Choked && (backlogged || full) && (p.timing || arrived > 0)
-	if p.backlogged, p.drained = backlogged, drained || p.drained && !backlogged; arrived > 0 {
+	p.backlogged, p.drained = backlogged, drained || p.drained && !backlogged
+	if arrived > 0 {
 		p.resent = r.Resent
 	}
 
 	switch {
-	case p.sampleTime >= leastSampleTime:
+	case p.sampleTime >= 2*unsentTime: // several polls, so that it matters little when in them the bytes came
 		p.endSample(now, r)
 	case arrived > 0 && !backlogged && proven > p.kbps:
-		memory := min(memoryBytes, p.kbps.Bytes(memoryTime)+trainBytes)
+		memory := min(memoryBytes, p.kbps.Bytes(plan.Slot)+trainBytes)
 		p.set(now, p.kbps+(min(proven, 4*p.kbps)-p.kbps)*plan.Kbps(min(arrived, memory))/plan.Kbps(memory))
 	case now > p.measured+forgetAfter && p.kbps < p.guess:
 		p.set(now, min(2*p.kbps, p.guess))
 	}
 }
 
-// endSample lowers the rate only on two low samples in a row that the wire does not explain. It explains none that is
-// near all that the congestion window allows, as Cubic's is under loss. The mean is of the time that a
-// byte takes, as a forecast needs, so a fade shows at once.
+// endSample lowers the rate only on two low samples in a row, and does not blame a path for a wire that is slow or crowded unless
+// the path has a queue of its own, or was sending nearly all that its congestion window allows, as Cubic does under loss.
+// The mean is of the time that a byte takes, so a fade shows at once.
 func (p *Path) endSample(now time.Duration, r Reading) {
 	sample := max(plan.RateOf(p.sampleBytes, p.sampleTime), floorKbps)
-	if kbps := max(sample, min(p.lastSample, p.kbps)); kbps > p.kbps || 5*kbps > 3*r.windowKbps() || !p.Wire.explains(kbps) {
-		weight := min(1, max(float64(p.sampleBytes)/memoryBytes, float64(p.sampleTime)/float64(memoryTime)))
+	kbps := max(sample, min(p.lastSample, p.kbps))
+	if now < p.limitedUntil { // one high sample may hold the end of a train
+		kbps = min(kbps, max(p.lastSample, p.kbps))
+	}
+	if own := p.queued(r) || 5*kbps > 3*r.windowKbps(); own || kbps > p.kbps || !p.Wire.crowded && !p.Wire.slow() {
+		weight := min(1, max(float64(p.sampleBytes)/memoryBytes, float64(p.sampleTime)/float64(plan.Slot)))
 		p.set(now, plan.Kbps(0.5+1/((1-weight)/float64(p.kbps)+weight/float64(kbps))))
+		if own {
+			p.limitedUntil = now + forgetAfter/2
+		}
 	}
 	p.sampleBytes, p.sampleTime, p.lastSample = 0, 0, sample
 }

@@ -1,0 +1,106 @@
+package catalog
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+)
+
+// A live seq is published part by part. Until its last part it is only begun: links hear of it, but it is not in the
+// window, no replay is cut from it, and peers do not copy it.
+//
+// Only the encoder can end a seq short. If an origin did so after a silence, one that is merely cut off from the camera
+// would sign "no bytes" for a part that the other has published. So a seq whose encoder has died stays unfinished.
+
+// maxBegun bounds a take's unfinished seqs. An encoder has one, and two while it brings an origin up to date.
+const maxBegun = 3
+
+// Whereabouts says where a segment is.
+type Whereabouts uint8
+
+const (
+	// Nowhere means that this origin does not have the segment whole, and does not expect to be sent it.
+	Nowhere Whereabouts = iota
+	// Coming segments have parts that are yet to be put.
+	Coming
+	// InMemory segments are whole.
+	InMemory
+	// OnDisk segments must be read, and the outcome of that goes to Read.
+	OnDisk
+)
+
+// Find returns as much of a segment as is in memory, or nil.
+func (c *Catalog) Find(now time.Time, ref media.Ref) (*media.Segment, Whereabouts) {
+	t := c.find(ref.ID())
+	if t == nil || ref.Take == 0 || !isKept(t) || ref.Rung > c.config.Limits.Ladder.Top() {
+		return nil, Nowhere
+	}
+	s := t.sets[ref.Seq]
+	if s.held() {
+		if s.used = now; s.rungs[ref.Rung] == nil {
+			return nil, OnDisk
+		}
+		return s.rungs[ref.Rung], InMemory
+	}
+	var segment *media.Segment
+	if begun := t.begun[ref.Seq]; begun != nil {
+		segment = begun.rungs[ref.Rung]
+	}
+	if s == nil && (isLive(t) && ref.Seq >= t.front || ref.Seq < t.Length) {
+		return segment, Coming
+	}
+	return segment, Nowhere
+}
+
+// begunSeq is a live seq that lacks its last parts.
+type begunSeq struct {
+	media.Announcement
+	rungs []*media.Segment
+}
+
+// agrees tells whether a segment's parts are those that have been published of it, as far as both go.
+func (t *take) agrees(segment *media.Segment) bool {
+	ref, ours := segment.Parts[0].Ref, segment
+	if begun := t.begun[ref.Seq]; begun != nil {
+		ours = begun.rungs[ref.Rung]
+	} else if s := t.sets[ref.Seq]; s.held() && isLive(t) {
+		ours = s.rungs[ref.Rung]
+	}
+	last := min(len(ours.Parts), len(segment.Parts)) - 1
+	return ours.Parts[last].Header == segment.Parts[last].Header // a header's digest covers all parts before it
+}
+
+// extend publishes the newest parts of a seq that is not yet whole.
+func (c *Catalog) extend(now time.Time, t *take, a media.Announcement, rungs []*media.Segment) {
+	had := t.begun[a.Seq].parts()
+	if t.sets[a.Seq] != nil || a.Parts() <= had { // a peer may have the whole, which these can be checked against only when whole
+		return
+	}
+	c.stir(now, t, a.Seq)
+	if t.begun[a.Seq] = (&begunSeq{a, rungs}); len(t.begun) > maxBegun {
+		delete(t.begun, slices.Min(slices.Collect(maps.Keys(t.begun))))
+	}
+	c.config.Published(t.Kind, rungs, had)
+	for _, s := range c.told(t.Feed) {
+		if s.link {
+			s.Announce(a)
+		}
+	}
+}
+
+func (b *begunSeq) parts() int {
+	if b == nil {
+		return 0
+	}
+	return b.Parts()
+}
+
+// stir notes that a live take has gained video.
+func (c *Catalog) stir(now time.Time, t *take, seq int) {
+	if now.Sub(t.active) >= media.OffAir {
+		c.describe(t) // subscribers may have forgotten it
+	}
+	t.active, t.front = now, max(t.front, seq)
+}

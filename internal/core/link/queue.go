@@ -1,0 +1,59 @@
+package link
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+)
+
+// owed is the next piece of one path.
+type owed struct {
+	wish   *wish
+	part   *media.Part
+	slices media.Slices // all that is wished for of the part
+	due    time.Duration
+}
+
+// inherit lets the rest of a part keep its deadline. Late pieces are served in turn, and a slow path takes a part in many small
+// pieces, so it would otherwise wait a turn for each.
+func (o *owed) inherit(before owed) {
+	if o.part == before.part && o.slices&^before.slices == 0 {
+		o.due = min(o.due, before.due)
+	}
+}
+
+// urgentWithin is the deadline under which a fan is waiting, or nearly so.
+const urgentWithin = media.PartTime / 2
+
+func (o owed) urgent(now time.Duration) bool { return o.due <= now+urgentWithin }
+
+// queue has the paths whose next piece is at hand, the earliest deadline first, and of equals the first to come.
+type queue []*Path
+
+func (q *queue) add(p *Path) {
+	*q = slices.Insert(*q, sort.Search(len(*q), func(i int) bool { return (*q)[i].next.due > p.next.due }), p)
+}
+
+// remove takes a path out, if it is in.
+func (q *queue) remove(p *Path) {
+	if p.next.part != nil {
+		i := slices.Index(*q, p)
+		*q, p.next = slices.Delete(*q, i, i+1), owed{}
+	}
+}
+
+// slack is how long before their deadlines pieces are being sent. It leaves out so many viewers at the head of the queue, who
+// may have just tapped, or be slow or lying.
+func (q queue) slack(now time.Duration, leftOut int) time.Duration {
+	for _, p := range q {
+		if p == p.viewer.paths[0] && p.viewer.account.within(now, p.next.urgent(now)) && !p.meter.Choked() {
+			if leftOut--; leftOut < 0 {
+				return p.next.due - now
+			}
+		}
+	}
+	return proto.MostBuffer
+}

@@ -1,0 +1,97 @@
+package link
+
+import (
+	"math"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+)
+
+// Deadline order cannot make bytes. When pictures run heavy, or a goal has emptied the buffers, somebody must take less than
+// the plan has granted. So a link tells its phones a ceiling: the rung at which their next segments would just fit. The highest
+// rungs give way first, which is the plan's own fairness. The ceiling never goes more than one rung under the link's fair
+// rung, which is promise 5.
+
+const (
+	// usualWeight is how far over nominal segments may run before the link makes room for them. Buffers absorb that much, and
+	// a ceiling that followed every segment would change rungs all the time.
+	usualWeight = 1.15
+	// tolerance is how far the link's own reckoning of its capacity may be under the truth.
+	tolerance = 1.04
+	// A link whose viewers have nothing in hand keeps back mostShed of its capacity. Short of that it keeps back far less, by the power
+	// shedCurve, since phones follow a segment later and would otherwise overshoot.
+	mostShed, shedCurve = 0.4, 2.5
+)
+
+// demand is what the plan in force asks of a link.
+type demand struct {
+	// capped is the load if nobody took more than each rung. raised is that if all took each rung who could be owed it,
+	// which is at most one more than their base.
+	capped, raised [plan.MaxRungs]plan.Kbps
+	top            plan.Rung // the highest granted
+}
+
+func demandOf(grants []plan.Grant, link plan.LinkID, ladder plan.Ladder) (d demand) {
+	for _, g := range grants {
+		share := g.On(link)
+		if share == 0 || g.Rung > ladder.Top() {
+			continue
+		}
+		d.top = max(d.top, g.Rung)
+		for rung := range plan.Rung(len(ladder)) {
+			d.capped[rung] += share * ladder[min(rung, g.Rung)] / ladder[g.Rung]
+			d.raised[rung] += share * ladder[min(rung, g.Base+1)] / ladder[g.Rung]
+		}
+	}
+	return d
+}
+
+// ceiling is that at which the load is room. payload is what the wire carries with nothing taken off, which tells the fair rung.
+func (d *demand) ceiling(room, payload plan.Kbps) proto.Ceiling {
+	if d.capped[d.top]*3/2 <= room {
+		return proto.NoCeiling
+	}
+	if d.capped[d.top] <= room {
+		return proto.CeilingAt(plan.MaxRungs - 1)
+	}
+	for rung := d.top - 1; rung >= 0; rung-- {
+		if d.capped[rung] <= room {
+			return proto.CeilingAt(rung) + proto.CeilingAt(1)*proto.Ceiling(room-d.capped[rung])/proto.Ceiling(d.capped[rung+1]-d.capped[rung])
+		}
+		if float64(d.raised[rung+1]) <= tolerance*float64(payload) {
+			return proto.CeilingAt(rung)
+		}
+	}
+	return 0
+}
+
+// shed works out the link's slack and its ceiling. The less of the venue's live delay its viewers have in hand, the more capacity it keeps
+// back to refill their buffers.
+func (l *Link) shed(now time.Duration) {
+	l.slack = l.queue.slack(now, max(l.liars(), meter.LeastWitnesses))
+	lacking := 1 - min(max(l.slack.Seconds()/l.settings.LiveDelay.Seconds(), 0), 1)
+	room := float64(l.wire.Bookable(l.settings.BookPercent)) * (1 - math.Pow(lacking, shedCurve)*mostShed)
+	if weight := l.weight(now); weight > usualWeight {
+		room /= weight
+	}
+	l.ceiling = l.demand.ceiling(plan.Kbps(room*tolerance), l.wire.Kbps().Payload())
+}
+
+// weight is the mean weight of the segments that the link's viewers will wish for next, each by its share.
+func (l *Link) weight(now time.Duration) float64 {
+	if now < l.weighAt {
+		return l.weighed
+	}
+	var weighted, shares float64
+	for _, p := range l.paths {
+		if ws := &p.wishes; len(ws.list) > 0 && ws.take != 0 && p == p.viewer.paths[0] {
+			share := float64(p.viewer.account.share)
+			weighted += share * l.Store.Weight(ws.id(), ws.ref(&ws.list[len(ws.list)-1]).Seq+1)
+			shares += share
+		}
+	}
+	l.weighed, l.weighAt = (weighted+1)/(shares+1), now+3*reviewEvery
+	return l.weighed
+}

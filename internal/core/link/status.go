@@ -1,0 +1,62 @@
+package link
+
+import (
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+)
+
+// told is what a path's phone has last heard.
+type told struct {
+	wroteAt  time.Duration // anything at all
+	statusAt time.Duration
+	plan     plan.ID
+	level    int // the viewer's
+	viewing  int // the last whose feed it has been told
+}
+
+func (p *Path) welcome(now time.Duration) {
+	if l := p.link; !p.closed {
+		l.Overhead(p.write(now, &proto.Welcome{Version: proto.Version, Link: l.ID, Ladder: l.Ladder}))
+		p.tell(now)
+	}
+}
+
+// hasNews tells whether a status should go ahead of the path's next piece.
+func (p *Path) hasNews(now time.Duration) bool {
+	accepted, _ := p.link.ledger.Accepted()
+	return p.told.viewing != p.wishes.viewing || p.told.plan != accepted || now >= p.told.statusAt+proto.MostQuiet/2
+}
+
+// tell writes a status.
+func (p *Path) tell(now time.Duration) {
+	if p.stock {
+		return
+	}
+	l, ws := p.link, &p.wishes
+	accepted, born := l.ledger.Accepted()
+	s := &proto.Status{
+		Planned: l.ledger.Fresh(now), Draining: l.leaving(), PathKbps: p.meter.Kbps(), RoundTrip: p.rtt,
+		Slack: l.slack, Ceiling: l.ceiling, LiveDelay: l.settings.LiveDelay, Viewing: ws.viewing,
+	}
+	if account := &p.viewer.account; l.slack < proto.MostBuffer && account.owing(now) > proto.MostBuffer-plan.SegmentTime/2 {
+		s.PathKbps = min(s.PathKbps, account.share) // that is all that it will soon get here
+	}
+	if g, granted := l.ledger.Grant(now, p.viewer.id); granted {
+		s.Granted = proto.Granted{Plan: accepted, Born: p.clock.OnPeer(born), Grant: g}
+	}
+	if ws.take != 0 {
+		s.Lacks, s.Feed = !l.Store.Knows(ws.id()), l.Store.Feed(ws.feed)
+		if s.Feed.Take == ws.tapped.Take {
+			s.Feed.Start = ws.tapped.Start
+		}
+		if s.Feed.Kind == media.Live {
+			s.Feed.EndAt = p.clock.OnPeer(s.Feed.EndAt)
+		}
+		p.told.viewing = ws.viewing
+	}
+	p.told.statusAt, p.told.plan, p.told.level = now, accepted, p.viewer.level
+	l.Overhead(p.write(now, s))
+}

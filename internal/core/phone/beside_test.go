@@ -1,0 +1,122 @@
+package phone_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+)
+
+// In these tests the link beside the bad one is honest, but busy, weak or closing.
+
+func TestRareLiesLeaveThePhonePlaying(t *testing.T) {
+	t.Parallel()
+	for _, c := range []trial{
+		{lies: []string{"slow", "all its own", "near future"}, links: 3, liar: 2, lasts: forEver, seed: 3302},
+		{lies: []string{"others' slices"}, links: 2, liar: 1, from: 5829 * ms, lasts: forEver, otherDraining: true, seed: 1801},
+		{lies: []string{"any status", "draining", "near future", "others' slices"}, links: 3, lasts: forEver, seed: 1132},
+		{lies: []string{"draining", "near future", "others' slices"}, links: 2, liar: 1, lasts: forEver, seed: 195},
+		{lies: []string{"no plan", "near future", "others' slices"}, links: 3, liar: 2, lasts: forEver, seed: 74},
+		{lies: []string{"no plan", "near future", "others' slices"}, links: 3, liar: 1, lasts: forEver, seed: 136},
+		{lies: []string{"any status", "near future", "others' slices"}, links: 2, liar: 1, lasts: forEver, seed: 27},
+		{lies: []string{"any status", "near future", "others' slices"}, links: 3, liar: 1, lasts: forEver, seed: 103},
+		{lies: []string{"any status", "draining", "near future", "others' slices"}, links: 3, lasts: forEver, seed: 45},
+		{lies: []string{"long ladder"}, links: 3, first: true, from: 3675 * ms, lasts: forEver, otherDraining: true, seed: 177},
+		{lies: []string{"long ladder", "no bytes", "far future"}, links: 2, lasts: forEver, seed: 1324},
+		{lies: []string{"old seqs", "short replay", "tiny ladder"}, links: 2, first: true, lasts: 3 * time.Second, otherDraining: true, seed: 112},
+		{lies: []string{"no plan", "huge ladder", "all its own", "no bytes"}, links: 3, first: true, lasts: forEver, seed: 717},
+	} {
+		c.run(t)
+	}
+}
+
+func TestEarlyNewsOfPartsCostsTheOtherLinksNothing(t *testing.T) {
+	t.Parallel()
+	for _, excuse := range [][]string{{"draining"}, {"any status"}, {"any status", "draining"}, {"no plan"}} {
+		for links := 2; links <= 3; links++ {
+			t.Run(fmt.Sprint(excuse, links), func(t *testing.T) {
+				t.Parallel()
+				for seed := range 10 {
+					if !*slow && seed > 0 {
+						break
+					}
+					trial{
+						lies: append(slices.Clone(excuse), "near future", "others' slices"), links: links, liar: seed % links, lasts: forEver, seed: uint64(seed),
+					}.run(t)
+				}
+			})
+		}
+	}
+}
+
+// busy is the true word of a link that sends each piece just in time.
+var busy = says(func(m *proto.Status) { m.Slack = 100 * ms })
+
+func TestPartsLeaveABadPathThoughTheOtherLinkIsBusy(t *testing.T) {
+	t.Parallel()
+	for name, fail := range map[string]func(*hall){
+		"sends no video": func(h *hall) { h.tells(0, "no bytes") },
+		"alters bytes":   func(h *hall) { h.tells(0, "one bad byte") },
+		"fades":          func(h *hall) { h.links[0].kbps = 40 },
+		"dies":           func(h *hall) { h.links[0].dead = true },
+		"freezes":        func(h *hall) { h.links[0].paused = true },
+	} {
+		stall := func(word lie) time.Duration {
+			h := newHall(t, 2, live(1, 0, 0))
+			h.links[0].lie, h.links[1].lie = word, word
+			h.run(time.Second)
+			h.tap("main")
+			h.run(12 * time.Second)
+			fail(h)
+			h.run(30 * time.Second)
+			return h.longestStall()
+		}
+		if usual, got := stall(nil), stall(busy); got > usual+time.Second {
+			t.Errorf("beside a link that %s it stalls for %v, and for %v if the other is not busy", name, got, usual)
+		}
+	}
+}
+
+// The honest path needs most of a second for a segment, so the phone cannot wait to find out what the liar will do.
+func TestALiarBesideAWeakPathCostsNoStall(t *testing.T) {
+	t.Parallel()
+	for _, told := range [][]string{{"no feed", "no bytes"}, {"false slot", "no bytes"}, {"no feed", "no last part"}, {"long ladder", "no bytes"}} {
+		h := newHall(t, 2, live(rightTake, 0, 0))
+		h.move(600, 1700)
+		h.tells(1, append(told, "all its own")...)
+		h.run(time.Second)
+		h.tap("main")
+		if h.run(44 * time.Second); h.longestStall() > 0 {
+			t.Errorf("%q: %s", told, h.story())
+		}
+	}
+}
+
+func TestALinkThatKeepsEachPartForLongCostsNoStall(t *testing.T) {
+	t.Parallel()
+	h := newSeat(t)
+	h.run(2 * time.Second)
+	h.links[1].delay = 1500 * ms
+	h.playsToTheEnd()
+}
+
+// The honest link has room for the true grant and no more.
+func TestAGrantThatIsTooHighCostsNoStallBesideAFullLink(t *testing.T) {
+	t.Parallel()
+	for _, also := range []string{"slow", "no bytes"} {
+		for i := range 4 {
+			h, liar := newHall(t, 2, live(rightTake, 0, 0)), i%2
+			h.grant.Rung, h.grant.Base = plan.Rung(1+i/2), plan.Rung(1+i/2)
+			h.links[1-liar].kbps = ladder[h.grant.Rung] * 5 / 4
+			h.links[1-liar].lie = says(func(m *proto.Status) { m.Ceiling = proto.CeilingAt(h.grant.Rung) })
+			h.tells(liar, "top rung", also)
+			h.tap("main")
+			if h.run(80 * time.Second); h.longestStall() > 0 {
+				t.Errorf("link %d, %s: %s", liar, also, h.story())
+			}
+		}
+	}
+}

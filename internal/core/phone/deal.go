@@ -1,0 +1,118 @@
+package phone
+
+import (
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+// Parts go to the paths by the grant's split. Each write costs processor time and airtime, so a part goes whole to one
+// path, unless it is a key frame or that path could not bring it in half the time there is. It is then sliced. Slices that no
+// path has such room for, as at a tap, go wherever they will arrive soonest.
+
+// mostCredit is by how many parts a path may run ahead of its share or behind it.
+const mostCredit = 4
+
+// dealer shares parts out among paths.
+type dealer struct {
+	// credit is by how many bytes each path is behind its share. Ten unequal parts follow a split only coarsely, so the
+	// remainder is carried over.
+	credit [plan.MaxPaths]int
+}
+
+// hand is one path during a deal.
+type hand struct {
+	*path
+	share plan.Kbps     // 0 for a path that is to get only what no other has room for
+	free  time.Duration // when it will have brought all that it has been dealt so far
+}
+
+func (h *hand) arrival(bytes int) time.Duration { return h.free + h.kbps().Time(bytes) }
+
+// handsOf lists the paths that can be dealt to. Those of the best grade share by the split or, if that has none of them, by
+// their rates. While all are down they are dealt to nonetheless, so that a greeting can carry a subscription.
+func handsOf(now time.Duration, ps *paths) (hands []*hand) {
+	grant, inSplit := ps.granted(now).Grant, false
+	for _, a := range ps.all {
+		inSplit = inSplit || a.grade == ps.best && grant.On(a.Link) > 0
+	}
+	for _, a := range ps.all {
+		h := &hand{path: a, free: now + a.status.RoundTrip}
+		if a.grade == benched {
+			h.free += now - a.heard
+		}
+		if a.grade == ps.best && inSplit {
+			h.share = grant.On(a.Link)
+		} else if a.grade == ps.best {
+			h.share = a.kbps()
+		}
+		if a.grade != down || ps.best == down && a.probe == nil {
+			hands = append(hands, h)
+		}
+	}
+	return hands
+}
+
+// deal gives out every slice that is neither in hand nor owed.
+func (d *dealer) deal(now time.Duration, v *viewing, ps *paths) {
+	if !v.undealt {
+		return
+	}
+	hands := handsOf(now, ps)
+	v.undealt = false
+	for at, s := range v.pending {
+		p, from := &s.parts[at.Index()], max(now, v.feed.FilmedAt(at+1))
+		var takers []*hand
+		for _, h := range hands {
+			h.free = max(h.free, from) + h.kbps().Time(s.bytes(at, p.owed[h.slot]))
+			if h.serves(s, at.Index()) {
+				takers = append(takers, h)
+			}
+		}
+		if left := ^p.Have &^ p.owedExcept(-1); left != 0 && len(takers) > 0 {
+			d.dealPart(p, left, takers, s.bytes(at, 1)+1, (from+v.plays(now, at))/2, at.Index() == 0)
+			p.dealt = now
+		} else if left != 0 {
+			v.undealt = true
+		}
+	}
+}
+
+// dealPart gives out some slices of a part, each of about so many bytes, which should arrive by some time.
+func (d *dealer) dealPart(p *part, left media.Slices, takers []*hand, sliceBytes int, by time.Duration, key bool) {
+	var shares plan.Kbps
+	for _, h := range takers {
+		shares += h.share
+	}
+	bytes, most := left.Len()*sliceBytes, mostCredit*media.SlicesPerPart*sliceBytes
+	for _, h := range takers {
+		d.credit[h.slot] = min(max(d.credit[h.slot]+bytes*int(h.share)/int(max(shares, 1)), -most), most)
+	}
+	step := 1
+	if h := d.taker(takers, 0, never); p.Doubted != nil || !key && h.share > 0 && h.arrival(bytes) <= by {
+		step = left.Len()
+	}
+	var counts [plan.MaxPaths]int
+	for range left.Len() / step {
+		h := d.taker(takers, step*sliceBytes, by)
+		counts[h.slot], d.credit[h.slot], h.free = counts[h.slot]+step, d.credit[h.slot]-step*sliceBytes, h.arrival(step*sliceBytes)
+	}
+	for _, h := range takers {
+		share := left.Head(counts[h.slot])
+		p.owed[h.slot], left, h.outdated = p.owed[h.slot]|share, left&^share, h.outdated || share != 0
+	}
+}
+
+// taker is the path that is furthest behind its share, of those that have one and can bring some bytes in time. If there is
+// none, it is the one by which they will arrive soonest.
+func (d *dealer) taker(takers []*hand, bytes int, by time.Duration) *hand {
+	hasRoom := func(h *hand) bool { return h.share > 0 && h.arrival(bytes) <= by }
+	best := takers[0]
+	for _, h := range takers[1:] {
+		if hasRoom(best) && hasRoom(h) && d.credit[h.slot] > d.credit[best.slot] || !hasRoom(best) && (hasRoom(h) || h.arrival(bytes) < best.arrival(bytes)) {
+			best = h
+		}
+	}
+	return best
+}

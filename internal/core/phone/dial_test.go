@@ -1,0 +1,105 @@
+package phone_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/phone"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+)
+
+// dials lists the first times at which a watching phone dials its one link, which answers each dial as the test says. The phone
+// is woken only, and exactly, when it has asked to be.
+func dials(t *testing.T, config phone.Config, answer func(p *phone.Phone, now time.Duration)) (at []time.Duration) {
+	p, now, open := phone.New(config), time.Duration(0), false
+	p.Move(now, []phone.Reach{{Link: 3}})
+	p.Watch(now, "main")
+	for len(at) < 10 {
+		work := p.Advance(now)
+		if open = open && len(work.Hangups) == 0; len(work.Dials) == 0 {
+			if now = work.Wake; now > time.Hour {
+				t.Fatalf("it sleeps for good, after dials at %v", at)
+			}
+			continue
+		}
+		if open {
+			t.Fatalf("at %v it dials without hanging up", now)
+		}
+		at = append(at, now)
+		open = answer == nil
+		if answer != nil {
+			answer(p, now)
+		}
+	}
+	return at
+}
+
+func TestHowSoonAPhoneDialsAgain(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		blind       bool
+		answer      func(*phone.Phone, time.Duration)
+		least, most time.Duration
+	}{
+		"a refused dial":     {false, func(p *phone.Phone, now time.Duration) { p.Lost(now, 3, false) }, 50 * ms, 250 * ms},
+		"a bad ticket":       {false, func(p *phone.Phone, now time.Duration) { p.Lost(now, 3, true) }, time.Second, 5 * time.Second},
+		"a lost SYN":         {false, nil, 200 * ms, time.Second - ms}, // before TCP would repeat it
+		"a lost SYN, unseen": {true, nil, time.Second, 4 * time.Second},
+		"a slow handshake":   {false, func(p *phone.Phone, _ time.Duration) { p.Accepted(3) }, 4 * time.Second, 10 * time.Second},
+		"silence": {false, func(p *phone.Phone, now time.Duration) {
+			p.Greeting(now, 3)
+			p.Receive(now, 3, &proto.Welcome{Link: 3, Ladder: ladder})
+		}, proto.HangUpAfter, proto.HangUpAfter},
+		"another link's welcome": {false, func(p *phone.Phone, now time.Duration) {
+			p.Receive(now, 3, &proto.Welcome{Link: 4, Ladder: ladder})
+		}, 200 * ms, time.Second - ms},
+	} {
+		at := dials(t, phone.Config{BlindDial: c.blind}, c.answer)
+		for i := 1; i < len(at); i++ {
+			if gap := at[i] - at[i-1]; gap < c.least || gap > c.most {
+				t.Errorf("after %s it dials at %v", name, at)
+				break
+			}
+		}
+	}
+}
+
+func TestPhonesDoNotDialAgainInStep(t *testing.T) {
+	t.Parallel()
+	refuse := func(p *phone.Phone, now time.Duration) { p.Lost(now, 3, false) }
+	if one, other := dials(t, phone.Config{Seed: 1}, refuse), dials(t, phone.Config{Seed: 2}, refuse); slices.Equal(one, other) {
+		t.Errorf("both dial at %v", one)
+	}
+}
+
+func TestAMoveEndsOnlyThePathsThatAreOutOfReach(t *testing.T) {
+	t.Parallel()
+	h := newSeat(t)
+	h.run(3 * time.Second)
+	kept := h.links[0].conn
+	h.move(1800)
+	if h.playsToTheEnd(); h.links[0].conn != kept || h.links[1].conn != nil {
+		t.Error("it has hung up on the link that it reaches, or not on the other")
+	}
+}
+
+func TestTheGreetingShowsNoSecretAndCarriesTheTap(t *testing.T) {
+	t.Parallel()
+	p := phone.New(phone.Config{Ticket: proto.JoinTicket("secret", "token")})
+	p.Move(0, []phone.Reach{{Link: 3}})
+	p.Advance(0)
+	p.Watch(ms, "main") // during the handshake
+	p.Advance(ms)
+	greeting := p.Greeting(2*ms, 3)
+	if hello, tap := greeting[0].(*proto.Hello), greeting[1].(*proto.Subscription); hello.Ticket != "~token" || tap.Feed != "main" || len(tap.Wishes) == 0 {
+		t.Errorf("it greets with %+v and %+v", hello, tap)
+	}
+	p.Receive(3*ms, 3, &proto.Welcome{Link: 3, Ladder: ladder})
+	sent := p.Advance(3 * ms).Sends[0].Messages
+	r := sent[len(sent)-1].(*proto.Report).Report
+	if r.Phase != plan.Starting || r.Seal != proto.SealOf(r, "secret", 3) {
+		t.Errorf("its first report is %+v", r)
+	}
+}

@@ -1,0 +1,232 @@
+package phone
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+)
+
+// probeIndex is the part that a path which was wrong must bring: a small one that is soon filmed.
+const probeIndex = 1
+
+// Reach says that the phone reaches a link. A SignalKbps of zero means that it cannot read the signal.
+type Reach struct {
+	Link       plan.LinkID
+	SignalKbps plan.Kbps
+}
+
+// grade says how fit a path is. The lowest is the best.
+type grade int
+
+const (
+	good    grade = iota
+	benched       // it was late, or its link has no plan or asks to be left: it gets what others have no room for
+	down          // it is silent, wrong or not connected, or its link lacks the take
+)
+
+// path is the way to one link.
+type path struct {
+	Reach
+	dialer
+	connection
+	slot         int // its place in arrays that are by path
+	grade        grade
+	benchedUntil time.Duration
+	// probe is set once the path has sent bytes that no origin signed. Nothing from it is then played until it has brought
+	// one part of the lowest rung intact. It is asked for that at probeAt, which is never once it has been.
+	probe   *media.Joiner
+	probeAt time.Duration
+}
+
+// connection is what a link has said over the present one, and so ends with it.
+type connection struct {
+	ladder plan.Ladder
+	status proto.Status
+	seen   int           // the Number of the last piece
+	named  int           // the last viewing whose take the phone has from this link
+	heard  time.Duration // when anything last came, or the greeting left
+	// outdated says that the link's subscription is no longer what the phone wants.
+	outdated bool
+}
+
+// hear notes what a message says of the path, and is false if the link has not yet welcomed the phone.
+func (a *path) hear(now time.Duration, message proto.Message) bool {
+	if m, ok := message.(*proto.Welcome); ok && m.Link == a.Link && len(m.Ladder) > 0 && a.stage != idle && a.stage != connected {
+		a.stage, a.ladder, a.status.RoundTrip = connected, m.Ladder, now-a.heard
+	}
+	if a.stage != connected {
+		return false
+	}
+	a.heard = now
+	switch m := message.(type) {
+	case *proto.Piece:
+		a.seen = m.Number
+	case *proto.Status:
+		roundTrip := min(cmp.Or(m.RoundTrip, a.status.RoundTrip).Abs(), proto.MostQuiet)
+		if m.Lacks && m.Viewing == a.named { // it has named a take that it cannot send
+			a.benchedUntil = now + plan.SegmentTime
+		} else if m.Lacks { // which is why it was late
+			a.benchedUntil = 0
+		}
+		a.status = *m
+		a.status.RoundTrip, a.status.Granted.Born, a.status.Feed.EndAt = roundTrip, min(m.Granted.Born, now), min(m.Feed.EndAt, now)
+	}
+	return true
+}
+
+// takeProbe is false if the path is still wrong.
+func (a *path) takeProbe(h *media.Header, piece media.Piece, checker media.Checker) bool {
+	if a.probeAt == never && h.Ref.Rung == 0 && h.Index == probeIndex && a.probe.Put(h, piece) > 0 && a.probe.Have == media.AllSlices {
+		if a.probe.Check(checker) != nil {
+			return false
+		}
+		a.probe = nil
+	}
+	return true
+}
+
+// kbps is the payload that the path carries while its link is sending on it.
+func (a *path) kbps() plan.Kbps {
+	return max(1, plan.Path{SignalKbps: a.SignalKbps, MeasuredKbps: a.status.PathKbps}.Ceiling())
+}
+
+// serves tells whether the link will send a part. Without a plan it begins no segment above the lowest rung.
+func (a *path) serves(s *segment, index int) bool {
+	return a.status.Planned || s.Rung == 0 || index > 0
+}
+
+// paths is all of a phone's.
+type paths struct {
+	all  []*path
+	best grade // of any of them
+}
+
+func (ps *paths) to(link plan.LinkID) *path {
+	if i := slices.IndexFunc(ps.all, func(a *path) bool { return a.Link == link }); i >= 0 {
+		return ps.all[i]
+	}
+	return nil
+}
+
+// replace keeps the paths that are still in reach, adds the new ones, and returns the others.
+func (ps *paths) replace(reach []Reach, config Config) (left []*path) {
+	reach = reach[:min(len(reach), plan.MaxPaths)]
+	gone := func(a *path) bool { return !slices.ContainsFunc(reach, func(r Reach) bool { return r.Link == a.Link }) }
+	left = slices.DeleteFunc(slices.Clone(ps.all), func(a *path) bool { return !gone(a) })
+	ps.all = slices.DeleteFunc(ps.all, gone)
+	for _, r := range reach {
+		a := ps.to(r.Link)
+		if a == nil {
+			a = &path{Reach: r, grade: down, dialer: dialer{blind: config.BlindDial, seed: config.Seed + uint32(r.Link)}}
+			for slices.ContainsFunc(ps.all, func(other *path) bool { return other.slot == a.slot }) {
+				a.slot++
+			}
+			ps.all = append(ps.all, a)
+		}
+		if a.Reach != r {
+			a.Reach, a.status.PathKbps, a.outdated = r, 0, true
+		}
+	}
+	return left
+}
+
+func (ps *paths) outdate() {
+	for _, a := range ps.all {
+		a.outdated = true
+	}
+}
+
+func (ps *paths) grade(c *clock, watching bool) {
+	ps.best = down
+	for _, a := range ps.all {
+		if a.probe != nil && c.reached(a.probeAt) {
+			a.probeAt, a.outdated = never, true
+		}
+		switch {
+		case a.stage != connected || a.probe != nil || a.status.Lacks || watching && c.reached(a.heard+proto.SilentAfter+2*a.status.RoundTrip):
+			a.grade = down
+		case !c.reached(a.benchedUntil) || !a.status.Planned || a.status.Draining:
+			a.grade = benched
+		default:
+			a.grade = good
+		}
+		ps.best = min(ps.best, a.grade)
+	}
+}
+
+// reach is what the paths that are not down carry together.
+func (ps *paths) reach() (kbps plan.Kbps) {
+	for _, a := range ps.all {
+		if a.grade != down {
+			kbps += a.kbps()
+		}
+	}
+	return kbps
+}
+
+// planned tells whether any link will begin a segment above the lowest rung.
+func (ps *paths) planned() bool {
+	return slices.ContainsFunc(ps.all, func(a *path) bool { return a.grade != down && a.status.Planned })
+}
+
+// ladder is the shortest that any link has told of, so every link has each of its rungs. Of equals it is the lowest, since
+// a false high one would have the phone wait long for every part.
+func (ps *paths) ladder() (shortest plan.Ladder) {
+	for _, a := range ps.all {
+		if shortest == nil || a.ladder != nil && cmp.Or(len(a.ladder)-len(shortest), slices.Compare(a.ladder, shortest)) < 0 {
+			shortest = a.ladder
+		}
+	}
+	return shortest
+}
+
+// granted is the youngest fresh grant, and zero if there is none. It goes by age and not by the plan's number, since epochs
+// start again when a venue is founded again.
+func (ps *paths) granted(now time.Duration) (best proto.Granted) {
+	for _, a := range ps.all {
+		if g := &a.status.Granted; g.Plan.Epoch != 0 && now < g.Born+plan.GrantLife && (best.Plan.Epoch == 0 || g.Born > best.Born) {
+			best = *g
+		}
+	}
+	return best
+}
+
+// believed is the status to go by for what a viewing's feed is now: the one with the newest pictures, of those whose paths have
+// not just failed. It is zero if no link has said.
+func (ps *paths) believed(now time.Duration, viewing int) (best proto.Status) {
+	bestFailed := true
+	for _, a := range ps.all {
+		feed, failed := a.status.Feed, now < a.benchedUntil || a.grade == down && !a.status.Lacks
+		further := cmp.Or(cmp.Compare(best.Feed.Kind, feed.Kind), cmp.Compare(feed.End, best.Feed.End)) > 0 // a header can disprove "live"
+		newer := feed.Take == best.Feed.Take && further || feed.Take != best.Feed.Take && feed.EndAt > best.Feed.EndAt
+		if a.status.Viewing == viewing && feed.Take != 0 && (best.Feed.Take == 0 || bestFailed && !failed || bestFailed == failed && newer) {
+			best, bestFailed = a.status, failed
+		}
+	}
+	return best
+}
+
+// lack tells whether every link says that the feed is gone. Once waiting is hopeless, paths that are failing do not count.
+func (ps *paths) lack(hopeless bool) bool {
+	gone := func(a *path) bool { return a.status.Lacks && a.status.Feed.Take == 0 && !a.status.Draining }
+	objects := func(a *path) bool { return !gone(a) && (a.grade == good || !hopeless) }
+	return slices.ContainsFunc(ps.all, gone) && !slices.ContainsFunc(ps.all, objects)
+}
+
+// describe is for the controller. A path that was merely late stays up, since its own link sees to that.
+func (ps *paths) describe() []plan.Path {
+	described := make([]plan.Path, len(ps.all))
+	for i, a := range ps.all {
+		described[i] = plan.Path{Link: a.Link, SignalKbps: a.SignalKbps}
+		if a.probe != nil {
+			described[i].State = plan.Corrupt
+		} else if a.grade == down {
+			described[i].State = plan.Down
+		}
+	}
+	return described
+}

@@ -1,0 +1,65 @@
+package phone
+
+import (
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+)
+
+const (
+	// leastPartTime is a part's time while a live viewing catches up. Nobody notices a tenth faster.
+	leastPartTime = 182 * time.Millisecond
+	// A viewer's aim comes back by one second in aimFade seconds.
+	aimFade = 60
+)
+
+// playhead is how far the player has been given parts, and so when each later one must be there.
+type playhead struct {
+	// next is the first part that it has not been given, and due is when it needs that: the end of the last one, or the tap.
+	next          media.Position
+	due, partTime time.Duration
+	started       bool
+	stalls        time.Duration // since the segment's first part began to play
+}
+
+// plays is when a part will play if there is no further stall.
+func (h *playhead) plays(now time.Duration, at media.Position) time.Duration {
+	return max(h.due, now) + time.Duration(at-h.next)*h.partTime
+}
+
+// pace sets the speed of the segment that is about to begin, from how much further behind the camera it is than it should be.
+func (h *playhead) pace(excess time.Duration) {
+	h.partTime = max(media.PartTime-max(excess, 0)/media.Parts, leastPartTime)
+}
+
+// step moves on by one part, and returns when that plays. A part with no bytes takes no time.
+func (h *playhead) step(now time.Duration, empty bool) (plays time.Duration) {
+	plays = max(h.due, now)
+	h.stalls += plays - h.due
+	if index := h.next.Index(); index == 0 || index == media.Parts-1 {
+		h.stalls = 0
+	}
+	h.next, h.due = h.next+1, plays
+	if !empty {
+		h.due, h.started = plays+h.partTime, true
+	}
+	return plays
+}
+
+// aim is how far behind the camera this viewer should be: the venue's setting, and more if its paths have been poor.
+type aim struct{ venue, raised, raisedAt time.Duration }
+
+func (a *aim) extra(now time.Duration) time.Duration {
+	return max(0, a.raised-(now-a.raisedAt)/aimFade)
+}
+
+func (a *aim) at(now time.Duration) time.Duration {
+	return min(max(a.venue, proto.LeastLiveDelay)+a.extra(now), proto.MostBuffer)
+}
+
+// raise follows a stall. That has put the viewing further back, and it now stays there.
+func (a *aim) raise(now, by time.Duration) {
+	a.raised, a.raisedAt = min(a.extra(now)+by, plan.SegmentTime/2), now
+}

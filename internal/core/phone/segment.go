@@ -1,0 +1,59 @@
+package phone
+
+import (
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+// segment is one whose rung is settled.
+type segment struct {
+	Choice
+	parts [media.Parts]part
+}
+
+// bytes is about how long some slices of the part at a position are.
+func (s *segment) bytes(at media.Position, some media.Slices) int {
+	return media.UsualBytes(s.bitrate, at.Index(), some)
+}
+
+// lacks is about how many bytes are yet to come, and how long before the segment plays they must begin to, at some rate.
+func (s *segment) lacks(kbps plan.Kbps) (bytes int, lead time.Duration) {
+	for at := range media.Position(media.Parts) {
+		bytes += s.bytes(at, ^s.parts[at].Have)
+		lead = max(lead, kbps.Time(bytes)+at.Until(0))
+	}
+	return bytes, lead
+}
+
+// part is one that is being fetched. Each of its slices is in hand, or owed by some path, or yet to be dealt. One that has failed
+// its check is taken from one path alone.
+type part struct {
+	media.Joiner
+	owed        [plan.MaxPaths]media.Slices // by slot
+	dealt, done time.Duration
+}
+
+// owedExcept is the slices that are owed by any path but the one in a slot.
+func (p *part) owedExcept(slot int) (owed media.Slices) {
+	for i := range p.owed {
+		if i != slot {
+			owed |= p.owed[i]
+		}
+	}
+	return owed
+}
+
+// put keeps what is new of a piece, whoever owed it, and returns its length. Other paths are let off what it has brought.
+func (p *part) put(h *media.Header, piece media.Piece, from *path, ps *paths) (kept int) {
+	if p.Doubted != nil && piece.Slices&^p.owed[from.slot] != 0 {
+		return 0
+	}
+	kept = p.Put(h, piece)
+	for _, a := range ps.all {
+		a.outdated = a.outdated || a != from && p.owed[a.slot]&p.Have != 0
+		p.owed[a.slot] &^= p.Have
+	}
+	return kept
+}

@@ -1,0 +1,173 @@
+package proto
+
+import (
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+// A phone that plays parts sends Hello, Report and Subscription, and its links send Welcome, Status and Piece. Every time
+// in them is a reading of the phone's monotonic clock. A link learns that clock from the phone's stamps.
+
+// MaxWishes is the most segments in a Subscription: the one that is playing, and those that a full buffer reaches into.
+const MaxWishes = 4
+
+func init() {
+	register[Subscription]()
+	register[Status]()
+	register[Piece]()
+}
+
+// Subscription is all that a phone wants of one link. So the newest replaces all others, and sending it twice does no harm.
+type Subscription struct {
+	Stamp time.Duration
+	// Viewing counts the fan's taps, and comes back in each Status and Piece.
+	Viewing int
+	// Feed is the name that the fan tapped, short or full, and empty if the fan is not watching.
+	Feed string
+	// Take is the one that Wishes are of. A tap leaves it zero, which means the feed's current take, and then counts
+	// seqs from the segment at which a viewing starts. So a tap takes one round trip, whatever the phone knows.
+	Take media.Take
+	// Behind is how much further behind the camera than the venue's setting this viewer wants to be.
+	Behind     time.Duration
+	SignalKbps plan.Kbps // of this path; 0 if the phone cannot read it
+	// Seen is the Number of the last Piece that had come over this connection. The link takes later ones off the Wishes.
+	Seen int
+	// PartTime is how long each part plays, which is not media.PartTime in slow motion or while catching up.
+	PartTime time.Duration
+	Wishes   []Wish
+}
+
+// Wish is one link's share of what a phone lacks of one segment.
+type Wish struct {
+	Seq  int
+	Rung plan.Rung
+	// Plays is when the segment's first part is to play, or did. The others follow at the subscription's PartTime.
+	Plays  time.Duration
+	Slices [media.Parts]media.Slices
+}
+
+func (*Subscription) kind() byte { return 6 }
+func (m *Subscription) code(c *coder) {
+	millis(c, &m.Stamp)
+	count(c, &m.Viewing)
+	text(c, &m.Feed, maxNameBytes)
+	take(c, &m.Take)
+	millis(c, &m.Behind)
+	count(c, &m.SignalKbps)
+	count(c, &m.Seen)
+	millis(c, &m.PartTime)
+	list(c, &m.Wishes, MaxWishes, func(c *coder, w *Wish) {
+		upTo(c, &w.Seq, media.MaxSeq)
+		rung(c, &w.Rung)
+		millis(c, &w.Plays)
+		for i := range w.Slices {
+			upTo(c, &w.Slices[i], media.AllSlices)
+		}
+	})
+}
+
+// Piece is a part, or one run of its slices, with the header that an origin signed.
+type Piece struct {
+	Viewing int
+	Number  int // counts the connection's pieces, from 1
+	Slices  media.Slices
+	Signed  []byte
+	Video   []byte // the rest of the body, with no length before it
+}
+
+func (*Piece) kind() byte { return 25 }
+func (m *Piece) code(c *coder) {
+	count(c, &m.Viewing)
+	count(c, &m.Number)
+	upTo(c, &m.Slices, media.AllSlices)
+	blob(c, &m.Signed, media.MaxSignedBytes)
+	if c.reading {
+		m.Video = c.b
+	}
+}
+
+// Status is all that a link has to tell a phone besides video. It goes ahead of a Piece when it has news, and alone only
+// to keep a subscribed path from being quiet for longer than MostQuiet.
+type Status struct {
+	// Planned says that the link holds a fresh plan. Without one it begins no segment above the lowest rung.
+	Planned bool
+	// Draining asks the phone to use its other links.
+	Draining bool
+	// Granted has a zero Plan unless the link's plan is fresh and names the viewer.
+	Granted Granted
+	// PathKbps is the payload that the path carries, and RoundTrip its smoothed round trip, as far as the link knows.
+	PathKbps  plan.Kbps
+	RoundTrip time.Duration
+	// Slack is how long before their deadlines the link is sending its pieces, and MostBuffer if none has to wait.
+	Slack   time.Duration
+	Ceiling Ceiling
+	// LiveDelay is the venue's setting for how far behind the camera screens should be.
+	LiveDelay time.Duration
+
+	// The rest is about the subscription that had this Viewing.
+	Viewing int
+	// Lacks says that the link has never heard of the subscription's take, or that this has been withdrawn.
+	Lacks bool
+	Feed  Feed
+}
+
+// Ceiling is the highest rung that a link has room for at present, in hundredths. At 130, three phones in ten that are granted
+// more should take rung 2, and the others rung 1.
+type Ceiling int
+
+// NoCeiling says that the link has room for half as much again as the plan grants.
+const NoCeiling Ceiling = 100 * plan.MaxRungs
+
+// CeilingAt is exactly one rung.
+func CeilingAt(rung plan.Rung) Ceiling { return 100 * Ceiling(rung) }
+
+// Feed is what a link knows of the take that a name now stands for. It is zero if there is none.
+type Feed struct {
+	Take media.Take
+	Kind media.Kind
+	// Start is the seq from which the link counts the wishes of this viewing's tap, and 0 if it heard none.
+	Start int
+	// End is the position after the newest part. A live feed's camera had filmed up to there at EndAt.
+	End   media.Position
+	EndAt time.Duration
+}
+
+// FilmedAt is when a live feed's camera began on a part, or will. Any other feed's parts were filmed before any clock began.
+func (f Feed) FilmedAt(at media.Position) time.Duration {
+	if f.Kind != media.Live {
+		return -MostBuffer
+	}
+	return f.EndAt + f.End.Until(at)
+}
+
+// StartAt is the seq at which a viewing starts, for a viewer that aims to be so far behind the camera. That is a replay's
+// first segment, or a live feed's newest that is old enough. Key frames are 2 s apart, so a viewing starts up to that much
+// further back, and then catches up. It cannot fall back unnoticed, so it starts no nearer than seven tenths of its aim.
+func (f Feed) StartAt(now, aim time.Duration) int {
+	if f.Kind != media.Live {
+		return 0
+	}
+	filmed := media.Position(0).Until(f.End) + min(max(now-f.EndAt, 0), media.PartTime)
+	return int(max(0, filmed-min(aim*7/10, MostBuffer-plan.SegmentTime)) / plan.SegmentTime)
+}
+
+func (*Status) kind() byte { return 26 }
+func (m *Status) code(c *coder) {
+	flag(c, &m.Planned)
+	flag(c, &m.Draining)
+	m.Granted.code(c)
+	count(c, &m.PathKbps)
+	millis(c, &m.RoundTrip)
+	millis(c, &m.Slack)
+	upTo(c, &m.Ceiling, NoCeiling)
+	millis(c, &m.LiveDelay)
+	count(c, &m.Viewing)
+	flag(c, &m.Lacks)
+	take(c, &m.Feed.Take)
+	upTo(c, &m.Feed.Kind, media.Replay)
+	upTo(c, &m.Feed.Start, media.MaxSeq)
+	upTo(c, &m.Feed.End, media.MaxSeq*media.Parts)
+	millis(c, &m.Feed.EndAt)
+}

@@ -1,0 +1,27 @@
+package proto
+
+import (
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+// These are all the timings that a phone and a link both rely on. A phone also reports once in every plan.Slot.
+// timing_test.go holds them to the inequalities that the protocol needs.
+const (
+	// MostQuiet is the longest that a link writes nothing to a path whose phone is watching.
+	MostQuiet = plan.Slot
+	// RepairTime is the least time that TCP waits before it sends a lost packet again, if no later one shows the loss.
+	RepairTime = 200 * time.Millisecond
+	// SilentAfter is how long a phone may hear nothing, on top of two round trips, before it takes a path for down.
+	SilentAfter = MostQuiet + 2*RepairTime
+	// HangUpAfter is the silence after which a phone dials again, since TCP's own retries have grown too rare to wait for.
+	HangUpAfter = 4 * plan.Slot
+	// GiveUpAfter is how long a phone may acknowledge nothing before a link closes its connection.
+	GiveUpAfter = 4 * HangUpAfter
+	// MostBuffer is the furthest ahead that a phone wishes for any part, and that a link believes a deadline.
+	MostBuffer = 3 * plan.SegmentTime
+	// LeastLiveDelay is the lowest setting of the venue's delay behind the camera: a part to film, a part to send, and one to spare.
+	LeastLiveDelay = 3 * media.PartTime
+)

@@ -1,0 +1,67 @@
+package proto_test
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+)
+
+func TestTheTimingsFitTogether(t *testing.T) {
+	for _, c := range []struct {
+		why        string
+		less, more time.Duration
+	}{
+		{"a quiet path that loses a packet is not taken for down", proto.MostQuiet + proto.RepairTime, proto.SilentAfter},
+		{"a path is left before it is hung up on, even at the longest round trip that counts", proto.SilentAfter + 2*proto.MostQuiet, proto.HangUpAfter},
+		{"a phone has dialled again before its link gives up on it", proto.HangUpAfter, proto.GiveUpAfter},
+		{"a phone with a full buffer is not given up on before that has run out", proto.MostBuffer, proto.GiveUpAfter},
+		{"a grant is renewed before it expires, though a plan is missed and a packet lost", 2*plan.Slot + proto.MostQuiet + proto.RepairTime, plan.GrantLife},
+		{"a grant outlasts the silence that shows its link to be down", plan.Slot + proto.SilentAfter, plan.GrantLife},
+		{"a full buffer outlasts a hang-up and a segment", proto.HangUpAfter + plan.SegmentTime, proto.MostBuffer},
+		{"one subscription reaches as far as a full buffer", proto.MostBuffer, proto.MaxWishes * plan.SegmentTime},
+		{"at the least delay a part can be filmed, and then be lost once", media.PartTime + proto.RepairTime, proto.LeastLiveDelay},
+		{"a viewing that starts a segment further back than the least delay still fits a buffer", proto.LeastLiveDelay + plan.SegmentTime, proto.MostBuffer},
+		{"a camera is taken for silent only after it has missed several parts", 2 * media.PartTime, proto.SilentAfter},
+	} {
+		if c.less >= c.more {
+			t.Errorf("%v must be under %v, so that %s", c.less, c.more, c.why)
+		}
+	}
+}
+
+func TestAViewingStartsAtASegmentThatIsFilmedAndFitsItsBuffer(t *testing.T) {
+	for aim := proto.LeastLiveDelay; aim <= proto.MostBuffer; aim += 300 * time.Millisecond {
+		for end := media.Position(1); end < 100; end++ {
+			feed := proto.Feed{Kind: media.Live, End: end, EndAt: time.Hour}
+			for _, age := range []time.Duration{-time.Hour, 0, media.PartTime / 2, time.Minute} {
+				start := media.PositionOf(feed.StartAt(feed.EndAt+age, aim), 0)
+				if start >= end || start.Until(end) > min(aim+plan.SegmentTime, proto.MostBuffer) {
+					t.Fatalf("aiming at %v, %v after position %d was filmed, it starts at %d", aim, age, end, start)
+				}
+			}
+		}
+	}
+}
+
+func TestAClockNeverRunsAheadOfItsPeer(t *testing.T) {
+	const ms = time.Millisecond
+	random := rand.New(rand.NewPCG(3, 4))
+	for _, speed := range []float64{0.9995, 1, 1.0005} {
+		onPeer := func(t time.Duration) time.Duration { return 17*time.Minute + time.Duration(float64(t)*speed) }
+		var c proto.Clock
+		for now := time.Minute; now < time.Hour; now += plan.Slot {
+			delay := ms
+			if now > time.Minute && random.IntN(2) == 0 {
+				delay = time.Duration(random.IntN(5000)) * ms
+			}
+			sent := c.Observe(now, onPeer(now-delay))
+			if behind := onPeer(now) - c.OnPeer(now); behind < 0 || behind > 25*ms || (sent-(now-delay)).Abs() > 25*ms {
+				t.Fatalf("speed %v, at %v: %v behind, and a delay of %v was taken for %v", speed, now, behind, delay, now-sent)
+			}
+		}
+	}
+}

@@ -1,0 +1,164 @@
+package relay
+
+import (
+	"maps"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/link/directory"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+)
+
+// News is an origin's word that a segment is published, at every rung, up to and including one part.
+type News struct {
+	ID         media.ID
+	Seq, Index int
+	// Age is how long ago that part reached the origin.
+	Age time.Duration
+	// Sizes is the segment's length so far, by rung.
+	Sizes []int
+}
+
+// feeds is what the origins have said. The directory settles what each name stands for.
+type feeds struct {
+	*directory.Directory
+	ladder   plan.Ladder
+	edges    map[media.ID]*edge
+	informed bool
+	// now is the latest time that it has been told.
+	now, tidiedAt time.Duration
+}
+
+// edge is how far a take has got.
+type edge struct {
+	end media.Position // after the newest part
+	// filmedFrom is when a live take's camera began, as the promptest news has it. It is taken afresh when it is a
+	// segment old, since a camera may pause and clocks drift.
+	filmedFrom, datedAt time.Duration
+
+	// weights has, for the newest segments of a live take and all of a replay's, their length over the nominal one.
+	weights map[int]float64
+	// sizes is the length of the newest segment after each of its parts, and shares is that of the last whole one over its total.
+	sizes, shares [media.Parts]float64
+}
+
+// dated is a reading of the link's clock as the directory takes it.
+func dated(now time.Duration) time.Time { return time.Unix(0, 0).Add(now) }
+
+// Describe takes in an origin's description of a take, which comes before any news of it.
+func (f *feeds) Describe(now time.Duration, origin string, d media.Description) (changed, fits bool) {
+	return f.Directory.Describe(dated(now), origin, d)
+}
+
+// CaughtUp says that an origin has told all that it holds.
+func (f *feeds) CaughtUp() { f.informed = true }
+
+// Informed tells whether any origin has.
+func (f *feeds) Informed() bool { return f.informed }
+
+// Hear takes in news, which every origin sends.
+func (f *feeds) Hear(now time.Duration, n News) {
+	take := f.Take(n.ID)
+	if take == nil || len(n.Sizes) != len(f.ladder) {
+		return
+	}
+	at, end := now-n.Age, media.PositionOf(n.Seq, n.Index+1)
+	if _, listed := take.Entry(n.Seq); !listed {
+		f.Announce(dated(now), media.Announcement{ID: n.ID, Seq: n.Seq, Born: dated(at), Sizes: n.Sizes, Digests: make([]media.Digest, len(n.Sizes))})
+	}
+	e := f.edges[n.ID]
+	if e == nil {
+		e = &edge{filmedFrom: at, weights: map[int]float64{}}
+		f.edges[n.ID] = e
+	}
+	if end <= e.end && take.Kind == media.Live {
+		return
+	}
+	// Of parts that come together it is the first that dates the camera. So one that sends whole segments is like any other,
+	// but a segment further back, and its viewers have as much in hand.
+	from := at - media.Position(0).Until(max(e.end, media.PositionOf(n.Seq, 0))+1)
+	if from < e.filmedFrom || now > e.datedAt+plan.SegmentTime {
+		e.filmedFrom, e.datedAt = from, now
+	}
+	e.end, f.now = max(e.end, end), now
+	e.weigh(n, f.ladder)
+	if take.Kind == media.Live {
+		delete(e.weights, n.Seq-proto.MaxWishes)
+	}
+}
+
+// weigh foretells a segment's length from its first parts, taking its bytes to be spread as the last whole segment's were.
+func (e *edge) weigh(n News, ladder plan.Ladder) {
+	var bytes, nominal int
+	for rung, size := range n.Sizes {
+		bytes, nominal = bytes+size, nominal+ladder[rung].Bytes(plan.SegmentTime)
+	}
+	e.sizes[n.Index] = float64(bytes) / float64(nominal)
+	if n.Index == media.Parts-1 && bytes > 0 {
+		for i, size := range e.sizes {
+			e.shares[i] = size / e.sizes[n.Index]
+		}
+	}
+	if share := e.shares[n.Index]; share > 0 {
+		e.weights[n.Seq] = e.sizes[n.Index] / share
+	}
+}
+
+// Weight is a segment's length over its nominal length, as far as can be foretold. One that is not yet filmed is taken to
+// be like the newest.
+func (f *feeds) Weight(id media.ID, seq int) float64 {
+	if e := f.edges[id]; e != nil {
+		if weight, known := e.weights[min(seq, (e.end-1).Seq())]; known {
+			return weight
+		}
+	}
+	return 1
+}
+
+// Feed describes the take that a short or a full name stands for, but for its Start.
+func (f *feeds) Feed(name string) proto.Feed {
+	take := f.Find(name)
+	if take == nil || f.edges[take.ID()] == nil {
+		return proto.Feed{}
+	}
+	e := f.edges[take.ID()]
+	feed := proto.Feed{Take: take.Take, Kind: take.Kind, End: e.end}
+	if take.Kind == media.Live {
+		feed.End = min(e.end, media.Position((f.now-e.filmedFrom)/media.PartTime))
+		feed.EndAt = e.filmedFrom + media.Position(0).Until(feed.End)
+	}
+	return feed
+}
+
+// Knows tells whether a take has been described, and not removed.
+func (f *feeds) Knows(id media.ID) bool { return f.Take(id) != nil }
+
+// Expects tells whether a segment exists, or is the next to be filmed.
+func (f *feeds) Expects(ref media.Ref) bool {
+	take, e := f.Take(ref.ID()), f.edges[ref.ID()]
+	switch {
+	case take == nil || e == nil || ref.Rung > f.ladder.Top():
+		return false
+	case take.Kind == media.Live:
+		return ref.Seq <= e.end.Seq()+1
+	}
+	return ref.Seq < take.Length
+}
+
+func (f *feeds) published(ref media.Ref, index int) bool {
+	e := f.edges[ref.ID()]
+	return e != nil && media.PositionOf(ref.Seq, index) < e.end
+}
+
+// tidy forgets takes that are gone, once a slot.
+func (f *feeds) tidy(now time.Duration) (due bool) {
+	f.now = now
+	if now < f.tidiedAt+plan.Slot {
+		return false
+	}
+	f.tidiedAt = now
+	f.Tidy(dated(now))
+	maps.DeleteFunc(f.edges, func(id media.ID, _ *edge) bool { return !f.Knows(id) })
+	return true
+}

@@ -1,0 +1,260 @@
+// Package relay decides how parts get from the origins to a link: what is fetched, from whom, and how long it is kept.
+// It does no I/O, and times are readings of the link's monotonic clock.
+//
+// A link subscribes to a segment when one of its own phones, or another link, first wants it, and never on a guess. So what
+// it fetches and holds follows what is watched there, whatever the size of the catalogue. The source sends each part as soon
+// as it has it. The first source is the link's parent in a tree (tree.go), which keeps the origins' load flat as the venue grows.
+// A source that is late or wrong is benched, and the subscription goes to the next (sources.go).
+//
+// What exists is learned from the origins directly (feeds.go), so a relay can tell a late source from a part that is not yet filmed.
+package relay
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/link/directory"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+)
+
+// keepFor is how long a segment outlasts its last use. The viewers of one camera are at most this far apart.
+const keepFor = proto.MostBuffer
+
+// Config is what stays the same for one life of a relay.
+type Config struct {
+	// Place is the link's among the venue's Links, in the order of their IDs.
+	Place, Links, Origins int
+	Ladder                plan.Ladder
+	Checker               media.Checker
+	// MaxBytes bounds the video that is held.
+	MaxBytes int
+}
+
+// Request subscribes to a segment's parts from one on. The answer is each of them in order, or a refusal.
+type Request struct {
+	To   Source
+	Ref  media.Ref
+	From int
+}
+
+// Reply answers the Request of the link at a place.
+type Reply struct {
+	To  int
+	Ref media.Ref
+	// Part is nil for a refusal.
+	Part *media.Part
+}
+
+// Work is what a relay asks of its caller.
+type Work struct {
+	Requests []Request
+	Replies  []Reply
+	// Grown lists the segments that have gained a part, for the link's core.
+	Grown []media.Ref
+}
+
+// Relay is one link's. It is not safe for concurrent use.
+type Relay struct {
+	feeds
+	config  Config
+	sources sources
+
+	segments map[media.Ref]*segment
+	held     []*segment // the same, in the order in which they were first wanted
+	bytes    int        // of all their parts
+	work     Work
+}
+
+// segment is one that is held, whole or as far as it has come.
+type segment struct {
+	ref     media.Ref
+	parts   []*media.Part
+	used    time.Duration
+	waiting time.Duration // since when the source has owed its next part, or when it brought the last
+
+	// These matter until it is whole.
+	source   Source
+	refused  []Source
+	children []child
+}
+
+// child is another link's subscription.
+type child struct{ place, from int }
+
+func (s *segment) whole() bool { return len(s.parts) == media.Parts }
+
+// byUse puts first the segment that can best be spared. One that is being filmed is in use, though its viewers have nothing
+// to read between two parts.
+func byUse(a, b *segment) int {
+	return cmp.Or(cmp.Compare(max(a.used, a.waiting), max(b.used, b.waiting)), len(b.parts)-len(a.parts))
+}
+
+// New returns a relay that knows of no feed.
+func New(config Config) *Relay {
+	return &Relay{
+		config: config, segments: map[media.Ref]*segment{},
+		feeds:   feeds{Directory: directory.New(len(config.Ladder)), ladder: config.Ladder, edges: map[media.ID]*edge{}},
+		sources: sources{config: config, benched: map[Source]time.Duration{}, answers: map[Source]answers{}},
+	}
+}
+
+// Work returns what has come up since its last call.
+func (r *Relay) Work() Work {
+	work := r.work
+	r.work = Work{}
+	return work
+}
+
+// Parts returns those of a segment that have come, and false if the relay is not subscribed to it.
+func (r *Relay) Parts(now time.Duration, ref media.Ref) ([]*media.Part, bool) {
+	s := r.segments[ref]
+	if s == nil {
+		return nil, false
+	}
+	s.used = now
+	return s.parts, true
+}
+
+// Fetch subscribes to a segment, unless that is done. It is false if, by all that the origins have said, there is no such
+// segment and none is about to be filmed.
+func (r *Relay) Fetch(now time.Duration, ref media.Ref) bool {
+	if _, subscribed := r.Parts(now, ref); subscribed {
+		return true
+	}
+	if !r.Expects(ref) {
+		return false
+	}
+	s := &segment{ref: ref, used: now}
+	r.segments[ref], r.held = s, append(r.held, s)
+	r.subscribe(now, s)
+	return true
+}
+
+// subscribe turns to the best source for a segment, and drops the segment if every source has refused.
+func (r *Relay) subscribe(now time.Duration, s *segment) {
+	source, ok := r.sources.best(now, s.ref, s.refused)
+	if !ok {
+		r.dropWhere(func(other *segment) bool { return other == s })
+		return
+	}
+	s.source, s.waiting = source, now
+	r.work.Requests = append(r.work.Requests, Request{source, s.ref, len(s.parts)})
+}
+
+// Serve takes the Request of the link at a place.
+func (r *Relay) Serve(now time.Duration, place int, ref media.Ref, from int) {
+	if !r.Fetch(now, ref) {
+		r.work.Replies = append(r.work.Replies, Reply{To: place, Ref: ref})
+		return
+	}
+	s := r.segments[ref]
+	for _, part := range s.parts[min(from, len(s.parts)):] {
+		r.work.Replies = append(r.work.Replies, Reply{place, ref, part})
+	}
+	if !s.whole() {
+		s.children = append(slices.DeleteFunc(s.children, func(c child) bool { return c.place == place }), child{place, from})
+	}
+}
+
+// Receive takes in a part. Nothing is kept or passed on that an origin did not sign.
+func (r *Relay) Receive(now time.Duration, from Source, signed, video []byte) {
+	h, err := r.config.Checker.Open(signed)
+	if err != nil {
+		r.wrong(now, from)
+		return
+	}
+	if !r.config.Checker.Matches(h, [][]byte{video}) {
+		r.wrong(now, from)
+		return
+	}
+	r.Keep(now, from, &media.Part{Header: *h, Signed: signed, Video: video})
+}
+
+// Keep is Receive for a part that the caller has checked.
+func (r *Relay) Keep(now time.Duration, from Source, part *media.Part) {
+	s := r.segments[part.Ref]
+	if s == nil || part.Index != len(s.parts) { // a source that was left may still answer
+		return
+	}
+	r.sources.answered(now, from, now-s.waiting)
+	s.parts, s.waiting, r.bytes = append(s.parts, part), now, r.bytes+len(part.Video)
+	for _, c := range s.children {
+		if part.Index >= c.from {
+			r.work.Replies = append(r.work.Replies, Reply{c.place, s.ref, part})
+		}
+	}
+	if s.whole() {
+		s.children = nil
+	}
+	r.work.Grown = append(r.work.Grown, s.ref)
+	for r.bytes > r.config.MaxBytes && len(r.held) > 1 {
+		oldest := slices.MinFunc(r.held, byUse)
+		r.dropWhere(func(other *segment) bool { return other == oldest })
+	}
+}
+
+// wrong leaves a source that has sent what no origin signed. If it was the last resort already, it is instead found late in
+// due course, or sources that are all wrong would be asked in a tight loop.
+func (r *Relay) wrong(now time.Duration, source Source) {
+	if now >= r.sources.benched[source] {
+		r.Lost(now, source)
+	}
+}
+
+// Refused takes in a source's word that it cannot get a segment.
+func (r *Relay) Refused(now time.Duration, from Source, ref media.Ref) {
+	if s := r.segments[ref]; s != nil && !s.whole() && s.source == from {
+		s.refused = append(s.refused, from)
+		r.subscribe(now, s)
+	}
+}
+
+// Lost benches a source, as when its connection has ended, and moves its subscriptions to others.
+func (r *Relay) Lost(now time.Duration, source Source) {
+	r.sources.bench(now, source)
+	for _, s := range slices.Clone(r.held) {
+		if !s.whole() && s.source == source {
+			s.refused = nil // they may have it by now
+			r.subscribe(now, s)
+		}
+	}
+}
+
+// Advance leaves the sources that are late, and drops what is no longer wanted. Call it several times in leastPatience.
+func (r *Relay) Advance(now time.Duration) {
+	if r.tidy(now) {
+		r.dropWhere(func(s *segment) bool { return now > s.used+keepFor || r.Removed(s.ref.ID()) })
+	}
+	for _, s := range r.held {
+		switch {
+		case s.whole():
+		case !r.published(s.ref, len(s.parts)):
+			s.waiting = now
+		case r.sources.late(now, s.ref, s.source, s.waiting):
+			r.Lost(now, s.source)
+			return
+		}
+	}
+}
+
+// Bytes is the length of all the video that is held.
+func (r *Relay) Bytes() int { return r.bytes }
+
+func (r *Relay) dropWhere(unwanted func(*segment) bool) {
+	r.held = slices.DeleteFunc(r.held, func(s *segment) bool {
+		if !unwanted(s) {
+			return false
+		}
+		delete(r.segments, s.ref)
+		for _, part := range s.parts {
+			r.bytes -= len(part.Video)
+		}
+		for _, c := range s.children {
+			r.work.Replies = append(r.work.Replies, Reply{To: c.place, Ref: s.ref})
+		}
+		return true
+	})
+}

@@ -1,0 +1,201 @@
+// Package relaytest is for tests. It films takes, with real digests and signatures, and supplies them to a relay as an
+// origin would, but with no network in between.
+package relaytest
+
+import (
+	"crypto/ed25519"
+	"hash/crc32"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/relay"
+)
+
+// Take is one run of a camera, or one replay.
+type Take struct {
+	media.ID
+	// Length is a replay's number of segments, and 0 for a camera.
+	Length int
+	// A replay is published at From. A camera films from then, and stops at Until unless that is zero.
+	From, Until time.Duration
+	// Short has, for each segment that ends short, the number of its parts that have bytes.
+	Short     map[int]int
+	Withdrawn bool
+}
+
+// Live is a camera's take of the feed "main".
+func Live(take media.Take, from, until time.Duration) *Take {
+	return &Take{ID: media.ID{Feed: "main", Take: take}, From: from, Until: until}
+}
+
+// Replay is a take of the feed "main" that has always been there.
+func Replay(take media.Take, length int) *Take {
+	return &Take{ID: media.ID{Feed: "main", Take: take}, Length: length}
+}
+
+// End is the position after the newest part that has been published at some time.
+func (t *Take) End(now time.Duration) media.Position {
+	if t.Until != 0 {
+		now = min(now, t.Until)
+	}
+	switch {
+	case now < t.From:
+		return 0
+	case t.Length > 0:
+		return media.PositionOf(t.Length, 0)
+	}
+	return media.Position((now - t.From) / media.PartTime)
+}
+
+// FilmedAt is when the camera began on a part.
+func (t *Take) FilmedAt(at media.Position) time.Duration { return t.From + media.Position(0).Until(at) }
+
+// Description is what an origin says of the take. Later takes have higher stamps.
+func (t *Take) Description() media.Description {
+	d := media.Description{Feed: t.Feed, Take: t.Take, Kind: media.Live, Stamps: media.Stamps{High: uint64(time.Hour + t.From)}}
+	if t.Length > 0 {
+		d.Kind, d.Length, d.Claim = media.Replay, t.Length, media.Settled
+	}
+	if t.Withdrawn {
+		d.Removal = media.Withdrawn
+	}
+	return d
+}
+
+// bytesUpTo is the length of a segment's first parts. A whole one has its rung's nominal length, and its key frame is
+// twice as long as the other parts.
+func (t *Take) bytesUpTo(seq, parts int, bitrate plan.Kbps) int {
+	if filled, short := t.Short[seq]; short {
+		parts = min(parts, filled)
+	}
+	bytes := bitrate.Bytes(plan.SegmentTime)
+	if parts == 0 || parts == media.Parts {
+		return bytes * parts / media.Parts
+	}
+	return bytes * (parts + 1) / (media.Parts + 1) / media.PartAlign * media.PartAlign
+}
+
+// Signing is slow under the race detector, so all tests of a package share what has been filmed.
+var (
+	key   = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	noise = sync.OnceValue(func() []byte {
+		b := make([]byte, 4<<20)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(b)
+		return b
+	})
+	segments, headers sync.Map
+)
+
+// Parts returns one segment's, filmed or not. They must not be changed.
+func (t *Take) Parts(ladder plan.Ladder, seq int, rung plan.Rung) []*media.Part {
+	type recipe struct {
+		ref           media.Ref
+		length, bytes int
+	}
+	r := recipe{t.Ref(seq, rung), t.Length, t.bytesUpTo(seq, media.Parts, ladder[rung])}
+	if parts, filmed := segments.Load(r); filmed {
+		return parts.([]*media.Part)
+	}
+	video := noise()[crc32.ChecksumIEEE([]byte(r.ref.String()))%(1<<20):]
+	describer, parts := media.NewDescriber(r.ref, t.Length), make([]*media.Part, media.Parts)
+	for i := range parts {
+		p := &media.Part{Video: video[t.bytesUpTo(seq, i, ladder[rung]):t.bytesUpTo(seq, i+1, ladder[rung])]}
+		p.Header = describer.Next(p.Video)
+		p.Signed, parts[i] = p.Sign(key), p
+		headers.Store(string(p.Signed), &p.Header)
+	}
+	segments.Store(r, parts)
+	return parts
+}
+
+// Checker is a media.Checker that hashes every byte, and takes no time over a signature that was made here.
+type Checker struct{ media.Keys }
+
+// Open implements media.Checker.
+func (Checker) Open(signed []byte) (*media.Header, error) {
+	if h, known := headers.Load(string(signed)); known {
+		return h.(*media.Header), nil
+	}
+	return media.Keys{key.Public().(ed25519.PublicKey)}.Open(signed)
+}
+
+// Origin is the only source of one relay.
+type Origin struct {
+	Relay *relay.Relay
+	Takes []*Take
+	// Lag is how late its news and its parts are. While it is Stopped it sends neither.
+	Lag     time.Duration
+	Stopped bool
+	// Requests is all that the relay has asked for.
+	Requests []relay.Request
+
+	ladder plan.Ladder
+	told   map[media.ID]media.Position
+	open   []relay.Request
+}
+
+// NewOrigin returns an origin with a new relay.
+func NewOrigin(ladder plan.Ladder, takes ...*Take) *Origin {
+	r := relay.New(relay.Config{Links: 1, Origins: 1, Ladder: ladder, Checker: Checker{}, MaxBytes: 1 << 30})
+	return &Origin{Relay: r, Takes: takes, ladder: ladder, told: map[media.ID]media.Position{}}
+}
+
+// Supply tells the relay all that has been published, and answers its requests. It returns the segments that have grown.
+func (o *Origin) Supply(now time.Duration) (grown []media.Ref) {
+	o.Relay.Advance(now)
+	requests := o.Relay.Work().Requests
+	o.Requests, o.open = append(o.Requests, requests...), append(o.open, requests...)
+	if o.Stopped {
+		return nil
+	}
+	for _, t := range o.Takes {
+		o.told[t.ID] = Tell(o.Relay, now, o.ladder, t, o.told[t.ID], t.End(now-o.Lag))
+	}
+	o.Relay.CaughtUp()
+	for i := range o.open {
+		o.answer(now, &o.open[i])
+	}
+	o.open = slices.DeleteFunc(o.open, func(r relay.Request) bool { return r.From == media.Parts })
+	work := o.Relay.Work()
+	o.Requests, o.open = append(o.Requests, work.Requests...), append(o.open, work.Requests...)
+	return work.Grown
+}
+
+func (o *Origin) answer(now time.Duration, r *relay.Request) {
+	i := slices.IndexFunc(o.Takes, func(t *Take) bool { return t.ID == r.Ref.ID() && !t.Withdrawn })
+	if i < 0 {
+		o.Relay.Refused(now, r.To, r.Ref)
+		r.From = media.Parts
+	}
+	for ; r.From < media.Parts && media.PositionOf(r.Ref.Seq, r.From) < o.told[r.Ref.ID()]; r.From++ {
+		part := o.Takes[i].Parts(o.ladder, r.Ref.Seq, r.Ref.Rung)[r.From]
+		o.Relay.Receive(now, r.To, part.Signed, part.Video)
+	}
+}
+
+// Tell gives a relay the news of a take's parts between two positions, and returns how far it has now been told.
+func Tell(r *relay.Relay, now time.Duration, ladder plan.Ladder, t *Take, from, end media.Position) media.Position {
+	if from == 0 && end > 0 || t.Withdrawn && r.Knows(t.ID) {
+		r.Describe(now, "origin", t.Description())
+	}
+	if t.Length == 0 {
+		from = max(from, end-2*media.Parts) // a camera's past is no news
+	}
+	for at := from; at < end; at++ {
+		n := relay.News{ID: t.ID, Seq: at.Seq(), Index: at.Index(), Age: now - t.From}
+		if t.Length == 0 {
+			n.Age = now - t.FilmedAt(at+1)
+		} else if n.Index < media.Parts-1 {
+			continue
+		}
+		for _, bitrate := range ladder {
+			n.Sizes = append(n.Sizes, t.bytesUpTo(n.Seq, n.Index+1, bitrate))
+		}
+		r.Hear(now, n)
+	}
+	return max(from, end)
+}

@@ -1,0 +1,90 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+const (
+	// leastPatience is how long a source may keep a part that exists. Nodes are a fraction of a millisecond apart, and a
+	// fan who has tapped may be waiting.
+	leastPatience = 20 * time.Millisecond
+	// benchTime is how long a source that has failed is asked only if all others have too.
+	benchTime = 2 * plan.SegmentTime
+)
+
+// Source is a node that parts can be had from: an origin or a link, by its place among its kind.
+type Source struct {
+	Origin bool
+	Place  int
+}
+
+// sources knows which of them have failed lately.
+type sources struct {
+	config  Config
+	benched map[Source]time.Duration // until when
+	answers map[Source]answers
+}
+
+// answers is how a source has lately done.
+type answers struct {
+	last time.Duration // when it last sent a good part
+	// longest is the most that it has kept a part waiting, which is remembered until then.
+	longest, until time.Duration
+}
+
+// best is the first of a segment's parent and the origins that is not benched, or else the one that was benched first.
+// A link never turns to a link other than its parent, so no two links can wait for each other.
+func (s *sources) best(now time.Duration, ref media.Ref, except []Source) (best Source, ok bool) {
+	consider := func(source Source) {
+		if !slices.Contains(except, source) && (!ok || max(now, s.benched[source]) < s.benched[best]) {
+			best, ok = source, true
+		}
+	}
+	stripe := stripeOf(ref)
+	if parent, has := parentOf(s.config.Place, s.config.Links, stripe); has {
+		consider(Source{Place: parent})
+	}
+	for i := range s.config.Origins {
+		consider(Source{Origin: true, Place: (stripe + i) % s.config.Origins})
+	}
+	return best, ok
+}
+
+func (s *sources) bench(now time.Duration, source Source) { s.benched[source] = now + benchTime }
+
+// answered notes a good part, which the source kept waiting so long.
+func (s *sources) answered(now time.Duration, source Source, waited time.Duration) {
+	a := s.answers[source]
+	a.last = now
+	if waited >= a.longest || now > a.until {
+		a.longest, a.until = waited, now+benchTime
+	}
+	s.answers[source] = a
+}
+
+// late tells whether a source that has owed a part since some time should be left. A link gets twice an origin's time,
+// since it may itself be waiting for one. One that is sending other parts is only busy, and one that is benched already
+// was the last resort, so both get as long as a part lasts.
+//
+// Nor is a source left while the next would be no quicker. When all nodes are slow, links that turned to the origins would
+// make them slower still. A source that alone is slow earns nothing by this.
+func (s *sources) late(now time.Duration, ref media.Ref, source Source, since time.Duration) bool {
+	if now <= since+leastPatience {
+		return false
+	}
+	patience := leastPatience
+	if next, ok := s.best(now, ref, []Source{source}); ok && now <= s.answers[next].until {
+		patience = max(patience, 2*s.answers[next].longest)
+	}
+	if !source.Origin {
+		patience *= 2
+	}
+	if now < s.benched[source] || now < s.answers[source].last+patience {
+		patience = media.PartTime
+	}
+	return now > since+min(patience, media.PartTime)
+}

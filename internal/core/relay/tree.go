@@ -1,0 +1,35 @@
+package relay
+
+import (
+	"hash/crc32"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+)
+
+// The links, in order of their IDs, stand in groups, and the segments fall into as many stripes as a group has links.
+// Each link fetches one stripe for its whole group. It gets that stripe from its like in the group above, and only
+// the top groups go to the origins. So the origins send a segment at most fanOut times, however many links there are,
+// a link relays about twice what it takes in, and a link that dies takes away one stripe of a few neighbours.
+// Up to 64 links are at most one link away from an origin, and up to 576 at most two.
+const (
+	stripes = 8
+	fanOut  = 8
+)
+
+// stripeOf spreads a feed's rungs, and a rung's seqs, over the stripes.
+func stripeOf(ref media.Ref) int {
+	return int((uint(crc32.ChecksumIEEE([]byte(ref.Feed))) + uint(ref.Seq) + 3*uint(ref.Rung)) % stripes)
+}
+
+// parentOf says which of so many links the one at a place gets a stripe from, and false if it is from the origins.
+func parentOf(place, links, stripe int) (parent int, ok bool) {
+	group := place / stripes
+	size := min(stripes, links-group*stripes) // the last group may be short
+	if fetcher := group*stripes + stripe%size; fetcher != place {
+		return fetcher, true
+	}
+	if group < fanOut {
+		return 0, false
+	}
+	return (group/fanOut-1)*stripes + stripe, true
+}

@@ -1,0 +1,145 @@
+package demo_test
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
+)
+
+// passage is a wish for slices of a part or, if it has a header, a piece.
+type passage struct {
+	host   string
+	ref    media.Ref
+	index  int
+	slices media.Slices
+	header *media.Header
+}
+
+func (p passage) isOf(part *media.Header) bool { return p.ref == part.Ref && p.index == part.Index }
+
+// traffic is all that the page has wished for by its take and seq, and all that it has been sent, in order.
+func (b *browser) traffic(t testing.TB, h *hall) (all []passage) {
+	type frame struct {
+		Host  string
+		Frame []byte
+	}
+	for _, f := range eval[[]frame](t, b, "spy.wire") {
+		rig.Must(t, proto.Each(f.Frame, func(message proto.Message) error {
+			switch m := message.(type) {
+			case *proto.Subscription:
+				for _, w := range m.Wishes {
+					for index, slices := range w.Slices {
+						all = append(all, passage{f.Host, media.Ref{Feed: m.Feed, Take: m.Take, Seq: w.Seq, Rung: w.Rung}, index, slices, nil})
+					}
+				}
+			case *proto.Piece:
+				header, err := media.OpenHeader(m.Signed, h.Authority.ManifestKeys())
+				if err != nil {
+					return err
+				}
+				all = append(all, passage{f.Host, header.Ref, header.Index, m.Slices, header})
+			}
+			return nil
+		}))
+	}
+	return all
+}
+
+// received is the pieces that have reached the page.
+func (b *browser) received(t testing.TB, h *hall) []passage {
+	return slices.DeleteFunc(b.traffic(t, h), func(p passage) bool { return p.header == nil })
+}
+
+// owed is the slices of a part that a link was asked for, and did not bring.
+func owed(traffic []passage, host string, part *media.Header) (slices media.Slices) {
+	for _, p := range traffic {
+		switch {
+		case p.host != host || !p.isOf(part):
+		case p.header == nil:
+			slices |= p.slices
+		default:
+			slices &^= p.slices
+		}
+	}
+	return slices
+}
+
+// decoded names the parts given to the decoder since forget. Each must be of one of the feeds, and match a header that an
+// origin signed. The last of a segment has that segment's digest, which an origin must have written down.
+func (b *browser) decoded(t testing.TB, h *hall, feeds ...string) (parts []*media.Header) {
+	t.Helper()
+	appended, received := eval[[][]byte](t, b, "spy.appended"), b.received(t, h)
+	for _, video := range appended {
+		i := slices.IndexFunc(received, func(p passage) bool {
+			return slices.Contains(feeds, p.ref.Feed) && p.header.Bytes == len(video) && p.header.Matches([][]byte{video})
+		})
+		if i < 0 {
+			t.Fatalf("after %d good parts the decoder got %d bytes that no origin signed for %v", len(parts), len(video), feeds)
+		}
+		parts = append(parts, received[i].header)
+	}
+	if len(parts) == 0 {
+		t.Fatal("the decoder got nothing")
+	}
+	rig.Eventually(t, func() error { // the origins' records are written in batches
+		published := h.published(t)
+		for _, part := range parts {
+			if _, ok := published[fmt.Sprintf("%s %x", part.Ref.Feed, part.Digest)]; !ok && part.Index == media.Parts-1 {
+				return fmt.Errorf("the decoder got a %v that no origin published", part.Ref)
+			}
+		}
+		return nil
+	})
+	return parts
+}
+
+func wantUnbroken(t *testing.T, decoded []*media.Header) {
+	t.Helper()
+	for i, part := range decoded[1:] {
+		if last := decoded[i]; part.Position() != last.Position()+1 || part.Index > 0 && part.Ref != last.Ref {
+			t.Fatalf("the decoder got part %d of %v after part %d of %v", part.Index, part.Ref, last.Index, last.Ref)
+		}
+	}
+}
+
+// decodedSegments is decoded for a stock player, which sees no headers, and may take any parts of a segment. So the segments
+// that it has asked for are fetched whole, and all that it has appended must lie in those that an origin has written down.
+func (b *browser) decodedSegments(t testing.TB, h *hall, feed string) (refs []media.Ref) {
+	t.Helper()
+	appended, ticket, whole := eval[[][]byte](t, b, "spy.appended"), h.ticket(t), map[string]string{}
+	asked := eval[[]string](t, b, `performance.getEntriesByType("resource")
+		.flatMap(({ name }) => /[^/]+~\w+\/\d+\/\d+(?=(\.\d)?\.m4s)/.exec(name)?.[0] ?? [])`)
+	rig.Eventually(t, func() error {
+		for _, name := range asked {
+			if whole[name] == "" {
+				if status, body := get(h.door + "/L2/hls/" + ticket + "/" + name + ".m4s"); status == http.StatusOK {
+					whole[name] = body
+				}
+			}
+		}
+		published := h.published(t)
+		refs = nil
+		for i, video := range appended {
+			for _, segment := range whole {
+				if ref, ok := published[fmt.Sprintf("%s %x", feed, sha256.Sum256([]byte(segment)))]; ok && len(refs) == i && strings.Contains(segment, string(video)) {
+					refs = append(refs, ref)
+				}
+			}
+			if len(refs) == i {
+				return fmt.Errorf("after %v the decoder got %d bytes that no origin published in any of %v", refs, len(video), asked)
+			}
+		}
+		return nil
+	})
+	if len(refs) == 0 {
+		t.Fatal("the decoder got nothing")
+	}
+	return refs
+}

@@ -1,0 +1,102 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/relay"
+	"github.com/kestrel-fabric/kestrel/lab/scenario"
+)
+
+// backhaulKbps is the rate of one connection that carries parts to a link.
+const backhaulKbps plan.Kbps = 2_000_000
+
+// backhaul is a node's connections for sending parts to links. Each is ordered, and what is sent during a cut is lost.
+type backhaul struct {
+	process *process
+	source  relay.Source
+	freeAt  map[*linkNode]time.Duration
+}
+
+// together tells whether packets pass between a source and a link.
+func together(source, link *process) bool {
+	return !source.cut(scenario.FromLinks) && link.cutFrom != scenario.FromAll
+}
+
+// reply sends a link a part, or with nil a refusal.
+func (b *backhaul) reply(to *linkNode, ref media.Ref, part *media.Part) {
+	w := b.process.world
+	if !together(b.process, &to.process) {
+		return
+	}
+	if b.freeAt == nil {
+		b.freeAt = map[*linkNode]time.Duration{}
+	}
+	b.freeAt[to] = max(b.freeAt[to], w.Now)
+	if part != nil {
+		b.freeAt[to] += backhaulKbps.Time(part.Bytes)
+	}
+	to.later(b.freeAt[to]-w.Now+backhaulTime, func() {
+		if part == nil {
+			to.relay.Refused(to.clock(), b.source, ref)
+		} else {
+			to.relay.Receive(to.clock(), b.source, part.Signed, part.Video)
+		}
+		to.fetch()
+	})
+}
+
+// hangUp has the links find that the node's process has ended.
+func (b *backhaul) hangUp() {
+	for _, l := range b.process.links {
+		if together(b.process, &l.process) {
+			l.later(backhaulTime, func() {
+				l.relay.Lost(l.clock(), b.source)
+				l.fetch()
+			})
+		}
+	}
+}
+
+// fetch carries out the relay's work.
+func (l *linkNode) fetch() {
+	work := l.relay.Work()
+	for _, r := range work.Requests {
+		l.request(r)
+	}
+	for _, r := range work.Replies {
+		if r.Part != nil && l.corrupt {
+			r.Part = &media.Part{Header: r.Part.Header, Signed: r.Part.Signed, Video: l.contents.altered(r.Part.Video, l.random)}
+		}
+		l.reply(l.links[r.To], r.Ref, r.Part)
+	}
+	for _, ref := range work.Grown {
+		l.core.Grown(l.clock(), ref)
+	}
+}
+
+func (l *linkNode) request(r relay.Request) {
+	if r.To.Origin {
+		if o := l.origins[r.To.Place]; together(&o.process, &l.process) {
+			o.later(backhaulTime, func() { o.serve(l, r) })
+		}
+	} else if parent := l.links[r.To.Place]; together(&parent.process, &l.process) {
+		parent.later(backhaulTime, func() {
+			parent.relay.Serve(parent.clock(), int(l.id), r.Ref, r.From)
+			parent.fetch()
+		})
+	}
+}
+
+// hear takes in an origin's news.
+func (l *linkNode) hear(o *origin) {
+	for ; l.heard < o.published; l.heard++ {
+		f := &l.films[l.heard]
+		if !l.relay.Knows(f.ID()) {
+			l.relay.Describe(l.clock(), o.name, f.Description)
+		}
+		l.relay.Hear(l.clock(), l.news(f))
+	}
+	l.relay.CaughtUp()
+}

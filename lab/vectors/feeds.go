@@ -1,0 +1,80 @@
+package main
+
+import (
+	"crypto/ed25519"
+	"math/rand/v2"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+)
+
+const (
+	camera       = "camera"
+	replay       = "göal"
+	replayLength = 3
+	// firstSeq puts positions past 32 bits, where JavaScript's bit operators end, and their times past its exact numbers.
+	firstSeq = media.MaxSeq - 5000
+	take     = media.MaxTake - 5
+	// restartEvery is how often the camera begins a new take.
+	restartEvery = 25 * time.Second
+)
+
+var (
+	// ladder is low to keep the vectors small.
+	ladder    = plan.Ladder{20, 60, 140, 300}
+	originKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	published = map[media.Ref][]*media.Part{}
+)
+
+// partsOf makes up a segment. Every seventh of a camera's ends short.
+func partsOf(ref media.Ref) []*media.Part {
+	if published[ref] != nil {
+		return published[ref]
+	}
+	length := 0
+	if ref.Feed == replay {
+		length = replayLength
+	}
+	describer, random := media.NewDescriber(ref, length), rand.NewChaCha8([32]byte{byte(ref.Seq), byte(ref.Rung)})
+	for index := range media.Parts {
+		bytes := ladder[ref.Rung].Bytes(media.PartTime) * (6 + (ref.Seq+index)*7%9) / 10
+		switch {
+		case index == 0:
+			bytes *= 3
+		case length == 0 && ref.Seq%7 == 0 && index > 5:
+			bytes = 0
+		}
+		video := make([]byte, bytes/media.PartAlign*media.PartAlign)
+		_, _ = random.Read(video) // never fails
+		header := describer.Next(video)
+		published[ref] = append(published[ref], &media.Part{Header: header, Signed: header.Sign(originKey), Video: video})
+	}
+	return published[ref]
+}
+
+// feedAt is the truth about a name.
+func feedAt(name string, now time.Duration) proto.Feed {
+	switch media.ParseID(name).Feed {
+	case replay:
+		return proto.Feed{Take: take, Kind: media.Replay, End: media.PositionOf(replayLength, 0)}
+	case camera:
+		end := media.PositionOf(firstSeq, int(now/media.PartTime))
+		return proto.Feed{Take: take + media.Take(now/restartEvery), Kind: media.Live, End: end, EndAt: now.Truncate(media.PartTime)}
+	}
+	return proto.Feed{}
+}
+
+// checker is media.Keys, but checks each signature only once.
+type checker struct {
+	media.Keys
+	opened map[string]*media.Header
+}
+
+func (c checker) Open(signed []byte) (header *media.Header, err error) {
+	if c.opened[string(signed)] == nil {
+		c.opened[string(signed)], err = c.Keys.Open(signed)
+	}
+	return c.opened[string(signed)], err
+}

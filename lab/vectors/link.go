@@ -1,0 +1,292 @@
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+)
+
+// fault is what is wrong with a link just now.
+type fault int
+
+const (
+	dead fault = iota
+	silent
+	crawling
+	busy
+	unplanned
+	draining
+	lacking
+	withdrawn
+	behind
+	altersVideo
+	altersHeaders
+	altersSlices
+	overreaches
+	impostor
+	altersSeqs
+	altersTake
+	altersKind
+	altersGrants
+	altersLadder
+	withholdsGrants
+	withholdsVideo
+	rejects
+	neverOpens
+	neverWelcomes
+	faults // any above is a healthy link
+)
+
+// link is a rough model of a link, as one phone sees it. It has the phone's clock.
+type link struct {
+	*evening
+	id      plan.LinkID
+	reached bool
+	fault   fault
+	delay   time.Duration
+	kbps    plan.Kbps
+	status  proto.Status // what it says of itself
+	dial    dial
+	call    *call // nil while not connected
+}
+
+// dial is how far the phone's dial has come.
+type dial int
+
+const (
+	none dial = iota
+	ringing
+	accepted
+	open
+)
+
+// call is one connection.
+type call struct {
+	subscription proto.Subscription
+	tapped       proto.Feed // what the link took the viewing's tap for
+	frames       []frame    // on their way to the phone
+	sent         []sent     // by number
+	toldAt       time.Duration
+	busyUntil    time.Duration
+}
+
+type sent struct {
+	*media.Part
+	slices media.Slices
+}
+
+type frame struct {
+	arrives time.Duration
+	bytes   []byte
+}
+
+func (l *link) changeFault() {
+	l.fault = fault(l.IntN(2 * int(faults)))
+	if l.IntN(3) == 0 { // trouble that takes every link at once
+		l.fault = l.links[0].fault
+	}
+	l.delay, l.kbps = l.between(0, 60*time.Millisecond), plan.Kbps(200+l.IntN(5000))
+	l.status = proto.Status{
+		Planned: l.fault != unplanned, Draining: l.fault == draining, Lacks: l.fault == lacking || l.fault == withdrawn,
+		PathKbps: plan.Kbps(l.IntN(2)) * l.kbps, RoundTrip: time.Duration(l.IntN(12)) * l.delay,
+		Slack: proto.MostBuffer, Ceiling: proto.NoCeiling, LiveDelay: l.liveDelay,
+	}
+	switch l.fault {
+	case crawling:
+		l.kbps /= 30
+	case busy:
+		l.kbps /= 10
+		l.status.Slack, l.status.Ceiling = l.between(-time.Second, time.Second), proto.Ceiling(l.IntN(300))
+	}
+}
+
+func (l *link) say(messages ...proto.Message) {
+	f := frame{arrives: l.now + l.delay}
+	for _, m := range messages {
+		f.bytes = proto.Append(f.bytes, m)
+	}
+	l.call.frames = append(l.call.frames, f)
+}
+
+func (l *link) hear(message proto.Message) {
+	if l.call == nil {
+		return
+	}
+	switch m := message.(type) {
+	case *proto.Hello:
+		l.welcome()
+	case *proto.Subscription:
+		l.subscribe(*m)
+	}
+}
+
+func (l *link) subscribe(m proto.Subscription) {
+	c := l.call
+	tap := m.Viewing != c.subscription.Viewing
+	if tap {
+		c.tapped = l.feed(m.Feed, m.Behind)
+	}
+	m.Wishes = slices.Clone(m.Wishes)
+	for i := range m.Wishes {
+		w := &m.Wishes[i]
+		if m.Take == 0 {
+			w.Seq += c.tapped.Start
+		}
+		for _, s := range c.sent[min(m.Seen, len(c.sent)):] {
+			if s.Ref.Seq == w.Seq && s.Ref.Rung == w.Rung && !tap {
+				w.Slices[s.Index] &^= s.slices
+			}
+		}
+	}
+	if m.Take == 0 {
+		m.Take = c.tapped.Take
+	}
+	if c.subscription = m; tap {
+		l.sayStatus()
+	}
+}
+
+// feed is what the link makes of a name.
+func (l *link) feed(name string, further time.Duration) proto.Feed {
+	feed := feedAt(name, l.now)
+	switch l.fault {
+	case withdrawn:
+		return proto.Feed{}
+	case behind:
+		feed = feedAt(name, l.now-5*time.Second)
+	case altersSeqs:
+		feed.End = max(0, feed.End+[]media.Position{-90, 10, 10_000}[l.IntN(3)])
+	case altersTake:
+		feed.Take = take - 2
+	case altersKind:
+		feed.Kind = media.Kind(1 + l.IntN(2))
+	}
+	feed.Start = feed.StartAt(l.now, l.liveDelay+further)
+	return feed
+}
+
+func (l *link) sayStatus() {
+	s, c := l.status, l.call
+	s.Viewing, s.Feed = c.subscription.Viewing, l.feed(c.subscription.Feed, c.subscription.Behind)
+	if s.Feed.Take == c.tapped.Take {
+		s.Feed.Start = c.tapped.Start
+	}
+	if s.Planned && l.fault != withholdsGrants {
+		s.Granted = l.grant
+	}
+	if g := &s.Granted; l.fault == altersGrants {
+		g.Plan.Epoch, g.Grant.Rung, g.Grant.Waiting = plan.Epoch(l.IntN(9)), plan.Rung(l.IntN(len(ladder)+1)), l.IntN(4) == 0
+		g.Born += l.between(-time.Second, time.Second)
+	}
+	c.toldAt = l.now
+	l.say(&s)
+}
+
+func (l *link) welcome() {
+	welcome := &proto.Welcome{Version: proto.Version, Link: l.id, Ladder: ladder}
+	switch l.fault {
+	case neverWelcomes:
+		return
+	case impostor:
+		welcome.Link++
+	case altersLadder:
+		welcome.Ladder = plan.Ladder{0, 50, 100, 200, 400}[:l.IntN(6)]
+	}
+	l.say(welcome)
+	l.sayStatus()
+}
+
+// tell gives the phone news of its connection.
+func (l *link) tell(do string, d dial) {
+	if l.dial, l.call = d, nil; do == "accepted" {
+		l.phone.Accepted(l.id)
+	} else {
+		l.phone.Lost(l.now, l.id, do == "rejected")
+	}
+	l.record(step{Do: do, Link: l.id})
+}
+
+func (l *link) greet() {
+	l.dial, l.call = open, &call{}
+	s := step{Do: "greet", Link: l.id}
+	for _, m := range l.phone.Greeting(l.now, l.id) {
+		s.Want = append(s.Want, fmt.Sprintf("greet %x", proto.Append(nil, m)))
+		l.hear(m)
+	}
+	l.record(s)
+}
+
+// move is one stride of the link's life.
+func (l *link) move() {
+	if l.about(l.faultEvery) && (l.fault != neverOpens && l.fault != neverWelcomes || l.IntN(2) == 0) { // those need 8 s to show
+		l.changeFault()
+	}
+	switch {
+	case l.dial == none || l.fault == silent:
+	case l.fault == dead:
+		l.tell("lost", none)
+	case l.dial == ringing && l.about(100*time.Millisecond):
+		l.tell("accepted", accepted)
+	case l.dial != open:
+		if l.fault != neverOpens && l.about(100*time.Millisecond) {
+			l.greet()
+		}
+	case l.fault == rejects:
+		l.tell("rejected", none)
+	default:
+		if l.now > l.call.toldAt+proto.MostQuiet-2*stride && l.call.subscription.Feed != "" {
+			l.sayStatus()
+		}
+		if l.now >= l.call.busyUntil && l.fault != withholdsVideo && !l.status.Lacks {
+			l.sendPiece()
+		}
+		for l.call != nil && len(l.call.frames) > 0 && l.call.frames[0].arrives <= l.now {
+			f := l.call.frames[0]
+			l.call.frames = l.call.frames[1:]
+			l.deliver(l.id, f.bytes)
+		}
+	}
+}
+
+// sendPiece sends the first that is wished for and has been filmed.
+func (l *link) sendPiece() {
+	m := &l.call.subscription
+	for i := range m.Wishes {
+		w := &m.Wishes[i]
+		index := slices.IndexFunc(w.Slices[:], func(s media.Slices) bool { return s != 0 })
+		if index < 0 || index == l.stuck && l.now < l.stuckUntil {
+			continue
+		}
+		if w.Rung > ladder.Top() || media.PositionOf(w.Seq, index) >= feedAt(m.Feed, l.now).End || index == 0 && w.Rung > 0 && !l.status.Planned {
+			continue
+		}
+		part := partsOf(media.Ref{Feed: media.ParseID(m.Feed).Feed, Take: m.Take, Seq: w.Seq, Rung: w.Rung})[index]
+		run := w.Slices[index].Run().Head(4 + l.IntN(4*media.SlicesPerPart))
+		if l.fault == overreaches {
+			run = media.AllSlices
+		}
+		from, to := run.Span(part.Bytes)
+		w.Slices[index] &^= run
+		l.call.sent, l.call.busyUntil = append(l.call.sent, sent{part, run}), l.now+l.kbps.Time(to-from)
+		l.say(l.alter(&proto.Piece{Viewing: m.Viewing, Number: len(l.call.sent), Slices: run, Signed: bytes.Clone(part.Signed), Video: bytes.Clone(part.Video[from:to])}))
+		return
+	}
+}
+
+func (l *link) alter(piece *proto.Piece) *proto.Piece {
+	switch {
+	case l.IntN(2) == 0:
+	case (l.fault == altersVideo || l.fault == overreaches) && len(piece.Video) > 0:
+		piece.Video[0]++
+	case l.fault == altersHeaders:
+		piece.Signed[l.IntN(len(piece.Signed))]++
+	case l.fault == altersSlices:
+		piece.Slices = []media.Slices{0, piece.Slices << 1, piece.Slices ^ 4}[l.IntN(3)]
+	}
+	return piece
+}

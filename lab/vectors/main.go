@@ -1,0 +1,227 @@
+// Vectors prints the test vectors that keep the TypeScript viewer in step with the Go one.
+//
+// It leads a phone through some random evenings among links that misbehave in every way that the phone knows of,
+// and prints each input with all that came of it, one JSON object a line. `npm test` in web/ replays them.
+package main
+
+import (
+	"bufio"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"os"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/phone"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+)
+
+const (
+	evenings      = 60
+	eveningLength = 60 * time.Second
+	zeroMs        = 1_900_000_000_000
+	// stride is how often the world moves.
+	stride = 10 * time.Millisecond
+)
+
+var opened = map[string]*media.Header{}
+
+func main() {
+	out := bufio.NewWriter(os.Stdout)
+	for seed := range uint64(evenings) {
+		newEvening(seed, json.NewEncoder(out)).run()
+	}
+	if err := out.Flush(); err != nil {
+		log.Fatal(err)
+	}
+}
+
+type step struct {
+	Now    time.Duration `json:"now"`
+	Do     string        `json:"do"`
+	Link   plan.LinkID   `json:"link"`
+	Feed   string        `json:"feed"`
+	Reach  []reach       `json:"reach,omitempty"`
+	Ticket string        `json:"ticket,omitempty"`
+	Rungs  int           `json:"rungs"`
+	Seed   uint32        `json:"seed"`
+	Blind  bool          `json:"blind"`
+	Bytes  []byte        `json:"bytes,omitempty"`
+	Want   []string      `json:"want"`
+}
+
+type reach struct {
+	Link       plan.LinkID `json:"link"`
+	SignalKbps plan.Kbps   `json:"signalKbps"`
+}
+
+type evening struct {
+	*rand.Rand
+	out   *json.Encoder
+	phone *phone.Phone
+	links []*link // by ID
+	grant proto.Granted
+	now   time.Duration
+	wake  time.Duration
+
+	liveDelay, faultEvery time.Duration
+	// No link sends a part with the index stuck before stuckUntil, as when the supply is held up.
+	stuck      int
+	stuckUntil time.Duration
+}
+
+func newEvening(seed uint64, out *json.Encoder) *evening {
+	e := &evening{Rand: rand.New(rand.NewPCG(seed, 0)), out: out, now: 10 * time.Second}
+	e.liveDelay, e.faultEvery = e.between(0, 4*time.Second), e.between(2*time.Second, 20*time.Second)
+	key, rungs := originKey.Public().(ed25519.PublicKey), e.IntN(2*len(ladder))
+	config := phone.Config{
+		Ticket: []string{"token", "secret~token"}[seed%3%2], ZeroMs: zeroMs, Checker: checker{media.Keys{key}, opened},
+		Rungs: rungs, Seed: e.Uint32(), BlindDial: seed%4 == 0,
+	}
+	e.phone = phone.New(config)
+	for id := range plan.LinkID(plan.MaxPaths + 1) {
+		e.links = append(e.links, &link{evening: e, id: id})
+		e.links[id].changeFault()
+	}
+	e.print(step{Do: "new", Ticket: config.Ticket, Bytes: key, Rungs: rungs, Seed: config.Seed, Blind: config.BlindDial})
+	return e
+}
+
+// about tells whether something that happens about once in every so long happens in this stride.
+func (e *evening) about(every time.Duration) bool { return e.Int64N(int64(every/stride)) == 0 }
+
+func (e *evening) between(least, most time.Duration) time.Duration {
+	return least + time.Duration(e.Int64N(int64(most-least)))
+}
+
+func (e *evening) run() {
+	first := []func(){e.walk, e.tap}
+	e.Shuffle(len(first), reflect.Swapper(first))
+	for _, do := range first {
+		do()
+	}
+	tapEvery := e.between(5*time.Second, 30*time.Second)
+	for end := e.now + eveningLength; e.now < end; e.now += e.between(stride/2, 3*stride/2) {
+		if e.about(15 * time.Second) {
+			e.walk()
+		}
+		if e.about(tapEvery) {
+			e.tap()
+		}
+		if e.about(e.faultEvery) {
+			e.stuck, e.stuckUntil = min(e.IntN(2*media.Parts), media.Parts-1), e.now+e.between(0, 6*time.Second)
+		}
+		e.replan()
+		for _, l := range e.links {
+			l.move()
+		}
+		if e.now >= e.wake {
+			e.record(step{Do: "advance"})
+		}
+	}
+}
+
+func (e *evening) tap() {
+	feed := []string{camera, camera, camera, replay, media.ID{Feed: replay, Take: take}.String(), ""}[e.IntN(6)]
+	e.phone.Watch(e.now, feed)
+	e.record(step{Do: "watch", Feed: feed})
+}
+
+func (e *evening) walk() {
+	var to []phone.Reach
+	s := step{Do: "move"}
+	for _, id := range e.Perm(len(e.links))[:1+e.IntN(len(e.links))] {
+		r := phone.Reach{Link: plan.LinkID(id), SignalKbps: plan.Kbps(e.IntN(2) * e.IntN(6000))}
+		to, s.Reach = append(to, r), append(s.Reach, reach(r))
+	}
+	for _, l := range e.links {
+		i := slices.IndexFunc(to, func(r phone.Reach) bool { return r.Link == l.id })
+		l.reached = i >= 0 && i < plan.MaxPaths
+	}
+	e.phone.Move(e.now, to)
+	e.record(s)
+}
+
+// replan is a controller that changes its mind at random, and now and then is away.
+func (e *evening) replan() {
+	g := &e.grant
+	if e.now < g.Born+plan.Slot || e.now/time.Second%20 < 3 {
+		return
+	}
+	g.Plan, g.Born = plan.ID{Epoch: plan.Epoch(1 + e.now/time.Second/20), Slot: g.Plan.Slot + 1}, e.now
+	if e.IntN(3) > 0 {
+		return
+	}
+	if g.Grant = (plan.Grant{Waiting: e.IntN(12) == 0}); g.Grant.Waiting {
+		return
+	}
+	g.Grant.Rung = plan.Rung(e.IntN(len(ladder) + 1))
+	g.Grant.Base = g.Grant.Rung - plan.Rung(e.IntN(2))
+	for _, l := range e.links {
+		if l.reached && e.IntN(4) > 0 {
+			g.Grant.Split = append(g.Grant.Split, plan.Share{Link: l.id, Kbps: plan.Kbps(1 + e.IntN(200))})
+		}
+	}
+}
+
+func (e *evening) deliver(from plan.LinkID, frame []byte) {
+	must(proto.Each(frame, func(m proto.Message) error {
+		e.phone.Receive(e.now, from, m)
+		return nil
+	}))
+	e.record(step{Do: "receive", Link: from, Bytes: frame})
+}
+
+// record follows every input. It prints that with the phone's work, and carries this out.
+func (e *evening) record(s step) {
+	out := e.phone.Advance(e.now)
+	status := e.phone.Status(e.now)
+	want := func(format string, args ...any) { s.Want = append(s.Want, fmt.Sprintf(format, args...)) }
+	for _, send := range out.Sends {
+		var frame []byte
+		for _, m := range send.Messages {
+			frame = proto.Append(frame, m)
+			e.links[send.Link].hear(m)
+		}
+		want("send %d %x", send.Link, frame)
+	}
+	for _, part := range out.Parts {
+		want("part %v %d %d %d %d", part.Ref, part.Index, part.Done, part.Plays, part.PartTime)
+		for _, piece := range part.Pieces {
+			want("piece %d %x", piece.Link, sha256.Sum256(piece.Video))
+		}
+	}
+	for _, link := range out.Hangups {
+		want("hangup %d", link)
+		e.links[link].dial, e.links[link].call = none, nil
+	}
+	for _, link := range out.Dials {
+		want("dial %d", link)
+		e.links[link].dial = ringing
+	}
+	if e.wake = out.Wake; e.wake > 24*time.Hour {
+		want("wake never")
+	} else {
+		want("wake %d", e.wake)
+	}
+	want("status %v %d %d %t %d %t", status.Plan, status.Grant.Rung, status.Buffer, status.Waiting, status.Kind, status.Ended)
+	e.print(s)
+}
+
+func (e *evening) print(s step) {
+	s.Now = e.now
+	must(e.out.Encode(s))
+}
+
+func must(err error) {
+	if err != nil {
+		log.Fatal(err)
+	}
+}

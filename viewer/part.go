@@ -1,0 +1,56 @@
+package viewer
+
+import (
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/phone"
+)
+
+// Part is 200 ms of a feed, byte for byte as its origin published it. Ten parts make a segment, which has one rung and
+// starts with a key frame. A live viewing may leave a segment unfinished, and then goes on at the start of a later one.
+type Part struct {
+	Viewing int // as returned by Watch
+	// Header is what the origin signed: the segment (Ref), the part's place in it (Index), and the SHA-256 of the segment up
+	// to the part's end (Digest). A live feed has a new Ref.Take whenever its encoder restarts. Ref.Seq may then start again
+	// from anywhere, and the init segments may differ.
+	Header
+	// Pieces make up its bytes, in order.
+	Pieces []Piece
+	// The segment's rung was chosen at Requested. The part was whole at Done, should play at Plays, and should take
+	// PlayTime, which is under 200 ms while a live viewing catches up with the camera.
+	Requested, Done, Plays time.Time
+	PlayTime               time.Duration
+	// Plan and GrantedRung are of the grant held at Requested, and zero if there was none.
+	Plan        PlanID
+	GrantedRung Rung
+	// Wasted is the bytes received and dropped since the last part, but for those that a tap made useless.
+	Wasted int
+}
+
+type (
+	// Header describes a part.
+	Header = media.Header
+	// Piece is a run of a part's bytes (Video), and the Link that brought it.
+	Piece = media.Piece
+)
+
+// AppendTo appends the part's bytes to b.
+func (p *Part) AppendTo(b []byte) []byte {
+	for _, piece := range p.Pieces {
+		b = append(b, piece.Video...)
+	}
+	return b
+}
+
+func (v *Viewer) handOver(p phone.Part) {
+	v.part = Part{
+		Viewing: p.Viewing, Header: *p.Header, Pieces: p.Pieces,
+		Requested: v.started.Add(p.Requested), Done: v.started.Add(p.Done), Plays: v.started.Add(p.Plays), PlayTime: p.PartTime,
+		Plan: p.Plan, GrantedRung: p.GrantedRung, Wasted: p.Wasted,
+	}
+	v.config.OnPart(&v.part)
+	for _, piece := range p.Pieces {
+		v.lent.takeBack(piece.Video)
+	}
+}

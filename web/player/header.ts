@@ -1,0 +1,88 @@
+// The signed header of a part, as in internal/core/media/part.go. WebCrypto would need HTTPS and cannot start a hash in the
+// middle of a segment, so the hashes come from a library.
+import { ed25519 } from "@noble/curves/ed25519.js";
+import { equalBytes } from "@noble/curves/utils.js";
+import { _SHA256 } from "@noble/hashes/sha2.js";
+import { Malformed, Reader } from "./coder";
+import { HEADER_FORMAT, MAX_BYTES, MAX_RUNGS, MAX_SEQ, MAX_TAKE, PARTS } from "./generated";
+import type { Rendition } from "./media";
+
+const HASH_BYTES = 32;
+const SIGNATURE_BYTES = 64;
+/** Each piece of a sliced part has its header, and a signature takes milliseconds to check. */
+const REMEMBERED = 2 * PARTS;
+
+export interface Header extends Rendition {
+  seq: number;
+  index: number;
+  /** The take's number of segments, and 0 if it is live. */
+  length: number;
+  /** The part is `bytes` long, and starts `offset` bytes into its segment. */
+  offset: number;
+  bytes: number;
+  /** The state of the segment's SHA-256 at `offset`, and its digest up to the part's end. */
+  start: Uint8Array;
+  digest: Uint8Array;
+  signed: Uint8Array;
+}
+
+export const sameHeader = (a: Header, b: Header) => equalBytes(a.signed, b.signed);
+
+/** A SHA-256 that can go on from between two blocks, as in internal/core/media/seam.go. */
+class Resumable extends _SHA256 {
+  resume(state: Uint8Array, offset: number): void {
+    const view = new DataView(state.buffer, state.byteOffset);
+    this.S.forEach((_, i) => (this.S[i] = view.getInt32(4 * i)));
+    this.length = offset;
+  }
+}
+
+/** Whether some runs of bytes, one after the other, are the part. */
+export function matches(header: Header, runs: Uint8Array[]): boolean {
+  const hash = new Resumable();
+  if (header.offset > 0) hash.resume(header.start, header.offset);
+  runs.forEach((run) => hash.update(run));
+  const length = runs.reduce((sum, run) => sum + run.length, 0);
+  return length === header.bytes && (length === 0 || equalBytes(hash.digest(), header.digest));
+}
+
+/** The origins' public keys. */
+export class Keys {
+  private recent: Header[] = [];
+
+  constructor(private readonly keys: Uint8Array[]) {}
+
+  /** Decodes a header that one of the keys has signed. Anything else gives undefined. */
+  open(signed: Uint8Array): Header | undefined {
+    const known = this.recent.find((header) => equalBytes(header.signed, signed));
+    if (known) return known;
+    if (signed.length <= SIGNATURE_BYTES || signed[0] !== HEADER_FORMAT) return undefined;
+    const [body, signature] = [signed.subarray(0, -SIGNATURE_BYTES), signed.subarray(-SIGNATURE_BYTES)];
+    if (!this.keys.some((key) => ed25519.verify(signature, body, key, { zip215: false }))) return undefined;
+    try {
+      this.recent = [read(Uint8Array.from(signed)), ...this.recent].slice(0, REMEMBERED); // a copy, which holds no frame
+    } catch (error) {
+      if (error instanceof Malformed) return undefined;
+      throw error;
+    }
+    return this.recent[0];
+  }
+}
+
+// An object literal's fields are evaluated in order, so this lists them as they are signed.
+function read(signed: Uint8Array): Header {
+  const from = new Reader(signed.subarray(1, -SIGNATURE_BYTES));
+  return {
+    take: from.upTo(MAX_TAKE),
+    seq: from.upTo(MAX_SEQ),
+    rung: from.upTo(MAX_RUNGS - 1),
+    index: from.upTo(PARTS - 1),
+    length: from.upTo(MAX_SEQ),
+    offset: from.upTo(MAX_BYTES),
+    bytes: from.upTo(MAX_BYTES),
+    start: from.take(HASH_BYTES),
+    digest: from.take(HASH_BYTES),
+    feed: new TextDecoder().decode(from.take(from.left)),
+    signed,
+  };
+}

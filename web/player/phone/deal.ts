@@ -1,0 +1,81 @@
+// Shares parts out among paths, as in deal.go.
+import { ALL_SLICES, Grade, MAX_PATHS, MOST_CREDIT, SLICES_PER_PART } from "../generated";
+import { type Slices, head, indexOf, size, union, without } from "../media";
+import { type Duration, type Kbps, div, shareOn, timeFor } from "../plan";
+import { filmedAt } from "./feed";
+import type { Path, Paths } from "./paths";
+import type { Fetch } from "./segment";
+import type { Viewing } from "./viewing";
+
+/** One path during a deal. */
+interface Hand {
+  path: Path;
+  share: Kbps;
+  free: Duration;
+}
+
+const arrival = (h: Hand, bytes: number) => h.free + timeFor(h.path.kbps, bytes);
+
+function handsOf(now: Duration, { all, best }: Paths, granted: (path: Path) => Kbps): Hand[] {
+  const inSplit = all.some((path) => path.grade === best && granted(path) > 0);
+  return all
+    .filter((path) => path.grade !== Grade.Down || (best === Grade.Down && !path.probe))
+    .map((path) => ({
+      path,
+      share: path.grade !== best ? 0 : inSplit ? granted(path) : path.kbps,
+      free: now + path.status.roundTrip + (path.grade === Grade.Benched ? now - path.heard : 0),
+    }));
+}
+
+export class Dealer {
+  private readonly credit: number[] = Array(MAX_PATHS).fill(0);
+
+  deal(now: Duration, v: Viewing, paths: Paths): void {
+    if (!v.undealt) return;
+    const hands = handsOf(now, paths, (path) => shareOn(paths.granted(now).grant, path.link));
+    v.undealt = false;
+    for (const { at, segment, part } of v.pending()) {
+      const [index, from] = [indexOf(at), Math.max(now, filmedAt(v.feed, at + 1))];
+      for (const h of hands)
+        h.free = Math.max(h.free, from) + timeFor(h.path.kbps, segment.bytes(at, part.owed[h.path.slot]));
+      const takers = hands.filter((h) => h.path.serves(segment.rung, index));
+      const left = without(ALL_SLICES, union(part.have, part.owedExcept(-1)));
+      if (left === 0) continue;
+      v.undealt ||= takers.length === 0;
+      if (takers.length === 0) continue;
+      this.dealPart(part, left, takers, segment.bytes(at, 1) + 1, div(from + v.plays(now, at), 2), index === 0);
+      part.dealt = now;
+    }
+  }
+
+  private dealPart(part: Fetch, left: Slices, takers: Hand[], sliceBytes: number, by: Duration, key: boolean): void {
+    const { credit } = this;
+    const shares = takers.reduce((sum, h) => sum + h.share, 0);
+    const [bytes, most] = [size(left) * sliceBytes, MOST_CREDIT * SLICES_PER_PART * sliceBytes];
+    for (const { path, share } of takers) {
+      credit[path.slot] = Math.min(Math.max(credit[path.slot] + div(bytes * share, Math.max(shares, 1)), -most), most);
+    }
+    const first = this.taker(takers, 0, Infinity);
+    const step = part.doubted || (!key && first.share > 0 && arrival(first, bytes) <= by) ? size(left) : 1;
+    const counts = Array(MAX_PATHS).fill(0);
+    for (let dealt = 0; dealt < size(left); dealt += step) {
+      const h = this.taker(takers, step * sliceBytes, by);
+      counts[h.path.slot] += step;
+      credit[h.path.slot] -= step * sliceBytes;
+      h.free = arrival(h, step * sliceBytes);
+    }
+    for (const { path } of takers) {
+      const share = head(left, counts[path.slot]);
+      [part.owed[path.slot], left] = [union(part.owed[path.slot], share), without(left, share)];
+      path.outdated ||= share !== 0;
+    }
+  }
+
+  private taker(takers: Hand[], bytes: number, by: Duration): Hand {
+    const hasRoom = (h: Hand) => h.share > 0 && arrival(h, bytes) <= by;
+    return takers.reduce((best, h) => {
+      if (hasRoom(best)) return hasRoom(h) && this.credit[h.path.slot] > this.credit[best.path.slot] ? h : best;
+      return hasRoom(h) || arrival(h, bytes) < arrival(best, bytes) ? h : best;
+    });
+  }
+}

@@ -1,0 +1,57 @@
+// The parts that are being fetched, as in segment.go.
+import { ALL_SLICES, MAX_PATHS, PARTS, PART_TIME } from "../generated";
+import type { Header } from "../header";
+import { Joiner, type Piece } from "../joiner";
+import { type Position, type Slices, common, indexOf, union, usualBytes, without } from "../media";
+import { type Duration, type Kbps, type Rung, timeFor } from "../plan";
+import type { Path, Paths } from "./paths";
+
+export interface Choice {
+  rung: Rung;
+  bitrate: Kbps;
+  requested: Duration;
+}
+
+export class Segment {
+  readonly parts = Array.from({ length: PARTS }, () => new Fetch());
+
+  constructor(public choice: Choice) {}
+
+  get rung(): Rung {
+    return this.choice.rung;
+  }
+
+  bytes(at: Position, some: Slices): number {
+    return usualBytes(this.choice.bitrate, indexOf(at), some);
+  }
+
+  lacks(kbps: Kbps): { bytes: number; lead: Duration } {
+    let [bytes, lead] = [0, 0];
+    this.parts.forEach((part, at) => {
+      bytes += this.bytes(at, without(ALL_SLICES, part.have));
+      lead = Math.max(lead, timeFor(kbps, bytes) - at * PART_TIME);
+    });
+    return { bytes, lead };
+  }
+}
+
+/** One part. Each of its slices is in hand, or owed by some path, or yet to be dealt. */
+export class Fetch extends Joiner {
+  /** By slot. */
+  readonly owed: Slices[] = Array(MAX_PATHS).fill(0);
+  dealt: Duration = 0;
+  done: Duration = 0;
+
+  owedExcept(slot: number): Slices {
+    return this.owed.reduce((all, owed, i) => (i === slot ? all : union(all, owed)), 0);
+  }
+
+  take(header: Header, piece: Piece, from: Path, paths: Paths): void {
+    if (this.doubted && without(piece.slices, this.owed[from.slot]) !== 0) return;
+    this.put(header, piece);
+    for (const a of paths.all) {
+      a.outdated ||= a !== from && common(this.owed[a.slot], this.have) !== 0;
+      this.owed[a.slot] = without(this.owed[a.slot], this.have);
+    }
+  }
+}
