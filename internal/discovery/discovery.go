@@ -4,6 +4,7 @@ package discovery
 
 import (
 	"crypto/ed25519"
+	"reflect"
 	"slices"
 	"time"
 
@@ -76,6 +77,32 @@ type Feed struct {
 	Length int `json:"length"`
 	// Created is for display. Clocks can be wrong, so it orders nothing.
 	Created time.Time `json:"created"`
+	// Dates says when it was filmed, so that a viewer can go to the same instant in another angle.
+	Dates media.Dates `json:"dates,omitempty"`
+
+	// The rest is only a replay's.
+
+	// EndMs is the media time at which it ends, which may be inside its last segment.
+	EndMs int `json:"endMs,omitempty"`
+	// Camera is the title of the camera that it was cut from, if that is known.
+	Camera string `json:"camera,omitempty"`
+	// Picture says that GET /v1/feeds/FULL-NAME/picture gives a small JPEG of it.
+	Picture bool `json:"picture,omitempty"`
+	// Angles are the same play from other cameras.
+	Angles []Angle `json:"angles,omitempty"`
+}
+
+func (f Feed) equal(other Feed) bool { return reflect.DeepEqual(f, other) }
+
+// Angle is a replay that is listed only with another, and has its camera's title. Its name is a full one. It starts at a
+// key frame of its own, which is mostly before the listed replay's start.
+type Angle struct {
+	Name   string      `json:"name"`
+	Take   media.Take  `json:"take"`
+	Title  string      `json:"title"`
+	Length int         `json:"length"`
+	EndMs  int         `json:"endMs"`
+	Dates  media.Dates `json:"dates"`
 }
 
 // Rendition is the answer to GET /v1/feeds/FEED/RUNG. Signed covers the take, so players ask by full name.

@@ -195,7 +195,7 @@ func TestAPageIsSentTheChangeHoweverLargeTheArchive(t *testing.T) {
 			}
 		}
 		restarted, _ := ask[Programme](t, mount(a), "?after="+cold.Version)
-		if bytes > 250 || change.Version != restarted.Version || !slices.Equal(feeds, restarted.Feeds) {
+		if bytes > 250 || change.Version != restarted.Version || !slices.EqualFunc(feeds, restarted.Feeds, Feed.equal) {
 			t.Errorf("a change of %d bytes makes %+v, and a link that has restarted says %+v", bytes, feeds, restarted)
 		}
 		if all, err := (hosts{"link": link}).client().Programme(t.Context()); len(all.Feeds) != 10_002 {

@@ -28,7 +28,7 @@ const (
 // Catalogue is what a link knows of the feeds.
 type Catalogue interface {
 	// Feeds yields each feed with the name to watch it by, in the order to show: the cameras, then the replays, the
-	// newest first.
+	// newest first, each just after its other angles.
 	Feeds() iter.Seq2[string, media.Description]
 	Describe(feed string) (media.Description, bool)
 }
@@ -139,7 +139,7 @@ func (s *Server) all() []byte {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if !a.fresh.Swap(true) {
-		if feeds := slices.AppendSeq([]Feed{}, s.feeds); a.text == nil || !slices.Equal(feeds, a.feeds) {
+		if feeds := slices.AppendSeq([]Feed{}, s.feeds); a.text == nil || !slices.EqualFunc(feeds, a.feeds, Feed.equal) {
 			a.feeds, a.text = feeds, encode(Programme{programmeOf(slices.Values(feeds)).Version, feeds})
 		}
 	}
@@ -157,10 +157,23 @@ func (s *Server) recall(version string) (Programme, bool) {
 
 // feeds yields the catalogue's feeds that have pictures, and can be played to the end.
 func (s *Server) feeds(yield func(Feed) bool) {
+	var angles []Angle
 	for name, d := range s.catalogue.Feeds() {
-		if len(d.Renditions) > 0 && !d.Broken && !yield(Feed{Name: name, Take: d.Take, Title: cmp.Or(d.Title, d.Feed), Length: d.Length, Created: d.Created.UTC()}) {
+		playable, endMs := len(d.Renditions) > 0 && !d.Broken, int(media.Position(0).Until(d.End()).Milliseconds())
+		if d.IsAngle() {
+			if playable {
+				angles = append(angles, Angle{Name: d.ID().String(), Take: d.Take, Title: d.Shot.Camera, Length: d.Length, EndMs: endMs, Dates: d.Dates})
+			}
+			continue
+		}
+		f := Feed{
+			Name: name, Take: d.Take, Title: cmp.Or(d.Title, d.Feed), Length: d.Length, Created: d.Created.UTC(), Dates: d.Dates,
+			EndMs: endMs, Camera: d.Shot.Camera, Picture: len(d.Shot.Picture) > 0, Angles: angles,
+		}
+		if playable && !yield(f) {
 			return
 		}
+		angles = nil
 	}
 }
 
@@ -182,7 +195,7 @@ func programmeOf(all iter.Seq[Feed]) Programme {
 func partsOf(feeds, old []Feed) []Part {
 	parts := []Part{}
 	for _, f := range feeds {
-		switch i, last := slices.Index(old, f), len(parts)-1; {
+		switch i, last := slices.IndexFunc(old, f.equal), len(parts)-1; {
 		case i < 0:
 			parts = append(parts, Part{Feed: &f})
 		case last >= 0 && parts[last].Feed == nil && parts[last].From+parts[last].Count == i:
@@ -202,4 +215,24 @@ func (s *Server) serveRendition(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	answer(w, Rendition{Init: d.Renditions[rung].Init, Signed: d.Renditions[rung].Signed})
+}
+
+// PicturePattern is the route of ServePicture. A link mounts it apart, under a budget of its own.
+const PicturePattern = "GET /v1/feeds/{feed}/picture"
+
+// ServePicture gives a replay's small picture. Under a full name that never changes, so a phone asks only once.
+func (s *Server) ServePicture(w http.ResponseWriter, r *http.Request) {
+	name := r.PathValue("feed")
+	d, _ := s.catalogue.Describe(name)
+	w.Header().Set("Access-Control-Allow-Origin", "*")
+	if len(d.Shot.Picture) == 0 {
+		http.Error(w, "no such picture", http.StatusNotFound)
+		return
+	}
+	if name == d.ID().String() {
+		w.Header().Set("Cache-Control", "max-age=86400, immutable")
+	}
+	w.Header().Set("Content-Type", "image/jpeg")
+	w.Header().Set("Content-Length", strconv.Itoa(len(d.Shot.Picture)))
+	_, _ = w.Write(d.Shot.Picture) // fails only if the phone has gone
 }

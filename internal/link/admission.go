@@ -74,9 +74,10 @@ type allowance struct{ dials, bytes *rate.Limiter }
 type caller struct {
 	allowance
 	ipv6     bool
-	lobby    []net.Conn    // the oldest first
-	ticketed int           // its connections among the holders
-	pageTurn chan struct{} // holds a token while one of its connections waits for the budget that all pages share
+	lobby    []net.Conn // the oldest first
+	ticketed int        // its connections among the holders
+	// Each holds a token while one of its connections waits for the budget that all pages share, or all pictures.
+	pageTurn, pictureTurn chan struct{}
 }
 
 type holder struct {
@@ -109,7 +110,7 @@ func (a *admission) enter(from netip.Addr, conn net.Conn) *caller {
 	c := a.callers[from]
 	if c == nil {
 		c = &caller{allowance: allowance{rate.NewLimiter(dialsPerSecond, dialBurst), rate.NewLimiter(answerBytesPerSecond, pageBytes)}}
-		c.ipv6, c.pageTurn = from.Unmap().Is6(), make(chan struct{}, 1)
+		c.ipv6, c.pageTurn, c.pictureTurn = from.Unmap().Is6(), make(chan struct{}, 1), make(chan struct{}, 1)
 	}
 	if own := c.dials.Allow() && (!c.ipv6 || a.ipv6.dials.Allow()); !own && !a.common.dials.Allow() {
 		return nil

@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -229,6 +230,40 @@ func TestAddressesTakeTurnsAtThePagesBudget(t *testing.T) {
 			t.Errorf("a page of half a second took %v", took)
 		}
 	})
+}
+
+// A link of the full hall has 150 pages, and all 9,000 may be led to one. They all want one picture at once.
+func TestPicturesStayInsideTheirPartOfTheWire(t *testing.T) {
+	n := benchNode(t)
+	for name, next := range map[string]func(netip.Addr) netip.Addr{"each with an address": netip.Addr.Next, "behind one router": netip.Addr.Unmap} {
+		synctest.Test(t, func(t *testing.T) {
+			l := &link{node: n, admission: newAdmission()}
+			l.admission.expect(9000)
+			pictures := l.pictures(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(benchBytes[:media.MaxPictureBytes]) })
+			var served atomic.Int64
+			var last *caller
+			for address, page := fanAddress, 0; page < 9000; address, page = next(address), page+1 {
+				s := &socket{admission: l.admission, caller: l.admission.enter(address, &closable{})}
+				l.admission.refund()
+				last = s.caller
+				go func() {
+					w := httptest.NewRecorder()
+					pictures(w, httptest.NewRequestWithContext(context.WithValue(t.Context(), socketKey{}, s), http.MethodGet, "/", nil))
+					served.Add(int64(w.Body.Len()))
+				}()
+			}
+			for began := time.Now(); served.Load() < 9000*media.MaxPictureBytes; time.Sleep(time.Second) {
+				synctest.Wait()
+				paced, most := l.admission.unpaced.Load(), l.told().Bytes(time.Since(began))/50+picturesBurstBytes
+				if served.Load() > paced || paced > int64(most) || int(paced) < most-picturesBurstBytes {
+					t.Fatalf("%s, after %v: %d bytes are sent, the link's pace knows of %d, and 2%% is %d", name, time.Since(began), served.Load(), paced, most)
+				}
+				if !full(last.bytes) || !full(l.admission.common.bytes) {
+					t.Fatalf("%s: pictures took the allowance that brings the list of feeds", name)
+				}
+			}
+		})
+	}
 }
 
 func TestAPlayerThatWaitsEarnsNoDials(t *testing.T) {

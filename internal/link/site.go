@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
 	"github.com/kestrel-fabric/kestrel/internal/link/hlsserver"
 	"github.com/kestrel-fabric/kestrel/web"
@@ -14,6 +15,13 @@ import (
 
 // Pages take no ticket, so together they get no more than this part of the wire, after a burst of a few.
 const pagesPercent, pagesBurstBytes = 5, 512 << 10
+
+// Every page wants a new replay's picture just when the house taps that replay, so pictures have a smaller part and hardly
+// any burst. On a wire of 300 Mbit/s, its 150 pages all have the picture in 0.6 s.
+const picturesPercent, picturesBurstBytes = 2, 16 << 10
+
+// pictureHeadBytes is about what HTTP and TLS add to a picture.
+const pictureHeadBytes = 256
 
 // site is all that a link serves to phones besides their paths: the fan page, the player library, discovery and HLS.
 func (l *link) site(programme *discovery.Server, players *hlsserver.Server) *http.ServeMux {
@@ -27,6 +35,7 @@ func (l *link) site(programme *discovery.Server, players *hlsserver.Server) *htt
 		w.Header().Set("Access-Control-Allow-Origin", "*") // a venue's own page may import the library
 		pages.ServeHTTP(pageWriter{w, r.Context(), limit, socketOf(r).caller}, r)
 	})
+	mux.Handle(discovery.PicturePattern, l.pictures(programme.ServePicture))
 	programme.Mount(mux)
 	players.Mount(mux)
 	return mux
@@ -42,14 +51,47 @@ type pageWriter struct {
 }
 
 func (w pageWriter) Write(b []byte) (int, error) {
-	select {
-	case w.caller.pageTurn <- struct{}{}:
-	case <-w.request.Done():
-		return 0, w.request.Err()
-	}
-	err := w.limit.WaitN(w.request, len(b))
-	if <-w.caller.pageTurn; err != nil {
+	if err := takeTurn(w.request, w.caller.pageTurn, w.limit, len(b)); err != nil {
 		return 0, err
 	}
+	return w.ResponseWriter.Write(b)
+}
+
+func takeTurn(request context.Context, turn chan struct{}, limit *rate.Limiter, bytes int) error {
+	select {
+	case turn <- struct{}{}:
+		defer func() { <-turn }()
+		return limit.WaitN(request, bytes)
+	case <-request.Done():
+		return request.Err()
+	}
+}
+
+// pictures holds the replays' pictures to their part of the wire, at which addresses take turns. They are not taken from an
+// address's allowance as well, or behind one router they would hold up the news of the next replay.
+func (l *link) pictures(serve http.HandlerFunc) http.HandlerFunc {
+	limit := rate.NewLimiter(rate.Limit(l.told().Bytes(time.Second)*picturesPercent/100), picturesBurstBytes)
+	return func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet {
+			w = pictureWriter{w, r.Context(), limit, socketOf(r)}
+		}
+		serve(w, r)
+	}
+}
+
+type pictureWriter struct {
+	http.ResponseWriter
+	request context.Context
+	limit   *rate.Limiter
+	socket  *socket
+}
+
+func (w pictureWriter) Write(b []byte) (int, error) {
+	cost := meter.Cost(max(len(b)+pictureHeadBytes, leastAnswerBytes))
+	if err := takeTurn(w.request, w.socket.caller.pictureTurn, w.limit, cost); err != nil {
+		return 0, err
+	}
+	w.socket.admission.unpaced.Add(int64(cost))
+	w.socket.promise(len(b))
 	return w.ResponseWriter.Write(b)
 }

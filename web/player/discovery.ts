@@ -1,6 +1,7 @@
 // Asks a link for the venue's links, its feeds, and what a decoder needs for each. See internal/discovery.
+import type { SeqDate } from "./dates";
 import { type Keys, matches } from "./header";
-import { type Rendition, renditionName } from "./media";
+import { type Rendition, fullName, parseID, renditionName } from "./media";
 import type { LinkID } from "./plan";
 
 export interface Link {
@@ -27,7 +28,20 @@ export interface Feed {
   length: number;
   /** For display. Clocks can be wrong, so it orders nothing. */
   created: string;
+  /** When it was filmed. There are none if that is not known. */
+  dates?: SeqDate[];
+  /** The media time at which a replay ends, which may be inside its last segment. */
+  endMs?: number;
+  /** The title of the camera that a replay was cut from. */
+  camera?: string;
+  /** Whether pictureURL leads to a picture. */
+  picture?: boolean;
+  /** The same play from other cameras. */
+  angles?: Angle[];
 }
+
+/** A replay that is listed only with another. It has a full name, and its camera's title. */
+export type Angle = Required<Pick<Feed, "name" | "take" | "title" | "length" | "endMs" | "dates">>;
 
 /** A link's feeds: either in full, or as the parts that make them from those of the version that was asked after. */
 export interface Answer {
@@ -72,6 +86,10 @@ export const getVenue = (url: string) => get<Venue>(`${url}/v1/venue`, AbortSign
 /** Waits, for some seconds at most, until the link's feeds differ from the version in hand. */
 export const getProgramme = (link: Link, version: string) =>
   get<Answer>(`${link.url}/v1/feeds?after=${encodeURIComponent(version)}`, AbortSignal.timeout(PROGRAMME_PATIENCE_MS));
+
+/** A JPEG of 160 by 90, which never changes. Ask for one at a time, since a new connection costs a link more than it does. */
+export const pictureURL = (link: Link, { name, take }: Feed) =>
+  `${link.url}/v1/feeds/${encodeURIComponent(fullName({ ...parseID(name), take }))}/picture`;
 
 export const reaches = (link: Link) =>
   fetch(`${link.url}/v1/venue`, { method: "HEAD", signal: AbortSignal.timeout(PATIENCE_MS) }).then(

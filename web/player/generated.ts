@@ -32,7 +32,7 @@ export enum Kind {
 }
 export const MAX_TAKE = 281474976710655;
 
-export const VERSION = 6;
+export const VERSION = 7;
 export const SUBPROTOCOL = "kestrel";
 export const PATH_URL = "/v1/path";
 export const MAX_PHONE_FRAME = 8192;

@@ -1,11 +1,13 @@
 // Keeps the list of feeds up to date. Nobody signs it, so it is asked of more than one link, and has whatever any of
 // them lists. A link that lies can then add feeds for as long as it is followed, but can hide or change none.
-import { type Feed, type Link, type Part, getProgramme } from "./discovery";
+import { type Angle, type Feed, type Link, type Part, getProgramme } from "./discovery";
 
 /** Two are enough against one bad link, and each holds a connection open on a link that has room for only so many. */
 const FOLLOWED = 2;
 /** Far more than a venue's cameras and its newest replays. */
 const MOST_FEEDS = 500;
+/** The most angles of a replay, and the most dates of a take. */
+const MOST_ITEMS = 16;
 /** The longest title that an origin takes. Laying out a much longer one would stop the picture. */
 const MOST_CHARACTERS = 200;
 /** The pause between two questions to a link, whatever it answers. */
@@ -73,13 +75,22 @@ const short = (text: unknown) => String(text).slice(0, MOST_CHARACTERS);
 
 /** Gives each field its type and its bound, whatever the link sent. */
 const checked = (feeds: Feed[]): Feed[] =>
-  feeds.slice(0, MOST_FEEDS).map(({ name, take, title, length, created }) => ({
-    name: short(name),
-    take: Number(take),
-    title: short(title),
-    length: Number(length),
-    created: short(created),
+  feeds.slice(0, MOST_FEEDS).map((feed) => ({
+    ...checkedAngle(feed),
+    created: short(feed.created),
+    camera: short(feed.camera ?? ""),
+    picture: Boolean(feed.picture),
+    angles: (feed.angles ?? []).slice(0, MOST_ITEMS).map(checkedAngle),
   }));
+
+const checkedAngle = ({ name, take, title, length, endMs = 0, dates = [] }: Feed | Angle): Angle => ({
+  name: short(name),
+  take: Number(take),
+  title: short(title),
+  length: Number(length),
+  endMs: Number(endMs),
+  dates: dates.slice(0, MOST_ITEMS).map(({ seq, filmed }) => ({ seq: Number(seq), filmed: Number(filmed) })),
+});
 
 /** The first list, in its order. A feed that only a later list has goes after the one that it follows there. */
 function merge(lists: Feed[][]): Feed[] {

@@ -13,7 +13,7 @@ import (
 // Description is what is known of a take besides its segments. In a take of video, seq N covers the media time from
 // 2N to 2N+2 seconds, so a take has no discontinuity and one Rendition serves a rung throughout.
 //
-// Stamps only ever widen, and Claim and Removal only rise. So nodes that Merge what they hear come to agree, in whatever order they
+// Stamps only ever widen, Dates only grow, and Claim and Removal only rise. So nodes that Merge what they hear come to agree, in whatever order they
 // hear it, and a node with old knowledge can undo nothing.
 type Description struct {
 	Feed  string
@@ -34,7 +34,34 @@ type Description struct {
 	Proof []byte `json:"-"`
 	// Renditions is by rung. It is nil for opaque bytes, and once the take is removed.
 	Renditions []Rendition
+	Dates      Dates `json:",omitempty"`
+	Shot       Shot  `json:",omitzero"`
 }
+
+// Shot is what is known of a replay that was cut from a camera. It is zero for any other take, and for a replay that was
+// saved before there were angles.
+//
+// Each angle of a play is a replay of its own, so all rules on saving and copying hold for each. The one that the operator
+// named is the lead. Fans are shown the others with it, and they are removed with it.
+type Shot struct {
+	// Camera is that camera's title.
+	Camera string
+	// End is the position after the last part that has bytes.
+	End Position
+	// Lead is zero in the lead itself.
+	Lead ID `json:",omitzero"`
+	// Picture is a small JPEG. Only a lead has one.
+	Picture []byte `json:",omitempty"`
+}
+
+// MaxPictureBytes bounds a Shot's Picture, which every page of a full house may ask for at once.
+const MaxPictureBytes = 3000
+
+// IsAngle tells whether the take is one of a lead's other angles.
+func (d Description) IsAngle() bool { return d.Shot.Lead.Take != 0 }
+
+// End is the position at which a replay ends.
+func (d Description) End() Position { return cmp.Or(d.Shot.End, PositionOf(d.Length, 0)) }
 
 // Stamps date a replay on the origins' logical clocks. An origin stamps a new one above every stamp that it knows, so the
 // origins all give the same stamp unless they were apart. These are the lowest and the highest that it was given.
@@ -106,7 +133,11 @@ func (d *Description) Merge(other Description) (changed bool) {
 	changed = stamps != d.Stamps || other.Claim > d.Claim || other.Removal > d.Removal || other.Broken != d.Broken
 	d.Stamps, d.Claim, d.Removal, d.Broken = stamps, max(d.Claim, other.Claim), max(d.Removal, other.Removal), other.Broken
 	if d.Removal != Kept {
-		d.Title, d.Renditions = "", nil
+		d.Title, d.Renditions, d.Dates, d.Shot = "", nil, nil, Shot{}
+		return changed
+	}
+	if dates := d.Dates.Merge(other.Dates); !slices.Equal(dates, d.Dates) {
+		d.Dates, changed = dates, true
 	}
 	return changed
 }

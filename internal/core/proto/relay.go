@@ -104,6 +104,15 @@ func (m *Described) code(c *coder) {
 	})
 	flag(c, &m.Saved)
 	flag(c, &d.Broken)
+	list(c, (*[]media.Date)(&d.Dates), media.MaxDates, func(c *coder, date *media.Date) {
+		upTo(c, &date.Seq, media.MaxSeq)
+		upTo(c, &date.Filmed, media.MaxInstant)
+	})
+	text(c, &d.Shot.Camera, 1024)
+	upTo(c, &d.Shot.End, maxEntries*media.Parts)
+	text(c, &d.Shot.Lead.Feed, maxNameBytes)
+	take(c, &d.Shot.Lead.Take)
+	blob(c, &d.Shot.Picture, media.MaxPictureBytes)
 }
 
 // Announced carries an announcement, which was made At a reading of the origin's clock.

@@ -227,7 +227,7 @@ func (c *Cache) Listing(name string) media.Listing {
 }
 
 // Feeds yields what a fan can pick, each with the name to watch: the cameras by name, and then the replays, the
-// newest first. The loop runs under the cache's lock, so its body must neither wait nor call the cache.
+// newest first, each just after its other angles. The loop runs under the cache's lock, so its body must neither wait nor call the cache.
 func (c *Cache) Feeds() iter.Seq2[string, media.Description] {
 	return func(yield func(string, media.Description) bool) {
 		defer c.lock()()

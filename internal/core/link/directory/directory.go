@@ -96,6 +96,7 @@ func (d *Directory) Name(t *Take) string {
 }
 
 // Shown lists what a fan can pick: each camera's current take by name, and then the replays, the newest first.
+// A replay's other angles come just before it, and are not shown without it.
 func (d *Directory) Shown() []*Take {
 	if d.shown == nil {
 		d.shown = slices.DeleteFunc(slices.Collect(maps.Values(d.kept)), func(t *Take) bool { return t.broken || t.Kind == media.Live && d.Find(t.Feed) != t })
@@ -106,8 +107,28 @@ func (d *Directory) Shown() []*Take {
 			// A replay is pending while an origin is away, and its stamps may be low if the other has an empty disk.
 			return cmp.Or(cmp.Compare(min(a.Claim, media.Rivalled), min(b.Claim, media.Rivalled)), b.Compare(a.Description))
 		})
+		d.shown = byPlay(d.shown)
 	}
 	return d.shown
+}
+
+// byPlay moves each angle to its lead.
+func byPlay(takes []*Take) []*Take {
+	angles := map[media.ID][]*Take{}
+	for _, t := range takes {
+		if t.IsAngle() {
+			angles[t.Shot.Lead] = append(angles[t.Shot.Lead], t)
+		}
+	}
+	ordered := make([]*Take, 0, len(takes))
+	for _, t := range takes {
+		if !t.IsAngle() {
+			others := angles[t.ID()]
+			slices.SortFunc(others, func(a, b *Take) int { return cmp.Compare(a.Feed, b.Feed) })
+			ordered = append(append(ordered, others...), t)
+		}
+	}
+	return ordered
 }
 
 // Describe takes in an origin's description. It tells whether anything changed, and whether that origin's segments

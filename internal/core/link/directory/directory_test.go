@@ -28,3 +28,32 @@ func TestAReplayThatStopsShortIsNotShownUntilItGoesOn(t *testing.T) {
 	announce(1)
 	wantShown(time.Hour, 1)
 }
+
+func TestAnglesAreShownJustBeforeTheirLeadAndNeverWithoutIt(t *testing.T) {
+	d := New(1)
+	describe := func(feed string, stamp uint64, lead string, removal media.Removal) {
+		desc := media.Description{Feed: feed, Take: 1, Kind: media.Replay, Length: 1, Stamps: media.Stamps{Low: stamp, High: stamp}, Removal: removal}
+		if lead != "" {
+			desc.Shot.Lead = media.ID{Feed: lead, Take: 1}
+		}
+		d.Describe(time.Time{}, "o0", desc)
+	}
+	wantShown := func(want string) {
+		t.Helper()
+		shown := ""
+		for _, take := range d.Shown() {
+			shown += take.Feed + " "
+		}
+		if shown != want {
+			t.Errorf("it shows %q, want %q", shown, want)
+		}
+	}
+	describe("goal.side", 1, "goal", media.Kept)
+	describe("goal.net", 2, "goal", media.Kept)
+	describe("save", 3, "", media.Kept)
+	wantShown("save ")
+	describe("goal", 4, "", media.Kept)
+	wantShown("goal.net goal.side goal save ")
+	describe("goal", 4, "", media.Withdrawn)
+	wantShown("save ")
+}

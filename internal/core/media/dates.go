@@ -1,0 +1,105 @@
+package media
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+// Each take has a media time of its own, and no two cameras' key frames are in step. What two angles of one play share
+// is the instant at which a picture was filmed, by the encoders' wall clocks.
+
+// Instant is when something was filmed, in milliseconds of Unix time. Zero means that it is not known.
+type Instant int64
+
+// MaxInstant keeps an instant exact in a browser's numbers.
+const MaxInstant Instant = 1 << 48
+
+// InstantOf reads a wall clock.
+func InstantOf(t time.Time) Instant { return Instant(t.UnixMilli()) }
+
+// Add is the instant so much later.
+func (i Instant) Add(d time.Duration) Instant { return i + Instant(d.Milliseconds()) }
+
+// Sub is the time since another instant.
+func (i Instant) Sub(other Instant) time.Duration { return time.Duration(i-other) * time.Millisecond }
+
+// Date says when the first frame of a seq was filmed.
+type Date struct {
+	Seq    int     `json:"seq"`
+	Filmed Instant `json:"filmed"`
+}
+
+func (d Date) mediaTime() time.Duration { return time.Duration(d.Seq) * plan.SegmentTime }
+
+// Dates says when all of a take was filmed, and is sorted by seq. From each date up to the next, media time runs with
+// the clock. So a camera needs another only after it has dropped, or drifted. A take with none is undated.
+//
+// A value is never changed, so it may be shared.
+type Dates []Date
+
+const (
+	// MaxDates is how many of a take's newest dates are kept. The first of them also dates all that is older.
+	MaxDates = 16
+	// DateError is how far a seq may be from where the dates put it before it gets its own: half a frame.
+	DateError = 16 * time.Millisecond
+)
+
+// FilmedAt is the instant of a media time, or zero if the take is undated.
+func (ds Dates) FilmedAt(mediaTime time.Duration) Instant {
+	for i, d := range slices.Backward(ds) {
+		if i == 0 || d.mediaTime() <= mediaTime {
+			return d.Filmed.Add(mediaTime - d.mediaTime())
+		}
+	}
+	return 0
+}
+
+// MediaTime undoes FilmedAt. If the camera was off at that instant, it is where the camera returned. It may lie outside
+// the take, and is zero if that is undated.
+func (ds Dates) MediaTime(filmed Instant) time.Duration {
+	for i, d := range slices.Backward(ds) {
+		if i > 0 && d.Filmed > filmed {
+			continue
+		}
+		at := d.mediaTime() + filmed.Sub(d.Filmed)
+		if i+1 < len(ds) {
+			at = min(at, ds[i+1].mediaTime())
+		}
+		return at
+	}
+	return 0
+}
+
+// Explains tells whether a date adds nothing to these.
+func (ds Dates) Explains(d Date) bool {
+	return len(ds) > 0 && ds.FilmedAt(d.mediaTime()).Sub(d.Filmed).Abs() <= DateError
+}
+
+// Merge returns the newest dates of both. Of two for one seq the earlier holds, since video can only be seen late. The
+// order of merging does not matter.
+func (ds Dates) Merge(other Dates) Dates {
+	if len(other) == 0 {
+		return ds
+	}
+	all := slices.Concat(ds, other)
+	slices.SortFunc(all, func(a, b Date) int { return cmp.Or(cmp.Compare(a.Seq, b.Seq), cmp.Compare(a.Filmed, b.Filmed)) })
+	all = slices.CompactFunc(all, func(a, b Date) bool { return a.Seq == b.Seq })
+	return all[max(0, len(all)-MaxDates):]
+}
+
+// Cut dates a replay of so many seqs from the first on.
+func (ds Dates) Cut(first, length int) Dates {
+	if len(ds) == 0 {
+		return nil
+	}
+	cut := Dates{{0, ds.FilmedAt(Date{Seq: first}.mediaTime())}}
+	for _, d := range ds[1:] {
+		if first < d.Seq && d.Seq < first+length {
+			cut = append(cut, Date{d.Seq - first, d.Filmed})
+		}
+	}
+	return cut
+}
