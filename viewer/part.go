@@ -18,9 +18,12 @@ type Part struct {
 	// Pieces make up its bytes, in order.
 	Pieces []Piece
 	// The segment's rung was chosen at Requested. The part was whole at Done, should play at Plays, and should take
-	// PlayTime, which is under 200 ms while a live viewing catches up with the camera.
+	// PlayTime, which is under 200 ms while a live viewing catches up with the camera, and more in slow motion.
 	Requested, Done, Plays time.Time
 	PlayTime               time.Duration
+	// Skip is how much of its start is only to be decoded, since a seek begins at the key frame before its point. That takes no
+	// time: the first picture after it is the one to show at Plays.
+	Skip time.Duration
 	// Plan and GrantedRung are of the grant held at Requested, and zero if there was none.
 	Plan        PlanID
 	GrantedRung Rung
@@ -46,7 +49,7 @@ func (p *Part) AppendTo(b []byte) []byte {
 func (v *Viewer) handOver(p phone.Part) {
 	v.part = Part{
 		Viewing: p.Viewing, Header: *p.Header, Pieces: p.Pieces,
-		Requested: v.started.Add(p.Requested), Done: v.started.Add(p.Done), Plays: v.started.Add(p.Plays), PlayTime: p.PartTime,
+		Requested: v.started.Add(p.Requested), Done: v.started.Add(p.Done), Plays: v.started.Add(p.Plays), PlayTime: p.PartTime, Skip: p.Skip,
 		Plan: p.Plan, GrantedRung: p.GrantedRung, Wasted: p.Wasted,
 	}
 	v.config.OnPart(&v.part)

@@ -40,6 +40,19 @@ type (
 	PlanID = plan.ID
 	// Take tells apart the contents that have gone by one feed's name.
 	Take = media.Take
+	// Cue is a point in a take, and how to play from there.
+	Cue = phone.Cue
+	// Dates says when each picture of a take was filmed.
+	Dates = media.Dates
+	// Speed is how fast a viewing plays.
+	Speed = plan.Speed
+)
+
+// The speeds.
+const (
+	FullSpeed    = plan.FullSpeed
+	HalfSpeed    = plan.HalfSpeed
+	QuarterSpeed = plan.QuarterSpeed
 )
 
 // Path is the way to one link.
@@ -120,13 +133,41 @@ func Open(config Config) (*Viewer, error) {
 
 // Watch ends the last viewing and starts one of feed, by its short or full name, at once. It
 // returns the number that its parts will carry.
-func (v *Viewer) Watch(feed string) (viewing int) {
+func (v *Viewer) Watch(feed string) (viewing int) { return v.Seek(feed, Cue{Live: true}) }
+
+// Seek is Watch from a point of the feed, and at a speed. A point that has left the origins' window gives the oldest that has
+// not. One that is past the end of a replay gives nothing.
+func (v *Viewer) Seek(feed string, cue Cue) (viewing int) {
 	v.do(func(now time.Duration) {
-		v.phone.Watch(now, feed)
+		v.phone.Seek(now, feed, cue)
 		v.taps, v.lent, v.wake = v.taps+1, nil, math.MaxInt64 // a tap is never put off
 		viewing = v.taps
 	})
 	return viewing
+}
+
+// Showing is the cue that goes on from what is now on the screen. To scrub, step or change speed, alter it and Seek to it.
+func (v *Viewer) Showing() (cue Cue) {
+	v.do(func(now time.Duration) { cue = v.phone.Showing(now) })
+	return cue
+}
+
+// Pause stops watching, which gives the fan's share back, and returns the cue to go on from.
+func (v *Viewer) Pause() Cue {
+	cue := v.Showing()
+	v.Leave()
+	cue.Live = false
+	return cue
+}
+
+// Across moves a cue to the same instant of another angle. The dates and the take are as a link's /v1/feeds lists them. If either
+// feed is undated, the cue starts where a tap would.
+func Across(cue Cue, from, to Dates, take Take) Cue {
+	if cue.Take == 0 || len(from) == 0 || len(to) == 0 {
+		return Cue{Speed: cue.Speed, Live: true}
+	}
+	cue.Take, cue.At, cue.In = take, to.MediaTime(from.FilmedAt(cue.At)), 0
+	return cue
 }
 
 // Leave stops watching, and keeps the connections.

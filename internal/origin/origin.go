@@ -102,10 +102,9 @@ func run(ctx context.Context, n *node.Node, disk replaystore.Disk) error {
 
 func (o *origin) limits() catalog.Limits {
 	v := o.node.Venue()
-	return catalog.Limits{
-		Ladder: o.ladder, WindowSeqs: (v.WindowSeconds + 1) / 2, WindowBytes: v.WindowMB << 20,
-		Replays: v.MaxReplays, ReplayBytes: v.ReplaysMB << 20, MemoryBytes: memoryBytes,
-	}
+	limits := v.Window()
+	limits.Ladder, limits.Replays, limits.ReplayBytes, limits.MemoryBytes = o.ladder, v.MaxReplays, v.ReplaysMB<<20, memoryBytes
+	return limits
 }
 
 // look gives f the catalog, for a call that nobody waits on.

@@ -34,6 +34,15 @@ type Fault struct {
 // Ev implements Line.
 func (Fault) Ev() string { return "fault" }
 
+// Acted says when a fan really sought or left, which tells what was then on the screen.
+type Acted struct {
+	T     float64 `json:"t"`
+	Event int     `json:"event"`
+}
+
+// Ev implements Line.
+func (Acted) Ev() string { return "acted" }
+
 // Wire is the kernel's running count of the bytes that a link's shaped interface has sent.
 type Wire struct {
 	T     float64 `json:"t"`
@@ -168,6 +177,8 @@ type Segment struct {
 	GrantedRung plan.Rung      `json:"granted_rung"`
 	Links       map[string]int `json:"links"`
 	Wasted      int            `json:"wasted"`
+	// SkipMs is how much of its start was decoded and not shown, after a seek.
+	SkipMs float64 `json:"skip_ms,omitempty"`
 }
 
 // Ev implements Line.

@@ -18,6 +18,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/kestrel-fabric/kestrel/internal/atomicfile"
+	"github.com/kestrel-fabric/kestrel/internal/core/catalog"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
@@ -76,6 +77,11 @@ func Default() *Venue {
 // LiveDelay is LiveDelaySeconds as a duration.
 func (v *Venue) LiveDelay() time.Duration {
 	return time.Duration(cmp.Or(v.LiveDelaySeconds, Default().LiveDelaySeconds) * float64(time.Second)).Round(time.Millisecond)
+}
+
+// Window has the limits that bound the origins' window of each camera.
+func (v *Venue) Window() catalog.Limits {
+	return catalog.Limits{Ladder: v.Ladder, WindowSeqs: (v.WindowSeconds + 1) / 2, WindowBytes: v.WindowMB << 20}
 }
 
 // Controller is one replica.

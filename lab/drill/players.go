@@ -139,6 +139,7 @@ func (h *Hall) startCrowd(ctx context.Context) (players []*player, err error) {
 		}
 		part.Authority, part.Records = h.authorityFolder(), h.path(RecordsFolder)
 		part.Arrival, part.Patience = spread, patience
+		part.Feeds, part.Filming = h.Scenario.Feeds, h.filming()
 		if h.Profile && i == 0 {
 			from, to := h.profileSpan()
 			part.Profile = &crowd.Profile{File: h.path(ProfilesFolder, "crowd.cpu.pprof"), FromS: from, ToS: to}

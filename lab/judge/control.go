@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"fmt"
 	"sort"
 
@@ -158,19 +159,15 @@ func (v *Verdict) checkWholePlans() {
 }
 
 func (v *Verdict) checkWholePlan(id plan.ID, grants []record.Grant) wholePlan {
-	const roundingKbps = 1
+	acked := v.acked[id]
 	p := wholePlan{make(map[plan.ViewerID]record.Grant, len(grants)), map[string]plan.Kbps{}}
 	for _, g := range grants {
 		p.grants[g.Viewer] = g
 		for link, kbps := range g.SplitKbps {
 			p.load[link] += kbps
 		}
-		v.require(g.Rung <= 0 || g.Rung <= v.s.Ladder.Top() && total(g) >= v.s.Ladder[g.Rung]-roundingKbps, capacity, "a grant's split carries its rung",
-			func() string {
-				return fmt.Sprintf("plan %v gives viewer %d rung %d over %v", id, g.Viewer, g.Rung, g.SplitKbps)
-			})
+		v.checkSplit(id, cmp.Or(acked, &record.Plan{}).T, g)
 	}
-	acked := v.acked[id]
 	for link, kbps := range p.load {
 		v.require(acked != nil && kbps <= v.peakRate(link, acked.T-4*slotS, acked.T, true) && kbps <= v.latelyDeclared(link, acked.T),
 			capacity, "a plan fits its links",

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -31,22 +32,30 @@ func (v *Verdict) solveOptima() {
 	inParallel(len(v.optima), func(second int) {
 		t := float64(second) + 0.5
 		var watching []int
+		speeds := map[int]float64{}
 		for i := range v.viewings {
 			if w := &v.viewings[i]; w.TapS <= t && t < w.EndS {
 				watching = append(watching, w.Viewer)
+				if w.Speed < 1 {
+					speeds[w.Viewer] = w.Speed
+				}
 			}
 		}
-		v.optima[second] = solve(v.s, t, watching, v.utility)
+		v.optima[second] = solve(v.s, t, watching, speeds, v.utility)
 	})
 }
 
-func solve(s *scenario.Scenario, t float64, watching []int, utility []float64) optimum {
+// solve takes the speeds of those in slow motion, for whom each rung costs that much less.
+func solve(s *scenario.Scenario, t float64, watching []int, speeds map[int]float64, utility []float64) optimum {
+	rate := func(seat int, bitrate plan.Kbps) plan.Kbps {
+		return plan.Kbps(cmp.Or(speeds[watching[seat]], 1) * float64(bitrate))
+	}
 	o := optimum{fair: slices.Repeat([]int8{-1}, len(s.Viewers)), uncovered: make([]bool, len(s.Viewers)), watching: len(watching)}
 
 	h := hallAt(s, t, watching)
 	heaviest := slices.Max(append([]float64{1.1}, s.SizeFactors...))
 	for i := range h.seats {
-		h.seats[i].unmet = plan.Kbps(heaviest * float64(s.Ladder[0]))
+		h.seats[i].unmet = rate(i, plan.Kbps(heaviest*float64(s.Ladder[0])))
 	}
 	h.route()
 	for i, short := range h.short() {
@@ -57,13 +66,15 @@ func solve(s *scenario.Scenario, t float64, watching []int, utility []float64) o
 	var below plan.Kbps
 	for r, kbps := range s.Ladder {
 		var climbers []int
+		var asked plan.Kbps
 		for i, viewer := range watching {
-			if r == 0 || plan.Rung(r) <= s.MaxRung(viewer) && kbps <= h.seats[i].alone {
-				h.seats[i].unmet += kbps - below
-				climbers = append(climbers, i)
+			if r == 0 || plan.Rung(r) <= s.MaxRung(viewer) && rate(i, kbps) <= h.seats[i].alone {
+				step := rate(i, kbps) - rate(i, below)
+				h.seats[i].unmet += step
+				climbers, asked = append(climbers, i), asked+step
 			}
 		}
-		climbed := float64(h.route()) / float64(kbps-below)
+		climbed := float64(h.route()) / cmp.Or(over(int(asked), len(climbers)), float64(kbps-below))
 		o.bound += climbed * (utility[r] - utility[max(0, r-1)])
 		short := h.short()
 		for _, i := range climbers {

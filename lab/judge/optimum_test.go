@@ -69,7 +69,7 @@ func TestOptimumAgreesWithTheSlowTwin(t *testing.T) {
 			}
 			s.Viewers, watching = append(s.Viewers, scenario.Viewer{ID: i, Paths: paths}), append(watching, i)
 		}
-		o := solve(s, 0, watching, make([]float64, 4))
+		o := solve(s, 0, watching, nil, make([]float64, 4))
 		rungUnder := func(rate float64) int {
 			return sort.Search(len(s.Ladder), func(r int) bool { return float64(s.Ladder[r]) > rate }) - 1
 		}

@@ -22,15 +22,20 @@ func (v *Verdict) played(yield func(*viewing, *segment) bool) {
 func (v *Verdict) readViewings() {
 	v.viewings = make([]viewing, len(v.s.Viewings()))
 	byTap := map[int]*viewing{}
+	v.viewingsOf = map[plan.ViewerID][]scenario.Viewing{}
 	for i, w := range v.s.Viewings() {
 		v.viewings[i], byTap[w.Event] = newViewing(w), &v.viewings[i]
+		v.viewingsOf[plan.ViewerID(w.Viewer)] = append(v.viewingsOf[plan.ViewerID(w.Viewer)], w)
 	}
 	for i := range v.run.segments {
 		g := (*segment)(&v.run.segments[i])
 		w := byTap[g.Watch]
 		known := w != nil && v.fits(w, g)
 		v.require(known, fairPlay, "records fit the scenario", g.String)
-		if known && g.playedAt(0) < w.EndS {
+		if !known || g.parts() <= g.skipped() {
+			continue
+		}
+		if w.newest = g; g.playedAt(0) < w.EndS {
 			v.checkSegment(w, g)
 			v.checkParts(w, g)
 			w.play(g)
@@ -60,13 +65,14 @@ func (v *Verdict) checkSegment(w *viewing, g *segment) {
 	v.require(g.playedAt(0)-g.Requested <= requestS+w.waitedBy(g.playedAt(0)), fairPlay, "a segment is asked for at most 10 s before it plays", say)
 
 	last := w.last()
+	v.require(g.SkipMs == 0 || g.SkipMs > 0 && w.Seek && last == nil, fairPlay, "only a seek starts within a segment", say)
 	if w.Feed.Kind == scenario.Replay {
-		inOrder := last == nil && g.Seq == 0 || last != nil && last.finished() && g.Seq == last.Seq+1
+		inOrder := last == nil && (g.Seq == 0 || w.Seek) || last != nil && last.finished() && g.Seq == last.Seq+1
 		v.require(inOrder, fairPlay, "a replay plays in order", say)
 		return
 	}
 	v.require(g.Requested >= v.filmed(g.feedSeq())-segmentS, fairPlay, "a segment is asked for at most 2 s before its filming", say)
-	if last == nil {
+	if last == nil && !w.Seek {
 		stale := v.appeared[feedSeq{g.Feed, g.Seq + 2}].wholeBefore(w.TapS - slotS)
 		v.require(!stale, fairPlay, "a live viewing starts at one of the two newest segments", say)
 	}
@@ -74,14 +80,14 @@ func (v *Verdict) checkSegment(w *viewing, g *segment) {
 
 // checkParts holds a viewing's next segment to the rules on when each of its parts may come and play.
 func (v *Verdict) checkParts(w *viewing, g *segment) {
-	leastS := partS // from one part's playing to the next one's
-	if w.Feed.Kind == scenario.Live && g.inParts() {
-		leastS = partS / catchUpSpeed
+	hurry := 1.0
+	if w.Feed.Kind == scenario.Live && !w.Rewound && g.inParts() {
+		hurry = catchUpSpeed
 	}
 	inOrder, inBuffer, inTurn := true, true, true
-	previous, playable := math.Inf(-1), math.Inf(-1)
+	free, playable := math.Inf(-1), math.Inf(-1) // free is the earliest that the last part can have ended
 	if last := w.last(); last != nil {
-		previous, inTurn = last.playedAt(last.parts()-1), g.Seq > last.Seq
+		free, inTurn = last.playedAt(last.parts()-1)+w.takes(last, last.parts()-1)/hurry, g.Seq > last.Seq
 	}
 	appeared := v.appeared[g.feedSeq()]
 	for part := range g.parts() {
@@ -89,9 +95,9 @@ func (v *Verdict) checkParts(w *viewing, g *segment) {
 		playable = max(playable, done)
 		inOrder = inOrder && done >= g.Requested && done >= appeared.of(part)-skewS && played >= done-roundingS
 		// A segment that comes all at once holds each part for longer than the one before.
-		inBuffer = inBuffer && played-playable <= bufferS+float64(part)*partS+skewS
-		inTurn = inTurn && played >= previous+leastS-roundingS
-		previous = played
+		inBuffer = inBuffer && played-playable <= bufferS+float64(part)*partS/w.Speed+skewS
+		inTurn = inTurn && played >= free-roundingS
+		free = played + w.takes(g, part)/hurry
 	}
 	v.require(inOrder, fairPlay, "a part is published, asked for and done before it plays", g.String)
 	v.require(inBuffer, fairPlay, "a buffer holds 6 s at most", g.String)

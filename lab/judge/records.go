@@ -30,6 +30,7 @@ type Run struct {
 	starts    []record.Start
 	baselines []record.Baseline
 	faults    []record.Fault
+	acts      []record.Acted
 	wires     []record.Wire
 	usage     []record.Usage
 	writes    []record.Writes
@@ -140,6 +141,8 @@ func (r *Run) add(line []byte) error {
 		return appendLine(&r.baselines, line)
 	case "fault":
 		return appendLine(&r.faults, line)
+	case "acted":
+		return appendLine(&r.acts, line)
 	case "wire":
 		return appendLine(&r.wires, line)
 	case "usage":
@@ -176,6 +179,7 @@ func join(s *scenario.Scenario, files []Run) (*Run, error) {
 		r.starts = append(r.starts, f.starts...)
 		r.baselines = append(r.baselines, f.baselines...)
 		r.faults = append(r.faults, f.faults...)
+		r.acts = append(r.acts, f.acts...)
 		r.wires = append(r.wires, f.wires...)
 		r.usage = append(r.usage, f.usage...)
 		r.writes = append(r.writes, f.writes...)
@@ -196,6 +200,7 @@ func join(s *scenario.Scenario, files []Run) (*Run, error) {
 		r.starts[0].Filming[feed] -= zero
 	}
 	order(r.faults, zero, func(l *record.Fault) *float64 { return &l.T })
+	order(r.acts, zero, func(l *record.Acted) *float64 { return &l.T })
 	order(r.wires, zero, func(l *record.Wire) *float64 { return &l.T })
 	order(r.usage, zero, func(l *record.Usage) *float64 { return &l.T })
 	order(r.published, zero, func(l *record.Published) *float64 { return &l.T })

@@ -34,12 +34,30 @@ func (g *segment) doneAt(part int) float64 {
 	return g.Done
 }
 
-// playedAt is when a part began to play.
+// playedAt is when a part began to play. Those that a seek skipped count as playing, for no time, with the first that was shown.
 func (g *segment) playedAt(part int) float64 {
 	if g.inParts() {
-		return g.Requested + g.Parts[part][1]/1000
+		return g.Requested + g.Parts[min(max(part, g.skipped()), len(g.Parts)-1)][1]/1000
 	}
 	return g.Played + float64(part)*partS
+}
+
+// skipped is how many of its parts were not shown at all.
+func (g *segment) skipped() int { return int(g.SkipMs / (1000 * partS)) }
+
+// shownS is how much of a part was shown, in media time.
+func (g *segment) shownS(part int) float64 {
+	return min(max(float64(part+1)*partS-g.SkipMs/1000, 0), partS)
+}
+
+// mediaAt is the media time that was on the screen at t, if no later segment was by then.
+func (g *segment) mediaAt(t, speed float64) float64 {
+	part := g.parts() - 1
+	for part > g.skipped() && g.playedAt(part) > t {
+		part--
+	}
+	leftS := max(0, g.shownS(part)-(t-g.playedAt(part))*speed)
+	return float64(g.Seq)*segmentS + float64(part+1)*partS - leftS
 }
 
 // arrived is when all of the parts that played were in hand. They need not come in order.

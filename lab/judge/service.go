@@ -57,7 +57,7 @@ func (v *Verdict) measureFlow() {
 		skippedS += w.skippedS
 		settledS += max(0, w.EndS-w.TapS-settleS)
 		for i, g := range w.segments {
-			if w.Feed.Kind == scenario.Live {
+			if w.Feed.Kind == scenario.Live && !w.Rewound {
 				delays = append(delays, g.playedAt(0)-v.filmed(g.feedSeq()))
 			}
 			if i > 0 && g.Rung != w.segments[i-1].Rung && g.playedAt(0) > w.TapS+settleS {

@@ -49,18 +49,19 @@ type Verdict struct {
 	// Promises holds the five promises in order, and then the rules of play.
 	Promises []Promise `json:"promises"`
 
-	run       *Run
-	s         *scenario.Scenario
-	origin    map[content]*record.Published
-	appeared  map[feedSeq]appearance
-	filming   map[string]float64       // when each live feed's camera began on seq 0
-	slots     map[string][]record.Slot // by link
-	viewings  []viewing
-	viewedS   float64   // their total length
-	optima    []optimum // for the middle of each second
-	utility   []float64 // by rung: the log of its bitrate over the lowest
-	keptBytes map[string]int
-	acked     map[plan.ID]*record.Plan
+	run        *Run
+	s          *scenario.Scenario
+	origin     map[content]*record.Published
+	appeared   map[feedSeq]appearance
+	filming    map[string]float64       // when each live feed's camera began on seq 0
+	slots      map[string][]record.Slot // by link
+	viewings   []viewing
+	viewingsOf map[plan.ViewerID][]scenario.Viewing
+	viewedS    float64   // their total length
+	optima     []optimum // for the middle of each second
+	utility    []float64 // by rung: the log of its bitrate over the lowest
+	keptBytes  map[string]int
+	acked      map[plan.ID]*record.Plan
 }
 
 // Promise is the verdict on one promise.
@@ -103,6 +104,7 @@ func (r *Run) Judge() *Verdict {
 	v.checkBytes()
 	v.checkEmulation()
 	v.measureWaits()
+	v.checkSeeks()
 	v.measureQuality()
 	v.measureCost()
 	v.measureWrites()

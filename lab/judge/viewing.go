@@ -53,7 +53,8 @@ func longWaits(gaps []gap, so func(t float64) bool) (waits []gap) {
 type viewing struct {
 	scenario.Viewing
 	segments []*segment
-	gaps     []gap // the start-up, and then each stall
+	newest   *segment // the last in the records, which is past EndS if the fan acted late
+	gaps     []gap    // the start-up, and then each stall
 
 	parts     int     // that have begun to play
 	dryAt     float64 // when the picture so far runs out
@@ -72,6 +73,9 @@ func (w *viewing) last() *segment {
 	return w.segments[len(w.segments)-1]
 }
 
+// takes is for how long a part plays, unless the viewing is catching up.
+func (w *viewing) takes(g *segment, part int) float64 { return g.shownS(part) / w.Speed }
+
 // play takes in the next segment, which began before the viewing's end.
 func (w *viewing) play(g *segment) {
 	last := w.last()
@@ -88,10 +92,10 @@ func (w *viewing) play(g *segment) {
 		if part > 0 {
 			w.waitUntil(g.playedAt(part))
 		}
-		w.parts, w.dryAt = w.parts+1, w.dryAt+partS
+		w.parts, w.dryAt = w.parts+1, w.dryAt+w.takes(g, part)
 	}
 	if w.Feed.Kind == scenario.Replay && g.Seq == w.Feed.Segments-1 && g.finished() {
-		w.EndS = min(w.EndS, g.playedAt(scenario.Parts-1)+partS)
+		w.EndS = min(w.EndS, g.playedAt(scenario.Parts-1)+w.takes(g, scenario.Parts-1))
 	}
 }
 
@@ -137,7 +141,7 @@ func (w *viewing) playing(i int) iter.Seq2[float64, float64] {
 		}
 		from := g.playedAt(0)
 		for part := 0; part < g.parts() && from < until; part++ {
-			to, next := min(g.playedAt(part)+partS, until), until
+			to, next := min(g.playedAt(part)+w.takes(g, part), until), until
 			if part+1 < g.parts() {
 				next = g.playedAt(part + 1)
 			}

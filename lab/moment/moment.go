@@ -49,7 +49,7 @@ func watching(s *scenario.Scenario, atS float64) (viewers []int) {
 	for _, w := range s.Viewings() {
 		endS := w.EndS
 		if w.Feed.Kind == scenario.Replay {
-			endS = min(endS, w.TapS+plan.SegmentTime.Seconds()*float64(w.Feed.Segments))
+			endS = min(endS, w.TapS+plan.SegmentTime.Seconds()*float64(w.Feed.Segments)/w.Speed)
 		}
 		if w.TapS <= atS && atS < endS {
 			viewers = append(viewers, w.Viewer)

@@ -137,7 +137,7 @@ func (f eventInFile) event(m *mistakes, i int) Event {
 	e := Event(f.eventFields)
 	e.AtS = required(m, i, "at_s", f.AtS)
 	switch e.Do {
-	case Watch, Leave, Move:
+	case Watch, Seek, Leave, Move:
 		e.Viewer = required(m, i, "viewer", f.Viewer)
 	case Rate:
 		e.Kbps = required(m, i, "kbps", f.Kbps)

@@ -57,11 +57,17 @@ func (x *index) addViewings(s *Scenario, events []int) {
 		if e.Do == Move || e.AtS > s.DurationS {
 			continue
 		}
-		if open {
-			x.viewings[len(x.viewings)-1].EndS = e.AtS
+		w := Viewing{Viewer: e.Viewer, Event: i, Feed: x.feeds[e.Feed], TapS: e.AtS, EndS: s.DurationS, Speed: cmp.Or(e.Speed, 1)}
+		if e.Do == Seek {
+			last := x.viewings[len(x.viewings)-1]
+			w.Seek, w.Rough, w.BackS, w.Feed = true, e.Rough, e.BackS, cmp.Or(w.Feed, last.Feed)
+			w.Rewound = !open || last.Rewound || last.Feed.Kind != Live || w.BackS != 0 || w.Rough || w.Speed < 1
 		}
-		if open = e.Do == Watch; open {
-			x.viewings = append(x.viewings, Viewing{Viewer: e.Viewer, Event: i, Feed: x.feeds[e.Feed], TapS: e.AtS, EndS: s.DurationS})
+		if open {
+			x.viewings[len(x.viewings)-1].EndS, x.viewings[len(x.viewings)-1].EndEvent = e.AtS, i
+		}
+		if open = e.Do != Leave; open {
+			x.viewings = append(x.viewings, w)
 		}
 	}
 }
@@ -149,6 +155,10 @@ type Viewing struct {
 	Event      int // the position of the tap in Events
 	Feed       Feed
 	TapS, EndS float64
+	EndEvent   int // the position of the event that ends it, or 0
+	// Seek says that its tap is one, and Rewound that it does not keep up with a camera.
+	Seek, Rough, Rewound bool
+	BackS, Speed         float64
 }
 
 // Viewings lists every viewing, by viewer and then by time. The caller must not change the list.

@@ -52,6 +52,8 @@ type Feed struct {
 	// Segments is a replay's length. All of them reach the origins at ReadyS.
 	Segments int     `json:"segments,omitempty"`
 	ReadyS   float64 `json:"ready_s,omitempty"`
+	// FilmedS is when a replay's first picture was filmed, which lines it up with its other angles and with the cameras.
+	FilmedS float64 `json:"filmed_s,omitempty"`
 }
 
 // Link is one edge link and its wire.
@@ -89,9 +91,12 @@ func (v Viewer) Signal(ceiling plan.Kbps) plan.Kbps {
 // Action is what an event does.
 type Action string
 
-// What fans do, and then the faults.
+// What fans do, and then the faults. A Seek goes to the instant that was last on the fan's screen, less BackS, in Feed or else in the
+// same feed. So it is a rewind, a change of angle or of speed or, after a Leave, the end of a pause. A fan who was live stays so,
+// unless the seek goes back, is slow or ends a pause.
 const (
 	Watch   Action = "watch"
+	Seek    Action = "seek"
 	Leave   Action = "leave"
 	Move    Action = "move"
 	Rate    Action = "rate"
@@ -129,8 +134,11 @@ const (
 type Event struct {
 	AtS     float64   `json:"at_s"`
 	Do      Action    `json:"do"`
-	Viewer  int       `json:"viewer"`            // watch, leave, move
-	Feed    string    `json:"feed,omitempty"`    // watch
+	Viewer  int       `json:"viewer"`            // watch, seek, leave, move
+	Feed    string    `json:"feed,omitempty"`    // watch, seek
+	BackS   float64   `json:"back_s,omitempty"`  // seek
+	Rough   bool      `json:"rough,omitempty"`   // seek: to the nearest key frame, as a scrub goes
+	Speed   float64   `json:"speed,omitempty"`   // seek: 0.5 or 0.25, or 0 for 1
 	Paths   Paths     `json:"paths,omitzero"`    // move
 	Node    string    `json:"node,omitempty"`    // faults
 	Kbps    plan.Kbps `json:"kbps"`              // rate
@@ -143,7 +151,7 @@ type Event struct {
 }
 
 // IsFault tells whether the event happens to a node, not to a viewer.
-func (e Event) IsFault() bool { return e.Do != Watch && e.Do != Leave && e.Do != Move }
+func (e Event) IsFault() bool { return e.Do != Watch && e.Do != Seek && e.Do != Leave && e.Do != Move }
 
 // EndS is when a fault is undone, which is +Inf if it lasts to the end.
 func (e Event) EndS() float64 {

@@ -46,7 +46,7 @@ func TestQuestions(t *testing.T) {
 	s := mustParse(t)
 	goal, _ := s.Feed("goal")
 	for name, c := range map[string]struct{ got, want any }{
-		"second viewing":   {s.Viewings()[1], Viewing{Viewer: 0, Event: 4, Feed: goal, TapS: 31, EndS: 40}},
+		"second viewing":   {s.Viewings()[1], Viewing{Viewer: 0, Event: 4, Feed: goal, TapS: 31, EndS: 40, Speed: 1, EndEvent: 7}},
 		"paths":            {[]Paths{s.PathsAt(0, 34), s.PathsAt(0, 35)}, []Paths{{"L0": 40000, "L1": 9000}, {"L1": 700}}},
 		"rates":            {[]plan.Kbps{s.RateAt(0, 10), s.RateAt(0, 15), s.RateAt(0, 22), s.RateAt(1, 59)}, []plan.Kbps{0, 300000, 1000, 0}},
 		"sizes":            {[]int{s.SegmentBytes(2, 0), s.SegmentBytes(3, 1)}, []int{200000, 329000}},

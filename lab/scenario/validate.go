@@ -130,6 +130,7 @@ func (v *validator) checkFeeds() {
 		if feed.Kind == Replay {
 			within(&v.mistakes, field{"feeds", i, "segments"}, feed.Segments, 1, maxSeconds/2)
 			within(&v.mistakes, field{"feeds", i, "ready_s"}, feed.ReadyS, 0, maxSeconds)
+			within(&v.mistakes, field{"feeds", i, "filmed_s"}, feed.FilmedS, -maxSeconds, maxSeconds)
 		}
 	}
 }
@@ -178,7 +179,7 @@ func (v *validator) checkPaths(f field, paths Paths) {
 }
 
 func (v *validator) checkEvents() {
-	busyUntil, moved := map[string]float64{}, map[int]Paths{}
+	busyUntil, moved, watched := map[string]float64{}, map[int]Paths{}, map[int]bool{}
 	for i, e := range v.Events {
 		f := field{"events", i, "at_s"}
 		if within(&v.mistakes, f, e.AtS, 0, maxSeconds) && i > 0 && e.AtS < v.Events[i-1].AtS {
@@ -187,10 +188,14 @@ func (v *validator) checkEvents() {
 		switch e.Do {
 		case Watch, Leave, Move:
 			v.checkFanEvent(i, e, moved)
+			watched[e.Viewer] = watched[e.Viewer] || e.Do == Watch
+		case Seek:
+			v.checkFanEvent(i, e, moved)
+			v.checkSeek(i, e, watched[e.Viewer])
 		case Rate, Kill, Pause, Starve, Cut, Corrupt:
 			v.checkFault(i, e, busyUntil)
 		default:
-			oneOf(&v.mistakes, field{"events", i, "do"}, e.Do, Watch, Leave, Move, Rate, Kill, Pause, Starve, Cut, Corrupt)
+			oneOf(&v.mistakes, field{"events", i, "do"}, e.Do, Watch, Seek, Leave, Move, Rate, Kill, Pause, Starve, Cut, Corrupt)
 		}
 	}
 }
@@ -199,7 +204,7 @@ func (v *validator) checkFanEvent(i int, e Event, moved map[int]Paths) {
 	if e.Node != "" {
 		v.add("events[%d].node: %q has no place in a %s", i, e.Node, e.Do)
 	}
-	if e.Do == Watch && !v.feeds[e.Feed] {
+	if (e.Do == Watch || e.Do == Seek && e.Feed != "") && !v.feeds[e.Feed] {
 		v.add("events[%d].feed: %q is not a feed", i, e.Feed)
 	}
 	if !within(&v.mistakes, field{"events", i, "viewer"}, e.Viewer, 0, len(v.Viewers)-1) || e.Do != Move {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -33,6 +34,8 @@ type fan struct {
 	phone           *phone.Phone // nil until it has started
 	wake            *alarm
 	watching        int          // the event of the open viewing; -1 if there is none
+	feed            string       // that it is watching, or was
+	paused          *phone.Cue   // where it left off, while it is not watching
 	played          []phone.Part // handed over in that viewing, and not yet in the records
 	wasted          int          // told with parts that never played
 }
@@ -122,8 +125,23 @@ func (f *fan) act(index int) {
 
 func (f *fan) tap(index int) {
 	f.endViewing()
-	f.watching = index
-	f.phone.Watch(f.clock(), f.scenario.Events[index].Feed) // a leave has no feed
+	e, showing := f.scenario.Events[index], cmp.Or(f.paused, new(f.phone.Showing(f.clock())))
+	f.watching, f.paused = index, nil
+	if e.Do != scenario.Watch {
+		f.crowd.Write(record.Acted{T: f.seconds(f.Now), Event: index})
+	}
+	switch e.Do {
+	case scenario.Leave:
+		f.paused, showing.Live = showing, false
+		f.phone.Watch(f.clock(), "")
+	case scenario.Seek:
+		var cue phone.Cue
+		f.feed, cue = f.programme.Cue(e, f.feed, *showing)
+		f.phone.Seek(f.clock(), f.feed, cue)
+	default:
+		f.feed = e.Feed
+		f.phone.Watch(f.clock(), e.Feed)
+	}
 	f.work()
 }
 
@@ -187,6 +205,7 @@ func (f *fan) writePlayed(except int) {
 		for _, part := range f.played[:n] {
 			line.AddPart(seconds(part.Done), seconds(part.Plays))
 			line.Wasted += part.Wasted
+			line.SkipMs += float64(part.Skip) / float64(ms)
 			for _, piece := range part.Pieces {
 				line.Links[f.links[piece.Link].name] += len(piece.Video)
 				line.Bytes += len(piece.Video)

@@ -57,7 +57,7 @@ func newOrigin(w *world, place int) *origin {
 func (w *world) film() map[string]float64 {
 	var live []media.Description
 	for _, feed := range w.scenario.Feeds {
-		d := media.Description{Feed: feed.ID, Take: 1, Kind: media.Live}
+		d := media.Description{Feed: feed.ID, Take: scenario.Take, Kind: media.Live}
 		if feed.Kind == scenario.Live {
 			live = append(live, d)
 			continue

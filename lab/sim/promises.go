@@ -175,9 +175,10 @@ func (p *promises) played(f *fan, s phone.Part) {
 	for i, piece := range s.Pieces {
 		runs[i] = piece.Video
 	}
-	feed, _ := f.scenario.Feed(f.scenario.Events[f.watching].Feed)
+	feed, _ := f.scenario.Feed(f.feed)
+	seeks := f.scenario.Events[f.watching].Do == scenario.Seek && b.next == 0
 	follows := s.Position() == b.next && (s.Index == 0 || s.Ref.Rung == b.rung)
-	skips := feed.Kind == scenario.Live && s.Index == 0 && s.Position() > b.next
+	skips := (feed.Kind == scenario.Live || seeks) && s.Index == 0 && s.Position() > b.next
 	if s.Ref.Feed != feed.ID || !follows && !skips || s.Ref.Rung != s.Rung || !f.contents.genuine(s.Header, runs) {
 		p.fail("promise 2: %s played part %d of %v wrongly: position %d was next", f.name, s.Index, s.Ref, b.next)
 	}

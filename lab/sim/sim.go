@@ -45,6 +45,7 @@ type world struct {
 	tamper   func(*controller, *proto.Batch) // nil unless a link is stolen; it sees each batch as it arrives
 
 	contents    contents
+	programme   scenario.Programme
 	films       []film // in the order that they were made
 	recorded    int    // of those
 	store       store
@@ -99,7 +100,11 @@ func newWorld(s *scenario.Scenario, seed uint64, storm storm, dir string) *world
 func (w *world) play() {
 	s := w.scenario
 	w.store.tick()
-	filming := w.film()
+	filming, sinceZero := w.film(), map[string]float64{}
+	for feed, at := range filming {
+		sinceZero[feed] = at - w.seconds(zero)
+	}
+	w.programme = s.Programme(sinceZero)
 	w.at(0, func() {
 		w.runner.Write(record.Start{T: w.seconds(w.Now), Delayed: true, Filming: filming, CongestionControl: "bbr"})
 	})

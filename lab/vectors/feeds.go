@@ -61,7 +61,7 @@ func feedAt(name string, now time.Duration) proto.Feed {
 		return proto.Feed{Take: take, Kind: media.Replay, End: media.PositionOf(replayLength, 0)}
 	case camera:
 		end := media.PositionOf(firstSeq, int(now/media.PartTime))
-		return proto.Feed{Take: take + media.Take(now/restartEvery), Kind: media.Live, End: end, EndAt: now.Truncate(media.PartTime)}
+		return proto.Feed{Take: take + media.Take(now/restartEvery), Kind: media.Live, End: end, EndAt: now.Truncate(media.PartTime), Oldest: end.Seq() - 10}
 	}
 	return proto.Feed{}
 }

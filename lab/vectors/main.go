@@ -48,6 +48,7 @@ type step struct {
 	Do     string        `json:"do"`
 	Link   plan.LinkID   `json:"link"`
 	Feed   string        `json:"feed"`
+	Cue    *cue          `json:"cue,omitempty"`
 	Reach  []reach       `json:"reach,omitempty"`
 	Ticket string        `json:"ticket,omitempty"`
 	Rungs  int           `json:"rungs"`
@@ -55,6 +56,14 @@ type step struct {
 	Blind  bool          `json:"blind"`
 	Bytes  []byte        `json:"bytes,omitempty"`
 	Want   []string      `json:"want"`
+}
+
+type cue struct {
+	Take  media.Take    `json:"take"`
+	AtMs  int64         `json:"atMs"`
+	Speed plan.Speed    `json:"speed"`
+	Live  bool          `json:"live"`
+	In    time.Duration `json:"in"`
 }
 
 type reach struct {
@@ -130,8 +139,27 @@ func (e *evening) run() {
 
 func (e *evening) tap() {
 	feed := []string{camera, camera, camera, replay, media.ID{Feed: replay, Take: take}.String(), ""}[e.IntN(6)]
+	if feed != "" && e.IntN(2) == 0 {
+		e.seek(feed)
+		return
+	}
 	e.phone.Watch(e.now, feed)
 	e.record(step{Do: "watch", Feed: feed})
+}
+
+// seek goes to somewhere in a feed, or a little outside it.
+func (e *evening) seek(name string) {
+	feed := feedAt(name, e.now)
+	at := e.between(media.Position(0).Until(media.PositionOf(feed.Oldest-1, 0)), media.Position(0).Until(feed.End))
+	if feed.Kind == media.Live && e.IntN(3) == 0 {
+		at = media.Position(0).Until(feed.End) + e.between(-4*time.Second, 6*time.Second)
+	}
+	c := phone.Cue{
+		Take: []media.Take{0, feed.Take - 1, feed.Take}[min(e.IntN(12), 2)], At: at.Truncate(time.Millisecond), Speed: plan.Speed(e.IntN(4) % 3),
+		Live: e.IntN(3) == 0, In: max(0, e.between(-6*time.Second, 3*time.Second)),
+	}
+	e.phone.Seek(e.now, name, c)
+	e.record(step{Do: "seek", Feed: name, Cue: &cue{c.Take, c.At.Milliseconds(), c.Speed, c.Live, c.In}})
 }
 
 func (e *evening) walk() {
@@ -193,7 +221,7 @@ func (e *evening) record(s step) {
 		want("send %d %x", send.Link, frame)
 	}
 	for _, part := range out.Parts {
-		want("part %v %d %d %d %d", part.Ref, part.Index, part.Done, part.Plays, part.PartTime)
+		want("part %v %d %d %d %d %d", part.Ref, part.Index, part.Done, part.Plays, part.PartTime, part.Skip)
 		for _, piece := range part.Pieces {
 			want("piece %d %x", piece.Link, sha256.Sum256(piece.Video))
 		}

@@ -6,6 +6,11 @@ export const GRANT_LIFE = 2000000000;
 export const SEGMENT_TIME = 2000000000;
 export const MAX_PATHS = 4;
 export const MAX_RUNGS = 16;
+export enum Speed {
+  FullSpeed = 0,
+  HalfSpeed = 1,
+  QuarterSpeed = 2,
+}
 export enum Phase {
   Idle = 0,
   Starting = 1,
@@ -86,6 +91,7 @@ export const Report = c.message(
     report: c.record({
       phase: c.upTo(2),
       maxRung: c.upTo(15),
+      speed: c.upTo(2),
       held: c.upTo(15),
       bufferMs: c.count,
       waitedMs: c.count,
@@ -112,6 +118,7 @@ export const Subscription = c.message(
       4,
       c.record({ seq: c.upTo(1073741824), rung: c.upTo(15), plays: c.millis, slices: c.array(10, c.upTo(4294967295)) }),
     ),
+    rewound: c.flag,
   }),
 );
 export type Subscription = c.Value<typeof Subscription>;
@@ -152,6 +159,7 @@ export const Status = c.message(
       start: c.upTo(1073741824),
       end: c.upTo(10737418240),
       endAt: c.millis,
+      oldest: c.upTo(1073741824),
     }),
   }),
 );

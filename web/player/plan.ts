@@ -1,5 +1,5 @@
 // The vocabulary of internal/core/plan. The arithmetic rounds as Go's does, so that both viewers decide alike.
-import { GUESS, type Report, type Status, UNLIMITED } from "./generated";
+import { GUESS, type Report, type Speed, type Status, UNLIMITED } from "./generated";
 
 /** Whole nanoseconds: a length of time, or a reading of the page's monotonic clock. Exact for 104 days. */
 export type Duration = number;
@@ -20,6 +20,9 @@ export const SECOND: Duration = 1e9;
 
 /** Go's division of integers, which has no negative zero. */
 export const div = (a: number, b: number) => Math.trunc(a / b) + 0;
+
+/** How long some media time takes to play. */
+export const stretch = (speed: Speed, time: Duration): Duration => time * 2 ** speed;
 
 /** What a rate carries in a time. */
 export const bytesIn = (rate: Kbps, time: Duration) => div(rate * div(time, 1000), 8000);

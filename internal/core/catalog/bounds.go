@@ -69,10 +69,12 @@ func (c *Catalog) liveTakes() (n int) {
 	return n
 }
 
-// window is how many seqs of a live take are kept. It goes by nominal sizes, so that all origins keep the same.
-func (c *Catalog) window() int {
-	limits := c.config.Limits
-	return max(leastWindow, min(limits.WindowSeqs, limits.WindowBytes/max(1, limits.seqBytes()*c.liveTakes())))
+func (c *Catalog) window() int { return c.config.Limits.Window(c.liveTakes()) }
+
+// Window is how many whole seqs of each live take are kept. It goes by nominal sizes, so that all origins keep the same, and links
+// can tell how far back that is.
+func (l Limits) Window(liveTakes int) int {
+	return max(leastWindow, min(l.WindowSeqs, l.WindowBytes/max(1, l.seqBytes()*liveTakes)))
 }
 
 func (t *take) trim(window int) {

@@ -17,6 +17,7 @@ type wishes struct {
 	viewing  int
 	feed     string
 	behind   time.Duration
+	rewound  bool
 	partTime time.Duration
 	heardAt  time.Duration
 	list     []wish // in the order of the subscription
@@ -58,7 +59,7 @@ func (ws *wishes) replace(now time.Duration, m *proto.Subscription, toLink time.
 	}
 	ws.unseen = ws.unseen[len(ws.unseen)-min(max(ws.numbered-m.Seen, 0), len(ws.unseen)):]
 	ws.behind, ws.partTime, ws.heardAt = max(m.Behind, 0), min(max(m.PartTime, 0), proto.MostBuffer), now
-	ws.take, ws.start, ws.list = m.Take, 0, ws.list[:0]
+	ws.take, ws.start, ws.list, ws.rewound = m.Take, 0, ws.list[:0], m.Rewound
 	for _, w := range m.Wishes {
 		w.Plays += toLink
 		ws.list = append(ws.list, wish{w})

@@ -53,6 +53,7 @@ type hall struct {
 	reported time.Duration // when the controller last had one
 
 	tapped time.Duration
+	cue    phone.Cue    // of the last tap, if that was a seek
 	played []phone.Part // since the tap
 	lied   bool
 	// watch, if set, is shown all that the phone does, and overhear all that it is told.
@@ -132,7 +133,7 @@ func (h *hall) move(signals ...plan.Kbps) {
 }
 
 func (h *hall) tap(name string) {
-	h.tapped, h.played = h.now, nil
+	h.tapped, h.played, h.cue = h.now, nil, phone.Cue{}
 	h.phone.Watch(h.now, name)
 	h.work()
 }
@@ -177,14 +178,17 @@ func (h *hall) check(p phone.Part) error {
 		return fmt.Errorf("above its grant: it was asked for at %v, and plan %v is %+v", p.Requested, p.Plan, g)
 	}
 	var last phone.Part // of the same take
-	ends := h.tapped
+	ends := h.tapped + h.cue.In
 	if len(h.played) > 0 {
-		ends = h.played[len(h.played)-1].Plays + h.played[len(h.played)-1].PartTime
+		ends = h.endOf(h.played[len(h.played)-1])
 	}
 	if p.Plays != max(h.now, ends) {
 		return fmt.Errorf("for %v, and a player would show it at %v", p.Plays, max(h.now, ends))
 	}
 	next := media.Position(0)
+	if len(h.played) == 0 {
+		next = media.PositionOf(int(h.cue.At/plan.SegmentTime), 0)
+	}
 	for _, last = range slices.Backward(h.played) {
 		if last.Ref.Take == p.Ref.Take {
 			next = last.Position() + 1
@@ -195,10 +199,14 @@ func (h *hall) check(p phone.Part) error {
 		next = media.PositionOf(next.Seq()+1, 0)
 	}
 	follows := p.Position() == next && (p.Index == 0 || p.Ref == h.played[len(h.played)-1].Ref)
-	if skips := take.Length == 0 && p.Index == 0 && p.Position() > next; !follows && !skips {
+	if skips := take.Length == 0 && p.Index == 0 && (p.Position() > next || h.cue.Take != 0 && len(h.played) == 0); !follows && !skips {
 		return fmt.Errorf("out of order")
 	}
 	return nil
+}
+
+func (h *hall) endOf(p phone.Part) time.Duration {
+	return p.Plays + p.PartTime - h.cue.Speed.Stretch(p.Skip)
 }
 
 func (h *hall) take(take media.Take) *relaytest.Take {
@@ -391,7 +399,7 @@ func (h *hall) stalls() (longest, total time.Duration) {
 	stall := func(until time.Duration) { longest, total = max(longest, until-dry), total+max(0, until-dry) }
 	for _, p := range h.played {
 		stall(p.Plays)
-		dry = p.Plays + p.PartTime
+		dry = h.endOf(p)
 	}
 	if !h.status().Ended {
 		stall(h.now)

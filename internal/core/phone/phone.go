@@ -1,7 +1,7 @@
 // Package phone is a viewer's logic, with no I/O: taps, messages and the time go in, and subscriptions and checked parts come out.
 //
 // A phone keeps a connection to each link that it reaches (dial.go), and knows which of these paths are fit to use
-// (paths.go). A tap opens a viewing (viewing.go), which has a playhead (playhead.go) and the next few segments (segment.go).
+// (paths.go). A tap or a seek (seek.go) opens a viewing (viewing.go), which has a playhead (playhead.go) and the next few segments (segment.go).
 // For each segment the phone chooses a rung (rung.go), deals the parts out to its paths by the grant's split (deal.go), and
 // subscribes to them. A part that is late is asked of a second path (rescue.go). Twice a second the phone reports to the
 // controller (report.go). The files in testdata show a tap and a rescue, message by message.
@@ -49,8 +49,9 @@ type Part struct {
 	*media.Header
 	Pieces []media.Piece // its bytes, in order
 	Choice
-	// It was whole at Done, plays at Plays, and takes PartTime.
-	Done, Plays, PartTime time.Duration
+	// It was whole at Done, plays at Plays, and takes PartTime. After a seek, its first Skip of media time is only to be
+	// decoded, and takes no time.
+	Done, Plays, PartTime, Skip time.Duration
 	// Wasted is the bytes dropped since the last Part, but for those that a tap made useless.
 	Wasted int
 }
@@ -244,7 +245,7 @@ func (p *Phone) follow(c *clock) {
 	status := p.paths.believed(c.now, v.number)
 	p.aim.venue = cmp.Or(status.LiveDelay, p.aim.venue)
 	// It is in the past if every link that can be heard says so.
-	past := status.Feed.Kind == media.Live && !slices.ContainsFunc(p.paths.all, func(a *path) bool {
+	past := status.Feed.Kind == media.Live && !v.rewound && !slices.ContainsFunc(p.paths.all, func(a *path) bool {
 		return a.grade != down && a.status.Feed.End <= v.next+2*proto.MaxWishes*media.Parts
 	})
 	if dropped, moved := v.follow(c, status.Feed, p.aim.at(c.now), past); moved {
@@ -264,7 +265,7 @@ func (p *Phone) play(c *clock) {
 		if v.started {
 			p.aim.raise(c.now, v.stalled(c.now))
 		}
-		out := Part{Viewing: p.taps, Header: part.Header, Pieces: part.Pieces, Choice: v.segments[0].Choice, Done: part.done, Wasted: p.wasted}
+		out := Part{Viewing: p.taps, Header: part.Header, Pieces: part.Pieces, Choice: v.segments[0].Choice, Done: part.done, Skip: min(v.lead, media.PartTime), Wasted: p.wasted}
 		out.Plays, out.PartTime = v.advance(c.now, p.aim.at(c.now))
 		if out.Bytes > 0 {
 			p.wasted, p.work.Parts = 0, append(p.work.Parts, out)
@@ -289,7 +290,7 @@ func (p *Phone) subscription(now time.Duration, a *path) *proto.Subscription {
 	a.outdated = false
 	return &proto.Subscription{
 		Stamp: now, Viewing: v.number, Feed: v.name, Take: v.feed.Take, Behind: p.aim.extra(now), SignalKbps: a.SignalKbps,
-		Seen: a.seen, PartTime: v.partTime, Wishes: v.wishes(now, a),
+		Seen: a.seen, PartTime: v.partTime, Wishes: v.wishes(now, a), Rewound: v.rewound,
 	}
 }
 
@@ -323,6 +324,9 @@ type Status struct {
 	Waiting bool
 	// Kind is the watched feed's, and 0 until a link has told it.
 	Kind media.Kind
+	// Oldest and End bound what the origins hold of it, and Speed is the viewing's.
+	Oldest, End media.Position
+	Speed       plan.Speed
 	// Ended means that a replay's last part has been handed over, or that the rest has been withdrawn. It is final.
 	Ended bool
 }
@@ -333,5 +337,6 @@ func (p *Phone) Status(now time.Duration) Status {
 	return Status{
 		Ladder: p.paths.ladder(), Plan: granted.Plan, Grant: granted.Grant, Paths: p.paths.describe(), Buffer: v.inHand(now),
 		Waiting: granted.Grant.Waiting && v.stalled(now) > 0, Kind: v.feed.Kind, Ended: v.ended,
+		Oldest: media.PositionOf(v.feed.Oldest, 0), End: v.feed.End, Speed: v.speed,
 	}
 }

@@ -22,16 +22,19 @@ type playhead struct {
 	due, partTime time.Duration
 	started       bool
 	stalls        time.Duration // since the segment's first part began to play
+	// These are a seek's (seek.go). lead is the media time from next on that is not to be shown.
+	lead  time.Duration
+	speed plan.Speed
 }
 
 // plays is when a part will play if there is no further stall.
 func (h *playhead) plays(now time.Duration, at media.Position) time.Duration {
-	return max(h.due, now) + time.Duration(at-h.next)*h.partTime
+	return max(h.due, now) + time.Duration(at-h.next)*h.partTime - h.speed.Stretch(h.lead)
 }
 
 // pace sets the speed of the segment that is about to begin, from how much further behind the camera it is than it should be.
 func (h *playhead) pace(excess time.Duration) {
-	h.partTime = max(media.PartTime-max(excess, 0)/media.Parts, leastPartTime)
+	h.partTime = h.speed.Stretch(max(media.PartTime-max(excess, 0)/media.Parts, leastPartTime))
 }
 
 // step moves on by one part, and returns when that plays. A part with no bytes takes no time.
@@ -41,9 +44,10 @@ func (h *playhead) step(now time.Duration, empty bool) (plays time.Duration) {
 	if index := h.next.Index(); index == 0 || index == media.Parts-1 {
 		h.stalls = 0
 	}
-	h.next, h.due = h.next+1, plays
-	if !empty {
-		h.due, h.started = plays+h.partTime, true
+	skip := min(h.lead, media.PartTime)
+	h.next, h.due, h.lead = h.next+1, plays, h.lead-skip
+	if !empty && skip < media.PartTime {
+		h.due, h.started = plays+h.partTime-h.speed.Stretch(skip), true
 	}
 	return plays
 }

@@ -46,7 +46,7 @@ func (r *reporter) carrier(c *clock, ps *paths, wants bool) *path {
 // report makes and seals one. stalled is for how long the fan has now been waiting.
 func (r *reporter) report(c *clock, config Config, wants bool, s Status, top plan.Rung, stalled time.Duration) *proto.Report {
 	report := plan.Report{
-		MaxRung: top, Held: s.Grant.Rung, Paths: s.Paths,
+		MaxRung: top, Speed: s.Speed, Held: s.Grant.Rung, Paths: s.Paths,
 		BufferMs: int(s.Buffer.Milliseconds()), WaitedMs: int(max(0, r.waited+stalled-r.told).Milliseconds()),
 	}
 	r.admitted = wants && (r.admitted || s.Plan.Epoch != 0 && !s.Grant.Waiting)

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
@@ -68,7 +67,7 @@ func (c *chooser) choose(now time.Duration, ps *paths, v *viewing, aim time.Dura
 	case !slices.ContainsFunc(ps.all, func(a *path) bool { return a.grade != down && a.status.Slack > aim/8 }): // every link is jammed
 		rung = 0
 	case inHand == 0:
-		for rung > 0 && ps.reach().Time(media.UsualBytes(ladder[rung], 0, media.AllSlices)) > startWithin {
+		for rung > 0 && ps.reach().Time(v.firstBytes(ladder[rung])) > startWithin {
 			rung--
 		}
 	case inHand < aim/3:

@@ -28,8 +28,9 @@ type viewing struct {
 	length int // of a replay, in segments, by the origin's signature; 0 if not known
 
 	playhead
-	played media.Position // the end of what has been played of the take
-	ended  bool
+	played  media.Position // the end of what has been played of the take
+	ended   bool
+	rewound bool // it does not catch up with the camera
 	// segments has those with a rung, from the playhead's on and with none left out.
 	segments []*segment
 	undealt  bool // some slice is neither in hand nor owed
@@ -99,7 +100,7 @@ func (v *viewing) inHand(now time.Duration) time.Duration {
 		}
 		end++
 	}
-	return v.plays(now, end) - now
+	return max(0, v.plays(now, end)-now)
 }
 
 // playable is the part to give the player now, or nil. A segment's rung can be changed until its first part has been given, so
@@ -116,7 +117,7 @@ func (v *viewing) playable(c *clock) *part {
 // it has half of its aim in hand.
 func (v *viewing) advance(now, aim time.Duration) (plays, takes time.Duration) {
 	h := v.segments[0].parts[v.next.Index()].Header
-	if h.Index == 0 && v.feed.Kind == media.Live && v.inHand(now) >= aim/2 {
+	if h.Index == 0 && v.feed.Kind == media.Live && !v.rewound && v.lead == 0 && v.inHand(now) >= aim/2 {
 		v.pace(v.plays(now, v.next) - v.feed.FilmedAt(v.next) - aim)
 	} else if h.Index == 0 {
 		v.pace(0)
@@ -138,7 +139,7 @@ func (v *viewing) wantsAnother(c *clock) bool {
 		}
 	}
 	return v.active() && lacking <= fewParts && n < proto.MaxWishes && (v.length == 0 || v.start(n).Seq() < v.length) &&
-		c.reached(v.plays(c.now, v.start(n+1))-proto.MostBuffer) && c.reached(v.feed.FilmedAt(v.start(n))-plan.SegmentTime/2)
+		c.reached(v.plays(c.now, v.start(n+1))-proto.MostBuffer-v.speed.Stretch(plan.SegmentTime)+plan.SegmentTime) && c.reached(v.feed.FilmedAt(v.start(n))-plan.SegmentTime/2)
 }
 
 // set begins the segment at a place in segments, or begins it again, and returns the bytes that are dropped.
@@ -194,17 +195,17 @@ func (v *viewing) follow(c *clock, feed proto.Feed, aim time.Duration, past bool
 	if v.length > 0 { // the origin has signed that, whatever a link says
 		feed.Kind, v.feed.Kind = media.Replay, media.Replay
 	}
-	n, seq, start := len(v.segments), v.next.Seq(), feed.StartAt(c.now, aim)
+	n, seq, start := len(v.segments), v.next.Seq(), v.restartAt(feed, c.now, aim)
 	skip := func(segments, to int) (int, bool) {
 		dropped := v.drop(0, segments)
-		v.next, v.stalls = media.PositionOf(to, 0), 0
+		v.next, v.stalls, v.lead = media.PositionOf(to, 0), 0, 0
 		return dropped, true
 	}
 	stale := slices.IndexFunc(v.segments, func(s *segment) bool {
 		at := v.start(slices.Index(v.segments, s))
 		return at >= v.next && s.parts[0].Whole && v.plays(c.now, at) > s.parts[0].done+proto.MostBuffer-proto.MostQuiet
 	})
-	ahead := seq > feed.End.Seq()+1 || feed.Kind == media.Replay && seq > 0
+	ahead := seq > start && (seq > feed.End.Seq()+1 || feed.Kind == media.Replay)
 	switch {
 	case stale >= 0: // stalls have put it further ahead than a buffer may reach
 		return v.set(stale, v.segments[stale].Choice), true

@@ -49,6 +49,22 @@ type Ladder []Kbps
 // Top is the highest rung.
 func (l Ladder) Top() Rung { return Rung(len(l) - 1) }
 
+// Speed is how fast a viewer plays. Each is half the one before.
+type Speed uint8
+
+// The speeds.
+const (
+	FullSpeed Speed = iota
+	HalfSpeed
+	QuarterSpeed
+)
+
+// Stretch is how long some media time takes to play.
+func (s Speed) Stretch(d time.Duration) time.Duration { return d << s }
+
+// Of is the rate that a viewer needs to play a bitrate, rounded up.
+func (s Speed) Of(bitrate Kbps) Kbps { return (bitrate + 1<<s - 1) >> s }
+
 // ViewerID names a viewer. It comes from the viewer's ticket.
 type ViewerID uint64
 
@@ -84,7 +100,7 @@ type Grant struct {
 	Base Rung
 	// Waiting means that not even the lowest rung fits. Rung is then 0 and Split is empty.
 	Waiting bool
-	// Split adds up to the rung's bitrate. It has no zero shares.
+	// Split adds up to the rung's bitrate at the viewer's Speed. It has no zero shares.
 	Split []Share
 }
 

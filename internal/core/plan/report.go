@@ -17,6 +17,7 @@ type Report struct {
 	Viewer  ViewerID
 	Phase   Phase
 	MaxRung Rung // the most that its screen wants
+	Speed   Speed
 	// Held is the rung of the grant in hand, and 0 if there is none or it has expired.
 	Held     Rung
 	BufferMs int

@@ -28,6 +28,7 @@ func planID(c *coder, id *plan.ID) {
 func report(c *coder, r *plan.Report) {
 	upTo(c, &r.Phase, plan.Playing)
 	rung(c, &r.MaxRung)
+	upTo(c, &r.Speed, plan.QuarterSpeed)
 	rung(c, &r.Held)
 	count(c, &r.BufferMs)
 	count(c, &r.WaitedMs)

@@ -37,6 +37,8 @@ type Subscription struct {
 	// PartTime is how long each part plays, which is not media.PartTime in slow motion or while catching up.
 	PartTime time.Duration
 	Wishes   []Wish
+	// Rewound says that the fan has chosen to be behind the camera.
+	Rewound bool
 }
 
 // Wish is one link's share of what a phone lacks of one segment.
@@ -66,6 +68,7 @@ func (m *Subscription) code(c *coder) {
 			upTo(c, &w.Slices[i], media.AllSlices)
 		}
 	})
+	flag(c, &m.Rewound)
 }
 
 // Piece is a part, or one run of its slices, with the header that an origin signed.
@@ -132,6 +135,8 @@ type Feed struct {
 	// End is the position after the newest part. A live feed's camera had filmed up to there at EndAt.
 	End   media.Position
 	EndAt time.Duration
+	// Oldest is the first seq that the origins still hold.
+	Oldest int
 }
 
 // FilmedAt is when a live feed's camera began on a part, or will. Any other feed's parts were filmed before any clock began.
@@ -170,4 +175,5 @@ func (m *Status) code(c *coder) {
 	upTo(c, &m.Feed.Start, media.MaxSeq)
 	upTo(c, &m.Feed.End, media.MaxSeq*media.Parts)
 	millis(c, &m.Feed.EndAt)
+	upTo(c, &m.Feed.Oldest, media.MaxSeq)
 }

@@ -20,7 +20,7 @@ const (
 	HangUpAfter = 4 * plan.Slot
 	// GiveUpAfter is how long a phone may acknowledge nothing before a link closes its connection.
 	GiveUpAfter = 4 * HangUpAfter
-	// MostBuffer is the furthest ahead that a phone wishes for any part, and that a link believes a deadline.
+	// MostBuffer is the furthest ahead that a phone wishes for any part at full speed, and that a link believes a deadline.
 	MostBuffer = 3 * plan.SegmentTime
 	// LeastLiveDelay is the lowest setting of the venue's delay behind the camera: a part to film, a part to send, and one to spare.
 	LeastLiveDelay = 3 * media.PartTime

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"maps"
 	"time"
 
@@ -26,13 +27,15 @@ type feeds struct {
 	ladder   plan.Ladder
 	edges    map[media.ID]*edge
 	informed bool
+	window   int // in whole seqs, or 0 if that is not known
 	// now is the latest time that it has been told.
 	now, tidiedAt time.Duration
 }
 
 // edge is how far a take has got.
 type edge struct {
-	end media.Position // after the newest part
+	first int            // the lowest seq heard of
+	end   media.Position // after the newest part
 	// filmedFrom is when a live take's camera began, as the promptest news has it. It is taken afresh when it is a
 	// segment old, since a camera may pause and clocks drift.
 	filmedFrom, datedAt time.Duration
@@ -69,9 +72,10 @@ func (f *feeds) Hear(now time.Duration, n News) {
 	}
 	e := f.edges[n.ID]
 	if e == nil {
-		e = &edge{filmedFrom: at, weights: map[int]float64{}}
+		e = &edge{first: n.Seq, filmedFrom: at, weights: map[int]float64{}}
 		f.edges[n.ID] = e
 	}
+	e.first = min(e.first, n.Seq)
 	if end <= e.end && take.Kind == media.Live {
 		return
 	}
@@ -127,6 +131,7 @@ func (f *feeds) Feed(name string) proto.Feed {
 	if take.Kind == media.Live {
 		feed.End = min(e.end, media.Position((f.now-e.filmedFrom)/media.PartTime))
 		feed.EndAt = e.filmedFrom + media.Position(0).Until(feed.End)
+		feed.Oldest = max(e.first, e.end.Seq()-cmp.Or(f.window, media.MaxSeq))
 	}
 	return feed
 }
@@ -151,8 +156,8 @@ func (f *feeds) published(ref media.Ref, index int) bool {
 	return e != nil && media.PositionOf(ref.Seq, index) < e.end
 }
 
-// tidy forgets takes that are gone, once a slot.
-func (f *feeds) tidy(now time.Duration) (due bool) {
+// tidy forgets takes that are gone and works out the window, once a slot.
+func (f *feeds) tidy(now time.Duration, window func(liveTakes int) int) (due bool) {
 	f.now = now
 	if now < f.tidiedAt+plan.Slot {
 		return false
@@ -160,5 +165,14 @@ func (f *feeds) tidy(now time.Duration) (due bool) {
 	f.tidiedAt = now
 	f.Tidy(dated(now))
 	maps.DeleteFunc(f.edges, func(id media.ID, _ *edge) bool { return !f.Knows(id) })
+	liveTakes := 0
+	for id := range f.edges {
+		if f.Take(id).Kind == media.Live {
+			liveTakes++
+		}
+	}
+	if window != nil {
+		f.window = window(liveTakes)
+	}
 	return true
 }

@@ -31,6 +31,8 @@ type Config struct {
 	Checker               media.Checker
 	// MaxBytes bounds the video that is held.
 	MaxBytes int
+	// Window is how many whole seqs the origins keep of each of so many live takes. Nil means all.
+	Window func(liveTakes int) int
 }
 
 // Request subscribes to a segment's parts from one on. The answer is each of them in order, or a refusal.
@@ -225,7 +227,7 @@ func (r *Relay) Lost(now time.Duration, source Source) {
 
 // Advance leaves the sources that are late, and drops what is no longer wanted. Call it several times in leastPatience.
 func (r *Relay) Advance(now time.Duration) {
-	if r.tidy(now) {
+	if r.tidy(now, r.config.Window) {
 		r.dropWhere(func(s *segment) bool { return now > s.used+keepFor || r.Removed(s.ref.ID()) })
 	}
 	for _, s := range r.held {

@@ -65,25 +65,27 @@ func (m *memory) pace(v *viewer, r *plan.Report, last rung) {
 	if last == none {
 		m.newFor = newSlots
 	}
-	if last > 0 && v.playing && r.Held <= 0 && m.echoIn == 0 {
+	if last > 0 && v.stage == playing && r.Held <= 0 && m.echoIn == 0 {
 		last = 0 // its grant ran out, and the phone fell to the lowest rung
 	}
 	if last <= 0 {
 		m.echoIn = echoSlots + 1
 	}
 	v.kept = min(last, v.top)
-	v.paced = v.playing && m.newFor == 0
+	if v.stage == playing && m.newFor == 0 {
+		v.stage = paced
+	}
 	switch {
-	case v.paced && r.BufferMs < lowBufferMs:
+	case v.stage == paced && r.BufferMs < lowBufferMs:
 		v.top = v.kept
-	case v.paced:
+	case v.stage == paced:
 		v.top = min(v.top, last+1)
 	}
 }
 
 // mayStep tells whether the viewer may go up a rung. A climber may while the link of its best path takes climbers.
 func (n *sector) mayStep(v *viewer) bool {
-	if !v.paced || v.rung < v.kept {
+	if v.stage != paced || v.rung < v.kept {
 		return true
 	}
 	var best uint8

@@ -34,7 +34,7 @@ func (v *viewer) limit(p uint8, e effort) kbps {
 
 // movable is how much of the viewer's share may go from one of its paths to another. It may be negative.
 func (n *sector) movable(v *viewer, from, to uint8, e effort) kbps {
-	amount, rate := v.share[from], n.rate[max(v.rung, v.kept, 0)]
+	amount, rate := v.share[from], n.rate[v.speed][max(v.rung, v.kept, 0)]
 	switch {
 	case e == gentle:
 		amount -= spare(rate)

@@ -48,10 +48,10 @@ func Explain(ladder plan.Ladder, r plan.Report, links []plan.Status, p plan.Plan
 	case next > max(r.MaxRung, 0):
 		return Explanation{Cause: Screen}
 	}
-	if e, ok := weakPaths(usable, ladder[next]); ok {
+	if e, ok := weakPaths(usable, r.Speed.Of(ladder[next])); ok {
 		return e
 	}
-	if e, ok := fullLinks(usable, grant, ladder[next], bookable, Loads(p)); ok {
+	if e, ok := fullLinks(usable, grant, r.Speed.Of(ladder[next]), bookable, Loads(p)); ok {
 		return e
 	}
 	if r.Phase == plan.Playing && r.BufferMs < lowBufferMs {

@@ -27,11 +27,11 @@ func (n *sector) fill(top rung) {
 // fillLowest places everyone's lowest rung. Under overload those who are watching come before those who are not, and
 // within each, those who had a grant before those who had none.
 func (n *sector) fillLowest() {
-	for _, playing := range []bool{true, false} {
+	for _, watching := range []bool{true, false} {
 		newcomers := n.queues.climbers[:0]
 		for i := range n.viewers {
 			switch v := &n.viewers[i]; {
-			case v.playing != playing || v.top == none:
+			case (v.stage != starting) != watching || v.top == none:
 			case v.kept == none:
 				newcomers = append(newcomers, int32(i))
 			default:
@@ -120,7 +120,7 @@ func (n *sector) isOdd(v *viewer, r rung) bool {
 			elsewhere += v.ceiling[p]
 		}
 	}
-	return elsewhere < n.rate[r]
+	return elsewhere < n.rate[v.speed][r]
 }
 
 // step is a raise within the pace of climbing.
@@ -133,7 +133,7 @@ func (n *sector) step(viewer int32, e effort) bool {
 	if !n.hopeful(v, e) || !n.mayStep(v) || !n.raise(viewer, e) {
 		return false
 	}
-	if v.paced {
+	if v.stage == paced {
 		n.climbed(v, before)
 	}
 	return true

@@ -154,7 +154,7 @@ func (h *hall) feasible(p plan.Plan) error {
 			sum += share.Kbps
 			loads[share.Link] += share.Kbps
 		}
-		carried := g.Waiting && sum == 0 && g.Rung == 0 || !g.Waiting && sum == h.ladder[g.Rung]
+		carried := g.Waiting && sum == 0 && g.Rung == 0 || !g.Waiting && sum == r.Speed.Of(h.ladder[g.Rung])
 		if !carried || g.Viewer != r.Viewer || g.Rung > max(r.MaxRung, 0) || g.Base > g.Rung || g.Base < max(g.Rung-1, 0) {
 			return fmt.Errorf("bad grant %+v for %+v", g, r)
 		}

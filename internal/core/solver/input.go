@@ -61,7 +61,10 @@ func (s *Solver) readPart(slot uint64, reports []plan.Report, first int, last []
 		}
 
 		v := &s.viewers[s.places[first+i]]
-		*v = viewer{rung: none, playing: r.Phase == plan.Playing, due: held == none || (uint64(r.Viewer)+slot)%spreadSlots == 0}
+		*v = viewer{rung: none, speed: min(r.Speed, plan.QuarterSpeed), due: held == none || (uint64(r.Viewer)+slot)%spreadSlots == 0}
+		if r.Phase == plan.Playing {
+			v.stage = playing
+		}
 		s.readPaths(v, r, m)
 		m.pace(v, r, held)
 		s.readWish(v, shares)
@@ -85,7 +88,7 @@ func (s *Solver) readPaths(v *viewer, r *plan.Report, m *memory) {
 		reach += ceiling
 	}
 	m.paths, v.top = v.paths, s.onLadder(r.MaxRung)
-	for v.top > none && s.rate[v.top] > reach {
+	for v.top > none && s.rate[v.speed][v.top] > reach {
 		v.top--
 	}
 }
@@ -104,7 +107,7 @@ func (s *Solver) readWish(v *viewer, shares []plan.Share) {
 		}
 		sum += v.wish[p]
 	}
-	if rate := s.rate[v.kept]; sum != rate {
+	if rate := s.rate[v.speed][v.kept]; sum != rate {
 		v.ideal(&v.wish, rate)
 	}
 }

@@ -3,9 +3,9 @@ package solver
 // need is the rate that takes the viewer to its next rung.
 func (n *sector) need(v *viewer) kbps {
 	if v.rung == none {
-		return n.rate[0]
+		return n.rate[v.speed][0]
 	}
-	return n.rate[v.rung+1] - n.rate[v.rung]
+	return n.rate[v.speed][v.rung+1] - n.rate[v.speed][v.rung]
 }
 
 // hopeful tells whether the viewer's next rung could fit, if every link that is not closed can be given room.
@@ -26,10 +26,10 @@ func (n *sector) raise(viewer int32, e effort) bool {
 	v := &n.viewers[viewer]
 	var more split
 	if v.rung < v.kept {
-		v.toward(&more, &v.wish, spare(n.rate[v.kept]), n.need(v))
+		v.toward(&more, &v.wish, spare(n.rate[v.speed][v.kept]), n.need(v))
 	} else {
 		var ideal split
-		v.ideal(&ideal, n.rate[v.rung+1])
+		v.ideal(&ideal, n.rate[v.speed][v.rung+1])
 		v.toward(&more, &ideal, 0, n.need(v))
 	}
 	fits := true

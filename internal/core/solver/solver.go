@@ -8,6 +8,8 @@
 // solver gives every viewer at least its fair rung. What is left over buys some viewers one rung more, the odd rung,
 // which they hold in turns.
 //
+// A viewer in slow motion is raised with the others, a rung at a time, but each rung costs it only the rate that it plays at.
+//
 // # Method
 //
 // Every solve builds the plan from nothing, one rung at a time (fill.go). Those who held a rung in the last plan go
@@ -52,8 +54,10 @@ type Solver struct {
 // New returns a solver for a ladder of 1 to plan.MaxRungs rising, positive bitrates.
 func New(ladder plan.Ladder) *Solver {
 	s := &Solver{ladder: ladder, sectorSize: sectorSize}
-	for r, rate := range ladder {
-		s.rate[r] = kbps(min(rate, math.MaxInt32))
+	for speed := range s.rate {
+		for r, rate := range ladder {
+			s.rate[speed][r] = kbps(plan.Speed(speed).Of(min(rate, math.MaxInt32)))
+		}
 	}
 	return s
 }

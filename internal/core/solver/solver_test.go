@@ -279,3 +279,18 @@ func TestExplain(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowMotionLeavesItsRestToOthers(t *testing.T) {
+	h := newHall(1, ladder, 4*ladder[2])
+	h.seat(4, 0)
+	h.run(t, 10)
+	before := h.rungs()
+	h.reports[0].Speed, h.reports[1].Speed, h.reports[2].Speed = plan.QuarterSpeed, plan.QuarterSpeed, plan.HalfSpeed
+	h.run(t, 10)
+	slow := h.rungs()
+	h.reports[0].Speed, h.reports[1].Speed, h.reports[2].Speed = plan.FullSpeed, plan.FullSpeed, plan.FullSpeed
+	h.run(t, 1)
+	if slices.Max(before) != 2 || slices.Min(slow) != 3 || !slices.Equal(h.rungs(), before) {
+		t.Errorf("the rungs were %v, then %v, and then %v", before, slow, h.rungs())
+	}
+}

@@ -20,7 +20,7 @@ func (n *sector) spread() {
 }
 
 func (n *sector) respread(v *viewer) {
-	rate := n.rate[v.rung]
+	rate := n.rate[v.speed][v.rung]
 	var ideal split
 	v.ideal(&ideal, rate)
 	for from := range v.paths {
@@ -61,7 +61,7 @@ func (n *sector) even(v *viewer, from, to uint8) {
 		return
 	}
 	amount := min(n.movable(v, from, to, gentle), v.ceiling[to]/3-v.share[to])
-	if amount <= n.rate[v.rung]/8 {
+	if amount <= n.rate[v.speed][v.rung]/8 {
 		return
 	}
 	if left := n.load(v.link[from], -amount); left > busyLoad && left > n.load(v.link[to], amount)+unevenLoad {

@@ -11,8 +11,8 @@ type (
 	kbps = int32
 	// rung is a plan.Rung, or none.
 	rung = int8
-	// rates is a ladder.
-	rates = [plan.MaxRungs]kbps
+	// rates is a ladder, at each speed.
+	rates = [plan.QuarterSpeed + 1][plan.MaxRungs]kbps
 	// split is a rate for each of a viewer's paths.
 	split = [plan.MaxPaths]kbps
 )
@@ -35,10 +35,19 @@ type viewer struct {
 	kept rung // what it held in the last plan, and at most top
 	top  rung // the most that it may be given in this plan
 
-	playing bool
-	due     bool // to have its split looked over
-	paced   bool // what it gains over kept counts against its links' climbKbps
+	speed plan.Speed
+	stage stage
+	due   bool // to have its split looked over
 }
+
+// stage is for how long a viewer has been watching.
+type stage uint8
+
+const (
+	starting stage = iota
+	playing
+	paced // it has played for a while, so what it gains over kept counts against its links' climbKbps
+)
 
 type link struct {
 	roomKbps     int64 // capacity less the viewers' shares; never negative

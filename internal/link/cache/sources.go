@@ -52,7 +52,7 @@ func (s *source) brought(h *media.Header) {
 func (c *Cache) connect(ctx context.Context, now time.Duration, v *venue.Venue) {
 	tree := slices.DeleteFunc(slices.Clone(v.Links), func(l venue.Link) bool { return l.Address == "" })
 	slices.SortFunc(tree, func(a, b venue.Link) int { return cmp.Compare(a.ID, b.ID) })
-	config := core.Config{Links: 1, Origins: len(v.Origins), Ladder: v.Ladder, MaxBytes: v.CacheMB << 20}
+	config := core.Config{Links: 1, Origins: len(v.Origins), Ladder: v.Ladder, MaxBytes: v.CacheMB << 20, Window: v.Window().Window}
 	// A link with no address for other links stays out of the tree.
 	if place := slices.IndexFunc(tree, func(l venue.Link) bool { return l.Name == c.node.Name }); place >= 0 {
 		config.Place, config.Links = place, len(tree)

@@ -39,6 +39,9 @@ type Part struct {
 	// read their own sockets.
 	Emulation *Emulation
 	DurationS float64
+	// Filming is when each camera among the Feeds began, in Unix seconds.
+	Feeds   []scenario.Feed
+	Filming map[string]float64
 	// Arrival is the time over which the phones connect, and Patience how much longer they are waited for.
 	Arrival, Patience time.Duration
 	Fans              []Fan
@@ -70,6 +73,8 @@ type Profile struct {
 // Phone is what a fan holds: a viewer.Viewer, or a player to compare it with.
 type Phone interface {
 	Watch(feed string) (viewing int)
+	Seek(feed string, cue viewer.Cue) (viewing int)
+	Showing() viewer.Cue
 	Leave()
 	Move([]viewer.Path)
 	// Connected counts the paths that are ready for a tap.
@@ -91,12 +96,13 @@ func (p realPhone) Connected() int { return p.Status().Connected }
 
 type crowd struct {
 	Part
-	links    map[string]venue.Link
-	names    map[string]string  // of the links, by their public addresses
-	receiver *receiver.Receiver // nil with no Emulation
-	records  *record.Writer
-	fans     []*fan
-	clock    atomic.Pointer[cue.Clock] // nil until time 0 is known
+	links     map[string]venue.Link
+	names     map[string]string  // of the links, by their public addresses
+	receiver  *receiver.Receiver // nil with no Emulation
+	records   *record.Writer
+	fans      []*fan
+	programme scenario.Programme        // set at time 0
+	clock     atomic.Pointer[cue.Clock] // nil until time 0 is known
 
 	mu     sync.Mutex
 	status cue.Status // since it was last said
@@ -133,6 +139,10 @@ func Run(ctx context.Context, partFile string, open Open, line cue.Line) error {
 	if err != nil {
 		return err
 	}
+	for feed := range c.Filming {
+		c.Filming[feed] -= record.Seconds(clock.Zero)
+	}
+	c.programme = (&scenario.Scenario{Feeds: c.Feeds}).Programme(c.Filming)
 	c.clock.Store(&clock)
 	c.stalled() // the set-up does not count
 	ctx, fail := context.WithCancelCause(ctx)

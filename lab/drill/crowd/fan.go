@@ -33,8 +33,10 @@ type fan struct {
 	acting   sync.Mutex
 	viewings map[int]*viewing // by the phone's number for each
 	open     *viewing
-	actedAt  time.Time // of the last event
-	wasted   int       // told with segments that never played
+	feed     string      // that it is watching, or was
+	paused   *viewer.Cue // where it left off, while it is not watching
+	actedAt  time.Time   // of the last event
+	wasted   int         // told with segments that never played
 
 	// mu guards buffered alone, since the phone may hand over a part while it is being tapped.
 	mu       sync.Mutex
@@ -84,12 +86,23 @@ func (f *fan) tap(index int, e scenario.Event) {
 	if f.open != nil {
 		f.open.ended, f.open = time.Now(), nil
 	}
+	showing := f.paused
+	if showing == nil && e.Do != scenario.Watch {
+		showing = new(f.phone.Showing())
+		f.crowd.records.Write(record.Acted{T: record.Seconds(f.clock.Wall(time.Now())), Event: index})
+	}
 	if e.Do == scenario.Leave {
+		f.paused, showing.Live = showing, false
 		f.phone.Leave()
 		return
 	}
-	f.open = &viewing{event: index}
-	f.viewings[f.phone.Watch(e.Feed)] = f.open
+	f.open, f.paused = &viewing{event: index}, nil
+	if e.Do == scenario.Watch {
+		f.feed, f.viewings[f.phone.Watch(e.Feed)] = e.Feed, f.open
+		return
+	}
+	feed, cue := f.crowd.programme.Cue(e, f.feed, *showing)
+	f.feed, f.viewings[f.phone.Seek(feed, cue)] = feed, f.open
 }
 
 // afreshOneIn is how many segments go by for each that is hashed afresh. Where a link is corrupt, all are.

@@ -24,6 +24,7 @@ type segment struct {
 	kept  []kept
 	// afresh hashes the bytes once more, if it is not nil. The viewer's own hash would not show a fault in its checks.
 	afresh hash.Hash
+	skip   time.Duration
 	broken bool // some part did not start where the last one ended
 }
 
@@ -67,6 +68,7 @@ func (s *segment) add(p *viewer.Part) {
 	} else if s.broken {
 		digest = media.Digest{}
 	}
+	s.skip += p.Skip
 	s.parts = append(s.parts, part{p.Done, p.Plays, digest, p.Wasted})
 }
 
@@ -92,7 +94,7 @@ func (s *segment) line(n int, clock cue.Clock, links []venue.Link) record.Segmen
 	line := record.Segment{
 		Feed: first.Ref.Feed, Seq: first.Ref.Seq, Rung: first.Ref.Rung, SHA256: hex.EncodeToString(s.parts[n-1].digest[:]),
 		Requested: seconds(first.Requested), Epoch: first.Plan.Epoch, Slot: first.Plan.Slot, GrantedRung: first.GrantedRung,
-		Links: map[string]int{},
+		Links: map[string]int{}, SkipMs: float64(s.skip) / float64(time.Millisecond),
 	}
 	for _, p := range s.parts[:n] {
 		line.AddPart(seconds(p.done), seconds(p.plays))

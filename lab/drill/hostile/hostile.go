@@ -94,9 +94,11 @@ func (p *phone) Watch(feed string) int {
 	return 0
 }
 
-func (*phone) Leave()             {}
-func (*phone) Move([]viewer.Path) {}
-func (p *phone) Connected() int   { return len(p.config.Paths) }
+func (p *phone) Seek(feed string, _ viewer.Cue) int { return p.Watch(feed) }
+func (*phone) Showing() viewer.Cue                  { return viewer.Cue{} }
+func (*phone) Leave()                               {}
+func (*phone) Move([]viewer.Path)                   {}
+func (p *phone) Connected() int                     { return len(p.config.Paths) }
 
 func (p *phone) begin(ctx context.Context, t tactic) {
 	for _, path := range p.config.Paths {

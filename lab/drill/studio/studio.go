@@ -37,6 +37,7 @@ type Put func(ctx context.Context, feed ingest.Feed, seq int, parts []ingest.Par
 type studio struct {
 	scenario *scenario.Scenario
 	put      Put
+	seeks    bool // fans will name takes, which no link lists for generated video
 }
 
 // Run plays the scenario's feeds, with the keys in an encoder's folder, until ctx ends.
@@ -52,7 +53,8 @@ func Run(ctx context.Context, s *scenario.Scenario, encoderDir string, beat time
 
 // Play is Run for feeds that go somewhere other than the origins.
 func Play(ctx context.Context, s *scenario.Scenario, put Put, beat time.Time, line cue.Line) error {
-	return studio{s, put}.run(ctx, cue.ClockAt(beat), line)
+	seeks := slices.ContainsFunc(s.Events, func(e scenario.Event) bool { return e.Do == scenario.Seek })
+	return studio{s, put, seeks}.run(ctx, cue.ClockAt(beat), line)
 }
 
 // Filming is when each live feed's camera began on seq 0. They are spread evenly over the 2 s that follow beat. A studio
@@ -143,7 +145,11 @@ func (s studio) replay(ctx context.Context, feed scenario.Feed, clock cue.Clock)
 func (s studio) send(ctx context.Context, feed scenario.Feed, seq int, parts []ingest.Part, sent int) (taken bool) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	err := s.put(ctx, ingest.Feed{Name: feed.ID, Title: feed.ID, Length: feed.Segments}, seq, parts, sent)
+	name := feed.ID
+	if s.seeks {
+		name = media.ID{Feed: name, Take: scenario.Take}.String()
+	}
+	err := s.put(ctx, ingest.Feed{Name: name, Title: feed.ID, Length: feed.Segments}, seq, parts, sent)
 	if err != nil {
 		slog.Warn("no origin took a part", "feed", feed.ID, "seq", seq, "part", sent, "error", err)
 	}

@@ -186,6 +186,13 @@ func (p *phone) Watch(feed string) int {
 	return e.Tap.Viewing
 }
 
+func (p *phone) Seek(feed string, cue viewer.Cue) int {
+	e := p.now()
+	e.Tap = &tap{p.Phone.Seek(feed, cue), feed}
+	p.recorder.write(e)
+	return e.Tap.Viewing
+}
+
 func (p *phone) Leave() {
 	e := p.now()
 	e.Tap = &tap{}

@@ -28,6 +28,7 @@ func All() []Evening {
 		{"quiet-night", "one seat in six watches, and nothing fails", quiet, (*script).fill},
 		{"match-night", "two goals, with the leader and links failing as the house taps", full(180), (*script).matchNight},
 		{"near-live", "match night with the screens 1 s behind the camera", full(180), (*script).nearLive},
+		{"rewind-night", "match night, with a house that rewinds, changes angle and slows down after each goal", full(180), (*script).rewindNight},
 		{"lossy-night", "match night with a 30 ms round trip, 0.5% loss and imperfect phones", part(1800), lossyNight(lossy)},
 		{"very-lossy-night", "the same on crowded Wi-Fi: a 60 ms round trip and 2% loss", part(900), lossyNight(veryLossy)},
 		{"herd", "two links in three sag together, then everyone taps one replay", full(120), (*script).herd},
@@ -61,11 +62,15 @@ func (s *script) oneGoal() {
 	s.goal(s.part(s.between(0.3, 0.7)), 0.5, 3)
 }
 
-func (s *script) matchNight() {
+func (s *script) matchNight() { s.match(func(at float64) { s.goal(at, 0.8, 3) }) }
+
+func (s *script) rewindNight() { s.match(s.goalSeenAgain) }
+
+func (s *script) match(goal func(at float64)) {
 	first, second := s.part(0.25), s.part(0.67)
 	s.fill()
-	s.goal(first, 0.8, 3)
-	s.goal(second, 0.8, 3)
+	goal(first)
+	goal(second)
 	s.strike(first+1.3, s.part(0.055), kill(scenario.Leader, scenario.DiskKept))
 	s.strike(s.part(0.47), s.part(0.08), sag(s.link(0.07), 0))
 	s.strike(s.part(0.47), s.part(0.08), sag(s.link(0.72), 0.2))

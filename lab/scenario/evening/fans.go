@@ -34,12 +34,14 @@ func (s *script) tap(at float64, viewer int, feed string) {
 }
 
 // tapCamera picks among the first feeds, which are the cameras. Each has half the audience of the one before.
-func (s *script) tapCamera(at float64, viewer int) {
+func (s *script) tapCamera(at float64, viewer int) { s.tap(at, viewer, s.anyCamera()) }
+
+func (s *script) anyCamera() string {
 	camera := 0
 	for camera+1 < len(s.Feeds) && s.Feeds[camera+1].Kind == scenario.Live && s.random.IntN(2) == 0 {
 		camera++
 	}
-	s.tap(at, viewer, s.Feeds[camera].ID)
+	return s.Feeds[camera].ID
 }
 
 // rampS is how long the house takes to tune in.
@@ -78,6 +80,44 @@ func (s *script) goal(at, share, withinS float64) {
 		tapped := at + s.between(0, withinS)
 		s.tap(tapped, viewer, replay)
 		s.tapCamera(tapped+2*segments+s.between(0, 4), viewer)
+	}
+}
+
+// goalSeenAgain has four fans in ten rewind their camera within 3 s, and as many tap a replay that has three angles. Each then
+// changes angle, and goes back a little in slow motion or else pauses, before returning to live. One fan in ten only changes camera.
+func (s *script) goalSeenAgain(at float64) {
+	const segments = 8
+	var angles []string
+	for range 3 {
+		angles = append(angles, s.addReplay(max(0, at-0.5), segments))
+		s.Feeds[len(s.Feeds)-1].FilmedS = toMillisecond(at - 1 - 2*segments - s.between(0, 2))
+	}
+	for i, viewer := range s.some(0.9, len(s.Viewers)) {
+		now, angle := at+s.between(0, 3), s.anyCamera()
+		seek := func(e scenario.Event, forS float64) {
+			e.Do, e.Viewer, e.BackS = scenario.Seek, viewer, toMillisecond(e.BackS)
+			s.add(now, e)
+			now += s.between(forS, 2*forS)
+		}
+		switch {
+		case i%9 == 8:
+			seek(scenario.Event{Feed: angle}, 0)
+			continue
+		case i%2 == 0:
+			seek(scenario.Event{BackS: s.between(6, 12), Rough: true}, 3)
+		default:
+			s.tap(now, viewer, angles[0])
+			now, angle = now+s.between(3, 6), angles[1+s.random.IntN(2)]
+		}
+		seek(scenario.Event{Feed: angle}, 2)
+		if s.random.IntN(3) > 0 {
+			seek(scenario.Event{BackS: s.between(1, 4), Rough: true, Speed: []float64{0.5, 0.25}[s.random.IntN(2)]}, 5)
+		} else {
+			s.add(now, scenario.Event{Do: scenario.Leave, Viewer: viewer})
+			now += s.between(1, 3)
+			seek(scenario.Event{}, 2)
+		}
+		s.tapCamera(now, viewer)
 	}
 }
 

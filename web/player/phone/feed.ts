@@ -5,7 +5,7 @@ import { type Duration, div } from "../plan";
 
 export type Feed = Status["feed"];
 
-export const NO_FEED: Feed = { take: 0, kind: 0, start: 0, end: 0, endAt: 0 };
+export const NO_FEED: Feed = { take: 0, kind: 0, start: 0, end: 0, endAt: 0, oldest: 0 };
 
 export const filmedAt = (feed: Feed, at: Position): Duration =>
   feed.kind === Kind.Live ? feed.endAt + (at - feed.end) * PART_TIME : -MOST_BUFFER;

@@ -11,13 +11,15 @@ import { fullName } from "../media";
 import { type FromPhone, decode, encode } from "../proto";
 import type { Reach } from "./paths";
 import { type Part, Phone } from "./phone";
+import type { Cue } from "./seek";
 
 /** One line from lab/vectors: an input, and all that came of it. */
 interface Step {
   now: number;
-  do: "new" | "move" | "greet" | "accepted" | "lost" | "rejected" | "watch" | "receive" | "advance";
+  do: "new" | "move" | "greet" | "accepted" | "lost" | "rejected" | "watch" | "seek" | "receive" | "advance";
   link: number;
   feed: string;
+  cue: Cue;
   reach: Reach[];
   ticket: string;
   rungs: number;
@@ -47,6 +49,7 @@ function apply(p: Phone, { do: input, now, link, ...step }: Step): string[] {
   if (input === "greet") return p.greeting(now, link).map((message) => `greet ${hex([message])}`);
   if (input === "move") p.move(now, step.reach);
   if (input === "watch") p.watch(now, step.feed);
+  if (input === "seek") p.seek(now, step.feed, step.cue);
   if (input === "accepted") p.accepted(link);
   if (input === "lost" || input === "rejected") p.lost(now, link, input === "rejected");
   if (input === "receive")
@@ -54,8 +57,8 @@ function apply(p: Phone, { do: input, now, link, ...step }: Step): string[] {
   return [];
 }
 
-const describe = ({ header: h, pieces, done, plays, partTime }: Part) => [
-  `part ${fullName(h)}/${h.seq}/${h.rung} ${h.index} ${done} ${plays} ${partTime}`,
+const describe = ({ header: h, pieces, done, plays, partTime, skip }: Part) => [
+  `part ${fullName(h)}/${h.seq}/${h.rung} ${h.index} ${done} ${plays} ${partTime} ${skip}`,
   ...pieces.map(({ link, video }) => `piece ${link} ${createHash("sha256").update(video).digest("hex")}`),
 ];
 

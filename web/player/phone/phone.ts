@@ -8,6 +8,7 @@ import {
   Kind,
   MAX_WISHES,
   PARTS,
+  PART_TIME,
   Stage,
   type Piece as PieceMessage,
   type Subscription,
@@ -15,6 +16,7 @@ import {
 } from "../generated";
 import type { Header, Keys } from "../header";
 import { type Piece, fits } from "../joiner";
+import { type Position, positionOf } from "../media";
 import { type Duration, type Grant, type Kbps, type LinkID, type PathReport, type PlanID, div } from "../plan";
 import type { FromLink, FromPhone } from "../proto";
 import { shown } from "../seal";
@@ -25,6 +27,7 @@ import { Aim } from "./playhead";
 import { Reporter } from "./report";
 import { Rescuer } from "./rescue";
 import { Chooser, better } from "./rung";
+import { type Cue, cueUp } from "./seek";
 import type { Segment } from "./segment";
 import { Viewing } from "./viewing";
 
@@ -47,6 +50,8 @@ export interface Part {
   done: Duration;
   plays: Duration;
   partTime: Duration;
+  /** After a seek, how much of its start is only to be decoded. That takes no time. */
+  skip: Duration;
 }
 
 /** What a phone asks of its caller. */
@@ -70,6 +75,9 @@ export interface PhoneStatus {
   waiting: boolean;
   /** The watched feed's, and 0 until a link has told it. */
   kind: Kind;
+  /** What the origins hold of it. */
+  oldest: Position;
+  end: Position;
   /** A replay's last part has been handed over, or the rest has been withdrawn. */
   ended: boolean;
 }
@@ -105,6 +113,11 @@ export class Phone {
     this.reporter.waited += this.viewing.stalled(now);
     this.viewing = new Viewing(now, this.viewing.number + 1, name);
     this.chooser.disturb(now);
+  }
+
+  seek(now: Duration, name: string, cue: Cue): void {
+    this.watch(now, name);
+    cueUp(this.viewing, now, cue);
   }
 
   accepted(link: LinkID): void {
@@ -181,6 +194,8 @@ export class Phone {
       buffer: v.inHand(now),
       waiting,
       kind: v.feed.kind,
+      oldest: positionOf(v.feed.oldest),
+      end: v.feed.end,
       ended: v.ended,
     };
   }
@@ -215,7 +230,7 @@ export class Phone {
     const status = paths.believed(c.now, v.number);
     aim.venue = status.liveDelay || aim.venue;
     const far = (a: Path) => a.grade === Grade.Down || a.status.feed.end > v.next + 2 * MAX_WISHES * PARTS;
-    const past = status.feed.kind === Kind.Live && paths.all.every(far);
+    const past = status.feed.kind === Kind.Live && !v.rewound && paths.all.every(far);
     if (v.follow(c, status.feed, aim.at(c.now), past)) paths.outdate();
     if (c.now >= v.due && paths.lack(c.reached(v.due + GIVE_UP_AFTER))) v.ended = true;
   }
@@ -225,9 +240,9 @@ export class Phone {
     for (let part = v.playable(c); part; part = v.playable(c)) {
       this.reporter.waited += v.stalled(c.now);
       if (v.started) this.aim.raise(c.now, v.stalled(c.now));
-      const [header, plays] = [part.header!, v.advance(c.now, this.aim.at(c.now))];
+      const [header, skip, plays] = [part.header!, Math.min(v.lead, PART_TIME), v.advance(c.now, this.aim.at(c.now))];
       if (header.bytes > 0)
-        this.work.parts.push({ header, pieces: part.pieces, done: part.done, plays, partTime: v.partTime });
+        this.work.parts.push({ header, pieces: part.pieces, done: part.done, plays, partTime: v.partTime, skip });
     }
   }
 
@@ -259,6 +274,7 @@ export class Phone {
       seen: a.seen,
       partTime: v.partTime,
       wishes: v.wishes(now, a),
+      rewound: v.rewound,
     };
   }
 

@@ -1,29 +1,42 @@
 // When each part plays, and how far behind the camera that should be, as in playhead.go.
-import { AIM_FADE, LEAST_LIVE_DELAY, LEAST_PART_TIME, MOST_BUFFER, PARTS, PART_TIME, SEGMENT_TIME } from "../generated";
+import {
+  AIM_FADE,
+  LEAST_LIVE_DELAY,
+  LEAST_PART_TIME,
+  MOST_BUFFER,
+  PARTS,
+  PART_TIME,
+  SEGMENT_TIME,
+  Speed,
+} from "../generated";
 import { type Position, indexOf } from "../media";
-import { type Duration, div } from "../plan";
+import { type Duration, div, stretch } from "../plan";
 
 export class Playhead {
   next: Position = 0;
   partTime = PART_TIME;
   started = false;
   stalls: Duration = 0;
+  lead: Duration = 0;
+  speed: Speed = Speed.FullSpeed;
 
   constructor(public due: Duration) {}
 
   plays(now: Duration, at: Position): Duration {
-    return Math.max(this.due, now) + (at - this.next) * this.partTime;
+    return Math.max(this.due, now) + (at - this.next) * this.partTime - stretch(this.speed, this.lead);
   }
 
-  protected pace(excess: Duration): void {
-    this.partTime = Math.max(PART_TIME - div(Math.max(excess, 0), PARTS), LEAST_PART_TIME);
+  pace(excess: Duration): void {
+    this.partTime = stretch(this.speed, Math.max(PART_TIME - div(Math.max(excess, 0), PARTS), LEAST_PART_TIME));
   }
 
   protected step(now: Duration, empty: boolean): Duration {
     const plays = Math.max(this.due, now);
     this.stalls = [0, PARTS - 1].includes(indexOf(this.next)) ? 0 : this.stalls + plays - this.due;
-    [this.next, this.due] = [this.next + 1, plays];
-    if (!empty) [this.due, this.started] = [plays + this.partTime, true];
+    const skip = Math.min(this.lead, PART_TIME);
+    [this.next, this.due, this.lead] = [this.next + 1, plays, this.lead - skip];
+    if (!empty && skip < PART_TIME)
+      [this.due, this.started] = [plays + this.partTime - stretch(this.speed, skip), true];
     return plays;
   }
 }

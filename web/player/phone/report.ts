@@ -36,6 +36,7 @@ export class Reporter {
     const report = {
       phase: this.admitted ? Phase.Playing : wants ? Phase.Starting : Phase.Idle,
       maxRung: top,
+      speed: v.speed,
       held: grant.rung,
       bufferMs: div(v.inHand(c.now), MILLISECOND),
       waitedMs: div(Math.max(0, waited - this.told), MILLISECOND),

@@ -1,6 +1,5 @@
 // The choice of rung, as in rung.go.
 import {
-  ALL_SLICES,
   GRANT_LIFE,
   Grade,
   LEAVE_AFTER,
@@ -11,9 +10,9 @@ import {
   SETTLE_TIME,
   START_WITHIN,
 } from "../generated";
-import { usualBytes } from "../media";
 import { type Duration, type Grant, type Kbps, type Rung, div, shareOn, timeFor } from "../plan";
 import type { Paths } from "./paths";
+import { firstBytes } from "./seek";
 import { Segment } from "./segment";
 import type { Viewing } from "./viewing";
 
@@ -54,7 +53,7 @@ export class Chooser {
     } else if (!paths.all.some((a) => a.grade !== Grade.Down && a.status.slack > div(aim, 8))) {
       rung = 0;
     } else if (inHand === 0) {
-      while (rung > 0 && timeFor(paths.reach(), usualBytes(ladder[rung], 0, ALL_SLICES)) > START_WITHIN) rung--;
+      while (rung > 0 && timeFor(paths.reach(), firstBytes(v, ladder[rung])) > START_WITHIN) rung--;
     } else if (inHand < div(aim, 3)) {
       rung = Math.max(0, rung - 1);
     }

@@ -18,16 +18,18 @@ import {
 import type { Header } from "../header";
 import { Joiner } from "../joiner";
 import { type Position, indexOf, parseID, positionOf, seqOf } from "../media";
-import { type Duration, div } from "../plan";
+import { type Duration, div, stretch } from "../plan";
 import type { Clock } from "./clock";
-import { type Feed, NO_FEED, filmedAt, startAt } from "./feed";
+import { type Feed, NO_FEED, filmedAt } from "./feed";
 import type { Path } from "./paths";
 import { Playhead } from "./playhead";
+import { restartAt } from "./seek";
 import { type Fetch, Segment } from "./segment";
 
 export class Viewing extends Playhead {
   feed = NO_FEED;
   ended = false;
+  rewound = false;
   segments: Segment[] = [];
   undealt = false;
   private length = 0;
@@ -87,7 +89,8 @@ export class Viewing extends Playhead {
 
   inHand(now: Duration): Duration {
     const pending = this.pending();
-    return this.plays(now, pending.find(({ part }) => !part.whole)?.at ?? this.next + pending.length) - now;
+    const end = pending.find(({ part }) => !part.whole)?.at ?? this.next + pending.length;
+    return Math.max(0, this.plays(now, end) - now);
   }
 
   playable(c: Clock): Fetch | undefined {
@@ -99,7 +102,8 @@ export class Viewing extends Playhead {
   advance(now: Duration, aim: Duration): Duration {
     const h = this.segments[0].parts[indexOf(this.next)].header!;
     if (h.index === 0) {
-      const mayHurry = this.feed.kind === Kind.Live && this.inHand(now) >= div(aim, 2);
+      const mayHurry =
+        this.feed.kind === Kind.Live && !this.rewound && this.lead === 0 && this.inHand(now) >= div(aim, 2);
       this.pace(mayHurry ? this.plays(now, this.next) - filmedAt(this.feed, this.next) - aim : 0);
     }
     const plays = this.step(now, h.bytes === 0);
@@ -114,7 +118,9 @@ export class Viewing extends Playhead {
     return (
       more &&
       lacking <= FEW_PARTS &&
-      c.reached(this.plays(c.now, this.start(n + 1)) - MOST_BUFFER) &&
+      c.reached(
+        this.plays(c.now, this.start(n + 1)) - MOST_BUFFER - stretch(this.speed, SEGMENT_TIME) + SEGMENT_TIME,
+      ) &&
       c.reached(filmedAt(this.feed, this.start(n)) - SEGMENT_TIME / 2)
     );
   }
@@ -149,7 +155,7 @@ export class Viewing extends Playhead {
     });
     if (stale >= 0) this.set(stale, new Segment(this.segments[stale].choice));
     if (stale >= 0 || (!c.reached(this.due) && !(past && indexOf(this.next) === 0))) return stale >= 0;
-    const [n, seq, start] = [this.segments.length, seqOf(this.next), startAt(feed, c.now, aim)];
+    const [n, seq, start] = [this.segments.length, seqOf(this.next), restartAt(this, feed, c.now, aim)];
     if (this.feed.take === 0 && n > 0 && c.reached(this.segments[0].choice.requested + SEGMENT_TIME)) {
       this.number++;
       return this.skip(n, 0);
@@ -161,7 +167,7 @@ export class Viewing extends Playhead {
       [this.feed, this.played, this.length] = [feed, 0, 0];
       return this.skip(n, start);
     }
-    const ahead = seq > seqOf(feed.end) + 1 || (feed.kind === Kind.Replay && seq > 0);
+    const ahead = seq > start && (seq > seqOf(feed.end) + 1 || feed.kind === Kind.Replay);
     if (start > seq + 1) return this.skip(Math.min(n, start - seq), start);
     if (ahead && this.next > this.played) return this.skip(n, Math.max(start, seqOf(this.played + PARTS - 1)));
     const stuck = indexOf(this.next) > 0 && !this.playable(c) && this.segments[0].rung > 0 && seqOf(feed.end) > seq;
@@ -169,7 +175,7 @@ export class Viewing extends Playhead {
   }
 
   private skip(segments: number, to: number): true {
-    [this.segments, this.next, this.stalls] = [this.segments.slice(segments), positionOf(to), 0];
+    [this.segments, this.next, this.stalls, this.lead] = [this.segments.slice(segments), positionOf(to), 0, 0];
     return true;
   }
 }

@@ -123,6 +123,9 @@ func (Checker) Open(signed []byte) (*media.Header, error) {
 	return media.Keys{key.Public().(ed25519.PublicKey)}.Open(signed)
 }
 
+// WindowSeqs is how far back the relay takes the origin to hold each camera.
+const WindowSeqs = 15
+
 // Origin is the only source of one relay.
 type Origin struct {
 	Relay *relay.Relay
@@ -140,7 +143,7 @@ type Origin struct {
 
 // NewOrigin returns an origin with a new relay.
 func NewOrigin(ladder plan.Ladder, takes ...*Take) *Origin {
-	r := relay.New(relay.Config{Links: 1, Origins: 1, Ladder: ladder, Checker: Checker{}, MaxBytes: 1 << 30})
+	r := relay.New(relay.Config{Links: 1, Origins: 1, Ladder: ladder, Checker: Checker{}, MaxBytes: 1 << 30, Window: func(int) int { return WindowSeqs }})
 	return &Origin{Relay: r, Takes: takes, ladder: ladder, told: map[media.ID]media.Position{}}
 }
 
@@ -183,7 +186,7 @@ func Tell(r *relay.Relay, now time.Duration, ladder plan.Ladder, t *Take, from, 
 		r.Describe(now, "origin", t.Description())
 	}
 	if t.Length == 0 {
-		from = max(from, end-2*media.Parts) // a camera's past is no news
+		from = max(from, end-(WindowSeqs+1)*media.Parts)
 	}
 	for at := from; at < end; at++ {
 		n := relay.News{ID: t.ID, Seq: at.Seq(), Index: at.Index(), Age: now - t.From}

@@ -1,0 +1,122 @@
+package phone_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/phone"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/relay/relaytest"
+)
+
+func (h *hall) seek(cue phone.Cue) {
+	h.tapped, h.played, h.cue = h.now, nil, cue
+	h.phone.Seek(h.now, "main", cue)
+	h.work()
+}
+
+// firstShown is the media time of the first picture since the tap, and how long that took.
+func (h *hall) firstShown() (at, waited time.Duration) {
+	i := slices.IndexFunc(h.played, func(p phone.Part) bool { return p.Skip < media.PartTime })
+	if i < 0 {
+		h.t.Helper()
+		h.t.Fatal("it has shown nothing")
+	}
+	return media.Position(0).Until(h.played[i].Position()) + h.played[i].Skip, h.played[i].Plays - h.tapped
+}
+
+// watching is a hall whose fan has watched a take for long enough to have a grant.
+func watching(t *testing.T, take *relaytest.Take) *hall {
+	h := newHall(t, 2, take)
+	h.tap("main")
+	h.run(4 * time.Second)
+	return h
+}
+
+func TestASeekStartsAtItsPointAndPlaysAtItsSpeed(t *testing.T) {
+	t.Parallel()
+	for _, take := range []*relaytest.Take{replay(1, 40), live(1, 0, 0)} {
+		for speed := range plan.QuarterSpeed + 1 {
+			for _, at := range []time.Duration{50 * time.Second, 50*time.Second + 70*ms, 51*time.Second + 999*ms} {
+				h := watching(t, take)
+				h.seek(phone.Cue{Take: 1, At: at, Speed: speed})
+				h.run(12 * time.Second)
+				shown, waited := h.firstShown()
+				played := h.phone.Showing(h.now).At - at
+				_, stalled := h.stalls()
+				if off := speed.Stretch(played) - (h.now - h.tapped - stalled - h.startedIn()); shown != at || waited > 150*ms || stalled > 150*ms || off.Abs() > ms {
+					t.Errorf("to %v at speed %d: it showed %v after %v, and played %v, with %s", at, speed, shown, waited, played, h.story())
+				}
+				if last := h.reports[len(h.reports)-1]; last.Speed != speed || h.last().Rung != h.grant.Rung {
+					t.Errorf("at speed %d it reports %d, and played %s", speed, last.Speed, h.story())
+				}
+			}
+		}
+	}
+}
+
+func TestASeekToAKeyFrameIsAsQuickAsATap(t *testing.T) {
+	t.Parallel()
+	tapped, sought := watching(t, replay(1, 40)), watching(t, replay(1, 40))
+	tapped.tap("main")
+	sought.seek(phone.Cue{Take: 1, At: 30 * time.Second})
+	tapped.run(time.Second)
+	sought.run(time.Second)
+	if sought.startedIn() > tapped.startedIn() || sought.played[0].Rung != tapped.played[0].Rung {
+		t.Errorf("the seek had %s, and the tap %s", sought.story(), tapped.story())
+	}
+}
+
+func TestASeekThatThePlayerCanWaitForHasTheGrantedRung(t *testing.T) {
+	t.Parallel()
+	h := watching(t, replay(1, 40))
+	h.seek(phone.Cue{Take: 1, At: 6 * time.Second, Speed: plan.QuarterSpeed, In: 3 * time.Second})
+	if h.run(4 * time.Second); h.startedIn() != h.cue.In || h.played[0].Rung != h.grant.Rung {
+		t.Error(h.story())
+	}
+}
+
+func TestOnlyALiveSeekCatchesUpAndCountsAsBehind(t *testing.T) {
+	t.Parallel()
+	for isLive, want := range map[bool]time.Duration{true: liveDelay, false: 5900 * ms} {
+		h := watching(t, live(1, 0, 0))
+		h.seek(phone.Cue{Take: 1, At: h.now - 5900*ms, Live: isLive})
+		counted := 0
+		for range 250 {
+			h.run(200 * ms)
+			counted += h.links[0].core.Batch(h.now).Status.Behind.Phones
+		}
+		if shown, _ := h.firstShown(); shown != h.cue.At || (h.behind(h.last())-want).Abs() > 200*ms || counted > 0 != isLive {
+			t.Errorf("live %v: it is %v behind, was counted %d times, and had %s", isLive, h.behind(h.last()), counted, h.story())
+		}
+	}
+}
+
+func TestASeekOutsideTheWindowGoesToItsEdge(t *testing.T) {
+	t.Parallel()
+	const window = relaytest.WindowSeqs * plan.SegmentTime
+	for at, behind := range map[time.Duration]time.Duration{0: window - plan.SegmentTime, time.Hour: liveDelay} {
+		h := watching(t, live(1, 0, 0))
+		h.seek(phone.Cue{Take: 1, At: at})
+		h.run(6 * time.Second)
+		if got := h.behind(h.last()); (got-behind).Abs() > plan.SegmentTime || h.startedIn() > 150*ms || h.longestStall() > 0 {
+			t.Errorf("to %v: it is %v behind, and had %s", at, got, h.story())
+		}
+	}
+}
+
+func TestARewoundFanOutlivesALinkAndFollowsANewTake(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, 2, live(1, 0, opens+8*time.Second), live(2, opens+9*time.Second, 0))
+	h.run(time.Second)
+	h.seek(phone.Cue{Take: 1, At: opens - 10*time.Second})
+	h.run(3 * time.Second)
+	h.links[1].dead = true
+	h.run(25 * time.Second)
+	old := slices.DeleteFunc(slices.Clone(h.played), func(p phone.Part) bool { return p.Ref.Take != 1 })
+	if len(old) != 9*media.Parts || h.last().Ref.Take != 2 || h.longestStall() > 200*ms {
+		t.Error(h.story())
+	}
+}
