@@ -3,6 +3,7 @@ module github.com/kestrel-fabric/kestrel
 go 1.26.8
 
 require (
+	github.com/Eyevinn/hi264 v0.10.0
 	github.com/abema/go-mp4 v1.7.1
 	github.com/alecthomas/kong v1.17.0
 	github.com/bluenviron/gortmplib v1.0.1
@@ -35,6 +36,7 @@ require (
 )
 
 require (
+	github.com/Eyevinn/mp4ff v0.50.0 // indirect
 	github.com/asticode/go-astikit v0.30.0 // indirect
 	github.com/asticode/go-astits v1.16.0 // indirect
 	github.com/beorn7/perks v1.0.1 // indirect

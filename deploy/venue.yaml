@@ -51,6 +51,9 @@ feeds:
     # to --source instead.
     source: srt://0.0.0.0:9000
     preset: veryfast # x264's, from ultrafast to medium; leave it out to have one picked by the machine's cores
+    # How long its pictures take to reach the encoder. Only the differences between cameras matter: they keep the angles of
+    # a play on the same instant. The console shows all cameras at one instant, so a wrong value can be seen there.
+    delay_ms: 0
 
 # How much of each live feed an origin holds, and so the longest replay that can be cut. It is held in memory: with
 # this ladder, 3.5 MB a second for each feed.

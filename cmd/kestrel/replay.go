@@ -3,9 +3,12 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/node"
@@ -13,7 +16,7 @@ import (
 )
 
 func init() {
-	program.Add("replay", "Operate", "Cut the last seconds of a camera into a replay.", &replayCmd{})
+	program.Add("replay", "Operate", "Cut a play into a replay, from every camera that filmed it.", &replayCmd{})
 	program.Add("withdraw", "Operate", "Take a replay or a camera's feed off the fans' screens.", &withdrawCmd{})
 }
 
@@ -29,19 +32,45 @@ func (f *operatorFlags) callOrigins(do func(*ingest.Client) error) error {
 
 type replayCmd struct {
 	operatorFlags
-	Feed    string `arg:"" help:"The camera's feed."`
-	Name    string `arg:"" help:"The replay's name, which no other feed has had."`
-	Seconds int    `default:"16" help:"How far back it starts, in whole segments of 2 s."`
-	Title   string `help:"What fans see. Default: the name."`
+	Feed    string   `arg:"" help:"The camera that fans see it from first."`
+	Name    string   `arg:"" help:"The replay's name, which no other feed has had."`
+	From    string   `placeholder:"TIME" xor:"start" help:"Where the play starts: a time of day such as 20:31:05.2, or how long ago, such as 12s."`
+	To      string   `placeholder:"TIME" help:"Where it ends. Default: now."`
+	Seconds int      `xor:"start" help:"How long it is, if there is no --from. Default: 16."`
+	Angles  []string `placeholder:"CAMERA" help:"Cut only these cameras besides. Default: every one."`
+	Title   string   `help:"What fans see. Default: the name."`
 }
 
 func (c *replayCmd) Run(ctx context.Context) error {
+	now := time.Now()
+	from, fromErr := ingest.ParseMark(c.From, now)
+	to, toErr := ingest.ParseMark(c.To, now)
+	if err := errors.Join(fromErr, toErr); err != nil {
+		return err
+	}
+	cut := ingest.Cut{Name: c.Name, Title: c.Title, Feed: c.Feed, From: from, To: to, Angles: c.Angles}
+	if from == 0 {
+		cut.Seconds = cmp.Or(c.Seconds, 16)
+	}
 	return c.callOrigins(func(client *ingest.Client) error {
-		replay, err := client.Cut(ctx, ingest.Cut{Name: c.Name, Title: c.Title, Feed: c.Feed, Seconds: c.Seconds})
+		replay, err := client.Cut(ctx, cut)
 		if err != nil {
 			return err
 		}
-		fmt.Printf("%s: %d s of %s, saved on %s\n", replay.Name, replay.Seconds, c.Feed, strings.Join(replay.SavedOn, " and "))
+		what := fmt.Sprint(replay.Seconds, " s")
+		if replay.From != 0 {
+			what = fmt.Sprintf("%v to %v", replay.From, replay.To)
+		}
+		cameras := append([]string{c.Feed}, replay.Angles...)
+		fmt.Printf("%s: %s of %s, saved on %s\n", replay.Name, what, strings.Join(cameras, ", "), strings.Join(replay.SavedOn, " and "))
+		if from != 0 && replay.From > from {
+			fmt.Fprintf(os.Stderr, "warning: it starts %v late, since the origins hold nothing older\n", replay.From.Sub(from))
+		}
+		for _, camera := range c.Angles {
+			if !slices.Contains(cameras, camera) {
+				fmt.Fprintf(os.Stderr, "warning: no camera %s has dated footage of it\n", camera)
+			}
+		}
 		warnAbsent(client, replay.SavedOn, "it has no copy until it has caught up")
 		if replay.Name != c.Name {
 			fmt.Fprintf(os.Stderr, "warning: it plays as %s too, unless another origin turns out to have used that name\n", c.Name)
@@ -52,7 +81,7 @@ func (c *replayCmd) Run(ctx context.Context) error {
 
 type withdrawCmd struct {
 	operatorFlags
-	Name string `arg:"" help:"A replay is deleted for good. A live feed loses its footage, and returns with its camera's next segments."`
+	Name string `arg:"" help:"A replay is deleted for good, with its angles. A live feed loses its footage, and returns with its camera's next segments."`
 }
 
 func (c *withdrawCmd) Run(ctx context.Context) error {

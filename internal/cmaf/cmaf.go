@@ -35,6 +35,7 @@ type Header struct {
 	Codecs        string
 	Width, Height int
 	video         int           // the video track's ID
+	parameters    [][]byte      // its SPS and PPS
 	scales        map[int]int64 // ticks a second, by track ID
 }
 
@@ -55,6 +56,7 @@ func ParseHeader(init []byte) (*Header, error) {
 				return nil, fmt.Errorf("%w header: %w", ErrMalformed, err)
 			}
 			h.video, h.Width, h.Height = track.ID, sps.Width(), sps.Height()
+			h.parameters = [][]byte{codec.SPS, codec.PPS}
 			video = append(video, fmt.Sprintf("avc1.%x", codec.SPS[1:4]))
 		case *codecs.MPEG4Audio:
 			audio = append(audio, fmt.Sprintf("mp4a.40.%d", codec.Config.Type))
@@ -101,6 +103,18 @@ func (h *Header) Check(video []byte, at media.Position, parts int) (start float6
 		return 0, fmt.Errorf("%w segment: it does not open with a key frame", ErrMisaligned)
 	}
 	return start, nil
+}
+
+// KeyFrame returns all that it takes to decode the first picture of a segment, which has passed Check: its NAL units, after
+// the header's parameter sets.
+func (h *Header) KeyFrame(video []byte) ([][]byte, error) {
+	tracks, err := h.tracks(video)
+	if err != nil {
+		return nil, err
+	}
+	var frame h264.AVCC
+	err = frame.Unmarshal(tracks[slices.IndexFunc(tracks, func(t *fmp4.PartTrack) bool { return t.ID == h.video })].Samples[0].Payload)
+	return slices.Concat(h.parameters, frame), err
 }
 
 func far(a, b float64) bool { return max(a-b, b-a) > tolerance.Seconds() }

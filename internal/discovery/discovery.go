@@ -92,6 +92,11 @@ type Feed struct {
 	Angles []Angle `json:"angles,omitempty"`
 }
 
+// Has tells whether a name is the feed's, or one of its angles'.
+func (f Feed) Has(name string) bool {
+	return f.Name == name || slices.ContainsFunc(f.Angles, func(a Angle) bool { return a.Name == name })
+}
+
 func (f Feed) equal(other Feed) bool { return reflect.DeepEqual(f, other) }
 
 // Angle is a replay that is listed only with another, and has its camera's title. Its name is a full one. It starts at a

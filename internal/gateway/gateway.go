@@ -194,7 +194,7 @@ func (g *gateway) find(ctx context.Context, feed string) error {
 	for _, url := range g.links.URLs {
 		go func() {
 			programme, err := discovery.Client{HTTP: g.links.HTTP, URLs: []string{url}}.Programme(ctx)
-			if err == nil && !slices.ContainsFunc(programme.Feeds, func(f discovery.Feed) bool { return f.Name == feed }) {
+			if err == nil && !slices.ContainsFunc(programme.Feeds, func(f discovery.Feed) bool { return f.Has(feed) }) {
 				err = errNoFeed
 			}
 			answers <- err

@@ -21,6 +21,8 @@ type Feed struct {
 	Inits [][]byte `json:"inits,omitempty"`
 	// Stamp is the highest that any origin has Declared for this live take. A Client fills it in.
 	Stamp uint64 `json:"stamp,omitempty"`
+	// Dates says when it is filmed. They may grow from one declaration to the next. A camera with none is no replay's angle.
+	Dates media.Dates `json:"dates,omitempty"`
 }
 
 // Declared answers a declaration.
@@ -55,18 +57,23 @@ type Status struct {
 	Saved bool `json:"saved,omitempty"`
 	// SilentMs is the age of a live take's newest seq.
 	SilentMs int64 `json:"silent_ms,omitempty"`
+	// AngleOf is the full name of the replay that this one is shown with.
+	AngleOf string `json:"angle_of,omitempty"`
 }
 
-// Cut asks for a replay of a live feed: POST /v1/replays.
-type Cut struct {
-	Name    string `json:"name"`
-	Title   string `json:"title,omitempty"`
-	Feed    string `json:"feed"`
-	Seconds int    `json:"seconds"`
-	// FirstSeq is where the replay starts; nil means Seconds before the feed's newest end. With it, the call can be
-	// repeated, and sent to every origin.
-	FirstSeq *int `json:"first_seq,omitempty"`
+// Camera is what an origin holds of a live feed's current take: GET /v1/cameras lists them all.
+type Camera struct {
+	Status
+	// End is the position after its newest part, which may be in a seq that is not yet whole.
+	End   media.Position `json:"end"`
+	Dates media.Dates    `json:"dates,omitempty"`
+	// Codecs and Init are those of the lowest rung, whose parts GET /v1/cameras/FULL-NAME/SEQ?part=INDEX gives.
+	Codecs string `json:"codecs,omitempty"`
+	Init   []byte `json:"init,omitempty"`
 }
+
+// PartsHeader comes with a camera's video. It has the index after the last part that is given.
+const PartsHeader = "Kestrel-Parts"
 
 // Replay confirms a Cut.
 type Replay struct {
@@ -75,7 +82,12 @@ type Replay struct {
 	Name     string `json:"name"`
 	FirstSeq int    `json:"first_seq"`
 	Seconds  int    `json:"seconds"`
-	// SavedOn names the origins that have it safely on disk.
+	// From and To are when its first picture was filmed and when it ends, if the camera is dated.
+	From media.Instant `json:"from,omitempty"`
+	To   media.Instant `json:"to,omitempty"`
+	// Angles names the other cameras that it was cut from.
+	Angles []string `json:"angles,omitempty"`
+	// SavedOn names the origins that have it safely on disk, with all of those.
 	SavedOn []string `json:"saved_on"`
 }
 

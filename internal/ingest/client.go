@@ -20,14 +20,15 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/httpcall"
-	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
 const (
 	// callTime bounds a call to one origin with all its retries. An origin that is away longer copies from the other.
 	callTime = 8 * time.Second
-	// partTime is the same for a part that is not its seq's last, since the next part's call makes up for it.
+	// angleTime is added to that for each further angle of a cut, which is as much again for the disk.
+	angleTime = time.Second
+	// partTime is callTime for a part that is not its seq's last, since the next part's call makes up for it.
 	partTime = time.Second
 	retry    = 200 * time.Millisecond
 	// grace is how long a call that wants every origin's answer waits for the rest after the first.
@@ -87,13 +88,14 @@ type run struct {
 	id   media.ID
 }
 
-// takeOf is the full name under which a feed is sent. A new take begins whenever the declaration changes.
+// takeOf is the full name under which a feed is sent. A new take begins whenever the declaration changes, but for its dates.
 func (c *Client) takeOf(f Feed) media.ID {
 	if id := media.ParseID(f.Name); id.Take != 0 {
 		return id
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	f.Dates = nil
 	if !reflect.DeepEqual(c.runs[f.Name].feed, f) {
 		c.runs[f.Name] = run{f, media.ID{Feed: f.Name, Take: NewTake()}}
 	}
@@ -211,59 +213,6 @@ func (c *Client) Feeds(ctx context.Context) ([]Status, error) {
 		return nil, err
 	}
 	return lists[0], nil
-}
-
-// Cut makes a replay, and returns once it is safely on an origin's disk. It settles on the take and the seqs first, so
-// that all origins cut the same ones, however late one of them hears of it.
-func (c *Client) Cut(ctx context.Context, cut Cut) (Replay, error) {
-	if cut.FirstSeq == nil && cut.Seconds > 0 {
-		if err := c.findFootage(ctx, &cut); err != nil {
-			return Replay{}, err
-		}
-	}
-	began := time.Now()
-	replays, err := ask(ctx, c, grace, func(ctx context.Context, o venue.Origin) (r Replay, err error) {
-		// Every client asks the origins in the same order. So of two cuts under one name at once, the first origin takes
-		// one, and has told the others before they are asked. Otherwise both would lose the short name.
-		sleep.For(ctx, time.Until(began.Add(time.Duration(slices.Index(c.origins, o))*glance)))
-		err = c.callJSON(ctx, o, http.MethodPost, "/v1/replays", cut, &r)
-		return r, err
-	})
-	if err != nil {
-		return Replay{}, err
-	}
-	replay := replays[0]
-	for _, r := range replays[1:] {
-		if replay.SavedOn = append(replay.SavedOn, r.SavedOn...); r.Name == cut.Name {
-			replay.Name = r.Name
-		}
-	}
-	return replay, nil
-}
-
-func (c *Client) findFootage(ctx context.Context, cut *Cut) error {
-	feed := cut.Feed // the calls may outlast this function
-	found, err := ask(ctx, c, glance, func(ctx context.Context, o venue.Origin) (s Status, err error) {
-		if err = c.callJSON(ctx, o, http.MethodGet, feedURL(feed), nil, &s); err == nil && len(s.Seqs) == 0 {
-			err = Refuse(http.StatusConflict, "%s has no segments yet", feed)
-		}
-		return s, err
-	})
-	if err != nil {
-		return err
-	}
-	// An origin may be cut off from the camera, or still catching up.
-	cut.Feed = slices.MinFunc(found, func(a, b Status) int { return cmp.Compare(a.SilentMs, b.SilentMs) }).FullName
-	first, length := 0, 0
-	for _, s := range found {
-		f, l := media.NewestRun(s.Seqs, cut.Seconds/2+cut.Seconds%2)
-		// The longer run wins, unless that is for ending more than one seq earlier.
-		if newer := f + l - (first + length); s.FullName == cut.Feed && (length == 0 || newer > 1 || newer >= -1 && cmp.Or(l-length, newer) > 0) {
-			first, length = f, l
-		}
-	}
-	cut.FirstSeq, cut.Seconds = &first, 2*length
-	return nil
 }
 
 // Withdraw takes a feed off the origins, and so off the links.

@@ -38,6 +38,8 @@ func (o *origin) handler() http.Handler {
 	mux.Handle("GET /v1/feeds/{feed}/{seq}/{rung}", only(http.HandlerFunc(o.serveCopy), trust.Origin))
 	mux.Handle("GET /v1/feeds", only(o.answer(informed, o.serveList), anyone...))
 	mux.Handle("GET /v1/feeds/{feed}", only(o.answer(informed, o.serveStatus), anyone...))
+	mux.Handle("GET /v1/cameras", only(o.answer(informed, o.serveCameras), anyone...))
+	mux.Handle("GET /v1/cameras/{feed}/{seq}", only(http.HandlerFunc(o.servePreview), operators...))
 	mux.Handle("POST /v1/replays", only(o.answer(informed, o.serveCut), anyone...))
 	mux.Handle("DELETE /v1/feeds/{feed}", only(o.answer(informed, o.serveWithdraw), operators...))
 	return http.NewCrossOriginProtection().Handler(mux) // a browser may have been given an operator's certificate
@@ -110,7 +112,7 @@ func (o *origin) serveDeclare(r *http.Request) (int, any, error) {
 	if id.Take == 0 {
 		id.Take = ingest.NewTake()
 	}
-	declared, err := ingest.Declared{FullName: id.String()}, o.declare(r.Context(), id, f, f.Length != 0)
+	declared, err := ingest.Declared{FullName: id.String()}, o.declare(r.Context(), id, f)
 	if f.Length == 0 {
 		d, _ := o.describe(id)
 		declared.Stamp = d.Stamps.High
@@ -197,6 +199,9 @@ func readVideo(r *http.Request, ref media.Ref, most int) (bytes []byte, err erro
 
 func statusOf(now time.Time, s catalog.Status) ingest.Status {
 	status := ingest.Status{Name: s.ID().String(), FullName: s.ID().String(), Title: s.Title, Length: s.Length, Seqs: append([]int{}, s.Seqs...), Saved: s.Saved}
+	if s.IsAngle() {
+		status.AngleOf = s.Shot.Lead.String()
+	}
 	if s.Current {
 		status.Name = s.Feed
 	}
@@ -220,6 +225,30 @@ func (o *origin) serveStatus(r *http.Request) (_ int, _ any, err error) {
 	var s catalog.Status
 	o.look(func(time.Time) { s, err = o.catalog.Status(media.ParseID(r.PathValue("feed"))) })
 	return http.StatusOK, statusOf(time.Now(), s), err
+}
+
+func (o *origin) serveCameras(*http.Request) (int, any, error) {
+	return http.StatusOK, o.cameras(), nil
+}
+
+// servePreview gives an operator the lowest rung of a seq, from one part on and as far as it has been filmed.
+func (o *origin) servePreview(w http.ResponseWriter, r *http.Request) {
+	ref, err := o.refOf(r)
+	if err != nil {
+		http.Error(w, err.Error(), httpStatus(err))
+		return
+	}
+	var segment *media.Segment
+	o.look(func(now time.Time) { segment, _ = o.catalog.Find(now, ref) })
+	first, err := strconv.Atoi(cmp.Or(r.URL.Query().Get("part"), "0"))
+	if segment == nil || err != nil || first < 0 || first >= len(segment.Parts) {
+		http.Error(w, "that part is not in the window", http.StatusNotFound)
+		return
+	}
+	w.Header().Set(ingest.PartsHeader, strconv.Itoa(len(segment.Parts)))
+	for _, part := range segment.Parts[first:] {
+		_, _ = w.Write(part.Video) // it fails only if the caller has gone
+	}
 }
 
 func (o *origin) serveCut(r *http.Request) (int, any, error) {

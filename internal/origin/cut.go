@@ -1,8 +1,12 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"log/slog"
+	"net/http"
+	"slices"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/cmaf"
@@ -10,63 +14,153 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
+	"github.com/kestrel-fabric/kestrel/internal/origin/thumbnail"
 )
 
 // settleTime is how long a saved replay waits for the other origins to save its name, before it is confirmed under its
 // full name alone.
 const settleTime = time.Second
 
-// cut makes a replay. Each seq is published as soon as it is made, and the call returns once all are on disk. The same
-// cut gives the same bytes on every origin.
-func (o *origin) cut(ctx context.Context, cut ingest.Cut) (_ ingest.Replay, err error) {
-	first := -1
-	if cut.FirstSeq != nil {
-		first = max(0, *cut.FirstSeq)
-	}
-	var footage catalog.Footage
-	o.look(func(time.Time) {
-		footage, err = o.catalog.Footage(media.ParseID(cut.Feed), first, cut.Seconds/2+cut.Seconds%2)
+func (o *origin) cameras() []ingest.Camera {
+	all := []ingest.Camera{}
+	o.look(func(now time.Time) {
+		for _, s := range o.catalog.Cameras() {
+			camera := ingest.Camera{Status: statusOf(now, s), End: s.Filmed, Dates: s.Dates}
+			if s.Renditions != nil {
+				camera.Codecs, camera.Init = s.Renditions[0].Codecs, s.Renditions[0].Init
+			}
+			all = append(all, camera)
+		}
 	})
-	if err != nil {
-		return ingest.Replay{}, err
-	}
-	id, feed := media.ID{Feed: cut.Name, Take: footage.Take()}, ingest.Feed{Title: cut.Title, Length: len(footage.Seqs)}
-	for _, r := range footage.From.Renditions {
-		feed.Inits = append(feed.Inits, r.Init)
-	}
-	if err := o.declare(ctx, id, feed, false); err != nil {
-		return ingest.Replay{}, err
-	}
-	for seq, rungs := range footage.Seqs { // to the end even if the caller has gone, since fans have been told of it
-		if err := o.cutSeq(context.WithoutCancel(ctx), id, seq, rungs); err != nil {
+	return all
+}
+
+// angle is one replay of a cut, and what it is made from.
+type angle struct {
+	media.Description
+	footage catalog.Footage
+}
+
+// cut makes a replay and its other angles. Each seq is published as soon as it is made, and the call returns once all are
+// on disk. The same settled cut gives the same bytes on every origin.
+func (o *origin) cut(ctx context.Context, cut ingest.Cut) (_ ingest.Replay, err error) {
+	if cut.FirstSeq == nil {
+		if cut, err = cut.Settle(o.cameras()); err != nil {
 			return ingest.Replay{}, err
 		}
 	}
-	if err := o.await(ctx, func(time.Time) (bool, error) { return o.catalog.Saved(id, 0, feed.Length) }); err != nil {
+	angles, err := o.anglesOf(cut)
+	if err != nil {
 		return ingest.Replay{}, err
 	}
-	name, err := o.settledName(ctx, id)
-	return ingest.Replay{Name: name.String(), FirstSeq: footage.First, Seconds: 2 * feed.Length, SavedOn: []string{o.node.Name}}, err
-}
-
-// cutSeq moves one seq of a camera to its time in the replay, and publishes it.
-func (o *origin) cutSeq(ctx context.Context, id media.ID, seq int, filmed []*media.Segment) error {
-	d, err := o.describe(id)
-	if err != nil {
-		return err
+	lead := angles[0]
+	var takes []media.Description
+	longest := 0
+	for _, a := range slices.Backward(angles) { // the lead last, so that links list it once, with all of its angles
+		takes, longest = append(takes, a.Description), max(longest, a.Length)
 	}
-	rungs, err := o.eachRung(func(rung plan.Rung) (*media.Segment, error) {
-		if d.Renditions == nil {
-			return o.sign(d, seq, rung, nil, filmed[rung].Runs), nil
-		}
-		header, err := cmaf.ParseHeader(d.Renditions[rung].Init)
-		videos := make([][]byte, media.Parts)
-		for _, part := range filmed[rung].Parts {
-			if err == nil {
-				videos[part.Index], err = header.Move(part.Video, seq-part.Ref.Seq)
+	if o.update(func(now time.Time) { err = o.catalog.Declare(now, takes...) }); err != nil {
+		return ingest.Replay{}, err
+	}
+	// In the order in which they play, and to the end even if the caller has gone, since fans have been told of it.
+	for seq := range longest {
+		for _, a := range angles {
+			if seq < a.Length {
+				err = cmp.Or(err, o.cutSeq(context.WithoutCancel(ctx), a, seq))
 			}
 		}
-		return o.sign(d, seq, rung, nil, videos), err
+	}
+	replay := ingest.Replay{FirstSeq: lead.footage.First, Seconds: 2 * lead.Length, SavedOn: []string{o.node.Name}}
+	if len(lead.Dates) > 0 {
+		replay.From, replay.To = lead.Dates.FilmedAt(0), lead.Dates.FilmedAt(media.Position(0).Until(lead.End()))
+	}
+	for _, a := range angles {
+		if err == nil {
+			err = o.await(ctx, func(time.Time) (bool, error) { return o.catalog.Saved(a.ID(), 0, a.Length) })
+		}
+		if a.IsAngle() {
+			replay.Angles = append(replay.Angles, a.footage.From.Feed)
+		}
+	}
+	if err != nil {
+		return ingest.Replay{}, err
+	}
+	name, err := o.settledName(ctx, lead.ID())
+	replay.Name = name.String()
+	return replay, err
+}
+
+// anglesOf describes the replays of a settled cut, the lead first. It leaves out any other whose footage is not here,
+// since a camera that has failed must not cost the play. If a peer has that footage, this origin copies the angle from it.
+func (o *origin) anglesOf(cut ingest.Cut) ([]angle, error) {
+	if len(cut.Also) > ingest.MaxAngles {
+		return nil, ingest.Refuse(http.StatusBadRequest, "a replay has at most %d other angles", ingest.MaxAngles)
+	}
+	lead, err := o.angleOf(cut.Name, cut.Title, cut.Lead(), media.ID{})
+	if err != nil {
+		return nil, err
+	}
+	lead.Shot.Picture = picture(lead)
+	angles := []angle{lead}
+	for _, span := range cut.Also {
+		a, err := o.angleOf(cut.Name+"."+media.ParseID(span.Feed).Feed, cut.Title, span, lead.ID())
+		if _, refused := errors.AsType[*ingest.Refusal](err); refused { // for its name, not for its footage
+			return nil, err
+		} else if err != nil {
+			slog.Warn("leaving out an angle", "replay", cut.Name, "camera", span.Feed, "error", err)
+		} else if !slices.ContainsFunc(angles, func(other angle) bool { return other.Feed == a.Feed }) {
+			angles = append(angles, a)
+		}
+	}
+	return angles, nil
+}
+
+func (o *origin) angleOf(name, title string, span ingest.Span, lead media.ID) (_ angle, err error) {
+	var f catalog.Footage
+	o.look(func(time.Time) { f, err = o.catalog.Footage(media.ParseID(span.Feed), span.FirstSeq, span.Parts) })
+	if err != nil {
+		return angle{}, err
+	}
+	feed := ingest.Feed{Title: title, Length: len(f.Seqs), Dates: f.From.Dates.Cut(f.First, len(f.Seqs))}
+	for _, r := range f.From.Renditions {
+		feed.Inits = append(feed.Inits, r.Init)
+	}
+	d, err := o.description(media.ID{Feed: name, Take: f.Take(lead)}, feed)
+	d.Shot = media.Shot{Camera: cmp.Or(f.From.Title, f.From.Feed), End: f.End, Lead: lead}
+	return angle{d, f}, err
+}
+
+// picture is made from a key frame in the second half of a replay, where its play mostly is. A replay does without one
+// if that fails.
+func picture(a angle) []byte {
+	if a.Renditions == nil {
+		return nil
+	}
+	jpeg, err := thumbnail.Of(a.Renditions[0].Init, a.footage.Seqs[a.Length*2/3][0].Parts[0].Video)
+	if err != nil {
+		slog.Warn("cannot make a replay's picture", "replay", a.Feed, "error", err)
+	}
+	return jpeg
+}
+
+// cutSeq moves one seq of a camera to its time in the replay, and publishes it. The last may end short.
+func (o *origin) cutSeq(ctx context.Context, a angle, seq int) error {
+	rungs, err := o.eachRung(func(rung plan.Rung) (_ *media.Segment, err error) {
+		var header *cmaf.Header
+		if a.Renditions != nil {
+			header, err = cmaf.ParseHeader(a.Renditions[rung].Init)
+		}
+		videos := make([][]byte, media.Parts)
+		for i, part := range a.footage.Seqs[seq][rung].Parts {
+			switch {
+			case err != nil || media.PositionOf(seq, i) >= a.End():
+			case header == nil:
+				videos[i] = part.Video
+			default:
+				videos[i], err = header.Move(part.Video, seq-part.Ref.Seq)
+			}
+		}
+		return o.sign(a.Description, seq, rung, nil, videos), err
 	})
 	if err != nil {
 		return err

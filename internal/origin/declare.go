@@ -3,6 +3,7 @@ package origin
 import (
 	"context"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/cmaf"
@@ -17,9 +18,10 @@ const (
 	maxReplayLength = 300
 )
 
-// declare checks a declaration, and makes its take known. An upload is a replay whose segments an encoder has yet to send.
-func (o *origin) declare(ctx context.Context, id media.ID, f ingest.Feed, upload bool) (err error) {
-	d := media.Description{Feed: id.Feed, Take: id.Take, Title: f.Title, Kind: media.Live, Length: f.Length, Created: time.Now()}
+// description checks a declaration, and describes its take.
+func (o *origin) description(id media.ID, f ingest.Feed) (d media.Description, err error) {
+	d = media.Description{Feed: id.Feed, Take: id.Take, Title: f.Title, Kind: media.Live, Length: f.Length, Created: time.Now()}
+	d.Dates = d.Dates.Merge(f.Dates) // which sorts and bounds them
 	if f.Length != 0 {
 		d.Kind = media.Replay
 	} else {
@@ -27,25 +29,34 @@ func (o *origin) declare(ctx context.Context, id media.ID, f ingest.Feed, upload
 	}
 	switch _, camera := o.node.Venue().Feed(id.Feed); {
 	case !plan.ValidName(id.Feed):
-		return ingest.Refuse(http.StatusBadRequest, "the name %q must be %s", id.Feed, plan.NameRule)
+		return d, ingest.Refuse(http.StatusBadRequest, "the name %q must be %s", id.Feed, plan.NameRule)
 	case len(f.Title) > maxTitleBytes:
-		return ingest.Refuse(http.StatusBadRequest, "the title has %d bytes, and may have %d", len(f.Title), maxTitleBytes)
+		return d, ingest.Refuse(http.StatusBadRequest, "the title has %d bytes, and may have %d", len(f.Title), maxTitleBytes)
 	case f.Length < 0 || f.Length > maxReplayLength:
-		return ingest.Refuse(http.StatusBadRequest, "a replay has 1 to %d segments, not %d", maxReplayLength, f.Length)
+		return d, ingest.Refuse(http.StatusBadRequest, "a replay has 1 to %d segments, not %d", maxReplayLength, f.Length)
+	case slices.ContainsFunc(f.Dates, func(date media.Date) bool { return !date.Valid() }):
+		return d, ingest.Refuse(http.StatusBadRequest, "each date needs a seq, and when that was filmed in milliseconds of Unix time")
 	case camera && d.Kind == media.Replay: // a camera that is off air is not in the catalog, and would lose its name
-		return ingest.Refuse(http.StatusConflict, "the name %s is taken, by a camera in the venue file", id.Feed)
+		return d, ingest.Refuse(http.StatusConflict, "the name %s is taken, by a camera in the venue file", id.Feed)
 	}
 	for _, init := range f.Inits {
 		d.Renditions = append(d.Renditions, media.Rendition{Init: init})
 	}
-	if err := o.signRenditions(&d); err != nil {
+	err = o.signRenditions(&d)
+	return d, err
+}
+
+// declare makes known a take whose segments an encoder is to send.
+func (o *origin) declare(ctx context.Context, id media.ID, f ingest.Feed) error {
+	d, err := o.description(id, f)
+	if err != nil {
 		return err
 	}
 	if err := o.await(ctx, func(time.Time) (bool, error) { return d.Kind == media.Live || o.catalog.Informed(), nil }); err != nil {
 		return err
 	}
 	o.update(func(now time.Time) {
-		if upload {
+		if d.Kind == media.Replay {
 			err = o.catalog.Room(id)
 		}
 		if err == nil {

@@ -113,6 +113,9 @@ func (m *mistakes) checkFeeds(feeds []Feed) {
 		if presets := []string{"ultrafast", "superfast", "veryfast", "faster", "fast", "medium"}; f.Preset != "" && !slices.Contains(presets, f.Preset) {
 			m.add(fmt.Sprintf("feeds[%d].preset", i), "is %q, want one of %v", f.Preset, presets)
 		}
+		if f.DelayMs < 0 || f.DelayMs > 10_000 {
+			m.add(fmt.Sprintf("feeds[%d].delay_ms", i), "is %d, want 0 to 10000", f.DelayMs)
+		}
 	}
 }
 

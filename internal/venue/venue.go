@@ -127,6 +127,8 @@ type Feed struct {
 	Host   string `yaml:"host,omitempty"`   // where the playbook installs its encoder
 	Source string `yaml:"source,omitempty"` // what `kestrel camera` reads
 	Preset string `yaml:"preset,omitempty"` // x264's; empty picks one by the machine's cores
+	// DelayMs is how long its pictures take to reach the encoder, which dates them that much earlier.
+	DelayMs int `yaml:"delay_ms,omitempty"`
 }
 
 // Feed finds a feed by name.

@@ -67,33 +67,15 @@ func (c clips) file(ctx context.Context, path string) (string, error) {
 	})
 }
 
-func (c clips) match(ctx context.Context) (string, error) {
-	return c.keep("the match", matchGraph(), func(dir string) error {
+func (c clips) match(ctx context.Context, v view) (string, error) {
+	return c.keep("the match "+strings.ToLower(v.title), v.graph(), func(dir string) error {
 		drawn := filepath.Join(dir, "match.mkv")
 		defer os.Remove(drawn)
-		said, err := exec.CommandContext(ctx, "ffmpeg", "-nostdin", "-v", "error", "-y", "-filter_complex", matchGraph(),
+		said, err := exec.CommandContext(ctx, "ffmpeg", "-nostdin", "-v", "error", "-y", "-filter_complex", v.graph(),
 			"-t", strconv.Itoa(clipSeconds), "-c:v", "libx264", "-preset", "ultrafast", "-crf", "18", drawn).CombinedOutput()
 		if err != nil {
 			return fmt.Errorf("drawing the match: %w: %s", err, said)
 		}
 		return camera.Encode(ctx, drawn, clipSeconds, c.ladder, dir)
 	})
-}
-
-// matchGraph has ffmpeg draw a game from above. Everything moves in whole turns a clip, so the loop has no jump, and
-// the grain gives the higher rungs something to spend their bits on.
-func matchGraph() string {
-	graph := "color=0x2f7d3b:1280x720:30,drawbox=60:60:1160:600:white:4,drawbox=638:60:4:600:white:fill," +
-		"drawbox=60:210:170:300:white:4,drawbox=1050:210:170:300:white:4"
-	for i := range 11 {
-		colour, size, x, reach := [2]string{"0xe5484d", "0x3e8bff"}[i%2], 36, 260+i*80, 130
-		if i == 10 {
-			colour, size, x, reach = "white", 20, 630, 500
-		}
-		graph += fmt.Sprintf("[pitch%[1]d];color=%[2]s:%[3]dx%[3]d:30,format=yuva444p,"+
-			"geq='p(X,Y)':a='255*clip(W/2-hypot(X-W/2+0.5,Y-H/2+0.5),0,1)'[dot%[1]d];[pitch%[1]d][dot%[1]d]"+
-			"overlay='%[4]d+%[5]d*sin(2*PI*t/%[6]d*%[7]d+%[1]d)':'342+%[8]d*sin(2*PI*t/%[6]d*%[9]d+%[1]d*2)'",
-			i, colour, size, x, reach, clipSeconds, 1+i%2, 120+i*13, 1+i%3)
-	}
-	return graph + ",noise=c0s=7:c0f=t"
 }

@@ -98,8 +98,9 @@ func Open(ctx context.Context, config Config) (_ *Demo, err error) {
 		return nil, err
 	}
 	d.Encoder, d.CameraKey = encoder, keys.CameraKey
+	began := time.Now()
 	for _, c := range config.Cameras {
-		d.Film(c)
+		d.film(c, began)
 	}
 	d.run(d.Play)
 	return d, nil
@@ -160,10 +161,12 @@ func (d *Demo) Ticket() (string, error) {
 }
 
 // Film adds a camera. It runs in this process, which reaches the machine's network as well as the hall's.
-func (d *Demo) Film(c Camera) {
+func (d *Demo) Film(c Camera) { d.film(c, time.Now()) }
+
+func (d *Demo) film(c Camera, began time.Time) {
 	d.run(func(ctx context.Context) error {
 		if c.Clip != "" {
-			return camera.Loop(ctx, d.Encoder, ingest.Feed{Name: c.Name, Title: c.Title}, c.Clip)
+			return camera.Loop(ctx, d.Encoder, ingest.Feed{Name: c.Name, Title: c.Title}, c.Clip, began)
 		}
 		return camera.Run(ctx, d.Encoder, d.Venue.Ladder, venue.Feed{Name: c.Name, Title: c.Title, Source: c.Source}, d.CameraKey, new(node.Loop))
 	})

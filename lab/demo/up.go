@@ -34,7 +34,7 @@ const (
 
 // Options are those of `kestrel-lab up`.
 type Options struct {
-	// Source is a file or a URL for the first camera. Empty means a drawn match.
+	// Source is a file or a URL for the first camera. Empty means a drawn match, from two angles.
 	Source string
 	// Listen is the door's address. The console is on the next port, on loopback.
 	Listen string
@@ -119,10 +119,12 @@ func (o Options) config(ctx context.Context, say io.Writer) (Config, error) {
 	case o.Source != "":
 		first.Clip, err = kept.file(ctx, o.Source)
 	default:
-		first.Title = "From above"
-		first.Clip, err = kept.match(ctx)
+		first.Title, second.Title = fromAbove.title, behindTheGoal.title
+		if first.Clip, err = kept.match(ctx, fromAbove); err == nil {
+			second.Clip, err = kept.match(ctx, behindTheGoal)
+		}
 	}
-	if err == nil {
+	if err == nil && second.Clip == "" {
 		second.Clip, err = kept.pattern(ctx)
 	}
 	config.Cameras = []Camera{first, second}

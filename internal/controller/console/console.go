@@ -102,17 +102,19 @@ func (c *console) handler() http.Handler {
 	mux.Handle("POST /api/v1/session", call(c.signIn))
 	mux.Handle("DELETE /api/v1/session", call(signOut))
 	for pattern, answer := range map[string]call{
-		"GET /api/v1/status":             c.status,
-		"GET /api/v1/viewers/{subject}":  c.viewer,
-		"PUT /api/v1/links/{name}/drain": c.drain,
-		"POST /api/v1/replays":           c.cut,
+		"GET /api/v1/status":               c.status,
+		"GET /api/v1/viewers/{subject}":    c.viewer,
+		"PUT /api/v1/links/{name}/drain":   c.drain,
+		"POST /api/v1/replays":             c.cut,
+		"GET /api/v1/cameras":              c.cameras,
+		"GET /api/v1/cameras/{feed}/{seq}": c.preview,
 	} {
 		mux.Handle(pattern, c.signedIn(answer))
 	}
 	return guard(mux)
 }
 
-// call answers one request with a value for JSON, with nothing, or with an error.
+// call answers one request with a value for JSON, with video, with nothing, or with an error.
 type call func(w http.ResponseWriter, r *http.Request) (any, error)
 
 func (answer call) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -126,6 +128,10 @@ func (answer call) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		status, value = problem.Status, problem
 	} else if value == nil {
 		w.WriteHeader(http.StatusNoContent)
+		return
+	} else if bytes, ok := value.(video); ok {
+		w.Header().Set("Content-Type", "video/mp4")
+		_, _ = w.Write(bytes) // it fails only if the caller has gone
 		return
 	}
 	w.Header().Set("Content-Type", "application/json")

@@ -68,6 +68,7 @@ func shared[T any](flights *singleflight.Group, key string, get func() T) T {
 func newOriginClient(n *node.Node) *http.Client {
 	return &http.Client{Transport: &http.Transport{
 		TLSClientConfig: n.Keys.ClientTLS(trust.Origin), TLSHandshakeTimeout: 3 * surveyTime, IdleConnTimeout: 30 * time.Second,
+		MaxIdleConnsPerHost: 16, // or the cameras' video would cost a handshake for each part
 	}}
 }
 
@@ -95,7 +96,9 @@ func (c *console) askOrigins(ctx context.Context, origins []venue.Origin) ([]ope
 	}
 	feeds := []operator.Feed{}
 	for _, f := range slices.MaxFunc(lists, func(a, b []ingest.Status) int { return len(a) - len(b) }) {
-		feeds = append(feeds, operator.Feed{Name: f.Name, Title: f.Title, Live: f.Length == 0})
+		if f.AngleOf == "" {
+			feeds = append(feeds, operator.Feed{Name: f.Name, Title: f.Title, Live: f.Length == 0})
+		}
 	}
 	return health, feeds
 }

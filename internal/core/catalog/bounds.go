@@ -89,9 +89,10 @@ func (t *take) trim(window int) {
 // A replay is newer than another only if all its stamps are higher. The stamps of replays that origins made while apart
 // overlap, so those do not push each other out, and the limits are exceeded until later ones do. A pending replay may
 // have a higher stamp to come, so it gives way only to other pending ones, which were made beside it. And only replays
-// that are whole on this disk count, so nothing saved gives way to what may never be.
+// that are whole on this disk count, so nothing saved gives way to what may never be. A replay and its angles count
+// as one, and go together.
 func (c *Catalog) expire() {
-	replays := slices.DeleteFunc(slices.Clone(c.kept), isLive)
+	replays, angleBytes := c.plays()
 	uncounted := slices.DeleteFunc(slices.Clone(replays), func(t *take) bool { return !t.whole() })
 	slices.SortFunc(replays, byOrder)
 	slices.SortFunc(uncounted, func(a, b *take) int { return cmp.Compare(b.Stamps.Low, a.Stamps.Low) })
@@ -99,7 +100,7 @@ func (c *Catalog) expire() {
 	var all, pending tally
 	for _, t := range slices.Backward(replays) {
 		for ; len(uncounted) > 0 && uncounted[0].Stamps.Low > t.Stamps.High; uncounted = uncounted[1:] {
-			bytes := uncounted[0].bytes()
+			bytes := uncounted[0].bytes() + angleBytes[uncounted[0]]
 			if all = (tally{all.replays + 1, all.bytes + bytes}); uncounted[0].Claim == media.Pending {
 				pending = tally{pending.replays + 1, pending.bytes + bytes}
 			}
@@ -108,7 +109,7 @@ func (c *Catalog) expire() {
 		if t.Claim == media.Pending {
 			newer = pending
 		}
-		if newer.replays >= limits.Replays || newer.replays > 0 && newer.bytes+t.bytes() > limits.ReplayBytes {
+		if newer.replays >= limits.Replays || newer.replays > 0 && newer.bytes+t.bytes()+angleBytes[t] > limits.ReplayBytes {
 			c.raise(t, media.Description{Removal: media.Expired})
 		}
 	}

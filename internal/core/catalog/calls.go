@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"slices"
 	"time"
@@ -21,15 +20,26 @@ const (
 	maxStamp = 1 << 52
 )
 
-// Declare makes a take known. Declaring it again changes nothing, but that a live take may bring a higher stamp.
+// Declare makes a take known. Declaring it again changes nothing, but that a live take may bring a higher stamp, and more dates.
 //
 // Origins do not save live takes, so the order of a camera's rival encoders would be lost when all origins restart. Each
 // encoder therefore keeps the stamp that it was given, and brings it whenever it declares its take. One that brings none
 // has just started, and is stamped above its rivals. The wall clock is only a floor, for rivals that are not known here yet.
-func (c *Catalog) Declare(now time.Time, d media.Description) error {
-	if d.Stamps.High > maxStamp {
-		d.Stamps.High = 0
+//
+// The angles of a play are declared together, and none is made known if any is refused.
+func (c *Catalog) Declare(now time.Time, takes ...media.Description) error {
+	for _, d := range takes {
+		if err := c.checkDeclaration(d); err != nil {
+			return err
+		}
 	}
+	for _, d := range takes {
+		c.declare(now, d)
+	}
+	return nil
+}
+
+func (c *Catalog) checkDeclaration(d media.Description) error {
 	// A camera has any number of takes, and a replay shares its name with nothing.
 	rivals := c.feeds[d.Feed]
 	rival := slices.IndexFunc(rivals, func(t *take) bool {
@@ -41,8 +51,6 @@ func (c *Catalog) Declare(now time.Time, d media.Description) error {
 	case t != nil && !t.SameMedia(d):
 		return refuse(ErrConflict, "%v has other headers, or another length: declare a new take", d.ID())
 	case t != nil:
-		c.raise(t, media.Description{Stamps: d.Stamps})
-		return nil
 	case rival >= 0:
 		return refuse(ErrConflict, "the name %s is taken, by %v", d.Feed, rivals[rival].ID())
 	case d.Kind == media.Replay && slices.ContainsFunc(c.unread, func(u Unread) bool { return u.Feed == d.Feed }):
@@ -50,16 +58,26 @@ func (c *Catalog) Declare(now time.Time, d media.Description) error {
 	case d.Kind == media.Live && c.liveTakes() >= maxLiveTakes:
 		return refuse(ErrConflict, "there are %d live feeds already: withdraw one", maxLiveTakes)
 	}
+	return nil
+}
+
+func (c *Catalog) declare(now time.Time, d media.Description) {
+	if d.Stamps.High > maxStamp {
+		d.Stamps.High = 0
+	}
+	if t := c.find(d.ID()); t != nil {
+		c.raise(t, media.Description{Stamps: d.Stamps, Dates: d.Dates})
+		return
+	}
 	if d.Kind == media.Replay {
 		d.Stamps = media.Stamps{Low: c.clock + 1, High: c.clock + 1}
 	} else if d.Stamps.High == 0 {
 		d.Stamps.High = uint64(max(1, d.Created.UnixMilli()))
-		for _, t := range rivals {
+		for _, t := range c.feeds[d.Feed] {
 			d.Stamps.High = max(d.Stamps.High, t.Stamps.High+1)
 		}
 	}
 	c.own = append(c.ownPending(), c.add(now, d))
-	return nil
 }
 
 // Description describes a take, by its short or its full name.
@@ -129,46 +147,6 @@ func (c *Catalog) Publish(now time.Time, rungs []*media.Segment) (err error) {
 	return nil
 }
 
-// Footage is some seqs of a live take, to cut a replay from.
-type Footage struct {
-	From  media.Description
-	First int
-	Seqs  [][]*media.Segment // by seq, then rung
-}
-
-// Take is that of the replay. It is a digest of what is cut, so the same cut is the same take on every origin, and
-// another cut is another take.
-func (f Footage) Take() media.Take {
-	digest := sha256.Sum256(fmt.Appendf(nil, "%v/%d/%d", f.From.ID(), f.First, len(f.Seqs)))
-	return media.NewTake(digest[:])
-}
-
-// Footage finds so many seqs of a live take. A negative first means its newest, as many of them as there are.
-func (c *Catalog) Footage(name media.ID, first, length int) (Footage, error) {
-	t, err := c.lookUp(name)
-	if err != nil {
-		return Footage{}, err
-	}
-	if window := c.window(); length <= 0 || length > window {
-		return Footage{}, refuse(ErrInvalid, "seconds must be from 1 to %d (window_seconds and window_mb)", 2*window)
-	}
-	if first < 0 {
-		first, length = media.NewestRun(t.heldSeqs(), length)
-	}
-	if t.Kind != media.Live || length == 0 {
-		return Footage{}, refuse(ErrConflict, "%v is not a live feed with segments", name)
-	}
-	f := Footage{From: t.Description, First: first}
-	for i := range length {
-		s := t.sets[first+i]
-		if !s.held() {
-			return Footage{}, refuse(ErrConflict, "%v/%d is not in the window", name, first+i)
-		}
-		f.Seqs = append(f.Seqs, s.rungs)
-	}
-	return f, nil
-}
-
 // Saved tells whether a replay's description, and some of its seqs, are safely on the disk. After an error they are
 // not, and there is no use in waiting.
 func (c *Catalog) Saved(id media.ID, first, length int) (bool, error) {
@@ -208,8 +186,9 @@ func (c *Catalog) Name(id media.ID) (name media.ID, final bool, err error) {
 	return id, !c.inTouch(), nil
 }
 
-// Withdraw removes a take for ever. A camera's short name removes all of its takes. It returns those that it removed,
-// now or earlier, for Removed. A full name may be of a replay that only an absent peer has, and that links still show.
+// Withdraw removes a take for ever. A camera's short name removes all of its takes, and a lead takes its angles with it.
+// It returns those that it removed, now or earlier, for Removed. A full name may be of a replay that only an absent peer
+// has, and that links still show.
 func (c *Catalog) Withdraw(now time.Time, name media.ID) (removed []media.ID, err error) {
 	if name.Take != 0 && c.find(name) == nil && !slices.ContainsFunc(c.feeds[name.Feed], isLive) && !c.inTouch() {
 		c.learn(now, media.Description{Feed: name.Feed, Take: name.Take, Kind: media.Replay, Removal: media.Withdrawn})
@@ -225,7 +204,7 @@ func (c *Catalog) Withdraw(now time.Time, name media.ID) (removed []media.ID, er
 	} else if !slices.ContainsFunc(takes, ownsName) { // those that were removed earlier need not be the one that is meant
 		return nil, refuse(ErrUnknown, "nothing was withdrawn: no feed %s is left here. %s", name, byFullName(name))
 	}
-	for _, t := range takes {
+	for _, t := range slices.Concat(takes, c.anglesOf(takes)) {
 		c.raise(t, media.Description{Removal: media.Withdrawn})
 		removed = append(removed, t.ID())
 	}
@@ -273,6 +252,8 @@ type Status struct {
 	Saved bool
 	// Newest is when a live take's newest seq was published.
 	Newest time.Time
+	// Filmed is the position after a live take's newest part, which may be in a seq that is not yet whole.
+	Filmed media.Position
 }
 
 // Status describes a take, by its short or its full name.
@@ -286,7 +267,13 @@ func (c *Catalog) Status(name media.ID) (Status, error) {
 
 func (c *Catalog) status(t *take) Status {
 	current := c.find(media.ID{Feed: t.Feed}) == t
-	return Status{Description: t.Description, Current: current, Seqs: t.heldSeqs(), Saved: t.whole(), Newest: t.newest}
+	s := Status{Description: t.Description, Current: current, Seqs: t.heldSeqs(), Saved: t.whole(), Newest: t.newest}
+	if begun := t.begun[t.front]; begun != nil {
+		s.Filmed = media.PositionOf(t.front, begun.Parts())
+	} else if len(s.Seqs) > 0 {
+		s.Filmed = media.PositionOf(slices.Max(s.Seqs)+1, 0)
+	}
+	return s
 }
 
 // Statuses lists every replay, the oldest first, and each camera's current take.

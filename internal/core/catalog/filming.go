@@ -104,10 +104,3 @@ func (c *Catalog) stir(now time.Time, t *take, seq int) {
 	}
 	t.active, t.front = now, max(t.front, seq)
 }
-
-// Date takes in an encoder's word on when a seq of a live take was filmed. It is news only if the take's dates do not explain it.
-func (c *Catalog) Date(id media.ID, date media.Date) {
-	if t := c.find(id); t != nil && isLive(t) && !t.Dates.Explains(date) {
-		c.raise(t, media.Description{Dates: media.Dates{date}})
-	}
-}

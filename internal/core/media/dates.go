@@ -20,6 +20,9 @@ const MaxInstant Instant = 1 << 48
 // InstantOf reads a wall clock.
 func InstantOf(t time.Time) Instant { return Instant(t.UnixMilli()) }
 
+// String is the local time of day.
+func (i Instant) String() string { return time.UnixMilli(int64(i)).Format("15:04:05.0") }
+
 // Add is the instant so much later.
 func (i Instant) Add(d time.Duration) Instant { return i + Instant(d.Milliseconds()) }
 
@@ -30,6 +33,11 @@ func (i Instant) Sub(other Instant) time.Duration { return time.Duration(i-other
 type Date struct {
 	Seq    int     `json:"seq"`
 	Filmed Instant `json:"filmed"`
+}
+
+// Valid tells whether both fields are in range.
+func (d Date) Valid() bool {
+	return 0 <= d.Seq && d.Seq <= MaxSeq && 0 < d.Filmed && d.Filmed <= MaxInstant
 }
 
 func (d Date) mediaTime() time.Duration { return time.Duration(d.Seq) * plan.SegmentTime }

@@ -47,12 +47,15 @@ func Run(ctx context.Context, client *ingest.Client, ladder plan.Ladder, feed ve
 	output := outputArgs(ladder, cmp.Or(feed.Preset, presetFor(1)))
 	s := startSender(ctx, client, ingest.Feed{Name: feed.Name, Title: feed.Title})
 	defer s.stop()
+	send := func(f *footage) error {
+		return s.send(f, time.Now().Add(-time.Duration(feed.DelayMs)*time.Millisecond))
+	}
 	for logged := ""; ; {
 		first, shown := s.next, key()
 		err := take(ctx, func(input []string) error {
 			defer loop.Rest()
 			defer s.endShort()
-			return ffmpeg(ctx, slices.Concat(input, output), func(stream io.Reader) error { return cut(resting{stream, loop}, s.send) })
+			return ffmpeg(ctx, slices.Concat(input, output), func(stream io.Reader) error { return cut(resting{stream, loop}, send) })
 		})
 		if ctx.Err() != nil {
 			return nil
@@ -125,8 +128,9 @@ func Encoded(dir string) bool {
 	return err == nil
 }
 
-// Loop feeds the origins from the clip in dir, over and over, until ctx ends. It needs no ffmpeg and little CPU.
-func Loop(ctx context.Context, client *ingest.Client, feed ingest.Feed, dir string) error {
+// Loop feeds the origins from the clip in dir, over and over, until ctx ends. It needs no ffmpeg and little CPU. The clip
+// keeps to a timetable from when it began, so clips that begin together stay in step.
+func Loop(ctx context.Context, client *ingest.Client, feed ingest.Feed, dir string, began time.Time) error {
 	file, err := os.Open(clipPath(dir))
 	if err != nil {
 		return err
@@ -138,19 +142,18 @@ func Loop(ctx context.Context, client *ingest.Client, feed ingest.Feed, dir stri
 	}
 	s := startSender(ctx, client, feed)
 	defer s.stop()
-	for tick := time.Tick(media.PartTime); err == nil; {
+	for first := s.next; err == nil; {
 		end := s.next + media.PositionOf(seqs, 0)
 		err = cut(io.NewSectionReader(file, 0, 1<<62), func(f *footage) error {
 			if s.next == end { // the rest is less than a segment
 				_, err := f.take(end)
 				return err
 			}
-			select {
-			case <-tick:
-				return s.send(f)
-			case <-ctx.Done():
+			filmed := began.Add(first.Until(s.next + 1))
+			if !sleep.For(ctx, time.Until(filmed)) {
 				return ctx.Err()
 			}
+			return s.send(f, filmed)
 		})
 	}
 	if ctx.Err() != nil {

@@ -227,13 +227,22 @@ func TestAFileLoopsAndAReplayOfItStartsAtZero(t *testing.T) {
 		t.Fatalf("cut %+v: %v", replay, err)
 	}
 	h.wantPlays("goal", 2, 0)
+
+	marked, err := h.Client(node.OperatorFolder).Cut(t.Context(), ingest.Cut{Name: "save", Feed: "main", From: replay.From + 500, To: replay.From + 900})
+	if err != nil || marked.To != replay.From+1000 {
+		t.Fatalf("cut %+v from %+v: %v", marked, replay, err)
+	}
+	h.wantPlays("save", 1, 1)
+	if d, _ := h.link.Describe("save"); !bytes.HasPrefix(d.Shot.Picture, []byte("\xff\xd8")) {
+		t.Errorf("its picture is %q", d.Shot.Picture)
+	}
 }
 
 func TestAnEncodedClipLoopsWithoutASeam(t *testing.T) {
 	h, dir := newHall(t), t.TempDir()
 	rig.Must(t, camera.Encode(t.Context(), camera.Pattern, 4, h.Venue.Ladder, dir))
 	encoder := h.Client(node.EncoderFolder)
-	h.background(func(ctx context.Context) error { return camera.Loop(ctx, encoder, feed, dir) })
+	h.background(func(ctx context.Context) error { return camera.Loop(ctx, encoder, feed, dir, time.Now()) })
 	h.wantPlays("main", 4, 0)
 }
 

@@ -16,6 +16,7 @@ type sender struct {
 	next  media.Position
 	feed  ingest.Feed
 	parts []ingest.Part // of the segment that is being filmed
+	dater dater
 	queue chan parcel
 	done  chan struct{}
 }
@@ -59,11 +60,12 @@ func firstSeq(ctx context.Context, client *ingest.Client, name string) int {
 	return seq
 }
 
-// send makes footage the feed's next part. It never waits.
-func (s *sender) send(f *footage) error {
+// send makes footage the feed's next part, which had been filmed by a given time. It never waits.
+func (s *sender) send(f *footage, filmed time.Time) error {
 	part, err := f.take(s.next)
 	if err == nil {
-		s.feed.Inits = f.inits
+		s.dater.see(s.next, media.InstantOf(filmed))
+		s.feed.Inits, s.feed.Dates = f.inits, s.dater.dates
 		s.post(part, s.next+1)
 	}
 	return err
@@ -71,6 +73,7 @@ func (s *sender) send(f *footage) error {
 
 // endShort ends the segment that is being filmed, if there is one, so that the next part can have a key frame.
 func (s *sender) endShort() {
+	s.dater.drop()
 	if len(s.parts) > 0 {
 		s.post(make(ingest.Part, len(s.parts[0])), media.PositionOf(s.next.Seq()+1, 0))
 	}

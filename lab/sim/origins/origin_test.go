@@ -275,7 +275,7 @@ func (o *origin) put(id media.ID, length, seq int, content string) error {
 }
 
 func (o *origin) cut(name string, footage catalog.Footage) error {
-	id, length := media.ID{Feed: name, Take: footage.Take()}, len(footage.Seqs)
+	id, length := media.ID{Feed: name, Take: footage.Take(media.ID{})}, len(footage.Seqs)
 	if err := o.declare(id, length); err != nil {
 		return err
 	}

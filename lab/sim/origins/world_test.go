@@ -147,7 +147,9 @@ func (w *world) addReplay(o *origin, id media.ID) error {
 	if err := o.put(id, 1, 0, ""); !errors.Is(err, catalog.ErrNotSaved) || len(unfinished) <= w.limits.Replays {
 		return err
 	}
-	footage, err := o.catalog.Footage(w.cameras[0].id, -1, 1)
+	camera, _ := o.catalog.Status(w.cameras[0].id) // Footage fails if this does
+	newest, _ := media.NewestRun(camera.Seqs, 1)
+	footage, err := o.catalog.Footage(w.cameras[0].id, newest, media.Parts)
 	if err != nil {
 		return err
 	}
@@ -268,7 +270,7 @@ func (w *world) call() {
 			c, length := pick(w, w.cameras), 1+w.random.IntN(3)
 			id, first := c.id, max(0, c.seq-length)
 			w.send("cut "+name+" from "+id.String(), func(o *origin) error {
-				footage, err := o.catalog.Footage(id, first, length)
+				footage, err := o.catalog.Footage(id, first, length*media.Parts)
 				if err != nil {
 					return err
 				}

@@ -1,0 +1,95 @@
+package catalog
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+)
+
+// Cameras lists each camera's current take, by name.
+func (c *Catalog) Cameras() (all []Status) {
+	for _, t := range c.kept {
+		if isLive(t) && c.find(media.ID{Feed: t.Feed}) == t {
+			all = append(all, c.status(t))
+		}
+	}
+	slices.SortFunc(all, func(a, b Status) int { return cmp.Compare(a.Feed, b.Feed) })
+	return all
+}
+
+// Footage is some seqs of a live take, to cut a replay from.
+type Footage struct {
+	From  media.Description
+	First int
+	Seqs  [][]*media.Segment // by seq, then rung
+	// End is the position at which the replay ends. The last seq may go on after that, or not be whole yet.
+	End media.Position
+}
+
+// Take is that of the replay. It is a digest of what is cut, so the same cut is the same take on every origin, and
+// another cut is another take. lead is zero unless the replay is to be one of another's angles.
+func (f Footage) Take(lead media.ID) media.Take {
+	digest := sha256.Sum256(fmt.Appendf(nil, "%v/%d/%d/%v", f.From.ID(), f.First, f.End, lead))
+	return media.NewTake(digest[:])
+}
+
+// Footage finds so many parts of a live take, from the start of a seq. They may reach into the seq that is being filmed.
+func (c *Catalog) Footage(name media.ID, first, parts int) (Footage, error) {
+	t, err := c.lookUp(name)
+	if err != nil {
+		return Footage{}, err
+	}
+	if window := c.window(); parts <= 0 || parts >= (window+1)*media.Parts {
+		return Footage{}, refuse(ErrInvalid, "seconds must be from 1 to %d (window_seconds and window_mb)", 2*window)
+	}
+	if t.Kind != media.Live {
+		return Footage{}, refuse(ErrConflict, "%v is not a live feed", name)
+	}
+	f := Footage{From: t.Description, First: first}
+	for seq := first; parts > 0; seq, parts = seq+1, parts-media.Parts {
+		var a media.Announcement
+		if s, begun := t.sets[seq], t.begun[seq]; s.held() {
+			a, f.Seqs = s.Announcement, append(f.Seqs, s.rungs)
+		} else if begun.parts() >= parts {
+			a, f.Seqs = begun.Announcement, append(f.Seqs, begun.rungs)
+		} else {
+			return Footage{}, refuse(ErrConflict, "%v/%d is not in the window", name, seq)
+		}
+		f.End = media.PositionOf(seq-first, min(parts, a.Filled()))
+	}
+	return f, nil
+}
+
+// anglesOf lists the other angles of some replays.
+func (c *Catalog) anglesOf(leads []*take) []*take {
+	return slices.DeleteFunc(slices.Clone(c.kept), func(t *take) bool { return !slices.Contains(leads, c.leadOf(t)) })
+}
+
+// leadOf is nil unless the take is an angle, and its lead is known.
+func (c *Catalog) leadOf(t *take) *take {
+	if !t.IsAngle() {
+		return nil
+	}
+	return c.find(t.Shot.Lead)
+}
+
+// plays lists the replays that expire by themselves, and the bytes that the saved angles of each add to it. It removes
+// the angles whose lead has gone: an origin may hear of one that was saved by a peer which had missed the removal.
+func (c *Catalog) plays() (leads []*take, angleBytes map[*take]int) {
+	angleBytes = map[*take]int{}
+	for _, t := range slices.Clone(c.kept) {
+		switch lead := c.leadOf(t); {
+		case isLive(t):
+		case lead == nil:
+			leads = append(leads, t)
+		case !isKept(lead):
+			c.raise(t, media.Description{Removal: lead.Removal})
+		case t.whole():
+			angleBytes[lead] += t.bytes()
+		}
+	}
+	return leads, angleBytes
+}

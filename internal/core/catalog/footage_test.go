@@ -1,0 +1,43 @@
+package catalog
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+)
+
+// putAngle saves one more angle of a replay, whether or not that is known.
+func putAngle(t *testing.T, c *Catalog, lead, camera string) {
+	d := media.Description{Feed: lead + "." + camera, Take: 1, Kind: media.Replay, Length: 1, Shot: media.Shot{End: 1, Lead: media.ID{Feed: lead, Take: 1}}}
+	if err := c.Declare(now, d); err != nil {
+		t.Fatal(err)
+	}
+	if err := c.Publish(now, oneRung(d.ID().Ref(0, 0), make([]byte, seqBytes))); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestAReplayAndItsAnglesCountAsOneAndExpireTogether(t *testing.T) {
+	for name, c := range map[string]struct {
+		replayBytes int
+		want        string
+	}{
+		"by number": {1 << 20, "[b.net[0] b.side[0] b[0] c.net[0] c.side[0] c[0] d.net[0] d.side[0] d[0]]"},
+		"by bytes":  {5 * seqBytes, "[d.net[0] d.side[0] d[0]]"},
+	} {
+		catalog := alone()
+		catalog.config.Limits.ReplayBytes = c.replayBytes
+		for _, lead := range []string{"a", "b", "c", "d"} {
+			putAngle(t, catalog, lead, "net")
+			putAngle(t, catalog, lead, "side")
+			if err := put(catalog, lead, 1, now, nil); err != nil {
+				t.Fatal(err)
+			}
+		}
+		putAngle(t, catalog, "a", "late")
+		if catalog.expire(); fmt.Sprint(held(catalog)) != c.want {
+			t.Errorf("%s: it holds %v", name, held(catalog))
+		}
+	}
+}

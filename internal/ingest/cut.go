@@ -1,0 +1,211 @@
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+)
+
+// MaxAngles is the most cameras that a replay is cut from, besides its own.
+const MaxAngles = 15
+
+// Cut asks for a replay of a live feed, with the other cameras' angles of it: POST /v1/replays.
+type Cut struct {
+	Name  string `json:"name"`
+	Title string `json:"title,omitempty"`
+	Feed  string `json:"feed"`
+	// From and To mark the play. Without From it starts Seconds before To, and without To it runs to the newest picture.
+	// With neither it is the newest whole segments.
+	From    media.Instant `json:"from,omitempty"`
+	To      media.Instant `json:"to,omitempty"`
+	Seconds int           `json:"seconds,omitempty"`
+	// Angles names the other cameras to cut. Nil means every one that filmed the play.
+	Angles []string `json:"angles,omitzero"`
+
+	// A cut with a FirstSeq is settled: it names its footage exactly, so it can be repeated, and sent to every origin.
+	// It is so many Parts long, or else Seconds, and has the angles in Also.
+	FirstSeq *int   `json:"first_seq,omitempty"`
+	Parts    int    `json:"parts,omitempty"`
+	Also     []Span `json:"also,omitempty"`
+}
+
+// ParseMark reads a time of day, such as 20:31:05.2, or how long ago, such as 12s. Empty text is no mark.
+func ParseMark(text string, now time.Time) (media.Instant, error) {
+	if text == "" {
+		return 0, nil
+	}
+	if ago, err := time.ParseDuration(text); err == nil && ago >= 0 {
+		return media.InstantOf(now.Add(-ago)), nil
+	}
+	mark, err := time.ParseInLocation(time.DateTime, now.Format(time.DateOnly+" ")+text, now.Location())
+	if err != nil {
+		return 0, fmt.Errorf("%q is neither a time of day, such as 20:31:05.2, nor how long ago, such as 12s", text)
+	}
+	if mark.Sub(now) > 12*time.Hour { // it was before midnight
+		mark = mark.AddDate(0, 0, -1)
+	}
+	return media.InstantOf(mark), nil
+}
+
+// Span is some parts of a camera's take, from the start of a seq.
+type Span struct {
+	Feed     string `json:"feed"`
+	FirstSeq int    `json:"first_seq"`
+	Parts    int    `json:"parts"`
+}
+
+func (s Span) seqs() int { return (s.Parts + media.Parts - 1) / media.Parts }
+
+// Lead is a settled cut's footage from its own camera.
+func (c Cut) Lead() Span {
+	return Span{c.Feed, max(0, *c.FirstSeq), cmp.Or(c.Parts, c.seqs()*media.Parts)}
+}
+
+func (c Cut) seqs() int { return min(c.Seconds/2+c.Seconds%2, media.MaxSeq) }
+
+// Settle finds a cut's footage among what one origin holds. A replay can begin only at a key frame, so it begins at the
+// last before the mark, or where the window does. The other angles cover all of it, from key frames of their own.
+func (c Cut) Settle(cameras []Camera) (Cut, error) {
+	i := slices.IndexFunc(cameras, func(camera Camera) bool { return camera.goesBy(c.Feed) })
+	if i < 0 {
+		return Cut{}, Refuse(http.StatusNotFound, "there is no feed %q on air", c.Feed)
+	}
+	own := cameras[i]
+	lead, err := c.spanOf(own)
+	if err != nil {
+		return Cut{}, err
+	}
+	settled := Cut{Name: c.Name, Title: c.Title, Feed: lead.Feed, FirstSeq: &lead.FirstSeq, Parts: lead.Parts}
+	start := media.PositionOf(lead.FirstSeq, 0)
+	from, to := own.filmedAt(start), own.filmedAt(start+media.Position(lead.Parts)-1).Add(media.PartTime)
+	for _, camera := range cameras {
+		wanted := c.Angles == nil || slices.ContainsFunc(c.Angles, camera.goesBy)
+		span := camera.between(from, to)
+		if wanted && camera.Name != own.Name && len(own.Dates) > 0 && span.Parts > 0 && len(settled.Also) < MaxAngles {
+			settled.Also = append(settled.Also, span)
+		}
+	}
+	return settled, nil
+}
+
+func (c Cut) spanOf(camera Camera) (span Span, err error) {
+	switch marked := c.From != 0 || c.To != 0; {
+	case (c.From == 0) != (c.Seconds > 0) || min(c.From, c.To) < 0 || max(c.From, c.To) > media.MaxInstant:
+		return Span{}, Refuse(http.StatusBadRequest, "give either from, in milliseconds of Unix time, or 1 or more seconds")
+	case c.To != 0 && c.To <= c.From:
+		return Span{}, Refuse(http.StatusBadRequest, "the end must be after the start")
+	case len(camera.Seqs) == 0:
+		return Span{}, Refuse(http.StatusConflict, "%s has no segments yet", c.Feed)
+	case !marked:
+		first, length := media.NewestRun(camera.Seqs, c.seqs())
+		return Span{camera.FullName, first, length * media.Parts}, nil
+	case len(camera.Dates) == 0:
+		return Span{}, Refuse(http.StatusConflict, "the encoder of %s does not say when it films, so give only seconds", c.Feed)
+	}
+	newest := camera.filmedAt(camera.End)
+	from := cmp.Or(c.From, c.To-1000*media.Instant(min(c.Seconds, media.MaxSeq)))
+	if span = camera.between(from, cmp.Or(c.To, newest)); span.Parts == 0 {
+		oldest := camera.filmedAt(media.PositionOf(camera.Seqs[0], 0))
+		return Span{}, Refuse(http.StatusConflict, "%s has nothing between those marks: its window is from %v to %v", c.Feed, oldest, newest)
+	}
+	return span, nil
+}
+
+func (c Camera) goesBy(name string) bool { return name == c.Name || name == c.FullName }
+
+func (c Camera) filmedAt(at media.Position) media.Instant {
+	return c.Dates.FilmedAt(media.Position(0).Until(at))
+}
+
+// between is the newest unbroken footage that the camera has between two instants. It has no parts if there is none.
+func (c Camera) between(from, to media.Instant) Span {
+	if len(c.Dates) == 0 || len(c.Seqs) == 0 {
+		return Span{}
+	}
+	from, to = max(from, c.filmedAt(media.PositionOf(c.Seqs[0], 0))), min(to, c.filmedAt(c.End))
+	start, stop := c.Dates.MediaTime(from), c.Dates.MediaTime(to)
+	if to <= from || stop <= start {
+		return Span{}
+	}
+	end := min(c.End, media.Position((stop+media.PartTime-1)/media.PartTime))
+	last := (end - 1).Seq()
+	held := slices.DeleteFunc(slices.Clone(c.Seqs), func(seq int) bool { return seq < int(start/plan.SegmentTime) || seq > last })
+	if last == c.End.Seq() {
+		held = append(held, last) // it is being filmed
+	}
+	first, length := media.NewestRun(held, len(held))
+	return Span{c.FullName, first, min(length*media.Parts, int(end-media.PositionOf(first, 0)))}
+}
+
+// Cut makes a replay, and returns once it is safely on an origin's disk. It settles on the takes and the seqs first, so
+// that all origins cut the same ones, however late one of them hears of it.
+func (c *Client) Cut(ctx context.Context, cut Cut) (_ Replay, err error) {
+	if cut.FirstSeq == nil {
+		if cut, err = c.settle(ctx, cut); err != nil {
+			return Replay{}, err
+		}
+	}
+	began, limit := time.Now(), callTime+time.Duration(len(cut.Also))*angleTime
+	replays, err := askFor(ctx, c, limit, grace, func(ctx context.Context, o venue.Origin) (r Replay, err error) {
+		// Every client asks the origins in the same order. So of two cuts under one name at once, the first origin takes
+		// one, and has told the others before they are asked. Otherwise both would lose the short name.
+		sleep.For(ctx, time.Until(began.Add(time.Duration(slices.Index(c.origins, o))*glance)))
+		err = c.callJSON(ctx, o, http.MethodPost, "/v1/replays", cut, &r)
+		return r, err
+	})
+	if err != nil {
+		return Replay{}, err
+	}
+	replay := slices.MaxFunc(replays, func(a, b Replay) int { return len(a.Angles) - len(b.Angles) })
+	replay.SavedOn = nil
+	for _, r := range replays {
+		if slices.Equal(r.Angles, replay.Angles) {
+			replay.SavedOn = append(replay.SavedOn, r.SavedOn...)
+		}
+		if r.Name == cut.Name {
+			replay.Name = r.Name
+		}
+	}
+	return replay, nil
+}
+
+// settle goes by the origin that has the most of the footage, since one may be cut off from a camera, or still catching up.
+func (c *Client) settle(ctx context.Context, cut Cut) (Cut, error) {
+	type offer struct {
+		Cut
+		silentMs int64
+	}
+	offers, err := ask(ctx, c, glance, func(ctx context.Context, o venue.Origin) (found offer, err error) {
+		var cameras []Camera
+		if err = c.callJSON(ctx, o, http.MethodGet, "/v1/cameras", nil, &cameras); err == nil {
+			found.Cut, err = cut.Settle(cameras)
+		}
+		for _, camera := range cameras {
+			if camera.FullName == found.Feed {
+				found.silentMs = camera.SilentMs
+			}
+		}
+		return found, err
+	})
+	if err != nil {
+		return Cut{}, err
+	}
+	best := slices.MinFunc(offers, func(a, b offer) int { return cmp.Compare(a.silentMs, b.silentMs) })
+	for _, o := range offers {
+		this, that := o.Lead(), best.Lead()
+		// The longer run wins, unless that is for ending more than one seq earlier.
+		newer := this.FirstSeq + this.seqs() - (that.FirstSeq + that.seqs())
+		if o.Feed == best.Feed && (newer > 1 || newer >= -1 && cmp.Or(this.Parts-that.Parts, newer, len(o.Also)-len(best.Also)) > 0) {
+			best = o
+		}
+	}
+	return best.Cut, nil
+}
