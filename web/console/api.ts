@@ -1,4 +1,5 @@
 // The operator's API. docs/api.md describes it, and internal/operator/api.go defines it.
+import type { SeqDate } from "../player/dates";
 
 export interface Link {
   name: string;
@@ -54,6 +55,25 @@ export interface Viewer {
   }[];
 }
 
+export interface Camera {
+  name: string;
+  full_name: string;
+  title?: string;
+  origin: string;
+  seqs: number[];
+  end: number;
+  silent_ms?: number;
+  dates?: SeqDate[];
+  codecs?: string;
+  init?: string;
+}
+
+export interface Replay {
+  from?: number;
+  angles?: string[];
+  saved_on: string[];
+}
+
 /** An answer that is not a success. */
 export class Refusal extends Error {
   constructor(
@@ -65,14 +85,19 @@ export class Refusal extends Error {
 }
 
 export async function call<T = void>(method: string, path: string, body?: object): Promise<T> {
+  const response = await send(method, path, body);
+  return (response.status === 204 ? undefined : await response.json()) as T;
+}
+
+export async function send(method: string, path: string, body?: object): Promise<Response> {
   const response = await fetch(`api/v1/${path}`, {
     method,
     body: body && JSON.stringify(body),
-    signal: AbortSignal.timeout(method === "GET" ? 3000 : 15000),
+    signal: AbortSignal.timeout(method === "GET" ? 3000 : 25000),
   });
   if (!response.ok) {
     const problem = await response.json().catch(() => ({ error: response.statusText }));
     throw new Refusal(response.status, problem.error);
   }
-  return (response.status === 204 ? undefined : await response.json()) as T;
+  return response;
 }

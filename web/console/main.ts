@@ -4,7 +4,7 @@ import { find, report } from "./dom";
 import { showFigures } from "./figures";
 import { showHealth, showSilence } from "./health";
 import { showLinks } from "./links";
-import { showFeeds } from "./replay";
+import { runDesk, showFeeds } from "./replay";
 import { followViewer } from "./search";
 
 const SLOT_MS = 500;
@@ -55,6 +55,7 @@ signInForm.onsubmit = (event) => {
 
 find("#sign-out").onclick = () => call("DELETE", "session").then(refresh);
 
+void runDesk();
 for (;;) {
   const slot = new Promise((resolve) => setTimeout(resolve, SLOT_MS));
   if (signInForm.hidden && !document.hidden) await refresh();

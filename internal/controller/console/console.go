@@ -74,7 +74,7 @@ func serve(ctx context.Context, n *node.Node, source Controller) error {
 	}
 	server := &http.Server{
 		Handler:     c.handler(),
-		ReadTimeout: 5 * time.Second, WriteTimeout: 20 * time.Second, IdleTimeout: time.Minute, MaxHeaderBytes: 16 << 10,
+		ReadTimeout: 5 * time.Second, WriteTimeout: 30 * time.Second, IdleTimeout: time.Minute, MaxHeaderBytes: 16 << 10,
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug), // failed handshakes, which anyone can cause
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
