@@ -10,7 +10,7 @@ RUNS ?= disks five random-7104 random-7105
 # The newest release in the changelog, and then the commit. A release gives its own: make dist VERSION=1.2.3
 VERSION ?= $(shell sed -n 's/^## v\([0-9.]*\).*/\1/p' CHANGELOG.md | head -1)$(shell TZ=UTC git log -1 --date=format-local:%Y%m%d%H%M --format=+%cd.%h 2>/dev/null)
 
-.PHONY: dist test-install faults restart throughput promises bench hostile netem seeds simulate build up test race virtual lint fuzz web deps help
+.PHONY: dist test-install faults restart throughput promises page bench hostile netem seeds simulate build up test race virtual lint fuzz web deps help
 
 build: ## Build bin/kestrel and bin/kestrel-lab
 	@tools/install go
@@ -53,6 +53,9 @@ seeds: build deps ## Drill EVENING, a small hall amid random faults, from the fi
 
 promises: build ## Tape phones amid faults, and hold the tapes against the promises; RUNS=full takes about 25 cores
 	tools/promises bin/kestrel-lab runs/promises $(RUNS)
+
+page: deps ## Work the fan page's controls in Chromium, before two cameras that film one clock; screenshots go to runs/page
+	go test ./lab/demo -count=1 -v -run TheControls -shots '$(CURDIR)/runs/page'
 
 bench: build ## Play match night in the largest hall that this machine keeps up with, or with SEATS=N; BASELINE=1 plays nginx
 	@$(if $(BASELINE),tools/install nginx)

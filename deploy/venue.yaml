@@ -7,6 +7,12 @@
 # What fans and operators see.
 name: Kestrel Hall
 
+# The fan page's looks. Text is black or white, whichever reads better on each colour. A reload applies a change.
+brand:
+  background: "#101317"
+  accent: "#f5a341"
+  logo: "" # an SVG, PNG, WebP or JPEG of up to 16 kB, as `base64 -w0 FILE` prints it; it is shown 32 points high
+
 # The bitrates on offer, rising, 1 to 16 of them. Changing them takes a restart of every node.
 ladder_kbps: [800, 1400, 2400, 4000, 7000, 12000]
 

@@ -15,6 +15,10 @@ import (
 // Venue is the answer to GET /v1/venue.
 type Venue struct {
 	Name string `json:"name"`
+	// Background and Accent are its colours, as #rrggbb. Logo says that GET /v1/logo gives a picture.
+	Background string `json:"background,omitempty"`
+	Accent     string `json:"accent,omitempty"`
+	Logo       bool   `json:"logo,omitempty"`
 	// Link is the one that answered.
 	Link         plan.LinkID         `json:"link"`
 	Links        []Link              `json:"links"`

@@ -16,6 +16,7 @@ import (
 func (l *link) Venue() discovery.Venue {
 	v := l.node.Venue()
 	g := discovery.Venue{Name: v.Name, Link: l.core.ID, ManifestKeys: l.node.Keys.ManifestKeys()}
+	g.Background, g.Accent, g.Logo = v.Brand.Background, v.Brand.Accent, v.Brand.Logo != ""
 	for _, link := range v.Links {
 		g.Links = append(g.Links, discovery.Link{ID: link.ID, Name: link.Name, URL: "https://" + link.Public})
 	}

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"bytes"
 	"context"
 	"net/http"
 	"time"
@@ -27,6 +28,7 @@ const pictureHeadBytes = 256
 func (l *link) site(programme *discovery.Server, players *hlsserver.Server) *http.ServeMux {
 	pages := http.NewServeMux()
 	pages.Handle("/", web.Bundle("fan"))
+	pages.HandleFunc("/v1/logo", l.serveLogo)
 	pages.Handle("/player/", http.StripPrefix("/player", web.Bundle("player")))
 	limit := rate.NewLimiter(rate.Limit(l.told().Bytes(time.Second)*pagesPercent/100), pagesBurstBytes)
 
@@ -39,6 +41,18 @@ func (l *link) site(programme *discovery.Server, players *hlsserver.Server) *htt
 	programme.Mount(mux)
 	players.Mount(mux)
 	return mux
+}
+
+func (l *link) serveLogo(w http.ResponseWriter, r *http.Request) {
+	picture, mediaType := l.node.Venue().Brand.Picture()
+	if picture == nil {
+		http.NotFound(w, r)
+		return
+	}
+	w.Header().Set("Content-Type", mediaType)
+	w.Header().Set("Content-Security-Policy", "sandbox") // an SVG may hold a script, and this origin keeps tickets
+	w.Header().Set("Cache-Control", "max-age=3600")
+	http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(picture))
 }
 
 // pageWriter holds a page to the limit. The limit serves its waiters in order, so an address may have only one of

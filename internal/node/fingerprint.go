@@ -57,6 +57,7 @@ func readAtStart(v venue.Venue, id trust.Identity) *venue.Venue {
 	self, _ := v.Link(id.Name)
 	self.Kbps = 0
 	v.Links = []venue.Link{self}
+	v.Brand = venue.Brand{}
 	v.Name, v.Revoked, v.LiveDelaySeconds, v.BookPercent, v.Profiling = "", nil, 0, 0, false
 	v.WindowSeconds, v.WindowMB, v.MaxReplays, v.ReplaysMB = 0, 0, 0, 0
 	if id.Role != trust.Link {

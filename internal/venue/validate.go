@@ -18,6 +18,7 @@ import (
 // Validate reports every mistake at once, each with its key and its value.
 func (v *Venue) Validate() error {
 	var m mistakes
+	m.checkBrand(v.Brand)
 	m.checkLadder(v.Ladder)
 	m.checkNodes(v)
 	m.checkFeeds(v.Feeds)

@@ -26,6 +26,7 @@ import (
 // interfaces. An empty Ops turns that node's metrics and health endpoint off.
 type Venue struct {
 	Name        string       `yaml:"name,omitempty"`
+	Brand       Brand        `yaml:"brand,omitempty"`
 	Ladder      plan.Ladder  `yaml:"ladder_kbps,omitempty,flow"`
 	Controllers []Controller `yaml:"controllers"`
 	Origins     []Origin     `yaml:"origins"`
@@ -61,6 +62,7 @@ type Venue struct {
 func Default() *Venue {
 	return &Venue{
 		Name:              "Kestrel Hall",
+		Brand:             Brand{Background: "#101317", Accent: "#f5a341"},
 		Ladder:            plan.Ladder{800, 1400, 2400, 4000, 7000, 12000},
 		Etcd:              Etcd{Prefix: "/kestrel/"},
 		LiveDelaySeconds:  2.5,

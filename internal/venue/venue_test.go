@@ -31,6 +31,7 @@ func TestEveryMistakeIsReportedByKey(t *testing.T) {
 	_, err := Parse([]byte(`
 ladder_kbps: [800, 700]
 colour: red
+brand: {accent: red, logo: crest.png}
 revoked: [L1]
 controllers:
   - {name: c0, address: "c0:1", peer: "c0:1"}
@@ -49,6 +50,8 @@ feeds: [{name: main}, {name: main}]
 	for _, want := range []string{
 		`ladder_kbps[1]: is 700`,
 		`colour: no such key (line 3)`,
+		`brand.accent: is "red"`,
+		`brand.logo: is "crest.png"`,
 		`controllers: has 2`,
 		`controllers[0].peer: is "c0:1", and so is controllers[0].address`,
 		`controllers[1].name: is "operator"`,

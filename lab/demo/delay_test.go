@@ -37,10 +37,10 @@ func openFan(b *testing.B) fan {
 
 // tap returns the milliseconds from a tap, at a random phase of the cameras, to the feed's first picture.
 func (f fan) tap(b *testing.B, feed string) float64 {
-	const first = "spy.frames.find((f) => f.at > spy.tapped && f.mediaTime < 0.5)"
 	time.Sleep(time.Second + rand.N(plan.SegmentTime))
+	first := "spy.frames.find((f) => f.at > spy.tapped && f.source !== '" + eval[string](b, f.browser, "video.currentSrc") + "')"
 	f.watch(b, feed)
-	f.await(b, first)
+	f.await(b, "%s", first)
 	return eval[float64](b, f.browser, first+".at - spy.tapped")
 }
 

@@ -3,6 +3,7 @@
 package demo
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,6 +50,9 @@ type Config struct {
 	LinkKbps plan.Kbps
 	// LiveDelayS is the venue's live_delay_s, or 0 for the default.
 	LiveDelayS float64
+	// Name and Brand are the venue's, unless they are empty.
+	Name  string
+	Brand venue.Brand
 	// Fans is the size of the crowd, which hops between the Cameras.
 	Fans    int
 	Cameras []Camera
@@ -86,6 +90,10 @@ func Open(ctx context.Context, config Config) (_ *Demo, err error) {
 	}()
 	d.Hall, err = drill.Open(ctx, drill.Setup{
 		Scenario: config.scenario(), Dir: config.Dir, Programs: config.Programs, Loopback: config.Loopback, OwnFeeds: true,
+		Edit: func(v *venue.Venue) error {
+			v.Name, v.Brand = cmp.Or(config.Name, v.Name), cmp.Or(config.Brand, v.Brand)
+			return nil
+		},
 	})
 	if err != nil {
 		return nil, err

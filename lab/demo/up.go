@@ -2,6 +2,7 @@ package demo
 
 import (
 	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -96,8 +97,12 @@ func listen(address string) (door, console net.Listener, err error) {
 	return door, console, nil
 }
 
+const crest = `<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 28 32"><path fill="#ffc72c" d="M0 0h28v16c0 8-7 13-14 16C7 29 0 24 0 16z"/>` +
+	`<path fill="#0d2240" d="M3 7l11 4 11-4-8 8-3 11-3-11z"/></svg>`
+
 func (o Options) config(ctx context.Context, say io.Writer) (Config, error) {
 	config := Config{Dir: o.Dir, Loopback: !emulate.Allowed(), Ladder: venue.Default().Ladder, LinkKbps: linkKbps, Fans: o.Fans}
+	config.Brand = venue.Brand{Background: "#0d2240", Accent: "#ffc72c", Logo: base64.StdEncoding.EncodeToString([]byte(crest))}
 	if config.Loopback {
 		fmt.Fprintln(say, "Without root the kernel shapes no link and no path, and all nodes share loopback. "+
 			"Each link still holds itself to its rate.")

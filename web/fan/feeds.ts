@@ -1,31 +1,45 @@
-// The buttons for the cameras and the replays.
-import type { Feed } from "../player/main";
+// The buttons for the cameras, the replays and a replay's angles.
+import type { Angle, Feed } from "../player/main";
+import { SEGMENT_MS } from "../player/playback";
 import { identity } from "../player/programme";
-import { byID, element } from "./dom";
-
-const SECONDS_PER_SEGMENT = 2;
+import { byID, element, setText } from "./dom";
+import { Pictures } from "./pictures";
 
 /** By the feed's identity. A button outlives a change of the list, so that a new replay cannot swallow a tap. */
 let buttons = new Map<string, HTMLButtonElement>();
+const pictures = new Pictures();
 
-function button(feed: Feed, tap: (feed: Feed) => void): HTMLButtonElement {
-  const made = buttons.get(identity(feed)) ?? element("button", feed.title, element("small", ""));
-  const time = new Date(feed.created).toLocaleTimeString([], { hour: "numeric", minute: "2-digit" });
-  made.lastChild!.textContent = feed.length > 0 ? `${time} · ${feed.length * SECONDS_PER_SEGMENT} s` : "Live";
-  made.dataset.feed = feed.name;
-  made.onclick = () => tap(feed);
-  return made;
+export const lengthMs = (replay: Feed | Angle) => replay.endMs || replay.length * SEGMENT_MS;
+
+function newButton(feed: Feed): HTMLButtonElement {
+  if (feed.length === 0) return element("button", feed.title);
+  const image = element("img");
+  image.alt = "";
+  return element("button", image, element("span", feed.title), element("small"));
+}
+
+function describe(replay: Feed): string {
+  const time = new Date(replay.created).toLocaleTimeString([], { hour: "numeric", minute: "2-digit" });
+  const angles = replay.angles?.length ? [`${replay.angles.length + 1} angles`] : [];
+  return [time, `${Math.round(lengthMs(replay) / 1000)} s`, ...angles].join(" · ");
 }
 
 /** Shows the feeds in the order given. */
-export function showFeeds(feeds: Feed[], tap: (feed: Feed) => void): void {
+export function showFeeds(feeds: Feed[], tap: (feed: Feed) => void, picture: (feed: Feed) => string | undefined): void {
   const cameras = feeds.filter((feed) => feed.length === 0);
   const replays = feeds.filter((feed) => feed.length > 0);
   const old = buttons;
-  buttons = new Map(feeds.map((feed) => [identity(feed), button(feed, tap)]));
+  buttons = new Map(feeds.map((feed) => [identity(feed), old.get(identity(feed)) ?? newButton(feed)]));
   for (const [key, gone] of old) if (!buttons.has(key)) gone.remove();
+  for (const feed of feeds) {
+    const button = buttons.get(identity(feed))!;
+    [button.dataset.feed, button.onclick] = [feed.name, () => tap(feed)];
+    if (feed.length > 0) button.lastChild!.textContent = describe(feed);
+    if (feed.length > 0 && feed.picture) pictures.fill(button.querySelector("img")!, () => picture(feed));
+  }
   place(byID("cameras"), cameras);
   place(byID("replays"), replays);
+  if (old.size > 0 && replays[0] && !old.has(identity(replays[0]))) setText("news", `New replay: ${replays[0].title}`);
 }
 
 function place(list: HTMLElement, feeds: Feed[]): void {
@@ -35,6 +49,24 @@ function place(list: HTMLElement, feeds: Feed[]): void {
   });
 }
 
-export function markWatched(name: string): void {
-  for (const button of buttons.values()) button.setAttribute("aria-pressed", String(button.dataset.feed === name));
+/** Shows a replay's angles, if it has any, in place of the cameras. */
+export function showAngles(feed: Feed, tap: (angle: Feed | Angle) => void): void {
+  const angles = feed.angles?.length ? [feed, ...feed.angles] : [];
+  const [list, names] = [byID("angles"), angles.map(({ name }) => name).join(" ")];
+  [list.hidden, byID("cameras").hidden] = [names === "", names !== ""];
+  if (list.dataset.names === names) return; // a screen reader keeps its place
+  list.dataset.names = names;
+  list.replaceChildren(
+    ...angles.map((angle) => {
+      const button = element("button", angle === feed ? feed.camera || "Angle 1" : angle.title);
+      [button.dataset.angle, button.onclick] = [angle.name, () => tap(angle)];
+      return button;
+    }),
+  );
+}
+
+export function markWatched(feed: string, angle: string): void {
+  for (const button of buttons.values()) button.setAttribute("aria-pressed", String(button.dataset.feed === feed));
+  for (const button of byID("angles").querySelectorAll("button"))
+    button.setAttribute("aria-pressed", String(button.dataset.angle === angle));
 }

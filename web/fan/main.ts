@@ -1,22 +1,37 @@
 // The fan page. It is opened as https://LINK/#ticket=TICKET, and plays the first camera without a tap.
-import type { Feed } from "../player/main";
+import { type Angle, type Cue, type Feed, type Playback, across } from "../player/main";
+import { showBrand } from "./brand";
 import { CameraChoice, withdrawn } from "./camera";
+import { type Viewing, refreshControls, wireControls } from "./controls";
 import { byID, setText } from "./dom";
-import { markWatched, showFeeds } from "./feeds";
-import { NO_TICKET, OFFLINE, PAUSED, showNotice } from "./notice";
+import { lengthMs, markWatched, showAngles, showFeeds } from "./feeds";
+import { NO_TICKET, OFFLINE, showNotice } from "./notice";
 import { type Screen, openScreen } from "./screen";
+import { holdPictures } from "./still";
+import { type Span, inside } from "./timeline";
 
 const RETRY_MS = 1000;
 
 const video = byID<HTMLVideoElement & { webkitEnterFullscreen?(): void }>("video");
 let screen: Screen;
+/** The camera or replay that the fan has picked, and the angle of it that is on the screen, which is at first the same. */
 let watched: Feed | undefined;
+let angle: Feed | Angle | undefined;
+let playback: Playback | undefined;
 let listed: Feed[] = [];
 /** Where the fan goes back to when a replay ends. */
 const choice = new CameraChoice();
-let paused = false;
 /** When the picture last moved, or the fan last tapped. */
 let moved = { at: performance.now(), time: 0 };
+
+const viewing: Viewing = {
+  playback: () => playback,
+  span: () => (watched?.length ? spanOf(watched, angle!) : windowOf(playback)),
+  live: () => watched?.length === 0 && (playback?.live ?? !video.paused),
+  paused: () => playback?.paused ?? video.paused,
+  toggle: () => (viewing.paused() ? resume() : pause()),
+  goLive: () => void (viewing.live() || backToCamera()),
+};
 
 /** Takes the ticket out of the address bar, where it would be shared along with the page. */
 function takeTicket(): string | null {
@@ -30,91 +45,143 @@ function takeTicket(): string | null {
   }
 }
 
-function tap(feed: Feed): void {
-  watched = feed;
-  paused = false;
-  moved = { at: performance.now(), time: 0 };
-  screen.play(feed.name);
-  video.play().catch((error) => error.name === "NotAllowedError" && pause()); // as in an iPhone's low power mode
+function windowOf(playback: Playback | undefined): Span | undefined {
+  const window = playback?.window();
+  return window && window.take === playback!.showing()?.take ? { ...window, camera: true } : undefined;
+}
+
+/** The part of an angle that shows the same play as its replay. */
+function spanOf(replay: Feed, angle: Feed | Angle): Span {
+  const fromMs = Math.max(0, across({ take: replay.take, atMs: 0 }, replay, angle)?.atMs ?? 0);
+  return { fromMs, toMs: Math.min(fromMs + lengthMs(replay), lengthMs(angle)), camera: false };
+}
+
+function tap(feed: Feed, from: Feed | Angle = feed, cue?: Cue): void {
+  [watched, angle] = [feed, from];
+  playback = screen.play(from.name, cue);
+  if (!playback) video.play().catch(() => {}); // the element then shows that it is paused
   setText("now", feed.title);
-  markWatched(feed.name);
+  showWatched();
+}
+
+function showWatched(): void {
+  if (watched) showAngles(watched, changeAngle);
+  markWatched(watched?.name ?? "", angle?.name ?? "");
+}
+
+/** The cue for the instant on the screen, in another angle. */
+function sameInstant(to: Feed | Angle): Cue | undefined {
+  const cue = playback?.cue();
+  const point = angle && across(cue?.point, angle, to);
+  return point && { ...cue, point };
+}
+
+function changeAngle(to: Feed | Angle): void {
+  if (to.name === angle?.name) return;
+  const cue = sameInstant(to);
+  if (cue) cue.point!.atMs = inside(spanOf(watched!, to), cue.point!.atMs);
+  tap(watched!, to, cue);
 }
 
 function pick(feed: Feed): void {
   if (feed.length === 0) choice.keep(feed);
-  tap(feed);
+  const otherCamera = feed.length === 0 && watched?.length === 0 && feed.name !== watched.name;
+  tap(feed, feed, otherCamera ? sameInstant(feed) : undefined);
 }
 
-function pause(): void {
-  paused = true;
-  screen.stop();
-}
+const pause = () => (playback ? playback.pause() : video.pause());
 
 function resume(): void {
-  if (watched) tap(watched);
+  if (playback) playback.resume();
+  else if (watched) tap(watched, angle);
+}
+
+function restart(): void {
+  if (watched) tap(watched, angle, viewing.live() ? undefined : playback?.cue());
 }
 
 function takeFeeds(feeds: Feed[], firstCameras: Feed[]): void {
   listed = feeds;
-  showFeeds(feeds, pick);
-  markWatched(watched?.name ?? "");
+  const renewed = feeds.find(({ name, length }) => name === watched?.name && length === watched.length);
+  if (renewed) [watched, angle] = [renewed, angle === watched ? renewed : angle]; // it may have new dates, or another take
+  showFeeds(feeds, pick, screen.picture);
+  showWatched();
   choice.suggest(firstCameras);
   if (!watched && choice.camera) tap(choice.camera);
 }
 
 function tryCameras(): void {
-  if (paused || watched?.length !== 0) return;
+  if (!watched || !viewing.live()) return;
   if (screen.live()) return choice.keep(watched);
   choice.waited(performance.now() - moved.at);
   if (choice.camera!.name !== watched.name) tap(choice.camera!);
 }
 
-function leaveReplay(): void {
-  if (choice.camera) tap(choice.camera);
+function backToCamera(): void {
+  const { camera } = choice;
+  if (camera) tap(listed.find(({ name }) => name === camera.name) ?? camera);
   else pause();
 }
 
 function leaveIfWithdrawn(): void {
-  if (paused || !watched || video.readyState > video.HAVE_NOTHING) return;
-  if (withdrawn(watched, listed, performance.now() - moved.at)) leaveReplay();
+  if (viewing.paused() || !watched || video.readyState > video.HAVE_NOTHING) return;
+  if (withdrawn(watched, listed, performance.now() - moved.at)) backToCamera();
 }
 
-function refreshNotice(): void {
-  if (video.currentTime !== moved.time) moved = { at: performance.now(), time: video.currentTime };
-  showNotice(paused ? PAUSED : screen.explain(performance.now() - moved.at));
+function refresh(): void {
+  const still = viewing.paused() && video.readyState >= video.HAVE_CURRENT_DATA;
+  if (still || video.currentTime !== moved.time) moved = { at: performance.now(), time: video.currentTime };
+  showNotice(screen.explain(performance.now() - moved.at));
+  refreshControls(viewing);
+  tryCameras();
+  leaveIfWithdrawn();
 }
 
-function wireControls(): void {
-  video.onended = leaveReplay;
-  // A change of source pauses too, but leaves nothing to play.
-  video.onpause = () => video.paused && !video.ended && video.readyState > 0 && pause();
-  video.onplay = () => paused && resume();
+/** A page that is neither seen nor heard gives its share back, and then goes on as it was. */
+function restWhileHidden(): void {
+  let wake = () => {};
   document.onvisibilitychange = () => {
-    if (!document.hidden) return void (paused && resume());
-    if (video.muted) video.pause(); // a page that is neither seen nor heard gives its share back
+    if (!document.hidden) return wake();
+    const rests = video.muted && !viewing.paused();
+    wake = !rests ? () => {} : viewing.live() ? backToCamera : resume;
+    if (rests) pause();
   };
-  byID("resume").onclick = resume;
+}
+
+function wireVideo(): void {
+  video.onloadstart = () => (moved = { at: performance.now(), time: 0 });
+  video.onended = () => (playback?.paused ? undefined : backToCamera());
+  // The phone's own buttons can pause and play too. A change of source also pauses, but leaves nothing to play.
+  video.onpause = () => video.paused && !video.ended && video.readyState > 0 && playback?.pause();
+  video.onplay = () => !video.paused && playback?.resume();
+  video.onratechange = () => (video.volume = video.defaultPlaybackRate < 1 ? 0 : 1);
+  byID("picture").onclick = () => document.body.classList.toggle("bare");
   byID("sound").onclick = () => {
     video.muted = !video.muted;
-    setText("sound", video.muted ? "Sound on" : "Sound off");
+    byID("sound").setAttribute("aria-pressed", String(!video.muted));
   };
-  byID("full").onclick = () => (video.requestFullscreen ? video.requestFullscreen() : video.webkitEnterFullscreen?.());
+  byID("full").onclick = () => {
+    if (document.fullscreenElement) void document.exitFullscreen();
+    else if (document.fullscreenEnabled) void document.documentElement.requestFullscreen();
+    else video.webkitEnterFullscreen?.();
+  };
 }
 
 async function start(ticket: string): Promise<void> {
   const url = new URL(".", location.href).href.slice(0, -1);
-  const failed = () => setTimeout(() => paused || resume(), RETRY_MS);
+  const failed = () => setTimeout(restart, RETRY_MS);
   try {
     screen = await openScreen(video, { url, ticket }, { feeds: takeFeeds, failed });
   } catch {
     showNotice(OFFLINE);
     return void setTimeout(start, RETRY_MS, ticket);
   }
-  setText("venue", (document.title = screen.venue.name));
-  wireControls();
-  setInterval(refreshNotice, 100);
-  setInterval(tryCameras, 100);
-  setInterval(leaveIfWithdrawn, 100);
+  showBrand(screen.venue);
+  wireVideo();
+  wireControls(viewing);
+  holdPictures(video, byID("still"));
+  restWhileHidden();
+  setInterval(refresh, 100);
 }
 
 window.onhashchange = () => location.reload(); // the fan has scanned another ticket

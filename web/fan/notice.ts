@@ -10,7 +10,6 @@ export type Notice = [title: string, text: string];
 
 export const NO_TICKET: Notice = ["You need a ticket", "Scan the QR code on your ticket or at your seat."];
 export const OFFLINE: Notice = ["You are offline", "Check that you are on the venue’s Wi-Fi. We keep trying."];
-export const PAUSED: Notice = ["Paused", ""];
 
 /** Says why a fan has been waiting for a picture so long, if it is time to say anything. */
 export function explain(status: Status, waitedMs: number): Notice | undefined {
@@ -24,7 +23,6 @@ export function explain(status: Status, waitedMs: number): Notice | undefined {
 
 export function showNotice(notice: Notice | undefined): void {
   byID("notice").hidden = !notice;
-  byID("resume").hidden = notice !== PAUSED;
   setText("notice-title", notice?.[0] ?? "");
   setText("notice-text", notice?.[1] ?? "");
 }

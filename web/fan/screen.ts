@@ -1,6 +1,15 @@
 // The two ways to get a feed into the video element.
-import { getVenue } from "../player/discovery";
-import { type Feed, Kestrel, Kind, type Options, type Venue, hasMediaSource } from "../player/main";
+import { getVenue, pictureURL } from "../player/discovery";
+import {
+  type Cue,
+  type Feed,
+  Kestrel,
+  Kind,
+  type Options,
+  type Playback,
+  type Venue,
+  hasMediaSource,
+} from "../player/main";
 import { Programme } from "../player/programme";
 import { tokenOf } from "../player/seal";
 import { type Notice, OFFLINE, explain } from "./notice";
@@ -9,8 +18,9 @@ import { byID } from "./dom";
 
 export interface Screen {
   venue: Venue;
-  play(feed: string): void;
-  stop(): void;
+  /** A screen that cannot seek ignores the cue, and returns nothing. */
+  play(feed: string, cue?: Cue): Playback | undefined;
+  picture(feed: Feed): string | undefined;
   /** Whether the feed has given a camera's video since it was tapped. */
   live(): boolean;
   explain(waitedMs: number): Notice | undefined;
@@ -32,8 +42,8 @@ async function multipath(video: HTMLVideoElement, options: Options, on: Events):
   video.onerror = on.failed;
   return {
     venue: kestrel.venue,
-    play: (feed) => kestrel.play(video, feed),
-    stop: () => kestrel.leave(),
+    play: (feed, cue) => kestrel.play(video, feed, cue),
+    picture: (feed) => kestrel.picture(feed),
     live: () => kestrel.status().kind === Kind.Live,
     explain: (waitedMs) => explain(kestrel.status(), waitedMs),
   };
@@ -49,8 +59,9 @@ async function native(video: HTMLVideoElement, options: Options, on: Events): Pr
   video.onerror = on.failed;
   return {
     venue,
-    play: (feed) => (video.src = `${link.url}/hls/${tokenOf(options.ticket)}/${encodeURIComponent(feed)}/index.m3u8`),
-    stop: () => video.pause(),
+    play: (feed) =>
+      void (video.src = `${link.url}/hls/${tokenOf(options.ticket)}/${encodeURIComponent(feed)}/index.m3u8`),
+    picture: (feed) => pictureURL(link, feed),
     live: () => video.readyState >= video.HAVE_CURRENT_DATA,
     explain: (waitedMs) => (waitedMs < 1000 ? undefined : programme.online() ? ["Loading…", ""] : OFFLINE),
   };

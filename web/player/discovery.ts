@@ -13,6 +13,10 @@ export interface Link {
 
 export interface Venue {
   name: string;
+  /** Its colours, as #rrggbb, and whether a link's /v1/logo gives a picture. */
+  background?: string;
+  accent?: string;
+  logo?: boolean;
   /** The link that answered. */
   link: LinkID;
   links: Link[];

@@ -8,7 +8,7 @@ import type { Part } from "./phone/phone";
 export type Bytes = Uint8Array<ArrayBuffer>;
 
 /** A part as a decoder needs it. */
-export interface Chunk extends Pick<Part, "header" | "plays" | "partTime"> {
+export interface Chunk extends Pick<Part, "header" | "plays" | "partTime" | "skip"> {
   init: Bytes;
   bytes: Bytes;
 }
@@ -47,11 +47,18 @@ export class Feeder {
   /** Passes on what it can. A part whose init segment no link has is passed over as soon as a later one's is here. */
   release(): void {
     while (this.waiting.some(({ header }) => this.init(header))) {
-      const { header, pieces, plays, partTime } = this.waiting.shift()!;
+      const { header, pieces, plays, partTime, skip } = this.waiting.shift()!;
       const init = this.init(header);
       if (!init || (header.index > 0 && !(this.last && follows(this.last, header)))) continue; // it lacks its key frame
       this.last = header;
-      this.player.add({ header, plays, partTime, init, bytes: concatBytes(...pieces.map((piece) => piece.video)) });
+      this.player.add({
+        header,
+        plays,
+        partTime,
+        skip,
+        init,
+        bytes: concatBytes(...pieces.map((piece) => piece.video)),
+      });
     }
     if (this.ended && this.waiting.length === 0) this.player.end();
   }

@@ -1,6 +1,6 @@
 // Joins the viewer, the finder and discovery into the one object that a page uses.
 import type { HlsConfig } from "hls.js";
-import { type Feed, type Link, type Venue, fromBase64, getVenue, reaches } from "./discovery";
+import { type Feed, type Link, type Venue, fromBase64, getVenue, pictureURL, reaches } from "./discovery";
 import { Feeder, type Player } from "./feeder";
 import { Finder } from "./finder";
 import { Grade } from "./generated";
@@ -8,9 +8,10 @@ import { Keys } from "./header";
 import { Inits } from "./inits";
 import { hlsConfig } from "./loader";
 import { parseID } from "./media";
-import { MediaSourcePlayer } from "./mediasource";
 import type { Part, PhoneStatus } from "./phone/phone";
+import type { Cue as PhoneCue } from "./phone/seek";
 import type { LinkID } from "./plan";
+import { type Cue, Playback } from "./playback";
 import { Playlist } from "./playlist";
 import { Programme } from "./programme";
 import { Viewer } from "./viewer";
@@ -56,6 +57,7 @@ export class Kestrel {
   private readonly useful = new Map<LinkID, number>();
   /** Undefined while the fan is not watching. */
   private feeder?: Feeder;
+  private playback?: Playback;
   private feeds: Feed[] = [];
   private readonly programme = new Programme((feeds, firstCameras) => {
     this.feeds = feeds;
@@ -93,9 +95,21 @@ export class Kestrel {
     this.followProgramme();
   }
 
-  /** A tap: plays a feed, by its short or its full name, in a video element. It needs Media Source. */
-  play(video: HTMLVideoElement, feed: string): void {
-    this.watch(feed, new MediaSourcePlayer(video));
+  /** A tap: plays a feed, by its short or its full name, in a video element. With a cue it is a seek. It needs Media Source. */
+  play(video: HTMLVideoElement, feed: string, cue: Cue = {}): Playback {
+    const playback: Playback = new Playback(video, {
+      start: (player, from) => this.watch(feed, player, from, playback),
+      goOn: (from) => this.playback === playback && this.viewer.watch(feed, from),
+      rest: () => this.playback === playback && this.viewer.watch(""),
+    });
+    playback.start(cue);
+    return playback;
+  }
+
+  /** Where a replay's small picture is, if it has one. */
+  picture(feed: Feed): string | undefined {
+    const link = this.programme.link();
+    return link && feed.picture ? pictureURL(link, feed) : undefined;
   }
 
   source(feed: string): string {
@@ -118,10 +132,11 @@ export class Kestrel {
     return { ...this.viewer.status(), refusal: this.viewer.refusal() };
   }
 
-  private watch(feed: string, player?: Player): void {
+  private watch(feed: string, player?: Player, cue?: PhoneCue, playback?: Playback): void {
     this.feeder?.player.close();
+    this.playback = playback;
     this.feeder = player && new Feeder(player, (rendition) => this.inits.get(rendition));
-    this.viewer.watch(feed);
+    this.viewer.watch(feed, cue);
     if (feed !== "") this.dial();
   }
 
@@ -134,12 +149,16 @@ export class Kestrel {
   }
 
   private advanced(parts: Part[]): void {
+    const { viewing } = this.viewer.phone;
     for (const part of parts) {
       this.feeder?.add(part);
       this.onPart(part);
+      this.playback?.handed(part.header);
+      if (this.viewer.phone.viewing !== viewing) return; // it has paused or changed speed, from this part on
     }
-    const { name, feed, segments, ended } = this.viewer.phone.viewing;
+    const { name, feed, segments, ended } = viewing;
     if (ended) this.feeder?.end();
+    this.playback?.heard(feed);
     // An init segment that is not here is asked for as soon as its rung is chosen, so that it travels beside the video.
     const id = { feed: parseID(name).feed, take: feed.take || parseID(name).take || this.listedTake(name) };
     if (id.take > 0) for (const { rung } of segments) this.inits.get({ ...id, rung });

@@ -1,6 +1,7 @@
 // The player library. See docs/players.md.
 export { Kestrel, type Options, type Status } from "./kestrel";
-export type { Feed, Link, Venue } from "./discovery";
-export { Kind, PARTS, PathState } from "./generated";
+export type { Angle, Feed, Link, Venue } from "./discovery";
+export { Kind, PARTS, PathState, Speed } from "./generated";
+export { type Cue, type Playback, type Point, across } from "./playback";
 export { hasMediaSource } from "./mediasource";
 export type { Part } from "./phone/phone";

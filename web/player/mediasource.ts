@@ -1,10 +1,11 @@
 // Plays one viewing in a video element, by appending its parts to Media Source.
 //
 // The viewing has a timeline of its own, from 0 and with no gap: each part follows the last, whatever its take and seq.
-// The phone says when each part is to play, and this keeps the element to that by its speed.
+// The phone says when each part is to play, and this keeps the element to that by its speed. After a seek the timeline
+// starts at the key frame before the point, and the element is sent to the point.
 import { concatBytes } from "@noble/hashes/utils.js";
 import { type Bytes, type Chunk, type Player, follows } from "./feeder";
-import { LEAST_PART_TIME, PART_TIME } from "./generated";
+import { LEAST_PART_TIME, PARTS, PART_TIME } from "./generated";
 import { positionOf } from "./media";
 import { MILLISECOND, SECOND } from "./plan";
 
@@ -16,6 +17,17 @@ const LOST_S = 2;
 /** Chromium doubles its sound buffer at each underrun, and so each later freeze, unless a seek comes between. */
 const NUDGE_S = 0.002;
 const KEPT_S = 10;
+
+/** A picture of a take, by its media time. */
+export interface Point {
+  take: number;
+  atMs: number;
+}
+
+/** From `fromS` on, the timeline is a take's media time from a point on. */
+interface Run extends Point {
+  fromS: number;
+}
 
 /** An iPhone has only ManagedMediaSource. */
 const sourceType = () =>
@@ -41,7 +53,12 @@ export class MediaSourcePlayer implements Player {
   /** The chunk that was appended last, and where it ends on the timeline. */
   private last?: Chunk;
   private endS = 0;
-  private ended = false;
+  private runs: Run[] = [];
+  private rate = 1;
+  /** The chunks that the phone timed for some other speed, or before a pause, are those that it had given by `timedFrom`. */
+  private given = 0;
+  private timedFrom = 0;
+  ended = false;
   private readonly listening = new AbortController();
 
   constructor(private readonly video: HTMLVideoElement) {
@@ -54,6 +71,7 @@ export class MediaSourcePlayer implements Player {
 
   add(chunk: Chunk): void {
     this.waiting.push(chunk);
+    this.given++;
     this.append();
   }
 
@@ -66,8 +84,45 @@ export class MediaSourcePlayer implements Player {
     this.listening.abort();
   }
 
+  /** Sets the speed. The phone's times are then ignored until `retimed`. */
+  setRate(rate: number): void {
+    this.video.defaultPlaybackRate = this.video.playbackRate = this.rate = rate;
+    this.timedFrom = Infinity;
+  }
+
+  /** Says that the chunks from now on are timed for the present speed. */
+  retimed(): void {
+    this.timedFrom = this.given;
+  }
+
+  /** Undefined until there is a picture to show. */
+  showing(): Point | undefined {
+    const timeS = this.video.currentTime;
+    const run = this.runs.filter(({ fromS }, i) => i === 0 || fromS <= timeS).at(-1);
+    return run && { take: run.take, atMs: run.atMs + 1000 * (timeS - run.fromS) };
+  }
+
+  /** How much media time it has in hand. */
+  aheadS(): number {
+    const pastS = this.buffer ? this.video.currentTime : this.waiting.reduce((sum, { skip }) => sum + skip, 0) / SECOND;
+    return this.endS + this.waiting.length * PART_S - pastS;
+  }
+
+  /** Goes to a point, if that is in the buffer. A decoder needs some of what follows too. */
+  show({ take, atMs }: Point): boolean {
+    const { buffered } = this.video;
+    return this.runs.some((run, i) => {
+      const timeS = run.fromS + (atMs - run.atMs) / 1000;
+      const untilS = this.runs[i + 1]?.fromS ?? this.endS - (this.ended ? 0 : 2 * PART_S);
+      const held = buffered.length > 0 && timeS >= Math.max(run.fromS, buffered.start(0)) && timeS < untilS;
+      if (run.take !== take || !held) return false;
+      this.video.currentTime = timeS;
+      return true;
+    });
+  }
+
   private open(): void {
-    [this.source, this.buffer, this.last, this.endS] = [new (sourceType()!)(), undefined, undefined, 0];
+    [this.source, this.buffer, this.last, this.endS, this.runs] = [new (sourceType()!)(), undefined, undefined, 0, []];
     const url = (this.video.src = URL.createObjectURL(this.source));
     this.source.addEventListener("sourceopen", () => this.append(), { signal: this.listening.signal });
     this.listening.signal.addEventListener("abort", () => URL.revokeObjectURL(url));
@@ -76,8 +131,9 @@ export class MediaSourcePlayer implements Player {
   /** Does the next piece of work, of which a SourceBuffer takes one at a time. */
   private append(): void {
     if (this.source.readyState !== "open" || this.buffer?.updating || this.video.error) return;
+    const lead = this.buffer ? 0 : this.lead();
     const [chunk] = this.waiting;
-    if (!chunk) return this.rest();
+    if (!chunk || lead < 0) return this.rest();
     const sameInit = chunk.init === this.last?.init;
     const type = sameInit ? this.type : mimeType(chunk.init);
     if (this.buffer && hasSound(type) !== hasSound(this.type)) return this.reopen();
@@ -87,17 +143,39 @@ export class MediaSourcePlayer implements Player {
     } else if (type !== this.type) {
       this.buffer.changeType(type);
     }
+    if (lead > 0) this.startAfter(lead / SECOND);
     if (!this.last || !follows(this.last.header, chunk.header)) {
-      this.buffer.timestampOffset = this.endS - positionOf(chunk.header.seq, chunk.header.index) * PART_S;
+      const atMs = positionOf(chunk.header.seq, chunk.header.index) * (PART_TIME / MILLISECOND);
+      this.buffer.timestampOffset = this.endS - atMs / 1000;
+      this.runs = [...this.runs.slice(-KEPT_S), { fromS: this.endS, take: chunk.header.take, atMs }];
     }
     [this.last, this.type, this.endS] = [this.waiting.shift(), type, this.endS + PART_S];
     this.buffer.appendBuffer(sameInit ? chunk.bytes : concatBytes(chunk.init, chunk.bytes));
   }
 
+  /** How much a seek skips of the waiting chunks, or -1 until one has come that is to be shown. */
+  private lead(): number {
+    const shown = this.waiting.findIndex(({ skip }) => skip < PART_TIME);
+    if (shown > 0 && !follows(this.waiting[shown - 1].header, this.waiting[shown].header)) {
+      this.waiting.splice(0, shown); // the phone has given up that point
+      return 0;
+    }
+    return shown < 0 ? -1 : shown * PART_TIME + this.waiting[shown].skip;
+  }
+
+  /** Chromium may show what is at 0 before it heeds a seek, so a viewing that skips its key frame has nothing there. */
+  private startAfter(leadS: number): void {
+    this.endS = 2 * PARTS * PART_S;
+    this.source.setLiveSeekableRange(0, this.endS + leadS);
+    this.video.currentTime = this.endS + leadS;
+  }
+
   /** A source's tracks are fixed, so a take that has gained or lost its sound needs a new one. */
   private reopen(): void {
+    const { paused } = this.video;
     this.open();
-    this.video.play().catch(() => {}); // the element then shows that it is paused
+    if (paused) this.video.pause();
+    else this.video.play().catch(() => {}); // the element then shows that it is paused
   }
 
   private rest(): void {
@@ -109,19 +187,19 @@ export class MediaSourcePlayer implements Player {
   }
 
   private underrun(): void {
-    if (!this.video.seeking && this.video.currentTime > 0) this.video.currentTime += NUDGE_S;
+    if (!this.video.seeking && !this.video.paused && this.video.currentTime > 0) this.video.currentTime += NUDGE_S;
   }
 
   private pace(): void {
     const { video, last } = this;
-    if (!last || video.paused || this.waiting.length > 0) return;
-    const partsAhead = (last.plays + last.partTime - performance.now() * MILLISECOND) / last.partTime;
+    if (!last || video.paused || this.waiting.length > 0 || this.given <= this.timedFrom) return;
+    const partsAhead = 1 - last.skip / PART_TIME + (last.plays - performance.now() * MILLISECOND) / last.partTime;
     const dueS = this.endS - Math.max(0, partsAhead) * PART_S;
-    const lateS = dueS - video.currentTime;
+    const lateS = (dueS - video.currentTime) / this.rate;
     if (lateS > LOST_S && !video.seeking) video.currentTime = dueS;
     else if (video.readyState < video.HAVE_FUTURE_DATA) this.crossGap();
-    else if (lateS > LATE_S && partsAhead > 0) video.playbackRate = PART_TIME / LEAST_PART_TIME;
-    else if (lateS < NEAR_S) video.playbackRate = 1;
+    else if (lateS > LATE_S && partsAhead > 0) video.playbackRate = (this.rate * PART_TIME) / LEAST_PART_TIME;
+    else if (lateS < NEAR_S) video.playbackRate = this.rate;
   }
 
   /** A part in which the camera dropped is short, and a browser may have evicted what it pleased. */

@@ -39,6 +39,11 @@ export class Programme {
     this.show();
   }
 
+  /** A link that answers, and so has a connection open. */
+  link(): Link | undefined {
+    return [...this.sources].find(([, source]) => source.feeds && !source.failing)?.[0];
+  }
+
   online(): boolean {
     return [...this.sources.values()].some((source) => !source.failing);
   }

@@ -3,6 +3,7 @@ import type { Link } from "./discovery";
 import { Malformed } from "./coder";
 import { PATH_URL } from "./generated";
 import { type Config, type Part, Phone, type PhoneStatus } from "./phone/phone";
+import type { Cue } from "./phone/seek";
 import { type Duration, type LinkID, MILLISECOND } from "./plan";
 import { decode, encode, subprotocols } from "./proto";
 
@@ -46,8 +47,9 @@ export class Viewer {
   }
 
   /** Starts a new viewing. The empty name stops watching. */
-  watch(feed: string): void {
-    this.phone.watch(now(), feed);
+  watch(feed: string, cue?: Cue): void {
+    if (cue) this.phone.seek(now(), feed, cue);
+    else this.phone.watch(now(), feed);
     this.advance();
   }
 

@@ -52,8 +52,9 @@ func (p *Phone) Showing(now time.Duration) Cue {
 func (v *viewing) restartAt(feed proto.Feed, now, aim time.Duration) int {
 	seq, live := v.next.Seq(), feed.StartAt(now, aim)
 	stays := v.rewound || v.lead > 0 && live <= seq+proto.MaxWishes
+	early := feed.Kind == media.Live && seq > feed.End.Seq()+1 && now < feed.EndAt+proto.SilentAfter // a stopped camera is waited for
 	switch {
-	case !stays || feed.Take != v.feed.Take || feed.Kind == media.Live && seq > feed.End.Seq()+1:
+	case !stays || early || feed.Take != v.feed.Take:
 		return live
 	case seq < feed.Oldest:
 		return min(feed.Oldest+1, live)

@@ -107,6 +107,16 @@ func TestASeekOutsideTheWindowGoesToItsEdge(t *testing.T) {
 	}
 }
 
+func TestAChangeToAStoppedCameraShowsNoOldPictures(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, 2, live(1, 0, opens-10*time.Second))
+	h.run(time.Second)
+	h.seek(phone.Cue{Take: 1, At: h.now - liveDelay, Live: true})
+	if h.run(3 * time.Second); len(h.played) > 0 {
+		t.Error(h.story())
+	}
+}
+
 func TestARewoundFanOutlivesALinkAndFollowsANewTake(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 2, live(1, 0, opens+8*time.Second), live(2, opens+9*time.Second, 0))

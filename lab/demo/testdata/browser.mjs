@@ -21,6 +21,15 @@ await page.addInitScript({ path: new URL("spy.js", import.meta.url).pathname });
 const commands = {
   goto: async (url) => void (await page.goto(url)),
   tap: (selector) => page.tap(selector),
+  // Taps at some share of an element's width.
+  touch: async (where) => {
+    const [selector, share] = where.split(" ");
+    const { width, height } = await page.locator(selector).boundingBox();
+    await page.tap(selector, { position: { x: width * share, y: height / 2 } });
+  },
+  resize: (size) => page.setViewportSize({ width: parseInt(size), height: parseInt(size.split("x")[1]) }),
+  shot: async (path) => void (await page.screenshot({ path })),
+  aria: (selector) => page.locator(selector).ariaSnapshot(),
   eval: (expression) => page.evaluate(expression),
   load: async (module) => void (await page.addScriptTag({ path: web.resolve(module) })),
 };

@@ -7,6 +7,7 @@ window.spy = {
   frames: [], // every picture shown
   errors: [],
   tapped: 0,
+  clock: false, // whether the pictures are of a clock
 };
 
 const base64 = (data) => btoa(Array.from(new Uint8Array(data), (byte) => String.fromCharCode(byte)).join(""));
@@ -46,8 +47,12 @@ addEventListener("unhandledrejection", (event) => spy.errors.push(String(event.r
 addEventListener("pointerup", (event) => (spy.tapped = event.timeStamp), true);
 addEventListener("DOMContentLoaded", () => {
   const video = document.querySelector("video");
+  let source; // that the pictures are now from
+  video?.addEventListener("loadedmetadata", () => (source = video.currentSrc));
   const shown = (_, { expectedDisplayTime: at, height, mediaTime }) => {
-    spy.frames.push({ at, height, mediaTime });
+    const bits = spy.clock ? spy.pixels(16).filter((_, i) => i % 4 === 0) : [];
+    const clock = bits.reduce((time, red, bit) => time + (red > 128) * 2 ** bit, 0);
+    spy.frames.push({ at, height, mediaTime, source, clock });
     video.requestVideoFrameCallback(shown);
   };
   video?.requestVideoFrameCallback(shown);

@@ -1,5 +1,5 @@
 // A tap that says where to start and how fast to play, as in seek.go.
-import { ALL_SLICES, Kind, MAX_WISHES, PART_TIME, SEGMENT_TIME, Speed } from "../generated";
+import { ALL_SLICES, Kind, MAX_WISHES, PART_TIME, SEGMENT_TIME, SILENT_AFTER, Speed } from "../generated";
 import { positionOf, seqOf, usualBytes } from "../media";
 import { type Duration, type Kbps, MILLISECOND, div } from "../plan";
 import { type Feed, NO_FEED, startAt } from "./feed";
@@ -31,7 +31,8 @@ export function cueUp(v: Viewing, now: Duration, cue: Cue): void {
 export function restartAt(v: Viewing, feed: Feed, now: Duration, aim: Duration): number {
   const [seq, live] = [seqOf(v.next), startAt(feed, now, aim)];
   const stays = v.rewound || (v.lead > 0 && live <= seq + MAX_WISHES);
-  if (!stays || feed.take !== v.feed.take || (feed.kind === Kind.Live && seq > seqOf(feed.end) + 1)) return live;
+  const early = feed.kind === Kind.Live && seq > seqOf(feed.end) + 1 && now < feed.endAt + SILENT_AFTER;
+  if (!stays || early || feed.take !== v.feed.take) return live;
   return seq < feed.oldest ? Math.min(feed.oldest + 1, live) : seq;
 }
 

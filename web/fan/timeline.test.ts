@@ -1,0 +1,26 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { across } from "../player/playback";
+import { keyFrameFor } from "./timeline";
+
+test("a scrub goes to a key frame, always the way that it was moved, and stays inside", () => {
+  const angle = { fromMs: 700, toMs: 12_700, camera: false };
+  for (const [now, wanted, want] of [
+    [9000, 4300, 4000],
+    [2100, 7100, 8000],
+    [6300, 6200, 4000],
+    [6300, 6400, 8000],
+    [1500, 700, 700],
+    [12_100, 12_700, 12_000],
+  ]) {
+    assert.equal(keyFrameFor(angle, now, wanted), want, `from ${now} to ${wanted}`);
+  }
+});
+
+test("another angle has the same instant only if both are dated, and the take is the listed one", () => {
+  const [a, b] = [1, 2].map((take) => ({ take, dates: [{ seq: 10 * take, filmed: 1_000_000 + 300 * take }] }));
+  assert.deepEqual(across({ take: 1, atMs: 25_000 }, a, b), { take: 2, atMs: 44_700 });
+  assert.equal(across({ take: 3, atMs: 25_000 }, a, b), undefined);
+  assert.equal(across({ take: 1, atMs: 25_000 }, a, { take: 2, dates: [] }), undefined);
+  assert.equal(across({ take: 1, atMs: 25_000 }, a, { take: 2, dates: [{ seq: 0, filmed: NaN }] }), undefined);
+});

@@ -1,0 +1,45 @@
+// What the scrubber stands for, and where letting go of it leads. All times are media times of the take on the screen.
+import { SEGMENT_MS } from "../player/playback";
+
+/** A camera's screen is 2.5 s behind by default, and starts up to a segment further back. Anything nearer is live. */
+const LIVE_WITHIN_MS = 4000;
+
+/** The origins' window of a camera, or a replay. */
+export interface Span {
+  fromMs: number;
+  toMs: number;
+  camera: boolean;
+}
+
+const clamp = (n: number, least: number, most: number) => Math.max(least, Math.min(n, most));
+
+export const shareOf = ({ fromMs, toMs }: Span, atMs: number) => clamp((atMs - fromMs) / (toMs - fromMs || 1), 0, 1);
+
+export const timeOf = ({ fromMs, toMs }: Span, share: number) => fromMs + share * (toMs - fromMs);
+
+/** The nearest time that has a picture. */
+export const inside = ({ fromMs, toMs }: Span, atMs: number) => clamp(atMs, fromMs, toMs - 1);
+
+export const isLive = (span: Span, atMs: number) => span.camera && atMs > span.toMs - LIVE_WITHIN_MS;
+
+/**
+ * Where a scrub from one time to another starts to play: at the nearest key frame, which is as quick as a tap. It always
+ * gets somewhere, since an arrow key or a screen reader's swipe moves the scrubber by much less than a segment.
+ */
+export function keyFrameFor(span: Span, nowMs: number, wantedMs: number): number {
+  const nearest = Math.round(wantedMs / SEGMENT_MS);
+  const seq =
+    wantedMs < nowMs
+      ? Math.min(nearest, Math.round(nowMs / SEGMENT_MS) - 1)
+      : Math.max(nearest, Math.floor(nowMs / SEGMENT_MS) + 1);
+  const [first, last] = [Math.floor(span.fromMs / SEGMENT_MS), Math.ceil(span.toMs / SEGMENT_MS) - 1];
+  return Math.max(span.fromMs, clamp(seq, first, last) * SEGMENT_MS);
+}
+
+/** A time as it is shown, and as it is spoken. */
+export function words(span: Span, atMs: number): [shown: string, spoken: string] {
+  const seconds = (ms: number) => Math.max(0, Math.round(ms / 1000));
+  if (span.camera) return [`−${seconds(span.toMs - atMs)} s`, `${seconds(span.toMs - atMs)} seconds ago`];
+  const [at, length] = [seconds(atMs - span.fromMs), seconds(span.toMs - span.fromMs)];
+  return [`${at} / ${length} s`, `${at} of ${length} seconds`];
+}
