@@ -5,6 +5,8 @@ export PATH := $(PATH):/usr/sbin:/sbin:/usr/local/go/bin
 FUZZTIME ?= 5m
 FUZZ ?= .
 SEEDS ?= 1 20
+FIRST ?= 1
+NIGHTS ?= 200
 EVENING ?= random-faults
 RUNS ?= disks five random-7104 random-7105
 # The newest release in the changelog, and then the commit. A release gives its own: make dist VERSION=1.2.3
@@ -50,6 +52,10 @@ faults: ## Run the slow tests of real processes, and 500 rounds of random faults
 
 seeds: build deps ## Drill EVENING, a small hall amid random faults, from the first of SEEDS to the last; or try random-night
 	tools/seeds bin/kestrel-lab $(EVENING) runs/seeds $(SEEDS) $$(( ($$(nproc) + 3) / 4 ))
+
+.PHONY: sweep
+sweep: build ## Simulate NIGHTS wild evenings from the seed FIRST on, and list the ten worst
+	bin/kestrel-lab sweep --first $(FIRST) --count $(NIGHTS)
 
 promises: build ## Tape phones amid faults, and hold the tapes against the promises; RUNS=full takes about 25 cores
 	tools/promises bin/kestrel-lab runs/promises $(RUNS)

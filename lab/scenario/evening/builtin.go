@@ -23,6 +23,7 @@ func All() []Evening {
 		{"rehearsal", "a small hall loses its leader and a link", small(50), (*script).rehearsal},
 		{"random-faults", "a goal in a small hall, amid faults of every kind drawn from the seed", stormy, (*script).oneGoal},
 		{"random-night", "the hall, the ladder, the network, the fans and the faults are all drawn from the seed", Options{}, (*script).randomNight},
+		{WildNight, "the same, with a few parts of the scenario format taken to their limits", Options{}, (*script).wildNight},
 		{"soak", "half an hour with a goal and a fault every few minutes", Options{Seats: 600, Links: 12, LinkKbps: 100_000, DurationS: 1800}, (*script).soak},
 		{"full-house", "every seat watches, and nothing fails", full(120), (*script).fill},
 		{"quiet-night", "one seat in six watches, and nothing fails", quiet, (*script).fill},

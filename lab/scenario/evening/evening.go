@@ -50,6 +50,9 @@ func Make(name string, o Options) (*scenario.Scenario, error) {
 		return nil, fmt.Errorf("no evening is called %q; there are:\n%s", name, List())
 	}
 	e := All()[i]
+	if name == WildNight {
+		e.own = drawWildHall(o.Seed)
+	}
 	e.own = cmp.Or(e.own, drawHall(o.Seed))
 	o.Seats, o.Links, o.LinkKbps = cmp.Or(o.Seats, e.own.Seats), cmp.Or(o.Links, e.own.Links), cmp.Or(o.LinkKbps, e.own.LinkKbps)
 	o.DurationS, o.Controllers, o.Thin = cmp.Or(o.DurationS, e.own.DurationS), cmp.Or(o.Controllers, e.own.Controllers, 3), cmp.Or(o.Thin, 1)

@@ -132,3 +132,16 @@ func TestBadOptionsAreNamed(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestWildNightsAreValidAndHaveEveryOddity(t *testing.T) {
+	seen := map[string]bool{}
+	for seed := range uint64(200) {
+		s, _ := mustMake(t, WildNight, Options{Seats: 10, Seed: seed})
+		for _, name := range Oddities(s) {
+			seen[name] = true
+		}
+	}
+	if len(seen) != len(oddities) {
+		t.Errorf("only %v", seen)
+	}
+}
