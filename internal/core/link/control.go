@@ -73,7 +73,7 @@ func (l *Link) Batch(now time.Duration) *proto.Batch {
 		Reports: slices.SortedFunc(maps.Values(c.reports), func(a, b plan.Report) int { return cmp.Compare(a.Viewer, b.Viewer) }),
 	}
 	if s := &b.Status; !s.Draining {
-		s.BookableKbps = l.wire.Bookable(l.settings.BookPercent)
+		s.BookableKbps = min(l.wire.Bookable(l.settings.BookPercent), l.recordedKbps)
 	}
 	clear(c.reports)
 	c.batchedAt = now

@@ -65,6 +65,21 @@ func TestALinkThatKnowsOfNoFeedOrIsStoppingSendsPhonesAndPlanElsewhere(t *testin
 	}
 }
 
+// The link may die before the slot ends, and that slot is then in no record.
+func TestALinkOffersMoreOnlyOnceASlotThatDeclaresItHasEnded(t *testing.T) {
+	t.Parallel()
+	b := newBench(t)
+	b.wait(plan.SegmentTime + 10*ms)
+	declared := b.State(b.now).DeclaredKbps
+	b.Set(settings(4 * benchKbps))
+	if b.wait(plan.Slot / 2); b.Batch(b.now).Status.BookableKbps > declared {
+		t.Errorf("it offers %+v, having recorded %d", b.Batch(b.now).Status, declared)
+	}
+	if b.wait(plan.Slot / 2); b.Batch(b.now).Status.BookableKbps < 3*declared {
+		t.Errorf("a slot later it still offers %+v", b.Batch(b.now).Status)
+	}
+}
+
 func TestTwoReportsInOneBatchKeepBothWaits(t *testing.T) {
 	t.Parallel()
 	b := newBench(t)

@@ -90,6 +90,9 @@ type Link struct {
 	control    control
 	demand     demand
 	lastBehind plan.Behind // as of the last batch
+	// recordedKbps is what it declared in the last slot that it gave out for the records, or at its start. It offers the plan no
+	// more, so that the records bear the plan out even if the link dies in the slot in which it has raised its declaration.
+	recordedKbps plan.Kbps
 	// aboveGrants counts the bytes of the segments that are fetched for rungs which their viewers were not granted.
 	aboveGrants *rate.Limiter
 	// These are as of the last review.
@@ -121,7 +124,7 @@ func New(now time.Duration, config Config, settings Settings) *Link {
 	}
 	top := l.Ladder[l.Ladder.Top()]
 	l.aboveGrants = rate.NewLimiter(rate.Limit(top.Bytes(time.Second)), top.Bytes(8*plan.SegmentTime))
-	l.ledger = ledger.New(l.ID, now, l.wire.Declarable())
+	l.ledger, l.recordedKbps = ledger.New(l.ID, now, l.wire.Declarable()), l.wire.Declarable()
 	return l
 }
 
@@ -152,6 +155,9 @@ func (l *Link) Advance(now time.Duration) Work {
 	}
 	for _, send := range l.work.Sends {
 		send.Path.frame = 0
+	}
+	for _, slot := range l.work.Slots {
+		l.recordedKbps = slot.DeclaredKbps
 	}
 	work := l.work
 	l.tickedAt, l.work = now, Work{Sends: work.Sends[:0], Closes: work.Closes[:0], Slots: work.Slots[:0]}
