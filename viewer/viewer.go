@@ -219,12 +219,16 @@ func (v *Viewer) do(input func(now time.Duration)) {
 	}
 	now := time.Since(v.started)
 	input(now)
-	// Nothing falls due while a path has bytes waiting. A phone that is short of processor time would otherwise take its
+	// Only playing falls due while a path has bytes waiting. A phone that is short of processor time would otherwise take its
 	// links for late, ask others for the same bytes, and fall further behind.
 	next := now + time.Millisecond
 	if now < v.wake || !slices.ContainsFunc(v.routes, func(r *route) bool { return r.conn.behind(now) }) {
 		v.carryOut(v.phone.Advance(now))
 		next = v.wake
+	} else {
+		for _, part := range v.phone.Play(now) {
+			v.handOver(part)
+		}
 	}
 	if v.timerAt == 0 || next < v.timerAt { // a wake-up that comes too early does no harm
 		v.timerAt = max(1, next)

@@ -176,7 +176,7 @@ func (p *Phone) takePiece(now time.Duration, from *path, m *proto.Piece) {
 		p.blame(now, from)
 		return
 	}
-	part := p.viewing.find(h)
+	part := p.viewing.find(h, &from.status)
 	if part == nil || part.Whole || probing {
 		return
 	}
@@ -228,6 +228,9 @@ func (p *Phone) Advance(now time.Duration) Work {
 		// Without a grant the choice waits for as long as the buffer allows, since one is most likely on its way.
 		if v.wantsAnother(c) && (p.paths.granted(now).Plan.Epoch != 0 || c.reached(v.plays(now, v.start(len(v.segments)))-p.aim.at(now)/2)) {
 			v.set(len(v.segments), p.chooser.choose(now, &p.paths, v, p.aim.at(now)))
+			for _, a := range p.paths.all { // a probe is a part of the first segment, and there may have been none
+				a.outdated = a.outdated || a.probe != nil && len(v.segments) == 1
+			}
 		}
 		p.dealer.deal(now, v, &p.paths)
 		rescuer.watch()
@@ -236,6 +239,15 @@ func (p *Phone) Advance(now time.Duration) Work {
 	work := p.work
 	work.Wake, p.work = c.wake, Work{Wake: c.wake, Sends: work.Sends[:0], Parts: work.Parts[:0], Hangups: work.Hangups[:0], Dials: work.Dials[:0]}
 	return work
+}
+
+// Play is for a caller that puts Advance off while messages lie unread. It returns the parts that the player needs meanwhile,
+// which are good until the next input.
+func (p *Phone) Play(now time.Duration) []Part {
+	p.play(&clock{now, never})
+	parts := p.work.Parts
+	p.work.Parts = parts[:0]
+	return parts
 }
 
 // follow keeps the viewing on its feed, by what the links say of that.
@@ -259,7 +271,7 @@ func (p *Phone) follow(c *clock) {
 // play hands the player the parts that are next.
 func (p *Phone) play(c *clock) {
 	v := &p.viewing
-	for part := v.playable(c); part != nil; part = v.playable(c) {
+	for part := v.playable(c, &p.paths); part != nil; part = v.playable(c, &p.paths) {
 		p.reporter.waited += v.stalled(c.now)
 		if v.started {
 			p.aim.raise(c.now, v.stalled(c.now))

@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/phone"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/core/relay/relaytest"
 )
 
 // newSeat is a hall whose fan has just tapped a replay of ten segments. Most of its grant is on the weaker of two links.
@@ -138,6 +139,23 @@ func TestAPhoneThatFreezesDoesNotBlameItsLinks(t *testing.T) {
 	for _, path := range h.status().Paths {
 		if path.State != plan.Up {
 			t.Errorf("it takes link %d for dead", path.Link)
+		}
+	}
+}
+
+// A phone may be off the processor for longer than a part lasts. By then it must have given the player what it has.
+func TestAPhoneThatFreezesDoesNotStallWithVideoInHand(t *testing.T) {
+	t.Parallel()
+	for name, take := range map[string]*relaytest.Take{"live": live(1, 0, 0), "replay": replay(1, 20)} {
+		for at := 16 * time.Second; at < 18*time.Second; at += 100 * ms {
+			h := newHall(t, 2, take)
+			h.run(100 * ms)
+			h.tap("main")
+			h.run(at)
+			h.now += 400 * ms
+			if h.run(3 * time.Second); h.longestStall() > 0 {
+				t.Errorf("%s, frozen at %v: %s", name, at, h.story())
+			}
 		}
 	}
 }

@@ -18,6 +18,16 @@ func (s *segment) bytes(at media.Position, some media.Slices) int {
 	return media.UsualBytes(s.bitrate, at.Index(), some)
 }
 
+// final tells whether the segment will never begin again, since even the lowest rung would take more bytes than going on.
+func (s *segment) final(ladder plan.Ladder) bool {
+	if ladder == nil {
+		return false
+	}
+	lacking, _ := s.lacks(1)
+	afresh, _ := (&segment{Choice: Choice{bitrate: ladder[0]}}).lacks(1)
+	return lacking <= afresh
+}
+
 // lacks is about how many bytes are yet to come, and how long before the segment plays they must begin to, at some rate.
 func (s *segment) lacks(kbps plan.Kbps) (bytes int, lead time.Duration) {
 	for at := range media.Position(media.Parts) {

@@ -58,6 +58,21 @@ func TestALinkThatNeverHearsOfANewTakeKeepsNoCameraOffTheAir(t *testing.T) {
 	}
 }
 
+// The nearer link's news is two segments late, so the viewing moves on to the segment that the other link took the tap for.
+// That is on its way already, and would seem to come in no time if it dated from the move.
+func TestASegmentThatALinkTookTheTapForDatesFromTheTap(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, 2, live(1, 0, 0))
+	h.start(h.links[0], live(1, 2*plan.SegmentTime, 0))
+	h.links[1].delay = 60 * ms
+	h.move(100, 2000)
+	h.run(time.Second)
+	h.tap("main")
+	if h.run(2 * time.Second); h.behind(h.played[0]) > liveDelay+plan.SegmentTime || h.played[0].Requested != h.tapped {
+		t.Errorf("asked for %v after the tap: %s", h.played[0].Requested-h.tapped, h.story())
+	}
+}
+
 // A link that has lost the origins answers a tap with what it knew before.
 func TestALiveViewingDoesNotStartOnOldNews(t *testing.T) {
 	t.Parallel()

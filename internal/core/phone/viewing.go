@@ -33,6 +33,8 @@ type viewing struct {
 	// segments has those with a rung, from the playhead's on and with none left out.
 	segments []*segment
 	undealt  bool // some slice is neither in hand nor owed
+	// blind has the choices that were made before the take was known. Each link has taken them for a segment of its own choosing.
+	blind []Choice
 }
 
 func newViewing(now time.Duration, number int, name string) viewing {
@@ -61,12 +63,9 @@ func (v *viewing) identify(m *proto.Status) bool {
 	if first {
 		v.feed, v.next = m.Feed, media.PositionOf(m.Feed.Start, 0)
 	}
-	// A link that heard the tap a moment later is sending the next segment for it, so that was asked for with the tap.
-	if n := len(v.segments); m.Viewing == v.number && m.Feed.Start == v.next.Seq()+1 && (n == 1 || n > 1 && v.segments[1].Rung == v.segments[0].Rung) {
-		if n == 1 {
-			v.set(1, Choice{})
-		}
-		v.segments[1].Choice = v.segments[0].Choice
+	// A link that heard the tap a moment later is sending the next segment for it.
+	if len(v.segments) == 1 && m.Viewing == v.number && m.Feed.Start == v.next.Seq()+1 {
+		v.set(1, v.segments[0].Choice)
 	}
 	return first
 }
@@ -80,14 +79,20 @@ func (v *viewing) pending(yield func(at media.Position, s *segment) bool) {
 	}
 }
 
-// find returns the part that a header is for, or nil if that is not wanted.
-func (v *viewing) find(h *media.Header) *part {
+// find returns the part that a header is for, or nil if that is not wanted. If the link that sent it took the tap for that
+// segment, then the segment was asked for with the tap, however much later the viewing came to it.
+func (v *viewing) find(h *media.Header, sender *proto.Status) *part {
 	i, id := h.Ref.Seq-v.next.Seq(), media.ID{Feed: media.ParseID(v.name).Feed, Take: v.feed.Take}
 	if h.Ref.ID() != id || h.Position() < v.next || i >= len(v.segments) || v.segments[i].Rung != h.Ref.Rung {
 		return nil
 	}
+	s := v.segments[i]
+	tap := slices.IndexFunc(v.blind, func(c Choice) bool { return c.Rung == s.Rung })
+	if tap >= 0 && sender.Viewing == v.number && sender.Feed.Start == h.Ref.Seq && h.Ref.Seq > 0 {
+		s.Requested, s.Plan, s.GrantedRung = v.blind[tap].Requested, v.blind[tap].Plan, v.blind[tap].GrantedRung
+	}
 	v.length = h.Length
-	return &v.segments[i].parts[h.Index]
+	return &s.parts[h.Index]
 }
 
 // inHand is for how long the viewing can play on with what it has.
@@ -103,10 +108,14 @@ func (v *viewing) inHand(now time.Duration) time.Duration {
 }
 
 // playable is the part to give the player now, or nil. A segment's rung can be changed until its first part has been given, so
-// that one is held back until just before it plays.
-func (v *viewing) playable(c *clock) *part {
+// that one is held back until just before it plays. But a phone that is then kept from running stalls with video in hand, so
+// nothing is held back that could not be changed anyway.
+func (v *viewing) playable(c *clock, ps *paths) *part {
 	index := v.next.Index()
-	if len(v.segments) == 0 || v.ended || !v.segments[0].parts[index].Whole || index == 0 && !c.reached(v.due-media.PartTime) {
+	if len(v.segments) == 0 || v.ended || !v.segments[0].parts[index].Whole {
+		return nil
+	}
+	if index == 0 && !v.segments[0].final(ps.ladder()) && !c.reached(v.due-media.PartTime) {
 		return nil
 	}
 	return &v.segments[0].parts[index]
@@ -143,6 +152,9 @@ func (v *viewing) wantsAnother(c *clock) bool {
 
 // set begins the segment at a place in segments, or begins it again, and returns the bytes that are dropped.
 func (v *viewing) set(i int, choice Choice) (dropped int) {
+	if v.feed.Take == 0 {
+		v.blind = append(v.blind, choice)
+	}
 	dropped = v.drop(i, min(i+1, len(v.segments)))
 	v.segments, v.undealt = slices.Insert(v.segments, i, &segment{Choice: choice}), true
 	return dropped
@@ -210,7 +222,7 @@ func (v *viewing) follow(c *clock, feed proto.Feed, aim time.Duration, past bool
 		return v.set(stale, v.segments[stale].Choice), true
 	case !c.reached(v.due) && !(past && v.next.Index() == 0):
 	case v.feed.Take == 0 && n > 0 && c.reached(v.segments[0].Requested+plan.SegmentTime): // no link has answered, so it taps anew
-		v.number++
+		v.number, v.blind = v.number+1, nil
 		return skip(n, 0)
 	case feed.Take == 0 || v.length > 0 && v.started:
 	case feed.Take != v.feed.Take && (feed.Kind == media.Replay || feed.EndAt > v.feed.EndAt+proto.MostQuiet || v.played == 0 && c.reached(v.due+leaveAfter)):
@@ -222,7 +234,7 @@ func (v *viewing) follow(c *clock, feed proto.Feed, aim time.Duration, past bool
 		return skip(min(n, start-seq), start)
 	case ahead && v.next > v.played: // a link has led it astray
 		return skip(n, max(start, (v.played+media.Parts-1).Seq()))
-	case v.next.Index() > 0 && v.playable(c) == nil && v.segments[0].Rung > 0 && feed.End.Seq() > seq && c.reached(v.due+leaveAfter-v.stalls):
+	case v.next.Index() > 0 && !v.segments[0].parts[v.next.Index()].Whole && v.segments[0].Rung > 0 && feed.End.Seq() > seq && c.reached(v.due+leaveAfter-v.stalls):
 		return skip(1, seq+1) // its rung cannot change, but the next segment's can
 	}
 	return 0, false

@@ -161,6 +161,7 @@ export class Phone {
           c.reached(v.plays(now, v.start(v.segments.length)) - div(this.aim.at(now), 2)))
       ) {
         v.set(v.segments.length, this.choose(now));
+        for (const a of paths.all) a.outdated ||= a.probe !== undefined && v.segments.length === 1;
       }
       this.dealer.deal(now, v, paths);
       rescuer.watch();
@@ -195,7 +196,7 @@ export class Phone {
     const [piece, header] = [{ link: from.link, slices, video }, this.config.keys.open(signed)];
     const probing = from.probe !== undefined;
     if (!header || !fits(piece, header) || (probing && !from.takeProbe(header, piece))) return this.blame(now, from);
-    const part = this.viewing.find(header);
+    const part = this.viewing.find(header, from.status);
     if (!part || part.whole || probing) return;
     part.take(header, piece, from, this.paths);
     if (part.have !== ALL_SLICES) return;
@@ -222,7 +223,7 @@ export class Phone {
 
   private play(c: Clock): void {
     const v = this.viewing;
-    for (let part = v.playable(c); part; part = v.playable(c)) {
+    for (let part = v.playable(c, this.paths); part; part = v.playable(c, this.paths)) {
       this.reporter.waited += v.stalled(c.now);
       if (v.started) this.aim.raise(c.now, v.stalled(c.now));
       const [header, plays] = [part.header!, v.advance(c.now, this.aim.at(c.now))];

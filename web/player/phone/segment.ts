@@ -21,6 +21,12 @@ export class Segment {
     return this.choice.rung;
   }
 
+  final(ladder: Kbps[]): boolean {
+    return (
+      ladder.length > 0 && this.lacks(1).bytes <= new Segment({ ...this.choice, bitrate: ladder[0] }).lacks(1).bytes
+    );
+  }
+
   bytes(at: Position, some: Slices): number {
     return usualBytes(this.choice.bitrate, indexOf(at), some);
   }

@@ -21,15 +21,16 @@ import { type Position, indexOf, parseID, positionOf, seqOf } from "../media";
 import { type Duration, div } from "../plan";
 import type { Clock } from "./clock";
 import { type Feed, NO_FEED, filmedAt, startAt } from "./feed";
-import type { Path } from "./paths";
+import type { Path, Paths } from "./paths";
 import { Playhead } from "./playhead";
-import { type Fetch, Segment } from "./segment";
+import { type Choice, type Fetch, Segment } from "./segment";
 
 export class Viewing extends Playhead {
   feed = NO_FEED;
   ended = false;
   segments: Segment[] = [];
   undealt = false;
+  private blind: Choice[] = [];
   private length = 0;
   private played: Position = 0;
 
@@ -58,10 +59,8 @@ export class Viewing extends Playhead {
     if (take !== 0 && take !== m.feed.take) m.feed = NO_FEED;
     const first = this.feed.take === 0 && m.viewing === this.number && m.feed.take !== 0;
     if (first) [this.feed, this.next] = [m.feed, positionOf(m.feed.start)];
-    const [tapped, second] = this.segments;
-    if (tapped && m.viewing === this.number && m.feed.start === seqOf(this.next) + 1) {
-      if (!second) this.set(1, new Segment(tapped.choice));
-      else if (second.rung === tapped.rung) second.choice = tapped.choice;
+    if (this.segments.length === 1 && m.viewing === this.number && m.feed.start === seqOf(this.next) + 1) {
+      this.set(1, new Segment(this.segments[0].choice));
     }
     return first;
   }
@@ -77,10 +76,14 @@ export class Viewing extends Playhead {
       .slice(indexOf(this.next));
   }
 
-  find(h: Header): Fetch | undefined {
+  find(h: Header, sender: Status): Fetch | undefined {
     const segment = this.segments[h.seq - seqOf(this.next)];
     const mine = h.feed === parseID(this.name).feed && h.take === this.feed.take;
     if (!mine || positionOf(h.seq, h.index) < this.next || segment?.rung !== h.rung) return undefined;
+    const tap = this.blind.find(({ rung }) => rung === segment.rung);
+    if (tap && sender.viewing === this.number && sender.feed.start === h.seq && h.seq > 0) {
+      segment.choice = { ...segment.choice, requested: tap.requested };
+    }
     this.length = h.length;
     return segment.parts[h.index];
   }
@@ -90,9 +93,12 @@ export class Viewing extends Playhead {
     return this.plays(now, pending.find(({ part }) => !part.whole)?.at ?? this.next + pending.length) - now;
   }
 
-  playable(c: Clock): Fetch | undefined {
+  playable(c: Clock, paths: Paths): Fetch | undefined {
     const part = this.segments[0]?.parts[indexOf(this.next)];
-    return !this.ended && part?.whole && (indexOf(this.next) > 0 || c.reached(this.due - PART_TIME)) ? part : undefined;
+    if (this.ended || !part?.whole) return undefined;
+    return indexOf(this.next) > 0 || this.segments[0].final(paths.ladder()) || c.reached(this.due - PART_TIME)
+      ? part
+      : undefined;
   }
 
   /** Moves past the playable part, and returns when that plays. */
@@ -120,6 +126,7 @@ export class Viewing extends Playhead {
   }
 
   set(i: number, segment: Segment): void {
+    if (this.feed.take === 0) this.blind.push(segment.choice);
     [this.segments[i], this.undealt] = [segment, true];
   }
 
@@ -151,7 +158,7 @@ export class Viewing extends Playhead {
     if (stale >= 0 || (!c.reached(this.due) && !(past && indexOf(this.next) === 0))) return stale >= 0;
     const [n, seq, start] = [this.segments.length, seqOf(this.next), startAt(feed, c.now, aim)];
     if (this.feed.take === 0 && n > 0 && c.reached(this.segments[0].choice.requested + SEGMENT_TIME)) {
-      this.number++;
+      [this.number, this.blind] = [this.number + 1, []];
       return this.skip(n, 0);
     }
     if (feed.take === 0 || (this.length > 0 && this.started)) return false;
@@ -164,7 +171,11 @@ export class Viewing extends Playhead {
     const ahead = seq > seqOf(feed.end) + 1 || (feed.kind === Kind.Replay && seq > 0);
     if (start > seq + 1) return this.skip(Math.min(n, start - seq), start);
     if (ahead && this.next > this.played) return this.skip(n, Math.max(start, seqOf(this.played + PARTS - 1)));
-    const stuck = indexOf(this.next) > 0 && !this.playable(c) && this.segments[0].rung > 0 && seqOf(feed.end) > seq;
+    const stuck =
+      indexOf(this.next) > 0 &&
+      !this.segments[0].parts[indexOf(this.next)].whole &&
+      this.segments[0].rung > 0 &&
+      seqOf(feed.end) > seq;
     return stuck && c.reached(this.due + LEAVE_AFTER - this.stalls) && this.skip(1, seq + 1);
   }
 
