@@ -226,18 +226,43 @@ func (h *hall) killLinkInMidPiece(t testing.TB) (link venue.Link) {
 	return link
 }
 
+// outlivesLink wants a link to die in a segment that it has begun, and the others to finish that. The trap cannot see through
+// TLS, so it may cut a link's first piece of a segment. That kill is held to the same limits, and another follows.
 func (f fan) outlivesLink(t *testing.T) {
-	f.forget(t)
-	link := f.killLinkInMidPiece(t)
-	decoded, traffic := f.wantNoLongStall(t), f.traffic(t, f.hall)
-	rig.Must(t, f.Start(link.Name))
-	for _, part := range decoded {
-		if owed(traffic, link.Public, part) != 0 {
-			t.Logf("%s died owing part %d of %v, which the others brought", link.Name, part.Index, part.Ref)
-			return
+	for range 3 {
+		f.forget(t)
+		f.awaitKeyFrame(t, "camera2")
+		link := f.killLinkInMidPiece(t)
+		decoded, traffic := f.wantNoLongStall(t), f.traffic(t, f.hall)
+		rig.Must(t, f.Start(link.Name))
+		var last passage // the dead link's last piece
+		for _, p := range traffic {
+			if p.host == link.Public && p.header != nil {
+				last = p
+			}
 		}
+		for _, part := range decoded {
+			if part.Ref == last.ref && part.Index >= last.index && owed(traffic, link.Public, part) != 0 {
+				t.Logf("%s sent part %d of %v, and died owing part %d, which the others brought", link.Name, last.index, part.Ref, part.Index)
+				return
+			}
+		}
+		t.Logf("%s died between two segments", link.Name)
 	}
-	t.Errorf("%s owed nothing that was played, so the test showed less than it should", link.Name)
+	t.Error("no link died in a segment that it had begun, so the test showed less than it should")
+}
+
+// awaitKeyFrame returns just after a feed's next key frame has gone out.
+func (h *hall) awaitKeyFrame(t testing.TB, feed string) {
+	newest := func() int {
+		feeds, err := h.Origins.Feeds(t.Context())
+		rig.Must(t, err)
+		return slices.Max(feeds[slices.IndexFunc(feeds, func(f ingest.Status) bool { return f.Name == feed })].Seqs)
+	}
+	for seq := newest(); newest() == seq; {
+		time.Sleep(media.PartTime / 4)
+	}
+	time.Sleep(2 * media.PartTime)
 }
 
 func (f fan) outlivesLeader(t *testing.T) {

@@ -110,7 +110,7 @@ func wantUnbroken(t *testing.T, decoded []*media.Header) {
 }
 
 // decodedSegments is decoded for a stock player, which sees no headers, and may take any parts of a segment. So the segments
-// that it has asked for are fetched whole, and all that it has appended must lie in those that an origin has written down.
+// that it has asked for are fetched whole, and each append must be a run of whole parts of one that an origin has written down.
 func (b *browser) decodedSegments(t testing.TB, h *hall, feed string) (refs []media.Ref) {
 	t.Helper()
 	appended, ticket, whole := eval[[][]byte](t, b, "spy.appended"), h.ticket(t), map[string]string{}
@@ -125,15 +125,24 @@ func (b *browser) decodedSegments(t testing.TB, h *hall, feed string) (refs []me
 			}
 		}
 		published := h.published(t)
+		find := func(prefix string) (media.Ref, bool) { // an origin writes down a segment's digest after each part
+			ref, ok := published[fmt.Sprintf("%s %x", feed, sha256.Sum256([]byte(prefix)))]
+			return ref, ok
+		}
 		refs = nil
 		for i, video := range appended {
 			for _, segment := range whole {
-				if ref, ok := published[fmt.Sprintf("%s %x", feed, sha256.Sum256([]byte(segment)))]; ok && len(refs) == i && strings.Contains(segment, string(video)) {
+				before, _, within := strings.Cut(segment, string(video))
+				if !within || len(refs) > i {
+					continue
+				}
+				_, begins := find(before)
+				if ref, ends := find(before + string(video)); ends && (begins || before == "") {
 					refs = append(refs, ref)
 				}
 			}
 			if len(refs) == i {
-				return fmt.Errorf("after %v the decoder got %d bytes that no origin published in any of %v", refs, len(video), asked)
+				return fmt.Errorf("after %v the decoder got %d bytes that no origin published as whole parts of any of %v", refs, len(video), asked)
 			}
 		}
 		return nil
