@@ -10,7 +10,7 @@ RUNS ?= disks five random-7104 random-7105
 # The newest release in the changelog, and then the commit. A release gives its own: make dist VERSION=1.2.3
 VERSION ?= $(shell sed -n 's/^## v\([0-9.]*\).*/\1/p' CHANGELOG.md | head -1)$(shell TZ=UTC git log -1 --date=format-local:%Y%m%d%H%M --format=+%cd.%h 2>/dev/null)
 
-.PHONY: dist test-install faults restart throughput promises bench hostile netem seeds simulate build up test race virtual lint fuzz web deps help
+.PHONY: dist test-install faults restart throughput promises bench hostile netem seeds simulate build up test realtime virtual lint fuzz web deps help
 
 build: ## Build bin/kestrel and bin/kestrel-lab
 	@tools/install go
@@ -23,28 +23,30 @@ up: build ## Start a small hall to watch and to break; SOURCE=FILE|URL plays you
 	@tools/install ffmpeg
 	@bin/kestrel-lab up $(if $(SOURCE),--source '$(SOURCE)')
 
-# Several tests build the program, and find it cached. They spend much of their time waiting for real clocks, so the
-# linters and the tests in virtual time run beside them, at the lowest priority. The installed venue allows no stall at all, and
-# so does not share the machine with a drill that attacks it.
-test: deps build ## Run the linters and every test, with the race detector but for those in virtual time
-	cd web && npm test
-	go test -race -count=1 -vet=off ./deploy
-	@$(MAKE) --no-print-directory -j3 race virtual lint
+# Tests on real clocks mostly wait, and fail if they are kept from running. So all that only computes runs beside them at the
+# lowest priority, and the two packages that allow little or no stall take turns. The browser's, which is the longest, starts first of the rest.
+test: deps build ## Run the linters and the tests, with the race detector but for the simulations
+	@$(MAKE) --no-print-directory -j3 realtime virtual lint
 
-VIRTUAL = /lab/sim|/internal/core/(link|phone)
+SIMULATED = /lab/(sim|sweep)|/internal/core/(link|phone)
+COMPUTING = /internal/core/|/lab/(judge|moment|report|scenario)
+TEST = go test -count=1 -vet=off
 
-race:
-	go test -race -count=1 -vet=off $$(go list ./... | grep -Ev '$(VIRTUAL)|/deploy$$')
+realtime:
+	$(TEST) -race -p 1 ./deploy ./cmd/kestrel-lab
+	$(TEST) -race ./lab/demo $$(go list ./... | grep -Ev '$(SIMULATED)|$(COMPUTING)|/(deploy|kestrel-lab|demo|controller)$$') ./internal/controller
 
 virtual:
-	nice -n 19 go test -count=1 -vet=off $$(go list ./... | grep -E '$(VIRTUAL)')
+	cd web && nice -n 19 npm test
+	nice -n 19 $(TEST) $$(go list ./... | grep -E '$(SIMULATED)')
+	nice -n 19 $(TEST) -race $$(go list ./... | grep -E '$(COMPUTING)' | grep -Ev '$(SIMULATED)')
 
 simulate: ## Run the simulation on thousands of seeds, and check that it fails when a rule is taken out
 	@tools/install go
 	go test ./lab/sim ./lab/sim/origins -v -timeout 30m -seeds 5000 -mutants
 
-faults: ## Run the slow tests of real processes, and 500 rounds of random faults on three controllers and on five
-	@tools/install go
+faults: deps ## Run the slow tests of real processes, and 500 rounds of random faults on three controllers and on five
+	go test -race ./lab/demo -count=1 -run CertificatesRunOut -slow
 	go test ./internal/controller ./internal/core/phone ./lab/attack -count=1 -timeout 30m -slow
 	go test ./internal/controller -count=1 -timeout 0 -run RandomFaults -halls 20 -rounds 25 -parallel $$(( 2 * $$(nproc) ))
 

@@ -2,6 +2,7 @@ package demo_test
 
 import (
 	"crypto/tls"
+	"flag"
 	"fmt"
 	"slices"
 	"strings"
@@ -18,8 +19,13 @@ import (
 	"github.com/kestrel-fabric/kestrel/viewer"
 )
 
+var slow = flag.Bool("slow", false, "run the test that waits two minutes for certificates to run out, as make faults does")
+
 // TestCertificatesRunOut is one story, of one page that is opened from L0 and never loaded again, beside an app.
 func TestCertificatesRunOut(t *testing.T) {
+	if !*slow {
+		t.Skip("needs -slow, as make faults gives")
+	}
 	h := openHall(t, camera.Pattern, demo.Config{Ladder: thin, LinkKbps: 3000})
 	f := &lapsing{fan: fan{h, h.openBrowser(t)}}
 	t.Cleanup(func() {
