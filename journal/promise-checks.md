@@ -3,6 +3,22 @@
 The promises were checked seven times, each by someone new who wrote none of Kestrel. [docs/promises.md](../docs/promises.md) has the method, and the
 last drills of the seventh check. Here are the rest of that check, and the earlier ones.
 
+## After the seventh check, at `d9f259f`
+
+Someone who had written none of Kestrel judged three changes to the tests, and followed up two breaches that drills had each shown once.
+
+| Change | Verdict |
+|---|---|
+| `19d6797`: the simulations and the cores of link and phone lose the race detector | As strict on the product. None of that code starts a goroutine, but for the solver, whose own tests keep the detector. A race among those tests' own helpers would now go unseen. |
+| `19d6797`: the installed venue runs alone | No limit, workload or seed of the test changed, but **the load beside it was taken away after it had failed, and that hid two faults of the phone's**. [They are mended](test-time.md#with-parts). It still fails now and then beside the drills. |
+| What stock hls.js appends | It was looser. Now each append must begin and end where an origin wrote down the end of a part. |
+| The kill in mid-piece | It was looser. Now the dead link must again have sent some of the segment, and died owing a later part of it that played. A kill that falls between two segments is held to the same limits and followed by another, three times at most. |
+
+| Breach | Cause | Now |
+|---|---|---|
+| A segment came faster than its paths' ceilings allow | A link takes a tap for a segment of its own choosing. If the viewing began on another and then moved to that one, it dated the segment from the move, with the pieces already on their way. The drill's records are gone, so this is a cause that fits, and not surely the one. | A segment that a link took the tap for dates from the tap. `TestASegmentThatALinkTookTheTapForDatesFromTheTap` saw a part come in 8 ms over a round trip of 120. |
+| A plan did not fit a link | The link raised its declaration, told the controllers, and died before that slot was written down. It was never granted more than it declared, but no record could show that. | A link offers no more than it declared in its last recorded slot, which can put a rise off by a slot. A life's first slot has none before it, and is still open to this. |
+
 ## The seventh check, at `38e9f7b`
 
 The witness was written afresh for subscriptions and parts. The one for requests and chunks is at `7725995`. No rule or bound of the new one was changed after a run.
@@ -37,7 +53,7 @@ What it found:
 | **2,608 grants were dated later than their plans**, by up to 0.14 s in those that were looked at, and for 30 s and more on one path. That breaks promise 4, and the judge did not see it. | A link read its clock, was held up, and then read stamps that were taken meanwhile. It took the phone's clock to be that much ahead. | It reads the clock after each frame (`TestAStopWhileALinkReadsMakesNoGrantYounger`). No later run had one, `starved` included. 42 pauses of lightly loaded links had not brought it about either. |
 | **992 steady stalls of over 1 s**, in five starved runs. Two starved runs also had viewers two rungs under their fair one. | A short hold-up let a camera's parts overtake each other. Each was refused and sent its whole segment again, so every feed ran up to 2 s late. | Calls to an origin take turns (`afc438f`). The later runs do not show that this helps: they were not starved, and `a1dda7d` held without it. |
 | One wish left 2.08 s after its plan. | The phone chose at 1.83 s, and its process was then held up before it wrote. | Left. The link refuses such a wish if it has no plan. |
-| Parts were recorded as done 0.1 ms after their segment was asked for, in two starved runs. | A segment that was chosen again at the same rung got a new time. | Changed, and not seen in the later runs here. Another starved drill still showed it once, at `eb94ec7`. |
+| Parts were recorded as done 0.1 ms after their segment was asked for, in two starved runs. | A segment that was chosen again at the same rung got a new time. | Changed, and not seen in the later runs here. Another starved drill still showed it once, at `eb94ec7`: see below. |
 | Pausing one of three links for 1.1 s cost 6 epochs in 42 pauses. | A standby hears the link wake before the leader does, and claims. | Left. It broke no promise. |
 
 ## The change to parts
@@ -95,8 +111,8 @@ A second reader, who also wrote none of it, compared these. The browser's tests 
 | The stock players' core tests, `TestAPlaylistCarriesOnAcrossTakes` | As strict, with exact figures still. The playlist's expected text leaves out the lines of parts, but two links must agree on those too. **No test pins that a link with no plan refuses only a segment's first part.** It served the other nine of the top rung to a player that never had the first. |
 | The page's waste as it follows a grant | Stricter: it is again the check from before `d096c27`, that no bytes of another rung came, so a needless fall fails it. So would a needed one, as once happened on starved cores. `rungs_test.go` held only the eased check, and is rightly gone. |
 | `decoded` | As strict. Each append must match a signed header, and each segment's last part an origin's record. Appends that begin with no `moof` are now seen too. |
-| What stock hls.js appends | **A little looser**: any run of a published segment's bytes passes, so a part that was cut short would. Not mended. |
-| The kill in mid-piece | The same limit on the stall, and the trap still cuts a read in half. **Its proof is looser**: the dead link need only owe a part that played, which is nearly always so, since a page subscribes ahead. It had to have sent some of a segment that others finished. Not mended. |
+| What stock hls.js appends | **A little looser**: any run of a published segment's bytes passes, so a part that was cut short would. Since mended: see below. |
+| The kill in mid-piece | The same limit on the stall, and the trap still cuts a read in half. **Its proof is looser**: the dead link need only owe a part that played, which is nearly always so, since a page subscribes ahead. It had to have sent some of a segment that others finished. Since mended: see below. |
 | `TestLossShortensALinksTrainsAndPhonesThenSendNone` | Stricter without loss. With loss it allows two packets in place of one, and no more, as the [review](drill-delay.md#independent-review) advised. |
 
 `7f7f15a` does give every lossy link trains of two packets, the baseline's too, which now has a test. It also takes out the extra draws of jitter, which the review

@@ -20,12 +20,35 @@ at a time there. The one failure for lack of CPU came with twelve at a time, and
 ## With parts
 
 On 2 cores of a busy machine, `make test` took 11 min 39 s and 10 min 4 s, and failed both times. `TestANightInAnInstalledVenue` saw stalls of up to 8 s and 0.5 s
-while the drill with hostile phones ran beside it, and the first time that drill broke promise 5 too, on cores that were 99% busy. Screens now have 2.5 s in hand and not 5.
+while the drill with hostile phones ran beside it. It was then made to run alone (`19d6797`), and the cause was looked for later, with the test as it was.
 
-**The cause is not proved.** The test passed alone on 2 cores, even beside three busy loops. Beside that drill it passed four times of five, and stalled once for 17 ms
-as a viewing began. In the first failure `kestrel init` seems to have taken 8 s as well, so more than the video had stopped.
+| Guess | Trial | Result |
+|---|---|---|
+| The disk, since `kestrel init` seemed to take 8 s too | The venue on a file system of its own, frozen for 8 s in every 13 | **Wrong**: no stall at all |
+| Processor time | Beside the drills of `kestrel-lab` on 2 cores that other work used too, noting each stall's part | 206 of 273 stalls were on a key frame, and those that were looked at had been **in hand for 0.5 to 3.1 s** |
 
-The test and its bounds are as they were. It now runs before the others, and the tests in virtual time run without the race detector, at the lowest priority.
+So the product had two faults. A phone kept each segment's first part from the player until 200 ms before it played, in case the rung had to change. And the Go client put
+off all that was due, that too, while a socket had bytes unread. So a phone that was kept from running for 200 ms stalled, however much it had in hand.
 
-On 24 cores it then took 4 min 9 s, and `TestAnEvening` failed for the first time in six runs. As a crowd arrived, the page began a segment again at a lower rung, and the test
+| Three runs each, beside the drills | Stalls | Of them on a key frame |
+|---|---|---|
+| Before | 15; 67; 191 | 15; 66; 125 |
+| A first part is handed over as soon as beginning again could save no bytes | 44; 45; 63 | 20; 45; 54 |
+| **And the Go client plays on while it catches up with its sockets** | 0; 1; 31 | 0; 0; 28 |
+
+The other work differed from run to run, so these figures are rough. `TestAPhoneThatFreezesDoesNotStallWithVideoInHand` shows the first fault exactly.
+Neither change alters a choice of rung. What remains is a first part whose segment is still mostly to come, on a phone that is held up for over 200 ms, and a viewing's second
+part. The second fault has no bound, and most likely made the stall of 8 s, though that was not seen again: one run before had stalls of up to 3.6 s
+in a process that was never held up for over 0.73 s. The test allows no stall at all, which no
+phone can promise on cores that it must queue for, so it still runs with nothing beside it but work at the lowest priority.
+
+### The order
+
+| Cache warm but for the race detector's builds | Wall time | CPU time | |
+|---|---|---|---|
+| `19d6797`: the installed venue first, and then two packages at a time | 12 min 49 s | 998 s | A drill broke promise 5 beside the controllers' tests. The browser's package, of 282 s, began last |
+
+Now the drills too run with only the lowest priority beside them, the browser's package starts first of the rest, and `TestCertificatesRunOut`, which waits for 128 s, is in `make faults`.
+
+On 24 cores `19d6797` took 4 min 9 s, and `TestAnEvening` failed for the first time in six runs. As a crowd arrived, the page began a segment again at a lower rung, and the test
 allows no bytes of a rung that is not played. Whether that fall was needed is not known, and neither the phone nor the test has been changed.
