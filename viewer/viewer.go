@@ -114,6 +114,7 @@ func Open(config Config) (*Viewer, error) {
 		}),
 	}
 	v.timer = time.AfterFunc(time.Hour, func() { v.do(func(time.Duration) { v.timerAt = 0 }) })
+	countViewers(1)
 	v.Move(config.Paths)
 	return v, nil
 }
@@ -194,6 +195,9 @@ func (v *Viewer) Close() {
 	v.Leave()
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	if !v.closed {
+		countViewers(-1)
+	}
 	v.closed = true
 	v.timer.Stop()
 	for _, r := range v.routes {
