@@ -35,7 +35,7 @@ type driver struct {
 	core    *core.Link
 	poller  rawsock.Poller
 	phones  map[rawsock.FD]*webSocket
-	scratch []byte // for the fields of a frame
+	scratch []byte // for a record that is being filled
 }
 
 func (l *link) now() time.Duration { return time.Since(l.started) }

@@ -119,29 +119,40 @@ func (w *webSocket) read() error {
 	})
 }
 
-// send gives TLS each piece's video where it lies in the store. The fields before it go in a short record of their own, which
-// costs less than copying the video in behind them.
+// recordBytes is the most that one TLS record holds.
+const recordBytes = 16 << 10
+
+// send fills every TLS record of a frame but the last, since each costs both ends a call. Only the video that shares a record
+// with fields is copied for that. TLS gets the rest where it lies in the store.
 func (w *webSocket) send(send core.Send) {
 	if send.Restart && w.bbr {
 		_ = w.fd.RestartBBR() // a connection that cannot is only slower now and then
 	}
-	fields := appendHeader(w.driver.scratch[:0], websocket.BinaryMessage, proto.Size(send.Messages...))
-	for _, m := range send.Messages {
+	record := appendHeader(w.driver.scratch[:0], websocket.BinaryMessage, proto.Size(send.Messages...))
+	for i, m := range send.Messages {
 		var video []byte
-		if fields, video = proto.AppendFields(fields, m); len(video) > 0 {
-			w.write(fields)
-			w.write(video)
-			fields = fields[:0]
+		record, video = proto.AppendFields(record, m)
+		head := min(len(video), -len(record)&(recordBytes-1))
+		if record, video = append(record, video[:head]...), video[head:]; len(video) == 0 {
+			continue
 		}
+		tail := len(video) % recordBytes
+		if i == len(send.Messages)-1 {
+			tail = 0
+		}
+		w.write(record)
+		w.write(video[:len(video)-tail])
+		record = append(record[:0], video[len(video)-tail:]...)
 	}
-	if len(fields) > 0 {
-		w.write(fields)
-	}
-	w.driver.scratch = fields
+	w.write(record)
+	w.driver.scratch = record
 	w.flush()
 }
 
 func (w *webSocket) write(b []byte) {
+	if len(b) == 0 {
+		return
+	}
 	if _, err := w.tls.Write(b); err != nil {
 		w.failed = err
 	}

@@ -135,7 +135,7 @@ func (h *Hall) startCrowd(ctx context.Context) (players []*player, err error) {
 			part.Corrupt = h.corruptEvents()
 		}
 		if !h.Loopback && i < honestParts {
-			part.Emulation = &crowd.Emulation{Lossy: h.lossyLinks(), HeapBytes: len(part.Fans) * h.heapPerPhone()}
+			part.Emulation = &crowd.Emulation{Lossy: h.lossyLinks(), Framed: h.Rival == nil, HeapBytes: len(part.Fans) * h.heapPerPhone()}
 		}
 		part.Authority, part.Records = h.authorityFolder(), h.path(RecordsFolder)
 		part.Arrival, part.Patience = spread, patience

@@ -49,6 +49,8 @@ type Part struct {
 type Emulation struct {
 	// Lossy has the names of the links that may lose packets.
 	Lossy map[string]bool
+	// Framed is as in receiver.Path.
+	Framed bool
 	// HeapBytes is about the most memory that the phones will need.
 	HeapBytes int
 }

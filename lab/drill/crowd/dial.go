@@ -29,7 +29,9 @@ func (f *fan) dialer() dialFunc {
 			return nil, err
 		}
 		link := c.names[address]
-		conn, err := c.receiver.Adopt(tcp.(*net.TCPConn), receiver.Path{Ceiling: f.ceilings.of(link).get, Lossy: c.Emulation.Lossy[link], Writes: &f.writes.unsampled})
+		conn, err := c.receiver.Adopt(tcp.(*net.TCPConn), receiver.Path{
+			Ceiling: f.ceilings.of(link).get, Lossy: c.Emulation.Lossy[link], Framed: c.Emulation.Framed, Writes: &f.writes.unsampled,
+		})
 		if err != nil {
 			return nil, err
 		}

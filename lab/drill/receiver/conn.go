@@ -24,6 +24,8 @@ type Path struct {
 	Ceiling func() plan.Kbps
 	// Lossy says that packets may be lost. To allow for that costs one more system call for each read.
 	Lossy bool
+	// Framed says that the program can use only whole frames, and that its peer fills all of a frame's TLS records but the last.
+	Framed bool
 	// Writes, if set, counts the writes to the socket.
 	Writes *atomic.Int64
 }
@@ -190,21 +192,27 @@ func (c *Conn) release(now time.Time) {
 	}
 }
 
-const tlsHandshake, tlsHeaderBytes = 22, 5
+const tlsHandshake, tlsHeaderBytes, fullRecordBytes = 22, 5, 16<<10 + 17
 
 // byRecords tells whether only whole TLS records are released. A reader can do nothing with a part of one, and would be
 // woken for nothing.
 func (c *Conn) byRecords() bool { return c.isTLS && c.err == nil }
 
-// nextStop is the least that released can grow to. It may lie beyond what has come.
+// nextStop is the least that released can grow to. It may lie beyond what has come. A framed path does not stop after a full record
+// that has bytes behind it, so its reader wakes once for a frame. The rare frame that ends with a full record waits for the next.
 func (c *Conn) nextStop() int {
-	switch rest := c.buffer[c.released:]; {
-	case !c.byRecords():
+	if !c.byRecords() {
 		return c.released + 1
-	case len(rest) < tlsHeaderBytes:
-		return c.released + tlsHeaderBytes
-	default:
-		return c.released + tlsHeaderBytes + int(binary.BigEndian.Uint16(rest[3:]))
+	}
+	for stop := c.released; ; {
+		if stop+tlsHeaderBytes > len(c.buffer) {
+			return stop + tlsHeaderBytes
+		}
+		length := int(binary.BigEndian.Uint16(c.buffer[stop+3:]))
+		stop += tlsHeaderBytes + length
+		if !c.path.Framed || length != fullRecordBytes || stop >= len(c.buffer) || stop-c.read > mostBuffered/2 {
+			return stop
+		}
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http/httptest"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -160,6 +161,27 @@ func TestBytesThatWaitedBehindALostPacketAreNotChargedAgain(t *testing.T) {
 	} {
 		if got := r.waited(step.bytes, uint32(step.packets), 1000); got != step.want {
 			t.Errorf("of %s, %d bytes had waited", step.what, got)
+		}
+	}
+}
+
+func TestAFramedPathStopsOnlyWhereAFrameMayEnd(t *testing.T) {
+	record := func(length int) []byte {
+		return append([]byte{23, 3, 3, byte(length >> 8), byte(length)}, make([]byte, length)...)
+	}
+	full, short := record(fullRecordBytes), record(100)
+	for name, c := range map[string]struct {
+		framed bool
+		come   []byte
+		want   int
+	}{
+		"not framed":             {false, slices.Concat(full, short), len(full)},
+		"a frame and the next":   {true, slices.Concat(full, full, short, full), 2*len(full) + len(short)},
+		"a part of a frame":      {true, slices.Concat(full, short[:50]), len(full) + len(short)},
+		"a full record, and end": {true, full, len(full)},
+	} {
+		if got := (&Conn{path: Path{Framed: c.framed}, isTLS: true, buffer: c.come}).nextStop(); got != c.want {
+			t.Errorf("%s: it stops at %d, not %d", name, got, c.want)
 		}
 	}
 }
