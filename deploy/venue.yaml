@@ -64,7 +64,7 @@ max_replays: 200
 replays_mb: 12000
 
 # The most video that a link holds in memory. The whole process takes up to about 65 MB more.
-cache_mb: 52
+cache_mb: 48
 
 # The names of nodes that were lost or stolen. No other node connects with them. Give the replacement a new name.
 revoked: []

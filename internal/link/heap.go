@@ -11,7 +11,7 @@ import (
 
 // A collection takes about 5 ms whatever the heap's size, since the heap is mostly video, which costs nothing to scan.
 // So the heap may always grow to roomyBytes, and beyond that by only leastGrowthPercent.
-const roomyBytes, leastGrowthPercent = 64 << 20, 12
+const roomyBytes, leastGrowthPercent = 60 << 20, 12
 
 // paceCollector keeps the garbage collector to those limits until ctx ends.
 func paceCollector(ctx context.Context) {

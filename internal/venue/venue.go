@@ -69,7 +69,7 @@ func Default() *Venue {
 		WindowMB:          1024,
 		MaxReplays:        200,
 		ReplaysMB:         12_000,
-		CacheMB:           52,
+		CacheMB:           48,
 	}
 }
 
