@@ -70,6 +70,7 @@ func (f *follower) Describe(d media.Description, saved bool) {
 }
 
 func (f *follower) Announce(a media.Announcement) {
+	a.Fingerprints = nil
 	if f.misfit[a.ID] {
 		return
 	}

@@ -144,8 +144,9 @@ func (c *Conn) write(ctx context.Context, pulse <-chan time.Time, sent *atomic.I
 		}
 		_, _ = c.tls.Write(frames) // the socket is corked, so only the flush can fail
 		for _, part := range parts {
-			frame = proto.AppendFramed(frame[:0], &proto.Supplied{Signed: part.Signed, Video: part.Video})
+			frame, _ = proto.AppendFramedFields(frame[:0], &proto.Supplied{Signed: part.Signed, Video: part.Video})
 			_, _ = c.tls.Write(frame)
+			_, _ = c.tls.Write(part.Video)
 			sent.Add(int64(len(part.Video)))
 		}
 		if socket.flush() != nil {

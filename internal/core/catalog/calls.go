@@ -125,7 +125,9 @@ func (c *Catalog) Publish(now time.Time, rungs []*media.Segment) (err error) {
 		c.warm(s)
 	}
 	c.config.Published(t.Kind, rungs, had)
-	c.announce(s.Announcement)
+	a = s.Announcement
+	a.Fingerprints = media.FingerprintsOf(rungs, had)
+	c.announce(a)
 	return nil
 }
 

@@ -126,6 +126,8 @@ type Announcement struct {
 	Digests []Digest
 	// Cuts has the length of each part so far, by rung. A replay that was saved before there were parts has none.
 	Cuts [][]int `json:",omitempty"`
+	// Fingerprints are of the parts that have just been published. Nobody keeps them with the rest.
+	Fingerprints []Fingerprint `json:"-"`
 }
 
 // Parts is how many of the seq's parts are published.

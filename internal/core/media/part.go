@@ -161,6 +161,10 @@ func OpenHeader(signed []byte, keys []ed25519.PublicKey) (*Header, error) {
 	if err != nil {
 		return nil, err
 	}
+	return decodeHeader(b)
+}
+
+func decodeHeader(b []byte) (_ *Header, err error) {
 	b = b[1:]
 	number := func(most uint64) int {
 		n, length := binary.Uvarint(b)

@@ -22,6 +22,7 @@ var (
 // Segment is one rung of one seq as an origin holds it, whole or as far as it has been filmed. It is never changed.
 type Segment struct {
 	Parts []*Part
+	Key   ed25519.PublicKey // that signed the newest parts
 	// Runs are the bytes that origins save and copy, and Digest is their SHA-256. There is a run for each part, except
 	// in a replay that was saved before there were parts. That keeps its one run, from which Parts are made anew.
 	Runs   [][]byte
@@ -31,7 +32,7 @@ type Segment struct {
 // SignParts adds parts to those that a segment has so far, of which the last must have bytes. The take has length
 // segments, or 0 if it is live. Every origin makes the same headers of the same bytes.
 func SignParts(key ed25519.PrivateKey, ref Ref, length int, before []*Part, videos [][]byte) *Segment {
-	s, d := &Segment{Parts: slices.Clone(before)}, NewDescriber(ref, length)
+	s, d := &Segment{Parts: slices.Clone(before), Key: key.Public().(ed25519.PublicKey)}, NewDescriber(ref, length)
 	if len(before) > 0 {
 		last := before[len(before)-1]
 		d.next = last.Header

@@ -86,10 +86,16 @@ var sizers = sync.Pool{New: func() any { return new(coder) }}
 
 // AppendFramed adds m to a stream's bytes, as a frame of its own after its length (4 bytes, big-endian).
 func AppendFramed(stream []byte, m Message) []byte {
+	stream, video := AppendFramedFields(stream, m)
+	return append(stream, video...)
+}
+
+// AppendFramedFields is AppendFramed but for m's video, which must follow.
+func AppendFramedFields(stream []byte, m Message) (fields, video []byte) {
 	start := len(stream)
-	stream = Append(append(stream, 0, 0, 0, 0), m)
-	binary.BigEndian.PutUint32(stream[start:], uint32(len(stream)-start-4))
-	return stream
+	stream, video = AppendFields(append(stream, 0, 0, 0, 0), m)
+	binary.BigEndian.PutUint32(stream[start:], uint32(len(stream)+len(video)-start-4))
+	return stream, video
 }
 
 // ReadFramed reads the next frame of a stream that AppendFramed made, into the memory of scratch if that is enough.

@@ -121,12 +121,16 @@ func (m *Announced) code(c *coder) {
 	size := func(c *coder, bytes *int) { upTo(c, bytes, media.MaxBytes) }
 	list(c, &m.Cuts, plan.MaxRungs, func(c *coder, cuts *[]int) { list(c, cuts, media.Parts, size) })
 	list(c, &m.Sizes, plan.MaxRungs, size)
-	list(c, &m.Digests, plan.MaxRungs, func(c *coder, d *media.Digest) {
-		b := d[:]
-		if blob(c, &b, len(d)); c.reading {
-			copy(d[:], b)
-		}
-	})
+	list(c, &m.Digests, plan.MaxRungs, func(c *coder, d *media.Digest) { array(c, d[:]) })
+	list(c, &m.Fingerprints, plan.MaxRungs*media.Parts, func(c *coder, f *media.Fingerprint) { array(c, f[:]) })
+}
+
+// array codes bytes of a fixed length.
+func array(c *coder, all []byte) {
+	b := all
+	if blob(c, &b, len(all)); c.reading {
+		copy(all, b)
+	}
 }
 
 // CaughtUp says that the origin has told of all that it holds. Unless Whole, its disk may have more that it cannot read.

@@ -2,7 +2,7 @@
 // long to keep it, to the origins and to other links.
 //
 // News comes from every origin directly, and the first to tell wins. Parts come down a tree of links. Each is checked
-// against its origin's signature, once, by the connection that brought it and with no lock held. From then on phones
+// against its origin's signature, or the fingerprint in the news of it, once, by the connection that brought it and with no lock held. From then on phones
 // and other links are all sent the same bytes in memory.
 package cache
 
@@ -47,13 +47,19 @@ type Cache struct {
 	children map[int]*relay.Conn // the links that fetch from this one, by their IDs
 	venue    *venue.Venue        // that the sources were chosen from
 	keys     []ed25519.PublicKey // that what is held was checked with
+	// The cameras' fingerprints are kept apart, or they would soon push out the replays', which are wanted for longer.
+	live, replays media.Fingerprints
 }
+
+// These are 5 s of 30 cameras, and half an hour of replays.
+const liveFingerprints, replayFingerprints = 4096, 49152
 
 // New makes an empty cache, for a link whose clock counts from started. It calls changed with a feed's short name, and no
 // lock held, whenever there is news of that feed.
 func New(n *node.Node, started time.Time, changed func(feed string)) *Cache {
 	c := &Cache{node: n, started: started, changed: changed, withdrawn: make(chan struct{}, 1), children: map[int]*relay.Conn{}}
 	c.core, c.server.Accept = core.New(core.Config{Ladder: n.Venue().Ladder, Links: 1}), c.acceptChild
+	c.live.Least, c.replays.Least = liveFingerprints, replayFingerprints
 	c.loadWithdrawals()
 
 	metrics := promauto.With(n.Metrics)

@@ -122,6 +122,18 @@ func (c *Cache) updateFor(s *source, f func(now time.Duration)) {
 
 var errAltered = errors.New("it sent a part that no origin has signed")
 
+// open checks a header's signature only if no origin has told its fingerprint.
+func (c *Cache) open(signed []byte) (*media.Header, error) {
+	keys := c.node.Keys.ManifestKeys()
+	c.mu.Lock()
+	h := cmp.Or(c.live.Open(signed, keys), c.replays.Open(signed, keys))
+	c.mu.Unlock()
+	if h != nil {
+		return h, nil
+	}
+	return media.OpenHeader(signed, keys)
+}
+
 func (c *Cache) connected(s *source, conn *relay.Conn) (hear func(proto.Message) error) {
 	c.update(func(time.Duration) { s.conn, s.owed = conn, map[media.Ref]int{} }) // first, so that no withdrawal falls between the list and the connection
 	var news *relay.News
@@ -135,7 +147,7 @@ func (c *Cache) connected(s *source, conn *relay.Conn) (hear func(proto.Message)
 	return func(m proto.Message) error {
 		switch m := m.(type) {
 		case *proto.Supplied:
-			h, err := media.OpenHeader(m.Signed, c.node.Keys.ManifestKeys())
+			h, err := c.open(m.Signed)
 			if err != nil || !h.Matches([][]byte{m.Video}) {
 				return errAltered
 			}

@@ -45,7 +45,15 @@ func (s *subscription) Describe(d media.Description, _ bool) {
 
 func (s *subscription) Announce(a media.Announcement) {
 	if c := s.cache; s.fits[a.ID] {
-		c.update(func(now time.Duration) { c.core.Announced(now, time.Since(a.Born), a) })
+		c.update(func(now time.Duration) {
+			if take := c.core.Take(a.ID); take != nil && take.Kind == media.Replay {
+				c.replays.Add(a.Fingerprints)
+			} else {
+				c.live.Add(a.Fingerprints)
+			}
+			a.Fingerprints = nil
+			c.core.Announced(now, time.Since(a.Born), a)
+		})
 		c.changed(a.Feed)
 	}
 }
