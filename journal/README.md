@@ -30,6 +30,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [Stock players and the gateway](players-stock.md): plain HLS goes through the same queue as any phone.
 - [The link's core](link-core.md): every decision in a pure state machine, and who carries out its work. That driver is replaced by [the tick](link-tick.md).
 - [A link that runs on a tick](link-tick.md): no goroutine for a phone, where the processor time still goes, and BBR on a real kernel.
+- [What a link and the crowd could still save](cost-of-parts.md): fingerprints in place of signatures, a crowd that shares its checks, and why the link misses its aim.
 - [A link's lock](link-lock.md): one HLS request froze a link, so a response's own goroutine now writes it.
 - [One ticket, one screen](one-ticket.md): idle capacity is rationed in playing time.
 - [The list of feeds](programme.md): pages get the newest replays, as changes, from two links.
