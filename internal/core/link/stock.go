@@ -64,6 +64,7 @@ type player struct {
 	goneAt   time.Duration // when the link stops reporting for it
 	runsDry  time.Duration // when its buffer will be empty
 	maxRung  plan.Rung
+	playing  media.Ref // the segment of its last download
 	admitted bool
 	starved  bool // since the last report
 }
@@ -98,12 +99,12 @@ func (l *Link) Download(now time.Duration, p *Path, d Download) error {
 	switch standing := l.Standing(now, p.viewer.id); {
 	case standing.Grant.Waiting:
 		return ErrWaiting
-	case d.Ref.Rung > 0 && !standing.Planned && d.First == 0:
+	case d.Ref.Rung > 0 && !standing.Planned && (d.First == 0 || d.Ref != player.playing):
 		return ErrNoPlan
 	case !l.Store.Expects(d.Ref):
 		return ErrNoSegment
 	}
-	player.runsDry = min(due+time.Duration(d.Count)*media.PartTime, now+proto.MostBuffer)
+	player.playing, player.runsDry = d.Ref, min(due+time.Duration(d.Count)*media.PartTime, now+proto.MostBuffer)
 	wish := proto.Wish{Seq: d.Ref.Seq, Rung: d.Ref.Rung, Plays: due - time.Duration(d.First)*media.PartTime}
 	for i := range d.Count {
 		wish.Slices[d.First+i] = media.AllSlices

@@ -124,6 +124,25 @@ func TestWhyADownloadIsRefused(t *testing.T) {
 	}
 }
 
+// A player that is refused a segment's first part may go on to ask for its others.
+func TestWithNoPlanAPlayerOnlyFinishesTheSegmentThatItIsIn(t *testing.T) {
+	b := newStockBench(t, plan.Grant{Rung: 2, Split: []plan.Share{{Kbps: 2400}}})
+	part := func(seq int, rung plan.Rung, index int) Download {
+		d := wholeSegment(seq, rung, Hints{})
+		d.First, d.Count = index, 1
+		return d
+	}
+	b.download(part(3, 2, 0))
+	b.now = plan.GrantLife
+	for _, d := range []Download{part(4, 2, 0), part(4, 2, 1), part(3, 1, 1), part(3, 2, 0)} {
+		if err := b.Download(b.now, b.path, d); !errors.Is(err, ErrNoPlan) {
+			t.Errorf("part %d of %v: got %v", d.First, d.Ref, err)
+		}
+	}
+	b.download(part(3, 2, 1))
+	b.download(part(4, 0, 1))
+}
+
 func TestALinkTellsHowFarBehindTheCameraItsPhonesPlay(t *testing.T) {
 	b := newStockBench(t)
 	b.download(wholeSegment(0, 0, Hints{}))
