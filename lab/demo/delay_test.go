@@ -5,6 +5,7 @@ import (
 	"errors"
 	"flag"
 	"math/rand/v2"
+	"os"
 	"os/exec"
 	"slices"
 	"strings"
@@ -44,8 +45,11 @@ func (f fan) tap(b *testing.B, feed string) float64 {
 	return eval[float64](b, f.browser, first+".at - spy.tapped")
 }
 
-func report(b *testing.B, ms []float64) {
-	b.Logf("in turn: %.0f ms", ms)
+// report also logs the machine's load and the rungs that were on the screen, without which the figures say little.
+func (f fan) report(b *testing.B, ms []float64) {
+	load, _ := os.ReadFile("/proc/loadavg") // or the log has none
+	b.Logf("in turn: %.0f ms; load %.5s; pictures by height: %v", ms, load,
+		eval[map[int]int](b, f.browser, "spy.frames.reduce((all, f) => ({ ...all, [f.height]: (all[f.height] ?? 0) + 1 }), {})"))
 	slices.Sort(ms)
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(ms[0], "least-ms")
@@ -59,16 +63,21 @@ func BenchmarkTapToFirstFrame(b *testing.B) {
 	for b.Loop() {
 		ms = append(ms, f.tap(b, []string{"camera2", "camera1"}[len(ms)%2]))
 	}
-	report(b, ms)
+	f.report(b, ms)
 }
 
-// filmClock films a clock, and pushes it by SRT, with the settings for the least delay.
+// filmClock lays a clock across the middle of the footage, and pushes that by SRT, with the settings for the least delay.
 func (f fan) filmClock(b *testing.B) {
 	url := "srt://" + freeport.Address(b)
 	f.Film(demo.Camera{Name: "clock", Source: strings.Replace(url, "127.0.0.1", "0.0.0.0", 1)})
 	time.Sleep(time.Second) // for it to listen
-	push := exec.Command("ffmpeg", strings.Fields("-v error -probesize 32 -f rawvideo -pix_fmt gray -s 16x1 -r 30 -i - "+
-		"-vf scale=1280:720:flags=neighbor,setsar=1,format=yuv420p -c:v libx264 -preset ultrafast -tune zerolatency -g 30 "+
+	scene := "-stream_loop -1 -i file:" + *footage
+	if *footage == camera.Pattern {
+		scene = "-f lavfi -i testsrc2=1280x720:30[out0];sine[out1]"
+	}
+	push := exec.Command("ffmpeg", strings.Fields("-v error -probesize 32 -f rawvideo -pix_fmt gray -s 16x1 -r 30 -i - "+scene+
+		" -filter_complex [0]scale=1280:72:flags=neighbor[clock];[1:v]fps=30,scale=1280:720,setsar=1[scene];[scene][clock]overlay=0:324 "+
+		"-map 1:a? -c:a aac -ar 48000 -c:v libx264 -preset ultrafast -tune zerolatency -g 30 -b:v 8M -max_interleave_delta 1 "+
 		"-muxdelay 0 -pes_payload_size 0 -flush_packets 1 -f mpegts "+url+"?latency=20000&passphrase="+f.CameraKey())...)
 	lens, err := push.StdinPipe()
 	rig.Must(b, err)
@@ -110,7 +119,7 @@ func BenchmarkCameraToScreen(b *testing.B) {
 		ms = append(ms, f.behind(b))
 	}
 	b.Logf("just after the tap: %.0f ms", first)
-	report(b, ms)
+	f.report(b, ms)
 }
 
 // BenchmarkFreeze kills the leader, and a link in mid-piece, again and again within one viewing. It measures the longest time
@@ -120,8 +129,8 @@ func BenchmarkFreeze(b *testing.B) {
 	f.filmClock(b)
 	f.tap(b, "clock")
 	var ms, behind []float64
-	for b.Loop() {
-		time.Sleep(catchUp)
+	for turn := time.Tick(catchUp); b.Loop(); {
+		<-turn
 		behind = append(behind, f.behind(b))
 		leader, ok := f.Leader()
 		if !ok {
@@ -135,7 +144,7 @@ func BenchmarkFreeze(b *testing.B) {
 		rig.Must(b, errors.Join(f.Start(link.Name), f.Start(leader)))
 	}
 	b.Logf("behind the camera before each: %.0f ms", behind)
-	report(b, ms)
+	f.report(b, ms)
 }
 
 // stripes is a picture of the time: a pixel for each of the lowest 16 bits of its milliseconds.
