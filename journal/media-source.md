@@ -49,14 +49,29 @@ numbers, so the port counts back from the newest segment.
 
 ## Measuring
 
-Every figure is from a shared machine with a load of 35 to 70 on 32 cores. [The players' page](../docs/players.md#delay) has them. Runs in which ffmpeg could
-not keep up say nothing of the player, and are why the clock was encoded at one rung:
+The first figures were taken with the clock encoded at one rung, because at six ffmpeg did not keep up on a busy machine: at the least setting the screen was then
+7 s to a minute behind at loads of 70 to 100, and 0.9 to 3.2 s with two rungs. A run of 20 taps on cores with no idle time had a median of 130 ms, and a worst of 287 ms.
 
-| Rungs encoded | Load | Behind the camera, at the least setting |
-|---|---|---|
-| 6 | About 100 | Up to a minute |
-| 6 | 70 | 7 to 10 s, growing |
-| 2 | 70 | 0.9 s at first, and up to 3.2 s |
-| 1 | 180 | 1.3 to 2.1 s |
+These are all the runs since, in order. They have six rungs, and a clock laid over real footage (`cockatoo.mp4`, 720p), which is pushed by SRT. Taps are between two cameras
+that loop the same footage. The screen was mostly at the 720p rung. The load is that of the whole machine, which has 32 cores. All but the first run had a raised priority.
 
-A run of 20 taps on cores with no idle time had a median of 130 ms, and a worst of 287 ms.
+| Cores | Busy | Load | `live_delay_s` | Camera to screen, s | Freezes at five kills of a link and the leader, ms | 21 taps: median and worst, ms |
+|---|---|---|---|---|---|---|
+| 10, shared | 70% | 65 | 0.6 | 0.90, **7.5, 24.1, 39.3** | | |
+| 10, shared | 80% | 59 | 0.6 | **11.3, 15.2, 13.2, 3.0** | | |
+| 10, shared | 49% | 46 | 2.5 | | | 50 and 59 |
+| 10, shared | 69% | 31 | 0.6 | 0.98, **1.51, 2.59, 1.71, 1.28** | 34, 34, 172, 67, 67 | |
+| 10, shared | 66% | 61 | 2.5 | 2.81, 2.82, 2.82, **7.8, 12.4** | 34, 34, 34, **366**, 34 | |
+| 10, shared | 69% | 65 | 2.5 | 2.80, 2.86, 2.87, 2.27 | | |
+| 6, set aside | 62% | 36 | 0.6 | **1.99**, 0.92, 0.94, 0.93 | | |
+| 6, set aside | 51% | 43 | 0.6 | 0.92, 0.92, 0.92, 0.93, 0.94 | 34, 34, 67, 82, 67 | |
+| 6, set aside | 61% | 53 | 2.5 | 2.57, 2.57, 2.57, 2.56, 2.57 | 33, 34, 34, 34, 34 | |
+| 6, set aside | 65% | 51 | 2.5 | 2.77, 2.84, 2.85, 2.64 | | |
+| 6, set aside | 41% | 31 | 2.5 | | | 48 and 63 |
+| 6, set aside | 56% | 31 | 0.6 | 0.91, 0.94, 0.94, 0.94 | | |
+
+Bold figures miss the aims: 3 s and a freeze of 0.3 s by default, 1.05 s and 1 s at the least setting, and 80 ms for a tap. The script is 31 kB compressed, against 50.
+
+So six rungs cost no delay, given the processor time. The encoder takes under two cores, but ffmpeg 5 decodes and scales on one thread, which needs 0.4 of a core and waits for
+its helpers at every frame. Alone on the shared cores, it took 9 and 11 s over 10 s of this footage. We take that to be why the delay grew there, and did not trace it.
+Scaling each rung from the one above, on one thread, took a third less processor time in one trial. It was not adopted, since its cost in sharpness was not measured.

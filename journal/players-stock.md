@@ -18,6 +18,9 @@ phones, an entitlement: beyond it they get only spare capacity, and their own ru
 with no plan refuses, and with 403, because hls.js retries a 5xx but changes down after a 4xx. The test starts it at
 the top rung with every controller dead, and it plays.
 
+With parts, that link at first refused only a segment's first part, so that one that had begun could finish. A player that went on to ask for
+the other nine of any segment got them, at any rung and for ever. The link now remembers which segment the player is in.
+
 The neighbouring links are pathway clones in the steering document, not variants in the playlist, since ffmpeg fetches
 every variant. Even so, on six rungs and a 30 Mbit/s link it spent so long probing that it skipped 5 or 6 segments.
 The documents tell it to take one rung.
