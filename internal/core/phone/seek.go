@@ -39,12 +39,11 @@ func (p *Phone) Seek(now time.Duration, name string, cue Cue) {
 // Showing is the cue that goes on from what is now on the screen. It has no Take until a link has answered the tap.
 func (p *Phone) Showing(now time.Duration) Cue {
 	v := &p.viewing
-	ahead := max(v.due-now, 0) * (media.PartTime / time.Microsecond) / max(v.partTime/time.Microsecond, 1)
 	end := media.Position(0).Until(v.next) + v.lead
 	if v.started && v.played > 0 { // it may have moved on while the screen stands still
 		end = media.Position(0).Until(v.played)
 	}
-	return Cue{Take: v.feed.Take, At: end - ahead, Speed: v.speed, Live: !v.rewound}
+	return Cue{Take: v.feed.Take, At: end - v.unplayed(now), Speed: v.speed, Live: !v.rewound}
 }
 
 // restartAt is the seq at which the viewing belongs, by a word on its feed. One that was rewound stays where it is, unless that is

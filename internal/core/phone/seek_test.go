@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/phone"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
@@ -128,5 +129,38 @@ func TestARewoundFanOutlivesALinkAndFollowsANewTake(t *testing.T) {
 	old := slices.DeleteFunc(slices.Clone(h.played), func(p phone.Part) bool { return p.Ref.Take != 1 })
 	if len(old) != 9*media.Parts || h.last().Ref.Take != 2 || h.longestStall() > 200*ms {
 		t.Error(h.story())
+	}
+}
+
+// The wires slow down just as the fan seeks, so the parts before the point take longer than a stall for which a segment is left.
+func TestASeekIsNotMovedOnBecauseItsLeadIsSlow(t *testing.T) {
+	t.Parallel()
+	for _, take := range []*relaytest.Take{replay(1, 40), live(1, 0, 0)} {
+		h, at := watching(t, take), 51800*ms
+		h.move(50_000, 50_000)
+		for _, n := range h.links {
+			n.core.Set(link.Settings{Kbps: 250, BookPercent: 98, LiveDelay: liveDelay})
+		}
+		h.seek(phone.Cue{Take: 1, At: at})
+		h.run(6 * time.Second)
+		if shown, _ := h.firstShown(); shown != at || h.played[0].Rung == 0 {
+			t.Errorf("it showed %v first, and had %s", shown, h.story())
+		}
+	}
+}
+
+// The player has been given two segments at two speeds, as when a viewing has just caught up.
+func TestShowingFollowsTheScreenAcrossAChangeOfPace(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, 2, live(1, 0, 0))
+	h.grant.Rung, h.grant.Base = 0, 0
+	h.run(1500 * ms)
+	h.tap("main")
+	for h.run(time.Second); h.now < h.tapped+20*time.Second; h.run(100 * ms) {
+		p := h.played[slices.IndexFunc(h.played, func(p phone.Part) bool { return h.now < p.Plays+p.PartTime })]
+		want := media.Position(0).Until(p.Position()) + (h.now-p.Plays)*media.PartTime/p.PartTime
+		if got := h.phone.Showing(h.now).At; (got - want).Abs() > ms {
+			t.Fatalf("at %v it says %v, and the screen has %v", h.now-h.tapped, got, want)
+		}
 	}
 }

@@ -235,6 +235,7 @@ func (v *viewing) follow(c *clock, feed proto.Feed, aim time.Duration, past bool
 		return skip(min(n, start-seq), start)
 	case ahead && v.next > v.played: // a link has led it astray
 		return skip(n, max(start, (v.played+media.Parts-1).Seq()))
+	case !v.started: // the point of a seek lies in this segment, or it has not begun
 	case v.next.Index() > 0 && !v.segments[0].parts[v.next.Index()].Whole && v.segments[0].Rung > 0 && feed.End.Seq() > seq && c.reached(v.due+leaveAfter-v.stalls):
 		return skip(1, seq+1) // its rung cannot change, but the next segment's can
 	}

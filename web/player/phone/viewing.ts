@@ -178,6 +178,7 @@ export class Viewing extends Playhead {
     if (start > seq + 1) return this.skip(Math.min(n, start - seq), start);
     if (ahead && this.next > this.played) return this.skip(n, Math.max(start, seqOf(this.played + PARTS - 1)));
     const stuck =
+      this.started &&
       indexOf(this.next) > 0 &&
       !this.segments[0].parts[indexOf(this.next)].whole &&
       this.segments[0].rung > 0 &&
