@@ -12,8 +12,8 @@ import (
 const (
 	// sameInstantS is how far a seek's first picture may be from the instant that the fan asked for.
 	sameInstantS = 0.1
-	// windowS is how far back the origins are sure to hold a camera, in a venue with the default settings.
-	windowS = 26.0
+	// In a venue with the default settings the origins hold so many seqs of each camera, within so many bytes for all.
+	windowSeqs, windowBytes = 15, 1 << 30
 	// speedKnownS is the longest that a plan may go by a viewer's earlier speed: a report's life, and a few slots.
 	speedKnownS = 5.0
 )
@@ -24,6 +24,15 @@ func (v *Verdict) filmedFrom(feed scenario.Feed) float64 {
 		return v.filming[feed.ID]
 	}
 	return feed.FilmedS
+}
+
+// windowS is how far back the origins are sure to hold a camera.
+func (v *Verdict) windowS() float64 {
+	var seqBytes float64
+	for _, kbps := range v.s.Ladder {
+		seqBytes += bytesAt(kbps, segmentS) * float64(len(v.filming))
+	}
+	return (min(windowSeqs, math.Floor(windowBytes/seqBytes)) - 2) * segmentS
 }
 
 // checkSeeks holds the first picture of each seek to the last one before it. Where a viewing showed nothing, the fan is still at
@@ -50,7 +59,7 @@ func (v *Verdict) checkSeeks() {
 		if w.Feed.Kind == scenario.Replay {
 			instant = min(instant, zero+float64(w.Feed.Segments)*segmentS-partS)
 		}
-		if held := w.Feed.Kind == scenario.Replay || instant > w.TapS-windowS; len(w.segments) > 0 && held && !math.IsNaN(instant) {
+		if held := w.Feed.Kind == scenario.Replay || instant > w.TapS-v.windowS(); len(w.segments) > 0 && held && !math.IsNaN(instant) {
 			g := w.segments[0]
 			offS := zero + g.mediaAt(g.playedAt(0), w.Speed) - instant
 			if !w.Rough {
