@@ -24,22 +24,24 @@ up: build ## Start a small hall to watch and to break; SOURCE=FILE|URL plays you
 	@bin/kestrel-lab up $(if $(SOURCE),--source '$(SOURCE)')
 
 # Tests on real clocks mostly wait, and fail if they are kept from running. So all that only computes runs beside them at the
-# lowest priority, and the two packages that allow little or no stall take turns. The browser's, which is the longest, starts first of the rest.
-test: deps build ## Run the linters and the tests, with the race detector but for the simulations
+# lowest priority, and the two packages that allow little or no stall take turns. Of the rest, the browser's is the longest and
+# starts first, and those that would crowd it come last.
+test: deps build ## Run the linters and the tests, with the race detector wherever the product has goroutines
 	@$(MAKE) --no-print-directory -j3 realtime virtual lint
 
-SIMULATED = /lab/(sim|sweep)|/internal/core/(link|phone)
-COMPUTING = /internal/core/|/lab/(judge|moment|report|scenario)
 TEST = go test -count=1 -vet=off
+COMPUTING = /internal/core/|/lab/(sim|judge|moment|report|scenario)
+CONCURRENT = /core/solver|/lab/judge
 
 realtime:
 	$(TEST) -race -p 1 ./deploy ./cmd/kestrel-lab
-	$(TEST) -race ./lab/demo $$(go list ./... | grep -Ev '$(SIMULATED)|$(COMPUTING)|/(deploy|kestrel-lab|demo|controller)$$') ./internal/controller
+	$(TEST) -race ./lab/demo $$(go list ./... | grep -Ev '$(COMPUTING)|/(deploy|kestrel-lab|demo|controller|origin|camera)$$') \
+		./internal/controller ./internal/origin ./internal/origin/camera
 
 virtual:
 	cd web && nice -n 19 npm test
-	nice -n 19 $(TEST) $$(go list ./... | grep -E '$(SIMULATED)')
-	nice -n 19 $(TEST) -race $$(go list ./... | grep -E '$(COMPUTING)' | grep -Ev '$(SIMULATED)')
+	nice -n 19 $(TEST) $$(go list ./... | grep -E '$(COMPUTING)' | grep -Ev '$(CONCURRENT)')
+	nice -n 19 $(TEST) -race $$(go list ./... | grep -E '$(CONCURRENT)')
 
 simulate: ## Run the simulation on thousands of seeds, and check that it fails when a rule is taken out
 	@tools/install go
