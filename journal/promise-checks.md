@@ -9,7 +9,7 @@ Someone who had written none of Kestrel judged three changes to the tests, and f
 
 | Change | Verdict |
 |---|---|
-| `19d6797`: the simulations and the cores of link and phone lose the race detector | As strict on the product. None of that code starts a goroutine, but for the solver, whose own tests keep the detector. A race among those tests' own helpers would now go unseen. |
+| `19d6797`: the simulations and the cores of link and phone lose the race detector | As strict on the product. None of that code starts a goroutine, but for the solver, whose own tests keep the detector. A race among those tests' own helpers would now go unseen. The other cores, which start none either, have since lost it too. |
 | `19d6797`: the installed venue runs alone | No limit, workload or seed of the test changed, but **the load beside it was taken away after it had failed, and that hid two faults of the phone's**. [They are mended](test-time.md#with-parts). It still fails now and then beside the drills. |
 | What stock hls.js appends | It was looser. Now each append must begin and end where an origin wrote down the end of a part. |
 | The kill in mid-piece | It was looser. Now the dead link must again have sent some of the segment, and died owing a later part of it that played. A kill that falls between two segments is held to the same limits and followed by another, three times at most. |

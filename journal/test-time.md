@@ -44,11 +44,15 @@ phone can promise on cores that it must queue for, so it still runs with nothing
 
 ### The order
 
-| Cache warm but for the race detector's builds | Wall time | CPU time | |
-|---|---|---|---|
-| `19d6797`: the installed venue first, and then two packages at a time | 12 min 49 s | 998 s | A drill broke promise 5 beside the controllers' tests. The browser's package, of 282 s, began last |
+Each ran once, on 2 cores of a busy machine.
 
-Now the drills too run with only the lowest priority beside them, the browser's package starts first of the rest, and `TestCertificatesRunOut`, which waits for 128 s, is in `make faults`.
+| | Build cache | Wall time | CPU time | Result |
+|---|---|---|---|---|
+| `19d6797`: the installed venue first, and then two packages at a time | Warm, but for the race detector's builds | 12 min 49 s | 998 s | A drill broke promise 5 beside the controllers' tests. The browser's package, of 282 s, began last |
+| The drills too with only the lowest priority beside them; the browser first of the rest; `TestCertificatesRunOut`, which waits for 128 s, moved to `make faults` | Empty | 11 min 59 s | 1,198 s | Passed |
+| **Also the controllers' tests sooner, and no race detector for packages that start no goroutine** | Warm | 7 min 43 s | 692 s | Passed |
+
+**With an empty build cache it still takes over ten minutes**: compiling the program twice and the linter once costs about 500 s of processor time.
 
 On 24 cores `19d6797` took 4 min 9 s, and `TestAnEvening` failed for the first time in six runs. As a crowd arrived, the page began a segment again at a lower rung, and the test
 allows no bytes of a rung that is not played. Whether that fall was needed is not known, and neither the phone nor the test has been changed.
