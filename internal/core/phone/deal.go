@@ -3,6 +3,7 @@ package phone
 import (
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/knob"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
@@ -38,7 +39,7 @@ func handsOf(now time.Duration, ps *paths) (hands []*hand) {
 		inSplit = inSplit || a.grade == ps.best && grant.On(a.Link) > 0
 	}
 	for _, a := range ps.all {
-		h := &hand{path: a, free: now + a.status.RoundTrip}
+		h := &hand{path: a, free: now + a.status.RoundTrip + a.kbps().Time(int(knob.F("hc", 0))<<10)}
 		if a.grade == benched {
 			h.free += now - a.heard
 		}
