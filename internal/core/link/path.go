@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/knob"
 	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
@@ -38,8 +37,6 @@ type Path struct {
 	frame    int // 1 + its place among this tick's Sends, or 0
 	bytes    int // of the messages in that frame
 	inFlight bool
-	hurried  time.Duration
-	welcomed bool
 	told     told
 }
 
@@ -220,13 +217,6 @@ func onWire(bytes int) int {
 // Polls lists the paths whose connections should be read before the next Advance. The list is good until the next call.
 func (l *Link) Polls(now time.Duration) []*Path {
 	l.polls = l.polls[:0]
-	if knob.On("rtt") {
-		for _, p := range l.greeted {
-			if !p.closed {
-				l.polls = append(l.polls, p)
-			}
-		}
-	}
 	l.wire.Recount()
 	l.inFlight = slices.DeleteFunc(l.inFlight, func(p *Path) bool {
 		p.inFlight = !p.closed && (p.meter.Pending() > 0 || p.meter.Room() == 0)
@@ -243,11 +233,8 @@ func (l *Link) Polls(now time.Duration) []*Path {
 
 // Polled takes in what the kernel says of a path's connection.
 func (l *Link) Polled(now time.Duration, p *Path, reading meter.Reading) {
-	p.rtt = reading.RTT
-	if !p.welcomed && !p.stock {
-		return
-	}
 	p.meter.Polled(now, reading)
+	p.rtt = reading.RTT
 	if p.meter.Quiet() > proto.GiveUpAfter {
 		l.Closed(p)
 	}

@@ -3,7 +3,6 @@ package link
 import (
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/knob"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 )
 
@@ -25,7 +24,7 @@ func (l *Link) pump(now time.Duration) {
 func (l *Link) pick(now time.Duration) (beyond *Path) {
 	for _, p := range l.queue {
 		switch v := p.viewer; {
-		case p.meter.Room() == 0 || p.hurried == now && !p.next.urgent(now):
+		case p.meter.Room() == 0:
 		case v.account.within(now, p.next.urgent(now)):
 			return p
 		case beyond == nil && v.mayUseIdle(now):
@@ -57,9 +56,6 @@ func (l *Link) send(now time.Duration, p *Path) bool {
 	playTime := media.PartTime * time.Duration(run.Len()) / media.SlicesPerPart
 	usualBytes := float64(len(piece.Video)) / max(1, l.Store.Weight(next.part.Ref.ID(), next.part.Ref.Seq))
 	p.viewer.account.charge(now, l.Ladder[next.wish.Rung], playTime, int(usualBytes), next.urgent(now))
-	if knob.On("fr") && next.urgent(now) {
-		p.hurried = now
-	}
 	p.requeue(now)
 	return true
 }

@@ -18,7 +18,6 @@ type told struct {
 }
 
 func (p *Path) welcome(now time.Duration) {
-	p.welcomed = true
 	if l := p.link; !p.closed {
 		l.Overhead(p.write(now, &proto.Welcome{Version: proto.Version, Link: l.ID, Ladder: l.Ladder}))
 		p.tell(now)

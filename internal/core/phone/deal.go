@@ -3,7 +3,6 @@ package phone
 import (
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/knob"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
@@ -39,7 +38,7 @@ func handsOf(now time.Duration, ps *paths) (hands []*hand) {
 		inSplit = inSplit || a.grade == ps.best && grant.On(a.Link) > 0
 	}
 	for _, a := range ps.all {
-		h := &hand{path: a, free: now + a.status.RoundTrip + a.kbps().Time(int(knob.F("hc", 0))<<10)}
+		h := &hand{path: a, free: now + a.status.RoundTrip}
 		if a.grade == benched {
 			h.free += now - a.heard
 		}

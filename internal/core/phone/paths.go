@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/knob"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
@@ -50,7 +49,6 @@ type connection struct {
 	seen   int           // the Number of the last piece
 	named  int           // the last viewing whose take the phone has from this link
 	heard  time.Duration // when anything last came, or the greeting left
-	least  time.Duration
 	// outdated says that the link's subscription is no longer what the phone wants.
 	outdated bool
 }
@@ -74,7 +72,7 @@ func (a *path) hear(now time.Duration, message proto.Message) bool {
 		} else if m.Lacks { // which is why it was late
 			a.benchedUntil = 0
 		}
-		a.status, a.least = *m, min(cmp.Or(a.least, roundTrip), roundTrip)
+		a.status = *m
 		a.status.RoundTrip, a.status.Granted.Born, a.status.Feed.EndAt = roundTrip, min(m.Granted.Born, now), min(m.Feed.EndAt, now)
 	}
 	return true
@@ -151,7 +149,7 @@ func (ps *paths) grade(c *clock, watching bool) {
 		switch {
 		case a.stage != connected || a.probe != nil || a.status.Lacks || watching && c.reached(a.heard+proto.SilentAfter+2*a.status.RoundTrip):
 			a.grade = down
-		case !c.reached(a.benchedUntil) || !a.status.Planned || a.status.Draining || knob.On("jam") && a.status.Slack < a.status.LiveDelay/time.Duration(knob.F("jam", 8)):
+		case !c.reached(a.benchedUntil) || !a.status.Planned || a.status.Draining:
 			a.grade = benched
 		default:
 			a.grade = good

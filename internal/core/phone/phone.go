@@ -16,7 +16,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/knob"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
@@ -107,9 +106,6 @@ func (p *Phone) Move(now time.Duration, reach []Reach) {
 func (p *Phone) Watch(now time.Duration, name string) {
 	for _, a := range p.paths.all {
 		a.outdated, a.status.Lacks = true, false
-		if knob.On("tb0") {
-			a.benchedUntil = 0
-		}
 		if p.viewing.name == "" { // links say nothing to a phone that is not watching
 			a.heard = now
 		}
@@ -226,8 +222,7 @@ func (p *Phone) Advance(now time.Duration) Work {
 		p.follow(c)
 		p.play(c)
 		rescuer := rescuer{c, v, &p.paths}
-		lost := v.undealt
-		if rescuer.rescue() || lost {
+		if rescuer.rescue() || v.undealt {
 			p.chooseAgain(now)
 		}
 		// Without a grant the choice waits for as long as the buffer allows, since one is most likely on its way.
@@ -294,10 +289,6 @@ func (p *Phone) chooseAgain(now time.Duration) {
 	v := &p.viewing
 	for i, s := range v.segments {
 		choice, lead := p.chooser.choose(now, &p.paths, v, p.aim.at(now)), v.plays(now, v.start(i))-now
-		begun := slices.ContainsFunc(s.parts[:], func(p part) bool { return p.Have != 0 })
-		if knob.F("ra", 0) == 4 && begun && v.inHand(now) > knob.D("dire", rescueLead/2) && p.paths.planned() {
-			continue
-		}
 		if v.start(i) >= v.next && choice.better(s, lead, &p.paths) {
 			p.wasted += v.set(i, choice)
 			p.paths.outdate()

@@ -3,7 +3,6 @@ package phone
 import (
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/knob"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
@@ -60,7 +59,6 @@ func (r rescuer) rescue() (late bool) {
 		d := r.debtOf(a)
 		refuses := d.segment != nil && a.stage == connected && !a.serves(d.segment, d.at.Index())
 		if refuses || a.probe != nil || a.grade == down && a.stage == connected && r.paths.best < down {
-			late = late || d.segment != nil
 			r.v.withdraw(a, 0)
 			continue
 		}
@@ -74,18 +72,8 @@ func (r rescuer) rescue() (late bool) {
 		} else {
 			part.dealt = r.now
 		}
-		switch knob.F("ra", 0) {
-		case 0, 4:
-			late = true
-		case 1:
-			late = late || helper == nil
-		case 2:
-			late = late || r.v.plays(r.now, d.at)-r.now < rescueLead/2
-		case 3:
-			late = late || r.v.plays(r.now, d.at)-r.now < rescueLead/2 || a.status.Slack < rescueLead/2 && helper == nil
-		}
-		busy := a.status.Slack < r.v.plays(r.now, d.at)-r.now+rescueLead/2 && r.now < a.heard+proto.MostQuiet
-		if helper != nil && !(busy && knob.F("bb", 0) == 2) || d.at < a.status.Feed.End && !a.status.Lacks && !(busy && knob.On("bb")) {
+		late = true
+		if helper != nil || d.at < a.status.Feed.End && !a.status.Lacks {
 			a.benchedUntil = r.now + plan.Slot
 			r.paths.grade(r.clock, true)
 		}

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/knob"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
@@ -62,30 +61,14 @@ func (c *chooser) choose(now time.Duration, ps *paths, v *viewing, aim time.Dura
 	case !ps.planned():
 		rung = 0
 	case now >= c.settledAt && v.stalls+v.stalled(now) < leaveAfter:
-		reach := ps.reach()
-		for _, a := range ps.all {
-			if knob.On("rj") && a.grade != down && a.status.Slack <= aim/8 {
-				reach -= a.kbps()
-			}
-		}
-		if inHand < aim/2 && reach < ladder[rung]*3/2 { // its own paths cannot keep up with a heavy picture
+		if inHand < aim/2 && ps.reach() < ladder[rung]*3/2 { // its own paths cannot keep up with a heavy picture
 			rung--
 		}
 		rung = max(rung, min(g.Base, g.Rung)-1, 0)
 	case !slices.ContainsFunc(ps.all, func(a *path) bool { return a.grade != down && a.status.Slack > aim/8 }): // every link is jammed
 		rung = 0
-	case inHand == 0 && knob.On("qa"):
-		bytes := 0
-		for _, a := range ps.all {
-			if a.grade != down {
-				bytes += a.kbps().Bytes(max(knob.D("qa", 0)-time.Duration(knob.F("qw", 1)*float64(a.status.RoundTrip-a.least)), knob.D("ql", 0)))
-			}
-		}
-		for rung > 0 && media.UsualBytes(ladder[rung], 0, media.AllSlices) > bytes {
-			rung--
-		}
 	case inHand == 0:
-		for rung > 0 && ps.reach().Time(media.UsualBytes(ladder[rung], 0, media.AllSlices)) > knob.D("sw", startWithin) {
+		for rung > 0 && ps.reach().Time(media.UsualBytes(ladder[rung], 0, media.AllSlices)) > startWithin {
 			rung--
 		}
 	case inHand < aim/3:

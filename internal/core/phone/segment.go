@@ -3,7 +3,6 @@ package phone
 import (
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/knob"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
@@ -63,7 +62,7 @@ func (p *part) put(h *media.Header, piece media.Piece, from *path, ps *paths) (k
 	}
 	kept = p.Put(h, piece)
 	for _, a := range ps.all {
-		a.outdated = a.outdated || a != from && p.owed[a.slot]&p.Have != 0 && (!knob.On("quiet") || p.owed[a.slot]&^p.Have == 0)
+		a.outdated = a.outdated || a != from && p.owed[a.slot]&p.Have != 0
 		p.owed[a.slot] &^= p.Have
 	}
 	return kept

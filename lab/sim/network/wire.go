@@ -15,7 +15,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/knob"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/lab/sim/vtime"
 )
@@ -66,9 +65,6 @@ func NewWire(clock *vtime.Clock, random *rand.Rand, kbps plan.Kbps, weather Weat
 	w := &Wire{Kbps: kbps, Weather: weather, clock: clock, random: random, train: 1}
 	if w.timer = (vtime.Timer{Clock: clock, Do: w.drain}); w.Loss == 0 {
 		w.train = min(max(kbps.Bytes(time.Millisecond), 4<<10), turnBytes) / (packetBytes + headerBytes)
-		if knob.On("long") {
-			w.train = min(max(kbps.Bytes(2*time.Millisecond), 4<<10), 32<<10) / (packetBytes + headerBytes)
-		}
 	}
 	return w
 }

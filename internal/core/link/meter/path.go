@@ -15,7 +15,6 @@ package meter
 import (
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/knob"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
@@ -97,17 +96,7 @@ func (p *Path) Measured() plan.Kbps {
 	if p.kbps == p.guess {
 		return 0
 	}
-	if knob.On("pk") && p.reading.Resent > 0 {
-		k := max(p.kbps, p.peak(p.polled))
-		if p.polled >= p.limitedUntil {
-			k = min(plan.Kbps(float64(k)*knob.F("pk", 1)), max(k, p.guess))
-		}
-		return k
-	}
 	if p.reading.Resent > 0 && p.polled >= p.limitedUntil {
-		if knob.On("cap") {
-			return min(2*p.kbps, max(p.kbps, p.guess))
-		}
 		return 2 * p.kbps
 	}
 	return p.kbps
@@ -121,17 +110,12 @@ func (p *Path) Resume(earlier *Path) {
 
 // feedKbps is the rate at which the socket must be refilled. It may be twice the estimate, so that one that is too low
 // is found out.
-func (p *Path) feedKbps() plan.Kbps {
-	if knob.On("fd") && p.polled < p.limitedUntil {
-		return plan.Kbps(float64(p.kbps) * knob.F("fd", 0))
-	}
-	return min(max(p.kbps, p.reading.AllowedKbps), 2*p.kbps)
-}
+func (p *Path) feedKbps() plan.Kbps { return min(max(p.kbps, p.reading.AllowedKbps), 2*p.kbps) }
 
 // waiting is the bytes that stand in a queue. Those are the unsent ones, and any in flight beyond three round trips. BBR
 // keeps less than that, unless a burst on a very short round trip has made it take the path for far faster than it is.
 func (p *Path) waiting() int {
-	return p.reading.Unsent + max(0, p.reading.InFlight-p.feedKbps().Bytes(time.Duration(knob.F("nr", 3)*float64(p.reading.LeastRTT))))
+	return p.reading.Unsent + max(0, p.reading.InFlight-p.feedKbps().Bytes(3*p.reading.LeastRTT))
 }
 
 func (p *Path) mostUnsent() int {
@@ -161,7 +145,7 @@ func (p *Path) flowing() bool { return p.Quiet() <= 2*(p.reading.RTT+unsentTime)
 
 // queued tells whether the path's packets wait in a queue of its own, which shows that it is given all that it can carry.
 func (p *Path) queued(r Reading) bool {
-	return r.RTT-r.LeastRTT > r.LeastRTT/4+unsentTime+p.Wire.flight.queueTime()*time.Duration(knob.F("qm", 1))
+	return r.RTT-r.LeastRTT > r.LeastRTT/4+unsentTime+p.Wire.flight.queueTime()
 }
 
 // Wrote counts bytes written to the connection, and tells whether its congestion control should first start afresh.

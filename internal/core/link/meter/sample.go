@@ -3,7 +3,6 @@ package meter
 import (
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/knob"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
@@ -15,19 +14,15 @@ const (
 	// A path's rate is a mean over about its last memoryBytes, or its last slot of sending if that is less.
 	memoryBytes = 256 << 10
 	// trainBytes may pass even a slow path at once, after a rest: a radio sends frames together, and a shaper saves up.
+	trainBytes = 16 << 10
 )
-
-var trainBytes = int(knob.F("tb", 16)) << 10
 
 // sampler is the state of a path's measuring.
 type sampler struct {
-	timing                      bool // bytes have arrived, and the socket has been kept full since
-	backlogged                  bool // as of the last poll
-	drained                     bool // since the last backlog, a poll has found that all of a full socket had arrived
-	drainedAt, restedAt, peakAt time.Duration
-	peakKbps                    plan.Kbps
-	drainedBytes                int
-	resent                      int // as of the last arrival
+	timing     bool // bytes have arrived, and the socket has been kept full since
+	backlogged bool // as of the last poll
+	drained    bool // since the last backlog, a poll has found that all of a full socket had arrived
+	resent     int  // as of the last arrival
 
 	sampleBytes  int
 	sampleTime   time.Duration
@@ -53,21 +48,9 @@ func (p *Path) measure(now time.Duration, r Reading, arrived int) {
 	proven, drained := r.Kbps-plan.RateOf(trainBytes, r.LeastRTT), full && r.Pending() == 0
 	// Once may have been a train. So may any number of short parts, on a path that has just shown its limit.
 	if drained && p.drained && now >= p.limitedUntil {
-		if knob.On("dr") {
-			proven = max(proven, plan.RateOf(min(arrived, p.drainedBytes), now-p.drainedAt))
-		} else if !knob.On("nodr") {
-			proven = max(proven, kbps)
-		}
-	}
-	if drained {
-		p.drainedAt, p.drainedBytes = now, arrived
+		proven = max(proven, kbps)
 	}
 	p.timing = !r.Choked && (backlogged || full) && (p.timing || arrived > 0)
-	if !p.timing {
-		p.restedAt = now
-	} else if knob.On("lim") && now > p.restedAt+knob.D("lim", 0) {
-		p.limitedUntil = now + forgetAfter/2
-	}
 	p.backlogged, p.drained = backlogged, drained || p.drained && !backlogged
 	if arrived > 0 {
 		p.resent = r.Resent
@@ -93,25 +76,14 @@ func (p *Path) endSample(now time.Duration, r Reading) {
 	if now < p.limitedUntil { // one high sample may hold the end of a train
 		kbps = min(kbps, max(p.lastSample, p.kbps))
 	}
-	own := p.queued(r) || 5*kbps > 3*r.windowKbps()
-	if !own && r.Resent > 0 && knob.On("cl") {
-		kbps = max(kbps, plan.Kbps(float64(p.kbps)*knob.F("cl", 0)))
-	}
-	if own || kbps > p.kbps || !p.Wire.crowded && !p.Wire.slow() {
+	if own := p.queued(r) || 5*kbps > 3*r.windowKbps(); own || kbps > p.kbps || !p.Wire.crowded && !p.Wire.slow() {
 		weight := min(1, max(float64(p.sampleBytes)/memoryBytes, float64(p.sampleTime)/float64(plan.Slot)))
 		p.set(now, plan.Kbps(0.5+1/((1-weight)/float64(p.kbps)+weight/float64(kbps))))
 		if own {
 			p.limitedUntil = now + forgetAfter/2
 		}
 	}
-	if two := min(sample, p.lastSample); p.lastSample != p.guess && two > p.peak(now) || p.queued(r) && 3*p.kbps < p.peak(now) {
-		p.peakKbps, p.peakAt = two, now
-	}
 	p.sampleBytes, p.sampleTime, p.lastSample = 0, 0, sample
-}
-
-func (p *Path) peak(now time.Duration) plan.Kbps {
-	return plan.Kbps(float64(p.peakKbps) * max(0, 1-(now-p.peakAt).Seconds()/knob.F("tau", 30)))
 }
 
 func (p *Path) set(now time.Duration, kbps plan.Kbps) {
