@@ -19,13 +19,14 @@ type Path struct {
 	// Conn is the caller's.
 	Conn any
 
-	link   *Link
-	viewer *viewer
-	closed bool
-	stock  bool
-	meter  meter.Path
-	clock  proto.Clock // the phone's
-	rtt    time.Duration
+	link     *Link
+	viewer   *viewer
+	closed   bool
+	stock    bool
+	greeting bool // it has yet to be welcomed
+	meter    meter.Path
+	clock    proto.Clock // the phone's
+	rtt      time.Duration
 
 	wishes wishes
 	// next is the piece that it is owed, and has a part while the path is in the queue. Otherwise awaits names the segment
@@ -46,7 +47,7 @@ func (l *Link) Open(now time.Duration, id plan.ViewerID, hello *proto.Hello, con
 	p := l.open(now, id, hello.Ticket, conn, plan.MaxPaths)
 	p.clock.Observe(now, hello.Stamp)
 	p.meter.Wrote(now, 0) // the end of the handshake is in flight
-	l.greeted = append(l.greeted, p)
+	p.greeting, l.greeted = true, append(l.greeted, p)
 	_ = l.Receive(now, p, rest...)
 	return p
 }
@@ -216,7 +217,7 @@ func onWire(bytes int) int {
 
 // Polls lists the paths whose connections should be read before the next Advance. The list is good until the next call.
 func (l *Link) Polls(now time.Duration) []*Path {
-	l.polls = l.polls[:0]
+	l.polls = slices.DeleteFunc(append(l.polls[:0], l.greeted...), (*Path).Closed) // a Welcome comes with the round trip
 	l.wire.Recount()
 	l.inFlight = slices.DeleteFunc(l.inFlight, func(p *Path) bool {
 		p.inFlight = !p.closed && (p.meter.Pending() > 0 || p.meter.Room() == 0)
@@ -233,8 +234,11 @@ func (l *Link) Polls(now time.Duration) []*Path {
 
 // Polled takes in what the kernel says of a path's connection.
 func (l *Link) Polled(now time.Duration, p *Path, reading meter.Reading) {
-	p.meter.Polled(now, reading)
 	p.rtt = reading.RTT
+	if p.greeting {
+		return
+	}
+	p.meter.Polled(now, reading)
 	if p.meter.Quiet() > proto.GiveUpAfter {
 		l.Closed(p)
 	}

@@ -57,5 +57,9 @@ func (l *Link) send(now time.Duration, p *Path) bool {
 	usualBytes := float64(len(piece.Video)) / max(1, l.Store.Weight(next.part.Ref.ID(), next.part.Ref.Seq))
 	p.viewer.account.charge(now, l.Ladder[next.wish.Rung], playTime, int(usualBytes), next.urgent(now))
 	p.requeue(now)
+	// A phone sees none of a frame until all of it has come, so one ends with a piece that is about to play, if the processor allows.
+	if next.due <= now+media.PartTime && !l.wire.Overloaded() {
+		p.frame = 0
+	}
 	return true
 }

@@ -14,6 +14,9 @@ import (
 // mostCredit is by how many parts a path may run ahead of its share or behind it.
 const mostCredit = 4
 
+// inTheWay is about what a path may still be carrying at a tap. It keeps the key frame off a slow path that would bring little of it.
+const inTheWay = 6 << 10
+
 // dealer shares parts out among paths.
 type dealer struct {
 	// credit is by how many bytes each path is behind its share. Ten unequal parts follow a split only coarsely, so the
@@ -32,7 +35,7 @@ func (h *hand) arrival(bytes int) time.Duration { return h.free + h.kbps().Time(
 
 // handsOf lists the paths that can be dealt to. Those of the best grade share by the split or, if that has none of them, by
 // their rates. While all are down they are dealt to nonetheless, so that a greeting can carry a subscription.
-func handsOf(now time.Duration, ps *paths) (hands []*hand) {
+func handsOf(now time.Duration, ps *paths, started bool) (hands []*hand) {
 	grant, inSplit := ps.granted(now).Grant, false
 	for _, a := range ps.all {
 		inSplit = inSplit || a.grade == ps.best && grant.On(a.Link) > 0
@@ -41,6 +44,9 @@ func handsOf(now time.Duration, ps *paths) (hands []*hand) {
 		h := &hand{path: a, free: now + a.status.RoundTrip}
 		if a.grade == benched {
 			h.free += now - a.heard
+		}
+		if !started {
+			h.free += a.kbps().Time(inTheWay)
 		}
 		if a.grade == ps.best && inSplit {
 			h.share = grant.On(a.Link)
@@ -59,7 +65,7 @@ func (d *dealer) deal(now time.Duration, v *viewing, ps *paths) {
 	if !v.undealt {
 		return
 	}
-	hands := handsOf(now, ps)
+	hands := handsOf(now, ps, v.started)
 	v.undealt = false
 	for at, s := range v.pending {
 		p, from := &s.parts[at.Index()], max(now, v.feed.FilmedAt(at+1))

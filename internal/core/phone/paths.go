@@ -24,7 +24,7 @@ type grade int
 
 const (
 	good    grade = iota
-	benched       // it was late, or its link has no plan or asks to be left: it gets what others have no room for
+	benched       // it was late, or its link is jammed, has no plan or asks to be left: it gets what others have no room for
 	down          // it is silent, wrong or not connected, or its link lacks the take
 )
 
@@ -44,11 +44,12 @@ type path struct {
 
 // connection is what a link has said over the present one, and so ends with it.
 type connection struct {
-	ladder plan.Ladder
-	status proto.Status
-	seen   int           // the Number of the last piece
-	named  int           // the last viewing whose take the phone has from this link
-	heard  time.Duration // when anything last came, or the greeting left
+	ladder         plan.Ladder
+	status         proto.Status
+	seen           int           // the Number of the last piece
+	named          int           // the last viewing whose take the phone has from this link
+	heard          time.Duration // when anything last came, or the greeting left
+	leastRoundTrip time.Duration
 	// outdated says that the link's subscription is no longer what the phone wants.
 	outdated bool
 }
@@ -72,7 +73,7 @@ func (a *path) hear(now time.Duration, message proto.Message) bool {
 		} else if m.Lacks { // which is why it was late
 			a.benchedUntil = 0
 		}
-		a.status = *m
+		a.status, a.leastRoundTrip = *m, min(cmp.Or(a.leastRoundTrip, roundTrip), roundTrip)
 		a.status.RoundTrip, a.status.Granted.Born, a.status.Feed.EndAt = roundTrip, min(m.Granted.Born, now), min(m.Feed.EndAt, now)
 	}
 	return true
@@ -93,6 +94,9 @@ func (a *path) takeProbe(h *media.Header, piece media.Piece, checker media.Check
 func (a *path) kbps() plan.Kbps {
 	return max(1, plan.Path{SignalKbps: a.SignalKbps, MeasuredKbps: a.status.PathKbps}.Ceiling())
 }
+
+// jammed tells whether the link is sending parts only just before they play.
+func (a *path) jammed() bool { return a.status.Slack < a.status.LiveDelay/8 }
 
 // serves tells whether the link will send a part. Without a plan it begins no segment above the lowest rung.
 func (a *path) serves(s *segment, index int) bool {
@@ -149,7 +153,7 @@ func (ps *paths) grade(c *clock, watching bool) {
 		switch {
 		case a.stage != connected || a.probe != nil || a.status.Lacks || watching && c.reached(a.heard+proto.SilentAfter+2*a.status.RoundTrip):
 			a.grade = down
-		case !c.reached(a.benchedUntil) || !a.status.Planned || a.status.Draining:
+		case !c.reached(a.benchedUntil) || !a.status.Planned || a.status.Draining || a.jammed():
 			a.grade = benched
 		default:
 			a.grade = good
@@ -166,6 +170,16 @@ func (ps *paths) reach() (kbps plan.Kbps) {
 		}
 	}
 	return kbps
+}
+
+// bring is about how many bytes could be had within some time, behind what is already queued on the paths.
+func (ps *paths) bring(within time.Duration) (bytes int) {
+	for _, a := range ps.all {
+		if a.grade != down && !a.jammed() {
+			bytes += a.kbps().Bytes(max(within-a.status.RoundTrip+a.leastRoundTrip, within/4))
+		}
+	}
+	return bytes
 }
 
 // planned tells whether any link will begin a segment above the lowest rung.

@@ -225,8 +225,9 @@ func (p *Phone) Advance(now time.Duration) Work {
 		if rescuer.rescue() || v.undealt {
 			p.chooseAgain(now)
 		}
-		// Without a grant the choice waits for as long as the buffer allows, since one is most likely on its way.
-		if v.wantsAnother(c) && (p.paths.granted(now).Plan.Epoch != 0 || c.reached(v.plays(now, v.start(len(v.segments)))-p.aim.at(now)/2)) {
+		// Without a grant or a path the choice waits for as long as the buffer allows, since one is most likely on its way.
+		informed := p.paths.best < down && p.paths.granted(now).Plan.Epoch != 0
+		if v.wantsAnother(c) && (informed || c.reached(v.plays(now, v.start(len(v.segments)))-p.aim.at(now)/2)) {
 			v.set(len(v.segments), p.chooser.choose(now, &p.paths, v, p.aim.at(now)))
 			for _, a := range p.paths.all { // a probe is a part of the first segment, and there may have been none
 				a.outdated = a.outdated || a.probe != nil && len(v.segments) == 1
@@ -289,7 +290,7 @@ func (p *Phone) chooseAgain(now time.Duration) {
 	v := &p.viewing
 	for i, s := range v.segments {
 		choice, lead := p.chooser.choose(now, &p.paths, v, p.aim.at(now)), v.plays(now, v.start(i))-now
-		if v.start(i) >= v.next && choice.better(s, lead, &p.paths) {
+		if v.start(i) >= v.next && choice.better(s, lead, v.inHand(now), &p.paths) {
 			p.wasted += v.set(i, choice)
 			p.paths.outdate()
 		}

@@ -10,7 +10,7 @@ import (
 
 // A phone does not guess when a piece will come. It knows when the piece must be there, and waits for as long as another path
 // could still bring it. It then asks that path as well, and takes whichever comes first, so a false alarm costs only some bytes.
-// The late path is benched for a slot, and its later parts are dealt again.
+// The late path is benched for a slot, and its later parts are dealt again. A link that is merely busy is not benched unless one has helped.
 //
 // If every phone left a busy link for another as busy, rescues would feed themselves. So a second path is asked only if its
 // link says that it would serve the part at once, and clearly sooner than the first.
@@ -65,7 +65,8 @@ func (r rescuer) rescue() (late bool) {
 		if r.now < d.overdue {
 			continue
 		}
-		part, helper := &d.segment.parts[d.at.Index()], r.helperFor(a, d)
+		busy := a.status.Slack < r.v.plays(r.now, d.at)-r.now+rescueLead/2 && r.now < a.heard+proto.MostQuiet
+		part, helper := &d.segment.parts[d.at.Index()], r.helperFor(a, d, busy)
 		if helper != nil {
 			part.owed[helper.slot], helper.outdated = part.owed[helper.slot]|d.slices, true
 			r.v.withdraw(a, d.at+1)
@@ -73,7 +74,7 @@ func (r rescuer) rescue() (late bool) {
 			part.dealt = r.now
 		}
 		late = true
-		if helper != nil || d.at < a.status.Feed.End && !a.status.Lacks {
+		if helper != nil || !busy && d.at < a.status.Feed.End && !a.status.Lacks {
 			a.benchedUntil = r.now + plan.Slot
 			r.paths.grade(r.clock, true)
 		}
@@ -82,9 +83,8 @@ func (r rescuer) rescue() (late bool) {
 }
 
 // helperFor is the fittest and fastest other path that can help with a debt, or nil.
-func (r rescuer) helperFor(late *path, d debt) (best *path) {
+func (r rescuer) helperFor(late *path, d debt, busy bool) (best *path) {
 	lead := r.v.plays(r.now, d.at) - r.now
-	busy := late.status.Slack < lead+rescueLead/2 && r.now < late.heard+proto.MostQuiet
 	for _, a := range r.paths.all {
 		sooner := a.status.Slack >= lead && (!busy || a.status.Slack >= late.status.Slack+rescueLead/2)
 		able := a != late && a.grade != down && a.serves(d.segment, d.at.Index()) && r.debtOf(a).overdue > r.now

@@ -14,8 +14,8 @@ import (
 // have no room for that at present, or it would keep its own fan waiting.
 
 const (
-	// startWithin is how long a fan who is waiting may wait for the bytes of a key frame.
-	startWithin = 35 * time.Millisecond
+	// startWithin is how long a fan who is waiting may wait for the bytes of a key frame, and for those ahead of them.
+	startWithin = 45 * time.Millisecond
 	// settleTime is how long after a tap, a move or the loss of a path a viewer is in the steady state of promise 5. It then
 	// goes no more than one rung under its base.
 	settleTime = 4 * plan.SegmentTime
@@ -61,14 +61,14 @@ func (c *chooser) choose(now time.Duration, ps *paths, v *viewing, aim time.Dura
 	case !ps.planned():
 		rung = 0
 	case now >= c.settledAt && v.stalls+v.stalled(now) < leaveAfter:
-		if inHand < aim/2 && ps.reach() < ladder[rung]*3/2 { // its own paths cannot keep up with a heavy picture
+		if inHand < aim/2 && ps.bring(plan.SegmentTime) < ladder[rung].Bytes(plan.SegmentTime*3/2) { // its own paths cannot keep up with a heavy picture
 			rung--
 		}
 		rung = max(rung, min(g.Base, g.Rung)-1, 0)
-	case !slices.ContainsFunc(ps.all, func(a *path) bool { return a.grade != down && a.status.Slack > aim/8 }): // every link is jammed
+	case ps.bring(plan.SegmentTime) == 0: // every link is jammed
 		rung = 0
 	case inHand == 0:
-		for rung > 0 && ps.reach().Time(media.UsualBytes(ladder[rung], 0, media.AllSlices)) > startWithin {
+		for rung > 0 && media.UsualBytes(ladder[rung], 0, media.AllSlices) > ps.bring(startWithin) {
 			rung--
 		}
 	case inHand < aim/3:
@@ -99,8 +99,14 @@ func (c *chooser) ceiling(now time.Duration, ps *paths, g plan.Grant, bitrate pl
 }
 
 // better tells whether a segment that plays after some lead should begin again by a new choice. That must take fewer bytes than
-// going on, and be no later, supposing that the paths bring half of what they can.
-func (choice Choice) better(than *segment, lead time.Duration, ps *paths) bool {
+// going on, and be no later, supposing that the paths bring half of what they can. No bytes are thrown away while there is
+// time in hand for a lost packet and many round trips.
+func (choice Choice) better(than *segment, lead, inHand time.Duration, ps *paths) bool {
+	begun := slices.ContainsFunc(than.parts[:], func(p part) bool { return p.Have != 0 })
+	pressed := slices.ContainsFunc(ps.all, func(a *path) bool { return inHand <= proto.RepairTime+10*a.status.RoundTrip })
+	if begun && !pressed && ps.planned() {
+		return false
+	}
 	bytes, needs := (&segment{Choice: choice}).lacks(ps.reach() / 2)
 	oldBytes, oldNeeds := than.lacks(ps.reach() / 2)
 	refused := !than.parts[0].Whole && !ps.planned()

@@ -55,14 +55,15 @@ func (p *part) owedExcept(slot int) (owed media.Slices) {
 	return owed
 }
 
-// put keeps what is new of a piece, whoever owed it, and returns its length. Other paths are let off what it has brought.
+// put keeps what is new of a piece, whoever owed it, and returns its length. Another path is let off once all that it owed of the
+// part has come. To tell it at each piece would take more messages than a link allows.
 func (p *part) put(h *media.Header, piece media.Piece, from *path, ps *paths) (kept int) {
 	if p.Doubted != nil && piece.Slices&^p.owed[from.slot] != 0 {
 		return 0
 	}
 	kept = p.Put(h, piece)
 	for _, a := range ps.all {
-		a.outdated = a.outdated || a != from && p.owed[a.slot]&p.Have != 0
+		a.outdated = a.outdated || a != from && p.owed[a.slot] != 0 && p.owed[a.slot]&^p.Have == 0
 		p.owed[a.slot] &^= p.Have
 	}
 	return kept

@@ -24,8 +24,8 @@ const (
 	headerBytes = 66   // Ethernet, IP and TCP
 	// A wire and a path may save up this much of their rates.
 	wireBurst, pathBurst = 12 * time.Millisecond, time.Millisecond
-	// turnBytes is what one path may send while others wait.
-	turnBytes = 16 << 10
+	// turnBytes is what one path may send while others wait, and trainBytes the longest train, as in a drill.
+	turnBytes, trainBytes = 16 << 10, 32 << 10
 	// The kernels and schedulers of both ends add hostTime to a round trip, and up to hostJitter more.
 	hostTime, hostJitter = 300 * time.Microsecond, 2 * time.Millisecond
 )
@@ -64,7 +64,7 @@ type Wire struct {
 func NewWire(clock *vtime.Clock, random *rand.Rand, kbps plan.Kbps, weather Weather) *Wire {
 	w := &Wire{Kbps: kbps, Weather: weather, clock: clock, random: random, train: 1}
 	if w.timer = (vtime.Timer{Clock: clock, Do: w.drain}); w.Loss == 0 {
-		w.train = min(max(kbps.Bytes(time.Millisecond), 4<<10), turnBytes) / (packetBytes + headerBytes)
+		w.train = min(max(kbps.Bytes(2*time.Millisecond), 4<<10), trainBytes) / (packetBytes + headerBytes)
 	}
 	return w
 }

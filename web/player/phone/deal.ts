@@ -1,5 +1,5 @@
 // Shares parts out among paths, as in deal.go.
-import { ALL_SLICES, Grade, MAX_PATHS, MOST_CREDIT, SLICES_PER_PART } from "../generated";
+import { ALL_SLICES, Grade, IN_THE_WAY, MAX_PATHS, MOST_CREDIT, SLICES_PER_PART } from "../generated";
 import { type Slices, head, indexOf, size, union, without } from "../media";
 import { type Duration, type Kbps, div, shareOn, timeFor } from "../plan";
 import { filmedAt } from "./feed";
@@ -16,14 +16,18 @@ interface Hand {
 
 const arrival = (h: Hand, bytes: number) => h.free + timeFor(h.path.kbps, bytes);
 
-function handsOf(now: Duration, { all, best }: Paths, granted: (path: Path) => Kbps): Hand[] {
+function handsOf(now: Duration, { all, best }: Paths, started: boolean, granted: (path: Path) => Kbps): Hand[] {
   const inSplit = all.some((path) => path.grade === best && granted(path) > 0);
   return all
     .filter((path) => path.grade !== Grade.Down || (best === Grade.Down && !path.probe))
     .map((path) => ({
       path,
       share: path.grade !== best ? 0 : inSplit ? granted(path) : path.kbps,
-      free: now + path.status.roundTrip + (path.grade === Grade.Benched ? now - path.heard : 0),
+      free:
+        now +
+        path.status.roundTrip +
+        (started ? 0 : timeFor(path.kbps, IN_THE_WAY)) +
+        (path.grade === Grade.Benched ? now - path.heard : 0),
     }));
 }
 
@@ -32,7 +36,7 @@ export class Dealer {
 
   deal(now: Duration, v: Viewing, paths: Paths): void {
     if (!v.undealt) return;
-    const hands = handsOf(now, paths, (path) => shareOn(paths.granted(now).grant, path.link));
+    const hands = handsOf(now, paths, v.started, (path) => shareOn(paths.granted(now).grant, path.link));
     v.undealt = false;
     for (const { at, segment, part } of v.pending()) {
       const [index, from] = [indexOf(at), Math.max(now, filmedAt(v.feed, at + 1))];

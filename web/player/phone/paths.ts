@@ -14,7 +14,17 @@ import {
 } from "../generated";
 import type { Header } from "../header";
 import { Joiner, type Piece } from "../joiner";
-import { type Duration, type Granted, type Kbps, type LinkID, type PathReport, type Rung, ceiling } from "../plan";
+import {
+  type Duration,
+  type Granted,
+  type Kbps,
+  type LinkID,
+  type PathReport,
+  type Rung,
+  bytesIn,
+  ceiling,
+  div,
+} from "../plan";
 import type { FromLink } from "../proto";
 import type { Clock } from "./clock";
 import { Dialer } from "./dial";
@@ -59,6 +69,7 @@ export class Path {
   seen = 0;
   named = 0;
   heard: Duration = 0;
+  leastRoundTrip: Duration = 0;
   outdated = false;
 
   constructor(
@@ -76,7 +87,12 @@ export class Path {
     return Math.max(1, ceiling(this.signalKbps, this.status.pathKbps));
   }
 
+  get jammed(): boolean {
+    return this.status.slack < div(this.status.liveDelay, 8);
+  }
+
   forgetConnection(): void {
+    this.leastRoundTrip = 0;
     [this.ladder, this.status, this.seen, this.named, this.heard, this.outdated] = [[], noStatus(), 0, 0, 0, false];
   }
 
@@ -95,6 +111,7 @@ export class Path {
         granted: { ...m.granted, born: Math.min(m.granted.born, now) },
         feed: { ...m.feed, endAt: Math.min(m.feed.endAt, now) },
       };
+      this.leastRoundTrip = Math.min(this.leastRoundTrip || this.status.roundTrip, this.status.roundTrip);
     }
     return true;
   }
@@ -151,13 +168,20 @@ export class Paths {
       const { lacks, roundTrip, planned, draining } = a.status;
       if (!a.connected || a.probe || lacks || (watching && c.reached(a.heard + SILENT_AFTER + 2 * roundTrip)))
         a.grade = Grade.Down;
-      else a.grade = !c.reached(a.benchedUntil) || !planned || draining ? Grade.Benched : Grade.Good;
+      else a.grade = !c.reached(a.benchedUntil) || !planned || draining || a.jammed ? Grade.Benched : Grade.Good;
     }
     this.best = Math.min(Grade.Down, ...this.all.map((a) => a.grade));
   }
 
   reach(): Kbps {
     return this.all.reduce((sum, a) => sum + (a.grade === Grade.Down ? 0 : a.kbps), 0);
+  }
+
+  bring(within: Duration): number {
+    return this.all
+      .filter((a) => a.grade !== Grade.Down && !a.jammed)
+      .map((a) => bytesIn(a.kbps, Math.max(within - a.status.roundTrip + a.leastRoundTrip, div(within, 4))))
+      .reduce((sum, bytes) => sum + bytes, 0);
   }
 
   planned(): boolean {

@@ -157,7 +157,7 @@ export class Phone {
       if (rescuer.rescue() || v.undealt) this.chooseAgain(now);
       if (
         v.wantsAnother(c) &&
-        (paths.granted(now).plan.epoch !== 0 ||
+        ((paths.best < Grade.Down && paths.granted(now).plan.epoch !== 0) ||
           c.reached(v.plays(now, v.start(v.segments.length)) - div(this.aim.at(now), 2)))
       ) {
         v.set(v.segments.length, this.choose(now));
@@ -240,7 +240,8 @@ export class Phone {
     const v = this.viewing;
     v.segments.forEach((segment, i) => {
       const fresh = this.choose(now);
-      if (v.start(i) < v.next || !better(fresh, segment, v.plays(now, v.start(i)) - now, this.paths)) return;
+      if (v.start(i) < v.next || !better(fresh, segment, v.plays(now, v.start(i)) - now, v.inHand(now), this.paths))
+        return;
       v.set(i, fresh);
       this.paths.outdate();
     });

@@ -36,7 +36,9 @@ export class Rescuer {
         continue;
       }
       if (!d || clock.now < d.overdue) continue;
-      const helper = this.helperFor(a, d);
+      const lead = v.plays(clock.now, d.at) - clock.now;
+      const busy = a.status.slack < lead + RESCUE_LEAD / 2 && clock.now < a.heard + MOST_QUIET;
+      const helper = this.helperFor(a, d, lead, busy);
       if (helper) {
         [d.part.owed[helper.slot], helper.outdated] = [union(d.part.owed[helper.slot], d.slices), true];
         v.withdraw(a, d.at + 1);
@@ -44,7 +46,7 @@ export class Rescuer {
         d.part.dealt = clock.now;
       }
       late = true;
-      if (helper || (d.at < a.status.feed.end && !a.status.lacks)) {
+      if (helper || (!busy && d.at < a.status.feed.end && !a.status.lacks)) {
         a.benchedUntil = clock.now + SLOT;
         paths.grade(clock, true);
       }
@@ -74,10 +76,8 @@ export class Rescuer {
     }
   }
 
-  private helperFor(late: Path, d: Debt): Path | undefined {
+  private helperFor(late: Path, d: Debt, lead: Duration, busy: boolean): Path | undefined {
     const { now } = this.clock;
-    const lead = this.v.plays(now, d.at) - now;
-    const busy = late.status.slack < lead + RESCUE_LEAD / 2 && now < late.heard + MOST_QUIET;
     return this.paths.all
       .filter(({ status }) => status.slack >= lead && (!busy || status.slack >= late.status.slack + RESCUE_LEAD / 2))
       .filter((a) => a !== late && a.grade !== Grade.Down && a.serves(d.rung, indexOf(d.at)) && this.overdue(a) > now)

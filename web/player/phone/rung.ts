@@ -7,12 +7,14 @@ import {
   MAX_RUNGS,
   MOST_BUFFER,
   NO_CEILING,
+  REPAIR_TIME,
   RESCUE_LEAD,
+  SEGMENT_TIME,
   SETTLE_TIME,
   START_WITHIN,
 } from "../generated";
 import { usualBytes } from "../media";
-import { type Duration, type Grant, type Kbps, type Rung, div, shareOn, timeFor } from "../plan";
+import { type Duration, type Grant, type Kbps, type Rung, bytesIn, div, shareOn } from "../plan";
 import type { Paths } from "./paths";
 import { Segment } from "./segment";
 import type { Viewing } from "./viewing";
@@ -49,12 +51,12 @@ export class Chooser {
     if (!paths.planned()) {
       rung = 0;
     } else if (now >= this.settledAt && v.stalls + v.stalled(now) < LEAVE_AFTER) {
-      if (inHand < div(aim, 2) && paths.reach() < div(ladder[rung] * 3, 2)) rung--;
+      if (inHand < div(aim, 2) && paths.bring(SEGMENT_TIME) < bytesIn(ladder[rung], 1.5 * SEGMENT_TIME)) rung--;
       rung = Math.max(rung, Math.min(grant.base, grant.rung) - 1, 0);
-    } else if (!paths.all.some((a) => a.grade !== Grade.Down && a.status.slack > div(aim, 8))) {
+    } else if (paths.bring(SEGMENT_TIME) === 0) {
       rung = 0;
     } else if (inHand === 0) {
-      while (rung > 0 && timeFor(paths.reach(), usualBytes(ladder[rung], 0, ALL_SLICES)) > START_WITHIN) rung--;
+      while (rung > 0 && usualBytes(ladder[rung], 0, ALL_SLICES) > paths.bring(START_WITHIN)) rung--;
     } else if (inHand < div(aim, 3)) {
       rung = Math.max(0, rung - 1);
     }
@@ -74,9 +76,11 @@ export class Chooser {
 }
 
 /** Whether a segment that plays after some lead should begin again as a fresh one. */
-export function better(fresh: Segment, than: Segment, lead: Duration, paths: Paths): boolean {
+export function better(fresh: Segment, than: Segment, lead: Duration, inHand: Duration, paths: Paths): boolean {
   if (fresh.rung >= than.rung) return false;
   if (!than.parts[0].whole && !paths.planned()) return true;
+  const pressed = paths.all.some((a) => inHand <= REPAIR_TIME + 10 * a.status.roundTrip);
+  if (!pressed && paths.planned() && than.parts.some((part) => part.have !== 0)) return false;
   const [then, now] = [fresh, than].map((segment) => segment.lacks(div(paths.reach(), 2)));
   return then.bytes < now.bytes && then.lead <= Math.max(lead - RESCUE_LEAD, now.lead);
 }

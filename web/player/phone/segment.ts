@@ -2,7 +2,7 @@
 import { ALL_SLICES, MAX_PATHS, PARTS, PART_TIME } from "../generated";
 import type { Header } from "../header";
 import { Joiner, type Piece } from "../joiner";
-import { type Position, type Slices, common, indexOf, union, usualBytes, without } from "../media";
+import { type Position, type Slices, indexOf, union, usualBytes, without } from "../media";
 import { type Duration, type Kbps, type Rung, timeFor } from "../plan";
 import type { Path, Paths } from "./paths";
 
@@ -56,7 +56,7 @@ export class Fetch extends Joiner {
     if (this.doubted && without(piece.slices, this.owed[from.slot]) !== 0) return;
     this.put(header, piece);
     for (const a of paths.all) {
-      a.outdated ||= a !== from && common(this.owed[a.slot], this.have) !== 0;
+      a.outdated ||= a !== from && this.owed[a.slot] !== 0 && without(this.owed[a.slot], this.have) === 0;
       this.owed[a.slot] = without(this.owed[a.slot], this.have);
     }
   }

@@ -83,21 +83,22 @@ func (p *Path) Signal(now time.Duration, kbps plan.Kbps) {
 		guess = min(max(kbps.Payload(), floorKbps), trustedKbps)
 	}
 	if guess != p.guess {
-		p.guess, p.kbps, p.lastSample, p.measured = guess, guess, guess, now
+		p.guess, p.kbps, p.lastSample, p.measured, p.peakKbps = guess, guess, guess, now, 0
 	}
 }
 
 // Kbps is the payload that the path carries, as far as is known.
 func (p *Path) Kbps() plan.Kbps { return p.kbps }
 
-// Measured is what the plan is told, or zero while there is only the first guess. A lost packet holds a part up for a round trip,
-// so a path that loses packets and builds no queue can carry more than its parts have shown.
+// Measured is what the plan is told, or zero while there is only the first guess. On a path that loses packets the estimate dips
+// with each run of losses. A plan that followed it down would leave the path parts too short to show that it carries more. So the plan
+// hears the best that such a path has lately done, unless a queue has shown its limit.
 func (p *Path) Measured() plan.Kbps {
 	if p.kbps == p.guess {
 		return 0
 	}
-	if p.reading.Resent > 0 && p.polled >= p.limitedUntil {
-		return 2 * p.kbps
+	if p.reading.Resent > 0 {
+		return max(p.kbps, p.peak(p.polled))
 	}
 	return p.kbps
 }

@@ -13,21 +13,28 @@ import (
 const (
 	// A path's rate is a mean over about its last memoryBytes, or its last slot of sending if that is less.
 	memoryBytes = 256 << 10
-	// trainBytes may pass even a slow path at once, after a rest: a radio sends frames together, and a shaper saves up.
+	// trainBytes may pass even a slow path at once, after a rest: a radio sends frames together, and a shaper saves up. The longest are twice that.
 	trainBytes = 16 << 10
+	// peakLife is how long it takes for the best rate that a path has shown to count for nothing.
+	peakLife = 3 * forgetAfter
 )
 
 // sampler is the state of a path's measuring.
 type sampler struct {
 	timing     bool // bytes have arrived, and the socket has been kept full since
 	backlogged bool // as of the last poll
-	drained    bool // since the last backlog, a poll has found that all of a full socket had arrived
 	resent     int  // as of the last arrival
+	// At drainedAt, with no backlog since, a poll found that all of a full socket had arrived, which was drainedBytes.
+	drainedAt    time.Duration
+	drainedBytes int
 
 	sampleBytes  int
 	sampleTime   time.Duration
 	limitedUntil time.Duration // it was lately given all that it can carry
 	lastSample   plan.Kbps
+	// peakKbps is the best that two samples in a row have shown lately, at peakAt.
+	peakKbps plan.Kbps
+	peakAt   time.Duration
 }
 
 // measure takes in a reading before it replaces the last.
@@ -45,13 +52,19 @@ func (p *Path) measure(now time.Duration, r Reading, arrived int) {
 	if p.timing && arrived > 0 && !repaired && (backlogged || p.backlogged || kbps > p.kbps) {
 		p.sampleBytes, p.sampleTime = p.sampleBytes+arrived, p.sampleTime+took
 	}
-	proven, drained := r.Kbps-plan.RateOf(trainBytes, r.LeastRTT), full && r.Pending() == 0
-	// Once may have been a train. So may any number of short parts, on a path that has just shown its limit.
-	if drained && p.drained && now >= p.limitedUntil {
-		proven = max(proven, kbps)
+	proven, drained := r.Kbps-plan.RateOf(2*trainBytes, r.LeastRTT), full && r.Pending() == 0
+	// Once may have been a train. So may any number of short parts, each of which the path pays for afterwards. So they count only up to
+	// the first guess, or as far as they follow each other closely, and not at all on a path that has just shown its limit.
+	if drained && p.drainedBytes > 0 && now >= p.limitedUntil {
+		proven = max(proven, min(kbps, p.guess), plan.RateOf(min(arrived, p.drainedBytes), now-p.drainedAt))
+	}
+	if drained {
+		p.drainedAt, p.drainedBytes = now, arrived
+	} else if backlogged {
+		p.drainedBytes = 0
 	}
 	p.timing = !r.Choked && (backlogged || full) && (p.timing || arrived > 0)
-	p.backlogged, p.drained = backlogged, drained || p.drained && !backlogged
+	p.backlogged = backlogged
 	if arrived > 0 {
 		p.resent = r.Resent
 	}
@@ -83,7 +96,16 @@ func (p *Path) endSample(now time.Duration, r Reading) {
 			p.limitedUntil = now + forgetAfter/2
 		}
 	}
+	if twice := min(sample, p.lastSample); now < p.limitedUntil {
+		p.peakKbps = 0
+	} else if p.lastSample != p.guess && twice > p.peak(now) {
+		p.peakKbps, p.peakAt = twice, now
+	}
 	p.sampleBytes, p.sampleTime, p.lastSample = 0, 0, sample
+}
+
+func (p *Path) peak(now time.Duration) plan.Kbps {
+	return p.peakKbps * plan.Kbps(max(0, p.peakAt+peakLife-now).Milliseconds()) / plan.Kbps(peakLife.Milliseconds())
 }
 
 func (p *Path) set(now time.Duration, kbps plan.Kbps) {
