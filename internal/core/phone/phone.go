@@ -177,7 +177,7 @@ func (p *Phone) takePiece(now time.Duration, from *path, m *proto.Piece) {
 		p.blame(now, from)
 		return
 	}
-	part := p.viewing.find(h)
+	part := p.viewing.find(h, &from.status)
 	if part == nil || part.Whole || probing {
 		return
 	}
@@ -226,9 +226,13 @@ func (p *Phone) Advance(now time.Duration) Work {
 		if rescuer.rescue() || v.undealt {
 			p.chooseAgain(now)
 		}
-		// Without a grant the choice waits for as long as the buffer allows, since one is most likely on its way.
-		if v.wantsAnother(c) && (p.paths.granted(now).Plan.Epoch != 0 || c.reached(v.plays(now, v.start(len(v.segments)))-p.aim.at(now)/2)) {
+		// Without a grant or a path the choice waits for as long as the buffer allows, since one is most likely on its way.
+		informed := p.paths.best < down && p.paths.granted(now).Plan.Epoch != 0
+		if v.wantsAnother(c) && (informed || c.reached(v.plays(now, v.start(len(v.segments)))-p.aim.at(now)/2)) {
 			v.set(len(v.segments), p.chooser.choose(now, &p.paths, v, p.aim.at(now)))
+			for _, a := range p.paths.all { // a probe is a part of the first segment, and there may have been none
+				a.outdated = a.outdated || a.probe != nil && len(v.segments) == 1
+			}
 		}
 		p.dealer.deal(now, v, &p.paths)
 		rescuer.watch()
@@ -237,6 +241,15 @@ func (p *Phone) Advance(now time.Duration) Work {
 	work := p.work
 	work.Wake, p.work = c.wake, Work{Wake: c.wake, Sends: work.Sends[:0], Parts: work.Parts[:0], Hangups: work.Hangups[:0], Dials: work.Dials[:0]}
 	return work
+}
+
+// Play is for a caller that puts Advance off while messages lie unread. It returns the parts that the player needs meanwhile,
+// which are good until the next input.
+func (p *Phone) Play(now time.Duration) []Part {
+	p.play(&clock{now, never})
+	parts := p.work.Parts
+	p.work.Parts = parts[:0]
+	return parts
 }
 
 // follow keeps the viewing on its feed, by what the links say of that.
@@ -260,7 +273,7 @@ func (p *Phone) follow(c *clock) {
 // play hands the player the parts that are next.
 func (p *Phone) play(c *clock) {
 	v := &p.viewing
-	for part := v.playable(c); part != nil; part = v.playable(c) {
+	for part := v.playable(c, &p.paths); part != nil; part = v.playable(c, &p.paths) {
 		p.reporter.waited += v.stalled(c.now)
 		if v.started {
 			p.aim.raise(c.now, v.stalled(c.now))
@@ -278,7 +291,7 @@ func (p *Phone) chooseAgain(now time.Duration) {
 	v := &p.viewing
 	for i, s := range v.segments {
 		choice, lead := p.chooser.choose(now, &p.paths, v, p.aim.at(now)), v.plays(now, v.start(i))-now
-		if v.start(i) >= v.next && choice.better(s, lead, &p.paths) {
+		if v.start(i) >= v.next && choice.better(s, lead, v.inHand(now), &p.paths) {
 			p.wasted += v.set(i, choice)
 			p.paths.outdate()
 		}

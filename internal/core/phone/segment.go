@@ -18,6 +18,16 @@ func (s *segment) bytes(at media.Position, some media.Slices) int {
 	return media.UsualBytes(s.bitrate, at.Index(), some)
 }
 
+// final tells whether the segment will never begin again, since even the lowest rung would take more bytes than going on.
+func (s *segment) final(ladder plan.Ladder) bool {
+	if ladder == nil {
+		return false
+	}
+	lacking, _ := s.lacks(1)
+	afresh, _ := (&segment{Choice: Choice{bitrate: ladder[0]}}).lacks(1)
+	return lacking <= afresh
+}
+
 // lacks is about how many bytes are yet to come, and how long before the segment plays they must begin to, at some rate.
 func (s *segment) lacks(kbps plan.Kbps) (bytes int, lead time.Duration) {
 	for at := range media.Position(media.Parts) {
@@ -45,14 +55,15 @@ func (p *part) owedExcept(slot int) (owed media.Slices) {
 	return owed
 }
 
-// put keeps what is new of a piece, whoever owed it, and returns its length. Other paths are let off what it has brought.
+// put keeps what is new of a piece, whoever owed it, and returns its length. Another path is let off once all that it owed of the
+// part has come. To tell it at each piece would take more messages than a link allows.
 func (p *part) put(h *media.Header, piece media.Piece, from *path, ps *paths) (kept int) {
 	if p.Doubted != nil && piece.Slices&^p.owed[from.slot] != 0 {
 		return 0
 	}
 	kept = p.Put(h, piece)
 	for _, a := range ps.all {
-		a.outdated = a.outdated || a != from && p.owed[a.slot]&p.Have != 0
+		a.outdated = a.outdated || a != from && p.owed[a.slot] != 0 && p.owed[a.slot]&^p.Have == 0
 		p.owed[a.slot] &^= p.Have
 	}
 	return kept

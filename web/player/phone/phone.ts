@@ -170,10 +170,11 @@ export class Phone {
       if (rescuer.rescue() || v.undealt) this.chooseAgain(now);
       if (
         v.wantsAnother(c) &&
-        (paths.granted(now).plan.epoch !== 0 ||
+        ((paths.best < Grade.Down && paths.granted(now).plan.epoch !== 0) ||
           c.reached(v.plays(now, v.start(v.segments.length)) - div(this.aim.at(now), 2)))
       ) {
         v.set(v.segments.length, this.choose(now));
+        for (const a of paths.all) a.outdated ||= a.probe !== undefined && v.segments.length === 1;
       }
       this.dealer.deal(now, v, paths);
       rescuer.watch();
@@ -210,7 +211,7 @@ export class Phone {
     const [piece, header] = [{ link: from.link, slices, video }, this.config.keys.open(signed)];
     const probing = from.probe !== undefined;
     if (!header || !fits(piece, header) || (probing && !from.takeProbe(header, piece))) return this.blame(now, from);
-    const part = this.viewing.find(header);
+    const part = this.viewing.find(header, from.status);
     if (!part || part.whole || probing) return;
     part.take(header, piece, from, this.paths);
     if (part.have !== ALL_SLICES) return;
@@ -237,7 +238,7 @@ export class Phone {
 
   private play(c: Clock): void {
     const v = this.viewing;
-    for (let part = v.playable(c); part; part = v.playable(c)) {
+    for (let part = v.playable(c, this.paths); part; part = v.playable(c, this.paths)) {
       this.reporter.waited += v.stalled(c.now);
       if (v.started) this.aim.raise(c.now, v.stalled(c.now));
       const [header, skip, plays] = [part.header!, Math.min(v.lead, PART_TIME), v.advance(c.now, this.aim.at(c.now))];
@@ -254,7 +255,8 @@ export class Phone {
     const v = this.viewing;
     v.segments.forEach((segment, i) => {
       const fresh = this.choose(now);
-      if (v.start(i) < v.next || !better(fresh, segment, v.plays(now, v.start(i)) - now, this.paths)) return;
+      if (v.start(i) < v.next || !better(fresh, segment, v.plays(now, v.start(i)) - now, v.inHand(now), this.paths))
+        return;
       v.set(i, fresh);
       this.paths.outdate();
     });
