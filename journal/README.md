@@ -13,6 +13,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 ## Phones and links
 
 - [Subscriptions and parts](parts.md): the protocol, both sides of four trade-offs, and what each rule buys.
+- [The first part](first-part.md): why drills waited twice as long as simulations, and why a few fans fell two rungs under loss.
 - [Shedding](shedding.md): a link's ceiling, against a plan that books less.
 - [A second path](second-path.md): a late part is asked for twice, and not moved.
 - [Round trips](round-trips.md): one for a tap and three for a cold phone, where there were two and six.
