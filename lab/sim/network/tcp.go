@@ -258,12 +258,14 @@ func (s *Socket) arm() {
 	s.lossTimer.Set(at)
 }
 
+// probe sends a new packet, or else the last segment again. Like Linux it does not repeat one that is still in its own host's queue.
 func (s *Socket) probe() {
-	i := s.segments.len() - 1
-	if s.probed = true; s.sent < s.written {
-		i = s.cut(1)
+	s.probed = true
+	if s.sent < s.written {
+		s.transmit(s.cut(1))
+	} else if s.queued == 0 {
+		s.transmit(s.segments.len() - 1)
 	}
-	s.transmit(i)
 	s.alarm = (*Socket).timeout
 	s.lossTimer.Set(s.clock.Now + s.retransmitAfter())
 }
