@@ -195,6 +195,9 @@ func (h *Hall) corruptEvents() map[plan.LinkID][]scenario.Event {
 // hostileCrowdSize is the most hostile phones in one process, since some of them hold thousands of connections.
 const hostileCrowdSize = 50
 
+// crowdKbps is the most of the links' rates that one process is given. It has one thread, which falls behind at about three times that.
+const crowdKbps = 1_250_000
+
 // deal shares viewers among processes. Those of the honest fans come first.
 func (h *Hall) deal(viewers []int) (parts []crowd.Part, honestParts int) {
 	var honest, hostile []crowd.Fan
@@ -205,7 +208,11 @@ func (h *Hall) deal(viewers []int) (parts []crowd.Part, honestParts int) {
 			honest = append(honest, h.fan(viewer))
 		}
 	}
-	parts = dealFans(honest, h.CrowdSize)
+	wireKbps := 1
+	for _, l := range h.Scenario.Links {
+		wireKbps += int(l.Kbps)
+	}
+	parts = dealFans(honest, min(h.CrowdSize, 1+len(h.Scenario.Viewers)*crowdKbps/wireKbps))
 	return append(parts, dealFans(hostile, hostileCrowdSize)...), len(parts)
 }
 
