@@ -1,9 +1,12 @@
 package discovery
 
 import (
+	"compress/gzip"
 	"crypto/ed25519"
 	"encoding/json"
+	"fmt"
 	"iter"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -227,6 +230,79 @@ func TestTheCatalogueIsReadOnlyAfterAChangeAndOnlyAsFarAsNeeded(t *testing.T) {
 		}
 		if all, _ := ask[Programme](t, link, "?all"); len(all.Feeds) != 11_001 || all.Version != latest.Version {
 			t.Errorf("all are %d feeds, of version %s and not %s", len(all.Feeds), all.Version, latest.Version)
+		}
+	})
+}
+
+// plays is a catalogue in the order in which it is shown.
+type plays []media.Description
+
+func (p *plays) Feeds() iter.Seq2[string, media.Description] {
+	return func(yield func(string, media.Description) bool) {
+		for _, d := range *p {
+			if !yield(d.Feed, d) {
+				return
+			}
+		}
+	}
+}
+
+func (p *plays) Describe(name string) (media.Description, bool) {
+	i := slices.IndexFunc(*p, func(d media.Description) bool { return d.ID().String() == name })
+	return (*p)[max(i, 0)], i >= 0
+}
+
+// cut adds a replay with five other angles, and a sixth that is damaged.
+func (p *plays) cut(random *rand.Rand) {
+	lead := media.ID{Feed: fmt.Sprint("replay-", random.Uint32()), Take: media.Take(random.Uint64()) & media.MaxTake}
+	filmed := media.Instant(18e11 + random.IntN(1e7))
+	for angle := range 7 {
+		d := media.Description{
+			Feed: lead.Feed, Take: lead.Take, Title: "Goal!", Length: 8, Renditions: make([]media.Rendition, 1), Created: time.UnixMilli(int64(filmed)), Broken: angle == 1,
+			Dates: media.Dates{{Filmed: filmed - media.Instant(random.IntN(2000))}}, Shot: media.Shot{Camera: fmt.Sprint("Camera ", angle), End: 75, Picture: []byte(lead.Feed)},
+		}
+		if angle > 0 {
+			d.Feed, d.Take, d.Shot.Lead, d.Shot.Picture = fmt.Sprint(lead.Feed, ".camera", angle), media.Take(random.Uint64())&media.MaxTake, lead, nil
+		}
+		*p = slices.Insert(*p, 0, d)
+	}
+}
+
+func TestAReplayIsListedOnceWithItsAnglesAndItsPicture(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, random := &plays{}, rand.New(rand.NewPCG(1, 1))
+		for range 2 * NewestReplays {
+			p.cut(random)
+		}
+		link := mount(p)
+		askZipped := func(query string, document any) (bytes int) {
+			w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/v1/feeds"+query, nil)
+			r.Header.Set("Accept-Encoding", "gzip, br")
+			link.ServeHTTP(w, r)
+			bytes = w.Body.Len()
+			if text, err := gzip.NewReader(w.Body); err != nil || json.NewDecoder(text).Decode(document) != nil {
+				t.Fatal("the answer is not compressed JSON")
+			}
+			return bytes
+		}
+		var cold Programme
+		var change Change
+		coldBytes := askZipped("", &cold)
+		_, plainBytes := ask[Programme](t, link, "")
+		p.cut(random)
+		link.Changed()
+		changeBytes := askZipped("?after="+cold.Version, &change)
+		if t.Logf("%d bytes cold, %d uncompressed, and %d for a goal", coldBytes, plainBytes, changeBytes); coldBytes > 7000 || changeBytes > 600 {
+			t.Error("that is too many")
+		}
+		goal := change.Parts[0].Feed
+		if len(cold.Feeds) != NewestReplays || len(change.Parts) != 2 || len(goal.Angles) != 5 || goal.EndMs != 15_000 || !goal.Picture || !goal.Has((*p)[0].ID().String()) {
+			t.Fatalf("among %d feeds, the goal is %+v", len(cold.Feeds), goal)
+		}
+		w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/", nil)
+		r.SetPathValue("feed", media.ID{Feed: goal.Name, Take: goal.Take}.String())
+		if link.ServePicture(w, r); w.Body.String() != goal.Name || !strings.Contains(w.Header().Get("Cache-Control"), "immutable") {
+			t.Errorf("its picture is %q, with %v", w.Body, w.Header())
 		}
 	})
 }

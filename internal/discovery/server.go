@@ -1,7 +1,9 @@
 package discovery
 
 import (
+	"bytes"
 	"cmp"
+	"compress/gzip"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -9,6 +11,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -45,7 +48,13 @@ type Server struct {
 	read     time.Time
 	past     []Programme   // the oldest first, and up to the current one
 	outdated chan struct{} // closed when the current one is replaced
+	// replies holds the current programme as it has been told to those who had each past version, and under "" to all
+	// others. Every page asks at a goal, so each reply is made once.
+	replies map[string]reply
 }
+
+// reply is a document as JSON, and the same compressed. With six angles to each replay, that makes a programme a fifth as long.
+type reply struct{ plain, zipped []byte }
 
 // archiveCopy is the answer to ?all. It may run to megabytes, which slow readers hold for long, so they share one copy.
 type archiveCopy struct {
@@ -58,7 +67,7 @@ type archiveCopy struct {
 
 // NewServer returns a server, which must then hear whenever the catalogue has Changed.
 func NewServer(venue func() Venue, catalogue Catalogue) *Server {
-	s := &Server{venue: venue, catalogue: catalogue, outdated: make(chan struct{})}
+	s := &Server{venue: venue, catalogue: catalogue, outdated: make(chan struct{}), replies: map[string]reply{}}
 	s.past = []Programme{programmeOf(s.feeds)}
 	return s
 }
@@ -87,6 +96,7 @@ func (s *Server) refresh() {
 	s.archive.fresh.Store(false)
 	if p := programmeOf(s.feeds); p.Version != s.past[len(s.past)-1].Version {
 		s.past = append(s.past[max(0, len(s.past)+1-remembered):], p)
+		clear(s.replies)
 		close(s.outdated)
 		s.outdated = make(chan struct{})
 	}
@@ -117,14 +127,16 @@ func (s *Server) serveProgramme(w http.ResponseWriter, r *http.Request) {
 		case <-time.After(longestHold):
 		case <-r.Context().Done():
 		}
-		current, _ = s.current()
 	}
 	if query.Has("all") {
 		answerWith(w, s.all())
-	} else if old, ok := s.recall(known); ok {
-		answer(w, Change{Version: current.Version, Parts: partsOf(current.Feeds, old.Feeds)})
+		return
+	}
+	if reply := s.replyTo(known); strings.Contains(r.Header.Get("Accept-Encoding"), "gzip") {
+		w.Header().Set("Content-Encoding", "gzip")
+		answerWith(w, reply.zipped)
 	} else {
-		answer(w, current)
+		answerWith(w, reply.plain)
 	}
 }
 
@@ -146,13 +158,26 @@ func (s *Server) all() []byte {
 	return a.text
 }
 
-func (s *Server) recall(version string) (Programme, bool) {
+// replyTo tells the current programme to one who has a version: as a Change, if that version is remembered.
+func (s *Server) replyTo(version string) reply {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if i := slices.IndexFunc(s.past, func(p Programme) bool { return p.Version == version }); i >= 0 {
-		return s.past[i], true
+	current, old := s.past[len(s.past)-1], slices.IndexFunc(s.past, func(p Programme) bool { return p.Version == version })
+	if old < 0 {
+		version = ""
 	}
-	return Programme{}, false
+	if _, made := s.replies[version]; !made {
+		var document any = current
+		if old >= 0 {
+			document = Change{Version: current.Version, Parts: partsOf(current.Feeds, s.past[old].Feeds)}
+		}
+		var zipped bytes.Buffer
+		plain, zipper := encode(document), gzip.NewWriter(&zipped)
+		_, _ = zipper.Write(plain) // neither can fail, in memory
+		_ = zipper.Close()
+		s.replies[version] = reply{plain, zipped.Bytes()}
+	}
+	return s.replies[version]
 }
 
 // feeds yields the catalogue's feeds that have pictures, and can be played to the end.
