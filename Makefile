@@ -12,7 +12,7 @@ RUNS ?= disks five random-7104 random-7105
 # The newest release in the changelog, and then the commit. A release gives its own: make dist VERSION=1.2.3
 VERSION ?= $(shell sed -n 's/^## v\([0-9.]*\).*/\1/p' CHANGELOG.md | head -1)$(shell TZ=UTC git log -1 --date=format-local:%Y%m%d%H%M --format=+%cd.%h 2>/dev/null)
 
-.PHONY: dist test-install faults restart throughput promises page bench hostile netem seeds simulate build up test realtime virtual lint fuzz web deps help
+.PHONY: desk dist test-install faults restart throughput promises page bench hostile netem seeds simulate build up test realtime virtual lint fuzz web deps help
 
 build: ## Build bin/kestrel and bin/kestrel-lab
 	@tools/install go
@@ -66,6 +66,9 @@ promises: build ## Tape phones amid faults, and hold the tapes against the promi
 
 page: deps ## Work the fan page's controls in Chromium, before two cameras that film one clock; screenshots go to runs/page
 	go test ./lab/demo -count=1 -v -run TheControls -shots '$(CURDIR)/runs/page'
+
+desk: deps ## Mark and cut a replay in the console while a fan watches, in Chromium; then time that with six cameras
+	go test ./lab/demo -count=1 -v -run TheDesk -desk -bench CutToScreen -benchtime 11x
 
 bench: build ## Play match night in the largest hall that this machine keeps up with, or with SEATS=N; BASELINE=1 plays nginx
 	@$(if $(BASELINE),tools/install nginx)
