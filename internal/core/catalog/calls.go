@@ -28,7 +28,7 @@ const (
 //
 // The angles of a play are declared together, and none is made known if any is refused.
 func (c *Catalog) Declare(now time.Time, takes ...media.Description) error {
-	for _, d := range takes {
+	for _, d := range slices.Backward(takes) { // the lead is last, and its refusal says the most
 		if err := c.checkDeclaration(d); err != nil {
 			return err
 		}
