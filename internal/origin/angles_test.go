@@ -6,6 +6,9 @@ import (
 	"net/http"
 	"slices"
 	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
@@ -119,4 +122,21 @@ func TestARefusedCutLeavesNoAngleAndAMissingAngleRefusesNoCut(t *testing.T) {
 	if err != nil || replay.Angles != nil {
 		t.Errorf("cut %+v: %v", replay, err)
 	}
+}
+
+// The disk is slow, so a confirmation that waited only for the lead would come while the longer angle was unwritten.
+func TestEveryAngleOfAConfirmedCutSurvivesAPowerCut(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 1, oneOrigin)
+	disk := newMemDisk(t, r, func() error { time.Sleep(5 * time.Millisecond); return nil })
+	r.Start("o0", origin.On(disk))
+	filmAPlay(t, r, "o0")
+	_, err := r.Client(node.OperatorFolder).Cut(t.Context(), ingest.Cut{Name: "goal", Feed: "main", From: kickOff + 2500, To: kickOff + 4900})
+	left := disk.CrashClone(vfs.CrashCloneCfg{})
+	rig.Must(t, err)
+	r.Stop("o0")
+	r.Start("o0", origin.On(memDisk{left, disk.step}))
+	l := r.StartLink(0, nil)
+	wantAngle(t, r, l, "goal", 0, 11, 15, kickOff+2000)
+	wantAngle(t, r, l, "goal.side", 1, 50, 22, kickOff+700)
 }

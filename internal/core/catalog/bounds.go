@@ -90,10 +90,10 @@ func (t *take) trim(window int) {
 // overlap, so those do not push each other out, and the limits are exceeded until later ones do. A pending replay may
 // have a higher stamp to come, so it gives way only to other pending ones, which were made beside it. And only replays
 // that are whole on this disk count, so nothing saved gives way to what may never be. A replay and its angles count
-// as one, and go together.
+// as one, and go together. Angles whose lead is not known, as when its file is damaged, push nothing out.
 func (c *Catalog) expire() {
 	replays, angleBytes := c.plays()
-	uncounted := slices.DeleteFunc(slices.Clone(replays), func(t *take) bool { return !t.whole() })
+	uncounted := slices.DeleteFunc(slices.Clone(replays), func(t *take) bool { return !t.whole() || t.IsAngle() })
 	slices.SortFunc(replays, byOrder)
 	slices.SortFunc(uncounted, func(a, b *take) int { return cmp.Compare(b.Stamps.Low, a.Stamps.Low) })
 	type tally struct{ replays, bytes int }

@@ -41,3 +41,24 @@ func TestAReplayAndItsAnglesCountAsOneAndExpireTogether(t *testing.T) {
 		}
 	}
 }
+
+func TestAnglesWithNoLeadPushNothingOutAndExpireInTheirTurn(t *testing.T) {
+	c := alone()
+	putAll := func(names ...string) string {
+		for _, name := range names {
+			if err := put(c, name, 1, now, nil); err != nil {
+				t.Fatal(err)
+			}
+		}
+		return fmt.Sprint(held(c))
+	}
+	putAll("a")
+	putAngle(t, c, "unread", "net")
+	putAngle(t, c, "unread", "side")
+	if got := putAll("b"); got != "[a[0] unread.net[0] unread.side[0] b[0]]" {
+		t.Errorf("it holds %s", got)
+	}
+	if got := putAll("c", "d"); got != "[b[0] c[0] d[0]]" {
+		t.Errorf("it holds %s", got)
+	}
+}
