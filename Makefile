@@ -68,7 +68,7 @@ page: deps ## Work the fan page's controls in Chromium, before two cameras that 
 	go test ./lab/demo -count=1 -v -run TheControls -shots '$(CURDIR)/runs/page'
 
 desk: deps ## Mark and cut a replay in the console while a fan watches, in Chromium; then time that with six cameras
-	go test ./lab/demo -count=1 -v -run TheDesk -desk -bench CutToScreen -benchtime 11x
+	go test ./lab/demo -count=1 -v -run TheDesk -desk -bench CutToScreen -benchtime 7x
 
 bench: build ## Play match night in the largest hall that this machine keeps up with, or with SEATS=N; BASELINE=1 plays nginx
 	@$(if $(BASELINE),tools/install nginx)

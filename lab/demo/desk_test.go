@@ -11,7 +11,6 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/origin/camera"
-	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/lab/demo"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
@@ -21,7 +20,7 @@ var (
 	cameras  = flag.Int("cameras", 6, "how many cameras BenchmarkCutToScreen cuts")
 )
 
-// desk is an operator's browser on the console, and a fan who taps each replay as soon as it is listed.
+// desk is an operator's browser on the console, and a fan who taps a new replay as soon as it is listed.
 type desk struct {
 	*browser
 	fan fan
@@ -34,14 +33,23 @@ func (f fan) openDesk(t testing.TB) desk {
 	d.do(t, "goto", console.door)
 	d.do(t, "eval", "spy.wire = null")
 	d.await(t, `document.querySelector(".monitor video")?.currentTime > 0`)
+	return d
+}
+
+// seat has a new fan watch a camera, and tap the next replay.
+func (f fan) seat(t testing.TB, clock bool) {
+	f.do(t, "goto", "about:blank")
+	f.do(t, "goto", "https://"+f.public(0)+"/#ticket="+f.ticket(t))
+	f.do(t, "eval", fmt.Sprint("spy.wire = null, spy.clock = ", clock))
+	f.awaitPlay(t, 5)
 	f.do(t, "eval", `new MutationObserver(([{ addedNodes: [button] }]) => {
 		if (!button) return;
 		const now = () => performance.timeOrigin + performance.now();
 		spy.replay = { listed: now(), before: video.currentSrc };
 		button.querySelector("img").addEventListener("load", () => (spy.replay.pictured = now()));
+		video.addEventListener("loadeddata", () => (spy.replay.decoded = now()), { once: true });
 		button.click();
 	}).observe(replays, { childList: true })`)
-	return d
 }
 
 // arrival is how many milliseconds after the press a replay was in the fan's list, had its small picture, and was playing.
@@ -52,11 +60,12 @@ const replayFrames = `spy.frames.filter((f) => f.source === spy.frames.find((f) 
 
 func (d desk) pressCut(t testing.TB, angles int) arrival {
 	t.Helper()
-	d.fan.do(t, "eval", "spy.replay = undefined")
 	d.do(t, "tap", "#cut")
 	pressed := eval[float64](t, d.browser, "performance.timeOrigin + spy.tapped")
-	d.fan.await(t, "spy.replay?.pictured && %s.length", replayFrames)
-	at := eval[[3]float64](t, d.fan.browser, "[spy.replay.listed, spy.replay.pictured, performance.timeOrigin + "+replayFrames+"[0].at]")
+	d.fan.await(t, "spy.replay?.pictured && spy.replay.decoded && %s.length", replayFrames)
+	// The time that Chromium gives for a source's first frame is sometimes from before it had the frame.
+	at := eval[[3]float64](t, d.fan.browser,
+		"[spy.replay.listed, spy.replay.pictured, Math.max(spy.replay.decoded, performance.timeOrigin + "+replayFrames+"[0].at)]")
 	d.await(t, `replay.innerText.includes("from %d angles, and saved on")`, angles)
 	return arrival{at[0] - pressed, at[1] - pressed, at[2] - pressed}
 }
@@ -81,9 +90,8 @@ func TestTheDesk(t *testing.T) {
 	h := openHall(t, camera.Pattern, demo.Config{Ladder: thin, LinkKbps: 30_000})
 	h.filmOneClock(t, "east", "west")
 	f := fan{h, h.openBrowser(t)}
-	f.do(t, "goto", "https://"+h.public(0)+"/#ticket="+h.ticket(t))
-	f.do(t, "eval", "spy.wire = null, spy.clock = true")
-	f.awaitPlay(t, 12)
+	f.seat(t, true)
+	f.awaitPlay(t, 7)
 	d := f.openDesk(t)
 	d.do(t, "tap", ".monitor:has-text('West')")
 	fan{h, d.browser}.tell(t, []step{
@@ -131,6 +139,7 @@ func (d desk) cutsWhatIsMarked(t *testing.T) {
 }
 
 func (d desk) outlivesOrigin(t *testing.T) {
+	d.fan.seat(t, true)
 	rig.Must(t, d.fan.Kill(d.fan.Venue.Origins[0].Name))
 	killed := frame{Clock: float64(time.Now().UnixMilli())}
 	rig.Eventually(t, func() error {
@@ -147,6 +156,7 @@ func (d desk) outlivesOrigin(t *testing.T) {
 }
 
 // BenchmarkCutToScreen cuts 16 s of every camera in the console, and measures from the press to a fan's first frame of it.
+// Goals are minutes apart, so each has a fan whose links have not just filled a buffer with the last one.
 func BenchmarkCutToScreen(b *testing.B) {
 	f, clip := openFan(b), b.TempDir()
 	rig.Must(b, camera.Encode(b.Context(), *footage, 4, f.Venue.Ladder, clip))
@@ -154,13 +164,16 @@ func BenchmarkCutToScreen(b *testing.B) {
 		f.Film(demo.Camera{Name: fmt.Sprint("camera", i), Clip: clip})
 	}
 	d := f.openDesk(b)
-	f.awaitPlay(b, 20)
-	var listed, pictured, playing []float64
+	f.awaitPlay(b, 12)
+	var listed, pictured, playing, still []float64
 	for b.Loop() {
-		sleep.For(b.Context(), 3*time.Second+rand.N(plan.SegmentTime))
+		f.seat(b, false)
+		time.Sleep(rand.N(plan.SegmentTime))
 		took := d.pressCut(b, *cameras)
+		f.awaitPlay(b, 2)
+		still = append(still, eval[float64](b, f.browser, "Math.max(..."+replayFrames+".map((f, i, all) => i && f.at - all[i - 1].at))"))
 		listed, pictured, playing = append(listed, took.listed), append(pictured, took.pictured), append(playing, took.playing)
 	}
-	b.Logf("listed after %.0f ms, with its picture after %.0f ms", listed, pictured)
-	report(b, playing)
+	b.Logf("listed after %.0f ms, with its picture after %.0f ms; the longest between two frames was %.0f ms", listed, pictured, still)
+	f.report(b, playing)
 }

@@ -87,7 +87,7 @@ export class Monitor {
     const [seq, index] = [seqOf(this.next), indexOf(this.next)];
     try {
       const response = await send("GET", `cameras/${full_name}/${seq}?part=${index}&origin=${origin}`);
-      buffer.appendBuffer(await response.arrayBuffer());
+      buffer.appendBuffer(new Uint8Array(await response.arrayBuffer()));
       this.next = positionOf(seq, Number(response.headers.get("Kestrel-Parts")));
       await once(buffer, "updateend");
     } catch (error) {
