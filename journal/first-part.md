@@ -78,6 +78,19 @@ Of 48 others, 6 are over it (1.04 to 1.73 s), where 2 of 36 were before (0.94 to
 Other tests caught three more faults, which were mended after the trial. A path that had faded came back too slowly, so two bursts count as before up to the first guess.
 A phone whose links had all just fallen silent chose the lowest rung with 4 s in hand, and now waits. And a rescued part due in 130 ms shared its frame with the next.
 
+## Long jitter
+
+[Wild nights](wild-nights.md) with a least round trip of 4 ms and up to 96 ms of jitter collapsed. The link bounded its bytes in flight by the least round trip, delivered
+too little, and took its wire for slow. It now goes by the least *smoothed* round trip since a connection's first 64 KiB, less 8 ms.
+
+| The round trip that bounds the flight | Wait p99 on seeds 14, 24, 36 and 39, s | |
+|---|---|---|
+| The least | 59, 31, 2.8, 13 | |
+| Three quarters of the least smoothed, also for telling a queue | 26, 0.55, 5.1, 0.22 | |
+| All of it, also for telling a queue | 0.32, 0.66, 0.78, 0.19 | A path that is slow from the start hid its queue, and read up to half too fast |
+| All of it | 0.35, 0.58, 1.07, 0.46 | A quiet night waited 0.079 s, not 0.072 |
+| **All but 8 ms** | 0.32, 0.63, 1.08, 0.25 | |
+
 ## Wrong guesses
 
 - We blamed the drill's busy processors for the gap, and then its faults. It was the meter, and the simulation showed it once it had the drill's trains.

@@ -92,6 +92,25 @@ func TestLossCostsRoundTripsAndNoCollapse(t *testing.T) {
 	}
 }
 
+func TestJitterFarOverTheLeastRoundTripIsNotTakenForASlowWire(t *testing.T) {
+	t.Parallel()
+	s, err := evening.Make("full-house", evening.Options{Seats: 90, Links: 3, LinkKbps: 60_000, DurationS: 30, Seed: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i := range s.Links {
+		s.Links[i].DelayMs, s.Links[i].JitterMs = 1, 96
+	}
+	run, err := judge.Load(play(t, s, 1))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if verdict := run.Judge(); !verdict.Held() || verdict.Measures["wait_p99_s"] > 1 || verdict.Measures["quality"] < 0.7 {
+		verdict.Print(t.Output())
+		t.Fail()
+	}
+}
+
 var file = flag.String("scenario", "", "the scenario for BenchmarkEvening; the default is a small lossy night")
 
 func BenchmarkEvening(b *testing.B) {

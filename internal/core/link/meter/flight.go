@@ -9,8 +9,8 @@ import (
 // flight sums up the paths that have bytes on their way. It is counted afresh at each tick.
 type flight struct {
 	// These are of the paths that are moving. Bytes beyond what a path's own rate explains wait for that path, and are left out.
-	bytes, paths          int
-	leastRTTs, queueTimes time.Duration
+	bytes, paths           int
+	roundTrips, queueTimes time.Duration
 	// wanted is what all would deliver if the wire were no limit, and waiting is how many they are.
 	wanted  plan.Kbps
 	waiting int
@@ -26,11 +26,11 @@ func (w *Wire) Count(p *Path) {
 	if r.Choked || r.Pending() == 0 {
 		return
 	}
-	rate := plan.RateOf(r.Pending(), r.LeastRTT+p.kbps.Time(r.Pending()))
+	rate := plan.RateOf(r.Pending(), p.roundTrip()+p.kbps.Time(r.Pending()))
 	f.wanted, f.waiting = f.wanted+min(rate, r.windowKbps(), w.carried/4), f.waiting+1
 	if p.flowing() {
-		f.bytes, f.paths = f.bytes+min(r.Pending(), p.kbps.Bytes(2*(r.LeastRTT+unsentTime))), f.paths+1
-		f.leastRTTs, f.queueTimes = f.leastRTTs+r.LeastRTT, f.queueTimes+r.RTT-r.LeastRTT
+		f.bytes, f.paths = f.bytes+min(r.Pending(), p.kbps.Bytes(2*(p.roundTrip()+unsentTime))), f.paths+1
+		f.roundTrips, f.queueTimes = f.roundTrips+p.roundTrip(), f.queueTimes+r.RTT-r.LeastRTT
 	}
 }
 
@@ -42,5 +42,5 @@ func (f *flight) queueTime() time.Duration {
 // full tells whether more is in flight than a wire of some rate should have: a round trip and a half, and a little for late polls
 // and ticks.
 func (f *flight) full(kbps plan.Kbps, late time.Duration) bool {
-	return f.bytes >= kbps.Bytes(f.leastRTTs*3/2/time.Duration(max(1, f.paths))+2*unsentTime+late)
+	return f.bytes >= kbps.Bytes(f.roundTrips*3/2/time.Duration(max(1, f.paths))+2*unsentTime+late)
 }

@@ -71,6 +71,9 @@ type Path struct {
 	reading     Reading       // as of the last poll, plus what was written since
 	polled      time.Duration
 	read        bool // there has been a poll
+	// calmRTT is the least smoothed round trip since the connection's first trains, which are too few to smooth. delivered counts up to those.
+	calmRTT   time.Duration
+	delivered int
 	sampler
 	progress  time.Duration // when bytes last arrived, or there were none to arrive
 	restarted time.Duration
@@ -113,10 +116,14 @@ func (p *Path) Resume(earlier *Path) {
 // is found out.
 func (p *Path) feedKbps() plan.Kbps { return min(max(p.kbps, p.reading.AllowedKbps), 2*p.kbps) }
 
+// roundTrip is the usual one when the path is calm, less what ticks and trains add. Where jitter is long the least is a rare stroke of luck, and a link that went by
+// that would keep too little in flight, and then find its wire slow.
+func (p *Path) roundTrip() time.Duration { return max(p.reading.LeastRTT, p.calmRTT-unsentTime/2) }
+
 // waiting is the bytes that stand in a queue. Those are the unsent ones, and any in flight beyond three round trips. BBR
 // keeps less than that, unless a burst on a very short round trip has made it take the path for far faster than it is.
 func (p *Path) waiting() int {
-	return p.reading.Unsent + max(0, p.reading.InFlight-p.feedKbps().Bytes(3*p.reading.LeastRTT))
+	return p.reading.Unsent + max(0, p.reading.InFlight-p.feedKbps().Bytes(3*p.roundTrip()))
 }
 
 func (p *Path) mostUnsent() int {
@@ -182,6 +189,9 @@ func (p *Path) Polled(now time.Duration, r Reading) {
 	p.Wire.pend(-arrived)
 	if p.read { // a stock player's connection has a history
 		p.Wire.Overhead(Cost(max(0, r.Resent-p.reading.Resent)))
+	}
+	if p.delivered < 4*trainBytes || r.RTT < p.calmRTT {
+		p.calmRTT, p.delivered = r.RTT, p.delivered+arrived
 	}
 	p.measure(now, r, arrived)
 	p.reading, p.polled, p.read = r, now, true
