@@ -83,13 +83,13 @@ func (f *fan) act(ctx context.Context, clock cue.Clock) error {
 func (f *fan) tap(index int, e scenario.Event) {
 	f.acting.Lock()
 	defer f.acting.Unlock()
-	if f.open != nil {
-		f.open.ended, f.open = time.Now(), nil
-	}
 	showing := f.paused
 	if showing == nil && e.Do != scenario.Watch {
-		showing = new(f.phone.Showing())
+		showing = new(f.phone.Showing()) // this may have to wait, and the viewing plays on meanwhile
 		f.crowd.records.Write(record.Acted{T: record.Seconds(f.clock.Wall(time.Now())), Event: index})
+	}
+	if f.open != nil {
+		f.open.ended, f.open = time.Now(), nil
 	}
 	if e.Do == scenario.Leave {
 		f.paused, showing.Live = showing, false
