@@ -148,9 +148,10 @@ func (v *Viewer) Seek(feed string, cue Cue) (viewing int) {
 }
 
 // Showing is the cue that goes on from what is now on the screen. To scrub, step or change speed, alter it and Seek to it.
-func (v *Viewer) Showing() (cue Cue) {
-	v.do(func(now time.Duration) { cue = v.phone.Showing(now) })
-	return cue
+func (v *Viewer) Showing() Cue {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.phone.Showing(time.Since(v.started))
 }
 
 // Pause stops watching, which gives the fan's share back, and returns the cue to go on from.
