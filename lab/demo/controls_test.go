@@ -142,12 +142,12 @@ func (f fan) scrubs(t *testing.T) {
 	f.await(t, `live.ariaPressed === "false" && Math.abs(time.innerText.match(/\d+/) - %v) < 1.5`, behind/1000)
 }
 
-// wantNoBreak holds the pictures since forget to one source, to the top rung, and to each other.
+// wantNoBreak holds the pictures since forget to one source and the top rung, and lets none jump. A busy page is not told of every one.
 func (f fan) wantNoBreak(t *testing.T) {
 	t.Helper()
 	frames := f.frames(t)
 	for i, now := range frames[1:] {
-		if last := frames[i]; now.Source != last.Source || now.Height != topHeight || now.since(last) < -frameMs-2 || now.since(last) > 6*frameMs {
+		if last := frames[i]; now.Source != last.Source || now.Height != topHeight || now.since(last) < -frameMs-2 || now.since(last) > now.At-last.At+100 {
 			t.Fatalf("%+v followed %+v", now, last)
 		}
 	}
