@@ -14,6 +14,8 @@ const (
 	sameInstantS = 0.1
 	// In a venue with the default settings the origins hold so many seqs of each camera, within so many bytes for all.
 	windowSeqs, windowBytes = 15, 1 << 30
+	// stillLiveS is how far behind the camera a live viewing may fall before it gives up its instant.
+	stillLiveS = 8.0
 	// speedKnownS is the longest that a plan may go by a viewer's earlier speed: a report's life, and a few slots.
 	speedKnownS = 5.0
 )
@@ -33,6 +35,15 @@ func (v *Verdict) windowS() float64 {
 		seqBytes += bytesAt(kbps, segmentS) * float64(len(v.filming))
 	}
 	return (min(windowSeqs, math.Floor(windowBytes/seqBytes)) - 2) * segmentS
+}
+
+// owed tells whether a viewing that has shown something had to start at an instant. It need not if that is not known, had left the
+// origins' window, or was too old for a fan who is watching live.
+func (v *Verdict) owed(w *viewing, instant float64) bool {
+	if w.Feed.Kind == scenario.Replay {
+		return !math.IsNaN(instant)
+	}
+	return instant > w.TapS-v.windowS() && (w.Rewound || instant > w.segments[0].Requested-stillLiveS)
 }
 
 // checkSeeks holds the first picture of each seek to the last one before it. Where a viewing showed nothing, the fan is still at
@@ -59,7 +70,7 @@ func (v *Verdict) checkSeeks() {
 		if w.Feed.Kind == scenario.Replay {
 			instant = min(instant, zero+float64(w.Feed.Segments)*segmentS-partS)
 		}
-		if held := w.Feed.Kind == scenario.Replay || instant > w.TapS-v.windowS(); len(w.segments) > 0 && held && !math.IsNaN(instant) {
+		if len(w.segments) > 0 && v.owed(w, instant) {
 			g := w.segments[0]
 			offS := zero + g.mediaAt(g.playedAt(0), w.Speed) - instant
 			if !w.Rough {

@@ -29,7 +29,7 @@ func (p *Phone) Seek(now time.Duration, name string, cue Cue) {
 	p.Watch(now, name)
 	v := &p.viewing
 	v.due, v.speed = now+max(cue.In, 0), min(cue.Speed, plan.QuarterSpeed)
-	v.rewound = !cue.Live || v.speed != plan.FullSpeed
+	v.rewound, v.cued = !cue.Live || v.speed != plan.FullSpeed, cue.Take != 0
 	v.pace(0)
 	if at := max(cue.At, 0); cue.Take != 0 {
 		v.feed, v.next, v.lead = proto.Feed{Take: cue.Take, EndAt: now}, media.PositionOf(int(at/plan.SegmentTime), 0), at%plan.SegmentTime
@@ -47,10 +47,10 @@ func (p *Phone) Showing(now time.Duration) Cue {
 }
 
 // restartAt is the seq at which the viewing belongs, by a word on its feed. One that was rewound stays where it is, unless that is
-// not yet filmed, or has left the origins' window. A live one is held to its point until that is on the screen, if it is near.
+// not yet filmed, or has left the origins' window. A live one is held to its point until that is on the screen, or about 10 s old.
 func (v *viewing) restartAt(feed proto.Feed, now, aim time.Duration) int {
 	seq, live := v.next.Seq(), feed.StartAt(now, aim)
-	stays := v.rewound || v.lead > 0 && live <= seq+proto.MaxWishes
+	stays := v.rewound || v.cued && !v.started && live <= seq+proto.MaxWishes
 	early := feed.Kind == media.Live && seq > feed.End.Seq()+1 && now < feed.EndAt+proto.SilentAfter // a stopped camera is waited for
 	switch {
 	case !stays || early || feed.Take != v.feed.Take:

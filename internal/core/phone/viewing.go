@@ -31,6 +31,7 @@ type viewing struct {
 	played  media.Position // the end of what has been played of the take
 	ended   bool
 	rewound bool // it does not catch up with the camera
+	cued    bool // it was given its start
 	// segments has those with a rung, from the playhead's on and with none left out.
 	segments []*segment
 	undealt  bool // some slice is neither in hand nor owed

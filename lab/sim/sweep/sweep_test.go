@@ -2,21 +2,18 @@ package sweep
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 
-	"github.com/kestrel-fabric/kestrel/lab/judge"
 	"github.com/kestrel-fabric/kestrel/lab/scenario/evening"
 )
 
-// Promise 5 is not held here, nor where a seek lands: some wild nights break those, as docs/simulation.md says.
+// Promise 5 is not held here: some wild nights break it, as docs/simulation.md says.
 func TestWildNightsBreakNoRuleNorPromises1To4(t *testing.T) {
 	for seed := range uint64(48) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			night, err := Play(evening.WildNight, evening.Options{Seats: 12, Links: 1 + int(seed%5), DurationS: 40, Seed: seed})
-			night.Wrong = slices.DeleteFunc(night.Wrong, func(b judge.Breach) bool { return strings.HasPrefix(b.Rule, "a seek lands") })
 			if err != nil || len(night.Wrong) > 0 || night.Measures["segments"] == 0 {
 				t.Errorf("%v: %+v", err, night)
 			}

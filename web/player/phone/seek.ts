@@ -5,7 +5,7 @@ import { type Duration, type Kbps, MILLISECOND, div } from "../plan";
 import { type Feed, NO_FEED, startAt } from "./feed";
 import type { Playhead } from "./playhead";
 
-type Viewing = Playhead & { feed: Feed; rewound: boolean };
+type Viewing = Playhead & { feed: Feed; rewound: boolean; cued: boolean };
 
 export interface Cue {
   take: number;
@@ -24,13 +24,14 @@ export function cueUp(v: Viewing, now: Duration, cue: Cue): void {
   v.pace(0);
   if (cue.take === 0) return;
   const atMs = Math.max(cue.atMs, 0);
+  v.cued = true;
   v.feed = { ...NO_FEED, take: cue.take, endAt: now };
   [v.next, v.lead] = [positionOf(div(atMs, SEGMENT_MS)), (atMs % SEGMENT_MS) * MILLISECOND];
 }
 
 export function restartAt(v: Viewing, feed: Feed, now: Duration, aim: Duration): number {
   const [seq, live] = [seqOf(v.next), startAt(feed, now, aim)];
-  const stays = v.rewound || (v.lead > 0 && live <= seq + MAX_WISHES);
+  const stays = v.rewound || (v.cued && !v.started && live <= seq + MAX_WISHES);
   const early = feed.kind === Kind.Live && seq > seqOf(feed.end) + 1 && now < feed.endAt + SILENT_AFTER;
   if (!stays || early || feed.take !== v.feed.take) return live;
   return seq < feed.oldest ? Math.min(feed.oldest + 1, live) : seq;

@@ -30,6 +30,7 @@ export class Viewing extends Playhead {
   feed = NO_FEED;
   ended = false;
   rewound = false;
+  cued = false;
   segments: Segment[] = [];
   undealt = false;
   private blind: Choice[] = [];
