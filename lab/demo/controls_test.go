@@ -47,6 +47,7 @@ func TestTheControls(t *testing.T) {
 		{"a scrub goes back, and stays there", f.scrubs},
 		{"a change of camera keeps the instant, rewound", func(t *testing.T) { f.changesAngle(t, "[data-feed=west]", "[data-feed=east]") }},
 		{"slow motion has no break, and is granted what it plays", f.slowsDown},
+		{"at the end of the window it skips ahead", f.fallsOutOfTheWindow},
 		{"a pause gives the share back, and steps by frames", f.pausesAndSteps},
 		{"one tap goes back to live", f.goesLive},
 		{"a replay has a picture, angles and a scrubber", f.exploresReplay},
@@ -169,6 +170,18 @@ func (f fan) slowsDown(t *testing.T) {
 	if f.wantNoBreak(t); f.longestStall(t) > 300*time.Millisecond {
 		t.Errorf("the picture stood still for %v", f.longestStall(t))
 	}
+}
+
+func (f fan) fallsOutOfTheWindow(t *testing.T) {
+	f.do(t, "tap", "#speed")
+	f.do(t, "tap", "#speed")
+	_, first, _ := f.cut(t, "touch", "#scrubber 0.02")
+	f.forget(t)
+	time.Sleep(20 * time.Second)
+	if stall, played := f.longestStall(t), f.onScreen(t).since(first); stall > time.Second || played < 7000 {
+		t.Errorf("it got on by %.0f ms, and stood still for %v", played, stall)
+	}
+	t.Logf("the picture stood still for at most %v", f.longestStall(t))
 }
 
 func (f fan) pausesAndSteps(t *testing.T) {

@@ -108,6 +108,17 @@ func TestASeekOutsideTheWindowGoesToItsEdge(t *testing.T) {
 	}
 }
 
+func TestSlowMotionThatFallsOutOfTheWindowSkipsAhead(t *testing.T) {
+	t.Parallel()
+	h := watching(t, live(1, 0, 0))
+	h.seek(phone.Cue{Take: 1, At: h.now - 24*time.Second, Speed: plan.QuarterSpeed})
+	h.run(time.Minute)
+	low := slices.ContainsFunc(h.segments()[2:], func(p phone.Part) bool { return p.Rung < h.grant.Rung-1 })
+	if low || h.longestStall() > 200*ms || h.behind(h.last()) > (relaytest.WindowSeqs+6)*plan.SegmentTime {
+		t.Error(h.story())
+	}
+}
+
 func TestAChangeToAStoppedCameraShowsNoOldPictures(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 2, live(1, 0, opens-10*time.Second))

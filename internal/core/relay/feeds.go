@@ -131,22 +131,24 @@ func (f *feeds) Feed(name string) proto.Feed {
 	if take.Kind == media.Live {
 		feed.End = min(e.end, media.Position((f.now-e.filmedFrom)/media.PartTime))
 		feed.EndAt = e.filmedFrom + media.Position(0).Until(feed.End)
-		feed.Oldest = max(e.first, e.end.Seq()-cmp.Or(f.window, media.MaxSeq))
+		feed.Oldest = max(e.first, f.windowStart(e))
 	}
 	return feed
 }
 
+func (f *feeds) windowStart(e *edge) int { return e.end.Seq() - cmp.Or(f.window, media.MaxSeq) }
+
 // Knows tells whether a take has been described, and not removed.
 func (f *feeds) Knows(id media.ID) bool { return f.Take(id) != nil }
 
-// Expects tells whether a segment exists, or is the next to be filmed.
+// Expects tells whether a segment is still held, or is the next to be filmed.
 func (f *feeds) Expects(ref media.Ref) bool {
 	take, e := f.Take(ref.ID()), f.edges[ref.ID()]
 	switch {
 	case take == nil || e == nil || ref.Rung > f.ladder.Top():
 		return false
 	case take.Kind == media.Live:
-		return ref.Seq <= e.end.Seq()+1
+		return f.windowStart(e) <= ref.Seq && ref.Seq <= e.end.Seq()+1
 	}
 	return ref.Seq < take.Length
 }
