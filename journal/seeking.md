@@ -52,7 +52,8 @@ again at the end of the last whole segment that it has, saying how long it can w
 Chromium showed the key frame for a moment before a seek's first picture, in one change of angle in six to twelve. Appending all of the skipped parts in one call did not stop it, nor did sending
 the element to the point while it had only the init segment. Starting the timeline at 4 s did: there is then nothing at 0 to show.
 
-`make page` reads the instant off the screen. On a machine with a load of 28 to 50, PAGEFIGURES
+`make page` reads the instant off the screen. Since then, in 60 changes of angle, live, rewound, paused and in a replay, the new picture was from 37 ms before the old one to 30 ms after. It took 51 to 120 ms
+to show on a machine with a load of 28 to 50, and 50 to 80 ms on a quieter one.
 
 ## Wrong guesses
 
@@ -69,3 +70,4 @@ the element to the point while it had only the init segment. Starting the timeli
 | 1 | 11 s | 0.74 | 0.88 | 27 | 5 broken |
 | 2 | 63 s | 2.84 | 0.74 | 570 | 5 broken |
 | 3, at a higher priority | 90 s | 0.54 | 0.87 | 0 | All held, and no seek was off by over 0.009 s |
+| 4 | 101 s | 2.72 | 0.80 | 320 | 5 broken. No seek was off by over 0.008 s |
