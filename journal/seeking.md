@@ -52,8 +52,8 @@ again at the end of the last whole segment that it has, saying how long it can w
 Chromium showed the key frame for a moment before a seek's first picture, in one change of angle in six to twelve. Appending all of the skipped parts in one call did not stop it, nor did sending
 the element to the point while it had only the init segment. Starting the timeline at 4 s did: there is then nothing at 0 to show.
 
-`make page` reads the instant off the screen. Since then, in 60 changes of angle, live, rewound, paused and in a replay, the new picture was from 37 ms before the old one to 30 ms after. It took 51 to 120 ms
-to show on a machine with a load of 28 to 50, and 50 to 80 ms on a quieter one.
+`make page` reads the instant off the screen. Since then, in 84 changes of angle, live, rewound, paused and in a replay, the new picture was from 37 ms before the old one to 34 ms after. It took 50 to 80 ms
+to show on a fairly quiet machine, up to 120 ms at a load of 28 to 50, and up to 199 ms at a load of 100. Falling out of the window at quarter speed stopped the picture for 0.29 s.
 
 ## Wrong guesses
 
