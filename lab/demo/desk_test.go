@@ -18,6 +18,7 @@ import (
 var (
 	testDesk = flag.Bool("desk", false, "run the test of the replay desk, as make desk does")
 	cameras  = flag.Int("cameras", 6, "how many cameras BenchmarkCutToScreen cuts")
+	oneFan   = flag.Bool("one-fan", false, "have one fan tap every replay of BenchmarkCutToScreen, a few seconds apart")
 )
 
 // desk is an operator's browser on the console, and a fan who taps a new replay as soon as it is listed.
@@ -60,6 +61,7 @@ const replayFrames = `spy.frames.filter((f) => f.source === spy.frames.find((f) 
 
 func (d desk) pressCut(t testing.TB, angles int) arrival {
 	t.Helper()
+	d.fan.do(t, "eval", "spy.replay = undefined")
 	d.do(t, "tap", "#cut")
 	pressed := eval[float64](t, d.browser, "performance.timeOrigin + spy.tapped")
 	d.fan.await(t, "spy.replay?.pictured && spy.replay.decoded && %s.length", replayFrames)
@@ -167,8 +169,10 @@ func BenchmarkCutToScreen(b *testing.B) {
 	f.awaitPlay(b, 12)
 	var listed, pictured, playing, still []float64
 	for b.Loop() {
-		f.seat(b, false)
-		time.Sleep(rand.N(plan.SegmentTime))
+		if !*oneFan || playing == nil {
+			f.seat(b, false)
+		}
+		time.Sleep(time.Second + rand.N(plan.SegmentTime))
 		took := d.pressCut(b, *cameras)
 		f.awaitPlay(b, 2)
 		still = append(still, eval[float64](b, f.browser, "Math.max(..."+replayFrames+".map((f, i, all) => i && f.at - all[i - 1].at))"))
