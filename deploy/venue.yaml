@@ -67,7 +67,7 @@ window_seconds: 30
 # With more feeds than fit in this, each gets a shorter window, but never under 8 s.
 window_mb: 1024
 
-# The replays that an origin keeps on disk, at 3.5 MB for each second. Past either bound, the oldest expires.
+# The replays that an origin keeps on disk, at 3.5 MB for each second of each angle. Past either bound, the oldest expires.
 # Unfinished uploads have the same bounds again, to themselves.
 max_replays: 200
 replays_mb: 12000

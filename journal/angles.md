@@ -1,0 +1,64 @@
+# Angles: dates, one replay for each camera, and a small picture
+
+**Problem.** A fan changes angle and must stay on the same instant, within 0.1 s. An operator marks a play once, and every camera's
+footage of it must be saved as safely as one replay was, and be on screens within 1 s. Cameras number their own seqs, and their key frames are not in step.
+
+## What two angles share
+
+| Option | |
+|---|---|
+| One grid: position *n* is the same instant on every camera | No dates to carry. But a drifting camera must drop or repeat frames, a returning one must wait for the grid, other encoders must learn it, and all cameras' key frames reach the links at once. |
+| The origins date what arrives | Needs nothing of encoders. But two origins' clocks give two dates for one seq, and a cut must be the same on both. |
+| A date in every part's signed header | Would also let a phone refuse old footage, if its clock could be trusted, which in a venue with no Internet it cannot. It changes what both origins must sign alike. |
+| One offset for each take | A camera that drops for 7 s goes on at its next seq, so the window before the drop would be 7 s off. |
+| **The encoder declares a short list of dates** | Chosen. It is part of a take's description, so origins merge, save and announce it with no new call. |
+
+A part can be late but never early, so the encoder goes by the promptest of its last 50. Its first parts come in a burst, after ffmpeg
+has probed the source, so a date that is under 10 s old may be moved earlier. Two cameras that filmed one clock, pushed by SRT and started 1.3 s apart, were
+within 2 ms on the console's monitors in 10 readings of 12, and one frame apart in the other two. Dates are not signed, so a stolen link
+can still show old footage as live.
+
+## An angle is a replay
+
+One take with several pictures would have changed the files, the copying, the headers and the phone. As replays of their own, angles
+need three rules: they are declared together or not at all, they go with their lead, and they count as one with it. The files are as they were. A replay
+that was saved by the programs from just before angles played whole after the upgrade, and so do the files of `v0.2.1` in the tests.
+
+A replay starts at a key frame, up to 2 s before its mark. Starting at the mark would have the whole house fetch and throw away up to 2 s at the worst
+moment of the night, or have the origin encode. It ends at its mark's part, since a segment may end short. That also lets a cut take a segment that is still being
+filmed, which would otherwise have cost up to 2 s of the 1 s.
+
+Six angles made a cold page's list of feeds 30.5 kB, where it had been under 4. It is now compressed once for all pages: 5.4 kB, and 0.4 kB for a goal.
+
+## The small picture
+
+| Option | |
+|---|---|
+| The page decodes the lowest rung's key frame | Signed already. But it is several times the bytes, and a decoder for each of 30 replays. |
+| The encoder sends a JPEG with each segment | Every other encoder would have to as well. |
+| The origin runs ffmpeg | Origins have none, and it took 127 ms just to start. |
+| **The origin decodes one key frame in Go, with hi264** | 13 ms for 640 by 360, and at most 3,000 bytes. It travels in the description, so no link has to fetch it. |
+
+**A wrong guess:** that `recover` would do for a damaged frame. A fuzzer made the decoder loop for ever within 13 s. It now runs in a second process
+with a second of processor time, and a picture takes 24 ms.
+
+Pictures have 2% of a link's wire to themselves. Under an address's own allowance, the pages behind one router would have spent on pictures what brings the news of the next replay.
+In virtual time, 9,000 pages that ask one link at once never take more than that share. The full hall has 150 to a link, which by arithmetic takes 0.6 s. Neither was drilled.
+
+## From the press to the screen
+
+`make desk`: one Chromium presses Cut in the console, and another taps the replay the moment that it is listed. It is 16 s of six cameras at the standard ladder, about 350 MB on each origin,
+with 24 other fans filling four links. All of it ran on six cores that other work shared, and that were 60 to 98% busy.
+
+| ms after the press | Cuts | Listed, median | Small picture, median | First frame, median | First frame, worst | Longest between two frames in the next 2 s |
+|---|---|---|---|---|---|---|
+| **A new fan for each cut** | 7 | 166 | 265 | **363** | **432** | 117 |
+| One fan taps them all, 4 to 5 s apart | 11 | 146 | 220 | 322 | 1,339 | 1,074 |
+| The same, with no other fans | 11 | 143 | 218 | 366 | 679 | 719 |
+
+With one origin just killed, and four cameras at a thin ladder, the first frame took 303 and 391 ms.
+
+**One fan who taps new replay after new replay stalls, and we do not know why.** Before the phone's quicker start was merged it was worse: medians of 229 to 1,148 ms in six
+runs, and 1,888 at worst. It is not the disk, since it was the same in memory. It is not the cut: each origin had published the first segment within 0.3 s, and all within 1.7 s. A fan's first
+tap never did it. We suspect the link's account of a ticket, since every tap throws away up to 6 s of video. But ten taps 4 s apart between two finished replays, on the same full links,
+took 53 to 137 ms and had no stall. `-one-fan` repeats it.
