@@ -79,6 +79,7 @@ type piece struct {
 type tap struct {
 	Viewing int
 	Feed    string
+	Cue     viewer.Cue // zero unless it is a seek
 }
 
 // handed is a part that the phone gave to its player.
@@ -89,6 +90,7 @@ type handed struct {
 	Kept     []kept
 	Plays    float64
 	PlayTime time.Duration
+	Skip     time.Duration
 }
 
 // kept is a run of a handed part's bytes, and the link that the phone says brought it.
@@ -181,14 +183,14 @@ func (p *phone) now() entry { return entry{T: record.Seconds(time.Now()), Viewer
 
 func (p *phone) Watch(feed string) int {
 	e := p.now()
-	e.Tap = &tap{p.Phone.Watch(feed), feed}
+	e.Tap = &tap{Viewing: p.Phone.Watch(feed), Feed: feed}
 	p.recorder.write(e)
 	return e.Tap.Viewing
 }
 
 func (p *phone) Seek(feed string, cue viewer.Cue) int {
 	e := p.now()
-	e.Tap = &tap{p.Phone.Seek(feed, cue), feed}
+	e.Tap = &tap{p.Phone.Seek(feed, cue), feed, cue}
 	p.recorder.write(e)
 	return e.Tap.Viewing
 }
@@ -202,7 +204,7 @@ func (p *phone) Leave() {
 
 func (p *phone) hand(part *viewer.Part) {
 	e := p.now()
-	h := &handed{Viewing: part.Viewing, Part: partOf(&part.Header), Plays: record.Seconds(part.Plays), PlayTime: part.PlayTime}
+	h := &handed{Viewing: part.Viewing, Part: partOf(&part.Header), Plays: record.Seconds(part.Plays), PlayTime: part.PlayTime, Skip: part.Skip}
 	for _, run := range part.Pieces {
 		h.Video, h.Kept = h.Video.add(run.Video), append(h.Kept, kept{run.Link, len(run.Video)})
 	}

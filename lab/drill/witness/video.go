@@ -1,6 +1,8 @@
 package witness
 
 import (
+	"time"
+
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/lab/drill/studio"
@@ -14,6 +16,7 @@ const (
 	partSound  = "2. A part that plays is the camera's bytes"
 	partCame   = "2. Each of its bytes came sound, at its rung, from the link that the phone names"
 	partInTurn = "2. Parts are of the feed tapped, once each and in order, with one rung to a segment and no gap in a replay"
+	seekLands  = "2. A seek into a replay or the origins' window shows nothing before its point, and skips nothing after it"
 )
 
 // checkBytes makes each segment again, and compares it with every piece and part of it.
@@ -85,12 +88,31 @@ func slicesOf(partBytes, from, to int) (touched media.Slices) {
 func (v *Evidence) checkOrder(f *Findings) {
 	for _, w := range v.viewings() {
 		last := partID{Seq: -1, Index: media.Parts - 1}
+		if w.feed.Kind == scenario.Replay {
+			last.Seq = w.firstSeq() - 1
+		}
 		for _, e := range w.parts {
 			p := e.Handed.Part
 			follows := p.position() == last.position()+1 && (p.Index == 0 || p.Rung == last.Rung)
 			skips := w.feed.Kind == scenario.Live && p.Index == 0 && p.Seq > last.Seq
 			f.require(partInTurn, p.Feed == w.feed.ID && (follows || skips), e.T, e, p, "after", last, "of", w.feed.ID)
 			last = p
+		}
+	}
+}
+
+// checkSeeks allows a viewing that stays live to go to the camera instead, and so one whose point is not surely in the window.
+func (v *Evidence) checkSeeks(f *Findings) {
+	const heldS = 24 // of the default window's 30 s
+	for _, w := range v.viewings() {
+		point := max(w.cue.At, 0)
+		ageS := w.from - v.start.Filming[w.feed.ID] - point.Seconds()
+		bound := w.cue.Take != 0 && (w.feed.Kind == scenario.Replay || !w.cue.Live && 0 <= ageS && ageS <= heldS)
+		for i, e := range w.parts {
+			h := e.Handed
+			lead := min(max(point-media.Position(0).Until(h.Part.position()), 0), media.PartTime)
+			skipped := h.Skip == 0 && !bound || w.cue.Take != 0 && (h.Skip-lead).Abs() < time.Millisecond
+			f.require(seekLands, skipped && (i > 0 || !bound || h.Part.Seq == w.firstSeq()), e.T, e, *h, "for", w.cue)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
+	"github.com/kestrel-fabric/kestrel/viewer"
 )
 
 // The rules on service. Only the judge works out the fair optimum. The witness confirms the rungs that it is told of.
@@ -23,10 +24,11 @@ const (
 	stallsJoin = media.Parts
 )
 
-// viewing is all that followed one tap.
+// viewing is all that followed one tap or seek.
 type viewing struct {
 	viewer   int
 	feed     scenario.Feed
+	cue      viewer.Cue
 	from, to float64
 	parts    []*entry
 }
@@ -40,7 +42,7 @@ func (v *Evidence) viewings() (all []*viewing) {
 			}
 			if e.Tap != nil && e.Tap.Feed != "" {
 				feed, _ := v.scenario.Feed(e.Tap.Feed)
-				open = &viewing{viewer: viewer, feed: feed, from: e.T, to: v.start.T + v.scenario.DurationS}
+				open = &viewing{viewer: viewer, feed: feed, cue: e.Tap.Cue, from: e.T, to: v.start.T + v.scenario.DurationS}
 				byNumber[e.Tap.Viewing], all = open, append(all, open)
 			}
 			if e.Handed != nil {
@@ -52,19 +54,30 @@ func (v *Evidence) viewings() (all []*viewing) {
 	return all
 }
 
+// firstSeq holds the point that was sought, and is 0 after a tap.
+func (w *viewing) firstSeq() int {
+	if w.cue.Take == 0 {
+		return 0
+	}
+	return int(max(w.cue.At, 0) / plan.SegmentTime)
+}
+
 // wait is a time in which nothing played. The first of a viewing's is its start-up.
 type wait struct{ from, to float64 }
 
 // waits plays a viewing again, and returns the wait before each part and after the last. A part plays when the phone said, but
-// never before it was handed over, or before the last one has ended.
+// never before it was handed over, or before the last one has ended. What a seek skips takes no time, but has to be waited for.
 func (w *viewing) waits() (waits []wait) {
-	due := w.from
+	due, ready := w.from, w.from
 	for _, e := range w.parts {
-		plays := max(due, e.T, e.Handed.Plays)
+		if ready = max(ready, e.T); e.Handed.Skip >= media.PartTime {
+			continue
+		}
+		plays := max(due, ready, e.Handed.Plays)
 		waits = append(waits, wait{min(due, w.to), min(plays, w.to)})
-		due = plays + min(e.Handed.PlayTime, media.PartTime).Seconds()
+		due = plays + (min(e.Handed.PlayTime, w.cue.Speed.Stretch(media.PartTime)) - w.cue.Speed.Stretch(e.Handed.Skip)).Seconds()
 	}
-	if w.feed.Kind == scenario.Live || len(w.parts) < w.feed.Segments*media.Parts {
+	if w.feed.Kind == scenario.Live || len(w.parts) < (w.feed.Segments-w.firstSeq())*media.Parts {
 		waits = append(waits, wait{min(due, w.to), w.to})
 	}
 	return waits

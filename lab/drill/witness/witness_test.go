@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
@@ -69,7 +70,7 @@ func (v evening) watch(viewer, firstSeq int) {
 		v.tapes[viewer] = append(v.tapes[viewer], &e)
 	}
 	note(-1, entry{Hello: true})
-	note(float64(2*firstSeq), entry{Tap: &tap{1, "main"}})
+	note(float64(2*firstSeq), entry{Tap: &tap{Viewing: 1, Feed: "main"}})
 	var rung plan.Rung
 	for number, at := 0, media.PositionOf(firstSeq, 0); at < media.PositionOf(10, 0); number, at = number+1, at+1 {
 		t, status := float64(at)/5+0.01, &proto.Status{Viewing: 1}
@@ -89,7 +90,7 @@ func (v evening) watch(viewer, firstSeq int) {
 		id := partID{"main", at.Seq(), rung, at.Index()}
 		filmed := video{}.add(studio.Segment(v.scenario, "main", id.Seq, rung)[id.Index])
 		note(t+0.01, entry{Piece: &piece{1, number + 1, id, media.AllSlices, filmed}})
-		note(t+0.02, entry{Handed: &handed{1, id, filmed, []kept{{0, filmed.Bytes}}, zero + t + 0.02, media.PartTime}})
+		note(t+0.02, entry{Handed: &handed{1, id, filmed, []kept{{0, filmed.Bytes}}, zero + t + 0.02, media.PartTime, 0}})
 	}
 }
 
@@ -127,6 +128,12 @@ func (v evening) stall(viewer int, at, seconds float64) {
 			e.T += seconds
 		}
 	}
+}
+
+// seek turns the second fan's tap into a seek of a replay.
+func (v evening) seek(to time.Duration) {
+	v.scenario.Feeds[0].Kind, v.scenario.Feeds[0].Segments = scenario.Replay, 10
+	v.next(1, 0, func(e *entry) bool { return e.Tap != nil }).Tap.Cue = viewer.Cue{Take: 1, At: to}
 }
 
 // plants has, for each rule, ways to break it.
@@ -171,6 +178,13 @@ var plants = map[string][]func(evening){
 		func(v evening) { v.handed(0, 3).Handed.Part.Rung = 0 },
 		func(v evening) { v.handed(0, 3).Handed.Part.Feed = "other" },
 		func(v evening) { v.scenario.Feeds[0].Kind = scenario.Replay }, // the second fan does not start at seq 0
+		func(v evening) { v.seek(6 * time.Second) },
+	},
+	seekLands: {
+		func(v evening) { v.seek(8100 * time.Millisecond) },
+		func(v evening) { v.seek(6 * time.Second) },
+		func(v evening) { v.seek(6 * time.Second); v.scenario.Feeds[0].Kind = scenario.Live },
+		func(v evening) { v.handed(0, 3).Handed.Skip = time.Millisecond },
 	},
 	oneLeader: {
 		func(v evening) { v.takeovers = append(v.takeovers, v.takeovers[1]) },
@@ -207,6 +221,15 @@ func TestASoundEveningTestsEveryRuleAndBreaksNone(t *testing.T) {
 	}
 	if tested, planted := slices.Sorted(maps.Keys(f.tested)), slices.Sorted(maps.Keys(plants)); !slices.Equal(tested, planted) {
 		t.Errorf("it tests %q, and breaches are planted of %q", tested, planted)
+	}
+}
+
+func TestASoundSeekBreaksNoRule(t *testing.T) {
+	v := newEvening()
+	v.seek(8300 * time.Millisecond)
+	v.handed(1, 8).Handed.Skip, v.handed(1, 8.2).Handed.Skip = media.PartTime, media.PartTime/2
+	if breaches := v.Check().breaches; len(breaches) > 0 {
+		t.Error(breaches)
 	}
 }
 
