@@ -49,7 +49,7 @@ func TestEveryMutantIsCaught(t *testing.T) {
 	const core = "../../../internal/core/"
 	const catalog, segment = core + "catalog/", core + "media/"
 	for _, m := range []struct{ name, file, rule, without, breach string }{
-		{"a cut's take ignores its footage", catalog + "calls.go", "f.From.ID(), f.First, len", `"", 0, len`, "two contents"},
+		{"a cut's take ignores its footage", catalog + "footage.go", "f.From.ID(), f.First, f.End", `"", 0, f.End`, "two contents"},
 		{"a seq takes other bytes", catalog + "calls.go", "!t.agrees(segment) || s != nil && whole && s.Digests[ref.Rung] != segment.Digest", "false", "two contents"},
 		{"a begun seq takes other parts", catalog + "calls.go", "!t.agrees(segment) || ", "", "two contents"},
 		{"a name is settled alone", catalog + "peers.go", "!c.inTouch() || slices.ContainsFunc(t.savedBy, func(s saving) bool { return !s.name })", "false", "two contents"},
