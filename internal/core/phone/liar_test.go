@@ -284,6 +284,21 @@ func TestRandomLiesLeaveThePhonePlaying(t *testing.T) {
 	}
 }
 
+func TestALinkThatNamesAFalseTakeCannotStopASeek(t *testing.T) {
+	t.Parallel()
+	for phase := range time.Duration(20) {
+		h := newHall(t, 2, replay(rightTake, 20))
+		h.links[0].delay = phase % 2 * 8 * ms
+		h.tells(0, "no such take")
+		h.run(time.Second + phase*53*ms)
+		h.seek(phone.Cue{Take: rightTake, At: 10300 * ms})
+		h.run(3 * time.Second)
+		if shown, waited := h.firstShown(); shown != h.cue.At || waited > time.Second {
+			t.Errorf("at phase %d: %s", phase, h.story())
+		}
+	}
+}
+
 // The liar has itself dealt every part, and spoils each, which the honest link must not build on.
 func TestALinkCannotSpoilEverySegmentBySharingItsBadPieces(t *testing.T) {
 	t.Parallel()

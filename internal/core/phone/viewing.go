@@ -227,8 +227,8 @@ func (v *viewing) follow(c *clock, feed proto.Feed, aim time.Duration, past bool
 		v.number, v.blind = v.number+1, nil
 		return skip(n, 0)
 	case feed.Take == 0 || v.length > 0 && v.started:
-	case feed.Take != v.feed.Take && (feed.Kind == media.Replay || feed.EndAt > v.feed.EndAt+proto.MostQuiet || v.played == 0 && c.reached(v.due+leaveAfter)):
-		// A camera has started again, or nothing has come of the take that a link named.
+	case feed.Take != v.feed.Take && (feed.Kind == media.Replay && !v.cued || feed.EndAt > v.feed.EndAt+proto.MostQuiet || v.played == 0 && c.reached(v.due+leaveAfter)):
+		// A camera has started again, or nothing has come of the take that a link named. A seek's take is the fan's word, and is waited for.
 		v.feed, v.played, v.length = feed, 0, 0
 		return skip(n, start)
 	case feed.Take != v.feed.Take:

@@ -170,7 +170,7 @@ export class Viewing extends Playhead {
     }
     if (feed.take === 0 || (this.length > 0 && this.started)) return false;
     if (feed.take !== this.feed.take) {
-      const newer = feed.kind === Kind.Replay || feed.endAt > this.feed.endAt + MOST_QUIET;
+      const newer = (feed.kind === Kind.Replay && !this.cued) || feed.endAt > this.feed.endAt + MOST_QUIET;
       if (!newer && !(this.played === 0 && c.reached(this.due + LEAVE_AFTER))) return false;
       [this.feed, this.played, this.length] = [feed, 0, 0];
       return this.skip(n, start);
