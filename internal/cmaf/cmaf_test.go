@@ -53,9 +53,26 @@ func TestSplittingGivesAlignedPartsWithTheSameFrames(t *testing.T) {
 	}
 }
 
+func TestOnlyAMarkedHeaderIsSwitchable(t *testing.T) {
+	plain := cmaftest.Header()
+	marked := MarkSwitchable(plain)
+	if h, err := ParseHeader(marked); err != nil || !reflect.DeepEqual(h, header(t)) || !Switchable(marked) {
+		t.Errorf("marked, it reads as %+v: %v", h, err)
+	}
+	if Switchable(plain) || Switchable(append(plain, switchableBrand...)) || Switchable(nil) {
+		t.Error("a header with no such brand is switchable")
+	}
+	if init := ForAnyRung(marked); len(init) != len(marked) || bytes.Count(init, []byte("avc3")) != 1 {
+		t.Errorf("for any rung it is %q", init)
+	}
+}
+
 func FuzzParseHeader(f *testing.F) {
 	f.Add(cmaftest.Header())
 	f.Fuzz(func(t *testing.T, init []byte) {
+		if Switchable(init) {
+			ForAnyRung(init)
+		}
 		if h, err := ParseHeader(init); err == nil {
 			_, _ = h.Check(cmaftest.Segment{}.Bytes(), 0, media.Parts) // it must not panic
 		}

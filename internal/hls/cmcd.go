@@ -69,3 +69,9 @@ func CMSD(server string, most plan.Kbps, duress bool) string {
 	}
 	return advice
 }
+
+// BitrateHeader carries what Bitrate returns.
+const BitrateHeader = "CMSD-Static"
+
+// Bitrate says which rung the video in a response is of.
+func Bitrate(kbps plan.Kbps) string { return fmt.Sprint("br=", kbps) }

@@ -14,17 +14,18 @@ import (
 // ContentType is that of every playlist.
 const ContentType = "application/vnd.apple.mpegurl"
 
-// Variant is one rung of a feed.
+// Variant is one way to play a feed.
 type Variant struct {
+	// Name is its stable ID, and the folder of its playlist.
+	Name          string
 	Kbps          plan.Kbps
 	Codecs        string
 	Width, Height int
-	URI           string
 }
 
 // Multivariant is the playlist that a player opens. It has one pathway; Steering adds the others.
 type Multivariant struct {
-	Variants    []Variant // by rung, which is also each one's stable ID
+	Variants    []Variant
 	Pathway     string
 	SteeringURI string
 }
@@ -33,9 +34,9 @@ func (m Multivariant) String() string {
 	var b strings.Builder
 	b.WriteString("#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-INDEPENDENT-SEGMENTS\n")
 	fmt.Fprintf(&b, "#EXT-X-CONTENT-STEERING:SERVER-URI=%q,PATHWAY-ID=%q\n", m.SteeringURI, m.Pathway)
-	for rung, v := range m.Variants {
-		fmt.Fprintf(&b, "#EXT-X-STREAM-INF:BANDWIDTH=%d,CODECS=%q,RESOLUTION=%dx%d,STABLE-VARIANT-ID=\"%d\",PATHWAY-ID=%q\n%s\n",
-			v.Kbps*1000, v.Codecs, v.Width, v.Height, rung, m.Pathway, v.URI)
+	for _, v := range m.Variants {
+		fmt.Fprintf(&b, "#EXT-X-STREAM-INF:BANDWIDTH=%d,CODECS=%q,RESOLUTION=%dx%d,STABLE-VARIANT-ID=%q,PATHWAY-ID=%q\n%s/index.m3u8\n",
+			v.Kbps*1000, v.Codecs, v.Width, v.Height, v.Name, m.Pathway, v.Name)
 	}
 	return b.String()
 }

@@ -8,6 +8,7 @@ import (
 	core "github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
+	"github.com/kestrel-fabric/kestrel/internal/hls"
 )
 
 // This is the link as stock HLS players see it.
@@ -58,10 +59,11 @@ func (l *link) Serve(w http.ResponseWriter, r *http.Request, id plan.ViewerID, t
 			s.stock = &stockConn{socket: s, viewer: id, wake: make(chan struct{}, 1)}
 			s.stock.path = l.core.OpenStock(now, id, strings.Clone(ticket), s.stock) // or it would keep a whole request in memory
 		}
-		err = l.core.Download(now, s.stock.path, d)
+		d.Ref.Rung, err = l.core.Download(now, s.stock.path, d)
 	})
 	if err != nil {
 		return err
 	}
+	w.Header().Set(hls.BitrateHeader, hls.Bitrate(l.core.Ladder[d.Ref.Rung]))
 	return l.respond(r.Context(), w, s.stock, d.Count)
 }

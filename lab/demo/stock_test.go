@@ -89,18 +89,18 @@ func get(url string) (status int, body string) {
 }
 
 // openStockHLS borrows the video element of a page that has no ticket, on another link than it plays from.
-func (f fan) openStockHLS(t *testing.T, config string) {
+func (f fan) openStockHLS(t *testing.T, playlist, config string) {
 	f.do(t, "goto", "https://"+f.public(2))
 	f.awaitNotice(t, "You need a ticket")
 	f.do(t, "load", "hls.js/dist/hls.min.js")
 	f.do(t, "eval", fmt.Sprintf(`window.loaded = [], window.hls = new Hls(%s),
 		hls.on(Hls.Events.FRAG_LOADED, (_, { networkDetails: xhr }) =>
-			loaded.push({ url: xhr.responseURL, advice: xhr.getResponseHeader("CMSD-Dynamic") })),
-		hls.attachMedia(video), hls.loadSource("https://%s/hls/%s/camera1/index.m3u8")`, config, f.public(3), f.ticket(t)))
+			loaded.push({ url: xhr.responseURL, bitrate: xhr.getResponseHeader("CMSD-Static") })),
+		hls.attachMedia(video), hls.loadSource("https://%s/hls/%s/camera1/%s")`, config, f.public(3), f.ticket(t), playlist))
 }
 
 func (f fan) findsLowestRung(t *testing.T) {
-	f.openStockHLS(t, "{ startLevel: 2 }")
+	f.openStockHLS(t, "ladder.m3u8", "{ startLevel: 2 }")
 	f.awaitPlay(t, 4)
 	for _, ref := range f.decodedSegments(t, f.hall, "camera1") {
 		if ref.Rung != 0 {
@@ -110,10 +110,10 @@ func (f fan) findsLowestRung(t *testing.T) {
 }
 
 func (f fan) playsStockHLS(t *testing.T) {
-	f.openStockHLS(t, "{ cmcd: {} }")
-	f.awaitPlay(t, 2)
+	f.openStockHLS(t, "index.m3u8", "{ cmcd: {} }")
+	f.awaitHeight(t, topHeight) // the link has led it up
 	f.decodedSegments(t, f.hall, "camera1")
-	f.await(t, `loaded.some(({ url, advice }) => url.includes("CMCD=") && advice.includes("mb=700"))`) // it has a grant
+	f.await(t, `loaded.some(({ url, bitrate }) => url.includes("CMCD=") && bitrate === "br=700")`) // it has a grant
 
 	rig.Must(t, f.Kill("L3"))
 	f.await(t, `!loaded.at(-1).url.includes(%q)`, f.public(3))

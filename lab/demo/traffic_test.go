@@ -114,8 +114,10 @@ func wantUnbroken(t *testing.T, decoded []*media.Header) {
 func (b *browser) decodedSegments(t testing.TB, h *hall, feed string) (refs []media.Ref) {
 	t.Helper()
 	appended, ticket, whole := eval[[][]byte](t, b, "spy.appended"), h.ticket(t), map[string]string{}
-	asked := eval[[]string](t, b, `performance.getEntriesByType("resource")
-		.flatMap(({ name }) => /[^/]+~\w+\/\d+\/\d+(?=(\.\d)?\.m4s)/.exec(name)?.[0] ?? [])`)
+	asked := eval[[]string](t, b, `spy.fetched.flatMap(({ url, bitrate }) => {
+		const [, take, seq] = /([^/]+~\w+)\/\w+\/(\d+)(\.\d)?\.m4s/.exec(url) ?? [];
+		return bitrate ? [take, `+strings.ReplaceAll(fmt.Sprint(h.Venue.Ladder), " ", ",")+`.indexOf(+bitrate.slice("br=".length)), seq].join("/") : [];
+	})`)
 	rig.Eventually(t, func() error {
 		for _, name := range asked {
 			if whole[name] == "" {

@@ -178,7 +178,7 @@ func (d *Demo) invite(say io.Writer, door, console *net.TCPAddr) error {
 
   Other players need a ticket:
     TICKET=%s
-    ffplay %s/hls/$TICKET/%s/2/index.m3u8
+    ffplay %s/hls/$TICKET/%s/index.m3u8
     %s gateway --ticket $TICKET %[5]s
 
 Logs are in %[8]s. Ctrl-C stops it all.

@@ -60,7 +60,7 @@ async function native(video: HTMLVideoElement, options: Options, on: Events): Pr
   return {
     venue,
     play: (feed) =>
-      void (video.src = `${link.url}/hls/${tokenOf(options.ticket)}/${encodeURIComponent(feed)}/index.m3u8`),
+      void (video.src = `${link.url}/hls/${tokenOf(options.ticket)}/${encodeURIComponent(feed)}/ladder.m3u8`),
     picture: (feed) => pictureURL(link, feed),
     live: () => video.readyState >= video.HAVE_CURRENT_DATA,
     explain: (waitedMs) => (waitedMs < 1000 ? undefined : programme.online() ? ["Loading…", ""] : OFFLINE),

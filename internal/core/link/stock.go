@@ -2,6 +2,7 @@ package link
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
@@ -11,7 +12,8 @@ import (
 
 // A stock HLS player knows nothing of Kestrel, so the link stands in for it. Each of its connections is a path, each of its
 // requests for video is a subscription, and the link reports for it, so that it has a grant. So it is in the same queue and
-// budget as any phone. The player still picks its own rung, but beyond its grant it gets only what nobody else wants.
+// budget as any phone. It may leave the rung to the link, which then begins each segment at the granted one, as a phone would.
+// If it picks its own, it gets beyond its grant only what nobody else wants.
 
 const (
 	// MaxStockPaths allows for ffmpeg, which opens two segments of every rung before it chooses one.
@@ -20,6 +22,11 @@ const (
 	// overdue. The player may then have moved, and its new link is heard only once this one is silent. One that is
 	// merely slow keeps its place, since the controller keeps a report for 3 s more.
 	reportFor = plan.SegmentTime + time.Second
+	// stockMargin is how long before its buffer is empty a player is served. On a full link a phone is served just in time, but a phone
+	// can turn to another link or a lower rung in mid-segment, and its deadline is no guess.
+	stockMargin = plan.SegmentTime / 2
+	// mostBegun is how many segments a player may be in at once. It asks for the next before it has all of the last.
+	mostBegun = 4
 )
 
 // These are why a download is refused.
@@ -34,6 +41,8 @@ type Download struct {
 	Ref          media.Ref
 	First, Count int
 	Said         Hints
+	// Led leaves Ref.Rung to the link.
+	Led bool
 }
 
 // Hints are what a player says of itself with a request.
@@ -64,9 +73,26 @@ type player struct {
 	goneAt   time.Duration // when the link stops reporting for it
 	runsDry  time.Duration // when its buffer will be empty
 	maxRung  plan.Rung
-	playing  media.Ref // the segment of its last download
+	begun    []media.Ref // the segments of its last downloads, at one rung each, the newest first
 	admitted bool
 	starved  bool // since the last report
+}
+
+// rungOf is the rung at which the player has begun a segment.
+func (p *player) rungOf(ref media.Ref) (rung plan.Rung, begun bool) {
+	if i := slices.IndexFunc(p.begun, sameSegment(ref)); i >= 0 {
+		return p.begun[i].Rung, true
+	}
+	return 0, false
+}
+
+func (p *player) begin(ref media.Ref) {
+	p.begun = slices.Insert(slices.DeleteFunc(p.begun, sameSegment(ref)), 0, ref)
+	p.begun = p.begun[:min(len(p.begun), mostBegun)]
+}
+
+func sameSegment(ref media.Ref) func(media.Ref) bool {
+	return func(other media.Ref) bool { return other.ID() == ref.ID() && other.Seq == ref.Seq }
 }
 
 // asked notes a request, and returns when the player needs the first of its parts.
@@ -75,6 +101,9 @@ func (p *player) asked(now time.Duration, d Download, ladder plan.Ladder) time.D
 	p.goneAt, p.starved = now+reportFor, p.starved || d.Said.Starved
 	// A grant that the player would not use is taken from others. One rung of room lets it climb.
 	p.maxRung = min(d.Ref.Rung+1, ladder.Top())
+	if d.Led {
+		p.maxRung = ladder.Top()
+	}
 	for d.Said.TopKbps > 0 && p.maxRung > 0 && ladder[p.maxRung] > d.Said.TopKbps {
 		p.maxRung--
 	}
@@ -91,26 +120,37 @@ func (l *Link) OpenStock(now time.Duration, id plan.ViewerID, ticket string, con
 	return p
 }
 
-// Download replaces a stock path's last request. The pieces that follow are the parts' bytes, in order. It fails with ErrFlood,
-// or one of the reasons for a refusal.
-func (l *Link) Download(now time.Duration, p *Path, d Download) error {
-	player := &p.viewer.player
+// Download replaces a stock path's last request. The pieces that follow are the parts' bytes, in order, at the rung that it returns.
+// It fails with ErrFlood, or one of the reasons for a refusal.
+func (l *Link) Download(now time.Duration, p *Path, d Download) (plan.Rung, error) {
+	player, standing := &p.viewer.player, l.Standing(now, p.viewer.id)
 	due := player.asked(now, d, l.Ladder)
-	switch standing := l.Standing(now, p.viewer.id); {
-	case standing.Grant.Waiting:
-		return ErrWaiting
-	case d.Ref.Rung > 0 && !standing.Planned && (d.First == 0 || d.Ref != player.playing):
-		return ErrNoPlan
-	case !l.Store.Expects(d.Ref):
-		return ErrNoSegment
+	rung, begun := player.rungOf(d.Ref)
+	if d.Led && begun && (standing.Planned || d.First > 0) {
+		d.Ref.Rung = rung
+	} else if d.Led {
+		d.Ref.Rung = min(standing.Grant.Rung, player.maxRung)
 	}
-	player.playing, player.runsDry = d.Ref, min(due+time.Duration(d.Count)*media.PartTime, now+proto.MostBuffer)
-	wish := proto.Wish{Seq: d.Ref.Seq, Rung: d.Ref.Rung, Plays: due - time.Duration(d.First)*media.PartTime}
+	finishes := begun && d.First > 0 && d.Ref.Rung == rung
+	switch {
+	case standing.Grant.Waiting:
+		return 0, ErrWaiting
+	case d.Ref.Rung > 0 && !standing.Planned && !finishes:
+		return 0, ErrNoPlan
+	case d.Led && d.First > 0 && !begun: // the player has its key frame from another link, at who knows which rung
+		return 0, ErrNoSegment
+	case !l.Store.Expects(d.Ref):
+		return 0, ErrNoSegment
+	}
+	player.begin(d.Ref)
+	player.runsDry = min(due+time.Duration(d.Count)*media.PartTime, now+proto.MostBuffer)
+	// Most players can use a response only once it is whole, so all its parts are due at once.
+	wish := proto.Wish{Seq: d.Ref.Seq, Rung: d.Ref.Rung, Plays: max(due-stockMargin, now)}
 	for i := range d.Count {
 		wish.Slices[d.First+i] = media.AllSlices
 	}
-	return l.Receive(now, p, &proto.Subscription{
-		Stamp: now, Feed: d.Ref.ID().String(), Take: d.Ref.Take, Seen: p.wishes.numbered, PartTime: media.PartTime, Wishes: []proto.Wish{wish},
+	return d.Ref.Rung, l.Receive(now, p, &proto.Subscription{
+		Stamp: now, Feed: d.Ref.ID().String(), Take: d.Ref.Take, Seen: p.wishes.numbered, Wishes: []proto.Wish{wish},
 	})
 }
 

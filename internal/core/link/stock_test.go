@@ -53,13 +53,13 @@ func wholeSegment(seq int, rung plan.Rung, said Hints) Download {
 	return Download{Ref: media.Ref{Feed: "main", Take: 1, Seq: seq, Rung: rung}, Count: media.Parts, Said: said}
 }
 
-// download gives a request 100 ms, and returns how soon its first part was to play.
+// download gives a request 100 ms, and returns how soon it was due.
 func (b *stockBench) download(d Download) time.Duration {
-	if err := b.Download(b.now, b.path, d); err != nil {
+	if _, err := b.Download(b.now, b.path, d); err != nil {
 		b.t.Fatal(err)
 	}
 	ws, video := &b.path.wishes, 0
-	due := ws.plays(&ws.list[0], d.First) - b.now
+	due := ws.plays(&ws.list[0], d.First+d.Count-1) - b.now
 	for end := b.now + 100*time.Millisecond; b.now < end; b.now += TickEvery {
 		for _, p := range b.Polls(b.now) {
 			b.Polled(b.now, p, meter.Reading{})
@@ -103,7 +103,7 @@ func TestTheDeadlineFollowsTheBufferWhetherOrNotThePlayerTellsIt(t *testing.T) {
 	for index := range 2 {
 		dues = append(dues, b.download(Download{Ref: media.Ref{Feed: "main", Take: 1, Seq: 1}, First: index, Count: 1}))
 	}
-	if got := fmt.Sprint(dues); got != "[0s 1.9s 3.8s 5.7s 5.9s 300ms 2.2s 2.3s]" {
+	if got := fmt.Sprint(dues); got != "[0s 900ms 2.8s 4.7s 4.9s 0s 1.2s 1.3s]" {
 		t.Errorf("the deadlines were %s", got)
 	}
 }
@@ -118,7 +118,7 @@ func TestWhyADownloadIsRefused(t *testing.T) {
 		{newStockBench(t), wholeSegment(10, 0, Hints{}), ErrNoSegment},
 		{newStockBench(t, plan.Grant{Waiting: true}), wholeSegment(0, 0, Hints{}), ErrWaiting},
 	} {
-		if err := c.bench.Download(0, c.bench.path, c.Download); !errors.Is(err, c.want) || len(c.bench.Advance(TickEvery).Sends) > 0 {
+		if _, err := c.bench.Download(0, c.bench.path, c.Download); !errors.Is(err, c.want) || len(c.bench.Advance(TickEvery).Sends) > 0 {
 			t.Errorf("got %v, want %v and nothing sent", err, c.want)
 		}
 	}
@@ -135,12 +135,52 @@ func TestWithNoPlanAPlayerOnlyFinishesTheSegmentThatItIsIn(t *testing.T) {
 	b.download(part(3, 2, 0))
 	b.now = plan.GrantLife
 	for _, d := range []Download{part(4, 2, 0), part(4, 2, 1), part(3, 1, 1), part(3, 2, 0)} {
-		if err := b.Download(b.now, b.path, d); !errors.Is(err, ErrNoPlan) {
+		if _, err := b.Download(b.now, b.path, d); !errors.Is(err, ErrNoPlan) {
 			t.Errorf("part %d of %v: got %v", d.First, d.Ref, err)
 		}
 	}
 	b.download(part(3, 2, 1))
 	b.download(part(4, 0, 1))
+}
+
+func TestALedPlayerBeginsEachSegmentAtItsGrantAndFinishesItAtThatRung(t *testing.T) {
+	b, slot := newStockBench(t, plan.Grant{Viewer: 1}), uint64(1)
+	const none = -1
+	for _, step := range []struct {
+		grant      plan.Rung // of a plan that comes first, if any
+		after      time.Duration
+		seq, index int
+		want       string
+	}{
+		{none, 0, 0, 0, "0 <nil>"}, // the plan has not heard of it
+		{3, 0, 0, 1, "0 <nil>"},
+		{none, 0, 1, 0, "3 <nil>"},
+		{1, 0, 2, 0, "1 <nil>"},
+		{none, 0, 1, 9, "3 <nil>"},
+		{none, 0, 1, 0, "3 <nil>"},
+		{none, 0, 5, 1, "0 no such segment"}, // it was begun elsewhere
+		{none, plan.GrantLife, 2, 1, "1 <nil>"},
+		{none, 0, 3, 0, "0 <nil>"},
+		{none, 0, 2, 0, "0 <nil>"},
+		{none, 0, 2, 1, "0 <nil>"},
+	} {
+		if b.now += step.after; step.grant != none {
+			slot++
+			grants := []plan.Grant{{Rung: step.grant, Split: []plan.Share{{Kbps: b.Ladder[step.grant]}}}}
+			if err := b.Control(b.now, &proto.Table{ID: plan.ID{Epoch: 1, Slot: slot}, Grants: grants}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		d := wholeSegment(step.seq, 0, Hints{})
+		d.First, d.Count, d.Led = step.index, 1, true
+		rung, err := b.Download(b.now, b.path, d)
+		if got := fmt.Sprint(rung, " ", err); got != step.want || err == nil && b.path.wishes.list[0].Rung != rung {
+			t.Errorf("%+v: got %s, and the wishes %+v", step, got, b.path.wishes.list)
+		}
+	}
+	if reports := b.Batch(b.now).Reports; reports[0].MaxRung != b.Ladder.Top() {
+		t.Errorf("reported %+v", reports)
+	}
 }
 
 func TestALinkTellsHowFarBehindTheCameraItsPhonesPlay(t *testing.T) {

@@ -3,6 +3,11 @@
 //
 // A playlist cannot carry a header, so the ticket is in the address: /hls/TICKET/FEED/index.m3u8. FEED is a short name,
 // which stands for the feed's current take, or a full one.
+//
+// No player's own choice of rung suits a full link: some take the top one and never change, and the others take a burst for the
+// speed of the path. So that playlist offers no choice. It has one variant, and the link sends each of its segments at the rung
+// that the player is granted. That needs a take whose key frames describe themselves (cmaf.Switchable). For any other, and at
+// ladder.m3u8, there is a variant for each rung.
 package hlsserver
 
 import (
@@ -19,6 +24,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/cmaf"
 	"github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
@@ -28,6 +34,9 @@ import (
 
 // longestHold is how long a request may wait for a newer playlist, by the standard.
 const longestHold = 3 * plan.SegmentTime
+
+// granted is the variant whose rung the link chooses. The others are called by their rungs.
+const granted = "granted"
 
 // Link is the link that serves the players.
 type Link interface {
@@ -63,7 +72,8 @@ type call struct {
 	*http.Request
 	viewer plan.ViewerID
 	feed   media.Description
-	rung   plan.Rung // 0 if the address has none
+	rung   plan.Rung // 0 if the address has none, or leaves it to the link
+	led    bool
 }
 
 // New returns a server, which must then hear of all that is Published.
@@ -77,7 +87,8 @@ func New(link Link, catalogue Catalogue, ladder plan.Ladder) *Server {
 // Mount adds the routes under /hls/ to mux.
 func (s *Server) Mount(mux *http.ServeMux) {
 	for route, serve := range map[string]func(http.ResponseWriter, call){
-		"index.m3u8":        s.serveMultivariant,
+		"index.m3u8":        s.serveIndex,
+		"ladder.m3u8":       s.serveLadder,
 		"steering.json":     s.serveSteering,
 		"{rung}/index.m3u8": s.serveMedia,
 		"{rung}/init.mp4":   s.serveInit,
@@ -95,7 +106,7 @@ func (s *Server) Mount(mux *http.ServeMux) {
 func (s *Server) admit(serve func(http.ResponseWriter, call)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Access-Control-Allow-Origin", "*")
-		w.Header().Set("Access-Control-Expose-Headers", hls.CMSDHeader)
+		w.Header().Set("Access-Control-Expose-Headers", hls.CMSDHeader+", "+hls.BitrateHeader)
 		w.Header().Set("Cache-Control", "no-store")
 		viewer, err := s.link.Admit(r, r.PathValue("ticket"))
 		if err != nil {
@@ -104,28 +115,57 @@ func (s *Server) admit(serve func(http.ResponseWriter, call)) http.HandlerFunc {
 		}
 		feed, _ := s.catalogue.Describe(r.PathValue("feed"))
 		rung, err := strconv.Atoi(cmp.Or(r.PathValue("rung"), "0"))
-		if err != nil || rung < 0 || rung >= len(feed.Renditions) || len(feed.Renditions) != len(s.ladder) {
+		led := r.PathValue("rung") == granted && switchable(feed)
+		if err != nil && !led || rung < 0 || rung >= len(feed.Renditions) || len(feed.Renditions) != len(s.ladder) {
 			http.Error(w, "no such feed or rung", http.StatusNotFound)
 			return
 		}
-		standing := s.link.Standing(viewer)
-		duress := !standing.Planned || standing.Draining || standing.Grant.Waiting
-		w.Header().Set(hls.CMSDHeader, hls.CMSD(pathway(s.id), s.ladder[min(standing.Grant.Rung, s.ladder.Top())], duress))
-		serve(w, call{r, viewer, feed, plan.Rung(rung)})
+		if r.PathValue("rung") != "" && !led {
+			s.advise(w, viewer)
+		}
+		serve(w, call{r, viewer, feed, plan.Rung(rung), led})
 	}
+}
+
+// advise tells its grant to a player that picks its own rung. Shaka fails if that is less than its only variant.
+func (s *Server) advise(w http.ResponseWriter, viewer plan.ViewerID) {
+	standing := s.link.Standing(viewer)
+	duress := !standing.Planned || standing.Draining || standing.Grant.Waiting
+	w.Header().Set(hls.CMSDHeader, hls.CMSD(pathway(s.id), s.ladder[min(standing.Grant.Rung, s.ladder.Top())], duress))
 }
 
 func pathway(link plan.LinkID) string { return fmt.Sprint("link-", link) }
 
-func (s *Server) serveMultivariant(w http.ResponseWriter, c call) {
-	playlist := hls.Multivariant{Pathway: pathway(s.id), SteeringURI: "steering.json"}
-	for rung, r := range c.feed.Renditions {
-		playlist.Variants = append(playlist.Variants, hls.Variant{
-			Kbps: s.ladder[rung], Codecs: r.Codecs, Width: r.Width, Height: r.Height, URI: fmt.Sprintf("%d/index.m3u8", rung),
-		})
+func switchable(feed media.Description) bool {
+	return !slices.ContainsFunc(feed.Renditions, func(r media.Rendition) bool { return !cmaf.Switchable(r.Init) })
+}
+
+// variants has one for each rung.
+func (s *Server) variants(feed media.Description) (all []hls.Variant) {
+	for rung, r := range feed.Renditions {
+		all = append(all, hls.Variant{Name: strconv.Itoa(rung), Kbps: s.ladder[rung], Codecs: r.Codecs, Width: r.Width, Height: r.Height})
 	}
+	return all
+}
+
+func (s *Server) serveIndex(w http.ResponseWriter, c call) {
+	variants := s.variants(c.feed)
+	if switchable(c.feed) {
+		top := variants[s.ladder.Top()] // a variant is described by the most that it may need
+		top.Name, top.Codecs = granted, cmaf.CodecsForAnyRung(top.Codecs)
+		variants = []hls.Variant{top}
+	}
+	s.serveVariants(w, variants)
+}
+
+func (s *Server) serveLadder(w http.ResponseWriter, c call) {
+	s.advise(w, c.viewer)
+	s.serveVariants(w, s.variants(c.feed))
+}
+
+func (s *Server) serveVariants(w http.ResponseWriter, variants []hls.Variant) {
 	w.Header().Set("Content-Type", hls.ContentType)
-	fmt.Fprint(w, playlist)
+	fmt.Fprint(w, hls.Multivariant{Variants: variants, Pathway: pathway(s.id), SteeringURI: "steering.json"})
 }
 
 // serveSteering offers the link's neighbours as spares, and puts them first while it can do little for the player.
@@ -137,8 +177,8 @@ func (s *Server) serveSteering(w http.ResponseWriter, c call) {
 		}
 		clone := hls.Clone{Of: pathway(s.id), ID: pathway(link.ID)}
 		clone.Replacement.URIs = map[string]string{}
-		for rung := range s.ladder {
-			clone.Replacement.URIs[strconv.Itoa(rung)] = fmt.Sprintf("%s/hls/%s/%s/%d/index.m3u8", link.URL, c.PathValue("ticket"), c.PathValue("feed"), rung)
+		for _, v := range append(s.variants(c.feed), hls.Variant{Name: granted}) {
+			clone.Replacement.URIs[v.Name] = fmt.Sprintf("%s/hls/%s/%s/%s/index.m3u8", link.URL, c.PathValue("ticket"), c.PathValue("feed"), v.Name)
 		}
 		steering.Clones = append(steering.Clones, clone)
 	}
@@ -155,7 +195,7 @@ func (s *Server) serveMedia(w http.ResponseWriter, c call) {
 	held, cancel := context.WithTimeout(c.Context(), longestHold)
 	defer cancel()
 	for {
-		changed, playlist := s.nextChange(c.feed.Feed), s.media(c.PathValue("feed"), c.rung)
+		changed, playlist := s.nextChange(c.feed.Feed), s.media(c.PathValue("feed"), c.PathValue("rung"))
 		end := media.PositionOf(playlist.First+playlist.Shift+playlist.Count, playlist.Begun)
 		switch {
 		case playlist.Count > 0 && (end >= wanted || playlist.HoldBack == 0):
@@ -191,7 +231,11 @@ func awaitedEnd(query url.Values) (end media.Position, named bool) {
 
 func (s *Server) serveInit(w http.ResponseWriter, c call) {
 	w.Header().Set("Content-Type", "video/mp4")
-	_, _ = w.Write(c.feed.Renditions[c.rung].Init) // fails only if the player has gone
+	init := c.feed.Renditions[c.rung].Init
+	if c.led {
+		init = cmaf.ForAnyRung(c.feed.Renditions[s.ladder.Top()].Init)
+	}
+	_, _ = w.Write(init) // fails only if the player has gone
 }
 
 // serveSegment serves SEQ.m4s, or one part of it as SEQ.INDEX.m4s.
@@ -203,7 +247,9 @@ func (s *Server) serveSegment(w http.ResponseWriter, c call) {
 		http.NotFound(w, c.Request)
 		return
 	}
-	download := link.Download{Ref: c.feed.ID().Ref(int(seq), c.rung), First: int(index), Count: media.Parts, Said: link.Hints(cmcdOf(c.Request))}
+	download := link.Download{
+		Ref: c.feed.ID().Ref(int(seq), c.rung), Led: c.led, First: int(index), Count: media.Parts, Said: link.Hints(cmcdOf(c.Request)),
+	}
 	if isPart {
 		download.Count = 1
 	}

@@ -15,6 +15,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/cmaf"
+	"github.com/kestrel-fabric/kestrel/internal/cmaf/cmaftest"
 	"github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
@@ -32,6 +34,7 @@ type model struct {
 	served   []media.Ref
 	last     link.Download
 	standing link.Standing
+	init     []byte // of every rung
 }
 
 func (m *model) Venue() discovery.Venue {
@@ -65,7 +68,8 @@ func (m *model) Describe(feed string) (media.Description, bool) {
 	if id.Feed != "camera" {
 		return media.Description{}, false
 	}
-	return media.Description{Feed: id.Feed, Take: cmp.Or(id.Take, m.listing.Take), Renditions: make([]media.Rendition, 4)}, true
+	renditions := slices.Repeat([]media.Rendition{{Init: m.init, Codecs: "avc1.42c00c"}}, 4)
+	return media.Description{Feed: id.Feed, Take: cmp.Or(id.Take, m.listing.Take), Renditions: renditions}, true
 }
 
 func (m *model) open() (get func(path string) *httptest.ResponseRecorder) {
@@ -87,6 +91,35 @@ func TestWhatAPlayerSaysAndIsAdvised(t *testing.T) {
 	}
 	if m.last.Said != (link.Hints{Buffer: 1500 * time.Millisecond, HasBuffer: true, TopKbps: 2400}) {
 		t.Errorf("the link heard %+v", m.last.Said)
+	}
+}
+
+func TestTheTopPlaylistLeavesTheRungToTheLinkIfTheTakeAllows(t *testing.T) {
+	variants := regexp.MustCompile(`(?m)^\w+/index.m3u8$`)
+	const ladder = "[0/index.m3u8 1/index.m3u8 2/index.m3u8 3/index.m3u8]"
+	m := &model{init: cmaftest.Header()}
+	get := m.open()
+	m.publish(1, 5)
+	offered := func(name string) string {
+		return fmt.Sprint(variants.FindAllString(get("good/camera/"+name).Body.String(), -1))
+	}
+	if got := offered("index.m3u8"); got != ladder || get("good/camera/granted/5.m4s").Code != http.StatusNotFound {
+		t.Errorf("a take that is not switchable has %s, or can be led", got)
+	}
+	m.init = cmaf.MarkSwitchable(m.init)
+	if got := offered("index.m3u8") + offered("ladder.m3u8"); got != "[granted/index.m3u8]"+ladder {
+		t.Errorf("a switchable take has %s", got)
+	}
+	for file, want := range map[string]string{
+		"index.m3u8": `BANDWIDTH=4000000,CODECS="avc3.42c00c"`, "steering.json": "https://l2/hls/good/camera/granted/index.m3u8",
+		"granted/index.m3u8": "camera~000000000001/granted/5.m4s", "granted/init.mp4": "avc3", "granted/5.m4s": "",
+	} {
+		if w := get("good/camera/" + file); w.Code != http.StatusOK || !strings.Contains(w.Body.String(), want) || w.Header().Get(hls.CMSDHeader) != "" {
+			t.Errorf("%s: got %d, %v and %q", file, w.Code, w.Header(), w.Body)
+		}
+	}
+	if !m.last.Led {
+		t.Errorf("served %+v", m.last)
 	}
 }
 

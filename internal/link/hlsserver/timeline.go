@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
-	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/hls"
 )
 
@@ -70,8 +69,8 @@ func (s *Server) follow(name string) (media.Listing, timeline) {
 	return l, s.timelines[name]
 }
 
-// media is a rung's playlist. It gives every address by the take's full name, so that none ever has two contents.
-func (s *Server) media(name string, rung plan.Rung) hls.Media {
+// media is a variant's playlist. It gives every address by the take's full name, so that none ever has two contents.
+func (s *Server) media(name, variant string) hls.Media {
 	l, t := s.follow(name)
 	l.Entries = slices.DeleteFunc(slices.Clone(l.Entries), func(e media.Entry) bool { return e.Seq+t.shift < t.first })
 	m := playable(l)
@@ -79,7 +78,7 @@ func (s *Server) media(name string, rung plan.Rung) hls.Media {
 		m.HoldBack = s.link.LiveDelay()
 	}
 	if id := (media.ID{Feed: media.ParseID(name).Feed, Take: l.Take}); id.String() != name {
-		m.Folder = fmt.Sprintf("../../%v/%d/", id, rung)
+		m.Folder = fmt.Sprintf("../../%v/%s/", id, variant)
 	}
 	m.Shift, m.Discontinuities, m.Discontinuous = t.shift, t.breaks, t.breaks > 0 && m.First+t.shift == t.broken
 	return m

@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/cmaf"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
@@ -244,6 +245,27 @@ func TestAnEncodedClipLoopsWithoutASeam(t *testing.T) {
 	encoder := h.Client(node.EncoderFolder)
 	h.background(func(ctx context.Context) error { return camera.Loop(ctx, encoder, feed, dir, time.Now()) })
 	h.wantPlays("main", 4, 0)
+	h.wantSwitchable("main", 4)
+}
+
+// wantSwitchable decodes a feed's first seqs at each rung in turn, after one init segment.
+func (h hall) wantSwitchable(feed string, seqs int) {
+	h.t.Helper()
+	d, _ := h.link.Describe(feed)
+	movie := cmaf.ForAnyRung(d.Renditions[h.Venue.Ladder.Top()].Init)
+	var want []string
+	for i, e := range h.waitFor(feed, seqs) {
+		rung := i % len(d.Renditions)
+		if !cmaf.Switchable(d.Renditions[rung].Init) {
+			h.t.Errorf("rung %d does not say that it is switchable", rung)
+		}
+		video, err := h.link.Video(h.t.Context(), h.link.Ref(feed, e.Seq, plan.Rung(rung)))
+		rig.Must(h.t, err)
+		movie, want = append(movie, video...), append(want, slices.Repeat([]string{fmt.Sprint(d.Renditions[rung].Height)}, 60)...)
+	}
+	if got := strings.Fields(run(h.t, movie, "ffprobe -select_streams v -show_entries frame=height -of default=nk=1:nw=1 -")); !slices.Equal(got, want) {
+		h.t.Errorf("the pictures' heights are %v", got)
+	}
 }
 
 // The files are an origin's data folder as v0.2.1 wrote it, with one fragment for each segment.

@@ -9,6 +9,7 @@ import (
 	"io"
 	"slices"
 
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4/seekablebuffer"
@@ -45,11 +46,12 @@ func firstSoundFrame(at media.Position) int {
 
 // footage is what ffmpeg has encoded and no part has yet taken.
 type footage struct {
-	inits   [][]byte    // by rung
-	rungOf  map[int]int // by ffmpeg's track ID
-	frames  [][][]byte  // by rung
-	soundID int         // ffmpeg's track ID; 0 if the source has no sound
-	sound   [][]byte
+	inits      [][]byte    // by rung
+	parameters [][]byte    // by rung: the SPS and the PPS, as they go before a key frame
+	rungOf     map[int]int // by ffmpeg's track ID
+	frames     [][][]byte  // by rung
+	soundID    int         // ffmpeg's track ID; 0 if the source has no sound
+	sound      [][]byte
 	// skip is how many frames of sound must still be dropped, since silence has stood in for them.
 	skip int
 }
@@ -110,9 +112,14 @@ func newFootage(header []byte) (*footage, error) {
 	f := &footage{rungOf: map[int]int{}, skip: 1}
 	sound := &codecs.MPEG4Audio{Config: mpeg4audio.AudioSpecificConfig{Type: mpeg4audio.ObjectTypeAACLC, SampleRate: soundRate, ChannelConfig: 2}}
 	for _, track := range all.Tracks {
-		if !track.Codec.IsVideo() {
+		video, ok := track.Codec.(*codecs.H264)
+		if !ok {
 			f.soundID = track.ID
 			continue
+		}
+		parameters, err := h264.AVCC{video.SPS, video.PPS}.Marshal()
+		if err != nil {
+			return nil, err
 		}
 		init := fmp4.Init{Tracks: []*fmp4.InitTrack{
 			{ID: videoTrack, TimeScale: videoScale, Codec: track.Codec},
@@ -123,7 +130,7 @@ func newFootage(header []byte) (*footage, error) {
 			return nil, err
 		}
 		f.rungOf[track.ID] = len(f.inits)
-		f.inits, f.frames = append(f.inits, b.Bytes()), append(f.frames, nil)
+		f.inits, f.parameters, f.frames = append(f.inits, cmaf.MarkSwitchable(b.Bytes())), append(f.parameters, parameters), append(f.frames, nil)
 	}
 	if len(f.inits) == 0 {
 		return nil, errors.New("no video")
@@ -175,6 +182,9 @@ func (f *footage) take(at media.Position) (part ingest.Part, err error) {
 	}
 	for rung, frames := range f.frames {
 		video := &fmp4.PartTrack{ID: videoTrack, BaseTime: uint64(at) * partFrames * (videoScale / frameRate)}
+		if at.Index() == 0 { // so that the take is switchable
+			frames[0] = slices.Concat(f.parameters[rung], frames[0])
+		}
 		for i, frame := range frames[:partFrames] {
 			video.Samples = append(video.Samples, &fmp4.Sample{Duration: videoScale / frameRate, IsNonSyncSample: at.Index()+i > 0, Payload: frame})
 		}

@@ -4,6 +4,7 @@ window.spy = {
   greetings: [], // the first frame of each
   hosts: new Set(), // with which a frame has passed
   appended: [], // all that has been given to the decoder, but for init segments
+  fetched: [], // each XMLHttpRequest, with the bitrate that its answer is said to have
   frames: [], // every picture shown
   errors: [],
   tapped: 0,
@@ -30,6 +31,15 @@ window.WebSocket = class extends WebSocket {
     spy.hosts.add(host);
     spy.wire?.push({ host, frame: base64(data) });
   }
+};
+
+const send = XMLHttpRequest.prototype.send;
+XMLHttpRequest.prototype.send = function (body) {
+  this.addEventListener("readystatechange", () => {
+    if (this.readyState !== this.HEADERS_RECEIVED) return;
+    spy.fetched.push({ url: this.responseURL, bitrate: this.getResponseHeader("CMSD-Static") });
+  });
+  send.call(this, body);
 };
 
 const append = SourceBuffer.prototype.appendBuffer;
