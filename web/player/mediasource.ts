@@ -16,6 +16,8 @@ const LATE_S = 0.15;
 const LOST_S = 2;
 /** Chromium doubles its sound buffer at each underrun, and so each later freeze, unless a seek comes between. */
 const NUDGE_S = 0.002;
+/** Sound may begin up to 21 ms after the picture. Browsers start across that, and WebKit may never end a seek across it. */
+const START_GAP_S = 0.05;
 const KEPT_S = 10;
 
 /** A picture of a take, by its media time. */
@@ -141,7 +143,7 @@ export class MediaSourcePlayer implements Player {
       this.buffer = this.source.addSourceBuffer(type);
       this.buffer.addEventListener("updateend", () => this.append(), { signal: this.listening.signal });
     } else if (type !== this.type) {
-      this.buffer.changeType(type);
+      this.buffer.changeType?.(type); // WebKitGTK has none, and needs none for another level of H.264
     }
     if (lead > 0) this.startAfter(lead / SECOND);
     if (!this.last || !follows(this.last.header, chunk.header)) {
@@ -206,7 +208,8 @@ export class MediaSourcePlayer implements Player {
   private crossGap(): void {
     const { buffered, currentTime } = this.video;
     for (let i = 0; i < buffered.length; i++) {
-      if (buffered.start(i) > currentTime) return void (this.video.currentTime = buffered.start(i));
+      if (buffered.start(i) > Math.max(currentTime, START_GAP_S))
+        return void (this.video.currentTime = buffered.start(i));
       if (buffered.end(i) > currentTime + 2 * PART_S) return;
     }
   }
