@@ -8,11 +8,12 @@ SEEDS ?= 1 20
 FIRST ?= 1
 NIGHTS ?= 200
 EVENING ?= random-faults
+PLAYERS ?= .
 RUNS ?= disks five random-7104 random-7105
 # The newest release in the changelog, and then the commit. A release gives its own: make dist VERSION=1.2.3
 VERSION ?= $(shell sed -n 's/^## v\([0-9.]*\).*/\1/p' CHANGELOG.md | head -1)$(shell TZ=UTC git log -1 --date=format-local:%Y%m%d%H%M --format=+%cd.%h 2>/dev/null)
 
-.PHONY: desk dist test-install faults restart throughput promises page bench hostile netem seeds simulate build up test realtime virtual lint fuzz web deps help
+.PHONY: desk dist test-install faults restart throughput promises page players bench hostile netem seeds simulate build up test realtime virtual lint fuzz web deps help
 
 build: ## Build bin/kestrel and bin/kestrel-lab
 	@tools/install go
@@ -92,6 +93,12 @@ test-install: bin/nfpm ## Install, change and upgrade a venue of containers with
 	for version in 1.0.0 1.1.0; do tools/dist bin/test-install/dist $$version $$(dpkg --print-architecture) || exit; done
 	go test -c -o bin/test-install/install.test ./lab/install
 	$$([ $$(id -u) = 0 ] || echo sudo) tools/test-install
+
+players: ## Have hls.js, Shaka, ffmpeg, mpv, VLC, GStreamer, Firefox and WebKitGTK, or those that match PLAYERS, play on full links; takes 6 cores
+	@tools/install go node npm ffmpeg chromium Xvfb mpv vlc gst-play-1.0 firefox-esr WebKitWebDriver
+	cd lab/demo/testdata/players && npm ci --no-audit --no-fund
+	@mkdir -p runs/players
+	cd lab/demo && go test -run TestPlayers -players '$(PLAYERS)' -player-logs $(CURDIR)/runs/players
 
 throughput: ## Measure what one link carries for each core, with TLS, on a fast wire
 	@tools/install go

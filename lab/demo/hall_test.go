@@ -43,10 +43,14 @@ type hall struct {
 
 // openHall has two cameras that loop a source.
 func openHall(t testing.TB, source string, config demo.Config) *hall {
+	return openHallOnLoop(t, source, 4, config)
+}
+
+func openHallOnLoop(t testing.TB, source string, seconds int, config demo.Config) *hall {
 	config.Dir, config.Programs, config.Loopback = t.TempDir(), t.TempDir(), !emulate.Allowed()
 	run(t, "go build -buildvcs=false -o %s ../../cmd/...", config.Programs)
 	clip := t.TempDir()
-	rig.Must(t, camera.Encode(t.Context(), source, 4, config.Ladder, clip))
+	rig.Must(t, camera.Encode(t.Context(), source, seconds, config.Ladder, clip))
 	config.Cameras = []demo.Camera{{Name: "camera1", Title: "One", Clip: clip}, {Name: "camera2", Title: "Two", Clip: clip}}
 	d, err := demo.Open(t.Context(), config)
 	rig.Must(t, err)

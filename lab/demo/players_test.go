@@ -1,0 +1,192 @@
+package demo_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"text/tabwriter"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/record"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+	"github.com/kestrel-fabric/kestrel/lab/demo"
+	"github.com/kestrel-fabric/kestrel/lab/drill"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
+)
+
+var (
+	whichPlayers = flag.String("players", "", "run the players whose names match this, as `make players` does")
+	playFor      = flag.Duration("play-for", 2*time.Minute, "how long each plays")
+	playerLogs   = flag.String("player-logs", os.TempDir(), "the folder for what each says and asks for, and its last picture")
+	playlistName = flag.String("playlist", "index.m3u8", "which of the camera's playlists the stock players get")
+)
+
+const chromium = "chromium --no-sandbox --no-first-run --proxy-server=127.0.0.1:1 --disable-gpu --enable-logging=stderr --window-size=640,600 --app="
+
+// Every player has its own defaults, but for where the picture and the sound go. In its command, PLAYLIST is a link's top
+// playlist, PAGE its fan page, and PAGES the folder testdata/players.
+var players = []struct{ name, command string }{
+	{"hls.js", chromium + "PAGES/hlsjs.html#PLAYLIST"},
+	{"Shaka", chromium + "PAGES/shaka.html#PLAYLIST"},
+	{"ffmpeg", "env SDL_AUDIODRIVER=dummy SDL_RENDER_DRIVER=software SDL_FRAMEBUFFER_ACCELERATION=0 ffplay -v warning -x 480 -y 270 PLAYLIST"},
+	{"mpv", "mpv --quiet --vo=x11 --profile=sw-fast --ao=null --geometry=480x270 PLAYLIST"},
+	{"VLC", "vlc -v --intf=dummy --avcodec-hw=none --vout=xcb_x11 --aout=adummy --no-video-title-show --zoom=0.5 PLAYLIST"},
+	{"GStreamer", `gst-launch-1.0 playbin3 uri=PLAYLIST audio-sink="fakesink sync=true" ` +
+		`video-sink="videoconvertscale ! video/x-raw,width=480,height=270 ! ximagesink"`},
+	{"Firefox", "firefox-esr --no-remote --profile $HOME --width 500 --height 600 PAGE"},
+	// With no sound card WebKitGTK forgets that the video is muted, and would then want a tap after each underrun.
+	{"WebKitGTK", "env WEBKIT_DISABLE_COMPOSITING_MODE=1 /usr/lib/*/webkit2gtk-4.1/MiniBrowser --autoplay-policy=allow " +
+		"--enable-write-console-messages-to-stdout=true --geometry=800x600 PAGE"},
+}
+
+// TestPlayers has other people's players watch a camera side by side, on full links. For the middle third of the time there
+// are twice as many fans, so that grants fall and rise.
+func TestPlayers(t *testing.T) {
+	if *whichPlayers == "" {
+		t.Skip("this takes minutes, and many programs: make players")
+	}
+	const fans, latecomers = 36, 48
+	h := openHallOnLoop(t, numberedFootage(t), loopSeconds, demo.Config{Ladder: venue.Default().Ladder, LinkKbps: 30_000, Fans: fans})
+	opened, rows := time.Now(), make([]string, len(players))
+	var watching sync.WaitGroup
+	for i, p := range players {
+		if !regexp.MustCompile("(?i)" + *whichPlayers).MatchString(p.name) {
+			continue
+		}
+		s := openScreen(t)
+		received := h.startPlayer(t, p.name, p.command, h.Venue.Links[i%len(h.Venue.Links)], s)
+		watching.Go(func() {
+			seen := s.watch(t.Context(), 30*time.Second, *playFor)
+			if err := s.save(filepath.Join(*playerLogs, p.name+".png")); err != nil {
+				t.Error(err)
+			}
+			verdict := "plays"
+			if seen.start == 0 || len(seen.breaks) > 0 {
+				verdict = "FALLS SHORT"
+				t.Errorf("%s started after %.1f s (0 is never): %s", p.name, seen.start.Seconds(), strings.Join(seen.breaks, "; "))
+			}
+			rows[i] = fmt.Sprintf("%s\t%.1f\t%d\t%.2f\t%.1f\t%s\n", p.name, seen.start.Seconds(), len(seen.breaks), seen.longest.Seconds(),
+				float64(received.Load())*8e-6/time.Since(opened).Seconds(), verdict)
+		})
+	}
+	time.Sleep(*playFor / 3)
+	leave := h.crowd(t, latecomers, 50*time.Millisecond)
+	time.Sleep(*playFor / 3)
+	leave()
+	watching.Wait()
+
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 3, ' ', 0)
+	fmt.Fprint(table, "\nPlayer\tStart, s\tRebufferings and jumps\tLongest still, s\tMbit/s\t\n", strings.Join(rows, ""))
+	rig.Must(t, table.Flush())
+	load, _ := os.ReadFile("/proc/loadavg") // or the line has none
+	fmt.Printf("\nThe links sent %.0f%% of what they could. The machine's load is %.5s.\n\n", 100*h.fullness(t, opened), load)
+}
+
+// startPlayer gives a player a ticket and a door of its own, and counts the bytes that it gets from the links.
+func (h *hall) startPlayer(t *testing.T, name, command string, link venue.Link, s *screen) (received *atomic.Int64) {
+	log, err := os.Create(filepath.Join(*playerLogs, name+".log"))
+	rig.Must(t, err)
+	t.Cleanup(func() { _ = log.Close() })
+	opened, inside := time.Now(), h.Door()
+	door := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		asked := time.Since(opened)
+		defer func() { // also of a response that is cut short
+			fmt.Fprintf(log, "door: %.2f to %.2f s %s %s %s\n", asked.Seconds(), time.Since(opened).Seconds(),
+				r.URL.RequestURI()[strings.LastIndex(r.URL.Path, "/camera1")+1:], w.Header().Get("CMSD-Static"), w.Header().Get("CMSD-Dynamic"))
+		}()
+		inside.ServeHTTP(w, r)
+	}))
+	received = new(atomic.Int64)
+	door.Listener = countingListener{door.Listener, received}
+	door.Start()
+	t.Cleanup(door.Close)
+
+	ticket := h.ticket(t)
+	cmd := exec.Command("sh", "-c", "exec "+strings.NewReplacer(
+		"PLAYLIST", fmt.Sprintf("%s/%s/hls/%s/camera1/%s", door.URL, link.Name, ticket, *playlistName),
+		"PAGES", serve(t, http.FileServer(http.Dir("testdata/players"))),
+		"PAGE", fmt.Sprintf("%s/%s/#ticket=%s", door.URL, link.Name, ticket),
+	).Replace(command))
+	cmd.Dir, err = os.MkdirTemp("", "player") // another user could not get into the test's own
+	rig.Must(t, err)
+	t.Cleanup(func() { _ = os.RemoveAll(cmd.Dir) })
+	rig.Must(t, os.WriteFile(filepath.Join(cmd.Dir, "user.js"), []byte(firefoxSettings), 0o644))
+	cmd.Env = []string{"PATH=" + os.Getenv("PATH"), "HOME=" + cmd.Dir, "XDG_RUNTIME_DIR=" + cmd.Dir, "TMPDIR=" + cmd.Dir, "DISPLAY=" + s.display}
+	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, &syscall.SysProcAttr{Setpgid: true}
+	if os.Getuid() == 0 { // VLC does not run as root
+		const nobody = 65534
+		rig.Must(t, os.Chown(cmd.Dir, nobody, nobody))
+		cmd.SysProcAttr.Credential = &syscall.Credential{Uid: nobody, Gid: nobody}
+	}
+	rig.Must(t, cmd.Start())
+	t.Cleanup(func() {
+		_ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL)
+		_ = cmd.Wait()
+	})
+	return received
+}
+
+// firefoxSettings keep a new profile's notices from covering the page, and send whatever is not for loopback nowhere.
+const firefoxSettings = `user_pref("browser.preonboarding.enabled", false);
+user_pref("termsofuse.bypassNotification", true);
+user_pref("browser.aboutwelcome.enabled", false);
+user_pref("datareporting.policy.dataSubmissionEnabled", false);
+user_pref("devtools.console.stdout.content", true);
+user_pref("network.proxy.type", 1);
+user_pref("network.proxy.http", "127.0.0.1");
+user_pref("network.proxy.http_port", 1);
+user_pref("network.proxy.ssl", "127.0.0.1");
+user_pref("network.proxy.ssl_port", 1);
+`
+
+type countingListener struct {
+	net.Listener
+	written *atomic.Int64
+}
+
+func (l countingListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return countingConn{conn, l.written}, err
+}
+
+type countingConn struct {
+	net.Conn
+	written *atomic.Int64
+}
+
+func (c countingConn) Write(b []byte) (int, error) {
+	c.written.Add(int64(len(b)))
+	return c.Conn.Write(b)
+}
+
+// fullness is the share of their budgets that the links have spent since a time.
+func (h *hall) fullness(t *testing.T, since time.Time) float64 {
+	var sent, budget int
+	files, err := filepath.Glob(filepath.Join(h.Dir, drill.RecordsFolder, "L*"))
+	rig.Must(t, err)
+	for _, file := range files {
+		text, err := os.ReadFile(file)
+		rig.Must(t, err)
+		for line := range bytes.Lines(text) {
+			var slot record.Slot
+			if json.Unmarshal(line, &slot) == nil && slot.T > record.Seconds(since) {
+				sent, budget = sent+slot.SentBytes, budget+slot.DeclaredKbps.Bytes(plan.Slot)
+			}
+		}
+	}
+	return float64(sent) / float64(budget)
+}
