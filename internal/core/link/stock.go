@@ -143,7 +143,11 @@ func (l *Link) Download(now time.Duration, p *Path, d Download) (plan.Rung, erro
 		return 0, ErrNoSegment
 	}
 	player.begin(d.Ref)
-	player.runsDry = min(due+time.Duration(d.Count)*media.PartTime, now+proto.MostBuffer)
+	mostBuffer := proto.MostBuffer
+	if d.Count < media.Parts { // a player that takes parts keeps to the venue's delay, whatever it has fetched before
+		mostBuffer = l.settings.LiveDelay
+	}
+	player.runsDry = min(due+time.Duration(d.Count)*media.PartTime, now+mostBuffer)
 	// Most players can use a response only once it is whole, so all its parts are due at once.
 	wish := proto.Wish{Seq: d.Ref.Seq, Rung: d.Ref.Rung, Plays: max(due-stockMargin, now)}
 	for i := range d.Count {

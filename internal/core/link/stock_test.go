@@ -96,6 +96,7 @@ func TestTheLinkReportsForAPlayerUntilItHasGone(t *testing.T) {
 
 func TestTheDeadlineFollowsTheBufferWhetherOrNotThePlayerTellsIt(t *testing.T) {
 	b := newStockBench(t)
+	b.settings.LiveDelay = 2 * time.Second
 	var dues []time.Duration
 	for _, said := range []Hints{{}, {}, {}, {}, {}, {Buffer: 300 * time.Millisecond, HasBuffer: true}} {
 		dues = append(dues, b.download(wholeSegment(0, 0, said)))
@@ -103,7 +104,7 @@ func TestTheDeadlineFollowsTheBufferWhetherOrNotThePlayerTellsIt(t *testing.T) {
 	for index := range 2 {
 		dues = append(dues, b.download(Download{Ref: media.Ref{Feed: "main", Take: 1, Seq: 1}, First: index, Count: 1}))
 	}
-	if got := fmt.Sprint(dues); got != "[0s 900ms 2.8s 4.7s 4.9s 0s 1.2s 1.3s]" {
+	if got := fmt.Sprint(dues); got != "[0s 900ms 2.8s 4.7s 4.9s 0s 1.2s 900ms]" {
 		t.Errorf("the deadlines were %s", got)
 	}
 }
