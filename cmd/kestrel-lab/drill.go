@@ -29,7 +29,9 @@ type drillCmd struct {
 	Baseline    bool     `xor:"baseline,disks,hostile" help:"Play it with nginx on each link and players that choose for themselves, to compare."`
 	Players     string   `enum:"tuned,one-path,all-paths" default:"tuned" help:"The baseline's players: ${enum}."`
 	NoDelay     bool     `xor:"delay" help:"Leave out the links' delay, jitter and loss."`
-	LinkCores   int      `placeholder:"N" help:"Squeeze all links onto so many cores."`
+	LinkCores   float64  `placeholder:"N" help:"Squeeze all links onto so many cores, such as 2 or 0.5."`
+	SqueezeFrom float64  `placeholder:"SECONDS" help:"When that begins."`
+	SqueezeTo   float64  `placeholder:"SECONDS" help:"When it ends."`
 	Set         []string `sep:"none" placeholder:"KEY=VALUE" help:"Change a key of the venue file. May be repeated."`
 	Witness     int      `placeholder:"N" help:"Tape the phones that reach every Nth link, for kestrel-lab witness."`
 	CrowdSize   int      `default:"500" help:"The most viewers in one process."`
@@ -53,7 +55,8 @@ func (c *drillCmd) Run(ctx context.Context) error {
 	setup := drill.Setup{
 		Dir: c.Out, Disks: c.Disks, Edit: drill.Set(c.Set), CrowdSize: c.CrowdSize, WitnessEvery: c.Witness,
 		Profile: c.Profile, ProfileFromS: c.ProfileFrom, RestartFromS: c.RestartFrom, Progress: os.Stdout,
-		HostilePercent: c.Hostile, HostileKinds: c.HostileKinds, NoDelay: c.NoDelay, LinkCores: c.LinkCores,
+		HostilePercent: c.Hostile, HostileKinds: c.HostileKinds, NoDelay: c.NoDelay,
+		Squeeze: drill.Squeeze{Cores: c.LinkCores, FromS: c.SqueezeFrom, ToS: c.SqueezeTo},
 	}
 	if _, err := hostile.Gang(ctx, c.HostileKinds); err != nil {
 		return err

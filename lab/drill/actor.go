@@ -112,11 +112,8 @@ func (a *actor) start() error {
 		cmd.Stdout = log
 	}
 	var cores emulate.Cores
-	if a.hall.LinkCores > 0 {
-		links, others := emulate.SplitCores(a.hall.LinkCores)
-		if cores = others; a.role == string(trust.Link) {
-			cores = links
-		}
+	if links := a.hall.linkCores.Load(); links != nil && a.role == string(trust.Link) {
+		cores = *links
 	}
 	if a.process, err = a.space.Start(cmd, cores); err != nil {
 		return fmt.Errorf("start %s: %w", a.name, err)

@@ -50,6 +50,7 @@ func (h *Hall) Play(ctx context.Context) error {
 	var running sync.WaitGroup
 	running.Go(func() { h.strikeAll(evening, clock) })
 	running.Go(func() { h.moveAll(evening, clock) })
+	running.Go(func() { h.squeeze(evening, clock) })
 	running.Go(func() { h.profile(evening, clock) })
 	running.Go(func() { h.restartAll(evening, clock) })
 	err = h.watch(ctx, clock, crowd)

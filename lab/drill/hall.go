@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -45,8 +46,7 @@ type Setup struct {
 	Loopback bool
 	// NoDelay leaves out the links' delay, jitter and loss.
 	NoDelay bool
-	// LinkCores, unless 0, squeezes all of this machine's links onto so many cores.
-	LinkCores int
+	Squeeze Squeeze
 	// Machines, if set, runs only this machine's share of the hall.
 	Machines *Machines
 	// Disks is where the nodes' folders go. The default is Dir.
@@ -86,6 +86,7 @@ type Rival struct {
 // Hall is a scenario's venue, with those of its nodes that belong on this machine running.
 type Hall struct {
 	Setup
+	linkCores atomic.Pointer[emulate.Cores] // nil until a squeeze
 	Venue     *venue.Venue
 	Authority *trust.Authority
 

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
-	"golang.org/x/sys/unix"
 )
 
 // Process is a child that cannot outlive this process.
@@ -45,30 +44,6 @@ func (s *Space) Start(cmd *exec.Cmd, on Cores) (*Process, error) {
 		return nil, err
 	}
 	return p, nil
-}
-
-// Cores says where a process may run. The zero Cores is anywhere.
-type Cores struct{ set unix.CPUSet }
-
-// SplitCores returns the first n of this process's cores, and the rest. Where that would leave none, the rest may run anywhere.
-func SplitCores(n int) (first, rest Cores) {
-	_ = unix.SchedGetaffinity(0, &rest.set) // cannot fail for the caller itself
-	for core := 0; first.set.Count() < n && rest.set.Count() > 0; core++ {
-		if rest.set.IsSet(core) {
-			first.set.Set(core)
-			rest.set.Clear(core)
-		}
-	}
-	return first, rest
-}
-
-// confine holds the calling thread, and all that it starts, to the cores. There they do not preempt each other when
-// they wake, so each does more for a wake-up.
-func (c Cores) confine() {
-	if c != (Cores{}) {
-		_ = unix.SchedSetaffinity(0, &c.set)
-		_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_BATCH}, 0)
-	}
 }
 
 // Favour puts the process ahead of the others for the machine's cores. Without root it does nothing.
