@@ -11,7 +11,6 @@ package origin
 import (
 	"context"
 	"encoding/hex"
-	"runtime/debug"
 	"sync"
 	"time"
 
@@ -57,7 +56,7 @@ type origin struct {
 
 // Run is the role of an origin.
 func Run(ctx context.Context, n *node.Node) error {
-	debug.SetGCPercent(25) // or the window, which is nearly all of the heap and costs nothing to scan, would count twice
+	go boundHeap(ctx, n)
 	return run(ctx, n, replaystore.OS{})
 }
 
