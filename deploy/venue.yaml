@@ -64,7 +64,7 @@ feeds:
 # How much of each live feed an origin holds, and so the longest replay that can be cut. It is held in memory: with
 # this ladder, 3.5 MB a second for each feed.
 window_seconds: 30
-# With more feeds than fit in this, each gets a shorter window, but never under 8 s.
+# With more feeds than fit in this, each gets a shorter window, but never under 8 s. The whole process takes up to 1 GB more.
 window_mb: 1024
 
 # The replays that an origin keeps on disk, at 3.5 MB for each second of each angle. Past either bound, the oldest expires.
@@ -72,8 +72,9 @@ window_mb: 1024
 max_replays: 200
 replays_mb: 12000
 
-# The most video that a link holds in memory. The whole process takes up to about 65 MB more.
-cache_mb: 48
+# The most video that a link holds in memory. It uses three fifths of this while its fans watch 12 feeds or fewer. The whole
+# process takes about 65 MB more, or 100 MB with many feeds.
+cache_mb: 80
 
 # The names of nodes that were lost or stolen. No other node connects with them. Give the replacement a new name.
 revoked: []

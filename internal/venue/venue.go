@@ -72,7 +72,7 @@ func Default() *Venue {
 		WindowMB:          1024,
 		MaxReplays:        200,
 		ReplaysMB:         12_000,
-		CacheMB:           48,
+		CacheMB:           80,
 	}
 }
 

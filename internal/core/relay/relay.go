@@ -23,13 +23,16 @@ import (
 // keepFor is how long a segment outlasts its last use. The viewers of one camera are at most this far apart.
 const keepFor = proto.MostBuffer
 
+// With few feeds, most viewers want a segment at the same time, and more room would hold only what nobody asks for again.
+const fewFeeds = 12
+
 // Config is what stays the same for one life of a relay.
 type Config struct {
 	// Place is the link's among the venue's Links, in the order of their IDs.
 	Place, Links, Origins int
 	Ladder                plan.Ladder
 	Checker               media.Checker
-	// MaxBytes bounds the video that is held.
+	// MaxBytes bounds the video that is held. With up to fewFeeds in use, three fifths of it do.
 	MaxBytes int
 	// Window is how many whole seqs the origins keep of each of so many live takes. Nil means all.
 	Window func(liveTakes int) int
@@ -67,6 +70,7 @@ type Relay struct {
 	segments map[media.Ref]*segment
 	held     []*segment // the same, in the order in which they were first wanted
 	bytes    int        // of all their parts
+	many     bool       // they are of over fewFeeds, as of the last tidying
 	work     Work
 }
 
@@ -192,7 +196,11 @@ func (r *Relay) Keep(now time.Duration, from Source, part *media.Part) {
 		s.children = nil
 	}
 	r.work.Grown = append(r.work.Grown, s.ref)
-	for r.bytes > r.config.MaxBytes && len(r.held) > 1 {
+	most := r.config.MaxBytes
+	if !r.many {
+		most = most * 3 / 5
+	}
+	for r.bytes > most && len(r.held) > 1 {
 		oldest := slices.MinFunc(r.held, byUse)
 		r.dropWhere(func(other *segment) bool { return other == oldest })
 	}
@@ -229,6 +237,11 @@ func (r *Relay) Lost(now time.Duration, source Source) {
 func (r *Relay) Advance(now time.Duration) {
 	if r.tidy(now, r.config.Window) {
 		r.dropWhere(func(s *segment) bool { return now > s.used+keepFor || r.Removed(s.ref.ID()) })
+		feeds := map[string]bool{}
+		for _, s := range r.held {
+			feeds[s.ref.Feed] = true
+		}
+		r.many = len(feeds) > fewFeeds
 	}
 	for _, s := range r.held {
 		switch {
