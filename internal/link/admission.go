@@ -39,6 +39,9 @@ const (
 	ipv6DialsPerSecond, ipv6DialBurst        = 200, 2000
 	ipv6BytesPerSecond, ipv6AnswerBurstBytes = 2 << 20, 8 << 20
 
+	// handshakesPerTick take about as long as a tick lasts. Go runs goroutines in turn, so without a bound a storm of them would keep
+	// the tick from running, and the silence would make more phones dial.
+	handshakesPerTick = 8
 	// handshakeBytes are paid for with the dial.
 	handshakeBytes = 6 << 10
 	// leastAnswerBytes is what the shortest answer counts for, since it costs as much work as a longer one.
@@ -53,8 +56,9 @@ var errGreedy = errors.New("the address has asked for too much")
 // admission bounds what one address can cost a link without a ticket: handshakes, open connections and bytes on the wire.
 // Whoever goes over a limit meets only the others who have. It has a lock of its own, and is never behind the link's.
 type admission struct {
-	unpaced atomic.Int64 // bytes on the wire that the link's pace has yet to allow for
-	places  atomic.Int64 // in the lobby
+	unpaced atomic.Int64  // bytes on the wire that the link's pace has yet to allow for
+	places  atomic.Int64  // in the lobby
+	turns   chan struct{} // holds a token for each handshake that has begun since the last tick
 
 	mu      sync.Mutex // guards the rest, and every caller's lobby and ticketed
 	common  allowance
@@ -90,10 +94,17 @@ func newAdmission() *admission {
 		common:  allowance{rate.NewLimiter(commonDialsPerSecond, commonDialBurst), rate.NewLimiter(commonBytesPerSecond, commonAnswerBurstBytes)},
 		ipv6:    allowance{rate.NewLimiter(ipv6DialsPerSecond, ipv6DialBurst), rate.NewLimiter(ipv6BytesPerSecond, ipv6AnswerBurstBytes)},
 		callers: map[netip.Addr]*caller{}, holders: map[net.Conn]holder{}, held: map[plan.ViewerID][]net.Conn{},
-		playlists: map[plan.ViewerID]*rate.Limiter{},
+		playlists: map[plan.ViewerID]*rate.Limiter{}, turns: make(chan struct{}, handshakesPerTick),
 	}
 	a.expect(0)
 	return a
+}
+
+// tick lets more handshakes begin.
+func (a *admission) tick() {
+	for len(a.turns) > 0 {
+		<-a.turns
+	}
 }
 
 // expect sizes the lobby for the pages of so many viewers.

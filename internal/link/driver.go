@@ -60,7 +60,7 @@ func (l *link) run(ctx context.Context) {
 	defer loop.Rest()
 	ticker := time.NewTicker(core.TickEvery)
 	defer ticker.Stop()
-	for venue := l.node.Venue(); ; loop.Turn() {
+	for venue, every := l.node.Venue(), core.TickEvery; ; loop.Turn() {
 		<-ticker.C
 		if reloaded := l.node.Venue(); reloaded != venue {
 			venue = reloaded
@@ -70,7 +70,18 @@ func (l *link) run(ctx context.Context) {
 		if stopping {
 			l.tell(l.hangUp)
 		}
-		slots := ask(l, l.tick)
+		var slots []ledger.Slot
+		l.tell(func(began time.Duration) {
+			slots = l.tick()
+			took := l.now() - began
+			l.core.Took(took)
+			// After a long tick the next is not taken at once, or parts and plans would never be read.
+			if next := l.core.NextTick(); next != every || took > 4*core.TickEvery {
+				every = next
+				ticker.Reset(every)
+			}
+		})
+		l.admission.tick()
 		for _, slot := range slots {
 			l.metrics.sentBytes.Add(float64(slot.SentBytes))
 			line := record.SlotOf(l.node.Name, time.Now().Add(slot.End-l.now()), slot)
@@ -91,7 +102,7 @@ func (l *link) hangUp(time.Duration) {
 
 // tick returns the slots that have ended. The process may be stopped at any point in it, so whatever comes from a socket is
 // dated after it has been read.
-func (l *link) tick(time.Duration) []ledger.Slot {
+func (l *link) tick() []ledger.Slot {
 	for _, fd := range l.poller.Ready() {
 		w := l.phones[fd]
 		if err := w.read(); err != nil {

@@ -102,7 +102,7 @@ func TestABlockedWriteHoldsUpNothingThatTheLinkCalls(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer peer.Close()
-	conn, err := sockets{listener, newAdmission()}.Accept()
+	conn, err := sockets{listener, newAdmission(), nil}.Accept()
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -44,7 +44,7 @@ func (l *link) serveOn(ctx context.Context, listener net.Listener, mux *http.Ser
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	config := l.node.Keys.PhoneTLS().Clone()
 	config.DynamicRecordSizingDisabled = true
-	if err := server.Serve(tls.NewListener(sockets{listener, l.admission}, config)); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.Serve(tls.NewListener(sockets{listener, l.admission, ctx.Done()}, config)); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil

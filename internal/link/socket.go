@@ -22,6 +22,7 @@ const heardBytesPerSecond, heardBurstBytes = 16 << 10, 128 << 10
 type sockets struct {
 	net.Listener
 	admission *admission
+	stopped   <-chan struct{}
 }
 
 func (l sockets) Accept() (net.Conn, error) {
@@ -36,6 +37,10 @@ func (l sockets) Accept() (net.Conn, error) {
 			s.caller = l.admission.enter(conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr(), s.tcp)
 		}
 		if s.caller != nil {
+			select {
+			case l.admission.turns <- struct{}{}:
+			case <-l.stopped:
+			}
 			return s, nil
 		}
 		_ = s.tcp.SetLinger(0)

@@ -123,7 +123,7 @@ func (l *linkNode) work() {
 		l.log.Write(line)
 	}
 	l.fetch()
-	l.tick.set(now + link.TickEvery - vtime.Tick/2)
+	l.tick.set(now + l.core.NextTick() - vtime.Tick/2)
 }
 
 // linkConn is a link's end of a phone's connection.

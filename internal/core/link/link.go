@@ -25,7 +25,7 @@ import (
 )
 
 const (
-	// TickEvery is how often to call Advance. On average it adds half of itself to a tap.
+	// TickEvery is how often to call Advance, unless NextTick says otherwise. On average it adds half of itself to a tap.
 	TickEvery = 4 * time.Millisecond
 	// reviewEvery is how often the link looks at every path, and not only at those that it owes a piece.
 	reviewEvery = media.PartTime / 4
@@ -180,7 +180,7 @@ func (l *Link) turn(now time.Duration) {
 		return
 	}
 	l.lastSlot, l.work.Slots = slot, append(l.work.Slots, slot)
-	l.wire.EndSlot(slot.GrantedKbps, l.Ladder[0]*plan.Kbps(l.ledger.Viewers()))
+	l.wire.EndSlot(slot.GrantedKbps, plan.RateOf(slot.SentBytes, plan.Slot), l.Ladder[0]*plan.Kbps(l.ledger.Viewers()))
 	for id, v := range l.viewers {
 		if v.rested(now) {
 			delete(l.viewers, id)

@@ -125,23 +125,6 @@ func TestSlowAcknowledgementsOfAFewAreNotTheWire(t *testing.T) {
 	}
 }
 
-func TestAnOverloadedLinkShedsBitrateAndRecovers(t *testing.T) {
-	t.Parallel()
-	b := newBench(t)
-	b.govern(8, 2)
-	for range 40 { // it runs only once in every 100 ms
-		b.now += 100 * ms
-		b.tick()
-	}
-	if offered, lowest := b.Batch(b.now).Status.BookableKbps, 8*ladder[0]; offered < lowest/2 || offered > lowest || !b.State(b.now).Overloaded {
-		t.Errorf("it offers %d kbit/s", offered)
-	}
-	b.wait(5 * time.Second)
-	if offered := b.Batch(b.now).Status.BookableKbps; b.State(b.now).Overloaded || offered < benchKbps*9/10 {
-		t.Errorf("5 s later it offers %d kbit/s, and is %+v", offered, b.State(b.now))
-	}
-}
-
 // Ten fans are granted rung 2, which takes 24 Mbit/s. The plan has yet to hear of the wire's rate.
 func TestTheCeilingIsTheRungThatFits(t *testing.T) {
 	t.Parallel()

@@ -34,6 +34,8 @@ type Path struct {
 	next    owed
 	awaits  media.Ref
 	blocked bool
+	// gatheredUntil, unless it is 0, is when a piece that waits for the next write can wait no longer.
+	gatheredUntil time.Duration
 
 	frame    int // 1 + its place among this tick's Sends, or 0
 	bytes    int // of the messages in that frame
@@ -123,8 +125,8 @@ func (l *Link) Overhead(cost int) { l.wire.Overhead(cost) }
 func (p *Path) requeue(now time.Duration) {
 	l, before := p.link, p.next
 	l.queue.remove(p)
-	p.blocked = !p.wishes.resolve(now, l.Store, l.settings.LiveDelay)
-	if p.blocked {
+	p.blocked, p.gatheredUntil = !p.wishes.resolve(now, l.Store, l.settings.LiveDelay), 0
+	if p.blocked || p.viewer.account.share == 0 && l.wire.Thrifty() { // an idle wire is then no idle capacity
 		return
 	}
 	var awaits media.Ref
@@ -144,6 +146,9 @@ func (p *Path) requeue(now time.Duration) {
 		case !fetched && !p.fetch(now, ref):
 			p.blocked = true
 		case p.next.part != nil: // the store has begun on this segment, which is all that it needs for now
+		case index < len(parts) && p.gathers(now, p.wishes.plays(w, index)):
+			p.gatheredUntil = p.wishes.plays(w, index) - gatherLead
+			return
 		case index < len(parts):
 			p.next = owed{wish: w, part: parts[index], slices: w.Slices[index], due: max(p.wishes.plays(w, index), p.viewer.account.earliest(now))}
 			p.next.inherit(before)
@@ -176,8 +181,8 @@ func (p *Path) fetch(now time.Duration, ref media.Ref) bool {
 
 // review is for what no event brings about.
 func (p *Path) review(now time.Duration) {
-	quiet := p.wishes.feed != "" && now+reviewEvery+TickEvery > p.told.wroteAt+proto.MostQuiet
-	if p.blocked || quiet && p.next.part == nil { // the store may have dropped the segment that it awaits
+	quiet, gathered := p.quiet(now), p.gatheredUntil != 0 && !p.gathers(now, p.gatheredUntil+gatherLead)
+	if p.blocked || gathered || quiet && p.next.part == nil { // the store may have dropped the segment that it awaits
 		p.requeue(now)
 	}
 	if quiet || p.wishes.take != 0 && (p.told.viewing != p.wishes.viewing || p.told.level != p.viewer.level) {

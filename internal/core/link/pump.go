@@ -11,10 +11,13 @@ func (l *Link) liars() int { return len(l.viewers) / 12 }
 
 // pump sends pieces for as long as the wire's pace, the slot's budget and the sockets allow.
 func (l *Link) pump(now time.Duration) {
-	l.wire.Begin(now, l.tickedAt+TickEvery)
+	l.wire.Begin(now, l.tickedAt+l.NextTick())
 	p := l.pick(now)
 	for p != nil && l.wire.Open() && l.send(now, p) {
-		p = l.pick(now)
+		// A thrifty link puts all that it has for a path in one write.
+		if !l.wire.Thrifty() || p.next.part == nil || p.meter.Room() == 0 || !p.viewer.account.within(now, false) {
+			p = l.pick(now)
+		}
 	}
 	l.wire.End(now, p != nil, l.liars())
 }

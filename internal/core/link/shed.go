@@ -71,6 +71,11 @@ func (d *demand) ceiling(room, payload plan.Kbps) proto.Ceiling {
 // back to refill their buffers.
 func (l *Link) shed(now time.Duration) {
 	l.slack = l.queue.slack(now, max(l.liars(), meter.LeastWitnesses))
+	l.wire.Behind(l.slack < min(gatherLead/2, l.settings.LiveDelay/4) || !l.wire.LowestOnly() && l.ledger.TurnsAway(now))
+	if l.wire.LowestOnly() {
+		l.ceiling = 0
+		return
+	}
 	lacking := 1 - min(max(l.slack.Seconds()/l.settings.LiveDelay.Seconds(), 0), 1)
 	room := float64(l.wire.Bookable(l.settings.BookPercent)) * (1 - math.Pow(lacking, shedCurve)*mostShed)
 	if weight := l.weight(now); weight > usualWeight {

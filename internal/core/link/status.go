@@ -39,11 +39,15 @@ func (p *Path) tell(now time.Duration) {
 	l, ws := p.link, &p.wishes
 	accepted, born := l.ledger.Accepted()
 	s := &proto.Status{
-		Planned: l.ledger.Fresh(now), Draining: l.leaving(), PathKbps: p.meter.Kbps(), RoundTrip: p.rtt,
+		Planned: l.servesAllRungs(now), Draining: l.leaving(), PathKbps: p.meter.Kbps(), RoundTrip: p.rtt,
 		Slack: l.slack, Ceiling: l.ceiling, LiveDelay: l.settings.LiveDelay, Viewing: ws.viewing,
 	}
 	if account := &p.viewer.account; l.slack < proto.MostBuffer && account.owing(now) > proto.MostBuffer-plan.SegmentTime/2 {
 		s.PathKbps = min(s.PathKbps, account.share) // that is all that it will soon get here
+	}
+	if l.wire.Swamped() { // a phone in a hurry deals by the paths' rates, whatever the split
+		g, _ := l.ledger.Grant(now, p.viewer.id)
+		s.PathKbps = min(s.PathKbps, 3*l.ledger.Share(g)+l.Ladder[0]/8)
 	}
 	if g, granted := l.ledger.Grant(now, p.viewer.id); granted {
 		s.Granted = proto.Granted{Plan: accepted, Born: p.clock.OnPeer(born), Grant: g}

@@ -32,7 +32,7 @@ const (
 // These are why a download is refused.
 var (
 	ErrWaiting   = errors.New("waiting for capacity")
-	ErrNoPlan    = errors.New("this link has no plan, and serves only the lowest rung")
+	ErrNoPlan    = errors.New("this link has no plan or is overloaded, and serves only the lowest rung")
 	ErrNoSegment = errors.New("no such segment")
 )
 
@@ -65,7 +65,7 @@ type Standing struct {
 // Standing tells how things stand for a viewer.
 func (l *Link) Standing(now time.Duration, id plan.ViewerID) Standing {
 	grant, _ := l.ledger.Grant(now, id)
-	return Standing{Grant: grant, Planned: l.ledger.Fresh(now), Draining: l.leaving()}
+	return Standing{Grant: grant, Planned: l.servesAllRungs(now), Draining: l.leaving()}
 }
 
 // player is what the link has gathered of a viewer's stock player. It is zero for a phone.

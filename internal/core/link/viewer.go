@@ -69,6 +69,7 @@ func (l *Link) entitle(now time.Duration, v *viewer) {
 	}
 	var share plan.Kbps
 	full := l.ledger.TurnsAway(now) && l.ledger.Granted(now) >= l.wire.Bookable(l.settings.BookPercent)*9/10
+	full = full || l.wire.LowestOnly() && g.Waiting
 	if granted && !g.Waiting {
 		v.keptUntil = now + plan.SegmentTime
 	}

@@ -81,6 +81,8 @@ type Status struct {
 	Link LinkID
 	// BookableKbps is the most that a plan may grant on the link, with the link's own slack already taken off.
 	BookableKbps Kbps
+	// LowestOnly says that it has the processor time for no more than the lowest rung.
+	LowestOnly bool
 	// DeclaredKbps is its byte budget, GrantedKbps the sum of the grants in force, SentKbps its last slot's payload.
 	DeclaredKbps, GrantedKbps, SentKbps Kbps
 	// Accepted is the newest plan that it has accepted since it started.

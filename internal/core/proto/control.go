@@ -75,6 +75,7 @@ func (m *Batch) code(c *coder) {
 	planID(c, &m.Status.Accepted)
 	count(c, &m.Status.Phones)
 	flag(c, &m.Status.Draining)
+	flag(c, &m.Status.LowestOnly)
 	list(c, &m.Reports, MaxViewersPerLink, func(c *coder, r *plan.Report) {
 		upTo(c, &r.Viewer, math.MaxUint64)
 		report(c, r)

@@ -94,7 +94,7 @@ func (m *Piece) code(c *coder) {
 // Status is all that a link has to tell a phone besides video. It goes ahead of a Piece when it has news, and alone only
 // to keep a subscribed path from being quiet for longer than MostQuiet.
 type Status struct {
-	// Planned says that the link holds a fresh plan. Without one it begins no segment above the lowest rung.
+	// Planned says that the link holds a fresh plan, and has the processor time for it. Otherwise it is not to be asked to begin a segment above the lowest rung.
 	Planned bool
 	// Draining asks the phone to use its other links.
 	Draining bool

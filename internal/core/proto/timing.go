@@ -10,7 +10,7 @@ import (
 // These are all the timings that a phone and a link both rely on. A phone also reports once in every plan.Slot.
 // timing_test.go holds them to the inequalities that the protocol needs.
 const (
-	// MostQuiet is the longest that a link writes nothing to a path whose phone is watching.
+	// MostQuiet is the longest that a link writes nothing to a path whose phone is watching, unless it is short of processor time.
 	MostQuiet = plan.Slot
 	// RepairTime is the least time that TCP waits before it sends a lost packet again, if no later one shows the loss.
 	RepairTime = 200 * time.Millisecond

@@ -26,7 +26,7 @@ func (s *Solver) readLinks(statuses []plan.Status) {
 		if capacity == 0 {
 			continue
 		}
-		s.links = append(s.links, link{id: status.Link, capacityKbps: capacity})
+		s.links = append(s.links, link{id: status.Link, capacityKbps: capacity, lowestOnly: status.LowestOnly})
 		s.index[status.Link] = int32(len(s.links))
 	}
 	s.history.links = gauges
@@ -75,7 +75,7 @@ func (s *Solver) onLadder(r plan.Rung) rung { return rung(min(max(r, 0), s.ladde
 
 // readPaths takes the first plan.MaxPaths usable paths to different links, and finds the top rung that they carry.
 func (s *Solver) readPaths(v *viewer, r *plan.Report, m *memory) {
-	var reach kbps
+	var reach, higher kbps // by all the paths, and by those whose links serve more than the lowest rung
 	for i := 0; i < len(r.Paths) && v.paths < plan.MaxPaths; i++ {
 		path := &r.Paths[i]
 		l, ceiling := s.index[path.Link]-1, kbps(path.Ceiling())
@@ -83,12 +83,17 @@ func (s *Solver) readPaths(v *viewer, r *plan.Report, m *memory) {
 			continue
 		}
 		ceiling = min(m.ceilings[v.paths].read(ceiling), kbps(s.links[l].capacityKbps))
+		if s.links[l].lowestOnly {
+			ceiling = min(ceiling, s.rate[v.speed][0])
+		} else {
+			higher += ceiling
+		}
 		v.link[v.paths], v.ceiling[v.paths] = uint16(l), ceiling
 		v.paths++
 		reach += ceiling
 	}
 	m.paths, v.top = v.paths, s.onLadder(r.MaxRung)
-	for v.top > none && s.rate[v.speed][v.top] > reach {
+	for v.top > none && s.rate[v.speed][v.top] > reach || v.top > 0 && s.rate[v.speed][v.top] > higher {
 		v.top--
 	}
 }

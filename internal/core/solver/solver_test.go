@@ -294,3 +294,14 @@ func TestSlowMotionLeavesItsRestToOthers(t *testing.T) {
 		t.Errorf("the rungs were %v, then %v, and then %v", before, slow, h.rungs())
 	}
 }
+
+func TestALinkThatServesOnlyTheLowestRungRaisesNobody(t *testing.T) {
+	h := newHall(1, plan.Ladder{800, 1400, 2400}, 100_000, 100_000, 100_000)
+	h.links[0].LowestOnly, h.links[1].LowestOnly = true, true
+	h.seat(1, 0, 1)
+	h.seat(1, 1, 2)
+	h.run(t, 1)
+	if alone, helped := h.plan.Grants[0], h.plan.Grants[1]; alone.Waiting || alone.Rung != 0 || helped.Rung != 2 || helped.On(1) > 800 {
+		t.Errorf("they are granted %+v and %+v", alone, helped)
+	}
+}

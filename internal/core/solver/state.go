@@ -54,6 +54,7 @@ type link struct {
 	capacityKbps int64
 	climbKbps    int64 // how much more may go to climbing viewers in this plan
 	id           plan.LinkID
+	lowestOnly   bool
 	// closedAt is the rung at which a search found that no more room can be brought to this link, or never.
 	closedAt [efforts]rung
 }

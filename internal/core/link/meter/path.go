@@ -161,8 +161,9 @@ func (p *Path) queued(r Reading) bool {
 // That is so once a slot, unless the path has a queue. BBR takes each part that met a loss for a sign of a slower path, and
 // parts are too short for it to find out otherwise, so its estimate would only ever fall. It would also nearly stop for 200 ms in
 // every 10 s to measure the round trip, and hold up any tap that came then. A restart keeps the window.
+// A thrifty link spares itself that where nothing has been lost.
 func (p *Path) Wrote(now time.Duration, bytes int) (restart bool) {
-	restart = now >= p.restarted+plan.Slot && (p.Pending() == 0 || !p.queued(p.reading))
+	restart = now >= p.restarted+plan.Slot && (!p.Wire.thrifty || p.reading.Resent > 0) && (p.Pending() == 0 || !p.queued(p.reading))
 	if p.Pending() == 0 {
 		p.polled, p.progress = now, now
 	}

@@ -36,10 +36,11 @@ const AckCost = headerBytes
 // the bytes in flight. That bound is over what the wire can hold, so the link sees at once when it is fast again.
 type Wire struct {
 	processor
-	pace     plan.Kbps
-	tokens   int
-	filledAt time.Duration
-	flight   flight
+	pace      plan.Kbps
+	tokens    int
+	tickBytes int // that this tick may still write
+	filledAt  time.Duration
+	flight    flight
 
 	tickedAt time.Duration
 	recent   int // bytes delivered in about the last half of a measureTime
@@ -68,7 +69,7 @@ func NewWire(now time.Duration, told plan.Kbps) *Wire {
 // Tell sets the rate that the wire is said to carry. A change voids the measurement.
 func (w *Wire) Tell(told plan.Kbps) {
 	if pace := told * 995 / 1000; pace != w.pace { // just under, so that a backlog in the network always shrinks
-		w.pace, w.allowance, w.carried, w.announced = pace, pace, pace, pace
+		w.pace, w.places, w.allowance, w.carried, w.announced = pace, pace, pace, pace, pace
 	}
 }
 
@@ -90,7 +91,12 @@ func (w *Wire) Declarable() plan.Kbps {
 
 // Begin starts a tick, which was due at due.
 func (w *Wire) Begin(now, due time.Duration) {
+	wasThrifty := w.thrifty
 	w.woke(now-w.tickedAt, now-due)
+	if w.thrifty && !wasThrifty { // late polls have made it seem crowded and slow
+		w.carried, w.announced = w.pace, w.pace
+	}
+	w.tickBytes = w.pace.Bytes(min(w.tickTime(now-w.tickedAt), time.Second))
 	w.recent, w.tickedAt = int(time.Duration(w.recent)*(measureTime/2)/(measureTime/2+now-w.tickedAt)), now
 	if !w.busy {
 		w.from, w.delivered, w.last, w.announcedAt = now, 0, w.carried, now
@@ -101,7 +107,9 @@ func (w *Wire) Begin(now, due time.Duration) {
 }
 
 // Open tells whether the link may write more video in this tick.
-func (w *Wire) Open() bool { return w.tokens > 0 && !(w.slow() && w.flight.full(w.carried, w.Late())) }
+func (w *Wire) Open() bool {
+	return min(w.tokens, w.tickBytes) > 0 && !(w.slow() && !w.thrifty && w.flight.full(w.carried, w.Late()))
+}
 
 // MostBytes is the longest write that keeps the pace smooth.
 func (w *Wire) MostBytes() int { return max(w.pace.Bytes((burstTime+w.Late())/2), 2*packetBytes) }
@@ -109,7 +117,7 @@ func (w *Wire) MostBytes() int { return max(w.pace.Bytes((burstTime+w.Late())/2)
 // Video counts a frame that costs so much on the wire.
 func (w *Wire) Video(cost int) {
 	w.deliver(cost)
-	w.tokens, w.flight.bytes = w.tokens-cost, w.flight.bytes+cost
+	w.tokens, w.tickBytes, w.flight.bytes = w.tokens-cost, w.tickBytes-cost, w.flight.bytes+cost
 }
 
 func (w *Wire) deliver(cost int) { w.delivered, w.recent = w.delivered+cost, w.recent+cost }
@@ -131,7 +139,10 @@ func (w *Wire) End(now time.Duration, held bool, liars int) {
 	witnesses := f.waiting - max(liars, LeastWitnesses)
 	recent := plan.RateOf(w.recent, measureTime/2)
 	w.crowded = witnesses > 0 && f.wanted*plan.Kbps(witnesses)/plan.Kbps(f.waiting) >= max(w.carried, 2*recent)
-	w.busy = held || w.crowded
+	w.busy = held || w.crowded && !w.thrifty
+	if !held {
+		w.backlog = 0
+	}
 	switch {
 	case w.busy && now >= w.from+measureTime+4*w.Late():
 		w.measure(now, witnesses > 0 && 2*f.wanted >= 3*recent || w.overloaded)
@@ -166,15 +177,18 @@ func (w *Wire) measure(now time.Duration, witnessed bool) {
 
 func alike(a, b plan.Kbps) bool { return 8*a > 7*b && 8*b > 7*a }
 
-// EndSlot is called once a slot, with the rate that is granted, and the lowest rung for all who reach the link. A phone has two
-// links or more, so overload takes only bitrate away while the link offers half of that.
-func (w *Wire) EndSlot(granted, lowest plan.Kbps) {
-	w.adjust(granted, max(lowest/2, w.pace/10), w.pace)
+// EndSlot is called once a slot, with the rates that were granted and sent, and the lowest rung for all who reach the link. A phone has
+// two links or more, so half of that is about what they need of this one.
+func (w *Wire) EndSlot(granted, sent, lowest plan.Kbps) {
+	w.adjust(granted, sent, max(lowest/2, w.pace/10), w.pace)
 	w.overheadKbps += (plan.RateOf(w.overheadBytes, plan.Slot) - w.overheadKbps) / 8
 	w.overheadBytes = 0
 }
 
 // Bookable is so many percent of what a plan could grant, allowing for what else the wire carries.
 func (w *Wire) Bookable(percent int) plan.Kbps {
+	if w.lowestOnly {
+		return min(w.pace.Payload()*plan.Kbps(percent)/100, w.Declarable(), w.places)
+	}
 	return min(max(0, w.Kbps()-w.overheadKbps).Payload()*plan.Kbps(percent)/100, w.Declarable(), w.allowance)
 }

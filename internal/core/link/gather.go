@@ -1,0 +1,49 @@
+package link
+
+import (
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+)
+
+// At the lowest rung a link's time goes on writes and not on bytes: a part, a status on a quiet path, and the polls after each. So
+// a link that is short of processor time writes to each path as seldom as the phone allows, and sends all that has gathered for it then.
+// Pieces that are needed soon do not wait.
+
+const (
+	// gatherLead is the deadline under which a piece does not wait. It leaves a phone the time for a rescue.
+	gatherLead = proto.MostQuiet + 3*proto.RepairTime
+	// thriftyTick takes the place of TickEvery.
+	thriftyTick = 4 * TickEvery
+)
+
+// NextTick is how long after the last Advance the next is due.
+func (l *Link) NextTick() time.Duration {
+	if l.wire.Thrifty() && !l.wire.Swamped() {
+		return thriftyTick
+	}
+	return TickEvery
+}
+
+// Took says how long the last tick lasted, with its reads and writes.
+func (l *Link) Took(tick time.Duration) { l.wire.Took(tick) }
+
+// servesAllRungs is what phones are told. An overloaded link still sends what one goes on asking for, since it may have no other source.
+func (l *Link) servesAllRungs(now time.Duration) bool {
+	return l.ledger.Fresh(now) && !l.wire.LowestOnly()
+}
+
+// quiet tells whether the path must be written to before the next review. A thrifty link takes all the time that a phone waits,
+// and leaves none for a lost packet.
+func (p *Path) quiet(now time.Duration) bool {
+	l, most := p.link, proto.MostQuiet
+	if l.wire.Thrifty() {
+		most = proto.SilentAfter - l.wire.Lateness()
+	}
+	return p.wishes.feed != "" && now+reviewEvery+l.NextTick() > p.told.wroteAt+most
+}
+
+// gathers tells whether a piece that is due at some time should wait for the path's next write.
+func (p *Path) gathers(now, due time.Duration) bool {
+	return p.link.wire.Thrifty() && !p.stock && p.frame == 0 && due > now+gatherLead && !p.quiet(now+reviewEvery)
+}
