@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/lab/baseline"
+	"github.com/kestrel-fabric/kestrel/lab/drill/cue"
 )
 
 func init() {
@@ -13,13 +14,13 @@ func init() {
 }
 
 type drillPackagerCmd struct {
-	Players string    `arg:""`
-	Dir     string    `arg:""`
-	Beat    time.Time `arg:""`
+	Players string     `arg:""`
+	Dir     string     `arg:""`
+	Beat    cue.Moment `arg:""`
 }
 
 func (c *drillPackagerCmd) Run(ctx context.Context) error {
-	return baseline.RunPackager(ctx, c.Players, c.Dir, c.Beat, runner)
+	return baseline.RunPackager(ctx, c.Players, c.Dir, time.Time(c.Beat), runner)
 }
 
 type drillPlayersCmd struct {

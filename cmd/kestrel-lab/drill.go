@@ -45,10 +45,11 @@ type drillCmd struct {
 
 	Hosts         []string  `xor:"baseline" group:"On many machines" and:"machines" help:"Every machine, in the same order on each. The first one judges."`
 	Place         int       `group:"On many machines" and:"machines" help:"This machine's place in the list, from 0."`
-	Start         time.Time `group:"On many machines" and:"machines" placeholder:"RFC3339" help:"The scenario's time 0, about a minute ahead."`
+	Start         time.Time `group:"On many machines" placeholder:"RFC3339" help:"The scenario's time 0 by the first machine's clock, about a minute ahead. The others learn it from there."`
 	Authority     string    `group:"On many machines" and:"machines" type:"existingdir" placeholder:"DIR" help:"A copy of one authority folder from kestrel init."`
 	CrowdHosts    int       `group:"On many machines" placeholder:"N" help:"How many of the last hosts run viewers."`
 	NetworkDelays bool      `xor:"delay" group:"On many machines" help:"The network between the machines has the scenario's delay, jitter and loss: mark the run as delayed."`
+	PowerCuts     bool      `group:"On many machines" help:"You will apply the scenario's kills, by cutting the power of the node's machine."`
 }
 
 func (c *drillCmd) Run(ctx context.Context) error {
@@ -67,6 +68,7 @@ func (c *drillCmd) Run(ctx context.Context) error {
 	if c.Hosts != nil {
 		setup.Machines = &drill.Machines{
 			Hosts: c.Hosts, Place: c.Place, Crowd: c.CrowdHosts, Start: c.Start, Authority: c.Authority, NetworkDelays: c.NetworkDelays,
+			PowerCuts: c.PowerCuts,
 		}
 	}
 	if c.Hosts != nil && !emulate.Allowed() {
@@ -122,9 +124,9 @@ func (c *drillHostileCmd) Run(ctx context.Context) error {
 }
 
 type drillStudioCmd struct {
-	Scenario string    `arg:""`
-	Encoder  string    `arg:""`
-	Beat     time.Time `arg:""`
+	Scenario string     `arg:""`
+	Encoder  string     `arg:""`
+	Beat     cue.Moment `arg:""`
 }
 
 func (c *drillStudioCmd) Run(ctx context.Context) error {
@@ -132,5 +134,5 @@ func (c *drillStudioCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return studio.Run(ctx, s, c.Encoder, c.Beat, runner)
+	return studio.Run(ctx, s, c.Encoder, time.Time(c.Beat), runner)
 }

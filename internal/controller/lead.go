@@ -149,7 +149,7 @@ func (l *leader) claim(ctx context.Context, step leadership.Step) error {
 		l.loss.write(fmt.Sprintf("a link has accepted plan %v, but the store ended at plan %v", acknowledged, found.ID))
 	}
 	l.node.Records.Write(record.Takeover{
-		T: record.Seconds(time.Now()), Node: l.node.Name, Epoch: step.Head.Epoch,
+		T: l.node.Records.Seconds(time.Now()), Node: l.node.Name, Epoch: step.Head.Epoch,
 		FromEpoch: found.ID.Epoch, FromSlot: found.ID.Slot, FromDigest: store.Digest(found),
 	})
 	l.metrics.takeovers.Inc()
@@ -173,10 +173,11 @@ func (l *leader) send(born time.Duration) {
 	slot := Slot{Plan: d.plan.ID, Solve: d.solved - born, Commit: d.committed - d.solved, CommitBytes: d.receipt.Bytes, Reports: d.taken - l.counted}
 	l.counted = d.taken
 	l.node.Records.Write(record.Plan{
-		T: record.Seconds(time.Now().Add(d.committed - l.now())), Node: l.node.Name, Epoch: slot.Plan.Epoch, Slot: slot.Plan.Slot,
+		T: l.node.Records.Seconds(l.started.Add(d.committed)), Node: l.node.Name, Epoch: slot.Plan.Epoch, Slot: slot.Plan.Slot,
 		Digest: d.receipt.Digest, SolveMs: slot.Solve.Seconds() * 1000, Reports: slot.Reports,
 		CommitMs: slot.Commit.Seconds() * 1000, CommitBytes: slot.CommitBytes,
 	})
+	l.node.Records.Sync()
 	divided, signature := d.parts(), l.node.Keys.SignPlan(d.plan.ID)
 	state, _ := l.store.State()
 

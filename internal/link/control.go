@@ -30,7 +30,7 @@ func (l *link) Control(m proto.Message) (err error) {
 	l.tell(func(now time.Duration) { at, err = time.Now(), l.core.Control(now, m) })
 	if part, ok := m.(*proto.Table); ok && err == nil {
 		l.node.Records.Write(record.Accepted{
-			T: record.Seconds(at), Link: l.node.Name, Epoch: part.ID.Epoch, Slot: part.ID.Slot,
+			T: l.node.Records.Seconds(at), Link: l.node.Name, Epoch: part.ID.Epoch, Slot: part.ID.Slot,
 			AgeMs: max(0, at.Sub(l.started)-part.Born).Seconds() * 1000,
 		})
 	}

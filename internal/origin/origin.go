@@ -159,7 +159,7 @@ func (o *origin) record(kind media.Kind, rungs []*media.Segment, from int) {
 	for _, segment := range rungs {
 		for _, part := range segment.Parts[from:] {
 			line := record.Published{
-				T: record.Seconds(time.Now()), Node: o.node.Name, Feed: part.Ref.Feed, Seq: part.Ref.Seq, Rung: part.Ref.Rung,
+				T: o.node.Records.Seconds(time.Now()), Node: o.node.Name, Feed: part.Ref.Feed, Seq: part.Ref.Seq, Rung: part.Ref.Rung,
 				Bytes: part.Offset + part.Bytes, SHA256: hex.EncodeToString(part.Digest[:]),
 			}
 			if part.Index < media.Parts-1 {

@@ -2,7 +2,6 @@ package record
 
 import (
 	"math"
-	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/link/ledger"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
@@ -138,8 +137,8 @@ type Slot struct {
 }
 
 // SlotOf describes a slot that ended at a time.
-func SlotOf(link string, end time.Time, s ledger.Slot) Slot {
-	return Slot{Seconds(end), link, s.Accepted.Epoch, s.Accepted.Slot, s.DeclaredKbps, s.GrantedKbps, s.SentBytes, 0}
+func SlotOf(link string, end float64, s ledger.Slot) Slot {
+	return Slot{end, link, s.Accepted.Epoch, s.Accepted.Slot, s.DeclaredKbps, s.GrantedKbps, s.SentBytes, 0}
 }
 
 // Ev implements Line.

@@ -84,7 +84,7 @@ func (p *packager) put(feed string, length, seq int, parts [][][]byte) error {
 		}
 	}
 	text, err := json.Marshal(ends)
-	at := record.Seconds(time.Now())
+	at := p.records.Seconds(time.Now())
 	if err := errors.Join(err, atomicfile.Write(filepath.Join(p.shelf, indexFile(feed, seq)), text), p.list(feed, length, seq)); err != nil {
 		return err
 	}

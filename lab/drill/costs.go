@@ -19,6 +19,7 @@ type Account struct {
 	usage    []record.Usage
 	machines load
 	notes    []record.Note
+	wires    []record.Wire
 }
 
 // ReadAccount reads a drill's folder.
@@ -27,7 +28,8 @@ func ReadAccount(dir string) (*Account, error) {
 	runners := courier.NewTail(filepath.Join(dir, RecordsFolder, "runner*.jsonl"))
 	return a, runners.Next(func(name string, _ int64, lines []byte) error {
 		for line := range bytes.Lines(lines) {
-			if !collect(line, &a.usage) || !collect(line, (*[]record.Machine)(&a.machines)) || !collect(line, &a.notes) {
+			if !collect(line, &a.usage) || !collect(line, (*[]record.Machine)(&a.machines)) || !collect(line, &a.notes) ||
+				!collect(line, &a.wires) {
 				return fmt.Errorf("%s: cannot read %s", name, line)
 			}
 		}
@@ -44,6 +46,15 @@ func collect[L record.Line](line []byte, into *[]L) bool {
 	err := json.Unmarshal(line, &l)
 	*into = append(*into, l)
 	return err == nil
+}
+
+// wireCounts is the highest count of each link's wire.
+func (a *Account) wireCounts() map[string]int64 {
+	counts := map[string]int64{}
+	for _, w := range a.wires {
+		counts[w.Link] = max(counts[w.Link], w.Bytes)
+	}
+	return counts
 }
 
 // Spoiled tells whether a process ended by itself, or a fault could not be applied.

@@ -49,6 +49,7 @@ func (h *Hall) Play(ctx context.Context) error {
 	evening, end := context.WithCancel(ctx)
 	var running sync.WaitGroup
 	running.Go(func() { h.strikeAll(evening, clock) })
+	running.Go(func() { h.witnessPowerCuts(evening, clock) })
 	running.Go(func() { h.moveAll(evening, clock) })
 	running.Go(func() { h.squeeze(evening, clock) })
 	running.Go(func() { h.profile(evening, clock) })
@@ -77,7 +78,7 @@ func (h *Hall) Play(ctx context.Context) error {
 // begin waits for the players, and tells them time 0.
 func (h *Hall) begin(ctx context.Context, crowd []*player) (cue.Clock, error) {
 	if h.late {
-		return cue.ClockAt(h.Machines.Start), nil
+		return cue.Clock{Zero: h.zero}, nil
 	}
 	ctx, cancel := h.settingUp(ctx)
 	defer cancel()
@@ -104,10 +105,10 @@ func (h *Hall) begin(ctx context.Context, crowd []*player) (cue.Clock, error) {
 		}
 	}
 	congestionControl := h.noteCongestionControl()
-	clock := cue.ClockAt(h.timeZero())
+	clock := cue.Clock{Zero: h.timeZero()}
 	if h.Machines == nil || h.Machines.Place == 0 {
 		h.records.Write(record.Start{
-			T: record.Seconds(clock.Zero), Filming: h.filming(),
+			T: h.records.Seconds(clock.Zero), Filming: h.filming(),
 			Delayed: h.site.delayed, CongestionControl: congestionControl, HostilePercent: h.HostilePercent,
 		})
 	}
@@ -126,7 +127,7 @@ func (h *Hall) filming() map[string]float64 {
 	}
 	began := map[string]float64{}
 	for feed, at := range studio.Filming(h.Scenario, h.beat) {
-		began[feed] = record.Seconds(at)
+		began[feed] = h.records.Seconds(at)
 	}
 	return began
 }
@@ -134,7 +135,7 @@ func (h *Hall) filming() map[string]float64 {
 // timeZero is soon, and on the live feeds' beat, so that they have the same phase in every run.
 func (h *Hall) timeZero() time.Time {
 	if h.Machines != nil {
-		return h.Machines.Start
+		return h.zero
 	}
 	const notice = 300 * time.Millisecond
 	zero := time.Now().Add(notice)

@@ -31,6 +31,11 @@ func (h *Hall) strikeAll(ctx context.Context, clock cue.Clock) {
 		if missed || h.Scenario.IsController(e.Node) && !h.runsAController() {
 			continue
 		}
+		if h.isPowerCut(e) {
+			name, _ := h.awaitVictim(ctx, clock, e)
+			strickenUntil[name] = e.EndS()
+			continue
+		}
 		if !clock.Reach(ctx, e.AtS) {
 			return
 		}
@@ -86,7 +91,7 @@ func (h *Hall) strike(ctx context.Context, clock cue.Clock, index int, a *actor)
 	if err != nil {
 		return err
 	}
-	h.records.Write(record.Fault{T: record.Seconds(began), Event: index, Node: a.name})
+	h.records.Write(record.Fault{T: h.records.Seconds(began), Event: index, Node: a.name})
 	fmt.Fprintf(h.Progress, "%6.1f s  %s %s\n", e.AtS, e.Do, a.name)
 	if e.EndS() >= h.Scenario.DurationS || !clock.Reach(ctx, e.EndS()) {
 		return nil

@@ -16,7 +16,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/record"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
@@ -92,8 +91,11 @@ type Hall struct {
 
 	programs []*os.File // see holdPrograms
 	site     *site
-	post     *post // nil on one machine
-	late     bool  // this machine has come back after time 0
+	post     *post            // nil on one machine
+	late     bool             // this machine has come back after time 0
+	clock    record.Clock     // of the records
+	zero     time.Time        // only on many machines is it known from the start
+	carried  map[string]int64 // what each wire here had sent before the machine came back
 	records  *record.Writer
 	leaders  *leaders
 	nodes    map[string]*actor // those that run here
@@ -114,13 +116,9 @@ type Hall struct {
 // must be emulate.Allowed.
 func Open(ctx context.Context, setup Setup) (*Hall, error) {
 	h := &Hall{Setup: setup, nodes: map[string]*actor{}}
-	if m := h.Machines; m != nil {
-		const filmingAhead = 100 * plan.SegmentTime // so that the cameras are rolling whenever the studio starts
-		h.beat, h.late = m.Start.Add(-filmingAhead), time.Now().After(m.Start)
-	}
 	h.broken, h.spoil = context.WithCancelCause(context.Background())
 	for _, step := range []func(context.Context) error{
-		h.makeFolder, h.build, h.writeNodeFolders, h.holdPrograms, h.openPost, h.startNodes, h.awaitNodes,
+		h.agreeOnTime, h.makeFolder, h.build, h.writeNodeFolders, h.holdPrograms, h.openPost, h.startNodes, h.awaitNodes,
 	} {
 		if err := step(ctx); err != nil {
 			h.Close()
@@ -157,8 +155,8 @@ func (h *Hall) makeFolder(context.Context) (err error) {
 		return err
 	}
 	h.Disks = cmp.Or(h.Disks, h.Dir)
-	if h.late { // the folder has this drill's earlier records
-		err = errors.Join(os.MkdirAll(h.Dir, 0o755), h.Scenario.Save(h.path(ScenarioFile)))
+	if h.late { // the folder has this drill's earlier records, or what a power cut left of them
+		err = errors.Join(os.RemoveAll(h.path(peersFolder)), os.MkdirAll(h.path(RecordsFolder), 0o755), h.Scenario.Save(h.path(ScenarioFile)))
 	} else if _, err = Prepare(h.Dir, h.Scenario); err == nil {
 		err = os.RemoveAll(h.Folder(""))
 	}
@@ -166,7 +164,8 @@ func (h *Hall) makeFolder(context.Context) (err error) {
 		return err
 	}
 	h.leaders = newLeaders(h.path(RecordsFolder), h.path(peersFolder))
-	return os.MkdirAll(h.path(LogsFolder), 0o755)
+	terms := record.Terms{Clock: h.clock, Durable: h.Machines != nil && h.Machines.PowerCuts}
+	return errors.Join(terms.Save(h.path(RecordsFolder)), os.MkdirAll(h.path(LogsFolder), 0o755))
 }
 
 // Prepare makes the folder of a run, in place of any earlier run there, and returns the folder for its records.
@@ -205,7 +204,7 @@ func (h *Hall) build(context.Context) (err error) {
 		return errors.New("time 0 has passed, and a machine with the feeds or with viewers cannot join late: start the drill again")
 	}
 	if h.late {
-		h.note(fmt.Sprintf("%s came back %.1f s after time 0", h.Machines.Hosts[h.Machines.Place], time.Since(h.Machines.Start).Seconds()))
+		h.note(fmt.Sprintf("%s came back %.1f s after time 0", h.Machines.Hosts[h.Machines.Place], time.Since(h.zero).Seconds()))
 	}
 	return nil
 }
@@ -223,9 +222,6 @@ func (h *Hall) writeNodeFolders(context.Context) (err error) {
 			return err
 		}
 		return h.hideAddresses()
-	}
-	if h.Authority, err = trust.OpenAuthority(h.Machines.Authority); err != nil {
-		return err
 	}
 	here := []string{node.OperatorFolder, node.EncoderFolder}
 	for name, p := range h.site.places {
@@ -285,7 +281,7 @@ func (h *Hall) settingUp(ctx context.Context) (context.Context, context.CancelFu
 	stop := context.AfterFunc(h.broken, func() { end(context.Cause(h.broken)) })
 	patience := 2 * time.Minute
 	if h.Machines != nil {
-		patience = time.Until(h.Machines.Start)
+		patience = time.Until(h.zero)
 	}
 	late := time.AfterFunc(patience, func() { end(errors.New("gave up waiting")) })
 	return ctx, func() {
@@ -313,7 +309,9 @@ func (h *Hall) Start(name string) error {
 }
 
 // Leader names the controller that is making plans, if any is.
-func (h *Hall) Leader() (name string, ok bool) { return h.leaders.current() }
+func (h *Hall) Leader() (name string, ok bool) {
+	return h.leaders.current(h.records.Seconds(time.Now()))
+}
 
 // Dial connects to a link as the viewer's phone would, over its shaped path.
 func (h *Hall) Dial(ctx context.Context, viewer int, link venue.Link) (net.Conn, error) {
@@ -324,14 +322,14 @@ func (h *Hall) Dial(ctx context.Context, viewer int, link venue.Link) (net.Conn,
 func (h *Hall) Backhaul() *emulate.Space { return h.site.studio }
 
 func (h *Hall) note(text string) {
-	h.records.Write(record.Note{T: record.Seconds(time.Now()), Text: text})
+	h.records.Write(record.Note{T: h.records.Seconds(time.Now()), Text: text})
 }
 
 // fail notes that the drill has failed, and lets it go on: its records may explain why.
 func (h *Hall) fail(err error) {
 	if err != nil {
 		fmt.Fprintln(h.Progress, "FAILED:", err)
-		h.records.Write(record.Note{T: record.Seconds(time.Now()), Text: err.Error(), Spoils: true})
+		h.records.Write(record.Note{T: h.records.Seconds(time.Now()), Text: err.Error(), Spoils: true})
 		h.spoil(err)
 	}
 }

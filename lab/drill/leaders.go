@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"path/filepath"
 	"sync"
-	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/record"
@@ -30,13 +29,13 @@ func newLeaders(dirs ...string) *leaders {
 	return l
 }
 
-func (l *leaders) current() (name string, ok bool) {
+func (l *leaders) current(now float64) (name string, ok bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, tail := range l.tails {
 		_ = tail.Next(l.read) // what cannot be read leaves no leader, which callers allow for
 	}
-	return l.newest.Node, record.Seconds(time.Now())-l.newest.T < 3*plan.Slot.Seconds()
+	return l.newest.Node, now-l.newest.T < 3*plan.Slot.Seconds()
 }
 
 func (l *leaders) read(_ string, _ int64, lines []byte) error {

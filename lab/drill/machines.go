@@ -24,14 +24,16 @@ type Machines struct {
 	Place int
 	// Crowd is how many machines have viewers. The default is half of those that links and viewers have between them.
 	Crowd int
-	// Start is the scenario's time 0. A machine that comes after it is one that has failed: it starts its nodes on
-	// whatever their disks hold, and founds nothing.
+	// Start is the scenario's time 0 by the first machine's date. The others learn it from there. A machine that comes
+	// after it is one that has failed: it starts its nodes on whatever their disks hold, and founds nothing.
 	Start time.Time
 	// Authority is the folder of that name from kestrel init.
 	Authority string
 	// NetworkDelays is the caller's word that the network between the machines has the scenario's delay, jitter and loss.
 	// The drill adds none there: it cannot lose single packets on an interface whose settings are not its own.
 	NetworkDelays bool
+	// PowerCuts leaves the scenario's kills to the caller, who cuts the power of the node's machine instead.
+	PowerCuts bool
 }
 
 // Phones that share a machine's address have blocks of its upper ports.
@@ -49,11 +51,15 @@ type seating struct {
 
 type seat struct{ machine, number int }
 
+func (m *Machines) check() error {
+	if n := len(m.Hosts); n < 3 || m.Place < 0 || m.Place >= n {
+		return fmt.Errorf("want at least 3 hosts and a place among them, have place %d of %d", m.Place, n)
+	}
+	return nil
+}
+
 func (m *Machines) seat(s *scenario.Scenario) (seating, error) {
 	n := len(m.Hosts)
-	if n < 3 || m.Place < 0 || m.Place >= n {
-		return seating{}, fmt.Errorf("want at least 3 hosts and a place among them, have place %d of %d", m.Place, n)
-	}
 	seats := seating{nodes: map[string]int{}, viewers: make([]seat, len(s.Viewers)), core: min(1+s.Controllers+s.Origins, n-2)}
 	crowd := cmp.Or(m.Crowd, (n-seats.core)/2)
 	forLinks := n - seats.core - crowd

@@ -96,7 +96,7 @@ func (h *Hall) startStudio() (err error) {
 	if h.Rival != nil {
 		args = slices.Clone(h.Rival.Studio)
 	}
-	h.studio, err = h.startPlayer("studio", studioRole, h.site.studio, h.command(Lab, 4, append(args, h.beat.Format(time.RFC3339Nano))...))
+	h.studio, err = h.startPlayer("studio", studioRole, h.site.studio, h.command(Lab, 4, append(args, cue.Moment(h.beat).String())...))
 	return err
 }
 
@@ -107,8 +107,8 @@ func (h *Hall) arrival(ctx context.Context) (spread, patience time.Duration) {
 		const perPhone = 8 * time.Millisecond // a core shakes hands for its paths, at both ends, in well under this
 		return perPhone * time.Duration(len(h.site.viewers)) / time.Duration(runtime.NumCPU()), 20 * time.Second
 	}
-	sleep.For(ctx, time.Until(h.Machines.Start)-30*time.Second)
-	left := time.Until(h.Machines.Start)
+	sleep.For(ctx, time.Until(h.zero)-30*time.Second)
+	left := time.Until(h.zero)
 	return left * 2 / 3, left / 5
 }
 

@@ -24,8 +24,6 @@ const (
 	peersFolder = "peers"
 	// The judging machine waits this long for the last records.
 	lastPost = time.Minute
-	// A judge allows clocks to differ by twice this.
-	harmlessSkew = 50 * time.Millisecond
 )
 
 // post is one machine's part in carrying the records of a drill on many machines.
@@ -42,6 +40,9 @@ func (h *Hall) openPost(ctx context.Context) error {
 	}
 	keys, err := trust.Load(filepath.Join(h.Folder(node.OperatorFolder), node.KeysFolder))
 	if err != nil {
+		return err
+	}
+	if err := h.carryCounts(ctx, keys); err != nil {
 		return err
 	}
 	var rounds sync.WaitGroup
@@ -72,9 +73,9 @@ func (h *Hall) openPost(ctx context.Context) error {
 	}
 	switch {
 	case h.Machines.Place == 0:
-		return h.post.collect(h.path(RecordsFolder), keys)
+		return h.collect(h.path(RecordsFolder), keys)
 	case slices.Contains(controllers, here):
-		return h.post.collect(h.path(peersFolder), keys)
+		return h.collect(h.path(peersFolder), keys)
 	}
 	return nil
 }
@@ -88,7 +89,7 @@ func (h *Hall) controllerHosts() (hosts []netip.Addr) {
 	return hosts
 }
 
-func (p *post) collect(dir string, keys *trust.Keys) error {
+func (h *Hall) collect(dir string, keys *trust.Keys) error {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
@@ -96,7 +97,8 @@ func (p *post) collect(dir string, keys *trust.Keys) error {
 	if err != nil {
 		return err
 	}
-	p.collector = courier.NewCollector(dir)
+	p := h.post
+	p.collector = courier.NewCollector(dir, courier.Briefing{Clock: h.clock, Zero: h.clock.Date(h.zero), Wires: h.wireCounts})
 	p.server = &http.Server{Handler: p.collector, ReadHeaderTimeout: time.Minute}
 	go func() { _ = p.server.Serve(listener) }()
 	return nil
@@ -111,9 +113,7 @@ func (h *Hall) finishPost(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, lastPost)
 	defer cancel()
 	if c := h.post.toJudge; c != nil {
-		if skew, doubt := c.Skew(); skew.Abs()-doubt > harmlessSkew {
-			h.note(fmt.Sprintf("the clock of %s was %v off the first machine's", h.Machines.Hosts[h.Machines.Place], skew.Round(time.Millisecond)))
-		}
+		h.noteDrift(ctx, c)
 		return c.Finish(ctx, h.Machines.Place)
 	}
 	for place := 1; place < len(h.Machines.Hosts); place++ {

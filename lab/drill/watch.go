@@ -63,7 +63,7 @@ func (g *gauge) read(t time.Time, crowd cue.Status, processes int) record.Machin
 	g.delays = h.delayStats()
 	overflowed := g.delays.Overflowed - before.Overflowed
 	m := record.Machine{
-		T: record.Seconds(t), Cores: g.cores.Cores(), BusyCores: min(max(g.cores.Busy(), g.ownCores), float64(g.cores.Cores())),
+		T: h.records.Seconds(t), Cores: g.cores.Cores(), BusyCores: min(max(g.cores.Busy(), g.ownCores), float64(g.cores.Cores())),
 		LateMs: crowd.Late.Seconds() * 1000, StalledShare: crowd.Stalled.Seconds() / float64(max(1, processes)),
 		DelayedPackets: g.delays.Packets - before.Packets + overflowed, LatePackets: g.delays.Late - before.Late + overflowed,
 	}
@@ -106,7 +106,7 @@ func (h *Hall) countWires() (sum int64) {
 				h.fail(err)
 				continue
 			}
-			h.records.Write(record.Wire{T: record.Seconds(time.Now()), Link: link.ID, Bytes: bytes})
+			h.records.Write(record.Wire{T: h.records.Seconds(time.Now()), Link: link.ID, Bytes: h.carried[link.ID] + bytes})
 			sum += bytes
 		}
 	}
@@ -118,7 +118,7 @@ func (h *Hall) writeUsage(t time.Time) (cpu time.Duration) {
 	write := func(name, role string, u emulate.Usage) {
 		cpu += u.CPU
 		h.records.Write(record.Usage{
-			T: record.Seconds(t), Node: name, Role: role, CPUSeconds: u.CPU.Seconds(),
+			T: h.records.Seconds(t), Node: name, Role: role, CPUSeconds: u.CPU.Seconds(),
 			MemoryBytes: u.MemoryBytes, PeakBytes: u.PeakBytes, Files: u.Files, DiskBytes: h.diskBytes(name),
 		})
 	}

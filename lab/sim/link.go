@@ -118,7 +118,7 @@ func (l *linkNode) work() {
 		p.Conn.(*linkConn).close()
 	}
 	for _, slot := range work.Slots {
-		line := record.SlotOf(l.name, began.Add(l.trueTime(slot.End)), slot)
+		line := record.SlotOf(l.name, l.seconds(l.trueTime(slot.End)), slot)
 		line.Writes, l.writes = l.writes, 0
 		l.log.Write(line)
 	}

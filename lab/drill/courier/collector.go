@@ -2,15 +2,19 @@ package courier
 
 import (
 	"compress/gzip"
+	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strconv"
 	"sync"
 	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/record"
 )
 
 // Collector is an http.Handler that rebuilds the couriers' files in a folder. Each chunk says where in its file it
@@ -19,35 +23,69 @@ type Collector struct {
 	dir string
 	mux *http.ServeMux
 
-	mu   sync.Mutex
-	done map[int]bool
+	mu    sync.Mutex
+	done  map[int]bool
+	heard map[netip.Addr]time.Time
 }
 
+// Briefing is what a collector tells a courier of the drill.
+type Briefing struct {
+	// Clock is the drill's, and Zero the scenario's time 0 by it.
+	Clock record.Clock
+	Zero  time.Time
+	// Wires gives the highest count that has been collected of each link's wire.
+	Wires func() (map[string]int64, error)
+}
+
+// times is a collector's answer to the question of the time.
+type times struct{ Now, Zero time.Time }
+
+var errGap = errors.New("the chunk would leave a gap")
+
 // NewCollector collects into dir, which must exist.
-func NewCollector(dir string) *Collector {
-	c := &Collector{dir: dir, mux: http.NewServeMux(), done: map[int]bool{}}
-	c.handle("PUT /records/{file}/{offset}", c.write)
-	c.handle("PUT /done/{machine}", func(r *http.Request) error {
+func NewCollector(dir string, b Briefing) *Collector {
+	c := &Collector{dir: dir, mux: http.NewServeMux(), done: map[int]bool{}, heard: map[netip.Addr]time.Time{}}
+	c.handle("GET /time", func(*http.Request) (any, error) { return times{b.Clock.Date(time.Now()), b.Zero}, nil })
+	c.handle("GET /wires", func(*http.Request) (any, error) { return b.Wires() })
+	c.handle("PUT /records/{file}/{offset}", func(r *http.Request) (any, error) { return nil, c.write(r) })
+	c.handle("PUT /done/{machine}", func(r *http.Request) (any, error) {
 		machine, err := strconv.Atoi(r.PathValue("machine"))
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.done[machine] = c.done[machine] || err == nil
-		return err
+		return nil, err
 	})
 	return c
 }
 
-func (c *Collector) handle(pattern string, f func(*http.Request) error) {
+func (c *Collector) handle(pattern string, f func(*http.Request) (any, error)) {
 	c.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-		err := f(r)
-		w.Header().Set(clockHeader, strconv.FormatInt(time.Now().UnixNano(), 10))
-		if err != nil {
+		switch answer, err := f(r); {
+		case errors.Is(err, errGap):
+			w.WriteHeader(http.StatusConflict)
+		case err != nil:
 			http.Error(w, err.Error(), http.StatusBadRequest)
+		default:
+			_ = json.NewEncoder(w).Encode(answer) // a courier that hears nothing asks again
 		}
 	})
 }
 
-func (c *Collector) ServeHTTP(w http.ResponseWriter, r *http.Request) { c.mux.ServeHTTP(w, r) }
+func (c *Collector) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if from, err := netip.ParseAddrPort(r.RemoteAddr); err == nil {
+		c.mu.Lock()
+		c.heard[from.Addr().Unmap()] = time.Now()
+		c.mu.Unlock()
+	}
+	c.mux.ServeHTTP(w, r)
+}
+
+// Heard is when a courier last called from a machine.
+func (c *Collector) Heard(machine netip.Addr) time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.heard[machine]
+}
 
 // Done tells whether a machine has delivered all its records.
 func (c *Collector) Done(machine int) bool {
@@ -77,7 +115,7 @@ func (c *Collector) write(r *http.Request) error {
 	}
 	defer file.Close()
 	if stat, err := file.Stat(); err != nil || offset > stat.Size() {
-		return errors.Join(err, errors.New("the chunk would leave a gap"))
+		return errors.Join(err, errGap)
 	}
 	_, err = file.WriteAt(chunk, offset)
 	return err

@@ -1,5 +1,5 @@
 // Package courier carries a drill's records from the machines that write them to the one that judges, as they are written.
-// It carries nothing else, and nothing comes back but the time.
+// It carries nothing else, and nothing comes back but a Briefing.
 package courier
 
 import (
@@ -7,20 +7,19 @@ import (
 	"compress/gzip"
 	"context"
 	"crypto/tls"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
-	"strconv"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/record"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
-const (
-	// A request carries at most this much of a file, before compression.
-	maxChunkBytes = 1 << 20
-	clockHeader   = "Kestrel-Time"
-)
+// A request carries at most this much of a file, before compression.
+const maxChunkBytes = 1 << 20
 
 // Courier takes one machine's records to one Collector.
 type Courier struct {
@@ -28,15 +27,13 @@ type Courier struct {
 	url    string
 	client *http.Client
 	zip    *gzip.Writer
-
-	quickest, skew time.Duration // of the quickest round trip so far
 }
 
 // New makes a courier for the files that match pattern.
 func New(pattern, address string, secure *tls.Config) *Courier {
 	zip, _ := gzip.NewWriterLevel(nil, gzip.BestSpeed) // fails only on the level
 	return &Courier{
-		tail: NewTail(pattern), url: "https://" + address, zip: zip, quickest: time.Hour,
+		tail: NewTail(pattern), url: "https://" + address, zip: zip,
 		client: &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{TLSClientConfig: secure}},
 	}
 }
@@ -61,20 +58,59 @@ func (c *Courier) Finish(ctx context.Context, machine int) error {
 	}
 }
 
-// Skew is how far this machine's clock is ahead of the collector's, give or take doubt.
-func (c *Courier) Skew() (skew, doubt time.Duration) { return c.skew, c.quickest / 2 }
+// Time is the drill's clock as this machine has it, give or take doubt, and the scenario's time 0 by that clock.
+type Time struct {
+	Clock record.Clock
+	Doubt time.Duration
+	Zero  time.Time
+}
 
+// AskTime asks a few times, and believes the quickest answer.
+func (c *Courier) AskTime(ctx context.Context) (Time, error) {
+	best := Time{Doubt: time.Hour}
+	for range 16 {
+		var theirs times
+		asked := time.Now()
+		if err := c.call(ctx, http.MethodGet, "/time", nil, &theirs); err != nil {
+			return best, err
+		}
+		if doubt := time.Since(asked) / 2; doubt < best.Doubt {
+			best = Time{record.ClockReading(theirs.Now, asked.Add(doubt)), doubt, theirs.Zero}
+		}
+	}
+	return best, nil
+}
+
+// AskWires returns Briefing.Wires.
+func (c *Courier) AskWires(ctx context.Context) (counts map[string]int64, err error) {
+	err = c.call(ctx, http.MethodGet, "/wires", nil, &counts)
+	return counts, err
+}
+
+// Close hangs up.
+func (c *Courier) Close() { c.client.CloseIdleConnections() }
+
+// deliver calls the collector even if it has nothing new, so that a machine is silent only if it has failed.
 func (c *Courier) deliver(ctx context.Context) error {
-	return c.tail.Next(func(name string, offset int64, lines []byte) error {
-		for len(lines) > 0 {
+	called := false
+	err := c.tail.Next(func(name string, offset int64, lines []byte) error {
+		for called = true; len(lines) > 0; {
 			chunk := lines[:min(len(lines), maxChunkBytes)]
-			if err := c.put(ctx, fmt.Sprintf("/records/%s/%d", name, offset), chunk); err != nil {
+			err := c.put(ctx, fmt.Sprintf("/records/%s/%d", name, offset), chunk)
+			if errors.Is(err, errGap) { // the collector has lost power, and with it some of the file
+				c.tail.rewind(name)
+			}
+			if err != nil {
 				return err
 			}
 			lines, offset = lines[len(chunk):], offset+int64(len(chunk))
 		}
 		return nil
 	})
+	if err != nil || called {
+		return err
+	}
+	return c.call(ctx, http.MethodGet, "/time", nil, new(times))
 }
 
 func (c *Courier) put(ctx context.Context, path string, chunk []byte) error {
@@ -82,22 +118,25 @@ func (c *Courier) put(ctx context.Context, path string, chunk []byte) error {
 	c.zip.Reset(&body)
 	_, _ = c.zip.Write(chunk) // a buffer takes anything
 	_ = c.zip.Close()
-	request, err := http.NewRequestWithContext(ctx, http.MethodPut, c.url+path, &body)
+	return c.call(ctx, http.MethodPut, path, body.Bytes(), new(any))
+}
+
+func (c *Courier) call(ctx context.Context, method, path string, body []byte, answer any) error {
+	request, err := http.NewRequestWithContext(ctx, method, c.url+path, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
-	sent := time.Now()
 	response, err := c.client.Do(request)
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
-	if theirs, err := strconv.ParseInt(response.Header.Get(clockHeader), 10, 64); err == nil && time.Since(sent) < c.quickest {
-		c.quickest = time.Since(sent)
-		c.skew = sent.Add(c.quickest / 2).Sub(time.Unix(0, theirs))
+	text, err := io.ReadAll(io.LimitReader(response.Body, maxChunkBytes))
+	switch {
+	case response.StatusCode == http.StatusConflict:
+		return errGap
+	case response.StatusCode != http.StatusOK:
+		return fmt.Errorf("%s: %s", path, bytes.TrimSpace(text))
 	}
-	if why, _ := io.ReadAll(io.LimitReader(response.Body, 1<<10)); response.StatusCode != http.StatusOK {
-		return fmt.Errorf("%s: %s", path, bytes.TrimSpace(why))
-	}
-	return nil
+	return errors.Join(err, json.Unmarshal(text, answer))
 }

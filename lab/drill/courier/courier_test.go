@@ -15,7 +15,7 @@ import (
 
 func TestFilesArriveWholeThoughAnswersAreLost(t *testing.T) {
 	from, to := t.TempDir(), t.TempDir()
-	collector := NewCollector(to)
+	collector := NewCollector(to, Briefing{})
 	var requests atomic.Int64
 	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if requests.Add(1) == 2 {
@@ -63,7 +63,7 @@ func FuzzCollectorWritesOnlyRecordFiles(f *testing.F) {
 		_, _ = zip.Write(chunk)
 		_ = zip.Close()
 		target := "/records/" + url.PathEscape(file) + "/" + url.PathEscape(offset)
-		NewCollector(dir).ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPut, target, &body))
+		NewCollector(dir, Briefing{}).ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPut, target, &body))
 		if beside, _ := os.ReadDir(outer); len(beside) != 1 {
 			t.Errorf("wrote outside its folder: %v", beside)
 		}

@@ -37,6 +37,9 @@ func (t *Tail) Next(take func(name string, offset int64, lines []byte) error) er
 	return nil
 }
 
+// rewind has Next begin a file again.
+func (t *Tail) rewind(name string) { delete(t.read, name) }
+
 func linesFrom(path string, offset int64) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
@@ -44,5 +47,6 @@ func linesFrom(path string, offset int64) ([]byte, error) {
 	}
 	defer file.Close()
 	text, err := io.ReadAll(io.NewSectionReader(file, offset, math.MaxInt64-offset))
+	text, _, _ = bytes.Cut(text, []byte{0}) // a power cut may leave a hole
 	return text[:bytes.LastIndexByte(text, '\n')+1], err
 }

@@ -142,7 +142,7 @@ func Run(ctx context.Context, partFile string, open Open, line cue.Line) error {
 		return err
 	}
 	for feed := range c.Filming {
-		c.Filming[feed] -= record.Seconds(clock.Zero)
+		c.Filming[feed] -= c.records.Seconds(clock.Zero)
 	}
 	c.programme = (&scenario.Scenario{Feeds: c.Feeds}).Programme(c.Filming)
 	c.clock.Store(&clock)

@@ -86,7 +86,7 @@ func (f *fan) tap(index int, e scenario.Event) {
 	showing := f.paused
 	if showing == nil && e.Do != scenario.Watch {
 		showing = new(f.phone.Showing()) // this may have to wait, and the viewing plays on meanwhile
-		f.crowd.records.Write(record.Acted{T: record.Seconds(f.clock.Wall(time.Now())), Event: index})
+		f.crowd.records.Write(record.Acted{T: f.crowd.records.Seconds(time.Now()), Event: index})
 	}
 	if f.open != nil {
 		f.open.ended, f.open = time.Now(), nil
@@ -140,7 +140,7 @@ func (f *fan) played(now time.Time, eveningOver bool) (lines []record.Segment) {
 		}
 		f.wasted += s.wasted()
 		if n > 0 {
-			line := s.line(n, f.clock, f.crowd.Links)
+			line := s.line(n, f.crowd.records.Seconds, f.crowd.Links)
 			line.Viewer, line.Watch, line.Wasted, f.wasted = plan.ViewerID(f.ID), v.event, f.wasted, 0
 			lines = append(lines, line)
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/httpcall"
+	"github.com/kestrel-fabric/kestrel/internal/record"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 	"github.com/kestrel-fabric/kestrel/lab/drill/cue"
 	"github.com/kestrel-fabric/kestrel/lab/drill/receiver"
@@ -45,7 +46,7 @@ func TestAColdPhoneOpensAtItsFirstTapAndMisreadsItsSignal(t *testing.T) {
 				4: {AtS: 5, Do: scenario.Watch},
 			},
 		}}
-		clock, launches := cue.ClockAt(time.Now()), []string{}
+		clock, launches := cue.Clock{Zero: time.Now()}, []string{}
 		f.launch = func() error {
 			f.phone, launches = &countingPhone{}, append(launches, fmt.Sprint(time.Since(clock.Zero), " ", f.paths()[0].SignalKbps))
 			return nil
@@ -131,7 +132,7 @@ func TestADigestIsNotTakenOnTrust(t *testing.T) {
 		for _, p := range parts {
 			s.add(p)
 		}
-		if s.line(3, cue.Clock{}, []venue.Link{{}}).SHA256 == digestOf(3) {
+		if s.line(3, record.Seconds, []venue.Link{{}}).SHA256 == digestOf(3) {
 			t.Errorf("%s went unnoticed", name)
 		}
 	}
@@ -152,7 +153,7 @@ func TestAFansConnectionsKeepToTheTrueCeilingAfterASilentMove(t *testing.T) {
 		Fan:   Fan{Events: map[int]scenario.Event{0: {Do: scenario.Move, Paths: scenario.Paths{"L0": ceiling}, Silent: true}}},
 	}
 	f.ceilings.set(scenario.Paths{"L0": 1_000_000})
-	if err := f.act(t.Context(), cue.ClockAt(time.Now())); err != nil {
+	if err := f.act(t.Context(), cue.Clock{Zero: time.Now()}); err != nil {
 		t.Fatal(err)
 	}
 	began := time.Now()

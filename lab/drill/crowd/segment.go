@@ -10,7 +10,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/record"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
-	"github.com/kestrel-fabric/kestrel/lab/drill/cue"
 	"github.com/kestrel-fabric/kestrel/viewer"
 )
 
@@ -88,8 +87,7 @@ func (s *segment) wasted() (bytes int) {
 }
 
 // line is the record of the first n parts, but for whose they are and what was wasted.
-func (s *segment) line(n int, clock cue.Clock, links []venue.Link) record.Segment {
-	seconds := func(t time.Time) float64 { return record.Seconds(clock.Wall(t)) }
+func (s *segment) line(n int, seconds func(time.Time) float64, links []venue.Link) record.Segment {
 	first := &s.first
 	line := record.Segment{
 		Feed: first.Ref.Feed, Seq: first.Ref.Seq, Rung: first.Ref.Rung, SHA256: hex.EncodeToString(s.parts[n-1].digest[:]),

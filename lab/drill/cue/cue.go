@@ -9,6 +9,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/record"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 )
@@ -36,7 +37,7 @@ func (l Line) Say(s Status) { _ = json.NewEncoder(l.Out).Encode(s) }
 
 // Await waits to be told time 0.
 func (l Line) Await(ctx context.Context) (Clock, error) {
-	var zero time.Time
+	var zero Moment
 	told := make(chan error, 1)
 	go func() { told <- json.NewDecoder(l.In).Decode(&zero) }()
 	select {
@@ -46,27 +47,36 @@ func (l Line) Await(ctx context.Context) (Clock, error) {
 		if err != nil {
 			return Clock{}, fmt.Errorf("read time 0: %w", err)
 		}
-		return ClockAt(zero), nil
+		return Clock{time.Time(zero)}, nil
 	}
+}
+
+// Moment is a time that one process can tell another on the same machine, though the machine's date is set in between.
+type Moment time.Time
+
+// uptime reads the same in every process.
+var uptime = record.Clock{Boot: time.Unix(0, 0).UTC()}
+
+func (m Moment) String() string { return uptime.Date(time.Time(m)).Format(time.RFC3339Nano) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (m Moment) MarshalText() ([]byte, error) { return []byte(m.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (m *Moment) UnmarshalText(text []byte) error {
+	date, err := time.Parse(time.RFC3339Nano, string(text))
+	*m = Moment(uptime.When(date))
+	return err
 }
 
 // Clock tells a scenario's time.
 type Clock struct{ Zero time.Time }
 
-// ClockAt makes a clock that will not follow later jumps of the machine's.
-func ClockAt(zero time.Time) Clock {
-	now := time.Now()
-	return Clock{now.Add(zero.Sub(now))}
-}
-
 // Tell sends time 0 to a process.
-func (c Clock) Tell(w io.Writer) error { return json.NewEncoder(w).Encode(c.Zero) }
+func (c Clock) Tell(w io.Writer) error { return json.NewEncoder(w).Encode(Moment(c.Zero)) }
 
 // At is the moment of a scenario's time.
 func (c Clock) At(seconds float64) time.Time { return c.Zero.Add(scenario.Duration(seconds)) }
-
-// Wall is t by this clock. A time's own wall reading can be a little off, enough to put a request before its tap.
-func (c Clock) Wall(t time.Time) time.Time { return c.Zero.Add(t.Sub(c.Zero)) }
 
 // Reach waits for a scenario's time. It returns false if ctx ends first.
 func (c Clock) Reach(ctx context.Context, seconds float64) bool {

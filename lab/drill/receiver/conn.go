@@ -54,6 +54,7 @@ type Conn struct {
 	place          int   // in the receiver's waitlist, from 1; 0 if it is not there
 	began, isTLS   bool  // the first byte has come, and was that of a TLS handshake
 	clock          clock
+	pulled         time.Time // when the socket was last read
 	repairs        repairs
 	deadline       time.Time
 	alarm          *time.Timer // for the deadline
@@ -62,7 +63,7 @@ type Conn struct {
 // Adopt takes over a connection on which nothing has been read. It closes tcp, whose socket would still wake Go's poller.
 func (r *Receiver) Adopt(tcp *net.TCPConn, path Path) (*Conn, error) {
 	defer tcp.Close()
-	c := &Conn{receiver: r, path: path, local: tcp.LocalAddr(), remote: tcp.RemoteAddr(), fd: -1}
+	c := &Conn{receiver: r, path: path, local: tcp.LocalAddr(), remote: tcp.RemoteAddr(), fd: -1, pulled: time.Now()}
 	c.readable.L = &r.mu
 	raw, err := tcp.SyscallConn()
 	if err != nil {
@@ -95,7 +96,10 @@ func (c *Conn) bytesPerSecond() float64 {
 
 // pull takes in what the kernel has, and puts it on the clock.
 func (c *Conn) pull() {
-	waited := 0
+	// The kernel stamps an arrival with the machine's date, which says nothing if that has been set since.
+	before, waited := c.pulled, 0
+	c.pulled = time.Now()
+	dateSet := (c.pulled.Round(0).Sub(before) - c.pulled.Sub(before)).Abs() > time.Millisecond
 	if c.path.Lossy {
 		waited = c.waited()
 	}
@@ -111,7 +115,7 @@ func (c *Conn) pull() {
 			c.began, c.isTLS = true, room[0] == tlsHandshake
 		}
 		free := min(waited, n)
-		if free > 0 { // the kernel's date is not that of the repair
+		if free > 0 || dateSet { // nor is its stamp that of a repair
 			arrived = time.Now()
 		}
 		if waited -= free; n > 0 {

@@ -54,7 +54,7 @@ func Run(ctx context.Context, s *scenario.Scenario, encoderDir string, beat time
 // Play is Run for feeds that go somewhere other than the origins.
 func Play(ctx context.Context, s *scenario.Scenario, put Put, beat time.Time, line cue.Line) error {
 	seeks := slices.ContainsFunc(s.Events, func(e scenario.Event) bool { return e.Do == scenario.Seek })
-	return studio{s, put, seeks}.run(ctx, cue.ClockAt(beat), line)
+	return studio{s, put, seeks}.run(ctx, cue.Clock{Zero: beat}, line)
 }
 
 // Filming is when each live feed's camera began on seq 0. They are spread evenly over the 2 s that follow beat. A studio

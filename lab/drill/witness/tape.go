@@ -102,6 +102,7 @@ type kept struct {
 // Recorder writes the tape of one crowd process. It is safe for concurrent use.
 type Recorder struct {
 	every int
+	clock record.Clock
 
 	mu      sync.Mutex
 	file    *os.File
@@ -113,12 +114,16 @@ type Recorder struct {
 
 // NewRecorder starts a tape in dir, for the phones that begin the evening in reach of every so-manyth link.
 func NewRecorder(dir string, every int) (*Recorder, error) {
+	terms, err := record.TermsOf(dir)
+	if err != nil {
+		return nil, err
+	}
 	file, err := os.CreateTemp(dir, "crowd.*.tape")
 	if err != nil {
 		return nil, err
 	}
 	buffer := bufio.NewWriterSize(file, 1<<16)
-	return &Recorder{every: every, file: file, buffer: buffer, encoder: gob.NewEncoder(buffer), parts: map[string]partID{}}, nil
+	return &Recorder{every: every, clock: terms.Clock, file: file, buffer: buffer, encoder: gob.NewEncoder(buffer), parts: map[string]partID{}}, nil
 }
 
 // Close ends the tape. Phones may still be running.
@@ -179,7 +184,9 @@ type phone struct {
 	keys     media.Keys
 }
 
-func (p *phone) now() entry { return entry{T: record.Seconds(time.Now()), Viewer: p.id} }
+func (p *phone) seconds(t time.Time) float64 { return record.Seconds(p.recorder.clock.Date(t)) }
+
+func (p *phone) now() entry { return entry{T: p.seconds(time.Now()), Viewer: p.id} }
 
 func (p *phone) Watch(feed string) int {
 	e := p.now()
@@ -204,7 +211,7 @@ func (p *phone) Leave() {
 
 func (p *phone) hand(part *viewer.Part) {
 	e := p.now()
-	h := &handed{Viewing: part.Viewing, Part: partOf(&part.Header), Plays: record.Seconds(part.Plays), PlayTime: part.PlayTime, Skip: part.Skip}
+	h := &handed{Viewing: part.Viewing, Part: partOf(&part.Header), Plays: p.seconds(part.Plays), PlayTime: part.PlayTime, Skip: part.Skip}
 	for _, run := range part.Pieces {
 		h.Video, h.Kept = h.Video.add(run.Video), append(h.Kept, kept{run.Link, len(run.Video)})
 	}
