@@ -65,6 +65,9 @@ func (l *linkNode) fetch() {
 	for _, r := range work.Requests {
 		l.request(r)
 	}
+	for _, parent := range work.Probes {
+		l.probe(parent)
+	}
 	for _, r := range work.Replies {
 		if r.Part != nil && l.corrupt {
 			r.Part = &media.Part{Header: r.Part.Header, Signed: r.Part.Signed, Video: l.contents.altered(r.Part.Video, l.random)}
@@ -87,6 +90,18 @@ func (l *linkNode) request(r relay.Request) {
 			parent.fetch()
 		})
 	}
+}
+
+func (l *linkNode) probe(source relay.Source) {
+	parent := l.links[source.Place]
+	if !together(&parent.process, &l.process) {
+		return
+	}
+	parent.later(backhaulTime, func() {
+		if parent.relay.Working(parent.clock()) && together(&parent.process, &l.process) {
+			l.later(backhaulTime, func() { l.relay.Answered(source) })
+		}
+	})
 }
 
 // hear takes in an origin's news.

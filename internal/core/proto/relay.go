@@ -24,6 +24,8 @@ func init() {
 	register[CaughtUp]()
 	register[Supplied]()
 	register[Missing]()
+	register[Probe]()
+	register[Working]()
 }
 
 // Subscribe asks an origin for all that it has published, then CaughtUp, and then each change.
@@ -166,3 +168,15 @@ type Missing struct{ Ref media.Ref }
 
 func (*Missing) kind() byte      { return 86 }
 func (m *Missing) code(c *coder) { segment(c, &m.Ref) }
+
+// Probe asks a link that is late with a part whether it is still Working. One that is not says nothing.
+type Probe struct{}
+
+func (*Probe) kind() byte  { return 68 }
+func (*Probe) code(*coder) {}
+
+// Working says that a link is running and hears the origins, so that it will go round its own source if that has failed.
+type Working struct{}
+
+func (*Working) kind() byte  { return 87 }
+func (*Working) code(*coder) {}

@@ -30,6 +30,7 @@ type feeds struct {
 	window   int // in whole seqs, or 0 if that is not known
 	// now is the latest time that it has been told.
 	now, tidiedAt time.Duration
+	heardAt       time.Duration // of the newest news
 }
 
 // edge is how far a take has got.
@@ -66,6 +67,7 @@ func (f *feeds) Hear(now time.Duration, n News) {
 	if take == nil || len(n.Sizes) != len(f.ladder) {
 		return
 	}
+	f.heardAt = now
 	at, end := now-n.Age, media.PositionOf(n.Seq, n.Index+1)
 	if _, listed := take.Entry(n.Seq); !listed {
 		f.Announce(dated(now), media.Announcement{ID: n.ID, Seq: n.Seq, Born: dated(at), Sizes: n.Sizes, Digests: make([]media.Digest, len(n.Sizes))})

@@ -57,6 +57,8 @@ type Reply struct {
 type Work struct {
 	Requests []Request
 	Replies  []Reply
+	// Probes lists the links that are to be asked whether they are Working. For each that says so, call Answered.
+	Probes []Source
 	// Grown lists the segments that have gained a part, for the link's core.
 	Grown []media.Ref
 }
@@ -233,6 +235,12 @@ func (r *Relay) Lost(now time.Duration, source Source) {
 	}
 }
 
+// Working tells whether to answer a probe. A link that hears no origin cannot tell that its own source is late.
+func (r *Relay) Working(now time.Duration) bool { return now <= r.heardAt+plan.Slot }
+
+// Answered takes in a link's answer to a probe.
+func (r *Relay) Answered(from Source) { r.sources.isWorking(from) }
+
 // Advance leaves the sources that are late, and drops what is no longer wanted. Call it several times in leastPatience.
 func (r *Relay) Advance(now time.Duration) {
 	if r.tidy(now, r.config.Window) {
@@ -248,7 +256,9 @@ func (r *Relay) Advance(now time.Duration) {
 		case s.whole():
 		case !r.published(s.ref, len(s.parts)):
 			s.waiting = now
-		case r.sources.late(now, s.ref, s.source, s.waiting):
+		case r.sources.probes(now, s.source, s.waiting):
+			r.work.Probes = append(r.work.Probes, s.source)
+		case r.sources.late(now, s.ref, s.source, s.waiting) && !r.sources.excused(now, s.ref, s.source, s.waiting):
 			r.Lost(now, s.source)
 			return
 		}

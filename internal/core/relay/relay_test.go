@@ -29,6 +29,7 @@ const (
 	altersBytes
 	altersHeaders
 	refuses
+	withholds // but answers probes
 )
 
 // backhaul is relays, and two origins that have all that is filmed. Each hop takes a tick.
@@ -41,6 +42,9 @@ type backhaul struct {
 	faults map[relay.Source]fault
 	open   []subscription // at the origins
 	asked  map[relay.Source]int
+	askers map[int]bool // the links that have asked an origin
+	// originsLag is how long the origins take over a part that they have told of.
+	originsLag time.Duration
 }
 
 type subscription struct {
@@ -50,6 +54,7 @@ type subscription struct {
 
 func newBackhaul(t *testing.T, links, maxBytes int, takes ...*relaytest.Take) *backhaul {
 	b := &backhaul{t: t, now: time.Minute, takes: takes, told: map[media.ID]media.Position{}, faults: map[relay.Source]fault{}, asked: map[relay.Source]int{}}
+	b.askers = map[int]bool{}
 	for place := range links {
 		b.relays = append(b.relays, relay.New(relay.Config{
 			Place: place, Links: links, Origins: origins, Ladder: ladder, Checker: relaytest.Checker{}, MaxBytes: maxBytes,
@@ -59,8 +64,12 @@ func newBackhaul(t *testing.T, links, maxBytes int, takes ...*relaytest.Take) *b
 	return b
 }
 
+func (b *backhaul) take(ref media.Ref) *relaytest.Take {
+	return b.takes[slices.IndexFunc(b.takes, func(t *relaytest.Take) bool { return t.ID == ref.ID() })]
+}
+
 func (b *backhaul) filmed(ref media.Ref) []*media.Part {
-	return b.takes[slices.IndexFunc(b.takes, func(t *relaytest.Take) bool { return t.ID == ref.ID() })].Parts(ladder, ref.Seq, ref.Rung)
+	return b.take(ref).Parts(ladder, ref.Seq, ref.Rung)
 }
 
 func (b *backhaul) run(span time.Duration) {
@@ -73,7 +82,8 @@ func (b *backhaul) run(span time.Duration) {
 			b.told[t.ID] = t.End(b.now)
 		}
 		for i := range b.open {
-			for s := &b.open[i]; s.From < media.Parts && media.PositionOf(s.Ref.Seq, s.From) < b.told[s.Ref.ID()]; s.From++ {
+			s := &b.open[i]
+			for end := b.take(s.Ref).End(b.now - b.originsLag); s.From < media.Parts && media.PositionOf(s.Ref.Seq, s.From) < end; s.From++ {
 				b.reply(s.To, relay.Reply{To: s.place, Ref: s.Ref, Part: b.filmed(s.Ref)[s.From]})
 			}
 		}
@@ -92,9 +102,14 @@ func (b *backhaul) run(span time.Duration) {
 func (b *backhaul) carryOut(place int, work relay.Work) {
 	for _, r := range work.Requests {
 		if b.asked[r.To]++; r.To.Origin {
-			b.open = append(b.open, subscription{r, place})
+			b.open, b.askers[place] = append(b.open, subscription{r, place}), true
 		} else {
 			b.relays[r.To.Place].Serve(b.now, place, r.Ref, r.From)
+		}
+	}
+	for _, parent := range work.Probes {
+		if b.faults[parent] != silent && b.relays[parent.Place].Working(b.now) {
+			b.relays[place].Answered(parent)
 		}
 	}
 	for _, r := range work.Replies {
@@ -107,7 +122,7 @@ func (b *backhaul) carryOut(place int, work relay.Work) {
 
 func (b *backhaul) reply(from relay.Source, r relay.Reply) {
 	switch to, fault := b.relays[r.To], b.faults[from]; {
-	case fault == silent:
+	case fault == silent || fault == withholds:
 	case fault == refuses || r.Part == nil:
 		to.Refused(b.now, from, r.Ref)
 	case fault == altersBytes:
@@ -188,6 +203,37 @@ func TestALivePartReachesEveryLinkAsItIsFilmedAndNoSourceIsTakenForLate(t *testi
 	}
 	if b.askedOfOrigins() != 2 {
 		t.Errorf("two groups of links asked %v", b.asked)
+	}
+}
+
+// Each link would find its parent late, and the origins could not send to them all.
+func TestOriginsThatAreSlowAreNotAskedByEveryLink(t *testing.T) {
+	t.Parallel()
+	camera := relaytest.Live(1, 0, 0)
+	b, ref := newBackhaul(t, 150, 1<<30, camera), camera.Ref(30, 0)
+	b.originsLag = 300 * ms
+	for _, r := range b.relays {
+		r.Fetch(b.now, ref)
+	}
+	b.run(camera.FilmedAt(media.PositionOf(31, 0)) + b.originsLag + 4*tick - b.now)
+	if last := len(b.relays) - 1; len(b.askers) != 8 || b.held(last, ref) != media.Parts {
+		t.Errorf("%d links asked the origins, and the last has %d parts", len(b.askers), b.held(last, ref))
+	}
+}
+
+func TestAParentThatSaysItIsWorkingIsLeftAfterASecond(t *testing.T) {
+	t.Parallel()
+	camera := relaytest.Live(1, 0, 0)
+	b := newBackhaul(t, 2, 1<<30, camera)
+	b.faults[relay.Source{Place: 1}] = withholds
+	b.run(plan.Slot)
+	refs := []media.Ref{camera.Ref(28, 0), camera.Ref(29, 0)} // of which one is the other link's stripe
+	for _, ref := range refs {
+		b.relays[0].Fetch(b.now, ref)
+	}
+	b.run(time.Second + 3*tick)
+	if b.asked[relay.Source{Place: 1}] != 1 || b.held(0, refs[0])+b.held(0, refs[1]) != 2*media.Parts {
+		t.Errorf("it asked %v, and has %d bytes", b.asked, b.relays[0].Bytes())
 	}
 }
 

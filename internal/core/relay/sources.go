@@ -12,6 +12,8 @@ const (
 	// leastPatience is how long a source may keep a part that exists. Nodes are a fraction of a millisecond apart, and a
 	// fan who has tapped may be waiting.
 	leastPatience = 20 * time.Millisecond
+	// mostPatience is how long a link may keep a part while it says that it is working.
+	mostPatience = time.Second
 	// benchTime is how long a source that has failed is asked only if all others have too.
 	benchTime = 2 * plan.SegmentTime
 )
@@ -34,6 +36,9 @@ type answers struct {
 	last time.Duration // when it last sent a good part
 	// longest is the most that it has kept a part waiting, which is remembered until then.
 	longest, until time.Duration
+
+	probed  time.Duration // when it was last asked whether it is working
+	working bool          // it has said so since
 }
 
 // best is the first of a segment's parent and the origins that is not benched, or else the one that was benched first.
@@ -67,7 +72,7 @@ func (s *sources) answered(now time.Duration, source Source, waited time.Duratio
 }
 
 // late tells whether a source that has owed a part since some time should be left. A link gets twice an origin's time,
-// since it may itself be waiting for one. One that is sending other parts is only busy, and one that is benched already
+// of which the second half is for its probe. One that is sending other parts is only busy, and one that is benched already
 // was the last resort, so both get as long as a part lasts.
 //
 // Nor is a source left while the next would be no quicker. When all nodes are slow, links that turned to the origins would
@@ -76,10 +81,7 @@ func (s *sources) late(now time.Duration, ref media.Ref, source Source, since ti
 	if now <= since+leastPatience {
 		return false
 	}
-	patience := leastPatience
-	if next, ok := s.best(now, ref, []Source{source}); ok && now <= s.answers[next].until {
-		patience = max(patience, 2*s.answers[next].longest)
-	}
+	patience := max(leastPatience, 2*s.nextTakes(now, ref, source))
 	if !source.Origin {
 		patience *= 2
 	}
@@ -87,4 +89,41 @@ func (s *sources) late(now time.Duration, ref media.Ref, source Source, since ti
 		patience = media.PartTime
 	}
 	return now > since+min(patience, media.PartTime)
+}
+
+// When a part is held up near the top of the tree, it is late for every link below. If they all turned to the origins, those
+// would send a copy to each, fall behind, and so keep every link's parent late for good. So a link first probes its parent.
+// One that answers is left to deal with its own source, and only the links next to the fault go round it.
+
+// probes tells whether a source that has owed a part since some time should now be probed, and notes that it is.
+func (s *sources) probes(now time.Duration, source Source, since time.Duration) bool {
+	a := s.answers[source]
+	if source.Origin || now <= since+leastPatience || now < a.probed+media.PartTime {
+		return false
+	}
+	a.probed, a.working = now, false
+	s.answers[source] = a
+	return true
+}
+
+func (s *sources) isWorking(source Source) {
+	a := s.answers[source]
+	a.working = true
+	s.answers[source] = a
+}
+
+// excused tells whether a late source has answered its probe, or has yet time to. A link that answers and sends nothing is
+// left all the same, unless the origins have lately been as slow.
+func (s *sources) excused(now time.Duration, ref media.Ref, source Source, since time.Duration) bool {
+	a := s.answers[source]
+	return !source.Origin && (a.working || now <= a.probed+leastPatience) &&
+		now <= since+max(mostPatience, 2*s.nextTakes(now, ref, source))
+}
+
+// nextTakes is the longest that the source after this one has lately kept a part waiting.
+func (s *sources) nextTakes(now time.Duration, ref media.Ref, source Source) time.Duration {
+	if next, ok := s.best(now, ref, []Source{source}); ok && now <= s.answers[next].until {
+		return s.answers[next].longest
+	}
+	return 0
 }

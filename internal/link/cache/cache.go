@@ -142,6 +142,11 @@ func (c *Cache) carryOut() {
 				child.Send(&proto.Missing{Ref: r.Ref})
 			}
 		}
+		for _, parent := range work.Probes {
+			if conn := c.sources[parent].conn; conn != nil {
+				conn.Send(&proto.Probe{})
+			}
+		}
 		for _, r := range work.Requests {
 			if s := c.sources[r.To]; s.conn != nil {
 				s.ask(r.Ref, r.From)
@@ -157,8 +162,15 @@ func (c *Cache) acceptChild(conn *relay.Conn) (hear func(proto.Message), ended f
 	id := int(conn.Peer.Link)
 	c.update(func(time.Duration) { c.children[id] = conn })
 	hear = func(m proto.Message) {
-		if m, ok := m.(*proto.Fetch); ok {
+		switch m := m.(type) {
+		case *proto.Fetch:
 			c.update(func(now time.Duration) { c.core.Serve(now, id, m.Ref, m.From) })
+		case *proto.Probe:
+			c.update(func(now time.Duration) {
+				if c.core.Working(now) {
+					conn.Send(&proto.Working{})
+				}
+			})
 		}
 	}
 	return hear, func() {

@@ -156,6 +156,8 @@ func (c *Cache) connected(s *source, conn *relay.Conn) (hear func(proto.Message)
 				s.brought(h)
 				c.core.Keep(now, s.place, &media.Part{Header: *h, Signed: m.Signed, Video: m.Video})
 			})
+		case *proto.Working:
+			c.updateFor(s, func(time.Duration) { c.core.Answered(s.place) })
 		case *proto.Missing:
 			c.updateFor(s, func(now time.Duration) {
 				delete(s.owed, m.Ref)
