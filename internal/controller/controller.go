@@ -31,6 +31,9 @@ type Controller struct {
 	loss    *lossNote
 	started time.Time // the zero of the controller's monotonic clock
 
+	// queue is where the links' messages wait for mu. Hundreds come together, and a plan that is ready must not wait behind them.
+	queue sync.Mutex
+
 	mu       sync.Mutex // guards the rest
 	intake   intake.Intake
 	sessions map[plan.LinkID]*session // the connections that are open
@@ -89,6 +92,16 @@ func (c *Controller) Run(ctx context.Context) error {
 }
 
 func (c *Controller) now() time.Duration { return time.Since(c.started) }
+
+// lockInTurn takes mu after the links' messages that are already waiting for it.
+func (c *Controller) lockInTurn() (unlock func()) {
+	c.queue.Lock()
+	c.mu.Lock()
+	return func() {
+		c.mu.Unlock()
+		c.queue.Unlock()
+	}
+}
 
 func (c *Controller) isLeading() bool {
 	c.mu.Lock()

@@ -158,10 +158,10 @@ func (l *leader) claim(ctx context.Context, step leadership.Step) error {
 }
 
 func (l *leader) solve(id plan.ID) {
-	l.mu.Lock()
+	unlock := l.lockInTurn() // so that the plan has every batch that came in time
 	began := l.now()
 	reports, links, taken := l.intake.Reports(began), l.intake.Statuses(began), l.intake.Taken()
-	l.mu.Unlock()
+	unlock()
 	l.solver.Late = func() bool { return l.now()-began > searchTime }
 	p := l.solver.Next(id, reports, links, l.reign.Last())
 	l.draft = draft{plan: p, taken: taken, solved: l.now(), parts: sync.OnceValue(func() parts.Parts { return parts.Divide(p, reports) })}

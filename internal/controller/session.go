@@ -177,8 +177,7 @@ func (c *Controller) serves(s *session) int {
 
 func (c *Controller) takeRoster(s *session, m *proto.Roster) {
 	quota := intake.Quota(c.serves(s))
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	defer c.lockInTurn()()
 	if c.sessions[s.link.Link] == s {
 		c.intake.TakeRoster(s.link.Link, m, quota)
 	}
@@ -196,13 +195,13 @@ func (c *Controller) take(s *session, b *proto.Batch) {
 	c.intake.CheckSeals(reports)
 	newest := plan.ID{Epoch: b.Epoch, Slot: b.Slot}
 
-	c.mu.Lock()
+	unlock := c.lockInTurn()
 	genuine := c.intake.Repeat(newest, func() bool { return c.node.Keys.CheckPlan(newest, b.Signature) })
 	if now := c.now(); c.sessions[s.link.Link] == s {
 		link.Sent, link.Unproven = s.clock.Observe(now, b.Clock), !genuine
 		c.intake.Take(now, link, reports)
 	}
-	c.mu.Unlock()
+	unlock()
 
 	if !genuine && !s.forged {
 		s.forged = true

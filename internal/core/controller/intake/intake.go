@@ -63,6 +63,9 @@ type Intake struct {
 	viewers           map[plan.ViewerID]*entry
 	sorted, newcomers []*entry
 	taken             int
+	// ahead and touched are prefetch's.
+	ahead   []*entry
+	touched plan.Kbps
 
 	lastBatch, settledAt time.Duration
 }
@@ -85,6 +88,7 @@ func (in *Intake) Take(now time.Duration, link Link, reports []plan.Report) {
 	}
 	link.reporting = in.links[i].reporting
 	in.links[i] = link
+	in.prefetch(reports)
 	for _, r := range reports {
 		in.takeReport(r, &in.links[i])
 	}

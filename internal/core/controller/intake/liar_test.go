@@ -159,7 +159,7 @@ func BenchmarkSlot(b *testing.B) {
 	in := Intake{SealKey: func() string { return sealKey }}
 	batches, rosters := make([][]plan.Report, links), make([]proto.Roster, links)
 	for viewer := range plan.ViewerID(100_000) {
-		home := plan.LinkID(viewer % links)
+		home := plan.LinkID(rand.IntN(links))
 		r := watching(viewer, home, (home+1)%links, (home+7)%links)
 		batches[home] = append(batches[home], sealedAt(0, r))
 		for _, p := range r.Paths {
@@ -188,9 +188,20 @@ func BenchmarkSlot(b *testing.B) {
 		}
 	}
 	take()
+	evict := make([]byte, 512<<20)
 	for name, work := range map[string]func(){"measure": measure, "check": check, "take": take, "gather": func() { in.Reports(0) }} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
+				b.StopTimer()
+				for _, reports := range batches { // as if they had just been read, half a second after the last
+					for i := range reports {
+						reports[i].Paths = slices.Clone(reports[i].Paths)
+					}
+				}
+				for i := 0; i < len(evict); i += 64 {
+					evict[i]++
+				}
+				b.StartTimer()
 				work()
 			}
 		})

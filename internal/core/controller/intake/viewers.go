@@ -56,6 +56,30 @@ func (in *Intake) CheckSeals(reports []plan.Report) {
 	}
 }
 
+// prefetch has the processor load what is held for a batch's viewers, and changes nothing.
+//
+// Batches are taken in one at a time, and a solve waits for them. Nearly all of that time went on three reads from memory for
+// each report, each of which needs the one before: the map, the entry and its paths. In a loop that does only one of them,
+// those of many reports are under way at once.
+func (in *Intake) prefetch(reports []plan.Report) {
+	in.ahead = in.ahead[:0]
+	for i := range reports {
+		in.ahead = append(in.ahead, in.viewers[reports[i].Viewer])
+	}
+	for _, e := range in.ahead {
+		if e != nil {
+			in.touched += plan.Kbps(e.viewer) + plan.Kbps(e.report.Seal.DateMs) + plan.Kbps(e.downAt)
+		}
+	}
+	for _, e := range in.ahead {
+		if e != nil {
+			for i := range e.report.Paths {
+				in.touched += e.report.Paths[i].MeasuredKbps
+			}
+		}
+	}
+}
+
 func (in *Intake) takeReport(r plan.Report, via *Link) {
 	e := in.viewers[r.Viewer]
 	switch {
@@ -63,7 +87,11 @@ func (in *Intake) takeReport(r plan.Report, via *Link) {
 		e = &entry{viewer: r.Viewer}
 		in.viewers[r.Viewer], in.newcomers = e, append(in.newcomers, e)
 	case e != nil && in.givesWay(e, r, via):
-		in.link(e.via).reporting--
+		holder := via
+		if e.via != via.Link {
+			holder = in.link(e.via)
+		}
+		holder.reporting--
 	default:
 		return
 	}
