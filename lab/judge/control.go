@@ -191,7 +191,12 @@ func (v *Verdict) measurePlans() {
 	for _, s := range v.run.slots {
 		reached[acceptedIn(s)] = true
 	}
-	var solves []float64
+	lastMs := map[plan.ID]float64{} // from the start of a plan's solve until the last link that got it had its grants
+	for _, a := range v.run.accepted {
+		id := plan.ID{Epoch: a.Epoch, Slot: a.Slot}
+		lastMs[id] = max(lastMs[id], a.AgeMs)
+	}
+	var solves, deliveries []float64
 	reports, marks := 0, []float64{0}
 	for _, p := range v.run.plans {
 		if p.T < 0 || p.T > v.s.DurationS {
@@ -200,6 +205,9 @@ func (v *Verdict) measurePlans() {
 		solves, reports = append(solves, p.SolveMs), reports+p.Reports
 		if reached[idOf(&p)] {
 			marks = append(marks, p.T)
+		}
+		if ms, known := lastMs[idOf(&p)]; known {
+			deliveries = append(deliveries, ms)
 		}
 	}
 	marks = append(marks, v.s.DurationS)
@@ -210,6 +218,7 @@ func (v *Verdict) measurePlans() {
 		}
 	}
 	v.Measures["plan_gap_max_s"] = gap
+	v.Measures["last_link_p99_ms"] = quantile(deliveries, 0.99)
 	v.Measures["solve_p99_ms"] = quantile(solves, 0.99)
 	v.Measures["reports_per_slot"] = over(float64(reports)*slotS, v.viewedS)
 }

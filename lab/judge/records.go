@@ -40,6 +40,7 @@ type Run struct {
 	plans     []record.Plan
 	grants    []record.Grants
 	slots     []record.Slot
+	accepted  []record.Accepted
 	segments  []record.Segment // by viewing, then by the time of playing
 }
 
@@ -161,6 +162,8 @@ func (r *Run) add(line []byte) error {
 		return appendLine(&r.grants, line)
 	case "slot":
 		return appendLine(&r.slots, line)
+	case "accepted":
+		return appendLine(&r.accepted, line)
 	case "segment":
 		return appendLine(&r.segments, line)
 	}
@@ -189,6 +192,7 @@ func join(s *scenario.Scenario, files []Run) (*Run, error) {
 		r.plans = append(r.plans, f.plans...)
 		r.grants = append(r.grants, f.grants...)
 		r.slots = append(r.slots, f.slots...)
+		r.accepted = append(r.accepted, f.accepted...)
 		r.segments = append(r.segments, f.segments...)
 	}
 	if len(r.starts) != 1 {
