@@ -80,6 +80,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [No hooks for the lab](lab-hooks.md): corrupting, taping and killing are done from outside the product.
 - [Delay, jitter and loss](drill-delay.md): a real round trip on a kernel without netem, and what it costs a full hall. (Its loss and its cores set aside are replaced by the next entry.)
 - [A drill that measures Kestrel](drill-instrument.md): a crowd that ticks, a clock for each path, loss that cuts few trains, and what a full hall still costs.
+- [One clock, and power cuts](drill-clocks.md): uptime in place of dates, and what a machine loses with its power.
 - [The judge](drill-judge.md): every verdict comes from the records, by code that trusts no node.
 - [The baseline](drill-baseline.md): nginx and stock-style players, tuned until they were worth beating.
 - [Random faults](drill-random-faults.md): twenty evenings, every run, and what broke.

@@ -11,6 +11,9 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/record"
 )
 
 func TestFilesArriveWholeThoughAnswersAreLost(t *testing.T) {
@@ -45,6 +48,47 @@ func TestFilesArriveWholeThoughAnswersAreLost(t *testing.T) {
 	}
 	if got, _ := os.ReadFile(filepath.Join(to, "L0.1.jsonl")); string(got) != want {
 		t.Errorf("got %d bytes, want %d", len(got), len(want))
+	}
+}
+
+// pair is a courier from one folder to a collector in another.
+func pair(t *testing.T, b Briefing) (c *Courier, from, to string) {
+	from, to = t.TempDir(), t.TempDir()
+	server := httptest.NewTLSServer(NewCollector(to, b))
+	t.Cleanup(server.Close)
+	secure := server.Client().Transport.(*http.Transport).TLSClientConfig
+	return New(filepath.Join(from, "*.jsonl"), server.Listener.Addr().String(), secure), from, to
+}
+
+func TestAFileOutlivesAPowerCutAtEitherEnd(t *testing.T) {
+	c, from, to := pair(t, Briefing{})
+	const name = "c0.1.jsonl"
+	deliver := func(text, want string) {
+		t.Helper()
+		if err := os.WriteFile(filepath.Join(from, name), []byte(text), 0o644); err != nil {
+			t.Fatal(err)
+		}
+		_, err := c.deliver(t.Context()), c.deliver(t.Context())
+		if got, _ := os.ReadFile(filepath.Join(to, name)); string(got) != want {
+			t.Fatalf("the collector has %q, want %q: %v", got, want, err)
+		}
+	}
+	deliver("one\n", "one\n")
+	if err := os.Remove(filepath.Join(to, name)); err != nil {
+		t.Fatal(err)
+	}
+	deliver("one\ntwo\nsix\n", "one\ntwo\nsix\n")
+	c.tail.rewind(name) // as for a courier that has started again
+	deliver("one\n\x00\x00\x00\x00six\n", "one\ntwo\nsix\n")
+}
+
+func TestACourierLearnsTheCollectorsClock(t *testing.T) {
+	zero := time.Unix(1_000_060, 0)
+	theirs := record.ClockReading(zero.Add(-time.Minute), time.Now())
+	c, _, _ := pair(t, Briefing{Clock: theirs, Zero: zero})
+	got, err := c.AskTime(t.Context())
+	if off := got.Clock.Boot.Sub(theirs.Boot); err != nil || off.Abs() > got.Doubt+time.Microsecond || !got.Zero.Equal(zero) {
+		t.Errorf("it is %v off, with %+v: %v", off, got, err)
 	}
 }
 
