@@ -216,7 +216,7 @@ func TestOriginsThatAreSlowAreNotAskedByEveryLink(t *testing.T) {
 		r.Fetch(b.now, ref)
 	}
 	b.run(camera.FilmedAt(media.PositionOf(31, 0)) + b.originsLag + 4*tick - b.now)
-	if last := len(b.relays) - 1; len(b.askers) != 8 || b.held(last, ref) != media.Parts {
+	if last := len(b.relays) - 1; len(b.askers) != 2 || b.held(last, ref) != media.Parts {
 		t.Errorf("%d links asked the origins, and the last has %d parts", len(b.askers), b.held(last, ref))
 	}
 }
@@ -334,11 +334,11 @@ func TestAWithdrawnTakeLeavesTheMemory(t *testing.T) {
 	}
 }
 
-// Up to 64 links are one link away from an origin at most, and up to 576 two. A hop takes a tick each way.
+// Up to 16 links are one link away from an origin at most, and up to 144 two. A hop takes a tick each way.
 func TestEveryLinkIsReachedAndTheOriginsLoadIsFlat(t *testing.T) {
 	t.Parallel()
 	const seqs = 8 // which covers every stripe
-	for links, hops := range map[int]time.Duration{1: 1, 3: 2, 9: 2, 64: 2, 67: 3, 150: 3} {
+	for links, hops := range map[int]time.Duration{1: 1, 3: 2, 9: 2, 16: 2, 67: 3, 144: 3, 150: 4} {
 		goal := relaytest.Replay(1, seqs)
 		b := newBackhaul(t, links, 1<<30, goal)
 		for seq := range seqs {
@@ -352,7 +352,7 @@ func TestEveryLinkIsReachedAndTheOriginsLoadIsFlat(t *testing.T) {
 				t.Fatalf("link %d of %d holds %d bytes, and was asked %d times", place, links, r.Bytes(), b.asked[relay.Source{Place: place}])
 			}
 		}
-		if b.askedOfOrigins() > 8*seqs {
+		if b.askedOfOrigins() > 2*seqs {
 			t.Errorf("%d links asked the origins %d times for %d segments", links, b.askedOfOrigins(), seqs)
 		}
 	}

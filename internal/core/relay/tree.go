@@ -8,12 +8,15 @@ import (
 
 // The links, in order of their IDs, stand in groups, and the segments fall into as many stripes as a group has links.
 // Each link fetches one stripe for its whole group. It gets that stripe from its like in the group above, and only
-// the top groups go to the origins. So the origins send a segment at most fanOut times, however many links there are,
-// a link relays about twice what it takes in, and a link that dies takes away one stripe of a few neighbours.
-// Up to 64 links are at most one link away from an origin, and up to 576 at most two.
+// the top groups go to the origins. So the origins send a segment topGroups times, however many links there are,
+// a link relays at most about twice what it takes in, and a link that dies takes away one stripe of a few neighbours.
+// Up to 16 links are at most one link away from an origin, up to 144 at most two, and up to 1,168 at most three.
+//
+// The top groups are few because one copy of six cameras at every rung is 165 Mbit/s, and an origin may have only a gigabit.
 const (
-	stripes = 8
-	fanOut  = 8
+	stripes   = 8
+	topGroups = 2
+	fanOut    = 8 // groups below each group
 )
 
 // stripeOf spreads a feed's rungs, and a rung's seqs, over the stripes.
@@ -28,8 +31,9 @@ func parentOf(place, links, stripe int) (parent int, ok bool) {
 	if fetcher := group*stripes + stripe%size; fetcher != place {
 		return fetcher, true
 	}
-	if group < fanOut {
-		return 0, false
+	// The groups of a level are dealt in turn to those of the level above, so that a level that is not full loads them evenly.
+	for first, groups := 0, topGroups; group >= first+groups; first, groups = first+groups, groups*fanOut {
+		parent, ok = (first+(group-first-groups)%groups)*stripes+stripe, true
 	}
-	return (group/fanOut-1)*stripes + stripe, true
+	return parent, ok
 }

@@ -6,7 +6,7 @@ import (
 )
 
 func TestEveryLinkReachesTheOriginsAndTheirLoadIsFlat(t *testing.T) {
-	for _, links := range []int{1, 2, 7, 8, 9, 60, 64, 65, 666, 1000} {
+	for _, links := range []int{1, 2, 7, 8, 9, 16, 17, 60, 144, 145, 666, 1168} {
 		children := make([]int, links)
 		for stripe := range stripes {
 			roots := 0
@@ -18,12 +18,12 @@ func TestEveryLinkReachesTheOriginsAndTheirLoadIsFlat(t *testing.T) {
 				}
 				hops := 0
 				for at, ok := parentOf(place, links, stripe); ok; at, ok = parentOf(at, links, stripe) {
-					if hops++; hops > 3 || hops > 1 && links <= 64 {
+					if hops++; hops > 3 || hops > 2 && links <= 144 || hops > 1 && links <= 16 {
 						t.Fatalf("%d links: %d is %d links from the origins", links, place, hops)
 					}
 				}
 			}
-			if roots > fanOut {
+			if roots > topGroups {
 				t.Errorf("%d links: %d fetch stripe %d from the origins", links, roots, stripe)
 			}
 		}
