@@ -6,6 +6,7 @@ import (
 	"time"
 
 	core "github.com/kestrel-fabric/kestrel/internal/core/link"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
 	"github.com/kestrel-fabric/kestrel/internal/hls"
@@ -65,5 +66,13 @@ func (l *link) Serve(w http.ResponseWriter, r *http.Request, id plan.ViewerID, t
 		return err
 	}
 	w.Header().Set(hls.BitrateHeader, hls.Bitrate(l.core.Ladder[d.Ref.Rung]))
-	return l.respond(r.Context(), w, s.stock, d.Count)
+	if d.Count < media.Parts {
+		return l.respond(r.Context(), w, s.stock, d.Count)
+	}
+	// ffmpeg asks for the next segment before it reads the last, and reads nothing until it has the headers. So those do not wait their turn.
+	_ = http.NewResponseController(w).Flush() // a failure ends the request's context
+	if l.respond(r.Context(), w, s.stock, d.Count) != nil {
+		return errCutShort
+	}
+	return nil
 }

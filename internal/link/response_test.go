@@ -30,13 +30,17 @@ type announced struct {
 	writing chan struct{}
 }
 
-func (w announced) Write(b []byte) (int, error) {
+func (w announced) announce() http.ResponseWriter {
 	select {
 	case w.writing <- struct{}{}:
 	default:
 	}
-	return w.ResponseWriter.Write(b)
+	return w.ResponseWriter
 }
+
+func (w announced) Write(b []byte) (int, error) { return w.announce().Write(b) }
+
+func (w announced) FlushError() error { return http.NewResponseController(w.announce()).Flush() }
 
 func (w announced) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
