@@ -156,7 +156,7 @@ func (s *screen) watch(ctx context.Context, patience, length time.Duration) (see
 			if seen.longest = max(seen.longest, still); broken {
 				seen.breaks = append(seen.breaks, fmt.Sprintf("at %.1f s it stood for %.2f s and went on by %.2f s", lastAt.Seconds(), still.Seconds(), jump.Seconds()))
 			}
-		case broken:
+		case broken || lastAt == 0:
 			movingSince = now
 		case now-movingSince >= time.Second:
 			seen.start, end = movingSince, movingSince+length
