@@ -55,4 +55,7 @@ Each ran once, on 2 cores of a busy machine.
 **With an empty build cache it still takes over ten minutes**: compiling the program twice and the linter once costs about 500 s of processor time.
 
 On 24 cores `19d6797` took 4 min 9 s, and `TestAnEvening` failed for the first time in six runs. As a crowd arrived, the page began a segment again at a lower rung, and the test
-allows no bytes of a rung that is not played. Whether that fall was needed is not known, and neither the phone nor the test has been changed.
+allows no bytes of a rung that is not played. The phone now starts again less readily, and the unchanged test then passed nine times of nine, three at once on a busy machine.
+
+It failed once more in a whole `make test`, for another reason: one ticket in 64 begins with a hyphen, and `kestrel gateway --ticket` took that for a flag. With that mended,
+`make test` passed at `ef09d7f` in 5 min 43 s, on 4 cores that other work used too.
