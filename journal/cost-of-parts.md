@@ -51,3 +51,21 @@ every segment of a phone that reaches a corrupt link.
 
 The client can use only whole frames, so to hold a frame's first records back until its last makes nothing sooner, and nothing later but the one frame in
 16,384 that ends with a full record. The baseline's players use bytes as they come, and so still get each record.
+
+## Many feeds
+
+With 30 cameras and 100 clips a link fetches about as much as it sends. On 8 links it took 1.17 cores for each Gbit/s, which was 2.4 times a full house's.
+Signatures were 17% of that, and collecting garbage 10%. The aims were 1.75 times, and 200 MB. These are of 900 seats on 9 links for 45 s:
+
+| | Cores for each Gbit/s | Largest link, MB |
+|---|---|---|
+| Fingerprints, and room for garbage that follows how fast it is made. The machine was full | 0.80 | 152 |
+| And `cache_mb` at 96. The machine was full | 0.63 | 203 |
+| **`cache_mb` at 80, of which a link with few feeds uses 48**. The machine was full | 0.68 | 184 |
+| The same, twice, in turn with the next row | 0.744 and 0.750 | 178 and 176 |
+| A full house on 9 links | 0.495 and 0.449 | 108 and 109 |
+
+That is 1.50 and 1.67 times. Hashing is now the largest part of fetching. Not to hash what comes straight from an origin would save up to half of that, and was not built.
+
+An origin took 2,578 MB there, since its limits counted neither garbage nor what was on its way in. It now tells Go's collector of a limit, `window_mb` and 960 MiB,
+and took at most 2,103 MB, where `window_mb` and 1 GiB make 2,147. One run on a full machine reached 2,258 MB: the limit gives way if the video alone comes near it.

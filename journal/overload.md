@@ -46,3 +46,46 @@ follows the link's present shares: it only ever rose on the busiest link, so the
 wait p99 of 1.4 s. Three later ones had 4,629 to 6,197 and waits of 35 to 56 s. Unsqueezed, the links then took 4.7 cores where they had taken 3.4, so they had 43% of their need.
 We changed the link between those runs too, and cannot tell the two apart. Once a round of work takes over a second, the link does not recover while the load lasts.
 What is missing is a cheaper link, or turning fans away.
+
+## With parts
+
+**The test.** A quarter of the hall, 2,250 seats on 15 links, takes about 1.75 cores. `--link-cores 0.9 --squeeze-from 12 --squeeze-to 44` gives it half, and
+0.45 a quarter. Other work shared the machine, and moved what a core can do by 20% from run to run.
+
+**What was wrong.** On one core, 2,700 seats waited 38 s, and one link did not end a slot for 16 s. We found four causes.
+
+| Cause | Cure |
+|---|---|
+| Silence made phones dial again, and the tick took its turn behind hundreds of handshakes. | Eight handshakes begin for each tick. |
+| A long tick left more for the next, and ticks ran back to back, so neither plans nor parts were read. | A tick writes a bounded amount, and a long one is followed by a pause. |
+| At the lowest rung the time goes on writes. On the busiest link about two in three were statuses. | One write for a path in 0.8 s, with all that has gathered. |
+| One number said both how high a bitrate and how many fans. Low enough to stop all higher rungs, it turned fans away. | The link says that it serves only the lowest rung, and offers places at that. |
+
+**The hall has two states.** With video in hand, parts come whole and can be gathered, and one core served 2,700 fans with no stall. With none, phones slice
+every part over all their paths and rescue it, and the same core served about 2,400 fans' worth, with everyone stalling. With nobody told to wait, it stayed so for
+as long as it was squeezed. That is why places are cut to three quarters, and not to just what fits.
+
+| Tried and dropped | Why |
+|---|---|
+| Measuring the processor as a slow wire | Late polls made the link seem crowded. It measured 5 Mbit/s, and turned away nine fans in ten. |
+| Only the lowest rung as soon as the offer is down to it | Links that run for 5 ms in each 100 can carry more. Simulated with such links, quality fell from 0.96 to 0.93. |
+| Refusing higher rungs outright | A phone that had asked two such links for the same slices never asked its third, and stalled for 17 s. The fault is the phone's, and a lost plan could bring it on too. |
+| Turning fans away only once pieces are all but late | The hall stayed in the worse state, with 1,000 short stalls in every 2 s. |
+
+| Cores | Version | `wait_p99_s` | Stalls over 1 s that began in the first 4 s | In the other 28 s | Then |
+|---|---|---|---|---|---|
+| Half | Before | 23.2 | 1,379 | 2,463 | Stalls for 28 s |
+| | An earlier build of this | 4.9 | 745 | 52 | All play from 6 s on, but for those 52 |
+| | This | 6.1 | 947 | 174 | All play with no stall from 12 s on |
+| | This, on slower cores | 28.4 | 1,379 | 801 | A fifth wait. The rest have next to no stall from 12 s on |
+| A quarter | An earlier build of this | 36.2 | 2,389 | 1,836 | 600 play, with about 35 long stalls in every 2 s from 12 s on |
+| | This | 35.2 | 2,376 | 3,416 | 700 to 850 play, with about 120 long stalls in every 2 s |
+
+Being told to wait counts as a stall here. Squeezed from the first tap on, an earlier build waited 27 s, and all played only after 34 s.
+
+When the squeeze ended, all played again within 6 s in every run. Their bitrate was back after 6 to 10 s, and in the last row not yet after 12.
+
+**The aims are missed.** They were no long stall after the first 5 s and a wait of under 3 s on half the cores, no stall for those who play on a quarter, and all back within 5 s. The
+lowest rung for everybody takes about half of a full house's time, so there is nothing over with which to refill buffers. On a quarter, the fans who wait take most of the
+time that is left: their phones go on subscribing, and hang up unless each path hears something. The controllers also changed epoch 6 to 8 times there.
+What is missing is a status that tells a phone to keep quiet, and to expect silence, on a path that it is not to use.
