@@ -51,6 +51,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [Restarts](controller-restarts.md): the members never change, and a replica that returns copies a log before it votes.
 - [Empty and old disks](controller-disks.md) (replaced by the entry above): a replica rejoined as a learner.
 - [Their scale](controller-scale.md): the slot at 100,000 viewers, and where it is first missed.
+- [Real machines](real-machines.md): every run with packets of 1,500 bytes, two collapses of the origins, and where a stadium's slot goes.
 - [Stops of the network](network-stops.md): link, plan and phone all wait a second before they give up rungs.
 - [Overload](overload.md): packets, not bytes, why stalls fed themselves, and what a link now sheds.
 - [Tired nodes](tired-nodes.md): a process that is short of processor time says so, and others lead for it. Its part on origins and relays is replaced by [the relay's own rule](supply-parts.md).
@@ -93,6 +94,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 
 ## Replaced: phones that fetched whole segments
 
+- [Scale](scale-whole-segments.md): the hall on 90 machines and the stadium on 728, with large packets.
 - [The protocol](protocol.md): 32 pieces, reports over one path, news on ticks.
 - [The first rung](first-rung.md): the lowest, the granted, or the highest that comes in 70 ms.
 - [Time in hand](time-in-hand.md): a live viewing that is too near the camera for its rung pauses once.

@@ -46,7 +46,7 @@ cannot reuse a port whose last connection is still closing.
 A fault on `leader` must be applied by exactly one runner, and runners may exchange nothing but records. So the
 controllers' machines send theirs to each other as well, and each works out the same answer.
 
-The runs, the failed ones too, are in [../docs/scale.md](../docs/scale.md).
+The runs, the failed ones too, are in [this entry](scale-whole-segments.md) and [this](real-machines.md).
 
 ## A wire that fell short of its rate
 
