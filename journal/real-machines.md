@@ -1,7 +1,7 @@
 # Parts on real machines, with packets of 1,500 bytes
 
 Every large run before these had packets of 16,000 bytes, and whole segments. The machines were virtual, and the tunnels between them took about as many cores as Kestrel.
-One machine could send 600 to 1,000 Mbit/s. Each run was made once. Builds A to D had a few more records, for the trace below.
+One machine could send 600 to 1,000 Mbit/s. Each run was made once. The figures are the independent judge's, but for the failed `lossy-match-night` and the whole `stadium-thin`, which are our own judge's. Builds A to D had a few more records, for the trace below.
 
 | Build | Adds to the one before |
 |---|---|
@@ -27,11 +27,11 @@ One machine could send 600 to 1,000 Mbit/s. Each run was made once. Builds A to 
 | `lossy-match-night`, with power cuts | D | 174 | **0.224** | 0.935 | 0 | Held |
 | `rough-night`, with Cubic | E | 32 | 0.246 | 0.859 | 0 | Held |
 | `bad-night` | E | 21 | 0.425 | 0.911 | 0 | Held. Simulated, 0.383 at 0.911 |
-| `bad-night`, drilled on one machine of 8 cores | E | 1 | @ONEW | @ONEQ | @ONEL | @ONEV |
 
 The network could give six round trips, so `lossy-match-night`'s and `rough-night`'s were each rounded up, by at most 4 ms. In the failed `lossy-match-night` we also cut the
 link's power 12 s late, which the judge found. In the one that held, one link started 4.7 s after time 0. Three drills on a machine that others were using do not count,
-and said so: `rough-night` with Cubic waited 3.99 s with 0.16% of its packets late, and `bad-night` 4.21 and 0.57 s.
+and said so: `rough-night` with Cubic waited 3.99 s with 0.16% of its packets late, and `bad-night` 4.21 and 0.57 s. Nor does one of `bad-night` on a machine of 8 cores, which waited 0.95 s
+and broke promise 5. So these runs have been compared with simulations, and not yet with a drill that kept up.
 
 ## The origins collapsed twice
 
