@@ -1,7 +1,7 @@
 # Parts on real machines, with packets of 1,500 bytes
 
 Every large run before these had packets of 16,000 bytes, and whole segments. The machines were virtual, and the tunnels between them took about as many cores as Kestrel.
-One machine could send 600 to 1,000 Mbit/s. Each run was made once. The figures are the independent judge's, but for the failed `lossy-match-night` and the whole `stadium-thin`, which are our own judge's. Builds A to D had a few more records, for the trace below.
+One machine could send 600 to 1,000 Mbit/s. Each run was made once. The figures are the independent judge's, but for the failed `lossy-match-night`, which are our own judge's. Builds A to D had a few more records, for the trace below.
 
 | Build | Adds to the one before |
 |---|---|
