@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"net"
 
+	"github.com/alecthomas/kong"
+
 	"github.com/kestrel-fabric/kestrel/internal/gateway"
 )
 
@@ -17,14 +19,26 @@ func init() {
 
 type gatewayCmd struct {
 	URL    string   `arg:"" help:"Any link, as https://HOST:PORT."`
-	Ticket string   `required:"" help:"A fan's ticket."`
+	Ticket ticket   `required:"" help:"A fan's ticket."`
 	Roots  []byte   `type:"filecontent" placeholder:"FILE" help:"Trust these certificates instead of the system's."`
 	Links  []string `placeholder:"NAME[%INTERFACE]" help:"The links to use. The default is URL's link and its two neighbours."`
 	Listen string   `default:"127.0.0.1:8000" help:"Where players connect."`
 }
 
+// ticket is taken as it stands. One in 64 begins with a hyphen, and would otherwise pass for a flag.
+type ticket string
+
+func (t *ticket) Decode(ctx *kong.DecodeContext) error {
+	token := ctx.Scan.Pop()
+	if token.IsEOL() {
+		return errors.New("expected a ticket")
+	}
+	*t = ticket(token.String())
+	return nil
+}
+
 func (c *gatewayCmd) Run(ctx context.Context) error {
-	config := gateway.Config{URL: c.URL, Ticket: c.Ticket, Links: c.Links, TLS: &tls.Config{}}
+	config := gateway.Config{URL: c.URL, Ticket: string(c.Ticket), Links: c.Links, TLS: &tls.Config{}}
 	if c.Roots != nil {
 		config.TLS.RootCAs = x509.NewCertPool()
 		if !config.TLS.RootCAs.AppendCertsFromPEM(c.Roots) {

@@ -1,0 +1,18 @@
+package main
+
+import (
+	"testing"
+
+	"github.com/alecthomas/kong"
+)
+
+func TestATicketMayBeginWithAHyphen(t *testing.T) {
+	for _, want := range []string{"a_b~c.d", "-a_b~c.d", "--a_b~c.d"} {
+		for _, args := range [][]string{{"--ticket", want, "URL"}, {"URL", "--ticket=" + want}} {
+			var c gatewayCmd
+			if _, err := kong.Must(&c).Parse(args); err != nil || string(c.Ticket) != want || c.URL != "URL" {
+				t.Errorf("%q gave %+v, and %v", args, c, err)
+			}
+		}
+	}
+}
