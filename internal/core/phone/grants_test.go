@@ -214,3 +214,24 @@ func TestReportsGoThroughTheLinksInTurnAndEndWithTheViewing(t *testing.T) {
 		t.Errorf("the last report came %v after the fan left, and is %+v", h.reported-h.tapped, h.reports[len(h.reports)-1])
 	}
 }
+
+// Two links are asked for the same key frame, the second in a rescue. Both then lose their plans, and only the third can send it.
+func TestAKeyFrameThatTwoLinksRefuseIsDealtToTheThird(t *testing.T) {
+	t.Parallel()
+	const last = 7
+	h := newHall(t, 3, replay(rightTake, last+1))
+	h.tap("main")
+	lostAt := h.now + last*plan.SegmentTime + plan.Slot
+	for _, n := range h.links[:2] {
+		n.lie = func(h *hall, m proto.Message) bool {
+			if status, ok := m.(*proto.Status); ok && h.now > lostAt {
+				status.Planned = false
+			}
+			return indexOf(m) != 0 || headerOf(m).Ref.Seq != last
+		}
+	}
+	h.grant.Split = []plan.Share{{Link: 0, Kbps: 240}}
+	if h.run(20 * time.Second); !h.status().Ended || h.longestStall() > 2*time.Second {
+		t.Error(h.story())
+	}
+}

@@ -56,8 +56,10 @@ func (r rescuer) debtOf(a *path) debt {
 // rescue sees to the parts of paths that are down or late, and tells whether any was late.
 func (r rescuer) rescue() (late bool) {
 	for _, a := range r.paths.all {
-		d := r.debtOf(a)
-		refuses := d.segment != nil && a.stage == connected && !a.serves(d.segment, d.at.Index())
+		d, refuses := r.debtOf(a), false
+		for at, s := range r.v.pending { // whether it owes them alone or not, since the other path may refuse too
+			refuses = refuses || a.stage == connected && s.parts[at.Index()].owed[a.slot] != 0 && !a.serves(s, at.Index())
+		}
 		if refuses || a.probe != nil || a.grade == down && a.stage == connected && r.paths.best < down {
 			r.v.withdraw(a, 0)
 			continue

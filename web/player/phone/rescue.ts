@@ -30,7 +30,9 @@ export class Rescuer {
     let late = false;
     for (const a of paths.all) {
       const d = this.debtOf(a);
-      const refuses = d && a.connected && !a.serves(d.rung, indexOf(d.at));
+      const refuses =
+        a.connected &&
+        v.pending().some(({ at, segment, part }) => part.owed[a.slot] !== 0 && !a.serves(segment.rung, indexOf(at)));
       if (refuses || a.probe || (a.grade === Grade.Down && a.connected && paths.best < Grade.Down)) {
         v.withdraw(a, 0);
         continue;
