@@ -78,6 +78,11 @@ Of 48 others, 6 are over it (1.04 to 1.73 s), where 2 of 36 were before (0.94 to
 Other tests caught three more faults, which were mended after the trial. A path that had faded came back too slowly, so two bursts count as before up to the first guess.
 A phone whose links had all just fallen silent chose the lowest rung with 4 s in hand, and now waits. And a rescued part due in 130 ms shared its frame with the next.
 
+## The simulation's probe
+
+With long trains simulated match night fell from a quality of 0.942 to 0.939, and the drill did not. The model of TCP sent a whole train again as a probe while the first
+copy still stood in its own host's queue, which Linux does not do, and the link took that 1% of its wire off what it offered. Mended, it gives 0.941.
+
 ## Wrong guesses
 
 - We blamed the drill's busy processors for the gap, and then its faults. It was the meter, and the simulation showed it once it had the drill's trains.
