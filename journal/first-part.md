@@ -42,7 +42,7 @@ We traced the failing phone on each of the twelve evenings that had broken.
 
 | What happened | Seeds | Now |
 |---|---|---|
-| Under 1% loss one timeout took a path's estimate from 12,565 kbit/s to 904. The plan followed, and short parts could not show that the path carried more | 19, 1189, 1290 | The plan hears the path's best recent rate |
+| Under 1% loss one timeout took a path's estimate from 12,565 kbit/s to 904. The plan followed, and short parts could not show that the path carried more | 19, 1189, 1290 | The plan hears the path's best recent rate. Seed 19 still breaks now and then |
 | The plan was told twice the estimate of a lossy path, and put 2,250 kbit/s on one of 1,500 | 1100 | That rule is gone |
 | In a rescue the phone told the slower link of every piece, 125 times a second, until the link hung up on it as a flood | 1168 | It tells once for each part |
 | A busy link was benched for one late part, and the whole next segment went to a link with no slack | 1040 | A link is benched by its own word that it is jammed |

@@ -90,7 +90,9 @@ The phone's learning of parts' sizes, and a memory in the link's shedding, went 
 - **A wire seemed to sag whenever the link had bounded its own bytes in flight**, which lowered the bound again. A low reading now counts only
   if enough viewers were kept waiting by the wire itself.
 
-## Where it stands
+## Where it stood
+
+[The first part](first-part.md) explains the broken evenings and the slow drills below, and [Versions](versions.md#v030) has the figures since.
 
 Simulated at full size, on `afc438f`. Each cell has seeds 1 and 2, and **bold** misses its aim.
 
