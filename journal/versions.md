@@ -95,3 +95,62 @@ Our own evenings ran at `afdd705`, three at a time with 2,250 seats each, and fi
 
 The two segments came as the house filled, after four in a row of 1.45 to 1.79 times nominal. The fair rung is reckoned at
 nominal sizes, so the hall could barely carry one rung under it, and two phones started again lower rather than stall.
+
+## v0.3.0
+
+`v0.2.1` is `7f7f15a`, and `v0.3.0` is `6e89423`. Most runs below are of `b8a8c19` or just after. That lacks two small mends, of the gateway's flags and of a key frame that two links refuse.
+
+**Match night at full size**, in turn on one machine of 32 cores:
+
+| | Wait p99, s | Quality | Long stalls | Links: cores, MB | Crowd and delay, cores | Cores busy | The machine kept up |
+|---|---|---|---|---|---|---|---|
+| `v0.2.1` | 0.446 | 0.913 | 2 | 11.7, 190 | 11.8 | 83% | No |
+| | 0.810 | 0.907 | 41 | 11.6, 198 | 11.7 | 82% | No |
+| | 5.31 | 0.862 | 4,631 | 11.6, 189 | 11.5 | 82% | No |
+| `v0.3.0` | 0.067 | 0.944 | 0 | 10.4, 117 | 9.1 | 71% | Yes |
+| | 0.068 | 0.944 | 0 | 10.4, 116 | 9.1 | 71% | Yes |
+| | 0.069 | 0.943 | 0 | 10.7, 116 | 9.3 | 72% | Yes |
+| The baseline | 1.82 | 0.820 | 536 | 5.4, 34 | 13.2 | 69% | No |
+| | 1.40 | 0.820 | 499 | 5.3, 34 | 13.0 | 68% | No |
+| | 2.84 | 0.818 | 820 | 5.7, 34 | 13.8 | 71% | No |
+
+For each Gbit/s the links take 0.86 of `v0.2.1`'s processor time, against an aim of 0.6 ([why](cost-of-parts.md)). In the baseline's first and third runs about 30 records, from the
+goal's first seconds on, broke the rules of play, and 3 or 4 the promise on bytes. The cause is not known.
+
+**On a faster machine of 32 cores**, once each. Each cell has seeds 1 and 2. No run had a long stall, every promise held, and the cores were 40 to 57% busy.
+
+| Evening | Drilled: wait p99, s | Quality | Simulated: wait p99, s | Quality |
+|---|---|---|---|---|
+| Match night | 0.066, 0.066 | 0.945, 0.944 | 0.061, 0.059 | 0.941, 0.942 |
+| The same, 1 s behind the camera | 0.074, 0.075 | 0.948, 0.942 | 0.067, 0.063 | 0.941, 0.940 |
+| A full house | 0.050, 0.050 | 0.959, 0.965 | 0.046, 0.044 | 0.957, 0.962 |
+| Dying links | 0.051, 0.052 | 0.962, 0.959 | 0.047, 0.047 | 0.959, 0.955 |
+| A herd | 0.064, 0.066 | 0.931, 0.930 | 0.059, 0.061 | 0.930, 0.928 |
+| Failover | 0.051, 0.050 | 0.905, 0.911 | 0.047, 0.047 | 0.903, 0.904 |
+| A quiet night | 0.075, 0.076 | 0.930, 0.929 | 0.071, 0.074 | 0.930, 0.930 |
+
+The quiet night's first drill is not in that table. It waited 18 s, since its 1,500 phones took 13 Gbit/s in three crowd processes of one thread each. The drill now sizes those by rate.
+On match night the links took 7.0 cores and 116 MB. With all that came after `v0.3.0` (`96dd04f`) it waited 0.065 s at 0.945, but the links took 7.7 cores and 128 MB. We have not looked for why.
+
+**With loss, and with starved links**, in turn on the first machine, which kept up in all 18 drills. Each cell has seeds 1, 1 and 2, and no run had over 0.06% of its packets late.
+
+| Evening | `v0.2.1`: wait p99, s | Quality | `v0.3.0`: wait p99, s | Quality | `v0.3.0` simulated, seeds 1 and 2 |
+|---|---|---|---|---|---|
+| A rough night | 0.305, 0.302, 0.281 | 0.848, 0.853, 0.866 | 0.191, 0.196, 0.184 | 0.869, 0.868, 0.888 | 0.187, 0.174 |
+| A bad night | 0.588, 0.606, 0.550 | 0.892, 0.892, 0.894 | 0.405, 0.388, 0.377 | 0.907, 0.910, 0.914 | 0.395, 0.339 |
+| Starved links | 0.194, 0.190, 0.210 | 0.922, 0.920, 0.926 | 0.184, 0.182, 0.202 | 0.950, 0.951, 0.953 | 0.160, 0.176 |
+
+So on a quiet machine `v0.2.1` too is within 0.05 s or 30% of [its simulation](drill-instrument.md#against-the-simulation), with starved links as well.
+
+**Random evenings**, simulated:
+
+| Seeds | Broke promise 5 | Long stalls in 10,000 | Wait: median, worst in 20 | Quality: median, worst in 20 |
+|---|---|---|---|---|
+| 1 to 300 | 3 (19, 41, 270) | 0.80 | 0.19, 0.44 | 0.865, 0.798 |
+| 3001 to 3300, never seen | 4 (3116, 3223, 3258, 3299) | 3.0 | 0.20, 0.45 | 0.866, 0.791 |
+
+Seed 3299 has 141 long stalls, and had 256 before. A link of 1.9 Gbit/s lets its fans take the top rung on paths that barely carry it, and then the picture runs 30% heavy.
+We traced one fan, and have not mended it.
+
+Many feeds waits 0.086 and 0.079 s, at qualities of 0.873 and **0.829** against an aim of 0.85. In seed 2, 11 segments of every 32 are 1.25 to 1.49 times nominal, on all cameras at once, in
+one run. The optimum is reckoned at nominal sizes, and no buffer of 2.5 s outlasts 22 s of that. So those segments must be about a third lower in bitrate, which alone costs 0.09.

@@ -46,12 +46,12 @@ func (p *player) Watch(feed string) int {
 	return p.viewings
 }
 
-// Leave stops watching.
 // Seek is a tap, since these players cannot seek. The judge will say so.
 func (p *player) Seek(feed string, _ viewer.Cue) int { return p.Watch(feed) }
 
 func (*player) Showing() viewer.Cue { return viewer.Cue{} }
 
+// Leave stops watching.
 func (p *player) Leave() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
