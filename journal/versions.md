@@ -115,7 +115,7 @@ nominal sizes, so the hall could barely carry one rung under it, and two phones 
 | | 2.84 | 0.818 | 820 | 5.7, 34 | 13.8 | 71% | No |
 
 For each Gbit/s the links take 0.86 of `v0.2.1`'s processor time, against an aim of 0.6 ([why](cost-of-parts.md)). In the baseline's first and third runs about 30 records, from the
-goal's first seconds on, broke the rules of play, and 3 or 4 the promise on bytes. The cause is not known.
+goal's first seconds on, broke the rules of play, and 3 or 4 the promise on bytes. By reading, a player that ran late could hand over a part of its last viewing among those of the next. That is mended, but was not drilled again at that size.
 
 **On a faster machine of 32 cores**, once each. Each cell has seeds 1 and 2. No run had a long stall, every promise held, and the cores were 40 to 57% busy.
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
+	"github.com/kestrel-fabric/kestrel/viewer"
 )
 
 const (
@@ -22,8 +23,15 @@ const (
 
 // load plays a segment, at a rung or a lower one, which it returns. It gives up only when ctx ends.
 func (p *player) load(ctx context.Context, v *viewing, of listed, rung plan.Rung) plan.Rung {
+	onPart := func(part *viewer.Part) { // the lock keeps a part of this viewing from coming among those of the next
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if ctx.Err() == nil {
+			p.config.OnPart(part)
+		}
+	}
 	for ctx.Err() == nil {
-		d := newDownload(v, of, rung, p.config.OnPart)
+		d := newDownload(v, of, rung, onPart)
 		lower := rung
 		p.fetch(ctx, d, func() bool {
 			return d.stopIf(func(got int) (giveUp bool) {

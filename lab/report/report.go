@@ -92,6 +92,7 @@ var meanings = map[string]string{
 	"delayed":            "1 if the links' delay, jitter and loss were applied",
 	"epochs":             "leaderships",
 	"fan_quality_p1":     "bitrate over fair bitrate, for the worst-served 1% of fans",
+	"last_link_p99_ms":   "from the start of a solve until the last link has its grants, for the slowest 1% of plans",
 	"link_cores":         "processor time of all the links together",
 	"link_peak_mb":       "memory of the largest link",
 	"link_write_kb":      "mean size of the links' writes to phones",
