@@ -9,7 +9,7 @@ import (
 )
 
 func TestSoundThatComesLateStaysInStep(t *testing.T) {
-	f := &footage{frames: [][][]byte{slices.Repeat([][]byte{{1}}, partFrames)}, soundID: 2, sound: [][]byte{{2}}}
+	f := &footage{frames: [][][]byte{slices.Repeat([][]byte{{1}}, partFrames)}, parameters: [][]byte{nil}, soundID: 2, sound: [][]byte{{2}}}
 	if f.ready(false) {
 		t.Fatal("it did not wait for the sound")
 	}
