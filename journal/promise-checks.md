@@ -1,7 +1,56 @@
 # Checking the promises
 
-The promises were checked seven times, each by someone new who wrote none of Kestrel. [docs/promises.md](../docs/promises.md) has the method, and the
-last drills of the seventh check. Here are the rest of that check, and the earlier ones.
+The promises were checked eight times, each by someone new who wrote none of Kestrel. [docs/promises.md](../docs/promises.md) has the method, and the
+last drills of the eighth check. Here are the rest of that check, and the earlier ones.
+
+## The eighth check, at `f0a265d`
+
+It followed seeks, slow motion, angles, fingerprints, the link's choice of a stock player's rung, and the new steps of overload. Before any run the witness learnt of seeks:
+it tapes each cue, plays slow motion again at its speed, and has a rule on where a seek lands. It is as strict as before on a tap. No rule was changed after a run.
+
+A first pass at `afb97f1` ran seven evenings once each, three or four at a time, on 16 cores that were 40 to 55% busy and 71% at most. Judge and witness found no breach.
+
+| | `rewind` | `rewind-faults` | `lossy` | `blows` | `starved` | `disks` | `links` |
+|---|---|---|---|---|---|---|---|
+| Wait p99, s | 0.12 | 0.21 | 0.21 | 2.05 | 0.20 | 0.09 | 0.06 |
+| Quality | 0.904 | 0.861 | 0.914 | 0.876 | 0.998 | 0.757 | 0.952 |
+| Stalls over 1 s, none of them promised | 0 | 3 | 0 | 10 | 0 | 0 | 0 |
+
+The second pass, at `f0a265d`, is in the docs. `lossy` waited 0.36 s there and 0.21 s here, on the same seed. Whether that is chance or the relays' change between them was not looked into.
+
+### What reading found
+
+No way was found to play an altered byte, to lose a confirmed replay, or to get in without a ticket. Fingerprints are taken only from an origin's own connection, and are tied to its key.
+
+| Finding | Cause | Now |
+|---|---|---|
+| **One lying link stopped a seek in a replay for good**, in 11 of 20 tries when it answered first. | A word of another take of a replay was followed at once, though the fan had named the take. No test of liars sought. | Mended: `TestALinkThatNamesAFalseTakeCannotStopASeek`. |
+| **The same lie stops a tap**, in 4 of 20 tries when the two links are equally near. It also does at `d9f259f`. | The honest link answers first and the liar leads the viewing away. Both then lack the take, and the first of them is believed. | **Open.** Four small mends each failed this case or another. |
+| `TestRandomLiesLeaveThePhonePlaying` fails 5 of 3,000 seeds, as it did at `d9f259f`. `make faults` runs 150. | Four tell "far future" and "any status" together. | **Open.** To repeat it: `-slow -liars 3000`. |
+| **A relaying link that is slow and answers its probes is never left.** With a part every 0.4 or 0.9 s, a segment took 4 or 9 s in virtual time, where it took 48 ms at `d9f259f`. | The second of patience starts again with each part. Before there were probes it was left after 200 ms at most. | **Open.** Counting the delay over a segment would mend it, but might again send every link to slow origins, which only many machines can show. |
+| A link that answers first can move a seek to the camera, the window's edge or a replay's start. | What the origins hold is the link's word. | In the threat model. |
+| A phone that claims quarter speed got rung 5 where 99 others had rung 3. | What is left over buys it more rungs. It was granted 3 Mbit/s to their 4, and cost nobody a rung. | In the threat model. No hostile phone of the drill tells this lie. |
+| **`make simulate` could not pass.** | A mutant's rule had moved to another file. | Mended. It is caught on 235 of 3,000 seeds. |
+| With six cameras the default `replays_mb` keeps about 34 replays, where `max_replays` says 200. | Every angle counts. | As documented. |
+
+### Tests that were changed since `d9f259f`
+
+No test of the five promises, of crashes, of altered bytes or of hostile phones was removed, or had a limit raised.
+
+| Change | Verdict |
+|---|---|
+| `TestCertificatesRunOut` moved to `make faults` | The same test, moved for its 128 s. `make test` no longer guards what it does. It was run once here, and passed. |
+| Packages with no goroutines lose the race detector | As strict on the product. |
+| The judge expects a shorter window where there are many cameras | Sound: it is the origins' own arithmetic, and still 26 s with up to ten cameras. It asks nothing of a seek beyond the window. |
+| The judge excuses a live change of angle whose instant is over 8 s old | **Looser** than its first draft, and sound: such a viewing is meant to return to the camera. The sweep's test had ignored the whole rule, and now holds it. |
+| The page's test bounds a jump of the picture by the time since the last callback, not by six frames | **Looser**: a freeze and then a jump passes. In slow motion a bound of 0.3 s on freezes still catches that. |
+| The tree's tests allow 60 links two hops, not one | **Looser on hops, and stricter on the origins' copies** (2, not 8). Both are the design, and both bounds are exact. |
+| `TestNoHLSRequestHoldsUpAnother` also starts on a flush | As strict: a flush is now the first call that can block. |
+| The stock player's deadlines | As strict: they are still exact. |
+| hls.js in `TestAnEvening` | Stricter: it must reach the top rung. Only a unit test now reads the link's advice, and only the core's test leaves the rung to a link with no plan. |
+| Three calls in `lab/sim/origins`; `TestAnOverloadedLinkShedsBitrateAndRecovers` in a new file | As strict. |
+| The simulation's trains are 32 KiB, and it repeats no probe that is still queued | The first is harsher. The second is **kinder**, by 0.003 of quality, and is what Linux does. |
+| A crowd process gets at most 1.25 Gbit/s of links | **Kinder** to the emulated phones, after a quiet night had overrun them. The workload is the same, and a full hall is dealt as before. |
 
 ## After the seventh check, at `d9f259f`
 
@@ -20,6 +69,8 @@ Someone who had written none of Kestrel judged three changes to the tests, and f
 | A plan did not fit a link | The link raised its declaration, told the controllers, and died before that slot was written down. It was never granted more than it declared, but no record could show that. | A link offers no more than it declared in its last recorded slot, which can put a rise off by a slot. A life's first slot has none before it, and is still open to this. |
 
 ## The seventh check, at `38e9f7b`
+
+Its last eleven drills held every promise. They waited 0.08 to 0.22 s at p99 in eight, and 1.58 to 4.02 s in three, and had 26 stalls of over 1 s that no promise covers.
 
 The witness was written afresh for subscriptions and parts. The one for requests and chunks is at `7725995`. No rule or bound of the new one was changed after a run.
 
