@@ -87,6 +87,8 @@ type segment struct {
 	source   Source
 	refused  []Source
 	children []child
+	// lag is by how much the source has sent it slower than it plays.
+	lag time.Duration
 }
 
 // child is another link's subscription.
@@ -148,7 +150,7 @@ func (r *Relay) subscribe(now time.Duration, s *segment) {
 		r.dropWhere(func(other *segment) bool { return other == s })
 		return
 	}
-	s.source, s.waiting = source, now
+	s.source, s.waiting, s.lag = source, now, 0
 	r.work.Requests = append(r.work.Requests, Request{source, s.ref, len(s.parts)})
 }
 
@@ -188,6 +190,7 @@ func (r *Relay) Keep(now time.Duration, from Source, part *media.Part) {
 		return
 	}
 	r.sources.answered(now, from, now-s.waiting)
+	s.lag = max(0, s.lag+now-s.waiting-media.PartTime)
 	s.parts, s.waiting, r.bytes = append(s.parts, part), now, r.bytes+len(part.Video)
 	for _, c := range s.children {
 		if part.Index >= c.from {
@@ -258,7 +261,7 @@ func (r *Relay) Advance(now time.Duration) {
 			s.waiting = now
 		case r.sources.probes(now, s.source, s.waiting):
 			r.work.Probes = append(r.work.Probes, s.source)
-		case r.sources.late(now, s.ref, s.source, s.waiting) && !r.sources.excused(now, s.ref, s.source, s.waiting):
+		case r.sources.late(now, s.ref, s.source, s.waiting) && !r.sources.excused(now, s.ref, s.source, s.waiting-s.lag):
 			r.Lost(now, s.source)
 			return
 		}

@@ -237,6 +237,27 @@ func TestAParentThatSaysItIsWorkingIsLeftAfterASecond(t *testing.T) {
 	}
 }
 
+func TestAParentThatSaysItIsWorkingCannotStretchASegment(t *testing.T) {
+	t.Parallel()
+	for _, every := range []time.Duration{400 * ms, 900 * ms} {
+		camera, parent := relaytest.Live(1, 0, 0), relay.Source{Place: 1}
+		b := newBackhaul(t, 2, 1<<30, camera)
+		b.faults[parent] = withholds
+		b.run(plan.Slot)
+		for _, ref := range []media.Ref{camera.Ref(28, 0), camera.Ref(29, 0)} {
+			began := b.now
+			for b.relays[0].Fetch(b.now, ref); b.held(0, ref) < media.Parts; {
+				part := b.filmed(ref)[b.held(0, ref)]
+				b.run(every)
+				b.relays[0].Receive(b.now, parent, part.Signed, part.Video)
+			}
+			if took := b.now - began; took > plan.SegmentTime+time.Second {
+				t.Errorf("with a part every %v, %v took %v", every, ref, took)
+			}
+		}
+	}
+}
+
 // Every link but the first is at fault, and one origin too. A source that has failed is not tried again for a while.
 func TestASourceThatIsLateWrongOrRefusingCostsNoPart(t *testing.T) {
 	t.Parallel()
