@@ -27,7 +27,7 @@ No way was found to play an altered byte, to lose a confirmed replay, or to get 
 | **One lying link stopped a seek in a replay for good**, in 11 of 20 tries when it answered first. | A word of another take of a replay was followed at once, though the fan had named the take. No test of liars sought. | Mended: `TestALinkThatNamesAFalseTakeCannotStopASeek`. |
 | **The same lie stops a tap**, in 4 of 20 tries when the two links are equally near. It also does at `d9f259f`. | The honest link answers first and the liar leads the viewing away. Both then lack the take, and the first of them is believed. | **Open.** Four small mends each failed this case or another. |
 | `TestRandomLiesLeaveThePhonePlaying` fails 5 of 3,000 seeds, as it did at `d9f259f`. `make faults` runs 150. | Four tell "far future" and "any status" together. | **Open.** To repeat it: `-slow -liars 3000`. |
-| **A relaying link that is slow and answers its probes is never left.** With a part every 0.4 or 0.9 s, a segment took 4 or 9 s in virtual time, where it took 48 ms at `d9f259f`. | The second of patience starts again with each part. Before there were probes it was left after 200 ms at most. | **Open.** Counting the delay over a segment would mend it, but might again send every link to slow origins, which only many machines can show. |
+| **A relaying link that is slow and answers its probes is never left.** With a part every 0.4 or 0.9 s, a segment took 4 or 9 s in virtual time, where it took 48 ms at `d9f259f`. | The second of patience starts again with each part. Before there were probes it was left after 200 ms at most. | **Open.** Counting the delay over a segment would mend it, but might again send every link to slow origins, which only many machines can show. That mend is `d4dc9d4`, and is not in the tree. With starved links, drilled once each side by side, both waited 0.168 s, at quality 0.949 with it and 0.939 without. |
 | A link that answers first can move a seek to the camera, the window's edge or a replay's start. | What the origins hold is the link's word. | In the threat model. |
 | A phone that claims quarter speed got rung 5 where 99 others had rung 3. | What is left over buys it more rungs. It was granted 3 Mbit/s to their 4, and cost nobody a rung. | In the threat model. No hostile phone of the drill tells this lie. |
 | **`make simulate` could not pass.** | A mutant's rule had moved to another file. | Mended. It is caught on 235 of 3,000 seeds. |
