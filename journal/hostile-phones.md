@@ -86,3 +86,9 @@ link, where one address is allowed more than the whole budget. Now an address ha
 | 560 pages: long polls cut | 1,150 | 0 |
 | One stranger: the slowest of four new fans' pages | 3.2 s | 0.17 s |
 | One stranger: the fastest of them | 8 ms | 22 ms |
+
+## With parts
+
+`make hostile` **failed** at full size on 32 cores: the honest fans waited 1.77 s and not 0.06, with 1,034 long stalls. The hostile phones filled the machine (99% at the peak), and
+the drill said that it had not kept up. The links took 12.6 cores, against about 7 for honest fans alone. At half the size, on cores that were 51% busy, the wait went from 0.046 to 0.049 s,
+at 97.6% of the bitrate. So the links need processor time to spare for an attack. Each size ran once.

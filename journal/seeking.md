@@ -71,3 +71,8 @@ to show on a fairly quiet machine, up to 120 ms at a load of 28 to 50, and up to
 | 2 | 63 s | 2.84 | 0.74 | 570 | 5 broken |
 | 3, at a higher priority | 90 s | 0.54 | 0.87 | 0 | All held, and no seek was off by over 0.009 s |
 | 4 | 101 s | 2.72 | 0.80 | 320 | 5 broken. No seek was off by over 0.008 s |
+
+## Drilled at full size
+
+One drill of the whole of `rewind-night`, with 21,002 seeks, held every promise and had no long stall. No seek was off by over 0.018 s. Seeks waited 0.048 s at the median and 0.157 s at p99,
+and all viewings 0.139 s at p99, at quality 0.907. The drill said that its machine fell behind for 4 s, so those waits do not count.
