@@ -13,7 +13,7 @@ RUNS ?= disks five random-7104 random-7105
 # The newest release in the changelog, and then the commit. A release gives its own: make dist VERSION=1.2.3
 VERSION ?= $(shell sed -n 's/^## v\([0-9.]*\).*/\1/p' CHANGELOG.md | head -1)$(shell TZ=UTC git log -1 --date=format-local:%Y%m%d%H%M --format=+%cd.%h 2>/dev/null)
 
-.PHONY: desk dist test-install faults restart throughput promises page players bench hostile netem seeds simulate build up test realtime virtual lint fuzz web deps help
+.PHONY: bugs desk dist test-install faults restart throughput promises page players bench hostile netem seeds simulate build up test realtime virtual lint fuzz web deps help
 
 build: ## Build bin/kestrel and bin/kestrel-lab
 	@tools/install go
@@ -32,7 +32,7 @@ up: build ## Start a small hall to watch and to break; SOURCE=FILE|URL plays you
 test: deps build ## Run the linters and the tests, with the race detector wherever the product has goroutines
 	@$(MAKE) --no-print-directory -j3 realtime virtual lint
 
-TEST = go test -count=1 -vet=off
+TEST = go test -count=1 -vet=off -timeout 30m
 COMPUTING = /internal/core/|/lab/(sim|judge|moment|report|scenario)
 CONCURRENT = /core/solver|/lab/judge
 
@@ -45,6 +45,9 @@ virtual:
 	cd web && nice -n 19 npm test
 	nice -n 19 $(TEST) $$(go list ./... | grep -E '$(COMPUTING)' | grep -Ev '$(CONCURRENT)')
 	nice -n 19 $(TEST) -race $$(go list ./... | grep -E '$(CONCURRENT)')
+
+bugs: deps build ## Run the test of every bug, mended or open, with no mark excusing any, and print each verdict
+	tools/bugs
 
 simulate: ## Run the simulation on thousands of seeds, and check that it fails when a rule is taken out
 	@tools/install go

@@ -1,0 +1,163 @@
+package phone_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/phone"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
+)
+
+// "One lying link cannot stop a phone that has an honest one." In these tests one link lies, and the others are honest.
+
+// phonesIdle has the liar ask for no share, so that it never owes a part and is never found late.
+var phonesIdle = []string{"slow", "draining", "no bytes"}
+
+func TestBugALinkThatOwesNothingCannotLeadAViewingAway(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "S6") {
+		return
+	}
+	for _, kind := range []string{"a tap on a camera", "a tap on a replay", "a seek in a camera", "a seek in a replay"} {
+		const tries = 20
+		stopped := 0
+		for phase := range time.Duration(tries) {
+			take := live(rightTake, 0, 0)
+			if kind == "a tap on a replay" || kind == "a seek in a replay" {
+				take = replay(rightTake, 40)
+			}
+			h := newHall(t, 2, take)
+			h.links[0].delay, h.links[1].delay = 0, 30*ms // so that its word comes before the first picture
+			h.tells(0, phonesIdle...)
+			idle := h.links[0].lie
+			h.links[0].lie = func(h *hall, message proto.Message) bool {
+				if m, ok := message.(*proto.Status); ok && m.Feed.Take != 0 {
+					m.Feed.Kind, m.Feed.End, m.Feed.Oldest, m.Feed.EndAt = media.Live, media.PositionOf(1<<20, 0), 1<<20-15, h.now
+				}
+				return idle(h, message)
+			}
+			h.run(time.Second + phase*53*ms)
+			if kind == "a seek in a camera" || kind == "a seek in a replay" {
+				h.seek(phone.Cue{Take: rightTake, At: 50 * time.Second})
+			} else {
+				h.tap("main")
+			}
+			if h.run(30 * time.Second); len(h.segments()) < 12 {
+				stopped++
+			}
+		}
+		if stopped > 0 {
+			t.Errorf("%s: it had not played after 30 s in %d of %d tries", kind, stopped, tries)
+		}
+	}
+}
+
+func TestBugALinkThatNamesFalseTakesCannotStopATapOnAReplay(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "S6") {
+		return
+	}
+	const tries = 20
+	for liar := range 2 {
+		stopped := 0
+		for phase := range time.Duration(tries) {
+			h := newHall(t, 2, replay(rightTake, 20))
+			h.tells(liar, "no such take")
+			h.run(time.Second + phase*53*ms)
+			h.tap("main")
+			if h.run(20 * time.Second); h.startedIn() > 2*time.Second {
+				stopped++
+			}
+		}
+		if stopped > 0 {
+			t.Errorf("link %d lies: the replay did not start in %d of %d tries", liar, stopped, tries)
+		}
+	}
+}
+
+// These are the trials of TestRandomLiesLeaveThePhonePlaying that fail among its first 3,000 seeds.
+func TestBugTheRandomLiesThatStopThePhoneLeaveItPlaying(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "S6") {
+		return
+	}
+	for _, c := range []trial{
+		{lies: []string{"far future", "any status", "top rung"}, links: 2, liar: 1, first: true, lasts: forEver, seed: 1098},
+		{lies: []string{"far future", "bad key frames", "any status"}, links: 3, first: true, lasts: forEver, seed: 1467},
+		{lies: []string{"old take", "late", "no such take"}, links: 3, first: true, lasts: forEver, seed: 1557},
+		{lies: []string{"far future", "any status"}, links: 2, first: true, from: 625 * ms, lasts: forEver, seed: 1623},
+		{lies: []string{"any status", "bad bytes", "far future", "no plan"}, links: 2, first: true, lasts: forEver, seed: 1728},
+	} {
+		t.Run(fmt.Sprint(c.seed), c.run)
+	}
+}
+
+// The liar answers the tap first, with a take that is over. The honest link tells of the camera's present take twice a second.
+func TestBugOldFootageIsNotShownAsLiveBesideAnHonestLink(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "S7") {
+		return
+	}
+	old := live(oldTake, opens-10*time.Second, 0)
+	h := newHall(t, 2, live(rightTake, 0, 0))
+	h.takes, h.lied, h.links[0].delay = append(h.takes, old), true, 0
+	h.start(h.links[0], old)
+	h.run(time.Second)
+	h.tap("main")
+	h.run(2 * time.Minute)
+	shown := slices.DeleteFunc(slices.Clone(h.played), func(p phone.Part) bool { return p.Ref.Take != oldTake })
+	if span := time.Duration(len(shown)) * media.PartTime; span > 10*time.Second || h.last().Ref.Take != rightTake {
+		t.Errorf("in 2 minutes it showed %v of old footage as live", span)
+	}
+}
+
+func TestBugAWithdrawnReplayEndsThoughOneLinkGoesOnServingIt(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "S7") {
+		return
+	}
+	h := newHall(t, 2, replay(rightTake, 40))
+	h.lied = true
+	h.start(h.links[0], replay(rightTake, 40)) // a copy of its own, which is never withdrawn
+	h.run(time.Second)
+	h.tap("main")
+	h.run(5 * time.Second)
+	h.takes[0].Withdrawn = true
+	if h.run(30 * time.Second); !h.status().Ended {
+		t.Errorf("30 s after the honest link heard of the withdrawal, it plays seq %d", h.last().Ref.Seq)
+	}
+}
+
+// The honest link is away for 20 s, or the camera is. Nothing has been withdrawn.
+func TestBugOneLinkCannotEndAViewingForGood(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "S7") {
+		return
+	}
+	t.Run("a replay, while the honest link restarts", func(t *testing.T) {
+		h := newHall(t, 2, replay(rightTake, 15))
+		h.tap("main")
+		h.run(5 * time.Second)
+		h.tells(0, "withdrawn", "no bytes")
+		h.links[1].dead = true
+		h.run(20 * time.Second)
+		h.start(h.links[1], h.takes...)
+		if h.run(40 * time.Second); len(h.segments()) != 15 {
+			t.Errorf("ended is %v, after %s", h.status().Ended, h.story())
+		}
+	})
+	t.Run("a camera whose encoder restarts, while the honest link is drained", func(t *testing.T) {
+		h := newHall(t, 2, live(9, 0, opens+5*time.Second), live(4, opens+25*time.Second, 0))
+		h.links[1].draining = true
+		h.tap("main")
+		h.run(3 * time.Second)
+		h.tells(0, "withdrawn", "no bytes")
+		if h.run(40 * time.Second); h.status().Ended || h.last().Ref.Take != 4 {
+			t.Errorf("ended is %v, after %s", h.status().Ended, h.story())
+		}
+	})
+}

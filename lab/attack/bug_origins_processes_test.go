@@ -1,0 +1,179 @@
+package attack_test
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net/http"
+	"os/exec"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-fabric/kestrel/internal/cmaf/cmaftest"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/discovery"
+	"github.com/kestrel-fabric/kestrel/internal/ingest"
+	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
+)
+
+// originsOnly is an arena in which only the origins run.
+func originsOnly(t *testing.T, edits ...func(*venue.Venue)) *arena {
+	a := newArena(t, edits...)
+	for _, o := range a.venue.Origins {
+		a.launch(o.Name)
+	}
+	for _, o := range a.venue.Origins {
+		a.awaitReady(o.Name)
+	}
+	return a
+}
+
+// originsPeakMB is the most memory that a node has taken.
+func originsPeakMB(a *arena, name string) int {
+	process, err := procfs.NewProc(a.running[name].Process.Pid)
+	rig.Must(a.t, err)
+	status, err := process.NewStatus()
+	rig.Must(a.t, err)
+	return int(status.VmHWM >> 20)
+}
+
+// docs/video-in.md: the command "names the origins that have it there, and warns of any other", and a full disk "stops nothing".
+func TestBugACutThatOneOriginSavesIsConfirmedThoughTheOthersDiskIsFull(t *testing.T) {
+	if knownbug.MayFail(t, "D6") {
+		return
+	}
+	a := originsOnly(t, func(v *venue.Venue) { v.Ladder = v.Ladder[:1] })
+	a.film("main")
+	rig.Must(t, unix.Prlimit(a.running["o0"].Process.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: 0, Max: unix.RLIM_INFINITY}, nil)) // no write to a file succeeds
+
+	said, err := exec.Command(a.path("kestrel"), "replay", "--dir", a.path("nodes", node.OperatorFolder), "main", "goal", "--seconds", "4").CombinedOutput()
+	a.venue.Origins = a.venue.Origins[1:]
+	o1 := a.client(node.OperatorFolder)
+	rig.Eventually(t, func() error {
+		if all, err := o1.Feeds(t.Context()); !slices.ContainsFunc(all, func(s ingest.Status) bool { return s.Name == "goal" && s.Saved }) {
+			return fmt.Errorf("o1 holds %v: %w", all, err)
+		}
+		return nil
+	})
+	if err != nil || !strings.Contains(string(said), "saved on o1") {
+		t.Errorf("o1 has saved the replay and shows it to fans, but the command ended with %v: %s", err, said)
+	}
+}
+
+// docs/video-in.md: a malformed segment is refused with 422, "and the feed goes on". docs/threat-model.md: "Every parser is bounded".
+func TestBugAFewMalformedBytesAreRefusedAndDoNotExhaustAnOrigin(t *testing.T) {
+	if knownbug.MayFail(t, "H7") {
+		return
+	}
+	words := func(words ...uint32) (b []byte) {
+		for _, word := range words {
+			b = binary.BigEndian.AppendUint32(b, word)
+		}
+		return b
+	}
+	box := func(name string, contents ...[]byte) []byte {
+		body := slices.Concat(contents...)
+		return slices.Concat(words(uint32(8+len(body))), []byte(name), body)
+	}
+	// A size of 1 says that the true one follows the name, in 64 bits.
+	circle := slices.Concat(box("free"), words(1), []byte("free"), words(0xffff_ffff, 0xffff_fff8))
+	endless := box("moof", box("mfhd", words(0, 1)), box("traf", box("tfhd", words(0, 1)), box("tfdt", words(0, 0)),
+		words(1), []byte("trun"), words(0, 28, 1, 0xffff_fffe, 0)))
+
+	for name, c := range map[string]struct{ init, part []byte }{
+		"a box whose size leads back to the start":   {cmaftest.Header(), circle},
+		"the same in a header":                       {circle, circle},
+		"a run of four billion frames with no bytes": {cmaftest.Header(), endless},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a := originsOnly(t, func(v *venue.Venue) { v.Origins, v.Ladder = v.Origins[:1], v.Ladder[:1] })
+			encoder, before := a.client(node.EncoderFolder), originsPeakMB(a, "o0")
+			answer := make(chan error, 1)
+			go func() {
+				answer <- encoder.PutParts(t.Context(), ingest.Feed{Name: "main", Inits: [][]byte{c.init}}, 0, []ingest.Part{{c.part}}, 0)
+			}()
+			err := <-answer
+			if refusal, ok := errors.AsType[*ingest.Refusal](err); !ok || refusal.Status != http.StatusUnprocessableEntity {
+				time.Sleep(3 * time.Second)
+				t.Errorf("a part of %d bytes got no refusal (%v), and 3 s after the encoder gave up the origin had grown from %d to %d MB", len(c.part), err, before, originsPeakMB(a, "o0"))
+			}
+		})
+	}
+}
+
+// docs/operating.md: an origin takes "window_mb and 1 GB". Its disk hangs, and three plays are cut from ten cameras. Those
+// film as fast as the origin takes it, so that the test need not wait for the window to move on.
+func TestBugAnOriginWhoseDiskHangsKeepsWithinItsMemory(t *testing.T) {
+	if knownbug.MayFail(t, "H9") {
+		return
+	}
+	const cameras = 10
+	a := originsOnly(t, func(v *venue.Venue) { v.Origins = v.Origins[:1] })
+	// A pipe that nobody reads takes the place of the first file of video.
+	for camera := range cameras {
+		name := strings.TrimSuffix(fmt.Sprint("goal0.camera", camera), ".camera0")
+		rig.Must(t, syscall.Mkfifo(a.path("nodes", "o0", node.DataFolder, name+"@0.kestrel.partial"), 0o600))
+	}
+	c, rungs, seq := a.client(node.EncoderFolder), (&rig.Rig{Venue: a.venue}).Rungs(0, 0), 0
+	film := func(seqs int) {
+		for end := seq + seqs; seq < end; seq++ {
+			for camera := range cameras {
+				rig.Must(t, c.Put(t.Context(), ingest.Feed{Name: fmt.Sprint("camera", camera), Dates: media.Dates{{Seq: 0, Filmed: 1e12}}}, seq, rungs))
+			}
+		}
+	}
+	var operators sync.WaitGroup
+	defer operators.Wait()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	for play := range 3 {
+		film(8)
+		pressed, leave := context.WithTimeout(ctx, time.Second)
+		operators.Go(func() {
+			operator := a.client(node.OperatorFolder)
+			defer operator.Close()
+			defer leave()
+			_, _ = operator.Cut(pressed, ingest.Cut{Name: fmt.Sprint("goal", play), Feed: "camera0", Seconds: 16}) // none is confirmed
+		})
+		sleep.For(ctx, time.Second)
+	}
+	film(15)
+	if peak, most := originsPeakMB(a, "o0"), a.venue.WindowMB+1024; peak > most {
+		t.Errorf("the origin took %d MB, and may take %d", peak, most)
+	}
+}
+
+// docs/video-in.md: an upload "leaves the fans' list if it is unfinished and gains no segment for 30 s". No camera is on air.
+func TestBugAnAbandonedUploadLeavesTheFansListThoughNothingElseChanges(t *testing.T) {
+	if knownbug.MayFail(t, "H17") {
+		return
+	}
+	a := newArena(t, func(v *venue.Venue) { v.Ladder = v.Ladder[:1] })
+	a.open()
+	feed := ingest.Feed{Name: "goal", Length: 2, Inits: [][]byte{cmaftest.Header()}}
+	rig.Must(t, a.client(node.EncoderFolder).Put(t.Context(), feed, 0, [][]byte{cmaftest.Segment{}.Bytes()}))
+	link := discovery.Client{HTTP: &http.Client{Transport: &http.Transport{TLSClientConfig: a.phoneTLS()}}, URLs: []string{"https://" + a.venue.Links[0].Public}}
+	listed := func() bool {
+		programme, err := link.Programme(t.Context())
+		rig.Must(t, err)
+		return len(programme.Feeds) > 0
+	}
+	if time.Sleep(2 * time.Second); !listed() {
+		t.Fatal("it was never listed")
+	}
+	if time.Sleep(media.Abandoned + 3*time.Second); listed() {
+		t.Error("it is still listed 35 s after its last segment")
+	}
+}

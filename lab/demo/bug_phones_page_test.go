@@ -1,0 +1,277 @@
+package demo_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/gorilla/websocket"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/ingest"
+	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/origin/camera"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
+	"github.com/kestrel-fabric/kestrel/lab/demo"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
+)
+
+// phonesEvening is a hall on loopback with two cameras that can be stopped, and a browser that comes in by the door.
+type phonesEvening struct {
+	fan
+	clip string
+	stop func() // the cameras
+
+	mu sync.Mutex
+	// prelude runs in the page ahead of its own script. before sees each request ahead of the door, and may answer it.
+	prelude string
+	before  func(http.ResponseWriter, *http.Request) (answered bool)
+}
+
+func phonesOpen(t *testing.T) *phonesEvening {
+	config := demo.Config{Ladder: thin, LinkKbps: 30_000, Dir: t.TempDir(), Programs: t.TempDir(), Loopback: true}
+	run(t, "go build -buildvcs=false -o %s ../../cmd/...", config.Programs)
+	e := &phonesEvening{clip: t.TempDir()}
+	rig.Must(t, camera.Encode(t.Context(), camera.Pattern, 4, thin, e.clip))
+	d, err := demo.Open(t.Context(), config)
+	rig.Must(t, err)
+	t.Cleanup(d.Close)
+	e.hall = &hall{Demo: d, air: &air{hall: d, conns: map[net.Conn]string{}}}
+	e.door, e.air.url = serve(t, e.through(d.Door())), serve(t, e.air)
+	e.film(t)
+	e.awaitFeed(t, "camera1")
+	e.awaitFeed(t, "camera2")
+	e.browser = e.openBrowser(t)
+	return e
+}
+
+func (e *phonesEvening) through(door http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		e.mu.Lock()
+		prelude, before := e.prelude, e.before
+		e.mu.Unlock()
+		if before != nil && before(w, r) {
+			return
+		}
+		if prelude == "" || !strings.HasSuffix(r.URL.Path, "/main.js") {
+			door.ServeHTTP(w, r)
+			return
+		}
+		script := httptest.NewRecorder()
+		r.Header.Del("Accept-Encoding")
+		door.ServeHTTP(script, r)
+		w.Header().Set("Content-Type", "text/javascript")
+		_, _ = io.Copy(w, io.MultiReader(bytes.NewBufferString(prelude+";\n"), script.Body))
+	})
+}
+
+// film starts an encoder, and so a new take of each camera.
+func (e *phonesEvening) film(t *testing.T) {
+	keys, err := trust.Load(filepath.Join(e.Folder(node.EncoderFolder), node.KeysFolder))
+	rig.Must(t, err)
+	encoder, began := ingest.New(e.Venue, keys.ClientTLS(trust.Origin)), time.Now()
+	ctx, cancel := context.WithCancel(t.Context())
+	var filming sync.WaitGroup
+	for _, name := range []string{"camera1", "camera2"} {
+		filming.Go(func() { _ = camera.Loop(ctx, encoder, ingest.Feed{Name: name, Title: name}, e.clip, began) })
+	}
+	e.stop = sync.OnceFunc(func() { cancel(); filming.Wait(); encoder.Close() })
+	t.Cleanup(e.stop)
+}
+
+func (e *phonesEvening) enter(t *testing.T) {
+	e.do(t, "goto", e.door)
+	e.awaitPlay(t, 2)
+}
+
+// cutGoal cuts a replay of both cameras.
+func (e *phonesEvening) cutGoal(t *testing.T, name string, seconds int) {
+	rig.Eventually(t, func() error {
+		feeds, err := e.Origins.Feeds(t.Context())
+		if err == nil && slices.ContainsFunc(feeds, func(f ingest.Status) bool { return strings.HasPrefix(f.Name, "camera") && len(f.Seqs) < seconds/2+2 }) {
+			err = errors.New("the cameras have not filmed enough")
+		}
+		return err
+	})
+	_, err := e.Origins.Cut(t.Context(), ingest.Cut{Name: name, Title: "Goal", Feed: "camera1", Seconds: seconds, Angles: []string{"camera2"}})
+	rig.Must(t, err)
+}
+
+func (e *phonesEvening) scrub(t *testing.T, share string) {
+	e.do(t, "eval", "scrubber.value = "+share+`, ["input", "change"].forEach((type) => scrubber.dispatchEvent(new Event(type, { bubbles: true })))`)
+}
+
+// wantPicture fails unless the picture moves within some time, with no help from the fan.
+func (e *phonesEvening) wantPicture(t *testing.T, within time.Duration) {
+	t.Helper()
+	e.forget(t)
+	for deadline := time.Now().Add(within); eval[int](t, e.browser, "spy.frames.length") < 30; time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("no picture after %v: %s", within, e.do(t, "eval", `({ watching: now.innerText, notice: notice.hidden ? "" : notice.innerText, button: pause.ariaLabel,
+				live: live.ariaPressed, at: video.currentTime, seeking: video.seeking, readyState: video.readyState,
+				buffered: video.buffered.length ? [video.buffered.start(0), video.buffered.end(0)] : [] })`))
+		}
+	}
+}
+
+// An angle can be withdrawn alone. Its lead is then still listed.
+func TestBugThePageLeavesAnAngleThatHasBeenWithdrawn(t *testing.T) {
+	if knownbug.MayFail(t, "H13") {
+		return
+	}
+	e := phonesOpen(t)
+	e.enter(t)
+	e.cutGoal(t, "goal", 10)
+	e.watch(t, "goal")
+	e.do(t, "tap", "[data-angle^='goal.camera2']")
+	e.awaitPlay(t, 1)
+	_, err := e.Origins.Withdraw(t.Context(), "goal.camera2")
+	rig.Must(t, err)
+	time.Sleep(500 * time.Millisecond)
+	e.scrub(t, "0")
+	e.wantPicture(t, 10*time.Second)
+}
+
+// The fan has paused a camera, and scrubs while the origins are back and the encoder is not.
+func TestBugThePageFindsACameraThatReturnsAfterTheOriginsRestart(t *testing.T) {
+	if knownbug.MayFail(t, "H3") {
+		return
+	}
+	e := phonesOpen(t)
+	e.enter(t)
+	e.do(t, "tap", "#pause")
+	time.Sleep(3 * time.Second)
+	e.stop()
+	for _, origin := range e.Venue.Origins {
+		rig.Must(t, e.Kill(origin.Name))
+	}
+	for _, origin := range e.Venue.Origins {
+		rig.Must(t, e.Start(origin.Name))
+	}
+	e.await(t, "cameras.children.length === 0")
+	time.Sleep(time.Second)
+	e.do(t, "tap", "#pause")
+	e.scrub(t, "0")
+	time.Sleep(2 * time.Second)
+	e.film(t)
+	e.wantPicture(t, 15*time.Second)
+}
+
+// A page that was opened in a tab behind is hidden from its start, and so hears of no change.
+func TestBugAPageThatStartsHiddenGivesItsShareBack(t *testing.T) {
+	if knownbug.MayFail(t, "H13") {
+		return
+	}
+	e := phonesOpen(t)
+	e.mu.Lock()
+	e.prelude = `Object.defineProperties(document, { hidden: { get: () => true }, visibilityState: { get: () => "hidden" } })`
+	e.mu.Unlock()
+	e.do(t, "goto", e.door)
+	e.await(t, "cameras.children.length === 2")
+	time.Sleep(6 * time.Second)
+	before := len(e.received(t, e.hall))
+	time.Sleep(4 * time.Second)
+	if pieces := len(e.received(t, e.hall)) - before; pieces > 0 {
+		t.Errorf("hidden and silent, it took %d more pieces of video in 4 s", pieces)
+	}
+}
+
+// One link is slow to answer over HTTP, so each init segment comes from the next link, 250 ms late. A change of angle often
+// has one segment at a lower rung between two at the granted one, whose init segment the page has.
+func TestBugALateInitSegmentCostsAReplayNoSegment(t *testing.T) {
+	if knownbug.MayFail(t, "D10") {
+		return
+	}
+	e := phonesOpen(t)
+	e.enter(t)
+	e.mu.Lock()
+	e.before = func(_ http.ResponseWriter, r *http.Request) bool {
+		if strings.HasPrefix(r.URL.Path, "/L0/v1/feeds/goal") && !strings.HasSuffix(r.URL.Path, "/picture") {
+			time.Sleep(time.Second)
+		}
+		return false
+	}
+	e.mu.Unlock()
+	for _, goal := range []string{"goal1", "goal2", "goal3", "goal4", "goal5"} { // a page keeps the init segments that it has had
+		e.cutGoal(t, goal, 14)
+		e.watch(t, goal)
+		e.awaitPlay(t, 1)
+		for i := range 4 {
+			angle := []string{goal + ".camera2", goal}[i%2]
+			e.do(t, "eval", fmt.Sprintf("spy.wire = [], spy.appended = [], angles.children[%d].click()", 1-i%2))
+			time.Sleep(1100 * time.Millisecond)
+			wantUnbroken(t, e.decoded(t, e.hall, angle))
+		}
+	}
+}
+
+// Chromium pauses an element that has failed, as when its decoder is taken from it. Here one append is spoiled instead.
+func TestBugThePagePlaysOnAfterTheDecoderFails(t *testing.T) {
+	if knownbug.MayFail(t, "H13") {
+		return
+	}
+	e := phonesOpen(t)
+	e.enter(t)
+	e.do(t, "eval", `void (({ appendBuffer }) => (SourceBuffer.prototype.appendBuffer = function (bytes) {
+		SourceBuffer.prototype.appendBuffer = appendBuffer;
+		appendBuffer.call(this, bytes.slice().fill(255, 8, 400));
+	}))(SourceBuffer.prototype)`)
+	e.await(t, "video.error")
+	e.wantPicture(t, 10*time.Second)
+}
+
+// phonesFalseCamera has link L1 list a camera that there is not, and say that this is live. It sends no video.
+func phonesFalseCamera(w http.ResponseWriter, r *http.Request) (answered bool) {
+	switch r.URL.Path {
+	case "/L1/v1/feeds":
+		_, _ = io.WriteString(w, `{"version": "1", "feeds": [{"name": "false", "take": 1, "title": "False", "length": 0}]}`)
+	case "/L1" + proto.PathURL:
+		ws, err := (&websocket.Upgrader{Subprotocols: []string{proto.Subprotocol}}).Upgrade(w, r, nil)
+		if err != nil {
+			return true
+		}
+		defer ws.Close()
+		_ = ws.WriteMessage(websocket.BinaryMessage, proto.Append(nil, &proto.Welcome{Version: proto.Version, Link: 1, Ladder: thin}))
+		for frame := proto.Greeting(websocket.Subprotocols(r)); err == nil; _, frame, err = ws.ReadMessage() {
+			_ = proto.Each(frame, func(m proto.Message) error {
+				if s, ok := m.(*proto.Subscription); ok && s.Feed == "false" {
+					return ws.WriteMessage(websocket.BinaryMessage, proto.Append(nil, &proto.Status{Viewing: s.Viewing, Feed: proto.Feed{Take: 1, Kind: media.Live}}))
+				}
+				return nil
+			})
+		}
+	default:
+		return false
+	}
+	return true
+}
+
+// The fan opens the page, from an honest link, before the cameras are on the air.
+func TestBugAFalseCameraIsLeftOnceATrueOneIsOnTheAir(t *testing.T) {
+	if knownbug.MayFail(t, "S6") {
+		return
+	}
+	e := phonesOpen(t)
+	e.mu.Lock()
+	e.before = phonesFalseCamera
+	e.mu.Unlock()
+	e.stop()
+	time.Sleep(2 * time.Second)
+	e.do(t, "goto", e.door)
+	time.Sleep(5 * time.Second)
+	e.film(t)
+	e.wantPicture(t, 20*time.Second)
+}

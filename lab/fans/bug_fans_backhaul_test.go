@@ -1,0 +1,153 @@
+package fans
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/relay"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
+	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
+)
+
+// fansStalled adds up the time that each phone was without a picture between two times. It returns the most, and for how many
+// that was over a second.
+func fansStalled(phones []*fansPhone, from, to float64) (most float64, over1s int) {
+	for _, p := range phones {
+		var sum float64
+		for _, v := range p.history() {
+			for _, w := range v.waits() {
+				sum += max(0, min(w.to, to)-max(w.from, from))
+			}
+		}
+		if most = max(most, sum); sum > 1 {
+			over1s++
+		}
+	}
+	return most, over1s
+}
+
+// Promise 5. Every fan has a link that is well, and the three such links carry twice the lowest rung for everyone.
+func TestBugFansPlayOnBesideALinkThatHasLostTheOrigins(t *testing.T) {
+	if knownbug.MayFail(t, "H4") {
+		return
+	}
+	h := fansOpen(t, fansSetup{})
+	h.film("main")
+	h.until(4)
+	fans := h.seat(80, "main")
+	h.until(12)
+	h.cut([]string{"L0"}, h.names('o'))
+	h.until(52)
+	most, over1s := fansStalled(fans, 27, 52)
+	longest, who := fansLongestStall(fans, 27, 52)
+	if h.note("the longest stall was %.2f s", longest); most > 2 || longest > 1 {
+		t.Errorf("from 15 to 40 s after L0 lost both origins, %d of %d fans were without a picture for over 1 s, and one for %.1f s. The longest stall: %s",
+			over1s, len(fans), most, who)
+	}
+}
+
+// Promise 5. The origins' wires carry three times what the venue needs, and each fan's links are well and half idle.
+func TestBugFansRecoverAfterTheOriginsStoodStillForTwoSeconds(t *testing.T) {
+	if knownbug.MayFail(t, "H1") {
+		return
+	}
+	h := fansOpen(t, fansSetup{links: 8, linkKbps: 24_000, ladder: plan.Ladder{800, 1400, 2400, 4000}})
+	cameras := []string{"a", "b", "c"}
+	for _, name := range cameras {
+		h.film(name)
+		h.wait(0.66)
+	}
+	h.until(4)
+	fans := h.seat(24, cameras...)
+	h.until(12)
+	usual := h.originKbps(4)
+	for _, origin := range h.names('o') {
+		h.narrow(h.names('L'), []string{origin}, usual*3/2)
+	}
+	h.until(22)
+	if most, _ := fansStalled(fans, 12, 22); most > 1 {
+		t.Fatalf("a fan stalled for %.1f s before the fault", most)
+	}
+	h.signal(syscall.SIGSTOP, "o0", "o1")
+	h.wait(2)
+	h.signal(syscall.SIGCONT, "o0", "o1")
+	h.until(39)
+	since := h.originKbps(12)
+	if most, over1s := fansStalled(fans, 39, 51); most > 1 {
+		t.Errorf("from 15 to 27 s after the origins ran again, %d of %d fans were without a picture for over 1 s, and one for %.1f s. "+
+			"The origins sent %d kbit/s before, and now send %d", over1s, len(fans), most, usual, since)
+	}
+}
+
+// fansSlowDown stands between a link and its parent. It passes on every message at once, but the parts of a segment no faster than
+// one in so long.
+func fansSlowDown(h *fansHall, child, parent string, each time.Duration) {
+	address, behind := freeport.Address(h.t), *h.edges[[2]string{child, parent}].behind.Load()
+	listener, err := relay.Listen(address, h.keysOf(parent).ServerTLS(trust.Link))
+	rig.Must(h.t, err)
+	asChild := h.keysOf(child).ClientTLS(trust.Link)
+	mux := http.NewServeMux()
+	mux.Handle("GET "+relay.URL, &relay.Server{Accept: func(down *relay.Conn) (func(proto.Message), func()) {
+		ctx, stop := context.WithCancel(h.ctx)
+		asked, due := make(chan proto.Message, 1024), map[media.Ref]time.Time{}
+		peer := relay.Peer{Name: parent, Address: behind, TLS: asChild, Lost: func() {}, Connected: func(up *relay.Conn) func(proto.Message) error {
+			go func() {
+				for m := range asked {
+					up.Send(m)
+				}
+			}()
+			return func(m proto.Message) error {
+				switch m := m.(type) {
+				case *proto.Supplied:
+					header, err := media.OpenHeader(m.Signed, h.keys)
+					if err != nil {
+						return err
+					}
+					at := slices.MaxFunc([]time.Time{time.Now(), due[header.Ref]}, time.Time.Compare)
+					due[header.Ref] = at.Add(each)
+					time.AfterFunc(time.Until(at), func() { down.Supply(&media.Part{Header: *header, Signed: m.Signed, Video: m.Video}) })
+				case *proto.Working, *proto.Missing:
+					down.Send(m)
+				}
+				return nil
+			}
+		}}
+		go peer.Run(ctx)
+		return func(m proto.Message) { asked <- m }, func() { stop(); close(asked) }
+	}})
+	h.work.Go(func() { _ = relay.Serve(h.ctx, listener, mux) })
+	h.edges[[2]string{child, parent}].behind.Store(&address)
+}
+
+// Promise 5. No fan reaches the slow link, and their own links and both origins are well and idle. They are at the lowest rung:
+// above it a live viewing gives up the rest of each slow segment instead.
+func TestBugALinkThatRelaysSlowlyStallsNoFanOfTheOthers(t *testing.T) {
+	if knownbug.MayFail(t, "H2") {
+		return
+	}
+	h := fansOpen(t, fansSetup{ladder: plan.Ladder{800}})
+	for _, child := range []string{"L1", "L2", "L3"} {
+		fansSlowDown(h, child, "L0", 700*time.Millisecond)
+	}
+	h.kill("L0") // so that the others dial it again
+	h.start("L0")
+	h.film("main")
+	h.until(5)
+	fans := []*fansPhone{h.phone("L1", "L2"), h.phone("L2", "L3"), h.phone("L1", "L2", "L3")}
+	for _, p := range fans {
+		p.tap("main")
+	}
+	h.until(45)
+	if most, over1s := fansStalled(fans, 15, 45); most > 2 {
+		t.Errorf("in 30 steady seconds, %d of %d fans were without a picture for over 1 s, and one for %.1f s", over1s, len(fans), most)
+	}
+}

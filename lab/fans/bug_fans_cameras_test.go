@@ -1,0 +1,218 @@
+package fans
+
+import (
+	"net/http"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
+	"github.com/kestrel-fabric/kestrel/viewer"
+)
+
+// fansLastPart is when a phone was last given video, and which run of the encoder had filmed it.
+func fansLastPart(p *fansPhone) (came float64, run int) {
+	all := p.history()
+	if parts := all[len(all)-1].parts; len(parts) > 0 {
+		return parts[len(parts)-1].came, parts[len(parts)-1].source.run
+	}
+	return 0, 0
+}
+
+// docs/players.md: "When a camera's encoder restarts, the page, the library and the gateway go on with the new take by themselves."
+// docs/protocol.md: "A viewing ends early only when its links agree that the feed has been withdrawn."
+func TestBugALiveViewingOutlastsARestartOfOriginsAndEncoder(t *testing.T) {
+	if knownbug.MayFail(t, "H3") {
+		return
+	}
+	h := fansOpen(t, fansSetup{links: 2})
+	camera := h.film("main")
+	h.until(5)
+	fans := append(h.seat(2, "main"), h.gateway("main", "L0", "L1"))
+	h.until(12)
+
+	camera.stop()
+	h.kill("o0", "o1")
+	h.start("o0", "o1")
+	h.until(18)
+	h.film("main")
+	h.until(28)
+
+	for _, p := range fans {
+		if came, run := fansLastPart(p); run != 2 {
+			t.Errorf("%s has had no video since %.1f s, though the camera has been back since 18 s. It said that the viewing had ended at %.1f s",
+				p.name, came, p.history()[0].end)
+		}
+	}
+}
+
+// fansRewindAcross has a fan rewind by 12 s, then loses some of the footage that lies ahead of it, and returns its longest stall
+// after all is well again.
+func fansRewindAcross(t *testing.T, fault func(*fansHall)) (longest float64, who string) {
+	h := fansOpen(t, fansSetup{links: 2})
+	h.film("main")
+	h.until(13)
+	fans := h.seat(1, "main")
+	h.until(16)
+	fans[0].rewind(12, viewer.FullSpeed)
+	h.until(18)
+	fault(h)
+	well := h.now() + 3
+	h.until(46)
+	return fansLongestStall(fans, well, h.now())
+}
+
+// Promise 5. The links are idle and well, and the footage after the hole is at the origins.
+func TestBugARewoundViewingPlaysOnPastLostFootage(t *testing.T) {
+	if knownbug.MayFail(t, "H8") {
+		return
+	}
+	for name, fault := range map[string]func(*fansHall){
+		"both origins restart": func(h *fansHall) {
+			h.kill("o0", "o1")
+			h.start("o0", "o1")
+		},
+		"the encoder is cut off": func(h *fansHall) {
+			defer h.cut([]string{node.EncoderFolder}, h.names('o'))()
+			h.wait(9)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if longest, who := fansRewindAcross(t, fault); longest > 1.5 {
+				t.Errorf("a fan who had rewound stalled for %.1f s after all was well again: %s", longest, who)
+			}
+		})
+	}
+}
+
+// docs/operating.md: an encoder's restart "stalls that feed's fans for up to about 3 s".
+func TestBugAnEncodersRestartStallsFansForAboutThreeSecondsAtMost(t *testing.T) {
+	if knownbug.MayFail(t, "H15") {
+		return
+	}
+	h := fansOpen(t, fansSetup{links: 2})
+	camera := h.film("main")
+	h.until(5)
+	fans := h.seat(4, "main")
+	for _, at := range []float64{12, 24.7, 37.4} {
+		h.until(at)
+		camera.stop()
+		h.wait(1)
+		camera = h.film("main")
+		h.wait(9)
+		longest, who := fansLongestStall(fans, at, h.now())
+		if h.note("the longest stall was %.2f s", longest); longest > 3.3 {
+			t.Errorf("the encoder was away for 1 s, and fans stalled for %.1f s: %s", longest, who)
+		}
+	}
+}
+
+// docs/players.md: under the short name a playlist "carries on when the encoder restarts".
+func TestBugAPlaylistCarriesOnWhenTheEncoderRestarts(t *testing.T) {
+	if knownbug.MayFail(t, "H10") {
+		return
+	}
+	h := fansOpen(t, fansSetup{links: 2})
+	camera := h.film("main")
+	h.until(7)
+	_, ticket, from := h.newFan()
+	web := h.web(from)
+	camera.stop()
+	h.wait(0.5)
+	h.film("main")
+	for h.now() < 13 && h.wait(0.25) {
+		status, text, err := fansGet(h.ctx, web, h.url("L0")+"/hls/"+ticket+"/main/granted/index.m3u8")
+		if rig.Must(t, err); status != http.StatusOK {
+			t.Errorf("%.2f s after the encoder stopped, a reload of the playlist is answered with %d: %s", h.now()-7, status, strings.TrimSpace(text))
+		}
+	}
+}
+
+// docs/players.md: across an encoder's restart ffmpeg "decodes on" if the take is switchable, as those of `kestrel camera` are.
+func TestBugFfmpegPlaysOnWhenTheEncoderRestarts(t *testing.T) {
+	if knownbug.MayFail(t, "H10") {
+		return
+	}
+	if _, err := exec.LookPath("ffmpeg"); err != nil {
+		t.Skip("no ffmpeg")
+	}
+	h := fansOpen(t, fansSetup{links: 2, ladder: plan.Ladder{100, 180}, realVideo: true})
+	film := func() {
+		h.launch("camera", h.bin, "camera", "--dir", h.path(node.EncoderFolder), "main", "--source", "pattern")
+	}
+	film()
+	h.until(9)
+	fans := h.seat(2, "main")
+	_, ticket, _ := h.newFan()
+	t.Setenv("no_proxy", "*")
+	h.launch("ffmpeg", "ffmpeg", "-nostdin", "-v", "warning", "-i", h.url("L0")+"/hls/"+ticket+"/main/index.m3u8", "-map", "0:v",
+		"-flush_packets", "1", "-f", "framecrc", h.path("frames"))
+	frames := func() int {
+		text, _ := os.ReadFile(h.path("frames"))
+		return strings.Count(string(text), "\n")
+	}
+	for restart := 1; restart <= 3; restart++ {
+		h.wait(4.3)
+		if frames() < 60 {
+			t.Fatal("ffmpeg never began")
+		}
+		at := h.now()
+		h.end(syscall.SIGTERM, "camera")
+		film()
+		h.wait(4)
+		before := frames()
+		h.wait(4)
+		longest, _ := fansLongestStall(fans, at, h.now())
+		h.note("phones stalled for %.2f s", longest)
+		if frames() == before {
+			log, _ := os.ReadFile(h.path("records", "ffmpeg.log"))
+			said := strings.ReplaceAll(string(log), ticket, "TICKET")
+			t.Fatalf("after restart %d ffmpeg decodes no more (it has exited: %v). It said:\n%s", restart, h.gone("ffmpeg"), said[max(0, len(said)-600):])
+		}
+	}
+}
+
+// docs/video-in.md: "Withdrawing a camera's feed drops its footage."
+func TestBugAWithdrawnCamerasFootageDoesNotComeBack(t *testing.T) {
+	if knownbug.MayFail(t, "D7") {
+		return
+	}
+	h := fansOpen(t, fansSetup{links: 2})
+	began := h.now()
+	h.film("main")
+	h.until(began + 7.7) // late in a segment
+	asked := h.now()
+	rig.Must(t, h.withdraw("main"))
+	h.wait(6)
+
+	feeds, err := h.feeds(h.web(nil), "L0")
+	if rig.Must(t, err); len(feeds) != 1 {
+		t.Fatalf("the camera has not returned: %v", feeds)
+	}
+	p := h.phone("L0", "L1")
+	p.seek("main", viewer.Cue{Take: feeds[0].Take}, 0) // as far back as the scrubber goes
+	h.wait(2)
+	var oldest float64
+	for _, part := range p.history()[0].parts {
+		oldest = max(oldest, asked-h.filmedAt(part.source))
+	}
+	_, ticket, from := h.newFan()
+	address := h.url("L0") + "/hls/" + ticket + "/main/0/index.m3u8"
+	_, text, err := fansGet(h.ctx, h.web(from), address)
+	rig.Must(t, err)
+	for _, segment := range fansParsePlaylist(address, text).segments {
+		if _, video, _ := fansGet(h.ctx, h.web(from), segment); strings.Contains(video, fansTag) {
+			source, _, _ := fansSourceOf([]byte(video))
+			oldest = max(oldest, asked-h.filmedAt(source))
+		}
+	}
+	if oldest > 0.5 {
+		t.Errorf("6 s after the withdrawal was confirmed, fans are given pictures that were filmed %.1f s before it was asked for", oldest)
+	}
+}

@@ -1,0 +1,34 @@
+package knownbug
+
+import (
+	"os"
+	"testing"
+)
+
+func TestOnlyAFailureIsExpected(t *testing.T) {
+	for name, c := range map[string]struct {
+		body     func(*testing.T)
+		expected bool
+	}{
+		"fails":   {func(t *testing.T) { t.Fatal("the bug") }, true},
+		"crashes": {func(*testing.T) { panic("the bug") }, true},
+		"passes":  {func(*testing.T) {}, false},
+		"skips":   {func(t *testing.T) { t.Skip() }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			surprised := false
+			if !expect(t, "X1", func(string, ...any) { surprised = true }) {
+				c.body(t)
+			} else if surprised == c.expected {
+				t.Errorf("surprised is %v", surprised)
+			}
+		})
+	}
+}
+
+func TestAMarkDoesNothingWhenBugsAreToFail(t *testing.T) {
+	t.Setenv(Unmarked, "1")
+	if Fails(t, "X1") || MayFail(t, "X1") {
+		t.Errorf("a mark took over, with %s=%s", Unmarked, os.Getenv(Unmarked))
+	}
+}
