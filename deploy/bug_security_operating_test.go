@@ -153,7 +153,7 @@ func TestBugAVenueFileThatIsCutShortDestroysNoReplay(t *testing.T) {
 	rig.Must(t, err)
 	const end = "max_replays: 2" // of 200
 	rig.Must(t, os.WriteFile(file, whole[:bytes.Index(whole, []byte(end))+len(end)], 0o600))
-	rig.Must(t, h.running["o0"].Process.Signal(syscall.SIGHUP))
+	h.Signal(syscall.SIGHUP, "o0")
 	time.Sleep(3 * time.Second)
 	rig.Must(t, os.WriteFile(file, whole, 0o600))
 	h.reload(t, "o0")

@@ -221,7 +221,7 @@ func securityEncoder(h *hall, change func()) (push func(key string) error) {
 	h.venue.Feeds = []venue.Feed{{Name: "main", Source: "srt://0.0.0.0:" + port}}
 	h.init()
 	change()
-	h.start(member{name: node.EncoderFolder, role: "camera"})
+	h.Launch(node.EncoderFolder, h.Program(), "camera", "--dir", h.path("hall", node.EncoderFolder))
 	rig.Eventually(h.t, func() error {
 		if h.log(node.EncoderFolder) == "" {
 			return errors.New("the encoder has neither started nor refused to")

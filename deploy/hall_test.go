@@ -8,13 +8,10 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
@@ -25,9 +22,11 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
-	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
+	"github.com/kestrel-fabric/kestrel/lab/rig/cluster"
 	"github.com/kestrel-fabric/kestrel/viewer"
 )
+
+func TestMain(m *testing.M) { cluster.Main(m) }
 
 var seats = flag.Int("seats", 42, "how many fans watch the installed venue")
 
@@ -36,11 +35,10 @@ const kbpsPerSeat = 330
 
 // hall is a venue installed as docs/operating.md says: the real binary, with each node a process on loopback.
 type hall struct {
+	*cluster.Cluster
 	t           *testing.T
-	dir         string
 	venue       *venue.Venue
 	authority   *trust.Authority
-	running     map[string]*exec.Cmd
 	secrets     []string // every ticket that was signed
 	camera      *trust.Keys
 	oldOperator *tls.Config // from before the roots were replaced
@@ -55,47 +53,42 @@ type fan struct {
 	stalls []time.Duration
 }
 
-func install(t *testing.T) *hall {
-	h := &hall{t: t, dir: t.TempDir(), venue: venue.Default(), running: map[string]*exec.Cmd{}}
-	if out, err := exec.Command("go", "build", "-o", h.path("kestrel"), "../cmd/kestrel").CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, out)
-	}
-	v, free := h.venue, func() string { return freeport.Address(t) }
-	v.Ladder = plan.Ladder{50, 100, 200, 400, 800}
-	for i := range 3 {
-		v.Controllers = append(v.Controllers, venue.Controller{Name: fmt.Sprint("c", i), Address: free(), Peer: free(), Console: free(), Ops: free()})
-		h.listLink()
-	}
-	v.Origins = []venue.Origin{{Name: "o0", Address: free(), Ops: free()}, {Name: "o1", Address: free(), Ops: free()}}
+// newHall has `kestrel init` write a venue's folders. No node runs yet.
+func newHall(t *testing.T, v *venue.Venue) *hall {
+	h := &hall{Cluster: cluster.New(t, cluster.Config{Venue: v, Folder: "hall"}), t: t, venue: v}
 	h.init()
-	t.Cleanup(h.close)
-	for _, n := range h.nodes() {
-		h.start(n)
-	}
-	for _, n := range h.nodes() {
-		h.awaitReady(n)
-	}
+	t.Cleanup(func() {
+		for _, name := range h.Running() {
+			if t.Failed() {
+				t.Logf("%s:\n%s", name, h.log(name))
+			}
+		}
+	})
+	return h
+}
+
+func install(t *testing.T) *hall {
+	v := cluster.Venue(t, 3, 3, linkKbps())
+	v.Ladder = plan.Ladder{50, 100, 200, 400, 800}
+	h := newHall(t, v)
+	h.Open()
 	h.film()
 	return h
 }
 
-func (h *hall) path(names ...string) string {
-	return filepath.Join(append([]string{h.dir}, names...)...)
-}
+func linkKbps() plan.Kbps { return plan.Kbps(*seats * kbpsPerSeat / 3) }
 
-func (h *hall) listLink() {
-	id := plan.LinkID(len(h.venue.Links))
-	h.venue.Links = append(h.venue.Links, venue.Link{
-		Name: fmt.Sprint("L", id), ID: id, Kbps: plan.Kbps(*seats * kbpsPerSeat / 3),
-		Public: freeport.Address(h.t), Address: freeport.Address(h.t), Ops: freeport.Address(h.t),
-	})
-}
+func (h *hall) listLink() { cluster.AddLink(h.t, h.venue, linkKbps()) }
+
+func (h *hall) path(names ...string) string    { return h.Path(names...) }
+func (h *hall) keys(folder string) *trust.Keys { return h.Keys(folder) }
+func (h *hall) log(name string) string         { return h.Log(name) }
 
 // kestrel runs a subcommand to its end.
 func (h *hall) kestrel(args ...string) string {
 	h.t.Helper()
 	cmd := exec.Command(h.path("kestrel"), args...)
-	cmd.Dir = h.dir
+	cmd.Dir = h.path()
 	out, err := cmd.CombinedOutput()
 	if err != nil {
 		h.t.Fatalf("kestrel %v: %v: %s", args, err, out)
@@ -123,61 +116,7 @@ func (h *hall) status() (status operator.Status) {
 	return status
 }
 
-func (h *hall) keys(folder string) *trust.Keys {
-	keys, err := trust.Load(h.path("hall", folder, node.KeysFolder))
-	rig.Must(h.t, err)
-	return keys
-}
-
 func (h *hall) phoneTLS() *tls.Config { return &tls.Config{RootCAs: h.authority.PhoneRoots()} }
-
-type member struct{ name, role, ops string }
-
-func (h *hall) nodes() (all []member) {
-	for _, c := range h.venue.Controllers {
-		all = append(all, member{c.Name, "controller", c.Ops})
-	}
-	for _, o := range h.venue.Origins {
-		all = append(all, member{o.Name, "origin", o.Ops})
-	}
-	for _, l := range h.venue.Links {
-		all = append(all, member{l.Name, "link", l.Ops})
-	}
-	return all
-}
-
-func (h *hall) start(n member) {
-	log, err := os.OpenFile(h.path(n.name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	rig.Must(h.t, err)
-	defer log.Close()
-	cmd := exec.Command(h.path("kestrel"), n.role, "--dir", h.path("hall", n.name))
-	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	rig.Must(h.t, cmd.Start())
-	h.running[n.name] = cmd
-}
-
-func (h *hall) log(name string) string {
-	log, _ := os.ReadFile(h.path(name + ".log"))
-	return string(log)
-}
-
-func (h *hall) close() {
-	for name, cmd := range h.running {
-		_ = cmd.Process.Kill()
-		if _ = cmd.Wait(); h.t.Failed() {
-			h.t.Logf("%s:\n%s", name, h.log(name))
-		}
-	}
-}
-
-func (h *hall) awaitReady(n member) {
-	rig.Eventually(h.t, func() error {
-		if status, body := ask(nil, http.MethodGet, "http://"+n.ops+"/readyz", ""); status != http.StatusOK {
-			return fmt.Errorf("%s is not ready: %s", n.name, body)
-		}
-		return nil
-	})
-}
 
 // ask makes one request, with headers given as name and value in turn. The status is 0 if there was no answer.
 func ask(config *tls.Config, method, url, body string, headers ...string) (status int, answer string) {

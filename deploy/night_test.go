@@ -2,7 +2,6 @@ package deploy
 
 import (
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -52,15 +51,15 @@ func (h *hall) rotateAndGrow(t *testing.T) {
 		return conn.ConnectionState().PeerCertificates[0].SerialNumber.String()
 	}
 	oldSerial, oldPassword, oldTicket := serial(), h.authority.Password(), h.tickets("old")[0]
-	before := h.nodes()
+	before := h.Nodes()
 	h.listLink()
 	h.init("--new-ticket-key", "--new-password")
 	for _, n := range before {
-		h.reload(t, n.name)
+		h.reload(t, n.Name)
 	}
-	added := h.nodes()[len(before)]
-	h.start(added)
-	h.awaitReady(added)
+	added := h.Nodes()[len(before)]
+	h.Start(added.Name)
+	h.AwaitReady(added.Name)
 
 	if serial() == oldSerial {
 		t.Error("phones still see the old certificate")
@@ -79,7 +78,7 @@ func (h *hall) rotateAndGrow(t *testing.T) {
 func (h *hall) reload(t *testing.T, name string) {
 	reloads := func() int { return strings.Count(h.log(name), `"reloaded"`) }
 	before := reloads()
-	rig.Must(t, h.running[name].Process.Signal(syscall.SIGHUP))
+	h.Signal(syscall.SIGHUP, name)
 	rig.Eventually(t, func() error {
 		if reloads() == before {
 			return fmt.Errorf("%s has not reloaded", name)
@@ -110,8 +109,8 @@ func (h *hall) drain(t *testing.T) {
 func (h *hall) metrics(t *testing.T) {
 	// This one exists only while a link is in trouble, and the console's own tests have seen it.
 	scraped := "kestrel_hall_link_trouble{"
-	for _, n := range h.nodes() {
-		_, page := ask(nil, http.MethodGet, "http://"+n.ops+"/metrics", "")
+	for _, n := range h.Nodes() {
+		_, page := ask(nil, http.MethodGet, "http://"+n.Ops+"/metrics", "")
 		scraped += "\n" + page
 	}
 	for _, file := range []string{"prometheus/alerts.yml", "grafana/kestrel.json"} {
@@ -130,13 +129,12 @@ func (h *hall) rollingRestart(t *testing.T) {
 	epoch := h.status().Slot.Epoch
 	h.oldOperator = h.showing(node.OperatorFolder)
 	h.init("--new-roots")
-	for _, n := range h.nodes() {
-		old := h.running[n.name]
-		if err := errors.Join(old.Process.Signal(syscall.SIGTERM), old.Wait()); err != nil {
-			t.Errorf("%s did not stop cleanly: %v", n.name, err)
+	for _, n := range h.Nodes() {
+		if err := h.Stop(syscall.SIGTERM, n.Name); err != nil {
+			t.Errorf("%s did not stop cleanly: %v", n.Name, err)
 		}
-		h.start(n)
-		h.awaitReady(n)
+		h.Start(n.Name)
+		h.AwaitReady(n.Name)
 	}
 	h.wantPlaying(t, fairRung)
 	if status := h.status(); status.Leader == "" || status.Slot.Epoch <= epoch {
@@ -152,8 +150,8 @@ func (h *hall) dropOldRoots(t *testing.T) {
 	before := asOldOperator()
 	h.init("--drop-old-roots")
 	rig.Must(t, h.camera.Reload())
-	for _, n := range h.nodes() {
-		h.reload(t, n.name)
+	for _, n := range h.Nodes() {
+		h.reload(t, n.Name)
 	}
 	if after := asOldOperator(); before != http.StatusOK || after != 0 {
 		t.Errorf("a certificate of the old roots got %d, and then %d", before, after)

@@ -219,12 +219,12 @@ func (h *hall) secretsKept(t *testing.T) {
 		}
 		return nil
 	}))
-	for _, n := range h.nodes() {
-		_, metrics := ask(nil, http.MethodGet, "http://"+n.ops+"/metrics", "")
-		said := h.log(n.name) + metrics
+	for _, n := range h.Nodes() {
+		_, metrics := ask(nil, http.MethodGet, "http://"+n.Ops+"/metrics", "")
+		said := h.log(n.Name) + metrics
 		for _, secret := range h.secrets {
 			if strings.Contains(said, secret[strings.LastIndex(secret, ".")+1:]) {
-				t.Errorf("%s gave away %s", n.name, secret)
+				t.Errorf("%s gave away %s", n.Name, secret)
 			}
 		}
 	}

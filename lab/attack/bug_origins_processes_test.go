@@ -14,7 +14,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-fabric/kestrel/internal/cmaf/cmaftest"
@@ -40,15 +39,6 @@ func originsOnly(t *testing.T, edits ...func(*venue.Venue)) *arena {
 	return a
 }
 
-// originsPeakMB is the most memory that a node has taken.
-func originsPeakMB(a *arena, name string) int {
-	process, err := procfs.NewProc(a.running[name].Process.Pid)
-	rig.Must(a.t, err)
-	status, err := process.NewStatus()
-	rig.Must(a.t, err)
-	return int(status.VmHWM >> 20)
-}
-
 // docs/video-in.md: the command "names the origins that have it there, and warns of any other", and a full disk "stops nothing".
 func TestBugACutThatOneOriginSavesIsConfirmedThoughTheOthersDiskIsFull(t *testing.T) {
 	if knownbug.MayFail(t, "D6") {
@@ -56,7 +46,7 @@ func TestBugACutThatOneOriginSavesIsConfirmedThoughTheOthersDiskIsFull(t *testin
 	}
 	a := originsOnly(t, func(v *venue.Venue) { v.Ladder = v.Ladder[:1] })
 	a.film("main")
-	rig.Must(t, unix.Prlimit(a.running["o0"].Process.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: 0, Max: unix.RLIM_INFINITY}, nil)) // no write to a file succeeds
+	rig.Must(t, unix.Prlimit(a.Pid("o0"), unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: 0, Max: unix.RLIM_INFINITY}, nil)) // no write to a file succeeds
 
 	said, err := exec.Command(a.path("kestrel"), "replay", "--dir", a.path("nodes", node.OperatorFolder), "main", "goal", "--seconds", "4").CombinedOutput()
 	a.venue.Origins = a.venue.Origins[1:]
@@ -99,7 +89,7 @@ func TestBugAFewMalformedBytesAreRefusedAndDoNotExhaustAnOrigin(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			a := originsOnly(t, func(v *venue.Venue) { v.Origins, v.Ladder = v.Origins[:1], v.Ladder[:1] })
-			encoder, before := a.client(node.EncoderFolder), originsPeakMB(a, "o0")
+			encoder, before := a.client(node.EncoderFolder), a.PeakMB("o0")
 			answer := make(chan error, 1)
 			go func() {
 				answer <- encoder.PutParts(t.Context(), ingest.Feed{Name: "main", Inits: [][]byte{c.init}}, 0, []ingest.Part{{c.part}}, 0)
@@ -107,7 +97,7 @@ func TestBugAFewMalformedBytesAreRefusedAndDoNotExhaustAnOrigin(t *testing.T) {
 			err := <-answer
 			if refusal, ok := errors.AsType[*ingest.Refusal](err); !ok || refusal.Status != http.StatusUnprocessableEntity {
 				time.Sleep(3 * time.Second)
-				t.Errorf("a part of %d bytes got no refusal (%v), and 3 s after the encoder gave up the origin had grown from %d to %d MB", len(c.part), err, before, originsPeakMB(a, "o0"))
+				t.Errorf("a part of %d bytes got no refusal (%v), and 3 s after the encoder gave up the origin had grown from %d to %d MB", len(c.part), err, before, a.PeakMB("o0"))
 			}
 		})
 	}
@@ -150,7 +140,7 @@ func TestBugAnOriginWhoseDiskHangsKeepsWithinItsMemory(t *testing.T) {
 		sleep.For(ctx, time.Second)
 	}
 	film(15)
-	if peak, most := originsPeakMB(a, "o0"), a.venue.WindowMB+1024; peak > most {
+	if peak, most := a.PeakMB("o0"), a.venue.WindowMB+1024; peak > most {
 		t.Errorf("the origin took %d MB, and may take %d", peak, most)
 	}
 }

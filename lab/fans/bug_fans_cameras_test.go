@@ -173,7 +173,7 @@ func TestBugFfmpegPlaysOnWhenTheEncoderRestarts(t *testing.T) {
 		if frames() == before {
 			log, _ := os.ReadFile(h.path("records", "ffmpeg.log"))
 			said := strings.ReplaceAll(string(log), ticket, "TICKET")
-			t.Fatalf("after restart %d ffmpeg decodes no more (it has exited: %v). It said:\n%s", restart, h.gone("ffmpeg"), said[max(0, len(said)-600):])
+			t.Fatalf("after restart %d ffmpeg decodes no more (it has exited: %v). It said:\n%s", restart, h.Gone("ffmpeg"), said[max(0, len(said)-600):])
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"syscall"
 	"testing"
 )
 
@@ -18,11 +19,22 @@ func Address(t testing.TB) string {
 			continue
 		}
 		t.Cleanup(func() { claim.Close() })
-		if l, err := net.Listen("tcp", port); err == nil {
-			l.Close()
+		if free(port) {
 			return "127.0.0.1" + port
 		}
 	}
 	t.Fatal("no free port")
 	return ""
+}
+
+// free listens on a port for a moment. No process is started meanwhile: until it ran its program, it would hold a copy of the
+// socket, and with that the port.
+func free(port string) bool {
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	l, err := net.Listen("tcp", port)
+	if err == nil {
+		l.Close()
+	}
+	return err == nil
 }
