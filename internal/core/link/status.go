@@ -50,7 +50,7 @@ func (p *Path) tell(now time.Duration) {
 		s.PathKbps = min(s.PathKbps, 3*l.ledger.Share(g)+l.Ladder[0]/8)
 	}
 	if g, granted := l.ledger.Grant(now, p.viewer.id); granted {
-		s.Granted = proto.Granted{Plan: accepted, Born: p.clock.OnPeer(born), Grant: g}
+		s.Granted = proto.Granted{Plan: accepted, Born: p.clock.Reached(born), Grant: g}
 	}
 	if ws.take != 0 {
 		s.Lacks, s.Feed = !l.Store.Knows(ws.id()), l.Store.Feed(ws.feed)

@@ -14,6 +14,8 @@ const (
 	// connectWithin limits TCP's handshake. TCP repeats a lost SYN after 1 s and then ever more rarely, so a new dial
 	// finds a link that has come back sooner.
 	connectWithin = 250 * time.Millisecond
+	// One dial in patientEvery waits until just before TCP would repeat its SYN, since the round trip may be that long.
+	patientEvery, patientWithin = 4, 950 * time.Millisecond
 	// greetWithin limits the time from the dial to the Welcome. It is long, since a link that is slow to do handshakes is
 	// only made slower by new ones. A blind dial gets half, which ends before TCP's 4 s between two SYNs.
 	greetWithin = 8 * time.Second
@@ -32,9 +34,11 @@ const (
 
 // dialer is the stage of one path's connection.
 type dialer struct {
-	blind  bool
-	seed   uint32
-	stage  stage
+	blind bool
+	seed  uint32
+	stage stage
+	// misses counts the dials that TCP did not answer in time. An answer leaves it alone, so a path that needed patience has it at once the next time.
+	misses int
 	dialAt time.Duration // when to dial if it is idle, and otherwise when it did
 }
 
@@ -51,6 +55,9 @@ func (d *dialer) lost(now time.Duration, rejected bool) {
 // giveUp tells whether to hang up now, on a dial that has taken too long or a connection that is dead. That wait was pause enough.
 func (d *dialer) giveUp(c *clock, dead bool) bool {
 	over := dead || (d.stage == connecting || d.stage == handshaking) && c.reached(d.giveUpAt())
+	if over && d.stage == connecting {
+		d.misses++
+	}
 	if over {
 		d.stage, d.dialAt = idle, c.now
 	}
@@ -71,6 +78,8 @@ func (d *dialer) giveUpAt() time.Duration {
 	switch {
 	case d.blind:
 		return d.dialAt + greetWithin/2
+	case d.stage == connecting && d.misses%patientEvery == patientEvery-1:
+		return d.dialAt + patientWithin
 	case d.stage == connecting:
 		return d.dialAt + connectWithin
 	}

@@ -103,3 +103,19 @@ func TestTheGreetingShowsNoSecretAndCarriesTheTap(t *testing.T) {
 		t.Errorf("its first report is %+v", r)
 	}
 }
+
+func TestBugAPathWithALongRoundTripConnects(t *testing.T) {
+	t.Parallel()
+	for _, roundTrip := range []time.Duration{260 * ms, 500 * ms, 900 * ms} {
+		p, dialled, now := phone.New(phone.Config{}), time.Duration(0), time.Duration(0)
+		p.Move(now, []phone.Reach{{Link: 3}})
+		for ; now < dialled+roundTrip && now < time.Minute; now += ms {
+			if len(p.Advance(now).Dials) > 0 {
+				dialled = now
+			}
+		}
+		if now > time.Second+roundTrip {
+			t.Errorf("with a round trip of %v, no dial was answered for %v", roundTrip, now)
+		}
+	}
+}

@@ -27,3 +27,22 @@ func (c *Clock) Observe(now, reading time.Duration) time.Duration {
 func (c Clock) OnPeer(t time.Duration) time.Duration {
 	return t + c.offset - (t-c.at).Abs()/maxDrift
 }
+
+// PhoneClock is a Clock for a peer whose clock stands still while it sleeps. After a sleep the earlier readings overstate the
+// offset, and a reading cannot show whether it was held up or its clock was. The zero PhoneClock has seen no reading.
+type PhoneClock struct{ best, newest Clock }
+
+// Observe takes a reading that arrived at now.
+func (c *PhoneClock) Observe(now, reading time.Duration) {
+	if reading < c.best.OnPeer(now)-SilentAfter { // a path that works holds nothing up for so long
+		c.best = Clock{}
+	}
+	c.best.Observe(now, reading)
+	c.newest = Clock{known: true, offset: reading - now, at: now}
+}
+
+// OnPeer is about what the phone's clock read when this process's read t. A short sleep makes it that much too late.
+func (c PhoneClock) OnPeer(t time.Duration) time.Duration { return c.best.OnPeer(t) }
+
+// Reached is a time that the phone's clock had reached when this process's read t, however it slept before its newest reading.
+func (c PhoneClock) Reached(t time.Duration) time.Duration { return c.newest.OnPeer(t) }

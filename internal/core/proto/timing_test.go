@@ -65,3 +65,14 @@ func TestAClockNeverRunsAheadOfItsPeer(t *testing.T) {
 		}
 	}
 }
+
+func TestBugNoSleepOfAPhoneMakesAGrantSeemYounger(t *testing.T) {
+	for sleep := time.Duration(0); sleep < 3*time.Second; sleep += 100 * time.Millisecond {
+		var c proto.PhoneClock
+		c.Observe(time.Minute, time.Hour)
+		now, onPhone := time.Minute+time.Second+sleep, time.Hour+time.Second
+		if c.Observe(now, onPhone); c.Reached(now) > onPhone || c.OnPeer(now) > onPhone+proto.SilentAfter {
+			t.Errorf("after a sleep of %v the phone's clock is taken to be %v ahead", sleep, c.Reached(now)-onPhone)
+		}
+	}
+}

@@ -1,10 +1,19 @@
 // When to dial and when to give up, as in dial.go.
-import { CONNECT_WITHIN, GREET_WITHIN, REDIAL_PAUSE, REJECTED_PAUSE, Stage } from "../generated";
+import {
+  CONNECT_WITHIN,
+  GREET_WITHIN,
+  PATIENT_EVERY,
+  PATIENT_WITHIN,
+  REDIAL_PAUSE,
+  REJECTED_PAUSE,
+  Stage,
+} from "../generated";
 import { type Duration, div } from "../plan";
 import type { Clock } from "./clock";
 
 export class Dialer {
   stage = Stage.Idle;
+  private misses = 0;
   private dialAt: Duration = 0;
 
   constructor(
@@ -24,6 +33,7 @@ export class Dialer {
 
   giveUp(c: Clock, dead: boolean): boolean {
     const over = dead || (this.dialling && c.reached(this.giveUpAt()));
+    if (over && this.stage === Stage.Connecting) this.misses++;
     if (over) [this.stage, this.dialAt] = [Stage.Idle, c.now];
     return over;
   }
@@ -37,6 +47,7 @@ export class Dialer {
 
   private giveUpAt(): Duration {
     if (this.blind) return this.dialAt + GREET_WITHIN / 2;
-    return this.dialAt + (this.stage === Stage.Connecting ? CONNECT_WITHIN : GREET_WITHIN);
+    if (this.stage !== Stage.Connecting) return this.dialAt + GREET_WITHIN;
+    return this.dialAt + (this.misses % PATIENT_EVERY === PATIENT_EVERY - 1 ? PATIENT_WITHIN : CONNECT_WITHIN);
   }
 }
