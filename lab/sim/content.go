@@ -45,7 +45,7 @@ func newContents(s *scenario.Scenario, real bool) contents {
 	}
 }
 
-// film makes the parts of a segment, of a take that has length segments, unless that is done. Each digest begins with its number.
+// film makes the parts of a segment, of a take that has length segments, unless that is done. Each seam begins with its number.
 func (c *contents) film(s *scenario.Scenario, ref media.Ref, length int) []*media.Part {
 	if parts := c.segments[ref]; parts != nil {
 		return parts
@@ -62,9 +62,10 @@ func (c *contents) film(s *scenario.Scenario, ref media.Ref, length int) []*medi
 		if i < media.Parts-1 {
 			end = s.PartsBytes(ref.Seq, ref.Rung, i+1) / media.PartAlign * media.PartAlign
 		}
-		h := media.Header{Ref: ref, Index: i, Length: length, Offset: offset, Bytes: end - offset, Digest: name}
-		binary.BigEndian.PutUint32(h.Digest[:], uint32(number))
-		if h.Digest[4] = byte(i); c.real {
+		h := media.Header{Ref: ref, Index: i, Length: length, Offset: offset, Bytes: end - offset, Start: name}
+		binary.BigEndian.PutUint32(h.Start[:], uint32(number))
+		h.Digest = (&media.Header{Start: h.Start, Offset: end}).Before() // so that the next part follows this one
+		if c.real {
 			h = describer.Next(video[offset:end])
 		}
 		parts[i], offset = &media.Part{Header: h, Video: video[offset:end]}, end
@@ -104,7 +105,7 @@ func (c *contents) genuine(h *media.Header, runs [][]byte) bool {
 		parts := c.segments[h.Ref]
 		return parts != nil && slices.Equal(slices.Concat(runs...), parts[h.Index].Video)
 	}
-	at := int(binary.BigEndian.Uint32(h.Digest[:])) + h.Offset
+	at := int(binary.BigEndian.Uint32(h.Start[:])) + h.Offset
 	end := at + h.Bytes
 	for _, run := range runs {
 		if len(run) > 0 && len(c.array)-cap(run) != at {

@@ -117,3 +117,13 @@ func FuzzOpenHeader(f *testing.F) {
 		h.Matches([][]byte{body})
 	})
 }
+
+func TestAPartFollowsOnlyTheBytesBeforeIt(t *testing.T) {
+	parts, _ := partsOf(128, 64, 33)
+	others, _ := partsOf(192, 64, 33)
+	for i := 1; i < media.Parts; i++ {
+		if !parts[i].Follows(&parts[i-1].Header) || parts[i].Follows(&others[i-1].Header) {
+			t.Errorf("part %d is misjudged", i)
+		}
+	}
+}

@@ -33,6 +33,15 @@ func (h *Header) Before() Digest {
 	return Digest(sum.Sum(nil))
 }
 
+// Follows tells whether the part continues the very bytes that ended with another. Two contents can be signed under one name,
+// if an encoder has given two origins different bytes. A part with no bytes may lie at no seam, and repeats the digest.
+func (h *Header) Follows(previous *Header) bool {
+	if h.Bytes == 0 {
+		return h.Digest == previous.Digest
+	}
+	return h.Before() == previous.Digest
+}
+
 // resume puts a SHA-256 at the seam, which lies so many bytes into its segment.
 func (s Seam) resume(h hash.Hash, offset int) {
 	var saved [savedBytes]byte
