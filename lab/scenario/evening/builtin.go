@@ -16,6 +16,9 @@ func All() []Evening {
 	part := func(seats int) Options { // of a full house
 		return Options{Seats: seats, Links: seats / 150, LinkKbps: 300_000, DurationS: 120}
 	}
+	ring := func(seats int, seconds float64) Options {
+		return Options{Seats: seats, Links: 6, LinkKbps: plan.Kbps(seats * 4500 / 6), DurationS: seconds}
+	}
 	stormy, five, quiet := small(90), full(120), full(90)
 	stormy.RandomFaults, five.Controllers, quiet.Seats = true, 5, 1500
 	return []Evening{
@@ -41,6 +44,11 @@ func All() []Evening {
 		{"worst-order", "old and empty disks come back first, and the newest plan last", full(100), (*script).worstOrder},
 		{"pile-up", "controllers, an origin and links fail together at each goal", full(110), (*script).pileUp},
 		{"second-blow", "each fault comes while the last is still being mended", full(150), (*script).secondBlow},
+		{"fences", "a link returns with an empty disk just as a deposed leader wakes, or hears only that leader", ring(120, 120), (*script).fences},
+		{"outage", "the controllers are away for 50 s, in which there is a goal and two links fail", ring(120, 120), (*script).outage},
+		{"long-faults", "each fault lasts long enough for the fans of its link to count as steady", ring(120, 150), (*script).lastingFaults},
+		{"lossy-faults", "long faults on lossy paths, of which some fade", ring(72, 110), (*script).lossyFaults},
+		{"restless", "half the house seeks all evening, while links, origins and leaders fail", ring(120, 110), (*script).restless},
 		{"other-ladder", "match night on nine uneven rungs", full(180), (*script).otherLadder},
 		{"unequal-links", "match night on links from 0.15 to 3 times the usual rate", full(180), (*script).unequalLinks},
 		{"uneven-segments", "match night with segments from 0.2 to 1.9 times nominal", full(180), (*script).unevenSegments},

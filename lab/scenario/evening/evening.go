@@ -39,8 +39,9 @@ type script struct {
 	*scenario.Scenario
 	random   *rand.Rand
 	thin     plan.Kbps
-	spots    []spot // where each viewer starts
-	starving bool   // drawFaults also starves nodes of processor time
+	linkKbps plan.Kbps // a typical link's rate
+	spots    []spot    // where each viewer starts
+	starving bool      // drawFaults also starves nodes of processor time
 }
 
 // Make writes the evening of that name.
@@ -64,7 +65,7 @@ func Make(name string, o Options) (*scenario.Scenario, error) {
 			Name: name, DurationS: o.DurationS, Controllers: o.Controllers, Origins: 2,
 			Ladder: plan.Ladder{800, 1400, 2400, 4000, 7000, 12000},
 		},
-		random: rand.New(rand.NewPCG(o.Seed, 0)), thin: plan.Kbps(o.Thin),
+		random: rand.New(rand.NewPCG(o.Seed, 0)), thin: plan.Kbps(o.Thin), linkKbps: o.LinkKbps,
 	}
 	s.buildHall(o)
 	s.varySizes(0.9, 1.1)
