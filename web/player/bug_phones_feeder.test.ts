@@ -20,26 +20,29 @@ const part = (seq: number, rung: number, index: number): Part => ({
 });
 
 // A seek or a change of angle starts at a low rung, and goes on at the granted one, whose init segment the page has already.
-test("TestBugASegmentWaitsForAnInitSegmentThatIsOnItsWay", knownBug("D10"), async () => {
-  const given: Chunk[] = [];
-  const player = { add: (chunk: Chunk) => void given.push(chunk), end() {}, close() {} };
-  const inits = new Inits(
-    new Keys([]),
-    () => [{ name: "L0" } as Link],
-    () => feeder.release(),
-    async (_, { rung }) => (await sleep(rung === 0 ? 100 : 0), Uint8Array.of(rung)),
-  );
-  const feeder: Feeder = new Feeder(player, (rendition) => inits.get(rendition));
-  inits.get({ feed: "goal", take: 1, rung: 3 });
-  await sleep(20);
+test(
+  "TestBugASegmentWaitsForAnInitSegmentThatIsOnItsWay",
+  knownBug("D10", async () => {
+    const given: Chunk[] = [];
+    const player = { add: (chunk: Chunk) => void given.push(chunk), end() {}, close() {} };
+    const inits = new Inits(
+      new Keys([]),
+      () => [{ name: "L0" } as Link],
+      () => feeder.release(),
+      async (_, { rung }) => (await sleep(rung === 0 ? 100 : 0), Uint8Array.of(rung)),
+    );
+    const feeder: Feeder = new Feeder(player, (rendition) => inits.get(rendition));
+    inits.get({ feed: "goal", take: 1, rung: 3 });
+    await sleep(20);
 
-  for (let index = 0; index < PARTS; index++) feeder.add(part(2, 0, index));
-  await sleep(30);
-  for (let index = 0; index < PARTS; index++) feeder.add(part(3, 3, index));
-  await sleep(400);
-  const positions = given.map(({ header }) => header.seq * PARTS + header.index);
-  assert.deepEqual(
-    positions,
-    Array.from({ length: 2 * PARTS }, (_, i) => 2 * PARTS + i),
-  );
-});
+    for (let index = 0; index < PARTS; index++) feeder.add(part(2, 0, index));
+    await sleep(30);
+    for (let index = 0; index < PARTS; index++) feeder.add(part(3, 3, index));
+    await sleep(400);
+    const positions = given.map(({ header }) => header.seq * PARTS + header.index);
+    assert.deepEqual(
+      positions,
+      Array.from({ length: 2 * PARTS }, (_, i) => 2 * PARTS + i),
+    );
+  }),
+);

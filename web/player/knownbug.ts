@@ -1,2 +1,17 @@
-/** For tests. Marks the test of an open bug as expected to fail, as lab/knownbug does in Go: it runs, and its failure does not count. */
-export const knownBug = (id: string) => ({ todo: !process.env.KESTREL_BUGS_FAIL && `bug ${id} is open` });
+import type { TestContext } from "node:test";
+
+/**
+ * For tests. Marks the test of an open bug as expected to fail, as lab/knownbug does in Go: it runs, and fails the build only if
+ * it passes, so that the mark goes with the fix. Write `test("TestBug...", knownBug("D10", async () => { ... }))`.
+ */
+export function knownBug(id: string, body: (t: TestContext) => unknown) {
+  return async (t: TestContext) => {
+    if (process.env.KESTREL_BUGS_FAIL) return void (await body(t));
+    try {
+      await body(t);
+    } catch (error) {
+      return t.diagnostic(`failed as expected, since bug ${id} is open: ${error}`);
+    }
+    throw new Error(`bug ${id} did not show. If it is mended, take this mark away, and its line out of the README`);
+  };
+}
