@@ -4,16 +4,18 @@ export PATH := $(PATH):/usr/sbin:/sbin:/usr/local/go/bin
 
 FUZZTIME ?= 5m
 FUZZ ?= .
+ONLY ?= .
 SEEDS ?= 1 20
 FIRST ?= 1
 NIGHTS ?= 200
 EVENING ?= random-faults
 PLAYERS ?= .
-RUNS ?= disks five random-7104 random-7105
+SEED ?= 1
+RUNS ?= disks five random-7104 random-7105 fences outage long-faults lossy-faults restless nights
 # The newest release in the changelog, and then the commit. A release gives its own: make dist VERSION=1.2.3
 VERSION ?= $(shell sed -n 's/^## v\([0-9.]*\).*/\1/p' CHANGELOG.md | head -1)$(shell TZ=UTC git log -1 --date=format-local:%Y%m%d%H%M --format=+%cd.%h 2>/dev/null)
 
-.PHONY: bugs desk dist test-install faults restart throughput promises page players bench hostile netem seeds simulate build up test realtime virtual lint fuzz web deps help
+.PHONY: bugs desk dist test-install faults restart throughput promises page players bench hostile netem seeds simulate build up test lint fuzz web deps help
 
 build: ## Build bin/kestrel and bin/kestrel-lab
 	@tools/install go
@@ -26,28 +28,11 @@ up: build ## Start a small hall to watch and to break; SOURCE=FILE|URL plays you
 	@tools/install ffmpeg
 	@bin/kestrel-lab up $(if $(SOURCE),--source '$(SOURCE)')
 
-# Tests on real clocks mostly wait, and fail if they are kept from running. So all that only computes runs beside them at the
-# lowest priority, and the two packages that allow little or no stall take turns. Of the rest, the browser's is the longest and
-# starts first, and those that would crowd it come last.
-test: deps build ## Run the linters and the tests, with the race detector wherever the product has goroutines
-	@$(MAKE) --no-print-directory -j3 realtime virtual lint
-
-TEST = go test -count=1 -vet=off -timeout 30m
-COMPUTING = /internal/core/|/lab/(sim|judge|moment|report|scenario)
-CONCURRENT = /core/solver|/lab/judge
-
-realtime:
-	$(TEST) -race -p 1 ./deploy ./cmd/kestrel-lab
-	$(TEST) -race ./lab/demo $$(go list ./... | grep -Ev '$(COMPUTING)|/(deploy|kestrel-lab|demo|controller|origin|camera)$$') \
-		./internal/controller ./internal/origin ./internal/origin/camera
-
-virtual:
-	cd web && nice -n 19 npm test
-	nice -n 19 $(TEST) $$(go list ./... | grep -E '$(COMPUTING)' | grep -Ev '$(CONCURRENT)')
-	nice -n 19 $(TEST) -race $$(go list ./... | grep -E '$(CONCURRENT)')
+test: deps build bin/golangci-lint bin/promtool ## Run the linters and the tests, or the packages that match ONLY, each on cores of its own; logs go to runs/test
+	tools/test test '$(ONLY)'
 
 bugs: deps build ## Run the test of every bug, mended or open, with no mark excusing any, and print each verdict
-	tools/bugs
+	tools/test bugs '$(ONLY)'
 
 simulate: ## Run the simulation on thousands of seeds, and check that it fails when a rule is taken out
 	@tools/install go
@@ -65,8 +50,8 @@ seeds: build deps ## Drill EVENING, a small hall amid random faults, from the fi
 sweep: build ## Simulate NIGHTS wild evenings from the seed FIRST on, and list the ten worst
 	bin/kestrel-lab sweep --first $(FIRST) --count $(NIGHTS)
 
-promises: build ## Tape phones amid faults, and hold the tapes against the promises; RUNS=full takes about 25 cores
-	tools/promises bin/kestrel-lab runs/promises $(RUNS)
+promises: build ## Record clients amid faults drawn from SEED, and hold the records against the promises; RUNS=full takes about 25 cores
+	tools/promises bin/kestrel-lab runs/promises $(SEED) $(RUNS)
 
 page: deps ## Work the fan page's controls in Chromium, before two cameras that film one clock; screenshots go to runs/page
 	go test ./lab/demo -count=1 -v -run TheControls -shots '$(CURDIR)/runs/page'

@@ -19,7 +19,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
-var slow = flag.Bool("slow", false, "run the tests, which take over a minute, as make faults does")
+var slow = flag.Bool("slow", false, "also run the tests that take over a minute, as make test does")
 
 // cutReplays makes replays of a camera's whole window.
 func (a *arena) cutReplays(camera string, count int) (replays []ingest.Status) {
@@ -77,7 +77,7 @@ func (a *arena) leaf(ctx context.Context, seat int, replays []ingest.Status) {
 // A viewer may make a link fetch two segments a second. That holds however little of them it wishes for.
 func TestOnePhoneCannotMakeALinkFetchMoreThanItMay(t *testing.T) {
 	if !*slow {
-		t.Skip("needs -slow, as make faults gives")
+		t.Skip("needs -slow, as make test gives")
 	}
 	const while = 20 * time.Second
 	a := newArena(t)

@@ -19,12 +19,12 @@ import (
 	"github.com/kestrel-fabric/kestrel/viewer"
 )
 
-var slow = flag.Bool("slow", false, "run the test that waits two minutes for certificates to run out, as make faults does")
+var slow = flag.Bool("slow", false, "run the test that waits two minutes for certificates to run out, as make test does")
 
 // TestCertificatesRunOut is one story, of one page that is opened from L0 and never loaded again, beside an app.
 func TestCertificatesRunOut(t *testing.T) {
 	if !*slow {
-		t.Skip("needs -slow, as make faults gives")
+		t.Skip("needs -slow, as make test gives")
 	}
 	h := openHall(t, camera.Pattern, demo.Config{Ladder: thin, LinkKbps: 3000})
 	f := &lapsing{fan: fan{h, h.openBrowser(t)}}
