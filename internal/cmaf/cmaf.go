@@ -42,7 +42,11 @@ type Header struct {
 // ParseHeader reads an init segment with one H.264 track and at most one AAC track.
 func ParseHeader(init []byte) (*Header, error) {
 	var parsed fmp4.Init
-	if err := parsed.Unmarshal(bytes.NewReader(init)); err != nil {
+	init, err := safeHeader(init)
+	if err == nil {
+		err = parsed.Unmarshal(bytes.NewReader(init))
+	}
+	if err != nil {
 		return nil, fmt.Errorf("%w header: %w", ErrMalformed, err)
 	}
 	h := &Header{scales: map[int]int64{}}
@@ -121,14 +125,22 @@ func far(a, b float64) bool { return max(a-b, b-a) > tolerance.Seconds() }
 
 // tracks joins the fragments of each of the header's tracks, and returns them in the order of their IDs.
 func (h *Header) tracks(video []byte) (tracks []*fmp4.PartTrack, err error) {
+	if err := new(census).walk("", video); err != nil {
+		return nil, err
+	}
 	var fragments fmp4.Parts
 	if err := fragments.Unmarshal(video); err != nil {
 		return nil, err
 	}
-	joined := map[int]*fmp4.PartTrack{}
+	joined, unclaimed := map[int]*fmp4.PartTrack{}, len(video)
 	for _, fragment := range fragments {
 		for _, track := range fragment.Tracks {
-			if h.scales[track.ID] == 0 {
+			for _, sample := range track.Samples {
+				unclaimed -= len(sample.Payload)
+			}
+			if unclaimed < 0 { // Split would copy them for each
+				return nil, errors.New("its frames share their bytes")
+			} else if h.scales[track.ID] == 0 {
 				return nil, fmt.Errorf("track %d is not in the header", track.ID)
 			} else if earlier := joined[track.ID]; earlier != nil {
 				earlier.Samples = append(earlier.Samples, track.Samples...)
@@ -147,9 +159,14 @@ func (h *Header) tracks(video []byte) (tracks []*fmp4.PartTrack, err error) {
 }
 
 // Split puts the samples of a whole segment, which has passed Check, into a chunk for each part. Origins that split the
-// same segment must get the same bytes, so the outcome must never change.
+// same segment must get the same bytes, so the outcome can change only in a version that all origins take up together.
 func (h *Header) Split(segment []byte, seq int) (parts [][]byte, err error) {
 	tracks, err := h.tracks(segment)
+	for _, track := range tracks {
+		if track.ID == h.video {
+			markKeyFrames(track)
+		}
+	}
 	for index := 0; index < media.Parts && err == nil; index++ {
 		var chunk []*fmp4.PartTrack
 		for _, rest := range tracks {
@@ -169,13 +186,23 @@ func (h *Header) Split(segment []byte, seq int) (parts [][]byte, err error) {
 	return parts, err
 }
 
+// markKeyFrames goes by the frames themselves. Most packagers mark a key frame in a trun's first_sample_flags, which the
+// library does not read.
+func markKeyFrames(video *fmp4.PartTrack) {
+	for _, sample := range video.Samples {
+		var frame h264.AVCC
+		if frame.Unmarshal(sample.Payload) == nil && h264.IsRandomAccess(frame) {
+			sample.IsNonSyncSample = false
+		}
+	}
+}
+
 // Chunk encodes the part at a position, and pads it with a free box to a multiple of media.PartAlign.
 func Chunk(at media.Position, tracks ...*fmp4.PartTrack) ([]byte, error) {
 	var b seekablebuffer.Buffer
 	if err := (&fmp4.Part{SequenceNumber: uint32(at + 1), Tracks: tracks}).Marshal(&b); err != nil {
 		return nil, err
 	}
-	const boxHeader = 8
 	padding := (media.PartAlign - (len(b.Bytes())+boxHeader)%media.PartAlign) % media.PartAlign
 	return slices.Concat(b.Bytes(), binary.BigEndian.AppendUint32(nil, uint32(boxHeader+padding)), []byte("free"), make([]byte, padding)), nil
 }
