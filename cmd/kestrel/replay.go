@@ -66,8 +66,11 @@ func (c *replayCmd) Run(ctx context.Context) error {
 		if from != 0 && replay.From > from {
 			fmt.Fprintf(os.Stderr, "warning: it starts %v late, since the origins hold nothing older\n", replay.From.Sub(from))
 		}
+		for _, camera := range replay.Short {
+			fmt.Fprintf(os.Stderr, "warning: not all of the play has come from %s\n", camera)
+		}
 		for _, camera := range c.Angles {
-			if !slices.Contains(cameras, camera) {
+			if !slices.Contains(cameras, camera) && !slices.Contains(replay.Short, camera) {
 				fmt.Fprintf(os.Stderr, "warning: no camera %s has dated footage of it\n", camera)
 			}
 		}

@@ -3,6 +3,7 @@ package ingest
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"net/http"
 
@@ -87,6 +88,8 @@ type Replay struct {
 	To   media.Instant `json:"to,omitempty"`
 	// Angles names the other cameras that it was cut from.
 	Angles []string `json:"angles,omitempty"`
+	// Short names the cameras that filmed the play, and of which the replay lacks some or all of it.
+	Short []string `json:"short,omitempty"`
 	// SavedOn names the origins that have it safely on disk, with all of those.
 	SavedOn []string `json:"saved_on"`
 }
@@ -113,6 +116,12 @@ func Refuse(status int, format string, args ...any) error {
 }
 
 func (r *Refusal) Error() string { return r.Reason }
+
+// Gone tells whether a call was refused because its take has been withdrawn.
+func Gone(err error) bool {
+	refusal, ok := errors.AsType[*Refusal](err)
+	return ok && refusal.Status == http.StatusGone
+}
 
 // final tells whether asking again would be of no use.
 func (r *Refusal) final() bool { return r.Status != http.StatusServiceUnavailable }

@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"net"
 	"net/http"
 	"net/url"
@@ -47,6 +46,7 @@ const MaxAnswerBytes = 16 << 20
 // for one seq. An encoder that starts to number again needs a new Client.
 type Client struct {
 	origins []venue.Origin
+	delay   time.Duration // of the venue's slowest camera
 	http    *http.Client
 	life    context.Context // bounds the calls that go on after their caller has its answer
 	end     context.CancelFunc
@@ -60,7 +60,7 @@ type Client struct {
 
 // New makes a client for the venue's origins.
 func New(v *venue.Venue, config *tls.Config) *Client {
-	c := &Client{origins: v.Origins, runs: map[string]run{}, stamps: map[media.ID]uint64{}, newest: map[string]turns{}, http: &http.Client{Transport: &http.Transport{
+	c := &Client{origins: v.Origins, delay: LongestDelay(v), runs: map[string]run{}, stamps: map[media.ID]uint64{}, newest: map[string]turns{}, http: &http.Client{Transport: &http.Transport{
 		TLSClientConfig:     config,
 		TLSHandshakeTimeout: callTime,
 		MaxIdleConnsPerHost: 256,
@@ -86,32 +86,51 @@ func (c *Client) Close() {
 type run struct {
 	feed Feed
 	id   media.ID
+	// next is the seq after all that have been given. Those under first were begun before the feed was withdrawn.
+	first, next int
 }
 
-// takeOf is the full name under which a feed is sent. A new take begins whenever the declaration changes, but for its dates.
-func (c *Client) takeOf(f Feed) media.ID {
+// noSeq stands for the seq of a call that has no video.
+const noSeq = -1
+
+// takeOf is the full name under which a seq is sent. A new take begins whenever the declaration changes, but for its dates.
+func (c *Client) takeOf(f Feed, seq int) (media.ID, error) {
 	if id := media.ParseID(f.Name); id.Take != 0 {
-		return id
+		return id, nil
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	f.Dates = nil
-	if !reflect.DeepEqual(c.runs[f.Name].feed, f) {
-		c.runs[f.Name] = run{f, media.ID{Feed: f.Name, Take: NewTake()}}
+	r := c.runs[f.Name]
+	if seq != noSeq && seq < r.first {
+		return r.id, Refuse(http.StatusGone, "%s has been withdrawn, and goes on at seq %d", f.Name, r.first)
 	}
-	return c.runs[f.Name].id
+	if f.Dates = nil; !reflect.DeepEqual(r.feed, f) {
+		r.feed, r.id = f, media.ID{Feed: f.Name, Take: NewTake()}
+	}
+	r.next = max(r.next, seq+1)
+	c.runs[f.Name] = r
+	return r.id, nil
 }
 
-// send makes a call about a take to every origin, and keeps trying each for some time. If a camera's take has been
-// withdrawn, its next call begins a new one.
-func (c *Client) send(ctx context.Context, f Feed, limit time.Duration, call func(context.Context, venue.Origin, media.ID) error) error {
-	id := c.takeOf(f)
-	_, err := askFor(ctx, c, limit, 0, func(ctx context.Context, o venue.Origin) (any, error) {
+// withdrawn ends a camera's take. The next begins with a new seq, since the one that is being filmed has pictures that were withdrawn.
+func (c *Client) withdrawn(id media.ID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if r := c.runs[id.Feed]; r.id == id {
+		c.runs[id.Feed] = run{first: r.next, next: r.next}
+	}
+}
+
+// send makes a call about a take to every origin, and keeps trying each for some time.
+func (c *Client) send(ctx context.Context, f Feed, seq int, limit time.Duration, call func(context.Context, venue.Origin, media.ID) error) error {
+	id, err := c.takeOf(f, seq)
+	if err != nil {
+		return err
+	}
+	_, err = askFor(ctx, c, patience[any]{limit: limit, saves: f.Length > 0}, func(ctx context.Context, o venue.Origin) (any, error) {
 		err := call(ctx, o, id)
-		if refusal, ok := errors.AsType[*Refusal](err); ok && refusal.Status == http.StatusGone && f.Length == 0 {
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			maps.DeleteFunc(c.runs, func(_ string, r run) bool { return r.id == id })
+		if Gone(err) && f.Length == 0 {
+			c.withdrawn(id)
 		}
 		return nil, err
 	})
@@ -134,13 +153,13 @@ func (c *Client) declare(ctx context.Context, o venue.Origin, id media.ID, f Fee
 
 // Declare makes a feed known, and returns once one origin has it.
 func (c *Client) Declare(ctx context.Context, f Feed) error {
-	return c.send(ctx, f, callTime, func(ctx context.Context, o venue.Origin, id media.ID) error { return c.declare(ctx, o, id, f) })
+	return c.send(ctx, f, noSeq, callTime, func(ctx context.Context, o venue.Origin, id media.ID) error { return c.declare(ctx, o, id, f) })
 }
 
 // Put sends one whole seq at every rung. It returns once one origin has published the seq and, if the feed is a replay, has
 // it on disk. Neither the feed nor the bytes may be changed afterwards.
 func (c *Client) Put(ctx context.Context, f Feed, seq int, rungs [][]byte) error {
-	return c.send(ctx, f, callTime, func(ctx context.Context, o venue.Origin, id media.ID) error {
+	return c.send(ctx, f, seq, callTime, func(ctx context.Context, o venue.Origin, id media.ID) error {
 		if err := c.declare(ctx, o, id, f); err != nil { // each time, in case the origin has lost the take
 			return err
 		}
@@ -156,7 +175,7 @@ func (c *Client) PutParts(ctx context.Context, f Feed, seq int, parts []Part, se
 		limit = partTime
 	}
 	before, mine := c.takeTurns(f)
-	return c.send(ctx, f, limit, func(ctx context.Context, o venue.Origin, id media.ID) error {
+	err := c.send(ctx, f, seq, limit, func(ctx context.Context, o venue.Origin, id media.ID) error {
 		defer mine[o.Name].end()
 		if sent > 0 {
 			before[o.Name].await(ctx)
@@ -170,6 +189,12 @@ func (c *Client) PutParts(ctx context.Context, f Feed, seq int, parts []Part, se
 		}
 		return c.putParts(ctx, o, id, seq, 0, parts)
 	})
+	if Gone(err) { // the call may never have been made
+		for _, turn := range mine {
+			turn.end()
+		}
+	}
+	return err
 }
 
 func (c *Client) putParts(ctx context.Context, o venue.Origin, id media.ID, seq, first int, parts []Part) error {
@@ -217,7 +242,7 @@ func (c *Client) Feeds(ctx context.Context) ([]Status, error) {
 
 // Withdraw takes a feed off the origins, and so off the links.
 func (c *Client) Withdraw(ctx context.Context, name string) (all Withdrawal, err error) {
-	answers, err := ask(ctx, c, grace, func(ctx context.Context, o venue.Origin) (w Withdrawal, err error) {
+	answers, err := askFor(ctx, c, patience[Withdrawal]{limit: callTime, linger: grace, saves: true}, func(ctx context.Context, o venue.Origin) (w Withdrawal, err error) {
 		err = c.callJSON(ctx, o, http.MethodDelete, feedURL(name), nil, &w)
 		return w, err
 	})
@@ -242,66 +267,6 @@ func (c *Client) Absent(savedOn []string) (absent []string) {
 }
 
 func feedURL(name string) string { return "/v1/feeds/" + url.PathEscape(name) }
-
-type answer[T any] struct {
-	value T
-	err   error
-}
-
-// ask makes a call to every origin. It returns the good answers that came within linger of the first, or else what
-// went wrong. After a refusal it waits only a moment for an origin that may be down.
-func ask[T any](ctx context.Context, c *Client, linger time.Duration, call func(context.Context, venue.Origin) (T, error)) ([]T, error) {
-	return askFor(ctx, c, callTime, linger, call)
-}
-
-// askFor is ask with its own limit on the time for each origin.
-func askFor[T any](ctx context.Context, c *Client, limit, linger time.Duration, call func(context.Context, venue.Origin) (T, error)) ([]T, error) {
-	answers := make(chan answer[T], len(c.origins))
-	for _, o := range c.origins {
-		c.calls.Go(func() { answers <- persist(c.life, limit, o, call) })
-	}
-	var values []T
-	var errs []error
-	var enough <-chan time.Time
-	for open := len(c.origins); open > 0; open-- {
-		select {
-		case <-ctx.Done():
-			errs, open = append(errs, ctx.Err()), 0
-		case <-enough:
-			open = 0
-		case a := <-answers:
-			if a.err == nil {
-				values, enough = append(values, a.value), time.After(linger)
-			} else if errs = append(errs, a.err); enough == nil {
-				enough = time.After(grace)
-			}
-		}
-	}
-	if len(values) == 0 {
-		return nil, cmp.Or(errors.Join(errs...), errors.New("the venue has no origin"))
-	}
-	return values, nil
-}
-
-// persist repeats a call until it is answered, refused for good, or out of time.
-func persist[T any](ctx context.Context, limit time.Duration, o venue.Origin, call func(context.Context, venue.Origin) (T, error)) answer[T] {
-	ctx, cancel := context.WithTimeout(ctx, limit)
-	defer cancel()
-	for {
-		value, err := call(ctx, o)
-		if err == nil {
-			return answer[T]{value: value}
-		}
-		if refusal, ok := errors.AsType[*Refusal](err); !ok || !refusal.final() {
-			select {
-			case <-time.After(retry):
-				continue
-			case <-ctx.Done():
-			}
-		}
-		return answer[T]{err: fmt.Errorf("%s: %w", o.Name, err)}
-	}
-}
 
 func (c *Client) callJSON(ctx context.Context, o venue.Origin, method, path string, in, out any) (err error) {
 	var body []byte

@@ -74,22 +74,19 @@ func (c Cut) seqs() int { return min(c.Seconds/2+c.Seconds%2, media.MaxSeq) }
 // Settle finds a cut's footage among what one origin holds. A replay can begin only at a key frame, so it begins at the
 // last before the mark, or where the window does. The other angles cover all of it, from key frames of their own.
 func (c Cut) Settle(cameras []Camera) (Cut, error) {
-	i := slices.IndexFunc(cameras, func(camera Camera) bool { return camera.goesBy(c.Feed) })
-	if i < 0 {
+	own, found := cameraOf(cameras, c.Feed)
+	if !found {
 		return Cut{}, Refuse(http.StatusNotFound, "there is no feed %q on air", c.Feed)
 	}
-	own := cameras[i]
 	lead, err := c.spanOf(own)
 	if err != nil {
 		return Cut{}, err
 	}
 	settled := Cut{Name: c.Name, Title: c.Title, Feed: lead.Feed, FirstSeq: &lead.FirstSeq, Parts: lead.Parts}
-	start := media.PositionOf(lead.FirstSeq, 0)
-	from, to := own.filmedAt(start), own.filmedAt(start+media.Position(lead.Parts)-1).Add(media.PartTime)
+	from, to := own.during(lead)
 	for _, camera := range cameras {
-		wanted := c.Angles == nil || slices.ContainsFunc(c.Angles, camera.goesBy)
 		span := camera.between(from, to)
-		if wanted && camera.Name != own.Name && len(own.Dates) > 0 && span.Parts > 0 && len(settled.Also) < MaxAngles {
+		if c.wants(camera) && camera.Name != own.Name && len(own.Dates) > 0 && span.Parts > 0 && len(settled.Also) < MaxAngles {
 			settled.Also = append(settled.Also, span)
 		}
 	}
@@ -110,13 +107,32 @@ func (c Cut) spanOf(camera Camera) (span Span, err error) {
 	case len(camera.Dates) == 0:
 		return Span{}, Refuse(http.StatusConflict, "the encoder of %s does not say when it films, so give only seconds", c.Feed)
 	}
-	newest := camera.filmedAt(camera.End)
+	newest := camera.newest()
 	from := cmp.Or(c.From, c.To-1000*media.Instant(min(c.Seconds, media.MaxSeq)))
 	if span = camera.between(from, cmp.Or(c.To, newest)); span.Parts == 0 {
 		oldest := camera.filmedAt(media.PositionOf(camera.Seqs[0], 0))
 		return Span{}, Refuse(http.StatusConflict, "%s has nothing between those marks: its window is from %v to %v", c.Feed, oldest, newest)
 	}
 	return span, nil
+}
+
+func (c Cut) wants(camera Camera) bool {
+	return c.Angles == nil || camera.goesBy(c.Feed) || slices.ContainsFunc(c.Angles, camera.goesBy)
+}
+
+// during is when a span's first picture was filmed, and when it ends.
+func (c Camera) during(s Span) (from, to media.Instant) {
+	start := media.PositionOf(s.FirstSeq, 0)
+	return c.filmedAt(start), c.filmedAt(start + media.Position(s.Parts) - 1).Add(media.PartTime)
+}
+
+func cameraOf(cameras []Camera, name string) (_ Camera, found bool) {
+	for _, camera := range cameras {
+		if camera.goesBy(name) {
+			return camera, true
+		}
+	}
+	return Camera{}, false
 }
 
 func (c Camera) goesBy(name string) bool { return name == c.Name || name == c.FullName }
@@ -148,13 +164,25 @@ func (c Camera) between(from, to media.Instant) Span {
 // Cut makes a replay, and returns once it is safely on an origin's disk. It settles on the takes and the seqs first, so
 // that all origins cut the same ones, however late one of them hears of it.
 func (c *Client) Cut(ctx context.Context, cut Cut) (_ Replay, err error) {
+	var short []string
 	if cut.FirstSeq == nil {
-		if cut, err = c.settle(ctx, cut); err != nil {
+		// One origin may be cut off from a camera, or still catching up.
+		cut, short, err = cut.SettleWhenFilmed(ctx, c.delay, func() ([][]Camera, error) {
+			return ask(ctx, c, glance, func(ctx context.Context, o venue.Origin) (cameras []Camera, err error) {
+				err = c.callJSON(ctx, o, http.MethodGet, "/v1/cameras", nil, &cameras)
+				return cameras, err
+			})
+		})
+		if err != nil {
 			return Replay{}, err
 		}
 	}
-	began, limit := time.Now(), callTime+time.Duration(len(cut.Also))*angleTime
-	replays, err := askFor(ctx, c, limit, grace, func(ctx context.Context, o venue.Origin) (r Replay, err error) {
+	p := patience[Replay]{
+		limit: callTime + time.Duration(len(cut.Also))*angleTime, linger: grace, saves: true,
+		partial: func(r Replay) bool { return len(r.Angles) < len(cut.Also) },
+	}
+	began := time.Now()
+	replays, err := askFor(ctx, c, p, func(ctx context.Context, o venue.Origin) (r Replay, err error) {
 		// Every client asks the origins in the same order. So of two cuts under one name at once, the first origin takes
 		// one, and has told the others before they are asked. Otherwise both would lose the short name.
 		sleep.For(ctx, time.Until(began.Add(time.Duration(slices.Index(c.origins, o))*glance)))
@@ -165,7 +193,12 @@ func (c *Client) Cut(ctx context.Context, cut Cut) (_ Replay, err error) {
 		return Replay{}, err
 	}
 	replay := slices.MaxFunc(replays, func(a, b Replay) int { return len(a.Angles) - len(b.Angles) })
-	replay.SavedOn = nil
+	replay.SavedOn, replay.Short = nil, short
+	for _, span := range cut.Also {
+		if camera := media.ParseID(span.Feed).Feed; !slices.Contains(replay.Angles, camera) && !slices.Contains(replay.Short, camera) {
+			replay.Short = append(replay.Short, camera)
+		}
+	}
 	for _, r := range replays {
 		if slices.Equal(r.Angles, replay.Angles) {
 			replay.SavedOn = append(replay.SavedOn, r.SavedOn...)
@@ -175,37 +208,4 @@ func (c *Client) Cut(ctx context.Context, cut Cut) (_ Replay, err error) {
 		}
 	}
 	return replay, nil
-}
-
-// settle goes by the origin that has the most of the footage, since one may be cut off from a camera, or still catching up.
-func (c *Client) settle(ctx context.Context, cut Cut) (Cut, error) {
-	type offer struct {
-		Cut
-		silentMs int64
-	}
-	offers, err := ask(ctx, c, glance, func(ctx context.Context, o venue.Origin) (found offer, err error) {
-		var cameras []Camera
-		if err = c.callJSON(ctx, o, http.MethodGet, "/v1/cameras", nil, &cameras); err == nil {
-			found.Cut, err = cut.Settle(cameras)
-		}
-		for _, camera := range cameras {
-			if camera.FullName == found.Feed {
-				found.silentMs = camera.SilentMs
-			}
-		}
-		return found, err
-	})
-	if err != nil {
-		return Cut{}, err
-	}
-	best := slices.MinFunc(offers, func(a, b offer) int { return cmp.Compare(a.silentMs, b.silentMs) })
-	for _, o := range offers {
-		this, that := o.Lead(), best.Lead()
-		// The longer run wins, unless that is for ending more than one seq earlier.
-		newer := this.FirstSeq + this.seqs() - (that.FirstSeq + that.seqs())
-		if o.Feed == best.Feed && (newer > 1 || newer >= -1 && cmp.Or(this.Parts-that.Parts, newer, len(o.Also)-len(best.Also)) > 0) {
-			best = o
-		}
-	}
-	return best.Cut, nil
 }

@@ -44,8 +44,10 @@ type angle struct {
 // cut makes a replay and its other angles. Each seq is published as soon as it is made, and the call returns once all are
 // on disk. The same settled cut gives the same bytes on every origin.
 func (o *origin) cut(ctx context.Context, cut ingest.Cut) (_ ingest.Replay, err error) {
+	var short []string
 	if cut.FirstSeq == nil {
-		if cut, err = cut.Settle(o.cameras()); err != nil {
+		look := func() ([][]ingest.Camera, error) { return [][]ingest.Camera{o.cameras()}, nil }
+		if cut, short, err = cut.SettleWhenFilmed(ctx, ingest.LongestDelay(o.node.Venue()), look); err != nil {
 			return ingest.Replay{}, err
 		}
 	}
@@ -70,7 +72,7 @@ func (o *origin) cut(ctx context.Context, cut ingest.Cut) (_ ingest.Replay, err 
 			}
 		}
 	}
-	replay := ingest.Replay{FirstSeq: lead.footage.First, Seconds: 2 * lead.Length, SavedOn: []string{o.node.Name}}
+	replay := ingest.Replay{FirstSeq: lead.footage.First, Seconds: 2 * lead.Length, Short: short, SavedOn: []string{o.node.Name}}
 	if len(lead.Dates) > 0 {
 		replay.From, replay.To = lead.Dates.FilmedAt(0), lead.Dates.FilmedAt(media.Position(0).Until(lead.End()))
 	}

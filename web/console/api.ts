@@ -71,6 +71,7 @@ export interface Camera {
 export interface Replay {
   from?: number;
   angles?: string[];
+  short?: string[];
   saved_on: string[];
 }
 

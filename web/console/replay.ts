@@ -144,7 +144,8 @@ form.onsubmit = async (event) => {
     if (marks === cutMarks) [marks, motion] = [{}, "live"]; // unless the next play is being marked
     const angles = replay.angles ? ` from ${1 + replay.angles.length} angles` : "";
     const late = from && replay.from! > from ? ` It starts ${seconds(replay.from! - from)} after the mark.` : "";
-    return `“${title}” is on fans' screens${angles}, and saved on ${replay.saved_on.join(" and ")}.${late}`;
+    const short = replay.short ? ` Not all of the play has come from ${replay.short.join(" and ")}.` : "";
+    return `“${title}” is on fans' screens${angles}, and saved on ${replay.saved_on.join(" and ")}.${late}${short}`;
   });
   cutting = false;
 };

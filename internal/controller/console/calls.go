@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/operator"
@@ -49,6 +50,7 @@ func (c *console) cut(w http.ResponseWriter, r *http.Request) (any, error) {
 	slog.Info("an operator cuts a replay", "replay", cut.Name, "feed", cut.Feed, "from", r.RemoteAddr)
 	origins := ingest.New(c.node.Venue(), c.node.Keys.ClientTLS(trust.Origin))
 	defer origins.Close()
+	http.NewResponseController(w).SetWriteDeadline(time.Now().Add(time.Minute)) // it may wait for a late camera, and then for a slow disk
 	replay, err := origins.Cut(r.Context(), cut)
 	if refusal, ok := errors.AsType[*ingest.Refusal](err); ok {
 		return nil, refuse(refusal.Status, "%s", refusal.Reason)

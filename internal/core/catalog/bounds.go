@@ -79,9 +79,14 @@ func (l Limits) Window(liveTakes int) int {
 
 func (t *take) trim(window int) {
 	for seqs := t.seqs(); len(seqs) > window; seqs = seqs[1:] {
-		t.sets[seqs[0]].drop()
-		t.floor = seqs[0] + 1
+		t.leave(seqs[0])
 	}
+}
+
+// leave moves a live take's window past its oldest seq.
+func (t *take) leave(seq int) {
+	t.leaving, t.floor = new(*t.sets[seq]), seq+1
+	t.sets[seq].drop()
 }
 
 // expire removes each replay for which the limits leave no room after the newer ones. The newest always stays.

@@ -83,12 +83,15 @@ type Catalog struct {
 
 type take struct {
 	media.Description
-	sets   map[int]*set
-	begun  map[int]*begunSeq
-	front  int       // a live take's highest seq, begun or whole
-	floor  int       // a live take's seqs under this have left the window
-	newest time.Time // when its newest seq was published, by any origin
-	active time.Time // when it was first known, or last gained a part
+	sets  map[int]*set
+	begun map[int]*begunSeq
+	front int // a live take's highest seq, begun or whole
+	floor int // a live take's seqs under this have left the window
+	// leaving is the last seq that has left the window. A cut is settled in one call and made in the next, and the window may move
+	// on between them.
+	leaving *set
+	newest  time.Time // when its newest seq was published, by any origin
+	active  time.Time // when it was first known, or last gained a part
 
 	named   bool     // some description of it is on the disk
 	write   write    // of the present description
@@ -233,7 +236,7 @@ func (c *Catalog) release(t *take) {
 	for _, s := range t.sets {
 		s.drop()
 	}
-	t.sets, t.begun, c.kept = nil, nil, slices.DeleteFunc(c.kept, func(other *take) bool { return other == t })
+	t.sets, t.begun, t.leaving, c.kept = nil, nil, nil, slices.DeleteFunc(c.kept, func(other *take) bool { return other == t })
 }
 
 func (s *set) drop() {

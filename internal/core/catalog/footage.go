@@ -51,7 +51,11 @@ func (c *Catalog) Footage(name media.ID, first, parts int) (Footage, error) {
 	f := Footage{From: t.Description, First: first}
 	for seq := first; parts > 0; seq, parts = seq+1, parts-media.Parts {
 		var a media.Announcement
-		if s, begun := t.sets[seq], t.begun[seq]; s.held() {
+		s, begun := t.sets[seq], t.begun[seq]
+		if t.leaving != nil && t.leaving.Seq == seq {
+			s = t.leaving
+		}
+		if s.held() {
 			a, f.Seqs = s.Announcement, append(f.Seqs, s.rungs)
 		} else if begun.parts() >= parts {
 			a, f.Seqs = begun.Announcement, append(f.Seqs, begun.rungs)

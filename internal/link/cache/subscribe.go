@@ -106,7 +106,7 @@ func (c *Cache) saveWithdrawals(ctx context.Context) {
 		for _, d := range c.withdrawals() {
 			file = proto.AppendFramed(file, &proto.Recall{Withdrawn: d})
 		}
-		if err := atomicfile.Write(filepath.Join(c.node.DataDir, withdrawalsFile), file); err != nil {
+		if err := atomicfile.WriteDurably(filepath.Join(c.node.DataDir, withdrawalsFile), file); err != nil {
 			slog.Warn("cannot save the withdrawals", "error", err)
 			again = time.After(10 * time.Second)
 		}

@@ -48,7 +48,7 @@ func Run(ctx context.Context, client *ingest.Client, ladder plan.Ladder, feed ve
 	s := startSender(ctx, client, ingest.Feed{Name: feed.Name, Title: feed.Title})
 	defer s.stop()
 	send := func(f *footage) error {
-		return s.send(f, time.Now().Add(-time.Duration(feed.DelayMs)*time.Millisecond))
+		return s.sendLive(f, time.Now().Add(-time.Duration(feed.DelayMs)*time.Millisecond))
 	}
 	for logged := ""; ; {
 		first, shown := s.next, key()

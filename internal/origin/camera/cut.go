@@ -162,8 +162,13 @@ func (f *footage) add(fragment []byte) error {
 	return nil
 }
 
+// held is how many frames there are at every rung.
+func (f *footage) held() int {
+	return len(slices.MinFunc(f.frames, func(a, b [][]byte) int { return len(a) - len(b) }))
+}
+
 func (f *footage) ready(ended bool) bool {
-	frames := len(slices.MinFunc(f.frames, func(a, b [][]byte) int { return len(a) - len(b) }))
+	frames := f.held()
 	hasSound := f.soundID == 0 || len(f.sound) >= firstSoundFrame(1)
 	return frames >= partFrames+soundWait || frames >= partFrames && (hasSound || ended)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
@@ -19,6 +20,8 @@ type sender struct {
 	dater dater
 	queue chan parcel
 	done  chan struct{}
+	// newest is the seq of the last parcel that was posted.
+	newest atomic.Int64
 }
 
 // parcel is a segment up to its newest part.
@@ -32,13 +35,25 @@ func startSender(ctx context.Context, client *ingest.Client, feed ingest.Feed) *
 	s := &sender{next: media.PositionOf(firstSeq(ctx, client, feed.Name), 0), feed: feed, queue: make(chan parcel, queueLength), done: make(chan struct{})}
 	go func() {
 		defer close(s.done)
-		for p := range s.queue {
-			if err := client.PutParts(ctx, p.feed, p.seq, p.parts, len(p.parts)-1); err != nil && ctx.Err() == nil {
-				slog.Error("no origin took a part", "feed", feed.Name, "seq", p.seq, "part", len(p.parts)-1, "error", err)
-			}
-		}
+		s.deliver(ctx, func(p parcel) error { return client.PutParts(ctx, p.feed, p.seq, p.parts, len(p.parts)-1) })
 	}()
 	return s
+}
+
+// deliver puts the queue's parcels until it is closed. When the feed is withdrawn, it drops every seq that has been begun.
+func (s *sender) deliver(ctx context.Context, put func(parcel) error) {
+	first := 0
+	for p := range s.queue {
+		if p.seq < first {
+			continue
+		}
+		if err := put(p); ingest.Gone(err) {
+			first = int(s.newest.Load()) + 1
+			slog.Info("the feed has been withdrawn, and goes on as a new take", "feed", p.feed.Name, "seq", first)
+		} else if err != nil && ctx.Err() == nil {
+			slog.Error("no origin took a part", "feed", p.feed.Name, "seq", p.seq, "part", len(p.parts)-1, "error", err)
+		}
+	}
 }
 
 // seqZero is the date from which cameras count. Seqs last for 68 years from it.
@@ -71,6 +86,11 @@ func (s *sender) send(f *footage, filmed time.Time) error {
 	return err
 }
 
+// sendLive is send for a source whose newest picture had been filmed by a given time. The part may be older, having waited for its sound.
+func (s *sender) sendLive(f *footage, filmed time.Time) error {
+	return s.send(f, filmed.Add(-time.Duration(f.held()-partFrames)*time.Second/frameRate))
+}
+
 // endShort ends the segment that is being filmed, if there is one, so that the next part can have a key frame.
 func (s *sender) endShort() {
 	s.dater.drop()
@@ -81,6 +101,7 @@ func (s *sender) endShort() {
 
 func (s *sender) post(part ingest.Part, next media.Position) {
 	p := parcel{s.feed, s.next.Seq(), append(s.parts, part)}
+	s.newest.Store(int64(p.seq))
 	if s.next, s.parts = next, p.parts; next.Index() == 0 {
 		s.parts = nil
 	}

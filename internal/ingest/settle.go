@@ -1,0 +1,153 @@
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+)
+
+// A play that has just ended has not reached the origins from every camera, and a cut can never be made longer afterwards. So
+// a cut waits until one origin has the play from all cameras that are on the air. That origin can then confirm every angle.
+
+const (
+	// arrivalTime is the longest that pictures are waited for, beyond the venue's delay_ms. An encoder that sends whole
+	// segments to one origin needs a segment's time, and so may the copy to the other.
+	arrivalTime = 2*plan.SegmentTime + time.Second
+	// stoppedAfter is the silence after which a camera is not waited for. One on the air has a new seq each segment.
+	stoppedAfter = plan.SegmentTime + time.Second
+	lookEvery    = 50 * time.Millisecond
+)
+
+// LongestDelay is how long the pictures of a venue's slowest camera take to reach their encoder.
+func LongestDelay(v *venue.Venue) (longest time.Duration) {
+	for _, f := range v.Feeds {
+		longest = max(longest, time.Duration(f.DelayMs)*time.Millisecond)
+	}
+	return longest
+}
+
+// SettleWhenFilmed is Settle for a play that may still be on its way. look lists the cameras of each origin that answers, and delay is
+// the venue's LongestDelay. It also names the cameras whose footage lacks some of the play all the same.
+func (c Cut) SettleWhenFilmed(ctx context.Context, delay time.Duration, look func() ([][]Camera, error)) (_ Cut, short []string, err error) {
+	var settled Cut // by the last look that had the lead, whose encoder may restart meanwhile
+	for end := time.Now().Add(delay + arrivalTime); ; {
+		views, err := look()
+		best := c.bestOffer(views)
+		from, to := c.play(best)
+		if err = cmp.Or(err, best.err); err == nil {
+			settled, short = best.Cut, c.short(views, best, from, to)
+		} else if settled.FirstSeq != nil {
+			return settled, short, nil
+		}
+		if !c.awaits(views, best, to, time.Until(end)) {
+			return settled, short, err
+		}
+		if c.To == 0 && c.From == 0 { // so that the play does not move on with the camera
+			c.From, c.Seconds = from.Add(media.PartTime/2), 0
+		}
+		if c.To = to; !sleep.For(ctx, lookEvery) {
+			return Cut{}, nil, ctx.Err()
+		}
+	}
+}
+
+// offer is a cut as one origin could make it.
+type offer struct {
+	Cut
+	err     error
+	own     Camera
+	cameras []Camera
+}
+
+// bestOffer goes by the origin that has the most of the footage. It has an error only if all have.
+func (c Cut) bestOffer(views [][]Camera) offer {
+	var offers []offer
+	var refused offer
+	for _, cameras := range views {
+		o := offer{cameras: cameras}
+		o.own, _ = cameraOf(cameras, c.Feed)
+		if o.Cut, o.err = c.Settle(cameras); o.err == nil {
+			offers = append(offers, o)
+		} else if refused.own.Name == "" {
+			refused = o
+		}
+	}
+	if len(offers) == 0 {
+		return refused
+	}
+	best := slices.MinFunc(offers, func(a, b offer) int { return cmp.Compare(a.own.SilentMs, b.own.SilentMs) })
+	for _, o := range offers {
+		this, that := o.Lead(), best.Lead()
+		// The longer run wins, unless that is for ending more than one seq earlier.
+		newer := this.FirstSeq + this.seqs() - (that.FirstSeq + that.seqs())
+		more := cmp.Or(this.Parts-that.Parts, newer, len(o.Also)-len(best.Also), o.angleParts()-best.angleParts())
+		if o.Feed == best.Feed && (newer > 1 || newer >= -1 && more > 0) {
+			best = o
+		}
+	}
+	return best
+}
+
+func (o offer) angleParts() (sum int) {
+	for _, span := range o.Also {
+		sum += span.Parts
+	}
+	return sum
+}
+
+// play is what every angle should cover: the marks, as far back as the lead goes. Its end is zero if that is not known.
+func (c Cut) play(o offer) (from, to media.Instant) {
+	switch {
+	case len(o.own.Dates) == 0:
+		return 0, 0
+	case o.err != nil:
+		return c.From, c.To
+	}
+	from, to = o.own.during(o.Lead())
+	return max(from, c.From), cmp.Or(c.To, to)
+}
+
+// awaits tells whether a camera that is on the air can, in the time that is left, bring an offer's origin more of a play.
+func (c Cut) awaits(views [][]Camera, best offer, to media.Instant, left time.Duration) bool {
+	if to == 0 || left <= 0 {
+		return false
+	}
+	return slices.ContainsFunc(slices.Concat(views...), func(camera Camera) bool {
+		here, _ := cameraOf(best.cameras, camera.Name)
+		return c.wants(camera) && camera.onAir() && here.newest() < to && to.Sub(camera.newest()) <= left
+	})
+}
+
+// newest is when the camera's newest picture ends, or zero if that is not known.
+func (c Camera) newest() media.Instant { return c.filmedAt(c.End) }
+
+// short names the cameras that have some of a play on any origin, or are on the air, and of which an offer lacks some.
+func (c Cut) short(views [][]Camera, o offer, from, to media.Instant) (names []string) {
+	if to == 0 {
+		return nil
+	}
+	spans := append([]Span{o.Lead()}, o.Also...)
+	for _, camera := range slices.Concat(views...) {
+		name := media.ParseID(camera.FullName).Feed
+		lacks := camera.between(from, to).Parts > 0 || camera.onAir() && camera.newest() < to
+		if i := slices.IndexFunc(spans, func(s Span) bool { return media.ParseID(s.Feed).Feed == name }); i >= 0 {
+			here, _ := cameraOf(o.cameras, spans[i].Feed)
+			first, last := here.during(spans[i])
+			lacks = first.Sub(from) > media.DateError || to.Sub(last) > media.DateError
+		}
+		if lacks && c.wants(camera) && !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+func (c Camera) onAir() bool {
+	return len(c.Dates) > 0 && len(c.Seqs) > 0 && time.Duration(c.SilentMs)*time.Millisecond < stoppedAfter
+}

@@ -1,0 +1,64 @@
+package ingest
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+)
+
+// arriving is a camera whose pictures reach an origin so much later. It was at testNow when the test began, and stops after some time.
+func arriving(name string, began time.Time, delay, stops time.Duration) Camera {
+	const atTestNow = media.Position(1005)
+	ran := min(time.Since(began), stops) - delay
+	c := filming(name, atTestNow-100+media.Position((ran+100*media.PartTime)/media.PartTime), 0)
+	c.Dates = media.Dates{{Seq: 0, Filmed: testNow.Add(atTestNow.Until(0))}}
+	c.SilentMs = (media.PositionOf(c.End.Seq(), 0).Until(c.End) + max(0, time.Since(began)-stops)).Milliseconds()
+	return c
+}
+
+func TestBugACutWaitsForTheCamerasThatAreOnTheAir(t *testing.T) {
+	const s, never = time.Second, time.Hour
+	marked := Cut{Feed: "main", From: testNow - 4000, To: testNow}
+	for name, c := range map[string]struct {
+		cut Cut
+		// The delays of main and of side, at each origin.
+		delays [][2]time.Duration
+		stops  time.Duration // side does
+		end    media.Instant
+		waits  time.Duration
+		short  []string
+	}{
+		"all has come":                  {marked, [][2]time.Duration{{0, 0}}, never, testNow, 0, nil},
+		"an angle is late":              {marked, [][2]time.Duration{{0, 2 * s}}, never, testNow, 2 * s, nil},
+		"the lead is late":              {marked, [][2]time.Duration{{2 * s, 0}}, never, testNow, 2 * s, nil},
+		"none of the lead has come":     {marked, [][2]time.Duration{{6 * s, 0}}, never, testNow, 6 * s, nil},
+		"it runs to the newest picture": {Cut{Feed: "main", From: testNow - 4000}, [][2]time.Duration{{0, 2 * s}}, never, testNow, 2 * s, nil},
+		"it is the newest segments":     {Cut{Feed: "main", Seconds: 4}, [][2]time.Duration{{0, 4 * s}}, never, testNow - 1000, 3 * s, nil},
+		"one origin has all":            {marked, [][2]time.Duration{{0, 2 * s}, {0, 0}}, never, testNow, 0, nil},
+		"each origin lacks a camera":    {marked, [][2]time.Duration{{0, 2 * s}, {s, 0}}, never, testNow, s, nil},
+		"an angle stops":                {marked, [][2]time.Duration{{0, s}}, 0, testNow, 3 * s, []string{"side"}},
+		"an angle is too late":          {marked, [][2]time.Duration{{0, 9 * s}}, never, testNow, 0, []string{"side"}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			cut, short, err := c.cut.SettleWhenFilmed(t.Context(), 2*s, func() (views [][]Camera, _ error) {
+				for _, delays := range c.delays {
+					views = append(views, []Camera{arriving("main", began, delays[0], never), arriving("side", began, delays[1], c.stops)})
+				}
+				return views, nil
+			})
+			if err != nil || time.Since(began) != c.waits || !slices.Equal(short, c.short) {
+				t.Fatalf("%s: after %v it settled on %+v, with %v short: %v", name, time.Since(began), cut, short, err)
+			}
+			for _, span := range append([]Span{cut.Lead()}, cut.Also...) {
+				from, to := arriving("", began, 0, 0).instants(span)
+				if c.short == nil && (len(cut.Also) != 1 || from != testNow-5000 || to != c.end) {
+					t.Errorf("%s: it has %d other angles, and %v is from %d to %d", name, len(cut.Also), span, from-testNow, to-testNow)
+				}
+			}
+		})
+	}
+}

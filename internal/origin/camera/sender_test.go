@@ -1,0 +1,50 @@
+package camera
+
+import (
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/ingest"
+)
+
+// The origins were out of reach for two and a half segments, and the feed was withdrawn meanwhile.
+func TestBugPartsThatWaitedWhileTheFeedWasWithdrawnAreDropped(t *testing.T) {
+	s := &sender{queue: make(chan parcel, queueLength)}
+	film := func(parts int) {
+		for range parts {
+			s.post(ingest.Part{{1}}, s.next+1)
+		}
+	}
+	film(24)
+	var seqs []int
+	s.queue <- parcel{seq: 3, parts: []ingest.Part{{{1}}}} // filmed after the refusal
+	close(s.queue)
+	s.deliver(t.Context(), func(p parcel) error {
+		if seqs = append(seqs, p.seq); len(seqs) == 1 {
+			return ingest.Refuse(http.StatusGone, "withdrawn")
+		}
+		return nil
+	})
+	if !slices.Equal(seqs, []int{0, 3}) {
+		t.Errorf("it put parts of the seqs %v", seqs)
+	}
+}
+
+func TestBugAPartThatWaitedForItsSoundIsDatedByItsPictures(t *testing.T) {
+	began := time.UnixMilli(1e12)
+	s := &sender{queue: make(chan parcel, queueLength)}
+	f := &footage{frames: [][][]byte{nil}, parameters: [][]byte{nil}, soundID: 2}
+	for frame := range 20 * frameRate {
+		for f.frames[0] = append(f.frames[0], []byte{1}); f.ready(false); {
+			if err := s.sendLive(f, began.Add(time.Duration(frame+1)*time.Second/frameRate)); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	if off := s.feed.Dates.FilmedAt(18*time.Second).Sub(media.InstantOf(began)) - 18*time.Second; off.Abs() > media.DateError {
+		t.Errorf("it is dated %v late", off)
+	}
+}

@@ -1,0 +1,70 @@
+package origin_test
+
+import (
+	"errors"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/ingest"
+	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/origin"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
+)
+
+// originsUnsynced asks the kernel how many of a file's pages a power cut would lose.
+func originsUnsynced(f *os.File) (pages uint64, err error) {
+	var stat unix.Cachestat_t
+	err = unix.Cachestat(uint(f.Fd()), &unix.CachestatRange{}, &stat, 0)
+	return stat.Dirty + stat.Writeback, err
+}
+
+// docs/video-in.md lists withdrawals on links' disks under what is kept "after a crash or a power cut".
+func TestBugALinkSyncsTheWithdrawalsThatItSaves(t *testing.T) {
+	t.Parallel()
+	probe, err := os.Create(filepath.Join(t.TempDir(), "probe"))
+	rig.Must(t, err)
+	defer probe.Close()
+	_, err = probe.WriteString("probe")
+	rig.Must(t, err)
+	before, beforeErr := originsUnsynced(probe)
+	rig.Must(t, probe.Sync())
+	if after, err := originsUnsynced(probe); errors.Join(beforeErr, err) != nil || before == 0 || after > 0 {
+		t.Skip("this kernel or file system does not say what has been synced")
+	}
+
+	r := rig.New(t, 1, oneOrigin)
+	r.Start("o0", origin.Run)
+	l := r.StartLink(0, nil)
+	film(t, r, "main", 0, 0)
+	cut(t, r, "injury", "main")
+	wantServed(t, l, "injury", 0, r.Rungs(0, 0))
+	withdraw(t, r.Client(node.OperatorFolder), "injury")
+	var saved *os.File
+	rig.Eventually(t, func() (err error) {
+		saved, err = os.Open(filepath.Join(r.Dir("L0"), node.DataFolder, "withdrawals"))
+		return err
+	})
+	defer saved.Close()
+	if pages, err := originsUnsynced(saved); err != nil || pages > 0 {
+		t.Errorf("the link has put its withdrawals in place, and a power cut would lose %d pages of them: %v", pages, err)
+	}
+}
+
+func TestBugAWithdrawnCameraGoesOnWithItsNextSegment(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 1, oneOrigin)
+	r.Start("o0", origin.Run)
+	encoder, camera := r.Client(node.EncoderFolder), ingest.Feed{Name: "main"}
+	rig.Must(t, encoder.PutParts(t.Context(), camera, 7, r.Parts(7, 0)[:5], 0))
+	withdraw(t, r.Client(node.OperatorFolder), "main")
+	for part := 5; part < media.Parts; part++ {
+		wantRefusal(t, encoder.PutParts(t.Context(), camera, 7, r.Parts(7, 0)[:part+1], part), http.StatusGone, "withdrawn")
+	}
+	rig.Must(t, encoder.PutParts(t.Context(), camera, 8, r.Parts(8, 0), 0))
+	waitForSeqs(t, r, "o0", "main", 8)
+}

@@ -1,0 +1,22 @@
+# D16: a cut at the window's edge failed, or lost an angle
+
+## How it showed
+
+A cut that reached back to the oldest segment was refused, or confirmed without one of its cameras.
+
+## Cause
+
+One call settles which seqs are cut, and a second cuts them. The window may move on in between.
+
+## Fix
+
+An origin keeps the last seq that has left each camera's window, for settled cuts alone. It is not listed or served. Letting each origin shorten the cut was not chosen, since two origins
+would then make rival replays of one name.
+
+## Cost
+
+One more seq of each camera in memory, 7 MB with the standard ladder. It comes out of what an origin takes beyond `window_mb`.
+
+## Tests
+
+`TestBugACutFromTheEdgeOfTheWindowIsMadeWithAllItsAngles`.

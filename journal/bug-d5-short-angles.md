@@ -1,0 +1,26 @@
+# D5: confirmed angles lacked the end of the play, with no warning
+
+## How it showed
+
+A play was cut just after it had ended. The angle of a camera on a radio, or of one that reached only one origin, ended up to 1.7 s before the mark.
+
+## Cause
+
+A cut took what had arrived at the moment of the call, and chose the origin to go by from the lead alone.
+
+## Fix
+
+`SettleWhenFilmed` (`internal/ingest/settle.go`) asks the origins again until one of them has the play from every camera that is on the air, the lead included.
+Of origins with the same lead, it goes by the one with the most of the angles. A cut with no end mark keeps the end that it had at the first look. The call
+then waits on for an origin that can save every angle, if the first to answer has left one out. Cameras that are short all the same are named in the answer.
+
+Taking each angle from a different origin was not chosen: no origin could then confirm the whole replay, and origins copy from each other within a segment's time.
+
+## Cost
+
+A cut is held up by as much as its latest camera is behind the end mark: nothing for a mark at the desk's picture on wired cameras, up to 0.2 s with no mark, and at
+most 5 s more than the venue's longest `delay_ms`. A camera that has just failed costs up to 3 s. While the origins are cut off from each other, and a camera reaches only one, its angle may be left out, with a warning.
+
+## Tests
+
+`TestBugACutWaitsForTheCamerasThatAreOnTheAir` in virtual time, `TestBugAnAngleWhosePicturesArriveLaterStillCoversTheMarks` and `TestBugAnAngleThatReachesOneOriginStillCoversTheMarks`.

@@ -1,0 +1,23 @@
+# D7: a withdrawn camera's footage came back, and links did not sync their withdrawals
+
+## How it showed
+
+After a camera had been withdrawn, fans could scrub back to pictures from up to 2 s before the withdrawal. And a link's file of withdrawals stayed in the kernel's cache, where a power cut loses it.
+
+## Cause
+
+Told that its take was withdrawn, the encoder drew a new one and sent the open segment again from its first part. Links saved their file with the write that is meant for files that can be made again.
+
+## Fix
+
+The client refuses every seq that it had been given when it heard of the withdrawal, so the new take begins at the next key frame. The camera also drops the parts that
+were queued, which may be 6 s if the origins were out of reach. Links sync the file and its folder.
+
+## Cost
+
+A withdrawn camera returns up to one segment later than it did. Pictures that were still on their way to the encoder, by `delay_ms`, count as filmed afterwards.
+
+## Tests
+
+`TestBugAWithdrawnCameraGoesOnWithItsNextSegment`, `TestBugPartsThatWaitedWhileTheFeedWasWithdrawnAreDropped`, `TestBugALinkSyncsTheWithdrawalsThatItSaves`, and on real
+processes `TestBugAWithdrawnCamerasFootageDoesNotComeBack`.

@@ -1,0 +1,91 @@
+package attack_test
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net/http"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-fabric/kestrel/internal/cmaf/cmaftest"
+	"github.com/kestrel-fabric/kestrel/internal/ingest"
+	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
+)
+
+// originsOnly is an arena in which only the origins run.
+func originsOnly(t *testing.T, edits ...func(*venue.Venue)) *arena {
+	a := newArena(t, edits...)
+	for _, o := range a.venue.Origins {
+		a.launch(o.Name)
+	}
+	for _, o := range a.venue.Origins {
+		a.awaitReady(o.Name)
+	}
+	return a
+}
+
+// docs/video-in.md: a malformed segment is refused with 422, "and the feed goes on". docs/threat-model.md: "Every parser is bounded".
+func TestBugAFewMalformedBytesAreRefusedAndDoNotExhaustAnOrigin(t *testing.T) {
+	words := func(words ...uint32) (b []byte) {
+		for _, word := range words {
+			b = binary.BigEndian.AppendUint32(b, word)
+		}
+		return b
+	}
+	box := func(name string, contents ...[]byte) []byte {
+		body := slices.Concat(contents...)
+		return slices.Concat(words(uint32(8+len(body))), []byte(name), body)
+	}
+	// A size of 1 says that the true one follows the name, in 64 bits.
+	circle := slices.Concat(box("free"), words(1), []byte("free"), words(0xffff_ffff, 0xffff_fff8))
+	endless := box("moof", box("mfhd", words(0, 1)), box("traf", box("tfhd", words(0, 1)), box("tfdt", words(0, 0)),
+		words(1), []byte("trun"), words(0, 28, 1, 0xffff_fffe, 0)))
+
+	for name, c := range map[string]struct{ init, part []byte }{
+		"a box whose size leads back to the start":   {cmaftest.Header(), circle},
+		"the same in a header":                       {circle, circle},
+		"a run of four billion frames with no bytes": {cmaftest.Header(), endless},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a := originsOnly(t, func(v *venue.Venue) { v.Origins, v.Ladder = v.Origins[:1], v.Ladder[:1] })
+			encoder, before := a.client(node.EncoderFolder), a.PeakMB("o0")
+			answer := make(chan error, 1)
+			go func() {
+				answer <- encoder.PutParts(t.Context(), ingest.Feed{Name: "main", Inits: [][]byte{c.init}}, 0, []ingest.Part{{c.part}}, 0)
+			}()
+			err := <-answer
+			if refusal, ok := errors.AsType[*ingest.Refusal](err); !ok || refusal.Status != http.StatusUnprocessableEntity {
+				time.Sleep(3 * time.Second)
+				t.Errorf("a part of %d bytes got no refusal (%v), and 3 s after the encoder gave up the origin had grown from %d to %d MB", len(c.part), err, before, a.PeakMB("o0"))
+			}
+		})
+	}
+}
+
+// docs/video-in.md: the command "names the origins that have it there, and warns of any other", and a full disk "stops nothing".
+func TestBugACutThatOneOriginSavesIsConfirmedThoughTheOthersDiskIsFull(t *testing.T) {
+	a := originsOnly(t, func(v *venue.Venue) { v.Ladder = v.Ladder[:1] })
+	a.film("main")
+	rig.Must(t, unix.Prlimit(a.Pid("o0"), unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: 0, Max: unix.RLIM_INFINITY}, nil)) // no write to a file succeeds
+
+	said, err := exec.Command(a.path("kestrel"), "replay", "--dir", a.path("nodes", node.OperatorFolder), "main", "goal", "--seconds", "4").CombinedOutput()
+	a.venue.Origins = a.venue.Origins[1:]
+	o1 := a.client(node.OperatorFolder)
+	rig.Eventually(t, func() error {
+		if all, err := o1.Feeds(t.Context()); !slices.ContainsFunc(all, func(s ingest.Status) bool { return s.Name == "goal" && s.Saved }) {
+			return fmt.Errorf("o1 holds %v: %w", all, err)
+		}
+		return nil
+	})
+	if err != nil || !strings.Contains(string(said), "saved on o1") {
+		t.Errorf("o1 has saved the replay and shows it to fans, but the command ended with %v: %s", err, said)
+	}
+}
