@@ -16,8 +16,8 @@ const ContentType = "application/vnd.apple.mpegurl"
 
 // Variant is one way to play a feed.
 type Variant struct {
-	// Name is its stable ID, and the folder of its playlist.
-	Name          string
+	// ID is the same on every pathway, and Folder has its playlist.
+	ID, Folder    string
 	Kbps          plan.Kbps
 	Codecs        string
 	Width, Height int
@@ -36,7 +36,7 @@ func (m Multivariant) String() string {
 	fmt.Fprintf(&b, "#EXT-X-CONTENT-STEERING:SERVER-URI=%q,PATHWAY-ID=%q\n", m.SteeringURI, m.Pathway)
 	for _, v := range m.Variants {
 		fmt.Fprintf(&b, "#EXT-X-STREAM-INF:BANDWIDTH=%d,CODECS=%q,RESOLUTION=%dx%d,STABLE-VARIANT-ID=%q,PATHWAY-ID=%q\n%s/index.m3u8\n",
-			v.Kbps*1000, v.Codecs, v.Width, v.Height, v.Name, m.Pathway, v.Name)
+			v.Kbps*1000, v.Codecs, v.Width, v.Height, v.ID, m.Pathway, v.Folder)
 	}
 	return b.String()
 }

@@ -77,9 +77,6 @@ func TestBugAPlaylistCarriesOnWhileANewTakesFirstSegmentIsFilmed(t *testing.T) {
 // always has a request open for the part that is being filmed, and one time in ten that is a segment's first.
 func TestBugALedPlayerIsNotLeftHangingWhenThePlanExpires(t *testing.T) {
 	t.Parallel()
-	if knownbug.MayFail(t, "H11") {
-		return
-	}
 	h := linksOpenHall(t, 1, 2)
 	id, ticket := media.ID{Feed: "main", Take: 1}, h.ticket(1)
 	linksOnAir(h, id, ticket)
@@ -134,9 +131,6 @@ func linksPlayer(h *linksHall, ticket, playlist string) (parts []string) {
 // as garbage, so a link that cannot be sure must refuse it. Here a fan has the feed open twice, as in two tabs.
 func TestBugALedPlayerGetsAllPartsOfASegmentAtOneRung(t *testing.T) {
 	t.Parallel()
-	if knownbug.MayFail(t, "D8") {
-		return
-	}
 	for name, second := range map[string]string{"the second picks its own rung": "ladder.m3u8", "both are led, and the plan expires": "index.m3u8"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -65,14 +65,19 @@ func (l *link) Serve(w http.ResponseWriter, r *http.Request, id plan.ViewerID, t
 	if err != nil {
 		return err
 	}
-	w.Header().Set(hls.BitrateHeader, hls.Bitrate(l.core.Ladder[d.Ref.Rung]))
 	if d.Count < media.Parts {
 		return l.respond(r.Context(), w, s.stock, d.Count)
 	}
 	// ffmpeg asks for the next segment before it reads the last, and reads nothing until it has the headers. So those do not wait their turn.
+	l.tellBitrate(w, d.Ref.Rung)
 	_ = http.NewResponseController(w).Flush() // a failure ends the request's context
 	if l.respond(r.Context(), w, s.stock, d.Count) != nil {
 		return errCutShort
 	}
 	return nil
+}
+
+// tellBitrate does nothing once a response's headers have gone.
+func (l *link) tellBitrate(w http.ResponseWriter, rung plan.Rung) {
+	w.Header().Set(hls.BitrateHeader, hls.Bitrate(l.core.Ladder[rung]))
 }

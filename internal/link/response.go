@@ -81,6 +81,7 @@ func (l *link) respond(ctx context.Context, w http.ResponseWriter, c *stockConn,
 	for left := parts * media.SlicesPerPart; left > 0; {
 		var pieces []*proto.Piece
 		var over, begun bool
+		var rung plan.Rung
 		select {
 		case <-c.wake:
 		case <-gap.C:
@@ -92,13 +93,14 @@ func (l *link) respond(ctx context.Context, w http.ResponseWriter, c *stockConn,
 			if over = over || c.closed; over {
 				l.closeStock(c.socket)
 			}
-			pieces, c.pieces, begun = c.pieces, nil, c.unfinished
+			pieces, c.pieces, begun, rung = c.pieces, nil, c.unfinished, c.path.Rung()
 		})
 		if over && begun {
 			return errCutShort
 		} else if over {
 			return core.ErrNoSegment
 		}
+		l.tellBitrate(w, rung) // which may have been lowered since the request
 		for _, piece := range pieces {
 			_, _ = w.Write(piece.Video) // a failure ends ctx
 			left -= piece.Slices.Len()

@@ -18,11 +18,13 @@ import (
 // helloWithin is how long a connection may take to send a whole request.
 const helloWithin = 10 * time.Second
 
+// idleProbes find a phone that has left the hall while it was not watching, within 40 s. Statuses find one that was watching sooner.
+var idleProbes = net.KeepAliveConfig{Enable: true, Idle: 20 * time.Second, Interval: 5 * time.Second, Count: 4}
+
 // serve accepts phones until ctx ends.
 func (l *link) serve(ctx context.Context, mux *http.ServeMux) error {
 	me, _ := l.node.Venue().Link(l.node.Name)
-	// Statuses find dead phones sooner than TCP's keep-alives would.
-	listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(ctx, "tcp", venue.ListenOn(me.Public))
+	listener, err := (&net.ListenConfig{KeepAliveConfig: idleProbes}).Listen(ctx, "tcp", venue.ListenOn(me.Public))
 	if err != nil {
 		return fmt.Errorf("listening for phones: %w", err)
 	}

@@ -13,9 +13,6 @@ import (
 // Promise 4, which docs/players.md gives to stock players too: with no controller "the link finishes the segment that the player
 // is in", and then sends the lowest rung.
 func TestBugAStockPlayersSegmentIsFinishedWhenTheControllersGo(t *testing.T) {
-	if knownbug.MayFail(t, "H11") {
-		return
-	}
 	h := fansOpen(t, fansSetup{links: 2})
 	h.film("main")
 	h.until(5)

@@ -29,7 +29,7 @@ const (
 
 // account is one viewer's use of the link, over all its connections. The zero account is entitled to nothing.
 type account struct {
-	// share is the rate that it may take from this link, and bitrate the rung's.
+	// share is the rate that it may take from this link, and bitrate all that it is granted, on any link.
 	share, bitrate plan.Kbps
 	// owed is how much of burstTime it had used at owedAt.
 	owed, owedAt time.Duration

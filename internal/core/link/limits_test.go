@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/link"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
@@ -403,5 +404,96 @@ func TestGreedyPhonesPushOutNothingThatAFanIsWatching(t *testing.T) {
 	fetches := slices.DeleteFunc(b.origin.Requests, func(r relay.Request) bool { return r.Ref.Feed != camera.Feed })
 	if fan.video != 10*bytesOf(ladder.Top()) || slices.ContainsFunc(fan.pieces, late) || len(fetches) != 10 {
 		t.Errorf("the fan's ten segments took %d fetches, and %d bytes came (any late: %v)", len(fetches), fan.video, slices.ContainsFunc(fan.pieces, late))
+	}
+}
+
+// Most replays end inside a segment, whose last parts then have no bytes. Each piece of those still costs a signed header on the wire.
+func TestBugPartsWithNoBytesEarnATicketNoMoreOfTheWire(t *testing.T) {
+	t.Parallel()
+	const fans, hostile, span = 20, 20, 30 * time.Second
+	// run returns the video that the fans got, and all that went on the wire to one more ticket, which wishes for the same again and again.
+	run := func(wished proto.Wish) (video, wire int) {
+		goal := relaytest.Replay(take, length)
+		goal.Short = map[int]int{length - 1: 1}
+		origin := relaytest.NewOrigin(ladder, goal)
+		l := link.New(0, link.Config{Ladder: ladder, Store: origin.Relay}, settings(benchKbps))
+		_ = l.Control(0, &proto.Fence{Epoch: 1})
+		var paths []*link.Path
+		for id := range fans + 1 {
+			paths = append(paths, l.Open(0, plan.ViewerID(id), &proto.Hello{}, id))
+		}
+		seen := make([]int, len(paths))
+		subscribe := func(now time.Duration, id int, wishes ...proto.Wish) {
+			m := &proto.Subscription{Stamp: now, Viewing: 1, Feed: "main", Take: take, SignalKbps: 100_000, Seen: seen[id], PartTime: media.PartTime, Wishes: wishes}
+			if err := l.Receive(now, paths[id], m); err != nil {
+				t.Fatalf("viewer %d: %v", id, err)
+			}
+		}
+		for now := time.Duration(0); now < span; now += link.TickEvery {
+			if now%plan.Slot == 0 {
+				_ = l.Control(now, &proto.Table{ID: plan.ID{Epoch: 1, Slot: uint64(1 + now/plan.Slot)}, Born: now, Grants: grantsOf(fans+1, 0)})
+			}
+			for id := range fans { // each wishes for a segment 2 s before it plays
+				if now%plan.SegmentTime == time.Duration(id)*100*ms {
+					subscribe(now, id, wish(int(now/plan.SegmentTime), 0, now+plan.SegmentTime))
+				}
+			}
+			if now%(80*ms) == 0 { // which is within the limit on messages
+				subscribe(now, hostile, wished, wished, wished, wished)
+			}
+			for _, ref := range origin.Supply(now) {
+				l.Grown(now, ref)
+			}
+			for _, p := range l.Polls(now) {
+				l.Polled(now, p, meter.Reading{})
+			}
+			for _, send := range l.Advance(now).Sends {
+				id := send.Path.Conn.(int)
+				if id == hostile {
+					wire += send.Bytes
+				}
+				for _, m := range send.Messages {
+					if piece, ok := m.(*proto.Piece); ok {
+						if seen[id] = piece.Number; id != hostile {
+							video += len(piece.Video)
+						}
+					}
+				}
+			}
+		}
+		return video, wire
+	}
+	usualVideo, usualWire := run(wish(0, 0, -time.Hour))
+	empty := proto.Wish{Seq: length - 1, Plays: -time.Hour}
+	for index := 1; index < media.Parts; index++ {
+		empty.Slices[index] = 0x5555_5555
+	}
+	video, wire := run(empty)
+	t.Logf("beside a ticket that takes %d kbit/s of video, the fans get %d", plan.RateOf(usualWire, span), plan.RateOf(usualVideo, span))
+	if most := 2 * (entitledKbps.Bytes(span) + entitledBurst); wire > most || video < usualVideo*9/10 {
+		t.Errorf("a ticket that is entitled to %d kbit/s took %d of a wire of %d, and the fans got %d%% of their video",
+			entitledKbps, plan.RateOf(wire, span), benchKbps, 100*video/usualVideo)
+	}
+}
+
+// No link can check a phone's speed. This one has said that it plays at a quarter, so that the plan has given it two rungs more than its
+// neighbour for fewer bytes. It then walks through a replay as fast as it can, on connections enough to get no idle capacity.
+func TestBugAClaimOfSlowMotionEarnsNoMoreFetchesOrBurst(t *testing.T) {
+	t.Parallel()
+	run := func(rung plan.Rung, speed plan.Speed) (fetched, sent int) {
+		b := newBench(t)
+		b.govern(1, 0)
+		b.grants[0] = plan.Grant{Rung: rung, Base: rung, Split: []plan.Share{{Kbps: speed.Of(ladder[rung])}}}
+		b.wait(plan.Slot)
+		row := []*ear{b.open(0), b.open(0), b.open(0)}
+		for seq := range 30 {
+			row[seq%3].ask(seq, rung, 0)
+			b.wait(200 * ms)
+		}
+		return b.fetchedBytes(), videoOf(row)
+	}
+	usualFetched, usualSent := run(2, plan.FullSpeed)
+	if fetched, sent := run(4, plan.QuarterSpeed); fetched > usualFetched || sent > usualSent || sent == 0 {
+		t.Errorf("it had %d bytes fetched and %d sent, and its neighbour %d and %d", fetched, sent, usualFetched, usualSent)
 	}
 }

@@ -12,7 +12,6 @@
 package link
 
 import (
-	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -188,11 +187,6 @@ func (l *Link) turn(now time.Duration) {
 			l.entitle(now, v) // its grant may have expired
 		}
 	}
-	for ref, paths := range l.awaiting {
-		if !slices.ContainsFunc(paths, func(p *Path) bool { return p.awaits == ref }) {
-			delete(l.awaiting, ref)
-		}
-	}
 }
 
 // Grown says that the store has another part of a segment.
@@ -200,10 +194,8 @@ func (l *Link) Grown(now time.Duration, ref media.Ref) {
 	paths := l.awaiting[ref]
 	delete(l.awaiting, ref)
 	for _, p := range paths {
-		if p.awaits == ref {
-			p.awaits = media.Ref{}
-			p.requeue(now)
-		}
+		p.awaits = media.Ref{}
+		p.requeue(now)
 	}
 }
 

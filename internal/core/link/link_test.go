@@ -1,9 +1,11 @@
 package link_test
 
 import (
+	"runtime"
 	"slices"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
@@ -309,4 +311,31 @@ func FuzzPath(f *testing.F) {
 		}
 		b.wait(2 * plan.Slot)
 	})
+}
+
+// A camera has stopped, so its next part never comes. One ticket keeps a connection waiting for it, and opens and closes others.
+func TestBugAClosedPathIsLetGoWhileOthersAwaitItsSegment(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, relaytest.Live(take, -time.Minute, -10*time.Second))
+	b.govern(1, 0)
+	b.open(0).ask(25, 0, 0)
+	var closed []weak.Pointer[ear]
+	for range 600 {
+		e := b.open(0).ask(25, 0, 0)
+		b.wait(500 * ms)
+		e.leave()
+		closed = append(closed, weak.Make(e))
+		b.wait(500 * ms)
+	}
+	runtime.GC()
+	kept := 0
+	for _, e := range closed {
+		if e.Value() != nil {
+			kept++
+		}
+	}
+	if kept > 20 {
+		t.Errorf("with %d path open, the link still holds %d of %d closed connections", b.State(b.now).Paths, kept, len(closed))
+	}
+	runtime.KeepAlive(b)
 }

@@ -3,7 +3,9 @@ package link
 import (
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
 // liars is how many of the link's viewers may be slow on purpose without being taken for a slow wire.
@@ -41,6 +43,10 @@ func (l *Link) pick(now time.Duration) (beyond *Path) {
 // it leaves no small rest for another.
 func (l *Link) send(now time.Duration, p *Path) bool {
 	next := p.next
+	if p.lacksPlanFor(now, next.wish) { // it has expired while the path was in the queue
+		p.requeue(now)
+		return true
+	}
 	run := next.wish.Slices[next.part.Index].Run()
 	sliceBytes := next.part.Bytes/media.SlicesPerPart + 1
 	if fits := max(1, min(p.meter.Room(), l.wire.MostBytes())/sliceBytes); 2*run.Len() > 3*fits {
@@ -58,7 +64,9 @@ func (l *Link) send(now time.Duration, p *Path) bool {
 	l.wire.Video(p.write(now, piece))
 	playTime := media.PartTime * time.Duration(run.Len()) / media.SlicesPerPart
 	usualBytes := float64(len(piece.Video)) / max(1, l.Store.Weight(next.part.Ref.ID(), next.part.Ref.Seq))
-	p.viewer.account.charge(now, l.Ladder[next.wish.Rung], playTime, int(usualBytes), next.urgent(now))
+	// Any piece may take a packet of its own, so one with few bytes of video, or none, costs the wire mostly its headers.
+	headerBytes := meter.Cost(onWire(proto.Size(piece) - len(piece.Video)))
+	p.viewer.account.charge(now, l.Ladder[next.wish.Rung], playTime, int(usualBytes)+headerBytes, next.urgent(now))
 	p.requeue(now)
 	// A phone sees none of a frame until all of it has come, so one ends with a piece that is about to play, if the processor allows.
 	if next.due <= now+media.PartTime && !l.wire.Overloaded() {

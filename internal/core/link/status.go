@@ -13,8 +13,9 @@ type told struct {
 	wroteAt  time.Duration // anything at all
 	statusAt time.Duration
 	plan     plan.ID
-	level    int // the viewer's
-	viewing  int // the last whose feed it has been told
+	level    int       // the viewer's
+	share    plan.Kbps // of this link
+	viewing  int       // the last whose feed it has been told
 }
 
 func (p *Path) welcome(now time.Duration) {
@@ -50,7 +51,7 @@ func (p *Path) tell(now time.Duration) {
 		s.PathKbps = min(s.PathKbps, 3*l.ledger.Share(g)+l.Ladder[0]/8)
 	}
 	if g, granted := l.ledger.Grant(now, p.viewer.id); granted {
-		s.Granted = proto.Granted{Plan: accepted, Born: p.clock.Reached(born), Grant: g}
+		s.Granted = proto.Granted{Plan: accepted, Born: p.clock.Reached(born), Grant: l.ledger.Shrunk(g)}
 	}
 	if ws.take != 0 {
 		s.Lacks, s.Feed = !l.Store.Knows(ws.id()), l.Store.Feed(ws.feed)
@@ -62,6 +63,6 @@ func (p *Path) tell(now time.Duration) {
 		}
 		p.told.viewing = ws.viewing
 	}
-	p.told.statusAt, p.told.plan, p.told.level = now, accepted, p.viewer.level
+	p.told.statusAt, p.told.plan, p.told.level, p.told.share = now, accepted, p.viewer.level, s.Granted.Grant.On(l.ID)
 	l.Overhead(p.write(now, s))
 }

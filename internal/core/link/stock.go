@@ -2,7 +2,6 @@ package link
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
@@ -25,8 +24,6 @@ const (
 	// stockMargin is how long before its buffer is empty a player is served. On a full link a phone is served just in time, but a phone
 	// can turn to another link or a lower rung in mid-segment, and its deadline is no guess.
 	stockMargin = plan.SegmentTime / 2
-	// mostBegun is how many segments a player may be in at once. It asks for the next before it has all of the last.
-	mostBegun = 4
 )
 
 // These are why a download is refused.
@@ -43,6 +40,8 @@ type Download struct {
 	Said         Hints
 	// Led leaves Ref.Rung to the link.
 	Led bool
+	// Player tells apart the led players of one ticket, such as two tabs. Zero may be any number of them.
+	Player uint32
 }
 
 // Hints are what a player says of itself with a request.
@@ -68,31 +67,14 @@ func (l *Link) Standing(now time.Duration, id plan.ViewerID) Standing {
 	return Standing{Grant: grant, Planned: l.servesAllRungs(now), Draining: l.leaving()}
 }
 
-// player is what the link has gathered of a viewer's stock player. It is zero for a phone.
+// player is what the link has gathered of a viewer's stock players, which it reports for as one. It is zero for a phone.
 type player struct {
 	goneAt   time.Duration // when the link stops reporting for it
 	runsDry  time.Duration // when its buffer will be empty
 	maxRung  plan.Rung
-	begun    []media.Ref // the segments of its last downloads, at one rung each, the newest first
+	begun    begunSegments
 	admitted bool
 	starved  bool // since the last report
-}
-
-// rungOf is the rung at which the player has begun a segment.
-func (p *player) rungOf(ref media.Ref) (rung plan.Rung, begun bool) {
-	if i := slices.IndexFunc(p.begun, sameSegment(ref)); i >= 0 {
-		return p.begun[i].Rung, true
-	}
-	return 0, false
-}
-
-func (p *player) begin(ref media.Ref) {
-	p.begun = slices.Insert(slices.DeleteFunc(p.begun, sameSegment(ref)), 0, ref)
-	p.begun = p.begun[:min(len(p.begun), mostBegun)]
-}
-
-func sameSegment(ref media.Ref) func(media.Ref) bool {
-	return func(other media.Ref) bool { return other.ID() == ref.ID() && other.Seq == ref.Seq }
 }
 
 // asked notes a request, and returns when the player needs the first of its parts.
@@ -120,29 +102,33 @@ func (l *Link) OpenStock(now time.Duration, id plan.ViewerID, ticket string, con
 	return p
 }
 
-// Download replaces a stock path's last request. The pieces that follow are the parts' bytes, in order, at the rung that it returns.
-// It fails with ErrFlood, or one of the reasons for a refusal.
+// Download replaces a stock path's last request. The pieces that follow are the parts' bytes, in order, at the rung that it returns,
+// unless the plan expires before a led segment's first byte is sent (see Rung). It fails with ErrFlood, or one of the reasons for a refusal.
 func (l *Link) Download(now time.Duration, p *Path, d Download) (plan.Rung, error) {
 	player, standing := &p.viewer.player, l.Standing(now, p.viewer.id)
 	due := player.asked(now, d, l.Ladder)
-	rung, begun := player.rungOf(d.Ref)
-	if d.Led && begun && (standing.Planned || d.First > 0) {
-		d.Ref.Rung = rung
-	} else if d.Led {
+	begun := player.begun.find(d)
+	finishes := begun != nil && d.First > 0
+	switch {
+	case !d.Led:
+	case finishes || begun != nil && standing.Planned:
+		d.Ref.Rung = begun.ref.Rung
+	case standing.Planned:
 		d.Ref.Rung = min(standing.Grant.Rung, player.maxRung)
+	default:
+		d.Ref.Rung = 0
 	}
-	finishes := begun && d.First > 0 && d.Ref.Rung == rung
 	switch {
 	case standing.Grant.Waiting:
 		return 0, ErrWaiting
 	case d.Ref.Rung > 0 && !standing.Planned && !finishes:
 		return 0, ErrNoPlan
-	case d.Led && d.First > 0 && !begun: // the player has its key frame from another link, at who knows which rung
+	case d.Led && d.First > 0 && (begun == nil || begun.ambiguous): // the link cannot know the rung of the player's key frame
 		return 0, ErrNoSegment
 	case !l.Store.Expects(d.Ref):
 		return 0, ErrNoSegment
 	}
-	player.begin(d.Ref)
+	p.download = player.begun.note(d)
 	mostBuffer := proto.MostBuffer
 	if d.Count < media.Parts { // a player that takes parts keeps to the venue's delay, whatever it has fetched before
 		mostBuffer = l.settings.LiveDelay
@@ -156,6 +142,14 @@ func (l *Link) Download(now time.Duration, p *Path, d Download) (plan.Rung, erro
 	return d.Ref.Rung, l.Receive(now, p, &proto.Subscription{
 		Stamp: now, Feed: d.Ref.ID().String(), Take: d.Ref.Take, Seen: p.wishes.numbered, Wishes: []proto.Wish{wish},
 	})
+}
+
+// Rung is that of a stock path's download. It is settled once a piece has been sent.
+func (p *Path) Rung() plan.Rung {
+	if len(p.wishes.list) == 0 {
+		return 0
+	}
+	return p.wishes.list[0].Rung
 }
 
 // reportForPlayers just stops for one that has gone, and does not report it idle, since the player may have been

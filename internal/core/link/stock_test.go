@@ -173,7 +173,7 @@ func TestALedPlayerBeginsEachSegmentAtItsGrantAndFinishesItAtThatRung(t *testing
 			}
 		}
 		d := wholeSegment(step.seq, 0, Hints{})
-		d.First, d.Count, d.Led = step.index, 1, true
+		d.First, d.Count, d.Led, d.Player = step.index, 1, true, 1
 		rung, err := b.Download(b.now, b.path, d)
 		if got := fmt.Sprint(rung, " ", err); got != step.want || err == nil && b.path.wishes.list[0].Rung != rung {
 			t.Errorf("%+v: got %s, and the wishes %+v", step, got, b.path.wishes.list)
@@ -181,6 +181,30 @@ func TestALedPlayerBeginsEachSegmentAtItsGrantAndFinishesItAtThatRung(t *testing
 	}
 	if reports := b.Batch(b.now).Reports; reports[0].MaxRung != b.Ladder.Top() {
 		t.Errorf("reported %+v", reports)
+	}
+}
+
+// One player begins a segment at rung 2. The plan expires, and another on the same ticket begins it at the lowest.
+func TestBugNoOtherPlayerOfATicketChangesTheRungOfALedPlayersSegment(t *testing.T) {
+	for _, c := range []struct {
+		one, other Download
+		want       string
+	}{
+		{Download{Led: true, Player: 1}, Download{Led: true, Player: 2}, "2 <nil>"},
+		{Download{Led: true, Player: 1}, Download{Led: true}, "2 <nil>"},
+		{Download{Led: true}, Download{}, "2 <nil>"},
+		{Download{Led: true}, Download{Led: true}, "0 no such segment"}, // they cannot be told apart
+	} {
+		b := newStockBench(t, plan.Grant{Rung: 2, Split: []plan.Share{{Kbps: 2400}}})
+		c.one.Ref, c.one.Count = wholeSegment(3, 0, Hints{}).Ref, 1
+		c.other.Ref, c.other.Count = c.one.Ref, 1
+		b.download(c.one)
+		b.now = plan.GrantLife
+		b.download(c.other)
+		c.one.First = 1
+		if rung, err := b.Download(b.now, b.path, c.one); fmt.Sprint(rung, " ", err) != c.want {
+			t.Errorf("%+v: got rung %d and %v", c, rung, err)
+		}
 	}
 }
 

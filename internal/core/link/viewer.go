@@ -13,8 +13,8 @@ const (
 	// An honest phone sends a link about three messages a second, and a few dozen in a rescue. A frame counts as one too.
 	// A viewer can save up for proto.GiveUpAfter.
 	messagesPerSecond = 30
-	// A viewer may make the link fetch a segment of its own rung every slot, which is four times what it can play, and
-	// a higher rung as much less often as it is larger. It can save up for a full buffer's time.
+	// A viewer may make the link fetch a segment at its granted rate every slot, which is four times what it can play, and
+	// a larger one as much less often. It can save up for a full buffer's time.
 	fetchBurst = int(proto.MostBuffer / plan.Slot)
 	// onePhone is the most connections that one phone has: a new one, and the one that it replaces.
 	onePhone = 2
@@ -32,14 +32,28 @@ type viewer struct {
 	player            player
 	messages, fetches *rate.Limiter
 
-	// bitrate is the highest that the viewer was granted in the time that a wish can last, at bitrateAt.
-	bitrate   plan.Kbps
-	bitrateAt time.Duration
+	// bitrate is that of the rung that the viewer is granted, and rate what the plan has set aside for it, which is less in slow motion.
+	// No link can check a speed, so all that the viewer may take goes by its rate.
+	bitrate, rate recentHigh
+	// cutTo is its share of the link if that is less than the plan's, and otherwise plan.Unlimited.
+	cutTo plan.Kbps
 	// level differs whenever the grant does in a way that the phone should hear of at once.
 	level      int
 	keptUntil  time.Duration // a segment after it last had a share in a plan
 	reportedAt time.Duration
 	playing    bool // by its last report
+}
+
+// recentHigh is the highest of some rates in the time that a wish can last.
+type recentHigh struct {
+	kbps plan.Kbps
+	at   time.Duration
+}
+
+func (h *recentHigh) note(now time.Duration, kbps plan.Kbps) {
+	if kbps >= h.kbps || now > h.at+proto.MostBuffer {
+		h.kbps, h.at = kbps, now
+	}
 }
 
 func newViewer(now time.Duration, id plan.ViewerID) *viewer {
@@ -58,10 +72,16 @@ func dated(now time.Duration) time.Time { return time.Unix(0, 0).Add(now) }
 // Even there a viewer keeps the lowest rung for a segment after its last grant, so that all buffers share the cost of a short sag.
 func (l *Link) entitle(now time.Duration, v *viewer) {
 	g, granted := l.ledger.Grant(now, v.id)
-	if bitrate := l.Ladder[min(g.Rung, l.Ladder.Top())]; bitrate >= v.bitrate || now > v.bitrateAt+proto.MostBuffer {
-		v.bitrate, v.bitrateAt = bitrate, now
+	v.bitrate.note(now, l.Ladder[min(g.Rung, l.Ladder.Top())])
+	var planned plan.Kbps
+	for _, s := range g.Split {
+		planned += s.Kbps
 	}
-	v.level = 0
+	v.rate.note(now, max(planned, l.Ladder[0]))
+	v.level, v.cutTo = 0, plan.Unlimited
+	if share := l.ledger.Share(g); share < g.On(l.ID) {
+		v.cutTo = share
+	}
 	if granted && g.Waiting {
 		v.level = -1
 	} else if granted {
@@ -76,7 +96,7 @@ func (l *Link) entitle(now time.Duration, v *viewer) {
 	if now < v.keptUntil || !full {
 		share = plan.Kbps(max(headroom*float64(l.ledger.Share(g))+float64(l.Ladder[0])/2, headroom*float64(l.Ladder[0])))
 	}
-	v.account.entitle(now, share, v.bitrate)
+	v.account.entitle(now, share, v.rate.kbps)
 }
 
 func (v *viewer) mayUseIdle(now time.Duration) bool {
@@ -85,7 +105,7 @@ func (v *viewer) mayUseIdle(now time.Duration) bool {
 
 // mayFetch charges the viewer for a segment of some bitrate, if it can pay.
 func (v *viewer) mayFetch(now time.Duration, bitrate plan.Kbps) bool {
-	return v.fetches.AllowN(dated(now), min(int((bitrate+v.bitrate-1)/v.bitrate), fetchBurst))
+	return v.fetches.AllowN(dated(now), min(int((bitrate+v.rate.kbps-1)/v.rate.kbps), fetchBurst))
 }
 
 // vouchFor puts the viewer's name to a report. Waits add up to what operators are alerted by, so it can tell of no more than

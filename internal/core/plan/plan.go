@@ -100,7 +100,8 @@ type Grant struct {
 	Base Rung
 	// Waiting means that not even the lowest rung fits. Rung is then 0 and Split is empty.
 	Waiting bool
-	// Split adds up to the rung's bitrate at the viewer's Speed. It has no zero shares.
+	// Split adds up to the rung's bitrate at the viewer's Speed. It has no zero shares. A link that declares less than the plan
+	// counted on tells phones its own share shrunk.
 	Split []Share
 }
 

@@ -16,6 +16,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"slices"
@@ -37,6 +38,24 @@ const longestHold = 3 * plan.SegmentTime
 
 // granted is the variant whose rung the link chooses. The others are called by their rungs.
 const granted = "granted"
+
+// grantedFolder is where one player has that variant. Two players may share a ticket, and the link must send each the rest of a segment at the
+// rung at which that one began it. So the top playlist gives each a name, which all its later addresses then have.
+func grantedFolder(player uint32) string {
+	if player == 0 {
+		return granted
+	}
+	return fmt.Sprintf("%s_%08x", granted, player)
+}
+
+// playerOf is the reverse of grantedFolder.
+func playerOf(folder string) (player uint32, led bool) {
+	number, _ := strconv.ParseUint(strings.TrimPrefix(folder, granted+"_"), 16, 32)
+	if folder != grantedFolder(uint32(number)) {
+		return 0, false
+	}
+	return uint32(number), true
+}
 
 // Link is the link that serves the players.
 type Link interface {
@@ -74,6 +93,7 @@ type call struct {
 	feed   media.Description
 	rung   plan.Rung // 0 if the address has none, or leaves it to the link
 	led    bool
+	player uint32 // if it is led
 }
 
 // New returns a server, which must then hear of all that is Published.
@@ -115,7 +135,8 @@ func (s *Server) admit(serve func(http.ResponseWriter, call)) http.HandlerFunc {
 		}
 		feed, _ := s.catalogue.Describe(r.PathValue("feed"))
 		rung, err := strconv.Atoi(cmp.Or(r.PathValue("rung"), "0"))
-		led := r.PathValue("rung") == granted && switchable(feed)
+		player, led := playerOf(r.PathValue("rung"))
+		led = led && switchable(feed)
 		if err != nil && !led || rung < 0 || rung >= len(feed.Renditions) || len(feed.Renditions) != len(s.ladder) {
 			http.Error(w, "no such feed or rung", http.StatusNotFound)
 			return
@@ -123,7 +144,7 @@ func (s *Server) admit(serve func(http.ResponseWriter, call)) http.HandlerFunc {
 		if r.PathValue("rung") != "" && !led {
 			s.advise(w, viewer)
 		}
-		serve(w, call{r, viewer, feed, plan.Rung(rung), led})
+		serve(w, call{r, viewer, feed, plan.Rung(rung), led, player})
 	}
 }
 
@@ -143,42 +164,44 @@ func switchable(feed media.Description) bool {
 // variants has one for each rung.
 func (s *Server) variants(feed media.Description) (all []hls.Variant) {
 	for rung, r := range feed.Renditions {
-		all = append(all, hls.Variant{Name: strconv.Itoa(rung), Kbps: s.ladder[rung], Codecs: r.Codecs, Width: r.Width, Height: r.Height})
+		name := strconv.Itoa(rung)
+		all = append(all, hls.Variant{ID: name, Folder: name, Kbps: s.ladder[rung], Codecs: r.Codecs, Width: r.Width, Height: r.Height})
 	}
 	return all
 }
 
 func (s *Server) serveIndex(w http.ResponseWriter, c call) {
-	variants := s.variants(c.feed)
+	variants, steering := s.variants(c.feed), "steering.json"
 	if switchable(c.feed) {
 		top := variants[s.ladder.Top()] // a variant is described by the most that it may need
-		top.Name, top.Codecs = granted, cmaf.CodecsForAnyRung(top.Codecs)
-		variants = []hls.Variant{top}
+		top.ID, top.Folder, top.Codecs = granted, grantedFolder(max(1, rand.Uint32())), cmaf.CodecsForAnyRung(top.Codecs)
+		variants, steering = []hls.Variant{top}, steering+"?folder="+top.Folder
 	}
-	s.serveVariants(w, variants)
+	s.serveVariants(w, variants, steering)
 }
 
 func (s *Server) serveLadder(w http.ResponseWriter, c call) {
 	s.advise(w, c.viewer)
-	s.serveVariants(w, s.variants(c.feed))
+	s.serveVariants(w, s.variants(c.feed), "steering.json")
 }
 
-func (s *Server) serveVariants(w http.ResponseWriter, variants []hls.Variant) {
+func (s *Server) serveVariants(w http.ResponseWriter, variants []hls.Variant, steering string) {
 	w.Header().Set("Content-Type", hls.ContentType)
-	fmt.Fprint(w, hls.Multivariant{Variants: variants, Pathway: pathway(s.id), SteeringURI: "steering.json"})
+	fmt.Fprint(w, hls.Multivariant{Variants: variants, Pathway: pathway(s.id), SteeringURI: steering})
 }
 
 // serveSteering offers the link's neighbours as spares, and puts them first while it can do little for the player.
 func (s *Server) serveSteering(w http.ResponseWriter, c call) {
 	steering := hls.Steering{Version: 1, TTL: 1}
+	player, _ := playerOf(c.URL.Query().Get("folder"))
 	for _, link := range s.link.Venue().Nearby() {
 		if steering.Priority = append(steering.Priority, pathway(link.ID)); link.ID == s.id {
 			continue
 		}
 		clone := hls.Clone{Of: pathway(s.id), ID: pathway(link.ID)}
 		clone.Replacement.URIs = map[string]string{}
-		for _, v := range append(s.variants(c.feed), hls.Variant{Name: granted}) {
-			clone.Replacement.URIs[v.Name] = fmt.Sprintf("%s/hls/%s/%s/%s/index.m3u8", link.URL, c.PathValue("ticket"), c.PathValue("feed"), v.Name)
+		for _, v := range append(s.variants(c.feed), hls.Variant{ID: granted, Folder: grantedFolder(player)}) {
+			clone.Replacement.URIs[v.ID] = fmt.Sprintf("%s/hls/%s/%s/%s/index.m3u8", link.URL, c.PathValue("ticket"), c.PathValue("feed"), v.Folder)
 		}
 		steering.Clones = append(steering.Clones, clone)
 	}
@@ -248,7 +271,8 @@ func (s *Server) serveSegment(w http.ResponseWriter, c call) {
 		return
 	}
 	download := link.Download{
-		Ref: c.feed.ID().Ref(int(seq), c.rung), Led: c.led, First: int(index), Count: media.Parts, Said: link.Hints(cmcdOf(c.Request)),
+		Ref: c.feed.ID().Ref(int(seq), c.rung), Led: c.led, Player: c.player,
+		First: int(index), Count: media.Parts, Said: link.Hints(cmcdOf(c.Request)),
 	}
 	if isPart {
 		download.Count = 1

@@ -101,7 +101,7 @@ func TestTheTopPlaylistLeavesTheRungToTheLinkIfTheTakeAllows(t *testing.T) {
 	get := m.open()
 	m.publish(1, 5)
 	offered := func(name string) string {
-		return fmt.Sprint(variants.FindAllString(get("good/camera/"+name).Body.String(), -1))
+		return playerName.ReplaceAllString(fmt.Sprint(variants.FindAllString(get("good/camera/"+name).Body.String(), -1)), "")
 	}
 	if got := offered("index.m3u8"); got != ladder || get("good/camera/granted/5.m4s").Code != http.StatusNotFound {
 		t.Errorf("a take that is not switchable has %s, or can be led", got)
@@ -120,6 +120,32 @@ func TestTheTopPlaylistLeavesTheRungToTheLinkIfTheTakeAllows(t *testing.T) {
 	}
 	if !m.last.Led {
 		t.Errorf("served %+v", m.last)
+	}
+}
+
+var playerName = regexp.MustCompile("_[0-9a-f]{8}")
+
+func TestBugEachLedPlayerHasItsNameInEveryAddress(t *testing.T) {
+	m := &model{init: cmaf.MarkSwitchable(cmaftest.Header())}
+	get := m.open()
+	m.publish(1, 5)
+	players := map[uint32]bool{0: true}
+	for range 2 {
+		top := get("good/camera/index.m3u8").Body.String()
+		folder := granted + playerName.FindString(top)
+		steering := regexp.MustCompile(`SERVER-URI="(.*?)"`).FindStringSubmatch(top)[1]
+		for file, want := range map[string]string{
+			steering:               `"granted":"https://l2/hls/good/camera/` + folder + "/index.m3u8",
+			folder + "/index.m3u8": "/" + folder + "/5.1.m4s",
+		} {
+			if got := get("good/camera/" + file).Body.String(); !strings.Contains(got, want) {
+				t.Errorf("no %s in\n%s", want, got)
+			}
+		}
+		if get("good/camera/" + folder + "/5.1.m4s"); !m.last.Led || players[m.last.Player] {
+			t.Errorf("under %s the link served %+v", folder, m.last)
+		}
+		players[m.last.Player] = true
 	}
 }
 

@@ -77,6 +77,11 @@ func (v *Evidence) checkGrants(f *Findings) {
 			plans[plan.ID{Epoch: whole.Epoch, Slot: whole.Slot}][int(g.Viewer)] = g
 		}
 	}
+	type grantKey struct {
+		plan   plan.ID
+		viewer int
+	}
+	onlyTeller := map[grantKey]string{} // of the grants that are known only by one link's word
 	for e := range v.granted {
 		id, told := e.Status.Granted.Plan, e.Status.Granted.Grant
 		made, acknowledged := v.acknowledged[id]
@@ -88,8 +93,15 @@ func (v *Evidence) checkGrants(f *Findings) {
 		for _, share := range told.Split {
 			g.SplitKbps[v.scenario.Links[share.Link].ID] += share.Kbps
 		}
+		teller, key := v.scenario.Links[e.Link].ID, grantKey{id, e.Viewer}
 		if other, known := plans[id][e.Viewer]; known {
-			f.require(grantAgreed, g.Rung == other.Rung && maps.Equal(g.SplitKbps, other.SplitKbps), e.T, e, id, g, "and", other)
+			agreed := g.Rung == other.Rung && undoShrinking(g.SplitKbps, teller, other.SplitKbps, onlyTeller[key])
+			f.require(grantAgreed, agreed, e.T, e, id, g, "and", other)
+			if onlyTeller[key] != teller {
+				delete(onlyTeller, key)
+			}
+		} else {
+			onlyTeller[key] = teller
 		}
 		plans[id][e.Viewer] = g
 	}
@@ -105,6 +117,19 @@ func (v *Evidence) checkGrants(f *Findings) {
 			f.require(planFits, sum <= declared, made.T, "plan", id, "grants", link, sum, "of", declared)
 		}
 	}
+}
+
+// undoShrinking tells whether a link's word for a split agrees with what was known of it, and raises that word to the plan's. A link may
+// tell its own share as less than the plan's. So may the one whose word alone was known, if any. All else must be the same.
+func undoShrinking(told map[string]plan.Kbps, teller string, known map[string]plan.Kbps, knownFrom string) bool {
+	whole := maps.Clone(known)
+	if told[knownFrom] > known[knownFrom] {
+		whole[knownFrom] = told[knownFrom]
+	}
+	if told[teller] < known[teller] {
+		told[teller] = known[teller]
+	}
+	return maps.Equal(told, whole)
 }
 
 // declared is the most that a link declared between two times. Its last word stands while it is silent. A kill loses the

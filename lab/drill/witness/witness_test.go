@@ -149,6 +149,9 @@ var plants = map[string][]func(evening){
 		func(v evening) {
 			v.grants = []record.Grants{{Epoch: 1, Slot: 2, Grants: []record.Grant{{Rung: 1, SplitKbps: map[string]plan.Kbps{"L0": 1}}}}}
 		},
+		func(v evening) { // only the link whose share it is may tell less
+			v.grants = []record.Grants{{Epoch: 1, Slot: 2, Grants: []record.Grant{{Rung: 1, SplitKbps: map[string]plan.Kbps{"L0": 140, "L1": 1}}}}}
+		},
 	},
 	planFits: {func(v evening) { // each of the two grants fits
 		for i := 26; i < 32; i++ {

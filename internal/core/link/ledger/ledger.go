@@ -113,6 +113,25 @@ func (l *Ledger) Share(g plan.Grant) plan.Kbps {
 	return g.On(l.link)
 }
 
+// Shrunk is a grant in force with its Share in place of what the plan gave it of this link.
+func (l *Ledger) Shrunk(g plan.Grant) plan.Grant {
+	share := l.Share(g)
+	if share == g.On(l.link) {
+		return g
+	}
+	split := make([]plan.Share, 0, len(g.Split))
+	for _, s := range g.Split {
+		if s.Link == l.link {
+			s.Kbps = share
+		}
+		if s.Kbps > 0 {
+			split = append(split, s)
+		}
+	}
+	g.Split = split
+	return g
+}
+
 // Granted is the most that the shares in force add up to.
 func (l *Ledger) Granted(now time.Duration) plan.Kbps {
 	if !l.Fresh(now) {
