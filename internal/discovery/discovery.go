@@ -96,9 +96,13 @@ type Feed struct {
 	Angles []Angle `json:"angles,omitempty"`
 }
 
-// Has tells whether a name is the feed's, or one of its angles'.
+// Has tells whether a short or a full name is the feed's, or one of its angles'.
 func (f Feed) Has(name string) bool {
-	return f.Name == name || slices.ContainsFunc(f.Angles, func(a Angle) bool { return a.Name == name })
+	id, listed := media.ParseID(name), media.ParseID(f.Name)
+	is := func(listedAs string, take media.Take) bool { // a feed is listed by its full name while its short one does not stand for it
+		return id.Feed == media.ParseID(listedAs).Feed && (id.Take == 0 && listed.Take == 0 || id.Take != 0 && id.Take == take)
+	}
+	return is(f.Name, f.Take) || slices.ContainsFunc(f.Angles, func(a Angle) bool { return is(a.Name, a.Take) })
 }
 
 func (f Feed) equal(other Feed) bool { return reflect.DeepEqual(f, other) }

@@ -46,8 +46,9 @@ type gateway struct {
 	links  discovery.Client
 	keys   []ed25519.PublicKey
 
-	mu      sync.Mutex // guards current, and keeps it in step with the viewer
+	mu      sync.Mutex // guards the rest, and keeps it in step with the viewer
 	current *viewing   // nil when no player is watching
+	last    *viewing   // the newest, watched or not
 }
 
 // Serve answers players on listener until ctx ends. GET / lists the feeds, and GET /FEED/index.m3u8 plays one.
@@ -225,6 +226,10 @@ func (g *gateway) watch(ctx context.Context, feed string) (*viewing, error) {
 		return g.current, nil
 	}
 	g.current = newViewing(g.viewer.Watch(feed), feed)
+	if g.last != nil {
+		g.current.follow(g.last)
+	}
+	g.last = g.current
 	return g.current, nil
 }
 
@@ -233,6 +238,7 @@ func (g *gateway) leaveIfAbandoned() {
 	defer g.mu.Unlock()
 	if g.current != nil && g.current.abandoned() {
 		g.viewer.Leave()
+		g.current.stop()
 		g.current = nil
 	}
 }
@@ -284,13 +290,15 @@ func (g *gateway) whyNoVideo() string {
 // serveSegment passes on each of a segment's parts as it comes.
 func (g *gateway) serveSegment(w http.ResponseWriter, r *http.Request) {
 	number, err := strconv.Atoi(strings.TrimSuffix(r.PathValue("segment"), ".ts"))
-	v := g.viewingOf(r.PathValue("feed"))
-	if v == nil || err != nil || !v.lists(number) {
+	g.mu.Lock()
+	v := g.last // a player that was paused goes on with the segments that it knows of
+	g.mu.Unlock()
+	if v == nil || v.feed != r.PathValue("feed") || err != nil || !v.lists(number) {
 		http.NotFound(w, r)
 		return
 	}
 	w.Header().Set("Content-Type", "video/mp2t")
-	w.Header().Set("Cache-Control", "no-store") // each viewing numbers its segments from 0
+	w.Header().Set("Cache-Control", "no-store") // each run of the gateway numbers its segments from 0
 	ctx, cancel := context.WithTimeout(r.Context(), patience)
 	defer cancel()
 	for stream := range v.parts(ctx, number) {

@@ -3,12 +3,15 @@ package gateway
 import (
 	"crypto/ed25519"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
 	"github.com/kestrel-fabric/kestrel/viewer"
 )
@@ -89,5 +92,54 @@ func TestASegmentIsPassedOnPartByPartUntilTheNextBegins(t *testing.T) {
 		want("b")
 		v.add(0, []byte("c"))
 		want("end")
+	})
+}
+
+// FEED is a short name or a full one (docs/players.md). While an origin is away, kestrel replay confirms only the full name.
+func TestBugTheGatewayFindsAFeedByItsFullName(t *testing.T) {
+	link := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(w).Encode(discovery.Programme{Feeds: []discovery.Feed{{Name: "goal", Take: 0x3f9a01c2b7e4, Length: 8}}})
+	}))
+	defer link.Close()
+	g := &gateway{links: discovery.Client{HTTP: link.Client(), URLs: []string{link.URL}}}
+	for _, name := range []string{"goal", "goal~3f9a01c2b7e4"} {
+		if err := g.find(t.Context(), name); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestBugTheGatewaysNumbersGoOnAfterItsPlayerHasBeenAway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v, err := viewer.Open(viewer.Config{
+			Ticket: "any", ManifestKeys: []ed25519.PublicKey{make([]byte, ed25519.PublicKeySize)}, OnPart: func(*viewer.Part) {},
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer v.Close()
+		links := handlers{"link": func(w http.ResponseWriter, _ *http.Request) {
+			_ = json.NewEncoder(w).Encode(discovery.Programme{Feeds: []discovery.Feed{{Name: "main"}}})
+		}}
+		g := &gateway{viewer: v, links: discovery.Client{HTTP: &http.Client{Transport: links}, URLs: []string{"http://link"}}}
+		for first := 0; first < 9; first += 3 {
+			watched, _ := g.watch(t.Context(), "main")
+			for range 3 {
+				watched.add(0, []byte("video"))
+			}
+			watched.describe(false, false)
+			if playlist, _ := watched.playlist(t.Context()); playlist.First != first || watched.remuxer.parts != first*media.Parts {
+				t.Errorf("after %d segments the playlist is %+v, and its time starts at part %d", first, playlist, watched.remuxer.parts)
+			}
+			time.Sleep(patience + time.Second)
+			g.leaveIfAbandoned()
+
+			w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/", nil)
+			r.SetPathValue("feed", "main")
+			r.SetPathValue("segment", fmt.Sprint(first+2, ".ts"))
+			if g.serveSegment(w, r); w.Body.String() != "video" {
+				t.Errorf("a player that wakes gets %d %q for a segment that was listed", w.Code, w.Body)
+			}
+		}
 	})
 }

@@ -30,6 +30,7 @@ type viewing struct {
 	first                int        // the number of segments[0]
 	segments             [][][]byte // the parts of each
 	ready, replay, ended bool
+	stopped              bool      // it gets no more parts, though its feed may go on
 	asked                time.Time // when a player last asked for anything
 }
 
@@ -39,9 +40,28 @@ func newViewing(id int, feed string) *viewing {
 	return v
 }
 
+// follow makes a new viewing's numbers and time stamps go on from those of the one before. Its player may be one that was paused,
+// and a player ignores a number that it has passed.
+func (v *viewing) follow(before *viewing) {
+	v.first = before.stop()
+	v.remuxer.parts = v.first * media.Parts
+}
+
+// stop returns the number after the last segment's.
+func (v *viewing) stop() int {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.stopped = true
+	v.changed.Broadcast()
+	return v.first + len(v.segments)
+}
+
 func (v *viewing) add(index int, stream []byte) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	if v.stopped {
+		return
+	}
 	if index == 0 {
 		v.segments = append(v.segments, nil)
 	}
@@ -103,7 +123,7 @@ func (v *viewing) parts(ctx context.Context, number int) iter.Seq[[]byte] {
 				if number >= v.first {
 					parts = v.segments[number-v.first]
 				}
-				return index < len(parts) || v.ended || number < v.first+len(v.segments)-1
+				return index < len(parts) || v.ended || v.stopped || number < v.first+len(v.segments)-1
 			})
 			if err != nil || index >= len(parts) || !yield(parts[index]) {
 				return

@@ -81,6 +81,9 @@ type Media struct {
 	Begun  int
 }
 
+// End is the position after the playlist's last part, by media sequence number.
+func (m Media) End() media.Position { return media.PositionOf(m.First+m.Shift+m.Count, m.Begun) }
+
 // partsListed is for how many whole segments a low-latency playlist also lists the parts. Further back a player takes whole ones.
 const partsListed = 2
 

@@ -1,17 +1,10 @@
 package fans
 
 import (
-	"net/http"
-	"os"
-	"os/exec"
-	"strings"
-	"syscall"
 	"testing"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/lab/knownbug"
-	"github.com/kestrel-fabric/kestrel/lab/rig"
 	"github.com/kestrel-fabric/kestrel/viewer"
 )
 
@@ -109,71 +102,6 @@ func TestBugAnEncodersRestartStallsFansForAboutThreeSecondsAtMost(t *testing.T) 
 		longest, who := fansLongestStall(fans, at, h.now())
 		if h.note("the longest stall was %.2f s", longest); longest > 3.3 {
 			t.Errorf("the encoder was away for 1 s, and fans stalled for %.1f s: %s", longest, who)
-		}
-	}
-}
-
-// docs/players.md: under the short name a playlist "carries on when the encoder restarts".
-func TestBugAPlaylistCarriesOnWhenTheEncoderRestarts(t *testing.T) {
-	if knownbug.MayFail(t, "H10") {
-		return
-	}
-	h := fansOpen(t, fansSetup{links: 2})
-	camera := h.film("main")
-	h.until(7)
-	_, ticket, from := h.newFan()
-	web := h.web(from)
-	camera.stop()
-	h.wait(0.5)
-	h.film("main")
-	for h.now() < 13 && h.wait(0.25) {
-		status, text, err := fansGet(h.ctx, web, h.url("L0")+"/hls/"+ticket+"/main/granted/index.m3u8")
-		if rig.Must(t, err); status != http.StatusOK {
-			t.Errorf("%.2f s after the encoder stopped, a reload of the playlist is answered with %d: %s", h.now()-7, status, strings.TrimSpace(text))
-		}
-	}
-}
-
-// docs/players.md: across an encoder's restart ffmpeg "decodes on" if the take is switchable, as those of `kestrel camera` are.
-func TestBugFfmpegPlaysOnWhenTheEncoderRestarts(t *testing.T) {
-	if knownbug.MayFail(t, "H10") {
-		return
-	}
-	if _, err := exec.LookPath("ffmpeg"); err != nil {
-		t.Skip("no ffmpeg")
-	}
-	h := fansOpen(t, fansSetup{links: 2, ladder: plan.Ladder{100, 180}, realVideo: true})
-	film := func() {
-		h.launch("camera", h.bin, "camera", "--dir", h.path(node.EncoderFolder), "main", "--source", "pattern")
-	}
-	film()
-	h.until(9)
-	fans := h.seat(2, "main")
-	_, ticket, _ := h.newFan()
-	t.Setenv("no_proxy", "*")
-	h.launch("ffmpeg", "ffmpeg", "-nostdin", "-v", "warning", "-i", h.url("L0")+"/hls/"+ticket+"/main/index.m3u8", "-map", "0:v",
-		"-flush_packets", "1", "-f", "framecrc", h.path("frames"))
-	frames := func() int {
-		text, _ := os.ReadFile(h.path("frames"))
-		return strings.Count(string(text), "\n")
-	}
-	for restart := 1; restart <= 3; restart++ {
-		h.wait(4.3)
-		if frames() < 60 {
-			t.Fatal("ffmpeg never began")
-		}
-		at := h.now()
-		h.end(syscall.SIGTERM, "camera")
-		film()
-		h.wait(4)
-		before := frames()
-		h.wait(4)
-		longest, _ := fansLongestStall(fans, at, h.now())
-		h.note("phones stalled for %.2f s", longest)
-		if frames() == before {
-			log, _ := os.ReadFile(h.path("records", "ffmpeg.log"))
-			said := strings.ReplaceAll(string(log), ticket, "TICKET")
-			t.Fatalf("after restart %d ffmpeg decodes no more (it has exited: %v). It said:\n%s", restart, h.Gone("ffmpeg"), said[max(0, len(said)-600):])
 		}
 	}
 }

@@ -36,3 +36,10 @@ test("a replay with no picture is given up only when no link lists it and it has
   assert.equal(withdrawn(replay, [camera, replay], 60_000), false);
   assert.equal(withdrawn(camera, [], 60_000), false);
 });
+
+test("TestBugAnAngleIsGivenUpThoughItsLeadIsListed", () => {
+  const angle = { name: "goal.b~000000000002", take: 2, title: "b", length: 5, endMs: 0, dates: [] };
+  const replay = { ...cameras("goal")[0], length: 5 };
+  assert.equal(withdrawn(angle, [replay], 2000), true);
+  assert.equal(withdrawn(angle, [{ ...replay, angles: [angle] }], 2000), false);
+});

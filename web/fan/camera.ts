@@ -2,7 +2,7 @@
 //
 // Nobody signs the list of feeds, and an honest one lacks a camera while its encoder or the origins restart. So the list
 // only suggests where to start. A camera that the fan has picked, or that has played, is left only by a tap.
-import type { Feed } from "../player/main";
+import type { Angle, Feed } from "../player/main";
 
 /** How long a suggestion has to play. A start takes 1.5 s at most, even beside a link that holds it up. */
 const TRIAL_MS = 2000;
@@ -33,8 +33,10 @@ export class CameraChoice {
 }
 
 /**
- * Whether to give up a replay that has had no picture since its tap. The player cannot end it: with no part it does
+ * Whether to give up a replay, or one of its angles, that has had no picture since its tap. The player cannot end it: with no part it does
  * not know it from a camera that is off the air, and a video with nothing in it never ends.
  */
-export const withdrawn = (watched: Feed, listed: Feed[], waitedMs: number): boolean =>
-  watched.length > 0 && waitedMs >= TRIAL_MS && !listed.some(({ name }) => name === watched.name);
+export const withdrawn = (watched: Feed | Angle, listed: Feed[], waitedMs: number): boolean =>
+  watched.length > 0 &&
+  waitedMs >= TRIAL_MS &&
+  !listed.some((feed) => [feed, ...(feed.angles ?? [])].some(({ name }) => name === watched.name));

@@ -23,6 +23,8 @@ let listed: Feed[] = [];
 const choice = new CameraChoice();
 /** When the picture last moved, or the fan last tapped. */
 let moved = { at: performance.now(), time: 0 };
+/** How to go on, while the page rests. */
+let wake: (() => void) | undefined;
 
 const viewing: Viewing = {
   playback: () => playback,
@@ -124,8 +126,8 @@ function backToCamera(): void {
 }
 
 function leaveIfWithdrawn(): void {
-  if (viewing.paused() || !watched || video.readyState > video.HAVE_NOTHING) return;
-  if (withdrawn(watched, listed, performance.now() - moved.at)) backToCamera();
+  if (viewing.paused() || !angle || video.readyState > video.HAVE_NOTHING) return;
+  if (withdrawn(angle, listed, performance.now() - moved.at)) backToCamera();
 }
 
 function refresh(): void {
@@ -135,24 +137,26 @@ function refresh(): void {
   refreshControls(viewing);
   tryCameras();
   leaveIfWithdrawn();
+  restWhileHidden(); // a page that was opened in a tab behind hears of no change
 }
 
 /** A page that is neither seen nor heard gives its share back, and then goes on as it was. */
 function restWhileHidden(): void {
-  let wake = () => {};
-  document.onvisibilitychange = () => {
-    if (!document.hidden) return wake();
-    const rests = video.muted && !viewing.paused();
-    wake = !rests ? () => {} : viewing.live() ? backToCamera : resume;
-    if (rests) pause();
-  };
+  if (!document.hidden || document.pictureInPictureElement) {
+    wake?.();
+    wake = undefined;
+  } else if (watched && video.muted && !viewing.paused()) {
+    wake = viewing.live() ? backToCamera : resume;
+    pause();
+  }
 }
 
 function wireVideo(): void {
   video.onloadstart = () => (moved = { at: performance.now(), time: 0 });
   video.onended = () => (playback?.paused ? undefined : backToCamera());
   // The phone's own buttons can pause and play too. A change of source also pauses, but leaves nothing to play.
-  video.onpause = () => video.paused && !video.ended && video.readyState > 0 && playback?.pause();
+  // So does a failure, after which the viewing is to start again as the fan had it.
+  video.onpause = () => video.paused && !video.ended && !video.error && video.readyState > 0 && playback?.pause();
   video.onplay = () => !video.paused && playback?.resume();
   video.onratechange = () => (video.volume = video.defaultPlaybackRate < 1 ? 0 : 1);
   byID("picture").onclick = () => document.body.classList.toggle("bare");
@@ -180,7 +184,7 @@ async function start(ticket: string): Promise<void> {
   wireVideo();
   wireControls(viewing);
   holdPictures(video, byID("still"));
-  restWhileHidden();
+  document.onvisibilitychange = restWhileHidden;
   setInterval(refresh, 100);
 }
 

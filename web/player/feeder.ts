@@ -2,7 +2,7 @@
 import { concatBytes } from "@noble/hashes/utils.js";
 import { MOST_BUFFER, PARTS, PART_TIME } from "./generated";
 import type { Header } from "./header";
-import type { Rendition } from "./media";
+import { type Rendition, renditionName } from "./media";
 import type { Part } from "./phone/phone";
 
 export type Bytes = Uint8Array<ArrayBuffer>;
@@ -23,6 +23,9 @@ export interface Player {
 export const follows = (a: Header, b: Header) =>
   a.take === b.take && (a.seq === b.seq ? b.index === a.index + 1 : b.seq === a.seq + 1 && a.index === PARTS - 1);
 
+/** A full buffer. A replay must lose no part, so it has as much again for what comes while the links are asked. */
+const mostWaiting = ({ length }: Header) => ((length > 0 ? 2 : 1) * MOST_BUFFER) / PART_TIME;
+
 export class Feeder {
   /** Parts that wait for an init segment. */
   private waiting: Part[] = [];
@@ -35,7 +38,7 @@ export class Feeder {
   ) {}
 
   add(part: Part): void {
-    this.waiting = [...this.waiting, part].slice(-MOST_BUFFER / PART_TIME);
+    this.waiting = [...this.waiting, part].slice(-mostWaiting(part.header));
     this.release();
   }
 
@@ -44,12 +47,22 @@ export class Feeder {
     this.release();
   }
 
-  /** Passes on what it can. A part whose init segment no link has is passed over as soon as a later one's is here. */
-  release(): void {
-    while (this.waiting.some(({ header }) => this.init(header))) {
-      const { header, pieces, plays, partTime, skip } = this.waiting.shift()!;
-      const init = this.init(header);
-      if (!init || (header.index > 0 && !(this.last && follows(this.last, header)))) continue; // it lacks its key frame
+  /**
+   * Passes on what it can, in order. `failed` is an init segment that every link has just failed to give. Its parts are
+   * passed over if that lets the viewing go on or end. Otherwise they wait for the next try. A camera's new take
+   * does not wait for the end of its last.
+   */
+  release(failed?: Rendition): void {
+    if (failed && (this.ended || this.waiting.some(({ header }) => this.init(header))))
+      this.waiting = this.waiting.filter(({ header }) => renditionName(header) !== renditionName(failed));
+    while (this.waiting.length > 0) {
+      const { header, pieces, plays, partTime, skip } = this.waiting[0];
+      const decodable = header.index === 0 || (this.last && follows(this.last, header));
+      const init = decodable && this.init(header);
+      const replaced = () => this.waiting.some((later) => later.header.take !== header.take && this.init(later.header));
+      if (decodable && !init && !replaced()) return;
+      this.waiting.shift();
+      if (!init) continue;
       this.last = header;
       this.player.add({
         header,
@@ -60,6 +73,6 @@ export class Feeder {
         bytes: concatBytes(...pieces.map((piece) => piece.video)),
       });
     }
-    if (this.ended && this.waiting.length === 0) this.player.end();
+    if (this.ended) this.player.end();
   }
 }

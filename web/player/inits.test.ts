@@ -12,7 +12,7 @@ test("an init segment is fetched once, from the first link that gives it, whatev
     inits = new Inits(
       new Keys([]),
       () => links,
-      settled,
+      () => settled(),
       async ({ name }) => {
         asked.push(name);
         if (name === "lies") throw new Error();

@@ -14,11 +14,11 @@ export class Inits {
   /** By the rendition's name, the one used last at the end. One that is being asked for has no bytes yet. */
   private readonly kept = new Map<string, Bytes | undefined>();
 
-  /** `links` has the fittest first. `settled` is called when an init segment has come, or it is time to ask again. */
+  /** `links` has the fittest first. `settled` is called when an init segment has come, or with one that every link has failed. */
   constructor(
     private readonly keys: Keys,
     private readonly links: () => Link[],
-    private readonly settled: () => void,
+    private readonly settled: (failed?: Rendition) => void,
     private readonly ask = getInit,
   ) {}
 
@@ -47,6 +47,6 @@ export class Inits {
     await Promise.all([...answers, pause()]);
     if (this.kept.get(name)) return;
     this.kept.delete(name);
-    this.settled();
+    this.settled(rendition);
   }
 }

@@ -77,7 +77,7 @@ export class Kestrel {
   ) {
     const keys = new Keys(venue.manifestKeys.map(fromBase64));
     const fittestFirst = () => [...this.finder.held].sort((a, b) => Number(this.works(b)) - Number(this.works(a)));
-    this.inits = new Inits(keys, fittestFirst, () => this.feeder?.release());
+    this.inits = new Inits(keys, fittestFirst, (failed) => this.feeder?.release(failed));
     this.viewer = new Viewer({ ticket: options.ticket, keys, rungs: options.rungs ?? 0 }, (parts) =>
       this.advanced(parts),
     );

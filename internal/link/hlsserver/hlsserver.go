@@ -104,15 +104,17 @@ func New(link Link, catalogue Catalogue, ladder plan.Ladder) *Server {
 	}
 }
 
+const mediaRoute = "{rung}/index.m3u8"
+
 // Mount adds the routes under /hls/ to mux.
 func (s *Server) Mount(mux *http.ServeMux) {
 	for route, serve := range map[string]func(http.ResponseWriter, call){
-		"index.m3u8":        s.serveIndex,
-		"ladder.m3u8":       s.serveLadder,
-		"steering.json":     s.serveSteering,
-		"{rung}/index.m3u8": s.serveMedia,
-		"{rung}/init.mp4":   s.serveInit,
-		"{rung}/{segment}":  s.serveSegment,
+		"index.m3u8":       s.serveIndex,
+		"ladder.m3u8":      s.serveLadder,
+		"steering.json":    s.serveSteering,
+		mediaRoute:         s.serveMedia,
+		"{rung}/init.mp4":  s.serveInit,
+		"{rung}/{segment}": s.serveSegment,
 	} {
 		mux.HandleFunc("GET /hls/{ticket}/{feed}/"+route, s.admit(serve))
 	}
@@ -133,7 +135,10 @@ func (s *Server) admit(serve func(http.ResponseWriter, call)) http.HandlerFunc {
 			http.Error(w, err.Error(), http.StatusUnauthorized)
 			return
 		}
-		feed, _ := s.catalogue.Describe(r.PathValue("feed"))
+		feed, known := s.catalogue.Describe(r.PathValue("feed"))
+		if !known && strings.HasSuffix(r.Pattern, mediaRoute) {
+			feed = s.standIn(r.PathValue("feed"))
+		}
 		rung, err := strconv.Atoi(cmp.Or(r.PathValue("rung"), "0"))
 		player, led := playerOf(r.PathValue("rung"))
 		led = led && switchable(feed)
@@ -212,20 +217,20 @@ func (s *Server) serveSteering(w http.ResponseWriter, c call) {
 	_ = json.NewEncoder(w).Encode(steering) // fails only if the player has gone
 }
 
-// serveMedia holds a request for a playlist until that has the part or the segment that the player has named, if any.
+// serveMedia holds a request for a playlist until that has the part or the segment that the player has named, or else any segment.
 func (s *Server) serveMedia(w http.ResponseWriter, c call) {
-	wanted, blocking := awaitedEnd(c.URL.Query())
+	wanted := awaitedEnd(c.URL.Query())
 	held, cancel := context.WithTimeout(c.Context(), longestHold)
 	defer cancel()
 	for {
-		changed, playlist := s.nextChange(c.feed.Feed), s.media(c.PathValue("feed"), c.PathValue("rung"))
-		end := media.PositionOf(playlist.First+playlist.Shift+playlist.Count, playlist.Begun)
+		changed, playlist := s.nextChange(c.feed.Feed), s.media(c)
+		end := playlist.End()
 		switch {
 		case playlist.Count > 0 && (end >= wanted || playlist.HoldBack == 0):
 			w.Header().Set("Content-Type", hls.ContentType)
 			fmt.Fprint(w, playlist)
 			return
-		case !blocking || held.Err() != nil:
+		case held.Err() != nil:
 			tryLater(w, "the feed has no new pictures")
 			return
 		case playlist.Count > 0 && end.Until(wanted) > longestHold:
@@ -239,17 +244,17 @@ func (s *Server) serveMedia(w http.ResponseWriter, c call) {
 	}
 }
 
-// awaitedEnd is the position, by media sequence number, that a request wants its playlist to have reached.
-func awaitedEnd(query url.Values) (end media.Position, named bool) {
+// awaitedEnd is the position, by media sequence number, that a request wants its playlist to have reached, or 0.
+func awaitedEnd(query url.Values) media.Position {
 	number, err := strconv.ParseUint(query.Get("_HLS_msn"), 10, 48)
 	if err != nil {
-		return 0, false
+		return 0
 	}
 	index, err := strconv.ParseUint(query.Get("_HLS_part"), 10, 16)
 	if err != nil {
 		index = media.Parts - 1
 	}
-	return media.PositionOf(int(number), min(int(index), media.Parts)+1), true
+	return media.PositionOf(int(number), min(int(index), media.Parts)+1)
 }
 
 func (s *Server) serveInit(w http.ResponseWriter, c call) {

@@ -35,6 +35,7 @@ type model struct {
 	last     link.Download
 	standing link.Standing
 	init     []byte // of every rung
+	gone     bool
 }
 
 func (m *model) Venue() discovery.Venue {
@@ -65,7 +66,7 @@ func (m *model) Listing(string) media.Listing { return m.listing }
 
 func (m *model) Describe(feed string) (media.Description, bool) {
 	id := media.ParseID(feed)
-	if id.Feed != "camera" {
+	if id.Feed != "camera" || m.gone {
 		return media.Description{}, false
 	}
 	renditions := slices.Repeat([]media.Rendition{{Init: m.init, Codecs: "avc1.42c00c"}}, 4)
@@ -165,9 +166,11 @@ func TestRefusals(t *testing.T) {
 		{"good/camera/0/5.10.m4s", &model{}, http.StatusNotFound},
 		{"good/camera/0/5.m4s", &model{refusal: link.ErrNoSegment}, http.StatusNotFound},
 	} {
-		if got := c.link.open()(c.path).Code; got != c.want {
-			t.Errorf("%s: got status %d, want %d", c.path, got, c.want)
-		}
+		synctest.Test(t, func(t *testing.T) {
+			if got := c.link.open()(c.path).Code; got != c.want {
+				t.Errorf("%s: got status %d, want %d", c.path, got, c.want)
+			}
+		})
 	}
 }
 
@@ -302,6 +305,57 @@ func TestAPlaylistCarriesOnAcrossTakes(t *testing.T) {
 	if full := get("good/camera~000000000004/2/index.m3u8").Body.String(); !strings.Contains(full, "MEDIA-SEQUENCE:3\n") || strings.Contains(full, "DISC") {
 		t.Errorf("by full name:\n%s", full)
 	}
+}
+
+func TestBugAPlaylistNeverFailsOrGoesBackUnderAPlayer(t *testing.T) {
+	whole := func(seq int) media.Entry { return media.Entry{Seq: seq, Parts: media.Parts} }
+	open := func(seq int) media.Entry { return media.Entry{Seq: seq, Parts: 2, Open: true} }
+	numbers := regexp.MustCompile(`SEQUENCE:(\d+)(?s:.*)HINT.*0(\d)/0/([\d.]+)\.m4s`)
+	synctest.Test(t, func(t *testing.T) {
+		m := &model{}
+		get := m.open()
+		for _, step := range []struct {
+			why     string
+			take    media.Take
+			entries []media.Entry
+			want    string // the first number, the take, and the part that is to come
+		}{
+			{"it is on the air", 1, []media.Entry{whole(4), whole(5), open(6)}, "[4 1 6.2]"},
+			{"the link hears of a later seq first", 1, []media.Entry{whole(4), whole(5), open(6), open(7)}, "[4 1 6.2]"},
+			{"that one ends first", 1, []media.Entry{whole(4), whole(5), open(6), whole(7)}, "[7 1 8.0]"},
+			{"the hole is filled", 1, []media.Entry{whole(4), whole(5), whole(6), whole(7)}, "[7 1 8.0]"},
+			{"the encoder restarts", 2, []media.Entry{open(9)}, "[7 1 8.0]"},
+			{"it has a whole segment", 2, []media.Entry{whole(9)}, "[9 2 10.0]"},
+			{"it is withdrawn", 0, nil, "[9 2 10.0]"},
+			{"it returns", 3, []media.Entry{whole(12)}, "[12 3 13.0]"},
+			{"it is withdrawn again", 0, nil, "[12 3 13.0]"},
+		} {
+			time.Sleep(plan.SegmentTime)
+			m.gone = step.take == 0
+			m.list(step.take, step.entries...)
+			w := get("good/camera/0/index.m3u8")
+			if got := numbers.FindStringSubmatch(w.Body.String()); got == nil || fmt.Sprint(got[1:]) != step.want {
+				t.Errorf("%s: want %s, got %d\n%s", step.why, step.want, w.Code, w.Body)
+			}
+		}
+		time.Sleep(shownFor)
+		if code := get("good/camera/0/index.m3u8").Code; code != http.StatusNotFound {
+			t.Errorf("a camera that has stayed away has the status %d", code)
+		}
+	})
+}
+
+func TestBugANewPlayerWaitsForATakesFirstSegment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, answered := &model{}, make(chan int)
+		get := m.open()
+		m.list(1, media.Entry{Seq: 5, Parts: 2, Open: true})
+		go func() { answered <- get("good/camera/0/index.m3u8").Code }()
+		synctest.Wait()
+		if m.publish(1, 5); <-answered != http.StatusOK {
+			t.Error("it was refused")
+		}
+	})
 }
 
 func TestAnAddressKeepsTheTakeThatItNames(t *testing.T) {

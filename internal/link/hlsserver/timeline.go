@@ -3,8 +3,10 @@ package hlsserver
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/hls"
 )
 
@@ -21,7 +23,18 @@ type timeline struct {
 	next   int // one more than the highest number so far
 	breaks int // counts the discontinuities
 	broken int // the number after the last of them
+	// shown is the last playlist that a player was given, of shownTake. A player asked for it at shownAt, while the link knew the feed.
+	shown     hls.Media
+	shownTake media.Take
+	shownAt   time.Time
+	described media.Description // the feed, as it was then
 }
+
+// shownFor is how long the last playlist stands for a camera that nobody asks for, or that the link has ceased to know. One that is
+// withdrawn is back within two segments, and has a whole one after three.
+const shownFor = 5 * plan.SegmentTime
+
+func (t timeline) stands() bool { return time.Since(t.shownAt) < shownFor }
 
 // follow takes in a listing that has entries.
 func (t timeline) follow(l media.Listing) timeline {
@@ -38,9 +51,9 @@ func (t timeline) follow(l media.Listing) timeline {
 // Published says that a feed's listing has changed. A link follows every live feed, watched or not, so that it numbers
 // like the others when a player is steered to it.
 func (s *Server) Published(feed string) {
-	s.follow(feed)
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.follow(feed)
 	if waiting := s.awaited[feed]; waiting != nil {
 		close(waiting)
 		delete(s.awaited, feed)
@@ -57,31 +70,65 @@ func (s *Server) nextChange(feed string) <-chan struct{} {
 	return s.awaited[feed]
 }
 
-// follow returns a name's listing and its timeline. A full name or a replay has one take, for which zero will do.
-func (s *Server) follow(name string) (media.Listing, timeline) {
-	s.mu.Lock() // before the listing is read, or an older one could be taken for a change of take
-	defer s.mu.Unlock()
+// follow returns a name's listing, and moves its timeline on. A full name or a replay has one take, and no timeline. It needs the lock,
+// or an older listing could be taken for a change of take.
+func (s *Server) follow(name string) media.Listing {
 	l := s.catalogue.Listing(name)
-	if l.Kind != media.Live || len(l.Entries) == 0 || media.ParseID(name).Take != 0 {
-		return l, timeline{}
+	if l.Kind == media.Live && len(l.Entries) > 0 && media.ParseID(name).Take == 0 {
+		s.timelines[name] = s.timelines[name].follow(l)
 	}
-	s.timelines[name] = s.timelines[name].follow(l)
-	return l, s.timelines[name]
+	return l
+}
+
+// standIn describes a camera that the link has ceased to know, for as long as its last playlist stands.
+func (s *Server) standIn(name string) media.Description {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if t := s.timelines[name]; t.stands() {
+		return t.described
+	}
+	return media.Description{}
 }
 
 // media is a variant's playlist. It gives every address by the take's full name, so that none ever has two contents.
-func (s *Server) media(name, variant string) hls.Media {
-	l, t := s.follow(name)
-	l.Entries = slices.DeleteFunc(slices.Clone(l.Entries), func(e media.Entry) bool { return e.Seq+t.shift < t.first })
-	m := playable(l)
-	if l.Kind == media.Live {
+//
+// Under a camera's short name it only ever moves on. A listing need not: it has no whole segment at the start of a take or after a hole,
+// and a hole may be filled late. ffmpeg takes one failed reload for the end of the stream, so until there is a newer playlist the last one stands.
+func (s *Server) media(c call) hls.Media {
+	name, variant := c.PathValue("feed"), c.PathValue("rung")
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	l := s.follow(name)
+	m, take := playable(l), l.Take
+	if t, followed := s.timelines[name]; followed && l.Kind != media.Replay {
+		m, take = t.show(l)
+		t.described = c.feed
+		s.timelines[name] = t
+	}
+	if m.Count > 0 && l.Kind != media.Replay {
 		m.HoldBack = s.link.LiveDelay()
 	}
-	if id := (media.ID{Feed: media.ParseID(name).Feed, Take: l.Take}); id.String() != name {
+	if id := (media.ID{Feed: media.ParseID(name).Feed, Take: take}); id.String() != name {
 		m.Folder = fmt.Sprintf("../../%v/%s/", id, variant)
 	}
-	m.Shift, m.Discontinuities, m.Discontinuous = t.shift, t.breaks, t.breaks > 0 && m.First+t.shift == t.broken
 	return m
+}
+
+// show returns the playlist for a listing that it has followed, and the take that this is of. It has no segment if there is none to give.
+func (t *timeline) show(l media.Listing) (hls.Media, media.Take) {
+	l.Entries = slices.DeleteFunc(slices.Clone(l.Entries), func(e media.Entry) bool { return e.Seq+t.shift < t.first })
+	m := playable(l)
+	m.Shift, m.Discontinuities, m.Discontinuous = t.shift, t.breaks, t.breaks > 0 && m.First+t.shift == t.broken
+	switch {
+	case m.Count > 0 && m.End() >= t.shown.End():
+		t.shown, t.shownTake, t.first = m, l.Take, m.First+t.shift
+	case !t.stands():
+		return hls.Media{}, l.Take
+	}
+	if l.Take != 0 {
+		t.shownAt = time.Now()
+	}
+	return t.shown, t.shownTake
 }
 
 // playable is the unbroken run of a listing that a playlist can show: a live feed's newest, or a replay's first.

@@ -12,17 +12,17 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
-// linksOnAir films the first two seqs of a camera, and waits until every link lists them.
+// linksOnAir films the first two seqs of a camera, and waits until every link lists them and has a plan.
 func linksOnAir(h *linksHall, id media.ID, ticket string) {
 	for seq := range 2 {
 		rig.Must(h.t, h.film(h.feed(id, 0), seq, 0, media.Parts))
 	}
 	for link := range h.links {
 		h.await(link, ticket, "main/granted/index.m3u8?_HLS_msn=1")
+		h.await(link, ticket, "main/1/0.0.m4s") // which needs a plan
 	}
 }
 
@@ -40,9 +40,6 @@ func linksRungOf(h *linksHall, id media.ID, seq, index int, body []byte) plan.Ru
 // takes one failed reload of a playlist for the end of the stream.
 func TestBugAPlaylistCarriesOnWhileANewTakesFirstSegmentIsFilmed(t *testing.T) {
 	t.Parallel()
-	if knownbug.MayFail(t, "H10") {
-		return
-	}
 	h := linksOpenHall(t, 1, 0)
 	ticket, restarted := h.ticket(1), h.feed(media.ID{Feed: "main", Take: 2}, 0)
 	linksOnAir(h, media.ID{Feed: "main", Take: 1}, ticket)

@@ -1,0 +1,21 @@
+# H14: the gateway's numbers went back after a pause, and it found no feed by its full name
+
+## How it showed
+
+A player that had paused for 18 s got no more video, since it waited for numbers that it had not passed. A replay that was confirmed by its full name was answered with 404.
+
+## Cause
+
+The gateway stops watching after 15 s with no request, and each viewing numbered its segments from 0. And it compared a name only with the one that the list gave.
+
+## Fix
+
+Each viewing's numbers and time stamps go on from those of the one before, whose segments are kept until then. A feed and its angles are found by either name.
+
+## Cost
+
+The gateway keeps up to eight segments while nobody watches. A replay that is asked for again after 15 s starts again, under new numbers.
+
+## Tests
+
+`TestBugTheGatewaysNumbersGoOnAfterItsPlayerHasBeenAway` and `TestBugTheGatewayFindsAFeedByItsFullName`. On real nodes, `TestBugAGatewaysPlayerGoesOnAfterAPause` and `TestBugTheGatewayPlaysAReplayByItsFullName`.

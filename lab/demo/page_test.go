@@ -1,0 +1,80 @@
+package demo_test
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/lab/rig"
+)
+
+// An angle can be withdrawn alone. Its lead is then still listed.
+func TestBugThePageLeavesAnAngleThatHasBeenWithdrawn(t *testing.T) {
+	e := phonesOpen(t)
+	e.enter(t)
+	e.cutGoal(t, "goal", 10)
+	e.watch(t, "goal")
+	e.do(t, "tap", "[data-angle^='goal.camera2']")
+	e.awaitPlay(t, 1)
+	_, err := e.Origins.Withdraw(t.Context(), "goal.camera2")
+	rig.Must(t, err)
+	time.Sleep(500 * time.Millisecond)
+	e.scrub(t, "0")
+	e.wantPicture(t, 10*time.Second)
+}
+
+// A page that was opened in a tab behind is hidden from its start, and so hears of no change.
+func TestBugAPageThatStartsHiddenGivesItsShareBack(t *testing.T) {
+	e := phonesOpen(t)
+	e.mu.Lock()
+	e.prelude = `Object.defineProperties(document, { hidden: { get: () => true }, visibilityState: { get: () => "hidden" } })`
+	e.mu.Unlock()
+	e.do(t, "goto", e.door)
+	e.await(t, "cameras.children.length === 2")
+	time.Sleep(6 * time.Second)
+	before := len(e.received(t, e.hall))
+	time.Sleep(4 * time.Second)
+	if pieces := len(e.received(t, e.hall)) - before; pieces > 0 {
+		t.Errorf("hidden and silent, it took %d more pieces of video in 4 s", pieces)
+	}
+}
+
+// One link is slow to answer over HTTP, so each init segment comes from the next link, 250 ms late. A change of angle often
+// has one segment at a lower rung between two at the granted one, whose init segment the page has.
+func TestBugALateInitSegmentCostsAReplayNoSegment(t *testing.T) {
+	e := phonesOpen(t)
+	e.enter(t)
+	e.mu.Lock()
+	e.before = func(_ http.ResponseWriter, r *http.Request) bool {
+		if strings.HasPrefix(r.URL.Path, "/L0/v1/feeds/goal") && !strings.HasSuffix(r.URL.Path, "/picture") {
+			time.Sleep(time.Second)
+		}
+		return false
+	}
+	e.mu.Unlock()
+	for _, goal := range []string{"goal1", "goal2", "goal3", "goal4", "goal5"} { // a page keeps the init segments that it has had
+		e.cutGoal(t, goal, 14)
+		e.watch(t, goal)
+		e.awaitPlay(t, 1)
+		for i := range 4 {
+			angle := []string{goal + ".camera2", goal}[i%2]
+			e.do(t, "eval", fmt.Sprintf("spy.wire = [], spy.appended = [], angles.children[%d].click()", 1-i%2))
+			time.Sleep(1100 * time.Millisecond)
+			wantUnbroken(t, e.decoded(t, e.hall, angle))
+		}
+	}
+}
+
+// Chromium pauses an element that has failed, as when its decoder is taken from it. Here one append is spoiled instead.
+func TestBugThePagePlaysOnAfterTheDecoderFails(t *testing.T) {
+	e := phonesOpen(t)
+	e.enter(t)
+	e.do(t, "eval", `void (({ appendBuffer }) => (SourceBuffer.prototype.appendBuffer = function (bytes) {
+		SourceBuffer.prototype.appendBuffer = appendBuffer;
+		appendBuffer.call(this, bytes.slice().fill(255, 8, 400));
+	}))(SourceBuffer.prototype)`)
+	e.await(t, "video.error")
+	e.wantPicture(t, 10*time.Second)
+}
