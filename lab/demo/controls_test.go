@@ -89,6 +89,7 @@ type frame struct {
 	At, Clock float64
 	Height    int
 	Source    string
+	Presented int // counts the pictures that went to the screen, whether or not the page was told of each
 }
 
 // since is how many milliseconds later than another the frame was filmed. The clock has 16 bits.
@@ -143,12 +144,15 @@ func (f fan) scrubs(t *testing.T) {
 	f.await(t, `live.ariaPressed === "false" && Math.abs(time.innerText.match(/\d+/) - %v) < 1.5`, behind/1000)
 }
 
-// wantNoBreak holds the pictures since forget to one source and the top rung, and lets none jump. A busy page is not told of every one.
+// wantNoBreak holds the pictures since forget to one source and the top rung, and lets none jump. A busy page is not told of every one,
+// but all are counted. So it may miss five that were never shown, as in a freeze, and no more.
 func (f fan) wantNoBreak(t *testing.T) {
 	t.Helper()
 	frames := f.frames(t)
 	for i, now := range frames[1:] {
-		if last := frames[i]; now.Source != last.Source || now.Height != topHeight || now.since(last) < -frameMs-2 || now.since(last) > now.At-last.At+100 {
+		last := frames[i]
+		most := min(now.At-last.At+100, float64(now.Presented-last.Presented+5)*frameMs)
+		if now.Source != last.Source || now.Height != topHeight || now.since(last) < -frameMs-2 || now.since(last) > most {
 			t.Fatalf("%+v followed %+v", now, last)
 		}
 	}

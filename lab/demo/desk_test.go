@@ -18,10 +18,9 @@ import (
 var (
 	testDesk = flag.Bool("desk", false, "run the test of the replay desk, as make desk does")
 	cameras  = flag.Int("cameras", 6, "how many cameras BenchmarkCutToScreen cuts")
-	oneFan   = flag.Bool("one-fan", false, "have one fan tap every replay of BenchmarkCutToScreen, a few seconds apart")
 )
 
-// desk is an operator's browser on the console, and a fan who taps a new replay as soon as it is listed.
+// desk is an operator's browser on the console, and a fan who taps each new replay as soon as it is listed.
 type desk struct {
 	*browser
 	fan fan
@@ -37,7 +36,7 @@ func (f fan) openDesk(t testing.TB) desk {
 	return d
 }
 
-// seat has a new fan watch a camera, and tap the next replay.
+// seat has a fan watch a camera, and tap each new replay.
 func (f fan) seat(t testing.TB, clock bool) {
 	f.do(t, "goto", "about:blank")
 	f.do(t, "goto", "https://"+f.public(0)+"/#ticket="+f.ticket(t))
@@ -56,8 +55,10 @@ func (f fan) seat(t testing.TB, clock bool) {
 // arrival is how many milliseconds after the press a replay was in the fan's list, had its small picture, and was playing.
 type arrival struct{ listed, pictured, playing float64 }
 
-// replayFrames are those that the fan has been shown of the last replay.
-const replayFrames = `spy.frames.filter((f) => f.source === spy.frames.find((f) => f.source !== spy.replay.before && performance.timeOrigin + f.at > spy.replay.listed)?.source)`
+// replayFrames are those that the fan has been shown of the last replay. It runs on the page's thread, where anything slower than
+// a pass or two over the frames would hold up the picture that it measures.
+const replayFrames = `((first) => spy.frames.filter((f) => f.source === first?.source))(
+	spy.frames.find((f) => f.source !== spy.replay.before && performance.timeOrigin + f.at > spy.replay.listed))`
 
 func (d desk) pressCut(t testing.TB, angles int) arrival {
 	t.Helper()
@@ -141,7 +142,6 @@ func (d desk) cutsWhatIsMarked(t *testing.T) {
 }
 
 func (d desk) outlivesOrigin(t *testing.T) {
-	d.fan.seat(t, true)
 	rig.Must(t, d.fan.Kill(d.fan.Venue.Origins[0].Name))
 	killed := frame{Clock: float64(time.Now().UnixMilli())}
 	rig.Eventually(t, func() error {
@@ -158,7 +158,7 @@ func (d desk) outlivesOrigin(t *testing.T) {
 }
 
 // BenchmarkCutToScreen cuts 16 s of every camera in the console, and measures from the press to a fan's first frame of it.
-// Goals are minutes apart, so each has a fan whose links have not just filled a buffer with the last one.
+// One fan taps them all, a few seconds apart.
 func BenchmarkCutToScreen(b *testing.B) {
 	f, clip := openFan(b), b.TempDir()
 	rig.Must(b, camera.Encode(b.Context(), *footage, 4, f.Venue.Ladder, clip))
@@ -167,11 +167,9 @@ func BenchmarkCutToScreen(b *testing.B) {
 	}
 	d := f.openDesk(b)
 	f.awaitPlay(b, 12)
+	f.seat(b, false)
 	var listed, pictured, playing, still []float64
 	for b.Loop() {
-		if !*oneFan || playing == nil {
-			f.seat(b, false)
-		}
 		time.Sleep(time.Second + rand.N(plan.SegmentTime))
 		took := d.pressCut(b, *cameras)
 		f.awaitPlay(b, 2)

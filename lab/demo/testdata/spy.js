@@ -59,10 +59,10 @@ addEventListener("DOMContentLoaded", () => {
   const video = document.querySelector("video");
   let source; // that the pictures are now from
   video?.addEventListener("loadedmetadata", () => (source = video.currentSrc));
-  const shown = (_, { expectedDisplayTime: at, height, mediaTime }) => {
+  const shown = (_, { expectedDisplayTime: at, height, mediaTime, presentedFrames: presented }) => {
     const bits = spy.clock ? spy.pixels(16).filter((_, i) => i % 4 === 0) : [];
     const clock = bits.reduce((time, red, bit) => time + (red > 128) * 2 ** bit, 0);
-    spy.frames.push({ at, height, mediaTime, source, clock });
+    spy.frames.push({ at, height, mediaTime, source, clock, presented });
     video.requestVideoFrameCallback(shown);
   };
   video?.requestVideoFrameCallback(shown);
