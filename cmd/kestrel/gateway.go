@@ -49,6 +49,7 @@ func (c *gatewayCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	config.Host, _, _ = net.SplitHostPort(c.Listen) // Listen has parsed it
 	fmt.Printf("The feeds are listed at http://%s/\n", listener.Addr())
 	return gateway.Serve(ctx, listener, config)
 }

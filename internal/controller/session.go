@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"sync"
 	"time"
 
@@ -18,13 +17,16 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/parts"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/inbound"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
 const (
-	handshakeTime = 5 * time.Second
+	// strangers allows for the handshakes of every link at once, after a restart.
+	strangers = 1024
+	joinTime  = 5 * time.Second
 	// Each message takes the controller's lock, so a link that sends more than this is read no faster. An honest one
 	// sends up to four a second, and two more when it falls into step with a new leader.
 	messagesPerSecond, messageBurst = 10, 20
@@ -53,24 +55,26 @@ type part struct {
 
 func (c *Controller) serveLinks(ctx context.Context) error {
 	self, _ := c.node.Venue().Controller(c.node.Name)
-	listener, err := net.Listen("tcp", venue.ListenOn(self.Address))
+	port := inbound.Port{Strangers: strangers, TLS: c.node.Keys.ServerTLS(trust.Link)}
+	listener, err := port.Listen(venue.ListenOn(self.Address))
 	if err != nil {
 		return err
 	}
+	listener.Follow(c.node.Keys)
 	context.AfterFunc(ctx, func() { listener.Close() })
 	var sessions sync.WaitGroup
 	defer sessions.Wait()
 	for {
-		socket, err := listener.Accept()
-		if err == nil {
-			sessions.Go(func() { c.serveLink(ctx, socket) })
-		} else if !sleep.For(ctx, 50*time.Millisecond) { // out of files, most likely, which passes
-			return nil
+		conn, err := listener.Accept()
+		if err != nil {
+			return nil // ctx has ended
 		}
+		sessions.Go(func() { c.serveLink(ctx, conn.(*tls.Conn)) })
 	}
 }
 
-func (c *Controller) serveLink(ctx context.Context, socket net.Conn) {
+func (c *Controller) serveLink(ctx context.Context, conn *tls.Conn) {
+	socket := conn.NetConn()
 	ctx, end := context.WithCancel(ctx)
 	var helpers sync.WaitGroup
 	defer helpers.Wait()
@@ -78,8 +82,8 @@ func (c *Controller) serveLink(ctx context.Context, socket net.Conn) {
 	context.AfterFunc(ctx, func() { socket.Close() })
 	backhaul.Tune(socket)
 
-	s := &session{conn: tls.Server(socket, c.node.Keys.ServerTLS(trust.Link)), end: end, parts: make(chan part, 1), answers: make(chan proto.Message, 2)}
-	err := s.handshake()
+	s := &session{conn: conn, end: end, parts: make(chan part, 1), answers: make(chan proto.Message, 2)}
+	err := s.identify()
 	if err != nil {
 		slog.Debug("refused a connection", "from", socket.RemoteAddr().String(), "error", err)
 		return
@@ -116,8 +120,8 @@ func (c *Controller) serveLink(ctx context.Context, socket net.Conn) {
 	}
 }
 
-func (s *session) handshake() (err error) {
-	if err := errors.Join(s.conn.SetDeadline(time.Now().Add(handshakeTime)), s.conn.Handshake()); err != nil {
+func (s *session) identify() (err error) {
+	if err := s.conn.SetDeadline(time.Now().Add(joinTime)); err != nil {
 		return err
 	}
 	s.link, err = trust.PeerOf(s.conn.ConnectionState())

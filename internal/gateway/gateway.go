@@ -21,6 +21,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
 	"github.com/kestrel-fabric/kestrel/internal/hls"
+	"github.com/kestrel-fabric/kestrel/internal/inbound"
 	"github.com/kestrel-fabric/kestrel/viewer"
 )
 
@@ -39,6 +40,8 @@ type Config struct {
 	TLS    *tls.Config
 	// Links names the links to use, each as NAME or NAME%INTERFACE. Empty means URL's link and its neighbours.
 	Links []string
+	// Host is a name by which players may reach the gateway, besides localhost and its addresses.
+	Host string
 }
 
 type gateway struct {
@@ -86,10 +89,10 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	mux.HandleFunc("GET /{$}", g.serveIndex)
 	mux.HandleFunc("GET /{feed}/index.m3u8", g.servePlaylist)
 	mux.HandleFunc("GET /{feed}/{segment}", g.serveSegment)
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: patience}
+	server := &http.Server{Handler: onlyFor(config.Host, mux), ReadHeaderTimeout: patience}
 	defer server.Close()
 	stopped := make(chan error, 1)
-	go func() { stopped <- server.Serve(listener) }()
+	go func() { stopped <- inbound.Serve(server, inbound.Port{Strangers: maxConnections}.On(listener)) }()
 
 	for check := time.Tick(time.Second); ; {
 		select {

@@ -15,6 +15,7 @@ import (
 	core "github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/inbound"
 )
 
 const (
@@ -60,11 +61,11 @@ type admission struct {
 	places  atomic.Int64  // in the lobby
 	turns   chan struct{} // holds a token for each handshake that has begun since the last tick
 
-	mu      sync.Mutex // guards the rest, and every caller's lobby and ticketed
+	mu      sync.Mutex // guards the rest, and every caller's ticketed
 	common  allowance
 	ipv6    allowance
 	callers map[netip.Addr]*caller
-	inLobby int
+	lobby   inbound.Places[*caller]
 	// HLS connections that have shown a ticket: whose it was, and each viewer's, the least recently used first.
 	holders   map[net.Conn]holder
 	held      map[plan.ViewerID][]net.Conn
@@ -78,8 +79,7 @@ type allowance struct{ dials, bytes *rate.Limiter }
 type caller struct {
 	allowance
 	ipv6     bool
-	lobby    []net.Conn // the oldest first
-	ticketed int        // its connections among the holders
+	ticketed int // its connections among the holders
 	// Each holds a token while one of its connections waits for the budget that all pages share, or all pictures.
 	pageTurn, pictureTurn chan struct{}
 }
@@ -127,24 +127,13 @@ func (a *admission) enter(from netip.Addr, conn net.Conn) *caller {
 		return nil
 	}
 	a.callers[from] = c
-	if a.inLobby >= int(a.places.Load()) {
-		a.evict()
+	if a.lobby.Len() >= int(a.places.Load()) {
+		surplus := a.lobby.Surplus()
+		_ = surplus.Close()
+		a.lobby.Leave(surplus)
 	}
-	c.lobby = append(c.lobby, conn)
-	a.inLobby++
+	a.lobby.Take(c, conn)
 	return c
-}
-
-func (a *admission) evict() {
-	var most *caller
-	for _, c := range a.callers {
-		if most == nil || len(c.lobby) > len(most.lobby) {
-			most = c
-		}
-	}
-	_ = most.lobby[0].Close()
-	most.lobby = slices.Delete(most.lobby, 0, 1)
-	a.inLobby--
 }
 
 // sweep forgets the addresses that are as good as new.
@@ -155,7 +144,7 @@ func (a *admission) sweep() {
 	a.swept = time.Now()
 	maps.DeleteFunc(a.playlists, func(viewer plan.ViewerID, limit *rate.Limiter) bool { return a.held[viewer] == nil && full(limit) })
 	for address, c := range a.callers {
-		if len(c.lobby)+c.ticketed == 0 && full(c.dials) && full(c.bytes) {
+		if len(a.lobby.Of(c))+c.ticketed == 0 && full(c.dials) && full(c.bytes) {
 			delete(a.callers, address)
 		}
 	}
@@ -172,9 +161,7 @@ func (a *admission) leave(c *caller, conn net.Conn) {
 
 // remove tells whether it knew the connection. It needs the lock.
 func (a *admission) remove(c *caller, conn net.Conn) bool {
-	if i := slices.Index(c.lobby, conn); i >= 0 {
-		c.lobby = slices.Delete(c.lobby, i, i+1)
-		a.inLobby--
+	if a.lobby.Leave(conn) {
 		return true
 	}
 	h, ok := a.holders[conn]

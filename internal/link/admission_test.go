@@ -131,8 +131,8 @@ func TestAdmissionForgetsAddresses(t *testing.T) {
 		d, conn := newAdmission(), &closable{}
 		d.leave(d.enter(strangerAddress, conn), conn)
 		time.Sleep(sweepEvery)
-		if d.enter(fanAddress, conn); len(d.callers) != 1 || d.inLobby != 1 {
-			t.Errorf("it knows %d addresses and %d connections", len(d.callers), d.inLobby)
+		if d.enter(fanAddress, conn); len(d.callers) != 1 || d.lobby.Len() != 1 {
+			t.Errorf("it knows %d addresses and %d connections", len(d.callers), d.lobby.Len())
 		}
 	})
 }
@@ -196,11 +196,11 @@ func TestAnHLSRequestWithATicketLeavesTheLobby(t *testing.T) {
 	s := &socket{tcp: &net.TCPConn{}}
 	s.caller = l.admission.enter(fanAddress, s.tcp)
 	r := httptest.NewRequestWithContext(context.WithValue(t.Context(), socketKey{}, s), http.MethodGet, "/", nil)
-	if _, err := l.Admit(r, "forged"); err == nil || l.admission.inLobby != 1 || len(l.Roster()) != 0 {
-		t.Errorf("a forged ticket: %v, and %d in the lobby", err, l.admission.inLobby)
+	if _, err := l.Admit(r, "forged"); err == nil || l.admission.lobby.Len() != 1 || len(l.Roster()) != 0 {
+		t.Errorf("a forged ticket: %v, and %d in the lobby", err, l.admission.lobby.Len())
 	}
-	if _, err := l.Admit(r, ticket); err != nil || l.admission.inLobby != 0 {
-		t.Errorf("a good ticket: %v, and %d in the lobby", err, l.admission.inLobby)
+	if _, err := l.Admit(r, ticket); err != nil || l.admission.lobby.Len() != 0 {
+		t.Errorf("a good ticket: %v, and %d in the lobby", err, l.admission.lobby.Len())
 	}
 	if err := l.Serve(nil, r, 1, ticket, core.Download{Ref: media.Ref{Rung: 1}}); l.Roster()[1].Token != ticket {
 		t.Errorf("after a request for video (%v), the controllers are not told of the ticket", err)

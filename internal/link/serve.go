@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/inbound"
 	"github.com/kestrel-fabric/kestrel/internal/rawsock"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
@@ -40,13 +41,12 @@ func (l *link) serve(ctx context.Context, mux *http.ServeMux) error {
 func (l *link) serveOn(ctx context.Context, listener net.Listener, mux *http.ServeMux) error {
 	mux.HandleFunc("GET "+proto.PathURL, l.servePath)
 	server := &http.Server{
-		Handler: mux, ConnContext: withSocket, ConnState: l.connChanged, ReadTimeout: helloWithin, IdleTimeout: time.Minute, MaxHeaderBytes: 16 << 10,
-		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+		Handler: mux, ConnContext: withSocket, ConnState: l.connChanged, ReadTimeout: helloWithin, IdleTimeout: time.Minute,
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	config := l.node.Keys.PhoneTLS().Clone()
 	config.DynamicRecordSizingDisabled = true
-	if err := server.Serve(tls.NewListener(sockets{listener, l.admission, ctx.Done()}, config)); !errors.Is(err, http.ErrServerClosed) {
+	if err := inbound.Serve(server, tls.NewListener(sockets{listener, l.admission, ctx.Done()}, config)); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
@@ -54,7 +54,7 @@ func (l *link) serveOn(ctx context.Context, listener net.Listener, mux *http.Ser
 
 // connChanged ends a stock player's path once its connection carries HTTP no more.
 func (l *link) connChanged(conn net.Conn, state http.ConnState) {
-	if s := conn.(*tls.Conn).NetConn().(*socket); (state == http.StateClosed || state == http.StateHijacked) && s.stock != nil {
+	if s := socketUnder(conn); (state == http.StateClosed || state == http.StateHijacked) && s.stock != nil {
 		l.tell(func(time.Duration) { l.closeStock(s) })
 	}
 }
@@ -63,7 +63,11 @@ type socketKey struct{}
 
 // withSocket lets a handler find the socket under its connection.
 func withSocket(ctx context.Context, conn net.Conn) context.Context {
-	return context.WithValue(ctx, socketKey{}, conn.(*tls.Conn).NetConn())
+	return context.WithValue(ctx, socketKey{}, socketUnder(conn))
+}
+
+func socketUnder(conn net.Conn) *socket {
+	return inbound.Accepted(conn).(*tls.Conn).NetConn().(*socket)
 }
 
 func socketOf(r *http.Request) *socket { return r.Context().Value(socketKey{}).(*socket) }

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"fmt"
-	"net"
 	"net/http"
 	"net/http/pprof"
 	"time"
@@ -11,8 +10,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"golang.org/x/net/netutil"
 
+	"github.com/kestrel-fabric/kestrel/internal/inbound"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
@@ -50,12 +49,12 @@ func (n *Node) serveOps(ctx context.Context) (stop func(), err error) {
 	if self.ops == "" {
 		return func() {}, nil
 	}
-	listener, err := net.Listen("tcp", venue.ListenOn(self.ops))
+	listener, err := inbound.Port{Strangers: maxOpsConnections}.Listen(venue.ListenOn(self.ops))
 	if err != nil {
 		return nil, fmt.Errorf("ops: %w", err)
 	}
 	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", n.whileHealthy(promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{}).ServeHTTP))
+	mux.Handle("GET /metrics", n.whileHealthy(inTurn(promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{}))))
 	mux.Handle("GET /healthz", n.whileHealthy(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") }))
 	mux.Handle("GET /readyz", n.whileHealthy(func(w http.ResponseWriter, _ *http.Request) {
 		if ctx.Err() != nil {
@@ -70,8 +69,21 @@ func (n *Node) serveOps(ctx context.Context) (stop func(), err error) {
 	mux.HandleFunc("GET /debug/pprof/profile", n.whileProfiling(pprof.Profile))
 	mux.HandleFunc("GET /debug/pprof/trace", n.whileProfiling(pprof.Trace))
 	server := &http.Server{Handler: mux, ReadTimeout: 5 * time.Second, IdleTimeout: time.Minute, WriteTimeout: 30 * time.Second}
-	go func() { _ = server.Serve(netutil.LimitListener(listener, maxOpsConnections)) }()
+	go func() { _ = inbound.Serve(server, listener) }()
 	return func() { _ = server.Close() }, nil
+}
+
+// inTurn serves one request at a time. A request outlasts its connection, so counting those would not bound the work.
+func inTurn(handler http.Handler) http.HandlerFunc {
+	turn := make(chan struct{}, 1)
+	return func(w http.ResponseWriter, r *http.Request) {
+		select {
+		case turn <- struct{}{}:
+			defer func() { <-turn }()
+			handler.ServeHTTP(w, r)
+		case <-r.Context().Done():
+		}
+	}
 }
 
 // whileHealthy answers for a stuck node itself, so that requests do not pile up behind its lock.

@@ -79,6 +79,7 @@ func run(ctx context.Context, n *node.Node, disk replaystore.Disk) error {
 	if err != nil {
 		return err
 	}
+	listener.Follow(n.Keys)
 	o.server.Accept = func(conn *relay.Conn) (func(proto.Message), func()) { return o.accept(ctx, conn) }
 	o.register(n.Metrics)
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
-	"log/slog"
 	"net"
 	"net/http"
 	"sync"
@@ -12,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/inbound"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
 
@@ -39,7 +39,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	conn.SetDeadline(time.Time{})
-	c, ctx := newConn(r.Context(), conn.(*tls.Conn))
+	c, ctx := newConn(r.Context(), inbound.Accepted(conn).(*tls.Conn))
 	c.Peer, _ = trust.PeerOf(*r.TLS)
 	c.frames = fmt.Appendf(nil, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", protocol)
 	if older, ok := s.newest.Swap(c.Peer.Name, c); ok {
@@ -56,23 +56,12 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-type listener struct{ net.Listener }
-
-func (l listener) Accept() (net.Conn, error) {
-	c, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return newSocket(c), nil
-}
+// strangers allows for every link's dialling at once, after a restart.
+const strangers = 512
 
 // Listen opens the listener that a Server must be served on.
-func Listen(address string, config *tls.Config) (net.Listener, error) {
-	l, err := net.Listen("tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	return tls.NewListener(listener{l}, config), nil
+func Listen(address string, config *tls.Config) (*inbound.Listener, error) {
+	return inbound.Port{Strangers: strangers, TLS: config, Wrap: func(c net.Conn) net.Conn { return newSocket(c) }}.Listen(address)
 }
 
 // Serve runs an HTTP server on a listener from Listen until ctx ends, and returns when all its calls and supply
@@ -94,10 +83,9 @@ func Serve(ctx context.Context, l net.Listener, handler http.Handler) error {
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       30 * time.Second,
 		IdleTimeout:       2 * time.Minute,
-		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
 	context.AfterFunc(ctx, func() { server.Close() })
-	if err := server.Serve(l); ctx.Err() == nil {
+	if err := inbound.Serve(server, l); ctx.Err() == nil {
 		return err
 	}
 	return nil

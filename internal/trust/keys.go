@@ -26,6 +26,7 @@ type Keys struct {
 	current  atomic.Pointer[keyring]
 	revoked  atomic.Pointer[[]string]
 	refusals refusals
+	changed  atomic.Pointer[chan struct{}] // closed and replaced at each change of current or revoked
 
 	reloading sync.Mutex // guards storeDir, and keeps its files in step with current
 	storeDir  string     // see StoreFiles
@@ -52,13 +53,14 @@ type keyring struct {
 // Load reads a folder that Authority.Issue has filled.
 func Load(dir string) (*Keys, error) {
 	k := &Keys{dir: dir}
+	k.changed.Store(new(make(chan struct{})))
 	if err := k.Reload(); err != nil {
 		return nil, err
 	}
 	return k, nil
 }
 
-// Reload reads the folder again. Open connections stay, and new ones use the new keys. On an error the old keys stay.
+// Reload reads the folder again, and new connections use the new keys. On an error the old keys stay.
 func (k *Keys) Reload() error {
 	k.reloading.Lock()
 	defer k.reloading.Unlock()
@@ -80,8 +82,14 @@ func (k *Keys) Reload() error {
 		}
 	}
 	k.current.Store(ring)
+	k.announce()
 	return nil
 }
+
+// Changed is closed at the next Reload or Revoke.
+func (k *Keys) Changed() <-chan struct{} { return *k.changed.Load() }
+
+func (k *Keys) announce() { close(*k.changed.Swap(new(make(chan struct{})))) }
 
 func readKeyring(dir string) (*keyring, error) {
 	var ring keyring
@@ -187,8 +195,31 @@ func (k *Keys) ClientTLS(want Role) *tls.Config {
 	}
 }
 
-// Revoke refuses new connections to and from the named nodes, in place of those named before.
-func (k *Keys) Revoke(names []string) { k.revoked.Store(&names) }
+// Revoke stops trusting the named nodes, in place of those named before.
+func (k *Keys) Revoke(names []string) {
+	k.revoked.Store(&names)
+	k.announce()
+}
+
+// StillTrusts is nil unless the peer of a verified connection has since been revoked, or its root dropped. It takes no
+// heed of dates, so that a certificate that runs out during a match cuts nothing off.
+func (k *Keys) StillTrusts(state tls.ConnectionState) error {
+	peer, err := PeerOf(state)
+	if err != nil {
+		return err
+	}
+	if k.current.Load().rootOf(state.PeerCertificates[0]) == nil {
+		return fmt.Errorf("the root of %s's certificate has been dropped", peer.Name)
+	}
+	return k.checkRevoked(peer.Name)
+}
+
+func (k *Keys) checkRevoked(name string) error {
+	if revoked := k.revoked.Load(); revoked != nil && slices.Contains(*revoked, name) {
+		return fmt.Errorf("%s is revoked", name)
+	}
+	return nil
+}
 
 func (k *Keys) verify(state tls.ConnectionState, allow ...Role) error {
 	peer, err := PeerOf(state)
@@ -198,8 +229,8 @@ func (k *Keys) verify(state tls.ConnectionState, allow ...Role) error {
 	if err := k.checkChain(peer.Name, state.PeerCertificates[0]); err != nil {
 		return err
 	}
-	if revoked := k.revoked.Load(); revoked != nil && slices.Contains(*revoked, peer.Name) {
-		return fmt.Errorf("%s is revoked", peer.Name)
+	if err := k.checkRevoked(peer.Name); err != nil {
+		return err
 	}
 	if !slices.Contains(allow, peer.Role) {
 		return fmt.Errorf("%s has the role %s, want %v", peer.Name, peer.Role, allow)

@@ -1,6 +1,7 @@
 package trust
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/x509"
 	"errors"
@@ -33,7 +34,7 @@ func lapse(what string, cert *x509.Certificate, now time.Time) error {
 // rootOf is nil if none of the trusted roots has signed the certificate. It takes no heed of dates.
 func (r *keyring) rootOf(cert *x509.Certificate) *x509.Certificate {
 	for _, root := range r.rootList {
-		if cert.CheckSignatureFrom(root) == nil {
+		if bytes.Equal(cert.AuthorityKeyId, root.SubjectKeyId) && cert.CheckSignatureFrom(root) == nil {
 			return root
 		}
 	}

@@ -9,17 +9,15 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"log/slog"
-	"net"
 	"net/http"
 	"time"
 
-	"golang.org/x/net/netutil"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/kestrel-fabric/kestrel/internal/controller"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/inbound"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/operator"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
@@ -29,8 +27,8 @@ import (
 
 // The console shares a process with the slot loop, so what strangers can make it hold is small.
 const (
-	maxConnections = 256
-	maxBodyBytes   = 4 << 10
+	strangers    = 256
+	maxBodyBytes = 4 << 10
 )
 
 // Controller is what the console needs of the controller that it runs in.
@@ -68,17 +66,14 @@ func serve(ctx context.Context, n *node.Node, source Controller) error {
 	if self.Console == "" {
 		return nil
 	}
-	listener, err := net.Listen("tcp", venue.ListenOn(self.Console))
+	listener, err := inbound.Port{Strangers: strangers, TLS: c.tlsConfig()}.Listen(venue.ListenOn(self.Console))
 	if err != nil {
 		return fmt.Errorf("console: %w", err)
 	}
-	server := &http.Server{
-		Handler:     c.handler(),
-		ReadTimeout: 5 * time.Second, WriteTimeout: 30 * time.Second, IdleTimeout: time.Minute, MaxHeaderBytes: 16 << 10,
-		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug), // failed handshakes, which anyone can cause
-	}
+	listener.Follow(n.Keys)
+	server := &http.Server{Handler: c.handler(), ReadTimeout: 5 * time.Second, WriteTimeout: 30 * time.Second, IdleTimeout: time.Minute}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if err := server.Serve(tls.NewListener(netutil.LimitListener(listener, maxConnections), c.tlsConfig())); ctx.Err() == nil {
+	if err := inbound.Serve(server, listener); ctx.Err() == nil {
 		return fmt.Errorf("console: %w", err)
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/inbound"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
 
@@ -31,6 +32,7 @@ func (c *console) signedIn(next call) call {
 			w.Header().Set("WWW-Authenticate", "Bearer")
 			return nil, refuse(http.StatusUnauthorized, "sign in first")
 		}
+		inbound.SignedIn(inbound.ConnOf(r))
 		return next(w, r)
 	}
 }

@@ -3,19 +3,17 @@ package peer
 
 import (
 	"context"
-	"crypto/tls"
 	"encoding/gob"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"net"
 	"net/http"
 	"sync"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/httpcall"
+	"github.com/kestrel-fabric/kestrel/internal/inbound"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
@@ -69,31 +67,22 @@ func (p *Peers) Serve(ctx context.Context) error {
 		<-ctx.Done()
 		return nil
 	}
-	listener, err := net.Listen("tcp", venue.ListenOn(address))
+	port := inbound.Port{Strangers: strangers, TLS: p.Keys.ServerTLS(trust.Controller), Wrap: func(c net.Conn) net.Conn { return impatientConn{c} }}
+	listener, err := port.Listen(venue.ListenOn(address))
 	if err != nil {
 		return err
 	}
-	server := &http.Server{
-		Handler: p.Mux, ReadHeaderTimeout: 5 * time.Second, IdleTimeout: time.Minute,
-		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
-	}
+	listener.Follow(p.Keys)
+	server := &http.Server{Handler: p.Mux, ReadHeaderTimeout: 5 * time.Second, IdleTimeout: time.Minute}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
-	err = server.Serve(tls.NewListener(impatientListener{listener}, p.Keys.ServerTLS(trust.Controller)))
-	if errors.Is(err, http.ErrServerClosed) {
-		return nil
+	if err := inbound.Serve(server, listener); ctx.Err() == nil {
+		return err
 	}
-	return err
+	return nil
 }
 
-type impatientListener struct{ net.Listener }
-
-func (l impatientListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return impatientConn{conn}, nil
-}
+// strangers is how many handshakes may be under way.
+const strangers = 256
 
 type impatientConn struct{ net.Conn }
 

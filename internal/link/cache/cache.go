@@ -85,6 +85,7 @@ func (c *Cache) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		listener.Follow(c.node.Keys)
 		mux := http.NewServeMux()
 		mux.Handle("GET "+relay.URL, &c.server)
 		c.work.Go(func() { failed <- relay.Serve(ctx, listener, mux) })

@@ -14,10 +14,9 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/net/netutil"
 	"golang.org/x/time/rate"
 
-	"github.com/kestrel-fabric/kestrel/internal/sleep"
+	"github.com/kestrel-fabric/kestrel/internal/inbound"
 )
 
 const (
@@ -55,6 +54,7 @@ type Port struct {
 // caller has signed in.
 type caller struct {
 	net.Conn
+	key   string // that it showed
 	relay relay
 }
 
@@ -68,22 +68,18 @@ func Listen(ctx context.Context, source *url.URL, key func() string) (*Port, err
 	if port == "" {
 		port = protocol.port
 	}
-	listener, err := net.Listen("tcp", ":"+port)
+	listener, err := inbound.Port{Strangers: maxCallers}.Listen(":" + port)
 	if err != nil {
 		return nil, err
 	}
 	p := &Port{
-		scheme: source.Scheme, key: key, listener: netutil.LimitListener(listener, maxCallers),
+		scheme: source.Scheme, key: key, listener: listener,
 		waiting: make(chan caller), refusals: rate.Sometimes{Interval: 10 * time.Second},
 	}
 	context.AfterFunc(ctx, func() { _ = p.listener.Close() })
 	go func() {
-		for ctx.Err() == nil {
-			if conn, err := p.listener.Accept(); err == nil {
-				go p.admit(ctx, conn)
-			} else {
-				sleep.For(ctx, 100*time.Millisecond)
-			}
+		for conn, err := p.listener.Accept(); err == nil; conn, err = p.listener.Accept() {
+			go p.admit(ctx, conn)
 		}
 	}()
 	return p, nil
@@ -94,10 +90,12 @@ func (p *Port) admit(ctx context.Context, conn net.Conn) {
 	defer cancel()
 	deadline, _ := ctx.Deadline()
 	_ = conn.SetDeadline(deadline) // a closed connection fails the greeting
-	relay, err := signIn(conn, protocols[p.scheme].greet, p.key())
+	key := p.key()
+	relay, err := signIn(conn, protocols[p.scheme].greet, key)
 	if err == nil {
+		inbound.SignedIn(conn)
 		select {
-		case p.waiting <- caller{conn, relay}:
+		case p.waiting <- caller{conn, key, relay}:
 			return
 		case <-ctx.Done():
 			err = errors.New("another camera is on air")
@@ -138,6 +136,9 @@ func (p *Port) Next(ctx context.Context, read func(input []string) error) error 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 
+	if camera.key != p.key() {
+		return errors.New("the cameras' key was replaced while one signed in")
+	}
 	if err := camera.SetDeadline(time.Time{}); err != nil {
 		return err
 	}
