@@ -27,6 +27,7 @@ type initCmd struct {
 	Venue            string `arg:"" type:"existingfile" help:"The venue file."`
 	Out              string `required:"" placeholder:"DIR" help:"Where the authority and the nodes' folders go. Keep it private."`
 	KeepCertificates bool   `help:"Keep each certificate that still fits its node and has half a year left."`
+	ExpireReplays    bool   `help:"Allow a lower max_replays or replays_mb, by which the origins delete replays."`
 	NewTicketKey     bool   `help:"Sign tickets with a new key from now on. Older tickets stay good."`
 	NewSealKey       bool   `help:"Replace the key that gives tickets their secrets. Hand out new tickets afterwards."`
 	NewPassword      bool   `help:"Replace the console's password."`
@@ -36,7 +37,7 @@ type initCmd struct {
 }
 
 func (c *initCmd) Run() error {
-	v, err := venue.Load(c.Venue)
+	v, err := venue.LoadSource(c.Venue)
 	if err != nil {
 		return err
 	}
@@ -45,17 +46,11 @@ func (c *initCmd) Run() error {
 			fmt.Printf("Warning: links[%d].kbps is 0, so %s will carry nothing.\n", i, link.Name)
 		}
 	}
-	founded := node.Founded(c.Out)
+	run, founded := c.fill, node.Founded(c.Out)
 	if founded {
-		if err := c.rotate(filepath.Join(c.Out, node.AuthorityFolder)); err != nil {
-			return err
-		}
+		run = c.change
 	}
-	fill := node.Init
-	if c.KeepCertificates {
-		fill = node.Refresh
-	}
-	if _, err := fill(v, c.Out); err != nil {
+	if err := run(v); err != nil {
 		return err
 	}
 	fmt.Printf("%s: %d controllers, %d origins and %d links, each with a folder in %s.\n",
@@ -73,19 +68,23 @@ func (c *initCmd) Run() error {
 	return nil
 }
 
-func (c *initCmd) rotate(authority string) error {
-	for _, change := range []struct {
-		asked bool
-		make  func(string) error
-	}{
-		{c.NewTicketKey, trust.RotateTicketKey}, {c.NewPassword, trust.RotatePassword}, {c.NewCameraKey, trust.RotateCameraKey},
-		{c.NewSealKey, trust.RotateSealKey}, {c.NewRoots, trust.RotateRoots}, {c.DropOldRoots, trust.DropOldRoots},
-	} {
-		if change.asked {
-			if err := change.make(authority); err != nil {
-				return err
-			}
-		}
+// change is init of a venue that has been founded. It checks all that it can before it replaces anything.
+func (c *initCmd) change(v *venue.Venue) error {
+	if err := node.KeepsReplays(v, c.Out); err != nil && !c.ExpireReplays {
+		return fmt.Errorf("%w: if that is meant, run kestrel init once with --expire-replays", err)
 	}
-	return nil
+	changes := trust.Changes{
+		TicketKey: c.NewTicketKey, SealKey: c.NewSealKey, Password: c.NewPassword, CameraKey: c.NewCameraKey,
+		Roots: c.NewRoots, DropOldRoots: c.DropOldRoots,
+	}
+	return trust.Change(filepath.Join(c.Out, node.AuthorityFolder), changes, node.BrowserHosts(v), func() error { return c.fill(v) })
+}
+
+func (c *initCmd) fill(v *venue.Venue) error {
+	fill := node.Init
+	if c.KeepCertificates {
+		fill = node.Refresh
+	}
+	_, err := fill(v, c.Out)
+	return err
 }

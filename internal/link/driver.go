@@ -83,6 +83,7 @@ func (l *link) run(ctx context.Context) {
 		})
 		l.admission.tick()
 		for _, slot := range slots {
+			l.tell(l.endLapsedPaths)
 			l.metrics.sentBytes.Add(float64(slot.SentBytes))
 			line := record.SlotOf(l.node.Name, l.node.Records.Seconds(l.started.Add(slot.End)), slot)
 			line.Writes, l.writes = l.writes, 0

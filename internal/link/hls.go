@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
 	"github.com/kestrel-fabric/kestrel/internal/hls"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
 
 // This is the link as stock HLS players see it.
@@ -27,20 +28,20 @@ func (l *link) Venue() discovery.Venue {
 
 // Admit implements hlsserver.Link.
 func (l *link) Admit(r *http.Request, token string) (plan.ViewerID, error) {
-	id, err := l.verify(token)
+	pass, err := l.verify(token)
 	if err == nil {
 		s := socketOf(r)
-		s.ticketed.Store(l.admission.admit(s.caller, s.tcp, id))
+		s.ticketed.Store(l.admission.admit(s.caller, s.tcp, pass.Viewer))
 	}
-	return id, err
+	return pass.Viewer, err
 }
 
-func (l *link) verify(token string) (plan.ViewerID, error) {
-	id, err := l.node.Keys.VerifyTicket(token, time.Now())
+func (l *link) verify(token string) (trust.Pass, error) {
+	pass, err := l.node.Keys.CheckTicket(token, time.Now())
 	if err != nil {
 		l.metrics.refusedTickets.Inc()
 	}
-	return id, err
+	return pass, err
 }
 
 // LiveDelay implements hlsserver.Link.

@@ -2,6 +2,7 @@ package link
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"net/http"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
 	"github.com/kestrel-fabric/kestrel/internal/link/hlsserver"
 	"github.com/kestrel-fabric/kestrel/web"
@@ -24,18 +26,26 @@ const picturesPercent, picturesBurstBytes = 2, 16 << 10
 // pictureHeadBytes is about what HTTP and TLS add to a picture.
 const pictureHeadBytes = 256
 
+// share gives pages and pictures their parts of a wire. A link that carries no video still serves a few, as if it had
+// leastWire: at a rate of zero they would wait for ever.
+func (a *admission) share(wire plan.Kbps) {
+	const leastWire plan.Kbps = 1000
+	bytes := cmp.Or(wire, leastWire).Bytes(time.Second)
+	a.pages.SetLimit(rate.Limit(bytes * pagesPercent / 100))
+	a.pictures.SetLimit(rate.Limit(bytes * picturesPercent / 100))
+}
+
 // site is all that a link serves to phones besides their paths: the fan page, the player library, discovery and HLS.
 func (l *link) site(programme *discovery.Server, players *hlsserver.Server) *http.ServeMux {
 	pages := http.NewServeMux()
 	pages.Handle("/", web.Bundle("fan"))
 	pages.HandleFunc("/v1/logo", l.serveLogo)
 	pages.Handle("/player/", http.StripPrefix("/player", web.Bundle("player")))
-	limit := rate.NewLimiter(rate.Limit(l.told().Bytes(time.Second)*pagesPercent/100), pagesBurstBytes)
 
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /", func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Access-Control-Allow-Origin", "*") // a venue's own page may import the library
-		pages.ServeHTTP(pageWriter{w, r.Context(), limit, socketOf(r).caller}, r)
+		pages.ServeHTTP(pageWriter{w, r.Context(), l.admission.pages, socketOf(r).caller}, r)
 	})
 	mux.Handle(discovery.PicturePattern, l.pictures(programme.ServePicture))
 	programme.Mount(mux)
@@ -84,10 +94,9 @@ func takeTurn(request context.Context, turn chan struct{}, limit *rate.Limiter, 
 // pictures holds the replays' pictures to their part of the wire, at which addresses take turns. They are not taken from an
 // address's allowance as well, or behind one router they would hold up the news of the next replay.
 func (l *link) pictures(serve http.HandlerFunc) http.HandlerFunc {
-	limit := rate.NewLimiter(rate.Limit(l.told().Bytes(time.Second)*picturesPercent/100), picturesBurstBytes)
 	return func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodGet {
-			w = pictureWriter{w, r.Context(), limit, socketOf(r)}
+			w = pictureWriter{w, r.Context(), l.admission.pictures, socketOf(r)}
 		}
 		serve(w, r)
 	}

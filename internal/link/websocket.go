@@ -12,6 +12,7 @@ import (
 	core "github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
 
 var errClosedByPhone = errors.New("the phone has closed its WebSocket, or sent text")
@@ -30,7 +31,7 @@ func (l *link) servePath(w http.ResponseWriter, r *http.Request) {
 		return // Upgrade has answered
 	}
 	s, conn := socketOf(r), ws.NetConn()
-	id, hello, rest, err := l.greet(proto.Greeting(websocket.Subprotocols(r)))
+	pass, hello, rest, err := l.greet(proto.Greeting(websocket.Subprotocols(r)))
 	if err != nil {
 		reason := err.Error()
 		_ = ws.WriteControl(websocket.CloseMessage,
@@ -44,13 +45,13 @@ func (l *link) servePath(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	s.detached = &detachedSocket{fd: fd, bbr: s.bbr, written: s.written.Load(), writes: &l.writes}
-	l.arrive(id, func(now time.Duration) {
+	l.arrive(pass.Viewer, func(now time.Duration) {
 		if l.poller.Add(fd) != nil {
 			fd.Abort()
 			return
 		}
-		w := &webSocket{detachedSocket: s.detached, driver: &l.driver, tls: conn}
-		l.phones[fd], w.path = w, l.core.Open(now, id, hello, w, rest...)
+		w := &webSocket{detachedSocket: s.detached, driver: &l.driver, tls: conn, pass: pass}
+		l.phones[fd], w.path = w, l.core.Open(now, pass.Viewer, hello, w, rest...)
 	})
 }
 
@@ -74,16 +75,26 @@ func decode(frame []byte) (messages []proto.Message, err error) {
 }
 
 // greet checks the Hello that starts a phone's greeting, and returns the messages after it.
-func (l *link) greet(greeting []byte) (id plan.ViewerID, hello *proto.Hello, rest []proto.Message, err error) {
+func (l *link) greet(greeting []byte) (pass trust.Pass, hello *proto.Hello, rest []proto.Message, err error) {
 	messages, err := decode(greeting)
 	if len(messages) > 0 {
 		hello, _ = messages[0].(*proto.Hello)
 	}
 	if err != nil || hello == nil || hello.Version != proto.Version {
-		return 0, nil, nil, fmt.Errorf("this link speaks version %d", proto.Version)
+		return pass, nil, nil, fmt.Errorf("this link speaks version %d", proto.Version)
 	}
-	id, err = l.verify(hello.Ticket)
-	return id, hello, messages[1:], err
+	pass, err = l.verify(hello.Ticket)
+	return pass, hello, messages[1:], err
+}
+
+// endLapsedPaths closes the paths whose tickets are no longer good. A phone that dials again is told why.
+func (l *link) endLapsedPaths(time.Duration) {
+	now := time.Now()
+	for _, w := range l.phones {
+		if !l.node.Keys.Honours(w.pass, now) {
+			l.core.Closed(w.path)
+		}
+	}
 }
 
 // webSocket is the conn to a phone. The library opens it, but can read only by blocking and copies all that it writes, so
@@ -92,6 +103,7 @@ type webSocket struct {
 	*detachedSocket
 	driver *driver
 	tls    net.Conn
+	pass   trust.Pass
 	path   *core.Path
 	frames frameReader
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"net"
 	"os"
@@ -57,7 +58,7 @@ func fillAll(v *venue.Venue, out string, issue issuer) (*trust.Authority, error)
 		return nil, err
 	}
 	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
+	group.SetLimit(8 * runtime.GOMAXPROCS(0)) // they mostly wait for the disk
 	for _, m := range members(v) {
 		group.Go(func() error { return m.fill(filepath.Join(out, m.Name), authority, issue, text, founding) })
 	}
@@ -85,6 +86,29 @@ func Founded(out string) bool {
 		_, err := os.Stat(filepath.Join(out, folder))
 		return !errors.Is(err, fs.ErrNotExist)
 	})
+}
+
+// BrowserHosts is the hosts of the links' public addresses, and of the consoles.
+func BrowserHosts(v *venue.Venue) trust.Hosts {
+	var links, consoles member
+	for _, l := range v.Links {
+		links.addresses = append(links.addresses, l.Public)
+	}
+	for _, c := range v.Controllers {
+		consoles.addresses = append(consoles.addresses, c.Console)
+	}
+	return trust.Hosts{Links: links.hosts(), Consoles: consoles.hosts()}
+}
+
+// KeepsReplays is nil unless v has lower bounds on replays than the last Init of out gave the origins. Those would
+// expire replays for good, and may come from a slip, or from a file that was cut short.
+func KeepsReplays(v *venue.Venue, out string) error {
+	old, err := venue.Load(filepath.Join(out, OperatorFolder, VenueFile))
+	if err != nil || v.MaxReplays >= old.MaxReplays && v.ReplaysMB >= old.ReplaysMB {
+		return nil // with nothing to compare, init is how that file is mended
+	}
+	return fmt.Errorf("max_replays and replays_mb are %d and %d, and were %d and %d, so the origins may delete replays",
+		v.MaxReplays, v.ReplaysMB, old.MaxReplays, old.ReplaysMB)
 }
 
 // member is a holder of a certificate.
@@ -115,14 +139,14 @@ func (m member) fill(dir string, authority *trust.Authority, issue issuer, venue
 	if err := issue(authority, filepath.Join(dir, KeysFolder), m.Identity, m.hosts()...); err != nil {
 		return err
 	}
-	if err := atomicfile.Write(filepath.Join(dir, VenueFile), venueText); err != nil {
+	if err := atomicfile.WriteDurably(filepath.Join(dir, VenueFile), venueText); err != nil {
 		return err
 	}
-	if err := os.MkdirAll(filepath.Join(dir, DataFolder), 0o700); err != nil {
+	if err := atomicfile.MakeFolder(filepath.Join(dir, DataFolder)); err != nil {
 		return err
 	}
 	if mark := map[trust.Role]string{trust.Controller: FoundingMark, trust.Origin: CompleteMark}[m.Role]; founding && mark != "" {
-		return atomicfile.Write(filepath.Join(dir, DataFolder, mark), nil)
+		return atomicfile.WriteDurably(filepath.Join(dir, DataFolder, mark), nil)
 	}
 	return nil
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/kestrel-fabric/kestrel/internal/atomicfile"
 	"github.com/kestrel-fabric/kestrel/internal/record"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
@@ -65,7 +66,7 @@ func Open(dir, recordsDir string) (*Node, error) {
 		return nil, err
 	}
 	n.opened = n.fingerprintAtStart()
-	if err := os.MkdirAll(n.DataDir, 0o700); err != nil {
+	if err := atomicfile.MakeFolder(n.DataDir); err != nil {
 		return nil, err
 	}
 	n.Metrics = n.newRegistry()

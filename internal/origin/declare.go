@@ -11,10 +11,10 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
 const (
-	maxTitleBytes   = 200
 	maxReplayLength = 300
 )
 
@@ -30,8 +30,8 @@ func (o *origin) description(id media.ID, f ingest.Feed) (d media.Description, e
 	switch _, camera := o.node.Venue().Feed(id.Feed); {
 	case !plan.ValidName(id.Feed):
 		return d, ingest.Refuse(http.StatusBadRequest, "the name %q must be %s", id.Feed, plan.NameRule)
-	case len(f.Title) > maxTitleBytes:
-		return d, ingest.Refuse(http.StatusBadRequest, "the title has %d bytes, and may have %d", len(f.Title), maxTitleBytes)
+	case len(f.Title) > venue.MaxTitleBytes:
+		return d, ingest.Refuse(http.StatusBadRequest, "the title has %d bytes, and may have %d", len(f.Title), venue.MaxTitleBytes)
 	case f.Length < 0 || f.Length > maxReplayLength:
 		return d, ingest.Refuse(http.StatusBadRequest, "a replay has 1 to %d segments, not %d", maxReplayLength, f.Length)
 	case slices.ContainsFunc(f.Dates, func(date media.Date) bool { return !date.Valid() }):

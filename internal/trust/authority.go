@@ -1,6 +1,7 @@
 package trust
 
 import (
+	"crypto"
 	"crypto/ecdsa"
 	"crypto/ed25519"
 	"crypto/elliptic"
@@ -10,7 +11,6 @@ import (
 	"crypto/x509/pkix"
 	"errors"
 	"fmt"
-	"io/fs"
 	"net"
 	"net/url"
 	"os"
@@ -26,8 +26,10 @@ const (
 	ticketFile = "ticket-key.pem"
 	// Every public key in this folder may sign tickets: ticketFile's, those before it, and the venue's own.
 	ticketKeysFolder = "ticket-keys"
-	// If the venue puts its own certificate, chain and key in this file, browsers see that.
-	ownPublicFile = "own-certificate.pem"
+	// If the venue puts its own certificate, chain and key in one of these files, browsers see that: of links, and of
+	// consoles. They are two, since links may be stolen.
+	ownPublicFile  = "own-certificate.pem"
+	ownConsoleFile = "console-certificate.pem"
 )
 
 const (
@@ -39,11 +41,12 @@ const (
 
 // Authority holds a venue's root keys. It is safe for concurrent use.
 type Authority struct {
-	generations           []roots // the first signs
-	ticketKey             ed25519.PrivateKey
-	ticketKeys, ownPublic []byte // as PEM
-	password, cameraKey   []byte
-	sealKey               []byte
+	generations         []roots // the first signs
+	ticketKey           ed25519.PrivateKey
+	ticketKeys          []crypto.PublicKey
+	own                 map[Role]*ownCertificate // nil for a role that shows the authority's
+	password, cameraKey []byte
+	sealKey             []byte
 }
 
 // NewAuthority makes new root keys in dir, which must not hold any.
@@ -72,52 +75,52 @@ func RotateTicketKey(dir string) error {
 }
 
 // OpenAuthority reads a folder that NewAuthority has filled.
-func OpenAuthority(dir string) (*Authority, error) {
-	a := new(Authority)
-	var errs [7]error
+func OpenAuthority(dir string) (*Authority, error) { return openAuthority(dir, Changes{}) }
+
+// openAuthority excuses the files that are about to be replaced.
+func openAuthority(dir string, excused Changes) (*Authority, error) {
+	a := &Authority{own: map[Role]*ownCertificate{}}
+	var errs [8]error
 	if a.generations, errs[0] = readGenerations(dir); errs[0] != nil {
 		return nil, errs[0]
 	}
-	a.ticketKey, errs[1] = readSigningKey(filepath.Join(dir, ticketFile))
-	a.ticketKeys, errs[2] = readTicketKeys(filepath.Join(dir, ticketKeysFolder))
-	a.ownPublic, errs[3] = readOwnPublic(filepath.Join(dir, ownPublicFile))
-	a.password, errs[4] = readPrivate(filepath.Join(dir, passwordFile))
-	a.cameraKey, errs[5] = readPrivate(filepath.Join(dir, cameraKeyFile))
-	a.sealKey, errs[6] = readPrivate(filepath.Join(dir, sealKeyFile))
+	a.own[Link], errs[1] = readOwnCertificate(filepath.Join(dir, ownPublicFile))
+	a.own[Controller], errs[2] = readOwnCertificate(filepath.Join(dir, ownConsoleFile))
+	a.ticketKeys, errs[3] = readTicketKeys(filepath.Join(dir, ticketKeysFolder))
+	if !excused.TicketKey {
+		a.ticketKey, errs[4] = readSigningKey(filepath.Join(dir, ticketFile))
+		if errs[3] == nil && len(a.ticketKeys) == 0 {
+			errs[3] = fmt.Errorf("%s holds no key, so no ticket would be good", filepath.Join(dir, ticketKeysFolder))
+		}
+	}
+	if !excused.Password {
+		a.password, errs[5] = readSecret(filepath.Join(dir, passwordFile))
+	}
+	if !excused.CameraKey {
+		a.cameraKey, errs[6] = readSecret(filepath.Join(dir, cameraKeyFile))
+	}
+	if !excused.SealKey {
+		a.sealKey, errs[7] = readSecret(filepath.Join(dir, sealKeyFile))
+	}
 	if err := errors.Join(errs[:]...); err != nil {
 		return nil, err
 	}
 	return a, nil
 }
 
-func readTicketKeys(folder string) ([]byte, error) {
+func readTicketKeys(folder string) (all []crypto.PublicKey, err error) {
 	files, err := os.ReadDir(folder)
 	if err != nil {
 		return nil, err
 	}
-	var all []byte
 	for _, file := range files {
 		keys, err := readPublicKeys(filepath.Join(folder, file.Name()))
 		if err != nil {
 			return nil, err
 		}
-		for _, key := range keys {
-			all = append(all, encodePublic(key)...)
-		}
-	}
-	if all == nil {
-		return nil, fmt.Errorf("%s holds no key, so no ticket would be good", folder)
+		all = append(all, keys...)
 	}
 	return all, nil
-}
-
-func readOwnPublic(path string) ([]byte, error) {
-	if _, err := readCertificate(path); errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	return os.ReadFile(path)
 }
 
 // Issue fills dir with fresh certificates for id, valid for the given host names and addresses, and with the other
@@ -138,7 +141,7 @@ func (a *Authority) Refresh(dir string, id Identity, hosts ...string) error {
 		return err
 	}
 	for _, name := range []string{nodeFile, publicFile} {
-		if files[name] == nil || name == publicFile && a.ownPublic != nil {
+		if files[name] == nil || name == publicFile && a.own[id.Role] != nil {
 			continue
 		}
 		fresh, err := tls.X509KeyPair(files[name], files[name])
@@ -162,7 +165,9 @@ func standsFor(old, fresh *x509.Certificate, now time.Time) bool {
 
 func (a *Authority) filesFor(id Identity, hosts []string) (_ map[string][]byte, err error) {
 	files, signer := a.trusted(), a.generations[0]
-	files[ticketsFile] = a.ticketKeys
+	for _, key := range a.ticketKeys {
+		files[ticketsFile] = append(files[ticketsFile], encodePublic(key)...)
+	}
 	root := signer.node
 	switch id.Role {
 	case Controller:
@@ -177,10 +182,12 @@ func (a *Authority) filesFor(id Identity, hosts []string) (_ map[string][]byte, 
 	case Encoder:
 		files[cameraKeyFile] = a.cameraKey
 	}
-	if err := lapse("the root that signs", root.Leaf, time.Now()); err != nil {
+	if err := signer.valid(time.Now()); err != nil {
 		return nil, fmt.Errorf("%w: if this machine's clock is right, run init with --new-roots until this passes", err)
 	}
-	if id.Role == Link || id.Role == Controller {
+	if own := a.own[id.Role]; own != nil {
+		files[publicFile] = own.text
+	} else if id.Role == Link || id.Role == Controller {
 		if files[publicFile], err = a.publicCertificate(id.Name, hosts); err != nil {
 			return nil, err
 		}
@@ -193,9 +200,6 @@ func (a *Authority) filesFor(id Identity, hosts []string) (_ map[string][]byte, 
 }
 
 func (a *Authority) publicCertificate(name string, hosts []string) ([]byte, error) {
-	if a.ownPublic != nil {
-		return a.ownPublic, nil
-	}
 	return certify(leaf(name, hosts), a.generations[0].public)
 }
 
@@ -237,11 +241,11 @@ func newSigningKey() ed25519.PrivateKey {
 }
 
 func writeFiles(dir string, files map[string][]byte) error {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := atomicfile.MakeFolder(dir); err != nil {
 		return err
 	}
 	for name, text := range files {
-		if err := atomicfile.Write(filepath.Join(dir, name), text); err != nil {
+		if err := atomicfile.WriteDurably(filepath.Join(dir, name), text); err != nil {
 			return err
 		}
 	}

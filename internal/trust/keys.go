@@ -10,13 +10,14 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/atomicfile"
 )
 
 // Keys is one node's folder of keys. It is safe for concurrent use, and the TLS configurations that it hands out
@@ -120,11 +121,11 @@ func readKeyring(dir string) (*keyring, error) {
 	case Controller:
 		var errs [5]error
 		var sealKey []byte
-		ring.signInKey, errs[0] = readPrivate(filepath.Join(dir, signInFile))
+		ring.signInKey, errs[0] = readSignInKey(filepath.Join(dir, signInFile))
 		ring.planKey, errs[1] = readSigningKey(filepath.Join(dir, planKeyFile))
 		ring.planKeys, errs[2] = readPublicKeys(filepath.Join(dir, planKeysFile))
 		ring.storeFiles, errs[3] = readStoreFiles(dir, ring.node)
-		sealKey, errs[4] = readPrivate(filepath.Join(dir, sealKeyFile))
+		sealKey, errs[4] = readSecret(filepath.Join(dir, sealKeyFile))
 		if err := errors.Join(errs[:]...); err != nil {
 			return nil, err
 		}
@@ -135,7 +136,7 @@ func readKeyring(dir string) (*keyring, error) {
 	case Origin:
 		ring.manifestKey, err = readSigningKey(filepath.Join(dir, manifestFile))
 	case Encoder:
-		ring.cameraKey, err = readPrivate(filepath.Join(dir, cameraKeyFile))
+		ring.cameraKey, err = readSecret(filepath.Join(dir, cameraKeyFile))
 	}
 	return &ring, err
 }
@@ -276,14 +277,22 @@ func readStoreFiles(dir string, node *tls.Certificate) (map[string][]byte, error
 	return map[string][]byte{nodeFile: append(cert, encodePrivate(node.PrivateKey.(crypto.Signer))...), storeRootsFile: roots}, nil
 }
 
-// copyStoreFiles writes only what has changed, so that a full disk matters only then.
+// copyStoreFiles writes only what has changed, so that a full disk matters only then. Each start makes the copies
+// again, so they need no sync.
 func (r *keyring) copyStoreFiles(dir string) error {
-	changed := maps.Clone(r.storeFiles)
-	maps.DeleteFunc(changed, func(name string, text []byte) bool {
-		old, err := os.ReadFile(filepath.Join(dir, name))
-		return err == nil && bytes.Equal(old, text)
-	})
-	return writeFiles(dir, changed)
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	for name, text := range r.storeFiles {
+		path := filepath.Join(dir, name)
+		if old, err := os.ReadFile(path); err == nil && bytes.Equal(old, text) {
+			continue
+		}
+		if err := atomicfile.Write(path, text); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // ManifestKey signs manifests. All origins have the same, and other nodes have none.

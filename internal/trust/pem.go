@@ -1,12 +1,15 @@
 package trust
 
 import (
+	"bytes"
 	"crypto"
 	"crypto/ed25519"
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
 	"os"
+	"path/filepath"
+	"slices"
 )
 
 func encodeCert(der []byte) []byte {
@@ -36,6 +39,35 @@ func readPrivate(path string) ([]byte, error) {
 	return os.ReadFile(path)
 }
 
+// secretLength is that of 128 random bits, as rand.Text writes them.
+const secretLength = 26
+
+// readSecret reads a password or a key like one. A file that was cut short would be a secret that anyone can guess.
+func readSecret(path string) ([]byte, error) {
+	text, err := readPrivate(path)
+	if length := len(bytes.TrimSpace(text)); err == nil && length < secretLength {
+		return nil, fmt.Errorf("%s has %d characters, want at least %d: restore it, or replace it with kestrel init --new-%s",
+			path, length, secretLength, filepath.Base(path))
+	}
+	return text, err
+}
+
+// readBlocks reads a file of PEM blocks, and refuses one that ends inside a block.
+func readBlocks(path string) (blocks []*pem.Block, err error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	block, rest := pem.Decode(text)
+	for ; block != nil; block, rest = pem.Decode(rest) {
+		blocks = append(blocks, block)
+	}
+	if bytes.Contains(rest, []byte("-----")) {
+		return nil, fmt.Errorf("%s is cut short", path)
+	}
+	return blocks, nil
+}
+
 func readSigningKey(path string) (ed25519.PrivateKey, error) {
 	text, err := readPrivate(path)
 	if err != nil {
@@ -51,12 +83,12 @@ func readSigningKey(path string) (ed25519.PrivateKey, error) {
 }
 
 func readPublicKeys(path string) ([]crypto.PublicKey, error) {
-	text, err := os.ReadFile(path)
+	blocks, err := readBlocks(path)
 	if err != nil {
 		return nil, err
 	}
 	var keys []crypto.PublicKey
-	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+	for _, block := range blocks {
 		key, err := x509.ParsePKIXPublicKey(block.Bytes)
 		if err != nil {
 			return nil, fmt.Errorf("%s: want blocks of PUBLIC KEY, found %s: %w", path, block.Type, err)
@@ -70,11 +102,11 @@ func readPublicKeys(path string) ([]crypto.PublicKey, error) {
 }
 
 func readRoots(path string) (roots []*x509.Certificate, err error) {
-	text, err := os.ReadFile(path)
+	blocks, err := readBlocks(path)
 	if err != nil {
 		return nil, err
 	}
-	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+	for _, block := range blocks {
 		root, err := x509.ParseCertificate(block.Bytes)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
@@ -93,4 +125,10 @@ func poolOf(roots []*x509.Certificate) *x509.CertPool {
 		pool.AddCert(root)
 	}
 	return pool
+}
+
+// hasKey tells whether a public key is among others.
+func hasKey(keys []crypto.PublicKey, key crypto.PublicKey) bool {
+	one, ok := key.(interface{ Equal(crypto.PublicKey) bool })
+	return ok && slices.ContainsFunc(keys, one.Equal)
 }

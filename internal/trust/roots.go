@@ -1,6 +1,7 @@
 package trust
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
@@ -11,6 +12,8 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/atomicfile"
 )
 
 // An authority's roots come in generations, each a numbered folder under rootsFolder, and nodes and phones trust them
@@ -33,6 +36,11 @@ type roots struct {
 	// key that a link shows to strangers is no good between nodes.
 	node, controller, public *tls.Certificate
 	manifestKey, planKey     ed25519.PrivateKey
+}
+
+func (r roots) valid(now time.Time) error {
+	const what = "the root that signs"
+	return cmp.Or(lapse(what, r.node.Leaf, now), lapse(what, r.controller.Leaf, now))
 }
 
 // RotateRoots has the spare roots and manifest key of the authority in dir sign from now on, and makes a new spare.
@@ -61,16 +69,20 @@ func RotateRoots(dir string) error {
 	if err := writeFiles(draft, files); err != nil {
 		return err
 	}
-	return os.Rename(draft, filepath.Join(dir, rootsFolder, fmt.Sprintf("%04d", newest+1)))
+	if err := os.Rename(draft, filepath.Join(dir, rootsFolder, fmt.Sprintf("%04d", newest+1))); err != nil {
+		return err
+	}
+	return atomicfile.SyncFolder(filepath.Dir(draft))
 }
 
-// DropOldRoots deletes the generations that no longer sign.
+// DropOldRoots deletes the generations that no longer sign. Each is renamed first, so that none is ever half there.
 func DropOldRoots(dir string) error {
 	folders, err := generationsIn(dir)
 	for _, folder := range folders[min(2, len(folders)):] {
-		err = errors.Join(err, os.RemoveAll(folder))
+		dropped := filepath.Join(dir, rootsFolder, "dropped")
+		err = errors.Join(err, os.RemoveAll(dropped), os.Rename(folder, dropped), os.RemoveAll(dropped))
 	}
-	return err
+	return errors.Join(err, atomicfile.SyncFolder(filepath.Join(dir, rootsFolder)))
 }
 
 // generationsIn lists an authority's generations, the newest first.

@@ -4,6 +4,7 @@ import (
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
+	"fmt"
 	"strings"
 	"time"
 
@@ -26,20 +27,39 @@ func signInKey(password string) []byte {
 	return sum[:]
 }
 
+func readSignInKey(path string) ([]byte, error) {
+	key, err := readPrivate(path)
+	if err == nil && len(key) != sha256.Size {
+		return nil, fmt.Errorf("%s has %d bytes, want %d", path, len(key), sha256.Size)
+	}
+	return key, err
+}
+
+// sessionKey signs sessions, and is nil on all but controllers. It comes from the password and from a secret of the
+// roots that sign, so that replacing either ends every session, and a stolen controller's power to make them.
+func (r *keyring) sessionKey() []byte {
+	if r.planKey == nil {
+		return nil
+	}
+	mac := hmac.New(sha256.New, r.planKey.Seed())
+	mac.Write(r.signInKey)
+	return mac.Sum(nil)
+}
+
 // CheckPassword tells whether password is the operators'. Only controllers know.
 func (k *Keys) CheckPassword(password string) bool {
-	return hmac.Equal(signInKey(password), k.current.Load().signInKey)
+	return len(strings.TrimSpace(password)) >= secretLength && hmac.Equal(signInKey(password), k.current.Load().signInKey)
 }
 
 // Session makes a token that stands for a sign-in, on every controller and across restarts.
 func (k *Keys) Session(until time.Time) (string, error) {
 	claims := jwt.RegisteredClaims{ExpiresAt: jwt.NewNumericDate(until)}
-	return jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString(k.current.Load().signInKey)
+	return jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString(k.current.Load().sessionKey())
 }
 
 // CheckSession tells whether Session made the token, and it has not run out.
 func (k *Keys) CheckSession(token string, now time.Time) bool {
-	key := k.current.Load().signInKey
+	key := k.current.Load().sessionKey()
 	_, err := jwt.Parse(token, func(*jwt.Token) (any, error) { return key, nil },
 		jwt.WithValidMethods([]string{"HS256"}), jwt.WithExpirationRequired(), jwt.WithTimeFunc(func() time.Time { return now }))
 	return err == nil && len(key) > 0

@@ -1,6 +1,7 @@
 package trust
 
 import (
+	"crypto"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
@@ -23,6 +24,10 @@ const maxTicketBytes = 4096
 
 // Ticket signs a ticket. All tickets of one subject are one viewer.
 func (a *Authority) Ticket(subject string, life time.Duration) (string, error) {
+	if !hasKey(a.ticketKeys, a.ticketKey.Public()) {
+		return "", fmt.Errorf("no link would take the ticket, since the public half of %s is not in %s: run kestrel init --new-ticket-key, and apply it",
+			ticketFile, ticketKeysFolder)
+	}
 	token, err := jwt.NewWithClaims(jwt.SigningMethodEdDSA, jwt.RegisteredClaims{
 		Subject:   subject,
 		Audience:  jwt.ClaimStrings{ticketAudience},
@@ -39,28 +44,50 @@ func RotateSealKey(dir string) error {
 // SealKey gives the secret of every ticket (see proto.Secret). Only controllers know.
 func (k *Keys) SealKey() string { return k.current.Load().sealKey }
 
-// VerifyTicket tells which viewer holds a ticket: a JWT with a sub, an exp and the aud "kestrel", signed by one of
-// the ticket keys. It takes no heed of a secret before that. Its errors never quote the token.
-func (k *Keys) VerifyTicket(token string, now time.Time) (plan.ViewerID, error) {
+// Pass is a ticket that was found good.
+type Pass struct {
+	Viewer plan.ViewerID
+	until  time.Time
+	signer crypto.PublicKey
+}
+
+// CheckTicket wants a JWT with a sub, an exp and the aud "kestrel", signed by one of the ticket keys. It takes no heed of
+// a secret before that. Its errors never quote the token.
+func (k *Keys) CheckTicket(token string, now time.Time) (pass Pass, err error) {
 	if len(token) > maxTicketBytes {
-		return 0, fmt.Errorf("bad ticket: longer than %d bytes", maxTicketBytes)
+		return pass, fmt.Errorf("bad ticket: longer than %d bytes", maxTicketBytes)
 	}
 	_, token = proto.SplitTicket(token)
-	var keys jwt.VerificationKeySet
-	for _, key := range k.current.Load().ticketKeys {
-		keys.Keys = append(keys.Keys, key)
-	}
-	var claims jwt.RegisteredClaims
-	_, err := jwt.ParseWithClaims(token, &claims, func(*jwt.Token) (any, error) { return keys, nil },
-		jwt.WithValidMethods([]string{"EdDSA", "ES256", "RS256"}), jwt.WithAudience(ticketAudience),
+	parser := jwt.NewParser(jwt.WithValidMethods([]string{"EdDSA", "ES256", "RS256"}), jwt.WithAudience(ticketAudience),
 		jwt.WithExpirationRequired(), jwt.WithStrictDecoding(), jwt.WithTimeFunc(func() time.Time { return now }))
+	var claims jwt.RegisteredClaims
+	for _, pass.signer = range k.current.Load().ticketKeys { // there is always one
+		_, err = parser.ParseWithClaims(token, &claims, func(*jwt.Token) (any, error) { return pass.signer, nil })
+		if !errors.Is(err, jwt.ErrTokenSignatureInvalid) {
+			break
+		}
+	}
 	if err != nil {
-		return 0, fmt.Errorf("bad ticket: %w", err)
+		return Pass{}, fmt.Errorf("bad ticket: %w", err)
 	}
 	if claims.Subject == "" {
-		return 0, errors.New("bad ticket: it has no sub")
+		return Pass{}, errors.New("bad ticket: it has no sub")
 	}
-	return ViewerOf(claims.Subject), nil
+	// Counted from now, so that setting the machine's clock later ends no pass.
+	pass.Viewer, pass.until = ViewerOf(claims.Subject), now.Add(claims.ExpiresAt.Sub(now))
+	return pass, nil
+}
+
+// VerifyTicket is CheckTicket for a request that is over at once. It tells which viewer holds the ticket.
+func (k *Keys) VerifyTicket(token string, now time.Time) (plan.ViewerID, error) {
+	pass, err := k.CheckTicket(token, now)
+	return pass.Viewer, err
+}
+
+// Honours tells whether a pass is still good: its ticket has not expired, and the key that signed it is still trusted.
+// It checks no signature, and so costs next to nothing.
+func (k *Keys) Honours(pass Pass, now time.Time) bool {
+	return now.Before(pass.until) && hasKey(k.current.Load().ticketKeys, pass.signer)
 }
 
 // ViewerOf is the viewer that a ticket's subject stands for. A plain decimal is itself, so an operator can search

@@ -5,19 +5,11 @@
 package venue
 
 import (
-	"bytes"
 	"cmp"
-	"errors"
-	"fmt"
-	"io"
 	"net"
-	"os"
 	"slices"
 	"time"
 
-	"go.yaml.in/yaml/v3"
-
-	"github.com/kestrel-fabric/kestrel/internal/atomicfile"
 	"github.com/kestrel-fabric/kestrel/internal/core/catalog"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
@@ -164,48 +156,4 @@ func find[T any](all []T, wanted func(T) bool) (found T, ok bool) {
 func ListenOn(address string) string {
 	_, port, _ := net.SplitHostPort(address)
 	return ":" + port
-}
-
-// Load reads and validates a venue file.
-func Load(path string) (*Venue, error) {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	v, err := Parse(text)
-	if err != nil {
-		return nil, fmt.Errorf("%s:\n%w", path, err)
-	}
-	return v, nil
-}
-
-// Parse decodes a venue file and fills in the defaults. Its error lists every mistake, one a line.
-func Parse(text []byte) (*Venue, error) {
-	v := Default()
-	decoder := yaml.NewDecoder(bytes.NewReader(text))
-	decoder.KnownFields(true)
-	var m mistakes
-	var mistyped *yaml.TypeError
-	switch err := decoder.Decode(v); {
-	case errors.As(err, &mistyped):
-		m.addMistyped(text, mistyped)
-	case err != nil && !errors.Is(err, io.EOF):
-		return nil, err
-	}
-	if err := errors.Join(append(m, v.Validate())...); err != nil {
-		return nil, err
-	}
-	return v, nil
-}
-
-// Text is the venue as a file.
-func (v *Venue) Text() ([]byte, error) { return yaml.Marshal(v) }
-
-// Save replaces the file at path in one step, so a node that is reloading reads the old venue or the new.
-func (v *Venue) Save(path string) error {
-	text, err := v.Text()
-	if err != nil {
-		return err
-	}
-	return atomicfile.Write(path, text)
 }

@@ -55,7 +55,16 @@ func Run(ctx context.Context, client *ingest.Client, ladder plan.Ladder, feed ve
 		err := take(ctx, func(input []string) error {
 			defer loop.Rest()
 			defer s.endShort()
-			return ffmpeg(ctx, slices.Concat(input, output), func(stream io.Reader) error { return cut(resting{stream, loop}, send) })
+			ctx, stop := context.WithCancelCause(ctx)
+			defer stop(nil)
+			waiting, onAir := context.WithCancel(ctx)
+			defer onAir()
+			if slices.Contains(input, passphraseFlag) {
+				go stopOnNewKey(waiting, shown, key, stop)
+			}
+			return ffmpeg(ctx, slices.Concat(input, output), func(stream io.Reader) error {
+				return cut(resting{stream, loop}, func(f *footage) error { onAir(); return send(f) })
+			})
 		})
 		if ctx.Err() != nil {
 			return nil
@@ -65,6 +74,15 @@ func Run(ctx context.Context, client *ingest.Client, ladder plan.Ladder, feed ve
 			logged = why
 		}
 		sleep.For(ctx, restartPause)
+	}
+}
+
+// stopOnNewKey stops an ffmpeg that is still waiting for a camera when the key is replaced, since it would take the old one.
+func stopOnNewKey(waiting context.Context, old string, key func() string, stop context.CancelCauseFunc) {
+	for sleep.For(waiting, restartPause) {
+		if key() != old {
+			stop(errors.New("the cameras' key has been replaced"))
+		}
 	}
 }
 

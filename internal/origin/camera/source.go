@@ -21,6 +21,8 @@ const Pattern = "pattern"
 // The decoder's threads share a frame, since otherwise each would hold one back.
 var liveArgs = []string{"-thread_type", "slice", "-analyzeduration", "2500000", "-thread_queue_size", "512"}
 
+const passphraseFlag = "-passphrase"
+
 // A take reads a source once, from when it comes until it drops, by giving read the options for ffmpeg's input.
 type take func(ctx context.Context, read func(input []string) error) error
 
@@ -37,7 +39,7 @@ func open(ctx context.Context, source string, ladder plan.Ladder, key func() str
 	case u.Scheme == "srt":
 		return func(_ context.Context, read func([]string) error) error {
 			// SRT takes the longer of the two ends' latencies, so a short one here leaves the choice to the camera.
-			return read(slices.Concat([]string{"-mode", "listener", "-latency", "20000", "-passphrase", key()}, input))
+			return read(slices.Concat([]string{"-mode", "listener", "-latency", "20000", passphraseFlag, key()}, input))
 		}, nil
 	}
 	port, err := push.Listen(ctx, u, key)

@@ -1,0 +1,102 @@
+package venue
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"regexp"
+
+	"go.yaml.in/yaml/v3"
+
+	"github.com/kestrel-fabric/kestrel/internal/atomicfile"
+)
+
+// The first part of a venue file is often a good venue file, with other values: 2 for 200, or the default. An origin
+// that took it would expire replays. So the copy that a node gets opens with a checksum of the rest. That is a comment,
+// which older versions pass over.
+const checksumLine = "# Made by kestrel init. Do not edit. sha256:%x"
+
+var (
+	hasChecksum = regexp.MustCompile(`^# Made by kestrel init`)
+	// Before there was a checksum, init always wrote this key, and after all that bound replays.
+	lastBound = regexp.MustCompile(`(?m)^cache_mb: \d+\n`)
+)
+
+// Load reads and validates a node's copy of the venue file, and refuses one that is not whole.
+func Load(path string) (*Venue, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	first, rest, _ := bytes.Cut(text, []byte("\n"))
+	switch {
+	case string(first) == fmt.Sprintf(checksumLine, sha256.Sum256(rest)):
+	case !hasChecksum.Match(text) && lastBound.Match(text) && bytes.HasSuffix(text, []byte("\n")):
+		slog.Warn("the venue file has no checksum: run this version's kestrel init, and copy the file again", "file", path)
+	default:
+		return nil, fmt.Errorf("%s is cut short, or is not as kestrel init made it: make any change in the venue's own file, run init, and copy this one again", path)
+	}
+	v, err := Parse(text)
+	return v, inFile(path, err)
+}
+
+// LoadSource reads the file that an operator has written. Besides Validate's mistakes, it lists those that would keep
+// some node from starting, or a camera off the air.
+func LoadSource(path string) (*Venue, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	v, err := parse(text, (*Venue).Validate, (*Venue).checkRuns)
+	return v, inFile(path, err)
+}
+
+func inFile(path string, err error) error {
+	if err != nil {
+		return fmt.Errorf("%s:\n%w", path, err)
+	}
+	return nil
+}
+
+// Parse decodes a venue file and fills in the defaults. Its error lists every mistake, one a line.
+func Parse(text []byte) (*Venue, error) { return parse(text, (*Venue).Validate) }
+
+func parse(text []byte, checks ...func(*Venue) error) (*Venue, error) {
+	v := Default()
+	decoder := yaml.NewDecoder(bytes.NewReader(text))
+	decoder.KnownFields(true)
+	var m mistakes
+	var mistyped *yaml.TypeError
+	switch err := decoder.Decode(v); {
+	case errors.As(err, &mistyped):
+		m.addMistyped(text, mistyped)
+	case err != nil && !errors.Is(err, io.EOF):
+		return nil, err
+	}
+	for _, check := range checks {
+		m = append(m, check(v))
+	}
+	if err := errors.Join(m...); err != nil {
+		return nil, err
+	}
+	return v, nil
+}
+
+// Text is the venue as a node's copy of the file.
+func (v *Venue) Text() ([]byte, error) {
+	text, err := yaml.Marshal(v)
+	return fmt.Appendf(nil, checksumLine+"\n%s", sha256.Sum256(text), text), err
+}
+
+// Save replaces the file at path in one step, so a node that is reloading reads the old venue or the new.
+func (v *Venue) Save(path string) error {
+	text, err := v.Text()
+	if err != nil {
+		return err
+	}
+	return atomicfile.Write(path, text)
+}
