@@ -128,8 +128,10 @@ func (h *hall) sharedTicket(t *testing.T) {
 }
 
 // showing has a node's certificate, and trusts any server.
-func (h *hall) showing(folder string) *tls.Config {
-	config := h.keys(folder).ClientTLS("")
+func (h *hall) showing(folder string) *tls.Config { return trustingAnyone(h.keys(folder)) }
+
+func trustingAnyone(keys *trust.Keys) *tls.Config {
+	config := keys.ClientTLS("")
 	config.VerifyConnection, config.ServerName = nil, operator.ServerName
 	return config
 }

@@ -216,7 +216,7 @@ func TestBadTicketsAreRefused(t *testing.T) {
 		"of another key":             sign(jwt.SigningMethodEdDSA, newSigningKey(), nil),
 		"of the manifests' key":      sign(jwt.SigningMethodEdDSA, a.generations[0].manifestKey, nil),
 		"unsigned":                   sign(jwt.SigningMethodNone, jwt.UnsafeAllowNoneSignatureType, nil),
-		"hashed with the public key": sign(jwt.SigningMethodHS256, a.ticketKeys, nil),
+		"hashed with the public key": sign(jwt.SigningMethodHS256, encodePublic(a.ticketKeys[0]), nil),
 		"with another's claims":      parts[0] + "." + others[1] + "." + parts[2],
 		"endless":                    sign(jwt.SigningMethodEdDSA, a.ticketKey, jwt.MapClaims{"exp": nil}),
 		"for nobody":                 sign(jwt.SigningMethodEdDSA, a.ticketKey, jwt.MapClaims{"sub": nil}),

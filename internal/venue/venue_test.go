@@ -1,6 +1,8 @@
 package venue
 
 import (
+	"bytes"
+	"os"
 	"path/filepath"
 	"reflect"
 	"strings"
@@ -89,4 +91,38 @@ func FuzzParse(f *testing.F) {
 			t.Errorf("a good venue went bad when saved: %v\n%s", err, saved)
 		}
 	})
+}
+
+func TestBugNoPartOfAVenueFileLoads(t *testing.T) {
+	v, err := Parse([]byte(smallest + "revoked: [L7]"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	path := filepath.Join(t.TempDir(), "venue.yaml")
+	load := func(text []byte) (*Venue, error) {
+		if err := os.WriteFile(path, text, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return Load(path)
+	}
+	whole, _ := v.Text()
+	_, older, _ := bytes.Cut(whole, []byte("\n")) // as versions with no checksum wrote it
+	for _, text := range [][]byte{whole, older} {
+		if got, err := load(text); err != nil || !reflect.DeepEqual(got, v) {
+			t.Errorf("a whole file loads as %+v, %v", got, err)
+		}
+	}
+	for end := range whole {
+		if _, err := load(whole[:end]); err == nil {
+			t.Errorf("the first %d of %d bytes load", end, len(whole))
+		}
+	}
+	for end := range older {
+		if got, err := load(older[:end]); err == nil && !bytes.Contains(older[:end], []byte("replays_mb: 12000\n")) {
+			t.Errorf("the first %d bytes of an older file load, as %+v", end, got)
+		}
+	}
+	if _, err := load(bytes.Replace(whole, []byte("max_replays: 200"), []byte("max_replays: 20 "), 1)); err == nil {
+		t.Error("a file with a flipped bit loads")
+	}
 }

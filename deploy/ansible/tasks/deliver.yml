@@ -39,3 +39,9 @@
     { src: "{{ hall_folder }}/{{ item }}", dest: "{{ folder }}/", owner: kestrel, group: kestrel, mode: "0600", directory_mode: "0700" }
   loop: [keys, venue.yaml]
   diff: false # it would print the keys
+  register: copied
+
+- name: Make the copies outlast a power cut
+  ansible.builtin.shell: cd {{ folder }} && sync keys/* keys venue.yaml . ..
+  when: copied is changed
+  changed_when: false

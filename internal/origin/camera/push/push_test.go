@@ -2,12 +2,17 @@ package push
 
 import (
 	"bytes"
+	"context"
+	"fmt"
 	"io"
 	"net"
 	"net/url"
 	"testing"
+	"time"
 
 	"github.com/bluenviron/gortmplib"
+
+	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
 )
 
 const key = "K3Y5EVENTEEN"
@@ -63,4 +68,32 @@ func FuzzSignIn(f *testing.F) {
 			}
 		}
 	})
+}
+
+// Someone with no key opens a few hundred connections from one address, and says nothing on them.
+func TestBugAStrangerCannotKeepACameraOffTheAir(t *testing.T) {
+	const cameraKey = "K3Y5EVENTEEN"
+	address := freeport.Address(t)
+	port, err := Listen(t.Context(), &url.URL{Scheme: "rtsp", Host: address}, func() string { return cameraKey })
+	if err != nil {
+		t.Fatal(err)
+	}
+	stranger := net.Dialer{Timeout: time.Second, LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 1, 1)}}
+	for range 300 {
+		if conn, err := stranger.Dial("tcp", address); err == nil {
+			defer conn.Close()
+		}
+	}
+
+	camera, err := net.Dial("tcp", address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer camera.Close()
+	fmt.Fprintf(camera, "OPTIONS rtsp://%s/%s RTSP/1.0\r\n", address, cameraKey)
+	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+	defer cancel()
+	if err := port.Next(ctx, func([]string) error { return nil }); err != nil {
+		t.Errorf("a camera with the key is not on air 15 s after it called: %v", err)
+	}
 }

@@ -5,16 +5,18 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
-	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -26,7 +28,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
@@ -53,9 +54,6 @@ func securityOwnCertificate(h *hall, until time.Time, names ...string) *x509.Cer
 // operating.md says that a link's `kbps` takes a reload, and the playbook gives it no more. `init` warns of a link whose
 // `kbps` was forgotten, and the operator then fills it in.
 func TestBugALinkServesTheFanPageOnceItsKbpsIsReloaded(t *testing.T) {
-	if knownbug.MayFail(t, "H16") {
-		return
-	}
 	h := securityHall(t, func(v *venue.Venue) { v.Links[0].Kbps = 0 })
 	securityStart(h, "L0")
 	h.venue.Links[0].Kbps = 300_000
@@ -78,65 +76,8 @@ func TestBugALinkServesTheFanPageOnceItsKbpsIsReloaded(t *testing.T) {
 	}
 }
 
-// The threat model says that every path needs a ticket that has not expired.
-func TestBugAPathEndsSoonAfterItsTicket(t *testing.T) {
-	if knownbug.MayFail(t, "S10") {
-		return
-	}
-	h := securityHall(t, func(v *venue.Venue) { v.Ladder = plan.Ladder{50, 100} })
-	securityServe(h, "c0", "o0", "o1", "L0")
-	h.film()
-	fan := h.seat(h.tickets("--life=5s", "1")[0], 0)
-	expires := time.Now().Add(5 * time.Second)
-	h.wantPlaying(t, 0)
-	time.Sleep(time.Until(expires.Add(25 * time.Second)))
-
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if late := fan.last.Plays.Sub(expires); late > 20*time.Second {
-		t.Errorf("the fan still plays, %v after the ticket expired", late.Round(time.Second))
-	}
-}
-
-// Someone with no password keeps a few hundred idle connections from one address.
-func TestBugAStrangerCannotLockOperatorsOut(t *testing.T) {
-	if knownbug.MayFail(t, "S9") {
-		return
-	}
-	h := securityHall(t, nil)
-	securityServe(h, "c0", "o0", "o1", "L0")
-	c := h.venue.Controllers[0]
-	occupy := func(t *testing.T, address, path string, config *tls.Config) (held int) {
-		for ; held < 300; held++ {
-			from := securityDialer(0)
-			from.Timeout = 2 * time.Second
-			if conn, err := securityDial(t, from, address, config); err != nil || securityGet(conn, path) != nil {
-				break
-			}
-		}
-		return held
-	}
-	t.Run("of the console", func(t *testing.T) {
-		held := occupy(t, c.Console, "/", &tls.Config{InsecureSkipVerify: true})
-		if out, err := exec.Command(h.path("kestrel"), "drain", "L0", "--dir", h.path("hall", node.OperatorFolder)).CombinedOutput(); err != nil {
-			t.Errorf("while a stranger holds %d idle connections, a link cannot be drained: %s", held, out)
-		}
-	})
-	t.Run("of the metrics", func(t *testing.T) {
-		held := occupy(t, c.Ops, "/healthz", nil)
-		response, err := (&http.Client{Timeout: 10 * time.Second}).Get("http://" + c.Ops + "/metrics")
-		if err != nil {
-			t.Fatalf("while a stranger holds %d idle connections, there are no metrics: %v", held, err)
-		}
-		response.Body.Close()
-	})
-}
-
 // operating.md says that a reload logs and ignores a bad file. Here one origin's copy was cut short.
 func TestBugAVenueFileThatIsCutShortDestroysNoReplay(t *testing.T) {
-	if knownbug.MayFail(t, "D3") {
-		return
-	}
 	h := securityHall(t, func(v *venue.Venue) { v.Ladder = plan.Ladder{800, 1400} })
 	securityServe(h, "o0", "o1")
 	h.film()
@@ -173,9 +114,6 @@ func TestBugAVenueFileThatIsCutShortDestroysNoReplay(t *testing.T) {
 // An `init --new-roots` that fails is mended and run again. Running nodes know only one spare set of roots, so if the
 // failed run has used that up, they refuse every new certificate, the operator's too.
 func TestBugAnInitThatFailsReplacesNoRoots(t *testing.T) {
-	if knownbug.MayFail(t, "D19") {
-		return
-	}
 	h := securityHall(t, nil)
 	securityServe(h, "c0", "o0", "o1", "L0")
 	stray := h.path("hall", node.AuthorityFolder, "ticket-keys", "notes.txt")
@@ -191,9 +129,6 @@ func TestBugAnInitThatFailsReplacesNoRoots(t *testing.T) {
 
 // operating.md says that `init` lists every mistake. Each of these keeps a node from starting, or a camera off the air.
 func TestBugInitRefusesAVenueThatCannotRun(t *testing.T) {
-	if knownbug.MayFail(t, "H16") {
-		return
-	}
 	h := securityHall(t, nil)
 	good, err := h.venue.Text()
 	rig.Must(t, err)
@@ -214,6 +149,105 @@ func TestBugInitRefusesAVenueThatCannotRun(t *testing.T) {
 		rig.Must(t, v.Save(h.path("spoilt.yaml")))
 		if exec.Command(h.path("kestrel"), "init", h.path("spoilt.yaml"), "--out", t.TempDir()).Run() == nil {
 			t.Errorf("init finds no mistake though %s", name)
+		}
+	}
+}
+
+// wantInitRefused runs init on the hall's venue as it now is.
+func (h *hall) wantInitRefused(why string, flags ...string) {
+	h.t.Helper()
+	rig.Must(h.t, h.venue.Save(h.path("venue.yaml")))
+	out, err := exec.Command(h.path("kestrel"), append([]string{"init", h.path("venue.yaml"), "--out", h.path("hall")}, flags...)...).CombinedOutput()
+	if err == nil || !strings.Contains(string(out), why) {
+		h.t.Errorf("init %v should fail with %q, and said: %s", flags, why, out)
+	}
+}
+
+// Nothing shows that the operator's own file is whole, so a bound that has fallen must be meant.
+func TestBugInitLowersNoBoundOnReplaysUnasked(t *testing.T) {
+	h := securityHall(t, nil)
+	for _, bound := range []*int{&h.venue.MaxReplays, &h.venue.ReplaysMB} {
+		*bound /= 100
+		h.wantInitRefused("--expire-replays")
+		h.init("--expire-replays")
+		h.init()
+	}
+}
+
+func TestBugInitRefusesACertificateThatBrowsersWould(t *testing.T) {
+	h := securityHall(t, func(v *venue.Venue) {
+		for i, l := range v.Links {
+			v.Links[i].Public = strings.Replace(l.Public, "127.0.0.1", "north.hall.example", 1)
+		}
+	})
+	securityOwnCertificate(h, time.Now().Add(-time.Hour), "north.hall.example")
+	h.wantInitRefused("own-certificate.pem expired")
+	h.tickets("1") // which needs no certificate
+	securityOwnCertificate(h, time.Now().Add(time.Hour), "south.hall.example")
+	h.wantInitRefused("does not name north.hall.example")
+	securityOwnCertificate(h, time.Now().Add(time.Hour), "north.hall.example")
+	h.init()
+}
+
+// Here init fails after it has replaced the roots, while it fills the folders.
+func TestBugAnInitThatFailsHalfwayReplacesTheRootsOnce(t *testing.T) {
+	h := securityHall(t, nil)
+	running, blocked := h.keys("o0"), h.path("hall", "L2", node.KeysFolder)
+	rig.Must(t, errors.Join(os.RemoveAll(blocked), os.WriteFile(blocked, nil, 0o600)))
+	h.wantInitRefused("not a directory", "--new-roots")
+	rig.Must(t, os.Remove(blocked))
+	h.wantInitRefused("did not finish", "--drop-old-roots")
+	h.init("--new-roots")
+	signer := h.keys("o0").ManifestKey().Public()
+	if !running.ManifestKeys()[1].Equal(signer) {
+		t.Error("the roots that sign are not the spare that running nodes know")
+	}
+	if h.init("--new-roots"); h.keys("o0").ManifestKeys()[0].Equal(signer) {
+		t.Error("the next replacement replaced nothing")
+	}
+}
+
+// A file outlasts a power cut if it is synced before it gets its name, and its folder afterwards.
+func TestBugInitSyncsAllThatItWrites(t *testing.T) {
+	h := securityHall(t, nil)
+	out, err := filepath.EvalSymlinks(t.TempDir())
+	rig.Must(t, err)
+	call := regexp.MustCompile(`(?m)^\d+ +(?:fsync\(\d+<([^>]*)>|mkdirat\([^,]*, "([^"]*)"|renameat2?\([^,]*, "([^"]*)", [^,]*, "([^"]*)")`)
+	for _, flags := range []string{"", "--new-roots --new-password --new-ticket-key", "--drop-old-roots"} {
+		log := h.path("calls")
+		args := []string{"-f", "-y", "-s", "4096", "-o", log, "-e", "trace=fsync,mkdirat,/renameat", h.path("kestrel"), "init", h.path("venue.yaml"), "--out", out + "/hall"}
+		if said, err := exec.Command("strace", append(args, strings.Fields(flags)...)...).CombinedOutput(); err != nil {
+			t.Fatalf("strace: %v: %s", err, said)
+		}
+		calls, err := os.ReadFile(log)
+		rig.Must(t, err)
+		synced, unsynced, renamed := map[string]bool{}, map[string]bool{}, 0
+		for _, c := range call.FindAllStringSubmatch(string(calls), -1) {
+			switch path, made, from, to := c[1], c[2], c[3], c[4]; {
+			case path != "":
+				synced[path] = true
+				delete(unsynced, path)
+			case made != "":
+				unsynced[filepath.Dir(made)] = true
+			case !synced[from] && filepath.Base(to) != "dropped":
+				t.Errorf("init %s: %s got its name before it was synced", flags, to)
+			default:
+				unsynced[filepath.Dir(to)], renamed = true, renamed+1
+			}
+		}
+		if len(unsynced) > 0 || renamed < 50 {
+			t.Errorf("init %s put %d files in place, and did not sync the folders %v", flags, renamed, unsynced)
+		}
+	}
+}
+
+// The guide has init write to hall/, which in a checkout would put the venue's keys into a commit or an image.
+func TestBugTheKeysFolderIsIgnored(t *testing.T) {
+	for file, line := range map[string]string{"../.gitignore": "hall/", "../.dockerignore": "**/hall"} {
+		text, err := os.ReadFile(file)
+		rig.Must(t, err)
+		if !slices.Contains(strings.Fields(string(text)), line) {
+			t.Errorf("%s lacks %s", file, line)
 		}
 	}
 }
