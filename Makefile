@@ -63,12 +63,8 @@ bench: build ## Play match night in the largest hall that this machine keeps up 
 	@$(if $(BASELINE),tools/install nginx)
 	bin/kestrel-lab bench --out runs/match-night$(if $(BASELINE),-baseline --baseline) $(if $(SEATS),--seats $(SEATS))
 
-hostile: build ## Play a full house twice, once with 5% of its phones hostile, and compare the honest fans
-	@mkdir -p runs
-	bin/kestrel-lab scenario full-house --duration 60 --out runs/full-house.json.gz
-	bin/kestrel-lab drill runs/full-house.json.gz --out runs/honest
-	bin/kestrel-lab drill runs/full-house.json.gz --out runs/hostile --hostile 5
-	bin/kestrel-lab check runs/hostile --against runs/honest
+hostile: build ## Play a full house with and without 5% hostile phones, in the largest hall that fits this machine or with SEATS, and compare the honest fans
+	bin/kestrel-lab hostile --out runs/hostile-phones $(if $(SEATS),--seats $(SEATS))
 
 restart: build ## Restart every node in turn under 900 fans at real rates, and fail on any stall
 	@mkdir -p runs

@@ -32,23 +32,30 @@ const (
 	leastSeats = 100
 )
 
-// Run plays smaller and smaller halls, each until it is clear that the machine does not keep up.
 func (c *benchCmd) Run(ctx context.Context) error {
 	if err := becomeAllowed(ctx); err != nil {
 		return err
 	}
-	size := fullHall.Within(min(fullHall.Seats, mostSeatsPerCore*runtime.NumCPU()))
-	if c.Seats > 0 {
-		size = fullHall.Scaled(c.Seats)
+	_, _, err := largestHall(c.Seats, runtime.NumCPU(), func(size drill.Size, giveUp bool) (*drill.Overload, error) { return c.play(ctx, size, giveUp) })
+	if err != nil {
+		return err
+	}
+	return drill.Conclude(c.Out, os.Stdout)
+}
+
+// largestHall plays smaller and smaller halls, each until it is clear that the cores do not keep up, or else one of so many
+// seats. It returns the last, which was played to its end, and why even that did not fit.
+func largestHall(seats, cores int, play func(size drill.Size, giveUp bool) (*drill.Overload, error)) (drill.Size, *drill.Overload, error) {
+	size := fullHall.Within(min(fullHall.Seats, mostSeatsPerCore*cores))
+	if seats > 0 {
+		size = fullHall.Scaled(seats)
 	}
 	for {
-		last := c.Seats > 0 || size.Seats <= leastSeats
-		overload, err := c.play(ctx, size, !last)
-		if err != nil {
-			return err
-		}
-		if overload == nil || last {
-			return drill.Conclude(c.Out, os.Stdout)
+		fmt.Printf("Playing %v. The full hall has %d seats.\n", size, fullHall.Seats)
+		last := seats > 0 || size.Seats <= leastSeats
+		overload, err := play(size, !last)
+		if err != nil || overload == nil || last {
+			return size, overload, err
 		}
 		fmt.Printf("%v\n\n", overload)
 		size = fullHall.Within(max(leastSeats, overload.Fits.Seats))
@@ -60,17 +67,20 @@ func (c *benchCmd) play(ctx context.Context, size drill.Size, giveUp bool) (*dri
 	if err != nil {
 		return nil, err
 	}
-	fmt.Printf("Playing %v. The full hall has %d seats.\n", size, fullHall.Seats)
 	setup := drill.Setup{Scenario: s, Dir: c.Out, Progress: os.Stdout, GiveUp: giveUp}
 	if c.Baseline {
 		setup.Rival = baseline.Rival(baseline.Tuned, c.Out)
 	}
-	if err := drill.Run(ctx, setup); err != nil && !errors.Is(err, drill.ErrOverloaded) {
-		return nil, err
-	}
-	account, err := drill.ReadAccount(c.Out)
+	account, err := playOrGiveUp(ctx, setup)
 	if err != nil {
 		return nil, err
 	}
 	return account.Overload(s), nil
+}
+
+func playOrGiveUp(ctx context.Context, setup drill.Setup) (*drill.Account, error) {
+	if err := drill.Run(ctx, setup); err != nil && !errors.Is(err, drill.ErrOverloaded) {
+		return nil, err
+	}
+	return drill.ReadAccount(setup.Dir)
 }

@@ -127,6 +127,7 @@ type drillStudioCmd struct {
 	Scenario string     `arg:""`
 	Encoder  string     `arg:""`
 	Beat     cue.Moment `arg:""`
+	Hostile  bool
 }
 
 func (c *drillStudioCmd) Run(ctx context.Context) error {
@@ -134,5 +135,5 @@ func (c *drillStudioCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return studio.Run(ctx, s, c.Encoder, time.Time(c.Beat), runner)
+	return studio.Run(ctx, s, c.Encoder, time.Time(c.Beat), c.Hostile, runner)
 }

@@ -34,7 +34,12 @@ type actor struct {
 }
 
 // The roles of the processes that are not nodes.
-const crowdRole, studioRole = "crowd", "studio"
+const crowdRole, hostileRole, studioRole = "crowd", "hostile", "studio"
+
+// runsApart tells whether a role's processes have cores outside the hall's.
+func (h *Hall) runsApart(role string) bool {
+	return role == hostileRole && h.HostileCores != emulate.Cores{}
+}
 
 func (h *Hall) cast(name, role string, space *emulate.Space, command func() (*exec.Cmd, error)) *actor {
 	a := &actor{hall: h, name: name, role: role, space: space, command: command}
@@ -114,6 +119,8 @@ func (a *actor) start() error {
 	var cores emulate.Cores
 	if links := a.hall.linkCores.Load(); links != nil && a.role == string(trust.Link) {
 		cores = *links
+	} else if a.role == hostileRole {
+		cores = a.hall.HostileCores
 	}
 	if a.process, err = a.space.Start(cmd, cores); err != nil {
 		return fmt.Errorf("start %s: %w", a.name, err)
@@ -135,7 +142,7 @@ func (a *actor) mourn(p *emulate.Process) {
 		a.process = nil
 	}
 	a.mu.Unlock()
-	if !killed && (err != nil || a.role != crowdRole) {
+	if !killed && (err != nil || a.role != crowdRole && a.role != hostileRole) {
 		a.hall.fail(fmt.Errorf("%s ended by itself (%w); see %s: %s", a.name, cmp.Or(err, errors.New("exit status 0")), a.logFile(), lastWords(a.logFile())))
 	}
 }

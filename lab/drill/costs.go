@@ -70,10 +70,12 @@ func (a *Account) Print(w io.Writer) {
 	fmt.Fprintf(w, "%-20s %6s %11s   %-14s %7s %6s\n", "Cost", "cores", "at the peak", "the largest: MB", "disk MB", "files")
 	sum := func(x, y float64) float64 { return x + y }
 	a.printCost(w, "links", string(trust.Link), sum)
+	a.printCost(w, "busiest link", string(trust.Link), func(x, y float64) float64 { return max(x, y) })
 	a.printCost(w, "busiest controller", string(trust.Controller), func(x, y float64) float64 { return max(x, y) })
 	a.printCost(w, "all controllers", string(trust.Controller), sum)
 	a.printCost(w, "origins", string(trust.Origin), sum)
 	a.printCost(w, "crowd", crowdRole, sum)
+	a.printCost(w, "hostile phones", hostileRole, sum)
 	a.printCost(w, "studio", studioRole, sum)
 	a.printCost(w, "runner and its delay", runnerRole, sum)
 	said := map[string]bool{}
@@ -96,6 +98,11 @@ func (a *Account) Cost(role string) (cost record.Usage) {
 		}
 	}
 	return cost
+}
+
+// HostileCores is how many cores the hostile phones took, on average.
+func (a *Account) HostileCores(durationS float64) float64 {
+	return a.Cost(hostileRole).CPUSeconds / durationS
 }
 
 // printCost prints one role's line. Its cores at each moment are those of its processes, combined.

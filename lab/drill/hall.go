@@ -57,6 +57,8 @@ type Setup struct {
 	// HostilePercent of the viewers are replaced by hostile phones, of HostileKinds or else of every kind.
 	HostilePercent float64
 	HostileKinds   []string
+	// HostileCores, if set, is where the hostile phones run. The caller must have left them.
+	HostileCores emulate.Cores
 	// WitnessEvery, if set, tapes the phones that reach every so-manyth link.
 	WitnessEvery int
 	// CrowdSize is the most viewers in one process. The default is 500.

@@ -104,7 +104,8 @@ func (s Size) Within(seats int) Size {
 
 // Overload says that a drill's machine could not keep up.
 type Overload struct {
-	signs []string
+	// Signs says how that showed.
+	Signs []string
 	// Fits is a hall that it probably could.
 	Fits Size
 }
@@ -129,5 +130,5 @@ func linksKbps(s *scenario.Scenario) (sum plan.Kbps) {
 
 func (o *Overload) String() string {
 	return fmt.Sprintf("The machine could not keep up (%s), so the waits and the quality do not count. It would fit about %v.",
-		strings.Join(o.signs, ", and "), o.Fits)
+		strings.Join(o.Signs, ", and "), o.Fits)
 }

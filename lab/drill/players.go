@@ -26,6 +26,7 @@ import (
 
 // player is a process that plays a part of the scenario: the studio, or some of the crowd.
 type player struct {
+	apart   bool // it has cores of its own, so its lateness says nothing of the hall's
 	cues    *os.File
 	ready   chan struct{}
 	readyAt time.Time     // set before ready is closed
@@ -47,7 +48,7 @@ func (h *Hall) startPlayer(name, role string, space *emulate.Space, cmd *exec.Cm
 	}
 	defer stdout.Close()
 	cmd.Stdin, cmd.Stdout = stdin, stdout
-	p := &player{cues: cues, ready: make(chan struct{}), done: make(chan struct{})}
+	p := &player{apart: h.runsApart(role), cues: cues, ready: make(chan struct{}), done: make(chan struct{})}
 	go p.listen(statuses)
 	return p, h.cast(name, role, space, func() (*exec.Cmd, error) { return cmd, nil }).start()
 }
@@ -79,6 +80,9 @@ func add(a, b cue.Status) cue.Status {
 func newsOf(players []*player) (sum cue.Status) {
 	for _, p := range players {
 		p.mu.Lock()
+		if p.apart {
+			p.news.Late, p.news.Stalled = 0, 0
+		}
 		sum, p.news = add(sum, p.news), cue.Status{}
 		p.mu.Unlock()
 	}
@@ -93,6 +97,9 @@ func (h *Hall) startStudio() (err error) {
 		h.beat = time.Now()
 	}
 	args := []string{"drill-studio", h.path(ScenarioFile), h.Folder(node.EncoderFolder)}
+	if h.HostilePercent > 0 {
+		args = append(args, "--hostile")
+	}
 	if h.Rival != nil {
 		args = slices.Clone(h.Rival.Studio)
 	}
@@ -120,7 +127,7 @@ func (h *Hall) startCrowd(ctx context.Context) (players []*player, err error) {
 	}
 	spread, patience := h.arrival(ctx)
 	parts, honestParts := h.deal(viewers)
-	args := []string{"drill-crowd"}
+	role, args := crowdRole, []string{"drill-crowd"}
 	if h.WitnessEvery > 0 {
 		args = []string{"drill-witness", h.path(RecordsFolder), strconv.Itoa(h.WitnessEvery)}
 	}
@@ -130,7 +137,7 @@ func (h *Hall) startCrowd(ctx context.Context) (players []*player, err error) {
 	for i, part := range parts {
 		part.Name, part.Links, part.DurationS = fmt.Sprintf("crowd%s-%d", h.site.name, i), h.Venue.Links, h.Scenario.DurationS
 		if i >= honestParts {
-			args = []string{"drill-hostile", "--kinds=" + strings.Join(h.HostileKinds, ",")}
+			role, args = hostileRole, []string{"drill-hostile", "--kinds=" + strings.Join(h.HostileKinds, ",")}
 		} else if h.Rival == nil {
 			part.Corrupt = h.corruptEvents()
 		}
@@ -152,7 +159,7 @@ func (h *Hall) startCrowd(ctx context.Context) (players []*player, err error) {
 		if err := os.WriteFile(file, text, 0o600); err != nil {
 			return nil, err
 		}
-		p, err := h.startPlayer(part.Name, crowdRole, h.site.phones, h.command(Lab, 1, append(slices.Clone(args), file)...))
+		p, err := h.startPlayer(part.Name, role, h.site.phones, h.command(Lab, 1, append(slices.Clone(args), file)...))
 		if err != nil {
 			return nil, err
 		}

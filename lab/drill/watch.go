@@ -113,10 +113,12 @@ func (h *Hall) countWires() (sum int64) {
 	return sum
 }
 
-// writeUsage writes down what each process here costs, and returns the sum of their CPU time since it last did.
+// writeUsage writes down what each process here costs, and returns the CPU time taken on the hall's cores since it last did.
 func (h *Hall) writeUsage(t time.Time) (cpu time.Duration) {
 	write := func(name, role string, u emulate.Usage) {
-		cpu += u.CPU
+		if !h.runsApart(role) {
+			cpu += u.CPU
+		}
 		h.records.Write(record.Usage{
 			T: h.records.Seconds(t), Node: name, Role: role, CPUSeconds: u.CPU.Seconds(),
 			MemoryBytes: u.MemoryBytes, PeakBytes: u.PeakBytes, Files: u.Files, DiskBytes: h.diskBytes(name),

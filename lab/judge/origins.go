@@ -76,6 +76,9 @@ func (v *Verdict) readOrigins() {
 }
 
 func (v *Verdict) readPublished(p *record.Published, parts int, owners map[string]content) {
+	if p.Feed == scenario.ShortReplay && v.run.hostilePercent > 0 { // which no honest fan watches
+		return
+	}
 	name := content{feedSeq{p.Feed, p.Seq}, p.Rung, parts}
 	say := func() string { return fmt.Sprintf("%s published %v at %.2f s, %d bytes", p.Node, name, p.T, p.Bytes) }
 	known := p.Seq >= 0 && p.Rung >= 0 && p.Rung <= v.s.Ladder.Top() && parts >= 1 && parts <= scenario.Parts

@@ -173,6 +173,10 @@ func ControllerName(i int) string { return "c" + strconv.Itoa(i) }
 // OriginName is the name of the i-th origin.
 func OriginName(i int) string { return "o" + strconv.Itoa(i) }
 
+// ShortReplay is published in a drill that has hostile phones, for them alone. It ends after its first part, so the other
+// nine have no bytes.
+const ShortReplay = "short-replay"
+
 // IsHostile tells whether a viewer is among the given percentage that a drill replaces with hostile phones. They are
 // spread evenly over the seats.
 func IsHostile(viewer int, percent float64) bool {

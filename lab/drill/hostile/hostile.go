@@ -5,7 +5,6 @@ package hostile
 import (
 	"context"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -19,27 +18,36 @@ import (
 
 // tactic is what one kind of phone does to each of its links.
 type tactic struct {
+	kind        string
 	connections int
 	// act makes one connection and uses it until it fails. It is called again after pause.
 	act   func(context.Context, target)
 	pause time.Duration
 }
 
-var tactics = map[string]tactic{
-	"liar":     {4, lie, 200 * time.Millisecond},
-	"ambusher": {1, ambush, 200 * time.Millisecond},
-	"flooder":  {1, flood, 100 * time.Millisecond},
-	"nagger":   {4, nag, time.Second},
-	"deaf":     {4, neverRead, 200 * time.Millisecond},
-	"dawdler":  {4, dawdle, 200 * time.Millisecond},
-	"churner":  {1, churn, 20 * time.Millisecond},
-	"thrasher": {1, thrash, 200 * time.Millisecond},
-	"squatter": {1, squat, time.Second},
-	"scraper":  {4, scrape, 100 * time.Millisecond},
+var tactics = []tactic{
+	{"ambusher", 1, ambush, 200 * time.Millisecond},
+	{"churner", 1, churn, 20 * time.Millisecond},
+	{"dawdler", 4, dawdle, 200 * time.Millisecond},
+	{"deaf", 4, neverRead, 200 * time.Millisecond},
+	{"flooder", 1, flood, 100 * time.Millisecond},
+	{"liar", 4, lie, 200 * time.Millisecond},
+	{"nagger", 4, nag, time.Second},
+	{"scraper", 4, scrape, 100 * time.Millisecond},
+	{"squatter", 1, squat, time.Second},
+	{"thrasher", 1, thrash, 200 * time.Millisecond},
+	{"stuffer", 1, stuff, time.Second},
+	{"gleaner", 2, glean, time.Second},
+	{"idler", 2, idle, 200 * time.Millisecond},
 }
 
 // Kinds names the kinds of hostile phone.
-func Kinds() []string { return slices.Sorted(maps.Keys(tactics)) }
+func Kinds() (kinds []string) {
+	for _, t := range tactics {
+		kinds = append(kinds, t.kind)
+	}
+	return kinds
+}
 
 // Gang opens phones of the given kinds in turn, or of every kind if none is given. They attack until ctx ends.
 func Gang(ctx context.Context, kinds []string) (crowd.Open, error) {
@@ -47,7 +55,7 @@ func Gang(ctx context.Context, kinds []string) (crowd.Open, error) {
 		kinds = Kinds()
 	}
 	for _, kind := range kinds {
-		if _, ok := tactics[kind]; !ok {
+		if !slices.Contains(Kinds(), kind) {
 			return nil, fmt.Errorf("no hostile phone is a %q: there are %v", kind, Kinds())
 		}
 	}
@@ -55,7 +63,7 @@ func Gang(ctx context.Context, kinds []string) (crowd.Open, error) {
 	var opened atomic.Int64
 	return func(config viewer.Config) (crowd.Phone, error) {
 		p := &phone{config: config, gang: g}
-		tactic := tactics[kinds[int(opened.Add(1)-1)%len(kinds)]]
+		tactic := tactics[slices.Index(Kinds(), kinds[int(opened.Add(1)-1)%len(kinds)])]
 		p.attack = sync.OnceFunc(func() { p.begin(ctx, tactic) })
 		return p, nil
 	}, nil

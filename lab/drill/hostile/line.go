@@ -59,6 +59,7 @@ type line struct {
 	ws       *websocket.Conn
 	opened   time.Time // the zero of its clock
 	reported time.Time
+	speed    plan.Speed // that it claims to play at
 
 	mu      sync.Mutex // guards what it has tapped and heard
 	viewing int
@@ -145,7 +146,7 @@ func (l *line) every(ctx context.Context, period time.Duration, next func() []pr
 func (l *line) report() proto.Message {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	r := plan.Report{Phase: plan.Playing, MaxRung: l.top, Held: l.top, BufferMs: 1500, WaitedMs: math.MaxInt32}
+	r := plan.Report{Phase: plan.Playing, Speed: l.speed, MaxRung: l.top, Held: l.top, BufferMs: 1500, WaitedMs: math.MaxInt32}
 	for _, path := range l.config.Paths {
 		r.Paths = append(r.Paths, plan.Path{Link: path.Link, SignalKbps: math.MaxInt32})
 	}
@@ -154,10 +155,12 @@ func (l *line) report() proto.Message {
 }
 
 // tap chooses any feed for the next subscriptions.
-func (l *line) tap() {
+func (l *line) tap() { l.tapOn(l.gang.anyFeed()) }
+
+func (l *line) tapOn(feed string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.viewing, l.name, l.feed = l.viewing+1, l.gang.anyFeed(), proto.Feed{}
+	l.viewing, l.name, l.feed = l.viewing+1, feed, proto.Feed{}
 }
 
 // subscribe takes wishes whose Plays count from now, and has all their parts due at once. It claims to have seen every piece
@@ -167,6 +170,9 @@ func (l *line) subscribe(wishes ...proto.Wish) proto.Message {
 	defer l.mu.Unlock()
 	m := &proto.Subscription{
 		Stamp: time.Since(l.opened), Viewing: l.viewing, Feed: l.name, Take: l.feed.Take, SignalKbps: l.signal, Seen: math.MaxInt32,
+	}
+	if l.speed != plan.FullSpeed {
+		m.PartTime, m.Rewound = l.speed.Stretch(media.PartTime), true
 	}
 	for _, w := range wishes {
 		w.Plays += m.Stamp

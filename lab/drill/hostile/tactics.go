@@ -3,12 +3,13 @@ package hostile
 import (
 	"bufio"
 	"context"
-	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
 	"net/http"
 	"slices"
+	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
+	"github.com/kestrel-fabric/kestrel/lab/scenario"
 )
 
 const (
@@ -92,6 +94,39 @@ func nag(ctx context.Context, t target) {
 	}
 }
 
+// glean asks for every other slice of the parts after a replay's end. They have no video, and each piece has a signed header.
+func glean(ctx context.Context, t target) {
+	t.connect(ctx, endless, func(l *line) {
+		go l.listen()
+		l.tapOn(scenario.ShortReplay)
+		l.every(ctx, 200*time.Millisecond, func() []proto.Message { // with the reports, within the limit on a ticket's messages
+			return slices.Repeat(l.most(func(due time.Duration) proto.Wish {
+				w := proto.Wish{Plays: due}
+				for i := 1; i < media.Parts; i++ {
+					w.Slices[i] = media.AllSlices / 3
+				}
+				return w
+			}, overdue), 2)
+		})
+	})
+}
+
+// idle claims to play at a quarter of the speed, at which a higher rung costs the plan less. It then takes that rung as fast
+// as it can, from all over the feed's past.
+func idle(ctx context.Context, t target) {
+	t.connect(ctx, t.path.SignalKbps, func(l *line) {
+		go l.listen()
+		l.speed = plan.QuarterSpeed
+		l.every(ctx, plan.Slot, func() []proto.Message {
+			return l.most(func(due time.Duration) proto.Wish {
+				w := l.modest(due)
+				w.Seq = max(0, w.Seq-rand.N(10))
+				return w
+			}, time.Second)
+		})
+	})
+}
+
 // neverRead asks for much, and leaves it in the link's queue, its buffers and its kernel.
 func neverRead(ctx context.Context, t target) {
 	t.connect(ctx, endless, func(l *line) {
@@ -148,27 +183,45 @@ func thrash(ctx context.Context, t target) {
 
 // squat holds up to a thousand connections to a link, and shows no ticket on any.
 func squat(ctx context.Context, t target) {
+	t.crowd(ctx, request("/nothing")) // a server keeps an idle connection far longer than a silent one
+}
+
+// stuff is squat with requests that cost a link the most memory for their bytes: tiny fields in a header that has no end,
+// the same in a query, and as many long ones as a link takes.
+func stuff(ctx context.Context, t target) {
+	fields := func(count int, end string) (text string) {
+		for i := range int64(count) {
+			text += strconv.FormatInt(i, 36) + end
+		}
+		return text
+	}
+	const begun = "GET / HTTP/1.1\r\nHost: link\r\n"
+	t.crowd(ctx, begun+fields(4000, ":\n"), request("/v1/feeds?"+fields(4000, "&")), begun+fields(240, ":"+strings.Repeat("a", 60)+"\n"))
+}
+
+// crowd holds up to a thousand connections, and says one of some things on each.
+func (t target) crowd(ctx context.Context, says ...string) {
 	var held atomic.Int32
 	for sleep.For(ctx, 20*time.Millisecond) {
 		if held.Load() < 1000 {
 			held.Add(1)
 			go func() {
 				defer held.Add(-1)
-				t.sit(ctx)
+				t.sit(ctx, says[rand.N(len(says))])
 			}()
 		}
 	}
 }
 
-// sit makes one request, since a server keeps an idle connection far longer than a silent one, and waits.
-func (t target) sit(ctx context.Context) {
+// sit says one thing, and waits.
+func (t target) sit(ctx context.Context, says string) {
 	conn, err := t.dialTLS(ctx, "", "")
 	if err != nil {
 		return
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	if get(conn, "/nothing") == nil {
+	if _, err := io.WriteString(conn, says); err == nil {
 		_, _ = io.Copy(io.Discard, conn)
 	}
 }
@@ -193,6 +246,8 @@ func scrape(ctx context.Context, t target) {
 }
 
 func get(conn net.Conn, path string) error {
-	_, err := fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: link\r\n\r\n", path)
+	_, err := io.WriteString(conn, request(path))
 	return err
 }
+
+func request(path string) string { return "GET " + path + " HTTP/1.1\r\nHost: link\r\n\r\n" }

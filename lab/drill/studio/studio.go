@@ -40,14 +40,24 @@ type studio struct {
 	seeks    bool // fans will name takes, which no link lists for generated video
 }
 
-// Run plays the scenario's feeds, with the keys in an encoder's folder, until ctx ends.
-func Run(ctx context.Context, s *scenario.Scenario, encoderDir string, beat time.Time, line cue.Line) error {
+// Run plays the scenario's feeds, with the keys in an encoder's folder, until ctx ends. For hostile phones it
+// publishes scenario.ShortReplay first.
+func Run(ctx context.Context, s *scenario.Scenario, encoderDir string, beat time.Time, hostile bool, line cue.Line) error {
 	n, err := node.Open(encoderDir, "")
 	if err != nil {
 		return err
 	}
 	client := ingest.New(n.Venue(), n.Keys.ClientTLS(trust.Origin))
 	defer client.Close()
+	if hostile {
+		parts := studio{scenario: s}.generate(scenario.Feed{ID: scenario.ShortReplay}, 0)
+		for i := 1; i < len(parts); i++ {
+			parts[i] = make(ingest.Part, len(s.Ladder))
+		}
+		if err := client.PutParts(ctx, ingest.Feed{Name: scenario.ShortReplay, Length: 1}, 0, parts, 0); err != nil {
+			return err
+		}
+	}
 	return Play(ctx, s, client.PutParts, beat, line)
 }
 
