@@ -149,7 +149,7 @@ func (h *hall) loot() map[string]func() bool {
 		}
 		for role, url := range map[trust.Role]string{
 			trust.Operator: status, trust.Controller: v.Controllers[1].Peer + "/members", trust.Link: v.Links[0].Address + "/",
-			trust.Encoder: v.Origins[0].Address + "/v1/feeds", trust.Origin: v.Origins[1].Address + "/v1/feeds",
+			trust.Encoder: v.Origins[0].Address + "/v1/feeds", trust.Origin: v.Origins[1].Address + "/",
 		} {
 			loot[fmt.Sprint("a certificate of the role ", role, " by the ", roots)] = answers(trustingAnyone(as(role)), url)
 		}
@@ -204,6 +204,7 @@ func TestBugTheGuidesStepsLeaveAThiefNothing(t *testing.T) {
 		playOn()
 	}
 	handOutTickets()
+	h.Kill("L2") // whose place the thief's connection takes
 	loot := h.loot()
 	for what, works := range loot {
 		if !works() {
@@ -211,7 +212,6 @@ func TestBugTheGuidesStepsLeaveAThiefNothing(t *testing.T) {
 		}
 	}
 
-	h.Kill("L2")
 	h.venue.Links, h.venue.Revoked = h.venue.Links[:2], []string{"L2"}
 	apply("--new-roots", "--new-ticket-key", "--new-seal-key", "--new-password", "--new-camera-key")
 	handOutTickets()

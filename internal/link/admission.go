@@ -61,8 +61,6 @@ type admission struct {
 	places  atomic.Int64  // in the lobby
 	turns   chan struct{} // holds a token for each handshake that has begun since the last tick
 
-	pages, pictures *rate.Limiter // their parts of the wire
-
 	mu      sync.Mutex // guards the rest, and every caller's ticketed
 	common  allowance
 	ipv6    allowance
@@ -97,7 +95,6 @@ func newAdmission() *admission {
 		ipv6:    allowance{rate.NewLimiter(ipv6DialsPerSecond, ipv6DialBurst), rate.NewLimiter(ipv6BytesPerSecond, ipv6AnswerBurstBytes)},
 		callers: map[netip.Addr]*caller{}, holders: map[net.Conn]holder{}, held: map[plan.ViewerID][]net.Conn{},
 		playlists: map[plan.ViewerID]*rate.Limiter{}, turns: make(chan struct{}, handshakesPerTick),
-		pages: rate.NewLimiter(1, pagesBurstBytes), pictures: rate.NewLimiter(1, picturesBurstBytes), // until share is called
 	}
 	a.expect(0)
 	return a

@@ -95,7 +95,6 @@ func newLink(n *node.Node, started time.Time, store store) *link {
 func (l *link) settle() core.Settings {
 	v := l.node.Venue()
 	l.admission.expect(int(l.told() / v.Ladder[0]))
-	l.admission.share(l.told())
 	return core.Settings{Kbps: l.told(), BookPercent: v.BookPercent, LiveDelay: v.LiveDelay()}
 }
 

@@ -26,13 +26,11 @@ const picturesPercent, picturesBurstBytes = 2, 16 << 10
 // pictureHeadBytes is about what HTTP and TLS add to a picture.
 const pictureHeadBytes = 256
 
-// share gives pages and pictures their parts of a wire. A link that carries no video still serves a few, as if it had
-// leastWire: at a rate of zero they would wait for ever.
-func (a *admission) share(wire plan.Kbps) {
+// share is a part of the wire as the venue file now has it, in bytes a second. A link that carries no video still serves a few
+// pages, as if it had leastWire: at a rate of zero they would wait for ever.
+func (l *link) share(percent int) rate.Limit {
 	const leastWire plan.Kbps = 1000
-	bytes := cmp.Or(wire, leastWire).Bytes(time.Second)
-	a.pages.SetLimit(rate.Limit(bytes * pagesPercent / 100))
-	a.pictures.SetLimit(rate.Limit(bytes * picturesPercent / 100))
+	return rate.Limit(cmp.Or(l.told(), leastWire).Bytes(time.Second) * percent / 100)
 }
 
 // site is all that a link serves to phones besides their paths: the fan page, the player library, discovery and HLS.
@@ -41,11 +39,13 @@ func (l *link) site(programme *discovery.Server, players *hlsserver.Server) *htt
 	pages.Handle("/", web.Bundle("fan"))
 	pages.HandleFunc("/v1/logo", l.serveLogo)
 	pages.Handle("/player/", http.StripPrefix("/player", web.Bundle("player")))
+	limit := rate.NewLimiter(l.share(pagesPercent), pagesBurstBytes)
 
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /", func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Access-Control-Allow-Origin", "*") // a venue's own page may import the library
-		pages.ServeHTTP(pageWriter{w, r.Context(), l.admission.pages, socketOf(r).caller}, r)
+		limit.SetLimit(l.share(pagesPercent))
+		pages.ServeHTTP(pageWriter{w, r.Context(), limit, socketOf(r).caller}, r)
 	})
 	mux.Handle(discovery.PicturePattern, l.pictures(programme.ServePicture))
 	programme.Mount(mux)
@@ -94,9 +94,11 @@ func takeTurn(request context.Context, turn chan struct{}, limit *rate.Limiter, 
 // pictures holds the replays' pictures to their part of the wire, at which addresses take turns. They are not taken from an
 // address's allowance as well, or behind one router they would hold up the news of the next replay.
 func (l *link) pictures(serve http.HandlerFunc) http.HandlerFunc {
+	limit := rate.NewLimiter(l.share(picturesPercent), picturesBurstBytes)
 	return func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodGet {
-			w = pictureWriter{w, r.Context(), l.admission.pictures, socketOf(r)}
+			limit.SetLimit(l.share(picturesPercent))
+			w = pictureWriter{w, r.Context(), limit, socketOf(r)}
 		}
 		serve(w, r)
 	}
