@@ -22,6 +22,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
 	"github.com/kestrel-fabric/kestrel/internal/hls"
 	"github.com/kestrel-fabric/kestrel/internal/inbound"
+	"github.com/kestrel-fabric/kestrel/internal/inbound/greeting"
 	"github.com/kestrel-fabric/kestrel/viewer"
 )
 
@@ -56,7 +57,7 @@ type gateway struct {
 
 // Serve answers players on listener until ctx ends. GET / lists the feeds, and GET /FEED/index.m3u8 plays one.
 func Serve(ctx context.Context, listener net.Listener, config Config) error {
-	client := &http.Client{Transport: &http.Transport{TLSClientConfig: config.TLS.Clone()}, Timeout: patience}
+	client := &http.Client{Transport: &http.Transport{TLSClientConfig: config.TLS.Clone(), MaxResponseHeaderBytes: greeting.MaxBytes}, Timeout: patience}
 	defer client.CloseIdleConnections()
 	venue, err := discovery.Client{HTTP: client, URLs: []string{strings.TrimSuffix(config.URL, "/")}}.Venue(ctx)
 	if err != nil {

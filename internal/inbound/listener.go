@@ -12,21 +12,19 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/inbound/greeting"
 	"github.com/kestrel-fabric/kestrel/internal/rawsock"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
 
 const (
-	// A caller's side of a handshake is about 3 kB, with a certificate. TLS by itself would gather up to 256 kB.
-	handshakeBytes, handshakeTime = 16 << 10, 10 * time.Second
+	handshakeTime = 10 * time.Second
 	// A link needs one connection to a port, and another while it dials again. It may be stolen, so it gets few more.
 	placesPerLink = 4
 	// All encoders share one name, and so do all operators.
 	placesPerName = 4096
 )
-
-var errLongHandshake = errors.New("the handshake is too long")
 
 // Port says how to treat the callers of one port.
 type Port struct {
@@ -145,7 +143,10 @@ func (l *Listener) hand(c net.Conn) {
 }
 
 func (l *Listener) enter(tcp net.Conn) *conn {
-	c := &conn{Conn: rawsock.Over(tcp), tcp: tcp.(*net.TCPConn), listener: l}
+	c := &conn{Conn: greeting.Conn{Conn: rawsock.Over(tcp)}, tcp: tcp.(*net.TCPConn), listener: l}
+	if l.port.TLS == nil {
+		c.Over()
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.strangers.Len() >= l.port.Strangers {
@@ -163,9 +164,8 @@ func (l *Listener) shake(c *conn) {
 	ctx, cancel := context.WithTimeout(l.open, handshakeTime)
 	defer cancel()
 	secure := tls.Server(socket, l.port.TLS)
-	c.greeting = &io.LimitedReader{R: c.Conn, N: handshakeBytes}
 	err := secure.HandshakeContext(ctx)
-	c.greeting = nil
+	c.Over()
 	if err == nil {
 		err = l.identify(c, secure.ConnectionState())
 	}
@@ -246,20 +246,9 @@ func SignedIn(accepted net.Conn) {
 
 // conn is a socket that has a place until it is closed.
 type conn struct {
-	net.Conn
-	tcp      *net.TCPConn
-	listener *Listener
-	greeting *io.LimitedReader // what is read through during the handshake, and nil otherwise
-}
-
-func (c *conn) Read(b []byte) (int, error) {
-	switch {
-	case c.greeting == nil:
-		return c.Conn.Read(b)
-	case c.greeting.N == 0:
-		return 0, errLongHandshake
-	}
-	return c.greeting.Read(b)
+	greeting.Conn // which is its handshake
+	tcp           *net.TCPConn
+	listener      *Listener
 }
 
 func (c *conn) Close() error {

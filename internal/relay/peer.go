@@ -15,6 +15,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/inbound/greeting"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
@@ -76,11 +77,13 @@ func (p *Peer) connect(ctx context.Context) (*tls.Conn, *bufio.Reader, error) {
 	socket := newSocket(tcp)
 	socket.in = bufio.NewReaderSize(socket.in, writeBytes)
 	conn := tls.Client(socket, p.TLS)
-	in := bufio.NewReaderSize(conn, 1024)
+	answer := &greeting.Conn{Conn: conn}
+	in := bufio.NewReaderSize(answer, 1024)
 	if err := upgrade(conn, in); err != nil {
 		tcp.Close()
 		return nil, nil, err
 	}
+	answer.Over()
 	return conn, in, nil
 }
 
