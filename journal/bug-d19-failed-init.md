@@ -1,0 +1,22 @@
+# D19: a failed `init --new-roots` replaced the roots, and the next locked the operator out
+
+## How it showed
+
+A stray file among the ticket keys failed the first run. After the second, the running venue refused every new certificate.
+
+## Cause
+
+The roots were replaced before anything was read. Running nodes know only one spare.
+
+## Fix
+
+`init` reads and checks the whole authority before it replaces anything. It can still fail later, on a full disk for instance, so it leaves a mark from just before the replacement until every folder is filled.
+A run that finds the mark finishes that replacement and makes no other, and `--drop-old-roots` is refused meanwhile.
+
+## Cost
+
+None. Two runs that both succeed, with nothing applied between them, still use up the spare.
+
+## Tests
+
+`TestBugAnInitThatFailsReplacesNoRoots`, `TestBugAnInitThatFailsHalfwayReplacesTheRootsOnce`.
