@@ -32,7 +32,7 @@ func play(t testing.TB, s *scenario.Scenario, args ...string) (*judge.Verdict, *
 	return run.Judge(), account
 }
 
-// One phone of each kind is here. What they cost in waits and bitrate needs a quiet machine: see make hostile.
+// One phone of each of the first ten kinds is here. What they cost in waits and bitrate needs a quiet machine: see make hostile.
 func TestHonestFansPlayAmongHostilePhones(t *testing.T) {
 	s, err := evening.Make("small", evening.Options{Seats: 200, Links: 3, LinkKbps: 135_000, DurationS: 25, Thin: 4, Seed: 1})
 	must(t, err)
