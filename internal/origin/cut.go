@@ -65,10 +65,13 @@ func (o *origin) cut(ctx context.Context, cut ingest.Cut) (_ ingest.Replay, err 
 		return ingest.Replay{}, err
 	}
 	// In the order in which they play, and to the end even if the caller has gone, since fans have been told of it.
+	began := time.Now()
 	for seq := range longest {
 		for _, a := range angles {
 			if seq < a.Length {
-				err = cmp.Or(err, o.cutSeq(context.WithoutCancel(ctx), a, seq))
+				o.awaitDisk(context.WithoutCancel(ctx), func(now time.Time) bool { return o.catalog.MayHold(now, began, a.footage, seq) })
+				err = cmp.Or(err, o.cutSeq(a, seq))
+				a.footage.Seqs[seq] = nil // or it would stay in memory for as long as the disk takes
 			}
 		}
 	}
@@ -146,7 +149,7 @@ func picture(a angle) []byte {
 }
 
 // cutSeq moves one seq of a camera to its time in the replay, and publishes it. The last may end short.
-func (o *origin) cutSeq(ctx context.Context, a angle, seq int) error {
+func (o *origin) cutSeq(a angle, seq int) error {
 	rungs, err := o.eachRung(func(rung plan.Rung) (_ *media.Segment, err error) {
 		var header *cmaf.Header
 		if a.Renditions != nil {
@@ -167,7 +170,6 @@ func (o *origin) cutSeq(ctx context.Context, a angle, seq int) error {
 	if err != nil {
 		return err
 	}
-	o.awaitDisk(ctx)
 	return o.publish(rungs)
 }
 

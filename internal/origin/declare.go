@@ -71,6 +71,15 @@ func (o *origin) describe(name media.ID) (d media.Description, err error) {
 	return d, err
 }
 
+// describeFitting is describe for a take that is to be given a segment.
+func (o *origin) describeFitting(name media.ID) (media.Description, error) {
+	d, err := o.describe(name)
+	if err == nil && !o.limits().Fits(d) {
+		err = ingest.Refuse(http.StatusConflict, "%v was declared with another ladder", name)
+	}
+	return d, err
+}
+
 // signRenditions reads the headers in a description, and fills in and signs its renditions.
 func (o *origin) signRenditions(d *media.Description) error {
 	if n := len(d.Renditions); n != 0 && n != len(o.ladder) {

@@ -25,14 +25,15 @@ const (
 // restore gives the catalog what the store has not given before. Orphans are seqs whose take is not known yet, since its
 // description is unreadable. It tries those again, and returns the ones that remain.
 func (o *origin) restore(orphans []media.Announcement) ([]media.Announcement, error) {
+	unsynced := o.replays.Sync()
+	o.update(func(time.Time) { o.catalog.Synced(unsynced) })
 	takes, sets, unread, err := o.replays.Load()
 	if err != nil {
 		return nil, err
 	}
 	for _, d := range takes {
 		if err := o.signRenditions(&d); err != nil {
-			slog.Error("passing over a saved replay", "replay", d.ID().String(), "error", err)
-			continue
+			slog.Warn("a saved replay cannot be played, and is kept until it expires", "replay", d.ID().String(), "error", err)
 		}
 		o.look(func(now time.Time) { o.catalog.Restore(now, d) })
 	}

@@ -57,7 +57,9 @@ type follower struct {
 func (f *follower) Describe(d media.Description, saved bool) {
 	o := f.origin
 	_, err := o.describe(d.ID())
-	if err != nil { // it is new here
+	if d.Kind == media.Replay && !o.limits().Fits(d) { // it cannot be played, but its name is taken
+		err = nil
+	} else if err != nil { // it is new here
 		err = o.signRenditions(&d)
 	}
 	if err == nil {
@@ -86,7 +88,7 @@ func (f *follower) CaughtUp(whole bool) {
 
 // copy fetches a seq and publishes it. If that fails, the catalog asks for it again later.
 func (o *origin) copy(ctx context.Context, index int, client *http.Client, from venue.Origin, a media.Announcement) {
-	d, err := o.describe(a.ID)
+	d, err := o.describeFitting(a.ID)
 	if err != nil {
 		return
 	}

@@ -9,8 +9,8 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
-// spareBytes is what an origin may take beyond its windows and its replays: seqs that are being filmed, uploaded or copied, pictures that
-// run over their nominal size, garbage, and the program.
+// spareBytes is what an origin may take beyond its windows and its replays: seqs that are being filmed, uploaded or copied, or that
+// have just left a window, garbage, and the program.
 const spareBytes = 448 << 20
 
 // boundHeap has garbage collected, and pages given back, soon enough to keep the process within what the venue file allows. If the video

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/cmaf/cmaftest"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
@@ -291,4 +292,57 @@ func TestAnOriginThatWakesLateCutsTheSameReplay(t *testing.T) {
 	waitForSeqs(t, r, "o1", "goal", 0, 1)
 	r.Stop("o0")
 	wantServed(t, r.StartLink(0, nil), "goal", 0, r.Rungs(1, 0))
+}
+
+// docs/operating.md lets a venue change its ladder, and warns only that older replays may no longer play.
+func TestBugReplaysOfAnEarlierLadderKeepTheirNamesAndExpire(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 1, func(v *venue.Venue) { oneOrigin(v); v.MaxReplays = 1 })
+	upload := func(name string) error {
+		rungs := len(r.Venue.Ladder)
+		feed := ingest.Feed{Name: name, Length: 1, Inits: slices.Repeat([][]byte{cmaftest.Header()}, rungs)}
+		return r.Client(node.EncoderFolder).Put(t.Context(), feed, 0, slices.Repeat([][]byte{cmaftest.Segment{}.Bytes()}, rungs))
+	}
+	r.Start("o0", origin.Run)
+	rig.Must(t, upload("goal"))
+	r.Stop("o0")
+
+	r.Venue.Ladder = r.Venue.Ladder[:2]
+	r.Launch("o0", origin.Run)
+	rig.Must(t, errors.Join(upload("second"), upload("third")))
+	file := filepath.Join(r.Dir("o0"), node.DataFolder, "goal@0.kestrel")
+	if err := originsWithin(5*time.Second, func() error {
+		if _, err := os.Stat(file); err == nil {
+			return errors.New("max_replays is 1, two newer replays were saved, and the old one is still on the disk")
+		}
+		return nil
+	}); err != nil {
+		t.Error(err)
+	}
+	if upload("goal") == nil {
+		t.Error("the settled name goal was given to a second replay")
+	}
+}
+
+// docs/promises.md: "An origin keeps within window_mb". It takes segments of up to three times their nominal size.
+func TestBugTheWindowKeepsWithinWindowMBThoughSegmentsAreLarge(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 1, func(v *venue.Venue) { oneOrigin(v); v.WindowMB = 2 })
+	r.Start("o0", origin.Run)
+	encoder, seqBytes := r.Client(node.EncoderFolder), 0
+	var rungs [][]byte
+	for _, nominal := range r.Rungs(0, 0) {
+		rungs, seqBytes = append(rungs, slices.Concat(nominal, nominal)), seqBytes+2*len(nominal)
+	}
+	for seq := range 20 {
+		rig.Must(t, encoder.Put(t.Context(), live, seq, rungs))
+	}
+	if err := originsWithin(2*time.Second, func() error {
+		if held := len(seqsOf(t, encoder, "main")) * seqBytes; held > r.Venue.WindowMB<<20 {
+			return fmt.Errorf("window_mb is %d, and the window holds %d bytes", r.Venue.WindowMB, held)
+		}
+		return nil
+	}); err != nil {
+		t.Error(err)
+	}
 }

@@ -36,7 +36,7 @@ func oversized(ref media.Ref, most int) error {
 // put takes in one whole segment. It answers Accepted while the seq lacks other rungs, and otherwise as confirm does.
 // Sending the same bytes again is harmless.
 func (o *origin) put(ctx context.Context, ref media.Ref, bytes []byte) (status int, err error) {
-	d, err := o.describe(ref.ID())
+	d, err := o.describeFitting(ref.ID())
 	if err != nil {
 		return 0, err
 	}
@@ -60,7 +60,7 @@ func (o *origin) put(ctx context.Context, ref media.Ref, bytes []byte) (status i
 // putParts takes in some parts of a seq, from the first given on, and answers as confirm does. A part with no bytes ends
 // the seq short. Sending the same bytes again is harmless.
 func (o *origin) putParts(ctx context.Context, ref media.Ref, first int, parts []ingest.Part) (status int, err error) {
-	d, err := o.describe(ref.ID())
+	d, err := o.describeFitting(ref.ID())
 	if err != nil {
 		return 0, err
 	}
@@ -193,7 +193,7 @@ func (o *origin) eachRung(build func(plan.Rung) (*media.Segment, error)) ([]*med
 func (o *origin) confirm(ctx context.Context, d media.Description, seq int, rungs []*media.Segment) (status int, err error) {
 	if rungs != nil {
 		if d.Kind == media.Replay {
-			o.awaitDisk(ctx)
+			o.awaitDisk(ctx, func(time.Time) bool { return true })
 		}
 		err = o.publish(rungs)
 	}
@@ -203,11 +203,11 @@ func (o *origin) confirm(ctx context.Context, d media.Description, seq int, rung
 	return http.StatusCreated, o.await(ctx, func(time.Time) (bool, error) { return o.catalog.Saved(d.ID(), seq, 1) })
 }
 
-// awaitDisk holds more of a replay back while the disk is far behind.
-func (o *origin) awaitDisk(ctx context.Context) {
+// awaitDisk holds more of a replay back while the disk is far behind, and it may. That is asked under the lock.
+func (o *origin) awaitDisk(ctx context.Context, may func(now time.Time) bool) {
 	ctx, cancel := context.WithTimeout(ctx, backlogTime)
 	defer cancel()
-	_ = o.await(ctx, func(time.Time) (bool, error) { return !o.catalog.Backlogged(), nil })
+	_ = o.await(ctx, func(now time.Time) (bool, error) { return !o.catalog.Backlogged() || !may(now), nil })
 }
 
 func (o *origin) publish(rungs []*media.Segment) (err error) {

@@ -42,7 +42,12 @@ func (o *origin) accept(ctx context.Context, conn *relay.Conn) (hear func(proto.
 			if o.fetch(c, *m) != catalog.OnDisk {
 				return
 			}
-			reading <- struct{}{}
+			select {
+			case reading <- struct{}{}:
+			default: // to wait for a disk that may be hung would hold up this link's fetches of live video
+				conn.Send(&proto.Missing{Ref: m.Ref})
+				return
+			}
 			reads.Go(func() {
 				defer func() { <-reading }()
 				if segment, err := o.get(ctx, m.Ref); err == nil {

@@ -51,6 +51,7 @@ func (c *Catalog) Tick(now time.Time, limits Limits) {
 			t.trim(window)
 		}
 	}
+	c.fitWindows()
 	c.lacks()
 	c.findBroken()
 	c.cool(now.Add(-idleTime))
@@ -71,8 +72,7 @@ func (c *Catalog) liveTakes() (n int) {
 
 func (c *Catalog) window() int { return c.config.Limits.Window(c.liveTakes()) }
 
-// Window is how many whole seqs of each live take are kept. It goes by nominal sizes, so that all origins keep the same, and links
-// can tell how far back that is.
+// Window is how many whole seqs of each live take are kept, unless they are over their nominal sizes.
 func (l Limits) Window(liveTakes int) int {
 	return max(leastWindow, min(l.WindowSeqs, l.WindowBytes/max(1, l.seqBytes()*liveTakes)))
 }
@@ -80,6 +80,25 @@ func (l Limits) Window(liveTakes int) int {
 func (t *take) trim(window int) {
 	for seqs := t.seqs(); len(seqs) > window; seqs = seqs[1:] {
 		t.leave(seqs[0])
+	}
+}
+
+// fitWindows shortens the largest windows until all are within WindowBytes. A seq counts once it is known of, so that all origins
+// keep the same.
+func (c *Catalog) fitWindows() {
+	live := slices.DeleteFunc(slices.Clone(c.kept), isReplay)
+	bytes, over := map[*take]int{}, -c.config.Limits.WindowBytes
+	for _, t := range live {
+		bytes[t] = t.bytes()
+		over += bytes[t]
+	}
+	for over > 0 {
+		if live = slices.DeleteFunc(live, func(t *take) bool { return len(t.sets) <= leastWindow }); len(live) == 0 {
+			return
+		}
+		t := slices.MaxFunc(live, func(a, b *take) int { return cmp.Or(bytes[a]-bytes[b], byOrder(a, b)) })
+		t.leave(t.seqs()[0])
+		over, bytes[t] = over-t.leaving.Bytes(), bytes[t]-t.leaving.Bytes()
 	}
 }
 
@@ -98,7 +117,7 @@ func (t *take) leave(seq int) {
 // as one, and go together. Angles whose lead is not known, as when its file is damaged, push nothing out.
 func (c *Catalog) expire() {
 	replays, angleBytes := c.plays()
-	uncounted := slices.DeleteFunc(slices.Clone(replays), func(t *take) bool { return !t.whole() || t.IsAngle() })
+	uncounted := slices.DeleteFunc(slices.Clone(replays), func(t *take) bool { return !t.fills() || t.IsAngle() })
 	slices.SortFunc(replays, byOrder)
 	slices.SortFunc(uncounted, func(a, b *take) int { return cmp.Compare(b.Stamps.Low, a.Stamps.Low) })
 	type tally struct{ replays, bytes int }
@@ -127,7 +146,9 @@ func (c *Catalog) Room(id media.ID) error {
 	if c.find(id) != nil {
 		return nil
 	}
-	unfinished := slices.DeleteFunc(slices.Clone(c.kept), func(t *take) bool { return len(t.sets) >= t.Length })
+	unfinished := slices.DeleteFunc(slices.Clone(c.kept), func(t *take) bool {
+		return len(t.sets) >= t.Length || !c.config.Limits.Fits(t.Description) || len(t.outdated) > 0
+	})
 	seqs := 0
 	for _, t := range unfinished {
 		seqs += t.Length
@@ -143,7 +164,19 @@ func (t *take) bytes() (sum int) {
 	for _, s := range t.sets {
 		sum += s.Bytes()
 	}
+	for _, bytes := range t.outdated {
+		sum += bytes
+	}
 	return sum
+}
+
+// fills tells whether the take is a replay that is all on the disk, at this ladder or an earlier one.
+func (t *take) fills() bool { return t.whole() || len(t.outdated) > 0 && len(t.outdated) >= t.Length }
+
+// Fits tells whether a take's headers, if it has any, are for this ladder. A replay of an earlier one keeps its name and its
+// place in the order of expiry, and plays again if that ladder returns.
+func (l Limits) Fits(d media.Description) bool {
+	return d.Renditions == nil || len(d.Renditions) == len(l.Ladder)
 }
 
 // warm notes that a replay's seq has bytes in memory.

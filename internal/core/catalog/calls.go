@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -97,6 +98,8 @@ func (c *Catalog) Admits(now time.Time, segment *media.Segment) (published bool,
 		return false, err
 	}
 	switch s := t.sets[ref.Seq]; {
+	case len(t.outdated) > 0:
+		return false, refuse(ErrConflict, "%v was saved with another ladder", t.ID())
 	case !t.agrees(segment) || s != nil && whole && s.Digests[ref.Rung] != segment.Digest:
 		return false, refuse(ErrConflict, "%v is already published, with other bytes", ref)
 	case isReplay(t) && !whole:
@@ -156,8 +159,8 @@ func (c *Catalog) Saved(id media.ID, first, length int) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	if !t.named {
-		return false, t.write.failure()
+	if !t.named || c.sync.err != nil {
+		return false, cmp.Or(t.write.failure(), c.sync.failure())
 	}
 	done := true
 	for seq := first; seq < first+length; seq++ {
@@ -241,7 +244,7 @@ func (c *Catalog) Removed(takes []media.ID) (bool, error) {
 			return false, t.write.failure()
 		}
 	}
-	return true, nil
+	return c.sync.err == nil, c.sync.failure()
 }
 
 // Status is what is here of one take.

@@ -75,9 +75,11 @@ type Catalog struct {
 	awaitsDisk bool // it has not been read, and is not yet taken for hung
 	loaded     bool // the disk has been read, but for unread
 	unread     []Unread
-	complete   bool    // the disk has at some time held all that the other origins did
-	mark       write   // of that
-	early      []*take // pending replays that were stamped before all of the disk was known
+	complete   bool      // the disk has at some time held all that the other origins did
+	mark       write     // of that
+	sync       write     // of what an earlier process left
+	writing    time.Time // when the write that is under way began; zero if there is none
+	early      []*take   // pending replays that were stamped before all of the disk was known
 	expireAt   time.Time
 }
 
@@ -93,6 +95,9 @@ type take struct {
 	newest  time.Time // when its newest seq was published, by any origin
 	active  time.Time // when it was first known, or last gained a part
 
+	// outdated has the size of each seq that is on the disk with another ladder's rungs. Those are not served, but take room.
+	outdated map[int]int
+
 	named   bool     // some description of it is on the disk
 	write   write    // of the present description
 	savedBy []saving // by peer
@@ -102,7 +107,9 @@ type take struct {
 type saving struct{ name, settled bool }
 
 // vouches tells whether the disk has a take's present description, and cannot have a rival that is not known.
-func (c *Catalog) vouches(t *take) bool { return t.named && !t.write.due && c.knowsDisk() }
+func (c *Catalog) vouches(t *take) bool {
+	return t.named && !t.write.due && c.knowsDisk() && c.sync.err == nil
+}
 
 // Candidacy implements media.Candidate.
 func (t *take) Candidacy() (*media.Description, time.Time) { return &t.Description, t.newest }
@@ -185,7 +192,7 @@ func (c *Catalog) add(now time.Time, d media.Description) *take {
 	t := &take{Description: d, active: now, savedBy: make([]saving, len(c.peers))}
 	c.feeds[d.Feed] = append(c.feeds[d.Feed], t)
 	if isKept(t) {
-		t.sets, t.begun, c.kept = map[int]*set{}, map[int]*begunSeq{}, append(c.kept, t)
+		t.sets, t.begun, t.outdated, c.kept = map[int]*set{}, map[int]*begunSeq{}, map[int]int{}, append(c.kept, t)
 		if isReplay(t) && t.Claim == media.Pending && !c.knowsDisk() {
 			c.early = append(c.early, t)
 		}
@@ -236,7 +243,7 @@ func (c *Catalog) release(t *take) {
 	for _, s := range t.sets {
 		s.drop()
 	}
-	t.sets, t.begun, t.leaving, c.kept = nil, nil, nil, slices.DeleteFunc(c.kept, func(other *take) bool { return other == t })
+	t.sets, t.begun, t.leaving, t.outdated, c.kept = nil, nil, nil, nil, slices.DeleteFunc(c.kept, func(other *take) bool { return other == t })
 }
 
 func (s *set) drop() {

@@ -250,3 +250,35 @@ func TestOriginsThatMeetAfterALongSplitDoNotFloodALink(t *testing.T) {
 		t.Errorf("%d descriptions are queued", link.queued)
 	}
 }
+
+func TestBugReplaysOfAnEarlierLadderCountOnTheDiskAndBlockNoUpload(t *testing.T) {
+	c := alone()
+	c.config.Limits.Replays, c.config.Limits.ReplayBytes = 10, 5*seqBytes
+	for i, name := range []string{"a", "b", "c", "d", "e", "f"} {
+		stamp := uint64(i + 1)
+		d := media.Description{Feed: name, Take: 1, Kind: media.Replay, Length: 1, Claim: media.Settled, Stamps: media.Stamps{Low: stamp, High: stamp}}
+		c.Restore(now, d)
+		c.RestoreSet(now, media.Announcement{ID: d.ID(), Sizes: []int{seqBytes, seqBytes}})
+	}
+	if err := errors.Join(c.Room(media.ID{Feed: "new", Take: 1}), put(c, "new", 1, now, nil)); err != nil {
+		t.Fatal(err)
+	}
+	if got := fmt.Sprint(held(c)); got != "[e[] f[] new[0]]" {
+		t.Errorf("it holds %s", got)
+	}
+}
+
+func TestWhatCannotBeSyncedPlaysAndIsNotConfirmed(t *testing.T) {
+	c, id := alone(), media.ID{Feed: "goal", Take: 1}
+	if err := put(c, id.Feed, 1, now, nil); err != nil {
+		t.Fatal(err)
+	}
+	c.Tick(now, c.config.Limits)
+	for _, failure := range []error{errors.New("read-only file system"), nil} {
+		c.Synced(failure)
+		saved, err := c.Saved(id, 0, 1)
+		if _, where := c.Find(now, id.Ref(0, 0)); where == Nowhere || saved != (failure == nil) || (c.Ready() == nil) != saved {
+			t.Errorf("after %v it is saved: %v, %v; ready: %v", failure, saved, err, c.Ready())
+		}
+	}
+}

@@ -10,6 +10,8 @@ import (
 const (
 	// retryAfter is the pause before a write or a read that failed is tried again.
 	retryAfter = time.Second
+	// stalledAfter is the longest that one write takes on a disk that keeps up with a replay.
+	stalledAfter = time.Second
 	// checkEvery is how often a saved seq is read back, so that damage is found while a peer still has a good copy.
 	checkEvery = 24 * time.Hour
 )
@@ -52,6 +54,19 @@ func (c *Catalog) unwritten() []*take {
 // NextWrite picks what to write: descriptions first, since they are small and removals make room. The outcome goes to
 // Wrote before the next call.
 func (c *Catalog) NextWrite(now time.Time) (Write, bool) {
+	w, ok := c.pickWrite(now)
+	if ok {
+		c.writing = now
+	}
+	return w, ok
+}
+
+// stalled tells whether the disk is making no progress.
+func (c *Catalog) stalled(now time.Time) bool {
+	return !c.writing.IsZero() && now.Sub(c.writing) >= stalledAfter
+}
+
+func (c *Catalog) pickWrite(now time.Time) (Write, bool) {
 	for _, t := range c.unwritten() {
 		if !now.Before(t.write.retryAt) {
 			return Write{Description: new(t.Description)}, true
@@ -76,6 +91,7 @@ func (c *Catalog) NextWrite(now time.Time) (Write, bool) {
 
 // Wrote ends a Write. With no error, it will survive a power cut.
 func (c *Catalog) Wrote(now time.Time, w Write, err error) {
+	c.writing = time.Time{}
 	outcome := write{}
 	if err != nil {
 		outcome = write{due: true, err: err, retryAt: now.Add(retryAfter)}
@@ -129,12 +145,25 @@ func (c *Catalog) Loaded(now time.Time, complete bool, unread []Unread) {
 	c.loaded, c.complete, c.unread = true, c.complete || complete, unread
 	if !knew && c.knowsDisk() {
 		c.early = nil
-		for _, t := range slices.DeleteFunc(slices.Clone(c.kept), isLive) {
-			c.postpone(t.Feed) // to be told again, as saved
-			c.settle(t)
-		}
+		c.vouchAll()
 	}
 	c.inform(now)
+}
+
+// Synced gives the outcome of making safe what an earlier process left on the disk. That fails on a disk that has turned read-only.
+// Its replays then play, but none is confirmed or vouched for.
+func (c *Catalog) Synced(err error) {
+	failed := c.sync.err != nil
+	if c.sync.err = err; failed && err == nil {
+		c.vouchAll()
+	}
+}
+
+func (c *Catalog) vouchAll() {
+	for _, t := range slices.DeleteFunc(slices.Clone(c.kept), isLive) {
+		c.postpone(t.Feed) // to be told again, as saved
+		c.settle(t)
+	}
 }
 
 // knowsDisk tells whether all that is on the disk is known. Until then any name may have a rival there, and any stamp
@@ -155,10 +184,12 @@ func (c *Catalog) Restore(now time.Time, d media.Description) {
 // RestoreSet takes in a seq that is on the disk. It returns false if it must come again, once its take is known.
 func (c *Catalog) RestoreSet(now time.Time, a media.Announcement) bool {
 	switch t := c.find(a.ID); {
-	case t == nil || len(a.Sizes) != len(c.config.Limits.Ladder):
+	case t == nil:
 		return false
 	case !isKept(t):
 		c.rewrite(t) // which deletes it
+	case len(a.Sizes) != len(c.config.Limits.Ladder):
+		t.outdated[a.Seq] = a.Bytes()
 	default:
 		if s := c.know(now, t, a); s.state == absent && slices.Equal(s.Digests, a.Digests) {
 			s.state, s.checkAt = saved, now

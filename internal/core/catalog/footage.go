@@ -5,8 +5,10 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
 // Cameras lists each camera's current take, by name.
@@ -67,6 +69,14 @@ func (c *Catalog) Footage(name media.ID, first, parts int) (Footage, error) {
 	return f, nil
 }
 
+// MayHold tells whether a cut may keep one seq of its footage from fans, for a disk that is far behind. Not once the seq has left the
+// window, since the cut alone would then keep it in memory. And for a disk that has stalled, only until fans will soon need it.
+func (c *Catalog) MayHold(now, began time.Time, f Footage, seq int) bool {
+	t := c.find(f.From.ID())
+	inWindow := t != nil && isKept(t) && f.First+seq >= t.floor
+	return inWindow && (!c.stalled(now) || now.Sub(began) < time.Duration(seq-1)*plan.SegmentTime)
+}
+
 // anglesOf lists the other angles of some replays.
 func (c *Catalog) anglesOf(leads []*take) []*take {
 	return slices.DeleteFunc(slices.Clone(c.kept), func(t *take) bool { return !slices.Contains(leads, c.leadOf(t)) })
@@ -82,16 +92,19 @@ func (c *Catalog) leadOf(t *take) *take {
 
 // plays lists the replays that expire by themselves, and the bytes that the saved angles of each add to it. It removes
 // the angles whose lead has gone: an origin may hear of one that was saved by a peer which had missed the removal.
+// An angle whose lead is not known expires by itself only if no disk can be hiding that lead.
 func (c *Catalog) plays() (leads []*take, angleBytes map[*take]int) {
 	angleBytes = map[*take]int{}
+	known := c.knowsDisk() && !slices.ContainsFunc(c.peers, func(p *peer) bool { return !p.inTouch || !p.whole })
 	for _, t := range slices.Clone(c.kept) {
 		switch lead := c.leadOf(t); {
 		case isLive(t):
+		case lead == nil && t.IsAngle() && !known:
 		case lead == nil:
 			leads = append(leads, t)
 		case !isKept(lead):
 			c.raise(t, media.Description{Removal: lead.Removal})
-		case t.whole():
+		case t.fills():
 			angleBytes[lead] += t.bytes()
 		}
 	}

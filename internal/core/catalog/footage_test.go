@@ -1,8 +1,10 @@
 package catalog
 
 import (
+	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 )
@@ -61,4 +63,49 @@ func TestAnglesWithNoLeadPushNothingOutAndExpireInTheirTurn(t *testing.T) {
 	if got := putAll("c", "d"); got != "[b[0] c[0] d[0]]" {
 		t.Errorf("it holds %s", got)
 	}
+}
+
+func TestBugAnAngleDoesNotExpireWhileItsLeadCannotBeRead(t *testing.T) {
+	c := alone()
+	c.Loaded(now, true, []Unread{{Feed: "goal", Err: errors.New("input/output error")}})
+	putAngle(t, c, "goal", "net")
+	for _, name := range []string{"a", "b", "c"} {
+		if err := put(c, name, 1, now, nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	c.Restore(now, media.Description{Feed: "goal", Take: 1, Kind: media.Replay, Length: 1, Stamps: media.Stamps{Low: 1, High: 9}})
+	if _, err := c.Status(media.ID{Feed: "goal.net"}); err != nil {
+		t.Errorf("its lead is kept, and %v", err)
+	}
+}
+
+func TestBugACutDoesNotWaitLongForADiskThatMakesNoProgress(t *testing.T) {
+	c, camera := alone(), media.Description{Feed: "main", Take: 1, Kind: media.Live}
+	film := func(seq int) {
+		if err := errors.Join(c.Declare(now, camera), c.Publish(now, oneRung(camera.ID().Ref(seq, 0), make([]byte, seqBytes)))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for seq := range 4 {
+		film(seq)
+	}
+	f, err := c.Footage(camera.ID(), 0, 4*media.Parts)
+	if err != nil {
+		t.Fatal(err)
+	}
+	want := func(when string, after time.Duration, held ...bool) {
+		for seq, want := range held {
+			if c.MayHold(now.Add(after), now, f, seq) != want {
+				t.Errorf("%s, seq %d may be held: %v", when, seq, !want)
+			}
+		}
+	}
+	putAngle(t, c, "goal", "net")
+	w, _ := c.NextWrite(now)
+	want("as a write begins", 0, true, true, true, true)
+	want("when it has taken 3 s", 3*time.Second, false, false, false, true)
+	c.Wrote(now, w, nil)
+	film(4)
+	want("when it has ended, and the window has moved on", 3*time.Second, false, true, true, true)
 }

@@ -94,7 +94,7 @@ func (c *Catalog) ownPending() []*take {
 // saved one. So any rival that a peer made is known here by then, and after that it makes none.
 // Two replays therefore cannot both be settled.
 func (c *Catalog) settle(t *take) {
-	if t.Kind != media.Replay || t.Claim != media.Pending || !t.named || !c.knowsDisk() {
+	if t.Kind != media.Replay || t.Claim != media.Pending || !t.named || !c.knowsDisk() || c.sync.err != nil {
 		return
 	}
 	if !c.inTouch() || slices.ContainsFunc(t.savedBy, func(s saving) bool { return !s.name }) {
@@ -244,6 +244,9 @@ func (c *Catalog) Ready() error {
 func (c *Catalog) behind() error {
 	if !c.loaded {
 		return errors.New("reading the disk")
+	}
+	if c.sync.err != nil {
+		return fmt.Errorf("cannot write to disk: %w", c.sync.err)
 	}
 	for _, u := range c.unread {
 		return fmt.Errorf("cannot read %s (%w): if it is not soon replaced by a copy, delete it", u.File, u.Err)

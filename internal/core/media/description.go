@@ -28,7 +28,7 @@ type Description struct {
 	Claim   Claim
 	Removal Removal
 	// Broken says that the replay has a seq that no origin can read, so fans are not offered it. Damage can pass, so
-	// unlike the rest this is not saved, and the latest word on it holds.
+	// unlike the rest this is not saved, and each origin's latest word on it holds.
 	Broken bool `json:"-"`
 	// Proof is an origin's signature on a Withdrawn take, with which a link can pass the withdrawal on.
 	Proof []byte `json:"-"`

@@ -93,6 +93,9 @@ func (c *Cache) Run(ctx context.Context) error {
 	c.work.Go(func() { c.saveWithdrawals(ctx) })
 	for review := time.Tick(plan.Slot); ; {
 		c.review(ctx)
+		for _, feed := range c.unlisted() {
+			c.changed(feed)
+		}
 		select {
 		case <-ctx.Done():
 			return nil
@@ -118,6 +121,11 @@ func (c *Cache) review(ctx context.Context) {
 			c.heard.Store(new(time.Now()))
 		}
 	})
+}
+
+func (c *Cache) unlisted() []string {
+	defer c.lock()()
+	return c.core.Unlisted()
 }
 
 func (c *Cache) lock() (unlock func()) {

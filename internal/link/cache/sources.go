@@ -103,6 +103,9 @@ func (c *Cache) dial(ctx context.Context, t target) *source {
 				if s.conn != nil {
 					s.conn = nil
 					c.core.Lost(now, s.place)
+					if s.place.Origin {
+						c.core.Disconnected(s.name)
+					}
 				}
 			})
 		},

@@ -5,7 +5,6 @@ package replaystore
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
 	"log/slog"
 	"maps"
@@ -37,6 +36,9 @@ type Store struct {
 	// unread has the files that Load has yet to take in, and whether it has tried. Nil means all.
 	unread map[string]bool
 	taken  map[string]bool // the files that must not be written over by another take
+	// takes has, by feed, the descriptions that are on the disk and can be read.
+	takes  map[string]map[media.ID]summary
+	synced bool // Sync has succeeded
 
 	mu    sync.Mutex // guards files, and is never held across a call to the disk
 	files map[key]string
@@ -44,11 +46,11 @@ type Store struct {
 
 // New uses a folder that exists.
 func New(disk Disk, dir string) *Store {
-	return &Store{disk: disk, dir: dir, taken: map[string]bool{}, files: map[key]string{}}
+	return &Store{disk: disk, dir: dir, taken: map[string]bool{}, takes: map[string]map[media.ID]summary{}, files: map[key]string{}}
 }
 
 // Load returns what is saved. A file that cannot be read, or is damaged, is returned as unread. Each later call tries
-// those files again, and returns only what they give.
+// those files again, and returns only what they give. What it returns can be read, but is safe only after Sync.
 func (s *Store) Load() (takes []media.Description, sets []media.Announcement, unread []catalog.Unread, err error) {
 	if s.unread == nil {
 		if s.unread, err = s.list(); err != nil {
@@ -64,8 +66,7 @@ func (s *Store) Load() (takes []media.Description, sets []media.Announcement, un
 		}
 		s.taken[name] = !errors.Is(err, errDamaged) // a file that only cannot be read now may yet be good
 		if err != nil {
-			feed := name[:strings.IndexAny(strings.TrimSuffix(name, extension)+"@", "@~")]
-			unread = append(unread, catalog.Unread{File: s.path(name), Feed: feed, Err: err})
+			unread = append(unread, catalog.Unread{File: s.path(name), Feed: hintOf(name).id.Feed, Err: err})
 			if !s.unread[name] {
 				slog.Error("passing over a file for now", "path", s.path(name), "error", err)
 			}
@@ -75,20 +76,27 @@ func (s *Store) Load() (takes []media.Description, sets []media.Announcement, un
 		delete(s.unread, name)
 		if l.Feed != nil {
 			takes = append(takes, *l.Feed)
+			s.note(*l.Feed)
 		} else if l.Set != nil {
 			sets = append(sets, *l.Set)
 		}
 		s.file(l.key(), name)
 	}
 	slices.SortFunc(takes, media.Description.Compare)
-	return takes, sets, unread, nil
+	return takes, sets, slices.DeleteFunc(unread, func(u catalog.Unread) bool { return s.superseded(filepath.Base(u.File)) }), nil
+}
+
+// Sync makes safe what an earlier process left: it may have been killed between naming a file and syncing the folder. The folder
+// itself may be new, and is no safer than its name in its parent. Once it has succeeded it does nothing.
+func (s *Store) Sync() (err error) {
+	if !s.synced {
+		err = errors.Join(s.syncFolder(filepath.Dir(s.dir)), s.syncFolder(s.dir))
+		s.synced = err == nil
+	}
+	return err
 }
 
 func (s *Store) list() (map[string]bool, error) {
-	// The folder itself may be new, and is no safer than its name in its parent.
-	if err := s.syncFolder(filepath.Dir(s.dir)); err != nil {
-		return nil, err
-	}
 	names, err := s.disk.List(s.dir)
 	if err != nil {
 		return nil, err
@@ -102,8 +110,7 @@ func (s *Store) list() (map[string]bool, error) {
 			files[name] = false
 		}
 	}
-	// A process that was killed may have left a file that is named but whose name is not yet safe.
-	return files, s.syncFolder(s.dir)
+	return files, nil
 }
 
 func (s *Store) path(name string) string { return filepath.Join(s.dir, name) }
@@ -130,22 +137,6 @@ func (s *Store) fileOf(k key) string {
 	return s.files[k]
 }
 
-// nameFor names a file after its feed, or after the take's full name if a rival has that. What a file holds is said
-// by its label; its name is only a hint for when that cannot be read.
-func (s *Store) nameFor(k key) string {
-	if name := s.fileOf(k); name != "" {
-		return name
-	}
-	suffix := extension
-	if k.seq != described {
-		suffix = fmt.Sprintf("@%d%s", k.seq, extension)
-	}
-	if s.taken[k.id.Feed+suffix] {
-		return k.id.String() + suffix
-	}
-	return k.id.Feed + suffix
-}
-
 // Read returns a saved segment, checked against its digest, and what was saved with it.
 func (s *Store) Read(ref media.Ref) ([]byte, *media.Announcement, error) {
 	k := key{ref.ID(), ref.Seq}
@@ -164,7 +155,11 @@ func (s *Store) SaveTake(d media.Description) error {
 			return err
 		}
 	}
-	return s.save(label{Feed: &d}, nil)
+	err := s.save(label{Feed: &d}, nil)
+	if err == nil {
+		s.note(d)
+	}
+	return err
 }
 
 // SaveSet saves one seq, whose bytes are given rung after rung.
@@ -223,10 +218,11 @@ func (s *Store) syncFolder(dir string) error {
 
 func (s *Store) removeSets(id media.ID) error {
 	for name := range s.unread { // a damaged file is known only by its name
-		if !s.taken[name] && (strings.HasPrefix(name, id.String()+"@") || strings.HasPrefix(name, id.Feed+"@") && s.fileOf(key{id, described}) == id.Feed+extension) {
-			if s.disk.Remove(s.path(name)) == nil {
-				delete(s.unread, name)
-			}
+		seq := hintOf(name).seq
+		damaged := !s.taken[name] && strings.HasPrefix(name, id.Feed+"@") && s.fileOf(key{id, described}) == id.Feed+extension
+		if seq != described && (damaged || s.owns(key{id, seq}, name)) && s.disk.Remove(s.path(name)) == nil {
+			delete(s.unread, name)
+			delete(s.taken, name)
 		}
 	}
 	for k, name := range s.files { // only this goroutine changes it

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"syscall"
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
@@ -64,5 +65,68 @@ func TestReplaysThatKestrel01SavedAreKept(t *testing.T) {
 	}
 	if got, _, err := s.Read(sets[0].Ref(0, 0)); string(got) != string(video) {
 		t.Errorf("read %q: %v", got, err)
+	}
+}
+
+// badSectors is the real disk, on which some files cannot be read until they are replaced.
+type badSectors struct {
+	OS
+	bad map[string]bool
+}
+
+func (d badSectors) Open(path string) (File, error) {
+	if d.bad[filepath.Base(path)] {
+		return nil, syscall.EIO
+	}
+	return d.OS.Open(path)
+}
+
+func (d badSectors) Rename(from, to string) error {
+	delete(d.bad, filepath.Base(to))
+	return d.OS.Rename(from, to)
+}
+
+func TestBugAFileThatCannotBeReadGivesWayOnlyToItsOwnCopy(t *testing.T) {
+	defer slog.SetLogLoggerLevel(slog.SetLogLoggerLevel(slog.LevelError + 1))
+	const description, seq = "goal.kestrel", "goal@0.kestrel"
+	save := func(s *Store, take media.Take, claim media.Claim) {
+		d := media.Description{Feed: "goal", Take: take, Kind: media.Replay, Length: 1, Claim: claim}
+		must(t, s.SaveTake(d))
+		must(t, s.SaveSet(media.Announcement{ID: d.ID(), Sizes: []int{len(video)}, Digests: []media.Digest{sha256.Sum256(video)}}, [][]byte{video}))
+	}
+	for _, c := range []struct {
+		bad    []string
+		copied media.Take
+		claim  media.Claim
+		unread int
+	}{
+		{[]string{seq}, 1, media.Pending, 0},
+		{[]string{description}, 1, media.Settled, 0},
+		{[]string{description, seq}, 1, media.Settled, 0},
+		{[]string{seq}, 2, media.Settled, 1},
+		{[]string{description}, 2, media.Settled, 1},
+		{[]string{description, seq}, 2, media.Pending, 2},
+	} {
+		dir, disk := t.TempDir(), badSectors{bad: map[string]bool{}}
+		save(New(disk, dir), 1, c.claim)
+		for _, name := range c.bad {
+			disk.bad[name] = true
+		}
+		s := New(disk, dir)
+		_, _, _, err := s.Load()
+		must(t, err)
+		save(s, c.copied, c.claim)
+		for _, s := range []*Store{s, New(disk, dir)} {
+			if _, _, unread, err := s.Load(); err != nil || len(unread) != c.unread {
+				t.Errorf("%+v: it cannot read %v: %v", c, unread, err)
+			}
+		}
+		clear(disk.bad)
+		s = New(disk, dir)
+		_, _, _, err = s.Load()
+		must(t, err)
+		if _, _, err := s.Read(media.Ref{Feed: "goal", Take: 1}); err != nil {
+			t.Errorf("%+v: once the error has passed: %v", c, err)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package origins
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"reflect"
@@ -8,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/catalog"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
@@ -23,7 +25,7 @@ type judge struct {
 
 	digests map[prefix]media.Digest
 	replays map[media.ID]*replay
-	order   []media.ID // of replays, as they were made
+	order   []media.ID // of replays but for their angles, as they were made
 	// madeApart counts the replays that two origins made, or one while the origins were not all in touch and level.
 	madeApart int
 	names     map[media.ID]media.ID // that a cut was confirmed under
@@ -45,6 +47,9 @@ type replay struct {
 	length  int
 	blind   bool // an origin with a replaced disk made it
 	expired bool
+	lead    media.ID // of an angle
+	// gone says that some origin has removed it, if only in memory.
+	gone bool
 }
 
 func newJudge(w *world) *judge {
@@ -132,6 +137,23 @@ func (j *judge) made(o *origin, d media.Description, level bool) {
 	r.blind = r.blind || o.replaced
 }
 
+func (j *judge) madeAngle(o *origin, d media.Description) {
+	if j.replays[d.ID()] == nil {
+		j.replays[d.ID()] = &replay{length: d.Length, lead: d.Shot.Lead}
+	}
+	j.replays[d.ID()].blind = j.replays[d.ID()].blind || o.replaced
+}
+
+// noteRemovals follows an origin's Tick, in which replays expire.
+func (j *judge) noteRemovals(o *origin) {
+	for _, id := range j.order {
+		if r := j.replays[id]; j.angles && !r.gone {
+			_, err := o.catalog.Description(id)
+			r.gone = errors.Is(err, catalog.ErrRemoved)
+		}
+	}
+}
+
 func (j *judge) confirmed(o *origin, id media.ID, first, length int) {
 	j.tally.confirmed++
 	for f := (file{id, first}); f.seq < first+length; f.seq++ {
@@ -152,6 +174,13 @@ func (j *judge) deleting(d media.Description) {
 		return
 	}
 	r.expired = true
+	if r.lead.Take != 0 {
+		onDisk := slices.ContainsFunc(j.origins, func(o *origin) bool { return o.disk.takes[r.lead].Take != 0 })
+		if onDisk && !j.replays[r.lead].gone && !j.removed(r.lead) {
+			j.breach("lost: %v expired without its lead", d.ID())
+		}
+		return
+	}
 	j.expired++
 	newer := slices.DeleteFunc(slices.Clone(j.order), func(id media.ID) bool { return r.older[id] || id != d.ID() && !j.finished(id) })
 	if len(newer) < j.limits.Replays || d.ID() == j.order[len(j.order)-1] {
@@ -169,7 +198,10 @@ func (j *judge) finished(id media.ID) bool {
 	return true
 }
 
-func (j *judge) removed(id media.ID) bool { return j.asked[id] || j.replays[id].expired }
+func (j *judge) removed(id media.ID) bool {
+	r := j.replays[id]
+	return j.asked[id] || r.expired || r.lead.Take != 0 && j.removed(r.lead)
+}
 
 // vouches tells whether an origin says that it is ready, having heard all that its peers have to say.
 func (o *origin) vouches() bool {
@@ -312,8 +344,11 @@ func (j *judge) atRest(filled bool) {
 			if s.Kind == media.Replay && !j.beyondRepair(s.ID().String()) {
 				held = append(held, fmt.Sprint(s.ID(), s.Stamps, s.Claim, s.Seqs))
 			}
-			if s.Saved {
+			if s.Saved && !s.IsAngle() {
 				saved++
+			}
+			if _, err := o.catalog.Description(s.Shot.Lead); s.IsAngle() && errors.Is(err, catalog.ErrRemoved) {
+				j.breach("unbounded: %s has %v without its lead", o.name, s.ID())
 			}
 			if len(j.withdrawnOn[s.ID()]) > 0 {
 				j.breach("withdrawn, and back: %v on %s", s.ID(), o.name)

@@ -135,7 +135,7 @@ func (l *line) recall(d media.Description) {
 	}
 }
 
-func (n *news) lost() {}
+func (n *news) lost() { n.directory.Disconnected(n.origin.name) }
 
 func (n *news) Describe(d media.Description, _ bool) {
 	if d.Removal == media.Withdrawn && n.withdrawn[d.ID()].IsZero() {

@@ -124,7 +124,8 @@ func (w *world) rivalEncoders() {
 	}
 }
 
-// damageEveryCopy spoils one seq of a replay on one origin, which is cut off, and then on all. Later one copy is good again.
+// damageEveryCopy spoils one seq of a replay on one origin, which is cut off, and then on all. Later one copy is good again. The
+// second time that is while an origin is cut off, whose old word a link then hears last.
 func (w *world) damageEveryCopy() {
 	o, f := pick(w, w.origins), file{media.ID{Feed: w.name(1), Take: w.newTake()}, 0}
 	if o.put(f.id, 1, 0, "") != nil {
@@ -151,6 +152,9 @@ func (w *world) damageEveryCopy() {
 	w.wait(2 * time.Second)
 	o.get(f.id.Ref(0, 0))
 	want(false, "hidden, with a good copy")
+	if d, _ := o.catalog.Description(f.id); d.Broken {
+		w.judge.breach("hidden, with a good copy: %v on %s", f.id, o.name)
+	}
 	for _, p := range o.peers {
 		spoil(p, true)
 		p.crash(0)
@@ -159,4 +163,17 @@ func (w *world) damageEveryCopy() {
 	want(true, "listed, with no good copy")
 	spoil(pick(w, w.origins), false)
 	want(false, "hidden, with a good copy")
+
+	for _, o := range w.origins {
+		spoil(o, true)
+		o.crash(0)
+	}
+	want(true, "listed, with no good copy")
+	w.split(o, time.Hour)
+	spoil(pick(w, o.peers), false)
+	want(false, "hidden, with a good copy")
+	for _, k := range w.links {
+		k.lines[slices.Index(w.origins, o)].close()
+	}
+	want(false, "hidden, with a good copy, by an origin that is cut off")
 }

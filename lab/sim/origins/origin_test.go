@@ -138,6 +138,7 @@ func (o *origin) step() {
 		return
 	}
 	o.catalog.Tick(o.now, o.limits)
+	o.judge.noteRemovals(o)
 	for i, l := range o.lines {
 		l.step(o.now.Before(o.cutUntil[[2]*origin{l.from, o}]))
 		if o.chance(0.6) {
@@ -235,7 +236,8 @@ func (o *origin) copy(from int, l *line) {
 	}
 }
 
-func (o *origin) declare(id media.ID, length int) error {
+// declare makes a take known, with its angles.
+func (o *origin) declare(id media.ID, length int, angles ...media.Description) error {
 	d := media.Description{Feed: id.Feed, Take: id.Take, Kind: media.Live, Length: length, Created: o.now.Add(o.wall)}
 	if length > 0 {
 		d.Kind = media.Replay
@@ -243,9 +245,14 @@ func (o *origin) declare(id media.ID, length int) error {
 	d.Stamps.High = o.stamps[id]
 	_, unknown := o.catalog.Description(id)
 	level := !slices.ContainsFunc(o.origins, func(o *origin) bool { return !o.vouches() })
-	err := o.catalog.Declare(o.now, d)
+	err := o.catalog.Declare(o.now, append(angles, d)...)
 	if err == nil && unknown != nil && length > 0 {
 		o.judge.made(o, d, level)
+	}
+	for _, angle := range angles {
+		if err == nil {
+			o.judge.madeAngle(o, angle)
+		}
 	}
 	if d, _ := o.catalog.Description(id); length == 0 {
 		o.stamps[id] = max(o.stamps[id], d.Stamps.High)
@@ -274,27 +281,38 @@ func (o *origin) put(id media.ID, length, seq int, content string) error {
 	return nil
 }
 
-func (o *origin) cut(name string, footage catalog.Footage) error {
-	id, length := media.ID{Feed: name, Take: footage.Take(media.ID{})}, len(footage.Seqs)
-	if err := o.declare(id, length); err != nil {
+// cut makes a replay of the first footage, and its angles of the rest.
+func (o *origin) cut(name string, footage ...catalog.Footage) error {
+	id := media.ID{Feed: name, Take: footage[0].Take(media.ID{})}
+	takes := []media.Description{{Feed: name, Take: id.Take, Length: len(footage[0].Seqs)}}
+	for _, f := range footage[1:] {
+		takes = append(takes, media.Description{Feed: name + "." + f.From.Feed, Take: f.Take(id), Kind: media.Replay, Length: len(f.Seqs), Shot: media.Shot{Lead: id}})
+	}
+	if err := o.declare(id, takes[0].Length, takes[1:]...); err != nil {
 		return err
 	}
-	for seq, from := range footage.Seqs {
-		var wholes []*media.Segment
-		for rung, w := range from {
-			wholes = append(wholes, segment(id.Ref(seq, plan.Rung(rung)), slices.Concat(w.Runs...)))
-		}
-		if err := o.catalog.Publish(o.now, wholes); err != nil {
-			return err
+	for i, f := range footage {
+		for seq, from := range f.Seqs {
+			var wholes []*media.Segment
+			for rung, w := range from {
+				wholes = append(wholes, segment(takes[i].ID().Ref(seq, plan.Rung(rung)), slices.Concat(w.Runs...)))
+			}
+			if err := o.catalog.Publish(o.now, wholes); err != nil {
+				return err
+			}
 		}
 	}
 	var savedAt time.Time
 	o.calls = append(o.calls, func() bool {
 		if savedAt.IsZero() {
-			if saved, err := o.catalog.Saved(id, 0, length); !saved {
-				return err != nil
+			for _, d := range takes {
+				if saved, err := o.catalog.Saved(d.ID(), 0, d.Length); !saved {
+					return err != nil
+				}
 			}
-			o.judge.confirmed(o, id, 0, length)
+			for _, d := range takes {
+				o.judge.confirmed(o, d.ID(), 0, d.Length)
+			}
 			savedAt = o.now
 		}
 		name, final, err := o.catalog.Name(id)

@@ -2,6 +2,7 @@ package origins
 
 import (
 	"flag"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/lab/sim/mutant"
@@ -14,13 +15,17 @@ var (
 	mutants = flag.Bool("mutants", false, "also check that the simulation fails when a rule is taken out")
 )
 
-func TestNothingIsLostBackOrMixedInAnyOrder(t *testing.T) { simulate(t, false, *count) }
+func TestNothingIsLostBackOrMixedInAnyOrder(t *testing.T) { simulate(t, mode{}, *count) }
 
-func TestTheSameHoldsForPartsInAnyOrder(t *testing.T) { simulate(t, true, (*count+2)/3) }
+func TestTheSameHoldsForPartsInAnyOrder(t *testing.T) { simulate(t, mode{inParts: true}, (*count+2)/3) }
 
-func simulate(t *testing.T, inParts bool, count int) {
+func TestTheSameHoldsWithAnglesInAnyOrder(t *testing.T) {
+	simulate(t, mode{angles: true}, (*count+1)/2)
+}
+
+func simulate(t *testing.T, m mode, count int) {
 	sum := seeds.Run(t, *first, count, func(seed uint64, story seeds.Story) (tally, error) {
-		j := run(seed, inParts, story)
+		j := run(seed, m, story)
 		return j.tally, j.broken
 	}, func(a, b tally) tally {
 		return tally{
@@ -35,7 +40,8 @@ func simulate(t *testing.T, inParts bool, count int) {
 
 func TestASeedIsOneRun(t *testing.T) {
 	for seed := range uint64(5) {
-		if a, b := run(seed, seed%2 == 1, nil), run(seed, seed%2 == 1, nil); a.tally != b.tally || a.random.Uint64() != b.random.Uint64() {
+		m := mode{inParts: seed%2 == 1}
+		if a, b := run(seed, m, nil), run(seed, m, nil); a.tally != b.tally || a.random.Uint64() != b.random.Uint64() {
 			t.Errorf("seed %d: %+v, then %+v", seed, a.tally, b.tally)
 		}
 	}
@@ -73,17 +79,24 @@ func TestEveryMutantIsCaught(t *testing.T) {
 		{"links are answered before peers are heard", catalog + "news.go", "{Subscriber: to, link: link,", "{Subscriber: to,", "withdrawn, and back"},
 		{"links' word of a withdrawal is ignored", catalog + "peers.go", "c.learn(now, withdrawn)", "_ = now", "withdrawn, and back"},
 		{"unsaved replays have no bound", catalog + "calls.go", "&& !c.makeRoom(t, a.Bytes())", "&& false", "unbounded"},
-		{"unfinished replays push others out", catalog + "bounds.go", "return !t.whole()", "return false", "lost"},
+		{"unfinished replays push others out", catalog + "bounds.go", "return !t.fills()", "return false", "lost"},
 		{"uploads always have room", catalog + "bounds.go", "len(unfinished) > limits.Replays", "false", "unbounded"},
 		{"an encoder's stamp is ignored", catalog + "calls.go", "else if d.Stamps.High == 0 {", "else {", "the wrong encoder"},
 		{"a new encoder's stamp has no floor", catalog + "calls.go", "uint64(max(1, d.Created.UnixMilli()))", "1", "the wrong encoder"},
 		{"a copy that cannot be read counts", catalog + "peers.go", "s.failedAt[from] = true", "s.failedAt[from] = false", "listed"},
 		{"a replay is broken though an origin is away", catalog + "broken.go", "!c.loaded || !c.inTouch()", "!c.loaded", "hidden"},
 		{"a broken replay stays so", catalog + "broken.go", "t.Broken && t.playable()", "false", "hidden"},
+		{"an angle expires while its lead may be hidden", catalog + "footage.go", "t.IsAngle() && !known:", "t.IsAngle() && !known && false:", "lost"},
+		{"an angle outlasts its lead", catalog + "footage.go", "c.raise(t, media.Description{Removal: lead.Removal})", "", "unbounded"},
+		{"the last word on a broken replay holds", core + "link/directory/directory.go", "desc.Broken = t.calledBroken()", "", "hidden"},
 		{"a camera's first take keeps the name", segment + "take.go", "latest.Sub(newest) < OffAir && (best == nil || d.Compare(*best) > 0)", "(best == nil || newest.IsZero())", "stuck"},
 	} {
 		t.Run(m.name, func(t *testing.T) {
-			mutant.MustFail(t, m.file, m.rule, m.without, m.breach, "-run", "Order", "-seeds", "3000")
+			tests := "(Mixed|Parts)InAnyOrder"
+			if strings.HasPrefix(m.name, "an angle") {
+				tests = "AnglesInAnyOrder"
+			}
+			mutant.MustFail(t, m.file, m.rule, m.without, m.breach, "-run", tests, "-seeds", "3000")
 		})
 	}
 }

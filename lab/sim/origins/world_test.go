@@ -31,7 +31,7 @@ type world struct {
 	story  func(format string, args ...any) // nil unless asked for
 	later  []func() (done bool)
 
-	inParts  bool
+	mode
 	limits   catalog.Limits
 	origins  []*origin
 	links    []*link
@@ -41,6 +41,9 @@ type world struct {
 	names    int                 // of replays, used so far
 	judge    *judge
 }
+
+// mode says whether cameras send part by part or whole seqs, and whether a cut has the other camera's angle.
+type mode struct{ inParts, angles bool }
 
 type camera struct {
 	id  media.ID
@@ -87,9 +90,9 @@ func rungs(id media.ID, seq, parts int, content string) (segments []*media.Segme
 	return segments
 }
 
-// run plays one seed, until a promise breaks or the time is up. Cameras send whole seqs, or part by part.
-func run(seed uint64, inParts bool, story func(string, ...any)) *judge {
-	w := &world{random: rand.New(rand.NewPCG(seed, 0)), began: time.Unix(1e9, 0), inParts: inParts, story: story, cutUntil: map[[2]*origin]time.Time{}}
+// run plays one seed, until a promise breaks or the time is up.
+func run(seed uint64, m mode, story func(string, ...any)) *judge {
+	w := &world{random: rand.New(rand.NewPCG(seed, 0)), began: time.Unix(1e9, 0), mode: m, story: story, cutUntil: map[[2]*origin]time.Time{}}
 	w.now, w.judge, w.stamps = w.began, newJudge(w), map[media.ID]uint64{}
 	w.limits = catalog.Limits{
 		Ladder: ladder, WindowSeqs: 6, WindowBytes: 1 << 20,
@@ -269,10 +272,14 @@ func (w *world) call() {
 		for name := w.name(0.75); ; { // two operators may press at once
 			c, length := pick(w, w.cameras), 1+w.random.IntN(3)
 			id, first := c.id, max(0, c.seq-length)
+			other := *w.cameras[1-slices.Index(w.cameras, c)]
 			w.send("cut "+name+" from "+id.String(), func(o *origin) error {
 				footage, err := o.catalog.Footage(id, first, length*media.Parts)
 				if err != nil {
 					return err
+				}
+				if angle, err := o.catalog.Footage(other.id, max(0, other.seq-length), length*media.Parts); w.angles && err == nil {
+					return o.cut(name, footage, angle)
 				}
 				return o.cut(name, footage)
 			})

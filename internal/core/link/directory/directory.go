@@ -26,6 +26,9 @@ type Take struct {
 	origins map[string]bool // that have described it
 	heard   time.Time       // when it was last described, or gained a seq
 	broken  bool            // it is a replay that has stopped short of its length
+	// callsBroken has the last word of each origin on whether the replay is Broken. A word that it is not lasts only as long as
+	// its connection.
+	callsBroken map[string]bool
 }
 
 // Candidacy implements media.Candidate.
@@ -59,15 +62,16 @@ func (t *Take) Listing(now time.Time, name string) media.Listing {
 
 // Directory is one link's. It is not safe for concurrent use.
 type Directory struct {
-	rungs int
-	feeds map[string][]*Take // every take, removed or not
-	kept  map[media.ID]*Take
-	shown []*Take // what Shown last returned; nil after a change
+	rungs    int
+	feeds    map[string][]*Take // every take, removed or not
+	kept     map[media.ID]*Take
+	unlisted map[string]bool
+	shown    []*Take // what Shown last returned; nil after a change
 }
 
 // New returns an empty directory for a ladder of so many rungs.
 func New(rungs int) *Directory {
-	return &Directory{rungs: rungs, feeds: map[string][]*Take{}, kept: map[media.ID]*Take{}}
+	return &Directory{rungs: rungs, feeds: map[string][]*Take{}, kept: map[media.ID]*Take{}, unlisted: map[string]bool{}}
 }
 
 // Take finds a take by its full name. It returns nil if that is unknown or removed.
@@ -134,6 +138,9 @@ func byPlay(takes []*Take) []*Take {
 // Describe takes in an origin's description. It tells whether anything changed, and whether that origin's segments
 // fit the take as it is known here.
 func (d *Directory) Describe(now time.Time, origin string, desc media.Description) (changed, fits bool) {
+	if len(desc.Renditions) > 0 && len(desc.Renditions) != d.rungs { // it was saved with an earlier ladder
+		return false, false
+	}
 	t, known := media.Resolve(d.feeds[desc.Feed], desc.ID())
 	if known && t.Removal == media.Expired && desc.Removal == media.Kept {
 		// An origin that crashes may forget that a replay expired, and keep it. It does no harm if the replay is shown again.
@@ -141,9 +148,11 @@ func (d *Directory) Describe(now time.Time, origin string, desc media.Descriptio
 		known = false
 	}
 	if !known {
-		t = &Take{Description: desc, origins: map[string]bool{}}
+		t = &Take{Description: desc, origins: map[string]bool{}, callsBroken: map[string]bool{}}
 		d.feeds[desc.Feed], d.kept[desc.ID()] = append(d.feeds[desc.Feed], t), t
 	}
+	t.callsBroken[origin] = desc.Broken
+	desc.Broken = t.calledBroken()
 	changed = t.Merge(desc) || !known
 	if changed {
 		d.shown = nil
@@ -161,6 +170,31 @@ func (d *Directory) Describe(now time.Time, origin string, desc media.Descriptio
 		t.origins[origin], t.heard, t.Renditions = true, now, desc.Renditions // signed with the origin's present key
 	}
 	return changed, fits
+}
+
+// calledBroken tells whether an origin calls the replay broken, and none that this link can reach says otherwise. One that is cut off
+// from the others keeps to its word, though another may have mended its copy since.
+func (t *Take) calledBroken() bool {
+	words := slices.Collect(maps.Values(t.callsBroken))
+	return len(words) > 0 && !slices.Contains(words, false)
+}
+
+// Disconnected says that the connection to an origin has ended.
+func (d *Directory) Disconnected(origin string) {
+	for _, t := range d.kept {
+		if !t.callsBroken[origin] {
+			delete(t.callsBroken, origin)
+		}
+		if !t.Broken && t.calledBroken() {
+			t.Broken, d.unlisted[t.Feed] = true, true
+		}
+	}
+}
+
+// Unlisted names the feeds that fans have ceased to be offered since the last call, though no origin had news of them.
+func (d *Directory) Unlisted() []string {
+	defer clear(d.unlisted)
+	return slices.Sorted(maps.Keys(d.unlisted))
 }
 
 // Announce takes in a seq, and tells whether the listing gained it. The first digests heard for a seq are the ones
@@ -205,7 +239,7 @@ func (d *Directory) Sweep(origin string, has map[media.ID]bool) (gone []media.ID
 func (d *Directory) Tidy(now time.Time) (gone []media.ID) {
 	for _, t := range d.kept {
 		if !t.broken && len(t.Entries) < t.Length && now.Sub(t.heard) > media.Abandoned {
-			t.broken, d.shown = true, nil
+			t.broken, d.shown, d.unlisted[t.Feed] = true, nil, true
 		}
 	}
 	return d.forget(func(t *Take) bool {

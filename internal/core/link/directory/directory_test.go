@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -56,4 +57,35 @@ func TestAnglesAreShownJustBeforeTheirLeadAndNeverWithoutIt(t *testing.T) {
 	wantShown("goal.net goal.side goal save ")
 	describe("goal", 4, "", media.Withdrawn)
 	wantShown("save ")
+}
+
+func TestBugAnOriginThatIsCutOffHidesNoReplayThatAnotherHasMended(t *testing.T) {
+	d, goal := New(1), media.ID{Feed: "goal", Take: 1}
+	say := func(origin string, broken, want bool) {
+		t.Helper()
+		d.Describe(time.Time{}, origin, media.Description{Feed: goal.Feed, Take: goal.Take, Kind: media.Replay, Length: 1, Broken: broken})
+		if d.Take(goal).Broken != want {
+			t.Errorf("%s says broken: %v, and the link says %v", origin, broken, !want)
+		}
+	}
+	say("o0", true, true)
+	say("o1", true, true)
+	say("o1", false, false)
+	d.Disconnected("o0")
+	say("o0", true, false)
+	if d.Disconnected("o1"); !d.Take(goal).Broken || !slices.Equal(d.Unlisted(), []string{"goal"}) {
+		t.Error("it is offered, though its only good copy is out of reach")
+	}
+	say("o1", false, false)
+}
+
+func TestBugAnAbandonedUploadIsNamedOnceAsUnlisted(t *testing.T) {
+	d, now := New(1), time.Unix(1e9, 0)
+	d.Describe(now, "o0", media.Description{Feed: "goal", Take: 1, Kind: media.Replay, Length: 2})
+	for i, want := range [][]string{nil, nil, {"goal"}, nil} {
+		d.Tidy(now.Add(time.Duration(i) * media.Abandoned))
+		if got := d.Unlisted(); !slices.Equal(got, want) {
+			t.Errorf("at look %d it names %v", i, got)
+		}
+	}
 }

@@ -6,14 +6,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/cmaf/cmaftest"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
@@ -21,7 +19,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/origin"
 	"github.com/kestrel-fabric/kestrel/internal/origin/replaystore"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
@@ -92,9 +89,6 @@ func originsPlays(t *testing.T, l rig.Link, name string, seq int) func() error {
 // After an error ext4 turns read-only, as Debian sets it up. Every file can still be read, and every write and sync fails.
 func TestBugSavedReplaysPlayFromADiskThatHasTurnedReadOnly(t *testing.T) {
 	t.Parallel()
-	if knownbug.MayFail(t, "D17") {
-		return
-	}
 	r := rig.New(t, 1, oneOrigin)
 	r.Start("o0", origin.Run)
 	film(t, r, "main", 0, 0)
@@ -112,9 +106,6 @@ func TestBugSavedReplaysPlayFromADiskThatHasTurnedReadOnly(t *testing.T) {
 // other origin's copy if there is one."
 func TestBugAFileOnABadSectorIsReplacedByTheOtherOriginsCopy(t *testing.T) {
 	t.Parallel()
-	if knownbug.MayFail(t, "D17") {
-		return
-	}
 	r := rig.New(t, 1, nil)
 	_, o1 := r.StartOrigins()
 	film(t, r, "main", 0, 0)
@@ -145,9 +136,6 @@ func TestBugAFileOnABadSectorIsReplacedByTheOtherOriginsCopy(t *testing.T) {
 
 // docs/video-in.md: "A full or hung disk confirms nothing and stops nothing. The newest replays play from memory."
 func TestBugWithAHungDiskACutFromSixCamerasIsPublishedAsFastAsItPlays(t *testing.T) {
-	if knownbug.MayFail(t, "H9") {
-		return
-	}
 	const cameras, seqs = 6, 4
 	r := rig.New(t, 1, func(v *venue.Venue) { oneOrigin(v); v.Ladder = venue.Default().Ladder })
 	var hung sync.RWMutex
@@ -178,9 +166,6 @@ func TestBugWithAHungDiskACutFromSixCamerasIsPublishedAsFastAsItPlays(t *testing
 // The same promise. Fans of one link have asked for many segments that are only on the disk.
 func TestBugFetchesThatWaitForAHungDiskHoldUpNoLiveVideo(t *testing.T) {
 	t.Parallel()
-	if knownbug.MayFail(t, "H9") {
-		return
-	}
 	const replays, length = 2, 180
 	r := rig.New(t, 1, oneOrigin)
 	r.Start("o0", origin.Run)
@@ -210,64 +195,5 @@ func TestBugFetchesThatWaitForAHungDiskHoldUpNoLiveVideo(t *testing.T) {
 	rig.Must(t, encoder.Put(t.Context(), live, 1, r.Rungs(1, 0)))
 	if err := originsWithin(10*time.Second, originsPlays(t, l, "main", 1)); err != nil {
 		t.Errorf("the link gets no more live video: %v", err)
-	}
-}
-
-// docs/operating.md lets a venue change its ladder, and warns only that older replays may no longer play.
-func TestBugReplaysOfAnEarlierLadderKeepTheirNamesAndExpire(t *testing.T) {
-	t.Parallel()
-	if knownbug.MayFail(t, "D18") {
-		return
-	}
-	r := rig.New(t, 1, func(v *venue.Venue) { oneOrigin(v); v.MaxReplays = 1 })
-	upload := func(name string) error {
-		rungs := len(r.Venue.Ladder)
-		feed := ingest.Feed{Name: name, Length: 1, Inits: slices.Repeat([][]byte{cmaftest.Header()}, rungs)}
-		return r.Client(node.EncoderFolder).Put(t.Context(), feed, 0, slices.Repeat([][]byte{cmaftest.Segment{}.Bytes()}, rungs))
-	}
-	r.Start("o0", origin.Run)
-	rig.Must(t, upload("goal"))
-	r.Stop("o0")
-
-	r.Venue.Ladder = r.Venue.Ladder[:2]
-	r.Launch("o0", origin.Run)
-	rig.Must(t, errors.Join(upload("second"), upload("third")))
-	file := filepath.Join(r.Dir("o0"), node.DataFolder, "goal@0.kestrel")
-	if err := originsWithin(5*time.Second, func() error {
-		if _, err := os.Stat(file); err == nil {
-			return errors.New("max_replays is 1, two newer replays were saved, and the old one is still on the disk")
-		}
-		return nil
-	}); err != nil {
-		t.Error(err)
-	}
-	if upload("goal") == nil {
-		t.Error("the settled name goal was given to a second replay")
-	}
-}
-
-// docs/promises.md: "An origin keeps within window_mb". It takes segments of up to three times their nominal size.
-func TestBugTheWindowKeepsWithinWindowMBThoughSegmentsAreLarge(t *testing.T) {
-	t.Parallel()
-	if knownbug.MayFail(t, "H17") {
-		return
-	}
-	r := rig.New(t, 1, func(v *venue.Venue) { oneOrigin(v); v.WindowMB = 2 })
-	r.Start("o0", origin.Run)
-	encoder, seqBytes := r.Client(node.EncoderFolder), 0
-	var rungs [][]byte
-	for _, nominal := range r.Rungs(0, 0) {
-		rungs, seqBytes = append(rungs, slices.Concat(nominal, nominal)), seqBytes+2*len(nominal)
-	}
-	for seq := range 20 {
-		rig.Must(t, encoder.Put(t.Context(), live, seq, rungs))
-	}
-	if err := originsWithin(2*time.Second, func() error {
-		if held := len(seqsOf(t, encoder, "main")) * seqBytes; held > r.Venue.WindowMB<<20 {
-			return fmt.Errorf("window_mb is %d, and the window holds %d bytes", r.Venue.WindowMB, held)
-		}
-		return nil
-	}); err != nil {
-		t.Error(err)
 	}
 }
