@@ -14,10 +14,19 @@ import (
 const leastResendWait = 20 * time.Millisecond
 
 // Tune has a connection resend lost packets soon. On Linux before 6.15, and on other systems, it does nothing.
-func Tune(conn net.Conn) {
+func Tune(conn net.Conn) { control(conn, tune) }
+
+// mostUnsentBytes keeps a gigabit busy for a quarter of a millisecond.
+const mostUnsentBytes = 32 << 10
+
+// QueueLittle has the kernel take little more than it can send at once. The rest waits in the process, where news can pass it and
+// it can be cancelled. Except on Linux, it does nothing.
+func QueueLittle(conn net.Conn) { control(conn, queueLittle) }
+
+func control(conn net.Conn, set func(fd uintptr)) {
 	if socket, ok := conn.(syscall.Conn); ok {
 		if raw, err := socket.SyscallConn(); err == nil {
-			_ = raw.Control(tune)
+			_ = raw.Control(set)
 		}
 	}
 }

@@ -3,3 +3,5 @@
 package backhaul
 
 func tune(uintptr) {}
+
+func queueLittle(uintptr) {}

@@ -42,8 +42,9 @@ func (*oneSegment) Feed(string) proto.Feed {
 }
 
 func (*oneSegment) Parts(_ time.Duration, ref media.Ref) (parts []*media.Part, fetched bool) {
+	follows := (&media.Header{}).Before() // so that each part seems to continue the last
 	for video := range slices.Chunk(benchBytes[:segmentBytes], segmentBytes/media.Parts) {
-		parts = append(parts, &media.Part{Header: media.Header{Ref: ref, Index: len(parts), Bytes: len(video)}, Video: video})
+		parts = append(parts, &media.Part{Header: media.Header{Ref: ref, Index: len(parts), Bytes: len(video), Digest: follows}, Video: video})
 	}
 	return parts, true
 }

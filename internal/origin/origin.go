@@ -80,6 +80,7 @@ func run(ctx context.Context, n *node.Node, disk replaystore.Disk) error {
 		return err
 	}
 	listener.Follow(n.Keys)
+	o.server.TakesTurns = true
 	o.server.Accept = func(conn *relay.Conn) (func(proto.Message), func()) { return o.accept(ctx, conn) }
 	o.register(n.Metrics)
 

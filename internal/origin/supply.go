@@ -9,8 +9,10 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/catalog"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	core "github.com/kestrel-fabric/kestrel/internal/core/relay"
 	"github.com/kestrel-fabric/kestrel/internal/relay"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
 // maxOpen bounds the fetches of one link that wait for a camera and, separately, those that wait for the disk.
@@ -19,23 +21,24 @@ const maxOpen = 1024
 // client is a link, or another origin, that is connected to this one.
 type client struct {
 	conn    *relay.Conn
+	route   func(*proto.Fetch) core.Route
 	waiting []proto.Fetch // for parts that are yet to be filmed; guarded by the origin's lock
 }
 
 // accept serves one connection.
 func (o *origin) accept(ctx context.Context, conn *relay.Conn) (hear func(proto.Message), ended func()) {
-	c := &client{conn: conn}
+	c := &client{conn: conn, route: o.routesOf(conn.Peer)}
 	o.look(func(time.Time) { o.clients = append(o.clients, c) })
 	ctx, stop := context.WithCancel(ctx)
 	var reads sync.WaitGroup
 	reading := make(chan struct{}, maxOpen)
+	var subscribe sync.Once // since it has all that is held listed, under the lock
 	hear = func(m proto.Message) {
 		switch m := m.(type) {
 		case *proto.Subscribe:
-			o.look(func(time.Time) {
-				o.catalog.Unsubscribe(conn)
-				o.catalog.Subscribe(conn, conn.Peer.Role == trust.Link)
-			})
+			subscribe.Do(func() { o.look(func(time.Time) { o.catalog.Subscribe(conn, conn.Peer.Role == trust.Link) }) })
+		case *proto.Cancel:
+			o.look(func(time.Time) { c.forget(m.Ref) })
 		case *proto.Recall:
 			o.recall(m.Withdrawn)
 		case *proto.Fetch:
@@ -71,7 +74,7 @@ func (o *origin) accept(ctx context.Context, conn *relay.Conn) (hear func(proto.
 // fetch answers as much of a fetch as is in memory, and says where the segment is.
 func (o *origin) fetch(c *client, f proto.Fetch) (where catalog.Whereabouts) {
 	o.look(func(now time.Time) {
-		c.waiting = slices.DeleteFunc(c.waiting, func(earlier proto.Fetch) bool { return earlier.Ref == f.Ref })
+		c.forget(f.Ref)
 		switch where = o.answerFetch(now, c, &f); {
 		case where == catalog.Coming && len(c.waiting) < maxOpen:
 			c.waiting = append(c.waiting, f)
@@ -91,9 +94,39 @@ func (o *origin) answerFetch(now time.Time, c *client, f *proto.Fetch) catalog.W
 	return where
 }
 
+// forget ends the wait for a segment. It needs the lock.
+func (c *client) forget(ref media.Ref) {
+	c.waiting = slices.DeleteFunc(c.waiting, func(f proto.Fetch) bool { return f.Ref == ref })
+}
+
 func (c *client) supply(f *proto.Fetch, parts []*media.Part) {
 	for ; f.From < len(parts); f.From++ {
-		c.conn.Supply(parts[f.From])
+		c.conn.SupplyBy(c.route(f), parts[f.From])
+	}
+}
+
+// routesOf goes by the origin's own venue file, so no link can claim a place at the top of the tree. One that is listed with no
+// address stays out of the tree, and has no other source.
+func (o *origin) routesOf(peer trust.Identity) func(*proto.Fetch) core.Route {
+	var mu sync.Mutex // guards the rest
+	var known *venue.Venue
+	var listed bool
+	var place, links int
+	return func(f *proto.Fetch) core.Route {
+		mu.Lock()
+		defer mu.Unlock()
+		if v := o.node.Venue(); v != known {
+			tree := v.Tree()
+			_, listed = v.Link(peer.Name)
+			known, place, links = v, slices.IndexFunc(tree, func(l venue.Link) bool { return l.Name == peer.Name }), len(tree)
+		}
+		switch {
+		case !listed:
+			return core.Detour
+		case place < 0:
+			return core.Tree
+		}
+		return core.RouteOf(place, links, f.Ref, f.Orphan)
 	}
 }
 

@@ -5,13 +5,13 @@
 package relay
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
-	"slices"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +19,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/backhaul"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	core "github.com/kestrel-fabric/kestrel/internal/core/relay"
 	"github.com/kestrel-fabric/kestrel/internal/rawsock"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
@@ -29,15 +30,13 @@ const URL = "/v1/supply"
 var protocol = fmt.Sprintf("kestrel-supply/%d", proto.Version)
 
 const (
-	// writeBytes is how much is gathered for one write, unless a single part is longer.
-	writeBytes = 128 << 10
 	// pulseEvery is how often the serving side shows that it is alive.
 	pulseEvery = 500 * time.Millisecond
 	// deadAfter is the silence after which a connection is replaced. TCP alone would take minutes.
 	deadAfter = 3 * time.Second
-	// Over busyBytes of queued news, a long list waits. Over maxNewsBytes, or maxQueuedBytes of video, the other node is
-	// not keeping up, and is dropped.
-	busyBytes, maxNewsBytes, maxQueuedBytes = 512 << 10, 32 << 20, 128 << 20
+	// Over busyBytes of queued news, a long list waits. Over maxNewsBytes, or maxQueuedBytes or maxQueuedParts of video, the other
+	// node is not keeping up, and is dropped.
+	busyBytes, maxNewsBytes, maxQueuedBytes, maxQueuedParts = 512 << 10, 32 << 20, 128 << 20, 8 << 10
 )
 
 // Conn is either end of a connection. Its methods never wait, and are safe for concurrent use.
@@ -49,11 +48,12 @@ type Conn struct {
 	start time.Time
 	wake  chan struct{}
 	end   context.CancelFunc
+	turns *turns // nil unless the server takes turns
 
-	mu        sync.Mutex // guards the rest
-	frames    []byte     // waiting to be sent; they go before any part
-	parts     []*media.Part
-	partBytes int
+	mu     sync.Mutex // guards the rest. It may be taken under the lock of turns.
+	frames []byte     // waiting to be sent; they go before any part
+	parts  core.Queue
+	inTurn bool // a batch of detours may be sent
 }
 
 // newConn returns a connection, and a context that ends with it.
@@ -63,20 +63,26 @@ func newConn(ctx context.Context, conn *tls.Conn) (*Conn, context.Context) {
 	return &Conn{tls: conn, start: time.Now(), wake: make(chan struct{}, 1), end: end}, ctx
 }
 
+// Close ends the connection.
+func (c *Conn) Close() { c.end() }
+
 // Send queues a message.
 func (c *Conn) Send(m proto.Message) {
 	c.queue(func() { c.frames = proto.AppendFramed(c.frames, m) })
 }
 
 // Supply queues a part, which is not copied until its turn comes.
-func (c *Conn) Supply(part *media.Part) {
-	c.queue(func() { c.parts, c.partBytes = append(c.parts, part), c.partBytes+len(part.Signed)+len(part.Video) })
+func (c *Conn) Supply(part *media.Part) { c.SupplyBy(core.Tree, part) }
+
+// SupplyBy is Supply for a Server that takes turns, on which a detour waits for the connection's.
+func (c *Conn) SupplyBy(route core.Route, part *media.Part) {
+	c.queue(func() { c.parts.Add(route, part) })
 }
 
 func (c *Conn) queue(add func()) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.frames) > maxNewsBytes || c.partBytes > maxQueuedBytes {
+	if len(c.frames) > maxNewsBytes || c.parts.Bytes() > maxQueuedBytes || c.parts.Len() > maxQueuedParts {
 		c.end()
 		return
 	}
@@ -107,22 +113,21 @@ func (c *Conn) Busy() bool {
 	return len(c.frames) > busyBytes
 }
 
-// sooner puts live video first, and then the parts with the fewest bytes before them. That keeps each segment's parts in
-// order, and puts the first parts and the low rungs, which taps wait for, in front of the rest.
-func sooner(a, b *media.Part) int {
-	return cmp.Or(min(a.Length, 1)-min(b.Length, 1), a.Offset+a.Bytes-b.Offset-b.Bytes)
+// batch is what is written at once.
+type batch struct {
+	frames []byte
+	parts  []*media.Part
+	timed  bool       // a receipt is asked for
+	detour core.Route // of the parts that are left waiting for a turn
 }
 
 // next takes what is to be written now.
-func (c *Conn) next() (frames []byte, parts []*media.Part) {
+func (c *Conn) next() batch {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	slices.SortStableFunc(c.parts, sooner)
-	for before := c.partBytes; len(c.parts) > 0 && before-c.partBytes < writeBytes; c.parts = slices.Delete(c.parts, 0, 1) {
-		parts, c.partBytes = append(parts, c.parts[0]), c.partBytes-len(c.parts[0].Signed)-len(c.parts[0].Video)
-	}
-	frames, c.frames = c.frames, nil
-	return frames, parts
+	b := batch{frames: c.frames, parts: c.parts.Batch(c.inTurn), timed: c.inTurn}
+	c.frames, c.inTurn, b.detour = nil, false, c.parts.Detour()
+	return b
 }
 
 // write sends what is queued until the connection ends, and adds the video to sent.
@@ -130,9 +135,12 @@ func (c *Conn) write(ctx context.Context, pulse <-chan time.Time, sent *atomic.I
 	defer c.end()
 	socket := c.tls.NetConn().(*socket)
 	socket.corked.Store(true)
-	for frame := []byte(nil); ; {
-		frames, parts := c.next()
-		if len(frames)+len(parts) == 0 {
+	for frame, waits := []byte(nil), false; ; {
+		b := c.next()
+		if c.turns != nil && (b.detour != core.Tree || waits || len(b.parts) > 0) {
+			b.timed, waits = c.turns.writing(c, b), b.detour != core.Tree
+		}
+		if len(b.frames)+len(b.parts) == 0 && !b.timed {
 			select {
 			case <-ctx.Done():
 				return
@@ -142,26 +150,20 @@ func (c *Conn) write(ctx context.Context, pulse <-chan time.Time, sent *atomic.I
 			}
 			continue
 		}
-		_, _ = c.tls.Write(frames) // the socket is corked, so only the flush can fail
-		for _, part := range parts {
+		_, _ = c.tls.Write(b.frames) // the socket is corked, so only the flush can fail
+		for _, part := range b.parts {
 			frame, _ = proto.AppendFramedFields(frame[:0], &proto.Supplied{Signed: part.Signed, Video: part.Video})
 			_, _ = c.tls.Write(frame)
 			_, _ = c.tls.Write(part.Video)
 			sent.Add(int64(len(part.Video)))
 		}
+		if b.timed {
+			_, _ = c.tls.Write(proto.AppendFramed(frame[:0], &proto.AskReceipt{}))
+		}
 		if socket.flush() != nil {
 			return
 		}
 	}
-}
-
-// readFrame handles the messages of the next frame. They may keep its bytes.
-func readFrame(r io.Reader, mostBytes uint32, handle func(proto.Message) error) error {
-	frame, err := proto.ReadFramed(r, nil, mostBytes)
-	if err != nil {
-		return err
-	}
-	return proto.Each(frame, handle)
 }
 
 // socket lies under TLS, which by itself makes a system call for every record of 16 KiB.
@@ -175,6 +177,7 @@ type socket struct {
 
 func newSocket(c net.Conn) *socket {
 	backhaul.Tune(c)
+	backhaul.QueueLittle(c)
 	c = rawsock.Over(c)
 	return &socket{Conn: c, in: c}
 }
@@ -194,11 +197,13 @@ func (s *socket) Write(b []byte) (int, error) {
 func (s *socket) flush() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for some := range slices.Chunk(s.out, 4*writeBytes) { // so that the deadline is for progress, however much there is
+	for rest := s.out; len(rest) > 0; {
 		s.SetWriteDeadline(time.Now().Add(deadAfter))
-		if _, err := s.Conn.Write(some); err != nil {
+		n, err := s.Conn.Write(rest)
+		if err != nil && (n == 0 || !errors.Is(err, os.ErrDeadlineExceeded)) { // the deadline is for progress, however much there is
 			return err
 		}
+		rest = rest[n:]
 	}
 	s.out = s.out[:0]
 	return nil

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	core "github.com/kestrel-fabric/kestrel/internal/core/relay"
 )
 
 // These connections have no writer, as if the node at the far end never read.
@@ -19,7 +20,7 @@ func TestANodeThatDoesNotReadHoldsOnlySoMuchVideo(t *testing.T) {
 	for range 1024 {
 		c.Supply(part)
 	}
-	if held := len(c.parts) * len(part.Video); ctx.Err() == nil || held == 0 || held > maxQueuedBytes+len(part.Video) {
+	if held := c.parts.Len() * len(part.Video); ctx.Err() == nil || held == 0 || held > maxQueuedBytes+len(part.Video) {
 		t.Errorf("with %d bytes held, its connection has the error %v", held, ctx.Err())
 	}
 }
@@ -36,7 +37,7 @@ func TestANodeThatDoesNotReadItsNewsIsDropped(t *testing.T) {
 }
 
 func TestLiveVideoAndFirstPartsPassAReplay(t *testing.T) {
-	c, video := &Conn{}, make([]byte, writeBytes)
+	c, video := &Conn{}, make([]byte, core.BatchBytes)
 	for _, segment := range []struct {
 		feed   string
 		length int
@@ -46,7 +47,7 @@ func TestLiveVideoAndFirstPartsPassAReplay(t *testing.T) {
 		}
 	}
 	var order []string
-	for _, parts := c.next(); len(parts) > 0; _, parts = c.next() {
+	for parts := c.next().parts; len(parts) > 0; parts = c.next().parts {
 		order = append(order, fmt.Sprint(parts[0].Ref.Feed, parts[0].Index))
 	}
 	if got := fmt.Sprint(order); got != "[main0 main1 goal0 save0 goal1 save1]" {

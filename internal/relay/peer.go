@@ -2,6 +2,7 @@ package relay
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -16,6 +17,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/inbound/greeting"
+	core "github.com/kestrel-fabric/kestrel/internal/core/relay"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
@@ -24,6 +26,8 @@ const (
 	dialTime, answerTime = 2 * time.Second, 250 * time.Millisecond
 	// redial is the mean time from the start of one attempt to the start of the next, if it fails sooner.
 	redial = 200 * time.Millisecond
+	// framingBytes is more than a frame adds to the one part in it.
+	framingBytes = 16
 )
 
 // Peer is the dialling side of the connection to one node. Set its fields, then call Run.
@@ -61,9 +65,29 @@ func (p *Peer) use(ctx context.Context, conn *tls.Conn, in io.Reader) (err error
 	go c.write(ctx, nil, nil)
 	for hear := p.Connected(c); err == nil; {
 		conn.SetReadDeadline(time.Now().Add(deadAfter))
-		err = readFrame(in, media.MaxBytes, hear)
+		err = c.readFrame(in, hear)
 	}
 	return err
+}
+
+// readFrame passes on the messages of the serving side's next frame. They may keep its bytes.
+func (c *Conn) readFrame(in io.Reader, hear func(proto.Message) error) error {
+	frame, err := proto.ReadFramed(in, nil, media.MaxBytes)
+	if err != nil {
+		return err
+	}
+	return proto.Each(frame, func(m proto.Message) error {
+		switch m := m.(type) {
+		case *proto.AskReceipt:
+			c.Send(&proto.Receipt{})
+			return nil
+		case *proto.Supplied:
+			if len(frame) > len(m.Signed)+len(m.Video)+framingBytes { // the part would keep all of the frame in memory
+				m.Signed, m.Video = bytes.Clone(m.Signed), bytes.Clone(m.Video)
+			}
+		}
+		return hear(m)
+	})
 }
 
 func (p *Peer) connect(ctx context.Context) (*tls.Conn, *bufio.Reader, error) {
@@ -75,7 +99,7 @@ func (p *Peer) connect(ctx context.Context) (*tls.Conn, *bufio.Reader, error) {
 	}
 	defer context.AfterFunc(ctx, func() { tcp.Close() })()
 	socket := newSocket(tcp)
-	socket.in = bufio.NewReaderSize(socket.in, writeBytes)
+	socket.in = bufio.NewReaderSize(socket.in, core.BatchBytes)
 	conn := tls.Client(socket, p.TLS)
 	answer := &greeting.Conn{Conn: conn}
 	in := bufio.NewReaderSize(answer, 1024)

@@ -4,28 +4,39 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/inbound"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
 
-// maxRequestBytes bounds a frame from the node that dialled.
-const maxRequestBytes = 4 << 10
+const (
+	// maxRequestBytes bounds a frame from the node that dialled.
+	maxRequestBytes = 4 << 10
+	// requestsPerSecond bounds the work, much of it under a lock, that one node can cause. More are read only as the rate allows. A link
+	// that watches 130 feeds at every rung sends 400.
+	requestsPerSecond = 2000
+)
 
 // Server is the serving side of relay connections. Each node has one, which lasts until its request's context ends.
 type Server struct {
 	// Accept is called for each connection. It returns who hears its messages, one at a time, and who hears of its end.
 	Accept func(*Conn) (hear func(proto.Message), ended func())
+	// TakesTurns is for an origin, whose connections can then carry detours.
+	TakesTurns bool
 	// SentBytes counts the video that has left.
 	SentBytes atomic.Int64
 
 	newest sync.Map // each node's *Conn, by its name
+	turns  turns
 }
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -46,13 +57,42 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		older.(*Conn).end()
 	}
 	defer s.newest.CompareAndDelete(c.Peer.Name, c)
+	if s.TakesTurns {
+		c.turns = &s.turns
+		defer s.turns.forget(c)
+	}
 	var writer sync.WaitGroup
 	defer writer.Wait()
 	defer c.end()
 	writer.Go(func() { c.write(ctx, time.Tick(pulseEvery), &s.SentBytes) })
 	hear, ended := s.Accept(c)
 	defer ended()
-	for readFrame(buffered, maxRequestBytes, func(m proto.Message) error { hear(m); return nil }) == nil {
+	c.readRequests(ctx, buffered, hear)
+}
+
+// readRequests passes on the messages of the node that dialled, until the connection ends.
+func (c *Conn) readRequests(ctx context.Context, in io.Reader, hear func(proto.Message)) {
+	pace := rate.NewLimiter(requestsPerSecond, requestsPerSecond)
+	for err := error(nil); err == nil; {
+		var frame []byte
+		if frame, err = proto.ReadFramed(in, nil, maxRequestBytes); err != nil {
+			return
+		}
+		known := false
+		err = proto.Each(frame, func(m proto.Message) error {
+			known = true
+			if _, is := m.(*proto.Receipt); is && c.turns != nil && c.turns.received(c) {
+				return nil
+			}
+			hear(m)
+			if m, is := m.(*proto.Cancel); is { // only now can no more of its parts be queued
+				c.queue(func() { c.parts.Cancel(m.Ref) })
+			}
+			return pace.Wait(ctx)
+		})
+		if err == nil && !known {
+			err = pace.Wait(ctx)
+		}
 	}
 }
 

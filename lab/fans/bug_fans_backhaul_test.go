@@ -57,9 +57,6 @@ func TestBugFansPlayOnBesideALinkThatHasLostTheOrigins(t *testing.T) {
 
 // Promise 5. The origins' wires carry three times what the venue needs, and each fan's links are well and half idle.
 func TestBugFansRecoverAfterTheOriginsStoodStillForTwoSeconds(t *testing.T) {
-	if knownbug.MayFail(t, "H1") {
-		return
-	}
 	h := fansOpen(t, fansSetup{links: 8, linkKbps: 24_000, ladder: plan.Ladder{800, 1400, 2400, 4000}})
 	cameras := []string{"a", "b", "c"}
 	for _, name := range cameras {
@@ -131,9 +128,6 @@ func fansSlowDown(h *fansHall, child, parent string, each time.Duration) {
 // Promise 5. No fan reaches the slow link, and their own links and both origins are well and idle. They are at the lowest rung:
 // above it a live viewing gives up the rest of each slow segment instead.
 func TestBugALinkThatRelaysSlowlyStallsNoFanOfTheOthers(t *testing.T) {
-	if knownbug.MayFail(t, "H2") {
-		return
-	}
 	h := fansOpen(t, fansSetup{ladder: plan.Ladder{800}})
 	for _, child := range []string{"L1", "L2", "L3"} {
 		fansSlowDown(h, child, "L0", 700*time.Millisecond)

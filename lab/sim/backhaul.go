@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
@@ -62,6 +63,9 @@ func (b *backhaul) hangUp() {
 // fetch carries out the relay's work.
 func (l *linkNode) fetch() {
 	work := l.relay.Work()
+	for _, r := range work.Cancels {
+		l.cancel(r)
+	}
 	for _, r := range work.Requests {
 		l.request(r)
 	}
@@ -89,6 +93,18 @@ func (l *linkNode) request(r relay.Request) {
 			parent.relay.Serve(parent.clock(), int(l.id), r.Ref, r.From)
 			parent.fetch()
 		})
+	}
+}
+
+func (l *linkNode) cancel(r relay.Request) {
+	if r.To.Origin {
+		if o := l.origins[r.To.Place]; together(&o.process, &l.process) {
+			o.later(backhaulTime, func() {
+				o.subscribed = slices.DeleteFunc(o.subscribed, func(s subscriber) bool { return s.link == l && s.ref == r.Ref })
+			})
+		}
+	} else if parent := l.links[r.To.Place]; together(&parent.process, &l.process) {
+		parent.later(backhaulTime, func() { parent.relay.Cancelled(int(l.id), r.Ref) })
 	}
 }
 

@@ -25,7 +25,8 @@ func (oneCamera) Feed(string) proto.Feed              { return proto.Feed{Take: 
 
 func (oneCamera) Parts(_ time.Duration, ref media.Ref) (parts []*media.Part, fetched bool) {
 	for index := range media.Parts {
-		parts = append(parts, &media.Part{Header: media.Header{Ref: ref, Index: index, Bytes: 1000}, Video: make([]byte, 1000)})
+		h := media.Header{Ref: ref, Index: index, Bytes: 1000, Digest: (&media.Header{}).Before()} // so that each follows the last
+		parts = append(parts, &media.Part{Header: h, Video: make([]byte, 1000)})
 	}
 	return parts, true
 }
@@ -248,5 +249,37 @@ func TestAViewerThatHasHungUpIsRememberedWhileItDialsAgain(t *testing.T) {
 	}
 	if l.Knows(7) {
 		t.Error("it is never forgotten")
+	}
+}
+
+// twoContents is a store that has the first parts of one content, until it is told to have all of another.
+type twoContents struct {
+	oneCamera
+	second *bool
+}
+
+func (s twoContents) Parts(_ time.Duration, ref media.Ref) (parts []*media.Part, fetched bool) {
+	describer, count, video := media.NewDescriber(ref, 0), media.Parts/2, make([]byte, media.PartAlign)
+	if *s.second {
+		count, video[0] = media.Parts, 1
+	}
+	for range count {
+		parts = append(parts, &media.Part{Header: describer.Next(video), Video: video})
+	}
+	return parts, true
+}
+
+func TestBugAStockPlayersResponseIsNeverFinishedFromAnotherContent(t *testing.T) {
+	b, second := newStockBench(t), false
+	b.Store = twoContents{second: &second}
+	d := wholeSegment(0, 0, Hints{})
+	if _, err := b.Download(0, b.path, d); err != nil {
+		t.Fatal(err)
+	}
+	b.Advance(TickEvery)
+	second = true
+	b.Grown(TickEvery, d.Ref)
+	if b.Advance(2 * TickEvery); !b.path.Closed() {
+		t.Error("the response goes on")
 	}
 }

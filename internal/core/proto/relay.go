@@ -26,6 +26,9 @@ func init() {
 	register[Missing]()
 	register[Probe]()
 	register[Working]()
+	register[Cancel]()
+	register[Receipt]()
+	register[AskReceipt]()
 }
 
 // Subscribe asks an origin for all that it has published, then CaughtUp, and then each change.
@@ -38,12 +41,15 @@ func (*Subscribe) code(*coder) {}
 type Fetch struct {
 	Ref  media.Ref
 	From int
+	// Orphan tells an origin that the link's parent sends it nothing.
+	Orphan bool
 }
 
 func (*Fetch) kind() byte { return 65 }
 func (m *Fetch) code(c *coder) {
 	segment(c, &m.Ref)
 	upTo(c, &m.From, media.Parts-1)
+	flag(c, &m.Orphan)
 }
 
 func segment(c *coder, ref *media.Ref) {
@@ -180,3 +186,21 @@ type Working struct{}
 
 func (*Working) kind() byte  { return 87 }
 func (*Working) code(*coder) {}
+
+// Cancel ends a Fetch. Parts that have left already still arrive.
+type Cancel struct{ Ref media.Ref }
+
+func (*Cancel) kind() byte      { return 69 }
+func (m *Cancel) code(c *coder) { segment(c, &m.Ref) }
+
+// AskReceipt follows a batch of an origin's parts, and is answered with a Receipt as soon as it is read.
+type AskReceipt struct{}
+
+func (*AskReceipt) kind() byte  { return 88 }
+func (*AskReceipt) code(*coder) {}
+
+// Receipt says that all before an AskReceipt has arrived.
+type Receipt struct{}
+
+func (*Receipt) kind() byte  { return 70 }
+func (*Receipt) code(*coder) {}

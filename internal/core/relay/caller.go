@@ -40,7 +40,7 @@ func (r *Relay) Configure(now time.Duration, config Config) {
 	r.config, r.sources.config = config, config
 	clear(r.sources.benched)
 	for _, s := range slices.Clone(r.held) {
-		s.refused = nil
+		s.asked, s.refused = nil, nil
 		if !s.whole() {
 			r.subscribe(now, s)
 		}

@@ -4,7 +4,8 @@
 // A link subscribes to a segment when one of its own phones, or another link, first wants it, and never on a guess. So what
 // it fetches and holds follows what is watched there, whatever the size of the catalogue. The source sends each part as soon
 // as it has it. The first source is the link's parent in a tree (tree.go), which keeps the origins' load flat as the venue grows.
-// A source that is late or wrong is benched, and the subscription goes to the next (sources.go).
+// A source that is late or wrong is benched, and the next is asked (sources.go). A parent that is only late stays subscribed, since the
+// origins may be the cause. They put the tree before such detours (turns.go), so it catches up, and the link then goes back to it.
 //
 // What exists is learned from the origins directly (feeds.go), so a relay can tell a late source from a part that is not yet filmed.
 package relay
@@ -13,6 +14,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/link/directory"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
@@ -43,6 +46,8 @@ type Request struct {
 	To   Source
 	Ref  media.Ref
 	From int
+	// Orphan says that the link's parent for the segment has sent it nothing lately.
+	Orphan bool
 }
 
 // Reply answers the Request of the link at a place.
@@ -55,8 +60,9 @@ type Reply struct {
 
 // Work is what a relay asks of its caller.
 type Work struct {
-	Requests []Request
-	Replies  []Reply
+	// Cancels end earlier Requests, and are sent before these.
+	Cancels, Requests []Request
+	Replies           []Reply
 	// Probes lists the links that are to be asked whether they are Working. For each that says so, call Answered.
 	Probes []Source
 	// Grown lists the segments that have gained a part, for the link's core.
@@ -68,6 +74,8 @@ type Relay struct {
 	feeds
 	config  Config
 	sources sources
+	// allowances bound what each link below, by its place, can have fetched.
+	allowances map[int]*rate.Limiter
 
 	segments map[media.Ref]*segment
 	held     []*segment // the same, in the order in which they were first wanted
@@ -84,15 +92,20 @@ type segment struct {
 	waiting time.Duration // since when the source has owed its next part, or when it brought the last
 
 	// These matter until it is whole.
-	source   Source
-	refused  []Source
-	children []child
+	owed, owedAt time.Duration // how far it had fallen behind its playing time when its next part came to be owed, by whatever source
+	source       Source        // the one that is waited for
+	lag          time.Duration // by how much it has sent the segment slower than it plays
+	asked        []Source      // those that are subscribed to: the source, and a parent that it stands in for
+	refused      []Source
+	children     []child
 }
 
-// child is another link's subscription.
-type child struct{ place, from int }
-
 func (s *segment) whole() bool { return len(s.parts) == media.Parts }
+
+// behind is by how much the segment has come slower than it plays.
+func (s *segment) behind(now time.Duration) time.Duration {
+	return max(0, s.owed+now-s.owedAt-media.PartTime)
+}
 
 // byUse puts first the segment that can best be spared. One that is being filmed is in use, though its viewers have nothing
 // to read between two parts.
@@ -103,7 +116,7 @@ func byUse(a, b *segment) int {
 // New returns a relay that knows of no feed.
 func New(config Config) *Relay {
 	return &Relay{
-		config: config, segments: map[media.Ref]*segment{},
+		config: config, segments: map[media.Ref]*segment{}, allowances: map[int]*rate.Limiter{},
 		feeds:   feeds{Directory: directory.New(len(config.Ladder)), ladder: config.Ladder, edges: map[media.ID]*edge{}},
 		sources: sources{config: config, benched: map[Source]time.Duration{}, answers: map[Source]answers{}},
 	}
@@ -135,7 +148,7 @@ func (r *Relay) Fetch(now time.Duration, ref media.Ref) bool {
 	if !r.Expects(ref) {
 		return false
 	}
-	s := &segment{ref: ref, used: now}
+	s := &segment{ref: ref, used: now, owedAt: now}
 	r.segments[ref], r.held = s, append(r.held, s)
 	r.subscribe(now, s)
 	return true
@@ -148,24 +161,46 @@ func (r *Relay) subscribe(now time.Duration, s *segment) {
 		r.dropWhere(func(other *segment) bool { return other == s })
 		return
 	}
-	s.source, s.waiting = source, now
-	r.work.Requests = append(r.work.Requests, Request{source, s.ref, len(s.parts)})
+	r.turnTo(now, s, source)
 }
 
-// Serve takes the Request of the link at a place.
-func (r *Relay) Serve(now time.Duration, place int, ref media.Ref, from int) {
-	if !r.Fetch(now, ref) {
-		r.work.Replies = append(r.work.Replies, Reply{To: place, Ref: ref})
-		return
+// turnTo asks a source for a segment. If that is a detour, the parent is asked too, unless it has failed lately and the origin has not.
+func (r *Relay) turnTo(now time.Duration, s *segment, source Source) {
+	parent, has := r.config.parent(s.ref)
+	if has && source.Origin && !slices.Contains(s.refused, parent) && (r.sources.isBenched(now, source) || !r.sources.isBenched(now, parent)) {
+		r.ask(now, s, parent)
 	}
-	s := r.segments[ref]
-	for _, part := range s.parts[min(from, len(s.parts)):] {
-		r.work.Replies = append(r.work.Replies, Reply{place, ref, part})
-	}
-	if !s.whole() {
-		s.children = append(slices.DeleteFunc(s.children, func(c child) bool { return c.place == place }), child{place, from})
-	}
+	r.ask(now, s, source)
+	r.waitFor(now, s, source)
 }
+
+func (r *Relay) ask(now time.Duration, s *segment, source Source) {
+	if !slices.Contains(s.asked, source) {
+		s.asked = append(s.asked, source)
+	}
+	parent, has := r.config.parent(s.ref)
+	orphan := has && source.Origin && now > r.sources.answers[parent].last+mostPatience
+	r.work.Requests = append(r.work.Requests, Request{source, s.ref, len(s.parts), orphan})
+}
+
+// waitFor makes one of those that were asked the segment's source. No other origin need then send it.
+func (r *Relay) waitFor(now time.Duration, s *segment, source Source) {
+	s.source, s.waiting, s.lag = source, now, 0
+	r.cancel(s, func(other Source) bool { return other.Origin && other != source })
+}
+
+func (r *Relay) cancel(s *segment, unwanted func(Source) bool) {
+	s.asked = slices.DeleteFunc(s.asked, func(source Source) bool {
+		if !unwanted(source) {
+			return false
+		}
+		r.work.Requests = slices.DeleteFunc(r.work.Requests, func(q Request) bool { return q.To == source && q.Ref == s.ref })
+		r.work.Cancels = append(r.work.Cancels, Request{To: source, Ref: s.ref})
+		return true
+	})
+}
+
+func anySource(Source) bool { return true }
 
 // Receive takes in a part. Nothing is kept or passed on that an origin did not sign.
 func (r *Relay) Receive(now time.Duration, from Source, signed, video []byte) {
@@ -187,7 +222,22 @@ func (r *Relay) Keep(now time.Duration, from Source, part *media.Part) {
 	if s == nil || part.Index != len(s.parts) { // a source that was left may still answer
 		return
 	}
+	if part.Index > 0 && !part.Follows(&s.parts[part.Index-1].Header) { // it has another content under this name
+		r.Refused(now, from, s.ref)
+		return
+	}
+	if r.contradicts(part) { // and so may all the parts before it
+		r.dropWhere(func(other *segment) bool { return other == s })
+		r.sources.bench(now, from)
+		return
+	}
 	r.sources.answered(now, from, now-s.waiting)
+	s.owed, s.owedAt = s.behind(now), now
+	s.lag = max(0, s.lag+now-s.waiting-media.PartTime)
+	if !from.Origin && s.source.Origin && slices.Contains(s.asked, from) { // the parent was quicker after all
+		r.sources.restore(from)
+		r.waitFor(now, s, from)
+	}
 	s.parts, s.waiting, r.bytes = append(s.parts, part), now, r.bytes+len(part.Video)
 	for _, c := range s.children {
 		if part.Index >= c.from {
@@ -195,7 +245,11 @@ func (r *Relay) Keep(now time.Duration, from Source, part *media.Part) {
 		}
 	}
 	if s.whole() {
-		s.children = nil
+		if !from.Origin && from == s.source {
+			r.sources.restore(from)
+		}
+		r.cancel(s, func(other Source) bool { return other != from })
+		s.children, s.asked = nil, nil
 	}
 	r.work.Grown = append(r.work.Grown, s.ref)
 	most := r.config.MaxBytes
@@ -208,28 +262,64 @@ func (r *Relay) Keep(now time.Duration, from Source, part *media.Part) {
 	}
 }
 
+// contradicts tells whether a part ends other bytes than the origins have announced. Only their newest announcement of a seq is kept.
+func (r *Relay) contradicts(part *media.Part) bool {
+	take := r.Take(part.Ref.ID())
+	if take == nil {
+		return false
+	}
+	a, listed := take.Entry(part.Ref.Seq)
+	return listed && a.Parts() == part.Index+1 && a.Digests[part.Ref.Rung] != media.Digest{} && a.Digests[part.Ref.Rung] != part.Digest
+}
+
 // wrong leaves a source that has sent what no origin signed. If it was the last resort already, it is instead found late in
 // due course, or sources that are all wrong would be asked in a tight loop.
 func (r *Relay) wrong(now time.Duration, source Source) {
-	if now >= r.sources.benched[source] {
+	if !r.sources.isBenched(now, source) {
 		r.Lost(now, source)
 	}
 }
 
 // Refused takes in a source's word that it cannot get a segment.
 func (r *Relay) Refused(now time.Duration, from Source, ref media.Ref) {
-	if s := r.segments[ref]; s != nil && !s.whole() && s.source == from {
-		s.refused = append(s.refused, from)
+	s := r.segments[ref]
+	if s == nil || !slices.Contains(s.asked, from) {
+		return
+	}
+	r.cancel(s, func(source Source) bool { return source == from })
+	s.refused = append(s.refused, from)
+	if s.source == from {
 		r.subscribe(now, s)
 	}
 }
 
-// Lost benches a source, as when its connection has ended, and moves its subscriptions to others.
+// Lost benches a source whose connection has ended, and moves its subscriptions to others.
 func (r *Relay) Lost(now time.Duration, source Source) {
 	r.sources.bench(now, source)
 	for _, s := range slices.Clone(r.held) {
+		r.cancel(s, func(other Source) bool { return other == source })
 		if !s.whole() && s.source == source {
 			s.refused = nil // they may have it by now
+			r.subscribe(now, s)
+		}
+	}
+}
+
+// leave benches the source of a segment that is late, and asks the next for it and for others like it. An origin that keeps a detour
+// waiting may well be prompt with the tree's parts. A detour always keeps its place at some origin, beside any at its parent.
+func (r *Relay) leave(now time.Duration, late *segment) {
+	source := late.source
+	_, detour := r.config.parent(late.ref)
+	r.sources.left(now, source)
+	for _, s := range slices.Clone(r.held) {
+		parent, has := r.config.parent(s.ref)
+		if s.whole() || s.source != source || has != detour {
+			continue
+		}
+		s.refused = nil // they may have it by now
+		if next, ok := r.sources.best(now, s.ref, []Source{parent}); has && ok {
+			r.turnTo(now, s, next)
+		} else {
 			r.subscribe(now, s)
 		}
 	}
@@ -244,7 +334,7 @@ func (r *Relay) Answered(from Source) { r.sources.isWorking(from) }
 // Advance leaves the sources that are late, and drops what is no longer wanted. Call it several times in leastPatience.
 func (r *Relay) Advance(now time.Duration) {
 	if r.tidy(now, r.config.Window) {
-		r.dropWhere(func(s *segment) bool { return now > s.used+keepFor || r.Removed(s.ref.ID()) })
+		r.dropWhere(func(s *segment) bool { return r.abandoned(now, s) || r.Removed(s.ref.ID()) })
 		feeds := map[string]bool{}
 		for _, s := range r.held {
 			feeds[s.ref.Feed] = true
@@ -255,14 +345,25 @@ func (r *Relay) Advance(now time.Duration) {
 		switch {
 		case s.whole():
 		case !r.published(s.ref, len(s.parts)):
-			s.waiting = now
+			s.waiting, s.lag, s.owed, s.owedAt = now, 0, 0, now
 		case r.sources.probes(now, s.source, s.waiting):
 			r.work.Probes = append(r.work.Probes, s.source)
-		case r.sources.late(now, s.ref, s.source, s.waiting) && !r.sources.excused(now, s.ref, s.source, s.waiting):
-			r.Lost(now, s.source)
+		case r.sources.late(now, s.ref, s.source, s.waiting) && !r.sources.excused(now, s.ref, s.source, s.waiting-s.lag):
+			r.leave(now, s)
 			return
 		}
 	}
+}
+
+// abandoned tells whether nobody wants a segment any more. Live viewers skip what is far behind, and the rest of it would only hold up
+// the segments that they have gone on to.
+func (r *Relay) abandoned(now time.Duration, s *segment) bool {
+	if len(s.children) > 0 && r.Expects(s.ref) {
+		return false
+	}
+	take, e := r.Take(s.ref.ID()), r.edges[s.ref.ID()]
+	skipped := !s.whole() && e != nil && take != nil && take.Kind == media.Live && s.ref.Seq < e.end.Seq()-1
+	return now > s.used+keepFor || skipped && now > s.used+3*plan.Slot
 }
 
 // Bytes is the length of all the video that is held.
@@ -274,6 +375,7 @@ func (r *Relay) dropWhere(unwanted func(*segment) bool) {
 			return false
 		}
 		delete(r.segments, s.ref)
+		r.cancel(s, anySource)
 		for _, part := range s.parts {
 			r.bytes -= len(part.Video)
 		}

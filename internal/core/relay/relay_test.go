@@ -17,6 +17,7 @@ import (
 const (
 	ms, tick = time.Millisecond, 4 * time.Millisecond
 	origins  = 2
+	start    = time.Minute
 )
 
 var ladder = plan.Ladder{40, 80}
@@ -30,6 +31,7 @@ const (
 	altersHeaders
 	refuses
 	withholds // but answers probes
+	dead      // its connections are refused
 )
 
 // backhaul is relays, and two origins that have all that is filmed. Each hop takes a tick.
@@ -45,6 +47,10 @@ type backhaul struct {
 	askers map[int]bool // the links that have asked an origin
 	// originsLag is how long the origins take over a part that they have told of.
 	originsLag time.Duration
+	// The origins do nothing while they are stopped. With no wires, all that they send arrives at once.
+	stopped bool
+	wires   []*wire
+	ladder  plan.Ladder
 }
 
 type subscription struct {
@@ -53,7 +59,11 @@ type subscription struct {
 }
 
 func newBackhaul(t *testing.T, links, maxBytes int, takes ...*relaytest.Take) *backhaul {
-	b := &backhaul{t: t, now: time.Minute, takes: takes, told: map[media.ID]media.Position{}, faults: map[relay.Source]fault{}, asked: map[relay.Source]int{}}
+	return newBackhaulOf(t, ladder, links, maxBytes, takes...)
+}
+
+func newBackhaulOf(t *testing.T, ladder plan.Ladder, links, maxBytes int, takes ...*relaytest.Take) *backhaul {
+	b := &backhaul{t: t, ladder: ladder, now: start, takes: takes, told: map[media.ID]media.Position{}, faults: map[relay.Source]fault{}, asked: map[relay.Source]int{}}
 	b.askers = map[int]bool{}
 	for place := range links {
 		b.relays = append(b.relays, relay.New(relay.Config{
@@ -69,25 +79,15 @@ func (b *backhaul) take(ref media.Ref) *relaytest.Take {
 }
 
 func (b *backhaul) filmed(ref media.Ref) []*media.Part {
-	return b.take(ref).Parts(ladder, ref.Seq, ref.Rung)
+	return b.take(ref).Parts(b.ladder, ref.Seq, ref.Rung)
 }
 
 func (b *backhaul) run(span time.Duration) {
 	for end := b.now + span; b.now < end; {
 		b.now += tick
-		for _, t := range b.takes {
-			for _, r := range b.relays {
-				relaytest.Tell(r, b.now, ladder, t, b.told[t.ID], t.End(b.now))
-			}
-			b.told[t.ID] = t.End(b.now)
+		if !b.stopped {
+			b.runOrigins()
 		}
-		for i := range b.open {
-			s := &b.open[i]
-			for end := b.take(s.Ref).End(b.now - b.originsLag); s.From < media.Parts && media.PositionOf(s.Ref.Seq, s.From) < end; s.From++ {
-				b.reply(s.To, relay.Reply{To: s.place, Ref: s.Ref, Part: b.filmed(s.Ref)[s.From]})
-			}
-		}
-		b.open = slices.DeleteFunc(b.open, func(s subscription) bool { return s.From == media.Parts })
 		works := make([]relay.Work, len(b.relays))
 		for place, r := range b.relays {
 			r.Advance(b.now)
@@ -99,10 +99,49 @@ func (b *backhaul) run(span time.Duration) {
 	}
 }
 
+func (b *backhaul) runOrigins() {
+	for _, t := range b.takes {
+		for _, r := range b.relays {
+			relaytest.Tell(r, b.now, b.ladder, t, b.told[t.ID], t.End(b.now))
+		}
+		b.told[t.ID] = t.End(b.now)
+	}
+	for i := range b.open {
+		s := &b.open[i]
+		for end := b.take(s.Ref).End(b.now - b.originsLag); s.From < media.Parts && media.PositionOf(s.Ref.Seq, s.From) < end; s.From++ {
+			if part := b.filmed(s.Ref)[s.From]; b.wires != nil {
+				b.wires[s.To.Place].queue(s, part)
+			} else {
+				b.reply(s.To, relay.Reply{To: s.place, Ref: s.Ref, Part: part})
+			}
+		}
+	}
+	b.open = slices.DeleteFunc(b.open, func(s subscription) bool { return s.From == media.Parts })
+	for _, w := range b.wires {
+		w.carry(b)
+	}
+}
+
+func (b *backhaul) cancel(place int, r relay.Request) {
+	if !r.To.Origin {
+		b.relays[r.To.Place].Cancelled(place, r.Ref)
+		return
+	}
+	b.open = slices.DeleteFunc(b.open, func(s subscription) bool { return s.place == place && s.To == r.To && s.Ref == r.Ref })
+	if b.wires != nil {
+		b.wires[r.To.Place].lines[place].queue.Cancel(r.Ref)
+	}
+}
+
 func (b *backhaul) carryOut(place int, work relay.Work) {
+	for _, r := range work.Cancels {
+		b.cancel(place, r)
+	}
 	for _, r := range work.Requests {
 		if b.asked[r.To]++; r.To.Origin {
 			b.open, b.askers[place] = append(b.open, subscription{r, place}), true
+		} else if b.faults[r.To] == dead {
+			b.relays[place].Refused(b.now, r.To, r.Ref)
 		} else {
 			b.relays[r.To.Place].Serve(b.now, place, r.Ref, r.From)
 		}
@@ -129,6 +168,8 @@ func (b *backhaul) reply(from relay.Source, r relay.Reply) {
 		to.Receive(b.now, from, r.Part.Signed, make([]byte, len(r.Part.Video)))
 	case fault == altersHeaders:
 		to.Receive(b.now, from, r.Part.Signed[1:], r.Part.Video)
+	case b.wires != nil: // a house moves too much to hash it all
+		to.Keep(b.now, from, r.Part)
 	default:
 		to.Receive(b.now, from, r.Part.Signed, r.Part.Video)
 	}
@@ -221,19 +262,78 @@ func TestOriginsThatAreSlowAreNotAskedByEveryLink(t *testing.T) {
 	}
 }
 
+// At 1 s links do ask the origins as well, since they cannot tell this from a slow parent. But they get each part as soon as the tree
+// can bring it, and leave the origins again once those are prompt.
+func TestBugOriginsThatAreSlowForLongAreLeftAgainByEveryLink(t *testing.T) {
+	t.Parallel()
+	for _, lag := range []time.Duration{time.Second, 1500 * ms, 3 * time.Second} {
+		h := newHouse(t, 60, 3)
+		h.play(4 * time.Second)
+		h.originsLag = lag
+		if p := h.play(8 * time.Second); lag < liveDelay && p.lowestLate > 0 {
+			t.Errorf("with origins %v late, fans cannot play", lag)
+		}
+		h.originsLag = 0
+		h.play(8 * time.Second)
+		clear(h.askers)
+		if p := h.play(4 * time.Second); p.late > 0 || len(h.askers) != 16 {
+			t.Errorf("after the origins were %v late, %d links go on asking them", lag, len(h.askers))
+		}
+	}
+}
+
+// The parent sends nothing, or some parts and then nothing, or every part slowly. No fan who has tapped waits for over a second.
 func TestAParentThatSaysItIsWorkingIsLeftAfterASecond(t *testing.T) {
 	t.Parallel()
-	camera := relaytest.Live(1, 0, 0)
-	b := newBackhaul(t, 2, 1<<30, camera)
-	b.faults[relay.Source{Place: 1}] = withholds
-	b.run(plan.Slot)
-	refs := []media.Ref{camera.Ref(28, 0), camera.Ref(29, 0)} // of which one is the other link's stripe
-	for _, ref := range refs {
-		b.relays[0].Fetch(b.now, ref)
+	for _, c := range []struct {
+		parts int
+		every time.Duration
+	}{{0, 0}, {4, tick}, {4, 600 * ms}, {media.Parts, 320 * ms}, {media.Parts, 600 * ms}, {media.Parts, 980 * ms}} {
+		camera, parent := relaytest.Live(1, 0, 0), relay.Source{Place: 1}
+		b := newBackhaul(t, 2, 1<<30, camera)
+		b.faults[parent] = withholds
+		b.run(plan.Slot)
+		refs, began := []media.Ref{camera.Ref(28, 0), camera.Ref(29, 0)}, b.now // of which one is the other link's stripe
+		for _, ref := range refs {
+			b.relays[0].Fetch(b.now, ref)
+		}
+		for sent, held := 0, 0; held < media.Parts; {
+			b.run(tick)
+			if sent < c.parts && b.now >= began+time.Duration(sent+1)*c.every {
+				for _, ref := range refs {
+					b.relays[0].Receive(b.now, parent, b.filmed(ref)[sent].Signed, b.filmed(ref)[sent].Video)
+				}
+				sent++
+			}
+			held = min(b.held(0, refs[0]), b.held(0, refs[1]))
+			if held < media.Parts && b.now >= began+time.Duration(held)*media.PartTime+time.Second+3*tick {
+				t.Fatalf("with %+v it has %d parts after %v", c, held, b.now-began)
+			}
+		}
+		if b.asked[parent] != 1 {
+			t.Errorf("with %+v it asked %v", c, b.asked)
+		}
 	}
-	b.run(time.Second + 3*tick)
-	if b.asked[relay.Source{Place: 1}] != 1 || b.held(0, refs[0])+b.held(0, refs[1]) != 2*media.Parts {
-		t.Errorf("it asked %v, and has %d bytes", b.asked, b.relays[0].Bytes())
+}
+
+func TestAParentThatSaysItIsWorkingCannotStretchASegment(t *testing.T) {
+	t.Parallel()
+	for _, every := range []time.Duration{400 * ms, 900 * ms} {
+		camera, parent := relaytest.Live(1, 0, 0), relay.Source{Place: 1}
+		b := newBackhaul(t, 2, 1<<30, camera)
+		b.faults[parent] = withholds
+		b.run(plan.Slot)
+		for _, ref := range []media.Ref{camera.Ref(28, 0), camera.Ref(29, 0)} {
+			began := b.now
+			for b.relays[0].Fetch(b.now, ref); b.held(0, ref) < media.Parts; {
+				part := b.filmed(ref)[b.held(0, ref)]
+				b.run(every)
+				b.relays[0].Receive(b.now, parent, part.Signed, part.Video)
+			}
+			if took := b.now - began; took > plan.SegmentTime+time.Second {
+				t.Errorf("with a part every %v, %v took %v", every, ref, took)
+			}
+		}
 	}
 }
 

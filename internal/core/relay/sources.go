@@ -29,6 +29,8 @@ type sources struct {
 	config  Config
 	benched map[Source]time.Duration // until when
 	answers map[Source]answers
+	// stay is the patience with an origin when the others have failed. It is not lowered before stayUntil.
+	stay, stayUntil time.Duration
 }
 
 // answers is how a source has lately done.
@@ -39,6 +41,8 @@ type answers struct {
 
 	probed  time.Duration // when it was last asked whether it is working
 	working bool          // it has said so since
+	// doubted says that it was left for being late, and has not made up for that.
+	doubted bool
 }
 
 // best is the first of a segment's parent and the origins that is not benched, or else the one that was benched first.
@@ -49,17 +53,32 @@ func (s *sources) best(now time.Duration, ref media.Ref, except []Source) (best 
 			best, ok = source, true
 		}
 	}
-	stripe := stripeOf(ref)
-	if parent, has := parentOf(s.config.Place, s.config.Links, stripe); has {
-		consider(Source{Place: parent})
+	first := stripeOf(ref)
+	if parent, has := s.config.parent(ref); has {
+		consider(parent)
+		first += s.config.Place // so that the links below one that has failed share the origins
 	}
 	for i := range s.config.Origins {
-		consider(Source{Origin: true, Place: (stripe + i) % s.config.Origins})
+		consider(Source{Origin: true, Place: (first + i) % s.config.Origins})
 	}
 	return best, ok
 }
 
 func (s *sources) bench(now time.Duration, source Source) { s.benched[source] = now + benchTime }
+
+func (s *sources) isBenched(now time.Duration, source Source) bool { return now < s.benched[source] }
+
+// restore is for a link that has brought a part sooner than an origin, or a whole segment in good time.
+func (s *sources) restore(link Source) {
+	delete(s.benched, link)
+	s.doubt(link, false)
+}
+
+func (s *sources) doubt(link Source, doubted bool) {
+	a := s.answers[link]
+	a.doubted = doubted
+	s.answers[link] = a
+}
 
 // answered notes a good part, which the source kept waiting so long.
 func (s *sources) answered(now time.Duration, source Source, waited time.Duration) {
@@ -85,14 +104,14 @@ func (s *sources) late(now time.Duration, ref media.Ref, source Source, since ti
 	if !source.Origin {
 		patience *= 2
 	}
-	if now < s.benched[source] || now < s.answers[source].last+patience {
+	if s.isBenched(now, source) || now < s.answers[source].last+patience {
 		patience = media.PartTime
 	}
 	return now > since+min(patience, media.PartTime)
 }
 
-// When a part is held up near the top of the tree, it is late for every link below. If they all turned to the origins, those
-// would send a copy to each, fall behind, and so keep every link's parent late for good. So a link first probes its parent.
+// When a part is held up near the top of the tree, it is late for every link below. If they all turned to the origins, the
+// few that need to would wait for their turns among the rest. So a link first probes its parent.
 // One that answers is left to deal with its own source, and only the links next to the fault go round it.
 
 // probes tells whether a source that has owed a part since some time should now be probed, and notes that it is.
@@ -112,12 +131,46 @@ func (s *sources) isWorking(source Source) {
 	s.answers[source] = a
 }
 
-// excused tells whether a late source has answered its probe, or has yet time to. A link that answers and sends nothing is
-// left all the same, unless the origins have lately been as slow.
+// excused tells whether a late link is waited for, though the segment has been falling behind since some time: it has answered its
+// probe, or has yet time to. One that answers and is slower than the video plays is left all the same, unless the origins have
+// lately been as slow.
 func (s *sources) excused(now time.Duration, ref media.Ref, source Source, since time.Duration) bool {
 	a := s.answers[source]
-	return !source.Origin && (a.working || now <= a.probed+leastPatience) &&
-		now <= since+max(mostPatience, 2*s.nextTakes(now, ref, source))
+	if source.Origin {
+		return s.allFailing(now) && now < min(a.last, since)+s.stay
+	}
+	patience := max(mostPatience, 2*s.nextTakes(now, ref, source))
+	if a.doubted { // or every return to a slow link would cost its fans as much again
+		patience = media.PartTime
+	}
+	return (a.working || now <= a.probed+leastPatience) && now <= since+patience
+}
+
+// To change origins has the parts that are on their way sent twice, which origins that are all behind cannot afford. So each time
+// that a link finds them all late, it stays four times as long with the next, provided that it sends anything.
+
+// allFailing tells whether some origin is benched, and at most one is not.
+func (s *sources) allFailing(now time.Duration) bool {
+	benched := 0
+	for place := range s.config.Origins {
+		if s.isBenched(now, Source{Origin: true, Place: place}) {
+			benched++
+		}
+	}
+	return benched >= max(1, s.config.Origins-1)
+}
+
+// left benches a source that is late.
+func (s *sources) left(now time.Duration, source Source) {
+	switch {
+	case !source.Origin:
+		s.doubt(source, true)
+	case s.allFailing(now):
+		s.stay, s.stayUntil = min(4*max(s.stay, media.PartTime), benchTime), now+2*benchTime
+	case now > s.stayUntil:
+		s.stay = media.PartTime
+	}
+	s.bench(now, source)
 }
 
 // nextTakes is the longest that the source after this one has lately kept a part waiting.

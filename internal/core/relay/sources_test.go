@@ -16,7 +16,7 @@ func TestHowLongAParentIsWaitedFor(t *testing.T) {
 		"slow, as the origin is too":                    {time.Second, 30 * ms, 30 * ms, 120 * ms},
 		"slow, as the origin is by far":                 {time.Second, 30 * ms, time.Second, media.PartTime},
 	} {
-		s, parent := sources{Config{Links: 1, Origins: 1}, map[Source]time.Duration{}, map[Source]answers{}}, Source{Place: 1}
+		s, parent := New(Config{Links: 1, Origins: 1}).sources, Source{Place: 1}
 		s.answered(0, Source{Origin: true}, c.originTook)
 		now := time.Duration(0)
 		for ; !s.late(now, media.Ref{}, parent, 0); now += ms {

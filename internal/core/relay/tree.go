@@ -37,3 +37,50 @@ func parentOf(place, links, stripe int) (parent int, ok bool) {
 	}
 	return parent, ok
 }
+
+// Route says why a link asks a source for a segment. The lowest is served first.
+type Route int
+
+const (
+	// Tree is as the tree has it.
+	Tree Route = iota
+	// The others are detours, which go round the link's parent to an origin: for a stripe that it fetches for its group, or for
+	// itself alone. Those of orphans, whose parents send them nothing, are the likeliest to be needed.
+	GroupOrphan
+	Orphan
+	GroupDetour
+	Detour
+	routes
+)
+
+// RouteOf is the route by which an origin sends a segment to the link at a place, among so many. A link that falsely claims to be an
+// orphan still gets only its turn.
+func RouteOf(place, links int, ref media.Ref, orphan bool) Route {
+	parent, has := parentOf(place, links, stripeOf(ref))
+	switch forGroup := parent/stripes != place/stripes; {
+	case !has:
+		return Tree
+	case orphan && forGroup:
+		return GroupOrphan
+	case orphan:
+		return Orphan
+	case forGroup:
+		return GroupDetour
+	}
+	return Detour
+}
+
+// parent is the link from which this one gets a segment, and false if that is from the origins.
+func (c Config) parent(ref media.Ref) (Source, bool) {
+	place, has := parentOf(c.Place, c.Links, stripeOf(ref))
+	return Source{Place: place}, has
+}
+
+// feeds tells whether the link at a place gets a segment from this one.
+func (c Config) feeds(place int, ref media.Ref) bool {
+	if place < 0 || place >= c.Links {
+		return false
+	}
+	parent, has := parentOf(place, c.Links, stripeOf(ref))
+	return has && parent == c.Place
+}

@@ -12,6 +12,7 @@ import (
 	"iter"
 	"net/http"
 	"reflect"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,7 +45,8 @@ type Cache struct {
 	core     *core.Relay
 	grown    []media.Ref
 	sources  map[core.Source]*source
-	children map[int]*relay.Conn // the links that fetch from this one, by their IDs
+	children map[int]*relay.Conn // the links that fetch from this one, by their places in tree
+	tree     []venue.Link
 	venue    *venue.Venue        // that the sources were chosen from
 	keys     []ed25519.PublicKey // that what is held was checked with
 	// The cameras' fingerprints are kept apart, or they would soon push out the replays', which are wanted for longer.
@@ -80,6 +82,7 @@ func (c *Cache) Run(ctx context.Context) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	failed := make(chan error, 1)
+	c.review(ctx) // so that the links that dial have their places
 	if self, _ := c.node.Venue().Link(c.node.Name); self.Address != "" {
 		listener, err := relay.Listen(venue.ListenOn(self.Address), c.node.Keys.ServerTLS(trust.Link))
 		if err != nil {
@@ -92,7 +95,6 @@ func (c *Cache) Run(ctx context.Context) error {
 	}
 	c.work.Go(func() { c.saveWithdrawals(ctx) })
 	for review := time.Tick(plan.Slot); ; {
-		c.review(ctx)
 		for _, feed := range c.unlisted() {
 			c.changed(feed)
 		}
@@ -102,6 +104,7 @@ func (c *Cache) Run(ctx context.Context) error {
 		case err := <-failed:
 			return err
 		case <-review:
+			c.review(ctx)
 		}
 	}
 }
@@ -156,9 +159,12 @@ func (c *Cache) carryOut() {
 				conn.Send(&proto.Probe{})
 			}
 		}
+		for _, r := range work.Cancels {
+			c.sources[r.To].cancel(r.Ref)
+		}
 		for _, r := range work.Requests {
 			if s := c.sources[r.To]; s.conn != nil {
-				s.ask(r.Ref, r.From)
+				s.ask(r)
 			} else {
 				c.core.Refused(time.Since(c.started), r.To, r.Ref)
 				again = true
@@ -168,24 +174,37 @@ func (c *Cache) carryOut() {
 }
 
 func (c *Cache) acceptChild(conn *relay.Conn) (hear func(proto.Message), ended func()) {
-	id := int(conn.Peer.Link)
-	c.update(func(time.Duration) { c.children[id] = conn })
+	var place int
+	c.update(func(time.Duration) {
+		if place = slices.IndexFunc(c.tree, func(l venue.Link) bool { return l.Name == conn.Peer.Name }); place < 0 {
+			conn.Close() // it may be in a venue file that has yet to be read here
+			return
+		}
+		c.core.Gone(place)
+		c.children[place] = conn
+	})
 	hear = func(m proto.Message) {
-		switch m := m.(type) {
-		case *proto.Fetch:
-			c.update(func(now time.Duration) { c.core.Serve(now, id, m.Ref, m.From) })
-		case *proto.Probe:
-			c.update(func(now time.Duration) {
+		c.update(func(now time.Duration) {
+			if c.children[place] != conn {
+				return
+			}
+			switch m := m.(type) {
+			case *proto.Fetch:
+				c.core.Serve(now, place, m.Ref, m.From)
+			case *proto.Cancel:
+				c.core.Cancelled(place, m.Ref)
+			case *proto.Probe:
 				if c.core.Working(now) {
 					conn.Send(&proto.Working{})
 				}
-			})
-		}
+			}
+		})
 	}
 	return hear, func() {
 		defer c.lock()()
-		if c.children[id] == conn {
-			delete(c.children, id)
+		if c.children[place] == conn {
+			delete(c.children, place)
+			c.core.Gone(place)
 		}
 	}
 }

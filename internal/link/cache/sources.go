@@ -33,10 +33,17 @@ type source struct {
 }
 
 // ask subscribes to a segment. A source that is only slow may be asked again, and must not then send everything twice.
-func (s *source) ask(ref media.Ref, from int) {
-	if next, owes := s.owed[ref]; !owes || next > from {
-		s.owed[ref] = from
-		s.conn.Send(&proto.Fetch{Ref: ref, From: from})
+func (s *source) ask(r core.Request) {
+	if next, owes := s.owed[r.Ref]; !owes || next > r.From {
+		s.owed[r.Ref] = r.From
+		s.conn.Send(&proto.Fetch{Ref: r.Ref, From: r.From, Orphan: r.Orphan})
+	}
+}
+
+func (s *source) cancel(ref media.Ref) {
+	if _, owes := s.owed[ref]; owes && s.conn != nil {
+		delete(s.owed, ref)
+		s.conn.Send(&proto.Cancel{Ref: ref})
 	}
 }
 
@@ -50,14 +57,20 @@ func (s *source) brought(h *media.Header) {
 
 // connect finds this link's place in a venue, and keeps the connections that it still needs. It needs the lock.
 func (c *Cache) connect(ctx context.Context, now time.Duration, v *venue.Venue) {
-	tree := slices.DeleteFunc(slices.Clone(v.Links), func(l venue.Link) bool { return l.Address == "" })
-	slices.SortFunc(tree, func(a, b venue.Link) int { return cmp.Compare(a.ID, b.ID) })
+	tree := v.Tree()
 	config := core.Config{Links: 1, Origins: len(v.Origins), Ladder: v.Ladder, MaxBytes: v.CacheMB << 20, Window: v.Window().Window}
-	// A link with no address for other links stays out of the tree.
 	if place := slices.IndexFunc(tree, func(l venue.Link) bool { return l.Name == c.node.Name }); place >= 0 {
 		config.Place, config.Links = place, len(tree)
 	}
 	c.core.Configure(now, config)
+	if !slices.EqualFunc(tree, c.tree, func(a, b venue.Link) bool { return a.Name == b.Name }) {
+		for place, child := range c.children { // its place may now be another's, so it has to dial and ask again
+			child.Close()
+			c.core.Gone(place)
+		}
+		clear(c.children)
+	}
+	c.tree = tree
 
 	unused := map[target]*source{}
 	for _, s := range c.sources {
