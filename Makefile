@@ -32,6 +32,7 @@ test: deps build bin/golangci-lint bin/promtool ## Run the linters and the tests
 	tools/test test '$(ONLY)'
 
 bugs: deps build ## Run the test of every bug, mended or open, with no mark excusing any, and print each verdict
+	@tools/install Xvfb vlc WebKitWebDriver
 	tools/test bugs '$(ONLY)'
 
 simulate: ## Run the simulation on thousands of seeds, and check that it fails when a rule is taken out
@@ -82,7 +83,7 @@ players: ## Have hls.js, Shaka, ffmpeg, mpv, VLC, GStreamer, Firefox and WebKitG
 	@tools/install go node npm ffmpeg chromium Xvfb mpv vlc gst-play-1.0 firefox-esr WebKitWebDriver
 	cd lab/demo/testdata/players && npm ci --no-audit --no-fund
 	@mkdir -p runs/players
-	cd lab/demo && go test -run TestPlayers -players '$(PLAYERS)' -player-logs $(CURDIR)/runs/players
+	cd lab/demo && go test -run 'TestPlayers|TestBugWebKitGTK' -players '$(PLAYERS)' -player-logs $(CURDIR)/runs/players
 
 throughput: ## Measure what one link carries for each core, with TLS, on a fast wire
 	@tools/install go

@@ -3,6 +3,7 @@ package demo_test
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"net"
@@ -12,6 +13,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -25,6 +27,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 	"github.com/kestrel-fabric/kestrel/lab/demo"
 	"github.com/kestrel-fabric/kestrel/lab/drill"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
@@ -48,8 +51,7 @@ var players = []struct{ name, command string }{
 	{"GStreamer", `gst-launch-1.0 playbin3 uri=PLAYLIST audio-sink="fakesink sync=true" ` +
 		`video-sink="videoconvertscale ! video/x-raw,width=480,height=270 ! ximagesink"`},
 	{"Firefox", "firefox-esr --no-remote --profile $HOME --width 500 --height 600 PAGE"},
-	// With no sound card WebKitGTK forgets that the video is muted, and would then want a tap after each underrun.
-	{"WebKitGTK", "env WEBKIT_DISABLE_COMPOSITING_MODE=1 /usr/lib/*/webkit2gtk-4.1/MiniBrowser --autoplay-policy=allow " +
+	{"WebKitGTK", "env WEBKIT_DISABLE_COMPOSITING_MODE=1 /usr/lib/*/webkit2gtk-4.1/MiniBrowser " +
 		"--enable-write-console-messages-to-stdout=true --geometry=800x600 PAGE"},
 }
 
@@ -94,6 +96,67 @@ func TestPlayers(t *testing.T) {
 	rig.Must(t, table.Flush())
 	load, _ := os.ReadFile("/proc/loadavg") // or the line has none
 	fmt.Printf("\nThe links sent %.0f%% of what they could. The machine's load is %.5s.\n\n", 100*h.fullness(t, opened), load)
+}
+
+// playAlone has one of the players watch a camera on idle links for 22 s, early in which something happens.
+func playAlone(t *testing.T, name string, happens func(*hall)) showing {
+	h := openHallOnLoop(t, numberedFootage(t), loopSeconds, demo.Config{Ladder: thin, LinkKbps: 30_000})
+	s, seen := openScreen(t), make(chan showing, 1)
+	p := players[slices.IndexFunc(players, func(p struct{ name, command string }) bool { return p.name == name })]
+	h.startPlayer(t, p.name, p.command, h.Venue.Links[0], s)
+	rig.Eventually(t, func() error {
+		if _, ok := s.frame(); !ok {
+			return errors.New("there is no picture")
+		}
+		return nil
+	})
+	go func() { seen <- s.watch(t.Context(), 5*time.Second, 22*time.Second) }()
+	time.Sleep(6 * time.Second)
+	happens(h)
+	return <-seen
+}
+
+func needPrograms(t *testing.T, names ...string) {
+	for _, name := range names {
+		if _, err := exec.LookPath(name); err != nil {
+			t.Skipf("this needs %s, which make players installs", name)
+		}
+	}
+}
+
+// With no controller the link leads a player from the top rung to the lowest, whose picture is smaller.
+func TestBugVLCPlaysOnAtAChangeOfRung(t *testing.T) {
+	needPrograms(t, "Xvfb", "vlc")
+	if knownbug.MayFail(t, "H18") {
+		return
+	}
+	seen := playAlone(t, "VLC", func(h *hall) {
+		for _, controller := range h.Venue.Controllers {
+			rig.Must(t, h.Kill(controller.Name))
+		}
+	})
+	if seen.start == 0 || len(seen.breaks) > 0 {
+		t.Errorf("it started after %.1f s (0 is never): %s", seen.start.Seconds(), strings.Join(seen.breaks, "; "))
+	}
+}
+
+// The page has been catching up with the camera, at another rate, when its links go for longer than its buffer lasts.
+func TestBugWebKitGTKPlaysOnAfterAnUnderrun(t *testing.T) {
+	if *whichPlayers == "" && os.Getenv(knownbug.Unmarked) == "" {
+		t.Skip("this needs WebKitGTK: make players, or make bugs")
+	}
+	seen := playAlone(t, "WebKitGTK", func(h *hall) {
+		for _, link := range h.Venue.Links {
+			rig.Must(t, h.Kill(link.Name))
+		}
+		time.Sleep(5 * time.Second)
+		for _, link := range h.Venue.Links {
+			rig.Must(t, h.Start(link.Name))
+		}
+	})
+	if seen.start == 0 || seen.longest > 7*time.Second {
+		t.Errorf("it started after %.1f s (0 is never): %s", seen.start.Seconds(), strings.Join(seen.breaks, "; "))
+	}
 }
 
 // startPlayer gives a player a ticket and a door of its own, and counts the bytes that it gets from the links.

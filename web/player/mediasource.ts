@@ -88,7 +88,8 @@ export class MediaSourcePlayer implements Player {
 
   /** Sets the speed. The phone's times are then ignored until `retimed`. */
   setRate(rate: number): void {
-    this.video.defaultPlaybackRate = this.video.playbackRate = this.rate = rate;
+    this.video.defaultPlaybackRate = this.rate = rate;
+    this.playAt(rate);
     this.timedFrom = Infinity;
   }
 
@@ -200,8 +201,15 @@ export class MediaSourcePlayer implements Player {
     const lateS = (dueS - video.currentTime) / this.rate;
     if (lateS > LOST_S && !video.seeking) video.currentTime = dueS;
     else if (video.readyState < video.HAVE_FUTURE_DATA) this.crossGap();
-    else if (lateS > LATE_S && partsAhead > 0) video.playbackRate = (this.rate * PART_TIME) / LEAST_PART_TIME;
-    else if (lateS < NEAR_S) video.playbackRate = this.rate;
+    else if (lateS > LATE_S && partsAhead > 0) this.playAt((this.rate * PART_TIME) / LEAST_PART_TIME);
+    else if (lateS < NEAR_S) this.playAt(this.rate);
+  }
+
+  /** WebKitGTK unmutes an element whose rate changes, and then wants a tap to go on after an underrun. */
+  private playAt(rate: number): void {
+    const { muted } = this.video;
+    this.video.playbackRate = rate;
+    this.video.muted = muted;
   }
 
   /** A part in which the camera dropped is short, and a browser may have evicted what it pleased. */
