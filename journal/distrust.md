@@ -10,7 +10,7 @@ distrusted for lacking a segment that they had never listed. Distrust also cost 
 had its listing put off and its bytes expected late for 10 s.
 
 **The choice.** A link answers only for its own word, and the phone counts only on promises that a link would answer for.
-[The protocol](../docs/protocol.md#when-links-differ) has the rules.
+[The protocol](../docs/protocol.md#what-a-phone-believes) has the rules.
 
 | What went | Why it is not needed |
 |---|---|

@@ -11,7 +11,7 @@ field of every message, the old phone failed 15 of 39 kinds of lie.
 **The choice.** What a link says lives in its path, and counts only while the path is up. The viewing changes only when
 a checked segment is handed over. Where links differ the phone believes the claim that promises more, because that one
 is tested at once, whereas a false "there is less" is never found out. A link that fails the test is distrusted for a
-while. [The protocol](../docs/protocol.md#when-links-differ) has the rules.
+while. [The protocol](../docs/protocol.md#what-a-phone-believes) has the rules.
 
 These options were weighed and not built:
 

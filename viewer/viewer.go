@@ -137,7 +137,7 @@ func Open(config Config) (*Viewer, error) {
 func (v *Viewer) Watch(feed string) (viewing int) { return v.Seek(feed, Cue{Live: true}) }
 
 // Seek is Watch from a point of the feed, and at a speed. A point that has left the origins' window gives the oldest that has
-// not. One that is past the end of a replay gives nothing.
+// not. One that is past the end of a replay ends the viewing.
 func (v *Viewer) Seek(feed string, cue Cue) (viewing int) {
 	v.do(func(now time.Duration) {
 		v.phone.Seek(now, feed, cue)

@@ -37,6 +37,8 @@ func (*oneSegment) Expects(media.Ref) bool              { return true }
 func (*oneSegment) Weight(media.ID, int) float64        { return 1 }
 func (*oneSegment) Fetch(time.Duration, media.Ref) bool { return true }
 
+func (*oneSegment) Statement(media.ID) []byte { return nil }
+
 func (*oneSegment) Feed(string) proto.Feed {
 	return proto.Feed{Take: 1, Kind: media.Replay, End: media.PositionOf(10, 0)}
 }

@@ -80,7 +80,10 @@ func (l *link) greet(greeting []byte) (pass trust.Pass, hello *proto.Hello, rest
 	if len(messages) > 0 {
 		hello, _ = messages[0].(*proto.Hello)
 	}
-	if err != nil || hello == nil || hello.Version != proto.Version {
+	if hello != nil && hello.Version != proto.Version {
+		return pass, nil, nil, fmt.Errorf("this link speaks version %d, and this client version %d: upgrade the older", proto.Version, hello.Version)
+	}
+	if err != nil || hello == nil {
 		return pass, nil, nil, fmt.Errorf("this link speaks version %d", proto.Version)
 	}
 	pass, err = l.verify(hello.Ticket)

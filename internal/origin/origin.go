@@ -64,7 +64,7 @@ func run(ctx context.Context, n *node.Node, disk replaystore.Disk) error {
 	o := &origin{node: n, ladder: n.Venue().Ladder, replays: replaystore.New(disk, n.DataDir), changed: make(chan struct{}), readers: make(chan struct{}, maxReads)}
 	config := catalog.Config{
 		Limits: o.limits(), Published: o.record,
-		Prove: func(d media.Description) []byte { return d.Prove(n.Keys.ManifestKey()) },
+		Sign: func(s *media.Statement) []byte { return s.Sign(n.Keys.ManifestKey()) },
 	}
 	var peers []venue.Origin
 	for _, other := range n.Venue().Origins {

@@ -16,8 +16,8 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
-	"github.com/kestrel-fabric/kestrel/internal/inbound/greeting"
 	core "github.com/kestrel-fabric/kestrel/internal/core/relay"
+	"github.com/kestrel-fabric/kestrel/internal/inbound/greeting"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 

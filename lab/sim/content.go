@@ -83,6 +83,13 @@ func (c *contents) signed(part *media.Part) *media.Part {
 	return part
 }
 
+// state signs a statement.
+func (c *contents) state(s *media.Statement) []byte {
+	signed := s.Sign(c.key)
+	c.opened[string(signed)], _ = media.ReadHeader(signed)
+	return signed
+}
+
 // Open implements media.Checker, and takes no time for what was signed here.
 func (c *contents) Open(signed []byte) (*media.Header, error) {
 	if h := c.opened[string(signed)]; h != nil {

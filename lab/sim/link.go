@@ -56,11 +56,8 @@ func (l *linkNode) settings() link.Settings {
 func (l *linkNode) begin() {
 	ladder := l.scenario.Ladder
 	l.linkMemory = linkMemory{lines: make([]*line, len(l.controllers)), tick: l.newAlarm(func() { l.later(0, l.work) }), batch: l.newAlarm(l.sendBatch)}
-	window := venue.Default().Window()
-	window.Ladder = ladder
 	l.relay = relay.New(relay.Config{
 		Place: int(l.id), Links: len(l.links), Origins: len(l.origins), Ladder: ladder, Checker: &l.contents, MaxBytes: venue.Default().CacheMB << 20,
-		Window: window.Window,
 	})
 	l.core = link.New(0, link.Config{ID: l.id, Ladder: ladder, Store: l.relay}, l.settings())
 	l.promises.started(l)

@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/relay"
 	"github.com/kestrel-fabric/kestrel/internal/record"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 )
 
@@ -40,6 +41,7 @@ type film struct {
 	media.Description
 	from, end media.Position
 	at        time.Duration
+	statement []byte // a camera's
 }
 
 func newOrigin(w *world, place int) *origin {
@@ -64,7 +66,7 @@ func (w *world) film() map[string]float64 {
 		}
 		d.Kind, d.Length, d.Claim = media.Replay, feed.Segments, media.Settled
 		d.Stamps.Low = uint64(feed.ReadyS * 1000)
-		d.Stamps.High = d.Stamps.Low
+		d.Stamps.High, d.Proof = d.Stamps.Low, w.contents.state(d.Statement())
 		at := zero + scenario.Duration(feed.ReadyS)
 		if feed.ReadyS == 0 {
 			at = time.Second
@@ -73,18 +75,29 @@ func (w *world) film() map[string]float64 {
 			for rung := range plan.Rung(len(w.scenario.Ladder)) {
 				at += ingestKbps.Time(w.scenario.SegmentBytes(seq, rung))
 			}
-			w.make(film{d, media.PositionOf(seq, 0), media.PositionOf(seq+1, 0), at})
+			w.make(film{d, media.PositionOf(seq, 0), media.PositionOf(seq+1, 0), at, nil})
 		}
 	}
-	filming := map[string]float64{}
+	filming, window := map[string]float64{}, w.window(len(live))
 	for i, d := range live {
 		began := (plan.SegmentTime * time.Duration(i) / time.Duration(len(live))).Truncate(ms)
 		filming[d.Feed] = w.seconds(began)
+		var statement []byte
 		for at := media.Position(0); began+media.Position(0).Until(at+1) < zero+scenario.Duration(w.scenario.DurationS); at++ {
-			w.make(film{d, at, at + 1, began + media.Position(0).Until(at+1)})
+			if front := (at + 1).Seq(); at == 0 || front > at.Seq() {
+				statement = w.contents.state(&media.Statement{ID: d.ID(), Kind: media.Live, Front: front, Oldest: max(0, front-window)})
+			}
+			w.make(film{d, at, at + 1, began + media.Position(0).Until(at+1), statement})
 		}
 	}
 	return filming
+}
+
+// window is how many whole seqs the origins keep of each of so many cameras.
+func (w *world) window(cameras int) int {
+	limits := venue.Default().Window()
+	limits.Ladder = w.scenario.Ladder
+	return limits.Window(cameras)
 }
 
 func (w *world) make(f film) {
@@ -104,7 +117,7 @@ func (w *world) part(f *film, at media.Position, rung plan.Rung) *media.Part {
 // news is what origins tell links of a film.
 func (w *world) news(f *film) relay.News {
 	last := f.end - 1
-	n := relay.News{ID: f.ID(), Seq: last.Seq(), Index: last.Index(), Age: w.Now - f.at}
+	n := relay.News{ID: f.ID(), Seq: last.Seq(), Index: last.Index(), Age: w.Now - f.at, Statement: f.statement}
 	for rung := range plan.Rung(len(w.scenario.Ladder)) {
 		part := w.part(f, last, rung)
 		n.Sizes = append(n.Sizes, part.Offset+part.Bytes)

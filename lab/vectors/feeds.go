@@ -28,7 +28,7 @@ var (
 	published = map[media.Ref][]*media.Part{}
 )
 
-// partsOf makes up a segment. Every seventh of a camera's ends short.
+// partsOf makes up a segment. Every seventh of a camera's ends short, and every eleventh is pieced together from two contents.
 func partsOf(ref media.Ref) []*media.Part {
 	if published[ref] != nil {
 		return published[ref]
@@ -48,6 +48,12 @@ func partsOf(ref media.Ref) []*media.Part {
 		}
 		video := make([]byte, bytes/media.PartAlign*media.PartAlign)
 		_, _ = random.Read(video) // never fails
+		if ref.Seq%11 == 0 && length == 0 && index == 4 {
+			describer = media.NewDescriber(ref, length)
+			for range index {
+				describer.Next(video)
+			}
+		}
 		header := describer.Next(video)
 		published[ref] = append(published[ref], &media.Part{Header: header, Signed: header.Sign(originKey), Video: video})
 	}
@@ -64,6 +70,23 @@ func feedAt(name string, now time.Duration) proto.Feed {
 		return proto.Feed{Take: take + media.Take(now/restartEvery), Kind: media.Live, End: end, EndAt: now.Truncate(media.PartTime), Oldest: end.Seq() - 10}
 	}
 	return proto.Feed{}
+}
+
+// statementAt is what an origin signs of a take at some time. It has lost two seqs in every nine of a camera's, and the
+// camera's third take comes from an encoder whose clock was set back.
+func statementAt(id media.ID, now time.Duration, removal media.Removal) []byte {
+	feed := feedAt(id.Feed, now)
+	s := media.Statement{ID: id, Kind: feed.Kind, Removal: removal, Order: uint64(id.Take) - 3*uint64(id.Take/(take+2)), Front: feed.End.Seq()}
+	if feed.Kind == media.Live {
+		var held []int
+		for seq := feed.Oldest; seq < s.Front; seq++ {
+			if seq%9 > 1 {
+				held = append(held, seq)
+			}
+		}
+		s.Hold(held)
+	}
+	return s.Sign(originKey)
 }
 
 // checker is media.Keys, but checks each signature only once.

@@ -32,6 +32,7 @@ const (
 	altersSeqs
 	altersTake
 	altersKind
+	altersStatements
 	altersGrants
 	altersLadder
 	withholdsGrants
@@ -176,8 +177,13 @@ func (l *link) sayStatus() {
 	if s.Feed.Take == c.tapped.Take {
 		s.Feed.Start = c.tapped.Start
 	}
+	s.Statements = l.statements(s.Feed.Take)
 	if s.Planned && l.fault != withholdsGrants {
 		s.Granted = l.grant
+	}
+	if split := slices.Clone(s.Granted.Grant.Split); l.fault == crawling && len(split) > 0 {
+		split[0].Kbps /= 4
+		s.Granted.Grant.Split = split
 	}
 	if g := &s.Granted; l.fault == altersGrants {
 		g.Plan.Epoch, g.Grant.Rung, g.Grant.Waiting = plan.Epoch(l.IntN(9)), plan.Rung(l.IntN(len(ladder)+1)), l.IntN(4) == 0
@@ -185,6 +191,28 @@ func (l *link) sayStatus() {
 	}
 	c.toldAt = l.now
 	l.say(&s)
+}
+
+// statements are those that go with a status that names a take.
+func (l *link) statements(named media.Take) [][]byte {
+	m, at := &l.call.subscription, l.now
+	id := media.ID{Feed: media.ParseID(m.Feed).Feed, Take: named}
+	switch {
+	case m.Feed == "" || l.IntN(8) == 0:
+		return nil
+	case l.fault == withdrawn && l.IntN(4) == 0:
+		return [][]byte{statementAt(media.ID{Feed: id.Feed, Take: m.Take}, at, media.Expired+media.Removal(l.IntN(2)))}
+	case named == 0:
+		return nil
+	case l.fault == behind:
+		at -= 5 * time.Second
+	}
+	signed := statementAt(id, at, media.Kept)
+	if l.fault == altersStatements {
+		signed[l.IntN(len(signed))]++
+		return [][]byte{signed, statementAt(id, at-l.between(0, 9*time.Second), media.Kept)}
+	}
+	return [][]byte{signed}
 }
 
 func (l *link) welcome() {

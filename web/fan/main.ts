@@ -11,6 +11,8 @@ import { holdPictures } from "./still";
 import { type Span, inside } from "./timeline";
 
 const RETRY_MS = 1000;
+/** How much longer a replay that has begun is waited for. One that the origins have lost does not end, since none signs that. */
+const LOST_MS = 6000;
 
 const video = byID<HTMLVideoElement & { webkitEnterFullscreen?(): void }>("video");
 let screen: Screen;
@@ -126,8 +128,9 @@ function backToCamera(): void {
 }
 
 function leaveIfWithdrawn(): void {
-  if (viewing.paused() || !angle || video.readyState > video.HAVE_NOTHING) return;
-  if (withdrawn(angle, listed, performance.now() - moved.at)) backToCamera();
+  const begun = video.readyState > video.HAVE_NOTHING;
+  if (viewing.paused() || !angle || (begun && listed.length === 0)) return;
+  if (withdrawn(angle, listed, performance.now() - moved.at - (begun ? LOST_MS : 0))) backToCamera();
 }
 
 function refresh(): void {

@@ -44,7 +44,7 @@ async function multipath(video: HTMLVideoElement, options: Options, on: Events):
     venue: kestrel.venue,
     play: (feed, cue) => kestrel.play(video, feed, cue),
     picture: (feed) => kestrel.picture(feed),
-    live: () => kestrel.status().kind === Kind.Live,
+    live: () => kestrel.status().kind === Kind.Live && video.readyState > video.HAVE_NOTHING,
     explain: (waitedMs) => explain(kestrel.status(), waitedMs),
   };
 }

@@ -24,6 +24,11 @@ export enum PathState {
 export const UNLIMITED = 1000000;
 export const GUESS = 20000;
 
+export enum Removal {
+  Kept = 0,
+  Expired = 1,
+  Withdrawn = 2,
+}
 export const PARTS = 10;
 export const PART_TIME = 200000000;
 export const SLICES_PER_PART = 32;
@@ -35,9 +40,11 @@ export enum Kind {
   Live = 1,
   Replay = 2,
 }
+export const MAX_GAPS = 6;
 export const MAX_TAKE = 281474976710655;
+export const OFF_AIR = 6000000000;
 
-export const VERSION = 7;
+export const VERSION = 8;
 export const SUBPROTOCOL = "kestrel";
 export const PATH_URL = "/v1/path";
 export const MAX_PHONE_FRAME = 8192;
@@ -49,7 +56,6 @@ export const MOST_QUIET = 500000000;
 export const REPAIR_TIME = 200000000;
 export const SILENT_AFTER = 900000000;
 export const HANG_UP_AFTER = 2000000000;
-export const GIVE_UP_AFTER = 8000000000;
 export const MOST_BUFFER = 6000000000;
 export const LEAST_LIVE_DELAY = 600000000;
 
@@ -67,6 +73,8 @@ export enum Stage {
   Handshaking = 2,
   Connected = 3,
 }
+export const LEAVE_AFTER = 500000000;
+export const MOST_LAG = 4000000000;
 export const PROBE_INDEX = 1;
 export enum Grade {
   Good = 0,
@@ -81,7 +89,6 @@ export const GRACE = 20000000;
 export const START_WITHIN = 45000000;
 export const SETTLE_TIME = 8000000000;
 export const FEW_PARTS = 2;
-export const LEAVE_AFTER = 500000000;
 export const LINGER = 4000000000;
 
 export const Hello = c.message("hello", 1, c.record({ version: c.count, ticket: c.text(4096), stamp: c.millis }));
@@ -165,6 +172,7 @@ export const Status = c.message(
       endAt: c.millis,
       oldest: c.upTo(1073741824),
     }),
+    statements: c.list(2, c.blob(2048)),
   }),
 );
 export type Status = c.Value<typeof Status>;

@@ -9,8 +9,6 @@ import type { Rendition } from "./media";
 
 const HASH_BYTES = 32;
 const SIGNATURE_BYTES = 64;
-/** Each piece of a sliced part has its header, and a signature takes milliseconds to check. */
-const REMEMBERED = 2 * PARTS;
 
 export interface Header extends Rendition {
   seq: number;
@@ -26,7 +24,9 @@ export interface Header extends Rendition {
   signed: Uint8Array;
 }
 
-export const sameHeader = (a: Header, b: Header) => equalBytes(a.signed, b.signed);
+const body = (signed: Uint8Array) => signed.subarray(0, -SIGNATURE_BYTES);
+
+export const sameHeader = (a: Header, b: Header) => equalBytes(body(a.signed), body(b.signed));
 
 /** A SHA-256 that can go on from between two blocks, as in internal/core/media/seam.go. */
 class Resumable extends _SHA256 {
@@ -46,26 +46,34 @@ export function matches(header: Header, runs: Uint8Array[]): boolean {
   return length === header.bytes && (length === 0 || equalBytes(hash.digest(), header.digest));
 }
 
+/** Whether a part continues the very bytes that ended with another. */
+export function continues(header: Header, previous: Header): boolean {
+  if (header.bytes === 0) return equalBytes(header.digest, previous.digest);
+  const hash = new Resumable();
+  hash.resume(header.start, header.offset);
+  return equalBytes(hash.digest(), previous.digest);
+}
+
 /** The origins' public keys. */
 export class Keys {
-  private recent: Header[] = [];
-
   constructor(private readonly keys: Uint8Array[]) {}
 
-  /** Decodes a header that one of the keys has signed. Anything else gives undefined. */
+  /** Decodes a header that one of the keys has signed. Anything else gives undefined. A signature takes milliseconds to check. */
   open(signed: Uint8Array): Header | undefined {
-    const known = this.recent.find((header) => equalBytes(header.signed, signed));
-    if (known) return known;
-    if (signed.length <= SIGNATURE_BYTES || signed[0] !== HEADER_FORMAT) return undefined;
-    const [body, signature] = [signed.subarray(0, -SIGNATURE_BYTES), signed.subarray(-SIGNATURE_BYTES)];
-    if (!this.keys.some((key) => ed25519.verify(signature, body, key, { zip215: false }))) return undefined;
-    try {
-      this.recent = [read(Uint8Array.from(signed)), ...this.recent].slice(0, REMEMBERED); // a copy, which holds no frame
-    } catch (error) {
-      if (error instanceof Malformed) return undefined;
-      throw error;
-    }
-    return this.recent[0];
+    const [header, signature] = [readHeader(signed), signed.subarray(-SIGNATURE_BYTES)];
+    const made = (key: Uint8Array) => ed25519.verify(signature, body(signed), key, { zip215: false });
+    return header && this.keys.some(made) ? header : undefined;
+  }
+}
+
+/** Decodes a header without checking its signature. */
+export function readHeader(signed: Uint8Array): Header | undefined {
+  if (signed.length <= SIGNATURE_BYTES || signed[0] !== HEADER_FORMAT) return undefined;
+  try {
+    return read(Uint8Array.from(signed)); // a copy, which holds no frame
+  } catch (error) {
+    if (error instanceof Malformed) return undefined;
+    throw error;
   }
 }
 

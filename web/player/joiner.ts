@@ -1,5 +1,5 @@
 // Puts one part together from pieces, without copying them. internal/core/media/join.go has the invariants.
-import { type Header, matches, sameHeader } from "./header";
+import { type Header, type Keys, matches, sameHeader } from "./header";
 import { type Slices, run, span, union, without } from "./media";
 import type { LinkID } from "./plan";
 
@@ -22,6 +22,11 @@ export class Joiner {
   whole = false;
   /** The pieces with which the part has failed its check. */
   doubted?: Piece[];
+
+  /** Checks the signature on a part's first header. No later piece is kept whose header differs from that. */
+  vouched(header: Header, keys: Keys): boolean {
+    return Boolean(this.header ?? keys.open(header.signed));
+  }
 
   /** Keeps the slices that are new of a piece that fits its header, and returns their length. */
   put(header: Header, { link, slices, video }: Piece): number {

@@ -47,8 +47,8 @@ type Config struct {
 	Limits Limits
 	// Peers names the other origins.
 	Peers []string
-	// Prove signs a withdrawal.
-	Prove func(media.Description) []byte
+	// Sign signs a statement. With none, links are told of takes that no phone will play.
+	Sign func(*media.Statement) []byte
 	// Published hears of all that is put, cut or copied here, before any subscriber does: a seq's parts from one on.
 	Published func(kind media.Kind, rungs []*media.Segment, from int)
 }
@@ -97,6 +97,7 @@ type take struct {
 
 	// outdated has the size of each seq that is on the disk with another ladder's rungs. Those are not served, but take room.
 	outdated map[int]int
+	stated   stated
 
 	named   bool     // some description of it is on the disk
 	write   write    // of the present description
@@ -229,8 +230,8 @@ func (c *Catalog) changed(t *take) {
 	if !isKept(t) && t.sets != nil {
 		c.release(t)
 	}
-	if t.Removal == media.Withdrawn {
-		t.Proof = c.config.Prove(t.Description)
+	if isReplay(t) || !isKept(t) {
+		t.Proof = c.sign(t, t.Description.Statement())
 	}
 	if t.Kind == media.Replay || !isKept(t) { // a live take is not saved: its encoder declares it again
 		c.rewrite(t)

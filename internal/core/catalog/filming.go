@@ -83,7 +83,7 @@ func (c *Catalog) extend(now time.Time, t *take, a media.Announcement, rungs []*
 		delete(t.begun, slices.Min(slices.Collect(maps.Keys(t.begun))))
 	}
 	c.config.Published(t.Kind, rungs, had)
-	a.Fingerprints = media.FingerprintsOf(rungs, had)
+	a.Fingerprints, a.Statement = media.FingerprintsOf(rungs, had), c.statement(t)
 	for _, s := range c.told(t.Feed) {
 		if s.link {
 			s.Announce(a)

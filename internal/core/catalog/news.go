@@ -102,11 +102,16 @@ func (c *Catalog) tellFeed(s *subscription, takes []*take) {
 	}
 	for _, t := range takes {
 		s.Describe(t.Description, c.vouches(t))
+		statement := c.statement(t)
+		announce := func(a media.Announcement) {
+			a.Statement = statement
+			s.Announce(a)
+		}
 		if begun := t.begun[t.front]; begun != nil && s.link {
-			s.Announce(begun.Announcement)
+			announce(begun.Announcement)
 		}
 		for _, seq := range slices.Backward(t.heldSeqs()) { // so that no viewing starts at a stale one
-			s.Announce(t.sets[seq].Announcement)
+			announce(t.sets[seq].Announcement)
 		}
 	}
 }
@@ -126,6 +131,7 @@ func (c *Catalog) describe(t *take) {
 }
 
 func (c *Catalog) announce(a media.Announcement) {
+	a.Statement = c.statement(c.find(a.ID))
 	for _, s := range c.told(a.Feed) {
 		s.Announce(a)
 	}

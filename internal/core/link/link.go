@@ -36,6 +36,8 @@ type Store interface {
 	Informed() bool
 	Feed(name string) proto.Feed
 	Knows(media.ID) bool
+	// Statement is what an origin has signed of the take that a short or a full name stands for, or nil.
+	Statement(name media.ID) []byte
 	// Expects tells whether a segment can be fetched, and Weight how heavy it is against its rung's nominal bitrate.
 	Expects(media.Ref) bool
 	Weight(id media.ID, seq int) float64

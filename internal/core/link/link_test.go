@@ -158,7 +158,7 @@ func TestALinkSendsOnlyTheSlicesThatAreWishedOfIt(t *testing.T) {
 // Two phones have sought the same point, in the middle of a segment, and the wire can keep up with only the faster.
 func TestASubscriptionCanNameAnyPointOfATakeAtAnySpeed(t *testing.T) {
 	t.Parallel()
-	for name, filmed := range map[string]*relaytest.Take{"a replay": relaytest.Replay(take, length), "a camera's past": relaytest.Live(take, -3*time.Minute, 0)} {
+	for name, filmed := range map[string]*relaytest.Take{"a replay": relaytest.Replay(take, length), "a camera's past": relaytest.Live(take, -160*time.Second, 0)} {
 		b := newBench(t, filmed)
 		b.govern(2, 5)
 		seek := func(id plan.ViewerID, partTime time.Duration) *ear {

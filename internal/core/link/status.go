@@ -1,6 +1,9 @@
 package link
 
 import (
+	"bytes"
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
@@ -16,6 +19,8 @@ type told struct {
 	level    int       // the viewer's
 	share    plan.Kbps // of this link
 	viewing  int       // the last whose feed it has been told
+	// statements are the last that it was sent in that viewing.
+	statements [][]byte
 }
 
 func (p *Path) welcome(now time.Duration) {
@@ -61,8 +66,24 @@ func (p *Path) tell(now time.Duration) {
 		if s.Feed.Kind == media.Live {
 			s.Feed.EndAt = p.clock.OnPeer(s.Feed.EndAt)
 		}
+		s.Statements = p.newStatements(s.Feed.Take)
 		p.told.viewing = ws.viewing
 	}
 	p.told.statusAt, p.told.plan, p.told.level, p.told.share = now, accepted, p.viewer.level, s.Granted.Grant.On(l.ID)
 	l.Overhead(p.write(now, s))
+}
+
+// newStatements returns those of the subscription's take and of the feed's current one, unless the phone has been sent the same.
+func (p *Path) newStatements(current media.Take) (all [][]byte) {
+	id := p.wishes.id()
+	for _, take := range slices.Compact([]media.Take{id.Take, cmp.Or(current, id.Take)}) {
+		if signed := p.link.Store.Statement(media.ID{Feed: id.Feed, Take: take}); signed != nil {
+			all = append(all, signed)
+		}
+	}
+	if p.told.viewing == p.wishes.viewing && slices.EqualFunc(all, p.told.statements, bytes.Equal) {
+		return nil
+	}
+	p.told.statements = all
+	return all
 }

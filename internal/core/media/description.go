@@ -30,7 +30,7 @@ type Description struct {
 	// Broken says that the replay has a seq that no origin can read, so fans are not offered it. Damage can pass, so
 	// unlike the rest this is not saved, and each origin's latest word on it holds.
 	Broken bool `json:"-"`
-	// Proof is an origin's signature on a Withdrawn take, with which a link can pass the withdrawal on.
+	// Proof is the signed Statement of a replay, or of any take that has been removed. With it a link can pass a withdrawal on.
 	Proof []byte `json:"-"`
 	// Renditions is by rung. It is nil for opaque bytes, and once the take is removed.
 	Renditions []Rendition
@@ -106,16 +106,25 @@ func InitRef(id ID, rung plan.Rung) Ref {
 	return Ref{Feed: id.Feed + "/init", Take: id.Take, Rung: rung}
 }
 
-func (d Description) withdrawalRef() Ref {
-	return Ref{Feed: d.Feed + "/withdrawn", Take: d.Take, Seq: int(d.Kind)}
+// Statement is what is signed of a replay, or of a take that has been removed. A settled replay has its name for ever.
+func (d Description) Statement() *Statement {
+	s := &Statement{ID: d.ID(), Kind: d.Kind, Removal: d.Removal, Front: d.Length}
+	if d.Claim == Settled {
+		s.Order = MaxOrder
+	}
+	return s
 }
 
-// Prove makes a Proof. It covers the take's full name and its kind.
-func (d Description) Prove(key ed25519.PrivateKey) []byte { return Vouch(key, d.withdrawalRef(), nil) }
+// Prove makes the Proof that the take has been withdrawn.
+func (d Description) Prove(key ed25519.PrivateKey) []byte { return d.withdrawal().Sign(key) }
 
-// Proven tells whether one of keys made the description's Proof.
+func (d Description) withdrawal() *Statement {
+	return &Statement{ID: d.ID(), Kind: d.Kind, Removal: Withdrawn}
+}
+
+// Proven tells whether one of keys made the Proof that the take has been withdrawn. That covers its full name and its kind.
 func (d Description) Proven(keys []ed25519.PublicKey) bool {
-	return Vouched(keys, d.Proof, d.withdrawalRef(), nil)
+	return Vouched(keys, d.Proof, d.withdrawal().removalRef(), nil)
 }
 
 // ID names the take.
@@ -159,6 +168,8 @@ type Announcement struct {
 	Cuts [][]int `json:",omitempty"`
 	// Fingerprints are of the parts that have just been published. Nobody keeps them with the rest.
 	Fingerprints []Fingerprint `json:"-"`
+	// Statement is the signed one of a live take, as it now stands. It too is not kept with the rest.
+	Statement []byte `json:"-"`
 }
 
 // Parts is how many of the seq's parts are published.

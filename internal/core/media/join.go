@@ -34,6 +34,15 @@ type Joiner struct {
 	Doubted []Piece
 }
 
+// Vouched checks the signature on a part's first header. Put takes no later piece whose header differs from that.
+func (j *Joiner) Vouched(signed []byte, checker Checker) bool {
+	if j.Header != nil {
+		return true
+	}
+	_, err := checker.Open(signed)
+	return err == nil
+}
+
 // Put keeps the slices that are new of a piece that Fits its header, and returns their length.
 func (j *Joiner) Put(h *Header, p Piece) (kept int) {
 	j.Header = cmp.Or(j.Header, h)

@@ -164,6 +164,14 @@ func OpenHeader(signed []byte, keys []ed25519.PublicKey) (*Header, error) {
 	return decodeHeader(b)
 }
 
+// ReadHeader decodes a header without checking its signature, so that one which is not wanted costs no check.
+func ReadHeader(signed []byte) (*Header, error) {
+	if len(signed) <= ed25519.SignatureSize || signed[0] != headerFormat {
+		return nil, ErrMalformed
+	}
+	return decodeHeader(signed[:len(signed)-ed25519.SignatureSize])
+}
+
 func decodeHeader(b []byte) (_ *Header, err error) {
 	b = b[1:]
 	number := func(most uint64) int {

@@ -235,3 +235,15 @@ func TestAKeyFrameThatTwoLinksRefuseIsDealtToTheThird(t *testing.T) {
 		t.Error(h.story())
 	}
 }
+
+func TestBugALinksOwnWordOnItsShareHolds(t *testing.T) {
+	t.Parallel()
+	h := watching(t, live(1, 0, 0))
+	h.links[0].lie = says(func(m *proto.Status) {
+		m.Granted.Born -= 10 * ms
+		m.Granted.Grant.Split[0].Kbps = 30
+	})
+	if h.run(2400 * ms); h.status().Grant.On(0) != 30 || h.status().Grant.On(1) != 120 {
+		t.Errorf("it holds %+v", h.status().Grant)
+	}
+}

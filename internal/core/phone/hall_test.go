@@ -29,9 +29,18 @@ const (
 var slow = flag.Bool("slow", false, "run every case of the longer tests, as make faults does")
 
 var (
-	ladder       = plan.Ladder{80, 140, 240, 400}
-	live, replay = relaytest.Live, relaytest.Replay
+	ladder = plan.Ladder{80, 140, 240, 400}
+	replay = relaytest.Replay
 )
+
+// live is a camera's take. The oldTake was filmed before any other, at whatever time a liar shows it.
+func live(take media.Take, from, until time.Duration) *relaytest.Take {
+	t := relaytest.Live(take, from, until)
+	if take == oldTake {
+		t.Order = 1
+	}
+	return t
+}
 
 // hall is one phone and one feed, "main". The links and their relays are the real cores, each with an origin of its own. The
 // controller grants what the test says, for as long as reports reach it. A test fails as soon as the phone plays a byte that
@@ -56,9 +65,23 @@ type hall struct {
 	cue    phone.Cue    // of the last tap, if that was a seek
 	played []phone.Part // since the tap
 	lied   bool
+	cuts   bool // a replay may leave the rest of a segment, as a camera may
+	opened int  // signatures that the phone has checked
+	// stopped means that the phone's process does not run, though its sockets fill.
+	stopped bool
 	// watch, if set, is shown all that the phone does, and overhear all that it is told.
 	watch    func(phone.Work)
 	overhear func(plan.LinkID, proto.Message)
+}
+
+type countingChecker struct {
+	relaytest.Checker
+	opened *int
+}
+
+func (c countingChecker) Open(signed []byte) (*media.Header, error) {
+	*c.opened++
+	return c.Checker.Open(signed)
 }
 
 type solved struct {
@@ -99,8 +122,8 @@ type frame struct {
 func newHall(t *testing.T, links int, takes ...*relaytest.Take) *hall {
 	h := &hall{
 		t: t, now: opens, takes: takes, liveDelay: liveDelay, epoch: 2, grant: plan.Grant{Rung: 2, Base: 2}, plans: map[plan.ID]solved{},
-		phone: phone.New(phone.Config{Checker: relaytest.Checker{}}),
 	}
+	h.phone = phone.New(phone.Config{Checker: countingChecker{opened: &h.opened}})
 	var signals []plan.Kbps
 	for id := range plan.LinkID(links) {
 		h.links, signals = append(h.links, &node{id: id, delay: 8 * ms}), append(signals, 2000-300*plan.Kbps(id))
@@ -199,7 +222,7 @@ func (h *hall) check(p phone.Part) error {
 		next = media.PositionOf(next.Seq()+1, 0)
 	}
 	follows := p.Position() == next && (p.Index == 0 || p.Ref == h.played[len(h.played)-1].Ref)
-	if skips := take.Length == 0 && p.Index == 0 && (p.Position() > next || h.cue.Take != 0 && len(h.played) == 0); !follows && !skips {
+	if skips := (take.Length == 0 || h.cuts) && p.Index == 0 && (p.Position() > next || h.cue.Take != 0 && len(h.played) == 0); !follows && !skips {
 		return fmt.Errorf("out of order")
 	}
 	return nil
@@ -222,7 +245,7 @@ func (h *hall) run(span time.Duration) {
 		for _, n := range h.links {
 			h.serve(n)
 		}
-		if h.now >= h.wake {
+		if h.now >= h.wake && !h.stopped {
 			h.work()
 		}
 	}
@@ -275,7 +298,7 @@ func (h *hall) serve(n *node) {
 			c.down, c.unsent = append(c.down, *f), c.unsent[1:]
 		}
 	}
-	for ; n.conn == c && len(c.down) > 0 && c.down[0].arrives <= h.now; c.down = c.down[1:] {
+	for ; !h.stopped && n.conn == c && len(c.down) > 0 && c.down[0].arrives <= h.now; c.down = c.down[1:] {
 		for _, m := range h.decode(c.down[0].bytes) {
 			if h.overhear != nil {
 				h.overhear(n.id, m)

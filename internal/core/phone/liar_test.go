@@ -2,6 +2,7 @@ package phone_test
 
 import (
 	"bytes"
+	"cmp"
 	"flag"
 	"fmt"
 	"maps"
@@ -20,7 +21,7 @@ import (
 
 // A phone with one honest link plays on, whatever another sends. At which rung it plays is not promised.
 
-var liars = flag.Uint64("liars", 150, "how many seeds of random lies to run with -slow")
+var liars = flag.Uint64("liars", 150, "how many seeds of random lies to run")
 
 // The feed's present take, and one that is over, of which the liar has kept every segment.
 const rightTake, oldTake = 5, 7
@@ -191,15 +192,10 @@ type trial struct {
 	links, liar   int
 	replay        bool
 	first         bool          // the liar answers sooner than the others
+	beside        time.Duration // if not 0, the liar's delay instead, where the others' is 8 ms
 	from, lasts   time.Duration // from the tap; then the liar is gone for good
 	otherDraining bool
 	seed          uint64
-}
-
-// undecidable tells whether no phone could know the truth. A liar that answers the tap first can begin a live viewing at a
-// segment that is not yet filmed.
-func (c trial) undecidable() bool {
-	return c.from == 0 && !c.replay && slices.Contains(c.lies, "near future")
 }
 
 func (c trial) run(t *testing.T) {
@@ -210,9 +206,10 @@ func (c trial) run(t *testing.T) {
 	}
 	h := newHall(t, c.links, take)
 	liar := h.links[c.liar]
-	if liar.delay = 30 * ms; c.first && !c.undecidable() {
+	if liar.delay = 30 * ms; c.first {
 		liar.delay = 0
 	}
+	liar.delay = cmp.Or(c.beside, liar.delay)
 	h.links[(c.liar+1)%c.links].draining = c.otherDraining
 	if c.from == 0 {
 		h.tells(c.liar, c.lies...)
@@ -228,16 +225,18 @@ func (c trial) run(t *testing.T) {
 	h.runUntil(length)
 
 	segments := h.segments()
-	inThePast := slices.ContainsFunc(segments, func(p phone.Part) bool { return p.Ref.Take != rightTake })
+	mayBeOld := 0
+	if c.from == 0 && liar.delay <= 8*ms { // what it sends before an honest link has answered the tap is played
+		mayBeOld = 1
+	}
+	inThePast := slices.ContainsFunc(segments[min(mayBeOld, len(segments)):], func(p phone.Part) bool { return p.Ref.Take != rightTake })
 	var fault string
 	switch {
 	case len(segments) < replayLength || h.startedIn() > time.Second || h.longestStall() > time.Second:
 		fault = "it was slow to start, or stalled"
-	case slices.Contains(c.lies, "old take") && c.from == 0 && c.first:
-		return // no signature says which take is current, so a liar that answers the tap first can show another
 	case c.replay && !h.status().Ended:
 		fault = "the replay has not ended"
-	case !c.replay && (inThePast || h.behind(h.last()) > 4*plan.SegmentTime):
+	case !c.replay && (inThePast || len(h.takesPlayed()) > 2 || h.last().Ref.Seq < take.End(h.now).Seq()-2 || h.behind(h.last()) > 4*plan.SegmentTime):
 		fault = "it was held in the past"
 	default:
 		return
@@ -255,7 +254,10 @@ func TestEachLieLeavesThePhonePlaying(t *testing.T) {
 				if i&4 != 0 {
 					c.from, c.lasts = 7*time.Second, 100*ms
 				}
-				c.run(t)
+				if c.run(t); c.from == 0 {
+					c.beside = time.Duration(8+i&1*4) * ms
+					c.run(t)
+				}
 			}
 		})
 	}
@@ -265,9 +267,6 @@ func TestRandomLiesLeaveThePhonePlaying(t *testing.T) {
 	t.Parallel()
 	names := slices.Sorted(maps.Keys(lies))
 	for seed := range *liars {
-		if !*slow && seed >= 40 {
-			break
-		}
 		r := rand.New(rand.NewPCG(seed, 0))
 		c := trial{
 			links: 2 + r.IntN(2), replay: r.IntN(2) == 0, first: r.IntN(2) == 0, otherDraining: r.IntN(10) == 0, seed: seed,
@@ -279,6 +278,8 @@ func TestRandomLiesLeaveThePhonePlaying(t *testing.T) {
 		}
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
+			c.run(t)
+			c.beside = time.Duration(4+r.IntN(9)) * ms // a little nearer than the honest links, as near, or a little further
 			c.run(t)
 		})
 	}
@@ -384,7 +385,8 @@ func TestOldFootageIsNotShownWhileTheCameraIsOnTheAir(t *testing.T) {
 		h.tells(1, "old take")
 		h.run(30 * time.Second)
 		early := func(p phone.Part) bool { return p.Ref.Take == oldTake && p.Plays < restart+2*time.Second }
-		if slices.ContainsFunc(h.played, early) || h.longestStall() > pause+2*time.Second {
+		late := func(p phone.Part) bool { return p.Ref.Take != 4 && p.Requested > restart+pause+5*time.Second }
+		if slices.ContainsFunc(h.played, late) || h.last().Ref.Take != 4 || slices.ContainsFunc(h.played, early) || h.longestStall() > pause+2*time.Second {
 			t.Errorf("after a pause of %v: %s", pause, h.story())
 		}
 	}

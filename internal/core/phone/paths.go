@@ -40,6 +40,8 @@ type path struct {
 	// one part of the lowest rung intact. It is asked for that at probeAt, which is never once it has been.
 	probe   *media.Joiner
 	probeAt time.Duration
+	// checkAt is the earliest that a statement from it is checked, so that no link can keep the phone busy with signatures.
+	checkAt time.Duration
 }
 
 // connection is what a link has said over the present one, and so ends with it.
@@ -47,15 +49,16 @@ type connection struct {
 	ladder         plan.Ladder
 	status         proto.Status
 	seen           int           // the Number of the last piece
-	named          int           // the last viewing whose take the phone has from this link
 	heard          time.Duration // when anything last came, or the greeting left
 	leastRoundTrip time.Duration
 	// outdated says that the link's subscription is no longer what the phone wants.
 	outdated bool
+	// statements are the last that it has sent, until they are read.
+	statements [][]byte
 }
 
 // hear notes what a message says of the path, and is false if the link has not yet welcomed the phone.
-func (a *path) hear(now time.Duration, message proto.Message) bool {
+func (a *path) hear(now time.Duration, message proto.Message, viewing int) bool {
 	if m, ok := message.(*proto.Welcome); ok && m.Link == a.Link && len(m.Ladder) > 0 && a.stage != idle && a.stage != connected {
 		a.stage, a.ladder, a.status.RoundTrip = connected, m.Ladder, now-a.heard
 	}
@@ -68,20 +71,34 @@ func (a *path) hear(now time.Duration, message proto.Message) bool {
 		a.seen = m.Number
 	case *proto.Status:
 		roundTrip := min(cmp.Or(m.RoundTrip, a.status.RoundTrip).Abs(), proto.MostQuiet)
-		if m.Lacks && m.Viewing == a.named { // it has named a take that it cannot send
-			a.benchedUntil = now + plan.SegmentTime
-		} else if m.Lacks { // which is why it was late
-			a.benchedUntil = 0
-		}
 		a.status, a.leastRoundTrip = *m, min(cmp.Or(a.leastRoundTrip, roundTrip), roundTrip)
 		a.status.RoundTrip, a.status.Granted.Born, a.status.Feed.EndAt = roundTrip, min(m.Granted.Born, now), min(m.Feed.EndAt, now)
+		if m.Viewing != viewing {
+			a.forgetViewing()
+		} else if len(m.Statements) > 0 {
+			a.statements = m.Statements
+		}
+		if a.status.Lacks { // which is why it was late
+			a.benchedUntil = 0
+		}
 	}
 	return true
 }
 
+// forgetViewing drops what the link has said of a viewing that is over.
+func (a *path) forgetViewing() {
+	a.status.Lacks, a.status.Feed, a.statements = false, proto.Feed{}, nil
+}
+
 // takeProbe is false if the path is still wrong.
-func (a *path) takeProbe(h *media.Header, piece media.Piece, checker media.Checker) bool {
-	if a.probeAt == never && h.Ref.Rung == 0 && h.Index == probeIndex && a.probe.Put(h, piece) > 0 && a.probe.Have == media.AllSlices {
+func (a *path) takeProbe(h *media.Header, signed []byte, piece media.Piece, checker media.Checker) bool {
+	if a.probeAt != never || h.Ref.Rung > 0 || h.Index != probeIndex {
+		return true
+	}
+	if !a.probe.Vouched(signed, checker) {
+		return false
+	}
+	if a.probe.Put(h, piece) > 0 && a.probe.Have == media.AllSlices {
 		if a.probe.Check(checker) != nil {
 			return false
 		}
@@ -206,29 +223,28 @@ func (ps *paths) granted(now time.Duration) (best proto.Granted) {
 			best = *g
 		}
 	}
-	return best
-}
-
-// believed is the status to go by for what a viewing's feed is now: the one with the newest pictures, of those whose paths have
-// not just failed. It is zero if no link has said.
-func (ps *paths) believed(now time.Duration, viewing int) (best proto.Status) {
-	bestFailed := true
-	for _, a := range ps.all {
-		feed, failed := a.status.Feed, now < a.benchedUntil || a.grade == down && !a.status.Lacks
-		further := cmp.Or(cmp.Compare(best.Feed.Kind, feed.Kind), cmp.Compare(feed.End, best.Feed.End)) > 0 // a header can disprove "live"
-		newer := feed.Take == best.Feed.Take && further || feed.Take != best.Feed.Take && feed.EndAt > best.Feed.EndAt
-		if a.status.Viewing == viewing && feed.Take != 0 && (best.Feed.Take == 0 || bestFailed && !failed || bestFailed == failed && newer) {
-			best, bestFailed = a.status, failed
+	for _, a := range ps.all { // a link that has lowered its declaration tells its own share shrunk, which the others cannot know
+		if own := a.status.Granted.Grant.On(a.Link); a.status.Granted.Plan == best.Plan && own < best.Grant.On(a.Link) {
+			best.Grant.Split = slices.Clone(best.Grant.Split)
+			best.Grant.Split[slices.IndexFunc(best.Grant.Split, func(s plan.Share) bool { return s.Link == a.Link })].Kbps = own
 		}
 	}
 	return best
 }
 
-// lack tells whether every link says that the feed is gone. Once waiting is hopeless, paths that are failing do not count.
-func (ps *paths) lack(hopeless bool) bool {
-	gone := func(a *path) bool { return a.status.Lacks && a.status.Feed.Take == 0 && !a.status.Draining }
-	objects := func(a *path) bool { return !gone(a) && (a.grade == good || !hopeless) }
-	return slices.ContainsFunc(ps.all, gone) && !slices.ContainsFunc(ps.all, objects)
+// answered tells whether every link that works, or is about to, has spoken of the viewing's feed.
+func (ps *paths) answered() bool {
+	return !slices.ContainsFunc(ps.all, func(a *path) bool {
+		return a.stage == handshaking || a.grade != down && (a.status.Feed.Take == 0 || a.statements != nil)
+	})
+}
+
+// liveDelay is the venue's setting, and 0 if no link has told it. It is the longest that any tells, since a short one costs stalls.
+func (ps *paths) liveDelay() (longest time.Duration) {
+	for _, a := range ps.all {
+		longest = max(longest, a.status.LiveDelay)
+	}
+	return longest
 }
 
 // describe is for the controller. A path that was merely late stays up, since its own link sees to that.

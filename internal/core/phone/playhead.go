@@ -25,21 +25,6 @@ type playhead struct {
 	// These are a seek's (seek.go). lead is the media time from next on that is not to be shown.
 	lead  time.Duration
 	speed plan.Speed
-	// earlier has the paces of the last few segments, of which the player may still have parts.
-	earlier [proto.MaxWishes]stint
-}
-
-// stint is a time until which parts play at one pace.
-type stint struct{ until, partTime time.Duration }
-
-// unplayed is the media time that the player has been given and has yet to show.
-func (h *playhead) unplayed(now time.Duration) (left time.Duration) {
-	for _, s := range append(h.earlier[:], stint{h.due, h.partTime}) {
-		if s.until > now {
-			left, now = left+(s.until-now)*(media.PartTime/time.Microsecond)/max(s.partTime/time.Microsecond, 1), s.until
-		}
-	}
-	return left
 }
 
 // plays is when a part will play if there is no further stall.
@@ -49,9 +34,6 @@ func (h *playhead) plays(now time.Duration, at media.Position) time.Duration {
 
 // pace sets the speed of the segment that is about to begin, from how much further behind the camera it is than it should be.
 func (h *playhead) pace(excess time.Duration) {
-	if h.started {
-		h.earlier[copy(h.earlier[:], h.earlier[1:])] = stint{h.due, h.partTime}
-	}
 	h.partTime = h.speed.Stretch(max(media.PartTime-max(excess, 0)/media.Parts, leastPartTime))
 }
 

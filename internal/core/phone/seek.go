@@ -1,6 +1,7 @@
 package phone
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
@@ -32,33 +33,43 @@ func (p *Phone) Seek(now time.Duration, name string, cue Cue) {
 	v.rewound, v.cued = !cue.Live || v.speed != plan.FullSpeed, cue.Take != 0
 	v.pace(0)
 	if at := max(cue.At, 0); cue.Take != 0 {
-		v.feed, v.next, v.lead = proto.Feed{Take: cue.Take, EndAt: now}, media.PositionOf(int(at/plan.SegmentTime), 0), at%plan.SegmentTime
+		v.feed, v.next, v.lead = proto.Feed{Take: cue.Take}, media.PositionOf(int(at/plan.SegmentTime), 0), at%plan.SegmentTime
 	}
 }
 
 // Showing is the cue that goes on from what is now on the screen. It has no Take until a link has answered the tap.
 func (p *Phone) Showing(now time.Duration) Cue {
 	v := &p.viewing
-	end := media.Position(0).Until(v.next) + v.lead
-	if v.started && v.played > 0 { // it may have moved on while the screen stands still
-		end = media.Position(0).Until(v.played)
+	cue := Cue{Take: v.feed.Take, At: media.Position(0).Until(v.next) + v.lead, Speed: v.speed, Live: !v.rewound}
+	if len(v.screen) > 0 {
+		cue.Take, cue.At = v.screen.showing(now)
 	}
-	return Cue{Take: v.feed.Take, At: end - v.unplayed(now), Speed: v.speed, Live: !v.rewound}
+	return cue
 }
 
-// restartAt is the seq at which the viewing belongs, by a word on its feed. One that was rewound stays where it is, unless that is
-// not yet filmed, or has left the origins' window. A live one is held to its point until that is on the screen, or about 10 s old.
-func (v *viewing) restartAt(feed proto.Feed, now, aim time.Duration) int {
-	seq, live := v.next.Seq(), feed.StartAt(now, aim)
-	stays := v.rewound || v.cued && !v.started && live <= seq+proto.MaxWishes
-	early := feed.Kind == media.Live && seq > feed.End.Seq()+1 && now < feed.EndAt+proto.SilentAfter // a stopped camera is waited for
-	switch {
-	case !stays || early || feed.Take != v.feed.Take:
-		return live
-	case seq < feed.Oldest:
-		return min(feed.Oldest+1, live)
+// screen has the parts that the player has been given and has yet to show, and always the last. Only they say what is on the screen:
+// the playhead also passes parts with no bytes, and may have moved elsewhere.
+type screen []stint
+
+// stint is the time for which one part is shown.
+type stint struct {
+	take                  media.Take
+	end                   media.Position
+	from, until, partTime time.Duration
+}
+
+func (s *screen) add(now time.Duration, next stint) {
+	if next.until > next.from {
+		*s = append(slices.DeleteFunc(*s, func(shown stint) bool { return shown.until <= now }), next)
 	}
-	return seq
+}
+
+func (s screen) showing(now time.Duration) (take media.Take, at time.Duration) {
+	for len(s) > 1 && s[0].until <= now {
+		s = s[1:]
+	}
+	left := max(0, s[0].until-max(now, s[0].from))
+	return s[0].take, media.Position(0).Until(s[0].end) - left*(media.PartTime/time.Microsecond)/(s[0].partTime/time.Microsecond)
 }
 
 // firstBytes is about how much must come at some bitrate before a fan who is waiting sees a picture.

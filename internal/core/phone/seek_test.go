@@ -175,3 +175,52 @@ func TestShowingFollowsTheScreenAcrossAChangeOfPace(t *testing.T) {
 		}
 	}
 }
+
+// onScreen is the media time that a player shows now, going by the parts that it was given.
+func (h *hall) onScreen() (at time.Duration, playing bool) {
+	i := slices.IndexFunc(h.played, func(p phone.Part) bool { return p.Plays <= h.now && h.now < h.endOf(p) })
+	if i < 0 {
+		return 0, false
+	}
+	p := h.played[i]
+	return media.Position(0).Until(p.Position()) + p.Skip + (h.now-p.Plays)*media.PartTime/p.PartTime, true
+}
+
+// A replay that is cut ends with its mark's part, so its last segment is short nine times in ten. Pause, a change of speed and a change of angle
+// all go on from Showing.
+func TestBugShowingFollowsTheScreenBeforeASegmentThatEndsShort(t *testing.T) {
+	t.Parallel()
+	for name, short := range map[string]map[int]int{"the replay's last segment": {5: 1}, "one in which the camera dropped": {3: 2}} {
+		take := replay(1, 6)
+		take.Short = short
+		h := newHall(t, 2, take)
+		h.run(time.Second)
+		h.tap("main")
+		var worst, wrongFor time.Duration
+		for h.now < h.tapped+12*time.Second {
+			h.run(100 * ms)
+			if at, playing := h.onScreen(); playing {
+				if off := (h.phone.Showing(h.now).At - at).Abs(); off > 100*ms {
+					worst, wrongFor = max(worst, off), wrongFor+100*ms
+				}
+			}
+		}
+		if worst > 0 {
+			t.Errorf("before %s, Showing was up to %v from the screen, for %v", name, worst, wrongFor)
+		}
+	}
+}
+
+// That is where a pause in a replay's last moment, or a change to an angle that is a little shorter, goes on from.
+func TestBugASeekToTheEndOfAReplayEndsAndGivesItsShareBack(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, 2, replay(1, 3))
+	h.run(time.Second)
+	h.tap("main")
+	h.run(7 * time.Second)
+	h.seek(h.phone.Showing(h.now))
+	h.run(time.Minute)
+	if last := h.reports[len(h.reports)-1]; !h.status().Ended || last.Phase != plan.Idle {
+		t.Errorf("a minute after a seek to %v of a replay of 6 s: ended is %v, and it holds %+v", h.cue.At, h.status().Ended, h.status().Grant)
+	}
+}

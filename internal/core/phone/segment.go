@@ -55,12 +55,14 @@ func (p *part) owedExcept(slot int) (owed media.Slices) {
 	return owed
 }
 
+// wants tells whether a piece from a path would add to the part.
+func (p *part) wants(piece media.Piece, from *path) bool {
+	return !p.Whole && (p.Doubted == nil || piece.Slices&^p.owed[from.slot] == 0)
+}
+
 // put keeps what is new of a piece, whoever owed it, and returns its length. Another path is let off once all that it owed of the
 // part has come. To tell it at each piece would take more messages than a link allows.
 func (p *part) put(h *media.Header, piece media.Piece, from *path, ps *paths) (kept int) {
-	if p.Doubted != nil && piece.Slices&^p.owed[from.slot] != 0 {
-		return 0
-	}
 	kept = p.Put(h, piece)
 	for _, a := range ps.all {
 		a.outdated = a.outdated || a != from && p.owed[a.slot] != 0 && p.owed[a.slot]&^p.Have == 0

@@ -191,3 +191,37 @@ func TestTheLowestRungPlaysIfOnlyALinkWithNoPlanHasTheFeed(t *testing.T) {
 		t.Error(h.story())
 	}
 }
+
+// named gives a take to another feed than "main".
+func named(feed string, take *relaytest.Take) *relaytest.Take {
+	take.Feed = feed
+	return take
+}
+
+// A fan leaves a replay that has been withdrawn, and taps a camera. The links' last words on the replay are still on their way.
+func TestBugAWordOnTheLastViewingDoesNotEndTheNext(t *testing.T) {
+	t.Parallel()
+	for links := 1; links <= 3; links++ {
+		const tries = 50
+		ended := 0
+		for phase := range time.Duration(tries) {
+			goal := named("goal", replay(2, 15))
+			h := newHall(t, links, live(1, 0, 0), goal)
+			for _, n := range h.links {
+				n.delay = 15 * ms
+			}
+			h.run(time.Second)
+			h.tap("goal")
+			h.run(3 * time.Second)
+			goal.Withdrawn = true
+			h.run(8*time.Second + phase*10*ms)
+			h.tap("main")
+			if h.run(5 * time.Second); h.status().Ended || len(h.played) == 0 {
+				ended++
+			}
+		}
+		if ended > 0 {
+			t.Errorf("with %d links, %d of %d taps on a camera that is on the air ended for good, with no picture", links, ended, tries)
+		}
+	}
+}

@@ -13,8 +13,6 @@ const (
 	// The next segment's rung is chosen once no more than fewParts are still to come. That is as late as it can be
 	// without leaving the links idle.
 	fewParts = 2
-	// leaveAfter is how long a live segment may stall before the viewing gives up the rest of it.
-	leaveAfter = plan.Slot
 	// linger is how long a fan keeps a place in the plan after a replay has ended. Most tap again within it, and then start on a grant.
 	linger = 2 * plan.SegmentTime
 )
@@ -23,15 +21,19 @@ const (
 type viewing struct {
 	number int    // by which the links know it
 	name   string // as it was tapped; empty if the fan is not watching
-	// feed is the last word on its take. Until a link has said which that is, positions count from the segment at which it starts.
-	feed   proto.Feed
-	length int // of a replay, in segments, by the origin's signature; 0 if not known
+	takes  takes
+	// feed describes its take. Until a link has said which that is, positions count from the segment at which it starts.
+	feed proto.Feed
 
 	playhead
-	played  media.Position // the end of what has been played of the take
+	// played is the end of what has been played of the take, and left has the same for the takes that it has left.
+	played  media.Position
+	left    map[media.Take]media.Position
+	last    *media.Header // of the last part played
+	screen  screen
 	ended   bool
 	rewound bool // it does not catch up with the camera
-	cued    bool // it was given its start
+	cued    bool // it was given its take, and its start
 	// segments has those with a rung, from the playhead's on and with none left out.
 	segments []*segment
 	undealt  bool // some slice is neither in hand nor owed
@@ -40,7 +42,10 @@ type viewing struct {
 }
 
 func newViewing(now time.Duration, number int, name string) viewing {
-	return viewing{number: number, name: name, playhead: playhead{due: now, partTime: media.PartTime}}
+	return viewing{
+		number: number, name: name, takes: takes{name: media.ParseID(name), stated: map[media.Take]*media.Statement{}},
+		left: map[media.Take]media.Position{}, playhead: playhead{due: now, partTime: media.PartTime},
+	}
 }
 
 func (v *viewing) active() bool { return v.name != "" && !v.ended }
@@ -55,23 +60,6 @@ func (v *viewing) stalled(now time.Duration) time.Duration {
 	return max(0, now-v.due)
 }
 
-// identify takes the first word of any link for what the tap was for, and tells whether this is that. A full name stands for
-// one take, so it strikes any other out of the status.
-func (v *viewing) identify(m *proto.Status) bool {
-	if take := media.ParseID(v.name).Take; take != 0 && take != m.Feed.Take {
-		m.Feed = proto.Feed{}
-	}
-	first := v.feed.Take == 0 && m.Viewing == v.number && m.Feed.Take != 0
-	if first {
-		v.feed, v.next = m.Feed, media.PositionOf(m.Feed.Start, 0)
-	}
-	// A link that heard the tap a moment later is sending the next segment for it.
-	if len(v.segments) == 1 && m.Viewing == v.number && m.Feed.Start == v.next.Seq()+1 {
-		v.set(1, v.segments[0].Choice)
-	}
-	return first
-}
-
 // start is the first position of the segment at a place in segments.
 func (v *viewing) start(i int) media.Position { return media.PositionOf(v.next.Seq()+i, 0) }
 
@@ -84,16 +72,15 @@ func (v *viewing) pending(yield func(at media.Position, s *segment) bool) {
 // find returns the part that a header is for, or nil if that is not wanted. If the link that sent it took the tap for that
 // segment, then the segment was asked for with the tap, however much later the viewing came to it.
 func (v *viewing) find(h *media.Header, sender *proto.Status) *part {
-	i, id := h.Ref.Seq-v.next.Seq(), media.ID{Feed: media.ParseID(v.name).Feed, Take: v.feed.Take}
+	i, id := h.Ref.Seq-v.next.Seq(), media.ID{Feed: v.takes.name.Feed, Take: v.feed.Take}
 	if h.Ref.ID() != id || h.Position() < v.next || i >= len(v.segments) || v.segments[i].Rung != h.Ref.Rung {
 		return nil
 	}
 	s := v.segments[i]
 	tap := slices.IndexFunc(v.blind, func(c Choice) bool { return c.Rung == s.Rung })
-	if tap >= 0 && sender.Viewing == v.number && sender.Feed.Start == h.Ref.Seq && h.Ref.Seq > 0 {
+	if tap >= 0 && sender.Feed.Start == h.Ref.Seq && h.Ref.Seq > 0 {
 		s.Requested, s.Plan, s.GrantedRung = v.blind[tap].Requested, v.blind[tap].Plan, v.blind[tap].GrantedRung
 	}
-	v.length = h.Length
 	return &s.parts[h.Index]
 }
 
@@ -133,10 +120,11 @@ func (v *viewing) advance(now, aim time.Duration) (plays, takes time.Duration) {
 		v.pace(0)
 	}
 	plays = v.step(now, h.Bytes == 0)
+	v.screen.add(now, stint{v.feed.Take, v.next, plays, v.due, v.partTime})
 	if v.next.Index() == 0 {
 		v.segments = slices.Delete(v.segments, 0, 1)
 	}
-	v.played, v.ended = v.next, v.next == media.PositionOf(h.Length, 0)
+	v.played, v.last, v.ended = v.next, h, v.next == media.PositionOf(h.Length, 0)
 	return plays, v.partTime
 }
 
@@ -148,7 +136,8 @@ func (v *viewing) wantsAnother(c *clock) bool {
 			lacking++
 		}
 	}
-	return v.active() && lacking <= fewParts && n < proto.MaxWishes && (v.length == 0 || v.start(n).Seq() < v.length) &&
+	more := !v.superseded() && !v.takes.removed(v.feed.Take) && (v.feed.Kind != media.Replay || v.start(n) < v.feed.End)
+	return v.active() && more && lacking <= fewParts && n < proto.MaxWishes &&
 		c.reached(v.plays(c.now, v.start(n+1))-proto.MostBuffer-v.speed.Stretch(plan.SegmentTime)+plan.SegmentTime) && c.reached(v.feed.FilmedAt(v.start(n))-plan.SegmentTime/2)
 }
 
@@ -197,48 +186,4 @@ func (v *viewing) wishes(now time.Duration, a *path) (wishes []proto.Wish) {
 		}
 	}
 	return wishes
-}
-
-// follow takes the latest word on the feed, which may be zero. If the viewing has nothing to play and waiting is not the way on,
-// it moves, and returns the bytes that it has dropped. A replay plays in order, so one that has begun can only wait.
-func (v *viewing) follow(c *clock, feed proto.Feed, aim time.Duration, past bool) (dropped int, moved bool) {
-	if feed.Take == v.feed.Take {
-		v.feed = feed
-	}
-	if v.length > 0 { // the origin has signed that, whatever a link says
-		feed.Kind, v.feed.Kind = media.Replay, media.Replay
-	}
-	n, seq, start := len(v.segments), v.next.Seq(), v.restartAt(feed, c.now, aim)
-	skip := func(segments, to int) (int, bool) {
-		dropped := v.drop(0, segments)
-		v.next, v.stalls, v.lead = media.PositionOf(to, 0), 0, 0
-		return dropped, true
-	}
-	stale := slices.IndexFunc(v.segments, func(s *segment) bool {
-		at := v.start(slices.Index(v.segments, s))
-		return at >= v.next && s.parts[0].Whole && v.plays(c.now, at) > s.parts[0].done+proto.MostBuffer-proto.MostQuiet
-	})
-	ahead := seq > start && (seq > feed.End.Seq()+1 || feed.Kind == media.Replay)
-	switch {
-	case stale >= 0: // stalls have put it further ahead than a buffer may reach
-		return v.set(stale, v.segments[stale].Choice), true
-	case !c.reached(v.due) && !(past && v.next.Index() == 0):
-	case v.feed.Take == 0 && n > 0 && c.reached(v.segments[0].Requested+plan.SegmentTime): // no link has answered, so it taps anew
-		v.number, v.blind = v.number+1, nil
-		return skip(n, 0)
-	case feed.Take == 0 || v.length > 0 && v.started:
-	case feed.Take != v.feed.Take && (feed.Kind == media.Replay && !v.cued || feed.EndAt > v.feed.EndAt+proto.MostQuiet || v.played == 0 && c.reached(v.due+leaveAfter)):
-		// A camera has started again, or nothing has come of the take that a link named. A seek's take is the fan's word, and is waited for.
-		v.feed, v.played, v.length = feed, 0, 0
-		return skip(n, start)
-	case feed.Take != v.feed.Take:
-	case start > seq+1: // it is far behind the camera
-		return skip(min(n, start-seq), start)
-	case ahead && v.next > v.played: // a link has led it astray
-		return skip(n, max(start, (v.played+media.Parts-1).Seq()))
-	case !v.started: // the point of a seek lies in this segment, or it has not begun
-	case v.next.Index() > 0 && !v.segments[0].parts[v.next.Index()].Whole && v.segments[0].Rung > 0 && feed.End.Seq() > seq && c.reached(v.due+leaveAfter-v.stalls):
-		return skip(1, seq+1) // its rung cannot change, but the next segment's can
-	}
-	return 0, false
 }

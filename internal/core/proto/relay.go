@@ -140,6 +140,7 @@ func (m *Announced) code(c *coder) {
 	list(c, &m.Sizes, plan.MaxRungs, size)
 	list(c, &m.Digests, plan.MaxRungs, func(c *coder, d *media.Digest) { array(c, d[:]) })
 	list(c, &m.Fingerprints, plan.MaxRungs*media.Parts, func(c *coder, f *media.Fingerprint) { array(c, f[:]) })
+	blob(c, &m.Statement, media.MaxSignedBytes)
 }
 
 // array codes bytes of a fixed length.

@@ -114,7 +114,13 @@ type Status struct {
 	// Lacks says that the link has never heard of the subscription's take, or that this has been withdrawn.
 	Lacks bool
 	Feed  Feed
+	// Statements are signed media.Statements: of the subscription's take, and of the Feed's if that is another. They are sent with
+	// a viewing's first status and whenever either changes, and are otherwise left out.
+	Statements [][]byte
 }
+
+// MaxStatements is the most in a Status.
+const MaxStatements = 2
 
 // Ceiling is the highest rung that a link has room for at present, in hundredths. At 130, three phones in ten that are granted
 // more should take rung 2, and the others rung 1.
@@ -126,7 +132,8 @@ const NoCeiling Ceiling = 100 * plan.MaxRungs
 // CeilingAt is exactly one rung.
 func CeilingAt(rung plan.Rung) Ceiling { return 100 * Ceiling(rung) }
 
-// Feed is what a link knows of the take that a name now stands for. It is zero if there is none.
+// Feed is what a link knows of the take that a name now stands for. It is zero if there is none. Nobody signs it, so a phone
+// takes from it only the camera's timing, and only as far as that fits what an origin has signed.
 type Feed struct {
 	Take media.Take
 	Kind media.Kind
@@ -149,13 +156,14 @@ func (f Feed) FilmedAt(at media.Position) time.Duration {
 
 // StartAt is the seq at which a viewing starts, for a viewer that aims to be so far behind the camera. That is a replay's
 // first segment, or a live feed's newest that is old enough. Key frames are 2 s apart, so a viewing starts up to that much
-// further back, and then catches up. It cannot fall back unnoticed, so it starts no nearer than seven tenths of its aim.
+// further back, and then catches up. It cannot fall back unnoticed, so it starts no nearer than seven tenths of its aim,
+// unless the take has nothing older.
 func (f Feed) StartAt(now, aim time.Duration) int {
 	if f.Kind != media.Live {
 		return 0
 	}
 	filmed := media.Position(0).Until(f.End) + min(max(now-f.EndAt, 0), media.PartTime)
-	return int(max(0, filmed-min(aim*7/10, MostBuffer-plan.SegmentTime)) / plan.SegmentTime)
+	return max(f.Oldest, int(max(0, filmed-min(aim*7/10, MostBuffer-plan.SegmentTime))/plan.SegmentTime))
 }
 
 func (*Status) kind() byte { return 26 }
@@ -176,4 +184,5 @@ func (m *Status) code(c *coder) {
 	upTo(c, &m.Feed.End, media.MaxSeq*media.Parts)
 	millis(c, &m.Feed.EndAt)
 	upTo(c, &m.Feed.Oldest, media.MaxSeq)
+	list(c, &m.Statements, MaxStatements, func(c *coder, signed *[]byte) { blob(c, signed, media.MaxSignedBytes) })
 }

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"cmp"
 	"maps"
 	"time"
 
@@ -19,6 +18,8 @@ type News struct {
 	Age time.Duration
 	// Sizes is the segment's length so far, by rung.
 	Sizes []int
+	// Statement is a live take's, as the origin signed it.
+	Statement []byte
 }
 
 // feeds is what the origins have said. The directory settles what each name stands for.
@@ -27,7 +28,6 @@ type feeds struct {
 	ladder   plan.Ladder
 	edges    map[media.ID]*edge
 	informed bool
-	window   int // in whole seqs, or 0 if that is not known
 	// now is the latest time that it has been told.
 	now, tidiedAt time.Duration
 	heardAt       time.Duration // of the newest news
@@ -35,8 +35,7 @@ type feeds struct {
 
 // edge is how far a take has got.
 type edge struct {
-	first int            // the lowest seq heard of
-	end   media.Position // after the newest part
+	end media.Position // after the newest part
 	// filmedFrom is when a live take's camera began, as the promptest news has it. It is taken afresh when it is a
 	// segment old, since a camera may pause and clocks drift.
 	filmedFrom, datedAt time.Duration
@@ -68,16 +67,16 @@ func (f *feeds) Hear(now time.Duration, n News) {
 		return
 	}
 	f.heardAt = now
+	take.State(n.Statement)
 	at, end := now-n.Age, media.PositionOf(n.Seq, n.Index+1)
 	if _, listed := take.Entry(n.Seq); !listed {
 		f.Announce(dated(now), media.Announcement{ID: n.ID, Seq: n.Seq, Born: dated(at), Sizes: n.Sizes, Digests: make([]media.Digest, len(n.Sizes))})
 	}
 	e := f.edges[n.ID]
 	if e == nil {
-		e = &edge{first: n.Seq, filmedFrom: at, weights: map[int]float64{}}
+		e = &edge{filmedFrom: at, weights: map[int]float64{}}
 		f.edges[n.ID] = e
 	}
-	e.first = min(e.first, n.Seq)
 	if end <= e.end && take.Kind == media.Live {
 		return
 	}
@@ -133,12 +132,18 @@ func (f *feeds) Feed(name string) proto.Feed {
 	if take.Kind == media.Live {
 		feed.End = min(e.end, media.Position((f.now-e.filmedFrom)/media.PartTime))
 		feed.EndAt = e.filmedFrom + media.Position(0).Until(feed.End)
-		feed.Oldest = max(e.first, f.windowStart(e))
+		feed.Oldest = oldest(take)
 	}
 	return feed
 }
 
-func (f *feeds) windowStart(e *edge) int { return e.end.Seq() - cmp.Or(f.window, media.MaxSeq) }
+// oldest is the first seq of a live take that the origins hold.
+func oldest(take *directory.Take) int {
+	if take.Stated == nil {
+		return 0
+	}
+	return take.Stated.Oldest
+}
 
 // Knows tells whether a take has been described, and not removed.
 func (f *feeds) Knows(id media.ID) bool { return f.Take(id) != nil }
@@ -150,7 +155,7 @@ func (f *feeds) Expects(ref media.Ref) bool {
 	case take == nil || e == nil || ref.Rung > f.ladder.Top():
 		return false
 	case take.Kind == media.Live:
-		return f.windowStart(e) <= ref.Seq && ref.Seq <= e.end.Seq()+1
+		return oldest(take) <= ref.Seq && ref.Seq <= e.end.Seq()+1
 	}
 	return ref.Seq < take.Length
 }
@@ -160,8 +165,8 @@ func (f *feeds) published(ref media.Ref, index int) bool {
 	return e != nil && media.PositionOf(ref.Seq, index) < e.end
 }
 
-// tidy forgets takes that are gone and works out the window, once a slot.
-func (f *feeds) tidy(now time.Duration, window func(liveTakes int) int) (due bool) {
+// tidy forgets takes that are gone, once a slot.
+func (f *feeds) tidy(now time.Duration) (due bool) {
 	f.now = now
 	if now < f.tidiedAt+plan.Slot {
 		return false
@@ -169,14 +174,5 @@ func (f *feeds) tidy(now time.Duration, window func(liveTakes int) int) (due boo
 	f.tidiedAt = now
 	f.Tidy(dated(now))
 	maps.DeleteFunc(f.edges, func(id media.ID, _ *edge) bool { return !f.Knows(id) })
-	liveTakes := 0
-	for id := range f.edges {
-		if f.Take(id).Kind == media.Live {
-			liveTakes++
-		}
-	}
-	if window != nil {
-		f.window = window(liveTakes)
-	}
 	return true
 }

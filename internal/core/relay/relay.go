@@ -37,8 +37,6 @@ type Config struct {
 	Checker               media.Checker
 	// MaxBytes bounds the video that is held. With up to fewFeeds in use, three fifths of it do.
 	MaxBytes int
-	// Window is how many whole seqs the origins keep of each of so many live takes. Nil means all.
-	Window func(liveTakes int) int
 }
 
 // Request subscribes to a segment's parts from one on. The answer is each of them in order, or a refusal.
@@ -333,7 +331,7 @@ func (r *Relay) Answered(from Source) { r.sources.isWorking(from) }
 
 // Advance leaves the sources that are late, and drops what is no longer wanted. Call it several times in leastPatience.
 func (r *Relay) Advance(now time.Duration) {
-	if r.tidy(now, r.config.Window) {
+	if r.tidy(now) {
 		r.dropWhere(func(s *segment) bool { return r.abandoned(now, s) || r.Removed(s.ref.ID()) })
 		feeds := map[string]bool{}
 		for _, s := range r.held {

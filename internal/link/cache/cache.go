@@ -235,6 +235,12 @@ func (c *Cache) Feed(name string) proto.Feed {
 	return c.core.Feed(name)
 }
 
+// Statement implements link.Store.
+func (c *Cache) Statement(name media.ID) []byte {
+	defer c.lock()()
+	return c.core.Statement(name)
+}
+
 // Knows implements link.Store.
 func (c *Cache) Knows(id media.ID) bool {
 	defer c.lock()()

@@ -78,7 +78,7 @@ type origin struct {
 func (o *origin) start() {
 	config := catalog.Config{
 		Limits:    o.limits,
-		Prove:     func(media.Description) []byte { return []byte("proof") },
+		Sign:      func(*media.Statement) []byte { return []byte("proof") },
 		Published: func(_ media.Kind, rungs []*media.Segment, _ int) { o.judge.sawDigests(o.name, media.Announce(rungs)) },
 	}
 	o.lines = nil

@@ -15,5 +15,5 @@ export function startAt(feed: Feed, now: Duration, aim: Duration): number {
   if (feed.kind !== Kind.Live) return 0;
   const filmed = indexOf(feed.end) * PART_TIME + Math.min(Math.max(now - feed.endAt, 0), PART_TIME);
   const back = Math.min(div(aim * 7, 10), MOST_BUFFER - SEGMENT_TIME);
-  return Math.max(0, seqOf(feed.end) + Math.floor((filmed - back) / SEGMENT_TIME));
+  return Math.max(feed.oldest, seqOf(feed.end) + Math.floor((filmed - back) / SEGMENT_TIME));
 }

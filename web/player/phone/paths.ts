@@ -7,12 +7,11 @@ import {
   MOST_QUIET,
   PROBE_INDEX,
   PathState,
-  SEGMENT_TIME,
   SILENT_AFTER,
   Stage,
   type Status,
 } from "../generated";
-import type { Header } from "../header";
+import type { Header, Keys } from "../header";
 import { Joiner, type Piece } from "../joiner";
 import {
   type Duration,
@@ -55,6 +54,7 @@ const noStatus = (): Status => ({
   viewing: 0,
   lacks: false,
   feed: NO_FEED,
+  statements: [],
 });
 
 export class Path {
@@ -62,12 +62,13 @@ export class Path {
   benchedUntil: Duration = 0;
   probe?: Joiner;
   probeAt: Duration = 0;
+  checkAt: Duration = 0;
 
   // These end with the connection.
   ladder: Kbps[] = [];
   status = noStatus();
   seen = 0;
-  named = 0;
+  statements: Uint8Array[] = [];
   heard: Duration = 0;
   leastRoundTrip: Duration = 0;
   outdated = false;
@@ -93,10 +94,21 @@ export class Path {
 
   forgetConnection(): void {
     this.leastRoundTrip = 0;
-    [this.ladder, this.status, this.seen, this.named, this.heard, this.outdated] = [[], noStatus(), 0, 0, 0, false];
+    [this.ladder, this.status, this.seen, this.statements, this.heard, this.outdated] = [
+      [],
+      noStatus(),
+      0,
+      [],
+      0,
+      false,
+    ];
   }
 
-  hear(now: Duration, m: FromLink): boolean {
+  forgetViewing(): void {
+    [this.status.lacks, this.status.feed, this.statements] = [false, NO_FEED, []];
+  }
+
+  hear(now: Duration, m: FromLink, viewing: number): boolean {
     if (m.type === "welcome" && m.link === this.link && m.ladder.length > 0 && this.dialer.dialling) {
       [this.dialer.stage, this.ladder, this.status.roundTrip] = [Stage.Connected, m.ladder, now - this.heard];
     }
@@ -104,7 +116,6 @@ export class Path {
     this.heard = now;
     if (m.type === "piece") this.seen = m.number;
     if (m.type === "status") {
-      if (m.lacks) this.benchedUntil = m.viewing === this.named ? now + SEGMENT_TIME : 0;
       this.status = {
         ...m,
         roundTrip: Math.min(Math.abs(m.roundTrip || this.status.roundTrip), MOST_QUIET),
@@ -112,6 +123,9 @@ export class Path {
         feed: { ...m.feed, endAt: Math.min(m.feed.endAt, now) },
       };
       this.leastRoundTrip = Math.min(this.leastRoundTrip || this.status.roundTrip, this.status.roundTrip);
+      if (m.viewing !== viewing) this.forgetViewing();
+      else if (m.statements.length > 0) this.statements = m.statements;
+      if (this.status.lacks) this.benchedUntil = 0;
     }
     return true;
   }
@@ -121,9 +135,10 @@ export class Path {
   }
 
   /** False if the path is still wrong. */
-  takeProbe(header: Header, piece: Piece): boolean {
+  takeProbe(header: Header, piece: Piece, keys: Keys): boolean {
     const probe = this.probe!;
     if (this.probeAt !== Infinity || header.rung > 0 || header.index !== PROBE_INDEX) return true;
+    if (!probe.vouched(header, keys)) return false;
     if (probe.put(header, piece) === 0 || probe.have !== ALL_SLICES) return true;
     if (probe.check().length > 0) return false;
     this.probe = undefined;
@@ -199,26 +214,25 @@ export class Paths {
     for (const { granted: g } of this.all.map((a) => a.status)) {
       if (g.plan.epoch !== 0 && now < g.born + GRANT_LIFE && (best === NO_GRANT || g.born > best.born)) best = g;
     }
-    return best;
-  }
-
-  believed(now: Duration, viewing: number): Status {
-    let [best, bestFailed] = [noStatus(), true];
-    for (const { status, benchedUntil, grade } of this.all) {
-      const [{ feed }, failed] = [status, now < benchedUntil || (grade === Grade.Down && !status.lacks)];
-      const newer =
-        feed.take === best.feed.take
-          ? (best.feed.kind - feed.kind || feed.end - best.feed.end) > 0
-          : feed.endAt > best.feed.endAt;
-      const better = best.feed.take === 0 || (bestFailed === failed ? newer : bestFailed);
-      if (status.viewing === viewing && feed.take !== 0 && better) [best, bestFailed] = [status, failed];
+    for (const { link, status } of this.all) {
+      const { plan, grant } = status.granted;
+      const own = grant.split.find((share) => share.link === link)?.kbps ?? 0;
+      const i = best.grant.split.findIndex((share) => share.link === link);
+      if (plan.epoch !== best.plan.epoch || plan.slot !== best.plan.slot || i < 0 || own >= best.grant.split[i].kbps)
+        continue;
+      const split = best.grant.split.map((share, j) => (j === i ? { link, kbps: own } : share));
+      best = { ...best, grant: { ...best.grant, split } };
     }
     return best;
   }
 
-  lack(hopeless: boolean): boolean {
-    const gone = ({ status }: Path) => status.lacks && status.feed.take === 0 && !status.draining;
-    return this.all.some(gone) && !this.all.some((a) => !gone(a) && (a.grade === Grade.Good || !hopeless));
+  answered(): boolean {
+    const silent = (a: Path) => a.grade !== Grade.Down && (a.status.feed.take === 0 || a.statements.length > 0);
+    return !this.all.some((a) => a.dialer.stage === Stage.Handshaking || silent(a));
+  }
+
+  liveDelay(): Duration {
+    return Math.max(0, ...this.all.map((a) => a.status.liveDelay));
   }
 
   describe(): PathReport[] {

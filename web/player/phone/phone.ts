@@ -2,26 +2,25 @@
 // out only what a drill writes down: wasted bytes, and the plan behind each choice. phone.test.ts holds the two together.
 import {
   ALL_SLICES,
-  GIVE_UP_AFTER,
   Grade,
   HANG_UP_AFTER,
-  Kind,
-  MAX_WISHES,
-  PARTS,
+  type Kind,
   PART_TIME,
   Stage,
   type Piece as PieceMessage,
   type Subscription,
   VERSION,
 } from "../generated";
-import type { Header, Keys } from "../header";
+import { type Header, type Keys, continues, readHeader } from "../header";
 import { type Piece, fits } from "../joiner";
-import { type Position, positionOf } from "../media";
+import { type Position, indexOf, positionOf, seqOf } from "../media";
 import { type Duration, type Grant, type Kbps, type LinkID, type PathReport, type PlanID, div } from "../plan";
 import type { FromLink, FromPhone } from "../proto";
 import { shown } from "../seal";
+import { readStatement } from "../statement";
 import { Clock } from "./clock";
 import { Dealer } from "./deal";
+import { follow, identify, skip } from "./follow";
 import { type Path, Paths, type Reach } from "./paths";
 import { Aim } from "./playhead";
 import { Reporter } from "./report";
@@ -73,12 +72,12 @@ export interface PhoneStatus {
   buffer: Duration;
   /** The fan has to wait for capacity. */
   waiting: boolean;
-  /** The watched feed's, and 0 until a link has told it. */
+  /** The watched feed's, and 0 until an origin's statement of it has come. */
   kind: Kind;
   /** What the origins hold of it. */
   oldest: Position;
   end: Position;
-  /** A replay's last part has been handed over, or the rest has been withdrawn. */
+  /** A replay's last part has been handed over, or an origin has signed the removal of the rest. */
   ended: boolean;
 }
 
@@ -107,7 +106,8 @@ export class Phone {
 
   watch(now: Duration, name: string): void {
     for (const a of this.paths.all) {
-      [a.outdated, a.status.lacks] = [true, false];
+      a.forgetViewing();
+      [a.outdated, a.checkAt] = [true, 0];
       if (this.viewing.name === "") a.heard = now;
     }
     this.reporter.waited += this.viewing.stalled(now);
@@ -143,11 +143,8 @@ export class Phone {
 
   receive(now: Duration, link: LinkID, m: FromLink): void {
     const a = this.paths.to(link);
-    if (!a?.hear(now, m)) return;
-    if (m.type === "status" && this.viewing.identify(a.status)) {
-      a.named = m.viewing;
-      this.paths.outdate();
-    }
+    if (!a?.hear(now, m, this.viewing.number)) return;
+    if (m.type === "status") this.takeStatements(new Clock(now), a);
     if (m.type === "piece" && m.viewing === this.viewing.number) this.takePiece(now, a, m);
   }
 
@@ -161,6 +158,7 @@ export class Phone {
         this.disconnected(a);
       }
       if (a.dialer.dial(c)) work.dials.push(a.link);
+      if (a.statements.length > 0) this.takeStatements(c, a);
     }
     paths.grade(c, watching);
     if (v.active) {
@@ -207,12 +205,31 @@ export class Phone {
     this.viewing.withdraw(a, 0);
   }
 
+  private takeStatements(c: Clock, from: Path): void {
+    const v = this.viewing;
+    if (from.statements.length > 0 && !c.reached(from.checkAt)) return;
+    for (const signed of from.statements) {
+      const s = readStatement(signed);
+      if (!s || !v.takes.isNews(s)) continue;
+      from.checkAt = c.now + PART_TIME;
+      if (!this.config.keys.open(signed)) {
+        this.blame(c.now, from);
+        break;
+      }
+      v.takes.add(c.now, s);
+    }
+    from.statements = [];
+    if (identify(v, from.status.feed)) this.paths.outdate();
+  }
+
   private takePiece(now: Duration, from: Path, { slices, video, signed }: PieceMessage): void {
-    const [piece, header] = [{ link: from.link, slices, video }, this.config.keys.open(signed)];
-    const probing = from.probe !== undefined;
-    if (!header || !fits(piece, header) || (probing && !from.takeProbe(header, piece))) return this.blame(now, from);
+    const [piece, header] = [{ link: from.link, slices, video }, readHeader(signed)];
+    const [probing, { keys }] = [from.probe !== undefined, this.config];
+    if (!header || !fits(piece, header) || (probing && !from.takeProbe(header, piece, keys)))
+      return this.blame(now, from);
     const part = this.viewing.find(header, from.status);
-    if (!part || part.whole || probing) return;
+    if (!part || probing || !part.wants(piece, from)) return;
+    if (!part.vouched(header, keys)) return this.blame(now, from);
     part.take(header, piece, from, this.paths);
     if (part.have !== ALL_SLICES) return;
     for (const link of part.check()) this.blame(now, this.paths.to(link));
@@ -228,22 +245,23 @@ export class Phone {
 
   private follow(c: Clock): void {
     const { viewing: v, paths, aim } = this;
-    const status = paths.believed(c.now, v.number);
-    aim.venue = status.liveDelay || aim.venue;
-    const far = (a: Path) => a.grade === Grade.Down || a.status.feed.end > v.next + 2 * MAX_WISHES * PARTS;
-    const past = status.feed.kind === Kind.Live && !v.rewound && paths.all.every(far);
-    if (v.follow(c, status.feed, aim.at(c.now), past)) paths.outdate();
-    if (c.now >= v.due && paths.lack(c.reached(v.due + GIVE_UP_AFTER))) v.ended = true;
+    aim.venue = paths.liveDelay() || aim.venue;
+    if (follow(v, c, paths, aim.at(c.now))) paths.outdate();
   }
 
   private play(c: Clock): void {
     const v = this.viewing;
     for (let part = v.playable(c, this.paths); part; part = v.playable(c, this.paths)) {
+      if (indexOf(v.next) > 0 && !continues(part.header!, v.last!)) {
+        skip(v, seqOf(v.next) + 1);
+        this.paths.outdate();
+        continue;
+      }
       this.reporter.waited += v.stalled(c.now);
       if (v.started) this.aim.raise(c.now, v.stalled(c.now));
-      const [header, skip, plays] = [part.header!, Math.min(v.lead, PART_TIME), v.advance(c.now, this.aim.at(c.now))];
+      const [header, lead, plays] = [part.header!, Math.min(v.lead, PART_TIME), v.advance(c.now, this.aim.at(c.now))];
       if (header.bytes > 0)
-        this.work.parts.push({ header, pieces: part.pieces, done: part.done, plays, partTime: v.partTime, skip });
+        this.work.parts.push({ header, pieces: part.pieces, done: part.done, plays, partTime: v.partTime, skip: lead });
     }
   }
 

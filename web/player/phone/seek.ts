@@ -1,8 +1,8 @@
 // A tap that says where to start and how fast to play, as in seek.go.
-import { ALL_SLICES, Kind, MAX_WISHES, PART_TIME, SEGMENT_TIME, SILENT_AFTER, Speed } from "../generated";
-import { positionOf, seqOf, usualBytes } from "../media";
+import { ALL_SLICES, PART_TIME, SEGMENT_TIME, Speed } from "../generated";
+import { positionOf, usualBytes } from "../media";
 import { type Duration, type Kbps, MILLISECOND, div } from "../plan";
-import { type Feed, NO_FEED, startAt } from "./feed";
+import { type Feed, NO_FEED } from "./feed";
 import type { Playhead } from "./playhead";
 
 type Viewing = Playhead & { feed: Feed; rewound: boolean; cued: boolean };
@@ -25,16 +25,8 @@ export function cueUp(v: Viewing, now: Duration, cue: Cue): void {
   if (cue.take === 0) return;
   const atMs = Math.max(cue.atMs, 0);
   v.cued = true;
-  v.feed = { ...NO_FEED, take: cue.take, endAt: now };
+  v.feed = { ...NO_FEED, take: cue.take };
   [v.next, v.lead] = [positionOf(div(atMs, SEGMENT_MS)), (atMs % SEGMENT_MS) * MILLISECOND];
-}
-
-export function restartAt(v: Viewing, feed: Feed, now: Duration, aim: Duration): number {
-  const [seq, live] = [seqOf(v.next), startAt(feed, now, aim)];
-  const stays = v.rewound || (v.cued && !v.started && live <= seq + MAX_WISHES);
-  const early = feed.kind === Kind.Live && seq > seqOf(feed.end) + 1 && now < feed.endAt + SILENT_AFTER;
-  if (!stays || early || feed.take !== v.feed.take) return live;
-  return seq < feed.oldest ? Math.min(feed.oldest + 1, live) : seq;
 }
 
 export const firstBytes = (v: Viewing, bitrate: Kbps): number =>

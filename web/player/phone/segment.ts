@@ -52,8 +52,11 @@ export class Fetch extends Joiner {
     return this.owed.reduce((all, owed, i) => (i === slot ? all : union(all, owed)), 0);
   }
 
+  wants(piece: Piece, from: Path): boolean {
+    return !this.whole && (!this.doubted || without(piece.slices, this.owed[from.slot]) === 0);
+  }
+
   take(header: Header, piece: Piece, from: Path, paths: Paths): void {
-    if (this.doubted && without(piece.slices, this.owed[from.slot]) !== 0) return;
     this.put(header, piece);
     for (const a of paths.all) {
       a.outdated ||= a !== from && this.owed[a.slot] !== 0 && without(this.owed[a.slot], this.have) === 0;

@@ -3,12 +3,9 @@ import {
   ALL_SLICES,
   FEW_PARTS,
   Kind,
-  LEAVE_AFTER,
   LINGER,
   MAX_WISHES,
   MOST_BUFFER,
-  MOST_QUIET,
-  PARTS,
   PART_TIME,
   PROBE_INDEX,
   SEGMENT_TIME,
@@ -17,14 +14,14 @@ import {
 } from "../generated";
 import type { Header } from "../header";
 import { Joiner } from "../joiner";
-import { type Position, indexOf, parseID, positionOf, seqOf } from "../media";
+import { type Position, indexOf, positionOf, seqOf } from "../media";
 import { type Duration, div, stretch } from "../plan";
 import type { Clock } from "./clock";
-import { type Feed, NO_FEED, filmedAt } from "./feed";
+import { NO_FEED, filmedAt } from "./feed";
 import type { Path, Paths } from "./paths";
 import { Playhead } from "./playhead";
-import { restartAt } from "./seek";
-import { type Choice, type Fetch, Segment } from "./segment";
+import { type Choice, type Fetch, type Segment } from "./segment";
+import { Takes } from "./takes";
 
 export class Viewing extends Playhead {
   feed = NO_FEED;
@@ -33,9 +30,11 @@ export class Viewing extends Playhead {
   cued = false;
   segments: Segment[] = [];
   undealt = false;
-  private blind: Choice[] = [];
-  private length = 0;
-  private played: Position = 0;
+  blind: Choice[] = [];
+  played: Position = 0;
+  last?: Header;
+  readonly left = new Map<number, Position>();
+  readonly takes: Takes;
 
   constructor(
     now: Duration,
@@ -43,10 +42,16 @@ export class Viewing extends Playhead {
     readonly name: string,
   ) {
     super(now);
+    this.takes = new Takes(name);
   }
 
   get active(): boolean {
     return this.name !== "" && !this.ended;
+  }
+
+  get superseded(): boolean {
+    const chosen = (this.cued && (this.rewound || !this.started)) || (this.feed.kind === Kind.Replay && this.started);
+    return this.feed.take !== 0 && !chosen && this.takes.supersedes(this.feed.take);
   }
 
   wantsGrant(c: Clock): boolean {
@@ -55,17 +60,6 @@ export class Viewing extends Playhead {
 
   stalled(now: Duration): Duration {
     return this.active ? Math.max(0, now - this.due) : 0;
-  }
-
-  identify(m: Status): boolean {
-    const { take } = parseID(this.name);
-    if (take !== 0 && take !== m.feed.take) m.feed = NO_FEED;
-    const first = this.feed.take === 0 && m.viewing === this.number && m.feed.take !== 0;
-    if (first) [this.feed, this.next] = [m.feed, positionOf(m.feed.start)];
-    if (this.segments.length === 1 && m.viewing === this.number && m.feed.start === seqOf(this.next) + 1) {
-      this.set(1, new Segment(this.segments[0].choice));
-    }
-    return first;
   }
 
   start(i: number): Position {
@@ -81,13 +75,12 @@ export class Viewing extends Playhead {
 
   find(h: Header, sender: Status): Fetch | undefined {
     const segment = this.segments[h.seq - seqOf(this.next)];
-    const mine = h.feed === parseID(this.name).feed && h.take === this.feed.take;
+    const mine = h.feed === this.takes.name.feed && h.take === this.feed.take;
     if (!mine || positionOf(h.seq, h.index) < this.next || segment?.rung !== h.rung) return undefined;
     const tap = this.blind.find(({ rung }) => rung === segment.rung);
-    if (tap && sender.viewing === this.number && sender.feed.start === h.seq && h.seq > 0) {
+    if (tap && sender.feed.start === h.seq && h.seq > 0) {
       segment.choice = { ...segment.choice, requested: tap.requested };
     }
-    this.length = h.length;
     return segment.parts[h.index];
   }
 
@@ -115,15 +108,18 @@ export class Viewing extends Playhead {
     }
     const plays = this.step(now, h.bytes === 0);
     if (indexOf(this.next) === 0) this.segments.shift();
-    [this.played, this.ended] = [this.next, this.next === positionOf(h.length)];
+    [this.played, this.last, this.ended] = [this.next, h, this.next === positionOf(h.length)];
     return plays;
   }
 
   wantsAnother(c: Clock): boolean {
     const [n, lacking] = [this.segments.length, this.pending().filter(({ part }) => !part.whole).length];
-    const more = this.active && n < MAX_WISHES && (this.length === 0 || seqOf(this.start(n)) < this.length);
+    const { take, kind, end } = this.feed;
+    const more = !this.superseded && !this.takes.removed(take) && (kind !== Kind.Replay || this.start(n) < end);
     return (
+      this.active &&
       more &&
+      n < MAX_WISHES &&
       lacking <= FEW_PARTS &&
       c.reached(
         this.plays(c.now, this.start(n + 1)) - MOST_BUFFER - stretch(this.speed, SEGMENT_TIME) + SEGMENT_TIME,
@@ -152,43 +148,5 @@ export class Viewing extends Playhead {
         ? { seq: seqOf(this.start(i)), rung, plays: this.plays(now, this.start(i)), slices }
         : [];
     });
-  }
-
-  /** Takes the latest word on the feed, and tells whether the viewing has moved. */
-  follow(c: Clock, feed: Feed, aim: Duration, past: boolean): boolean {
-    if (feed.take === this.feed.take) this.feed = feed;
-    if (this.length > 0) [feed, this.feed] = [feed, this.feed].map((word) => ({ ...word, kind: Kind.Replay }));
-    const stale = this.segments.findIndex(({ parts: [{ whole, done }] }, i) => {
-      return this.start(i) >= this.next && whole && this.plays(c.now, this.start(i)) > done + MOST_BUFFER - MOST_QUIET;
-    });
-    if (stale >= 0) this.set(stale, new Segment(this.segments[stale].choice));
-    if (stale >= 0 || (!c.reached(this.due) && !(past && indexOf(this.next) === 0))) return stale >= 0;
-    const [n, seq, start] = [this.segments.length, seqOf(this.next), restartAt(this, feed, c.now, aim)];
-    if (this.feed.take === 0 && n > 0 && c.reached(this.segments[0].choice.requested + SEGMENT_TIME)) {
-      [this.number, this.blind] = [this.number + 1, []];
-      return this.skip(n, 0);
-    }
-    if (feed.take === 0 || (this.length > 0 && this.started)) return false;
-    if (feed.take !== this.feed.take) {
-      const newer = (feed.kind === Kind.Replay && !this.cued) || feed.endAt > this.feed.endAt + MOST_QUIET;
-      if (!newer && !(this.played === 0 && c.reached(this.due + LEAVE_AFTER))) return false;
-      [this.feed, this.played, this.length] = [feed, 0, 0];
-      return this.skip(n, start);
-    }
-    const ahead = seq > start && (seq > seqOf(feed.end) + 1 || feed.kind === Kind.Replay);
-    if (start > seq + 1) return this.skip(Math.min(n, start - seq), start);
-    if (ahead && this.next > this.played) return this.skip(n, Math.max(start, seqOf(this.played + PARTS - 1)));
-    const stuck =
-      this.started &&
-      indexOf(this.next) > 0 &&
-      !this.segments[0].parts[indexOf(this.next)].whole &&
-      this.segments[0].rung > 0 &&
-      seqOf(feed.end) > seq;
-    return stuck && c.reached(this.due + LEAVE_AFTER - this.stalls) && this.skip(1, seq + 1);
-  }
-
-  private skip(segments: number, to: number): true {
-    [this.segments, this.next, this.stalls, this.lead] = [this.segments.slice(segments), positionOf(to), 0, 0];
-    return true;
   }
 }

@@ -22,6 +22,9 @@ const liveEntries = 5
 type Take struct {
 	media.Description
 	Entries []media.Announcement // sorted by seq
+	// Stated is the statement to go by, of all that origins have signed of the take, and is nil until one has come.
+	Stated *media.Statement
+	signed []byte
 
 	origins map[string]bool // that have described it
 	heard   time.Time       // when it was last described, or gained a seq
@@ -37,6 +40,24 @@ func (t *Take) Candidacy() (d *media.Description, newest time.Time) {
 		newest = t.Entries[len(t.Entries)-1].Born
 	}
 	return &t.Description, newest
+}
+
+// State takes in a signed statement, or ignores anything else. Of equals the latest holds, since the origins' key may have changed.
+func (t *Take) State(signed []byte) {
+	if bytes.Equal(signed, t.signed) {
+		return
+	}
+	if s := media.ReadStatement(signed); s != nil && s.Removal == t.Removal && (t.Stated == nil || !t.Stated.Outdates(s)) {
+		t.Stated, t.signed = s, bytes.Clone(signed)
+	}
+}
+
+// Statement is the signed one of the take that a short or a full name stands for, or nil. Only a full name finds a removed take.
+func (d *Directory) Statement(name media.ID) []byte {
+	if t, ok := media.Resolve(d.feeds[name.Feed], name); ok && t.Stated != nil && t.Stated.Removal == t.Removal {
+		return t.signed
+	}
+	return nil
 }
 
 func (t *Take) search(seq int) (i int, found bool) {
@@ -160,7 +181,8 @@ func (d *Directory) Describe(now time.Time, origin string, desc media.Descriptio
 	if t.Removal != media.Kept {
 		delete(d.kept, t.ID())
 		t.Entries, t.origins = nil, nil
-		if len(desc.Proof) > 0 && !bytes.Equal(desc.Proof, t.Proof) { // as after a change of keys
+		t.State(desc.Proof)
+		if desc.Removal == media.Withdrawn && len(desc.Proof) > 0 && !bytes.Equal(desc.Proof, t.Proof) { // as after a change of keys
 			t.Kind, t.Proof, changed = desc.Kind, desc.Proof, true
 		}
 		return changed, false
@@ -168,6 +190,7 @@ func (d *Directory) Describe(now time.Time, origin string, desc media.Descriptio
 	fits = t.SameMedia(desc)
 	if fits {
 		t.origins[origin], t.heard, t.Renditions = true, now, desc.Renditions // signed with the origin's present key
+		t.State(desc.Proof)
 	}
 	return changed, fits
 }

@@ -3,7 +3,9 @@
 package relaytest
 
 import (
+	"cmp"
 	"crypto/ed25519"
+	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
 	"slices"
@@ -25,6 +27,10 @@ type Take struct {
 	// Short has, for each segment that ends short, the number of its parts that have bytes.
 	Short     map[int]int
 	Withdrawn bool
+	// Lost has the seqs of a camera that the origin does not have.
+	Lost []int
+	// Order replaces a camera's usual one, by which later takes are higher.
+	Order uint64
 }
 
 // Live is a camera's take of the feed "main".
@@ -54,16 +60,46 @@ func (t *Take) End(now time.Duration) media.Position {
 // FilmedAt is when the camera began on a part.
 func (t *Take) FilmedAt(at media.Position) time.Duration { return t.From + media.Position(0).Until(at) }
 
+func (t *Take) order() uint64 { return cmp.Or(t.Order, uint64(time.Hour+t.From)) }
+
 // Description is what an origin says of the take. Later takes have higher stamps.
 func (t *Take) Description() media.Description {
-	d := media.Description{Feed: t.Feed, Take: t.Take, Kind: media.Live, Stamps: media.Stamps{High: uint64(time.Hour + t.From)}}
+	d := media.Description{Feed: t.Feed, Take: t.Take, Kind: media.Live, Stamps: media.Stamps{High: t.order()}}
 	if t.Length > 0 {
 		d.Kind, d.Length, d.Claim = media.Replay, t.Length, media.Settled
 	}
 	if t.Withdrawn {
 		d.Removal = media.Withdrawn
 	}
+	if t.Length > 0 || t.Withdrawn {
+		d.Proof = sign(d.Statement())
+	}
 	return d
+}
+
+// Statement is what an origin signs of a camera that has filmed up to a position.
+func (t *Take) Statement(end media.Position) []byte {
+	s := &media.Statement{ID: t.ID, Kind: media.Live, Order: t.order(), Front: end.Seq()}
+	var held []int
+	for seq := max(0, s.Front-WindowSeqs); seq < s.Front; seq++ {
+		if !slices.Contains(t.Lost, seq) {
+			held = append(held, seq)
+		}
+	}
+	s.Hold(held)
+	return sign(s)
+}
+
+func sign(s *media.Statement) []byte {
+	name := fmt.Sprint(s.ID, s.Kind, s.Removal, s.Order, s.Front, s.Oldest, s.Gaps)
+	if signed, known := statements.Load(name); known {
+		return signed.([]byte)
+	}
+	signed := s.Sign(key)
+	header, _ := media.ReadHeader(signed)
+	headers.Store(string(signed), header)
+	statements.Store(name, signed)
+	return signed
 }
 
 // bytesUpTo is the length of a segment's first parts. A whole one has its rung's nominal length, and its key frame is
@@ -87,20 +123,30 @@ var (
 		_, _ = rand.NewChaCha8([32]byte{}).Read(b)
 		return b
 	})
-	segments, headers sync.Map
+	segments, headers, statements sync.Map
 )
 
 // Parts returns one segment's, filmed or not. They must not be changed.
 func (t *Take) Parts(ladder plan.Ladder, seq int, rung plan.Rung) []*media.Part {
+	return t.film(ladder, seq, rung, 0)
+}
+
+// Refilmed is Parts with other bytes, as from an encoder that has broken its rule.
+func (t *Take) Refilmed(ladder plan.Ladder, seq int, rung plan.Rung) []*media.Part {
+	return t.film(ladder, seq, rung, 1)
+}
+
+func (t *Take) film(ladder plan.Ladder, seq int, rung plan.Rung, attempt uint32) []*media.Part {
 	type recipe struct {
 		ref           media.Ref
 		length, bytes int
+		attempt       uint32
 	}
-	r := recipe{t.Ref(seq, rung), t.Length, t.bytesUpTo(seq, media.Parts, ladder[rung])}
+	r := recipe{t.Ref(seq, rung), t.Length, t.bytesUpTo(seq, media.Parts, ladder[rung]), attempt}
 	if parts, filmed := segments.Load(r); filmed {
 		return parts.([]*media.Part)
 	}
-	video := noise()[crc32.ChecksumIEEE([]byte(r.ref.String()))%(1<<20):]
+	video := noise()[crc32.ChecksumIEEE([]byte(r.ref.String()))%(1<<20)+attempt:]
 	describer, parts := media.NewDescriber(r.ref, t.Length), make([]*media.Part, media.Parts)
 	for i := range parts {
 		p := &media.Part{Video: video[t.bytesUpTo(seq, i, ladder[rung]):t.bytesUpTo(seq, i+1, ladder[rung])]}
@@ -123,7 +169,7 @@ func (Checker) Open(signed []byte) (*media.Header, error) {
 	return media.Keys{key.Public().(ed25519.PublicKey)}.Open(signed)
 }
 
-// WindowSeqs is how far back the relay takes the origin to hold each camera.
+// WindowSeqs is how far back the origin holds each camera.
 const WindowSeqs = 15
 
 // Origin is the only source of one relay.
@@ -143,7 +189,7 @@ type Origin struct {
 
 // NewOrigin returns an origin with a new relay.
 func NewOrigin(ladder plan.Ladder, takes ...*Take) *Origin {
-	r := relay.New(relay.Config{Links: 1, Origins: 1, Ladder: ladder, Checker: Checker{}, MaxBytes: 1 << 30, Window: func(int) int { return WindowSeqs }})
+	r := relay.New(relay.Config{Links: 1, Origins: 1, Ladder: ladder, Checker: Checker{}, MaxBytes: 1 << 30})
 	return &Origin{Relay: r, Takes: takes, ladder: ladder, told: map[media.ID]media.Position{}}
 }
 
@@ -169,7 +215,7 @@ func (o *Origin) Supply(now time.Duration) (grown []media.Ref) {
 }
 
 func (o *Origin) answer(now time.Duration, r *relay.Request) {
-	i := slices.IndexFunc(o.Takes, func(t *Take) bool { return t.ID == r.Ref.ID() && !t.Withdrawn })
+	i := slices.IndexFunc(o.Takes, func(t *Take) bool { return t.ID == r.Ref.ID() && !t.Withdrawn && !slices.Contains(t.Lost, r.Ref.Seq) })
 	if i < 0 {
 		o.Relay.Refused(now, r.To, r.Ref)
 		r.From = media.Parts
@@ -191,7 +237,7 @@ func Tell(r *relay.Relay, now time.Duration, ladder plan.Ladder, t *Take, from, 
 	for at := from; at < end; at++ {
 		n := relay.News{ID: t.ID, Seq: at.Seq(), Index: at.Index(), Age: now - t.From}
 		if t.Length == 0 {
-			n.Age = now - t.FilmedAt(at+1)
+			n.Age, n.Statement = now-t.FilmedAt(at+1), t.Statement(at+1)
 		} else if n.Index < media.Parts-1 {
 			continue
 		}

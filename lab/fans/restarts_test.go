@@ -1,10 +1,10 @@
 package fans
 
 import (
+	"syscall"
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/internal/node"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/viewer"
 )
 
@@ -18,11 +18,8 @@ func fansLastPart(p *fansPhone) (came float64, run int) {
 }
 
 // docs/players.md: "When a camera's encoder restarts, the page, the library and the gateway go on with the new take by themselves."
-// docs/protocol.md: "A viewing ends early only when its links agree that the feed has been withdrawn."
+// docs/protocol.md: "A camera that is watched by its short name never ends."
 func TestBugALiveViewingOutlastsARestartOfOriginsAndEncoder(t *testing.T) {
-	if knownbug.MayFail(t, "H3") {
-		return
-	}
 	h := fansOpen(t, fansSetup{links: 2})
 	camera := h.film("main")
 	h.until(5)
@@ -62,9 +59,6 @@ func fansRewindAcross(t *testing.T, fault func(*fansHall)) (longest float64, who
 
 // Promise 5. The links are idle and well, and the footage after the hole is at the origins.
 func TestBugARewoundViewingPlaysOnPastLostFootage(t *testing.T) {
-	if knownbug.MayFail(t, "H8") {
-		return
-	}
 	for name, fault := range map[string]func(*fansHall){
 		"both origins restart": func(h *fansHall) {
 			h.kill("o0", "o1")
@@ -86,9 +80,6 @@ func TestBugARewoundViewingPlaysOnPastLostFootage(t *testing.T) {
 
 // docs/operating.md: an encoder's restart "stalls that feed's fans for up to about 3 s".
 func TestBugAnEncodersRestartStallsFansForAboutThreeSecondsAtMost(t *testing.T) {
-	if knownbug.MayFail(t, "H15") {
-		return
-	}
 	h := fansOpen(t, fansSetup{links: 2})
 	camera := h.film("main")
 	h.until(5)
@@ -102,6 +93,35 @@ func TestBugAnEncodersRestartStallsFansForAboutThreeSecondsAtMost(t *testing.T) 
 		longest, who := fansLongestStall(fans, at, h.now())
 		if h.note("the longest stall was %.2f s", longest); longest > 3.3 {
 			t.Errorf("the encoder was away for 1 s, and fans stalled for %.1f s: %s", longest, who)
+		}
+	}
+}
+
+// docs/protocol.md: a live viewing that has nothing to play, and "is more than a segment behind where a new viewing would start",
+// goes there. Each gateway is one phone in a process of its own.
+func TestBugAPhoneThatWasStoppedReturnsToTheCamera(t *testing.T) {
+	h := fansOpen(t, fansSetup{links: 2})
+	h.film("main")
+	h.until(5)
+	var phones []*fansPhone
+	for range 3 {
+		phones = append(phones, h.gateway("main", "L0", "L1"))
+	}
+	h.until(13)
+	for _, p := range phones {
+		h.signal(syscall.SIGSTOP, p.name)
+		h.wait(0.7)
+	}
+	h.until(25)
+	for _, p := range phones {
+		h.signal(syscall.SIGCONT, p.name)
+		h.wait(0.7)
+	}
+	h.until(35)
+	for _, p := range phones {
+		parts := p.history()[0].parts
+		if last := parts[len(parts)-1]; last.came-h.filmedAt(last.source) > 4.5 {
+			t.Errorf("%s was stopped for 12 s, and 9 s later is still given each picture %.1f s after it was filmed", p.name, last.came-h.filmedAt(last.source))
 		}
 	}
 }

@@ -8,20 +8,18 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/phone"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
+	"github.com/kestrel-fabric/kestrel/internal/core/relay/relaytest"
 )
 
 // "One lying link cannot stop a phone that has an honest one." In these tests one link lies, and the others are honest.
 
-// phonesIdle has the liar ask for no share, so that it never owes a part and is never found late.
-var phonesIdle = []string{"slow", "draining", "no bytes"}
+// owesNothing has the liar ask for no share, so that it never owes a part and is never found late.
+var owesNothing = []string{"slow", "draining", "no bytes"}
 
 func TestBugALinkThatOwesNothingCannotLeadAViewingAway(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "S6") {
-		return
-	}
 	for _, kind := range []string{"a tap on a camera", "a tap on a replay", "a seek in a camera", "a seek in a replay"} {
 		const tries = 20
 		stopped := 0
@@ -32,7 +30,7 @@ func TestBugALinkThatOwesNothingCannotLeadAViewingAway(t *testing.T) {
 			}
 			h := newHall(t, 2, take)
 			h.links[0].delay, h.links[1].delay = 0, 30*ms // so that its word comes before the first picture
-			h.tells(0, phonesIdle...)
+			h.tells(0, owesNothing...)
 			idle := h.links[0].lie
 			h.links[0].lie = func(h *hall, message proto.Message) bool {
 				if m, ok := message.(*proto.Status); ok && m.Feed.Take != 0 {
@@ -58,9 +56,6 @@ func TestBugALinkThatOwesNothingCannotLeadAViewingAway(t *testing.T) {
 
 func TestBugALinkThatNamesFalseTakesCannotStopATapOnAReplay(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "S6") {
-		return
-	}
 	const tries = 20
 	for liar := range 2 {
 		stopped := 0
@@ -82,9 +77,6 @@ func TestBugALinkThatNamesFalseTakesCannotStopATapOnAReplay(t *testing.T) {
 // These are the trials of TestRandomLiesLeaveThePhonePlaying that fail among its first 3,000 seeds.
 func TestBugTheRandomLiesThatStopThePhoneLeaveItPlaying(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "S6") {
-		return
-	}
 	for _, c := range []trial{
 		{lies: []string{"far future", "any status", "top rung"}, links: 2, liar: 1, first: true, lasts: forEver, seed: 1098},
 		{lies: []string{"far future", "bad key frames", "any status"}, links: 3, first: true, lasts: forEver, seed: 1467},
@@ -99,9 +91,6 @@ func TestBugTheRandomLiesThatStopThePhoneLeaveItPlaying(t *testing.T) {
 // The liar answers the tap first, with a take that is over. The honest link tells of the camera's present take twice a second.
 func TestBugOldFootageIsNotShownAsLiveBesideAnHonestLink(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "S7") {
-		return
-	}
 	old := live(oldTake, opens-10*time.Second, 0)
 	h := newHall(t, 2, live(rightTake, 0, 0))
 	h.takes, h.lied, h.links[0].delay = append(h.takes, old), true, 0
@@ -117,9 +106,6 @@ func TestBugOldFootageIsNotShownAsLiveBesideAnHonestLink(t *testing.T) {
 
 func TestBugAWithdrawnReplayEndsThoughOneLinkGoesOnServingIt(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "S7") {
-		return
-	}
 	h := newHall(t, 2, replay(rightTake, 40))
 	h.lied = true
 	h.start(h.links[0], replay(rightTake, 40)) // a copy of its own, which is never withdrawn
@@ -135,9 +121,6 @@ func TestBugAWithdrawnReplayEndsThoughOneLinkGoesOnServingIt(t *testing.T) {
 // The honest link is away for 20 s, or the camera is. Nothing has been withdrawn.
 func TestBugOneLinkCannotEndAViewingForGood(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "S7") {
-		return
-	}
 	t.Run("a replay, while the honest link restarts", func(t *testing.T) {
 		h := newHall(t, 2, replay(rightTake, 15))
 		h.tap("main")
@@ -160,4 +143,76 @@ func TestBugOneLinkCannotEndAViewingForGood(t *testing.T) {
 			t.Errorf("ended is %v, after %s", h.status().Ended, h.story())
 		}
 	})
+}
+
+// The liar has kept every statement and segment of the camera's present take, and shows them as they were some time ago.
+func TestBugOldStatementsOfTheRightTakeHoldNobodyInThePast(t *testing.T) {
+	t.Parallel()
+	for _, lag := range []time.Duration{7 * time.Second, 20 * time.Second, 50 * time.Second} {
+		for _, cue := range []phone.Cue{{Live: true}, {Take: rightTake, At: opens - 3*time.Second}} {
+			h := newHall(t, 2, live(rightTake, 0, 0))
+			h.start(h.links[0], live(rightTake, lag, 0))
+			h.lied, h.links[0].delay, h.links[1].delay = true, 0, 60*ms
+			h.run(time.Second)
+			h.seek(cue)
+			h.run(6 * time.Second)
+			if shown, _ := h.firstShown(); h.behind(h.last()) > 4*plan.SegmentTime || cue.Take != 0 && shown != cue.At || h.longestStall() > time.Second {
+				t.Errorf("from %+v, beside a link that is %v late: %s", cue, lag, h.story())
+			}
+		}
+	}
+}
+
+func TestBugAWithdrawalEndsNoViewingOfAnotherTake(t *testing.T) {
+	t.Parallel()
+	rival := replay(oldTake, 20)
+	stated := rival.Description().Proof
+	rival.Withdrawn = true
+	for _, take := range []*relaytest.Take{live(rightTake, 0, 0), replay(oldTake+1, 20)} {
+		h := watching(t, take)
+		h.lied, h.links[0].lie = true, says(func(m *proto.Status) { m.Statements = [][]byte{rival.Description().Proof, stated} })
+		if h.run(20 * time.Second); h.status().Ended || h.longestStall() > 0 {
+			t.Error(h.story())
+		}
+	}
+}
+
+// A signature takes a browser milliseconds, during which it does nothing else.
+func TestBugNoFloodMakesAPhoneCheckManySignatures(t *testing.T) {
+	t.Parallel()
+	take, old := live(rightTake, 0, 0), live(oldTake, 0, 0)
+	forged := func(signed []byte) []byte {
+		return append(slices.Clone(signed[:len(signed)-1]), ^signed[len(signed)-1])
+	}
+	piece := func(p *media.Part, signed []byte) proto.Message {
+		return &proto.Piece{Viewing: 1, Slices: media.AllSlices, Signed: signed, Video: p.Video}
+	}
+	for name, flood := range map[string]func(end media.Position, i int) proto.Message{
+		"forged headers": func(end media.Position, i int) proto.Message {
+			p := take.Parts(ladder, end.Seq(), plan.Rung(i%3))[i%media.Parts]
+			return piece(p, forged(p.Signed))
+		},
+		"true headers that are not wanted": func(_ media.Position, i int) proto.Message {
+			p := take.Parts(ladder, i%5, 0)[i%media.Parts]
+			return piece(p, p.Signed)
+		},
+		"forged statements": func(end media.Position, _ int) proto.Message {
+			return &proto.Status{Viewing: 1, Statements: [][]byte{forged(take.Statement(end + media.Parts))}}
+		},
+		"old statements": func(_ media.Position, i int) proto.Message {
+			return &proto.Status{Viewing: 1, Statements: [][]byte{old.Statement(media.PositionOf(i/2, 0))}}
+		},
+	} {
+		h := watching(t, take)
+		h.lied, h.opened = true, 0
+		for i := range 1000 {
+			h.phone.Receive(h.now, 0, flood(take.End(h.now), i))
+			if h.work(); i%10 == 0 {
+				h.run(20 * ms)
+			}
+		}
+		if h.opened > 30 || h.longestStall() > 0 {
+			t.Errorf("%s: it checked %d signatures in 2 s, and had %s", name, h.opened, h.story())
+		}
+	}
 }

@@ -24,7 +24,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/origin/camera"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/lab/demo"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
@@ -128,9 +127,6 @@ func (e *phonesEvening) wantPicture(t *testing.T, within time.Duration) {
 
 // The fan has paused a camera, and scrubs while the origins are back and the encoder is not.
 func TestBugThePageFindsACameraThatReturnsAfterTheOriginsRestart(t *testing.T) {
-	if knownbug.MayFail(t, "H3") {
-		return
-	}
 	e := phonesOpen(t)
 	e.enter(t)
 	e.do(t, "tap", "#pause")
@@ -179,9 +175,6 @@ func phonesFalseCamera(w http.ResponseWriter, r *http.Request) (answered bool) {
 
 // The fan opens the page, from an honest link, before the cameras are on the air.
 func TestBugAFalseCameraIsLeftOnceATrueOneIsOnTheAir(t *testing.T) {
-	if knownbug.MayFail(t, "S6") {
-		return
-	}
 	e := phonesOpen(t)
 	e.mu.Lock()
 	e.before = phonesFalseCamera

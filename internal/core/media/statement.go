@@ -1,0 +1,129 @@
+package media
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"encoding/binary"
+	"slices"
+	"strings"
+)
+
+// Statement is what an origin signs of a take for phones, which believe nothing else of it. Links only pass statements on.
+//
+// A link can keep a statement and show it later, so each says only what was true once. Two of them can be compared, and no
+// clock is needed for that: a take's Front only rises, a removal is final, and of a feed's takes the later has the higher Order.
+type Statement struct {
+	ID
+	Kind    Kind
+	Removal Removal // of a removed take nothing else is said
+	// Order ranks the takes that have gone by the feed's short name. That name stands for the highest one that is on the air.
+	Order uint64
+	// Front is the seq after the newest whole one: the one that a camera is filming, or a replay's length.
+	Front int
+	// Oldest is the first seq that the origins hold, and Gaps are the later ones that they have lost, the oldest first.
+	Oldest int
+	Gaps   []Gap
+}
+
+// Gap is the seqs from one up to, but not including, another.
+type Gap struct{ From, To int }
+
+const (
+	// MaxGaps is the most that a statement has room for.
+	MaxGaps = 6
+	// MaxOrder is above any camera's, and exact in a browser's numbers.
+	MaxOrder = 1<<53 - 1
+)
+
+// Hold sets Oldest and Gaps from the sorted seqs that are held. If the gaps are too many, the oldest ones become one.
+func (s *Statement) Hold(seqs []int) {
+	s.Oldest, s.Gaps = s.Front, nil
+	for _, seq := range slices.Backward(seqs) {
+		switch {
+		case seq+1 >= s.Oldest:
+		case len(s.Gaps) == MaxGaps:
+			s.Gaps[0].From = seq + 1
+		default:
+			s.Gaps = slices.Insert(s.Gaps, 0, Gap{seq + 1, s.Oldest})
+		}
+		s.Oldest = seq
+	}
+}
+
+// HeldFrom is the first seq, from one on, that is held or still to be filmed.
+func (s *Statement) HeldFrom(seq int) int {
+	for _, gap := range s.Gaps {
+		if gap.From <= seq && seq < gap.To {
+			return gap.To
+		}
+	}
+	return max(seq, s.Oldest)
+}
+
+func (s *Statement) held() int {
+	held := s.Front - s.Oldest
+	for _, gap := range s.Gaps {
+		held -= gap.To - gap.From
+	}
+	return held
+}
+
+// Outdates tells whether to go by this statement rather than another of the same take. Of two origins that have got equally
+// far, the one that holds more is right, since links can fetch from either.
+func (s *Statement) Outdates(other *Statement) bool {
+	return cmp.Or(cmp.Compare(s.Removal, other.Removal), s.Front-other.Front, s.held()-other.held(), cmp.Compare(s.Order, other.Order)) > 0
+}
+
+// A statement is signed as the header of a part with no bytes, so that clients check one kind of signature. The feed's name has a
+// suffix, by the Removal, and no feed's name has a slash. A removal has the Kind for its seq. Any other statement has the Front
+// there, and a replay its length. In place of the two hashes are the Order (8 bytes), Oldest and each gap's bounds (4 bytes each).
+var statementSuffixes = [...]string{Kept: "kept", Expired: "expired", Withdrawn: "withdrawn"}
+
+func (s *Statement) removalRef() Ref {
+	return Ref{Feed: s.Feed + "/" + statementSuffixes[s.Removal], Take: s.Take, Seq: int(s.Kind)}
+}
+
+// Sign encodes and signs the statement.
+func (s *Statement) Sign(key ed25519.PrivateKey) []byte {
+	if s.Removal != Kept {
+		return Vouch(key, s.removalRef(), nil)
+	}
+	h := Header{Ref: Ref{Feed: s.Feed + "/" + statementSuffixes[Kept], Take: s.Take, Seq: s.Front}}
+	if s.Kind == Replay {
+		h.Length = s.Front
+	}
+	b := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, s.Order), uint32(s.Oldest))
+	for _, gap := range s.Gaps {
+		b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, uint32(gap.From)), uint32(gap.To))
+	}
+	copy(h.Digest[:], b[copy(h.Start[:], b):])
+	return h.Sign(key)
+}
+
+// ReadStatement decodes a statement, and is nil for anything else. It does not check the signature, as a Checker's Open does.
+func ReadStatement(signed []byte) *Statement {
+	h, err := ReadHeader(signed)
+	if err != nil {
+		return nil
+	}
+	feed, suffix, _ := strings.Cut(h.Ref.Feed, "/")
+	removal := slices.Index(statementSuffixes[:], suffix)
+	if removal < 0 {
+		return nil
+	}
+	s := &Statement{ID: ID{feed, h.Ref.Take}, Kind: Live, Removal: Removal(removal)}
+	if s.Removal != Kept {
+		s.Kind = Kind(h.Ref.Seq)
+		return s
+	}
+	if h.Length > 0 {
+		s.Kind = Replay
+	}
+	b := slices.Concat(h.Start[:], h.Digest[:])
+	number := func(at int) int { return int(binary.BigEndian.Uint32(b[at:])) }
+	s.Front, s.Order, s.Oldest = h.Ref.Seq, binary.BigEndian.Uint64(b), number(8)
+	for at := 12; len(s.Gaps) < MaxGaps && number(at) > 0; at += 8 {
+		s.Gaps = append(s.Gaps, Gap{number(at), number(at + 4)})
+	}
+	return s
+}

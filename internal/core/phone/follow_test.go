@@ -1,0 +1,137 @@
+package phone_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/phone"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/core/relay/relaytest"
+)
+
+// No link lies in these tests.
+
+// The origins come back with nothing, so the links forget the take. The encoder is the last to return, perhaps with its clock set back.
+func TestBugALiveViewingOutlastsOriginsThatHaveForgottenItsTake(t *testing.T) {
+	t.Parallel()
+	for _, order := range []uint64{0, 1} {
+		for _, cue := range []phone.Cue{{Live: true}, {Take: 9, At: opens - 10*time.Second}} {
+			old, next := live(9, 0, opens+5*time.Second), live(4, opens+25*time.Second, 0)
+			next.Order = order
+			h := newHall(t, 2, old, next)
+			h.run(time.Second)
+			h.seek(cue)
+			h.run(5 * time.Second)
+			for _, n := range h.links {
+				n.origin.Takes = h.takes[1:]
+				n.origin.Relay.Sweep("origin", nil)
+			}
+			if h.run(next.From + 3*time.Second - h.now); h.status().Ended || h.last().Ref.Take != 4 {
+				t.Errorf("from %+v, with the order %d: ended is %v, after %s", cue, order, h.status().Ended, h.story())
+			}
+		}
+	}
+}
+
+func TestBugAViewingOfAWithdrawnCameraGoesOnWithItsNextTake(t *testing.T) {
+	t.Parallel()
+	for name, want := range map[string][]media.Take{"main": {9, 4}, media.ID{Feed: "main", Take: 9}.String(): {9}} {
+		h := newHall(t, 2, live(9, 0, opens+5*time.Second), live(4, opens+15*time.Second, 0))
+		h.tap(name)
+		h.run(5 * time.Second)
+		h.takes[0].Withdrawn = true
+		if h.run(13 * time.Second); !slices.Equal(h.takesPlayed(), want) || h.status().Ended != (len(want) == 1) {
+			t.Errorf("%s: ended is %v, after %s", name, h.status().Ended, h.story())
+		}
+	}
+}
+
+func TestTheNameComesBackToAnEarlierEncoderWhenALaterOneStops(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, 2, live(9, 0, 0), live(4, opens+5*time.Second, opens+15*time.Second))
+	h.tap("main")
+	if h.run(40 * time.Second); !slices.Equal(h.takesPlayed(), []media.Take{9, 4, 9}) || h.longestStall() > media.OffAir+plan.SegmentTime {
+		t.Error(h.story())
+	}
+}
+
+func TestBugARewoundViewingSkipsOnlyWhatTheOriginsHaveLost(t *testing.T) {
+	t.Parallel()
+	take := live(1, 0, 0)
+	take.Lost = []int{23, 24, 25, 27}
+	h := watching(t, take)
+	h.seek(phone.Cue{Take: 1, At: 21 * plan.SegmentTime})
+	h.run(11 * time.Second)
+	var seqs []int
+	for _, p := range h.segments() {
+		seqs = append(seqs, p.Ref.Seq)
+	}
+	if len(seqs) < 5 || !slices.Equal(seqs[:5], []int{21, 22, 26, 28, 29}) || h.longestStall() > 200*ms {
+		t.Error(h.story())
+	}
+	h.seek(phone.Cue{Take: 1, At: 24*plan.SegmentTime + time.Second})
+	if h.run(time.Second); h.startedIn() > 200*ms || h.played[0].Ref.Seq != 26 {
+		t.Errorf("a seek into the gap had %s", h.story())
+	}
+}
+
+// An encoder that numbers its segments by the time of day begins a take at a high seq.
+func TestBugANewTakeIsPlayedFromItsFirstSegment(t *testing.T) {
+	t.Parallel()
+	const first, begins = 40, opens + 7*time.Second
+	next := live(4, begins-first*plan.SegmentTime, 0)
+	next.Order = uint64(2 * time.Hour)
+	for seq := range first {
+		next.Lost = append(next.Lost, seq)
+	}
+	h := newHall(t, 2, live(9, 0, begins-time.Second))
+	h.tap("main")
+	h.run(begins + media.PartTime - h.now)
+	h.takes = append(h.takes, next)
+	for _, n := range h.links {
+		n.origin.Takes = h.takes
+	}
+	h.run(5 * time.Second)
+	if i := slices.IndexFunc(h.played, func(p phone.Part) bool { return p.Ref.Take == 4 }); i < 0 || h.played[i].Ref.Seq != first || h.longestStall() > 0 {
+		t.Error(h.story())
+	}
+}
+
+// It wakes to what had come before, plays that, and so never finds itself with nothing to play.
+func TestBugAPhoneThatWakesToOldPiecesReturnsToTheCamera(t *testing.T) {
+	t.Parallel()
+	for phase := range time.Duration(10) {
+		h := watching(t, live(1, 0, 0))
+		h.run(8*time.Second + phase*media.PartTime)
+		h.stopped = true
+		h.run(12 * time.Second)
+		h.stopped = false
+		if h.run(9 * time.Second); h.behind(h.last()) > liveDelay+2*plan.SegmentTime {
+			t.Errorf("at phase %d it is %v behind, after %s", phase, h.behind(h.last()), h.story())
+		}
+	}
+}
+
+// An encoder has given two origins different bytes for one segment, and each link has them from another.
+func TestBugAPhoneNeverJoinsThePartsOfTwoContents(t *testing.T) {
+	t.Parallel()
+	for _, take := range []*relaytest.Take{replay(1, 6), live(1, opens-3*time.Second, 0)} {
+		h := newHall(t, 2, take)
+		h.links[1].lie = alters(func(_ *hall, m *proto.Piece) {
+			if header := headerOf(m); header.Ref.Seq == 3 && header.Index > 0 {
+				other := take.Refilmed(ladder, 3, header.Ref.Rung)[header.Index]
+				from, to := m.Slices.Span(other.Bytes)
+				m.Signed, m.Video = other.Signed, other.Video[from:to]
+			}
+		})
+		h.cuts = true
+		h.run(time.Second)
+		h.tap("main")
+		if h.run(14 * time.Second); h.last().Ref.Seq < 5 {
+			t.Error(h.story())
+		}
+	}
+}

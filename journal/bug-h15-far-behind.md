@@ -1,0 +1,22 @@
+# H15: an encoder that was away for 1 s cost 3.7 s, and a phone that had been stopped stayed far behind
+
+## How it showed
+
+Fans stalled for longer than promised at an encoder's restart. A phone that was stopped for 12 s went on playing that far behind the camera.
+
+## Cause
+
+A viewing started some way behind the newest part even if the new take had nothing so old, and waited for a segment that would never come. A phone that woke played what lay in its sockets, so it never
+stalled, and without a stall it moved only when 16 s behind.
+
+## Fix
+
+A viewing starts no earlier than the take's oldest seq. A live one moves without a stall once its screen is 4 s further behind the origin's signed front than its aim.
+
+## Cost
+
+A viewing that has fallen that far behind now skips, where it used to catch up over a minute.
+
+## Tests
+
+`TestBugANewTakeIsPlayedFromItsFirstSegment` and `TestBugAPhoneThatWakesToOldPiecesReturnsToTheCamera` in virtual time. With real processes, `TestBugAnEncodersRestartStallsFansForAboutThreeSecondsAtMost` and `TestBugAPhoneThatWasStoppedReturnsToTheCamera`.

@@ -1,0 +1,101 @@
+// All the ways in which a viewing moves other than by playing, as in follow.go.
+import {
+  Kind,
+  LEAVE_AFTER,
+  MAX_WISHES,
+  MOST_BUFFER,
+  MOST_LAG,
+  MOST_QUIET,
+  PARTS,
+  PART_TIME,
+  SEGMENT_TIME,
+  SILENT_AFTER,
+} from "../generated";
+import { indexOf, positionOf, seqOf } from "../media";
+import type { Duration } from "../plan";
+import { type Statement, heldFrom } from "../statement";
+import type { Clock } from "./clock";
+import { type Feed, NO_FEED, startAt } from "./feed";
+import type { Paths } from "./paths";
+import { Segment } from "./segment";
+import type { Viewing } from "./viewing";
+
+export function identify(v: Viewing, feed: Feed): boolean {
+  if (!v.takes.fits(feed)) return false;
+  const [first, live] = [v.feed.take === 0 && feed.take === v.takes.current, feed.kind === Kind.Live];
+  if (first) v.feed = feed;
+  if (first && live) v.next = positionOf(Math.min(feed.start, seqOf(feed.end)));
+  if (live && v.segments.length === 1 && feed.take === v.feed.take && feed.start === seqOf(v.next) + 1) {
+    v.set(1, new Segment(v.segments[0].choice));
+  }
+  return first;
+}
+
+/** Keeps a viewing on its feed, and tells whether it has moved. */
+export function follow(v: Viewing, c: Clock, paths: Paths, aim: Duration): boolean {
+  v.feed = v.takes.describe(c.now, v.feed, paths);
+  const stale = v.segments.findIndex(({ parts: [{ whole, done }] }, i) => {
+    return v.start(i) >= v.next && whole && v.plays(c.now, v.start(i)) > done + MOST_BUFFER - MOST_QUIET;
+  });
+  const [n, stated] = [v.segments.length, v.takes.stated.get(v.feed.take)];
+  if (leaves(v, c)) {
+    v.left.set(v.feed.take, v.played);
+    v.feed = v.takes.describe(c.now, { ...NO_FEED, take: v.takes.current }, paths);
+    [v.segments, v.played, v.cued] = [[], v.left.get(v.feed.take) ?? 0, false];
+    return skip(v, Math.max(liveStart(v, c.now, aim), seqOf(v.played + PARTS - 1)));
+  }
+  if (v.takes.removed(v.feed.take)) {
+    v.ended = (stated!.kind === Kind.Replay || v.takes.name.take !== 0) && informed(v, c, paths);
+    v.segments = [];
+    return n > 0;
+  }
+  if (stale >= 0) {
+    v.set(stale, new Segment(v.segments[stale].choice));
+    return true;
+  }
+  if (v.feed.take === 0 && n > 0 && c.reached(v.due) && c.reached(v.segments[0].choice.requested + SEGMENT_TIME)) {
+    [v.number, v.blind] = [v.number + 1, []];
+    return skip(v, 0);
+  }
+  if (v.feed.kind === Kind.Replay) v.ended = v.next >= v.feed.end;
+  if (v.feed.kind === Kind.Replay || !stated) return false;
+  const seq = belongsAt(v, c, paths, stated, aim);
+  return seq !== seqOf(v.next) && skip(v, seq);
+}
+
+const nextIsWhole = (v: Viewing) => v.segments.length > 0 && v.segments[0].parts[indexOf(v.next)].whole;
+
+function leaves(v: Viewing, c: Clock): boolean {
+  if (v.superseded) return !nextIsWhole(v);
+  if (!v.takes.supersedes(v.feed.take) || (v.feed.kind === Kind.Replay && v.started)) return false;
+  return c.reached(v.started ? v.due : v.due + LEAVE_AFTER);
+}
+
+const informed = (v: Viewing, c: Clock, paths: Paths) =>
+  v.started || paths.answered() || c.reached(v.due + LEAVE_AFTER);
+
+const liveStart = (v: Viewing, now: Duration, aim: Duration) =>
+  startAt(v.feed, now, Math.max(0, aim - Math.max(0, v.due - now)));
+
+function belongsAt(v: Viewing, c: Clock, paths: Paths, stated: Statement, aim: Duration): number {
+  const [seq, live] = [seqOf(v.next), liveStart(v, c.now, aim)];
+  const stays = v.rewound || (v.cued && !v.started && live <= seq + MAX_WISHES);
+  const stalled = c.reached(v.due);
+  const lag =
+    (positionOf(stated.front) - v.next) * PART_TIME + Math.max(0, v.due - c.now) - aim - (v.cued ? MOST_LAG : 0);
+  if (!stays && live > seq + 1 && (stalled || lag > MOST_LAG)) return heldFrom(stated, live);
+  if (!stalled || nextIsWhole(v)) return seq;
+  if (seq < stated.oldest && informed(v, c, paths)) return heldFrom(stated, Math.min(stated.oldest + 1, live));
+  if (heldFrom(stated, seq) > seq && informed(v, c, paths)) return heldFrom(stated, seq);
+  const early = !v.started && seq > stated.front + 1 && c.now < v.feed.endAt + SILENT_AFTER;
+  if (early && informed(v, c, paths)) return live;
+  const stuck = v.started && indexOf(v.next) > 0 && v.segments[0].rung > 0 && seqOf(v.feed.end) > seq;
+  return stuck && c.reached(v.due + LEAVE_AFTER - v.stalls) ? seq + 1 : seq;
+}
+
+/** Moves to the start of a seq. */
+export function skip(v: Viewing, seq: number): true {
+  v.segments = seq > seqOf(v.next) ? v.segments.slice(seq - seqOf(v.next)) : [];
+  [v.next, v.stalls, v.lead] = [positionOf(seq), 0, 0];
+  return true;
+}

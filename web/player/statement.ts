@@ -1,0 +1,43 @@
+// What an origin signs of a take, as in internal/core/media/statement.go.
+import { Kind, MAX_GAPS, Removal } from "./generated";
+import { readHeader } from "./header";
+
+export interface Statement {
+  feed: string;
+  take: number;
+  kind: Kind;
+  removal: Removal;
+  order: number;
+  front: number;
+  oldest: number;
+  gaps: { from: number; to: number }[];
+}
+
+const SUFFIXES = ["kept", "expired", "withdrawn"];
+
+/** Decodes a statement without checking its signature. */
+export function readStatement(signed: Uint8Array): Statement | undefined {
+  const h = readHeader(signed);
+  if (!h) return undefined;
+  const [feed, ...suffix] = h.feed.split("/");
+  const removal = SUFFIXES.indexOf(suffix.join("/"));
+  if (removal < 0) return undefined;
+  const s: Statement = { feed, take: h.take, kind: h.seq, removal, order: 0, front: 0, oldest: 0, gaps: [] };
+  if (removal !== Removal.Kept) return s;
+  const view = new DataView(Uint8Array.of(...h.start, ...h.digest).buffer);
+  [s.kind, s.front] = [h.length > 0 ? Kind.Replay : Kind.Live, h.seq];
+  [s.order, s.oldest] = [Number(view.getBigUint64(0)), view.getUint32(8)];
+  for (let at = 12; s.gaps.length < MAX_GAPS && view.getUint32(at) > 0; at += 8) {
+    s.gaps.push({ from: view.getUint32(at), to: view.getUint32(at + 4) });
+  }
+  return s;
+}
+
+/** The first seq, from one on, that is held or still to be filmed. */
+export const heldFrom = (s: Statement, seq: number): number =>
+  s.gaps.find(({ from, to }) => from <= seq && seq < to)?.to ?? Math.max(seq, s.oldest);
+
+const held = (s: Statement) => s.gaps.reduce((left, { from, to }) => left - (to - from), s.front - s.oldest);
+
+export const outdates = (s: Statement, other: Statement): boolean =>
+  (s.removal - other.removal || s.front - other.front || held(s) - held(other) || s.order - other.order) > 0;
