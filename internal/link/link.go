@@ -107,13 +107,16 @@ func (l *link) state() core.State { return ask(l, l.core.State) }
 
 func (l *link) ready() error {
 	var planned, informed error
-	if state := l.state(); !state.Fresh {
+	state := l.state()
+	if !state.Fresh {
 		planned = fmt.Errorf("no fresh plan (the last was %v): serving the lowest rung", state.Accepted)
 	}
 	if heard := l.store.Heard(); heard.IsZero() {
 		informed = errors.New("it has not caught up with any origin: offering nothing")
 	} else if since := time.Since(heard); since > unheardFor {
 		informed = fmt.Errorf("it has heard no origin for %v: serving what it and other links hold", since.Round(time.Second))
+	} else if state.ShortOfSupply {
+		informed = errors.New("video reaches it slower than it plays: serving the lowest rung")
 	}
 	return errors.Join(informed, planned)
 }

@@ -32,6 +32,7 @@ const segmentBytes = 200_000
 func (s *oneSegment) Heard() time.Time                  { return s.heard }
 func (s *oneSegment) Informed() bool                    { return !s.heard.IsZero() }
 func (*oneSegment) Advance(time.Duration) []media.Ref   { return nil }
+func (*oneSegment) Trouble() (deaf, slow bool)          { return false, false }
 func (*oneSegment) Knows(media.ID) bool                 { return true }
 func (*oneSegment) Expects(media.Ref) bool              { return true }
 func (*oneSegment) Weight(media.ID, int) float64        { return 1 }

@@ -183,7 +183,8 @@ func (c *controller) send(born time.Duration) {
 	divided := parts.Divide(p, c.reports)
 	for id, n := range c.lines {
 		if n != nil {
-			n.down.send(&proto.Table{ID: p.ID, Born: n.clock.OnPeer(born), Grants: divided.Append(nil, plan.LinkID(id))})
+			link := plan.LinkID(id)
+			n.down.send(&proto.Table{ID: p.ID, Born: n.clock.OnPeer(born), Grants: divided.Append(nil, link), Drain: c.intake.SetAside(born, link)})
 		}
 	}
 	c.do(leadership.Step{})

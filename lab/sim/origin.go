@@ -139,6 +139,9 @@ func (o *origin) publish() {
 		o.supply(&o.subscribed[i])
 	}
 	for _, l := range o.links {
+		if l.running() && o.reaches(l) {
+			l.relay.Pulsed(l.clock())
+		}
 		if l.alive() && o.reaches(l) && (l.heard < o.published || !l.relay.Informed()) {
 			l.later(backhaulTime, func() { l.hear(o) })
 		}

@@ -68,7 +68,8 @@ func (l *Link) Batch(now time.Duration) *proto.Batch {
 		Starved: c.newest.Slot == 0 || now-c.arrived > starvedAfter,
 		Status: plan.Status{
 			Link: l.ID, DeclaredKbps: state.DeclaredKbps, GrantedKbps: state.GrantedKbps, Accepted: state.Accepted,
-			SentKbps: plan.RateOf(l.lastSlot.SentBytes, plan.Slot), Phones: state.Paths, Draining: l.leaving(), LowestOnly: l.wire.LowestOnly(), Behind: state.Behind,
+			SentKbps: plan.RateOf(l.lastSlot.SentBytes, plan.Slot), Phones: state.Paths, Draining: l.leaving(), LowestOnly: l.lowestOnly(), Behind: state.Behind,
+			Unsupplied: l.supply.unsupplied.on,
 		},
 		Reports: slices.SortedFunc(maps.Values(c.reports), func(a, b plan.Report) int { return cmp.Compare(a.Viewer, b.Viewer) }),
 	}

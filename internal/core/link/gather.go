@@ -30,7 +30,7 @@ func (l *Link) Took(tick time.Duration) { l.wire.Took(tick) }
 
 // servesAllRungs is what phones are told. An overloaded link still sends what one goes on asking for, since it may have no other source.
 func (l *Link) servesAllRungs(now time.Duration) bool {
-	return l.ledger.Fresh(now) && !l.wire.LowestOnly()
+	return l.ledger.Fresh(now) && !l.lowestOnly()
 }
 
 // quiet tells whether the path must be written to before the next review. A thrifty link takes all the time that a phone waits,

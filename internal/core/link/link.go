@@ -34,6 +34,8 @@ const (
 type Store interface {
 	// Informed tells whether any origin has told all that it has published.
 	Informed() bool
+	// Trouble tells whether no origin is heard, and whether video comes slower than it plays.
+	Trouble() (deaf, slow bool)
 	Feed(name string) proto.Feed
 	Knows(media.ID) bool
 	// Statement is what an origin has signed of the take that a short or a full name stands for, or nil.
@@ -90,6 +92,7 @@ type Link struct {
 	wire       *meter.Wire
 	control    control
 	demand     demand
+	supply     supply
 	lastBehind plan.Behind // as of the last batch
 	// recordedKbps is what it declared in the last slot that it gave out for the records, or at its start. It offers the plan no
 	// more, so that the records bear the plan out even if the link dies in the slot in which it has raised its declaration.
@@ -139,7 +142,7 @@ func (l *Link) Set(settings Settings) {
 func (l *Link) Stop() { l.stopping = true }
 
 // leaving tells whether phones and plan should use other links. That holds too until the link has caught up with an
-// origin, since it knows of no feed. Losing the origins later changes nothing, since no other link might do better.
+// origin, since it knows of no feed. For a link that loses the origins later, see supply.go.
 func (l *Link) leaving() bool { return l.draining || l.stopping || !l.Store.Informed() }
 
 // Advance is one tick.
@@ -168,6 +171,7 @@ func (l *Link) Advance(now time.Duration) Work {
 // review measures the wire, and sees to the paths that the pump has not.
 func (l *Link) review(now time.Duration) {
 	l.ledger.Declare(now, l.wire.Declarable())
+	l.supply.review(now, l.Store)
 	l.shed(now)
 	for _, p := range l.paths {
 		p.review(now)
@@ -209,6 +213,8 @@ type State struct {
 	Ceiling proto.Ceiling
 	// Overloaded means that it is short of processor time.
 	Overloaded bool
+	// ShortOfSupply means that it gets video too slowly for more than the lowest rung, or for any.
+	ShortOfSupply bool
 	// Accepted is the newest plan that it took, and Fresh says that this is in force.
 	Accepted                  plan.ID
 	Fresh                     bool
@@ -221,7 +227,7 @@ func (l *Link) State(now time.Duration) State {
 	accepted, _ := l.ledger.Accepted()
 	return State{
 		Paths: len(l.paths), Slack: l.slack, Ceiling: l.ceiling, Overloaded: l.wire.Overloaded(), Accepted: accepted, Fresh: l.ledger.Fresh(now),
-		DeclaredKbps: l.ledger.Declared(), GrantedKbps: l.ledger.Granted(now), Behind: l.lastBehind,
+		DeclaredKbps: l.ledger.Declared(), GrantedKbps: l.ledger.Granted(now), Behind: l.lastBehind, ShortOfSupply: l.supply.lowestOnly.on,
 	}
 }
 

@@ -72,7 +72,7 @@ func (d *demand) ceiling(room, payload plan.Kbps) proto.Ceiling {
 func (l *Link) shed(now time.Duration) {
 	l.slack = l.queue.slack(now, max(l.liars(), meter.LeastWitnesses))
 	l.wire.Behind(l.slack < min(gatherLead/2, l.settings.LiveDelay/4) || !l.wire.LowestOnly() && l.ledger.TurnsAway(now))
-	if l.wire.LowestOnly() {
+	if l.lowestOnly() {
 		l.ceiling = 0
 		return
 	}

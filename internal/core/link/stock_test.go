@@ -17,6 +17,7 @@ import (
 type oneCamera struct{}
 
 func (oneCamera) Informed() bool                      { return true }
+func (oneCamera) Trouble() (deaf, slow bool)          { return false, false }
 func (oneCamera) Knows(media.ID) bool                 { return true }
 func (oneCamera) Expects(ref media.Ref) bool          { return ref.Seq < 10 }
 func (oneCamera) Weight(media.ID, int) float64        { return 1 }

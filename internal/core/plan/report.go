@@ -81,7 +81,7 @@ type Status struct {
 	Link LinkID
 	// BookableKbps is the most that a plan may grant on the link, with the link's own slack already taken off.
 	BookableKbps Kbps
-	// LowestOnly says that it has the processor time for no more than the lowest rung.
+	// LowestOnly says that it has the processor time or the supply for no more than the lowest rung.
 	LowestOnly bool
 	// DeclaredKbps is its byte budget, GrantedKbps the sum of the grants in force, SentKbps its last slot's payload.
 	DeclaredKbps, GrantedKbps, SentKbps Kbps
@@ -89,7 +89,9 @@ type Status struct {
 	Accepted ID
 	Phones   int
 	Draining bool
-	Behind   Behind
+	// Unsupplied says that it hears no origin, or gets even the lowest rung too slowly.
+	Unsupplied bool
+	Behind     Behind
 }
 
 // Behind is how far behind the camera some phones play: the time from a picture's reaching an origin to its being on screen.

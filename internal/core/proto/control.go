@@ -85,6 +85,7 @@ func (m *Batch) code(c *coder) {
 	upTo(c, &m.Status.Behind.Phones, MaxViewersPerLink)
 	count(c, &m.Status.Behind.MedianMs)
 	count(c, &m.Status.Behind.P95Ms)
+	flag(c, &m.Status.Unsupplied)
 }
 
 // Roster tells a controller what has changed among the link's viewers since the last Roster on this connection. It goes

@@ -72,6 +72,7 @@ type Relay struct {
 	feeds
 	config  Config
 	sources sources
+	health  health
 	// allowances bound what each link below, by its place, can have fetched.
 	allowances map[int]*rate.Limiter
 
@@ -230,7 +231,7 @@ func (r *Relay) Keep(now time.Duration, from Source, part *media.Part) {
 		return
 	}
 	r.sources.answered(now, from, now-s.waiting)
-	s.owed, s.owedAt = s.behind(now), now
+	s.owed, s.owedAt, r.health.keptAt = s.behind(now), now, now
 	s.lag = max(0, s.lag+now-s.waiting-media.PartTime)
 	if !from.Origin && s.source.Origin && slices.Contains(s.asked, from) { // the parent was quicker after all
 		r.sources.restore(from)
@@ -323,9 +324,6 @@ func (r *Relay) leave(now time.Duration, late *segment) {
 	}
 }
 
-// Working tells whether to answer a probe. A link that hears no origin cannot tell that its own source is late.
-func (r *Relay) Working(now time.Duration) bool { return now <= r.heardAt+plan.Slot }
-
 // Answered takes in a link's answer to a probe.
 func (r *Relay) Answered(from Source) { r.sources.isWorking(from) }
 
@@ -339,6 +337,7 @@ func (r *Relay) Advance(now time.Duration) {
 		}
 		r.many = len(feeds) > fewFeeds
 	}
+	r.reviewHealth(now)
 	for _, s := range r.held {
 		switch {
 		case s.whole():

@@ -253,3 +253,38 @@ func TestBugSixtyLinksRecoverFromAnyFaultOfTheOrigins(t *testing.T) {
 		}
 	}
 }
+
+func TestBugALinkKnowsWhenItsVideoComesSlowly(t *testing.T) {
+	t.Parallel()
+	h := newHouse(t, 20, 3)
+	troubled := func() (deaf, slow int) {
+		for _, r := range h.relays[1:] {
+			if isDeaf, isSlow := r.Trouble(); isDeaf {
+				deaf++
+			} else if isSlow {
+				slow++
+			}
+		}
+		return deaf, slow
+	}
+	for _, r := range h.relays {
+		r.CaughtUp()
+	}
+	h.faults[relay.Source{}] = withholds
+	for range 12 * time.Second / media.PartTime {
+		h.play(media.PartTime)
+		if deaf, slow := troubled(); deaf+slow > 0 {
+			t.Fatalf("below a slow parent, %d links are deaf and %d slow", deaf, slow)
+		}
+	}
+	h.setWires(h.oneCopy / 2)
+	h.play(6 * time.Second)
+	if deaf, slow := troubled(); deaf > 0 || slow < 19 {
+		t.Errorf("with half the wire that they need, %d links are deaf and %d slow", deaf, slow)
+	}
+	h.stopped = true
+	h.play(2 * time.Second)
+	if deaf, _ := troubled(); deaf < 19 {
+		t.Errorf("with the origins stopped, %d links are deaf", deaf)
+	}
+}

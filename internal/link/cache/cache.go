@@ -229,6 +229,12 @@ func (c *Cache) Heard() time.Time {
 // Informed implements link.Store.
 func (c *Cache) Informed() bool { return c.heard.Load() != nil }
 
+// Trouble implements link.Store.
+func (c *Cache) Trouble() (deaf, slow bool) {
+	defer c.lock()()
+	return c.core.Trouble()
+}
+
 // Feed implements link.Store.
 func (c *Cache) Feed(name string) proto.Feed {
 	defer c.lock()()

@@ -161,6 +161,9 @@ func (c *Cache) connected(s *source, conn *relay.Conn) (hear func(proto.Message)
 	}
 	fetched := c.fetched.WithLabelValues(string(s.role))
 	return func(m proto.Message) error {
+		if news != nil {
+			c.updateFor(s, c.core.Pulsed)
+		}
 		switch m := m.(type) {
 		case *proto.Supplied:
 			h, err := c.open(m.Signed)

@@ -42,8 +42,9 @@ type Link struct {
 	// Gone says that its connection has closed since.
 	Gone bool
 
-	late      bool // its plans would be half spent when they came
-	reporting int  // how many of the reports that are held came through it
+	late       bool          // its plans would be half spent when they came
+	reporting  int           // how many of the reports that are held came through it
+	suppliedAt time.Duration // when it was last supplied, or first said that it was not
 }
 
 // Alive tells whether a plan may use the link.
@@ -68,6 +69,7 @@ type Intake struct {
 	touched plan.Kbps
 
 	lastBatch, settledAt time.Duration
+	commonUntil          time.Duration // most links have lately been unsupplied
 }
 
 // Take takes in a batch that arrived at now and has been through CheckSeals. It keeps its reports' paths.
@@ -87,6 +89,7 @@ func (in *Intake) Take(now time.Duration, link Link, reports []plan.Report) {
 		in.links = slices.Insert(in.links, i, Link{})
 	}
 	link.reporting = in.links[i].reporting
+	in.noteSupply(now, &link, &in.links[i])
 	in.links[i] = link
 	in.prefetch(reports)
 	for _, r := range reports {

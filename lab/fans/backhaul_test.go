@@ -13,7 +13,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/relay"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
 )
@@ -37,9 +36,6 @@ func fansStalled(phones []*fansPhone, from, to float64) (most float64, over1s in
 
 // Promise 5. Every fan has a link that is well, and the three such links carry twice the lowest rung for everyone.
 func TestBugFansPlayOnBesideALinkThatHasLostTheOrigins(t *testing.T) {
-	if knownbug.MayFail(t, "H4") {
-		return
-	}
 	h := fansOpen(t, fansSetup{})
 	h.film("main")
 	h.until(4)
@@ -143,5 +139,24 @@ func TestBugALinkThatRelaysSlowlyStallsNoFanOfTheOthers(t *testing.T) {
 	h.until(45)
 	if most, over1s := fansStalled(fans, 15, 45); most > 2 {
 		t.Errorf("in 30 steady seconds, %d of %d fans were without a picture for over 1 s, and one for %.1f s", over1s, len(fans), most)
+	}
+}
+
+// Promise 5. L0's backhaul carries a third of what it would fetch, from origins and links together.
+func TestBugFansPlayOnBesideALinkWhoseBackhaulIsSlow(t *testing.T) {
+	h := fansOpen(t, fansSetup{})
+	for _, name := range []string{"a", "b", "c"} {
+		h.film(name)
+	}
+	h.until(4)
+	fans := h.seat(60, "a", "b", "c")
+	h.until(12)
+	h.narrow([]string{"L0"}, slices.Concat(h.names('o'), h.names('L')), 1200)
+	h.until(52)
+	most, over1s := fansStalled(fans, 27, 52)
+	longest, who := fansLongestStall(fans, 27, 52)
+	if h.note("the longest stall was %.2f s, and one fan's added up to %.2f s", longest, most); most > 2 || longest > 1 {
+		t.Errorf("from 15 to 40 s after L0's backhaul slowed, %d of %d fans were without a picture for over 1 s, and one for %.1f s. The longest stall: %s",
+			over1s, len(fans), most, who)
 	}
 }

@@ -1,0 +1,40 @@
+package intake
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+// setAside has six links speak for a minute, and returns for how long each was set aside.
+func setAside(unsupplied func(link plan.LinkID, now time.Duration) bool) []time.Duration {
+	var in Intake
+	spans := make([]time.Duration, 6)
+	for now := plan.Slot; now <= time.Minute; now += plan.Slot {
+		for link := range plan.LinkID(len(spans)) {
+			in.Take(now, Link{Status: plan.Status{Link: link, Unsupplied: unsupplied(link, now)}, Sent: now}, nil)
+		}
+		for link := range plan.LinkID(len(spans)) {
+			if in.SetAside(now, link) {
+				spans[link] += plan.Slot
+			}
+		}
+	}
+	return spans
+}
+
+func TestBugLinksThatGetNoVideoAreSetAsideUnlessMostGetNone(t *testing.T) {
+	const s = time.Second
+	some := setAside(func(link plan.LinkID, now time.Duration) bool { return link < 3 && now >= 10*s && now < 20*s })
+	if want := []time.Duration{9 * s, 9 * s, 9 * s, 0, 0, 0}; !slices.Equal(some, want) {
+		t.Errorf("with half the links cut off for 10 s, they are set aside for %v", some)
+	}
+	all := setAside(func(link plan.LinkID, now time.Duration) bool { // they notice within a slot, and recover within 5 s
+		return now >= 10*s+time.Duration(link/2%2)*plan.Slot && now < 20*s+time.Duration(link)*s
+	})
+	if slices.Max(all) > 0 {
+		t.Errorf("with the origins gone, links are set aside for %v", all)
+	}
+}

@@ -1,0 +1,59 @@
+package link
+
+import (
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+// A link can send only what it is supplied with, and gives way in two steps.
+//
+// If video reaches it slower than it plays, it serves only the lowest rung. That is right whether its own backhaul is slow or the
+// origins' wires are. If even that comes too slowly, or it hears no origin, it is unsupplied: it asks phones to prefer their other
+// links, and tells the controllers. It goes on serving, since every link may be as badly off, and some video is in the caches. Only
+// the leader can tell, and it drains the link if most others are supplied (package intake).
+const (
+	// lowestFor is the time that the segments which were begun at higher rungs get to arrive or be abandoned.
+	lowestFor = 3 * plan.SegmentTime
+	// A link that has given way has little to fetch, and so seems well. It tries again after leastHold, and each time that it
+	// has to give way again within relapseTime, after four times as long.
+	leastHold, mostHold, relapseTime = time.Second, 64 * time.Second, 30 * time.Second
+)
+
+// hold stays on for a while after its cause has gone.
+type hold struct {
+	on          bool
+	until, span time.Duration
+}
+
+func (h *hold) review(now time.Duration, cause bool) {
+	switch {
+	case !cause:
+		h.on = now < h.until
+		return
+	case h.on:
+	case h.span > 0 && now < h.until+relapseTime:
+		h.span = min(4*h.span, mostHold)
+	default:
+		h.span = leastHold
+	}
+	h.on, h.until = true, now+h.span
+}
+
+// supply is how far the link has given way.
+type supply struct {
+	lowestOnly, unsupplied hold
+	allRungsAt             time.Duration // when it last served them
+}
+
+func (s *supply) review(now time.Duration, store Store) {
+	deaf, slow := store.Trouble()
+	s.lowestOnly.review(now, slow)
+	if !s.lowestOnly.on {
+		s.allRungsAt = now
+	}
+	s.unsupplied.review(now, deaf || slow && now > s.allRungsAt+lowestFor)
+}
+
+// lowestOnly tells whether the link lacks the processor time or the supply for more than the lowest rung.
+func (l *Link) lowestOnly() bool { return l.wire.LowestOnly() || l.supply.lowestOnly.on }

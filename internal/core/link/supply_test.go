@@ -1,0 +1,63 @@
+package link_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/link"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+func TestBugALinkThatHearsNoOriginSaysSoAndServesWhatItHolds(t *testing.T) {
+	t.Parallel()
+	b := newBench(t)
+	b.govern(2, 1)
+	first := b.open(0).ask(0, 1, time.Second)
+	b.wait(time.Second)
+	b.origin.Stopped = true
+	b.wait(2 * time.Second)
+	second := b.open(1).ask(0, 1, time.Second)
+	b.wait(time.Second)
+	if s := b.Batch(b.now).Status; !s.Unsupplied || s.Draining || s.LowestOnly || s.BookableKbps == 0 {
+		t.Errorf("it tells the controllers %+v", s)
+	}
+	if !first.status().Draining || second.video != bytesOf(1) {
+		t.Errorf("it tells phones %+v, and sends %d bytes of a segment that it holds", first.status(), second.video)
+	}
+	b.origin.Stopped = false
+	if b.wait(2 * time.Second); b.Batch(b.now).Status.Unsupplied || first.status().Draining {
+		t.Error("it has not come back")
+	}
+}
+
+// slowStore finds its video slow whenever it is told to.
+type slowStore struct {
+	link.Store
+	slow func() bool
+}
+
+func (s slowStore) Trouble() (deaf, slow bool) { return false, s.slow() }
+
+func TestBugALinkWhoseVideoComesSlowlyGivesWayAndTriesAgainEverLessOften(t *testing.T) {
+	t.Parallel()
+	b := newBench(t)
+	b.govern(1, 1)
+	var last plan.Status
+	b.Store = slowStore{b.Store, func() bool { return !last.LowestOnly }} // the lowest rung fits
+	tries := 0
+	for range 2 * time.Minute / plan.Slot {
+		b.wait(plan.Slot)
+		if last = b.Batch(b.now).Status; last.Unsupplied {
+			t.Fatal("it gives up the lowest rung too")
+		} else if !last.LowestOnly {
+			tries++
+		}
+	}
+	if tries == 0 || tries > 5 {
+		t.Errorf("in two minutes it tried the higher rungs in %d slots", tries)
+	}
+	b.Store = slowStore{b.Store, func() bool { return true }}
+	if b.wait(8 * time.Second); !b.Batch(b.now).Status.Unsupplied {
+		t.Error("it goes on offering the lowest rung, though that does not fit")
+	}
+}

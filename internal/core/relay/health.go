@@ -1,0 +1,53 @@
+package relay
+
+import (
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+const (
+	// deafAfter is three of the pulses that an origin sends when it has nothing else to say.
+	deafAfter = 3 * plan.Slot
+	// Video comes slowly when, for slowAfter, at least one in slowShare of the segments on their way has been over a slot behind.
+	// A slow parent cannot cause that, since it is left sooner.
+	slowAfter, slowShare = plan.SegmentTime, 4
+)
+
+// health is how well the link is supplied, whoever is at fault.
+type health struct {
+	// What has come while the link itself stood still is yet to be read, so silence counts only from wokeAt.
+	advancedAt, wokeAt time.Duration
+	keptAt             time.Duration // the last part
+	keptUpAt           time.Duration
+	deaf, slow         bool
+}
+
+// Pulsed takes in any word of an origin's.
+func (r *Relay) Pulsed(now time.Duration) { r.heardAt = now }
+
+// Working tells whether to answer a probe. A link that hears no origin cannot tell that its own source is late.
+func (r *Relay) Working(now time.Duration) bool { return now <= r.heardAt+deafAfter/2 }
+
+// Trouble tells whether the link has ceased to hear any origin, and whether video does come but slower than it plays.
+func (r *Relay) Trouble() (deaf, slow bool) { return r.health.deaf, r.health.slow }
+
+func (r *Relay) reviewHealth(now time.Duration) {
+	h := &r.health
+	if now > h.advancedAt+media.PartTime {
+		h.wokeAt, h.keptUpAt = now, now
+	}
+	coming, behind := 0, 0
+	for _, s := range r.held {
+		if !s.whole() && r.published(s.ref, 0) {
+			if coming++; s.behind(now) > plan.Slot {
+				behind++
+			}
+		}
+	}
+	if behind == 0 || behind*slowShare < coming || now > h.keptAt+slowAfter/2 {
+		h.keptUpAt = now
+	}
+	h.advancedAt, h.deaf, h.slow = now, r.informed && now > max(h.wokeAt, r.heardAt)+deafAfter, now > h.keptUpAt+slowAfter
+}
