@@ -150,11 +150,24 @@ func (v *Verdict) checkFault(event int) {
 	}
 	const enoughS = 3
 	deposed := e.Node == scenario.Leader && e.Do != scenario.Starve // a starved leader may keep its lease
-	if end := min(e.EndS(), v.s.DurationS); deposed && end-e.AtS > enoughS && v.majorityThrough(e.AtS, end) {
+	end := min(e.EndS(), v.s.DurationS)
+	if deposed && v.majorityThrough(e.AtS, end) && (gap{from: e.AtS, to: end}).longestWhile(v.someLinkIsHeard) > enoughS {
 		v.require(slices.ContainsFunc(v.run.takeovers, func(l record.Takeover) bool {
 			return l.Node != victim && l.T > e.AtS-skewS && l.T < end
 		}), fairPlay, "a stricken leader is replaced", say)
 	}
+}
+
+// someLinkIsHeard tells whether any link runs and reaches the controllers at t. With none, no controller claims the lead.
+func (v *Verdict) someLinkIsHeard(t float64) bool {
+	for link := range plan.LinkID(len(v.s.Links)) {
+		e, struck := v.s.FaultAt(link, t)
+		away := e.Do == scenario.Kill || e.Do == scenario.Pause || e.Do == scenario.Cut && e.From != scenario.FromLinks
+		if !struck || !away {
+			return true
+		}
+	}
+	return false
 }
 
 func (v *Verdict) checkWires() {

@@ -89,6 +89,9 @@ func (v *Verdict) checkParts(w *viewing, g *segment) {
 	if last := w.last(); last != nil {
 		free, inTurn = last.playedAt(last.parts()-1)+w.takes(last, last.parts()-1)/hurry, g.Seq > last.Seq
 	}
+	for part := range min(g.skipped()+1, g.parts()) { // what a seek skips is of no use until its first picture has come
+		playable = max(playable, g.doneAt(part))
+	}
 	appeared := v.appeared[g.feedSeq()]
 	for part := range g.parts() {
 		done, played := g.doneAt(part), g.playedAt(part)

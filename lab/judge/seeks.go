@@ -16,6 +16,8 @@ const (
 	windowSeqs, windowBytes = 15, 1 << 30
 	// stillLiveS is how far behind the camera a live viewing may fall before it gives up its instant.
 	stillLiveS = 8.0
+	// startS is for how long a phone that can be served may take to ask for its first segment.
+	startS = 2.0
 	// speedKnownS is the longest that a plan may go by a viewer's earlier speed: a report's life, and a few slots.
 	speedKnownS = 5.0
 )
@@ -39,11 +41,30 @@ func (v *Verdict) windowS() float64 {
 
 // owed tells whether a viewing that has shown something had to start at an instant. It need not if that is not known, had left the
 // origins' window, or was too old for a fan who is watching live.
+//
+// The instant ages while the scenario keeps video from the fan. Of the time in which the phone could have been served, a live
+// viewing counts only startS, so that a phone cannot excuse itself by being slow.
 func (v *Verdict) owed(w *viewing, instant float64) bool {
 	if w.Feed.Kind == scenario.Replay {
 		return !math.IsNaN(instant)
 	}
-	return instant > w.TapS-v.windowS() && (w.Rewound || instant > w.segments[0].Requested-stillLiveS)
+	const tickS = 0.05
+	asked, unservedS := w.segments[0].Requested, 0.0
+	for t := w.TapS; t < asked; t += tickS {
+		if !v.covered(w.Viewer, t, t) {
+			unservedS += min(tickS, asked-t)
+		}
+	}
+	could := w.TapS + unservedS
+	return instant > could-v.windowS() && (w.Rewound || instant > min(asked, could+startS)-stillLiveS)
+}
+
+// within keeps an instant inside a replay.
+func within(feed scenario.Feed, instant float64) float64 {
+	if feed.Kind != scenario.Replay {
+		return instant
+	}
+	return min(instant, feed.FilmedS+float64(feed.Segments)*segmentS-partS)
 }
 
 // checkSeeks holds the first picture of each seek to the last one before it. Where a viewing showed nothing, the fan is still at
@@ -67,9 +88,7 @@ func (v *Verdict) checkSeeks() {
 			kind, allowedS = "scrub", sameInstantS+segmentS/2
 		}
 		waits[kind] = append(waits[kind], w.waitS())
-		if w.Feed.Kind == scenario.Replay {
-			instant = min(instant, zero+float64(w.Feed.Segments)*segmentS-partS)
-		}
+		instant = within(w.Feed, instant)
 		if len(w.segments) > 0 && v.owed(w, instant) {
 			g := w.segments[0]
 			offS := zero + g.mediaAt(g.playedAt(0), w.Speed) - instant
@@ -82,7 +101,7 @@ func (v *Verdict) checkSeeks() {
 		if ended, known := acted[w.EndEvent]; known && w.newest != nil {
 			instant = zero + w.newest.mediaAt(ended, w.Speed)
 		} else if w.Rough {
-			instant = zero + segmentS*math.Round((instant-zero)/segmentS)
+			instant = within(w.Feed, zero+segmentS*math.Round((instant-zero)/segmentS))
 		}
 	}
 	if len(waits["tap"]) == len(v.viewings) {
