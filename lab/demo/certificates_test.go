@@ -75,7 +75,7 @@ func (f *lapsing) awaitHandshake(t *testing.T, link int, want string) {
 	})
 }
 
-// wantBothPlay fails unless the page and the app play on, and the page has had no word with these links since spy.hosts was emptied.
+// wantBothPlay fails unless the page and the app play on, and the page has had no word with these links since forgetWords.
 func (f *lapsing) wantBothPlay(t *testing.T, without ...int) {
 	t.Helper()
 	before := f.appPlays.Load()
@@ -89,10 +89,18 @@ func (f *lapsing) wantBothPlay(t *testing.T, without ...int) {
 	f.wantNoWordWith(t, without...)
 }
 
+func (f *lapsing) forgetWords(t *testing.T) {
+	f.do(t, "eval", "spy.hosts.clear()")
+	f.air.tap.told.Clear()
+}
+
 func (f *lapsing) wantNoWordWith(t *testing.T, links ...int) {
 	t.Helper()
 	hosts := eval[[]string](t, f.browser, "[...spy.hosts]")
 	for _, link := range links {
+		if f.air.tap.hasTold(f.public(link)) {
+			t.Errorf("the page or the app has sent L%d more than a handshake", link)
+		}
 		if slices.Contains(hosts, f.public(link)) {
 			t.Errorf("the page has a path to L%d", link)
 		}
@@ -121,7 +129,7 @@ func (f *lapsing) shunsExpiredLink(t *testing.T) {
 	var err error
 	f.app, err = viewer.Open(viewer.Config{
 		Ticket: f.ticket(t), TLS: &tls.Config{RootCAs: f.Authority.PhoneRoots()}, ManifestKeys: f.Authority.ManifestKeys(), Paths: paths,
-		DialContext: f.DialLink, OnPart: func(p *viewer.Part) {
+		DialContext: f.air.dial, OnPart: func(p *viewer.Part) {
 			if p.Index == 0 {
 				f.appPlays.Add(1)
 			}
@@ -142,15 +150,18 @@ func (f *lapsing) shunsExpiredLink(t *testing.T) {
 func (f *lapsing) outlivesOwnCertificate(t *testing.T) {
 	f.forget(t)
 	f.redate(t, 15*time.Second, "public.pem", "public", "L0")
-	f.do(t, "eval", "spy.hosts.clear()")
+	f.forgetWords(t)
 	f.await(t, "spy.hosts.has(%q)", f.public(0))
+	if !f.air.tap.hasTold(f.public(0)) {
+		t.Fatal("the tap has missed a greeting")
+	}
 	f.awaitHandshake(t, 0, "expired")
 
 	// Open connections go on, and Chromium remembers for a while that it has accepted this certificate. So it is shown another.
 	f.redate(t, -time.Minute, "public.pem", "public", "L0")
 	f.awaitHandshake(t, 0, "expired")
 	f.awaitPlay(t, 1)
-	f.do(t, "eval", "spy.hosts.clear()")
+	f.forgetWords(t)
 	f.wantBothPlay(t, 0, 1)
 
 	// The page needs nothing more from its own link: not the list of feeds, nor what a decoder needs for a new one.
@@ -197,7 +208,7 @@ func (f *lapsing) waitsForLinks(t *testing.T) {
 	f.forget(t)
 	f.redate(t, -time.Minute, "public.pem", "public", "L0", "L1", "L2", "L3")
 	f.awaitNotice(t, "You are offline")
-	f.do(t, "eval", "spy.hosts.clear()")
+	f.forgetWords(t)
 	for link := range f.Venue.Links {
 		f.awaitHandshake(t, link, "expired")
 	}

@@ -138,6 +138,7 @@ func (h *hall) awaitFeed(t testing.TB, name string) {
 type air struct {
 	hall *demo.Demo
 	url  string
+	tap  tap
 
 	mu    sync.Mutex
 	conns map[net.Conn]string // to the link at each address
@@ -151,7 +152,7 @@ type air struct {
 const longestChatter = 1200
 
 func (a *air) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	link, err := a.hall.DialLink(r.Context(), "tcp", r.Host)
+	link, err := a.dial(r.Context(), "tcp", r.Host)
 	if err != nil || !a.connect(link, r.Host) {
 		http.Error(w, "out of reach", http.StatusBadGateway)
 		return
