@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/httpcall"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
@@ -173,13 +174,29 @@ func (f fan) followsGrant(t *testing.T) {
 	f.awaitHeight(t, topHeight)
 	decoded := f.decoded(t, f.hall, "camera2")
 	wantUnbroken(t, decoded)
-	for _, p := range f.received(t, f.hall) {
-		for _, played := range decoded {
-			if p.ref.Feed == played.Ref.Feed && p.ref.Seq == played.Ref.Seq && p.ref.Rung != played.Ref.Rung {
-				t.Errorf("%v played, but bytes of %v came too, from %s", played.Ref, p.ref, p.host)
-				break
+	// A segment that is late may begin again at a lower rung, before any of it has played. No other bytes of a second rung may come.
+	traffic, begunAgain := f.traffic(t, f.hall), map[int]bool{}
+	for _, played := range decoded {
+		var rungs []plan.Rung // that were wished for, in order
+		isOfSegment := func(p passage) bool { return p.ref.Feed == played.Ref.Feed && p.ref.Seq == played.Ref.Seq }
+		for _, p := range traffic {
+			switch {
+			case !isOfSegment(p):
+			case p.header == nil:
+				rungs = append(rungs, p.ref.Rung)
+			case p.ref.Rung != played.Ref.Rung:
+				begunAgain[p.ref.Seq] = true
+				if p.ref.Rung < played.Ref.Rung || len(rungs) > 0 && !slices.Contains(rungs, p.ref.Rung) {
+					t.Fatalf("%v played, but bytes of %v came too, from %s, after wishes for %v", played.Ref, p.ref, p.host, slices.Compact(rungs))
+				}
 			}
 		}
+		if slices.Reverse(rungs); begunAgain[played.Ref.Seq] && !slices.IsSorted(rungs) {
+			t.Fatalf("%v began again, and its rung did not only fall: the last wishes first, %v", played.Ref, slices.Compact(rungs))
+		}
+	}
+	if len(begunAgain) > 2 { // one fall of the grant can catch the two that are under way
+		t.Errorf("these segments all began again: %v", begunAgain)
 	}
 }
 
