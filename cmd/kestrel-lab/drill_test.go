@@ -106,13 +106,14 @@ func TestPhonesRefuseWhatALinkServesOnceItIsCorrupt(t *testing.T) {
 	s.Events = slices.DeleteFunc(s.Events, func(e scenario.Event) bool { return e.IsFault() || e.AtS > 7 })
 	s.Events = append(s.Events, scenario.Event{AtS: 7, Do: scenario.Corrupt, Node: "L1"})
 	must(t, s.Save(file))
-	out, _ := exec.Command(program, "drill", file, "--out", dir).CombinedOutput() // a busy machine may break promise 5
+	out, err := exec.Command(program, "drill", file, "--out", dir).CombinedOutput()
 	t.Logf("%s", out)
+	must(t, err)
 	run, err := judge.Load(dir)
 	must(t, err)
 	v := run.Judge()
 	for _, p := range v.Promises { // one of the rules of play is that no byte is kept from a corrupt link
-		if p.Name != "Service" && len(p.Breaches) > 0 {
+		if len(p.Breaches) > 0 {
 			t.Errorf("%s: %+v", p.Name, p.Breaches)
 		}
 	}

@@ -37,6 +37,7 @@ func TestHonestFansPlayAmongHostilePhones(t *testing.T) {
 	s, err := evening.Make("small", evening.Options{Seats: 200, Links: 3, LinkKbps: 135_000, DurationS: 25, Thin: 4, Seed: 1})
 	must(t, err)
 	v, account := play(t, s, "--hostile", "5")
+	t.Log(v.Measures)
 	if !v.Held() || v.Measures["segments"] < 1500 {
 		t.Errorf("held: %v, with %v", v.Held(), v.Measures)
 	}

@@ -104,8 +104,8 @@ func TestOnePhoneCannotMakeALinkFetchMoreThanItMay(t *testing.T) {
 	if calm.segments < 15*int(while/plan.SegmentTime)*3/4 || calmKbps < top/2 || attackedKbps < calmKbps+top/2 {
 		t.Fatal("too little was played or fetched for the test to mean much")
 	}
-	// Two segments a second, each with the one after it, would be eight times the top bitrate. This allows nearly twice that.
-	if attackedKbps > calmKbps+15*top {
+	// Two segments a second are four times the top bitrate. A viewer may also have saved up 6 s of that.
+	if most := 4 * top * plan.Kbps((while + proto.MostBuffer).Seconds()) / plan.Kbps(while.Seconds()); attackedKbps > calmKbps+most {
 		t.Errorf("one phone makes the origins send %d kbit/s more", attackedKbps-calmKbps)
 	}
 	if attacked.longStalls > 0 || attacked.kbps < calm.kbps*3/4 {
