@@ -47,6 +47,11 @@ faults: deps ## Run the slow tests of real processes, and 500 rounds of random f
 seeds: build deps ## Drill EVENING, a small hall amid random faults, from the first of SEEDS to the last; or try random-night
 	tools/seeds bin/kestrel-lab $(EVENING) runs/seeds $(SEEDS) $$(( ($$(nproc) + 3) / 4 ))
 
+.PHONY: random
+random: deps ## Use the Go client and the page at random amid faults, from SEED on; takes about 8 minutes
+	go test -race ./lab/attack -count=1 -run RandomCalls -random
+	go test ./lab/demo -count=1 -timeout 30m -run RandomUse -random-for 5m -random-seed $(SEED)
+
 .PHONY: sweep
 sweep: build ## Simulate NIGHTS wild evenings from the seed FIRST on, and list the ten worst
 	bin/kestrel-lab sweep --first $(FIRST) --count $(NIGHTS)

@@ -32,13 +32,12 @@ func play(t testing.TB, s *scenario.Scenario, args ...string) (*judge.Verdict, *
 	return run.Judge(), account
 }
 
-// One phone of each of the first ten kinds is here. What they cost in waits and bitrate needs a quiet machine: see make hostile.
+// One phone of each of the first ten kinds is here. What they cost in waits needs a larger hall: see make hostile.
 func TestHonestFansPlayAmongHostilePhones(t *testing.T) {
 	s, err := evening.Make("small", evening.Options{Seats: 200, Links: 3, LinkKbps: 135_000, DurationS: 25, Thin: 4, Seed: 1})
 	must(t, err)
 	v, account := play(t, s, "--hostile", "5")
-	t.Log(v.Measures)
-	if !v.Held() || v.Measures["segments"] < 1500 {
+	if !v.Held() || v.Measures["segments"] < 1500 || v.Measures["at_fair"] < 0.95 {
 		t.Errorf("held: %v, with %v", v.Held(), v.Measures)
 	}
 	// A squatter has come and filled a lobby, and no more than that.

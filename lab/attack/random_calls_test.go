@@ -98,5 +98,5 @@ func TestRandomCallsOfTheViewer(t *testing.T) {
 	}
 	all.Wait()
 	time.Sleep(time.Second)
-	t.Logf("parts %d; goroutines %d -> %d; openFiles %d -> %d", total.Load(), goroutines, runtime.NumGoroutine(), files, openFiles())
+	t.Logf("parts %d; goroutines %d -> %d; open files %d -> %d", total.Load(), goroutines, runtime.NumGoroutine(), files, openFiles())
 }
