@@ -201,8 +201,7 @@ func TestASlowDiskCostsOneReplica(t *testing.T) {
 	}
 	h := smallHall(t, 3).open()
 	slow := h.leader()
-	h.spawn("strace", "strace", "-f", "-o", os.DevNull, "-e", "trace=fsync,fdatasync", "-e", "inject=fsync,fdatasync:delay_enter=2s",
-		"-p", fmt.Sprint(h.processes[slow].Process.Pid))
+	h.spawn("strace", "strace", holdSyncs(h.processes[slow], "2s")...)
 	h.await("another leads", func() bool { return h.leader() != slow })
 	for range 3 {
 		h.awaitPlans()

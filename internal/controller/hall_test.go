@@ -102,6 +102,7 @@ func (h *hall) close() {
 	for name := range h.processes {
 		h.kill(name)
 	}
+	h.reboot(h.names()...)
 	h.checkDurability()
 	for _, name := range h.names() {
 		log, _ := os.ReadFile(h.logFile(name))
@@ -193,7 +194,26 @@ func (h *hall) wipe(names ...string) {
 // restartLink replaces a link with one that remembers nothing.
 func (h *hall) restartLink(i int) {
 	h.links[i].stop()
+	h.wipe(h.venue.Links[i].Name)
+	h.restartLinkOnItsDisk(i)
+}
+
+func (h *hall) restartLinkOnItsDisk(i int) {
+	h.links[i].stop()
 	h.links[i] = startLink(h.t, filepath.Join(h.dir, h.venue.Links[i].Name), h.crowd)
+}
+
+// reboot has the machines of some controllers that are down forget what they knew of their disks, as a power cut does.
+func (h *hall) reboot(names ...string) {
+	witnesses, _ := filepath.Glob(fmt.Sprintf("/dev/shm/kestrel-%d/*", os.Geteuid()))
+	for _, path := range witnesses {
+		text, _ := os.ReadFile(path)
+		if slices.ContainsFunc(names, func(name string) bool {
+			return bytes.Contains(text, fmt.Appendf(nil, "%q", filepath.Join(h.dir, name)))
+		}) {
+			h.must(os.Remove(path))
+		}
+	}
 }
 
 // forgetPlans holds the records against promise 3 and then drops them, before a fault that the promise does not cover. No
@@ -218,6 +238,11 @@ func (h *hall) copyDisk(name string) (restore func()) {
 		h.pause(name)
 		defer h.signal(syscall.SIGCONT, name)
 	}
+	return h.copyStillDisk(name)
+}
+
+// copyStillDisk is copyDisk for a controller that is down or paused.
+func (h *hall) copyStillDisk(name string) (restore func()) {
 	copied := h.t.TempDir()
 	h.must(os.MkdirAll(h.dataDir(name), 0o700)) // it may have been wiped just now
 	h.must(os.CopyFS(copied, os.DirFS(h.dataDir(name))))

@@ -145,7 +145,9 @@ func (l *leader) claim(ctx context.Context, step leadership.Step) error {
 	l.counted = l.intake.Taken() - l.intake.Viewers() // the earlier ones were the last leader's to count
 	l.mu.Unlock()
 	found := reign.Last()
-	if found.ID.Before(acknowledged) {
+	if reign.Unreadable != nil {
+		l.loss.write(reign.Unreadable.Error())
+	} else if found.ID.Before(acknowledged) {
 		l.loss.write(fmt.Sprintf("a link has accepted plan %v, but the store ended at plan %v", acknowledged, found.ID))
 	}
 	l.node.Records.Write(record.Takeover{

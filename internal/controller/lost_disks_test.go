@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -102,6 +103,7 @@ func TestControllersSayWhatTheyWaitForAndAnOperatorCanOverruleThem(t *testing.T)
 	t.Parallel()
 	h := newHall(t, 3, 3, 30, withConsoles(t)).open()
 	h.kill(h.names()...)
+	h.reboot(h.names()...)
 	for i := range h.links {
 		h.restartLink(i)
 	}
@@ -111,7 +113,8 @@ func TestControllersSayWhatTheyWaitForAndAnOperatorCanOverruleThem(t *testing.T)
 	h.must(os.WriteFile(filepath.Join(h.dataDir("c0"), "resume"), nil, 0o600)) // as an old copy of the disk might have it
 	h.start("c0", "c1")
 
-	const why = "no answer from c2, and only 0 of 3 links have seen a plan and can vouch for the logs here: " +
+	const why = "no answer from c2, and only 0 of the 3 controllers can prove that their disks are not old " +
+		"(0 of 3 links have seen a plan, and none a newer one than is here): " +
 		"start c2, with an empty disk if need be, or switch it off and run `kestrel resume` here"
 	h.awaitWaiting("c0", why)
 	h.awaitStatus(why)
@@ -169,5 +172,40 @@ func TestADamagedDiskCountsAsEmpty(t *testing.T) {
 		if h.open(); h.logged("counts as empty") == before {
 			t.Errorf("damage to %s went unnoticed", files)
 		}
+	}
+}
+
+// The whole venue is put back to a moment ago, but for the links' disks. Nothing on the controllers shows that.
+func TestBugLinksThatRestartStillShowWhatTheControllersHaveLost(t *testing.T) {
+	t.Parallel()
+	for _, since := range []string{"plans", "an epoch"} {
+		t.Run(since, func(t *testing.T) {
+			h := smallHall(t, 3).open()
+			h.awaitPlans()
+			h.pause(h.names()...)
+			var restore []func()
+			for _, name := range h.names() {
+				restore = append(restore, h.copyStillDisk(name))
+			}
+			h.signal(syscall.SIGCONT, h.names()...)
+			if since == "an epoch" {
+				h.kill(h.leader())
+			}
+			for range 4 {
+				h.awaitPlans()
+			}
+			h.kill(h.names(h.absent()...)...)
+			lost := h.links[0].state().table.ID.Epoch
+			h.forgetPlans()
+			h.reboot(h.names()...)
+			for i := range h.links {
+				restore[i]()
+				h.restartLinkOnItsDisk(i)
+			}
+			if h.open(); len(h.lossAlerts()) == 0 {
+				t.Error("plans were lost, and no metric says so")
+			}
+			h.wantEpochsAbove(lost)
+		})
 	}
 }

@@ -1,8 +1,12 @@
 package controller_test
 
 import (
+	"net/http"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
 // The whole venue loses power. One controller comes back on an old disk, one was behind, and the third, which has every
@@ -27,4 +31,100 @@ func TestAnOldDiskDoesNotVoteOnTheWordOfLinksThatHaveJustStarted(t *testing.T) {
 	h.start(good)
 	h.awaitReady(h.names()...)
 	h.awaitPlans()
+}
+
+const oldOne, awayOne, behindOne = "c0", "c1", "c2"
+
+// loseOneDisk has plans and a drain of L1 acknowledged by c0 and c1, while c2 is down and two of the three links are
+// cut off. Then c1 goes away with its disk intact, and c0 comes back on a copy from before. That is the only disk that is lost.
+// It returns once c0 and c2 have gone on without c1, or have had ample time to.
+func loseOneDisk(t *testing.T, goAway func(h *hall)) *hall {
+	h := newHall(t, 3, 3, 30, withConsoles(t)).open()
+	h.links[1].stop()
+	h.links[2].stop()
+	h.awaitPlans()
+	h.kill(behindOne)
+	restore := h.copyDisk(oldOne)
+	confirmDrain(h, "L1", true)
+	for range 4 {
+		h.awaitPlans()
+	}
+
+	goAway(h)
+	h.kill(oldOne)
+	restore()
+	h.restartLink(0)
+	h.reconnect(h.links[1])
+	h.reconnect(h.links[2])
+	h.start(oldOne, behindOne)
+	plansFlow(h, 8*time.Second)
+	return h
+}
+
+// Promise 3. When the test ends, the hall also holds the records against it: every new leader must have found the newest plan.
+func TestBugOneOldDiskLosesNothingWhileAnotherControllerIsAway(t *testing.T) {
+	t.Parallel()
+	h := loseOneDisk(t, func(h *hall) { h.kill(awayOne) })
+	h.start(awayOne)
+	h.awaitReady(h.names()...)
+	h.awaitPlans()
+	newConsoleAPI(h).wantDrains(h.names(), "L1")
+	if t.Failed() {
+		t.Logf("the controllers that say that something may have been lost: %v", h.lossAlerts())
+	}
+}
+
+// The controller that was away was only paused. Once all three say that they are ready, any one of them can be spared.
+func TestBugAControllerThatWakesIsReadyOnlyIfItHasTheOthersLog(t *testing.T) {
+	t.Parallel()
+	h := loseOneDisk(t, func(h *hall) { h.pause(awayOne) })
+	h.signal(syscall.SIGCONT, awayOne)
+	time.Sleep(1500 * time.Millisecond) // for it to hear of all that it has missed
+	h.await("all are ready", func() bool {
+		for _, name := range h.names() {
+			if status, _ := h.get(name, "/readyz"); status != http.StatusOK {
+				return false
+			}
+		}
+		return true
+	})
+	h.awaitPlans()
+	if gap := h.gapAfter(func() { h.kill(h.leader()) }); gap > 2*plan.GrantLife {
+		t.Errorf("all three controllers said that they were ready, and the loss of one stopped plans for %v", gap.Round(100*time.Millisecond))
+	}
+	for name := range h.processes {
+		h.kill(name)
+	}
+	h.must(dropRecords(h)) // what was lost is the other test's subject
+}
+
+// The copy is from the controller's last life, and only a drain is missing from it. No plan, link or other log can show that.
+func TestBugACopyThatIsOneDrainOldMakesNoMajority(t *testing.T) {
+	t.Parallel()
+	for _, machine := range []string{"stays up", "restarts"} {
+		t.Run("its machine "+machine, func(t *testing.T) {
+			t.Parallel()
+			h := newHall(t, 3, 3, 30, withConsoles(t)).open()
+			for _, l := range h.links {
+				l.stop()
+			}
+			time.Sleep(2 * time.Second)
+			h.kill(behindOne)
+			restore := h.copyDisk(oldOne)
+			confirmDrain(h, "L1", true)
+			h.kill(oldOne, awayOne)
+			if restore(); machine == "restarts" {
+				h.reboot(oldOne)
+			}
+			for _, l := range h.links {
+				h.reconnect(l)
+			}
+			h.start(oldOne, behindOne)
+			h.wantNoPlans(4 * time.Second)
+			h.awaitWaiting(behindOne, "only 1 of the 3 controllers can prove")
+			h.start(awayOne)
+			h.awaitPlans()
+			newConsoleAPI(h).wantDrains(h.names(), "L1")
+		})
+	}
 }

@@ -34,7 +34,7 @@ func TestRandomFaults(t *testing.T) {
 	for _, controllers := range []int{3, 5} {
 		for seed := *firstSeed; seed < *firstSeed+*halls; seed++ {
 			t.Run(fmt.Sprintf("%d/seed-%d", controllers, seed), func(t *testing.T) {
-				s := newSiege(smallHall(t, controllers), rand.New(rand.NewPCG(seed, uint64(controllers))))
+				s := newSiege(smallHall(t, controllers), seed, uint64(controllers))
 				for round := 1; round <= *rounds && !t.Failed(); round++ {
 					if s.tell("round %d", round); s.random.IntN(8) == 0 {
 						s.loseAMajority()
@@ -65,10 +65,13 @@ type siege struct {
 	cables []*cable
 	paused map[string]bool
 
-	// A copy of a disk is put back only in a later round. One that is under a second old can pass for a kept disk, as
-	// docs/controllers.md says.
-	copies, newCopies map[string][]func()
-	spoiled           []string // the controllers that have lost their disk in this round
+	// disks draws the faults of disk_faults_test.go, so that a seed has the same other faults with them as without.
+	disks *rand.Rand
+	hung  map[string]func() // ends the hang of a controller's disk
+
+	copies, newCopies map[string][]func() // from earlier rounds, and from this one
+	spoiled           []string            // the controllers that have lost their disk in this round
+	rebooted          []string            // those whose machines have restarted in this round
 
 	// outages are the times when no majority was running. The last has no end while it lasts.
 	outages []outage
@@ -77,9 +80,10 @@ type siege struct {
 
 type outage struct{ from, until time.Time }
 
-func newSiege(h *hall, random *rand.Rand) *siege {
+func newSiege(h *hall, seed, stream uint64) *siege {
 	s := &siege{
-		hall: h, random: random, paused: map[string]bool{}, copies: map[string][]func(){}, newCopies: map[string][]func(){},
+		hall: h, random: rand.New(rand.NewPCG(seed, stream)), disks: rand.New(rand.NewPCG(seed, ^stream)), hung: map[string]func(){},
+		paused: map[string]bool{}, copies: map[string][]func(){}, newCopies: map[string][]func(){},
 		epochs: make([]plan.Epoch, len(h.links)),
 	}
 	s.layCables()
@@ -170,13 +174,16 @@ func (s *siege) keepAMajority() {
 	for range 2 + s.random.IntN(3*len(s.names())) {
 		s.strike()
 		s.gap()
+		s.strikeADisk()
 	}
 
-	// Any majority of good disks must be enough, whatever state the rest is left in.
+	// Any majority of good disks must be enough, whatever state the rest is left in, if their machines have stayed up to prove it.
 	good := s.shuffled(s.names(s.spoiled...))[:s.majority()]
 	s.tell("mend %v", good)
 	s.mend(good)
-	if vouching := slices.DeleteFunc(slices.Clone(s.links), func(l *syntheticLink) bool { return len(l.state().arrivals) == 0 }); 2*len(vouching) > len(s.links) {
+	if slices.ContainsFunc(good, func(name string) bool { return slices.Contains(s.rebooted, name) }) {
+		s.wantPlansOrAnOrderAskedFor(good)
+	} else {
 		s.wantPlans()
 	}
 	if s.mendAll(); s.logged(lossLine) > losses {
@@ -220,7 +227,7 @@ func (s *siege) strike() {
 		s.up(name)
 	case n < 10:
 		s.tell("pause %s", name)
-		if s.processes[name] != nil && !s.paused[name] {
+		if s.unhang(name); s.processes[name] != nil && !s.paused[name] {
 			s.pause(name)
 			s.paused[name] = true
 			s.noteOutage()
@@ -232,7 +239,7 @@ func (s *siege) strike() {
 	case n < 15:
 		s.cutPower(names[:s.random.IntN(len(names)+1)], s.random.IntN(3) == 0)
 	case n < 18:
-		if slices.Contains(s.spoiled, name) || len(s.spoiled) < s.majority()-1 {
+		if s.maySpoil(name) {
 			s.down(name)
 			s.spoil(name)
 			s.up(name)
@@ -248,6 +255,9 @@ func (s *siege) strike() {
 func (s *siege) cutPower(returning []string, linksToo bool) {
 	s.tell("power cut, after which %v start", returning)
 	s.down(s.names()...)
+	if s.disks.IntN(2) == 0 {
+		s.restartMachines(s.names()...)
+	}
 	for i := range s.links {
 		if linksToo {
 			s.replaceLink(i)
@@ -268,16 +278,14 @@ func (s *siege) replaceLink(i int) {
 
 func (s *siege) copy(name string) {
 	s.tell("copy %s's disk", name)
-	if s.paused[name] { // copyDisk would wake it
+	if s.unhang(name); s.paused[name] { // copyDisk would wake it
 		s.up(name)
 	}
 	s.newCopies[name] = append(s.newCopies[name], s.copyDisk(name))
 }
 
 func (s *siege) spoil(name string) {
-	if !slices.Contains(s.spoiled, name) {
-		s.spoiled = append(s.spoiled, name)
-	}
+	s.noteSpoiled(name)
 	if s.random.IntN(3) == 0 {
 		s.tell("empty %s's disk", name)
 		s.wipe(name)
@@ -290,8 +298,11 @@ func (s *siege) spoil(name string) {
 
 // down kills, at the same moment, those of some controllers that have a process.
 func (s *siege) down(names ...string) {
-	s.kill(slices.DeleteFunc(slices.Clone(names), func(name string) bool { return s.processes[name] == nil })...)
-	for _, name := range names {
+	running := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return s.processes[name] == nil })
+	s.signal(syscall.SIGKILL, running...)
+	for _, name := range running {
+		s.unhang(name)
+		_ = s.reap(name)
 		delete(s.paused, name)
 	}
 	s.noteOutage()
@@ -300,7 +311,7 @@ func (s *siege) down(names ...string) {
 // up starts or wakes a controller.
 func (s *siege) up(name string) {
 	before := time.Now()
-	if s.processes[name] == nil {
+	if s.unhang(name); s.processes[name] == nil {
 		s.start(name)
 	}
 	s.signal(syscall.SIGCONT, name)
@@ -325,7 +336,7 @@ func (s *siege) noteOutage() {
 // mend brings back some controllers, one by one, and the cables between them and to the links.
 func (s *siege) mend(names []string) {
 	for _, name := range names {
-		if s.setCut(false, name, append(slices.Clone(names), theLinks)...); s.processes[name] == nil || s.paused[name] {
+		if s.setCut(false, name, append(slices.Clone(names), theLinks)...); s.processes[name] == nil || s.paused[name] || s.hung[name] != nil {
 			s.up(name)
 		}
 		s.gap()
@@ -345,7 +356,7 @@ func (s *siege) mendAll() {
 	for name, copies := range s.newCopies {
 		s.copies[name] = append(s.copies[name], copies...)
 	}
-	s.spoiled, s.newCopies = nil, map[string][]func(){}
+	s.spoiled, s.rebooted, s.newCopies = nil, nil, map[string][]func(){}
 }
 
 func (s *siege) check() {

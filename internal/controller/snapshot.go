@@ -3,10 +3,12 @@ package controller
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/controller/store"
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/leadership"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
@@ -59,7 +61,7 @@ type Link struct {
 	Alive bool
 	// Lapsed is its own word that one of its certificates is outside its dates.
 	Lapsed bool
-	// Drain is the operators' wish. Status.Draining says that the link has heard it.
+	// Drain is the operators' wish as this replica has it, which may be behind: see Drains. Status.Draining says that the link has heard it.
 	Drain bool
 }
 
@@ -95,11 +97,39 @@ func (c *Controller) Snapshot(ctx context.Context) Snapshot {
 	return s
 }
 
-// Drain asks a link to shed its viewers, or to take them again. A nil error means that a majority has stored the wish.
-func (c *Controller) Drain(ctx context.Context, link plan.LinkID, on bool) error {
+// Drains is the links that operators have drained. It fails unless a majority confirms them, since this replica alone may be behind.
+func (c *Controller) Drains(ctx context.Context) (map[plan.LinkID]bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, leadership.CallTime)
+	defer cancel()
+	return c.store.Drains(ctx)
+}
+
+// Wish is the same for one link, with the version that the next wish about it must have.
+func (c *Controller) Wish(ctx context.Context, link plan.LinkID) (store.Wish, error) {
+	ctx, cancel := context.WithTimeout(ctx, leadership.CallTime)
+	defer cancel()
+	return c.store.Wish(ctx, link)
+}
+
+// StoreWish asks a link to shed its viewers, or to take them again. A nil error means that a majority has stored the wish.
+func (c *Controller) StoreWish(ctx context.Context, link plan.LinkID, wish store.Wish) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*leadership.CallTime)
 	defer cancel()
-	return c.store.Drain(ctx, link, on)
+	return c.store.Drain(ctx, link, wish)
+}
+
+// Drain stores a wish that has no version. One that was read while the caller still waited is as good as the caller's own.
+func (c *Controller) Drain(ctx context.Context, link plan.LinkID, on bool) error {
+	for {
+		wish, err := c.Wish(ctx, link)
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		wish.Drain = on
+		if err := c.StoreWish(ctx, link, wish); !errors.Is(err, store.ErrOvertaken) {
+			return err
+		}
+	}
 }
 
 func (c *Controller) replica() Replica {

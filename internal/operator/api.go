@@ -71,13 +71,23 @@ var LinkStates = []LinkState{Up, Degraded, NoPlan, Draining, Down}
 type Link struct {
 	Name         string    `json:"name"`
 	State        LinkState `json:"state"`
-	Drain        bool      `json:"drain"` // the operators' wish, which outlasts a restart of the link
+	Drain        *bool     `json:"drain,omitempty"` // the operators' wish; nil unless a majority has just confirmed it
 	WireKbps     plan.Kbps `json:"wire_kbps"`
 	DeclaredKbps plan.Kbps `json:"declared_kbps"`
 	GrantedKbps  plan.Kbps `json:"granted_kbps"`
 	SentKbps     plan.Kbps `json:"sent_kbps"`
 	Phones       int       `json:"phones"`
 }
+
+// SetDrain adds the operators' wish to what the link has said of itself.
+func (l *Link) SetDrain(on bool) {
+	if l.Drain = &on; on && l.State != Down {
+		l.State = Draining
+	}
+}
+
+// knowsDrains tells whether a majority has confirmed the drains.
+func (s Status) knowsDrains() bool { return len(s.Links) == 0 || s.Links[0].Drain != nil }
 
 // Replica is one controller.
 type Replica struct {
@@ -129,6 +139,8 @@ type Path struct {
 // Drain asks that a link be drained, or be used again.
 type Drain struct {
 	Drain bool `json:"drain"`
+	// Version is the one that was last read. The wish is refused if another has been stored since.
+	Version *int64 `json:"version,omitempty"`
 }
 
 // Problem is the body of every answer that is not a success.

@@ -38,7 +38,7 @@ func NewClient(n *node.Node) *Client {
 // Close drops the connections that are kept for later calls.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 
-// Status asks every controller in turn until one knows of a leader. Failing that, it gives the first answer.
+// Status asks every controller in turn until one knows of a leader, and the drains. Failing that, it gives the best answer.
 func (c *Client) Status(ctx context.Context) (Status, error) {
 	var first *Status
 	var led Status
@@ -47,10 +47,10 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 		if err := c.call(ctx, console, http.MethodGet, "/api/v1/status", nil, &status); err != nil {
 			return err
 		}
-		if led = status; status.Leader != "" {
+		if led = status; status.Leader != "" && status.knowsDrains() {
 			return nil
 		}
-		if first == nil {
+		if first == nil || first.Leader == "" && status.Leader != "" {
 			first = &status
 		}
 		return errors.New("no leader")
@@ -69,10 +69,22 @@ func (c *Client) Viewer(ctx context.Context, subject string) (viewer Viewer, err
 	return viewer, err
 }
 
-// Drain moves the viewers off a link, or lets them back.
+// Drain moves the viewers off a link, or lets them back. Every try names the version that it follows, so one that was given up
+// cannot overwrite a later wish.
 func (c *Client) Drain(ctx context.Context, link string, on bool) error {
+	path := "/api/v1/links/" + url.PathEscape(link) + "/drain"
 	return c.any(func(console string) error {
-		return c.call(ctx, console, http.MethodPut, "/api/v1/links/"+url.PathEscape(link)+"/drain", Drain{on}, nil)
+		for {
+			var wish Drain
+			if err := c.call(ctx, console, http.MethodGet, path, nil, &wish); err != nil {
+				return err
+			}
+			wish.Drain = on
+			err := c.call(ctx, console, http.MethodPut, path, wish, nil)
+			if problem, ok := errors.AsType[*Problem](err); !ok || problem.Status != http.StatusConflict {
+				return err
+			}
+		}
 	})
 }
 

@@ -23,6 +23,9 @@ func (s Status) Print(out io.Writer, allLinks bool) error {
 		fmt.Fprintf(w, "%s: %s leads epoch %d. Slot %d took %.1f ms (solve %.1f, commit %.1f).\n\n",
 			s.Venue, s.Leader, s.Slot.Epoch, s.Slot.Number, s.Slot.TotalMs, s.Slot.SolveMs, s.Slot.CommitMs)
 	}
+	if !s.knowsDrains() {
+		fmt.Fprintf(w, "WARNING: %s reaches no majority of the controllers, so it cannot say which links are drained.\n", s.Via)
+	}
 	for _, lapse := range s.Certificates {
 		fmt.Fprintf(w, "WARNING: %s.\n", lapse)
 	}

@@ -11,7 +11,7 @@ import (
 
 // CanStop is nil if the venue can spare the named node now. Every other node must be in service, but for those that
 // are known to be away. However many are, there must remain a majority of the controllers, an origin with every replay,
-// and a link.
+// and a link. That majority is also what lets a controller return by itself when its machine has restarted.
 func (c *Client) CanStop(ctx context.Context, name string, away []string) error {
 	status, err := c.Status(ctx)
 	if err != nil {
@@ -57,7 +57,8 @@ func (s Status) canStop(v *venue.Venue, name string, away []string) error {
 	case !isController && !isOrigin && !isLink:
 		return fmt.Errorf("the venue has no controller, origin or link %q", name)
 	case isController && controllers <= len(s.Controllers)/2:
-		refuse("without %s, %d of %d controllers would be left, which is no majority", name, controllers, len(s.Controllers))
+		refuse("without %s, %d of %d controllers would be left, which is no majority; and if %[1]s's machine restarted, "+
+			"plans would not resume until every controller is back or an operator runs `kestrel resume`", name, controllers, len(s.Controllers))
 	case isOrigin && origins == 0:
 		refuse("%s is the last origin", name)
 	case isLink && links == 0:

@@ -117,6 +117,11 @@ func readKeyring(dir string) (*keyring, error) {
 			ring.manifestKeys = append(ring.manifestKeys, key)
 		}
 	}
+	if ring.identity.Role == Link { // for the plan that it has saved
+		if ring.planKeys, err = readPublicKeys(filepath.Join(dir, planKeysFile)); err != nil {
+			return nil, err
+		}
+	}
 	switch ring.identity.Role {
 	case Controller:
 		var errs [5]error

@@ -63,7 +63,7 @@ func (c *controller) begin() {
 }
 
 func (c *controller) end() {
-	c.voting, c.proven, c.inTouch = false, false, 0
+	c.stopVoting()
 	for _, n := range c.lines {
 		if n != nil {
 			n.closeAtController()

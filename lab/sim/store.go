@@ -50,12 +50,25 @@ type replica struct {
 	disk, oldDisk state
 	used          bool // its disk is no longer a new venue's
 	voting        bool
-	proven        bool          // it has voted in this life
+	witnessed     rejoin.Log    // what its machine remembers of the disk that the last process left
 	inTouch       time.Duration // until when it believes that it has a leader
 	glimpsed      state         // what its controller has seen
 }
 
 func (c *controller) ready() bool { return c.voting && c.Now < c.inTouch }
+
+// proven tells whether the disk is known to have all that the replica has acknowledged.
+func (c *controller) proven() bool {
+	return c.voting || c.witnessed.End != rejoin.Position{} && !c.disk.log.End.Before(c.witnessed.End) && c.disk.log.Term >= c.witnessed.Term
+}
+
+// stopVoting ends a life of the replica.
+func (c *controller) stopVoting() {
+	if c.voting {
+		c.witnessed = c.disk.log
+	}
+	c.voting, c.inTouch = false, 0
+}
 
 func (c *controller) reaches(other *controller) bool {
 	return c.running() && other.running() && (c == other || !c.cut(scenario.FromControllers) && !other.cut(scenario.FromControllers))
@@ -163,7 +176,7 @@ func (c *controller) survey() rejoin.Survey {
 	for _, o := range c.controllers {
 		if c.reaches(o) {
 			s.Present = append(s.Present, rejoin.Replica{
-				Name: o.name, Led: o.ready(), Log: o.disk.log, Proven: o.proven, New: !o.used,
+				Name: o.name, Led: o.ready(), Log: o.disk.log, Proven: o.proven(), New: !o.used,
 				Links: rejoin.Links{Newest: o.intake.NewestPlan(), Vouching: o.intake.Witnesses(), Listed: len(c.links)},
 			})
 		}
@@ -194,7 +207,7 @@ func (c *controller) rejoin() {
 	c.later(copyTime, func() {
 		c.tell("%s's replica starts on a log of %v, which ends at plan %v. %s", c.name, d.From, copied.log.Plan, d.Loss)
 		copied.log.Term = max(d.Term, copied.log.End.Term)
-		c.disk, c.used, c.voting, c.proven = copied, true, true, true
+		c.disk, c.used, c.voting = copied, true, true
 		c.checkIn(leadership.Head{}, c.Now)
 	})
 }
@@ -216,7 +229,7 @@ func (c *controller) checkIn(checked leadership.Head, succeeded time.Duration) {
 			c.checkIn(checked, succeeded)
 			return
 		}
-		c.voting, c.inTouch = false, 0
+		c.stopVoting()
 		c.rejoin()
 	})
 }

@@ -4,7 +4,8 @@ import type { SeqDate } from "../player/dates";
 export interface Link {
   name: string;
   state: "up" | "degraded" | "no plan" | "draining" | "down";
-  drain: boolean;
+  /** Left out unless a majority of the controllers has just confirmed it. */
+  drain?: boolean;
   wire_kbps: number;
   declared_kbps: number;
   granted_kbps: number;

@@ -50,7 +50,7 @@ export function showLinks(status: Status) {
 function showChosen() {
   const link = latest.links.find((link) => link.name === chosen);
   const [text, drain] = [find("#chosen p"), find("#drain")];
-  drain.hidden = !link;
+  drain.hidden = link?.drain === undefined;
   if (!link) return say(text, "Choose a link for its figures, or to drain it.", "dim");
   const rates = `declared ${rate(link.declared_kbps)}, granted ${rate(link.granted_kbps)}, sent ${rate(link.sent_kbps)}`;
   say(text, `${link.name} (${link.state}): ${count(link.phones)} phones, ${rates}`, "");
@@ -58,7 +58,10 @@ function showChosen() {
   say(drain, draining ? "Use again" : "Drain");
   drain.onclick = () =>
     report(output, async () => {
-      await call("PUT", `links/${link.name}/drain`, { drain: !draining });
+      // With the version, a call that is held up on its way cannot overwrite a later wish.
+      const path = `links/${link.name}/drain`;
+      const { version } = await call<{ version: number }>("GET", path);
+      await call("PUT", path, { drain: !draining, version });
       return draining ? `${link.name} is in use again.` : `Viewers are moving off ${link.name}.`;
     });
 }

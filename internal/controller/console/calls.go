@@ -4,17 +4,34 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"slices"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/controller/store"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/operator"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
 var errNoLeader = errors.New("no controller is leading, so every viewer is on the lowest rung")
 
 func (c *console) status(_ http.ResponseWriter, r *http.Request) (any, error) {
-	return c.survey(r.Context()), nil
+	// The drains are read for each caller, so they are never older than its call.
+	drains, err := c.controller.Drains(r.Context())
+	found := c.survey(r.Context())
+	if time.Since(found.at) > plan.Slot { // the process has stood still since that survey was made
+		found = c.survey(r.Context())
+	}
+	status := found.status
+	if err == nil {
+		status.Links = slices.Clone(status.Links)
+		for i, id := range found.links {
+			status.Links[i].SetDrain(drains[id])
+		}
+	}
+	return status, nil
 }
 
 func (c *console) viewer(_ http.ResponseWriter, r *http.Request) (any, error) {
@@ -29,17 +46,41 @@ func (c *console) viewer(_ http.ResponseWriter, r *http.Request) (any, error) {
 	return viewer, nil
 }
 
-func (c *console) drain(w http.ResponseWriter, r *http.Request) (any, error) {
+func (c *console) namedLink(r *http.Request) (venue.Link, error) {
 	link, ok := c.node.Venue().Link(r.PathValue("name"))
 	if !ok {
-		return nil, refuse(http.StatusNotFound, "the venue has no link %q", r.PathValue("name"))
+		return link, refuse(http.StatusNotFound, "the venue has no link %q", r.PathValue("name"))
 	}
-	var wish operator.Drain
-	if err := decode(w, r, &wish); err != nil {
+	return link, nil
+}
+
+func (c *console) wish(_ http.ResponseWriter, r *http.Request) (any, error) {
+	link, err := c.namedLink(r)
+	if err != nil {
 		return nil, err
 	}
-	slog.Info("an operator drains a link", "link", link.Name, "drain", wish.Drain, "from", r.RemoteAddr)
-	return nil, c.controller.Drain(r.Context(), link.ID, wish.Drain)
+	wish, err := c.controller.Wish(r.Context(), link.ID)
+	return operator.Drain{Drain: wish.Drain, Version: &wish.Version}, err
+}
+
+func (c *console) drain(w http.ResponseWriter, r *http.Request) (any, error) {
+	link, err := c.namedLink(r)
+	if err != nil {
+		return nil, err
+	}
+	var asked operator.Drain
+	if err := decode(w, r, &asked); err != nil {
+		return nil, err
+	}
+	slog.Info("an operator drains a link", "link", link.Name, "drain", asked.Drain, "from", r.RemoteAddr)
+	if asked.Version == nil {
+		return nil, c.controller.Drain(r.Context(), link.ID, asked.Drain)
+	}
+	err = c.controller.StoreWish(r.Context(), link.ID, store.Wish{Drain: asked.Drain, Version: *asked.Version})
+	if errors.Is(err, store.ErrOvertaken) {
+		return nil, refuse(http.StatusConflict, "%v", err)
+	}
+	return nil, err
 }
 
 func (c *console) cut(w http.ResponseWriter, r *http.Request) (any, error) {

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/kestrel-fabric/kestrel/internal/controller"
+	"github.com/kestrel-fabric/kestrel/internal/controller/store"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/inbound"
 	"github.com/kestrel-fabric/kestrel/internal/node"
@@ -34,6 +35,9 @@ const (
 // Controller is what the console needs of the controller that it runs in.
 type Controller interface {
 	Snapshot(context.Context) controller.Snapshot
+	Drains(context.Context) (map[plan.LinkID]bool, error)
+	Wish(context.Context, plan.LinkID) (store.Wish, error)
+	StoreWish(context.Context, plan.LinkID, store.Wish) error
 	Drain(ctx context.Context, link plan.LinkID, on bool) error
 }
 
@@ -99,6 +103,7 @@ func (c *console) handler() http.Handler {
 	for pattern, answer := range map[string]call{
 		"GET /api/v1/status":               c.status,
 		"GET /api/v1/viewers/{subject}":    c.viewer,
+		"GET /api/v1/links/{name}/drain":   c.wish,
 		"PUT /api/v1/links/{name}/drain":   c.drain,
 		"POST /api/v1/replays":             c.cut,
 		"GET /api/v1/cameras":              c.cameras,

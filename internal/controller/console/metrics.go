@@ -39,7 +39,8 @@ func (c *console) Collect(out chan<- prometheus.Metric) {
 		gauge(viewersDesc, count, strconv.Itoa(int(s.venue.Ladder[rung])))
 	}
 	states := map[operator.LinkState]int{}
-	for _, l := range s.links() {
+	for i, l := range s.links() {
+		l.SetDrain(s.Links[i].Drain) // the leader's replica is not behind
 		if states[l.State]++; l.State != operator.Up {
 			gauge(troubleDesc, 1, l.Name, string(l.State))
 		}

@@ -109,7 +109,7 @@ func (s snapshot) links() []operator.Link {
 	led := s.leader() != ""
 	links := make([]operator.Link, len(s.Links))
 	for i, l := range s.Links {
-		link := operator.Link{Name: l.Name, State: operator.Up, Drain: l.Drain, WireKbps: wires[l.Status.Link]}
+		link := operator.Link{Name: l.Name, State: operator.Up, WireKbps: wires[l.Status.Link]}
 		if l.Alive {
 			link.DeclaredKbps, link.GrantedKbps, link.SentKbps = l.Status.DeclaredKbps, l.Status.GrantedKbps, l.Status.SentKbps
 			link.Phones = l.Status.Phones
@@ -117,7 +117,7 @@ func (s snapshot) links() []operator.Link {
 		switch {
 		case !l.Alive:
 			link.State = operator.Down
-		case l.Drain || l.Status.Draining:
+		case l.Status.Draining:
 			link.State = operator.Draining
 		case !led || l.Status.Accepted.Slot+uint64(plan.GrantLife/plan.Slot) < s.Plan.ID.Slot:
 			link.State = operator.NoPlan

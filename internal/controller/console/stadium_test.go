@@ -2,6 +2,7 @@ package console
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/controller"
+	"github.com/kestrel-fabric/kestrel/internal/controller/store"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/solver"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
@@ -25,6 +27,7 @@ import (
 type stadium struct {
 	mu       sync.Mutex
 	snapshot controller.Snapshot
+	wishes   int64
 }
 
 func newStadium(v *venue.Venue, viewers int) *stadium {
@@ -78,11 +81,37 @@ func (s *stadium) Snapshot(context.Context) controller.Snapshot {
 	return snapshot
 }
 
-func (s *stadium) Drain(_ context.Context, link plan.LinkID, on bool) error {
+func (s *stadium) Drain(context.Context, plan.LinkID, bool) error {
+	return errors.New("the command and the page must name the version that they follow")
+}
+
+func (s *stadium) drain(link plan.LinkID, on bool) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.snapshot.Links[link].Drain = on
+	s.wishes++
 	return nil
+}
+
+func (s *stadium) Drains(ctx context.Context) (map[plan.LinkID]bool, error) {
+	drains := map[plan.LinkID]bool{}
+	for _, l := range s.Snapshot(ctx).Links {
+		drains[l.Status.Link] = l.Drain
+	}
+	return drains, nil
+}
+
+func (s *stadium) Wish(_ context.Context, link plan.LinkID) (store.Wish, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return store.Wish{Drain: s.snapshot.Links[link].Drain, Version: s.wishes}, nil
+}
+
+func (s *stadium) StoreWish(ctx context.Context, link plan.LinkID, wish store.Wish) error {
+	if now, _ := s.Wish(ctx, link); now.Version != wish.Version {
+		return store.ErrOvertaken
+	}
+	return s.drain(link, wish.Drain)
 }
 
 // served is a console over a stadium, with real origins that hold the camera "main".

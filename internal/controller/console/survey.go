@@ -32,30 +32,33 @@ const silent = "does not answer"
 
 type recentSurvey struct {
 	at     time.Time
-	status operator.Status
+	status operator.Status // but for the drains
+	links  []plan.LinkID   // of status.Links
 }
 
 // survey asks the controller and the origins, unless that has just been done.
-func (c *console) survey(ctx context.Context) operator.Status {
-	return shared(&c.flights, "survey", func() operator.Status {
+func (c *console) survey(ctx context.Context) recentSurvey {
+	return shared(&c.flights, "survey", func() recentSurvey {
 		if time.Since(c.recent.at) < surveyLife {
-			return c.recent.status
+			return c.recent
 		}
 		ctx = context.WithoutCancel(ctx)
 		origins, feeds := c.askOrigins(ctx, c.node.Venue().Origins)
-		snapshot := c.snapshot(ctx)
+		at, snapshot := time.Now(), c.snapshot(ctx)
 		status := snapshot.status()
 		status.Via, status.Origins, status.Feeds = c.node.Name, origins, feeds
 		if lapses := errors.Join(c.node.Keys.Valid(time.Now()), c.node.Keys.Refused()); lapses != nil {
 			status.Certificates = strings.Split(lapses.Error(), "\n")
 		}
+		var links []plan.LinkID
 		for _, l := range snapshot.Links {
+			links = append(links, l.Status.Link)
 			if l.Alive && l.Lapsed {
 				status.Certificates = append(status.Certificates, l.Name+" has a certificate that is outside its dates, and its /readyz says which")
 			}
 		}
-		c.recent = recentSurvey{time.Now(), status}
-		return status
+		c.recent = recentSurvey{at, status, links}
+		return c.recent
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 
+	"github.com/kestrel-fabric/kestrel/internal/atomicfile"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 )
 
@@ -24,6 +25,15 @@ func (d disk) etcdDir() string         { return d.path("etcd") }
 func (d disk) nextDir() string         { return d.path("etcd.next") }
 func (d disk) keysDir() string         { return d.path("etcd-keys") }
 func (d disk) overruleFile() string    { return d.path("resume") }
+
+// lineageFile is in etcd's folder, for the witness. A version that keeps no checksum writes that folder without it.
+func lineageFile(etcdDir string) string { return filepath.Join(etcdDir, "lineage") }
+
+// lineage is empty if it cannot be read.
+func (d disk) lineage() string {
+	text, _ := os.ReadFile(lineageFile(d.etcdDir()))
+	return string(text)
+}
 
 func (d disk) isNew() bool     { return exists(d.path(node.FoundingMark)) }
 func (d disk) overruled() bool { return exists(d.overruleFile()) }
@@ -92,7 +102,7 @@ func (d disk) rename(from, to string) error {
 	if err := os.Rename(from, to); err != nil {
 		return err
 	}
-	return syncFolder(string(d))
+	return atomicfile.SyncFolder(string(d))
 }
 
 func exists(path string) bool {
@@ -105,12 +115,4 @@ func remove(path string) error {
 		return err
 	}
 	return nil
-}
-
-func syncFolder(path string) error {
-	folder, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(folder.Sync(), folder.Close())
 }

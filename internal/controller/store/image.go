@@ -28,6 +28,8 @@ type image struct {
 	Log raftLog
 	// Database is etcd's file of applied entries, which has at least those up to Log.Base. A blank image has none.
 	Database []byte
+	// Summed says that the database has a checksum, which those of v0.3.0 lack.
+	Summed bool
 }
 
 // raftLog is the entries after etcd's last snapshot. The database will not do alone: it lacks entries that the replica has
@@ -78,6 +80,9 @@ func readLog(dir string) (raftLog, error) {
 	}
 	l := raftLog{Base: rejoin.Position{Term: base.GetTerm(), Index: base.GetIndex()}, Term: state.GetTerm(), Commit: state.GetCommit()}
 	for _, e := range entries {
+		if e.GetType() != raftpb.EntryNormal { // members never change. The kind of a record is not under its checksum
+			return raftLog{}, fmt.Errorf("entry %d of the log is damaged", e.GetIndex())
+		}
 		if e.GetTerm() >= l.Base.Term { // a snapshot from the leader has overruled any other
 			l.Entries = append(l.Entries, entry{rejoin.Position{Term: e.GetTerm(), Index: e.GetIndex()}, e.GetType(), e.GetData()})
 		}
@@ -105,7 +110,7 @@ func (s *summary) addKey(key, value []byte) {
 		if s.Held == nil {
 			s.Held = map[string]rejoin.Position{}
 		}
-		if held := parseHeld(value); s.Held[name].Before(held) {
+		if held := parseHeld(value); !held.Before(s.Held[name]) { // even a zero shows that the replica has run
 			s.Held[name] = held
 		}
 	} else if string(key) == embeddedPrefix+headName {
@@ -144,12 +149,13 @@ func readStopped(dir string) (copied image, sum rejoin.Log, err error) {
 	if copied.Log, err = readLog(dir); err != nil {
 		return image{}, rejoin.Log{}, err
 	}
+	copied.Summed = exists(lineageFile(dir))
 	path := datadir.ToBackendFileName(dir)
-	applied, keys, err := readDatabase(path)
+	applied, keys, err := readDatabase(path, copied.Summed)
 	// A snapshot from the leader is entered in the log before its file takes the database's place.
 	if received, missing := snap.New(zap.NewNop(), datadir.ToSnapDir(dir)).DBFilePath(copied.Log.Base.Index); missing == nil && applied.Index < copied.Log.Base.Index {
 		path = received
-		applied, keys, err = readDatabase(path)
+		applied, keys, err = readDatabase(path, copied.Summed)
 	}
 	if err := errors.Join(err, copied.Log.meet(applied)); err != nil {
 		return image{}, rejoin.Log{}, err
@@ -159,15 +165,15 @@ func readStopped(dir string) (copied image, sum rejoin.Log, err error) {
 	return copied, keys.Log, err
 }
 
-func readDatabase(path string) (applied rejoin.Position, keys summary, err error) {
+func readDatabase(path string, summed bool) (applied rejoin.Position, keys summary, err error) {
 	db, err := openToRead(path)
 	if err != nil {
 		return applied, keys, err
 	}
 	defer db.Close()
 	err = db.View(func(tx *bolt.Tx) error {
-		applied = appliedIn(tx)
-		return tx.Bucket(schema.Key.Name()).ForEach(keys.addRevision)
+		applied, err = checkedRevisions(tx, summed, keys.addRevision)
+		return err
 	})
 	return applied, keys, err
 }
@@ -196,7 +202,7 @@ func (m *member) image() (copied image, err error) {
 	snapshot := m.server.Backend().Snapshot()
 	database := bytes.NewBuffer(make([]byte, 0, snapshot.Size()))
 	_, err = snapshot.WriteTo(database)
-	copied.Database = database.Bytes()
+	copied.Database, copied.Summed = database.Bytes(), true
 	return copied, errors.Join(err, snapshot.Close())
 }
 

@@ -40,11 +40,11 @@ func TestTheNewestPlanIsFoundWhereverItIs(t *testing.T) {
 	first, second := twoImages(t)
 	for where, copied := range map[string]image{
 		"in both":                              second,
-		"in the log only":                      {second.Log, first.Database},
-		"in a database that is ahead of a log": {first.Log, second.Database},
+		"in the log only":                      {second.Log, first.Database, true},
+		"in a database that is ahead of a log": {first.Log, second.Database, true},
 	} {
 		dir := t.TempDir()
-		if err := pair.write(dir, copied, 77); err != nil {
+		if err := pair.write(dir, copied, 77, "lineage"); err != nil {
 			t.Fatal(err)
 		}
 		if log := read(t, dir); log.Plan != (plan.ID{Epoch: 1, Slot: 2}) || !first.Log.end().Before(log.End) || log.Term < log.End.Term {
@@ -57,7 +57,7 @@ func TestTheNewestPlanIsFoundWhereverItIs(t *testing.T) {
 func TestASnapshotThatIsNotYetInPlaceCounts(t *testing.T) {
 	first, second := twoImages(t)
 	dir := t.TempDir()
-	if err := pair.write(dir, image{first.Log, second.Database}, 0); err != nil {
+	if err := pair.write(dir, image{first.Log, second.Database, true}, 0, "lineage"); err != nil {
 		t.Fatal(err)
 	}
 	want, database := read(t, dir), datadir.ToBackendFileName(dir)

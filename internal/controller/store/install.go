@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -24,6 +25,7 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/kestrel-fabric/kestrel/internal/atomicfile"
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/rejoin"
 )
 
@@ -47,7 +49,7 @@ func (c cluster) id() uint64 { return idOf(strings.Join(c.names(), "\n")) }
 
 // write makes a folder from which etcd starts as c.self, with an image's content and in at least the given term. It is
 // what `etcdutl snapshot restore` does, but keeps the entries and their positions.
-func (c cluster) write(dir string, copied image, term uint64) (err error) {
+func (c cluster) write(dir string, copied image, term uint64, lineage string) (err error) {
 	defer survive(&err)()
 	if err := os.MkdirAll(datadir.ToSnapDir(dir), fileutil.PrivateDirMode); err != nil {
 		return err
@@ -58,8 +60,11 @@ func (c cluster) write(dir string, copied image, term uint64) (err error) {
 	if err := c.writeLog(datadir.ToWALDir(dir), copied.Log, term); err != nil {
 		return err
 	}
+	if err := atomicfile.WriteDurably(lineageFile(dir), []byte(lineage)); err != nil {
+		return err
+	}
 	for _, folder := range []string{datadir.ToSnapDir(dir), datadir.ToWALDir(dir), datadir.ToMemberDir(dir), dir} {
-		if err := syncFolder(folder); err != nil {
+		if err := atomicfile.SyncFolder(folder); err != nil {
 			return err
 		}
 	}
@@ -72,42 +77,47 @@ func (c cluster) writeDatabase(path string, copied *image) error {
 		return err
 	}
 	defer db.Close()
-	if copied.Database != nil {
-		if err := fill(db, copied.Database); err != nil {
+	err = db.Update(func(tx *bolt.Tx) (err error) {
+		for _, bucket := range schema.AllBuckets {
+			if _, err := tx.CreateBucket(bucket.Name()); err != nil {
+				return err
+			}
+		}
+		applied := copied.Log.Base
+		if copied.Database != nil {
+			if applied, err = fill(tx, *copied); err != nil {
+				return err
+			}
+		}
+		meta := tx.Bucket(schema.Meta.Name())
+		if err := errors.Join(meta.Put(schema.MetaTermKeyName, binary.BigEndian.AppendUint64(nil, applied.Term)),
+			meta.Put(schema.MetaConsistentIndexKeyName, binary.BigEndian.AppendUint64(nil, applied.Index))); err != nil {
 			return err
 		}
-	}
-	err = db.Update(func(tx *bolt.Tx) error {
-		for _, bucket := range schema.AllBuckets {
-			if _, err := tx.CreateBucketIfNotExists(bucket.Name()); err != nil {
-				return err
-			}
-		}
-		if copied.Database == nil {
-			meta, base := tx.Bucket(schema.Meta.Name()), copied.Log.Base
-			if err := errors.Join(meta.Put(schema.MetaTermKeyName, binary.BigEndian.AppendUint64(nil, base.Term)),
-				meta.Put(schema.MetaConsistentIndexKeyName, binary.BigEndian.AppendUint64(nil, base.Index))); err != nil {
-				return err
-			}
-		}
-		return errors.Join(copied.Log.meet(appliedIn(tx)), c.putMembers(tx))
+		sum, err := eachRevision(tx, func(_, _ []byte) error { return nil })
+		return errors.Join(err, meta.Put(checksumKey, sum), copied.Log.meet(applied), c.putMembers(tx))
 	})
 	return errors.Join(err, db.Sync())
 }
 
-// fill copies a database key by key, so that a damaged one fails here and not inside etcd.
-func fill(db *bolt.DB, database []byte) error {
-	path := filepath.Join(filepath.Dir(db.Path()), "received")
+// fill takes from an image's database only what its checksum covers: the revisions, and the position that they add up to.
+func fill(tx *bolt.Tx, copied image) (applied rejoin.Position, err error) {
+	path := filepath.Join(filepath.Dir(tx.DB().Path()), "received")
 	defer os.Remove(path)
-	if err := os.WriteFile(path, database, fileutil.PrivateFileMode); err != nil {
-		return err
+	if err := os.WriteFile(path, copied.Database, fileutil.PrivateFileMode); err != nil {
+		return applied, err
 	}
 	received, err := openToRead(path)
 	if err != nil {
-		return err
+		return applied, err
 	}
 	defer received.Close()
-	return bolt.Compact(db, received, 0)
+	revisions := tx.Bucket(schema.Key.Name())
+	err = received.View(func(from *bolt.Tx) error {
+		applied, err = checkedRevisions(from, copied.Summed, func(revision, record []byte) error { return revisions.Put(revision, bytes.Clone(record)) })
+		return err
+	})
+	return applied, err
 }
 
 // appliedIn is the last entry that a database has applied.
@@ -120,13 +130,7 @@ func appliedIn(tx *bolt.Tx) rejoin.Position {
 }
 
 func (c cluster) putMembers(tx *bolt.Tx) error {
-	if err := tx.DeleteBucket(schema.Members.Name()); err != nil {
-		return err
-	}
-	members, err := tx.CreateBucket(schema.Members.Name())
-	if err != nil {
-		return err
-	}
+	members := tx.Bucket(schema.Members.Name())
 	for name, url := range c.urls {
 		m := membership.Member{ID: types.ID(idOf(name))}
 		m.Name, m.PeerURLs = name, []string{url}
@@ -136,6 +140,15 @@ func (c cluster) putMembers(tx *bolt.Tx) error {
 		}
 	}
 	return nil
+}
+
+// namesAStranger tells whether an entry is the greeting of a controller that has since left the venue. etcd would panic at it.
+func (c cluster) namesAStranger(e entry) bool {
+	var request pb.InternalRaftRequest
+	if proto.Unmarshal(e.Data, &request) != nil || request.GetClusterMemberAttrSet() == nil {
+		return false
+	}
+	return !slices.ContainsFunc(c.names(), func(name string) bool { return idOf(name) == request.GetClusterMemberAttrSet().GetMember_ID() })
 }
 
 func (c cluster) writeLog(dir string, l raftLog, term uint64) error {
@@ -153,6 +166,9 @@ func (c cluster) writeLog(dir string, l raftLog, term uint64) error {
 	}
 	var entries []*raftpb.Entry
 	for _, e := range l.Entries {
+		if c.namesAStranger(e) {
+			e.Data = nil
+		}
 		entries = append(entries, &raftpb.Entry{Term: &e.At.Term, Index: &e.At.Index, Type: &e.Type, Data: e.Data})
 	}
 	// The replica may have voted in this term and forgotten it. A vote for itself keeps it from voting again.

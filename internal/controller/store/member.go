@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"reflect"
 	"sync"
 	"time"
 
@@ -17,7 +18,9 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
+	"go.etcd.io/etcd/server/v3/etcdserver/cindex"
 	"go.etcd.io/etcd/server/v3/features"
+	"go.etcd.io/etcd/server/v3/storage"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
@@ -62,8 +65,9 @@ type member struct {
 	server  *etcdserver.EtcdServer
 	client  *clientv3.Client
 	handler http.Handler
-	// checkedHead is the Head as of the last checkIn, which alone uses it.
-	checkedHead string
+	sums    *summingIndexer
+	// checkedHead is the Head as of the last checkIn, which alone uses it, and nil before the first.
+	checkedHead *string
 
 	calls   sync.RWMutex // held shared by every call, since etcd must not be called once it has stopped
 	stopped bool
@@ -99,13 +103,33 @@ func (r *replica) config() (config.ServerConfig, error) {
 	}, err
 }
 
-func startMember(config config.ServerConfig) (*member, error) {
+func startMember(config config.ServerConfig, w *witness) (*member, error) {
 	server, err := etcdserver.NewServer(config)
 	if err != nil {
 		return nil, err
 	}
+	log := private[storage.Storage](server, "r", "storage")
+	*log = &witnessedLog{Storage: *log, witness: w}
+
+	database := server.Backend().BatchTx()
+	database.LockOutsideApply()
+	indexer := private[cindex.ConsistentIndexer](server, "beHooks", "indexer")
+	sums := &summingIndexer{ConsistentIndexer: *indexer, altered: make(chan struct{})}
+	*indexer = sums
+	database.Unlock()
+
 	server.Start()
-	return &member{server: server, client: v3client.New(server), handler: etcdhttp.NewPeerHandler(config.Logger, server)}, nil
+	return &member{server: server, sums: sums, client: v3client.New(server), handler: etcdhttp.NewPeerHandler(config.Logger, server)}, nil
+}
+
+// private is a field that etcd does not export. It has no other way to learn of a write between the disk and the acknowledgement.
+// A version of etcd that has moved the field panics here, in every test.
+func private[T any](server *etcdserver.EtcdServer, path ...string) *T {
+	field := reflect.ValueOf(server)
+	for _, name := range path {
+		field = reflect.Indirect(field).FieldByName(name)
+	}
+	return reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Interface().(*T)
 }
 
 func (m *member) stop() {
@@ -130,6 +154,9 @@ func (m *member) use(ctx context.Context, f func(context.Context) error) error {
 		if m.stopped {
 			return errStopped
 		}
+	}
+	if !m.sums.sound() {
+		return fmt.Errorf("%w: %w", errStopped, errAltered)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -176,22 +203,22 @@ func (m *member) commit(ctx context.Context, write clientv3.Op) (at rejoin.Posit
 	return m.applied(), err
 }
 
-// checkIn commits an entry, and tries for writeTime. If the Head has moved, the entry tells every log how much this disk
-// holds. That is never too much: Raft syncs the entries that it has handed over before it sends any later proposal.
+// checkIn commits an entry, and tries for writeTime. The first, and any after the Head has moved, tells every log how much
+// this disk holds. That is never too much: Raft syncs the entries that it has handed over before it sends any later proposal.
 func (m *member) checkIn(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, writeTime)
 	defer cancel()
 	for {
 		head, err := m.head(ctx)
 		write := nothing // nobody compacts the database while nobody plans
-		if head != m.checkedHead {
+		if m.checkedHead == nil || head != *m.checkedHead {
 			write = clientv3.OpPut(heldPrefix+m.server.Cfg.Name, formatHeld(m.applied()))
 		}
 		if err == nil {
 			_, err = m.commit(ctx, write)
 		}
 		if err == nil {
-			m.checkedHead = head
+			m.checkedHead = &head
 		}
 		if err == nil || errors.Is(err, errStopped) || !sleep.For(ctx, 2*tickMs*time.Millisecond) {
 			return err

@@ -32,6 +32,8 @@ type Reign struct {
 	last  plan.Plan // the newest that is known to be stored
 	// changes counts the records since the last whole plan, and changeBytes adds them up.
 	changes, changeBytes int
+	// Unreadable is why the plan that the reign found has lost its grants, if it has.
+	Unreadable error
 }
 
 // Receipt is what the store acknowledged.
@@ -46,11 +48,10 @@ func (s *Store) Claim(ctx context.Context, over, next leadership.Head) (*Reign, 
 	if err != nil {
 		return nil, err
 	}
+	// The claim has landed, and no later one would read anything better. The reign's first plan is whole, and replaces the records.
 	last, err := s.rebuild(answer)
-	if err != nil {
-		return nil, err
-	}
-	return &Reign{store: s, last: last, changes: maxChanges}, nil
+	last.ID = answer.state.Head.Plan
+	return &Reign{store: s, last: last, changes: maxChanges, Unreadable: err}, nil
 }
 
 // Last is the newest plan that the reign found or had acknowledged. It is shared, and must not be changed.

@@ -30,6 +30,9 @@ const (
 	// A member that has failed at that mostFailures times in a row is stopped, and comes back as after a restart. Its
 	// controller can then say what is missing, and a log that Raft cannot mend is replaced.
 	mostFailures = 4
+	// patience is how long that takes. A disk that hangs fails nothing, and only holds its callers. So a replica is neither ready nor
+	// led once it has committed nothing for this long, and counts as absent once it has not even failed.
+	patience = mostFailures * writeTime
 
 	surveyPath = "/kestrel/survey"
 	commitPath = "/kestrel/commit"
@@ -40,6 +43,7 @@ var (
 	errNoRaftLeader = errors.New("the store has no leader: this replica does not reach a majority of the controllers")
 	errReading      = errors.New("this replica is reading its disk")
 	errCatchingUp   = errors.New("the store's replica is catching up, or waits for an election")
+	errStuck        = fmt.Errorf("the store's replica has committed nothing for %v: its disk hangs, or it has lost the other controllers", patience)
 )
 
 // Waiting is why a replica does not start yet. It soon asks the others again.
@@ -66,6 +70,7 @@ type replica struct {
 	controller Controller
 	cluster    cluster // as the venue file had it when the process started
 	started    time.Time
+	witness    *witness // set by run, and used by it alone
 	// suspected is the last decision's Loss. Answers come at different times, so a replica that has caught up since its own
 	// can look old in another's. A loss therefore counts only if two surveys in a row show it.
 	suspected string
@@ -77,13 +82,15 @@ type replica struct {
 	onDisk *rejoin.Log // nil while a member is running, and until the disk has been read
 	proven bool        // see rejoin.Replica
 	why    error       // nil once the member has caught up
+	// turned is when run last began a step, and checkedIn when the member started or last committed an entry of its own.
+	turned, checkedIn time.Time
 }
 
 // Embedded runs one replica in this process, on the disk at dataDir. It adds its handlers to peers.
 func Embedded(dataDir string, peers *peer.Peers, controller Controller) *Store {
 	r := &replica{
 		disk: disk(dataDir), peers: peers, controller: controller, cluster: cluster{self: peers.Self(), urls: map[string]string{}},
-		started: time.Now(), why: errors.New("asking the other controllers what they hold"),
+		started: time.Now(), turned: time.Now(), why: errors.New("asking the other controllers what they hold"),
 	}
 	for _, name := range peers.Names() {
 		r.cluster.urls[name] = "https://" + peers.Address(name)
@@ -107,7 +114,11 @@ func (r *replica) run(ctx context.Context) error {
 		return err
 	}
 	defer lock.Close()
+	// The cluster is a part of the identity, since a majority of other controllers proves nothing of this one's entries.
+	r.witness = openWitness(r.disk, fmt.Sprintln(r.peers.Keys.SealKey(), r.cluster.id(), r.cluster.self))
+	defer r.witness.close()
 	for {
+		r.set(func() { r.turned = time.Now() })
 		m, err := r.comeBack(ctx)
 		if err == nil {
 			err = r.serve(ctx, m)
@@ -155,7 +166,7 @@ func (r *replica) comeBack(ctx context.Context) (*member, error) {
 	if d.Loss != "" { // before the evidence for it is overwritten
 		r.controller.NoteLoss(d.Loss)
 	}
-	return r.start(copied, d.Term)
+	return r.start(copied, d.Term, r.witness.nextLineage(self.Proven))
 }
 
 // readDisk does its work once for each time that the member has stopped.
@@ -172,7 +183,8 @@ func (r *replica) readDisk() error {
 	if err != nil && exists(r.disk.etcdDir()) {
 		slog.Error("cannot read the store, so its disk counts as empty", "error", err)
 	}
-	r.set(func() { r.onDisk, r.proven = &log, r.proven && err == nil })
+	proven := err == nil && r.witness.proves(r.disk.lineage(), log)
+	r.set(func() { r.onDisk, r.proven = &log, proven })
 	return nil
 }
 
@@ -194,19 +206,23 @@ func (r *replica) copyFrom(ctx context.Context, from string, d rejoin.Decision) 
 	return copied, err
 }
 
-func (r *replica) start(copied image, term uint64) (*member, error) {
+func (r *replica) start(copied image, term uint64, lineage string) (*member, error) {
 	r.stopped.Lock()
 	defer r.stopped.Unlock()
 	var m *member
-	defer r.set(func() { r.member, r.onDisk, r.proven = m, nil, r.proven || m != nil })
+	defer r.set(func() { r.member, r.onDisk, r.proven, r.checkedIn = m, nil, m != nil, time.Now() })
 	config, err := r.config()
 	if err != nil {
 		return nil, err
 	}
-	if err := r.disk.replace(func(dir string) error { return r.cluster.write(dir, copied, term) }); err != nil {
+	if err := r.disk.replace(func(dir string) error { return r.cluster.write(dir, copied, term, lineage) }); err != nil {
 		return nil, fmt.Errorf("writing the store: %w", err)
 	}
-	m, err = startMember(config)
+	end := copied.Log.end()
+	if err := r.witness.note(func(s *sighting) { s.Lineage, s.End, s.Term = lineage, end, max(term, end.Term) }); err != nil {
+		return nil, err
+	}
+	m, err = startMember(config, r.witness)
 	return m, err
 }
 
@@ -216,6 +232,7 @@ func (r *replica) serve(ctx context.Context, m *member) error {
 	defer m.stop()
 	r.waitFor(errCatchingUp)
 	for failures := 0; failures < mostFailures; {
+		r.set(func() { r.turned = time.Now() })
 		err := m.checkIn(ctx)
 		switch {
 		case errors.Is(err, errStopped):
@@ -243,7 +260,7 @@ func (r *replica) noteCaughtUp() {
 		if r.why != nil {
 			slog.Info("the store's replica has caught up")
 		}
-		r.why = nil
+		r.why, r.checkedIn = nil, time.Now()
 	})
 }
 
@@ -273,17 +290,24 @@ func (r *replica) current() (*member, *rejoin.Log) {
 func (r *replica) caughtUp() (*member, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.why == nil && time.Since(r.checkedIn) > patience {
+		return nil, errStuck
+	}
 	return r.member, r.why
 }
 
 // describe fails while the replica does not know what it holds. It then counts as absent, and not as empty.
 func (r *replica) describe(ctx context.Context) (self rejoin.Replica, err error) {
-	m, onDisk := r.current()
-	if m != nil && m.led() {
+	r.mu.Lock()
+	m, onDisk, proven, turned, checkedIn := r.member, r.onDisk, r.proven, r.turned, r.checkedIn
+	r.mu.Unlock()
+	switch {
+	case m != nil && m.led() && time.Since(checkedIn) <= patience:
 		return rejoin.Replica{Name: r.cluster.self, Led: true}, nil
+	case time.Since(turned) > patience:
+		return rejoin.Replica{}, errStuck
 	}
-	self = rejoin.Replica{Name: r.cluster.self, New: r.disk.isNew(), Overruled: r.disk.overruled(), Links: r.controller.Links()}
-	r.set(func() { self.Proven = r.proven })
+	self = rejoin.Replica{Name: r.cluster.self, Proven: proven, New: r.disk.isNew(), Overruled: r.disk.overruled(), Links: r.controller.Links()}
 	switch {
 	case m != nil:
 		err = m.use(ctx, func(context.Context) (err error) {
@@ -318,7 +342,9 @@ func (r *replica) image(ctx context.Context) (copied image, err error) {
 			return err
 		})
 	case onDisk != nil:
-		copied, _, err = readStopped(r.disk.etcdDir())
+		if copied, _, err = readStopped(r.disk.etcdDir()); err != nil {
+			r.set(func() { r.onDisk = nil }) // it no longer holds what it has said
+		}
 	default:
 		err = errReading
 	}
@@ -334,12 +360,20 @@ func (r *replica) serveRaft(w http.ResponseWriter, request *http.Request) {
 	m.handler.ServeHTTP(w, request)
 }
 
+// call returns when ctx ends, even if etcd is stuck on the disk.
 func (r *replica) call(ctx context.Context, f func(context.Context, clientv3.KV) error) error {
 	m, err := r.caughtUp()
 	if err != nil {
 		return err
 	}
-	return m.use(ctx, func(ctx context.Context) error { return f(ctx, m.client) })
+	done := make(chan error, 1)
+	go func() { done <- m.use(ctx, func(ctx context.Context) error { return f(ctx, m.client) }) }()
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 func (r *replica) waiting() error {

@@ -1,12 +1,16 @@
 package store
 
 import (
+	"archive/zip"
 	"context"
 	"errors"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"reflect"
 	"sync"
 	"testing"
+	"testing/fstest"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -52,12 +56,18 @@ func must[T any](value T, err error) T {
 }
 
 // openStore founds a cluster of one real replica.
-func openStore(t *testing.T) (*Store, *deaf, disk) {
+func openStore(t *testing.T) (*Store, *deaf, disk) { return openStoreOn(t, fstest.MapFS{}) }
+
+// openStoreOn starts one on a data folder that has these files.
+func openStoreOn(t *testing.T, files fs.FS) (*Store, *deaf, disk) {
 	dir, v := t.TempDir(), venue.Default()
 	v.Controllers = []venue.Controller{{Name: "c0", Address: "unused:1", Peer: "unused:2"}}
 	v.Origins, v.Links = []venue.Origin{{Name: "o0", Address: "unused:3"}}, []venue.Link{{Name: "L0", Public: "unused:4"}}
 	must(node.Init(v, dir))
 	n := must(node.Open(filepath.Join(dir, "c0"), ""))
+	if err := os.CopyFS(n.DataDir, files); err != nil {
+		t.Fatal(err)
+	}
 	etcd := Embedded(n.DataDir, peer.New(n), linkless{}).etcd
 	var running sync.WaitGroup
 	running.Go(func() { _ = etcd.run(t.Context()) })
@@ -149,6 +159,28 @@ func TestAPlanLargerThanARequest(t *testing.T) {
 	receipt := must(commit(t, reign, makePlan(epoch, 1, 140_000)))
 	if next, _ := claim(t, s); receipt.Bytes < 2*partBytes || Digest(next.Last()) != receipt.Digest {
 		t.Errorf("a plan of %d bytes reads back as %d grants", receipt.Bytes, len(next.Last().Grants))
+	}
+}
+
+// The folder was written by that version. It had links 1 and 2 drained, 130 plans made, and then link 3 drained in place of link 2.
+func TestTheStoreOfVersion030IsRead(t *testing.T) {
+	files := must(zip.OpenReader("testdata/v0.3.0.zip"))
+	defer files.Close()
+	s, etcd, _ := openStoreOn(t, files)
+	if got := must(s.Drains(t.Context())); !reflect.DeepEqual(got, map[plan.LinkID]bool{1: true, 3: true}) {
+		t.Errorf("the drains are %v", got)
+	}
+	reign, epoch := claim(t, s)
+	if !reflect.DeepEqual(reign.Last(), makePlan(1, 130, 5)) || epoch != 2 {
+		t.Errorf("epoch %d finds %+v", epoch, reign.Last())
+	}
+	wish := must(s.Wish(t.Context(), 1))
+	wish.Drain = false
+	if err := s.Drain(t.Context(), 1, wish); err != nil || must(s.Wish(t.Context(), 1)).Drain {
+		t.Errorf("undoing a drain: %v", err)
+	}
+	if err := pair.write(t.TempDir(), must(etcd.member().image()), 0, "lineage"); err != nil {
+		t.Errorf("it has not gained a checksum: %v", err)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/link"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 )
@@ -26,12 +27,21 @@ type Link interface {
 type uplink struct {
 	node    *node.Node
 	link    Link
+	saved   *savedPlan
 	planned chan struct{} // wakes the batch loop, since a plan may move the next batch
 }
 
 // Run talks to the venue's controllers until ctx ends.
 func Run(ctx context.Context, n *node.Node, link Link) error {
-	u := &uplink{node: n, link: link, planned: make(chan struct{}, 1)}
+	u := &uplink{node: n, link: link, saved: openSavedPlan(n), planned: make(chan struct{}, 1)}
+	saving := make(chan struct{})
+	go func() { defer close(saving); u.saved.keep(ctx) }()
+	defer func() {
+		select {
+		case <-saving:
+		case <-time.After(plan.Slot): // a disk that hangs does not keep the link from stopping
+		}
+	}()
 	lines := lines{uplink: u, open: map[string]*line{}}
 	defer lines.close()
 	lines.follow(ctx)
@@ -39,6 +49,7 @@ func Run(ctx context.Context, n *node.Node, link Link) error {
 	defer loop.Rest()
 	for ; u.waitForBatch(ctx); loop.Turn() {
 		b := link.Batch()
+		u.saved.show(b)
 		b.Lapsed = n.Keys.Valid(time.Now()) != nil
 		lines.send(batch{frame: proto.AppendFramed(nil, b), roster: link.Roster()})
 		lines.follow(ctx)
@@ -61,6 +72,10 @@ func (u *uplink) waitForBatch(ctx context.Context) bool {
 
 func (u *uplink) receive(m proto.Message) {
 	if _, ok := m.(*proto.Heard); ok {
+		return
+	}
+	if table, ok := m.(*proto.Table); ok && !u.saved.admit(table) {
+		slog.Warn("refused a plan", "error", "the link had a newer one before it restarted")
 		return
 	}
 	if err := u.link.Control(m); err != nil {

@@ -14,10 +14,9 @@
 //     elect. An acknowledged entry is on a majority of disks, so unless a majority was lost, that log has it. If a majority was
 //     lost there is nothing better to wait for, so this is also how a cluster is founded, and founded again.
 //  3. There is no leader, and some do not answer. They may hold the only copy of a plan, so the replica takes the best log only
-//     if a majority has disks that seem kept, and most links vouch that this log has the newest plan that they were sent.
-//
-// A disk seems kept unless it is empty, or holds less than some log says that it once held (Log.Held). Only way 3 rests on
-// evidence and not on proof. docs/controllers.md says what can get past it.
+//     if a majority can prove that their disks have all that they ever acknowledged (Replica.Proven). One of any such majority has
+//     each acknowledged entry. No evidence short of that will do: an old disk beside a replica that was behind can look just like
+//     two kept ones, and links know nothing of drains or claims.
 //
 // Taking a better log never harms Raft. If the replica's own log held a committed entry, the better one is either longer in
 // the same term or comes from a later leader, and has that entry too. The replica then starts in a term that no replica that
@@ -52,7 +51,8 @@ type Log struct {
 	Term uint64
 	// Plan is the newest on the disk, committed or not.
 	Plan plan.ID
-	// Held is, by name, a committed entry that each replica has had on its own disk. Running replicas write it to the store.
+	// Held is, by name, a committed entry that each replica has had on its own disk. Each writes it to the store before it is
+	// first ready, and after every plan.
 	Held map[string]Position
 }
 
@@ -62,7 +62,8 @@ func (l Log) empty() bool { return l.End == Position{} }
 type Links struct {
 	// Newest is the newest plan for which any of them has shown a controller's signature.
 	Newest plan.ID
-	// Vouching links are connected and have been sent a plan since they started, of Listed in the venue file.
+	// Vouching links are connected and have been sent a plan, of Listed in the venue file. They prove nothing, but help an operator
+	// to judge what going on would lose.
 	Vouching, Listed int
 }
 
@@ -72,7 +73,7 @@ type Replica struct {
 	// Led says that it is running and has a Raft leader, which may be itself. It then leaves out the rest.
 	Led bool
 	Log Log
-	// Proven says that its process has run on this disk, which therefore has not been swapped for an old one.
+	// Proven says that this disk has all that the replica ever acknowledged: it is running on it, or its machine remembers how much that was.
 	Proven bool
 	// New says that the disk is as `kestrel init` left it, so being empty is no loss.
 	New bool
@@ -121,17 +122,23 @@ type Decision struct {
 	Missing []string
 }
 
-// electionTime is ample for a running majority to elect a leader. A replica that resumed meanwhile would spoil the election.
-const electionTime = time.Second
+const (
+	// electionTime is ample for a running majority to elect a leader. A replica that resumed meanwhile would spoil the election.
+	electionTime = time.Second
+	// hearingTime is ample for links that are running to reach a controller that has just started.
+	hearingTime = 3 * time.Second
+)
 
 // Decide is called again and again, until its decision has been carried out.
 func Decide(s Survey) Decision {
 	if led := s.names(func(r Replica) bool { return r.Led }); len(led) > 0 {
 		return Decision{Action: Follow, From: led}
 	}
-	proven := s.majority(s.names(func(r Replica) bool { return r.Proven }))
-	if proven && s.Uptime < electionTime {
-		return Decision{Why: "the other controllers are electing a leader"}
+	if s.Uptime < electionTime && s.majority(s.names(func(r Replica) bool { return r.Proven && r.Name != s.Self })) {
+		return Decision{Why: "the other controllers are electing a leader, or have just started"}
+	}
+	if s.Uptime < hearingTime && s.links().Newest == (plan.ID{}) && s.disputed() {
+		return Decision{Why: "the best log lacks the newest plan, and the links may know whether that was acknowledged"}
 	}
 	d, missing := s.resume(), s.missing()
 	if len(missing) == 0 {
@@ -140,7 +147,7 @@ func Decide(s Survey) Decision {
 		}
 		return d
 	}
-	doubt := s.doubt(proven)
+	doubt := s.doubt()
 	switch {
 	case doubt == "":
 		return d
@@ -154,8 +161,21 @@ func Decide(s Survey) Decision {
 		"or switch it off and run `kestrel resume` here, which may lose the newest plans", list(missing), doubt)}
 }
 
+// best is the log that Raft would elect. That one has every acknowledged plan, unless it is from before a loss and the clocks have
+// since gone back. So a log that lacks the links' signed plan never beats one that has it.
 func (s Survey) best() Log {
-	return slices.MaxFunc(s.Present, func(a, b Replica) int { return a.Log.End.Compare(b.Log.End) }).Log
+	signed := s.links().Newest
+	logs := slices.DeleteFunc(slices.Clone(s.Present), func(r Replica) bool { return r.Log.Plan.Before(signed) })
+	if len(logs) == 0 {
+		logs = s.Present
+	}
+	return slices.MaxFunc(logs, func(a, b Replica) int { return a.Log.End.Compare(b.Log.End) }).Log
+}
+
+// disputed tells whether the links' word could change which log is the best.
+func (s Survey) disputed() bool {
+	best := s.best()
+	return slices.ContainsFunc(s.Present, func(r Replica) bool { return best.Plan.Before(r.Log.Plan) })
 }
 
 func (s Survey) resume() Decision {
@@ -173,19 +193,19 @@ func (s Survey) resume() Decision {
 	return d
 }
 
-// doubt is empty if the controllers that answer may go on without the others. A majority that is proven needs no links.
-func (s Survey) doubt(proven bool) string {
+// doubt is empty if the controllers that answer may go on without the others. Evidence cannot stand in for proof, but it can
+// overturn one, as of a controller that has run on another machine meanwhile.
+func (s Survey) doubt() string {
 	links, best := s.links(), s.best()
-	kept := s.names(func(r Replica) bool { return !r.Log.empty() && !s.old(r) })
+	proven := s.names(func(r Replica) bool { return r.Proven && !s.contradicted(r) })
 	switch {
-	case !proven && best.Plan.Before(links.Newest):
+	case best.Plan.Before(links.Newest):
 		return fmt.Sprintf("a link has accepted plan %v, but the best log here ends at plan %v", links.Newest, best.Plan)
-	case !s.majority(kept):
-		return fmt.Sprintf("only %d of the %d controllers answer with a disk that is neither empty nor old", len(kept), len(s.Controllers))
-	case !proven && 2*links.Vouching <= links.Listed:
-		return fmt.Sprintf("only %d of %d links have seen a plan and can vouch for the logs here", links.Vouching, links.Listed)
-	case !slices.Contains(kept, s.Self):
-		return "this disk is empty or old, and the others have no leader yet"
+	case !s.majority(proven):
+		return fmt.Sprintf("only %d of the %d controllers can prove that their disks are not old (%d of %d links have seen a plan, and none a newer one than is here)",
+			len(proven), len(s.Controllers), links.Vouching, links.Listed)
+	case !slices.Contains(proven, s.Self):
+		return "this disk may be old, and the others have no leader yet"
 	}
 	return ""
 }
@@ -201,12 +221,21 @@ func (s Survey) links() (all Links) {
 	return all
 }
 
-// old tells whether a replica's disk holds less than it is known to have held.
-func (s Survey) old(r Replica) bool {
-	return !r.Proven && slices.ContainsFunc(s.Present, func(o Replica) bool { return r.Log.End.Before(o.Log.Held[r.Name]) })
+// contradicted tells whether a replica's disk holds less than it is known to have held, or is from before a loss.
+func (s Survey) contradicted(r Replica) bool {
+	best := s.best().End
+	return best.Before(r.Log.End) || slices.ContainsFunc(s.Present, func(o Replica) bool {
+		return !best.Before(o.Log.End) && r.Log.End.Before(o.Log.Held[r.Name])
+	})
 }
 
-func (s Survey) lost(r Replica) bool { return s.old(r) || r.Log.empty() && !r.New }
+// lost tells whether a replica's disk is known to have been lost. An empty one was not if the controller has only now been added,
+// which shows in a store that has heard from others and never from it.
+func (s Survey) lost(r Replica) bool {
+	heardOf := func(o Replica) bool { _, heard := o.Log.Held[r.Name]; return heard }
+	added := slices.ContainsFunc(s.Present, func(o Replica) bool { return len(o.Log.Held) > 0 }) && !slices.ContainsFunc(s.Present, heardOf)
+	return !r.Proven && s.contradicted(r) || r.Log.empty() && !r.New && !added
+}
 
 func (s Survey) majority(names []string) bool { return 2*len(names) > len(s.Controllers) }
 

@@ -21,8 +21,14 @@ func holding(name string, slot uint64) Replica {
 	return Replica{Name: name, Log: Log{End: at(slot), Term: at(slot).Term, Plan: plan.ID{Epoch: 1, Slot: slot}}}
 }
 
+// kept is holding, with proof that the disk is not old.
+func kept(name string, slot uint64) Replica { return holding(name, slot).proven() }
+
 func (r Replica) knowing(name string, held uint64) Replica {
-	r.Log.Held = map[string]Position{name: at(held)}
+	if r.Log.Held == nil {
+		r.Log.Held = map[string]Position{}
+	}
+	r.Log.Held[name] = at(held)
 	return r
 }
 
@@ -62,18 +68,21 @@ func TestDecisions(t *testing.T) {
 		{"during an election", justStarted, "wait []: the other controllers are electing"},
 		{"alone", three(vouching(9), holding("a", 9)), "wait [b c]: no answer from b, c, and the rest are no majority"},
 
-		{"the best of a majority", three(vouching(9), holding("a", 9), holding("b", 8)), "resume [a]."},
-		{"the other of a majority", three(vouching(9), holding("b", 8), holding("a", 9)), "resume [a]."},
-		{"equals", three(vouching(9), holding("b", 9), holding("a", 9)), "resume [b]."},
-		{"a disk that was only away", three(vouching(9), holding("a", 3), holding("b", 9).knowing("a", 3)), "resume [b]."},
-		{"an old disk", three(vouching(9), holding("a", 3), holding("b", 9).knowing("a", 4)), "wait [c]: no answer from c, and only 1 of the 3"},
-		{"beside an old disk", three(vouching(9), holding("b", 9).knowing("a", 4), holding("a", 3)), "wait [c]: no answer from c, and only 1 of the 3"},
-		{"an empty disk", three(vouching(9), holding("a", 0), holding("b", 9)), "wait [c]: no answer from c, and only 1 of the 3"},
-		{"an empty disk beside a majority", survey("abcde", vouching(9), holding("a", 0), holding("b", 9), holding("c", 9), holding("d", 9)),
-			"wait [e]: no answer from e, and this disk is empty or old"},
-		{"a majority that lacks a plan", three(vouching(9), holding("a", 1), holding("b", 8)), "wait [c]: no answer from c, and a link has accepted plan 1.9"},
-		{"links that have just started", three(fresh, holding("a", 9), holding("b", 9)), "wait [c]: no answer from c, and only 0 of 60 links"},
-		{"half the links", three(Links{Vouching: 30, Listed: 60}, holding("a", 9), holding("b", 9)), "wait [c]: no answer from c, and only 30 of 60 links"},
+		{"the best of a majority", three(vouching(9), kept("a", 9), kept("b", 8)), "resume [a]."},
+		{"the other of a majority", three(vouching(9), kept("b", 8), kept("a", 9)), "resume [a]."},
+		{"equals", three(vouching(9), kept("b", 9), kept("a", 9)), "resume [b]."},
+		{"a disk that was only away", three(vouching(9), kept("a", 3), kept("b", 9).knowing("a", 3)), "resume [b]."},
+		{"a disk that only seems kept", three(vouching(9), holding("a", 9), kept("b", 9)), "wait [c]: no answer from c, and only 1 of the 3"},
+		{"beside a disk that only seems kept", three(vouching(9), kept("b", 9), holding("a", 9)), "wait [c]: no answer from c, and only 1 of the 3"},
+		{"an old disk", three(vouching(9), holding("a", 3), kept("b", 9).knowing("a", 4)), "wait [c]: no answer from c, and only 1 of the 3"},
+		{"beside an old disk", three(vouching(9), kept("b", 9).knowing("a", 4), holding("a", 3)), "wait [c]: no answer from c, and only 1 of the 3"},
+		{"a proof that a log overturns", three(vouching(9), kept("a", 3), kept("b", 9).knowing("a", 4)), "wait [c]: no answer from c, and only 1 of the 3"},
+		{"an empty disk", three(vouching(9), holding("a", 0), kept("b", 9)), "wait [c]: no answer from c, and only 1 of the 3"},
+		{"an empty disk beside a majority", survey("abcde", vouching(9), holding("a", 0), kept("b", 9), kept("c", 9), kept("d", 9)),
+			"wait [e]: no answer from e, and this disk may be old"},
+		{"a majority that lacks a plan", three(vouching(9), kept("a", 1), kept("b", 8)), "wait [c]: no answer from c, and a link has accepted plan 1.9"},
+		{"links that have just started", three(fresh, holding("a", 9), holding("b", 9)), "wait [c]: no answer from c, and only 0 of the 3"},
+		{"all the links", three(Links{Newest: vouching(9).Newest, Vouching: 60, Listed: 60}, holding("a", 9), holding("b", 9)), "wait [c]: no answer from c, and only 0 of the 3"},
 		{"a majority that never restarted", three(fresh, holding("a", 8).proven(), holding("b", 9).proven()), "resume [b]."},
 		{"an operator's word", three(vouching(9), holding("a", 0), holding("b", 8).overruled()), "resume [b] an operator went on without c."},
 		{"an operator's word to a minority", three(vouching(9), holding("a", 9).overruled()), "wait [b c]"},
@@ -82,8 +91,9 @@ func TestDecisions(t *testing.T) {
 		{"all present, and one empty", three(vouching(9), holding("a", 0), holding("b", 9), holding("c", 9)), "resume [b c]."},
 		{"a disk of a lost cluster", three(vouching(9), beforeALoss, afterALoss("b"), afterALoss("c")), "resume [b c]."},
 		{"beside a disk of a lost cluster", three(vouching(9), afterALoss("b"), beforeALoss, afterALoss("c")), "resume [b]."},
-		{"a disk of a lost cluster makes no majority", three(vouching(9), afterALoss("b"), beforeALoss), "wait [c]: no answer from c, and only 1 of the 3"},
-		{"all present, and two lost", three(fresh, holding("a", 0), holding("b", 1), holding("c", 9).knowing("b", 8)), "resume [c] the disks of a, b were empty or old."},
+		{"a disk of a lost cluster makes no majority", three(vouching(9), afterALoss("b").proven(), beforeALoss), "wait [c]: no answer from c, and only 1 of the 3"},
+		{"all present, and two lost", three(fresh, holding("a", 0), holding("b", 1), holding("c", 9).knowing("a", 8).knowing("b", 8)), "resume [c] the disks of a, b were empty or old."},
+		{"two that have been added", three(vouching(9), holding("a", 9).knowing("a", 8), holding("b", 0), holding("c", 0)), "resume [a]."},
 		{"all empty", three(vouching(9), holding("a", 0), holding("b", 0), holding("c", 0)), "resume [] the disks of a, b, c were empty or old."},
 		{"a new venue", three(fresh, isNew("a"), isNew("b"), isNew("c")), "resume []."},
 		{"once one has begun", three(fresh, isNew("a"), isNew("b"), holding("c", 1)), "resume [c]."},
@@ -109,8 +119,8 @@ func TestAReplicaResumesAboveEveryTermAndTheDate(t *testing.T) {
 }
 
 // Each replica may see any of the others, so they need not agree on who is present. Whatever their disks hold, none may
-// start without the plan that a link accepted while a controller that may hold it is absent. With a majority that has kept
-// its disks and that plan, each of those must start.
+// start without the plan that a link accepted while a controller that may hold it is absent. With a majority that has proven
+// disks and that plan, each of those must start.
 func TestNoReplicaStartsWithoutThePlan(t *testing.T) {
 	five, slots := strings.Split("abcde", ""), []uint64{0, 1, 150, 151}
 	const accepted = 150
@@ -121,7 +131,9 @@ func TestNoReplicaStartsWithoutThePlan(t *testing.T) {
 			kept, newest := 0, uint64(0)
 			for i, name := range five {
 				if seen>>i&1 == 1 {
-					present = append(present, holding(name, slotOf(name)))
+					r := holding(name, slotOf(name))
+					r.Proven = slotOf(name) > 0
+					present = append(present, r)
 					kept, newest = kept+int(min(slotOf(name), 1)), max(newest, slotOf(name))
 				}
 			}
@@ -131,6 +143,37 @@ func TestNoReplicaStartsWithoutThePlan(t *testing.T) {
 			if (d.Action == Resume) != want || want && (slices.ContainsFunc(d.From, worse) || len(d.From) == 0 && newest > 0) {
 				t.Fatalf("%+v decides %+v", present, d)
 			}
+			for i := range present {
+				present[i].Proven = present[i].Proven && i < 2
+			}
+			if d := Decide(survey("abcde", vouching(accepted), present...)); (d.Action == Resume) != (len(present) == 5) {
+				t.Fatalf("with no majority proven, %+v decides %+v", present, d)
+			}
 		}
+	}
+}
+
+// The venue was once founded again, after its clocks had been put back by an hour. Now one disk of three is put back to a copy from
+// before that. Every controller answers, and the other two and the links all have the newest plan, so promise 3 covers it.
+func TestBugOneOldDiskNeverOutranksTheNewestPlanWhateverTheClockSaid(t *testing.T) {
+	const date, hour = 1_800_000_000_000, 3_600_000
+	newest := plan.ID{Epoch: 4, Slot: 900}
+	old := Replica{Name: "a", Log: Log{End: Position{Term: date + hour, Index: 30}, Term: date + hour, Plan: plan.ID{Epoch: 1, Slot: 5}}}
+	kept := func(name string) Replica {
+		held := Position{Term: date, Index: 6990}
+		return Replica{Name: name, Log: Log{
+			End: Position{Term: date, Index: 7000}, Term: date, Plan: newest, Held: map[string]Position{"a": held, "b": held, "c": held},
+		}}
+	}
+	d := Decide(survey("abc", Links{Newest: newest, Vouching: 60, Listed: 60}, kept("b"), old, kept("c")))
+	if d.Action == Resume && slices.Contains(d.From, old.Name) {
+		t.Errorf("a replica that holds plan %v gives its log up for one that ends at plan %v: %+v", newest, old.Log.Plan, d)
+	}
+	if d.Action != Resume || d.Loss != "" || d.Term < old.Log.Term {
+		t.Errorf("it does not resume above the old disk's term, with nothing lost: %+v", d)
+	}
+	unheard := survey("abc", Links{Listed: 60}, kept("b"), old, kept("c"))
+	if unheard.Uptime = 0; Decide(unheard).Action != Wait {
+		t.Error("it chooses before the links can have called")
 	}
 }

@@ -1,19 +1,16 @@
 package controller_test
 
 import (
-	"fmt"
 	"net/http"
-	"os"
 	"os/exec"
 	"testing"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/controller/store"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
-// controllersHangDisk holds up every sync of one follower until the test ends, as a disk does that has died without an error.
-func controllersHangDisk(t *testing.T) (h *hall, hung string) {
+// hangDisk holds up every sync of one follower until the test ends, as a disk does that has died without an error.
+func hangDisk(t *testing.T) (h *hall, hung string) {
 	if exec.Command("strace", "-e", "trace=none", "true").Run() != nil {
 		t.Skip("needs strace")
 	}
@@ -22,8 +19,7 @@ func controllersHangDisk(t *testing.T) (h *hall, hung string) {
 		h.awaitPlans()
 	}
 	hung = h.names(h.leader())[0]
-	h.spawn("strace", "strace", "-f", "-o", os.DevNull, "-e", "trace=fsync,fdatasync", "-e", "inject=fsync,fdatasync:delay_enter=600s",
-		"-p", fmt.Sprint(h.processes[hung].Process.Pid))
+	h.spawn("strace", "strace", holdSyncs(h.processes[hung], "600s")...)
 	t.Cleanup(func() { h.kill("strace") })
 	return h, hung
 }
@@ -31,15 +27,12 @@ func controllersHangDisk(t *testing.T) (h *hall, hung string) {
 // docs/controllers.md: "A running replica that commits nothing for 8 s stops". It is then no part of any majority.
 func TestBugAControllerWhoseDiskHangsIsNotReady(t *testing.T) {
 	t.Parallel()
-	if knownbug.MayFail(t, "H5") {
-		return
-	}
-	h, hung := controllersHangDisk(t)
-	if !controllersWithin(20*time.Second, func() bool { status, _ := h.get(hung, "/readyz"); return status != http.StatusOK }) {
+	h, hung := hangDisk(t)
+	if !within(20*time.Second, func() bool { status, _ := h.get(hung, "/readyz"); return status != http.StatusOK }) {
 		t.Errorf("%s has stored nothing for 20 s, and says that it is ready", hung)
 	}
 	time.Sleep(2500 * time.Millisecond) // for the others to hear of it
-	status, err := controllersOperator(h).Status(t.Context())
+	status, err := newOperator(h).Status(t.Context())
 	h.must(err)
 	for _, c := range status.Controllers {
 		if c.Name == hung && c.Healthy {
@@ -52,10 +45,7 @@ func TestBugAControllerWhoseDiskHangsIsNotReady(t *testing.T) {
 // restarts". Even if the two good ones had to wait for the third, an operator could overrule them.
 func TestBugTwoGoodControllersGoOnBesideOneWhoseDiskHangs(t *testing.T) {
 	t.Parallel()
-	if knownbug.MayFail(t, "H5") {
-		return
-	}
-	h, hung := controllersHangDisk(t)
+	h, hung := hangDisk(t)
 	time.Sleep(3 * time.Second)
 	h.awaitPlans()
 
@@ -63,11 +53,11 @@ func TestBugTwoGoodControllersGoOnBesideOneWhoseDiskHangs(t *testing.T) {
 	h.kill(restarted)
 	time.Sleep(time.Second)
 	h.start(restarted)
-	if controllersPlansFlow(h, 20*time.Second) {
+	if plansFlow(h, 20*time.Second) {
 		return
 	}
 	h.must(store.Overrule(h.dataDir(restarted)))
-	if !controllersPlansFlow(h, 15*time.Second) {
-		t.Errorf("%s's disk hangs and %s has restarted. There has been no plan for 35 s, even after `kestrel resume`\n%s", hung, restarted, controllersSay(h))
+	if !plansFlow(h, 15*time.Second) {
+		t.Errorf("%s's disk hangs and %s has restarted. There has been no plan for 35 s, even after `kestrel resume`\n%s", hung, restarted, readiness(h))
 	}
 }

@@ -8,16 +8,13 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
+	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
 )
 
 // docs/operating.md: "Controllers are to be added, removed or renamed. Stop any that is leaving, and run the playbook with
 // stop_all." Here one that is leaving has restarted a moment before, as a machine that is being given up may well have.
 func TestBugControllersStartAfterOneIsRemovedOrRenamed(t *testing.T) {
 	t.Parallel()
-	if knownbug.MayFail(t, "H6") {
-		return
-	}
 	for _, c := range []struct {
 		change      string
 		controllers int
@@ -30,7 +27,7 @@ func TestBugControllersStartAfterOneIsRemovedOrRenamed(t *testing.T) {
 		t.Run(c.change, func(t *testing.T) {
 			t.Parallel()
 			h := newHall(t, c.controllers, 3, 30, withConsoles(t)).open()
-			controllersDrain(h, "L1", true)
+			confirmDrain(h, "L1", true)
 			h.kill(c.leaving)
 			h.start(c.leaving)
 			h.awaitReady(c.leaving)
@@ -56,7 +53,29 @@ func TestBugControllersStartAfterOneIsRemovedOrRenamed(t *testing.T) {
 				t.Fatal("a controller crashes as it starts under the new venue file")
 			}
 			h.awaitPlans()
-			controllersNewAPI(h).wantDrains(h.names(), "L1")
+			newConsoleAPI(h).wantDrains(h.names(), "L1")
 		})
 	}
+}
+
+// The two that are added have empty disks and no founding mark, and have lost nothing.
+func TestBugGrowingFromOneControllerToThreeRaisesNoAlert(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, 1, 3, 30, withConsoles(t)).open()
+	confirmDrain(h, "L1", true)
+	h.kill("c0")
+
+	for _, name := range []string{"c1", "c2"} {
+		h.venue.Controllers = append(h.venue.Controllers,
+			venue.Controller{Name: name, Address: freeport.Address(t), Peer: freeport.Address(t), Ops: freeport.Address(t), Console: freeport.Address(t)})
+	}
+	_, err := node.Init(h.venue, h.dir)
+	h.must(err)
+	for i := range h.links {
+		h.restartLinkOnItsDisk(i)
+	}
+	if h.open(); h.logged(lossLine) > 0 {
+		t.Error("a loss was reported, and there was none")
+	}
+	newConsoleAPI(h).wantDrains(h.names(), "L1")
 }

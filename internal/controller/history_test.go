@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 // Operators drain links and use them again, and read every controller's status, while the controllers meet the faults of
@@ -20,14 +19,11 @@ import (
 //	go test ./internal/controller -run HistoryOfDrains/3 -first 17 -halls 1 -rounds 25 -v
 func TestHistoryOfDrainsUnderRandomFaults(t *testing.T) {
 	t.Parallel()
-	if knownbug.MayFail(t, "D11") {
-		return
-	}
 	for _, controllers := range []int{3, 5} {
 		for seed := *firstSeed; seed < *firstSeed+*halls; seed++ {
 			t.Run(fmt.Sprintf("%d/seed-%d", controllers, seed), func(t *testing.T) {
 				t.Parallel()
-				history := controllersPlayHistory(t, controllers, seed)
+				history := playHistory(t, controllers, seed)
 				t.Run("every plan has the drains that were confirmed", func(t *testing.T) { history.check(t, history.plans) })
 				t.Run("no status is stale", func(t *testing.T) { history.check(t, history.statuses) })
 			})
@@ -35,32 +31,32 @@ func TestHistoryOfDrainsUnderRandomFaults(t *testing.T) {
 	}
 }
 
-// controllersStatusAge is "about a second".
-const controllersStatusAge = 1500 * time.Millisecond
+// statusAge is "about a second".
+const statusAge = 1500 * time.Millisecond
 
-// controllersEvent is a wish, from its first try until it was confirmed, or something seen that must have been true at some moment
+// drainEvent is a wish, from its first try until it was confirmed, or something seen that must have been true at some moment
 // between two times.
-type controllersEvent struct {
+type drainEvent struct {
 	link       string
 	drain      bool
 	from, till time.Time
 	note       string
 }
 
-type controllersHistory struct {
+type drainHistory struct {
 	mu                      sync.Mutex // guards the rest
-	wishes, plans, statuses []controllersEvent
+	wishes, plans, statuses []drainEvent
 }
 
-func (h *controllersHistory) add(to *[]controllersEvent, e controllersEvent) {
+func (h *drainHistory) add(to *[]drainEvent, e drainEvent) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	*to = append(*to, e)
 }
 
-func controllersPlayHistory(t *testing.T, controllers int, seed uint64) *controllersHistory {
-	s := newSiege(newHall(t, controllers, 7, 1400, withConsoles(t)), rand.New(rand.NewPCG(seed, uint64(controllers))))
-	history, api, names := &controllersHistory{}, controllersNewAPI(s.hall), s.names()
+func playHistory(t *testing.T, controllers int, seed uint64) *drainHistory {
+	s := newSiege(newHall(t, controllers, 7, 1400, withConsoles(t)), seed, uint64(controllers))
+	history, api, names := &drainHistory{}, newConsoleAPI(s.hall), s.names()
 	watched := s.links[4:] // the siege restarts only the others
 	s.links = s.links[:4:4]
 
@@ -73,7 +69,7 @@ func controllersPlayHistory(t *testing.T, controllers int, seed uint64) *control
 	defer stopOperating()
 	for _, l := range watched {
 		name, random := s.venue.Links[l.id].Name, rand.New(rand.NewPCG(seed, uint64(100+l.id)))
-		history.add(&history.wishes, controllersEvent{link: name, note: "as at the start"})
+		history.add(&history.wishes, drainEvent{link: name, note: "as at the start"})
 		operators.Go(func() { history.operate(operating, api, names, name, random) })
 		watchers.Go(func() { history.watchLink(watching, l, name) })
 	}
@@ -94,9 +90,9 @@ func controllersPlayHistory(t *testing.T, controllers int, seed uint64) *control
 }
 
 // operate is one link's operator, who tries one controller after another until the wish is confirmed.
-func (h *controllersHistory) operate(ctx context.Context, api controllersAPI, names []string, link string, random *rand.Rand) {
+func (h *drainHistory) operate(ctx context.Context, api consoleAPI, names []string, link string, random *rand.Rand) {
 	for drain := true; sleep.For(ctx, time.Duration(random.ExpFloat64()*float64(1500*time.Millisecond))); drain = !drain {
-		wish, tries := controllersEvent{link: link, drain: drain, from: time.Now()}, 0
+		wish, tries := drainEvent{link: link, drain: drain, from: time.Now()}, 0
 		for confirmed := false; !confirmed; tries++ {
 			name := names[random.IntN(len(names))]
 			if confirmed = api.drain(name, link, drain); confirmed {
@@ -110,31 +106,31 @@ func (h *controllersHistory) operate(ctx context.Context, api controllersAPI, na
 }
 
 // watchLink notes what each plan tells a link. The leader reads the drains after it has begun to solve.
-func (h *controllersHistory) watchLink(ctx context.Context, l *syntheticLink, name string) {
+func (h *drainHistory) watchLink(ctx context.Context, l *syntheticLink, name string) {
 	for last := l.state().table.ID; sleep.For(ctx, 20*time.Millisecond); {
 		if s := l.state(); s.table.ID != last {
 			last = s.table.ID
-			h.add(&h.plans, controllersEvent{name, s.draining, s.born, time.Now(), fmt.Sprint("plan ", last)})
+			h.add(&h.plans, drainEvent{name, s.draining, s.born, time.Now(), fmt.Sprint("plan ", last)})
 		}
 	}
 }
 
-func (h *controllersHistory) watchStatus(ctx context.Context, api controllersAPI, name string) {
+func (h *drainHistory) watchStatus(ctx context.Context, api consoleAPI, name string) {
 	for sleep.For(ctx, 150*time.Millisecond) {
 		asked := time.Now()
 		s, _ := api.status(name)
 		for link, drain := range s.drains {
 			note := fmt.Sprintf("the status of %s (healthy=%v, leader=%q)", name, s.healthy, s.leader)
-			h.add(&h.statuses, controllersEvent{link, drain, asked.Add(-controllersStatusAge), time.Now(), note})
+			h.add(&h.statuses, drainEvent{link, drain, asked.Add(-statusAge), time.Now(), note})
 		}
 	}
 }
 
 // check fails for whatever was seen and cannot have been true then. A link has one operator, so its wishes are in order. One may
 // have stood at any time from its first try until the next was confirmed.
-func (h *controllersHistory) check(t *testing.T, seen []controllersEvent) {
+func (h *drainHistory) check(t *testing.T, seen []drainEvent) {
 	const clock = "15:04:05.000"
-	wishesOf := map[string][]controllersEvent{}
+	wishesOf := map[string][]drainEvent{}
 	for _, w := range h.wishes {
 		wishesOf[w.link] = append(wishesOf[w.link], w)
 	}
@@ -149,7 +145,7 @@ func (h *controllersHistory) check(t *testing.T, seen []controllersEvent) {
 		for first > 0 && wishes[first].till.After(e.from) {
 			first--
 		}
-		if slices.ContainsFunc(wishes[first:], func(w controllersEvent) bool { return w.drain == e.drain && w.from.Before(e.till) }) {
+		if slices.ContainsFunc(wishes[first:], func(w drainEvent) bool { return w.drain == e.drain && w.from.Before(e.till) }) {
 			continue
 		}
 		if wrong[e.note]++; wrong[e.note] == 1 && len(wrong) <= 12 {

@@ -13,16 +13,14 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"google.golang.org/protobuf/proto"
-
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
-// controllersFlipABit drains L1, stops every controller, flips one bit in the database of the last to stop, and starts them all.
+// flipABit drains L1, stops every controller, flips one bit in the database of the last to stop, and starts them all.
 // The bit is in the newest record whose key has the given text. The other two disks are sound, and hold all that was acknowledged.
-func controllersFlipABit(t *testing.T, key string, flip func(*mvccpb.KeyValue)) (*hall, controllersAPI) {
+func flipABit(t *testing.T, key string, flip func(*mvccpb.KeyValue)) (*hall, consoleAPI) {
 	h := newHall(t, 3, 3, 30, withConsoles(t)).open()
-	api := controllersNewAPI(h)
-	controllersDrain(h, "L1", true)
+	api := newConsoleAPI(h)
+	confirmDrain(h, "L1", true)
 	h.awaitPlans()
 	for _, l := range h.links {
 		l.stop()
@@ -65,40 +63,34 @@ func controllersFlipABit(t *testing.T, key string, flip func(*mvccpb.KeyValue)) 
 	return h, api
 }
 
-func controllersWantPlansAndAllReady(h *hall) {
+func wantPlansAndAllReady(h *hall) {
 	h.t.Helper()
 	ready := func() bool {
 		return !slices.ContainsFunc(h.names(), func(name string) bool { status, _ := h.get(name, "/readyz"); return status != http.StatusOK })
 	}
-	if !controllersPlansFlow(h, 25*time.Second) || !controllersWithin(15*time.Second, ready) {
-		h.t.Fatalf("one bit on one disk of three keeps the controllers from planning, or one from getting ready\n%s", controllersSay(h))
+	if !plansFlow(h, 25*time.Second) || !within(15*time.Second, ready) {
+		h.t.Fatalf("one bit on one disk of three keeps the controllers from planning, or one from getting ready\n%s", readiness(h))
 	}
 }
 
 // A damaged disk is a lost disk, and promise 3 covers the loss of one.
 func TestBugOneFlippedBitOnOneDiskLosesNoDrain(t *testing.T) {
 	t.Parallel()
-	if knownbug.MayFail(t, "D2") {
-		return
-	}
-	h, api := controllersFlipABit(t, "drain", func(kv *mvccpb.KeyValue) { kv.Key[len(kv.Key)-1] ^= 1 })
-	controllersWantPlansAndAllReady(h)
+	h, api := flipABit(t, "drain", func(kv *mvccpb.KeyValue) { kv.Key[len(kv.Key)-1] ^= 1 })
+	wantPlansAndAllReady(h)
 	api.wantDrains(h.names(), "L1")
 }
 
 func TestBugOneFlippedBitOnOneDiskDoesNotStopPlans(t *testing.T) {
 	t.Parallel()
-	if knownbug.MayFail(t, "D2") {
-		return
-	}
 	for key, flip := range map[string]func(*mvccpb.KeyValue){
 		"head": func(kv *mvccpb.KeyValue) { kv.Value[28] ^= 0x80 }, // among its flags
 		"plan": func(kv *mvccpb.KeyValue) { kv.Value[0] ^= 0x40 },  // in the name of the plan that it changes
 	} {
 		t.Run("in the "+key, func(t *testing.T) {
 			t.Parallel()
-			h, api := controllersFlipABit(t, key, flip)
-			controllersWantPlansAndAllReady(h)
+			h, api := flipABit(t, key, flip)
+			wantPlansAndAllReady(h)
 			api.wantDrains(h.names(), "L1")
 		})
 	}
@@ -108,16 +100,13 @@ func TestBugOneFlippedBitOnOneDiskDoesNotStopPlans(t *testing.T) {
 // to have the best log.
 func TestBugOneFlippedBitDoesNotMakeAStaleLogTheBest(t *testing.T) {
 	t.Parallel()
-	if knownbug.MayFail(t, "D2") {
-		return
-	}
 	h := newHall(t, 3, 3, 30, withConsoles(t)).open()
 	for range 4 { // by then the first elections are over
 		h.awaitPlans()
 	}
 	behind := h.names(h.leader())[0]
 	h.kill(behind)
-	controllersDrain(h, "L1", true)
+	confirmDrain(h, "L1", true)
 	h.awaitPlans()
 	h.kill(h.names(behind)...)
 
@@ -131,6 +120,6 @@ func TestBugOneFlippedBitDoesNotMakeAStaleLogTheBest(t *testing.T) {
 	h.must(os.WriteFile(path, file, 0o600))
 
 	h.start(h.names()...)
-	controllersWantPlansAndAllReady(h)
-	controllersNewAPI(h).wantDrains(h.names(), "L1")
+	wantPlansAndAllReady(h)
+	newConsoleAPI(h).wantDrains(h.names(), "L1")
 }

@@ -1,0 +1,150 @@
+package controller_test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+)
+
+// These are the siege's faults of disks that give no sign: copies that are only moments old, flipped bits, and hangs.
+
+func (s *siege) strikeADisk() {
+	names := s.names()
+	s.disks.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+	name := names[0]
+	switch n := s.disks.IntN(24); {
+	case n == 0:
+		s.hang(name)
+	case n == 1:
+		s.down(name)
+		s.restartMachines(name)
+		s.up(name)
+	case n > 4 || !s.maySpoil(name):
+	case n == 2:
+		s.rewindBesideTheAbsent(name, names[1:s.majority()], names[s.majority():])
+	default:
+		everyone := s.disks.IntN(2) == 0 // the others may then copy this disk
+		down := map[bool][]string{true: names, false: {name}}[everyone]
+		s.tell("kill %v", down)
+		s.down(down...)
+		s.flipABit(name)
+		for _, name := range down {
+			s.up(name)
+		}
+	}
+}
+
+func (s *siege) maySpoil(name string) bool {
+	return slices.Contains(s.spoiled, name) || len(s.spoiled) < s.majority()-1
+}
+
+func (s *siege) noteSpoiled(name string) {
+	if !slices.Contains(s.spoiled, name) {
+		s.spoiled = append(s.spoiled, name)
+	}
+}
+
+func (s *siege) restartMachines(names ...string) {
+	s.tell("the machines of %v restart", names)
+	s.reboot(names...)
+	s.rebooted = append(s.rebooted, names...)
+}
+
+// rewindBesideTheAbsent has a bare majority go on after one of its disks was copied. Then that copy comes back beside those that
+// were behind, while the rest of the majority stays away and the links know nothing.
+func (s *siege) rewindBesideTheAbsent(name string, away, behind []string) {
+	s.tell("%s is to come back on an old disk beside %v, without %v", name, behind, away)
+	s.down(behind...)
+	for _, running := range append([]string{name}, away...) {
+		s.setCut(false, running, append(s.names(), theLinks)...)
+		s.up(running)
+	}
+	s.copy(name)
+	plansFlow(s.hall, 3*time.Second)
+	s.down(s.names()...)
+	s.noteSpoiled(name)
+	s.newCopies[name][len(s.newCopies[name])-1]()
+	if s.disks.IntN(2) == 0 {
+		s.restartMachines(name)
+	}
+	for i := range s.links {
+		s.replaceLink(i)
+	}
+	for _, returning := range append([]string{name}, behind...) {
+		s.up(returning)
+	}
+	plansFlow(s.hall, 2*time.Second)
+}
+
+// flipABit picks a byte that is not zero, since most of a store's files is empty space.
+func (s *siege) flipABit(name string) {
+	paths, _ := filepath.Glob(filepath.Join(s.dataDir(name), "etcd", "member", []string{"snap/db", "snap/db", "wal/*.wal"}[s.disks.IntN(3)]))
+	where, bit := s.disks.Float64(), s.disks.IntN(8)
+	if len(paths) == 0 {
+		return
+	}
+	path := paths[len(paths)-1]
+	content, err := os.ReadFile(path)
+	s.must(err)
+	var used []int
+	for i, b := range content {
+		if b != 0 {
+			used = append(used, i)
+		}
+	}
+	if len(used) == 0 {
+		return
+	}
+	at := used[int(where*float64(len(used)))]
+	s.tell("flip bit %d of byte %d of %s's %s", bit, at, name, filepath.Base(path))
+	content[at] ^= 1 << bit
+	s.noteSpoiled(name)
+	s.must(os.WriteFile(path, content, 0o600))
+}
+
+// holdSyncs is the arguments with which strace holds up every sync of a process.
+func holdSyncs(process *exec.Cmd, delay string) []string {
+	return []string{"-f", "-o", os.DevNull, "-e", "trace=fsync,fdatasync", "-e", "inject=fsync,fdatasync:delay_enter=" + delay, "-p", fmt.Sprint(process.Process.Pid)}
+}
+
+func (s *siege) hang(name string) {
+	if s.processes[name] == nil || s.paused[name] || s.hung[name] != nil {
+		return
+	}
+	strace := exec.Command("strace", holdSyncs(s.processes[name], "600s")...)
+	strace.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	err := strace.Start()
+	if s.tell("hang %s's disk: %v", name, err); err != nil {
+		return
+	}
+	s.hung[name] = func() {
+		_ = strace.Process.Kill()
+		_ = strace.Wait()
+	}
+	s.t.Cleanup(func() { s.unhang(name) })
+}
+
+func (s *siege) unhang(name string) {
+	if end := s.hung[name]; end != nil {
+		end()
+		delete(s.hung, name)
+	}
+}
+
+// wantPlansOrAnOrderAskedFor fails unless plans flow, or one of some controllers says how an operator can make them.
+func (s *siege) wantPlansOrAnOrderAskedFor(names []string) {
+	s.t.Helper()
+	since := time.Now()
+	asks := func(name string) bool {
+		_, why := s.get(name, "/readyz")
+		return strings.Contains(why, "kestrel resume")
+	}
+	if !within(stuckAfter, func() bool { return s.links[0].state().born.After(since) || slices.ContainsFunc(names, asks) }) {
+		s.t.Fatalf("no plan for %v, and no word on what to do\n%s", stuckAfter, readiness(s.hall))
+	}
+}

@@ -1,0 +1,50 @@
+package store
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/controller/rejoin"
+)
+
+// The next process sees the witness as it is at any moment, since this one may be killed.
+func TestBugTheWitnessProvesOnlyADiskWithAllThatWasAcknowledged(t *testing.T) {
+	s, etcd, disk := openStore(t)
+	reign, epoch := claim(t, s)
+	running := etcd.backend.(*replica)
+	for slot := uint64(1); slot <= 20; slot++ {
+		old := must(etcd.member().summary())
+		must(commit(t, reign, makePlan(epoch, slot, 5)))
+		running.witness.mu.Lock()
+		next := witness{seen: readSighting(running.witness.path)}
+		running.witness.mu.Unlock()
+		kept := must(etcd.member().summary())
+		if next.proves(disk.lineage(), old) || !next.proves(disk.lineage(), kept) || next.proves("another", kept) {
+			t.Fatalf("the witness has %+v, the disk %+v, and a copy from before the plan %+v", next.seen, kept, old)
+		}
+	}
+}
+
+// Otherwise a copy of the disk from before the change would pass for the newest after a change back.
+func TestAWitnessDoesNotOutlastAChangeOfTheControllers(t *testing.T) {
+	d, log := disk(filepath.Join(t.TempDir(), "data")), rejoin.Log{End: rejoin.Position{Term: 1, Index: 1}}
+	live := func(identity string) (proven bool) {
+		w := openWitness(d, string(d)+identity)
+		defer w.close()
+		t.Cleanup(func() { _ = os.Remove(w.path) })
+		proven = w.proves("lineage", log)
+		if err := w.note(func(s *sighting) { s.Lineage, s.End = "lineage", log.End }); err != nil {
+			t.Fatal(err)
+		}
+		return proven
+	}
+	for i, c := range []struct {
+		identity string
+		proven   bool
+	}{{"of three", false}, {"of three", true}, {"of five", false}, {"of three", false}} {
+		if got := live(c.identity); got != c.proven {
+			t.Errorf("life %d: proven is %v", i, got)
+		}
+	}
+}
