@@ -3,6 +3,9 @@
 #
 # That user cannot listen on port 443 until the host has sysctl net.ipv4.ip_unprivileged_port_start=443.
 #
+# Give a controller `--ipc host` too. It keeps the proof that its disk is not an old one in /dev/shm, and without that it cannot
+# return by itself while another controller is away.
+#
 # Cameras need ffmpeg: docker build --target camera -t kestrel-camera .
 
 FROM golang:1.26-bookworm AS build

@@ -14,7 +14,8 @@ groups:
         labels: { severity: page }
         annotations:
           summary: >-
-            The controllers wait for {{ $labels.missing }}, which may hold the only copy of a plan. Start it, with an empty disk
+            The controllers wait for {{ $labels.missing }}, which may hold the only copy of a plan or a drain, since they
+            cannot prove that their own disks are not old, as after a restart of a machine. Start it, with an empty disk
             if need be. Or, if a majority is running, switch it off and run `kestrel resume` on one of them.
 
       - alert: KestrelPlansMayBeLost

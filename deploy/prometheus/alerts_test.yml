@@ -143,7 +143,8 @@ tests:
           - exp_labels: { missing: c2, severity: page }
             exp_annotations:
               summary: >-
-                The controllers wait for c2, which may hold the only copy of a plan. Start it, with an empty disk
+                The controllers wait for c2, which may hold the only copy of a plan or a drain, since they
+                cannot prove that their own disks are not old, as after a restart of a machine. Start it, with an empty disk
                 if need be. Or, if a majority is running, switch it off and run `kestrel resume` on one of them.
 
   - interval: 5s

@@ -31,6 +31,13 @@
     shared: "{{ node.running.shared | default('a release that has no fingerprint' if has_served else wanted.shared) }}"
   when: step != 'start' and shared != wanted.shared
 
+- name: Warn that the controllers may wait for one that is skipped
+  ansible.builtin.debug:
+    msg: >-
+      If a controller is among {{ skip }}, and {{ inventory_hostname }} cannot prove that its disk is not old, plans will wait for that
+      controller or for `kestrel resume`. It cannot after a restart of its machine, a change of the controllers, or an upgrade from v0.3.0.
+  when: role == 'controller' and step == 'start' and skip | length > 0
+
 # An origin that serves is not ready for a moment whenever it saves a replay.
 - name: Queue its restart
   ansible.builtin.group_by: { key: "restart_{{ 'later' if ready or role == 'origin' and has_served else 'first' }}" }

@@ -1,0 +1,22 @@
+# D11: a controller's status gave wrong drains after a restart, a cut or a pause
+
+## How it showed
+
+A controller that had not caught up said that no link was drained. One that was cut off, or had just woken, gave the drains of long ago.
+
+## Cause
+
+The status took them from the controller's own replica, ignored the store's error, and was cached.
+
+## Fix
+
+Each call reads the drains from a majority, and leaves `drain` out if it cannot. The console then hides its button, and `kestrel status` asks the next controller or prints a warning.
+A survey that was made before the process stood still is made again.
+
+## Cost
+
+One read from a majority for each status. `drain` may be missing from the API's answer.
+
+## Tests
+
+`TestBugAControllerThatHasNotCaughtUpDoesNotDenyADrain`, `TestBugAControllerThatIsCutOffGivesNoOldDrains`, `TestBugAControllerThatWakesGivesNoOldDrains` and `TestHistoryOfDrainsUnderRandomFaults`.
