@@ -11,28 +11,15 @@ import (
 
 // Each fan's one path carries 1.5 Mbit/s. One phone has no signal, and the other reads ten times too much. So only the
 // link's measurements can keep the plan off the top rung, and controllers that have all started again must be told them anew.
-//
-// On the first evening every reading must keep off that rung. The meter's readings scatter by about a tenth, which is more
-// than the rung's margin, so of a dozen evenings it is the median that must, at each of the three moments.
 func TestThePlanGoesByWhatTheLinkMeasures(t *testing.T) {
 	t.Parallel()
 	const topKbps = 1550
-	readings := map[float64][]reading{}
 	for seed := range uint64(12) {
 		measureTwoSlowPaths(t, seed+1, topKbps, func(second float64, r reading) {
-			readings[second] = append(readings[second], r)
-			if seed == 0 && (r.kbps < 1300 || r.kbps >= topKbps || r.rung > 1) {
-				t.Errorf("at %v s of the first evening a path is taken to carry %d kbit/s, and its viewer has rung %d", second, r.kbps, r.rung)
+			if r.kbps < 1300 || r.kbps >= topKbps || r.rung > 1 {
+				t.Errorf("at %v s of evening %d a path is taken to carry %d kbit/s, and its viewer has rung %d", second, seed+1, r.kbps, r.rung)
 			}
 		})
-	}
-	for second, all := range readings {
-		slices.SortFunc(all, func(a, b reading) int { return cmp.Compare(a.kbps, b.kbps) })
-		least, median, most := all[0].kbps, all[len(all)/2].kbps, all[len(all)-1].kbps
-		wrongRung := slices.ContainsFunc(all, func(r reading) bool { return r.kbps < topKbps && r.rung > 1 })
-		if median < 1300 || median >= topKbps || least < 1000 || most > 1700 || wrongRung {
-			t.Errorf("at %v s the paths' rates and the viewers' rungs are %v", second, all)
-		}
 	}
 }
 

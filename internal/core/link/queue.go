@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
-	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
 // owed is the next piece of one path.
@@ -43,17 +42,4 @@ func (q *queue) remove(p *Path) {
 		i := slices.Index(*q, p)
 		*q, p.next = slices.Delete(*q, i, i+1), owed{}
 	}
-}
-
-// slack is how long before their deadlines pieces are being sent. It leaves out so many viewers at the head of the queue, who
-// may have just tapped, or be slow or lying.
-func (q queue) slack(now time.Duration, leftOut int) time.Duration {
-	for _, p := range q {
-		if p == p.viewer.paths[0] && p.viewer.account.within(now, p.next.urgent(now)) && !p.meter.Choked() {
-			if leftOut--; leftOut < 0 {
-				return p.next.due - now
-			}
-		}
-	}
-	return proto.MostBuffer
 }

@@ -67,10 +67,33 @@ func (d *demand) ceiling(room, payload plan.Kbps) proto.Ceiling {
 	return 0
 }
 
+// measureSlack is how long before their deadlines pieces are being sent. It leaves out those at the head of the queue who say nothing
+// about the link:
+//
+//   - so many viewers as may be lying, and on a small link a few who have just tapped;
+//   - paths that wait only for themselves, if the link has room to spare. On a full one, they may be behind because they were served late.
+func (l *Link) measureSlack(now time.Duration) time.Duration {
+	liars := l.liars()
+	tappers := meter.LeastWitnesses - liars
+	roomy := plan.RateOf(l.lastSlot.SentBytes, plan.Slot) < l.wire.Kbps().Payload()*3/4
+	for _, p := range l.queue {
+		switch v := p.viewer; {
+		case p != v.paths[0] || !v.account.within(now, p.next.urgent(now)) || p.meter.Choked() || roomy && p.meter.HeldByItself():
+		case tappers > 0 && now < p.wishes.tappedAt+plan.SegmentTime:
+			tappers--
+		case liars > 0:
+			liars--
+		default:
+			return p.next.due - now
+		}
+	}
+	return proto.MostBuffer
+}
+
 // shed works out the link's slack and its ceiling. The less of the venue's live delay its viewers have in hand, the more capacity it keeps
 // back to refill their buffers.
 func (l *Link) shed(now time.Duration) {
-	l.slack = l.queue.slack(now, max(l.liars(), meter.LeastWitnesses))
+	l.slack = l.measureSlack(now)
 	l.wire.Behind(l.slack < min(gatherLead/2, l.settings.LiveDelay/4) || !l.wire.LowestOnly() && l.ledger.TurnsAway(now))
 	if l.lowestOnly() {
 		l.ceiling = 0

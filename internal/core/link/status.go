@@ -45,7 +45,8 @@ func (p *Path) tell(now time.Duration) {
 	l, ws := p.link, &p.wishes
 	accepted, born := l.ledger.Accepted()
 	s := &proto.Status{
-		Planned: l.servesAllRungs(now), Draining: l.leaving() || l.supply.unsupplied.on, PathKbps: p.meter.Kbps(), RoundTrip: p.rtt,
+		Planned: l.servesAllRungs(now), Draining: l.leaving() || l.supply.unsupplied.on,
+		PathKbps: min(p.meter.Kbps(), l.wire.Kbps().Payload()), RoundTrip: p.rtt,
 		Slack: l.slack, Ceiling: l.ceiling, LiveDelay: l.settings.LiveDelay, Viewing: ws.viewing,
 	}
 	if account := &p.viewer.account; l.slack < proto.MostBuffer && account.owing(now) > proto.MostBuffer-plan.SegmentTime/2 {

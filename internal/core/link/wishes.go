@@ -20,6 +20,7 @@ type wishes struct {
 	rewound  bool
 	partTime time.Duration
 	heardAt  time.Duration
+	tappedAt time.Duration
 	list     []wish // in the order of the subscription
 
 	// take is zero until the link knows what a tap is for. The seqs in list then count from start.
@@ -55,6 +56,7 @@ const mostUnseen = 2 * proto.MaxWishes * media.Parts
 // replace takes in a subscription. toLink turns its times into the link's.
 func (ws *wishes) replace(now time.Duration, m *proto.Subscription, toLink time.Duration) {
 	if m.Viewing != ws.viewing || m.Feed != ws.feed {
+		ws.tappedAt = now
 		ws.viewing, ws.feed, ws.tapped, ws.unseen = m.Viewing, m.Feed, proto.Feed{}, nil
 	}
 	ws.unseen = ws.unseen[len(ws.unseen)-min(max(ws.numbered-m.Seen, 0), len(ws.unseen)):]

@@ -26,17 +26,35 @@ func (w *Wire) Count(p *Path) {
 	if r.Choked || r.Pending() == 0 {
 		return
 	}
-	rate := plan.RateOf(r.Pending(), p.roundTrip()+p.kbps.Time(r.Pending()))
+	roundTrip := max(p.roundTrip(), p.usualRTT-unsentTime/2) // by a shorter one the link would only measure its own bound
+	rate := plan.RateOf(r.Pending(), roundTrip+p.kbps.Time(r.Pending()))
 	f.wanted, f.waiting = f.wanted+min(rate, r.windowKbps(), w.carried/4), f.waiting+1
 	if p.flowing() {
-		f.bytes, f.paths = f.bytes+min(r.Pending(), p.kbps.Bytes(2*(p.roundTrip()+unsentTime))), f.paths+1
-		f.roundTrips, f.queueTimes = f.roundTrips+p.roundTrip(), f.queueTimes+r.RTT-r.LeastRTT
+		bytes := r.Pending()
+		if calm := roundTrip + 2*unsentTime; w.probes.clear() && r.RTT > calm { // the rest are in a queue of the path's own
+			bytes = int(time.Duration(bytes) * calm / r.RTT)
+		}
+		f.bytes, f.paths = f.bytes+min(bytes, p.kbps.Bytes(2*(roundTrip+unsentTime))), f.paths+1
+		f.roundTrips, f.queueTimes = f.roundTrips+roundTrip, f.queueTimes+r.RTT-r.LeastRTT
 	}
 }
 
 // queueTime is how long packets wait in queues, on average.
 func (f *flight) queueTime() time.Duration {
 	return f.queueTimes / time.Duration(max(LeastWitnesses+1, f.paths))
+}
+
+// queueTime is how long a path's packets may wait without that being the path's own doing. On a slow wire some wait twice as long as
+// the average. On a clear one, a long average is only that of many weak paths.
+func (w *Wire) queueTime() time.Duration {
+	switch usual := w.flight.queueTime(); {
+	case w.probes.clear() && usual > longQueue:
+		return longQueue
+	case w.slow():
+		return 2 * usual
+	default:
+		return usual
+	}
 }
 
 // full tells whether more is in flight than a wire of some rate should have: a round trip and a half, and a little for late polls

@@ -1,4 +1,4 @@
-// Package meter estimates what a link's wire carries (wire.go), whether its processor keeps up (overload.go),
+// Package meter estimates what a link's wire carries (wire.go, probe.go), whether its processor keeps up (overload.go),
 // and what each path over it carries (path.go, sample.go).
 //
 // The kernel's congestion control owns each path: it decides how many bytes are in flight, and it repairs losses.
@@ -74,6 +74,9 @@ type Path struct {
 	// calmRTT is the least smoothed round trip since the connection's first trains, which are too few to smooth. delivered counts up to those.
 	calmRTT   time.Duration
 	delivered int
+	// usualRTT is a mean over the times when neither path nor wire had a backlog. Under jitter it is far longer than calmRTT.
+	usualRTT time.Duration
+	probeDue time.Duration // 0 unless its first bytes after a rest are on their way
 	sampler
 	progress  time.Duration // when bytes last arrived, or there were none to arrive
 	restarted time.Duration
@@ -95,7 +98,7 @@ func (p *Path) Kbps() plan.Kbps { return p.kbps }
 
 // Measured is what the plan is told, or zero while there is only the first guess. On a path that loses packets the estimate dips
 // with each run of losses. A plan that followed it down would leave the path parts too short to show that it carries more. So the plan
-// hears the best that such a path has lately done, unless a queue has shown its limit.
+// hears the best that such a path has lately done, unless a queue or a long fade has shown its limit.
 func (p *Path) Measured() plan.Kbps {
 	if p.kbps == p.guess {
 		return 0
@@ -139,6 +142,11 @@ func (p *Path) Room() int {
 	return 0
 }
 
+// HeldByItself tells whether the path's next piece waits for the path, and not for the link or its wire.
+func (p *Path) HeldByItself() bool {
+	return p.Room() == 0 && (!p.Wire.suspect() || p.Wire.probes.clear())
+}
+
 // Pending is the bytes that had not arrived at the last poll, and those written since.
 func (p *Path) Pending() int { return p.reading.Pending() }
 
@@ -153,7 +161,7 @@ func (p *Path) flowing() bool { return p.Quiet() <= 2*(p.reading.RTT+unsentTime)
 
 // queued tells whether the path's packets wait in a queue of its own, which shows that it is given all that it can carry.
 func (p *Path) queued(r Reading) bool {
-	return r.RTT-r.LeastRTT > r.LeastRTT/4+unsentTime+p.Wire.flight.queueTime()
+	return r.RTT-r.LeastRTT > r.LeastRTT/4+unsentTime+p.Wire.queueTime()
 }
 
 // Wrote counts bytes written to the connection, and tells whether its congestion control should first start afresh.
@@ -166,6 +174,7 @@ func (p *Path) Wrote(now time.Duration, bytes int) (restart bool) {
 	restart = now >= p.restarted+plan.Slot && (!p.Wire.thrifty || p.reading.Resent > 0) && (p.Pending() == 0 || !p.queued(p.reading))
 	if p.Pending() == 0 {
 		p.polled, p.progress = now, now
+		p.beginProbe(now)
 	}
 	p.reading.Unsent += bytes
 	p.Wire.pend(bytes)
@@ -181,6 +190,9 @@ func (p *Path) NextPoll() time.Duration {
 	if p.Room() == 0 {
 		wait = p.feedKbps().Time(p.waiting() - p.mostUnsent()/3)
 	}
+	if p.probing() {
+		wait = min(wait, p.probeDue-p.polled)
+	}
 	return p.polled + min(max(wait, 3*time.Millisecond, p.Quiet()/8), 100*time.Millisecond)
 }
 
@@ -194,6 +206,12 @@ func (p *Path) Polled(now time.Duration, r Reading) {
 	if p.delivered < 4*trainBytes || r.RTT < p.calmRTT {
 		p.calmRTT, p.delivered = r.RTT, p.delivered+arrived
 	}
+	if p.usualRTT == 0 || p.usualRTT > 2*r.RTT {
+		p.usualRTT = r.RTT
+	} else if r.Pending() == 0 && !p.backlogged && !p.Wire.suspect() {
+		p.usualRTT += (r.RTT - p.usualRTT) / 8
+	}
+	p.judgeProbe(now, r, arrived)
 	p.measure(now, r, arrived)
 	p.reading, p.polled, p.read = r, now, true
 	if arrived > 0 || r.Pending() == 0 {

@@ -31,8 +31,10 @@ const AckCost = headerBytes
 // short of processor time. Both look the same, and are measured alike: the link is busy, which means that it has more to send
 // than it can, and yet it delivers less than its pace. What it delivers then is what it carries.
 //
-// A weak or lossy path cannot cause that, since what one socket does not take goes to the next in the queue. But a slow wire
-// would in that way draw in every path, and a tap would get only an equal share of it. So on a slow wire the link also bounds
+// One weak or lossy path cannot cause that, since what its socket does not take goes to the next in the queue. Many at once can, so the
+// estimate does not fall while probes pass (probe.go).
+//
+// A slow wire would in the same way draw in every path, and a tap would get only an equal share of it. So on a slow wire the link also bounds
 // the bytes in flight. That bound is over what the wire can hold, so the link sees at once when it is fast again.
 type Wire struct {
 	processor
@@ -41,6 +43,7 @@ type Wire struct {
 	tickBytes int // that this tick may still write
 	filledAt  time.Duration
 	flight    flight
+	probes    probes
 
 	tickedAt time.Duration
 	recent   int // bytes delivered in about the last half of a measureTime
@@ -78,6 +81,9 @@ func (w *Wire) Kbps() plan.Kbps { return w.announced }
 
 func (w *Wire) slow() bool { return w.carried < w.pace }
 
+// suspect tells whether the wire may be what holds paths back.
+func (w *Wire) suspect() bool { return w.crowded || w.slow() }
+
 // Declarable is the link's byte budget, as payload. It fits the pace, with room for one burst in a slot. A link that
 // carries less declares half as much again as it does, or it could never find that it carries more. An overloaded
 // one sends in fewer slots than there are, and needs twice that.
@@ -92,6 +98,7 @@ func (w *Wire) Declarable() plan.Kbps {
 // Begin starts a tick, which was due at due.
 func (w *Wire) Begin(now, due time.Duration) {
 	wasThrifty := w.thrifty
+	w.probes.now = now
 	w.woke(now-w.tickedAt, now-due)
 	if w.thrifty && !wasThrifty { // late polls have made it seem crowded and slow
 		w.carried, w.announced = w.pace, w.pace
@@ -145,9 +152,13 @@ func (w *Wire) End(now time.Duration, held bool, liars int) {
 	}
 	switch {
 	case w.busy && now >= w.from+measureTime+4*w.Late():
-		w.measure(now, witnesses > 0 && 2*f.wanted >= 3*recent || w.overloaded)
-	case now > w.measuredAt+plan.SegmentTime+plan.Slot: // not even a key frame has kept it busy, so it has room to spare
-		w.carried, w.announced = w.pace, w.pace
+		w.measure(now, witnesses > 0 && 2*f.wanted >= 3*recent && !w.probes.clear() || w.overloaded)
+	case now > w.measuredAt+plan.SegmentTime+plan.Slot:
+		// Not even a key frame has kept it busy. That may be only because the plan and the phones have spared it, so it tries a little more.
+		if !w.probes.jammed() {
+			w.carried = min(w.carried*3/2, w.pace)
+		}
+		w.announced, w.measuredAt = w.carried, now
 	}
 }
 
@@ -162,6 +173,8 @@ func (w *Wire) measure(now time.Duration, witnessed bool) {
 		w.carried = w.pace
 	case w.slow() && alike(kbps, w.carried) && (witnessed || kbps > w.carried):
 		w.carried = (3*w.carried + kbps) / 4
+	case kbps > w.carried && kbps < 2*w.carried && w.probes.jammed(): // it is full, so this is all that it carries
+		w.carried = (w.carried + kbps) / 2
 	case kbps > w.carried: // the bound on the bytes in flight may hide most of the rise
 		w.carried = min(kbps*3/2, w.pace)
 	case witnessed && (max(kbps, w.last) < w.carried*keepUpPercent/100 || kbps < w.carried*2/3):

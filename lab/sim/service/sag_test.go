@@ -1,4 +1,4 @@
-package fans
+package service
 
 import (
 	"encoding/json"
@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/lab/judge"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 	"github.com/kestrel-fabric/kestrel/lab/sim"
@@ -56,12 +55,10 @@ func fansSag(t *testing.T, seed uint64, kbps, weak int) (breaches []judge.Breach
 	return promises[slices.IndexFunc(promises, func(p judge.Promise) bool { return p.Name == "Service" })].Breaches
 }
 
-// Promise 5, with strong paths, no loss and one fault. The link finds that its wire is slow, and its phones leave it. Then it takes
-// its idleness for a sign that the wire is whole again, and the plan books thirty times what it carries.
+// Promise 5, with strong paths, no loss and one fault. The link finds that its wire is slow, and its phones leave it. If it took
+// its idleness for a sign that the wire is whole again, the plan would book thirty times what it carries.
 func TestBugFansStayFairWhileALinksWireStaysSlow(t *testing.T) {
-	if knownbug.MayFail(t, "F-B") {
-		return
-	}
+	t.Parallel()
 	for _, seed := range []uint64{1, 5} {
 		for _, breach := range fansSag(t, seed, 3000, 0) {
 			t.Errorf("seed %d: %q failed %d times, as with %.110s", seed, breach.Rule, breach.Count, breach.Examples[0])

@@ -1,0 +1,59 @@
+package service
+
+import (
+	"testing"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/lab/scenario"
+)
+
+// twoLinks is a full hall in which each fan has a strong path to one link and a fair one to the other.
+func twoLinks(durationS float64) hall {
+	h := newHall(durationS,
+		scenario.Link{ID: "L0", Kbps: 80_000, DelayMs: 6, JitterMs: 10, LossPercent: 0.5},
+		scenario.Link{ID: "L1", Kbps: 80_000, DelayMs: 6, JitterMs: 10, LossPercent: 0.5})
+	for i := range 64 {
+		h.seat(scenario.Paths{h.Links[i%2].ID: plan.Kbps(25_000 + 300*i), h.Links[1-i%2].ID: plan.Kbps(12_000 - 70*i)}, 0)
+	}
+	return h
+}
+
+// Seven fans in eight stand up, and their bodies block their strong paths. The wires stay as they were.
+func TestBugACrowdThatStandsUpIsNotASlowWire(t *testing.T) {
+	t.Parallel()
+	h := twoLinks(32)
+	h.LiveDelayS = 1
+	for i, v := range h.Viewers[8:] {
+		near, far := h.Links[i%2].ID, h.Links[1-i%2].ID
+		faded := scenario.Paths{near: plan.Kbps(300 + i*37%56*20), far: v.Paths[far]}
+		h.add(scenario.Event{AtS: 12 + float64(i)/50, Do: scenario.Move, Viewer: v.ID, Paths: faded, Silent: true})
+	}
+	if quality := h.holds(t, 1)["quality"]; quality < 0.8 {
+		t.Errorf("the quality is %.2f", quality)
+	}
+}
+
+// The opposite: the paths stay as they were, and both wires silently fall to under half. A link that did not see that would stall everyone.
+func TestWiresThatSagAreSeenInTime(t *testing.T) {
+	t.Parallel()
+	h := twoLinks(32)
+	for _, l := range h.Links {
+		h.add(scenario.Event{AtS: 12, Do: scenario.Rate, Node: l.ID, Kbps: 36_000, Silent: true})
+	}
+	if wait := h.holds(t, 1)["covered_wait_p99_s"]; wait > 1 {
+		t.Errorf("the slowest fans wait %.2f s", wait)
+	}
+}
+
+// The wire carries three times what the fans need. Up to 80 ms are added to each round trip of 10 ms.
+func TestBugJitterIsNotASlowWire(t *testing.T) {
+	t.Parallel()
+	h := newHall(60, scenario.Link{ID: "L0", Kbps: 240_000, DelayMs: 5, JitterMs: 80})
+	h.Ladder, h.PartShares = plan.Ladder{500, 800}, []float64{0.55, 0.05, 0.05, 0.05, 0.05, 0.05, 0.05, 0.05, 0.05, 0.05}
+	for i := range 106 {
+		h.seat(scenario.Paths{"L0": plan.Kbps(8000 + 400*i)}, 3)
+	}
+	if quality := h.holds(t, 1)["quality"]; quality < 0.9 {
+		t.Errorf("the quality is %.2f", quality)
+	}
+}
