@@ -59,3 +59,14 @@ allows no bytes of a rung that is not played. The phone now starts again less re
 
 It failed once more in a whole `make test`, for another reason: one ticket in 64 begins with a hyphen, and `kestrel gateway --ticket` took that for a flag. With that mended,
 `make test` passed at `ef09d7f` in 5 min 43 s, on 4 cores that other work used too.
+
+## A lane for each job
+
+The tests of the known bugs added about forty that run real processes for up to a minute each, and priorities could no longer keep them apart. So
+[each job now has four cores to itself](../docs/testing.md#real-clocks). That gives up the ten minutes on two cores, where the jobs take turns.
+
+- `TestANightInAnInstalledVenue` and the drills had failed only beside other work. Nothing runs on their cores now, and their limits are as they were.
+  `TestPhonesRefuseWhatALinkServesOnceItIsCorrupt` no longer excuses promise 5, and `TestCertificatesRunOut` is back in `make test`.
+- `TestAnEvening` forbade what the phone does by design: it begins a late segment again at a lower rung, before any of it has played. The test now allows just
+  that, for two segments at most. Bytes of a lower rung than was played, or of one that was not wished for, still fail it.
+- A port that had just been found free could still be held by a process that the test was starting, between its fork and its exec. `freeport` now keeps those apart.

@@ -1,0 +1,17 @@
+# The judge asked for four impossible things, and excused one too many
+
+Seven of 1,600 wild nights broke a rule of play. Six were the judge's own errors, and the seventh, 1453, no longer shows.
+
+| Seen on | The judge wanted | It now wants |
+|---|---|---|
+| 663, 755 | After a scrub to a replay's end that had shown nothing, the key frame past that end | The replay's last part, as the scenario says |
+| 803, 938, 1502 | An instant that had left the origins' window while the fan could get no video | The instant, if it was in the window when the fan could first have been served |
+| 1393 | No part held for over 6 s, though it was one that a seek skips, and waited for the seek's first picture | The same 6 s, counted from when that picture came |
+| Read in the code | A new leader while every link was down, when no controller claims | A new leader if some link was heard for 3 s on end |
+
+`TestTheJudgeAsksForNothingImpossible` has a small evening for each, and each failed before.
+
+One rule became stricter. A live seek was excused once its instant was 8 s old when the phone asked, so a slow phone excused itself. Now only the time in which the
+scenario kept video from the fan counts, and 2 s more. The wild nights 1 to 160 broke no rule of play with these changes.
+
+The judge still reckons the fair optimum at nominal sizes and with no loss, so in a heavy scene it can ask for a rung that does not fit.
