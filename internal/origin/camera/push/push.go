@@ -105,9 +105,20 @@ func (p *Port) admit(ctx context.Context, conn net.Conn) {
 	_ = conn.Close()
 }
 
+// stranger is a caller that may send only so much. It also fails a read that could never be filled, since RTMP's
+// reader sets aside up to 10 MB on a chunk's word, and would hold that while it waits.
+type stranger struct{ io.LimitedReader }
+
+func (s *stranger) Read(b []byte) (int, error) {
+	if int64(len(b)) > max(s.N, signInBytes) {
+		return 0, io.ErrUnexpectedEOF
+	}
+	return s.LimitedReader.Read(b)
+}
+
 // signIn's errors never quote the caller, whose words may hold the key.
 func signIn(camera io.ReadWriter, greet greeting, key string) (relay, error) {
-	heard := &io.LimitedReader{R: camera, N: signInBytes}
+	heard := &stranger{io.LimitedReader{R: camera, N: signInBytes}}
 	to, relay, err := greet(struct {
 		io.Reader
 		io.Writer

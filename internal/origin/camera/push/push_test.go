@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/url"
+	"slices"
 	"testing"
 	"time"
 
@@ -95,5 +96,24 @@ func TestBugAStrangerCannotKeepACameraOffTheAir(t *testing.T) {
 	defer cancel()
 	if err := port.Next(ctx, func([]string) error { return nil }); err != nil {
 		t.Errorf("a camera with the key is not on air 15 s after it called: %v", err)
+	}
+}
+
+// patient is a caller that has stopped sending. It notes that it was waited for.
+type patient struct{ awaited bool }
+
+func (p *patient) Read([]byte) (int, error) {
+	p.awaited = true
+	return 0, io.EOF
+}
+
+// RTMP's reader sets aside whatever a chunk says that it has, and holds that while it waits.
+func TestBugAStrangersWordSetsNoMemoryAside(t *testing.T) {
+	const handshake = 1 + 2*1536
+	chunksOf10MB := []byte{2, 0, 0, 0, 0, 0, 4, 1, 0, 0, 0, 0, 0, 0xa0, 0, 0}
+	commandOf10MB := []byte{3, 0, 0, 0, 0xa0, 0, 0, 20, 0, 0, 0, 0}
+	said, rest := slices.Concat(rtmpGreeting(t, "/live/main")[:handshake], chunksOf10MB, commandOf10MB), &patient{}
+	if _, err := signIn(saying{io.MultiReader(bytes.NewReader(said), rest), io.Discard}, greetRTMP, key); err == nil || rest.awaited {
+		t.Errorf("it waited for the rest: %v, and then said: %v", rest.awaited, err)
 	}
 }
