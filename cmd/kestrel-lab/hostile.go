@@ -22,7 +22,7 @@ func init() {
 type hostileCmd struct {
 	Out   string   `required:"" placeholder:"DIR" help:"Where the two drills go, as honest and hostile."`
 	Seats int      `help:"Play a hall of this size instead, whether it fits or not."`
-	Cores int      `placeholder:"N" help:"How many cores to keep for the hostile phones. The default is an eighth."`
+	Cores int      `placeholder:"N" help:"How many cores to keep for the hostile phones. The default is a fifth."`
 	Kinds []string `placeholder:"KIND" help:"Only these kinds."`
 	Seed  uint64   `default:"1" help:"The same seed and size give the same evening."`
 
@@ -42,7 +42,7 @@ func (c *hostileCmd) Run(ctx context.Context) error {
 		return err
 	}
 	if c.Cores == 0 {
-		c.Cores = max(1, runtime.NumCPU()/8)
+		c.Cores = max(1, runtime.NumCPU()/5)
 	}
 	hallCores := runtime.NumCPU() - c.Cores
 	if c.Cores < 1 || hallCores < 1 {
@@ -62,7 +62,7 @@ func (c *hostileCmd) Run(ctx context.Context) error {
 	case unfit != nil:
 		return errors.Join(err, fmt.Errorf("nothing is settled for %s. %v", where, unfit))
 	case err != nil:
-		return fmt.Errorf("%w. The machine kept up with %s, so the failure is Kestrel's", err, where)
+		return fmt.Errorf("%w. The machine kept up with %s, so the failure is not the machine's", err, where)
 	}
 	fmt.Printf("It holds for %s. The machine kept up.\n", where)
 	return nil
@@ -85,11 +85,11 @@ func (c *hostileCmd) play(ctx context.Context, size drill.Size, giveUp bool) (fi
 		if err != nil {
 			return nil, err
 		}
-		account.Print(os.Stdout)
 		if first == nil {
 			first = c.overload(account, s, size)
 		}
 		if first != nil && giveUp {
+			account.Print(os.Stdout)
 			break
 		}
 	}

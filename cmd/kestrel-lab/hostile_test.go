@@ -45,3 +45,20 @@ func TestHonestFansPlayAmongHostilePhones(t *testing.T) {
 		t.Errorf("a link held %d files and %d bytes", links.Files, links.PeakBytes)
 	}
 }
+
+// make hostile used to play the full hall on any machine, and so failed on cores that could not play it.
+func TestBugHostilePhonesAreJudgedInAHallThatFits(t *testing.T) {
+	var played []int
+	size, unfit, err := largestHall(0, 26, func(size drill.Size, giveUp bool) (*drill.Overload, error) {
+		if played = append(played, size.Seats); size.Seats > 5000 && giveUp {
+			return &drill.Overload{Fits: size.Within(size.Seats * 7 / 10)}, nil
+		}
+		return nil, nil
+	})
+	if err != nil || unfit != nil || size.Seats != 4050 || len(played) != 3 {
+		t.Errorf("it played halls of %v, and ended with %v, %v, %v", played, size, unfit, err)
+	}
+	if _, unfit, _ := largestHall(9000, 26, func(drill.Size, bool) (*drill.Overload, error) { return &drill.Overload{}, nil }); unfit == nil {
+		t.Error("a hall that was asked for and did not fit counts")
+	}
+}

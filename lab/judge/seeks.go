@@ -122,7 +122,10 @@ func (v *Verdict) speedsAround(viewer plan.ViewerID, t float64) (lowest, highest
 			lowest, highest = min(lowest, w.Speed), max(highest, w.Speed)
 		}
 	}
-	if highest == 0 || scenario.IsHostile(int(viewer), v.run.hostilePercent) {
+	if scenario.IsHostile(int(viewer), v.run.hostilePercent) { // it may claim any speed, and records none
+		return 1.0 / (1 << plan.QuarterSpeed), 1
+	}
+	if highest == 0 {
 		highest = 1
 	}
 	return lowest, highest
