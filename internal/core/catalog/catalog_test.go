@@ -282,3 +282,19 @@ func TestWhatCannotBeSyncedPlaysAndIsNotConfirmed(t *testing.T) {
 		}
 	}
 }
+
+// Its file could not be read at first, so the seq was copied from a peer. The disk is full, and newer replays need the memory.
+func TestBugASeqWhoseFileIsReadLateIsNotForgottenWithItsCopy(t *testing.T) {
+	c, full := alone(), errors.New("no space left on device")
+	id := media.ID{Feed: "goal", Take: 1}
+	if err := put(c, id.Feed, 1, now, full); err != nil {
+		t.Fatal(err)
+	}
+	c.RestoreSet(now, media.Announce(oneRung(id.Ref(0, 0), make([]byte, seqBytes))))
+	if err := put(c, "newer", 10, now, full); err != nil {
+		t.Fatal(err)
+	}
+	if _, where := c.Find(now, id.Ref(0, 0)); where != OnDisk {
+		t.Errorf("it is on the disk, and is not looked for there: %v", held(c))
+	}
+}

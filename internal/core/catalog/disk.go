@@ -194,6 +194,8 @@ func (c *Catalog) RestoreSet(now time.Time, a media.Announcement) bool {
 		if s := c.know(now, t, a); s.state == absent && slices.Equal(s.Digests, a.Digests) {
 			s.state, s.checkAt = saved, now
 			c.announce(s.Announcement)
+		} else if s.state == inMemory && slices.Equal(s.Digests, a.Digests) {
+			s.checkAt = now // so that the file stands in, if this copy is given up
 		}
 	}
 	return true

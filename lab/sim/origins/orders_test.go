@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/catalog"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 )
 
@@ -176,4 +177,28 @@ func (w *world) damageEveryCopy() {
 		k.lines[slices.Index(w.origins, o)].close()
 	}
 	want(false, "hidden, with a good copy, by an origin that is cut off")
+}
+
+// hideALead has an origin start cut off, and unable to read the description of a replay that has an angle. It then makes enough
+// replays to push that angle out, if it went by itself.
+func (w *world) hideALead() {
+	o, name := pick(w, w.origins), w.name(1)
+	var footage []catalog.Footage
+	for _, c := range w.cameras {
+		if f, err := o.catalog.Footage(c.id, c.seq-1, media.Parts); err == nil {
+			footage = append(footage, f)
+		}
+	}
+	if w.limits.Replays == 100 || len(footage) < 2 || o.cut(name, footage...) != nil {
+		return
+	}
+	w.wait(5 * time.Second)
+	o.badSector = file{media.ID{Feed: name, Take: footage[0].Take(media.ID{})}, described}
+	w.tell("%s restarts, and cannot read the description of %v", o.name, o.badSector.id)
+	w.split(o, time.Hour)
+	o.crash(0)
+	for range w.limits.Replays + 1 {
+		w.wait(3 * time.Second)
+		w.tell("%s: another replay: %v", o.name, o.put(media.ID{Feed: w.name(1), Take: w.newTake()}, 1, 0, ""))
+	}
 }

@@ -65,6 +65,8 @@ type origin struct {
 	// Each of these faults lasts until then.
 	downUntil, fullUntil, hungUntil, unreadableUntil time.Time
 
+	badSector file // cannot be read when the origin starts, nor later
+
 	catalog *catalog.Catalog // nil while it is down
 	started time.Time
 	crashed time.Time
@@ -103,7 +105,7 @@ func (o *origin) load() {
 		switch {
 		case f.seq != described && !there:
 			return true
-		case o.now.Before(o.unreadableUntil) && (o.loaded || o.chance(0.5)):
+		case f == o.badSector, o.now.Before(o.unreadableUntil) && (o.loaded || o.chance(0.5)):
 			failed = append(failed, catalog.Unread{Feed: f.id.Feed, Err: errDisk})
 			return false
 		case f.seq == described:

@@ -139,7 +139,11 @@ func run(seed uint64, m mode, story func(string, ...any)) *judge {
 		w.judge.atRest(true)
 	}
 	if w.judge.broken == nil && !w.judge.damaged(false) {
-		pick(w, []func(){w.litter, w.finishUnheard, w.rivalEncoders, w.damageEveryCopy})()
+		orders := []func(){w.litter, w.finishUnheard, w.rivalEncoders, w.damageEveryCopy}
+		if w.angles {
+			orders = append(orders, w.hideALead)
+		}
+		pick(w, orders)()
 	}
 	return w.judge
 }
