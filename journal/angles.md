@@ -58,7 +58,5 @@ with 24 other fans filling four links. All of it ran on six cores that other wor
 
 With one origin just killed, and four cameras at a thin ladder, the first frame took 303 and 391 ms.
 
-**One fan who taps new replay after new replay stalls, and we do not know why.** Before the phone's quicker start was merged it was worse: medians of 229 to 1,148 ms in six
-runs, and 1,888 at worst. It is not the disk, since it was the same in memory. It is not the cut: each origin had published the first segment within 0.3 s, and all within 1.7 s. A fan's first
-tap never did it. We suspect the link's account of a ticket, since every tap throws away up to 6 s of video. But ten taps 4 s apart between two finished replays, on the same full links,
-took 53 to 137 ms and had no stall. `-one-fan` repeats it.
+**The stalls of the last two rows were the benchmark's own.** Its search for the replay's frames ran on the page's thread, and took time by the square of all the frames that the fan had seen.
+With that mended, one fan taps every replay again. In 11 cuts on three cores of an overloaded machine, the longest between two frames was 207 ms, and the first frame took 411 to 882 ms.
