@@ -57,3 +57,20 @@ func TestBugJitterIsNotASlowWire(t *testing.T) {
 		t.Errorf("the quality is %.2f", quality)
 	}
 }
+
+// Two links of three fail, and their fans leave them. When they are whole again, nothing keeps them busy.
+func TestAWireThatHasHealedIsSoonUsedAgain(t *testing.T) {
+	t.Parallel()
+	for _, kbps := range []plan.Kbps{0, 3000} {
+		h := newHall(40, scenario.Link{ID: "L0", Kbps: 90_000, DelayMs: 3}, scenario.Link{ID: "L1", Kbps: 90_000, DelayMs: 3}, scenario.Link{ID: "L2", Kbps: 90_000, DelayMs: 3})
+		for range 36 {
+			h.seat(scenario.Paths{"L0": 30_000, "L1": 30_000, "L2": 30_000}, 1)
+		}
+		for _, link := range []string{"L0", "L1"} {
+			h.add(scenario.Event{AtS: 8, Do: scenario.Rate, Node: link, Kbps: kbps, Silent: true, ForS: 4})
+		}
+		if quality := h.holds(t, 1)["quality"]; quality < 0.66 {
+			t.Errorf("after a fall to %d kbit/s the quality is %.2f", kbps, quality)
+		}
+	}
+}

@@ -200,6 +200,7 @@ func (p *Path) NextPoll() time.Duration {
 func (p *Path) Polled(now time.Duration, r Reading) {
 	arrived := max(0, p.Pending()-r.Pending())
 	p.Wire.pend(-arrived)
+	p.Wire.trickle += arrived
 	if p.read { // a stock player's connection has a history
 		p.Wire.Overhead(Cost(max(0, r.Resent-p.reading.Resent)))
 	}

@@ -28,6 +28,9 @@ type probes struct {
 }
 
 func (s *probes) add(waited bool) {
+	if s.now >= s.until { // old probes count for nothing, so this one decides
+		s.waitedPercent = jammedPercent
+	}
 	percent := 0
 	if waited {
 		percent = 100
