@@ -37,8 +37,8 @@ func (h hall) add(e scenario.Event) {
 	slices.SortStableFunc(h.Events, func(a, b scenario.Event) int { return cmp.Compare(a.AtS, b.AtS) })
 }
 
-// holds plays the evening on the network of a seed, fails the test for each breach, and returns the measures.
-func (h hall) holds(t *testing.T, seed uint64) map[string]float64 {
+// play simulates the evening on the network of a seed.
+func (h hall) play(t *testing.T, seed uint64) *judge.Verdict {
 	t.Helper()
 	dir := t.TempDir()
 	rig.Must(t, os.Mkdir(filepath.Join(dir, "records"), 0o700))
@@ -46,7 +46,13 @@ func (h hall) holds(t *testing.T, seed uint64) map[string]float64 {
 	rig.Must(t, sim.Run(h.Scenario, seed, filepath.Join(dir, "records")))
 	run, err := judge.Load(dir)
 	rig.Must(t, err)
-	verdict := run.Judge()
+	return run.Judge()
+}
+
+// holds plays the evening, fails the test for each breach, and returns the measures.
+func (h hall) holds(t *testing.T, seed uint64) map[string]float64 {
+	t.Helper()
+	verdict := h.play(t, seed)
 	for _, promise := range verdict.Promises {
 		for _, breach := range promise.Breaches {
 			t.Errorf("network %d: %q failed %d times, as with %.110s", seed, breach.Rule, breach.Count, breach.Examples[0])
