@@ -57,7 +57,8 @@ type Wire struct {
 	// The wire was last whole at wholeAt. trickle is the bytes that have arrived since, but for those that were on their way then.
 	wholeAt time.Duration
 	trickle int
-	dead    bool // as of the last measurement
+	// passing says that the last measurement was of a dead wire or of a lack of processor time, and so of no rate that lasts.
+	passing bool
 	// announced follows carried, which is the estimate. They last agreed, or the link was not busy, at announcedAt.
 	carried, announced plan.Kbps
 	announcedAt        time.Duration
@@ -163,7 +164,7 @@ func (w *Wire) End(now time.Duration, held bool, liars int) {
 	switch {
 	case w.busy && now >= w.from+measureTime+4*w.Late():
 		w.measure(now, witnesses > 0 && 2*f.wanted >= 3*recent && !w.probes.clear() || w.overloaded)
-	case w.slow() && w.probes.clear() && 2*recent > 3*w.carried: // a burst, too short to measure, has passed faster than it could have
+	case w.slow() && !w.probes.jammed() && 2*recent > 3*w.carried: // a burst, too short to measure, has passed faster than it could have
 		w.carried = min(recent*3/2, w.pace)
 		w.announced, w.measuredAt = max(w.announced, w.carried), now
 	case now > w.measuredAt+plan.SegmentTime+plan.Slot:
@@ -172,17 +173,17 @@ func (w *Wire) End(now time.Duration, held bool, liars int) {
 }
 
 // rest is called when not even a key frame has kept the link busy. That may be only because the plan and the phones have spared a slow
-// wire, so it tries just a little more. A wire that was dead has shown no rate, and is taken at its word again.
+// wire, so it tries just a little more. A wire that has shown no rate of its own is taken at its word again.
 func (w *Wire) rest(now time.Duration) {
 	switch {
-	case w.dead:
+	case w.passing:
 		w.carried = w.pace
 	case w.probes.clear():
 		w.carried = min(w.carried*3/2, w.pace)
 	case !w.probes.jammed(): // hardly anybody uses it
 		w.carried = min(w.carried*9/8+1, w.pace)
 	}
-	w.announced, w.measuredAt, w.dead = w.carried, now, false
+	w.announced, w.measuredAt, w.passing = w.carried, now, false
 }
 
 // measure ends a measurement. witnessed says that the link is visibly held up. Without that, it may be only its own bound on the
@@ -208,7 +209,7 @@ func (w *Wire) measure(now time.Duration, witnessed bool) {
 	if 3*kbps >= 2*w.announced || alike(kbps, w.last) && kbps > 2*least || now >= w.announcedAt+stopTime+2*measureTime {
 		w.announced, w.announcedAt = w.carried, now
 	}
-	w.dead = now > w.wholeAt+plan.Slot && plan.RateOf(w.trickle, now-w.wholeAt) < least/10
+	w.passing = w.thrifty || now > w.wholeAt+plan.Slot && plan.RateOf(w.trickle, now-w.wholeAt) < least/10
 	w.from, w.delivered, w.last, w.measuredAt = now, 0, kbps, now
 }
 
