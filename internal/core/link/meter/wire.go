@@ -53,6 +53,7 @@ type Wire struct {
 	from       time.Duration // when the running measurement began
 	delivered  int           // since then
 	last       plan.Kbps     // the measurement before it, in this busy spell
+	full       plan.Kbps     // the last measurement that was put down to the wire
 	measuredAt time.Duration
 	// The wire was last whole at wholeAt. trickle is the bytes that have arrived since, but for those that were on their way then.
 	wholeAt time.Duration
@@ -163,7 +164,7 @@ func (w *Wire) End(now time.Duration, held bool, liars int) {
 	}
 	switch {
 	case w.busy && now >= w.from+measureTime+4*w.Late():
-		w.measure(now, witnesses > 0 && 2*f.wanted >= 3*recent && !w.probes.clear() || w.overloaded)
+		w.measure(now, witnesses > 0 && 2*f.wanted >= 3*recent || w.overloaded)
 	case w.slow() && !w.probes.jammed() && 2*recent > 3*w.carried: // a burst, too short to measure, has passed faster than it could have
 		w.carried = min(recent*3/2, w.pace)
 		w.announced, w.measuredAt = max(w.announced, w.carried), now
@@ -191,6 +192,13 @@ func (w *Wire) rest(now time.Duration) {
 func (w *Wire) measure(now time.Duration, witnessed bool) {
 	least := max(1, w.pace/50)
 	kbps := min(max(plan.RateOf(w.delivered, now-w.from), least), w.pace)
+	// Probes that pass clear the wire, but not at the rate at which it was last found full. There the bound on the bytes in
+	// flight keeps its queue short, and a rise that has come to nothing must be taken back.
+	if w.probes.clear() && !w.overloaded {
+		witnessed = witnessed && w.slow() && alike(kbps, w.full)
+	} else if witnessed {
+		w.full = kbps
+	}
 	// One low measurement proves nothing, since what is written at its end arrives in the next.
 	switch {
 	case kbps > w.pace*keepUpPercent/100:
