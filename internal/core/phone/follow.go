@@ -119,7 +119,7 @@ func (v *viewing) belongsAt(c *clock, ps *paths, stated *media.Statement, aim ti
 		return stated.HeldFrom(min(stated.Oldest+1, live))
 	case stated.HeldFrom(seq) > seq && v.informed(c, ps):
 		return stated.HeldFrom(seq)
-	case !v.started && seq > stated.Front+1 && c.now < v.feed.EndAt+proto.SilentAfter && v.informed(c, ps): // a stopped camera is waited for
+	case !v.started && seq > stated.Front+1 && ps.filming(c.now, v.feed.Take) && v.informed(c, ps): // a stopped camera is waited for
 		return live
 	case v.started && v.next.Index() > 0 && v.segments[0].Rung > 0 && v.feed.End.Seq() > seq && c.reached(v.due+leaveAfter-v.stalls):
 		return seq + 1 // its rung cannot change, but the next segment's can

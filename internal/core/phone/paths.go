@@ -239,6 +239,11 @@ func (ps *paths) answered() bool {
 	})
 }
 
+// filming tells whether any link says that a take is still being filmed.
+func (ps *paths) filming(now time.Duration, take media.Take) bool {
+	return slices.ContainsFunc(ps.all, func(a *path) bool { return a.status.Feed.Take == take && now < a.status.Feed.EndAt+proto.SilentAfter })
+}
+
 // liveDelay is the venue's setting, and 0 if no link has told it. It is the longest that any tells, since a short one costs stalls.
 func (ps *paths) liveDelay() (longest time.Duration) {
 	for _, a := range ps.all {

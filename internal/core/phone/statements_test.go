@@ -216,3 +216,28 @@ func TestBugNoFloodMakesAPhoneCheckManySignatures(t *testing.T) {
 		}
 	}
 }
+
+// The seeks are to a point in the window, to one that has left it, and to one that is not yet filmed.
+func TestEachLieLeavesASeekPlaying(t *testing.T) {
+	t.Parallel()
+	for name := range lies {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for i := range 12 {
+				at := []time.Duration{opens - 10*time.Second, 0, time.Hour}[i%3]
+				h := newHall(t, 2, live(rightTake, 0, 0))
+				h.links[i&1].delay = time.Duration(i/6) * 10 * ms
+				h.tells(i&1, name)
+				h.run(time.Second + time.Duration(i)*130*ms)
+				h.seek(phone.Cue{Take: rightTake, At: at})
+				h.run(6 * time.Second)
+				if h.startedIn() > time.Second || h.longestStall() > time.Second || len(h.takesPlayed()) != 1 {
+					t.Fatalf("case %d: %s", i, h.story())
+				}
+				if shown, _ := h.firstShown(); i%3 == 0 && shown != at {
+					t.Errorf("case %d: it showed %v first", i, shown)
+				}
+			}
+		})
+	}
+}

@@ -9,7 +9,6 @@ import {
   PARTS,
   PART_TIME,
   SEGMENT_TIME,
-  SILENT_AFTER,
 } from "../generated";
 import { indexOf, positionOf, seqOf } from "../media";
 import type { Duration } from "../plan";
@@ -87,7 +86,7 @@ function belongsAt(v: Viewing, c: Clock, paths: Paths, stated: Statement, aim: D
   if (!stalled || nextIsWhole(v)) return seq;
   if (seq < stated.oldest && informed(v, c, paths)) return heldFrom(stated, Math.min(stated.oldest + 1, live));
   if (heldFrom(stated, seq) > seq && informed(v, c, paths)) return heldFrom(stated, seq);
-  const early = !v.started && seq > stated.front + 1 && c.now < v.feed.endAt + SILENT_AFTER;
+  const early = !v.started && seq > stated.front + 1 && paths.filming(c.now, v.feed.take);
   if (early && informed(v, c, paths)) return live;
   const stuck = v.started && indexOf(v.next) > 0 && v.segments[0].rung > 0 && seqOf(v.feed.end) > seq;
   return stuck && c.reached(v.due + LEAVE_AFTER - v.stalls) ? seq + 1 : seq;

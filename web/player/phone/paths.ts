@@ -231,6 +231,10 @@ export class Paths {
     return !this.all.some((a) => a.dialer.stage === Stage.Handshaking || silent(a));
   }
 
+  filming(now: Duration, take: number): boolean {
+    return this.all.some(({ status: { feed } }) => feed.take === take && now < feed.endAt + SILENT_AFTER);
+  }
+
   liveDelay(): Duration {
     return Math.max(0, ...this.all.map((a) => a.status.liveDelay));
   }
