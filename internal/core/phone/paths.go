@@ -98,7 +98,8 @@ func (a *path) takeProbe(h *media.Header, signed []byte, piece media.Piece, chec
 	if !a.probe.Vouched(signed, checker) {
 		return false
 	}
-	if a.probe.Put(h, piece) > 0 && a.probe.Have == media.AllSlices {
+	a.probe.Put(h, piece)
+	if a.probe.Have == media.AllSlices {
 		if a.probe.Check(checker) != nil {
 			return false
 		}

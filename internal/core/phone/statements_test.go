@@ -241,3 +241,16 @@ func TestEachLieLeavesASeekPlaying(t *testing.T) {
 		})
 	}
 }
+
+// The liar's word is the furthest that fits the statement, and has the camera stop long ago.
+func TestBugOneLinkCannotMakeASeekWaitForACameraThatIsOnTheAir(t *testing.T) {
+	t.Parallel()
+	h := watching(t, live(rightTake, 0, 0))
+	h.lied, h.links[1].lie = true, says(func(m *proto.Status) {
+		m.Feed.End, m.Feed.EndAt = media.PositionOf(m.Feed.End.Seq(), media.Parts-1), 0
+	})
+	h.seek(phone.Cue{Take: rightTake, At: time.Hour})
+	if h.run(3 * time.Second); h.startedIn() > time.Second {
+		t.Error(h.story())
+	}
+}

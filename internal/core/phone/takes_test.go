@@ -225,3 +225,19 @@ func TestBugAWordOnTheLastViewingDoesNotEndTheNext(t *testing.T) {
 		}
 	}
 }
+
+// The part with which the only path must prove itself has no bytes.
+func TestBugAPathThatWasWrongOnceIsTrustedAgainAtASegmentThatEndsShort(t *testing.T) {
+	t.Parallel()
+	take := replay(1, 6)
+	take.Short = map[int]int{0: 1}
+	h := newHall(t, 1, take)
+	h.run(time.Second)
+	h.tells(0, "bad header")
+	h.tap("main")
+	h.run(200 * ms)
+	h.links[0].lie = nil
+	if h.run(15 * time.Second); !h.status().Ended {
+		t.Error(h.story())
+	}
+}

@@ -139,7 +139,8 @@ export class Path {
     const probe = this.probe!;
     if (this.probeAt !== Infinity || header.rung > 0 || header.index !== PROBE_INDEX) return true;
     if (!probe.vouched(header, keys)) return false;
-    if (probe.put(header, piece) === 0 || probe.have !== ALL_SLICES) return true;
+    probe.put(header, piece);
+    if (probe.have !== ALL_SLICES) return true;
     if (probe.check().length > 0) return false;
     this.probe = undefined;
     return true;
