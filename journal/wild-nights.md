@@ -35,6 +35,8 @@ The generator also drew two things that it now does not. Parts under 64 bytes co
 
 ## Open
 
+The causes below were traced again later, and most were wrong beliefs of a link: see [F-1](bug-f-1-small-link.md), [F-2](bug-f-2-weak-phones-jam.md), [F-5](bug-f-5-jitter.md) and [F-9](bug-f-9-heavy-scene.md).
+
 These are the ten worst of the last sweep, by breaches of promise 5 for each seat.
 
 | Seeds | Cause | Trial |

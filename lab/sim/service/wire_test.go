@@ -74,3 +74,16 @@ func TestAWireThatHasHealedIsSoonUsedAgain(t *testing.T) {
 		}
 	}
 }
+
+// Every path has a long queue of its own, and no phone can read its signal.
+func TestBugAHallOfWeakPathsIsNotASlowWire(t *testing.T) {
+	t.Parallel()
+	h := newHall(50, scenario.Link{ID: "L0", Kbps: 40_000, DelayMs: 3})
+	h.Ladder = plan.Ladder{150, 250, 400, 650, 1000, 2000}
+	for i := range 60 {
+		h.seat(scenario.Paths{"L0": plan.Kbps(200 + 10*i)}, 0)
+	}
+	if quality := h.play(t, 1).Measures["quality"]; quality < 0.95 {
+		t.Errorf("the quality is %.2f", quality)
+	}
+}

@@ -1,0 +1,23 @@
+# F-5: jitter was taken for a slow wire
+
+## How it showed
+
+On wild night 884, with 80 ms of jitter, a link believed 20 Mbit/s of its 240, and there were 489 steady waits.
+
+## Cause
+
+The bound on the bytes in flight went by each path's least smoothed round trip, which under jitter is far too short. The link then measured its own bound.
+
+## Fix
+
+The wire goes by the mean round trip of calm moments, and its estimate does not fall while probes pass ([F-A](bug-f-a-standing-crowd.md)). Wild nights 884 and 347 hold.
+
+**The opposite error is open.** A small link under long jitter misses a silent sag, and blames its paths. Wild night 232 had 12 steady waits, and now has about 20.
+
+## Cost
+
+That evening is worse.
+
+## Tests
+
+`TestBugJitterIsNotASlowWire`. `TestBugASmallLinkUnderJitterSeesItsWireSag` is expected to fail.

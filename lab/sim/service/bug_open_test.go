@@ -1,0 +1,127 @@
+package service
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
+	"github.com/kestrel-fabric/kestrel/lab/scenario"
+	"github.com/kestrel-fabric/kestrel/lab/scenario/evening"
+)
+
+// alwaysHolds plays the evening on two networks, so that a lucky one does not pass for a cure.
+func (h hall) alwaysHolds(t *testing.T) {
+	t.Helper()
+	for seed := range uint64(2) {
+		h.holds(t, seed+1)
+	}
+}
+
+func wildNight(t *testing.T, seed uint64) hall {
+	s, err := evening.Make(evening.WildNight, evening.Options{Seed: seed})
+	rig.Must(t, err)
+	return hall{s}
+}
+
+// Most phones have only weak paths, and need their share of a link whose wire has fallen to a fifteenth.
+func TestBugWeakPhonesKeepTheirShareOfASlowWire(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "F-B") {
+		return
+	}
+	for _, seed := range []uint64{2, 3} {
+		for _, breach := range fansSag(t, seed, 6000, 60) {
+			t.Errorf("seed %d: %q failed %d times", seed, breach.Rule, breach.Count)
+		}
+	}
+}
+
+// Every path is weak, so each fan needs all of its own for its fair rung. The plan grants one under that, and the phone plays one under the grant.
+func TestBugPhonesThatNeedAllTheirWeakPathsStayFair(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "F-C") {
+		return
+	}
+	wildNight(t, 259).holds(t, 1)
+}
+
+// Two dozen fans have a path of 14 Mbit/s to an idle link, and a much faster one to a full link. In a heavy scene one rung less would fit the first.
+func TestBugAPhoneDoesNotCountOnAFastPathToAFullLink(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "F-3") {
+		return
+	}
+	h := newHall(50,
+		scenario.Link{ID: "L0", Kbps: 1_000_000, DelayMs: 21, JitterMs: 10, LossPercent: 1},
+		scenario.Link{ID: "L1", Kbps: 60_000, DelayMs: 21, JitterMs: 10, LossPercent: 1})
+	h.Ladder = plan.Ladder{800, 1550, 2750, 4250, 7750, 12000}
+	h.SizeFactors = append(slices.Repeat([]float64{0.3}, 8), slices.Repeat([]float64{1.7}, 8)...)
+	h.PartShares = []float64{0.37, 0.07, 0.07, 0.07, 0.07, 0.07, 0.07, 0.07, 0.07, 0.07}
+	for i := range 24 {
+		h.seat(scenario.Paths{"L0": plan.Kbps(14_200 + 10*i), "L1": 72_000}, 1)
+	}
+	for range 12 {
+		h.seat(scenario.Paths{"L1": 30_000}, 1)
+	}
+	h.alwaysHolds(t)
+}
+
+// Every path is a few times the lowest rung at most, loses 4% of its packets, and is first taken to carry far more.
+func TestBugVeryWeakPathsAreNotHandedSecondsOfBytes(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "F-4") {
+		return
+	}
+	wildNight(t, 5098).alwaysHolds(t)
+}
+
+// Links of about 22 Mbit/s sag silently, under 99 ms of jitter. They blame their paths.
+func TestBugASmallLinkUnderJitterSeesItsWireSag(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "F-5") {
+		return
+	}
+	wildNight(t, 232).holds(t, 1)
+}
+
+// Each fan's second path has faded to next to nothing long ago. Its phone hangs up on it again and again, and each time takes that for news.
+func TestBugAPathThatFadedLongAgoDoesNotUnsettleAPhone(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "F-7") {
+		return
+	}
+	h := newHall(60, scenario.Link{ID: "L0", Kbps: 60_000, DelayMs: 8}, scenario.Link{ID: "L1", Kbps: 60_000, DelayMs: 8})
+	h.SizeFactors = []float64{0.7, 0.7, 0.7, 1.3, 1.3, 1.3}
+	for i := range 24 {
+		id := h.seat(scenario.Paths{"L0": 20_000, "L1": 40_000}, 1)
+		h.add(scenario.Event{AtS: 5 + float64(i)/5, Do: scenario.Move, Viewer: id, Paths: scenario.Paths{"L0": 20_000, "L1": plan.Kbps(20 + 10*i)}, Silent: true})
+	}
+	h.alwaysHolds(t)
+}
+
+// The paths are far, and an estimate that has fallen is confirmed by the little that the path is then given. That alone puts fans two rungs under fair.
+func TestBugAPathsEstimateRisesAgain(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "F-8") {
+		return
+	}
+	wildNight(t, 293).alwaysHolds(t)
+}
+
+// In a scene of twice the nominal size, one rung under the fair one does not fit the path. The fan should get a lower one, and not stall.
+// So only the waits count here.
+func TestBugAFanShedsWhereOneRungUnderFairDoesNotFit(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "F-9") {
+		return
+	}
+	h := newHall(70, scenario.Link{ID: "L0", Kbps: 300_000, DelayMs: 3})
+	h.Ladder = plan.Ladder{800, 1400, 2400, 3200, 3400, 3600}
+	h.SizeFactors = append(slices.Repeat([]float64{0.5}, 20), slices.Repeat([]float64{2}, 10)...)
+	h.seat(scenario.Paths{"L0": 4000}, 1)
+	if waits := h.play(t, 1).Measures["long_stalls_steady"]; waits > 0 {
+		t.Errorf("the fan waited for over a second %.0f times", waits)
+	}
+}
