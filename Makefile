@@ -15,7 +15,7 @@ RUNS ?= disks five random-7104 random-7105 fences outage long-faults lossy-fault
 # The newest release in the changelog, and then the commit. A release gives its own: make dist VERSION=1.2.3
 VERSION ?= $(shell sed -n 's/^## v\([0-9.]*\).*/\1/p' CHANGELOG.md | head -1)$(shell TZ=UTC git log -1 --date=format-local:%Y%m%d%H%M --format=+%cd.%h 2>/dev/null)
 
-.PHONY: bugs desk dist test-install faults restart throughput promises page players bench hostile netem seeds simulate build up test lint fuzz web deps help
+.PHONY: supply bugs desk dist test-install faults restart throughput promises page players bench hostile netem seeds simulate build up test lint fuzz web deps help
 
 build: ## Build bin/kestrel and bin/kestrel-lab
 	@tools/install go
@@ -72,6 +72,9 @@ bench: build ## Play match night in the largest hall that this machine keeps up 
 
 hostile: build ## Play a full house with and without 5% hostile phones, in the largest hall that fits this machine or with SEATS, and compare the honest fans
 	bin/kestrel-lab hostile --out runs/hostile-phones $(if $(SEATS),--seats $(SEATS))
+
+supply: build ## Drill 60 links whose origins stop or sag on narrow wires, also while a relaying link fails
+	bin/kestrel-lab supply --out runs/supply
 
 restart: build ## Restart every node in turn under 900 fans at real rates, and fail on any stall
 	@mkdir -p runs

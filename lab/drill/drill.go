@@ -54,6 +54,9 @@ func (h *Hall) Play(ctx context.Context) error {
 	running.Go(func() { h.squeeze(evening, clock) })
 	running.Go(func() { h.profile(evening, clock) })
 	running.Go(func() { h.restartAll(evening, clock) })
+	if h.Supply != nil {
+		running.Go(func() { h.fail(h.Supply.strike(evening, h, clock)) })
+	}
 	err = h.watch(ctx, clock, crowd)
 	end()
 	running.Wait()

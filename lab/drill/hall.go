@@ -68,6 +68,8 @@ type Setup struct {
 	ProfileFromS float64
 	// RestartFromS, if set, is when a rolling restart begins. The judge is not told of it.
 	RestartFromS float64
+	// Supply, if set, adds its faults.
+	Supply *Supply
 	// GiveUp ends the drill with ErrOverloaded as soon as it is clear that the machine does not keep up.
 	GiveUp bool
 	// Progress is told how the drill goes. The default is nobody.

@@ -39,6 +39,7 @@ type place struct {
 	host, public netip.Addr
 	ports        ports
 	uplink       *emulate.Device // nil on loopback
+	downlink     *emulate.Device // nil but in namespaces
 	wire         *emulate.Wire   // nil but for a shaped link
 	shared       bool            // another node has the same host
 }
@@ -99,7 +100,7 @@ func inNamespaces(s *scenario.Scenario, delay, paced bool) (*site, error) {
 			network.Close()
 			return nil, err
 		}
-		p := &place{space: host.Space, host: host.Address, public: host.Public(), ports: portsFrom(firstPort), uplink: host.Uplink}
+		p := &place{space: host.Space, host: host.Address, public: host.Public(), ports: portsFrom(firstPort), uplink: host.Uplink, downlink: host.Downlink}
 		st.places[m.name] = p
 		if m.role != trust.Link {
 			continue

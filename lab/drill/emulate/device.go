@@ -16,8 +16,9 @@ type Device struct {
 	space *Space
 	index int
 
-	mu    sync.Mutex
-	drops uint16 // how many filters Drop has made
+	mu       sync.Mutex
+	drops    uint16 // how many filters Drop has made
+	narrowed bool
 }
 
 // DeviceTo finds the interface by which the namespace reaches an address.

@@ -27,10 +27,11 @@ type Network struct {
 
 // Host is one node's place in a Network.
 type Host struct {
-	Space   *Space
-	Address netip.Addr // on the backhaul
-	Uplink  *Device    // to the backhaul
-	number  int
+	Space    *Space
+	Address  netip.Addr // on the backhaul
+	Uplink   *Device    // to the backhaul
+	Downlink *Device    // its far end, which sends to the node
+	number   int
 }
 
 var (
@@ -83,15 +84,14 @@ func (n *Network) AddHost() (*Host, error) {
 	h := &Host{Space: space, number: len(n.hosts) + 1}
 	h.Address = nth(backhaulRange, h.number)
 	n.hosts = append(n.hosts, h)
-	var far *Device
-	h.Uplink, far, err = join(space, n.Backhaul, netlink.LinkAttrs{Name: "uplink", MTU: 9000}, fmt.Sprint("node", h.number))
+	h.Uplink, h.Downlink, err = join(space, n.Backhaul, netlink.LinkAttrs{Name: "uplink", MTU: 9000}, fmt.Sprint("node", h.number))
 	if err != nil {
 		return nil, err
 	}
 	return h, errors.Join(
 		space.own(h.Address),
 		h.Uplink.route(backhaulRange, h.Address),
-		far.route(single(h.Address), BackhaulAddress()),
+		h.Downlink.route(single(h.Address), BackhaulAddress()),
 	)
 }
 

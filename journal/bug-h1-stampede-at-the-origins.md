@@ -1,0 +1,29 @@
+# H1: a 2 s stop of the origins blacked out the hall
+
+## How it showed
+
+With origins whose wires had three times the usual load, fans had no picture 15 to 27 s after a stop of 2 s.
+
+## Cause
+
+Every link found its parent late, asked both origins, and cancelled nothing. TCP gave the 16 connections that feed the tree no more of the wires than the other 104, so
+the parents stayed late for good. Links at the top also changed origins every 200 ms, and each change had parts sent twice. A link dropped a segment that only the links below it wanted.
+
+## Fix
+
+- An origin sends the tree's parts at once, and detours in turns of two, each ended by the link's receipt (`core/relay/turns.go`). `TCP_NOTSENT_LOWAT` keeps the queue in the process.
+- A link stays subscribed to a late parent, and goes back when that brings a part first.
+- It cancels what it no longer needs, and skipped live segments. It stays longer with each origin when both are late. The links below a dead one share the two origins.
+
+The other design had the origins say that they are behind, and links then stay with their parents. That needs an exception for a dead parent, and two slow or stolen links can make an origin say it.
+With turns nobody has to be believed, and a link with a dead parent goes first.
+
+## Cost
+
+The protocol has `Cancel`, `AskReceipt` and `Receipt`, and `Fetch` says whether the link is an orphan. Detours carry at most 256 kB a round trip from each origin. While the origins are behind, they
+take a fifth to a half of the wire, and about half of those bytes come too late to be of use. For 8 s after both origins were late, one that freezes is waited for up to 3 s.
+
+## Tests
+
+`TestBugFansRecoverAfterTheOriginsStoodStillForTwoSeconds` has real processes. In virtual time, with the real queues and turns on narrow wires: `TestBugLinksRecoverAfterTheOriginsHaveFallenBehind`,
+`TestBugSixtyLinksRecoverFromAnyFaultOfTheOrigins`, `TestBugOriginsThatAreSlowForLongAreLeftAgainByEveryLink` and `TestBugAFetchThatNobodyWaitsForIsCancelled`. `make supply` is the drill of 60 links.
