@@ -14,9 +14,10 @@ the parents stayed late for good. Links at the top also changed origins every 20
 - An origin sends the tree's parts at once, and detours in turns of two, each ended by the link's receipt (`core/relay/turns.go`). `TCP_NOTSENT_LOWAT` keeps the queue in the process.
 - A link stays subscribed to a late parent, and goes back when that brings a part first.
 - It cancels what it no longer needs, and skipped live segments. It stays longer with each origin when both are late. The links below a dead one share the two origins.
+- A link that hears the origins again catches up at the lowest rung, for up to 4 s.
 
 The other design had the origins say that they are behind, and links then stay with their parents. That needs an exception for a dead parent, and two slow or stolen links can make an origin say it.
-With turns nobody has to be believed, and a link with a dead parent goes first.
+With turns nobody has to be believed, and a link with a dead parent goes first. Letting such a link skip the turns was tried, and the hall recovered later.
 
 ## Cost
 

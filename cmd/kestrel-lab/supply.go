@@ -23,8 +23,8 @@ const supplySeatKbps = 6000
 type supplyCmd struct {
 	Out   string   `required:"" placeholder:"DIR" help:"Where the drills go, one for each fault of the relay."`
 	Relay []string `default:"well,dead,slow,narrow,cut" help:"What is wrong with the relay."`
-	Seats int      `default:"300" help:"How many fans there are."`
-	Thin  int      `default:"4" help:"Divide every rate and size by this. The defaults fit five cores."`
+	Seats int      `default:"240" help:"How many fans there are."`
+	Thin  int      `default:"5" help:"Divide every rate and size by this. The defaults fit five cores."`
 	Seed  uint64   `default:"1" help:"The same seed and size give the same evening."`
 }
 

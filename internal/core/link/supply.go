@@ -15,6 +15,9 @@ import (
 const (
 	// lowestFor is the time that the segments which were begun at higher rungs get to arrive or be abandoned.
 	lowestFor = 3 * plan.SegmentTime
+	// When the origins are heard again, every link has to catch up at once. It does so at the lowest rung, for as long as it was deaf
+	// but at most catchUpFor.
+	catchUpFor = 2 * plan.SegmentTime
 	// A link that has given way has little to fetch, and so seems well. It tries again after leastHold, and each time that it
 	// has to give way again within relapseTime, after four times as long.
 	leastHold, mostHold, relapseTime = time.Second, 64 * time.Second, 30 * time.Second
@@ -44,10 +47,18 @@ func (h *hold) review(now time.Duration, cause bool) {
 type supply struct {
 	lowestOnly, unsupplied hold
 	allRungsAt             time.Duration // when it last served them
+	heardAt, caughtUpAt    time.Duration
+	catchingUp             bool
 }
 
 func (s *supply) review(now time.Duration, store Store) {
 	deaf, slow := store.Trouble()
+	if deaf {
+		s.caughtUpAt = now + min(now-s.heardAt, catchUpFor)
+	} else {
+		s.heardAt = now
+	}
+	s.catchingUp = !deaf && now < s.caughtUpAt
 	s.lowestOnly.review(now, slow)
 	if !s.lowestOnly.on {
 		s.allRungsAt = now
@@ -56,4 +67,6 @@ func (s *supply) review(now time.Duration, store Store) {
 }
 
 // lowestOnly tells whether the link lacks the processor time or the supply for more than the lowest rung.
-func (l *Link) lowestOnly() bool { return l.wire.LowestOnly() || l.supply.lowestOnly.on }
+func (l *Link) lowestOnly() bool {
+	return l.wire.LowestOnly() || l.supply.lowestOnly.on || l.supply.catchingUp
+}

@@ -25,7 +25,11 @@ func TestBugALinkThatHearsNoOriginSaysSoAndServesWhatItHolds(t *testing.T) {
 		t.Errorf("it tells phones %+v, and sends %d bytes of a segment that it holds", first.status(), second.video)
 	}
 	b.origin.Stopped = false
-	if b.wait(2 * time.Second); b.Batch(b.now).Status.Unsupplied || first.status().Draining {
+	if b.wait(plan.Slot); !b.Batch(b.now).Status.LowestOnly {
+		t.Error("it catches up at every rung")
+	}
+	b.wait(2 * time.Second)
+	if s := b.Batch(b.now).Status; s.Unsupplied || s.LowestOnly || first.status().Draining {
 		t.Error("it has not come back")
 	}
 }

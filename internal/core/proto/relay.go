@@ -41,7 +41,7 @@ func (*Subscribe) code(*coder) {}
 type Fetch struct {
 	Ref  media.Ref
 	From int
-	// Orphan tells an origin that the link's parent sends it nothing.
+	// Orphan tells an origin that the link's parent has failed it.
 	Orphan bool
 }
 

@@ -44,7 +44,7 @@ type Request struct {
 	To   Source
 	Ref  media.Ref
 	From int
-	// Orphan says that the link's parent for the segment has sent it nothing lately.
+	// Orphan tells an origin that the link's parent for the segment is gone, or has long been late.
 	Orphan bool
 }
 
@@ -177,9 +177,11 @@ func (r *Relay) ask(now time.Duration, s *segment, source Source) {
 	if !slices.Contains(s.asked, source) {
 		s.asked = append(s.asked, source)
 	}
-	parent, has := r.config.parent(s.ref)
-	orphan := has && source.Origin && now > r.sources.answers[parent].last+mostPatience
-	r.work.Requests = append(r.work.Requests, Request{source, s.ref, len(s.parts), orphan})
+	request := Request{To: source, Ref: s.ref, From: len(s.parts)}
+	if parent, has := r.config.parent(s.ref); has && source.Origin {
+		request.Orphan = r.sources.orphaned(now, parent)
+	}
+	r.work.Requests = append(r.work.Requests, request)
 }
 
 // waitFor makes one of those that were asked the segment's source. No other origin need then send it.
@@ -262,13 +264,14 @@ func (r *Relay) Keep(now time.Duration, from Source, part *media.Part) {
 }
 
 // contradicts tells whether a part ends other bytes than the origins have announced. Only their newest announcement of a seq is kept.
+// One with no cuts is of a replay that was saved before there were parts, and has the digest of its bytes before they were split.
 func (r *Relay) contradicts(part *media.Part) bool {
 	take := r.Take(part.Ref.ID())
 	if take == nil {
 		return false
 	}
 	a, listed := take.Entry(part.Ref.Seq)
-	return listed && a.Parts() == part.Index+1 && a.Digests[part.Ref.Rung] != media.Digest{} && a.Digests[part.Ref.Rung] != part.Digest
+	return listed && len(a.Cuts) > 0 && a.Parts() == part.Index+1 && a.Digests[part.Ref.Rung] != part.Digest
 }
 
 // wrong leaves a source that has sent what no origin signed. If it was the last resort already, it is instead found late in
@@ -292,9 +295,16 @@ func (r *Relay) Refused(now time.Duration, from Source, ref media.Ref) {
 	}
 }
 
+// Unsent takes back a Request for which there is no connection.
+func (r *Relay) Unsent(now time.Duration, request Request) {
+	r.sources.isGone(request.To)
+	r.Refused(now, request.To, request.Ref)
+}
+
 // Lost benches a source whose connection has ended, and moves its subscriptions to others.
 func (r *Relay) Lost(now time.Duration, source Source) {
 	r.sources.bench(now, source)
+	r.sources.isGone(source)
 	for _, s := range slices.Clone(r.held) {
 		r.cancel(s, func(other Source) bool { return other == source })
 		if !s.whole() && s.source == source {
@@ -360,7 +370,7 @@ func (r *Relay) abandoned(now time.Duration, s *segment) bool {
 	}
 	take, e := r.Take(s.ref.ID()), r.edges[s.ref.ID()]
 	skipped := !s.whole() && e != nil && take != nil && take.Kind == media.Live && s.ref.Seq < e.end.Seq()-1
-	return now > s.used+keepFor || skipped && now > s.used+3*plan.Slot
+	return now > s.used+keepFor || skipped && now > s.used+2*plan.Slot
 }
 
 // Bytes is the length of all the video that is held.

@@ -141,7 +141,7 @@ func (b *backhaul) carryOut(place int, work relay.Work) {
 		if b.asked[r.To]++; r.To.Origin {
 			b.open, b.askers[place] = append(b.open, subscription{r, place}), true
 		} else if b.faults[r.To] == dead {
-			b.relays[place].Refused(b.now, r.To, r.Ref)
+			b.relays[place].Unsent(b.now, r)
 		} else {
 			b.relays[r.To.Place].Serve(b.now, place, r.Ref, r.From)
 		}

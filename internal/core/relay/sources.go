@@ -41,8 +41,10 @@ type answers struct {
 
 	probed  time.Duration // when it was last asked whether it is working
 	working bool          // it has said so since
-	// doubted says that it was left for being late, and has not made up for that.
-	doubted bool
+	// doubted says that it was left for being late, and has not made up for that. From hopelessAt on, it is not expected to.
+	doubted    bool
+	hopelessAt time.Duration
+	gone       bool // it has sent no part since there was no connection to it
 }
 
 // best is the first of a segment's parent and the origins that is not benched, or else the one that was benched first.
@@ -71,19 +73,34 @@ func (s *sources) isBenched(now time.Duration, source Source) bool { return now 
 // restore is for a link that has brought a part sooner than an origin, or a whole segment in good time.
 func (s *sources) restore(link Source) {
 	delete(s.benched, link)
-	s.doubt(link, false)
+	a := s.answers[link]
+	a.doubted = false
+	s.answers[link] = a
 }
 
-func (s *sources) doubt(link Source, doubted bool) {
-	a := s.answers[link]
-	a.doubted = doubted
-	s.answers[link] = a
+func (s *sources) doubt(now time.Duration, link Source) {
+	if a := s.answers[link]; !a.doubted {
+		a.doubted, a.hopelessAt = true, now+benchTime
+		s.answers[link] = a
+	}
+}
+
+func (s *sources) isGone(source Source) {
+	a := s.answers[source]
+	a.gone = true
+	s.answers[source] = a
+}
+
+// orphaned tells whether a parent is gone, or has long been late.
+func (s *sources) orphaned(now time.Duration, parent Source) bool {
+	a := s.answers[parent]
+	return a.gone || a.doubted && now >= a.hopelessAt
 }
 
 // answered notes a good part, which the source kept waiting so long.
 func (s *sources) answered(now time.Duration, source Source, waited time.Duration) {
 	a := s.answers[source]
-	a.last = now
+	a.last, a.gone = now, false
 	if waited >= a.longest || now > a.until {
 		a.longest, a.until = waited, now+benchTime
 	}
@@ -164,7 +181,7 @@ func (s *sources) allFailing(now time.Duration) bool {
 func (s *sources) left(now time.Duration, source Source) {
 	switch {
 	case !source.Origin:
-		s.doubt(source, true)
+		s.doubt(now, source)
 	case s.allFailing(now):
 		s.stay, s.stayUntil = min(4*max(s.stay, media.PartTime), benchTime), now+2*benchTime
 	case now > s.stayUntil:

@@ -45,7 +45,7 @@ const (
 	// Tree is as the tree has it.
 	Tree Route = iota
 	// The others are detours, which go round the link's parent to an origin: for a stripe that it fetches for its group, or for
-	// itself alone. Those of orphans, whose parents send them nothing, are the likeliest to be needed.
+	// itself alone. Those of orphans, whose parents have failed them, are the likeliest to be needed.
 	GroupOrphan
 	Orphan
 	GroupDetour

@@ -240,7 +240,7 @@ func TestBugSixtyLinksRecoverFromAnyFaultOfTheOrigins(t *testing.T) {
 				h.setWires(3 * h.oneCopy)
 				within := 5 * time.Second
 				if h.faults[relay.Source{}] == withholds && fault.lasts > within { // it is waited for, and its links then queue for their turns
-					within = 7 * time.Second
+					within = 6 * time.Second
 				}
 				h.play(within)
 				if h.play(8*time.Second-within).lowestLate > 0 {

@@ -166,7 +166,7 @@ func (c *Cache) carryOut() {
 			if s := c.sources[r.To]; s.conn != nil {
 				s.ask(r)
 			} else {
-				c.core.Refused(time.Since(c.started), r.To, r.Ref)
+				c.core.Unsent(time.Since(c.started), r)
 				again = true
 			}
 		}
