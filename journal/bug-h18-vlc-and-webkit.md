@@ -33,6 +33,9 @@ The library puts `muted` back after each change of rate. `make players` no longe
 For VLC, neither a tag in the playlist nor any of those options helps. Only one picture size for all rungs does. The encoder would then code six pictures of the top size,
 and the lowest rung would spread its 0.8 Mbit/s over that size, for every fan. We did not do that for one player. A VLC that opens one rung, as `2/index.m3u8`, never changes size.
 
+Random use of the page amid faults had also stalled twice, for 17 and 45 s, on full cores. Those two were not traced. After the mends of the page and the phone, three runs of five minutes
+in Chromium had 114 rounds of faults, and the picture was back within 10 s after each.
+
 ## Cost
 
 None.
