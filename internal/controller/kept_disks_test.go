@@ -252,3 +252,26 @@ func TestAPlanThatCameInASnapshotStillCounts(t *testing.T) {
 	h.start(h.names()...)
 	h.wantPlans()
 }
+
+// A follower that has fallen far behind is sent the leader's database. That must have its checksum, and the witness know of it.
+func TestADiskThatWasSentASnapshotIsProven(t *testing.T) {
+	skipUnlessSlow(t)
+	t.Parallel()
+	h := newHall(t, 3, 3, 30, withConsoles(t)).open()
+	behind, leader := h.names(h.leader())[0], h.leader()
+	h.pause(behind)
+	time.Sleep(3 * time.Second) // by then its connections are closed, and the entries to come do not wait in them
+	for api, i := newConsoleAPI(h), 0; i < 300; i++ {
+		api.drain(leader, "L1", true)
+	}
+	h.signal(syscall.SIGCONT, behind)
+	h.await("it has a snapshot", func() bool {
+		snapshots, _ := filepath.Glob(filepath.Join(h.dataDir(behind), "etcd", "member", "snap", "*.snap"))
+		return len(snapshots) > 0
+	})
+	h.awaitPlans()
+	h.kill(h.names()...)
+	h.start(h.names(leader)...)
+	h.wantPlans()
+	newConsoleAPI(h).wantDrains(h.names(leader), "L1")
+}

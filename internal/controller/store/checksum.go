@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"os"
+	"sync"
 
 	bolt "go.etcd.io/bbolt"
 	"go.etcd.io/etcd/server/v3/etcdserver/cindex"
@@ -99,6 +100,7 @@ func checkTrees(tx *bolt.Tx) error {
 // summingIndexer writes the checksum. etcd calls UnsafeSave just before each commit, under the database's lock.
 type summingIndexer struct {
 	cindex.ConsistentIndexer
+	mu sync.Mutex // held in UnsafeSave, since the last commit of a database may overlap those of the leader's snapshot that replaces it
 	// sums has each revision's as of the last commit. A revision never changes, so a new checksum must not bless one that has.
 	sums map[string]uint32
 	// altered is closed once one has. From then on the database gets no checksum.
@@ -107,6 +109,8 @@ type summingIndexer struct {
 
 func (s *summingIndexer) UnsafeSave(tx etcdbackend.UnsafeReadWriter) {
 	s.ConsistentIndexer.UnsafeSave(tx)
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	if s.sound() && !s.write(tx) {
 		close(s.altered)
 	}
