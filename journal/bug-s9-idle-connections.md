@@ -11,7 +11,7 @@ These ports counted connections, and made the next caller wait when they were fu
 ## Fix
 
 Every port now does as a link's public port did, with the same code (`inbound.Places`): it closes the oldest connection of the address that has the most. A connection that shows a certificate, a password or a key
-leaves those places, and a link may have four. A handshake may take 16 kB. `/metrics` is gathered for one request at a time.
+leaves those places, and a link may have four. A handshake may take 16 kB, and an address may begin 200 a second. `/metrics` is gathered for one request at a time.
 An RTMP caller can no longer have 10 MB set aside before it signs in. For headers, see [S1](bug-s1-tiny-fields.md).
 
 ## Cost

@@ -121,6 +121,29 @@ func TestBugANodeKeepsOnlyAFewConnectionsAndOnlyWhileItIsTrusted(t *testing.T) {
 	}
 }
 
+func TestBugOneAddressGetsOnlySoManyHandshakes(t *testing.T) {
+	l := listen(t, Port{Strangers: 4, TLS: &tls.Config{}})
+	go func() { _, _ = l.Accept() }()
+	heard := func(from byte) bool { // a handshake that has begun answers plain HTTP
+		conn := dial(t, l, from)
+		_, _ = io.WriteString(conn, "GET / HTTP/1.0\r\n\r\n")
+		answer, _ := io.ReadAll(conn)
+		return len(answer) > 0
+	}
+	if !heard(1) {
+		t.Fatal("the first call is refused")
+	}
+	l.mu.Lock()
+	for _, pace := range l.paces {
+		pace.SetLimit(0) // or it would fill again
+		pace.AllowN(time.Now(), int(pace.Tokens()))
+	}
+	l.mu.Unlock()
+	if heard(1) || !heard(2) {
+		t.Error("an address that has spent its allowance is heard, or another is not")
+	}
+}
+
 func TestALongHandshakeIsNotGathered(t *testing.T) {
 	l := listen(t, Port{Strangers: 1, TLS: &tls.Config{}})
 	go func() { _, _ = l.Accept() }()

@@ -12,6 +12,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/kestrel-fabric/kestrel/internal/inbound/greeting"
 	"github.com/kestrel-fabric/kestrel/internal/rawsock"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
@@ -20,6 +22,11 @@ import (
 
 const (
 	handshakeTime = 10 * time.Second
+	// A handshake takes about half a millisecond, so one address can take a tenth of a core. The burst allows for a
+	// venue whose nodes all call from one address. Those of trusted roles do not count.
+	handshakesPerSecond, handshakeBurst = 200, 2000
+	// mostAddresses bounds the record of who has shaken hands. Beyond it, everyone starts afresh.
+	mostAddresses = 4096
 	// A link needs one connection to a port, and another while it dials again. It may be stolen, so it gets few more.
 	placesPerLink = 4
 	// All encoders share one name, and so do all operators.
@@ -49,6 +56,7 @@ type Listener struct {
 	keys      *trust.Keys
 	strangers Places[netip.Addr]
 	named     Places[string]
+	paces     map[netip.Addr]*rate.Limiter  // of handshakes
 	nodes     map[*conn]tls.ConnectionState // those of named that have shown a certificate
 }
 
@@ -63,7 +71,7 @@ func (p Port) Listen(address string) (*Listener, error) {
 
 // On opens the port on a TCP listener.
 func (p Port) On(tcp net.Listener) *Listener {
-	l := &Listener{port: p, tcp: tcp, accepted: make(chan net.Conn), nodes: map[*conn]tls.ConnectionState{}}
+	l := &Listener{port: p, tcp: tcp, accepted: make(chan net.Conn), nodes: map[*conn]tls.ConnectionState{}, paces: map[netip.Addr]*rate.Limiter{}}
 	l.open, l.close = context.WithCancel(context.Background())
 	return l
 }
@@ -128,10 +136,28 @@ func (l *Listener) run() {
 			sleep.For(l.open, 50*time.Millisecond)
 		case l.port.TLS == nil:
 			l.hand(l.enter(tcp))
-		default:
+		case l.pace(tcp).Allow():
 			go l.shake(l.enter(tcp))
+		default:
+			_ = tcp.Close()
 		}
 	}
+}
+
+func addressOf(c net.Conn) netip.Addr { return c.RemoteAddr().(*net.TCPAddr).AddrPort().Addr() }
+
+// pace is the allowance of handshakes of a connection's address.
+func (l *Listener) pace(c net.Conn) *rate.Limiter {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	from := addressOf(c)
+	if l.paces[from] == nil {
+		if len(l.paces) == mostAddresses {
+			clear(l.paces)
+		}
+		l.paces[from] = rate.NewLimiter(handshakesPerSecond, handshakeBurst)
+	}
+	return l.paces[from]
 }
 
 func (l *Listener) hand(c net.Conn) {
@@ -152,7 +178,7 @@ func (l *Listener) enter(tcp net.Conn) *conn {
 	if l.strangers.Len() >= l.port.Strangers {
 		l.hangUp(l.strangers.Surplus().(*conn))
 	}
-	l.strangers.Take(tcp.RemoteAddr().(*net.TCPAddr).AddrPort().Addr(), c)
+	l.strangers.Take(addressOf(tcp), c)
 	return c
 }
 
@@ -189,9 +215,10 @@ func (l *Listener) identify(c *conn, state tls.ConnectionState) error {
 	if err != nil {
 		return err
 	}
-	most := placesPerName
-	if peer.Role == trust.Link {
-		most = placesPerLink
+	most := placesPerLink
+	if peer.Role != trust.Link {
+		most = placesPerName
+		l.pace(c).AllowN(time.Now(), -1) // gives the handshake back
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
