@@ -109,7 +109,7 @@ func (h *hall) fill() *crowd {
 	c.awaitPlaying()
 	ctx, cancel := context.WithCancel(h.t.Context())
 	var cutting sync.WaitGroup
-	origins := h.origins(h.venue.Origins...)
+	origins := slices.Clone(h.venue.Origins)
 	cutting.Go(func() { c.cutReplays(ctx, origins) })
 	c.stop = func() { cancel(); cutting.Wait() }
 	h.t.Cleanup(c.stop)
@@ -130,9 +130,11 @@ func (h *hall) origins(origins ...venue.Origin) *ingest.Client {
 	return client
 }
 
-func (c *crowd) cutReplays(ctx context.Context, origins *ingest.Client) {
+// cutReplays reads the operator's keys for each cut, as `kestrel replay` does. Those of dropped roots open nothing.
+func (c *crowd) cutReplays(ctx context.Context, origins []venue.Origin) {
 	for i := 0; sleep.For(ctx, replayEvery); i++ {
-		replay, err := origins.Cut(context.WithoutCancel(ctx), ingest.Cut{Name: fmt.Sprint("goal-", i), Feed: "main", Seconds: 2 * replaySegments})
+		client := c.origins(origins...)
+		replay, err := client.Cut(context.WithoutCancel(ctx), ingest.Cut{Name: fmt.Sprint("goal-", i), Feed: "main", Seconds: 2 * replaySegments})
 		if err == nil {
 			c.replays = append(c.replays, replay.Name)
 			err = c.tapper.watchReplay(replay.Name)
