@@ -39,6 +39,8 @@ type Port struct {
 	Strangers int
 	// TLS is nil for a port that has none.
 	TLS *tls.Config
+	// Raw reads and writes through package rawsock, for a port that carries video.
+	Raw bool
 	// Wrap, unless nil, adds a layer between each socket and TLS. It must pass Close on.
 	Wrap func(net.Conn) net.Conn
 }
@@ -169,7 +171,10 @@ func (l *Listener) hand(c net.Conn) {
 }
 
 func (l *Listener) enter(tcp net.Conn) *conn {
-	c := &conn{Conn: greeting.Conn{Conn: rawsock.Over(tcp)}, tcp: tcp.(*net.TCPConn), listener: l}
+	c := &conn{Conn: greeting.Conn{Conn: tcp}, tcp: tcp.(*net.TCPConn), listener: l}
+	if l.port.Raw {
+		c.Conn.Conn = rawsock.Over(tcp)
+	}
 	if l.port.TLS == nil {
 		c.Over()
 	}

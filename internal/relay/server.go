@@ -101,7 +101,7 @@ const strangers = 512
 
 // Listen opens the listener that a Server must be served on.
 func Listen(address string, config *tls.Config) (*inbound.Listener, error) {
-	return inbound.Port{Strangers: strangers, TLS: config, Wrap: func(c net.Conn) net.Conn { return newSocket(c) }}.Listen(address)
+	return inbound.Port{Strangers: strangers, TLS: config, Raw: true, Wrap: func(c net.Conn) net.Conn { return newSocket(c) }}.Listen(address)
 }
 
 // Serve runs an HTTP server on a listener from Listen until ctx ends, and returns when all its calls and supply
