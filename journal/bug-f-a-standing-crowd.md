@@ -35,6 +35,18 @@ These figures are for this mend together with F-B, F-1, F-2, F-4 and F-5. Each i
 
 So they cost up to 0.004 of quality. Of wild nights 8001 to 8120, which played no part in the design, 21 broke promise 5 before and 11 do now.
 
+Drills of 210 to 225 seats on 3 links, once each, with cores under half busy on average:
+
+| Evening | Covered wait p99 before, s | After |
+|---|---|---|
+| Most of the crowd stands up | 19.2, with 713 steady waits | 1.34, with none |
+| Two wires sag to a third, first seed | 0.41 | 0.28 |
+| Second seed | 0.49 | 0.66 |
+| Third seed | 0.34 | 0.33 |
+| Two wires sag to 70%, and there is a goal | 0.10 | 0.11 |
+
+The first, second and fourth rows are of a build that had only the probes and the first form of F-B.
+
 A queued path is polled once more after each rest. Probes suppose that a full wire delays every path by over 16 ms. An access point that lets a path's first packets overtake
 its queue may hide a sag from them. That was not tried.
 
