@@ -21,7 +21,7 @@ Links no longer reckon the origins' window for themselves.
 | Hard case | What happens |
 |---|---|
 | Two origins differ | Of two statements with the same front, the one that holds more seqs counts, at the link and at the phone. |
-| An old statement is repeated | It outdates nothing, so it is not even checked. Until the other links have answered, a viewing does not act on what it lacks. |
+| An old statement is repeated | It outdates nothing, so it is not even checked. Until the other links have answered, a seek is not taken to be ahead of the camera. |
 | The name goes back to an earlier encoder | The origin raises that take's order above its rival's. |
 | Origins restart with nothing | A take's order is at least the time at which they learned of it. |
 | They do so with their clocks set back | The new take has a lower order. It gets the name when it moves on while the old one has stood still for 6 s. |
@@ -33,7 +33,7 @@ A statement is signed once a segment, and not once a part, since a browser takes
 ## Cost
 
 The protocol is version 8. A path carries about 150 bytes more for each segment, and a phone checks one more signature for each segment and each tap. An origin signs one statement for each replay when it starts.
-A seek outside the window waits for every working link's answer, or 0.5 s. A liar can raise the live delay to 6 s, where it could set any before.
+A seek to a point that is not yet filmed waits for every working link's answer, or 0.5 s. A liar can raise the live delay to 6 s, where it could set any before.
 
 ## Tests
 

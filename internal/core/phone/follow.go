@@ -91,8 +91,8 @@ func (v *viewing) leaves(c *clock) bool {
 	return c.reached(v.due + leaveAfter)
 }
 
-// informed tells whether the links have had their say. Until then the only statement in hand may be an old one, and what that
-// lacks may be there.
+// informed tells whether the links have had their say. Until then the only statement in hand may be an old one, by which the
+// camera has not got so far, or one of a take that is not the name's.
 func (v *viewing) informed(c *clock, ps *paths) bool {
 	return v.started || ps.answered() || c.reached(v.due+leaveAfter)
 }
@@ -115,9 +115,9 @@ func (v *viewing) belongsAt(c *clock, ps *paths, stated *media.Statement, aim ti
 	case !stays && live > seq+1 && (stalled || lag > mostLag):
 		return stated.HeldFrom(live)
 	case !stalled || len(v.segments) > 0 && v.segments[0].parts[v.next.Index()].Whole:
-	case seq < stated.Oldest && v.informed(c, ps): // the oldest is about to leave the window too
+	case seq < stated.Oldest: // the oldest is about to leave the window too
 		return stated.HeldFrom(min(stated.Oldest+1, live))
-	case stated.HeldFrom(seq) > seq && v.informed(c, ps):
+	case stated.HeldFrom(seq) > seq:
 		return stated.HeldFrom(seq)
 	case !v.started && seq > stated.Front+1 && ps.filming(c.now, v.feed.Take) && v.informed(c, ps): // a stopped camera is waited for
 		return live

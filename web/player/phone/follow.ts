@@ -84,8 +84,8 @@ function belongsAt(v: Viewing, c: Clock, paths: Paths, stated: Statement, aim: D
     (positionOf(stated.front) - v.next) * PART_TIME + Math.max(0, v.due - c.now) - aim - (v.cued ? MOST_LAG : 0);
   if (!stays && live > seq + 1 && (stalled || lag > MOST_LAG)) return heldFrom(stated, live);
   if (!stalled || nextIsWhole(v)) return seq;
-  if (seq < stated.oldest && informed(v, c, paths)) return heldFrom(stated, Math.min(stated.oldest + 1, live));
-  if (heldFrom(stated, seq) > seq && informed(v, c, paths)) return heldFrom(stated, seq);
+  if (seq < stated.oldest) return heldFrom(stated, Math.min(stated.oldest + 1, live));
+  if (heldFrom(stated, seq) > seq) return heldFrom(stated, seq);
   const early = !v.started && seq > stated.front + 1 && paths.filming(c.now, v.feed.take);
   if (early && informed(v, c, paths)) return live;
   const stuck = v.started && indexOf(v.next) > 0 && v.segments[0].rung > 0 && seqOf(v.feed.end) > seq;
