@@ -24,6 +24,21 @@ With turns nobody has to be believed, and a link with a dead parent goes first. 
 The protocol has `Cancel`, `AskReceipt` and `Receipt`, and `Fetch` says whether the link is an orphan. Detours carry at most 256 kB a round trip from each origin. While the origins are behind, they
 take a fifth to a half of the wire, and about half of those bytes come too late to be of use. For 8 s after both origins were late, one that freezes is waited for up to 3 s.
 
+## The drill
+
+`make supply`, with 240 fans at a fifth of the rates on five cores, once each. These are the seconds from the end of a fault until all fans play.
+
+| The first link is | Stop of 2 s | Sag of 2 s | Stop of 10 s | Sag of 10 s |
+|---|---|---|---|---|
+| well | 0.7 | 0 | 1.7 | 0.7 |
+| dead | 0.8 | 0 | 1.3 | 0.3 |
+| slow to send | 0.7 | 0 | 1.4 | 0.2 |
+| slow to receive | 0.7 | 0.6 | 1.4 | 0.6 |
+| cut from the origins | 0.8 | 0 | **5.1** | 0.2 |
+
+The last run missed the limit of 5 s for two fans, and its machine was full for 10 s. The origins' load came back to within 13% each time. Before links caught up at the lowest rung, a stop of 10 s
+took 5.7 s with the relay dead and 6.0 s with it slow, for 300 fans on full cores.
+
 ## Tests
 
 `TestBugFansRecoverAfterTheOriginsStoodStillForTwoSeconds` has real processes. In virtual time, with the real queues and turns on narrow wires: `TestBugLinksRecoverAfterTheOriginsHaveFallenBehind`,
