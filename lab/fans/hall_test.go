@@ -47,6 +47,8 @@ type fansSetup struct {
 	liveDelay float64
 	// realVideo is for cameras that run ffmpeg, whose bytes the hall cannot make again.
 	realVideo bool
+	// dark leaves it to the test to start the nodes.
+	dark bool
 }
 
 // fansHall is a running venue. Its times are seconds since all its nodes were first ready.
@@ -61,6 +63,8 @@ type fansHall struct {
 	authority *trust.Authority
 	keys      []ed25519.PublicKey
 	edges     map[[2]string]*fansEdge // by who dials whom
+	detours   map[string]string       // by link: where new phones dial in place of its public address
+	linksLost int                     // how many are gone for good
 	zero      time.Time
 	tickets   atomic.Int32
 
@@ -87,6 +91,7 @@ func fansOpen(t *testing.T, s fansSetup) *fansHall {
 	c := cluster.New(t, cluster.Config{Venue: v, Records: true})
 	h := &fansHall{
 		fansSetup: s, Cluster: c, t: t, bin: c.Program(), venue: v, edges: map[[2]string]*fansEdge{}, zero: time.Now(),
+		detours: map[string]string{},
 		lastSeq: map[string]int{}, filmed: map[fansSource]float64{}, short: map[fansSource]bool{},
 		takes: map[media.ID]fansSource{}, sound: map[fansChecked]fansSource{}, breaches: map[string][]string{},
 	}
@@ -101,7 +106,9 @@ func fansOpen(t *testing.T, s fansSetup) *fansHall {
 	for _, name := range slices.Concat(h.names('o'), h.names('L'), []string{node.EncoderFolder}) {
 		rig.Must(t, h.venueOf(name).Save(h.path(name, node.VenueFile)))
 	}
-	h.Open()
+	if !s.dark {
+		h.Open()
+	}
 	h.zero = time.Now()
 	return h
 }

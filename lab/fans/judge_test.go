@@ -225,7 +225,7 @@ func (h *fansHall) judgeSeek(p *fansPhone, v fansViewing) (seeks, angles int) {
 
 // judgeEnd wants every fan who has stayed on a camera to be near it again, and within a rung of an even share of the links.
 func (h *fansHall) judgeEnd() {
-	share := plan.Kbps(h.links) * h.linkKbps.Payload() / plan.Kbps(len(h.phones)+len(h.stocks))
+	share := plan.Kbps(h.links-h.linksLost) * h.linkKbps.Payload() / plan.Kbps(len(h.phones)+len(h.stocks))
 	fair := plan.Rung(sort.Search(len(h.ladder), func(i int) bool { return h.ladder[i] > share }) - 1)
 	rungs := make([]int, len(h.ladder))
 	for _, p := range h.phones {
