@@ -49,10 +49,10 @@ seeds: build deps ## Drill EVENING, a small hall amid random faults, from the fi
 	tools/seeds bin/kestrel-lab $(EVENING) runs/seeds $(SEEDS) $$(( ($$(nproc) + 3) / 4 ))
 
 .PHONY: random
-random: deps ## Use the phone, the Go client and the page at random amid faults, from SEED on; takes about 8 minutes
+random: deps ## Use the phone, the Go client and the page at random amid faults, from SEED on; takes about 11 minutes
 	go test ./internal/core/phone -count=1 -run RandomUse -random-first $(SEED) -random-seeds 1000
 	go test -race ./lab/attack -count=1 -run RandomCalls -random
-	go test ./lab/demo -count=1 -timeout 30m -run RandomUse -random-for 5m -random-seed $(SEED)
+	go test ./lab/demo -count=1 -timeout 30m -run 'RandomUse|PageAmidFaults' -page-faults -random-for 5m -random-seed $(SEED)
 
 .PHONY: sweep
 sweep: build ## Simulate NIGHTS wild evenings from the seed FIRST on, and list the ten worst
