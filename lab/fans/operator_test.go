@@ -140,8 +140,9 @@ func TestNightReturningOrigins(t *testing.T) {
 				n.breach("P69", "with %s down, kestrel replay says %q and %v", name, said, err)
 			}
 		}
+		n.trouble(fmt.Sprintf("withdrawal of missed-%d-0", i))
 		said, err := n.command(node.OperatorFolder, "withdraw", fmt.Sprintf("missed-%d-0", i))
-		if n.trouble(fmt.Sprintf("withdrawal of missed-%d-0", i)); err != nil || !strings.Contains(said, "withdrawn on "+other+"\n") || !strings.Contains(said, "warning: "+name) {
+		if err != nil || !strings.Contains(said, "withdrawn on "+other+"\n") || !strings.Contains(said, "warning: "+name) {
 			n.breach("P69", "with %s down, kestrel withdraw says %q and %v", name, said, err)
 		}
 		want, over := n.savedReplays(1-i%2), func() {}
@@ -152,11 +153,13 @@ func TestNightReturningOrigins(t *testing.T) {
 		from := n.now()
 		n.start(name)
 		if alone {
-			// The encoder has a part to send only every 0.2 s.
-			n.within(1.2, "P64", name+" alone has sent a link live video", func() bool {
+			n.within(4, "P64", name+" alone has sent a link live video", func() bool {
 				text, _ := n.Ops(name, "/metrics")
 				return strings.Contains(text, "\nkestrel_origin_sent_bytes_total ") && !strings.Contains(text, "\nkestrel_origin_sent_bytes_total 0\n")
 			})
+			if n.now() > from+1.2 { // the encoder has a part to send only every 0.2 s
+				n.breach("P64", "%s started at %.2f s, and sent no live video for %.2f s", name, from, n.now()-from)
+			}
 			if n.until(from + 4); empty && n.ready(name)() {
 				n.breach("P64", "%s is ready with an empty disk, and has not heard from %s", name, other)
 			}
