@@ -126,6 +126,19 @@ func TestNightResume(t *testing.T) {
 	n.end()
 }
 
+// startOriginAlone starts an origin whose peer sends nothing, and times its first live video.
+func (h *fansHall) startOriginAlone(name string) {
+	from := h.now()
+	h.start(name)
+	h.within(4, "P64", name+" alone has sent a link live video", func() bool {
+		text, _ := h.Ops(name, "/metrics")
+		return strings.Contains(text, "\nkestrel_origin_sent_bytes_total ") && !strings.Contains(text, "\nkestrel_origin_sent_bytes_total 0\n")
+	})
+	if h.now() > from+1.2 { // the encoder has a part to send only every 0.2 s
+		h.breach("P64", "%s started at %.2f s, and sent no live video for %.2f s", name, from, h.now()-from)
+	}
+}
+
 // Origins return after missing replays, on kept disks and on empty ones, and then while the other hangs.
 func TestNightReturningOrigins(t *testing.T) {
 	n := begin(t, fansSetup{})
@@ -150,16 +163,10 @@ func TestNightReturningOrigins(t *testing.T) {
 			over = n.trouble("origins")
 			n.signal(syscall.SIGSTOP, other)
 		}
-		from := n.now()
-		n.start(name)
-		if alone {
-			n.within(4, "P64", name+" alone has sent a link live video", func() bool {
-				text, _ := n.Ops(name, "/metrics")
-				return strings.Contains(text, "\nkestrel_origin_sent_bytes_total ") && !strings.Contains(text, "\nkestrel_origin_sent_bytes_total 0\n")
-			})
-			if n.now() > from+1.2 { // the encoder has a part to send only every 0.2 s
-				n.breach("P64", "%s started at %.2f s, and sent no live video for %.2f s", name, from, n.now()-from)
-			}
+		if from := n.now(); !alone {
+			n.start(name)
+		} else {
+			n.startOriginAlone(name)
 			if n.until(from + 4); empty && n.ready(name)() {
 				n.breach("P64", "%s is ready with an empty disk, and has not heard from %s", name, other)
 			}

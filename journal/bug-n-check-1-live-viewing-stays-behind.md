@@ -1,0 +1,23 @@
+# N-check-1: a live viewing stays 7 s behind the camera after an outage
+
+## How it showed
+
+The encoders were cut from both origins for 9 s, in a hall whose links were full. Most phones then played 7.3 s behind the camera for 9 to 18 s, and three of 24 still did after 35 s.
+After several short restarts of both origins, half of them were over 5.6 s behind.
+
+## Cause
+
+The encoder sends its backlog oldest first, and a stalled phone resumes on the first segment that comes. That is just too near the camera for it to skip (`belongsAt`). A viewing plays faster only
+while it has half of its aim in hand, and on a full link it gets no more than its bitrate, so it never has.
+
+## What was tried
+
+Nothing yet.
+
+## Cost
+
+None.
+
+## Tests
+
+`TestBugLiveViewingsReturnToTheCameraAfterTheEncodersBacklog`, and the nights `Hole` and `BothOrigins` with seed 31337.
