@@ -12,6 +12,7 @@ stalled, and without a stall it moved only when 16 s behind.
 ## Fix
 
 A viewing starts no earlier than the take's oldest seq. A live one moves without a stall once its screen is 4 s further behind the origin's signed front than its aim.
+A live seek may be twice that far back, but only until it has caught up: with a lasting allowance, a night of real processes ended with one fan 6.9 s behind.
 
 ## Cost
 
@@ -19,4 +20,4 @@ A viewing that has fallen that far behind now skips, where it used to catch up o
 
 ## Tests
 
-`TestBugANewTakeIsPlayedFromItsFirstSegment` and `TestBugAPhoneThatWakesToOldPiecesReturnsToTheCamera` in virtual time. With real processes, `TestBugAnEncodersRestartStallsFansForAboutThreeSecondsAtMost` and `TestBugAPhoneThatWasStoppedReturnsToTheCamera`.
+`TestBugANewTakeIsPlayedFromItsFirstSegment`, `TestBugAViewingThatBeganWithALiveSeekReturnsToTheCameraLikeAnyOther` and `TestBugAPhoneThatWakesToOldPiecesReturnsToTheCamera` in virtual time. With real processes, `TestBugAnEncodersRestartStallsFansForAboutThreeSecondsAtMost` and `TestBugAPhoneThatWasStoppedReturnsToTheCamera`.

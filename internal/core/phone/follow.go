@@ -15,7 +15,7 @@ import (
 const (
 	// leaveAfter is how long a viewing waits before it gives up what it was waiting for.
 	leaveAfter = plan.Slot
-	// mostLag is how much further behind the camera than its aim a live viewing plays on. One that was given its point may be twice that.
+	// mostLag is how much further behind the camera than its aim a live viewing plays on. A live seek may start twice that far back.
 	mostLag = 2 * plan.SegmentTime
 )
 
@@ -108,6 +108,9 @@ func (v *viewing) belongsAt(c *clock, ps *paths, stated *media.Statement, aim ti
 	seq, live := v.next.Seq(), v.liveStart(c.now, aim)
 	stays := v.rewound || v.cued && !v.started && live <= seq+proto.MaxWishes
 	stalled, lag := c.reached(v.due), v.next.Until(media.PositionOf(stated.Front, 0))+max(0, v.due-c.now)-aim
+	if v.started && !v.rewound && lag <= mostLag/2 { // a live seek has caught up, and is now like a tap
+		v.cued = false
+	}
 	if v.cued {
 		lag -= mostLag
 	}

@@ -115,6 +115,21 @@ func TestBugAPhoneThatWakesToOldPiecesReturnsToTheCamera(t *testing.T) {
 	}
 }
 
+func TestBugAViewingThatBeganWithALiveSeekReturnsToTheCameraLikeAnyOther(t *testing.T) {
+	t.Parallel()
+	for phase := range time.Duration(10) {
+		h := watching(t, live(1, 0, 0))
+		h.seek(phone.Cue{Take: 1, At: h.now - liveDelay, Live: true})
+		h.run(8*time.Second + phase*media.PartTime)
+		h.stopped = true
+		h.run(10 * time.Second)
+		h.stopped = false
+		if h.run(9 * time.Second); h.behind(h.last()) > liveDelay+2*plan.SegmentTime {
+			t.Errorf("at phase %d it is %v behind, after %s", phase, h.behind(h.last()), h.story())
+		}
+	}
+}
+
 // An encoder has given two origins different bytes for one segment, and each link has them from another.
 func TestBugAPhoneNeverJoinsThePartsOfTwoContents(t *testing.T) {
 	t.Parallel()

@@ -80,8 +80,9 @@ function belongsAt(v: Viewing, c: Clock, paths: Paths, stated: Statement, aim: D
   const [seq, live] = [seqOf(v.next), liveStart(v, c.now, aim)];
   const stays = v.rewound || (v.cued && !v.started && live <= seq + MAX_WISHES);
   const stalled = c.reached(v.due);
-  const lag =
-    (positionOf(stated.front) - v.next) * PART_TIME + Math.max(0, v.due - c.now) - aim - (v.cued ? MOST_LAG : 0);
+  let lag = (positionOf(stated.front) - v.next) * PART_TIME + Math.max(0, v.due - c.now) - aim;
+  if (v.started && !v.rewound && lag <= MOST_LAG / 2) v.cued = false;
+  if (v.cued) lag -= MOST_LAG;
   if (!stays && live > seq + 1 && (stalled || lag > MOST_LAG)) return heldFrom(stated, live);
   if (!stalled || nextIsWhole(v)) return seq;
   if (seq < stated.oldest) return heldFrom(stated, Math.min(stated.oldest + 1, live));
