@@ -36,7 +36,8 @@ take a fifth to a half of the wire, and about half of those bytes come too late 
 | slow to receive | 0.7 | 0.6 | 1.4 | 0.6 |
 | cut from the origins | 0.8 | 0 | **5.1** | 0.2 |
 
-The last run missed the limit of 5 s for two fans, and its machine was full for 10 s. The origins' load came back to within 13% each time. Before links caught up at the lowest rung, a stop of 10 s
+The last run missed the limit of 5 s for two fans, and its machine was full for 10 s. It took 4.9 s once a deaf link that is held up no longer seemed to hear,
+so the margin is thin: the late fans are on the links just below the one that is cut off. The origins' load came back to within 13% each time. Before links caught up at the lowest rung, a stop of 10 s
 took 5.7 s with the relay dead and 6.0 s with it slow, for 300 fans on full cores.
 
 ## Tests

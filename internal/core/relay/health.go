@@ -17,7 +17,7 @@ const (
 
 // health is how well the link is supplied, whoever is at fault.
 type health struct {
-	// What has come while the link itself stood still is yet to be read, so silence counts only from wokeAt.
+	// What has come while the link itself stood still is yet to be read, so silence counts only from wokeAt, unless it was deaf already.
 	advancedAt, wokeAt time.Duration
 	keptAt             time.Duration // the last part
 	keptUpAt           time.Duration
@@ -36,7 +36,10 @@ func (r *Relay) Trouble() (deaf, slow bool) { return r.health.deaf, r.health.slo
 func (r *Relay) reviewHealth(now time.Duration) {
 	h := &r.health
 	if now > h.advancedAt+media.PartTime {
-		h.wokeAt, h.keptUpAt = now, now
+		h.keptUpAt = now
+		if !h.deaf {
+			h.wokeAt = now
+		}
 	}
 	coming, behind := 0, 0
 	for _, s := range r.held {

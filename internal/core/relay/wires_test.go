@@ -287,4 +287,9 @@ func TestBugALinkKnowsWhenItsVideoComesSlowly(t *testing.T) {
 	if deaf, _ := troubled(); deaf < 19 {
 		t.Errorf("with the origins stopped, %d links are deaf", deaf)
 	}
+	h.now += plan.Slot // the links stand still as well
+	h.run(tick)
+	if deaf, _ := troubled(); deaf < 19 {
+		t.Errorf("after a pause of their own, %d links are deaf", deaf)
+	}
 }
