@@ -11,8 +11,8 @@ stalled, and without a stall it moved only when 16 s behind.
 
 ## Fix
 
-A viewing starts no earlier than the take's oldest seq. A live one moves without a stall once its screen is 4 s further behind the origin's signed front than its aim.
-A live seek may be twice that far back, but only until it has caught up: with a lasting allowance, a night of real processes ended with one fan 6.9 s behind.
+A viewing starts no earlier than the take's oldest seq. A live one moves without a stall once its screen is 2 s further behind the origin's signed front than its aim.
+A live seek may be 8 s back, but only until it has caught up. A first limit of 4 s left fans 6.7 s behind for good in `TestNightHole`, whose links are too full for catching up.
 
 ## Cost
 
@@ -20,4 +20,4 @@ A viewing that has fallen that far behind now skips, where it used to catch up o
 
 ## Tests
 
-`TestBugANewTakeIsPlayedFromItsFirstSegment`, `TestBugAViewingThatBeganWithALiveSeekReturnsToTheCameraLikeAnyOther` and `TestBugAPhoneThatWakesToOldPiecesReturnsToTheCamera` in virtual time. With real processes, `TestBugAnEncodersRestartStallsFansForAboutThreeSecondsAtMost` and `TestBugAPhoneThatWasStoppedReturnsToTheCamera`.
+`TestBugANewTakeIsPlayedFromItsFirstSegment`, `TestBugAViewingThatCannotCatchUpReturnsToTheCamera`, `TestBugAViewingThatBeganWithALiveSeekReturnsToTheCameraLikeAnyOther` and `TestBugAPhoneThatWakesToOldPiecesReturnsToTheCamera` in virtual time. With real processes, `TestBugAnEncodersRestartStallsFansForAboutThreeSecondsAtMost` and `TestBugAPhoneThatWasStoppedReturnsToTheCamera`.

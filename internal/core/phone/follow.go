@@ -15,8 +15,9 @@ import (
 const (
 	// leaveAfter is how long a viewing waits before it gives up what it was waiting for.
 	leaveAfter = plan.Slot
-	// mostLag is how much further behind the camera than its aim a live viewing plays on. A live seek may start twice that far back.
-	mostLag = 2 * plan.SegmentTime
+	// mostLag is how much further behind the camera than its aim a live viewing plays on. On full links it could never catch up.
+	// A live seek may start seekLag further back still.
+	mostLag, seekLag = plan.SegmentTime, 3 * plan.SegmentTime
 )
 
 // identify takes the first word of any link for what the tap was for, if that fits what is signed, and tells whether this is that.
@@ -108,11 +109,11 @@ func (v *viewing) belongsAt(c *clock, ps *paths, stated *media.Statement, aim ti
 	seq, live := v.next.Seq(), v.liveStart(c.now, aim)
 	stays := v.rewound || v.cued && !v.started && live <= seq+proto.MaxWishes
 	stalled, lag := c.reached(v.due), v.next.Until(media.PositionOf(stated.Front, 0))+max(0, v.due-c.now)-aim
-	if v.started && !v.rewound && lag <= mostLag/2 { // a live seek has caught up, and is now like a tap
+	if v.started && !v.rewound && lag <= 0 { // a live seek has caught up, and is now like a tap
 		v.cued = false
 	}
 	if v.cued {
-		lag -= mostLag
+		lag -= seekLag
 	}
 	switch {
 	case !stays && live > seq+1 && (stalled || lag > mostLag):

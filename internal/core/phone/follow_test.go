@@ -150,3 +150,19 @@ func TestBugAPhoneNeverJoinsThePartsOfTwoContents(t *testing.T) {
 		}
 	}
 }
+
+// On full links it could never catch up. The phone is stopped for just long enough to be over a segment too far back.
+func TestBugAViewingThatCannotCatchUpReturnsToTheCamera(t *testing.T) {
+	t.Parallel()
+	for phase := range time.Duration(10) {
+		h := watching(t, live(1, 0, 0))
+		h.move(300, 300)
+		h.run(8*time.Second + phase*media.PartTime)
+		h.stopped = true
+		h.run(6400 * ms)
+		h.stopped = false
+		if h.run(4 * time.Second); h.behind(h.last()) > liveDelay+time.Second+plan.SegmentTime+media.PartTime {
+			t.Errorf("at phase %d it is %v behind, after %s", phase, h.behind(h.last()), h.story())
+		}
+	}
+}

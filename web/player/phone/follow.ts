@@ -8,6 +8,7 @@ import {
   MOST_QUIET,
   PARTS,
   PART_TIME,
+  SEEK_LAG,
   SEGMENT_TIME,
 } from "../generated";
 import { indexOf, positionOf, seqOf } from "../media";
@@ -81,8 +82,8 @@ function belongsAt(v: Viewing, c: Clock, paths: Paths, stated: Statement, aim: D
   const stays = v.rewound || (v.cued && !v.started && live <= seq + MAX_WISHES);
   const stalled = c.reached(v.due);
   let lag = (positionOf(stated.front) - v.next) * PART_TIME + Math.max(0, v.due - c.now) - aim;
-  if (v.started && !v.rewound && lag <= MOST_LAG / 2) v.cued = false;
-  if (v.cued) lag -= MOST_LAG;
+  if (v.started && !v.rewound && lag <= 0) v.cued = false;
+  if (v.cued) lag -= SEEK_LAG;
   if (!stays && live > seq + 1 && (stalled || lag > MOST_LAG)) return heldFrom(stated, live);
   if (!stalled || nextIsWhole(v)) return seq;
   if (seq < stated.oldest) return heldFrom(stated, Math.min(stated.oldest + 1, live));
