@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
 )
 
 // The library that reads boxes believes the sizes and counts in them. A 64-bit size can lead it back to an earlier box, and a
@@ -17,6 +19,22 @@ const (
 	// maxBoxes leaves room for a fragment to each frame.
 	maxBoxes = 8 * maxFrames
 )
+
+// ReadInit is the library's reading of an init segment, made safe for any bytes.
+func ReadInit(init []byte) (parsed fmp4.Init, err error) {
+	if init, err = safeHeader(init); err == nil {
+		err = parsed.Unmarshal(bytes.NewReader(init))
+	}
+	return parsed, err
+}
+
+// ReadFragments is the same for some of a segment.
+func ReadFragments(video []byte) (fragments fmp4.Parts, err error) {
+	if err = new(census).walk("", video); err == nil {
+		err = fragments.Unmarshal(video)
+	}
+	return fragments, err
+}
 
 // cutBox takes the first box off some bytes, of which there are at least boxHeader.
 func cutBox(b []byte) (name string, body, rest []byte, err error) {

@@ -41,11 +41,7 @@ type Header struct {
 
 // ParseHeader reads an init segment with one H.264 track and at most one AAC track.
 func ParseHeader(init []byte) (*Header, error) {
-	var parsed fmp4.Init
-	init, err := safeHeader(init)
-	if err == nil {
-		err = parsed.Unmarshal(bytes.NewReader(init))
-	}
+	parsed, err := ReadInit(init)
 	if err != nil {
 		return nil, fmt.Errorf("%w header: %w", ErrMalformed, err)
 	}
@@ -125,11 +121,8 @@ func far(a, b float64) bool { return max(a-b, b-a) > tolerance.Seconds() }
 
 // tracks joins the fragments of each of the header's tracks, and returns them in the order of their IDs.
 func (h *Header) tracks(video []byte) (tracks []*fmp4.PartTrack, err error) {
-	if err := new(census).walk("", video); err != nil {
-		return nil, err
-	}
-	var fragments fmp4.Parts
-	if err := fragments.Unmarshal(video); err != nil {
+	fragments, err := ReadFragments(video)
+	if err != nil {
 		return nil, err
 	}
 	joined, unclaimed := map[int]*fmp4.PartTrack{}, len(video)

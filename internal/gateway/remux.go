@@ -13,6 +13,7 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts"
 	tscodecs "github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts/codecs"
 
+	"github.com/kestrel-fabric/kestrel/internal/cmaf"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 )
 
@@ -50,9 +51,9 @@ func (r *remuxer) remux(init, part []byte, at media.Position) ([]byte, error) {
 	}
 	chunks, rest := cutChunks(append(r.rest, part...))
 	r.rest = rest
-	var header fmp4.Init
-	var parts fmp4.Parts
-	if err := errors.Join(header.Unmarshal(bytes.NewReader(init)), parts.Unmarshal(chunks)); err != nil {
+	header, headerErr := cmaf.ReadInit(init)
+	parts, partsErr := cmaf.ReadFragments(chunks)
+	if err := errors.Join(headerErr, partsErr); err != nil {
 		return nil, err
 	}
 	if r.writer == nil {

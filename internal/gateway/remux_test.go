@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts"
 
+	"github.com/kestrel-fabric/kestrel/internal/cmaf"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 )
 
@@ -74,4 +76,19 @@ func FuzzRemux(f *testing.F) {
 			t.Errorf("%d bytes are not whole packets", len(packets))
 		}
 	})
+}
+
+// An origin does not read a header's user data, so it accepts this one. The library would make a list of four billion frames.
+func TestBugTheGatewayIsNotExhaustedByAHeaderThatAnOriginAccepts(t *testing.T) {
+	init, segment := oneFrame(t, 1, 1)
+	data := []byte("\x00\x00\x00\x18udta" + "\x00\x00\x00\x10trun\x00\x00\x00\x00\xff\xff\xff\xfe")
+	size := init[bytes.Index(init, []byte("moov"))-4:]
+	binary.BigEndian.PutUint32(size, binary.BigEndian.Uint32(size)+uint32(len(data)))
+	init = append(init, data...)
+	if _, err := cmaf.ParseHeader(init); err != nil {
+		t.Fatal(err)
+	}
+	if packets, err := new(remuxer).remux(init, segment, media.PositionOf(1, 0)); err != nil || len(packets) == 0 {
+		t.Errorf("it made %d bytes: %v", len(packets), err)
+	}
 }
