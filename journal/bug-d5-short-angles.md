@@ -19,8 +19,16 @@ Taking each angle from a different origin was not chosen: no origin could then c
 ## Cost
 
 A cut is held up by as much as its latest camera is behind the end mark: nothing for a mark at the desk's picture on wired cameras, up to 0.2 s with no mark, and at
-most 5 s more than the venue's longest `delay_ms`. A camera that has just failed costs up to 3 s. While the origins are cut off from each other, and a camera reaches only one, its angle may be left out, with a warning.
+most 5 s more than the venue's longest `delay_ms`. A camera that has just failed costs up to 3 s.
 
 ## Tests
 
 `TestBugACutWaitsForTheCamerasThatAreOnTheAir` in virtual time, `TestBugAnAngleWhosePicturesArriveLaterStillCoversTheMarks` and `TestBugAnAngleThatReachesOneOriginStillCoversTheMarks`.
+
+## Attacked
+
+An independent review broke it with origins that are cut off from each other, each with the lead and one other camera. One angle was saved nowhere. A cut now takes an
+angle that is short from whichever origin has the most of it (`borrow`). Each origin saves what it has, and copies the rest later. The answer still names that camera, since no one origin has confirmed all.
+`TestBugACutKeepsTheAnglesOfOriginsThatAreApart` shows it.
+
+The window moves on while a cut waits. So one that reaches back to the window's edge starts later by as much, and the command warns of that.

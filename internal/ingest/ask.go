@@ -81,11 +81,14 @@ func askFor[T any](ctx context.Context, c *Client, p patience[T], call func(cont
 }
 
 // persist repeats a call until it is answered, refused for good, or out of time. reached says whether the present try has
-// a connection.
+// a connection. One whose handshake is unanswered counts, since the kernel accepts it for an origin that is paused.
 func persist[T any](ctx context.Context, limit time.Duration, o venue.Origin, reached *atomic.Bool, call func(context.Context, venue.Origin) (T, error)) answer[T] {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { reached.Store(true) }})
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		TLSHandshakeStart: func() { reached.Store(true) },
+		GotConn:           func(httptrace.GotConnInfo) { reached.Store(true) },
+	})
 	for {
 		value, err := call(ctx, o)
 		if err == nil {

@@ -64,6 +64,8 @@ type Span struct {
 
 func (s Span) seqs() int { return (s.Parts + media.Parts - 1) / media.Parts }
 
+func (s Span) camera() string { return media.ParseID(s.Feed).Feed }
+
 // Lead is a settled cut's footage from its own camera.
 func (c Cut) Lead() Span {
 	return Span{c.Feed, max(0, *c.FirstSeq), cmp.Or(c.Parts, c.seqs()*media.Parts)}
@@ -195,7 +197,7 @@ func (c *Client) Cut(ctx context.Context, cut Cut) (_ Replay, err error) {
 	replay := slices.MaxFunc(replays, func(a, b Replay) int { return len(a.Angles) - len(b.Angles) })
 	replay.SavedOn, replay.Short = nil, short
 	for _, span := range cut.Also {
-		if camera := media.ParseID(span.Feed).Feed; !slices.Contains(replay.Angles, camera) && !slices.Contains(replay.Short, camera) {
+		if camera := span.camera(); !slices.Contains(replay.Angles, camera) && !slices.Contains(replay.Short, camera) {
 			replay.Short = append(replay.Short, camera)
 		}
 	}

@@ -41,7 +41,8 @@ func (c Cut) SettleWhenFilmed(ctx context.Context, delay time.Duration, look fun
 		best := c.bestOffer(views)
 		from, to := c.play(best)
 		if err = cmp.Or(err, best.err); err == nil {
-			settled, short = best.Cut, c.short(views, best, from, to)
+			short = c.short(views, best, from, to)
+			settled = c.borrow(views, best.Cut, short)
 		} else if settled.FirstSeq != nil {
 			return settled, short, nil
 		}
@@ -101,6 +102,31 @@ func (o offer) angleParts() (sum int) {
 	return sum
 }
 
+// borrow takes each angle that is short from the origin that has the most of it, beside the same lead. Origins that are cut off from each other
+// may have different cameras. Each then saves the angles that it has, and copies the others when they meet.
+func (c Cut) borrow(views [][]Camera, settled Cut, short []string) Cut {
+	for _, cameras := range views {
+		other, err := c.Settle(cameras)
+		if err != nil || other.Lead() != settled.Lead() {
+			continue
+		}
+		for _, span := range other.Also {
+			switch i := indexOf(settled.Also, span.camera()); {
+			case !slices.Contains(short, span.camera()):
+			case i < 0 && len(settled.Also) < MaxAngles:
+				settled.Also = append(settled.Also, span)
+			case i >= 0 && span.Parts > settled.Also[i].Parts:
+				settled.Also[i] = span
+			}
+		}
+	}
+	return settled
+}
+
+func indexOf(spans []Span, camera string) int {
+	return slices.IndexFunc(spans, func(s Span) bool { return s.camera() == camera })
+}
+
 // play is what every angle should cover: the marks, as far back as the lead goes. Its end is zero if that is not known.
 func (c Cut) play(o offer) (from, to media.Instant) {
 	switch {
@@ -136,7 +162,7 @@ func (c Cut) short(views [][]Camera, o offer, from, to media.Instant) (names []s
 	for _, camera := range slices.Concat(views...) {
 		name := media.ParseID(camera.FullName).Feed
 		lacks := camera.between(from, to).Parts > 0 || camera.onAir() && camera.newest() < to
-		if i := slices.IndexFunc(spans, func(s Span) bool { return media.ParseID(s.Feed).Feed == name }); i >= 0 {
+		if i := indexOf(spans, name); i >= 0 {
 			here, _ := cameraOf(o.cameras, spans[i].Feed)
 			first, last := here.during(spans[i])
 			lacks = first.Sub(from) > media.DateError || to.Sub(last) > media.DateError

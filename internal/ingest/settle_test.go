@@ -62,3 +62,25 @@ func TestBugACutWaitsForTheCamerasThatAreOnTheAir(t *testing.T) {
 		})
 	}
 }
+
+// The origins are cut off from each other. Both have the lead, and the first has only the start of net.
+func TestBugACutKeepsTheAnglesOfOriginsThatAreApart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		onAir := func(name string) Camera { return arriving(name, began, 0, time.Hour) }
+		cut, _, err := Cut{Feed: "main", From: testNow - 4000, To: testNow}.SettleWhenFilmed(t.Context(), 0, func() ([][]Camera, error) {
+			return [][]Camera{
+				{onAir("main"), onAir("left"), onAir("high"), arriving("net", began, 2*time.Second, 0)},
+				{onAir("main"), onAir("right"), onAir("net")},
+			}, nil
+		})
+		if err != nil || len(cut.Also) != 4 {
+			t.Fatalf("it settled on %+v: %v", cut, err)
+		}
+		for _, span := range cut.Also {
+			if span.Parts != cut.Parts {
+				t.Errorf("the lead has %d parts, and an angle is %v", cut.Parts, span)
+			}
+		}
+	})
+}
