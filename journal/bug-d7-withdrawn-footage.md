@@ -15,9 +15,14 @@ were queued, which may be 6 s if the origins were out of reach. Links sync the f
 
 ## Cost
 
-A withdrawn camera returns up to one segment later than it did. Pictures that were still on their way to the encoder, by `delay_ms`, count as filmed afterwards.
+A withdrawn camera returns up to one segment later than it did. One with a `delay_ms` returns later by that too, since nothing that it may show arrives sooner.
 
 ## Tests
 
 `TestBugAWithdrawnCameraGoesOnWithItsNextSegment`, `TestBugPartsThatWaitedWhileTheFeedWasWithdrawnAreDropped`, `TestBugALinkSyncsTheWithdrawalsThatItSaves`, and on real
 processes `TestBugAWithdrawnCamerasFootageDoesNotComeBack`.
+
+## Attacked
+
+An independent review broke it with a camera that has a `delay_ms`. With 5 s, the new take opened with 5 s of pictures from before the withdrawal. The camera now goes by when each
+segment began to be filmed, on a clock that cannot be set. `TestBugPicturesThatWereOnTheirWayWhenTheFeedWasWithdrawnAreDropped` shows it. Another encoder must do the same for itself.

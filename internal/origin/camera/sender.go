@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
@@ -20,8 +19,7 @@ type sender struct {
 	dater dater
 	queue chan parcel
 	done  chan struct{}
-	// newest is the seq of the last parcel that was posted.
-	newest atomic.Int64
+	began time.Time // when the first picture of those parts was filmed
 }
 
 // parcel is a segment up to its newest part.
@@ -29,6 +27,7 @@ type parcel struct {
 	feed  ingest.Feed
 	seq   int
 	parts []ingest.Part
+	began time.Time
 }
 
 func startSender(ctx context.Context, client *ingest.Client, feed ingest.Feed) *sender {
@@ -40,16 +39,17 @@ func startSender(ctx context.Context, client *ingest.Client, feed ingest.Feed) *
 	return s
 }
 
-// deliver puts the queue's parcels until it is closed. When the feed is withdrawn, it drops every seq that has been begun.
+// deliver puts the queue's parcels until it is closed. When the feed is withdrawn, it drops every seq that began to be filmed before it
+// heard of that: those in the queue, and those whose pictures are still on their way from the camera.
 func (s *sender) deliver(ctx context.Context, put func(parcel) error) {
-	first := 0
+	var withdrawn time.Time
 	for p := range s.queue {
-		if p.seq < first {
+		if p.began.Before(withdrawn) {
 			continue
 		}
 		if err := put(p); ingest.Gone(err) {
-			first = int(s.newest.Load()) + 1
-			slog.Info("the feed has been withdrawn, and goes on as a new take", "feed", p.feed.Name, "seq", first)
+			withdrawn = time.Now()
+			slog.Info("the feed has been withdrawn, and goes on as a new take", "feed", p.feed.Name)
 		} else if err != nil && ctx.Err() == nil {
 			slog.Error("no origin took a part", "feed", p.feed.Name, "seq", p.seq, "part", len(p.parts)-1, "error", err)
 		}
@@ -79,6 +79,9 @@ func firstSeq(ctx context.Context, client *ingest.Client, name string) int {
 func (s *sender) send(f *footage, filmed time.Time) error {
 	part, err := f.take(s.next)
 	if err == nil {
+		if len(s.parts) == 0 {
+			s.began = filmed.Add(-media.PartTime)
+		}
 		s.dater.see(s.next, media.InstantOf(filmed))
 		s.feed.Inits, s.feed.Dates = f.inits, s.dater.dates
 		s.post(part, s.next+1)
@@ -100,8 +103,7 @@ func (s *sender) endShort() {
 }
 
 func (s *sender) post(part ingest.Part, next media.Position) {
-	p := parcel{s.feed, s.next.Seq(), append(s.parts, part)}
-	s.newest.Store(int64(p.seq))
+	p := parcel{s.feed, s.next.Seq(), append(s.parts, part), s.began}
 	if s.next, s.parts = next, p.parts; next.Index() == 0 {
 		s.parts = nil
 	}

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
@@ -20,7 +21,7 @@ func TestBugPartsThatWaitedWhileTheFeedWasWithdrawnAreDropped(t *testing.T) {
 	}
 	film(24)
 	var seqs []int
-	s.queue <- parcel{seq: 3, parts: []ingest.Part{{{1}}}} // filmed after the refusal
+	s.queue <- parcel{seq: 3, parts: []ingest.Part{{{1}}}, began: time.Now().Add(time.Hour)} // filmed after the refusal
 	close(s.queue)
 	s.deliver(t.Context(), func(p parcel) error {
 		if seqs = append(seqs, p.seq); len(seqs) == 1 {
@@ -47,4 +48,36 @@ func TestBugAPartThatWaitedForItsSoundIsDatedByItsPictures(t *testing.T) {
 	if off := s.feed.Dates.FilmedAt(18*time.Second).Sub(media.InstantOf(began)) - 18*time.Second; off.Abs() > media.DateError {
 		t.Errorf("it is dated %v late", off)
 	}
+}
+
+// The feed is withdrawn 9 s after the camera began to film, when the encoder has been given only the first 4 s.
+func TestBugPicturesThatWereOnTheirWayWhenTheFeedWasWithdrawnAreDropped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const delay = 5 * time.Second
+		began, s := time.Now(), &sender{queue: make(chan parcel, queueLength)}
+		go func() {
+			defer close(s.queue)
+			time.Sleep(delay)
+			for range 7 * media.Parts {
+				time.Sleep(media.PartTime)
+				f := &footage{frames: [][][]byte{slices.Repeat([][]byte{{1}}, partFrames)}, parameters: [][]byte{nil}}
+				if err := s.sendLive(f, time.Now().Add(-delay)); err != nil {
+					t.Error(err)
+				}
+			}
+		}()
+		var gone bool
+		var seqs []int
+		s.deliver(t.Context(), func(p parcel) error {
+			if gone {
+				seqs = append(seqs, p.seq)
+			} else if gone = time.Since(began) >= 9*time.Second; gone {
+				return ingest.Refuse(http.StatusGone, "withdrawn")
+			}
+			return nil
+		})
+		if seqs = slices.Compact(seqs); !slices.Equal(seqs, []int{5, 6}) {
+			t.Errorf("the new take has the seqs %v", seqs)
+		}
+	})
 }
