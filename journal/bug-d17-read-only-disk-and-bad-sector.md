@@ -18,9 +18,15 @@ may have a withdrawal that its copy lacks. It stops counting as unread once the 
 
 ## Cost
 
-An origin is ready beside a description that it cannot read. If that file alone held a withdrawal, it takes effect only when the file can be read again, or a link tells of it.
+An origin is ready beside a description that it cannot read.
 
 ## Tests
 
 `TestBugSavedReplaysPlayFromADiskThatHasTurnedReadOnly`, `TestWhatCannotBeSyncedPlaysAndIsNotConfirmed`, `TestBugAFileOnABadSectorIsReplacedByTheOtherOriginsCopy` and
 `TestBugAFileThatCannotBeReadGivesWayOnlyToItsOwnCopy`.
+
+## Attacked
+
+An independent review withdrew a replay while the other origin and the links were down, and then spoilt the one file that held the withdrawal. When the other origin returned, the replay
+was back on both, and both were ready. An origin now also records a withdrawal in the name of an empty file, which the folder gives without a read. That costs two more syncs for each
+replay and angle that is withdrawn. A withdrawal that an earlier version saved has no such file. `TestBugAWithdrawalOutlastsTheFileThatHoldsIt` shows it, with a file that is damaged and one that cannot be opened.

@@ -68,3 +68,29 @@ func TestBugAWithdrawnCameraGoesOnWithItsNextSegment(t *testing.T) {
 	rig.Must(t, encoder.PutParts(t.Context(), camera, 8, r.Parts(8, 0), 0))
 	waitForSeqs(t, r, "o0", "main", 8)
 }
+
+// The other origin and the links were down when it was withdrawn.
+func TestBugAWithdrawalOutlastsTheFileThatHoldsIt(t *testing.T) {
+	for name, spoil := range map[string]func(path string) error{
+		"damaged":    func(path string) error { return os.Truncate(path, 10) },
+		"unreadable": func(path string) error { return errors.Join(os.Remove(path), os.Symlink(path, path)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := rig.New(t, 1, nil)
+			r.StartOrigins()
+			film(t, r, "main", 0, 0)
+			cut(t, r, "injury", "main")
+			waitForSaved(t, r, "o0", "injury")
+			waitForSaved(t, r, "o1", "injury")
+			r.Stop("o1")
+			withdraw(t, r.Client(node.OperatorFolder, "o0"), "injury")
+			r.Stop("o0")
+			rig.Must(t, spoil(filepath.Join(r.Dir("o0"), node.DataFolder, "injury.kestrel")))
+
+			r.StartOrigins()
+			waitForSeqs(t, r, "o1", "injury")
+			waitForSeqs(t, r, "o0", "injury")
+		})
+	}
+}

@@ -20,6 +20,9 @@ import (
 const (
 	extension = ".kestrel"
 	partial   = ".partial"
+	// tombstone follows a withdrawn replay's full name, in the name of an empty file. Were its description the only record, one bad
+	// sector would let in a peer's older copy.
+	tombstone = ".withdrawn"
 	// described is the seq under which a take's description is filed.
 	described = -1
 )
@@ -38,7 +41,8 @@ type Store struct {
 	taken  map[string]bool // the files that must not be written over by another take
 	// takes has, by feed, the descriptions that are on the disk and can be read.
 	takes  map[string]map[media.ID]summary
-	synced bool // Sync has succeeded
+	synced bool              // Sync has succeeded
+	buried map[media.ID]bool // the takes that have a tombstone
 
 	mu    sync.Mutex // guards files, and is never held across a call to the disk
 	files map[key]string
@@ -46,13 +50,14 @@ type Store struct {
 
 // New uses a folder that exists.
 func New(disk Disk, dir string) *Store {
-	return &Store{disk: disk, dir: dir, taken: map[string]bool{}, takes: map[string]map[media.ID]summary{}, files: map[key]string{}}
+	return &Store{disk: disk, dir: dir, taken: map[string]bool{}, takes: map[string]map[media.ID]summary{}, buried: map[media.ID]bool{}, files: map[key]string{}}
 }
 
 // Load returns what is saved. A file that cannot be read, or is damaged, is returned as unread. Each later call tries
 // those files again, and returns only what they give. What it returns can be read, but is safe only after Sync.
 func (s *Store) Load() (takes []media.Description, sets []media.Announcement, unread []catalog.Unread, err error) {
-	if s.unread == nil {
+	first := s.unread == nil
+	if first {
 		if s.unread, err = s.list(); err != nil {
 			return nil, nil, nil, err
 		}
@@ -82,8 +87,24 @@ func (s *Store) Load() (takes []media.Description, sets []media.Announcement, un
 		}
 		s.file(l.key(), name)
 	}
-	slices.SortFunc(takes, media.Description.Compare)
+	if slices.SortFunc(takes, media.Description.Compare); first {
+		takes = append(takes, s.onlyBuried(takes)...)
+	}
 	return takes, sets, slices.DeleteFunc(unread, func(u catalog.Unread) bool { return s.superseded(filepath.Base(u.File)) }), nil
+}
+
+// onlyBuried describes the withdrawals of which the tombstone is all that could be read.
+func (s *Store) onlyBuried(read []media.Description) (takes []media.Description) {
+	rest := maps.Clone(s.buried)
+	for _, d := range read {
+		if d.Removal == media.Withdrawn {
+			delete(rest, d.ID())
+		}
+	}
+	for id := range rest {
+		takes = append(takes, media.Description{Feed: id.Feed, Take: id.Take, Kind: media.Replay, Removal: media.Withdrawn})
+	}
+	return takes
 }
 
 // Sync makes safe what an earlier process left: it may have been killed between naming a file and syncing the folder. The folder
@@ -108,6 +129,10 @@ func (s *Store) list() (map[string]bool, error) {
 			_ = s.disk.Remove(s.path(name)) // it only takes room
 		case extension:
 			files[name] = false
+		case tombstone:
+			if id := media.ParseID(strings.TrimSuffix(name, tombstone)); id.Take != 0 {
+				s.buried[id] = true
+			}
 		}
 	}
 	return files, nil
@@ -154,6 +179,12 @@ func (s *Store) SaveTake(d media.Description) error {
 		if err := s.removeSets(d.ID()); err != nil {
 			return err
 		}
+	}
+	if d.Removal == media.Withdrawn && d.Kind == media.Replay && !s.buried[d.ID()] {
+		if err := s.Mark(d.ID().String() + tombstone); err != nil {
+			return err
+		}
+		s.buried[d.ID()] = true
 	}
 	err := s.save(label{Feed: &d}, nil)
 	if err == nil {
