@@ -20,3 +20,8 @@ One more seq of each camera in memory, 7 MB with the standard ladder. It comes o
 ## Tests
 
 `TestBugACutFromTheEdgeOfTheWindowIsMadeWithAllItsAngles`.
+
+## Attacked
+
+An independent review found that the kept seqs of 36 cameras fit in an origin's memory (see H9). By reading, it found one case left. When a camera joins, `window_mb` may shorten
+every window by several seqs at once. A cut from the edge that falls in that same tenth of a second is then refused, or names the angle that it lacks.

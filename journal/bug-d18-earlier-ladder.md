@@ -20,3 +20,8 @@ None. Its video is not copied to an origin with an empty disk, as before.
 ## Tests
 
 `TestBugReplaysOfAnEarlierLadderKeepTheirNamesAndExpire` and `TestBugReplaysOfAnEarlierLadderCountOnTheDiskAndBlockNoUpload`.
+
+## Attacked
+
+An independent review had the last version write a disk with a cut and its angle, rival replays, a withdrawal, and a whole and an unfinished upload. This version served the same names, dates
+and bytes from it, also through an origin with an empty disk, and the withdrawn name stayed taken.

@@ -21,3 +21,8 @@ A cut of more than 512 MB from the window's edge is refused as not saved if the 
 
 `TestBugACutDoesNotWaitLongForADiskThatMakesNoProgress` with no clock, `TestBugWithAHungDiskACutFromSixCamerasIsPublishedAsFastAsItPlays`, `TestBugFetchesThatWaitForAHungDiskHoldUpNoLiveVideo`,
 and on a real process `TestBugAnOriginWhoseDiskHangsKeepsWithinItsMemory`.
+
+## Attacked
+
+It held. An independent review ran the test of memory 12 times on one, two and three cores, with peaks of 1,760 to 1,869 MB of 2,048. With 20, 30 and 36 cameras and cuts of 8 s the peak was
+1,946 or 1,947 MB. The runtime's limit of 1,984 MB sets that, so the margin does not rest on when garbage happens to be collected.
