@@ -15,13 +15,22 @@ The top playlist gives each player a random name, in its variant's folder (`gran
 remembers a segment's rung for each name, and apart from what players pick for themselves (`internal/core/link/begun.go`).
 
 A player that opens `granted/index.m3u8` directly has no name. If such players begin one segment at two rungs, the link refuses its later parts to all of them.
-It cannot do that across its own restart, or for a segment that one of them began on another link.
+It does the same for a segment that was filmed before it started or over 8 s ago, since it may have forgotten who began that. They are not steered.
 
 ## Cost
 
-The top playlist differs at each request. A link remembers up to 48 segments for a ticket, not 4.
+The top playlist differs at each request. A link remembers up to 48 segments for a ticket, not 4. A low-latency player with no name loses up to three segments after its link restarts.
 
 ## Tests
 
 `TestBugNoOtherPlayerOfATicketChangesTheRungOfALedPlayersSegment` and `TestBugEachLedPlayerHasItsNameInEveryAddress`, with no clock, and
 `TestBugALedPlayerGetsAllPartsOfASegmentAtOneRung` on a real link.
+
+## Attacked
+
+An independent review mixed the rungs of two players with no name in three ways: across a restart of the link, after both had paused for 5 s so that the link let
+their ticket go, and by steering. All three are mended as above. `TestBugALinkThatMayHaveForgottenAnUnnamedPlayersRungRefusesItsParts` and
+`TestBugAPlayerWithNoNameIsNotSteeredToBeLedElsewhere` failed before.
+
+A link takes one name for one player. It cannot tell apart two that are given the same inner address, name and all, nor know what a client has fetched from another link
+by an address that it made up. Their requests are those of one honest player. Give players `index.m3u8`.

@@ -2,15 +2,24 @@ package link
 
 import (
 	"slices"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
 // A part decodes only after the key frame of its own rung. A led player asks for each part by an address that has no rung, so the link
 // must remember at which one that player began the segment. Where it cannot know, it refuses the part.
 
-// mostBegun is how many segments a ticket's players may be in at once. Each asks for the next before it has all of the last.
-const mostBegun = 4 * MaxStockPaths
+const (
+	// mostBegun is how many segments a ticket's players may be in at once. Each asks for the next before it has all of the last.
+	mostBegun = 4 * MaxStockPaths
+	// partsListedFor is more than the time from a segment's filming for which a playlist lists its parts.
+	partsListedFor = 4 * plan.SegmentTime
+	// unnamedKeptFor is how long a ticket is remembered after a led player with no name has asked for video. The
+	// request may wait for its part to be filmed, and another player may then begin the same segment while that is listed.
+	unnamedKeptFor = 2 * partsListedFor
+)
 
 // begunSegment is a segment of which a stock player has been promised some.
 type begunSegment struct {
@@ -19,7 +28,7 @@ type begunSegment struct {
 	player uint32
 	// shared says that more than one download has counted on its rung.
 	shared bool
-	// ambiguous says that players with no name have begun it at two rungs.
+	// ambiguous says that players with no name have begun it at two rungs, or may have.
 	ambiguous bool
 }
 
@@ -36,13 +45,22 @@ func (b begunSegments) find(d Download) *begunSegment {
 	return nil
 }
 
+// mayHaveForgotten tells whether a player with no name may have begun a download's segment without the link knowing: in the link's
+// last life, or so long ago that the ticket has been let go. No playlist lists a replay's parts.
+func (l *Link) mayHaveForgotten(now time.Duration, d Download) bool {
+	feed := l.Store.Feed(d.Ref.ID().String())
+	return d.unnamed() && feed.Kind == media.Live && feed.FilmedAt(media.PositionOf(d.Ref.Seq, 0)) < max(l.startedAt, now-partsListedFor)
+}
+
+func (d Download) unnamed() bool { return d.Led && d.Player == 0 }
+
 // note takes in a download that has been accepted, at its rung.
-func (b *begunSegments) note(d Download) *begunSegment {
+func (b *begunSegments) note(d Download, mayHaveForgotten bool) *begunSegment {
 	s := b.find(d)
 	if s == nil {
-		s = &begunSegment{ref: d.Ref, led: d.Led, player: d.Player}
+		s = &begunSegment{ref: d.Ref, led: d.Led, player: d.Player, ambiguous: mayHaveForgotten}
 	} else {
-		s.ambiguous = s.ambiguous || d.Player == 0 && s.ref != d.Ref
+		s.ambiguous = s.ambiguous || d.unnamed() && s.ref != d.Ref
 		s.ref, s.shared = d.Ref, true
 		*b = slices.DeleteFunc(*b, func(other *begunSegment) bool { return other == s })
 	}

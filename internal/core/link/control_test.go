@@ -197,3 +197,22 @@ func TestBugAShrunkShareIsToldAsTheNextSlotBegins(t *testing.T) {
 		t.Errorf("the link declares %d kbit/s, and its only phone holds %d", declared, told)
 	}
 }
+
+func TestBugAShareThatIsWholeAgainIsNotToldOverAndOver(t *testing.T) {
+	t.Parallel()
+	b := newBench(t)
+	b.govern(1, 4)
+	e := b.open(0)
+	e.subscribe()
+	b.grants = nil
+	b.Set(settings(benchKbps / 4))
+	b.wait(plan.Slot + 10*ms)
+	b.Set(settings(benchKbps))
+	b.wait(100 * ms)
+	e.wants.Viewing++
+	e.subscribe()
+	before := len(e.statuses)
+	if b.wait(300 * ms); len(e.statuses)-before > 2 {
+		t.Errorf("%d statuses in 300 ms, the last of %+v", len(e.statuses)-before, e.status().Granted)
+	}
+}

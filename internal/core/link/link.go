@@ -116,15 +116,15 @@ type Link struct {
 	inFlight []*Path // those that are polled, since they have bytes that have not arrived
 	polls    []*Path
 
-	tickedAt, reviewAt time.Duration
-	work               Work
+	startedAt, tickedAt, reviewAt time.Duration
+	work                          Work
 }
 
 // New returns a link with no paths and no plan.
 func New(now time.Duration, config Config, settings Settings) *Link {
 	l := &Link{
 		Config: config, settings: settings, wire: meter.NewWire(now, settings.Kbps), control: newControl(now), slack: proto.MostBuffer, ceiling: proto.NoCeiling, weighed: 1,
-		viewers: map[plan.ViewerID]*viewer{}, awaiting: map[media.Ref][]*Path{}, tickedAt: now,
+		viewers: map[plan.ViewerID]*viewer{}, awaiting: map[media.Ref][]*Path{}, startedAt: now, tickedAt: now,
 	}
 	top := l.Ladder[l.Ladder.Top()]
 	l.aboveGrants = rate.NewLimiter(rate.Limit(top.Bytes(time.Second)), top.Bytes(8*plan.SegmentTime))

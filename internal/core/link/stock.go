@@ -69,12 +69,13 @@ func (l *Link) Standing(now time.Duration, id plan.ViewerID) Standing {
 
 // player is what the link has gathered of a viewer's stock players, which it reports for as one. It is zero for a phone.
 type player struct {
-	goneAt   time.Duration // when the link stops reporting for it
-	runsDry  time.Duration // when its buffer will be empty
-	maxRung  plan.Rung
-	begun    begunSegments
-	admitted bool
-	starved  bool // since the last report
+	goneAt    time.Duration // when the link stops reporting for it
+	keptUntil time.Duration // until when the link must remember begun
+	runsDry   time.Duration // when its buffer will be empty
+	maxRung   plan.Rung
+	begun     begunSegments
+	admitted  bool
+	starved   bool // since the last report
 }
 
 // asked notes a request, and returns when the player needs the first of its parts.
@@ -128,7 +129,10 @@ func (l *Link) Download(now time.Duration, p *Path, d Download) (plan.Rung, erro
 	case !l.Store.Expects(d.Ref):
 		return 0, ErrNoSegment
 	}
-	p.download = player.begun.note(d)
+	p.download = player.begun.note(d, l.mayHaveForgotten(now, d))
+	if d.unnamed() {
+		player.keptUntil = now + unnamedKeptFor
+	}
 	mostBuffer := proto.MostBuffer
 	if d.Count < media.Parts { // a player that takes parts keeps to the venue's delay, whatever it has fetched before
 		mostBuffer = l.settings.LiveDelay

@@ -211,6 +211,43 @@ func TestBugNoOtherPlayerOfATicketChangesTheRungOfALedPlayersSegment(t *testing.
 	}
 }
 
+// Two players with no name share a ticket. One begins seq 3 at rung 2, as soon as it is filmed, and the other begins it later.
+func TestBugALinkThatMayHaveForgottenAnUnnamedPlayersRungRefusesItsParts(t *testing.T) {
+	const filmed = 3 * plan.SegmentTime
+	for name, c := range map[string]struct {
+		restarts bool
+		pause    time.Duration
+	}{"it restarts": {true, time.Second}, "both pause": {false, 5 * time.Second}, "both pause for long": {false, 25 * time.Second}} {
+		b := newStockBench(t)
+		part := func(seq, index int) string {
+			d := wholeSegment(seq, 0, Hints{})
+			d.First, d.Count, d.Led = index, 1, true
+			p := b.OpenStock(b.now, 0, "ticket", nil)
+			defer b.Closed(p)
+			rung, err := b.Download(b.now, p, d)
+			return fmt.Sprint(rung, " ", err)
+		}
+		b.now = filmed + media.PartTime
+		_ = b.Control(b.now, &proto.Fence{Epoch: 1})
+		_ = b.Control(b.now, &proto.Table{ID: plan.ID{Epoch: 1, Slot: 1}, Born: b.now, Grants: []plan.Grant{{Rung: 2, Split: []plan.Share{{Kbps: 2400}}}}})
+		if b.Closed(b.path); part(3, 0) != "2 <nil>" || part(3, 1) != "2 <nil>" {
+			t.Fatalf("%s: the first player did not get its granted rung", name)
+		}
+		for until := b.now + c.pause; b.now < until; b.now += media.PartTime {
+			b.Advance(b.now)
+		}
+		if c.restarts {
+			b.Link = New(b.now, b.Config, b.settings)
+		}
+		if other, one := part(3, 0), part(3, 2); other != "0 <nil>" || one != "0 no such segment" {
+			t.Errorf("%s: the second player got part 0 at rung %s, and the first got part 2 at rung %s", name, other, one)
+		}
+		if c.restarts && part(4, 0)+part(4, 1) != "0 <nil>0 <nil>" {
+			t.Error("parts that were filmed after the restart were refused")
+		}
+	}
+}
+
 func TestALinkTellsHowFarBehindTheCameraItsPhonesPlay(t *testing.T) {
 	b := newStockBench(t)
 	b.download(wholeSegment(0, 0, Hints{}))

@@ -118,5 +118,5 @@ func (v *viewer) vouchFor(now time.Duration, r plan.Report) plan.Report {
 
 func (v *viewer) rested(now time.Duration) bool {
 	full := func(limit *rate.Limiter) bool { return limit.TokensAt(dated(now)) >= float64(limit.Burst()) }
-	return len(v.paths) == 0 && now >= max(v.player.goneAt, v.returnsBy) && v.account.rested(now) && full(v.messages) && full(v.fetches)
+	return len(v.paths) == 0 && now >= max(v.player.goneAt, v.player.keptUntil, v.returnsBy) && v.account.rested(now) && full(v.messages) && full(v.fetches)
 }

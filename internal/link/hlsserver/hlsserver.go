@@ -198,14 +198,17 @@ func (s *Server) serveVariants(w http.ResponseWriter, variants []hls.Variant, st
 // serveSteering offers the link's neighbours as spares, and puts them first while it can do little for the player.
 func (s *Server) serveSteering(w http.ResponseWriter, c call) {
 	steering := hls.Steering{Version: 1, TTL: 1}
-	player, _ := playerOf(c.URL.Query().Get("folder"))
+	variants := s.variants(c.feed)
+	if player, _ := playerOf(c.URL.Query().Get("folder")); player != 0 { // another link could take one with no name for another
+		variants = append(variants, hls.Variant{ID: granted, Folder: grantedFolder(player)})
+	}
 	for _, link := range s.link.Venue().Nearby() {
 		if steering.Priority = append(steering.Priority, pathway(link.ID)); link.ID == s.id {
 			continue
 		}
 		clone := hls.Clone{Of: pathway(s.id), ID: pathway(link.ID)}
 		clone.Replacement.URIs = map[string]string{}
-		for _, v := range append(s.variants(c.feed), hls.Variant{ID: granted, Folder: grantedFolder(player)}) {
+		for _, v := range variants {
 			clone.Replacement.URIs[v.ID] = fmt.Sprintf("%s/hls/%s/%s/%s/index.m3u8", link.URL, c.PathValue("ticket"), c.PathValue("feed"), v.Folder)
 		}
 		steering.Clones = append(steering.Clones, clone)

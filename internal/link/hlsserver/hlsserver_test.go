@@ -112,7 +112,7 @@ func TestTheTopPlaylistLeavesTheRungToTheLinkIfTheTakeAllows(t *testing.T) {
 		t.Errorf("a switchable take has %s", got)
 	}
 	for file, want := range map[string]string{
-		"index.m3u8": `BANDWIDTH=4000000,CODECS="avc3.42c00c"`, "steering.json": "https://l2/hls/good/camera/granted/index.m3u8",
+		"index.m3u8": `BANDWIDTH=4000000,CODECS="avc3.42c00c"`, "steering.json?folder=granted_0000000a": "https://l2/hls/good/camera/granted_0000000a/index.m3u8",
 		"granted/index.m3u8": "camera~000000000001/granted/5.m4s", "granted/init.mp4": "avc3", "granted/5.m4s": "",
 	} {
 		if w := get("good/camera/" + file); w.Code != http.StatusOK || !strings.Contains(w.Body.String(), want) || w.Header().Get(hls.CMSDHeader) != "" {
@@ -147,6 +147,17 @@ func TestBugEachLedPlayerHasItsNameInEveryAddress(t *testing.T) {
 			t.Errorf("under %s the link served %+v", folder, m.last)
 		}
 		players[m.last.Player] = true
+	}
+}
+
+// Another link could take it for another player of its ticket, who has begun the same segment there at another rung.
+func TestBugAPlayerWithNoNameIsNotSteeredToBeLedElsewhere(t *testing.T) {
+	m := &model{init: cmaf.MarkSwitchable(cmaftest.Header())}
+	get := m.open()
+	for _, query := range []string{"", "?folder=granted"} {
+		if got := get("good/camera/steering.json" + query).Body.String(); strings.Contains(got, granted) {
+			t.Errorf("steered by %s", got)
+		}
 	}
 }
 
