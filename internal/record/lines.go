@@ -134,11 +134,13 @@ type Slot struct {
 	SentBytes    int        `json:"sent_bytes"`
 	// Writes counts the system calls that wrote to phones' sockets.
 	Writes int `json:"writes,omitempty"`
+	// ShrunkToKbps is the least that the link shrank a plan's shares to, if it did.
+	ShrunkToKbps plan.Kbps `json:"shrunk_to_kbps,omitempty"`
 }
 
 // SlotOf describes a slot that ended at a time.
 func SlotOf(link string, end float64, s ledger.Slot) Slot {
-	return Slot{end, link, s.Accepted.Epoch, s.Accepted.Slot, s.DeclaredKbps, s.GrantedKbps, s.SentBytes, 0}
+	return Slot{end, link, s.Accepted.Epoch, s.Accepted.Slot, s.DeclaredKbps, s.GrantedKbps, s.SentBytes, 0, s.ShrunkToKbps}
 }
 
 // Ev implements Line.

@@ -77,33 +77,38 @@ func (v *Evidence) checkGrants(f *Findings) {
 			plans[plan.ID{Epoch: whole.Epoch, Slot: whole.Slot}][int(g.Viewer)] = g
 		}
 	}
-	type grantKey struct {
-		plan   plan.ID
-		viewer int
-	}
-	onlyTeller := map[grantKey]string{} // of the grants that are known only by one link's word
-	for e := range v.granted {
-		id, told := e.Status.Granted.Plan, e.Status.Granted.Grant
-		made, acknowledged := v.acknowledged[id]
-		f.require(grantAcknowledged, acknowledged && made.T <= e.T, e.T, e, id)
-		if !acknowledged {
-			continue
-		}
-		g := record.Grant{Rung: told.Rung, SplitKbps: map[string]plan.Kbps{}}
-		for _, share := range told.Split {
+	grantIn := func(e *entry) record.Grant {
+		g := record.Grant{Rung: e.Status.Granted.Grant.Rung, SplitKbps: map[string]plan.Kbps{}}
+		for _, share := range e.Status.Granted.Grant.Split {
 			g.SplitKbps[v.scenario.Links[share.Link].ID] += share.Kbps
 		}
-		teller, key := v.scenario.Links[e.Link].ID, grantKey{id, e.Viewer}
-		if other, known := plans[id][e.Viewer]; known {
-			agreed := g.Rung == other.Rung && undoShrinking(g.SplitKbps, teller, other.SplitKbps, onlyTeller[key])
-			f.require(grantAgreed, agreed, e.T, e, id, g, "and", other)
-			if onlyTeller[key] != teller {
-				delete(onlyTeller, key)
+		return g
+	}
+	recorded := map[plan.ID]bool{}
+	for _, whole := range v.grants {
+		recorded[plan.ID{Epoch: whole.Epoch, Slot: whole.Slot}] = true
+	}
+	for e := range v.granted { // a share may be told shrunk, so with no record the plan's is the most that any link has told
+		id, g := e.Status.Granted.Plan, grantIn(e)
+		made, acknowledged := v.acknowledged[id]
+		f.require(grantAcknowledged, acknowledged && made.T <= e.T, e.T, e, id)
+		if whole, known := plans[id][e.Viewer]; !known && acknowledged {
+			plans[id][e.Viewer] = g
+		} else if known && !recorded[id] {
+			for link, kbps := range g.SplitKbps {
+				whole.SplitKbps[link] = max(whole.SplitKbps[link], kbps)
 			}
-		} else {
-			onlyTeller[key] = teller
 		}
-		plans[id][e.Viewer] = g
+	}
+	for e := range v.granted {
+		id, g, teller := e.Status.Granted.Plan, grantIn(e), v.scenario.Links[e.Link].ID
+		if whole, known := plans[id][e.Viewer]; known {
+			told := maps.Clone(g.SplitKbps)
+			if share := whole.SplitKbps[teller]; told[teller] < share && told[teller] >= v.leastShare(e, share) {
+				told[teller] = share
+			}
+			f.require(grantAgreed, g.Rung == whole.Rung && maps.Equal(told, whole.SplitKbps), e.T, e, id, g, "and", whole)
+		}
 	}
 	for _, made := range v.plans {
 		id, sums := plan.ID{Epoch: made.Epoch, Slot: made.Slot}, map[string]plan.Kbps{}
@@ -119,17 +124,24 @@ func (v *Evidence) checkGrants(f *Findings) {
 	}
 }
 
-// undoShrinking tells whether a link's word for a split agrees with what was known of it, and raises that word to the plan's. A link may
-// tell its own share as less than the plan's. So may the one whose word alone was known, if any. All else must be the same.
-func undoShrinking(told map[string]plan.Kbps, teller string, known map[string]plan.Kbps, knownFrom string) bool {
-	whole := maps.Clone(known)
-	if told[knownFrom] > known[knownFrom] {
-		whole[knownFrom] = told[knownFrom]
+// leastShare is the least that a status may give for its own link's share of a plan. That is all of it, unless the link's record shows
+// that it shrank every share while that plan was in force. A kill loses the record of a slot, in which it may have.
+func (v *Evidence) leastShare(e *entry, share plan.Kbps) plan.Kbps {
+	name, made := v.scenario.Links[e.Link].ID, v.acknowledged[e.Status.Granted.Plan].T
+	mostGranted, least, recorded := max(1, v.declared(name, made-3*slotS, made)), share, false
+	for _, slot := range v.slots {
+		if slot.Link != name || slot.T < made || slot.T-slotS > e.T {
+			continue
+		}
+		recorded = recorded || slot.T >= e.T
+		if slot.ShrunkToKbps > 0 {
+			least = min(least, share*slot.ShrunkToKbps/mostGranted)
+		}
 	}
-	if told[teller] < known[teller] {
-		told[teller] = known[teller]
+	if !recorded && v.struck(e.Link, scenario.Kill, made, e.T+slotS) {
+		return 0
 	}
-	return maps.Equal(told, whole)
+	return least
 }
 
 // declared is the most that a link declared between two times. Its last word stands while it is silent. A kill loses the

@@ -136,6 +136,11 @@ func (v evening) seek(to time.Duration) {
 	v.next(1, 0, func(e *entry) bool { return e.Tap != nil }).Tap.Cue = viewer.Cue{Take: 1, At: to}
 }
 
+// shrink has the link record that it shrank its shares to some sum, of the 900 kbit/s that it declares, and tell one of 140 as another.
+func (v evening) shrink(sum, told plan.Kbps) {
+	v.slots[6].ShrunkToKbps, v.status(0, 3.2).Granted.Grant.Split = sum, []plan.Share{{Kbps: told}}
+}
+
 // plants has, for each rule, ways to break it.
 var plants = map[string][]func(evening){
 	pathGoesForward: {func(v evening) { v.status(0, 3).Granted = v.status(0, 2).Granted }},
@@ -152,6 +157,8 @@ var plants = map[string][]func(evening){
 		func(v evening) { // only the link whose share it is may tell less
 			v.grants = []record.Grants{{Epoch: 1, Slot: 2, Grants: []record.Grant{{Rung: 1, SplitKbps: map[string]plan.Kbps{"L0": 140, "L1": 1}}}}}
 		},
+		func(v evening) { v.shrink(0, 139) },  // the link's record shows no shrinking
+		func(v evening) { v.shrink(450, 69) }, // or less of it
 	},
 	planFits: {func(v evening) { // each of the two grants fits
 		for i := 26; i < 32; i++ {
@@ -231,6 +238,14 @@ func TestASoundSeekBreaksNoRule(t *testing.T) {
 	v := newEvening()
 	v.seek(8300 * time.Millisecond)
 	v.handed(1, 8).Handed.Skip, v.handed(1, 8.2).Handed.Skip = media.PartTime, media.PartTime/2
+	if breaches := v.Check().breaches; len(breaches) > 0 {
+		t.Error(breaches)
+	}
+}
+
+func TestAShareThatIsShrunkAsRecordedBreaksNoRule(t *testing.T) {
+	v := newEvening()
+	v.shrink(450, 70)
 	if breaches := v.Check().breaches; len(breaches) > 0 {
 		t.Error(breaches)
 	}

@@ -13,6 +13,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -32,6 +33,8 @@ type Slot struct {
 	Accepted                  plan.ID
 	DeclaredKbps, GrantedKbps plan.Kbps
 	SentBytes                 int
+	// ShrunkToKbps is the least that the link declared while that was less than the plan counted on, and 0 if it never was.
+	ShrunkToKbps plan.Kbps
 }
 
 // Ledger is one link's. It is not safe for concurrent use.
@@ -87,6 +90,9 @@ func (l *Ledger) Declare(now time.Duration, kbps plan.Kbps) {
 func (l *Ledger) note(now time.Duration) {
 	l.slot.DeclaredKbps = max(l.slot.DeclaredKbps, l.declared)
 	l.slot.GrantedKbps = max(l.slot.GrantedKbps, l.Granted(now))
+	if l.total > l.declared && l.Fresh(now) {
+		l.slot.ShrunkToKbps = max(1, min(cmp.Or(l.slot.ShrunkToKbps, l.declared), l.declared))
+	}
 }
 
 // Accepted returns the newest plan accepted, fresh or not, and a time at which it had not yet been made.

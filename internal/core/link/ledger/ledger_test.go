@@ -98,3 +98,16 @@ func TestSharesShrinkWithTheLink(t *testing.T) {
 		t.Errorf("shares of %d and %d, %d granted; want 200, 100 and 300", a, b, l.Granted(0))
 	}
 }
+
+func TestASlotOwnsUpToTheLeastThatItsSharesShrankTo(t *testing.T) {
+	l := New(7, 0, 1000)
+	l.Fence(1)
+	_ = l.Accept(0, 0, part(1, 1, 900))
+	for _, kbps := range []plan.Kbps{800, 600, 700, 950} {
+		l.Declare(100*ms, kbps)
+	}
+	first, _ := l.Turn(500 * ms)
+	if second, _ := l.Turn(1000 * ms); first.ShrunkToKbps != 600 || second.ShrunkToKbps != 0 {
+		t.Errorf("got %+v and %+v", first, second)
+	}
+}
