@@ -136,7 +136,7 @@ func (d desk) cutsWhatIsMarked(t *testing.T) {
 	frames := eval[[]frame](t, d.fan.browser, replayFrames)
 	early, late := from.since(frames[0]), frames[len(frames)-1].since(to)
 	t.Logf("it came in %+.0f ms, began %.0f ms before its mark, and ended %.0f ms after the other", took, early, late)
-	if took.playing > 1000 || early < 0 || early >= 2000 || math.Round(late/frameMs) < -1 || late > 200 { // the clock has whole ms
+	if took.playing > 1000 || early < 0 || early >= 2000 || late < -math.Ceil(frameMs) || late > 200 { // the clock has whole ms
 		t.Error("it must play within 1 s, from the last key frame before one mark to the end of the other's part")
 	}
 }

@@ -174,18 +174,23 @@ func (f fan) followsGrant(t *testing.T) {
 	f.awaitHeight(t, topHeight)
 	decoded := f.decoded(t, f.hall, "camera2")
 	wantUnbroken(t, decoded)
-	// A segment that is late may begin again at a lower rung, before any of it has played. No other bytes of a second rung may come.
+	// A segment may begin again at a lower rung before any of it has played, if the phone is pressed for time or has none of it yet.
+	// No other bytes of a second rung may come.
 	traffic, begunAgain := f.traffic(t, f.hall), map[int]bool{}
 	for _, played := range decoded {
 		var rungs []plan.Rung // that were wished for, in order
+		came := map[plan.Rung]bool{}
 		isOfSegment := func(p passage) bool { return p.ref.Feed == played.Ref.Feed && p.ref.Seq == played.Ref.Seq }
 		for _, p := range traffic {
 			switch {
 			case !isOfSegment(p):
 			case p.header == nil:
+				if last := len(rungs) - 1; last >= 0 && p.ref.Rung != rungs[last] && came[rungs[last]] && !p.pressed() {
+					t.Fatalf("%v was wished for with time in hand, after bytes of rung %d had come", p.ref, rungs[last])
+				}
 				rungs = append(rungs, p.ref.Rung)
 			case p.ref.Rung != played.Ref.Rung:
-				begunAgain[p.ref.Seq] = true
+				begunAgain[p.ref.Seq], came[p.ref.Rung] = true, true
 				if p.ref.Rung < played.Ref.Rung || len(rungs) > 0 && !slices.Contains(rungs, p.ref.Rung) {
 					t.Fatalf("%v played, but bytes of %v came too, from %s, after wishes for %v", played.Ref, p.ref, p.host, slices.Compact(rungs))
 				}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
@@ -20,6 +21,8 @@ type passage struct {
 	index  int
 	slices media.Slices
 	header *media.Header
+	// pressed tells of a wish whether the phone was then so short of time, or of a plan, that it might throw bytes away.
+	pressed func() bool
 }
 
 func (p passage) isOf(part *media.Header) bool { return p.ref == part.Ref && p.index == part.Index }
@@ -30,13 +33,28 @@ func (b *browser) traffic(t testing.TB, h *hall) (all []passage) {
 		Host  string
 		Frame []byte
 	}
+	inHand, statuses := map[time.Duration]time.Duration{}, map[string]*proto.Status{} // at most, by stamp; and the newest, by host
 	for _, f := range eval[[]frame](t, b, "spy.wire") {
 		rig.Must(t, proto.Each(f.Frame, func(message proto.Message) error {
 			switch m := message.(type) {
+			case *proto.Status:
+				if last := statuses[f.Host]; last != nil && m.RoundTrip == 0 {
+					m.RoundTrip = last.RoundTrip
+				}
+				statuses[f.Host] = m
 			case *proto.Subscription:
+				enough, unplanned := proto.RepairTime, false
+				for _, s := range statuses {
+					enough, unplanned = max(enough, proto.RepairTime+10*s.RoundTrip), unplanned || !s.Planned
+				}
+				pressed := func() bool { return unplanned || inHand[m.Stamp] <= enough+2*time.Millisecond } // times are whole ms
 				for _, w := range m.Wishes {
 					for index, slices := range w.Slices {
-						all = append(all, passage{f.Host, media.Ref{Feed: m.Feed, Take: m.Take, Seq: w.Seq, Rung: w.Rung}, index, slices, nil})
+						all = append(all, passage{f.Host, media.Ref{Feed: m.Feed, Take: m.Take, Seq: w.Seq, Rung: w.Rung}, index, slices, nil, pressed})
+						lead := w.Plays + time.Duration(index)*m.PartTime - m.Stamp
+						if least, known := inHand[m.Stamp]; slices != 0 && (!known || lead < least) {
+							inHand[m.Stamp] = lead
+						}
 					}
 				}
 			case *proto.Piece:
@@ -44,7 +62,7 @@ func (b *browser) traffic(t testing.TB, h *hall) (all []passage) {
 				if err != nil {
 					return err
 				}
-				all = append(all, passage{f.Host, header.Ref, header.Index, m.Slices, header})
+				all = append(all, passage{f.Host, header.Ref, header.Index, m.Slices, header, nil})
 			}
 			return nil
 		}))
