@@ -17,8 +17,14 @@ The same attack now takes a link to 74 MB. The worst that we found within the bo
 
 ## Cost
 
-A request with a chunked body is the last on its connection. A browser with about 200 cookies for the venue's domain is refused.
+A request with a chunked body is the last on its connection. A request with over 200 cookies may be refused; browsers keep up to 180 for a domain.
 
 ## Tests
 
 `TestBugStrangersCannotFillALinksMemory`, `TestBugNoRequestOfManyFieldsReachesAHandler`, `TestBugAParentsAnswerHasABoundedHeader`, `TestStrangersWithinEveryBoundLeaveALinkItsMemory`.
+
+## Attacked
+
+An independent review found that the fix refused honest browsers. The commas and ampersands inside cookies' values counted, so a fan whose browser had many cookies from the venue's web site could not load the page.
+Nothing parses those values, so only a cookie line's semicolons count now (`TestBugABrowserWithManyCookiesGetsIn`). `FuzzServe` compares the server with a bare one, on pipelined requests, bodies and upgrades that
+come in pieces of any size.

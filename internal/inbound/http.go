@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"sync/atomic"
+	"unicode"
 )
 
 // net/http bounds a header's bytes, but each field that it or a handler parses costs about 100 more. So 20 kB of tiny
@@ -17,7 +18,7 @@ import (
 const (
 	// maxHeaderBytes allows for a phone's greeting, which takes up to 11 kB.
 	maxHeaderBytes = 16 << 10
-	// maxFields counts lines, and the items of queries, lists and cookies. A browser sends about 50.
+	// maxFields counts lines, and the items of queries, lists and cookies. A browser sends about 50, and up to 180 cookies.
 	maxFields = 256
 )
 
@@ -95,8 +96,11 @@ type requests struct {
 	uncounted atomic.Int64 // what is left of a body
 	ahead     []byte       // what came after the end of a header, and is yet to be read
 	fields    int
-	inLine    bool // whether the present line has anything in it
+	line      []byte // the start of the present line, in lower case, unless it has nothing in it
 }
+
+// cookieLine begins the one line in which only semicolons count. Nothing parses a cookie's value, and many hold lists.
+const cookieLine = "cookie:"
 
 func (c *requests) Read(b []byte) (n int, err error) {
 	if body := c.uncounted.Load(); body > 0 {
@@ -133,15 +137,19 @@ func (c *requests) next(b []byte) (int, error) {
 func (c *requests) count(b []byte) int {
 	for i, char := range b {
 		switch {
-		case char == '\n' && !c.inLine:
+		case char == '\n' && len(c.line) == 0:
 			c.fields = 0
 			return i + 1
-		case char == '\n' || char == '&' || char == ',' || char == ';':
+		case char == '\n' || char == ';' || (char == '&' || char == ',') && string(c.line) != cookieLine:
 			if c.fields++; c.fields > maxFields {
 				return i + 1
 			}
 		}
-		c.inLine = char != '\n' && (c.inLine || char != '\r')
+		if char == '\n' {
+			c.line = c.line[:0]
+		} else if char != '\r' && len(c.line) < len(cookieLine) {
+			c.line = append(c.line, byte(unicode.ToLower(rune(char))))
+		}
 	}
 	return len(b)
 }
