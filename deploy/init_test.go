@@ -174,6 +174,43 @@ func TestBugInitLowersNoBoundOnReplaysUnasked(t *testing.T) {
 	}
 }
 
+func TestBugInitLowersNoBoundOnReplaysWithoutTheOperatorsFolder(t *testing.T) {
+	h := securityHall(t, nil)
+	rig.Must(t, os.RemoveAll(h.path("hall", node.OperatorFolder)))
+	h.venue.MaxReplays /= 100
+	h.wantInitRefused("--expire-replays")
+}
+
+// `revoked` is near the end of the file, so it is the first to go when an edited file is cut short.
+func TestBugInitLetsNoRevokedNodeBackUnasked(t *testing.T) {
+	h := securityHall(t, func(v *venue.Venue) { v.Revoked = []string{"L7", "L8"} })
+	h.venue.Revoked = []string{"L7", "L9"}
+	h.wantInitRefused("L8")
+	h.wantInitRefused("--unrevoke", "--expire-replays")
+	h.init("--unrevoke")
+	h.init()
+}
+
+func TestBugInitRefusesTheFirstPartOfItsLastFile(t *testing.T) {
+	const file = "controllers: [{name: c0, address: c0:1, peer: c0:2}]\norigins: [{name: o0, address: o0:1}]\nlinks:\n" +
+		"  - {name: L0, id: 0, kbps: 1000, public: L0:1}\n  - {name: L1, id: 1, kbps: 1000, public: L1:1}\ncache_mb: 800\n"
+	h := securityHall(t, nil)
+	run := func(text string) error {
+		rig.Must(t, os.WriteFile(h.path("own.yaml"), []byte(text), 0o600))
+		return exec.Command(h.path("kestrel"), "init", h.path("own.yaml"), "--out", h.path("own")).Run()
+	}
+	rig.Must(t, run(file+"# the end\n"))
+	rig.Must(t, run(file)) // which has lost nothing that counts
+	oneLink, _, _ := strings.Cut(file, "  - {name: L1")
+	for _, cut := range []string{strings.TrimSuffix(file, "0\n"), oneLink} {
+		if run(cut) == nil {
+			t.Errorf("init takes the first %d of %d bytes", len(cut), len(file))
+		}
+	}
+	rig.Must(t, run(oneLink+"# L1 is gone\n"))
+	rig.Must(t, run(oneLink))
+}
+
 func TestBugInitRefusesACertificateThatBrowsersWould(t *testing.T) {
 	h := securityHall(t, func(v *venue.Venue) {
 		for i, l := range v.Links {
@@ -197,6 +234,7 @@ func TestBugAnInitThatFailsHalfwayReplacesTheRootsOnce(t *testing.T) {
 	h.wantInitRefused("not a directory", "--new-roots")
 	rig.Must(t, os.Remove(blocked))
 	h.wantInitRefused("did not finish", "--drop-old-roots")
+	h.wantInitRefused("did not finish") // or the next --new-roots would replace them again
 	h.init("--new-roots")
 	signer := h.keys("o0").ManifestKey().Public()
 	if !running.ManifestKeys()[1].Equal(signer) {

@@ -11,7 +11,7 @@ The roots were replaced before anything was read. Running nodes know only one sp
 ## Fix
 
 `init` reads and checks the whole authority before it replaces anything. It can still fail later, on a full disk for instance, so it leaves a mark from just before the replacement until every folder is filled.
-A run that finds the mark finishes that replacement and makes no other, and `--drop-old-roots` is refused meanwhile.
+A run that finds the mark finishes that replacement and makes no other, and every other run is refused meanwhile.
 
 ## Cost
 
@@ -20,3 +20,8 @@ None. Two runs that both succeed, with nothing applied between them, still use u
 ## Tests
 
 `TestBugAnInitThatFailsReplacesNoRoots`, `TestBugAnInitThatFailsHalfwayReplacesTheRootsOnce`.
+
+## Attacked
+
+An independent review showed that a plain `init` after the failed run took the mark away, so that the next `--new-roots` used up the spare. Keeping the mark would be worse: a replacement after a later theft would
+replace nothing. So that run is refused.

@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/kestrel-fabric/kestrel/deploy"
+	"github.com/kestrel-fabric/kestrel/internal/atomicfile"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
@@ -23,11 +25,15 @@ func (*venueCmd) Run() error {
 	return err
 }
 
+// sourceCopy, in the authority's folder, is the venue file that init was last given.
+const sourceCopy = "last-venue.yaml"
+
 type initCmd struct {
 	Venue            string `arg:"" type:"existingfile" help:"The venue file."`
 	Out              string `required:"" placeholder:"DIR" help:"Where the authority and the nodes' folders go. Keep it private."`
 	KeepCertificates bool   `help:"Keep each certificate that still fits its node and has half a year left."`
 	ExpireReplays    bool   `help:"Allow a lower max_replays or replays_mb, by which the origins delete replays."`
+	Unrevoke         bool   `help:"Allow a name to leave revoked, by which its node can connect again."`
 	NewTicketKey     bool   `help:"Sign tickets with a new key from now on. Older tickets stay good."`
 	NewSealKey       bool   `help:"Replace the key that gives tickets their secrets. Hand out new tickets afterwards."`
 	NewPassword      bool   `help:"Replace the console's password."`
@@ -37,9 +43,13 @@ type initCmd struct {
 }
 
 func (c *initCmd) Run() error {
-	v, err := venue.LoadSource(c.Venue)
+	v, text, err := venue.LoadSource(c.Venue)
 	if err != nil {
 		return err
+	}
+	kept := filepath.Join(c.Out, node.AuthorityFolder, sourceCopy)
+	if last, err := os.ReadFile(kept); err == nil && venue.IsCut(text, last) {
+		return fmt.Errorf("%s looks cut short: it is the first part of %s, which init was last given. If that is meant, end it with a comment", c.Venue, kept)
 	}
 	for i, link := range v.Links {
 		if link.Kbps == 0 { // a running link may be told so, but here it is more likely forgotten
@@ -51,6 +61,9 @@ func (c *initCmd) Run() error {
 		run = c.change
 	}
 	if err := run(v); err != nil {
+		return err
+	}
+	if err := atomicfile.WriteDurably(kept, text); err != nil {
 		return err
 	}
 	fmt.Printf("%s: %d controllers, %d origins and %d links, each with a folder in %s.\n",
@@ -70,14 +83,31 @@ func (c *initCmd) Run() error {
 
 // change is init of a venue that has been founded. It checks all that it can before it replaces anything.
 func (c *initCmd) change(v *venue.Venue) error {
-	if err := node.KeepsReplays(v, c.Out); err != nil && !c.ExpireReplays {
-		return fmt.Errorf("%w: if that is meant, run kestrel init once with --expire-replays", err)
+	if last := node.LastVenue(v, c.Out); last != nil { // with nothing to compare, init is how the folders are mended
+		if err := c.checkLosses(last, v); err != nil {
+			return err
+		}
 	}
 	changes := trust.Changes{
 		TicketKey: c.NewTicketKey, SealKey: c.NewSealKey, Password: c.NewPassword, CameraKey: c.NewCameraKey,
 		Roots: c.NewRoots, DropOldRoots: c.DropOldRoots,
 	}
 	return trust.Change(filepath.Join(c.Out, node.AuthorityFolder), changes, node.BrowserHosts(v), func() error { return c.fill(v) })
+}
+
+// checkLosses refuses the changes that do lasting harm, unless they were asked for. They may come from a slip, or from a
+// file that was cut short.
+func (c *initCmd) checkLosses(last, v *venue.Venue) error {
+	if (v.MaxReplays < last.MaxReplays || v.ReplaysMB < last.ReplaysMB) && !c.ExpireReplays {
+		return fmt.Errorf("max_replays and replays_mb are %d and %d, and were %d and %d, so the origins may delete replays: "+
+			"if that is meant, run kestrel init once with --expire-replays", v.MaxReplays, v.ReplaysMB, last.MaxReplays, last.ReplaysMB)
+	}
+	for _, name := range last.Revoked {
+		if !slices.Contains(v.Revoked, name) && !c.Unrevoke {
+			return fmt.Errorf("%s is no longer in revoked, so whoever has its keys may connect again: if that is meant, run kestrel init once with --unrevoke", name)
+		}
+	}
+	return nil
 }
 
 func (c *initCmd) fill(v *venue.Venue) error {

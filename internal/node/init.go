@@ -2,7 +2,6 @@ package node
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
 	"net"
 	"os"
@@ -100,15 +99,14 @@ func BrowserHosts(v *venue.Venue) trust.Hosts {
 	return trust.Hosts{Links: links.hosts(), Consoles: consoles.hosts()}
 }
 
-// KeepsReplays is nil unless v has lower bounds on replays than the last Init of out gave the origins. Those would
-// expire replays for good, and may come from a slip, or from a file that was cut short.
-func KeepsReplays(v *venue.Venue, out string) error {
-	old, err := venue.Load(filepath.Join(out, OperatorFolder, VenueFile))
-	if err != nil || v.MaxReplays >= old.MaxReplays && v.ReplaysMB >= old.ReplaysMB {
-		return nil // with nothing to compare, init is how that file is mended
+// LastVenue is the venue that the last Init of out wrote, from the first of v's folders that has it whole. It is nil if none has.
+func LastVenue(v *venue.Venue, out string) *venue.Venue {
+	for _, m := range members(v) {
+		if last, err := venue.Load(filepath.Join(out, m.Name, VenueFile)); err == nil {
+			return last
+		}
 	}
-	return fmt.Errorf("max_replays and replays_mb are %d and %d, and were %d and %d, so the origins may delete replays",
-		v.MaxReplays, v.ReplaysMB, old.MaxReplays, old.ReplaysMB)
+	return nil
 }
 
 // member is a holder of a certificate.

@@ -45,8 +45,8 @@ func Change(dir string, changes Changes, hosts Hosts, issue func() error) error 
 		return err
 	}
 	halfway := err == nil && string(before) != newest && a.generations[0].valid(time.Now()) == nil
-	if halfway && changes.DropOldRoots {
-		return errors.New("the last --new-roots did not finish: run it again, and apply it, before the old roots are dropped")
+	if halfway && (!changes.Roots || changes.DropOldRoots) {
+		return errors.New("the last --new-roots did not finish: run it again before any other init, and apply it before the old roots are dropped")
 	}
 	replaceRoots := func(dir string) error {
 		if err := atomicfile.WriteDurably(mark, []byte(newest)); err != nil {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"reflect"
 	"regexp"
 
 	"go.yaml.in/yaml/v3"
@@ -22,8 +23,8 @@ const checksumLine = "# Made by kestrel init. Do not edit. sha256:%x"
 
 var (
 	hasChecksum = regexp.MustCompile(`^# Made by kestrel init`)
-	// Before there was a checksum, init always wrote this key, and after all that bound replays.
-	lastBound = regexp.MustCompile(`(?m)^cache_mb: \d+\n`)
+	// Before there was a checksum, init always wrote etcd's prefix. Only etcd's files and profiling come after it.
+	lastKey = regexp.MustCompile(`(?m)^ +prefix: .+\n`)
 )
 
 // Load reads and validates a node's copy of the venue file, and refuses one that is not whole.
@@ -35,7 +36,7 @@ func Load(path string) (*Venue, error) {
 	first, rest, _ := bytes.Cut(text, []byte("\n"))
 	switch {
 	case string(first) == fmt.Sprintf(checksumLine, sha256.Sum256(rest)):
-	case !hasChecksum.Match(text) && lastBound.Match(text) && bytes.HasSuffix(text, []byte("\n")):
+	case !hasChecksum.Match(text) && lastKey.Match(text) && bytes.HasSuffix(text, []byte("\n")):
 		slog.Warn("the venue file has no checksum: run this version's kestrel init, and copy the file again", "file", path)
 	default:
 		return nil, fmt.Errorf("%s is cut short, or is not as kestrel init made it: make any change in the venue's own file, run init, and copy this one again", path)
@@ -46,13 +47,19 @@ func Load(path string) (*Venue, error) {
 
 // LoadSource reads the file that an operator has written. Besides Validate's mistakes, it lists those that would keep
 // some node from starting, or a camera off the air.
-func LoadSource(path string) (*Venue, error) {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
+func LoadSource(path string) (v *Venue, text []byte, err error) {
+	if text, err = os.ReadFile(path); err != nil {
+		return nil, nil, err
 	}
-	v, err := parse(text, (*Venue).Validate, (*Venue).checkRuns)
-	return v, inFile(path, err)
+	v, err = parse(text, (*Venue).Validate, (*Venue).checkRuns)
+	return v, text, inFile(path, err)
+}
+
+// IsCut tells whether text is the first part of a whole venue file, and says something else.
+func IsCut(text, whole []byte) bool {
+	part, _ := Parse(text)
+	all, _ := Parse(whole)
+	return bytes.HasPrefix(whole, text) && !reflect.DeepEqual(part, all)
 }
 
 func inFile(path string, err error) error {

@@ -118,7 +118,7 @@ func TestBugNoPartOfAVenueFileLoads(t *testing.T) {
 		}
 	}
 	for end := range older {
-		if got, err := load(older[:end]); err == nil && !bytes.Contains(older[:end], []byte("replays_mb: 12000\n")) {
+		if got, err := load(older[:end]); err == nil {
 			t.Errorf("the first %d bytes of an older file load, as %+v", end, got)
 		}
 	}
