@@ -23,5 +23,6 @@ One more seq of each camera in memory, 7 MB with the standard ladder. It comes o
 
 ## Attacked
 
-An independent review found that the kept seqs of 36 cameras fit in an origin's memory (see H9). By reading, it found one case left. When a camera joins, `window_mb` may shorten
+An independent review found that the kept seqs of 36 cameras fit in an origin's memory (see H9). It found one case that is still open. When a camera joins, `window_mb` may shorten
 every window by several seqs at once. A cut from the edge that falls in that same tenth of a second is then refused, or names the angle that it lacks.
+`TestBugACutFromTheEdgeOfTheWindowIsMadeThoughACameraJoins` shows it, and is marked as expected to fail. No fix has been tried: keeping all of those seqs needs a bound on their memory.
