@@ -44,7 +44,7 @@ type Request struct {
 	To   Source
 	Ref  media.Ref
 	From int
-	// Orphan tells an origin that the link's parent for the segment is gone, or has long been late.
+	// Orphan tells an origin that the link's parent for the segment is gone or refuses, or has long been late.
 	Orphan bool
 }
 
@@ -290,6 +290,7 @@ func (r *Relay) Refused(now time.Duration, from Source, ref media.Ref) {
 	}
 	r.cancel(s, func(source Source) bool { return source == from })
 	s.refused = append(s.refused, from)
+	r.sources.isGone(from)
 	if s.source == from {
 		r.subscribe(now, s)
 	}

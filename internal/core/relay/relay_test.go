@@ -32,6 +32,7 @@ const (
 	refuses
 	withholds // but answers probes
 	dead      // its connections are refused
+	cutOff    // from the origins alone
 )
 
 // backhaul is relays, and two origins that have all that is filmed. Each hop takes a tick.
@@ -101,8 +102,10 @@ func (b *backhaul) run(span time.Duration) {
 
 func (b *backhaul) runOrigins() {
 	for _, t := range b.takes {
-		for _, r := range b.relays {
-			relaytest.Tell(r, b.now, b.ladder, t, b.told[t.ID], t.End(b.now))
+		for place, r := range b.relays {
+			if b.faults[relay.Source{Place: place}] != cutOff {
+				relaytest.Tell(r, b.now, b.ladder, t, b.told[t.ID], t.End(b.now))
+			}
 		}
 		b.told[t.ID] = t.End(b.now)
 	}
@@ -138,7 +141,9 @@ func (b *backhaul) carryOut(place int, work relay.Work) {
 		b.cancel(place, r)
 	}
 	for _, r := range work.Requests {
-		if b.asked[r.To]++; r.To.Origin {
+		if b.asked[r.To]++; r.To.Origin && b.faults[relay.Source{Place: place}] == cutOff {
+			continue
+		} else if r.To.Origin {
 			b.open, b.askers[place] = append(b.open, subscription{r, place}), true
 		} else if b.faults[r.To] == dead {
 			b.relays[place].Unsent(b.now, r)

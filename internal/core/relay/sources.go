@@ -44,7 +44,7 @@ type answers struct {
 	// doubted says that it was left for being late, and has not made up for that. From hopelessAt on, it is not expected to.
 	doubted    bool
 	hopelessAt time.Duration
-	gone       bool // it has sent no part since there was no connection to it
+	gone       bool // it has sent no part since it refused a segment, or there was no connection to it
 }
 
 // best is the first of a segment's parent and the origins that is not benched, or else the one that was benched first.
@@ -91,7 +91,7 @@ func (s *sources) isGone(source Source) {
 	s.answers[source] = a
 }
 
-// orphaned tells whether a parent is gone, or has long been late.
+// orphaned tells whether a parent is gone or refuses, or has long been late.
 func (s *sources) orphaned(now time.Duration, parent Source) bool {
 	a := s.answers[parent]
 	return a.gone || a.doubted && now >= a.hopelessAt

@@ -45,7 +45,10 @@ const (
 	// Tree is as the tree has it.
 	Tree Route = iota
 	// The others are detours, which go round the link's parent to an origin: for a stripe that it fetches for its group, or for
-	// itself alone. Those of orphans, whose parents have failed them, are the likeliest to be needed.
+	// itself alone. Those of orphans, whose parents have failed them, are the likeliest to be needed. An orphan's lowest rung
+	// waits for nobody's higher one.
+	LowestGroupOrphan
+	LowestOrphan
 	GroupOrphan
 	Orphan
 	GroupDetour
@@ -60,6 +63,10 @@ func RouteOf(place, links int, ref media.Ref, orphan bool) Route {
 	switch forGroup := parent/stripes != place/stripes; {
 	case !has:
 		return Tree
+	case orphan && forGroup && ref.Rung == 0:
+		return LowestGroupOrphan
+	case orphan && ref.Rung == 0:
+		return LowestOrphan
 	case orphan && forGroup:
 		return GroupOrphan
 	case orphan:

@@ -208,9 +208,10 @@ func TestBugLinksRecoverAfterTheOriginsHaveFallenBehind(t *testing.T) {
 func TestBugSixtyLinksRecoverFromAnyFaultOfTheOrigins(t *testing.T) {
 	t.Parallel()
 	relays := map[string]func(*house){
-		"all relays well": func(*house) {},
-		"a relay dead":    func(h *house) { h.faults[relay.Source{}] = dead },
-		"a relay slow":    func(h *house) { h.faults[relay.Source{}] = withholds },
+		"all relays well":              func(*house) {},
+		"a relay dead":                 func(h *house) { h.faults[relay.Source{}] = dead },
+		"a relay slow":                 func(h *house) { h.faults[relay.Source{}] = withholds },
+		"a relay cut from the origins": func(h *house) { h.faults[relay.Source{}], h.empty = cutOff, []int{0} },
 		"a relay dead, and two links that fake a backlog": func(h *house) {
 			h.faults[relay.Source{}], h.empty = dead, []int{9, 58}
 			for _, w := range h.wires {
@@ -238,13 +239,9 @@ func TestBugSixtyLinksRecoverFromAnyFaultOfTheOrigins(t *testing.T) {
 				h.play(fault.lasts)
 				h.stopped = false
 				h.setWires(3 * h.oneCopy)
-				within := 5 * time.Second
-				if h.faults[relay.Source{}] == withholds && fault.lasts > within { // it is waited for, and its links then queue for their turns
-					within = 6 * time.Second
-				}
-				h.play(within)
-				if h.play(8*time.Second-within).lowestLate > 0 {
-					t.Errorf("%v after the fault, some fans cannot play at all", within)
+				h.play(5 * time.Second)
+				if h.play(3*time.Second).lowestLate > 0 {
+					t.Error("5 s after the fault, some fans cannot play at all")
 				}
 				if p := h.play(8 * time.Second); p.lowestLate > 0 || p.late > 0.01 || p.copies > 1.5*usual.copies {
 					t.Error("8 s after the fault, the links have not recovered")
