@@ -185,8 +185,10 @@ func (l *leader) send(born time.Duration) {
 
 	l.mu.Lock()
 	for link, s := range l.sessions {
-		drain := state.Draining[link] || l.intake.SetAside(born, link)
-		s.offer(part{id: d.plan.ID, signature: signature, of: divided, born: s.clock.OnPeer(born), drain: drain})
+		s.offer(part{
+			id: d.plan.ID, signature: signature, of: divided, born: s.clock.OnPeer(born),
+			drain: state.Draining[link], setAside: l.intake.SetAside(born, link),
+		})
 	}
 	slot.Whole = l.now() - born
 	l.slot, l.plan = slot, d.plan

@@ -160,3 +160,21 @@ func TestBugFansPlayOnBesideALinkWhoseBackhaulIsSlow(t *testing.T) {
 			over1s, len(fans), most, who)
 	}
 }
+
+// A stock player has one link, and must play again as soon as that link's backhaul is well, however often it has failed.
+func TestBugAStockPlayerPlaysOnceItsLinkHearsTheOriginsAgain(t *testing.T) {
+	h := fansOpen(t, fansSetup{links: 3})
+	h.film("main")
+	h.until(5)
+	player := h.stock("L0", "main", "granted", true)
+	h.until(8)
+	for range 3 {
+		mend := h.cut([]string{"L0"}, slices.Concat(h.names('o'), h.names('L')))
+		h.wait(8)
+		mend()
+		h.wait(7)
+	}
+	if !slices.ContainsFunc(player.history(), func(a fansAnswer) bool { return !a.playlist && a.status == http.StatusOK && a.came > h.now()-2 }) {
+		t.Error("its link has been well for 7 s, and the player has had no video in the last two")
+	}
+}

@@ -1,8 +1,6 @@
 package fans
 
 import (
-	"net/http"
-	"slices"
 	"syscall"
 	"testing"
 
@@ -32,27 +30,6 @@ func TestBugLiveViewingsReturnToTheCameraAfterTheEncodersBacklog(t *testing.T) {
 		if last := parts[len(parts)-1]; last.plays-h.filmedAt(last.source) > 5.6 {
 			t.Errorf("22 s after the pictures returned, %s is %.1f s behind the camera", p.name, last.plays-h.filmedAt(last.source))
 		}
-	}
-}
-
-// A stock player has one link, and must play again as soon as that link's backhaul is well, however often it has failed.
-func TestBugAStockPlayerPlaysOnceItsLinkHearsTheOriginsAgain(t *testing.T) {
-	if knownbug.Fails(t, "N-check-2") {
-		return
-	}
-	h := fansOpen(t, fansSetup{links: 3})
-	h.film("main")
-	h.until(5)
-	player := h.stock("L0", "main", "granted", true)
-	h.until(8)
-	for range 3 {
-		mend := h.cut([]string{"L0"}, slices.Concat(h.names('o'), h.names('L')))
-		h.wait(8)
-		mend()
-		h.wait(7)
-	}
-	if !slices.ContainsFunc(player.history(), func(a fansAnswer) bool { return !a.playlist && a.status == http.StatusOK && a.came > h.now()-2 }) {
-		t.Error("its link has been well for 7 s, and the player has had no video in the last two")
 	}
 }
 

@@ -184,7 +184,7 @@ func (c *controller) send(born time.Duration) {
 	for id, n := range c.lines {
 		if n != nil {
 			link := plan.LinkID(id)
-			n.down.send(&proto.Table{ID: p.ID, Born: n.clock.OnPeer(born), Grants: divided.Append(nil, link), Drain: c.intake.SetAside(born, link)})
+			n.down.send(&proto.Table{ID: p.ID, Born: n.clock.OnPeer(born), Grants: divided.Append(nil, link), SetAside: c.intake.SetAside(born, link)})
 		}
 	}
 	c.do(leadership.Step{})

@@ -69,7 +69,7 @@ func (l *Link) Batch(now time.Duration) *proto.Batch {
 		Status: plan.Status{
 			Link: l.ID, DeclaredKbps: state.DeclaredKbps, GrantedKbps: state.GrantedKbps, Accepted: state.Accepted,
 			SentKbps: plan.RateOf(l.lastSlot.SentBytes, plan.Slot), Phones: state.Paths, Draining: l.leaving(), LowestOnly: l.lowestOnly(), Behind: state.Behind,
-			Unsupplied: l.supply.unsupplied.on,
+			Unsupplied: l.supply.unsupplied(),
 		},
 		Reports: slices.SortedFunc(maps.Values(c.reports), func(a, b plan.Report) int { return cmp.Compare(a.Viewer, b.Viewer) }),
 	}
@@ -93,6 +93,7 @@ func (l *Link) Control(now time.Duration, message proto.Message) error {
 	case *proto.Table:
 		if c.newest.Epoch > 0 && c.newest.Before(m.ID) {
 			c.newest, c.signature, c.born, c.arrived, l.draining = m.ID, m.Signature, min(m.Born, now), now, m.Drain
+			l.supply.setAside = m.SetAside
 		}
 		l.turn(now)
 		if err := l.ledger.Accept(now, m.Born, plan.Plan{ID: m.ID, Grants: m.Grants}); err != nil {

@@ -64,7 +64,7 @@ type Standing struct {
 // Standing tells how things stand for a viewer.
 func (l *Link) Standing(now time.Duration, id plan.ViewerID) Standing {
 	grant, _ := l.ledger.Grant(now, id)
-	return Standing{Grant: grant, Planned: l.servesAllRungs(now), Draining: l.leaving()}
+	return Standing{Grant: grant, Planned: l.servesAllRungs(now), Draining: l.leaving() || l.supply.setAside && l.supply.unsupplied()}
 }
 
 // player is what the link has gathered of a viewer's stock players, which it reports for as one. It is zero for a phone.

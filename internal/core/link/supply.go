@@ -11,7 +11,7 @@ import (
 // If video reaches it slower than it plays, it serves only the lowest rung. That is right whether its own backhaul is slow or the
 // origins' wires are. If even that comes too slowly, or it hears no origin, it is unsupplied: it asks phones to prefer their other
 // links, and tells the controllers. It goes on serving, since every link may be as badly off, and some video is in the caches. Only
-// the leader can tell, and it drains the link if most others are supplied (package intake).
+// the leader can tell, and if most others are supplied it sets the link aside for the viewers who have no other (package intake).
 const (
 	// lowestFor is the time that the segments which were begun at higher rungs get to arrive or be abandoned.
 	lowestFor = 3 * plan.SegmentTime
@@ -45,10 +45,11 @@ func (h *hold) review(now time.Duration, cause bool) {
 
 // supply is how far the link has given way.
 type supply struct {
-	lowestOnly, unsupplied hold
-	allRungsAt             time.Duration // when it last served them
-	heardAt, caughtUpAt    time.Duration
-	catchingUp             bool
+	lowestOnly, tooSlow hold
+	allRungsAt          time.Duration // when it last served them
+	heardAt, caughtUpAt time.Duration
+	deaf, catchingUp    bool
+	setAside            bool // by the newest plan
 }
 
 func (s *supply) review(now time.Duration, store Store) {
@@ -58,13 +59,16 @@ func (s *supply) review(now time.Duration, store Store) {
 	} else {
 		s.heardAt = now
 	}
-	s.catchingUp = !deaf && now < s.caughtUpAt
+	s.deaf, s.catchingUp = deaf, !deaf && now < s.caughtUpAt
 	s.lowestOnly.review(now, slow)
 	if !s.lowestOnly.on {
 		s.allRungsAt = now
 	}
-	s.unsupplied.review(now, deaf || slow && now > s.allRungsAt+lowestFor)
+	s.tooSlow.review(now, slow && now > s.allRungsAt+lowestFor)
 }
+
+// unsupplied does not outlast deafness, since a link hears the origins however little it has to fetch.
+func (s *supply) unsupplied() bool { return s.deaf || s.tooSlow.on }
 
 // lowestOnly tells whether the link lacks the processor time or the supply for more than the lowest rung.
 func (l *Link) lowestOnly() bool {

@@ -65,3 +65,18 @@ func TestBugALinkWhoseVideoComesSlowlyGivesWayAndTriesAgainEverLessOften(t *test
 		t.Error("it goes on offering the lowest rung, though that does not fit")
 	}
 }
+
+func TestBugALinkIsSuppliedOnceItHearsAnOriginHoweverOftenItWasDeaf(t *testing.T) {
+	t.Parallel()
+	b := newBench(t)
+	b.govern(1, 1)
+	for round := range 4 {
+		b.wait(time.Second)
+		b.origin.Stopped = true
+		b.wait(3 * time.Second)
+		b.origin.Stopped = false
+		if b.wait(plan.Slot); b.Batch(b.now).Status.Unsupplied {
+			t.Errorf("it is still unsupplied after %d spells of deafness", round+1)
+		}
+	}
+}

@@ -145,9 +145,11 @@ type Table struct {
 	// Signature is the controller's, of ID. The link only hands it back.
 	Signature string
 	// Born is a time on the link's own clock at which the plan's solve had not begun.
-	Born   time.Duration
-	Drain  bool
-	Grants []plan.Grant // sorted by viewer
+	Born  time.Duration
+	Drain bool
+	// SetAside says that the link gets no video while most do, and is given only the viewers who have no other link.
+	SetAside bool
+	Grants   []plan.Grant // sorted by viewer
 }
 
 func (*Table) kind() byte { return 50 }
@@ -155,6 +157,7 @@ func (m *Table) code(c *coder) {
 	planID(c, &m.ID)
 	millis(c, &m.Born)
 	flag(c, &m.Drain)
+	flag(c, &m.SetAside)
 	list(c, &m.Grants, MaxViewersPerLink, func(c *coder, g *plan.Grant) {
 		upTo(c, &g.Viewer, math.MaxUint64)
 		grant(c, g)

@@ -1,13 +1,15 @@
 package intake
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
 // A link that gets no video is better left out of the plan, unless most links get none. Then the origins are at fault, the rest have
-// no room for everybody, and fans would lose the replays that play from the links' caches.
+// no room for everybody, and fans would lose the replays that play from the links' caches. A viewer who has no other link keeps it in
+// any case, and so plays again as soon as video comes.
 const (
 	// unsuppliedFor lets the word of the other links come in, if the fault is common.
 	unsuppliedFor = 2 * plan.Slot
@@ -35,8 +37,36 @@ func (in *Intake) noteSupply(now time.Duration, link, last *Link) {
 	}
 }
 
-// SetAside tells whether to drain a link for want of supply.
+// SetAside tells whether a link is, for want of supply, only for the viewers who have no other.
 func (in *Intake) SetAside(now time.Duration, id plan.LinkID) bool {
 	l := in.link(id)
 	return l != nil && l.Unsupplied && l.Sent >= l.suppliedAt+unsuppliedFor && now >= in.commonUntil
+}
+
+// avoidSetAside takes down the paths to links that are set aside, in the reports that have a path to a better one.
+func (in *Intake) avoidSetAside(now time.Duration, reports []plan.Report) {
+	aside, good := map[plan.LinkID]bool{}, map[plan.LinkID]bool{}
+	for _, l := range in.links {
+		if in.SetAside(now, l.Link) && l.Alive(now) {
+			aside[l.Link] = true
+		} else if l.Alive(now) && !l.Draining && !l.Unsupplied {
+			good[l.Link] = true
+		}
+	}
+	if len(aside) == 0 {
+		return
+	}
+	isAside := func(p plan.Path) bool { return aside[p.Link] }
+	isGood := func(p plan.Path) bool { return good[p.Link] && p.State == plan.Up }
+	for i, r := range reports {
+		if !slices.ContainsFunc(r.Paths, isAside) || !slices.ContainsFunc(r.Paths, isGood) {
+			continue
+		}
+		reports[i].Paths = slices.Clone(r.Paths) // they are the entry's
+		for j, p := range r.Paths {
+			if isAside(p) {
+				reports[i].Paths[j].State = plan.Down
+			}
+		}
+	}
 }

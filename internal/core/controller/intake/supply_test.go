@@ -38,3 +38,31 @@ func TestBugLinksThatGetNoVideoAreSetAsideUnlessMostGetNone(t *testing.T) {
 		t.Errorf("with the origins gone, links are set aside for %v", all)
 	}
 }
+
+func TestBugALinkThatIsSetAsideKeepsOnlyTheViewersWhoHaveNoOther(t *testing.T) {
+	in := Intake{SealKey: func() string { return "key" }}
+	paths := func(unsupplied bool, fromS, toS time.Duration) (states []plan.PathState) {
+		for now := fromS * time.Second; now <= toS*time.Second; now += plan.Slot {
+			in.Take(now, in.from(1, now, 0), nil)
+			in.Take(now, in.from(2, now), nil)
+			link := in.from(0, now, 0, 1)
+			link.Unsupplied = unsupplied
+			in.Take(now, link, []plan.Report{
+				{Viewer: 0, Phase: plan.Playing, Paths: []plan.Path{{Link: 0}, {Link: 1}}, Seal: plan.Seal{DateMs: 1}},
+				{Viewer: 1, Phase: plan.Playing, Paths: []plan.Path{{Link: 0}}},
+			})
+		}
+		for _, r := range in.Reports(toS * time.Second) {
+			for _, p := range r.Paths {
+				states = append(states, p.State)
+			}
+		}
+		return states
+	}
+	if got := paths(true, 1, 5); !slices.Equal(got, []plan.PathState{plan.Down, plan.Up, plan.Up}) {
+		t.Errorf("while it is set aside, the paths are %v", got)
+	}
+	if got := paths(false, 6, 6); !slices.Equal(got, []plan.PathState{plan.Up, plan.Up, plan.Up}) {
+		t.Errorf("when it is supplied again, the paths are %v", got)
+	}
+}

@@ -126,7 +126,8 @@ func (in *Intake) givesWay(e *entry, r plan.Report, via *Link) bool {
 		return false
 	}
 	holder := in.link(e.via)
-	return e.report.Phase == plan.Idle || holder.Gone || holder.Draining && !via.Draining || in.lastBatch-e.sent > keptFor
+	better := !via.Draining && (holder.Draining || holder.Unsupplied && !via.Unsupplied)
+	return e.report.Phase == plan.Idle || holder.Gone || better || in.lastBatch-e.sent > keptFor
 }
 
 // outlastStops takes from a newer report the news that a path has only just gone down.
@@ -159,6 +160,7 @@ func (in *Intake) Reports(now time.Duration) []plan.Report {
 			reports = append(reports, e.report)
 		}
 	}
+	in.avoidSetAside(now, reports)
 	return reports
 }
 
