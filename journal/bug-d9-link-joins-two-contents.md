@@ -11,13 +11,20 @@ Each part was checked alone, and nothing was held against the digest that the or
 ## Fix
 
 A part that does not follow the one before counts as its source's refusal. One that ends other bytes than were announced has the segment dropped, and fetched from another source.
-A link may thus fetch a segment twice, so it ends a stock player's response that would go on with another content.
+A link may thus fetch a segment twice, and a stock player checks nothing. So the link remembers the digest of each part that it has sent to a player, and refuses or ends a response
+that would go on with another content. It refuses the later parts of a segment that the player did not begin on this link.
 
 ## Cost
 
-One block of SHA-256 for each part. A stock player that takes a segment's parts in separate requests could still be given two contents, from two links or after such a drop.
+One block of SHA-256 for each part. A stock player that changes links in mid-segment is refused the rest of that segment, even if it picks its own rung.
+
+## Attacked
+
+An independent review showed that a player that takes parts in separate requests was still given two contents, after a drop or from a second link. The first fix compared parts only within one connection,
+and only neighbours. Both cases are now refused. A player that picks its own rung has no name, so two such players on one ticket count as one: if both change links, one can still continue a segment that the other began.
 
 ## Tests
 
+`TestBugAStockPlayerIsNeverSentPartsOfTwoContents`,
 `TestBugALinkNeverJoinsThePartsOfTwoContents`, `TestBugAPartOfAnotherContentIsRefusedAndTheSegmentGoesOn`, `TestBugAStockPlayersResponseIsNeverFinishedFromAnotherContent`, and
 `TestBytesThatAreSignedButNotTheAnnouncedOnesAreRefused`, which is back.

@@ -10,6 +10,9 @@ import (
 
 // A part decodes only after the key frame of its own rung. A led player asks for each part by an address that has no rung, so the link
 // must remember at which one that player began the segment. Where it cannot know, it refuses the part.
+//
+// An encoder may also have given two origins different bytes under one name, and no stock player checks what it joins. So the link sends
+// any player the rest of a segment only if it began that here, and only from the same content.
 
 const (
 	// mostBegun is how many segments a ticket's players may be in at once. Each asks for the next before it has all of the last.
@@ -30,6 +33,31 @@ type begunSegment struct {
 	shared bool
 	// ambiguous says that players with no name have begun it at two rungs, or may have.
 	ambiguous bool
+	// sent is what went in answer to requests for single parts.
+	sent sentParts
+}
+
+// sentParts has the digest of each part of a segment that has been sent, and zero for the others.
+type sentParts struct {
+	ref     media.Ref
+	digests [media.Parts]media.Digest
+}
+
+// add notes a part, and is false if it or those before it are of another content than was sent. The store may have dropped the
+// segment meanwhile, and fetched it again.
+func (s *sentParts) add(before []*media.Part, last *media.Part) bool {
+	if s.ref != last.Ref {
+		*s = sentParts{ref: last.Ref}
+	}
+	differs := func(part *media.Part) bool {
+		sent := s.digests[part.Index]
+		return sent != media.Digest{} && sent != part.Digest
+	}
+	if differs(last) || slices.ContainsFunc(before, differs) {
+		return false
+	}
+	s.digests[last.Index] = last.Digest
+	return true
 }
 
 // begunSegments are one ticket's, the one that was last asked for first.

@@ -47,7 +47,7 @@ func (l *Link) send(now time.Duration, p *Path) bool {
 		p.requeue(now)
 		return true
 	}
-	if p.stock && p.splices(&next.part.Header) {
+	if p.stock && !p.sent.add(next.before, next.part) {
 		l.Closed(p)
 		return true
 	}
@@ -77,15 +77,4 @@ func (l *Link) send(now time.Duration, p *Path) bool {
 		p.frame = 0
 	}
 	return true
-}
-
-// splices tells whether a part is of another content than the one that the path was sent before it. The store may have dropped the
-// segment meanwhile and fetched it again, and a stock player checks nothing.
-func (p *Path) splices(next *media.Header) bool {
-	last := p.lastPart
-	p.lastPart = next
-	if last == nil || last == next || last.Ref != next.Ref {
-		return false
-	}
-	return next.Index == last.Index && next.Digest != last.Digest || next.Index == last.Index+1 && !next.Follows(last)
 }

@@ -12,7 +12,8 @@ import (
 type owed struct {
 	wish   *wish
 	part   *media.Part
-	slices media.Slices // all that is wished for of the part
+	before []*media.Part // of the same segment
+	slices media.Slices  // all that is wished for of the part
 	due    time.Duration
 }
 

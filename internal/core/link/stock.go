@@ -124,7 +124,7 @@ func (l *Link) Download(now time.Duration, p *Path, d Download) (plan.Rung, erro
 		return 0, ErrWaiting
 	case d.Ref.Rung > 0 && !standing.Planned && !finishes:
 		return 0, ErrNoPlan
-	case d.Led && d.First > 0 && (begun == nil || begun.ambiguous): // the link cannot know the rung of the player's key frame
+	case d.First > 0 && (begun == nil || begun.ambiguous): // the link cannot know what the player has of the segment
 		return 0, ErrNoSegment
 	case !l.Store.Expects(d.Ref):
 		return 0, ErrNoSegment
@@ -132,6 +132,10 @@ func (l *Link) Download(now time.Duration, p *Path, d Download) (plan.Rung, erro
 	p.download = player.begun.note(d, l.mayHaveForgotten(now, d))
 	if d.unnamed() {
 		player.keptUntil = now + unnamedKeptFor
+	}
+	p.sent = &p.download.sent
+	if d.Count == media.Parts { // a whole segment is joined to nothing
+		p.sent = &sentParts{}
 	}
 	mostBuffer := proto.MostBuffer
 	if d.Count < media.Parts { // a player that takes parts keeps to the venue's delay, whatever it has fetched before

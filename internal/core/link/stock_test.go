@@ -144,6 +144,7 @@ func TestWithNoPlanAPlayerOnlyFinishesTheSegmentThatItIsIn(t *testing.T) {
 		}
 	}
 	b.download(part(3, 2, 1))
+	b.download(part(4, 0, 0))
 	b.download(part(4, 0, 1))
 }
 
@@ -320,5 +321,46 @@ func TestBugAStockPlayersResponseIsNeverFinishedFromAnotherContent(t *testing.T)
 	b.Grown(TickEvery, d.Ref)
 	if b.Advance(2 * TickEvery); !b.path.Closed() {
 		t.Error("the response goes on")
+	}
+}
+
+// ask has a player ask for one part on a new connection, and tells whether any of it is sent.
+func (b *stockBench) ask(d Download, index int) (sent bool) {
+	d.First, d.Count = index, 1
+	p := b.OpenStock(b.now, 0, "ticket", nil)
+	defer b.Closed(p)
+	if _, err := b.Download(b.now, p, d); err != nil {
+		return false
+	}
+	for end := b.now + 100*time.Millisecond; b.now < end; b.now += TickEvery {
+		for _, p := range b.Polls(b.now) {
+			b.Polled(b.now, p, meter.Reading{})
+		}
+		sent = len(b.Advance(b.now).Sends) > 0 || sent
+	}
+	return sent
+}
+
+func TestBugAStockPlayerIsNeverSentPartsOfTwoContents(t *testing.T) {
+	for _, d := range []Download{{}, {Led: true, Player: 1}} {
+		d.Ref = media.Ref{Feed: "main", Take: 1}
+		b, second := newStockBench(t), false
+		b.Store = twoContents{second: &second}
+		if !b.ask(d, 0) || !b.ask(d, 1) || !b.ask(d, 1) || !b.ask(d, 2) {
+			t.Fatalf("%+v is refused the first content", d)
+		}
+		second = true
+		for _, index := range []int{3, 2, 5} {
+			if b.ask(d, index) {
+				t.Errorf("%+v is sent part %d of another content", d, index)
+			}
+		}
+		if _, err := b.Download(b.now, b.path, wholeSegment(0, 0, Hints{})); err != nil || len(b.Advance(b.now).Sends) == 0 {
+			t.Errorf("it cannot have the other content whole: %v", err)
+		}
+		other := newStockBench(t)
+		if other.Store = b.Store; other.ask(d, 3) {
+			t.Errorf("%+v is sent the rest by another link, which cannot know what the player has", d)
+		}
 	}
 }
