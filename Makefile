@@ -43,7 +43,7 @@ faults: deps ## Run the slow tests of real processes, and 500 rounds of random f
 	go test -race ./lab/demo -count=1 -run CertificatesRunOut -slow
 	go test ./internal/controller ./internal/core/phone ./lab/attack -count=1 -timeout 30m -slow
 	go test ./internal/controller -count=1 -timeout 0 -run ^TestRandomFaults -halls 20 -rounds 25 -parallel $$(( 2 * $$(nproc) ))
-	go test ./internal/controller -count=1 -timeout 0 -run HistoryOfDrains -halls 20 -rounds 4 -parallel $$(nproc)
+	go test ./internal/controller -count=1 -timeout 0 -run HistoryOfDrains -halls 20 -rounds 25 -parallel $$(nproc)
 
 seeds: build deps ## Drill EVENING, a small hall amid random faults, from the first of SEEDS to the last; or try random-night
 	tools/seeds bin/kestrel-lab $(EVENING) runs/seeds $(SEEDS) $$(( ($$(nproc) + 3) / 4 ))

@@ -37,3 +37,10 @@ A snapshot of a virtual machine that includes its memory puts the proof back too
 `TestBugOneOldDiskLosesNothingWhileAnotherControllerIsAway`, `TestBugAControllerThatWakesIsReadyOnlyIfItHasTheOthersLog`, `TestBugACopyThatIsOneDrainOldMakesNoMajority` and
 `TestBugTheWitnessProvesOnlyADiskWithAllThatWasAcknowledged`. `TestRandomFaults` now restarts machines, and puts back copies of the same round beside absent controllers.
 In `TestDecisions` and `TestNoReplicaStartsWithoutThePlan`, the majorities that go on have proven disks, and the same without proof must wait.
+
+## Attacked
+
+An independent review broke the proof with a run that cannot see it: [N-controllers-1](bug-n-controllers-1-proof-left-behind.md) is mended, and [N-controllers-2](bug-n-controllers-2-volume-snapshot.md) is open.
+By reading, the note follows every sync, vote and snapshot, and its removal only costs the proof.
+
+`TestRandomFaults` had taken any mention of `kestrel resume` in place of plans, if a machine had restarted in that round. The controller that asks must now be one whose machine restarted, and still lack its proof.

@@ -20,3 +20,8 @@ One read from a majority for each status. `drain` may be missing from the API's 
 ## Tests
 
 `TestBugAControllerThatHasNotCaughtUpDoesNotDenyADrain`, `TestBugAControllerThatIsCutOffGivesNoOldDrains`, `TestBugAControllerThatWakesGivesNoOldDrains` and `TestHistoryOfDrainsUnderRandomFaults`.
+
+## Attacked
+
+An independent review ran `TestHistoryOfDrainsUnderRandomFaults` on seeds 4101 to 4120, with three and five controllers, four rounds and a core for each hall. All 40 passed, with no wrong drain in any status or plan.
+An earlier run of those seeds, with seven halls on two cores, had failed with "no plan for 30s": the controllers' questions to each other timed out.

@@ -19,3 +19,7 @@ Up to 3 s more for a restart of all controllers while no link calls, and only if
 ## Tests
 
 `TestBugOneOldDiskNeverOutranksTheNewestPlanWhateverTheClockSaid`.
+
+## Attacked
+
+An independent review read the fix and found no way round it. Its tests fail with the fix taken out.

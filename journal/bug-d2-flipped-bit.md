@@ -25,3 +25,7 @@ A CRC-32C of the database, which holds a few seconds of plans, at each of its co
 
 The three `TestBugOneFlippedBit...`, and those in `store/checksum_test.go`. `TestBugNoFlippedBitIsBelieved` held with `-flips 20000`. `TestTheStoreOfVersion030IsRead` reads a folder that
 that version wrote. `TestRandomFaults` flips bits.
+
+## Attacked
+
+An independent review found no way past the checksum, and saw its tests fail without it. Since D4 the tests' last call made no entry in the log, so the altered disk was no longer the best. It now names a version, and does.

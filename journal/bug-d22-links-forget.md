@@ -21,3 +21,7 @@ A link writes 80 bytes each slot, and syncs once for each epoch, apart from its 
 ## Tests
 
 `TestBugLinksThatRestartStillShowWhatTheControllersHaveLost` and `TestBugGrowingFromOneControllerToThreeRaisesNoAlert`.
+
+## Attacked
+
+An independent review read the fix and found no way round it. Its tests fail with the fix taken out.

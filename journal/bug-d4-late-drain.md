@@ -20,3 +20,8 @@ One more round trip for each drain. A call with no version that the network itse
 ## Tests
 
 `TestBugADrainThatWasUndoneDoesNotComeBackAfterAPause`, `...AfterACut`, `TestBugALateTryOfADrainIsRefused` and `TestHistoryOfDrainsUnderRandomFaults`. The console's tests refuse a wish with no version.
+
+## Attacked
+
+An independent review gave up calls with no version on a paused controller, had the opposite confirmed, and woke it: `TestBugACallThatWasGivenUpIsNotStoredByAControllerThatWakes`. None of 720 was stored.
+A call with no version whose caller seems to be still there is stored however late it arrives. Nothing in it says how old it is.

@@ -19,3 +19,7 @@ For the first 8 s a hung controller still counts, so a restart just then stops p
 ## Tests
 
 `TestBugAControllerWhoseDiskHangsIsNotReady` and `TestBugTwoGoodControllersGoOnBesideOneWhoseDiskHangs`. `TestRandomFaults` hangs disks.
+
+## Attacked
+
+An independent review read the fix and found no way round it. Its tests fail with the fix taken out.

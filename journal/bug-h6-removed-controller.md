@@ -19,3 +19,7 @@ None.
 ## Tests
 
 `TestBugControllersStartAfterOneIsRemovedOrRenamed`.
+
+## Attacked
+
+An independent review read the fix and found no way round it. Its tests fail with the fix taken out.

@@ -31,7 +31,7 @@ func flipABit(t *testing.T, key string, flip func(*mvccpb.KeyValue)) (*hall, con
 	last := h.leader()
 	api.status(last)
 	h.kill(h.names(last)...)
-	api.drain(last, "L2", false)
+	api.put(last, "L2", `{"drain": false, "version": 0}`) // with no version it would need a majority to make the entry
 	h.kill(last)
 
 	path := filepath.Join(h.dataDir(last), "etcd", "member", "snap", "db")

@@ -1,6 +1,8 @@
 package controller_test
 
 import (
+	"bytes"
+	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
@@ -136,15 +138,28 @@ func (s *siege) unhang(name string) {
 	}
 }
 
-// wantPlansOrAnOrderAskedFor fails unless plans flow, or one of some controllers says how an operator can make them.
+// hasProof tells whether a controller's replica has started since its machine did. It may be false while the replica starts again.
+func (s *siege) hasProof(name string) bool {
+	for _, text := range s.proofs(name) {
+		var proof struct{ Stamp int64 }
+		return json.NewDecoder(bytes.NewReader(text)).Decode(&proof) == nil && proof.Stamp != 0
+	}
+	return false
+}
+
+// wantPlansOrAnOrderAskedFor fails unless plans flow, or one of some controllers has had no proof of its disk since its machine
+// restarted, and says how an operator can make them.
 func (s *siege) wantPlansOrAnOrderAskedFor(names []string) {
 	s.t.Helper()
 	since := time.Now()
 	asks := func(name string) bool {
 		_, why := s.get(name, "/readyz")
-		return strings.Contains(why, "kestrel resume")
+		return strings.Contains(why, "kestrel resume") && slices.Contains(s.rebooted, name) && !s.hasProof(name)
 	}
-	if !within(stuckAfter, func() bool { return s.links[0].state().born.After(since) || slices.ContainsFunc(names, asks) }) {
+	flow := func() bool {
+		return !slices.ContainsFunc(s.links, func(l *syntheticLink) bool { return !l.state().born.After(since) })
+	}
+	if !within(stuckAfter, func() bool { return flow() || slices.ContainsFunc(names, asks) }) {
 		s.t.Fatalf("no plan for %v, and no word on what to do\n%s", stuckAfter, readiness(s.hall))
 	}
 }

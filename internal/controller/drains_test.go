@@ -147,3 +147,36 @@ func TestBugALateTryOfADrainIsRefused(t *testing.T) {
 	}
 	api.wantDrains(h.names())
 }
+
+// A script's calls name no version. It gives some up on a controller that is paused, and then has the opposite confirmed by another.
+func TestBugACallThatWasGivenUpIsNotStoredByAControllerThatWakes(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, 3, 12, 120, withConsoles(t)).open()
+	api := newConsoleAPI(h)
+	forEachLink := func(call func(i int, link string)) {
+		var calling sync.WaitGroup
+		for i, l := range h.venue.Links {
+			calling.Go(func() { call(i, l.Name) })
+		}
+		calling.Wait()
+	}
+	var scripts []consoleAPI
+	for range h.venue.Links {
+		script := newConsoleAPI(h)
+		script.http.Timeout = 200 * time.Millisecond
+		scripts = append(scripts, script)
+	}
+	for round := 0; round < 5 && !t.Failed(); round++ {
+		paused := h.names(h.leader())[0]
+		forEachLink(func(i int, _ string) { scripts[i].status(paused) }) // so each has a connection open
+		h.pause(paused)
+		forEachLink(func(i int, link string) {
+			scripts[i].drain(paused, link, true)
+			if !within(patience, func() bool { return api.drain(h.names(paused)[0], link, false) }) {
+				t.Error("the undo was never confirmed")
+			}
+		})
+		h.signal(syscall.SIGCONT, paused)
+		api.wantDrains(h.names())
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -203,16 +204,25 @@ func (h *hall) restartLinkOnItsDisk(i int) {
 	h.links[i] = startLink(h.t, filepath.Join(h.dir, h.venue.Links[i].Name), h.crowd)
 }
 
-// reboot has the machines of some controllers that are down forget what they knew of their disks, as a power cut does.
-func (h *hall) reboot(names ...string) {
+// proofs is what the machines of some controllers know of their disks, by the files that hold it.
+func (h *hall) proofs(names ...string) map[string][]byte {
+	found := map[string][]byte{}
 	witnesses, _ := filepath.Glob(fmt.Sprintf("/dev/shm/kestrel-%d/*", os.Geteuid()))
 	for _, path := range witnesses {
 		text, _ := os.ReadFile(path)
 		if slices.ContainsFunc(names, func(name string) bool {
 			return bytes.Contains(text, fmt.Appendf(nil, "%q", filepath.Join(h.dir, name)))
 		}) {
-			h.must(os.Remove(path))
+			found[path] = text
 		}
+	}
+	return found
+}
+
+// reboot has the machines of some controllers that are down forget what they knew of their disks, as a power cut does.
+func (h *hall) reboot(names ...string) {
+	for path := range h.proofs(names...) {
+		h.must(os.Remove(path))
 	}
 }
 
@@ -249,6 +259,19 @@ func (h *hall) copyStillDisk(name string) (restore func()) {
 	return func() {
 		h.wipe(name)
 		h.must(os.CopyFS(h.dataDir(name), os.DirFS(copied)))
+	}
+}
+
+// copyVolume is copyDisk for a snapshot of a volume, after which etcd's folder bears no sign that it was put back. The
+// controller must be running, and may not restart until then.
+func (h *hall) copyVolume(name string) (restore func()) {
+	h.pause(name)
+	defer h.signal(syscall.SIGCONT, name)
+	member, copied := filepath.Join(h.dataDir(name), "etcd", "member"), h.t.TempDir()
+	h.must(os.CopyFS(copied, os.DirFS(member)))
+	return func() {
+		h.must(errors.Join(os.RemoveAll(filepath.Join(member, "snap")), os.RemoveAll(filepath.Join(member, "wal"))))
+		h.must(os.CopyFS(member, os.DirFS(copied)))
 	}
 }
 

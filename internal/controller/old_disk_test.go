@@ -1,12 +1,18 @@
 package controller_test
 
 import (
+	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/controller/store"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 // The whole venue loses power. One controller comes back on an old disk, one was behind, and the third, which has every
@@ -101,7 +107,7 @@ func TestBugAControllerThatWakesIsReadyOnlyIfItHasTheOthersLog(t *testing.T) {
 // The copy is from the controller's last life, and only a drain is missing from it. No plan, link or other log can show that.
 func TestBugACopyThatIsOneDrainOldMakesNoMajority(t *testing.T) {
 	t.Parallel()
-	for _, machine := range []string{"stays up", "restarts"} {
+	for _, machine := range []string{"stays up", "restarts", "has its volume rolled back"} {
 		t.Run("its machine "+machine, func(t *testing.T) {
 			t.Parallel()
 			h := newHall(t, 3, 3, 30, withConsoles(t)).open()
@@ -111,6 +117,9 @@ func TestBugACopyThatIsOneDrainOldMakesNoMajority(t *testing.T) {
 			time.Sleep(2 * time.Second)
 			h.kill(behindOne)
 			restore := h.copyDisk(oldOne)
+			if machine == "has its volume rolled back" {
+				restore = h.copyVolume(oldOne)
+			}
 			confirmDrain(h, "L1", true)
 			h.kill(oldOne, awayOne)
 			if restore(); machine == "restarts" {
@@ -127,4 +136,53 @@ func TestBugACopyThatIsOneDrainOldMakesNoMajority(t *testing.T) {
 			newConsoleAPI(h).wantDrains(h.names(), "L1")
 		})
 	}
+}
+
+// The disk is backed up, and the controller then runs once where it cannot see its proof: as v0.3.0, as another user, or in a container
+// with a /dev/shm of its own. That leaves a proof that fits the backup, which lacks a drain.
+func TestBugAProofFromBeforeARunWithoutItProvesNoBackup(t *testing.T) {
+	t.Parallel()
+	putBackAfterARunWithoutProof(t, func(_ *hall, proof []byte) []byte { return proof })
+}
+
+// A snapshot of a volume keeps its folders' times too. A test cannot set those, and so changes the proof to match.
+func TestBugAProofFromBeforeARunWithoutItProvesNoSnapshotOfTheVolume(t *testing.T) {
+	t.Parallel()
+	if knownbug.MayFail(t, "N-controllers-2") {
+		return
+	}
+	putBackAfterARunWithoutProof(t, func(h *hall, proof []byte) []byte {
+		var folder syscall.Stat_t
+		h.must(syscall.Stat(filepath.Join(h.dataDir(oldOne), "etcd"), &folder))
+		return regexp.MustCompile(`"Stamp":\d+`).ReplaceAll(proof, fmt.Appendf(nil, `"Stamp":%d`, folder.Ctim.Nano()))
+	})
+}
+
+func putBackAfterARunWithoutProof(t *testing.T, asFound func(h *hall, proof []byte) []byte) {
+	h := newHall(t, 3, 3, 30, withConsoles(t)).open()
+	for _, l := range h.links {
+		l.stop()
+	}
+	time.Sleep(2 * time.Second)
+	h.kill(behindOne, oldOne)
+	restore, proofs := h.copyDisk(oldOne), h.proofs(oldOne)
+	h.reboot(oldOne)
+	h.start(oldOne)
+	h.awaitWaiting(oldOne, "kestrel resume")
+	h.must(store.Overrule(h.dataDir(oldOne)))
+	confirmDrain(h, "L1", true)
+	h.kill(oldOne, awayOne)
+	restore()
+	for path, text := range proofs {
+		h.must(os.WriteFile(path, asFound(h, text), 0o600))
+	}
+	for _, l := range h.links {
+		h.reconnect(l)
+	}
+	h.start(oldOne, behindOne)
+	h.wantNoPlans(4 * time.Second)
+	h.awaitWaiting(behindOne, "only 1 of the 3 controllers can prove")
+	h.start(awayOne)
+	h.awaitPlans()
+	newConsoleAPI(h).wantDrains(h.names(), "L1")
 }

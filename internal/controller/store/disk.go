@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-fabric/kestrel/internal/atomicfile"
 	"github.com/kestrel-fabric/kestrel/internal/node"
@@ -33,6 +34,16 @@ func lineageFile(etcdDir string) string { return filepath.Join(etcdDir, "lineage
 func (d disk) lineage() string {
 	text, _ := os.ReadFile(lineageFile(d.etcdDir()))
 	return string(text)
+}
+
+// stamp is when etcd's folder last changed, which no program can set. It stands while a member runs, since that writes only further
+// down, and moves when the folder is replaced or put back from a copy of its files. It is negative if there is no folder.
+func (d disk) stamp() int64 {
+	var folder unix.Stat_t
+	if unix.Stat(d.etcdDir(), &folder) != nil {
+		return -1
+	}
+	return folder.Ctim.Nano()
 }
 
 func (d disk) isNew() bool     { return exists(d.path(node.FoundingMark)) }

@@ -115,7 +115,12 @@ func (r *replica) run(ctx context.Context) error {
 	}
 	defer lock.Close()
 	// The cluster is a part of the identity, since a majority of other controllers proves nothing of this one's entries.
-	r.witness = openWitness(r.disk, fmt.Sprintln(r.peers.Keys.SealKey(), r.cluster.id(), r.cluster.self))
+	identity := func(name string) string { return fmt.Sprintln(r.peers.Keys.SealKey(), r.cluster.id(), name) }
+	var fellows []string
+	for _, name := range r.cluster.names() {
+		fellows = append(fellows, identity(name))
+	}
+	r.witness = openWitness(r.disk, identity(r.cluster.self), fellows...)
 	defer r.witness.close()
 	for {
 		r.set(func() { r.turned = time.Now() })
@@ -183,7 +188,7 @@ func (r *replica) readDisk() error {
 	if err != nil && exists(r.disk.etcdDir()) {
 		slog.Error("cannot read the store, so its disk counts as empty", "error", err)
 	}
-	proven := err == nil && r.witness.proves(r.disk.lineage(), log)
+	proven := err == nil && r.witness.watched(r.disk.stamp()) && r.witness.proves(r.disk.lineage(), log)
 	r.set(func() { r.onDisk, r.proven = &log, proven })
 	return nil
 }
@@ -215,6 +220,9 @@ func (r *replica) start(copied image, term uint64, lineage string) (*member, err
 	if err != nil {
 		return nil, err
 	}
+	if err := r.witness.replacing(lineage); err != nil {
+		return nil, err
+	}
 	if err := r.disk.replace(func(dir string) error { return r.cluster.write(dir, copied, term, lineage) }); err != nil {
 		return nil, fmt.Errorf("writing the store: %w", err)
 	}
@@ -222,8 +230,12 @@ func (r *replica) start(copied image, term uint64, lineage string) (*member, err
 	if err := r.witness.note(func(s *sighting) { s.Lineage, s.End, s.Term = lineage, end, max(term, end.Term) }); err != nil {
 		return nil, err
 	}
-	m, err = startMember(config, r.witness)
-	return m, err
+	if m, err = startMember(config, r.witness); err != nil {
+		return nil, err
+	}
+	// Not before, since etcd touches the folder as it starts. If this fails so does the next write of the log, which stops the member.
+	_ = r.witness.note(func(s *sighting) { s.Stamp = r.disk.stamp() })
+	return m, nil
 }
 
 // serve lets a member answer once it has committed an entry, and so caught up, and stops it when it no longer can.

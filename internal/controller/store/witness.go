@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -29,7 +30,9 @@ const sharedMemory = "/dev/shm"
 // log after the disk has taken it, and before Raft acknowledges it to anyone. A disk that holds as much as the witness has heard of
 // therefore holds every entry and every vote that the replica has ever acknowledged, however the process ended.
 //
-// The witness can only be lost, as when the machine restarts, and the disk is then unproven. It is never left behind the disk.
+// The witness may be lost, as when the machine restarts, and the disk is then unproven. It may also be left behind, by a process
+// that cannot see it: an earlier version, another user's, or one with other shared memory. So it proves only the very folder that it
+// has watched, and no copy of its files.
 type witness struct {
 	path string
 
@@ -47,19 +50,26 @@ type sighting struct {
 	Lineage string
 	End     rejoin.Position
 	Term    uint64
+	// Stamp is the disk's, or zero while the replica itself replaces the folder.
+	Stamp int64
 }
 
-// openWitness takes up what an earlier process has seen. identity tells this replica from all others that a machine may run.
-func openWitness(d disk, identity string) *witness {
-	shelf := filepath.Join(sharedMemory, fmt.Sprint("kestrel-", os.Geteuid()))
-	w := &witness{path: filepath.Join(shelf, fmt.Sprintf("%.16x", sha256.Sum256([]byte(identity))))}
+func witnessPath(identity string) string {
+	return filepath.Join(sharedMemory, fmt.Sprint("kestrel-", os.Geteuid()), fmt.Sprintf("%.16x", sha256.Sum256([]byte(identity))))
+}
+
+// openWitness takes up what an earlier process has seen. identity tells this replica from all others that a machine may run, and
+// fellows has the identities of its cluster.
+func openWitness(d disk, identity string, fellows ...string) *witness {
+	w := &witness{path: witnessPath(identity)}
 	folder, err := filepath.Abs(filepath.Dir(string(d)))
-	if err = errors.Join(err, makeShelf(shelf)); err == nil {
-		w.seen = readSighting(w.path)
-		w.sweep(folder)
+	if err = errors.Join(err, makeShelf(filepath.Dir(w.path))); err == nil {
+		sweep(folder, append(fellows, identity))
 		w.file, err = os.OpenFile(w.path, os.O_WRONLY|os.O_CREATE, 0o600)
 	}
-	if err != nil {
+	if err == nil {
+		w.seen = readSighting(w.path)
+	} else {
 		slog.Warn("a restart of this controller will count as a restart of its machine, since it cannot use shared memory", "error", err)
 	}
 	w.seen.Folder = folder
@@ -96,10 +106,12 @@ func readSighting(path string) (s sighting) {
 }
 
 // sweep removes the witnesses that would fall behind: those that this folder had under another identity, and those of folders that are gone.
-func (w *witness) sweep(folder string) {
-	paths, _ := filepath.Glob(filepath.Join(filepath.Dir(w.path), "*")) // the pattern is sound
+// It spares a cluster's own. In containers on one machine, their folders may have this one's name, or be out of sight.
+func sweep(folder string, cluster []string) {
+	paths, _ := filepath.Glob(filepath.Join(filepath.Dir(witnessPath("")), "*")) // the pattern is sound
 	for _, path := range paths {
-		if of := readSighting(path).Folder; path != w.path && of != "" && (of == folder || !exists(of)) {
+		spared := slices.ContainsFunc(cluster, func(identity string) bool { return witnessPath(identity) == path })
+		if of := readSighting(path).Folder; !spared && of != "" && (of == folder || !exists(of)) {
 			_ = os.Remove(path) // another controller may have done it
 		}
 	}
@@ -121,6 +133,13 @@ func (w *witness) proves(lineage string, log rejoin.Log) bool {
 	return lineage != "" && lineage == w.seen.Lineage && !log.End.Before(w.seen.End) && log.Term >= w.seen.Term
 }
 
+// watched tells whether a disk's stamp is that of the folder that the witness last saw.
+func (w *witness) watched(stamp int64) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.seen.Stamp == 0 || w.seen.Stamp == stamp
+}
+
 // nextLineage is the one for the folder that is about to replace the disk's.
 func (w *witness) nextLineage(proven bool) string {
 	w.mu.Lock()
@@ -129,6 +148,12 @@ func (w *witness) nextLineage(proven bool) string {
 		return w.seen.Lineage
 	}
 	return rand.Text()
+}
+
+// replacing lets the stamp move, so that a proven disk stays so if the process is killed meanwhile. One that was not proven must not
+// become so by that.
+func (w *witness) replacing(nextLineage string) error {
+	return w.note(func(s *sighting) { s.Stamp, s.Lineage = 0, nextLineage })
 }
 
 // note fails only if an outdated sighting is left for the next process to find. The replica must then acknowledge nothing more.

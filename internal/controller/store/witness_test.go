@@ -48,3 +48,20 @@ func TestAWitnessDoesNotOutlastAChangeOfTheControllers(t *testing.T) {
 		}
 	}
 }
+
+// Each container sees only its own folder, and all may know it by the same name.
+func TestBugControllersInContainersOnOneMachineKeepEachOthersProofs(t *testing.T) {
+	d, log := disk(filepath.Join(t.TempDir(), "data")), rejoin.Log{End: rejoin.Position{Term: 1, Index: 1}}
+	cluster := []string{string(d) + " c0", string(d) + " c1"}
+	start := func(i int) *witness {
+		w := openWitness(d, cluster[i], cluster...)
+		t.Cleanup(func() { w.close(); _ = os.Remove(w.path) })
+		return w
+	}
+	if err := start(0).note(func(s *sighting) { s.Lineage, s.End = "lineage", log.End }); err != nil {
+		t.Fatal(err)
+	}
+	if start(1); !start(0).proves("lineage", log) {
+		t.Error("one's start has removed the other's proof")
+	}
+}
