@@ -41,6 +41,6 @@ In `TestDecisions` and `TestNoReplicaStartsWithoutThePlan`, the majorities that 
 ## Attacked
 
 An independent review broke the proof with a run that cannot see it: [N-controllers-1](bug-n-controllers-1-proof-left-behind.md) is mended, and [N-controllers-2](bug-n-controllers-2-volume-snapshot.md) is open.
-By reading, the note follows every sync, vote and snapshot, and its removal only costs the proof.
+By reading, the note follows every sync, vote and snapshot, and its removal only costs the proof. It outlasts the process in the systemd unit's sandbox: `TestControllersRestartWhileOneIsAway`, in `make test-install`.
 
 `TestRandomFaults` had taken any mention of `kestrel resume` in place of plans, if a machine had restarted in that round. The controller that asks must now be one whose machine restarted, and still lack its proof.

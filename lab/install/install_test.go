@@ -221,6 +221,25 @@ func TestUnreachableHosts(t *testing.T) {
 	c.wantEveryReplay()
 }
 
+// The unit's sandbox must leave a controller the proof of its disk, from one process to the next.
+func TestControllersRestartWhileOneIsAway(t *testing.T) {
+	h := install(t)
+	h.hosts["c2"].shell("systemctl stop kestrel@controller")
+	for _, restart := range []string{"systemctl restart --no-block", "systemctl kill --signal KILL"} {
+		for _, name := range []string{"c0", "c1"} {
+			c := h.hosts[name]
+			before := c.property("InvocationID")
+			c.shell(restart + " kestrel@controller")
+			rig.Eventually(t, func() error {
+				if c.property("InvocationID") == before || c.property("ActiveState") != "active" {
+					return fmt.Errorf("%s is not back after %s: %s", name, restart, c.property("StatusText"))
+				}
+				return nil
+			})
+		}
+	}
+}
+
 func TestRollBackAndRepair(t *testing.T) {
 	h := install(t)
 	c := h.fill()
