@@ -76,6 +76,24 @@ func TestBugALinkServesTheFanPageOnceItsKbpsIsReloaded(t *testing.T) {
 	}
 }
 
+// The pages' share of 100 kbit/s would take minutes for these, and that of 300 Mbit/s takes about a second.
+func TestBugThePagesShareFollowsAReload(t *testing.T) {
+	h := securityHall(t, func(v *venue.Venue) { v.Links[0].Kbps = 100 })
+	securityStart(h, "L0")
+	h.venue.Links[0].Kbps = 300_000
+	h.init()
+	h.reload(t, "L0")
+	for began, fan := time.Now(), 0; fan < 40; fan++ {
+		client := http.Client{Timeout: time.Until(began.Add(30 * time.Second)), Transport: &http.Transport{
+			TLSClientConfig: h.phoneTLS(), DialContext: securityDialer(fan).DialContext, DisableKeepAlives: true,
+		}}
+		response, err := client.Get("https://" + h.venue.Links[0].Public + "/main.js")
+		rig.Must(t, err)
+		_, err = io.Copy(io.Discard, response.Body)
+		rig.Must(t, errors.Join(err, response.Body.Close()))
+	}
+}
+
 // operating.md says that a reload logs and ignores a bad file. Here one origin's copy was cut short.
 func TestBugAVenueFileThatIsCutShortDestroysNoReplay(t *testing.T) {
 	h := securityHall(t, func(v *venue.Venue) { v.Ladder = plan.Ladder{800, 1400} })

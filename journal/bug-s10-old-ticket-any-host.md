@@ -20,3 +20,7 @@ Tickets must outlast the event. A player that reaches the gateway by another nam
 ## Tests
 
 `TestBugAPathEndsSoonAfterItsTicket`, `TestBugAPassEndsWithItsTicketOrItsKey`, `TestBugTheGatewayDoesNotAnswerAnotherSitesPage`.
+
+## Attacked
+
+An independent review read the fix, and saw the tests of the path and of the gateway fail without it. It held.

@@ -19,3 +19,7 @@ None.
 ## Tests
 
 `TestBugTheKeysFolderIsIgnored`, `TestBugNoTicketIsSignedThatLinksWouldRefuse`.
+
+## Attacked
+
+An independent review saw the test of tickets fail without the fix, and found no fault in it.

@@ -20,3 +20,7 @@ A venue that had put in a shorter password of its own must replace it.
 ## Tests
 
 `TestBugAnEmptyKeyFileLetsNobodyIn`, `TestBugNoKeyFileThatIsCutShortLoads`, `TestBugTheOldCameraKeyOpensNothingAfterAReload`.
+
+## Attacked
+
+An independent review read the fix, saw its tests fail without it, and ran folders that the version before had made. It held.

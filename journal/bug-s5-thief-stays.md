@@ -23,3 +23,7 @@ A venue with one wildcard certificate needs two, and a domain for its links, bef
 
 `TestBugARevokedLinkIsSentNoMoreVideo`, `TestBugAStolenControllerCannotOperateOnceTheRootsAreReplaced`, `TestBugALinksKeysCannotPoseAsTheConsole`, `TestBugLinksAndConsolesShareNoCertificate`,
 `TestBugANodeKeepsOnlyAFewConnectionsAndOnlyWhileItIsTrusted`. `TestBugTheGuidesStepsLeaveAThiefNothing` follows the guide on real processes while fans play, and tries 22 things before and after.
+
+## Attacked
+
+An independent review read the fix, and saw the tests of revocation, cookies and certificates fail without it. It held, but a cut venue file could undo a revocation: see [D3](bug-d3-cut-venue-file.md).

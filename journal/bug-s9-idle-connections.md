@@ -21,3 +21,7 @@ None that we could see. A stranger who dials hundreds of times within another ca
 ## Tests
 
 `TestBugAStrangerCannotLockOperatorsOut`, `TestBugAStrangerCannotKeepACameraOffTheAir`, `TestBugAStrangerCannotFillANodesMemoryByItsOpsPort`, `TestBugAStrangersWordSetsNoMemoryAside`, `TestBugAStolenLinkCannotFillAnotherNodesMemory`, and those of `internal/inbound`.
+
+## Attacked
+
+An independent review read the fix, and saw the tests of the console and of cameras fail on a port that refuses the newest caller. It held. Floods from many addresses were not tried.
