@@ -20,3 +20,7 @@ If no link has an init segment, the picture waits until all have said so: up to 
 ## Tests
 
 `TestBugASegmentWaitsForAnInitSegmentThatIsOnItsWay` in `web/player`, and `TestBugALateInitSegmentCostsAReplayNoSegment` in Chromium.
+
+## Attacked
+
+An independent review read the fix for lost or reordered parts, and found none. The feeder's tests fail with the old feeder.

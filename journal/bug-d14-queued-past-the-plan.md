@@ -19,3 +19,8 @@ None.
 ## Tests
 
 `TestBugAQueuedSegmentIsNotBegunAboveTheLowestRungOnceThePlanHasExpired`.
+
+## Attacked
+
+An independent review read the rule for a way round it. A stock player that picks its rung, or asks twice for one key frame, still gets a higher rung that was
+accepted before the plan expired, which H11 needs. The test fails with the check on sending taken out.

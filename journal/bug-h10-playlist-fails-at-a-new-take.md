@@ -23,3 +23,8 @@ A segment that fills a hole late is not offered to stock players. For 10 s a wit
 
 `TestBugAPlaylistNeverFailsOrGoesBackUnderAPlayer` and `TestBugANewPlayerWaitsForATakesFirstSegment` in virtual time. On real nodes, `TestBugAPlaylistCarriesOnWhileANewTakesFirstSegmentIsFilmed`,
 `TestBugAPlaylistCarriesOnWhenTheEncoderRestarts` and `TestBugFfmpegPlaysOnWhenTheEncoderRestarts`.
+
+## Attacked
+
+An independent review read the timeline for a playlist that stands for ever or goes back, and found neither. The tests fail with the standing playlist taken out,
+and with a new player's wait taken out.

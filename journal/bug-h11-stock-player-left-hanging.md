@@ -23,3 +23,8 @@ The headers of a whole segment go out at once, for ffmpeg's sake. If the segment
 
 `TestBugADownloadThatWasAcceptedOutlastsThePlan` and `TestBugAnOverloadedLinkLeadsAStockPlayerToTheLowestRung` in virtual time. On real nodes,
 `TestBugALedPlayerIsNotLeftHangingWhenThePlanExpires` and `TestBugAStockPlayersSegmentIsFinishedWhenTheControllersGo`.
+
+## Attacked
+
+An independent review read the lowering for a way to mix rungs within one player's segment, and found none.
+`TestBugADownloadThatWasAcceptedOutlastsThePlan` fails if every download is held to the plan.

@@ -19,3 +19,7 @@ An idle phone answers one small packet every 20 s.
 ## Tests
 
 `TestBugAnIdlePhoneThatHasVanishedIsDropped`, `TestBugAClosedPathIsLetGoWhileOthersAwaitItsSegment`.
+
+## Attacked
+
+An independent review found no other list that holds a closed path. The test of that fails if a path stays among those that await a segment.

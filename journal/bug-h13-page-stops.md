@@ -22,3 +22,7 @@ None.
 
 In Chromium, `TestBugThePagePlaysOnAfterTheDecoderFails`, `TestBugThePageLeavesAnAngleThatHasBeenWithdrawn` and `TestBugAPageThatStartsHiddenGivesItsShareBack`.
 In `web/fan`, `TestBugAnAngleIsGivenUpThoughItsLeadIsListed`.
+
+## Attacked
+
+An independent review ran the page's three tests in Chromium with the race detector, and they passed. The test of a withdrawn angle fails with its mend taken out.

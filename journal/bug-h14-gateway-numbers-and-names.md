@@ -19,3 +19,8 @@ The gateway keeps up to eight segments while nobody watches. A replay that is as
 ## Tests
 
 `TestBugTheGatewaysNumbersGoOnAfterItsPlayerHasBeenAway` and `TestBugTheGatewayFindsAFeedByItsFullName`. On real nodes, `TestBugAGatewaysPlayerGoesOnAfterAPause` and `TestBugTheGatewayPlaysAReplayByItsFullName`.
+
+## Attacked
+
+An independent review saw the test of the numbers fail with the mend taken out. The gateway cannot tell a paused player from a new one, so a replay that is
+paused for over 15 s is played again from its start.

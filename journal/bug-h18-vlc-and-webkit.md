@@ -44,3 +44,7 @@ None.
 
 `TestBugAChangeOfRateLeavesTheSoundAsTheFanHadIt` in `web/player`, and `TestBugWebKitGTKPlaysOnAfterAnUnderrun` in the browser itself.
 `TestBugVLCPlaysOnAtAChangeOfRung` is marked as expected to fail. It runs wherever VLC is installed, as by `make bugs`.
+
+## Attacked
+
+An independent review saw the test of the sound fail with the mend taken out. It did not run VLC or WebKitGTK.

@@ -21,3 +21,8 @@ A fan at a quarter speed can make a link fetch one segment of its rung every 2 s
 ## Tests
 
 `TestBugAClaimOfSlowMotionEarnsNoMoreFetchesOrBurst`.
+
+## Attacked
+
+An independent review worked out what an honest phone in slow motion may still fetch: four times what it plays, and three segments at once at a quarter speed.
+Scrubbing faster than that, over video that the link does not hold, waits. That was not run. The test fails if the limits go by the rung again.

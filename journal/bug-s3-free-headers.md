@@ -19,3 +19,7 @@ An honest viewer at the lowest rung is charged 1 to 2% more, out of a headroom o
 ## Tests
 
 `TestBugPartsWithNoBytesEarnATicketNoMoreOfTheWire`.
+
+## Attacked
+
+An independent review read the charge for pieces that escape it, and found none within a ticket's entitlement. The test fails with the charge taken out.

@@ -15,3 +15,5 @@ One rule became stricter. A live seek was excused once its instant was 8 s old w
 scenario kept video from the fan counts, and 2 s more. The wild nights 1 to 160 broke no rule of play with these changes.
 
 The judge still reckons the fair optimum at nominal sizes and with no loss, so in a heavy scene it can ask for a rung that does not fit.
+
+An independent review found that each of the four excuses only its own case. With no seek, no time without service and no fault of every link, the rules are what they were.
