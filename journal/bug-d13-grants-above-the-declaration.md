@@ -17,7 +17,7 @@ shows that it shrank its shares (`shrunk_to_kbps`), or where a kill lost that re
 
 ## Cost
 
-At most one more status a slot on each path, while a link declares less than its plan. A told split may add up to less than the rung's bitrate.
+At most one more status a slot on each path, while a link declares less than its plan, but see [N-players-1](bug-n-players-1-statuses-repeat.md). A told split may add up to less than the rung's bitrate.
 
 ## Tests
 

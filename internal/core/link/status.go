@@ -37,15 +37,6 @@ func (p *Path) hasNews(now time.Duration) bool {
 	return p.told.viewing != p.wishes.viewing || p.told.plan != accepted || now >= p.told.statusAt+proto.MostQuiet/2
 }
 
-// holdsTooMuch tells whether the phone was told a greater share than it had as this slot or this plan began, and than it has now.
-func (p *Path) holdsTooMuch(now time.Duration) bool {
-	if p.told.share <= p.viewer.cutTo {
-		return false
-	}
-	g, _ := p.link.ledger.Grant(now, p.viewer.id)
-	return p.told.share > p.link.ledger.Share(g)
-}
-
 // tell writes a status.
 func (p *Path) tell(now time.Duration) {
 	if p.stock {
