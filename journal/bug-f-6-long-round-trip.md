@@ -14,8 +14,14 @@ Every fourth dial that TCP does not answer gets 0.95 s, which is just under TCP'
 
 ## Cost
 
-A link that comes back after dropping SYNs is found after 0.32 s on average, where it was 0.13 s. A round trip of over 0.95 s still does not connect, and could not be played over.
+A link that comes back after dropping SYNs is found after 0.32 s on average, where it was 0.13 s.
 
 ## Tests
 
 `TestBugAPathWithALongRoundTripConnects`.
+
+## Attacked
+
+An independent review found that a round trip of over 0.95 s never connected, though a phone plays over one of 1.9 s. Every twelfth unanswered dial now gets 1.95 s. TCP repeats its SYN after the first second,
+so the longest time between two SYNs is much as it was, and a link that comes back is found after 0.35 s on average, by reckoning. Beyond 2 s a phone taps anew before any answer can have come.
+`TestBugAPathWithARoundTripOfOverASecondConnectsAndPlays` shows it.

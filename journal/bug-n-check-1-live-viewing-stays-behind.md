@@ -10,14 +10,14 @@ After several short restarts of both origins, half of them were over 5.6 s behin
 The encoder sends its backlog oldest first, and a stalled phone resumes on the first segment that comes. That is just too near the camera for it to skip (`belongsAt`). A viewing plays faster only
 while it has half of its aim in hand, and on a full link it gets no more than its bitrate, so it never has.
 
-## What was tried
+## Fix
 
-Nothing yet.
+A live viewing [moves without a stall](bug-h15-far-behind.md) once it is 2 s behind its aim, where the limit was 4 s.
 
 ## Cost
 
-None.
+Such a viewing skips some seconds of picture. On full links one can still stay a little over 2 s behind its aim.
 
 ## Tests
 
-`TestBugLiveViewingsReturnToTheCameraAfterTheEncodersBacklog`, and the nights `Hole` and `BothOrigins` with seed 31337.
+`TestBugAViewingThatCannotCatchUpReturnsToTheCamera` in virtual time. With real processes, `TestBugLiveViewingsReturnToTheCameraAfterTheEncodersBacklog`, and the nights `Hole` and `BothOrigins` with seed 31337.

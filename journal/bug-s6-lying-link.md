@@ -26,7 +26,7 @@ Links no longer reckon the origins' window for themselves.
 | Origins restart with nothing | A take's order is at least the time at which they learned of it. |
 | They do so with their clocks set back | The new take has a lower order. It gets the name when it moves on while the old one has stood still for 6 s. |
 
-The last rule is also what lets a liar fill a long break with old footage. Without it, an honest hall whose clocks went back would stay dark, which is worse.
+Without the last rule, an honest hall whose clocks went back would stay dark. It [waits until the links agree](bug-n-phone-2-old-footage-in-a-break.md).
 
 A statement is signed once a segment, and not once a part, since a browser takes milliseconds over each signature. It has the form of a part's header, so clients check one kind of signature, and the proofs of withdrawals on links' disks stay good.
 
@@ -39,3 +39,8 @@ A seek to a point that is not yet filmed waits for every working link's answer, 
 
 `TestBugALinkThatOwesNothingCannotLeadAViewingAway`, `TestBugALinkThatNamesFalseTakesCannotStopATapOnAReplay`, `TestBugTheRandomLiesThatStopThePhoneLeaveItPlaying` and `TestBugAFalseCameraIsLeftOnceATrueOneIsOnTheAir`.
 `TestRandomLiesLeaveThePhonePlaying` plays each seed a second time with the liar 4 to 12 ms away, beside honest links at 8 ms, and excuses no liar. It holds on 3,000 seeds (`-liars 3000`).
+
+## Attacked
+
+An independent review repeated old statements. [An old expiry](bug-n-phone-3-old-expiry.md) stopped every tap on a replay that had come back, and is mended.
+`TestAPhoneOfAnotherVersionIsToldBothVersions` now checks what a client of another version is told.

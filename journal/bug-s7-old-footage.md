@@ -11,7 +11,7 @@ Nothing signed said which take was current, or that one had been withdrawn. A vi
 ## Fix
 
 By [signed statements](bug-s6-lying-link.md). A viewing fetches no more of a take that has been superseded, and leaves it once it has played what is in hand. One that is far behind the signed front moves without a stall.
-Only a signed withdrawal or expiry ends a viewing, and it does so at once.
+Only a signed withdrawal or expiry ends a viewing, and a withdrawal does so at once.
 
 ## Cost
 
@@ -22,3 +22,8 @@ A replay that the origins have lost, as an unconfirmed one after a power cut, ha
 
 `TestBugOldFootageIsNotShownAsLiveBesideAnHonestLink`, `TestBugOldStatementsOfTheRightTakeHoldNobodyInThePast`, `TestBugAWithdrawnReplayEndsThoughOneLinkGoesOnServingIt`, `TestBugOneLinkCannotEndAViewingForGood`.
 `TestOldFootageIsNotShownWhileTheCameraIsOnTheAir` again wants the new take within 5 s. Every trial of a lie again allows two takes at most, a last segment within two of the newest, and one old segment, where it once allowed three.
+
+## Attacked
+
+An independent review mended [old footage in a camera's break](bug-n-phone-2-old-footage-in-a-break.md) and [the wait for a lost replay](bug-n-phone-4-lost-replay.md).
+[A tap's first segment](bug-n-phone-5-first-segment.md) can still be old. The tests give the old take the lowest order, as an origin would have: a liar can show a take at any time, but cannot sign it anew.

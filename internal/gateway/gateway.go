@@ -176,6 +176,7 @@ func (g *gateway) describe(arrivals chan arrival) {
 	defer g.mu.Unlock()
 	if status := g.viewer.Status(); g.current != nil {
 		g.current.describe(status.Kind == media.Replay, status.Ended && len(arrivals) == 0)
+		g.current.setMissing(status.Missing)
 	}
 }
 
@@ -271,7 +272,10 @@ func (g *gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	playlist, err := v.playlist(ctx)
-	if err != nil {
+	if errors.Is(err, errNoFeed) {
+		http.Error(w, err.Error(), http.StatusNotFound)
+		return
+	} else if err != nil {
 		http.Error(w, g.whyNoVideo(), http.StatusServiceUnavailable)
 		return
 	}

@@ -143,3 +143,17 @@ func TestBugTheGatewaysNumbersGoOnAfterItsPlayerHasBeenAway(t *testing.T) {
 		}
 	})
 }
+
+func TestBugAPlayerIsToldOfAReplayThatEveryLinkHasLost(t *testing.T) {
+	g := &gateway{current: newViewing(1, "goal")}
+	g.current.add(0, []byte("a"))
+	g.current.describe(true, false)
+	for _, want := range []int{http.StatusNotFound, http.StatusOK} {
+		g.current.setMissing(want == http.StatusNotFound)
+		w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/goal/index.m3u8", nil)
+		r.SetPathValue("feed", "goal")
+		if g.servePlaylist(w, r); w.Code != want {
+			t.Errorf("it got %d, want %d", w.Code, want)
+		}
+	}
+}

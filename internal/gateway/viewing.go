@@ -30,6 +30,7 @@ type viewing struct {
 	first                int        // the number of segments[0]
 	segments             [][][]byte // the parts of each
 	ready, replay, ended bool
+	missing              bool      // no link has its replay any more
 	stopped              bool      // it gets no more parts, though its feed may go on
 	asked                time.Time // when a player last asked for anything
 }
@@ -82,6 +83,13 @@ func (v *viewing) describe(replay, ended bool) {
 	v.changed.Broadcast()
 }
 
+func (v *viewing) setMissing(missing bool) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.missing = missing
+	v.changed.Broadcast()
+}
+
 // await calls done under the lock, until it is true or ctx ends.
 func (v *viewing) await(ctx context.Context, done func() bool) error {
 	defer context.AfterFunc(ctx, func() {
@@ -99,11 +107,15 @@ func (v *viewing) await(ctx context.Context, done func() bool) error {
 
 // playlist waits for the first part, since players give up on an empty playlist.
 func (v *viewing) playlist(ctx context.Context) (playlist hls.Media, err error) {
+	var missing bool
 	err = v.await(ctx, func() bool {
-		v.asked = time.Now()
+		v.asked, missing = time.Now(), v.missing
 		playlist = hls.Media{First: v.first, Count: len(v.segments), Suffix: ".ts", FromStart: v.replay, Ended: v.ended}
-		return v.ready
+		return v.ready || missing
 	})
+	if missing {
+		return playlist, errNoFeed
+	}
 	return playlist, err
 }
 

@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"fmt"
 	"net"
 	"net/http"
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -151,6 +153,25 @@ func TestTheGreetingAloneBringsVideoOrAReason(t *testing.T) {
 		_, err = readVideo(ws, 1)
 		if name == "good" && err != nil || name != "good" && !websocket.IsCloseError(err, websocket.ClosePolicyViolation) {
 			t.Errorf("%s: it ended with %v", name, err)
+		}
+		_ = ws.Close()
+	}
+}
+
+func TestAPhoneOfAnotherVersionIsToldBothVersions(t *testing.T) {
+	t.Parallel()
+	h := newHall(t)
+	for _, version := range []int{proto.Version - 1, proto.Version + 1} {
+		hello := h.hello(1)
+		hello.Version = version
+		ws, _, err := dialer(proto.Subprotocols(hello, tap(1))).Dial(h.url, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, err = readVideo(ws, 1)
+		want := fmt.Sprintf("this link speaks version %d, and this client version %d: upgrade the older", proto.Version, version)
+		if !websocket.IsCloseError(err, websocket.ClosePolicyViolation) || !strings.Contains(err.Error(), want) {
+			t.Errorf("version %d ended with %v", version, err)
 		}
 		_ = ws.Close()
 	}

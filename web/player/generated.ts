@@ -64,6 +64,7 @@ export const IN_THE_WAY = 6144;
 export const CONNECT_WITHIN = 250000000;
 export const PATIENT_EVERY = 4;
 export const PATIENT_WITHIN = 950000000;
+export const LONGEST_EVERY = 12;
 export const GREET_WITHIN = 8000000000;
 export const REDIAL_PAUSE = 150000000;
 export const REJECTED_PAUSE = 3000000000;

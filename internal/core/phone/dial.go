@@ -16,6 +16,8 @@ const (
 	connectWithin = 250 * time.Millisecond
 	// One dial in patientEvery waits until just before TCP would repeat its SYN, since the round trip may be that long.
 	patientEvery, patientWithin = 4, 950 * time.Millisecond
+	// One in longestEvery waits a second more. TCP repeats the SYN meanwhile, so no two are further apart for it.
+	longestEvery = 3 * patientEvery
 	// greetWithin limits the time from the dial to the Welcome. It is long, since a link that is slow to do handshakes is
 	// only made slower by new ones. A blind dial gets half, which ends before TCP's 4 s between two SYNs.
 	greetWithin = 8 * time.Second
@@ -78,6 +80,8 @@ func (d *dialer) giveUpAt() time.Duration {
 	switch {
 	case d.blind:
 		return d.dialAt + greetWithin/2
+	case d.stage == connecting && d.misses%longestEvery == longestEvery-1:
+		return d.dialAt + time.Second + patientWithin
 	case d.stage == connecting && d.misses%patientEvery == patientEvery-1:
 		return d.dialAt + patientWithin
 	case d.stage == connecting:

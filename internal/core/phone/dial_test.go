@@ -107,15 +107,35 @@ func TestTheGreetingShowsNoSecretAndCarriesTheTap(t *testing.T) {
 func TestBugAPathWithALongRoundTripConnects(t *testing.T) {
 	t.Parallel()
 	for _, roundTrip := range []time.Duration{260 * ms, 500 * ms, 900 * ms} {
-		p, dialled, now := phone.New(phone.Config{}), time.Duration(0), time.Duration(0)
-		p.Move(now, []phone.Reach{{Link: 3}})
-		for ; now < dialled+roundTrip && now < time.Minute; now += ms {
-			if len(p.Advance(now).Dials) > 0 {
-				dialled = now
-			}
-		}
-		if now > time.Second+roundTrip {
+		if now := dialsUntilAnswered(roundTrip); now > time.Second+roundTrip {
 			t.Errorf("with a round trip of %v, no dial was answered for %v", roundTrip, now)
 		}
 	}
+}
+
+// Beyond 2 s a phone taps anew before any answer can have come.
+func TestBugAPathWithARoundTripOfOverASecondConnectsAndPlays(t *testing.T) {
+	t.Parallel()
+	for _, roundTrip := range []time.Duration{1100 * ms, 1900 * ms} {
+		at := dialsUntilAnswered(roundTrip)
+		h := newHall(t, 1, replay(1, 5))
+		h.links[0].delay = roundTrip / 2
+		h.run(3 * time.Second)
+		h.tap("main")
+		if h.run(20 * time.Second); at > 5*time.Second+roundTrip || !h.status().Ended {
+			t.Errorf("with a round trip of %v, a dial was answered after %v, and it had %s", roundTrip, at, h.story())
+		}
+	}
+}
+
+// dialsUntilAnswered returns when a dial has first lasted for a round trip, or a minute.
+func dialsUntilAnswered(roundTrip time.Duration) (now time.Duration) {
+	p, dialled := phone.New(phone.Config{}), time.Duration(0)
+	p.Move(now, []phone.Reach{{Link: 3}})
+	for ; now < dialled+roundTrip && now < time.Minute; now += ms {
+		if len(p.Advance(now).Dials) > 0 {
+			dialled = now
+		}
+	}
+	return now
 }

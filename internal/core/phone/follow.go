@@ -58,6 +58,9 @@ func (v *viewing) follow(c *clock, ps *paths, aim time.Duration) (dropped int, m
 	case v.takes.removed(v.feed.Take): // a camera that is watched by its short name will have another take
 		v.ended = (stated.Kind == media.Replay || v.takes.name.Take != 0) && v.informed(c, ps)
 		return v.drop(0, n), n > 0
+	case v.takes.expired[v.feed.Take] && c.reached(v.due+plan.SegmentTime): // and no link has it again
+		v.ended = true
+		return v.drop(0, n), n > 0
 	case stale >= 0: // stalls have put it further ahead than a buffer may reach
 		return v.set(stale, v.segments[stale].Choice), true
 	case v.feed.Take == 0 && n > 0 && c.reached(v.due) && c.reached(v.segments[0].Requested+plan.SegmentTime): // no link has answered, so it taps anew

@@ -166,3 +166,69 @@ func TestBugAViewingThatCannotCatchUpReturnsToTheCamera(t *testing.T) {
 		}
 	}
 }
+
+// forget has the links lose a take, as when the origins come back without it.
+func (h *hall) forget(links ...*node) {
+	for _, n := range links {
+		n.origin.Takes = nil
+		n.origin.Relay.Sweep("origin", nil)
+	}
+}
+
+func TestAReplayThatHasExpiredEnds(t *testing.T) {
+	t.Parallel()
+	h := watching(t, replay(1, 30))
+	expired := media.Description{Feed: "main", Take: 1, Kind: media.Replay, Removal: media.Expired}
+	expired.Proof = relaytest.Sign(expired.Statement())
+	for _, n := range h.links {
+		n.origin.Takes = nil
+		n.origin.Relay.Describe(h.now, "origin", expired)
+	}
+	if h.run(h.status().Buffer + plan.SegmentTime + plan.Slot); !h.status().Ended {
+		t.Error(h.story())
+	}
+}
+
+// Nothing signed says that it is gone, and it may be on an origin that is away. So the viewing does not end, but the fan is told.
+func TestBugAFanIsToldOfAReplayThatEveryLinkHasLost(t *testing.T) {
+	t.Parallel()
+	h := watching(t, replay(1, 30))
+	want := func(after time.Duration, missing bool) {
+		t.Helper()
+		if h.run(after); h.status().Missing != missing || h.status().Ended {
+			t.Fatalf("it says %+v, after %s", h.status(), h.story())
+		}
+	}
+	h.forget(h.links[0])
+	h.links[1].dead = true
+	want(20*time.Second, false)
+	h.start(h.links[1])
+	want(5*time.Second, false) // a link that has just started knows nothing either
+	want(5*time.Second, true)
+	h.start(h.links[1], h.takes...)
+	want(time.Second, false)
+	if h.run(time.Minute); len(h.segments()) != 30 {
+		t.Error(h.story())
+	}
+}
+
+// A tap starts up to a segment too far back, and whole segments put the signed front nearly another ahead.
+func TestAnUntroubledLiveViewingSkipsNothing(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{proto.LeastLiveDelay, time.Second, liveDelay, proto.MostBuffer} {
+		for phase := range time.Duration(20) {
+			take := live(1, 0, 0)
+			take.Whole = phase%2 == 0
+			h := newHall(t, 2, take)
+			h.liveDelay = delay
+			for _, n := range h.links {
+				h.start(n, take)
+			}
+			h.run(time.Second + phase*100*ms)
+			h.tap("main")
+			if h.run(8 * time.Second); int(h.last().Position()-h.played[0].Position()) != len(h.played)-1 {
+				t.Errorf("with a delay of %v, at phase %d: %s", delay, phase, h.story())
+			}
+		}
+	}
+}

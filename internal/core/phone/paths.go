@@ -13,6 +13,9 @@ import (
 // probeIndex is the part that a path which was wrong must bring: a small one that is soon filmed.
 const probeIndex = 1
 
+// missingAfter is longer than a link that has just started takes to hear from the origins.
+const missingAfter = 8 * time.Second
+
 // Reach says that the phone reaches a link. A SignalKbps of zero means that it cannot read the signal.
 type Reach struct {
 	Link       plan.LinkID
@@ -50,6 +53,7 @@ type connection struct {
 	status         proto.Status
 	seen           int           // the Number of the last piece
 	heard          time.Duration // when anything last came, or the greeting left
+	hadAt          time.Duration // since when, at most, the link has lacked the viewing's take
 	leastRoundTrip time.Duration
 	// outdated says that the link's subscription is no longer what the phone wants.
 	outdated bool
@@ -65,7 +69,9 @@ func (a *path) hear(now time.Duration, message proto.Message, viewing int) bool 
 	if a.stage != connected {
 		return false
 	}
-	a.heard = now
+	if a.heard = now; !a.status.Lacks {
+		a.hadAt = now
+	}
 	switch m := message.(type) {
 	case *proto.Piece:
 		a.seen = m.Number
@@ -238,6 +244,11 @@ func (ps *paths) answered() bool {
 	return !slices.ContainsFunc(ps.all, func(a *path) bool {
 		return a.stage == handshaking || a.grade != down && (a.status.Feed.Take == 0 || a.statements != nil)
 	})
+}
+
+// allLack tells whether every link in reach says that it lacks the viewing's take, and has for missingAfter.
+func (ps *paths) allLack(now time.Duration) bool {
+	return len(ps.all) > 0 && !slices.ContainsFunc(ps.all, func(a *path) bool { return !a.status.Lacks || now < a.hadAt+missingAfter })
 }
 
 // filming tells whether any link says that a take is still being filmed.

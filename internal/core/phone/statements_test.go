@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/core/relay/relaytest"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 // "One lying link cannot stop a phone that has an honest one." In these tests one link lies, and the others are honest.
@@ -251,6 +252,56 @@ func TestBugOneLinkCannotMakeASeekWaitForACameraThatIsOnTheAir(t *testing.T) {
 	})
 	h.seek(phone.Cue{Take: rightTake, At: time.Hour})
 	if h.run(3 * time.Second); h.startedIn() > time.Second {
+		t.Error(h.story())
+	}
+}
+
+// The camera is away for 25 s. The honest link goes on naming its last take, or has forgotten it with the origins.
+func TestBugOldFootageFillsNoBreakBesideAnHonestLink(t *testing.T) {
+	t.Parallel()
+	for _, forgotten := range []bool{false, true} {
+		h := newHall(t, 2, live(9, 0, opens+5*time.Second), live(4, opens+30*time.Second, 0))
+		h.tap("main")
+		h.run(3 * time.Second)
+		h.tells(1, "old take")
+		if h.run(3 * time.Second); forgotten {
+			h.links[0].origin.Takes = h.takes[1:2]
+			h.links[0].origin.Relay.Sweep("origin", nil)
+		}
+		if h.run(27 * time.Second); !slices.Equal(h.takesPlayed(), []media.Take{9, 4}) {
+			t.Errorf("forgotten is %v: %s", forgotten, h.story())
+		}
+	}
+}
+
+// An origin that crashes may forget that a replay had expired. The liar has kept the proof.
+func TestBugAnOldExpiryEndsNoReplayThatStillPlays(t *testing.T) {
+	t.Parallel()
+	take := replay(rightTake, 10)
+	expiry := relaytest.Sign(&media.Statement{ID: take.ID, Kind: media.Replay, Removal: media.Expired})
+	for _, cue := range []phone.Cue{{Live: true}, {Take: rightTake}} {
+		h := newHall(t, 2, take)
+		h.lied, h.links[0].delay, h.links[0].lie = true, 0, says(func(m *proto.Status) { m.Statements = [][]byte{expiry} })
+		h.run(time.Second)
+		h.seek(cue)
+		if h.run(25 * time.Second); len(h.segments()) != 10 || !h.status().Ended {
+			t.Errorf("from %+v: %s", cue, h.story())
+		}
+	}
+}
+
+// Only waiting for every link would prevent it, which would put off every tap until the slowest had answered or timed out.
+func TestBugATapShowsNoOldFootageThoughALiarAnswersFirst(t *testing.T) {
+	if knownbug.Fails(t, "N-phone-5") {
+		return
+	}
+	old := live(oldTake, opens-10*time.Second, 0)
+	h := newHall(t, 2, live(rightTake, 0, 0))
+	h.takes, h.lied, h.links[0].delay, h.links[1].delay = append(h.takes, old), true, 0, 60*ms
+	h.start(h.links[0], old)
+	h.run(time.Second)
+	h.tap("main")
+	if h.run(5 * time.Second); !slices.Equal(h.takesPlayed(), []media.Take{rightTake}) {
 		t.Error(h.story())
 	}
 }

@@ -2,13 +2,14 @@
 import {
   CONNECT_WITHIN,
   GREET_WITHIN,
+  LONGEST_EVERY,
   PATIENT_EVERY,
   PATIENT_WITHIN,
   REDIAL_PAUSE,
   REJECTED_PAUSE,
   Stage,
 } from "../generated";
-import { type Duration, div } from "../plan";
+import { type Duration, SECOND, div } from "../plan";
 import type { Clock } from "./clock";
 
 export class Dialer {
@@ -48,6 +49,7 @@ export class Dialer {
   private giveUpAt(): Duration {
     if (this.blind) return this.dialAt + GREET_WITHIN / 2;
     if (this.stage !== Stage.Connecting) return this.dialAt + GREET_WITHIN;
+    if (this.misses % LONGEST_EVERY === LONGEST_EVERY - 1) return this.dialAt + SECOND + PATIENT_WITHIN;
     return this.dialAt + (this.misses % PATIENT_EVERY === PATIENT_EVERY - 1 ? PATIENT_WITHIN : CONNECT_WITHIN);
   }
 }

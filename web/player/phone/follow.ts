@@ -49,6 +49,10 @@ export function follow(v: Viewing, c: Clock, paths: Paths, aim: Duration): boole
     v.segments = [];
     return n > 0;
   }
+  if (v.takes.expired.has(v.feed.take) && c.reached(v.due + SEGMENT_TIME)) {
+    [v.ended, v.segments] = [true, []];
+    return n > 0;
+  }
   if (stale >= 0) {
     v.set(stale, new Segment(v.segments[stale].choice));
     return true;

@@ -219,6 +219,7 @@ export class Phone {
       v.takes.add(c.now, s);
     }
     from.statements = [];
+    v.takes.settle(c.now, this.paths);
     if (identify(v, from.status.feed)) this.paths.outdate();
   }
 

@@ -4,12 +4,16 @@ import { parseID, positionOf, seqOf } from "../media";
 import type { Duration } from "../plan";
 import { type Statement, outdates } from "../statement";
 import type { Feed } from "./feed";
-import type { Paths } from "./paths";
+import type { Path, Paths } from "./paths";
+
+const isExpiry = (s: Statement) => s.removal === Removal.Expired && s.kind === Kind.Replay;
 
 export class Takes {
   readonly name: { feed: string; take: number };
   readonly stated = new Map<number, Statement>();
+  readonly expired = new Set<number>();
   current = 0;
+  private rival = 0;
   private movedAt: Duration = 0;
 
   constructor(name: string) {
@@ -17,17 +21,24 @@ export class Takes {
   }
 
   isNews(s: Statement): boolean {
+    if (isExpiry(s) && this.expired.has(s.take)) return false;
     const [{ feed, take }, known] = [this.name, this.stated.get(s.take)];
     return s.feed === feed && (take === 0 || take === s.take) && (!known || outdates(s, known));
   }
 
   add(now: Duration, s: Statement): void {
+    if (isExpiry(s)) return void this.expired.add(s.take);
     const [known, holder] = [this.stated.get(s.take), this.stated.get(this.current)];
     this.stated.set(s.take, s);
     if (s.removal !== Removal.Kept) return void (s.order = known?.order ?? 0);
     const higher = !holder || (s.order - holder.order || s.take - holder.take) > 0;
-    if (higher || s.take === this.current || (known && now >= this.movedAt + OFF_AIR))
-      [this.current, this.movedAt] = [s.take, now];
+    if (higher || s.take === this.current) [this.current, this.movedAt, this.rival] = [s.take, now, 0];
+    else if (known && now >= this.movedAt + OFF_AIR) this.rival = s.take;
+  }
+
+  settle(now: Duration, paths: Paths): void {
+    const objects = ({ status: { feed, lacks } }: Path) => feed.take !== this.rival && (feed.take !== 0 || lacks);
+    if (this.rival !== 0 && !paths.all.some(objects)) [this.current, this.movedAt, this.rival] = [this.rival, now, 0];
   }
 
   removed(take: number): boolean {

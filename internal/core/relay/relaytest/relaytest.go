@@ -31,6 +31,8 @@ type Take struct {
 	Lost []int
 	// Order replaces a camera's usual one, by which later takes are higher.
 	Order uint64
+	// Whole means that a camera's encoder sends each segment in one piece.
+	Whole bool
 }
 
 // Live is a camera's take of the feed "main".
@@ -53,6 +55,8 @@ func (t *Take) End(now time.Duration) media.Position {
 		return 0
 	case t.Length > 0:
 		return media.PositionOf(t.Length, 0)
+	case t.Whole:
+		return media.PositionOf(int((now-t.From)/plan.SegmentTime), 0)
 	}
 	return media.Position((now - t.From) / media.PartTime)
 }
@@ -72,7 +76,7 @@ func (t *Take) Description() media.Description {
 		d.Removal = media.Withdrawn
 	}
 	if t.Length > 0 || t.Withdrawn {
-		d.Proof = sign(d.Statement())
+		d.Proof = Sign(d.Statement())
 	}
 	return d
 }
@@ -87,10 +91,11 @@ func (t *Take) Statement(end media.Position) []byte {
 		}
 	}
 	s.Hold(held)
-	return sign(s)
+	return Sign(s)
 }
 
-func sign(s *media.Statement) []byte {
+// Sign signs a statement as an origin.
+func Sign(s *media.Statement) []byte {
 	name := fmt.Sprint(s.ID, s.Kind, s.Removal, s.Order, s.Front, s.Oldest, s.Gaps)
 	if signed, known := statements.Load(name); known {
 		return signed.([]byte)
@@ -239,6 +244,9 @@ func Tell(r *relay.Relay, now time.Duration, ladder plan.Ladder, t *Take, from, 
 		n := relay.News{ID: t.ID, Seq: at.Seq(), Index: at.Index(), Age: now - t.From}
 		if t.Length == 0 {
 			n.Age, n.Statement = now-t.FilmedAt(at+1), t.Statement(at+1)
+			if t.Whole {
+				n.Age = now - t.FilmedAt(media.PositionOf(n.Seq+1, 0))
+			}
 		} else if n.Index < media.Parts-1 {
 			continue
 		}
