@@ -48,15 +48,19 @@ func (c *Catalog) offered(s *set) bool {
 }
 
 // rank is a live take's Order. That is its stamp, until the feed's name comes back to it from a later encoder that has gone
-// silent: it then rises above that one's. Origins that have restarted know of no such rival, so the time at which they learned
-// of the take is a floor.
+// silent: it then rises above that one's. Origins that have restarted know of no such rival, so the time at which the take was
+// declared is a floor. So is the time of the restart, for a take that has the name and has been filmed since.
 func (c *Catalog) rank(t *take) uint64 {
 	t.stated.order = max(t.stated.order, t.Stamps.High, uint64(max(0, t.Created.UnixMilli())))
-	if rivals := c.feeds[t.Feed]; len(rivals) > 1 && c.find(media.ID{Feed: t.Feed}) == t {
-		for _, rival := range rivals {
-			if rival != t && !rival.newest.IsZero() {
-				t.stated.order = max(t.stated.order, rival.stated.order+1)
-			}
+	if c.find(media.ID{Feed: t.Feed}) != t {
+		return t.stated.order
+	}
+	if t.newest.After(c.started) {
+		t.stated.order = max(t.stated.order, uint64(max(0, c.started.UnixMilli())))
+	}
+	for _, rival := range c.feeds[t.Feed] {
+		if rival != t && !rival.newest.IsZero() {
+			t.stated.order = max(t.stated.order, rival.stated.order+1)
 		}
 	}
 	return t.stated.order

@@ -78,3 +78,17 @@ func TestAnOriginStatesAReplaysLengthAndItsExpiry(t *testing.T) {
 		t.Errorf("it states %+v", link[1])
 	}
 }
+
+// The name has come back to the first encoder. The origins then restart in turn, so each learns of that take from the other,
+// with the time at which it was first declared, and nothing of its rival. A stolen link has kept the rival's statements.
+func TestBugATakeOutranksItsOldRivalAfterTheOriginsRestart(t *testing.T) {
+	c, before := heardByALink()
+	first := media.Description{Take: 1, Created: now, Stamps: media.Stamps{High: uint64(now.UnixMilli())}}
+	filmSeq(t, c, first, 0)
+	filmSeq(t, c, media.Description{Take: 2, Created: now.Add(2 * time.Second)}, 1)
+	restarted, after := heardByALink()
+	restarted.started = now.Add(time.Minute)
+	if filmSeq(t, restarted, first, 31); after[1].Order <= before[2].Order {
+		t.Errorf("the camera's take has %+v, and its old rival had %+v", after[1], before[2])
+	}
+}
