@@ -12,7 +12,7 @@ The bound on the bytes in flight went by each path's least smoothed round trip, 
 
 The wire goes by the mean round trip of calm moments, and its estimate does not fall while probes pass ([F-A](bug-f-a-standing-crowd.md)). Wild nights 884 and 347 hold.
 
-**The opposite error is open.** A small link under long jitter misses a silent sag, and blames its paths. Wild night 232 had 12 steady waits, and now has about 20.
+**The opposite error is open.** A small link under long jitter misses a silent sag, and blames its paths. Wild night 232 had 12 steady waits, and had about 20 with this mend. With [N-meter-1](bug-n-meter-1-wire-slow-from-the-start.md) it has 0 to 8 on six networks, where it had 2 to 14 before either.
 
 ## Cost
 

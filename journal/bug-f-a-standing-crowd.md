@@ -12,7 +12,7 @@ less again. And while it believed the wire slow it did not measure the paths, so
 ## Fix
 
 Every write to a path that was at rest is a probe of the wire, since such a path has no queue of its own (`meter/probe.go`). While probes pass, the wire's
-estimate does not fall, and bytes in a path's own queue do not count against the bound.
+estimate does not fall.
 
 Two things were tried first. Asking whether most *bytes* had waited, by the kernel's smoothed round trip, saw a true sag one measurement late, which doubled the wait there.
 And letting probes forbid every fall left a slow wire's estimate too high after one high measurement. So they do not forbid a fall to the rate at which the wire was last found full.

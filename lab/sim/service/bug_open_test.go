@@ -83,7 +83,10 @@ func TestBugASmallLinkUnderJitterSeesItsWireSag(t *testing.T) {
 	if knownbug.Fails(t, "F-5") {
 		return
 	}
-	wildNight(t, 232).holds(t, 1)
+	h := wildNight(t, 232)
+	for seed := range uint64(4) { // about one network in six holds by chance
+		h.holds(t, seed+1)
+	}
 }
 
 // Each fan's second path has faded to next to nothing long ago. Its phone hangs up on it again and again, and each time takes that for news.

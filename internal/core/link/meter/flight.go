@@ -11,9 +11,9 @@ type flight struct {
 	// These are of the paths that are moving. Bytes beyond what a path's own rate explains wait for that path, and are left out.
 	bytes, paths           int
 	roundTrips, queueTimes time.Duration
-	// wanted is what all would deliver if the wire were no limit, and waiting is how many they are.
-	wanted  plan.Kbps
-	waiting int
+	// wanted is what all would deliver if the wire were no limit, and waiting is how many they are. The last probe was held up on so many of them.
+	wanted          plan.Kbps
+	waiting, heldUp int
 }
 
 // Recount starts the count of a tick.
@@ -27,14 +27,17 @@ func (w *Wire) Count(p *Path) {
 		return
 	}
 	roundTrip := max(p.roundTrip(), p.usualRTT-unsentTime/2) // by a shorter one the link would only measure its own bound
-	rate := plan.RateOf(r.Pending(), roundTrip+p.kbps.Time(r.Pending()))
+	freeTrip := roundTrip
+	if w.probes.jammed() { // the usual one may have some of the wire's queue in it
+		freeTrip = p.roundTrip()
+	}
+	rate := plan.RateOf(r.Pending(), freeTrip+p.kbps.Time(r.Pending()))
 	f.wanted, f.waiting = f.wanted+min(rate, r.windowKbps(), w.carried/4), f.waiting+1
+	if p.waited {
+		f.heldUp++
+	}
 	if p.flowing() {
-		bytes := r.Pending()
-		if calm := roundTrip + 2*unsentTime; w.probes.clear() && r.RTT > calm { // the rest are in a queue of the path's own
-			bytes = int(time.Duration(bytes) * calm / r.RTT)
-		}
-		f.bytes, f.paths = f.bytes+min(bytes, p.kbps.Bytes(2*(roundTrip+unsentTime))), f.paths+1
+		f.bytes, f.paths = f.bytes+min(r.Pending(), p.kbps.Bytes(2*(roundTrip+unsentTime))), f.paths+1
 		f.roundTrips, f.queueTimes = f.roundTrips+roundTrip, f.queueTimes+r.RTT-r.LeastRTT
 	}
 }

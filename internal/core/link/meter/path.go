@@ -77,6 +77,9 @@ type Path struct {
 	// usualRTT is a mean over the times when neither path nor wire had a backlog. Under jitter it is far longer than calmRTT.
 	usualRTT time.Duration
 	probeDue time.Duration // 0 unless its first bytes after a rest are on their way
+	// waited is the verdict of its last probe. The wire hears of no other before nextVerdict.
+	waited      bool
+	nextVerdict time.Duration
 	sampler
 	progress  time.Duration // when bytes last arrived, or there were none to arrive
 	restarted time.Duration

@@ -17,6 +17,8 @@ const (
 	longQueue = 6 * unsentTime
 	// A wire is jammed while jammedPercent of about its last probeMemory probes have waited. Lost packets hold up a few.
 	jammedPercent, probeMemory = 30, 8
+	// verdictEvery is a little less than a part. A phone chooses how often its path rests, and must not outvote the others by that.
+	verdictEvery = plan.Slot / 4
 	// probeLife is how long a verdict lasts with no new probe. Any path that plays rests once in a segment, unless it is overrun.
 	probeLife = plan.SegmentTime
 )
@@ -58,7 +60,11 @@ func (p *Path) judgeProbe(now time.Duration, r Reading, arrived int) {
 		return
 	}
 	if p.probing() && !r.Choked {
-		p.Wire.probes.add(arrived == 0)
+		p.waited = arrived == 0
+		if now >= p.nextVerdict {
+			p.Wire.probes.add(p.waited)
+			p.nextVerdict = now + verdictEvery
+		}
 	}
 	p.probeDue = 0
 }

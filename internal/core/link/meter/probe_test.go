@@ -25,3 +25,35 @@ func TestProbesClearAWireButNotOfWhatItWasFoundToCarry(t *testing.T) {
 	within(t, "the same after a usual one", measure(60_000, false), 59_000, 61_000)
 	within(t, "the same with faded paths", measure(30_000, false), 59_000, 61_000)
 }
+
+// One phone in twenty acknowledges late on purpose, and asks for a few packets at a time, so that its path rests ten times in a part.
+func TestBugAFewPhonesCannotOutvoteTheOthersProbes(t *testing.T) {
+	w := NewWire(0, 180_000)
+	paths := make([]Path, 20)
+	idle := Reading{RTT: 2 * ms, LeastRTT: 2 * ms}
+	for i := range paths {
+		paths[i].Wire = w
+		paths[i].Signal(0, 20_000)
+		paths[i].Polled(0, idle)
+	}
+	late := idle
+	late.InFlight = leastProbeBytes
+	jams := 0
+	for step := range 500 {
+		now := time.Duration(step) * 20 * ms
+		w.Begin(now, now)
+		for i := 1 + step%10; i < len(paths); i += 10 {
+			paths[i].Wrote(now, leastProbeBytes)
+			paths[i].Polled(now+2*ms, idle)
+		}
+		paths[0].Wrote(now, leastProbeBytes)
+		paths[0].Polled(now+18*ms, late)
+		paths[0].Polled(now+19*ms, idle)
+		if now >= plan.Slot && w.probes.jammed() { // by then all have been heard
+			jams++
+		}
+	}
+	if jams > 0 {
+		t.Errorf("the wire seemed jammed at %d moments of 500", jams)
+	}
+}

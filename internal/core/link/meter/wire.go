@@ -47,7 +47,8 @@ type Wire struct {
 
 	tickedAt time.Duration
 	recent   int // bytes delivered in about the last half of a measureTime
-	// crowded says that the paths in use could fill the wire, and take twice what it delivers. Their own rates cannot be seen then.
+	// crowded says that the paths in use could fill the wire, and take twice what it delivers, or somewhat more than it delivers
+	// while their probes wait. Their own rates cannot be seen then.
 	crowded, busy bool
 
 	from       time.Duration // when the running measurement began
@@ -155,9 +156,15 @@ func (w *Wire) pend(more int) { w.deliver(-more * (packetBytes + headerBytes) / 
 // slow on purpose, and cannot show that the wire is.
 func (w *Wire) End(now time.Duration, held bool, liars int) {
 	f := &w.flight
-	witnesses := f.waiting - max(liars, LeastWitnesses)
+	doubted := max(liars, LeastWitnesses)
+	witnesses := f.waiting - doubted
 	recent := plan.RateOf(w.recent, measureTime/2)
-	w.crowded = witnesses > 0 && f.wanted*plan.Kbps(witnesses)/plan.Kbps(f.waiting) >= max(w.carried, 2*recent)
+	enough := max(w.carried, 2*recent)
+	// A slow wire that fills little by little is at first taken for slow paths, which then never seem to want all that it is said to carry.
+	if w.probes.jammed() && f.heldUp > doubted {
+		enough = recent * 3 / 2
+	}
+	w.crowded = witnesses > 0 && f.wanted*plan.Kbps(witnesses)/plan.Kbps(f.waiting) >= enough
 	w.busy = held || w.crowded && !w.thrifty
 	if !held {
 		w.backlog = 0
