@@ -20,3 +20,7 @@ A link with under 12 viewers has no allowance for a phone that lies about its de
 ## Tests
 
 `TestBugASmallLinkSaysThatItIsBusy`.
+
+## Attacked
+
+In an independent review, eight halls of 8 to 20 fans with a sagging wire held before and after. No lying phone was played against a small link.

@@ -16,8 +16,12 @@ Leaving them out on a full link too took another evening from about 30 waits to 
 
 ## Cost
 
-None was seen.
+See below.
 
 ## Tests
 
 `TestBugWeakPhonesDoNotJamAnIdleLink`.
+
+## Attacked
+
+An independent review found that a link which has taken a slow wire for slow paths now also says that it is idle, which doubled the waits there. That is [N-meter-1](bug-n-meter-1-wire-slow-from-the-start.md).

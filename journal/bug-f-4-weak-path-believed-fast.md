@@ -19,8 +19,13 @@ Wild night 155 went from 11 steady waits to 2, and 61 from 19 waits and 37 segme
 
 ## Cost
 
-None was seen.
+See below.
 
 ## Tests
 
 `TestBugThePlanHearsOfAFadeOnALossyPath` and `TestBugAHallOfWeakPathsIsNotASlowWire`. `TestBugVeryWeakPathsAreNotHandedSecondsOfBytes` is expected to fail.
+
+## Attacked
+
+An independent review found a cost. Putting at most 96 ms of a queue down to the wire takes wild night 259 from about 35 segments two rungs under to about 55, on six networks.
+That evening was broken already, and is [F-C](bug-f-c-thin-paths.md)'s. Going without that rule on slow wires made wild night 61 ten times worse, so it stays.

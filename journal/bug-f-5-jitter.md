@@ -21,3 +21,7 @@ That evening is worse.
 ## Tests
 
 `TestBugJitterIsNotASlowWire`. `TestBugASmallLinkUnderJitterSeesItsWireSag` is expected to fail.
+
+## Attacked
+
+An independent review confirmed that wild night 232 had become worse on each of six networks, and [N-meter-1](bug-n-meter-1-wire-slow-from-the-start.md) takes that back. Wild nights 884 and 347 still hold.

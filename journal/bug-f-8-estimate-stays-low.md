@@ -20,3 +20,7 @@ With the mends of [F-A](bug-f-a-standing-crowd.md) and [F-4](bug-f-4-weak-path-b
 ## Tests
 
 `TestBugAPathsEstimateRisesAgain` is expected to fail.
+
+## Attacked
+
+An independent review played that evening on six networks: 69 such segments before those mends, and 77 after. The difference is within the scatter between networks, of 4 to 21.

@@ -53,3 +53,11 @@ its queue may hide a sag from them. That was not tried.
 ## Tests
 
 `TestBugACrowdThatStandsUpIsNotASlowWire`. `TestWiresThatSagAreSeenInTime` and `TestProbesClearAWireButNotOfWhatItWasFoundToCarry` hold the other side.
+
+## Attacked
+
+An independent review simulated 88 new evenings before and after: wires that flap, stop, heal, or sag under loss, jitter, long round trips or a standing crowd. Most were as good or better,
+and long round trips far better. A wire that was slow from the start was worse, which is [N-meter-1](bug-n-meter-1-wire-slow-from-the-start.md). Sags under 30 to 90 ms of jitter, and mild sags of every wire, had longer waits (0.59 to 0.92 s, and 0.27 to 0.42 s).
+
+Two small evenings of `lab/sim` were played on many networks. With 96 ms of jitter, the slowest 1% waited over 1 s on at least 15 of 80 before, and on 11 after. With heavy loss they waited 1.23 s before
+and 1.15 s after, and one network in 50 broke some other bound either way. So neither is worse, but both tests are near their bounds.

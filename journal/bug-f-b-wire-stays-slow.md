@@ -28,3 +28,7 @@ A wire that heals from a deep sag is used in full a few seconds later. On six ev
 ## Tests
 
 `TestBugFansStayFairWhileALinksWireStaysSlow` and `TestAWireThatHasHealedIsSoonUsedAgain`. `TestBugWeakPhonesKeepTheirShareOfASlowWire` is expected to fail.
+
+## Attacked
+
+In an independent review, 24 evenings with wires that flap, stop or heal held before and after. Of eight in nearly empty halls, with two wires of three far slower than told, seven broke the promise both before and after, mostly by segments two rungs under.
