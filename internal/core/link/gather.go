@@ -28,9 +28,13 @@ func (l *Link) NextTick() time.Duration {
 // Took says how long the last tick lasted, with its reads and writes.
 func (l *Link) Took(tick time.Duration) { l.wire.Took(tick) }
 
-// servesAllRungs is what phones are told. An overloaded link still sends what one goes on asking for, since it may have no other source.
-func (l *Link) servesAllRungs(now time.Duration) bool {
-	return l.ledger.Fresh(now) && !l.lowestOnly()
+// servesAllRungs is what stock players are held to. An overloaded link still sends what a phone goes on asking for, since it may have no other source.
+func (l *Link) servesAllRungs(now time.Duration) bool { return l.isSound(now) && !l.supply.catchingUp }
+
+// isSound is what phones are told, and they shun a link that is not. One that is only catching up is better than one that is still cut off, so it
+// lowers them by its ceiling alone.
+func (l *Link) isSound(now time.Duration) bool {
+	return l.ledger.Fresh(now) && !l.wire.LowestOnly() && !l.supply.lowestOnly.on
 }
 
 // quiet tells whether the path must be written to before the next review. A thrifty link takes all the time that a phone waits,

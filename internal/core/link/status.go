@@ -45,7 +45,7 @@ func (p *Path) tell(now time.Duration) {
 	l, ws := p.link, &p.wishes
 	accepted, born := l.ledger.Accepted()
 	s := &proto.Status{
-		Planned: l.servesAllRungs(now), Draining: l.leaving() || l.supply.unsupplied(),
+		Planned: l.isSound(now), Draining: l.leaving() || l.supply.unsupplied(),
 		PathKbps: min(p.meter.Kbps(), l.wire.Kbps().Payload()), RoundTrip: p.rtt,
 		Slack: l.slack, Ceiling: l.ceiling, LiveDelay: l.settings.LiveDelay, Viewing: ws.viewing,
 	}

@@ -28,6 +28,9 @@ func TestBugALinkThatHearsNoOriginSaysSoAndServesWhatItHolds(t *testing.T) {
 	if b.wait(plan.Slot); !b.Batch(b.now).Status.LowestOnly {
 		t.Error("it catches up at every rung")
 	}
+	if b.wait(plan.Slot); !first.status().Planned || first.status().Draining || first.status().Ceiling != 0 {
+		t.Errorf("while it catches up it tells phones %+v, so they like it no better than a link that is still cut off", first.status())
+	}
 	b.wait(2 * time.Second)
 	if s := b.Batch(b.now).Status; s.Unsupplied || s.LowestOnly || first.status().Draining {
 		t.Error("it has not come back")
