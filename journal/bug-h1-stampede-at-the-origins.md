@@ -37,10 +37,25 @@ take a fifth to a half of the wire, and about half of those bytes come too late 
 | cut from the origins | 0.8 | 0 | **5.1** | 0.2 |
 
 The last run missed the limit of 5 s for two fans, and its machine was full for 10 s. It took 4.9 s once a deaf link that is held up no longer seemed to hear,
-so the margin is thin: the late fans are on the links just below the one that is cut off. The origins' load came back to within 13% each time. Before links caught up at the lowest rung, a stop of 10 s
+and 4.1 s after the review below. The origins' load came back to within 13% each time. Before links caught up at the lowest rung, a stop of 10 s
 took 5.7 s with the relay dead and 6.0 s with it slow, for 300 fans on full cores.
+
+## Attacked
+
+An independent review held the test of 60 links to 5 s in every case (it had allowed 6 s with a slow relay), added a relay that is cut from the origins, and traced the drill's late fans. It found three faults:
+
+- A relay that is cut off refuses segments, and the links below it did not count as orphans. After a sag of 10 s they lacked the lowest rung for over 5 s. A parent that refuses now counts as gone.
+- An orphan's lowest rung waited for 3 s behind other orphans' highest. It now goes first.
+- The drill's late fans were those who reach the cut link itself. Their other links, while catching up, told them that they had no plan, so the phones liked those no better, and
+  waited until the catching up was over. Such a link now lowers phones by its ceiling alone.
+
+With the first two mended, the drill's four faults took 0.9, 0, 4.8 and 0.1 s with the relay cut, and 0.7, 0, 1.9 and 0.7 s with it slow. With all three they took 1.0, 0, 4.1 and 0.5 s with it cut: every fan had a picture after 2.7 s, and one
+then stalled again for 0.7 s. Each ran once, and the last two on a machine that was full for some seconds.
+
+`TestBugLinksRecoverAfterTheOriginsHaveFallenBehind`, in virtual time, fails with the relay as it was: 95% of parts stay late. With six cameras at the full ladder, in virtual time, no part was late with one, two or eight of the top links dead. With
+8 ms more for each receipt, eight were too many, and a fifth of the parts were late, though none of the lowest rung.
 
 ## Tests
 
 `TestBugFansRecoverAfterTheOriginsStoodStillForTwoSeconds` has real processes. In virtual time, with the real queues and turns on narrow wires: `TestBugLinksRecoverAfterTheOriginsHaveFallenBehind`,
-`TestBugSixtyLinksRecoverFromAnyFaultOfTheOrigins`, `TestBugOriginsThatAreSlowForLongAreLeftAgainByEveryLink` and `TestBugAFetchThatNobodyWaitsForIsCancelled`. `make supply` is the drill of 60 links.
+`TestBugSixtyLinksRecoverFromAnyFaultOfTheOrigins`, `TestBugOriginsThatAreSlowForLongAreLeftAgainByEveryLink`, `TestBugAFetchThatNobodyWaitsForIsCancelled` and `TestBugALinkThatHearsNoOriginSaysSoAndServesWhatItHolds`. `make supply` is the drill of 60 links.

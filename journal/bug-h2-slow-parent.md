@@ -17,6 +17,10 @@ Links can afford to leave so readily since [detours no longer harm the tree](bug
 
 The first tap below a slow parent can still wait 1 s. A stolen parent can have that again after each segment that it sends promptly.
 
+## Attacked
+
+An independent review found that the links below a slow relay took over 5 s to recover from a long stop of the origins. That is mended, and told under [H1](bug-h1-stampede-at-the-origins.md#attacked).
+
 ## Tests
 
 `TestAParentThatSaysItIsWorkingCannotStretchASegment`, which a merge had lost, and `TestAParentThatSaysItIsWorkingIsLeftAfterASecond`, which now has parents that send slowly.

@@ -19,6 +19,11 @@ A connection's queue was bounded in bytes but not in count, and was sorted under
 
 An honest link that is refused goes to the origins. That happens for a moment when links have different venue files.
 
+## Attacked
+
+An independent review ran 60 links with six cameras at every rung of the full ladder, in virtual time. The origins sent their two copies and no more, so the allowance refused no honest link.
+A link that it does refuse now counts as an orphan at the origins.
+
 ## Tests
 
 `TestBugAStolenLinksFetchesHoldUpNobodyElse`, `TestBugAStolenLinkCannotStallFansWhoDoNotReachIt`, `TestBugALinkFetchesNothingForALinkThatIsNotBelowIt`, `TestBugALinkBelowCanHaveOnlySoMuchFetched`,
