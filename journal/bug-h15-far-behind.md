@@ -25,5 +25,5 @@ A viewing that has fallen that far behind now skips, where it used to catch up o
 ## Attacked
 
 An independent review asked whether the limit of 2 s skips pictures that need not be skipped. It played 800 taps in virtual time, with live delays from 0.6 to 6 s, encoders of parts and of whole segments, round trips of 16 and 300 ms,
-and links that stopped for up to 1.8 s. Skips, stalls and final delays were the same as with a limit of 14 s, and no viewing skipped unless its links had stopped. `TestAnUntroubledLiveViewingSkipsNothing` keeps that.
+and links that stopped for up to 1.8 s. Skips, stalls and final delays were the same as with a limit of 14 s, and no viewing skipped unless its links had stopped. That is because a viewing also moves only if it is over a segment behind a tap's start. `TestAnUntroubledLiveViewingSkipsNothing` checks the taps whose links do not stop.
 The judge counts picture that was skipped beyond the time stalled as a wait.

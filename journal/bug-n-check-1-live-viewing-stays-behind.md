@@ -16,8 +16,12 @@ A live viewing [moves without a stall](bug-h15-far-behind.md) once it is 2 s beh
 
 ## Cost
 
-Such a viewing skips some seconds of picture. On full links one can still stay a little over 2 s behind its aim.
+Such a viewing skips some seconds of picture.
+
+**The rest is open.** On full links a viewing that is under 2 s behind its aim still cannot catch up. In three runs of the real processes, the furthest of 60 phones was 5.4 s behind the camera 22 s after the
+pictures returned, and the median 3.5 s. To do better it would have to take a rung less than it is granted, or skip and stall again. Neither was tried.
 
 ## Tests
 
 `TestBugAViewingThatCannotCatchUpReturnsToTheCamera` in virtual time. With real processes, `TestBugLiveViewingsReturnToTheCameraAfterTheEncodersBacklog`, and the nights `Hole` and `BothOrigins` with seed 31337.
+`TestBugAViewingOnAFullPathSettlesAtItsAimAfterAStall` shows what is open, and is marked as expected to fail.

@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/core/relay/relaytest"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 // No link lies in these tests.
@@ -229,6 +230,25 @@ func TestAnUntroubledLiveViewingSkipsNothing(t *testing.T) {
 			if h.run(8 * time.Second); int(h.last().Position()-h.played[0].Position()) != len(h.played)-1 {
 				t.Errorf("with a delay of %v, at phase %d: %s", delay, phase, h.story())
 			}
+		}
+	}
+}
+
+// Its path carries its bitrate and little more, so it never has enough in hand to play faster.
+func TestBugAViewingOnAFullPathSettlesAtItsAimAfterAStall(t *testing.T) {
+	if knownbug.Fails(t, "N-check-1") {
+		return
+	}
+	for phase := range time.Duration(10) {
+		h := newHall(t, 1, live(1, 0, 0))
+		h.grant = plan.Grant{Split: []plan.Share{{Kbps: ladder[0]}}}
+		h.tap("main")
+		h.run(20*time.Second + phase*media.PartTime)
+		h.links[0].kbps, h.links[0].paused = 90, true
+		h.run(3800 * ms)
+		h.links[0].paused = false
+		if h.run(22 * time.Second); h.behind(h.last()) > liveDelay+time.Second {
+			t.Errorf("at phase %d it is %v behind, after %s", phase, h.behind(h.last()), h.story())
 		}
 	}
 }
