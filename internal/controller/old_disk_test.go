@@ -148,7 +148,7 @@ func TestBugAProofFromBeforeARunWithoutItProvesNoBackup(t *testing.T) {
 // A snapshot of a volume keeps its folders' times too. A test cannot set those, and so changes the proof to match.
 func TestBugAProofFromBeforeARunWithoutItProvesNoSnapshotOfTheVolume(t *testing.T) {
 	t.Parallel()
-	if knownbug.MayFail(t, "N-controllers-2") {
+	if knownbug.Fails(t, "N-controllers-2") {
 		return
 	}
 	putBackAfterARunWithoutProof(t, func(h *hall, proof []byte) []byte {
