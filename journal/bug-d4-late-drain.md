@@ -25,3 +25,4 @@ One more round trip for each drain. A call with no version that the network itse
 
 An independent review gave up calls with no version on a paused controller, had the opposite confirmed, and woke it: `TestBugACallThatWasGivenUpIsNotStoredByAControllerThatWakes`. None of 720 was stored.
 A call with no version whose caller seems to be still there is stored however late it arrives. Nothing in it says how old it is.
+The two first tests pass even with the version ignored, since the command now gives up at its read. `TestBugALateTryOfADrainIsRefused` is the one that fails then.
