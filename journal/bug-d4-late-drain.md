@@ -11,18 +11,19 @@ The write had no condition, and a request can wait for any time in a socket or i
 ## Fix
 
 Each link's wishes are numbered, by etcd's version of the key `wishes/LINK`. A wish is stored only if it is the next, and uses its number up even if it changes nothing. The command and the console read the
-version from a majority first. For a call that names none, the controller reads it, and writes only if the caller is still there.
+version from a majority first. A call that names none is redirected to an address with the version, which only a caller that still waits will follow.
 
 ## Cost
 
-One more round trip for each drain. A call with no version that the network itself holds up can still land late, as `docs/api.md` says.
+One more round trip for each drain. A script that names no version and follows no redirect, such as `curl` without `-L`, gets 307 and an error's body, and drains nothing.
 
 ## Tests
 
-`TestBugADrainThatWasUndoneDoesNotComeBackAfterAPause`, `...AfterACut`, `TestBugALateTryOfADrainIsRefused` and `TestHistoryOfDrainsUnderRandomFaults`. The console's tests refuse a wish with no version.
+`TestBugADrainThatWasUndoneDoesNotComeBackAfterAPause`, `...AfterACut`, `TestBugALateTryOfADrainIsRefused`, `TestBugALateCallWithNoVersionOverwritesNoUndo` and `TestHistoryOfDrainsUnderRandomFaults`.
 
 ## Attacked
 
 An independent review gave up calls with no version on a paused controller, had the opposite confirmed, and woke it: `TestBugACallThatWasGivenUpIsNotStoredByAControllerThatWakes`. None of 720 was stored.
-A call with no version whose caller seems to be still there is stored however late it arrives. Nothing in it says how old it is.
+But the controller then read the version itself, so a call whose caller only seemed to be still there was stored however late it arrived. A second review mended that with the redirect.
+Refusing such calls outright would have broken every script, and the tests that first showed D11.
 The two first tests pass even with the version ignored, since the command now gives up at its read. `TestBugALateTryOfADrainIsRefused` is the one that fails then.

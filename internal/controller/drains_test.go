@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -146,6 +147,40 @@ func TestBugALateTryOfADrainIsRefused(t *testing.T) {
 		t.Errorf("a try from before the last wish is answered with %d", status)
 	}
 	api.wantDrains(h.names())
+}
+
+// A script's call names no version. The network delivers it after the script has given up and had the opposite confirmed, and
+// shows no sign of that: the connection is open, but nobody acts on the answer.
+func TestBugALateCallWithNoVersionOverwritesNoUndo(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, 1, 3, 30, withConsoles(t)).open()
+	api, gone := newConsoleAPI(h), newConsoleAPI(h)
+	var next string
+	gone.http.CheckRedirect = func(r *http.Request, _ []*http.Request) error {
+		next = r.URL.String()
+		return http.ErrUseLastResponse
+	}
+	undo := func() { h.await("the undo is confirmed", func() bool { return api.drain("c0", "L1", false) }) }
+	undo()
+	h.await("the late call is answered", func() bool {
+		status := gone.put("c0", "L1", `{"drain": true}`)
+		return status != 0 && status != http.StatusServiceUnavailable
+	})
+	if api.wantDrains(h.names()); next == "" {
+		t.Fatal("the call was not redirected")
+	}
+
+	undo() // now it is the second half of the call that comes late
+	request, _ := http.NewRequest(http.MethodPut, next, strings.NewReader(`{"drain": true}`))
+	response, err := api.http.Do(request)
+	h.must(err)
+	if response.Body.Close(); response.StatusCode != http.StatusConflict {
+		t.Errorf("a redirected call from before the last wish is answered with %d", response.StatusCode)
+	}
+	api.wantDrains(h.names())
+
+	h.await("a caller that waits is confirmed", func() bool { return api.drain("c0", "L1", true) })
+	api.wantDrains(h.names(), "L1")
 }
 
 // A script's calls name no version. It gives some up on a controller that is paused, and then has the opposite confirmed by another.

@@ -67,7 +67,12 @@ func TestAStandbyKnowsTheHallAndCanDrainALink(t *testing.T) {
 		t.Errorf("replicas %+v, links %+v", s.Replicas, s.Links)
 	}
 
-	h.await("the wish is stored", func() bool { return c.Drain(context.Background(), 1, true) == nil })
+	drain := func(on bool) bool {
+		wish, err := c.Wish(context.Background(), 1)
+		wish.Drain = on
+		return err == nil && c.StoreWish(context.Background(), 1, wish) == nil
+	}
+	h.await("the wish is stored", func() bool { return drain(true) })
 	h.links[1].stop()
 	h.kill(h.names(standby)[0])
 	h.links[1] = startLink(t, filepath.Join(h.dir, "L1"), h.crowd)
@@ -75,7 +80,7 @@ func TestAStandbyKnowsTheHallAndCanDrainALink(t *testing.T) {
 	if h.links[0].state().draining {
 		t.Error("another link drains")
 	}
-	h.await("the wish is withdrawn", func() bool { return c.Drain(context.Background(), 1, false) == nil })
+	h.await("the wish is withdrawn", func() bool { return drain(false) })
 	h.await("the link is back", func() bool { return !h.links[1].state().draining })
 }
 

@@ -3,7 +3,6 @@ package controller
 import (
 	"cmp"
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -116,20 +115,6 @@ func (c *Controller) StoreWish(ctx context.Context, link plan.LinkID, wish store
 	ctx, cancel := context.WithTimeout(ctx, 2*leadership.CallTime)
 	defer cancel()
 	return c.store.Drain(ctx, link, wish)
-}
-
-// Drain stores a wish that has no version. One that was read while the caller still waited is as good as the caller's own.
-func (c *Controller) Drain(ctx context.Context, link plan.LinkID, on bool) error {
-	for {
-		wish, err := c.Wish(ctx, link)
-		if err := cmp.Or(err, ctx.Err()); err != nil {
-			return err
-		}
-		wish.Drain = on
-		if err := c.StoreWish(ctx, link, wish); !errors.Is(err, store.ErrOvertaken) {
-			return err
-		}
-	}
 }
 
 func (c *Controller) replica() Replica {

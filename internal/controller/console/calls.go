@@ -2,9 +2,11 @@ package console
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/controller/store"
@@ -72,15 +74,30 @@ func (c *console) drain(w http.ResponseWriter, r *http.Request) (any, error) {
 	if err := decode(w, r, &asked); err != nil {
 		return nil, err
 	}
-	slog.Info("an operator drains a link", "link", link.Name, "drain", asked.Drain, "from", r.RemoteAddr)
 	if asked.Version == nil {
-		return nil, c.controller.Drain(r.Context(), link.ID, asked.Drain)
+		version, err := strconv.ParseInt(r.URL.Query().Get("version"), 10, 64)
+		if err != nil {
+			return nil, c.redirectToVersion(w, r, link)
+		}
+		asked.Version = &version
 	}
+	slog.Info("an operator drains a link", "link", link.Name, "drain", asked.Drain, "from", r.RemoteAddr)
 	err = c.controller.StoreWish(r.Context(), link.ID, store.Wish{Drain: asked.Drain, Version: *asked.Version})
 	if errors.Is(err, store.ErrOvertaken) {
 		return nil, refuse(http.StatusConflict, "%v", err)
 	}
 	return nil, err
+}
+
+// redirectToVersion answers a wish that has none. Nothing in such a call says how long it was on its way, but only a caller that
+// still waits for it will follow.
+func (c *console) redirectToVersion(w http.ResponseWriter, r *http.Request, link venue.Link) error {
+	wish, err := c.controller.Wish(r.Context(), link.ID)
+	if err != nil {
+		return err
+	}
+	w.Header().Set("Location", fmt.Sprintf("%s?version=%d", r.URL.EscapedPath(), wish.Version))
+	return refuse(http.StatusTemporaryRedirect, `nothing is stored yet: follow this redirect, as curl -L does, or repeat the call with "version": %d`, wish.Version)
 }
 
 func (c *console) cut(w http.ResponseWriter, r *http.Request) (any, error) {

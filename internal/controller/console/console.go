@@ -38,7 +38,6 @@ type Controller interface {
 	Drains(context.Context) (map[plan.LinkID]bool, error)
 	Wish(context.Context, plan.LinkID) (store.Wish, error)
 	StoreWish(context.Context, plan.LinkID, store.Wish) error
-	Drain(ctx context.Context, link plan.LinkID, on bool) error
 }
 
 type console struct {

@@ -2,7 +2,6 @@ package console
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -79,10 +78,6 @@ func (s *stadium) Snapshot(context.Context) controller.Snapshot {
 		status.SentKbps = status.GrantedKbps * (70 + rand.N[plan.Kbps](30)) / 100
 	}
 	return snapshot
-}
-
-func (s *stadium) Drain(context.Context, plan.LinkID, bool) error {
-	return errors.New("the command and the page must name the version that they follow")
 }
 
 func (s *stadium) drain(link plan.LinkID, on bool) error {
