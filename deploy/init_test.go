@@ -28,6 +28,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
@@ -227,6 +228,24 @@ func TestBugInitRefusesTheFirstPartOfItsLastFile(t *testing.T) {
 	}
 	rig.Must(t, run(oneLink+"# L1 is gone\n"))
 	rig.Must(t, run(oneLink))
+}
+
+// The editor is stopped while it saves a change, so the file is no first part of the last one.
+func TestBugInitRefusesAFileThatWasEditedAndCutShort(t *testing.T) {
+	if knownbug.Fails(t, "N-venue-1") {
+		return
+	}
+	const start = "controllers: [{name: c0, address: c0:1, peer: c0:2}]\norigins: [{name: o0, address: o0:1}]\nlinks:\n" +
+		"  - {name: L0, id: 0, kbps: 1000, public: L0:1}\n"
+	h := securityHall(t, nil)
+	run := func(text string) error {
+		rig.Must(t, os.WriteFile(h.path("own.yaml"), []byte(text), 0o600))
+		return exec.Command(h.path("kestrel"), "init", h.path("own.yaml"), "--out", h.path("own")).Run()
+	}
+	rig.Must(t, run(start+"  - {name: L1, id: 1, kbps: 1000, public: L1:1}\n"))
+	if run(strings.Replace(start, "1000", "2000", 1)) == nil {
+		t.Error("init takes an edited file that has lost its last link")
+	}
 }
 
 func TestBugInitRefusesACertificateThatBrowsersWould(t *testing.T) {

@@ -31,3 +31,5 @@ An independent review found three gaps, and mended them. An older file that was 
 with any whole copy. And a cut source file could drop links, or let a stolen node back in. So `init` keeps its last source, and refuses a first part of it, and a name leaves `revoked` only with `--unrevoke`.
 A source that was both edited and cut can still lose other keys, which the next `init` puts back. The tests are `TestBugInitLowersNoBoundOnReplaysWithoutTheOperatorsFolder`,
 `TestBugInitRefusesTheFirstPartOfItsLastFile` and `TestBugInitLetsNoRevokedNodeBackUnasked`.
+
+Two cases are open: [N-venue-1](bug-n-venue-1-edited-and-cut.md) and [N-venue-2](bug-n-venue-2-older-file-cut.md).

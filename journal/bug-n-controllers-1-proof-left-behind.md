@@ -18,7 +18,7 @@ A start also removed the notes of other controllers whose folder had the same na
 
 ## Cost
 
-A change of that folder's owner, mode or label counts as a restart of the machine. A snapshot of the volume keeps the time: see [N-controllers-2](bug-n-controllers-2-volume-snapshot.md).
+A change of that folder's owner, mode or label counts as a restart of the machine. A snapshot of the volume keeps the time, and a note that a kill has left with no time fits a copy of the files too: see [N-controllers-2](bug-n-controllers-2-volume-snapshot.md).
 
 ## Tests
 

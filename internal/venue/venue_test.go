@@ -7,6 +7,8 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 const smallest = `
@@ -124,5 +126,27 @@ func TestBugNoPartOfAVenueFileLoads(t *testing.T) {
 	}
 	if _, err := load(bytes.Replace(whole, []byte("max_replays: 200"), []byte("max_replays: 20 "), 1)); err == nil {
 		t.Error("a file with a flipped bit loads")
+	}
+}
+
+// Versions with no checksum wrote an outside etcd's files after its prefix.
+func TestBugNoPartOfAnOlderFileLoadsWithoutEtcdsCertificates(t *testing.T) {
+	if knownbug.Fails(t, "N-venue-2") {
+		return
+	}
+	v, err := Parse([]byte(smallest + "etcd: {endpoints: ['https://etcd:2379'], ca: /ca.pem, cert: /cert.pem, key: /key.pem}"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	whole, _ := v.Text()
+	_, older, _ := bytes.Cut(whole, []byte("\n"))
+	path := filepath.Join(t.TempDir(), "venue.yaml")
+	for end := range older {
+		if err := os.WriteFile(path, older[:end], 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if got, err := Load(path); err == nil {
+			t.Errorf("the first %d of %d bytes load, with %+v", end, len(older), got.Etcd)
+		}
 	}
 }
