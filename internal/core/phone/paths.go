@@ -57,7 +57,7 @@ type connection struct {
 	leastRoundTrip time.Duration
 	// outdated says that the link's subscription is no longer what the phone wants.
 	outdated bool
-	// statements are the last that it has sent, until they are read.
+	// statements are copies of the last that it has sent, until they are read.
 	statements [][]byte
 }
 
@@ -82,7 +82,10 @@ func (a *path) hear(now time.Duration, message proto.Message, viewing int) bool 
 		if m.Viewing != viewing {
 			a.forgetViewing()
 		} else if len(m.Statements) > 0 {
-			a.statements = m.Statements
+			a.statements = make([][]byte, len(m.Statements))
+			for i, signed := range m.Statements {
+				a.statements[i] = slices.Clone(signed)
+			}
 		}
 		if a.status.Lacks { // which is why it was late
 			a.benchedUntil = 0

@@ -305,3 +305,30 @@ func TestBugATapShowsNoOldFootageThoughALiarAnswersFirst(t *testing.T) {
 		t.Error(h.story())
 	}
 }
+
+// The Go client uses a message's buffer again at once unless it has video, and a statement may wait 200 ms for its check.
+func TestBugAStatementOutlastsTheBufferThatItWasReadFrom(t *testing.T) {
+	t.Parallel()
+	take := live(rightTake, 0, 0)
+	h := newHall(t, 1, take)
+	h.run(time.Second)
+	var status proto.Status
+	h.overhear = func(_ plan.LinkID, m proto.Message) {
+		if m, ok := m.(*proto.Status); ok {
+			status = *m
+		}
+	}
+	h.tap("main")
+	h.run(2 * time.Second) // to the middle of a segment, when the link has no statement of its own to send
+	ahead := status.Feed.End.Seq() + 5
+	for _, front := range []int{ahead, ahead + 5} { // the second comes too soon after the first
+		buffer := slices.Clone(take.Statement(media.PositionOf(front, 0)))
+		status.Statements = [][]byte{buffer}
+		h.phone.Receive(h.now, 0, &status)
+		clear(buffer)
+	}
+	h.run(2 * media.PartTime)
+	if end := h.status().End; end.Seq() != ahead+5 {
+		t.Errorf("the phone has missed the second statement: it has the camera at seq %d, not %d", end.Seq(), ahead+5)
+	}
+}
