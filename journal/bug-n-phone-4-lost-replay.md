@@ -19,3 +19,7 @@ An app must look at `Missing` as well as `Ended`. While a link in reach does not
 ## Tests
 
 `TestBugAFanIsToldOfAReplayThatEveryLinkHasLost` and `TestBugAPlayerIsToldOfAReplayThatEveryLinkHasLost`.
+
+## Attacked
+
+An independent review found that [the gateway's 404 could outlast the loss](bug-n-phone-11-gateway-holds-a-lost-replay.md), and mended that.

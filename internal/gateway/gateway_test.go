@@ -157,3 +157,18 @@ func TestBugAPlayerIsToldOfAReplayThatEveryLinkHasLost(t *testing.T) {
 		}
 	}
 }
+
+// The replay may have been cut again under its name, which only a new tap finds.
+func TestBugAPlayerThatKeepsAskingDoesNotHoldTheGatewayToALostReplay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := newViewing(1, "goal")
+		v.setMissing(true)
+		for range patience/time.Second + 1 {
+			time.Sleep(time.Second)
+			_, _ = v.playlist(t.Context())
+		}
+		if !v.abandoned() {
+			t.Error("it still answers from the lost replay's viewing")
+		}
+	})
+}

@@ -109,7 +109,9 @@ func (v *viewing) await(ctx context.Context, done func() bool) error {
 func (v *viewing) playlist(ctx context.Context) (playlist hls.Media, err error) {
 	var missing bool
 	err = v.await(ctx, func() bool {
-		v.asked, missing = time.Now(), v.missing
+		if missing = v.missing; !missing { // or a player that tries again would keep the gateway from the name's next take
+			v.asked = time.Now()
+		}
 		playlist = hls.Media{First: v.first, Count: len(v.segments), Suffix: ".ts", FromStart: v.replay, Ended: v.ended}
 		return v.ready || missing
 	})
