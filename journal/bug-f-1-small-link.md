@@ -23,4 +23,4 @@ A link with under 12 viewers has no allowance for a phone that lies about its de
 
 ## Attacked
 
-In an independent review, eight halls of 8 to 20 fans with a sagging wire held before and after. No lying phone was played against a small link.
+In an independent review, eight halls of 8 to 20 fans with a sagging wire held before and after. A lying phone on a small link is [N-meter-3](bug-n-meter-3-liar-on-a-small-link.md).

@@ -24,4 +24,4 @@ That evening is worse.
 
 ## Attacked
 
-An independent review confirmed that wild night 232 had become worse on each of six networks, and [N-meter-1](bug-n-meter-1-wire-slow-from-the-start.md) takes that back. Wild nights 884 and 347 still hold.
+An independent review confirmed that wild night 232 had become worse on each of six networks, and [N-meter-1](bug-n-meter-1-wire-slow-from-the-start.md) takes that back. Wild nights 884 and 347 still hold. A later run had 2 to 11 steady waits on each of the four networks of the marked test.

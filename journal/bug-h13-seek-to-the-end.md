@@ -19,3 +19,7 @@ None.
 ## Tests
 
 `TestBugASeekToTheEndOfAReplayEndsAndGivesItsShareBack`.
+
+## Attacked
+
+An independent review made 352 seeks around and far past a replay's end, with short last segments, slow motion, a liar or a dead link. Each ended.

@@ -32,3 +32,7 @@ Eight evenings with a standing crowd all hold. Wild night 61 has a few more brea
 ## Tests
 
 `TestBugAWireThatIsSlowFromTheStartIsSeen` and `TestBugAFewPhonesCannotOutvoteTheOthersProbes`.
+
+## Attacked
+
+An independent review broke both halves: [over far paths](bug-n-meter-2-slow-wire-far-paths.md), and [beside phones that rest seldom](bug-n-meter-4-one-phone-outvotes.md).

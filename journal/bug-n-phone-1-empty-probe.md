@@ -19,3 +19,7 @@ At such a segment a path proves itself with a signed header alone. Its next wron
 ## Tests
 
 `TestBugAPathThatWasWrongOnceIsTrustedAgainAtASegmentThatEndsShort`.
+
+## Attacked
+
+An independent review spoiled the bytes or headers of every link for a moment, in 200 replays made of short segments. Each played to its end.

@@ -19,3 +19,7 @@ A fan whose replay expires waits 2 s before it ends. A stolen link can go on ser
 ## Tests
 
 `TestBugAnOldExpiryEndsNoReplayThatStillPlays` and `TestAReplayThatHasExpiredEnds`.
+
+## Attacked
+
+An independent review read it and found no way round. Serving an expired replay is [N-phone-9](bug-n-phone-9-expired-replay-served.md).

@@ -20,3 +20,7 @@ A forged header of a part that is not wanted is dropped without blame.
 ## Tests
 
 `TestBugNoFloodMakesAPhoneCheckManySignatures` counts the checks. `TestBugOneFrameOfBadSignaturesDoesNotHoldUpThePage` and `TestBugAFloodOfBadSignaturesFromOneLinkDoesNotHoldUpAViewer` time them.
+
+## Attacked
+
+An independent review sent 24,000 true headers in 8 s, a third of them with wrong bytes, over a connection that it broke once a second. The Go phone checked 70 signatures, and did not stall.

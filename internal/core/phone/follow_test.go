@@ -176,15 +176,20 @@ func (h *hall) forget(links ...*node) {
 	}
 }
 
-func TestAReplayThatHasExpiredEnds(t *testing.T) {
-	t.Parallel()
-	h := watching(t, replay(1, 30))
+// expire tells the links that the replay, which is take 1, has expired.
+func (h *hall) expire(links ...*node) {
 	expired := media.Description{Feed: "main", Take: 1, Kind: media.Replay, Removal: media.Expired}
 	expired.Proof = relaytest.Sign(expired.Statement())
-	for _, n := range h.links {
+	for _, n := range links {
 		n.origin.Takes = nil
 		n.origin.Relay.Describe(h.now, "origin", expired)
 	}
+}
+
+func TestAReplayThatHasExpiredEnds(t *testing.T) {
+	t.Parallel()
+	h := watching(t, replay(1, 30))
+	h.expire(h.links...)
 	if h.run(h.status().Buffer + plan.SegmentTime + plan.Slot); !h.status().Ended {
 		t.Error(h.story())
 	}

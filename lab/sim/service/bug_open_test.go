@@ -128,3 +128,18 @@ func TestBugAFanShedsWhereOneRungUnderFairDoesNotFit(t *testing.T) {
 		t.Errorf("the fan waited for over a second %.0f times", waits)
 	}
 }
+
+// Both wires carry under a third of what the links are told, from the start. The paths are far, and no phone can read its signal.
+func TestBugAWireThatIsSlowFromTheStartIsSeenOverFarPaths(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "N-meter-2") {
+		return
+	}
+	h := slowFromTheStart(38, 0)
+	for i := range h.Viewers { // eight come in a second
+		h.Events[len(h.Links)+i].AtS = 0.5 + float64(i)/8
+	}
+	for seed := range uint64(4) {
+		h.holds(t, seed+1)
+	}
+}

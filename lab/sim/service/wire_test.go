@@ -91,12 +91,16 @@ func TestBugAHallOfWeakPathsIsNotASlowWire(t *testing.T) {
 // Both wires carry under a third of what the links are told, from before the first fan comes. So they fill little by little.
 func TestBugAWireThatIsSlowFromTheStartIsSeen(t *testing.T) {
 	t.Parallel()
-	h := newHall(36, scenario.Link{ID: "L0", Kbps: 80_000, DelayMs: 15, JitterMs: 5}, scenario.Link{ID: "L1", Kbps: 80_000, DelayMs: 15, JitterMs: 5})
+	slowFromTheStart(15, 1).alwaysHolds(t)
+}
+
+func slowFromTheStart(delayMs, signalFactor float64) hall {
+	h := newHall(36, scenario.Link{ID: "L0", Kbps: 80_000, DelayMs: delayMs, JitterMs: 5}, scenario.Link{ID: "L1", Kbps: 80_000, DelayMs: delayMs, JitterMs: 5})
 	for _, l := range h.Links {
 		h.add(scenario.Event{AtS: 0.1, Do: scenario.Rate, Node: l.ID, Kbps: 24_000, Silent: true})
 	}
 	for i := range 48 {
-		h.seat(scenario.Paths{h.Links[i%2].ID: plan.Kbps(25_000 + 300*i), h.Links[1-i%2].ID: plan.Kbps(12_000 - 70*i)}, 1)
+		h.seat(scenario.Paths{h.Links[i%2].ID: plan.Kbps(25_000 + 300*i), h.Links[1-i%2].ID: plan.Kbps(12_000 - 70*i)}, signalFactor)
 	}
-	h.alwaysHolds(t)
+	return h
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 func TestProbesClearAWireButNotOfWhatItWasFoundToCarry(t *testing.T) {
@@ -28,6 +29,19 @@ func TestProbesClearAWireButNotOfWhatItWasFoundToCarry(t *testing.T) {
 
 // One phone in twenty acknowledges late on purpose, and asks for a few packets at a time, so that its path rests ten times in a part.
 func TestBugAFewPhonesCannotOutvoteTheOthersProbes(t *testing.T) {
+	outvote(t, 10)
+}
+
+// The others fetch a segment at a time, as for a replay, and so probe a tenth as often.
+func TestBugOnePhoneCannotOutvoteOthersThatRestOnceASegment(t *testing.T) {
+	if knownbug.Fails(t, "N-meter-4") {
+		return
+	}
+	outvote(t, 100)
+}
+
+// outvote has one path's probes wait at every step of 20 ms, and those of 19 others pass, each once in so many steps.
+func outvote(t *testing.T, every int) {
 	w := NewWire(0, 180_000)
 	paths := make([]Path, 20)
 	idle := Reading{RTT: 2 * ms, LeastRTT: 2 * ms}
@@ -42,9 +56,11 @@ func TestBugAFewPhonesCannotOutvoteTheOthersProbes(t *testing.T) {
 	for step := range 500 {
 		now := time.Duration(step) * 20 * ms
 		w.Begin(now, now)
-		for i := 1 + step%10; i < len(paths); i += 10 {
-			paths[i].Wrote(now, leastProbeBytes)
-			paths[i].Polled(now+2*ms, idle)
+		for i := 1; i < len(paths); i++ {
+			if (i-1)*(every/10)%every == step%every {
+				paths[i].Wrote(now, leastProbeBytes)
+				paths[i].Polled(now+2*ms, idle)
+			}
 		}
 		paths[0].Wrote(now, leastProbeBytes)
 		paths[0].Polled(now+18*ms, late)
