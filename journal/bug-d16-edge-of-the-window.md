@@ -23,6 +23,9 @@ One more seq of each camera in memory, 7 MB with the standard ladder. It comes o
 
 ## Attacked
 
-An independent review found that the kept seqs of 36 cameras fit in an origin's memory (see H9). It found one case that is still open. When a camera joins, `window_mb` may shorten
-every window by several seqs at once. A cut from the edge that falls in that same tenth of a second is then refused, or names the angle that it lacks.
-`TestBugACutFromTheEdgeOfTheWindowIsMadeThoughACameraJoins` shows it, and is marked as expected to fail. No fix has been tried: keeping all of those seqs needs a bound on their memory.
+An independent review found that the kept seqs of 36 cameras fit in an origin's memory (see H9). It found one more case. When a camera joins, `window_mb` may shorten
+every window by several seqs at once. A cut from the edge that fell in that same tenth of a second was refused, or named the angle that it lacked.
+
+Those seqs now stay for a second, in the room that the newcomer has yet to fill (`fitLeaving`). So the bound on memory is as it was: `window_mb`, and one seq of each camera. What would pass that bound
+is still let go at once, as when `window_mb` is lowered, since both cannot hold. `TestBugACutFromTheEdgeOfTheWindowIsMadeThoughACameraJoins` shows it, and with no clock
+`TestBugWhatAJoiningCameraPushesOutCanStillBeCutAndTakesNoMoreMemory`.

@@ -14,6 +14,9 @@ const (
 	leastWindow = 4
 	// idleTime is how long a saved seq stays in memory unasked for.
 	idleTime = 30 * time.Second
+	// leavingTime is how long the seqs that leave a window together are all kept for a cut. The second of two origins is asked for it
+	// within a fraction of that.
+	leavingTime = time.Second
 )
 
 // Limits bound an origin's memory and disk.
@@ -48,10 +51,11 @@ func (c *Catalog) Tick(now time.Time, limits Limits) {
 	window := c.window()
 	for _, t := range c.kept {
 		if t.Kind == media.Live {
-			t.trim(window)
+			t.trim(now, window)
 		}
 	}
-	c.fitWindows()
+	c.fitWindows(now)
+	c.fitLeaving(now)
 	c.lacks()
 	c.findBroken()
 	c.cool(now.Add(-idleTime))
@@ -77,15 +81,15 @@ func (l Limits) Window(liveTakes int) int {
 	return max(leastWindow, min(l.WindowSeqs, l.WindowBytes/max(1, l.seqBytes()*liveTakes)))
 }
 
-func (t *take) trim(window int) {
+func (t *take) trim(now time.Time, window int) {
 	for seqs := t.seqs(); len(seqs) > window; seqs = seqs[1:] {
-		t.leave(seqs[0])
+		t.leave(now, seqs[0])
 	}
 }
 
 // fitWindows shortens the largest windows until all are within WindowBytes. A seq counts once it is known of, so that all origins
 // keep the same.
-func (c *Catalog) fitWindows() {
+func (c *Catalog) fitWindows(now time.Time) {
 	live := slices.DeleteFunc(slices.Clone(c.kept), isReplay)
 	bytes, over := map[*take]int{}, -c.config.Limits.WindowBytes
 	for _, t := range live {
@@ -97,15 +101,45 @@ func (c *Catalog) fitWindows() {
 			return
 		}
 		t := slices.MaxFunc(live, func(a, b *take) int { return cmp.Or(bytes[a]-bytes[b], byOrder(a, b)) })
-		t.leave(t.seqs()[0])
-		over, bytes[t] = over-t.leaving.Bytes(), bytes[t]-t.leaving.Bytes()
+		freed := t.leave(now, t.seqs()[0])
+		over, bytes[t] = over-freed, bytes[t]-freed
 	}
 }
 
 // leave moves a live take's window past its oldest seq.
-func (t *take) leave(seq int) {
-	t.leaving, t.floor = new(*t.sets[seq]), seq+1
+func (t *take) leave(now time.Time, seq int) (bytes int) {
+	left := *t.sets[seq]
+	left.used, t.leaving, t.floor = now, append(t.leaving, &left), seq+1
 	t.sets[seq].drop()
+	return left.Bytes()
+}
+
+// fitLeaving lets go of the seqs that have left the windows, but for each take's last. When a camera joins, every window gives up
+// several at once, for room that the newcomer has yet to fill. So they stay for leavingTime, as far as they fit in that room.
+func (c *Catalog) fitLeaving(now time.Time) {
+	live := slices.DeleteFunc(slices.Clone(c.kept), isReplay)
+	over := -c.config.Limits.WindowBytes
+	for _, t := range live {
+		for len(t.leaving) > 1 && now.Sub(t.leaving[0].used) >= leavingTime {
+			t.leaving = slices.Delete(t.leaving, 0, 1)
+		}
+		over += t.bytes()
+		if len(t.leaving) == 0 { // it has no use yet for the seq that each take may keep besides
+			over -= c.config.Limits.seqBytes()
+			continue
+		}
+		for _, s := range t.leaving[:len(t.leaving)-1] {
+			over += s.Bytes()
+		}
+	}
+	for over > 0 && len(live) > 0 {
+		t := slices.MaxFunc(live, func(a, b *take) int { return len(a.leaving) - len(b.leaving) })
+		if len(t.leaving) <= 1 {
+			return
+		}
+		over -= t.leaving[0].Bytes()
+		t.leaving = slices.Delete(t.leaving, 0, 1)
+	}
 }
 
 // expire removes each replay for which the limits leave no room after the newer ones. The newest always stays.

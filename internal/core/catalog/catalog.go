@@ -89,9 +89,9 @@ type take struct {
 	begun map[int]*begunSeq
 	front int // a live take's highest seq, begun or whole
 	floor int // a live take's seqs under this have left the window
-	// leaving is the last seq that has left the window. A cut is settled in one call and made in the next, and the window may move
-	// on between them.
-	leaving *set
+	// leaving has the last seqs that have left the window, the oldest first. A cut is settled in one call and made in the next, and the
+	// window may move on between them. Their used is when they left.
+	leaving []*set
 	newest  time.Time // when its newest seq was published, by any origin
 	active  time.Time // when it was first known, or last gained a part
 
@@ -272,7 +272,7 @@ func (c *Catalog) know(now time.Time, t *take, a media.Announcement) *set {
 		if c.stir(now, t, a.Seq); a.Born.After(t.newest) {
 			t.newest = a.Born
 		}
-		t.trim(c.window())
+		t.trim(now, c.window())
 	}
 	return s
 }

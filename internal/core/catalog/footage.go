@@ -44,7 +44,11 @@ func (c *Catalog) Footage(name media.ID, first, parts int) (Footage, error) {
 	if err != nil {
 		return Footage{}, err
 	}
-	if window := c.window(); parts <= 0 || parts >= (window+1)*media.Parts {
+	window, most := c.window(), c.window()
+	if len(t.leaving) > 0 && first < t.floor { // the window may have been longer when the cut was settled
+		most = max(window, len(t.sets)+len(t.leaving))
+	}
+	if parts <= 0 || parts >= (most+1)*media.Parts {
 		return Footage{}, refuse(ErrInvalid, "seconds must be from 1 to %d (window_seconds and window_mb)", 2*window)
 	}
 	if t.Kind != media.Live {
@@ -54,8 +58,8 @@ func (c *Catalog) Footage(name media.ID, first, parts int) (Footage, error) {
 	for seq := first; parts > 0; seq, parts = seq+1, parts-media.Parts {
 		var a media.Announcement
 		s, begun := t.sets[seq], t.begun[seq]
-		if t.leaving != nil && t.leaving.Seq == seq {
-			s = t.leaving
+		if i := slices.IndexFunc(t.leaving, func(left *set) bool { return left.Seq == seq }); i >= 0 {
+			s = t.leaving[i]
 		}
 		if s.held() {
 			a, f.Seqs = s.Announcement, append(f.Seqs, s.rungs)

@@ -3,6 +3,7 @@ package catalog
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -108,4 +109,53 @@ func TestBugACutDoesNotWaitLongForADiskThatMakesNoProgress(t *testing.T) {
 	c.Wrote(now, w, nil)
 	film(4)
 	want("when it has ended, and the window has moved on", 3*time.Second, false, true, true, true)
+}
+
+// Three cameras fill window_mb. Then a fourth joins, and one more seq of each comes before the cut does.
+func TestBugWhatAJoiningCameraPushesOutCanStillBeCutAndTakesNoMoreMemory(t *testing.T) {
+	const window = 12
+	c, cameras := alone(), []string{"a", "b", "c", "d"}
+	c.config.Limits.WindowSeqs, c.config.Limits.WindowBytes = 60, 3*window*seqBytes
+	film := func(camera string, seq, bytes int) {
+		d := media.Description{Feed: camera, Take: 1, Kind: media.Live}
+		if err := errors.Join(c.Declare(now, d), c.Publish(now, oneRung(d.ID().Ref(seq, 0), make([]byte, bytes)))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	holdsAtMost := func(when time.Duration, most int) {
+		t.Helper()
+		c.Tick(now.Add(when), c.config.Limits)
+		bytes := 0
+		for _, take := range c.kept {
+			bytes += take.bytes()
+			for _, s := range take.leaving {
+				bytes += s.Bytes()
+			}
+		}
+		if bytes > most {
+			t.Errorf("it holds %d bytes, and may hold %d", bytes, most)
+		}
+	}
+	for seq := range window + 1 {
+		for _, camera := range cameras[:3] {
+			film(camera, seq, seqBytes)
+		}
+	}
+	c.Tick(now, c.config.Limits)
+	for _, camera := range slices.Backward(cameras) {
+		film(camera, window+1, seqBytes)
+	}
+	holdsAtMost(0, c.config.Limits.WindowBytes+4*seqBytes)
+	for _, camera := range cameras[:3] {
+		if _, err := c.Footage(media.ID{Feed: camera}, 1, window*media.Parts); err != nil {
+			t.Error(err)
+		}
+	}
+	holdsAtMost(leavingTime, (3*(9+1)+1)*seqBytes)
+	for seq := window + 2; seq < 100; seq++ { // all at once, and over their nominal size
+		for _, camera := range cameras {
+			film(camera, seq, 2*seqBytes)
+		}
+	}
+	holdsAtMost(0, c.config.Limits.WindowBytes+4*2*seqBytes)
 }
