@@ -6,16 +6,23 @@ One origin was paused and the other started. Its first live part was published 1
 
 ## Cause
 
-It takes no live video until it has waited a whole second for its peer (`aloneAfter`). Only then does the encoder learn that it must declare its feed again. The 3.5 s were not traced.
+There are two. The origin took no live video until it had waited a whole second for its peer, and only then did the encoder learn that it must declare its feed again.
+
+And a link that finds every origin failing stays four times as long with the next (`sources.left`), so that origins which are all behind do not send everything twice. If one hangs while it owes a part, and the
+other is down or does not have that part yet, the link comes to wait 3.2 s for the hung one. That fits the run of 3.5 s, which was not traced.
 
 ## What was tried
 
-Nothing yet.
+The first is mended: an origin opens for live video after half a second (`openAfter`), and replays still wait a whole one. It then sent video after 0.6 to 0.7 s in five runs of five. With three such halls on
+two cores it took 0.8 to 1.6 s, and 5 runs of 12 were over the test's limit.
+
+The second is open, and nothing was built. A shorter stay beside an origin that is gone would also apply when the only one left is overloaded, where each change of origin costs a link its turn.
 
 ## Cost
 
-None.
+Links and peers have half as long to tell a starting origin of a withdrawn camera. They dial every 0.3 s at most. An origin with a new disk now gives that as its reason for not being ready from the start.
 
 ## Tests
 
-`TestBugAnOriginCarriesLiveVideoWithinASecondThoughItsPeerHangs`, and the night `ReturningOrigins`.
+`TestBugAnOriginWhosePeerHangsOpensInTimeToCarryLiveVideoWithinASecond` shows the first with no clock. `TestBugALinkTurnsAtOnceFromAHungOriginToOneThatHasReturned` shows the second, and is marked as expected to fail.
+`TestBugAnOriginCarriesLiveVideoWithinASecondThoughItsPeerHangs`, on real processes, can meet the second by chance, and keeps its mark. So can the night `ReturningOrigins`.

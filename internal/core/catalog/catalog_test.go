@@ -298,3 +298,14 @@ func TestBugASeqWhoseFileIsReadLateIsNotForgottenWithItsCopy(t *testing.T) {
 		t.Errorf("it is on the disk, and is not looked for there: %v", held(c))
 	}
 }
+
+func TestBugAnOriginWhosePeerHangsOpensInTimeToCarryLiveVideoWithinASecond(t *testing.T) {
+	config := alone().config
+	config.Peers = []string{"o1"}
+	c := loaded(config)
+	for _, after := range []time.Duration{400 * time.Millisecond, 500 * time.Millisecond} { // a link dials every 0.3 s at most
+		if c.Tick(now.Add(after), config.Limits); c.Open() != (after >= time.Second/2) || c.Informed() {
+			t.Errorf("after %v it is open: %v, and informed: %v", after, c.Open(), c.Informed())
+		}
+	}
+}

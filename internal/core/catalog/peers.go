@@ -17,6 +17,9 @@ const (
 	// aloneAfter is how long an origin that starts waits for peers that do not answer. Links and peers dial it several
 	// times in that span, so it hears of any withdrawal that it missed before it offers anything.
 	aloneAfter = time.Second
+	// openAfter is the same for live video. Each of them dials at least once in that span. The rest of the second within which an
+	// origin carries live video is for the encoder, which must declare its feed and send its open segment again.
+	openAfter = aloneAfter / 2
 	// hungAfter is how long it waits for its disk to be read. Ten thousand replays take about a third of that.
 	hungAfter = 30 * time.Second
 	// copyAfter gives the encoder, which sends to every origin, the time to deliver a seq itself.
@@ -162,7 +165,7 @@ func (c *Catalog) Withdrawn(id media.ID) bool {
 	return t != nil && t.Removal == media.Withdrawn
 }
 
-// Open tells whether the origin may take and give live video. That waits for nothing longer than aloneAfter.
+// Open tells whether the origin may take and give live video. That waits for nothing longer than openAfter.
 func (c *Catalog) Open() bool { return c.open }
 
 // Informed tells whether it may deal in replays too. Until it has heard its disk and its peers, or given up on them, it
@@ -173,7 +176,7 @@ func (c *Catalog) inform(now time.Time) {
 	awaited := func(p *peer) bool { return !p.heard && (!p.tried || p.listing || now.Sub(c.started) < aloneAfter) }
 	c.awaitsDisk = !c.loaded && now.Sub(c.started) < hungAfter
 	c.informed = c.informed || !c.awaitsDisk && !slices.ContainsFunc(c.peers, awaited)
-	c.open = c.informed || now.Sub(c.started) >= aloneAfter
+	c.open = c.informed || now.Sub(c.started) >= openAfter
 	c.tellAll()
 }
 
@@ -232,7 +235,7 @@ func (c *Catalog) Missing(from int, a media.Announcement) {
 // Ready is nil while this origin has on its disk all that it knows any origin to have saved, and has the live video
 // that they had when it met them. Another origin's disk can then be taken away. Otherwise it says what is lacking.
 func (c *Catalog) Ready() error {
-	if err := c.behind(); err != nil {
+	if err := c.behind(); err != nil && (c.complete || !errors.Is(err, errAsking)) { // a new disk says more than that
 		return err
 	}
 	if !c.complete {
@@ -240,6 +243,8 @@ func (c *Catalog) Ready() error {
 	}
 	return nil
 }
+
+var errAsking = errors.New("asking the other origins what they hold")
 
 func (c *Catalog) behind() error {
 	if !c.loaded {
@@ -252,7 +257,7 @@ func (c *Catalog) behind() error {
 		return fmt.Errorf("cannot read %s (%w): if it is not soon replaced by a copy, delete it", u.File, u.Err)
 	}
 	if !c.informed || slices.ContainsFunc(c.peers, func(p *peer) bool { return p.listing }) {
-		return errors.New("asking the other origins what they hold")
+		return errAsking
 	}
 	for _, p := range c.peers {
 		if p.inTouch && !p.whole {
