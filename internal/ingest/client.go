@@ -88,6 +88,8 @@ type run struct {
 	id   media.ID
 	// next is the seq after all that have been given. Those under first were begun before the feed was withdrawn.
 	first, next int
+	// unreported says that no call has failed for the withdrawal, as when another origin took the part that one refused.
+	unreported bool
 }
 
 // noSeq stands for the seq of a call that has no video.
@@ -101,6 +103,11 @@ func (c *Client) takeOf(f Feed, seq int) (media.ID, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	r := c.runs[f.Name]
+	if seq != noSeq && r.unreported { // the encoder must hear of it, or it would send pictures that were still on their way
+		r.first = max(r.first, seq+1)
+		r.next, r.unreported = max(r.next, r.first), false
+		c.runs[f.Name] = r
+	}
 	if seq != noSeq && seq < r.first {
 		return r.id, Refuse(http.StatusGone, "%s has been withdrawn, and goes on at seq %d", f.Name, r.first)
 	}
@@ -117,7 +124,17 @@ func (c *Client) withdrawn(id media.ID) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if r := c.runs[id.Feed]; r.id == id {
-		c.runs[id.Feed] = run{first: r.next, next: r.next}
+		c.runs[id.Feed] = run{first: r.next, next: r.next, unreported: true}
+	}
+}
+
+// reported notes that a call has failed because its feed was withdrawn.
+func (c *Client) reported(feed string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if r := c.runs[feed]; r.unreported {
+		r.unreported = false
+		c.runs[feed] = r
 	}
 }
 
@@ -134,6 +151,9 @@ func (c *Client) send(ctx context.Context, f Feed, seq int, limit time.Duration,
 		}
 		return nil, err
 	})
+	if Gone(err) {
+		c.reported(f.Name)
+	}
 	return err
 }
 
