@@ -25,3 +25,6 @@ None. Its video is not copied to an origin with an empty disk, as before.
 
 An independent review had the last version write a disk with a cut and its angle, rival replays, a withdrawal, and a whole and an unfinished upload. This version served the same names, dates
 and bytes from it, also through an origin with an empty disk, and the withdrawn name stayed taken.
+
+A second review emptied one origin's disk while the ladder was another, and then brought the ladder back. The name stayed taken there, and the replay was then copied:
+`TestBugAnEmptyDiskLearnsTheNamesOfAnEarlierLadderWhoseReplaysReturnWithIt`.

@@ -82,6 +82,7 @@ func (s *Store) Load() (takes []media.Description, sets []media.Announcement, un
 		if l.Feed != nil {
 			takes = append(takes, *l.Feed)
 			s.note(*l.Feed)
+			_ = s.bury(*l.Feed) // earlier versions left none. If this fails, the next start tries again.
 		} else if l.Set != nil {
 			sets = append(sets, *l.Set)
 		}
@@ -180,17 +181,26 @@ func (s *Store) SaveTake(d media.Description) error {
 			return err
 		}
 	}
-	if d.Removal == media.Withdrawn && d.Kind == media.Replay && !s.buried[d.ID()] {
-		if err := s.Mark(d.ID().String() + tombstone); err != nil {
-			return err
-		}
-		s.buried[d.ID()] = true
+	if err := s.bury(d); err != nil {
+		return err
 	}
 	err := s.save(label{Feed: &d}, nil)
 	if err == nil {
 		s.note(d)
 	}
 	return err
+}
+
+// bury gives a withdrawn replay its tombstone, if it has none.
+func (s *Store) bury(d media.Description) error {
+	if d.Removal != media.Withdrawn || d.Kind != media.Replay || s.buried[d.ID()] {
+		return nil
+	}
+	if err := s.Mark(d.ID().String() + tombstone); err != nil {
+		return err
+	}
+	s.buried[d.ID()] = true
+	return nil
 }
 
 // SaveSet saves one seq, whose bytes are given rung after rung.

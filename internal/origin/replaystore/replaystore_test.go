@@ -6,9 +6,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -127,6 +129,61 @@ func TestBugAFileThatCannotBeReadGivesWayOnlyToItsOwnCopy(t *testing.T) {
 		must(t, err)
 		if _, _, err := s.Read(media.Ref{Feed: "goal", Take: 1}); err != nil {
 			t.Errorf("%+v: once the error has passed: %v", c, err)
+		}
+	}
+}
+
+func TestBugAWithdrawalThatAnEarlierVersionSavedOutlastsItsFileToo(t *testing.T) {
+	defer slog.SetLogLoggerLevel(slog.SetLogLoggerLevel(slog.LevelError + 1))
+	dir, disk := t.TempDir(), badSectors{bad: map[string]bool{}}
+	d := media.Description{Feed: "injury", Take: 1, Kind: media.Replay, Length: 1, Removal: media.Withdrawn}
+	must(t, New(disk, dir).save(label{Feed: &d}, nil))
+	for range 2 {
+		takes, _, _, err := New(disk, dir).Load()
+		if err != nil || len(takes) != 1 || takes[0].ID() != d.ID() || takes[0].Removal != media.Withdrawn {
+			t.Fatalf("with %v bad it has %+v: %v", disk.bad, takes, err)
+		}
+		disk.bad["injury.kestrel"] = true
+	}
+}
+
+// Three takes of one name are saved, copied again and withdrawn, over restarts at which any files may be unreadable.
+func TestRivalsKeepTheirFilesWhicheverCannotBeRead(t *testing.T) {
+	defer slog.SetLogLoggerLevel(slog.SetLogLoggerLevel(slog.LevelError + 1))
+	for seed := range uint64(20) {
+		random, dir, disk := rand.New(rand.NewPCG(seed, 0)), t.TempDir(), badSectors{bad: map[string]bool{}}
+		saved, withdrawn := map[media.Ref]bool{}, map[media.Take]bool{}
+		for range 5 {
+			names, err := disk.List(dir)
+			must(t, err)
+			for _, name := range names {
+				disk.bad[name] = random.IntN(3) == 0
+			}
+			s := New(disk, dir)
+			_, _, _, err = s.Load()
+			must(t, err)
+			for range 2 {
+				d := media.Description{Feed: "goal", Take: media.Take(1 + random.IntN(3)), Kind: media.Replay, Length: 2, Claim: media.Claim(random.IntN(2))}
+				if withdrawn[d.Take] = withdrawn[d.Take] || random.IntN(6) == 0; withdrawn[d.Take] {
+					d.Removal = media.Withdrawn
+				}
+				if must(t, s.SaveTake(d)); !withdrawn[d.Take] {
+					set := media.Announcement{ID: d.ID(), Seq: random.IntN(2), Sizes: []int{len(video)}, Digests: []media.Digest{sha256.Sum256(video)}}
+					must(t, s.SaveSet(set, [][]byte{video}))
+					saved[set.Ref(set.Seq, 0)] = true
+				}
+			}
+		}
+		s := New(OS{}, dir)
+		takes, _, _, err := s.Load()
+		must(t, err)
+		for ref := range saved {
+			known := slices.ContainsFunc(takes, func(d media.Description) bool {
+				return d.Take == ref.Take && (d.Removal != media.Kept) == withdrawn[d.Take]
+			})
+			if _, _, err := s.Read(ref); !known || err != nil && !withdrawn[ref.Take] {
+				t.Errorf("seed %d: the take of %v is known as it was left: %v; reading gives %v", seed, ref, known, err)
+			}
 		}
 	}
 }
