@@ -11,12 +11,13 @@ those kept the process from reading video for longer than that. On the same busy
 
 ## Fix
 
-`make test` builds `deploy` without the detector, as it does `lab/fans` and `lab/attack`: the nodes are other processes, which it never saw. The test is unchanged.
+`make test` runs this test first and alone, with every core, as it did before there were lanes. The test is unchanged. A first mend took the race detector off `deploy`: a review put it back,
+since without it the test is less strict.
 
 ## Cost
 
-The phones of this one test are no longer checked for races. Those of `viewer` and `lab/demo` are. Cores that are busy enough can still fail it.
+`make test` takes about 50 s longer. Cores that other work keeps busy can still fail it.
 
 ## Tests
 
-The test itself.
+The test itself, with the detector. On eight cores of its own, 5 of 5 whole runs passed, and 25 of 25 of its start alone. On four of its own, 20 of 20 starts passed.
