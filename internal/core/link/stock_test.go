@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 // oneCamera is a store with one live take, whose camera began at time zero. It has ten segments, of 1 kB a part.
@@ -362,5 +363,21 @@ func TestBugAStockPlayerIsNeverSentPartsOfTwoContents(t *testing.T) {
 		if other.Store = b.Store; other.ask(d, 3) {
 			t.Errorf("%+v is sent the rest by another link, which cannot know what the player has", d)
 		}
+	}
+}
+
+// Two players that pick their own rung share a ticket, and begin one segment on two links that have different contents of it.
+func TestBugAStockPlayerIsNotSentTheRestOfAnothersContent(t *testing.T) {
+	if knownbug.Fails(t, "D9") {
+		return
+	}
+	d, no, yes := Download{Ref: media.Ref{Feed: "main", Take: 1}}, false, true
+	left, right := newStockBench(t), newStockBench(t)
+	left.Store, right.Store = twoContents{second: &no}, twoContents{second: &yes}
+	if !left.ask(d, 0) || !right.ask(d, 0) {
+		t.Skip("the players could not begin") // which the mark does not take for the bug
+	}
+	if right.ask(d, 1) {
+		t.Error("the first player has changed links, and is sent part 1 of another content than its part 0")
 	}
 }
