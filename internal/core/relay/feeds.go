@@ -31,6 +31,7 @@ type feeds struct {
 	// now is the latest time that it has been told.
 	now, tidiedAt time.Duration
 	heardAt       time.Duration // of the newest news
+	lateUntil     time.Duration // until when the last news of a camera shows that news is held up on its way
 }
 
 // edge is how far a take has got.
@@ -90,6 +91,9 @@ func (f *feeds) Hear(now time.Duration, n News) {
 	e.weigh(n, f.ladder)
 	if take.Kind == media.Live {
 		delete(e.weights, n.Seq-proto.MaxWishes)
+		if f.lateUntil = 0; n.Age > lateNews {
+			f.lateUntil = now + lateFor
+		}
 	}
 }
 

@@ -13,6 +13,10 @@ const (
 	// Video comes slowly when, for slowAfter, at least one in slowShare of the segments on their way has been over a slot behind.
 	// A slow parent cannot cause that, since it is left sooner.
 	slowAfter, slowShare = plan.SegmentTime, 4
+	// On a slow backhaul the news waits behind video, even behind what has been cancelled. The link then knows of nothing to fetch, and
+	// so finds nothing behind. So one that has just been slow counts as slow while its news is late. Such news comes in bursts, up to
+	// lateFor apart.
+	lateNews, lateFor = slowAfter / 2, 4 * plan.SegmentTime
 )
 
 // health is how well the link is supplied, whoever is at fault.
@@ -21,6 +25,7 @@ type health struct {
 	advancedAt, wokeAt time.Duration
 	keptAt             time.Duration // the last part
 	keptUpAt           time.Duration
+	watchfulUntil      time.Duration // lateFor after it was last slow
 	deaf, slow         bool
 }
 
@@ -52,5 +57,8 @@ func (r *Relay) reviewHealth(now time.Duration) {
 	if behind == 0 || behind*slowShare < coming || now > h.keptAt+slowAfter/2 {
 		h.keptUpAt = now
 	}
-	h.advancedAt, h.deaf, h.slow = now, r.informed && now > max(h.wokeAt, r.heardAt)+deafAfter, now > h.keptUpAt+slowAfter
+	h.advancedAt, h.deaf = now, r.informed && now > max(h.wokeAt, r.heardAt)+deafAfter
+	if h.slow = now > h.keptUpAt+slowAfter || now < min(h.watchfulUntil, r.lateUntil); h.slow {
+		h.watchfulUntil = now + lateFor
+	}
 }

@@ -290,3 +290,30 @@ func TestBugALinkKnowsWhenItsVideoComesSlowly(t *testing.T) {
 		t.Errorf("after a pause of their own, %d links are deaf", deaf)
 	}
 }
+
+// On a slow backhaul the origins' news waits behind video. The link has nothing to fetch, but is in no state to take its fans back.
+func TestBugALinkStaysSlowWhileItsNewsIsLate(t *testing.T) {
+	t.Parallel()
+	for _, wasSlow := range []bool{true, false} {
+		h := newHouse(t, 4, 3)
+		if h.play(2 * time.Second); wasSlow {
+			h.setWires(h.oneCopy / 4)
+			h.play(6 * time.Second)
+		}
+		r, camera, from := h.relays[0], h.takes[0], h.now
+		slowAfter := func(span time.Duration, newsUpTo func() time.Duration) bool {
+			for end := h.now + span; h.now < end; h.run(tick) {
+				h.told[camera.ID] = relaytest.Tell(r, h.now, h.ladder, camera, h.told[camera.ID], camera.End(newsUpTo()))
+			}
+			_, slow := r.Trouble()
+			return slow
+		}
+		h.stopped = true
+		if slow := slowAfter(20*time.Second, func() time.Duration { return (from + h.now) / 2 }); slow != wasSlow {
+			t.Errorf("its news is 10 s late. It was slow: %v, and is: %v", wasSlow, slow)
+		}
+		if slowAfter(time.Second, func() time.Duration { return h.now }) {
+			t.Error("it is slow though its news is prompt again")
+		}
+	}
+}
