@@ -21,10 +21,14 @@ One block of SHA-256 for each part. A stock player that changes links in mid-seg
 ## Attacked
 
 An independent review showed that a player that takes parts in separate requests was still given two contents, after a drop or from a second link. The first fix compared parts only within one connection,
-and only neighbours. Both cases are now refused. A player that picks its own rung has no name, so two such players on one ticket count as one: if both change links, one can still continue a segment that the other began.
+and only neighbours. Both cases are now refused. A player that picks its own rung has no name, so two such players on one ticket count as one: one that changes links can still continue a segment that the other began there. **That case is open.**
+Names in the folders of `ladder.m3u8` would close it for players that are steered. That has not been tried.
+
+A second review had hls.js and Shaka play by parts through a drain, two restarts of all links and the loss of the controllers, twice with the refusal and once without, and ffmpeg once with it. The refusal stopped none of them.
+A restart cost hls.js 2.4 s at worst, against 1.1 s without it. With or without it, Shaka on `ladder.m3u8` did not follow the steering, and stood still while its link was drained. Shaka asks for several parts at once, so part 1 can overtake part 0 and be refused: it asked again 0.15 s later, with no stall.
 
 ## Tests
 
 `TestBugAStockPlayerIsNeverSentPartsOfTwoContents`,
 `TestBugALinkNeverJoinsThePartsOfTwoContents`, `TestBugAPartOfAnotherContentIsRefusedAndTheSegmentGoesOn`, `TestBugAStockPlayersResponseIsNeverFinishedFromAnotherContent`, and
-`TestBytesThatAreSignedButNotTheAnnouncedOnesAreRefused`, which is back.
+`TestBytesThatAreSignedButNotTheAnnouncedOnesAreRefused`, which is back. `TestBugAStockPlayerIsNotSentTheRestOfAnothersContent` shows the open case, and is marked.

@@ -13,7 +13,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/relay"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
 )
@@ -145,9 +144,6 @@ func TestBugALinkThatRelaysSlowlyStallsNoFanOfTheOthers(t *testing.T) {
 
 // Promise 5. L0's backhaul carries a third of what it would fetch, from origins and links together.
 func TestBugFansPlayOnBesideALinkWhoseBackhaulIsSlow(t *testing.T) {
-	if knownbug.MayFail(t, "N-supply-1") {
-		return
-	}
 	h := fansOpen(t, fansSetup{})
 	for _, name := range []string{"a", "b", "c"} {
 		h.film(name)
