@@ -3,6 +3,8 @@
 One entry for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses.
 Figures are from the commit and machine that the entry names, and are not kept up to date. Start with the first.
 
+[The bugs](bugs.md) have an index of their own, and [the errors of the judge](judge-errors.md) a page.
+
 ## The aim, and the research
 
 - [The main job](main-job.md): match night, why the number is the wait of the slowest 1%, and its target.

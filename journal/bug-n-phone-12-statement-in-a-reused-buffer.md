@@ -1,4 +1,4 @@
-# N-phone-9: the Go client read a statement from a buffer that another message had taken
+# N-phone-12: the Go client read a statement from a buffer that another message had taken
 
 ## How it showed
 
