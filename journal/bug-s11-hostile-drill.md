@@ -24,6 +24,16 @@ For the second the studio publishes a replay that ends after one part. The judge
 | 450 seats | 0.054, 0.058 | 98.1% | Holds |
 | 450 seats, the three new tactics alone | 0.127, 0.179 | 99.6% | Not settled: the crowd was held up, in the honest drill too |
 
+An independent check ran it once on 32 idle cores, 26 for the hall and 6 for the hostile phones:
+
+| Hall | `wait_p99_s`, without and with | Bitrate kept | Verdict |
+|---|---|---|---|
+| 9,000 seats | | | Given up: the cores were 98% busy at the peak, and 5.5% of delayed packets were late |
+| 6,300 seats | | | Given up: 5.0% of delayed packets were late |
+| 4,500 seats on 30 links | 0.046, 0.057 | 97.9% | Holds, with no stall over 0.19 s. The cores were 77% busy at the peak |
+
+The busiest link took 0.46 cores there, and 0.84 at its peak, against 0.20 and 0.23 without the attack. The full hall is still not settled.
+
 ## Cost
 
 A machine now plays a smaller hall than it was asked to before.

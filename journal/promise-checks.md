@@ -1,7 +1,7 @@
 # Checking the promises
 
-The promises were checked eight times, each by someone new who wrote none of Kestrel. [docs/promises.md](../docs/promises.md) has the method, and the
-last drills of the eighth check. Here are the rest of that check, and the earlier ones.
+The promises were checked many times, each by someone new who wrote none of Kestrel. [docs/promises.md](../docs/promises.md) has the method, and the two
+checks of the newest version. Here are the earlier ones, and what they said then.
 
 ## The eighth check, at `f0a265d`
 
@@ -16,7 +16,42 @@ A first pass at `afb97f1` ran seven evenings once each, three or four at a time,
 | Quality | 0.904 | 0.861 | 0.914 | 0.876 | 0.998 | 0.757 | 0.952 |
 | Stalls over 1 s, none of them promised | 0 | 3 | 0 | 10 | 0 | 0 | 0 |
 
-The second pass, at `f0a265d`, is in the docs. `lossy` waited 0.36 s there and 0.21 s here, on the same seed. Whether that is chance or the relays' change between them was not looked into.
+The second pass, at `f0a265d`, is below. `lossy` waited 0.36 s there and 0.21 s here, on the same seed. Whether that is chance or the relays' change between them was not looked into.
+
+### The second pass
+
+Eleven evenings of `tools/promises` were each run once, on one build, three at a time on twelve cores that were 37% busy, and 58% at most. Each had 270 seats on 9 links, with
+delay, and every phone was taped. **The judge and the witness both found all five promises held in every run.**
+
+| Run | What fails | Faults | Failovers | Longest gap between plans with a majority, s | Wait p99, s | Quality | Stalls over 1 s | Steady segments |
+|---|---|---|---|---|---|---|---|---|
+| `disks` | Controllers return on old and empty disks, the newest plan last | 13 | 8 | 1.12 | 0.08 | 0.761 | 0 | 4% |
+| `five` | Five controllers, an origin and links, together at each goal | 17 | 3 | 0.70 | 0.12 | 0.838 | 0 | 23% |
+| `blows` | Each fault comes while the last is being mended | 19 | 8 | 1.12 | **2.05** | 0.880 | **10** | 28% |
+| `failover` | Controllers are killed, paused and cut off, and then all killed | 10 | 7 | 0.96 | 0.06 | 0.908 | 0 | 26% |
+| `links` | Links die, crawl, freeze, are cut off and alter bytes | 7 | 2 | 0.51 | 0.05 | 0.954 | 0 | 67% |
+| `origins` | Origins and relaying links, as replays arrive | 7 | 1 | 0.50 | 0.08 | 0.892 | 0 | 34% |
+| `starved` | Links, the leader and an origin are short of processor time | 8 | 1 | 0.70 | 0.21 | 1.002 | 0 | 42% |
+| `lossy` | Match night, with a 30 ms round trip and 0.5% loss | 5 | 2 | 0.67 | 0.36 | 0.912 | 0 | 33% |
+| `very-lossy` | The same, with 60 ms and 2% | 5 | 2 | 0.52 | **1.06** | 0.889 | **9** | 34% |
+| `rewind` | Match night, with a house that seeks, changes angle and slows down | 5 | 2 | 0.67 | 0.12 | 0.904 | 0 | 58% |
+| `rewind-faults` | The same house, and anything at random | 52 | 11 | 0.96 | 0.23 | 0.866 | **3** | 4% |
+
+#### What the tapes show
+
+- They hold 2,239,312 statuses with a grant, 3,301,545 pieces and 1,948,646 parts. 7,600 pieces came altered, and none played.
+- The oldest grant used was 1.99 s old. With no controller, a rung above the lowest was due to play at most 5.9 s after the last plan.
+- The fans made 2,268 seeks and scrubs. Each into a replay or a camera's past began at its point.
+- 402 taps were made with no plan on links that were well. All played within 2 s.
+- **No promise covers the 22 stalls of over 1 s.** In each the fan's links could not give it the lowest rung, as when both had failed. The longest wait was 6.7 s.
+
+#### What these runs do not show
+
+- **Promise 5 without processor time to spare.** It broke in six of seven runs of an earlier build on cores that other work had filled.
+- Few segments were steady, and these halls are so full that the fair rung is mostly a low one. So they test promise 5 only lightly, and 5b least.
+- A full hall, real browsers and many machines were taped only under the protocol before this one. The gateway and stock players never were.
+- The tapes hold no reports, and no link lied. No backhaul was slow, no encoder restarted, no replay was withdrawn and no origin was brought to its limits. Tests were said to cover those, but a later check found [bugs](bugs.md) there.
+- A message's time of sending is known only from below: after its tap, and after its part was filmed. So on a replay the tapes could miss a link that is late to drop an old epoch or an expired plan.
 
 ### What reading found
 
