@@ -2,9 +2,12 @@ package console
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"reflect"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -96,7 +99,12 @@ func (s *stadium) Drains(ctx context.Context) (map[plan.LinkID]bool, error) {
 	return drains, nil
 }
 
+// Wish refuses to serve a redirect, which would hide a client that names no version.
 func (s *stadium) Wish(_ context.Context, link plan.LinkID) (store.Wish, error) {
+	redirect := runtime.FuncForPC(reflect.ValueOf((*console).redirectToVersion).Pointer())
+	if caller, _, _, _ := runtime.Caller(1); runtime.FuncForPC(caller).Name() == redirect.Name() {
+		return store.Wish{}, errors.New("the command and the page must name the version that they follow")
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return store.Wish{Drain: s.snapshot.Links[link].Drain, Version: s.wishes}, nil
