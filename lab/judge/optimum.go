@@ -29,6 +29,7 @@ func (v *Verdict) solveOptima() {
 		v.utility = append(v.utility, math.Log(float64(kbps)/float64(v.s.Ladder[0])))
 	}
 	v.optima = make([]optimum, int(math.Ceil(v.s.DurationS)))
+	v.fitting = make([][]int8, len(v.optima))
 	inParallel(len(v.optima), func(second int) {
 		t := float64(second) + 0.5
 		var watching []int
@@ -62,7 +63,12 @@ func solve(s *scenario.Scenario, t float64, watching []int, speeds map[int]float
 		o.uncovered[watching[i]] = short
 	}
 
-	h = hallAt(s, t, watching)
+	o.climb(s, hallAt(s, t, watching), watching, rate, utility)
+	return o
+}
+
+// climb raises everyone in an empty hall a rung at a time. rate is what a bitrate costs a seat.
+func (o *optimum) climb(s *scenario.Scenario, h *hall, watching []int, rate func(seat int, bitrate plan.Kbps) plan.Kbps, utility []float64) {
 	var below plan.Kbps
 	for r, kbps := range s.Ladder {
 		var climbers []int
@@ -84,5 +90,4 @@ func solve(s *scenario.Scenario, t float64, watching []int, speeds map[int]float
 		}
 		below = kbps
 	}
-	return o
 }

@@ -97,16 +97,21 @@ func (v *Verdict) playedUtility() (sum float64) {
 func (v *Verdict) measureQuality() {
 	type fan struct{ surplus, segments float64 }
 	fans := make([]fan, len(v.s.Viewers))
-	var atFair, twoUnder tally
+	var atFair, twoUnder, needless tally
 	for w, g := range v.played {
 		if t := g.Requested; !v.steady(w.Viewer, t) || !v.covered(w.Viewer, t, t) || !v.controllersSettled(t) {
 			continue
 		}
 		fair := v.fairRung(w.Viewer, g.Requested)
 		atFair.add(g.Rung >= fair)
+		least := fair - 1
+		if g.Rung < least {
+			least = min(least, v.fittingRung(w.Viewer, g.Requested))
+		}
 		twoUnder.add(g.Rung < fair-1)
-		v.require(g.Rung >= fair-1, service, "no steady viewer is two rungs under its fair one",
-			func() string { return fmt.Sprintf("%v; its fair rung is %d", g, fair) })
+		needless.add(g.Rung < least)
+		v.require(g.Rung >= least, service, "no steady viewer is two rungs under its fair one",
+			func() string { return fmt.Sprintf("%v; its fair rung is %d, and rung %d fits", g, fair, least) })
 		fans[w.Viewer].surplus += v.utility[g.Rung] - v.utility[max(fair, 0)]
 		fans[w.Viewer].segments++
 	}
@@ -125,6 +130,7 @@ func (v *Verdict) measureQuality() {
 	v.Measures["fan_quality_p1"] = quantile(fanQuality, 0.01)
 	v.Measures["at_fair"] = atFair.share()
 	v.Measures["two_under_fair"] = float64(twoUnder.so)
+	v.Measures["two_under_needlessly"] = float64(needless.so)
 	v.Measures["steady_share"] = over(float64(atFair.all), v.Measures["segments"])
 }
 

@@ -59,6 +59,7 @@ type Verdict struct {
 	viewingsOf map[plan.ViewerID][]scenario.Viewing
 	viewedS    float64   // their total length
 	optima     []optimum // for the middle of each second
+	fitting    [][]int8  // for each of those, if it was needed: the rung that fits each viewer in real bytes
 	utility    []float64 // by rung: the log of its bitrate over the lowest
 	keptBytes  map[string]int
 	acked      map[plan.ID]*record.Plan

@@ -92,17 +92,17 @@ func Run(name string, o evening.Options, count int) ([]Night, error) {
 
 // harm is the breaches of promise 5 for each seat. A long wait counts as ten segments at too low a rung.
 func (n Night) harm() float64 {
-	return (10*n.Measures["long_stalls_steady"] + n.Measures["two_under_fair"]) / float64(n.Seats)
+	return (10*n.Measures["long_stalls_steady"] + n.Measures["two_under_needlessly"]) / float64(n.Seats)
 }
 
 // Print lists the first few nights, and then sums all of them up, by oddity and together.
 func Print(out io.Writer, nights []Night, listed int) error {
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(w, "seed\tseats\tlinks\tsteady waits\ttwo under\tcovered wait p99\tquality\toddities")
+	fmt.Fprintln(w, "seed\tseats\tlinks\tsteady waits\ttwo under\tneedlessly\tcovered wait p99\tquality\toddities")
 	for _, n := range nights[:min(listed, len(nights))] {
 		m := n.Measures
-		fmt.Fprintf(w, "%d\t%d\t%d\t%.0f\t%.0f\t%.2f\t%.2f\t%s", n.Seed, n.Seats, n.Links, m["long_stalls_steady"], m["two_under_fair"],
-			m["covered_wait_p99_s"], m["quality"], strings.Join(n.Oddities, " "))
+		fmt.Fprintf(w, "%d\t%d\t%d\t%.0f\t%.0f\t%.0f\t%.2f\t%.2f\t%s", n.Seed, n.Seats, n.Links, m["long_stalls_steady"], m["two_under_fair"],
+			m["two_under_needlessly"], m["covered_wait_p99_s"], m["quality"], strings.Join(n.Oddities, " "))
 		for _, b := range n.Wrong {
 			fmt.Fprintf(w, "; BROKEN: %s (%d)", b.Rule, b.Count)
 		}
@@ -117,7 +117,7 @@ func Print(out io.Writer, nights []Night, listed int) error {
 			by["(none)"] = append(by["(none)"], n)
 		}
 	}
-	fmt.Fprintln(w, "\nwith\tevenings\tbroke 1 to 4 or a rule\thad a steady wait\twent two under\tmedian covered wait p99\tmedian quality")
+	fmt.Fprintln(w, "\nwith\tevenings\tbroke 1 to 4 or a rule\thad a steady wait\twent two under\tneedlessly\tmedian covered wait p99\tmedian quality")
 	for _, oddity := range slices.Sorted(maps.Keys(by)) {
 		sumUp(w, oddity, by[oddity])
 	}
@@ -126,13 +126,14 @@ func Print(out io.Writer, nights []Night, listed int) error {
 }
 
 func sumUp(w io.Writer, title string, nights []Night) {
-	var wrong, waited, under int
+	var wrong, waited, under, needlessly int
 	var waits, qualities []float64
 	for _, n := range nights {
 		wrong, waited, under = wrong+min(len(n.Wrong), 1), waited+int(min(n.Measures["long_stalls_steady"], 1)), under+int(min(n.Measures["two_under_fair"], 1))
+		needlessly += int(min(n.Measures["two_under_needlessly"], 1))
 		waits, qualities = append(waits, n.Measures["covered_wait_p99_s"]), append(qualities, n.Measures["quality"])
 	}
 	slices.Sort(waits)
 	slices.Sort(qualities)
-	fmt.Fprintf(w, "%s\t%d\t%d\t%d\t%d\t%.2f\t%.2f\n", title, len(nights), wrong, waited, under, waits[len(nights)/2], qualities[len(nights)/2])
+	fmt.Fprintf(w, "%s\t%d\t%d\t%d\t%d\t%d\t%.2f\t%.2f\n", title, len(nights), wrong, waited, under, needlessly, waits[len(nights)/2], qualities[len(nights)/2])
 }

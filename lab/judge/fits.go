@@ -1,0 +1,64 @@
+package judge
+
+import (
+	"slices"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/lab/scenario"
+)
+
+// The fair rung is reckoned at nominal sizes and with no loss. In a scene that is heavier than a step of the ladder, even the rung
+// under it may be more than any system could deliver, and a viewer that kept to it would have to stall. So a steady segment must
+// be at one under the fair rung or, only where that rung does not fit, at the highest that does. What fits is the same optimum, of
+// the bytes that the segments really have, and of the payload that loss leaves.
+
+// fittingRung is the viewer's lowest rung in those optima, over the same time as its fair rung.
+func (v *Verdict) fittingRung(viewer int, t float64) plan.Rung {
+	fits := v.s.Ladder.Top()
+	for second := v.second(t - settleS + 0.5); second <= v.second(t+0.5); second++ {
+		if v.fitting[second] == nil {
+			v.fitting[second] = v.solveFitting(float64(second) + 0.5)
+		}
+		fits = min(fits, plan.Rung(v.fitting[second][viewer]))
+	}
+	return fits
+}
+
+// solveFitting returns each viewer's rung. Each has the weight of the segment that it has last asked for.
+func (v *Verdict) solveFitting(t float64) []int8 {
+	var watching []int
+	var costs []float64
+	for i := range v.viewings {
+		w := &v.viewings[i]
+		if t < w.TapS || t >= w.EndS {
+			continue
+		}
+		weight := 1.0
+		for _, g := range w.segments {
+			if g.Requested <= t && len(v.s.SizeFactors) > 0 {
+				weight = v.s.SizeFactors[g.Seq%len(v.s.SizeFactors)]
+			}
+		}
+		watching, costs = append(watching, w.Viewer), append(costs, weight*w.Speed)
+	}
+	o := optimum{fair: slices.Repeat([]int8{-1}, len(v.s.Viewers))}
+	rate := func(seat int, bitrate plan.Kbps) plan.Kbps { return plan.Kbps(costs[seat] * float64(bitrate)) }
+	o.climb(v.s, hallAt(v.s, t, watching).afterLoss(v.s.Links), watching, rate, v.utility)
+	return o.fair
+}
+
+// afterLoss takes from each link and its paths the share of packets that it loses.
+func (h *hall) afterLoss(links []scenario.Link) *hall {
+	for i := range h.seats {
+		h.seats[i].alone = 0
+	}
+	for l := range h.links {
+		link, left := &h.links[l], 1-links[l].LossPercent/100
+		link.room = plan.Kbps(left * float64(link.room))
+		for _, path := range link.paths {
+			path.room = plan.Kbps(left * float64(path.room))
+			h.seats[path.seat].alone += min(path.room, link.room)
+		}
+	}
+	return h
+}
