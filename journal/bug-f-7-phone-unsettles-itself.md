@@ -2,21 +2,24 @@
 
 ## How it showed
 
-Fans whose second path faded long ago play segments two rungs under their fair one, with seconds in hand.
+Fans whose second path faded long ago played segments two rungs under their fair one, with seconds in hand. So did fans who first met a link that had long been corrupt.
 
 ## Cause
 
-Each hang-up on that path counts as news, and lifts the phone's floor for 8 s. The link also forgets the path's rate 2 s after a hang-up.
+Each hang-up on such a path counted as news, and lifted the phone's floor for 8 s. The link also forgot the path's rate 2 s after a hang-up, and then took it for a good one again.
+And half a second of stalls sent a phone to the lowest rung, whatever would have fitted.
 
-## What was tried
+## Fix
 
-This is open. Letting only taps and moves unsettle a phone, with a link that remembers a path for 32 s, took the test's 40 such segments to none, and left one wait in three runs.
-It has not been ported to the browser's phone, nor tried when a path is truly lost.
+Only a tap or a move unsettles a phone. It cannot tell how old the cause of a hang-up is, and the plan follows a true loss within two slots. A phone that has stalled goes under its floor only
+[as far as it must](bug-f-9-heavy-scene.md). A link remembers a viewer that has hung up for 32 s.
 
 ## Cost
 
-None.
+When a fan's main link is killed, paused or corrupted, and only a weak path or a full link is left, the longest stall was 0.75 to 0.83 s before, and 0.75 to 0.86 s with the first and the last of these changes.
+A link keeps a few kilobytes for 30 s longer for each fan who leaves.
 
 ## Tests
 
-`TestBugAPathThatFadedLongAgoDoesNotUnsettleAPhone` is expected to fail.
+`TestBugAPathThatFadedLongAgoDoesNotUnsettleAPhone` had 71 such segments on two networks. `TestFansWhoLoseTheirMainPathStallForUnderASecond` holds a true loss.
+`TestAViewerThatHasHungUpIsRememberedWhileItDialsAgain` has the new time.

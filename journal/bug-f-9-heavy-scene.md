@@ -2,22 +2,33 @@
 
 ## How it showed
 
-A path carries 3,800 kbit/s, the fair rung is 3,600, and ten segments are twice their nominal size. The fan waits for over a second eight times.
+A path carries 3,800 kbit/s, the fair rung is 3,600, and ten segments are twice their nominal size. The fan waited for over a second eight times. With 24 fans on a link that was as tight, there were 156 such waits.
 
 ## Cause
 
-The link's ceiling and the phone's floor both stop at one rung under fair, which here needs 6,800 kbit/s. The phone's way out, after a slot of stalls, hardly works,
-since skipping a segment clears its count.
+The link's ceiling and the phone's floor both stopped at one rung under fair, which here needs 6,800 kbit/s. The phone's way out, after a slot of stalls, hardly worked,
+since skipping a segment clears its count. Nor did the phone know how heavy its picture was.
 
-## What was tried
+## Fix
 
-This is open. Going down to the highest rung that fits ended the waits on two wild nights. But the judge reckons the fair rung at nominal sizes, and counts each such segment as a
-breach. So the mend needs a rule that goes by real bytes, and changes to both phones.
+A link's ceiling stops at one under fair only if the whole wire could carry that in real bytes. A phone weighs each segment by its signed headers (`weight.go`). If the picture is heavier than the step
+of the ladder above its floor, and it has under half of its aim in hand, it takes the highest rung that its links' ceilings and its paths allow (`steady`, in `rung.go`). With a lighter picture the floor fits wherever the fair
+rung does, so an estimate that dips cannot take a fan under it.
+
+The judge reckoned the fair rung at nominal sizes, and so rewarded a stutter over a lower rung. It now asks for one under fair or, only where that does not fit in real bytes and the payload that loss leaves,
+for the highest that does (`lab/judge/fits.go`). It reports both counts.
 
 ## Cost
 
-None.
+By the count at nominal sizes, more segments are two rungs under fair:
+
+| Wild night | Steady waits | Two under at nominal sizes | Two under, though more fitted |
+|---|---|---|---|
+| 316, before | 38 | 68 | 30 |
+| 316, after | 0 | 177 | 0 |
+| 327, before | 51 | 15 | 12 |
+| 327, after | 0 | 157 | 0 |
 
 ## Tests
 
-`TestBugAFanShedsWhereOneRungUnderFairDoesNotFit` is expected to fail.
+`TestBugAFanShedsWhereOneRungUnderFairDoesNotFit`, `TestBugALinkShedsWhereOneRungUnderFairDoesNotFit`, and the judge's `TestTwoRungsUnderFairAreExcusedOnlyWhereOneUnderDoesNotFit`.

@@ -92,6 +92,7 @@ export const START_WITHIN = 45000000;
 export const SETTLE_TIME = 8000000000;
 export const FEW_PARTS = 2;
 export const LINGER = 4000000000;
+export const NOMINAL = 100;
 
 export const Hello = c.message("hello", 1, c.record({ version: c.count, ticket: c.text(4096), stamp: c.millis }));
 export type Hello = c.Value<typeof Hello>;

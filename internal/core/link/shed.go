@@ -11,8 +11,8 @@ import (
 
 // Deadline order cannot make bytes. When pictures run heavy, or a goal has emptied the buffers, somebody must take less than
 // the plan has granted. So a link tells its phones a ceiling: the rung at which their next segments would just fit. The highest
-// rungs give way first, which is the plan's own fairness. The ceiling never goes more than one rung under the link's fair
-// rung, which is promise 5.
+// rungs give way first, which is the plan's own fairness. The ceiling goes no more than one rung under the link's fair
+// rung, which is promise 5, unless the pictures are so heavy that all of the wire could not carry that.
 
 const (
 	// usualWeight is how far over nominal segments may run before the link makes room for them. Buffers absorb that much, and
@@ -48,8 +48,9 @@ func demandOf(grants []plan.Grant, link plan.LinkID, ladder plan.Ladder) (d dema
 	return d
 }
 
-// ceiling is that at which the load is room. payload is what the wire carries with nothing taken off, which tells the fair rung.
-func (d *demand) ceiling(room, payload plan.Kbps) proto.Ceiling {
+// ceiling is that at which the load is room. payload is what the wire carries with nothing taken off, which tells the fair rung,
+// and weight is the pictures'.
+func (d *demand) ceiling(room, payload plan.Kbps, weight float64) proto.Ceiling {
 	if d.capped[d.top]*3/2 <= room {
 		return proto.NoCeiling
 	}
@@ -60,7 +61,7 @@ func (d *demand) ceiling(room, payload plan.Kbps) proto.Ceiling {
 		if d.capped[rung] <= room {
 			return proto.CeilingAt(rung) + proto.CeilingAt(1)*proto.Ceiling(room-d.capped[rung])/proto.Ceiling(d.capped[rung+1]-d.capped[rung])
 		}
-		if float64(d.raised[rung+1]) <= tolerance*float64(payload) {
+		if max(float64(d.raised[rung+1]), weight*float64(d.capped[rung])) <= tolerance*float64(payload) {
 			return proto.CeilingAt(rung)
 		}
 	}
@@ -101,10 +102,11 @@ func (l *Link) shed(now time.Duration) {
 	}
 	lacking := 1 - min(max(l.slack.Seconds()/l.settings.LiveDelay.Seconds(), 0), 1)
 	room := float64(l.wire.Bookable(l.settings.BookPercent)) * (1 - math.Pow(lacking, shedCurve)*mostShed)
-	if weight := l.weight(now); weight > usualWeight {
+	weight := l.weight(now)
+	if weight > usualWeight {
 		room /= weight
 	}
-	l.ceiling = l.demand.ceiling(plan.Kbps(room*tolerance), l.wire.Kbps().Payload())
+	l.ceiling = l.demand.ceiling(plan.Kbps(room*tolerance), l.wire.Kbps().Payload(), weight)
 }
 
 // weight is the mean weight of the segments that the link's viewers will wish for next, each by its share.

@@ -282,9 +282,9 @@ func TestAStockPlayersMeasurementOutlastsItsConnection(t *testing.T) {
 func TestAViewerThatHasHungUpIsRememberedWhileItDialsAgain(t *testing.T) {
 	l := New(0, Config{Ladder: plan.Ladder{800}, Store: oneCamera{}}, Settings{Kbps: 100_000, BookPercent: 100})
 	l.Closed(l.Open(0, 7, &proto.Hello{}, nil))
-	for now := time.Duration(0); now < 2*proto.HangUpAfter; now += reviewEvery {
+	for now := time.Duration(0); now < returnsWithin+proto.HangUpAfter; now += reviewEvery {
 		l.Advance(now)
-		if now < proto.HangUpAfter && !l.Knows(7) {
+		if now < returnsWithin && !l.Knows(7) {
 			t.Fatalf("it is forgotten at %v", now)
 		}
 	}

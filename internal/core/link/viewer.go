@@ -18,6 +18,9 @@ const (
 	fetchBurst = int(proto.MostBuffer / plan.Slot)
 	// onePhone is the most connections that one phone has: a new one, and the one that it replaces.
 	onePhone = 2
+	// returnsWithin is how long a phone that has hung up may take to connect again. On a faded path, its dials wait behind all
+	// that the old connection left in the queue. A link that forgot the path meanwhile would take it for a good one again.
+	returnsWithin = 4 * proto.GiveUpAfter
 )
 
 // viewer is one ticket. Every limit is the viewer's, and it outlives its paths until it has rested, so neither more

@@ -199,6 +199,21 @@ func (ps *paths) reach() (kbps plan.Kbps) {
 	return kbps
 }
 
+// dependable is what the phone can count on, with a grant and a picture of some weight. A link that is short of room has its own
+// ceiling for the phone's share, and little to give beyond that, however fast the path to it is.
+func (ps *paths) dependable(g plan.Grant, w weight) (kbps plan.Kbps) {
+	for _, a := range ps.all {
+		switch {
+		case a.grade == down:
+		case a.jammed() || a.status.Ceiling < proto.CeilingAt(g.Rung):
+			kbps += min(a.kbps(), w.of(g.On(a.Link))*3/2)
+		default:
+			kbps += a.kbps()
+		}
+	}
+	return max(1, kbps)
+}
+
 // bring is about how many bytes could be had within some time, behind what is already queued on the paths.
 func (ps *paths) bring(within time.Duration) (bytes int) {
 	for _, a := range ps.all {

@@ -15,8 +15,8 @@ import (
 const (
 	// startWithin is how long a fan who is waiting may wait for the bytes of a key frame, and for those ahead of them.
 	startWithin = 45 * time.Millisecond
-	// settleTime is how long after a tap, a move or the loss of a path a viewer is in the steady state of promise 5. It then
-	// goes no more than one rung under its base.
+	// settleTime is how long after a tap or a move a viewer is in the steady state of promise 5. It then goes no more than one rung
+	// under its base. The loss of a path does not count: a phone cannot tell how old its cause is, and the plan follows it within two slots.
 	settleTime = 4 * plan.SegmentTime
 )
 
@@ -59,11 +59,8 @@ func (c *chooser) choose(now time.Duration, ps *paths, v *viewing, aim time.Dura
 	switch {
 	case !ps.planned():
 		rung = 0
-	case now >= c.settledAt && v.stalls+v.stalled(now) < leaveAfter:
-		if inHand < aim/2 && ps.bring(plan.SegmentTime) < ladder[rung].Bytes(plan.SegmentTime*3/2) { // its own paths cannot keep up with a heavy picture
-			rung--
-		}
-		rung = max(rung, min(g.Base, g.Rung)-1, 0)
+	case now >= c.settledAt:
+		rung = steady(now, ps, v, g, rung, aim)
 	case ps.bring(plan.SegmentTime) == 0: // every link is jammed
 		rung = 0
 	case inHand == 0:
@@ -75,6 +72,27 @@ func (c *chooser) choose(now time.Duration, ps *paths, v *viewing, aim time.Dura
 	}
 	choice.Rung, choice.bitrate = rung, ladder[rung]
 	return choice
+}
+
+// steady is the rung of a viewer that has settled, whose links have room for some rung. It gives way down to the floor, which is
+// promise 5, until a segment would leave it two thirds of its aim in hand.
+//
+// The floor is fair at nominal sizes. In a picture that is heavier than a step of the ladder it may not fit, and to keep to it would
+// be to stall. So a viewer that is then running dry, or that has stalled, takes the highest rung that its links and paths have room for.
+func steady(now time.Duration, ps *paths, v *viewing, g plan.Grant, room plan.Rung, aim time.Duration) plan.Rung {
+	ladder, inHand, floor := ps.ladder(), v.inHand(now), max(0, min(g.Base, g.Rung)-1)
+	needs := func(rung plan.Rung) plan.Kbps { return v.weight.of(v.speed.Of(ladder[rung])) }
+	heavy := v.weight.of(ladder[floor]) > ladder[min(floor+1, ladder.Top())]
+	if heavy && inHand < aim/2 || v.stalls+v.stalled(now) >= leaveAfter {
+		for floor > 0 && (floor > room || needs(floor) > ps.reach()) {
+			floor--
+		}
+	}
+	rung, kbps := max(room, floor), ps.dependable(g, v.weight)
+	for rung > floor && inHand+plan.SegmentTime-kbps.Time(needs(rung).Bytes(plan.SegmentTime)) < aim*2/3 {
+		rung--
+	}
+	return rung
 }
 
 // ceiling is the highest rung that the links have room for, each by its share of the grant. The share of a path that is down

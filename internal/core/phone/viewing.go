@@ -31,6 +31,7 @@ type viewing struct {
 	left    map[media.Take]media.Position
 	last    *media.Header // of the last part played
 	screen  screen
+	weight  weight
 	ended   bool
 	rewound bool // it does not catch up with the camera
 	cued    bool // it was given its take, and its start

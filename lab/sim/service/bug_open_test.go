@@ -89,21 +89,6 @@ func TestBugASmallLinkUnderJitterSeesItsWireSag(t *testing.T) {
 	}
 }
 
-// Each fan's second path has faded to next to nothing long ago. Its phone hangs up on it again and again, and each time takes that for news.
-func TestBugAPathThatFadedLongAgoDoesNotUnsettleAPhone(t *testing.T) {
-	t.Parallel()
-	if knownbug.Fails(t, "F-7") {
-		return
-	}
-	h := newHall(60, scenario.Link{ID: "L0", Kbps: 60_000, DelayMs: 8}, scenario.Link{ID: "L1", Kbps: 60_000, DelayMs: 8})
-	h.SizeFactors = []float64{0.7, 0.7, 0.7, 1.3, 1.3, 1.3}
-	for i := range 24 {
-		id := h.seat(scenario.Paths{"L0": 20_000, "L1": 40_000}, 1)
-		h.add(scenario.Event{AtS: 5 + float64(i)/5, Do: scenario.Move, Viewer: id, Paths: scenario.Paths{"L0": 20_000, "L1": plan.Kbps(20 + 10*i)}, Silent: true})
-	}
-	h.alwaysHolds(t)
-}
-
 // The paths are far, and an estimate that has fallen is confirmed by the little that the path is then given. That alone puts fans two rungs under fair.
 func TestBugAPathsEstimateRisesAgain(t *testing.T) {
 	t.Parallel()
@@ -111,22 +96,6 @@ func TestBugAPathsEstimateRisesAgain(t *testing.T) {
 		return
 	}
 	wildNight(t, 293).alwaysHolds(t)
-}
-
-// In a scene of twice the nominal size, one rung under the fair one does not fit the path. The fan should get a lower one, and not stall.
-// So only the waits count here.
-func TestBugAFanShedsWhereOneRungUnderFairDoesNotFit(t *testing.T) {
-	t.Parallel()
-	if knownbug.Fails(t, "F-9") {
-		return
-	}
-	h := newHall(70, scenario.Link{ID: "L0", Kbps: 300_000, DelayMs: 3})
-	h.Ladder = plan.Ladder{800, 1400, 2400, 3200, 3400, 3600}
-	h.SizeFactors = append(slices.Repeat([]float64{0.5}, 20), slices.Repeat([]float64{2}, 10)...)
-	h.seat(scenario.Paths{"L0": 4000}, 1)
-	if waits := h.play(t, 1).Measures["long_stalls_steady"]; waits > 0 {
-		t.Errorf("the fan waited for over a second %.0f times", waits)
-	}
 }
 
 // Both wires carry under a third of what the links are told, from the start. The paths are far, and no phone can read its signal.

@@ -4,7 +4,9 @@ import {
   GRANT_LIFE,
   Grade,
   MAX_PATHS,
+  MAX_RUNGS,
   MOST_QUIET,
+  NO_CEILING,
   PROBE_INDEX,
   PathState,
   SILENT_AFTER,
@@ -15,6 +17,7 @@ import type { Header, Keys } from "../header";
 import { Joiner, type Piece } from "../joiner";
 import {
   type Duration,
+  type Grant,
   type Granted,
   type Kbps,
   type LinkID,
@@ -23,17 +26,22 @@ import {
   bytesIn,
   ceiling,
   div,
+  shareOn,
 } from "../plan";
 import type { FromLink } from "../proto";
 import type { Clock } from "./clock";
 import { Dialer } from "./dial";
 import { NO_FEED } from "./feed";
+import type { Weight } from "./weight";
 
 /** A signalKbps of zero means that the phone cannot read the signal. */
 export interface Reach {
   link: LinkID;
   signalKbps: Kbps;
 }
+
+/** A link's ceiling is in hundredths of a rung. */
+export const ONE_RUNG = NO_CEILING / MAX_RUNGS;
 
 const NO_GRANT: Granted = {
   plan: { epoch: 0, slot: 0 },
@@ -191,6 +199,15 @@ export class Paths {
 
   reach(): Kbps {
     return this.all.reduce((sum, a) => sum + (a.grade === Grade.Down ? 0 : a.kbps), 0);
+  }
+
+  dependable(grant: Grant, weight: Weight): Kbps {
+    let kbps = 0;
+    for (const a of this.all.filter(({ grade }) => grade !== Grade.Down)) {
+      const short = a.jammed || a.status.ceiling < ONE_RUNG * grant.rung;
+      kbps += short ? Math.min(a.kbps, div(3 * weight.of(shareOn(grant, a.link)), 2)) : a.kbps;
+    }
+    return Math.max(1, kbps);
   }
 
   bring(within: Duration): number {

@@ -200,7 +200,6 @@ export class Phone {
   }
 
   private disconnected(a: Path): void {
-    if (a.ladder.length > 0) this.chooser.disturb(a.heard);
     a.forgetConnection();
     this.viewing.withdraw(a, 0);
   }
@@ -231,6 +230,7 @@ export class Phone {
     const part = this.viewing.find(header, from.status);
     if (!part || probing || !part.wants(piece, from)) return;
     if (!part.vouched(header, keys)) return this.blame(now, from);
+    this.viewing.weight.see(header, this.paths.ladder());
     part.take(header, piece, from, this.paths);
     if (part.have !== ALL_SLICES) return;
     for (const link of part.check()) this.blame(now, this.paths.to(link));
@@ -240,7 +240,6 @@ export class Phone {
 
   /** Puts a path that has sent wrong bytes on probation, if it is still in reach. */
   private blame(now: Duration, a: Path | undefined): void {
-    if (a && !a.probe) this.chooser.disturb(now);
     a?.wrong(now);
   }
 

@@ -12,14 +12,11 @@ import {
   SETTLE_TIME,
   START_WITHIN,
 } from "../generated";
-import { type Duration, type Grant, type Kbps, type Rung, bytesIn, div, shareOn } from "../plan";
-import type { Paths } from "./paths";
+import { type Duration, type Grant, type Kbps, type Rung, bytesIn, div, shareOn, timeFor } from "../plan";
+import { ONE_RUNG, type Paths } from "./paths";
 import { firstBytes } from "./seek";
 import { Segment } from "./segment";
 import type { Viewing } from "./viewing";
-
-/** A link's ceiling is in hundredths of a rung. */
-const ONE_RUNG = NO_CEILING / MAX_RUNGS;
 
 export class Chooser {
   private settledAt: Duration = 0;
@@ -49,9 +46,8 @@ export class Chooser {
     let rung = Math.min(grant.rung, this.ceiling(now, paths, grant, ladder[grant.rung]));
     if (!paths.planned()) {
       rung = 0;
-    } else if (now >= this.settledAt && v.stalls + v.stalled(now) < LEAVE_AFTER) {
-      if (inHand < div(aim, 2) && paths.bring(SEGMENT_TIME) < bytesIn(ladder[rung], 1.5 * SEGMENT_TIME)) rung--;
-      rung = Math.max(rung, Math.min(grant.base, grant.rung) - 1, 0);
+    } else if (now >= this.settledAt) {
+      rung = steady(now, paths, v, grant, rung, aim);
     } else if (paths.bring(SEGMENT_TIME) === 0) {
       rung = 0;
     } else if (inHand === 0) {
@@ -72,6 +68,22 @@ export class Chooser {
     }
     return div(div(sum, Math.max(shares, 1)) + ((this.seed + div(now, MOST_BUFFER)) % ONE_RUNG), ONE_RUNG);
   }
+}
+
+/** The rung of a viewer that has settled, whose links have room for some rung. */
+function steady(now: Duration, paths: Paths, v: Viewing, grant: Grant, room: Rung, aim: Duration): Rung {
+  const [ladder, inHand] = [paths.ladder(), v.inHand(now)];
+  let floor = Math.max(0, Math.min(grant.base, grant.rung) - 1);
+  const needs = (rung: Rung) => v.weight.of(Math.ceil(ladder[rung] / 2 ** v.speed));
+  const heavy = v.weight.of(ladder[floor]) > ladder[Math.min(floor + 1, ladder.length - 1)];
+  if ((heavy && inHand < div(aim, 2)) || v.stalls + v.stalled(now) >= LEAVE_AFTER) {
+    while (floor > 0 && (floor > room || needs(floor) > paths.reach())) floor--;
+  }
+  const kbps = paths.dependable(grant, v.weight);
+  const leaves = (rung: Rung) => inHand + SEGMENT_TIME - timeFor(kbps, bytesIn(needs(rung), SEGMENT_TIME));
+  let rung = Math.max(room, floor);
+  while (rung > floor && leaves(rung) < div(2 * aim, 3)) rung--;
+  return rung;
 }
 
 /** Whether a segment that plays after some lead should begin again as a fresh one. */

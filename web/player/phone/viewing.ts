@@ -22,6 +22,7 @@ import type { Path, Paths } from "./paths";
 import { Playhead } from "./playhead";
 import { type Choice, type Fetch, type Segment } from "./segment";
 import { Takes } from "./takes";
+import { Weight } from "./weight";
 
 export class Viewing extends Playhead {
   feed = NO_FEED;
@@ -35,6 +36,7 @@ export class Viewing extends Playhead {
   last?: Header;
   readonly left = new Map<number, Position>();
   readonly takes: Takes;
+  readonly weight = new Weight();
 
   constructor(
     now: Duration,

@@ -1,0 +1,63 @@
+package service
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/lab/scenario"
+)
+
+// Each fan's second path has faded to next to nothing long ago. Its phone hangs up on it again and again, which is no news.
+func TestBugAPathThatFadedLongAgoDoesNotUnsettleAPhone(t *testing.T) {
+	t.Parallel()
+	h := newHall(60, scenario.Link{ID: "L0", Kbps: 60_000, DelayMs: 8}, scenario.Link{ID: "L1", Kbps: 60_000, DelayMs: 8})
+	h.SizeFactors = []float64{0.7, 0.7, 0.7, 1.3, 1.3, 1.3}
+	for i := range 24 {
+		id := h.seat(scenario.Paths{"L0": 20_000, "L1": 40_000}, 1)
+		h.add(scenario.Event{AtS: 5 + float64(i)/5, Do: scenario.Move, Viewer: id, Paths: scenario.Paths{"L0": 20_000, "L1": plan.Kbps(20 + 10*i)}, Silent: true})
+	}
+	h.alwaysHolds(t)
+}
+
+// The link that carries nearly all of each fan's video goes for good. What is left is a weak path, or a link that is then full.
+func TestFansWhoLoseTheirMainPathStallForUnderASecond(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []scenario.Action{scenario.Kill, scenario.Pause, scenario.Corrupt} {
+		for _, left := range []struct{ path, link plan.Kbps }{{2000, 100_000}, {30_000, 20_000}} {
+			h := newHall(36, scenario.Link{ID: "L0", Kbps: 150_000, DelayMs: 8}, scenario.Link{ID: "L1", Kbps: left.link, DelayMs: 8})
+			for range 12 {
+				h.seat(scenario.Paths{"L0": 40_000, "L1": left.path}, 1)
+			}
+			h.add(scenario.Event{AtS: 15.3, Do: fault, Node: "L0", ForS: 30})
+			if m := h.holds(t, 1); m["long_stalls"] > 0 {
+				t.Errorf("%s, with %v left: %.0f long stalls", fault, left, m["long_stalls"])
+			}
+		}
+	}
+}
+
+// In a scene of twice the nominal size, one rung under the fair one does not fit the path. The fan should get a lower one, and not stall.
+// So only the waits count here.
+func TestBugAFanShedsWhereOneRungUnderFairDoesNotFit(t *testing.T) {
+	t.Parallel()
+	h := newHall(70, scenario.Link{ID: "L0", Kbps: 300_000, DelayMs: 3})
+	h.Ladder = plan.Ladder{800, 1400, 2400, 3200, 3400, 3600}
+	h.SizeFactors = append(slices.Repeat([]float64{0.5}, 20), slices.Repeat([]float64{2}, 10)...)
+	h.seat(scenario.Paths{"L0": 4000}, 1)
+	if waits := h.play(t, 1).Measures["long_stalls_steady"]; waits > 0 {
+		t.Errorf("the fan waited for over a second %.0f times", waits)
+	}
+}
+
+// The same, where it is the link that has no room. Every promise holds, so nobody goes under the highest rung that fits.
+func TestBugALinkShedsWhereOneRungUnderFairDoesNotFit(t *testing.T) {
+	t.Parallel()
+	h := newHall(50, scenario.Link{ID: "L0", Kbps: 48_000, DelayMs: 3})
+	h.Ladder = plan.Ladder{800, 1400, 2400, 3200, 3400, 3600}
+	h.SizeFactors = append(slices.Repeat([]float64{0.5}, 20), slices.Repeat([]float64{2}, 10)...)
+	for range 12 {
+		h.seat(scenario.Paths{"L0": 30_000}, 1)
+	}
+	h.alwaysHolds(t)
+}
