@@ -11,7 +11,7 @@ NIGHTS ?= 200
 EVENING ?= random-faults
 PLAYERS ?= .
 SEED ?= 1
-RUNS ?= disks five random-7104 random-7105 fences outage long-faults lossy-faults restless nights
+RUNS ?= disks five random-7104 random-7105 fences outage long-faults lossy-faults restless nights page
 # The newest release in the changelog, and then the commit. A release gives its own: make dist VERSION=1.2.3
 VERSION ?= $(shell sed -n 's/^## v\([0-9.]*\).*/\1/p' CHANGELOG.md | head -1)$(shell TZ=UTC git log -1 --date=format-local:%Y%m%d%H%M --format=+%cd.%h 2>/dev/null)
 
@@ -58,7 +58,7 @@ random: deps ## Use the phone, the Go client and the page at random amid faults,
 sweep: build ## Simulate NIGHTS wild evenings from the seed FIRST on, and list the ten worst
 	bin/kestrel-lab sweep --first $(FIRST) --count $(NIGHTS)
 
-promises: build ## Record clients amid faults drawn from SEED, and hold the records against the promises; RUNS=full takes about 25 cores
+promises: build deps bin/promtool ## Record clients amid faults drawn from SEED, and hold the records against the promises; RUNS=full takes about 25 cores
 	tools/promises bin/kestrel-lab runs/promises $(SEED) $(RUNS)
 
 page: deps ## Work the fan page's controls in Chromium, before two cameras that film one clock; screenshots go to runs/page

@@ -110,7 +110,21 @@ func fansOpen(t *testing.T, s fansSetup) *fansHall {
 		h.Open()
 	}
 	h.zero = time.Now()
+	h.work.Go(h.watchMachine)
 	return h
+}
+
+// watchMachine notes how long this process was kept from running, so that a reader can tell what a stall means. It excuses nothing.
+func (h *fansHall) watchMachine() {
+	var lost, longest float64
+	for from := h.now(); h.wait(0.01); from = h.now() {
+		if late := h.now() - from - 0.01; late > 0.05 {
+			lost, longest = lost+late, max(longest, late)
+		}
+	}
+	if lost > 0.5 {
+		h.note("the machine could not keep up: this process was held up for %.1f s in all, and for %.2f s at most", lost, longest)
+	}
 }
 
 func (h *fansHall) close(stop func()) {

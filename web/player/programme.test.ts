@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import type { Answer, Feed } from "./discovery";
+import { knownBug } from "./knownbug";
 import { Programme } from "./programme";
 
 const links = [0, 1, 2].map((id) => ({ id, name: `L${id}`, url: "" }));
@@ -48,6 +49,23 @@ test("a bad link hides nothing, and what it adds goes with it", async (t) => {
   assert.equal(titles(), "main goal");
   assert.equal(await say(0, { version: "4", feeds: [feed("late")] }), "main goal");
 });
+
+test(
+  "TestBugALinkThatIsAskedFirstHidesNoAngle",
+  knownBug("N-check-4", async () => {
+    const angles = [{ name: "goal.net", take: 1, title: "Net", length: 8, endMs: 0, dates: [] }];
+    const lists = [[feed("goal")], [{ ...feed("goal"), angles }]];
+    let shown: Feed[] = [];
+    const programme = new Programme(
+      (feeds) => (shown = feeds),
+      async ({ id }) => ({ version: "1", feeds: lists[id] }),
+    );
+    programme.follow(links);
+    await new Promise(setImmediate);
+    programme.follow([]);
+    assert.ok(shown.some((feed) => feed.angles?.some(({ name }) => name === "goal.net")));
+  }),
+);
 
 test("a title is cut to what an origin allows", async (t) => {
   const { say } = open(t);

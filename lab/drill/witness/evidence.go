@@ -123,7 +123,7 @@ func (v *Evidence) Check() *Findings {
 	f := &Findings{zero: v.start.T, tested: map[string]int{}, breaches: map[string][]string{}}
 	f.notef("%d phones were taped, under %d plans and %d leaders.", len(v.tapes), len(v.plans), len(v.takeovers))
 	for _, check := range []func(*Findings){
-		v.checkEpochs, v.checkGrants, v.checkBudgets, v.checkBytes, v.checkOrder, v.checkSeeks, v.checkPieces,
+		v.checkEpochs, v.checkGrants, v.checkBudgets, v.checkBytes, v.checkTakes, v.checkOrder, v.checkSeeks, v.checkPieces,
 		v.checkTakeovers, v.checkWishes, v.checkDates, v.checkLinksWithoutPlans, v.checkWaits, v.checkRecords,
 	} {
 		check(f)

@@ -45,7 +45,7 @@ type entry struct {
 	sentAfter float64
 }
 
-// partID names a part. A drill's cameras never restart, so it needs no take.
+// partID names a part. A drill's cameras never restart, so its bytes do not depend on the take, which is taped beside it.
 type partID struct {
 	Feed  string
 	Seq   int
@@ -73,6 +73,7 @@ type piece struct {
 	Part            partID
 	Slices          media.Slices
 	Video           video
+	Take            media.Take
 }
 
 // tap begins a viewing, or only ends one if Feed is empty.
@@ -91,6 +92,7 @@ type handed struct {
 	Plays    float64
 	PlayTime time.Duration
 	Skip     time.Duration
+	Take     media.Take
 }
 
 // kept is a run of a handed part's bytes, and the link that the phone says brought it.
@@ -109,7 +111,7 @@ type Recorder struct {
 	buffer  *bufio.Writer
 	encoder *gob.Encoder // nil once closed
 	err     error
-	parts   map[string]partID // by signed header, so that each signature is checked once
+	headers map[string]*media.Header // by signed header, so that each signature is checked once
 }
 
 // NewRecorder starts a tape in dir, for the phones that begin the evening in reach of every so-manyth link.
@@ -123,7 +125,7 @@ func NewRecorder(dir string, every int) (*Recorder, error) {
 		return nil, err
 	}
 	buffer := bufio.NewWriterSize(file, 1<<16)
-	return &Recorder{every: every, clock: terms.Clock, file: file, buffer: buffer, encoder: gob.NewEncoder(buffer), parts: map[string]partID{}}, nil
+	return &Recorder{every: every, clock: terms.Clock, file: file, buffer: buffer, encoder: gob.NewEncoder(buffer), headers: map[string]*media.Header{}}, nil
 }
 
 // Close ends the tape. Phones may still be running.
@@ -163,17 +165,19 @@ func (r *Recorder) write(e entry) {
 	}
 }
 
-func (r *Recorder) part(signed []byte, keys media.Keys) partID {
+// header is zero if no origin signed it.
+func (r *Recorder) header(signed []byte, keys media.Keys) *media.Header {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	id, known := r.parts[string(signed)]
+	header, known := r.headers[string(signed)]
 	if !known {
-		if header, err := keys.Open(signed); err == nil {
-			id = partOf(header)
+		var err error
+		if header, err = keys.Open(signed); err != nil {
+			header = &media.Header{}
 		}
-		r.parts[string(signed)] = id
+		r.headers[string(signed)] = header
 	}
-	return id
+	return header
 }
 
 // phone is a taped viewer.
@@ -211,7 +215,7 @@ func (p *phone) Leave() {
 
 func (p *phone) hand(part *viewer.Part) {
 	e := p.now()
-	h := &handed{Viewing: part.Viewing, Part: partOf(&part.Header), Plays: p.seconds(part.Plays), PlayTime: part.PlayTime, Skip: part.Skip}
+	h := &handed{Viewing: part.Viewing, Part: partOf(&part.Header), Plays: p.seconds(part.Plays), PlayTime: part.PlayTime, Skip: part.Skip, Take: part.Ref.Take}
 	for _, run := range part.Pieces {
 		h.Video, h.Kept = h.Video.add(run.Video), append(h.Kept, kept{run.Link, len(run.Video)})
 	}
@@ -233,7 +237,8 @@ func (p *phone) hook(link viewer.LinkID) wiretap.Hook {
 			case *proto.Status:
 				e.Status = m
 			case *proto.Piece:
-				e.Piece = &piece{m.Viewing, m.Number, p.recorder.part(m.Signed, p.keys), m.Slices, video{}.add(m.Video)}
+				header := p.recorder.header(m.Signed, p.keys)
+				e.Piece = &piece{m.Viewing, m.Number, partOf(header), m.Slices, video{}.add(m.Video), header.Ref.Take}
 			default:
 				return nil
 			}

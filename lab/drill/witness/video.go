@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
@@ -16,6 +17,7 @@ const (
 	partSound  = "2. A part that plays is the camera's bytes"
 	partCame   = "2. Each of its bytes came sound, at its rung, from the link that the phone names"
 	partInTurn = "2. Parts are of the feed tapped, once each and in order, with one rung to a segment and no gap in a replay"
+	takeHolds  = "2. A feed has one take, on every phone and from every link, and that is the take that a seek named"
 	seekLands  = "2. A seek into a replay or the origins' window shows nothing before its point, and skips nothing after it"
 )
 
@@ -83,6 +85,27 @@ func slicesOf(partBytes, from, to int) (touched media.Slices) {
 		}
 	}
 	return touched
+}
+
+// checkTakes relies on a drill's cameras never restarting. So any second take is a wrong one, though its bytes may be right.
+func (v *Evidence) checkTakes(f *Findings) {
+	takes := map[string]media.Take{}
+	for e := range v.all {
+		var feed string
+		var take media.Take
+		switch {
+		case e.Tap != nil && e.Tap.Cue.Take != 0:
+			feed, take = e.Tap.Feed, e.Tap.Cue.Take
+		case e.Piece != nil:
+			feed, take = e.Piece.Part.Feed, e.Piece.Take
+		case e.Handed != nil:
+			feed, take = e.Handed.Part.Feed, e.Handed.Take
+		}
+		if feed != "" {
+			takes[feed] = cmp.Or(takes[feed], take)
+			f.require(takeHolds, take != 0 && take == takes[feed], e.T, e, feed, "is take", take, "and", takes[feed])
+		}
+	}
 }
 
 func (v *Evidence) checkOrder(f *Findings) {

@@ -63,22 +63,34 @@ func (w *viewing) firstSeq() int {
 }
 
 // wait is a time in which nothing played. The first of a viewing's is its start-up.
-type wait struct{ from, to float64 }
+type wait struct {
+	from, to float64
+	// hidden is the picture that was then left out, beyond all the time that the viewing has stalled. It counts as wait, or else a
+	// phone could hide a stall by jumping over what it lacks.
+	hidden float64
+}
 
 // waits plays a viewing again, and returns the wait before each part and after the last. A part plays when the phone said, but
 // never before it was handed over, or before the last one has ended. What a seek skips takes no time, but has to be waited for.
 func (w *viewing) waits() (waits []wait) {
 	due, ready := w.from, w.from
-	for _, e := range w.parts {
+	var credit float64 // how long it has stalled, less the picture that it has left out
+	for i, e := range w.parts {
 		if ready = max(ready, e.T); e.Handed.Skip >= media.PartTime {
 			continue
 		}
 		plays := max(due, ready, e.Handed.Plays)
-		waits = append(waits, wait{min(due, w.to), min(plays, w.to)})
+		gap := wait{from: min(due, w.to), to: min(plays, w.to)}
+		if len(waits) > 0 && plays < w.to {
+			leftOut := (w.parts[i-1].Handed.Part.position() + 1).Until(e.Handed.Part.position())
+			credit += plays - due - max(leftOut, 0).Seconds()
+			gap.hidden, credit = max(-credit, 0), max(credit, 0)
+		}
+		waits = append(waits, gap)
 		due = plays + (min(e.Handed.PlayTime, w.cue.Speed.Stretch(media.PartTime)) - w.cue.Speed.Stretch(e.Handed.Skip)).Seconds()
 	}
 	if w.feed.Kind == scenario.Live || len(w.parts) < (w.feed.Segments-w.firstSeq())*media.Parts {
-		waits = append(waits, wait{min(due, w.to), w.to})
+		waits = append(waits, wait{from: min(due, w.to), to: w.to})
 	}
 	return waits
 }
@@ -94,8 +106,8 @@ func (v *Evidence) checkWaits(f *Findings) {
 		var total float64
 		var recent []float64 // the steady stalls before the last few parts
 		for i, gap := range waits {
-			total += gap.to - gap.from
-			if i > 0 && gap.to-gap.from > 1 {
+			seconds := gap.to - gap.from + gap.hidden
+			if total += seconds; i > 0 && seconds > 1 {
 				longStalls++
 			}
 			recent = append(recent[max(0, len(recent)+1-stallsJoin):], v.promised(w, gap))
@@ -124,10 +136,14 @@ func sum(values []float64) (total float64) {
 // promised is how much of a wait fell in time for which promise 5 holds.
 func (v *Evidence) promised(w *viewing, gap wait) (seconds float64) {
 	const stepS = 0.05
+	holds := func(t float64) bool { return v.steady(w, t) && v.covered(w.viewer, t-v.start.T) }
 	for t := gap.from; t < gap.to; t += stepS {
-		if v.steady(w, t) && v.covered(w.viewer, t-v.start.T) {
+		if holds(t) {
 			seconds += min(stepS, gap.to-t)
 		}
+	}
+	if gap.hidden > 0 && holds(gap.to) {
+		seconds += gap.hidden
 	}
 	return seconds
 }

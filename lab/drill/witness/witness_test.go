@@ -89,8 +89,8 @@ func (v evening) watch(viewer, firstSeq int) {
 		}
 		id := partID{"main", at.Seq(), rung, at.Index()}
 		filmed := video{}.add(studio.Segment(v.scenario, "main", id.Seq, rung)[id.Index])
-		note(t+0.01, entry{Piece: &piece{1, number + 1, id, media.AllSlices, filmed}})
-		note(t+0.02, entry{Handed: &handed{1, id, filmed, []kept{{0, filmed.Bytes}}, zero + t + 0.02, media.PartTime, 0}})
+		note(t+0.01, entry{Piece: &piece{1, number + 1, id, media.AllSlices, filmed, 1}})
+		note(t+0.02, entry{Handed: &handed{1, id, filmed, []kept{{0, filmed.Bytes}}, zero + t + 0.02, media.PartTime, 0, 1}})
 	}
 }
 
@@ -126,6 +126,28 @@ func (v evening) stall(viewer int, at, seconds float64) {
 	for _, e := range v.tapes[viewer] {
 		if e.Handed != nil && e.T >= zero+at {
 			e.T += seconds
+		}
+	}
+}
+
+// jump leaves out a segment of the first fan's, and plays all that follows so many seconds sooner.
+func (v evening) jump(seq int, sooner float64) {
+	v.tapes[0] = slices.DeleteFunc(v.tapes[0], func(e *entry) bool { return e.Handed != nil && e.Handed.Part.Seq == seq })
+	for _, e := range v.tapes[0] {
+		if e.Handed != nil && e.Handed.Part.Seq > seq {
+			e.T, e.Handed.Plays = e.T-sooner, e.Handed.Plays-sooner
+		}
+	}
+	v.scenario.DurationS -= sooner
+}
+
+// retake has all that a viewer gets from some time on be of another take, with the same bytes.
+func (v evening) retake(viewer int, at float64) {
+	for _, e := range v.tapes[viewer] {
+		if e.Piece != nil && e.T >= zero+at {
+			e.Piece.Take++
+		} else if e.Handed != nil && e.T >= zero+at {
+			e.Handed.Take++
 		}
 	}
 }
@@ -190,6 +212,13 @@ var plants = map[string][]func(evening){
 		func(v evening) { v.scenario.Feeds[0].Kind = scenario.Replay }, // the second fan does not start at seq 0
 		func(v evening) { v.seek(6 * time.Second) },
 	},
+	takeHolds: {
+		func(v evening) { v.piece(3).Piece.Take++ },
+		func(v evening) { v.handed(0, 3).Handed.Take++ },
+		func(v evening) { v.retake(0, 4) },
+		func(v evening) { v.retake(1, 0) }, // each fan sees only one
+		func(v evening) { v.retake(0, 0); v.retake(1, 0); v.seek(8 * time.Second) },
+	},
 	seekLands: {
 		func(v evening) { v.seek(8100 * time.Millisecond) },
 		func(v evening) { v.seek(6 * time.Second) },
@@ -219,6 +248,8 @@ var plants = map[string][]func(evening){
 		func(v evening) { v.stall(0, 12, 1.05) },
 		func(v evening) { v.stall(0, 12, 0.6); v.stall(0, 14, 0.6) },
 		func(v evening) { v.scenario.DurationS += 1.1 }, // nothing more comes
+		func(v evening) { v.jump(6, 2) },                // the screen never stands still
+		func(v evening) { v.jump(6, 1.4) },
 	},
 	recordTrue: {func(v evening) { v.segments[2].Rung++ }},
 }
@@ -268,6 +299,7 @@ func TestOnlySteadyStallsOverASecondCount(t *testing.T) {
 		"short":       func(v evening) { v.stall(0, 12, 0.95) },
 		"far apart":   func(v evening) { v.stall(0, 12, 0.6); v.stall(0, 16, 0.6) },
 		"just tapped": func(v evening) { v.stall(0, 5, 3) },
+		"a jump that an earlier stall has earned": func(v evening) { v.stall(0, 5, 2); v.jump(6, 2) },
 		"its link was cut": func(v evening) {
 			v.scenario.Events = []scenario.Event{{AtS: 11, ForS: 1, Do: scenario.Cut, Node: "L0"}}
 			v.stall(0, 12, 3)
@@ -309,10 +341,10 @@ func TestTheTapeHasWhatPassed(t *testing.T) {
 	if len(tape) != 5 || tape[0].Status == nil || tape[4].Tap == nil {
 		t.Fatalf("the tape is %v", tape)
 	}
-	if good, forged := tape[1], tape[2]; good.Link != 4 || good.Piece.Part != id || good.Piece.Video != abcd || forged.Piece.Part != (partID{}) {
+	if good, forged := tape[1], tape[2]; good.Link != 4 || good.Piece.Take != 1 || good.Piece.Part != id || good.Piece.Video != abcd || forged.Piece.Part != (partID{}) {
 		t.Errorf("the pieces are %+v and %+v", good.Piece, forged.Piece)
 	}
-	if h := tape[3].Handed; h.Part != id || h.Video != abcd || !slices.Equal(h.Kept, []kept{{4, 2}, {5, 2}}) {
+	if h := tape[3].Handed; h.Part != id || h.Take != 1 || h.Video != abcd || !slices.Equal(h.Kept, []kept{{4, 2}, {5, 2}}) {
 		t.Errorf("the part is %+v", h)
 	}
 }

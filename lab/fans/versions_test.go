@@ -1,0 +1,113 @@
+package fans
+
+import (
+	"fmt"
+	"maps"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
+)
+
+// lastRelease is the commit of v0.3.0.
+const lastRelease = "3f2ec9e"
+
+func buildLastRelease(t *testing.T) string {
+	dir := t.TempDir()
+	script := `git -C ../.. archive "$1" | tar -xC "$2" && go build -C "$2" -buildvcs=false -trimpath ./cmd/kestrel`
+	if said, err := exec.Command("sh", "-c", script, "sh", lastRelease, dir).CombinedOutput(); err != nil {
+		t.Fatalf("building the last release needs the repository's history: %v: %s", err, said)
+	}
+	return filepath.Join(dir, "kestrel")
+}
+
+// fetchReplay is all that a stock player gets of a replay's lowest rung, or empty.
+func (h *fansHall) fetchReplay(link, name string) (video string) {
+	_, ticket, from := h.newFan()
+	web, address := h.web(from), h.url(link)+"/hls/"+ticket+"/"+name+"/0/index.m3u8"
+	status, text, _ := fansGet(h.ctx, web, address)
+	if status != http.StatusOK {
+		return ""
+	}
+	for _, segment := range fansParsePlaylist(address, text).segments {
+		status, text, err := fansGet(h.ctx, web, segment)
+		if video += text; status != http.StatusOK || err != nil {
+			return ""
+		}
+	}
+	return video
+}
+
+// The last release founds a venue, which then goes to this version, back, and on again, each time with a stop of all nodes.
+// Each version films, cuts, withdraws and drains, and must find all that the others did.
+func TestNightVersions(t *testing.T) {
+	nightly(t)
+	older, h := buildLastRelease(t), fansOpen(t, fansSetup{links: 2, ladder: plan.Ladder{100, 180}, realVideo: true, dark: true})
+	newer, err := os.Readlink(h.bin)
+	rig.Must(t, err)
+	all := slices.Concat(h.names('c'), h.names('o'), h.names('L'))
+	for _, folder := range append([]string{node.AuthorityFolder, node.OperatorFolder, node.EncoderFolder}, all...) {
+		rig.Must(t, os.RemoveAll(h.path(folder)))
+	}
+	text, err := h.venue.Text()
+	rig.Must(t, err)
+	rig.Must(t, os.WriteFile(h.path("venue.yaml"), text, 0o600))
+	run := func(arguments ...string) string {
+		said, err := h.command(node.OperatorFolder, arguments...)
+		if err != nil {
+			t.Fatalf("kestrel %v: %v: %s", arguments, err, said)
+		}
+		return said
+	}
+	replays := map[string]string{} // the video of each, which is empty once it is withdrawn
+	for round, program := range []string{older, newer, older, newer} {
+		rig.Must(t, os.Remove(h.bin))
+		rig.Must(t, os.Symlink(program, h.bin))
+		if round != 1 { // at first this version runs on the older one's files and keys
+			if said, err := exec.Command(h.bin, "init", h.path("venue.yaml"), "--out", h.path()).CombinedOutput(); err != nil {
+				t.Fatalf("init, in round %d: %v: %s", round, err, said)
+			}
+		}
+		h.authority, err = trust.OpenAuthority(h.path(node.AuthorityFolder))
+		rig.Must(t, err)
+		h.start(all...)
+		h.launch("encoder", h.bin, "camera", "--dir", h.path(node.EncoderFolder), "main", "--source", "pattern")
+		h.within(20, "P87", fmt.Sprint("all are ready in round ", round), h.ready(slices.DeleteFunc(slices.Clone(all), func(name string) bool { return name == "L1" })...))
+		h.wait(10)
+		if status := run("status", "--json"); strings.Contains(strings.ReplaceAll(status, " ", ""), `"drain":true`) != (round%2 == 1) {
+			h.breach("P87", "in round %d the drain is not as it was left: %s", round, status)
+		}
+		for _, name := range slices.Sorted(maps.Keys(replays)) {
+			if video := h.fetchReplay("L0", name); video != replays[name] {
+				h.breach("P87", "in round %d %s has %d bytes, which are not the %d that it had", round, name, len(video), len(replays[name]))
+			}
+		}
+		kept, wrong := fmt.Sprint("kept-", round), fmt.Sprint("wrong-", round)
+		run("replay", "main", kept, "--seconds", "4")
+		run("replay", "main", wrong, "--seconds", "4")
+		run("withdraw", wrong)
+		run(append([]string{"drain", "L1"}, []string{"--undo"}[:round%2]...)...)
+		if replays[kept], replays[wrong] = h.fetchReplay("L0", kept), ""; replays[kept] == "" {
+			t.Fatalf("%s does not play", kept)
+		}
+		if program == newer {
+			h.keys = h.keysOf("L0").ManifestKeys()
+			p := h.phone("L0")
+			p.tap("kept-0")
+			h.within(10, "P87", "a phone has played the oldest replay", func() bool { v := p.history()[0]; return v.end > 0 && len(v.parts) == 20 })
+			p.Close()
+		}
+		h.kill("encoder")
+		h.end(syscall.SIGTERM, all...)
+	}
+	h.verdict()
+}
