@@ -28,7 +28,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
@@ -226,15 +225,17 @@ func TestBugInitRefusesTheFirstPartOfItsLastFile(t *testing.T) {
 			t.Errorf("init takes the first %d of %d bytes", len(cut), len(file))
 		}
 	}
-	rig.Must(t, run(oneLink+"# L1 is gone\n"))
-	rig.Must(t, run(oneLink))
+	if run(oneLink+"# L1 is gone\n") == nil {
+		t.Error("init takes a file that may have been cut after a comment")
+	}
+	rig.Must(t, run(oneLink+venue.EndMark+"\n"))
+	if run(oneLink) == nil {
+		t.Error("init takes a file that has lost the mark of its end")
+	}
 }
 
 // The editor is stopped while it saves a change, so the file is no first part of the last one.
 func TestBugInitRefusesAFileThatWasEditedAndCutShort(t *testing.T) {
-	if knownbug.Fails(t, "N-venue-1") {
-		return
-	}
 	const start = "controllers: [{name: c0, address: c0:1, peer: c0:2}]\norigins: [{name: o0, address: o0:1}]\nlinks:\n" +
 		"  - {name: L0, id: 0, kbps: 1000, public: L0:1}\n"
 	h := securityHall(t, nil)

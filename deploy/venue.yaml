@@ -1,4 +1,5 @@
-# A venue. `kestrel init venue.yaml --out DIR` checks this file and makes each node's folder from it.
+# A venue. Keep "# end of venue" as the last line, which shows that the file is whole.
+# `kestrel init venue.yaml --out DIR` checks this file and makes each node's folder from it.
 # Outside the lists of nodes and feeds, every value shown is the default.
 #
 # An address is host:port. Others dial the host, and the node listens on the port on all its interfaces.
@@ -97,3 +98,5 @@ book_percent: 100
 # What links use towards phones, by the kernel's name for it. BBR keeps its rate when a radio loses packets, and Cubic
 # does not. A link whose kernel does not offer it says so at its start, and uses the machine's default.
 congestion_control: bbr
+
+# end of venue

@@ -32,4 +32,4 @@ with any whole copy. And a cut source file could drop links, or let a stolen nod
 A source that was both edited and cut can still lose other keys, which the next `init` puts back. The tests are `TestBugInitLowersNoBoundOnReplaysWithoutTheOperatorsFolder`,
 `TestBugInitRefusesTheFirstPartOfItsLastFile` and `TestBugInitLetsNoRevokedNodeBackUnasked`.
 
-Two cases are open: [N-venue-1](bug-n-venue-1-edited-and-cut.md) and [N-venue-2](bug-n-venue-2-older-file-cut.md).
+Two cases were mended later, and the first replaced the check for a first part: [N-venue-1](bug-n-venue-1-edited-and-cut.md) and [N-venue-2](bug-n-venue-2-older-file-cut.md).

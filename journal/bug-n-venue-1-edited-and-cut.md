@@ -9,15 +9,19 @@ No replay is lost and no revoked node let back, since those need a flag. The nex
 
 The cut file is, byte for byte, what an operator writes who means both changes.
 
-## What was tried
+## Fix
 
-`init` refuses a first part of its last file, which covers a cut with no edit before it. To cover this one, every file would need a last line that marks its end, or every removal a flag. The first refuses all
-files in use, and the second misses a cut in lines that the edit added. It is open. `init` prints how many nodes it found.
+The file says where it ends: its last line is `# end of venue` (`venue/whole.go`). The sample has that line, and its first line names it, so no part of the sample passes even at the first `init`. Once `init` has been given
+a file with the mark, it takes none without. The mark is a comment, and not YAML's `...`, since keys that were added after that would go unread.
+
+Files of v0.3.0 have no mark, and are still taken, with a warning. But such a file may not drop a key that counted, shorten a list, or change and end within a line. So a cut loses nothing that the venue had.
+Until the mark is added, a cut can still lose lines that the same edit added at the end: that file is the one that the operator had before, or might have written.
 
 ## Cost
 
-None.
+To remove a node or a key, the operator adds the line once. The refusal says so.
 
 ## Tests
 
-`TestBugInitRefusesAFileThatWasEditedAndCutShort` is marked as expected to fail.
+`TestBugInitRefusesAFileThatWasEditedAndCutShort`, `TestBugNoPartOfAnEditedFileLosesWhatTheVenueHad` and `TestBugNoPartOfTheSamplePassesForWhole`.
+`TestBugInitRefusesTheFirstPartOfItsLastFile` took any comment for the end, and now takes only the mark.

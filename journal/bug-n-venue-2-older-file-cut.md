@@ -9,15 +9,15 @@ A controller may then not reach its store. No replay and no revoked name is lost
 
 Those keys may be left out, so the cut file is, byte for byte, the whole file of a venue that has none.
 
-## What was tried
+## Fix
 
-An older file must reach `prefix`, the last key that `init` always wrote. Asking for more would refuse whole files, and so stop nodes at their upgrade. It is open. A node warns of each file with no checksum,
-and this version's `init`, which the playbook runs, gives it one.
+Where the two cannot be told apart and it matters, both are refused. A file with no checksum and an endpoint that may use TLS must reach etcd's `key`, or `profiling`, which comes after it.
+A cut just before `profiling: true` still loads, and only leaves the profiles off.
 
 ## Cost
 
-None.
+A whole file of v0.3.0 for an outside etcd with TLS and no client certificate is refused, until this version's `init` has given it a checksum. The playbook runs that first, and the refusal says what to do.
 
 ## Tests
 
-`TestBugNoPartOfAnOlderFileLoadsWithoutEtcdsCertificates` is marked as expected to fail.
+`TestBugNoPartOfAnOlderFileLoadsWithoutEtcdsCertificates` and `TestWholeOlderFilesWithAnOutsideEtcdLoad`.

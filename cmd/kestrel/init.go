@@ -48,8 +48,19 @@ func (c *initCmd) Run() error {
 		return err
 	}
 	kept := filepath.Join(c.Out, node.AuthorityFolder, sourceCopy)
-	if last, err := os.ReadFile(kept); err == nil && venue.IsCut(text, last) {
-		return fmt.Errorf("%s looks cut short: it is the first part of %s, which init was last given. If that is meant, end it with a comment", c.Venue, kept)
+	lastText, _ := os.ReadFile(kept) // there is none before this version's first init
+	last := node.LastVenue(v, c.Out)
+	if last == nil {
+		last, _ = venue.Parse(lastText) // with nothing to compare, init is how the folders are mended
+	}
+	if err := venue.CheckWhole(text, last, lastText); err != nil {
+		return fmt.Errorf("%s looks cut short: %w. If it is whole, make %q its last line", c.Venue, err, venue.EndMark)
+	}
+	if err := c.checkLosses(last, v); err != nil {
+		return err
+	}
+	if !venue.IsWhole(text) {
+		fmt.Printf("Warning: make %q the last line of %s, so that init can tell if it is ever cut short.\n", venue.EndMark, c.Venue)
 	}
 	for i, link := range v.Links {
 		if link.Kbps == 0 { // a running link may be told so, but here it is more likely forgotten
@@ -83,11 +94,6 @@ func (c *initCmd) Run() error {
 
 // change is init of a venue that has been founded. It checks all that it can before it replaces anything.
 func (c *initCmd) change(v *venue.Venue) error {
-	if last := node.LastVenue(v, c.Out); last != nil { // with nothing to compare, init is how the folders are mended
-		if err := c.checkLosses(last, v); err != nil {
-			return err
-		}
-	}
 	changes := trust.Changes{
 		TicketKey: c.NewTicketKey, SealKey: c.NewSealKey, Password: c.NewPassword, CameraKey: c.NewCameraKey,
 		Roots: c.NewRoots, DropOldRoots: c.DropOldRoots,
@@ -95,9 +101,11 @@ func (c *initCmd) change(v *venue.Venue) error {
 	return trust.Change(filepath.Join(c.Out, node.AuthorityFolder), changes, node.BrowserHosts(v), func() error { return c.fill(v) })
 }
 
-// checkLosses refuses the changes that do lasting harm, unless they were asked for. They may come from a slip, or from a
-// file that was cut short.
+// checkLosses refuses the changes that do lasting harm, unless they were asked for. They may come from a slip.
 func (c *initCmd) checkLosses(last, v *venue.Venue) error {
+	if last == nil {
+		return nil
+	}
 	if (v.MaxReplays < last.MaxReplays || v.ReplaysMB < last.ReplaysMB) && !c.ExpireReplays {
 		return fmt.Errorf("max_replays and replays_mb are %d and %d, and were %d and %d, so the origins may delete replays: "+
 			"if that is meant, run kestrel init once with --expire-replays", v.MaxReplays, v.ReplaysMB, last.MaxReplays, last.ReplaysMB)

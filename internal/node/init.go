@@ -102,7 +102,7 @@ func BrowserHosts(v *venue.Venue) trust.Hosts {
 // LastVenue is the venue that the last Init of out wrote, from the first of v's folders that has it whole. It is nil if none has.
 func LastVenue(v *venue.Venue, out string) *venue.Venue {
 	for _, m := range members(v) {
-		if last, err := venue.Load(filepath.Join(out, m.Name, VenueFile)); err == nil {
+		if last, err := venue.LoadToCompare(filepath.Join(out, m.Name, VenueFile)); err == nil {
 			return last
 		}
 	}

@@ -8,8 +8,9 @@ import (
 	"io"
 	"log/slog"
 	"os"
-	"reflect"
 	"regexp"
+	"slices"
+	"strings"
 
 	"go.yaml.in/yaml/v3"
 
@@ -29,20 +30,43 @@ var (
 
 // Load reads and validates a node's copy of the venue file, and refuses one that is not whole.
 func Load(path string) (*Venue, error) {
+	v, summed, err := load(path)
+	if err == nil && !summed && v.Etcd.mayUseTLS() && v.Etcd.Key == "" && !v.Profiling {
+		return nil, fmt.Errorf("%s has no checksum, and ends where etcd's ca, cert or key may have been cut off: "+
+			"run this version's kestrel init, and copy the file again", path)
+	}
+	return v, err
+}
+
+// LoadToCompare is Load for a file that nothing will run on. One with no checksum may then lack etcd's files.
+func LoadToCompare(path string) (*Venue, error) {
+	v, _, err := load(path)
+	return v, err
+}
+
+func (e Etcd) mayUseTLS() bool {
+	return slices.ContainsFunc(e.Endpoints, func(url string) bool { return !strings.HasPrefix(url, "http://") })
+}
+
+func load(path string) (v *Venue, summed bool, err error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	first, rest, _ := bytes.Cut(text, []byte("\n"))
-	switch {
-	case string(first) == fmt.Sprintf(checksumLine, sha256.Sum256(rest)):
+	switch summed = fitsChecksum(text); {
+	case summed:
 	case !hasChecksum.Match(text) && lastKey.Match(text) && bytes.HasSuffix(text, []byte("\n")):
 		slog.Warn("the venue file has no checksum: run this version's kestrel init, and copy the file again", "file", path)
 	default:
-		return nil, fmt.Errorf("%s is cut short, or is not as kestrel init made it: make any change in the venue's own file, run init, and copy this one again", path)
+		return nil, false, fmt.Errorf("%s is cut short, or is not as kestrel init made it: make any change in the venue's own file, run init, and copy this one again", path)
 	}
-	v, err := Parse(text)
-	return v, inFile(path, err)
+	v, err = Parse(text)
+	return v, summed, inFile(path, err)
+}
+
+func fitsChecksum(text []byte) bool {
+	first, rest, _ := bytes.Cut(text, []byte("\n"))
+	return string(first) == fmt.Sprintf(checksumLine, sha256.Sum256(rest))
 }
 
 // LoadSource reads the file that an operator has written. Besides Validate's mistakes, it lists those that would keep
@@ -53,13 +77,6 @@ func LoadSource(path string) (v *Venue, text []byte, err error) {
 	}
 	v, err = parse(text, (*Venue).Validate, (*Venue).checkRuns)
 	return v, text, inFile(path, err)
-}
-
-// IsCut tells whether text is the first part of a whole venue file, and says something else.
-func IsCut(text, whole []byte) bool {
-	part, _ := Parse(text)
-	all, _ := Parse(whole)
-	return bytes.HasPrefix(whole, text) && !reflect.DeepEqual(part, all)
 }
 
 func inFile(path string, err error) error {

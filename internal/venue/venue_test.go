@@ -2,13 +2,12 @@ package venue
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"reflect"
 	"strings"
 	"testing"
-
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 const smallest = `
@@ -131,9 +130,6 @@ func TestBugNoPartOfAVenueFileLoads(t *testing.T) {
 
 // Versions with no checksum wrote an outside etcd's files after its prefix.
 func TestBugNoPartOfAnOlderFileLoadsWithoutEtcdsCertificates(t *testing.T) {
-	if knownbug.Fails(t, "N-venue-2") {
-		return
-	}
 	v, err := Parse([]byte(smallest + "etcd: {endpoints: ['https://etcd:2379'], ca: /ca.pem, cert: /cert.pem, key: /key.pem}"))
 	if err != nil {
 		t.Fatal(err)
@@ -147,6 +143,33 @@ func TestBugNoPartOfAnOlderFileLoadsWithoutEtcdsCertificates(t *testing.T) {
 		}
 		if got, err := Load(path); err == nil {
 			t.Errorf("the first %d of %d bytes load, with %+v", end, len(older), got.Etcd)
+		}
+	}
+}
+
+func TestWholeOlderFilesWithAnOutsideEtcdLoad(t *testing.T) {
+	for etcd, loads := range map[string]bool{
+		"{endpoints: ['http://etcd:2379']}":                                  true,
+		"{endpoints: ['https://etcd:2379'], cert: /cert.pem, key: /key.pem}": true,
+		"{endpoints: ['https://etcd:2379'], ca: /ca.pem}\nprofiling: true":   true,
+		"{endpoints: ['https://etcd:2379'], ca: /ca.pem}":                    false, // it is the first part of another
+	} {
+		v, err := Parse([]byte(smallest + "etcd: " + etcd))
+		if err != nil {
+			t.Fatal(err)
+		}
+		whole, _ := v.Text()
+		_, older, _ := bytes.Cut(whole, []byte("\n"))
+		path, newer := filepath.Join(t.TempDir(), "venue.yaml"), filepath.Join(t.TempDir(), "venue.yaml")
+		if err := errors.Join(os.WriteFile(path, older, 0o600), v.Save(newer)); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := Load(path); (err == nil) != loads {
+			t.Errorf("%s: %v", etcd, err)
+		}
+		_, errOlder := LoadToCompare(path)
+		if _, err := Load(newer); err != nil || errOlder != nil {
+			t.Errorf("%s: %v, %v", etcd, err, errOlder)
 		}
 	}
 }
