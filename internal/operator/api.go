@@ -104,6 +104,8 @@ type Origin struct {
 	State   string `json:"state"`
 	// SoleCopies counts the replays that no other origin that answers has saved.
 	SoleCopies int `json:"sole_copies,omitempty"`
+	// Unready is why an origin that serves could not yet do without the others.
+	Unready string `json:"unready,omitempty"`
 }
 
 // Feed is a camera or a replay.

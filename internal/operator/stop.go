@@ -10,7 +10,7 @@ import (
 )
 
 // CanStop is nil if the venue can spare the named node now. Every other node must be in service, but for those that
-// are known to be away. However many are, there must remain a majority of the controllers, an origin with every replay,
+// are known to be away. However many are, there must remain a majority of the controllers, an origin that is ready and has every replay,
 // and a link. That majority is also what lets a controller return by itself when its machine has restarted.
 func (c *Client) CanStop(ctx context.Context, name string, away []string) error {
 	status, err := c.Status(ctx)
@@ -34,11 +34,15 @@ func (s Status) canStop(v *venue.Venue, name string, away []string) error {
 		}
 		return 1
 	}
+	_, isOrigin := v.Origin(name)
 	var controllers, origins, links int
 	for _, c := range s.Controllers {
 		controllers += remains(c.Name, c.Healthy, c.State)
 	}
 	for _, o := range s.Origins {
+		if isOrigin && o.Unready != "" {
+			o.Healthy, o.State = false, "it is not ready to take over: "+o.Unready
+		}
 		origins += remains(o.Name, o.Healthy, o.State)
 		if o.Name == name && o.SoleCopies > 0 {
 			refuse("%s has the only copy of %d of the replays", name, o.SoleCopies)
@@ -51,7 +55,6 @@ func (s Status) canStop(v *venue.Venue, name string, away []string) error {
 	}
 
 	_, isController := v.Controller(name)
-	_, isOrigin := v.Origin(name)
 	_, isLink := v.Link(name)
 	switch {
 	case !isController && !isOrigin && !isLink:

@@ -23,6 +23,7 @@ func inService(controllers int) (v *venue.Venue, s Status) {
 func TestCanStop(t *testing.T) {
 	c1Down := func(s *Status) { s.Controllers[1].Healthy = false }
 	o1Down := func(s *Status) { s.Origins[1].Healthy = false }
+	o1Copies := func(s *Status) { s.Origins[1].Unready = "has yet to copy" }
 	for _, c := range []struct {
 		controllers         int
 		trouble             func(*Status)
@@ -44,6 +45,9 @@ func TestCanStop(t *testing.T) {
 		{controllers: 3, trouble: o1Down, stop: "o0", away: "o1", refusal: "the last origin"},
 		{controllers: 3, trouble: func(s *Status) { s.Origins[0].SoleCopies = 2 }, stop: "o0", refusal: "only copy of 2"},
 		{controllers: 3, trouble: func(s *Status) { s.Origins[0].SoleCopies = 2 }, stop: "o1"},
+		{controllers: 3, trouble: o1Copies, stop: "o0", refusal: "has yet to copy"},
+		{controllers: 3, trouble: o1Copies, stop: "o1"},
+		{controllers: 3, trouble: o1Copies, stop: "L0"},
 		{controllers: 3, trouble: func(s *Status) { s.Links[1].State = Draining }, stop: "L0", refusal: "L1 is out of service: draining"},
 		{controllers: 3, stop: "L0", away: "L1", refusal: "the last link"},
 		{controllers: 3, trouble: func(s *Status) { s.Links = append(s.Links, Link{Name: "removed", State: Down}) }, stop: "L0"},

@@ -38,6 +38,7 @@ func (o *origin) handler() http.Handler {
 	mux.Handle("GET /v1/feeds/{feed}/{seq}/{rung}", only(http.HandlerFunc(o.serveCopy), trust.Origin))
 	mux.Handle("GET /v1/feeds", only(o.answer(informed, o.serveList), anyone...))
 	mux.Handle("GET /v1/feeds/{feed}", only(o.answer(informed, o.serveStatus), anyone...))
+	mux.Handle("GET /v1/ready", only(o.answer(informed, o.serveReady), operators...))
 	mux.Handle("GET /v1/cameras", only(o.answer(informed, o.serveCameras), anyone...))
 	mux.Handle("GET /v1/cameras/{feed}/{seq}", only(http.HandlerFunc(o.servePreview), operators...))
 	mux.Handle("POST /v1/replays", only(o.answer(informed, o.serveCut), anyone...))
@@ -100,6 +101,17 @@ func decode(r *http.Request, value any) error {
 		return ingest.Refuse(http.StatusBadRequest, "the body is not the JSON of this call: %v", err)
 	}
 	return nil
+}
+
+// serveReady is /readyz for a controller, which may not reach the ops port.
+func (o *origin) serveReady(*http.Request) (int, any, error) {
+	var answer struct {
+		Unready string `json:"unready,omitempty"`
+	}
+	if err := o.node.Ready(); err != nil {
+		answer.Unready = err.Error()
+	}
+	return http.StatusOK, answer, nil
 }
 
 // serveDeclare starts a new take if it is given a short name.

@@ -56,13 +56,16 @@ func Run(ctx context.Context, n *node.Node) error {
 	}
 	both, ctx := errgroup.WithContext(ctx)
 	both.Go(func() error { return c.Run(ctx) })
-	both.Go(func() error { return serve(ctx, n, c) })
+	both.Go(func() error {
+		served := &console{node: n, controller: c, origins: newOriginClient(n)}
+		return served.serve(ctx, served.handler())
+	})
 	return both.Wait()
 }
 
 // serve adds the metrics and, if the venue file gives this controller an address for it, serves until ctx ends.
-func serve(ctx context.Context, n *node.Node, source Controller) error {
-	c := &console{node: n, controller: source, origins: newOriginClient(n)}
+func (c *console) serve(ctx context.Context, handler http.Handler) error {
+	n := c.node
 	defer c.origins.CloseIdleConnections()
 	n.Metrics.MustRegister(c)
 	self, _ := n.Venue().Controller(n.Name)
@@ -74,7 +77,7 @@ func serve(ctx context.Context, n *node.Node, source Controller) error {
 		return fmt.Errorf("console: %w", err)
 	}
 	listener.Follow(n.Keys)
-	server := &http.Server{Handler: c.handler(), ReadTimeout: 5 * time.Second, WriteTimeout: 30 * time.Second, IdleTimeout: time.Minute}
+	server := &http.Server{Handler: handler, ReadTimeout: 5 * time.Second, WriteTimeout: 30 * time.Second, IdleTimeout: time.Minute}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	if err := inbound.Serve(server, listener); ctx.Err() == nil {
 		return fmt.Errorf("console: %w", err)

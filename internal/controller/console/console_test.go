@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/solver"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/operator"
+	"github.com/kestrel-fabric/kestrel/internal/origin"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
@@ -74,6 +75,28 @@ func TestALeaderThatHasDiedIsNoLeader(t *testing.T) {
 	if got := rig.Metric(t, s.node, "kestrel_hall_viewers", ""); got != 0 {
 		t.Errorf("a standby counts %d viewers, which the leader counts too", got)
 	}
+}
+
+// An origin lists what it has before it has taken stock of the other. Here it cannot finish that until the other is back.
+func TestBugAnOriginIsNotSparedWhileTheOtherTakesStock(t *testing.T) {
+	s := serveStadium(t, 6, 20)
+	s.Stop("o0")
+	s.Stop("o1")
+	s.Wipe("o1")
+	s.Launch("o1", origin.Run)
+	client, away := s.operator(t), []string{"c1", "c2", "L1"}
+	rig.Eventually(t, func() error {
+		err := client.CanStop(t.Context(), "o0", away)
+		if err == nil {
+			t.Fatal("o0 can be spared, though o1 has a new disk and has never met it")
+		}
+		if !strings.Contains(err.Error(), "this disk is new") {
+			return err
+		}
+		return nil
+	})
+	s.Launch("o0", origin.Run)
+	rig.Eventually(t, func() error { return client.CanStop(t.Context(), "o0", away) })
 }
 
 func TestThePageInABrowser(t *testing.T) {

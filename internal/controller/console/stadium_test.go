@@ -1,13 +1,14 @@
 package console
 
 import (
+	"bytes"
 	"context"
-	"errors"
+	"encoding/json"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net"
-	"reflect"
-	"runtime"
+	"net/http"
 	"slices"
 	"sync"
 	"testing"
@@ -99,12 +100,7 @@ func (s *stadium) Drains(ctx context.Context) (map[plan.LinkID]bool, error) {
 	return drains, nil
 }
 
-// Wish refuses to serve a redirect, which would hide a client that names no version.
 func (s *stadium) Wish(_ context.Context, link plan.LinkID) (store.Wish, error) {
-	redirect := runtime.FuncForPC(reflect.ValueOf((*console).redirectToVersion).Pointer())
-	if caller, _, _, _ := runtime.Caller(1); runtime.FuncForPC(caller).Name() == redirect.Name() {
-		return store.Wish{}, errors.New("the command and the page must name the version that they follow")
-	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return store.Wish{Drain: s.snapshot.Links[link].Drain, Version: s.wishes}, nil
@@ -115,6 +111,21 @@ func (s *stadium) StoreWish(ctx context.Context, link plan.LinkID, wish store.Wi
 		return store.ErrOvertaken
 	}
 	return s.drain(link, wish.Drain)
+}
+
+// wantVersions fails the test at a drain that names no version. The console would redirect that, and so hide it.
+func wantVersions(t *testing.T, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPut {
+			body, _ := io.ReadAll(r.Body)
+			var asked struct{ Version *int64 }
+			if json.Unmarshal(body, &asked) != nil || asked.Version == nil {
+				t.Errorf("PUT %s %s: the command and the page must name the version that they follow", r.URL, body)
+			}
+			r.Body = io.NopCloser(bytes.NewReader(body))
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
 // served is a console over a stadium, with real origins that hold the camera "main".
@@ -148,7 +159,8 @@ func serveStadium(t *testing.T, links, viewers int) served {
 			}
 			return err
 		})
-		return serve(ctx, n, s.stadium)
+		c := &console{node: n, controller: s.stadium, origins: newOriginClient(n)}
+		return c.serve(ctx, wantVersions(t, c.handler()))
 	})
 	return s
 }

@@ -86,7 +86,13 @@ func (c *console) askOrigins(ctx context.Context, origins []venue.Origin) ([]ope
 			// An ingest.Client would hide a failed origin behind a good one.
 			if httpcall.Get(ctx, c.origins, "https://"+origin.Address+"/v1/feeds", ingest.MaxAnswerBytes, &lists[i]) != nil {
 				health[i].Healthy, health[i].State = false, silent+"; keep its disk, which may have the only copy of a replay"
+				return
 			}
+			var ready operator.Origin
+			if httpcall.Get(ctx, c.origins, "https://"+origin.Address+"/v1/ready", ingest.MaxAnswerBytes, &ready) != nil {
+				ready.Unready = "it does not say whether it is"
+			}
+			health[i].Unready = ready.Unready
 		})
 	}
 	asking.Wait()
