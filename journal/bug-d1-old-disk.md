@@ -12,7 +12,7 @@ A replica that was down since the copy was made contradicts nothing, and links k
 
 ## Fix
 
-They now need a majority of *proven* disks (`core/controller/rejoin`). The proof is `store/witness.go`: a note in `/dev/shm` of how far the log reaches, written after each
+They now need a majority of *proven* disks (`core/controller/rejoin`). The proof is `store/proof.go`: a note in `/dev/shm` of how far the log reaches, written after each
 write to the log and before Raft acknowledges it. It outlasts the process, even a SIGKILL, and is in no copy of the disk. The old evidence can now only overturn a proof.
 
 | Other proofs | Why not |
@@ -35,12 +35,12 @@ A snapshot of a virtual machine that includes its memory puts the proof back too
 ## Tests
 
 `TestBugOneOldDiskLosesNothingWhileAnotherControllerIsAway`, `TestBugAControllerThatWakesIsReadyOnlyIfItHasTheOthersLog`, `TestBugACopyThatIsOneDrainOldMakesNoMajority` and
-`TestBugTheWitnessProvesOnlyADiskWithAllThatWasAcknowledged`. `TestRandomFaults` now restarts machines, and puts back copies of the same round beside absent controllers.
+`TestBugTheNoteProvesOnlyADiskWithAllThatWasAcknowledged`. `TestRandomFaults` now restarts machines, and puts back copies of the same round beside absent controllers.
 In `TestDecisions` and `TestNoReplicaStartsWithoutThePlan`, the majorities that go on have proven disks, and the same without proof must wait.
 
 ## Attacked
 
-An independent review broke the proof with a run that cannot see it: [N-controllers-1](bug-n-controllers-1-proof-left-behind.md) is mended, and [N-controllers-2](bug-n-controllers-2-volume-snapshot.md) is open.
+An independent review broke the proof with a run that cannot see it: [N-controllers-1](bug-n-controllers-1-proof-left-behind.md) and [N-controllers-2](bug-n-controllers-2-volume-snapshot.md) are mended, and [N-controllers-3](bug-n-controllers-3-machine-snapshot.md) is open.
 By reading, the note follows every sync, vote and snapshot, and its removal only costs the proof. It outlasts the process in the systemd unit's sandbox: `TestControllersRestartWhileOneIsAway`, in `make test-install`.
 
 `TestRandomFaults` had taken any mention of `kestrel resume` in place of plans, if a machine had restarted in that round. The controller that asks must now be one whose machine restarted, and still lack its proof.

@@ -9,15 +9,33 @@ no restart of the machine, one controller that has been down since the snapshot,
 
 The disk and the note are then, bit for bit, what they would be if that run had never been. So is the other controller's disk.
 
-## What was tried
+## Fix
 
-The folder's change time mends it for copies of files. Nothing that the two controllers can read tells this case from a plain restart, so the only mend is to accept no proof at all, and to need an operator
-for every crash of a process while a controller is away. It is open. `docs/controllers.md` says to remove the note when a volume is rolled back.
+The run that cannot see the note must leave its trace elsewhere: on the other controllers (`core/controller/rejoin/incarnations.go`). A process that finds no note draws a higher number, its incarnation, and
+sends it with each survey. The others keep it in their own notes, pass it on, and believe no proof of an earlier one. The new incarnation takes part only once every majority has a member that was told.
+
+`kestrel resume` goes on without a controller that cannot be told. There time takes the place of the message. The new incarnation first calls for 14 s, and each note shows whether its processes have been
+stopped for over 12 s. A majority needs one member that has had no such stop, and that one was running when it was called.
+
+This also covers a controller that was killed as it started, whose note has no time of its folder, and one that has run on another machine.
+
+| Other designs | Why not |
+|---|---|
+| Refuse to run without the note | A restart of the machine looks the same, unless the disk says which boot wrote it, and an empty disk says nothing. |
+| The kernel's keyring, System V memory, an abstract socket | Each belongs to a user or a namespace, as `/dev/shm` does, and none reaches another machine. |
+| The mount's unique ID | The unit's sandbox mounts anew for each process, and some file systems roll back while mounted. |
+| A mark in Raft's log | A controller that answers but has no running replica takes no entries. |
+| Notes that simply expire | Every start without a note would wait, and one controller's long stop would need an operator. |
 
 ## Cost
 
-None.
+Availability. While one controller is away, a majority whose processes were *all* stopped for over 12 s waits for it, or for `kestrel resume`. A step of a wall clock by that much counts as a stop until the next commit.
+After a restart of its machine, a controller obeys `kestrel resume` no sooner than 14 s after its start. It also stays out, though the others plan, while it is cut off from too many to tell them. Surveys have a query and two more fields, which v0.3.0 passes over.
+
+What is left is [N-controllers-3](bug-n-controllers-3-machine-snapshot.md).
 
 ## Tests
 
-`TestBugAProofFromBeforeARunWithoutItProvesNoSnapshotOfTheVolume` is marked as expected to fail.
+`TestBugAProofFromBeforeARunWithoutItProvesNoSnapshotOfTheVolume`, `TestBugAProofFromAStartThatWasCutShortProvesNoBackup`, `TestBugAControllerRemembersThatAnotherHasRunWithoutItsProof`, and
+`TestBugNoMajorityBelievesANoteThatWasLeftBehind`, which tries every set of controllers that may be told. `TestAProofOutlastsALongStopBesideAControllerThatHasRun` holds the cost down.
+In the random faults, a good majority may ask for `kestrel resume` in place of planning only if the test's own clock shows a long stop of every member, and it gives that reason.

@@ -123,7 +123,7 @@ func (c storeHost) NoteLoss(why string) { c.loss.write(why) }
 func (c storeHost) Links() rejoin.Links {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return rejoin.Links{Newest: c.intake.NewestPlan(), Vouching: c.intake.Witnesses(), Listed: len(c.node.Venue().Links)}
+	return rejoin.Links{Newest: c.intake.NewestPlan()}
 }
 
 // keepHouse does what a standby needs done too, once a second.

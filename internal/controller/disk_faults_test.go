@@ -11,6 +11,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/controller/rejoin"
 )
 
 // These are the siege's faults of disks that give no sign: copies that are only moments old, flipped bits, and hangs.
@@ -147,14 +149,45 @@ func (s *siege) hasProof(name string) bool {
 	return false
 }
 
+const longStopLine = "since all were stopped for over"
+
+// stops finds the controllers whose own notes may show a long stop. A note can make a stop longer by a beat at each end, and by the
+// time that a process takes to start, and misses a life that is shorter than those two.
+type stops struct {
+	started, lastRan map[string]time.Time // only those that run have started
+	long             []string
+}
+
+func (s *stops) stop(name string) {
+	if started, runs := s.started[name]; runs && time.Since(started) > 2*rejoin.BeatTime {
+		s.lastRan[name] = time.Now()
+	}
+	delete(s.started, name)
+}
+
+func (s *stops) start(name string) {
+	if _, runs := s.started[name]; runs {
+		return
+	}
+	s.started[name] = time.Now()
+	if ran, ever := s.lastRan[name]; ever && time.Since(ran) > rejoin.LongStop-3*rejoin.BeatTime {
+		s.long = append(s.long, name)
+	}
+}
+
+func (s *stops) allLong(names []string) bool {
+	return !slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(s.long, name) })
+}
+
 // wantPlansOrAnOrderAskedFor fails unless plans flow, or one of some controllers has had no proof of its disk since its machine
-// restarted, and says how an operator can make them.
+// restarted, or all were stopped for long, and it says how an operator can make them.
 func (s *siege) wantPlansOrAnOrderAskedFor(names []string) {
 	s.t.Helper()
 	since := time.Now()
 	asks := func(name string) bool {
 		_, why := s.get(name, "/readyz")
-		return strings.Contains(why, "kestrel resume") && slices.Contains(s.rebooted, name) && !s.hasProof(name)
+		unproven := slices.Contains(s.rebooted, name) && !s.hasProof(name)
+		return strings.Contains(why, "kestrel resume") && (unproven || s.stops.allLong(names) && strings.Contains(why, longStopLine))
 	}
 	flow := func() bool {
 		return !slices.ContainsFunc(s.links, func(l *syntheticLink) bool { return !l.state().born.After(since) })

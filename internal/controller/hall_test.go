@@ -207,8 +207,8 @@ func (h *hall) restartLinkOnItsDisk(i int) {
 // proofs is what the machines of some controllers know of their disks, by the files that hold it.
 func (h *hall) proofs(names ...string) map[string][]byte {
 	found := map[string][]byte{}
-	witnesses, _ := filepath.Glob(fmt.Sprintf("/dev/shm/kestrel-%d/*", os.Geteuid()))
-	for _, path := range witnesses {
+	notes, _ := filepath.Glob(fmt.Sprintf("/dev/shm/kestrel-%d/*", os.Geteuid()))
+	for _, path := range notes {
 		text, _ := os.ReadFile(path)
 		if slices.ContainsFunc(names, func(name string) bool {
 			return bytes.Contains(text, fmt.Appendf(nil, "%q", filepath.Join(h.dir, name)))

@@ -253,7 +253,7 @@ func TestAPlanThatCameInASnapshotStillCounts(t *testing.T) {
 	h.wantPlans()
 }
 
-// A follower that has fallen far behind is sent the leader's database. That must have its checksum, and the witness know of it.
+// A follower that has fallen far behind is sent the leader's database. That must have its checksum, and the proof know of it.
 func TestADiskThatWasSentASnapshotIsProven(t *testing.T) {
 	skipUnlessSlow(t)
 	t.Parallel()

@@ -113,8 +113,7 @@ func TestControllersSayWhatTheyWaitForAndAnOperatorCanOverruleThem(t *testing.T)
 	h.must(os.WriteFile(filepath.Join(h.dataDir("c0"), "resume"), nil, 0o600)) // as an old copy of the disk might have it
 	h.start("c0", "c1")
 
-	const why = "no answer from c2, and only 0 of the 3 controllers can prove that their disks are not old " +
-		"(0 of 3 links have seen a plan, and none a newer one than is here): " +
+	const why = "no answer from c2, and only 0 of the 3 controllers can prove that their disks are not old: " +
 		"start c2, with an empty disk if need be, or switch it off and run `kestrel resume` here"
 	h.awaitWaiting("c0", why)
 	h.awaitStatus(why)
@@ -139,16 +138,16 @@ func TestControllersSayWhatTheyWaitForAndAnOperatorCanOverruleThem(t *testing.T)
 // later one acknowledged with the old disk's help, and the other replica knows that this disk once held more.
 func TestAReplicaKnowsThatAnothersDiskIsOld(t *testing.T) {
 	h := smallHall(t, 3).open()
-	const good, witness, bad = "c1", "c2", "c0"
+	const good, informed, bad = "c1", "c2", "c0"
 	restore := h.copyDisk(bad)
 	for range 4 {
 		h.awaitPlans()
 	}
 	h.kill(good, bad)
-	h.kill(witness)
+	h.kill(informed)
 	restore()
-	h.start(bad, witness)
-	h.awaitWaiting(witness, "no answer from "+good)
+	h.start(bad, informed)
+	h.awaitWaiting(informed, "no answer from "+good)
 	h.wantNoPlans(3 * time.Second)
 	h.start(good)
 	h.awaitPlans()

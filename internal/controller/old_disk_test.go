@@ -6,13 +6,18 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/kestrel-fabric/kestrel/internal/controller/store"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/lab/knownbug"
+	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
 )
 
 // The whole venue loses power. One controller comes back on an old disk, one was behind, and the third, which has every
@@ -148,14 +153,131 @@ func TestBugAProofFromBeforeARunWithoutItProvesNoBackup(t *testing.T) {
 // A snapshot of a volume keeps its folders' times too. A test cannot set those, and so changes the proof to match.
 func TestBugAProofFromBeforeARunWithoutItProvesNoSnapshotOfTheVolume(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-controllers-2") {
-		return
-	}
 	putBackAfterARunWithoutProof(t, func(h *hall, proof []byte) []byte {
 		var folder syscall.Stat_t
 		h.must(syscall.Stat(filepath.Join(h.dataDir(oldOne), "etcd"), &folder))
-		return regexp.MustCompile(`"Stamp":\d+`).ReplaceAll(proof, fmt.Appendf(nil, `"Stamp":%d`, folder.Ctim.Nano()))
+		return withNumber(proof, "Stamp", folder.Ctim.Nano())
 	})
+}
+
+// A controller that is killed while it replaces its folder leaves a proof that has no time, and so fits a copy of the files too.
+func TestBugAProofFromAStartThatWasCutShortProvesNoBackup(t *testing.T) {
+	t.Parallel()
+	putBackAfterARunWithoutProof(t, func(_ *hall, proof []byte) []byte { return withNumber(proof, "Stamp", 0) })
+}
+
+func withNumber(proof []byte, key string, value int64) []byte {
+	return regexp.MustCompile(`"`+key+`":\d+`).ReplaceAll(proof, fmt.Appendf(nil, `%q:%d`, key, value))
+}
+
+// copyMachine copies the volume and the proof of a controller that is down. The proof is put back with no time of the folder,
+// since a snapshot would have kept that.
+func (h *hall) copyMachine(name string) (restore func()) {
+	restoreDisk, proofs := h.copyDisk(name), h.proofs(name)
+	return func() {
+		restoreDisk()
+		for path, text := range proofs {
+			h.must(os.WriteFile(path, withNumber(text, "Stamp", 0), 0o600))
+		}
+	}
+}
+
+// No operator has a hand in this one. The third controller runs throughout, and answers, but reaches nobody. So the run without the
+// proof leaves no trace on its disk. It is then restarted too.
+func TestBugAControllerRemembersThatAnotherHasRunWithoutItsProof(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, 3, 3, 30, withConsoles(t)).open()
+	for _, l := range h.links {
+		l.stop()
+	}
+	time.Sleep(2 * time.Second)
+	h.kill(h.names()...)
+	restore, file, alone := h.copyMachine(oldOne), filepath.Join(h.dir, behindOne, node.VenueFile), *h.venue
+	alone.Controllers = slices.Clone(alone.Controllers)
+	alone.Controllers[0].Peer, alone.Controllers[1].Peer = freeport.Address(t), freeport.Address(t)
+	h.must(alone.Save(file))
+	h.reboot(oldOne)
+	h.start(h.names()...)
+	confirmDrain(h, "L1", true)
+
+	h.kill(h.names()...)
+	restore()
+	h.must(h.venue.Save(file))
+	for _, l := range h.links {
+		h.reconnect(l)
+	}
+	h.start(oldOne, behindOne)
+	h.wantNoPlans(4 * time.Second)
+	h.awaitWaiting(behindOne, "only 1 of the 3 controllers can prove")
+	h.start(awayOne)
+	h.awaitPlans()
+	newConsoleAPI(h).wantDrains(h.names(), "L1")
+}
+
+// putBackWholeMachine has a drain stored while the third controller is down. Then the first comes back as a snapshot of its machine has it,
+// memory and all, beside the third. setClocks edits their proofs, since a test cannot set a machine's clocks.
+func putBackWholeMachine(t *testing.T, setClocks func(proof []byte) []byte) *hall {
+	h := newHall(t, 3, 3, 30, withConsoles(t)).open()
+	for _, l := range h.links {
+		l.stop()
+	}
+	time.Sleep(2 * time.Second)
+	h.kill(behindOne, oldOne)
+	restore := h.copyMachine(oldOne)
+	h.start(oldOne)
+	confirmDrain(h, "L1", true)
+	h.kill(oldOne, awayOne)
+	restore()
+	var uptime unix.Timespec
+	h.must(unix.ClockGettime(unix.CLOCK_BOOTTIME, &uptime))
+	for _, name := range []string{oldOne, behindOne} {
+		for path, text := range h.proofs(name) {
+			justStopped := withNumber(withNumber(text, "Running", uptime.Nano()), "RunningDate", time.Now().UnixNano())
+			h.must(os.WriteFile(path, setClocks(justStopped), 0o600))
+		}
+	}
+	for _, l := range h.links {
+		h.reconnect(l)
+	}
+	h.start(oldOne, behindOne)
+	return h
+}
+
+// The snapshot is a minute old. The machine's time since its boot goes on from there, and its wall clock is set right.
+func TestBugASnapshotOfAWholeMachineShowsInItsWallClock(t *testing.T) {
+	t.Parallel()
+	h := putBackWholeMachine(t, func(proof []byte) []byte {
+		return withNumber(proof, "RunningDate", time.Now().Add(-time.Minute).UnixNano())
+	})
+	h.wantNoPlans(4 * time.Second)
+	h.awaitWaiting(behindOne, longStopLine)
+	h.start(awayOne)
+	h.awaitPlans()
+	newConsoleAPI(h).wantDrains(h.names(), "L1")
+}
+
+// Here no clock shows it.
+func TestBugASnapshotOfAWholeMachineLosesNoDrain(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "N-controllers-3") {
+		return
+	}
+	h := putBackWholeMachine(t, func(proof []byte) []byte { return proof })
+	plansFlow(h, stuckAfter)
+	h.start(awayOne)
+	h.awaitPlans()
+	newConsoleAPI(h).wantDrains(h.names(), "L1")
+}
+
+// A controller that has run throughout would have been told of any other run, so it takes a proof however old that is.
+func TestAProofOutlastsALongStopBesideAControllerThatHasRun(t *testing.T) {
+	h := smallHall(t, 3).open()
+	h.kill(oldOne, awayOne)
+	for path, text := range h.proofs(oldOne) {
+		h.must(os.WriteFile(path, withNumber(text, "RunningDate", 0), 0o600))
+	}
+	h.start(oldOne)
+	h.awaitPlans()
 }
 
 func putBackAfterARunWithoutProof(t *testing.T, asFound func(h *hall, proof []byte) []byte) {

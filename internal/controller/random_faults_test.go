@@ -72,6 +72,7 @@ type siege struct {
 	copies, newCopies map[string][]func() // from earlier rounds, and from this one
 	spoiled           []string            // the controllers that have lost their disk in this round
 	rebooted          []string            // those whose machines have restarted in this round
+	stops             stops
 
 	// outages are the times when no majority was running. The last has no end while it lasts.
 	outages []outage
@@ -84,6 +85,7 @@ func newSiege(h *hall, seed, stream uint64) *siege {
 	s := &siege{
 		hall: h, random: rand.New(rand.NewPCG(seed, stream)), disks: rand.New(rand.NewPCG(seed, ^stream)), hung: map[string]func(){},
 		paused: map[string]bool{}, copies: map[string][]func(){}, newCopies: map[string][]func(){},
+		stops:  stops{started: map[string]time.Time{}, lastRan: map[string]time.Time{}},
 		epochs: make([]plan.Epoch, len(h.links)),
 	}
 	s.layCables()
@@ -177,11 +179,12 @@ func (s *siege) keepAMajority() {
 		s.strikeADisk()
 	}
 
-	// Any majority of good disks must be enough, whatever state the rest is left in, if their machines have stayed up to prove it.
+	// Any majority of good disks must be enough, whatever state the rest is left in, if their machines have stayed up to prove it,
+	// and they were not all stopped for long.
 	good := s.shuffled(s.names(s.spoiled...))[:s.majority()]
 	s.tell("mend %v", good)
 	s.mend(good)
-	if slices.ContainsFunc(good, func(name string) bool { return slices.Contains(s.rebooted, name) }) {
+	if s.stops.allLong(good) || slices.ContainsFunc(good, func(name string) bool { return slices.Contains(s.rebooted, name) }) {
 		s.wantPlansOrAnOrderAskedFor(good)
 	} else {
 		s.wantPlans()
@@ -230,6 +233,7 @@ func (s *siege) strike() {
 		if s.unhang(name); s.processes[name] != nil && !s.paused[name] {
 			s.pause(name)
 			s.paused[name] = true
+			s.stops.stop(name)
 			s.noteOutage()
 		}
 	case n < 13:
@@ -304,6 +308,7 @@ func (s *siege) down(names ...string) {
 		s.unhang(name)
 		_ = s.reap(name)
 		delete(s.paused, name)
+		s.stops.stop(name)
 	}
 	s.noteOutage()
 }
@@ -315,6 +320,7 @@ func (s *siege) up(name string) {
 		s.start(name)
 	}
 	s.signal(syscall.SIGCONT, name)
+	s.stops.start(name)
 	delete(s.paused, name)
 	if s.inOutage() && s.majorityRuns() {
 		s.outages[len(s.outages)-1].until = before
@@ -356,7 +362,7 @@ func (s *siege) mendAll() {
 	for name, copies := range s.newCopies {
 		s.copies[name] = append(s.copies[name], copies...)
 	}
-	s.spoiled, s.rebooted, s.newCopies = nil, nil, map[string][]func(){}
+	s.spoiled, s.rebooted, s.stops.long, s.newCopies = nil, nil, nil, map[string][]func(){}
 }
 
 func (s *siege) check() {

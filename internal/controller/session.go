@@ -194,7 +194,7 @@ func (c *Controller) take(s *session, b *proto.Batch) {
 	default:
 	}
 	b.Status.Link = s.link.Link
-	link := intake.Link{Status: b.Status, Starved: b.Starved, Lapsed: b.Lapsed, SawPlan: b.Slot > 0, Serves: c.serves(s)}
+	link := intake.Link{Status: b.Status, Starved: b.Starved, Lapsed: b.Lapsed, Serves: c.serves(s)}
 	reports := b.Reports[:min(len(b.Reports), intake.Quota(link.Serves))]
 	c.metrics.take(reports)
 	c.intake.CheckSeals(reports)
@@ -203,7 +203,7 @@ func (c *Controller) take(s *session, b *proto.Batch) {
 	unlock := c.lockInTurn()
 	genuine := c.intake.Repeat(newest, func() bool { return c.node.Keys.CheckPlan(newest, b.Signature) })
 	if now := c.now(); c.sessions[s.link.Link] == s {
-		link.Sent, link.Unproven = s.clock.Observe(now, b.Clock), !genuine
+		link.Sent = s.clock.Observe(now, b.Clock)
 		c.intake.Take(now, link, reports)
 	}
 	unlock()

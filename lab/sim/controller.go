@@ -218,7 +218,7 @@ func (c *controller) receive(n *line, message proto.Message) {
 		}
 		c.intake.CheckSeals(m.Reports)
 		c.intake.Repeat(plan.ID{Epoch: m.Epoch, Slot: m.Slot}, func() bool { return true }) // these links repeat only what they were sent
-		c.intake.Take(now, intake.Link{Status: m.Status, Sent: n.clock.Observe(now, m.Clock), Starved: m.Starved, SawPlan: m.Slot > 0, Serves: serves}, m.Reports)
+		c.intake.Take(now, intake.Link{Status: m.Status, Sent: n.clock.Observe(now, m.Clock), Starved: m.Starved, Serves: serves}, m.Reports)
 	}
 }
 

@@ -50,7 +50,7 @@ type replica struct {
 	disk, oldDisk state
 	used          bool // its disk is no longer a new venue's
 	voting        bool
-	witnessed     rejoin.Log    // what its machine remembers of the disk that the last process left
+	noted         rejoin.Log    // what its machine remembers of the disk that the last process left
 	inTouch       time.Duration // until when it believes that it has a leader
 	glimpsed      state         // what its controller has seen
 }
@@ -59,13 +59,13 @@ func (c *controller) ready() bool { return c.voting && c.Now < c.inTouch }
 
 // proven tells whether the disk is known to have all that the replica has acknowledged.
 func (c *controller) proven() bool {
-	return c.voting || c.witnessed.End != rejoin.Position{} && !c.disk.log.End.Before(c.witnessed.End) && c.disk.log.Term >= c.witnessed.Term
+	return c.voting || c.noted.End != rejoin.Position{} && !c.disk.log.End.Before(c.noted.End) && c.disk.log.Term >= c.noted.Term
 }
 
 // stopVoting ends a life of the replica.
 func (c *controller) stopVoting() {
 	if c.voting {
-		c.witnessed = c.disk.log
+		c.noted = c.disk.log
 	}
 	c.voting, c.inTouch = false, 0
 }
@@ -177,7 +177,7 @@ func (c *controller) survey() rejoin.Survey {
 		if c.reaches(o) {
 			s.Present = append(s.Present, rejoin.Replica{
 				Name: o.name, Led: o.ready(), Log: o.disk.log, Proven: o.proven(), New: !o.used,
-				Links: rejoin.Links{Newest: o.intake.NewestPlan(), Vouching: o.intake.Witnesses(), Listed: len(c.links)},
+				Links: rejoin.Links{Newest: o.intake.NewestPlan()},
 			})
 		}
 	}

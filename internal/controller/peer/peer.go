@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/url"
 	"sync"
 	"time"
 
@@ -95,17 +96,23 @@ func (c impatientConn) Write(b []byte) (int, error) {
 
 // Handle answers a question at path.
 func Handle[Answer any](p *Peers, path string, answer func(context.Context) (Answer, error)) {
+	HandleQuery(p, path, func(ctx context.Context, _ url.Values) (Answer, error) { return answer(ctx) })
+}
+
+// HandleQuery is Handle for a question whose path ends in a query.
+func HandleQuery[Answer any](p *Peers, path string, answer func(context.Context, url.Values) (Answer, error)) {
 	handle(p, path, answer, func(w io.Writer, a any) error { return json.NewEncoder(w).Encode(a) })
 }
 
 // HandleLarge is Handle for an answer of megabytes.
 func HandleLarge[Answer any](p *Peers, path string, answer func(context.Context) (Answer, error)) {
-	handle(p, path, answer, func(w io.Writer, a any) error { return gob.NewEncoder(w).Encode(a) })
+	noQuery := func(ctx context.Context, _ url.Values) (Answer, error) { return answer(ctx) }
+	handle(p, path, noQuery, func(w io.Writer, a any) error { return gob.NewEncoder(w).Encode(a) })
 }
 
-func handle[Answer any](p *Peers, path string, answer func(context.Context) (Answer, error), encode func(io.Writer, any) error) {
+func handle[Answer any](p *Peers, path string, answer func(context.Context, url.Values) (Answer, error), encode func(io.Writer, any) error) {
 	p.Mux.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) {
-		a, err := answer(r.Context())
+		a, err := answer(r.Context(), r.URL.Query())
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 			return

@@ -50,7 +50,7 @@ func content(dir string) (revisions []string, log raftLog, err error) {
 	return revisions, copied.Log, err
 }
 
-// A damaged disk must fail, or hold what it held. Only the end of its log may seem torn off, and the witness notices that.
+// A damaged disk must fail, or hold what it held. Only the end of its log may seem torn off, and the proof notices that.
 func TestBugNoFlippedBitIsBelieved(t *testing.T) {
 	dir, random := busyDisk(t), rand.New(rand.NewPCG(1, 1))
 	wantRevisions, wantLog, err := content(dir)

@@ -27,7 +27,7 @@ func (d disk) nextDir() string         { return d.path("etcd.next") }
 func (d disk) keysDir() string         { return d.path("etcd-keys") }
 func (d disk) overruleFile() string    { return d.path("resume") }
 
-// lineageFile is in etcd's folder, for the witness. A version that keeps no checksum writes that folder without it.
+// lineageFile is in etcd's folder, for the proof. A version that keeps no checksum writes that folder without it.
 func lineageFile(etcdDir string) string { return filepath.Join(etcdDir, "lineage") }
 
 // lineage is empty if it cannot be read.

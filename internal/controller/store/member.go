@@ -103,13 +103,13 @@ func (r *replica) config() (config.ServerConfig, error) {
 	}, err
 }
 
-func startMember(config config.ServerConfig, w *witness) (*member, error) {
+func startMember(config config.ServerConfig, p *proof) (*member, error) {
 	server, err := etcdserver.NewServer(config)
 	if err != nil {
 		return nil, err
 	}
 	log := private[storage.Storage](server, "r", "storage")
-	*log = &witnessedLog{Storage: *log, witness: w}
+	*log = &notedLog{Storage: *log, proof: p}
 
 	database := server.Backend().BatchTx()
 	database.LockOutsideApply()

@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"net/url"
+	"strconv"
 	"sync"
 	"time"
 
@@ -70,10 +72,14 @@ type replica struct {
 	controller Controller
 	cluster    cluster // as the venue file had it when the process started
 	started    time.Time
-	witness    *witness // set by run, and used by it alone
+	proof      *proof // set by run before it closes opened
+	opened     chan struct{}
 	// suspected is the last decision's Loss. Answers come at different times, so a replica that has caught up since its own
 	// can look old in another's. A loss therefore counts only if two surveys in a row show it.
 	suspected string
+	// telling is as in rejoin.Survey, and surveyed is when the last survey began.
+	telling  time.Duration
+	surveyed time.Time
 
 	stopped sync.Mutex // held to read the disk while no member runs, and to replace it and start one
 
@@ -90,13 +96,13 @@ type replica struct {
 func Embedded(dataDir string, peers *peer.Peers, controller Controller) *Store {
 	r := &replica{
 		disk: disk(dataDir), peers: peers, controller: controller, cluster: cluster{self: peers.Self(), urls: map[string]string{}},
-		started: time.Now(), turned: time.Now(), why: errors.New("asking the other controllers what they hold"),
+		opened: make(chan struct{}), started: time.Now(), turned: time.Now(), surveyed: time.Now(), why: errors.New("asking the other controllers what they hold"),
 	}
 	for _, name := range peers.Names() {
 		r.cluster.urls[name] = "https://" + peers.Address(name)
 	}
 	// Replicas that list other controllers find none of these paths, and so do not count each other.
-	peer.Handle(peers, r.path(surveyPath), r.describe)
+	peer.HandleQuery(peers, r.path(surveyPath), r.answerSurvey)
 	peer.Handle(peers, r.path(commitPath), r.commit)
 	peer.HandleLarge(peers, r.path(imagePath), r.image)
 	peers.Mux.HandleFunc("/", r.serveRaft)
@@ -120,8 +126,12 @@ func (r *replica) run(ctx context.Context) error {
 	for _, name := range r.cluster.names() {
 		fellows = append(fellows, identity(name))
 	}
-	r.witness = openWitness(r.disk, identity(r.cluster.self), fellows...)
-	defer r.witness.close()
+	r.proof = openProof(r.disk, r.cluster.self, identity(r.cluster.self), fellows...)
+	defer r.proof.close()
+	close(r.opened)
+	var timekeeper sync.WaitGroup
+	defer timekeeper.Wait()
+	timekeeper.Go(func() { r.proof.keepTime(ctx) })
 	for {
 		r.set(func() { r.turned = time.Now() })
 		m, err := r.comeBack(ctx)
@@ -145,13 +155,17 @@ func (r *replica) comeBack(ctx context.Context) (*member, error) {
 	if err := r.readDisk(); err != nil {
 		return nil, err
 	}
-	others := peer.AskAll[rejoin.Replica](ctx, r.peers, r.path(surveyPath), askTime)
+	others, err := r.survey(ctx)
+	if err != nil {
+		return nil, err
+	}
 	self, err := r.describe(ctx)
 	if err != nil {
 		return nil, err
 	}
 	d := rejoin.Decide(rejoin.Survey{
 		Self: self.Name, Controllers: r.cluster.names(), Present: append(others, self), Uptime: time.Since(r.started), Date: time.Now(),
+		FirstStart: r.proof.read().Lineage == "", Telling: r.telling,
 	})
 	confirmed := d.Loss == r.suspected
 	if r.suspected = d.Loss; d.Action == rejoin.Wait {
@@ -171,7 +185,43 @@ func (r *replica) comeBack(ctx context.Context) (*member, error) {
 	if d.Loss != "" { // before the evidence for it is overwritten
 		r.controller.NoteLoss(d.Loss)
 	}
-	return r.start(copied, d.Term, r.witness.nextLineage(self.Proven))
+	return r.start(copied, d.Term, r.proof.nextLineage(self.Proven))
+}
+
+// survey asks the others what they hold. The question tells them this replica's incarnation, and the answers tell it everyone's.
+func (r *replica) survey(ctx context.Context) ([]rejoin.Replica, error) {
+	r.telling += min(time.Since(r.surveyed), rejoin.BeatTime) // a process that stands still tells nobody
+	r.surveyed = time.Now()
+	query := url.Values{r.cluster.self: {fmt.Sprint(r.proof.read().Incarnations[r.cluster.self])}}
+	others := peer.AskAll[rejoin.Replica](ctx, r.peers, r.path(surveyPath)+"?"+query.Encode(), askTime)
+	var told rejoin.Incarnations
+	for _, other := range others {
+		told = told.Merged(other.Incarnations)
+	}
+	gaveWay, err := r.proof.giveWay(told)
+	if gaveWay {
+		slog.Warn("this controller has run since its note in shared memory was made, so that note proves nothing")
+		r.telling = 0
+		r.set(func() { r.proven = false })
+	}
+	return others, errors.Join(err, r.proof.learn(told))
+}
+
+// answerSurvey notes the asker's incarnation before it answers.
+func (r *replica) answerSurvey(ctx context.Context, query url.Values) (rejoin.Replica, error) {
+	select {
+	case <-r.opened:
+	default:
+		return rejoin.Replica{}, errReading
+	}
+	told := rejoin.Incarnations{}
+	for name := range query {
+		told[name], _ = strconv.ParseUint(query.Get(name), 10, 64) // the asker sees in the answer what was understood
+	}
+	if err := r.proof.learn(told); err != nil {
+		return rejoin.Replica{}, err
+	}
+	return r.describe(ctx)
 }
 
 // readDisk does its work once for each time that the member has stopped.
@@ -188,7 +238,7 @@ func (r *replica) readDisk() error {
 	if err != nil && exists(r.disk.etcdDir()) {
 		slog.Error("cannot read the store, so its disk counts as empty", "error", err)
 	}
-	proven := err == nil && r.witness.watched(r.disk.stamp()) && r.witness.proves(r.disk.lineage(), log)
+	proven := err == nil && r.proof.watched(r.disk.stamp()) && r.proof.proves(r.disk.lineage(), log)
 	r.set(func() { r.onDisk, r.proven = &log, proven })
 	return nil
 }
@@ -220,21 +270,21 @@ func (r *replica) start(copied image, term uint64, lineage string) (*member, err
 	if err != nil {
 		return nil, err
 	}
-	if err := r.witness.replacing(lineage); err != nil {
+	if err := r.proof.replacing(lineage); err != nil {
 		return nil, err
 	}
 	if err := r.disk.replace(func(dir string) error { return r.cluster.write(dir, copied, term, lineage) }); err != nil {
 		return nil, fmt.Errorf("writing the store: %w", err)
 	}
 	end := copied.Log.end()
-	if err := r.witness.note(func(s *sighting) { s.Lineage, s.End, s.Term = lineage, end, max(term, end.Term) }); err != nil {
+	if err := r.proof.write(func(s *note) { s.Lineage, s.End, s.Term = lineage, end, max(term, end.Term) }); err != nil {
 		return nil, err
 	}
-	if m, err = startMember(config, r.witness); err != nil {
+	if m, err = startMember(config, r.proof); err != nil {
 		return nil, err
 	}
 	// Not before, since etcd touches the folder as it starts. If this fails so does the next write of the log, which stops the member.
-	_ = r.witness.note(func(s *sighting) { s.Stamp = r.disk.stamp() })
+	_ = r.proof.write(func(s *note) { s.Stamp = r.disk.stamp() })
 	return m, nil
 }
 
@@ -253,6 +303,7 @@ func (r *replica) serve(ctx context.Context, m *member) error {
 			failures++
 		default:
 			failures = 0
+			r.proof.caughtUp()
 			r.noteCaughtUp()
 			sleep.For(ctx, plan.Slot)
 		}
@@ -310,16 +361,20 @@ func (r *replica) caughtUp() (*member, error) {
 
 // describe fails while the replica does not know what it holds. It then counts as absent, and not as empty.
 func (r *replica) describe(ctx context.Context) (self rejoin.Replica, err error) {
+	noted := r.proof.read()
 	r.mu.Lock()
 	m, onDisk, proven, turned, checkedIn := r.member, r.onDisk, r.proven, r.turned, r.checkedIn
 	r.mu.Unlock()
 	switch {
 	case m != nil && m.led() && time.Since(checkedIn) <= patience:
-		return rejoin.Replica{Name: r.cluster.self, Led: true}, nil
+		return rejoin.Replica{Name: r.cluster.self, Led: true, Incarnations: noted.Incarnations}, nil
 	case time.Since(turned) > patience:
 		return rejoin.Replica{}, errStuck
 	}
-	self = rejoin.Replica{Name: r.cluster.self, Proven: proven, New: r.disk.isNew(), Overruled: r.disk.overruled(), Links: r.controller.Links()}
+	self = rejoin.Replica{
+		Name: r.cluster.self, Proven: proven, Incarnations: noted.Incarnations, LongStopped: noted.longStopped(),
+		New: r.disk.isNew(), Overruled: r.disk.overruled(), Links: r.controller.Links(),
+	}
 	switch {
 	case m != nil:
 		err = m.use(ctx, func(context.Context) (err error) {

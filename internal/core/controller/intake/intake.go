@@ -33,10 +33,6 @@ type Link struct {
 	// Sent is when the link said it.
 	Sent            time.Duration
 	Starved, Lapsed bool
-	// SawPlan says that it has been sent a plan since it started.
-	SawPlan bool
-	// Unproven says that it knows a plan newer than any proved, by a signature that no trusted key has made.
-	Unproven bool
 	// Serves is how many viewers its wire can serve at the lowest rung, by the venue file.
 	Serves int
 	// Gone says that its connection has closed since.
@@ -117,17 +113,6 @@ func (in *Intake) Repeat(id plan.ID, signed func() bool) bool {
 
 // NewestPlan is the newest that any link has shown to be acknowledged.
 func (in *Intake) NewestPlan() plan.ID { return in.newestPlan }
-
-// Witnesses counts the links that vouch for NewestPlan. One that has gone may have been sent newer plans since, an
-// Unproven one says that it was, and one that has seen no plan may have been before it started.
-func (in *Intake) Witnesses() (n int) {
-	for _, l := range in.links {
-		if l.SawPlan && !l.Gone && !l.Unproven {
-			n++
-		}
-	}
-	return n
-}
 
 // link is nil for one that has never spoken, and otherwise good until the next Take.
 func (in *Intake) link(id plan.LinkID) *Link {

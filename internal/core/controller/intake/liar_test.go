@@ -140,18 +140,6 @@ func TestMadeUpViewersAreFewAndBookNoOtherLink(t *testing.T) {
 	}
 }
 
-func TestALinkIsAWitnessOnlyWithAPlanThatCanBeChecked(t *testing.T) {
-	var in Intake
-	for link := range plan.LinkID(4) {
-		l := in.from(link, 0)
-		l.Unproven, l.SawPlan = link == 1, link != 3
-		in.Take(0, l, nil)
-	}
-	if in.Drop(2); in.Witnesses() != 1 {
-		t.Errorf("%d witnesses, want 1", in.Witnesses())
-	}
-}
-
 // BenchmarkSlot times the parts of a slot's work on 100,000 viewers, each with paths to three of 666 links. One path in nine
 // has a new measurement, as on a lossy network.
 func BenchmarkSlot(b *testing.B) {

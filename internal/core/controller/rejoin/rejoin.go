@@ -21,6 +21,8 @@
 // Taking a better log never harms Raft. If the replica's own log held a committed entry, the better one is either longer in
 // the same term or comes from a later leader, and has that entry too. The replica then starts in a term that no replica that
 // answered has passed, and counts its vote in that term as spent.
+//
+// incarnations.go says when a proof is believed.
 package rejoin
 
 import (
@@ -62,9 +64,6 @@ func (l Log) empty() bool { return l.End == Position{} }
 type Links struct {
 	// Newest is the newest plan for which any of them has shown a controller's signature.
 	Newest plan.ID
-	// Vouching links are connected and have been sent a plan, of Listed in the venue file. They prove nothing, but help an operator
-	// to judge what going on would lose.
-	Vouching, Listed int
 }
 
 // Replica is a replica's word on itself.
@@ -75,6 +74,10 @@ type Replica struct {
 	Log Log
 	// Proven says that this disk has all that the replica ever acknowledged: it is running on it, or its machine remembers how much that was.
 	Proven bool
+	// Incarnations is the newest that it knows of each controller, and its own. It is given even if Led, and is nil from v0.3.0.
+	Incarnations Incarnations
+	// LongStopped says that its process has been stopped for over LongStop since it last committed an entry.
+	LongStopped bool
 	// New says that the disk is as `kestrel init` left it, so being empty is no loss.
 	New bool
 	// Overruled says that an operator has told it to go on without the controllers that do not answer.
@@ -91,6 +94,10 @@ type Survey struct {
 	// Uptime is the age of the process, and Date is by the wall clock.
 	Uptime time.Duration
 	Date   time.Time
+	// FirstStart says that this incarnation of Self has never taken part in Raft.
+	FirstStart bool
+	// Telling is how long this process has been telling the others of that incarnation.
+	Telling time.Duration
 }
 
 // Action is a kind of Decision.
@@ -131,6 +138,18 @@ const (
 
 // Decide is called again and again, until its decision has been carried out.
 func Decide(s Survey) Decision {
+	d := s.chooseLog()
+	if untold := s.untold(); d.Action != Wait && len(untold) > 0 {
+		why := fmt.Sprintf("%s must first hear that this controller has started with no proof of its disk", list(untold))
+		if s.overruled() {
+			why += fmt.Sprintf(", or be silent for %v", silentTime)
+		}
+		return Decision{Why: why}
+	}
+	return d
+}
+
+func (s Survey) chooseLog() Decision {
 	if led := s.names(func(r Replica) bool { return r.Led }); len(led) > 0 {
 		return Decision{Action: Follow, From: led}
 	}
@@ -153,7 +172,7 @@ func Decide(s Survey) Decision {
 		return d
 	case !s.majority(s.names(func(Replica) bool { return true })):
 		return Decision{Missing: missing, Why: fmt.Sprintf("no answer from %s, and the rest are no majority: start them, with empty disks if need be", list(missing))}
-	case slices.ContainsFunc(s.Present, func(r Replica) bool { return r.Overruled }):
+	case s.overruled():
 		d.Loss = "an operator went on without " + list(missing)
 		return d
 	}
@@ -197,13 +216,16 @@ func (s Survey) resume() Decision {
 // overturn one, as of a controller that has run on another machine meanwhile.
 func (s Survey) doubt() string {
 	links, best := s.links(), s.best()
-	proven := s.names(func(r Replica) bool { return r.Proven && !s.contradicted(r) })
+	proven, longStopped := s.proven()
 	switch {
 	case best.Plan.Before(links.Newest):
 		return fmt.Sprintf("a link has accepted plan %v, but the best log here ends at plan %v", links.Newest, best.Plan)
 	case !s.majority(proven):
-		return fmt.Sprintf("only %d of the %d controllers can prove that their disks are not old (%d of %d links have seen a plan, and none a newer one than is here)",
-			len(proven), len(s.Controllers), links.Vouching, links.Listed)
+		doubt := fmt.Sprintf("only %d of the %d controllers can prove that their disks are not old", len(proven), len(s.Controllers))
+		if longStopped {
+			doubt += fmt.Sprintf(", since all were stopped for over %v", LongStop)
+		}
+		return doubt
 	case !slices.Contains(proven, s.Self):
 		return "this disk may be old, and the others have no leader yet"
 	}
@@ -216,7 +238,6 @@ func (s Survey) links() (all Links) {
 		if all.Newest.Before(r.Links.Newest) {
 			all.Newest = r.Links.Newest
 		}
-		all.Vouching, all.Listed = max(all.Vouching, r.Links.Vouching), max(all.Listed, r.Links.Listed)
 	}
 	return all
 }
@@ -235,6 +256,10 @@ func (s Survey) lost(r Replica) bool {
 	heardOf := func(o Replica) bool { _, heard := o.Log.Held[r.Name]; return heard }
 	added := slices.ContainsFunc(s.Present, func(o Replica) bool { return len(o.Log.Held) > 0 }) && !slices.ContainsFunc(s.Present, heardOf)
 	return !r.Proven && s.contradicted(r) || r.Log.empty() && !r.New && !added
+}
+
+func (s Survey) overruled() bool {
+	return slices.ContainsFunc(s.Present, func(r Replica) bool { return r.Overruled })
 }
 
 func (s Survey) majority(names []string) bool { return 2*len(names) > len(s.Controllers) }

@@ -35,8 +35,8 @@ func (r Replica) knowing(name string, held uint64) Replica {
 func (r Replica) proven() Replica    { r.Proven = true; return r }
 func (r Replica) overruled() Replica { r.Overruled = true; return r }
 
-func vouching(slot uint64) Links {
-	return Links{Newest: plan.ID{Epoch: 1, Slot: slot}, Vouching: 31, Listed: 60}
+func shown(slot uint64) Links {
+	return Links{Newest: plan.ID{Epoch: 1, Slot: slot}}
 }
 
 // survey is made by the first of present. The last one alone hears the links.
@@ -46,9 +46,9 @@ func survey(controllers string, links Links, present ...Replica) Survey {
 }
 
 func TestDecisions(t *testing.T) {
-	fresh, isNew := Links{Listed: 60}, func(name string) Replica { return Replica{Name: name, New: true} }
+	fresh, isNew := Links{}, func(name string) Replica { return Replica{Name: name, New: true} }
 	three := func(links Links, present ...Replica) Survey { return survey("abc", links, present...) }
-	justStarted := three(vouching(9), holding("a", 9), holding("b", 9).proven(), holding("c", 9).proven())
+	justStarted := three(shown(9), holding("a", 9), holding("b", 9).proven(), holding("c", 9).proven())
 	justStarted.Uptime = 0
 	// A long log from before all disks were lost, and one of the cluster that was founded afterwards, in a term from the date.
 	beforeALoss := Replica{Name: "a", Log: Log{End: Position{Term: 99, Index: 9999}, Term: 99, Plan: plan.ID{Epoch: 1, Slot: 5}}}
@@ -66,35 +66,35 @@ func TestDecisions(t *testing.T) {
 		{"beside a leader", three(fresh, holding("a", 9), Replica{Name: "b", Led: true}, Replica{Name: "c", Led: true}), "follow [b c]."},
 		{"an empty disk beside a follower", three(fresh, holding("a", 0), Replica{Name: "b", Led: true}), "follow [b]."},
 		{"during an election", justStarted, "wait []: the other controllers are electing"},
-		{"alone", three(vouching(9), holding("a", 9)), "wait [b c]: no answer from b, c, and the rest are no majority"},
+		{"alone", three(shown(9), holding("a", 9)), "wait [b c]: no answer from b, c, and the rest are no majority"},
 
-		{"the best of a majority", three(vouching(9), kept("a", 9), kept("b", 8)), "resume [a]."},
-		{"the other of a majority", three(vouching(9), kept("b", 8), kept("a", 9)), "resume [a]."},
-		{"equals", three(vouching(9), kept("b", 9), kept("a", 9)), "resume [b]."},
-		{"a disk that was only away", three(vouching(9), kept("a", 3), kept("b", 9).knowing("a", 3)), "resume [b]."},
-		{"a disk that only seems kept", three(vouching(9), holding("a", 9), kept("b", 9)), "wait [c]: no answer from c, and only 1 of the 3"},
-		{"beside a disk that only seems kept", three(vouching(9), kept("b", 9), holding("a", 9)), "wait [c]: no answer from c, and only 1 of the 3"},
-		{"an old disk", three(vouching(9), holding("a", 3), kept("b", 9).knowing("a", 4)), "wait [c]: no answer from c, and only 1 of the 3"},
-		{"beside an old disk", three(vouching(9), kept("b", 9).knowing("a", 4), holding("a", 3)), "wait [c]: no answer from c, and only 1 of the 3"},
-		{"a proof that a log overturns", three(vouching(9), kept("a", 3), kept("b", 9).knowing("a", 4)), "wait [c]: no answer from c, and only 1 of the 3"},
-		{"an empty disk", three(vouching(9), holding("a", 0), kept("b", 9)), "wait [c]: no answer from c, and only 1 of the 3"},
-		{"an empty disk beside a majority", survey("abcde", vouching(9), holding("a", 0), kept("b", 9), kept("c", 9), kept("d", 9)),
+		{"the best of a majority", three(shown(9), kept("a", 9), kept("b", 8)), "resume [a]."},
+		{"the other of a majority", three(shown(9), kept("b", 8), kept("a", 9)), "resume [a]."},
+		{"equals", three(shown(9), kept("b", 9), kept("a", 9)), "resume [b]."},
+		{"a disk that was only away", three(shown(9), kept("a", 3), kept("b", 9).knowing("a", 3)), "resume [b]."},
+		{"a disk that only seems kept", three(shown(9), holding("a", 9), kept("b", 9)), "wait [c]: no answer from c, and only 1 of the 3"},
+		{"beside a disk that only seems kept", three(shown(9), kept("b", 9), holding("a", 9)), "wait [c]: no answer from c, and only 1 of the 3"},
+		{"an old disk", three(shown(9), holding("a", 3), kept("b", 9).knowing("a", 4)), "wait [c]: no answer from c, and only 1 of the 3"},
+		{"beside an old disk", three(shown(9), kept("b", 9).knowing("a", 4), holding("a", 3)), "wait [c]: no answer from c, and only 1 of the 3"},
+		{"a proof that a log overturns", three(shown(9), kept("a", 3), kept("b", 9).knowing("a", 4)), "wait [c]: no answer from c, and only 1 of the 3"},
+		{"an empty disk", three(shown(9), holding("a", 0), kept("b", 9)), "wait [c]: no answer from c, and only 1 of the 3"},
+		{"an empty disk beside a majority", survey("abcde", shown(9), holding("a", 0), kept("b", 9), kept("c", 9), kept("d", 9)),
 			"wait [e]: no answer from e, and this disk may be old"},
-		{"a majority that lacks a plan", three(vouching(9), kept("a", 1), kept("b", 8)), "wait [c]: no answer from c, and a link has accepted plan 1.9"},
+		{"a majority that lacks a plan", three(shown(9), kept("a", 1), kept("b", 8)), "wait [c]: no answer from c, and a link has accepted plan 1.9"},
 		{"links that have just started", three(fresh, holding("a", 9), holding("b", 9)), "wait [c]: no answer from c, and only 0 of the 3"},
-		{"all the links", three(Links{Newest: vouching(9).Newest, Vouching: 60, Listed: 60}, holding("a", 9), holding("b", 9)), "wait [c]: no answer from c, and only 0 of the 3"},
+		{"all the links", three(Links{Newest: shown(9).Newest}, holding("a", 9), holding("b", 9)), "wait [c]: no answer from c, and only 0 of the 3"},
 		{"a majority that never restarted", three(fresh, holding("a", 8).proven(), holding("b", 9).proven()), "resume [b]."},
-		{"an operator's word", three(vouching(9), holding("a", 0), holding("b", 8).overruled()), "resume [b] an operator went on without c."},
-		{"an operator's word to a minority", three(vouching(9), holding("a", 9).overruled()), "wait [b c]"},
+		{"an operator's word", three(shown(9), holding("a", 0), holding("b", 8).overruled()), "resume [b] an operator went on without c."},
+		{"an operator's word to a minority", three(shown(9), holding("a", 9).overruled()), "wait [b c]"},
 
 		{"all present, with no links", three(fresh, holding("a", 1), holding("b", 8), holding("c", 9)), "resume [c]."},
-		{"all present, and one empty", three(vouching(9), holding("a", 0), holding("b", 9), holding("c", 9)), "resume [b c]."},
-		{"a disk of a lost cluster", three(vouching(9), beforeALoss, afterALoss("b"), afterALoss("c")), "resume [b c]."},
-		{"beside a disk of a lost cluster", three(vouching(9), afterALoss("b"), beforeALoss, afterALoss("c")), "resume [b]."},
-		{"a disk of a lost cluster makes no majority", three(vouching(9), afterALoss("b").proven(), beforeALoss), "wait [c]: no answer from c, and only 1 of the 3"},
+		{"all present, and one empty", three(shown(9), holding("a", 0), holding("b", 9), holding("c", 9)), "resume [b c]."},
+		{"a disk of a lost cluster", three(shown(9), beforeALoss, afterALoss("b"), afterALoss("c")), "resume [b c]."},
+		{"beside a disk of a lost cluster", three(shown(9), afterALoss("b"), beforeALoss, afterALoss("c")), "resume [b]."},
+		{"a disk of a lost cluster makes no majority", three(shown(9), afterALoss("b").proven(), beforeALoss), "wait [c]: no answer from c, and only 1 of the 3"},
 		{"all present, and two lost", three(fresh, holding("a", 0), holding("b", 1), holding("c", 9).knowing("a", 8).knowing("b", 8)), "resume [c] the disks of a, b were empty or old."},
-		{"two that have been added", three(vouching(9), holding("a", 9).knowing("a", 8), holding("b", 0), holding("c", 0)), "resume [a]."},
-		{"all empty", three(vouching(9), holding("a", 0), holding("b", 0), holding("c", 0)), "resume [] the disks of a, b, c were empty or old."},
+		{"two that have been added", three(shown(9), holding("a", 9).knowing("a", 8), holding("b", 0), holding("c", 0)), "resume [a]."},
+		{"all empty", three(shown(9), holding("a", 0), holding("b", 0), holding("c", 0)), "resume [] the disks of a, b, c were empty or old."},
 		{"a new venue", three(fresh, isNew("a"), isNew("b"), isNew("c")), "resume []."},
 		{"once one has begun", three(fresh, isNew("a"), isNew("b"), holding("c", 1)), "resume [c]."},
 		{"a new venue that lacks one", three(fresh, isNew("a"), isNew("b")), "wait [c]"},
@@ -137,7 +137,7 @@ func TestNoReplicaStartsWithoutThePlan(t *testing.T) {
 					kept, newest = kept+int(min(slotOf(name), 1)), max(newest, slotOf(name))
 				}
 			}
-			d := Decide(survey("abcde", vouching(accepted), present...))
+			d := Decide(survey("abcde", shown(accepted), present...))
 			want := len(present) == 5 || kept >= 3 && slotOf("a") > 0 && newest >= accepted
 			worse := func(name string) bool { return slotOf(name) < newest }
 			if (d.Action == Resume) != want || want && (slices.ContainsFunc(d.From, worse) || len(d.From) == 0 && newest > 0) {
@@ -146,7 +146,7 @@ func TestNoReplicaStartsWithoutThePlan(t *testing.T) {
 			for i := range present {
 				present[i].Proven = present[i].Proven && i < 2
 			}
-			if d := Decide(survey("abcde", vouching(accepted), present...)); (d.Action == Resume) != (len(present) == 5) {
+			if d := Decide(survey("abcde", shown(accepted), present...)); (d.Action == Resume) != (len(present) == 5) {
 				t.Fatalf("with no majority proven, %+v decides %+v", present, d)
 			}
 		}
@@ -165,14 +165,14 @@ func TestBugOneOldDiskNeverOutranksTheNewestPlanWhateverTheClockSaid(t *testing.
 			End: Position{Term: date, Index: 7000}, Term: date, Plan: newest, Held: map[string]Position{"a": held, "b": held, "c": held},
 		}}
 	}
-	d := Decide(survey("abc", Links{Newest: newest, Vouching: 60, Listed: 60}, kept("b"), old, kept("c")))
+	d := Decide(survey("abc", Links{Newest: newest}, kept("b"), old, kept("c")))
 	if d.Action == Resume && slices.Contains(d.From, old.Name) {
 		t.Errorf("a replica that holds plan %v gives its log up for one that ends at plan %v: %+v", newest, old.Log.Plan, d)
 	}
 	if d.Action != Resume || d.Loss != "" || d.Term < old.Log.Term {
 		t.Errorf("it does not resume above the old disk's term, with nothing lost: %+v", d)
 	}
-	unheard := survey("abc", Links{Listed: 60}, kept("b"), old, kept("c"))
+	unheard := survey("abc", Links{}, kept("b"), old, kept("c"))
 	if unheard.Uptime = 0; Decide(unheard).Action != Wait {
 		t.Error("it chooses before the links can have called")
 	}

@@ -1,0 +1,287 @@
+package store
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	mathrand "math/rand/v2"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/storage"
+	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/controller/rejoin"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
+)
+
+// sharedMemory outlasts a process, ends with the machine's boot, and is in no copy of a disk.
+const sharedMemory = "/dev/shm"
+
+// proof knows how much a replica's disk must hold, and so can show that the disk is not an old copy.
+//
+// Nothing on the disk can show that, since a copy has it too. So the proof is a note in memory. It hears of each write to the
+// log after the disk has taken it, and before Raft acknowledges it to anyone. A disk that holds as much as the note says
+// therefore holds every entry and every vote that the replica has ever acknowledged, however the process ended.
+//
+// The note may be lost, as when the machine restarts, and the disk is then unproven. It may also be left behind, by a process that
+// cannot see it. Package rejoin says how the other controllers find that out, for which their notes hold what they were told. A
+// process of v0.3.0 tells them nothing, so a note also proves only the very folder that it has watched, and no copy of its files.
+type proof struct {
+	path, self string
+
+	mu   sync.Mutex // guards the rest
+	note note
+	file *os.File // nil if the note is in this process alone
+}
+
+// note is what a proof hands from one process to the next.
+type note struct {
+	// Folder is the controller's own.
+	Folder string
+	// Lineage is also on the disk. It is drawn anew whenever the replica starts on a disk that was not proven, since the positions
+	// of logs from before and after a loss cannot be compared. It is empty until this incarnation first starts a member.
+	Lineage string
+	End     rejoin.Position
+	Term    uint64
+	// Stamp is the disk's, or zero while the replica itself replaces the folder.
+	Stamp int64
+
+	// Incarnations and LongStopped are as in rejoin.Replica. The map is replaced, and never changed.
+	Incarnations rejoin.Incarnations
+	LongStopped  bool
+	// Running is when a process was last there to answer the others, by the machine's time since its boot, and RunningDate is that by
+	// the wall clock. Only the second can show that a snapshot has put the whole machine back.
+	Running     time.Duration
+	RunningDate int64
+}
+
+func proofPath(identity string) string {
+	return filepath.Join(sharedMemory, fmt.Sprint("kestrel-", os.Geteuid()), fmt.Sprintf("%.16x", sha256.Sum256([]byte(identity))))
+}
+
+// openProof takes up what an earlier process has seen. identity tells this replica from all others that a machine may run, and
+// fellows has the identities of its cluster.
+func openProof(d disk, self, identity string, fellows ...string) *proof {
+	p := &proof{path: proofPath(identity), self: self}
+	folder, err := filepath.Abs(filepath.Dir(string(d)))
+	if err = errors.Join(err, makeShelf(filepath.Dir(p.path))); err == nil {
+		sweep(folder, append(fellows, identity))
+		p.file, err = os.OpenFile(p.path, os.O_WRONLY|os.O_CREATE, 0o600)
+	}
+	if err == nil {
+		p.note = readNote(p.path)
+	} else {
+		slog.Warn("a restart of this controller will count as a restart of its machine, since it cannot use shared memory", "error", err)
+	}
+	p.note.Folder = folder
+	if p.note.Incarnations[self] == 0 {
+		p.note.beginAgain(self, 0)
+	}
+	return p
+}
+
+// makeShelf makes sure of a folder that is in memory, and that no other user can write to.
+func makeShelf(path string) error {
+	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	var folder unix.Stat_t
+	var system unix.Statfs_t
+	if err := errors.Join(unix.Lstat(path, &folder), unix.Statfs(path, &system)); err != nil {
+		return err
+	}
+	if folder.Mode != syscall.S_IFDIR|0o700 || int(folder.Uid) != os.Geteuid() || system.Type != unix.TMPFS_MAGIC {
+		return fmt.Errorf("%s is not a folder in memory that only this user can open", path)
+	}
+	return nil
+}
+
+// readNote is zero, which proves nothing, if there is none.
+func readNote(path string) (n note) {
+	file, err := os.Open(path)
+	if err != nil {
+		return note{}
+	}
+	defer file.Close()
+	if json.NewDecoder(file).Decode(&n) != nil { // it ignores what is left of a longer one
+		return note{}
+	}
+	return n
+}
+
+// sweep removes the proofs that would fall behind: those that this folder had under another identity, and those of folders that are gone.
+// It spares a cluster's own. In containers on one machine, their folders may have this one's name, or be out of sight.
+func sweep(folder string, cluster []string) {
+	paths, _ := filepath.Glob(filepath.Join(filepath.Dir(proofPath("")), "*")) // the pattern is sound
+	for _, path := range paths {
+		spared := slices.ContainsFunc(cluster, func(identity string) bool { return proofPath(identity) == path })
+		if of := readNote(path).Folder; !spared && of != "" && (of == folder || !exists(of)) {
+			_ = os.Remove(path) // another controller may have done it
+		}
+	}
+}
+
+func (p *proof) close() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.file != nil {
+		p.file.Close()
+		p.file = nil
+	}
+}
+
+// beginAgain makes this the note of a new incarnation, above the newest that is known. The date usually puts it above those that
+// are not, and chance keeps it from equalling one.
+func (n *note) beginAgain(self string, known uint64) {
+	next := max(known, uint64(max(time.Now().UnixNano(), 0))) + 1 + uint64(mathrand.Uint32())
+	n.Lineage, n.Incarnations = "", n.Incarnations.Merged(rejoin.Incarnations{self: next})
+}
+
+// learn takes in another controller's word on which incarnations there have been.
+func (p *proof) learn(told rejoin.Incarnations) error {
+	told = maps.Clone(told)
+	delete(told, p.self)
+	return p.write(func(n *note) { n.Incarnations = n.Incarnations.Merged(told) })
+}
+
+// giveWay gives the note up if this controller has had a later incarnation, and tells whether it did. No member may be running.
+func (p *proof) giveWay(told rejoin.Incarnations) (did bool, err error) {
+	err = p.write(func(n *note) {
+		if did = told[p.self] > n.Incarnations[p.self]; did {
+			n.beginAgain(p.self, told[p.self])
+		}
+	})
+	return did, err
+}
+
+// keepTime notes, until ctx ends, that the process runs. It first lets the others have time to reach it.
+func (p *proof) keepTime(ctx context.Context) {
+	for sleep.For(ctx, rejoin.BeatTime) {
+		_ = p.write(func(n *note) { n.runs(n.longStopped()) }) // without this, the stop only seems longer
+	}
+}
+
+// caughtUp is for a member that has just committed an entry, and so has all that was committed while no process ran.
+func (p *proof) caughtUp() {
+	_ = p.write(func(n *note) { n.runs(false) }) // as in keepTime
+}
+
+func (n *note) runs(longStopped bool) {
+	n.LongStopped, n.Running, n.RunningDate = longStopped, sinceBoot(), time.Now().UnixNano()
+}
+
+func (n *note) longStopped() bool {
+	return n.LongStopped || max((sinceBoot()-n.Running).Abs(), time.Since(time.Unix(0, n.RunningDate)).Abs()) > rejoin.LongStop
+}
+
+// sinceBoot counts the time for which the machine was suspended too, and nobody can set it.
+func sinceBoot() time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) // every kernel that Go supports has it
+	return time.Duration(now.Nano())
+}
+
+func (p *proof) read() note {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.note
+}
+
+// proves tells whether a disk has all that the replica has acknowledged.
+func (p *proof) proves(lineage string, log rejoin.Log) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return lineage != "" && lineage == p.note.Lineage && !log.End.Before(p.note.End) && log.Term >= p.note.Term
+}
+
+// watched tells whether a disk's stamp is that of the folder that the proof last saw.
+func (p *proof) watched(stamp int64) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.note.Stamp == 0 || p.note.Stamp == stamp
+}
+
+// nextLineage is the one for the folder that is about to replace the disk's.
+func (p *proof) nextLineage(proven bool) string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if proven {
+		return p.note.Lineage
+	}
+	return rand.Text()
+}
+
+// replacing lets the stamp move, so that a proven disk stays so if the process is killed meanwhile. One that was not proven must not
+// become so by that.
+func (p *proof) replacing(nextLineage string) error {
+	return p.write(func(n *note) { n.Stamp, n.Lineage = 0, nextLineage })
+}
+
+// write fails only if an outdated note is left for the next process to find. The replica must then acknowledge nothing more.
+func (p *proof) write(change func(*note)) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	before := p.note
+	if change(&p.note); p.file == nil || reflect.DeepEqual(p.note, before) {
+		return nil
+	}
+	text, _ := json.Marshal(p.note) // it has only strings and numbers
+	if _, err := p.file.WriteAt(text, 0); err == nil {
+		return nil
+	}
+	if err := remove(p.path); err != nil {
+		return err
+	}
+	p.file.Close()
+	p.file = nil
+	return nil
+}
+
+// notedLog is etcd's log, with each write noted in the proof.
+type notedLog struct {
+	storage.Storage
+	proof *proof
+	// snapshot is the newest. One from the leader is acknowledged like entries, but counts only with the Save that follows it.
+	mu       sync.Mutex // guards snapshot
+	snapshot rejoin.Position
+}
+
+func (l *notedLog) SaveSnap(s *raftpb.Snapshot) error {
+	if err := l.Storage.SaveSnap(s); err != nil {
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.snapshot = rejoin.Position{Term: s.GetMetadata().GetTerm(), Index: s.GetMetadata().GetIndex()}
+	return nil
+}
+
+func (l *notedLog) Save(state *raftpb.HardState, entries []*raftpb.Entry) error {
+	if err := l.Storage.Save(state, entries); err != nil {
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.proof.write(func(n *note) {
+		if n.Term = max(n.Term, state.GetTerm()); n.End.Before(l.snapshot) {
+			n.End = l.snapshot
+		}
+		if len(entries) > 0 {
+			last := entries[len(entries)-1]
+			n.End = rejoin.Position{Term: last.GetTerm(), Index: last.GetIndex()}
+		}
+	})
+}
