@@ -191,7 +191,7 @@ func (e *evening) replan() {
 		return
 	}
 	g.Grant.Rung = plan.Rung(e.IntN(len(ladder) + 1))
-	g.Grant.Base = g.Grant.Rung - plan.Rung(e.IntN(2))
+	g.Grant.Base, g.Grant.Tight = g.Grant.Rung-plan.Rung(e.IntN(2)), g.Plan.Slot%2 == 0
 	for _, l := range e.links {
 		if l.reached && e.IntN(4) > 0 {
 			g.Grant.Split = append(g.Grant.Split, plan.Share{Link: l.id, Kbps: plan.Kbps(1 + e.IntN(200))})

@@ -44,7 +44,7 @@ export const MAX_GAPS = 6;
 export const MAX_TAKE = 281474976710655;
 export const OFF_AIR = 6000000000;
 
-export const VERSION = 8;
+export const VERSION = 9;
 export const SUBPROTOCOL = "kestrel";
 export const PATH_URL = "/v1/path";
 export const MAX_PHONE_FRAME = 8192;
@@ -156,6 +156,7 @@ export const Status = c.message(
       grant: c.record({
         rung: c.upTo(15),
         base: c.upTo(15),
+        tight: c.flag,
         waiting: c.flag,
         split: c.list(4, c.record({ link: c.upTo(65535), kbps: c.count })),
       }),

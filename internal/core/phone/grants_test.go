@@ -247,3 +247,19 @@ func TestBugALinksOwnWordOnItsShareHolds(t *testing.T) {
 		t.Errorf("it holds %+v", h.status().Grant)
 	}
 }
+
+// Its links ask for the lowest rung, but the rung under its base may be two under fair.
+func TestBugAFanKeepsToABaseThatIsTight(t *testing.T) {
+	t.Parallel()
+	for _, tight := range []bool{false, true} {
+		h := newSeat(t)
+		h.run(10 * time.Second)
+		h.grant = plan.Grant{Rung: 2, Base: 2, Tight: tight, Split: []plan.Share{{Link: 0, Kbps: 240}}}
+		for _, n := range h.links {
+			n.lie = says(func(m *proto.Status) { m.Ceiling = 0 })
+		}
+		if h.playsToTheEnd(); (h.last().Rung == 2) != tight {
+			t.Errorf("tight is %v: %s", tight, h.story())
+		}
+	}
+}

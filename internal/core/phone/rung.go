@@ -15,8 +15,8 @@ import (
 const (
 	// startWithin is how long a fan who is waiting may wait for the bytes of a key frame, and for those ahead of them.
 	startWithin = 45 * time.Millisecond
-	// settleTime is how long after a tap or a move a viewer is in the steady state of promise 5. It then goes no more than one rung
-	// under its base. The loss of a path does not count: a phone cannot tell how old its cause is, and the plan follows it within two slots.
+	// settleTime is how long after a tap or a move a viewer is in the steady state of promise 5. It then keeps to its
+	// grant's floor. The loss of a path does not count: a phone cannot tell how old its cause is, and the plan follows it within two slots.
 	settleTime = 4 * plan.SegmentTime
 )
 
@@ -80,7 +80,7 @@ func (c *chooser) choose(now time.Duration, ps *paths, v *viewing, aim time.Dura
 // The floor is fair at nominal sizes. In a picture that is heavier than a step of the ladder it may not fit, and to keep to it would
 // be to stall. So a viewer that is then running dry, or that has stalled, takes the highest rung that its links and paths have room for.
 func steady(now time.Duration, ps *paths, v *viewing, g plan.Grant, room plan.Rung, aim time.Duration) plan.Rung {
-	ladder, inHand, floor := ps.ladder(), v.inHand(now), max(0, min(g.Base, g.Rung)-1)
+	ladder, inHand, floor := ps.ladder(), v.inHand(now), g.Floor()
 	needs := func(rung plan.Rung) plan.Kbps { return v.weight.of(v.speed.Of(ladder[rung])) }
 	heavy := v.weight.of(ladder[floor]) > ladder[min(floor+1, ladder.Top())]
 	if heavy && inHand < aim/2 || v.stalls+v.stalled(now) >= leaveAfter {

@@ -98,6 +98,8 @@ type Grant struct {
 	// Base is the rung that all of this viewer's equals reached. Where it is under Rung, the viewer holds the odd
 	// rung, and is the first to give it up when its links run late.
 	Base Rung
+	// Tight says that the rung above Base may be the fair one, since the plan missed it by no more than its own errors.
+	Tight bool
 	// Waiting means that not even the lowest rung fits. Rung is then 0 and Split is empty.
 	Waiting bool
 	// Split adds up to the rung's bitrate at the viewer's Speed. It has no zero shares. A link that declares less than the plan
@@ -127,7 +129,15 @@ func Diff(old, next []Grant, changed func(*Grant), gone func(ViewerID)) {
 
 // Equal tells whether two grants give the same viewer the same.
 func (g Grant) Equal(h Grant) bool {
-	return g.Viewer == h.Viewer && g.Rung == h.Rung && g.Base == h.Base && g.Waiting == h.Waiting && slices.Equal(g.Split, h.Split)
+	return g.Viewer == h.Viewer && g.Rung == h.Rung && g.Base == h.Base && g.Tight == h.Tight && g.Waiting == h.Waiting && slices.Equal(g.Split, h.Split)
+}
+
+// Floor is the lowest rung that a phone may choose and still be within one of its fair rung.
+func (g Grant) Floor() Rung {
+	if g.Tight {
+		return min(g.Base, g.Rung)
+	}
+	return max(0, min(g.Base, g.Rung)-1)
 }
 
 // On is the grant's share of one link.

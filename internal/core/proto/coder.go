@@ -16,7 +16,7 @@ import (
 )
 
 // Version is sent in the first message of every connection. Peers of different versions refuse each other.
-const Version = 8
+const Version = 9
 
 // ErrMalformed is returned for bytes that are not a message.
 var ErrMalformed = errors.New("malformed message")

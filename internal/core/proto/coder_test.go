@@ -29,7 +29,7 @@ var phoneMessages = []Message{
 	&Status{
 		Planned: true, Draining: true, PathKbps: 1, RoundTrip: 40 * time.Millisecond, Slack: -time.Second, Ceiling: NoCeiling, LiveDelay: time.Second,
 		Granted: Granted{Plan: plan.ID{Epoch: 3, Slot: 1 << 40}, Born: -time.Millisecond, Grant: plan.Grant{
-			Rung: 2, Base: 1, Waiting: true, Split: []plan.Share{{Link: 1, Kbps: 2000}, {Link: 7, Kbps: 400}},
+			Rung: 2, Base: 1, Tight: true, Waiting: true, Split: []plan.Share{{Link: 1, Kbps: 2000}, {Link: 7, Kbps: 400}},
 		}},
 		Viewing: 3, Lacks: true, Feed: Feed{Take: media.MaxTake, Kind: media.Replay, Start: 5, End: 61, EndAt: -time.Minute},
 	},

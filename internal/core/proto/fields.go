@@ -44,6 +44,7 @@ func report(c *coder, r *plan.Report) {
 func grant(c *coder, g *plan.Grant) {
 	rung(c, &g.Rung)
 	rung(c, &g.Base)
+	flag(c, &g.Tight)
 	flag(c, &g.Waiting)
 	list(c, &g.Split, plan.MaxPaths, func(c *coder, s *plan.Share) {
 		linkID(c, &s.Link)

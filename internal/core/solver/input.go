@@ -65,7 +65,7 @@ func (s *Solver) readPart(slot uint64, reports []plan.Report, first int, last []
 		if r.Phase == plan.Playing {
 			v.stage = playing
 		}
-		s.readPaths(v, r, m)
+		s.hopes[s.places[first+i]] = s.readPaths(v, r, m)
 		m.pace(v, r, held)
 		s.readWish(v, shares)
 	}
@@ -74,7 +74,8 @@ func (s *Solver) readPart(slot uint64, reports []plan.Report, first int, last []
 func (s *Solver) onLadder(r plan.Rung) rung { return rung(min(max(r, 0), s.ladder.Top())) }
 
 // readPaths takes the first plan.MaxPaths usable paths to different links, and finds the top rung that they carry.
-func (s *Solver) readPaths(v *viewer, r *plan.Report, m *memory) {
+// It returns the top rung that they might carry.
+func (s *Solver) readPaths(v *viewer, r *plan.Report, m *memory) (hope rung) {
 	var reach, higher kbps // by all the paths, and by those whose links serve more than the lowest rung
 	for i := 0; i < len(r.Paths) && v.paths < plan.MaxPaths; i++ {
 		path := &r.Paths[i]
@@ -93,9 +94,13 @@ func (s *Solver) readPaths(v *viewer, r *plan.Report, m *memory) {
 		reach += ceiling
 	}
 	m.paths, v.top = v.paths, s.onLadder(r.MaxRung)
+	for hope = v.top; hope > 0 && !mayCarry(higher, s.rate[v.speed][hope]); {
+		hope--
+	}
 	for v.top > none && s.rate[v.speed][v.top] > reach || v.top > 0 && s.rate[v.speed][v.top] > higher {
 		v.top--
 	}
+	return hope
 }
 
 // readWish keeps the last split if it still carries the kept rung, and otherwise starts afresh.

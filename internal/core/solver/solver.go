@@ -6,7 +6,7 @@
 // every path's ceiling. Those limits form a polymatroid, so that point is also the max-min fair one, and it is
 // reached by raising everyone together. A viewer's fair rung is the highest rung at or under its fair rate. The
 // solver gives every viewer at least its fair rung. What is left over buys some viewers one rung more, the odd rung,
-// which they hold in turns.
+// which they hold in turns. Each grant also says how far its phone may go under it (floor.go).
 //
 // A viewer in slow motion is raised with the others, a rung at a time, but each rung costs it only the rate that it plays at.
 //
@@ -48,6 +48,7 @@ type Solver struct {
 	homes   []plan.LinkID  // by report
 	places  []int32        // by report: the index into viewers
 	viewers []viewer       // sector after sector
+	hopes   []rung         // likewise
 	sectors []sector
 }
 
@@ -75,6 +76,7 @@ func (s *Solver) Next(id plan.ID, reports []plan.Report, links []plan.Status, la
 	together(len(s.sectors), func(i int) {
 		s.sectors[i].fill(rung(s.ladder.Top()))
 		s.sectors[i].spread()
+		s.sectors[i].lowerHopes(rung(s.ladder.Top()))
 	})
 	grants := make([]plan.Grant, len(reports))
 	s.inParts(len(reports), func(first, end int) { s.writeGrants(grants[first:end], first) })
@@ -102,5 +104,6 @@ func (s *Solver) writeGrants(grants []plan.Grant, first int) {
 			}
 		}
 		g.Rung, g.Base, g.Split = plan.Rung(v.rung), plan.Rung(v.base), shares[own:len(shares):len(shares)]
+		g.Tight = v.base > 0 && s.hopes[place] > v.base
 	}
 }

@@ -55,6 +55,7 @@ type link struct {
 	climbKbps    int64 // how much more may go to climbing viewers in this plan
 	id           plan.LinkID
 	lowestOnly   bool
+	mayReach     rung // see floor.go
 	// closedAt is the rung at which a search found that no more room can be brought to this link, or never.
 	closedAt [efforts]rung
 }
@@ -69,9 +70,11 @@ func emptyLink(id plan.LinkID, capacityKbps int64) link {
 // sector is a plan in the making, for all viewers or, in a very large venue, for some.
 type sector struct {
 	rate    rates
-	viewers []viewer // in the order of their claim to the odd rung
-	resting int32    // viewers from this one on have had their turn, and have no claim to keep the odd rung
-	links   []link   // all of the venue's, each with this sector's part of its capacity
+	viewers []viewer                 // in the order of their claim to the odd rung
+	resting int32                    // viewers from this one on have had their turn, and have no claim to keep the odd rung
+	links   []link                   // all of the venue's, each with this sector's part of its capacity
+	hopes   []rung                   // by viewer: the highest rung that might be fair for it (floor.go)
+	hoped   [][plan.MaxRungs]float64 // by link
 	graph   graph
 	queues  queues
 	changes []change // since the raise in hand began, or the trial

@@ -46,7 +46,7 @@ export const ONE_RUNG = NO_CEILING / MAX_RUNGS;
 const NO_GRANT: Granted = {
   plan: { epoch: 0, slot: 0 },
   born: 0,
-  grant: { rung: 0, base: 0, waiting: false, split: [] },
+  grant: { rung: 0, base: 0, tight: false, waiting: false, split: [] },
 };
 
 const noStatus = (): Status => ({

@@ -73,7 +73,7 @@ export class Chooser {
 /** The rung of a viewer that has settled, whose links have room for some rung. */
 function steady(now: Duration, paths: Paths, v: Viewing, grant: Grant, room: Rung, aim: Duration): Rung {
   const [ladder, inHand] = [paths.ladder(), v.inHand(now)];
-  let floor = Math.max(0, Math.min(grant.base, grant.rung) - 1);
+  let floor = Math.max(0, Math.min(grant.base, grant.rung) - (grant.tight ? 0 : 1));
   const needs = (rung: Rung) => v.weight.of(Math.ceil(ladder[rung] / 2 ** v.speed));
   const heavy = v.weight.of(ladder[floor]) > ladder[Math.min(floor + 1, ladder.length - 1)];
   if ((heavy && inHand < div(aim, 2)) || v.stalls + v.stalled(now) >= LEAVE_AFTER) {

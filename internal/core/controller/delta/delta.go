@@ -20,6 +20,7 @@ const (
 	shareBits = 0x0f
 	waiting   = 0x10
 	gone      = 0x20
+	tight     = 0x40
 )
 
 // ErrMalformed is returned for bytes that are not a record.
@@ -55,6 +56,9 @@ func (w *writer) grant(g *plan.Grant) {
 	tag := byte(len(g.Split))
 	if g.Waiting {
 		tag |= waiting
+	}
+	if g.Tight {
+		tag |= tight
 	}
 	w.tag(g.Viewer, tag)
 	w.b = append(w.b, byte(g.Rung<<4|g.Base))
@@ -127,7 +131,7 @@ func (r *reader) base() plan.ID {
 
 func (r *reader) grant(viewer plan.ViewerID, tag byte) plan.Grant {
 	rungs := r.byte()
-	g := plan.Grant{Viewer: viewer, Rung: plan.Rung(rungs >> 4), Base: plan.Rung(rungs & 0x0f), Waiting: tag&waiting != 0}
+	g := plan.Grant{Viewer: viewer, Rung: plan.Rung(rungs >> 4), Base: plan.Rung(rungs & 0x0f), Tight: tag&tight != 0, Waiting: tag&waiting != 0}
 	if shares := tag & shareBits; shares > 0 {
 		g.Split = make([]plan.Share, shares)
 	}

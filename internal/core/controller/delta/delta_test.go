@@ -12,7 +12,7 @@ import (
 func randomPlan(random *rand.Rand, slot uint64) plan.Plan {
 	p := plan.Plan{ID: plan.ID{Epoch: 1, Slot: slot}, Grants: []plan.Grant{}}
 	for i := range 16 {
-		g := plan.Grant{Viewer: plan.ViewerID(i) << 60, Rung: plan.Rung(15 * random.IntN(2)), Base: plan.Rung(random.IntN(2)), Waiting: random.IntN(9) == 0}
+		g := plan.Grant{Viewer: plan.ViewerID(i) << 60, Rung: plan.Rung(15 * random.IntN(2)), Base: plan.Rung(random.IntN(2)), Tight: i%3 == 0, Waiting: random.IntN(9) == 0}
 		for link := range random.IntN(3) {
 			g.Split = append(g.Split, plan.Share{Link: plan.LinkID(link * 65535), Kbps: plan.Kbps(800 + random.IntN(2))})
 		}

@@ -1,0 +1,68 @@
+package solver
+
+import "github.com/kestrel-fabric/kestrel/internal/core/plan"
+
+// Promise 5 allows one rung under the fair optimum of the true capacities, and a phone that runs short spends that rung. But a plan
+// is made of estimates, less the links' slack, and holds climbers back. Where the next rung was only just out of reach, the base may
+// have spent the allowance already. So each grant says whether it is tight, by a second reckoning with a little more of everything.
+// That grants nothing, so it need not be feasible.
+
+const (
+	// A path may carry one part in pathDoubt more than it is planned with, which covers its meter's error and the damping of its readings.
+	pathDoubt = 6
+	// A link may carry one part in linkDoubt more than it lets a plan book, which covers its slack and what it sends twice.
+	linkDoubt = 16
+)
+
+// mayCarry tells whether paths that are planned with so much in all might carry a rate.
+func mayCarry(reach, rate kbps) bool { return reach+reach/pathDoubt >= rate }
+
+// lowerHopes leaves a viewer's hope above its base only if the next rung might be fair for it.
+func (n *sector) lowerHopes(top rung) {
+	// Of each link's load, by the rung that its viewers hope for: how many whole screens it carries.
+	n.hoped = resize(n.hoped, len(n.links))
+	clear(n.hoped)
+	for i := range n.viewers {
+		v := &n.viewers[i]
+		if v.rung == none {
+			continue
+		}
+		n.hopes[i] = min(n.hopes[i], v.base+1)
+		bitrate := float64(n.rate[plan.FullSpeed][v.rung])
+		for p := range v.paths {
+			n.hoped[v.link[p]][n.hopes[i]] += float64(v.share[p]) / bitrate
+		}
+	}
+	for l := range n.links {
+		n.links[l].mayReach = n.mayReach(&n.hoped[l], n.links[l].capacityKbps, top)
+	}
+	for i := range n.viewers {
+		v := &n.viewers[i]
+		if v.rung == none || n.hopes[i] == v.base {
+			continue
+		}
+		var reach kbps
+		for p := range v.paths {
+			if n.links[v.link[p]].mayReach > v.base {
+				reach += v.ceiling[p]
+			}
+		}
+		if !mayCarry(reach, n.rate[v.speed][v.base+1]) {
+			n.hopes[i] = v.base
+		}
+	}
+}
+
+// mayReach is the highest rung to which a link might raise all who hope for it, if their splits kept their proportions.
+func (n *sector) mayReach(hoped *[plan.MaxRungs]float64, capacityKbps int64, top rung) rung {
+	for r := rung(1); r <= top; r++ {
+		var load float64
+		for hope, screens := range hoped[:top+1] {
+			load += screens * float64(n.rate[plan.FullSpeed][min(r, rung(hope))])
+		}
+		if load > float64(capacityKbps+capacityKbps/linkDoubt) {
+			return r - 1
+		}
+	}
+	return top
+}

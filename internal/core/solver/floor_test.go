@@ -1,0 +1,55 @@
+package solver
+
+import (
+	"testing"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+// In each hall the base is rung 1, of 1,400 kbit/s. The next rung takes 2,400.
+func TestBugAPlanThatOnlyJustMissesARungKeepsPhonesToTheirBase(t *testing.T) {
+	onPaths := func(kbps, linkKbps plan.Kbps) *hall {
+		h := newHall(1, ladder, linkKbps, linkKbps)
+		for range 40 {
+			h.add(ladder.Top(), []plan.Path{{Link: 0, MeasuredKbps: kbps}, {Link: 1, MeasuredKbps: kbps}})
+		}
+		return h
+	}
+	besideSmallScreens := func(linkKbps plan.Kbps) *hall {
+		h := newHall(1, ladder, linkKbps)
+		for i := range 40 {
+			h.add(plan.Rung(2*(1-i%2)), []plan.Path{{MeasuredKbps: 50_000}})
+		}
+		return h
+	}
+	heldBack := func(linkKbps plan.Kbps) *hall {
+		h := onPaths(50_000, linkKbps)
+		for i := range h.reports {
+			h.reports[i].MaxRung = 1
+		}
+		h.run(t, 10)
+		for i := range h.reports {
+			h.reports[i].MaxRung, h.reports[i].BufferMs = ladder.Top(), 0
+		}
+		return h
+	}
+	for name, c := range map[string]struct {
+		*hall
+		floor plan.Rung
+	}{
+		"paths just short":                      {onPaths(1100, 300_000), 1},
+		"paths far short":                       {onPaths(900, 300_000), 0},
+		"links just short":                      {onPaths(50_000, 46_500), 1},
+		"links far short":                       {onPaths(50_000, 40_000), 0},
+		"paths just short, and links far short": {onPaths(1100, 40_000), 0},
+		"just short beside small screens":       {besideSmallScreens(62_000), 1},
+		"far short beside small screens":        {besideSmallScreens(56_000), 0},
+		"held back with room":                   {heldBack(300_000), 1},
+		"held back with no room":                {heldBack(40_000), 0},
+	} {
+		c.run(t, 10)
+		if g := c.plan.Grants[0]; g.Base != 1 || g.Floor() != c.floor {
+			t.Errorf("%s: %+v has the floor %d, want %d", name, g, g.Floor(), c.floor)
+		}
+	}
+}
