@@ -1,26 +1,36 @@
-# F-8: a path's estimate stays too low
+# F-8: a path's estimate stayed too low
 
 ## How it showed
 
-On wild night 293, with round trips of 160 ms, a path of 1,557 kbit/s is believed to carry 249, and fans sit two rungs under their fair one.
+On wild night 293, with round trips of 160 ms, paths of 1.5 to 90 Mbit/s were believed to carry 250 kbit/s, and fans sat two rungs under their fair one.
 
 ## Cause
 
-A path is measured only by what it is given, and the plan gives it what it was measured at. An estimate that has fallen is so confirmed. One that is only a few percent low
-is enough to break the promise, since the phone may go one rung under its base ([F-C](bug-f-c-thin-paths.md)).
+The link timed a path while it seemed to have a backlog, and it saw one in two cases where there was none.
 
-## What was tried
+1. A poll just after a write found unsent bytes that were only being paced. The next poll found the last 328 bytes of the part before, 100 ms later. That was a sample of 26 kbit/s.
+2. More was in flight than twice what the *estimate* explains. So once the estimate was low, all that the path was given looked like a backlog, and was taken for its rate.
 
-This is open. With the true rates the evening holds. Raising an estimate while its path shows no queue about halved the breaches.
+Slow paths were also measured 10 to 25% low. A sample was often one acknowledgement, the mean favoured the long samples, and the poll that ends a spell is later than the one that begins it.
+
+## Fix
+
+A backlog is now bytes that were written over a round trip ago and have not arrived, or a socket that has not run empty for a round trip (`meter/sample.go`, `writes.go`).
+Neither test uses the estimate. Whether a spell counts is settled at its start. A sample spans eight packets, those near the estimate go into a plain mean, and a
+spell that ends between two polls is judged as a whole.
+
+What the plan was told, in percent of the truth, on simulated paths of 400 to 2,000 kbit/s:
+
+| Network | Before: lowest 2% | Median | After: lowest 2% | Median |
+|---|---|---|---|---|
+| Clean | 91 | 99 | 97 | 101 |
+| A round trip of 160 ms | 73 | 97 | 83 | 101 |
+| 60 ms of jitter | 83 | 95 | 95 | 100 |
 
 ## Cost
 
-With the mends of [F-A](bug-f-a-standing-crowd.md) and [F-4](bug-f-4-weak-path-believed-fast.md), that evening has 15 to 20 such segments, where it had 5 to 10. Which of them does that was not traced.
+A path keeps the times of its last eight writes. A fade on a path that was already under 3 Mbit/s takes up to sixteen packets to show, where it took 64 ms.
 
 ## Tests
 
-`TestBugAPathsEstimateRisesAgain` is expected to fail.
-
-## Attacked
-
-An independent review played that evening on six networks: 69 such segments before those mends, and 77 after. The difference is within the scatter between networks, of 4 to 21.
+`TestBugAPathsEstimateRisesAgain`.

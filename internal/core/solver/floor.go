@@ -9,7 +9,7 @@ import "github.com/kestrel-fabric/kestrel/internal/core/plan"
 
 const (
 	// A path may carry one part in pathDoubt more than it is planned with, which covers its meter's error and the damping of its readings.
-	pathDoubt = 6
+	pathDoubt = 4
 	// A link may carry one part in linkDoubt more than it lets a plan book, which covers its slack and what it sends twice.
 	linkDoubt = 16
 )

@@ -89,15 +89,6 @@ func TestBugASmallLinkUnderJitterSeesItsWireSag(t *testing.T) {
 	}
 }
 
-// The paths are far, and an estimate that has fallen is confirmed by the little that the path is then given. That alone puts fans two rungs under fair.
-func TestBugAPathsEstimateRisesAgain(t *testing.T) {
-	t.Parallel()
-	if knownbug.Fails(t, "F-8") {
-		return
-	}
-	wildNight(t, 293).alwaysHolds(t)
-}
-
 // Both wires carry under a third of what the links are told, from the start. The paths are far, and no phone can read its signal.
 func TestBugAWireThatIsSlowFromTheStartIsSeenOverFarPaths(t *testing.T) {
 	t.Parallel()

@@ -1,5 +1,5 @@
 // Package meter estimates what a link's wire carries (wire.go, probe.go), whether its processor keeps up (overload.go),
-// and what each path over it carries (path.go, sample.go).
+// and what each path over it carries (path.go, sample.go, writes.go).
 //
 // The kernel's congestion control owns each path: it decides how many bytes are in flight, and it repairs losses.
 // The link decides only whose bytes go next, and how fast it writes in all. Order counts only for bytes that are still
@@ -146,9 +146,10 @@ func (p *Path) Room() int {
 }
 
 // HeldByItself tells whether the path's next piece waits for the path, and not for the link or its wire.
-func (p *Path) HeldByItself() bool {
-	return p.Room() == 0 && (!p.Wire.suspect() || p.Wire.probes.clear())
-}
+func (p *Path) HeldByItself() bool { return p.Room() == 0 && !p.Wire.holdsUp() }
+
+// holdsUp tells whether a path that waits may be waiting for the wire.
+func (w *Wire) holdsUp() bool { return w.suspect() && !w.probes.clear() }
 
 // Pending is the bytes that had not arrived at the last poll, and those written since.
 func (p *Path) Pending() int { return p.reading.Pending() }
@@ -179,7 +180,11 @@ func (p *Path) Wrote(now time.Duration, bytes int) (restart bool) {
 		p.polled, p.progress = now, now
 		p.beginProbe(now)
 	}
+	if p.reading.Unsent == 0 || now > p.polled+unsentTime && p.Room() > 0 { // it has been left with room
+		p.emptyAt = now
+	}
 	p.reading.Unsent += bytes
+	p.writes.add(now, p.reading.LeastRTT, bytes)
 	p.Wire.pend(bytes)
 	if restart {
 		p.restarted = now
