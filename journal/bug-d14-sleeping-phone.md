@@ -24,4 +24,4 @@ A message that is held up on its way to the link shortens that link's grants by 
 ## Attacked
 
 An independent review read the clock for a way round it, and found none for a sleep that ends before the newest stamp. A grant that is in hand, or in the socket, when the phone sleeps
-still ages only while the phone is awake, until its link's next status replaces it. The phone has only its monotonic clock to go by, and a link with no plan still begins no segment above the lowest rung. That was read, and not run.
+still ages only while the phone is awake, until its link's next status replaces it. The phone has only its monotonic clock to go by, and a link with no plan still begins no segment above the lowest rung. That was then [shown and mended](bug-n-players-3-grant-in-a-sleeping-phone.md).

@@ -49,7 +49,7 @@ func (p *Part) AppendTo(b []byte) []byte {
 func (v *Viewer) handOver(p phone.Part) {
 	v.part = Part{
 		Viewing: p.Viewing, Header: *p.Header, Pieces: p.Pieces,
-		Requested: v.started.Add(p.Requested), Done: v.started.Add(p.Done), Plays: v.started.Add(p.Plays), PlayTime: p.PartTime, Skip: p.Skip,
+		Requested: v.clock.zero.Add(p.Requested), Done: v.clock.zero.Add(p.Done), Plays: v.clock.zero.Add(p.Plays), PlayTime: p.PartTime, Skip: p.Skip,
 		Plan: p.Plan, GrantedRung: p.GrantedRung, Wasted: p.Wasted,
 	}
 	v.config.OnPart(&v.part)

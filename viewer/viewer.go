@@ -88,10 +88,10 @@ type Config struct {
 
 // Viewer is one phone. Its methods are safe for concurrent use.
 type Viewer struct {
-	config  Config
-	started time.Time // the zero of the phone's clock
+	config Config
 
 	mu      sync.Mutex // guards everything below, and the connections' sockets for writing
+	clock   clock
 	phone   *phone.Phone
 	routes  []*route
 	timer   *time.Timer
@@ -119,11 +119,11 @@ func Open(config Config) (*Viewer, error) {
 			return nil, fmt.Errorf("viewer: a manifest key has %d bytes, not %d", len(key), ed25519.PublicKeySize)
 		}
 	}
-	started := time.Now()
+	clock := newClock()
 	v := &Viewer{
-		config: config, started: started,
+		config: config, clock: clock,
 		phone: phone.New(phone.Config{
-			Ticket: config.Ticket, Checker: checker{config.ManifestKeys}, Rungs: config.Rungs, Seed: rand.Uint32(), ZeroMs: started.UnixMilli(),
+			Ticket: config.Ticket, Checker: checker{config.ManifestKeys}, Rungs: config.Rungs, Seed: rand.Uint32(), ZeroMs: clock.zero.UnixMilli(),
 		}),
 	}
 	v.timer = time.AfterFunc(time.Hour, func() { v.do(func(time.Duration) { v.timerAt = 0 }) })
@@ -151,7 +151,7 @@ func (v *Viewer) Seek(feed string, cue Cue) (viewing int) {
 func (v *Viewer) Showing() Cue {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return v.phone.Showing(time.Since(v.started))
+	return v.phone.Showing(v.clock.now())
 }
 
 // Pause stops watching, which gives the fan's share back, and returns the cue to go on from.
@@ -263,7 +263,7 @@ func (v *Viewer) do(input func(now time.Duration)) {
 	if v.closed {
 		return
 	}
-	now := time.Since(v.started)
+	now := v.clock.now()
 	input(now)
 	// Only playing falls due while a path has bytes waiting. A phone that is short of processor time would otherwise take its
 	// links for late, ask others for the same bytes, and fall further behind.

@@ -4,6 +4,7 @@
 // The phone says when each part is to play, and this keeps the element to that by its speed. After a seek the timeline
 // starts at the key frame before the point, and the element is sent to the point.
 import { concatBytes } from "@noble/hashes/utils.js";
+import { now } from "./clock";
 import { type Bytes, type Chunk, type Player, follows } from "./feeder";
 import { LEAST_PART_TIME, PARTS, PART_TIME } from "./generated";
 import { positionOf } from "./media";
@@ -196,7 +197,7 @@ export class MediaSourcePlayer implements Player {
   private pace(): void {
     const { video, last } = this;
     if (!last || video.paused || this.waiting.length > 0 || this.given <= this.timedFrom) return;
-    const partsAhead = 1 - last.skip / PART_TIME + (last.plays - performance.now() * MILLISECOND) / last.partTime;
+    const partsAhead = 1 - last.skip / PART_TIME + (last.plays - now()) / last.partTime;
     const dueS = this.endS - Math.max(0, partsAhead) * PART_S;
     const lateS = (dueS - video.currentTime) / this.rate;
     if (lateS > LOST_S && !video.seeking) video.currentTime = dueS;

@@ -3,6 +3,7 @@
 // The phone knows only taps that start at a point and have a speed. Starting afresh costs a round trip, and a low rung
 // until the next key frame. So a pause or a change of speed keeps what the element has, and the phone is stopped or tapped
 // again only where that ends with a segment. The picture then goes on with no break, at the granted rung.
+import { now } from "./clock";
 import { type SeqDate, filmedAt, mediaTimeAt } from "./dates";
 import { Kind, MAX_SEQ, PARTS, PART_TIME, SEGMENT_TIME, Speed } from "./generated";
 import type { Player } from "./feeder";
@@ -83,7 +84,7 @@ export class Playback {
   window(): { take: number; fromMs: number; toMs: number } | undefined {
     if (!this.word) return undefined;
     const { take, oldest, end, endAt } = this.word;
-    const sinceMs = Math.max(0, performance.now() - endAt / MILLISECOND);
+    const sinceMs = Math.max(0, (now() - endAt) / MILLISECOND);
     const fromMs = (oldest + 1 + Math.floor(sinceMs / SEGMENT_MS)) * SEGMENT_MS;
     return { take, fromMs, toMs: end * (PART_TIME / MILLISECOND) + sinceMs };
   }

@@ -1,16 +1,15 @@
 // Gives the phone's logic its sockets and its clock, as the Go package viewer does.
 import type { Link } from "./discovery";
+import { now } from "./clock";
 import { Malformed } from "./coder";
 import { PATH_URL } from "./generated";
 import { type Config, type Part, Phone, type PhoneStatus } from "./phone/phone";
 import type { Cue } from "./phone/seek";
-import { type Duration, type LinkID, MILLISECOND } from "./plan";
+import { type LinkID, MILLISECOND } from "./plan";
 import { decode, encode, subprotocols } from "./proto";
 
 /** The WebSocket status with which a link turns a ticket away. */
 const POLICY_VIOLATION = 1008;
-
-const now = (): Duration => Math.round(performance.now() * MILLISECOND);
 
 /** A link in use, and its present connection. */
 interface Route {
@@ -40,7 +39,7 @@ export class Viewer {
   ) {
     this.phone = new Phone({
       ...config,
-      zeroMs: Math.floor(Date.now() - performance.now()),
+      zeroMs: Math.floor(Date.now() - now() / MILLISECOND),
       seed: Math.floor(Math.random() * 2 ** 32),
       blindDial: true,
     });
