@@ -21,14 +21,30 @@ One block of SHA-256 for each part. A stock player that changes links in mid-seg
 ## Attacked
 
 An independent review showed that a player that takes parts in separate requests was still given two contents, after a drop or from a second link. The first fix compared parts only within one connection,
-and only neighbours. Both cases are now refused. A player that picks its own rung has no name, so two such players on one ticket count as one: one that changes links can still continue a segment that the other began there. **That case is open.**
-Names in the folders of `ladder.m3u8` would close it for players that are steered. That has not been tried.
+and only neighbours. Both cases are now refused. A player that picked its own rung had no name, so two on one ticket counted as one, and one that changed links could continue a segment that the other had begun there.
+[That is mended too](#players-that-share-a-ticket).
 
 A second review had hls.js and Shaka play by parts through a drain, two restarts of all links and the loss of the controllers, twice with the refusal and once without, and ffmpeg once with it. The refusal stopped none of them.
-A restart cost hls.js 2.4 s at worst, against 1.1 s without it. With or without it, Shaka on `ladder.m3u8` did not follow the steering, and stood still while its link was drained. Shaka asks for several parts at once, so part 1 can overtake part 0 and be refused: it asked again 0.15 s later, with no stall.
+A restart cost hls.js 2.4 s at worst, against 1.1 s without it. With or without it, Shaka on `ladder.m3u8` did not follow the steering, and [stood still while its link was drained](bug-n-players-2-shaka-on-a-drained-link.md). Shaka asks for several parts at once, so part 1 can overtake part 0 and be refused: it asked again 0.15 s later, with no stall.
+
+## Players that share a ticket
+
+Every top playlist now gives its player a name, as `2_3f9a01c2/`. It is in each later address, preload hints too, and steering and redirects keep it. A link sends a later part only
+to the name that began the segment there. So a link that has forgotten a player refuses it.
+
+A player that opens `2/index.m3u8` has no name. Nothing sends it to another link, so all such players of a ticket get a segment from one link, which holds them to one content. Where the link may have forgotten them, after
+a restart or a long pause, it refuses the segment's later parts. That was a second way to two contents, and had been closed only for led players. The gateway is a phone, and checks each part against the last.
+
+A digest in a part's address would not have done. A player that changes links takes the new link's playlist, and so the new link's digests, and a preload hint is written before its part exists.
+
+It costs a low-latency player with no name up to three segments after its link restarts. A player that loaded `ladder.m3u8` from an older link is not steered until it loads it again.
+
+A link cannot know what a player has had from another. One that begins a segment here, fetches its first part again from another link, and comes back for the rest, all within the few seconds for which
+parts are listed, sends the very requests of one that threw the other link's part away. No player has been seen to do so.
 
 ## Tests
 
 `TestBugAStockPlayerIsNeverSentPartsOfTwoContents`,
 `TestBugALinkNeverJoinsThePartsOfTwoContents`, `TestBugAPartOfAnotherContentIsRefusedAndTheSegmentGoesOn`, `TestBugAStockPlayersResponseIsNeverFinishedFromAnotherContent`, and
-`TestBytesThatAreSignedButNotTheAnnouncedOnesAreRefused`, which is back. `TestBugAStockPlayerIsNotSentTheRestOfAnothersContent` shows the open case, and is marked.
+`TestBytesThatAreSignedButNotTheAnnouncedOnesAreRefused`, which is back. For players that share a ticket: `TestBugAStockPlayerIsNotSentTheRestOfAnothersContent` on two real links,
+`TestBugEachPlayerThatPicksItsOwnRungHasItsNameInEveryAddress` and `TestBugALinkThatMayHaveForgottenAnUnnamedPlayersContentRefusesItsParts`.

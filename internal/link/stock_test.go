@@ -102,26 +102,52 @@ func TestBugALedPlayerIsNotLeftHangingWhenThePlanExpires(t *testing.T) {
 	}
 }
 
-// linksPlayer opens a playlist as a player does, and returns the addresses that its first variant gives for the parts of seq 1.
-func linksPlayer(h *linksHall, ticket, playlist string) (parts []string) {
-	base, _ := url.Parse("/main/" + playlist)
-	follow := func(from *url.URL, pattern string) (all []*url.URL) {
-		_, body, err := h.get(0, ticket, from.RequestURI()[1:])
+// linksFollow returns the addresses that a pattern finds in one of a link's files. All are under /hls/TICKET/.
+func linksFollow(h *linksHall, link int, ticket, file, pattern string) (all []string) {
+	from, _ := url.Parse("/hls/" + ticket + "/" + file)
+	_, body, err := h.get(link, ticket, file)
+	rig.Must(h.t, err)
+	for _, match := range regexp.MustCompile(pattern).FindAllSubmatch(body, -1) {
+		next, err := from.Parse(string(match[1]))
 		rig.Must(h.t, err)
-		for _, match := range regexp.MustCompile(pattern).FindAllSubmatch(body, -1) {
-			next, err := from.Parse(string(match[1]))
-			rig.Must(h.t, err)
-			all = append(all, next)
-		}
-		if all == nil {
-			h.t.Fatalf("no %s in\n%s", pattern, body)
-		}
-		return all
+		all = append(all, strings.TrimPrefix(next.RequestURI(), "/hls/"+ticket+"/"))
 	}
-	for _, part := range follow(follow(base, `(?m)^([^#].*)$`)[0], `#EXT-X-PART:.*URI="([^"]*)"`) {
-		parts = append(parts, part.RequestURI()[1:])
+	if all == nil {
+		h.t.Fatalf("no %s in\n%s", pattern, body)
 	}
+	return all
+}
+
+const linksVariant = `(?m)^([^#].*)$`
+
+// linksParts returns the addresses that a variant's playlist gives for the parts of seq 1.
+func linksParts(h *linksHall, link int, ticket, variant string) []string {
+	parts := linksFollow(h, link, ticket, variant, `#EXT-X-PART:.*URI="([^"]*)"`)
 	return parts[len(parts)-media.Parts:]
+}
+
+// linksPlayer opens a playlist on link 0 as a player does, and returns linksParts of its first variant.
+func linksPlayer(h *linksHall, ticket, playlist string) []string {
+	return linksParts(h, 0, ticket, linksFollow(h, 0, ticket, "main/"+playlist, linksVariant)[0])
+}
+
+// Two players that pick their own rung share a ticket, and begin one segment on two links. Neither link can know whether the other
+// has the same content of it.
+func TestBugAStockPlayerIsNotSentTheRestOfAnothersContent(t *testing.T) {
+	t.Parallel()
+	h := linksOpenHall(t, 2, 2)
+	ticket := h.ticket(1)
+	linksOnAir(h, media.ID{Feed: "main", Take: 1}, ticket)
+	steering := linksFollow(h, 0, ticket, "main/ladder.m3u8", `SERVER-URI="(.*?)"`)[0]
+	steered := linksFollow(h, 0, ticket, steering, `"0":"(.*?)"`)[0]
+	left, right := linksParts(h, 0, ticket, steered), linksParts(h, 1, ticket, steered) // a player has one address on every link
+	other := linksParts(h, 1, ticket, linksFollow(h, 1, ticket, "main/ladder.m3u8", linksVariant)[0])
+	h.await(0, ticket, left[0])
+	h.await(1, ticket, other[0])
+	if status, _, err := h.get(1, ticket, right[1]); status != http.StatusNotFound {
+		t.Errorf("the first player has changed links, and its part 1 is answered with %d (%v)", status, err)
+	}
+	h.await(1, ticket, other[1])
 }
 
 // Promise 2: pieces are never mixed across rungs. A part that does not follow from the key frame that the player holds decodes

@@ -57,8 +57,11 @@ func (d *Demo) welcome(w http.ResponseWriter, r *http.Request) {
 	http.Error(w, "Every link is down. Try again in a few seconds.", http.StatusServiceUnavailable)
 }
 
-// readdress changes the links' own addresses, in discovery and in steering, to those behind the door.
+// readdress changes the links' own addresses, in discovery, steering and redirects, to those behind the door.
 func (d *Demo) readdress(response *http.Response) error {
+	if location := response.Header.Get("Location"); location != "" {
+		response.Header.Set("Location", d.behindDoor(response.Request.Host, location))
+	}
 	if response.Header.Get("Content-Type") != "application/json" || response.Request.Method != http.MethodGet {
 		return nil
 	}
@@ -66,14 +69,18 @@ func (d *Demo) readdress(response *http.Response) error {
 	if err = errors.Join(err, response.Body.Close()); err != nil {
 		return err
 	}
+	setBody(response, []byte(d.behindDoor(response.Request.Host, string(body))))
+	return nil
+}
+
+func (d *Demo) behindDoor(door, text string) string {
 	var pairs []string
 	for _, link := range d.Venue.Links {
 		for _, end := range []string{`"`, "/"} {
-			pairs = append(pairs, "https://"+link.Public+end, "http://"+response.Request.Host+"/"+link.Name+end)
+			pairs = append(pairs, "https://"+link.Public+end, "http://"+door+"/"+link.Name+end)
 		}
 	}
-	setBody(response, []byte(strings.NewReplacer(pairs...).Replace(string(body))))
-	return nil
+	return strings.NewReplacer(pairs...).Replace(text)
 }
 
 func setBody(response *http.Response, body []byte) {

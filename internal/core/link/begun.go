@@ -12,14 +12,15 @@ import (
 // must remember at which one that player began the segment. Where it cannot know, it refuses the part.
 //
 // An encoder may also have given two origins different bytes under one name, and no stock player checks what it joins. So the link sends
-// any player the rest of a segment only if it began that here, and only from the same content.
+// any player the rest of a segment only if it began that here, and only from the same content. Players with no name count as one, so they are
+// never sent to another link, where one could pass for another.
 
 const (
 	// mostBegun is how many segments a ticket's players may be in at once. Each asks for the next before it has all of the last.
 	mostBegun = 4 * MaxStockPaths
 	// partsListedFor is more than the time from a segment's filming for which a playlist lists its parts.
 	partsListedFor = 4 * plan.SegmentTime
-	// unnamedKeptFor is how long a ticket is remembered after a led player with no name has asked for video. The
+	// unnamedKeptFor is how long a ticket is remembered after a player with no name has asked for video. The
 	// request may wait for its part to be filmed, and another player may then begin the same segment while that is listed.
 	unnamedKeptFor = 2 * partsListedFor
 )
@@ -31,8 +32,10 @@ type begunSegment struct {
 	player uint32
 	// shared says that more than one download has counted on its rung.
 	shared bool
-	// ambiguous says that players with no name have begun it at two rungs, or may have.
+	// ambiguous says that players with no name have begun it at two rungs or of two contents, or may have.
 	ambiguous bool
+	// elsewhere says that the player was sent to a neighbour for it, and so has none of it from this link.
+	elsewhere bool
 	// sent is what went in answer to requests for single parts.
 	sent sentParts
 }
@@ -80,7 +83,7 @@ func (l *Link) mayHaveForgotten(now time.Duration, d Download) bool {
 	return d.unnamed() && feed.Kind == media.Live && feed.FilmedAt(media.PositionOf(d.Ref.Seq, 0)) < max(l.startedAt, now-partsListedFor)
 }
 
-func (d Download) unnamed() bool { return d.Led && d.Player == 0 }
+func (d Download) unnamed() bool { return d.Player == 0 }
 
 // note takes in a download that has been accepted, at its rung.
 func (b *begunSegments) note(d Download, mayHaveForgotten bool) *begunSegment {

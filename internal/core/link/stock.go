@@ -31,6 +31,7 @@ var (
 	ErrWaiting   = errors.New("waiting for capacity")
 	ErrNoPlan    = errors.New("this link has no plan or is overloaded, and serves only the lowest rung")
 	ErrNoSegment = errors.New("no such segment")
+	ErrElsewhere = errors.New("this segment is to come from a neighbour")
 )
 
 // Download is a stock player's request for a run of a segment's parts, which need not have been filmed yet.
@@ -40,8 +41,10 @@ type Download struct {
 	Said         Hints
 	// Led leaves Ref.Rung to the link.
 	Led bool
-	// Player tells apart the led players of one ticket, such as two tabs. Zero may be any number of them.
+	// Player tells apart the players of one ticket, such as two tabs. Zero may be any number of them.
 	Player uint32
+	// Movable says that the player can be sent to a neighbour for it.
+	Movable bool
 }
 
 // Hints are what a player says of itself with a request.
@@ -59,12 +62,18 @@ type Hints struct {
 type Standing struct {
 	Grant             plan.Grant // zero if it has none
 	Planned, Draining bool
+	// Downloading says that a stock player of the viewer's gets its video from this link, and so may be in mid-segment.
+	Downloading bool
 }
 
 // Standing tells how things stand for a viewer.
 func (l *Link) Standing(now time.Duration, id plan.ViewerID) Standing {
 	grant, _ := l.ledger.Grant(now, id)
-	return Standing{Grant: grant, Planned: l.servesAllRungs(now), Draining: l.leaving() || l.supply.setAside && l.supply.unsupplied()}
+	v := l.viewers[id]
+	return Standing{
+		Grant: grant, Planned: l.servesAllRungs(now), Draining: l.leaving() || l.supply.setAside && l.supply.unsupplied(),
+		Downloading: v != nil && now < v.player.goneAt,
+	}
 }
 
 // player is what the link has gathered of a viewer's stock players, which it reports for as one. It is zero for a phone.
@@ -107,8 +116,13 @@ func (l *Link) OpenStock(now time.Duration, id plan.ViewerID, ticket string, con
 // unless the plan expires before a led segment's first byte is sent (see Rung). It fails with ErrFlood, or one of the reasons for a refusal.
 func (l *Link) Download(now time.Duration, p *Path, d Download) (plan.Rung, error) {
 	player, standing := &p.viewer.player, l.Standing(now, p.viewer.id)
-	due := player.asked(now, d, l.Ladder)
 	begun := player.begun.find(d)
+	if d.Movable && (begun == nil && standing.Draining || begun != nil && begun.elsewhere) {
+		player.begun.note(d, false).elsewhere = true
+		player.goneAt, player.keptUntil = min(player.goneAt, now), max(player.keptUntil, now+partsListedFor)
+		return 0, ErrElsewhere
+	}
+	due := player.asked(now, d, l.Ladder)
 	finishes := begun != nil && d.First > 0
 	switch {
 	case !d.Led:
@@ -120,13 +134,13 @@ func (l *Link) Download(now time.Duration, p *Path, d Download) (plan.Rung, erro
 		d.Ref.Rung = 0
 	}
 	switch {
-	case standing.Grant.Waiting:
+	case standing.Grant.Waiting && (!finishes || !standing.Draining):
 		return 0, ErrWaiting
 	case d.Ref.Rung > 0 && !standing.Planned && !finishes:
 		return 0, ErrNoPlan
 	case d.First > 0 && (begun == nil || begun.ambiguous): // the link cannot know what the player has of the segment
 		return 0, ErrNoSegment
-	case !l.Store.Expects(d.Ref):
+	case !l.Store.Expects(d.Ref) || begun != nil && begun.elsewhere:
 		return 0, ErrNoSegment
 	}
 	p.download = player.begun.note(d, l.mayHaveForgotten(now, d))

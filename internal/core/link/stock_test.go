@@ -11,7 +11,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 // oneCamera is a store with one live take, whose camera began at time zero. It has ten segments, of 1 kB a part.
@@ -366,18 +365,57 @@ func TestBugAStockPlayerIsNeverSentPartsOfTwoContents(t *testing.T) {
 	}
 }
 
-// Two players that pick their own rung share a ticket, and begin one segment on two links that have different contents of it.
-func TestBugAStockPlayerIsNotSentTheRestOfAnothersContent(t *testing.T) {
-	if knownbug.Fails(t, "D9") {
-		return
+// Two players with no name share a ticket. One has part 0 when the link restarts, or lets the ticket go, and the other then begins another content.
+func TestBugALinkThatMayHaveForgottenAnUnnamedPlayersContentRefusesItsParts(t *testing.T) {
+	for _, pause := range []time.Duration{0, 5 * time.Second, 25 * time.Second} {
+		b, second, d := newStockBench(t), false, Download{Ref: media.Ref{Feed: "main", Take: 1}}
+		b.Store = twoContents{second: &second}
+		if !b.ask(d, 0) {
+			t.Fatal("the first player could not begin")
+		}
+		for until := b.now + pause; b.now < until; b.now += media.PartTime {
+			b.Closed(b.path)
+			b.Advance(b.now)
+		}
+		if second = true; pause == 0 {
+			b.Link = New(b.now, b.Config, b.settings)
+		}
+		if b.ask(d, 0); b.ask(d, 1) {
+			t.Errorf("after a pause of %v the first player is sent part 1 of another content", pause)
+		}
 	}
-	d, no, yes := Download{Ref: media.Ref{Feed: "main", Take: 1}}, false, true
-	left, right := newStockBench(t), newStockBench(t)
-	left.Store, right.Store = twoContents{second: &no}, twoContents{second: &yes}
-	if !left.ask(d, 0) || !right.ask(d, 0) {
-		t.Skip("the players could not begin") // which the mark does not take for the bug
+}
+
+func TestBugADrainingLinkFinishesAPlayersSegmentAndSendsItOnForTheNext(t *testing.T) {
+	b, slot := newStockBench(t, plan.Grant{Split: []plan.Share{{Kbps: 800}}}), uint64(1)
+	drain := func(on bool) {
+		slot++
+		table := &proto.Table{ID: plan.ID{Epoch: 1, Slot: slot}, Born: b.now, Drain: on, Grants: []plan.Grant{{Waiting: on}}}
+		if err := b.Control(b.now, table); err != nil {
+			t.Fatal(err)
+		}
 	}
-	if right.ask(d, 1) {
-		t.Error("the first player has changed links, and is sent part 1 of another content than its part 0")
+	part := func(seq, index int) Download {
+		return Download{Ref: media.Ref{Feed: "main", Take: 1, Seq: seq}, First: index, Count: 1, Player: 1, Movable: true}
 	}
+	refused := func(d Download, want error) {
+		t.Helper()
+		if _, err := b.Download(b.now, b.path, d); !errors.Is(err, want) {
+			t.Errorf("%+v: got %v, want %v", d, err, want)
+		}
+	}
+	b.download(part(0, 0))
+	drain(true)
+	b.download(part(0, 1))
+	during := b.Standing(b.now, 0)
+	refused(part(1, 0), ErrElsewhere)
+	if after := b.Standing(b.now, 0); !during.Downloading || after.Downloading {
+		t.Errorf("it stood at %+v in mid-segment, and at %+v once it was sent on", during, after)
+	}
+	drain(false)
+	refused(part(1, 1), ErrElsewhere)
+	returned := part(1, 1)
+	returned.Movable = false
+	refused(returned, ErrNoSegment)
+	b.download(part(2, 0))
 }

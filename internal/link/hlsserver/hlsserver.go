@@ -39,23 +39,26 @@ const longestHold = 3 * plan.SegmentTime
 // granted is the variant whose rung the link chooses. The others are called by their rungs.
 const granted = "granted"
 
-// grantedFolder is where one player has that variant. Two players may share a ticket, and the link must send each the rest of a segment at the
-// rung at which that one began it. So the top playlist gives each a name, which all its later addresses then have.
-func grantedFolder(player uint32) string {
+// folderOf is where one player has a variant. Two players may share a ticket, and each must get the rest of a segment at the rung and of the
+// content with which that one began it. So a top playlist gives each a name, which all its later addresses then have, on every link.
+func folderOf(variant string, player uint32) string {
 	if player == 0 {
-		return granted
+		return variant
 	}
-	return fmt.Sprintf("%s_%08x", granted, player)
+	return fmt.Sprintf("%s_%08x", variant, player)
 }
 
-// playerOf is the reverse of grantedFolder.
-func playerOf(folder string) (player uint32, led bool) {
-	number, _ := strconv.ParseUint(strings.TrimPrefix(folder, granted+"_"), 16, 32)
-	if folder != grantedFolder(uint32(number)) {
-		return 0, false
+// parseFolder is the reverse of folderOf.
+func parseFolder(folder string) (variant string, player uint32) {
+	variant, name, _ := strings.Cut(folder, "_")
+	number, _ := strconv.ParseUint(name, 16, 32)
+	if folder != folderOf(variant, uint32(number)) {
+		return folder, 0
 	}
-	return uint32(number), true
+	return variant, uint32(number)
 }
+
+func newPlayer() uint32 { return max(1, rand.Uint32()) }
 
 // Link is the link that serves the players.
 type Link interface {
@@ -93,7 +96,7 @@ type call struct {
 	feed   media.Description
 	rung   plan.Rung // 0 if the address has none, or leaves it to the link
 	led    bool
-	player uint32 // if it is led
+	player uint32 // 0 if the address has no name
 }
 
 // New returns a server, which must then hear of all that is Published.
@@ -139,9 +142,9 @@ func (s *Server) admit(serve func(http.ResponseWriter, call)) http.HandlerFunc {
 		if !known && strings.HasSuffix(r.Pattern, mediaRoute) {
 			feed = s.standIn(r.PathValue("feed"))
 		}
-		rung, err := strconv.Atoi(cmp.Or(r.PathValue("rung"), "0"))
-		player, led := playerOf(r.PathValue("rung"))
-		led = led && switchable(feed)
+		variant, player := parseFolder(r.PathValue("rung"))
+		rung, err := strconv.Atoi(cmp.Or(variant, "0"))
+		led := variant == granted && switchable(feed)
 		if err != nil && !led || rung < 0 || rung >= len(feed.Renditions) || len(feed.Renditions) != len(s.ladder) {
 			http.Error(w, "no such feed or rung", http.StatusNotFound)
 			return
@@ -167,40 +170,42 @@ func switchable(feed media.Description) bool {
 }
 
 // variants has one for each rung.
-func (s *Server) variants(feed media.Description) (all []hls.Variant) {
+func (s *Server) variants(feed media.Description, player uint32) (all []hls.Variant) {
 	for rung, r := range feed.Renditions {
 		name := strconv.Itoa(rung)
-		all = append(all, hls.Variant{ID: name, Folder: name, Kbps: s.ladder[rung], Codecs: r.Codecs, Width: r.Width, Height: r.Height})
+		all = append(all, hls.Variant{ID: name, Folder: folderOf(name, player), Kbps: s.ladder[rung], Codecs: r.Codecs, Width: r.Width, Height: r.Height})
 	}
 	return all
 }
 
 func (s *Server) serveIndex(w http.ResponseWriter, c call) {
-	variants, steering := s.variants(c.feed), "steering.json"
+	player := newPlayer()
+	variants := s.variants(c.feed, player)
 	if switchable(c.feed) {
 		top := variants[s.ladder.Top()] // a variant is described by the most that it may need
-		top.ID, top.Folder, top.Codecs = granted, grantedFolder(max(1, rand.Uint32())), cmaf.CodecsForAnyRung(top.Codecs)
-		variants, steering = []hls.Variant{top}, steering+"?folder="+top.Folder
+		top.ID, top.Folder, top.Codecs = granted, folderOf(granted, player), cmaf.CodecsForAnyRung(top.Codecs)
+		variants = []hls.Variant{top}
 	}
-	s.serveVariants(w, variants, steering)
+	s.serveVariants(w, variants)
 }
 
 func (s *Server) serveLadder(w http.ResponseWriter, c call) {
 	s.advise(w, c.viewer)
-	s.serveVariants(w, s.variants(c.feed), "steering.json")
+	s.serveVariants(w, s.variants(c.feed, newPlayer()))
 }
 
-func (s *Server) serveVariants(w http.ResponseWriter, variants []hls.Variant, steering string) {
+func (s *Server) serveVariants(w http.ResponseWriter, variants []hls.Variant) {
 	w.Header().Set("Content-Type", hls.ContentType)
-	fmt.Fprint(w, hls.Multivariant{Variants: variants, Pathway: pathway(s.id), SteeringURI: steering})
+	fmt.Fprint(w, hls.Multivariant{Variants: variants, Pathway: pathway(s.id), SteeringURI: "steering.json?folder=" + variants[0].Folder})
 }
 
 // serveSteering offers the link's neighbours as spares, and puts them first while it can do little for the player.
 func (s *Server) serveSteering(w http.ResponseWriter, c call) {
 	steering := hls.Steering{Version: 1, TTL: 1}
-	variants := s.variants(c.feed)
-	if player, _ := playerOf(c.URL.Query().Get("folder")); player != 0 { // another link could take one with no name for another
-		variants = append(variants, hls.Variant{ID: granted, Folder: grantedFolder(player)})
+	_, player := parseFolder(c.URL.Query().Get("folder"))
+	var variants []hls.Variant
+	if player != 0 { // another link could take one with no name for another
+		variants = append(s.variants(c.feed, player), hls.Variant{ID: granted, Folder: folderOf(granted, player)})
 	}
 	for _, link := range s.link.Venue().Nearby() {
 		if steering.Priority = append(steering.Priority, pathway(link.ID)); link.ID == s.id {
@@ -220,8 +225,34 @@ func (s *Server) serveSteering(w http.ResponseWriter, c call) {
 	_ = json.NewEncoder(w).Encode(steering) // fails only if the player has gone
 }
 
+// Only some players follow steering, and a draining link soon has no capacity for the rest. So it redirects a player to the neighbour that
+// steering puts first: each segment that the player has not begun here, and then its playlist too.
+
+// sentOn is in the query of a redirected request, so that draining links do not pass it round the hall.
+const sentOn = "sent-on"
+
+// spare is the address of the link to which a request may be sent on, or empty.
+func (s *Server) spare(c call) string {
+	nearby := s.link.Venue().Nearby()
+	if len(nearby) < 2 || c.player == 0 || c.URL.Query().Has(sentOn) {
+		return ""
+	}
+	return nearby[1].URL
+}
+
+// sendOn keeps only CMCD of the query. A player may go on using the address, so it must not say which playlist to wait for.
+func (s *Server) sendOn(w http.ResponseWriter, c call) {
+	query := url.Values{sentOn: {"1"}, "CMCD": c.URL.Query()["CMCD"]}
+	w.Header().Del(hls.CMSDHeader)
+	http.Redirect(w, c.Request, s.spare(c)+c.URL.EscapedPath()+"?"+query.Encode(), http.StatusTemporaryRedirect)
+}
+
 // serveMedia holds a request for a playlist until that has the part or the segment that the player has named, or else any segment.
 func (s *Server) serveMedia(w http.ResponseWriter, c call) {
+	if standing := s.link.Standing(c.viewer); standing.Draining && !standing.Downloading && s.spare(c) != "" {
+		s.sendOn(w, c)
+		return
+	}
 	wanted := awaitedEnd(c.URL.Query())
 	held, cancel := context.WithTimeout(c.Context(), longestHold)
 	defer cancel()
@@ -279,7 +310,7 @@ func (s *Server) serveSegment(w http.ResponseWriter, c call) {
 		return
 	}
 	download := link.Download{
-		Ref: c.feed.ID().Ref(int(seq), c.rung), Led: c.led, Player: c.player,
+		Ref: c.feed.ID().Ref(int(seq), c.rung), Led: c.led, Player: c.player, Movable: s.spare(c) != "",
 		First: int(index), Count: media.Parts, Said: link.Hints(cmcdOf(c.Request)),
 	}
 	if isPart {
@@ -291,6 +322,8 @@ func (s *Server) serveSegment(w http.ResponseWriter, c call) {
 	}
 	switch err := s.link.Serve(w, c.Request, c.viewer, c.PathValue("ticket"), download); {
 	case err == nil:
+	case errors.Is(err, link.ErrElsewhere):
+		s.sendOn(w, c)
 	case errors.Is(err, link.ErrWaiting):
 		tryLater(w, err.Error())
 	case errors.Is(err, link.ErrNoPlan): // players retry after a 5xx, but change down after a 4xx

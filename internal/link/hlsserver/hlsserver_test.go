@@ -155,8 +155,62 @@ func TestBugAPlayerWithNoNameIsNotSteeredToBeLedElsewhere(t *testing.T) {
 	m := &model{init: cmaf.MarkSwitchable(cmaftest.Header())}
 	get := m.open()
 	for _, query := range []string{"", "?folder=granted"} {
-		if got := get("good/camera/steering.json" + query).Body.String(); strings.Contains(got, granted) {
+		if got := get("good/camera/steering.json" + query).Body.String(); strings.Contains(got, granted) || strings.Contains(got, "m3u8") {
 			t.Errorf("steered by %s", got)
+		}
+	}
+}
+
+func TestBugEachPlayerThatPicksItsOwnRungHasItsNameInEveryAddress(t *testing.T) {
+	m := &model{init: cmaftest.Header()}
+	get := m.open()
+	m.publish(1, 5)
+	players := map[uint32]bool{0: true}
+	for _, playlist := range []string{"ladder.m3u8", "ladder.m3u8", "index.m3u8"} {
+		top := get("good/camera/" + playlist).Body.String()
+		folder := "2" + playerName.FindString(top)
+		steering := regexp.MustCompile(`SERVER-URI="(.*?)"`).FindStringSubmatch(top)[1]
+		for got, want := range map[string]string{
+			top: "\n" + folder + "/index.m3u8",
+			get("good/camera/" + steering).Body.String():               `"2":"https://l2/hls/good/camera/` + folder + "/index.m3u8",
+			get("good/camera/" + folder + "/index.m3u8").Body.String(): `HINT:TYPE=PART,URI="../../camera~000000000001/` + folder + "/6.0.m4s",
+		} {
+			if !strings.Contains(got, want) {
+				t.Errorf("no %s in\n%s", want, got)
+			}
+		}
+		if get("good/camera/" + folder + "/5.1.m4s"); m.last.Led || m.last.Ref.Rung != 2 || players[m.last.Player] {
+			t.Errorf("under %s the link served %+v", folder, m.last)
+		}
+		players[m.last.Player] = true
+	}
+}
+
+func TestBugADrainingLinkRedirectsAPlayerThatIgnoresSteering(t *testing.T) {
+	const folder, there = "good/camera/2_0000000a/", "https://l2/hls/good/camera/2_0000000a/"
+	for _, c := range []struct {
+		path        string
+		downloading bool
+		want        string
+	}{
+		{folder + "5.0.m4s?CMCD=bl%3D900", true, there + "5.0.m4s?CMCD=bl%3D900&sent-on=1"},
+		{folder + "index.m3u8?_HLS_msn=5", false, there + "index.m3u8?sent-on=1"},
+		{folder + "index.m3u8", true, ""}, // its next parts would be asked of a link that cannot send them
+		{folder + "index.m3u8?sent-on=1", false, ""},
+		{"good/camera/2/index.m3u8", false, ""},
+	} {
+		m := &model{standing: link.Standing{Draining: true, Downloading: c.downloading}, refusal: link.ErrElsewhere}
+		get := m.open()
+		m.publish(1, 5)
+		if got := get(c.path).Header().Get("Location"); got != c.want {
+			t.Errorf("%+v: sent to %q", c, got)
+		}
+	}
+	m := &model{}
+	get := m.open()
+	for path, want := range map[string]bool{folder + "5.m4s": true, folder + "5.m4s?sent-on=1": false, "good/camera/2/5.m4s": false} {
+		if get(path); m.last.Movable != want {
+			t.Errorf("%s was served as %+v", path, m.last)
 		}
 	}
 }
@@ -189,10 +243,10 @@ func TestADrainingLinkSteersPlayersToItsNeighbours(t *testing.T) {
 	for draining, want := range map[bool][]string{false: {"link-1", "link-2", "link-0"}, true: {"link-2", "link-0", "link-1"}} {
 		var got hls.Steering
 		m := &model{standing: link.Standing{Draining: draining}}
-		if err := json.NewDecoder(m.open()("good/camera/steering.json").Body).Decode(&got); err != nil {
+		if err := json.NewDecoder(m.open()("good/camera/steering.json?folder=0_0000000a").Body).Decode(&got); err != nil {
 			t.Fatal(err)
 		}
-		if !slices.Equal(got.Priority, want) || got.Clones[0].Replacement.URIs["3"] != "https://l2/hls/good/camera/3/index.m3u8" {
+		if !slices.Equal(got.Priority, want) || got.Clones[0].Replacement.URIs["3"] != "https://l2/hls/good/camera/3_0000000a/index.m3u8" {
 			t.Errorf("draining is %v: got %+v", draining, got)
 		}
 	}
@@ -378,7 +432,7 @@ func TestAnAddressKeepsTheTakeThatItNames(t *testing.T) {
 	if got := fmt.Sprint(m.served); got != "[camera~000000000002/5/0 camera~000000000001/5/0]" {
 		t.Errorf("served %s", got)
 	}
-	if steering := get("good/camera~000000000001/steering.json").Body.String(); !strings.Contains(steering, "l2/hls/good/camera~000000000001/") {
+	if steering := get("good/camera~000000000001/steering.json?folder=0_0000000a").Body.String(); !strings.Contains(steering, "l2/hls/good/camera~000000000001/") {
 		t.Errorf("steered by %s", steering)
 	}
 }
