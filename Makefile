@@ -15,6 +15,8 @@ RUNS ?= disks five random-7104 random-7105 fences outage long-faults lossy-fault
 # The newest release in the changelog, and then the commit. A release gives its own: make dist VERSION=1.2.3
 VERSION ?= $(shell sed -n 's/^## v\([0-9.]*\).*/\1/p' CHANGELOG.md | head -1)$(shell TZ=UTC git log -1 --date=format-local:%Y%m%d%H%M --format=+%cd.%h 2>/dev/null)
 
+PLAYER_MODULES = lab/demo/testdata/players/node_modules
+
 .PHONY: supply bugs desk dist test-install faults restart throughput promises page players bench hostile netem seeds simulate build up test lint fuzz web deps help
 
 build: ## Build bin/kestrel and bin/kestrel-lab
@@ -31,7 +33,7 @@ up: build ## Start a small hall to watch and to break; SOURCE=FILE|URL plays you
 test: deps build bin/golangci-lint bin/promtool ## Run the linters and the tests, or the packages that match ONLY, each on cores of its own; logs go to runs/test
 	tools/test test '$(ONLY)'
 
-bugs: deps build ## Run the test of every bug, mended or open, with no mark excusing any, and print each verdict
+bugs: deps build $(PLAYER_MODULES) ## Run the test of every bug, mended or open, with no mark excusing any, and print each verdict
 	@tools/install Xvfb vlc WebKitWebDriver
 	tools/test bugs '$(ONLY)'
 
@@ -89,11 +91,10 @@ test-install: bin/nfpm ## Install, change and upgrade a venue of containers with
 	go test -c -o bin/test-install/install.test ./lab/install
 	$$([ $$(id -u) = 0 ] || echo sudo) tools/test-install
 
-players: ## Have hls.js, Shaka, ffmpeg, mpv, VLC, GStreamer, Firefox and WebKitGTK, or those that match PLAYERS, play on full links; takes 6 cores
+players: $(PLAYER_MODULES) ## Have hls.js, Shaka, ffmpeg, mpv, VLC, GStreamer, Firefox and WebKitGTK, or those that match PLAYERS, play on full links; takes 6 cores
 	@tools/install go node npm ffmpeg chromium Xvfb mpv vlc gst-play-1.0 firefox-esr WebKitWebDriver
-	cd lab/demo/testdata/players && npm ci --no-audit --no-fund
 	@mkdir -p runs/players
-	cd lab/demo && go test -run 'TestPlayers|TestBugWebKitGTK' -players '$(PLAYERS)' -player-logs $(CURDIR)/runs/players
+	cd lab/demo && go test -v -run 'TestPlayers|TestBug(WebKitGTK|VLC|Shaka)' -players '$(PLAYERS)' -player-logs $(CURDIR)/runs/players
 
 throughput: ## Measure what one link carries for each core, with TLS, on a fast wire
 	@tools/install go
@@ -132,7 +133,7 @@ bin/nfpm: tools/nfpm/go.mod
 bin/promtool:
 	tools/promtool
 
-web/node_modules: web/package-lock.json
+web/node_modules $(PLAYER_MODULES): %/node_modules: %/package-lock.json
 	@tools/install node npm
-	cd web && npm ci --no-audit --no-fund
+	cd $* && npm ci --no-audit --no-fund
 	@touch $@

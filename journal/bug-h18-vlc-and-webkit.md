@@ -4,7 +4,7 @@ WebKitGTK is mended. **VLC is open.**
 
 ## How it showed
 
-`make players` always fails, since VLC's picture stands for about a second whenever the link changes its rung. The fan page in WebKitGTK paused after an
+`make players` always failed, since VLC's picture stands for about a second whenever the link changes its rung. The fan page in WebKitGTK paused after an
 underrun, unless the browser was allowed to play with sound.
 
 ## Cause
@@ -33,6 +33,22 @@ The library puts `muted` back after each change of rate. `make players` no longe
 For VLC, neither a tag in the playlist nor any of those options helps. Only one picture size for all rungs does. The encoder would then code six pictures of the top size,
 and the lowest rung would spread its 0.8 Mbit/s over that size, for every fan. We did not do that for one player. A VLC that opens one rung, as `2/index.m3u8`, never changes size.
 
+A second attempt began from VLC 3.0's source. `vout_update_format` in `src/input/decoder.c` asks for a new output as soon as the *decoder* meets another coded size, visible size, offset or aspect
+ratio, so cropping cannot hide a change. It does not wait for the pictures that are queued, and the decoder runs a second ahead. We tried to have VLC empty that queue first, again on a plain web server:
+
+| The change comes with | Pictures lost at each change, s |
+|---|---|
+| Parameter sets in the key frame, and one `avc3` init segment, as links send | 1.03 |
+| A new init segment | 1.03 |
+| That and a discontinuity, also with another sample entry so that the track is a new one | 0.87, and no picture that could be read for the next 9 s |
+| MPEG-TS | 1.0 |
+| MPEG-TS and a discontinuity | 0.87 |
+| The segment held back until about when it is to play, at five times from 0.4 s before to 0.6 s after | The picture stood for 3.8 to 4.7 s, since VLC waits for it before it plays the last one |
+
+A link could know VLC by its `User-Agent`, and lead it only among rungs of one size. But with no plan it must send the lowest, so that would be the lowest rung all evening, which `0/index.m3u8` already gives.
+
+`make players` now expects this one failure: VLC may break once for each change of rung that it was sent, for under 1.3 s. Any other break fails the command, and so does this one under `KESTREL_BUGS_FAIL=1`.
+
 Random use of the page amid faults had also stalled twice, for 17 and 45 s, on full cores. Those two were not traced. After the mends of the page and the phone, three runs of five minutes
 in Chromium had 114 rounds of faults, and the picture was back within 10 s after each.
 
@@ -43,7 +59,8 @@ None.
 ## Tests
 
 `TestBugAChangeOfRateLeavesTheSoundAsTheFanHadIt` in `web/player`, and `TestBugWebKitGTKPlaysOnAfterAnUnderrun` in the browser itself.
-`TestBugVLCPlaysOnAtAChangeOfRung` is marked as expected to fail. It runs wherever VLC is installed, as by `make bugs`.
+`TestBugVLCPlaysOnAtAChangeOfRung` is marked as expected to fail. It runs wherever VLC is installed.
+`make players` and `make bugs` install both players, and the tests then fail if one is missing. `make bugs` also fails if any test skips itself.
 
 ## Attacked
 

@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/operator"
 	"github.com/kestrel-fabric/kestrel/internal/record"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 	"github.com/kestrel-fabric/kestrel/lab/demo"
@@ -40,6 +41,8 @@ var (
 
 const chromium = "chromium --no-sandbox --no-first-run --proxy-server=127.0.0.1:1 --disable-gpu --enable-logging=stderr --window-size=640,600 --app="
 
+const miniBrowser = "/usr/lib/*/webkit2gtk-4.1/MiniBrowser"
+
 // Every player has its own defaults, but for where the picture and the sound go. In its command, PLAYLIST is a link's top
 // playlist, PAGE its fan page, and PAGES the folder testdata/players.
 var players = []struct{ name, command string }{
@@ -51,8 +54,8 @@ var players = []struct{ name, command string }{
 	{"GStreamer", `gst-launch-1.0 playbin3 uri=PLAYLIST audio-sink="fakesink sync=true" ` +
 		`video-sink="videoconvertscale ! video/x-raw,width=480,height=270 ! ximagesink"`},
 	{"Firefox", "firefox-esr --no-remote --profile $HOME --width 500 --height 600 PAGE"},
-	{"WebKitGTK", "env WEBKIT_DISABLE_COMPOSITING_MODE=1 /usr/lib/*/webkit2gtk-4.1/MiniBrowser " +
-		"--enable-write-console-messages-to-stdout=true --geometry=800x600 PAGE"},
+	{"WebKitGTK", "env WEBKIT_DISABLE_COMPOSITING_MODE=1 " + miniBrowser +
+		" --enable-write-console-messages-to-stdout=true --geometry=800x600 PAGE"},
 }
 
 // TestPlayers has other people's players watch a camera side by side, on full links. For the middle third of the time there
@@ -70,19 +73,21 @@ func TestPlayers(t *testing.T) {
 			continue
 		}
 		s := openScreen(t)
-		received := h.startPlayer(t, p.name, p.command, h.Venue.Links[i%len(h.Venue.Links)], s)
+		received := h.startPlayer(t, p.name, p.command, *playlistName, h.Venue.Links[i%len(h.Venue.Links)], s)
 		watching.Go(func() {
 			seen := s.watch(t.Context(), 30*time.Second, *playFor)
 			if err := s.save(filepath.Join(*playerLogs, p.name+".png")); err != nil {
 				t.Error(err)
 			}
 			verdict := "plays"
-			if seen.start == 0 || len(seen.breaks) > 0 {
+			if p.name == "VLC" && onlyH18(seen, int(received.rungChanges.Load())) {
+				verdict = "falls short at changes of rung, as expected while H18 is open"
+			} else if seen.start == 0 || len(seen.breaks) > 0 {
 				verdict = "FALLS SHORT"
 				t.Errorf("%s started after %.1f s (0 is never): %s", p.name, seen.start.Seconds(), strings.Join(seen.breaks, "; "))
 			}
 			rows[i] = fmt.Sprintf("%s\t%.1f\t%d\t%.2f\t%.1f\t%s\n", p.name, seen.start.Seconds(), len(seen.breaks), seen.longest.Seconds(),
-				float64(received.Load())*8e-6/time.Since(opened).Seconds(), verdict)
+				float64(received.bytes.Load())*8e-6/time.Since(opened).Seconds(), verdict)
 		})
 	}
 	time.Sleep(*playFor / 3)
@@ -98,12 +103,17 @@ func TestPlayers(t *testing.T) {
 	fmt.Printf("\nThe links sent %.0f%% of what they could. The machine's load is %.5s.\n\n", 100*h.fullness(t, opened), load)
 }
 
+// onlyH18 tells whether all that broke is what that bug explains: once for each change of rung, the second that VLC has decoded ahead.
+func onlyH18(seen showing, rungChanges int) bool {
+	return os.Getenv(knownbug.Unmarked) == "" && len(seen.breaks) > 0 && len(seen.breaks) <= rungChanges && seen.longest < time.Second+rebuffering
+}
+
 // playAlone has one of the players watch a camera on idle links for 22 s, early in which something happens.
-func playAlone(t *testing.T, name string, happens func(*hall)) showing {
+func playAlone(t *testing.T, name, playlist string, happens func(*hall)) showing {
 	h := openHallOnLoop(t, numberedFootage(t), loopSeconds, demo.Config{Ladder: thin, LinkKbps: 30_000})
 	s, seen := openScreen(t), make(chan showing, 1)
 	p := players[slices.IndexFunc(players, func(p struct{ name, command string }) bool { return p.name == name })]
-	h.startPlayer(t, p.name, p.command, h.Venue.Links[0], s)
+	h.startPlayer(t, p.name, p.command, playlist, h.Venue.Links[0], s)
 	rig.Eventually(t, func() error {
 		if _, ok := s.frame(); !ok {
 			return errors.New("there is no picture")
@@ -116,21 +126,28 @@ func playAlone(t *testing.T, name string, happens func(*hall)) showing {
 	return <-seen
 }
 
-func needPrograms(t *testing.T, names ...string) {
-	for _, name := range names {
-		if _, err := exec.LookPath(name); err != nil {
-			t.Skipf("this needs %s, which make players installs", name)
+// needPlayers is for a test that needs more than `make test` installs. `make players` and `make bugs` run it, and it then fails if a file is missing.
+func needPlayers(t *testing.T, patterns ...string) {
+	if *whichPlayers == "" && os.Getenv(knownbug.Unmarked) == "" {
+		t.Skip("this needs other people's players: make players, or make bugs")
+	}
+	for _, pattern := range append(patterns, "Xvfb") {
+		files, _ := filepath.Glob(pattern) // the patterns are well formed
+		if _, err := exec.LookPath(pattern); err != nil && files == nil {
+			t.Fatalf("%s is missing, which make players installs", pattern)
 		}
 	}
 }
 
 // With no controller the link leads a player from the top rung to the lowest, whose picture is smaller.
 func TestBugVLCPlaysOnAtAChangeOfRung(t *testing.T) {
-	needPrograms(t, "Xvfb", "vlc")
+	if exec.Command("sh", "-c", "command -v vlc && command -v Xvfb").Run() != nil { // where they are installed, `make test` runs this too
+		needPlayers(t, "vlc")
+	}
 	if knownbug.MayFail(t, "H18") {
 		return
 	}
-	seen := playAlone(t, "VLC", func(h *hall) {
+	seen := playAlone(t, "VLC", "index.m3u8", func(h *hall) {
 		for _, controller := range h.Venue.Controllers {
 			rig.Must(t, h.Kill(controller.Name))
 		}
@@ -142,10 +159,8 @@ func TestBugVLCPlaysOnAtAChangeOfRung(t *testing.T) {
 
 // The page has been catching up with the camera, at another rate, when its links go for longer than its buffer lasts.
 func TestBugWebKitGTKPlaysOnAfterAnUnderrun(t *testing.T) {
-	if *whichPlayers == "" && os.Getenv(knownbug.Unmarked) == "" {
-		t.Skip("this needs WebKitGTK: make players, or make bugs")
-	}
-	seen := playAlone(t, "WebKitGTK", func(h *hall) {
+	needPlayers(t, miniBrowser)
+	seen := playAlone(t, "WebKitGTK", "", func(h *hall) {
 		for _, link := range h.Venue.Links {
 			rig.Must(t, h.Kill(link.Name))
 		}
@@ -159,28 +174,76 @@ func TestBugWebKitGTKPlaysOnAfterAnUnderrun(t *testing.T) {
 	}
 }
 
-// startPlayer gives a player a ticket and a door of its own, and counts the bytes that it gets from the links.
-func (h *hall) startPlayer(t *testing.T, name, command string, link venue.Link, s *screen) (received *atomic.Int64) {
+// Shaka follows no steering to a link that the top playlist does not list. Its link is drained, and later switched off.
+func TestBugShakaLeavesADrainedLink(t *testing.T) {
+	needPlayers(t, "chromium", "testdata/players/node_modules/shaka-player")
+	seen := playAlone(t, "Shaka", "ladder.m3u8", func(h *hall) {
+		h.drain(t, "L0")
+		time.Sleep(8 * time.Second)
+		rig.Must(t, h.Kill("L0"))
+	})
+	if seen.start == 0 || seen.longest > time.Second {
+		t.Errorf("it started after %.1f s (0 is never): %s", seen.start.Seconds(), strings.Join(seen.breaks, "; "))
+	}
+}
+
+// drain does what the console's button does.
+func (h *hall) drain(t *testing.T, link string) {
+	address := serve(t, h.Console()) + "/api/v1/links/" + link + "/drain"
+	var wish operator.Drain
+	_, text := get(address)
+	rig.Must(t, json.Unmarshal([]byte(text), &wish))
+	wish.Drain = true
+	body, err := json.Marshal(wish)
+	rig.Must(t, err)
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, address, bytes.NewReader(body))
+	rig.Must(t, err)
+	request.Header.Set("Content-Type", "application/json")
+	response, err := http.DefaultClient.Do(request)
+	rig.Must(t, err)
+	defer response.Body.Close()
+	if response.StatusCode >= http.StatusMultipleChoices {
+		t.Fatalf("the drain was answered with %s", response.Status)
+	}
+}
+
+// delivery counts what a player gets from the links.
+type delivery struct {
+	bytes, rungChanges atomic.Int64
+	bitrate            atomic.Value // of the last video
+}
+
+func (d *delivery) note(bitrate string) {
+	if bitrate == "" {
+		return
+	}
+	if last := d.bitrate.Swap(bitrate); last != nil && last != bitrate {
+		d.rungChanges.Add(1)
+	}
+}
+
+// startPlayer gives a player a ticket and a door of its own.
+func (h *hall) startPlayer(t *testing.T, name, command, playlist string, link venue.Link, s *screen) *delivery {
 	log, err := os.Create(filepath.Join(*playerLogs, name+".log"))
 	rig.Must(t, err)
 	t.Cleanup(func() { _ = log.Close() })
-	opened, inside := time.Now(), h.Door()
+	opened, inside, received := time.Now(), h.Door(), new(delivery)
 	door := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		asked := time.Since(opened)
 		defer func() { // also of a response that is cut short
+			received.note(w.Header().Get("CMSD-Static"))
 			fmt.Fprintf(log, "door: %.2f to %.2f s %s %s %s\n", asked.Seconds(), time.Since(opened).Seconds(),
 				r.URL.RequestURI()[strings.LastIndex(r.URL.Path, "/camera1")+1:], w.Header().Get("CMSD-Static"), w.Header().Get("CMSD-Dynamic"))
 		}()
 		inside.ServeHTTP(w, r)
 	}))
-	received = new(atomic.Int64)
-	door.Listener = countingListener{door.Listener, received}
+	door.Listener = countingListener{door.Listener, &received.bytes}
 	door.Start()
 	t.Cleanup(door.Close)
 
 	ticket := h.ticket(t)
 	cmd := exec.Command("sh", "-c", "exec "+strings.NewReplacer(
-		"PLAYLIST", fmt.Sprintf("%s/%s/hls/%s/camera1/%s", door.URL, link.Name, ticket, *playlistName),
+		"PLAYLIST", fmt.Sprintf("%s/%s/hls/%s/camera1/%s", door.URL, link.Name, ticket, playlist),
 		"PAGES", serve(t, http.FileServer(http.Dir("testdata/players"))),
 		"PAGE", fmt.Sprintf("%s/%s/#ticket=%s", door.URL, link.Name, ticket),
 	).Replace(command))

@@ -97,7 +97,7 @@ func TestBugAPlaylistCarriesOnWhenTheEncoderRestarts(t *testing.T) {
 // docs/players.md: across an encoder's restart ffmpeg "decodes on" if the take is switchable, as those of `kestrel camera` are.
 func TestBugFfmpegPlaysOnWhenTheEncoderRestarts(t *testing.T) {
 	if _, err := exec.LookPath("ffmpeg"); err != nil {
-		t.Skip("no ffmpeg")
+		t.Fatal("this needs ffmpeg, which make deps installs")
 	}
 	h := fansOpen(t, fansSetup{links: 2, ladder: plan.Ladder{100, 180}, realVideo: true})
 	film := func() {
