@@ -10,6 +10,8 @@ The name passed to any take that moved on while its holder had stood still for 6
 
 ## Fix
 
+This has since been replaced by [a time in each statement](bug-n-phone-10-old-footage-goes-on.md), which has none of its cost.
+
 Such a take gets the name only once every link that has spoken of the feed names it. An honest link objects by naming another take, or by lacking the viewing's.
 
 ## Cost

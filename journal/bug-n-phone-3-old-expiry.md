@@ -10,6 +10,8 @@ The phone took every removal to be final. Only a withdrawal is.
 
 ## Fix
 
+This has since been replaced by [a time in each statement](bug-n-phone-10-old-footage-goes-on.md), which has none of its cost.
+
 A replay's expiry is kept beside its statement, and ends only a viewing that has had nothing to play for 2 s.
 
 ## Cost

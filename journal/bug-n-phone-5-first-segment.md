@@ -8,15 +8,19 @@ A liar that is nearer than the honest links answers a tap with an old take. The 
 
 An old statement is as well signed as a new one, and a phone has no clock that it shares with the origins.
 
-## What was tried
+## Fix
 
-It is open, and no fix was built. Until another link answers, a phone gets the very bytes that it would have got from an honest link when that footage was new. So it would have to wait for every link,
-and then one silent link would put off every tap, or go by its wall clock, and then a phone whose clock is wrong would play nothing. Either breaks the promise of a picture after one round trip.
+Statements have [a time](bug-n-phone-10-old-footage-goes-on.md), and the phone keeps the latest that it has seen of any feed. Each link sends one when it connects. A viewing does not play as live a camera whose statement is 6 s older than that.
+The phone also counts on from it by its monotonic clock. That is a guess, so a statement that is old only by the count waits for the other links' answers, or 0.5 s. A fresh statement waits for nothing.
+
+A phone that has seen no later statement gets the very bytes that an honest link sent when the footage was new, and has no wall clock that it can trust. [The threat model](../docs/threat-model.md#what-is-not-defended) has that boundary.
 
 ## Cost
 
-None.
+If the origins' time has fallen behind the phone's count, as after an outage with their clocks set back, each tap on a camera waits for the slowest link, 0.5 s at most. A camera whose origin is behind another,
+which no link has shown it, starts once the phone has.
 
 ## Tests
 
-`TestBugATapShowsNoOldFootageThoughALiarAnswersFirst`, which is marked as expected to fail.
+`TestBugATapShowsNoOldFootageThoughALiarAnswersFirst`, `TestBugATapShowsNoFootageThatWasFilmedWhileThePhoneWasIdle`, `TestBugOldFootageIsNotShownOfACameraThatAnHonestLinkDoesNotHave`,
+`TestBugOldFootageOfAnUnusedCameraStopsOnceAnHonestLinkHasConnected`, `TestATapOnACameraWaitsForNoSlowLink` and `TestALinksLatestStatementCostsOneCheckAndCountsOnlyIfSigned`.

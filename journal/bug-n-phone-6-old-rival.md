@@ -11,6 +11,8 @@ An origin raises a take's order above its rivals' only in memory. After a restar
 
 ## Fix
 
+This has since been replaced by [a time in each statement](bug-n-phone-10-old-footage-goes-on.md), which has none of its cost.
+
 The take that has the name, and has been filmed since an origin started, has that origin's starting time for a floor too.
 
 ## Cost

@@ -8,15 +8,23 @@ The camera's take has a lower order than one from before the loss, which a liar 
 
 A take's order comes from the origins' disks and clocks. With both gone, nothing signed says which take is the later.
 
-## What was tried
+## Fix
 
-It is open, and no fix was built. The phone cannot mend it alone: it would get the same bytes if the link with the higher order were the honest one, and the other the thief of an old take.
-The origins could, by learning the highest order from the statements that honest links still hold, and signing above it. That needs a new message from links to origins.
+Statements have [a time](bug-n-phone-10-old-footage-goes-on.md) that origins put forward to any signed statement that they are shown. Links keep the latest on their disks, and phones keep it in memory.
+So the camera's statements are soon later than all that a thief has kept, whatever the takes' orders.
+
+## What is left
+
+If every honest link has lost its disk too, only the thief knows how far the time had got. A phone passes each of its statements on, and the origins catch up with it, which mends a take that is only named.
+But footage that is shown at its own pace stays level with the camera, and wins by its order. Origins cannot leap beyond what they are shown: that is just what the other origin's present statements look like,
+so a link could make the two leap over each other without end. An origin could instead sign a number that the phone has drawn, which needs a call from phones to origins, and was not built.
+It ends when an origin's clock is put right, or when the origins' key is replaced.
 
 ## Cost
 
-None.
+For 6 s after such a restart the old take still counts as on the air, and for 10 s more if the links lost their power too.
 
 ## Tests
 
-`TestBugATakeFromBeforeTheClocksWereSetBackKeepsNobodyFromTheCamera`, which is marked as expected to fail.
+`TestBugTheOriginsTimeOutlastsTheirDisksAndTheirClocks`, `TestBugAnOriginSignsNothingEarlierThanWhatItIsShown`, `TestBugATakeFromBeforeTheClocksWereSetBackKeepsNobodyFromTheCameraIfALinkRemembers`
+and `TestALiveViewingOutlastsTheLossOfTheOriginsTime`. One case of `TestBugATakeFromBeforeTheClocksWereSetBackKeepsNobodyFromTheCamera` shows what is left, and is marked as expected to fail.

@@ -8,15 +8,15 @@ The honest link brings the signed expiry, and the viewing plays on from the othe
 
 Since [N-phone-3](bug-n-phone-3-old-expiry.md), an expiry ends only a viewing that has stalled. A replay can come back after its expiry, and nothing signed says which of the two came last.
 
-## What was tried
+## Fix
 
-It is open. Believing the expiry is N-phone-3 again, which is worse: it stops fans who could watch, where this shows true video that nobody asked to have removed.
-A fix needs a replay that comes back to be signed as later than its expiry, by an origin that has forgotten that expiry. None was built.
+A replay's statement and its expiry each have [a time](bug-n-phone-10-old-footage-goes-on.md), and the later counts. An origin that has forgotten an expiry signs the replay anew when it tells a link of it.
+An expiry ends a viewing as soon as the working links have answered.
 
 ## Cost
 
-None.
+Two links may have statements of one replay from different times, so a tap on it can cost a check for each link.
 
 ## Tests
 
-`TestBugAnExpiredReplayEndsThoughOneLinkGoesOnServingIt`, which is marked as expected to fail.
+`TestBugAnExpiredReplayEndsThoughOneLinkGoesOnServingIt`, `TestAnOldExpiryEndsNoReplayBeforeASlowLinkHasAnswered` and `TestALinkThatIsToldOfAReplayHasALaterWordThanAnEarlierExpiry`.

@@ -26,7 +26,7 @@ Links no longer reckon the origins' window for themselves.
 | Origins restart with nothing | A take's order is at least the time at which they learned of it. |
 | They do so with their clocks set back | The new take has a lower order. It gets the name when it moves on while the old one has stood still for 6 s. |
 
-Without the last rule, an honest hall whose clocks went back would stay dark. It [waits until the links agree](bug-n-phone-2-old-footage-in-a-break.md).
+The last three rows have since been replaced by [a time in each statement](bug-n-phone-10-old-footage-goes-on.md). Without the last rule, an honest hall whose clocks went back would stay dark. It [waits until the links agree](bug-n-phone-2-old-footage-in-a-break.md).
 
 A statement is signed once a segment, and not once a part, since a browser takes milliseconds over each signature. It has the form of a part's header, so clients check one kind of signature, and the proofs of withdrawals on links' disks stay good.
 

@@ -26,5 +26,5 @@ A replay that the origins have lost, as an unconfirmed one after a power cut, ha
 ## Attacked
 
 An independent review mended [old footage in a camera's break](bug-n-phone-2-old-footage-in-a-break.md) and [the wait for a lost replay](bug-n-phone-4-lost-replay.md).
-[A tap's first segment](bug-n-phone-5-first-segment.md) can still be old. The tests give the old take the lowest order, as an origin would have: a liar can show a take at any time, but cannot sign it anew.
+[A tap's first segment](bug-n-phone-5-first-segment.md) could still be old. The tests give the old take the lowest order, as an origin would have: a liar can show a take at any time, but cannot sign it anew.
 Origins did [give an old take the higher order](bug-n-phone-6-old-rival.md) in one case, which is mended.

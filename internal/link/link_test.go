@@ -38,6 +38,10 @@ func (*oneSegment) Expects(media.Ref) bool              { return true }
 func (*oneSegment) Weight(media.ID, int) float64        { return 1 }
 func (*oneSegment) Fetch(time.Duration, media.Ref) bool { return true }
 
+func (*oneSegment) Latest() []byte { return nil }
+
+func (*oneSegment) Offer([]byte) {}
+
 func (*oneSegment) Statement(media.ID) []byte { return nil }
 
 func (*oneSegment) Feed(string) proto.Feed {

@@ -41,6 +41,8 @@ func (o *origin) accept(ctx context.Context, conn *relay.Conn) (hear func(proto.
 			o.look(func(time.Time) { c.forget(m.Ref) })
 		case *proto.Recall:
 			o.recall(m.Withdrawn)
+		case *proto.Latest:
+			o.shown(m.Statement)
 		case *proto.Fetch:
 			if o.fetch(c, *m) != catalog.OnDisk {
 				return
@@ -142,6 +144,17 @@ func (o *origin) supplyWaiting(now time.Time) {
 			}
 		}
 		c.waiting = still
+	}
+}
+
+// shown takes a link's word for the origins' time, if an origin has signed it.
+func (o *origin) shown(signed []byte) {
+	s, behind := media.ReadStatement(signed), false
+	if o.look(func(now time.Time) { behind = o.catalog.Behind(now, s) }); !behind {
+		return
+	}
+	if _, err := media.OpenHeader(signed, o.node.Keys.ManifestKeys()); err == nil {
+		o.look(func(now time.Time) { o.catalog.Shown(now, s) })
 	}
 }
 

@@ -85,7 +85,8 @@ func (w *world) film() map[string]float64 {
 		var statement []byte
 		for at := media.Position(0); began+media.Position(0).Until(at+1) < zero+scenario.Duration(w.scenario.DurationS); at++ {
 			if front := (at + 1).Seq(); at == 0 || front > at.Seq() {
-				statement = w.contents.state(&media.Statement{ID: d.ID(), Kind: media.Live, Front: front, Oldest: max(0, front-window)})
+				asOf := media.Instant(0).Add(time.Hour + began + media.Position(0).Until(at+1))
+				statement = w.contents.state(&media.Statement{ID: d.ID(), Kind: media.Live, AsOf: asOf, Front: front, Oldest: max(0, front-window)})
 			}
 			w.make(film{d, at, at + 1, began + media.Position(0).Until(at+1), statement})
 		}

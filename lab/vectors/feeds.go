@@ -77,7 +77,9 @@ func feedAt(name string, now time.Duration) proto.Feed {
 func statementAt(id media.ID, now time.Duration, removal media.Removal) []byte {
 	feed := feedAt(id.Feed, now)
 	s := media.Statement{ID: id, Kind: feed.Kind, Removal: removal, Order: uint64(id.Take) - 3*uint64(id.Take/(take+2)), Front: feed.End.Seq()}
+	s.AsOf = media.MaxInstant.Add(now - time.Hour)
 	if feed.Kind == media.Live {
+		s.AsOf = s.AsOf.Add(min(0, (time.Duration(id.Take)+1-time.Duration(take))*restartEvery-now))
 		var held []int
 		for seq := feed.Oldest; seq < s.Front; seq++ {
 			if seq%9 > 1 {

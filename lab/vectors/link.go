@@ -226,6 +226,13 @@ func (l *link) welcome() {
 		welcome.Ladder = plan.Ladder{0, 50, 100, 200, 400}[:l.IntN(6)]
 	}
 	l.say(welcome)
+	for range l.IntN(3) { // from an origin whose time is ahead, now and then
+		latest := statementAt(media.ID{Feed: replay, Take: take}, l.now+l.between(-20*time.Second, 9*time.Second), media.Kept)
+		if l.fault == altersStatements {
+			latest[len(latest)-1]++
+		}
+		l.say(&proto.Latest{Statement: latest})
+	}
 	l.sayStatus()
 }
 

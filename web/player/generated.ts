@@ -40,7 +40,9 @@ export enum Kind {
   Live = 1,
   Replay = 2,
 }
-export const MAX_GAPS = 6;
+export const MAX_GAPS = 5;
+export const MAX_ORDER = 9007199254740991;
+export const RESTATED = 4000000000;
 export const MAX_TAKE = 281474976710655;
 export const OFF_AIR = 6000000000;
 
@@ -143,6 +145,9 @@ export const Welcome = c.message(
   c.record({ version: c.count, link: c.upTo(65535), ladder: c.list(16, c.count) }),
 );
 export type Welcome = c.Value<typeof Welcome>;
+
+export const Latest = c.message("latest", 9, c.record({ statement: c.blob(2048) }));
+export type Latest = c.Value<typeof Latest>;
 
 export const Status = c.message(
   "status",

@@ -2,6 +2,7 @@
 import { type Codec, Malformed, Reader, blob } from "./coder";
 import {
   Hello,
+  Latest,
   MAX_LINK_FRAME,
   MAX_PHONE_FRAME,
   Piece,
@@ -12,11 +13,11 @@ import {
   Welcome,
 } from "./generated";
 
-export type FromPhone = Hello | Report | Subscription;
-export type FromLink = Welcome | Status | Piece;
+export type FromPhone = Hello | Report | Subscription | Latest;
+export type FromLink = Welcome | Latest | Status | Piece;
 
-const WRITERS = { hello: Hello, report: Report, subscription: Subscription };
-const READERS = [Welcome, Status, Piece];
+const WRITERS = { hello: Hello, report: Report, subscription: Subscription, latest: Latest };
+const READERS = [Welcome, Latest, Status, Piece];
 
 /** Makes one frame. */
 export function encode(messages: FromPhone[]): Uint8Array<ArrayBuffer> {

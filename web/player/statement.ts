@@ -1,12 +1,15 @@
 // What an origin signs of a take, as in internal/core/media/statement.go.
-import { Kind, MAX_GAPS, Removal } from "./generated";
+import { Kind, MAX_GAPS, MAX_ORDER, RESTATED, Removal } from "./generated";
 import { readHeader } from "./header";
+import type { Duration } from "./plan";
 
 export interface Statement {
   feed: string;
   take: number;
   kind: Kind;
   removal: Removal;
+  /** In milliseconds of the origins' time. */
+  asOf: number;
   order: number;
   front: number;
   oldest: number;
@@ -22,12 +25,13 @@ export function readStatement(signed: Uint8Array): Statement | undefined {
   const [feed, ...suffix] = h.feed.split("/");
   const removal = SUFFIXES.indexOf(suffix.join("/"));
   if (removal < 0) return undefined;
-  const s: Statement = { feed, take: h.take, kind: h.seq, removal, order: 0, front: 0, oldest: 0, gaps: [] };
-  if (removal !== Removal.Kept) return s;
+  const s: Statement = { feed, take: h.take, kind: h.seq, removal, asOf: 0, order: 0, front: 0, oldest: 0, gaps: [] };
   const view = new DataView(Uint8Array.of(...h.start, ...h.digest).buffer);
+  if (removal !== Removal.Withdrawn) s.asOf = Math.min(Number(view.getBigUint64(0)), MAX_ORDER);
+  if (removal !== Removal.Kept) return s;
   [s.kind, s.front] = [h.length > 0 ? Kind.Replay : Kind.Live, h.seq];
-  [s.order, s.oldest] = [Number(view.getBigUint64(0)), view.getUint32(8)];
-  for (let at = 12; s.gaps.length < MAX_GAPS && view.getUint32(at) > 0; at += 8) {
+  [s.order, s.oldest] = [Number(view.getBigUint64(8)), view.getUint32(16)];
+  for (let at = 20; s.gaps.length < MAX_GAPS && view.getUint32(at) > 0; at += 8) {
     s.gaps.push({ from: view.getUint32(at), to: view.getUint32(at + 4) });
   }
   return s;
@@ -39,5 +43,14 @@ export const heldFrom = (s: Statement, seq: number): number =>
 
 const held = (s: Statement) => s.gaps.reduce((left, { from, to }) => left - (to - from), s.front - s.oldest);
 
-export const outdates = (s: Statement, other: Statement): boolean =>
-  (s.removal - other.removal || s.front - other.front || held(s) - held(other) || s.order - other.order) > 0;
+/** The origins' time so much later. */
+export const later = (asOf: number, by: Duration): number => asOf + Math.trunc(by / 1e6);
+
+export function outdates(s: Statement, other: Statement): boolean {
+  const either = (removal: Removal) => s.removal === removal || other.removal === removal;
+  let by = s.asOf - other.asOf;
+  if (either(Removal.Withdrawn)) return s.removal > other.removal;
+  if (either(Removal.Expired)) return (by || other.removal - s.removal) > 0;
+  if (s.kind === Kind.Live) by = Math.trunc(by / later(0, RESTATED));
+  return (s.front - other.front || held(s) - held(other) || s.order - other.order || by) > 0;
+}

@@ -41,6 +41,7 @@ func (l Limits) seqBytes() (bytes int) {
 // Tick does what falls due with time. It is called several times a second, with the limits as they now are.
 func (c *Catalog) Tick(now time.Time, limits Limits) {
 	c.config.Limits = limits
+	c.putForward(now, media.InstantOf(now))
 	c.inform(now)
 	for _, t := range slices.Clone(c.kept) {
 		if t.Kind == media.Live && now.Sub(t.active) > media.Abandoned && c.find(media.ID{Feed: t.Feed}) != t {

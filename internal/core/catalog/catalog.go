@@ -8,7 +8,7 @@
 //   - Only a replay's short name is agreed on. It is settled when every origin has saved the claim (peers.go).
 //   - Replays expire in the order of a logical clock (bounds.go).
 //
-// Times are readings of a monotonic clock. A Catalog is not safe for concurrent use.
+// Times are readings of a monotonic clock, and their wall clock is only a floor for statements (statement.go). A Catalog is not safe for concurrent use.
 package catalog
 
 import (
@@ -58,6 +58,7 @@ type Catalog struct {
 	config  Config
 	started time.Time
 	clock   uint64 // the highest stamp of any replay known
+	time    timeline
 
 	feeds map[string][]*take // every take, removed or not
 	kept  []*take            // those that are not removed
@@ -94,6 +95,8 @@ type take struct {
 	leaving []*set
 	newest  time.Time // when its newest seq was published, by any origin
 	active  time.Time // when it was first known, or last gained a part
+	// filmed is when a live take last gained video, in the origins' time as it then stood. So putting that forward makes no old take seem new.
+	filmed media.Instant
 
 	// outdated has the size of each seq that is on the disk with another ladder's rungs. Those are not served, but take room.
 	outdated map[int]int
@@ -148,6 +151,7 @@ func (s *set) held() bool { return s != nil && s.state != absent }
 // New returns an empty catalog. What is on the disk comes by Restore and RestoreSet, and then Loaded.
 func New(now time.Time, config Config) *Catalog {
 	c := &Catalog{config: config, started: now, awaitsDisk: true, feeds: map[string][]*take{}}
+	c.time = timeline{max(0, media.InstantOf(now)), now, now}
 	for _, name := range config.Peers {
 		c.peers = append(c.peers, &peer{name: name})
 	}
@@ -230,9 +234,6 @@ func (c *Catalog) changed(t *take) {
 	if !isKept(t) && t.sets != nil {
 		c.release(t)
 	}
-	if isReplay(t) || !isKept(t) {
-		t.Proof = c.sign(t, t.Description.Statement())
-	}
 	if t.Kind == media.Replay || !isKept(t) { // a live take is not saved: its encoder declares it again
 		c.rewrite(t)
 	}
@@ -269,7 +270,7 @@ func (c *Catalog) know(now time.Time, t *take, a media.Announcement) *set {
 	s = &set{Announcement: a, take: t, rungs: make([]*media.Segment, len(a.Sizes)), heldBy: make([]int, len(c.peers)), failedAt: make([]bool, len(c.peers))}
 	t.sets[a.Seq], c.lacking = s, append(c.lacking, s)
 	if t.Kind == media.Live {
-		if c.stir(now, t, a.Seq); a.Born.After(t.newest) {
+		if c.stir(now, t, a); a.Born.After(t.newest) {
 			t.newest = a.Born
 		}
 		t.trim(now, c.window())

@@ -78,7 +78,7 @@ func (c *Catalog) extend(now time.Time, t *take, a media.Announcement, rungs []*
 	if t.sets[a.Seq] != nil || a.Parts() <= had { // a peer may have the whole, which these can be checked against only when whole
 		return
 	}
-	c.stir(now, t, a.Seq)
+	c.stir(now, t, a)
 	if t.begun[a.Seq] = (&begunSeq{a, rungs}); len(t.begun) > maxBegun {
 		delete(t.begun, slices.Min(slices.Collect(maps.Keys(t.begun))))
 	}
@@ -99,9 +99,9 @@ func (b *begunSeq) parts() int {
 }
 
 // stir notes that a live take has gained video.
-func (c *Catalog) stir(now time.Time, t *take, seq int) {
+func (c *Catalog) stir(now time.Time, t *take, a media.Announcement) {
 	if now.Sub(t.active) >= media.OffAir {
 		c.describe(t) // subscribers may have forgotten it
 	}
-	t.active, t.front = now, max(t.front, seq)
+	t.active, t.front, t.filmed = now, max(t.front, a.Seq), max(t.filmed, c.time.at(a.Born))
 }

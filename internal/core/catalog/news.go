@@ -97,6 +97,9 @@ func (c *Catalog) tell(s *subscription) {
 }
 
 func (c *Catalog) tellFeed(s *subscription, takes []*take) {
+	for _, t := range takes {
+		c.prove(t)
+	}
 	for _, t := range takes[min(1, len(takes)):] { // a peer must know of every rival before it hears that one is saved
 		s.Describe(t.Description, false)
 	}
@@ -122,6 +125,7 @@ func (c *Catalog) told(feed string) []*subscription {
 }
 
 func (c *Catalog) describe(t *take) {
+	c.prove(t)
 	if !c.open {
 		c.postpone(t.Feed)
 	}

@@ -57,6 +57,7 @@ func (c *Catalog) Lost(now time.Time, from int) {
 // Described takes in a peer's description. It fails if the peer has other media under the same full name, which takes
 // an encoder that has broken the rule to draw a new take.
 func (c *Catalog) Described(now time.Time, from int, d media.Description, saved bool) error {
+	c.Shown(now, media.ReadStatement(d.Proof))
 	if d.Kind == media.Replay && d.Removal == media.Kept && c.peers[from].listing && c.find(d.ID()) == nil {
 		// It may be older than those that were made here meanwhile. The peer stamps those above it, unless it loses its disk first.
 		for _, t := range c.ownPending() {
@@ -112,6 +113,8 @@ func (c *Catalog) settle(t *take) {
 
 // Announced takes in a peer's announcement. It fails as Described does.
 func (c *Catalog) Announced(now time.Time, from int, a media.Announcement) error {
+	c.Shown(now, media.ReadStatement(a.Statement))
+	a.Statement = nil
 	t, p := c.find(a.ID), c.peers[from]
 	if t == nil || !isKept(t) || a.Seq < t.floor {
 		return nil

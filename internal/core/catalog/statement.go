@@ -3,25 +3,98 @@ package catalog
 import (
 	"reflect"
 	"slices"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 )
 
 // Phones believe of a take only what an origin has signed (media.Statement). A replay's statement, and a removed take's, goes
 // with its description. A live take's goes with each announcement, and changes once a segment.
+//
+// A stolen link may hold any statement that was ever signed, so a new one must be later than all of those. The origins' time
+// therefore runs with the monotonic clock, and is only ever put forward: to the wall clock, and to any statement that a peer or a
+// link shows. Links keep the latest on their disks. Only a signed time counts, so no link can put it past what some origin has read.
+
+const (
+	// restateAfter is the age at which a replay's statement is signed anew, if it is to be told. A link that is told of a replay
+	// thus has a later word than any expiry that this origin has forgotten or missed.
+	restateAfter = 10 * time.Second
+	// retellAfter is how far the time must be put forward for links to be told everything again.
+	retellAfter = time.Second
+)
+
+// timeline turns readings of the monotonic clock into the origins' time.
+type timeline struct {
+	setTo media.Instant
+	setAt time.Time
+	now   time.Time // the last Tick, or setAt if that is later
+}
+
+func (l *timeline) at(t time.Time) media.Instant { return max(0, l.setTo.Add(t.Sub(l.setAt))) }
+
+// Behind tells whether a statement is later than the origins' time here, which saves checking its signature if it is not.
+func (c *Catalog) Behind(now time.Time, s *media.Statement) bool {
+	return s != nil && s.AsOf > c.time.at(now) && s.AsOf <= media.MaxInstant
+}
+
+// Shown takes in a statement that an origin has signed, or nil.
+func (c *Catalog) Shown(now time.Time, s *media.Statement) {
+	if c.Behind(now, s) {
+		c.putForward(now, s.AsOf)
+	}
+}
+
+func (c *Catalog) putForward(now time.Time, to media.Instant) {
+	was := c.time.at(now)
+	if c.time.now = now; to > was {
+		c.time.setTo, c.time.setAt = to, now
+	}
+	if to < was.Add(retellAfter) {
+		return
+	}
+	for _, t := range c.kept {
+		for _, s := range c.subscriptions {
+			if s.link && isReplay(t) {
+				s.postpone(t.Feed)
+			}
+		}
+	}
+}
 
 // stated is the last statement that was signed of a take.
 type stated struct {
 	*media.Statement
 	signed []byte
-	order  uint64 // of a live take, which outlasts its removal
 }
 
-func (c *Catalog) sign(t *take, s *media.Statement) []byte {
-	if c.config.Sign != nil && !reflect.DeepEqual(s, t.stated.Statement) {
-		t.stated.Statement, t.stated.signed = s, c.config.Sign(s)
+// sign signs a statement, unless the last one says the same and is no earlier than some time.
+func (c *Catalog) sign(t *take, s *media.Statement, since media.Instant) []byte {
+	if last := t.stated.Statement; last != nil && last.AsOf >= since {
+		then := *s
+		if then.AsOf = last.AsOf; reflect.DeepEqual(&then, last) {
+			return t.stated.signed
+		}
+	}
+	if c.config.Sign != nil {
+		t.stated = stated{s, c.config.Sign(s)}
 	}
 	return t.stated.signed
+}
+
+// prove brings up to date the statement that goes with a take's description.
+func (c *Catalog) prove(t *take) {
+	if isLive(t) && isKept(t) {
+		return
+	}
+	s, since := t.Description.Statement(), media.Instant(0)
+	if s.Removal != media.Withdrawn {
+		s.AsOf = c.time.at(c.time.now)
+		since = max(c.time.setTo, s.AsOf.Add(-restateAfter))
+	}
+	if last := t.stated.Statement; s.Removal == media.Expired && last != nil && last.Removal == media.Kept {
+		s.AsOf = max(s.AsOf, last.AsOf+1)
+	}
+	t.Proof = c.sign(t, s, since)
 }
 
 // statement is the one that goes with a take's announcements.
@@ -29,12 +102,12 @@ func (c *Catalog) statement(t *take) []byte {
 	if !isLive(t) || !isKept(t) {
 		return nil
 	}
-	s := &media.Statement{ID: t.ID(), Kind: media.Live, Order: c.rank(t), Front: t.front}
+	s := &media.Statement{ID: t.ID(), Kind: media.Live, AsOf: t.filmed, Order: t.Stamps.High, Front: t.front}
 	if t.sets[t.front] != nil {
 		s.Front++
 	}
 	s.Hold(slices.DeleteFunc(t.seqs(), func(seq int) bool { return !c.offered(t.sets[seq]) }))
-	return c.sign(t, s)
+	return c.sign(t, s, s.AsOf.Add(-media.Restated)+1)
 }
 
 // offered tells whether a link can get a live seq here, or from a peer that is in touch.
@@ -45,23 +118,4 @@ func (c *Catalog) offered(s *set) bool {
 		}
 	}
 	return s.held()
-}
-
-// rank is a live take's Order. That is its stamp, until the feed's name comes back to it from a later encoder that has gone
-// silent: it then rises above that one's. Origins that have restarted know of no such rival, so the time at which the take was
-// declared is a floor. So is the time of the restart, for a take that has the name and has been filmed since.
-func (c *Catalog) rank(t *take) uint64 {
-	t.stated.order = max(t.stated.order, t.Stamps.High, uint64(max(0, t.Created.UnixMilli())))
-	if c.find(media.ID{Feed: t.Feed}) != t {
-		return t.stated.order
-	}
-	if t.newest.After(c.started) {
-		t.stated.order = max(t.stated.order, uint64(max(0, c.started.UnixMilli())))
-	}
-	for _, rival := range c.feeds[t.Feed] {
-		if rival != t && !rival.newest.IsZero() {
-			t.stated.order = max(t.stated.order, rival.stated.order+1)
-		}
-	}
-	return t.stated.order
 }

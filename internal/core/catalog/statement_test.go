@@ -23,6 +23,23 @@ func (s *stating) hear(signed []byte) {
 	}
 }
 
+// told is a take as its statement has it.
+type told struct{ *media.Statement }
+
+func (t told) Candidacy() (*media.Description, time.Time) {
+	return &media.Description{Take: t.Take, Kind: t.Kind, Stamps: media.Stamps{High: t.Order}}, time.UnixMilli(int64(t.AsOf))
+}
+
+// named is the take to which a phone gives the name, if it has been shown some statements.
+func named(statements ...*media.Statement) media.Take {
+	var all []told
+	for _, s := range statements {
+		all = append(all, told{s})
+	}
+	current, _ := media.Current(all)
+	return current.Take
+}
+
 func heardByALink() (*Catalog, stating) {
 	c, link := alone(), stating{}
 	c.config.Sign = func(s *media.Statement) []byte { return s.Sign(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))) }
@@ -53,7 +70,7 @@ func TestBugAnOriginStatesWhichOfACamerasSeqsItLacks(t *testing.T) {
 	}
 }
 
-func TestTheTakeThatHasTheNameHasTheHighestOrder(t *testing.T) {
+func TestTheStatementsShowWhichTakeHasTheName(t *testing.T) {
 	c, link := heardByALink()
 	first, second := media.Description{Take: 1, Created: now}, media.Description{Take: 2, Created: now.Add(-time.Hour)}
 	for seq := range 20 {
@@ -62,7 +79,7 @@ func TestTheTakeThatHasTheNameHasTheHighestOrder(t *testing.T) {
 			filmSeq(t, c, second, seq)
 		}
 		current := c.find(media.ID{Feed: "main"}).Take
-		if link[current].Order <= link[3-current].Order {
+		if named(link[1], link[2]) != current {
 			t.Fatalf("at seq %d take %d has the name, and the statements are %+v and %+v", seq, current, link[1], link[2])
 		}
 	}
@@ -87,8 +104,63 @@ func TestBugATakeOutranksItsOldRivalAfterTheOriginsRestart(t *testing.T) {
 	filmSeq(t, c, first, 0)
 	filmSeq(t, c, media.Description{Take: 2, Created: now.Add(2 * time.Second)}, 1)
 	restarted, after := heardByALink()
-	restarted.started = now.Add(time.Minute)
-	if filmSeq(t, restarted, first, 31); after[1].Order <= before[2].Order {
+	if filmSeq(t, restarted, first, 31); named(after[1], before[2]) != 1 {
 		t.Errorf("the camera's take has %+v, and its old rival had %+v", after[1], before[2])
+	}
+}
+
+// The origin's clock has been set back by an hour, and it remembers nothing.
+func TestBugAnOriginSignsNothingEarlierThanWhatItIsShown(t *testing.T) {
+	kept := &media.Statement{ID: media.ID{Feed: "main", Take: 9}, Kind: media.Live, Order: 1 << 50, AsOf: media.InstantOf(now.Add(time.Hour))}
+	signed := kept.Sign(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
+	for name, show := range map[string]func(*Catalog){
+		"a link":                func(c *Catalog) { c.Shown(now, kept) },
+		"a peer's announcement": func(c *Catalog) { _ = c.Announced(now, 0, media.Announcement{ID: kept.ID, Statement: signed}) },
+		"a peer's description": func(c *Catalog) {
+			_ = c.Described(now, 0, media.Description{Feed: "old", Take: 7, Kind: media.Replay, Removal: media.Expired, Proof: signed}, false)
+		},
+		"its wall clock": func(c *Catalog) { c.putForward(now, kept.AsOf) },
+	} {
+		c, link := heardByALink()
+		if err := put(c, "goal", 2, now, nil); err != nil {
+			t.Fatal(err)
+		}
+		c.peers = append(c.peers, &peer{})
+		filmSeq(t, c, media.Description{Take: 2}, 0)
+		show(c)
+		c.Tick(now, c.config.Limits)
+		if expiry := (&media.Statement{Kind: media.Replay, Removal: media.Expired, AsOf: kept.AsOf}); !link[1].Outdates(expiry) {
+			t.Errorf("after %s the replay is held as of %d, and had expired at %d", name, link[1].AsOf, expiry.AsOf)
+		}
+		if filmSeq(t, c, media.Description{Take: 2}, 3); named(link[2], kept) != 2 {
+			t.Errorf("after %s the camera is filmed as of %d, and the old take at %d", name, link[2].AsOf, kept.AsOf)
+		}
+	}
+}
+
+func TestPuttingTheTimeForwardMakesNoOldTakeSeemNew(t *testing.T) {
+	c, link := heardByALink()
+	filmSeq(t, c, media.Description{Take: 1}, 0)
+	c.Shown(now.Add(time.Second), &media.Statement{AsOf: media.InstantOf(now.Add(time.Hour))})
+	again := stating{}
+	if c.Subscribe(&again, true); again[1].AsOf != link[1].AsOf {
+		t.Errorf("it was filmed at %d, and then at %d", link[1].AsOf, again[1].AsOf)
+	}
+}
+
+// The other origin, which this one cannot hear, has meanwhile let the replay expire.
+func TestALinkThatIsToldOfAReplayHasALaterWordThanAnEarlierExpiry(t *testing.T) {
+	c, link := heardByALink()
+	if err := put(c, "goal", 2, now, nil); err != nil {
+		t.Fatal(err)
+	}
+	expiry, again := &media.Statement{Kind: media.Replay, Removal: media.Expired, AsOf: media.InstantOf(now.Add(time.Second))}, stating{}
+	c.Tick(now.Add(time.Minute), c.config.Limits)
+	if c.Subscribe(&again, true); !expiry.Outdates(link[1]) || !again[1].Outdates(expiry) {
+		t.Errorf("it was held at %d and at %d, and expired at %d", link[1].AsOf, again[1].AsOf, expiry.AsOf)
+	}
+	held := again[1]
+	if c.raise(c.find(media.ID{Feed: "goal"}), media.Description{Removal: media.Expired}); !again[1].Outdates(held) {
+		t.Errorf("it was held at %d, and then expired at %d", held.AsOf, again[1].AsOf)
 	}
 }

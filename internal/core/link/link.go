@@ -40,6 +40,9 @@ type Store interface {
 	Knows(media.ID) bool
 	// Statement is what an origin has signed of the take that a short or a full name stands for, or nil.
 	Statement(name media.ID) []byte
+	// Latest is the statement with the latest time, of any feed, or nil. Offer brings one that may be later, and that nobody has checked.
+	Latest() []byte
+	Offer(signed []byte)
 	// Expects tells whether a segment can be fetched, and Weight how heavy it is against its rung's nominal bitrate.
 	Expects(media.Ref) bool
 	Weight(id media.ID, seq int) float64

@@ -27,6 +27,9 @@ func (p *Path) welcome(now time.Duration) {
 	p.greeting = false
 	if l := p.link; !p.closed {
 		l.Overhead(p.write(now, &proto.Welcome{Version: proto.Version, Link: l.ID, Ladder: l.Ladder}))
+		if latest := l.Store.Latest(); latest != nil {
+			l.Overhead(p.write(now, &proto.Latest{Statement: latest}))
+		}
 		p.tell(now)
 	}
 }

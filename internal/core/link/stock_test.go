@@ -22,6 +22,8 @@ func (oneCamera) Knows(media.ID) bool                 { return true }
 func (oneCamera) Expects(ref media.Ref) bool          { return ref.Seq < 10 }
 func (oneCamera) Weight(media.ID, int) float64        { return 1 }
 func (oneCamera) Fetch(time.Duration, media.Ref) bool { return true }
+func (oneCamera) Latest() []byte                      { return nil }
+func (oneCamera) Offer([]byte)                        {}
 func (oneCamera) Statement(media.ID) []byte           { return nil }
 func (oneCamera) Feed(string) proto.Feed              { return proto.Feed{Take: 1, Kind: media.Live} }
 

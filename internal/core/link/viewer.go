@@ -44,7 +44,8 @@ type viewer struct {
 	level      int
 	keptUntil  time.Duration // a segment after it last had a share in a plan
 	reportedAt time.Duration
-	playing    bool // by its last report
+	offersAt   time.Duration // the earliest that it may next offer a statement
+	playing    bool          // by its last report
 }
 
 // recentHigh is the highest of some rates in the time that a wish can last.

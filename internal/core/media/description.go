@@ -106,7 +106,7 @@ func InitRef(id ID, rung plan.Rung) Ref {
 	return Ref{Feed: id.Feed + "/init", Take: id.Take, Rung: rung}
 }
 
-// Statement is what is signed of a replay, or of a take that has been removed. A settled replay has its name for ever.
+// Statement is what is signed of a replay, or of a take that has been removed, but for its time. A settled replay has its name for ever.
 func (d Description) Statement() *Statement {
 	s := &Statement{ID: d.ID(), Kind: d.Kind, Removal: d.Removal, Front: d.Length}
 	if d.Claim == Settled {

@@ -6,16 +6,20 @@ import (
 	"encoding/binary"
 	"slices"
 	"strings"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
 // Statement is what an origin signs of a take for phones, which believe nothing else of it. Links only pass statements on.
 //
-// A link can keep a statement and show it later, so each says only what was true once. Two of them can be compared, and no
-// clock is needed for that: a take's Front only rises, a removal is final, and of a feed's takes the later has the higher Order.
+// A link can keep a statement and show it later, so each says when it was true. That is in the origins' time, which they share and
+// which never goes back, whatever their wall clocks do. So any two statements can be compared, and a phone needs no wall clock.
 type Statement struct {
 	ID
 	Kind    Kind
-	Removal Removal // of a removed take nothing else is said
+	Removal Removal // of a removed take no more is said than when
+	// AsOf is when a camera was last filmed, or when a replay was held or had expired. A withdrawal is final, and has none.
+	AsOf Instant
 	// Order ranks the takes that have gone by the feed's short name. That name stands for the highest one that is on the air.
 	Order uint64
 	// Front is the seq after the newest whole one: the one that a camera is filming, or a replay's length.
@@ -30,9 +34,12 @@ type Gap struct{ From, To int }
 
 const (
 	// MaxGaps is the most that a statement has room for.
-	MaxGaps = 6
+	MaxGaps = 5
 	// MaxOrder is above any camera's, and exact in a browser's numbers.
 	MaxOrder = 1<<53 - 1
+	// Restated is how much later a camera's statement must be to be news for that alone. Until then each origin's is as good as the
+	// other's, so a phone checks one for each segment.
+	Restated = 2 * plan.SegmentTime
 )
 
 // Hold sets Oldest and Gaps from the sorted seqs that are held. If the gaps are too many, the oldest ones become one.
@@ -69,14 +76,25 @@ func (s *Statement) held() int {
 }
 
 // Outdates tells whether to go by this statement rather than another of the same take. Of two origins that have got equally
-// far, the one that holds more is right, since links can fetch from either.
+// far, the one that holds more is right, since links can fetch from either. An origin may hold a replay that has expired, so
+// there the later word counts.
 func (s *Statement) Outdates(other *Statement) bool {
-	return cmp.Or(cmp.Compare(s.Removal, other.Removal), s.Front-other.Front, s.held()-other.held(), cmp.Compare(s.Order, other.Order)) > 0
+	later := s.AsOf - other.AsOf
+	switch {
+	case s.Removal == Withdrawn || other.Removal == Withdrawn:
+		return s.Removal > other.Removal
+	case s.Removal == Expired || other.Removal == Expired:
+		return later > 0 || later == 0 && s.Removal < other.Removal
+	case s.Kind == Live:
+		later /= Instant(Restated.Milliseconds())
+	}
+	return cmp.Or(s.Front-other.Front, s.held()-other.held(), cmp.Compare(s.Order, other.Order), cmp.Compare(later, 0)) > 0
 }
 
 // A statement is signed as the header of a part with no bytes, so that clients check one kind of signature. The feed's name has a
 // suffix, by the Removal, and no feed's name has a slash. A removal has the Kind for its seq. Any other statement has the Front
-// there, and a replay its length. In place of the two hashes are the Order (8 bytes), Oldest and each gap's bounds (4 bytes each).
+// there, and a replay its length. In place of the two hashes are AsOf and the Order (8 bytes each), Oldest and each gap's bounds
+// (4 bytes each). A withdrawal has the hashes of no bytes.
 var statementSuffixes = [...]string{Kept: "kept", Expired: "expired", Withdrawn: "withdrawn"}
 
 func (s *Statement) removalRef() Ref {
@@ -85,14 +103,17 @@ func (s *Statement) removalRef() Ref {
 
 // Sign encodes and signs the statement.
 func (s *Statement) Sign(key ed25519.PrivateKey) []byte {
-	if s.Removal != Kept {
+	if s.Removal == Withdrawn {
 		return Vouch(key, s.removalRef(), nil)
 	}
 	h := Header{Ref: Ref{Feed: s.Feed + "/" + statementSuffixes[Kept], Take: s.Take, Seq: s.Front}}
-	if s.Kind == Replay {
+	if s.Removal == Expired {
+		h.Ref = s.removalRef()
+	} else if s.Kind == Replay {
 		h.Length = s.Front
 	}
-	b := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, s.Order), uint32(s.Oldest))
+	b := binary.BigEndian.AppendUint64(nil, uint64(s.AsOf))
+	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(b, s.Order), uint32(s.Oldest))
 	for _, gap := range s.Gaps {
 		b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, uint32(gap.From)), uint32(gap.To))
 	}
@@ -112,6 +133,10 @@ func ReadStatement(signed []byte) *Statement {
 		return nil
 	}
 	s := &Statement{ID: ID{feed, h.Ref.Take}, Kind: Live, Removal: Removal(removal)}
+	b := slices.Concat(h.Start[:], h.Digest[:])
+	if s.Removal != Withdrawn {
+		s.AsOf = Instant(min(binary.BigEndian.Uint64(b), MaxOrder))
+	}
 	if s.Removal != Kept {
 		s.Kind = Kind(h.Ref.Seq)
 		return s
@@ -119,10 +144,9 @@ func ReadStatement(signed []byte) *Statement {
 	if h.Length > 0 {
 		s.Kind = Replay
 	}
-	b := slices.Concat(h.Start[:], h.Digest[:])
 	number := func(at int) int { return int(binary.BigEndian.Uint32(b[at:])) }
-	s.Front, s.Order, s.Oldest = h.Ref.Seq, binary.BigEndian.Uint64(b), number(8)
-	for at := 12; len(s.Gaps) < MaxGaps && number(at) > 0; at += 8 {
+	s.Front, s.Order, s.Oldest = h.Ref.Seq, binary.BigEndian.Uint64(b[8:]), number(16)
+	for at := 20; len(s.Gaps) < MaxGaps && number(at) > 0; at += 8 {
 		s.Gaps = append(s.Gaps, Gap{number(at), number(at + 4)})
 	}
 	return s

@@ -13,7 +13,7 @@ import (
 func TestAStatementSaysWhatIsHeldAndSurvivesItsSigning(t *testing.T) {
 	key, random := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), rand.New(rand.NewPCG(1, 2))
 	for range 300 {
-		s := &media.Statement{ID: media.ID{Feed: "main", Take: media.MaxTake}, Kind: media.Live, Order: media.MaxOrder, Front: random.IntN(2)*(media.MaxSeq-50) + random.IntN(40)}
+		s := &media.Statement{ID: media.ID{Feed: "main", Take: media.MaxTake}, Kind: media.Live, AsOf: media.MaxInstant, Order: media.MaxOrder, Front: random.IntN(2)*(media.MaxSeq-50) + random.IntN(40)}
 		var held []int
 		for seq := max(0, s.Front-40); seq < s.Front; seq++ {
 			if random.IntN(4) > 0 {

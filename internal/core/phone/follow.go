@@ -56,10 +56,11 @@ func (v *viewing) follow(c *clock, ps *paths, aim time.Duration) (dropped int, m
 		v.skip(max(v.liveStart(c.now, aim), (v.played + media.Parts - 1).Seq()))
 		return dropped, true
 	case v.takes.removed(v.feed.Take): // a camera that is watched by its short name will have another take
-		v.ended = (stated.Kind == media.Replay || v.takes.name.Take != 0) && v.informed(c, ps)
-		return v.drop(0, n), n > 0
-	case v.takes.expired[v.feed.Take] && c.reached(v.due+plan.SegmentTime): // and no link has it again
-		v.ended = true
+		final := stated.Removal == media.Withdrawn // a link that has yet to answer may have a later word than an expiry
+		v.ended = (stated.Kind == media.Replay || v.takes.name.Take != 0) && (final && v.started || v.informed(c, ps))
+		if !final && !v.ended {
+			return 0, false
+		}
 		return v.drop(0, n), n > 0
 	case stale >= 0: // stalls have put it further ahead than a buffer may reach
 		return v.set(stale, v.segments[stale].Choice), true
@@ -82,11 +83,11 @@ func (v *viewing) superseded() bool {
 	return v.feed.Take != 0 && !chosen && v.takes.supersedes(v.feed.Take)
 }
 
-// leaves tells whether to go to the feed's current take now. What is in hand is played first.
+// leaves tells whether to go to the feed's current take now. What is in hand is played first, unless it is in doubt.
 func (v *viewing) leaves(c *clock) bool {
 	switch {
 	case v.superseded():
-		return len(v.segments) == 0 || !v.segments[0].parts[v.next.Index()].Whole
+		return v.doubted || len(v.segments) == 0 || !v.segments[0].parts[v.next.Index()].Whole
 	case !v.takes.supersedes(v.feed.Take) || v.feed.Kind == media.Replay && v.started:
 		return false
 	case v.started:
@@ -98,7 +99,7 @@ func (v *viewing) leaves(c *clock) bool {
 // informed tells whether the links have had their say. Until then the only statement in hand may be an old one, by which the
 // camera has not got so far, or one of a take that is not the name's.
 func (v *viewing) informed(c *clock, ps *paths) bool {
-	return v.started || ps.answered() || c.reached(v.due+leaveAfter)
+	return ps.answered() || c.reached(v.due+leaveAfter)
 }
 
 // liveStart is the seq at which a tap would start, if it came when the player has played all that it has.

@@ -179,7 +179,7 @@ func (h *hall) forget(links ...*node) {
 // expire tells the links that the replay, which is take 1, has expired.
 func (h *hall) expire(links ...*node) {
 	expired := media.Description{Feed: "main", Take: 1, Kind: media.Replay, Removal: media.Expired}
-	expired.Proof = relaytest.Sign(expired.Statement())
+	expired.Proof = relaytest.Sign(&media.Statement{ID: expired.ID(), Kind: media.Replay, Removal: media.Expired, AsOf: relaytest.AsOf(h.now)})
 	for _, n := range links {
 		n.origin.Takes = nil
 		n.origin.Relay.Describe(h.now, "origin", expired)

@@ -37,7 +37,7 @@ var (
 func live(take media.Take, from, until time.Duration) *relaytest.Take {
 	t := relaytest.Live(take, from, until)
 	if take == oldTake {
-		t.Order = 1
+		t.Order, t.Ago = 1, time.Hour
 	}
 	return t
 }

@@ -45,6 +45,8 @@ type path struct {
 	probeAt time.Duration
 	// checkAt is the earliest that a statement from it is checked, so that no link can keep the phone busy with signatures.
 	checkAt time.Duration
+	// offerAt is the earliest that it is next sent the phone's latest statement.
+	offerAt time.Duration
 }
 
 // connection is what a link has said over the present one, and so ends with it.
@@ -59,6 +61,9 @@ type connection struct {
 	outdated bool
 	// statements are copies of the last that it has sent, until they are read.
 	statements [][]byte
+	// latest is likewise its Latest, of which only the first counts.
+	latest  []byte
+	greeted bool
 }
 
 // hear notes what a message says of the path, and is false if the link has not yet welcomed the phone.
@@ -75,6 +80,10 @@ func (a *path) hear(now time.Duration, message proto.Message, viewing int) bool 
 	switch m := message.(type) {
 	case *proto.Piece:
 		a.seen = m.Number
+	case *proto.Latest:
+		if !a.greeted {
+			a.latest, a.greeted = slices.Clone(m.Statement), true
+		}
 	case *proto.Status:
 		roundTrip := min(cmp.Or(m.RoundTrip, a.status.RoundTrip).Abs(), proto.MostQuiet)
 		a.status, a.leastRoundTrip = *m, min(cmp.Or(a.leastRoundTrip, roundTrip), roundTrip)

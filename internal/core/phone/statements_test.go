@@ -11,7 +11,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/core/relay/relaytest"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 // "One lying link cannot stop a phone that has an honest one." In these tests one link lies, and the others are honest.
@@ -287,22 +286,6 @@ func TestBugAnOldExpiryEndsNoReplayThatStillPlays(t *testing.T) {
 		if h.run(25 * time.Second); len(h.segments()) != 10 || !h.status().Ended {
 			t.Errorf("from %+v: %s", cue, h.story())
 		}
-	}
-}
-
-// Only waiting for every link would prevent it, which would put off every tap until the slowest had answered or timed out.
-func TestBugATapShowsNoOldFootageThoughALiarAnswersFirst(t *testing.T) {
-	if knownbug.Fails(t, "N-phone-5") {
-		return
-	}
-	old := live(oldTake, opens-10*time.Second, 0)
-	h := newHall(t, 2, live(rightTake, 0, 0))
-	h.takes, h.lied, h.links[0].delay, h.links[1].delay = append(h.takes, old), true, 0, 60*ms
-	h.start(h.links[0], old)
-	h.run(time.Second)
-	h.tap("main")
-	if h.run(5 * time.Second); !slices.Equal(h.takesPlayed(), []media.Take{rightTake}) {
-		t.Error(h.story())
 	}
 }
 

@@ -2,7 +2,6 @@ package phone
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
@@ -12,64 +11,50 @@ import (
 // takes is all that a viewing believes of its feed: the best statement that an origin has signed of each take. A link can
 // withhold a statement or repeat an old one, but it cannot undo what another link has brought, since a statement counts only
 // if it outdates the one in hand.
-//
-// The short name stands for the take with the highest order. Origins that have lost everything while their clocks were set back
-// can give a new take a lower one. So, as in media.Current, the name also passes to a take that moves on while its holder is off the air.
-// A liar could do that with old footage, so it waits until no link says otherwise.
 type takes struct {
 	name   media.ID // as it was tapped
 	stated map[media.Take]*media.Statement
-	// current is the take that the name stands for, or 0, and movedAt is when there was last news of it.
+	// current is the take that the name stands for, or 0.
 	current media.Take
-	movedAt time.Duration
-	// rival is a take that has moved on since the current one went off the air, or 0.
-	rival media.Take
-	// expired has the replays that did so once. Origins may hold such a one again, so this does not outdate its statement.
-	expired map[media.Take]bool
 }
 
 // isNews tells whether a statement is worth checking.
 func (ts *takes) isNews(s *media.Statement) bool {
-	if isExpiry(s) && ts.expired[s.Take] {
-		return false
-	}
 	known := ts.stated[s.Take]
 	return s.Feed == ts.name.Feed && (ts.name.Take == 0 || ts.name.Take == s.Take) && (known == nil || s.Outdates(known))
 }
 
-func isExpiry(s *media.Statement) bool { return s.Removal == media.Expired && s.Kind == media.Replay }
-
 // add takes in news that has been checked.
-func (ts *takes) add(now time.Duration, s *media.Statement) {
-	if isExpiry(s) {
-		ts.expired[s.Take] = true
-		return
+func (ts *takes) add(s *media.Statement) {
+	if known := ts.stated[s.Take]; known != nil { // so that no older take follows one that is removed
+		s.Order, s.AsOf = max(s.Order, known.Order), max(s.AsOf, known.AsOf)
 	}
-	known, holder := ts.stated[s.Take], ts.stated[ts.current]
 	ts.stated[s.Take] = s
-	switch {
-	case s.Removal != media.Kept && known != nil: // no older take follows it
-		s.Order = known.Order
-	case s.Removal != media.Kept:
-	case holder == nil || cmp.Or(cmp.Compare(s.Order, holder.Order), cmp.Compare(s.Take, holder.Take)) > 0,
-		s.Take == ts.current:
-		ts.current, ts.movedAt, ts.rival = s.Take, now, 0
-	case known != nil && now >= ts.movedAt+media.OffAir:
-		ts.rival = s.Take
-	}
+	ts.choose()
 }
 
-// settle gives the rival the name, once every link that has spoken of the feed names it.
-func (ts *takes) settle(now time.Duration, ps *paths) {
-	objects := func(a *path) bool {
-		return a.status.Feed.Take != ts.rival && (a.status.Feed.Take != 0 || a.status.Lacks)
+// choose gives the name to the take with the highest order among those on the air. That is media.Current, in the origins' time.
+func (ts *takes) choose() {
+	var latest media.Instant
+	for _, s := range ts.stated {
+		if s.Kind == media.Live {
+			latest = max(latest, s.AsOf)
+		}
 	}
-	if ts.rival != 0 && !slices.ContainsFunc(ps.all, objects) {
-		ts.current, ts.movedAt, ts.rival = ts.rival, now, 0
+	best := &media.Statement{}
+	for _, s := range ts.stated {
+		onAir := s.Kind == media.Replay || s.AsOf.Add(media.OffAir) > latest
+		if s.Removal != media.Kept { // it keeps the name until another is filmed
+			onAir = s.Take == ts.current && (s.Kind == media.Replay || s.AsOf == latest)
+		}
+		if onAir && cmp.Or(cmp.Compare(s.Order, best.Order), cmp.Compare(s.Take, best.Take)) > 0 {
+			best = s
+		}
 	}
+	ts.current = best.Take
 }
 
-// removed tells whether a take is known to have been withdrawn, or is a camera's and has expired.
+// removed tells whether a take is known to have been withdrawn, or to have expired.
 func (ts *takes) removed(take media.Take) bool {
 	s := ts.stated[take]
 	return s != nil && s.Removal != media.Kept

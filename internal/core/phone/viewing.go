@@ -35,6 +35,8 @@ type viewing struct {
 	ended   bool
 	rewound bool // it does not catch up with the camera
 	cued    bool // it was given its take, and its start
+	// doubted says that its camera's statement is too old for live video. Nothing is played meanwhile (latest.go).
+	doubted bool
 	// segments has those with a rung, from the playhead's on and with none left out.
 	segments []*segment
 	undealt  bool // some slice is neither in hand nor owed
@@ -44,7 +46,7 @@ type viewing struct {
 
 func newViewing(now time.Duration, number int, name string) viewing {
 	return viewing{
-		number: number, name: name, takes: takes{name: media.ParseID(name), stated: map[media.Take]*media.Statement{}, expired: map[media.Take]bool{}},
+		number: number, name: name, takes: takes{name: media.ParseID(name), stated: map[media.Take]*media.Statement{}},
 		left: map[media.Take]media.Position{}, playhead: playhead{due: now, partTime: media.PartTime},
 	}
 }
@@ -102,7 +104,7 @@ func (v *viewing) inHand(now time.Duration) time.Duration {
 // nothing is held back that could not be changed anyway.
 func (v *viewing) playable(c *clock, ps *paths) *part {
 	index := v.next.Index()
-	if len(v.segments) == 0 || v.ended || !v.segments[0].parts[index].Whole {
+	if len(v.segments) == 0 || v.ended || v.doubted || !v.segments[0].parts[index].Whole {
 		return nil
 	}
 	if index == 0 && !v.segments[0].final(ps.ladder()) && !c.reached(v.due-media.PartTime) {

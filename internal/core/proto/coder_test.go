@@ -22,6 +22,7 @@ var phoneMessages = []Message{
 		Seal:  plan.Seal{DateMs: 1_900_000_000_000, MAC: [8]byte{1, 7: 8}},
 	}},
 	&Welcome{Version: Version, Link: 59, Ladder: plan.Ladder{800, 1400}},
+	&Latest{Statement: []byte("signed")},
 	&Subscription{
 		Stamp: time.Hour, Viewing: 3, Feed: "goal", Take: media.MaxTake, Behind: time.Second, SignalKbps: 40_000, Seen: 77, PartTime: 800 * time.Millisecond,
 		Wishes: []Wish{{Seq: 900_000_000, Rung: 4, Plays: -30 * time.Millisecond, Slices: [media.Parts]media.Slices{media.AllSlices, 9: 6}}, {}},

@@ -3,6 +3,7 @@ package proto
 import (
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
@@ -21,6 +22,7 @@ func init() {
 	register[Hello]()
 	register[Report]()
 	register[Welcome]()
+	register[Latest]()
 }
 
 // Hello is the first message of a phone's greeting.
@@ -62,6 +64,13 @@ func (m *Welcome) code(c *coder) {
 	linkID(c, &m.Link)
 	list(c, (*[]plan.Kbps)(&m.Ladder), plan.MaxRungs, count)
 }
+
+// Latest is the latest signed media.Statement that its sender has, of any feed, and so shows how far the origins' time has got. A link
+// sends it to a phone after the Welcome, and to origins. A phone sends it to a link whose origins seem to be behind.
+type Latest struct{ Statement []byte }
+
+func (*Latest) kind() byte      { return 9 }
+func (m *Latest) code(c *coder) { blob(c, &m.Statement, media.MaxSignedBytes) }
 
 // Granted is a viewer's grant, as a Status carries it.
 type Granted struct {

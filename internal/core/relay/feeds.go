@@ -68,7 +68,7 @@ func (f *feeds) Hear(now time.Duration, n News) {
 		return
 	}
 	f.heardAt = now
-	take.State(n.Statement)
+	f.State(take, n.Statement)
 	at, end := now-n.Age, media.PositionOf(n.Seq, n.Index+1)
 	if _, listed := take.Entry(n.Seq); !listed {
 		f.Announce(dated(now), media.Announcement{ID: n.ID, Seq: n.Seq, Born: dated(at), Sizes: n.Sizes, Digests: make([]media.Digest, len(n.Sizes))})

@@ -217,6 +217,16 @@ func (r *Relay) Receive(now time.Duration, from Source, signed, video []byte) {
 	r.Keep(now, from, &media.Part{Header: *h, Signed: signed, Video: video})
 }
 
+// Offer takes in a statement from a phone, if it is the latest and an origin has signed it.
+func (r *Relay) Offer(signed []byte) {
+	if !r.IsLater(signed) {
+		return
+	}
+	if _, err := r.config.Checker.Open(signed); err == nil {
+		r.Note(signed)
+	}
+}
+
 // Keep is Receive for a part that the caller has checked.
 func (r *Relay) Keep(now time.Duration, from Source, part *media.Part) {
 	s := r.segments[part.Ref]

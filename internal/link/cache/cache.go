@@ -49,6 +49,7 @@ type Cache struct {
 	tree     []venue.Link
 	venue    *venue.Venue        // that the sources were chosen from
 	keys     []ed25519.PublicKey // that what is held was checked with
+	shown    []byte              // the latest statement that the origins were shown
 	// The cameras' fingerprints are kept apart, or they would soon push out the replays', which are wanted for longer.
 	live, replays media.Fingerprints
 }
@@ -63,6 +64,7 @@ func New(n *node.Node, started time.Time, changed func(feed string)) *Cache {
 	c.core, c.server.Accept = core.New(core.Config{Ladder: n.Venue().Ladder, Links: 1}), c.acceptChild
 	c.live.Least, c.replays.Least = liveFingerprints, replayFingerprints
 	c.loadWithdrawals()
+	c.loadLatest()
 
 	metrics := promauto.With(n.Metrics)
 	c.fetched = metrics.NewCounterVec(prometheus.CounterOpts{Name: "kestrel_cache_fetched_bytes_total",
@@ -94,6 +96,7 @@ func (c *Cache) Run(ctx context.Context) error {
 		c.work.Go(func() { failed <- relay.Serve(ctx, listener, mux) })
 	}
 	c.work.Go(func() { c.saveWithdrawals(ctx) })
+	c.work.Go(func() { c.saveLatest(ctx) })
 	for review := time.Tick(plan.Slot); ; {
 		for _, feed := range c.unlisted() {
 			c.changed(feed)
@@ -119,7 +122,11 @@ func (c *Cache) review(ctx context.Context) {
 		if !reflect.DeepEqual(keys, c.keys) {
 			c.keys = keys
 			c.core.DropAll()
+			if !c.isSigned(c.core.Latest()) {
+				c.core.ForgetLatest()
+			}
 		}
+		c.showLatest()
 		if c.core.Informed() && len(c.origins()) > 0 {
 			c.heard.Store(new(time.Now()))
 		}

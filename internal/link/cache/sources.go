@@ -157,6 +157,7 @@ func (c *Cache) connected(s *source, conn *relay.Conn) (hear func(proto.Message)
 		for _, d := range c.withdrawals() {
 			conn.Send(&proto.Recall{Withdrawn: d})
 		}
+		conn.Send(&proto.Latest{Statement: c.Latest()})
 		news = conn.Subscribe(&subscription{cache: c, origin: s.name, fits: map[media.ID]bool{}})
 	}
 	fetched := c.fetched.WithLabelValues(string(s.role))

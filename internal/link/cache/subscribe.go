@@ -73,7 +73,7 @@ func (s *subscription) CaughtUp(whole bool) {
 	}
 }
 
-// withdrawalsFile is all that a link keeps on its disk. An origin that missed a withdrawal would otherwise show the
+// withdrawalsFile keeps them on the link's disk. An origin that missed a withdrawal would otherwise show the
 // replay again after a power cut, for as long as the origin that knows better stays down.
 const withdrawalsFile = "withdrawals"
 

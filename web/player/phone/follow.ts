@@ -8,6 +8,7 @@ import {
   MOST_QUIET,
   PARTS,
   PART_TIME,
+  Removal,
   SEEK_LAG,
   SEGMENT_TIME,
 } from "../generated";
@@ -45,12 +46,11 @@ export function follow(v: Viewing, c: Clock, paths: Paths, aim: Duration): boole
     return skip(v, Math.max(liveStart(v, c.now, aim), seqOf(v.played + PARTS - 1)));
   }
   if (v.takes.removed(v.feed.take)) {
-    v.ended = (stated!.kind === Kind.Replay || v.takes.name.take !== 0) && informed(v, c, paths);
+    const final = stated!.removal === Removal.Withdrawn;
+    v.ended =
+      (stated!.kind === Kind.Replay || v.takes.name.take !== 0) && ((final && v.started) || informed(v, c, paths));
+    if (!final && !v.ended) return false;
     v.segments = [];
-    return n > 0;
-  }
-  if (v.takes.expired.has(v.feed.take) && c.reached(v.due + SEGMENT_TIME)) {
-    [v.ended, v.segments] = [true, []];
     return n > 0;
   }
   if (stale >= 0) {
@@ -70,13 +70,13 @@ export function follow(v: Viewing, c: Clock, paths: Paths, aim: Duration): boole
 const nextIsWhole = (v: Viewing) => v.segments.length > 0 && v.segments[0].parts[indexOf(v.next)].whole;
 
 function leaves(v: Viewing, c: Clock): boolean {
-  if (v.superseded) return !nextIsWhole(v);
+  if (v.superseded) return v.doubted || !nextIsWhole(v);
   if (!v.takes.supersedes(v.feed.take) || (v.feed.kind === Kind.Replay && v.started)) return false;
   return c.reached(v.started ? v.due : v.due + LEAVE_AFTER);
 }
 
-const informed = (v: Viewing, c: Clock, paths: Paths) =>
-  v.started || paths.answered() || c.reached(v.due + LEAVE_AFTER);
+export const informed = (v: Viewing, c: Clock, paths: Paths): boolean =>
+  paths.answered() || c.reached(v.due + LEAVE_AFTER);
 
 const liveStart = (v: Viewing, now: Duration, aim: Duration) =>
   startAt(v.feed, now, Math.max(0, aim - Math.max(0, v.due - now)));

@@ -71,12 +71,15 @@ export class Path {
   probe?: Joiner;
   probeAt: Duration = 0;
   checkAt: Duration = 0;
+  offerAt: Duration = 0;
 
   // These end with the connection.
   ladder: Kbps[] = [];
   status = noStatus();
   seen = 0;
   statements: Uint8Array[] = [];
+  latest?: Uint8Array;
+  greeted = false;
   heard: Duration = 0;
   leastRoundTrip: Duration = 0;
   outdated = false;
@@ -101,7 +104,7 @@ export class Path {
   }
 
   forgetConnection(): void {
-    this.leastRoundTrip = 0;
+    [this.leastRoundTrip, this.latest, this.greeted] = [0, undefined, false];
     [this.ladder, this.status, this.seen, this.statements, this.heard, this.outdated] = [
       [],
       noStatus(),
@@ -123,6 +126,7 @@ export class Path {
     if (!this.connected) return false;
     this.heard = now;
     if (m.type === "piece") this.seen = m.number;
+    if (m.type === "latest" && !this.greeted) [this.latest, this.greeted] = [m.statement, true];
     if (m.type === "status") {
       this.status = {
         ...m,

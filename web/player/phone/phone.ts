@@ -21,6 +21,7 @@ import { readStatement } from "../statement";
 import { Clock } from "./clock";
 import { Dealer } from "./deal";
 import { follow, identify, skip } from "./follow";
+import { Latest } from "./latest";
 import { type Path, Paths, type Reach } from "./paths";
 import { Aim } from "./playhead";
 import { Reporter } from "./report";
@@ -84,6 +85,7 @@ export interface PhoneStatus {
 export class Phone {
   readonly paths = new Paths();
   viewing = new Viewing(0, 0, "");
+  private readonly latest = new Latest();
   private readonly aim = new Aim();
   private readonly dealer = new Dealer();
   private readonly chooser: Chooser;
@@ -159,6 +161,7 @@ export class Phone {
       }
       if (a.dialer.dial(c)) work.dials.push(a.link);
       if (a.statements.length > 0) this.takeStatements(c, a);
+      if (a.latest) this.latest.read(now, v, a, this.config.keys);
     }
     paths.grade(c, watching);
     if (v.active) {
@@ -215,11 +218,13 @@ export class Phone {
         this.blame(c.now, from);
         break;
       }
-      v.takes.add(c.now, s);
+      this.latest.hear(c.now, s, signed);
+      v.takes.add(s);
     }
     from.statements = [];
-    v.takes.settle(c.now, this.paths);
-    if (identify(v, from.status.feed)) this.paths.outdate();
+    if (!identify(v, from.status.feed)) return;
+    v.doubted = this.latest.doubts(c, v, this.paths);
+    this.paths.outdate();
   }
 
   private takePiece(now: Duration, from: Path, { slices, video, signed }: PieceMessage): void {
@@ -245,6 +250,7 @@ export class Phone {
 
   private follow(c: Clock): void {
     const { viewing: v, paths, aim } = this;
+    v.doubted = this.latest.doubts(c, v, paths) || (v.doubted && v.superseded);
     aim.venue = paths.liveDelay() || aim.venue;
     if (follow(v, c, paths, aim.at(c.now))) paths.outdate();
   }
@@ -305,6 +311,7 @@ export class Phone {
     for (const a of paths.all) {
       const messages: FromPhone[] = [];
       if (a.connected && a.outdated) messages.push(this.subscription(c.now, a));
+      messages.push(...this.latest.offer(c.now, v, a));
       if (a === carrier) messages.push(reporter.report(c, wants, paths, v, this.chooser.top(paths.ladder())));
       if (messages.length > 0) this.work.sends.push({ link: a.link, messages });
     }

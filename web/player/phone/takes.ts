@@ -2,43 +2,38 @@
 import { Kind, OFF_AIR, Removal } from "../generated";
 import { parseID, positionOf, seqOf } from "../media";
 import type { Duration } from "../plan";
-import { type Statement, outdates } from "../statement";
+import { type Statement, later, outdates } from "../statement";
 import type { Feed } from "./feed";
-import type { Path, Paths } from "./paths";
-
-const isExpiry = (s: Statement) => s.removal === Removal.Expired && s.kind === Kind.Replay;
+import type { Paths } from "./paths";
 
 export class Takes {
   readonly name: { feed: string; take: number };
   readonly stated = new Map<number, Statement>();
-  readonly expired = new Set<number>();
   current = 0;
-  private rival = 0;
-  private movedAt: Duration = 0;
 
   constructor(name: string) {
     this.name = parseID(name);
   }
 
   isNews(s: Statement): boolean {
-    if (isExpiry(s) && this.expired.has(s.take)) return false;
     const [{ feed, take }, known] = [this.name, this.stated.get(s.take)];
     return s.feed === feed && (take === 0 || take === s.take) && (!known || outdates(s, known));
   }
 
-  add(now: Duration, s: Statement): void {
-    if (isExpiry(s)) return void this.expired.add(s.take);
-    const [known, holder] = [this.stated.get(s.take), this.stated.get(this.current)];
-    this.stated.set(s.take, s);
-    if (s.removal !== Removal.Kept) return void (s.order = known?.order ?? 0);
-    const higher = !holder || (s.order - holder.order || s.take - holder.take) > 0;
-    if (higher || s.take === this.current) [this.current, this.movedAt, this.rival] = [s.take, now, 0];
-    else if (known && now >= this.movedAt + OFF_AIR) this.rival = s.take;
-  }
-
-  settle(now: Duration, paths: Paths): void {
-    const objects = ({ status: { feed, lacks } }: Path) => feed.take !== this.rival && (feed.take !== 0 || lacks);
-    if (this.rival !== 0 && !paths.all.some(objects)) [this.current, this.movedAt, this.rival] = [this.rival, now, 0];
+  add(s: Statement): void {
+    const known = this.stated.get(s.take);
+    if (known) [s.order, s.asOf] = [Math.max(s.order, known.order), Math.max(s.asOf, known.asOf)];
+    const all = [...this.stated.set(s.take, s).values()];
+    const latest = Math.max(0, ...all.filter(({ kind }) => kind === Kind.Live).map(({ asOf }) => asOf));
+    const onAir = ({ take, kind, removal, asOf }: Statement) =>
+      removal === Removal.Kept
+        ? kind === Kind.Replay || later(asOf, OFF_AIR) > latest
+        : take === this.current && (kind === Kind.Replay || asOf === latest);
+    this.current =
+      all
+        .filter(onAir)
+        .sort((a, b) => a.order - b.order || a.take - b.take)
+        .at(-1)?.take ?? 0;
   }
 
   removed(take: number): boolean {

@@ -29,6 +29,7 @@ export class Viewing extends Playhead {
   ended = false;
   rewound = false;
   cued = false;
+  doubted = false;
   segments: Segment[] = [];
   undealt = false;
   blind: Choice[] = [];
@@ -94,7 +95,7 @@ export class Viewing extends Playhead {
 
   playable(c: Clock, paths: Paths): Fetch | undefined {
     const part = this.segments[0]?.parts[indexOf(this.next)];
-    if (this.ended || !part?.whole) return undefined;
+    if (this.ended || this.doubted || !part?.whole) return undefined;
     return indexOf(this.next) > 0 || this.segments[0].final(paths.ladder()) || c.reached(this.due - PART_TIME)
       ? part
       : undefined;

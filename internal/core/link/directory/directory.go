@@ -25,6 +25,8 @@ type Take struct {
 	// Stated is the statement to go by, of all that origins have signed of the take, and is nil until one has come.
 	Stated *media.Statement
 	signed []byte
+	// described says that an origin has described it since, and so may have started again with another key.
+	described bool
 
 	origins map[string]bool // that have described it
 	heard   time.Time       // when it was last described, or gained a seq
@@ -42,15 +44,37 @@ func (t *Take) Candidacy() (d *media.Description, newest time.Time) {
 	return &t.Description, newest
 }
 
-// State takes in a signed statement, or ignores anything else. Of equals the latest holds, since the origins' key may have changed.
-func (t *Take) State(signed []byte) {
+// State takes in a signed statement of a take, or ignores anything else. One that is only as good as the last counts after a description.
+func (d *Directory) State(t *Take, signed []byte) {
 	if bytes.Equal(signed, t.signed) {
 		return
 	}
-	if s := media.ReadStatement(signed); s != nil && s.Removal == t.Removal && (t.Stated == nil || !t.Stated.Outdates(s)) {
-		t.Stated, t.signed = s, bytes.Clone(signed)
+	s := d.Note(signed)
+	if s != nil && s.Removal == t.Removal && (t.Stated == nil || s.Outdates(t.Stated) || t.described && !t.Stated.Outdates(s)) {
+		t.Stated, t.signed, t.described = s, bytes.Clone(signed), false
 	}
 }
+
+// Note reads a signed statement, and keeps it if it is the latest.
+func (d *Directory) Note(signed []byte) *media.Statement {
+	s := media.ReadStatement(signed)
+	if s != nil && s.AsOf > d.latestAsOf {
+		d.latest, d.latestAsOf = bytes.Clone(signed), s.AsOf
+	}
+	return s
+}
+
+// IsLater tells whether a statement is later than any here, which saves checking its signature if it is not.
+func (d *Directory) IsLater(signed []byte) bool {
+	s := media.ReadStatement(signed)
+	return s != nil && s.AsOf > d.latestAsOf
+}
+
+// Latest is the signed statement with the latest time, or nil.
+func (d *Directory) Latest() []byte { return d.latest }
+
+// ForgetLatest is for when the key that signed it has been dropped.
+func (d *Directory) ForgetLatest() { d.latest, d.latestAsOf = nil, 0 }
 
 // Statement is the signed one of the take that a short or a full name stands for, or nil. Only a full name finds a removed take.
 func (d *Directory) Statement(name media.ID) []byte {
@@ -88,6 +112,9 @@ type Directory struct {
 	kept     map[media.ID]*Take
 	unlisted map[string]bool
 	shown    []*Take // what Shown last returned; nil after a change
+	// latest is the statement with the latest time, of any take. It outlasts its take.
+	latest     []byte
+	latestAsOf media.Instant
 }
 
 // New returns an empty directory for a ladder of so many rungs.
@@ -172,7 +199,7 @@ func (d *Directory) Describe(now time.Time, origin string, desc media.Descriptio
 		t = &Take{Description: desc, origins: map[string]bool{}, callsBroken: map[string]bool{}}
 		d.feeds[desc.Feed], d.kept[desc.ID()] = append(d.feeds[desc.Feed], t), t
 	}
-	t.callsBroken[origin] = desc.Broken
+	t.callsBroken[origin], t.described = desc.Broken, true
 	desc.Broken = t.calledBroken()
 	changed = t.Merge(desc) || !known
 	if changed {
@@ -181,7 +208,7 @@ func (d *Directory) Describe(now time.Time, origin string, desc media.Descriptio
 	if t.Removal != media.Kept {
 		delete(d.kept, t.ID())
 		t.Entries, t.origins = nil, nil
-		t.State(desc.Proof)
+		d.State(t, desc.Proof)
 		if desc.Removal == media.Withdrawn && len(desc.Proof) > 0 && !bytes.Equal(desc.Proof, t.Proof) { // as after a change of keys
 			t.Kind, t.Proof, changed = desc.Kind, desc.Proof, true
 		}
@@ -190,7 +217,7 @@ func (d *Directory) Describe(now time.Time, origin string, desc media.Descriptio
 	fits = t.SameMedia(desc)
 	if fits {
 		t.origins[origin], t.heard, t.Renditions = true, now, desc.Renditions // signed with the origin's present key
-		t.State(desc.Proof)
+		d.State(t, desc.Proof)
 	}
 	return changed, fits
 }

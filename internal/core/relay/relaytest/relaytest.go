@@ -31,6 +31,8 @@ type Take struct {
 	Lost []int
 	// Order replaces a camera's usual one, by which later takes are higher.
 	Order uint64
+	// Ago makes it a recording that a thief shows: its statements are so much older than they seem.
+	Ago time.Duration
 	// Whole means that a camera's encoder sends each segment in one piece.
 	Whole bool
 }
@@ -66,6 +68,9 @@ func (t *Take) FilmedAt(at media.Position) time.Duration { return t.From + media
 
 func (t *Take) order() uint64 { return cmp.Or(t.Order, uint64(time.Hour+t.From)) }
 
+// AsOf is the origins' time at a time of the test.
+func AsOf(now time.Duration) media.Instant { return media.Instant(1 << 40).Add(now) }
+
 // Description is what an origin says of the take. Later takes have higher stamps.
 func (t *Take) Description() media.Description {
 	d := media.Description{Feed: t.Feed, Take: t.Take, Kind: media.Live, Stamps: media.Stamps{High: t.order()}}
@@ -76,7 +81,11 @@ func (t *Take) Description() media.Description {
 		d.Removal = media.Withdrawn
 	}
 	if t.Length > 0 || t.Withdrawn {
-		d.Proof = Sign(d.Statement())
+		s := d.Statement()
+		if !t.Withdrawn {
+			s.AsOf = AsOf(t.From - t.Ago)
+		}
+		d.Proof = Sign(s)
 	}
 	return d
 }
@@ -84,6 +93,7 @@ func (t *Take) Description() media.Description {
 // Statement is what an origin signs of a camera that has filmed up to a position.
 func (t *Take) Statement(end media.Position) []byte {
 	s := &media.Statement{ID: t.ID, Kind: media.Live, Order: t.order(), Front: end.Seq()}
+	s.AsOf = AsOf(t.FilmedAt(media.PositionOf(s.Front, 0)) - t.Ago)
 	var held []int
 	for seq := max(0, s.Front-WindowSeqs); seq < s.Front; seq++ {
 		if !slices.Contains(t.Lost, seq) {
@@ -96,7 +106,7 @@ func (t *Take) Statement(end media.Position) []byte {
 
 // Sign signs a statement as an origin.
 func Sign(s *media.Statement) []byte {
-	name := fmt.Sprint(s.ID, s.Kind, s.Removal, s.Order, s.Front, s.Oldest, s.Gaps)
+	name := fmt.Sprint(s.ID, s.Kind, s.Removal, s.AsOf, s.Order, s.Front, s.Oldest, s.Gaps)
 	if signed, known := statements.Load(name); known {
 		return signed.([]byte)
 	}

@@ -1,0 +1,63 @@
+package cache_test
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/ingest"
+	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/origin"
+	"github.com/kestrel-fabric/kestrel/internal/relay"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
+)
+
+// A statement from a day ahead is one from before the clocks were set back by a day.
+func TestBugTheOriginsTimeOutlastsTheirDisksAndTheirClocks(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 2, func(v *venue.Venue) { v.Origins = v.Origins[:1] })
+	r.Start("o0", origin.Run)
+	inDays := func(days time.Duration) *media.Statement {
+		return &media.Statement{ID: media.ID{Feed: "old", Take: 1}, Kind: media.Live, AsOf: media.InstantOf(time.Now().Add(days * 24 * time.Hour))}
+	}
+	seq, key := 0, r.Keys("o0").ManifestKey()
+	wantTime := func(l rig.Link, from *media.Statement) {
+		t.Helper()
+		rig.Eventually(t, func() error {
+			seq++
+			err := r.Client(node.EncoderFolder, "o0").Put(t.Context(), ingest.Feed{Name: "main~000000000001"}, seq, r.Rungs(seq, 0))
+			if s := media.ReadStatement(l.Statement(media.ID{Feed: "main"})); s == nil || s.AsOf < from.AsOf || s.AsOf > from.AsOf.Add(time.Hour) {
+				return fmt.Errorf("the camera has %#v, which is not soon after %d (%w)", s, from.AsOf, err)
+			}
+			return nil
+		})
+	}
+	forged := inDays(9).Sign(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
+	thief := &relay.Peer{
+		Address: r.Venue.Origins[0].Address, TLS: r.Keys("L1").ClientTLS(trust.Origin),
+		Connected: func(conn *relay.Conn) func(proto.Message) error {
+			conn.Send(&proto.Latest{Statement: forged})
+			return func(proto.Message) error { return nil }
+		},
+		Lost: func() {},
+	}
+	go thief.Run(t.Context())
+
+	l, shown := r.StartLink(0, nil), inDays(1)
+	l.Offer(forged)
+	l.Offer(shown.Sign(key)) // as a phone would
+	wantTime(l, shown)
+
+	r.Stop("o0")
+	r.Stop("L0")
+	rig.Must(t, os.RemoveAll(filepath.Join(r.Dir("o0"), node.DataFolder)))
+	r.Start("o0", origin.Run)
+	wantTime(r.StartLink(0, nil), shown)
+}

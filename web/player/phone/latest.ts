@@ -1,0 +1,55 @@
+// The latest statement that a phone has seen, by which it knows an old one, as in latest.go.
+import { Kind, LEAVE_AFTER, type Latest as LatestMessage, OFF_AIR, SEGMENT_TIME } from "../generated";
+import type { Keys } from "../header";
+import { type Duration, div } from "../plan";
+import { type Statement, later, readStatement } from "../statement";
+import type { Clock } from "./clock";
+import { informed } from "./follow";
+import type { Path, Paths } from "./paths";
+import type { Viewing } from "./viewing";
+
+function isOffAir(v: Viewing, at: number): boolean {
+  const s = v.takes.stated.get(v.feed.take);
+  return s?.kind === Kind.Live && !v.rewound && !v.cued && later(s.asOf, OFF_AIR) <= at;
+}
+
+export class Latest {
+  private signed?: Uint8Array;
+  private asOf = 0;
+  private reckoned = 0;
+  private at: Duration = 0;
+
+  private reckon(now: Duration): number {
+    const passed = later(0, now - this.at);
+    return this.reckoned + passed - div(passed, 1000);
+  }
+
+  hear(now: Duration, s: Statement, signed: Uint8Array): void {
+    if (s.asOf <= this.asOf) return;
+    [this.signed, this.asOf, this.reckoned, this.at] = [
+      signed.slice(),
+      s.asOf,
+      Math.max(s.asOf, this.reckon(now)),
+      now,
+    ];
+  }
+
+  read(now: Duration, v: Viewing, from: Path, keys: Keys): void {
+    const [signed, s] = [from.latest!, readStatement(from.latest!)];
+    if (s && v.active && !v.started && !isOffAir(v, s.asOf)) return;
+    if (s && s.asOf > later(this.asOf, SEGMENT_TIME) && keys.open(signed)) this.hear(now, s, signed);
+    from.latest = undefined;
+  }
+
+  doubts(c: Clock, v: Viewing, paths: Paths): boolean {
+    return isOffAir(v, this.asOf) || (!v.started && isOffAir(v, this.reckon(c.now)) && !informed(v, c, paths));
+  }
+
+  offer(now: Duration, v: Viewing, to: Path): LatestMessage[] {
+    const { take } = to.status.feed;
+    const shown = take === 0 || (take === v.takes.current && !v.doubted);
+    if (!this.signed || shown || v.stalled(now) < LEAVE_AFTER || now < to.offerAt) return [];
+    to.offerAt = now + SEGMENT_TIME;
+    return [{ type: "latest", statement: this.signed }];
+  }
+}
