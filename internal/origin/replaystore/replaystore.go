@@ -43,6 +43,8 @@ type Store struct {
 	takes  map[string]map[media.ID]summary
 	synced bool              // Sync has succeeded
 	buried map[media.ID]bool // the takes that have a tombstone
+	// unburied has the withdrawals that Load has found without one, as earlier versions left them.
+	unburied []media.Description
 
 	mu    sync.Mutex // guards files, and is never held across a call to the disk
 	files map[key]string
@@ -82,7 +84,9 @@ func (s *Store) Load() (takes []media.Description, sets []media.Announcement, un
 		if l.Feed != nil {
 			takes = append(takes, *l.Feed)
 			s.note(*l.Feed)
-			_ = s.bury(*l.Feed) // earlier versions left none. If this fails, the next start tries again.
+			if s.lacksTombstone(*l.Feed) {
+				s.unburied = append(s.unburied, *l.Feed)
+			}
 		} else if l.Set != nil {
 			sets = append(sets, *l.Set)
 		}
@@ -109,11 +113,16 @@ func (s *Store) onlyBuried(read []media.Description) (takes []media.Description)
 }
 
 // Sync makes safe what an earlier process left: it may have been killed between naming a file and syncing the folder. The folder
-// itself may be new, and is no safer than its name in its parent. Once it has succeeded it does nothing.
+// itself may be new, and is no safer than its name in its parent. Once that has succeeded it is not done again.
+//
+// It also writes the tombstones that Load found lacking. A failure there is no error, and the next call tries again.
 func (s *Store) Sync() (err error) {
 	if !s.synced {
 		err = errors.Join(s.syncFolder(filepath.Dir(s.dir)), s.syncFolder(s.dir))
 		s.synced = err == nil
+	}
+	for s.synced && len(s.unburied) > 0 && s.bury(s.unburied[0]) == nil {
+		s.unburied = s.unburied[1:]
 	}
 	return err
 }
@@ -191,9 +200,13 @@ func (s *Store) SaveTake(d media.Description) error {
 	return err
 }
 
+func (s *Store) lacksTombstone(d media.Description) bool {
+	return d.Removal == media.Withdrawn && d.Kind == media.Replay && !s.buried[d.ID()]
+}
+
 // bury gives a withdrawn replay its tombstone, if it has none.
 func (s *Store) bury(d media.Description) error {
-	if d.Removal != media.Withdrawn || d.Kind != media.Replay || s.buried[d.ID()] {
+	if !s.lacksTombstone(d) {
 		return nil
 	}
 	if err := s.Mark(d.ID().String() + tombstone); err != nil {

@@ -139,11 +139,32 @@ func TestBugAWithdrawalThatAnEarlierVersionSavedOutlastsItsFileToo(t *testing.T)
 	d := media.Description{Feed: "injury", Take: 1, Kind: media.Replay, Length: 1, Removal: media.Withdrawn}
 	must(t, New(disk, dir).save(label{Feed: &d}, nil))
 	for range 2 {
-		takes, _, _, err := New(disk, dir).Load()
+		s := New(disk, dir)
+		takes, _, _, err := s.Load()
+		must(t, s.Sync())
 		if err != nil || len(takes) != 1 || takes[0].ID() != d.ID() || takes[0].Removal != media.Withdrawn {
 			t.Fatalf("with %v bad it has %+v: %v", disk.bad, takes, err)
 		}
 		disk.bad["injury.kestrel"] = true
+	}
+}
+
+// unwritable fails a test that creates a file, as that may hang.
+type unwritable struct {
+	OS
+	t *testing.T
+}
+
+func (d unwritable) Create(path string) (File, error) {
+	d.t.Errorf("it waits for the disk to take %s", filepath.Base(path))
+	return nil, syscall.EIO
+}
+
+func TestBugLoadWaitsForNoWrite(t *testing.T) {
+	dir := t.TempDir()
+	must(t, New(OS{}, dir).save(label{Feed: &media.Description{Feed: "injury", Take: 1, Kind: media.Replay, Length: 1, Removal: media.Withdrawn}}, nil))
+	if takes, _, _, err := New(unwritable{t: t}, dir).Load(); err != nil || len(takes) != 1 {
+		t.Errorf("it has %+v: %v", takes, err)
 	}
 }
 
