@@ -49,14 +49,11 @@ func (c *Catalog) Tick(now time.Time, limits Limits) {
 			c.feeds[t.Feed] = slices.DeleteFunc(c.feeds[t.Feed], func(other *take) bool { return other == t })
 		}
 	}
-	window := c.window()
-	for _, t := range c.kept {
-		if t.Kind == media.Live {
-			t.trim(now, window)
-		}
+	live, window := slices.DeleteFunc(slices.Clone(c.kept), isReplay), c.window()
+	for _, t := range live {
+		t.trim(now, window)
 	}
-	c.fitWindows(now)
-	c.fitLeaving(now)
+	c.fitLeaving(now, live, c.fitWindows(now, live))
 	c.lacks()
 	c.findBroken()
 	c.cool(now.Add(-idleTime))
@@ -89,22 +86,22 @@ func (t *take) trim(now time.Time, window int) {
 }
 
 // fitWindows shortens the largest windows until all are within WindowBytes. A seq counts once it is known of, so that all origins
-// keep the same.
-func (c *Catalog) fitWindows(now time.Time) {
-	live := slices.DeleteFunc(slices.Clone(c.kept), isReplay)
-	bytes, over := map[*take]int{}, -c.config.Limits.WindowBytes
+// keep the same. It returns by how many bytes they are still over, which is negative if there is room.
+func (c *Catalog) fitWindows(now time.Time, live []*take) (over int) {
+	live, bytes, over := slices.Clone(live), map[*take]int{}, -c.config.Limits.WindowBytes
 	for _, t := range live {
 		bytes[t] = t.bytes()
 		over += bytes[t]
 	}
 	for over > 0 {
 		if live = slices.DeleteFunc(live, func(t *take) bool { return len(t.sets) <= leastWindow }); len(live) == 0 {
-			return
+			break
 		}
 		t := slices.MaxFunc(live, func(a, b *take) int { return cmp.Or(bytes[a]-bytes[b], byOrder(a, b)) })
 		freed := t.leave(now, t.seqs()[0])
 		over, bytes[t] = over-freed, bytes[t]-freed
 	}
+	return over
 }
 
 // leave moves a live take's window past its oldest seq.
@@ -117,14 +114,11 @@ func (t *take) leave(now time.Time, seq int) (bytes int) {
 
 // fitLeaving lets go of the seqs that have left the windows, but for each take's last. When a camera joins, every window gives up
 // several at once, for room that the newcomer has yet to fill. So they stay for leavingTime, as far as they fit in that room.
-func (c *Catalog) fitLeaving(now time.Time) {
-	live := slices.DeleteFunc(slices.Clone(c.kept), isReplay)
-	over := -c.config.Limits.WindowBytes
+func (c *Catalog) fitLeaving(now time.Time, live []*take, over int) {
 	for _, t := range live {
 		for len(t.leaving) > 1 && now.Sub(t.leaving[0].used) >= leavingTime {
 			t.leaving = slices.Delete(t.leaving, 0, 1)
 		}
-		over += t.bytes()
 		if len(t.leaving) == 0 { // it has no use yet for the seq that each take may keep besides
 			over -= c.config.Limits.seqBytes()
 			continue
