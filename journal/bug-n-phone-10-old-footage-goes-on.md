@@ -20,7 +20,7 @@ These rules are gone: a rival take and the links' objections to it, the phone's 
 |---|---|
 | The two origins date a segment a moment apart | A camera's time alone is news only if it is 4 s later. So a phone still checks one statement a segment. |
 | The time is put forward | A take keeps the time at which it was filmed, so no old one seems new. |
-| Origins cannot hear each other, and their clocks differ | Links show each the other's statements. If no link hears both, a waiting fan's phone does. |
+| Origins cannot hear each other, and their clocks differ | Links show each the other's statements. If no link hears both, a phone that reaches both does, before its buffer is out. |
 | Origins are away | A replay's statement is never too old. |
 | A stolen link sends a high time | Only a signed one counts, and it is checked only if it is later. |
 
@@ -33,4 +33,5 @@ A link writes a small file every 10 s while a camera is on the air. An origin si
 
 ## Tests
 
-`TestBugOldFootageStopsOnceAnHonestLinkIsBack`, `TestTheStatementsShowWhichTakeHasTheName`, `TestPuttingTheTimeForwardMakesNoOldTakeSeemNew` and `TestAnOriginWhoseTimeIsBehindKeepsNobodyFromItsCamera`.
+`TestBugOldFootageStopsOnceAnHonestLinkIsBack`, `TestTheStatementsShowWhichTakeHasTheName`, `TestPuttingTheTimeForwardMakesNoOldTakeSeemNew`, `TestAnOriginWhoseTimeIsBehindKeepsNobodyFromItsCamera`,
+`TestBugAFanPlaysOnBesideALinkWhoseOriginsTimeIsAhead`, `TestAnOriginCatchesUpWithTheOthersTime`, `TestACameraThatIsLateOrSendsWholeSegmentsIsNotTakenForOld` and `TestATicketMayOfferOneStatementASecond`.

@@ -11,8 +11,8 @@ import (
 // A tap starts on the first answer, which may be a thief's, with old footage. Only another statement can show that it is old. So a phone
 // keeps the latest that it has seen, of any feed, and each link brings one when it connects.
 //
-// An honest camera seems old too, if its origin's time is behind another's which it has never heard of. So a fan
-// who has to wait shows the links that statement, and they have their origins put the time forward.
+// An honest camera seems old too, if its origin's time is behind another's which it has never heard of. So the phone
+// then shows the links that statement, and they have their origins put the time forward.
 
 // latest is the statement with the latest time that the phone has checked.
 type latest struct {
@@ -62,10 +62,12 @@ func (l *latest) doubts(c *clock, v *viewing, ps *paths) bool {
 	return v.isOffAir(l.asOf) || !v.started && v.isOffAir(l.reckon(c.now)) && !v.informed(c, ps)
 }
 
-// offer is the message for a link whose take a waiting fan is not being shown, once a segment, or nil.
+// offer is the message for a link whose take the fan is not being shown, once a segment, or nil. For a camera that seems to be off the
+// air it goes at once, so that the buffer lasts until the answer.
 func (l *latest) offer(now time.Duration, v *viewing, to *path) *proto.Latest {
 	take := to.status.Feed.Take
-	if l.signed == nil || take == 0 || take == v.takes.current && !v.doubted || v.stalled(now) < leaveAfter || now < to.offerAt {
+	due := v.isOffAir(l.asOf) || take != v.takes.current && v.stalled(now) >= leaveAfter
+	if l.signed == nil || take == 0 || !due || now < to.offerAt {
 		return nil
 	}
 	to.offerAt = now + plan.SegmentTime

@@ -31,12 +31,10 @@ func TestBugATapShowsNoOldFootageThoughALiarAnswersFirst(t *testing.T) {
 func TestBugATapShowsNoFootageThatWasFilmedWhileThePhoneWasIdle(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 2, live(rightTake, 0, 0))
-	h.run(30 * time.Second)
-	h.lied, h.links[0].delay, h.links[1].delay = true, 0, 60*ms
-	h.links[0].origin.Stopped = true
-	h.run(20 * time.Second)
-	h.links[0].lie = alters(func(h *hall, m *proto.Status) { m.Feed.EndAt = h.now })
-	h.links[0].origin.Stopped, h.links[0].origin.Lag = false, 15*time.Second
+	h.run(50 * time.Second)
+	recording := live(rightTake, 15*time.Second, 0)
+	recording.Ago, h.lied, h.links[0].delay, h.links[1].delay = recording.From, true, 0, 60*ms
+	h.start(h.links[0], recording)
 	h.run(time.Second)
 	h.tap("main")
 	if h.run(5 * time.Second); h.startedIn() > time.Second || h.behind(h.played[0]) > liveDelay+plan.SegmentTime {
@@ -116,6 +114,46 @@ func TestAnOriginWhoseTimeIsBehindKeepsNobodyFromItsCamera(t *testing.T) {
 		h.tap("main")
 		if h.runWithOriginsTime(12 * time.Second); !h.isWithTheCamera(rightTake) {
 			t.Errorf("beside %s: %s", name, h.story())
+		}
+	}
+}
+
+// The fan comes within reach of a link whose origin is years ahead, and which does not have the camera.
+func TestBugAFanPlaysOnBesideALinkWhoseOriginsTimeIsAhead(t *testing.T) {
+	t.Parallel()
+	for phase := range time.Duration(10) {
+		camera, other := live(rightTake, 0, 0), named("other", live(9, 0, 0))
+		camera.Ago = 3 * 365 * 24 * time.Hour
+		h := newHall(t, 2, camera, other)
+		h.start(h.links[0], camera)
+		h.links[1].dead = true
+		h.tap("main")
+		h.run(10*time.Second + phase*media.PartTime)
+		h.start(h.links[1], other)
+		if h.runWithOriginsTime(20 * time.Second); h.longestStall() > 0 || camera.Ago > time.Minute {
+			t.Errorf("the camera is %v behind, after %s", camera.Ago, h.story())
+		}
+	}
+}
+
+// The phone has just seen another camera's statement, and connects anew every few seconds.
+func TestACameraThatIsLateOrSendsWholeSegmentsIsNotTakenForOld(t *testing.T) {
+	t.Parallel()
+	for _, late := range []time.Duration{0, 3 * time.Second} {
+		for phase := range time.Duration(10) {
+			camera := live(rightTake, 0, 0)
+			camera.Whole, camera.Ago = late == 0, late
+			h := newHall(t, 2, camera, named("other", live(9, time.Second, 0)))
+			h.tap("other")
+			h.run(5*time.Second + phase*media.PartTime)
+			h.tap("main")
+			for range 6 {
+				h.run(3100 * ms)
+				h.disconnect(h.links[1])
+			}
+			if h.startedIn() > 200*ms && !camera.Whole || h.startedIn() > plan.SegmentTime || h.longestStall() > 50*ms {
+				t.Errorf("%v late, at phase %d: %s", late, phase, h.story())
+			}
 		}
 	}
 }

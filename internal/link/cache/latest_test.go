@@ -2,6 +2,7 @@ package cache_test
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -60,4 +61,34 @@ func TestBugTheOriginsTimeOutlastsTheirDisksAndTheirClocks(t *testing.T) {
 	rig.Must(t, os.RemoveAll(filepath.Join(r.Dir("o0"), node.DataFolder)))
 	r.Start("o0", origin.Run)
 	wantTime(r.StartLink(0, nil), shown)
+}
+
+// o0's clock has been stepped forward by ten years, and each camera reaches only one origin.
+func TestAnOriginCatchesUpWithTheOthersTime(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 2, nil)
+	r.StartOrigins()
+	l, ahead := r.StartLink(0, nil), media.InstantOf(time.Now().AddDate(10, 0, 0))
+	step := &relay.Peer{
+		Address: r.Venue.Origins[0].Address, TLS: r.Keys("L1").ClientTLS(trust.Origin),
+		Connected: func(conn *relay.Conn) func(proto.Message) error {
+			s := &media.Statement{ID: media.ID{Feed: "old", Take: 1}, Kind: media.Live, AsOf: ahead}
+			conn.Send(&proto.Latest{Statement: s.Sign(r.Keys("o0").ManifestKey())})
+			return func(proto.Message) error { return nil }
+		},
+		Lost: func() {},
+	}
+	go step.Run(t.Context())
+	seq := 0
+	rig.Eventually(t, func() error {
+		seq++
+		var errs []error
+		for _, name := range []string{"o0", "o1"} {
+			err := r.Client(node.EncoderFolder, name).Put(t.Context(), ingest.Feed{Name: name + "~000000000001"}, seq, r.Rungs(seq, 0))
+			if s := media.ReadStatement(l.Statement(media.ID{Feed: name})); s == nil || s.AsOf < ahead || s.AsOf > ahead.Add(time.Hour) {
+				errs = append(errs, fmt.Errorf("%s's camera has %#v, which is not soon after %d", name, s, ahead), err)
+			}
+		}
+		return errors.Join(errs...)
+	})
 }

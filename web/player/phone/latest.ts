@@ -47,8 +47,8 @@ export class Latest {
 
   offer(now: Duration, v: Viewing, to: Path): LatestMessage[] {
     const { take } = to.status.feed;
-    const shown = take === 0 || (take === v.takes.current && !v.doubted);
-    if (!this.signed || shown || v.stalled(now) < LEAVE_AFTER || now < to.offerAt) return [];
+    const due = isOffAir(v, this.asOf) || (take !== v.takes.current && v.stalled(now) >= LEAVE_AFTER);
+    if (!this.signed || take === 0 || !due || now < to.offerAt) return [];
     to.offerAt = now + SEGMENT_TIME;
     return [{ type: "latest", statement: this.signed }];
   }
