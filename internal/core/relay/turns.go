@@ -20,15 +20,15 @@ import (
 const (
 	// turnsAtOnce is a fifth of the connections that are sending, when the eight that feed a large venue's tree all are.
 	turnsAtOnce = 2
-	// A turn counts for slowTurn times the median of the last batches of turnWitnesses links, within these bounds.
-	slowTurn, turnWitnesses   = 4, 8
+	// A turn counts for slowTurn times the median of the last batches of turnSamples links, within these bounds.
+	slowTurn, turnSamples     = 4, 8
 	shortestTurn, longestTurn = 5 * time.Millisecond, time.Second
 )
 
 // Turns shares an origin's wire among the connections K. Its zero value is ready, and it is not safe for concurrent use.
 type Turns[K comparable] struct {
-	lanes     []*lane[K] // the one whose last turn was longest ago first
-	witnesses []*lane[K] // those with the newest receipts, the newest last
+	lanes   []*lane[K] // the one whose last turn was longest ago first
+	samples []*lane[K] // those with the newest receipts, the newest last
 }
 
 type lane[K comparable] struct {
@@ -76,11 +76,11 @@ func (t *Turns[K]) Next(now time.Duration) (begin []K, waiting bool) {
 }
 
 func (t *Turns[K]) longest() time.Duration {
-	if len(t.witnesses) == 0 {
+	if len(t.samples) == 0 {
 		return longestTurn
 	}
-	took := make([]time.Duration, 0, turnWitnesses)
-	for _, l := range t.witnesses {
+	took := make([]time.Duration, 0, turnSamples)
+	for _, l := range t.samples {
 		took = append(took, l.took)
 	}
 	slices.Sort(took)
@@ -104,13 +104,13 @@ func (t *Turns[K]) Received(now time.Duration, key K) bool {
 		return false
 	}
 	l.timed, l.inTurn, l.took = false, false, now-l.began
-	t.witnesses = append(slices.DeleteFunc(t.witnesses, func(w *lane[K]) bool { return w == l }), l)
-	t.witnesses = slices.Delete(t.witnesses, 0, max(0, len(t.witnesses)-turnWitnesses))
+	t.samples = append(slices.DeleteFunc(t.samples, func(other *lane[K]) bool { return other == l }), l)
+	t.samples = slices.Delete(t.samples, 0, max(0, len(t.samples)-turnSamples))
 	return true
 }
 
 // Forget is for a connection that has ended.
 func (t *Turns[K]) Forget(key K) {
 	ended := func(l *lane[K]) bool { return l.key == key }
-	t.lanes, t.witnesses = slices.DeleteFunc(t.lanes, ended), slices.DeleteFunc(t.witnesses, ended)
+	t.lanes, t.samples = slices.DeleteFunc(t.lanes, ended), slices.DeleteFunc(t.samples, ended)
 }
