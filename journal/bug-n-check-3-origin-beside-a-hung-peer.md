@@ -11,18 +11,21 @@ There are two. The origin took no live video until it had waited a whole second 
 And a link that finds every origin failing stays four times as long with the next (`sources.left`), so that origins which are all behind do not send everything twice. If one hangs while it owes a part, and the
 other is down or does not have that part yet, the link comes to wait 3.2 s for the hung one. That fits the run of 3.5 s, which was not traced.
 
-## What was tried
+## Fix
 
-The first is mended: an origin opens for live video after half a second (`openAfter`), and replays still wait a whole one. It then sent video after 0.6 to 0.7 s in five runs of five. With three such halls on
+An origin opens for live video after half a second (`openAfter`), and replays still wait a whole one. It then sent video after 0.6 to 0.7 s in five runs of five. With three such halls on
 two cores it took 0.8 to 1.6 s, and 5 runs of 12 were over the test's limit.
 
-The second is open, and nothing was built. A shorter stay beside an origin that is gone would also apply when the only one left is overloaded, where each change of origin costs a link its turn.
+The link's stay is not shortened, since it must last when the only origin left is overloaded. But an origin that was down, or refused, is not behind. So while a link stays, it asks such an origin
+as well, every 200 ms, and turns to it as soon as it brings a part (`retryAbsent`). With both, four runs of four on a busy machine took 0.74 to 0.88 s.
+
+If both origins hang and one goes on, a link can still wait out its stay, of at most 4 s, with the other. It cannot tell that from two that are behind.
 
 ## Cost
 
-Links and peers have half as long to tell a starting origin of a withdrawn camera. They dial every 0.3 s at most. An origin with a new disk now gives that as its reason for not being ready from the start.
+Links and peers have half as long to tell a starting origin of a withdrawn camera. They dial every 0.3 s at most. An origin with a new disk now gives that as its reason for not being ready from the start. A part may come from both origins once.
 
 ## Tests
 
-`TestBugAnOriginWhosePeerHangsOpensInTimeToCarryLiveVideoWithinASecond` shows the first with no clock. `TestBugALinkTurnsAtOnceFromAHungOriginToOneThatHasReturned` shows the second, and is marked as expected to fail.
-`TestBugAnOriginCarriesLiveVideoWithinASecondThoughItsPeerHangs`, on real processes, can meet the second by chance, and keeps its mark. So can the night `ReturningOrigins`.
+`TestBugAnOriginWhosePeerHangsOpensInTimeToCarryLiveVideoWithinASecond` shows the first with no clock. `TestBugALinkTurnsAtOnceFromAHungOriginToOneThatHasReturned` shows the second.
+`TestBugAnOriginCarriesLiveVideoWithinASecondThoughItsPeerHangs` has real processes.

@@ -24,3 +24,9 @@ A slow link stays out for some seconds longer. It still tries again with all its
 ## Tests
 
 `TestBugFansPlayOnBesideALinkWhoseBackhaulIsSlow` has real processes. In virtual time: `TestBugALinkStaysSlowWhileItsNewsIsLate`.
+
+## Attacked
+
+An independent review suspected that the watch renews itself for good with an encoder that sends whole segments, whose first parts are 2 s old. It does not: news is as old as the time since the origin
+published it (`Catalog.Publish`), not since it was filmed. `TestALinkThatWasSlowIsWellAgainThoughItsCamerasSendWholeSegments` holds the link's half of that. A copy from the other origin keeps that
+origin's date, and so is late by 0.3 s and its transfer, which is under the second that counts.

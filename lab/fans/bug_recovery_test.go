@@ -1,7 +1,6 @@
 package fans
 
 import (
-	"syscall"
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/internal/node"
@@ -31,20 +30,4 @@ func TestBugLiveViewingsReturnToTheCameraAfterTheEncodersBacklog(t *testing.T) {
 			t.Errorf("22 s after the pictures returned, %s is %.1f s behind the camera", p.name, last.plays-h.filmedAt(last.source))
 		}
 	}
-}
-
-// docs/video-in.md: "An origin that starts carries live video within a second, whatever its disk and its peers do."
-func TestBugAnOriginCarriesLiveVideoWithinASecondThoughItsPeerHangs(t *testing.T) {
-	if knownbug.MayFail(t, "N-check-3") {
-		return
-	}
-	h := fansOpen(t, fansSetup{links: 2})
-	h.film("main")
-	h.until(5)
-	h.seat(2, "main")
-	h.kill("o0")
-	h.wait(1)
-	h.signal(syscall.SIGSTOP, "o1")
-	h.startOriginAlone("o0")
-	h.verdict("P64")
 }

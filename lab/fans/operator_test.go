@@ -139,6 +139,19 @@ func (h *fansHall) startOriginAlone(name string) {
 	}
 }
 
+// docs/video-in.md: "An origin that starts carries live video within a second, whatever its disk and its peers do."
+func TestBugAnOriginCarriesLiveVideoWithinASecondThoughItsPeerHangs(t *testing.T) {
+	h := fansOpen(t, fansSetup{links: 2})
+	h.film("main")
+	h.until(5)
+	h.seat(2, "main")
+	h.kill("o0")
+	h.wait(1)
+	h.signal(syscall.SIGSTOP, "o1")
+	h.startOriginAlone("o0")
+	h.verdict("P64")
+}
+
 // Origins return after missing replays, on kept disks and on empty ones, and then while the other hangs.
 func TestNightReturningOrigins(t *testing.T) {
 	n := begin(t, fansSetup{})

@@ -94,7 +94,8 @@ type segment struct {
 	owed, owedAt time.Duration // how far it had fallen behind its playing time when its next part came to be owed, by whatever source
 	source       Source        // the one that is waited for
 	lag          time.Duration // by how much it has sent the segment slower than it plays
-	asked        []Source      // those that are subscribed to: the source, and a parent that it stands in for
+	asked        []Source      // those that are subscribed to: the source, a parent that it stands in for, and origins that may be back
+	retryAt      time.Duration // for those origins
 	refused      []Source
 	children     []child
 }
@@ -245,7 +246,7 @@ func (r *Relay) Keep(now time.Duration, from Source, part *media.Part) {
 	r.sources.answered(now, from, now-s.waiting)
 	s.owed, s.owedAt, r.health.keptAt = s.behind(now), now, now
 	s.lag = max(0, s.lag+now-s.waiting-media.PartTime)
-	if !from.Origin && s.source.Origin && slices.Contains(s.asked, from) { // the parent was quicker after all
+	if from != s.source && s.source.Origin && slices.Contains(s.asked, from) { // the parent was quicker after all, or another origin is back
 		r.sources.restore(from)
 		r.waitFor(now, s, from)
 	}
@@ -366,9 +367,24 @@ func (r *Relay) Advance(now time.Duration) {
 			s.waiting, s.lag, s.owed, s.owedAt = now, 0, 0, now
 		case r.sources.probes(now, s.source, s.waiting):
 			r.work.Probes = append(r.work.Probes, s.source)
-		case r.sources.late(now, s.ref, s.source, s.waiting) && !r.sources.excused(now, s.ref, s.source, s.waiting-s.lag):
+		case !r.sources.late(now, s.ref, s.source, s.waiting):
+		case !r.sources.excused(now, s.ref, s.source, s.waiting-s.lag):
 			r.leave(now, s)
 			return
+		case s.source.Origin && now >= s.retryAt:
+			r.retryAbsent(now, s)
+		}
+	}
+}
+
+// retryAbsent is for a segment that stays with a late origin, since the others have failed too. Those that failed by being gone, or by
+// refusing, are not behind, and may be back. They are asked as well, which costs the segment no turn at its source.
+func (r *Relay) retryAbsent(now time.Duration, s *segment) {
+	s.retryAt = now + media.PartTime
+	for place := range r.config.Origins {
+		if other := (Source{Origin: true, Place: place}); r.sources.answers[other].gone && !slices.Contains(s.asked, other) {
+			s.refused = slices.DeleteFunc(s.refused, func(source Source) bool { return source == other })
+			r.ask(now, s, other)
 		}
 	}
 }

@@ -70,12 +70,12 @@ func (s *sources) bench(now time.Duration, source Source) { s.benched[source] = 
 
 func (s *sources) isBenched(now time.Duration, source Source) bool { return now < s.benched[source] }
 
-// restore is for a link that has brought a part sooner than an origin, or a whole segment in good time.
-func (s *sources) restore(link Source) {
-	delete(s.benched, link)
-	a := s.answers[link]
+// restore is for a source that has brought a part sooner than the origin that was waited for, or a link that has brought a whole segment in good time.
+func (s *sources) restore(source Source) {
+	delete(s.benched, source)
+	a := s.answers[source]
 	a.doubted = false
-	s.answers[link] = a
+	s.answers[source] = a
 }
 
 func (s *sources) doubt(now time.Duration, link Source) {

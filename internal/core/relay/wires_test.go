@@ -317,3 +317,26 @@ func TestBugALinkStaysSlowWhileItsNewsIsLate(t *testing.T) {
 		}
 	}
 }
+
+// News is as old as the time since its origin published it, however long ago the camera began on those parts.
+func TestALinkThatWasSlowIsWellAgainThoughItsCamerasSendWholeSegments(t *testing.T) {
+	t.Parallel()
+	h := newHouse(t, 4, 3)
+	for _, camera := range h.takes {
+		camera.Whole = true
+	}
+	h.play(4 * time.Second)
+	h.setWires(h.oneCopy / 4)
+	h.play(6 * time.Second)
+	if _, slow := h.relays[0].Trouble(); !slow {
+		t.Fatal("it is not slow on a quarter of the wire")
+	}
+	h.setWires(3 * h.oneCopy)
+	h.play(5 * time.Second)
+	for range 20 * time.Second / media.PartTime {
+		h.play(media.PartTime)
+		if _, slow := h.relays[0].Trouble(); slow {
+			t.Fatalf("it is still slow %v into the evening", h.now-start)
+		}
+	}
+}
