@@ -1,22 +1,42 @@
-# F-O: fans who are told to wait make the others stall
+# F-O: fans who are told to wait made the others stall
 
 ## How it showed
 
-On a quarter of the processor time that a hall needs, a third of the fans play, and they stall. Their bitrate is back 6 to over 12 s after the cause has gone, where 5 s are promised.
-[The drills](overload.md#with-parts).
+On a quarter of the processor time that a hall needs, a third of the fans played, and they stalled. Their bitrate was back 6 to over 12 s after the cause had gone, where 5 s are promised, and the
+controllers changed epoch 6 to 8 times. [The drills](overload.md#with-parts).
 
 ## Cause
 
-An overloaded link's time goes on writes. A phone that waits hangs up unless each path hears something, so it is written to as often as one that plays.
+A trace of one link's slots in such a drill showed six.
 
-## What was tried
+| Cause | Fix |
+|---|---|
+| A phone that waits hung up unless each path heard something, and went on subscribing. One round of statuses took the link up to 1 s. | A status tells the phone to [rest](../docs/sending.md#fans-who-wait). |
+| The link then read its plans too late, and with no plan it served everybody. | A fan who waits goes on waiting until a plan says otherwise, or the link recovers. |
+| Places were cut only after eight bad slots in a row, and an empty queue between two long ticks began the count again. One link offered all its places for 25 s. | Bad slots add up, very long ticks count for more, and a cut has 4 s to show. |
+| Places came back quickly only at under 2 ms late, which a busy machine seldom is. They also rose until fans stalled. | They follow the time that ticks take, in the last two slots. |
+| A tick of 2 s made every phone dial again, and the handshakes kept the link down. | A status says that the link is overloaded, and phones then wait 8 s. The link begins one handshake a tick. |
+| A link that had not read its plans told the standbys that they were overdue. And after a silence of all links, a standby raced the leader. | Such a link does not say so, and a standby gives the leader a slot. |
 
-This is open. It needs a status that tells a phone to keep quiet and to expect silence, which changes the protocol and both phones. That was not tried.
+## Fix
+
+`kestrel-lab drill --no-delay --link-cores 0.28 --squeeze-from 12 --squeeze-to 40`, on a full house of 750 seats and 5 links, which take about 1.1 cores. Each row is one drill, on a machine that other work kept very busy.
+Being told to wait counts as a stall.
+
+TABLE
+
+Two other things were tried and left out. Resting the unused paths of fans who play changed little, since most splits use every path, and it needed a way out for a fan whose one link sends nothing.
+Without the early word of an overload, one drill of three still fell into the storm of handshakes.
 
 ## Cost
 
-None.
+Two flags in `Status`, in protocol 9. A path to an overloaded link that has died is dialled again after 8 s and not 2, and one that rests is found dead after 4.9 s and not 0.9.
+A link that is overloaded and also cut from the leader does not call for another. A standby that has just been paused waits up to a slot longer to replace a dead leader.
+
+The first seconds are not mended: a sudden loss of three quarters of the processor stalls nearly every fan once, and it takes about 15 s until those who play are left in peace.
 
 ## Tests
 
-`TestBugAFanWhoWaitsCostsAnOverloadedLinkLittle` is expected to fail. The slow recovery shows only with real processes, and has no test.
+`TestBugFansWhoWaitStallNobodyAndAllRecover` plays the hall in virtual time, where a link's work now has a cost (`lab/sim/processor.go`). Of the link: `TestBugAFanWhoWaitsCostsAnOverloadedLinkLittle`,
+`TestBugAFanWhoWaitsIsNotLetInByAPlanThatIsLate`, `TestBugALinkThatTurnedFansAwayRecoversOnABusyMachine`, `TestBugALinkThatCouldNotReadItsPlansDoesNotBlameTheLeader` and
+`TestBugAnOverloadedLinkBeginsOneHandshakeForEachTick`. Of the controller: `TestBugALeaderIsNotReplacedForTheLinksSilence`. The phone's are in `core/phone/rest_test.go`, with a dead link and a lying one.

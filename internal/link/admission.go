@@ -100,10 +100,13 @@ func newAdmission() *admission {
 	return a
 }
 
-// tick lets more handshakes begin.
-func (a *admission) tick() {
+// tick lets more handshakes begin. An overloaded link's ticks would go on little else, so it lets only one.
+func (a *admission) tick(overloaded bool) {
 	for len(a.turns) > 0 {
 		<-a.turns
+		if overloaded {
+			return
+		}
 	}
 }
 

@@ -300,3 +300,15 @@ func TestAViewerHasOneAllowanceForPlaylists(t *testing.T) {
 		}
 	})
 }
+
+func TestBugAnOverloadedLinkBeginsOneHandshakeForEachTick(t *testing.T) {
+	for overloaded, want := range map[bool]int{false: handshakesPerTick, true: 1} {
+		a := newAdmission()
+		for range handshakesPerTick {
+			a.turns <- struct{}{}
+		}
+		if a.tick(overloaded); cap(a.turns)-len(a.turns) != want {
+			t.Errorf("overloaded: %v, and %d may begin", overloaded, cap(a.turns)-len(a.turns))
+		}
+	}
+}

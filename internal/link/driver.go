@@ -71,17 +71,19 @@ func (l *link) run(ctx context.Context) {
 			l.tell(l.hangUp)
 		}
 		var slots []ledger.Slot
+		var overloaded bool
 		l.tell(func(began time.Duration) {
 			slots = l.tick()
 			took := l.now() - began
 			l.core.Took(took)
+			overloaded = l.core.Overloaded()
 			// After a long tick the next is not taken at once, or parts and plans would never be read.
 			if next := l.core.NextTick(); next != every || took > 4*core.TickEvery {
 				every = next
 				ticker.Reset(every)
 			}
 		})
-		l.admission.tick()
+		l.admission.tick(overloaded)
 		for _, slot := range slots {
 			l.tell(l.endLapsedPaths)
 			l.metrics.sentBytes.Add(float64(slot.SentBytes))

@@ -25,6 +25,7 @@ type linkNode struct {
 	told    plan.Kbps
 	corrupt bool
 	writes  int // in this slot
+	processor
 	linkMemory
 }
 
@@ -90,10 +91,12 @@ func (l *linkNode) setRate(kbps plan.Kbps, silent bool) {
 // work is one tick. The first after a pause comes once all that has arrived meanwhile has been read.
 func (l *linkNode) work() {
 	now := l.clock()
+	l.spend(tickCost)
 	if l.ticks++; l.ticks%2 == 0 {
 		l.relay.Advance(now)
 	}
 	for _, p := range l.core.Polls(now) {
+		l.spend(pollCost)
 		l.core.Polled(now, p, p.Conn.(*linkConn).socket.Info())
 	}
 	work := l.core.Advance(now)
@@ -110,6 +113,7 @@ func (l *linkNode) work() {
 		}
 		socket.Write(send.Messages, send.Bytes)
 		l.writes++
+		l.spend(writeCost + time.Duration(send.Bytes)*byteCost)
 	}
 	for _, p := range work.Closes {
 		p.Conn.(*linkConn).close()
@@ -120,7 +124,7 @@ func (l *linkNode) work() {
 		l.log.Write(line)
 	}
 	l.fetch()
-	l.tick.set(now + l.core.NextTick() - vtime.Tick/2)
+	l.tick.set(now + l.payUp() + l.core.NextTick() - vtime.Tick/2)
 }
 
 // linkConn is a link's end of a phone's connection.
@@ -156,6 +160,7 @@ func (c *linkConn) read(frame any) {
 	}
 	switch frame := frame.(type) {
 	case handshake:
+		l.spend(handshakeCost)
 		answer(serverHello)
 		return
 	case []string:
@@ -163,6 +168,7 @@ func (c *linkConn) read(frame any) {
 		greeting := decode(proto.Greeting(frame))
 		c.path = l.core.Open(now, c.viewer, greeting[0].(*proto.Hello), c, greeting[1:]...)
 	case []byte:
+		l.spend(readCost)
 		_ = l.core.Receive(now, c.path, decode(frame)...) // a flood is among the Closes
 	}
 	l.fetch()

@@ -3,7 +3,7 @@
 //
 // What the cores leave to their callers is modelled: the network between links and phones (package network), the
 // connections between nodes (line.go), the controllers' store (store.go) and the origins (origin.go), whose own core has
-// a simulation of its own in package origins. Computing takes no time, but for a solve. Segments have names in place of
+// a simulation of its own in package origins. Computing takes no time, but for a solve and at a link that is squeezed (processor.go). Segments have names in place of
 // bytes (content.go).
 //
 // A simulation sees more than records show, such as every clock's true time, and checks promises 1 to 4 on that as it
@@ -67,7 +67,10 @@ var ErrBroken = errors.New("the simulation saw a breach")
 
 // Run plays a scenario, and writes its records to a folder. Another seed gives other losses, jitter and timing.
 func Run(s *scenario.Scenario, seed uint64, records string) error {
-	w := newWorld(s, seed, storm{}, records)
+	return newWorld(s, seed, storm{}, records).run()
+}
+
+func (w *world) run() error {
 	w.play()
 	for _, finish := range w.finishes {
 		w.failure = errors.Join(w.failure, finish())

@@ -21,6 +21,7 @@ const (
 	busy
 	unplanned
 	draining
+	resting
 	lacking
 	withdrawn
 	behind
@@ -94,6 +95,7 @@ func (l *link) changeFault() {
 	l.delay, l.kbps = l.between(0, 60*time.Millisecond), plan.Kbps(200+l.IntN(5000))
 	l.status = proto.Status{
 		Planned: l.fault != unplanned, Draining: l.fault == draining, Lacks: l.fault == lacking || l.fault == withdrawn,
+		Overloaded: l.fault == resting || l.IntN(4) == 0, Resting: l.fault == resting,
 		PathKbps: plan.Kbps(l.IntN(2)) * l.kbps, RoundTrip: time.Duration(l.IntN(12)) * l.delay,
 		Slack: proto.MostBuffer, Ceiling: proto.NoCeiling, LiveDelay: l.liveDelay,
 	}

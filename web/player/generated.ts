@@ -58,6 +58,8 @@ export const MOST_QUIET = 500000000;
 export const REPAIR_TIME = 200000000;
 export const SILENT_AFTER = 900000000;
 export const HANG_UP_AFTER = 2000000000;
+export const RESTING_QUIET = 4000000000;
+export const OVERLOADED_HANG_UP = 8000000000;
 export const MOST_BUFFER = 6000000000;
 export const LEAST_LIVE_DELAY = 600000000;
 
@@ -88,6 +90,7 @@ export enum Grade {
 export const LEAST_PART_TIME = 182000000;
 export const AIM_FADE = 60;
 export const REPORT_WITHIN = 531250000;
+export const RESTING_REPORT = 1062500000;
 export const RESCUE_LEAD = 600000000;
 export const GRACE = 20000000;
 export const START_WITHIN = 45000000;
@@ -155,6 +158,8 @@ export const Status = c.message(
   c.record({
     planned: c.flag,
     draining: c.flag,
+    overloaded: c.flag,
+    resting: c.flag,
     granted: c.record({
       plan: c.record({ epoch: c.upTo(18446744073709551615), slot: c.upTo(18446744073709551615) }),
       born: c.millis,

@@ -195,7 +195,7 @@ export class Kestrel {
 
   private works(link: Link): boolean {
     const path = this.viewer.phone.paths.to(link.id);
-    return path !== undefined && path.grade !== Grade.Down && !path.status.draining;
+    return path !== undefined && (path.grade !== Grade.Down || path.rests) && !path.status.draining;
   }
 
   private lost(link: Link): boolean {

@@ -27,6 +27,7 @@ type control struct {
 	// born is a time before newest's solve. Both mean nothing until newest has a slot.
 	born, arrived time.Duration
 	batchedAt     time.Duration
+	excusedAt     time.Duration // as of the last tick
 	reports       map[plan.ViewerID]plan.Report
 	roster        Roster
 }
@@ -65,7 +66,7 @@ func (l *Link) Batch(now time.Duration) *proto.Batch {
 	c, state := &l.control, l.State(now)
 	b := &proto.Batch{
 		Clock: now, Epoch: c.newest.Epoch, Slot: c.newest.Slot, Signature: c.signature,
-		Starved: c.newest.Slot == 0 || now-c.arrived > starvedAfter,
+		Starved: c.newest.Slot == 0 || now-max(c.arrived, l.excusedAt(now)) > starvedAfter,
 		Status: plan.Status{
 			Link: l.ID, DeclaredKbps: state.DeclaredKbps, GrantedKbps: state.GrantedKbps, Accepted: state.Accepted,
 			SentKbps: plan.RateOf(l.lastSlot.SentBytes, plan.Slot), Phones: state.Paths, Draining: l.leaving(), LowestOnly: l.lowestOnly(), Behind: state.Behind,
@@ -79,6 +80,15 @@ func (l *Link) Batch(now time.Duration) *proto.Batch {
 	clear(c.reports)
 	c.batchedAt = now
 	return b
+}
+
+// excusedAt is the last time at which the link may itself have been why no plan was read. A standby would otherwise replace a leader
+// that has done nothing wrong.
+func (l *Link) excusedAt(now time.Duration) time.Duration {
+	if l.wire.Overloaded() || now > l.tickedAt+plan.Slot/2 {
+		return now
+	}
+	return l.control.excusedAt
 }
 
 // Control takes in a message from any controller. For a Part, which it may keep, it returns why the ledger refused it.

@@ -28,6 +28,9 @@ func (l *Link) NextTick() time.Duration {
 // Took says how long the last tick lasted, with its reads and writes.
 func (l *Link) Took(tick time.Duration) { l.wire.Took(tick) }
 
+// Overloaded tells whether the link is short of processor time.
+func (l *Link) Overloaded() bool { return l.wire.Overloaded() }
+
 // servesAllRungs is what stock players are held to. An overloaded link still sends what a phone goes on asking for, since it may have no other source.
 func (l *Link) servesAllRungs(now time.Duration) bool { return l.isSound(now) && !l.supply.catchingUp }
 
@@ -51,3 +54,9 @@ func (p *Path) quiet(now time.Duration) bool {
 func (p *Path) gathers(now, due time.Duration) bool {
 	return p.link.wire.Thrifty() && !p.stock && p.frame == 0 && due > now+gatherLead && !p.quiet(now+reviewEvery)
 }
+
+// unplaced tells whether the viewer is sent no video. At a thrifty link, an idle wire is no idle capacity.
+func (p *Path) unplaced() bool { return p.viewer.account.share == 0 && p.link.wire.Thrifty() }
+
+// rests tells whether the phone is to keep quiet and expect silence. A fan who waits would otherwise cost as many writes as one who plays.
+func (p *Path) rests() bool { return p.unplaced() && !p.stock && p.wishes.feed != "" }

@@ -151,6 +151,7 @@ func (l *Link) leaving() bool { return l.draining || l.stopping || !l.Store.Info
 // Advance is one tick.
 func (l *Link) Advance(now time.Duration) Work {
 	l.turn(now)
+	l.control.excusedAt = l.excusedAt(now)
 	for _, p := range l.greeted {
 		p.welcome(now)
 	}
@@ -188,7 +189,7 @@ func (l *Link) turn(now time.Duration) {
 		return
 	}
 	l.lastSlot, l.work.Slots = slot, append(l.work.Slots, slot)
-	l.wire.EndSlot(slot.GrantedKbps, plan.RateOf(slot.SentBytes, plan.Slot), l.Ladder[0]*plan.Kbps(l.ledger.Viewers()))
+	l.wire.EndSlot(slot.GrantedKbps, plan.RateOf(slot.SentBytes, plan.Slot), l.Ladder[0]*plan.Kbps(l.ledger.Viewers()), l.ledger.TurnsAway(now))
 	for id, v := range l.viewers {
 		if v.rested(now) {
 			delete(l.viewers, id)

@@ -120,3 +120,90 @@ func TestALinkThatCannotSendTheLowestRungOffersWhatItCan(t *testing.T) {
 	}
 	b.recovers()
 }
+
+// An overloaded link's time goes on writes. One to a fan who waits takes as long as one to a fan who plays, so turning fans away frees
+// time only if they are seldom written to.
+func TestBugAFanWhoWaitsCostsAnOverloadedLinkLittle(t *testing.T) {
+	t.Parallel()
+	const span = 12 * time.Second
+	b := newBench(t)
+	b.govern(8, 0)
+	b.grants[0] = plan.Grant{Waiting: true}
+	b.crawl(4*time.Second, func() {})
+	e := b.open(0)
+	e.subscribe()
+	writes, last := 0, b.now
+	b.crawl(span, func() {
+		if e.heardAt > last {
+			writes, last = writes+1, e.heardAt
+		}
+	})
+	if !e.status().Granted.Grant.Waiting || !b.State(b.now).Overloaded {
+		t.Fatal("the fan is not waiting at an overloaded link")
+	}
+	if most := int(span / plan.SegmentTime); writes > most {
+		t.Errorf("a fan who waits was written to %d times in %v, and once a segment would be %d", writes, span, most)
+	}
+}
+
+func TestBugAFanWhoWaitsIsNotLetInByAPlanThatIsLate(t *testing.T) {
+	t.Parallel()
+	b := newBench(t)
+	b.govern(8, 0)
+	b.grants[0] = plan.Grant{Waiting: true}
+	b.crawl(4*time.Second, func() {})
+	e := b.open(0).ask(0, 0, 0)
+	b.grants = nil
+	if b.crawl(2*plan.GrantLife, func() {}); e.video > 0 || !e.status().Resting {
+		t.Errorf("with no plan it got %d bytes, and was told %+v", e.video, e.status())
+	}
+	b.govern(8, 0)
+	if b.crawl(100*ms, func() {}); e.video > 0 || e.status().Resting {
+		t.Errorf("with a place it got %d bytes that it wished for long ago, and was told %+v", e.video, e.status())
+	}
+}
+
+// A standby replaces a leader whose plans do not reach the links.
+func TestBugALinkThatCouldNotReadItsPlansDoesNotBlameTheLeader(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]func(*bench){
+		"overloaded": func(b *bench) { b.crawl(4*time.Second, func() {}) },
+		"stopped":    func(b *bench) { b.now += time.Second },
+	} {
+		b := newBench(t)
+		b.govern(8, 0)
+		b.grants = nil
+		if fault(b); b.Batch(b.now).Starved {
+			t.Errorf("a link that is %s says that plans are overdue", name)
+		}
+		b.Took(0)
+		if b.wait(3 * time.Second); !b.Batch(b.now).Starved {
+			t.Errorf("a link that is no longer %s does not say that plans are overdue", name)
+		}
+	}
+}
+
+// A machine that keeps up can run each tick some milliseconds late.
+func TestBugALinkThatTurnedFansAwayRecoversOnABusyMachine(t *testing.T) {
+	t.Parallel()
+	b := newBench(t)
+	b.govern(3, 0)
+	b.grants[0] = plan.Grant{Waiting: true}
+	tickFor := func(span, late, took time.Duration) {
+		for end := b.now + span; b.now < end; b.Took(took) {
+			b.now += b.NextTick() + late
+			b.tick()
+		}
+	}
+	if tickFor(4*time.Second, 600*ms, 600*ms); b.Batch(b.now).Status.BookableKbps > ladder[0] {
+		t.Errorf("though each tick takes over a slot, it offers %+v", b.Batch(b.now).Status)
+	}
+	for end := b.now + 5*time.Second; b.now < end; tickFor(plan.Slot/2, 4*ms, 2*ms) {
+		if b.Batch(b.now).Status.BookableKbps >= 3*ladder[0] {
+			b.grants = grantsOf(3, 0)
+		}
+	}
+	if s := b.Batch(b.now).Status; s.LowestOnly || s.BookableKbps < benchKbps*9/10 {
+		t.Errorf("5 s later it offers %+v", s)
+	}
+}

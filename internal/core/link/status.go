@@ -18,7 +18,8 @@ type told struct {
 	plan     plan.ID
 	level    int       // the viewer's
 	share    plan.Kbps // of this link
-	viewing  int       // the last whose feed it has been told
+	resting  bool
+	viewing  int // the last whose feed it has been told
 	// statements are the last that it was sent in that viewing.
 	statements [][]byte
 }
@@ -48,7 +49,7 @@ func (p *Path) tell(now time.Duration) {
 	l, ws := p.link, &p.wishes
 	accepted, born := l.ledger.Accepted()
 	s := &proto.Status{
-		Planned: l.isSound(now), Draining: l.leaving() || l.supply.unsupplied(),
+		Planned: l.isSound(now), Draining: l.leaving() || l.supply.unsupplied(), Overloaded: l.wire.Thrifty() || l.wire.HeldUp(), Resting: p.rests(),
 		PathKbps: min(p.meter.Kbps(), l.wire.Kbps().Payload()), RoundTrip: p.rtt,
 		Slack: l.slack, Ceiling: l.ceiling, LiveDelay: l.settings.LiveDelay, Viewing: ws.viewing,
 	}
@@ -74,6 +75,10 @@ func (p *Path) tell(now time.Duration) {
 		p.told.viewing = ws.viewing
 	}
 	p.told.statusAt, p.told.plan, p.told.level, p.told.share = now, accepted, p.viewer.level, s.Granted.Grant.On(l.ID)
+	if p.told.resting = s.Resting; s.Resting {
+		ws.list = ws.list[:0]
+		p.requeue(now)
+	}
 	l.Overhead(p.write(now, s))
 }
 

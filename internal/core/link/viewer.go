@@ -46,6 +46,9 @@ type viewer struct {
 	reportedAt time.Duration
 	offersAt   time.Duration // the earliest that it may next offer a statement
 	playing    bool          // by its last report
+	// waits says that the last plan to name it had it waiting, while the link served only the lowest rung. It outlasts the plan, which an
+	// overloaded link may read too late.
+	waits bool
 }
 
 // recentHigh is the highest of some rates in the time that a wish can last.
@@ -91,13 +94,13 @@ func (l *Link) entitle(now time.Duration, v *viewer) {
 	} else if granted {
 		v.level = 1 + int(g.Rung)
 	}
+	v.waits = l.wire.LowestOnly() && (g.Waiting || !granted && v.waits)
 	var share plan.Kbps
 	full := l.ledger.TurnsAway(now) && l.ledger.Granted(now) >= l.wire.Bookable(l.settings.BookPercent)*9/10
-	full = full || l.wire.LowestOnly() && g.Waiting
 	if granted && !g.Waiting {
 		v.keptUntil = now + plan.SegmentTime
 	}
-	if now < v.keptUntil || !full {
+	if now < v.keptUntil || !full && !v.waits {
 		share = plan.Kbps(max(headroom*float64(l.ledger.Share(g))+float64(l.Ladder[0])/2, headroom*float64(l.Ladder[0])))
 	}
 	v.account.entitle(now, share, v.rate.kbps)

@@ -36,8 +36,10 @@ type path struct {
 	Reach
 	dialer
 	connection
-	slot         int // its place in arrays that are by path
-	grade        grade
+	slot  int // its place in arrays that are by path
+	grade grade
+	// rests says that it is down only because its link has no place for the viewer, and so still counts for the plan.
+	rests        bool
 	benchedUntil time.Duration
 	// probe is set once the path has sent bytes that no origin signed. Nothing from it is then played until it has brought
 	// one part of the lowest rung intact. It is asked for that at probeAt, which is never once it has been.
@@ -99,6 +101,7 @@ func (a *path) hear(now time.Duration, message proto.Message, viewing int) bool 
 		if a.status.Lacks { // which is why it was late
 			a.benchedUntil = 0
 		}
+		a.outdated = a.outdated || m.Resting
 	}
 	return true
 }
@@ -131,12 +134,31 @@ func (a *path) kbps() plan.Kbps {
 	return max(1, plan.Path{SignalKbps: a.SignalKbps, MeasuredKbps: a.status.PathKbps}.Ceiling())
 }
 
+// silentAt is when the path is taken for down, and hangUpAt when it is dialled again, unless something comes.
+func (a *path) silentAt() time.Duration {
+	at := a.heard + proto.SilentAfter + 2*a.status.RoundTrip
+	if a.status.Resting {
+		at += proto.RestingQuiet
+	}
+	return at
+}
+
+func (a *path) hangUpAt() time.Duration {
+	if a.status.Overloaded {
+		return a.heard + proto.OverloadedHangUp
+	}
+	return a.heard + proto.HangUpAfter
+}
+
+// subscribes tells whether the link is to be sent a subscription now.
+func (a *path) subscribes() bool { return a.stage == connected && a.outdated && !a.status.Resting }
+
 // jammed tells whether the link is sending parts only just before they play.
 func (a *path) jammed() bool { return a.status.Slack < a.status.LiveDelay/8 }
 
 // serves tells whether the link will send a part. Without a plan it begins no segment above the lowest rung.
 func (a *path) serves(s *segment, index int) bool {
-	return a.status.Planned || s.Rung == 0 || index > 0
+	return !a.status.Resting && (a.status.Planned || s.Rung == 0 || index > 0)
 }
 
 // paths is all of a phone's.
@@ -186,8 +208,10 @@ func (ps *paths) grade(c *clock, watching bool) {
 		if a.probe != nil && c.reached(a.probeAt) {
 			a.probeAt, a.outdated = never, true
 		}
+		failed := a.stage != connected || a.probe != nil || a.status.Lacks || watching && c.reached(a.silentAt())
+		a.rests = !failed && a.status.Resting
 		switch {
-		case a.stage != connected || a.probe != nil || a.status.Lacks || watching && c.reached(a.heard+proto.SilentAfter+2*a.status.RoundTrip):
+		case failed || a.rests:
 			a.grade = down
 		case !c.reached(a.benchedUntil) || !a.status.Planned || a.status.Draining || a.jammed():
 			a.grade = benched
@@ -196,6 +220,11 @@ func (ps *paths) grade(c *clock, watching bool) {
 		}
 		ps.best = min(ps.best, a.grade)
 	}
+}
+
+// resting tells whether no path can be used, and some link has said that this is for want of a place.
+func (ps *paths) resting() bool {
+	return ps.best == down && slices.ContainsFunc(ps.all, func(a *path) bool { return a.rests })
 }
 
 // reach is what the paths that are not down carry together.
@@ -298,7 +327,7 @@ func (ps *paths) describe() []plan.Path {
 		described[i] = plan.Path{Link: a.Link, SignalKbps: a.SignalKbps}
 		if a.probe != nil {
 			described[i].State = plan.Corrupt
-		} else if a.grade == down {
+		} else if a.grade == down && !a.rests {
 			described[i].State = plan.Down
 		}
 	}

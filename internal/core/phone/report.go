@@ -11,6 +11,9 @@ import (
 // over a slot, so that every fourth report finds the next segment's subscription, and needs no write of its own.
 const reportWithin = plan.Slot + plan.Slot/16
 
+// restingReport takes its place while the fan waits at overloaded links. The controller keeps a report though the next one is lost.
+const restingReport = 2 * reportWithin
+
 // reporter sends each report through another link, so no one link can keep a viewer out of the plan.
 type reporter struct {
 	sentAt   time.Duration
@@ -27,17 +30,21 @@ func (r *reporter) carrier(c *clock, ps *paths, wants bool) *path {
 		return nil
 	}
 	var next *path
+	within, resting := reportWithin, ps.resting()
+	if resting {
+		within = restingReport
+	}
 	for i := range ps.all {
 		a := ps.all[(r.turn+1+i)%len(ps.all)]
 		switch {
-		case a.stage != connected || a.grade > ps.best:
-		case a.outdated && c.now >= r.sentAt+plan.Slot/2:
+		case a.stage != connected || !a.rests && (resting || a.grade > ps.best):
+		case a.subscribes() && c.now >= r.sentAt+plan.Slot/2:
 			return a
 		case next == nil:
 			next = a
 		}
 	}
-	if wants != r.inPlan || c.reached(r.sentAt+reportWithin) {
+	if wants != r.inPlan || c.reached(r.sentAt+within) {
 		return next
 	}
 	return nil

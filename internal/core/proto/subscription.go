@@ -98,6 +98,11 @@ type Status struct {
 	Planned bool
 	// Draining asks the phone to use its other links.
 	Draining bool
+	// Overloaded says that the link is short of processor time. A handshake costs it as much as dozens of pieces, so the phone is slow to hang up.
+	Overloaded bool
+	// Resting says that an overloaded link has no place for the viewer. It has forgotten the wishes, and writes only every RestingQuiet,
+	// or when it has a place again. Until then the phone does not subscribe there.
+	Resting bool
 	// Granted has a zero Plan unless the link's plan is fresh and names the viewer.
 	Granted Granted
 	// PathKbps is the payload that the path carries, and RoundTrip its smoothed round trip, as far as the link knows.
@@ -170,6 +175,8 @@ func (*Status) kind() byte { return 26 }
 func (m *Status) code(c *coder) {
 	flag(c, &m.Planned)
 	flag(c, &m.Draining)
+	flag(c, &m.Overloaded)
+	flag(c, &m.Resting)
 	m.Granted.code(c)
 	count(c, &m.PathKbps)
 	millis(c, &m.RoundTrip)

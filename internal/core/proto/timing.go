@@ -20,6 +20,8 @@ const (
 	HangUpAfter = 4 * plan.Slot
 	// GiveUpAfter is how long a phone may acknowledge nothing before a link closes its connection.
 	GiveUpAfter = 4 * HangUpAfter
+	// RestingQuiet takes the place of MostQuiet on a path that is Resting, and OverloadedHangUp that of HangUpAfter at a link that is Overloaded.
+	RestingQuiet, OverloadedHangUp = 2 * plan.SegmentTime, GiveUpAfter
 	// MostBuffer is the furthest ahead that a phone wishes for any part at full speed, and that a link believes a deadline.
 	MostBuffer = 3 * plan.SegmentTime
 	// LeastLiveDelay is the lowest setting of the venue's delay behind the camera: a part to film, a part to send, and one to spare.

@@ -3,12 +3,15 @@ import {
   ALL_SLICES,
   GRANT_LIFE,
   Grade,
+  HANG_UP_AFTER,
   MAX_PATHS,
   MAX_RUNGS,
   MOST_QUIET,
   NO_CEILING,
+  OVERLOADED_HANG_UP,
   PROBE_INDEX,
   PathState,
+  RESTING_QUIET,
   SILENT_AFTER,
   Stage,
   type Status,
@@ -53,6 +56,8 @@ const noStatus = (): Status => ({
   type: "status",
   planned: false,
   draining: false,
+  overloaded: false,
+  resting: false,
   granted: NO_GRANT,
   pathKbps: 0,
   roundTrip: 0,
@@ -67,6 +72,7 @@ const noStatus = (): Status => ({
 
 export class Path {
   grade = Grade.Down;
+  rests = false;
   benchedUntil: Duration = 0;
   probe?: Joiner;
   probeAt: Duration = 0;
@@ -97,6 +103,18 @@ export class Path {
 
   get kbps(): Kbps {
     return Math.max(1, ceiling(this.signalKbps, this.status.pathKbps));
+  }
+
+  get silentAt(): Duration {
+    return this.heard + SILENT_AFTER + 2 * this.status.roundTrip + (this.status.resting ? RESTING_QUIET : 0);
+  }
+
+  get hangUpAt(): Duration {
+    return this.heard + (this.status.overloaded ? OVERLOADED_HANG_UP : HANG_UP_AFTER);
+  }
+
+  get subscribes(): boolean {
+    return this.connected && this.outdated && !this.status.resting;
   }
 
   get jammed(): boolean {
@@ -138,6 +156,7 @@ export class Path {
       if (m.viewing !== viewing) this.forgetViewing();
       else if (m.statements.length > 0) this.statements = m.statements;
       if (this.status.lacks) this.benchedUntil = 0;
+      this.outdated ||= m.resting;
     }
     return true;
   }
@@ -159,7 +178,7 @@ export class Path {
   }
 
   serves(rung: Rung, index: number): boolean {
-    return this.status.planned || rung === 0 || index > 0;
+    return !this.status.resting && (this.status.planned || rung === 0 || index > 0);
   }
 }
 
@@ -193,12 +212,17 @@ export class Paths {
   grade(c: Clock, watching: boolean): void {
     for (const a of this.all) {
       if (a.probe && c.reached(a.probeAt)) [a.probeAt, a.outdated] = [Infinity, true];
-      const { lacks, roundTrip, planned, draining } = a.status;
-      if (!a.connected || a.probe || lacks || (watching && c.reached(a.heard + SILENT_AFTER + 2 * roundTrip)))
-        a.grade = Grade.Down;
+      const { lacks, resting, planned, draining } = a.status;
+      const failed = !a.connected || a.probe !== undefined || lacks || (watching && c.reached(a.silentAt));
+      a.rests = !failed && resting;
+      if (failed || a.rests) a.grade = Grade.Down;
       else a.grade = !c.reached(a.benchedUntil) || !planned || draining || a.jammed ? Grade.Benched : Grade.Good;
     }
     this.best = Math.min(Grade.Down, ...this.all.map((a) => a.grade));
+  }
+
+  resting(): boolean {
+    return this.best === Grade.Down && this.all.some((a) => a.rests);
   }
 
   reach(): Kbps {
@@ -262,11 +286,11 @@ export class Paths {
   }
 
   describe(): PathReport[] {
-    return this.all.map(({ link, signalKbps, probe, grade }) => {
+    return this.all.map(({ link, signalKbps, probe, grade, rests }) => {
       return {
         link,
         signalKbps,
-        state: probe ? PathState.Corrupt : grade === Grade.Down ? PathState.Down : PathState.Up,
+        state: probe ? PathState.Corrupt : grade === Grade.Down && !rests ? PathState.Down : PathState.Up,
       };
     });
   }

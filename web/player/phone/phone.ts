@@ -3,7 +3,6 @@
 import {
   ALL_SLICES,
   Grade,
-  HANG_UP_AFTER,
   type Kind,
   PART_TIME,
   Stage,
@@ -155,7 +154,7 @@ export class Phone {
     const [c, watching] = [new Clock(now), v.name !== ""];
     for (const a of paths.all) {
       a.heard = Math.min(now, a.heard + Math.max(0, now - work.wake));
-      if (a.dialer.giveUp(c, watching && a.connected && c.reached(a.heard + HANG_UP_AFTER))) {
+      if (a.dialer.giveUp(c, watching && a.connected && c.reached(a.hangUpAt))) {
         work.hangups.push(a.link);
         this.disconnected(a);
       }
@@ -187,7 +186,7 @@ export class Phone {
 
   status(now: Duration): PhoneStatus {
     const [{ plan, grant }, { paths, viewing: v }] = [this.paths.granted(now), this];
-    const waiting = grant.waiting && v.stalled(now) > 0;
+    const waiting = (grant.waiting || paths.resting()) && v.stalled(now) > 0;
     return {
       ladder: paths.ladder(),
       plan,
@@ -310,7 +309,7 @@ export class Phone {
     const carrier = reporter.carrier(c, paths, wants);
     for (const a of paths.all) {
       const messages: FromPhone[] = [];
-      if (a.connected && a.outdated) messages.push(this.subscription(c.now, a));
+      if (a.subscribes) messages.push(this.subscription(c.now, a));
       messages.push(...this.latest.offer(c.now, v, a));
       if (a === carrier) messages.push(reporter.report(c, wants, paths, v, this.chooser.top(paths.ladder())));
       if (messages.length > 0) this.work.sends.push({ link: a.link, messages });

@@ -1,5 +1,5 @@
 // Reports to the controller, through each link in turn, as in report.go.
-import { Phase, REPORT_WITHIN, type Report, SLOT } from "../generated";
+import { Phase, REPORT_WITHIN, RESTING_REPORT, type Report, SLOT } from "../generated";
 import { type Duration, MILLISECOND, type Rung, div } from "../plan";
 import { sealed } from "../seal";
 import type { Clock } from "./clock";
@@ -21,13 +21,15 @@ export class Reporter {
   ) {}
 
   /** The path that is to take a report now, if any. */
-  carrier(c: Clock, { all, best }: Paths, wants: boolean): Path | undefined {
+  carrier(c: Clock, paths: Paths, wants: boolean): Path | undefined {
     if (!wants && !this.inPlan) return undefined;
+    const [{ all, best }, resting] = [paths, paths.resting()];
+    const within = resting ? RESTING_REPORT : REPORT_WITHIN;
     const inTurn = all
       .map((_, i) => all[(this.turn + 1 + i) % all.length])
-      .filter((a) => a.connected && a.grade <= best);
-    const writing = inTurn.find((a) => a.outdated && c.now >= this.sentAt + SLOT / 2);
-    return writing ?? (wants !== this.inPlan || c.reached(this.sentAt + REPORT_WITHIN) ? inTurn[0] : undefined);
+      .filter((a) => a.connected && (a.rests || (!resting && a.grade <= best)));
+    const writing = inTurn.find((a) => a.subscribes && c.now >= this.sentAt + SLOT / 2);
+    return writing ?? (wants !== this.inPlan || c.reached(this.sentAt + within) ? inTurn[0] : undefined);
   }
 
   report(c: Clock, wants: boolean, paths: Paths, v: Viewing, top: Rung): Report {

@@ -175,6 +175,9 @@ func (m *Machine) Tick(now time.Duration, v View) Step {
 		return Step{}
 	}
 	m.observe(now, v)
+	if !v.Links.Settled { // the leader may have been as silent for want of batches, and its own wait may end a batch later
+		m.headMoved = max(m.headMoved, now+plan.Slot-lateAfter)
+	}
 	switch {
 	// Raft drops writes while its lead moves, so the time for that is just after a plan.
 	case sent && m.leading && !m.mine.Tired && now >= m.campaignAt:

@@ -147,3 +147,18 @@ func TestOneLinkCostsFewElections(t *testing.T) {
 		t.Errorf("%d claims, want 10", claims)
 	}
 }
+
+// No controller plans while every link is silent. When they speak again, one may be ready a batch before another.
+func TestBugALeaderIsNotReplacedForTheLinksSilence(t *testing.T) {
+	m, v := New("me", []string{"me"}, 0), healthy()
+	const speak = 3 * time.Second
+	for now := time.Duration(0); now < speak+plan.Slot-20*ms; now += 10 * ms {
+		v.Links.Settled = now >= speak
+		if step := m.Tick(now, v); step.Action != Wait {
+			t.Fatalf("%v after the links spoke: %+v", now-speak, step)
+		}
+	}
+	if step := m.Tick(speak+plan.Slot, v); step.Action != Claim {
+		t.Errorf("a leader that does not go on is left alone: %+v", step)
+	}
+}

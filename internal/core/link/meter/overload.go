@@ -14,7 +14,7 @@ import (
 
 const (
 	// How late the pump runs is a mean over a slot. One tick counts for a tenth of that at most, and for no later than
-	// mostLate, so a single stop of any length is no overload.
+	// mostLate, so a single stop of any length is no overload. One that follows it at once counts for half.
 	mostLate = plan.Slot / 4
 	// A link is overloaded from when it is usually late by twice what a socket's unsent bytes last, until that is down to a
 	// quarter. On a busy machine that keeps up, a link is late by up to 7 ms.
@@ -25,6 +25,8 @@ const (
 	// patientSlots is how long a link fails at the lowest rung before it has anybody wait. The segments that had begun at higher
 	// rungs take half of that to end.
 	patientSlots = 8
+	// settleSlots is how long fewer places take to show: a plan, the segment for which fans keep theirs, and the others' refilling.
+	settleSlots = 8
 )
 
 // processor tells from how late the pump runs whether the link is short of processor time. A processor that is nearly
@@ -32,19 +34,37 @@ const (
 // is the earlier sign, as a growing queue is on a network.
 type processor struct {
 	late, took                      time.Duration
+	heldUp                          bool // the last tick was mostLate
 	overloaded, thrifty, lowestOnly bool
 	// The most that a plan may grant is allowance, or places while the link serves only the lowest rung.
 	allowance, places plan.Kbps
 
-	backlog time.Duration // for how long every tick has left something unwritten
-	behind  bool
-	failing int       // the slots in a row in which it has not kept up with the lowest rung
-	sent    plan.Kbps // a moving average
+	backlog        time.Duration // for how long every tick has left something unwritten
+	failing        int           // the slots in which it has not kept up with the lowest rung, since it last ran on time
+	settling       int           // the slots until the last cut in places has shown
+	sent           plan.Kbps     // a moving average
+	slot, lastSlot usage
 }
+
+// usage is how the ticks of one slot went. Unlike the mean lateness, it forgets at once an overload that is over.
+type usage struct {
+	ticks      int
+	late, busy time.Duration // in all
+	sent       plan.Kbps
+	behind     bool // viewers ran dry
+}
+
+func (u usage) onTime() bool { return u.late < time.Duration(u.ticks)*relievedBelow }
 
 // woke takes in a run of the pump: the time since the last, and how long after its time it is.
 func (p *processor) woke(passed, late time.Duration) {
-	p.late += (min(max(0, late), mostLate) - p.late) * min(passed, plan.Slot/10) / plan.Slot
+	late = min(max(0, late), mostLate)
+	p.slot.ticks, p.slot.late = p.slot.ticks+1, p.slot.late+late
+	weight := plan.Slot / 10
+	if late == mostLate && p.heldUp {
+		weight = plan.Slot / 2
+	}
+	p.late, p.heldUp = p.late+(late-p.late)*min(passed, weight)/plan.Slot, late == mostLate
 	p.overloaded = p.late > overloadedAbove || p.overloaded && p.late > relievedBelow
 	p.thrifty, p.backlog = p.thrifty || p.overloaded, p.backlog+passed
 }
@@ -64,6 +84,9 @@ func (p *processor) Late() time.Duration {
 // Overloaded tells whether the link is short of processor time.
 func (p *processor) Overloaded() bool { return p.overloaded }
 
+// HeldUp tells whether this tick is very late, which is the first sign of a sudden overload, and of a single stop.
+func (p *processor) HeldUp() bool { return p.heldUp }
+
 // Thrifty is true from the start of an overload until the link offers all its wire again.
 func (p *processor) Thrifty() bool { return p.thrifty }
 
@@ -75,14 +98,14 @@ func (p *processor) Swamped() bool { return p.lowestOnly && p.backlog > plan.Slo
 
 // Behind says whether the link's viewers are running dry, or being turned away. An overloaded link then has no time to give up rungs one by one.
 func (p *processor) Behind(behind bool) {
-	p.behind = behind
+	p.slot.behind = p.slot.behind || behind
 	if behind && p.overloaded {
 		p.lowestOnly, p.allowance = true, 0
 	}
 }
 
 // Took says how long the last tick lasted.
-func (p *processor) Took(tick time.Duration) { p.took = tick }
+func (p *processor) Took(tick time.Duration) { p.took, p.slot.busy = tick, p.slot.busy+tick }
 
 // tickTime is how much of the wire's time a tick may write, so long after the last began. It makes up for the time between the two, and
 // not for the last one's own.
@@ -93,29 +116,51 @@ func (p *processor) tickTime(passed time.Duration) time.Duration {
 	return max(mostTickTime, passed-p.took)
 }
 
+// judge counts a slot in which the link has failed at the lowest rung. One with ticks of half a slot counts for half of its patience:
+// the statuses of a single round then take all its time, and no end of a segment will change that.
+func (p *processor) judge(slot usage) {
+	switch {
+	case p.settling > 0:
+		p.settling--
+	case slot.ticks == 0: // it is part of a long one
+	case !p.lowestOnly || p.late < overloadedAbove || slot.onTime():
+		p.failing = max(0, p.failing-1)
+	case slot.busy > time.Duration(slot.ticks)*plan.Slot/2:
+		p.failing += patientSlots / 2
+	case slot.behind:
+		p.failing++
+	}
+}
+
 // adjust is called once a slot. While a thrifty link runs late it offers a quarter less each time, down to floor. Once it runs on
-// time it offers half as much again, which is back from a tenth of the wire in 3 s. In between the processor is nearly full.
+// time it offers half as much again, which is back from a tenth of the wire in 3 s.
 //
 // Places are cut to well under what the link sends, since phones with empty buffers cost more than those that have refilled them.
-func (p *processor) adjust(granted, sent, floor, most plan.Kbps) {
-	p.sent, p.failing = p.sent+(sent-p.sent)/3, p.failing+1
-	if !p.overloaded || !p.behind || !p.Swamped() {
-		p.failing = 0
-	}
-	switch punctual := p.late < relievedBelow/4; {
-	case p.failing >= patientSlots || p.failing >= 2 && p.places < most:
-		p.places = min(p.places, p.sent*3/4)
+// Lateness cannot say how many to offer again, since it shows only when there are too many already, and those who play then stall. The time
+// that ticks take can: the link offers what would keep it busy for a third of its time, and beyond that only creeps.
+func (p *processor) adjust(granted, sent, floor, most plan.Kbps, turnsAway bool) {
+	slot, last := p.slot, p.lastSlot
+	slot.sent, p.sent = sent, p.sent+(sent-p.sent)/3
+	p.slot, p.lastSlot = usage{}, slot
+	p.judge(slot)
+	busy := max(time.Millisecond, (slot.busy+last.busy)/2)
+	spare := slot.onTime() && busy < plan.Slot/4
+	switch {
+	case p.failing >= patientSlots:
+		p.places, p.failing, p.settling = min(p.places, p.sent)*3/4, patientSlots-2, settleSlots
+	case p.places < most && spare && !turnsAway:
+		p.places = most
+	case p.places < most && slot.onTime() && last.onTime() && busy < plan.Slot*3/4:
+		fits := plan.RateOf(((slot.sent + last.sent) / 2).Bytes(plan.Slot/3), busy)
+		if busy < plan.Slot/8 { // it may be sending too little to go by
+			fits = max(fits, most/8)
+		}
+		p.places = max(p.places+p.places/32, fits)
+	case p.places < most:
+	case spare || !p.lowestOnly && slot.onTime() && (busy < plan.Slot/2 || p.late < relievedBelow/4):
+		p.allowance, p.lowestOnly = max(p.allowance, floor)*3/2, false
 	case p.thrifty && p.late > relievedBelow:
 		p.allowance = min(p.allowance, granted) * 3 / 4
-		if !p.Swamped() && p.late < overloadedAbove {
-			p.places += p.places / 16
-		}
-	case p.places < most && punctual:
-		p.places *= 2
-	case p.places < most:
-		p.places += p.places / 8
-	case punctual:
-		p.allowance, p.lowestOnly = max(p.allowance, floor)*3/2, false
 	}
 	p.allowance, p.places = min(max(p.allowance, floor), most), min(max(p.places, most/50), most)
 	p.thrifty = p.thrifty && (p.allowance < most || p.lowestOnly)

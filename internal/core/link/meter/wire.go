@@ -231,9 +231,9 @@ func (w *Wire) measure(now time.Duration, witnessed bool) {
 func alike(a, b plan.Kbps) bool { return 8*a > 7*b && 8*b > 7*a }
 
 // EndSlot is called once a slot, with the rates that were granted and sent, and the lowest rung for all who reach the link. A phone has
-// two links or more, so half of that is about what they need of this one.
-func (w *Wire) EndSlot(granted, sent, lowest plan.Kbps) {
-	w.adjust(granted, sent, max(lowest/2, w.pace/10), w.pace)
+// two links or more, so half of that is about what they need of this one. turnsAway says that the plan has some of them waiting.
+func (w *Wire) EndSlot(granted, sent, lowest plan.Kbps, turnsAway bool) {
+	w.adjust(granted, sent, max(lowest/2, w.pace/10), w.pace, turnsAway)
 	w.overheadKbps += (plan.RateOf(w.overheadBytes, plan.Slot) - w.overheadKbps) / 8
 	w.overheadBytes = 0
 }
