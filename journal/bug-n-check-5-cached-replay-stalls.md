@@ -7,17 +7,17 @@ A phone that then tapped it played the first segment, and had nothing more for t
 
 ## Cause
 
-Not traced in full. The phone held a grant of the top rung, which no link had or could fetch. A link that has heard no origin goes on offering every rung, and the phone did not come to
-play the lowest. A segment leaves a cache 6 s after its last use, so only a replay that others are watching is affected.
+The phone held a grant of the top rung, which no link had or could fetch. A link that hears no origin goes on offering every rung, since it may hold a replay at any. Nothing told the phone that a lower one was there.
 
-## What was tried
+## Fix
 
-Nothing yet.
+When such a link is asked for a segment that it lacks, and holds it whole at the lowest rung, it tells that phone that it begins no higher one (`core/link/supply.go`). The phone then asks again at the lowest.
+That lasts until its next tap, or until an origin is heard. Phones whose rung is cached keep it.
 
 ## Cost
 
-None.
+None. A rung between the two is not looked for. A segment leaves a cache 6 s after its last use, so only a replay that others are watching plays on.
 
 ## Tests
 
-`TestBugAReplayThatIsInTheCachesPlaysWithNoOrigin`, on real processes, is marked as expected to fail. The night `SetAside` has the same case with a ladder of one rung.
+`TestBugAReplayPlaysAtTheRungThatIsCachedWhileTheOriginsAreLost` is in virtual time, and `TestBugAReplayThatIsInTheCachesPlaysWithNoOrigin` has real processes.

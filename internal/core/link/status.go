@@ -13,13 +13,13 @@ import (
 
 // told is what a path's phone has last heard.
 type told struct {
-	wroteAt  time.Duration // anything at all
-	statusAt time.Duration
-	plan     plan.ID
-	level    int       // the viewer's
-	share    plan.Kbps // of this link
-	resting  bool
-	viewing  int // the last whose feed it has been told
+	wroteAt           time.Duration // anything at all
+	statusAt          time.Duration
+	plan              plan.ID
+	level             int       // the viewer's
+	share             plan.Kbps // of this link
+	resting, uncached bool
+	viewing           int // the last whose feed it has been told
 	// statements are the last that it was sent in that viewing.
 	statements [][]byte
 }
@@ -49,7 +49,7 @@ func (p *Path) tell(now time.Duration) {
 	l, ws := p.link, &p.wishes
 	accepted, born := l.ledger.Accepted()
 	s := &proto.Status{
-		Planned: l.isSound(now), Draining: l.leaving() || l.supply.unsupplied(), Overloaded: l.wire.Thrifty() || l.wire.HeldUp(), Resting: p.rests(),
+		Planned: p.plans(now), Draining: l.leaving() || l.supply.unsupplied(), Overloaded: l.wire.Thrifty() || l.wire.HeldUp(), Resting: p.rests(),
 		PathKbps: min(p.meter.Kbps(), l.wire.Kbps().Payload()), RoundTrip: p.rtt,
 		Slack: l.slack, Ceiling: l.ceiling, LiveDelay: l.settings.LiveDelay, Viewing: ws.viewing,
 	}
@@ -75,7 +75,8 @@ func (p *Path) tell(now time.Duration) {
 		p.told.viewing = ws.viewing
 	}
 	p.told.statusAt, p.told.plan, p.told.level, p.told.share = now, accepted, p.viewer.level, s.Granted.Grant.On(l.ID)
-	if p.told.resting = s.Resting; s.Resting {
+	p.told.resting, p.told.uncached = s.Resting, ws.uncached
+	if s.Resting {
 		ws.list = ws.list[:0]
 		p.requeue(now)
 	}

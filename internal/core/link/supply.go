@@ -3,6 +3,7 @@ package link
 import (
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
@@ -73,4 +74,19 @@ func (s *supply) unsupplied() bool { return s.deaf || s.tooSlow.on }
 // lowestOnly tells whether the link lacks the processor time or the supply for more than the lowest rung.
 func (l *Link) lowestOnly() bool {
 	return l.wire.LowestOnly() || l.supply.lowestOnly.on || l.supply.catchingUp
+}
+
+// noteUncached is for a segment that a path awaits. A link that hears no origin will not get it, but may hold it at the lowest rung. Its
+// other paths may be playing higher rungs that it does hold, so it tells only this one that it begins no others.
+func (p *Path) noteUncached(now time.Duration, ref media.Ref) {
+	if l := p.link; l.supply.deaf && ref.Rung > 0 {
+		parts, _ := l.Store.Parts(now, ref.ID().Ref(ref.Seq, 0))
+		p.wishes.uncached = p.wishes.uncached || len(parts) == media.Parts
+	}
+}
+
+// plans is what a path's phone is told of whether it may begin segments above the lowest rung.
+func (p *Path) plans(now time.Duration) bool {
+	p.wishes.uncached = p.wishes.uncached && p.link.supply.deaf
+	return p.link.isSound(now) && !p.wishes.uncached
 }
