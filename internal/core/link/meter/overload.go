@@ -153,7 +153,7 @@ func (p *processor) adjust(granted, sent, floor, most plan.Kbps, turnsAway bool)
 	case p.places < most && slot.onTime() && last.onTime() && busy < plan.Slot*3/4:
 		fits := plan.RateOf(((slot.sent + last.sent) / 2).Bytes(plan.Slot/3), busy)
 		if busy < plan.Slot/8 { // it may be sending too little to go by
-			fits = max(fits, most/8)
+			fits = max(fits, most/8, p.places*3/2)
 		}
 		p.places = max(p.places+p.places/32, fits)
 	case p.places < most:
