@@ -11,7 +11,7 @@ The phone held a grant of the top rung, which no link had or could fetch. A link
 
 ## Fix
 
-When such a link is asked for a segment that it lacks, and holds it whole at the lowest rung, it tells that phone that it begins no higher one (`core/link/supply.go`). The phone then asks again at the lowest.
+When such a link is asked for a higher rung that it lacks, it tells that phone that it begins no higher one (`core/link/supply.go`). The phone then asks again at the lowest.
 That lasts until its next tap, or until an origin is heard. Phones whose rung is cached keep it.
 
 ## Cost

@@ -3,7 +3,6 @@ package link
 import (
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
@@ -76,16 +75,9 @@ func (l *Link) lowestOnly() bool {
 	return l.wire.LowestOnly() || l.supply.lowestOnly.on || l.supply.catchingUp
 }
 
-// noteUncached is for a segment that a path awaits. A link that hears no origin will not get it, but may hold it at the lowest rung. Its
-// other paths may be playing higher rungs that it does hold, so it tells only this one that it begins no others.
-func (p *Path) noteUncached(now time.Duration, ref media.Ref) {
-	if l := p.link; l.supply.deaf && ref.Rung > 0 {
-		parts, _ := l.Store.Parts(now, ref.ID().Ref(ref.Seq, 0))
-		p.wishes.uncached = p.wishes.uncached || len(parts) == media.Parts
-	}
-}
-
-// plans is what a path's phone is told of whether it may begin segments above the lowest rung.
+// plans is what a path's phone is told of whether it may begin segments above the lowest rung. A link that hears no origin goes on serving
+// any rung that it holds. A phone that has wished for one that it lacks is better off at the lowest: that may be held, and is what all
+// can be sent at once when the origins are back.
 func (p *Path) plans(now time.Duration) bool {
 	p.wishes.uncached = p.wishes.uncached && p.link.supply.deaf
 	return p.link.isSound(now) && !p.wishes.uncached

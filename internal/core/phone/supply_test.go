@@ -34,3 +34,23 @@ func TestBugAReplayPlaysAtTheRungThatIsCachedWhileTheOriginsAreLost(t *testing.T
 		}
 	}
 }
+
+// When the origins are back, every link has to catch up at once. What phones wished for meanwhile is the first that they fetch.
+func TestBugAPhoneWaitsOutALossOfTheOriginsAtTheLowestRung(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, 2, live(rightTake, 0, 0))
+	h.tap("main")
+	h.run(10 * time.Second)
+	for _, n := range h.links {
+		n.origin.Stopped = true
+	}
+	h.run(10 * time.Second)
+	before := len(h.segments())
+	for _, n := range h.links {
+		n.origin.Stopped, n.origin.Requests = false, nil
+	}
+	h.run(plan.SegmentTime)
+	if after := h.segments()[before:]; len(after) == 0 || after[0].Rung > 0 {
+		t.Errorf("after %d segments the origins stopped, and it had %s", before, h.story())
+	}
+}

@@ -138,9 +138,10 @@ func (in *Intake) Links() []Link { return in.links }
 
 // Statuses is those of the links that a plan may use, sorted.
 func (in *Intake) Statuses(now time.Duration) []plan.Status {
-	statuses := make([]plan.Status, 0, len(in.links))
+	statuses, recovering := make([]plan.Status, 0, len(in.links)), in.recovering(now)
 	for _, l := range in.links {
 		if l.Alive(now) {
+			l.LowestOnly = l.LowestOnly || l.Unsupplied && recovering
 			statuses = append(statuses, l.Status)
 		}
 	}

@@ -24,6 +24,12 @@ func (in *Intake) noteSupply(now time.Duration, link, last *Link) {
 		link.suppliedAt = link.Sent
 		return
 	}
+	if in.mostUnsupplied(now) {
+		in.commonUntil = now + commonFor
+	}
+}
+
+func (in *Intake) mostUnsupplied(now time.Duration) bool {
 	lead := 0 // of the unsupplied links over those that could take their fans
 	for _, l := range in.links {
 		if l.Alive(now) && l.Unsupplied {
@@ -32,9 +38,13 @@ func (in *Intake) noteSupply(now time.Duration, link, last *Link) {
 			lead--
 		}
 	}
-	if lead > 0 {
-		in.commonUntil = now + commonFor
-	}
+	return lead > 0
+}
+
+// recovering tells whether a common fault has just ended. The links that are supplied again catch up at the lowest rung. One that is not
+// must be granted no more, or its fans would ask the others for the higher rungs that it cannot send.
+func (in *Intake) recovering(now time.Duration) bool {
+	return now < in.commonUntil && !in.mostUnsupplied(now)
 }
 
 // SetAside tells whether a link is, for want of supply, only for the viewers who have no other.

@@ -66,3 +66,16 @@ func TestBugALinkThatIsSetAsideKeepsOnlyTheViewersWhoHaveNoOther(t *testing.T) {
 		t.Errorf("when it is supplied again, the paths are %v", got)
 	}
 }
+
+func TestBugALinkThatIsStillCutOffIsGrantedNoMoreThanThoseThatCatchUp(t *testing.T) {
+	var in Intake
+	for now := plan.Slot; now < 14*time.Second; now += plan.Slot {
+		back := now > 10*time.Second
+		for link := range plan.LinkID(4) {
+			in.Take(now, Link{Status: plan.Status{Link: link, Unsupplied: link == 0 || !back, LowestOnly: link > 0 && back}, Sent: now}, nil)
+		}
+		if s := in.Statuses(now)[0]; s.LowestOnly != back {
+			t.Fatalf("at %v the origins are back: %v, and the plan takes it for %+v", now, back, s)
+		}
+	}
+}
