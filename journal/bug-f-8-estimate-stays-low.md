@@ -27,10 +27,15 @@ What the plan was told, in percent of the truth, on simulated paths of 400 to 2,
 | A round trip of 160 ms | 73 | 97 | 83 | 101 |
 | 60 ms of jitter | 83 | 95 | 95 | 100 |
 
+**A path that had healed** stayed low for another reason. The plan gave it next to nothing, and each high sample raised the estimate by a few percent. Now two high samples in a row set the
+estimate. And a path that once carried more, and has had no backlog for 2.5 s, is tried at four times its estimate. In a hall of twelve fans whose paths fade and heal,
+segments two rungs under fair fell from about 17 to none with a round trip of 16 ms, from 35 to none with 60 ms, and from 45 to 1 with 160 ms.
+[Long jitter](bug-n-plan-2-healed-under-jitter.md) is still open.
+
 ## Cost
 
-A path keeps the times of its last eight writes. A fade on a path that was already under 3 Mbit/s takes up to sixteen packets to show, where it took 64 ms.
+A path that is still faded is now and then given more than it carries. A path keeps the times of its last eight writes. A fade on a path that was already under 3 Mbit/s takes up to sixteen packets to show, where it took 64 ms.
 
 ## Tests
 
-`TestBugAPathsEstimateRisesAgain`.
+`TestBugAPathsEstimateRisesAgain` and `TestBugAPathThatHasHealedIsSoonUsedAgain`.

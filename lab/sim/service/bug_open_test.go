@@ -103,3 +103,12 @@ func TestBugAWireThatIsSlowFromTheStartIsSeenOverFarPaths(t *testing.T) {
 		h.holds(t, seed+1)
 	}
 }
+
+// Paths fade and heal under long jitter, which a link takes for a backlog. So it finds their rates again only step by step.
+func TestBugAPathThatHasHealedIsSoonUsedAgainUnderJitter(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "N-plan-2") {
+		return
+	}
+	healingHall(2, 90).staysFair(t)
+}

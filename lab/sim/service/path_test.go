@@ -8,10 +8,39 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 )
 
+var keyFrameFirst = []float64{0.28, 0.08, 0.08, 0.08, 0.08, 0.08, 0.08, 0.08, 0.08, 0.08}
+
 // The paths are far, and an estimate that has fallen is confirmed by the little that the path is then given. That alone puts fans two rungs under fair.
 func TestBugAPathsEstimateRisesAgain(t *testing.T) {
 	t.Parallel()
 	wildNight(t, 293).alwaysHolds(t)
+}
+
+// Each fan's good path fades to a trickle, and later heals. Its radio notices neither. The plan then gives that path next to nothing.
+func TestBugAPathThatHasHealedIsSoonUsedAgain(t *testing.T) {
+	t.Parallel()
+	healingHall(8, 3).staysFair(t)
+}
+
+func (h hall) staysFair(t *testing.T) {
+	t.Helper()
+	for seed := range uint64(2) {
+		if under := h.play(t, seed+1).Measures["two_under_fair"]; under > 0 {
+			t.Errorf("network %d: %.0f segments were two rungs under fair", seed+1, under)
+		}
+	}
+}
+
+func healingHall(delayMs, jitterMs float64) hall {
+	h := newHall(45, scenario.Link{ID: "L0", Kbps: 400_000, DelayMs: delayMs, JitterMs: jitterMs}, scenario.Link{ID: "L1", Kbps: 400_000, DelayMs: delayMs, JitterMs: jitterMs})
+	h.PartShares = keyFrameFirst
+	for i := range 12 {
+		paths := scenario.Paths{"L0": plan.Kbps(4000 + 3000*i), "L1": 1200}
+		id := h.seat(paths, 0)
+		h.add(scenario.Event{AtS: 8 + float64(i)/6, Do: scenario.Move, Viewer: id, Paths: scenario.Paths{"L0": plan.Kbps(150 + 150*(i%3)), "L1": 1200}, Silent: true})
+		h.add(scenario.Event{AtS: 20 + float64(i)/2, Do: scenario.Move, Viewer: id, Paths: paths, Silent: true})
+	}
+	return h
 }
 
 // No phone can read its signal, and the paths are all far weaker than the first guess, on a wire with room for all. The link doubts its wire.
@@ -20,7 +49,7 @@ func TestBugWeakPathsAreMeasuredWhileTheWireIsInDoubt(t *testing.T) {
 	t.Parallel()
 	h := newHall(30, scenario.Link{ID: "L0", Kbps: 200_000, DelayMs: 2, JitterMs: 1, LossPercent: 0.1})
 	h.Ladder = plan.Ladder{120, 240, 460, 900, 1800, 3500, 6800, 9500}
-	h.PartShares = []float64{0.28, 0.08, 0.08, 0.08, 0.08, 0.08, 0.08, 0.08, 0.08, 0.08}
+	h.PartShares = keyFrameFirst
 	for i := range 40 {
 		h.seat(scenario.Paths{"L0": plan.Kbps(300 * math.Pow(1.1, float64(i)))}, 0)
 	}

@@ -25,3 +25,31 @@ func TestBugThePlanHearsOfAFadeOnALossyPath(t *testing.T) {
 	carry(1000, 2*time.Second)
 	within(t, "the faded path", p.Measured(), 900, 1200)
 }
+
+// A train takes longer to pass than the phone waits, so the connection ends with no sample. Another path shows whether the wire is to blame.
+func TestBugAPathThatPassesNothingIsNotGivenAsMuchAgain(t *testing.T) {
+	redialled := func(wireIsDead bool) plan.Kbps {
+		w := NewWire(0, 300_000)
+		p, other, next := Path{Wire: w}, Path{Wire: w}, Path{Wire: w}
+		p.Signal(0, 0)
+		other.Signal(0, 0)
+		p.Wrote(0, p.Room())
+		for now := 10 * ms; now < 2*time.Second; now += 10 * ms {
+			w.Begin(now, now)
+			r := Reading{RTT: 10 * ms, LeastRTT: 10 * ms}
+			if wireIsDead {
+				r.InFlight = other.Pending()
+			}
+			other.Polled(now, r)
+			if now%(200*ms) == 0 {
+				other.Wrote(now, 4*packetBytes)
+			}
+			p.Polled(now, Reading{InFlight: p.Pending(), RTT: 10 * ms, LeastRTT: 10 * ms})
+		}
+		next.Signal(2*time.Second, 0)
+		next.Resume(&p)
+		return next.Kbps()
+	}
+	within(t, "the faded path", redialled(false), 50, 300)
+	within(t, "a path over a dead wire", redialled(true), plan.Guess, plan.Guess)
+}

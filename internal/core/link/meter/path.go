@@ -92,7 +92,7 @@ func (p *Path) Signal(now time.Duration, kbps plan.Kbps) {
 		guess = min(max(kbps.Payload(), floorKbps), trustedKbps)
 	}
 	if guess != p.guess {
-		p.guess, p.kbps, p.lastSample, p.measured, p.peakKbps = guess, guess, guess, now, 0
+		p.guess, p.kbps, p.lastSample, p.measured, p.peakKbps, p.mostKbps = guess, guess, guess, now, 0, 0
 	}
 }
 
@@ -116,6 +116,7 @@ func (p *Path) Measured() plan.Kbps {
 // a phone dials again, and its first guess would choke it again.
 func (p *Path) Resume(earlier *Path) {
 	p.guess, p.kbps, p.lastSample, p.measured = earlier.guess, earlier.kbps, earlier.lastSample, earlier.measured
+	p.mostKbps, p.retryAt = earlier.mostKbps, earlier.retryAt
 }
 
 // feedKbps is the rate at which the socket must be refilled. It may be twice the estimate, so that one that is too low
