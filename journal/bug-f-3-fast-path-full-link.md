@@ -2,22 +2,32 @@
 
 ## How it showed
 
-In a heavy scene, fans with one good path and a much faster one to a full link wait for over a second. Without that second path they do not.
+In a heavy scene, fans with one good path and a much faster one to a full link waited for over a second. Without that second path they did not.
 
 ## Cause
 
-The phone adds up its paths' rates, though it will get only its share of the full link. So it keeps its rung and deals that link too much. Its good path idles meanwhile, since
-no segment is chosen until the last is nearly whole.
+- The phone added up its paths' rates, though it would get only its share of the full link. So it kept its rung.
+- It dealt by nominal sizes, and a key frame can be three times what it took it for. So its good path seemed late, and was benched.
+- Whatever that path could not bring in half the time went to the full link, which sends a part only its slack before it plays.
+- The good path idled meanwhile, since no segment was chosen until the last was nearly whole.
 
-## What was tried
+## Fix
 
-This is open. In the phone, dealing by slack and counting a shedding link only for the phone's share took the waits to about a third. Having the link tell the share in place of
-the path's rate, with no change to the phone, gained nothing beyond the noise.
+The phone weighs each part by the last signed header of that index (`weight.go`). It takes a lower rung if a segment would leave it under two thirds of its aim, and counts on a link that is short of room
+for little more than its share (`drains`, `dependable`). The deal adds the wait in the link's queue for a path with under a third of the split (`queueUp`). The next segment is chosen once a main path would be idle (`idles`).
+
+These were tried and left out:
+
+| Trial | Result |
+|---|---|
+| Adding the link's queue for every path | It moved parts from busy main links to weak paths. Steady waits on 50 hard wild nights rose from 87 to 132. |
+| No rescue from a path that is delivering faster than the others could | Paths that had never been measured were taken for fast. No gain. |
+| Giving a full link nothing beyond its share until the others would be late | The test's hall had steady waits on 12 networks of 12, against 2. |
 
 ## Cost
 
-None.
+Quality, in simulated halls of 450 seats on 3 links: `match-night` 0.923 to 0.920, `herd` 0.929 to 0.928, `near-live` 0.924 to 0.921, `lossy-night` 0.855 to 0.841. Their waits are the same.
 
 ## Tests
 
-`TestBugAPhoneDoesNotCountOnAFastPathToAFullLink` is expected to fail.
+`TestBugAPhoneDoesNotCountOnAFastPathToAFullLink`. Its hall holds on each of 18 networks.

@@ -17,6 +17,7 @@ Only a tap or a move unsettles a phone. It cannot tell how old the cause of a ha
 ## Cost
 
 When a fan's main link is killed, paused or corrupted, and only a weak path or a full link is left, the longest stall was 0.75 to 0.83 s before, and 0.75 to 0.86 s with the first and the last of these changes.
+On `dying-links`, with 900 seats on 6 links, the slowest 1% waited 0.044 s before and 0.041 s after, at a quality of 0.944 and 0.945.
 A link keeps a few kilobytes for 30 s longer for each fan who leaves.
 
 ## Tests

@@ -13,7 +13,7 @@ since skipping a segment clears its count. Nor did the phone know how heavy its 
 
 A link's ceiling stops at one under fair only if the whole wire could carry that in real bytes. A phone weighs each segment by its signed headers (`weight.go`). If the picture is heavier than the step
 of the ladder above its floor, and it has under half of its aim in hand, it takes the highest rung that its links' ceilings and its paths allow (`steady`, in `rung.go`). With a lighter picture the floor fits wherever the fair
-rung does, so an estimate that dips cannot take a fan under it.
+rung does, so an estimate that dips cannot take a fan under it. Nor does one that dips for under a second in a heavier picture.
 
 The judge reckoned the fair rung at nominal sizes, and so rewarded a stutter over a lower rung. It now asks for one under fair or, only where that does not fit in real bytes and the payload that loss leaves,
 for the highest that does (`lab/judge/fits.go`). It reports both counts.

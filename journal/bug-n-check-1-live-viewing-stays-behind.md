@@ -14,14 +14,15 @@ while it has half of its aim in hand, and on a full link it gets no more than it
 
 A live viewing [moves without a stall](bug-h15-far-behind.md) once it is 2 s behind its aim, where the limit was 4 s.
 
+That left viewings up to 2 s behind their aim: in three runs of the real processes, the furthest of 60 phones was 5.4 s behind the camera 22 s after the pictures returned. So one that is over 1 s beyond the
+venue's setting, and for five segments has had too little in hand to play faster, now leaves out the end of a segment (`trim`, in `viewing.go`). It decides that as it chooses the segment, and never fetches those parts. So it needs no
+spare capacity and causes no stall, as a skip at the playhead would.
+
 ## Cost
 
-Such a viewing skips some seconds of picture.
-
-**The rest is open.** On full links a viewing that is under 2 s behind its aim still cannot catch up. In three runs of the real processes, the furthest of 60 phones was 5.4 s behind the camera 22 s after the
-pictures returned, and the median 3.5 s. To do better it would have to take a rung less than it is granted, or skip and stall again. Neither was tried.
+Such a viewing skips some picture, and picture that no stall accounts for counts as waiting. So it returns to its aim only as far as stalls have put it back, and otherwise to 1 s beyond the venue's setting.
+Always returning to the aim was tried: in a full hall with heavy scenes, the slowest 1% then waited 1.7 s, against 0.6 s.
 
 ## Tests
 
-`TestBugAViewingThatCannotCatchUpReturnsToTheCamera` in virtual time. With real processes, `TestBugLiveViewingsReturnToTheCameraAfterTheEncodersBacklog`, and the nights `Hole` and `BothOrigins` with seed 31337.
-`TestBugAViewingOnAFullPathSettlesAtItsAimAfterAStall` shows what is open, and is marked as expected to fail.
+`TestBugAViewingThatCannotCatchUpReturnsToTheCamera`, `TestBugAViewingOnAFullPathSettlesAtItsAimAfterAStall` and `TestBugAViewingOnAFullPathSettlesAtItsAimAfterATap` in virtual time. With real processes, `TestBugLiveViewingsReturnToTheCameraAfterTheEncodersBacklog`, and the nights `Hole` and `BothOrigins` with seed 31337.

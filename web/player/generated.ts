@@ -82,12 +82,14 @@ export const LEAVE_AFTER = 500000000;
 export const MOST_LAG = 2000000000;
 export const SEEK_LAG = 6000000000;
 export const PROBE_INDEX = 1;
+export const PEAK_TIME = 1000000000;
 export enum Grade {
   Good = 0,
   Benched = 1,
   Down = 2,
 }
 export const LEAST_PART_TIME = 182000000;
+export const MOST_RAISE = 1000000000;
 export const AIM_FADE = 60;
 export const REPORT_WITHIN = 531250000;
 export const RESTING_REPORT = 1062500000;
@@ -96,8 +98,10 @@ export const GRACE = 20000000;
 export const START_WITHIN = 45000000;
 export const SETTLE_TIME = 8000000000;
 export const FEW_PARTS = 2;
+export const MOST_STUCK = 5;
 export const LINGER = 4000000000;
 export const NOMINAL = 100;
+export const MOST_WEIGHT = 2000;
 
 export const Hello = c.message("hello", 1, c.record({ version: c.count, ticket: c.text(4096), stamp: c.millis }));
 export type Hello = c.Value<typeof Hello>;

@@ -10,6 +10,9 @@ import (
 // Parts go to the paths by the grant's split. Each write costs processor time and airtime, so a part goes whole to one
 // path, unless it is a key frame or that path could not bring it in half the time there is. It is then sliced. Slices that no
 // path has such room for, as at a tap, go wherever they will arrive soonest.
+//
+// A busy link sends a part only its slack before that plays, however fast the path is. One that has little of the split would
+// otherwise seem to have room for all that the main paths are slow with, and hold the whole viewing back to its own slack.
 
 // mostCredit is by how many parts a path may run ahead of its share or behind it.
 const mostCredit = 4
@@ -29,26 +32,37 @@ type hand struct {
 	*path
 	share plan.Kbps     // 0 for a path that is to get only what no other has room for
 	free  time.Duration // when it will have brought all that it has been dealt so far
+	// minor says that it has under a third of the grant, and bySplit that no path of the split has left its share to the others.
+	minor, bySplit bool
+	// turn is when its link will come to the part that is being dealt, if it is minor and clearly busier than another.
+	turn time.Duration
 }
 
 func (h *hand) arrival(bytes int) time.Duration { return h.free + h.kbps().Time(bytes) }
 
+// inTurn is the arrival after the wait in the link's queue.
+func (h *hand) inTurn(bytes int) time.Duration { return max(h.free, h.turn) + h.kbps().Time(bytes) }
+
 // handsOf lists the paths that can be dealt to. Those of the best grade share by the split or, if that has none of them, by
 // their rates. While all are down they are dealt to nonetheless, so that a greeting can carry a subscription.
 func handsOf(now time.Duration, ps *paths, started bool) (hands []*hand) {
-	grant, inSplit := ps.granted(now).Grant, false
+	grant := ps.granted(now).Grant
+	var granted, onBest plan.Kbps
 	for _, a := range ps.all {
-		inSplit = inSplit || a.grade == ps.best && grant.On(a.Link) > 0
+		granted += grant.On(a.Link)
+		if a.grade == ps.best {
+			onBest += grant.On(a.Link)
+		}
 	}
 	for _, a := range ps.all {
-		h := &hand{path: a, free: now + a.status.RoundTrip}
+		h := &hand{path: a, free: now + a.status.RoundTrip, minor: 3*grant.On(a.Link) < granted, bySplit: onBest == granted}
 		if a.grade == benched {
 			h.free += now - a.heard
 		}
 		if !started {
 			h.free += a.kbps().Time(inTheWay)
 		}
-		if a.grade == ps.best && inSplit {
+		if a.grade == ps.best && onBest > 0 {
 			h.share = grant.On(a.Link)
 		} else if a.grade == ps.best {
 			h.share = a.kbps()
@@ -77,10 +91,25 @@ func (d *dealer) deal(now time.Duration, v *viewing, ps *paths) {
 			}
 		}
 		if left := ^p.Have &^ p.owedExcept(-1); left != 0 && len(takers) > 0 {
+			queueUp(takers, v.plays(now, at))
 			d.dealPart(p, left, takers, s.bytes(at, 1)+1, (from+v.plays(now, at))/2, at.Index() == 0)
 			p.dealt = now
 		} else if left != 0 {
 			v.undealt = true
+		}
+	}
+}
+
+// queueUp sets each path's turn, for a part that plays at some time.
+func queueUp(takers []*hand, plays time.Duration) {
+	var mostSlack time.Duration
+	for _, h := range takers {
+		mostSlack = max(mostSlack, h.status.Slack)
+	}
+	for _, h := range takers {
+		h.turn = 0
+		if h.minor && h.status.Slack < mostSlack-rescueLead/2 {
+			h.turn = plays - h.status.Slack
 		}
 	}
 }
@@ -111,12 +140,14 @@ func (d *dealer) dealPart(p *part, left media.Slices, takers []*hand, sliceBytes
 }
 
 // taker is the path that is furthest behind its share, of those that have one and can bring some bytes in time. If there is
-// none, it is the one by which they will arrive soonest.
+// none, it is the one by which they will arrive soonest. A path whose turn comes late still gets its own share.
 func (d *dealer) taker(takers []*hand, bytes int, by time.Duration) *hand {
-	hasRoom := func(h *hand) bool { return h.share > 0 && h.arrival(bytes) <= by }
+	hasRoom := func(h *hand) bool {
+		return h.share > 0 && h.arrival(bytes) <= by && (h.turn <= by || h.bySplit && d.credit[h.slot] > 0)
+	}
 	best := takers[0]
 	for _, h := range takers[1:] {
-		if hasRoom(best) && hasRoom(h) && d.credit[h.slot] > d.credit[best.slot] || !hasRoom(best) && (hasRoom(h) || h.arrival(bytes) < best.arrival(bytes)) {
+		if hasRoom(best) && hasRoom(h) && d.credit[h.slot] > d.credit[best.slot] || !hasRoom(best) && (hasRoom(h) || h.inTurn(bytes) < best.inTurn(bytes)) {
 			best = h
 		}
 	}

@@ -142,6 +142,8 @@ func (v *viewing) skip(seq int) (dropped int) {
 		passed = min(passed, seq-v.next.Seq())
 	}
 	dropped = v.drop(0, passed)
-	v.next, v.stalls, v.lead = media.PositionOf(seq, 0), 0, 0
+	v.lost -= max(0, v.next.Until(media.PositionOf(seq, 0)))
+	v.undealt = v.undealt || v.cut != 0
+	v.next, v.stalls, v.lead, v.cut = media.PositionOf(seq, 0), 0, 0, 0
 	return dropped
 }

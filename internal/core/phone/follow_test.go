@@ -10,7 +10,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/core/relay/relaytest"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 // No link lies in these tests.
@@ -241,9 +240,6 @@ func TestAnUntroubledLiveViewingSkipsNothing(t *testing.T) {
 
 // Its path carries its bitrate and little more, so it never has enough in hand to play faster.
 func TestBugAViewingOnAFullPathSettlesAtItsAimAfterAStall(t *testing.T) {
-	if knownbug.Fails(t, "N-check-1") {
-		return
-	}
 	for phase := range time.Duration(10) {
 		h := newHall(t, 1, live(1, 0, 0))
 		h.grant = plan.Grant{Split: []plan.Share{{Kbps: ladder[0]}}}
@@ -253,6 +249,22 @@ func TestBugAViewingOnAFullPathSettlesAtItsAimAfterAStall(t *testing.T) {
 		h.run(3800 * ms)
 		h.links[0].paused = false
 		if h.run(22 * time.Second); h.behind(h.last()) > liveDelay+time.Second {
+			t.Errorf("at phase %d it is %v behind, after %s", phase, h.behind(h.last()), h.story())
+		}
+	}
+}
+
+// It has hardly stalled, but a tap can begin two seconds too far back.
+func TestBugAViewingOnAFullPathSettlesAtItsAimAfterATap(t *testing.T) {
+	for phase := range time.Duration(10) {
+		take := live(1, 0, 0)
+		h := newHall(t, 1, take)
+		h.liveDelay, h.grant = 1500*ms, plan.Grant{Split: []plan.Share{{Kbps: ladder[0]}}}
+		h.start(h.links[0], take)
+		h.run(time.Second + phase*media.PartTime)
+		h.links[0].kbps = 90
+		h.tap("main")
+		if h.run(22 * time.Second); h.behind(h.last()) > h.liveDelay+time.Second {
 			t.Errorf("at phase %d it is %v behind, after %s", phase, h.behind(h.last()), h.story())
 		}
 	}

@@ -16,6 +16,9 @@ const probeIndex = 1
 // missingAfter is longer than a link that has just started takes to hear from the origins.
 const missingAfter = 8 * time.Second
 
+// peakTime outlasts the dip in a path's estimate that a run of losses makes.
+const peakTime = 2 * plan.Slot
+
 // Reach says that the phone reaches a link. A SignalKbps of zero means that it cannot read the signal.
 type Reach struct {
 	Link       plan.LinkID
@@ -59,6 +62,9 @@ type connection struct {
 	heard          time.Duration // when anything last came, or the greeting left
 	hadAt          time.Duration // since when, at most, the link has lacked the viewing's take
 	leastRoundTrip time.Duration
+	// high is what the link said at highAt that the path carries. It follows a fall of over an eighth only after peakTime.
+	high   plan.Kbps
+	highAt time.Duration
 	// outdated says that the link's subscription is no longer what the phone wants.
 	outdated bool
 	// statements are copies of the last that it has sent, until they are read.
@@ -90,6 +96,9 @@ func (a *path) hear(now time.Duration, message proto.Message, viewing int) bool 
 		roundTrip := min(cmp.Or(m.RoundTrip, a.status.RoundTrip).Abs(), proto.MostQuiet)
 		a.status, a.leastRoundTrip = *m, min(cmp.Or(a.leastRoundTrip, roundTrip), roundTrip)
 		a.status.RoundTrip, a.status.Granted.Born, a.status.Feed.EndAt = roundTrip, min(m.Granted.Born, now), min(m.Feed.EndAt, now)
+		if a.kbps() >= a.high*7/8 || now > a.highAt+peakTime {
+			a.high, a.highAt = a.kbps(), now
+		}
 		if m.Viewing != viewing {
 			a.forgetViewing()
 		} else if len(m.Statements) > 0 {
@@ -237,9 +246,19 @@ func (ps *paths) reach() (kbps plan.Kbps) {
 	return kbps
 }
 
+// peak is reach, but for passing dips.
+func (ps *paths) peak() (kbps plan.Kbps) {
+	for _, a := range ps.all {
+		if a.grade != down {
+			kbps += max(a.high, a.kbps())
+		}
+	}
+	return kbps
+}
+
 // dependable is what the phone can count on, with a grant and a picture of some weight. A link that is short of room has its own
 // ceiling for the phone's share, and little to give beyond that, however fast the path to it is.
-func (ps *paths) dependable(g plan.Grant, w weight) (kbps plan.Kbps) {
+func (ps *paths) dependable(g plan.Grant, w *weight) (kbps plan.Kbps) {
 	for _, a := range ps.all {
 		switch {
 		case a.grade == down:

@@ -67,7 +67,7 @@ func (c *chooser) choose(now time.Duration, ps *paths, v *viewing, aim time.Dura
 		for rung > 0 && v.firstBytes(ladder[rung]) > ps.bring(startWithin) {
 			rung--
 		}
-	case inHand < aim/3:
+	case inHand < aim/3 || drains(now, ps, v, g, ladder[rung], aim):
 		rung = max(0, rung-1)
 	}
 	choice.Rung, choice.bitrate = rung, ladder[rung]
@@ -75,24 +75,29 @@ func (c *chooser) choose(now time.Duration, ps *paths, v *viewing, aim time.Dura
 }
 
 // steady is the rung of a viewer that has settled, whose links have room for some rung. It gives way down to the floor, which is
-// promise 5, until a segment would leave it two thirds of its aim in hand.
+// promise 5, rather than drain its buffer.
 //
 // The floor is fair at nominal sizes. In a picture that is heavier than a step of the ladder it may not fit, and to keep to it would
 // be to stall. So a viewer that is then running dry, or that has stalled, takes the highest rung that its links and paths have room for.
 func steady(now time.Duration, ps *paths, v *viewing, g plan.Grant, room plan.Rung, aim time.Duration) plan.Rung {
 	ladder, inHand, floor := ps.ladder(), v.inHand(now), g.Floor()
-	needs := func(rung plan.Rung) plan.Kbps { return v.weight.of(v.speed.Of(ladder[rung])) }
 	heavy := v.weight.of(ladder[floor]) > ladder[min(floor+1, ladder.Top())]
 	if heavy && inHand < aim/2 || v.stalls+v.stalled(now) >= leaveAfter {
-		for floor > 0 && (floor > room || needs(floor) > ps.reach()) {
+		for floor > 0 && (floor > room || v.needs(ladder[floor]) > ps.peak()) {
 			floor--
 		}
 	}
-	rung, kbps := max(room, floor), ps.dependable(g, v.weight)
-	for rung > floor && inHand+plan.SegmentTime-kbps.Time(needs(rung).Bytes(plan.SegmentTime)) < aim*2/3 {
+	rung := max(room, floor)
+	for rung > floor && drains(now, ps, v, g, ladder[rung], aim) {
 		rung--
 	}
 	return rung
+}
+
+// drains tells whether a segment at some bitrate would leave the viewing under two thirds of its aim in hand.
+func drains(now time.Duration, ps *paths, v *viewing, g plan.Grant, bitrate plan.Kbps, aim time.Duration) bool {
+	takes := ps.dependable(g, &v.weight).Time(v.needs(bitrate).Bytes(plan.SegmentTime))
+	return v.inHand(now)+plan.SegmentTime-takes < aim*2/3
 }
 
 // ceiling is the highest rung that the links have room for, each by its share of the grant. The share of a path that is down
@@ -124,7 +129,7 @@ func (choice Choice) better(than *segment, lead, inHand time.Duration, ps *paths
 	if begun && !pressed && ps.planned() {
 		return false
 	}
-	bytes, needs := (&segment{Choice: choice}).lacks(ps.reach() / 2)
+	bytes, needs := (&segment{Choice: choice, weight: than.weight}).lacks(ps.reach() / 2)
 	oldBytes, oldNeeds := than.lacks(ps.reach() / 2)
 	refused := !than.parts[0].Whole && !ps.planned()
 	return choice.Rung < than.Rung && (refused || bytes < oldBytes && needs <= max(lead-rescueLead, oldNeeds))

@@ -10,12 +10,13 @@ import (
 // segment is one whose rung is settled.
 type segment struct {
 	Choice
-	parts [media.Parts]part
+	weight weight // the viewing's, when it was chosen
+	parts  [media.Parts]part
 }
 
 // bytes is about how long some slices of the part at a position are.
 func (s *segment) bytes(at media.Position, some media.Slices) int {
-	return media.UsualBytes(s.bitrate, at.Index(), some)
+	return s.weight.bytes(s.bitrate, at.Index(), some)
 }
 
 // final tells whether the segment will never begin again, since even the lowest rung would take more bytes than going on.
@@ -24,7 +25,7 @@ func (s *segment) final(ladder plan.Ladder) bool {
 		return false
 	}
 	lacking, _ := s.lacks(1)
-	afresh, _ := (&segment{Choice: Choice{bitrate: ladder[0]}}).lacks(1)
+	afresh, _ := (&segment{Choice: Choice{bitrate: ladder[0]}, weight: s.weight}).lacks(1)
 	return lacking <= afresh
 }
 

@@ -11,8 +11,10 @@ import (
 
 const (
 	// The next segment's rung is chosen once no more than fewParts are still to come. That is as late as it can be
-	// without leaving the links idle.
+	// without leaving the links idle, unless one path is far ahead of the others (see idles).
 	fewParts = 2
+	// mostStuck is for how many segments a live viewing waits for a chance to play faster. Links recover from a goal in less.
+	mostStuck = 5
 	// linger is how long a fan keeps a place in the plan after a replay has ended. Most tap again within it, and then start on a grant.
 	linger = 2 * plan.SegmentTime
 )
@@ -34,6 +36,7 @@ type viewing struct {
 	weight  weight
 	ended   bool
 	rewound bool // it does not catch up with the camera
+	stuck   int  // for how many segments on end it has had too little in hand to do so
 	cued    bool // it was given its take, and its start
 	// doubted says that its camera's statement is too old for live video. Nothing is played meanwhile (latest.go).
 	doubted bool
@@ -63,12 +66,18 @@ func (v *viewing) stalled(now time.Duration) time.Duration {
 	return max(0, now-v.due)
 }
 
+// needs is the rate that it really takes to play a bitrate.
+func (v *viewing) needs(bitrate plan.Kbps) plan.Kbps { return v.weight.of(v.speed.Of(bitrate)) }
+
 // start is the first position of the segment at a place in segments.
 func (v *viewing) start(i int) media.Position { return media.PositionOf(v.next.Seq()+i, 0) }
 
 // pending yields the parts that the player has not been given, in order, with their segments.
 func (v *viewing) pending(yield func(at media.Position, s *segment) bool) {
-	for at, end := v.next, v.start(len(v.segments)); at < end && yield(at, v.segments[at.Seq()-v.next.Seq()]); at++ {
+	for at, end := v.next, v.start(len(v.segments)); at < end; at++ {
+		if isCut := v.leftOut(at+1) > v.leftOut(at); !isCut && !yield(at, v.segments[at.Seq()-v.next.Seq()]) {
+			return
+		}
 	}
 }
 
@@ -94,7 +103,7 @@ func (v *viewing) inHand(now time.Duration) time.Duration {
 		if !s.parts[at.Index()].Whole {
 			break
 		}
-		end++
+		end = at + 1
 	}
 	return max(0, v.plays(now, end)-now)
 }
@@ -113,17 +122,17 @@ func (v *viewing) playable(c *clock, ps *paths) *part {
 	return &v.segments[0].parts[index]
 }
 
-// advance moves past the playable part, and returns when and for how long that plays. A live viewing catches up only while
-// it has half of its aim in hand.
+// advance moves past the playable part, and returns when and for how long that plays.
 func (v *viewing) advance(now, aim time.Duration) (plays, takes time.Duration) {
 	h := v.segments[0].parts[v.next.Index()].Header
-	if h.Index == 0 && v.feed.Kind == media.Live && !v.rewound && v.lead == 0 && v.inHand(now) >= aim/2 {
-		v.pace(v.plays(now, v.next) - v.feed.FilmedAt(v.next) - aim)
-	} else if h.Index == 0 {
-		v.pace(0)
+	if h.Index == 0 {
+		v.catchUp(now, aim)
 	}
 	plays = v.step(now, h.Bytes == 0)
 	v.screen.add(now, stint{v.feed.Take, v.next, plays, v.due, v.partTime})
+	if v.next == v.cut {
+		v.next, v.cut, v.stalls = v.start(1), 0, 0
+	}
 	if v.next.Index() == 0 {
 		v.segments = slices.Delete(v.segments, 0, 1)
 	}
@@ -131,8 +140,35 @@ func (v *viewing) advance(now, aim time.Duration) (plays, takes time.Duration) {
 	return plays, v.partTime
 }
 
+// catchUp sets the speed of the segment that is about to begin. A live viewing plays faster only while it has half of its aim in hand.
+func (v *viewing) catchUp(now, aim time.Duration) {
+	var excess time.Duration
+	if v.feed.Kind == media.Live && !v.rewound && v.lead == 0 {
+		excess = v.plays(now, v.next) - v.feed.FilmedAt(v.next) - aim
+	}
+	if excess <= 0 || v.inHand(now) >= aim/2 {
+		v.stuck = 0
+		v.pace(excess)
+	} else {
+		v.stuck++
+		v.pace(0)
+	}
+}
+
+// trim follows the choice of one more segment. A viewing on full links or paths gets no more than its bitrate, and so can never play
+// faster. If it is stuck further back than the venue allows, it leaves out the end of that segment. Those parts are never fetched,
+// so what it has in hand stays as it is. It returns to its aim as far as stalls have put it back, and otherwise only to what is allowed.
+func (v *viewing) trim(now, aim, allowed time.Duration) {
+	end := v.start(len(v.segments))
+	behind := v.plays(now, end) - v.feed.FilmedAt(end)
+	if v.stuck >= mostStuck && v.cut == 0 && !v.cued && behind > allowed {
+		parts := min(max(min(behind-aim, v.lost), behind-allowed)/media.PartTime+1, media.Parts-1)
+		v.cut, v.lost = end-media.Position(parts), v.lost-parts*media.PartTime
+	}
+}
+
 // wantsAnother tells whether it is time to choose the rung of one more segment.
-func (v *viewing) wantsAnother(c *clock) bool {
+func (v *viewing) wantsAnother(c *clock, ps *paths) bool {
 	n, lacking := len(v.segments), 0
 	for at, s := range v.pending {
 		if !s.parts[at.Index()].Whole {
@@ -140,8 +176,20 @@ func (v *viewing) wantsAnother(c *clock) bool {
 		}
 	}
 	more := !v.superseded() && !v.takes.removed(v.feed.Take) && (v.feed.Kind != media.Replay || v.start(n) < v.feed.End)
-	return v.active() && more && lacking <= fewParts && n < proto.MaxWishes &&
+	return v.active() && more && (lacking <= fewParts || v.idles(c.now, ps)) && n < proto.MaxWishes &&
 		c.reached(v.plays(c.now, v.start(n+1))-proto.MostBuffer-v.speed.Stretch(plan.SegmentTime)+plan.SegmentTime) && c.reached(v.feed.FilmedAt(v.start(n))-plan.SegmentTime/2)
+}
+
+// idles tells whether a path with over a third of the split has brought all that it owed, and could be bringing the next segment.
+func (v *viewing) idles(now time.Duration, ps *paths) bool {
+	if len(v.segments) != 1 || !v.started || v.undealt || now <= v.feed.FilmedAt(v.start(1)+1) {
+		return false
+	}
+	s, g := v.segments[0], ps.granted(now).Grant
+	return slices.ContainsFunc(ps.all, func(a *path) bool {
+		owes := slices.ContainsFunc(s.parts[:], func(p part) bool { return p.owed[a.slot] != 0 })
+		return !owes && a.grade != down && 3*g.On(a.Link) > s.bitrate
+	})
 }
 
 // set begins the segment at a place in segments, or begins it again, and returns the bytes that are dropped.
@@ -150,7 +198,7 @@ func (v *viewing) set(i int, choice Choice) (dropped int) {
 		v.blind = append(v.blind, choice)
 	}
 	dropped = v.drop(i, min(i+1, len(v.segments)))
-	v.segments, v.undealt = slices.Insert(v.segments, i, &segment{Choice: choice}), true
+	v.segments, v.undealt = slices.Insert(v.segments, i, &segment{Choice: choice, weight: v.weight}), true
 	return dropped
 }
 

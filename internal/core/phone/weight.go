@@ -5,22 +5,31 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
-// nominal is the weight of a segment that is as long as its bitrate says.
-const nominal = 100
+// Weights are in percent. No encoder makes a part of over mostWeight, so that can only come of a link's false ladder.
+const nominal, mostWeight = 100, 2000
 
-// weight is the real length of a viewing's newest segment, in percent of its nominal one. A scene lasts for several segments, so
-// the next is taken to be as heavy. It is never taken to be light, since a light scene ends without warning.
-type weight int
+// weight says, for each index, by how much the viewing's last such part was over its usual length. A scene lasts for several segments,
+// so the next is taken to be as heavy. It is never taken to be light, since a light scene ends without warning.
+type weight [media.Parts]int
 
-// see goes by a signed header. One near the end of a segment has come by the time that the next one's rung is chosen.
+// see goes by a signed header.
 func (w *weight) see(h *media.Header, ladder plan.Ladder) {
-	if h.Index < media.Parts-1-fewParts || h.Bytes == 0 || int(h.Ref.Rung) >= len(ladder) {
-		return
+	if h.Bytes > 0 && int(h.Ref.Rung) < len(ladder) {
+		usual := media.UsualBytes(ladder[h.Ref.Rung], h.Index, media.AllSlices)
+		w[h.Index] = min(nominal*h.Bytes/max(usual, 1), mostWeight) - nominal
 	}
-	bitrate := ladder[h.Ref.Rung]
-	usual := media.UsualBytes(bitrate, 0, media.AllSlices) + h.Index*media.UsualBytes(bitrate, 1, media.AllSlices)
-	*w = weight(nominal * (h.Offset + h.Bytes) / max(usual, 1))
 }
 
-// of is what a nominal rate really comes to.
-func (w weight) of(rate plan.Kbps) plan.Kbps { return rate * plan.Kbps(max(w, nominal)) / nominal }
+// of is what a nominal rate really comes to. The first part is usually as long as two.
+func (w *weight) of(rate plan.Kbps) plan.Kbps {
+	over := w[0]
+	for _, part := range w {
+		over += part
+	}
+	return rate * plan.Kbps(nominal+max(over, 0)/(media.Parts+1)) / nominal
+}
+
+// bytes is about how long some slices of a part are at a bitrate.
+func (w *weight) bytes(bitrate plan.Kbps, index int, some media.Slices) int {
+	return media.UsualBytes(bitrate, index, some) * (nominal + max(w[index], 0)) / nominal
+}

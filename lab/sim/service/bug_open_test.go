@@ -1,13 +1,10 @@
 package service
 
 import (
-	"slices"
 	"testing"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
-	"github.com/kestrel-fabric/kestrel/lab/scenario"
 	"github.com/kestrel-fabric/kestrel/lab/scenario/evening"
 )
 
@@ -45,27 +42,6 @@ func TestBugPhonesThatNeedAllTheirWeakPathsStayFair(t *testing.T) {
 		return
 	}
 	wildNight(t, 259).holds(t, 1)
-}
-
-// Two dozen fans have a path of 14 Mbit/s to an idle link, and a much faster one to a full link. In a heavy scene one rung less would fit the first.
-func TestBugAPhoneDoesNotCountOnAFastPathToAFullLink(t *testing.T) {
-	t.Parallel()
-	if knownbug.Fails(t, "F-3") {
-		return
-	}
-	h := newHall(50,
-		scenario.Link{ID: "L0", Kbps: 1_000_000, DelayMs: 21, JitterMs: 10, LossPercent: 1},
-		scenario.Link{ID: "L1", Kbps: 60_000, DelayMs: 21, JitterMs: 10, LossPercent: 1})
-	h.Ladder = plan.Ladder{800, 1550, 2750, 4250, 7750, 12000}
-	h.SizeFactors = append(slices.Repeat([]float64{0.3}, 8), slices.Repeat([]float64{1.7}, 8)...)
-	h.PartShares = []float64{0.37, 0.07, 0.07, 0.07, 0.07, 0.07, 0.07, 0.07, 0.07, 0.07}
-	for i := range 24 {
-		h.seat(scenario.Paths{"L0": plan.Kbps(14_200 + 10*i), "L1": 72_000}, 1)
-	}
-	for range 12 {
-		h.seat(scenario.Paths{"L1": 30_000}, 1)
-	}
-	h.alwaysHolds(t)
 }
 
 // Every path is a few times the lowest rung at most, loses 4% of its packets, and is first taken to carry far more.

@@ -1,5 +1,5 @@
 // Shares parts out among paths, as in deal.go.
-import { ALL_SLICES, Grade, IN_THE_WAY, MAX_PATHS, MOST_CREDIT, SLICES_PER_PART } from "../generated";
+import { ALL_SLICES, Grade, IN_THE_WAY, MAX_PATHS, MOST_CREDIT, RESCUE_LEAD, SLICES_PER_PART } from "../generated";
 import { type Slices, head, indexOf, size, union, without } from "../media";
 import { type Duration, type Kbps, div, shareOn, timeFor } from "../plan";
 import { filmedAt } from "./feed";
@@ -12,23 +12,39 @@ interface Hand {
   path: Path;
   share: Kbps;
   free: Duration;
+  minor: boolean;
+  bySplit: boolean;
+  turn: Duration;
 }
 
 const arrival = (h: Hand, bytes: number) => h.free + timeFor(h.path.kbps, bytes);
+const inTurn = (h: Hand, bytes: number) => Math.max(h.free, h.turn) + timeFor(h.path.kbps, bytes);
 
 function handsOf(now: Duration, { all, best }: Paths, started: boolean, granted: (path: Path) => Kbps): Hand[] {
-  const inSplit = all.some((path) => path.grade === best && granted(path) > 0);
+  const sum = (paths: Path[]) => paths.reduce((kbps, path) => kbps + granted(path), 0);
+  const [onAll, onBest] = [sum(all), sum(all.filter((path) => path.grade === best))];
   return all
     .filter((path) => path.grade !== Grade.Down || (best === Grade.Down && !path.probe))
     .map((path) => ({
       path,
-      share: path.grade !== best ? 0 : inSplit ? granted(path) : path.kbps,
+      share: path.grade !== best ? 0 : onBest > 0 ? granted(path) : path.kbps,
+      minor: 3 * granted(path) < onAll,
+      bySplit: onBest === onAll,
+      turn: 0,
       free:
         now +
         path.status.roundTrip +
         (started ? 0 : timeFor(path.kbps, IN_THE_WAY)) +
         (path.grade === Grade.Benched ? now - path.heard : 0),
     }));
+}
+
+function queueUp(takers: Hand[], plays: Duration): void {
+  const mostSlack = Math.max(0, ...takers.map((h) => h.path.status.slack));
+  for (const h of takers) {
+    const { slack } = h.path.status;
+    h.turn = h.minor && slack < mostSlack - RESCUE_LEAD / 2 ? plays - slack : 0;
+  }
 }
 
 export class Dealer {
@@ -47,6 +63,7 @@ export class Dealer {
       if (left === 0) continue;
       v.undealt ||= takers.length === 0;
       if (takers.length === 0) continue;
+      queueUp(takers, v.plays(now, at));
       this.dealPart(part, left, takers, segment.bytes(at, 1) + 1, div(from + v.plays(now, at), 2), index === 0);
       part.dealt = now;
     }
@@ -76,10 +93,11 @@ export class Dealer {
   }
 
   private taker(takers: Hand[], bytes: number, by: Duration): Hand {
-    const hasRoom = (h: Hand) => h.share > 0 && arrival(h, bytes) <= by;
+    const hasRoom = (h: Hand) =>
+      h.share > 0 && arrival(h, bytes) <= by && (h.turn <= by || (h.bySplit && this.credit[h.path.slot] > 0));
     return takers.reduce((best, h) => {
       if (hasRoom(best)) return hasRoom(h) && this.credit[h.path.slot] > this.credit[best.path.slot] ? h : best;
-      return hasRoom(h) || arrival(h, bytes) < arrival(best, bytes) ? h : best;
+      return hasRoom(h) || inTurn(h, bytes) < inTurn(best, bytes) ? h : best;
     });
   }
 }

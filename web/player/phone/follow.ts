@@ -27,7 +27,7 @@ export function identify(v: Viewing, feed: Feed): boolean {
   if (first) v.feed = feed;
   if (first && live) v.next = positionOf(Math.min(feed.start, seqOf(feed.end)));
   if (live && v.segments.length === 1 && feed.take === v.feed.take && feed.start === seqOf(v.next) + 1) {
-    v.set(1, new Segment(v.segments[0].choice));
+    v.set(1, new Segment(v.segments[0].choice, v.weight));
   }
   return first;
 }
@@ -54,7 +54,7 @@ export function follow(v: Viewing, c: Clock, paths: Paths, aim: Duration): boole
     return n > 0;
   }
   if (stale >= 0) {
-    v.set(stale, new Segment(v.segments[stale].choice));
+    v.set(stale, new Segment(v.segments[stale].choice, v.weight));
     return true;
   }
   if (v.feed.take === 0 && n > 0 && c.reached(v.due) && c.reached(v.segments[0].choice.requested + SEGMENT_TIME)) {
@@ -101,6 +101,8 @@ function belongsAt(v: Viewing, c: Clock, paths: Paths, stated: Statement, aim: D
 /** Moves to the start of a seq. */
 export function skip(v: Viewing, seq: number): true {
   v.segments = seq > seqOf(v.next) ? v.segments.slice(seq - seqOf(v.next)) : [];
-  [v.next, v.stalls, v.lead] = [positionOf(seq), 0, 0];
+  v.lost -= Math.max(0, positionOf(seq) - v.next) * PART_TIME;
+  v.undealt ||= v.cut !== 0;
+  [v.next, v.stalls, v.lead, v.cut] = [positionOf(seq), 0, 0, 0];
   return true;
 }

@@ -9,6 +9,7 @@ import {
   MOST_QUIET,
   NO_CEILING,
   OVERLOADED_HANG_UP,
+  PEAK_TIME,
   PROBE_INDEX,
   PathState,
   RESTING_QUIET,
@@ -88,6 +89,8 @@ export class Path {
   greeted = false;
   heard: Duration = 0;
   leastRoundTrip: Duration = 0;
+  high: Kbps = 0;
+  private highAt: Duration = 0;
   outdated = false;
 
   constructor(
@@ -122,6 +125,7 @@ export class Path {
   }
 
   forgetConnection(): void {
+    this.high = 0;
     [this.leastRoundTrip, this.latest, this.greeted] = [0, undefined, false];
     [this.ladder, this.status, this.seen, this.statements, this.heard, this.outdated] = [
       [],
@@ -153,6 +157,8 @@ export class Path {
         feed: { ...m.feed, endAt: Math.min(m.feed.endAt, now) },
       };
       this.leastRoundTrip = Math.min(this.leastRoundTrip || this.status.roundTrip, this.status.roundTrip);
+      if (this.kbps >= div(7 * this.high, 8) || now > this.highAt + PEAK_TIME)
+        [this.high, this.highAt] = [this.kbps, now];
       if (m.viewing !== viewing) this.forgetViewing();
       else if (m.statements.length > 0) this.statements = m.statements;
       if (this.status.lacks) this.benchedUntil = 0;
@@ -227,6 +233,10 @@ export class Paths {
 
   reach(): Kbps {
     return this.all.reduce((sum, a) => sum + (a.grade === Grade.Down ? 0 : a.kbps), 0);
+  }
+
+  peak(): Kbps {
+    return this.all.reduce((sum, a) => sum + (a.grade === Grade.Down ? 0 : Math.max(a.high, a.kbps)), 0);
   }
 
   dependable(grant: Grant, weight: Weight): Kbps {

@@ -169,11 +169,12 @@ export class Phone {
       const rescuer = new Rescuer(c, v, paths);
       if (rescuer.rescue() || v.undealt) this.chooseAgain(now);
       if (
-        v.wantsAnother(c) &&
+        v.wantsAnother(c, paths) &&
         ((paths.best < Grade.Down && paths.granted(now).plan.epoch !== 0) ||
           c.reached(v.plays(now, v.start(v.segments.length)) - div(this.aim.at(now), 2)))
       ) {
         v.set(v.segments.length, this.choose(now));
+        v.trim(now, this.aim.at(now), this.aim.furthest());
         for (const a of paths.all) a.outdated ||= a.probe !== undefined && v.segments.length === 1;
       }
       this.dealer.deal(now, v, paths);
@@ -234,7 +235,7 @@ export class Phone {
     const part = this.viewing.find(header, from.status);
     if (!part || probing || !part.wants(piece, from)) return;
     if (!part.vouched(header, keys)) return this.blame(now, from);
-    this.viewing.weight.see(header, this.paths.ladder());
+    this.viewing.weight = this.viewing.weight.see(header, this.paths.ladder());
     part.take(header, piece, from, this.paths);
     if (part.have !== ALL_SLICES) return;
     for (const link of part.check()) this.blame(now, this.paths.to(link));

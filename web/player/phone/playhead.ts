@@ -4,9 +4,9 @@ import {
   LEAST_LIVE_DELAY,
   LEAST_PART_TIME,
   MOST_BUFFER,
+  MOST_RAISE,
   PARTS,
   PART_TIME,
-  SEGMENT_TIME,
   Speed,
 } from "../generated";
 import { type Position, indexOf } from "../media";
@@ -17,13 +17,21 @@ export class Playhead {
   partTime = PART_TIME;
   started = false;
   stalls: Duration = 0;
+  lost: Duration = 0;
+  cut: Position = 0;
   lead: Duration = 0;
   speed: Speed = Speed.FullSpeed;
 
   constructor(public due: Duration) {}
 
   plays(now: Duration, at: Position): Duration {
-    return Math.max(this.due, now) + (at - this.next) * this.partTime - stretch(this.speed, this.lead);
+    return (
+      Math.max(this.due, now) + (at - this.next - this.leftOut(at)) * this.partTime - stretch(this.speed, this.lead)
+    );
+  }
+
+  protected leftOut(at: Position): number {
+    return this.cut === 0 ? 0 : Math.min(Math.max(at - this.cut, 0), PARTS - indexOf(this.cut));
   }
 
   pace(excess: Duration): void {
@@ -33,6 +41,7 @@ export class Playhead {
   protected step(now: Duration, empty: boolean): Duration {
     const plays = Math.max(this.due, now);
     this.stalls = [0, PARTS - 1].includes(indexOf(this.next)) ? 0 : this.stalls + plays - this.due;
+    this.lost = this.started ? Math.max(0, this.lost + plays - this.due) : 0;
     const skip = Math.min(this.lead, PART_TIME);
     [this.next, this.due, this.lead] = [this.next + 1, plays, this.lead - skip];
     if (!empty && skip < PART_TIME)
@@ -54,7 +63,11 @@ export class Aim {
     return Math.min(Math.max(this.venue, LEAST_LIVE_DELAY) + this.extra(now), MOST_BUFFER);
   }
 
+  furthest(): Duration {
+    return Math.max(this.venue, LEAST_LIVE_DELAY) + MOST_RAISE;
+  }
+
   raise(now: Duration, by: Duration): void {
-    [this.raised, this.raisedAt] = [Math.min(this.extra(now) + by, SEGMENT_TIME / 2), now];
+    [this.raised, this.raisedAt] = [Math.min(this.extra(now) + by, MOST_RAISE), now];
   }
 }

@@ -36,7 +36,7 @@ export class Chooser {
 
   choose(now: Duration, paths: Paths, v: Viewing, aim: Duration): Segment {
     const [granted, ladder, inHand] = [paths.granted(now).grant, paths.ladder(), v.inHand(now)];
-    if (ladder.length === 0) return new Segment({ rung: 0, bitrate: 0, requested: now });
+    if (ladder.length === 0) return new Segment({ rung: 0, bitrate: 0, requested: now }, v.weight);
     const grant = { ...granted, rung: Math.min(granted.rung, this.top(ladder)) };
     for (const { grade, status } of paths.all) {
       const { plan, born, grant: told } = status.granted;
@@ -52,10 +52,10 @@ export class Chooser {
       rung = 0;
     } else if (inHand === 0) {
       while (rung > 0 && firstBytes(v, ladder[rung]) > paths.bring(START_WITHIN)) rung--;
-    } else if (inHand < div(aim, 3)) {
+    } else if (inHand < div(aim, 3) || drains(now, paths, v, grant, ladder[rung], aim)) {
       rung = Math.max(0, rung - 1);
     }
-    return new Segment({ rung, bitrate: ladder[rung], requested: now });
+    return new Segment({ rung, bitrate: ladder[rung], requested: now }, v.weight);
   }
 
   private ceiling(now: Duration, paths: Paths, grant: Grant, bitrate: Kbps): Rung {
@@ -74,16 +74,18 @@ export class Chooser {
 function steady(now: Duration, paths: Paths, v: Viewing, grant: Grant, room: Rung, aim: Duration): Rung {
   const [ladder, inHand] = [paths.ladder(), v.inHand(now)];
   let floor = Math.max(0, Math.min(grant.base, grant.rung) - (grant.tight ? 0 : 1));
-  const needs = (rung: Rung) => v.weight.of(Math.ceil(ladder[rung] / 2 ** v.speed));
   const heavy = v.weight.of(ladder[floor]) > ladder[Math.min(floor + 1, ladder.length - 1)];
   if ((heavy && inHand < div(aim, 2)) || v.stalls + v.stalled(now) >= LEAVE_AFTER) {
-    while (floor > 0 && (floor > room || needs(floor) > paths.reach())) floor--;
+    while (floor > 0 && (floor > room || v.needs(ladder[floor]) > paths.peak())) floor--;
   }
-  const kbps = paths.dependable(grant, v.weight);
-  const leaves = (rung: Rung) => inHand + SEGMENT_TIME - timeFor(kbps, bytesIn(needs(rung), SEGMENT_TIME));
   let rung = Math.max(room, floor);
-  while (rung > floor && leaves(rung) < div(2 * aim, 3)) rung--;
+  while (rung > floor && drains(now, paths, v, grant, ladder[rung], aim)) rung--;
   return rung;
+}
+
+function drains(now: Duration, paths: Paths, v: Viewing, grant: Grant, bitrate: Kbps, aim: Duration): boolean {
+  const takes = timeFor(paths.dependable(grant, v.weight), bytesIn(v.needs(bitrate), SEGMENT_TIME));
+  return v.inHand(now) + SEGMENT_TIME - takes < div(2 * aim, 3);
 }
 
 /** Whether a segment that plays after some lead should begin again as a fresh one. */
@@ -92,6 +94,6 @@ export function better(fresh: Segment, than: Segment, lead: Duration, inHand: Du
   if (!than.parts[0].whole && !paths.planned()) return true;
   const pressed = paths.all.some((a) => inHand <= REPAIR_TIME + 10 * a.status.roundTrip);
   if (!pressed && paths.planned() && than.parts.some((part) => part.have !== 0)) return false;
-  const [then, now] = [fresh, than].map((segment) => segment.lacks(div(paths.reach(), 2)));
+  const [then, now] = [than.afresh(fresh.choice), than].map((segment) => segment.lacks(div(paths.reach(), 2)));
   return then.bytes < now.bytes && then.lead <= Math.max(lead - RESCUE_LEAD, now.lead);
 }

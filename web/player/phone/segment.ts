@@ -2,9 +2,10 @@
 import { ALL_SLICES, MAX_PATHS, PARTS, PART_TIME } from "../generated";
 import type { Header } from "../header";
 import { Joiner, type Piece } from "../joiner";
-import { type Position, type Slices, indexOf, union, usualBytes, without } from "../media";
+import { type Position, type Slices, indexOf, union, without } from "../media";
 import { type Duration, type Kbps, type Rung, timeFor } from "../plan";
 import type { Path, Paths } from "./paths";
+import type { Weight } from "./weight";
 
 export interface Choice {
   rung: Rung;
@@ -15,7 +16,10 @@ export interface Choice {
 export class Segment {
   readonly parts = Array.from({ length: PARTS }, () => new Fetch());
 
-  constructor(public choice: Choice) {}
+  constructor(
+    public choice: Choice,
+    private readonly weight: Weight,
+  ) {}
 
   get rung(): Rung {
     return this.choice.rung;
@@ -23,12 +27,17 @@ export class Segment {
 
   final(ladder: Kbps[]): boolean {
     return (
-      ladder.length > 0 && this.lacks(1).bytes <= new Segment({ ...this.choice, bitrate: ladder[0] }).lacks(1).bytes
+      ladder.length > 0 && this.lacks(1).bytes <= this.afresh({ ...this.choice, bitrate: ladder[0] }).lacks(1).bytes
     );
   }
 
+  /** The same segment, begun again by another choice. */
+  afresh(choice: Choice): Segment {
+    return new Segment(choice, this.weight);
+  }
+
   bytes(at: Position, some: Slices): number {
-    return usualBytes(this.choice.bitrate, indexOf(at), some);
+    return this.weight.bytes(this.choice.bitrate, indexOf(at), some);
   }
 
   lacks(kbps: Kbps): { bytes: number; lead: Duration } {

@@ -2,10 +2,13 @@
 import {
   ALL_SLICES,
   FEW_PARTS,
+  Grade,
   Kind,
   LINGER,
   MAX_WISHES,
   MOST_BUFFER,
+  MOST_STUCK,
+  PARTS,
   PART_TIME,
   PROBE_INDEX,
   SEGMENT_TIME,
@@ -15,7 +18,7 @@ import {
 import type { Header } from "../header";
 import { Joiner } from "../joiner";
 import { type Position, indexOf, positionOf, seqOf } from "../media";
-import { type Duration, div, stretch } from "../plan";
+import { type Duration, type Kbps, div, shareOn, stretch } from "../plan";
 import type { Clock } from "./clock";
 import { NO_FEED, filmedAt } from "./feed";
 import type { Path, Paths } from "./paths";
@@ -37,7 +40,8 @@ export class Viewing extends Playhead {
   last?: Header;
   readonly left = new Map<number, Position>();
   readonly takes: Takes;
-  readonly weight = new Weight();
+  weight = new Weight();
+  private stuck = 0;
 
   constructor(
     now: Duration,
@@ -65,6 +69,10 @@ export class Viewing extends Playhead {
     return this.active ? Math.max(0, now - this.due) : 0;
   }
 
+  needs(bitrate: Kbps): Kbps {
+    return this.weight.of(Math.ceil(bitrate / 2 ** this.speed));
+  }
+
   start(i: number): Position {
     return positionOf(seqOf(this.next) + i);
   }
@@ -73,7 +81,7 @@ export class Viewing extends Playhead {
   pending(): { at: Position; segment: Segment; part: Fetch }[] {
     return this.segments
       .flatMap((segment, i) => segment.parts.map((part, index) => ({ at: this.start(i) + index, segment, part })))
-      .slice(indexOf(this.next));
+      .filter(({ at }) => at >= this.next && this.leftOut(at + 1) === this.leftOut(at));
   }
 
   find(h: Header, sender: Status): Fetch | undefined {
@@ -88,8 +96,8 @@ export class Viewing extends Playhead {
   }
 
   inHand(now: Duration): Duration {
-    const pending = this.pending();
-    const end = pending.find(({ part }) => !part.whole)?.at ?? this.next + pending.length;
+    const end =
+      this.pending().find(({ part }) => !part.whole)?.at ?? Math.max(this.next, this.start(this.segments.length));
     return Math.max(0, this.plays(now, end) - now);
   }
 
@@ -104,18 +112,45 @@ export class Viewing extends Playhead {
   /** Moves past the playable part, and returns when that plays. */
   advance(now: Duration, aim: Duration): Duration {
     const h = this.segments[0].parts[indexOf(this.next)].header!;
-    if (h.index === 0) {
-      const mayHurry =
-        this.feed.kind === Kind.Live && !this.rewound && this.lead === 0 && this.inHand(now) >= div(aim, 2);
-      this.pace(mayHurry ? this.plays(now, this.next) - filmedAt(this.feed, this.next) - aim : 0);
-    }
+    if (h.index === 0) this.catchUp(now, aim);
     const plays = this.step(now, h.bytes === 0);
+    if (this.next === this.cut) [this.next, this.cut, this.stalls] = [this.start(1), 0, 0];
     if (indexOf(this.next) === 0) this.segments.shift();
     [this.played, this.last, this.ended] = [this.next, h, this.next === positionOf(h.length)];
     return plays;
   }
 
-  wantsAnother(c: Clock): boolean {
+  private catchUp(now: Duration, aim: Duration): void {
+    const follows = this.feed.kind === Kind.Live && !this.rewound && this.lead === 0;
+    const excess = follows ? this.plays(now, this.next) - filmedAt(this.feed, this.next) - aim : 0;
+    const stuck = excess > 0 && this.inHand(now) < div(aim, 2);
+    this.stuck = stuck ? this.stuck + 1 : 0;
+    this.pace(stuck ? 0 : excess);
+  }
+
+  /** Leaves out the end of the newest segment, if the viewing is stuck further back than is allowed. */
+  trim(now: Duration, aim: Duration, allowed: Duration): void {
+    const end = this.start(this.segments.length);
+    const behind = this.plays(now, end) - filmedAt(this.feed, end);
+    if (this.stuck < MOST_STUCK || this.cut !== 0 || this.cued || behind <= allowed) return;
+    const excess = Math.max(Math.min(behind - aim, this.lost), behind - allowed);
+    const parts = Math.min(div(excess, PART_TIME) + 1, PARTS - 1);
+    [this.cut, this.lost] = [end - parts, this.lost - parts * PART_TIME];
+  }
+
+  private idles(now: Duration, paths: Paths): boolean {
+    if (this.segments.length !== 1 || !this.started || this.undealt) return false;
+    if (now <= filmedAt(this.feed, this.start(1) + 1)) return false;
+    const [{ parts, choice }, { grant }] = [this.segments[0], paths.granted(now)];
+    return paths.all.some(
+      (a) =>
+        a.grade !== Grade.Down &&
+        3 * shareOn(grant, a.link) > choice.bitrate &&
+        parts.every((part) => part.owed[a.slot] === 0),
+    );
+  }
+
+  wantsAnother(c: Clock, paths: Paths): boolean {
     const [n, lacking] = [this.segments.length, this.pending().filter(({ part }) => !part.whole).length];
     const { take, kind, end } = this.feed;
     const more = !this.superseded && !this.takes.removed(take) && (kind !== Kind.Replay || this.start(n) < end);
@@ -123,7 +158,7 @@ export class Viewing extends Playhead {
       this.active &&
       more &&
       n < MAX_WISHES &&
-      lacking <= FEW_PARTS &&
+      (lacking <= FEW_PARTS || this.idles(c.now, paths)) &&
       c.reached(
         this.plays(c.now, this.start(n + 1)) - MOST_BUFFER - stretch(this.speed, SEGMENT_TIME) + SEGMENT_TIME,
       ) &&

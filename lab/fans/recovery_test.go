@@ -4,15 +4,11 @@ import (
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/internal/node"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 // docs/protocol.md: a live viewing that has fallen behind moves on, or catches up within about 20 s. These links are full, so no phone gets
 // more than its bitrate.
 func TestBugLiveViewingsReturnToTheCameraAfterTheEncodersBacklog(t *testing.T) {
-	if knownbug.MayFail(t, "N-check-1") {
-		return
-	}
 	h := fansOpen(t, fansSetup{links: 2})
 	h.film("main")
 	h.wait(0.7)
