@@ -144,7 +144,7 @@ func TestNightAlerts(t *testing.T) {
 		})
 		during("FeedStopped FansStalled", func() { side.stop(); n.wait(40) })
 	}, func() {
-		during("NodeNotReady", func() { defer n.cut([]string{"L2"}, n.names('o'))(); n.wait(42) })
+		during("NodeNotReady", func() { defer n.cut([]string{"L2"}, n.names('o'))(); n.wait(55) })
 		during("NodeDown", func() { n.fail("kill", "o1", 37) })
 	}, func() {
 		during("FansWithoutCapacity", func() {
@@ -152,13 +152,15 @@ func TestNightAlerts(t *testing.T) {
 			rig.Must(t, n.console().Drain(n.ctx, "L3", true))
 			n.wait(42)
 		})
+		n.until(125) // a change of leader would restart the minute that KestrelLinkDegraded waits
 		during("SlotsSlow", func() {
-			for end := n.now() + 90; n.now() < end; n.wait(0.5) { // no plan is stored until a follower has it
-				leader := n.leader()
-				followers := slices.DeleteFunc(n.names('c'), func(name string) bool { return name == leader })
-				n.signal(syscall.SIGSTOP, followers...)
-				n.wait(0.45)
-				n.signal(syscall.SIGCONT, followers...)
+			for end := n.now() + 100; n.now() < end; n.wait(0.15) { // a slot falls due in the first stop, and the second strikes it
+				for range 2 {
+					n.signal(syscall.SIGSTOP, n.names('c')...)
+					n.wait(0.27)
+					n.signal(syscall.SIGCONT, n.names('c')...)
+					n.wait(0.001)
+				}
 			}
 		})
 	})
