@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -44,11 +45,25 @@ func TestThePageFindsLinksAndFeeds(t *testing.T) {
 	e.enter(t)
 	e.awaitPlay(t, 5)
 	e.forget(t)
+	var probed atomic.Pointer[time.Time]
+	e.mu.Lock()
+	e.before = func(_ http.ResponseWriter, r *http.Request) bool {
+		if strings.HasPrefix(r.URL.Path, "/L2/") {
+			probed.CompareAndSwap(nil, new(time.Now()))
+		}
+		return false
+	}
+	e.mu.Unlock()
+	hung := time.Now()
 	e.away(t, "pause", 10*time.Second, "L0", "L1", "L3")
 	e.awaitPlay(t, 1)
-	// It has 2.5 s in hand, knows within a second that the links hang, and waits 2 s more.
-	if stall := e.longestStall(t); stall > 3*time.Second {
-		t.Errorf("the picture stood still for %v, though L2 was in reach", stall)
+	if probed.Load() == nil {
+		t.Fatal("L2 was never probed")
+	}
+	// A silent path is down after 0.9 s and two round trips, and lost 2 s later. The page looks once a second.
+	after, stall := probed.Load().Sub(hung), e.longestStall(t)
+	if t.Logf("L2 was probed after %v, and the picture stood still for %v", after, stall); after > 4200*time.Millisecond || stall > 5*time.Second {
+		t.Error("that is too late")
 	}
 	e.cutGoal(t, "goal", 6)
 	for _, link := range []string{"L0", "L1", "L3"} {
