@@ -276,3 +276,33 @@ func TestNightLostStore(t *testing.T) {
 	}
 	n.verdict()
 }
+
+// An origin with a new disk has heard of the replays, but not yet copied them, when the other loses its disk too. What is then listed must play.
+func TestNightHalfCopied(t *testing.T) {
+	nightly(t)
+	n := &night{fansHall: fansOpen(t, fansSetup{links: 2})}
+	n.film("main")
+	n.until(11)
+	for i := range 4 {
+		rig.Must(t, n.cutReplay("main", fmt.Sprint("play-", i), 8))
+	}
+	mend := n.narrow([]string{"o1"}, []string{"o0"}, 16_000)
+	n.fail("empty", "o1", 0.5)
+	n.wait(4)
+	n.fail("empty", "o0", 2)
+	mend()
+	n.wait(10)
+	feeds, err := n.feeds(n.web(nil), "L0")
+	rig.Must(t, err)
+	n.note("%d feeds are listed, and o1 has saved %v. It is ready: %v", len(feeds), n.savedReplays(1), n.ready("o1")())
+	var all []func()
+	for _, feed := range feeds {
+		all = append(all, func() {
+			if feed.Length > 0 && n.fetchReplay("L0", feed.Name) == "" {
+				n.breach("P65", "%s is listed, and does not play", feed.Name)
+			}
+		})
+	}
+	together(all...)
+	n.verdict()
+}

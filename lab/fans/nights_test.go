@@ -309,7 +309,11 @@ func TestNightRandom(t *testing.T) {
 		}),
 		stream(1, func(rng *rand.Rand) { n.fail(pick(rng, "kill", "empty", "pause", "cut"), n.leader(), 6*rng.Float64()) }),
 		stream(2, func(rng *rand.Rand) {
-			n.fail(pick(rng, "kill", "empty", "pause", "cut"), pick(rng, "o0", "o1"), 8*rng.Float64())
+			how, name := pick(rng, "kill", "empty", "pause", "cut"), pick(rng, "o0", "o1")
+			if how == "empty" { // until the other has copied the replays, this would be the loss of both disks
+				n.within(20, "P70", "both origins are ready", n.ready("o0", "o1"))
+			}
+			n.fail(how, name, 8*rng.Float64())
 		}),
 		stream(3, func(rng *rand.Rand) {
 			cuts++
