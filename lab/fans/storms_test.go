@@ -276,6 +276,9 @@ func (n *stormy) auditReplays() {
 func (n *stormy) auditCameras(over float64) {
 	for _, p := range slices.Concat(n.live, n.gateways) {
 		parts := p.history()[0].parts
+		if len(parts) == 0 {
+			n.t.Fatalf("%s has never played", p.name)
+		}
 		if last := parts[len(parts)-1]; n.filmedAt(last.source) < n.now()-8 {
 			n.breach("P26", "at %.2f s the last part that %s on %v had came at %.2f s, and was filmed at %.2f s", n.now(), p.name, p.links, last.came, n.filmedAt(last.source))
 		}
