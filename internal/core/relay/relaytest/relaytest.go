@@ -106,7 +106,7 @@ func (t *Take) Statement(end media.Position) []byte {
 
 // Sign signs a statement as an origin.
 func Sign(s *media.Statement) []byte {
-	name := fmt.Sprint(s.ID, s.Kind, s.Removal, s.AsOf, s.Order, s.Front, s.Oldest, s.Gaps)
+	name := fmt.Sprint(s.ID, s.Kind, s.Removal, int64(s.AsOf), s.Order, s.Front, s.Oldest, s.Gaps) // an Instant prints with no date
 	if signed, known := statements.Load(name); known {
 		return signed.([]byte)
 	}
