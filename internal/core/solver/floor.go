@@ -9,9 +9,11 @@ import "github.com/kestrel-fabric/kestrel/internal/core/plan"
 
 const (
 	// A path may carry one part in pathDoubt more than it is planned with, which covers its meter's error and the damping of its readings.
-	pathDoubt = 4
+	pathDoubt = 5
 	// A link may carry one part in linkDoubt more than it lets a plan book, which covers its slack and what it sends twice.
 	linkDoubt = 16
+	// One that has refused nobody a rung can still pass load to its neighbours, though nothing says how much.
+	openDoubt = 4
 )
 
 // mayCarry tells whether paths that are planned with so much in all might carry a rate.
@@ -34,7 +36,7 @@ func (n *sector) lowerHopes(top rung) {
 		}
 	}
 	for l := range n.links {
-		n.links[l].mayReach = n.mayReach(&n.hoped[l], n.links[l].capacityKbps, top)
+		n.links[l].mayReach = n.mayReach(&n.links[l], &n.hoped[l], top)
 	}
 	for i := range n.viewers {
 		v := &n.viewers[i]
@@ -54,13 +56,17 @@ func (n *sector) lowerHopes(top rung) {
 }
 
 // mayReach is the highest rung to which a link might raise all who hope for it, if their splits kept their proportions.
-func (n *sector) mayReach(hoped *[plan.MaxRungs]float64, capacityKbps int64, top rung) rung {
+func (n *sector) mayReach(l *link, hoped *[plan.MaxRungs]float64, top rung) rung {
 	for r := rung(1); r <= top; r++ {
 		var load float64
 		for hope, screens := range hoped[:top+1] {
 			load += screens * float64(n.rate[plan.FullSpeed][min(r, rung(hope))])
 		}
-		if load > float64(capacityKbps+capacityKbps/linkDoubt) {
+		more := l.capacityKbps / linkDoubt
+		if l.closedAt[strained] > r {
+			more = l.capacityKbps / openDoubt
+		}
+		if load > float64(l.capacityKbps+more) {
 			return r - 1
 		}
 	}
