@@ -16,7 +16,7 @@ Slow paths were also measured 10 to 25% low. A sample was often one acknowledgem
 ## Fix
 
 A backlog is now bytes that were written over a round trip ago and have not arrived, or a socket that has not run empty for a round trip (`meter/sample.go`, `writes.go`).
-Neither test uses the estimate. Whether a spell counts is settled at its start. A sample spans eight packets, those near the estimate go into a plain mean, and a
+Neither test uses the estimate. Whether a spell counts is settled at its start, unless it turns out longer than jitter explains. A sample spans eight packets, those near the estimate go into a plain mean, and a
 spell that ends between two polls is judged as a whole.
 
 What the plan was told, in percent of the truth, on simulated paths of 400 to 2,000 kbit/s:
@@ -38,4 +38,4 @@ A path that is still faded is now and then given more than it carries. A path ke
 
 ## Tests
 
-`TestBugAPathsEstimateRisesAgain` and `TestBugAPathThatHasHealedIsSoonUsedAgain`.
+`TestBugAPathsEstimateRisesAgain`, `TestBugAPathThatHasHealedIsSoonUsedAgain` and `TestBugAPathThatPassesEachWriteWholeIsMeasured`.

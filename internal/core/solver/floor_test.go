@@ -33,19 +33,30 @@ func TestBugAPlanThatOnlyJustMissesARungKeepsPhonesToTheirBase(t *testing.T) {
 		}
 		return h
 	}
+	besideOthers := func() *hall { // who could leave that link for another
+		h := newHall(1, ladder, 20_000, 300_000)
+		for range 4 {
+			h.add(2, []plan.Path{{MeasuredKbps: 2200}})
+		}
+		for range 10 {
+			h.add(2, []plan.Path{{MeasuredKbps: 50_000}, {Link: 1, MeasuredKbps: 5000}})
+		}
+		return h
+	}
 	for name, c := range map[string]struct {
 		*hall
 		floor plan.Rung
 	}{
-		"paths just short":                      {onPaths(1100, 300_000), 1},
-		"paths far short":                       {onPaths(900, 300_000), 0},
-		"links just short":                      {onPaths(50_000, 46_500), 1},
-		"links far short":                       {onPaths(50_000, 40_000), 0},
-		"paths just short, and links far short": {onPaths(1100, 40_000), 0},
-		"just short beside small screens":       {besideSmallScreens(62_000), 1},
-		"far short beside small screens":        {besideSmallScreens(56_000), 0},
-		"held back with room":                   {heldBack(300_000), 1},
-		"held back with no room":                {heldBack(40_000), 0},
+		"paths just short":                                     {onPaths(1100, 300_000), 1},
+		"paths far short":                                      {onPaths(900, 300_000), 0},
+		"links just short":                                     {onPaths(50_000, 46_500), 1},
+		"links far short":                                      {onPaths(50_000, 40_000), 0},
+		"paths just short, and links far short":                {onPaths(1100, 40_000), 0},
+		"just short beside small screens":                      {besideSmallScreens(62_000), 1},
+		"far short beside small screens":                       {besideSmallScreens(56_000), 0},
+		"paths just short, on a link that is filled from afar": {besideOthers(), 1},
+		"held back with room":                                  {heldBack(300_000), 1},
+		"held back with no room":                               {heldBack(40_000), 0},
 	} {
 		c.run(t, 10)
 		if g := c.plan.Grants[0]; g.Base != 1 || g.Floor() != c.floor {

@@ -53,3 +53,19 @@ func TestBugAPathThatPassesNothingIsNotGivenAsMuchAgain(t *testing.T) {
 	within(t, "the faded path", redialled(false), 50, 300)
 	within(t, "a path over a dead wire", redialled(true), plan.Guess, plan.Guess)
 }
+
+// Each write is one train, which waits for the last to be paid for and then arrives whole. So no arrival ever leaves a backlog behind.
+func TestBugAPathThatPassesEachWriteWholeIsMeasured(t *testing.T) {
+	p := Path{Wire: NewWire(0, 300_000)}
+	p.Signal(0, 550)
+	for now, free := time.Duration(0), time.Duration(0); now < 5*time.Second; now += 4 * ms {
+		r := Reading{InFlight: p.Pending(), RTT: 240 * ms, LeastRTT: 8 * ms}
+		if now >= free && r.InFlight > 0 {
+			free, r.InFlight = now+plan.Kbps(190).Time(r.InFlight), 0
+		}
+		p.Polled(now, r)
+		p.calmRTT = r.LeastRTT // as after a quiet start
+		p.Wrote(now, p.Room())
+	}
+	within(t, "the path", p.Kbps(), 170, 230)
+}
