@@ -13,7 +13,7 @@ const (
 	// A link may carry one part in linkDoubt more than it lets a plan book, which covers its slack and what it sends twice.
 	linkDoubt = 16
 	// One that has refused nobody a rung can still pass load to its neighbours, though nothing says how much.
-	openDoubt = 4
+	openDoubt = 8
 )
 
 // mayCarry tells whether paths that are planned with so much in all might carry a rate.

@@ -34,12 +34,12 @@ func TestBugAPlanThatOnlyJustMissesARungKeepsPhonesToTheirBase(t *testing.T) {
 		return h
 	}
 	besideOthers := func() *hall { // who could leave that link for another
-		h := newHall(1, ladder, 20_000, 300_000)
+		h := newHall(1, ladder, 40_000, 300_000)
 		for range 4 {
 			h.add(2, []plan.Path{{MeasuredKbps: 2200}})
 		}
-		for range 10 {
-			h.add(2, []plan.Path{{MeasuredKbps: 50_000}, {Link: 1, MeasuredKbps: 5000}})
+		for range 20 {
+			h.add(2, []plan.Path{{MeasuredKbps: 50_000}, {Link: 1, MeasuredKbps: 1200}})
 		}
 		return h
 	}

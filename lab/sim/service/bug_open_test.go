@@ -35,10 +35,11 @@ func TestBugWeakPhonesKeepTheirShareOfASlowWire(t *testing.T) {
 	}
 }
 
-// Every path is weak, so each fan needs all of its own for its fair rung. The plan grants one under that, and the phone plays one under the grant.
+// Every path is weak, so each fan needs all of its own for its fair rung. The wires are so small that waiting for them makes a path seem
+// a quarter slower, which is more than the grant's floor allows for. About one network in four still shows that.
 func TestBugPhonesThatNeedAllTheirWeakPathsStayFair(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "F-C") {
+	if knownbug.MayFail(t, "F-C") {
 		return
 	}
 	wildNight(t, 259).holds(t, 1)

@@ -16,6 +16,21 @@ func TestBugAPathsEstimateRisesAgain(t *testing.T) {
 	wildNight(t, 293).alwaysHolds(t)
 }
 
+// Each fan needs all of its three paths for its fair rung, with nothing to spare. The plan often grants one under that.
+func TestBugAPhoneDoesNotGoUnderAGrantThatOnlyJustMissedTheFairRung(t *testing.T) {
+	t.Parallel()
+	var links []scenario.Link
+	for _, id := range []string{"L0", "L1", "L2"} {
+		links = append(links, scenario.Link{ID: id, Kbps: 200_000, DelayMs: 20, JitterMs: 24})
+	}
+	h := newHall(40, links...)
+	h.Ladder, h.SizeFactors, h.PartShares = plan.Ladder{800, 1200, 1800, 3200}, []float64{0.85, 0.85, 0.85, 1.15, 1.15, 1.15}, keyFrameFirst
+	for range 30 {
+		h.seat(scenario.Paths{"L0": 634, "L1": 634, "L2": 634}, 0)
+	}
+	h.staysFair(t)
+}
+
 // Each fan's good path fades to a trickle, and later heals. Its radio notices neither. The plan then gives that path next to nothing.
 func TestBugAPathThatHasHealedIsSoonUsedAgain(t *testing.T) {
 	t.Parallel()
