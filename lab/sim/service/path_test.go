@@ -24,7 +24,7 @@ func TestBugAPhoneDoesNotGoUnderAGrantThatOnlyJustMissedTheFairRung(t *testing.T
 		links = append(links, scenario.Link{ID: id, Kbps: 200_000, DelayMs: 20, JitterMs: 24})
 	}
 	h := newHall(40, links...)
-	h.Ladder, h.SizeFactors, h.PartShares = plan.Ladder{800, 1200, 1800, 3200}, []float64{0.85, 0.85, 0.85, 1.15, 1.15, 1.15}, keyFrameFirst
+	h.Ladder, h.SizeFactors, h.PartShares = plan.Ladder{800, 1200, 1800, 3200}, []float64{0.7, 0.7, 0.7, 1.3, 1.3, 1.3}, keyFrameFirst
 	for range 30 {
 		h.seat(scenario.Paths{"L0": 634, "L1": 634, "L2": 634}, 0)
 	}
