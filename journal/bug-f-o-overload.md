@@ -23,7 +23,7 @@ A trace of one link's slots in such a drill showed six.
 The table above has each.
 
 `kestrel-lab drill --no-delay --link-cores 0.28 --squeeze-from 12 --squeeze-to 40`, on a full house of 750 seats and 5 links, which take about 1.1 cores. Each row is one drill, on a machine that other work kept very busy.
-Being told to wait counts as a stall. Times are to the nearest 2 s, and the grants were back at the full rates within 4 s.
+Being told to wait counts as a stall. Times are to the nearest 2 s, and the grants were back at the full rates in about 4 s.
 
 | Version | Fans playing, from 16 s into the squeeze | Stalls over 1 s in those last 12 s | All play again after | New epochs |
 |---|---|---|---|---|
