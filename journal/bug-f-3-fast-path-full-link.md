@@ -10,11 +10,13 @@ In a heavy scene, fans with one good path and a much faster one to a full link w
 - It dealt by nominal sizes, and a key frame can be three times what it took it for. So its good path seemed late, and was benched.
 - Whatever that path could not bring in half the time went to the full link, which sends a part only its slack before it plays.
 - The good path idled meanwhile, since no segment was chosen until the last was nearly whole.
+- A main link that seemed jammed was never asked to rescue a part, though its path stood empty.
 
 ## Fix
 
 The phone weighs each part by the last signed header of that index (`weight.go`). It takes a lower rung if a segment would leave it under two thirds of its aim, and counts on a link that is short of room
 for little more than its share (`drains`, `dependable`). The deal adds the wait in the link's queue for a path with under a third of the split (`queueUp`). The next segment is chosen once a main path would be idle (`idles`).
+A part that has strayed to a link with next to none of the split is rescued by the link that it was meant for, once that path is idle, unless that link is short of processor time.
 
 These were tried and left out:
 
@@ -30,4 +32,4 @@ Quality, in simulated halls of 450 seats on 3 links: `match-night` 0.923 to 0.92
 
 ## Tests
 
-`TestBugAPhoneDoesNotCountOnAFastPathToAFullLink`. Its hall holds on each of 18 networks.
+`TestBugAPhoneDoesNotCountOnAFastPathToAFullLink`. Its hall holds on each of 18 networks. `TestBugAPartThatHasStrayedIsRescuedByTheLinkThatItWasMeantFor`.

@@ -11,9 +11,9 @@ since skipping a segment clears its count. Nor did the phone know how heavy its 
 
 ## Fix
 
-A link's ceiling stops at one under fair only if the whole wire could carry that in real bytes. A phone weighs each segment by its signed headers (`weight.go`). If the picture is heavier than the step
-of the ladder above its floor, and it has under half of its aim in hand, it takes the highest rung that its links' ceilings and its paths allow (`steady`, in `rung.go`). With a lighter picture the floor fits wherever the fair
-rung does, so an estimate that dips cannot take a fan under it. Nor does one that dips for under a second in a heavier picture.
+A link's ceiling stops at one under fair only if the whole wire could carry that in real bytes. A phone weighs each segment by its signed headers (`weight.go`). With under half of its aim in hand, it takes no more than
+its paths carry, whatever its floor (`steady`, in `rung.go`). A dip in their estimates of under a second does not count. It follows its links' ceilings under the floor only if the picture is heavier than the step of the ladder above it,
+since with a lighter one the floor fits wherever the fair rung does.
 
 The judge reckoned the fair rung at nominal sizes, and so rewarded a stutter over a lower rung. It now asks for one under fair or, only where that does not fit in real bytes and the payload that loss leaves,
 for the highest that does (`lab/judge/fits.go`). It reports both counts.
@@ -31,4 +31,4 @@ By the count at nominal sizes, more segments are two rungs under fair:
 
 ## Tests
 
-`TestBugAFanShedsWhereOneRungUnderFairDoesNotFit`, `TestBugALinkShedsWhereOneRungUnderFairDoesNotFit`, and the judge's `TestTwoRungsUnderFairAreExcusedOnlyWhereOneUnderDoesNotFit`.
+`TestBugAFanShedsWhereOneRungUnderFairDoesNotFit`, `TestBugALinkShedsWhereOneRungUnderFairDoesNotFit`, `TestBugAFanWhoIsRunningDryTakesNoMoreThanItsPathsCarry`, and the judge's `TestTwoRungsUnderFairAreExcusedOnlyWhereOneUnderDoesNotFit`.

@@ -95,6 +95,7 @@ export const REPORT_WITHIN = 531250000;
 export const RESTING_REPORT = 1062500000;
 export const RESCUE_LEAD = 600000000;
 export const GRACE = 20000000;
+export const STRAYED = 8;
 export const START_WITHIN = 45000000;
 export const SETTLE_TIME = 8000000000;
 export const FEW_PARTS = 2;

@@ -120,3 +120,33 @@ func TestAGrantThatIsTooHighCostsNoStallBesideAFullLink(t *testing.T) {
 		}
 	}
 }
+
+// The path fades, and the plan does not follow. The floor of the grant is more than it now carries.
+func TestBugAFanWhoIsRunningDryTakesNoMoreThanItsPathsCarry(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, 1, live(1, 0, 0))
+	h.grant = plan.Grant{Rung: 3, Base: 3, Split: []plan.Share{{Kbps: ladder[3]}}}
+	h.move(500)
+	h.tap("main")
+	h.run(15 * time.Second)
+	for h.links[0].kbps > 190 {
+		h.links[0].kbps -= 20
+		h.run(time.Second)
+	}
+	if h.run(30 * time.Second); h.longestStall() > 0 {
+		t.Error(h.story())
+	}
+}
+
+// Its own link seems jammed, so parts go to one that has none of the split, and which never comes to them.
+func TestBugAPartThatHasStrayedIsRescuedByTheLinkThatItWasMeantFor(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, 2, live(1, 0, 0))
+	h.grant.Split = []plan.Share{{Kbps: ladder[2]}}
+	h.tap("main")
+	h.run(12 * time.Second)
+	h.links[0].lie, h.links[1].lie = says(func(m *proto.Status) { m.Slack = 0 }), withholds[*proto.Piece]
+	if h.run(20 * time.Second); h.longestStall() > 0 {
+		t.Error(h.story())
+	}
+}

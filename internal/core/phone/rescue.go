@@ -13,13 +13,16 @@ import (
 // The late path is benched for a slot, and its later parts are dealt again. A link that is merely busy is not benched unless one has helped.
 //
 // If every phone left a busy link for another as busy, rescues would feed themselves. So a second path is asked only if its
-// link says that it would serve the part at once, and clearly sooner than the first.
+// link says that it would serve the part at once, and clearly sooner than the first. That does not hold for a part that has strayed
+// to a link with next to none of the split. The link that the plan meant it for has room for it, and is asked as soon as its path is idle.
 
 const (
 	// rescueLead is the most time that is kept for a rescue, besides that of the bytes: a round trip, and two lost packets.
 	rescueLead = 3 * proto.RepairTime
 	// grace is for the link's tick, and the scheduling at both ends.
 	grace = 20 * time.Millisecond
+	// A part has strayed if another link has over so many times the share of the one that owes it.
+	strayed = 8
 )
 
 // rescuer is what one Advance needs to find the parts that are late.
@@ -86,11 +89,12 @@ func (r rescuer) rescue() (late bool) {
 
 // helperFor is the fittest and fastest other path that can help with a debt, or nil.
 func (r rescuer) helperFor(late *path, d debt, busy bool) (best *path) {
-	lead := r.v.plays(r.now, d.at) - r.now
+	lead, grant := r.v.plays(r.now, d.at)-r.now, r.paths.granted(r.now).Grant
 	for _, a := range r.paths.all {
 		sooner := a.status.Slack >= lead && (!busy || a.status.Slack >= late.status.Slack+rescueLead/2)
 		able := a != late && a.grade != down && a.serves(d.segment, d.at.Index()) && r.debtOf(a).overdue > r.now
-		if sooner && able && (best == nil || a.grade < best.grade || a.grade == best.grade && a.kbps() > best.kbps()) {
+		entitled := grant.On(a.Link) > strayed*grant.On(late.Link) && !a.status.Overloaded && r.debtOf(a).segment == nil
+		if (sooner || entitled) && able && (best == nil || a.grade < best.grade || a.grade == best.grade && a.kbps() > best.kbps()) {
 			best = a
 		}
 	}

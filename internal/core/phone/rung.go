@@ -77,13 +77,14 @@ func (c *chooser) choose(now time.Duration, ps *paths, v *viewing, aim time.Dura
 // steady is the rung of a viewer that has settled, whose links have room for some rung. It gives way down to the floor, which is
 // promise 5, rather than drain its buffer.
 //
-// The floor is fair at nominal sizes. In a picture that is heavier than a step of the ladder it may not fit, and to keep to it would
-// be to stall. So a viewer that is then running dry, or that has stalled, takes the highest rung that its links and paths have room for.
+// To keep to a floor that does not fit would be to stall. So a viewer that is running dry takes no more than its paths carry. Its links'
+// ceilings also keep room to refill buffers, so it follows them under the floor only in a picture that is heavier than a step of the
+// ladder, or once it has stalled.
 func steady(now time.Duration, ps *paths, v *viewing, g plan.Grant, room plan.Rung, aim time.Duration) plan.Rung {
 	ladder, inHand, floor := ps.ladder(), v.inHand(now), g.Floor()
 	heavy := v.weight.of(ladder[floor]) > ladder[min(floor+1, ladder.Top())]
-	if heavy && inHand < aim/2 || v.stalls+v.stalled(now) >= leaveAfter {
-		for floor > 0 && (floor > room || v.needs(ladder[floor]) > ps.peak()) {
+	if stalled := v.stalls+v.stalled(now) >= leaveAfter; stalled || inHand < aim/2 {
+		for floor > 0 && (floor > room && (heavy || stalled) || v.needs(ladder[floor]) > ps.peak()) {
 			floor--
 		}
 	}

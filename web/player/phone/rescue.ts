@@ -1,7 +1,17 @@
 // Asks a second path for a part that is late, as in rescue.go.
-import { ALL_SLICES, GRACE, Grade, MOST_QUIET, PART_TIME, RESCUE_LEAD, SILENT_AFTER, SLOT } from "../generated";
+import {
+  ALL_SLICES,
+  GRACE,
+  Grade,
+  MOST_QUIET,
+  PART_TIME,
+  RESCUE_LEAD,
+  SILENT_AFTER,
+  SLOT,
+  STRAYED,
+} from "../generated";
 import { type Position, type Slices, indexOf, union, without } from "../media";
-import { type Duration, MILLISECOND, type Rung, div, timeFor } from "../plan";
+import { type Duration, MILLISECOND, type Rung, div, shareOn, timeFor } from "../plan";
 import type { Clock } from "./clock";
 import { filmedAt } from "./feed";
 import type { Path, Paths } from "./paths";
@@ -80,8 +90,13 @@ export class Rescuer {
 
   private helperFor(late: Path, d: Debt, lead: Duration, busy: boolean): Path | undefined {
     const { now } = this.clock;
+    const { grant } = this.paths.granted(now);
+    const sooner = ({ status }: Path) =>
+      status.slack >= lead && (!busy || status.slack >= late.status.slack + RESCUE_LEAD / 2);
+    const entitled = (a: Path) =>
+      shareOn(grant, a.link) > STRAYED * shareOn(grant, late.link) && !a.status.overloaded && !this.debtOf(a);
     return this.paths.all
-      .filter(({ status }) => status.slack >= lead && (!busy || status.slack >= late.status.slack + RESCUE_LEAD / 2))
+      .filter((a) => sooner(a) || entitled(a))
       .filter((a) => a !== late && a.grade !== Grade.Down && a.serves(d.rung, indexOf(d.at)) && this.overdue(a) > now)
       .sort((a, b) => a.grade - b.grade || b.kbps - a.kbps)[0];
   }

@@ -75,8 +75,9 @@ function steady(now: Duration, paths: Paths, v: Viewing, grant: Grant, room: Run
   const [ladder, inHand] = [paths.ladder(), v.inHand(now)];
   let floor = Math.max(0, Math.min(grant.base, grant.rung) - (grant.tight ? 0 : 1));
   const heavy = v.weight.of(ladder[floor]) > ladder[Math.min(floor + 1, ladder.length - 1)];
-  if ((heavy && inHand < div(aim, 2)) || v.stalls + v.stalled(now) >= LEAVE_AFTER) {
-    while (floor > 0 && (floor > room || v.needs(ladder[floor]) > paths.peak())) floor--;
+  const stalled = v.stalls + v.stalled(now) >= LEAVE_AFTER;
+  if (stalled || inHand < div(aim, 2)) {
+    while (floor > 0 && ((floor > room && (heavy || stalled)) || v.needs(ladder[floor]) > paths.peak())) floor--;
   }
   let rung = Math.max(room, floor);
   while (rung > floor && drains(now, paths, v, grant, ladder[rung], aim)) rung--;
