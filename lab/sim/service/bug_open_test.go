@@ -89,3 +89,12 @@ func TestBugAPathThatHasHealedIsSoonUsedAgainUnderJitter(t *testing.T) {
 	}
 	healingHall(2, 90).staysFair(t)
 }
+
+// Some fans need two or three paths of under 200 kbit/s each for the lowest rung. Such paths are taken to carry up to six times what they do.
+func TestBugFansWhoNeedSeveralCrawlingPathsDoNotWait(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "N-phone-20") {
+		return
+	}
+	wildNight(t, 307).alwaysHolds(t)
+}
