@@ -100,6 +100,7 @@ export const START_WITHIN = 45000000;
 export const SETTLE_TIME = 8000000000;
 export const FEW_PARTS = 2;
 export const MOST_STUCK = 5;
+export const MOST_UNEARNED = 2;
 export const LINGER = 4000000000;
 export const NOMINAL = 100;
 export const MOST_WEIGHT = 2000;

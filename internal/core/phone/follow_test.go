@@ -269,3 +269,25 @@ func TestBugAViewingOnAFullPathSettlesAtItsAimAfterATap(t *testing.T) {
 		}
 	}
 }
+
+// Picture that no stall has earned is a wait, and waits within 2 s of picture add up.
+func TestBugReturningToTheAimIsNoWaitOfASecond(t *testing.T) {
+	for phase := range time.Duration(10) {
+		take := live(1, 0, 0)
+		h := newHall(t, 1, take)
+		h.liveDelay, h.grant = 1500*ms, plan.Grant{Split: []plan.Share{{Kbps: ladder[0]}}}
+		h.start(h.links[0], take)
+		h.run(time.Second + phase*media.PartTime)
+		h.links[0].kbps, h.links[0].paused = 90, true
+		h.tap("main")
+		h.run(400 * ms) // a slow start is no stall
+		h.links[0].paused = false
+		h.run(30 * time.Second)
+		for i, p := range h.played[media.Parts:] {
+			before := h.played[i]
+			if leftOut := (before.Position() + media.Parts).Until(p.Position()); leftOut > time.Second+h.longestStall() {
+				t.Fatalf("at phase %d it leaves out %v, in %s", phase, leftOut, h.story())
+			}
+		}
+	}
+}

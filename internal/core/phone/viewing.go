@@ -15,6 +15,8 @@ const (
 	fewParts = 2
 	// mostStuck is for how many segments a live viewing waits for a chance to play faster. Links recover from a goal in less.
 	mostStuck = 5
+	// mostUnearned is how many parts of a segment it leaves out beyond its stalls. Two such cuts on end add up to a wait of under 1 s.
+	mostUnearned = 2
 	// linger is how long a fan keeps a place in the plan after a replay has ended. Most tap again within it, and then start on a grant.
 	linger = 2 * plan.SegmentTime
 )
@@ -157,12 +159,13 @@ func (v *viewing) catchUp(now, aim time.Duration) {
 
 // trim follows the choice of one more segment. A viewing on full links or paths gets no more than its bitrate, and so can never play
 // faster. If it is stuck further back than the venue allows, it leaves out the end of that segment. Those parts are never fetched,
-// so what it has in hand stays as it is. It returns to its aim as far as stalls have put it back, and otherwise only to what is allowed.
+// so what it has in hand stays as it is. It returns to its aim at once as far as stalls have put it back. Any more picture is itself a
+// wait to the fan, so that goes a little at a time, and only until the viewing is where it is allowed to be.
 func (v *viewing) trim(now, aim, allowed time.Duration) {
 	end := v.start(len(v.segments))
 	behind := v.plays(now, end) - v.feed.FilmedAt(end)
 	if v.stuck >= mostStuck && v.cut == 0 && !v.cued && behind > allowed {
-		parts := min(max(min(behind-aim, v.lost), behind-allowed)/media.PartTime+1, media.Parts-1)
+		parts := min((behind-aim)/media.PartTime+1, max(v.lost/media.PartTime, min((behind-allowed)/media.PartTime+1, mostUnearned)), media.Parts-1)
 		v.cut, v.lost = end-media.Position(parts), v.lost-parts*media.PartTime
 	}
 }

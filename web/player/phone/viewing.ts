@@ -8,6 +8,7 @@ import {
   MAX_WISHES,
   MOST_BUFFER,
   MOST_STUCK,
+  MOST_UNEARNED,
   PARTS,
   PART_TIME,
   PROBE_INDEX,
@@ -133,8 +134,9 @@ export class Viewing extends Playhead {
     const end = this.start(this.segments.length);
     const behind = this.plays(now, end) - filmedAt(this.feed, end);
     if (this.stuck < MOST_STUCK || this.cut !== 0 || this.cued || behind <= allowed) return;
-    const excess = Math.max(Math.min(behind - aim, this.lost), behind - allowed);
-    const parts = Math.min(div(excess, PART_TIME) + 1, PARTS - 1);
+    const unearned = Math.min(div(behind - allowed, PART_TIME) + 1, MOST_UNEARNED);
+    const most = Math.max(div(this.lost, PART_TIME), unearned);
+    const parts = Math.min(div(behind - aim, PART_TIME) + 1, most, PARTS - 1);
     [this.cut, this.lost] = [end - parts, this.lost - parts * PART_TIME];
   }
 
