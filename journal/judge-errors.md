@@ -17,3 +17,14 @@ scenario kept video from the fan counts, and 2 s more. The wild nights 1 to 160 
 The judge still reckons the fair optimum at nominal sizes and with no loss, so in a heavy scene it can ask for a rung that does not fit.
 
 An independent review found that each of the four excuses only its own case. With no seek, no time without service and no fault of every link, the rules are what they were.
+
+## The rung that fits
+
+An independent review of the rule for heavy scenes found it looser than its words in two ways, and tightened both.
+
+- It went by the heaviest segment of the last 10 s, so one heavy segment in five excused a whole evening at a low rung. It now goes by the segment itself and the one before.
+- In its optimum a viewer in a light scene could climb over its fair rung, and so excuse a neighbour. Nobody now takes more than one under fair.
+
+On ten full-size wild nights with fine ladders or heavy scenes, the first took the count of needless segments from 111 to 146, and broke no further night.
+
+Picture that a steady viewing leaves out beyond its stalls was part of its wait, but not of the rule on waits over 1 s. It is now: `TestPictureThatNoStallHasEarnedIsASteadyWait`.

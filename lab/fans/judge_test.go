@@ -148,7 +148,7 @@ func (h *fansHall) judgeOrder(p *fansPhone, v fansViewing) {
 	}
 }
 
-// judgeWaits adds up the stalls within 2 s of picture, as the drill's judge does.
+// judgeWaits adds up the stalls within 2 s of picture, and what a steady viewing leaves out beyond them, as the drill's judge does.
 func (h *fansHall) judgeWaits(p *fansPhone, v fansViewing, waits []fansWait) {
 	served := func(t float64) bool { // one link has been well for a while, and there is something to send
 		withdrawn, _ := h.troubled("withdrawal of "+strings.Split(media.ParseID(v.feed).Feed, ".")[0], t, t)
@@ -170,6 +170,9 @@ func (h *fansHall) judgeWaits(p *fansPhone, v fansViewing, waits []fansWait) {
 				seconds += min(0.05, w.to-t)
 			}
 		}
+		if w.hidden > 0 && steady(w.to) && h.couldShow(v, w) {
+			seconds += w.hidden
+		}
 		return seconds
 	}
 	if s := while(waits[0], served); s > 2 {
@@ -190,6 +193,16 @@ func (h *fansHall) judgeWaits(p *fansPhone, v fansViewing, waits []fansWait) {
 			first = i + 1
 		}
 	}
+}
+
+// couldShow tells whether the picture that was left out after a wait was filmed, reached an origin, and was still in its window.
+func (h *fansHall) couldShow(v fansViewing, w fansWait) bool {
+	last := v.parts[w.before-1].source
+	filmed := h.filmedAt(last)
+	h.mu.Lock()
+	short := h.short[last.anyRung()]
+	h.mu.Unlock()
+	return !short && w.to-filmed <= 24 && !h.outage(v.feed, filmed, w.to)
 }
 
 func (h *fansHall) judgeSeek(p *fansPhone, v fansViewing) (seeks, angles int) {

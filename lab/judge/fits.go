@@ -10,12 +10,14 @@ import (
 // The fair rung is reckoned at nominal sizes and with no loss. In a scene that is heavier than a step of the ladder, even the rung
 // under it may be more than any system could deliver, and a viewer that kept to it would have to stall. So a steady segment must
 // be at one under the fair rung or, only where that rung does not fit, at the highest that does. What fits is the same optimum, of
-// the bytes that the segments really have, and of the payload that loss leaves.
+// the bytes that the segments really have, and of the payload that loss leaves. Nobody takes more in it than the rung that it is
+// owed, so a viewer is excused only if no system could have kept everybody to the rule.
 
-// fittingRung is the viewer's lowest rung in those optima, over the same time as its fair rung.
+// fittingRung is the viewer's lowest rung in those optima, for the segment that it asks for at t and for the one before, which is
+// the last whose size it can know. A longer memory would let one heavy segment in five excuse a whole evening.
 func (v *Verdict) fittingRung(viewer int, t float64) plan.Rung {
 	fits := v.s.Ladder.Top()
-	for second := v.second(t - settleS + 0.5); second <= v.second(t+0.5); second++ {
+	for second := v.second(t - segmentS + 0.5); second <= v.second(t+0.5); second++ {
 		if v.fitting[second] == nil {
 			v.fitting[second] = v.solveFitting(float64(second) + 0.5)
 		}
@@ -24,7 +26,7 @@ func (v *Verdict) fittingRung(viewer int, t float64) plan.Rung {
 	return fits
 }
 
-// solveFitting returns each viewer's rung. Each has the weight of the segment that it has last asked for.
+// solveFitting returns each viewer's rung, up to one under its fair one. Each has the weight of the segment that it has last asked for.
 func (v *Verdict) solveFitting(t float64) []int8 {
 	var watching []int
 	var costs []float64
@@ -43,7 +45,8 @@ func (v *Verdict) solveFitting(t float64) []int8 {
 	}
 	o := optimum{fair: slices.Repeat([]int8{-1}, len(v.s.Viewers))}
 	rate := func(seat int, bitrate plan.Kbps) plan.Kbps { return plan.Kbps(costs[seat] * float64(bitrate)) }
-	o.climb(v.s, hallAt(v.s, t, watching).afterLoss(v.s.Links), watching, rate, v.utility)
+	owed := func(viewer int) plan.Rung { return plan.Rung(v.optima[v.second(t)].fair[viewer]) - 1 }
+	o.climb(v.s, hallAt(v.s, t, watching).afterLoss(v.s.Links), watching, owed, rate, v.utility)
 	return o.fair
 }
 

@@ -63,18 +63,20 @@ func solve(s *scenario.Scenario, t float64, watching []int, speeds map[int]float
 		o.uncovered[watching[i]] = short
 	}
 
-	o.climb(s, hallAt(s, t, watching), watching, rate, utility)
+	o.climb(s, hallAt(s, t, watching), watching, s.MaxRung, rate, utility)
 	return o
 }
 
-// climb raises everyone in an empty hall a rung at a time. rate is what a bitrate costs a seat.
-func (o *optimum) climb(s *scenario.Scenario, h *hall, watching []int, rate func(seat int, bitrate plan.Kbps) plan.Kbps, utility []float64) {
+// climb raises everyone in an empty hall a rung at a time, each viewer up to its most. rate is what a bitrate costs a seat.
+func (o *optimum) climb(s *scenario.Scenario, h *hall, watching []int, most func(viewer int) plan.Rung,
+	rate func(seat int, bitrate plan.Kbps) plan.Kbps, utility []float64,
+) {
 	var below plan.Kbps
 	for r, kbps := range s.Ladder {
 		var climbers []int
 		var asked plan.Kbps
 		for i, viewer := range watching {
-			if r == 0 || plan.Rung(r) <= s.MaxRung(viewer) && rate(i, kbps) <= h.seats[i].alone {
+			if r == 0 || plan.Rung(r) <= most(viewer) && rate(i, kbps) <= h.seats[i].alone {
 				step := rate(i, kbps) - rate(i, below)
 				h.seats[i].unmet += step
 				climbers, asked = append(climbers, i), asked+step

@@ -96,6 +96,30 @@ func (r *Run) publishLater(seq int, seconds float64) {
 	}
 }
 
+// The screen never stands still for a second, since the phone jumps over what it lacks.
+func TestPictureThatNoStallHasEarnedIsASteadyWait(t *testing.T) {
+	for name, c := range map[string]struct {
+		earlierMs, stallMs float64
+		parts              int // of seq 15, that are shown
+		waits              float64
+	}{
+		"a second or less":                {0, 0, 6, 0},
+		"over a second":                   {0, 0, 4, 1},
+		"earned by a stall after the tap": {1200, 0, 4, 0},
+		"just before a short stall":       {0, 500, 7, 1},
+	} {
+		r, leftMs := inParts(t), float64(200*(scenario.Parts-c.parts))
+		r.playFrom(0, 0, 1200)
+		r.playFrom(1, 0, c.earlierMs)
+		r.leaveAfter(15, c.parts)
+		r.playFrom(16, 0, -leftMs)
+		r.playFrom(16, 3, c.stallMs)
+		if v := r.Judge(); v.Measures["long_stalls_steady"] != c.waits || v.Held() != (c.waits == 0) {
+			t.Errorf("%s: %+v", name, v.Promises)
+		}
+	}
+}
+
 func TestMeasuresOfParts(t *testing.T) {
 	type measures map[string]float64
 	for _, c := range []struct {

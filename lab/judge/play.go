@@ -38,7 +38,7 @@ func (v *Verdict) readViewings() {
 		if w.newest = g; g.playedAt(0) < w.EndS {
 			v.checkSegment(w, g)
 			v.checkParts(w, g)
-			w.play(g)
+			w.play(g, v.overtaken(w, g))
 		}
 	}
 	for i := range v.viewings {
@@ -49,6 +49,12 @@ func (v *Verdict) readViewings() {
 		w.end()
 		v.viewedS += w.EndS - w.TapS
 	}
+}
+
+// overtaken tells whether a viewing in slow motion has fallen out of the origins' window before the segment, and so had to jump.
+func (v *Verdict) overtaken(w *viewing, g *segment) bool {
+	last := w.last()
+	return last != nil && w.Feed.Kind == scenario.Live && w.Speed < 1 && g.playedAt(0)-v.filmed(last.feedSeq()) > v.windowS()
 }
 
 // fits tells whether the segment can be one of this viewing's at all.

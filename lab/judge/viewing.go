@@ -11,6 +11,8 @@ type gap struct {
 	from, to float64
 	// How many of the viewing's segments and parts had begun to play before it.
 	segments, parts int
+	// hidden is the picture that was left out at its end, beyond all that the viewing had stalled. It is part of a long wait.
+	hidden float64
 }
 
 func (g gap) seconds() float64 { return max(0, g.to-g.from) }
@@ -39,7 +41,9 @@ func longWaits(gaps []gap, so func(t float64) bool) (waits []gap) {
 		near = append(near, g)
 		var waitedS float64
 		for _, one := range near {
-			waitedS += one.longestWhile(so)
+			if waitedS += one.longestWhile(so); one.hidden > 0 && so(one.to) {
+				waitedS += one.hidden
+			}
 		}
 		if waitedS > 1 {
 			waits, near = append(waits, gap{from: near[0].from, to: g.to}), nil
@@ -76,8 +80,8 @@ func (w *viewing) last() *segment {
 // takes is for how long a part plays, unless the viewing is catching up.
 func (w *viewing) takes(g *segment, part int) float64 { return g.shownS(part) / w.Speed }
 
-// play takes in the next segment, which began before the viewing's end.
-func (w *viewing) play(g *segment) {
+// play takes in the next segment, which began before the viewing's end. overtaken says that what it follows has left the origins' window.
+func (w *viewing) play(g *segment, overtaken bool) {
 	last := w.last()
 	if last == nil {
 		w.dryAt = min(w.dryAt, g.Requested) // the phone's clock may be behind the runner's
@@ -85,7 +89,12 @@ func (w *viewing) play(g *segment) {
 	w.waitUntil(g.playedAt(0))
 	if last != nil {
 		w.skippedS += float64((g.Seq-last.Seq)*scenario.Parts-last.parts()) * partS
-		w.unearnedS = max(w.unearnedS, w.skippedS-w.stalledS)
+		if hidden := w.skippedS - w.stalledS - w.unearnedS; hidden > 0 {
+			w.unearnedS += hidden
+			if !overtaken {
+				w.gaps = append(w.gaps, gap{g.playedAt(0), g.playedAt(0), len(w.segments), w.parts, hidden})
+			}
+		}
 	}
 	w.segments = append(w.segments, g)
 	for part := 0; part < g.parts() && g.playedAt(part) < w.EndS; part++ {
@@ -112,7 +121,7 @@ func (w *viewing) waitUntil(t float64) {
 	if w.parts > 0 {
 		w.stalledS += t - w.dryAt
 	}
-	w.gaps, w.dryAt = append(w.gaps, gap{w.dryAt, t, len(w.segments), w.parts}), t
+	w.gaps, w.dryAt = append(w.gaps, gap{w.dryAt, t, len(w.segments), w.parts, 0}), t
 }
 
 // waitedBy is how long nothing will have played, if nothing more does before t.

@@ -23,6 +23,8 @@ func TestTheJudgeAsksForNothingImpossible(t *testing.T) {
 			{"at_s": 3, "do": "watch", "viewer": 0, "feed": "goal"},
 			{"at_s": 5.9, "do": "move", "viewer": 0, "paths": {"L0": 40}},
 			{"at_s": 6, "do": "seek", "viewer": 0, "back_s": 1.1}`,
+		"a viewing in slow motion falls out of the window": `
+			{"at_s": 10, "do": "seek", "viewer": 0, "back_s": 9, "speed": 0.25}`,
 		"the leader is killed while every link is down": `
 			{"at_s": 10, "do": "kill", "node": "L0", "for_s": 20},
 			{"at_s": 14, "do": "kill", "node": "leader", "for_s": 8}`,

@@ -126,7 +126,6 @@ func (v *Evidence) checkOrder(f *Findings) {
 
 // checkSeeks allows a viewing that stays live to go to the camera instead, and so one whose point is not surely in the window.
 func (v *Evidence) checkSeeks(f *Findings) {
-	const heldS = 24 // of the default window's 30 s
 	for _, w := range v.viewings() {
 		point := max(w.cue.At, 0)
 		ageS := w.from - v.start.Filming[w.feed.ID] - point.Seconds()

@@ -22,6 +22,8 @@ const (
 	settleS = 10
 	// Stalls within so much picture add up to one.
 	stallsJoin = media.Parts
+	// heldS is how far back the origins surely hold a camera, of the default window's 30 s.
+	heldS = 24
 )
 
 // viewing is all that followed one tap or seek.
@@ -72,7 +74,8 @@ type wait struct {
 
 // waits plays a viewing again, and returns the wait before each part and after the last. A part plays when the phone said, but
 // never before it was handed over, or before the last one has ended. What a seek skips takes no time, but has to be waited for.
-func (w *viewing) waits() (waits []wait) {
+// filming is when its camera began. Slow motion falls out of the origins' window in the end, and must then jump.
+func (w *viewing) waits(filming float64) (waits []wait) {
 	due, ready := w.from, w.from
 	var credit float64 // how long it has stalled, less the picture that it has left out
 	for i, e := range w.parts {
@@ -82,7 +85,11 @@ func (w *viewing) waits() (waits []wait) {
 		plays := max(due, ready, e.Handed.Plays)
 		gap := wait{from: min(due, w.to), to: min(plays, w.to)}
 		if len(waits) > 0 && plays < w.to {
-			leftOut := (w.parts[i-1].Handed.Part.position() + 1).Until(e.Handed.Part.position())
+			next := w.parts[i-1].Handed.Part.position() + 1
+			leftOut := next.Until(e.Handed.Part.position())
+			if w.cue.Speed.Stretch(1) > 1 && plays-filming-media.Position(0).Until(next).Seconds() > heldS {
+				leftOut = 0
+			}
 			credit += plays - due - max(leftOut, 0).Seconds()
 			gap.hidden, credit = max(-credit, 0), max(credit, 0)
 		}
@@ -99,7 +106,7 @@ func (v *Evidence) checkWaits(f *Findings) {
 	var totals []float64
 	var longStalls int
 	for _, w := range v.viewings() {
-		waits := w.waits()
+		waits := w.waits(v.start.Filming[w.feed.ID])
 		if tapS := w.from - v.start.T; w.from > v.newestPlanAt(w.from)+grantLifeS && v.calm(w.viewer, tapS-settleS, tapS+2) && v.covered(w.viewer, tapS) {
 			f.require(tapNeedsNoPlan, waits[0].to-w.from <= 2, w.from, "viewer", w.viewer, "waited", waits[0].to-w.from)
 		}

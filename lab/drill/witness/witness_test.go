@@ -133,12 +133,25 @@ func (v evening) stall(viewer int, at, seconds float64) {
 // jump leaves out a segment of the first fan's, and plays all that follows so many seconds sooner.
 func (v evening) jump(seq int, sooner float64) {
 	v.tapes[0] = slices.DeleteFunc(v.tapes[0], func(e *entry) bool { return e.Handed != nil && e.Handed.Part.Seq == seq })
+	v.hasten(seq, sooner)
+}
+
+func (v evening) hasten(seq int, sooner float64) {
 	for _, e := range v.tapes[0] {
 		if e.Handed != nil && e.Handed.Part.Seq > seq {
 			e.T, e.Handed.Plays = e.T-sooner, e.Handed.Plays-sooner
 		}
 	}
 	v.scenario.DurationS -= sooner
+}
+
+// trim leaves out the last parts of a segment of the first fan's, with no stall.
+func (v evening) trim(seq, parts int) {
+	sooner := float64(parts) * media.PartTime.Seconds()
+	v.tapes[0] = slices.DeleteFunc(v.tapes[0], func(e *entry) bool {
+		return e.Handed != nil && e.Handed.Part.Seq == seq && e.Handed.Part.Index >= media.Parts-parts
+	})
+	v.hasten(seq, sooner)
 }
 
 // retake has all that a viewer gets from some time on be of another take, with the same bytes.
@@ -250,6 +263,8 @@ var plants = map[string][]func(evening){
 		func(v evening) { v.scenario.DurationS += 1.1 }, // nothing more comes
 		func(v evening) { v.jump(6, 2) },                // the screen never stands still
 		func(v evening) { v.jump(6, 1.4) },
+		func(v evening) { v.trim(6, 6) },
+		func(v evening) { v.trim(6, 3); v.trim(7, 3) },
 	},
 	recordTrue: {func(v evening) { v.segments[2].Rung++ }},
 }
