@@ -15,15 +15,20 @@ On wild night 155 the plan granted 6,800 kbit/s on a path of 1,115. On 61 and 18
 The peak is dropped after 1.5 s of samples under half of it. While probes pass ([F-A](bug-f-a-standing-crowd.md)), at most 96 ms of a path's queue is put down to the wire.
 Wild night 155 went from 11 steady waits to 2, and 61 from 19 waits and 37 segments two rungs under to no wait and 6 segments.
 
-**The third cause is open.** A lower first guess would slow every tap on a good path.
+A very weak path was also handed those bytes again and again. Its phone hung up before there were two samples, and each packet's wait was taken for a repair, so the next connection began with the same guess.
+Now a second in which a backlog does not move, while the wire's probes pass, bounds the rate. A wait of over a second is no repair.
+
+**Still open:** the first time, such a path is still handed some seconds of bytes, and the plan counts on it until then. A trial let a new connection hold only four packets more than twice what it had delivered.
+On 18 evenings of weak paths it took the steady waits from 53 to 62, and to 49 when repairs in a row were counted as well. That is noise, and it costs every new connection some polls, so it was not kept.
+Most of the waits that wild night 5098 still has are in scenes of over twice the nominal size, on paths that are by then measured well.
 
 ## Cost
 
-See below.
+A good path that stops for over a second is taken for a weak one until two samples show otherwise. See also below.
 
 ## Tests
 
-`TestBugThePlanHearsOfAFadeOnALossyPath` and `TestBugAHallOfWeakPathsIsNotASlowWire`. `TestBugVeryWeakPathsAreNotHandedSecondsOfBytes` is expected to fail.
+`TestBugThePlanHearsOfAFadeOnALossyPath`, `TestBugAPathThatPassesNothingIsNotGivenAsMuchAgain` and `TestBugAHallOfWeakPathsIsNotASlowWire`. `TestBugVeryWeakPathsAreNotHandedSecondsOfBytes` is expected to fail.
 
 ## Attacked
 

@@ -1,23 +1,40 @@
-# F-C: phones that need all their weak paths fall two rungs under
+# F-C: phones that needed all their weak paths fell two rungs under
 
 ## How it showed
 
-Where a fifth of the phones need two or three weak paths together for their fair rung, one or two segments of an evening are two rungs under it. Where all do, dozens are.
+Where a fifth of the phones need two or three weak paths together for their fair rung, one or two segments of an evening were two rungs under it. Where all do, dozens were.
+On ladders with close rungs the same happened on full links: wild night 220 had 159 such segments.
 
 ## Cause
 
-The paths are measured a few percent under what the fair optimum counts on, so the plan's base is one rung under fair. A phone with little in hand goes one under its base.
-The promise allows one rung, and it is spent twice.
+A plan is made of estimates, less the links' slack, and it holds climbers back. So its base is often one rung under the fair one. A phone with little in hand went one under its base.
+The promise allows one rung, and it was spent twice. Slow paths were also measured too low ([F-8](bug-f-8-estimate-stays-low.md)).
 
-## What was tried
+## Fix
 
-This is open. Having the phone keep to a base that its paths only just fail to raise took wild night 259 from about 40 such segments to 10, and added waits.
-The sound design is probably for the plan to send the floor itself, reckoned from rates a few percent over its estimates. That changes the protocol, and was not tried.
+Only the plan knows by how little it missed a rung, so it now says so. A grant is **tight** if the next rung would have fitted with a fifth more on the viewer's paths, and a sixteenth more on their links,
+or an eighth on a link that has refused nobody (`solver/floor.go`). That reckoning ignores the pace of climbing. A phone's floor is its base if the grant is tight, and one under it if not. No grant is larger than it was.
+
+Segments two rungs under fair, simulated:
+
+| Evening | Before | After |
+|---|---|---|
+| A fifth of the phones on weak paths, six evenings | 4 | 0, and 0 on six more |
+| Wild night 220 | 159 | 0 |
+| Wild night 148 | 51 | 0 |
+| Wild night 221 | 9 | 0 |
+| Wild night 259, a mean over networks | 53 | Under 1 |
+
+**Still open:** wild night 259 has wires of 3 Mbit/s. A path there waits for its wire so often that it seems up to a quarter slower than it is, and about one network in four still has a breach or two.
 
 ## Cost
 
-None.
+A grant has one more byte, and the protocol is version 9. A saved plan has one more bit, and older ones are read as before. A solve makes two more passes over the viewers.
+
+A phone whose grant is tight, but whose base is in truth the fair rung, has no rung to give up before it stalls. Wild night 168, with scenes of 1.5 times nominal on weak paths, went from 1 steady wait to about 7.
+A margin of a seventh on paths took that back, and gave 259 more segments instead.
 
 ## Tests
 
-`TestBugPhonesThatNeedAllTheirWeakPathsStayFair` is expected to fail.
+`TestBugAPlanThatOnlyJustMissesARungKeepsPhonesToTheirBase`, `TestBugAFanKeepsToABaseThatIsTight` and `TestBugAPhoneDoesNotGoUnderAGrantThatOnlyJustMissedTheFairRung`.
+`TestBugPhonesThatNeedAllTheirWeakPathsStayFair` may fail.
