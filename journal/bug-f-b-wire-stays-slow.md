@@ -18,8 +18,11 @@ that was dead, or a link that was short of processor time, is still taken at its
 
 Of eight simulated evenings with a wire of 3 or 1.5 Mbit/s, seven broke the promise. Now none of twelve does.
 
-**Still open:** where many phones have only weak paths, the fair optimum gives them all of the slow wire. Their paths over it were measured at an equal share, so the plan does not.
-Four such evenings had 71 segments two rungs under, and now have about 40.
+Where many phones have only weak paths, the fair optimum gives them all of the slow wire. Their paths over it were measured at an equal share, so the plan did not. Now a path that was measured
+over a whole wire keeps that rate while the slow wire explains its samples, and loses it only over 20 s of backlog. On 14 such evenings, six of them with true fades as well, that took segments
+two rungs under from 26 to 18.
+
+**Still open:** about half of those evenings still have a breach. Ignoring all low samples on a slow wire left hardly any segment two rungs under, but missed the true fades, and fans waited instead.
 
 ## Cost
 
@@ -27,7 +30,7 @@ A wire that heals from a deep sag is used in full a few seconds later. On six ev
 
 ## Tests
 
-`TestBugFansStayFairWhileALinksWireStaysSlow` and `TestAWireThatHasHealedIsSoonUsedAgain`. `TestBugWeakPhonesKeepTheirShareOfASlowWire` is expected to fail.
+`TestBugFansStayFairWhileALinksWireStaysSlow`, `TestBugAPathsShareOfASlowWireIsNotItsRate` and `TestAWireThatHasHealedIsSoonUsedAgain`. `TestBugWeakPhonesKeepTheirShareOfASlowWire` is expected to fail.
 
 ## Attacked
 

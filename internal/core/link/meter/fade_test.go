@@ -69,3 +69,24 @@ func TestBugAPathThatPassesEachWriteWholeIsMeasured(t *testing.T) {
 	}
 	within(t, "the path", p.Kbps(), 170, 230)
 }
+
+// Each path has been measured alone, and gets a small part of that once the wire has sagged. The queue is the wire's, and is the same for all.
+func TestBugAPathsShareOfASlowWireIsNotItsRate(t *testing.T) {
+	w := NewWire(0, 90_000)
+	p := Path{Wire: w}
+	p.Signal(0, 0)
+	var now time.Duration
+	carry := func(kbps plan.Kbps, queue time.Duration) {
+		for end := now + 2*time.Second; now < end; now += 4 * ms {
+			p.Polled(now, Reading{Unsent: max(0, p.Pending()-kbps.Bytes(4*ms)), RTT: 6*ms + queue, LeastRTT: 6 * ms})
+			p.Wrote(now, p.Room())
+		}
+	}
+	carry(3000, 0)
+	w.carried, w.flight.waiting = 6000, 20
+	carry(300, 200*ms)
+	within(t, "a path with its share of a slow wire", p.Kbps(), 2400, 3100)
+	carry(80, 900*ms)
+	carry(80, 900*ms)
+	within(t, "one that gets far less than that", p.Kbps(), 60, 120)
+}

@@ -92,7 +92,8 @@ func (p *Path) Signal(now time.Duration, kbps plan.Kbps) {
 		guess = min(max(kbps.Payload(), floorKbps), trustedKbps)
 	}
 	if guess != p.guess {
-		p.guess, p.kbps, p.lastSample, p.measured, p.peakKbps, p.mostKbps = guess, guess, guess, now, 0, 0
+		p.guess, p.kbps, p.lastSample, p.measured = guess, guess, guess, now
+		p.peakKbps, p.mostKbps, p.known = 0, 0, false
 	}
 }
 
