@@ -25,6 +25,10 @@ These were tried and left out:
 | Adding the link's queue for every path | It moved parts from busy main links to weak paths. Steady waits on 50 hard wild nights rose from 87 to 132. |
 | No rescue from a path that is delivering faster than the others could | Paths that had never been measured were taken for fast. No gain. |
 | Giving a full link nothing beyond its share until the others would be late | The test's hall had steady waits on 12 networks of 12, against 2. |
+| No rung that takes longer to come than to play, unless all of the aim is left | No gain on six networks. |
+
+The hall of 504 seats that first showed the bug had 33 steady waits. It now has none on most networks, and one or two on some. In the one that was traced, a main path
+at its limit was late, and the rescues that followed left it idle for part of the time. Four small halls that were built to show that did not.
 
 ## Cost
 
