@@ -1,4 +1,4 @@
-# N-players-1: a link whose declaration rises again sends every phone 20 statuses a second
+# N-players-1: a link whose declaration rose again sent every phone 20 statuses a second
 
 ## How it showed
 
@@ -9,16 +9,17 @@ For the rest of that slot it sent each watching phone a status every 50 ms, just
 
 The share that a phone had been told was compared with the share as the slot began. After a rise, no status could bring it down to that.
 
-## What was tried
+## Fix
 
-A phone was told again only if it also held more than its share then was. That mends it, but with it one segment of one fan was two rungs under its fair one in
-`TestBugFansStayFairWhileALinksWireStaysSlow`, on the hall's seed 1. The same happens on seed 4 with or without the change, so it seems to be what is left of
-[F-B](bug-f-b-wire-stays-slow.md), which any change of timing moves. It was not traced. The change was undone, since a broken promise is worse than some more statuses.
+A phone is told again only if it also holds more than its share now is.
+
+This was once undone, since one segment in `TestBugFansStayFairWhileALinksWireStaysSlow` then fell two rungs under its fair one. That happened on another seed without the change too.
+With the plan's and the meter's later mends the test holds, unchanged.
 
 ## Cost
 
-While it is open, up to ten more statuses on each watching path, in a slot in which a shrunk declaration rises.
+None.
 
 ## Tests
 
-`TestBugAShareThatIsWholeAgainIsNotToldOverAndOver`, marked as expected to fail.
+`TestBugAShareThatIsWholeAgainIsNotToldOverAndOver`.

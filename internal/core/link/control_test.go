@@ -8,7 +8,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/link/ledger"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 func TestBatchesFallIntoStepWithTheLeader(t *testing.T) {
@@ -201,9 +200,6 @@ func TestBugAShrunkShareIsToldAsTheNextSlotBegins(t *testing.T) {
 
 func TestBugAShareThatIsWholeAgainIsNotToldOverAndOver(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-players-1") {
-		return
-	}
 	b := newBench(t)
 	b.govern(1, 4)
 	e := b.open(0)

@@ -105,8 +105,11 @@ type Link struct {
 	// These are as of the last review.
 	slack   time.Duration
 	ceiling proto.Ceiling
-	weighed float64
-	weighAt time.Duration
+	// neediest is the viewer whose piece sets the slack, if any.
+	neediest        *viewer
+	neediestCeiling proto.Ceiling
+	weighed         float64
+	weighAt         time.Duration
 	// An operator drains a link for a while. Stopping drains it for good.
 	draining, stopping bool
 

@@ -73,9 +73,10 @@ func (d *demand) ceiling(room, payload plan.Kbps, weight float64) proto.Ceiling 
 //
 //   - so many viewers as may be lying, and on a small link a few who have just tapped;
 //   - paths that wait only for themselves, if the link has room to spare. On a full one, they may be behind because they were served late.
-func (l *Link) measureSlack(now time.Duration) time.Duration {
-	liars := l.liars()
-	tappers := meter.LeastWitnesses - liars
+//
+// It also returns whose piece that is, or nil.
+func (l *Link) measureSlack(now time.Duration, liars int) (time.Duration, *viewer) {
+	tappers := meter.LeastWitnesses - l.liars()
 	roomy := plan.RateOf(l.lastSlot.SentBytes, plan.Slot) < l.wire.Kbps().Payload()*3/4
 	for _, p := range l.queue {
 		switch v := p.viewer; {
@@ -85,28 +86,45 @@ func (l *Link) measureSlack(now time.Duration) time.Duration {
 		case liars > 0:
 			liars--
 		default:
-			return p.next.due - now
+			return p.next.due - now, v
 		}
 	}
-	return proto.MostBuffer
+	return proto.MostBuffer, nil
 }
 
 // shed works out the link's slack and its ceiling. The less of the venue's live delay its viewers have in hand, the more capacity it keeps
 // back to refill their buffers.
+//
+// A small link's slack leaves nobody out, since one fan who runs dry is much of its hall. But that one may be lying, so its word lowers only its own ceiling.
 func (l *Link) shed(now time.Duration) {
-	l.slack = l.measureSlack(now)
+	l.slack, l.neediest = l.measureSlack(now, l.liars())
 	l.wire.Behind(l.slack < min(gatherLead/2, l.settings.LiveDelay/4) || !l.wire.LowestOnly() && l.ledger.TurnsAway(now))
-	if l.lowestOnly() {
-		l.ceiling = 0
-		return
+	l.neediestCeiling = l.ceilingFor(now, l.slack)
+	l.ceiling = l.neediestCeiling
+	if l.liars() == 0 {
+		others, _ := l.measureSlack(now, 1)
+		l.ceiling = l.ceilingFor(now, others)
 	}
-	lacking := 1 - min(max(l.slack.Seconds()/l.settings.LiveDelay.Seconds(), 0), 1)
+}
+
+func (l *Link) ceilingOf(v *viewer) proto.Ceiling {
+	if v == l.neediest {
+		return l.neediestCeiling
+	}
+	return l.ceiling
+}
+
+func (l *Link) ceilingFor(now, slack time.Duration) proto.Ceiling {
+	if l.lowestOnly() {
+		return 0
+	}
+	lacking := 1 - min(max(slack.Seconds()/l.settings.LiveDelay.Seconds(), 0), 1)
 	room := float64(l.wire.Bookable(l.settings.BookPercent)) * (1 - math.Pow(lacking, shedCurve)*mostShed)
 	weight := l.weight(now)
 	if weight > usualWeight {
 		room /= weight
 	}
-	l.ceiling = l.demand.ceiling(plan.Kbps(room*tolerance), l.wire.Kbps().Payload(), weight)
+	return l.demand.ceiling(plan.Kbps(room*tolerance), l.wire.Kbps().Payload(), weight)
 }
 
 // weight is the mean weight of the segments that the link's viewers will wish for next, each by its share.

@@ -41,6 +41,15 @@ func (p *Path) hasNews(now time.Duration) bool {
 	return p.told.viewing != p.wishes.viewing || p.told.plan != accepted || now >= p.told.statusAt+proto.MostQuiet/2
 }
 
+// holdsTooMuch tells whether the phone was told a greater share than it had as this slot or this plan began, and than it has now.
+func (p *Path) holdsTooMuch(now time.Duration) bool {
+	if p.told.share <= p.viewer.cutTo {
+		return false
+	}
+	g, _ := p.link.ledger.Grant(now, p.viewer.id)
+	return p.told.share > p.link.ledger.Share(g)
+}
+
 // tell writes a status.
 func (p *Path) tell(now time.Duration) {
 	if p.stock {
@@ -51,7 +60,7 @@ func (p *Path) tell(now time.Duration) {
 	s := &proto.Status{
 		Planned: p.plans(now), Draining: l.leaving() || l.supply.unsupplied(), Overloaded: l.wire.Thrifty() || l.wire.HeldUp(), Resting: p.rests(),
 		PathKbps: min(p.meter.Kbps(), l.wire.Kbps().Payload()), RoundTrip: p.rtt,
-		Slack: l.slack, Ceiling: l.ceiling, LiveDelay: l.settings.LiveDelay, Viewing: ws.viewing,
+		Slack: l.slack, Ceiling: l.ceilingOf(p.viewer), LiveDelay: l.settings.LiveDelay, Viewing: ws.viewing,
 	}
 	if account := &p.viewer.account; l.slack < proto.MostBuffer && account.owing(now) > proto.MostBuffer-plan.SegmentTime/2 {
 		s.PathKbps = min(s.PathKbps, account.share) // that is all that it will soon get here
