@@ -1,4 +1,4 @@
-# N-check-4: one lying link can hide a replay's angles from the page
+# N-check-4: one lying link could hide a replay's angles from the page
 
 ## How it showed
 
@@ -10,14 +10,15 @@ neighbours listed each replay without its angles, and the other told the truth. 
 `merge` in `web/player/programme.ts` takes two entries for one if they have the same name, title and length, and keeps only the first list's. All else in an entry is then that one link's
 word: its angles and, by reading, its take, its dates and its end. The first list is that of the page's own link only while that link is of use.
 
-## What was tried
+## Fix
 
-Nothing yet.
+A replay has the angles that either link lists. Two entries for a replay or an angle that differ in take, dates, end or camera are both shown, as those with two titles already were, so the
+honest one is always there. Honest links differ for a moment on a camera's take and dates, so it keeps one button, and is undated while they differ.
 
 ## Cost
 
-None.
+A lying link can still make a change of camera start as a tap does, and not at the same instant, or misstate the time of day under a replay.
 
 ## Tests
 
-`TestBugALinkThatIsAskedFirstHidesNoAngle` in `web/player`, and `TestOneLinkCannotHideAReplaysAngles` in Chromium, which `make promises RUNS=page` runs. Both are marked as expected to fail.
+`TestBugALinkThatIsAskedFirstHidesNoAngle` and `TestBugALinkThatIsAskedFirstChangesNoReplayAndMisdatesNoCamera` in `web/player`, and `TestOneLinkCannotHideAReplaysAngles` in Chromium, which `make promises RUNS=page` runs.

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
@@ -88,9 +87,6 @@ func TestThePageFindsLinksAndFeeds(t *testing.T) {
 func TestOneLinkCannotHideAReplaysAngles(t *testing.T) {
 	if !*pageFaults {
 		t.Skip("needs -page-faults, as make promises gives; web/player has the same case with no browser")
-	}
-	if knownbug.MayFail(t, "N-check-4") {
-		return
 	}
 	for _, liar := range []string{"L1", "L3"} {
 		t.Run(liar, func(t *testing.T) {

@@ -52,7 +52,7 @@ function place(list: HTMLElement, feeds: Feed[]): void {
 /** Shows a replay's angles, if it has any, in place of the cameras. */
 export function showAngles(feed: Feed, tap: (angle: Feed | Angle) => void): void {
   const angles = feed.angles?.length ? [feed, ...feed.angles] : [];
-  const [list, names] = [byID("angles"), angles.map(({ name }) => name).join(" ")];
+  const [list, names] = [byID("angles"), angles.map(identity).join(" ")];
   [list.hidden, byID("cameras").hidden] = [names === "", names !== ""];
   if (list.dataset.names === names) return; // a screen reader keeps its place
   list.dataset.names = names;

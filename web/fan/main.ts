@@ -1,5 +1,6 @@
 // The fan page. It is opened as https://LINK/#ticket=TICKET, and plays the first camera without a tap.
 import { type Angle, type Cue, type Feed, type Playback, across } from "../player/main";
+import { identity } from "../player/programme";
 import { showBrand } from "./brand";
 import { CameraChoice, withdrawn } from "./camera";
 import { type Viewing, refreshControls, wireControls } from "./controls";
@@ -106,7 +107,8 @@ function restart(): void {
 
 function takeFeeds(feeds: Feed[], firstCameras: Feed[]): void {
   listed = feeds;
-  const renewed = feeds.find(({ name, length }) => name === watched?.name && length === watched.length);
+  const alike = feeds.filter(({ name, length }) => name === watched?.name && length === watched.length);
+  const renewed = alike.find((feed) => identity(feed) === identity(watched!)) ?? alike[0];
   if (renewed) [watched, angle] = [renewed, angle === watched ? renewed : angle]; // it may have new dates, or another take
   showFeeds(feeds, pick, screen.picture);
   showWatched();

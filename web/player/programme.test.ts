@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
+import { isDeepStrictEqual } from "node:util";
 import type { Answer, Feed } from "./discovery";
-import { knownBug } from "./knownbug";
 import { Programme } from "./programme";
 
 const links = [0, 1, 2].map((id) => ({ id, name: `L${id}`, url: "" }));
@@ -50,22 +50,48 @@ test("a bad link hides nothing, and what it adds goes with it", async (t) => {
   assert.equal(await say(0, { version: "4", feeds: [feed("late")] }), "main goal");
 });
 
-test(
-  "TestBugALinkThatIsAskedFirstHidesNoAngle",
-  knownBug("N-check-4", async () => {
-    const angles = [{ name: "goal.net", take: 1, title: "Net", length: 8, endMs: 0, dates: [] }];
-    const lists = [[feed("goal")], [{ ...feed("goal"), angles }]];
-    let shown: Feed[] = [];
-    const programme = new Programme(
-      (feeds) => (shown = feeds),
-      async ({ id }) => ({ version: "1", feeds: lists[id] }),
+/** What a page shows of its links' lists. */
+async function shownOf(lists: Feed[][]): Promise<Feed[]> {
+  let shown: Feed[] = [];
+  const programme = new Programme(
+    (feeds) => (shown = feeds),
+    async ({ id }) => ({ version: "1", feeds: lists[id] }),
+  );
+  programme.follow(links);
+  await new Promise(setImmediate);
+  programme.follow([]);
+  return shown;
+}
+
+const net = { name: "goal.net", take: 1, title: "Net", length: 8, endMs: 0, dates: [] };
+
+test("TestBugALinkThatIsAskedFirstHidesNoAngle", async () => {
+  const shown = await shownOf([[feed("goal")], [{ ...feed("goal"), angles: [net] }]]);
+  assert.ok(shown.some((feed) => feed.angles?.some(({ name }) => name === "goal.net")));
+  assert.equal(shown.length, 1);
+});
+
+test("TestBugALinkThatIsAskedFirstChangesNoReplayAndMisdatesNoCamera", async () => {
+  const dates = [{ seq: 0, filmed: 5000 }];
+  const goal = { ...feed("goal"), endMs: 15_000, dates, camera: "Main", picture: true, angles: [{ ...net, dates }] };
+  const camera = { ...feed("main"), length: 0, dates };
+  const honest = await shownOf([[camera, goal], []]);
+  assert.deepEqual(await shownOf([honest, honest]), honest);
+  for (const lie of [{ take: 2 }, { dates: [{ seq: 0, filmed: 9000 }] }]) {
+    const [shown, ...rest] = await shownOf([[{ ...camera, ...lie }], [camera]]);
+    assert.deepEqual([shown.dates, rest], [[], []]);
+  }
+  for (const lie of [{ take: 2 }, { endMs: 1 }, { dates: [] }, { camera: "" }, { picture: false }]) {
+    const shown = await shownOf([[{ ...goal, ...lie }], [goal]]);
+    assert.ok(
+      shown.some((feed) => isDeepStrictEqual(feed, honest[1])),
+      JSON.stringify(lie),
     );
-    programme.follow(links);
-    await new Promise(setImmediate);
-    programme.follow([]);
-    assert.ok(shown.some((feed) => feed.angles?.some(({ name }) => name === "goal.net")));
-  }),
-);
+  }
+  const repeated = [...Array(100).keys()].map((take) => ({ ...goal, angles: [{ ...net, take }] }));
+  const [{ angles }] = await shownOf([repeated, [goal]]);
+  assert.deepEqual(angles, [goal.angles[0], repeated[0].angles[0]]);
+});
 
 test("a title is cut to what an origin allows", async (t) => {
   const { say } = open(t);

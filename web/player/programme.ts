@@ -19,8 +19,14 @@ interface Source {
   failing: boolean;
 }
 
-/** What a fan picks a feed by. Links that differ on any of it are each given their say. */
-export const identity = (feed: Feed) => JSON.stringify([feed.name, feed.title, feed.length]);
+/**
+ * What a fan picks a feed or an angle by, and for a replay all that it is played by. Links that differ on any of it are each given their say.
+ * A camera's take and dates change, so honest links differ on those for a moment.
+ */
+export function identity(feed: Feed | Angle): string {
+  const { name, title, length, take, endMs, dates, camera }: Partial<Feed> = feed;
+  return JSON.stringify([name, title, length, length !== 0 && [take, endMs, dates, camera]]);
+}
 
 export class Programme {
   private sources = new Map<Link, Source>();
@@ -64,7 +70,7 @@ export class Programme {
 
   private show(): void {
     const lists = [...this.sources.values()].flatMap((source) => (source.feeds ? [source.feeds] : []));
-    const feeds = merge(lists);
+    const feeds = merge(lists, join);
     const firstCameras = lists.flatMap((list) => list.find((feed) => feed.length === 0) ?? []);
     const text = JSON.stringify([feeds, firstCameras]);
     if (lists.length === 0 || text === this.shown) return;
@@ -97,18 +103,34 @@ const checkedAngle = ({ name, take, title, length, endMs = 0, dates = [] }: Feed
   dates: dates.slice(0, MOST_ITEMS).map(({ seq, filmed }) => ({ seq: Number(seq), filmed: Number(filmed) })),
 });
 
-/** The first list, in its order. A feed that only a later list has goes after the one that it follows there. */
-function merge(lists: Feed[][]): Feed[] {
-  const merged: Feed[] = [];
+/** One feed as two links list it. A camera on whose take or dates they differ is undated, so that no change to it shows a wrong instant. */
+function join(first: Feed, second: Feed): Feed {
+  const dating = ({ take, dates }: Feed) => JSON.stringify([take, dates]);
+  return {
+    ...first,
+    dates: dating(first) === dating(second) ? first.dates : [],
+    picture: first.picture || second.picture,
+    angles: merge([first.angles ?? [], second.angles ?? []], (angle) => angle),
+  };
+}
+
+/** The first list, in its order. What only a later list has goes after the one that it follows there. */
+function merge<T extends Feed | Angle>(lists: T[][], join: (first: T, second: T) => T): T[] {
+  const merged: T[] = [];
   const identities: string[] = [];
   for (const list of lists) {
+    const joined = new Set<string>(); // or a link could add angles without bound, by listing a feed over and over
     let at = 0;
     for (const feed of list) {
-      const known = identities.indexOf(identity(feed));
+      const id = identity(feed);
+      const known = identities.indexOf(id);
       if (known < 0) {
         merged.splice(at, 0, feed);
-        identities.splice(at, 0, identity(feed));
+        identities.splice(at, 0, id);
+      } else if (!joined.has(id)) {
+        merged[known] = join(merged[known], feed);
       }
+      joined.add(id);
       at = (known < 0 ? at : known) + 1;
     }
   }
