@@ -224,7 +224,7 @@ func (d *delivery) note(bitrate string) {
 
 // startPlayer gives a player a ticket and a door of its own.
 func (h *hall) startPlayer(t *testing.T, name, command, playlist string, link venue.Link, s *screen) *delivery {
-	log, err := os.Create(filepath.Join(*playerLogs, name+".log"))
+	log, err := os.Create(filepath.Join(*playerLogs, t.Name()+"-"+name+".log"))
 	rig.Must(t, err)
 	t.Cleanup(func() { _ = log.Close() })
 	opened, inside, received := time.Now(), h.Door(), new(delivery)
