@@ -28,6 +28,10 @@ It does so with no Kestrel at all, on a finished playlist from a plain web serve
 
 The library puts `muted` back after each change of rate. `make players` no longer allows WebKitGTK sound.
 
+That was not all. Unmuting also pauses the element at once. It mostly plays on once it is muted again, but on full cores it twice did not, and the page took that for the fan's pause and stopped for good.
+So the library now starts an element again that a change of rate has paused (`TestBugAChangeOfRatePausesNoElement`). In one later run on full cores WebKitGTK took 12 s over the small seek that follows an underrun, and
+then went on by itself. That has not been mended.
+
 ## What was tried
 
 For VLC, neither a tag in the playlist nor any of those options helps. Only one picture size for all rungs does. The encoder would then code six pictures of the top size,

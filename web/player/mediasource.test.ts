@@ -2,6 +2,12 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { MediaSourcePlayer } from "./mediasource";
 
+Object.assign(globalThis, {
+  MediaSource: class extends Blob {
+    addEventListener() {}
+  },
+});
+
 /** Like WebKitGTK's, it is muted in slow motion and at no other rate. */
 class Video extends EventTarget {
   muted = false;
@@ -11,11 +17,6 @@ class Video extends EventTarget {
 }
 
 test("TestBugAChangeOfRateLeavesTheSoundAsTheFanHadIt", () => {
-  Object.assign(globalThis, {
-    MediaSource: class extends Blob {
-      addEventListener() {}
-    },
-  });
   for (const muted of [true, false]) {
     const video = Object.assign(new Video(), { muted });
     const player = new MediaSourcePlayer(video as unknown as HTMLVideoElement);
@@ -23,6 +24,28 @@ test("TestBugAChangeOfRateLeavesTheSoundAsTheFanHadIt", () => {
       player.setRate(rate);
       assert.equal(video.muted, muted);
     }
+    player.close();
+  }
+});
+
+// The page takes an element that it finds paused for the fan's wish, and stops for good.
+test("TestBugAChangeOfRatePausesNoElement", () => {
+  /** Like WebKitGTK's before the fan's first tap, it pauses when it gains sound, and does not play with it. */
+  class Untapped extends EventTarget {
+    muted = true;
+    paused = false;
+    set playbackRate(_: number) {
+      [this.muted, this.paused] = [false, true];
+    }
+    async play() {
+      this.paused = !this.muted;
+    }
+  }
+  for (const paused of [false, true]) {
+    const video = Object.assign(new Untapped(), { paused });
+    const player = new MediaSourcePlayer(video as unknown as HTMLVideoElement);
+    player.setRate(1.1);
+    assert.equal(video.paused, paused);
     player.close();
   }
 });

@@ -206,11 +206,12 @@ export class MediaSourcePlayer implements Player {
     else if (lateS < NEAR_S) this.playAt(this.rate);
   }
 
-  /** WebKitGTK unmutes an element whose rate changes, and then wants a tap to go on after an underrun. */
+  /** WebKitGTK unmutes an element whose rate changes, and pauses it too, since sound needs a tap. */
   private playAt(rate: number): void {
-    const { muted } = this.video;
+    const { muted, paused } = this.video;
     this.video.playbackRate = rate;
     this.video.muted = muted;
+    if (!paused && this.video.paused) this.video.play().catch(() => {}); // the element then shows that it is paused
   }
 
   /** A part in which the camera dropped is short, and a browser may have evicted what it pleased. */
