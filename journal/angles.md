@@ -60,3 +60,4 @@ With one origin just killed, and four cameras at a thin ladder, the first frame 
 
 **The stalls of the last two rows were the benchmark's own.** Its search for the replay's frames ran on the page's thread, and took time by the square of all the frames that the fan had seen.
 With that mended, one fan taps every replay again. In 11 cuts on three cores of an overloaded machine, the longest between two frames was 207 ms, and the first frame took 411 to 882 ms.
+A later run had three cores to itself, on a machine whose load was 110. They were 96% busy, the origins dropped segments, and 7 cuts took 1,708 to 5,398 ms. Four cameras at a thin ladder took 741 and 921 ms there.
