@@ -83,6 +83,7 @@ func TestMistakesNameTheFieldAndTheValue(t *testing.T) {
 		{`[800, 1400, 2400]`, `[]`, `ladder_kbps: 0 rungs`},
 		{`[800, 1400, 2400]`, `7`, `ladder_kbps: 7 is not a list`},
 		{`0.94`, `0`, `size_factors[1]: 0 is not`},
+		{`[800, `, `[2, `, `size_factors: part 1 of seq 0 has 40 bytes`},
 		{`0.28, `, ``, `part_shares: 9 shares that add up to 0.72`},
 		{`"live_delay_s": 1`, `"live_delay_s": -1`, `live_delay_s: -1 is not`},
 		{`"jitter_ms": 4`, `"jitter_ms": -4`, `links[0].jitter_ms: -4`},

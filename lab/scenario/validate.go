@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
@@ -112,6 +113,7 @@ func (v *validator) checkLadder() {
 	if n, total := len(v.PartShares), sum(v.PartShares); n > 0 && (n != Parts || math.Abs(total-1) > 0.001) {
 		v.add("part_shares: %d shares that add up to %.4g are not %d that add up to 1", n, total, Parts)
 	}
+	v.checkLeastPart()
 }
 
 func (v *validator) checkName(f field, name string, taken map[string]bool) {
@@ -248,4 +250,19 @@ func (v *validator) checkFault(i int, e Event, busyUntil map[string]float64) {
 		v.add("events[%d].at_s: %v is within another fault of %s, which lasts until %v", i, e.AtS, e.Node, until)
 	}
 	busyUntil[e.Node] = e.EndS()
+}
+
+// checkLeastPart refuses a part that would be cut with no bytes. That means that its segment has ended, so encoders pad theirs.
+func (v *validator) checkLeastPart() {
+	if len(v.first) > 0 {
+		return
+	}
+	for seq := range max(1, len(v.SizeFactors)) {
+		for n := 1; n < Parts; n++ {
+			if bytes := v.PartsBytes(seq, 0, n) - v.PartsBytes(seq, 0, n-1); bytes < media.PartAlign {
+				v.add("size_factors: part %d of seq %d has %d bytes at the lowest rung, and needs %d", n-1, seq, bytes, media.PartAlign)
+				return
+			}
+		}
+	}
 }

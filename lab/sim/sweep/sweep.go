@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-fabric/kestrel/lab/judge"
+	"github.com/kestrel-fabric/kestrel/lab/scenario"
 	"github.com/kestrel-fabric/kestrel/lab/scenario/evening"
 	"github.com/kestrel-fabric/kestrel/lab/sim"
 )
@@ -37,6 +38,11 @@ func Play(name string, o evening.Options) (Night, error) {
 	if err != nil {
 		return Night{}, err
 	}
+	return play(s, o.Seed)
+}
+
+// play simulates and judges an evening that was drawn from a seed.
+func play(s *scenario.Scenario, seed uint64) (Night, error) {
 	dir, err := os.MkdirTemp("", "kestrel-sweep")
 	if err != nil {
 		return Night{}, err
@@ -46,7 +52,7 @@ func Play(name string, o evening.Options) (Night, error) {
 	if err := errors.Join(os.Mkdir(records, 0o700), s.Save(filepath.Join(dir, "scenario.json.gz"))); err != nil {
 		return Night{}, err
 	}
-	night := Night{Seed: o.Seed, Seats: len(s.Viewers), Links: len(s.Links), Oddities: evening.Oddities(s)}
+	night := Night{Seed: seed, Seats: len(s.Viewers), Links: len(s.Links), Oddities: evening.Oddities(s)}
 	if err := sim.Run(s, 1, records); errors.Is(err, sim.ErrBroken) {
 		night.Wrong = []judge.Breach{{Rule: sim.ErrBroken.Error(), Count: 1, Examples: []string{err.Error()}}}
 	} else if err != nil {

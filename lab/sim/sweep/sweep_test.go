@@ -2,22 +2,32 @@ package sweep
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/kestrel-fabric/kestrel/lab/rig"
 	"github.com/kestrel-fabric/kestrel/lab/scenario/evening"
 )
 
-// Promise 5 is not held here: some wild nights break it, as docs/simulation.md says.
-func TestWildNightsBreakNoRuleNorPromises1To4(t *testing.T) {
+func TestWildNightsHoldEveryPromise(t *testing.T) {
 	for seed := range uint64(48) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			night, err := Play(evening.WildNight, evening.Options{Seats: 12, Links: 1 + int(seed%5), DurationS: 40, Seed: seed})
-			if err != nil || len(night.Wrong) > 0 || night.Measures["segments"] == 0 {
-				t.Errorf("%v: %+v", err, night)
-			}
+			rig.Must(t, err)
+			night.holds(t)
 		})
+	}
+}
+
+func (n Night) holds(t *testing.T) {
+	t.Helper()
+	for _, breach := range slices.Concat(n.Wrong, n.Poor) {
+		t.Errorf("with %v, %q failed %d times, as with %.200s", n.Oddities, breach.Rule, breach.Count, breach.Examples[0])
+	}
+	if n.Measures["segments"] == 0 {
+		t.Error("nothing played")
 	}
 }
 
