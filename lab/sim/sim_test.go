@@ -75,6 +75,22 @@ func TestTheJudgeFindsNoBreachInASimulatedEvening(t *testing.T) {
 	}
 }
 
+var networks = flag.Uint64("networks", 4, "on how many networks the evenings of loss and jitter are played")
+
+// holdsOnNetworks plays an evening on several. Any change in a message's length draws each afresh, so one alone could pass by luck.
+func holdsOnNetworks(t *testing.T, s *scenario.Scenario, good func(measures map[string]float64) bool) {
+	for seed := uint64(1); seed <= *networks; seed++ {
+		run, err := judge.Load(play(t, s, seed))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if verdict := run.Judge(); !verdict.Held() || !good(verdict.Measures) {
+			t.Errorf("on network %d:", seed)
+			verdict.Print(t.Output())
+		}
+	}
+}
+
 // A link that counted the bytes behind a lost packet against a window of its own had such fans wait for many seconds.
 func TestLossCostsRoundTripsAndNoCollapse(t *testing.T) {
 	t.Parallel()
@@ -82,14 +98,7 @@ func TestLossCostsRoundTripsAndNoCollapse(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	run, err := judge.Load(play(t, s, 1))
-	if err != nil {
-		t.Fatal(err)
-	}
-	if verdict := run.Judge(); !verdict.Held() || verdict.Measures["wait_p99_s"] > 1.5 || verdict.Measures["waste"] > 0.05 {
-		verdict.Print(t.Output())
-		t.Fail()
-	}
+	holdsOnNetworks(t, s, func(m map[string]float64) bool { return m["wait_p99_s"] <= 1.5 && m["waste"] <= 0.05 })
 }
 
 func TestJitterFarOverTheLeastRoundTripIsNotTakenForASlowWire(t *testing.T) {
@@ -101,14 +110,7 @@ func TestJitterFarOverTheLeastRoundTripIsNotTakenForASlowWire(t *testing.T) {
 	for i := range s.Links {
 		s.Links[i].DelayMs, s.Links[i].JitterMs = 1, 96
 	}
-	run, err := judge.Load(play(t, s, 1))
-	if err != nil {
-		t.Fatal(err)
-	}
-	if verdict := run.Judge(); !verdict.Held() || verdict.Measures["wait_p99_s"] > 1 || verdict.Measures["quality"] < 0.7 {
-		verdict.Print(t.Output())
-		t.Fail()
-	}
+	holdsOnNetworks(t, s, func(m map[string]float64) bool { return m["wait_p99_s"] <= 1 && m["quality"] >= 0.7 })
 }
 
 var file = flag.String("scenario", "", "the scenario for BenchmarkEvening; the default is a small lossy night")

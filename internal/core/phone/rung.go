@@ -123,7 +123,7 @@ func (c *chooser) ceiling(now time.Duration, ps *paths, g plan.Grant, bitrate pl
 
 // better tells whether a segment that plays after some lead should begin again by a new choice. That must take fewer bytes than
 // going on, and be no later, supposing that the paths bring half of what they can. No bytes are thrown away while there is
-// time in hand for a lost packet and many round trips.
+// time in hand for a lost packet and many round trips, and no more than are saved while there is any.
 func (choice Choice) better(than *segment, lead, inHand time.Duration, ps *paths) bool {
 	begun := slices.ContainsFunc(than.parts[:], func(p part) bool { return p.Have != 0 })
 	pressed := slices.ContainsFunc(ps.all, func(a *path) bool { return inHand <= proto.RepairTime+10*a.status.RoundTrip })
@@ -132,6 +132,10 @@ func (choice Choice) better(than *segment, lead, inHand time.Duration, ps *paths
 	}
 	bytes, needs := (&segment{Choice: choice, weight: than.weight}).lacks(ps.reach() / 2)
 	oldBytes, oldNeeds := than.lacks(ps.reach() / 2)
+	whole, _ := (&segment{Choice: than.Choice, weight: than.weight}).lacks(1)
+	if inHand > 0 && ps.planned() && whole-oldBytes > oldBytes-bytes {
+		return false
+	}
 	refused := !than.parts[0].Whole && !ps.planned()
 	return choice.Rung < than.Rung && (refused || bytes < oldBytes && needs <= max(lead-rescueLead, oldNeeds))
 }

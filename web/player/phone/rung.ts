@@ -96,5 +96,7 @@ export function better(fresh: Segment, than: Segment, lead: Duration, inHand: Du
   const pressed = paths.all.some((a) => inHand <= REPAIR_TIME + 10 * a.status.roundTrip);
   if (!pressed && paths.planned() && than.parts.some((part) => part.have !== 0)) return false;
   const [then, now] = [than.afresh(fresh.choice), than].map((segment) => segment.lacks(div(paths.reach(), 2)));
+  const whole = than.afresh(than.choice).lacks(1).bytes;
+  if (inHand > 0 && paths.planned() && whole - now.bytes > now.bytes - then.bytes) return false;
   return then.bytes < now.bytes && then.lead <= Math.max(lead - RESCUE_LEAD, now.lead);
 }
