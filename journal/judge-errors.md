@@ -14,8 +14,6 @@ Seven of 1,600 wild nights broke a rule of play. Six were the judge's own errors
 One rule became stricter. A live seek was excused once its instant was 8 s old when the phone asked, so a slow phone excused itself. Now only the time in which the
 scenario kept video from the fan counts, and 2 s more. The wild nights 1 to 160 broke no rule of play with these changes.
 
-The judge still reckons the fair optimum at nominal sizes and with no loss, so in a heavy scene it can ask for a rung that does not fit.
-
 An independent review found that each of the four excuses only its own case. With no seek, no time without service and no fault of every link, the rules are what they were.
 
 ## The rung that fits
@@ -28,3 +26,18 @@ An independent review of the rule for heavy scenes found it looser than its word
 On ten full-size wild nights with fine ladders or heavy scenes, the first took the count of needless segments from 111 to 146, and broke no further night.
 
 Picture that a steady viewing leaves out beyond its stalls was part of its wait, but not of the rule on waits over 1 s. It is now: `TestPictureThatNoStallHasEarnedIsASteadyWait`.
+
+## What the wild nights avoid
+
+Their generator draws no part under 128 bytes, and no fault on a hall's only link. `lab/sim/sweep/edges_test.go` now plays both, and every promise holds. What broke was the lab's own: it cut a part
+that is nominally under 64 bytes with none at all, which means that its segment has ended. An encoder pads its parts, so a scenario that asks for such a part is now refused.
+
+## Tests that had asked less
+
+| Test | Now |
+|---|---|
+| `TestAWithdrawnReplayEnds` | Back to 8 s in every case, also where one link denies the withdrawal. |
+| A wire that stands still for 40 ms draws in at most 11 paths | **Not restored**: it draws in 14. Only a wire that was found slow bounds its bytes in flight, on purpose. `TestAShortStopOfAFullWireHardlyHoldsUpATap` holds what the bound was for. |
+| `TestAKeyFrameThatTwoLinksRefuseIsDealtToTheThird` | A stall of 1 s at most, not 2. |
+| `TestPartsLeaveABadPathThoughTheOtherLinkIsBusy` | 50 ms more than usual, not 1 s. |
+| The 48 wild nights | Held to promise 5 too. |

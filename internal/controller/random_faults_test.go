@@ -26,7 +26,7 @@ import (
 var (
 	firstSeed = flag.Uint64("first", 1, "the seed of TestRandomFaults' first hall")
 	halls     = flag.Uint64("halls", 1, "how many halls of each size TestRandomFaults plays")
-	rounds    = flag.Int("rounds", 2, "how many rounds each of those halls plays")
+	rounds    = flag.Int("rounds", 3, "how many rounds each of those halls plays")
 )
 
 func TestRandomFaults(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"testing"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
@@ -289,4 +290,28 @@ func (h *fansHall) judgeStock(s *fansStock, plans []fansRecord) {
 		h.breach("P51", "%s has had no video since %.2f s", s.name, lastVideo)
 	}
 	h.note("%s on %s: %v", s.name, s.link, counts)
+}
+
+func TestPictureThatNoStallHasEarnedIsAWait(t *testing.T) {
+	for _, stallS := range []float64{0, 0.5, 2} {
+		v, plays := fansViewing{}, 0.0
+		for at := range media.PositionOf(3, 0) {
+			if at == 5 {
+				plays += stallS
+			}
+			if at < 14 || at >= 20 { // 1.2 s are left out
+				p := fansPlayed{plays: plays, takes: 0.2}
+				p.Ref.Seq, p.Index = at.Seq(), at.Index()
+				v.parts, plays = append(v.parts, p), plays+p.takes
+			}
+		}
+		v.to = plays
+		var hidden float64
+		for _, w := range v.waits() {
+			hidden += w.hidden
+		}
+		if want := max(0, 1.2-stallS); math.Abs(hidden-want) > 1e-6 {
+			t.Errorf("after a stall of %v s, %.2f s count as wait", stallS, hidden)
+		}
+	}
 }

@@ -74,7 +74,7 @@ func TestPartsLeaveABadPathThoughTheOtherLinkIsBusy(t *testing.T) {
 			h.run(30 * time.Second)
 			return h.longestStall()
 		}
-		if usual, got := stall(nil), stall(busy); got > usual+time.Second {
+		if usual, got := stall(nil), stall(busy); got > usual+50*ms {
 			t.Errorf("beside a link that %s it stalls for %v, and for %v if the other is not busy", name, got, usual)
 		}
 	}

@@ -128,26 +128,26 @@ func TestALinkCannotPassAnotherTakeOffUnderAFullName(t *testing.T) {
 func TestAWithdrawnReplayEnds(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
-		links  int
-		link0  func(*hall)
-		within time.Duration // a full buffer, and the wait
+		links int
+		link0 func(*hall)
 	}{
-		"one link":  {1, func(*hall) {}, 8 * time.Second},
-		"two links": {2, func(*hall) {}, 8 * time.Second},
+		"one link":  {1, func(*hall) {}},
+		"two links": {2, func(*hall) {}},
 		"one of three lies": {3, func(h *hall) {
 			h.links[0].lie = says(func(m *proto.Status) {
 				m.Lacks, m.Feed = false, proto.Feed{Take: 1, Kind: media.Replay, End: media.PositionOf(15, 0)}
 			})
-		}, 16 * time.Second},
-		"one of two is absent": {2, func(h *hall) { h.links[0].dead = true }, 16 * time.Second},
+		}},
+		"one of two is absent": {2, func(h *hall) { h.links[0].dead = true }},
 	} {
+		const within = 8 * time.Second // a full buffer, and the wait
 		for _, feed := range []string{"main", media.ID{Feed: "main", Take: 1}.String()} {
 			h := newHall(t, c.links, replay(1, 15))
 			h.tap(feed)
 			h.run(5 * time.Second)
 			c.link0(h)
 			h.takes[0].Withdrawn = true
-			if h.run(c.within); !h.status().Ended || len(h.segments()) == 15 {
+			if h.run(within); !h.status().Ended || len(h.segments()) == 15 {
 				t.Errorf("%s: %s has not ended early, after %s", name, feed, h.story())
 			}
 		}

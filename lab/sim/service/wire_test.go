@@ -104,3 +104,26 @@ func slowFromTheStart(delayMs, signalFactor float64) hall {
 	}
 	return h
 }
+
+// A link bounds the bytes in flight only on a wire that it has found slow, so a stop that is too short to measure draws in more paths.
+// What matters is that a tap then waits no longer than the stop lasted.
+func TestAShortStopOfAFullWireHardlyHoldsUpATap(t *testing.T) {
+	t.Parallel()
+	slowestStart := func(stops bool) float64 {
+		h := newHall(30, scenario.Link{ID: "L0", Kbps: 40_000, DelayMs: 2})
+		for range 40 {
+			h.seat(scenario.Paths{"L0": 30_000}, 1)
+		}
+		for i := range 10 {
+			at := 12 + 1.3*float64(i)
+			if stops {
+				h.add(scenario.Event{AtS: at, ForS: 0.04, Do: scenario.Rate, Node: "L0", Silent: true})
+			}
+			h.add(scenario.Event{AtS: at + 0.04, Do: scenario.Watch, Viewer: i, Feed: "main"})
+		}
+		return h.holds(t, 1)["start_p99_s"]
+	}
+	if usual, got := slowestStart(false), slowestStart(true); got > usual+0.04 {
+		t.Errorf("the slowest tap takes %.3f s, and %.3f s if the wire never stops", got, usual)
+	}
+}
