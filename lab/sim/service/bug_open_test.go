@@ -28,7 +28,7 @@ func TestBugWeakPhonesKeepTheirShareOfASlowWire(t *testing.T) {
 	if knownbug.Fails(t, "F-B") {
 		return
 	}
-	for _, seed := range []uint64{2, 3} {
+	for seed := uint64(2); seed < 14 && !t.Failed(); seed++ { // over half of these halls hold by chance
 		for _, breach := range fansSag(t, seed, 6000, 60) {
 			t.Errorf("seed %d: %q failed %d times", seed, breach.Rule, breach.Count)
 		}
