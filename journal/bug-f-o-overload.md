@@ -20,17 +20,22 @@ A trace of one link's slots in such a drill showed six.
 
 ## Fix
 
+The table above has each.
+
 `kestrel-lab drill --no-delay --link-cores 0.28 --squeeze-from 12 --squeeze-to 40`, on a full house of 750 seats and 5 links, which take about 1.1 cores. Each row is one drill, on a machine that other work kept very busy.
-Being told to wait counts as a stall.
+Being told to wait counts as a stall. Times are to the nearest 2 s, and the grants were back at the full rates in about 4 s.
 
 | Version | Fans playing, from 16 s into the squeeze | Stalls over 1 s in those last 12 s | All play again after | New epochs |
 |---|---|---|---|---|
 | Before | 190 to 260 | 370 | 6 to 8 s | 4 |
 | Only the status | 300 to 430 | 315 | 6 s | 4 |
 | All of this | 205 to 283 | 6 | 2 s | 0 |
+| All of this, again | 222 to 257 | 11 | 2 s | 0 |
+| With the statuses of fans who wait spread out | 202 to 230 | 53 | 2 s | 1 |
 
-Two other things were tried and left out. Resting the unused paths of fans who play changed little, since most splits use every path, and it needed a way out for a fan whose one link sends nothing.
-Without the early word of an overload, one drill of two still fell into the storm of handshakes.
+One thing was tried and left out. Resting the unused paths of fans who play changed little, since most splits use every path, and it needed a way out for a fan whose one link sends nothing.
+Without the early word of an overload, one drill of three still fell into the storm of handshakes.
+The statuses were spread out because in 4 simulations of 24 they filled one long tick, and the link cut its places again. With that, none of 80 did. The drills differ by more than it could show.
 
 ## Cost
 
@@ -38,6 +43,7 @@ Two flags in `Status`, in protocol 9. A path to an overloaded link that has died
 A link that is overloaded and also cut from the leader does not call for another. A standby that has just been paused waits up to a slot longer to replace a dead leader.
 
 The first seconds are not mended: a sudden loss of three quarters of the processor stalls nearly every fan once, and it takes about 15 s until those who play are left in peace.
+On an eighth of the time they are not: [N-supply-3](bug-n-supply-3-hardly-any-processor-time.md).
 
 ## Tests
 

@@ -13,7 +13,10 @@ import (
 )
 
 // The links have too little processor time for even the lowest rung. Some fans are to wait, so that the others play.
-func TestBugFansWhoWaitStallNobodyAndAllRecover(t *testing.T) {
+func TestBugFansWhoWaitStallNobodyAndAllRecover(t *testing.T) { squeezed(t, 0.008, 0.006) }
+
+// squeezed gives each of two links so much of a core for a while.
+func squeezed(t *testing.T, shares ...float64) {
 	const fans, fromS, settledS, toS, recoverS = 60, 6, 24, 34, 5
 	s := &scenario.Scenario{
 		DurationS: toS + 8, Ladder: plan.Ladder{800, 1400}, SizeFactors: []float64{1}, Origins: 2, Controllers: 3,
@@ -24,7 +27,7 @@ func TestBugFansWhoWaitStallNobodyAndAllRecover(t *testing.T) {
 		s.Viewers = append(s.Viewers, scenario.Viewer{ID: i, Paths: scenario.Paths{"L0": 20_000, "L1": 20_000}})
 		s.Events = append(s.Events, scenario.Event{AtS: float64(i) / fans, Do: scenario.Watch, Viewer: i, Feed: "main"})
 	}
-	for _, cores := range []float64{0.008, 0.006} {
+	for _, cores := range shares {
 		t.Run(fmt.Sprint(cores, " cores"), func(t *testing.T) {
 			t.Parallel()
 			dir := t.TempDir()

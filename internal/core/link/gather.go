@@ -60,3 +60,10 @@ func (p *Path) unplaced() bool { return p.viewer.account.share == 0 && p.link.wi
 
 // rests tells whether the phone is to keep quiet and expect silence. A fan who waits would otherwise cost as many writes as one who plays.
 func (p *Path) rests() bool { return p.unplaced() && !p.stock && p.wishes.feed != "" }
+
+// restsUntil is when a path that rests is next written to. Fans are turned away together, and their statuses would fill one long tick. So
+// each viewer has a beat of its own, which the golden ratio spreads evenly.
+func (p *Path) restsUntil() time.Duration {
+	beat := time.Duration(p.viewer.id%1000) * proto.RestingQuiet * 618 / 1000
+	return p.told.wroteAt + proto.RestingQuiet - (p.told.wroteAt+beat)%proto.RestingQuiet
+}

@@ -207,3 +207,32 @@ func TestBugALinkThatTurnedFansAwayRecoversOnABusyMachine(t *testing.T) {
 		t.Errorf("5 s later it offers %+v", s)
 	}
 }
+
+func TestFansWhoWaitAreNotAllWrittenToInOneTick(t *testing.T) {
+	t.Parallel()
+	const fans = 40
+	b := newBench(t)
+	b.govern(fans, 0)
+	for i := range b.grants {
+		b.grants[i] = plan.Grant{Viewer: plan.ViewerID(i), Waiting: true}
+	}
+	b.crawl(4*time.Second, func() {})
+	var ears []*ear
+	for id := range plan.ViewerID(fans) {
+		ears = append(ears, b.open(id).ask(0, 0, 0))
+	}
+	b.crawl(100*ms, func() {})
+	b.crawl(3*proto.RestingQuiet, func() {
+		writes := 0
+		for _, e := range ears {
+			if e.heardAt == b.now {
+				writes++
+			} else if b.now > e.heardAt+proto.RestingQuiet {
+				t.Fatalf("a path has been silent for %v", b.now-e.heardAt)
+			}
+		}
+		if writes > fans/10 {
+			t.Fatalf("one tick wrote to %d of them", writes)
+		}
+	})
+}

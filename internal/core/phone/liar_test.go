@@ -87,6 +87,11 @@ var lies = map[string]lie{
 		m.Planned, m.Draining, m.PathKbps, m.Ceiling = r.IntN(2) == 0, r.IntN(2) == 0, plan.Kbps(r.Int32()), proto.Ceiling(r.IntN(400))
 		m.RoundTrip, m.Slack, m.LiveDelay = some(), some(), some()
 	}),
+	"resting": says(func(m *proto.Status) { m.Overloaded, m.Resting = true, true }),
+	"any load": alters(func(h *hall, m *proto.Status) {
+		r := h.chance()
+		m.Overloaded, m.Resting = r.IntN(2) == 0, r.IntN(2) == 0
+	}),
 	"no status": withholds[*proto.Status],
 
 	"false epoch": says(func(m *proto.Status) { m.Granted.Plan.Epoch, m.Granted.Grant = math.MaxUint64, plan.Grant{} }),

@@ -100,3 +100,34 @@ func TestALinkGainsNothingByTellingAPhoneToRest(t *testing.T) {
 		}
 	}
 }
+
+// For a while the phone can use no path, and one link says that this is for want of a place.
+func TestALinkThatSaysRestKeepsNothingFromAnHonestOneThatComesBack(t *testing.T) {
+	t.Parallel()
+	for name, fail := range map[string]func(h *hall, n *node, on bool){
+		"paused":    func(_ *hall, n *node, on bool) { n.paused = on },
+		"unplanned": func(_ *hall, n *node, on bool) { n.unplanned = on },
+		"dead": func(h *hall, n *node, on bool) {
+			if n.dead = on; !on {
+				h.start(n, h.takes...)
+			}
+		},
+	} {
+		for _, lasts := range []time.Duration{1500 * ms, 5 * time.Second} {
+			h := newHall(t, 2, live(rightTake, 0, 0))
+			h.lied, h.links[0].swallows, h.links[0].lie = true, true, lies["resting"]
+			h.run(time.Second)
+			fail(h, h.links[1], true)
+			h.tap("main")
+			h.run(lasts)
+			fail(h, h.links[1], false)
+			back := h.now
+			if h.run(plan.Slot); len(h.played) == 0 {
+				t.Errorf("%s for %v: a slot later nothing plays", name, lasts)
+			}
+			if h.run(2 * plan.Slot); h.reported < back || h.status().Waiting {
+				t.Errorf("%s for %v: it last reported at %v, and is %+v", name, lasts, h.reported-back, h.status())
+			}
+		}
+	}
+}
