@@ -268,9 +268,17 @@ func TestEachLieLeavesThePhonePlaying(t *testing.T) {
 	}
 }
 
-func TestRandomLiesLeaveThePhonePlaying(t *testing.T) {
+// laterLies are kept out of the draw, so that each seed goes on playing the trial that it always has. List any new lie here.
+var laterLies = []string{"resting", "any load"}
+
+func TestRandomLiesLeaveThePhonePlaying(t *testing.T) { tryRandomLies(t, nil) }
+
+func TestRandomLiesWithALaterOneLeaveThePhonePlaying(t *testing.T) { tryRandomLies(t, laterLies) }
+
+// tryRandomLies adds one of some more lies, if there are any, to those that each seed draws.
+func tryRandomLies(t *testing.T, more []string) {
 	t.Parallel()
-	names := slices.Sorted(maps.Keys(lies))
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(lies)), func(name string) bool { return slices.Contains(laterLies, name) })
 	for seed := range *liars {
 		r := rand.New(rand.NewPCG(seed, 0))
 		c := trial{
@@ -280,6 +288,9 @@ func TestRandomLiesLeaveThePhonePlaying(t *testing.T) {
 		c.liar = r.IntN(c.links)
 		for range 1 + r.IntN(4) {
 			c.lies = append(c.lies, names[r.IntN(len(names))])
+		}
+		if len(more) > 0 {
+			c.lies = slices.Insert(c.lies, r.IntN(len(c.lies)+1), more[r.IntN(len(more))])
 		}
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
