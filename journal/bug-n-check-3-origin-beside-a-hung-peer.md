@@ -19,7 +19,7 @@ two cores it took 0.8 to 1.6 s, and 5 runs of 12 were over the test's limit.
 The link's stay is not shortened, since it must last when the only origin left is overloaded. But an origin that was down, or refused, is not behind. So while a link stays, it asks such an origin
 as well, every 200 ms, and turns to it as soon as it brings a part (`retryAbsent`). With both, four runs of four on a busy machine took 0.74 to 0.88 s.
 
-If both origins hang and one goes on, a link can still wait out its stay, of at most 4 s, with the other. It cannot tell that from two that are behind.
+An origin that is behind goes on sending something, and one that hangs does not. So a link does not stay with one that has missed a pulse while the other speaks (`sources.hangs`).
 
 ## Cost
 
@@ -29,3 +29,10 @@ Links and peers have half as long to tell a starting origin of a withdrawn camer
 
 `TestBugAnOriginWhosePeerHangsOpensInTimeToCarryLiveVideoWithinASecond` shows the first with no clock. `TestBugALinkTurnsAtOnceFromAHungOriginToOneThatHasReturned` shows the second.
 `TestBugAnOriginCarriesLiveVideoWithinASecondThoughItsPeerHangs` has real processes.
+
+## Attacked
+
+An independent review had both origins hang and one go on. The link waited for up to 2.4 s more with the other, and now waits 0.4 s at most after a hang of over a second:
+`TestBugALinkTurnsAtOnceToTheOneOfTwoHungOriginsThatGoesOn`.
+
+It also traced the test with real processes. After the half second, nothing waited for a timer. With two halls on four cores ten runs took 0.62 to 0.74 s, and with six halls six took 0.88 to 1.18 s. `make test` gives it four cores to itself.

@@ -141,7 +141,7 @@ func (o *origin) publish() {
 	}
 	for _, l := range o.links {
 		if l.running() && o.reaches(l) {
-			l.relay.Pulsed(l.clock())
+			l.relay.Pulsed(l.clock(), o.source)
 		}
 		if l.alive() && o.reaches(l) && (l.heard < o.published || !l.relay.Informed()) {
 			l.later(backhaulTime, func() { l.hear(o) })

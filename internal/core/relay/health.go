@@ -30,7 +30,10 @@ type health struct {
 }
 
 // Pulsed takes in any word of an origin's.
-func (r *Relay) Pulsed(now time.Duration) { r.heardAt = now }
+func (r *Relay) Pulsed(now time.Duration, origin Source) {
+	r.heardAt = now
+	r.sources.heard(now, origin)
+}
 
 // Working tells whether to answer a probe. A link that hears no origin cannot tell that its own source is late.
 func (r *Relay) Working(now time.Duration) bool { return now <= r.heardAt+deafAfter/2 }

@@ -35,7 +35,8 @@ type sources struct {
 
 // answers is how a source has lately done.
 type answers struct {
-	last time.Duration // when it last sent a good part
+	last    time.Duration // when it last sent a good part
+	heardAt time.Duration // or anything at all, if it is an origin
 	// longest is the most that it has kept a part waiting, which is remembered until then.
 	longest, until time.Duration
 
@@ -89,6 +90,12 @@ func (s *sources) isGone(source Source) {
 	a := s.answers[source]
 	a.gone = true
 	s.answers[source] = a
+}
+
+func (s *sources) heard(now time.Duration, origin Source) {
+	a := s.answers[origin]
+	a.heardAt = now
+	s.answers[origin] = a
 }
 
 // orphaned tells whether a parent is gone or refuses, or has long been late.
@@ -154,7 +161,7 @@ func (s *sources) isWorking(source Source) {
 func (s *sources) excused(now time.Duration, ref media.Ref, source Source, since time.Duration) bool {
 	a := s.answers[source]
 	if source.Origin {
-		return s.allFailing(now) && now < min(a.last, since)+s.stay
+		return s.allFailing(now) && now < min(a.last, since)+s.stay && !s.hangs(source)
 	}
 	patience := max(mostPatience, 2*s.nextTakes(now, ref, source))
 	if a.doubted { // or every return to a slow link would cost its fans as much again
@@ -175,6 +182,16 @@ func (s *sources) allFailing(now time.Duration) bool {
 		}
 	}
 	return benched >= max(1, s.config.Origins-1)
+}
+
+// hangs tells whether an origin has missed a pulse, and another has spoken since. One that is only behind goes on sending something.
+func (s *sources) hangs(origin Source) bool {
+	for place := range s.config.Origins {
+		if s.answers[Source{Origin: true, Place: place}].heardAt > s.answers[origin].heardAt+deafAfter/2 {
+			return true
+		}
+	}
+	return false
 }
 
 // left benches a source that is late.

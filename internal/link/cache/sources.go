@@ -163,7 +163,7 @@ func (c *Cache) connected(s *source, conn *relay.Conn) (hear func(proto.Message)
 	fetched := c.fetched.WithLabelValues(string(s.role))
 	return func(m proto.Message) error {
 		if news != nil {
-			c.updateFor(s, c.core.Pulsed)
+			c.updateFor(s, func(now time.Duration) { c.core.Pulsed(now, s.place) })
 		}
 		switch m := m.(type) {
 		case *proto.Supplied:

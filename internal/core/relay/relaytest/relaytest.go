@@ -220,7 +220,7 @@ func (o *Origin) Supply(now time.Duration) (grown []media.Ref) {
 		o.told[t.ID] = Tell(o.Relay, now, o.ladder, t, o.told[t.ID], t.End(now-o.Lag))
 	}
 	o.Relay.CaughtUp()
-	o.Relay.Pulsed(now)
+	o.Relay.Pulsed(now, relay.Source{Origin: true})
 	for i := range o.open {
 		o.answer(now, &o.open[i])
 	}
