@@ -131,6 +131,8 @@ type Machine struct {
 	epochMoved time.Duration // when seen.Epoch last changed
 	term       uint64        // the newest WonTerm
 	wonUntil   time.Duration // until then, having won that term is a reason to claim
+	// silent says that all links have been so since seen last changed, and allowed that they have spoken again.
+	silent, allowed bool
 
 	loneClaims int           // how many it has made on the word of one link
 	loneUntil  time.Duration // it makes no other before this
@@ -175,9 +177,7 @@ func (m *Machine) Tick(now time.Duration, v View) Step {
 		return Step{}
 	}
 	m.observe(now, v)
-	if !v.Links.Settled { // the leader may have been as silent for want of batches, and its own wait may end a batch later
-		m.headMoved = max(m.headMoved, now+plan.Slot-lateAfter)
-	}
+	m.allowForSilence(now, v.Links.Settled)
 	switch {
 	// Raft drops writes while its lead moves, so the time for that is just after a plan.
 	case sent && m.leading && !m.mine.Tired && now >= m.campaignAt:
@@ -197,9 +197,21 @@ func (m *Machine) Tick(now time.Duration, v View) Step {
 	return Step{Action: Claim, Over: m.seen, Head: m.mine, Why: why}
 }
 
+// allowForSilence gives the leader a slot from the end of a silence of all links: it may have been waiting for batches too, and its wait
+// may end a batch later. It does so once for each Head, or links that stutter would keep a dead leader in place.
+func (m *Machine) allowForSilence(now time.Duration, settled bool) {
+	switch {
+	case m.allowed:
+	case !settled:
+		m.headMoved, m.silent = max(m.headMoved, now+plan.Slot-lateAfter), true
+	case m.silent:
+		m.allowed = true
+	}
+}
+
 func (m *Machine) observe(now time.Duration, v View) {
 	if v.Head != m.seen {
-		m.headMoved = now
+		m.headMoved, m.silent, m.allowed = now, false, false
 	}
 	if v.Head.Epoch != m.seen.Epoch {
 		m.epochMoved, m.wonUntil = now, 0

@@ -162,3 +162,24 @@ func TestBugALeaderIsNotReplacedForTheLinksSilence(t *testing.T) {
 		t.Errorf("a leader that does not go on is left alone: %+v", step)
 	}
 }
+
+// Links that stutter together are silent for a while before each batch, and count as heard only for a part of the time between.
+func TestBugADeadLeaderIsReplacedThoughTheLinksStutter(t *testing.T) {
+	for _, every := range []time.Duration{850 * ms, time.Second, 1400 * ms} {
+		m, v := New("me", []string{"me"}, 0), healthy()
+		dies := 5*every + 200*ms
+		now := time.Duration(0)
+		for ; now < time.Minute && m.Tick(now, v).Action != Claim; now += 10 * ms {
+			since := now % every // the batches, which were 100 ms on their way
+			if v.Links.Settled, v.Links.Heard = since >= 100*ms && since <= 800*ms, 0; since < 550*ms {
+				v.Links.Heard = 60
+			}
+			if since == 200*ms && now <= dies {
+				v.Head.Plan.Slot++
+			}
+		}
+		if now <= dies || now > dies+max(plan.GrantLife, 2*every) {
+			t.Errorf("with batches every %v, it claims %v after the leader's last plan", every, now-dies)
+		}
+	}
+}
