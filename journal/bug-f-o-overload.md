@@ -40,7 +40,7 @@ The statuses were spread out because in 4 simulations of 24 they filled one long
 ## Cost
 
 Two flags in `Status`, in protocol 9. A path to an overloaded link that has died is dialled again after 8 s and not 2, and one that rests is found dead after 4.9 s and not 0.9.
-A link that is overloaded and also cut from the leader does not call for another. A standby that has just been paused waits up to a slot longer to replace a dead leader.
+A link that is overloaded and also cut from the leader is slow to call for another. A standby that has just been paused waits up to a slot longer to replace a dead leader.
 
 The first seconds are not mended: a sudden loss of three quarters of the processor stalls nearly every fan once, and it takes about 15 s until those who play are left in peace.
 On an eighth of the time they are not: [N-supply-3](bug-n-supply-3-hardly-any-processor-time.md).
@@ -50,3 +50,11 @@ On an eighth of the time they are not: [N-supply-3](bug-n-supply-3-hardly-any-pr
 `TestBugFansWhoWaitStallNobodyAndAllRecover` plays the hall in virtual time, where a link's work now has a cost (`lab/sim/processor.go`). Of the link: `TestBugAFanWhoWaitsCostsAnOverloadedLinkLittle`,
 `TestBugAFanWhoWaitsIsNotLetInByAPlanThatIsLate`, `TestBugALinkThatTurnedFansAwayRecoversOnABusyMachine`, `TestBugALinkThatCouldNotReadItsPlansDoesNotBlameTheLeader` and
 `TestBugAnOverloadedLinkBeginsOneHandshakeForEachTick`. Of the controller: `TestBugALeaderIsNotReplacedForTheLinksSilence`. The phone's are in `core/phone/rest_test.go`, with a dead link and a lying one.
+
+## Attacked
+
+An independent review found three bugs that these mends had brought: [a useless leader stayed](bug-n-supply-4-overloaded-links-keep-a-useless-leader.md), [a busy link stayed at the lowest
+rung](bug-n-supply-5-busy-link-stays-at-the-lowest-rung.md), and [a stock player got no answer](bug-n-supply-6-stock-player-neither-served-nor-refused.md).
+
+A link says that it is overloaded after a single stop too. That puts off only the hang-up, and costs no stall if the link then hangs: `TestALinkThatHangsJustAfterAStopCostsNoStall`.
+The two new lies had changed what the random liars' seeds draw. Those draw as they did again, and a second test adds one of the new lies to each.

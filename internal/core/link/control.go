@@ -27,7 +27,7 @@ type control struct {
 	// born is a time before newest's solve. Both mean nothing until newest has a slot.
 	born, arrived time.Duration
 	batchedAt     time.Duration
-	excusedAt     time.Duration // as of the last tick
+	awaited       time.Duration // as of the last tick
 	reports       map[plan.ViewerID]plan.Report
 	roster        Roster
 }
@@ -66,7 +66,7 @@ func (l *Link) Batch(now time.Duration) *proto.Batch {
 	c, state := &l.control, l.State(now)
 	b := &proto.Batch{
 		Clock: now, Epoch: c.newest.Epoch, Slot: c.newest.Slot, Signature: c.signature,
-		Starved: c.newest.Slot == 0 || now-max(c.arrived, l.excusedAt(now)) > starvedAfter,
+		Starved: c.newest.Slot == 0 || l.awaited(now) > starvedAfter,
 		Status: plan.Status{
 			Link: l.ID, DeclaredKbps: state.DeclaredKbps, GrantedKbps: state.GrantedKbps, Accepted: state.Accepted,
 			SentKbps: plan.RateOf(l.lastSlot.SentBytes, plan.Slot), Phones: state.Paths, Draining: l.leaving(), LowestOnly: l.lowestOnly(), Behind: state.Behind,
@@ -82,13 +82,11 @@ func (l *Link) Batch(now time.Duration) *proto.Batch {
 	return b
 }
 
-// excusedAt is the last time at which the link may itself have been why no plan was read. A standby would otherwise replace a leader
-// that has done nothing wrong.
-func (l *Link) excusedAt(now time.Duration) time.Duration {
-	if l.wire.Overloaded() || now > l.tickedAt+plan.Slot/2 {
-		return now
-	}
-	return l.control.excusedAt
+// awaited is how long the link has been ready for a plan that has not come. What a tick is late by does not count, since a plan may then
+// lie unread, and a standby would replace a leader that has done nothing wrong. So a link that is overloaded takes longer to tell of a
+// leader that it has lost, but does tell.
+func (l *Link) awaited(now time.Duration) time.Duration {
+	return l.control.awaited + min(now-max(l.tickedAt, l.control.arrived), thriftyTick)
 }
 
 // Control takes in a message from any controller. For a Part, which it may keep, it returns why the ledger refused it.
@@ -103,7 +101,7 @@ func (l *Link) Control(now time.Duration, message proto.Message) error {
 	case *proto.Table:
 		if c.newest.Epoch > 0 && c.newest.Before(m.ID) {
 			c.newest, c.signature, c.born, c.arrived, l.draining = m.ID, m.Signature, min(m.Born, now), now, m.Drain
-			l.supply.setAside = m.SetAside
+			c.awaited, l.supply.setAside = 0, m.SetAside
 		}
 		l.turn(now)
 		if err := l.ledger.Accept(now, m.Born, plan.Plan{ID: m.ID, Grants: m.Grants}); err != nil {

@@ -154,7 +154,7 @@ func (l *Link) leaving() bool { return l.draining || l.stopping || !l.Store.Info
 // Advance is one tick.
 func (l *Link) Advance(now time.Duration) Work {
 	l.turn(now)
-	l.control.excusedAt = l.excusedAt(now)
+	l.control.awaited = l.awaited(now)
 	for _, p := range l.greeted {
 		p.welcome(now)
 	}

@@ -1,12 +1,15 @@
 package link_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 // crawl runs the link with every tick lasting 100 ms.
@@ -235,4 +238,106 @@ func TestFansWhoWaitAreNotAllWrittenToInOneTick(t *testing.T) {
 			t.Fatalf("one tick wrote to %d of them", writes)
 		}
 	})
+}
+
+// With no plan a link can turn nobody away, so its overload may never end by itself.
+func TestBugAnOverloadedLinkThatIsCutFromTheLeaderSaysSo(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		runs   func(*bench)
+		within time.Duration
+	}{
+		"slightly late": {func(b *bench) { b.now += b.NextTick() + 10*ms; b.tick() }, 1500 * ms},
+		"crawling":      {func(b *bench) { b.crawl(100*ms, func() {}) }, 5 * time.Second},
+		"stuttering":    {func(b *bench) { b.now += 300 * ms; b.wait(400 * ms) }, 1500 * ms},
+	} {
+		b := newBench(t)
+		b.govern(8, 0)
+		b.crawl(2*time.Second, func() {})
+		b.govern(8, 0)
+		b.grants = nil
+		cut := b.now
+		for b.now < cut+time.Minute && !b.Batch(b.now).Starved {
+			c.runs(b)
+		}
+		if b.now > cut+c.within {
+			t.Errorf("a link that is %s says after %v that plans are overdue", name, b.now-cut)
+		}
+	}
+}
+
+func TestBugALinkThatIsUsuallyBusyRecoversFromAnOverload(t *testing.T) {
+	t.Parallel()
+	for _, percent := range []int{10, 30, 45} {
+		recoversToBusy(t, 100*ms, percent, 5*time.Second)
+	}
+	recoversToBusy(t, 600*ms, 10, 5*time.Second)
+	recoversToBusy(t, 600*ms, 30, 5*time.Second)
+	recoversToBusy(t, 600*ms, 45, 12*time.Second)
+}
+
+// Beyond a third of its time, a link's places only creep.
+func TestBugALinkThatIsUsuallyNearlyFullLetsAllInWithinFiveSeconds(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "N-supply-5") {
+		return
+	}
+	recoversToBusy(t, 600*ms, 45, 5*time.Second)
+}
+
+// recoversToBusy overloads a link with long ticks. Those of over half a slot have it cut its places too. Afterwards, the lowest rung for all
+// takes some percent of its time.
+func recoversToBusy(t *testing.T, tick time.Duration, percent int, within time.Duration) {
+	const fans = 12
+	b := newBench(t)
+	b.govern(fans, 0)
+	b.grants[0] = plan.Grant{Waiting: true}
+	for end := b.now + 3*time.Second; b.now < end; b.Took(tick) {
+		b.now += tick
+		b.tick()
+	}
+	if !b.Batch(b.now).Status.LowestOnly {
+		t.Fatal("it has not given way")
+	}
+	var ears []*ear
+	for id := range plan.ViewerID(fans) {
+		ears = append(ears, b.open(id))
+	}
+	for part := range media.Position(within / media.PartTime) {
+		placed := min(fans, int(b.Batch(b.now).Status.BookableKbps/ladder[0]))
+		b.grants = grantsOf(fans, 0)
+		for id, e := range ears {
+			if id >= placed {
+				b.grants[id] = plan.Grant{Viewer: plan.ViewerID(id), Waiting: true}
+				continue
+			}
+			e.wants.Wishes = []proto.Wish{{Seq: part.Seq(), Plays: b.now + time.Second - time.Duration(part.Index())*media.PartTime}}
+			e.wants.Wishes[0].Slices[part.Index()] = media.AllSlices
+			e.subscribe()
+		}
+		for next := b.now + media.PartTime; b.now < next; b.tick() {
+			b.Took(b.NextTick() * time.Duration(percent*placed) / (100 * fans))
+			b.now += b.NextTick()
+		}
+	}
+	if s := b.Batch(b.now).Status; s.LowestOnly || s.BookableKbps < fans*ladder[0] {
+		t.Errorf("%v after ticks of %v, and busy for %d%% of its time, it offers %+v", within, tick, percent, s)
+	}
+}
+
+// A player that is neither sent video nor refused cannot know to try a neighbour.
+func TestBugAStockPlayerThatWaitsIsToldSoThoughThePlanIsLate(t *testing.T) {
+	t.Parallel()
+	b := newBench(t)
+	b.govern(8, 0)
+	b.grants[0] = plan.Grant{Waiting: true}
+	e := &ear{bench: b}
+	e.path = b.OpenStock(b.now, 0, "a ticket", e)
+	b.crawl(4*time.Second, func() {})
+	b.grants = nil
+	b.crawl(2*plan.GrantLife, func() {})
+	_, err := b.Download(b.now, e.path, link.Download{Ref: media.Ref{Feed: "main", Take: take}, Count: media.Parts})
+	if b.crawl(plan.SegmentTime, func() {}); e.closed || !errors.Is(err, link.ErrWaiting) {
+		t.Errorf("it was answered with %v, and got %d bytes in 2 s", err, e.video)
+	}
 }

@@ -60,7 +60,7 @@ type Hints struct {
 
 // Standing is how things stand for one viewer on the link.
 type Standing struct {
-	Grant             plan.Grant // zero if it has none
+	Grant             plan.Grant // zero if it has none, but for Waiting
 	Planned, Draining bool
 	// Downloading says that a stock player of the viewer's gets its video from this link, and so may be in mid-segment.
 	Downloading bool
@@ -70,6 +70,7 @@ type Standing struct {
 func (l *Link) Standing(now time.Duration, id plan.ViewerID) Standing {
 	grant, _ := l.ledger.Grant(now, id)
 	v := l.viewers[id]
+	grant.Waiting = grant.Waiting || v != nil && v.waits
 	return Standing{
 		Grant: grant, Planned: l.servesAllRungs(now), Draining: l.leaving() || l.supply.setAside && l.supply.unsupplied(),
 		Downloading: v != nil && now < v.player.goneAt,

@@ -131,3 +131,34 @@ func TestALinkThatSaysRestKeepsNothingFromAnHonestOneThatComesBack(t *testing.T)
 		}
 	}
 }
+
+// A link's first status after a stop says that it is overloaded, which puts off the hang-up but not the rescue of its parts.
+func TestALinkThatHangsJustAfterAStopCostsNoStall(t *testing.T) {
+	t.Parallel()
+	warned := 0
+	for phase := range time.Duration(20) {
+		h := newHall(t, 2, live(rightTake, 0, 0))
+		h.tap("main")
+		h.run(8*time.Second + phase*110*ms)
+		n, overloaded := h.links[phase%2], false
+		h.overhear = func(_ plan.LinkID, m proto.Message) {
+			if s, ok := m.(*proto.Status); ok && s.Overloaded {
+				overloaded = true
+			}
+		}
+		n.paused = true
+		h.run(1500 * ms)
+		n.paused = false
+		h.run(link.TickEvery)
+		n.paused = true
+		if h.run(12 * time.Second); h.longestStall() > 0 {
+			t.Errorf("at phase %d: %s", phase, h.story())
+		}
+		if overloaded {
+			warned++
+		}
+	}
+	if warned == 0 {
+		t.Error("no link said that it was overloaded")
+	}
+}

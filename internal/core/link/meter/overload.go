@@ -144,11 +144,13 @@ func (p *processor) adjust(granted, sent, floor, most plan.Kbps, turnsAway bool)
 	p.slot, p.lastSlot = usage{}, slot
 	p.judge(slot)
 	busy := max(time.Millisecond, (slot.busy+last.busy)/2)
-	spare := slot.onTime() && busy < plan.Slot/4
+	// A full house takes about twice what the lowest rung does, so a link that can serve one may be busy for up to half of its time.
+	// That takes a plan: without one, it would let in all who wait.
+	spare, copes := slot.onTime() && busy < plan.Slot/4, granted > 0 && slot.onTime() && last.onTime() && busy < plan.Slot/2
 	switch {
 	case p.failing >= patientSlots:
 		p.places, p.failing, p.settling = min(p.places, p.sent)*3/4, patientSlots-2, settleSlots
-	case p.places < most && spare && !turnsAway:
+	case p.places < most && !turnsAway && (spare || copes && granted < p.places*7/8):
 		p.places = most
 	case p.places < most && slot.onTime() && last.onTime() && busy < plan.Slot*3/4:
 		fits := plan.RateOf(((slot.sent + last.sent) / 2).Bytes(plan.Slot/3), busy)
@@ -157,7 +159,7 @@ func (p *processor) adjust(granted, sent, floor, most plan.Kbps, turnsAway bool)
 		}
 		p.places = max(p.places+p.places/32, fits)
 	case p.places < most:
-	case spare || !p.lowestOnly && slot.onTime() && (busy < plan.Slot/2 || p.late < relievedBelow/4):
+	case spare || copes || !p.lowestOnly && slot.onTime() && (busy < plan.Slot/2 || p.late < relievedBelow/4):
 		p.allowance, p.lowestOnly = max(p.allowance, floor)*3/2, false
 	case p.thrifty && p.late > relievedBelow:
 		p.allowance = min(p.allowance, granted) * 3 / 4

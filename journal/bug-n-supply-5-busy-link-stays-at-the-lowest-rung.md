@@ -1,0 +1,37 @@
+# N-supply-5: a link that is usually busy stayed at the lowest rung after an overload
+
+## How it showed
+
+In an independent review of [F-O](bug-f-o-overload.md)'s mends, a link whose ticks all ran on time, and took 30% of its time at the lowest rung, did not serve a higher one again after an overload.
+
+## Cause
+
+It went back only once its ticks took under a quarter of its time. The lowest rung takes about half of what a full house does, so a link that a full house keeps over half busy never got there.
+
+## Fix
+
+With a plan in force, it goes back after two slots that ran on time and were under half busy. If it has cut its places, the plan must also have left an eighth of them empty, with nobody waiting.
+
+In the simulation, 60 fans on two links had four rungs, and the links kept the same share of a core from 6 s to the end. These are means from 30 s to 70 s, on two network seeds. Nobody stalled in any of these runs.
+
+| Cores of each link | Granted rung before | After |
+|---|---|---|
+| 0.02 | 0 | 0 |
+| 0.03 | 0 | 0.32 |
+| 0.04 | 0 | 1.05 |
+| 0.05 | 2.45 | 2.45 |
+
+## What is left
+
+Beyond a third of its time, a link's places rise by only 3% a slot. One whose fans take 45% at the lowest rung has 10 of its 12 back after 5 s, and serves higher rungs within 12 s. No faster rise was tried.
+F-O's drills showed that places which rise until the link is late make those who play stall.
+
+A machine that wakes a link over 8 ms late, for whatever reason, also keeps it at the lowest rung once it is there. The link takes that for an overload that has not ended.
+
+## Cost
+
+None was seen.
+
+## Tests
+
+`TestBugALinkThatIsUsuallyBusyRecoversFromAnOverload`. `TestBugALinkThatIsUsuallyNearlyFullLetsAllInWithinFiveSeconds` is marked as expected to fail.
