@@ -7,17 +7,23 @@ that was under 6 s old, and the picture began 2.37 s later than that. No link li
 
 ## Cause
 
-Not traced. By its log, the returning origin then lacked three segments. The fan's instant was in the second of them, and the viewing began just after the third. So the phone
-probably went by that origin's statement of a gap, though the other had the footage. Of two statements a phone keeps the one with the higher front, whatever it lacks.
+By its records, the returning origin was sent the segment on the air 0.1 s before the three that it had missed, and so signed a statement with that gap. Of two statements with one front, a link kept the one that held more seqs.
+But a window is a number of seqs, so one with a gap only reaches further back, and the two tied. A tie goes to the newer statement after a description, which a returning origin sends. The origin's own next statements, with the gap filled,
+tied too, and came with no description. So links showed the gap until the next segment, 1.5 s later, and the seek came 0.8 s into that time. No record has the statements themselves: this is from the origins' parts and the code.
 
-## What was tried
+There were two siblings. An origin with a gap, or one that had restarted, won outright whenever it was the first to reach a front. And a seek went by the first link's answer, though that link might hear only one origin.
 
-No fix. Three versions of a test had fans seek into such a gap as the origin returned. None showed the bug.
+## Fix
+
+Of two statements with one front, the better has the newest seq on which they differ. Links and phones also keep a dissent: a statement that has footage which the best one lacks.
+A viewing waits up to 1 s for such footage. Before its first picture it skips nothing until every working link has answered, or for 0.5 s.
 
 ## Cost
 
-None.
+A seek into footage that is really lost waits for the slowest link. It waits 1 s if an origin that has since gone had stated that footage, and so does a rewound viewing that runs into it. While origins differ, a status can carry a second statement.
 
 ## Tests
 
-`TestBugASeekIsNotMovedByAGapThatOnlyOneOriginHas` is the last of those, and is marked as one that may fail. `make promises RUNS=night-Random SEED=71003` is the run that showed it.
+`TestBugAStatementOfAGapIsOutdatedOnceTheGapIsFilled`, `TestBugASeekIsNotMovedByTheStatementOfAReturningOrigin` and `TestBugASeekIsNotMovedByALinkThatHearsOnlyTheOriginWithTheGap` fail without the fix.
+`TestASeekWaitsOnlyASecondForFootageThatAnOriginOnceHeld` bounds the cost. `TestBugASeekIsNotMovedByAGapThatOnlyOneOriginHas` has real processes, and never showed the bug.
+`make promises RUNS=night-Random SEED=71003` is the run that did.

@@ -31,6 +31,12 @@ Origins do not sign "still so" at intervals. A camera is stated with each segmen
 The protocol is version 9. A statement has room for five gaps, where it had six. A path carries about 150 bytes more when it connects, and the phone checks at most one more signature then, after any first picture.
 A link writes a small file every 10 s while a camera is on the air. An origin signs a replay's statement again when it tells of it, at most every 10 s.
 
+## Attacked
+
+An independent review looked for honest fans whom the time stalls. A fan 6 s behind a camera that stops plays all of it, though the phone connects anew meanwhile (`TestAFanPlaysOutTheBufferOfACameraThatHasStopped`).
+The nights of a returning camera and of returning origins pass. Late pictures and a backlog are dated as they reach the origin, and a saved statement that is cut short or is another venue's fails its signature; those were only read.
+A stolen origin key could stop every camera for good: [N-origins-3](bug-n-origins-3-time-at-its-limit.md).
+
 ## Tests
 
 `TestBugOldFootageStopsOnceAnHonestLinkIsBack`, `TestTheStatementsShowWhichTakeHasTheName`, `TestPuttingTheTimeForwardMakesNoOldTakeSeemNew`, `TestAnOriginWhoseTimeIsBehindKeepsNobodyFromItsCamera`,

@@ -20,6 +20,13 @@ A phone that has seen no later statement gets the very bytes that an honest link
 If the origins' time has fallen behind the phone's count, as after an outage with their clocks set back, each tap on a camera waits for the slowest link, 0.5 s at most. A camera whose origin is behind another,
 which no link has shown it, starts once the phone has.
 
+## Attacked
+
+An independent review dated the old take 8 s, 20 s and a minute back, where the tests had an hour. None was shown (`TestOldFootageIsNotShownThoughItIsOnlySecondsOld`). A younger one is: see [N-origins-2](bug-n-origins-2-first-answer.md).
+
+It broke the fix for a phone that had connected before the filming, of a camera that had since stopped. The honest link had no later statement of that feed, so the footage played, and went on if that link had forgotten the take.
+A link that lacks the feed, or finds its camera stopped, now sends its latest statement once in each viewing. That costs about 150 bytes and one check on such a tap (`TestBugAPhoneThatWasIdleIsShownNoFootageOfACameraThatHasStopped`).
+
 ## Tests
 
 `TestBugATapShowsNoOldFootageThoughALiarAnswersFirst`, `TestBugATapShowsNoFootageThatWasFilmedWhileThePhoneWasIdle`, `TestBugOldFootageIsNotShownOfACameraThatAnHonestLinkDoesNotHave`,

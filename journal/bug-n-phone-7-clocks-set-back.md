@@ -24,6 +24,10 @@ It ends when an origin's clock is put right, or when the origins' key is replace
 
 For 6 s after such a restart the old take still counts as on the air, and for 10 s more if the links lost their power too.
 
+## Attacked
+
+An independent review read the fix, and did not break it. The case that is left fails as described.
+
 ## Tests
 
 `TestBugTheOriginsTimeOutlastsTheirDisksAndTheirClocks`, `TestBugAnOriginSignsNothingEarlierThanWhatItIsShown`, `TestBugATakeFromBeforeTheClocksWereSetBackKeepsNobodyFromTheCameraIfALinkRemembers`

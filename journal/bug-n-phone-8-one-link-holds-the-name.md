@@ -16,6 +16,10 @@ Statements have [a time](bug-n-phone-10-old-footage-goes-on.md). The first encod
 
 None of its own.
 
+## Attacked
+
+An independent review read the fix, and did not break it. Its test does not depend on how old takes are dated.
+
 ## Tests
 
 `TestBugOneLinkCannotKeepTheNameFromComingBackToAnEarlierEncoder`.

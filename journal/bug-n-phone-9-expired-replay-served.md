@@ -17,6 +17,10 @@ An expiry ends a viewing as soon as the working links have answered.
 
 Two links may have statements of one replay from different times, so a tap on it can cost a check for each link.
 
+## Attacked
+
+An independent review read the fix, and did not break it. Its test now signs the expiry with a time, as an origin does: each origin dates an expiry after its own last statement of the replay. So only a statement of an origin that still holds the replay can be later.
+
 ## Tests
 
 `TestBugAnExpiredReplayEndsThoughOneLinkGoesOnServingIt`, `TestAnOldExpiryEndsNoReplayBeforeASlowLinkHasAnswered` and `TestALinkThatIsToldOfAReplayHasALaterWordThanAnEarlierExpiry`.

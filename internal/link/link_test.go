@@ -38,6 +38,8 @@ func (*oneSegment) Expects(media.Ref) bool              { return true }
 func (*oneSegment) Weight(media.ID, int) float64        { return 1 }
 func (*oneSegment) Fetch(time.Duration, media.Ref) bool { return true }
 
+func (*oneSegment) Dissent(media.ID) []byte { return nil }
+
 func (*oneSegment) Latest() []byte { return nil }
 
 func (*oneSegment) Offer([]byte) {}

@@ -72,7 +72,7 @@ func feedAt(name string, now time.Duration) proto.Feed {
 	return proto.Feed{}
 }
 
-// statementAt is what an origin signs of a take at some time. It has lost two seqs in every nine of a camera's, and the
+// statementAt is what an origin signs of a take at some time. It has lost two seqs in every nine of a camera's, of which the other origin, which signs every third second, has one. The
 // camera's third take comes from an encoder whose clock was set back.
 func statementAt(id media.ID, now time.Duration, removal media.Removal) []byte {
 	feed := feedAt(id.Feed, now)
@@ -82,7 +82,7 @@ func statementAt(id media.ID, now time.Duration, removal media.Removal) []byte {
 		s.AsOf = s.AsOf.Add(min(0, (time.Duration(id.Take)+1-time.Duration(take))*restartEvery-now))
 		var held []int
 		for seq := feed.Oldest; seq < s.Front; seq++ {
-			if seq%9 > 1 {
+			if seq%9 > 1 || now/time.Second%3 == 0 && seq%2 == 0 {
 				held = append(held, seq)
 			}
 		}

@@ -79,6 +79,7 @@ export enum Stage {
   Connected = 3,
 }
 export const LEAVE_AFTER = 500000000;
+export const DISPUTE_TIME = 1000000000;
 export const MOST_LAG = 2000000000;
 export const SEEK_LAG = 6000000000;
 export const PROBE_INDEX = 1;

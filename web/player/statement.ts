@@ -41,7 +41,13 @@ export function readStatement(signed: Uint8Array): Statement | undefined {
 export const heldFrom = (s: Statement, seq: number): number =>
   s.gaps.find(({ from, to }) => from <= seq && seq < to)?.to ?? Math.max(seq, s.oldest);
 
-const held = (s: Statement) => s.gaps.reduce((left, { from, to }) => left - (to - from), s.front - s.oldest);
+const lacks = (s: Statement) => [{ from: 0, to: s.oldest }, ...s.gaps].reverse();
+
+function fuller(s: Statement, other: Statement): number {
+  const [ours, theirs] = [lacks(s), lacks(other)];
+  const by = ours.slice(0, theirs.length).map(({ from, to }, i) => theirs[i].to - to || from - theirs[i].from);
+  return by.find(Boolean) ?? theirs.length - ours.length;
+}
 
 /** The origins' time so much later. */
 export const later = (asOf: number, by: Duration): number => asOf + Math.trunc(by / 1e6);
@@ -52,5 +58,14 @@ export function outdates(s: Statement, other: Statement): boolean {
   if (either(Removal.Withdrawn)) return s.removal > other.removal;
   if (either(Removal.Expired)) return (by || other.removal - s.removal) > 0;
   if (s.kind === Kind.Live) by = Math.trunc(by / later(0, RESTATED));
-  return (s.front - other.front || held(s) - held(other) || s.order - other.order || by) > 0;
+  return (s.front - other.front || fuller(s, other) || s.order - other.order || by) > 0;
 }
+
+export function disputes(s: Statement | undefined, best: Statement): boolean {
+  if (s?.kind !== Kind.Live || s.removal !== Removal.Kept || best.removal !== Removal.Kept) return false;
+  const first = s.oldest + best.front - s.front + 1;
+  return lacks(best).some(({ from, to }) => heldFrom(s, Math.max(first, from)) < Math.min(to, s.front));
+}
+
+export const isDissent = (s: Statement, best: Statement, inHand: Statement | undefined): boolean =>
+  disputes(s, best) && (!disputes(inHand, best) || outdates(s, inHand!));

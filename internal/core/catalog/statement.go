@@ -34,13 +34,13 @@ func (l *timeline) at(t time.Time) media.Instant { return max(0, l.setTo.Add(t.S
 
 // Behind tells whether a statement is later than the origins' time here, which saves checking its signature if it is not.
 func (c *Catalog) Behind(now time.Time, s *media.Statement) bool {
-	return s != nil && s.AsOf > c.time.at(now) && s.AsOf <= media.MaxInstant
+	return s != nil && min(s.AsOf, media.MostAsOf(now)) > c.time.at(now)
 }
 
 // Shown takes in a statement that an origin has signed, or nil.
 func (c *Catalog) Shown(now time.Time, s *media.Statement) {
 	if c.Behind(now, s) {
-		c.putForward(now, s.AsOf)
+		c.putForward(now, min(s.AsOf, media.MostAsOf(now)))
 	}
 }
 

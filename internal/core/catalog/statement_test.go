@@ -164,3 +164,31 @@ func TestALinkThatIsToldOfAReplayHasALaterWordThanAnEarlierExpiry(t *testing.T) 
 		t.Errorf("it was held at %d, and then expired at %d", held.AsOf, again[1].AsOf)
 	}
 }
+
+// A thief with an origin's key has put the time as far forward as it goes. The origin then signs with a new key, and restarts.
+func TestBugOriginsShareTheirTimeAfterAThiefHasPushedItToTheLimit(t *testing.T) {
+	for _, pushed := range []media.Instant{media.MaxInstant, media.MostAsOf(now), media.MaxOrder} {
+		c, before := heardByALink()
+		c.Shown(now, &media.Statement{AsOf: pushed})
+		filmSeq(t, c, media.Description{Take: 1}, 30)
+		restarted, after := heardByALink()
+		restarted.Shown(now.Add(time.Minute), before[1])
+		if filmSeq(t, restarted, media.Description{Take: 1}, 31); after[1].AsOf <= before[1].AsOf {
+			t.Errorf("after a push to %d the links have %d, and the camera is filmed as of %d", pushed, before[1].AsOf, after[1].AsOf)
+		}
+	}
+}
+
+// The origin was cut off for seqs 8 and 9. Its window is as long with that gap as without.
+func TestBugAStatementOfAGapIsOutdatedOnceTheGapIsFilled(t *testing.T) {
+	c, link := heardByALink()
+	for _, seq := range []int{4, 5, 6, 7, 10} {
+		filmSeq(t, c, media.Description{Take: 1}, seq)
+	}
+	for _, seq := range []int{9, 8} {
+		before := link[1]
+		if filmSeq(t, c, media.Description{Take: 1}, seq); !link[1].Outdates(before) || before.Outdates(link[1]) {
+			t.Errorf("links would go by the gaps %v, and not by %v", before.Gaps, link[1].Gaps)
+		}
+	}
+}

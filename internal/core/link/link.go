@@ -40,6 +40,8 @@ type Store interface {
 	Knows(media.ID) bool
 	// Statement is what an origin has signed of the take that a short or a full name stands for, or nil.
 	Statement(name media.ID) []byte
+	// Dissent is another, by which an origin holds footage that the first lacks, or nil.
+	Dissent(media.ID) []byte
 	// Latest is the statement with the latest time, of any feed, or nil. Offer brings one that may be later, and that nobody has checked.
 	Latest() []byte
 	Offer(signed []byte)

@@ -28,10 +28,14 @@ func (p *Path) welcome(now time.Duration) {
 	p.greeting = false
 	if l := p.link; !p.closed {
 		l.Overhead(p.write(now, &proto.Welcome{Version: proto.Version, Link: l.ID, Ladder: l.Ladder}))
-		if latest := l.Store.Latest(); latest != nil {
-			l.Overhead(p.write(now, &proto.Latest{Statement: latest}))
-		}
+		p.tellLatest(now)
 		p.tell(now)
+	}
+}
+
+func (p *Path) tellLatest(now time.Duration) {
+	if latest := p.link.Store.Latest(); latest != nil {
+		p.link.Overhead(p.write(now, &proto.Latest{Statement: latest}))
 	}
 }
 
@@ -74,6 +78,9 @@ func (p *Path) tell(now time.Duration) {
 	}
 	if ws.take != 0 {
 		s.Lacks, s.Feed = !l.Store.Knows(ws.id()), l.Store.Feed(ws.feed)
+		if p.told.viewing != ws.viewing && !ws.rewound && !startable(now, s.Feed) { // another link may have answered the tap with old footage
+			p.tellLatest(now)
+		}
 		if s.Feed.Take == ws.tapped.Take {
 			s.Feed.Start = ws.tapped.Start
 		}
@@ -92,13 +99,16 @@ func (p *Path) tell(now time.Duration) {
 	l.Overhead(p.write(now, s))
 }
 
-// newStatements returns those of the subscription's take and of the feed's current one, unless the phone has been sent the same.
+// newStatements returns those of the subscription's take and of the feed's current one, or else a dissent, unless the phone has been sent the same.
 func (p *Path) newStatements(current media.Take) (all [][]byte) {
 	id := p.wishes.id()
 	for _, take := range slices.Compact([]media.Take{id.Take, cmp.Or(current, id.Take)}) {
 		if signed := p.link.Store.Statement(media.ID{Feed: id.Feed, Take: take}); signed != nil {
 			all = append(all, signed)
 		}
+	}
+	if dissent := p.link.Store.Dissent(id); dissent != nil && len(all) < proto.MaxStatements {
+		all = append(all, dissent)
 	}
 	if p.told.viewing == p.wishes.viewing && slices.EqualFunc(all, p.told.statements, bytes.Equal) {
 		return nil

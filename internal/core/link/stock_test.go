@@ -22,6 +22,7 @@ func (oneCamera) Knows(media.ID) bool                 { return true }
 func (oneCamera) Expects(ref media.Ref) bool          { return ref.Seq < 10 }
 func (oneCamera) Weight(media.ID, int) float64        { return 1 }
 func (oneCamera) Fetch(time.Duration, media.Ref) bool { return true }
+func (oneCamera) Dissent(media.ID) []byte             { return nil }
 func (oneCamera) Latest() []byte                      { return nil }
 func (oneCamera) Offer([]byte)                        {}
 func (oneCamera) Statement(media.ID) []byte           { return nil }

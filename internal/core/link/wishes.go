@@ -82,7 +82,7 @@ func (ws *wishes) resolve(now time.Duration, store Store, liveDelay time.Duratio
 	}
 	if ws.tapped.Take == 0 {
 		feed := store.Feed(ws.feed)
-		if feed.Take == 0 || feed.Kind == media.Live && now > feed.EndAt+proto.SilentAfter {
+		if !startable(now, feed) {
 			return false
 		}
 		feed.Start = feed.StartAt(now, liveDelay+ws.behind)
@@ -91,6 +91,11 @@ func (ws *wishes) resolve(now time.Duration, store Store, liveDelay time.Duratio
 	ws.take, ws.start = ws.tapped.Take, ws.tapped.Start
 	ws.subtractUnseen()
 	return true
+}
+
+// startable tells whether a feed is a replay, or a camera that is being filmed.
+func startable(now time.Duration, feed proto.Feed) bool {
+	return feed.Take != 0 && (feed.Kind != media.Live || now <= feed.EndAt+proto.SilentAfter)
 }
 
 func (ws *wishes) subtractUnseen() {

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
@@ -42,6 +43,10 @@ const (
 	Restated = 2 * plan.SegmentTime
 )
 
+// MostAsOf is as far as the origins' time can be put forward, at some reading of a wall clock. Only a stolen key takes it there. The
+// limit moves, so that origins which have been put there can still catch up with all that they sign afterwards.
+func MostAsOf(now time.Time) Instant { return InstantOf(now) + MaxInstant }
+
 // Hold sets Oldest and Gaps from the sorted seqs that are held. If the gaps are too many, the oldest ones become one.
 func (s *Statement) Hold(seqs []int) {
 	s.Oldest, s.Gaps = s.Front, nil
@@ -67,17 +72,16 @@ func (s *Statement) HeldFrom(seq int) int {
 	return max(seq, s.Oldest)
 }
 
-func (s *Statement) held() int {
-	held := s.Front - s.Oldest
-	for _, gap := range s.Gaps {
-		held -= gap.To - gap.From
-	}
-	return held
+// lacks lists all that is not held before the front, the newest first.
+func (s *Statement) lacks() []Gap {
+	gaps := append([]Gap{{0, s.Oldest}}, s.Gaps...)
+	slices.Reverse(gaps)
+	return gaps
 }
 
 // Outdates tells whether to go by this statement rather than another of the same take. Of two origins that have got equally
-// far, the one that holds more is right, since links can fetch from either. An origin may hold a replay that has expired, so
-// there the later word counts.
+// far, it is the one that has the newest seq on which they differ. A count would not tell them apart, since a window with a gap
+// reaches further back. An origin may hold a replay that has expired, so there the later word counts.
 func (s *Statement) Outdates(other *Statement) bool {
 	later := s.AsOf - other.AsOf
 	switch {
@@ -88,7 +92,23 @@ func (s *Statement) Outdates(other *Statement) bool {
 	case s.Kind == Live:
 		later /= Instant(Restated.Milliseconds())
 	}
-	return cmp.Or(s.Front-other.Front, s.held()-other.held(), cmp.Compare(s.Order, other.Order), cmp.Compare(later, 0)) > 0
+	fuller := slices.CompareFunc(other.lacks(), s.lacks(), func(a, b Gap) int { return cmp.Or(a.To-b.To, b.From-a.From) })
+	return cmp.Or(s.Front-other.Front, fuller, cmp.Compare(s.Order, other.Order), cmp.Compare(later, 0)) > 0
+}
+
+// Disputes tells whether this statement, or nil, has a seq of a camera that a better one lacks, other than by the moving on of the
+// window. Each origin speaks only for what it knows of, so links may be able to fetch that seq. Such a statement is a dissent.
+func (s *Statement) Disputes(best *Statement) bool {
+	if s == nil || s.Kind != Live || s.Removal != Kept || best.Removal != Kept {
+		return false
+	}
+	from := s.Oldest + best.Front - s.Front + 1
+	return slices.ContainsFunc(best.lacks(), func(gap Gap) bool { return s.HeldFrom(max(from, gap.From)) < min(gap.To, s.Front) })
+}
+
+// IsDissent tells whether to keep this statement beside the best, in place of a dissent that is in hand or nil.
+func (s *Statement) IsDissent(best, inHand *Statement) bool {
+	return s.Disputes(best) && (!inHand.Disputes(best) || s.Outdates(inHand))
 }
 
 // A statement is signed as the header of a part with no bytes, so that clients check one kind of signature. The feed's name has a

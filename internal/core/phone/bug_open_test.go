@@ -29,3 +29,35 @@ func TestBugATakeFromBeforeTheClocksWereSetBackKeepsNobodyFromTheCamera(t *testi
 		})
 	}
 }
+
+// The other take is a standby encoder's, or was filmed until just now. Or it is older, and was filmed while the phone was idle, and the
+// honest link is slow.
+func TestBugALiarThatAnswersFirstShowsNothingWhileNoStatementCanExposeIt(t *testing.T) {
+	t.Parallel()
+	t.Run("a take of the last seconds", func(t *testing.T) {
+		if knownbug.Fails(t, "N-origins-2") {
+			return
+		}
+		if h := tapBesideAnotherTake(t, 3*time.Second, 0); len(h.takesPlayed()) > 1 {
+			t.Error(h.story())
+		}
+	})
+	t.Run("an honest link that is silent", func(t *testing.T) {
+		if knownbug.Fails(t, "N-origins-2") {
+			return
+		}
+		h := newHall(t, 2, live(rightTake, 0, 0))
+		h.run(50 * time.Second)
+		recording := live(rightTake, 15*time.Second, 0)
+		recording.Ago, h.lied = recording.From, true
+		h.start(h.links[0], recording)
+		h.run(time.Second)
+		h.links[1].paused = true
+		h.tap("main")
+		h.run(time.Second)
+		h.links[1].paused = false
+		if h.run(5 * time.Second); h.behind(h.played[0]) > 2*liveDelay {
+			t.Error(h.story())
+		}
+	})
+}

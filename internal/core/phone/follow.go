@@ -15,6 +15,8 @@ import (
 const (
 	// leaveAfter is how long a viewing waits before it gives up what it was waiting for.
 	leaveAfter = plan.Slot
+	// disputeTime is the same for footage that one origin lacks and another has said that it holds. That one may have gone since.
+	disputeTime = 2 * leaveAfter
 	// mostLag is how much further behind the camera than its aim a live viewing plays on. On full links it could never catch up.
 	// A live seek may start seekLag further back still.
 	mostLag, seekLag = plan.SegmentTime, 3 * plan.SegmentTime
@@ -123,16 +125,30 @@ func (v *viewing) belongsAt(c *clock, ps *paths, stated *media.Statement, aim ti
 	case !stays && live > seq+1 && (stalled || lag > mostLag):
 		return stated.HeldFrom(live)
 	case !stalled || len(v.segments) > 0 && v.segments[0].parts[v.next.Index()].Whole:
-	case seq < stated.Oldest: // the oldest is about to leave the window too
-		return stated.HeldFrom(min(stated.Oldest+1, live))
 	case stated.HeldFrom(seq) > seq:
-		return stated.HeldFrom(seq)
+		return v.pastGap(c, ps, stated, live)
 	case !v.started && seq > stated.Front+1 && ps.filming(c.now, v.feed.Take) && v.informed(c, ps): // a stopped camera is waited for
 		return live
 	case v.started && v.next.Index() > 0 && v.segments[0].Rung > 0 && v.feed.End.Seq() > seq && c.reached(v.due+leaveAfter-v.stalls):
 		return seq + 1 // its rung cannot change, but the next segment's can
 	}
 	return seq
+}
+
+// pastGap is where to go from a seq that the best statement lacks. That is one origin's word, so any other's is heard first.
+func (v *viewing) pastGap(c *clock, ps *paths, stated *media.Statement, live int) int {
+	seq := v.next.Seq()
+	if !v.started && !v.informed(c, ps) {
+		return seq
+	}
+	past := stated.HeldFrom(seq)
+	if seq < stated.Oldest { // the oldest is about to leave the window too
+		past = stated.HeldFrom(min(stated.Oldest+1, live))
+	}
+	if d := v.takes.dissents[v.feed.Take]; d.Disputes(stated) && d.HeldFrom(seq) < d.Front && !c.reached(v.due+disputeTime) {
+		return min(past, d.HeldFrom(seq))
+	}
+	return past
 }
 
 // skip moves to the start of a seq, and returns the bytes that it has dropped. Only a move forwards keeps any segment.

@@ -9,7 +9,7 @@ import (
 )
 
 // A tap starts on the first answer, which may be a thief's, with old footage. Only another statement can show that it is old. So a phone
-// keeps the latest that it has seen, of any feed, and each link brings one when it connects.
+// keeps the latest that it has seen, of any feed, and each link brings one when it connects, and when it cannot answer a tap.
 //
 // An honest camera seems old too, if its origin's time is behind another's which it has never heard of. So the phone
 // then shows the links that statement, and they have their origins put the time forward.
@@ -35,7 +35,7 @@ func (l *latest) hear(now time.Duration, s *media.Statement, signed []byte) {
 	}
 }
 
-// read takes in the statement that a link has sent on connecting, if that is worth a check. It may be of a key that has been dropped.
+// read takes in the statement that a link has sent, if that is worth a check. It may be of a key that has been dropped.
 // The check waits for the first picture, unless it could show that picture to be old.
 func (l *latest) read(now time.Duration, v *viewing, from *path, checker media.Checker) {
 	s := media.ReadStatement(from.latest)

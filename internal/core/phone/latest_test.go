@@ -75,6 +75,73 @@ func TestBugOldFootageOfAnUnusedCameraStopsOnceAnHonestLinkHasConnected(t *testi
 	}
 }
 
+// The phone connected before the filming. The camera has stopped since, and the honest link has its take or has forgotten it.
+func TestBugAPhoneThatWasIdleIsShownNoFootageOfACameraThatHasStopped(t *testing.T) {
+	t.Parallel()
+	for _, forgotten := range []bool{false, true} {
+		camera, other := live(rightTake, opens+2*time.Second, opens+30*time.Second), named("other", live(9, 0, 0))
+		h := newHall(t, 2, camera, other)
+		if forgotten {
+			h.start(h.links[1], other)
+		}
+		h.run(50 * time.Second)
+		recording := live(rightTake, h.now-10*time.Second, 0)
+		recording.Ago, h.lied, h.links[0].delay, h.links[1].delay = recording.From-camera.From, true, 0, 60*ms
+		h.start(h.links[0], recording)
+		h.run(time.Second)
+		h.tap("main")
+		if h.run(10 * time.Second); len(h.played) > 0 {
+			t.Errorf("forgotten is %v: %s", forgotten, h.story())
+		}
+	}
+}
+
+// The tests of the oldTake date it an hour ago. Here it was filmed only so long before it is shown.
+func TestOldFootageIsNotShownThoughItIsOnlySecondsOld(t *testing.T) {
+	t.Parallel()
+	for _, age := range []time.Duration{media.OffAir + plan.SegmentTime, 20 * time.Second, time.Minute} {
+		for phase := range time.Duration(10) {
+			if h := tapBesideAnotherTake(t, age, phase*media.PartTime); !slices.Equal(h.takesPlayed(), []media.Take{rightTake}) {
+				t.Errorf("%v old: %s", age, h.story())
+			}
+		}
+	}
+}
+
+// tapBesideAnotherTake has a liar answer first, with a take of some age that does not have the name.
+func tapBesideAnotherTake(t *testing.T, age, phase time.Duration) *hall {
+	old := live(oldTake, opens-10*time.Second, 0)
+	h := newHall(t, 2, live(rightTake, 0, 0))
+	old.Ago, h.takes, h.lied, h.links[0].delay, h.links[1].delay = age, append(h.takes, old), true, 0, 60*ms
+	h.start(h.links[0], old)
+	h.run(time.Second + phase)
+	h.tap("main")
+	h.run(5 * time.Second)
+	return h
+}
+
+// No link lies. The venue's delay is long, and the phone connects anew while it plays the last that the camera filmed.
+func TestAFanPlaysOutTheBufferOfACameraThatHasStopped(t *testing.T) {
+	t.Parallel()
+	for phase := range time.Duration(10) {
+		camera := live(rightTake, 0, opens+10*time.Second+phase*media.PartTime)
+		h := newHall(t, 2, camera, named("other", live(9, 100*ms, 0)))
+		h.liveDelay = proto.MostBuffer
+		for _, n := range h.links {
+			h.start(n, h.takes...)
+		}
+		h.tap("main")
+		h.run(12 * time.Second)
+		for range 8 {
+			h.run(1100 * ms)
+			h.disconnect(h.links[1])
+		}
+		if h.last().Position()+1 != camera.End(h.now) {
+			t.Errorf("at phase %d it stopped %v early", phase, (h.last().Position() + 1).Until(camera.End(h.now)))
+		}
+	}
+}
+
 func TestATapOnACameraWaitsForNoSlowLink(t *testing.T) {
 	t.Parallel()
 	for phase := range time.Duration(10) {

@@ -69,7 +69,7 @@ type connection struct {
 	outdated bool
 	// statements are copies of the last that it has sent, until they are read.
 	statements [][]byte
-	// latest is likewise its Latest, of which only the first counts.
+	// latest is likewise its Latest, of which only the first on a connection, and after a tap, counts.
 	latest  []byte
 	greeted bool
 }

@@ -14,20 +14,34 @@ import (
 type takes struct {
 	name   media.ID // as it was tapped
 	stated map[media.Take]*media.Statement
+	// dissents has, for a take, one that had footage which the best lacked (media.Statement.Disputes).
+	dissents map[media.Take]*media.Statement
 	// current is the take that the name stands for, or 0.
 	current media.Take
+}
+
+func newTakes(name string) takes {
+	return takes{name: media.ParseID(name), stated: map[media.Take]*media.Statement{}, dissents: map[media.Take]*media.Statement{}}
 }
 
 // isNews tells whether a statement is worth checking.
 func (ts *takes) isNews(s *media.Statement) bool {
 	known := ts.stated[s.Take]
-	return s.Feed == ts.name.Feed && (ts.name.Take == 0 || ts.name.Take == s.Take) && (known == nil || s.Outdates(known))
+	return s.Feed == ts.name.Feed && (ts.name.Take == 0 || ts.name.Take == s.Take) &&
+		(known == nil || s.Outdates(known) || s.IsDissent(known, ts.dissents[s.Take]))
 }
 
 // add takes in news that has been checked.
 func (ts *takes) add(s *media.Statement) {
-	if known := ts.stated[s.Take]; known != nil { // so that no older take follows one that is removed
-		s.Order, s.AsOf = max(s.Order, known.Order), max(s.AsOf, known.AsOf)
+	if known := ts.stated[s.Take]; known != nil {
+		if !s.Outdates(known) {
+			ts.dissents[s.Take] = s
+			return
+		}
+		if known.IsDissent(s, ts.dissents[s.Take]) {
+			ts.dissents[s.Take] = known
+		}
+		s.Order, s.AsOf = max(s.Order, known.Order), max(s.AsOf, known.AsOf) // so that no older take follows one that is removed
 	}
 	ts.stated[s.Take] = s
 	ts.choose()

@@ -51,7 +51,7 @@ type viewing struct {
 
 func newViewing(now time.Duration, number int, name string) viewing {
 	return viewing{
-		number: number, name: name, takes: takes{name: media.ParseID(name), stated: map[media.Take]*media.Statement{}},
+		number: number, name: name, takes: newTakes(name),
 		left: map[media.Take]media.Position{}, playhead: playhead{due: now, partTime: media.PartTime},
 	}
 }

@@ -119,7 +119,7 @@ type Status struct {
 	// Lacks says that the link has never heard of the subscription's take, or that this has been withdrawn.
 	Lacks bool
 	Feed  Feed
-	// Statements are signed media.Statements: of the subscription's take, and of the Feed's if that is another. They are sent with
+	// Statements are signed media.Statements: of the subscription's take, and of the Feed's if that is another, or else a dissent. They are sent with
 	// a viewing's first status and whenever either changes, and are otherwise left out.
 	Statements [][]byte
 }

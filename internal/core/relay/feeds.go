@@ -136,17 +136,9 @@ func (f *feeds) Feed(name string) proto.Feed {
 	if take.Kind == media.Live {
 		feed.End = min(e.end, media.Position((f.now-e.filmedFrom)/media.PartTime))
 		feed.EndAt = e.filmedFrom + media.Position(0).Until(feed.End)
-		feed.Oldest = oldest(take)
+		feed.Oldest = take.Oldest()
 	}
 	return feed
-}
-
-// oldest is the first seq of a live take that the origins hold.
-func oldest(take *directory.Take) int {
-	if take.Stated == nil {
-		return 0
-	}
-	return take.Stated.Oldest
 }
 
 // Knows tells whether a take has been described, and not removed.
@@ -159,7 +151,7 @@ func (f *feeds) Expects(ref media.Ref) bool {
 	case take == nil || e == nil || ref.Rung > f.ladder.Top():
 		return false
 	case take.Kind == media.Live:
-		return oldest(take) <= ref.Seq && ref.Seq <= e.end.Seq()+1
+		return take.Oldest() <= ref.Seq && ref.Seq <= e.end.Seq()+1
 	}
 	return ref.Seq < take.Length
 }

@@ -122,7 +122,7 @@ func (c *Cache) review(ctx context.Context) {
 		if !reflect.DeepEqual(keys, c.keys) {
 			c.keys = keys
 			c.core.DropAll()
-			if !c.isSigned(c.core.Latest()) {
+			if !c.counts(c.core.Latest()) {
 				c.core.ForgetLatest()
 			}
 		}
@@ -252,6 +252,12 @@ func (c *Cache) Feed(name string) proto.Feed {
 func (c *Cache) Statement(name media.ID) []byte {
 	defer c.lock()()
 	return c.core.Statement(name)
+}
+
+// Dissent implements link.Store.
+func (c *Cache) Dissent(id media.ID) []byte {
+	defer c.lock()()
+	return c.core.Dissent(id)
 }
 
 // Knows implements link.Store.

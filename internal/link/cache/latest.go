@@ -34,7 +34,7 @@ func (c *Cache) Offer(signed []byte) {
 	c.mu.Lock()
 	later := c.core.IsLater(signed)
 	c.mu.Unlock()
-	if later && c.isSigned(signed) {
+	if later && c.counts(signed) {
 		defer c.lock()()
 		c.core.Note(signed)
 		c.showLatest()
@@ -51,14 +51,16 @@ func (c *Cache) showLatest() {
 	}
 }
 
-func (c *Cache) isSigned(statement []byte) bool {
+// counts tells whether a statement is signed, and has a time that origins can catch up with. Any later one would have phones take every camera for old.
+func (c *Cache) counts(statement []byte) bool {
 	_, err := media.OpenHeader(statement, c.node.Keys.ManifestKeys())
-	return err == nil
+	s := media.ReadStatement(statement)
+	return err == nil && s != nil && s.AsOf <= media.MostAsOf(time.Now())
 }
 
 // loadLatest does without a file that is missing or damaged, since any other link's will do.
 func (c *Cache) loadLatest() {
-	if saved, _ := os.ReadFile(filepath.Join(c.node.DataDir, latestFile)); c.isSigned(saved) {
+	if saved, _ := os.ReadFile(filepath.Join(c.node.DataDir, latestFile)); c.counts(saved) {
 		c.core.Note(saved)
 	}
 }

@@ -63,6 +63,17 @@ func TestBugTheOriginsTimeOutlastsTheirDisksAndTheirClocks(t *testing.T) {
 	wantTime(r.StartLink(0, nil), shown)
 }
 
+// A phone brings it, signed with a stolen key. The link would show it to every phone, and no origin could catch up.
+func TestBugALinkTakesNoTimeThatOriginsCannotReach(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 1, nil)
+	r.StartOrigins()
+	l, s := r.StartLink(0, nil), &media.Statement{ID: media.ID{Feed: "old", Take: 1}, Kind: media.Live, AsOf: media.MaxOrder}
+	if l.Offer(s.Sign(r.Keys("o0").ManifestKey())); l.Latest() != nil {
+		t.Error("the link has taken it")
+	}
+}
+
 // o0's clock has been stepped forward by ten years, and each camera reaches only one origin.
 func TestAnOriginCatchesUpWithTheOthersTime(t *testing.T) {
 	t.Parallel()

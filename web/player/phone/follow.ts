@@ -1,5 +1,6 @@
 // All the ways in which a viewing moves other than by playing, as in follow.go.
 import {
+  DISPUTE_TIME,
   Kind,
   LEAVE_AFTER,
   MAX_WISHES,
@@ -14,7 +15,7 @@ import {
 } from "../generated";
 import { indexOf, positionOf, seqOf } from "../media";
 import type { Duration } from "../plan";
-import { type Statement, heldFrom } from "../statement";
+import { type Statement, disputes, heldFrom } from "../statement";
 import type { Clock } from "./clock";
 import { type Feed, NO_FEED, startAt } from "./feed";
 import type { Paths } from "./paths";
@@ -90,12 +91,19 @@ function belongsAt(v: Viewing, c: Clock, paths: Paths, stated: Statement, aim: D
   if (v.cued) lag -= SEEK_LAG;
   if (!stays && live > seq + 1 && (stalled || lag > MOST_LAG)) return heldFrom(stated, live);
   if (!stalled || nextIsWhole(v)) return seq;
-  if (seq < stated.oldest) return heldFrom(stated, Math.min(stated.oldest + 1, live));
-  if (heldFrom(stated, seq) > seq) return heldFrom(stated, seq);
+  if (heldFrom(stated, seq) > seq) return pastGap(v, c, paths, stated, live);
   const early = !v.started && seq > stated.front + 1 && paths.filming(c.now, v.feed.take);
   if (early && informed(v, c, paths)) return live;
   const stuck = v.started && indexOf(v.next) > 0 && v.segments[0].rung > 0 && seqOf(v.feed.end) > seq;
   return stuck && c.reached(v.due + LEAVE_AFTER - v.stalls) ? seq + 1 : seq;
+}
+
+function pastGap(v: Viewing, c: Clock, paths: Paths, stated: Statement, live: number): number {
+  const [seq, d] = [seqOf(v.next), v.takes.dissents.get(v.feed.take)];
+  if (!v.started && !informed(v, c, paths)) return seq;
+  const past = heldFrom(stated, seq < stated.oldest ? Math.min(stated.oldest + 1, live) : seq);
+  const held = d && disputes(d, stated) && heldFrom(d, seq) < d.front;
+  return held && !c.reached(v.due + DISPUTE_TIME) ? Math.min(past, heldFrom(d, seq)) : past;
 }
 
 /** Moves to the start of a seq. */

@@ -108,7 +108,7 @@ export class Phone {
   watch(now: Duration, name: string): void {
     for (const a of this.paths.all) {
       a.forgetViewing();
-      [a.outdated, a.checkAt] = [true, 0];
+      [a.outdated, a.checkAt, a.greeted] = [true, 0, false];
       if (this.viewing.name === "") a.heard = now;
     }
     this.reporter.waited += this.viewing.stalled(now);

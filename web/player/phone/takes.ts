@@ -2,13 +2,14 @@
 import { Kind, OFF_AIR, Removal } from "../generated";
 import { parseID, positionOf, seqOf } from "../media";
 import type { Duration } from "../plan";
-import { type Statement, later, outdates } from "../statement";
+import { type Statement, isDissent, later, outdates } from "../statement";
 import type { Feed } from "./feed";
 import type { Paths } from "./paths";
 
 export class Takes {
   readonly name: { feed: string; take: number };
   readonly stated = new Map<number, Statement>();
+  readonly dissents = new Map<number, Statement>();
   current = 0;
 
   constructor(name: string) {
@@ -17,11 +18,14 @@ export class Takes {
 
   isNews(s: Statement): boolean {
     const [{ feed, take }, known] = [this.name, this.stated.get(s.take)];
-    return s.feed === feed && (take === 0 || take === s.take) && (!known || outdates(s, known));
+    if (s.feed !== feed || (take !== 0 && take !== s.take)) return false;
+    return !known || outdates(s, known) || isDissent(s, known, this.dissents.get(s.take));
   }
 
   add(s: Statement): void {
     const known = this.stated.get(s.take);
+    if (known && !outdates(s, known)) return void this.dissents.set(s.take, s);
+    if (known && isDissent(known, s, this.dissents.get(s.take))) this.dissents.set(s.take, known);
     if (known) [s.order, s.asOf] = [Math.max(s.order, known.order), Math.max(s.asOf, known.asOf)];
     const all = [...this.stated.set(s.take, s).values()];
     const latest = Math.max(0, ...all.filter(({ kind }) => kind === Kind.Live).map(({ asOf }) => asOf));

@@ -25,6 +25,9 @@ type Take struct {
 	// Stated is the statement to go by, of all that origins have signed of the take, and is nil until one has come.
 	Stated *media.Statement
 	signed []byte
+	// dissent is one that had footage which Stated lacked (media.Statement.Disputes).
+	dissent       *media.Statement
+	signedDissent []byte
 	// described says that an origin has described it since, and so may have started again with another key.
 	described bool
 
@@ -50,9 +53,26 @@ func (d *Directory) State(t *Take, signed []byte) {
 		return
 	}
 	s := d.Note(signed)
-	if s != nil && s.Removal == t.Removal && (t.Stated == nil || s.Outdates(t.Stated) || t.described && !t.Stated.Outdates(s)) {
-		t.Stated, t.signed, t.described = s, bytes.Clone(signed), false
+	if s == nil || s.Removal != t.Removal {
+		return
 	}
+	if t.Stated == nil || s.Outdates(t.Stated) || t.described && !t.Stated.Outdates(s) {
+		s, signed, t.Stated, t.signed, t.described = t.Stated, t.signed, s, bytes.Clone(signed), false
+	}
+	if s.IsDissent(t.Stated, t.dissent) {
+		t.dissent, t.signedDissent = s, bytes.Clone(signed)
+	}
+}
+
+// Oldest is the first seq of a live take that an origin holds.
+func (t *Take) Oldest() int {
+	switch {
+	case t.Stated == nil:
+		return 0
+	case t.dissent.Disputes(t.Stated):
+		return min(t.Stated.Oldest, t.dissent.Oldest)
+	}
+	return t.Stated.Oldest
 }
 
 // Note reads a signed statement, and keeps it if it is the latest.
@@ -80,6 +100,14 @@ func (d *Directory) ForgetLatest() { d.latest, d.latestAsOf = nil, 0 }
 func (d *Directory) Statement(name media.ID) []byte {
 	if t, ok := media.Resolve(d.feeds[name.Feed], name); ok && t.Stated != nil && t.Stated.Removal == t.Removal {
 		return t.signed
+	}
+	return nil
+}
+
+// Dissent is a signed statement by which an origin holds footage that the take's Statement lacks, or nil.
+func (d *Directory) Dissent(id media.ID) []byte {
+	if t := d.kept[id]; t != nil && t.dissent.Disputes(t.Stated) {
+		return t.signedDissent
 	}
 	return nil
 }

@@ -5,16 +5,11 @@ import (
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/internal/node"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/viewer"
 )
 
 // One origin is cut off for some seconds. As it returns, fans seek to what was filmed meanwhile, all of which the other has.
-// It has not yet shown the bug, which only the random night has met.
 func TestBugASeekIsNotMovedByAGapThatOnlyOneOriginHas(t *testing.T) {
-	if knownbug.MayFail(t, "N-check-6") {
-		return
-	}
 	h := fansOpen(t, fansSetup{links: 2})
 	h.film("main")
 	h.until(4)

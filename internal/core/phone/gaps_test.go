@@ -1,0 +1,89 @@
+package phone_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/phone"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/relay/relaytest"
+)
+
+// These are about two origins that hold different seqs of a camera.
+
+// hearsReturningOrigin gives a link the statement of an origin that lacks some seqs, and is so many ahead of the link's own. Its window
+// is a number of seqs, as a real origin's is.
+func (h *hall) hearsReturningOrigin(n *node, take *relaytest.Take, ahead int, lacks func(seq int) bool) {
+	s := media.ReadStatement(take.Statement(take.End(h.now) + media.Position(ahead*media.Parts)))
+	var held []int
+	for seq := s.Front - 1; seq >= 0 && len(held) < relaytest.WindowSeqs; seq-- {
+		if !lacks(seq) {
+			held = slices.Insert(held, 0, seq)
+		}
+	}
+	s.Hold(held)
+	n.origin.Relay.Describe(h.now, "returning", take.Description())
+	n.origin.Relay.State(n.origin.Relay.Take(take.ID), relaytest.Sign(s))
+}
+
+func TestBugASeekIsNotMovedByTheStatementOfAReturningOrigin(t *testing.T) {
+	t.Parallel()
+	for name, lacks := range map[string]func(int) bool{
+		"it was cut off":   func(seq int) bool { return 26 <= seq && seq < 29 },
+		"it has restarted": func(seq int) bool { return seq < 29 },
+	} {
+		for ahead := range 2 {
+			for hearing := 1; hearing <= 2; hearing++ {
+				take := live(rightTake, 0, 0)
+				h := newHall(t, 2, take)
+				h.links[1].delay = 60 * ms
+				h.run(1100 * ms)
+				for _, n := range h.links[:hearing] {
+					h.hearsReturningOrigin(n, take, ahead, lacks)
+				}
+				cue := phone.Cue{Take: rightTake, At: 27*plan.SegmentTime + time.Second}
+				h.seek(cue)
+				for _, stopped := range []bool{true, false} { // the footage takes a moment to come from its origin
+					h.links[0].origin.Stopped, h.links[1].origin.Stopped = stopped, stopped
+					h.run(150 * ms)
+				}
+				h.run(3 * time.Second)
+				if shown, _ := h.firstShown(); shown != cue.At || h.longestStall() > 200*ms {
+					t.Errorf("%s, is %d ahead, and %d links hear it: %s", name, ahead, hearing, h.story())
+				}
+			}
+		}
+	}
+}
+
+func TestBugASeekIsNotMovedByALinkThatHearsOnlyTheOriginWithTheGap(t *testing.T) {
+	t.Parallel()
+	whole, gapped := live(rightTake, 0, 0), live(rightTake, 0, 0)
+	gapped.Lost = []int{26, 27, 28}
+	h := newHall(t, 2, whole)
+	h.start(h.links[0], gapped)
+	h.links[1].delay = 60 * ms
+	h.run(time.Second)
+	cue := phone.Cue{Take: rightTake, At: 27 * plan.SegmentTime}
+	h.seek(cue)
+	h.run(3 * time.Second)
+	if shown, _ := h.firstShown(); shown != cue.At {
+		t.Error(h.story())
+	}
+}
+
+// The origin that had the footage has gone, and only its statement is left.
+func TestASeekWaitsOnlyASecondForFootageThatAnOriginOnceHeld(t *testing.T) {
+	t.Parallel()
+	take := live(rightTake, 0, 0)
+	h := newHall(t, 2, take)
+	h.run(time.Second)
+	take.Lost = []int{26, 27, 28}
+	h.run(2 * time.Second)
+	h.seek(phone.Cue{Take: rightTake, At: 26 * plan.SegmentTime})
+	if h.run(3 * time.Second); h.startedIn() > 1200*ms || h.played[0].Ref.Seq != 29 {
+		t.Error(h.story())
+	}
+}
