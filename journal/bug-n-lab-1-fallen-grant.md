@@ -1,4 +1,4 @@
-# N-lab-1: a phone went on with a segment that its fallen grant could not bring
+# N-lab-1: a phone goes on with a segment that its fallen grant could not bring
 
 ## How it showed
 
@@ -9,15 +9,23 @@
 In the three that were traced, it was the same early fan, in a hall that was filling. It chose 7 Mbit/s, and within 1.5 s its grant had fallen to 2.4. A phone chose again only once a part was late.
 The full links kept up for a while, so none was late until the segment was playing and could not begin again. The fan then stalled for half a second, and left the rest of the segment.
 
-## Fix
+## What was tried
 
-A phone also chooses again when its next segment takes half as much again as its grant, no link of its split has room for that rung, and no more than the first part has come (`overreaches`, in `viewing.go`).
-Doing so later in a segment was tried: it mended fewer networks, and wasted more under loss.
+The phone also chose again when its next segment took half as much again as its grant, no link of its split had room for that rung, and no more than the first part had come.
+With that the evening held on all of 64 networks, and the longest wait was 0.88 s. Doing so later in a segment mended fewer networks, and wasted more under loss.
 
 ## Cost
 
-At most a key frame's bytes are thrown away. A grant that falls once a segment is playing can still stall it.
+It was undone for its cost on ordinary evenings. These are means of eight of each, with 225 seats.
+
+| | Covered wait p99, s | Waste | Quality |
+|---|---|---|---|
+| `herd` | 0.117 | 0.32% | 0.865 |
+| `herd`, with the mend | 0.135 | 0.37% | 0.868 |
+| `match-night` | 0.246 | 0.65% | 0.835 |
+| `match-night`, with the mend | 0.233 | 0.74% | 0.839 |
 
 ## Tests
 
-`TestBugASegmentThatAFallenGrantCannotBringBeginsAgain`. The evening of jitter now plays four networks with its limits unchanged, and held on all of 64 (`go test ./lab/sim -run Jitter -networks 64`). The longest wait was 0.88 s.
+`TestBugASegmentThatAFallenGrantCannotBringBeginsAgain`, marked. The evening of jitter now plays four networks with its limits unchanged. Without the mend it still fails on 1 of 48
+(`go test ./lab/sim -run Jitter -networks 48`), so a change that draws the networks afresh can make it fail.

@@ -15,9 +15,9 @@ While it has picture in hand, a phone begins again only if that saves at least w
 
 ## Cost
 
-None that stood out of the noise. With [N-lab-1](bug-n-lab-1-fallen-grant.md), 10 of 150 small wild nights broke promise 5, as 10 did before. Steady waits went from 14 to 13, and needless low segments from 26 to 19.
-The margin stays thin: the evening wastes 4.05% on average, where it wasted 4.19%.
+None that stood out of the noise. Over eight evenings of 225 seats each, the slowest 1% waited 0.117 s in `herd` against 0.126, and 0.246 s on match night against 0.229. Their waste did not rise.
+The margin stays thin: the lossy evening wastes 3.9% on average, where it wasted 4.2%.
 
 ## Tests
 
-`TestBugASegmentThatIsHalfInHandIsNotThrownAwayToSaveLess`. The lossy evening now plays four networks with its limits unchanged, and held on all of 64, with 4.8% and 1.42 s at most.
+`TestBugASegmentThatIsHalfInHandIsNotThrownAwayToSaveLess`. The lossy evening now plays four networks with its limits unchanged, and held on all of 48, with 4.6% and 1.48 s at most.

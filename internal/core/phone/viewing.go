@@ -195,23 +195,6 @@ func (v *viewing) idles(now time.Duration, ps *paths) bool {
 	})
 }
 
-// overreaches tells whether the next segment has hardly begun to come, and takes far more than a grant that has since fallen, from links
-// that have no room for it. They keep up for a while, so no part of it would be late until it was playing and could not begin again.
-func (v *viewing) overreaches(now time.Duration, ps *paths) bool {
-	g := ps.granted(now).Grant
-	if len(v.segments) == 0 || v.next.Index() > 0 || v.segments[0].Rung <= g.Rung || v.segments[0].parts[1].Have != 0 {
-		return false
-	}
-	s, shares := v.segments[0], plan.Kbps(0)
-	for _, a := range ps.all {
-		if a.grade != down && g.On(a.Link) > 0 && a.status.Ceiling >= proto.CeilingAt(s.Rung) {
-			return false
-		}
-		shares += g.On(a.Link)
-	}
-	return shares > 0 && v.needs(s.bitrate) > shares*3/2
-}
-
 // set begins the segment at a place in segments, or begins it again, and returns the bytes that are dropped.
 func (v *viewing) set(i int, choice Choice) (dropped int) {
 	if v.feed.Take == 0 {

@@ -167,7 +167,7 @@ export class Phone {
       this.follow(c);
       this.play(c);
       const rescuer = new Rescuer(c, v, paths);
-      if (rescuer.rescue() || v.undealt || v.overreaches(now, paths)) this.chooseAgain(now);
+      if (rescuer.rescue() || v.undealt) this.chooseAgain(now);
       if (
         v.wantsAnother(c, paths) &&
         ((paths.best < Grade.Down && paths.granted(now).plan.epoch !== 0) ||
@@ -279,8 +279,8 @@ export class Phone {
     const v = this.viewing;
     v.segments.forEach((segment, i) => {
       const fresh = this.choose(now);
-      const spare = i === 0 && v.overreaches(now, this.paths) ? 0 : v.inHand(now);
-      if (v.start(i) < v.next || !better(fresh, segment, v.plays(now, v.start(i)) - now, spare, this.paths)) return;
+      if (v.start(i) < v.next || !better(fresh, segment, v.plays(now, v.start(i)) - now, v.inHand(now), this.paths))
+        return;
       v.set(i, fresh);
       this.paths.outdate();
     });

@@ -22,7 +22,7 @@ import { type Position, indexOf, positionOf, seqOf } from "../media";
 import { type Duration, type Kbps, div, shareOn, stretch } from "../plan";
 import type { Clock } from "./clock";
 import { NO_FEED, filmedAt } from "./feed";
-import { ONE_RUNG, type Path, type Paths } from "./paths";
+import type { Path, Paths } from "./paths";
 import { Playhead } from "./playhead";
 import { type Choice, type Fetch, type Segment } from "./segment";
 import { Takes } from "./takes";
@@ -138,18 +138,6 @@ export class Viewing extends Playhead {
     const most = Math.max(div(this.lost, PART_TIME), unearned);
     const parts = Math.min(div(behind - aim, PART_TIME) + 1, most, PARTS - 1);
     [this.cut, this.lost] = [end - parts, this.lost - parts * PART_TIME];
-  }
-
-  /** Whether the next segment has hardly begun to come, and takes far more than a fallen grant, from links with no room for it. */
-  overreaches(now: Duration, paths: Paths): boolean {
-    const [s, { grant }] = [this.segments.at(0), paths.granted(now)];
-    if (!s || indexOf(this.next) > 0 || s.rung <= grant.rung || s.parts[1].have !== 0) return false;
-    let shares = 0;
-    for (const a of paths.all) {
-      if (a.grade !== Grade.Down && shareOn(grant, a.link) > 0 && a.status.ceiling >= ONE_RUNG * s.rung) return false;
-      shares += shareOn(grant, a.link);
-    }
-    return shares > 0 && this.needs(s.choice.bitrate) > div(shares * 3, 2);
   }
 
   private idles(now: Duration, paths: Paths): boolean {
