@@ -58,3 +58,6 @@ rung](bug-n-supply-5-busy-link-stays-at-the-lowest-rung.md), and [a stock player
 
 A link says that it is overloaded after a single stop too. That puts off only the hang-up, and costs no stall if the link then hangs: `TestALinkThatHangsJustAfterAStopCostsNoStall`.
 The two new lies had changed what the random liars' seeds draw. Those draw as they did again, and a second test adds one of the new lies to each.
+
+With those mends, a drill like the ones above had 32 long stalls in the last 12 s and no new epoch, and all played 2 s after it. The simulated hall failed 4 of 80 runs on 40 network seeds, all
+on the smaller share of a core, and as many without the mends. In two, 53 of 60 fans waited. In one a fan lost its place a second too late, and in one the epoch changed.

@@ -42,3 +42,7 @@ A fan whose links hear no origin for 1.5 s takes the lowest rung from then on, a
 ## Tests
 
 `TestBugAPhoneWaitsOutALossOfTheOriginsAtTheLowestRung` and `TestBugALinkThatIsStillCutOffIsGrantedNoMoreThanThoseThatCatchUp`, both in virtual time.
+
+## Attacked
+
+An independent review read the change, and saw both tests fail without it. It did not repeat the drill.

@@ -15,6 +15,7 @@ before it plans, for longer after a longer silence, and each standby that took o
 ## What was tried
 
 Only F-O's mends. Fans who wait cannot report much less often, since the controller forgets a report after 3 s. That, and the 4 s between statuses, would have to grow with the overload.
+Statuses every 12 s are not enough alone: 24 of 30 simulated squeezes, to between 0.003 and 0.005 cores, failed with them, and 26 without.
 
 ## Cost
 

@@ -18,7 +18,9 @@ once for each stored plan (`allowForSilence`).
 
 ## Cost
 
-An overloaded link still tells late of a leader that is cut from it: after 1.2 s with ticks that are 10 ms late, and 4.7 s with ticks of 100 ms. Links that are silent again and again may cost an epoch.
+An overloaded link still tells late of a leader that is cut from it: after 1.2 s with ticks that are 10 ms late, and 4.7 s with ticks of 100 ms.
+
+Severe overload costs more epochs: 11 in 110 simulated squeezes, against 3 before. A drill of 750 seats on 0.28 cores had none.
 
 ## Tests
 

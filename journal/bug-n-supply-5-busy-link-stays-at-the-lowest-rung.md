@@ -30,7 +30,7 @@ A machine that wakes a link over 8 ms late, for whatever reason, also keeps it a
 
 ## Cost
 
-None was seen.
+None was seen. Drills of 750 seats on 0.48 and on 0.7 cores, one each before and after, stalled alike.
 
 ## Tests
 
