@@ -25,3 +25,11 @@ That evening is worse.
 ## Attacked
 
 An independent review confirmed that wild night 232 had become worse on each of six networks, and [N-meter-1](bug-n-meter-1-wire-slow-from-the-start.md) takes that back. Wild nights 884 and 347 still hold. A later run had 2 to 11 steady waits on each of the four networks of the marked test.
+
+## What was tried for the rest
+
+[N-meter-2](bug-n-meter-2-slow-wire-far-paths.md) judges probes by less of the jitter, and measures a slow wire for four round trips. Wild night 232 went from about 8 steady waits a network to about 1.
+With every sag told to its link, it still broke on two networks of four, so not all of that is the meter's.
+
+Two errors are left. A link with about seven viewers, whose paths never rest, has too few probes to see its sag. And bunched acknowledgements can raise a slow wire's estimate by half, which is taken back late.
+Discounting bursts by the jitter, smaller rises, and a lower bar for a jam on a wire known to be slow each gave 6 to 13 steady waits on five networks, against 2.

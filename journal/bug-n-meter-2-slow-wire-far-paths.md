@@ -1,32 +1,56 @@
-# N-meter-2: a wire that is slow from the start is still seen late, or never, where paths are far
+# N-meter-2: a wire that is slow from the start was seen late, or never, where paths were far
 
 ## How it showed
 
-The hall of [N-meter-1](bug-n-meter-1-wire-slow-from-the-start.md), with 38 ms of delay, no signal readings and eight arrivals a second, has 5 to 9 steady waits on each of four networks.
-It has none if the links are told what their wires carry.
+The hall of [N-meter-1](bug-n-meter-1-wire-slow-from-the-start.md), with 38 ms of delay, no signal readings and eight arrivals a second, had 5 to 9 steady waits on each of four networks.
+It had none if the links are told what their wires carry.
+
+The first mends of the meter had made it worse: over six networks, from 2 steady waits to 37. They had also lengthened the waits as wires sag, most under jitter.
 
 ## Cause
 
-It is N-meter-1's, as far as it was traced: the link takes the wire's queue for slow paths. Since [F-2](bug-f-2-weak-phones-jam.md) it then also says that it is idle.
+Traced against the simulated wire, there were three.
 
-## What was tried
+- A probe was judged by its path's usual round trip, which was learnt while the wire was not suspected. A queue that grew slowly became usual, and with 400 ms of it all probes passed.
+- Probes could lower the estimate only if the paths also seemed to want half as much again as the wire delivered. Far paths that have been measured at their share never do.
+- The bound on the bytes in flight was one and a half usual round trips, so it grew with jitter, and with that queue.
 
-It is open. Counting a path in the slack while the wire's probes wait cured the first hall below, and left the others about as bad or worse. It was left out.
+## Fix
+
+The signal is that a queue at the wire delays nearly every probe, even those that jitter spares.
+
+- A probe is due halfway from the least round trip to the usual one, so a queue cannot hide by becoming usual. The wire is jammed when three viewers in four have waited, where it was three probes in ten.
+- A jammed wire is full, whatever the paths seem to want, if the round trips bear that out. A probe with hardly anybody ahead of it cannot jam it.
+- The bound is the usual round trip and half of the least, and gives way to probes that pass.
+- A deep fall with no gap in the arrivals is no stop, and is announced at once.
+
+These were built, measured and left out:
+
+| Trial | Result |
+|---|---|
+| No check of the round trips | An idle link with ten fans under 96 ms of jitter believed a sixth of its wire on most networks |
+| Counting probes with nobody ahead | Wild night 113, of weak paths, had 65 steady waits on three networks, against 3 |
+| A bound that grows for as long as probes pass | Sags under 60 ms of jitter waited 1.9 s, against 0.3 |
+| Statuses as probes; a longer rest before a probe counts; keeping back more after a fall; a status as soon as the ceiling falls | No gain beyond the noise |
 
 ## Cost
 
-**The mends of the meter have made some such halls worse.** These are simulated, and summed over six networks each. Each cell has the steady waits, and then all waits of over a second.
+All are simulated halls of 48 to 225 fans, with round trips of 6 to 120 ms and up to 90 ms of jitter. The wait is the mean of each run's covered p99.
 
-| Delay, arrivals a second | Before the mends | Now | Now, without F-2 | With what was tried |
-|---|---|---|---|---|
-| 15 ms, 8 | 5, 144 | 16, 48 | 0, 14 | 0, 16 |
-| 25 ms, 8 | 0, 155 | 18, 92 | 15, 77 | 25, 99 |
-| 38 ms, 25 | 5, 198 | 39, 41 | 48, 50 | 39, 41 |
-| 38 ms, 8 | 2, 165 | 37, 195 | 9, 146 | 24, 206 |
-| The same, with signal readings | 2, 189 | 7, 320 | 1, 175 | 15, 254 |
+| Evenings | Runs | Steady waits before | After | Wait before, s | After | Quality before | After |
+|---|---|---|---|---|---|---|---|
+| A wire that is slow from the start | 36 | 31 | 1 | 3.38 | 1.46 | 0.869 | 0.884 |
+| Two wires sag | 28 | 1 | 0 | 0.63 | 0.66 | 0.874 | 0.864 |
+| Four wires of six sag to a third | 5 | 0 | 0 | 0.23 | 0.29 | 0.832 | 0.834 |
+| Four sag under 60 ms of jitter | 5 | 0 | 0 | 0.38 | 0.34 | 0.819 | 0.815 |
+| All six sag mildly | 5 | 0 | 0 | 0.20 | 0.26 | 0.836 | 0.841 |
+| The crowd stands up | 20 | 0 | 0 | 0.65 | 0.56 | 0.830 | 0.832 |
+| Two wires of three fail and heal | 8 | 0 | 0 | 1.36 | 1.57 | 0.760 | 0.759 |
+| No fault | 12 | 0 | 0 | 0.24 | 0.30 | 0.836 | 0.830 |
 
-F-2 is kept, since the evening that it mends had 134 steady waits.
+The tighter bound leaves a few percent of a slow wire unused under jitter. With a round trip of 120 ms and 0.5% loss, about one network in four still has one steady wait.
+On wild night 61 a link restarts beside 90 very weak paths, and takes its wire for slow for some seconds. Steady breaches there are as few as before, but long stalls are about twice as many.
 
 ## Tests
 
-`TestBugAWireThatIsSlowFromTheStartIsSeenOverFarPaths`, which is marked as expected to fail.
+`TestBugAWireThatIsSlowFromTheStartIsSeenOverFarPaths`, `TestBugProbesShowAFullWireWhereRoundTripsBearThemOut`, `TestBugProbesWithNobodyAheadDoNotJamAWire` and `TestBugOthersHearOfADeepSagAsSoonAsItIsMeasured`.

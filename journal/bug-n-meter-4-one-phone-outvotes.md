@@ -1,4 +1,4 @@
-# N-meter-4: one phone can still outvote the probes of neighbours who rest seldom
+# N-meter-4: one phone could still outvote the probes of neighbours who rest seldom
 
 ## How it showed
 
@@ -9,14 +9,15 @@ In a test of the meter alone, one path in twenty acknowledges late and rests oft
 [N-meter-1](bug-n-meter-1-wire-slow-from-the-start.md) gives a path one verdict in 125 ms, which is still sixteen times as many as the others have.
 A wire that seems jammed loses the guard of [F-A](bug-f-a-standing-crowd.md), and one that was slow is not tried higher while it is idle. The verdicts alone lower no estimate.
 
-## What was tried
+## Fix
 
-It is open, and no fix was built. Counting each viewer once, by its last verdict, should mend it, but changes how soon every sag is seen. What it costs fans was not measured.
+The wire keeps one verdict for each viewer, whatever its connections, and a new one replaces the last. It goes by the last twelve viewers, or four times as many as may be lying.
+Three in four of those must have waited, so liars cannot jam it. To clear it they need an honest probe that passes.
 
 ## Cost
 
-None.
+Each verdict searches a list of a third of the link's viewers. It was measured together with [N-meter-2](bug-n-meter-2-slow-wire-far-paths.md).
 
 ## Tests
 
-`TestBugOnePhoneCannotOutvoteOthersThatRestOnceASegment`, which is marked as expected to fail.
+`TestBugOnePhoneCannotOutvoteOthersThatRestOnceASegment` and `TestBugAFewPhonesCannotOutvoteTheOthersProbes`.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
+	"github.com/kestrel-fabric/kestrel/lab/scenario"
 	"github.com/kestrel-fabric/kestrel/lab/scenario/evening"
 )
 
@@ -54,31 +55,29 @@ func TestBugVeryWeakPathsAreNotHandedSecondsOfBytes(t *testing.T) {
 	wildNight(t, 5098).alwaysHolds(t)
 }
 
-// Links of about 22 Mbit/s sag silently, under 99 ms of jitter. They blame their paths.
+// Links of about 22 Mbit/s sag silently, under 99 ms of jitter.
 func TestBugASmallLinkUnderJitterSeesItsWireSag(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "F-5") {
 		return
 	}
 	h := wildNight(t, 232)
-	for seed := range uint64(4) { // about one network in six holds by chance
+	for seed := range uint64(4) { // about one network in three holds by chance
 		h.holds(t, seed+1)
 	}
 }
 
-// Both wires carry under a third of what the links are told, from the start. The paths are far, and no phone can read its signal.
-func TestBugAWireThatIsSlowFromTheStartIsSeenOverFarPaths(t *testing.T) {
+// Ten fans have paths of 28 Mbit/s to an idle link. Up to 90 ms are added to each round trip of 20 ms, and the paths deliver a few Mbit/s.
+func TestBugStrongPathsAreUsedInFullUnderLongJitter(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-meter-2") {
+	if knownbug.Fails(t, "N-meter-5") {
 		return
 	}
-	h := slowFromTheStart(38, 0)
-	for i := range h.Viewers { // eight come in a second
-		h.Events[len(h.Links)+i].AtS = 0.5 + float64(i)/8
+	h := newHall(30, scenario.Link{ID: "L0", Kbps: 600_000, DelayMs: 10, JitterMs: 90, LossPercent: 0.5})
+	for range 10 {
+		h.seat(scenario.Paths{"L0": 28_000}, 1)
 	}
-	for seed := range uint64(4) {
-		h.holds(t, seed+1)
-	}
+	h.alwaysHolds(t)
 }
 
 // Paths fade and heal under long jitter, which a link takes for a backlog. So it finds their rates again only step by step.

@@ -94,6 +94,18 @@ func TestBugAWireThatIsSlowFromTheStartIsSeen(t *testing.T) {
 	slowFromTheStart(15, 1).alwaysHolds(t)
 }
 
+// Both wires carry under a third of what the links are told, from the start. The paths are far, and no phone can read its signal.
+func TestBugAWireThatIsSlowFromTheStartIsSeenOverFarPaths(t *testing.T) {
+	t.Parallel()
+	h := slowFromTheStart(38, 0)
+	for i := range h.Viewers { // eight come in a second
+		h.Events[len(h.Links)+i].AtS = 0.5 + float64(i)/8
+	}
+	for seed := range uint64(4) {
+		h.holds(t, seed+1)
+	}
+}
+
 func slowFromTheStart(delayMs, signalFactor float64) hall {
 	h := newHall(36, scenario.Link{ID: "L0", Kbps: 80_000, DelayMs: delayMs, JitterMs: 5}, scenario.Link{ID: "L1", Kbps: 80_000, DelayMs: delayMs, JitterMs: 5})
 	for _, l := range h.Links {

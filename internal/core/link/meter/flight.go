@@ -9,11 +9,11 @@ import (
 // flight sums up the paths that have bytes on their way. It is counted afresh at each tick.
 type flight struct {
 	// These are of the paths that are moving. Bytes beyond what a path's own rate explains wait for that path, and are left out.
-	bytes, paths           int
-	roundTrips, queueTimes time.Duration
-	// wanted is what all would deliver if the wire were no limit, and waiting is how many they are. The last probe was held up on so many of them.
-	wanted          plan.Kbps
-	waiting, heldUp int
+	bytes, paths                       int
+	roundTrips, leastTrips, queueTimes time.Duration
+	// wanted is what all would deliver if the wire were no limit, and waiting is how many they are.
+	wanted  plan.Kbps
+	waiting int
 }
 
 // Recount starts the count of a tick.
@@ -26,19 +26,12 @@ func (w *Wire) Count(p *Path) {
 	if r.Choked || r.Pending() == 0 {
 		return
 	}
-	roundTrip := max(p.roundTrip(), p.usualRTT-unsentTime/2) // by a shorter one the link would only measure its own bound
-	freeTrip := roundTrip
-	if w.probes.jammed() { // the usual one may have some of the wire's queue in it
-		freeTrip = p.roundTrip()
-	}
-	rate := plan.RateOf(r.Pending(), freeTrip+p.kbps.Time(r.Pending()))
+	roundTrip := max(r.LeastRTT, p.usualRTT-unsentTime/2) // by a shorter one the link would only measure its own bound
+	rate := plan.RateOf(r.Pending(), roundTrip+p.kbps.Time(r.Pending()))
 	f.wanted, f.waiting = f.wanted+min(rate, r.windowKbps(), w.carried/4), f.waiting+1
-	if p.waited {
-		f.heldUp++
-	}
 	if p.flowing() {
 		f.bytes, f.paths = f.bytes+min(r.Pending(), p.kbps.Bytes(2*(roundTrip+unsentTime))), f.paths+1
-		f.roundTrips, f.queueTimes = f.roundTrips+roundTrip, f.queueTimes+r.RTT-r.LeastRTT
+		f.roundTrips, f.leastTrips, f.queueTimes = f.roundTrips+roundTrip, f.leastTrips+r.LeastRTT, f.queueTimes+r.RTT-r.LeastRTT
 	}
 }
 
@@ -60,8 +53,26 @@ func (w *Wire) queueTime() time.Duration {
 	}
 }
 
-// full tells whether more is in flight than a wire of some rate should have: a round trip and a half, and a little for late polls
-// and ticks.
-func (f *flight) full(kbps plan.Kbps, late time.Duration) bool {
-	return f.bytes >= kbps.Bytes(f.roundTrips*3/2/time.Duration(max(1, f.paths))+2*unsentTime+late)
+// queued tells whether packets wait in queues for far longer than jitter explains.
+func (f *flight) queued() bool {
+	return f.queueTime() > (f.roundTrips-f.leastTrips)*3/2/time.Duration(max(1, f.paths))+2*unsentTime
+}
+
+// roundTrip is the usual one, on average.
+func (f *flight) roundTrip() time.Duration { return f.roundTrips / time.Duration(max(1, f.paths)) }
+
+// bounded tells whether a slow wire has all in flight that it should. That is the usual round trip, half of the least so that a rise shows,
+// and a little for late polls and ticks. Any more would stand in a queue, ahead of pieces that are needed sooner.
+//
+// A bound that is too low would be measured in place of the wire, and confirm itself. So it gives way to probes that pass: by a quarter
+// once buffers have had time to recover from the fall, and wholly if the bytes stand in queues that can only be the paths' own.
+func (w *Wire) bounded() bool {
+	f, kbps := &w.flight, w.carried
+	switch clear := w.probes.clear(); {
+	case !w.slow() || w.thrifty || clear && f.queueTime() > longQueue*3/2:
+		return false
+	case clear && w.tickedAt >= w.wholeAt+2*plan.SegmentTime:
+		kbps += kbps / 4
+	}
+	return f.bytes >= kbps.Bytes(f.roundTrip()+f.leastTrips/time.Duration(max(1, 2*f.paths))+2*unsentTime+w.Late())
 }

@@ -312,3 +312,13 @@ func TestAFewFalseSignalsAreNotTheWire(t *testing.T) {
 		within(t, "the wire", b.wire.carried, 298_000, 300_000)
 	}
 }
+
+// Bytes never stop arriving, so there is no stop to wait out.
+func TestBugOthersHearOfADeepSagAsSoonAsItIsMeasured(t *testing.T) {
+	b := newBench()
+	b.run(time.Second)
+	for b.wireKbps = 60_000; b.wire.carried > 100_000; {
+		b.run(2 * ms)
+	}
+	within(t, "what is offered", b.wire.Kbps(), 50_000, 100_000)
+}

@@ -77,9 +77,8 @@ type Path struct {
 	// usualRTT is a mean over the times when neither path nor wire had a backlog. Under jitter it is far longer than calmRTT.
 	usualRTT time.Duration
 	probeDue time.Duration // 0 unless its first bytes after a rest are on their way
-	// waited is the verdict of its last probe. The wire hears of no other before nextVerdict.
-	waited      bool
-	nextVerdict time.Duration
+	alone    bool          // few other paths had any when that probe began
+	voter    int           // names its viewer among the wire's probes
 	sampler
 	progress  time.Duration // when bytes last arrived, or there were none to arrive
 	restarted time.Duration
@@ -87,6 +86,10 @@ type Path struct {
 
 // Signal takes the rate that the phone's radio reports, zero if none, as a first guess. A change voids the measurement.
 func (p *Path) Signal(now time.Duration, kbps plan.Kbps) {
+	if p.voter == 0 {
+		p.Wire.probes.voters++
+		p.voter = p.Wire.probes.voters
+	}
 	guess := plan.Guess
 	if kbps > 0 {
 		guess = min(max(kbps.Payload(), floorKbps), trustedKbps)
@@ -116,6 +119,7 @@ func (p *Path) Measured() plan.Kbps {
 // Resume takes over what an earlier connection has shown of the same path. A path that has faded is often the reason why
 // a phone dials again, and its first guess would choke it again.
 func (p *Path) Resume(earlier *Path) {
+	p.voter = earlier.voter
 	p.guess, p.kbps, p.lastSample, p.measured = earlier.guess, earlier.kbps, earlier.lastSample, earlier.measured
 	p.mostKbps, p.retryAt = earlier.mostKbps, earlier.retryAt
 }
@@ -209,8 +213,7 @@ func (p *Path) NextPoll() time.Duration {
 // Polled takes in a reading, and tells the wire what it has carried since the last.
 func (p *Path) Polled(now time.Duration, r Reading) {
 	arrived := max(0, p.Pending()-r.Pending())
-	p.Wire.pend(-arrived)
-	p.Wire.trickle += arrived
+	p.Wire.arrived(now, arrived)
 	if p.read { // a stock player's connection has a history
 		p.Wire.Overhead(Cost(max(0, r.Resent-p.reading.Resent)))
 	}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 func TestProbesClearAWireButNotOfWhatItWasFoundToCarry(t *testing.T) {
@@ -13,9 +12,9 @@ func TestProbesClearAWireButNotOfWhatItWasFoundToCarry(t *testing.T) {
 	var now time.Duration
 	measure := func(kbps plan.Kbps, probesWait bool) plan.Kbps {
 		now += measureTime
-		w.probes.now, w.delivered = now, kbps.Bytes(measureTime)
-		for range 2 * probeMemory {
-			w.probes.add(probesWait)
+		w.delivered = kbps.Bytes(measureTime)
+		for voter := range leastVoters {
+			w.probes.add(verdict{voter, now, probesWait})
 		}
 		w.measure(now, true)
 		return w.carried
@@ -34,9 +33,6 @@ func TestBugAFewPhonesCannotOutvoteTheOthersProbes(t *testing.T) {
 
 // The others fetch a segment at a time, as for a replay, and so probe a tenth as often.
 func TestBugOnePhoneCannotOutvoteOthersThatRestOnceASegment(t *testing.T) {
-	if knownbug.Fails(t, "N-meter-4") {
-		return
-	}
 	outvote(t, 100)
 }
 
@@ -50,6 +46,7 @@ func outvote(t *testing.T, every int) {
 		paths[i].Signal(0, 20_000)
 		paths[i].Polled(0, idle)
 	}
+	w.flight.waiting = len(paths) // or no wait would count
 	late := idle
 	late.InFlight = leastProbeBytes
 	jams := 0
@@ -71,5 +68,39 @@ func outvote(t *testing.T, every int) {
 	}
 	if jams > 0 {
 		t.Errorf("the wire seemed jammed at %d moments of 500", jams)
+	}
+}
+
+// Eight paths deliver a tenth of what the wire is said to carry, and want no more. All their probes have waited.
+func TestBugProbesShowAFullWireWhereRoundTripsBearThemOut(t *testing.T) {
+	for _, c := range []struct {
+		usual, rtt time.Duration
+		full       bool
+	}{{usual: 10 * ms, rtt: 90 * ms, full: true}, {usual: 70 * ms, rtt: 90 * ms}} {
+		w := NewWire(0, 180_000)
+		w.recent = plan.Kbps(18_000).Bytes(measureTime / 2)
+		for voter := range 8 {
+			w.probes.add(verdict{voter: voter, waited: true})
+			w.Count(&Path{Wire: w, kbps: 2000, usualRTT: c.usual, reading: Reading{InFlight: 20_000, RTT: c.rtt, LeastRTT: 10 * ms}})
+		}
+		if w.End(0, false, 0); w.crowded != c.full {
+			t.Errorf("with round trips of %v that are usually %v, crowded is %v", c.rtt, c.usual, w.crowded)
+		}
+	}
+}
+
+// The first fans of the evening come one by one, and the second packet of each waits for its own weak path.
+func TestBugProbesWithNobodyAheadDoNotJamAWire(t *testing.T) {
+	w := NewWire(0, 180_000)
+	for i := range 8 {
+		now, p := time.Duration(i)*100*ms, Path{Wire: w}
+		w.Begin(now, now)
+		p.Signal(now, 0)
+		p.Polled(now, Reading{RTT: 2 * ms, LeastRTT: 2 * ms})
+		p.Wrote(now, leastProbeBytes)
+		p.Polled(now+30*ms, Reading{InFlight: leastProbeBytes, RTT: 2 * ms, LeastRTT: 2 * ms})
+	}
+	if w.probes.jammed() {
+		t.Error("the wire seems jammed")
 	}
 }

@@ -9,8 +9,10 @@ import (
 const (
 	// burstTime is how much of the wire's time may be written at once, to make up for a late tick.
 	burstTime = 10 * time.Millisecond
-	// measureTime is the length of one measurement. It holds some round trips, and dozens of polls.
+	// measureTime is the least length of one measurement. It holds dozens of polls.
 	measureTime = 200 * time.Millisecond
+	// A wire on which nothing arrives for gapTime may have stopped.
+	gapTime = measureTime / 4
 	// A busy link that delivers keepUpPercent of its pace is keeping up.
 	keepUpPercent = 97
 	// stopTime is the longest stop of the network that the plan does not hear of.
@@ -32,7 +34,7 @@ const AckCost = headerBytes
 // than it can, and yet it delivers less than its pace. What it delivers then is what it carries.
 //
 // One weak or lossy path cannot cause that, since what its socket does not take goes to the next in the queue. Many at once can, so the
-// estimate does not fall while probes pass (probe.go).
+// estimate does not fall while probes pass (probe.go). While they wait the wire is full, however little the paths seem to want.
 //
 // A slow wire would in the same way draw in every path, and a tap would get only an equal share of it. So on a slow wire the link also bounds
 // the bytes in flight. That bound is over what the wire can hold, so the link sees at once when it is fast again.
@@ -47,8 +49,8 @@ type Wire struct {
 
 	tickedAt time.Duration
 	recent   int // bytes delivered in about the last half of a measureTime
-	// crowded says that the paths in use could fill the wire, and take twice what it delivers, or somewhat more than it delivers
-	// while their probes wait. Their own rates cannot be seen then.
+	// crowded says that the wire is jammed, or that the paths in use could fill it, and take twice what it delivers. Their own rates
+	// cannot be seen then.
 	crowded, busy bool
 
 	from       time.Duration // when the running measurement began
@@ -59,6 +61,8 @@ type Wire struct {
 	// The wire was last whole at wholeAt. trickle is the bytes that have arrived since, but for those that were on their way then.
 	wholeAt time.Duration
 	trickle int
+	// Bytes last arrived, or none were on their way, at flowedAt. It was last in a gap at stoppedAt.
+	flowedAt, stoppedAt time.Duration
 	// passing says that the last measurement was of a dead wire or of a lack of processor time, and so of no rate that lasts.
 	passing bool
 	// announced follows carried, which is the estimate. They last agreed, or the link was not busy, at announcedAt.
@@ -105,7 +109,7 @@ func (w *Wire) Declarable() plan.Kbps {
 // Begin starts a tick, which was due at due.
 func (w *Wire) Begin(now, due time.Duration) {
 	wasThrifty := w.thrifty
-	w.probes.now = now
+	w.probes.forget(now)
 	if !w.slow() {
 		w.wholeAt = now
 	}
@@ -128,7 +132,7 @@ func (w *Wire) Begin(now, due time.Duration) {
 
 // Open tells whether the link may write more video in this tick.
 func (w *Wire) Open() bool {
-	return min(w.tokens, w.tickBytes) > 0 && !(w.slow() && !w.thrifty && w.flight.full(w.carried, w.Late()))
+	return min(w.tokens, w.tickBytes) > 0 && !w.bounded()
 }
 
 // MostBytes is the longest write that keeps the pace smooth.
@@ -152,26 +156,38 @@ func (w *Wire) Overhead(cost int) {
 // which includes the headers of short packets, less these.
 func (w *Wire) pend(more int) { w.deliver(-more * (packetBytes + headerBytes) / packetBytes) }
 
+// arrived takes in the bytes that a poll has found to have arrived.
+func (w *Wire) arrived(now time.Duration, bytes int) {
+	w.pend(-bytes)
+	if bytes > 0 {
+		w.trickle, w.flowedAt = w.trickle+bytes, now
+	}
+}
+
 // End ends a tick. held says that the link had to leave bytes unwritten for which a socket had room. So many viewers may be
 // slow on purpose, and cannot show that the wire is.
 func (w *Wire) End(now time.Duration, held bool, liars int) {
 	f := &w.flight
+	if f.waiting == 0 {
+		w.flowedAt = now
+	} else if now > w.flowedAt+gapTime {
+		w.stoppedAt = now
+	}
+	w.probes.liars = liars
 	doubted := max(liars, LeastWitnesses)
 	witnesses := f.waiting - doubted
 	recent := plan.RateOf(w.recent, measureTime/2)
-	enough := max(w.carried, 2*recent)
 	// A slow wire that fills little by little is at first taken for slow paths, which then never seem to want all that it is said to carry.
-	if w.probes.jammed() && f.heldUp > doubted {
-		enough = recent * 3 / 2
-	}
-	w.crowded = witnesses > 0 && f.wanted*plan.Kbps(witnesses)/plan.Kbps(f.waiting) >= enough
+	// So probes alone may show it. Under long jitter a few often wait together by chance, so the round trips must bear them out.
+	jammed := w.probes.jammed() && w.probes.waited > doubted && f.queued()
+	w.crowded = witnesses > 0 && (jammed || f.wanted*plan.Kbps(witnesses)/plan.Kbps(f.waiting) >= max(w.carried, 2*recent))
 	w.busy = held || w.crowded && !w.thrifty
 	if !held {
 		w.backlog = 0
 	}
 	switch {
-	case w.busy && now >= w.from+measureTime+4*w.Late():
-		w.measure(now, witnesses > 0 && 2*f.wanted >= 3*recent || w.overloaded)
+	case w.busy && now >= w.from+w.span()+4*w.Late():
+		w.measure(now, witnesses > 0 && (jammed || 2*f.wanted >= 3*recent) || w.overloaded)
 	case w.slow() && !w.probes.jammed() && 2*recent > 3*w.carried: // a burst, too short to measure, has passed faster than it could have
 		w.carried = min(recent*3/2, w.pace)
 		w.announced, w.measuredAt = max(w.announced, w.carried), now
@@ -180,15 +196,23 @@ func (w *Wire) End(now time.Duration, held bool, liars int) {
 	}
 }
 
+// span is the length of a measurement. A fall must be seen at once. Once it has been announced, there is time for several round trips.
+func (w *Wire) span() time.Duration {
+	if w.slow() && w.announced == w.carried {
+		return max(measureTime, 4*w.flight.roundTrip())
+	}
+	return measureTime
+}
+
 // rest is called when not even a key frame has kept the link busy. That may be only because the plan and the phones have spared a slow
 // wire, so it tries just a little more. A wire that has shown no rate of its own is taken at its word again.
 func (w *Wire) rest(now time.Duration) {
 	switch {
 	case w.passing:
 		w.carried = w.pace
-	case w.probes.clear():
+	case w.probes.clear() && plan.RateOf(w.recent, measureTime/2) <= w.carried*3/4:
 		w.carried = min(w.carried*3/2, w.pace)
-	case !w.probes.jammed(): // hardly anybody uses it
+	case !w.probes.jammed(): // hardly anybody uses it, or it may be nearly full already
 		w.carried = min(w.carried*9/8+1, w.pace)
 	}
 	w.announced, w.measuredAt, w.passing = w.carried, now, false
@@ -220,8 +244,8 @@ func (w *Wire) measure(now time.Duration, witnessed bool) {
 		w.carried = kbps
 	}
 	// A deep fall may be a short stop of the network, and a plan that followed every one would give up rungs for seconds.
-	// So it waits until two measurements agree that bytes still flow, or it has lasted too long for a stop.
-	if 3*kbps >= 2*w.announced || alike(kbps, w.last) && kbps > 2*least || now >= w.announcedAt+stopTime+2*measureTime {
+	// So one that follows a gap waits until two measurements agree that bytes still flow, or it has lasted too long for a stop.
+	if now > w.stoppedAt+stopTime || 3*kbps >= 2*w.announced || alike(kbps, w.last) && kbps > 2*least || now >= w.announcedAt+stopTime+2*measureTime {
 		w.announced, w.announcedAt = w.carried, now
 	}
 	w.passing = w.thrifty || now > w.wholeAt+plan.Slot && plan.RateOf(w.trickle, now-w.wholeAt) < least/10
