@@ -1,4 +1,4 @@
-# N-lab-1: a phone goes on with a segment that its fallen grant could not bring
+# N-lab-1: a phone went on with a segment that its fallen grant could not bring
 
 ## How it showed
 
@@ -25,7 +25,11 @@ It was undone for its cost on ordinary evenings. These are means of eight of eac
 | `match-night` | 0.246 | 0.65% | 0.835 |
 | `match-night`, with the mend | 0.233 | 0.74% | 0.839 |
 
+## Fix
+
+The mend of [N-meter-6](bug-n-meter-6-lost-link-skips.md) covers it. That acts only once the buffer is draining, and the segment's end would be given up.
+
 ## Tests
 
-`TestBugASegmentThatAFallenGrantCannotBringBeginsAgain`, marked. The evening of jitter now plays four networks with its limits unchanged. Without the mend it still fails on 1 of 48
-(`go test ./lab/sim -run Jitter -networks 48`), so a change that draws the networks afresh can make it fail.
+`TestBugASegmentThatAFallenGrantCannotBringBeginsAgain`. The evening of jitter now plays four networks with its limits unchanged. With neither mend it failed on 1 of 48
+(`go test ./lab/sim -run Jitter -networks 48`).

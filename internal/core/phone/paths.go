@@ -256,6 +256,21 @@ func (ps *paths) peak() (kbps plan.Kbps) {
 	return kbps
 }
 
+// most is the best that a viewing can hope for: each path's peak, or else the rung that its link has room for, rounded up.
+func (ps *paths) most(needs func(bitrate plan.Kbps) plan.Kbps) (kbps plan.Kbps) {
+	ladder := ps.ladder()
+	for _, a := range ps.all {
+		switch room := plan.Rung((a.status.Ceiling + proto.CeilingAt(1) - 1) / proto.CeilingAt(1)); {
+		case a.grade == down:
+		case room < ladder.Top():
+			kbps += min(max(a.high, a.kbps()), needs(ladder[room]))
+		default:
+			kbps += max(a.high, a.kbps())
+		}
+	}
+	return max(1, kbps)
+}
+
 // dependable is what the phone can count on, with a grant and a picture of some weight. A link that is short of room has its own
 // ceiling for the phone's share, and little to give beyond that, however fast the path to it is.
 func (ps *paths) dependable(g plan.Grant, w *weight) (kbps plan.Kbps) {

@@ -84,7 +84,11 @@ func steady(now time.Duration, ps *paths, v *viewing, g plan.Grant, room plan.Ru
 	ladder, inHand, floor := ps.ladder(), v.inHand(now), g.Floor()
 	heavy := v.weight.of(ladder[floor]) > ladder[min(floor+1, ladder.Top())]
 	if stalled := v.stalls+v.stalled(now) >= leaveAfter; stalled || inHand < aim/2 {
-		for floor > 0 && (floor > room && (heavy || stalled) || v.needs(ladder[floor]) > ps.peak()) {
+		carried := ps.peak()
+		if inHand < aim/3 { // a fading path reads a little high, and there is nothing left to make up for that
+			carried = carried * 7 / 8
+		}
+		for floor > 0 && (floor > room && (heavy || stalled) || v.needs(ladder[floor]) > carried) {
 			floor--
 		}
 	}

@@ -62,8 +62,19 @@ func TestBugASmallLinkUnderJitterSeesItsWireSag(t *testing.T) {
 		return
 	}
 	h := wildNight(t, 232)
-	for seed := range uint64(4) { // about one network in three holds by chance
-		h.holds(t, seed+1)
+	for seed := uint64(1); seed <= 40 && !t.Failed(); seed++ { // up to half of the networks hold by chance
+		h.holds(t, seed)
+	}
+}
+
+// A link hangs, and is known to have only as the next segment begins to play. The other link then cannot bring the rest of that to all.
+func TestBugFansWhoseLinkHangsJustBeforeASegmentStallForUnderASecond(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "N-meter-7") {
+		return
+	}
+	for network := uint64(1); network <= 300 && !t.Failed(); network++ { // about one in twenty shows it
+		loseMainPath(t, scenario.Pause, 15.3, 30_000, 20_000, network)
 	}
 }
 

@@ -20,18 +20,29 @@ func TestBugAPathThatFadedLongAgoDoesNotUnsettleAPhone(t *testing.T) {
 	h.alwaysHolds(t)
 }
 
-// The link that carries nearly all of each fan's video goes for good. What is left is a weak path, or a link that is then full.
+// loseMainPath has the link that carries nearly all of each fan's video go for good. What is left is a path to a link, of some rates.
+func loseMainPath(t *testing.T, fault scenario.Action, atS float64, path, link plan.Kbps, network uint64) {
+	t.Helper()
+	h := newHall(36, scenario.Link{ID: "L0", Kbps: 150_000, DelayMs: 8}, scenario.Link{ID: "L1", Kbps: link, DelayMs: 8})
+	for range 12 {
+		h.seat(scenario.Paths{"L0": 40_000, "L1": path}, 1)
+	}
+	h.add(scenario.Event{AtS: atS, Do: fault, Node: "L0", ForS: 30})
+	if m := h.holds(t, network); m["long_stalls"] > 0 {
+		t.Errorf("network %d, %s at %v s, with %d kbit/s left to a link of %d: %.0f long stalls", network, fault, atS, path, link, m["long_stalls"])
+	}
+}
+
+// What is left is a weak path, or a link that is then full. The fault comes with most of the next segment in hand, or little of it.
 func TestFansWhoLoseTheirMainPathStallForUnderASecond(t *testing.T) {
 	t.Parallel()
 	for _, fault := range []scenario.Action{scenario.Kill, scenario.Pause, scenario.Corrupt} {
-		for _, left := range []struct{ path, link plan.Kbps }{{2000, 100_000}, {30_000, 20_000}} {
-			h := newHall(36, scenario.Link{ID: "L0", Kbps: 150_000, DelayMs: 8}, scenario.Link{ID: "L1", Kbps: left.link, DelayMs: 8})
-			for range 12 {
-				h.seat(scenario.Paths{"L0": 40_000, "L1": left.path}, 1)
-			}
-			h.add(scenario.Event{AtS: 15.3, Do: fault, Node: "L0", ForS: 30})
-			if m := h.holds(t, 1); m["long_stalls"] > 0 {
-				t.Errorf("%s, with %v left: %.0f long stalls", fault, left, m["long_stalls"])
+		for _, atS := range []float64{15.3, 16.5} {
+			for network := uint64(1); network <= 3; network++ {
+				loseMainPath(t, fault, atS, 2000, 100_000, network)
+				if fault != scenario.Pause || atS != 15.3 { // TestBugFansWhoseLinkHangsJustBeforeASegmentStallForUnderASecond
+					loseMainPath(t, fault, atS, 30_000, 20_000, network)
+				}
 			}
 		}
 	}

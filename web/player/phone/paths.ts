@@ -239,6 +239,16 @@ export class Paths {
     return this.all.reduce((sum, a) => sum + (a.grade === Grade.Down ? 0 : Math.max(a.high, a.kbps)), 0);
   }
 
+  most(needs: (bitrate: Kbps) => Kbps): Kbps {
+    const ladder = this.ladder();
+    let kbps = 0;
+    for (const a of this.all.filter(({ grade }) => grade !== Grade.Down)) {
+      const [peak, room] = [Math.max(a.high, a.kbps), Math.ceil(a.status.ceiling / ONE_RUNG)];
+      kbps += room < ladder.length - 1 ? Math.min(peak, needs(ladder[room])) : peak;
+    }
+    return Math.max(1, kbps);
+  }
+
   dependable(grant: Grant, weight: Weight): Kbps {
     let kbps = 0;
     for (const a of this.all.filter(({ grade }) => grade !== Grade.Down)) {

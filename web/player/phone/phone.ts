@@ -4,6 +4,7 @@ import {
   ALL_SLICES,
   Grade,
   type Kind,
+  LEAVE_AFTER,
   PART_TIME,
   Stage,
   type Piece as PieceMessage,
@@ -168,6 +169,7 @@ export class Phone {
       this.play(c);
       const rescuer = new Rescuer(c, v, paths);
       if (rescuer.rescue() || v.undealt) this.chooseAgain(now);
+      this.forestall(now);
       if (
         v.wantsAnother(c, paths) &&
         ((paths.best < Grade.Down && paths.granted(now).plan.epoch !== 0) ||
@@ -283,6 +285,24 @@ export class Phone {
         return;
       v.set(i, fresh);
       this.paths.outdate();
+    });
+  }
+
+  /** Begins a segment again whose end would come so late as to be given up. */
+  private forestall(now: Duration): void {
+    const { viewing: v, paths } = this;
+    if (v.inHand(now) >= div(2 * this.aim.at(now), 3) || paths.best === Grade.Down) return;
+    const [most, ladder] = [paths.most((bitrate) => v.needs(bitrate)), paths.ladder()];
+    v.segments.forEach((segment, i) => {
+      const needs = segment.lacks(most).lead;
+      if (v.start(i) < v.next || needs <= v.plays(now, v.start(i)) - now + LEAVE_AFTER) return;
+      const fresh = this.choose(now);
+      const { choice } = fresh;
+      while (choice.rung > 0 && v.needs(choice.bitrate) > div(2 * paths.reach(), 3))
+        choice.bitrate = ladder[--choice.rung];
+      if (fresh.rung >= segment.rung || segment.afresh(choice).lacks(most).lead + LEAVE_AFTER >= needs) return;
+      v.set(i, fresh);
+      paths.outdate();
     });
   }
 

@@ -77,7 +77,8 @@ function steady(now: Duration, paths: Paths, v: Viewing, grant: Grant, room: Run
   const heavy = v.weight.of(ladder[floor]) > ladder[Math.min(floor + 1, ladder.length - 1)];
   const stalled = v.stalls + v.stalled(now) >= LEAVE_AFTER;
   if (stalled || inHand < div(aim, 2)) {
-    while (floor > 0 && ((floor > room && (heavy || stalled)) || v.needs(ladder[floor]) > paths.peak())) floor--;
+    const carried = inHand < div(aim, 3) ? div(7 * paths.peak(), 8) : paths.peak();
+    while (floor > 0 && ((floor > room && (heavy || stalled)) || v.needs(ladder[floor]) > carried)) floor--;
   }
   let rung = Math.max(room, floor);
   while (rung > floor && drains(now, paths, v, grant, ladder[rung], aim)) rung--;

@@ -1,0 +1,19 @@
+# N-meter-7: a link that hangs just before a segment plays can cost a fan just over a second
+
+## How it showed
+
+It is what is left of [N-meter-6](bug-n-meter-6-lost-link-skips.md): 2 waits among 12 fans on 20 networks, of 1.2 s.
+
+## Cause
+
+A link that hangs is known to have only after 0.9 s. By then most fans have begun the next segment, with about seven parts in hand, and can no longer change its rung. They ask the
+other link for the rest, which fills it for two seconds. A fan who has only four parts in hand, or who has begun again at a low rung, is held up behind them, and gives up six parts.
+
+## What was tried
+
+- Waiting longer before giving up a segment whose rung fits: 1 wait in place of 2. It can turn a stall of 0.7 s into one of 1.6 s where a path reads too high, and was left out.
+- Leaving out, unfetched, an end of up to four parts that cannot come in time: none on 12 networks, but as many as before with the fault at other moments.
+
+## Tests
+
+`TestBugFansWhoseLinkHangsJustBeforeASegmentStallForUnderASecond`, marked as expected to fail.
