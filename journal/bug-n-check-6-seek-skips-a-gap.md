@@ -16,11 +16,14 @@ There were two siblings. An origin with a gap, or one that had restarted, won ou
 ## Fix
 
 Of two statements with one front, the better has the newest seq on which they differ. Links and phones also keep a dissent: a statement that has footage which the best one lacks.
-A viewing waits up to 1 s for such footage. Before its first picture it skips nothing until every working link has answered, or for 0.5 s.
+A seek waits up to 1 s for such footage. Before its first picture it skips nothing until every working link has answered, or for 0.5 s.
 
 ## Cost
 
-A seek into footage that is really lost waits for the slowest link. It waits 1 s if an origin that has since gone had stated that footage, and so does a rewound viewing that runs into it. While origins differ, a status can carry a second statement.
+A seek into footage that is really lost waits for the slowest link. It waits 1 s if an origin that has since gone had stated that footage, and a rewound viewing that runs into it 0.5 s. While origins differ, a status can carry a second statement.
+
+The first version of the fix stalled a fan at the window's edge four times in the same night, for 1.0 to 1.5 s. A dissent seemed to hold footage that had since left both origins. It now counts only for as many seqs as it holds,
+back from the best statement's front (`TestBugSlowMotionAtTheWindowsEdgeWaitsForNoFootageThatHasLeft`, `TestBugARewoundViewingStallsUnderASecondForFootageThatAnOriginOnceHeld`).
 
 ## Tests
 

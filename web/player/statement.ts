@@ -63,8 +63,12 @@ export function outdates(s: Statement, other: Statement): boolean {
 
 export function disputes(s: Statement | undefined, best: Statement): boolean {
   if (s?.kind !== Kind.Live || s.removal !== Removal.Kept || best.removal !== Removal.Kept) return false;
-  const first = s.oldest + best.front - s.front + 1;
-  return lacks(best).some(({ from, to }) => heldFrom(s, Math.max(first, from)) < Math.min(to, s.front));
+  return lacks(best).some(({ from, to }) => stillFrom(s, from, best) < Math.min(to, s.front));
+}
+
+export function stillFrom(s: Statement, seq: number, best: Statement): number {
+  const held = lacks(s).reduce((left, { from, to }) => left - (to - from), s.front);
+  return heldFrom(s, Math.max(seq, best.front - held + 1));
 }
 
 export const isDissent = (s: Statement, best: Statement, inHand: Statement | undefined): boolean =>

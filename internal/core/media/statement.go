@@ -102,8 +102,17 @@ func (s *Statement) Disputes(best *Statement) bool {
 	if s == nil || s.Kind != Live || s.Removal != Kept || best.Removal != Kept {
 		return false
 	}
-	from := s.Oldest + best.Front - s.Front + 1
-	return slices.ContainsFunc(best.lacks(), func(gap Gap) bool { return s.HeldFrom(max(from, gap.From)) < min(gap.To, s.Front) })
+	return slices.ContainsFunc(best.lacks(), func(gap Gap) bool { return s.StillFrom(gap.From, best) < min(gap.To, s.Front) })
+}
+
+// StillFrom is HeldFrom, less what has left the window by the time of a better statement, or is about to. A window is a number of
+// seqs, and reaches further back only until its gaps are filled.
+func (s *Statement) StillFrom(seq int, best *Statement) int {
+	held := s.Front
+	for _, gap := range s.lacks() {
+		held -= gap.To - gap.From
+	}
+	return s.HeldFrom(max(seq, best.Front-held+1))
 }
 
 // IsDissent tells whether to keep this statement beside the best, in place of a dissent that is in hand or nil.

@@ -15,7 +15,7 @@ import (
 const (
 	// leaveAfter is how long a viewing waits before it gives up what it was waiting for.
 	leaveAfter = plan.Slot
-	// disputeTime is the same for footage that one origin lacks and another has said that it holds. That one may have gone since.
+	// disputeTime is the same for a seek to footage that one origin lacks and another has said that it holds. That one may have gone since.
 	disputeTime = 2 * leaveAfter
 	// mostLag is how much further behind the camera than its aim a live viewing plays on. On full links it could never catch up.
 	// A live seek may start seekLag further back still.
@@ -137,16 +137,18 @@ func (v *viewing) belongsAt(c *clock, ps *paths, stated *media.Statement, aim ti
 
 // pastGap is where to go from a seq that the best statement lacks. That is one origin's word, so any other's is heard first.
 func (v *viewing) pastGap(c *clock, ps *paths, stated *media.Statement, live int) int {
-	seq := v.next.Seq()
-	if !v.started && !v.informed(c, ps) {
+	seq, wait := v.next.Seq(), disputeTime
+	if v.started { // it has asked ahead
+		wait = leaveAfter
+	} else if !v.informed(c, ps) {
 		return seq
 	}
 	past := stated.HeldFrom(seq)
 	if seq < stated.Oldest { // the oldest is about to leave the window too
 		past = stated.HeldFrom(min(stated.Oldest+1, live))
 	}
-	if d := v.takes.dissents[v.feed.Take]; d.Disputes(stated) && d.HeldFrom(seq) < d.Front && !c.reached(v.due+disputeTime) {
-		return min(past, d.HeldFrom(seq))
+	if d := v.takes.dissents[v.feed.Take]; d.Disputes(stated) && d.StillFrom(seq, stated) < d.Front && !c.reached(v.due+wait) {
+		return min(past, d.StillFrom(seq, stated))
 	}
 	return past
 }

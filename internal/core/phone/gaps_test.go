@@ -87,3 +87,38 @@ func TestASeekWaitsOnlyASecondForFootageThatAnOriginOnceHeld(t *testing.T) {
 		t.Error(h.story())
 	}
 }
+
+// The returning origin's window reached further back while it had a gap. That footage has since left both origins.
+func TestBugSlowMotionAtTheWindowsEdgeWaitsForNoFootageThatHasLeft(t *testing.T) {
+	t.Parallel()
+	take := live(rightTake, 0, 0)
+	h := newHall(t, 2, take)
+	h.run(1100 * ms)
+	for _, n := range h.links {
+		h.hearsReturningOrigin(n, take, 0, func(seq int) bool { return 26 <= seq && seq < 29 })
+	}
+	h.seek(phone.Cue{Take: rightTake, At: 17 * plan.SegmentTime, Speed: plan.QuarterSpeed})
+	for range 150 {
+		h.run(media.PartTime)
+		for len(take.Lost) < take.End(h.now).Seq()-relaytest.WindowSeqs { // so that the origin refuses them
+			take.Lost = append(take.Lost, len(take.Lost))
+		}
+	}
+	if h.longestStall() > 300*ms {
+		t.Error(h.story())
+	}
+}
+
+// The origin that had the footage has gone since it said so.
+func TestBugARewoundViewingStallsUnderASecondForFootageThatAnOriginOnceHeld(t *testing.T) {
+	t.Parallel()
+	take := live(rightTake, 0, 0)
+	h := newHall(t, 2, take)
+	h.run(time.Second)
+	h.seek(phone.Cue{Take: rightTake, At: 21 * plan.SegmentTime})
+	h.run(100 * ms)
+	take.Lost = []int{27, 28}
+	if h.run(16 * time.Second); h.longestStall() > 700*ms || h.last().Ref.Seq < 29 {
+		t.Error(h.story())
+	}
+}

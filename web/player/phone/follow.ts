@@ -15,7 +15,7 @@ import {
 } from "../generated";
 import { indexOf, positionOf, seqOf } from "../media";
 import type { Duration } from "../plan";
-import { type Statement, disputes, heldFrom } from "../statement";
+import { type Statement, disputes, heldFrom, stillFrom } from "../statement";
 import type { Clock } from "./clock";
 import { type Feed, NO_FEED, startAt } from "./feed";
 import type { Paths } from "./paths";
@@ -102,8 +102,9 @@ function pastGap(v: Viewing, c: Clock, paths: Paths, stated: Statement, live: nu
   const [seq, d] = [seqOf(v.next), v.takes.dissents.get(v.feed.take)];
   if (!v.started && !informed(v, c, paths)) return seq;
   const past = heldFrom(stated, seq < stated.oldest ? Math.min(stated.oldest + 1, live) : seq);
-  const held = d && disputes(d, stated) && heldFrom(d, seq) < d.front;
-  return held && !c.reached(v.due + DISPUTE_TIME) ? Math.min(past, heldFrom(d, seq)) : past;
+  const held = d && disputes(d, stated) && stillFrom(d, seq, stated) < d.front;
+  const waits = held && !c.reached(v.due + (v.started ? LEAVE_AFTER : DISPUTE_TIME));
+  return waits ? Math.min(past, stillFrom(d, seq, stated)) : past;
 }
 
 /** Moves to the start of a seq. */
