@@ -32,3 +32,7 @@ Always returning to the aim was tried: in a full hall with heavy scenes, the slo
 An independent review found that the cut could itself break promise 5. A viewing that began far back, and had never stalled, left out up to 1.2 s at once (wild night 133 with 24 seats; `TestBugReturningToTheAimIsNoWaitOfASecond`).
 The drill's judge counted that in the viewing's wait but not in promise 5, and the nights' judge not at all. Both now do, as the witness did.
 A viewing now leaves out at most two parts of a segment beyond its stalls, and no longer rounds up what its stalls have earned. So it can take a few segments longer to return.
+
+A second review found [N-phone-30](bug-n-phone-30-picture-left-out-wrongly.md), and that the shared vectors never reached the cut. They now have calm evenings that do.
+With a build that cut every other segment, by 1 to 9 parts, Chromium played a replay with sound in one buffered range, with no underrun. Through the gateway, ffmpeg decoded 600 frames on end with no complaint.
+A seek, a pause's end and a change of speed each open a new viewing, which has no cut.

@@ -29,6 +29,7 @@ var (
 )
 
 // partsOf makes up a segment. Every seventh of a camera's ends short, and every eleventh is pieced together from two contents.
+// Four in thirteen are heavier than a step of the ladder.
 func partsOf(ref media.Ref) []*media.Part {
 	if published[ref] != nil {
 		return published[ref]
@@ -40,6 +41,9 @@ func partsOf(ref media.Ref) []*media.Part {
 	describer, random := media.NewDescriber(ref, length), rand.NewChaCha8([32]byte{byte(ref.Seq), byte(ref.Rung)})
 	for index := range media.Parts {
 		bytes := ladder[ref.Rung].Bytes(media.PartTime) * (6 + (ref.Seq+index)*7%9) / 10
+		if ref.Seq%13 < 4 && length == 0 {
+			bytes *= 3
+		}
 		switch {
 		case index == 0:
 			bytes *= 3

@@ -169,6 +169,9 @@ func (l *link) feed(name string, further time.Duration) proto.Feed {
 	case altersKind:
 		feed.Kind = media.Kind(1 + l.IntN(2))
 	}
+	if l.lag > 0 && l.id == 0 && feed.Kind == media.Live { // it dates the camera back
+		feed.EndAt -= time.Second
+	}
 	feed.Start = feed.StartAt(l.now, l.liveDelay+further)
 	return feed
 }
@@ -299,7 +302,7 @@ func (l *link) sendPiece() {
 		if index < 0 || index == l.stuck && l.now < l.stuckUntil {
 			continue
 		}
-		if w.Rung > ladder.Top() || media.PositionOf(w.Seq, index) >= feedAt(m.Feed, l.now).End || index == 0 && w.Rung > 0 && !l.status.Planned {
+		if w.Rung > ladder.Top() || media.PositionOf(w.Seq, index) >= feedAt(m.Feed, l.now-l.lag).End || index == 0 && w.Rung > 0 && !l.status.Planned {
 			continue
 		}
 		part := partsOf(media.Ref{Feed: media.ParseID(m.Feed).Feed, Take: m.Take, Seq: w.Seq, Rung: w.Rung})[index]

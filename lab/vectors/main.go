@@ -24,9 +24,10 @@ import (
 )
 
 const (
-	evenings      = 60
-	eveningLength = 60 * time.Second
-	zeroMs        = 1_900_000_000_000
+	// The last of the evenings are calm, since a phone needs half a minute with no tap or fault to be stuck behind its camera.
+	evenings, calmEvenings = 80, 20
+	eveningLength          = 60 * time.Second
+	zeroMs                 = 1_900_000_000_000
 	// stride is how often the world moves.
 	stride = 10 * time.Millisecond
 )
@@ -81,6 +82,8 @@ type evening struct {
 	wake  time.Duration
 
 	liveDelay, faultEvery time.Duration
+	// lag is how long after its filming a part is sent. It is 0 unless the evening is calm.
+	lag time.Duration
 	// No link sends a part with the index stuck before stuckUntil, as when the supply is held up.
 	stuck      int
 	stuckUntil time.Duration
@@ -89,6 +92,9 @@ type evening struct {
 func newEvening(seed uint64, out *json.Encoder) *evening {
 	e := &evening{Rand: rand.New(rand.NewPCG(seed, 0)), out: out, now: 10 * time.Second}
 	e.liveDelay, e.faultEvery = e.between(0, 4*time.Second), e.between(2*time.Second, 20*time.Second)
+	if seed >= evenings-calmEvenings {
+		e.lag, e.faultEvery = e.liveDelay+e.between(500*time.Millisecond, 2*time.Second), eveningLength
+	}
 	key, rungs := originKey.Public().(ed25519.PublicKey), e.IntN(2*len(ladder))
 	config := phone.Config{
 		Ticket: []string{"token", "secret~token"}[seed%3%2], ZeroMs: zeroMs, Checker: checker{media.Keys{key}, opened},
@@ -116,9 +122,14 @@ func (e *evening) run() {
 	for _, do := range first {
 		do()
 	}
-	tapEvery := e.between(5*time.Second, 30*time.Second)
+	tapEvery, walkEvery := e.between(5*time.Second, 30*time.Second), 15*time.Second
+	if e.lag > 0 {
+		tapEvery, walkEvery = 2*eveningLength, eveningLength
+		e.phone.Watch(e.now, camera)
+		e.record(step{Do: "watch", Feed: camera})
+	}
 	for end := e.now + eveningLength; e.now < end; e.now += e.between(stride/2, 3*stride/2) {
-		if e.about(15 * time.Second) {
+		if e.about(walkEvery) {
 			e.walk()
 		}
 		if e.about(tapEvery) {

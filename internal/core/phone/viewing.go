@@ -161,10 +161,15 @@ func (v *viewing) catchUp(now, aim time.Duration) {
 // faster. If it is stuck further back than the venue allows, it leaves out the end of that segment. Those parts are never fetched,
 // so what it has in hand stays as it is. It returns to its aim at once as far as stalls have put it back. Any more picture is itself a
 // wait to the fan, so that goes a little at a time, and only until the viewing is where it is allowed to be.
-func (v *viewing) trim(now, aim, allowed time.Duration) {
+func (v *viewing) trim(now, aim, allowed time.Duration, ps *paths) {
 	end := v.start(len(v.segments))
 	behind := v.plays(now, end) - v.feed.FilmedAt(end)
-	if v.stuck >= mostStuck && v.cut == 0 && !v.cued && behind > allowed {
+	for _, a := range ps.all { // so that no one link can cost picture by dating the camera back
+		if word := a.status.Feed; word.Take == v.feed.Take && v.takes.fits(word) {
+			behind = min(behind, v.plays(now, end)-word.FilmedAt(end))
+		}
+	}
+	if v.feed.Kind == media.Live && v.stuck >= mostStuck && v.cut == 0 && !v.cued && behind > allowed {
 		parts := min((behind-aim)/media.PartTime+1, max(v.lost/media.PartTime, min((behind-allowed)/media.PartTime+1, mostUnearned)), media.Parts-1)
 		v.cut, v.lost = end-media.Position(parts), v.lost-parts*media.PartTime
 	}

@@ -176,7 +176,7 @@ export class Phone {
           c.reached(v.plays(now, v.start(v.segments.length)) - div(this.aim.at(now), 2)))
       ) {
         v.set(v.segments.length, this.choose(now));
-        v.trim(now, this.aim.at(now), this.aim.furthest());
+        v.trim(now, this.aim.at(now), this.aim.furthest(), this.paths);
         for (const a of paths.all) a.outdated ||= a.probe !== undefined && v.segments.length === 1;
       }
       this.dealer.deal(now, v, paths);

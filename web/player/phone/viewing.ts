@@ -130,9 +130,11 @@ export class Viewing extends Playhead {
   }
 
   /** Leaves out the end of the newest segment, if the viewing is stuck further back than is allowed. */
-  trim(now: Duration, aim: Duration, allowed: Duration): void {
+  trim(now: Duration, aim: Duration, allowed: Duration, paths: Paths): void {
     const end = this.start(this.segments.length);
-    const behind = this.plays(now, end) - filmedAt(this.feed, end);
+    const words = paths.all.map((a) => a.status.feed).filter((w) => w.take === this.feed.take && this.takes.fits(w));
+    const behind = this.plays(now, end) - Math.max(...[this.feed, ...words].map((word) => filmedAt(word, end)));
+    if (this.feed.kind !== Kind.Live) return;
     if (this.stuck < MOST_STUCK || this.cut !== 0 || this.cued || behind <= allowed) return;
     const unearned = Math.min(div(behind - allowed, PART_TIME) + 1, MOST_UNEARNED);
     const most = Math.max(div(this.lost, PART_TIME), unearned);
