@@ -32,3 +32,7 @@ By the count at nominal sizes, more segments are two rungs under fair:
 ## Tests
 
 `TestBugAFanShedsWhereOneRungUnderFairDoesNotFit`, `TestBugALinkShedsWhereOneRungUnderFairDoesNotFit`, `TestBugAFanWhoIsRunningDryTakesNoMoreThanItsPathsCarry`, and the judge's `TestTwoRungsUnderFairAreExcusedOnlyWhereOneUnderDoesNotFit`.
+
+## Attacked
+
+An independent review found that fans shed where no stall forced it: [N-phone-33](bug-n-phone-33-needless-shedding.md).

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
@@ -18,6 +19,8 @@ const (
 	// settleTime is how long after a tap or a move a viewer is in the steady state of promise 5. It then keeps to its
 	// grant's floor. The loss of a path does not count: a phone cannot tell how old its cause is, and the plan follows it within two slots.
 	settleTime = 4 * plan.SegmentTime
+	// leastInHand is the least that a viewing can play on without stalls, since parts come unevenly.
+	leastInHand = 2 * media.PartTime
 )
 
 // Choice is a segment's rung, and how the phone came by it.
@@ -78,18 +81,27 @@ func (c *chooser) choose(now time.Duration, ps *paths, v *viewing, aim time.Dura
 // promise 5, rather than drain its buffer.
 //
 // To keep to a floor that does not fit would be to stall. So a viewer that is running dry takes no more than its paths carry. Its links'
-// ceilings also keep room to refill buffers, so it follows them under the floor only in a picture that is heavier than a step of the
-// ladder, or once it has stalled.
+// ceilings also keep room to refill buffers, so it follows them under the floor only once it has stalled or, in a picture that is heavier
+// than a step of the ladder, if one more segment at the floor would have it stall. A floor that is the base itself is only a precaution,
+// and gives way sooner in such a picture, since a late step down has to be a long one.
 func steady(now time.Duration, ps *paths, v *viewing, g plan.Grant, room plan.Rung, aim time.Duration) plan.Rung {
 	ladder, inHand, floor := ps.ladder(), v.inHand(now), g.Floor()
 	heavy := v.weight.of(ladder[floor]) > ladder[min(floor+1, ladder.Top())]
-	if stalled := v.stalls+v.stalled(now) >= leaveAfter; stalled || inHand < aim/2 {
-		carried := ps.peak()
-		if inHand < aim/3 { // a fading path reads a little high, and there is nothing left to make up for that
-			carried = carried * 7 / 8
-		}
-		for floor > 0 && (floor > room && (heavy || stalled) || v.needs(ladder[floor]) > carried) {
-			floor--
+	if heavy && floor > room && floor == min(g.Base, g.Rung) && inHand < aim*3/4 {
+		floor--
+	}
+	stalled := v.stalls+v.stalled(now) >= leaveAfter
+	share := v.speed.Of(ladder[g.Rung]) * 11 / 10 // links are not booked to the full
+	carried := ps.peak()
+	if inHand < aim/3 { // a fading path reads a little high, and there is nothing left to make up for that
+		carried = carried * 7 / 8
+	}
+	for ; floor > 0; floor-- {
+		needs := v.needs(ladder[floor])
+		wouldStall := heavy && needs > share && v.leftAfter(now, ladder[floor], share) < min(leastInHand, aim/2)
+		pathsShort, linksShort := needs > carried && (stalled || inHand < aim/2), floor > room && (stalled || wouldStall)
+		if !pathsShort && !linksShort {
+			break
 		}
 	}
 	rung := max(room, floor)
@@ -101,8 +113,12 @@ func steady(now time.Duration, ps *paths, v *viewing, g plan.Grant, room plan.Ru
 
 // drains tells whether a segment at some bitrate would leave the viewing under two thirds of its aim in hand.
 func drains(now time.Duration, ps *paths, v *viewing, g plan.Grant, bitrate plan.Kbps, aim time.Duration) bool {
-	takes := ps.dependable(g, &v.weight).Time(v.needs(bitrate).Bytes(plan.SegmentTime))
-	return v.inHand(now)+plan.SegmentTime-takes < aim*2/3
+	return v.leftAfter(now, bitrate, ps.dependable(g, &v.weight)) < aim*2/3
+}
+
+// leftAfter is what the viewing would have in hand once a segment at some bitrate had come at some rate.
+func (v *viewing) leftAfter(now time.Duration, bitrate, rate plan.Kbps) time.Duration {
+	return v.inHand(now) + plan.SegmentTime - max(1, rate).Time(v.needs(bitrate).Bytes(plan.SegmentTime))
 }
 
 // ceiling is the highest rung that the links have room for, each by its share of the grant. The share of a path that is down

@@ -90,3 +90,19 @@ func TestBugAPhoneDoesNotCountOnAFastPathToAFullLink(t *testing.T) {
 	}
 	h.alwaysHolds(t)
 }
+
+// On a fine ladder, scenes of a few segments are heavier than a step. The buffers outlast them one rung under fair.
+func TestBugNobodyShedsForAHeavySceneThatBuffersOutlast(t *testing.T) {
+	t.Parallel()
+	h := newHall(40, scenario.Link{ID: "L0", Kbps: 21_000, DelayMs: 3})
+	h.Ladder = plan.Ladder{250, 370, 550, 650, 760, 810, 920}
+	h.SizeFactors = append(slices.Repeat([]float64{0.7}, 5), slices.Repeat([]float64{1.33}, 3)...)
+	for range 24 {
+		h.seat(scenario.Paths{"L0": 30_000}, 1)
+	}
+	for seed := range uint64(2) {
+		if m := h.holds(t, seed+1); m["two_under_fair"] > 0 || m["stall_max_s"] > 0 {
+			t.Errorf("network %d: %v segments are two rungs under fair, and the longest stall is %v s", seed+1, m["two_under_fair"], m["stall_max_s"])
+		}
+	}
+}

@@ -2,6 +2,7 @@
 import {
   GRANT_LIFE,
   Grade,
+  LEAST_IN_HAND,
   LEAVE_AFTER,
   MAX_RUNGS,
   MOST_BUFFER,
@@ -76,9 +77,15 @@ function steady(now: Duration, paths: Paths, v: Viewing, grant: Grant, room: Run
   let floor = Math.max(0, Math.min(grant.base, grant.rung) - (grant.tight ? 0 : 1));
   const heavy = v.weight.of(ladder[floor]) > ladder[Math.min(floor + 1, ladder.length - 1)];
   const stalled = v.stalls + v.stalled(now) >= LEAVE_AFTER;
-  if (stalled || inHand < div(aim, 2)) {
-    const carried = inHand < div(aim, 3) ? div(7 * paths.peak(), 8) : paths.peak();
-    while (floor > 0 && ((floor > room && (heavy || stalled)) || v.needs(ladder[floor]) > carried)) floor--;
+  if (heavy && floor > room && floor === Math.min(grant.base, grant.rung) && inHand < div(3 * aim, 4)) floor--;
+  const share = div(11 * Math.ceil(ladder[grant.rung] / 2 ** v.speed), 10);
+  const carried = inHand < div(aim, 3) ? div(7 * paths.peak(), 8) : paths.peak();
+  for (; floor > 0; floor--) {
+    const needs = v.needs(ladder[floor]);
+    const wouldStall =
+      heavy && needs > share && leftAfter(now, v, ladder[floor], share) < Math.min(LEAST_IN_HAND, div(aim, 2));
+    const pathsShort = needs > carried && (stalled || inHand < div(aim, 2));
+    if (!pathsShort && !(floor > room && (stalled || wouldStall))) break;
   }
   let rung = Math.max(room, floor);
   while (rung > floor && drains(now, paths, v, grant, ladder[rung], aim)) rung--;
@@ -86,8 +93,11 @@ function steady(now: Duration, paths: Paths, v: Viewing, grant: Grant, room: Run
 }
 
 function drains(now: Duration, paths: Paths, v: Viewing, grant: Grant, bitrate: Kbps, aim: Duration): boolean {
-  const takes = timeFor(paths.dependable(grant, v.weight), bytesIn(v.needs(bitrate), SEGMENT_TIME));
-  return v.inHand(now) + SEGMENT_TIME - takes < div(2 * aim, 3);
+  return leftAfter(now, v, bitrate, paths.dependable(grant, v.weight)) < div(2 * aim, 3);
+}
+
+function leftAfter(now: Duration, v: Viewing, bitrate: Kbps, rate: Kbps): Duration {
+  return v.inHand(now) + SEGMENT_TIME - timeFor(Math.max(1, rate), bytesIn(v.needs(bitrate), SEGMENT_TIME));
 }
 
 /** Whether a segment that plays after some lead should begin again as a fresh one. */

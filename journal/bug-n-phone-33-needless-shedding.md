@@ -1,0 +1,26 @@
+# N-phone-33: fans go two rungs under fair in a heavy scene that their buffers would outlast
+
+## How it showed
+
+An independent review of [F-9](bug-f-9-heavy-scene.md) found wild nights with no stall at all, and up to 106 segments two rungs under fair. Wild night 21029 had had none before that fix.
+
+## Cause
+
+In a picture that was heavier than a step of the ladder, a phone followed its links' ceilings under its floor as soon as it had under half of its aim in hand. That can be over 2 s.
+A ceiling also keeps back room to refill buffers, so it is lower than what fits. And a tight floor held the phone at its base until then, so that it went from there to two rungs under in one step.
+
+## Fix
+
+A phone follows the ceilings under its floor only if one more segment at the floor, brought at its share, would leave it under 0.4 s in hand. It asks that anew at each rung. A tight floor gives way by one rung sooner.
+
+The same forecast was tried for the paths' own rates, which dip under loss. On 48 hard wild nights it saved 5 of 273 segments, and steady waits rose from 79 to 87, since a path's rate lags a fade. It was left out.
+So was a forecast in the link's ceiling, which let the phones that could shed within the promise run dry.
+
+## Cost
+
+Buffers run lower in such a scene. On 48 hard wild nights, segments two rungs under fair fell from 632 to 273, and those where more would have fitted from 158 to 39. Steady waits rose from 71 to 79, on nights that were broken already.
+Wild night 21029 still has 18 such segments. A phone cannot know that a scene is about to end.
+
+## Tests
+
+`TestBugNobodyShedsForAHeavySceneThatBuffersOutlast`.
