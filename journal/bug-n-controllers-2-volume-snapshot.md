@@ -29,7 +29,7 @@ This also covers a controller that was killed as it started, whose note has no t
 
 ## Cost
 
-Availability. While one controller is away, a majority whose processes were *all* stopped for over 12 s waits for it, or for `kestrel resume`. A step of a wall clock by that much counts as a stop until the next commit.
+Availability. While one controller is away, a majority whose processes were *all* stopped for over 12 s waits for it, or for `kestrel resume`. It may from 10 s on, since a note can add a second at each end of a stop.
 After a restart of its machine, a controller obeys `kestrel resume` no sooner than 14 s after its start. It also stays out, though the others plan, while it is cut off from too many to tell them. Surveys have a query and two more fields, which v0.3.0 passes over.
 
 What is left is [N-controllers-3](bug-n-controllers-3-machine-snapshot.md).
@@ -39,3 +39,14 @@ What is left is [N-controllers-3](bug-n-controllers-3-machine-snapshot.md).
 `TestBugAProofFromBeforeARunWithoutItProvesNoSnapshotOfTheVolume`, `TestBugAProofFromAStartThatWasCutShortProvesNoBackup`, `TestBugAControllerRemembersThatAnotherHasRunWithoutItsProof`, and
 `TestBugNoMajorityBelievesANoteThatWasLeftBehind`, which tries every set of controllers that may be told. `TestAProofOutlastsALongStopBesideAControllerThatHasRun` holds the cost down.
 In the random faults, a good majority may ask for `kestrel resume` in place of planning only if the test's own clock shows a long stop of every member, and it gives that reason.
+
+## Attacked
+
+An independent review **broke it on five controllers.** Two of them run without their notes at the same time, and the fifth does not hear. Each counted the other as told, but had told only the new note. Both volumes are then
+rolled back, which is a minority, and the two old notes and the fifth are a majority in which nobody knows. Now, while any controller is untold, another new incarnation counts as untold too. That costs nothing
+where a majority plans and is reached. With one of five off and two machines restarted, `kestrel resume` now waits the 14 s. `TestBugTwoNewIncarnationsDoNotVouchForEachOther` shows it.
+
+The simulation knew nothing of incarnations, and now has them, with the notes, the long stops and `kestrel resume`. `TestBugNoRollbackBehindAHiddenNoteLosesAnEntry` plays random hidden runs and rollbacks on it, and
+`TestEveryMutantOfTheIncarnationsIsCaught` takes four rules out in turn. The simulation cuts a controller from all others or from none.
+
+The random faults excused a long stop for the rest of its round, though the rule forgets it at the next commit. They now excuse it only until that replica has caught up. Their 9 s are the 10 s above, less a second for a process to start.

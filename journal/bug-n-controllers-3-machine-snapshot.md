@@ -16,13 +16,23 @@ The other is one that `kestrel resume` let go on without a controller that was c
 
 ## What was tried
 
-The part that clocks can show is mended. A note has the wall clock beside the time since boot, so a machine whose clock is set right after the restore has had a long stop. If c2 has had one too, the two wait.
+The part that clocks can show is mended. A note has the wall clock beside the time since boot, and a disk is unproven from the moment that the two part by over 2 s until its replica next commits.
+So a machine whose wall clock is set right after the restore waits. If both clocks move, it has had a long stop, and if c2 has had one too the two wait.
 That covers a run of v0.3.0 as well, if it and the rollback took over 12 s. A link that has seen a later plan, or a log that shows that c0 once held more, also stops them.
 
 ## Cost
 
-None beyond N-controllers-2's.
+While one controller is away and the others have no majority, a step of one's wall clock counts as a restart of its machine. A step while plans flow costs nothing.
 
 ## Tests
 
-`TestBugASnapshotOfAWholeMachineShowsInItsWallClock` passes. `TestBugASnapshotOfAWholeMachineLosesNoDrain` is marked as expected to fail.
+`TestBugASnapshotOfAWholeMachineShowsInItsWallClock`, `TestBugASnapshotOfAWholeMachineShowsAsALongStop` and `TestBugTheClocksTellASnapshotFromAStop` pass. `TestBugASnapshotOfAWholeMachineLosesNoDrain` is marked as expected to fail.
+
+## Attacked
+
+An independent review found that more could be mended. A jump of the wall clock counted only as a long stop, which one controller that was merely cut off outweighs. But a process's stop moves both clocks alike,
+and a restore moves one, so the jump now voids the proof by itself, and from 2 s on.
+
+The argument holds for the rest. A link's saved plan and c2's memory of c0's position are both used already, and neither moves in the failing case: no plan has carried the drain, and c2 has heard nothing since the snapshot.
+To confirm a drain only once a link has saved it would fail when that link is the one that is away. What remains is a machine whose clocks have not parted when it is asked, and one whose running replica
+is put back beside another that still runs, since neither then asks anything.

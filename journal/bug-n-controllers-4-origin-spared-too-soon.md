@@ -20,3 +20,8 @@ One more call to each origin for a status. An origin that stays unready holds up
 ## Tests
 
 `TestBugAnOriginIsNotSparedWhileTheOtherTakesStock`, with real origins, and three cases of `TestCanStop`.
+
+## Attacked
+
+An independent review read it for a deadlock. The playbook restarts an origin that is not ready first, and `can-stop` lets that one go while the other is ready. If neither is, as when one cannot read
+a file and the other waits to hear what that was, both are refused until the cause is mended or one is restarted by hand. The guide now says so.

@@ -25,3 +25,8 @@ To remove a node or a key, the operator adds the line once. The refusal says so.
 
 `TestBugInitRefusesAFileThatWasEditedAndCutShort`, `TestBugNoPartOfAnEditedFileLosesWhatTheVenueHad` and `TestBugNoPartOfTheSamplePassesForWhole`.
 `TestBugInitRefusesTheFirstPartOfItsLastFile` took any comment for the end, and now takes only the mark.
+
+## Attacked
+
+An independent review gave the rest a marked test, `TestBugNoPartOfAnUnmarkedFileLosesWhatAnEditAdded`. The cut file can be, byte for byte, the file that the venue already runs on. So the only
+fix is to refuse every file of v0.3.0 until it has the mark, and those must still be read.

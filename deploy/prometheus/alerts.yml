@@ -15,8 +15,9 @@ groups:
         annotations:
           summary: >-
             The controllers wait for {{ $labels.missing }}, which may hold the only copy of a plan or a drain, since they
-            cannot prove that their own disks are not old, as after a restart of a machine. Start it, with an empty disk
-            if need be. Or, if a majority is running, switch it off and run `kestrel resume` on one of them.
+            cannot prove that their own disks are not old, as after a restart of a machine or a long stop of them all.
+            Start it, with an empty disk if need be.
+            Or, if a majority is running, switch it off and run `kestrel resume` on one of them.
 
       - alert: KestrelPlansMayBeLost
         expr: time() - max(kestrel_controller_loss_timestamp_seconds > 0) < 3600

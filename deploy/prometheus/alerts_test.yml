@@ -144,8 +144,9 @@ tests:
             exp_annotations:
               summary: >-
                 The controllers wait for c2, which may hold the only copy of a plan or a drain, since they
-                cannot prove that their own disks are not old, as after a restart of a machine. Start it, with an empty disk
-                if need be. Or, if a majority is running, switch it off and run `kestrel resume` on one of them.
+                cannot prove that their own disks are not old, as after a restart of a machine or a long stop of them all.
+                Start it, with an empty disk if need be.
+                Or, if a majority is running, switch it off and run `kestrel resume` on one of them.
 
   - interval: 5s
     input_series:

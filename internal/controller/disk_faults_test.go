@@ -152,10 +152,18 @@ func (s *siege) hasProof(name string) bool {
 const longStopLine = "since all were stopped for over"
 
 // stops finds the controllers whose own notes may show a long stop. A note can make a stop longer by a beat at each end, and by the
-// time that a process takes to start, and misses a life that is shorter than those two.
+// time that a process takes to start, and misses a life that is shorter than those two. A stop counts until the replica has caught up.
 type stops struct {
-	started, lastRan map[string]time.Time // only those that run have started
-	long             []string
+	started, lastRan map[string]time.Time  // only those that run have started
+	caughtUp         func(name string) int // how often its log has said so
+	long             map[string]int        // that count at the end of a long stop
+}
+
+func newStops(h *hall) stops {
+	return stops{started: map[string]time.Time{}, lastRan: map[string]time.Time{}, long: map[string]int{}, caughtUp: func(name string) int {
+		log, _ := os.ReadFile(h.logFile(name))
+		return bytes.Count(log, []byte("the store's replica has caught up"))
+	}}
 }
 
 func (s *stops) stop(name string) {
@@ -171,12 +179,15 @@ func (s *stops) start(name string) {
 	}
 	s.started[name] = time.Now()
 	if ran, ever := s.lastRan[name]; ever && time.Since(ran) > rejoin.LongStop-3*rejoin.BeatTime {
-		s.long = append(s.long, name)
+		s.long[name] = s.caughtUp(name)
 	}
 }
 
 func (s *stops) allLong(names []string) bool {
-	return !slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(s.long, name) })
+	return !slices.ContainsFunc(names, func(name string) bool {
+		then, long := s.long[name]
+		return !long || s.caughtUp(name) > then
+	})
 }
 
 // wantPlansOrAnOrderAskedFor fails unless plans flow, or one of some controllers has had no proof of its disk since its machine

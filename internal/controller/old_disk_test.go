@@ -1,6 +1,8 @@
 package controller_test
 
 import (
+	"bytes"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"os"
@@ -167,7 +169,7 @@ func TestBugAProofFromAStartThatWasCutShortProvesNoBackup(t *testing.T) {
 }
 
 func withNumber(proof []byte, key string, value int64) []byte {
-	return regexp.MustCompile(`"`+key+`":\d+`).ReplaceAll(proof, fmt.Appendf(nil, `%q:%d`, key, value))
+	return regexp.MustCompile(`"`+key+`":-?\d+`).ReplaceAll(proof, fmt.Appendf(nil, `%q:%d`, key, value))
 }
 
 // copyMachine copies the volume and the proof of a controller that is down. The proof is put back with no time of the folder,
@@ -216,7 +218,7 @@ func TestBugAControllerRemembersThatAnotherHasRunWithoutItsProof(t *testing.T) {
 
 // putBackWholeMachine has a drain stored while the third controller is down. Then the first comes back as a snapshot of its machine has it,
 // memory and all, beside the third. setClocks edits their proofs, since a test cannot set a machine's clocks.
-func putBackWholeMachine(t *testing.T, setClocks func(proof []byte) []byte) *hall {
+func putBackWholeMachine(t *testing.T, setClocks func(name string, proof []byte) []byte) *hall {
 	h := newHall(t, 3, 3, 30, withConsoles(t)).open()
 	for _, l := range h.links {
 		l.stop()
@@ -230,10 +232,11 @@ func putBackWholeMachine(t *testing.T, setClocks func(proof []byte) []byte) *hal
 	restore()
 	var uptime unix.Timespec
 	h.must(unix.ClockGettime(unix.CLOCK_BOOTTIME, &uptime))
+	date := time.Now()
 	for _, name := range []string{oldOne, behindOne} {
 		for path, text := range h.proofs(name) {
-			justStopped := withNumber(withNumber(text, "Running", uptime.Nano()), "RunningDate", time.Now().UnixNano())
-			h.must(os.WriteFile(path, setClocks(justStopped), 0o600))
+			justStopped := withNumber(withNumber(text, "Running", uptime.Nano()), "RunningDate", date.UnixNano())
+			h.must(os.WriteFile(path, setClocks(name, justStopped), 0o600))
 		}
 	}
 	for _, l := range h.links {
@@ -243,14 +246,34 @@ func putBackWholeMachine(t *testing.T, setClocks func(proof []byte) []byte) *hal
 	return h
 }
 
-// The snapshot is a minute old. The machine's time since its boot goes on from there, and its wall clock is set right.
+// stoppedFor moves both of a proof's times back.
+func stoppedFor(stop time.Duration, proof []byte) []byte {
+	var noted struct{ Running, RunningDate int64 }
+	_ = json.NewDecoder(bytes.NewReader(proof)).Decode(&noted) // with no times, the stop is longer still
+	return withNumber(withNumber(proof, "Running", noted.Running-int64(stop)), "RunningDate", noted.RunningDate-int64(stop))
+}
+
+// The snapshot is a minute old. The machine's time since its boot goes on from there, and its wall clock is set right. The third
+// controller has had no long stop, as if it had only been cut off.
 func TestBugASnapshotOfAWholeMachineShowsInItsWallClock(t *testing.T) {
 	t.Parallel()
-	h := putBackWholeMachine(t, func(proof []byte) []byte {
+	wantTheDrainWaitedFor(putBackWholeMachine(t, func(name string, proof []byte) []byte {
+		if name != oldOne {
+			return proof
+		}
 		return withNumber(proof, "RunningDate", time.Now().Add(-time.Minute).UnixNano())
-	})
+	}), "only 1 of the 3 controllers can prove")
+}
+
+// Here both of the machine's clocks are set right, and the third controller has been down for as long.
+func TestBugASnapshotOfAWholeMachineShowsAsALongStop(t *testing.T) {
+	t.Parallel()
+	wantTheDrainWaitedFor(putBackWholeMachine(t, func(_ string, proof []byte) []byte { return stoppedFor(time.Minute, proof) }), longStopLine)
+}
+
+func wantTheDrainWaitedFor(h *hall, why string) {
 	h.wantNoPlans(4 * time.Second)
-	h.awaitWaiting(behindOne, longStopLine)
+	h.awaitWaiting(behindOne, why)
 	h.start(awayOne)
 	h.awaitPlans()
 	newConsoleAPI(h).wantDrains(h.names(), "L1")
@@ -262,7 +285,7 @@ func TestBugASnapshotOfAWholeMachineLosesNoDrain(t *testing.T) {
 	if knownbug.Fails(t, "N-controllers-3") {
 		return
 	}
-	h := putBackWholeMachine(t, func(proof []byte) []byte { return proof })
+	h := putBackWholeMachine(t, func(_ string, proof []byte) []byte { return proof })
 	plansFlow(h, stuckAfter)
 	h.start(awayOne)
 	h.awaitPlans()
@@ -274,7 +297,7 @@ func TestAProofOutlastsALongStopBesideAControllerThatHasRun(t *testing.T) {
 	h := smallHall(t, 3).open()
 	h.kill(oldOne, awayOne)
 	for path, text := range h.proofs(oldOne) {
-		h.must(os.WriteFile(path, withNumber(text, "RunningDate", 0), 0o600))
+		h.must(os.WriteFile(path, stoppedFor(time.Hour, text), 0o600))
 	}
 	h.start(oldOne)
 	h.awaitPlans()

@@ -85,7 +85,7 @@ func newSiege(h *hall, seed, stream uint64) *siege {
 	s := &siege{
 		hall: h, random: rand.New(rand.NewPCG(seed, stream)), disks: rand.New(rand.NewPCG(seed, ^stream)), hung: map[string]func(){},
 		paused: map[string]bool{}, copies: map[string][]func(){}, newCopies: map[string][]func(){},
-		stops:  stops{started: map[string]time.Time{}, lastRan: map[string]time.Time{}},
+		stops:  newStops(h),
 		epochs: make([]plan.Epoch, len(h.links)),
 	}
 	s.layCables()
@@ -362,7 +362,8 @@ func (s *siege) mendAll() {
 	for name, copies := range s.newCopies {
 		s.copies[name] = append(s.copies[name], copies...)
 	}
-	s.spoiled, s.rebooted, s.stops.long, s.newCopies = nil, nil, nil, map[string][]func(){}
+	s.spoiled, s.rebooted, s.newCopies = nil, nil, map[string][]func(){}
+	clear(s.stops.long)
 }
 
 func (s *siege) check() {

@@ -5,6 +5,8 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 func TestBugNoPartOfTheSamplePassesForWhole(t *testing.T) {
@@ -51,6 +53,26 @@ links:
 		}
 		if err := CheckWhole([]byte(before+EndMark), last, nil); err != nil {
 			t.Errorf("a whole file cannot drop %q: %v", tail, err)
+		}
+	}
+}
+
+// The file has no mark of its end. An edit adds lines there, and a cut takes them off again.
+func TestBugNoPartOfAnUnmarkedFileLosesWhatAnEditAdded(t *testing.T) {
+	if knownbug.Fails(t, "N-venue-1") {
+		return
+	}
+	const before = `name: Old Hall
+controllers: [{name: c0, address: c0:1, peer: c0:2}]
+origins: [{name: o0, address: o0:1}]
+links: [{name: L0, kbps: 1000, public: L0:1}]
+`
+	edited := []byte(before + "revoked:\n  - L7\n  - L8\n")
+	last, _ := Parse([]byte(before))
+	meant, _ := Parse(edited)
+	for end := range edited {
+		if v, err := Parse(edited[:end]); err == nil && !reflect.DeepEqual(v, meant) && CheckWhole(edited[:end], last, []byte(before)) == nil {
+			t.Errorf("this passes:\n%s", edited[:end])
 		}
 	}
 }

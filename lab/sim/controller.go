@@ -58,6 +58,7 @@ func (c *controller) begin() {
 	c.intake.SealKey = func() string { return sealKey }
 	c.every(time.Second, func() { c.intake.Sweep(c.clock()) })
 	c.every(lag.Every, func() { c.lag.Woke(c.clock()) })
+	c.openNote()
 	c.later(0, c.rejoin)
 	c.tick()
 }

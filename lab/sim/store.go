@@ -32,10 +32,14 @@ type state struct {
 	log  rejoin.Log
 	head leadership.Head
 	plan plan.Plan
+	// entries counts all that were ever added, in whatever term.
+	entries uint64
 }
 
 // grow adds an entry to the leader's log.
-func (s *state) grow() { s.log.End = rejoin.Position{Term: s.log.Term, Index: s.log.End.Index + 1} }
+func (s *state) grow() {
+	s.log.End, s.entries = rejoin.Position{Term: s.log.Term, Index: s.log.End.Index + 1}, s.entries+1
+}
 
 type store struct {
 	*world
@@ -43,6 +47,8 @@ type store struct {
 	term    uint64      // the leader's
 	electAt time.Duration
 	newest  state // as of the last write
+	// forgiven says that a replica has started without an entry, and has reported the loss.
+	forgiven bool
 }
 
 // replica is one controller's part in the store.
@@ -50,22 +56,20 @@ type replica struct {
 	disk, oldDisk state
 	used          bool // its disk is no longer a new venue's
 	voting        bool
-	noted         rejoin.Log    // what its machine remembers of the disk that the last process left
+	note          note
 	inTouch       time.Duration // until when it believes that it has a leader
 	glimpsed      state         // what its controller has seen
+	// These are as in package store.
+	telling, surveyed time.Duration
+	overruled         bool
 }
 
 func (c *controller) ready() bool { return c.voting && c.Now < c.inTouch }
 
-// proven tells whether the disk is known to have all that the replica has acknowledged.
-func (c *controller) proven() bool {
-	return c.voting || c.noted.End != rejoin.Position{} && !c.disk.log.End.Before(c.noted.End) && c.disk.log.Term >= c.noted.Term
-}
-
 // stopVoting ends a life of the replica.
 func (c *controller) stopVoting() {
 	if c.voting {
-		c.noted = c.disk.log
+		c.note.log = c.disk.log
 	}
 	c.voting, c.inTouch = false, 0
 }
@@ -145,6 +149,9 @@ func (s *store) transfer(c *controller) {
 }
 
 func (s *store) seat(c *controller) {
+	if c.disk.entries < s.newest.entries && !s.forgiven {
+		s.promises.fail("promise 3: %s leads the store with %d of its %d entries", c.name, c.disk.entries, s.newest.entries)
+	}
 	s.leader, s.term = c, highestTerm(s.following(c))+1
 	c.disk.log.Term = s.term
 	c.disk.grow()
@@ -172,11 +179,13 @@ func (s *store) swapDisk(name, disk string) {
 }
 
 func (c *controller) survey() rejoin.Survey {
-	s := rejoin.Survey{Self: c.name, Controllers: c.controllerNames(), Uptime: c.clock(), Date: c.date()}
+	c.exchangeIncarnations()
+	s := rejoin.Survey{Self: c.name, Controllers: c.controllerNames(), Uptime: c.clock(), Date: c.date(), Telling: c.telling}
 	for _, o := range c.controllers {
 		if c.reaches(o) {
 			s.Present = append(s.Present, rejoin.Replica{
-				Name: o.name, Led: o.ready(), Log: o.disk.log, Proven: o.proven(), New: !o.used,
+				Name: o.name, Led: o.ready(), Log: o.disk.log, Proven: o.proven(), New: !o.used, Overruled: o.overruled,
+				Incarnations: o.note.incarnations, FirstStart: !o.note.tookPart, LongStopped: o.longStopped(),
 				Links: rejoin.Links{Newest: o.intake.NewestPlan()},
 			})
 		}
@@ -207,7 +216,8 @@ func (c *controller) rejoin() {
 	c.later(copyTime, func() {
 		c.tell("%s's replica starts on a log of %v, which ends at plan %v. %s", c.name, d.From, copied.log.Plan, d.Loss)
 		copied.log.Term = max(d.Term, copied.log.End.Term)
-		c.disk, c.used, c.voting = copied, true, true
+		c.disk, c.used, c.voting, c.note.tookPart = copied, true, true, true
+		c.store.forgiven = c.store.forgiven || d.Loss != "" && copied.entries < c.store.newest.entries
 		c.checkIn(leadership.Head{}, c.Now)
 	})
 }
@@ -223,7 +233,8 @@ func (c *controller) checkIn(checked leadership.Head, succeeded time.Duration) {
 				all[c.name], s.log.Held = held, all
 			}
 		}) {
-			checked, succeeded = head, c.Now
+			checked, succeeded, c.overruled = head, c.Now, false
+			c.noteRunning(false)
 		}
 		if c.Now-succeeded < stopAfter {
 			c.checkIn(checked, succeeded)

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
@@ -24,7 +23,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/rejoin"
-	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
 // sharedMemory outlasts a process, ends with the machine's boot, and is in no copy of a disk.
@@ -59,13 +57,11 @@ type note struct {
 	// Stamp is the disk's, or zero while the replica itself replaces the folder.
 	Stamp int64
 
-	// Incarnations and LongStopped are as in rejoin.Replica. The map is replaced, and never changed.
+	// Incarnations is as in rejoin.Replica. The map is replaced, and never changed.
 	Incarnations rejoin.Incarnations
-	LongStopped  bool
-	// Running is when a process was last there to answer the others, by the machine's time since its boot, and RunningDate is that by
-	// the wall clock. Only the second can show that a snapshot has put the whole machine back.
-	Running     time.Duration
-	RunningDate int64
+	breaks
+	// clocks has when a process was last there to answer the others.
+	clocks
 }
 
 func proofPath(identity string) string {
@@ -165,33 +161,6 @@ func (p *proof) giveWay(told rejoin.Incarnations) (did bool, err error) {
 		}
 	})
 	return did, err
-}
-
-// keepTime notes, until ctx ends, that the process runs. It first lets the others have time to reach it.
-func (p *proof) keepTime(ctx context.Context) {
-	for sleep.For(ctx, rejoin.BeatTime) {
-		_ = p.write(func(n *note) { n.runs(n.longStopped()) }) // without this, the stop only seems longer
-	}
-}
-
-// caughtUp is for a member that has just committed an entry, and so has all that was committed while no process ran.
-func (p *proof) caughtUp() {
-	_ = p.write(func(n *note) { n.runs(false) }) // as in keepTime
-}
-
-func (n *note) runs(longStopped bool) {
-	n.LongStopped, n.Running, n.RunningDate = longStopped, sinceBoot(), time.Now().UnixNano()
-}
-
-func (n *note) longStopped() bool {
-	return n.LongStopped || max((sinceBoot()-n.Running).Abs(), time.Since(time.Unix(0, n.RunningDate)).Abs()) > rejoin.LongStop
-}
-
-// sinceBoot counts the time for which the machine was suspended too, and nobody can set it.
-func sinceBoot() time.Duration {
-	var now unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) // every kernel that Go supports has it
-	return time.Duration(now.Nano())
 }
 
 func (p *proof) read() note {

@@ -164,8 +164,7 @@ func (r *replica) comeBack(ctx context.Context) (*member, error) {
 		return nil, err
 	}
 	d := rejoin.Decide(rejoin.Survey{
-		Self: self.Name, Controllers: r.cluster.names(), Present: append(others, self), Uptime: time.Since(r.started), Date: time.Now(),
-		FirstStart: r.proof.read().Lineage == "", Telling: r.telling,
+		Self: self.Name, Controllers: r.cluster.names(), Present: append(others, self), Uptime: time.Since(r.started), Date: time.Now(), Telling: r.telling,
 	})
 	confirmed := d.Loss == r.suspected
 	if r.suspected = d.Loss; d.Action == rejoin.Wait {
@@ -295,6 +294,7 @@ func (r *replica) serve(ctx context.Context, m *member) error {
 	r.waitFor(errCatchingUp)
 	for failures := 0; failures < mostFailures; {
 		r.set(func() { r.turned = time.Now() })
+		made := readClocks()
 		err := m.checkIn(ctx)
 		switch {
 		case errors.Is(err, errStopped):
@@ -303,7 +303,7 @@ func (r *replica) serve(ctx context.Context, m *member) error {
 			failures++
 		default:
 			failures = 0
-			r.proof.caughtUp()
+			r.proof.caughtUp(made)
 			r.noteCaughtUp()
 			sleep.For(ctx, plan.Slot)
 		}
@@ -371,8 +371,9 @@ func (r *replica) describe(ctx context.Context) (self rejoin.Replica, err error)
 	case time.Since(turned) > patience:
 		return rejoin.Replica{}, errStuck
 	}
+	since := noted.sinceCommit(readClocks())
 	self = rejoin.Replica{
-		Name: r.cluster.self, Proven: proven, Incarnations: noted.Incarnations, LongStopped: noted.longStopped(),
+		Name: r.cluster.self, Proven: proven && !since.Jumped, Incarnations: noted.Incarnations, FirstStart: noted.Lineage == "", LongStopped: since.LongStopped,
 		New: r.disk.isNew(), Overruled: r.disk.overruled(), Links: r.controller.Links(),
 	}
 	switch {

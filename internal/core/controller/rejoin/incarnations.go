@@ -13,7 +13,8 @@ import (
 // The processes that share one note are an incarnation. One that finds no note begins a new incarnation, with a higher number, and
 // tells the others, who keep the number in their own notes. It takes no part in Raft until one of two things holds.
 //
-//   - Every majority that it could be in has another member that was told. That one refuses the old note.
+//   - Every majority that it could be in has another member that was told. That one refuses the old note. If any controller was not told,
+//     another new incarnation does not count as told either, since only a minority need be rolled back for both old notes to meet.
 //   - An operator has said to go on without the absent, and it has been calling them for over LongStop. Those that were not told have
 //     then had a long stop, and so has the old note. A majority needs one member that has had none, and that one was told.
 //
@@ -44,13 +45,16 @@ func (in Incarnations) Merged(other Incarnations) Incarnations {
 
 // untold is empty if Self may take part. Otherwise it lists those that could make a majority with an old note of Self's.
 func (s Survey) untold() []string {
-	if !s.FirstStart || s.overruled() && s.Telling > silentTime {
+	self := s.Present[slices.IndexFunc(s.Present, func(r Replica) bool { return r.Name == s.Self })]
+	if !self.FirstStart || s.overruled() && s.Telling > silentTime {
 		return nil
 	}
-	own := s.Present[slices.IndexFunc(s.Present, func(r Replica) bool { return r.Name == s.Self })].Incarnations[s.Self]
+	own := self.Incarnations[s.Self]
 	// A replica of v0.3.0 has no proof, and so is in no proven majority.
 	untold := append(s.missing(), s.names(func(r Replica) bool { return r.Incarnations != nil && r.Incarnations[s.Self] != own })...)
-	if !s.majority(append(untold, s.Self)) {
+	// Another that is new may have left a note behind too, and neither old note has heard of the other's successor.
+	newToo := s.names(func(r Replica) bool { return r.FirstStart && r.Name != s.Self && !slices.Contains(untold, r.Name) })
+	if len(untold) == 0 || !s.majority(slices.Concat(untold, newToo, []string{s.Self})) {
 		return nil
 	}
 	return untold

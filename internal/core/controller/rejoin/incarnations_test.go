@@ -23,9 +23,9 @@ func TestBugNoMajorityBelievesANoteThatWasLeftBehind(t *testing.T) {
 		for told := 1; told < 1<<len(names); told += 2 {
 			for _, waited := range []bool{false, true} {
 				unseen := survey(all, Links{}, some(told, func(i int) Replica {
-					return Replica{Name: names[i], Log: holding("", 9).Log, Overruled: true, Incarnations: Incarnations{"a": 2}}
+					return Replica{Name: names[i], Log: holding("", 9).Log, Overruled: true, FirstStart: i == 0, Incarnations: Incarnations{"a": 2}}
 				})...)
-				if unseen.FirstStart = true; waited {
+				if waited {
 					unseen.Telling = silentTime + 1
 				}
 				answers := bits.OnesCount(uint(told))
@@ -52,7 +52,7 @@ func TestBugNoMajorityBelievesANoteThatWasLeftBehind(t *testing.T) {
 
 // With no operator's word, one that does not answer may be running, however long that lasts.
 func TestWhoNeedsToBeToldOfAnIncarnation(t *testing.T) {
-	self := Replica{Name: "a", Incarnations: Incarnations{"a": 2}}
+	self := Replica{Name: "a", FirstStart: true, Incarnations: Incarnations{"a": 2}}
 	led := func(name string, knows Incarnations) Replica {
 		return Replica{Name: name, Led: true, Incarnations: knows}
 	}
@@ -66,8 +66,28 @@ func TestWhoNeedsToBeToldOfAnIncarnation(t *testing.T) {
 		"one knows an earlier": {[]Replica{led("b", self.Incarnations), led("c", Incarnations{"a": 1})}, Wait},
 	} {
 		s := survey("abc", Links{}, append([]Replica{self}, c.others...)...)
-		if s.FirstStart, s.Telling = true, time.Hour; Decide(s).Action != c.want {
+		if s.Telling = time.Hour; Decide(s).Action != c.want {
 			t.Errorf("%s: %+v", name, Decide(s))
+		}
+	}
+}
+
+// If a and b took part, their old notes and e would be a majority in which nobody has heard of either.
+func TestBugTwoNewIncarnationsDoNotVouchForEachOther(t *testing.T) {
+	both := Incarnations{"a": 2, "b": 2}
+	fresh := func(name string) Replica { return Replica{Name: name, FirstStart: true, Incarnations: both} }
+	led := func(name string) Replica { return Replica{Name: name, Led: true, Incarnations: both} }
+	for name, c := range map[string]struct {
+		others []Replica
+		want   Action
+	}{
+		"b is new too":         {[]Replica{fresh("b"), led("c"), led("d")}, Wait},
+		"b has taken part":     {[]Replica{led("b"), led("c"), led("d")}, Follow},
+		"e was told as well":   {[]Replica{fresh("b"), led("c"), led("d"), led("e")}, Follow},
+		"all are new and hear": {[]Replica{fresh("b"), fresh("c"), fresh("d"), fresh("e")}, Resume},
+	} {
+		if d := Decide(survey("abcde", Links{}, append([]Replica{fresh("a")}, c.others...)...)); d.Action != c.want {
+			t.Errorf("%s: %+v", name, d)
 		}
 	}
 }

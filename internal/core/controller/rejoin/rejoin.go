@@ -76,6 +76,8 @@ type Replica struct {
 	Proven bool
 	// Incarnations is the newest that it knows of each controller, and its own. It is given even if Led, and is nil from v0.3.0.
 	Incarnations Incarnations
+	// FirstStart says that its own has never taken part in Raft.
+	FirstStart bool
 	// LongStopped says that its process has been stopped for over LongStop since it last committed an entry.
 	LongStopped bool
 	// New says that the disk is as `kestrel init` left it, so being empty is no loss.
@@ -94,9 +96,7 @@ type Survey struct {
 	// Uptime is the age of the process, and Date is by the wall clock.
 	Uptime time.Duration
 	Date   time.Time
-	// FirstStart says that this incarnation of Self has never taken part in Raft.
-	FirstStart bool
-	// Telling is how long this process has been telling the others of that incarnation.
+	// Telling is how long this process has been telling the others of its incarnation.
 	Telling time.Duration
 }
 
