@@ -46,6 +46,9 @@ An independent review **broke it on five controllers.** Two of them run without 
 rolled back, which is a minority, and the two old notes and the fifth are a majority in which nobody knows. Now, while any controller is untold, another new incarnation counts as untold too. That costs nothing
 where a majority plans and is reached. With one of five off and two machines restarted, `kestrel resume` now waits the 14 s. `TestBugTwoNewIncarnationsDoNotVouchForEachOther` shows it.
 
+It also found **a wait that was not recorded.** A new note had no time, and so showed a long stop until its first commit. If one controller died just as all three came back from a power cut, the other two
+needed an operator. A note now has the time of its making (`TestBugANewNoteHasHadNoLongStop`). A rolling upgrade of real controllers from v0.3.0 held, and so did one controller alone, and five restarting their machines in turn with one dead.
+
 The simulation knew nothing of incarnations, and now has them, with the notes, the long stops and `kestrel resume`. `TestBugNoRollbackBehindAHiddenNoteLosesAnEntry` plays random hidden runs and rollbacks on it, and
 `TestEveryMutantOfTheIncarnationsIsCaught` takes four rules out in turn. The simulation cuts a controller from all others or from none.
 

@@ -28,6 +28,7 @@ func (c *controller) openNote() {
 func (c *controller) beginAgain() {
 	c.note.log, c.note.tookPart, c.telling = rejoin.Log{}, false, 0
 	c.note.incarnations = c.note.incarnations.Merged(rejoin.Incarnations{c.name: uint64(c.Now) + 1})
+	c.noteRunning(false)
 }
 
 func (c *controller) noteRunning(longStopped bool) {

@@ -49,7 +49,7 @@ func (n *note) sinceCommit(now clocks) breaks {
 	passed, byDate := now.Running-n.Running, time.Duration(now.RunningDate-n.RunningDate)
 	return breaks{
 		LongStopped: n.LongStopped || passed.Abs() > rejoin.LongStop,
-		Jumped:      n.Jumped || n.clocks != clocks{} && (byDate-passed).Abs() > mostJump,
+		Jumped:      n.Jumped || (byDate-passed).Abs() > mostJump,
 	}
 }
 

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 )
@@ -21,6 +23,16 @@ func TestBugTheClocksTellASnapshotFromAStop(t *testing.T) {
 		if later := (&note{breaks: seen, clocks: now}).sinceCommit(now); seen != c.want || later != c.want {
 			t.Errorf("%s shows as %+v, and a beat later as %+v", name, seen, later)
 		}
+	}
+}
+
+// Otherwise two controllers that start again after a power cut would need an operator if the third died before their first commit.
+func TestBugANewNoteHasHadNoLongStop(t *testing.T) {
+	d := disk(filepath.Join(t.TempDir(), "data"))
+	p := openProof(d, "c0", string(d))
+	t.Cleanup(func() { p.close(); _ = os.Remove(p.path) })
+	if seen := p.note.sinceCommit(readClocks()); seen != (breaks{}) {
+		t.Errorf("it shows %+v", seen)
 	}
 }
 

@@ -144,6 +144,7 @@ func (p *proof) close() {
 func (n *note) beginAgain(self string, known uint64) {
 	next := max(known, uint64(max(time.Now().UnixNano(), 0))) + 1 + uint64(mathrand.Uint32())
 	n.Lineage, n.Incarnations = "", n.Incarnations.Merged(rejoin.Incarnations{self: next})
+	n.breaks, n.clocks = breaks{}, readClocks() // what it has missed until now, it hears before it takes part
 }
 
 // learn takes in another controller's word on which incarnations there have been.
