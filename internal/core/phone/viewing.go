@@ -125,10 +125,10 @@ func (v *viewing) playable(c *clock, ps *paths) *part {
 }
 
 // advance moves past the playable part, and returns when and for how long that plays.
-func (v *viewing) advance(now, aim time.Duration) (plays, takes time.Duration) {
+func (v *viewing) advance(now time.Duration, a *aim, ps *paths) (plays, takes time.Duration) {
 	h := v.segments[0].parts[v.next.Index()].Header
 	if h.Index == 0 {
-		v.catchUp(now, aim)
+		v.catchUp(now, a.at(now), a.furthest(), ps)
 	}
 	plays = v.step(now, h.Bytes == 0)
 	v.screen.add(now, stint{v.feed.Take, v.next, plays, v.due, v.partTime})
@@ -143,7 +143,10 @@ func (v *viewing) advance(now, aim time.Duration) (plays, takes time.Duration) {
 }
 
 // catchUp sets the speed of the segment that is about to begin. A live viewing plays faster only while it has half of its aim in hand.
-func (v *viewing) catchUp(now, aim time.Duration) {
+//
+// On a busy link it may never have that, since it is sent each part only the link's slack before that plays. But the link does so
+// however fast it plays. So one that is stuck, and whose paths have room, makes do with a quarter, until it is just within what is allowed.
+func (v *viewing) catchUp(now, aim, allowed time.Duration, ps *paths) {
 	var excess time.Duration
 	if v.feed.Kind == media.Live && !v.rewound && v.lead == 0 {
 		excess = v.plays(now, v.next) - v.feed.FilmedAt(v.next) - aim
@@ -151,27 +154,42 @@ func (v *viewing) catchUp(now, aim time.Duration) {
 	if excess <= 0 || v.inHand(now) >= aim/2 {
 		v.stuck = 0
 		v.pace(excess)
+		return
+	}
+	v.stuck++
+	if v.stuck >= mostStuck && v.inHand(now) >= aim/4 && ps.reach() > v.needs(v.segments[0].bitrate)*5/4 {
+		v.pace(min(excess, v.surelyBehind(now, v.next, ps)-allowed+media.PartTime))
 	} else {
-		v.stuck++
 		v.pace(0)
 	}
 }
 
-// trim follows the choice of one more segment. A viewing on full links or paths gets no more than its bitrate, and so can never play
-// faster. If it is stuck further back than the venue allows, it leaves out the end of that segment. Those parts are never fetched,
-// so what it has in hand stays as it is. It returns to its aim at once as far as stalls have put it back. Any more picture is itself a
-// wait to the fan, so that goes a little at a time, and only until the viewing is where it is allowed to be.
-func (v *viewing) trim(now, aim, allowed time.Duration, ps *paths) {
-	end := v.start(len(v.segments))
-	behind := v.plays(now, end) - v.feed.FilmedAt(end)
-	for _, a := range ps.all { // so that no one link can cost picture by dating the camera back
+// surelyBehind is the least by which a part will play behind the camera, by any link's word. So no one link can cost picture or buffer by dating the camera back.
+func (v *viewing) surelyBehind(now time.Duration, at media.Position, ps *paths) time.Duration {
+	filmed := v.feed.FilmedAt(at)
+	for _, a := range ps.all {
 		if word := a.status.Feed; word.Take == v.feed.Take && v.takes.fits(word) {
-			behind = min(behind, v.plays(now, end)-word.FilmedAt(end))
+			filmed = max(filmed, word.FilmedAt(at))
 		}
 	}
+	return v.plays(now, at) - filmed
+}
+
+// trim follows the choice of one more segment. A viewing on full links or paths may get no more than its bitrate, and then cannot play
+// faster. If it is stuck further back than the venue allows, it leaves out the end of that segment. Those parts are never fetched,
+// so what it has in hand stays as it is. It returns to its aim at once as far as stalls have put it back. Any more picture is itself a
+// wait to the fan, so that goes a little at a time, only if it is not playing faster, and only until it is where it is allowed to be.
+func (v *viewing) trim(now, aim, allowed time.Duration, ps *paths) {
+	end := v.start(len(v.segments))
+	behind := v.surelyBehind(now, end, ps)
 	if v.feed.Kind == media.Live && v.stuck >= mostStuck && v.cut == 0 && !v.cued && behind > allowed {
-		parts := min((behind-aim)/media.PartTime+1, max(v.lost/media.PartTime, min((behind-allowed)/media.PartTime+1, mostUnearned)), media.Parts-1)
-		v.cut, v.lost = end-media.Position(parts), v.lost-parts*media.PartTime
+		most := v.lost / media.PartTime
+		if faster := v.partTime < v.speed.Stretch(media.PartTime); !faster {
+			most = max(most, min((behind-allowed)/media.PartTime+1, mostUnearned))
+		}
+		if parts := min((behind-aim)/media.PartTime+1, most, media.Parts-1); parts > 0 {
+			v.cut, v.lost = end-media.Position(parts), v.lost-parts*media.PartTime
+		}
 	}
 }
 

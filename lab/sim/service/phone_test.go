@@ -106,3 +106,19 @@ func TestBugNobodyShedsForAHeavySceneThatBuffersOutlast(t *testing.T) {
 		}
 	}
 }
+
+// The link is full, so it sends each part just in time and nobody has half of the aim in hand. Some taps begin too far back.
+// The evening is long enough for their first 20 s to be under 1% of it.
+func TestBugFansOnABusyLinkCatchUpWithoutLeavingOutPicture(t *testing.T) {
+	t.Parallel()
+	h := newHall(300, scenario.Link{ID: "L0", Kbps: 63_000, DelayMs: 3})
+	h.Ladder, h.SizeFactors = plan.Ladder{800, 1400}, []float64{1.1}
+	for range 40 {
+		h.seat(scenario.Paths{"L0": 20_000}, 1)
+	}
+	for seed := range uint64(2) {
+		if m := h.holds(t, seed+1); m["skipped_segments"] > 0 || m["live_delay_p99_s"] > 3.5 {
+			t.Errorf("network %d: fans missed %.1f segments, and 1%% of those played were %.2f s behind", seed+1, m["skipped_segments"], m["live_delay_p99_s"])
+		}
+	}
+}

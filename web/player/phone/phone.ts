@@ -267,7 +267,7 @@ export class Phone {
       }
       this.reporter.waited += v.stalled(c.now);
       if (v.started) this.aim.raise(c.now, v.stalled(c.now));
-      const [header, lead, plays] = [part.header!, Math.min(v.lead, PART_TIME), v.advance(c.now, this.aim.at(c.now))];
+      const [header, lead, plays] = [part.header!, Math.min(v.lead, PART_TIME), v.advance(c.now, this.aim, this.paths)];
       if (header.bytes > 0)
         this.work.parts.push({ header, pieces: part.pieces, done: part.done, plays, partTime: v.partTime, skip: lead });
     }

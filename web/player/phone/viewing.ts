@@ -23,7 +23,7 @@ import { type Duration, type Kbps, div, shareOn, stretch } from "../plan";
 import type { Clock } from "./clock";
 import { NO_FEED, filmedAt } from "./feed";
 import type { Path, Paths } from "./paths";
-import { Playhead } from "./playhead";
+import { type Aim, Playhead } from "./playhead";
 import { type Choice, type Fetch, type Segment } from "./segment";
 import { Takes } from "./takes";
 import { Weight } from "./weight";
@@ -111,9 +111,9 @@ export class Viewing extends Playhead {
   }
 
   /** Moves past the playable part, and returns when that plays. */
-  advance(now: Duration, aim: Duration): Duration {
+  advance(now: Duration, aim: Aim, paths: Paths): Duration {
     const h = this.segments[0].parts[indexOf(this.next)].header!;
-    if (h.index === 0) this.catchUp(now, aim);
+    if (h.index === 0) this.catchUp(now, aim.at(now), aim.furthest(), paths);
     const plays = this.step(now, h.bytes === 0);
     if (this.next === this.cut) [this.next, this.cut, this.stalls] = [this.start(1), 0, 0];
     if (indexOf(this.next) === 0) this.segments.shift();
@@ -121,25 +121,33 @@ export class Viewing extends Playhead {
     return plays;
   }
 
-  private catchUp(now: Duration, aim: Duration): void {
+  private catchUp(now: Duration, aim: Duration, allowed: Duration, paths: Paths): void {
     const follows = this.feed.kind === Kind.Live && !this.rewound && this.lead === 0;
     const excess = follows ? this.plays(now, this.next) - filmedAt(this.feed, this.next) - aim : 0;
     const stuck = excess > 0 && this.inHand(now) < div(aim, 2);
     this.stuck = stuck ? this.stuck + 1 : 0;
-    this.pace(stuck ? 0 : excess);
+    const hasRoom = paths.reach() > div(this.needs(this.segments[0].choice.bitrate) * 5, 4);
+    const makesDo = this.stuck >= MOST_STUCK && this.inHand(now) >= div(aim, 4) && hasRoom;
+    if (makesDo) this.pace(Math.min(excess, this.surelyBehind(now, this.next, paths) - allowed + PART_TIME));
+    else this.pace(stuck ? 0 : excess);
+  }
+
+  private surelyBehind(now: Duration, at: Position, paths: Paths): Duration {
+    const words = paths.all.map((a) => a.status.feed).filter((w) => w.take === this.feed.take && this.takes.fits(w));
+    return this.plays(now, at) - Math.max(...[this.feed, ...words].map((word) => filmedAt(word, at)));
   }
 
   /** Leaves out the end of the newest segment, if the viewing is stuck further back than is allowed. */
   trim(now: Duration, aim: Duration, allowed: Duration, paths: Paths): void {
     const end = this.start(this.segments.length);
-    const words = paths.all.map((a) => a.status.feed).filter((w) => w.take === this.feed.take && this.takes.fits(w));
-    const behind = this.plays(now, end) - Math.max(...[this.feed, ...words].map((word) => filmedAt(word, end)));
+    const behind = this.surelyBehind(now, end, paths);
     if (this.feed.kind !== Kind.Live) return;
     if (this.stuck < MOST_STUCK || this.cut !== 0 || this.cued || behind <= allowed) return;
-    const unearned = Math.min(div(behind - allowed, PART_TIME) + 1, MOST_UNEARNED);
+    const faster = this.partTime < stretch(this.speed, PART_TIME);
+    const unearned = faster ? 0 : Math.min(div(behind - allowed, PART_TIME) + 1, MOST_UNEARNED);
     const most = Math.max(div(this.lost, PART_TIME), unearned);
     const parts = Math.min(div(behind - aim, PART_TIME) + 1, most, PARTS - 1);
-    [this.cut, this.lost] = [end - parts, this.lost - parts * PART_TIME];
+    if (parts > 0) [this.cut, this.lost] = [end - parts, this.lost - parts * PART_TIME];
   }
 
   private idles(now: Duration, paths: Paths): boolean {
