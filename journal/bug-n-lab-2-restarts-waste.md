@@ -21,3 +21,8 @@ The margin stays thin: the lossy evening wastes 3.9% on average, where it wasted
 ## Tests
 
 `TestBugASegmentThatIsHalfInHandIsNotThrownAwayToSaveLess`. The lossy evening now plays four networks with its limits unchanged, and held on all of 48, with 4.6% and 1.48 s at most.
+
+## Attacked
+
+An independent review looked for stalls from going on too long. In six simulated halls, the only path of each of 40 fans fell from 6 or 10 Mbit/s to between 1 and 2.2, at every point of a segment.
+They stalled for 107 s in all with the rule, and 108 s without.

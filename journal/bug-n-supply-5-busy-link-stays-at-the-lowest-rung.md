@@ -26,7 +26,7 @@ In the simulation, 60 fans on two links had four rungs, and the links kept the s
 Beyond a third of its time, a link's places rise by only 3% a slot. One whose fans take 45% at the lowest rung has 10 of its 12 back after 5 s, and serves higher rungs within 12 s. No faster rise was tried.
 F-O's drills showed that places which rise until the link is late make those who play stall.
 
-A machine that wakes a link over 8 ms late, for whatever reason, also keeps it at the lowest rung once it is there. The link takes that for an overload that has not ended.
+A machine that wakes a link over 8 ms late, for whatever reason, also keeps it at the lowest rung once it is there. The link takes that for an overload that has not ended: [N-supply-8](bug-n-supply-8-late-machine-stays-at-the-lowest-rung.md).
 
 ## Cost
 

@@ -41,3 +41,5 @@ that is nominally under 64 bytes with none at all, which means that its segment 
 | `TestAKeyFrameThatTwoLinksRefuseIsDealtToTheThird` | A stall of 1 s at most, not 2. |
 | `TestPartsLeaveABadPathThoughTheOtherLinkIsBusy` | 50 ms more than usual, not 1 s. |
 | The 48 wild nights | Held to promise 5 too. |
+
+Slow motion that has fallen out of the origins' window must jump, and is excused however far it does. The nights' own judge excuses any viewing that is over 24 s behind, at any speed.

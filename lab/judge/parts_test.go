@@ -248,3 +248,18 @@ func TestPartsAreToldAndDrawnAsTheyPlayed(t *testing.T) {
 		t.Errorf("the second of the stall has %+v", second)
 	}
 }
+
+// The origins are sure to hold 26 s, and the last segment that the viewing played was filmed at 0 s.
+func TestOnlySlowMotionThatHasLeftTheWindowMayJump(t *testing.T) {
+	v := &Verdict{s: inParts(t).Scenario, filming: map[string]float64{"main": 0}}
+	for _, c := range []struct {
+		speed, playsS float64
+		may           bool
+	}{{0.5, 27, true}, {0.5, 25, false}, {1, 27, false}} {
+		w := &viewing{segments: []*segment{{Feed: "main"}}}
+		w.Feed, w.Speed = v.s.Feeds[0], c.speed
+		if may := v.overtaken(w, &segment{Played: c.playsS}); may != c.may {
+			t.Errorf("at speed %v and %v s behind, it may jump: %v", c.speed, c.playsS, may)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/lab/knownbug"
@@ -11,5 +12,16 @@ func TestBugSomeFansPlayOnLinksWithHardlyAnyProcessorTime(t *testing.T) {
 	if knownbug.Fails(t, "N-supply-3") {
 		return
 	}
-	squeezed(t, 0.004, 0.003)
+	squeezed(t, 1, 0.004, 0.003)
+}
+
+// This is the harder squeeze of TestBugFansWhoWaitStallNobodyAndAllRecover, which fails on a few networks in a hundred.
+// Any change of a message draws them all anew, so the mark cannot count on one.
+func TestBugASqueezedHallKeepsItsLeaderAndAnEighthOfItsFansOnEveryNetwork(t *testing.T) {
+	if knownbug.MayFail(t, "N-supply-10") {
+		return
+	}
+	for network := uint64(41); network <= 160 && !t.Failed(); network++ {
+		t.Run(fmt.Sprint("network ", network), func(t *testing.T) { squeezed(t, network, 0.006) })
+	}
 }

@@ -13,10 +13,10 @@ import (
 )
 
 // The links have too little processor time for even the lowest rung. Some fans are to wait, so that the others play.
-func TestBugFansWhoWaitStallNobodyAndAllRecover(t *testing.T) { squeezed(t, 0.008, 0.006) }
+func TestBugFansWhoWaitStallNobodyAndAllRecover(t *testing.T) { squeezed(t, 1, 0.008, 0.006) }
 
 // squeezed gives each of two links so much of a core for a while.
-func squeezed(t *testing.T, shares ...float64) {
+func squeezed(t *testing.T, network uint64, shares ...float64) {
 	const fans, fromS, settledS, toS, recoverS = 60, 6, 24, 34, 5
 	s := &scenario.Scenario{
 		DurationS: toS + 8, Ladder: plan.Ladder{800, 1400}, SizeFactors: []float64{1}, Origins: 2, Controllers: 3,
@@ -33,7 +33,7 @@ func squeezed(t *testing.T, shares ...float64) {
 			dir := t.TempDir()
 			records := filepath.Join(dir, "records")
 			err := errors.Join(os.Mkdir(records, 0o755), s.Save(filepath.Join(dir, "scenario.json.gz")))
-			w := newWorld(s, 1, storm{}, records)
+			w := newWorld(s, network, storm{}, records)
 			var epoch plan.Epoch
 			w.at(fromS, func() { epoch, w.links[0].cores, w.links[1].cores = w.store.leader.last.ID.Epoch, cores, cores })
 			w.at(toS, func() { w.links[0].cores, w.links[1].cores = 0, 0 })
