@@ -22,3 +22,8 @@ A lying link can still make a change of camera start as a tap does, and not at t
 ## Tests
 
 `TestBugALinkThatIsAskedFirstHidesNoAngle` and `TestBugALinkThatIsAskedFirstChangesNoReplayAndMisdatesNoCamera` in `web/player`, and `TestOneLinkCannotHideAReplaysAngles` in Chromium, which `make promises RUNS=page` runs.
+
+## Attacked
+
+An independent review read the change, and found no way to hide or alter an honest entry. Honest links merge what both origins say of a take, so they differ on a replay's dates, and give it two buttons, only while one has
+yet to hear an origin. A lying link can now add up to 16 false angles to an honest replay, and can undate a camera even when it is asked second.

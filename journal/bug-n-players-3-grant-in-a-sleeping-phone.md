@@ -17,6 +17,19 @@ on `performance.now()` (`web/player/clock.ts`).
 
 Two system calls for each input of the Go client. A page misses a sleep of under 0.2 s, and one during which its wall clock is set back by as much. It takes a wall clock that is set forward for a sleep, and then loses its grant until the next status.
 
+## Attacked
+
+An independent review found that the fix made a replay skip. After a sleep, or a step of the wall clock, all that the element had in hand was overdue, and it jumped to the end of that: 4 s in a test.
+A viewing that does not keep up with a camera now ignores the phone's times after a sleep, and has the phone time it anew at the next segment, as after a pause (`TestBugAReplaySkipsNothingWhenThePageSleeps`).
+
+The page's wall clock was then stepped in Chromium:
+
+| Watching | Step | Result |
+|---|---|---|
+| A replay | An hour, forward or back | No break |
+| A camera | An hour back, or 0.5 s forward | No break |
+| A camera | An hour forward | One jump of 3 s, and no still picture |
+
 ## Tests
 
 `TestBugAGrantAgesWhileThePhoneSleeps` and `TestBugAGrantAgesWhileThePageSleeps`, with clocks of their own. No real device was suspended, and the code for Apple's systems has only been compiled.

@@ -20,3 +20,9 @@ export function now(): Duration {
   }
   return Math.round((after + sleptMs) * MILLISECOND);
 }
+
+/** How long the device has slept so far. Times that were given while this was less have passed unseen. */
+export function slept(): number {
+  now();
+  return sleptMs;
+}

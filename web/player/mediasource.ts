@@ -4,7 +4,7 @@
 // The phone says when each part is to play, and this keeps the element to that by its speed. After a seek the timeline
 // starts at the key frame before the point, and the element is sent to the point.
 import { concatBytes } from "@noble/hashes/utils.js";
-import { now } from "./clock";
+import { now, slept } from "./clock";
 import { type Bytes, type Chunk, type Player, follows } from "./feeder";
 import { LEAST_PART_TIME, PARTS, PART_TIME } from "./generated";
 import { positionOf } from "./media";
@@ -61,10 +61,14 @@ export class MediaSourcePlayer implements Player {
   /** The chunks that the phone timed for some other speed, or before a pause, are those that it had given by `timedFrom`. */
   private given = 0;
   private timedFrom = 0;
+  private sleptWhenTimed = slept();
   ended = false;
   private readonly listening = new AbortController();
 
-  constructor(private readonly video: HTMLVideoElement) {
+  constructor(
+    private readonly video: HTMLVideoElement,
+    private readonly keepsUp = () => true,
+  ) {
     const { signal } = this.listening;
     video.addEventListener("waiting", () => this.underrun(), { signal });
     video.addEventListener("timeupdate", () => this.pace(), { signal });
@@ -96,7 +100,12 @@ export class MediaSourcePlayer implements Player {
 
   /** Says that the chunks from now on are timed for the present speed. */
   retimed(): void {
-    this.timedFrom = this.given;
+    [this.timedFrom, this.sleptWhenTimed] = [this.given, slept()];
+  }
+
+  /** A sleep makes all that is in hand overdue, though nobody has seen it. Only a viewing that keeps up with a camera may skip that. */
+  overslept(): boolean {
+    return slept() !== this.sleptWhenTimed && !this.keepsUp();
   }
 
   /** Undefined until there is a picture to show. */
@@ -196,7 +205,7 @@ export class MediaSourcePlayer implements Player {
 
   private pace(): void {
     const { video, last } = this;
-    if (!last || video.paused || this.waiting.length > 0 || this.given <= this.timedFrom) return;
+    if (!last || video.paused || this.waiting.length > 0 || this.given <= this.timedFrom || this.overslept()) return;
     const partsAhead = 1 - last.skip / PART_TIME + (last.plays - now()) / last.partTime;
     const dueS = this.endS - Math.max(0, partsAhead) * PART_S;
     const lateS = (dueS - video.currentTime) / this.rate;

@@ -126,7 +126,7 @@ export class Playback {
     this.sought = point && { take: point.take, atMs: Math.max(0, Math.round(point.atMs)) };
     [this.speed, this.paused, this.live] = [speed, paused, live && !paused && speed === Speed.FullSpeed];
     [this.last, this.fetching, this.timed] = [undefined, speed, !paused];
-    this.player = new MediaSourcePlayer(this.video);
+    this.player = new MediaSourcePlayer(this.video, () => this.live && !this.last?.length);
     this.player.setRate(2 ** -speed);
     this.player.retimed();
     if (paused) this.video.pause();
@@ -172,7 +172,7 @@ export class Playback {
     if (last.seq + 1 === last.length) return; // the phone is about to end the replay
     const aheadS = player.aheadS();
     if (paused && aheadS >= RESERVE_S) return this.rest();
-    if (this.fetching !== undefined && (paused || this.timed)) return;
+    if (this.fetching !== undefined && (paused || (this.timed && !player.overslept()))) return;
     [this.fetching, this.timed] = [speed, !paused];
     player.retimed();
     const within = paused ? 0 : stretch(speed, Math.round(aheadS * SECOND));
