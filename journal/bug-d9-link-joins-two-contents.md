@@ -39,8 +39,24 @@ A digest in a part's address would not have done. A player that changes links ta
 
 It costs a low-latency player with no name up to three segments after its link restarts. A player that loaded `ladder.m3u8` from an older link is not steered until it loads it again.
 
-A link cannot know what a player has had from another. One that begins a segment here, fetches its first part again from another link, and comes back for the rest, all within the few seconds for which
+## A player that comes back
+
+**This is open.** A link cannot know what a player has had from another. One that begins a segment here, fetches its first part again from another link, and comes back for the rest, all within the few seconds for which
 parts are listed, sends the very requests of one that threw the other link's part away. No player has been seen to do so.
+
+No address can show it, since on its return the player takes the first link's playlist again. So either the links must tell each other of every segment that a player begins, or only one link may send a player parts.
+An independent review built the second, in which any other link lists and sends only whole segments, and drained a link once under each of two players:
+
+| Player | Longest still picture, s | What else it cost |
+|---|---|---|
+| hls.js, which is steered | 0.06 | It has no parts for as long as it is away |
+| Shaka, which is redirected | 5.46, against 0.06 without the change | It skipped 5.1 s |
+
+That brings back [Shaka's stall at every drain](bug-n-players-2-shaka-on-a-drained-link.md), so it was not kept. One design is left to try: the address also names the one link that may send parts, and a link that
+redirects a playlist hands that right over, and refuses the rest of what the player had begun.
+
+The same review checked the replacement of `TestBugAStockPlayerIsNotSentTheRestOfAnothersContent`. The old test gave its second link the very calls of one honest player with no name, which another test requires it to serve. The new one
+fails if `ladder.m3u8` names nobody. It does not cover two players with no name whom an app, or a balancer of its own, moves between links.
 
 ## Tests
 
@@ -48,3 +64,4 @@ parts are listed, sends the very requests of one that threw the other link's par
 `TestBugALinkNeverJoinsThePartsOfTwoContents`, `TestBugAPartOfAnotherContentIsRefusedAndTheSegmentGoesOn`, `TestBugAStockPlayersResponseIsNeverFinishedFromAnotherContent`, and
 `TestBytesThatAreSignedButNotTheAnnouncedOnesAreRefused`, which is back. For players that share a ticket: `TestBugAStockPlayerIsNotSentTheRestOfAnothersContent` on two real links,
 `TestBugEachPlayerThatPicksItsOwnRungHasItsNameInEveryAddress` and `TestBugALinkThatMayHaveForgottenAnUnnamedPlayersContentRefusesItsParts`.
+`TestBugAStockPlayerThatComesBackIsNotSentTheRestOfAnotherContent` is marked as expected to fail.

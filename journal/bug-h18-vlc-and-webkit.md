@@ -30,7 +30,7 @@ The library puts `muted` back after each change of rate. `make players` no longe
 
 That was not all. Unmuting also pauses the element at once. It mostly plays on once it is muted again, but on full cores it twice did not, and the page took that for the fan's pause and stopped for good.
 So the library now starts an element again that a change of rate has paused (`TestBugAChangeOfRatePausesNoElement`). In one later run on full cores WebKitGTK took 12 s over the small seek that follows an underrun, and
-then went on by itself. That has not been mended.
+then went on by itself. [That has not been mended](bug-n-players-5-webkit-hangs-in-a-seek.md).
 
 ## What was tried
 
@@ -51,7 +51,7 @@ ratio, so cropping cannot hide a change. It does not wait for the pictures that 
 
 A link could know VLC by its `User-Agent`, and lead it only among rungs of one size. But with no plan it must send the lowest, so that would be the lowest rung all evening, which `0/index.m3u8` already gives.
 
-`make players` now expects this one failure: VLC may break once for each change of rung that it was sent, for under 1.3 s. Any other break fails the command, and so does this one under `KESTREL_BUGS_FAIL=1`.
+`make players` now expects this one failure: VLC may break once within 8 s after each change of rung that it was sent, and stand or jump for under 1.3 s. Any other break fails the command, and so does this one under `KESTREL_BUGS_FAIL=1`.
 
 Random use of the page amid faults had also stalled twice, for 17 and 45 s, on full cores. Those two were not traced. After the mends of the page and the phone, three runs of five minutes
 in Chromium had 114 rounds of faults, and the picture was back within 10 s after each.
@@ -69,3 +69,5 @@ None.
 ## Attacked
 
 An independent review saw the test of the sound fail with the mend taken out. It did not run VLC or WebKitGTK.
+
+A second review found that `make players` excused too much of VLC: a jump of any length, and a break at any time, if there had been enough changes of rung. Each break must now have its own change.

@@ -2,6 +2,7 @@ package demo_test
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -13,6 +14,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -80,8 +82,9 @@ func TestPlayers(t *testing.T) {
 				t.Error(err)
 			}
 			verdict := "plays"
-			if p.name == "VLC" && onlyH18(seen, int(received.rungChanges.Load())) {
+			if p.name == "VLC" && os.Getenv(knownbug.Unmarked) == "" && onlyH18(seen.losses, received.rungChanges()) {
 				verdict = "falls short at changes of rung, as expected while H18 is open"
+				t.Logf("VLC failed as expected, since bug H18 is open: %s", strings.Join(seen.breaks, "; "))
 			} else if seen.start == 0 || len(seen.breaks) > 0 {
 				verdict = "FALLS SHORT"
 				t.Errorf("%s started after %.1f s (0 is never): %s", p.name, seen.start.Seconds(), strings.Join(seen.breaks, "; "))
@@ -103,9 +106,29 @@ func TestPlayers(t *testing.T) {
 	fmt.Printf("\nThe links sent %.0f%% of what they could. The machine's load is %.5s.\n\n", 100*h.fullness(t, opened), load)
 }
 
-// onlyH18 tells whether all that broke is what that bug explains: once for each change of rung, the second that VLC has decoded ahead.
-func onlyH18(seen showing, rungChanges int) bool {
-	return os.Getenv(knownbug.Unmarked) == "" && len(seen.breaks) > 0 && len(seen.breaks) <= rungChanges && seen.longest < time.Second+rebuffering
+// onlyH18 tells whether something broke, and only what that bug explains: the second that VLC has decoded ahead, as it comes to a change
+// of rung that it was sent. It holds up to four segments.
+func onlyH18(losses []loss, rungChanges []time.Time) bool {
+	for _, lost := range losses {
+		i := slices.IndexFunc(rungChanges, func(sent time.Time) bool { return sent.Before(lost.at) && lost.at.Sub(sent) < 4*plan.SegmentTime })
+		if i < 0 || lost.length >= time.Second+rebuffering {
+			return false
+		}
+		rungChanges = rungChanges[i+1:]
+	}
+	return len(losses) > 0
+}
+
+func TestOnlyTheLossAtAChangeOfRungIsExpectedOfVLC(t *testing.T) {
+	sent := time.Now()
+	usual := loss{sent.Add(3 * time.Second), time.Second}
+	for i, losses := range [][]loss{
+		{usual}, nil, {usual, usual}, {{usual.at, 5 * time.Second}}, {{sent.Add(-time.Second), time.Second}}, {{sent.Add(time.Minute), time.Second}},
+	} {
+		if got := onlyH18(losses, []time.Time{sent}); got != (i == 0) {
+			t.Errorf("%v: got %v", losses, got)
+		}
+	}
 }
 
 // playAlone has one of the players watch a camera on idle links for 22 s, early in which something happens.
@@ -160,7 +183,27 @@ func TestBugVLCPlaysOnAtAChangeOfRung(t *testing.T) {
 // The page has been catching up with the camera, at another rate, when its links go for longer than its buffer lasts.
 func TestBugWebKitGTKPlaysOnAfterAnUnderrun(t *testing.T) {
 	needPlayers(t, miniBrowser)
+	underrunWebKitGTK(t, 0)
+}
+
+// It once took 12 s over the seek that follows the underrun.
+func TestBugWebKitGTKPlaysOnAfterAnUnderrunOnFullCores(t *testing.T) {
+	needPlayers(t, miniBrowser)
+	if knownbug.MayFail(t, "N-players-5") {
+		return
+	}
+	underrunWebKitGTK(t, runtime.NumCPU())
+}
+
+// underrunWebKitGTK keeps so many cores busy from when the links go.
+func underrunWebKitGTK(t *testing.T, busy int) {
 	seen := playAlone(t, "WebKitGTK", "", func(h *hall) {
+		for range busy {
+			spinner := exec.CommandContext(t.Context(), "timeout", "--foreground", "30", "sh", "-c", "while :; do :; done")
+			spinner.Cancel = func() error { return spinner.Process.Signal(syscall.SIGTERM) } // which timeout passes on
+			rig.Must(t, spinner.Start())
+			t.Cleanup(func() { _ = spinner.Wait() })
+		}
 		for _, link := range h.Venue.Links {
 			rig.Must(t, h.Kill(link.Name))
 		}
@@ -209,17 +252,26 @@ func (h *hall) drain(t *testing.T, link string) {
 
 // delivery counts what a player gets from the links.
 type delivery struct {
-	bytes, rungChanges atomic.Int64
-	bitrate            atomic.Value // of the last video
+	bytes atomic.Int64
+
+	mu      sync.Mutex
+	bitrate string      // of the last video
+	changes []time.Time // when it asked for each video whose bitrate was new
 }
 
-func (d *delivery) note(bitrate string) {
-	if bitrate == "" {
-		return
+func (d *delivery) note(asked time.Time, bitrate string) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if bitrate != "" && d.bitrate != "" && bitrate != d.bitrate {
+		d.changes = append(d.changes, asked)
 	}
-	if last := d.bitrate.Swap(bitrate); last != nil && last != bitrate {
-		d.rungChanges.Add(1)
-	}
+	d.bitrate = cmp.Or(bitrate, d.bitrate)
+}
+
+func (d *delivery) rungChanges() []time.Time {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.Clone(d.changes)
 }
 
 // startPlayer gives a player a ticket and a door of its own.
@@ -231,7 +283,7 @@ func (h *hall) startPlayer(t *testing.T, name, command, playlist string, link ve
 	door := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		asked := time.Since(opened)
 		defer func() { // also of a response that is cut short
-			received.note(w.Header().Get("CMSD-Static"))
+			received.note(opened.Add(asked), w.Header().Get("CMSD-Static"))
 			fmt.Fprintf(log, "door: %.2f to %.2f s %s %s %s\n", asked.Seconds(), time.Since(opened).Seconds(),
 				r.URL.RequestURI()[strings.LastIndex(r.URL.Path, "/camera1")+1:], w.Header().Get("CMSD-Static"), w.Header().Get("CMSD-Dynamic"))
 		}()

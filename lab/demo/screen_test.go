@@ -131,6 +131,13 @@ type showing struct {
 	longest time.Duration // that a picture stood still, or could not be read
 	// breaks has each time that the picture stood still for longer than a rebuffering, or jumped by more.
 	breaks []string
+	losses []loss // one for each of the breaks
+}
+
+// loss is when a picture broke, and the longer of the time that it stood and that by which it then went on.
+type loss struct {
+	at     time.Time
+	length time.Duration
 }
 
 // rebuffering is nine frames. Less than that is what a busy machine does to any player.
@@ -155,6 +162,7 @@ func (s *screen) watch(ctx context.Context, patience, length time.Duration) (see
 		case seen.start > 0:
 			if seen.longest = max(seen.longest, still); broken {
 				seen.breaks = append(seen.breaks, fmt.Sprintf("at %.1f s it stood for %.2f s and went on by %.2f s", lastAt.Seconds(), still.Seconds(), jump.Seconds()))
+				seen.losses = append(seen.losses, loss{opened.Add(lastAt), max(still, jump)})
 			}
 		case broken || lastAt == 0:
 			movingSince = now

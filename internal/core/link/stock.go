@@ -118,8 +118,12 @@ func (l *Link) OpenStock(now time.Duration, id plan.ViewerID, ticket string, con
 func (l *Link) Download(now time.Duration, p *Path, d Download) (plan.Rung, error) {
 	player, standing := &p.viewer.player, l.Standing(now, p.viewer.id)
 	begun := player.begun.find(d)
-	if d.Movable && (begun == nil && standing.Draining || begun != nil && begun.elsewhere) {
-		player.begun.note(d, false).elsewhere = true
+	whole := d.Count == media.Parts // it is joined to nothing, so any link may send it, whatever the player has had
+	elsewhere := !whole && begun != nil && begun.elsewhere
+	if d.Movable && (elsewhere || standing.Draining && (whole || begun == nil)) {
+		if !whole {
+			player.begun.note(d, false).elsewhere = true
+		}
 		player.goneAt, player.keptUntil = min(player.goneAt, now), max(player.keptUntil, now+partsListedFor)
 		return 0, ErrElsewhere
 	}
@@ -141,7 +145,7 @@ func (l *Link) Download(now time.Duration, p *Path, d Download) (plan.Rung, erro
 		return 0, ErrNoPlan
 	case d.First > 0 && (begun == nil || begun.ambiguous): // the link cannot know what the player has of the segment
 		return 0, ErrNoSegment
-	case !l.Store.Expects(d.Ref) || begun != nil && begun.elsewhere:
+	case !l.Store.Expects(d.Ref) || elsewhere:
 		return 0, ErrNoSegment
 	}
 	p.download = player.begun.note(d, l.mayHaveForgotten(now, d))
@@ -149,11 +153,11 @@ func (l *Link) Download(now time.Duration, p *Path, d Download) (plan.Rung, erro
 		player.keptUntil = now + unnamedKeptFor
 	}
 	p.sent = &p.download.sent
-	if d.Count == media.Parts { // a whole segment is joined to nothing
+	if whole {
 		p.sent = &sentParts{}
 	}
 	mostBuffer := proto.MostBuffer
-	if d.Count < media.Parts { // a player that takes parts keeps to the venue's delay, whatever it has fetched before
+	if !whole { // a player that takes parts keeps to the venue's delay, whatever it has fetched before
 		mostBuffer = l.settings.LiveDelay
 	}
 	player.runsDry = min(due+time.Duration(d.Count)*media.PartTime, now+mostBuffer)

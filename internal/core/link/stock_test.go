@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 // oneCamera is a store with one live take, whose camera began at time zero. It has ten segments, of 1 kB a part.
@@ -368,6 +369,22 @@ func TestBugAStockPlayerIsNeverSentPartsOfTwoContents(t *testing.T) {
 	}
 }
 
+// A player begins a segment on one link, begins it again on another that has another content, and returns to the first for the rest.
+func TestBugAStockPlayerThatComesBackIsNotSentTheRestOfAnotherContent(t *testing.T) {
+	if knownbug.Fails(t, "D9") {
+		return
+	}
+	d, no, yes := Download{Ref: media.Ref{Feed: "main", Take: 1}, Player: 1}, false, true
+	left, right := newStockBench(t), newStockBench(t)
+	left.Store, right.Store = twoContents{second: &no}, twoContents{second: &yes}
+	if !left.ask(d, 0) {
+		t.Skip("the player could not begin") // which the mark does not take for the bug
+	}
+	if right.ask(d, 0) && left.ask(d, 1) {
+		t.Error("it is sent part 1 of another content than its last part 0")
+	}
+}
+
 // Two players with no name share a ticket. One has part 0 when the link restarts, or lets the ticket go, and the other then begins another content.
 func TestBugALinkThatMayHaveForgottenAnUnnamedPlayersContentRefusesItsParts(t *testing.T) {
 	for _, pause := range []time.Duration{0, 5 * time.Second, 25 * time.Second} {
@@ -421,4 +438,24 @@ func TestBugADrainingLinkFinishesAPlayersSegmentAndSendsItOnForTheNext(t *testin
 	returned.Movable = false
 	refused(returned, ErrNoSegment)
 	b.download(part(2, 0))
+}
+
+// A player of a replay asks for one segment until it has it, and for an earlier one again when the fan seeks back.
+func TestBugAWholeSegmentIsSentOnForJustAsLongAsTheLinkDrains(t *testing.T) {
+	b := newStockBench(t, plan.Grant{})
+	for slot, step := range []struct {
+		drain bool
+		seq   int
+		want  error
+	}{{false, 0, nil}, {true, 0, ErrElsewhere}, {true, 1, ErrElsewhere}, {false, 1, nil}, {false, 0, nil}} {
+		table := &proto.Table{ID: plan.ID{Epoch: 1, Slot: uint64(2 + slot)}, Drain: step.drain, Grants: []plan.Grant{{Waiting: step.drain}}}
+		if err := b.Control(0, table); err != nil {
+			t.Fatal(err)
+		}
+		d := wholeSegment(step.seq, 0, Hints{})
+		d.Player, d.Movable = 1, true
+		if _, err := b.Download(0, b.path, d); !errors.Is(err, step.want) {
+			t.Errorf("%+v: got %v", step, err)
+		}
+	}
 }

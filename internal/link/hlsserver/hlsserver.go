@@ -240,17 +240,39 @@ func (s *Server) spare(c call) string {
 	return nearby[1].URL
 }
 
-// sendOn keeps only CMCD of the query. A player may go on using the address, so it must not say which playlist to wait for.
 func (s *Server) sendOn(w http.ResponseWriter, c call) {
-	query := url.Values{sentOn: {"1"}, "CMCD": c.URL.Query()["CMCD"]}
+	redirect(w, c, s.spare(c)+c.URL.EscapedPath(), url.Values{sentOn: {"1"}})
+}
+
+// redirect keeps only CMCD of the request's query. A player may go on using the address, so it must not say which playlist to wait for.
+func redirect(w http.ResponseWriter, c call, address string, query url.Values) {
+	query["CMCD"] = c.URL.Query()["CMCD"]
 	w.Header().Del(hls.CMSDHeader)
-	http.Redirect(w, c.Request, s.spare(c)+c.URL.EscapedPath()+"?"+query.Encode(), http.StatusTemporaryRedirect)
+	w.Header().Set("Location", strings.TrimSuffix(address+"?"+query.Encode(), "?")) // a relative one stays so, for a proxy's sake
+	w.WriteHeader(http.StatusTemporaryRedirect)
+}
+
+// movePlaylist redirects a request for a playlist if that is due, and tells whether it has.
+//
+// Only a low-latency player's playlist is sent on. Shaka then stays with the neighbour, but ffmpeg would come back for each reload, and stop
+// for good if the neighbour failed one. Nor is a playlist sent on whose numbers are shifted, since a neighbour that started later has lower ones.
+// A link that takes a player in has it drop sentOn, or the player would keep that in its address and could not be sent on again.
+func (s *Server) movePlaylist(w http.ResponseWriter, c call) bool {
+	standing, query := s.link.Standing(c.viewer), c.URL.Query()
+	switch {
+	case !standing.Draining && query.Has(sentOn):
+		redirect(w, c, "index.m3u8", url.Values{})
+	case standing.Draining && !standing.Downloading && s.spare(c) != "" && query.Has("_HLS_msn") && s.media(c).Shift == 0:
+		s.sendOn(w, c)
+	default:
+		return false
+	}
+	return true
 }
 
 // serveMedia holds a request for a playlist until that has the part or the segment that the player has named, or else any segment.
 func (s *Server) serveMedia(w http.ResponseWriter, c call) {
-	if standing := s.link.Standing(c.viewer); standing.Draining && !standing.Downloading && s.spare(c) != "" {
-		s.sendOn(w, c)
+	if s.movePlaylist(w, c) {
 		return
 	}
 	wanted := awaitedEnd(c.URL.Query())

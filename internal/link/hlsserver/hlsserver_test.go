@@ -22,6 +22,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
 	"github.com/kestrel-fabric/kestrel/internal/hls"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 // Real players on a real link are tested in lab/demo.
@@ -195,9 +196,9 @@ func TestBugADrainingLinkRedirectsAPlayerThatIgnoresSteering(t *testing.T) {
 	}{
 		{folder + "5.0.m4s?CMCD=bl%3D900", true, there + "5.0.m4s?CMCD=bl%3D900&sent-on=1"},
 		{folder + "index.m3u8?_HLS_msn=5", false, there + "index.m3u8?sent-on=1"},
-		{folder + "index.m3u8", true, ""}, // its next parts would be asked of a link that cannot send them
-		{folder + "index.m3u8?sent-on=1", false, ""},
-		{"good/camera/2/index.m3u8", false, ""},
+		{folder + "index.m3u8?_HLS_msn=5", true, ""}, // its next parts would be asked of a link that cannot send them
+		{folder + "index.m3u8?sent-on=1&_HLS_msn=5", false, ""},
+		{"good/camera/2/index.m3u8?_HLS_msn=5", false, ""},
 	} {
 		m := &model{standing: link.Standing{Draining: true, Downloading: c.downloading}, refusal: link.ErrElsewhere}
 		get := m.open()
@@ -213,6 +214,52 @@ func TestBugADrainingLinkRedirectsAPlayerThatIgnoresSteering(t *testing.T) {
 			t.Errorf("%s was served as %+v", path, m.last)
 		}
 	}
+}
+
+// In a rolling restart the neighbour is drained next. Shaka goes on reloading the address at which it last got its playlist.
+func TestBugAPlayerThatWasSentOnIsSentOnAgainWhenItsNewLinkDrains(t *testing.T) {
+	m := &model{}
+	get := m.open()
+	m.publish(1, 5)
+	const playlist = "good/camera/2_0000000a/index.m3u8?"
+	if next := get(playlist + "sent-on=1").Header().Get("Location"); next != "index.m3u8" || get(playlist).Code != http.StatusOK {
+		t.Errorf("the link that takes it in sends it to %q, and not to a playlist at its plain address", next)
+	}
+	m.standing.Draining = true
+	if next := get(playlist + "_HLS_msn=5").Header().Get("Location"); !strings.HasPrefix(next, "https://l2/") {
+		t.Errorf("it is sent to %q", next)
+	}
+}
+
+// The neighbour may be down, and ffmpeg takes one failed reload for the end of the stream. Or it may have started since the encoder's
+// seqs went back, and so have lower numbers.
+func TestBugADrainingLinkKeepsAPlaylistThatItsNeighbourCouldBreak(t *testing.T) {
+	m := &model{standing: link.Standing{Draining: true}}
+	get := m.open()
+	m.publish(1, 5)
+	if w := get("good/camera/2_0000000a/index.m3u8"); w.Code != http.StatusOK {
+		t.Errorf("a player that reloads as ffmpeg does is answered with %d", w.Code)
+	}
+	m.publish(2, 0)
+	if w := get("good/camera/2_0000000a/index.m3u8?_HLS_msn=5"); w.Code != http.StatusOK {
+		t.Errorf("after the seqs have gone back a player is answered with %d", w.Code)
+	}
+}
+
+// A link does not know which of its neighbours are up. A player whose redirect fails asks again, and the other neighbour could serve it.
+func TestBugADrainingLinkDoesNotSendAPlayerOnlyToANeighbourThatIsDown(t *testing.T) {
+	if knownbug.Fails(t, "N-players-4") {
+		return
+	}
+	m := &model{standing: link.Standing{Draining: true}, refusal: link.ErrElsewhere}
+	get := m.open()
+	m.publish(1, 5)
+	for range 10 {
+		if !strings.HasPrefix(get("good/camera/2_0000000a/5.m4s").Header().Get("Location"), "https://l2/") {
+			return
+		}
+	}
+	t.Error("it is sent to link 2 however often it comes back")
 }
 
 func TestRefusals(t *testing.T) {
