@@ -27,7 +27,7 @@ These were tried and left out:
 | Giving a full link nothing beyond its share until the others would be late | The test's hall had steady waits on 12 networks of 12, against 2. |
 | No rung that takes longer to come than to play, unless all of the aim is left | No gain on six networks. |
 
-The hall of 504 seats that first showed the bug had 33 steady waits. It now has up to two. In the one that was traced, a main path
+The hall of 504 seats that first showed the bug had 33 steady waits. It now has up to three. In the one that was traced, a main path
 at its limit was late, and the rescues that followed left it idle for part of the time. Four small halls that were built to show that did not.
 
 ## Cost
@@ -41,3 +41,4 @@ Quality, in simulated halls of 450 seats on 3 links: `match-night` 0.923 to 0.92
 ## Attacked
 
 An independent review traced the waits that are left: [N-phone-32](bug-n-phone-32-rescue-idles-main-path.md).
+Random lies, on 3,000 seeds, did not stop the phone by its weights, its deal or its rescues.

@@ -24,3 +24,8 @@ A link keeps a few kilobytes for 30 s longer for each fan who leaves.
 
 `TestBugAPathThatFadedLongAgoDoesNotUnsettleAPhone` had 71 such segments on two networks. `TestFansWhoLoseTheirMainPathStallForUnderASecond` holds a true loss.
 `TestAViewerThatHasHungUpIsRememberedWhileItDialsAgain` has the new time.
+
+## Attacked
+
+An independent review took the main path from 60 fans on four links, by links that died or hung and by silent fades. No steady wait came of it. With the later mend by which a segment begins again,
+fans stalled for about half as long in all as before this fix. The longest stall after a fade rose from 0.7 to 0.9 s where links had room.

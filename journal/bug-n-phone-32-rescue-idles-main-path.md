@@ -2,7 +2,7 @@
 
 ## How it showed
 
-It is what is left of [F-3](bug-f-3-fast-path-full-link.md). Its hall of 504 seats had one or two steady waits in each of three runs, each in a heavy scene.
+It is what is left of [F-3](bug-f-3-fast-path-full-link.md). Its hall of 504 seats had one to three steady waits in each of four runs, each in a heavy scene.
 
 ## Cause
 

@@ -19,7 +19,7 @@ So was a forecast in the link's ceiling, which let the phones that could shed wi
 ## Cost
 
 Buffers run lower in such a scene. On 48 hard wild nights, segments two rungs under fair fell from 632 to 273, and those where more would have fitted from 158 to 39. Steady waits rose from 71 to 79, on nights that were broken already.
-Wild night 21029 still has 18 such segments. A phone cannot know that a scene is about to end.
+On 98 further wild nights, waits and quality were unchanged, and two more nights held. Wild night 21029 still has 15 such segments. A phone cannot know that a scene is about to end.
 
 ## Tests
 
