@@ -23,4 +23,4 @@ On 98 further wild nights, waits and quality were unchanged, and two more nights
 
 ## Tests
 
-`TestBugNobodyShedsForAHeavySceneThatBuffersOutlast`.
+`TestBugNobodyShedsForAHeavySceneThatBuffersOutlast`. `TestBugNobodyShedsAtTheEndOfAHeavyScene` shows what is left, and is marked as expected to fail.
