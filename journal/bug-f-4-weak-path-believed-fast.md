@@ -34,3 +34,6 @@ A good path that stops for over a second is taken for a weak one until two sampl
 
 An independent review found a cost. Putting at most 96 ms of a queue down to the wire takes wild night 259 from about 35 segments two rungs under to about 55, on six networks.
 That evening was broken already, and is [F-C](bug-f-c-thin-paths.md)'s. Going without that rule on slow wires made wild night 61 ten times worse, so it stays.
+
+A later review stopped good paths for 0.9 to 1.8 s, in six lossy halls of 16 fans. No promise broke, and the estimates that were traced came back within about 3 s. But the plan may grant the lowest rung meanwhile, and
+quality over those 50 s was 0.06 to 0.10 lower than before the new sampler.

@@ -39,3 +39,8 @@ A path that is still faded is now and then given more than it carries. A path ke
 ## Tests
 
 `TestBugAPathsEstimateRisesAgain`, `TestBugAPathThatHasHealedIsSoonUsedAgain` and `TestBugAPathThatPassesEachWriteWholeIsMeasured`.
+
+## Attacked
+
+An independent review found that paths were now measured [too high](bug-n-plan-4-estimate-too-high.md), most of all over real TCP. Retrying a path that is still faded did no harm that it could find:
+on 14 small evenings of lasting fades, steady waits went from 10 to 1 and segments two rungs under from 24 to none.

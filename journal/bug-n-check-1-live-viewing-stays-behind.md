@@ -36,3 +36,5 @@ A viewing now leaves out at most two parts of a segment beyond its stalls, and n
 A second review found [N-phone-30](bug-n-phone-30-picture-left-out-wrongly.md), and that the shared vectors never reached the cut. They now have calm evenings that do.
 With a build that cut every other segment, by 1 to 9 parts, Chromium played a replay with sound in one buffered range, with no underrun. Through the gateway, ffmpeg decoded 600 frames on end with no complaint.
 A seek, a pause's end and a change of speed each open a new viewing, which has no cut.
+
+Another found that the cut made [ordinary evenings wait longer](bug-n-plan-3-picture-left-out-on-busy-links.md). A viewing whose paths have room now plays faster instead.

@@ -23,6 +23,22 @@ func TestThePlanGoesByWhatTheLinkMeasures(t *testing.T) {
 	}
 }
 
+// The estimate comes down from a first guess that is far too high, and must not stop short of the 1,435 kbit/s of payload.
+func TestBugAnEstimateThatIsALittleHighDoesNotConfirmItself(t *testing.T) {
+	t.Parallel()
+	var sum, readings plan.Kbps
+	for seed := range uint64(40) {
+		measureTwoSlowPaths(t, seed+1, 1550, func(second float64, r reading) {
+			if second > 15 {
+				sum, readings = sum+r.kbps, readings+1
+			}
+		})
+	}
+	if mean := sum / readings; mean < 1405 || mean > 1465 {
+		t.Errorf("the paths are taken to carry %d kbit/s on average", mean)
+	}
+}
+
 // reading is what the leader takes a viewer's path to carry, and the rung that it grants.
 type reading struct {
 	kbps plan.Kbps

@@ -84,9 +84,43 @@ func TestBugAPathsShareOfASlowWireIsNotItsRate(t *testing.T) {
 	}
 	carry(3000, 0)
 	w.carried, w.flight.waiting = 6000, 20
+	w.recent = w.carried.Bytes(measureTime / 2) // it delivers all that it carries
 	carry(300, 200*ms)
 	within(t, "a path with its share of a slow wire", p.Kbps(), 2400, 3100)
 	carry(80, 900*ms)
 	carry(80, 900*ms)
 	within(t, "one that gets far less than that", p.Kbps(), 60, 120)
+}
+
+// The wire was once found slow, but is now all but idle and its probes pass. So it holds nobody up.
+func TestBugAFadeIsSeenOnASlowWireThatHasRoom(t *testing.T) {
+	w := NewWire(0, 300_000)
+	p := Path{Wire: w}
+	p.Signal(0, 0)
+	var now time.Duration
+	carry := func(kbps plan.Kbps, queue time.Duration) {
+		for end := now + 2*time.Second; now < end; now += 4 * ms {
+			p.Polled(now, Reading{Unsent: max(0, p.Pending()-kbps.Bytes(4*ms)), RTT: 6*ms + queue, LeastRTT: 6 * ms})
+			p.Wrote(now, p.Room())
+			w.probes.add(verdict{voter: 1, at: now})
+		}
+	}
+	carry(12_000, 0)
+	w.carried, w.flight.waiting = 100_000, 16
+	carry(2800, 60*ms)
+	within(t, "the faded path", p.Kbps(), 2500, 3100)
+}
+
+// Bytes arrive in long trains, which polls see early or late by up to a third of their time.
+func TestBugNoiseDoesNotRaiseAPathsEstimate(t *testing.T) {
+	const kbps, train plan.Kbps = 6000, 16 * packetBytes
+	p := Path{Wire: NewWire(0, 300_000)}
+	p.Signal(0, kbps)
+	var now time.Duration
+	for i := range 200 {
+		p.Wrote(now, 3*int(train)-p.Pending())
+		now += kbps.Time(int(train)) * 2 * []time.Duration{100, 70, 130, 85, 115}[i%5] / 100
+		p.Polled(now, Reading{Unsent: int(train), RTT: 10 * ms, LeastRTT: 10 * ms})
+	}
+	within(t, "the path", p.Kbps(), kbps*95/100, kbps*105/100)
 }

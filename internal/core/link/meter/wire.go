@@ -92,6 +92,11 @@ func (w *Wire) Kbps() plan.Kbps { return w.announced }
 
 func (w *Wire) slow() bool { return w.carried < w.pace }
 
+// hasRoom tells whether probes pass, and the wire is delivering well under its estimate.
+func (w *Wire) hasRoom() bool {
+	return w.probes.clear() && plan.RateOf(w.recent, measureTime/2) <= w.carried*3/4
+}
+
 // suspect tells whether the wire may be what holds paths back.
 func (w *Wire) suspect() bool { return w.crowded || w.slow() }
 
@@ -210,7 +215,7 @@ func (w *Wire) rest(now time.Duration) {
 	switch {
 	case w.passing:
 		w.carried = w.pace
-	case w.probes.clear() && plan.RateOf(w.recent, measureTime/2) <= w.carried*3/4:
+	case w.hasRoom():
 		w.carried = min(w.carried*3/2, w.pace)
 	case !w.probes.jammed(): // hardly anybody uses it, or it may be nearly full already
 		w.carried = min(w.carried*9/8+1, w.pace)
