@@ -39,6 +39,9 @@ type probes struct {
 	waited   int // of those
 	liars    int // as the link last said
 	voters   int // the last number given to one
+	// shortQueue says that packets stand in a queue, but for less than a round trip. Far phones keep a full wire's queue that short, and many
+	// probes then pass by luck, so it is enough that half wait.
+	shortQueue bool
 }
 
 func (s *probes) add(v verdict) {
@@ -65,15 +68,21 @@ func (s *probes) drop(i int) {
 	s.verdicts = slices.Delete(s.verdicts, i, i+1)
 }
 
-func (s *probes) clear() bool  { return passOneIn*(len(s.verdicts)-s.waited) > len(s.verdicts) }
+func (s *probes) clear() bool {
+	if s.shortQueue {
+		return 2*s.waited < len(s.verdicts)
+	}
+	return passOneIn*(len(s.verdicts)-s.waited) > len(s.verdicts)
+}
+
 func (s *probes) jammed() bool { return len(s.verdicts) > 0 && !s.clear() }
 
-// beginProbe sets the time by which the first two packets should have arrived. That allows for the path's own rate, and for a small part
-// of the queues that other paths are in. It allows for only half of what the usual round trip has over the least, which may be jitter, but
-// may also be the queue of a wire that has filled little by little.
+// beginProbe sets the time by which the first two packets should have arrived. That allows for the path's own rate, with a little of them
+// passing at once, and for a small part of the queues that other paths are in. It allows for only half of what the usual round trip has over
+// the least, which may be jitter, but may also be the queue of a wire that has filled little by little.
 func (p *Path) beginProbe(now time.Duration) {
 	f, least := &p.Wire.flight, p.reading.LeastRTT
-	p.probeDue = now + (least+max(least, p.usualRTT))/2 + p.kbps.Time(packetBytes) + max(unsentTime, f.queueTime()/6)
+	p.probeDue = now + (least+max(least, p.usualRTT))/2 + p.kbps.Time(leastProbeBytes*3/4) + max(unsentTime, f.queueTime()/6)
 	p.alone = f.waiting < LeastWitnesses
 }
 

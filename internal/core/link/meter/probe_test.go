@@ -89,6 +89,21 @@ func TestBugProbesShowAFullWireWhereRoundTripsBearThemOut(t *testing.T) {
 	}
 }
 
+// Eight far paths stand in a queue, and five of their probes have waited. Only a short queue at the wire would have let three pass.
+func TestBugHalfOfTheProbesShowAQueueShorterThanARoundTrip(t *testing.T) {
+	for rtt, full := range map[time.Duration]bool{125 * ms: false, 200 * ms: true, 400 * ms: false} {
+		w := NewWire(0, 180_000)
+		w.recent = plan.Kbps(18_000).Bytes(measureTime / 2)
+		for voter := range 8 {
+			w.probes.add(verdict{voter: voter, waited: voter < 5})
+			w.Count(&Path{Wire: w, kbps: 2000, usualRTT: 130 * ms, reading: Reading{InFlight: 20_000, RTT: rtt, LeastRTT: 120 * ms}})
+		}
+		if w.End(0, false, 0); w.crowded != full {
+			t.Errorf("with round trips of %v that are usually 130 ms, crowded is %v", rtt, w.crowded)
+		}
+	}
+}
+
 // The first fans of the evening come one by one, and the second packet of each waits for its own weak path.
 func TestBugProbesWithNobodyAheadDoNotJamAWire(t *testing.T) {
 	w := NewWire(0, 180_000)

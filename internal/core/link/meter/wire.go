@@ -178,7 +178,7 @@ func (w *Wire) End(now time.Duration, held bool, liars int) {
 	} else if now > w.flowedAt+gapTime {
 		w.stoppedAt = now
 	}
-	w.probes.liars = liars
+	w.probes.liars, w.probes.shortQueue = liars, f.queued() && f.queueTime() < f.roundTrip()
 	doubted := max(liars, LeastWitnesses)
 	witnesses := f.waiting - doubted
 	recent := plan.RateOf(w.recent, measureTime/2)
