@@ -11,7 +11,7 @@ only among pathways that the top playlist lists, and ignores a clone's `PER-VARI
 
 ## Fix
 
-A link that is draining, stopping or set aside finishes the segment that a player is in. It redirects each later segment to the neighbour that steering puts first, and remembers that, so all
+A link that is draining, stopping or set aside finishes the segment that a player is in. It redirects each later segment to a neighbour, and remembers that, so all
 of a segment's parts come from one link even if the drain is undone. Once the player is in no segment of its own, it redirects a low-latency player's playlist too, and Shaka then stays with the neighbour.
 A request is sent on only once. A player with no name is not, [since the neighbour could take it for another](bug-d9-link-joins-two-contents.md#players-that-share-a-ticket).
 
@@ -19,7 +19,7 @@ Listing the neighbours in the top playlist was not built. Shaka would change lin
 
 ## Cost
 
-A round trip for each request of a player that keeps to the drained link's address. If the neighbour is draining too, the player waits as it did before. So it does [if the neighbour is down](bug-n-players-4-sent-to-a-dead-neighbour.md).
+A round trip for each request of a player that keeps to the drained link's address. If [both neighbours are down or draining](bug-n-players-4-sent-to-a-dead-neighbour.md), the player stays, and fares as it did before.
 
 ## Attacked
 
@@ -34,6 +34,8 @@ An independent review found five faults in the first fix, and mended them:
 | A whole segment that the player had fetched before was answered with 503 and not sent on, as after a seek back. | The same. |
 
 Only the first was seen in a real player. A redirect's host comes from the venue file alone, so a stranger cannot aim it, and the ticket goes only where steering already sent it.
+
+A second review read the redirects of playlists, and found no loop. Whether a player is in a segment is known only for each ticket, so of two players that share one, a playlist can move early or late.
 
 ## Tests
 

@@ -30,6 +30,8 @@ The page's wall clock was then stepped in Chromium:
 | A camera | An hour back, or 0.5 s forward | No break |
 | A camera | An hour forward | One jump of 3 s, and no still picture |
 
+A second review found no fault in that mend at half and quarter speed, of a replay or of a camera, with a simulated element.
+
 ## Tests
 
 `TestBugAGrantAgesWhileThePhoneSleeps` and `TestBugAGrantAgesWhileThePageSleeps`, with clocks of their own. No real device was suspended, and the code for Apple's systems has only been compiled.

@@ -170,6 +170,23 @@ func (l *leader) solve(id plan.ID) {
 	go l.draft.parts()
 }
 
+// spares has each link's proto.Table.Spares. The caller holds mu.
+func (l *leader) spares(now time.Duration, drained map[plan.LinkID]bool) map[plan.LinkID][]plan.LinkID {
+	open := map[plan.LinkID]bool{}
+	for _, link := range l.intake.Links() {
+		open[link.Link] = link.Alive(now) && !link.Draining && !drained[link.Link] && !l.intake.SetAside(now, link.Link)
+	}
+	ring, spares := l.node.Venue().Links, map[plan.LinkID][]plan.LinkID{}
+	for i, link := range ring {
+		for _, step := range []int{1, len(ring) - 1}[:min(2, len(ring)-1)] {
+			if neighbour := ring[(i+step)%len(ring)].ID; open[neighbour] {
+				spares[link.ID] = append(spares[link.ID], neighbour)
+			}
+		}
+	}
+	return spares
+}
+
 func (l *leader) send(born time.Duration) {
 	d := l.draft
 	slot := Slot{Plan: d.plan.ID, Solve: d.solved - born, Commit: d.committed - d.solved, CommitBytes: d.receipt.Bytes, Reports: d.taken - l.counted}
@@ -184,10 +201,11 @@ func (l *leader) send(born time.Duration) {
 	state, _ := l.store.State()
 
 	l.mu.Lock()
+	spares := l.spares(born, state.Draining)
 	for link, s := range l.sessions {
 		s.offer(part{
 			id: d.plan.ID, signature: signature, of: divided, born: s.clock.OnPeer(born),
-			drain: state.Draining[link], setAside: l.intake.SetAside(born, link),
+			drain: state.Draining[link], setAside: l.intake.SetAside(born, link), spares: spares[link],
 		})
 	}
 	slot.Whole = l.now() - born

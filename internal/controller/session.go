@@ -52,6 +52,7 @@ type part struct {
 	born      time.Duration // on the link's clock
 	drain     bool
 	setAside  bool
+	spares    []plan.LinkID
 }
 
 func (c *Controller) serveLinks(ctx context.Context) error {
@@ -253,7 +254,10 @@ func (s *session) write(ctx context.Context) {
 		case m := <-s.answers:
 			frame = proto.AppendFramed(frame[:0], m)
 		case p := <-s.parts:
-			*next = proto.Table{ID: p.id, Signature: p.signature, Born: p.born, Drain: p.drain, SetAside: p.setAside, Grants: p.of.Append(next.Grants[:0], s.link.Link)}
+			*next = proto.Table{
+				ID: p.id, Signature: p.signature, Born: p.born, Drain: p.drain, SetAside: p.setAside, Spares: p.spares,
+				Grants: p.of.Append(next.Grants[:0], s.link.Link),
+			}
 			frame, last, next = proto.AppendFramed(frame[:0], next.ChangeFrom(last)), next, last
 		}
 		if s.conn.SetWriteDeadline(time.Now().Add(proto.ControlSilence)) != nil {

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/internal/controller"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
@@ -82,6 +83,24 @@ func TestAStandbyKnowsTheHallAndCanDrainALink(t *testing.T) {
 	}
 	h.await("the wish is withdrawn", func() bool { return drain(false) })
 	h.await("the link is back", func() bool { return !h.links[1].state().draining })
+}
+
+func TestBugALinkIsToldWhichNeighboursAreUpAndNotDraining(t *testing.T) {
+	h := smallHall(t, 1).open()
+	told := func(what string, want ...plan.LinkID) {
+		plans := len(h.links[1].state().arrivals)
+		h.await(what, func() bool {
+			s := h.links[1].state()
+			return len(s.arrivals) > plans && slices.Equal(s.spares, want)
+		})
+	}
+	told("both neighbours are spares", 2, 0)
+	h.links[2].stop()
+	told("the one that is down is not", 0)
+	h.links[0].mu.Lock()
+	h.links[0].core.Stop()
+	h.links[0].mu.Unlock()
+	told("nor is the one that drains")
 }
 
 func TestOnlyLinksOfThisVersionAreHeard(t *testing.T) {

@@ -68,6 +68,7 @@ type linkState struct {
 	table             plan.Plan
 	born              time.Time
 	draining, stopped bool
+	spares            []plan.LinkID
 	arrivals          []arrival
 }
 
@@ -140,7 +141,8 @@ func (l *syntheticLink) Control(m proto.Message) error {
 	defer l.mu.Unlock()
 	now := time.Since(l.started)
 	err := l.core.Control(now, m)
-	l.seen.draining = l.core.Standing(now, 0).Draining
+	standing := l.core.Standing(now, 0)
+	l.seen.draining, l.seen.spares = standing.Draining, standing.Spares
 	if fence, ok := m.(*proto.Fence); ok && l.seen.fence == 0 {
 		l.seen.fence = fence.Epoch
 	}

@@ -30,6 +30,7 @@ type control struct {
 	awaited       time.Duration // as of the last tick
 	reports       map[plan.ViewerID]plan.Report
 	roster        Roster
+	spares        []plan.LinkID // as of newest
 }
 
 func newControl(now time.Duration) control {
@@ -101,7 +102,7 @@ func (l *Link) Control(now time.Duration, message proto.Message) error {
 	case *proto.Table:
 		if c.newest.Epoch > 0 && c.newest.Before(m.ID) {
 			c.newest, c.signature, c.born, c.arrived, l.draining = m.ID, m.Signature, min(m.Born, now), now, m.Drain
-			c.awaited, l.supply.setAside = 0, m.SetAside
+			c.awaited, c.spares, l.supply.setAside = 0, m.Spares, m.SetAside
 		}
 		l.turn(now)
 		if err := l.ledger.Accept(now, m.Born, plan.Plan{ID: m.ID, Grants: m.Grants}); err != nil {

@@ -64,6 +64,8 @@ type Standing struct {
 	Planned, Draining bool
 	// Downloading says that a stock player of the viewer's gets its video from this link, and so may be in mid-segment.
 	Downloading bool
+	// Spares are the neighbours that can take a player. A link with no fresh plan knows of none.
+	Spares []plan.LinkID
 }
 
 // Standing tells how things stand for a viewer.
@@ -71,10 +73,14 @@ func (l *Link) Standing(now time.Duration, id plan.ViewerID) Standing {
 	grant, _ := l.ledger.Grant(now, id)
 	v := l.viewers[id]
 	grant.Waiting = grant.Waiting || v != nil && v.waits
-	return Standing{
+	standing := Standing{
 		Grant: grant, Planned: l.servesAllRungs(now), Draining: l.leaving() || l.supply.setAside && l.supply.unsupplied(),
 		Downloading: v != nil && now < v.player.goneAt,
 	}
+	if l.ledger.Fresh(now) {
+		standing.Spares = l.control.spares
+	}
+	return standing
 }
 
 // player is what the link has gathered of a viewer's stock players, which it reports for as one. It is zero for a phone.

@@ -459,3 +459,13 @@ func TestBugAWholeSegmentIsSentOnForJustAsLongAsTheLinkDrains(t *testing.T) {
 		}
 	}
 }
+
+func TestBugALinkKnowsItsSparesForAsLongAsItsPlanIsFresh(t *testing.T) {
+	b := newStockBench(t, plan.Grant{})
+	if err := b.Control(0, &proto.Table{ID: plan.ID{Epoch: 1, Slot: 2}, Drain: true, Spares: []plan.LinkID{3}}); err != nil {
+		t.Fatal(err)
+	}
+	if fresh, stale := b.Standing(0, 0).Spares, b.Standing(plan.GrantLife+1, 0).Spares; len(fresh) != 1 || stale != nil {
+		t.Errorf("it knows of %v, and of %v once the plan has expired", fresh, stale)
+	}
+}

@@ -149,7 +149,9 @@ type Table struct {
 	Drain bool
 	// SetAside says that the link gets no video while most do, and is given only the viewers who have no other link.
 	SetAside bool
-	Grants   []plan.Grant // sorted by viewer
+	// Spares are those of the link's two neighbours that are up, and neither draining nor set aside.
+	Spares []plan.LinkID
+	Grants []plan.Grant // sorted by viewer
 }
 
 func (*Table) kind() byte { return 50 }
@@ -158,6 +160,7 @@ func (m *Table) code(c *coder) {
 	millis(c, &m.Born)
 	flag(c, &m.Drain)
 	flag(c, &m.SetAside)
+	list(c, &m.Spares, 2, func(c *coder, link *plan.LinkID) { upTo(c, link, math.MaxUint16) })
 	list(c, &m.Grants, MaxViewersPerLink, func(c *coder, g *plan.Grant) {
 		upTo(c, &g.Viewer, math.MaxUint64)
 		grant(c, g)

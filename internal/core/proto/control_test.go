@@ -23,7 +23,7 @@ func controlStream() (messages []Message, stream []byte) {
 		},
 		&Heard{},
 		&Fence{Epoch: 3, Signature: "signed"},
-		&Table{ID: id, Signature: "signed", Born: -time.Second, Drain: true, SetAside: true, Grants: []plan.Grant{{Viewer: 9, Rung: 2, Base: 1, Split: []plan.Share{{Link: 7, Kbps: 2400}}}}},
+		&Table{ID: id, Signature: "signed", Born: -time.Second, Drain: true, SetAside: true, Spares: []plan.LinkID{8, 6}, Grants: []plan.Grant{{Viewer: 9, Rung: 2, Base: 1, Split: []plan.Share{{Link: 7, Kbps: 2400}}}}},
 	}
 	for _, m := range messages {
 		stream = AppendFramed(stream, m)

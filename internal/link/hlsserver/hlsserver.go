@@ -225,23 +225,27 @@ func (s *Server) serveSteering(w http.ResponseWriter, c call) {
 	_ = json.NewEncoder(w).Encode(steering) // fails only if the player has gone
 }
 
-// Only some players follow steering, and a draining link soon has no capacity for the rest. So it redirects a player to the neighbour that
-// steering puts first: each segment that the player has not begun here, and then its playlist too.
+// Only some players follow steering, and a draining link soon has no capacity for the rest. So it redirects a player to a neighbour that
+// the controller says can take it: each segment that the player has not begun here, and then its playlist too. With none, it serves the player as it can.
 
 // sentOn is in the query of a redirected request, so that draining links do not pass it round the hall.
 const sentOn = "sent-on"
 
 // spare is the address of the link to which a request may be sent on, or empty.
-func (s *Server) spare(c call) string {
-	nearby := s.link.Venue().Nearby()
-	if len(nearby) < 2 || c.player == 0 || c.URL.Query().Has(sentOn) {
+func (s *Server) spare(c call, standing link.Standing) string {
+	if c.player == 0 || c.URL.Query().Has(sentOn) {
 		return ""
 	}
-	return nearby[1].URL
+	for _, neighbour := range s.link.Venue().Nearby() {
+		if slices.Contains(standing.Spares, neighbour.ID) {
+			return neighbour.URL
+		}
+	}
+	return ""
 }
 
-func (s *Server) sendOn(w http.ResponseWriter, c call) {
-	redirect(w, c, s.spare(c)+c.URL.EscapedPath(), url.Values{sentOn: {"1"}})
+func sendOn(w http.ResponseWriter, c call, spare string) {
+	redirect(w, c, spare+c.URL.EscapedPath(), url.Values{sentOn: {"1"}})
 }
 
 // redirect keeps only CMCD of the request's query. A player may go on using the address, so it must not say which playlist to wait for.
@@ -259,11 +263,11 @@ func redirect(w http.ResponseWriter, c call, address string, query url.Values) {
 // A link that takes a player in has it drop sentOn, or the player would keep that in its address and could not be sent on again.
 func (s *Server) movePlaylist(w http.ResponseWriter, c call) bool {
 	standing, query := s.link.Standing(c.viewer), c.URL.Query()
-	switch {
+	switch spare := s.spare(c, standing); {
 	case !standing.Draining && query.Has(sentOn):
 		redirect(w, c, "index.m3u8", url.Values{})
-	case standing.Draining && !standing.Downloading && s.spare(c) != "" && query.Has("_HLS_msn") && s.media(c).Shift == 0:
-		s.sendOn(w, c)
+	case standing.Draining && !standing.Downloading && spare != "" && query.Has("_HLS_msn") && s.media(c).Shift == 0:
+		sendOn(w, c, spare)
 	default:
 		return false
 	}
@@ -331,8 +335,9 @@ func (s *Server) serveSegment(w http.ResponseWriter, c call) {
 		http.NotFound(w, c.Request)
 		return
 	}
+	spare := s.spare(c, s.link.Standing(c.viewer))
 	download := link.Download{
-		Ref: c.feed.ID().Ref(int(seq), c.rung), Led: c.led, Player: c.player, Movable: s.spare(c) != "",
+		Ref: c.feed.ID().Ref(int(seq), c.rung), Led: c.led, Player: c.player, Movable: spare != "",
 		First: int(index), Count: media.Parts, Said: link.Hints(cmcdOf(c.Request)),
 	}
 	if isPart {
@@ -345,7 +350,7 @@ func (s *Server) serveSegment(w http.ResponseWriter, c call) {
 	switch err := s.link.Serve(w, c.Request, c.viewer, c.PathValue("ticket"), download); {
 	case err == nil:
 	case errors.Is(err, link.ErrElsewhere):
-		s.sendOn(w, c)
+		sendOn(w, c, spare)
 	case errors.Is(err, link.ErrWaiting):
 		tryLater(w, err.Error())
 	case errors.Is(err, link.ErrNoPlan): // players retry after a 5xx, but change down after a 4xx

@@ -22,7 +22,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
 	"github.com/kestrel-fabric/kestrel/internal/hls"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 // Real players on a real link are tested in lab/demo.
@@ -60,6 +59,9 @@ func (*model) LiveDelay() time.Duration { return time.Second }
 
 func (m *model) Serve(_ http.ResponseWriter, _ *http.Request, _ plan.ViewerID, _ string, d link.Download) error {
 	m.last, m.served = d, append(m.served, d.Ref)
+	if errors.Is(m.refusal, link.ErrElsewhere) && !d.Movable {
+		return nil
+	}
 	return m.refusal
 }
 
@@ -187,6 +189,8 @@ func TestBugEachPlayerThatPicksItsOwnRungHasItsNameInEveryAddress(t *testing.T) 
 	}
 }
 
+var bothNeighbours = []plan.LinkID{2, 0}
+
 func TestBugADrainingLinkRedirectsAPlayerThatIgnoresSteering(t *testing.T) {
 	const folder, there = "good/camera/2_0000000a/", "https://l2/hls/good/camera/2_0000000a/"
 	for _, c := range []struct {
@@ -200,14 +204,14 @@ func TestBugADrainingLinkRedirectsAPlayerThatIgnoresSteering(t *testing.T) {
 		{folder + "index.m3u8?sent-on=1&_HLS_msn=5", false, ""},
 		{"good/camera/2/index.m3u8?_HLS_msn=5", false, ""},
 	} {
-		m := &model{standing: link.Standing{Draining: true, Downloading: c.downloading}, refusal: link.ErrElsewhere}
+		m := &model{standing: link.Standing{Draining: true, Downloading: c.downloading, Spares: bothNeighbours}, refusal: link.ErrElsewhere}
 		get := m.open()
 		m.publish(1, 5)
 		if got := get(c.path).Header().Get("Location"); got != c.want {
 			t.Errorf("%+v: sent to %q", c, got)
 		}
 	}
-	m := &model{}
+	m := &model{standing: link.Standing{Spares: bothNeighbours}}
 	get := m.open()
 	for path, want := range map[string]bool{folder + "5.m4s": true, folder + "5.m4s?sent-on=1": false, "good/camera/2/5.m4s": false} {
 		if get(path); m.last.Movable != want {
@@ -225,7 +229,7 @@ func TestBugAPlayerThatWasSentOnIsSentOnAgainWhenItsNewLinkDrains(t *testing.T) 
 	if next := get(playlist + "sent-on=1").Header().Get("Location"); next != "index.m3u8" || get(playlist).Code != http.StatusOK {
 		t.Errorf("the link that takes it in sends it to %q, and not to a playlist at its plain address", next)
 	}
-	m.standing.Draining = true
+	m.standing = link.Standing{Draining: true, Spares: bothNeighbours}
 	if next := get(playlist + "_HLS_msn=5").Header().Get("Location"); !strings.HasPrefix(next, "https://l2/") {
 		t.Errorf("it is sent to %q", next)
 	}
@@ -234,7 +238,7 @@ func TestBugAPlayerThatWasSentOnIsSentOnAgainWhenItsNewLinkDrains(t *testing.T) 
 // The neighbour may be down, and ffmpeg takes one failed reload for the end of the stream. Or it may have started since the encoder's
 // seqs went back, and so have lower numbers.
 func TestBugADrainingLinkKeepsAPlaylistThatItsNeighbourCouldBreak(t *testing.T) {
-	m := &model{standing: link.Standing{Draining: true}}
+	m := &model{standing: link.Standing{Draining: true, Spares: bothNeighbours}}
 	get := m.open()
 	m.publish(1, 5)
 	if w := get("good/camera/2_0000000a/index.m3u8"); w.Code != http.StatusOK {
@@ -246,11 +250,8 @@ func TestBugADrainingLinkKeepsAPlaylistThatItsNeighbourCouldBreak(t *testing.T) 
 	}
 }
 
-// A link does not know which of its neighbours are up. A player whose redirect fails asks again, and the other neighbour could serve it.
+// The link has not been told that link 2 is up. A player whose redirect fails asks again.
 func TestBugADrainingLinkDoesNotSendAPlayerOnlyToANeighbourThatIsDown(t *testing.T) {
-	if knownbug.Fails(t, "N-players-4") {
-		return
-	}
 	m := &model{standing: link.Standing{Draining: true}, refusal: link.ErrElsewhere}
 	get := m.open()
 	m.publish(1, 5)
@@ -260,6 +261,20 @@ func TestBugADrainingLinkDoesNotSendAPlayerOnlyToANeighbourThatIsDown(t *testing
 		}
 	}
 	t.Error("it is sent to link 2 however often it comes back")
+}
+
+func TestBugADrainingLinkSendsAPlayerToTheNeighbourThatIsUpOrServesIt(t *testing.T) {
+	for want, spares := range map[string][]plan.LinkID{"307 l2": {2}, "307 l0": {0}, "200 ": nil} {
+		m := &model{standing: link.Standing{Draining: true, Spares: spares}, refusal: link.ErrElsewhere}
+		get := m.open()
+		m.publish(1, 5)
+		for _, file := range []string{"5.m4s", "5.0.m4s", "index.m3u8?_HLS_msn=5"} {
+			w := get("good/camera/2_0000000a/" + file)
+			if to, err := url.Parse(w.Header().Get("Location")); err != nil || fmt.Sprint(w.Code, " ", to.Host) != want {
+				t.Errorf("with spares %v, %s is answered with %d %v", spares, file, w.Code, to)
+			}
+		}
+	}
 }
 
 func TestRefusals(t *testing.T) {
