@@ -22,6 +22,13 @@ On 31 small evenings of weak, fading and healing paths, steady waits went from 1
 
 A lossy path is still told by its recent best, which is higher. In a drill of `lossy-night` before the second change, that was 110% under 3 Mbit/s and 125% up to 10. Before the fix of F-8 it was 101 and 113%.
 
+Drills of 90 seats on six links of 30 Mbit/s, one run each. They compare the code before the fix of F-8 with all that has changed since, in the phone too:
+
+| Evening | Wait p99 before, s | Now | Quality before | Now | Waste before | Now |
+|---|---|---|---|---|---|---|
+| `match-night` | 0.071 | 0.079 | 0.825 | 0.815 | 0.5% | 0.5% |
+| `lossy-night` | 0.178 | 0.186 | 0.760 | 0.734 | 0.5% | 1.1% |
+
 ## Tests
 
 `TestBugAnEstimateThatIsALittleHighDoesNotConfirmItself` and `TestBugNoiseDoesNotRaiseAPathsEstimate`.
