@@ -22,7 +22,8 @@ That covers a run of v0.3.0 as well, if it and the rollback took over 12 s. A li
 
 ## Cost
 
-While one controller is away and the others have no majority, a step of one's wall clock counts as a restart of its machine. A step while plans flow costs nothing.
+A step of a controller's wall clock counts as a restart of its machine until its replica next commits. One that runs in a majority does that within about a slot. One that is stopped or cut off does not,
+even while the others plan, and if one of those two then dies the rest wait.
 
 ## Tests
 
@@ -36,3 +37,6 @@ and a restore moves one, so the jump now voids the proof by itself, and from 2 s
 The argument holds for the rest. A link's saved plan and c2's memory of c0's position are both used already, and neither moves in the failing case: no plan has carried the drain, and c2 has heard nothing since the snapshot.
 To confirm a drain only once a link has saved it would fail when that link is the one that is away. What remains is a machine whose clocks have not parted when it is asked, and one whose running replica
 is put back beside another that still runs, since neither then asks anything.
+
+A second review found the cost understated: it was said to arise only from a step while there is no majority. `TestAStepOfAStoppedControllersClockEndsItsProof` shows the wait after a step while plans flow.
+`TestStepsOfTheWallClocksStopNoPlansAndLoseNothing` passes with the mend, but it brings every controller back, and so never needs a proof.

@@ -331,3 +331,19 @@ func putBackAfterARunWithoutProof(t *testing.T, asFound func(h *hall, proof []by
 	h.awaitPlans()
 	newConsoleAPI(h).wantDrains(h.names(), "L1")
 }
+
+// A step cannot be told from a snapshot until the replica has committed, even if the others planned at the time.
+func TestAStepOfAStoppedControllersClockEndsItsProof(t *testing.T) {
+	h := smallHall(t, 3).open()
+	h.kill(oldOne)
+	for path, text := range h.proofs(oldOne) {
+		h.must(os.WriteFile(path, withNumber(text, "RunningDate", time.Now().Add(-time.Minute).UnixNano()), 0o600))
+	}
+	h.awaitPlans()
+	h.kill(awayOne)
+	h.start(oldOne)
+	h.awaitWaiting(oldOne, "only 1 of the 3 controllers can prove")
+	h.wantNoPlans(4 * time.Second)
+	h.start(awayOne)
+	h.awaitPlans()
+}
