@@ -30,3 +30,9 @@ back from the best statement's front (`TestBugSlowMotionAtTheWindowsEdgeWaitsFor
 `TestBugAStatementOfAGapIsOutdatedOnceTheGapIsFilled`, `TestBugASeekIsNotMovedByTheStatementOfAReturningOrigin` and `TestBugASeekIsNotMovedByALinkThatHearsOnlyTheOriginWithTheGap` fail without the fix.
 `TestASeekWaitsOnlyASecondForFootageThatAnOriginOnceHeld` bounds the cost. `TestBugASeekIsNotMovedByAGapThatOnlyOneOriginHas` has real processes, and never showed the bug.
 `make promises RUNS=night-Random SEED=71003` is the run that did.
+
+## Attacked
+
+An independent review found [N-origins-4](bug-n-origins-4-young-window.md). With gaps on both origins, all that either holds is played (`TestASeekPlaysAllThatEitherOfTwoOriginsWithGapsHolds`). Once a window has shrunk, a link that shows
+an old statement can delay a seek to footage that has gone by 1 s. It delays no other, and costs few signature checks (`TestAnOldStatementDelaysOnlyASeekToFootageThatHasGone`).
+The shared vectors had no dissent that came after the best statement, and now have.

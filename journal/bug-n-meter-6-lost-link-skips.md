@@ -29,3 +29,8 @@ Each fan plays one more segment at a low rung, in place of half a segment at a h
 
 `TestFansWhoLoseTheirMainPathStallForUnderASecond` now has the fault at two moments, on three networks, with its limits unchanged. Those 60 runs now have 2 long waits, and 90 of the others have 2.
 All are [N-meter-7](bug-n-meter-7-hang-before-a-segment.md).
+
+## Attacked
+
+An independent review played live video, replays and seeks with and without `forestall`, on slow and fading paths and beside a link whose ceiling flaps. Each kind waited no longer in all with it, but slow motion
+had [N-phone-40](bug-n-phone-40-slow-motion-begins-again.md). It cannot loop, since each new beginning is at a lower rung. The shared vectors never began a segment again by this rule, and now do.

@@ -95,6 +95,15 @@ func statementAt(id media.ID, now time.Duration, removal media.Removal) []byte {
 	return s.Sign(originKey)
 }
 
+// restartedAt is the statement of an origin that has all of a camera's last five seqs, and no others.
+func restartedAt(id media.ID, now time.Duration) []byte {
+	s := media.ReadStatement(statementAt(id, now, media.Kept))
+	if s.Kind == media.Live {
+		s.Oldest, s.Gaps = s.Front-5, nil
+	}
+	return s.Sign(originKey)
+}
+
 // checker is media.Keys, but checks each signature only once.
 type checker struct {
 	media.Keys

@@ -99,6 +99,10 @@ func (l *link) changeFault() {
 		PathKbps: plan.Kbps(l.IntN(2)) * l.kbps, RoundTrip: time.Duration(l.IntN(12)) * l.delay,
 		Slack: proto.MostBuffer, Ceiling: proto.NoCeiling, LiveDelay: l.liveDelay,
 	}
+	if l.thin {
+		l.kbps = plan.Kbps(10 + l.IntN(30)*l.IntN(30))
+		l.status.PathKbps = l.kbps
+	}
 	switch l.fault {
 	case crawling:
 		l.kbps /= 30
@@ -216,6 +220,9 @@ func (l *link) statements(named media.Take) [][]byte {
 	if l.fault == altersStatements {
 		signed[l.IntN(len(signed))]++
 		return [][]byte{signed, statementAt(id, at-l.between(0, 9*time.Second), media.Kept)}
+	}
+	if l.thin {
+		return [][]byte{signed, restartedAt(id, at-l.between(0, 5*time.Second))}
 	}
 	return [][]byte{signed}
 }

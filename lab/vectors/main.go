@@ -26,8 +26,10 @@ import (
 const (
 	// The last of the evenings are calm, since a phone needs half a minute with no tap or fault to be stuck behind its camera.
 	evenings, calmEvenings = 80, 20
-	eveningLength          = 60 * time.Second
-	zeroMs                 = 1_900_000_000_000
+	// Thin evenings follow those. Their paths carry about a bitrate, and their links hear an origin that has restarted.
+	thinEvenings  = 30
+	eveningLength = 60 * time.Second
+	zeroMs        = 1_900_000_000_000
 	// stride is how often the world moves.
 	stride = 10 * time.Millisecond
 )
@@ -36,7 +38,7 @@ var opened = map[string]*media.Header{}
 
 func main() {
 	out := bufio.NewWriter(os.Stdout)
-	for seed := range uint64(evenings) {
+	for seed := range uint64(evenings + thinEvenings) {
 		newEvening(seed, json.NewEncoder(out)).run()
 	}
 	if err := out.Flush(); err != nil {
@@ -83,7 +85,8 @@ type evening struct {
 
 	liveDelay, faultEvery time.Duration
 	// lag is how long after its filming a part is sent. It is 0 unless the evening is calm.
-	lag time.Duration
+	lag  time.Duration
+	thin bool
 	// No link sends a part with the index stuck before stuckUntil, as when the supply is held up.
 	stuck      int
 	stuckUntil time.Duration
@@ -92,7 +95,9 @@ type evening struct {
 func newEvening(seed uint64, out *json.Encoder) *evening {
 	e := &evening{Rand: rand.New(rand.NewPCG(seed, 0)), out: out, now: 10 * time.Second}
 	e.liveDelay, e.faultEvery = e.between(0, 4*time.Second), e.between(2*time.Second, 20*time.Second)
-	if seed >= evenings-calmEvenings {
+	if e.thin = seed >= evenings; e.thin {
+		e.faultEvery = time.Duration(2+seed%3*3) * time.Second
+	} else if seed >= evenings-calmEvenings {
 		e.lag, e.faultEvery = e.liveDelay+e.between(500*time.Millisecond, 2*time.Second), eveningLength
 	}
 	key, rungs := originKey.Public().(ed25519.PublicKey), e.IntN(2*len(ladder))
@@ -123,6 +128,9 @@ func (e *evening) run() {
 		do()
 	}
 	tapEvery, walkEvery := e.between(5*time.Second, 30*time.Second), 15*time.Second
+	if e.thin {
+		tapEvery = 5 * time.Second
+	}
 	if e.lag > 0 {
 		tapEvery, walkEvery = 2*eveningLength, eveningLength
 		e.phone.Watch(e.now, camera)
@@ -168,6 +176,9 @@ func (e *evening) seek(name string) {
 	c := phone.Cue{
 		Take: []media.Take{0, feed.Take - 1, feed.Take}[min(e.IntN(12), 2)], At: at.Truncate(time.Millisecond), Speed: plan.Speed(e.IntN(4) % 3),
 		Live: e.IntN(3) == 0, In: max(0, e.between(-6*time.Second, 3*time.Second)),
+	}
+	if e.thin && e.IntN(2) == 0 && feed.Kind == media.Live { // into what the restarted origin holds, in slow motion
+		c.At, c.Speed, c.In = media.Position(0).Until(media.PositionOf(feed.End.Seq()-e.IntN(8), 0)), plan.HalfSpeed, 0
 	}
 	e.phone.Seek(e.now, name, c)
 	e.record(step{Do: "seek", Feed: name, Cue: &cue{c.Take, c.At.Milliseconds(), c.Speed, c.Live, c.In}})

@@ -66,10 +66,10 @@ export function disputes(s: Statement | undefined, best: Statement): boolean {
   return lacks(best).some(({ from, to }) => stillFrom(s, from, best) < Math.min(to, s.front));
 }
 
-export function stillFrom(s: Statement, seq: number, best: Statement): number {
-  const held = lacks(s).reduce((left, { from, to }) => left - (to - from), s.front);
-  return heldFrom(s, Math.max(seq, best.front - held + 1));
-}
+const held = (s: Statement) => lacks(s).reduce((left, { from, to }) => left - (to - from), s.front);
+
+export const stillFrom = (s: Statement, seq: number, best: Statement): number =>
+  heldFrom(s, Math.max(seq, best.front - Math.max(held(s), held(best)) + 1));
 
 export const isDissent = (s: Statement, best: Statement, inHand: Statement | undefined): boolean =>
   disputes(s, best) && (!disputes(inHand, best) || outdates(s, inHand!));

@@ -106,13 +106,18 @@ func (s *Statement) Disputes(best *Statement) bool {
 }
 
 // StillFrom is HeldFrom, less what has left the window by the time of a better statement, or is about to. A window is a number of
-// seqs, and reaches further back only until its gaps are filled.
+// seqs, and reaches further back only until its gaps are filled. That number is at least what either statement holds.
 func (s *Statement) StillFrom(seq int, best *Statement) int {
+	return s.HeldFrom(max(seq, best.Front-max(s.held(), best.held())+1))
+}
+
+// held counts the seqs that are held.
+func (s *Statement) held() int {
 	held := s.Front
 	for _, gap := range s.lacks() {
 		held -= gap.To - gap.From
 	}
-	return s.HeldFrom(max(seq, best.Front-held+1))
+	return held
 }
 
 // IsDissent tells whether to keep this statement beside the best, in place of a dissent that is in hand or nil.

@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/phone"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/core/relay/relaytest"
 )
 
@@ -120,5 +121,70 @@ func TestBugARewoundViewingStallsUnderASecondForFootageThatAnOriginOnceHeld(t *t
 	take.Lost = []int{27, 28}
 	if h.run(16 * time.Second); h.longestStall() > 700*ms || h.last().Ref.Seq < 29 {
 		t.Error(h.story())
+	}
+}
+
+// seekIntoAYoungWindow seeks to the oldest seq of an origin that has begun lately. The other is a seq ahead, and lacks some.
+func seekIntoAYoungWindow(t *testing.T, lacks func(seq int) bool) {
+	take := live(rightTake, 0, 0)
+	for seq := range 26 {
+		take.Lost = append(take.Lost, seq)
+	}
+	h := newHall(t, 2, take)
+	h.run(1100 * ms)
+	h.hearsReturningOrigin(h.links[0], take, 1, lacks)
+	cue := phone.Cue{Take: rightTake, At: 26*plan.SegmentTime + time.Second}
+	h.seek(cue)
+	for _, stopped := range []bool{true, false} {
+		h.links[0].origin.Stopped, h.links[1].origin.Stopped = stopped, stopped
+		h.run(150 * ms)
+	}
+	h.run(3 * time.Second)
+	if shown, _ := h.firstShown(); shown != cue.At {
+		t.Error(h.story())
+	}
+}
+
+func TestBugASeekFindsFootageThatOnlyARestartedOriginHolds(t *testing.T) {
+	t.Parallel()
+	seekIntoAYoungWindow(t, func(seq int) bool { return 26 <= seq && seq < 29 })
+}
+
+// Each origin has a link of its own, and neither has seq 23.
+func TestASeekPlaysAllThatEitherOfTwoOriginsWithGapsHolds(t *testing.T) {
+	t.Parallel()
+	for far := range 2 {
+		h := newHall(t, 2, live(rightTake, 0, 0))
+		for i, lost := range [][]int{{22, 23, 26}, {23, 24, 27}} {
+			take := live(rightTake, 0, 0)
+			take.Lost = lost
+			h.start(h.links[i], take)
+		}
+		h.links[far].delay = 60 * ms
+		h.run(time.Second)
+		h.seek(phone.Cue{Take: rightTake, At: 22 * plan.SegmentTime})
+		if h.run(12 * time.Second); h.played[0].Ref.Seq != 22 || leftOut(h.played) != plan.SegmentTime || h.longestStall() > 200*ms {
+			t.Error(h.story())
+		}
+	}
+}
+
+// The window has shrunk since the statement that the liar shows with each status.
+func TestAnOldStatementDelaysOnlyASeekToFootageThatHasGone(t *testing.T) {
+	t.Parallel()
+	old := live(rightTake, 0, 0).Statement(media.PositionOf(29, 1))
+	for seq, most := range map[time.Duration]time.Duration{20: 1200 * ms, 26: 100 * ms} {
+		take := live(rightTake, 0, 0)
+		for lost := range 24 {
+			take.Lost = append(take.Lost, lost)
+		}
+		h := newHall(t, 2, take)
+		h.links[1].lie = says(func(m *proto.Status) { m.Statements = [][]byte{old} })
+		h.run(time.Second)
+		h.seek(phone.Cue{Take: rightTake, At: seq * plan.SegmentTime})
+		h.run(8 * time.Second)
+		if h.startedIn() > most || h.longestStall() > 0 || h.opened > len(h.played)+2*media.Parts {
+			t.Errorf("it checks %d signatures, after %s", h.opened, h.story())
+		}
 	}
 }

@@ -224,3 +224,21 @@ func TestBugASeekToTheEndOfAReplayEndsAndGivesItsShareBack(t *testing.T) {
 		t.Errorf("a minute after a seek to %v of a replay of 6 s: ended is %v, and it holds %+v", h.cue.At, h.status().Ended, h.status().Grant)
 	}
 }
+
+// The path carries the lower rungs at half speed, though none at full speed.
+func TestBugSlowMotionBeginsNoSegmentAgainThatWouldComeInTime(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, 1, live(rightTake, 0, 0))
+	h.move(90)
+	h.tap("main")
+	h.run(3 * time.Second)
+	h.seek(phone.Cue{Take: rightTake, At: 26 * plan.SegmentTime, Speed: plan.HalfSpeed})
+	h.run(24 * time.Second)
+	wasted := 0
+	for _, p := range h.played[1:] {
+		wasted += p.Wasted
+	}
+	if wasted > 0 || h.longestStall() > 100*ms {
+		t.Errorf("it wastes %d bytes, after %s", wasted, h.story())
+	}
+}

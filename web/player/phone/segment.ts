@@ -1,9 +1,9 @@
 // The parts that are being fetched, as in segment.go.
-import { ALL_SLICES, MAX_PATHS, PARTS, PART_TIME } from "../generated";
+import { ALL_SLICES, MAX_PATHS, PARTS, PART_TIME, Speed } from "../generated";
 import type { Header } from "../header";
 import { Joiner, type Piece } from "../joiner";
 import { type Position, type Slices, indexOf, union, without } from "../media";
-import { type Duration, type Kbps, type Rung, timeFor } from "../plan";
+import { type Duration, type Kbps, type Rung, stretch, timeFor } from "../plan";
 import type { Path, Paths } from "./paths";
 import type { Weight } from "./weight";
 
@@ -40,11 +40,11 @@ export class Segment {
     return this.weight.bytes(this.choice.bitrate, indexOf(at), some);
   }
 
-  lacks(kbps: Kbps): { bytes: number; lead: Duration } {
+  lacks(kbps: Kbps, speed = Speed.FullSpeed): { bytes: number; lead: Duration } {
     let [bytes, lead] = [0, 0];
     this.parts.forEach((part, at) => {
       bytes += this.bytes(at, without(ALL_SLICES, part.have));
-      lead = Math.max(lead, timeFor(kbps, bytes) - at * PART_TIME);
+      lead = Math.max(lead, timeFor(kbps, bytes) - stretch(speed, at * PART_TIME));
     });
     return { bytes, lead };
   }
