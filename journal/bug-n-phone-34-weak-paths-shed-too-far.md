@@ -6,11 +6,22 @@ Wild night 21158 has a fine ladder and only weak paths. It had 4 segments two ru
 
 ## Cause
 
-It has not been traced. Two margins came in between, and on a fine ladder each is more than a step: a segment that begins again leaves a third of the paths free (`forestall`), and a fan who is nearly dry takes an eighth off their rates (`steady`).
+A fan who is nearly dry takes an eighth off its paths' rates (`steady`), since a fading path reads high. On a fine ladder that is more than a step, and fans whose paths are weak but steady pay it too. `forestall` is not the cause.
 
 ## What was tried
 
-Nothing yet.
+Each is one run of night 21158.
+
+| Change | Needless segments | Steady waits |
+|---|---|---|
+| None | 95 | 10 |
+| No `forestall` | 116 | 14 |
+| `forestall` leaves no third free | 88 | 3 |
+| No eighth off | 1 | 18 |
+| The eighth only while a path is under its peak | 9 | 7 |
+
+The last changed none of these counts on eleven other wild nights. It was left out because `TestBugAFanWhoIsRunningDryTakesNoMoreThanItsPathsCarry` then stalls for 0.16 s: the peak follows a slow fade at once, so such a fade does not show.
+A longer memory of each path's rate might tell a fading path from a weak one, and has not been tried.
 
 ## Cost
 
