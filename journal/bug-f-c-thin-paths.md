@@ -26,7 +26,7 @@ Segments two rungs under fair, simulated:
 | Wild night 259, a mean over networks | 53 | Under 1 |
 
 A drill of 122 fans, 72 of them on weak paths, also held. Nights 220 and 221 were played before phones could go under their floor in a heavy scene ([F-9](bug-f-9-heavy-scene.md)).
-Since they can, those nights have 72 and 18 such segments again. In those that were looked at, the floor is right and the phone has gone under it.
+That gave them 72 and 18 such segments again, where the floor was right and the phone went under it. The fix of [N-phone-33](bug-n-phone-33-needless-shedding.md) took night 220 back to none.
 
 **Still open:** wild night 259 has wires of 3 Mbit/s. A path there waits for its wire so often that it seems up to a quarter slower than it is, and about one network in four still has a breach or two.
 
@@ -40,4 +40,4 @@ A margin of a seventh on paths took that back, and gave 259 more segments instea
 ## Tests
 
 `TestBugAPlanThatOnlyJustMissesARungKeepsPhonesToTheirBase`, `TestBugAFanKeepsToABaseThatIsTight` and `TestBugAPhoneDoesNotGoUnderAGrantThatOnlyJustMissedTheFairRung`.
-`TestBugPhonesThatNeedAllTheirWeakPathsStayFair` may fail.
+`TestBugPhonesThatNeedAllTheirWeakPathsStayFair` plays networks until one fails, and is marked as expected to fail.

@@ -59,6 +59,7 @@ On wild night 61 a link restarts beside 90 very weak paths, and takes its wire f
 
 An independent review found two costs: [N-meter-8](bug-n-meter-8-far-sag.md) and [N-meter-9](bug-n-meter-9-restart-beside-weak-paths.md).
 The longer waits with no fault are all in the hall with 80 ms of jitter (0.26 to 0.35 s). There most probes can wait by chance, and the wire is rated a tenth low for a while.
+A second review played such a hall of 64 fans on 30 networks. Every promise held on each, with no long stall. The slowest 1% waited 0.19 to 0.68 s.
 
 With 5 to 9 viewers on a link, sags had 22 long stalls in place of 56. Of 40 unseen wild nights three were broken, and four before.
 A standing crowd and a sag were each drilled once with 72 seats, on busy cores, and kept every promise. The crowd waited 0.20 s (0.13 before), and the sag 1.31 s (0.89 before).

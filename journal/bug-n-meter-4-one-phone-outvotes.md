@@ -21,3 +21,8 @@ Each verdict searches a list of a third of the link's viewers. It was measured t
 ## Tests
 
 `TestBugOnePhoneCannotOutvoteOthersThatRestOnceASegment` and `TestBugAFewPhonesCannotOutvoteTheOthersProbes`.
+
+## Attacked
+
+A sagged wire can have only a few verdicts, so one phone that fakes a pass might clear it. An independent review simulated four sagging halls on four networks each, once with a phone whose probes always pass,
+and once with one that seems to acknowledge every byte at once. No honest fan had a steady wait, or was two rungs under fair. No real phone told that lie.

@@ -27,7 +27,7 @@ Each fan plays one more segment at a low rung, in place of half a segment at a h
 
 ## Tests
 
-`TestFansWhoLoseTheirMainPathStallForUnderASecond` now has the fault at two moments, on three networks, with its limits unchanged. Those 60 runs now have 2 long waits, and 90 of the others have 2.
+`TestFansWhoLoseTheirMainPathStallForUnderASecond` now has the fault at two moments, on three networks, with its limits unchanged and all of its first cases. Those 60 runs now have 2 long waits, and 90 of the others have 2.
 All are [N-meter-7](bug-n-meter-7-hang-before-a-segment.md).
 
 ## Attacked

@@ -24,4 +24,4 @@ Where that rule is needed, a link that lies or is cut off from the origins can n
 
 ## Attacked
 
-An independent review found that [a short loss of the honest link](bug-n-phone-10-old-footage-goes-on.md) still lets a liar fill the break. The cost above is [N-phone-8](bug-n-phone-8-one-link-holds-the-name.md).
+An independent review found that [a short loss of the honest link](bug-n-phone-10-old-footage-goes-on.md) still let a liar fill the break. The cost above was [N-phone-8](bug-n-phone-8-one-link-holds-the-name.md). Both have since been mended.

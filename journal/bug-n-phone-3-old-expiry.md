@@ -24,4 +24,4 @@ A fan whose replay expires waits 2 s before it ends. A stolen link can go on ser
 
 ## Attacked
 
-An independent review read it and found no way round. Serving an expired replay is [N-phone-9](bug-n-phone-9-expired-replay-served.md).
+An independent review read it and found no way round. Serving an expired replay was [N-phone-9](bug-n-phone-9-expired-replay-served.md), since mended.

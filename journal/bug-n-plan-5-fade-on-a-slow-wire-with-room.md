@@ -24,6 +24,7 @@ A wire under its bound on the bytes in flight can seem to have room for a moment
 | 24 of 20 seats, with a slow wire and true fades | 167 | 127 | 258 | 359 |
 
 The second kind still breaks promise 5 on 19 of the 24, against 21. Before the fix of F-B it broke on 22, with 94 waits and 276 segments. In most of the breaches that were read, the link had not found its wire slow, or only in part.
+That is open, as [N-plan-6](bug-n-plan-6-fades-on-a-slow-wire.md) and [N-meter-10](bug-n-meter-10-sag-under-a-little-loss.md).
 
 ## Tests
 

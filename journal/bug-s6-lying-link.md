@@ -32,7 +32,7 @@ A statement is signed once a segment, and not once a part, since a browser takes
 
 ## Cost
 
-The protocol is version 8. A path carries about 150 bytes more for each segment, and a phone checks one more signature for each segment and each tap. An origin signs one statement for each replay when it starts.
+The protocol went to version 8. A path carries about 150 bytes more for each segment, and a phone checks one more signature for each segment and each tap. An origin signs one statement for each replay when it starts.
 A seek to a point that is not yet filmed waits for every working link's answer, or 0.5 s. A liar can raise the live delay to 6 s, where it could set any before.
 
 ## Tests

@@ -38,7 +38,7 @@ Some evenings are worse: [a wire that is slow from the start](bugs.md#found-whil
 ## Availability and formats
 
 - With one of three controllers away, the restart of another's machine needs `kestrel resume` (D1).
-- The protocol is version 8, so all nodes and clients are upgraded together. Saved data is read as before.
+- The protocol went to version 8, and has since gone to 9, so all nodes and clients are upgraded together. Saved data is read as before.
 - A script that drains a link with no version must follow a redirect (D4).
 - The hall plays the lowest rung for up to 4 s after the origins have stood still (H1).
 

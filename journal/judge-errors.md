@@ -42,4 +42,4 @@ that is nominally under 64 bytes with none at all, which means that its segment 
 | `TestPartsLeaveABadPathThoughTheOtherLinkIsBusy` | 50 ms more than usual, not 1 s. |
 | The 48 wild nights | Held to promise 5 too. |
 
-Slow motion that has fallen out of the origins' window must jump, and is excused however far it does. The nights' own judge excuses any viewing that is over 24 s behind, at any speed.
+Slow motion that has fallen out of the origins' window must jump, and is excused however far it does. The nights' own judge and the witness do so from 24 s behind. No judge excuses a jump at full speed for that.

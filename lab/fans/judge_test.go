@@ -197,13 +197,15 @@ func (h *fansHall) judgeWaits(p *fansPhone, v fansViewing, waits []fansWait) {
 }
 
 // couldShow tells whether the picture that was left out after a wait was filmed, reached an origin, and was still in its window.
+// Only slow motion falls out of that.
 func (h *fansHall) couldShow(v fansViewing, w fansWait) bool {
 	last := v.parts[w.before-1].source
 	filmed := h.filmedAt(last)
 	h.mu.Lock()
 	short := h.short[last.anyRung()]
 	h.mu.Unlock()
-	return !short && w.to-filmed <= 24 && !h.outage(v.feed, filmed, w.to)
+	overtaken := v.cue.Speed.Stretch(1) > 1 && w.to-filmed > 24
+	return !short && !overtaken && !h.outage(v.feed, filmed, w.to)
 }
 
 func (h *fansHall) judgeSeek(p *fansPhone, v fansViewing) (seeks, angles int) {

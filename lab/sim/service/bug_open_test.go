@@ -41,10 +41,13 @@ func TestBugWeakPhonesKeepTheirShareOfASlowWire(t *testing.T) {
 // a quarter slower, which is more than the grant's floor allows for. About one network in four still shows that.
 func TestBugPhonesThatNeedAllTheirWeakPathsStayFair(t *testing.T) {
 	t.Parallel()
-	if knownbug.MayFail(t, "F-C") {
+	if knownbug.Fails(t, "F-C") {
 		return
 	}
-	wildNight(t, 259).holds(t, 1)
+	h := wildNight(t, 259)
+	for network := uint64(1); network <= 40 && !t.Failed(); network++ {
+		h.holds(t, network)
+	}
 }
 
 // Every path is a few times the lowest rung at most, loses 4% of its packets, and is first taken to carry far more.

@@ -40,9 +40,7 @@ func TestFansWhoLoseTheirMainPathStallForUnderASecond(t *testing.T) {
 		for _, atS := range []float64{15.3, 16.5} {
 			for network := uint64(1); network <= 3; network++ {
 				loseMainPath(t, fault, atS, 2000, 100_000, network)
-				if fault != scenario.Pause || atS != 15.3 { // TestBugFansWhoseLinkHangsJustBeforeASegmentStallForUnderASecond
-					loseMainPath(t, fault, atS, 30_000, 20_000, network)
-				}
+				loseMainPath(t, fault, atS, 30_000, 20_000, network)
 			}
 		}
 	}
