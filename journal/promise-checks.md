@@ -3,6 +3,45 @@
 The promises were checked many times, each by someone new who wrote none of Kestrel. [docs/promises.md](../docs/promises.md) has the method, and the two
 checks of the newest version. Here are the earlier ones, and what they said then.
 
+## The two checks after the first round of mends, up to `34d1b8f`
+
+Of the first 84 promises, 64 held, 19 were broken and one was not checked. Of the 11 that had been added, four held, one was broken and six were not checked.
+
+### The later one
+
+It ran on that round's last code, with seed 60217. Each run but `herd` was made once, and most side by side on 32 cores.
+
+| Run | Result |
+|---|---|
+| 30 nights | All passed. |
+| Five drills | All five promises held in each, and no stall was over 0.41 s. |
+| `herd`, with 450 seats on three cores | **Failed.** Stalls reached 1.28 s: the judges counted 4 steady waits and the witness 31. The drill said that the machine fell behind for 19 s, so this shows nothing of promise 5. Promises 1 to 4 held. |
+| The same evening again, alone on 32 cores | Passed, with no stall. |
+| Histories of drains (15 rounds) and of replays (twice 60 s), amid random faults | Passed. |
+| The page amid faults, 4 minutes of its random use, its controls, the desk, a certificate that runs out, and `TestAnEvening` | Passed. |
+| The tests in `deploy`, with their marks off | 30 passed. **One failed**, for [N-venue-1](bug-n-venue-1-edited-and-cut.md), since mended in part. |
+| The lab: a planted breach, an interrupt, a kill, and two evenings simulated twice | Passed. |
+| `make hostile`, alone | [Held with 4,500 seats](../docs/threat-model.md#measured). The machine fell behind with 9,000 and with 6,300. |
+
+| Drill | Longest gap between plans with a majority, s | Wait p99, s | Quality | Longest stall, s | Steady segments |
+|---|---|---|---|---|---|
+| `fences` | 0.96 | 0.20 | 0.899 | 0.40 | 21% |
+| `outage` | 0.50 | 0.31 | 0.471 | 0.38 | 35% |
+| `long-faults` | 0.55 | 0.60 | 0.952 | 0.34 | 61% |
+| `lossy` | 0.61 | 1.05 | 0.923 | 0.30 | 62% |
+| `seeks` | 0.74 | 0.45 | 0.783 | 0.41 | 16% |
+
+### The earlier one
+
+It ran on three cores, on several builds, while bugs were still being mended. By its own runs, 68 of the 84 held, 7 were broken and 9 were not checked.
+
+| Run | Result |
+|---|---|
+| 21 nights, seed 31337 | 15 passed. **Two failed** on [N-check-1](bug-n-check-1-live-viewing-stays-behind.md), since mended, and **two** on [N-check-2](bug-n-check-2-healed-link-turns-players-away.md), since mended. **Two failed** while builds filled the cores, and passed on idle ones with another seed. |
+| Nine nights, seed 4242 | Eight passed. **One failed** on [N-check-3](bug-n-check-3-origin-beside-a-hung-peer.md), since mended. |
+| Five drills, seed 31337 | Promises 1 to 4 held in all. **`long-faults` broke 5b** on a machine that kept up, with 6 segments two rungs under, which was not traced. The other four fell behind: `outage` passed, **`fences` had 71 steady waits and 218 segments under, `lossy` 236 under and `seeks` 133**. |
+| `herd` with 135 seats, both histories, the page, its controls, the certificate, `deploy` and the lab | Passed. |
+
 ## The eighth check, at `f0a265d`
 
 It followed seeks, slow motion, angles, fingerprints, the link's choice of a stock player's rung, and the new steps of overload. Before any run the witness learnt of seeks:

@@ -37,6 +37,17 @@ func TestBugWeakPhonesKeepTheirShareOfASlowWire(t *testing.T) {
 	}
 }
 
+// In an ordinary hall, one wire falls silently from 107 to 6 Mbit/s. Fan 32 needs it, and its one other weak path, for the fair rung.
+func TestBugAFanWhoNeedsASlowWireStaysFairInAnOrdinaryHall(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "N-check-7") {
+		return
+	}
+	s, err := scenario.Load("testdata/slow-wire.json")
+	rig.Must(t, err)
+	hall{s}.alwaysHolds(t)
+}
+
 // Every path is weak, so each fan needs all of its own for its fair rung. The wires are so small that waiting for them makes a path seem
 // a quarter slower, which is more than the grant's floor allows for. About one network in four still shows that.
 func TestBugPhonesThatNeedAllTheirWeakPathsStayFair(t *testing.T) {
