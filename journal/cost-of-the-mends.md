@@ -4,7 +4,7 @@ Each bug's file has its own cost. This page has them together, against `9105861`
 
 ## Match night
 
-Drilled at full size with `make bench SEATS=9000`, the two commits in turn, on an otherwise idle virtual machine of 32 cores. `790405a` has all the mends, and `7dcd574` most of them.
+Drilled at full size with `make bench SEATS=9000`, the two commits in turn, on an otherwise idle virtual machine of 32 cores. `217afed` has all the mends. `790405a` has those up to protocol 8, and `7dcd574` most of those.
 Runs in which the machine fell behind show nothing about the wait or the quality.
 
 | Set | Commit | Wait p99, s | Quality | Stalls over 1 s | Links' cores | The machine |
@@ -21,8 +21,20 @@ Runs in which the machine fell behind show nothing about the wait or the quality
 | | `790405a` | 0.073 | 0.937 | 0 | 11.0 | Kept up |
 | | `9105861` | 13.7 | 0.784 | 11,108 | 9.6 | Fell behind for 45 s |
 | | `790405a` | 0.079 | 0.936 | 0 | 10.7 | Fell behind for 3 s |
+| Single runs | `56fc8cb` | 1.02 | 0.924 | 162 | 11.0 | Fell behind for 17 s |
+| | `34d1b8f` | 3.2 | 0.908 | 2,407 | 10.9 | Fell behind for 34 s |
+| | `12e208b` | 0.231 | 0.936 | 0 | 10.9 | Kept up. The wait was picture that phones left out, since mended (N-plan-3) |
+| | `184fda9` | 3.7 | 0.897 | 2,736 | 11.3 | Fell behind for 85 s |
+| Third | `9105861` | 0.123 | 0.935 | 0 | 10.9 | Kept up, though its host was busy |
+| | `217afed` | 0.074 | 0.935 | 0 | 11.3 | Kept up |
+| | `9105861` | 0.068 | 0.938 | 0 | 10.8 | Kept up |
+| | `217afed` | 0.078 | 0.935 | 0 | 10.9 | Kept up |
+| | `9105861` | 0.067 | 0.937 | 0 | 10.5 | Kept up |
+| | `217afed` | 0.072 | 0.935 | 0 | 11.0 | Kept up |
 
-By the runs that count, the mends cost 1 to 5 ms of wait, 0.001 of quality, and up to 5% of the links' processor time.
+By the medians of the third set, the mends cost 6 ms of wait, 0.002 of quality, and 2% of the links' processor time. The links and the crowd together take 4% more, so the drill falls behind sooner.
+
+Small halls lose more quality. With 90 seats, drilled once each, `34d1b8f` and `33f990c` had 0.825 and 0.815 on match night, and 0.760 and 0.734 on a lossy night. That was not traced.
 
 ## Evenings far from the usual venue
 

@@ -170,3 +170,14 @@ func TestBugFansOnWeakPathsShedNoMoreThanTheyMust(t *testing.T) {
 		t.Errorf("%v segments are two rungs under fair, though more fitted", n)
 	}
 }
+
+// An ordinary evening of 410 fans on nine links, of which one silently falls to 12.7 Mbit/s for 16 s.
+func TestBugAnOrdinaryEveningOutlastsASilentSag(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "N-meter-11") {
+		return
+	}
+	s, err := scenario.Load("testdata/any-night-31102.json.gz")
+	rig.Must(t, err)
+	hall{s}.holds(t, 1)
+}
