@@ -82,46 +82,92 @@ Those that are open, wholly or in part, are in [the README's known issues](../RE
 |---|---|---|
 | [F-1](bug-f-1-small-link.md) | A small link never said that it was busy | Mended |
 | [F-2](bug-f-2-weak-phones-jam.md) | Weak phones made an idle link say that it was jammed | Mended |
-| [F-3](bug-f-3-fast-path-full-link.md) | A phone counts on a fast path to a full link | **Open** |
+| [F-3](bug-f-3-fast-path-full-link.md) | A phone counts on a fast path to a full link | Mended |
 | [F-4](bug-f-4-weak-path-believed-fast.md) | A weak path was believed to be fast | **Open** |
 | [F-5](bug-f-5-jitter.md) | Jitter was taken for a slow wire | **Open** |
 | [F-6](bug-f-6-long-round-trip.md) | A path with a round trip of over 250 ms never connected | Mended |
-| [F-7](bug-f-7-phone-unsettles-itself.md) | A phone unsettles itself | **Open** |
-| [F-8](bug-f-8-estimate-stays-low.md) | A path's estimate stays too low | **Open** |
-| [F-9](bug-f-9-heavy-scene.md) | A fan stalls where one rung under fair does not fit | **Open** |
+| [F-7](bug-f-7-phone-unsettles-itself.md) | A phone unsettles itself | Mended |
+| [F-8](bug-f-8-estimate-stays-low.md) | A path's estimate stayed too low | Mended |
+| [F-9](bug-f-9-heavy-scene.md) | A fan stalls where one rung under fair does not fit | Mended |
 | [F-A](bug-f-a-standing-crowd.md) | A crowd that stood up was taken for a slow wire | Mended |
 | [F-B](bug-f-b-wire-stays-slow.md) | A wire that stayed slow was declared fast again | **Open** |
-| [F-C](bug-f-c-thin-paths.md) | Phones that need all their weak paths fall two rungs under | **Open** |
-| [F-O](bug-f-o-overload.md) | Fans who are told to wait make the others stall | **Open** |
+| [F-C](bug-f-c-thin-paths.md) | Phones that needed all their weak paths fell two rungs under | **Open** |
+| [F-O](bug-f-o-overload.md) | Fans who are told to wait made the others stall | Mended |
 
 ## Found while those were mended and checked
 
 | Id | What happened | State |
 |---|---|---|
-| [N-check-1](bug-n-check-1-live-viewing-stays-behind.md) | A live viewing stays 7 s behind the camera after an outage | **Open** |
+| [N-check-1](bug-n-check-1-live-viewing-stays-behind.md) | A live viewing stays 7 s behind the camera after an outage | Mended |
 | [N-check-2](bug-n-check-2-healed-link-turns-players-away.md) | A link whose backhaul was well again turned stock players away for up to a minute | Mended |
-| [N-check-3](bug-n-check-3-origin-beside-a-hung-peer.md) | An origin that starts beside a hung peer takes over a second to carry live video | **Open** |
+| [N-check-3](bug-n-check-3-origin-beside-a-hung-peer.md) | An origin that starts beside a hung peer takes over a second to carry live video | Mended |
+| [N-check-4](bug-n-check-4-one-link-hides-angles.md) | One lying link could hide a replay's angles from the page | Mended |
+| [N-check-5](bug-n-check-5-cached-replay-stalls.md) | With no origin, a phone stalls on a replay that its links hold at the lowest rung | Mended |
+| [N-check-6](bug-n-check-6-seek-skips-a-gap.md) | A change of angle skipped footage that one origin still held | Mended |
+| [N-check-7](bug-n-check-7-slow-wire-in-an-ordinary-hall.md) | In an ordinary hall, a fan who needs a slow wire falls two rungs under fair | **Open** |
 | [N-controllers-1](bug-n-controllers-1-proof-left-behind.md) | A proof that was left behind vouched for a backup | Mended |
-| [N-controllers-2](bug-n-controllers-2-volume-snapshot.md) | A proof that was left behind vouches for a snapshot of the volume | **Open** |
+| [N-controllers-2](bug-n-controllers-2-volume-snapshot.md) | A proof that was left behind vouches for a snapshot of the volume | Mended |
+| [N-controllers-3](bug-n-controllers-3-machine-snapshot.md) | A snapshot of a whole machine brings its proof back | **Open** |
+| [N-controllers-4](bug-n-controllers-4-origin-spared-too-soon.md) | `kestrel can-stop` spared an origin while the other was taking stock | Mended |
 | [N-deploy-1](bug-n-deploy-1-raced-phones.md) | The night in an installed venue failed now and then, on stalls in its first seconds | Mended |
+| [N-lab-1](bug-n-lab-1-fallen-grant.md) | A phone went on with a segment that its fallen grant could not bring | Mended |
+| [N-lab-2](bug-n-lab-2-restarts-waste.md) | Under loss, a phone threw away most of a segment to save a little | Mended |
+| [N-lab-3](bug-n-lab-3-rough-seek-lands-far-off.md) | A rough seek in a hall that was short of capacity landed 14 s from its instant | **Open** |
 | [N-meter-1](bug-n-meter-1-wire-slow-from-the-start.md) | A slow wire that filled little by little was never seen | Mended |
-| [N-meter-2](bug-n-meter-2-slow-wire-far-paths.md) | A wire that is slow from the start is still seen late, or never, where paths are far | **Open** |
-| [N-meter-3](bug-n-meter-3-liar-on-a-small-link.md) | On a busy link with under 12 viewers, one lying phone lowers its neighbours' ceiling | **Open** |
-| [N-meter-4](bug-n-meter-4-one-phone-outvotes.md) | One phone can still outvote the probes of neighbours who rest seldom | **Open** |
+| [N-meter-2](bug-n-meter-2-slow-wire-far-paths.md) | A wire that is slow from the start was seen late, or never, where paths were far | Mended |
+| [N-meter-3](bug-n-meter-3-liar-on-a-small-link.md) | On a busy link with under 12 viewers, one lying phone lowered its neighbours' ceiling | Mended |
+| [N-meter-4](bug-n-meter-4-one-phone-outvotes.md) | One phone could still outvote the probes of neighbours who rest seldom | Mended |
+| [N-meter-5](bug-n-meter-5-strong-path-under-jitter.md) | Under long jitter a strong path delivers only a few Mbit/s | **Open** |
+| [N-meter-6](bug-n-meter-6-lost-link-skips.md) | Fans who lost their main link stalled, and then left out more picture than they had stalled | Mended |
+| [N-meter-7](bug-n-meter-7-hang-before-a-segment.md) | A link that hangs just before a segment plays can cost a fan just over a second | **Open** |
+| [N-meter-8](bug-n-meter-8-far-sag.md) | Over far, lossy paths a silent sag is blamed on the paths | **Open** |
+| [N-meter-9](bug-n-meter-9-restart-beside-weak-paths.md) | A link that restarts beside very weak paths takes its wire for slow | **Open** |
+| [N-meter-10](bug-n-meter-10-sag-under-a-little-loss.md) | Under a little loss, a link misses a silent sag for as long as it lasts | **Open** |
+| [N-meter-11](bug-n-meter-11-ordinary-evening-sag.md) | On an ordinary evening, a fan waited 1.8 s long after its link had silently sagged | **Open** |
 | [N-origins-1](bug-n-origins-1-late-file-forgotten.md) | A confirmed replay whose file was read late did not play until the next restart | Mended |
+| [N-origins-1](bug-n-origins-1-tombstones-at-the-start.md) | An origin's start waited for its disk to take tombstones | Mended |
+| [N-origins-2](bug-n-origins-2-first-answer.md) | A stolen link that answers a tap first can start it with footage that no statement yet shows to be wrong | **Open** |
+| [N-origins-3](bug-n-origins-3-time-at-its-limit.md) | A stolen origin key could stop every camera, beyond the cure of new keys | Mended |
+| [N-origins-4](bug-n-origins-4-young-window.md) | A seek skipped the oldest footage of an origin whose window was not yet full | **Open** |
 | [N-phone-1](bug-n-phone-1-empty-probe.md) | A path that had been wrong once stayed down for good at a segment that ends short | Mended |
 | [N-phone-2](bug-n-phone-2-old-footage-in-a-break.md) | A stolen link filled a camera's break with old footage | Mended |
 | [N-phone-3](bug-n-phone-3-old-expiry.md) | A stolen link stopped every tap on a replay that had once expired | Mended |
 | [N-phone-4](bug-n-phone-4-lost-replay.md) | The Go client and the gateway waited without a word for a replay that the origins had lost | Mended |
-| [N-phone-5](bug-n-phone-5-first-segment.md) | A stolen link that answers a tap first can start it with old footage | **Open** |
+| [N-phone-5](bug-n-phone-5-first-segment.md) | A stolen link that answers a tap first can start it with old footage | Mended |
 | [N-phone-6](bug-n-phone-6-old-rival.md) | After the origins had restarted in turn, an old take outranked the camera's | Mended |
 | [N-phone-7](bug-n-phone-7-clocks-set-back.md) | After the origins lose everything with their clocks set back, a stolen link can keep a phone from the camera | **Open** |
-| [N-phone-8](bug-n-phone-8-one-link-holds-the-name.md) | One link can keep a feed's name from passing to a take of a lower order | **Open** |
-| [N-phone-9](bug-n-phone-9-expired-replay-served.md) | A stolen link can go on serving a replay that has expired | **Open** |
-| [N-phone-10](bug-n-phone-10-old-footage-goes-on.md) | Old footage that begins while no honest link answers goes on when one is back | **Open** |
+| [N-phone-8](bug-n-phone-8-one-link-holds-the-name.md) | One link can keep a feed's name from passing to a take of a lower order | Mended |
+| [N-phone-9](bug-n-phone-9-expired-replay-served.md) | A stolen link can go on serving a replay that has expired | Mended |
+| [N-phone-10](bug-n-phone-10-old-footage-goes-on.md) | Old footage that begins while no honest link answers goes on when one is back | Mended |
 | [N-phone-11](bug-n-phone-11-gateway-holds-a-lost-replay.md) | A player that kept asking held the gateway to a lost replay | Mended |
 | [N-phone-12](bug-n-phone-12-statement-in-a-reused-buffer.md) | The Go client read a statement from a buffer that another message had taken | Mended |
-| [N-players-1](bug-n-players-1-statuses-repeat.md) | A link whose declaration rises again sends every phone 20 statuses a second | **Open** |
+| [N-phone-20](bug-n-phone-20-crawling-paths.md) | Fans who need several crawling paths wait | **Open** |
+| [N-phone-30](bug-n-phone-30-picture-left-out-wrongly.md) | A viewing leaves out picture of a replay, or on one link's word | Mended |
+| [N-phone-31](bug-n-phone-31-far-link-sags.md) | A fan who needs a far link does not get its share after a silent sag | **Open** |
+| [N-phone-32](bug-n-phone-32-rescue-idles-main-path.md) | A rescue by an unmeasured path idles the main one | **Open** |
+| [N-phone-33](bug-n-phone-33-needless-shedding.md) | Fans go two rungs under fair in a heavy scene that their buffers would outlast | **Open** |
+| [N-phone-34](bug-n-phone-34-weak-paths-shed-too-far.md) | Fans on weak paths go further under fair than they must | **Open** |
+| [N-phone-40](bug-n-phone-40-slow-motion-begins-again.md) | Slow motion threw away segments that would have come in time | Mended |
+| [N-plan-1](bug-n-plan-1-paths-unmeasured-in-doubt.md) | A link that doubted its wire measured no path, and so never stopped doubting | Mended |
+| [N-plan-2](bug-n-plan-2-healed-under-jitter.md) | Under long jitter a healed path is found again too slowly | **Open** |
+| [N-plan-3](bug-n-plan-3-picture-left-out-on-busy-links.md) | On ordinary evenings, fans who had never stalled lost picture | Mended |
+| [N-plan-4](bug-n-plan-4-estimate-too-high.md) | Paths were measured about a tenth too high | Mended |
+| [N-plan-5](bug-n-plan-5-fade-on-a-slow-wire-with-room.md) | A fade was put down to a slow wire that had room | Mended |
+| [N-plan-6](bug-n-plan-6-fades-on-a-slow-wire.md) | Fans wait where paths fade on a wire that has sagged | **Open** |
+| [N-players-1](bug-n-players-1-statuses-repeat.md) | A link whose declaration rose again sent every phone 20 statuses a second | Mended |
+| [N-players-2](bug-n-players-2-shaka-on-a-drained-link.md) | Shaka stood still for as long as its link was drained | Mended |
+| [N-players-3](bug-n-players-3-grant-in-a-sleeping-phone.md) | A phone woke up with a grant that had run out while it slept | Mended |
+| [N-players-4](bug-n-players-4-sent-to-a-dead-neighbour.md) | A draining link sends stock players to a neighbour that is down | Mended |
+| [N-players-5](bug-n-players-5-webkit-hangs-in-a-seek.md) | WebKitGTK once took 12 s over a seek | **Open** |
 | [N-supply-1](bug-n-supply-1-slow-link-tries-again.md) | A fan beside a link whose backhaul stayed slow could stall for over a second | Mended |
+| [N-supply-2](bug-n-supply-2-slow-return-of-the-origins.md) | Beside a link that is cut off, fans took nearly 5 s to play again after the origins had stopped | Mended |
+| [N-supply-3](bug-n-supply-3-hardly-any-processor-time.md) | On links with hardly any processor time, the few fans who play still stall | **Open** |
+| [N-supply-4](bug-n-supply-4-overloaded-links-keep-a-useless-leader.md) | Overloaded or stuttering links kept a useless leader in place | Mended |
+| [N-supply-5](bug-n-supply-5-busy-link-stays-at-the-lowest-rung.md) | A link that is usually busy stayed at the lowest rung after an overload | **Open** |
+| [N-supply-6](bug-n-supply-6-stock-player-neither-served-nor-refused.md) | A stock player that waited was neither served nor refused while the plan was late | Mended |
+| [N-supply-7](bug-n-supply-7-crawling-link-tells-late.md) | A badly overloaded link tells late of a leader that it has lost | **Open** |
+| [N-supply-8](bug-n-supply-8-late-machine-stays-at-the-lowest-rung.md) | On a machine that always wakes it late, a link stays at the lowest rung after an overload | **Open** |
+| [N-supply-9](bug-n-supply-9-deaf-link-fed-by-its-parent.md) | A link that hears no origin lowers a fan to whom it could send the higher rung | **Open** |
+| [N-supply-10](bug-n-supply-10-squeeze-on-other-networks.md) | A severe overload now and then has too many fans wait, or costs an epoch | **Open** |
 | [N-venue-1](bug-n-venue-1-edited-and-cut.md) | `init` takes a venue file that was edited and then cut short | **Open** |
-| [N-venue-2](bug-n-venue-2-older-file-cut.md) | A node's file of v0.3.0 loads though its last lines are cut off | **Open** |
+| [N-venue-2](bug-n-venue-2-older-file-cut.md) | A node's file of v0.3.0 loads though its last lines are cut off | Mended |

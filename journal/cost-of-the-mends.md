@@ -45,7 +45,17 @@ Small halls lose more quality. With 90 seats, drilled once each, `34d1b8f` and `
 | Before | 0 | 15 | 11 | 0.46 |
 | After | 0 | 8 | 9 | 0.34 |
 
-Some evenings are worse: [a wire that is slow from the start](bugs.md#found-while-those-were-mended-and-checked), over far paths (N-meter-2), and seed 20142, which had 82 steady waits and has 97.
+Later mends were measured on other unseen seeds. The judge of the later commits also counts as a wait any picture that is left out and that no stall accounts for.
+"Needlessly" leaves out segments where one rung under fair did not fit in real bytes ([the judge's errors](judge-errors.md)).
+
+| Seeds | Commit | Broke a rule of play | Had a steady wait | Went two rungs under fair | Needlessly | Median covered wait p99, s |
+|---|---|---|---|---|---|---|
+| 30001 to 30150 | `34d1b8f` | 0 | 14 | 13 | | 0.43 |
+| | `1929439` or just before | 0 | 15 | 10 | 8 | 0.35 |
+| 30201 to 30600 | `9105861` | 3 | 44 | 29 | | 0.41 |
+| | `217afed` | 1 | 19 | 17 | 14 | 0.29 |
+
+So all the mends together about halve the broken evenings. Those since `34d1b8f` shorten the waits, but hardly change how many evenings break. Some evenings are worse for them: see N-meter-9, N-phone-33 and N-phone-34 in [the index](bugs.md).
 
 ## Availability and formats
 
