@@ -2,7 +2,7 @@
 
 ## How it showed
 
-It was the one breach in 128 simulated evenings of the usual kind, on seeds that had not been played before. A fan has two paths of 20 Mbit/s. The link of one silently falls to 12.7 Mbit/s,
+It was the one breach in 300 simulated evenings of the usual kind, on seeds that had not been played before. A fan has two paths of 20 Mbit/s. The link of one silently falls to 12.7 Mbit/s,
 and 11 s later the fan waits for 1.8 s.
 
 ## Cause
