@@ -149,11 +149,15 @@ func (f *lapsing) shunsExpiredLink(t *testing.T) {
 
 func (f *lapsing) outlivesOwnCertificate(t *testing.T) {
 	f.forget(t)
+	runsOut := time.Now().Add(15 * time.Second)
 	f.redate(t, 15*time.Second, "public.pem", "public", "L0")
 	f.forgetWords(t)
 	f.await(t, "spy.hosts.has(%q)", f.public(0))
-	if !f.air.tap.hasTold(f.public(0)) {
-		t.Fatal("the tap has missed a greeting")
+	for !f.air.tap.hasTold(f.public(0)) { // the spy may have seen a last frame of the old connection, before the link is back
+		if time.Now().After(runsOut) {
+			t.Fatal("the tap has missed a greeting")
+		}
+		time.Sleep(10 * time.Millisecond)
 	}
 	f.awaitHandshake(t, 0, "expired")
 
