@@ -114,6 +114,7 @@ Those that are open, wholly or in part, are in [the README's known issues](../RE
 | [N-lab-2](bug-n-lab-2-restarts-waste.md) | Under loss, a phone threw away most of a segment to save a little | Mended |
 | [N-lab-3](bug-n-lab-3-rough-seek-lands-far-off.md) | A rough seek in a hall that was short of capacity landed 14 s from its instant | **Open** |
 | [N-lab-4](bug-n-lab-4-greeting-not-yet-sent.md) | The test of certificates looked for a greeting before the link was back | Mended |
+| [N-lab-5](bug-n-lab-5-edge-port-in-use.md) | A test's proxy could not listen on the port that had been found free for it | Mended |
 | [N-meter-1](bug-n-meter-1-wire-slow-from-the-start.md) | A slow wire that filled little by little was never seen | Mended |
 | [N-meter-2](bug-n-meter-2-slow-wire-far-paths.md) | A wire that is slow from the start was seen late, or never, where paths were far | Mended |
 | [N-meter-3](bug-n-meter-3-liar-on-a-small-link.md) | On a busy link with under 12 viewers, one lying phone lowered its neighbours' ceiling | Mended |

@@ -12,7 +12,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
-	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
 )
 
 // fansEdge carries one node's connections to another.
@@ -25,10 +24,10 @@ type fansEdge struct {
 }
 
 func (h *fansHall) newEdge(behind string) *fansEdge {
-	e := &fansEdge{address: freeport.Address(h.t)}
-	e.behind.Store(&behind)
-	listener, err := net.Listen("tcp", e.address)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	rig.Must(h.t, err)
+	e := &fansEdge{address: listener.Addr().String()}
+	e.behind.Store(&behind)
 	context.AfterFunc(h.ctx, func() { listener.Close() })
 	// With loopback's huge packets and buffers, a slow edge would hold seconds of video that no real wire does.
 	dialer := net.Dialer{Control: func(_, _ string, c syscall.RawConn) error {
