@@ -50,3 +50,35 @@ func TestThePhonesTimesAreStillTheAppsAfterASleep(t *testing.T) {
 		}
 	})
 }
+
+// Promise 4. Checking a frame takes time, and the process may be kept from running meanwhile.
+func TestBugAPhoneThatIsHeldUpByAnInputChoosesByTheTimeAfterIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v, err := Open(Config{Ticket: "any", ManifestKeys: []ed25519.PublicKey{make([]byte, ed25519.PublicKeySize)}, OnPart: func(*Part) {}})
+		must(t, err)
+		defer v.Close()
+		var heldUp time.Duration
+		v.do(func(now time.Duration) {
+			v.clock.suspended, v.clock.counted = func() time.Duration { return heldUp }, 0
+			v.phone.Move(now, []phone.Reach{{Link: 0, SignalKbps: 100_000}}) // with no route, so nothing is dialled
+		})
+		v.do(func(now time.Duration) {
+			v.phone.Receive(now, 0, &proto.Welcome{Version: proto.Version, Ladder: plan.Ladder{800, 1400}})
+			grant := plan.Grant{Rung: 1, Split: []plan.Share{{Kbps: 1400}}}
+			v.phone.Receive(now, 0, &proto.Status{
+				Planned: true, PathKbps: 100_000, Ceiling: proto.NoCeiling, Granted: proto.Granted{Plan: plan.ID{Epoch: 1, Slot: 1}, Born: now, Grant: grant},
+			})
+		})
+		v.do(func(now time.Duration) {
+			v.phone.Watch(now, "main")
+			heldUp = plan.GrantLife
+		})
+		v.do(func(now time.Duration) {
+			for _, w := range v.phone.Greeting(now, 0)[1].(*proto.Subscription).Wishes {
+				if w.Rung > 0 {
+					t.Errorf("it has asked for rung %d", w.Rung)
+				}
+			}
+		})
+	})
+}

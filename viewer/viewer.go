@@ -263,8 +263,8 @@ func (v *Viewer) do(input func(now time.Duration)) {
 	if v.closed {
 		return
 	}
-	now := v.clock.now()
-	input(now)
+	input(v.clock.now())
+	now := v.clock.now() // a grant may have expired meanwhile
 	// Only playing falls due while a path has bytes waiting. A phone that is short of processor time would otherwise take its
 	// links for late, ask others for the same bytes, and fall further behind.
 	next := now + time.Millisecond

@@ -236,7 +236,7 @@ func (v *Evidence) checkWishes(f *Findings) {
 	var oldestS float64
 	for _, tape := range v.tapes {
 		var newestAllowing [plan.MaxRungs]float64 // by rung: when the newest plan that granted so much was acknowledged
-		wished, starts := map[segment]bool{}, map[int]int{}
+		wished, starts, zero := map[segment]bool{}, map[int]int{}, math.Inf(1)
 		for _, e := range tape {
 			if s := e.Status; s != nil {
 				for rung := range s.Granted.Grant.Rung + 1 {
@@ -249,13 +249,15 @@ func (v *Evidence) checkWishes(f *Findings) {
 			if e.Subscription == nil {
 				continue
 			}
+			zero = min(zero, e.T-e.Subscription.Stamp.Seconds())
 			for _, w := range e.Subscription.Wishes {
 				this := segment{e.Subscription.Viewing, w.Seq, w.Rung, e.Subscription.Take == 0}
 				old := wished[this] || wished[segment{this.viewing, w.Seq - starts[this.viewing], w.Rung, true}]
 				wished[this] = true
 				if !old && w.Rung > 0 {
 					age := e.T - newestAllowing[w.Rung]
-					f.require(wishGranted, age <= grantLifeS, e.T, e, "seq", w.Seq, "rung", w.Rung, "under a grant aged", age)
+					f.require(wishGranted, age <= grantLifeS, e.T, e, "seq", w.Seq, "rung", w.Rung, "under a grant aged", age,
+						"and held in the phone for", e.T-zero-e.Subscription.Stamp.Seconds())
 					oldestS = max(oldestS, age)
 				}
 			}
