@@ -6,11 +6,16 @@
 
 ## Cause
 
-The proxy between two nodes had `freeport` try a port and close it, and then listened there itself. What held the port in between was not found.
+`freeport` tried a port by listening on it, and kept processes from starting meanwhile, since a new process has a copy of every socket for a moment. But the first time that a Go program starts a process,
+it makes a trial clone of itself, which takes no lock. The test has two halls side by side: one started its first node while the other tried a port, and the clone kept that socket listening.
+A program that does only this met the fault in 82 of 500 runs, and in none of 500 when it had started a process before.
 
 ## Fix
 
-The proxy never needed its port beforehand, so it now takes one from the kernel as it listens. Nodes do need theirs beforehand, and could still meet the same fault.
+`freeport` no longer listens. It binds a socket to the port and keeps it until the test ends. The kernel refuses the port to any other holder, and lets the node listen beside that socket or a copy of it.
+A hall on loopback, as `make up` has without root, now holds its ports in the same way. It had let go of ports from the kernel's own range, which any program could take before a node listened, or while it was down.
+
+The proxy never needed its port beforehand, and takes one from the kernel as it listens.
 
 ## Cost
 
@@ -18,4 +23,4 @@ None.
 
 ## Tests
 
-Every test of `lab/fans` that has such a proxy. None reproduces the fault.
+`TestBugAPortIsFreeThoughAProcessStartsAsItIsChosen` failed in 5 of 5 runs before. `TestAPortIsHeldByOneAndServesAgainAfterARestart` holds the kernel to what this relies on.

@@ -3,12 +3,12 @@ package drill
 import (
 	"errors"
 	"fmt"
-	"net"
 	"net/netip"
 
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 	"github.com/kestrel-fabric/kestrel/lab/drill/emulate"
+	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 )
 
@@ -133,13 +133,13 @@ func onLoopback(s *scenario.Scenario) (*site, error) {
 		p := &place{space: machine, host: here, public: here, shared: true}
 		st.places[m.name] = p
 		for _, port := range []*uint16{&p.ports.main, &p.ports.ops, &p.ports.peer, &p.ports.front} {
-			listener, err := net.Listen("tcp", ":0")
+			held, release, err := freeport.Hold()
 			if err != nil {
-				machine.Close()
+				st.close()
 				return nil, err
 			}
-			defer listener.Close() // held until all are chosen, so that they differ
-			*port = uint16(listener.Addr().(*net.TCPAddr).Port)
+			rest := st.close
+			*port, st.close = held, func() { release(); rest() }
 		}
 	}
 	return st, nil
