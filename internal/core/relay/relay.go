@@ -249,6 +249,9 @@ func (r *Relay) Keep(now time.Duration, from Source, part *media.Part) {
 	if from != s.source && s.source.Origin && slices.Contains(s.asked, from) { // the parent was quicker after all, or another origin is back
 		r.sources.restore(from)
 		r.waitFor(now, s, from)
+		if !from.Origin {
+			s.lag = s.owed // to beat an origin by a moment earns it no more time
+		}
 	}
 	s.parts, s.waiting, r.bytes = append(s.parts, part), now, r.bytes+len(part.Video)
 	for _, c := range s.children {

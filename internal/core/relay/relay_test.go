@@ -342,6 +342,28 @@ func TestAParentThatSaysItIsWorkingCannotStretchASegment(t *testing.T) {
 	}
 }
 
+// The parent holds each part back until the link has turned to an origin, whose own copy then comes a moment too late.
+func TestBugAParentThatJustBeatsTheOriginGetsNoNewSecond(t *testing.T) {
+	t.Parallel()
+	camera, parent := relaytest.Live(1, 0, 0), relay.Source{Place: 1}
+	b := newBackhaul(t, 2, 1<<30, camera)
+	b.faults[parent] = withholds
+	b.run(plan.Slot)
+	for _, ref := range []media.Ref{camera.Ref(28, 0), camera.Ref(29, 0)} { // of which one is the other link's stripe
+		began, asked := b.now, b.asked[parent]
+		for b.relays[0].Fetch(b.now, ref); b.held(0, ref) < media.Parts; b.run(tick) {
+			held := b.held(0, ref)
+			if b.now > began+time.Duration(held)*(media.PartTime+2*tick)+time.Second+3*tick {
+				t.Fatalf("%v has %d parts after %v", ref, held, b.now-began)
+			}
+			b.stopped = b.asked[parent] > asked && slices.ContainsFunc(b.open, func(s subscription) bool { return s.place == 0 }) // for a tick
+			if b.stopped {
+				b.relays[0].Receive(b.now, parent, b.filmed(ref)[held].Signed, b.filmed(ref)[held].Video)
+			}
+		}
+	}
+}
+
 // Every link but the first is at fault, and one origin too. A source that has failed is not tried again for a while.
 func TestASourceThatIsLateWrongOrRefusingCostsNoPart(t *testing.T) {
 	t.Parallel()
