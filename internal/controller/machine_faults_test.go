@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -28,11 +29,31 @@ func (h *hall) run(program string, args ...string) []byte {
 	return bytes.TrimSpace(out)
 }
 
-// giveVolumes puts each controller's data on a file system of its own, and returns what a power cut does to those of controllers that
-// are down: all that was not synced is lost. The mounts are seen only by the test's goroutine and what it starts, and end with those.
-func (h *hall) giveVolumes() (cutPower func()) {
+// ownMounts gives the test's goroutine a thread with mounts of its own, until the test ends. The thread is then given back, and not
+// thrown away: the kernel would kill every controller that it had started for other tests.
+func (h *hall) ownMounts() error {
 	runtime.LockOSThread()
-	if _, err := exec.LookPath("mkfs.ext4"); err != nil || !exists("/dev/loop-control") || unix.Unshare(unix.CLONE_NEWNS) != nil {
+	h.t.Cleanup(runtime.UnlockOSThread)
+	open := func(path string) int {
+		file, err := os.Open(path)
+		h.must(err)
+		h.t.Cleanup(func() { file.Close() })
+		return int(file.Fd())
+	}
+	mounts, root, folder := open("/proc/thread-self/ns/mnt"), open("/"), open(".")
+	if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
+		return err
+	}
+	h.t.Cleanup(func() { // setns also changes the thread's root and its folder
+		h.must(errors.Join(unix.Setns(mounts, unix.CLONE_NEWNS), unix.Fchdir(root), unix.Chroot("."), unix.Fchdir(folder)))
+	})
+	return nil
+}
+
+// giveVolumes puts each controller's data on a file system of its own, and returns what a power cut does to those of controllers that
+// are down: all that was not synced is lost. The mounts are seen only by the test's goroutine and what it starts.
+func (h *hall) giveVolumes() (cutPower func()) {
+	if _, err := exec.LookPath("mkfs.ext4"); err != nil || !exists("/dev/loop-control") || h.ownMounts() != nil {
 		h.t.Skip("needs root, mkfs.ext4 and loop devices")
 	}
 	h.must(unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""))
@@ -60,6 +81,20 @@ func (h *hall) giveVolumes() (cutPower func()) {
 			h.must(mount(name).Run())
 		}
 		h.reboot(h.names()...)
+	}
+}
+
+// The kernel kills a controller when the thread that started it ends, and a test's thread may have served any other test before.
+func TestBugVolumesEndNoOtherTestsController(t *testing.T) {
+	for range 2 { // one may get the program's first thread, which never ends
+		other := newHall(t, 1, 1, 0)
+		t.Run("with volumes", func(t *testing.T) {
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			other.start("c0")
+			newHall(t, 1, 1, 0).giveVolumes()
+		})
+		other.awaitPlans()
 	}
 }
 
