@@ -10,7 +10,8 @@ It was the test's. It waits for a frame between the page and the restarted link,
 
 ## Fix
 
-It waits for the tap to see the greeting, for as long as the link's certificate is good. No limit on the product has changed.
+It waits for the tap to see a greeting on a connection that was dialled after the kill, for as long as the link's certificate is good. Only then does it wait for a frame of the page's, so that
+the old connection can stand in for neither. No limit on the product has changed.
 
 ## Cost
 

@@ -98,7 +98,7 @@ func (f *lapsing) wantNoWordWith(t *testing.T, links ...int) {
 	t.Helper()
 	hosts := eval[[]string](t, f.browser, "[...spy.hosts]")
 	for _, link := range links {
-		if f.air.tap.hasTold(f.public(link)) {
+		if f.air.tap.hasTold(f.public(link), time.Time{}) {
 			t.Errorf("the page or the app has sent L%d more than a handshake", link)
 		}
 		if slices.Contains(hosts, f.public(link)) {
@@ -149,16 +149,17 @@ func (f *lapsing) shunsExpiredLink(t *testing.T) {
 
 func (f *lapsing) outlivesOwnCertificate(t *testing.T) {
 	f.forget(t)
-	runsOut := time.Now().Add(15 * time.Second)
+	killed := time.Now()
+	runsOut := killed.Add(15 * time.Second)
 	f.redate(t, 15*time.Second, "public.pem", "public", "L0")
-	f.forgetWords(t)
-	f.await(t, "spy.hosts.has(%q)", f.public(0))
-	for !f.air.tap.hasTold(f.public(0)) { // the spy may have seen a last frame of the old connection, before the link is back
+	for !f.air.tap.hasTold(f.public(0), killed) {
 		if time.Now().After(runsOut) {
 			t.Fatal("the tap has missed a greeting")
 		}
 		time.Sleep(10 * time.Millisecond)
 	}
+	f.forgetWords(t) // only now can the spy see no last frame of the old connection
+	f.await(t, "spy.hosts.has(%q)", f.public(0))
 	f.awaitHandshake(t, 0, "expired")
 
 	// Open connections go on, and Chromium remembers for a while that it has accepted this certificate. So it is shown another.

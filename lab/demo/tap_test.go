@@ -5,30 +5,43 @@ import (
 	"encoding/binary"
 	"net"
 	"sync"
+	"time"
 )
 
 // tap watches, on the wire, which links a phone tells anything. It sees what the phone's own account would leave out, such as a
 // ticket on a dial that was then refused.
 type tap struct {
-	told sync.Map // by address
+	told sync.Map // of lines
+}
+
+// line is one connection to a link.
+type line struct {
+	address string
+	dialled time.Time
 }
 
 // longestGoodbye is more than the encrypted records of a TLS handshake that tells nothing: an alert, or a Finished. Any ticket
 // is longer, since its signature alone has 64 bytes.
 const longestGoodbye = 80
 
-func (t *tap) hasTold(address string) bool {
-	_, told := t.told.Load(address)
-	return told
+// hasTold counts only connections that were dialled after some time, which may be zero.
+func (t *tap) hasTold(address string, after time.Time) bool {
+	for l := range t.told.Range {
+		if l := l.(line); l.address == address && l.dialled.After(after) {
+			return true
+		}
+	}
+	return false
 }
 
 // dial dials a link for a phone that speaks TLS.
 func (a *air) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	l := line{address, time.Now()}
 	conn, err := a.hall.DialLink(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}
-	return &tapped{Conn: conn, tell: func() { a.tap.told.Store(address, true) }}, nil
+	return &tapped{Conn: conn, tell: func() { a.tap.told.Store(l, true) }}, nil
 }
 
 type tapped struct {
