@@ -32,7 +32,7 @@ func (v *Venue) Validate() error {
 	m.checkRange("max_replays", v.MaxReplays, 1, 10_000)
 	m.checkRange("window_mb", v.WindowMB, 1, 1<<20)
 	m.checkRange("replays_mb", v.ReplaysMB, 1, 1<<24)
-	m.checkRange("cache_mb", v.CacheMB, 1, 1<<20)
+	m.checkRange("cache_mb", v.CacheMB, 0, 1<<20)
 	return errors.Join(m...)
 }
 

@@ -38,7 +38,7 @@ type Venue struct {
 	// MaxReplays and ReplaysMB bound the replays that an origin keeps on disk. Past either, the oldest expires.
 	MaxReplays int `yaml:"max_replays,omitempty"`
 	ReplaysMB  int `yaml:"replays_mb,omitempty"`
-	// CacheMB bounds the segments that a link holds in memory.
+	// CacheMB bounds the segments that a link holds in memory. Zero leaves that to CacheBytes.
 	CacheMB int `yaml:"cache_mb,omitempty"`
 
 	// Revoked names nodes that were lost or stolen. No other node connects with them.
@@ -64,13 +64,19 @@ func Default() *Venue {
 		WindowMB:          1024,
 		MaxReplays:        200,
 		ReplaysMB:         12_000,
-		CacheMB:           80,
 	}
 }
 
 // LiveDelay is LiveDelaySeconds as a duration.
 func (v *Venue) LiveDelay() time.Duration {
 	return time.Duration(cmp.Or(v.LiveDelaySeconds, Default().LiveDelaySeconds) * float64(time.Second)).Round(time.Millisecond)
+}
+
+// CacheBytes is the most video that a link of some rate holds. Where each fan watches something else, a link is at any time in the middle
+// of about a segment's time of all that it sends. With less room than that it drops segments that it is still sending, and fans wait while it fetches them again.
+func (v *Venue) CacheBytes(wire plan.Kbps) int {
+	const usualMB, usualKbps = 80, 300_000
+	return cmp.Or(v.CacheMB, usualMB*int(max(wire, usualKbps))/usualKbps) << 20
 }
 
 // Window has the limits that bound the origins' window of each camera.

@@ -55,7 +55,7 @@ func TestInstallAndChange(t *testing.T) {
 	c.wantNoStall()
 
 	t.Log("a setting that links read at their start restarts the links")
-	h.venue.CacheMB++
+	h.venue.CacheMB = 81
 	h.wantRestarts(append(links, "L3"), func() { h.apply() })
 	c.wantNoStall()
 	c.wantEveryReplay()

@@ -58,7 +58,7 @@ func (l *linkNode) begin() {
 	ladder := l.scenario.Ladder
 	l.linkMemory = linkMemory{lines: make([]*line, len(l.controllers)), tick: l.newAlarm(func() { l.later(0, l.work) }), batch: l.newAlarm(l.sendBatch)}
 	l.relay = relay.New(relay.Config{
-		Place: int(l.id), Links: len(l.links), Origins: len(l.origins), Ladder: ladder, Checker: &l.contents, MaxBytes: venue.Default().CacheMB << 20,
+		Place: int(l.id), Links: len(l.links), Origins: len(l.origins), Ladder: ladder, Checker: &l.contents, MaxBytes: venue.Default().CacheBytes(l.scenario.Links[l.id].Kbps),
 	})
 	l.core = link.New(0, link.Config{ID: l.id, Ladder: ladder, Store: l.relay}, l.settings())
 	l.promises.started(l)

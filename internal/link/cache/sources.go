@@ -58,7 +58,8 @@ func (s *source) brought(h *media.Header) {
 // connect finds this link's place in a venue, and keeps the connections that it still needs. It needs the lock.
 func (c *Cache) connect(ctx context.Context, now time.Duration, v *venue.Venue) {
 	tree := v.Tree()
-	config := core.Config{Links: 1, Origins: len(v.Origins), Ladder: v.Ladder, MaxBytes: v.CacheMB << 20}
+	self, _ := v.Link(c.node.Name)
+	config := core.Config{Links: 1, Origins: len(v.Origins), Ladder: v.Ladder, MaxBytes: v.CacheBytes(self.Kbps)}
 	if place := slices.IndexFunc(tree, func(l venue.Link) bool { return l.Name == c.node.Name }); place >= 0 {
 		config.Place, config.Links = place, len(tree)
 	}
