@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 )
@@ -24,7 +25,13 @@ type Feed struct {
 	Stamp uint64 `json:"stamp,omitempty"`
 	// Dates says when it is filmed. They may grow from one declaration to the next. A camera with none is no replay's angle.
 	Dates media.Dates `json:"dates,omitempty"`
+	// FinalAt is for an encoder whose newest date is a first guess. It may move that earlier up to the first part of this seq, and for
+	// less than DatingTime. Cuts wait for that.
+	FinalAt int `json:"final_at,omitempty"`
 }
+
+// DatingTime is the longest that a date may be provisional.
+const DatingTime = 10 * time.Second
 
 // Declared answers a declaration.
 type Declared struct {
@@ -66,8 +73,9 @@ type Status struct {
 type Camera struct {
 	Status
 	// End is the position after its newest part, which may be in a seq that is not yet whole.
-	End   media.Position `json:"end"`
-	Dates media.Dates    `json:"dates,omitempty"`
+	End     media.Position `json:"end"`
+	Dates   media.Dates    `json:"dates,omitempty"`
+	FinalAt int            `json:"final_at,omitempty"`
 	// Codecs and Init are those of the lowest rung, whose parts GET /v1/cameras/FULL-NAME/SEQ?part=INDEX gives.
 	Codecs string `json:"codecs,omitempty"`
 	Init   []byte `json:"init,omitempty"`

@@ -35,6 +35,9 @@ type Cut struct {
 	FirstSeq *int   `json:"first_seq,omitempty"`
 	Parts    int    `json:"parts,omitempty"`
 	Also     []Span `json:"also,omitempty"`
+
+	// newest is for a cut that was asked for with no end, and has had to wait: the lead's footage at that moment. It ends there.
+	newest Span
 }
 
 // ParseMark reads a time of day, such as 20:31:05.2, or how long ago, such as 12s. Empty text is no mark.
@@ -114,6 +117,9 @@ func (c Cut) spanOf(camera Camera) (span Span, err error) {
 	if span = camera.between(from, cmp.Or(c.To, newest)); span.Parts == 0 {
 		oldest := camera.filmedAt(media.PositionOf(camera.Seqs[0], 0))
 		return Span{}, Refuse(http.StatusConflict, "%s has nothing between those marks: its window is from %v to %v", c.Feed, oldest, newest)
+	}
+	if left := (c.newest.FirstSeq-span.FirstSeq)*media.Parts + c.newest.Parts; c.newest.Feed == span.Feed && left > 0 {
+		span.Parts = min(span.Parts, left) // where a later date steps back, the same instant comes twice
 	}
 	return span, nil
 }
@@ -204,6 +210,9 @@ func (c *Client) Cut(ctx context.Context, cut Cut) (_ Replay, err error) {
 	for _, r := range replays {
 		if slices.Equal(r.Angles, replay.Angles) {
 			replay.SavedOn = append(replay.SavedOn, r.SavedOn...)
+		}
+		if r.From < replay.From { // dates only ever move earlier, and the other origin has yet to hear of it
+			replay.From, replay.To = r.From, r.To
 		}
 		if r.Name == cut.Name {
 			replay.Name = r.Name

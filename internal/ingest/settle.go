@@ -14,6 +14,9 @@ import (
 
 // A play that has just ended has not reached the origins from every camera, and a cut can never be made longer afterwards. So
 // a cut waits until one origin has the play from all cameras that are on the air. That origin can then confirm every angle.
+//
+// A replay also keeps for ever the dates that it was cut by, and those of a camera's first seconds are provisional. So a cut
+// waits until the dates of its footage are final.
 
 const (
 	// arrivalTime is the longest that pictures are waited for, beyond the venue's delay_ms. An encoder that sends whole
@@ -36,9 +39,18 @@ func LongestDelay(v *venue.Venue) (longest time.Duration) {
 // the venue's LongestDelay. It also names the cameras whose footage lacks some of the play all the same.
 func (c Cut) SettleWhenFilmed(ctx context.Context, delay time.Duration, look func() ([][]Camera, error)) (_ Cut, short []string, err error) {
 	var settled Cut // by the last look that had the lead, whose encoder may restart meanwhile
-	for end := time.Now().Add(delay + arrivalTime); ; {
+	var filmed bool // only dates were still awaited at the last look
+	for asked, began := c, time.Now(); ; {
 		views, err := look()
+		shareDates(views)
 		best := c.bestOffer(views)
+		if c.newest.Parts > 0 && best.own.FullName == c.newest.Feed { // its dates may have moved
+			c = asked.pinnedTo(best.own, c.newest)
+			best = c.bestOffer(views)
+		}
+		if filmed && settled.FirstSeq != nil && settled.isLeaving(best.cameras) { // to wait on would cost the start of the play
+			return settled, short, nil
+		}
 		from, to := c.play(best)
 		if err = cmp.Or(err, best.err); err == nil {
 			short = c.short(views, best, from, to)
@@ -46,16 +58,70 @@ func (c Cut) SettleWhenFilmed(ctx context.Context, delay time.Duration, look fun
 		} else if settled.FirstSeq != nil {
 			return settled, short, nil
 		}
-		if !c.awaits(views, best, to, time.Until(end)) {
+		waited := time.Since(began)
+		filmed = !c.awaits(views, best, to, delay+arrivalTime-waited)
+		if filmed && (waited >= DatingTime || !c.awaitsDates(views, from, to)) {
 			return settled, short, err
 		}
-		if c.To == 0 && c.From == 0 { // so that the play does not move on with the camera
-			c.From, c.Seconds = from.Add(media.PartTime/2), 0
+		if c.To == 0 {
+			c = asked.pinnedTo(best.own, best.Lead())
 		}
-		if c.To = to; !sleep.For(ctx, lookEvery) {
+		if !sleep.For(ctx, lookEvery) {
 			return Cut{}, nil, ctx.Err()
 		}
 	}
+}
+
+// pinnedTo gives a cut the marks that it lacks, from when its footage was filmed. Otherwise the play would move on with the camera.
+func (c Cut) pinnedTo(camera Camera, footage Span) Cut {
+	from, to := camera.during(footage)
+	c.To, c.newest = to, footage
+	if c.From == 0 {
+		c.From, c.Seconds = from.Add(media.PartTime/2), 0
+	}
+	return c
+}
+
+// isLeaving tells whether some of a settled cut's footage has left the window. An origin keeps it for a moment more.
+func (c Cut) isLeaving(cameras []Camera) bool {
+	return slices.ContainsFunc(append([]Span{c.Lead()}, c.Also...), func(s Span) bool {
+		camera, _ := cameraOf(cameras, s.Feed)
+		return len(camera.Seqs) > 0 && camera.Seqs[0] > s.FirstSeq
+	})
+}
+
+// shareDates gives every view of a take all that any origin knows of its dates. One may be a moment behind another, or cut off.
+func shareDates(views [][]Camera) {
+	all := slices.Concat(views...)
+	for _, cameras := range views {
+		for i, c := range cameras {
+			for _, other := range all {
+				if other.FullName == c.FullName {
+					c.Dates, c.FinalAt = c.Dates.Merge(other.Dates), max(c.FinalAt, other.FinalAt)
+				}
+			}
+			cameras[i] = c
+		}
+	}
+}
+
+// awaitsDates tells whether any camera's footage of a play may yet be dated anew.
+func (c Cut) awaitsDates(views [][]Camera, from, to media.Instant) bool {
+	all := slices.Concat(views...)
+	return slices.ContainsFunc(all, func(camera Camera) bool {
+		isFinal := func(view Camera) bool {
+			return view.FullName == camera.FullName && !view.provisional() && view.End >= camera.End
+		}
+		// A date moves by less than the video that it is judged by.
+		return c.wants(camera) && camera.provisional() && !slices.ContainsFunc(all, isFinal) &&
+			from < camera.newest() && camera.Dates[len(camera.Dates)-1].Filmed.Add(-DatingTime) < to
+	})
+}
+
+// provisional tells whether the newest date may still move. A camera that is in the middle of a seq may have just returned.
+func (c Camera) provisional() bool {
+	gone := time.Duration(c.SilentMs)*time.Millisecond >= DatingTime && c.End.Index() == 0
+	return len(c.Dates) > 0 && c.FinalAt > 0 && c.End <= media.PositionOf(c.FinalAt, 0) && !gone
 }
 
 // offer is a cut as one origin could make it.

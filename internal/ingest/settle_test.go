@@ -84,3 +84,77 @@ func TestBugACutKeepsTheAnglesOfOriginsThatAreApart(t *testing.T) {
 		}
 	})
 }
+
+// returning is a camera that came on the air with seq 99, 3 s before the test began. Its first date is 700 ms late until the second after that.
+func returning(name string, began time.Time, stops time.Duration) Camera {
+	c := arriving(name, began, 0, stops)
+	late := media.Instant(700)
+	if c.FinalAt = 103; c.End > media.PositionOf(102, 0) {
+		late = 0
+	}
+	c.Dates = append(c.Dates, media.Date{Seq: 99, Filmed: testNow - 3000 + late})
+	return c
+}
+
+func TestBugACutWaitsUntilItsFootageIsDatedForGood(t *testing.T) {
+	const s, never, final = time.Second, time.Hour, 5200 * time.Millisecond
+	marked := Cut{Feed: "main", From: testNow - 2900, To: testNow - 900}
+	for name, c := range map[string]struct {
+		cut          Cut
+		young        string
+		stops, waits time.Duration
+		parts        int // of both cameras, from seq 99 on
+	}{
+		"the lead has just come":        {marked, "main", never, final, 11},
+		"an angle has just come":        {marked, "side", never, final, 11},
+		"it is the newest segment":      {Cut{Feed: "main", Seconds: 2}, "main", never, final, 10},
+		"it runs to the newest picture": {Cut{Feed: "main", From: testNow - 2000}, "main", never, final, 15},
+		"it stops again":                {marked, "side", 5 * s, DatingTime, 11},
+		"it is not wanted":              {Cut{Feed: "main", From: marked.From, To: marked.To, Angles: []string{}}, "side", never, 0, 11},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			cut, short, err := c.cut.SettleWhenFilmed(t.Context(), 0, func() ([][]Camera, error) {
+				other := map[string]string{"main": "side", "side": "main"}[c.young]
+				cutOff := returning(c.young, began, 0)
+				return [][]Camera{{cutOff}, {returning(c.young, began, c.stops), arriving(other, began, 0, never)}}, nil
+			})
+			if err != nil || short != nil || time.Since(began) != c.waits {
+				t.Fatalf("%s: after %v it settled on %+v, with %v short: %v", name, time.Since(began), cut, short, err)
+			}
+			for _, span := range append(cut.Also, cut.Lead()) {
+				if span.FirstSeq != 99 || span.Parts != c.parts {
+					t.Errorf("%s: it has %+v", name, span)
+				}
+			}
+		})
+	}
+}
+
+func TestACutWaitsForNoDateWhileItsStartLeavesTheWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		oldest := arriving("main", began, 0, 0).Seqs[0]
+		cut, _, err := Cut{Feed: "main", From: 1, To: testNow}.SettleWhenFilmed(t.Context(), 0, func() ([][]Camera, error) {
+			return [][]Camera{{arriving("main", began, 0, time.Hour), returning("side", began, time.Hour)}}, nil
+		})
+		if err != nil || *cut.FirstSeq != oldest || time.Since(began) != time.Second {
+			t.Errorf("after %v it settled on %+v: %v", time.Since(began), cut.Lead(), err)
+		}
+	})
+}
+
+// While the cut waits for side, main's encoder finds that it has been dating its pictures too late.
+func TestBugACutOfTheNewestSegmentsGrowsNoLongerByALaterDate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		cut, _, err := Cut{Feed: "main", Seconds: 4}.SettleWhenFilmed(t.Context(), 0, func() ([][]Camera, error) {
+			main := arriving("main", began, 0, time.Hour)
+			main.Dates = append(main.Dates, media.Date{Seq: 100, Filmed: testNow - 1100})
+			return [][]Camera{{main, arriving("side", began, 2*time.Second, time.Hour)}}, nil
+		})
+		if err != nil || *cut.FirstSeq != 98 || cut.Parts != 2*media.Parts {
+			t.Errorf("it settled on %+v: %v", cut.Lead(), err)
+		}
+	})
+}

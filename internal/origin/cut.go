@@ -25,7 +25,7 @@ func (o *origin) cameras() []ingest.Camera {
 	all := []ingest.Camera{}
 	o.look(func(now time.Time) {
 		for _, s := range o.catalog.Cameras() {
-			camera := ingest.Camera{Status: statusOf(now, s), End: s.Filmed, Dates: s.Dates}
+			camera := ingest.Camera{Status: statusOf(now, s), End: s.Filmed, Dates: s.Dates, FinalAt: s.FinalAt}
 			if s.Renditions != nil {
 				camera.Codecs, camera.Init = s.Renditions[0].Codecs, s.Renditions[0].Init
 			}

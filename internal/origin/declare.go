@@ -25,7 +25,7 @@ func (o *origin) description(id media.ID, f ingest.Feed) (d media.Description, e
 	if f.Length != 0 {
 		d.Kind = media.Replay
 	} else {
-		d.Stamps.High = f.Stamp
+		d.Stamps.High, d.FinalAt = f.Stamp, f.FinalAt
 	}
 	switch _, camera := o.node.Venue().Feed(id.Feed); {
 	case !plan.ValidName(id.Feed):
@@ -36,6 +36,8 @@ func (o *origin) description(id media.ID, f ingest.Feed) (d media.Description, e
 		return d, ingest.Refuse(http.StatusBadRequest, "a replay has 1 to %d segments, not %d", maxReplayLength, f.Length)
 	case slices.ContainsFunc(f.Dates, func(date media.Date) bool { return !date.Valid() }):
 		return d, ingest.Refuse(http.StatusBadRequest, "each date needs a seq, and when that was filmed in milliseconds of Unix time")
+	case f.FinalAt < 0 || f.FinalAt > media.MaxSeq:
+		return d, ingest.Refuse(http.StatusBadRequest, "final_at must be a seq, not %d", f.FinalAt)
 	case camera && d.Kind == media.Replay: // a camera that is off air is not in the catalog, and would lose its name
 		return d, ingest.Refuse(http.StatusConflict, "the name %s is taken, by a camera in the venue file", id.Feed)
 	}

@@ -67,7 +67,7 @@ func (c *Catalog) declare(now time.Time, d media.Description) {
 		d.Stamps.High = 0
 	}
 	if t := c.find(d.ID()); t != nil {
-		c.raise(t, media.Description{Stamps: d.Stamps, Dates: d.Dates})
+		c.raise(t, media.Description{Stamps: d.Stamps, Dates: d.Dates, FinalAt: d.FinalAt})
 		return
 	}
 	if d.Kind == media.Replay {

@@ -13,8 +13,8 @@ import (
 // Description is what is known of a take besides its segments. In a take of video, seq N covers the media time from
 // 2N to 2N+2 seconds, so a take has no discontinuity and one Rendition serves a rung throughout.
 //
-// Stamps only ever widen, Dates only grow, and Claim and Removal only rise. So nodes that Merge what they hear come to agree, in whatever order they
-// hear it, and a node with old knowledge can undo nothing.
+// Stamps only ever widen, Dates only grow, and FinalAt, Claim and Removal only rise. So nodes that Merge what they hear come to agree, in whatever
+// order they hear it, and a node with old knowledge can undo nothing.
 type Description struct {
 	Feed  string
 	Take  Take
@@ -35,7 +35,9 @@ type Description struct {
 	// Renditions is by rung. It is nil for opaque bytes, and once the take is removed.
 	Renditions []Rendition
 	Dates      Dates `json:",omitempty"`
-	Shot       Shot  `json:",omitzero"`
+	// FinalAt is a seq of a live take. Until that has begun, the newest date is provisional: it may yet be moved earlier. No other ever moves.
+	FinalAt int  `json:",omitempty"`
+	Shot    Shot `json:",omitzero"`
 }
 
 // Shot is what is known of a replay that was cut from a camera. It is zero for any other take, and for a replay that was
@@ -142,8 +144,11 @@ func (d *Description) Merge(other Description) (changed bool) {
 	changed = stamps != d.Stamps || other.Claim > d.Claim || other.Removal > d.Removal || other.Broken != d.Broken
 	d.Stamps, d.Claim, d.Removal, d.Broken = stamps, max(d.Claim, other.Claim), max(d.Removal, other.Removal), other.Broken
 	if d.Removal != Kept {
-		d.Title, d.Renditions, d.Dates, d.Shot = "", nil, nil, Shot{}
+		d.Title, d.Renditions, d.Dates, d.FinalAt, d.Shot = "", nil, nil, 0, Shot{}
 		return changed
+	}
+	if other.FinalAt > d.FinalAt {
+		d.FinalAt, changed = other.FinalAt, true
 	}
 	if dates := d.Dates.Merge(other.Dates); !slices.Equal(dates, d.Dates) {
 		d.Dates, changed = dates, true

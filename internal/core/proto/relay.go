@@ -116,6 +116,7 @@ func (m *Described) code(c *coder) {
 		upTo(c, &date.Seq, media.MaxSeq)
 		upTo(c, &date.Filmed, media.MaxInstant)
 	})
+	upTo(c, &d.FinalAt, media.MaxSeq)
 	text(c, &d.Shot.Camera, 1024)
 	upTo(c, &d.Shot.End, maxEntries*media.Parts)
 	text(c, &d.Shot.Lead.Feed, maxNameBytes)

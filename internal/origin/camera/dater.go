@@ -2,33 +2,48 @@ package camera
 
 import (
 	"slices"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/ingest"
 )
 
-// datingParts is how many parts a date is judged by: 10 s, which outlasts the burst with which a source begins.
-const datingParts = 5 * media.Parts
+const (
+	// datingParts is how many parts a date is judged by: 10 s, which outlasts the burst with which a source begins.
+	datingParts = 5 * media.Parts
+	// movingTime is for how long a source's first date may move. It leaves a second in which to tell the origins.
+	movingTime = ingest.DatingTime - time.Second
+)
 
 // dater works out when a feed's seqs were filmed, from when its parts come. A part can be late but never early, so the
 // promptest of the last few says the most. That follows a camera whose clock drifts, and ignores a hiccup.
+//
+// A source's first date goes by a single part, which is late. So that date is provisional, and moves as prompter parts come. No other
+// date ever moves, since a replay may have been cut by it.
 type dater struct {
 	dates media.Dates
 	zeros []media.Instant // when media time 0 would have been filmed, by each of the last parts since the source came
+	// The source came with the seq first, at the instant came. Its date is final once the seq finalAt has begun.
+	first, finalAt int
+	came           media.Instant
 }
 
 // see takes in that the part at a position had been filmed by an instant.
 func (d *dater) see(at media.Position, by media.Instant) {
+	fresh := len(d.zeros) == 0
 	d.zeros = append(d.zeros[max(0, len(d.zeros)+1-datingParts):], by.Add((at + 1).Until(0)))
+	if fresh {
+		d.first, d.finalAt, d.came = at.Seq(), (at + datingParts - 1).Seq(), by
+	}
 	if at.Index() > 0 { // origins are told of dates with a seq's first part
 		return
 	}
-	dateOf := func(seq int) media.Date {
-		return media.Date{Seq: seq, Filmed: slices.Min(d.zeros).Add(media.Position(0).Until(media.PositionOf(seq, 0)))}
+	seq := at.Seq()
+	if seq <= d.finalAt && by.Sub(d.came) < movingTime {
+		seq = d.first
 	}
-	if n := len(d.dates); n > 0 && !d.dates.Explains(dateOf(at.Seq())) && media.PositionOf(d.dates[n-1].Seq, 0) > at-media.Position(len(d.zeros)) {
-		d.dates = d.dates.Merge(media.Dates{dateOf(d.dates[n-1].Seq)}) // the newest date went by parts that were all late
-	}
-	if date := dateOf(at.Seq()); !d.dates.Explains(date) {
+	date := media.Date{Seq: seq, Filmed: slices.Min(d.zeros).Add(media.Position(0).Until(media.PositionOf(seq, 0)))}
+	if fresh || !d.dates.Explains(date) {
 		d.dates = d.dates.Merge(media.Dates{date})
 	}
 }

@@ -45,3 +45,32 @@ func TestDatesFollowACamera(t *testing.T) {
 		t.Errorf("the dates changed %d times, and each change is news for every page", changes)
 	}
 }
+
+// The encoder is short of processor time, by turns, for longer than it judges a date by.
+func TestBugADateThatIsFinalNeverMoves(t *testing.T) {
+	const began = media.Instant(1e12)
+	for seed := range uint64(50) {
+		var d dater
+		var by, came media.Instant
+		var late time.Duration
+		final, random := map[int]media.Instant{}, rand.New(rand.NewPCG(seed, 1))
+		for at := range media.Position(15 * media.Parts) {
+			if at%60 == 0 || random.IntN(40) == 0 {
+				late = time.Duration(random.IntN(3000)) * time.Millisecond
+			}
+			if by = max(by, began.Add(media.Position(0).Until(at+1)+late)); at == 0 {
+				came = by
+			}
+			d.see(at, by)
+			for seq := range at.Seq() + 1 {
+				filmed := d.dates.FilmedAt(media.Position(0).Until(media.PositionOf(seq, 0)))
+				if was := final[seq]; was != 0 && was != filmed {
+					t.Fatalf("seed %d: at position %d the date of seq %d moved by %v", seed, at, seq, filmed.Sub(was))
+				}
+				if at.Seq() >= d.finalAt || by.Sub(came) >= movingTime {
+					final[seq] = filmed
+				}
+			}
+		}
+	}
+}
