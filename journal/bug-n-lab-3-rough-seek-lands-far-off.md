@@ -3,16 +3,21 @@
 ## How it showed
 
 On wild night 30248, a fan made three seeks within a second, the last two rough and in slow motion. The picture came 2.8 s after the last, and the judge found it 14 s off.
-It was the only breach of a rule of play in 550 wild nights that had not been played before.
 
 ## Cause
 
-It has not been traced, and may be the judge's error or the phone's. At `9105861` this evening broke another rule, and two others of the 400 after 30200 broke this one.
+The fan's picture had stood still for 11 s. The first seek was a live one to that picture, which was too old, so the phone rightly moved it to where a tap starts. No picture had come by the second seek.
+That one went on from `Showing`, which gave the playhead's new place, though the fan had never seen it. So slow motion began 14 s after the picture on the screen, which the origins still held.
+A pause or a change of angle would have done the same, and so would any other move before a seek's first picture, as past lost footage.
 
-## What was tried
+## Fix
 
-Nothing yet. It is open.
+Until a seek has shown a picture, `Showing` is its point. The page's player already did so.
+
+## Cost
+
+None.
 
 ## Tests
 
-`TestBugARoughSeekThatHasToWaitLandsAtItsInstant`, marked as expected to fail.
+`TestBugASeekThatHasShownNothingIsStillAtItsPoint` and `TestBugARoughSeekThatHasToWaitLandsAtItsInstant`.

@@ -34,15 +34,19 @@ func (p *Phone) Seek(now time.Duration, name string, cue Cue) {
 	v.pace(0)
 	if at := max(cue.At, 0); cue.Take != 0 {
 		v.feed, v.next, v.lead = proto.Feed{Take: cue.Take}, media.PositionOf(int(at/plan.SegmentTime), 0), at%plan.SegmentTime
+		v.sought = Cue{Take: cue.Take, At: at}
 	}
 }
 
-// Showing is the cue that goes on from what is now on the screen. It has no Take until a link has answered the tap.
+// Showing is the cue that goes on from what is now on the screen. It has no Take until a link has answered the tap. A seek
+// that has shown nothing yet is still at its point, even if the viewing has given that up: the fan has seen no other.
 func (p *Phone) Showing(now time.Duration) Cue {
 	v := &p.viewing
 	cue := Cue{Take: v.feed.Take, At: media.Position(0).Until(v.next) + v.lead, Speed: v.speed, Live: !v.rewound}
 	if len(v.screen) > 0 {
 		cue.Take, cue.At = v.screen.showing(now)
+	} else if v.sought.Take != 0 {
+		cue.Take, cue.At = v.sought.Take, v.sought.At
 	}
 	return cue
 }

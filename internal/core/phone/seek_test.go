@@ -242,3 +242,24 @@ func TestBugSlowMotionBeginsNoSegmentAgainThatWouldComeInTime(t *testing.T) {
 		t.Errorf("it wastes %d bytes, after %s", wasted, h.story())
 	}
 }
+
+// The picture has stood still for so long that a live seek to it is given up. Before another has come, the fan chooses slow motion.
+func TestBugASeekThatHasShownNothingIsStillAtItsPoint(t *testing.T) {
+	t.Parallel()
+	h := watching(t, live(rightTake, 0, 0))
+	still := h.phone.Showing(h.now)
+	still.At -= 14 * time.Second
+	h.move(40, 40)
+	h.seek(still)
+	if h.run(700 * ms); len(h.played) > 0 {
+		t.Fatal(h.story())
+	}
+	cue := h.phone.Showing(h.now)
+	cue.Speed = plan.HalfSpeed
+	h.move(5000, 5000)
+	h.seek(cue)
+	h.run(2 * time.Second)
+	if shown, _ := h.firstShown(); shown != still.At {
+		t.Errorf("from %v it went on at %v: %s", still.At, shown, h.story())
+	}
+}

@@ -35,6 +35,7 @@ type viewing struct {
 	left    map[media.Take]media.Position
 	last    *media.Header // of the last part played
 	screen  screen
+	sought  Cue // the take and the point of its seek, if it has one
 	weight  weight
 	ended   bool
 	rewound bool // it does not catch up with the camera

@@ -181,12 +181,3 @@ func TestBugAnOrdinaryEveningOutlastsASilentSag(t *testing.T) {
 	rig.Must(t, err)
 	hall{s}.holds(t, 1)
 }
-
-// Links are so scarce that most fans wait. One makes three seeks within a second, the last two rough and in slow motion.
-func TestBugARoughSeekThatHasToWaitLandsAtItsInstant(t *testing.T) {
-	t.Parallel()
-	if knownbug.Fails(t, "N-lab-3") {
-		return
-	}
-	wildNight(t, 30248).holds(t, 1)
-}

@@ -120,3 +120,9 @@ func TestBugFansOnABusyLinkCatchUpWithoutLeavingOutPicture(t *testing.T) {
 		}
 	}
 }
+
+// Links are so scarce that most fans wait. One makes three seeks within a second, the last two rough and in slow motion.
+func TestBugARoughSeekThatHasToWaitLandsAtItsInstant(t *testing.T) {
+	t.Parallel()
+	wildNight(t, 30248).holds(t, 1)
+}
