@@ -11,17 +11,13 @@ A dissent counted only for as many seqs as it held, back from the best statement
 
 ## Fix
 
-A window is taken to be as long as the longer of the two statements shows.
-
-## What is left
-
-If neither window is full, as in a camera's first moments, no statement shows how long a window is. While the origin that lacks them is a seq ahead, a seek to the other's oldest two seqs
-is still moved past them. Statements would have to carry the window's length, which was not built. To count all of a dissent is what stalled fans at the window's edge in N-check-6.
+At first a window was taken to be as long as the longer of the two statements shows. But if neither is full, as in a camera's first moments, neither shows it. So a statement now says how many seqs its origin keeps,
+in four bytes that were spare. An origin whose window is cut short by `window_mb` states that shorter length, or a dissent would seem to hold footage that has left, which stalled fans in N-check-6.
 
 ## Cost
 
-None beyond a dissent's own.
+None beyond a dissent's own. Statements are as long as before.
 
 ## Tests
 
-`TestBugASeekFindsFootageThatOnlyARestartedOriginHolds` fails without the fix. `TestBugASeekFindsTheOldestFootageOfTwoYoungWindows` is marked as expected to fail.
+`TestBugASeekFindsFootageThatOnlyARestartedOriginHolds`, `TestBugASeekFindsTheOldestFootageOfTwoYoungWindows` and `TestBugAnOriginStatesHowLongItsWindowIs`.

@@ -91,6 +91,7 @@ func statementAt(id media.ID, now time.Duration, removal media.Removal) []byte {
 			}
 		}
 		s.Hold(held)
+		s.Window = s.Front - feed.Oldest
 	}
 	return s.Sign(originKey)
 }

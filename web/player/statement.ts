@@ -14,6 +14,7 @@ export interface Statement {
   front: number;
   oldest: number;
   gaps: { from: number; to: number }[];
+  window: number;
 }
 
 const SUFFIXES = ["kept", "expired", "withdrawn"];
@@ -25,12 +26,23 @@ export function readStatement(signed: Uint8Array): Statement | undefined {
   const [feed, ...suffix] = h.feed.split("/");
   const removal = SUFFIXES.indexOf(suffix.join("/"));
   if (removal < 0) return undefined;
-  const s: Statement = { feed, take: h.take, kind: h.seq, removal, asOf: 0, order: 0, front: 0, oldest: 0, gaps: [] };
+  const s: Statement = {
+    feed,
+    take: h.take,
+    kind: h.seq,
+    removal,
+    asOf: 0,
+    order: 0,
+    front: 0,
+    oldest: 0,
+    gaps: [],
+    window: 0,
+  };
   const view = new DataView(Uint8Array.of(...h.start, ...h.digest).buffer);
   if (removal !== Removal.Withdrawn) s.asOf = Math.min(Number(view.getBigUint64(0)), MAX_ORDER);
   if (removal !== Removal.Kept) return s;
   [s.kind, s.front] = [h.length > 0 ? Kind.Replay : Kind.Live, h.seq];
-  [s.order, s.oldest] = [Number(view.getBigUint64(8)), view.getUint32(16)];
+  [s.order, s.oldest, s.window] = [Number(view.getBigUint64(8)), view.getUint32(16), view.getUint32(60)];
   for (let at = 20; s.gaps.length < MAX_GAPS && view.getUint32(at) > 0; at += 8) {
     s.gaps.push({ from: view.getUint32(at), to: view.getUint32(at + 4) });
   }
@@ -69,7 +81,7 @@ export function disputes(s: Statement | undefined, best: Statement): boolean {
 const held = (s: Statement) => lacks(s).reduce((left, { from, to }) => left - (to - from), s.front);
 
 export const stillFrom = (s: Statement, seq: number, best: Statement): number =>
-  heldFrom(s, Math.max(seq, best.front - Math.max(held(s), held(best)) + 1));
+  heldFrom(s, Math.max(seq, best.front - Math.max(held(s), held(best), Math.min(s.window, best.window)) + 1));
 
 export const isDissent = (s: Statement, best: Statement, inHand: Statement | undefined): boolean =>
   disputes(s, best) && (!disputes(inHand, best) || outdates(s, inHand!));

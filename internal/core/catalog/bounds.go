@@ -82,6 +82,7 @@ func (l Limits) Window(liveTakes int) int {
 func (t *take) trim(now time.Time, window int) {
 	for seqs := t.seqs(); len(seqs) > window; seqs = seqs[1:] {
 		t.leave(now, seqs[0])
+		t.cramped = false
 	}
 }
 
@@ -99,7 +100,7 @@ func (c *Catalog) fitWindows(now time.Time, live []*take) (over int) {
 		}
 		t := slices.MaxFunc(live, func(a, b *take) int { return cmp.Or(bytes[a]-bytes[b], byOrder(a, b)) })
 		freed := t.leave(now, t.seqs()[0])
-		over, bytes[t] = over-freed, bytes[t]-freed
+		over, bytes[t], t.cramped = over-freed, bytes[t]-freed, true
 	}
 	return over
 }

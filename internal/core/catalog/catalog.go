@@ -90,6 +90,8 @@ type take struct {
 	begun map[int]*begunSeq
 	front int // a live take's highest seq, begun or whole
 	floor int // a live take's seqs under this have left the window
+	// cramped says that the last of them left for its bytes, before the window was full.
+	cramped bool
 	// leaving has the last seqs that have left the window, the oldest first. A cut is settled in one call and made in the next, and the
 	// window may move on between them. Their used is when they left.
 	leaving []*set

@@ -102,9 +102,12 @@ func (c *Catalog) statement(t *take) []byte {
 	if !isLive(t) || !isKept(t) {
 		return nil
 	}
-	s := &media.Statement{ID: t.ID(), Kind: media.Live, AsOf: t.filmed, Order: t.Stamps.High, Front: t.front}
+	s := &media.Statement{ID: t.ID(), Kind: media.Live, AsOf: t.filmed, Order: t.Stamps.High, Front: t.front, Window: c.window()}
 	if t.sets[t.front] != nil {
 		s.Front++
+	}
+	if t.cramped {
+		s.Window = min(s.Window, len(t.sets))
 	}
 	s.Hold(slices.DeleteFunc(t.seqs(), func(seq int) bool { return !c.offered(t.sets[seq]) }))
 	return c.sign(t, s, s.AsOf.Add(-media.Restated)+1)

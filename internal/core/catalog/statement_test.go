@@ -192,3 +192,23 @@ func TestBugAStatementOfAGapIsOutdatedOnceTheGapIsFilled(t *testing.T) {
 		}
 	}
 }
+
+func TestBugAnOriginStatesHowLongItsWindowIs(t *testing.T) {
+	c, link := heardByALink()
+	limits := c.config.Limits
+	limits.WindowSeqs, limits.WindowBytes = 10, 20*seqBytes
+	c.Tick(now, limits)
+	filmSeq(t, c, media.Description{Take: 1}, 0)
+	if s := link[1]; s.Window != 10 {
+		t.Errorf("of a young camera it states %+v", s)
+	}
+	for seq := 1; seq < 12; seq++ { // over their nominal size
+		if err := c.Publish(now, oneRung(link[1].Ref(seq, 0), make([]byte, 4*seqBytes))); err != nil {
+			t.Fatal(err)
+		}
+		c.Tick(now, limits)
+	}
+	if s := link[1]; s.Window > 6 || s.Window != s.Front-s.Oldest {
+		t.Errorf("of a window that is short of bytes it states %+v", s)
+	}
+}

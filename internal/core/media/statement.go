@@ -28,6 +28,8 @@ type Statement struct {
 	// Oldest is the first seq that the origins hold, and Gaps are the later ones that they have lost, the oldest first.
 	Oldest int
 	Gaps   []Gap
+	// Window is how many of a camera's seqs the origin keeps. It holds fewer while the camera is young, or after a restart.
+	Window int
 }
 
 // Gap is the seqs from one up to, but not including, another.
@@ -106,9 +108,9 @@ func (s *Statement) Disputes(best *Statement) bool {
 }
 
 // StillFrom is HeldFrom, less what has left the window by the time of a better statement, or is about to. A window is a number of
-// seqs, and reaches further back only until its gaps are filled. That number is at least what either statement holds.
+// seqs, and reaches further back only until its gaps are filled. That number is the lower that the two state, and at least what either holds.
 func (s *Statement) StillFrom(seq int, best *Statement) int {
-	return s.HeldFrom(max(seq, best.Front-max(s.held(), best.held())+1))
+	return s.HeldFrom(max(seq, best.Front-max(s.held(), best.held(), min(s.Window, best.Window))+1))
 }
 
 // held counts the seqs that are held.
@@ -128,7 +130,7 @@ func (s *Statement) IsDissent(best, inHand *Statement) bool {
 // A statement is signed as the header of a part with no bytes, so that clients check one kind of signature. The feed's name has a
 // suffix, by the Removal, and no feed's name has a slash. A removal has the Kind for its seq. Any other statement has the Front
 // there, and a replay its length. In place of the two hashes are AsOf and the Order (8 bytes each), Oldest and each gap's bounds
-// (4 bytes each). A withdrawal has the hashes of no bytes.
+// (4 bytes each), and in the last 4 the Window. A withdrawal has the hashes of no bytes.
 var statementSuffixes = [...]string{Kept: "kept", Expired: "expired", Withdrawn: "withdrawn"}
 
 func (s *Statement) removalRef() Ref {
@@ -152,6 +154,7 @@ func (s *Statement) Sign(key ed25519.PrivateKey) []byte {
 		b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, uint32(gap.From)), uint32(gap.To))
 	}
 	copy(h.Digest[:], b[copy(h.Start[:], b):])
+	binary.BigEndian.PutUint32(h.Digest[len(h.Digest)-4:], uint32(s.Window))
 	return h.Sign(key)
 }
 
@@ -179,7 +182,7 @@ func ReadStatement(signed []byte) *Statement {
 		s.Kind = Replay
 	}
 	number := func(at int) int { return int(binary.BigEndian.Uint32(b[at:])) }
-	s.Front, s.Order, s.Oldest = h.Ref.Seq, binary.BigEndian.Uint64(b[8:]), number(16)
+	s.Front, s.Order, s.Oldest, s.Window = h.Ref.Seq, binary.BigEndian.Uint64(b[8:]), number(16), number(len(b)-4)
 	for at := 20; len(s.Gaps) < MaxGaps && number(at) > 0; at += 8 {
 		s.Gaps = append(s.Gaps, Gap{number(at), number(at + 4)})
 	}

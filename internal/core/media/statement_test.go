@@ -21,6 +21,7 @@ func TestAStatementSaysWhatIsHeldAndSurvivesItsSigning(t *testing.T) {
 			}
 		}
 		s.Hold(held)
+		s.Window = len(held) + 1
 		if read := media.ReadStatement(s.Sign(key)); !reflect.DeepEqual(read, s) {
 			t.Fatalf("%+v is read as %+v", s, read)
 		}

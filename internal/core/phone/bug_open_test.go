@@ -61,12 +61,3 @@ func TestBugALiarThatAnswersFirstShowsNothingWhileNoStatementCanExposeIt(t *test
 		}
 	})
 }
-
-// Neither origin's window is full, so neither statement shows how long a window is.
-func TestBugASeekFindsTheOldestFootageOfTwoYoungWindows(t *testing.T) {
-	t.Parallel()
-	if knownbug.Fails(t, "N-origins-4") {
-		return
-	}
-	seekIntoAYoungWindow(t, func(seq int) bool { return seq < 29 })
-}

@@ -188,3 +188,9 @@ func TestAnOldStatementDelaysOnlyASeekToFootageThatHasGone(t *testing.T) {
 		}
 	}
 }
+
+// Neither origin's window is full, so what they hold does not show how long a window is.
+func TestBugASeekFindsTheOldestFootageOfTwoYoungWindows(t *testing.T) {
+	t.Parallel()
+	seekIntoAYoungWindow(t, func(seq int) bool { return seq < 29 })
+}

@@ -92,7 +92,7 @@ func (t *Take) Description() media.Description {
 
 // Statement is what an origin signs of a camera that has filmed up to a position.
 func (t *Take) Statement(end media.Position) []byte {
-	s := &media.Statement{ID: t.ID, Kind: media.Live, Order: t.order(), Front: end.Seq()}
+	s := &media.Statement{ID: t.ID, Kind: media.Live, Order: t.order(), Front: end.Seq(), Window: WindowSeqs}
 	s.AsOf = AsOf(t.FilmedAt(media.PositionOf(s.Front, 0)) - t.Ago)
 	var held []int
 	for seq := max(0, s.Front-WindowSeqs); seq < s.Front; seq++ {
@@ -106,7 +106,7 @@ func (t *Take) Statement(end media.Position) []byte {
 
 // Sign signs a statement as an origin.
 func Sign(s *media.Statement) []byte {
-	name := fmt.Sprint(s.ID, s.Kind, s.Removal, int64(s.AsOf), s.Order, s.Front, s.Oldest, s.Gaps) // an Instant prints with no date
+	name := fmt.Sprint(s.ID, s.Kind, s.Removal, int64(s.AsOf), s.Order, s.Front, s.Oldest, s.Gaps, s.Window) // an Instant prints with no date
 	if signed, known := statements.Load(name); known {
 		return signed.([]byte)
 	}
