@@ -35,7 +35,8 @@ An independent review found that more could be mended. A jump of the wall clock 
 and a restore moves one, so the jump now voids the proof by itself, and from 2 s on.
 
 The argument holds for the rest. A link's saved plan and c2's memory of c0's position are both used already, and neither moves in the failing case: no plan has carried the drain, and c2 has heard nothing since the snapshot.
-To confirm a drain only once a link has saved it would fail when that link is the one that is away. What remains is a machine whose clocks have not parted when it is asked, and one whose running replica
+To confirm a drain only once a link has saved it would fail when that link is the one that is away. A majority of links would not, but then no drain could be confirmed before the links are up,
+and every election, not only a return, would have to wait for such a majority. What remains is a machine whose clocks have not parted when it is asked, and one whose running replica
 is put back beside another that still runs, since neither then asks anything.
 
 A second review found the cost understated: it was said to arise only from a step while there is no majority. `TestAStepOfAStoppedControllersClockEndsItsProof` shows the wait after a step while plans flow.

@@ -17,6 +17,8 @@ const (
 	// leavingTime is how long the seqs that leave a window together are all kept for a cut. The second of two origins is asked for it
 	// within a fraction of that.
 	leavingTime = time.Second
+	// mostMisdated is half of the 0.1 s by which two angles may be out of step.
+	mostMisdated = 50 * time.Millisecond
 )
 
 // Limits bound an origin's memory and disk.
@@ -83,6 +85,30 @@ func (t *take) trim(now time.Time, window int) {
 	for seqs := t.seqs(); len(seqs) > window; seqs = seqs[1:] {
 		t.leave(now, seqs[0])
 		t.cramped = false
+	}
+}
+
+// dropMisdated follows a change of a take's dates. A description keeps only the newest, and the first of those then dates all that is
+// older. Footage from before a drop would be off by the length of the drop, so it leaves the window.
+func (t *take) dropMisdated(now time.Time, before media.Dates) {
+	if !isLive(t) || len(t.Dates) < media.MaxDates {
+		return
+	}
+	first := t.Dates[0].Seq
+	t.lostDates = append(t.lostDates, slices.DeleteFunc(slices.Clone(before), func(d media.Date) bool { return d.Seq >= first || d.Seq > t.front })...)
+	for len(t.lostDates) > 1 && t.lostDates[1].Seq <= t.floor {
+		t.lostDates = t.lostDates[1:]
+	}
+	seqs := t.seqs()
+	for i, seq := range slices.Backward(seqs) {
+		at := media.Position(0).Until(media.PositionOf(seq, 0))
+		if seq < first && len(t.lostDates) > 0 && t.lostDates.FilmedAt(at).Sub(t.Dates.FilmedAt(at)).Abs() > mostMisdated {
+			for _, seq := range seqs[:i+1] {
+				t.leave(now, seq)
+			}
+			t.cramped = true
+			return
+		}
 	}
 }
 

@@ -90,8 +90,10 @@ type take struct {
 	begun map[int]*begunSeq
 	front int // a live take's highest seq, begun or whole
 	floor int // a live take's seqs under this have left the window
-	// cramped says that the last of them left for its bytes, before the window was full.
+	// cramped says that the last of them left for its bytes or its date, before the window was full.
 	cramped bool
+	// lostDates has the dates of seqs in the window for which its description no longer has room.
+	lostDates media.Dates
 	// leaving has the last seqs that have left the window, the oldest first. A cut is settled in one call and made in the next, and the
 	// window may move on between them. Their used is when they left.
 	leaving []*set
@@ -223,7 +225,9 @@ func (c *Catalog) learn(now time.Time, d media.Description) *take {
 
 // raise merges what is now known of a take. Whether it is broken is left to broken.go.
 func (c *Catalog) raise(t *take, to media.Description) {
+	dates := t.Dates
 	if to.Broken = t.Broken; t.Merge(to) {
+		t.dropMisdated(c.time.now, dates)
 		c.changed(t)
 	}
 }

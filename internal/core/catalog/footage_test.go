@@ -159,3 +159,29 @@ func TestBugWhatAJoiningCameraPushesOutCanStillBeCutAndTakesNoMoreMemory(t *test
 	}
 	holdsAtMost(0, c.config.Limits.WindowBytes+4*2*seqBytes)
 }
+
+// The window is a long one. The camera dropped once, and its encoder has since changed its date with every seq.
+func TestBugFootageThatHasLostItsDateIsNotOfferedUnderAnother(t *testing.T) {
+	const seqs, dropAt = 40, 5
+	for off, oldest := range map[media.Instant]int{7000: dropAt, 0: 0} {
+		c, d := alone(), media.Description{Take: 1}
+		limits := c.config.Limits
+		limits.WindowSeqs, limits.WindowBytes = 300, 1<<30
+		var filmed []media.Instant
+		for seq := range seqs {
+			filmed = append(filmed, 1e12+media.Instant(2000*seq+20*(seq%2)+min(seq/dropAt, 1)*int(off)))
+			d.Dates = d.Dates.Merge(media.Dates{{Seq: seq, Filmed: filmed[seq]}})
+			c.Tick(now, limits)
+			filmSeq(t, c, d, seq)
+			camera := c.Cameras()[0]
+			for _, held := range camera.Seqs {
+				if by := camera.Dates.FilmedAt(media.Position(0).Until(media.PositionOf(held, 0))).Sub(filmed[held]); by.Abs() > 50*time.Millisecond {
+					t.Fatalf("at seq %d, seq %d is dated %v off", seq, held, by)
+				}
+			}
+		}
+		if held := c.Cameras()[0].Seqs; held[0] != oldest {
+			t.Errorf("after a drop of %d ms it holds %v", off, held)
+		}
+	}
+}
