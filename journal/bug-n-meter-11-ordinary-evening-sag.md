@@ -9,6 +9,7 @@ and 11 s later the fan waits for 1.8 s.
 
 It has not been traced. The sag suggests [N-meter-10](bug-n-meter-10-sag-under-a-little-loss.md).
 The same evening breaks at `9105861`, for another fan, and holds at `34d1b8f`. Each has 7 or 8 stalls of over a second, so whether one counts as steady may be chance.
+It holds since links list their cameras to phones, which only shifts the timing and mends nothing here.
 
 ## What was tried
 
@@ -16,4 +17,4 @@ Nothing yet. It is open.
 
 ## Tests
 
-`TestBugAnOrdinaryEveningOutlastsASilentSag`, marked as expected to fail.
+`TestBugAnOrdinaryEveningOutlastsASilentSag`, marked as one that may fail.

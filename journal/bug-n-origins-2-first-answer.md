@@ -9,16 +9,28 @@ And if the honest link is silent for a second, a phone that has long been idle s
 
 A take whose statement is within 6 s of the phone's latest counts as on the air. That latest may itself be 2 s old. Only the statement of the take that has the name shows otherwise, and it has not yet come.
 
-## What was tried
+## Fix
 
-Nothing was built. Until a second link answers, the phone has the very bytes that it would have if the first were honest and its take had the name, as it may have had a moment before. A number drawn by the phone and signed by an origin would
-tell the two apart, and so would the other links' answers. Either makes every tap wait: for an origin, or for the slowest link, which `TestATapOnACameraWaitsForNoSlowLink` forbids.
-In the second case the phone does wait, for 0.5 s. To wait longer would stall a fan whose only working link is honest, and whose origins' time is behind the phone's count.
+The first answer alone cannot be told from an honest one, but the phone can know more before the tap. Each link lists its cameras' takes when the phone connects, and whenever one changes.
+An answer that every link in reach has listed plays at once, as before. Any other is fetched, and shown only once the other links back it or an origin has signed it with a nonce of the phone's ([the protocol](../docs/protocol.md#challenges)).
+A statement that is old by the phone's count waits for that signature too, and no longer for 0.5 s of silence. An honest link has live video only while it hears an origin, so no honest fan waits in vain.
+
+The lists are not signed, since a false one can only cause a question. Links put their phones' nonces under one hash, so an origin signs at most 20 times a second for each link.
+
+What remains is not a matter of design. If the name passed a moment ago, and the honest link's new list has not arrived, the phone holds just what it would if all its links were honest and the name had not passed.
+A nonce would not help: an origin's answer is also a moment old when it arrives. The take that is shown then is the one that had the name, as it was filmed in the last 8 s. A list that is held up on a connection that seems open
+makes that moment longer. Asking at every tap would bound it by a round trip, at the price of that round trip for every fan. [The threat model](../docs/threat-model.md#what-is-not-defended) has this, and the phone that reaches only thieves.
 
 ## Cost
 
-None.
+- Three more messages in protocol 9. A connection carries about 20 bytes for each camera when it opens, and again when a take changes.
+- While a link in reach has not connected, or disagrees, a tap on a camera waits for that link or for an origin, whichever is first. The origin's word takes a round trip from the first answer, and up to 50 ms at the link, while the key frame is on its way. The phone checks one more signature.
+- Such a tap does not begin in the last second that a camera's cache outlasts both origins. Replays and seeks need no origin.
+- A viewing whose take a link disputes stops after 6 s if its other links' news is over 4 s late.
 
 ## Tests
 
-`TestBugALiarThatAnswersFirstShowsNothingWhileNoStatementCanExposeIt` has both cases, marked as expected to fail.
+`TestBugALiarThatAnswersFirstShowsNothingWhileNoStatementCanExposeIt`, `TestBugATapShowsNothingOfAStandbyEncoder`, `TestBugALinkThatIsAwayBacksNoTake` and `TestAnAttestationCannotBeUsedAgain`.
+
+Of the cost: `TestNoOriginIsAskedWhileTheLinksAgree`, `TestALinkThatDisputesEveryTakeCostsATapOneRoundTripAndAViewingNothing`, `TestReplaysAndSeeksPlayFromTheCacheWithNoOrigin`, `TestForgedAttestationsCostTwoChecksForEachChallenge`,
+`TestManyChallengesCostTheOriginsFewSignatures` and `TestAStolenLinkGetsFewSignaturesOfAnOrigin`.

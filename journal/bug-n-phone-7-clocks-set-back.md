@@ -13,22 +13,22 @@ A take's order comes from the origins' disks and clocks. With both gone, nothing
 Statements have [a time](bug-n-phone-10-old-footage-goes-on.md) that origins put forward to any signed statement that they are shown. Links keep the latest on their disks, and phones keep it in memory.
 So the camera's statements are soon later than all that a thief has kept, whatever the takes' orders.
 
-## What is left
+That was not enough if every honest link had lost its disk too. Only the thief then knows how far the time had got, and footage that it shows at its own pace stays level with the camera and wins by its order.
+Origins cannot leap beyond what they are shown, since that is just what the other origin's present statements look like. No comparison of times can mend that, so the phone now asks.
 
-If every honest link has lost its disk too, only the thief knows how far the time had got. A phone passes each of its statements on, and the origins catch up with it, which mends a take that is only named.
-But footage that is shown at its own pace stays level with the camera, and wins by its order. Origins cannot leap beyond what they are shown: that is just what the other origin's present statements look like,
-so a link could make the two leap over each other without end. An origin could instead sign a number that the phone has drawn, which needs a call from phones to origins, and was not built.
-It ends when an origin's clock is put right, or when the origins' key is replaced.
+Each link lists its cameras' takes. A take that some link does not list plays only once an origin has signed that it has the name, together with a nonce of the phone's ([the protocol](../docs/protocol.md#challenges)).
+The thief's take is on no honest list, and no origin will sign it. The thief can leave the camera's take off its own list, but the honest link then brings the origin's word. That word also overrules a later time, so the thief gains nothing by showing ever later statements.
+
+An encoder may run on through the loss, so that the old footage is of the camera's own take. The list therefore has each take's front too, and a statement that is three seqs behind it is disputed.
 
 ## Cost
 
-For 6 s after such a restart the old take still counts as on the air, and for 10 s more if the links lost their power too.
-
-## Attacked
-
-An independent review read the fix, and did not break it. The case that is left fails as described.
+See [N-origins-2](bug-n-origins-2-first-answer.md), which has the same fix.
 
 ## Tests
 
-`TestBugTheOriginsTimeOutlastsTheirDisksAndTheirClocks`, `TestBugAnOriginSignsNothingEarlierThanWhatItIsShown`, `TestBugATakeFromBeforeTheClocksWereSetBackKeepsNobodyFromTheCameraIfALinkRemembers`
-and `TestALiveViewingOutlastsTheLossOfTheOriginsTime`. One case of `TestBugATakeFromBeforeTheClocksWereSetBackKeepsNobodyFromTheCamera` shows what is left, and is marked as expected to fail.
+Of the origins' time: `TestBugTheOriginsTimeOutlastsTheirDisksAndTheirClocks`, `TestBugAnOriginSignsNothingEarlierThanWhatItIsShown`, `TestBugATakeFromBeforeTheClocksWereSetBackKeepsNobodyFromTheCameraIfALinkRemembers`
+and `TestALiveViewingOutlastsTheLossOfTheOriginsTime`.
+
+Of its loss: `TestBugATakeFromBeforeTheClocksWereSetBackKeepsNobodyFromTheCamera`, `TestBugNoFootageFromBeforeTheClocksWereSetBackIsShownWheneverItComes`, `TestBugFootageFromBeforeTheClocksWereSetBackStopsThoughNoTakeReplacesIt`
+and `TestBugATapShowsNoFootageOfTheSameTakeFromBeforeTheClocksWereSetBack`.

@@ -12,6 +12,7 @@ package viewer
 import (
 	"context"
 	"crypto/ed25519"
+	cryptorand "crypto/rand"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -124,6 +125,7 @@ func Open(config Config) (*Viewer, error) {
 		config: config, clock: clock,
 		phone: phone.New(phone.Config{
 			Ticket: config.Ticket, Checker: checker{config.ManifestKeys}, Rungs: config.Rungs, Seed: rand.Uint32(), ZeroMs: clock.zero.UnixMilli(),
+			Entropy: cryptorand.Text(),
 		}),
 	}
 	v.timer = time.AfterFunc(time.Hour, func() { v.do(func(time.Duration) { v.timerAt = 0 }) })

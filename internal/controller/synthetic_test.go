@@ -160,4 +160,5 @@ func (l *syntheticLink) Control(m proto.Message) error {
 // informed is a cache that has heard its origins, and is asked for nothing.
 type informed struct{ link.Store }
 
-func (informed) Informed() bool { return true }
+func (informed) Informed() bool          { return true }
+func (informed) Cameras() []proto.Camera { return nil }

@@ -42,6 +42,12 @@ func (*oneSegment) Dissent(media.ID) []byte { return nil }
 
 func (*oneSegment) Latest() []byte { return nil }
 
+func (*oneSegment) Cameras() []proto.Camera { return nil }
+
+func (*oneSegment) Challenge([]byte) {}
+
+func (*oneSegment) Attestations() []*proto.Attestation { return nil }
+
 func (*oneSegment) Offer([]byte) {}
 
 func (*oneSegment) Statement(media.ID) []byte { return nil }

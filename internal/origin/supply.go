@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/kestrel-fabric/kestrel/internal/core/catalog"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
@@ -17,6 +19,9 @@ import (
 
 // maxOpen bounds the fetches of one link that wait for a camera and, separately, those that wait for the disk.
 const maxOpen = 1024
+
+// challengeBurst is how many of an honest link's challenges may come together, after a second's delay on the way.
+const challengeBurst = int(time.Second / proto.ChallengeEvery)
 
 // client is a link, or another origin, that is connected to this one.
 type client struct {
@@ -33,6 +38,7 @@ func (o *origin) accept(ctx context.Context, conn *relay.Conn) (hear func(proto.
 	var reads sync.WaitGroup
 	reading := make(chan struct{}, maxOpen)
 	var subscribe sync.Once // since it has all that is held listed, under the lock
+	challenges := rate.NewLimiter(rate.Every(proto.ChallengeEvery), challengeBurst)
 	hear = func(m proto.Message) {
 		switch m := m.(type) {
 		case *proto.Subscribe:
@@ -43,6 +49,10 @@ func (o *origin) accept(ctx context.Context, conn *relay.Conn) (hear func(proto.
 			o.recall(m.Withdrawn)
 		case *proto.Latest:
 			o.shown(m.Statement)
+		case *proto.Challenge:
+			if challenges.Allow() {
+				conn.Send(o.attest(m))
+			}
 		case *proto.Fetch:
 			if o.fetch(c, *m) != catalog.OnDisk {
 				return
@@ -156,6 +166,15 @@ func (o *origin) shown(signed []byte) {
 	if _, err := media.OpenHeader(signed, o.node.Keys.ManifestKeys()); err == nil {
 		o.look(func(now time.Time) { o.catalog.Shown(now, s) })
 	}
+}
+
+// attest answers a challenge. It signs with no lock held.
+func (o *origin) attest(m *proto.Challenge) *proto.Attestation {
+	var takes []media.Filming
+	o.look(func(now time.Time) { takes = o.catalog.Filming(now) })
+	answer := &proto.Attestation{Challenge: *m}
+	answer.List, answer.Signed = media.Attest(o.node.Keys.ManifestKey(), m.Nonce, takes)
+	return answer
 }
 
 // recall takes a link's word for a withdrawal, if an origin has signed it.

@@ -72,6 +72,13 @@ func (l *linkNode) fetch() {
 	for _, parent := range work.Probes {
 		l.probe(parent)
 	}
+	for _, m := range work.Challenges {
+		for _, o := range l.origins {
+			if together(&o.process, &l.process) {
+				o.later(backhaulTime, func() { o.attest(l, m) })
+			}
+		}
+	}
 	for _, r := range work.Replies {
 		if r.Part != nil && l.corrupt {
 			r.Part = &media.Part{Header: r.Part.Header, Signed: r.Part.Signed, Video: l.contents.altered(r.Part.Video, l.random)}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/core/relay"
 	"github.com/kestrel-fabric/kestrel/internal/record"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
@@ -173,6 +174,21 @@ func (o *origin) record(f *film) {
 func (o *origin) serve(l *linkNode, r relay.Request) {
 	o.subscribed = append(o.subscribed, subscriber{l, r.Ref, r.From})
 	o.supply(&o.subscribed[len(o.subscribed)-1])
+}
+
+// attest answers a challenge. Each camera has one take, and never stops.
+func (o *origin) attest(l *linkNode, m *proto.Challenge) {
+	var takes []media.Filming
+	for _, feed := range o.scenario.Feeds {
+		if id := (media.ID{Feed: feed.ID, Take: scenario.Take}); feed.Kind == scenario.Live {
+			takes = append(takes, media.Filming{ID: id, Seq: o.ends[id].Seq(), Named: true})
+		}
+	}
+	answer := &proto.Attestation{Challenge: *m}
+	answer.List, answer.Signed = media.Attest(o.contents.key, m.Nonce, takes)
+	if o.reaches(l) {
+		l.later(backhaulTime, func() { l.relay.Attested(answer) })
+	}
 }
 
 func (o *origin) supply(s *subscriber) {

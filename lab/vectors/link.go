@@ -74,6 +74,7 @@ type call struct {
 	frames       []frame    // on their way to the phone
 	sent         []sent     // by number
 	toldAt       time.Duration
+	listed       media.Take // the camera's, as the phone was last told
 	busyUntil    time.Duration
 }
 
@@ -129,6 +130,43 @@ func (l *link) hear(message proto.Message) {
 		l.welcome()
 	case *proto.Subscription:
 		l.subscribe(*m)
+	case *proto.Challenge:
+		l.attest(*m)
+	}
+}
+
+// attest brings the answers of up to three origins, any of which may be behind, or give the name to the take before.
+func (l *link) attest(m proto.Challenge) {
+	nonces := [][]byte{m.Nonce}
+	for i := range l.IntN(6) {
+		nonces = append(nonces, media.Nonce([]byte{byte(i), byte(l.now)}))
+	}
+	tree := media.NewNonceTree(nonces)
+	for range l.IntN(4) {
+		feed, earlier := feedAt(camera, l.now), l.IntN(5) == 0
+		seq, answer := feed.End.Seq()+max(0, l.IntN(12)-8), &proto.Attestation{Challenge: m, Siblings: tree.Siblings(0)}
+		answer.List, answer.Signed = media.Attest(originKey, tree.Root(), []media.Filming{
+			{ID: media.ID{Feed: camera, Take: feed.Take - 1}, Seq: seq, Named: earlier},
+			{ID: media.ID{Feed: camera, Take: feed.Take}, Seq: seq, Named: !earlier},
+		})
+		switch l.fault {
+		case altersStatements:
+			answer.Signed[len(answer.Signed)-1] += byte(l.IntN(2))
+		case altersSeqs:
+			answer.Challenge.Stamp += l.between(-time.Second, time.Second)
+		}
+		l.say(answer)
+	}
+}
+
+// sayCameras tells the phone of a change.
+func (l *link) sayCameras() {
+	if feed := l.feed(camera, 0); feed.Take != l.call.listed {
+		l.call.listed = feed.Take
+		l.say(&proto.Cameras{Takes: []proto.Camera{
+			{ID: media.ID{Feed: replay, Take: feed.Take + 1}},
+			{ID: media.ID{Feed: camera, Take: feed.Take}, Front: feed.End.Seq() + l.IntN(5)},
+		}})
 	}
 }
 
@@ -286,6 +324,9 @@ func (l *link) move() {
 	case l.fault == rejects:
 		l.tell("rejected", none)
 	default:
+		if l.about(100 * time.Millisecond) {
+			l.sayCameras()
+		}
 		if l.now > l.call.toldAt+proto.MostQuiet-2*stride && l.call.subscription.Feed != "" {
 			l.sayStatus()
 		}

@@ -103,7 +103,7 @@ func newEvening(seed uint64, out *json.Encoder) *evening {
 	key, rungs := originKey.Public().(ed25519.PublicKey), e.IntN(2*len(ladder))
 	config := phone.Config{
 		Ticket: []string{"token", "secret~token"}[seed%3%2], ZeroMs: zeroMs, Checker: checker{media.Keys{key}, opened},
-		Rungs: rungs, Seed: e.Uint32(), BlindDial: seed%4 == 0,
+		Rungs: rungs, Seed: e.Uint32(), Entropy: "entropy", BlindDial: seed%4 == 0,
 	}
 	e.phone = phone.New(config)
 	for id := range plan.LinkID(plan.MaxPaths + 1) {

@@ -24,6 +24,8 @@ export enum PathState {
 export const UNLIMITED = 1000000;
 export const GUESS = 20000;
 
+export const NONCE_BYTES = 16;
+export const ATTESTATION_FEED = "/attestation";
 export enum Removal {
   Kept = 0,
   Expired = 1,
@@ -63,6 +65,8 @@ export const OVERLOADED_HANG_UP = 8000000000;
 export const MOST_BUFFER = 6000000000;
 export const LEAST_LIVE_DELAY = 600000000;
 
+export const MOST_ANSWERS = 2;
+export const OFF_AIR_SEQS = 3;
 export const MOST_CREDIT = 4;
 export const IN_THE_WAY = 6144;
 export const CONNECT_WITHIN = 250000000;
@@ -159,6 +163,28 @@ export type Welcome = c.Value<typeof Welcome>;
 
 export const Latest = c.message("latest", 9, c.record({ statement: c.blob(2048) }));
 export type Latest = c.Value<typeof Latest>;
+
+export const Cameras = c.message(
+  "cameras",
+  27,
+  c.record({ takes: c.list(256, c.record({ feed: c.text(128), take: c.upTo(281474976710655), front: c.count })) }),
+);
+export type Cameras = c.Value<typeof Cameras>;
+
+export const Challenge = c.message("challenge", 10, c.record({ stamp: c.millis, nonce: c.blob(16) }));
+export type Challenge = c.Value<typeof Challenge>;
+
+export const Attestation = c.message(
+  "attestation",
+  28,
+  c.record({
+    challenge: c.record({ stamp: c.millis, nonce: c.blob(16) }),
+    siblings: c.list(20, c.blob(16)),
+    list: c.blob(65536),
+    signed: c.blob(2048),
+  }),
+);
+export type Attestation = c.Value<typeof Attestation>;
 
 export const Status = c.message(
   "status",

@@ -1,6 +1,9 @@
 // Frames of messages, as in internal/core/proto.
 import { type Codec, Malformed, Reader, blob } from "./coder";
 import {
+  Attestation,
+  Cameras,
+  Challenge,
   Hello,
   Latest,
   MAX_LINK_FRAME,
@@ -13,11 +16,11 @@ import {
   Welcome,
 } from "./generated";
 
-export type FromPhone = Hello | Report | Subscription | Latest;
-export type FromLink = Welcome | Latest | Status | Piece;
+export type FromPhone = Hello | Report | Subscription | Latest | Challenge;
+export type FromLink = Welcome | Latest | Cameras | Attestation | Status | Piece;
 
-const WRITERS = { hello: Hello, report: Report, subscription: Subscription, latest: Latest };
-const READERS = [Welcome, Latest, Status, Piece];
+const WRITERS = { hello: Hello, report: Report, subscription: Subscription, latest: Latest, challenge: Challenge };
+const READERS = [Welcome, Latest, Cameras, Attestation, Status, Piece];
 
 /** Makes one frame. */
 export function encode(messages: FromPhone[]): Uint8Array<ArrayBuffer> {

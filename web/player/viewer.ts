@@ -34,12 +34,13 @@ export class Viewer {
 
   /** `advanced` is called after each step of the phone's, with the parts that have come up to play. */
   constructor(
-    config: Omit<Config, "zeroMs" | "seed" | "blindDial">,
+    config: Omit<Config, "entropy" | "zeroMs" | "seed" | "blindDial">,
     private readonly advanced: (parts: Part[]) => void,
   ) {
     this.phone = new Phone({
       ...config,
       zeroMs: Math.floor(Date.now() - now() / MILLISECOND),
+      entropy: crypto.getRandomValues(new Uint32Array(4)).join(),
       seed: Math.floor(Math.random() * 2 ** 32),
       blindDial: true,
     });

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
 // Phones believe of a take only what an origin has signed (media.Statement). A replay's statement, and a removed take's, goes
@@ -121,4 +122,32 @@ func (c *Catalog) offered(s *set) bool {
 		}
 	}
 	return s.held()
+}
+
+// Filming lists the cameras' takes, for an attestation.
+func (c *Catalog) Filming(now time.Time) (all []media.Filming) {
+	for _, t := range c.kept {
+		_, newest := announced{t}.Candidacy()
+		if !isLive(t) || !isKept(t) || newest.IsZero() {
+			continue
+		}
+		var rivals []announced
+		for _, rival := range c.feeds[t.Feed] {
+			rivals = append(rivals, announced{rival})
+		}
+		named, _ := media.Current(rivals)
+		all = append(all, media.Filming{ID: t.ID(), Seq: t.front + int(max(0, now.Sub(newest))/plan.SegmentTime), Named: named.take == t})
+	}
+	return all
+}
+
+// announced is a take as links know it. They give it the name with its first part, before any seq is whole.
+type announced struct{ *take }
+
+// Candidacy implements media.Candidate.
+func (a announced) Candidacy() (*media.Description, time.Time) {
+	if begun := a.begun[a.front]; begun != nil && begun.Born.After(a.newest) {
+		return &a.Description, begun.Born
+	}
+	return a.take.Candidacy()
 }

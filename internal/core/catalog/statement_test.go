@@ -212,3 +212,14 @@ func TestBugAnOriginStatesHowLongItsWindowIs(t *testing.T) {
 		t.Errorf("of a window that is short of bytes it states %+v", s)
 	}
 }
+
+func TestAnAttestationSaysWhichTakeHasTheNameAndHowFarItShouldHaveGot(t *testing.T) {
+	t.Parallel()
+	c, _ := heardByALink()
+	filmSeq(t, c, media.Description{Take: 1}, 0)
+	filmSeq(t, c, media.Description{Take: 2}, 10)
+	want := []media.Filming{{ID: media.ID{Feed: "main", Take: 1}, Seq: 30}, {ID: media.ID{Feed: "main", Take: 2}, Seq: 30, Named: true}}
+	if got := c.Filming(now.Add(time.Minute)); !slices.Equal(got, want) {
+		t.Errorf("it attests %#v", got)
+	}
+}

@@ -45,6 +45,11 @@ type Store interface {
 	// Latest is the statement with the latest time, of any feed, or nil. Offer brings one that may be later, and that nobody has checked.
 	Latest() []byte
 	Offer(signed []byte)
+	// Cameras lists the take that each camera's name stands for, in a fixed order.
+	Cameras() []proto.Camera
+	// Challenge sends a root to every origin, and Attestations returns the answers that have come since its last call.
+	Challenge(root []byte)
+	Attestations() []*proto.Attestation
 	// Expects tells whether a segment can be fetched, and Weight how heavy it is against its rung's nominal bitrate.
 	Expects(media.Ref) bool
 	Weight(id media.ID, seq int) float64
@@ -98,7 +103,9 @@ type Link struct {
 	control    control
 	demand     demand
 	supply     supply
-	lastBehind plan.Behind // as of the last batch
+	challenges challenges
+	cameras    *proto.Cameras // as of the last review; nil until an origin has been heard
+	lastBehind plan.Behind    // as of the last batch
 	// recordedKbps is what it declared in the last slot that it gave out for the records, or at its start. It offers the plan no
 	// more, so that the records bear the plan out even if the link dies in the slot in which it has raised its declaration.
 	recordedKbps plan.Kbps
@@ -161,6 +168,7 @@ func (l *Link) Advance(now time.Duration) Work {
 		p.welcome(now)
 	}
 	l.greeted = l.greeted[:0]
+	l.challenges.advance(now, l)
 	l.pump(now)
 	if now >= l.reviewAt {
 		l.reviewAt = now + reviewEvery
@@ -182,6 +190,7 @@ func (l *Link) review(now time.Duration) {
 	l.ledger.Declare(now, l.wire.Declarable())
 	l.supply.review(now, l.Store)
 	l.shed(now)
+	l.reviewCameras(now)
 	for _, p := range l.paths {
 		p.review(now)
 	}

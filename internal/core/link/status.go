@@ -29,6 +29,7 @@ func (p *Path) welcome(now time.Duration) {
 	if l := p.link; !p.closed {
 		l.Overhead(p.write(now, &proto.Welcome{Version: proto.Version, Link: l.ID, Ladder: l.Ladder}))
 		p.tellLatest(now)
+		p.tellCameras(now)
 		p.tell(now)
 	}
 }

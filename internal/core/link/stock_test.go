@@ -25,6 +25,9 @@ func (oneCamera) Weight(media.ID, int) float64        { return 1 }
 func (oneCamera) Fetch(time.Duration, media.Ref) bool { return true }
 func (oneCamera) Dissent(media.ID) []byte             { return nil }
 func (oneCamera) Latest() []byte                      { return nil }
+func (oneCamera) Cameras() []proto.Camera             { return nil }
+func (oneCamera) Challenge([]byte)                    {}
+func (oneCamera) Attestations() []*proto.Attestation  { return nil }
 func (oneCamera) Offer([]byte)                        {}
 func (oneCamera) Statement(media.ID) []byte           { return nil }
 func (oneCamera) Feed(string) proto.Feed              { return proto.Feed{Take: 1, Kind: media.Live} }

@@ -54,7 +54,7 @@ func (v *viewing) follow(c *clock, ps *paths, aim time.Duration) (dropped int, m
 		v.left[v.feed.Take] = v.played
 		dropped = v.drop(0, n)
 		v.feed = v.takes.describe(c.now, proto.Feed{Take: v.takes.current}, ps)
-		v.played, v.cued = v.left[v.feed.Take], false
+		v.played, v.cued, v.trustedUntil = v.left[v.feed.Take], false, 0
 		v.skip(max(v.liveStart(c.now, aim), (v.played + media.Parts - 1).Seq()))
 		return dropped, true
 	case v.takes.removed(v.feed.Take): // a camera that is watched by its short name will have another take

@@ -51,6 +51,8 @@ type hall struct {
 	phone     *phone.Phone
 	links     []*node
 	takes     []*relaytest.Take
+	// filmed has the takes that the hall began with. Once a link lies, origins attest no others: those are its recordings.
+	filmed    []*relaytest.Take
 	liveDelay time.Duration
 
 	epoch    plan.Epoch // 0 while there is no controller
@@ -121,7 +123,7 @@ type frame struct {
 // newHall connects a phone to so many links, and gives it a grant of rung 2 in equal shares once it reports.
 func newHall(t *testing.T, links int, takes ...*relaytest.Take) *hall {
 	h := &hall{
-		t: t, now: opens, takes: takes, liveDelay: liveDelay, epoch: 2, grant: plan.Grant{Rung: 2, Base: 2}, plans: map[plan.ID]solved{},
+		t: t, now: opens, takes: takes, filmed: takes, liveDelay: liveDelay, epoch: 2, grant: plan.Grant{Rung: 2, Base: 2}, plans: map[plan.ID]solved{},
 	}
 	h.phone = phone.New(phone.Config{Checker: countingChecker{opened: &h.opened}})
 	var signals []plan.Kbps
@@ -332,6 +334,9 @@ func (h *hall) read(n *node) {
 }
 
 func (h *hall) tick(n *node) {
+	if h.lied {
+		n.origin.Attests = h.filmed
+	}
 	for _, ref := range n.origin.Supply(h.now) {
 		n.core.Grown(h.now, ref)
 	}

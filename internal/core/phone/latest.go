@@ -56,10 +56,10 @@ func (v *viewing) isOffAir(at media.Instant) bool {
 	return s != nil && s.Kind == media.Live && !v.rewound && !v.cued && s.AsOf.Add(media.OffAir) <= at
 }
 
-// doubts tells whether a viewing is to play nothing of its take for now. The phone's own reckoning may be wrong, so that only puts
-// off a first picture until the other links have answered.
-func (l *latest) doubts(c *clock, v *viewing, ps *paths) bool {
-	return v.isOffAir(l.asOf) || !v.started && v.isOffAir(l.reckon(c.now)) && !v.informed(c, ps)
+// doubts tells whether a viewing's take seems too old to play. The phone's own reckoning counts only before the first picture. Either
+// time may be wrong, so an origin's word overrules them (challenge.go).
+func (l *latest) doubts(now time.Duration, v *viewing) bool {
+	return (v.isOffAir(l.asOf) || !v.started && v.isOffAir(l.reckon(now))) && !v.takes.confirmed(now, v.feed.Take)
 }
 
 // offer is the message for a link whose take the fan is not being shown, once a segment, or nil. For a camera that seems to be off the

@@ -139,6 +139,10 @@ var lies = map[string]lie{
 		m.Feed.Start = m.Feed.StartAt(h.now, liveDelay)
 	}),
 
+	"no cameras":      alters(func(_ *hall, m *proto.Cameras) { m.Takes = nil }),
+	"no attestation":  withholds[*proto.Attestation],
+	"bad attestation": alters(func(_ *hall, m *proto.Attestation) { m.Signed = nil }),
+
 	"no bytes":     withholds[*proto.Piece],
 	"no key frame": func(_ *hall, m proto.Message) bool { return indexOf(m) != 0 },
 	"no last part": func(_ *hall, m proto.Message) bool { return indexOf(m) != media.Parts-1 },
@@ -271,14 +275,21 @@ func TestEachLieLeavesThePhonePlaying(t *testing.T) {
 // laterLies are kept out of the draw, so that each seed goes on playing the trial that it always has. List any new lie here.
 var laterLies = []string{"resting", "any load"}
 
+// challengeLies are kept out of that draw too.
+var challengeLies = []string{"no cameras", "no attestation", "bad attestation"}
+
 func TestRandomLiesLeaveThePhonePlaying(t *testing.T) { tryRandomLies(t, nil) }
 
 func TestRandomLiesWithALaterOneLeaveThePhonePlaying(t *testing.T) { tryRandomLies(t, laterLies) }
 
+func TestRandomLiesWithOneAboutChallengesLeaveThePhonePlaying(t *testing.T) {
+	tryRandomLies(t, challengeLies)
+}
+
 // tryRandomLies adds one of some more lies, if there are any, to those that each seed draws.
 func tryRandomLies(t *testing.T, more []string) {
 	t.Parallel()
-	names := slices.DeleteFunc(slices.Sorted(maps.Keys(lies)), func(name string) bool { return slices.Contains(laterLies, name) })
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(lies)), func(name string) bool { return slices.Contains(slices.Concat(laterLies, challengeLies), name) })
 	for seed := range *liars {
 		r := rand.New(rand.NewPCG(seed, 0))
 		c := trial{

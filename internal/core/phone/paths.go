@@ -52,6 +52,8 @@ type path struct {
 	checkAt time.Duration
 	// offerAt is the earliest that it is next sent the phone's latest statement.
 	offerAt time.Duration
+	// answers is how many more of its attestations may be checked before the next challenge.
+	answers int
 }
 
 // connection is what a link has said over the present one, and so ends with it.
@@ -72,6 +74,8 @@ type connection struct {
 	// latest is likewise its Latest, of which only the first on a connection, and after a tap, counts.
 	latest  []byte
 	greeted bool
+	// cameras is its last list, or nil.
+	cameras *proto.Cameras
 }
 
 // hear notes what a message says of the path, and is false if the link has not yet welcomed the phone.
@@ -88,6 +92,8 @@ func (a *path) hear(now time.Duration, message proto.Message, viewing int) bool 
 	switch m := message.(type) {
 	case *proto.Piece:
 		a.seen = m.Number
+	case *proto.Cameras:
+		a.cameras = m
 	case *proto.Latest:
 		if !a.greeted {
 			a.latest, a.greeted = slices.Clone(m.Statement), true

@@ -2,6 +2,7 @@ package phone
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
@@ -16,12 +17,20 @@ type takes struct {
 	stated map[media.Take]*media.Statement
 	// dissents has, for a take, one that had footage which the best lacked (media.Statement.Disputes).
 	dissents map[media.Take]*media.Statement
+	// attested has the origins' answers to challenges, and unasked the best statements that have come since the last one (challenge.go).
+	attested map[media.Take]attested
+	unasked  []*media.Statement
+	// playing is the take that is on the screen and in no dispute, or 0.
+	playing media.Take
 	// current is the take that the name stands for, or 0.
 	current media.Take
 }
 
 func newTakes(name string) takes {
-	return takes{name: media.ParseID(name), stated: map[media.Take]*media.Statement{}, dissents: map[media.Take]*media.Statement{}}
+	return takes{
+		name: media.ParseID(name), stated: map[media.Take]*media.Statement{}, dissents: map[media.Take]*media.Statement{},
+		attested: map[media.Take]attested{},
+	}
 }
 
 // isNews tells whether a statement is worth checking.
@@ -44,14 +53,22 @@ func (ts *takes) add(s *media.Statement) {
 		s.Order, s.AsOf = max(s.Order, known.Order), max(s.AsOf, known.AsOf) // so that no older take follows one that is removed
 	}
 	ts.stated[s.Take] = s
-	ts.choose()
+	ts.unasked = append(slices.DeleteFunc(ts.unasked, func(other *media.Statement) bool { return other.Take == s.Take }), s)
 }
 
-// choose gives the name to the take with the highest order among those on the air. That is media.Current, in the origins' time.
-func (ts *takes) choose() {
+// choose gives the name to a take. One that is disputed gets it only for want of any other, and is then fetched but not played.
+func (ts *takes) choose(now time.Duration, ps *paths) {
+	ts.current = cmp.Or(
+		ts.best(func(s *media.Statement) bool { return !ts.disputed(now, s, ps) }),
+		ts.best(func(*media.Statement) bool { return true }),
+	)
+}
+
+// best is the take with the highest order among those that count and are on the air. That is media.Current, in the origins' time.
+func (ts *takes) best(counts func(*media.Statement) bool) media.Take {
 	var latest media.Instant
 	for _, s := range ts.stated {
-		if s.Kind == media.Live {
+		if s.Kind == media.Live && counts(s) {
 			latest = max(latest, s.AsOf)
 		}
 	}
@@ -61,11 +78,11 @@ func (ts *takes) choose() {
 		if s.Removal != media.Kept { // it keeps the name until another is filmed
 			onAir = s.Take == ts.current && (s.Kind == media.Replay || s.AsOf == latest)
 		}
-		if onAir && cmp.Or(cmp.Compare(s.Order, best.Order), cmp.Compare(s.Take, best.Take)) > 0 {
+		if onAir && counts(s) && cmp.Or(cmp.Compare(s.Order, best.Order), cmp.Compare(s.Take, best.Take)) > 0 {
 			best = s
 		}
 	}
-	ts.current = best.Take
+	return best.Take
 }
 
 // removed tells whether a take is known to have been withdrawn, or to have expired.

@@ -41,8 +41,10 @@ type viewing struct {
 	rewound bool // it does not catch up with the camera
 	stuck   int  // for how many segments on end it has had too little in hand to do so
 	cued    bool // it was given its take, and its start
-	// doubted says that its camera's statement is too old for live video. Nothing is played meanwhile (latest.go).
+	// doubted says that its take is too old for live video (latest.go), or disputed (challenge.go). Nothing is played meanwhile.
 	doubted bool
+	// trustedUntil is until when it plays on in a dispute, and challengeAt the earliest that it next asks the origins.
+	trustedUntil, challengeAt time.Duration
 	// segments has those with a rung, from the playhead's on and with none left out.
 	segments []*segment
 	undealt  bool // some slice is neither in hand nor owed

@@ -23,6 +23,9 @@ var phoneMessages = []Message{
 	}},
 	&Welcome{Version: Version, Link: 59, Ladder: plan.Ladder{800, 1400}},
 	&Latest{Statement: []byte("signed")},
+	&Cameras{Takes: []Camera{{media.ID{Feed: "main", Take: 7}, 30}}},
+	&Challenge{Stamp: time.Second, Nonce: []byte("nonce")},
+	&Attestation{Challenge: Challenge{time.Second, []byte("nonce")}, Siblings: [][]byte{[]byte("hash")}, List: []byte("list"), Signed: []byte("signed")},
 	&Subscription{
 		Stamp: time.Hour, Viewing: 3, Feed: "goal", Take: media.MaxTake, Behind: time.Second, SignalKbps: 40_000, Seen: 77, PartTime: 800 * time.Millisecond,
 		Wishes: []Wish{{Seq: 900_000_000, Rung: 4, Plays: -30 * time.Millisecond, Slices: [media.Parts]media.Slices{media.AllSlices, 9: 6}}, {}},

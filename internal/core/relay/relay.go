@@ -63,6 +63,8 @@ type Work struct {
 	Replies           []Reply
 	// Probes lists the links that are to be asked whether they are Working. For each that says so, call Answered.
 	Probes []Source
+	// Challenges go to every origin that is connected. For each answer, call Attested.
+	Challenges []*proto.Challenge
 	// Grown lists the segments that have gained a part, for the link's core.
 	Grown []media.Ref
 }
@@ -74,7 +76,8 @@ type Relay struct {
 	sources sources
 	health  health
 	// allowances bound what each link below, by its place, can have fetched.
-	allowances map[int]*rate.Limiter
+	allowances   map[int]*rate.Limiter
+	attestations []*proto.Attestation
 
 	segments map[media.Ref]*segment
 	held     []*segment // the same, in the order in which they were first wanted

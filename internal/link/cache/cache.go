@@ -166,6 +166,11 @@ func (c *Cache) carryOut() {
 				conn.Send(&proto.Probe{})
 			}
 		}
+		for _, m := range work.Challenges {
+			for _, origin := range c.origins() {
+				origin.Send(m)
+			}
+		}
 		for _, r := range work.Cancels {
 			c.sources[r.To].cancel(r.Ref)
 		}
@@ -258,6 +263,23 @@ func (c *Cache) Statement(name media.ID) []byte {
 func (c *Cache) Dissent(id media.ID) []byte {
 	defer c.lock()()
 	return c.core.Dissent(id)
+}
+
+// Cameras implements link.Store.
+func (c *Cache) Cameras() []proto.Camera {
+	defer c.lock()()
+	return c.core.Cameras()
+}
+
+// Challenge implements link.Store.
+func (c *Cache) Challenge(root []byte) {
+	c.update(func(time.Duration) { c.core.Challenge(root) })
+}
+
+// Attestations implements link.Store.
+func (c *Cache) Attestations() []*proto.Attestation {
+	defer c.lock()()
+	return c.core.Attestations()
 }
 
 // Knows implements link.Store.

@@ -177,6 +177,10 @@ func (c *Cache) connected(s *source, conn *relay.Conn) (hear func(proto.Message)
 				s.brought(h)
 				c.core.Keep(now, s.place, &media.Part{Header: *h, Signed: m.Signed, Video: m.Video})
 			})
+		case *proto.Attestation:
+			if s.role == trust.Origin {
+				c.updateFor(s, func(time.Duration) { c.core.Attested(m) })
+			}
 		case *proto.Working:
 			c.updateFor(s, func(time.Duration) { c.core.Answered(s.place) })
 		case *proto.Missing:

@@ -43,7 +43,7 @@ export function follow(v: Viewing, c: Clock, paths: Paths, aim: Duration): boole
   if (leaves(v, c)) {
     v.left.set(v.feed.take, v.played);
     v.feed = v.takes.describe(c.now, { ...NO_FEED, take: v.takes.current }, paths);
-    [v.segments, v.played, v.cued] = [[], v.left.get(v.feed.take) ?? 0, false];
+    [v.segments, v.played, v.cued, v.trustedUntil] = [[], v.left.get(v.feed.take) ?? 0, false, 0];
     return skip(v, Math.max(liveStart(v, c.now, aim), seqOf(v.played + PARTS - 1)));
   }
   if (v.takes.removed(v.feed.take)) {
@@ -76,8 +76,7 @@ function leaves(v: Viewing, c: Clock): boolean {
   return c.reached(v.started ? v.due : v.due + LEAVE_AFTER);
 }
 
-export const informed = (v: Viewing, c: Clock, paths: Paths): boolean =>
-  paths.answered() || c.reached(v.due + LEAVE_AFTER);
+const informed = (v: Viewing, c: Clock, paths: Paths): boolean => paths.answered() || c.reached(v.due + LEAVE_AFTER);
 
 const liveStart = (v: Viewing, now: Duration, aim: Duration) =>
   startAt(v.feed, now, Math.max(0, aim - Math.max(0, v.due - now)));

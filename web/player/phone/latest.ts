@@ -3,9 +3,7 @@ import { Kind, LEAVE_AFTER, type Latest as LatestMessage, OFF_AIR, SEGMENT_TIME 
 import type { Keys } from "../header";
 import { type Duration, div } from "../plan";
 import { type Statement, later, readStatement } from "../statement";
-import type { Clock } from "./clock";
-import { informed } from "./follow";
-import type { Path, Paths } from "./paths";
+import type { Path } from "./paths";
 import type { Viewing } from "./viewing";
 
 function isOffAir(v: Viewing, at: number): boolean {
@@ -41,8 +39,9 @@ export class Latest {
     from.latest = undefined;
   }
 
-  doubts(c: Clock, v: Viewing, paths: Paths): boolean {
-    return isOffAir(v, this.asOf) || (!v.started && isOffAir(v, this.reckon(c.now)) && !informed(v, c, paths));
+  doubts(now: Duration, v: Viewing): boolean {
+    const old = isOffAir(v, this.asOf) || (!v.started && isOffAir(v, this.reckon(now)));
+    return old && !v.takes.confirmed(now, v.feed.take);
   }
 
   offer(now: Duration, v: Viewing, to: Path): LatestMessage[] {

@@ -1,6 +1,7 @@
 // The ways to the links, and how fit each is, as in paths.go.
 import {
   ALL_SLICES,
+  type Cameras,
   GRANT_LIFE,
   Grade,
   HANG_UP_AFTER,
@@ -79,6 +80,7 @@ export class Path {
   probeAt: Duration = 0;
   checkAt: Duration = 0;
   offerAt: Duration = 0;
+  answers = 0;
 
   // These end with the connection.
   ladder: Kbps[] = [];
@@ -87,6 +89,7 @@ export class Path {
   statements: Uint8Array[] = [];
   latest?: Uint8Array;
   greeted = false;
+  cameras?: Cameras;
   heard: Duration = 0;
   leastRoundTrip: Duration = 0;
   high: Kbps = 0;
@@ -126,7 +129,7 @@ export class Path {
 
   forgetConnection(): void {
     this.high = 0;
-    [this.leastRoundTrip, this.latest, this.greeted] = [0, undefined, false];
+    [this.leastRoundTrip, this.latest, this.greeted, this.cameras] = [0, undefined, false, undefined];
     [this.ladder, this.status, this.seen, this.statements, this.heard, this.outdated] = [
       [],
       noStatus(),
@@ -148,6 +151,7 @@ export class Path {
     if (!this.connected) return false;
     this.heard = now;
     if (m.type === "piece") this.seen = m.number;
+    if (m.type === "cameras") this.cameras = m;
     if (m.type === "latest" && !this.greeted) [this.latest, this.greeted] = [m.statement, true];
     if (m.type === "status") {
       this.status = {

@@ -91,6 +91,7 @@ test("the phone decides as the Go phone does", async (t) => {
         ticket: step.ticket,
         zeroMs: 1_900_000_000_000,
         seed: step.seed,
+        entropy: "entropy",
         blindDial: step.blind,
       });
       evening++;

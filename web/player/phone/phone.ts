@@ -18,6 +18,7 @@ import { type Duration, type Grant, type Kbps, type LinkID, type PathReport, typ
 import type { FromLink, FromPhone } from "../proto";
 import { shown } from "../seal";
 import { readStatement } from "../statement";
+import { Challenger, withholds } from "./challenge";
 import { Clock } from "./clock";
 import { Dealer } from "./deal";
 import { follow, identify, skip } from "./follow";
@@ -39,6 +40,8 @@ export interface Config {
   /** How many of the lowest rungs the screen wants. Zero means all. */
   rungs: number;
   seed: number;
+  /** New for each Phone, and beyond any link's guessing. */
+  entropy: string;
   blindDial: boolean;
 }
 
@@ -90,11 +93,13 @@ export class Phone {
   private readonly dealer = new Dealer();
   private readonly chooser: Chooser;
   private readonly reporter: Reporter;
+  private readonly challenger: Challenger;
   private work = new Work(0);
 
   constructor(private readonly config: Config) {
     this.chooser = new Chooser(config.rungs, config.seed);
     this.reporter = new Reporter(config.ticket, config.zeroMs);
+    this.challenger = new Challenger(config.entropy, config.keys, this.paths, this.latest);
     this.viewing.partTime = 0;
   }
 
@@ -147,6 +152,7 @@ export class Phone {
     const a = this.paths.to(link);
     if (!a?.hear(now, m, this.viewing.number)) return;
     if (m.type === "status") this.takeStatements(new Clock(now), a);
+    if (m.type === "attestation") this.challenger.hear(now, this.viewing, a, m);
     if (m.type === "piece" && m.viewing === this.viewing.number) this.takePiece(now, a, m);
   }
 
@@ -222,10 +228,11 @@ export class Phone {
       }
       this.latest.hear(c.now, s, signed);
       v.takes.add(s);
+      v.takes.choose(c.now, this.paths);
     }
     from.statements = [];
     if (!identify(v, from.status.feed)) return;
-    v.doubted = this.latest.doubts(c, v, this.paths);
+    v.doubted = this.doubts(c);
     this.paths.outdate();
   }
 
@@ -252,9 +259,16 @@ export class Phone {
 
   private follow(c: Clock): void {
     const { viewing: v, paths, aim } = this;
-    v.doubted = this.latest.doubts(c, v, paths) || (v.doubted && v.superseded);
+    if (v.takes.stated.size > 1) v.takes.choose(c.now, paths);
+    v.doubted = this.doubts(c) || (v.doubted && v.superseded);
     aim.venue = paths.liveDelay() || aim.venue;
+    const { take } = v.feed;
     if (follow(v, c, paths, aim.at(c.now))) paths.outdate();
+    if (v.feed.take !== take) v.doubted = this.doubts(c);
+  }
+
+  private doubts(c: Clock): boolean {
+    return withholds(this.viewing, c, this.paths) || this.latest.doubts(c.now, this.viewing);
   }
 
   private play(c: Clock): void {
@@ -328,10 +342,12 @@ export class Phone {
     const { viewing: v, paths, reporter } = this;
     const wants = v.wantsGrant(c);
     const carrier = reporter.carrier(c, paths, wants);
+    const challenge = this.challenger.challenge(c, v);
     for (const a of paths.all) {
       const messages: FromPhone[] = [];
       if (a.subscribes) messages.push(this.subscription(c.now, a));
       messages.push(...this.latest.offer(c.now, v, a));
+      if (challenge && a.connected) messages.push(challenge);
       if (a === carrier) messages.push(reporter.report(c, wants, paths, v, this.chooser.top(paths.ladder())));
       if (messages.length > 0) this.work.sends.push({ link: a.link, messages });
     }

@@ -1,15 +1,25 @@
 // All that a viewing believes of its feed, as in takes.go.
-import { Kind, OFF_AIR, Removal } from "../generated";
+import type { Filming } from "../attestation";
+import { Kind, OFF_AIR, OFF_AIR_SEQS, Removal, SEGMENT_TIME } from "../generated";
 import { parseID, positionOf, seqOf } from "../media";
-import type { Duration } from "../plan";
+import { type Duration, div } from "../plan";
 import { type Statement, isDissent, later, outdates } from "../statement";
 import type { Feed } from "./feed";
-import type { Paths } from "./paths";
+import type { Path, Paths } from "./paths";
+
+type Attested = Filming & { at: Duration };
+
+const backs = ({ cameras, status }: Path, s: Statement) =>
+  status.feed.take === s.take ||
+  cameras?.takes.some(({ feed, take, front }) => take === s.take && feed === s.feed && front - s.front < OFF_AIR_SEQS);
 
 export class Takes {
   readonly name: { feed: string; take: number };
   readonly stated = new Map<number, Statement>();
   readonly dissents = new Map<number, Statement>();
+  readonly attested = new Map<number, Attested>();
+  readonly unasked = new Set<number>();
+  playing = 0;
   current = 0;
 
   constructor(name: string) {
@@ -27,17 +37,42 @@ export class Takes {
     if (known && !outdates(s, known)) return void this.dissents.set(s.take, s);
     if (known && isDissent(known, s, this.dissents.get(s.take))) this.dissents.set(s.take, known);
     if (known) [s.order, s.asOf] = [Math.max(s.order, known.order), Math.max(s.asOf, known.asOf)];
-    const all = [...this.stated.set(s.take, s).values()];
+    this.stated.set(s.take, s);
+    this.unasked.add(s.take);
+  }
+
+  choose(now: Duration, paths: Paths): void {
+    const all = [...this.stated.values()];
+    this.current = this.best(all.filter((s) => !this.disputed(now, s, paths))) || this.best(all);
+  }
+
+  confirms(now: Duration, { seq, named, at }: Attested, s: Statement): boolean {
+    return (named || this.name.take !== 0) && seq + div(now - at, SEGMENT_TIME) - s.front < OFF_AIR_SEQS;
+  }
+
+  confirmed(now: Duration, take: number): boolean {
+    const word = this.attested.get(take);
+    return word !== undefined && this.confirms(now, word, this.stated.get(take)!);
+  }
+
+  disputed(now: Duration, s: Statement | undefined, paths: Paths): boolean {
+    if (s?.kind !== Kind.Live || s.removal !== Removal.Kept || this.name.take !== 0) return false;
+    const omits = (a: Path) => !backs(a, s) && (a.cameras !== undefined || s.take !== this.playing);
+    return paths.all.some(omits) && !this.confirmed(now, s.take);
+  }
+
+  private best(all: Statement[]): number {
     const latest = Math.max(0, ...all.filter(({ kind }) => kind === Kind.Live).map(({ asOf }) => asOf));
     const onAir = ({ take, kind, removal, asOf }: Statement) =>
       removal === Removal.Kept
         ? kind === Kind.Replay || later(asOf, OFF_AIR) > latest
         : take === this.current && (kind === Kind.Replay || asOf === latest);
-    this.current =
+    return (
       all
         .filter(onAir)
         .sort((a, b) => a.order - b.order || a.take - b.take)
-        .at(-1)?.take ?? 0;
+        .at(-1)?.take ?? 0
+    );
   }
 
   removed(take: number): boolean {

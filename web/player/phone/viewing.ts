@@ -34,6 +34,8 @@ export class Viewing extends Playhead {
   rewound = false;
   cued = false;
   doubted = false;
+  trustedUntil: Duration = 0;
+  challengeAt: Duration = 0;
   segments: Segment[] = [];
   undealt = false;
   blind: Choice[] = [];

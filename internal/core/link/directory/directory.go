@@ -139,7 +139,8 @@ type Directory struct {
 	feeds    map[string][]*Take // every take, removed or not
 	kept     map[media.ID]*Take
 	unlisted map[string]bool
-	shown    []*Take // what Shown last returned; nil after a change
+	cameras  []string // the feeds that have had a live take since they were last without any take, sorted
+	shown    []*Take  // what Shown last returned; nil after a change
 	// latest is the statement with the latest time, of any take. It outlasts its take.
 	latest     []byte
 	latestAsOf media.Instant
@@ -192,6 +193,16 @@ func (d *Directory) Shown() []*Take {
 	return d.shown
 }
 
+// Live is the cameras' part of Shown. It takes no longer however many replays there are.
+func (d *Directory) Live() (takes []*Take) {
+	for _, feed := range d.cameras {
+		if t := d.Find(feed); t != nil && t.Kind == media.Live {
+			takes = append(takes, t)
+		}
+	}
+	return takes
+}
+
 // byPlay moves each angle to its lead.
 func byPlay(takes []*Take) []*Take {
 	angles := map[media.ID][]*Take{}
@@ -226,6 +237,9 @@ func (d *Directory) Describe(now time.Time, origin string, desc media.Descriptio
 	if !known {
 		t = &Take{Description: desc, origins: map[string]bool{}, callsBroken: map[string]bool{}}
 		d.feeds[desc.Feed], d.kept[desc.ID()] = append(d.feeds[desc.Feed], t), t
+	}
+	if i, listed := slices.BinarySearch(d.cameras, desc.Feed); !listed && desc.Kind == media.Live {
+		d.cameras = slices.Insert(d.cameras, i, desc.Feed)
 	}
 	t.callsBroken[origin], t.described = desc.Broken, true
 	desc.Broken = t.calledBroken()
@@ -347,6 +361,7 @@ func (d *Directory) drop(id media.ID) {
 	d.shown, d.feeds[id.Feed] = nil, slices.DeleteFunc(d.feeds[id.Feed], func(t *Take) bool { return t.Take == id.Take })
 	if len(d.feeds[id.Feed]) == 0 {
 		delete(d.feeds, id.Feed)
+		d.cameras = slices.DeleteFunc(d.cameras, func(feed string) bool { return feed == id.Feed })
 	}
 }
 

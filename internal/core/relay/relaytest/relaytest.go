@@ -14,6 +14,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/core/relay"
 )
 
@@ -194,12 +195,15 @@ type Origin struct {
 	// Lag is how late its news and its parts are. While it is Stopped it sends neither.
 	Lag     time.Duration
 	Stopped bool
+	// Attests, if set, has the takes that it attests. Any others among its Takes are a thief's recordings.
+	Attests []*Take
 	// Requests is all that the relay has asked for.
 	Requests []relay.Request
 
 	ladder plan.Ladder
 	told   map[media.ID]media.Position
 	open   []relay.Request
+	roots  []root // that it has yet to attest
 }
 
 // NewOrigin returns an origin with a new relay.
@@ -211,11 +215,12 @@ func NewOrigin(ladder plan.Ladder, takes ...*Take) *Origin {
 // Supply tells the relay all that has been published, and answers its requests. It returns the segments that have grown.
 func (o *Origin) Supply(now time.Duration) (grown []media.Ref) {
 	o.Relay.Advance(now)
-	requests := o.Relay.Work().Requests
-	o.Requests, o.open = append(o.Requests, requests...), append(o.open, requests...)
+	asked := o.Relay.Work()
+	o.Requests, o.open = append(o.Requests, asked.Requests...), append(o.open, asked.Requests...)
 	if o.Stopped {
 		return nil
 	}
+	o.attest(now, asked.Challenges)
 	for _, t := range o.Takes {
 		o.told[t.ID] = Tell(o.Relay, now, o.ladder, t, o.told[t.ID], t.End(now-o.Lag))
 	}
@@ -228,6 +233,53 @@ func (o *Origin) Supply(now time.Duration) (grown []media.Ref) {
 	work := o.Relay.Work()
 	o.Requests, o.open = append(o.Requests, work.Requests...), append(o.open, work.Requests...)
 	return work.Grown
+}
+
+type root struct {
+	*proto.Challenge
+	at time.Duration
+}
+
+func (o *Origin) attest(now time.Duration, challenges []*proto.Challenge) {
+	for _, m := range challenges {
+		o.roots = append(o.roots, root{m, now})
+	}
+	takes := o.Takes
+	if o.Attests != nil {
+		takes = o.Attests
+	}
+	for ; len(o.roots) > 0 && now >= o.roots[0].at+o.Lag; o.roots = o.roots[1:] {
+		o.Relay.Attested(Attest(o.roots[0].at, o.roots[0].Challenge, takes...))
+	}
+}
+
+// Attest is the answer of an origin that has some takes.
+func Attest(now time.Duration, m *proto.Challenge, takes ...*Take) *proto.Attestation {
+	feeds := map[string][]candidate{}
+	for _, t := range takes {
+		feeds[t.Feed] = append(feeds[t.Feed], candidate{t, now})
+	}
+	var all []media.Filming
+	for _, t := range takes {
+		if named, _ := media.Current(feeds[t.Feed]); t.Length == 0 && !t.Withdrawn && t.End(now) > 0 {
+			all = append(all, media.Filming{ID: t.ID, Seq: int((now - t.From) / plan.SegmentTime), Named: named.Take == t})
+		}
+	}
+	answer := &proto.Attestation{Challenge: *m}
+	answer.List, answer.Signed = media.Attest(key, m.Nonce, all)
+	return answer
+}
+
+type candidate struct {
+	*Take
+	now time.Duration
+}
+
+func (c candidate) Candidacy() (_ *media.Description, newest time.Time) {
+	if end := c.End(c.now); end > 0 {
+		newest = time.Unix(0, 0).Add(c.FilmedAt(end))
+	}
+	return new(c.Description()), newest
 }
 
 func (o *Origin) answer(now time.Duration, r *relay.Request) {

@@ -1,0 +1,87 @@
+package link
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+)
+
+// A phone doubts a camera's take that one of its links does not list, and then asks the origins (media.Attest). So a link keeps its
+// phones told of its cameras, and passes their challenges on. However many they send, the origins get one in each proto.ChallengeEvery.
+
+// challenges are those that wait for the next batch, and the batches that origins may yet answer, the oldest first.
+type challenges struct {
+	waiting []challenge
+	batches []challengeBatch
+	nextAt  time.Duration
+}
+
+type challenge struct {
+	proto.Challenge
+	from *Path
+}
+
+type challengeBatch struct {
+	all    []challenge
+	tree   media.NonceTree
+	sentAt time.Duration
+}
+
+func (cs *challenges) add(now time.Duration, from *Path, m *proto.Challenge) {
+	if from.viewer.challenges.AllowN(dated(now), 1) {
+		cs.waiting = append(cs.waiting, challenge{proto.Challenge{Stamp: m.Stamp, Nonce: bytes.Clone(m.Nonce)}, from})
+	}
+}
+
+// advance sends a batch if one is due, and gives each origin's answer to the phones. An answer later than media.OffAir is of no use to them.
+func (cs *challenges) advance(now time.Duration, l *Link) {
+	if len(cs.waiting) > 0 && now >= cs.nextAt {
+		nonces := make([][]byte, len(cs.waiting))
+		for i, c := range cs.waiting {
+			nonces[i] = c.Nonce
+		}
+		batch := challengeBatch{cs.waiting, media.NewNonceTree(nonces), now}
+		cs.waiting, cs.batches, cs.nextAt = nil, append(cs.batches, batch), now+proto.ChallengeEvery
+		l.Store.Challenge(batch.tree.Root())
+	}
+	if len(cs.batches) == 0 {
+		return
+	}
+	for _, answer := range l.Store.Attestations() {
+		if i := slices.IndexFunc(cs.batches, func(b challengeBatch) bool { return bytes.Equal(b.tree.Root(), answer.Challenge.Nonce) }); i >= 0 {
+			cs.batches[i].answer(now, answer)
+		}
+	}
+	cs.batches = slices.DeleteFunc(cs.batches, func(b challengeBatch) bool { return now > b.sentAt+media.OffAir })
+}
+
+func (b *challengeBatch) answer(now time.Duration, m *proto.Attestation) {
+	for place, c := range b.all {
+		if p := c.from; !p.closed {
+			p.link.Overhead(p.write(now, &proto.Attestation{Challenge: c.Challenge, Siblings: b.tree.Siblings(place), List: m.List, Signed: m.Signed}))
+		}
+	}
+}
+
+// reviewCameras tells every phone of a change of take. A link that has yet to hear an origin has nothing to say.
+func (l *Link) reviewCameras(now time.Duration) {
+	if !l.Store.Informed() {
+		return
+	}
+	told := l.cameras
+	l.cameras = &proto.Cameras{Takes: l.Store.Cameras()}
+	if told == nil || !slices.EqualFunc(told.Takes, l.cameras.Takes, func(a, b proto.Camera) bool { return a.ID == b.ID }) {
+		for _, p := range l.paths {
+			p.tellCameras(now)
+		}
+	}
+}
+
+func (p *Path) tellCameras(now time.Duration) {
+	if l := p.link; l.cameras != nil && !p.stock {
+		l.Overhead(p.write(now, l.cameras))
+	}
+}

@@ -1,0 +1,124 @@
+package phone
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+)
+
+// Statements alone cannot show that a take is the camera's now. A thief's may be from a moment ago, or from before the origins lost their
+// time. So each link lists its cameras' takes, and a take is disputed unless every link in reach has listed it. It then counts only if
+// an origin attests it with a nonce of the phone's (media.Attest). So does one that seems old (latest.go).
+//
+// An honest link has live video only while it hears an origin, and so can get that answer. A thief can cause the question, which costs
+// a tap one more round trip. Where the links agree and the statement is fresh, nothing is asked.
+
+const (
+	// mostAnswers is how many signatures one path may have checked for each challenge: one for each origin.
+	mostAnswers = 2
+	offAirSeqs  = int(media.OffAir / plan.SegmentTime)
+)
+
+// attested is an origin's word on a take, from after the phone's clock read at.
+type attested struct {
+	media.Filming
+	at time.Duration
+}
+
+// confirms tells whether an origin's word shows a statement to be of the take that was tapped, and from the last media.OffAir. That goes
+// on holding for as long as the statements keep pace.
+func (ts *takes) confirms(now time.Duration, a attested, s *media.Statement) bool {
+	behind := a.Seq + int((now-a.at)/plan.SegmentTime) - s.Front
+	return (a.Named || ts.name.Take != 0) && behind < offAirSeqs
+}
+
+func (ts *takes) confirmed(now time.Duration, take media.Take) bool {
+	a, heard := ts.attested[take]
+	return heard && ts.confirms(now, a, ts.stated[take])
+}
+
+// backs tells whether a link has a take under its short name, and had not got far beyond a statement when it said so. One that has
+// answered the tap has brought its own statement.
+func (a *path) backs(s *media.Statement) bool {
+	lists := func(c proto.Camera) bool { return c.ID == s.ID && c.Front-s.Front < offAirSeqs }
+	return a.status.Feed.Take == s.Take || a.cameras != nil && slices.ContainsFunc(a.cameras.Takes, lists)
+}
+
+// disputed tells whether some link does not back a camera's statement, and no origin has confirmed it. A link that has sent no list,
+// as when it is away, disputes all but what is playing already.
+func (ts *takes) disputed(now time.Duration, s *media.Statement, ps *paths) bool {
+	omits := func(a *path) bool { return !a.backs(s) && (a.cameras != nil || s.Take != ts.playing) }
+	return s != nil && s.Kind == media.Live && s.Removal == media.Kept && ts.name.Take == 0 && slices.ContainsFunc(ps.all, omits) && !ts.confirmed(now, s.Take)
+}
+
+// withholds tells whether a dispute keeps the viewing's take off the screen. One that is playing has media.OffAir to be confirmed, so
+// that no link can interrupt it, and so that a take which has been replaced is played out.
+func (v *viewing) withholds(c *clock, ps *paths) bool {
+	if v.rewound || v.cued || !v.takes.disputed(c.now, v.takes.stated[v.feed.Take], ps) {
+		v.trustedUntil = c.now + media.OffAir
+		if v.played > 0 {
+			v.takes.playing = v.feed.Take
+		}
+		return false
+	}
+	v.takes.playing = 0
+	return v.played == 0 || c.reached(v.trustedUntil)
+}
+
+// challenger asks the origins, and takes in their answers. It keeps no nonce, since each follows from its stamp.
+type challenger struct {
+	entropy string
+	checker media.Checker
+	paths   *paths
+	latest  *latest
+}
+
+// challenge is the message for every link, or nil. It asks again only after a further statement of a take that is in question.
+func (ch *challenger) challenge(c *clock, v *viewing) *proto.Challenge {
+	due := slices.ContainsFunc(v.takes.unasked, func(s *media.Statement) bool { return ch.inQuestion(c.now, v, s) })
+	if !due || !c.reached(v.challengeAt) {
+		return nil
+	}
+	v.takes.unasked, v.challengeAt = nil, c.now+plan.Slot
+	for _, a := range ch.paths.all {
+		a.answers = mostAnswers
+	}
+	return &proto.Challenge{Stamp: c.now, Nonce: ch.nonce(c.now)}
+}
+
+// hear checks an attestation only if it confirms a take that is in question.
+func (ch *challenger) hear(now time.Duration, v *viewing, from *path, m *proto.Attestation) {
+	stamp := m.Challenge.Stamp
+	if from.answers == 0 || stamp > now {
+		return
+	}
+	var news []attested
+	for _, s := range v.takes.stated {
+		filming, listed := media.FindFilming(m.List, s.ID)
+		if a := (attested{filming, stamp}); listed && v.takes.confirms(now, a, s) && ch.inQuestion(now, v, s) {
+			news = append(news, a)
+		}
+	}
+	if news == nil {
+		return
+	}
+	from.answers--
+	if media.Attested(ch.checker, media.RootOf(ch.nonce(stamp), m.Siblings...), m.List, m.Signed) {
+		for _, a := range news {
+			v.takes.attested[a.Take] = a
+		}
+	}
+}
+
+// inQuestion tells whether an origin's word on a take could change what the viewing does.
+func (ch *challenger) inQuestion(now time.Duration, v *viewing, s *media.Statement) bool {
+	return v.takes.disputed(now, s, ch.paths) || s.Take == v.feed.Take && ch.latest.doubts(now, v)
+}
+
+func (ch *challenger) nonce(stamp time.Duration) []byte {
+	return media.Nonce(fmt.Appendf(nil, "%d %s", stamp.Milliseconds(), ch.entropy))
+}

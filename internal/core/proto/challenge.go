@@ -1,0 +1,67 @@
+package proto
+
+import (
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+)
+
+const (
+	// ChallengeEvery is the least time between two challenges of one link to an origin.
+	ChallengeEvery = 50 * time.Millisecond
+	maxCameras     = 256
+	maxSiblings    = 20
+	maxListBytes   = 64 << 10
+)
+
+func init() {
+	register[Cameras]()
+	register[Challenge]()
+	register[Attestation]()
+}
+
+// Cameras lists the take that each camera's name stands for at a link. It follows the Welcome, and each change of take, even while the
+// phone is not watching. Nobody signs it: all that it can do is make the phone send a Challenge.
+type Cameras struct{ Takes []Camera }
+
+// Camera is a take, and its statement's Front when the list was sent.
+type Camera struct {
+	media.ID
+	Front int
+}
+
+func (*Cameras) kind() byte { return 27 }
+func (m *Cameras) code(c *coder) {
+	list(c, &m.Takes, maxCameras, func(c *coder, camera *Camera) {
+		text(c, &camera.Feed, maxNameBytes)
+		take(c, &camera.Take)
+		count(c, &camera.Front)
+	})
+}
+
+// Challenge asks for an Attestation. A phone sends its links a nonce, and a link sends the origins the root of many, with no Stamp.
+type Challenge struct {
+	Stamp time.Duration
+	Nonce []byte
+}
+
+func (*Challenge) kind() byte { return 10 }
+func (m *Challenge) code(c *coder) {
+	millis(c, &m.Stamp)
+	blob(c, &m.Nonce, media.NonceBytes)
+}
+
+// Attestation answers a Challenge with what media.Attest made. Siblings lead from the challenge's nonce to the root that was signed.
+type Attestation struct {
+	Challenge    Challenge
+	Siblings     [][]byte
+	List, Signed []byte
+}
+
+func (*Attestation) kind() byte { return 28 }
+func (m *Attestation) code(c *coder) {
+	m.Challenge.code(c)
+	list(c, &m.Siblings, maxSiblings, func(c *coder, sibling *[]byte) { blob(c, sibling, media.NonceBytes) })
+	blob(c, &m.List, maxListBytes)
+	blob(c, &m.Signed, media.MaxSignedBytes)
+}
