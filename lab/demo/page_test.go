@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
@@ -54,6 +55,7 @@ func TestBugALateInitSegmentCostsAReplayNoSegment(t *testing.T) {
 		return false
 	}
 	e.mu.Unlock()
+	var all []*media.Header
 	for _, goal := range []string{"goal1", "goal2", "goal3", "goal4", "goal5"} { // a page keeps the init segments that it has had
 		e.cutGoal(t, goal, 14)
 		e.watch(t, goal)
@@ -62,9 +64,12 @@ func TestBugALateInitSegmentCostsAReplayNoSegment(t *testing.T) {
 			angle := []string{goal + ".camera2", goal}[i%2]
 			e.do(t, "eval", fmt.Sprintf("spy.wire = [], spy.appended = [], angles.children[%d].click()", 1-i%2))
 			time.Sleep(1100 * time.Millisecond)
-			wantUnbroken(t, e.decoded(t, e.hall, angle))
+			parts := e.signed(t, e.hall, angle)
+			wantUnbroken(t, parts)
+			all = append(all, parts...)
 		}
 	}
+	e.wantPublished(t, all) // which takes seconds, so a replay could have run out meanwhile
 }
 
 // Chromium pauses an element that has failed, as when its decoder is taken from it. Here one append is spoiled instead.

@@ -91,7 +91,15 @@ func owed(traffic []passage, host string, part *media.Header) (slices media.Slic
 
 // decoded names the parts given to the decoder since forget. Each must be of one of the feeds, and match a header that an
 // origin signed. The last of a segment has that segment's digest, which an origin must have written down.
-func (b *browser) decoded(t testing.TB, h *hall, feeds ...string) (parts []*media.Header) {
+func (b *browser) decoded(t testing.TB, h *hall, feeds ...string) []*media.Header {
+	t.Helper()
+	parts := b.signed(t, h, feeds...)
+	h.wantPublished(t, parts)
+	return parts
+}
+
+// signed is decoded without the wait for the origins' records.
+func (b *browser) signed(t testing.TB, h *hall, feeds ...string) (parts []*media.Header) {
 	t.Helper()
 	appended, received := eval[[][]byte](t, b, "spy.appended"), b.received(t, h)
 	for _, video := range appended {
@@ -106,6 +114,11 @@ func (b *browser) decoded(t testing.TB, h *hall, feeds ...string) (parts []*medi
 	if len(parts) == 0 {
 		t.Fatal("the decoder got nothing")
 	}
+	return parts
+}
+
+func (h *hall) wantPublished(t testing.TB, parts []*media.Header) {
+	t.Helper()
 	rig.Eventually(t, func() error { // the origins' records are written in batches
 		published := h.published(t)
 		for _, part := range parts {
@@ -115,7 +128,6 @@ func (b *browser) decoded(t testing.TB, h *hall, feeds ...string) (parts []*medi
 		}
 		return nil
 	})
-	return parts
 }
 
 func wantUnbroken(t *testing.T, decoded []*media.Header) {
