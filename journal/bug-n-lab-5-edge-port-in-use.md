@@ -15,6 +15,8 @@ A program that does only this met the fault in 82 of 500 runs, and in none of 50
 `freeport` no longer listens. It binds a socket to the port and keeps it until the test ends. The kernel refuses the port to any other holder, and lets the node listen beside that socket or a copy of it.
 A hall on loopback, as `make up` has without root, now holds its ports in the same way. It had let go of ports from the kernel's own range, which any program could take before a node listened, or while it was down.
 
+A node that runs inside a test's process has the same trouble when it restarts just as another test starts ffmpeg. So stopping it now waits until its port refuses connections.
+
 The proxy never needed its port beforehand, and takes one from the kernel as it listens.
 
 ## Cost
@@ -24,3 +26,4 @@ None.
 ## Tests
 
 `TestBugAPortIsFreeThoughAProcessStartsAsItIsChosen` failed in 5 of 5 runs before. `TestAPortIsHeldByOneAndServesAgainAfterARestart` holds the kernel to what this relies on.
+`TestBugANodeListensAgainThoughACopyOfItsSocketLingers` has the restart.

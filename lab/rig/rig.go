@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -198,8 +199,20 @@ func (l Link) Video(ctx context.Context, ref media.Ref) (video []byte, err error
 	return video, err
 }
 
-// Stop ends a node.
-func (r *Rig) Stop(name string) { r.stops[name]() }
+// Stop ends a node, and waits until it could listen again. A process that another test is just starting has a copy of its socket.
+func (r *Rig) Stop(name string) {
+	r.stops[name]()
+	if gate := r.Gates[name]; gate != nil {
+		Eventually(r.t, func() error {
+			conn, err := net.Dial("tcp", gate.behind)
+			if err != nil {
+				return nil
+			}
+			conn.Close()
+			return errors.New(name + " still listens")
+		})
+	}
+}
 
 // Wipe empties the disk of a node that is stopped.
 func (r *Rig) Wipe(name string) {
