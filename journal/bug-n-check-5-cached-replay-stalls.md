@@ -24,4 +24,4 @@ None. A rung between the two is not looked for. A segment leaves a cache 6 s aft
 
 ## Attacked
 
-An independent review read the change, and found no way for the word to outlast the fault. A link that is cut from the origins, but still gets a replay from its parent, gives that word too. A fan with no other link then has the lowest rung: [N-supply-9](bug-n-supply-9-deaf-link-fed-by-its-parent.md).
+An independent review read the change, and found no way for the word to outlast the fault. A link that is cut from the origins, but still gets a replay from its parent, gave that word too. A fan with no other link then had the lowest rung: [N-supply-9](bug-n-supply-9-deaf-link-fed-by-its-parent.md).

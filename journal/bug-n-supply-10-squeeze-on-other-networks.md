@@ -7,16 +7,32 @@ On one the epoch changed. On none did a fan stall after the hall had settled. Wi
 
 ## Cause
 
-Not traced. It may be the edge of [N-supply-3](bug-n-supply-3-hardly-any-processor-time.md), which has half to two thirds of the time.
+A trace of each tick showed three.
 
-## What was tried
+| Cause | Fix |
+|---|---|
+| A round of statuses made a tick so long that every path was due another. Such ticks lasted over a second and sent no video, for up to 10 s. Batches came so late that the controllers hung up, and a standby that heard the link again before the leader did took over. | For 2 s after a tick of over 250 ms, a phone that has heard of the overload is sent a status only every 4 s, as one that rests is (`Path.patient`). |
+| Places were cut by an average of what the link had sent in those ticks, though it was by then sending twice that. | The last slot counts, if it sent more. |
+| Places were cut again while the link was sending half as much again as they need, to refill buffers. | A cut then has up to 8 s to show, and not 4. |
 
-No fix.
+## Fix
+
+The table above has each. These are simulated squeezes that failed the test:
+
+| Cores of each link | Before | After |
+|---|---|---|
+| 0.006 | 7 of 120 | 0 of 200 |
+| 0.004 | 16 of 16 | 8 of 16 |
+| 0.003 | 16 of 16, 11 with a new epoch | 16 of 16, 2 with a new epoch |
+
+With 0.006 cores, 43 to 49 of the 60 fans now wait, where the test allows 52.
+
+Three things were tried and left out. Never to cut while the link sends more than its places had it fail for 12 s at just under what they need. Cuts of an eighth took a round too many. Cuts of a third had more fans wait.
 
 ## Cost
 
-None.
+A phone takes its path to such a link for down until the next status or piece. In a heavy scene, a second cut in places can come 4 s later than it did.
 
 ## Tests
 
-`TestBugASqueezedHallKeepsItsLeaderAndAnEighthOfItsFansOnEveryNetwork` plays networks until one fails, and is marked as expected to fail.
+`TestBugALinkWithVeryLongTicksWritesToIdlePathsSeldom`, and `TestBugASqueezedHallKeepsItsLeaderAndAnEighthOfItsFansOnEveryNetwork` on 120 networks.

@@ -9,13 +9,18 @@ One of three drills on a quarter of the time had a change of epoch too, in its f
 
 ## Cause
 
-Not traced in full. In the simulation, the reports and statuses of the fans who wait are then most of what a link has time for. In the drill the links were silent for seconds, all at once. A controller then waits
-before it plans, for longer after a longer silence, and each standby that took over said that plans were late. It had probably heard a batch that the leader had not.
+Rounds of statuses made ticks of seconds, so that batches came too late and standbys took over. That is mended with [N-supply-10](bug-n-supply-10-squeeze-on-other-networks.md).
+
+What is left is the cost of the fans who wait. In the simulation, a link with 0.003 cores has 3 ms a second. Their reports take about 0.6 ms of that, their statuses 0.9, and the ticks themselves 1.2.
+At the onset, reading what 60 phones send takes all 3, so ticks still last 2 s, and it is over 18 s before the places have settled.
 
 ## What was tried
 
-Only F-O's mends. Fans who wait cannot report much less often, since the controller forgets a report after 3 s. That, and the 4 s between statuses, would have to grow with the overload.
-Statuses every 12 s are not enough alone: 24 of 30 simulated squeezes, to between 0.003 and 0.005 cores, failed with them, and 26 without.
+N-supply-10's mends. With 0.004 cores, half of 16 simulated squeezes now pass, where none did. With 0.003 none does, but 3 to 6 of the 60 fans play, where on 15 networks of 16 nobody did.
+The epoch changes in 2 of those 16, where it did in 11.
+
+Fans who wait cannot report much less often, since the controller forgets a report after 3 s. That, and the 4 s between statuses, would have to grow with the overload.
+Statuses every 12 s were not enough alone: 24 of 30 simulated squeezes, to between 0.003 and 0.005 cores, failed with them, and 26 without.
 
 ## Cost
 

@@ -18,7 +18,7 @@ once for each stored plan (`allowForSilence`).
 
 ## Cost
 
-An overloaded link still tells late of a leader that is cut from it: after 1.2 s with ticks that are 10 ms late, and 4.7 s with ticks of 100 ms. That is [N-supply-7](bug-n-supply-7-crawling-link-tells-late.md).
+An overloaded link still told late of a leader that is cut from it: after 1.2 s with ticks that are 10 ms late, and 4.7 s with ticks of 100 ms. That is [N-supply-7](bug-n-supply-7-crawling-link-tells-late.md).
 
 Severe overload costs more epochs: 11 in 110 simulated squeezes, against 3 before. A drill of 750 seats on 0.28 cores had none.
 

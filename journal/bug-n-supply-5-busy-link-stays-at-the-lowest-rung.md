@@ -21,12 +21,10 @@ In the simulation, 60 fans on two links had four rungs, and the links kept the s
 | 0.04 | 0 | 1.05 |
 | 0.05 | 2.45 | 2.45 |
 
-## What is left
+That left a link whose fans take 45% of its time at the lowest rung with 10 of its 12 back after 5 s, since beyond a third of its time its places rose by only 3% a slot. They now rise by an eighth
+while it is under half busy, which is the same bound as for the higher rungs. It goes back to those in the slot in which it finds that nobody waits, and then offers half as much again as is granted.
 
-Beyond a third of its time, a link's places rise by only 3% a slot. One whose fans take 45% at the lowest rung has 10 of its 12 back after 5 s, and serves higher rungs within 12 s. No faster rise was tried.
-F-O's drills showed that places which rise until the link is late make those who play stall.
-
-A machine that wakes a link over 8 ms late, for whatever reason, also keeps it at the lowest rung once it is there. The link takes that for an overload that has not ended: [N-supply-8](bug-n-supply-8-late-machine-stays-at-the-lowest-rung.md).
+A machine that wakes a link late kept it at the lowest rung too: [N-supply-8](bug-n-supply-8-late-machine-stays-at-the-lowest-rung.md).
 
 ## Cost
 
@@ -34,4 +32,4 @@ None was seen. Drills of 750 seats on 0.48 and on 0.7 cores, one each before and
 
 ## Tests
 
-`TestBugALinkThatIsUsuallyBusyRecoversFromAnOverload`. `TestBugALinkThatIsUsuallyNearlyFullLetsAllInWithinFiveSeconds` is marked as expected to fail.
+`TestBugALinkThatIsUsuallyBusyRecoversFromAnOverload` and `TestBugALinkThatIsUsuallyNearlyFullLetsAllInWithinFiveSeconds`.

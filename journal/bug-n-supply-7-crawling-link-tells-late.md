@@ -7,17 +7,20 @@ lead within 2 s. It matters only if the leader is cut from such links and still 
 
 ## Cause
 
-A link counts at most 16 ms of each tick as waiting (`Link.awaited`), since a plan may lie unread for the rest.
+A link counted at most 16 ms of each tick as waiting (`Link.awaited`), since a plan may lie unread for the rest.
 
-## What was tried
+## Fix
 
-No fix. `TestBugALinkThatCouldNotReadItsPlansDoesNotBlameTheLeader` gives the link's core the same inputs and asks for silence, so no other limit can pass both. The core would have to be told whether
-the controllers' connections have been read to their end.
+The link had the signal that it needed, and threw it away: every controller answers each batch with `Heard`. A link that has read that answer has also had the time to read any plan that came before the batch. So the
+time until that batch now counts in full. With ticks of 100 ms it tells in its third batch, within 1.6 s.
+
+A gap of over 750 ms between two batches still does not count, since the leader may then rightly be waiting for the link. A link with ticks that long is [N-supply-3](bug-n-supply-3-hardly-any-processor-time.md)'s.
 
 ## Cost
 
-None.
+The link takes its lock once more for each controller in each slot. Nothing changes on the wire.
 
 ## Tests
 
-`TestBugACrawlingLinkTellsOfALostLeaderBeforeItsGrantsExpire` is marked as expected to fail.
+`TestBugACrawlingLinkTellsOfALostLeaderBeforeItsGrantsExpire`. Its link now sends its batches when they are due and reads the answers, and has 1.75 s where it had 2. Without answers
+its inputs were those of `TestBugALinkThatCouldNotReadItsPlansDoesNotBlameTheLeader`, which asks for silence. `TestAnAnswerDoesNotMakeALinkThatWasStoppedBlameTheLeader` holds the other side.

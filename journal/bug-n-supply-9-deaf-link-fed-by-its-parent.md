@@ -7,16 +7,16 @@ A fan with no other link has that rung until the next tap, or until an origin is
 
 ## Cause
 
-The mend of [N-check-5](bug-n-check-5-cached-replay-stalls.md) takes any higher rung that such a link lacks for one that will not come (`wishes.uncached`).
+The mend of [N-check-5](bug-n-check-5-cached-replay-stalls.md) took any higher rung that such a link lacks for one that will not come (`wishes.uncached`).
 
-## What was tried
+## Fix
 
-No fix. The link could first give its parent time to answer. Fans whose rung will not come would then turn to the cached one that much later.
+The link says so only once no part has come for 0.4 s of a higher rung that the phone has wished for. That time also runs before it finds that it hears no origin, so fans who were watching are turned no later than they were.
 
 ## Cost
 
-None.
+A fan who taps while no origin is heard, and whose rung will not come, turns to the cached one 0.4 s later.
 
 ## Tests
 
-`TestBugALinkThatHearsNoOriginOffersTheRungsThatItsParentBrings` is marked as expected to fail.
+`TestBugALinkThatHearsNoOriginOffersTheRungsThatItsParentBrings`.

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/lab/knownbug"
@@ -13,15 +12,4 @@ func TestBugSomeFansPlayOnLinksWithHardlyAnyProcessorTime(t *testing.T) {
 		return
 	}
 	squeezed(t, 1, 0.004, 0.003)
-}
-
-// This is the harder squeeze of TestBugFansWhoWaitStallNobodyAndAllRecover, which fails on a few networks in a hundred.
-// Any change of a message draws them all anew, so the mark cannot count on one.
-func TestBugASqueezedHallKeepsItsLeaderAndAnEighthOfItsFansOnEveryNetwork(t *testing.T) {
-	if knownbug.MayFail(t, "N-supply-10") {
-		return
-	}
-	for network := uint64(41); network <= 160 && !t.Failed(); network++ {
-		t.Run(fmt.Sprint("network ", network), func(t *testing.T) { squeezed(t, network, 0.006) })
-	}
 }

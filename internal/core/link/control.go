@@ -28,9 +28,11 @@ type control struct {
 	born, arrived time.Duration
 	batchedAt     time.Duration
 	awaited       time.Duration // as of the last tick
-	reports       map[plan.ViewerID]plan.Report
-	roster        Roster
-	spares        []plan.LinkID // as of newest
+	// awaitedIfHeard is what awaited was at the last batch, should a controller's answer show that the link has been reading.
+	awaitedIfHeard time.Duration
+	reports        map[plan.ViewerID]plan.Report
+	roster         Roster
+	spares         []plan.LinkID // as of newest
 }
 
 func newControl(now time.Duration) control {
@@ -79,13 +81,16 @@ func (l *Link) Batch(now time.Duration) *proto.Batch {
 		s.BookableKbps = min(l.wire.Bookable(l.settings.BookPercent), l.recordedKbps)
 	}
 	clear(c.reports)
+	if now < c.batchedAt+starvedAfter { // after a longer silence the leader may rightly be waiting for the link
+		c.awaitedIfHeard += now - max(c.batchedAt, c.arrived)
+	}
 	c.batchedAt = now
 	return b
 }
 
 // awaited is how long the link has been ready for a plan that has not come. What a tick is late by does not count, since a plan may then
-// lie unread, and a standby would replace a leader that has done nothing wrong. So a link that is overloaded takes longer to tell of a
-// leader that it has lost, but does tell.
+// lie unread, and a standby would replace a leader that has done nothing wrong. But a link that has read a controller's answer to a
+// batch would have read any plan that came before that batch, so the time until then counts in full.
 func (l *Link) awaited(now time.Duration) time.Duration {
 	return l.control.awaited + min(now-max(l.tickedAt, l.control.arrived), thriftyTick)
 }
@@ -99,10 +104,12 @@ func (l *Link) Control(now time.Duration, message proto.Message) error {
 			c.newest, c.signature = plan.ID{Epoch: m.Epoch}, m.Signature
 			l.ledger.Fence(m.Epoch)
 		}
+	case *proto.Heard:
+		c.awaited = max(c.awaited, c.awaitedIfHeard)
 	case *proto.Table:
 		if c.newest.Epoch > 0 && c.newest.Before(m.ID) {
 			c.newest, c.signature, c.born, c.arrived, l.draining = m.ID, m.Signature, min(m.Born, now), now, m.Drain
-			c.awaited, c.spares, l.supply.setAside = 0, m.Spares, m.SetAside
+			c.awaited, c.awaitedIfHeard, c.spares, l.supply.setAside = 0, 0, m.Spares, m.SetAside
 		}
 		l.turn(now)
 		if err := l.ledger.Accept(now, m.Born, plan.Plan{ID: m.ID, Grants: m.Grants}); err != nil {

@@ -37,13 +37,16 @@ func (l *Link) servesAllRungs(now time.Duration) bool { return l.isSound(now) &&
 // isSound is what phones are told, and they shun a link that is not. One that is only catching up is better than one that is still cut off, so it
 // lowers them by its ceiling alone.
 func (l *Link) isSound(now time.Duration) bool {
-	return l.ledger.Fresh(now) && !l.wire.LowestOnly() && !l.supply.lowestOnly.on
+	return l.ledger.Fresh(now) && !l.wire.LowestOnly() && !l.supply.lowestOnly.On()
 }
 
 // quiet tells whether the path must be written to before the next review. A thrifty link takes all the time that a phone waits,
 // and leaves none for a lost packet.
 func (p *Path) quiet(now time.Duration) bool {
 	l, most := p.link, proto.MostQuiet
+	if p.patient() {
+		return p.wishes.feed != "" && now >= p.restsUntil()
+	}
 	if l.wire.Thrifty() {
 		most = proto.SilentAfter - l.wire.Lateness()
 	}
@@ -67,3 +70,7 @@ func (p *Path) restsUntil() time.Duration {
 	beat := time.Duration(p.viewer.id%1000) * proto.RestingQuiet * 618 / 1000
 	return p.told.wroteAt + proto.RestingQuiet - (p.told.wroteAt+beat)%proto.RestingQuiet
 }
+
+// patient tells whether the path is written to only as often as one that rests, unless there is video for it. A link that crawls cannot keep its
+// paths from seeming down, and to try would leave it no time for batches and plans. A phone that has heard of the overload stays connected meanwhile.
+func (p *Path) patient() bool { return p.link.wire.Crawling() && p.told.overloaded }

@@ -218,7 +218,7 @@ func (l *Link) Grown(now time.Duration, ref media.Ref) {
 	paths := l.awaiting[ref]
 	delete(l.awaiting, ref)
 	for _, p := range paths {
-		p.awaits = media.Ref{}
+		p.awaits, p.wishes.lackingSince = media.Ref{}, 0
 		p.requeue(now)
 	}
 }
@@ -245,7 +245,7 @@ func (l *Link) State(now time.Duration) State {
 	accepted, _ := l.ledger.Accepted()
 	return State{
 		Paths: len(l.paths), Slack: l.slack, Ceiling: l.ceiling, Overloaded: l.wire.Overloaded(), Accepted: accepted, Fresh: l.ledger.Fresh(now),
-		DeclaredKbps: l.ledger.Declared(), GrantedKbps: l.ledger.Granted(now), Behind: l.lastBehind, ShortOfSupply: l.supply.lowestOnly.on,
+		DeclaredKbps: l.ledger.Declared(), GrantedKbps: l.ledger.Granted(now), Behind: l.lastBehind, ShortOfSupply: l.supply.lowestOnly.On(),
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 // crawl runs the link with every tick lasting 100 ms.
@@ -276,12 +275,8 @@ func TestBugALinkThatIsUsuallyBusyRecoversFromAnOverload(t *testing.T) {
 	recoversToBusy(t, 600*ms, 45, 12*time.Second)
 }
 
-// Beyond a third of its time, a link's places only creep.
 func TestBugALinkThatIsUsuallyNearlyFullLetsAllInWithinFiveSeconds(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-supply-5") {
-		return
-	}
 	recoversToBusy(t, 600*ms, 45, 5*time.Second)
 }
 
@@ -339,5 +334,116 @@ func TestBugAStockPlayerThatWaitsIsToldSoThoughThePlanIsLate(t *testing.T) {
 	_, err := b.Download(b.now, e.path, link.Download{Ref: media.Ref{Feed: "main", Take: take}, Count: media.Parts})
 	if b.crawl(plan.SegmentTime, func() {}); e.closed || !errors.Is(err, link.ErrWaiting) {
 		t.Errorf("it was answered with %v, and got %d bytes in 2 s", err, e.video)
+	}
+}
+
+// Another controller is to lead before the grants expire, and none has a reason to until the links say that plans are overdue.
+func TestBugACrawlingLinkTellsOfALostLeaderBeforeItsGrantsExpire(t *testing.T) {
+	t.Parallel()
+	b := newBench(t)
+	b.govern(8, 0)
+	b.crawl(2*time.Second, func() {})
+	b.govern(8, 0)
+	b.grants = nil
+	b.Batch(b.now)
+	starved := false
+	b.crawl(plan.GrantLife-plan.Slot/2, func() {
+		if b.now >= b.BatchDue() {
+			starved = b.Batch(b.now).Starved
+		} else { // a standby's answer is read a tick later
+			_ = b.Control(b.now, &proto.Heard{})
+		}
+	})
+	if !starved {
+		t.Errorf("it has had no plan for %v, and does not say so", plan.GrantLife-plan.Slot/2)
+	}
+}
+
+// The machine always wakes the link 10 ms late. That alone is no overload, and the link has all the processor time that it wants.
+func TestBugALinkThatIsAlwaysWokenALittleLateRecoversFromAnOverload(t *testing.T) {
+	t.Parallel()
+	b := newBench(t)
+	asUsual := func(when string) {
+		for end := b.now + 5*time.Second; b.now < end; b.tick() {
+			b.Took(0)
+			b.now += b.NextTick() + 10*ms
+		}
+		if s := b.Batch(b.now).Status; s.LowestOnly || s.BookableKbps < benchKbps*9/10 {
+			t.Errorf("%s it offers %+v", when, s)
+		}
+	}
+	b.govern(8, 0)
+	asUsual("before the overload")
+	b.grants[0] = plan.Grant{Waiting: true}
+	b.crawl(3*time.Second, func() {})
+	b.grants = grantsOf(8, 0)
+	asUsual("5 s after the overload")
+}
+
+// Others keep its core busy, so that it is a little late at the lowest rung, and overloaded by any more.
+func TestALinkWhoseLatenessIsNotItsMachinesTriesAgainEverLessOften(t *testing.T) {
+	t.Parallel()
+	b := newBench(t)
+	b.govern(8, 0)
+	tries := 0
+	for end := b.now + 3*time.Minute; b.now < end; tries++ {
+		b.grants[0] = plan.Grant{Waiting: true}
+		b.crawl(3*time.Second, func() {})
+		b.grants = grantsOf(8, 0)
+		for ; b.now < end && b.Batch(b.now).Status.LowestOnly; b.tick() {
+			b.Took(0)
+			b.now += b.NextTick() + 20*ms
+		}
+	}
+	if tries < 4 || tries > 6 {
+		t.Errorf("in three minutes it tried the higher rungs %d times", tries)
+	}
+}
+
+// After a silence of the links the leader waits before it plans, and a standby must not take that for its fault.
+func TestAnAnswerDoesNotMakeALinkThatWasStoppedBlameTheLeader(t *testing.T) {
+	t.Parallel()
+	b := newBench(t)
+	b.govern(8, 0)
+	b.grants = nil
+	b.now += 2 * time.Second
+	b.Batch(b.now)
+	_ = b.Control(b.now, &proto.Heard{})
+	if b.wait(plan.Slot); b.Batch(b.now).Starved {
+		t.Error("it says that plans are overdue")
+	}
+}
+
+// A round of statuses is then all that a tick does, and lasts so long that the next is due at once. The link's batches would come too late.
+func TestBugALinkWithVeryLongTicksWritesToIdlePathsSeldom(t *testing.T) {
+	t.Parallel()
+	const fans, span, tick = 40, 12 * time.Second, 600 * ms
+	b := newBench(t)
+	b.govern(fans, 0)
+	var ears []*ear
+	for id := range plan.ViewerID(fans) {
+		ears = append(ears, b.open(id))
+		ears[id].subscribe()
+	}
+	writes, start := 0, b.now+4*tick
+	for ; b.now < start+span; b.Took(tick) {
+		b.now += tick
+		b.tick()
+		for _, e := range ears {
+			if e.heardAt == b.now && b.now > start {
+				writes++
+			} else if silence := b.now - e.heardAt; silence >= proto.OverloadedHangUp || silence >= proto.HangUpAfter && !e.status().Overloaded {
+				t.Fatalf("a phone hangs up after %v", silence)
+			}
+		}
+	}
+	if most := fans * int(span/plan.SegmentTime); writes > most {
+		t.Errorf("it made %d writes in %v, and one a segment for each would be %d", writes, span, most)
+	}
+	b.recovers()
+	for _, e := range ears {
+		if b.now > e.heardAt+proto.MostQuiet {
+			t.Fatalf("afterwards a path has been silent for %v", b.now-e.heardAt)
+		}
 	}
 }

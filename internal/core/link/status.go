@@ -13,13 +13,13 @@ import (
 
 // told is what a path's phone has last heard.
 type told struct {
-	wroteAt           time.Duration // anything at all
-	statusAt          time.Duration
-	plan              plan.ID
-	level             int       // the viewer's
-	share             plan.Kbps // of this link
-	resting, uncached bool
-	viewing           int // the last whose feed it has been told
+	wroteAt                       time.Duration // anything at all
+	statusAt                      time.Duration
+	plan                          plan.ID
+	level                         int       // the viewer's
+	share                         plan.Kbps // of this link
+	resting, uncached, overloaded bool
+	viewing                       int // the last whose feed it has been told
 	// statements are the last that it was sent in that viewing.
 	statements [][]byte
 }
@@ -92,7 +92,7 @@ func (p *Path) tell(now time.Duration) {
 		p.told.viewing = ws.viewing
 	}
 	p.told.statusAt, p.told.plan, p.told.level, p.told.share = now, accepted, p.viewer.level, s.Granted.Grant.On(l.ID)
-	p.told.resting, p.told.uncached = s.Resting, ws.uncached
+	p.told.resting, p.told.uncached, p.told.overloaded = s.Resting, ws.uncached, s.Overloaded
 	if s.Resting {
 		ws.list = ws.list[:0]
 		p.requeue(now)

@@ -3,6 +3,8 @@ package link
 import (
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
@@ -18,34 +20,13 @@ const (
 	// When the origins are heard again, every link has to catch up at once. It does so at the lowest rung, for as long as it was deaf
 	// but at most catchUpFor.
 	catchUpFor = 2 * plan.SegmentTime
-	// A link that has given way has little to fetch, and so seems well. It tries again after leastHold, and each time that it
-	// has to give way again within relapseTime, after four times as long.
-	leastHold, mostHold, relapseTime = time.Second, 64 * time.Second, 30 * time.Second
+	// parentTime is how long a link that hears no origin waits for the next part of a higher rung.
+	parentTime = 2 * media.PartTime
 )
-
-// hold stays on for a while after its cause has gone.
-type hold struct {
-	on          bool
-	until, span time.Duration
-}
-
-func (h *hold) review(now time.Duration, cause bool) {
-	switch {
-	case !cause:
-		h.on = now < h.until
-		return
-	case h.on:
-	case h.span > 0 && now < h.until+relapseTime:
-		h.span = min(4*h.span, mostHold)
-	default:
-		h.span = leastHold
-	}
-	h.on, h.until = true, now+h.span
-}
 
 // supply is how far the link has given way.
 type supply struct {
-	lowestOnly, tooSlow hold
+	lowestOnly, tooSlow meter.Hold
 	allRungsAt          time.Duration // when it last served them
 	heardAt, caughtUpAt time.Duration
 	deaf, catchingUp    bool
@@ -60,25 +41,30 @@ func (s *supply) review(now time.Duration, store Store) {
 		s.heardAt = now
 	}
 	s.deaf, s.catchingUp = deaf, !deaf && now < s.caughtUpAt
-	s.lowestOnly.review(now, slow)
-	if !s.lowestOnly.on {
+	s.lowestOnly.Review(now, slow)
+	if !s.lowestOnly.On() {
 		s.allRungsAt = now
 	}
-	s.tooSlow.review(now, slow && now > s.allRungsAt+lowestFor)
+	s.tooSlow.Review(now, slow && now > s.allRungsAt+lowestFor)
 }
 
 // unsupplied does not outlast deafness, since a link hears the origins however little it has to fetch.
-func (s *supply) unsupplied() bool { return s.deaf || s.tooSlow.on }
+func (s *supply) unsupplied() bool { return s.deaf || s.tooSlow.On() }
 
 // lowestOnly tells whether the link lacks the processor time or the supply for more than the lowest rung.
 func (l *Link) lowestOnly() bool {
-	return l.wire.LowestOnly() || l.supply.lowestOnly.on || l.supply.catchingUp
+	return l.wire.LowestOnly() || l.supply.lowestOnly.On() || l.supply.catchingUp
 }
 
-// plans is what a path's phone is told of whether it may begin segments above the lowest rung. A link that hears no origin goes on serving
-// any rung that it holds. A phone that has wished for one that it lacks is better off at the lowest: that may be held, and is what all
-// can be sent at once when the origins are back.
+// reviewCache finds whether the phone is better off at the lowest rung. A link that hears no origin goes on serving any rung that it holds, or
+// that its parent brings. Failing that, the lowest may be held, and is what all can be sent at once when the origins are back.
+func (p *Path) reviewCache(now time.Duration) {
+	ws := &p.wishes
+	ws.uncached = p.link.supply.deaf && (ws.uncached || ws.lackingSince != 0 && now >= ws.lackingSince+parentTime)
+}
+
+// plans is what a path's phone is told of whether it may begin segments above the lowest rung.
 func (p *Path) plans(now time.Duration) bool {
-	p.wishes.uncached = p.wishes.uncached && p.link.supply.deaf
+	p.reviewCache(now)
 	return p.link.isSound(now) && !p.wishes.uncached
 }

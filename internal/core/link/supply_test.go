@@ -83,3 +83,20 @@ func TestBugALinkIsSuppliedOnceItHearsAnOriginHoweverOftenItWasDeaf(t *testing.T
 		}
 	}
 }
+
+// deafStore hears no origin, and gets all its video none the less, as from a parent.
+type deafStore struct{ link.Store }
+
+func (deafStore) Trouble() (deaf, slow bool) { return true, false }
+
+func TestBugALinkThatHearsNoOriginOffersTheRungsThatItsParentBrings(t *testing.T) {
+	t.Parallel()
+	b := newBench(t)
+	b.govern(1, 2)
+	b.Store = deafStore{b.Store}
+	b.wait(time.Second)
+	e := b.open(0).ask(0, 2, 2*time.Second)
+	if b.wait(2 * time.Second); e.video != bytesOf(2) || !e.status().Planned {
+		t.Errorf("it sent %d bytes of %d in time, and says %+v", e.video, bytesOf(2), e.status())
+	}
+}

@@ -29,8 +29,10 @@ type wishes struct {
 	// tapped is what the link took this viewing's tap for, so that a tap that is sent again means the same.
 	tapped proto.Feed
 
-	// uncached says that this viewing has wished for a rung that a link with no origin does not hold.
-	uncached bool
+	// uncached says that this viewing has wished for a rung that a link with no origin can neither find nor get from its parent.
+	// lackingSince, unless it is 0, is since when a higher rung has been wished for and no part has come.
+	uncached     bool
+	lackingSince time.Duration
 
 	numbered int    // the pieces sent
 	unseen   []sent // the last of them, in order, as far as the phone may not have had them
@@ -59,7 +61,7 @@ const mostUnseen = 2 * proto.MaxWishes * media.Parts
 // replace takes in a subscription. toLink turns its times into the link's.
 func (ws *wishes) replace(now time.Duration, m *proto.Subscription, toLink time.Duration) {
 	if m.Viewing != ws.viewing || m.Feed != ws.feed {
-		ws.tappedAt, ws.uncached = now, false
+		ws.tappedAt, ws.uncached, ws.lackingSince = now, false, 0
 		ws.viewing, ws.feed, ws.tapped, ws.unseen = m.Viewing, m.Feed, proto.Feed{}, nil
 	}
 	ws.unseen = ws.unseen[len(ws.unseen)-min(max(ws.numbered-m.Seen, 0), len(ws.unseen)):]

@@ -71,9 +71,6 @@ func (u *uplink) waitForBatch(ctx context.Context) bool {
 }
 
 func (u *uplink) receive(m proto.Message) {
-	if _, ok := m.(*proto.Heard); ok {
-		return
-	}
 	if table, ok := m.(*proto.Table); ok && !u.saved.admit(table) {
 		slog.Warn("refused a plan", "error", "the link had a newer one before it restarted")
 		return

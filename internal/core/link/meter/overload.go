@@ -16,17 +16,21 @@ const (
 	// How late the pump runs is a mean over a slot. One tick counts for a tenth of that at most, and for no later than
 	// mostLate, so a single stop of any length is no overload. One that follows it at once counts for half.
 	mostLate = plan.Slot / 4
-	// A link is overloaded from when it is usually late by twice what a socket's unsent bytes last, until that is down to a
-	// quarter. On a busy machine that keeps up, a link is late by up to 7 ms.
+	// A link is overloaded from when it is usually late by twice what a socket's unsent bytes last. It is surely relieved once that is
+	// down to a quarter: on a busy machine that keeps up, a link is late by up to 7 ms. Between the two the lateness may be the machine's
+	// own, which no shedding will end, so the link finds out by trying (Hold).
 	overloadedAbove, relievedBelow = 2 * unsentTime, unsentTime / 2
 	// mostTickTime bounds a tick. Each long one would otherwise leave more for the next to write, and nothing else in the process runs
 	// meanwhile. It is over overloadedAbove, so that the bound hides no overload.
 	mostTickTime = 3 * unsentTime
+	// A link with ticks of crawlingTick cannot write to every path as often as phones expect: a single round of statuses takes all its time.
+	crawlingTick = plan.Slot / 2
 	// patientSlots is how long a link fails at the lowest rung before it has anybody wait. The segments that had begun at higher
 	// rungs take half of that to end.
 	patientSlots = 8
-	// settleSlots is how long fewer places take to show: a plan, the segment for which fans keep theirs, and the others' refilling.
-	settleSlots = 8
+	// settleTime is how long fewer places take to show: a plan, the segment for which fans keep theirs, and the others' refilling.
+	// A link that is sending well over its places gets up to twice that.
+	settleTime = 8 * plan.Slot
 )
 
 // processor tells from how late the pump runs whether the link is short of processor time. A processor that is nearly
@@ -36,12 +40,14 @@ type processor struct {
 	late, took                      time.Duration
 	heldUp                          bool // the last tick was mostLate
 	overloaded, thrifty, lowestOnly bool
+	crawlsFor                       time.Duration // more, if that is positive
+	wary                            Hold          // it has lately been over overloadedAbove
 	// The most that a plan may grant is allowance, or places while the link serves only the lowest rung.
 	allowance, places plan.Kbps
 
 	backlog        time.Duration // for how long every tick has left something unwritten
 	failing        int           // the slots in which it has not kept up with the lowest rung, since it last ran on time
-	settling       int           // the slots until the last cut in places has shown
+	settling       time.Duration // until the last cut in places has shown
 	sent           plan.Kbps     // a moving average
 	slot, lastSlot usage
 }
@@ -54,10 +60,18 @@ type usage struct {
 	behind     bool // viewers ran dry
 }
 
-func (u usage) onTime() bool { return u.late < time.Duration(u.ticks)*relievedBelow }
+// tolerated is the lateness at which the link now counts as on time.
+func (p *processor) tolerated() time.Duration {
+	if p.wary.On() {
+		return relievedBelow
+	}
+	return overloadedAbove
+}
+
+func (p *processor) onTime(u usage) bool { return u.late < time.Duration(u.ticks)*p.tolerated() }
 
 // woke takes in a run of the pump: the time since the last, and how long after its time it is.
-func (p *processor) woke(passed, late time.Duration) {
+func (p *processor) woke(now, passed, late time.Duration) {
 	late = min(max(0, late), mostLate)
 	p.slot.ticks, p.slot.late = p.slot.ticks+1, p.slot.late+late
 	weight := plan.Slot / 10
@@ -65,7 +79,11 @@ func (p *processor) woke(passed, late time.Duration) {
 		weight = plan.Slot / 2
 	}
 	p.late, p.heldUp = p.late+(late-p.late)*min(passed, weight)/plan.Slot, late == mostLate
-	p.overloaded = p.late > overloadedAbove || p.overloaded && p.late > relievedBelow
+	if p.crawlsFor -= passed; p.overloaded && p.took > crawlingTick {
+		p.crawlsFor = plan.SegmentTime
+	}
+	p.wary.Review(now, p.late > overloadedAbove)
+	p.overloaded = p.late > overloadedAbove || p.overloaded && p.late > p.tolerated()
 	p.thrifty, p.backlog = p.thrifty || p.overloaded, p.backlog+passed
 }
 
@@ -86,6 +104,9 @@ func (p *processor) Overloaded() bool { return p.overloaded }
 
 // HeldUp tells whether this tick is very late, which is the first sign of a sudden overload, and of a single stop.
 func (p *processor) HeldUp() bool { return p.heldUp }
+
+// Crawling tells whether an overloaded link has lately had a crawlingTick.
+func (p *processor) Crawling() bool { return p.crawlsFor > 0 && p.late > overloadedAbove }
 
 // Thrifty is true from the start of an overload until the link offers all its wire again.
 func (p *processor) Thrifty() bool { return p.thrifty }
@@ -116,16 +137,18 @@ func (p *processor) tickTime(passed time.Duration) time.Duration {
 	return max(mostTickTime, passed-p.took)
 }
 
-// judge counts a slot in which the link has failed at the lowest rung. One with ticks of half a slot counts for half of its patience:
-// the statuses of a single round then take all its time, and no end of a segment will change that.
+// judge counts a slot in which the link has failed at the lowest rung. One of crawling ticks counts for half of its patience, since
+// no end of a segment will change that.
 func (p *processor) judge(slot usage) {
 	switch {
+	case p.settling > 0 && p.sent*3/4 > p.places: // it is refilling buffers, or else pictures are heavy
+		p.settling -= plan.Slot / 2
 	case p.settling > 0:
-		p.settling--
+		p.settling -= plan.Slot
 	case slot.ticks == 0: // it is part of a long one
-	case !p.lowestOnly || p.late < overloadedAbove || slot.onTime():
+	case !p.lowestOnly || p.late < overloadedAbove || p.onTime(slot):
 		p.failing = max(0, p.failing-1)
-	case slot.busy > time.Duration(slot.ticks)*plan.Slot/2:
+	case slot.busy > time.Duration(slot.ticks)*crawlingTick:
 		p.failing += patientSlots / 2
 	case slot.behind:
 		p.failing++
@@ -137,7 +160,8 @@ func (p *processor) judge(slot usage) {
 //
 // Places are cut to well under what the link sends, since phones with empty buffers cost more than those that have refilled them.
 // Lateness cannot say how many to offer again, since it shows only when there are too many already, and those who play then stall. The time
-// that ticks take can: the link offers what would keep it busy for a third of its time, and beyond that only creeps.
+// that ticks take can: the link offers at once what would keep it busy for a third of its time, goes on to a half in small steps,
+// and beyond that only creeps.
 func (p *processor) adjust(granted, sent, floor, most plan.Kbps, turnsAway bool) {
 	slot, last := p.slot, p.lastSlot
 	slot.sent, p.sent = sent, p.sent+(sent-p.sent)/3
@@ -146,22 +170,28 @@ func (p *processor) adjust(granted, sent, floor, most plan.Kbps, turnsAway bool)
 	busy := max(time.Millisecond, (slot.busy+last.busy)/2)
 	// A full house takes about twice what the lowest rung does, so a link that can serve one may be busy for up to half of its time.
 	// That takes a plan: without one, it would let in all who wait.
-	spare, copes := slot.onTime() && busy < plan.Slot/4, granted > 0 && slot.onTime() && last.onTime() && busy < plan.Slot/2
+	spare, copes := p.onTime(slot) && busy < plan.Slot/4, granted > 0 && p.onTime(slot) && p.onTime(last) && busy < plan.Slot/2
 	switch {
 	case p.failing >= patientSlots:
-		p.places, p.failing, p.settling = min(p.places, p.sent)*3/4, patientSlots-2, settleSlots
+		p.places, p.failing, p.settling = min(p.places, max(p.sent, sent))*3/4, patientSlots-2, settleTime
 	case p.places < most && !turnsAway && (spare || copes && granted < p.places*7/8):
 		p.places = most
-	case p.places < most && slot.onTime() && last.onTime() && busy < plan.Slot*3/4:
+		if copes {
+			p.allowance, p.lowestOnly = max(granted, floor)*3/2, false
+		}
+	case p.places < most && p.onTime(slot) && p.onTime(last) && busy < plan.Slot*3/4:
 		fits := plan.RateOf(((slot.sent + last.sent) / 2).Bytes(plan.Slot/3), busy)
 		if busy < plan.Slot/8 { // it may be sending too little to go by
 			fits = max(fits, most/8, p.places*3/2)
 		}
+		if copes {
+			fits = max(fits, p.places+p.places/8)
+		}
 		p.places = max(p.places+p.places/32, fits)
 	case p.places < most:
-	case spare || copes || !p.lowestOnly && slot.onTime() && (busy < plan.Slot/2 || p.late < relievedBelow/4):
+	case spare || copes || !p.lowestOnly && p.onTime(slot) && (busy < plan.Slot/2 || p.late < relievedBelow/4):
 		p.allowance, p.lowestOnly = max(p.allowance, floor)*3/2, false
-	case p.thrifty && p.late > relievedBelow:
+	case p.thrifty && p.late > p.tolerated():
 		p.allowance = min(p.allowance, granted) * 3 / 4
 	}
 	p.allowance, p.places = min(max(p.allowance, floor), most), min(max(p.places, most/50), most)

@@ -121,7 +121,7 @@ func (w *Wire) Begin(now, due time.Duration) {
 	if now <= w.wholeAt+measureTime {
 		w.trickle = 0
 	}
-	w.woke(now-w.tickedAt, now-due)
+	w.woke(now, now-w.tickedAt, now-due)
 	if w.thrifty && !wasThrifty { // late polls have made it seem crowded and slow
 		w.carried, w.announced = w.pace, w.pace
 	}
