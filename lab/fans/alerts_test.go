@@ -105,6 +105,17 @@ func (s *scrapes) judge() {
 	s.h.verdict()
 }
 
+// slowDisks has strace hold up every sync of some nodes, and returns what mends that.
+func (h *fansHall) slowDisks(delay time.Duration, names []string) (mend func()) {
+	var tracers []string
+	for _, name := range names {
+		tracers = append(tracers, "strace-"+name)
+		h.launch("strace-"+name, "strace", "-f", "-o", os.DevNull, "-e", "trace=fsync,fdatasync",
+			"-e", fmt.Sprint("inject=fsync,fdatasync:delay_enter=", delay.Microseconds()), "-p", strconv.Itoa(h.Pid(name)))
+	}
+	return func() { h.kill(tracers...) }
+}
+
 // Each alert's fault is applied to real nodes, and the alert must fire from what they serve. None may in the calm before.
 func TestNightAlerts(t *testing.T) {
 	nightly(t)
@@ -152,17 +163,8 @@ func TestNightAlerts(t *testing.T) {
 			rig.Must(t, n.console().Drain(n.ctx, "L3", true))
 			n.wait(42)
 		})
-		n.until(125) // a change of leader would restart the minute that KestrelLinkDegraded waits
-		during("SlotsSlow", func() {
-			for end := n.now() + 100; n.now() < end; n.wait(0.15) { // a slot falls due in the first stop, and the second strikes it
-				for range 2 {
-					n.signal(syscall.SIGSTOP, n.names('c')...)
-					n.wait(0.27)
-					n.signal(syscall.SIGCONT, n.names('c')...)
-					n.wait(0.001)
-				}
-			}
-		})
+		n.until(125)                                                                                         // a change of leader would restart the minute that KestrelLinkDegraded waits
+		during("SlotsSlow", func() { defer n.slowDisks(120*time.Millisecond, n.names('c'))(); n.wait(100) }) // a commit waits for two or three syncs
 	})
 	during("LeaderFlapping", func() {
 		for range 8 {
