@@ -79,6 +79,28 @@ type Media struct {
 	// Filled has, for each segment, how many of its parts have video. Begun is that for the next, which is being filmed.
 	Filled []int
 	Begun  int
+	whole  bool
+}
+
+// Whole lists each segment of a low-latency playlist as one part, whose address is the segment's. With no parts at all, hls.js would pass
+// over a segment of which it has had some parts from another playlist, and stand until it had the next.
+func (m Media) Whole() Media {
+	m.whole, m.Begun, m.HoldBack = true, 0, max(m.HoldBack, 2*plan.SegmentTime) // the standard asks for two parts at least
+	return m
+}
+
+func (m Media) partTime() time.Duration {
+	if m.whole {
+		return plan.SegmentTime
+	}
+	return media.PartTime
+}
+
+func (m Media) partURI(number, index int) string {
+	if m.whole {
+		return fmt.Sprintf("%s%d%s", m.Folder, number, m.Suffix)
+	}
+	return fmt.Sprintf("%s%d.%d%s", m.Folder, number, index, m.Suffix)
 }
 
 // End is the position after the playlist's last part, by media sequence number.
@@ -92,7 +114,7 @@ func (m Media) String() string {
 	fmt.Fprintf(&b, "#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-TARGETDURATION:%.0f\n#EXT-X-MEDIA-SEQUENCE:%d\n", plan.SegmentTime.Seconds(), m.First+m.Shift)
 	if m.HoldBack > 0 {
 		fmt.Fprintf(&b, "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK=%.3f\n#EXT-X-PART-INF:PART-TARGET=%v\n",
-			m.HoldBack.Seconds(), media.PartTime.Seconds())
+			m.HoldBack.Seconds(), m.partTime().Seconds())
 	}
 	if m.FromStart {
 		b.WriteString("#EXT-X-START:TIME-OFFSET=0\n")
@@ -107,13 +129,13 @@ func (m Media) String() string {
 	}
 	for i := range m.Count {
 		if m.HoldBack > 0 && i >= m.Count-partsListed {
-			m.listParts(&b, m.First+i, media.Parts, m.Filled[i])
+			m.listParts(&b, m.First+i, int(plan.SegmentTime/m.partTime()), m.Filled[i])
 		}
 		fmt.Fprintf(&b, "#EXTINF:%.3f,\n%s%d%s\n", plan.SegmentTime.Seconds(), m.Folder, m.First+i, m.Suffix)
 	}
 	if next := m.First + m.Count; m.HoldBack > 0 {
 		m.listParts(&b, next, m.Begun, m.Begun)
-		fmt.Fprintf(&b, "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"%s%d.%d%s\"\n", m.Folder, next, m.Begun, m.Suffix)
+		fmt.Fprintf(&b, "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"%s\"\n", m.partURI(next, m.Begun))
 	}
 	if m.Ended {
 		b.WriteString("#EXT-X-ENDLIST\n")
@@ -123,7 +145,7 @@ func (m Media) String() string {
 
 func (m Media) listParts(b *strings.Builder, number, count, filled int) {
 	for i := range count {
-		fmt.Fprintf(b, "#EXT-X-PART:DURATION=%v,URI=\"%s%d.%d%s\"", media.PartTime.Seconds(), m.Folder, number, i, m.Suffix)
+		fmt.Fprintf(b, "#EXT-X-PART:DURATION=%v,URI=\"%s\"", m.partTime().Seconds(), m.partURI(number, i))
 		if i >= filled {
 			b.WriteString(",GAP=YES")
 		} else if i == 0 {

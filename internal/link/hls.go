@@ -52,6 +52,11 @@ func (l *link) Standing(id plan.ViewerID) core.Standing {
 	return ask(l, func(now time.Duration) core.Standing { return l.core.Standing(now, id) })
 }
 
+// HandOver implements hlsserver.Link.
+func (l *link) HandOver(id plan.ViewerID, h core.Handover) core.Player {
+	return ask(l, func(now time.Duration) core.Player { return l.core.HandOver(now, id, h) })
+}
+
 // Serve implements hlsserver.Link.
 func (l *link) Serve(w http.ResponseWriter, r *http.Request, id plan.ViewerID, ticket string, d core.Download) (err error) {
 	s := socketOf(r)

@@ -140,14 +140,17 @@ func TestBugAStockPlayerIsNotSentTheRestOfAnothersContent(t *testing.T) {
 	linksOnAir(h, media.ID{Feed: "main", Take: 1}, ticket)
 	steering := linksFollow(h, 0, ticket, "main/ladder.m3u8", `SERVER-URI="(.*?)"`)[0]
 	steered := linksFollow(h, 0, ticket, steering, `"0":"(.*?)"`)[0]
-	left, right := linksParts(h, 0, ticket, steered), linksParts(h, 1, ticket, steered) // a player has one address on every link
+	left := linksParts(h, 0, ticket, steered) // a player has one address on every link
 	other := linksParts(h, 1, ticket, linksFollow(h, 1, ticket, "main/ladder.m3u8", linksVariant)[0])
 	h.await(0, ticket, left[0])
 	h.await(1, ticket, other[0])
-	if status, _, err := h.get(1, ticket, right[1]); status != http.StatusNotFound {
-		t.Errorf("the first player has changed links, and its part 1 is answered with %d (%v)", status, err)
+	for _, index := range []int{1, 0} { // with part 0 from there, it could come back for the rest
+		if status, _, err := h.get(1, ticket, left[index]); status != http.StatusNotFound {
+			t.Errorf("the first player has changed links, and its part %d is answered with %d (%v)", index, status, err)
+		}
 	}
 	h.await(1, ticket, other[1])
+	h.await(1, ticket, linksFollow(h, 1, ticket, steered, linksVariant)[0])
 }
 
 // Promise 2: pieces are never mixed across rungs. A part that does not follow from the key frame that the player holds decodes

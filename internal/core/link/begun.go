@@ -29,12 +29,12 @@ const (
 type begunSegment struct {
 	ref    media.Ref
 	led    bool
-	player uint32
+	player Player
 	// shared says that more than one download has counted on its rung.
 	shared bool
 	// ambiguous says that players with no name have begun it at two rungs or of two contents, or may have.
 	ambiguous bool
-	// elsewhere says that the player was sent to a neighbour for it, and so has none of it from this link.
+	// elsewhere says that the player was sent to a neighbour for it, and so gets no more of it from this link.
 	elsewhere bool
 	// sent is what went in answer to requests for single parts.
 	sent sentParts

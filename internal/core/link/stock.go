@@ -40,9 +40,8 @@ type Download struct {
 	First, Count int
 	Said         Hints
 	// Led leaves Ref.Rung to the link.
-	Led bool
-	// Player tells apart the players of one ticket, such as two tabs. Zero may be any number of them.
-	Player uint32
+	Led    bool
+	Player Player
 	// Movable says that the player can be sent to a neighbour for it.
 	Movable bool
 }
@@ -86,10 +85,11 @@ func (l *Link) Standing(now time.Duration, id plan.ViewerID) Standing {
 // player is what the link has gathered of a viewer's stock players, which it reports for as one. It is zero for a phone.
 type player struct {
 	goneAt    time.Duration // when the link stops reporting for it
-	keptUntil time.Duration // until when the link must remember begun
+	keptUntil time.Duration // until when the link must remember begun and away
 	runsDry   time.Duration // when its buffer will be empty
 	maxRung   plan.Rung
 	begun     begunSegments
+	away      handovers
 	admitted  bool
 	starved   bool // since the last report
 }
@@ -125,6 +125,9 @@ func (l *Link) Download(now time.Duration, p *Path, d Download) (plan.Rung, erro
 	player, standing := &p.viewer.player, l.Standing(now, p.viewer.id)
 	begun := player.begun.find(d)
 	whole := d.Count == media.Parts // it is joined to nothing, so any link may send it, whatever the player has had
+	if !whole && d.Player.Visits(l.ID) {
+		return 0, ErrNoSegment
+	}
 	elsewhere := !whole && begun != nil && begun.elsewhere
 	if d.Movable && (elsewhere || standing.Draining && (whole || begun == nil)) {
 		if !whole {
@@ -155,6 +158,9 @@ func (l *Link) Download(now time.Duration, p *Path, d Download) (plan.Rung, erro
 		return 0, ErrNoSegment
 	}
 	p.download = player.begun.note(d, l.mayHaveForgotten(now, d))
+	if d.First == 0 {
+		player.away.take(d.Player)
+	}
 	if d.unnamed() {
 		player.keptUntil = now + unnamedKeptFor
 	}

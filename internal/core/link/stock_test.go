@@ -11,7 +11,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 // oneCamera is a store with one live take, whose camera began at time zero. It has ten segments, of 1 kB a part.
@@ -369,22 +368,6 @@ func TestBugAStockPlayerIsNeverSentPartsOfTwoContents(t *testing.T) {
 		if other.Store = b.Store; other.ask(d, 3) {
 			t.Errorf("%+v is sent the rest by another link, which cannot know what the player has", d)
 		}
-	}
-}
-
-// A player begins a segment on one link, begins it again on another that has another content, and returns to the first for the rest.
-func TestBugAStockPlayerThatComesBackIsNotSentTheRestOfAnotherContent(t *testing.T) {
-	if knownbug.Fails(t, "D9") {
-		return
-	}
-	d, no, yes := Download{Ref: media.Ref{Feed: "main", Take: 1}, Player: 1}, false, true
-	left, right := newStockBench(t), newStockBench(t)
-	left.Store, right.Store = twoContents{second: &no}, twoContents{second: &yes}
-	if !left.ask(d, 0) {
-		t.Skip("the player could not begin") // which the mark does not take for the bug
-	}
-	if right.ask(d, 0) && left.ask(d, 1) {
-		t.Error("it is sent part 1 of another content than its last part 0")
 	}
 }
 

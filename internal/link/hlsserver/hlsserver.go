@@ -19,6 +19,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -40,8 +41,8 @@ const longestHold = 3 * plan.SegmentTime
 const granted = "granted"
 
 // folderOf is where one player has a variant. Two players may share a ticket, and each must get the rest of a segment at the rung and of the
-// content with which that one began it. So a top playlist gives each a name, which all its later addresses then have, on every link.
-func folderOf(variant string, player uint32) string {
+// content with which that one began it. So a top playlist gives each a name, which all its later addresses then have, until a redirect gives it another.
+func folderOf(variant string, player link.Player) string {
 	if player == 0 {
 		return variant
 	}
@@ -49,16 +50,16 @@ func folderOf(variant string, player uint32) string {
 }
 
 // parseFolder is the reverse of folderOf.
-func parseFolder(folder string) (variant string, player uint32) {
+func parseFolder(folder string) (variant string, player link.Player) {
 	variant, name, _ := strings.Cut(folder, "_")
-	number, _ := strconv.ParseUint(name, 16, 32)
-	if folder != folderOf(variant, uint32(number)) {
+	number, _ := strconv.ParseUint(name, 16, 48)
+	if folder != folderOf(variant, link.Player(number)) {
 		return folder, 0
 	}
-	return variant, uint32(number)
+	return variant, link.Player(number)
 }
 
-func newPlayer() uint32 { return max(1, rand.Uint32()) }
+func newPlayer(of plan.LinkID) link.Player { return link.NewPlayer(of, rand.Uint32()) }
 
 // Link is the link that serves the players.
 type Link interface {
@@ -66,6 +67,7 @@ type Link interface {
 	// Admit checks the ticket that a request has shown.
 	Admit(r *http.Request, ticket string) (plan.ViewerID, error)
 	Standing(plan.ViewerID) link.Standing
+	HandOver(plan.ViewerID, link.Handover) link.Player
 	LiveDelay() time.Duration
 	// Serve sends video as the response, in its turn. After one of package link's refusals it has written nothing.
 	Serve(w http.ResponseWriter, r *http.Request, viewer plan.ViewerID, ticket string, d link.Download) error
@@ -96,7 +98,7 @@ type call struct {
 	feed   media.Description
 	rung   plan.Rung // 0 if the address has none, or leaves it to the link
 	led    bool
-	player uint32 // 0 if the address has no name
+	player link.Player // 0 if the address has no name
 }
 
 // New returns a server, which must then hear of all that is Published.
@@ -170,7 +172,7 @@ func switchable(feed media.Description) bool {
 }
 
 // variants has one for each rung.
-func (s *Server) variants(feed media.Description, player uint32) (all []hls.Variant) {
+func (s *Server) variants(feed media.Description, player link.Player) (all []hls.Variant) {
 	for rung, r := range feed.Renditions {
 		name := strconv.Itoa(rung)
 		all = append(all, hls.Variant{ID: name, Folder: folderOf(name, player), Kbps: s.ladder[rung], Codecs: r.Codecs, Width: r.Width, Height: r.Height})
@@ -179,7 +181,7 @@ func (s *Server) variants(feed media.Description, player uint32) (all []hls.Vari
 }
 
 func (s *Server) serveIndex(w http.ResponseWriter, c call) {
-	player := newPlayer()
+	player := newPlayer(s.id)
 	variants := s.variants(c.feed, player)
 	if switchable(c.feed) {
 		top := variants[s.ladder.Top()] // a variant is described by the most that it may need
@@ -191,7 +193,7 @@ func (s *Server) serveIndex(w http.ResponseWriter, c call) {
 
 func (s *Server) serveLadder(w http.ResponseWriter, c call) {
 	s.advise(w, c.viewer)
-	s.serveVariants(w, s.variants(c.feed, newPlayer()))
+	s.serveVariants(w, s.variants(c.feed, newPlayer(s.id)))
 }
 
 func (s *Server) serveVariants(w http.ResponseWriter, variants []hls.Variant) {
@@ -199,7 +201,8 @@ func (s *Server) serveVariants(w http.ResponseWriter, variants []hls.Variant) {
 	fmt.Fprint(w, hls.Multivariant{Variants: variants, Pathway: pathway(s.id), SteeringURI: "steering.json?folder=" + variants[0].Folder})
 }
 
-// serveSteering offers the link's neighbours as spares, and puts them first while it can do little for the player.
+// serveSteering offers the link's neighbours as spares, and puts them first while it can do little for the player. The player may then come
+// and go unseen, so it keeps its name, under which they send it only whole segments.
 func (s *Server) serveSteering(w http.ResponseWriter, c call) {
 	steering := hls.Steering{Version: 1, TTL: 1}
 	_, player := parseFolder(c.URL.Query().Get("folder"))
@@ -231,21 +234,32 @@ func (s *Server) serveSteering(w http.ResponseWriter, c call) {
 // sentOn is in the query of a redirected request, so that draining links do not pass it round the hall.
 const sentOn = "sent-on"
 
-// spare is the address of the link to which a request may be sent on, or empty.
-func (s *Server) spare(c call, standing link.Standing) string {
+// spare is the link to which a request may be sent on, or nil.
+func (s *Server) spare(c call, standing link.Standing) *discovery.Link {
 	if c.player == 0 || c.URL.Query().Has(sentOn) {
-		return ""
+		return nil
 	}
 	for _, neighbour := range s.link.Venue().Nearby() {
 		if slices.Contains(standing.Spares, neighbour.ID) {
-			return neighbour.URL
+			return &neighbour
 		}
 	}
-	return ""
+	return nil
 }
 
-func sendOn(w http.ResponseWriter, c call, spare string) {
-	redirect(w, c, spare+c.URL.EscapedPath(), url.Values{sentOn: {"1"}})
+// sendOn redirects a request to a neighbour, where the player has the given name.
+func sendOn(w http.ResponseWriter, c call, spare *discovery.Link, name link.Player) {
+	variant, _ := parseFolder(c.PathValue("rung"))
+	folder, file := path.Split(c.URL.EscapedPath())
+	redirect(w, c, spare.URL+path.Join(folder, "..", folderOf(variant, name), file), url.Values{sentOn: {"1"}})
+}
+
+// handOver passes on this link's right to send a player parts, if it has that, and returns the player's name at the neighbour.
+func (s *Server) handOver(c call, spare *discovery.Link, playlist bool) link.Player {
+	if c.player.Visits(s.id) {
+		return c.player
+	}
+	return s.link.HandOver(c.viewer, link.Handover{From: c.player, To: newPlayer(spare.ID), Playlist: playlist})
 }
 
 // redirect keeps only CMCD of the request's query. A player may go on using the address, so it must not say which playlist to wait for.
@@ -266,8 +280,8 @@ func (s *Server) movePlaylist(w http.ResponseWriter, c call) bool {
 	switch spare := s.spare(c, standing); {
 	case !standing.Draining && query.Has(sentOn):
 		redirect(w, c, "index.m3u8", url.Values{})
-	case standing.Draining && !standing.Downloading && spare != "" && query.Has("_HLS_msn") && s.media(c).Shift == 0:
-		sendOn(w, c, spare)
+	case standing.Draining && !standing.Downloading && spare != nil && query.Has("_HLS_msn") && s.media(c).Shift == 0:
+		sendOn(w, c, spare, s.handOver(c, spare, true))
 	default:
 		return false
 	}
@@ -337,7 +351,7 @@ func (s *Server) serveSegment(w http.ResponseWriter, c call) {
 	}
 	spare := s.spare(c, s.link.Standing(c.viewer))
 	download := link.Download{
-		Ref: c.feed.ID().Ref(int(seq), c.rung), Led: c.led, Player: c.player, Movable: spare != "",
+		Ref: c.feed.ID().Ref(int(seq), c.rung), Led: c.led, Player: c.player, Movable: spare != nil,
 		First: int(index), Count: media.Parts, Said: link.Hints(cmcdOf(c.Request)),
 	}
 	if isPart {
@@ -349,8 +363,10 @@ func (s *Server) serveSegment(w http.ResponseWriter, c call) {
 	}
 	switch err := s.link.Serve(w, c.Request, c.viewer, c.PathValue("ticket"), download); {
 	case err == nil:
+	case errors.Is(err, link.ErrElsewhere) && isPart:
+		sendOn(w, c, spare, s.handOver(c, spare, false))
 	case errors.Is(err, link.ErrElsewhere):
-		sendOn(w, c, spare)
+		sendOn(w, c, spare, c.player)
 	case errors.Is(err, link.ErrWaiting):
 		tryLater(w, err.Error())
 	case errors.Is(err, link.ErrNoPlan): // players retry after a 5xx, but change down after a 4xx

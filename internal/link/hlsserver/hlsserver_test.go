@@ -36,6 +36,8 @@ type model struct {
 	standing link.Standing
 	init     []byte // of every rung
 	gone     bool
+
+	handovers []link.Handover
 }
 
 func (m *model) Venue() discovery.Venue {
@@ -54,6 +56,12 @@ func (m *model) Admit(_ *http.Request, ticket string) (plan.ViewerID, error) {
 }
 
 func (m *model) Standing(plan.ViewerID) link.Standing { return m.standing }
+
+// HandOver gives every neighbour's name the number b.
+func (m *model) HandOver(_ plan.ViewerID, h link.Handover) link.Player {
+	m.handovers = append(m.handovers, h)
+	return h.To>>32<<32 | 0xb
+}
 
 func (*model) LiveDelay() time.Duration { return time.Second }
 
@@ -115,7 +123,7 @@ func TestTheTopPlaylistLeavesTheRungToTheLinkIfTheTakeAllows(t *testing.T) {
 		t.Errorf("a switchable take has %s", got)
 	}
 	for file, want := range map[string]string{
-		"index.m3u8": `BANDWIDTH=4000000,CODECS="avc3.42c00c"`, "steering.json?folder=granted_0000000a": "https://l2/hls/good/camera/granted_0000000a/index.m3u8",
+		"index.m3u8": `BANDWIDTH=4000000,CODECS="avc3.42c00c"`, "steering.json?folder=granted_10000000a": "https://l2/hls/good/camera/granted_10000000a/index.m3u8",
 		"granted/index.m3u8": "camera~000000000001/granted/5.m4s", "granted/init.mp4": "avc3", "granted/5.m4s": "",
 	} {
 		if w := get("good/camera/" + file); w.Code != http.StatusOK || !strings.Contains(w.Body.String(), want) || w.Header().Get(hls.CMSDHeader) != "" {
@@ -127,13 +135,13 @@ func TestTheTopPlaylistLeavesTheRungToTheLinkIfTheTakeAllows(t *testing.T) {
 	}
 }
 
-var playerName = regexp.MustCompile("_[0-9a-f]{8}")
+var playerName = regexp.MustCompile("_1[0-9a-f]{8}") // of link 1
 
 func TestBugEachLedPlayerHasItsNameInEveryAddress(t *testing.T) {
 	m := &model{init: cmaf.MarkSwitchable(cmaftest.Header())}
 	get := m.open()
 	m.publish(1, 5)
-	players := map[uint32]bool{0: true}
+	players := map[link.Player]bool{0: true}
 	for range 2 {
 		top := get("good/camera/index.m3u8").Body.String()
 		folder := granted + playerName.FindString(top)
@@ -168,7 +176,7 @@ func TestBugEachPlayerThatPicksItsOwnRungHasItsNameInEveryAddress(t *testing.T) 
 	m := &model{init: cmaftest.Header()}
 	get := m.open()
 	m.publish(1, 5)
-	players := map[uint32]bool{0: true}
+	players := map[link.Player]bool{0: true}
 	for _, playlist := range []string{"ladder.m3u8", "ladder.m3u8", "index.m3u8"} {
 		top := get("good/camera/" + playlist).Body.String()
 		folder := "2" + playerName.FindString(top)
@@ -192,7 +200,7 @@ func TestBugEachPlayerThatPicksItsOwnRungHasItsNameInEveryAddress(t *testing.T) 
 var bothNeighbours = []plan.LinkID{2, 0}
 
 func TestBugADrainingLinkRedirectsAPlayerThatIgnoresSteering(t *testing.T) {
-	const folder, there = "good/camera/2_0000000a/", "https://l2/hls/good/camera/2_0000000a/"
+	const folder, there = "good/camera/2_10000000a/", "https://l2/hls/good/camera/2_20000000b/"
 	for _, c := range []struct {
 		path        string
 		downloading bool
@@ -225,7 +233,7 @@ func TestBugAPlayerThatWasSentOnIsSentOnAgainWhenItsNewLinkDrains(t *testing.T) 
 	m := &model{}
 	get := m.open()
 	m.publish(1, 5)
-	const playlist = "good/camera/2_0000000a/index.m3u8?"
+	const playlist = "good/camera/2_10000000a/index.m3u8?"
 	if next := get(playlist + "sent-on=1").Header().Get("Location"); next != "index.m3u8" || get(playlist).Code != http.StatusOK {
 		t.Errorf("the link that takes it in sends it to %q, and not to a playlist at its plain address", next)
 	}
@@ -241,11 +249,11 @@ func TestBugADrainingLinkKeepsAPlaylistThatItsNeighbourCouldBreak(t *testing.T) 
 	m := &model{standing: link.Standing{Draining: true, Spares: bothNeighbours}}
 	get := m.open()
 	m.publish(1, 5)
-	if w := get("good/camera/2_0000000a/index.m3u8"); w.Code != http.StatusOK {
+	if w := get("good/camera/2_10000000a/index.m3u8"); w.Code != http.StatusOK {
 		t.Errorf("a player that reloads as ffmpeg does is answered with %d", w.Code)
 	}
 	m.publish(2, 0)
-	if w := get("good/camera/2_0000000a/index.m3u8?_HLS_msn=5"); w.Code != http.StatusOK {
+	if w := get("good/camera/2_10000000a/index.m3u8?_HLS_msn=5"); w.Code != http.StatusOK {
 		t.Errorf("after the seqs have gone back a player is answered with %d", w.Code)
 	}
 }
@@ -256,7 +264,7 @@ func TestBugADrainingLinkDoesNotSendAPlayerOnlyToANeighbourThatIsDown(t *testing
 	get := m.open()
 	m.publish(1, 5)
 	for range 10 {
-		if !strings.HasPrefix(get("good/camera/2_0000000a/5.m4s").Header().Get("Location"), "https://l2/") {
+		if !strings.HasPrefix(get("good/camera/2_10000000a/5.m4s").Header().Get("Location"), "https://l2/") {
 			return
 		}
 	}
@@ -269,7 +277,7 @@ func TestBugADrainingLinkSendsAPlayerToTheNeighbourThatIsUpOrServesIt(t *testing
 		get := m.open()
 		m.publish(1, 5)
 		for _, file := range []string{"5.m4s", "5.0.m4s", "index.m3u8?_HLS_msn=5"} {
-			w := get("good/camera/2_0000000a/" + file)
+			w := get("good/camera/2_10000000a/" + file)
 			if to, err := url.Parse(w.Header().Get("Location")); err != nil || fmt.Sprint(w.Code, " ", to.Host) != want {
 				t.Errorf("with spares %v, %s is answered with %d %v", spares, file, w.Code, to)
 			}
@@ -305,10 +313,10 @@ func TestADrainingLinkSteersPlayersToItsNeighbours(t *testing.T) {
 	for draining, want := range map[bool][]string{false: {"link-1", "link-2", "link-0"}, true: {"link-2", "link-0", "link-1"}} {
 		var got hls.Steering
 		m := &model{standing: link.Standing{Draining: draining}}
-		if err := json.NewDecoder(m.open()("good/camera/steering.json?folder=0_0000000a").Body).Decode(&got); err != nil {
+		if err := json.NewDecoder(m.open()("good/camera/steering.json?folder=0_10000000a").Body).Decode(&got); err != nil {
 			t.Fatal(err)
 		}
-		if !slices.Equal(got.Priority, want) || got.Clones[0].Replacement.URIs["3"] != "https://l2/hls/good/camera/3_0000000a/index.m3u8" {
+		if !slices.Equal(got.Priority, want) || got.Clones[0].Replacement.URIs["3"] != "https://l2/hls/good/camera/3_10000000a/index.m3u8" {
 			t.Errorf("draining is %v: got %+v", draining, got)
 		}
 	}
@@ -494,7 +502,7 @@ func TestAnAddressKeepsTheTakeThatItNames(t *testing.T) {
 	if got := fmt.Sprint(m.served); got != "[camera~000000000002/5/0 camera~000000000001/5/0]" {
 		t.Errorf("served %s", got)
 	}
-	if steering := get("good/camera~000000000001/steering.json?folder=0_0000000a").Body.String(); !strings.Contains(steering, "l2/hls/good/camera~000000000001/") {
+	if steering := get("good/camera~000000000001/steering.json?folder=0_10000000a").Body.String(); !strings.Contains(steering, "l2/hls/good/camera~000000000001/") {
 		t.Errorf("steered by %s", steering)
 	}
 }

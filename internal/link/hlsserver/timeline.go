@@ -107,6 +107,9 @@ func (s *Server) media(c call) hls.Media {
 	}
 	if m.Count > 0 && l.Kind != media.Replay {
 		m.HoldBack = s.link.LiveDelay()
+		if c.player.Visits(s.id) {
+			m = m.Whole()
+		}
 	}
 	if id := (media.ID{Feed: media.ParseID(name).Feed, Take: take}); id.String() != name {
 		m.Folder = fmt.Sprintf("../../%v/%s/", id, variant)

@@ -1,0 +1,66 @@
+package link
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+// Two links may hold different contents of one segment, and neither sees what a stock player has had from the other. A player could
+// begin the segment on one, begin it again on the other, and return for the rest. So a player's name says which link may send it single parts,
+// and every other link sends it only whole segments, which are joined to nothing.
+//
+// That link can pass the right on, by redirecting the player to a neighbour under a name of the neighbour's. It so knows of every
+// time that the player leaves, and the player can come back only to an address at which it was redirected.
+//   - The link sends no more of a segment that the player may have begun again under the new name.
+//   - Once the player begins a segment here again, the new name is never used again. So the neighbour sends no more of what was begun under it.
+//
+// A link that forgets any of this only refuses more.
+
+// Player tells apart the stock players of one ticket, such as two tabs. Zero may be any number of them, and they are never sent to another link.
+type Player uint64
+
+// NewPlayer makes a name under which a link sends single parts.
+func NewPlayer(link plan.LinkID, random uint32) Player {
+	return Player(link)<<32 | Player(max(1, random))
+}
+
+func (p Player) link() plan.LinkID { return plan.LinkID(p >> 32) }
+
+// Visits tells whether the name is another link's, so that this one sends only whole segments under it.
+func (p Player) Visits(link plan.LinkID) bool { return p != 0 && p.link() != link }
+
+// Handover sends one of this link's players to a neighbour.
+type Handover struct {
+	// From is the player's name here, and To a name of the neighbour's.
+	From, To Player
+	// Playlist says that the player will have addresses there for every segment, and not just for one that was refused with ErrElsewhere.
+	Playlist bool
+}
+
+// HandOver returns the name under which to redirect. That is h.To, unless the player is still with that neighbour under an earlier one.
+func (l *Link) HandOver(now time.Duration, id plan.ViewerID, h Handover) Player {
+	p := &l.viewer(now, id).player
+	for _, s := range p.begun {
+		s.elsewhere = s.elsewhere || h.Playlist && s.player == h.From
+	}
+	if last := p.away.take(h.From); last != 0 && last.link() == h.To.link() {
+		h.To = last
+	}
+	p.away = slices.Insert(p.away[:min(len(p.away), MaxStockPaths-1)], 0, h)
+	p.keptUntil = max(p.keptUntil, now+partsListedFor)
+	return h.To
+}
+
+// handovers has the last of each of a ticket's players that has begun no segment here since, the newest first.
+type handovers []Handover
+
+// take forgets a player's handover, and returns the name that this gave it, or zero.
+func (hs *handovers) take(from Player) (to Player) {
+	if i := slices.IndexFunc(*hs, func(h Handover) bool { return h.From == from }); i >= 0 {
+		to = (*hs)[i].To
+		*hs = slices.Delete(*hs, i, i+1)
+	}
+	return to
+}
