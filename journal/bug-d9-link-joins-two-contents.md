@@ -29,7 +29,7 @@ A restart cost hls.js 2.4 s at worst, against 1.1 s without it. With or without 
 
 ## Players that share a ticket
 
-Every top playlist now gives its player a name, as `2_3f9a01c2/`. It is in each later address, preload hints too, and steering and redirects keep it. A link sends a later part only
+Every top playlist now gives its player a name, as `2_3f9a01c2/`. It is in each later address, preload hints too, and steering keeps it. A link sends a later part only
 to the name that began the segment there. So a link that has forgotten a player refuses it.
 
 A player that opens `2/index.m3u8` has no name. Nothing sends it to another link, so all such players of a ticket get a segment from one link, which holds them to one content. Where the link may have forgotten them, after
@@ -41,21 +41,42 @@ It costs a low-latency player with no name up to three segments after its link r
 
 ## A player that comes back
 
-**This is open.** A link cannot know what a player has had from another. One that begins a segment here, fetches its first part again from another link, and comes back for the rest, all within the few seconds for which
-parts are listed, sends the very requests of one that threw the other link's part away. No player has been seen to do so.
+A link cannot know what a player has had from another. One that begins a segment here, fetches its first part again from another link, and comes back for the rest, all within the few seconds for which
+parts are listed, sends the very requests of one that threw the other link's part away. hls.js does begin a segment again when it is steered, but has not been seen to return for the rest.
 
-No address can show it, since on its return the player takes the first link's playlist again. So either the links must tell each other of every segment that a player begins, or only one link may send a player parts.
-An independent review built the second, in which any other link lists and sends only whole segments, and drained a link once under each of two players:
+The cause cannot be taken away at the origins. Two that cannot reach each other, but that the encoder and links can, must both sign, since each may be the only one left. No digest in an address helps, since on its
+return the player takes the first link's playlist again. So either links tell each other of every segment that a player begins, which fails just when the first link does, or only one link may send a player parts.
 
-| Player | Longest still picture, s | What else it cost |
-|---|---|---|
-| hls.js, which is steered | 0.06 | It has no parts for as long as it is away |
-| Shaka, which is redirected | 5.46, against 0.06 without the change | It skipped 5.1 s |
+A first try fixed that link for good. Shaka, which is redirected, then stood for 5.46 s at a drain. Now the right can be handed over (`internal/core/link/handover.go`):
 
-That brings back [Shaka's stall at every drain](bug-n-players-2-shaka-on-a-drained-link.md), so it was not kept. One design is left to try: the address also names the one link that may send parts, and a link that
-redirects a playlist hands that right over, and refuses the rest of what the player had begun.
+- A name has the id of a link, and only that link sends single parts under it. Steering keeps the name, since a steered player comes and goes unseen. Any other link sends it whole segments, which are joined to nothing.
+- A link that redirects a part or a playlist gives the player a name of the neighbour's, and sends no more of what the player may begin again there.
+- It gives the same name each time, until the player begins a segment with it again. It then never gives that name again, so the neighbour sends no more of what was begun under it.
 
-The same review checked the replacement of `TestBugAStockPlayerIsNotSentTheRestOfAnothersContent`. The old test gave its second link the very calls of one honest player with no name, which another test requires it to serve. The new one
+No rule uses a clock, and a link that restarts only refuses more. They rest on a player taking its addresses from its latest playlist, and using a whole segment only once it has all of it.
+One that a venue's own balancer or playlist spreads over two links, with no name or with two, makes the very requests of two players, and no link can tell.
+
+A playlist with no parts had hls.js pass over the segment that it was in, and stand for 1.29 s. So another link's playlist lists each segment as one part of 2 s.
+
+These are the longest still pictures in seconds, with each run listed. Other work kept the cores full, and stills of up to 0.5 s also came with no fault.
+
+| Player | Its link is | Before | After |
+|---|---|---|---|
+| hls.js | Drained, and then killed | 2.07 | 0.10, 0.29 |
+| hls.js | Drained and put back, twice | 2.07, 2.18 | 0.32, 0.34, 0.50 |
+| hls.js | Killed and restarted | 0.36 | 0.34 |
+| hls.js | Killed | 0.19 | 0.43 |
+| Shaka | Drained, and then killed | 1.97 | 0.77, 0.28 |
+| Shaka | The same, and then the next link too | Not run | 0.43 |
+| Shaka | Drained and put back, twice | Not run | 0.55 |
+| Shaka | Killed and restarted | 5.79 | 5.69 |
+| ffplay | Drained | Not run | 0.21 |
+
+The runs before had the busier cores, so the table shows no loss, and not a gain. After a restart Shaka keeps asking for the rest of the segment that it was in, which the link must refuse, until that is no longer listed.
+
+It costs a steered player its parts for as long as it is away, and so for good if its link stays down. With a `live_delay_s` of 2 or less, it must fall back to over 2 s behind the camera. That was not measured.
+
+An independent review checked the replacement of `TestBugAStockPlayerIsNotSentTheRestOfAnothersContent`. The old test gave its second link the very calls of one honest player with no name, which another test requires it to serve. The new one
 fails if `ladder.m3u8` names nobody. It does not cover two players with no name whom an app, or a balancer of its own, moves between links.
 
 ## Tests
@@ -64,4 +85,6 @@ fails if `ladder.m3u8` names nobody. It does not cover two players with no name 
 `TestBugALinkNeverJoinsThePartsOfTwoContents`, `TestBugAPartOfAnotherContentIsRefusedAndTheSegmentGoesOn`, `TestBugAStockPlayersResponseIsNeverFinishedFromAnotherContent`, and
 `TestBytesThatAreSignedButNotTheAnnouncedOnesAreRefused`, which is back. For players that share a ticket: `TestBugAStockPlayerIsNotSentTheRestOfAnothersContent` on two real links,
 `TestBugEachPlayerThatPicksItsOwnRungHasItsNameInEveryAddress` and `TestBugALinkThatMayHaveForgottenAnUnnamedPlayersContentRefusesItsParts`.
-`TestBugAStockPlayerThatComesBackIsNotSentTheRestOfAnotherContent` is marked as expected to fail.
+For a player that comes back: `TestBugAStockPlayerThatComesBackIsNotSentTheRestOfAnotherContent`, whose two links now have different ids, and
+`TestBugAStockPlayerGetsTheRestOfASegmentOnlyFromTheLinkOfItsLastFirstPart`, which walks a player at random among three links that drain and restart, and fails if any of the three refusals is taken out.
+Also `TestBugAPlayerThatIsHandedOverLosesNoPart`, `TestBugAPlayerWithAnotherLinksNameIsOfferedOnlyWholeSegments` and `TestBugOnlyTheLinkThatMaySendAPlayerPartsHandsThatOver`.

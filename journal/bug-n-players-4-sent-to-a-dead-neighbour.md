@@ -14,7 +14,7 @@ A link did not know which links are up. Only the controller does, and a link's t
 A link's table lists those of its two neighbours that are up, and neither draining nor set aside. The link redirects only to one of those, and only while its plan is fresh. Otherwise it serves the player
 as it did before there were redirects. Steering is unchanged: it gives a player all three links, and the player passes over one that fails.
 
-Trying the neighbours in turn would have a player begin one segment on two links, which is [what is left of D9](bug-d9-link-joins-two-contents.md#a-player-that-comes-back), and ffmpeg does not ask twice.
+Trying the neighbours in turn would have a player begin one segment on two links, which [it must not continue](bug-d9-link-joins-two-contents.md#a-player-that-comes-back), and ffmpeg does not ask twice.
 
 ## Cost
 
