@@ -28,6 +28,21 @@ makes that moment longer. Asking at every tap would bound it by a round trip, at
 - Such a tap does not begin in the last second that a camera's cache outlasts both origins. Replays and seeks need no origin.
 - A viewing whose take a link disputes stops after 6 s if its other links' news is over 4 s late.
 
+In simulated halls of 180 seats on six links, one seed each:
+
+| Evening | `wait_p50_s`, before and after | `wait_p99_s`, before and after |
+|---|---|---|
+| `small`, where each fan taps as the phone connects | 0.020, 0.020 | 0.041, 0.046 |
+| `herd` | 0.033, 0.033 | 0.106, 0.110 |
+| One link is dead, and all fans change camera within 0.1 s, three times | 0.170, 0.172 | 0.294, 0.310 |
+| The same, with a round trip of 60 ms | 0.291, 0.294 | 0.505, 0.472 |
+
+## Attacked
+
+Links at first limited challenges by ticket. A thief has the fan's, and could use them up on the honest link while it disputed the camera, so that no tap began. The limit is now by path (`TestBugAThiefWithTheFansTicketCannotUseUpItsChallenges`).
+
+A link that hears no origin gets no statements, whatever its parent has, and answers no tap on a camera after 0.9 s. A tap that it has answered begins with the first statement after an origin's return (`TestATapThatFindsNoOriginBeginsOnceOneIsBack`).
+
 ## Tests
 
 `TestBugALiarThatAnswersFirstShowsNothingWhileNoStatementCanExposeIt`, `TestBugATapShowsNothingOfAStandbyEncoder`, `TestBugALinkThatIsAwayBacksNoTake` and `TestAnAttestationCannotBeUsedAgain`.

@@ -127,8 +127,11 @@ func (c *Catalog) offered(s *set) bool {
 // Filming lists the cameras' takes, for an attestation.
 func (c *Catalog) Filming(now time.Time) (all []media.Filming) {
 	for _, t := range c.kept {
+		if !isLive(t) || !isKept(t) {
+			continue
+		}
 		_, newest := announced{t}.Candidacy()
-		if !isLive(t) || !isKept(t) || newest.IsZero() {
+		if newest.IsZero() {
 			continue
 		}
 		var rivals []announced

@@ -12,6 +12,9 @@ import (
 // A phone doubts a camera's take that one of its links does not list, and then asks the origins (media.Attest). So a link keeps its
 // phones told of its cameras, and passes their challenges on. However many they send, the origins get one in each proto.ChallengeEvery.
 
+// A phone sends at most one challenge a slot, and one more for each tap.
+const challengeBurst = 4
+
 // challenges are those that wait for the next batch, and the batches that origins may yet answer, the oldest first.
 type challenges struct {
 	waiting []challenge
@@ -31,7 +34,7 @@ type challengeBatch struct {
 }
 
 func (cs *challenges) add(now time.Duration, from *Path, m *proto.Challenge) {
-	if from.viewer.challenges.AllowN(dated(now), 1) {
+	if from.challenges.AllowN(dated(now), 1) {
 		cs.waiting = append(cs.waiting, challenge{proto.Challenge{Stamp: m.Stamp, Nonce: bytes.Clone(m.Nonce)}, from})
 	}
 }

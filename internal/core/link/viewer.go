@@ -16,8 +16,6 @@ const (
 	// A viewer may make the link fetch a segment at its granted rate every slot, which is four times what it can play, and
 	// a larger one as much less often. It can save up for a full buffer's time.
 	fetchBurst = int(proto.MostBuffer / plan.Slot)
-	// A phone sends at most one challenge a slot, and one more for each tap.
-	challengeBurst = 4
 	// onePhone is the most connections that one phone has: a new one, and the one that it replaces.
 	onePhone = 2
 	// returnsWithin is how long a phone that has hung up may take to connect again. On a faded path, its dials wait behind all
@@ -46,7 +44,6 @@ type viewer struct {
 	level      int
 	keptUntil  time.Duration // a segment after it last had a share in a plan
 	reportedAt time.Duration
-	challenges *rate.Limiter
 	offersAt   time.Duration // the earliest that it may next offer a statement
 	playing    bool          // by its last report
 	// waits says that the last plan to name it had it waiting, while the link served only the lowest rung. It outlasts the plan, which an
@@ -69,9 +66,8 @@ func (h *recentHigh) note(now time.Duration, kbps plan.Kbps) {
 func newViewer(now time.Duration, id plan.ViewerID) *viewer {
 	return &viewer{
 		id: id, reportedAt: now - proto.GiveUpAfter,
-		messages:   rate.NewLimiter(messagesPerSecond, messagesPerSecond*int(proto.GiveUpAfter/time.Second)),
-		challenges: rate.NewLimiter(rate.Every(plan.Slot), challengeBurst),
-		fetches:    rate.NewLimiter(rate.Every(plan.Slot), fetchBurst),
+		messages: rate.NewLimiter(messagesPerSecond, messagesPerSecond*int(proto.GiveUpAfter/time.Second)),
+		fetches:  rate.NewLimiter(rate.Every(plan.Slot), fetchBurst),
 	}
 }
 

@@ -242,6 +242,45 @@ func TestReplaysAndSeeksPlayFromTheCacheWithNoOrigin(t *testing.T) {
 	}
 }
 
+// No link lies. One is dead, and the other hears no origin for a while around the tap, and loses what it is asked meanwhile.
+func TestATapThatFindsNoOriginBeginsOnceOneIsBack(t *testing.T) {
+	t.Parallel()
+	for _, away := range []time.Duration{300 * ms, 3 * time.Second, 20 * time.Second} {
+		for phase := range time.Duration(10) {
+			h := newHall(t, 2, live(rightTake, 0, 0))
+			h.links[1].dead = true
+			h.tap("main")
+			h.run(5*time.Second + phase*media.PartTime)
+			h.links[0].origin.Stopped = true
+			h.tap("main")
+			h.run(away)
+			h.links[0].origin.Stopped = false
+			if h.run(10 * time.Second); h.startedIn() > away+plan.SegmentTime || !h.isWithTheCamera(rightTake) {
+				t.Errorf("away for %v, at phase %d: %s", away, phase, h.story())
+			}
+		}
+	}
+}
+
+// The thief disputes the camera's take, and shows the fan's ticket to the honest link, with as many challenges as that allows.
+func TestBugAThiefWithTheFansTicketCannotUseUpItsChallenges(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, 2, live(rightTake, 0, 0))
+	h.tells(1, "no cameras", "no feed", "no attestation")
+	honest := h.links[0].core
+	posing := honest.Open(h.now, 0, &proto.Hello{}, &conn{})
+	for i := range 50 {
+		if i == 23 {
+			h.tap("main")
+		}
+		_ = honest.Receive(h.now, posing, &proto.Challenge{})
+		h.run(100 * ms)
+	}
+	if h.startedIn() > 300*ms {
+		t.Error(h.story())
+	}
+}
+
 func TestForgedAttestationsCostTwoChecksForEachChallenge(t *testing.T) {
 	t.Parallel()
 	kept := live(9, 0, 0)
