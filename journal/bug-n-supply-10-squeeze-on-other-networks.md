@@ -1,4 +1,4 @@
-# N-supply-10: a severe overload now and then has too many fans wait, or costs an epoch
+# N-supply-10: a severe overload now and then had too many fans wait, or cost an epoch
 
 ## How it showed
 
@@ -21,13 +21,22 @@ The table above has each. These are simulated squeezes that failed the test:
 
 | Cores of each link | Before | After |
 |---|---|---|
-| 0.006 | 7 of 120 | 0 of 200 |
+| 0.006 | 7 of 120 | 1 of 700 |
+| 0.008 | 0 of 40 | 0 of 100 |
 | 0.004 | 16 of 16 | 8 of 16 |
 | 0.003 | 16 of 16, 11 with a new epoch | 16 of 16, 2 with a new epoch |
 
-With 0.006 cores, 43 to 49 of the 60 fans now wait, where the test allows 52.
+With 0.006 cores, 42 to 49 of the 60 fans now wait, where the test allows 52, and the epoch never changed.
+
+One drill of each version had 300 seats on 3 links with 0.13 cores, on a machine that was too small for the phones. From 16 s into the squeeze, 66 to 92 fans played before and 84 to 135 after, with 50 and 58
+stalls of over 1 s. Neither had a new epoch, and nearly all played 2 s after it.
 
 Three things were tried and left out. Never to cut while the link sends more than its places had it fail for 12 s at just under what they need. Cuts of an eighth took a round too many. Cuts of a third had more fans wait.
+
+## What is left
+
+On the one network in 700, a link needed three cuts, and the third took two fans' places 18.0 and 18.3 s after the squeeze began, where the test allows 18. The first cut of a sudden squeeze goes by an average
+that still holds what the link sent before it, since its first long ticks send too little to go by.
 
 ## Cost
 
@@ -35,4 +44,5 @@ A phone takes its path to such a link for down until the next status or piece. I
 
 ## Tests
 
-`TestBugALinkWithVeryLongTicksWritesToIdlePathsSeldom`, and `TestBugASqueezedHallKeepsItsLeaderAndAnEighthOfItsFansOnEveryNetwork` on 120 networks.
+`TestBugALinkWithVeryLongTicksWritesToIdlePathsSeldom`. `TestBugASqueezedHallKeepsItsLeaderAndAnEighthOfItsFansOnEveryNetwork` plays 120 networks, and
+stays marked for what is left, since any change of a message draws them anew.

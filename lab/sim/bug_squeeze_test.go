@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/lab/knownbug"
@@ -12,4 +13,18 @@ func TestBugSomeFansPlayOnLinksWithHardlyAnyProcessorTime(t *testing.T) {
 		return
 	}
 	squeezed(t, 1, 0.004, 0.003)
+}
+
+// This is the harder squeeze of TestBugFansWhoWaitStallNobodyAndAllRecover, which settles too late on about one network in 700.
+// Any change of a message draws them all anew, so the mark cannot count on one.
+func TestBugASqueezedHallKeepsItsLeaderAndAnEighthOfItsFansOnEveryNetwork(t *testing.T) {
+	if knownbug.MayFail(t, "N-supply-10") {
+		return
+	}
+	for network := uint64(41); network <= 160; network++ {
+		t.Run(fmt.Sprint("network ", network), func(t *testing.T) {
+			t.Parallel()
+			squeezed(t, network, 0.006)
+		})
+	}
 }

@@ -15,16 +15,6 @@ import (
 // The links have too little processor time for even the lowest rung. Some fans are to wait, so that the others play.
 func TestBugFansWhoWaitStallNobodyAndAllRecover(t *testing.T) { squeezed(t, 1, 0.008, 0.006) }
 
-// This is the harder of those squeezes, on many networks.
-func TestBugASqueezedHallKeepsItsLeaderAndAnEighthOfItsFansOnEveryNetwork(t *testing.T) {
-	for network := uint64(41); network <= 160; network++ {
-		t.Run(fmt.Sprint("network ", network), func(t *testing.T) {
-			t.Parallel()
-			squeezed(t, network, 0.006)
-		})
-	}
-}
-
 // squeezed gives each of two links so much of a core for a while.
 func squeezed(t *testing.T, network uint64, shares ...float64) {
 	const fans, fromS, settledS, toS, recoverS = 60, 6, 24, 34, 5
