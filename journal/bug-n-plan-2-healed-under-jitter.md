@@ -9,16 +9,16 @@ Twelve fans' paths fade and heal, under 60 to 90 ms of jitter on a round trip of
 Bytes are overdue after the least round trip, so under such jitter nearly every part looks like a backlog. The samples are then of what the link keeps in flight and of the congestion
 window. Both grow only with the load, so the estimate stays at about twice what the path is given, and the plan climbs a rung in several seconds.
 
-## What was tried
+## Fix
 
-This is open. The mends of [F-8](bug-f-8-estimate-stays-low.md) took such an evening from about 42 segments to 8. Going by the usual round trip had slow paths
-measured up to a third too high, since their own queues are in it. Telling the plan twice the estimate of a path that shows no queue changed little here, and took the steady waits
-in halls of weak paths from 15 to 96.
+Bytes are overdue only after the path's jitter too, and the socket is fed through it ([N-meter-5](bug-n-meter-5-strong-path-under-jitter.md)). With 60 and 90 ms of jitter, six evenings had 155 segments two rungs under, and twelve now have none. Two of those have a steady wait, against one of the six.
+
+Going by the usual round trip had slow paths measured up to a third too high, since their own queues are in it. So the allowance is only for paths whose handshake showed jitter.
 
 ## Cost
 
-None.
+Under real jitter a weak path shows a backlog less often, and can read higher.
 
 ## Tests
 
-`TestBugAPathThatHasHealedIsSoonUsedAgainUnderJitter` is expected to fail.
+`TestBugAPathThatHasHealedIsSoonUsedAgainUnderJitter`.

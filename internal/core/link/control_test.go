@@ -216,3 +216,22 @@ func TestBugAShareThatIsWholeAgainIsNotToldOverAndOver(t *testing.T) {
 		t.Errorf("%d statuses in 300 ms, the last of %+v", len(e.statuses)-before, e.status().Granted)
 	}
 }
+
+// The phone's last report, by another link, still calls the path up. With no measurement the plan would take it for 20 Mbit/s.
+func TestBugAPathsMeasurementOutlastsAHangUpByAReport(t *testing.T) {
+	t.Parallel()
+	b := newBench(t)
+	b.govern(1, 3)
+	e := b.open(0)
+	e.manual, e.wants.SignalKbps = true, 10_000
+	e.ask(1, 3, 0).ask(2, 3, 0).ask(3, 3, 0).ask(4, 3, 0)
+	row{e}.carry(benchKbps, 11*time.Second)
+	measured := b.Roster()[0].Kbps
+	e.leave()
+	if b.wait(plan.Slot); measured == 0 || b.Roster()[0].Kbps != measured {
+		t.Errorf("a slot after a path of %d kbit/s hung up, the roster is %v", measured, b.Roster())
+	}
+	if b.wait(2 * plan.Slot); len(b.Roster()) != 0 {
+		t.Errorf("later the roster is %v", b.Roster())
+	}
+}

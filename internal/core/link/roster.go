@@ -39,7 +39,9 @@ func (l *Link) Roster() Roster {
 	for id, member := range roster {
 		v := l.viewers[id]
 		if v == nil || len(v.paths) == 0 {
-			if v == nil || l.tickedAt >= v.player.goneAt { // a stock player may have no connection between its requests
+			// A stock player may have no connection between its requests. A phone's last report may still call the path up, and
+			// with no measurement the plan would go by its first guess.
+			if v == nil || l.tickedAt >= v.player.goneAt && (member.Kbps == 0 || l.tickedAt >= v.returnsBy-returnsWithin+2*plan.Slot) {
 				delete(roster, id)
 			}
 			continue

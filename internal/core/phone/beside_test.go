@@ -150,3 +150,16 @@ func TestBugAPartThatHasStrayedIsRescuedByTheLinkThatItWasMeantFor(t *testing.T)
 		t.Error(h.story())
 	}
 }
+
+// One path's statuses are as old as if they had waited for 4 s in its queue, and still have it fast. The other could carry all.
+func TestBugAPathWhoseStatusesAreStaleIsDealtLittle(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, 2, live(1, 0, 0))
+	h.links[0].lie = says(func(m *proto.Status) { m.Granted.Born -= 4 * time.Second })
+	h.run(4 * time.Second)
+	h.tap("main")
+	h.run(20 * time.Second)
+	if bytes := bytesBy(h.played); 10*bytes[0] > bytes[1] || h.longestStall() > 0 {
+		t.Errorf("the paths bring %v bytes, with %s", bytes[:2], h.story())
+	}
+}

@@ -46,7 +46,8 @@ func (h *hand) inTurn(bytes int) time.Duration { return max(h.free, h.turn) + h.
 // handsOf lists the paths that can be dealt to. Those of the best grade share by the split or, if that has none of them, by
 // their rates. While all are down they are dealt to nonetheless, so that a greeting can carry a subscription.
 func handsOf(now time.Duration, ps *paths, started bool) (hands []*hand) {
-	grant := ps.granted(now).Grant
+	newest := ps.granted(now)
+	grant := newest.Grant
 	var granted, onBest plan.Kbps
 	for _, a := range ps.all {
 		granted += grant.On(a.Link)
@@ -58,6 +59,10 @@ func handsOf(now time.Duration, ps *paths, started bool) (hands []*hand) {
 		h := &hand{path: a, free: now + a.status.RoundTrip, minor: 3*grant.On(a.Link) < granted, bySplit: onBest == granted}
 		if a.grade == benched {
 			h.free += now - a.heard
+		}
+		// A path whose news of the plan is stale has that much of a queue, whatever rate its last status told. An overloaded link only tells it seldom.
+		if told := a.status.Granted; told.Plan.Epoch != 0 && !a.status.Overloaded {
+			h.free += max(0, newest.Born-told.Born-plan.Slot)
 		}
 		if !started {
 			h.free += a.kbps().Time(inTheWay)

@@ -302,9 +302,15 @@ func (ps *paths) bring(within time.Duration) (bytes int) {
 	return bytes
 }
 
-// planned tells whether any link will begin a segment above the lowest rung.
+// planned tells whether any link will begin a segment above the lowest rung. Paths that crawl beside better ones do not count for that.
 func (ps *paths) planned() bool {
-	return slices.ContainsFunc(ps.all, func(a *path) bool { return a.grade != down && a.status.Planned })
+	var kbps plan.Kbps
+	for _, a := range ps.all {
+		if a.grade != down && a.status.Planned {
+			kbps += a.kbps()
+		}
+	}
+	return kbps > 0 && (2*kbps >= ps.reach() || kbps >= ps.ladder()[0])
 }
 
 // ladder is the shortest that any link has told of, so every link has each of its rungs. Of equals it is the lowest, since

@@ -93,7 +93,8 @@ func TestBugFansWhoseLinkHangsJustBeforeASegmentStallForUnderASecond(t *testing.
 	}
 }
 
-// Ten fans have paths of 28 Mbit/s to an idle link. Up to 90 ms are added to each round trip of 20 ms, and the paths deliver a few Mbit/s.
+// Ten fans have paths of 28 Mbit/s to an idle link. Up to 90 ms are added to each round trip of 20 ms, and packets are lost. BBR's window then
+// lets through less than half of that for seconds at a time.
 func TestBugStrongPathsAreUsedInFullUnderLongJitter(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "N-meter-5") {
@@ -104,15 +105,6 @@ func TestBugStrongPathsAreUsedInFullUnderLongJitter(t *testing.T) {
 		h.seat(scenario.Paths{"L0": 28_000}, 1)
 	}
 	h.alwaysHolds(t)
-}
-
-// Paths fade and heal under long jitter, which a link takes for a backlog. So it finds their rates again only step by step.
-func TestBugAPathThatHasHealedIsSoonUsedAgainUnderJitter(t *testing.T) {
-	t.Parallel()
-	if knownbug.Fails(t, "N-plan-2") {
-		return
-	}
-	healingHall(2, 90).staysFair(t)
 }
 
 // Some fans need two or three paths of under 200 kbit/s each for the lowest rung. Such paths are taken to carry up to six times what they do.

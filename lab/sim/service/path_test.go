@@ -70,3 +70,19 @@ func TestBugWeakPathsAreMeasuredWhileTheWireIsInDoubt(t *testing.T) {
 	}
 	h.alwaysHolds(t)
 }
+
+// Paths fade and heal under long jitter. A link that took that for a backlog would find their rates again only step by step.
+func TestBugAPathThatHasHealedIsSoonUsedAgainUnderJitter(t *testing.T) {
+	t.Parallel()
+	healingHall(2, 90).staysFair(t)
+}
+
+// Ten fans have paths of 28 Mbit/s to an idle link, and up to 96 ms are added to each round trip of 2 ms. Acknowledgements come in bunches.
+func TestBugSocketsDoNotRunDryUnderLongJitter(t *testing.T) {
+	t.Parallel()
+	h := newHall(30, scenario.Link{ID: "L0", Kbps: 600_000, DelayMs: 1, JitterMs: 96})
+	for range 10 {
+		h.seat(scenario.Paths{"L0": 28_000}, 1)
+	}
+	h.alwaysHolds(t)
+}

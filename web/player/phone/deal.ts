@@ -1,5 +1,14 @@
 // Shares parts out among paths, as in deal.go.
-import { ALL_SLICES, Grade, IN_THE_WAY, MAX_PATHS, MOST_CREDIT, RESCUE_LEAD, SLICES_PER_PART } from "../generated";
+import {
+  ALL_SLICES,
+  Grade,
+  IN_THE_WAY,
+  MAX_PATHS,
+  MOST_CREDIT,
+  RESCUE_LEAD,
+  SLICES_PER_PART,
+  SLOT,
+} from "../generated";
 import { type Slices, head, indexOf, size, union, without } from "../media";
 import { type Duration, type Kbps, div, shareOn, timeFor } from "../plan";
 import { filmedAt } from "./feed";
@@ -20,8 +29,12 @@ interface Hand {
 const arrival = (h: Hand, bytes: number) => h.free + timeFor(h.path.kbps, bytes);
 const inTurn = (h: Hand, bytes: number) => Math.max(h.free, h.turn) + timeFor(h.path.kbps, bytes);
 
-function handsOf(now: Duration, { all, best }: Paths, started: boolean, granted: (path: Path) => Kbps): Hand[] {
-  const sum = (paths: Path[]) => paths.reduce((kbps, path) => kbps + granted(path), 0);
+function handsOf(now: Duration, paths: Paths, started: boolean): Hand[] {
+  const [{ all, best }, newest] = [paths, paths.granted(now)];
+  const granted = (path: Path) => shareOn(newest.grant, path.link);
+  const queue = ({ status: { granted: told, overloaded } }: Path) =>
+    told.plan.epoch === 0 || overloaded ? 0 : Math.max(0, newest.born - told.born - SLOT);
+  const sum = (some: Path[]) => some.reduce((kbps, path) => kbps + granted(path), 0);
   const [onAll, onBest] = [sum(all), sum(all.filter((path) => path.grade === best))];
   return all
     .filter((path) => path.grade !== Grade.Down || (best === Grade.Down && !path.probe))
@@ -34,6 +47,7 @@ function handsOf(now: Duration, { all, best }: Paths, started: boolean, granted:
       free:
         now +
         path.status.roundTrip +
+        queue(path) +
         (started ? 0 : timeFor(path.kbps, IN_THE_WAY)) +
         (path.grade === Grade.Benched ? now - path.heard : 0),
     }));
@@ -52,7 +66,7 @@ export class Dealer {
 
   deal(now: Duration, v: Viewing, paths: Paths): void {
     if (!v.undealt) return;
-    const hands = handsOf(now, paths, v.started, (path) => shareOn(paths.granted(now).grant, path.link));
+    const hands = handsOf(now, paths, v.started);
     v.undealt = false;
     for (const { at, segment, part } of v.pending()) {
       const [index, from] = [indexOf(at), Math.max(now, filmedAt(v.feed, at + 1))];

@@ -270,7 +270,8 @@ export class Paths {
   }
 
   planned(): boolean {
-    return this.all.some((a) => a.grade !== Grade.Down && a.status.planned);
+    const kbps = this.all.reduce((sum, a) => sum + (a.grade !== Grade.Down && a.status.planned ? a.kbps : 0), 0);
+    return kbps > 0 && (2 * kbps >= this.reach() || kbps >= this.ladder()[0]);
   }
 
   ladder(): Kbps[] {

@@ -1,5 +1,5 @@
 // Package meter estimates what a link's wire carries (wire.go, probe.go), whether its processor keeps up (overload.go),
-// and what each path over it carries (path.go, sample.go, writes.go).
+// and what each path over it carries (path.go, sample.go, writes.go, hope.go, jitter.go).
 //
 // The kernel's congestion control owns each path: it decides how many bytes are in flight, and it repairs losses.
 // The link decides only whose bytes go next, and how fast it writes in all. Order counts only for bytes that are still
@@ -26,8 +26,11 @@ const (
 	// and it is what a tap can find in its way.
 	unsentTime                        = 16 * time.Millisecond
 	leastUnsentBytes, mostUnsentBytes = 4 * packetBytes, 256 << 10
+	// crawlTime bounds leastUnsentBytes on a very slow path. What waits in its socket holds up the statuses, cannot be taken back, and
+	// reaches the phone only as whole frames, so seconds of it would have the phone lose its grant and hang up.
+	crawlTime = plan.Slot
 
-	// forgetAfter is when a rate that nothing has confirmed is doubled, up to the first guess, so that the path is tried again.
+	// forgetAfter is when a rate that nothing has confirmed is doubted, so that the path is tried again.
 	forgetAfter = 10 * time.Second
 	// A signal is believed up to trustedKbps, and no rate falls under floorKbps.
 	trustedKbps, floorKbps plan.Kbps = 64_000, 20
@@ -74,12 +77,14 @@ type Path struct {
 	// calmRTT is the least smoothed round trip since the connection's first trains, which are too few to smooth. delivered counts up to those.
 	calmRTT   time.Duration
 	delivered int
+	firstRTT  time.Duration // the smoothed one at the first poll, which is that of the handshake
 	// usualRTT is a mean over the times when neither path nor wire had a backlog. Under jitter it is far longer than calmRTT.
 	usualRTT time.Duration
 	probeDue time.Duration // 0 unless its first bytes after a rest are on their way
 	alone    bool          // few other paths had any when that probe began
 	voter    int           // names its viewer among the wire's probes
 	sampler
+	hope      hope
 	progress  time.Duration // when bytes last arrived, or there were none to arrive
 	restarted time.Duration
 }
@@ -96,24 +101,24 @@ func (p *Path) Signal(now time.Duration, kbps plan.Kbps) {
 	}
 	if guess != p.guess {
 		p.guess, p.kbps, p.lastSample, p.measured = guess, guess, guess, now
-		p.peakKbps, p.mostKbps, p.known = 0, 0, false
+		p.peakKbps, p.hope, p.known = 0, hope{}, false
 	}
 }
 
-// Kbps is the payload that the path carries, as far as is known.
+// Kbps is the payload that the path has been seen to carry, or else the first guess. The phone deals by it.
 func (p *Path) Kbps() plan.Kbps { return p.kbps }
 
 // Measured is what the plan is told, or zero while there is only the first guess. On a path that loses packets the estimate dips
 // with each run of losses. A plan that followed it down would leave the path parts too short to show that it carries more. So the plan
-// hears the best that such a path has lately done, unless a queue or a long fade has shown its limit.
+// hears the best that such a path has lately done, unless a queue or a long fade has shown its limit. It also hears what is only hoped (hope.go).
 func (p *Path) Measured() plan.Kbps {
 	if p.kbps == p.guess {
 		return 0
 	}
 	if p.reading.Resent > 0 {
-		return max(p.kbps, p.peak(p.polled))
+		return max(p.kbps, p.hope.kbps, p.peak(p.polled))
 	}
-	return p.kbps
+	return max(p.kbps, p.hope.kbps)
 }
 
 // Resume takes over what an earlier connection has shown of the same path. A path that has faded is often the reason why
@@ -121,7 +126,7 @@ func (p *Path) Measured() plan.Kbps {
 func (p *Path) Resume(earlier *Path) {
 	p.voter = earlier.voter
 	p.guess, p.kbps, p.lastSample, p.measured = earlier.guess, earlier.kbps, earlier.lastSample, earlier.measured
-	p.mostKbps, p.retryAt = earlier.mostKbps, earlier.retryAt
+	p.hope = earlier.hope
 }
 
 // feedKbps is the rate at which the socket must be refilled. It may be twice the estimate, so that one that is too low
@@ -130,7 +135,9 @@ func (p *Path) feedKbps() plan.Kbps { return min(max(p.kbps, p.reading.AllowedKb
 
 // roundTrip is the usual one when the path is calm, less what ticks and trains add. Where jitter is long the least is a rare stroke of luck, and a link that went by
 // that would keep too little in flight, and then find its wire slow.
-func (p *Path) roundTrip() time.Duration { return max(p.reading.LeastRTT, p.calmRTT-unsentTime/2) }
+func (p *Path) roundTrip() time.Duration {
+	return min(max(p.reading.LeastRTT, p.calmRTT-unsentTime/2), p.reading.LeastRTT+mostJitter*2/3)
+}
 
 // waiting is the bytes that stand in a queue. Those are the unsent ones, and any in flight beyond three round trips. BBR
 // keeps less than that, unless a burst on a very short round trip has made it take the path for far faster than it is.
@@ -138,8 +145,11 @@ func (p *Path) waiting() int {
 	return p.reading.Unsent + max(0, p.reading.InFlight-p.feedKbps().Bytes(3*p.roundTrip()))
 }
 
+// mostUnsent lasts through a bunch of acknowledgements too. BBR would take a socket that ran dry in each for a program with little to send, and
+// never open its window to what jitter holds up.
 func (p *Path) mostUnsent() int {
-	return min(max(p.feedKbps().Bytes(unsentTime+p.Wire.Late()), leastUnsentBytes), mostUnsentBytes)
+	least := min(max(p.kbps.Bytes(crawlTime), packetBytes), leastUnsentBytes)
+	return min(max(p.feedKbps().Bytes(unsentTime+p.Wire.Late()+p.jitter()*2/3), least), mostUnsentBytes)
 }
 
 // Room is how many bytes may be written now. It is 0 until a write is worth its cost.
@@ -190,7 +200,7 @@ func (p *Path) Wrote(now time.Duration, bytes int) (restart bool) {
 		p.emptyAt = now
 	}
 	p.reading.Unsent += bytes
-	p.writes.add(now, p.reading.LeastRTT, bytes)
+	p.writes.add(now, p.reading.LeastRTT+p.jitter(), bytes)
 	p.Wire.pend(bytes)
 	if restart {
 		p.restarted = now
@@ -217,9 +227,7 @@ func (p *Path) Polled(now time.Duration, r Reading) {
 	if p.read { // a stock player's connection has a history
 		p.Wire.Overhead(Cost(max(0, r.Resent-p.reading.Resent)))
 	}
-	if p.delivered < 4*trainBytes || r.RTT < p.calmRTT {
-		p.calmRTT, p.delivered = r.RTT, p.delivered+arrived
-	}
+	p.settle(r, arrived)
 	if p.usualRTT == 0 || p.usualRTT > 2*r.RTT {
 		p.usualRTT = r.RTT
 	} else if r.Pending() == 0 && !p.backlogged && !p.Wire.suspect() {

@@ -69,6 +69,8 @@ type Wire struct {
 	carried, announced plan.Kbps
 	announcedAt        time.Duration
 
+	handshakes handshakes
+
 	overheadBytes int       // in this slot, other than in frames of video sent for the first time
 	overheadKbps  plan.Kbps // a moving average
 }
