@@ -20,6 +20,7 @@ Now a second in which a backlog does not move, while the wire's probes pass, bou
 
 **Still open:** the first time, such a path is still handed some seconds of bytes, and the plan counts on it until then. A trial let a new connection hold only four packets more than twice what it had delivered.
 On 18 evenings of weak paths it took the steady waits from 53 to 62, and to 49 when repairs in a row were counted as well. That is noise, and it costs every new connection some polls, so it was not kept.
+A socket now holds far less of a crawling path ([N-phone-20](bug-n-phone-20-crawling-paths.md)), which took that night from 17 waits to 13. With every true rate given to the link it has 17.
 Most of the waits that wild night 5098 still has are in scenes of over twice the nominal size, on paths that are by then measured well.
 
 ## Cost

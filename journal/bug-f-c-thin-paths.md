@@ -28,7 +28,9 @@ Segments two rungs under fair, simulated:
 A drill of 122 fans, 72 of them on weak paths, also held. Nights 220 and 221 were played before phones could go under their floor in a heavy scene ([F-9](bug-f-9-heavy-scene.md)).
 That gave them 72 and 18 such segments again, where the floor was right and the phone went under it. The fix of [N-phone-33](bug-n-phone-33-needless-shedding.md) took night 220 back to none.
 
-**Still open:** wild night 259 has wires of 3 Mbit/s. A path there waits for its wire so often that it seems up to a quarter slower than it is, and about one network in four still has a breach or two.
+**Still open:** wild night 259 has wires of 3 Mbit/s. A path there waits for its wire so often that it delivers a tenth to a quarter less than its ceiling, which is what the optimum counts. Seven networks of nine have a few breaches.
+More doubt for a path that is a large part of its wire was tried. On 16 evenings it took the segments from 42 to 47 and the waits from 7 to 13, since the phones that are left go under a tight base for want of bytes. It was not kept.
+Wild nights 289, 30104, 30418 and 30522, with wires of under 1 Mbit/s, read paths at as little as a third.
 
 ## Cost
 

@@ -163,3 +163,23 @@ func TestBugAPathWhoseStatusesAreStaleIsDealtLittle(t *testing.T) {
 		t.Errorf("the paths bring %v bytes, with %s", bytes[:2], h.story())
 	}
 }
+
+// A phone takes a path for queued by how much older its plan is than another's. One link dates its plan ahead, or has been cut from the leader.
+func TestNoLinksPlanDrawsPartsFromAnHonestPath(t *testing.T) {
+	t.Parallel()
+	for name, fail := range map[string]func(*hall){
+		"dates its plan ahead": func(h *hall) { h.links[0].lie = says(func(m *proto.Status) { m.Granted.Born += time.Hour }) },
+		"has lost the leader":  func(h *hall) { h.links[0].unplanned = true },
+	} {
+		h := newHall(t, 2, live(1, 0, 0))
+		h.run(time.Second)
+		h.tap("main")
+		h.run(6 * time.Second)
+		fail(h)
+		before := len(h.played)
+		h.run(20 * time.Second)
+		if bytes := bytesBy(h.played[before:]); 3*bytes[1] < 2*bytes[0] || h.longestStall() > 0 {
+			t.Errorf("beside a link that %s, the paths bring %v bytes, with %s", name, bytes[:2], h.story())
+		}
+	}
+}

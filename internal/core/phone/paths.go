@@ -191,7 +191,6 @@ func (ps *paths) to(link plan.LinkID) *path {
 
 // replace keeps the paths that are still in reach, adds the new ones, and returns the others.
 func (ps *paths) replace(reach []Reach, config Config) (left []*path) {
-	reach = reach[:min(len(reach), plan.MaxPaths)]
 	gone := func(a *path) bool { return !slices.ContainsFunc(reach, func(r Reach) bool { return r.Link == a.Link }) }
 	left = slices.DeleteFunc(slices.Clone(ps.all), func(a *path) bool { return !gone(a) })
 	ps.all = slices.DeleteFunc(ps.all, gone)

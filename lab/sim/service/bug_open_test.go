@@ -48,8 +48,8 @@ func TestBugAFanWhoNeedsASlowWireStaysFairInAnOrdinaryHall(t *testing.T) {
 	hall{s}.alwaysHolds(t)
 }
 
-// Every path is weak, so each fan needs all of its own for its fair rung. The wires are so small that waiting for them makes a path seem
-// a quarter slower, which is more than the grant's floor allows for. About one network in four still shows that.
+// Every path is weak, so each fan needs all of its own for its fair rung. The wires are so small that waiting for them makes a path
+// up to a quarter slower. Most networks show that.
 func TestBugPhonesThatNeedAllTheirWeakPathsStayFair(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "F-C") {
@@ -107,13 +107,26 @@ func TestBugStrongPathsAreUsedInFullUnderLongJitter(t *testing.T) {
 	h.alwaysHolds(t)
 }
 
-// Some fans need two or three paths of under 200 kbit/s each for the lowest rung. Such paths are taken to carry up to six times what they do.
+// Some fans need two or three paths of under 200 kbit/s each for the lowest rung. They have little to spare for statuses and headers.
 func TestBugFansWhoNeedSeveralCrawlingPathsDoNotWait(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "N-phone-20") {
 		return
 	}
 	wildNight(t, 307).alwaysHolds(t)
+}
+
+// Three links of 1.4 Mbit/s, under long jitter, have room for eight fans of twelve. One waits until others leave.
+func TestBugAFanWhoWaitsStartsWithinASecondOfThereBeingRoom(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "N-plan-9") {
+		return
+	}
+	s, err := evening.Make(evening.WildNight, evening.Options{Seats: 12, Links: 3, DurationS: 40, Seed: 22})
+	rig.Must(t, err)
+	for network := uint64(1); network <= 200 && !t.Failed(); network++ { // about one in ten shows it
+		hall{s}.holds(t, network)
+	}
 }
 
 // A far, lossy link sags silently to an eighth. Three of its fans have next to nothing else.

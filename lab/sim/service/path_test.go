@@ -86,3 +86,22 @@ func TestBugSocketsDoNotRunDryUnderLongJitter(t *testing.T) {
 	}
 	h.alwaysHolds(t)
 }
+
+// Each fan reaches six links, and cannot read its signal. Only one path can carry the lowest rung, and for some it is not among the first four.
+func TestBugAFanFindsItsOneGoodPathAmongMoreThanItCanHold(t *testing.T) {
+	t.Parallel()
+	var links []scenario.Link
+	for _, id := range []string{"L0", "L1", "L2", "L3", "L4", "L5"} {
+		links = append(links, scenario.Link{ID: id, Kbps: 100_000, DelayMs: 3})
+	}
+	h := newHall(40, links...)
+	for _, good := range links {
+		paths := scenario.Paths{}
+		for _, l := range links {
+			paths[l.ID] = 150
+		}
+		paths[good.ID] = 6000
+		h.seat(paths, 0)
+	}
+	h.alwaysHolds(t)
+}

@@ -5,7 +5,6 @@ import {
   GRANT_LIFE,
   Grade,
   HANG_UP_AFTER,
-  MAX_PATHS,
   MAX_RUNGS,
   MOST_QUIET,
   NO_CEILING,
@@ -202,7 +201,6 @@ export class Paths {
 
   /** Returns the paths that are no longer in reach. */
   replace(reach: Reach[], blind: boolean, seed: number): Path[] {
-    reach = reach.slice(0, MAX_PATHS);
     const left = this.all.filter((a) => !reach.some(({ link }) => link === a.link));
     this.all = this.all.filter((a) => !left.includes(a));
     for (const { link, signalKbps } of reach) {

@@ -9,6 +9,7 @@ import {
   Stage,
   type Piece as PieceMessage,
   type Subscription,
+  UNLIMITED,
   VERSION,
 } from "../generated";
 import { type Header, type Keys, continues, readHeader } from "../header";
@@ -30,6 +31,7 @@ import { Rescuer } from "./rescue";
 import { Chooser, better } from "./rung";
 import { type Cue, cueUp } from "./seek";
 import type { Segment } from "./segment";
+import { Spares } from "./spares";
 import { Viewing } from "./viewing";
 
 export interface Config {
@@ -90,6 +92,7 @@ export class Phone {
   viewing = new Viewing(0, 0, "");
   private readonly latest = new Latest();
   private readonly aim = new Aim();
+  private readonly spares = new Spares();
   private readonly dealer = new Dealer();
   private readonly chooser: Chooser;
   private readonly reporter: Reporter;
@@ -104,11 +107,21 @@ export class Phone {
   }
 
   move(now: Duration, reach: Reach[]): void {
+    this.hold(this.spares.sort(now, reach, this.paths));
+    this.chooser.disturb(now);
+  }
+
+  private trySpare(now: Duration): void {
+    const ladder = this.paths.ladder();
+    const hold = this.spares.swap(now, this.paths, ladder.length > 0 ? ladder[this.chooser.top(ladder)] : UNLIMITED);
+    if (hold) this.hold(hold);
+  }
+
+  private hold(reach: Reach[]): void {
     for (const left of this.paths.replace(reach, this.config.blindDial, this.config.seed)) {
       this.work.hangups.push(left.link);
       this.viewing.withdraw(left, 0);
     }
-    this.chooser.disturb(now);
   }
 
   watch(now: Duration, name: string): void {
@@ -159,6 +172,7 @@ export class Phone {
   advance(now: Duration): Work {
     const { viewing: v, paths, work } = this;
     const [c, watching] = [new Clock(now), v.name !== ""];
+    if (v.active) this.trySpare(now);
     for (const a of paths.all) {
       a.heard = Math.min(now, a.heard + Math.max(0, now - work.wake));
       if (a.dialer.giveUp(c, watching && a.connected && c.reached(a.hangUpAt))) {
