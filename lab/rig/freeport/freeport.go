@@ -21,7 +21,7 @@ func Hold() (port uint16, release func(), err error) {
 	}
 	release = sync.OnceFunc(func() { _ = syscall.Close(socket) })
 	for range 1000 {
-		port = 10_000 + rand.N[uint16](22_000)
+		port = 11_000 + rand.N[uint16](21_000) // browsers refuse 10080
 		if err = syscall.Bind(socket, &syscall.SockaddrInet4{Port: int(port)}); !errors.Is(err, syscall.EADDRINUSE) {
 			break
 		}

@@ -39,7 +39,7 @@ func TestBugAPortIsFreeThoughAProcessStartsAsItIsChosen(t *testing.T) {
 	}
 }
 
-// With ports drawn at random, 900 would meet about 18 times.
+// With ports drawn at random, 900 would meet about 19 times.
 func TestAPortIsHeldByOneAndServesAgainAfterARestart(t *testing.T) {
 	held := map[string]bool{}
 	for range 900 {
