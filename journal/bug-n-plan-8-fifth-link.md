@@ -20,4 +20,4 @@ A phone whose paths are fast and whose links are full tries none. The page holds
 
 ## Tests
 
-`TestBugAFanFindsItsOneGoodPathAmongMoreThanItCanHold`.
+`TestBugAFanFindsItsOneGoodPathAmongMoreThanItCanHold` and `TestASpareIsTriedWithNoStallUnlessALinkIsOverloaded`.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/phone"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
@@ -180,6 +181,24 @@ func TestNoLinksPlanDrawsPartsFromAnHonestPath(t *testing.T) {
 		h.run(20 * time.Second)
 		if bytes := bytesBy(h.played[before:]); 3*bytes[1] < 2*bytes[0] || h.longestStall() > 0 {
 			t.Errorf("beside a link that %s, the paths bring %v bytes, with %s", name, bytes[:2], h.story())
+		}
+	}
+}
+
+// Four paths together carry the granted rung but not the top one, and a fifth link is in reach. A handshake is dear to a link that is short of processor time.
+func TestASpareIsTriedWithNoStallUnlessALinkIsOverloaded(t *testing.T) {
+	t.Parallel()
+	for _, overloaded := range []bool{false, true} {
+		h := newHall(t, plan.MaxPaths+1, live(1, 0, 0))
+		h.grant.Split = h.grant.Split[:plan.MaxPaths]
+		h.links[0].lie = says(func(m *proto.Status) { m.Overloaded = overloaded })
+		h.move(95, 95, 95, 90, 2000)
+		h.run(time.Second)
+		dials := 0
+		h.watch = func(w phone.Work) { dials += len(w.Dials) }
+		h.tap("main")
+		if h.run(20 * time.Second); (dials == 0) != overloaded || dials > 1 || !overloaded && h.longestStall() > 0 {
+			t.Errorf("overloaded is %v, and it dials %d times, with %s", overloaded, dials, h.story())
 		}
 	}
 }

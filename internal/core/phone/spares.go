@@ -51,6 +51,9 @@ func (s *spares) swap(now time.Duration, ps *paths, wanted plan.Kbps) (hold []Re
 	if len(s.all) == 0 || now < s.tryAt || ps.peak() >= wanted {
 		return nil
 	}
+	if slices.ContainsFunc(ps.all, func(a *path) bool { return a.status.Overloaded }) { // its paths only seem weak, and handshakes are dear
+		return nil
+	}
 	carries := func(a *path) plan.Kbps {
 		if a.grade == down && !a.rests {
 			return 0

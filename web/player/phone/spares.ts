@@ -23,6 +23,7 @@ export class Spares {
   /** Returns the links to hold from now on, if they are to change. */
   swap(now: Duration, paths: Paths, wanted: Kbps): Reach[] | undefined {
     if (this.all.length === 0 || now < this.tryAt || paths.peak() >= wanted) return undefined;
+    if (paths.all.some((a) => a.status.overloaded)) return undefined;
     const carries = (a: Path) => (a.grade === Grade.Down && !a.rests ? 0 : Math.max(a.high, a.kbps));
     const weakest = paths.all.reduce((a, b) => (carries(b) < carries(a) ? b : a));
     const best = this.all.reduce((a, b) => (b.kbps > a.kbps ? b : a));
