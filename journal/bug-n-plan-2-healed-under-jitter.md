@@ -17,7 +17,7 @@ Going by the usual round trip had slow paths measured up to a third too high, si
 
 ## Cost
 
-Under real jitter a weak path shows a backlog less often, and can read higher.
+Under real jitter a weak path shows a backlog less often, and can read higher: see [N-plan-10](bug-n-plan-10-weak-paths-under-jitter.md).
 
 ## Tests
 

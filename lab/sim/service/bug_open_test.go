@@ -116,6 +116,18 @@ func TestBugFansWhoNeedSeveralCrawlingPathsDoNotWait(t *testing.T) {
 	wildNight(t, 307).alwaysHolds(t)
 }
 
+// Fans are 0.8 s behind the camera, on weak paths with 86 ms of jitter, and some scenes are nearly twice nominal.
+func TestBugWeakPathsAreNotReadTooHighUnderLongJitter(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "N-plan-10") {
+		return
+	}
+	h := wildNight(t, 30590)
+	for network := uint64(1); network <= 6 && !t.Failed(); network++ {
+		h.holds(t, network)
+	}
+}
+
 // Three links of 1.4 Mbit/s, under long jitter, have room for eight fans of twelve. One waits until others leave.
 func TestBugAFanWhoWaitsStartsWithinASecondOfThereBeingRoom(t *testing.T) {
 	t.Parallel()
