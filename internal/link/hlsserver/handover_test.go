@@ -1,6 +1,8 @@
 package hlsserver
 
 import (
+	"path"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -31,21 +33,52 @@ func TestBugOnlyTheLinkThatMaySendAPlayerPartsHandsThatOver(t *testing.T) {
 		path, want string
 		playlist   bool
 	}{
-		{"2_10000000a/index.m3u8?_HLS_msn=5", "2_20000000b/index.m3u8", true},
-		{"2_10000000a/5.0.m4s", "2_20000000b/5.0.m4s", false},
-		{"2_10000000a/5.m4s", "2_10000000a/5.m4s", false},
-		{"2_30000000a/index.m3u8?_HLS_msn=5", "2_30000000a/index.m3u8", false},
+		{"2_10000000a/index.m3u8?_HLS_msn=5", "2_10000000a/index.m3u8?as=20000000b&", true},
+		{"2_10000000a/5.0.m4s", "2_10000000a/5.0.m4s?as=20000000b&", false},
+		{"2_10000000a/5.m4s", "2_10000000a/5.m4s?", false},
+		{"2_30000000a/index.m3u8?_HLS_msn=5", "2_30000000a/index.m3u8?", false},
+		{"2_30000000c/index.m3u8?as=10000000a&_HLS_msn=5", "2_30000000c/index.m3u8?as=20000000b&", true},
+		{"2_10000000c/5.m4s?as=30000000a", "2_10000000c/5.m4s?as=30000000a&", false},
 	} {
 		m := &model{standing: link.Standing{Draining: true, Spares: bothNeighbours}, refusal: link.ErrElsewhere}
 		get := m.open()
 		m.publish(1, 5)
-		if got := get("good/camera/" + c.path).Header().Get("Location"); got != "https://l2/hls/good/camera/"+c.want+"?sent-on=1" {
+		if got := get("good/camera/" + c.path).Header().Get("Location"); got != "https://l2/hls/good/camera/"+c.want+"sent-on=1" {
 			t.Errorf("%s is sent to %s", c.path, got)
 		}
 		for _, h := range m.handovers {
 			if h.From != link.NewPlayer(1, 0xa) || h.Playlist != c.playlist {
 				t.Errorf("%s is handed over as %+v", c.path, h)
 			}
+		}
+	}
+}
+
+// hls.js reloads a playlist at its first address, and gives up the link if a segment is then called anything else than it was, but for the query.
+// Shaka asks for what the neighbour's playlist lists by that first address too, where it must not be sent parts.
+func TestBugAPlaylistThatIsHandedOverKeepsItsAddressesButNotItsName(t *testing.T) {
+	const folder = "good/camera/2_10000000a/"
+	m := &model{}
+	get := m.open()
+	m.publish(1, 5)
+	lists := func(address string) []string {
+		return regexp.MustCompile(`\.\./[^"\n]*\.m4s[^"\n]*`).FindAllString(get(address).Body.String(), -1)
+	}
+	before := lists(folder + "index.m3u8")
+	m.standing = link.Standing{Draining: true, Spares: bothNeighbours}
+	there := strings.TrimPrefix(get(folder+"index.m3u8?_HLS_msn=5").Header().Get("Location"), "https://l2/hls/")
+	m.standing = link.Standing{} // it now stands in for the neighbour
+	after := lists(path.Join(path.Dir(there), get(there).Header().Get("Location")))
+	if len(before) < 2 || len(after) < 2 {
+		t.Fatalf("the playlist listed %v, and now %v", before, after)
+	}
+	was := before[len(before)-2] // the last is the hint
+	if is, _, _ := strings.Cut(after[len(after)-2], "?"); is != was {
+		t.Errorf("a segment was called %s, and is now %s", was, is)
+	}
+	for _, address := range after {
+		if get(path.Join(folder, address)); m.last.Player != link.NewPlayer(2, 0xb) {
+			t.Errorf("%s is asked for under the name %x", address, m.last.Player)
 		}
 	}
 }

@@ -19,7 +19,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
-	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -41,7 +40,7 @@ const longestHold = 3 * plan.SegmentTime
 const granted = "granted"
 
 // folderOf is where one player has a variant. Two players may share a ticket, and each must get the rest of a segment at the rung and of the
-// content with which that one began it. So a top playlist gives each a name, which all its later addresses then have, until a redirect gives it another.
+// content with which that one began it. So a top playlist gives each a name, which all its later addresses then have.
 func folderOf(variant string, player link.Player) string {
 	if player == 0 {
 		return variant
@@ -52,11 +51,34 @@ func folderOf(variant string, player link.Player) string {
 // parseFolder is the reverse of folderOf.
 func parseFolder(folder string) (variant string, player link.Player) {
 	variant, name, _ := strings.Cut(folder, "_")
-	number, _ := strconv.ParseUint(name, 16, 48)
-	if folder != folderOf(variant, link.Player(number)) {
+	player = parsePlayer(name)
+	if folder != folderOf(variant, player) {
 		return folder, 0
 	}
-	return variant, link.Player(number)
+	return variant, player
+}
+
+// parsePlayer returns zero for what is no name.
+func parsePlayer(name string) link.Player {
+	number, err := strconv.ParseUint(name, 16, 48)
+	if err != nil {
+		return 0
+	}
+	return link.Player(number)
+}
+
+// renamed is the key in a query of the name that a redirect has given a player, which overrules its folder's. A playlist has it in the query
+// of each segment and part, which is the one place that suits both of these:
+//   - hls.js gives up a link if a segment's address, but for its query, changes between two reloads.
+//   - Shaka tries a part that has failed at the link from which its playlist was redirected, where it must not pass under its old name.
+const renamed = "as"
+
+// named is the query that gives the call's player a name.
+func (c call) named(name link.Player) url.Values {
+	if _, own := parseFolder(c.PathValue("rung")); name == own {
+		return url.Values{}
+	}
+	return url.Values{renamed: {fmt.Sprintf("%08x", name)}}
 }
 
 func newPlayer(of plan.LinkID) link.Player { return link.NewPlayer(of, rand.Uint32()) }
@@ -145,6 +167,7 @@ func (s *Server) admit(serve func(http.ResponseWriter, call)) http.HandlerFunc {
 			feed = s.standIn(r.PathValue("feed"))
 		}
 		variant, player := parseFolder(r.PathValue("rung"))
+		player = cmp.Or(parsePlayer(r.URL.Query().Get(renamed)), player)
 		rung, err := strconv.Atoi(cmp.Or(variant, "0"))
 		led := variant == granted && switchable(feed)
 		if err != nil && !led || rung < 0 || rung >= len(feed.Renditions) || len(feed.Renditions) != len(s.ladder) {
@@ -249,9 +272,9 @@ func (s *Server) spare(c call, standing link.Standing) *discovery.Link {
 
 // sendOn redirects a request to a neighbour, where the player has the given name.
 func sendOn(w http.ResponseWriter, c call, spare *discovery.Link, name link.Player) {
-	variant, _ := parseFolder(c.PathValue("rung"))
-	folder, file := path.Split(c.URL.EscapedPath())
-	redirect(w, c, spare.URL+path.Join(folder, "..", folderOf(variant, name), file), url.Values{sentOn: {"1"}})
+	query := c.named(name)
+	query.Set(sentOn, "1")
+	redirect(w, c, spare.URL+c.URL.EscapedPath(), query)
 }
 
 // handOver passes on this link's right to send a player parts, if it has that, and returns the player's name at the neighbour.
@@ -279,7 +302,7 @@ func (s *Server) movePlaylist(w http.ResponseWriter, c call) bool {
 	standing, query := s.link.Standing(c.viewer), c.URL.Query()
 	switch spare := s.spare(c, standing); {
 	case !standing.Draining && query.Has(sentOn):
-		redirect(w, c, "index.m3u8", url.Values{})
+		redirect(w, c, "index.m3u8", c.named(c.player))
 	case standing.Draining && !standing.Downloading && spare != nil && query.Has("_HLS_msn") && s.media(c).Shift == 0:
 		sendOn(w, c, spare, s.handOver(c, spare, true))
 	default:

@@ -200,14 +200,14 @@ func TestBugEachPlayerThatPicksItsOwnRungHasItsNameInEveryAddress(t *testing.T) 
 var bothNeighbours = []plan.LinkID{2, 0}
 
 func TestBugADrainingLinkRedirectsAPlayerThatIgnoresSteering(t *testing.T) {
-	const folder, there = "good/camera/2_10000000a/", "https://l2/hls/good/camera/2_20000000b/"
+	const folder, there = "good/camera/2_10000000a/", "https://l2/hls/good/camera/2_10000000a/"
 	for _, c := range []struct {
 		path        string
 		downloading bool
 		want        string
 	}{
-		{folder + "5.0.m4s?CMCD=bl%3D900", true, there + "5.0.m4s?CMCD=bl%3D900&sent-on=1"},
-		{folder + "index.m3u8?_HLS_msn=5", false, there + "index.m3u8?sent-on=1"},
+		{folder + "5.0.m4s?CMCD=bl%3D900", true, there + "5.0.m4s?CMCD=bl%3D900&as=20000000b&sent-on=1"},
+		{folder + "index.m3u8?_HLS_msn=5", false, there + "index.m3u8?as=20000000b&sent-on=1"},
 		{folder + "index.m3u8?_HLS_msn=5", true, ""}, // its next parts would be asked of a link that cannot send them
 		{folder + "index.m3u8?sent-on=1&_HLS_msn=5", false, ""},
 		{"good/camera/2/index.m3u8?_HLS_msn=5", false, ""},

@@ -111,6 +111,9 @@ func (s *Server) media(c call) hls.Media {
 			m = m.Whole()
 		}
 	}
+	if query := c.named(c.player); len(query) > 0 {
+		m.Suffix += "?" + query.Encode()
+	}
 	if id := (media.ID{Feed: media.ParseID(name).Feed, Take: take}); id.String() != name {
 		m.Folder = fmt.Sprintf("../../%v/%s/", id, variant)
 	}
