@@ -13,6 +13,10 @@ other link for the rest, which fills it for two seconds. A fan who has only four
 
 - Waiting longer before giving up a segment whose rung fits: 1 wait in place of 2. It can turn a stall of 0.7 s into one of 1.6 s where a path reads too high, and was left out.
 - Leaving out, unfetched, an end of up to four parts that cannot come in time: none on 12 networks, but as many as before with the fault at other moments.
+- One forecast for the choice of rung and for `forestall`. `forestall` takes a link's ceiling for what it would give one phone, where a ceiling is for each phone's share. So a fan counts on 12 Mbit/s of a full link
+  on which it has 1.4. With a short link counted at half as much again as the share, 216 runs with the fault at six moments had no such wait, where they had 13, and the test's own moment had its first on network 122.
+  But in a very lossy hall, waste rose from 3.9% to between 4.2 and 4.9%, against a limit of 5. And each version either restarted a segment two rungs under fair after the plan had given a crawling path a large share,
+  or let a tap into a filling hall wait just over 1 s. It was left out.
 
 ## Tests
 

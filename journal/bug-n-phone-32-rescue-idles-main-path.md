@@ -3,6 +3,7 @@
 ## How it showed
 
 It is what is left of [F-3](bug-f-3-fast-path-full-link.md). Its hall of 504 seats had one to three steady waits in each of four runs, each in a heavy scene.
+Those have since been traced to the link's cache ([N-phone-50](bug-n-phone-50-cache-too-small.md)), and are gone. What follows is still true of one phone in a test.
 
 ## Cause
 
@@ -15,6 +16,8 @@ A main path that had begun the late part, and whose rate was at least three quar
 On 26 hard wild nights, steady waits went from 53 to 50, and long stalls from 475 to 510. It was left out. Never benching a main path for a minor helper cured only one of the test's failing cases.
 
 Eight small simulated halls did not show the wait, so the test has one phone, and compares it with a phone that has no second path.
+
+In the test as it now runs, the slow path is read at 40 kbit/s and carries 20. So it is dealt too much of a key frame, and the sum of the paths hides that a segment should begin again. That is [N-phone-20](../README.md#known-issues)'s error of estimate.
 
 ## Cost
 

@@ -11,7 +11,8 @@ A ceiling also keeps back room to refill buffers, so it is lower than what fits.
 
 ## Fix
 
-A phone follows the ceilings under its floor only if one more segment at the floor, brought at its share, would leave it under 0.4 s in hand. It asks that anew at each rung. A tight floor gives way by one rung sooner.
+A phone follows the ceilings under its floor only if one more segment at the floor, brought at its share, would stall it for about 0.5 s. At first it went under with 0.4 s still in hand, which left 15 such segments
+in wild night 21029. Promise 5 allows a short stall, and does not allow such a segment. It asks that anew at each rung. A tight floor gives way by one rung sooner.
 
 The same forecast was tried for the paths' own rates, which dip under loss. On 48 hard wild nights it saved 5 of 273 segments, and steady waits rose from 79 to 87, since a path's rate lags a fade. It was left out.
 So was a forecast in the link's ceiling, which let the phones that could shed within the promise run dry.
@@ -19,8 +20,9 @@ So was a forecast in the link's ceiling, which let the phones that could shed wi
 ## Cost
 
 Buffers run lower in such a scene. On 48 hard wild nights, segments two rungs under fair fell from 632 to 273, and those where more would have fitted from 158 to 39. Steady waits rose from 71 to 79, on nights that were broken already.
-On 98 further wild nights, waits and quality were unchanged, and two more nights held. Wild night 21029 still has 15 such segments. A phone cannot know that a scene is about to end.
+On 98 further wild nights, waits and quality were unchanged, and two more nights held. Those figures are of the first version. Wild night 21029 now has no such segment and no steady wait, on three networks.
+A scene that outlasts the buffers now costs a short stall before the rung falls.
 
 ## Tests
 
-`TestBugNobodyShedsForAHeavySceneThatBuffersOutlast`. `TestBugNobodyShedsAtTheEndOfAHeavyScene` shows what is left, and is marked as expected to fail.
+`TestBugNobodyShedsForAHeavySceneThatBuffersOutlast`. `TestBugNobodyShedsAtTheEndOfAHeavyScene`.

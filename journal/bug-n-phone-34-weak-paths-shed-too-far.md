@@ -2,11 +2,11 @@
 
 ## How it showed
 
-Wild night 21158 has a fine ladder and only weak paths. It had 4 segments two rungs under fair where more would have fitted, and now has 94. Its steady waits fell from 28 to 13 meanwhile.
+Wild night 21158 has a fine ladder and only weak paths. It had 4 segments two rungs under fair where more would have fitted, and then had 94. Its steady waits fell from 28 to 13 meanwhile.
 
 ## Cause
 
-A fan who is nearly dry takes an eighth off its paths' rates (`steady`), since a fading path reads high. On a fine ladder that is more than a step, and fans whose paths are weak but steady pay it too. `forestall` is not the cause.
+A fan who was nearly dry took an eighth off its paths' rates (`steady`), since a fading path reads high. On a fine ladder that is more than a step, and fans whose paths were weak but steady paid it too. `forestall` is not the cause.
 
 ## What was tried
 
@@ -21,12 +21,24 @@ Each is one run of night 21158.
 | The eighth only while a path is under its peak | 9 | 7 |
 
 The last changed none of these counts on eleven other wild nights. It was left out because `TestBugAFanWhoIsRunningDryTakesNoMoreThanItsPathsCarry` then stalls for 0.16 s: the peak follows a slow fade at once, so such a fade does not show.
-A longer memory of each path's rate might tell a fading path from a weak one, and has not been tried.
+
+## Fix
+
+The eighth is taken off only where the paths carry under seven eighths of the grant. They have then faded since the plan, and a weak but steady path never has.
+
+| Night 21158 | Needless segments, before | After | Steady waits, before | After |
+|---|---|---|---|---|
+| Network 1 | 99 | 5 | 6 | 11 |
+| Network 2 | 98 | 4 | 2 | 8 |
+| Network 3 | 96 | 4 | 2 | 9 |
+
+That is as few as before the margin. What is left is where a rung fits by 1 or 2%, which is within the error of a path's rate. In a trial with other changes, going under the floor only for a forecast stall left 3, but gave 76 waits.
+Taking 12 kbit/s off each path gave about 55, and saved no waits.
 
 ## Cost
 
-None.
+The margin also refilled buffers, so that night has more steady waits again, though fewer than the 28 that it had before there was one.
 
 ## Tests
 
-`TestBugFansOnWeakPathsShedNoMoreThanTheyMust`, marked as expected to fail.
+`TestBugAFanOnAWeakSteadyPathKeepsToItsFloor`. `TestBugFansOnWeakPathsShedNoMoreThanTheyMust` shows what is left, and is marked as expected to fail.

@@ -34,7 +34,7 @@ Runs in which the machine fell behind show nothing about the wait or the quality
 
 By the medians of the third set, the mends cost 6 ms of wait, 0.002 of quality, and 2% of the links' processor time. The links and the crowd together take 4% more, so the drill falls behind sooner.
 
-Small halls lose more quality. With 90 seats, drilled once each, `34d1b8f` and `33f990c` had 0.825 and 0.815 on match night, and 0.760 and 0.734 on a lossy night. That was not traced.
+Small halls lose more quality. With 90 seats, drilled once each, `34d1b8f` and `33f990c` had 0.825 and 0.815 on match night, and 0.760 and 0.734 on a lossy night. Simulated, 90 seats lose 0.005 and 0.012. Taking rules out one at a time, about half of that is the early choice of rung when a path idles (F-3), and up to a sixth is `drains`. The rest was not found in the phone.
 
 ## Evenings far from the usual venue
 

@@ -103,7 +103,6 @@ export const GRACE = 20000000;
 export const STRAYED = 8;
 export const START_WITHIN = 45000000;
 export const SETTLE_TIME = 8000000000;
-export const LEAST_IN_HAND = 400000000;
 export const FEW_PARTS = 2;
 export const MOST_STUCK = 5;
 export const MOST_UNEARNED = 2;

@@ -19,8 +19,6 @@ const (
 	// settleTime is how long after a tap or a move a viewer is in the steady state of promise 5. It then keeps to its
 	// grant's floor. The loss of a path does not count: a phone cannot tell how old its cause is, and the plan follows it within two slots.
 	settleTime = 4 * plan.SegmentTime
-	// leastInHand is the least that a viewing can play on without stalls, since parts come unevenly.
-	leastInHand = 2 * media.PartTime
 )
 
 // Choice is a segment's rung, and how the phone came by it.
@@ -82,7 +80,7 @@ func (c *chooser) choose(now time.Duration, ps *paths, v *viewing, aim time.Dura
 //
 // To keep to a floor that does not fit would be to stall. So a viewer that is running dry takes no more than its paths carry. Its links'
 // ceilings also keep room to refill buffers, so it follows them under the floor only once it has stalled or, in a picture that is heavier
-// than a step of the ladder, if one more segment at the floor would have it stall. A floor that is the base itself is only a precaution,
+// than a step of the ladder, if one more segment at the floor would have it stall for about as long. A floor that is the base itself is only a precaution,
 // and gives way sooner in such a picture, since a late step down has to be a long one.
 func steady(now time.Duration, ps *paths, v *viewing, g plan.Grant, room plan.Rung, aim time.Duration) plan.Rung {
 	ladder, inHand, floor := ps.ladder(), v.inHand(now), g.Floor()
@@ -91,14 +89,14 @@ func steady(now time.Duration, ps *paths, v *viewing, g plan.Grant, room plan.Ru
 		floor--
 	}
 	stalled := v.stalls+v.stalled(now) >= leaveAfter
-	share := v.speed.Of(ladder[g.Rung]) * 11 / 10 // links are not booked to the full
-	carried := ps.peak()
-	if inHand < aim/3 { // a fading path reads a little high, and there is nothing left to make up for that
+	granted, carried := v.speed.Of(ladder[g.Rung]), ps.peak()
+	share := granted * 11 / 10 // links are not booked to the full
+	if carried < granted*7/8 { // the paths are fading faster than the plan follows, and their rates lag too
 		carried = carried * 7 / 8
 	}
 	for ; floor > 0; floor-- {
 		needs := v.needs(ladder[floor])
-		wouldStall := heavy && needs > share && v.leftAfter(now, ladder[floor], share) < min(leastInHand, aim/2)
+		wouldStall := heavy && needs > share && v.leftAfter(now, ladder[floor], share) < -media.PartTime
 		pathsShort, linksShort := needs > carried && (stalled || inHand < aim/2), floor > room && (stalled || wouldStall)
 		if !pathsShort && !linksShort {
 			break

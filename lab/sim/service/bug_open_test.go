@@ -164,19 +164,6 @@ func TestBugFansWhoNeedAFarLinkOutlastItsSilentSag(t *testing.T) {
 	}
 }
 
-// Heavy scenes on a fine ladder end just before the buffers would run dry, one rung under fair.
-func TestBugNobodyShedsAtTheEndOfAHeavyScene(t *testing.T) {
-	t.Parallel()
-	if knownbug.Fails(t, "N-phone-33") {
-		return
-	}
-	for seed := uint64(1); seed <= 3 && !t.Failed(); seed++ {
-		if n := wildNight(t, 21029).holds(t, seed)["two_under_fair"]; n > 0 {
-			t.Errorf("network %d: %v segments are two rungs under fair at nominal sizes", seed, n)
-		}
-	}
-}
-
 // The ladder is fine, and every path is weak.
 func TestBugFansOnWeakPathsShedNoMoreThanTheyMust(t *testing.T) {
 	t.Parallel()

@@ -126,3 +126,13 @@ func TestBugARoughSeekThatHasToWaitLandsAtItsInstant(t *testing.T) {
 	t.Parallel()
 	wildNight(t, 30248).holds(t, 1)
 }
+
+// Heavy scenes on a fine ladder end just before the buffers would run dry, one rung under fair.
+func TestBugNobodyShedsAtTheEndOfAHeavyScene(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(1); seed <= 3 && !t.Failed(); seed++ {
+		if n := wildNight(t, 21029).holds(t, seed)["two_under_fair"]; n > 0 {
+			t.Errorf("network %d: %v segments are two rungs under fair at nominal sizes", seed, n)
+		}
+	}
+}

@@ -2,11 +2,11 @@
 import {
   GRANT_LIFE,
   Grade,
-  LEAST_IN_HAND,
   LEAVE_AFTER,
   MAX_RUNGS,
   MOST_BUFFER,
   NO_CEILING,
+  PART_TIME,
   REPAIR_TIME,
   RESCUE_LEAD,
   SEGMENT_TIME,
@@ -78,12 +78,12 @@ function steady(now: Duration, paths: Paths, v: Viewing, grant: Grant, room: Run
   const heavy = v.weight.of(ladder[floor]) > ladder[Math.min(floor + 1, ladder.length - 1)];
   const stalled = v.stalls + v.stalled(now) >= LEAVE_AFTER;
   if (heavy && floor > room && floor === Math.min(grant.base, grant.rung) && inHand < div(3 * aim, 4)) floor--;
-  const share = div(11 * Math.ceil(ladder[grant.rung] / 2 ** v.speed), 10);
-  const carried = inHand < div(aim, 3) ? div(7 * paths.peak(), 8) : paths.peak();
+  const granted = Math.ceil(ladder[grant.rung] / 2 ** v.speed);
+  const share = div(11 * granted, 10);
+  const carried = paths.peak() < div(7 * granted, 8) ? div(7 * paths.peak(), 8) : paths.peak();
   for (; floor > 0; floor--) {
     const needs = v.needs(ladder[floor]);
-    const wouldStall =
-      heavy && needs > share && leftAfter(now, v, ladder[floor], share) < Math.min(LEAST_IN_HAND, div(aim, 2));
+    const wouldStall = heavy && needs > share && leftAfter(now, v, ladder[floor], share) < -PART_TIME;
     const pathsShort = needs > carried && (stalled || inHand < div(aim, 2));
     if (!pathsShort && !(floor > room && (stalled || wouldStall))) break;
   }
