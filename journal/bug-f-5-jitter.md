@@ -33,3 +33,7 @@ With every sag told to its link, it still broke on two networks of four, so not 
 
 Two errors are left. A link with about seven viewers, whose paths never rest, has too few probes to see its sag. And bunched acknowledgements can raise a slow wire's estimate by half, which is taken back late.
 Discounting bursts by the jitter, smaller rises, and a lower bar for a jam on a wire known to be slow each gave 6 to 13 steady waits on five networks, against 2.
+
+## With trials in place of probes
+
+With [N-meter-10](bug-n-meter-10-sag-under-a-little-loss.md)'s design, wild 232's links overrate their wires for about 1% of the time, in place of 6%. It still has a steady wait or two on some networks, so this stays open.

@@ -61,3 +61,7 @@ and long round trips far better. A wire that was slow from the start was worse, 
 
 Two small evenings of `lab/sim` were played on many networks. With 96 ms of jitter, the slowest 1% waited over 1 s on at least 15 of 80 before, and on 11 after. With heavy loss they waited 1.23 s before
 and 1.15 s after, and one network in 50 broke some other bound either way. So neither is worse, but both tests are near their bounds.
+
+## Since
+
+Probes, and the tests of their workings, have been replaced by the trials of [N-meter-10](bug-n-meter-10-sag-under-a-little-loss.md).

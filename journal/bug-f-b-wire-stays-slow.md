@@ -37,3 +37,7 @@ A wire that heals from a deep sag is used in full a few seconds later. On six ev
 In an independent review, 24 evenings with wires that flap, stop or heal held before and after. Of eight in nearly empty halls, with two wires of three far slower than told, seven broke the promise both before and after, mostly by segments two rungs under.
 
 A later review found that a true fade was [put down to a slow wire that had room](bug-n-plan-5-fade-on-a-slow-wire-with-room.md).
+
+## With trials in place of probes
+
+A slow wire is now paced, and its idle estimate rises by half only if the plan is not booking it ([N-meter-10](bug-n-meter-10-sag-under-a-little-loss.md)). The marked test still fails.

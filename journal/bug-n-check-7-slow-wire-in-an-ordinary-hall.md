@@ -28,3 +28,8 @@ None.
 ## Tests
 
 `TestBugAFanWhoNeedsASlowWireStaysFairInAnOrdinaryHall` plays that hall, and is marked as expected to fail.
+
+## With trials in place of probes
+
+It is still open under [N-meter-10](bug-n-meter-10-sag-under-a-little-loss.md)'s design, with two to eight segments on a network. The trace shows why the estimate is poor at first. In the 0.3 s before so deep a fall is measured, the link writes seconds' worth of the slow wire.
+TCP then times out and sends much of it again, so what arrives says little for some seconds. Only a bound on the bytes in flight of a wire that is thought whole would prevent that, and such a bound is what starved fans in [F-A](bug-f-a-standing-crowd.md).

@@ -36,3 +36,7 @@ Eight evenings with a standing crowd all hold. Wild night 61 has a few more brea
 ## Attacked
 
 An independent review broke both halves: [over far paths](bug-n-meter-2-slow-wire-far-paths.md), and [beside phones that rest seldom](bug-n-meter-4-one-phone-outvotes.md).
+
+## Since
+
+Probes, and the tests of their workings, have been replaced by the trials of [N-meter-10](bug-n-meter-10-sag-under-a-little-loss.md).

@@ -24,10 +24,44 @@ One run at 25 Mbit/s was traced. The link went on taking its wire for 119. As it
 and soon only a few rested, so there were one to seven verdicts. Packets stood in the queue for about 37 ms, which is about what `queued` puts down to jitter. So nothing showed the wire to be full.
 It is [N-meter-8](bug-n-meter-8-far-sag.md) on near paths.
 
-## What was tried
+## What was tried first
 
-This is open. Letting half of the probes show a jam behind a queue of any length took the failures at 25 Mbit/s from seven runs of eight to four, and changed nothing at 40. It was left out.
+Letting half of the probes show a jam behind a queue of any length took the failures at 25 Mbit/s from seven runs of eight to four, and changed nothing at 40. It was left out.
+
+## Fix
+
+It was not one hall's bad luck. Of 48 small halls with a silent sag, drawn over size, depth, loss, jitter, round trip and mix of paths, 29 broke promise 5, and the sagged link
+overrated its wire for 60% of the time. With the sag told, 4 broke. TCP keeps a full wire's queue short, so no rule about delay could have found them.
+
+So the probes and the bound on the bytes in flight are gone, and the link experiments (`meter/trial.go`). When it suddenly delivers less, or delivers the same again and again though its paths have more,
+it writes a fifth less for a moment. If the paths that are served then speed up, the wire is the limit. A slow wire is then paced as one that was told is, so its paths are measured
+at their own rates. It needs only what `TCP_INFO` already gave.
+
+| Simulated halls, one network each | Broken before | After | Steady waits before | After | Two rungs under before | After |
+|---|---|---|---|---|---|---|
+| 48 with a sag | 30 | 5 | 515 | 1 | 872 | 11 |
+| 12 with a sag and fades | 7 | 4 | 134 | 0 | 79 | 5 |
+| 8 with a sag that heals | 4 | 2 | 2 | 0 | 30 | 24 |
+| 20 with fades alone | 0 | 2 | 0 | 0 | 0 | 4 |
+| 16 with no fault | 1 | 3 | 0 | 0 | 1 | 8 |
+| 6 wild nights of very weak paths | 3 | 4 | 2 | 3 | 2 | 6 |
+
+The design was developed on these halls. "Before" has the later mends of the paths' estimates, so it is one more than the 29 above.
+In a drill of the first hall, on real sockets, the plan went from 113 to 37 Mbit/s as the wire fell to 40, and every promise held. That machine delayed some packets too long, so its waits do not count.
+
+Three simpler designs failed.
+
+- Believing every plateau, with no trial, broke 12 of the 20 halls with fades. The plan books under the estimate, which so confirms itself.
+- Judging a trial by how long bytes wait convicted sound wires, since holding back also empties the paths' own queues.
+- Looking for more with no limit on the queue drew every path in. A wire that is known to be slow now stops at three quarters of a round trip and 32 ms more.
+
+## Cost
+
+The table's last three rows are worse: a trial costs fans who need all of their weak paths a little, and some err. Quality with no fault fell by 0.005.
+On seven larger halls with a sag, which probes did see, the slowest 1% wait 0.46 s in place of 0.16 s, with 14 long stalls in place of none, and no breach.
+The paths of a slow wire are polled every 16 ms. The meter has no fewer rules than before.
 
 ## Tests
 
-`TestBugASagIsSeenOverMixedPathsWithALittleLoss`, marked as expected to fail.
+`TestBugASagIsSeenOverMixedPathsWithALittleLoss`, `TestBugATrialTellsASlowWireFromFadedPaths` and `TestBugAWireIsTriedThoughItsPathsSeemToExplainIt`.
+`TestBugAFewPhonesCannotSwayATrial` and `TestBugOnePhoneCannotHideASag` take the place of the tests of phones that outvote probes.

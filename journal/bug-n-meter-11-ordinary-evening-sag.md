@@ -18,3 +18,7 @@ Nothing yet. It is open.
 ## Tests
 
 `TestBugAnOrdinaryEveningOutlastsASilentSag`, marked as one that may fail.
+
+## With trials in place of probes
+
+The evening has not been traced. [N-meter-10](bug-n-meter-10-sag-under-a-little-loss.md) is mended, and the test stays marked as one that may fail.

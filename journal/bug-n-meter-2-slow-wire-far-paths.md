@@ -63,3 +63,7 @@ A second review played such a hall of 64 fans on 30 networks. Every promise held
 
 With 5 to 9 viewers on a link, sags had 22 long stalls in place of 56. Of 40 unseen wild nights three were broken, and four before.
 A standing crowd and a sag were each drilled once with 72 seats, on busy cores, and kept every promise. The crowd waited 0.20 s (0.13 before), and the sag 1.31 s (0.89 before).
+
+## Since
+
+Probes, and the tests of their workings, have been replaced by the trials of [N-meter-10](bug-n-meter-10-sag-under-a-little-loss.md).

@@ -26,3 +26,7 @@ Each verdict searches a list of a third of the link's viewers. It was measured t
 
 A sagged wire can have only a few verdicts, so one phone that fakes a pass might clear it. An independent review simulated four sagging halls on four networks each, once with a phone whose probes always pass,
 and once with one that seems to acknowledge every byte at once. No honest fan had a steady wait, or was two rungs under fair. No real phone told that lie.
+
+## Since
+
+Probes, and the tests of their workings, have been replaced by the trials of [N-meter-10](bug-n-meter-10-sag-under-a-little-loss.md).

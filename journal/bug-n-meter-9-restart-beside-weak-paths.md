@@ -18,3 +18,8 @@ The wire of 22 Mbit/s is then rated at 7 for some seconds.
 ## Tests
 
 `TestBugWeakPathsDoNotMakeARestartedLinkSeemSlow`, marked as expected to fail.
+
+## With trials in place of probes
+
+It is still open under [N-meter-10](bug-n-meter-10-sag-under-a-little-loss.md)'s design. The first probes no longer mislead, but very weak paths hold seconds in their own queues, so a trial takes long, costs their fans what they have in hand, and can err.
+Trying more seldom, believing a fall only if the link had delivered more, and keeping a trial out of the slack each helped. With no trials at all, wild 61 still broke on one network of two.

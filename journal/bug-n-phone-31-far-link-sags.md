@@ -11,14 +11,18 @@ While the wire is slow, what a path gets of it is taken for the path's own rate:
 
 The wire's estimate also doubles for some seconds now and then. Grants follow it, and these fans, who have no other link to turn to, then wait.
 
-## What was tried
+## What was tried first
 
 Nothing new. The meter's rule for [a path's share of a slow wire](bug-f-b-wire-stays-slow.md) and its later mends have made it milder. Before them, the test's hall had 20 steady waits on four networks. It now has 10.
 
+## Fix
+
+A slow wire is now paced, so a path gets its own rate while it is served, and the estimate rises by little unless more has arrived: see [N-meter-10](bug-n-meter-10-sag-under-a-little-loss.md).
+
 ## Cost
 
-None.
+That of [N-meter-10](bug-n-meter-10-sag-under-a-little-loss.md).
 
 ## Tests
 
-`TestBugFansWhoNeedAFarLinkOutlastItsSilentSag`, marked as expected to fail.
+`TestBugFansWhoNeedAFarLinkOutlastItsSilentSag`.

@@ -15,10 +15,19 @@ This hall needs both. A wire silently falls to an eighth, and seven of its twent
 
 This hall was not traced. On a slow wire a link must guess whether a low sample is the path's rate or only its share, and it lets those that the share explains count only over 20 s.
 
-## What was tried
+## What was tried first
 
-This is open. The fixes of [F-B](bug-f-b-wire-stays-slow.md) and N-plan-5 each moved that guess. On the 24 evenings, the first was followed by more waits, and the second traded some of those for segments two rungs under fair.
+The fixes of [F-B](bug-f-b-wire-stays-slow.md) and N-plan-5 each moved that guess. On the 24 evenings, the first was followed by more waits, and the second traded some of those for segments two rungs under fair.
+
+## Fix
+
+The sag is seen, and the slow wire is paced, so most samples of its paths are taken while it is not full: see [N-meter-10](bug-n-meter-10-sag-under-a-little-loss.md). That mends this hall. Of twelve drawn halls with a sag and fades,
+some still have segments two rungs under fair, as that page counts.
+
+## Cost
+
+That of [N-meter-10](bug-n-meter-10-sag-under-a-little-loss.md).
 
 ## Tests
 
-`TestBugFansOutlastFadesOnASlowWire`, marked as expected to fail.
+`TestBugFansOutlastFadesOnASlowWire`.

@@ -97,6 +97,9 @@ func (l *Link) measureSlack(now time.Duration, liars int) (time.Duration, *viewe
 //
 // A small link's slack leaves nobody out, since one fan who runs dry is much of its hall. But that one may be lying, so its word lowers only its own ceiling.
 func (l *Link) shed(now time.Duration) {
+	if l.wire.Trying() {
+		return
+	}
 	l.slack, l.neediest = l.measureSlack(now, l.liars())
 	l.wire.Behind(l.slack < min(gatherLead/2, l.settings.LiveDelay/4) || !l.wire.LowestOnly() && l.ledger.TurnsAway(now))
 	l.neediestCeiling = l.ceilingFor(now, l.slack)

@@ -3,7 +3,6 @@ package service
 import (
 	"testing"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
@@ -141,29 +140,6 @@ func TestBugAFanWhoWaitsStartsWithinASecondOfThereBeingRoom(t *testing.T) {
 	}
 }
 
-// A far, lossy link sags silently to an eighth. Three of its fans have next to nothing else.
-func TestBugFansWhoNeedAFarLinkOutlastItsSilentSag(t *testing.T) {
-	t.Parallel()
-	if knownbug.Fails(t, "N-phone-31") {
-		return
-	}
-	h := newHall(36,
-		scenario.Link{ID: "L0", Kbps: 150_000, DelayMs: 23, JitterMs: 10, LossPercent: 1},
-		scenario.Link{ID: "L1", Kbps: 54_000, DelayMs: 42, JitterMs: 10, LossPercent: 1})
-	h.Ladder, h.SizeFactors = plan.Ladder{800, 1200, 2400, 4150, 7300, 12000}, []float64{1.2}
-	h.PartShares = []float64{0.37, 0.07, 0.07, 0.07, 0.07, 0.07, 0.07, 0.07, 0.07, 0.07}
-	for i := range plan.Kbps(3) {
-		h.seat(scenario.Paths{"L0": 400, "L1": 4895 + 300*i}, 1)
-	}
-	for i := range plan.Kbps(30) {
-		h.seat(scenario.Paths{"L0": 6000 + 900*i, "L1": 40_000 - 1000*i}, 1)
-	}
-	h.add(scenario.Event{AtS: 14, Do: scenario.Rate, Node: "L1", ForS: 21, Kbps: 7000, Silent: true})
-	for seed := uint64(1); seed <= 6 && !t.Failed(); seed++ {
-		h.holds(t, seed)
-	}
-}
-
 // The ladder is fine, and every path is weak.
 func TestBugFansOnWeakPathsShedNoMoreThanTheyMust(t *testing.T) {
 	t.Parallel()
@@ -184,4 +160,16 @@ func TestBugAnOrdinaryEveningOutlastsASilentSag(t *testing.T) {
 	s, err := scenario.Load("testdata/any-night-31102.json.gz")
 	rig.Must(t, err)
 	hall{s}.holds(t, 1)
+}
+
+// A link restarts beside very weak paths, under 82 ms of jitter.
+func TestBugWeakPathsDoNotMakeARestartedLinkSeemSlow(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "N-meter-9") {
+		return
+	}
+	h := wildNight(t, 61)
+	for network := uint64(1); network <= 40 && !t.Failed(); network++ { // about half hold by chance
+		h.holds(t, network)
+	}
 }

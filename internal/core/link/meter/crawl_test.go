@@ -63,7 +63,7 @@ func TestBugAShortBacklogThatDoesNotMoveBoundsTheRate(t *testing.T) {
 	c := newCrawler()
 	c.Wrote(0, 4*packetBytes)
 	for now := 10 * ms; now < 1800*ms; now += 10 * ms {
-		c.Wire.probes.add(verdict{voter: 2, at: now})
+		c.Wire.arrived(now, packetBytes, false) // over another path
 		c.Polled(now, Reading{InFlight: c.Pending(), RTT: 10 * ms, LeastRTT: 10 * ms})
 	}
 	within(t, "the path", c.Kbps(), 20, 50)

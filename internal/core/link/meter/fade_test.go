@@ -70,18 +70,24 @@ func TestBugAPathThatPassesEachWriteWholeIsMeasured(t *testing.T) {
 	within(t, "the path", p.Kbps(), 170, 230)
 }
 
+// carrier returns a function that has a path carry so many kbit/s for two seconds more, behind a queue.
+func carrier(p *Path) func(kbps plan.Kbps, queue time.Duration) {
+	var now time.Duration
+	return func(kbps plan.Kbps, queue time.Duration) {
+		for end, recent := now+2*time.Second, p.Wire.recent; now < end; now += 4 * ms {
+			p.Polled(now, Reading{Unsent: max(0, p.Pending()-kbps.Bytes(4*ms)), RTT: 6*ms + queue, LeastRTT: 6 * ms})
+			p.Wire.recent = recent // the other paths decide that
+			p.Wrote(now, p.Room())
+		}
+	}
+}
+
 // Each path has been measured alone, and gets a small part of that once the wire has sagged. The queue is the wire's, and is the same for all.
 func TestBugAPathsShareOfASlowWireIsNotItsRate(t *testing.T) {
 	w := NewWire(0, 90_000)
 	p := Path{Wire: w}
 	p.Signal(0, 0)
-	var now time.Duration
-	carry := func(kbps plan.Kbps, queue time.Duration) {
-		for end := now + 2*time.Second; now < end; now += 4 * ms {
-			p.Polled(now, Reading{Unsent: max(0, p.Pending()-kbps.Bytes(4*ms)), RTT: 6*ms + queue, LeastRTT: 6 * ms})
-			p.Wrote(now, p.Room())
-		}
-	}
+	carry := carrier(&p)
 	carry(3000, 0)
 	w.carried, w.flight.waiting = 6000, 20
 	w.recent = w.carried.Bytes(measureTime / 2) // it delivers all that it carries
@@ -92,19 +98,12 @@ func TestBugAPathsShareOfASlowWireIsNotItsRate(t *testing.T) {
 	within(t, "one that gets far less than that", p.Kbps(), 60, 120)
 }
 
-// The wire was once found slow, but is now all but idle and its probes pass. So it holds nobody up.
+// The wire was once found slow, but is now all but idle. So it holds nobody up.
 func TestBugAFadeIsSeenOnASlowWireThatHasRoom(t *testing.T) {
 	w := NewWire(0, 300_000)
 	p := Path{Wire: w}
 	p.Signal(0, 0)
-	var now time.Duration
-	carry := func(kbps plan.Kbps, queue time.Duration) {
-		for end := now + 2*time.Second; now < end; now += 4 * ms {
-			p.Polled(now, Reading{Unsent: max(0, p.Pending()-kbps.Bytes(4*ms)), RTT: 6*ms + queue, LeastRTT: 6 * ms})
-			p.Wrote(now, p.Room())
-			w.probes.add(verdict{voter: 1, at: now})
-		}
-	}
+	carry := carrier(&p)
 	carry(12_000, 0)
 	w.carried, w.flight.waiting = 100_000, 16
 	carry(2800, 60*ms)

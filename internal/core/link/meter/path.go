@@ -1,12 +1,12 @@
-// Package meter estimates what a link's wire carries (wire.go, probe.go), whether its processor keeps up (overload.go),
+// Package meter estimates what a link's wire carries (wire.go, capacity.go, trial.go), whether its processor keeps up (overload.go),
 // and what each path over it carries (path.go, sample.go, writes.go, hope.go, jitter.go).
 //
 // The kernel's congestion control owns each path: it decides how many bytes are in flight, and it repairs losses.
 // The link decides only whose bytes go next, and how fast it writes in all. Order counts only for bytes that are still
 // in the link's process, so it leaves a socket no more unsent bytes than the path takes in a moment.
 //
-// No estimate sets the pace. They go to the plan, to the phones, and into how many bytes may be in
-// flight (flight.go). They are of rates alone, with bytes that have arrived beyond a lost packet counted as delivered. So jitter
+// Estimates go to the plan and to the phones, and that of a slow wire sets the
+// pace. They are of rates alone, with bytes that have arrived beyond a lost packet counted as delivered. So jitter
 // and loss, which make bytes late and leave rates as they were, are not taken for a slow wire.
 //
 // Times are readings of the link's monotonic clock.
@@ -80,9 +80,8 @@ type Path struct {
 	firstRTT  time.Duration // the smoothed one at the first poll, which is that of the handshake
 	// usualRTT is a mean over the times when neither path nor wire had a backlog. Under jitter it is far longer than calmRTT.
 	usualRTT time.Duration
-	probeDue time.Duration // 0 unless its first bytes after a rest are on their way
-	alone    bool          // few other paths had any when that probe began
-	voter    int           // names its viewer among the wire's probes
+	lately   plan.Kbps // follows kbps down only over a second or so
+	pressed  stint
 	sampler
 	hope      hope
 	progress  time.Duration // when bytes last arrived, or there were none to arrive
@@ -91,10 +90,6 @@ type Path struct {
 
 // Signal takes the rate that the phone's radio reports, zero if none, as a first guess. A change voids the measurement.
 func (p *Path) Signal(now time.Duration, kbps plan.Kbps) {
-	if p.voter == 0 {
-		p.Wire.probes.voters++
-		p.voter = p.Wire.probes.voters
-	}
 	guess := plan.Guess
 	if kbps > 0 {
 		guess = min(max(kbps.Payload(), floorKbps), trustedKbps)
@@ -124,7 +119,6 @@ func (p *Path) Measured() plan.Kbps {
 // Resume takes over what an earlier connection has shown of the same path. A path that has faded is often the reason why
 // a phone dials again, and its first guess would choke it again.
 func (p *Path) Resume(earlier *Path) {
-	p.voter = earlier.voter
 	p.guess, p.kbps, p.lastSample, p.measured = earlier.guess, earlier.kbps, earlier.lastSample, earlier.measured
 	p.hope = earlier.hope
 }
@@ -164,9 +158,6 @@ func (p *Path) Room() int {
 // HeldByItself tells whether the path's next piece waits for the path, and not for the link or its wire.
 func (p *Path) HeldByItself() bool { return p.Room() == 0 && !p.Wire.holdsUp() }
 
-// holdsUp tells whether a path that waits may be waiting for the wire.
-func (w *Wire) holdsUp() bool { return w.suspect() && !w.probes.clear() }
-
 // Pending is the bytes that had not arrived at the last poll, and those written since.
 func (p *Path) Pending() int { return p.reading.Pending() }
 
@@ -194,7 +185,6 @@ func (p *Path) Wrote(now time.Duration, bytes int) (restart bool) {
 	restart = now >= p.restarted+plan.Slot && (!p.Wire.thrifty || p.reading.Resent > 0) && (p.Pending() == 0 || !p.queued(p.reading))
 	if p.Pending() == 0 {
 		p.polled, p.progress = now, now
-		p.beginProbe(now)
 	}
 	if p.reading.Unsent == 0 || now > p.polled+unsentTime && p.Room() > 0 { // it has been left with room
 		p.emptyAt = now
@@ -214,8 +204,8 @@ func (p *Path) NextPoll() time.Duration {
 	if p.Room() == 0 {
 		wait = p.feedKbps().Time(p.waiting() - p.mostUnsent()/3)
 	}
-	if p.probing() {
-		wait = min(wait, p.probeDue-p.polled)
+	if w := p.Wire; !w.thrifty && (w.slow() || w.trial.runs() || w.crowded) {
+		wait = min(wait, unsentTime) // stale readings would blur the wire's measurements
 	}
 	return p.polled + min(max(wait, 3*time.Millisecond, p.Quiet()/8), 100*time.Millisecond)
 }
@@ -223,18 +213,22 @@ func (p *Path) NextPoll() time.Duration {
 // Polled takes in a reading, and tells the wire what it has carried since the last.
 func (p *Path) Polled(now time.Duration, r Reading) {
 	arrived := max(0, p.Pending()-r.Pending())
-	p.Wire.arrived(now, arrived)
+	p.Wire.arrived(now, arrived, p.backlogged)
+	p.lately = max(p.kbps, p.lately-plan.RateOf(p.lately.Bytes(min(now-p.polled, time.Second)), time.Second))
 	if p.read { // a stock player's connection has a history
 		p.Wire.Overhead(Cost(max(0, r.Resent-p.reading.Resent)))
 	}
 	p.settle(r, arrived)
 	if p.usualRTT == 0 || p.usualRTT > 2*r.RTT {
 		p.usualRTT = r.RTT
-	} else if r.Pending() == 0 && !p.backlogged && !p.Wire.suspect() {
+	} else if r.Pending() == 0 && !p.backlogged && !p.Wire.holdsUp() {
 		p.usualRTT += (r.RTT - p.usualRTT) / 8
 	}
-	p.judgeProbe(now, r, arrived)
+	backlogged := p.backlogged
 	p.measure(now, r, arrived)
+	if backlogged && p.backlogged && !r.Choked {
+		p.Wire.timed(&p.pressed, now-p.polled, arrived)
+	}
 	p.reading, p.polled, p.read = r, now, true
 	if arrived > 0 || r.Pending() == 0 {
 		p.progress = now

@@ -9,14 +9,6 @@ import (
 const (
 	// burstTime is how much of the wire's time may be written at once, to make up for a late tick.
 	burstTime = 10 * time.Millisecond
-	// measureTime is the least length of one measurement. It holds dozens of polls.
-	measureTime = 200 * time.Millisecond
-	// A wire on which nothing arrives for gapTime may have stopped.
-	gapTime = measureTime / 4
-	// A busy link that delivers keepUpPercent of its pace is keeping up.
-	keepUpPercent = 97
-	// stopTime is the longest stop of the network that the plan does not hear of.
-	stopTime = time.Second
 	// LeastWitnesses is how many phones may well be slow at once, however few a link has.
 	LeastWitnesses = 3
 )
@@ -27,57 +19,49 @@ func Cost(bytes int) int { return bytes + (bytes+packetBytes-1)/packetBytes*head
 // AckCost is what acknowledging a phone's message takes on the wire.
 const AckCost = headerBytes
 
-// Wire paces a link's writes, and estimates how much the link carries. Its rates include headers.
+// Wire paces a link's writes, and estimates how much the link carries (capacity.go). Its rates include headers.
 //
-// The link writes at the rate that it was told. Two things can hold it back: the wire may have slowed, or the process may be
-// short of processor time. Both look the same, and are measured alike: the link is busy, which means that it has more to send
-// than it can, and yet it delivers less than its pace. What it delivers then is what it carries.
-//
-// One weak or lossy path cannot cause that, since what its socket does not take goes to the next in the queue. Many at once can, so the
-// estimate does not fall while probes pass (probe.go). While they wait the wire is full, however little the paths seem to want.
-//
-// A slow wire would in the same way draw in every path, and a tap would get only an equal share of it. So on a slow wire the link also bounds
-// the bytes in flight. That bound is over what the wire can hold, so the link sees at once when it is fast again.
+// The link writes at the rate that it was told. A slow wire would draw in every path: a tap would get only an equal share of it, and
+// that share would pass for the path's rate. So once a wire has been found slow, the link writes just under what it carries. Every few
+// seconds it writes more, to see whether more arrives.
 type Wire struct {
 	processor
-	pace      plan.Kbps
-	tokens    int
-	tickBytes int // that this tick may still write
-	filledAt  time.Duration
-	flight    flight
-	probes    probes
+	capacity
+	// pace is what the link was told, and rate what it writes at. That is raised at raiseAt.
+	pace, rate plan.Kbps
+	raiseAt    time.Duration
+	// While it looks for more on a wire that is known to be slow, it may have mostPending bytes on their way.
+	mostPending int
+	tokens      int
+	tickBytes   int // that this tick may still write
+	filledAt    time.Duration
+	flight      flight
 
-	tickedAt time.Duration
-	recent   int // bytes delivered in about the last half of a measureTime
-	// crowded says that the wire is jammed, or that the paths in use could fill it, and take twice what it delivers. Their own rates
-	// cannot be seen then.
-	crowded, busy bool
+	tickedAt, endedAt time.Duration
+	tick              spell // since endedAt
+	recent            int   // bytes that have arrived in about the last half of a measureTime
+	lastSecond        int   // bytes delivered in about the last second, or since the link last kept up with its pace
+	// busy says that more paths have a backlog than may be slow by themselves, or that the link has more to send than it can while it is
+	// thrifty or looks for more on a slow wire.
+	// crowded says that the link delivers less than it did, and that those paths would take twice that.
+	busy, crowded bool
 
-	from       time.Duration // when the running measurement began
-	delivered  int           // since then
-	last       plan.Kbps     // the measurement before it, in this busy spell
-	full       plan.Kbps     // the last measurement that was put down to the wire
-	measuredAt time.Duration
 	// The wire was last whole at wholeAt. trickle is the bytes that have arrived since, but for those that were on their way then.
 	wholeAt time.Duration
 	trickle int
-	// Bytes last arrived, or none were on their way, at flowedAt. It was last in a gap at stoppedAt.
-	flowedAt, stoppedAt time.Duration
-	// passing says that the last measurement was of a dead wire or of a lack of processor time, and so of no rate that lasts.
-	passing bool
-	// announced follows carried, which is the estimate. They last agreed, or the link was not busy, at announcedAt.
-	carried, announced plan.Kbps
-	announcedAt        time.Duration
+	// Bytes last arrived at arrivedAt. They last did so, or none were on their way, at flowedAt. It was last in a gap at stoppedAt.
+	arrivedAt, flowedAt, stoppedAt time.Duration
 
 	handshakes handshakes
 
+	granted       plan.Kbps // in the last slot
 	overheadBytes int       // in this slot, other than in frames of video sent for the first time
 	overheadKbps  plan.Kbps // a moving average
 }
 
 // NewWire returns the meter of a wire that is said to carry told.
 func NewWire(now time.Duration, told plan.Kbps) *Wire {
-	w := &Wire{filledAt: now, tickedAt: now}
+	w := &Wire{filledAt: now, tickedAt: now, endedAt: now}
 	w.Tell(told)
 	return w
 }
@@ -85,7 +69,8 @@ func NewWire(now time.Duration, told plan.Kbps) *Wire {
 // Tell sets the rate that the wire is said to carry. A change voids the measurement.
 func (w *Wire) Tell(told plan.Kbps) {
 	if pace := told * 995 / 1000; pace != w.pace { // just under, so that a backlog in the network always shrinks
-		w.pace, w.places, w.allowance, w.carried, w.announced = pace, pace, pace, pace, pace
+		w.pace, w.places, w.allowance = pace, pace, pace
+		w.forget()
 	}
 }
 
@@ -94,13 +79,31 @@ func (w *Wire) Kbps() plan.Kbps { return w.announced }
 
 func (w *Wire) slow() bool { return w.carried < w.pace }
 
-// hasRoom tells whether probes pass, and the wire is delivering well under its estimate.
-func (w *Wire) hasRoom() bool {
-	return w.probes.clear() && plan.RateOf(w.recent, measureTime/2) <= w.carried*3/4
+func (w *Wire) recentKbps() plan.Kbps { return plan.RateOf(w.recent, measureTime/2) }
+
+func (w *Wire) latelyKbps() plan.Kbps { return plan.RateOf(w.lastSecond, time.Second) }
+
+// hasRoom tells whether the wire is delivering well under its estimate, though nothing holds it back.
+func (w *Wire) hasRoom() bool { return !w.holdsUp() && w.recentKbps() <= w.carried*3/4 }
+
+// holdsUp tells whether a path that waits may be waiting for the wire. It is not while the link writes under what that carries, nor
+// if a trial has just cleared the wire.
+func (w *Wire) holdsUp() bool {
+	if w.trial.runs() {
+		return w.trial.during.time == 0
+	}
+	return w.mayTry(w.tickedAt, w.recentKbps()) && (w.crowded || w.slow() && w.busy && w.rate > w.carried && alike(w.carried, w.found))
 }
 
-// suspect tells whether the wire may be what holds paths back.
-func (w *Wire) suspect() bool { return w.crowded || w.slow() }
+// servesOthers tells whether a path on which nothing has long arrived is alone in that.
+func (w *Wire) servesOthers(now time.Duration) bool {
+	return !w.holdsUp() && w.arrivedAt > 0 && now < w.arrivedAt+plan.Slot
+}
+
+// outruns tells whether bytes have just arrived far faster than a rate, by more than a few trains that came together.
+func (w *Wire) outruns(kbps plan.Kbps) bool {
+	return w.recent > kbps.Bytes(measureTime/2)*3/2+2*trainBytes
+}
 
 // Declarable is the link's byte budget, as payload. It fits the pace, with room for one burst in a slot. A link that
 // carries less declares half as much again as it does, or it could never find that it carries more. An overloaded
@@ -116,7 +119,6 @@ func (w *Wire) Declarable() plan.Kbps {
 // Begin starts a tick, which was due at due.
 func (w *Wire) Begin(now, due time.Duration) {
 	wasThrifty := w.thrifty
-	w.probes.forget(now)
 	if !w.slow() {
 		w.wholeAt = now
 	}
@@ -125,33 +127,30 @@ func (w *Wire) Begin(now, due time.Duration) {
 	}
 	w.woke(now, now-w.tickedAt, now-due)
 	if w.thrifty && !wasThrifty { // late polls have made it seem crowded and slow
-		w.carried, w.announced = w.pace, w.pace
+		w.forget()
 	}
 	w.tickBytes = w.pace.Bytes(min(w.tickTime(now-w.tickedAt), time.Second))
 	w.recent, w.tickedAt = int(time.Duration(w.recent)*(measureTime/2)/(measureTime/2+now-w.tickedAt)), now
-	if !w.busy {
-		w.from, w.delivered, w.last, w.announcedAt = now, 0, w.carried, now
+	rate := w.rate
+	if now < w.verdict.provenUntil && w.flight.pending > w.mostPending { // writing more has only built a queue
+		rate = min(rate, w.carried*99/100)
 	}
-	if more := w.pace.Bytes(min(now-w.filledAt, time.Second)); more > 0 {
-		w.tokens, w.filledAt = min(w.tokens+more, w.pace.Bytes(burstTime+w.Late())+packetBytes), now
+	if more := rate.Bytes(min(now-w.filledAt, time.Second)); more > 0 {
+		w.tokens, w.filledAt = min(w.tokens+more, w.rate.Bytes(burstTime+w.Late())+packetBytes), now
 	}
 }
 
 // Open tells whether the link may write more video in this tick.
-func (w *Wire) Open() bool {
-	return min(w.tokens, w.tickBytes) > 0 && !w.bounded()
-}
+func (w *Wire) Open() bool { return min(w.tokens, w.tickBytes) > 0 }
 
 // MostBytes is the longest write that keeps the pace smooth.
-func (w *Wire) MostBytes() int { return max(w.pace.Bytes((burstTime+w.Late())/2), 2*packetBytes) }
+func (w *Wire) MostBytes() int { return max(w.rate.Bytes((burstTime+w.Late())/2), 2*packetBytes) }
 
 // Video counts a frame that costs so much on the wire.
 func (w *Wire) Video(cost int) {
-	w.deliver(cost)
-	w.tokens, w.tickBytes, w.flight.bytes = w.tokens-cost, w.tickBytes-cost, w.flight.bytes+cost
+	w.tick.delivered += cost
+	w.tokens, w.tickBytes, w.spent = w.tokens-cost, w.tickBytes-cost, w.spent+cost
 }
-
-func (w *Wire) deliver(cost int) { w.delivered, w.recent = w.delivered+cost, w.recent+cost }
 
 // Overhead counts bytes on the wire that bring no new video.
 func (w *Wire) Overhead(cost int) {
@@ -161,13 +160,21 @@ func (w *Wire) Overhead(cost int) {
 
 // pend follows the bytes that are written and have not arrived. What the wire has delivered is all that was spent on it,
 // which includes the headers of short packets, less these.
-func (w *Wire) pend(more int) { w.deliver(-more * (packetBytes + headerBytes) / packetBytes) }
+func (w *Wire) pend(more int) { w.tick.delivered -= framed(more) }
 
-// arrived takes in the bytes that a poll has found to have arrived.
-func (w *Wire) arrived(now time.Duration, bytes int) {
+// framed is what so many bytes take in full packets.
+func framed(bytes int) int { return bytes * (packetBytes + headerBytes) / packetBytes }
+
+// arrived takes in the bytes that a poll has found to have arrived. late says that their path had a backlog.
+func (w *Wire) arrived(now time.Duration, bytes int, late bool) {
 	w.pend(-bytes)
+	cost := framed(bytes)
+	w.tick.arrived, w.recent = w.tick.arrived+cost, w.recent+cost
+	if late {
+		w.tick.late += cost
+	}
 	if bytes > 0 {
-		w.trickle, w.flowedAt = w.trickle+bytes, now
+		w.trickle, w.arrivedAt, w.flowedAt = w.trickle+bytes, now, now
 	}
 }
 
@@ -180,93 +187,53 @@ func (w *Wire) End(now time.Duration, held bool, liars int) {
 	} else if now > w.flowedAt+gapTime {
 		w.stoppedAt = now
 	}
-	w.probes.liars, w.probes.shortQueue = liars, f.queued() && f.queueTime() < f.roundTrip()
-	doubted := max(liars, LeastWitnesses)
-	witnesses := f.waiting - doubted
-	recent := plan.RateOf(w.recent, measureTime/2)
-	// A slow wire that fills little by little is at first taken for slow paths, which then never seem to want all that it is said to carry.
-	// So probes alone may show it. Under long jitter a few often wait together by chance, so the round trips must bear them out.
-	jammed := w.probes.jammed() && w.probes.waited > doubted && f.queued()
-	w.crowded = witnesses > 0 && (jammed || f.wanted*plan.Kbps(witnesses)/plan.Kbps(f.waiting) >= max(w.carried, 2*recent))
-	w.busy = held || w.crowded && !w.thrifty
 	if !held {
 		w.backlog = 0
 	}
-	switch {
-	case w.busy && now >= w.from+w.span()+4*w.Late():
-		w.measure(now, witnesses > 0 && (jammed || 2*f.wanted >= 3*recent) || w.overloaded)
-	case w.slow() && !w.probes.jammed() && 2*recent > 3*w.carried: // a burst, too short to measure, has passed faster than it could have
-		w.carried = min(recent*3/2, w.pace)
-		w.announced, w.measuredAt = max(w.announced, w.carried), now
-	case now > w.measuredAt+plan.SegmentTime+plan.Slot:
-		w.rest(now)
+	doubted := LeastWitnesses
+	if w.slow() { // it is spared, so few paths fill it
+		doubted = 1
 	}
+	witnesses := max(0, f.backlogged-max(liars, doubted))
+	wanted := f.wanted * plan.Kbps(witnesses) / plan.Kbps(max(1, f.backlogged))
+	tick := w.tick
+	tick.from, tick.time = w.endedAt, now-w.endedAt
+	tick.wanted, tick.backlogs = wanted.Bytes(min(tick.time, time.Second)), time.Duration(f.backlogged)*tick.time
+	w.tick, w.endedAt = spell{}, now
+	w.lastSecond = int(float64(w.lastSecond+tick.delivered) / (1 + tick.time.Seconds()))
+	if held && w.recentKbps() > w.pace*keepUpPercent/100 {
+		w.lastSecond = w.pace.Bytes(time.Second)
+	}
+	if w.trial.runs() {
+		w.observe(now, tick)
+		return
+	}
+	w.count(now, tick)
+	w.busy = witnesses > 0 && !w.thrifty || held && (w.thrifty || w.slow() && w.rate > w.carried)
+	w.crowded = witnesses > 0 && wanted >= 2*w.recentKbps() && 5*w.recentKbps() < 4*min(w.rate, w.latelyKbps())
+	w.estimate(now)
 }
 
-// span is the length of a measurement. A fall must be seen at once. Once it has been announced, there is time for several round trips.
-func (w *Wire) span() time.Duration {
-	if w.slow() && w.announced == w.carried {
-		return max(measureTime, 4*w.flight.roundTrip())
-	}
-	return measureTime
+// hold keeps the link under its estimate for a while. That is short at first, since the first measurement is rough and many sags are soon over.
+func (w *Wire) hold(now time.Duration) {
+	w.rate, w.raiseAt = w.carried*99/100, now+min(holdTime, (now-w.wholeAt)/8)
+	w.levels, w.found = 0, w.carried
+	w.settle(now)
 }
 
-// rest is called when not even a key frame has kept the link busy. That may be only because the plan and the phones have spared a slow
-// wire, so it tries just a little more. A wire that has shown no rate of its own is taken at its word again.
-func (w *Wire) rest(now time.Duration) {
-	switch {
-	case w.passing:
-		w.carried = w.pace
-	case w.hasRoom():
-		w.carried = min(w.carried*3/2, w.pace)
-	case !w.probes.jammed(): // hardly anybody uses it, or it may be nearly full already
-		w.carried = min(w.carried*9/8+1, w.pace)
-	}
-	w.announced, w.measuredAt, w.passing = w.carried, now, false
+// drain stops writes until the bytes that stand in queues have passed, or for a measureTime if that is less, and returns for how long.
+func (w *Wire) drain() time.Duration {
+	queued := max(0, w.flight.pending-w.rate.Bytes(w.flight.roundTrip()+unsentTime))
+	w.tokens = -min(queued, w.rate.Bytes(measureTime))
+	return w.rate.Time(-w.tokens)
 }
-
-// measure ends a measurement. witnessed says that the link is visibly held up. Without that, it may be only its own bound on the
-// bytes in flight that it has measured, and believing that would lower the bound again and again.
-func (w *Wire) measure(now time.Duration, witnessed bool) {
-	least := max(1, w.pace/50)
-	kbps := min(max(plan.RateOf(w.delivered, now-w.from), least), w.pace)
-	// Probes that pass clear the wire, but not at the rate at which it was last found full. There the bound on the bytes in
-	// flight keeps its queue short, and a rise that has come to nothing must be taken back.
-	if w.probes.clear() && !w.overloaded {
-		witnessed = witnessed && w.slow() && alike(kbps, w.full)
-	} else if witnessed {
-		w.full = kbps
-	}
-	// One low measurement proves nothing, since what is written at its end arrives in the next.
-	switch {
-	case kbps > w.pace*keepUpPercent/100:
-		w.carried = w.pace
-	case w.slow() && alike(kbps, w.carried) && (witnessed || kbps > w.carried):
-		w.carried = (3*w.carried + kbps) / 4
-	case kbps > w.carried && kbps < 2*w.carried && w.probes.jammed(): // it is full, so this is all that it carries
-		w.carried = (w.carried + kbps) / 2
-	case kbps > w.carried: // the bound on the bytes in flight may hide most of the rise
-		w.carried = min(kbps*3/2, w.pace)
-	case witnessed && (max(kbps, w.last) < w.carried*keepUpPercent/100 || kbps < w.carried*2/3):
-		w.carried = kbps
-	}
-	// A deep fall may be a short stop of the network, and a plan that followed every one would give up rungs for seconds.
-	// So one that follows a gap waits until two measurements agree that bytes still flow, or it has lasted too long for a stop.
-	if now > w.stoppedAt+stopTime || 3*kbps >= 2*w.announced || alike(kbps, w.last) && kbps > 2*least || now >= w.announcedAt+stopTime+2*measureTime {
-		w.announced, w.announcedAt = w.carried, now
-	}
-	w.passing = w.thrifty || now > w.wholeAt+plan.Slot && plan.RateOf(w.trickle, now-w.wholeAt) < least/10
-	w.from, w.delivered, w.last, w.measuredAt = now, 0, kbps, now
-}
-
-func alike(a, b plan.Kbps) bool { return 8*a > 7*b && 8*b > 7*a }
 
 // EndSlot is called once a slot, with the rates that were granted and sent, and the lowest rung for all who reach the link. A phone has
 // two links or more, so half of that is about what they need of this one. turnsAway says that the plan has some of them waiting.
 func (w *Wire) EndSlot(granted, sent, lowest plan.Kbps, turnsAway bool) {
 	w.adjust(granted, sent, max(lowest/2, w.pace/10), w.pace, turnsAway)
 	w.overheadKbps += (plan.RateOf(w.overheadBytes, plan.Slot) - w.overheadKbps) / 8
-	w.overheadBytes = 0
+	w.overheadBytes, w.granted = 0, granted
 }
 
 // Bookable is so many percent of what a plan could grant, allowing for what else the wire carries.

@@ -1,11 +1,11 @@
 package service
 
 import (
+	"fmt"
 	"maps"
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 )
 
@@ -29,9 +29,6 @@ func mixedSag(kbps plan.Kbps) hall {
 // The wire falls to a third, and nothing else happens. The evening holds if the link is told.
 func TestBugASagIsSeenOverMixedPathsWithALittleLoss(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-meter-10") {
-		return
-	}
 	h := mixedSag(40_000)
 	for network := uint64(1); network <= 10 && !t.Failed(); network++ {
 		h.holds(t, network)
@@ -41,9 +38,6 @@ func TestBugASagIsSeenOverMixedPathsWithALittleLoss(t *testing.T) {
 // The wire falls to an eighth, and later seven of the paths on it fade too. The evening holds without the fades, or if the link is told of its wire.
 func TestBugFansOutlastFadesOnASlowWire(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-plan-6") {
-		return
-	}
 	h := mixedSag(15_000)
 	for i, v := range h.Viewers {
 		faded := maps.Clone(v.Paths)
@@ -65,9 +59,6 @@ func TestBugFansOutlastFadesOnASlowWire(t *testing.T) {
 // Both wires sag silently to about a third, under a round trip of 120 ms and 2% loss.
 func TestBugASagIsSeenOverFarLossyPaths(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-meter-8") {
-		return
-	}
 	far := scenario.Link{ID: "L0", Kbps: 70_000, DelayMs: 60, JitterMs: 20, LossPercent: 2}
 	other := far
 	other.ID = "L1"
@@ -78,19 +69,30 @@ func TestBugASagIsSeenOverFarLossyPaths(t *testing.T) {
 	for _, l := range h.Links {
 		h.add(scenario.Event{AtS: 15, Do: scenario.Rate, Node: l.ID, Kbps: 26_000, Silent: true})
 	}
-	for network := uint64(1); network <= 100 && !t.Failed(); network++ { // about half hold by chance
-		h.holds(t, network)
+	for network := uint64(1); network <= 100; network++ { // a link that misses the sag holds on about half
+		t.Run(fmt.Sprint(network), func(t *testing.T) {
+			t.Parallel()
+			h.holds(t, network)
+		})
 	}
 }
 
-// A link restarts beside very weak paths, under 82 ms of jitter. Their first probes wait for their own paths.
-func TestBugWeakPathsDoNotMakeARestartedLinkSeemSlow(t *testing.T) {
+// A far, lossy link sags silently to an eighth. Three of its fans have next to nothing else.
+func TestBugFansWhoNeedAFarLinkOutlastItsSilentSag(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-meter-9") {
-		return
+	h := newHall(36,
+		scenario.Link{ID: "L0", Kbps: 150_000, DelayMs: 23, JitterMs: 10, LossPercent: 1},
+		scenario.Link{ID: "L1", Kbps: 54_000, DelayMs: 42, JitterMs: 10, LossPercent: 1})
+	h.Ladder, h.SizeFactors = plan.Ladder{800, 1200, 2400, 4150, 7300, 12000}, []float64{1.2}
+	h.PartShares = []float64{0.37, 0.07, 0.07, 0.07, 0.07, 0.07, 0.07, 0.07, 0.07, 0.07}
+	for i := range plan.Kbps(3) {
+		h.seat(scenario.Paths{"L0": 400, "L1": 4895 + 300*i}, 1)
 	}
-	h := wildNight(t, 61)
-	for network := uint64(1); network <= 40 && !t.Failed(); network++ { // about half hold by chance
-		h.holds(t, network)
+	for i := range plan.Kbps(30) {
+		h.seat(scenario.Paths{"L0": 6000 + 900*i, "L1": 40_000 - 1000*i}, 1)
+	}
+	h.add(scenario.Event{AtS: 14, Do: scenario.Rate, Node: "L1", ForS: 21, Kbps: 7000, Silent: true})
+	for seed := uint64(1); seed <= 6 && !t.Failed(); seed++ {
+		h.holds(t, seed)
 	}
 }

@@ -1,0 +1,63 @@
+package meter
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+// In both halls the link comes to deliver 60 Mbit/s, an equal share to each phone. Only holding back tells them apart.
+func TestBugATrialTellsASlowWireFromFadedPaths(t *testing.T) {
+	for _, fade := range []bool{false, true} {
+		b := newBench()
+		b.run(2 * time.Second)
+		from, to := plan.Kbps(52_000), plan.Kbps(65_000)
+		if b.wireKbps = 60_000; fade {
+			b.wireKbps, from, to = 300_000, 298_000, 300_000
+			for _, p := range b.phones {
+				p.trueKbps = 500
+			}
+		}
+		b.run(4 * time.Second)
+		for range 20 {
+			within(t, "the wire", b.wire.Kbps(), from, to)
+			b.run(plan.Slot)
+		}
+	}
+}
+
+// The wire was never seen whole, and each path is rated at its share from the start. So nothing falls, and no path wants more.
+func TestBugAWireIsTriedThoughItsPathsSeemToExplainIt(t *testing.T) {
+	b := newBench()
+	b.wireKbps = 60_000
+	for _, p := range b.phones {
+		p.Signal(0, 500)
+	}
+	b.run(4 * time.Second)
+	within(t, "the wire", b.wire.Kbps(), 52_000, 65_000)
+}
+
+// One phone in twenty acknowledges late on purpose, and at once whenever the link holds back.
+func TestBugAFewPhonesCannotSwayATrial(t *testing.T) {
+	b := newBench()
+	for range 1000 {
+		for _, p := range b.phones[:6] {
+			if p.trueKbps = 200; b.wire.trial.runs() {
+				p.trueKbps = 100_000
+			}
+		}
+		b.run(10 * ms)
+		within(t, "the wire", b.wire.Kbps(), 298_000, 300_000)
+	}
+}
+
+// One phone is as slow whatever the link does.
+func TestBugOnePhoneCannotHideASag(t *testing.T) {
+	b := newBench()
+	b.phones, b.phones[0].trueKbps = b.phones[:20], 200
+	b.run(2 * time.Second)
+	b.wireKbps = 40_000
+	b.run(2 * time.Second)
+	within(t, "the wire", b.wire.Kbps(), 35_000, 44_000)
+}
