@@ -15,10 +15,15 @@ Bytes are overdue only after the path's jitter too, and the socket is fed throug
 
 Going by the usual round trip had slow paths measured up to a third too high, since their own queues are in it. So the allowance is only for paths whose handshake showed jitter.
 
+## Reopened
+
+That mended only the most of it. The test played two networks, and passed on them by luck. Its hall breaks promise 5 on 9 of 24 networks, both before and after
+[trials](bug-n-meter-10-sag-under-a-little-loss.md) took the place of probes. That change drew the networks anew, and the first now fails.
+
 ## Cost
 
 Under real jitter a weak path shows a backlog less often, and can read higher: see [N-plan-10](bug-n-plan-10-weak-paths-under-jitter.md).
 
 ## Tests
 
-`TestBugAPathThatHasHealedIsSoonUsedAgainUnderJitter`.
+`TestBugAPathThatHasHealedIsSoonUsedAgainUnderJitter` is expected to fail. It plays the same hall on up to 40 networks, the first two among them.

@@ -19,3 +19,6 @@ None.
 ## Tests
 
 `TestBugAFanWhoWaitsStartsWithinASecondOfThereBeingRoom` is expected to fail.
+
+So is night 22 of `TestWildNightsHoldEveryPromise`, which is the same hall and is otherwise unchanged. It passed by the luck of its network until
+[trials](bug-n-meter-10-sag-under-a-little-loss.md) drew that anew. Of 24 networks, 2 failed before them and 4 after, and no trial was seen to run in the hall.

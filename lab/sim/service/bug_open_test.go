@@ -140,6 +140,19 @@ func TestBugAFanWhoWaitsStartsWithinASecondOfThereBeingRoom(t *testing.T) {
 	}
 }
 
+// Paths fade and heal under long jitter. A link that took that for a backlog would find their rates again only step by step.
+func TestBugAPathThatHasHealedIsSoonUsedAgainUnderJitter(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "N-plan-2") {
+		return
+	}
+	for network := uint64(1); network <= 40 && !t.Failed(); network++ { // over half hold by chance
+		if under := healingHall(2, 90).play(t, network).Measures["two_under_fair"]; under > 0 {
+			t.Errorf("network %d: %.0f segments were two rungs under fair", network, under)
+		}
+	}
+}
+
 // The ladder is fine, and every path is weak.
 func TestBugFansOnWeakPathsShedNoMoreThanTheyMust(t *testing.T) {
 	t.Parallel()

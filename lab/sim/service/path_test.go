@@ -71,12 +71,6 @@ func TestBugWeakPathsAreMeasuredWhileTheWireIsInDoubt(t *testing.T) {
 	h.alwaysHolds(t)
 }
 
-// Paths fade and heal under long jitter. A link that took that for a backlog would find their rates again only step by step.
-func TestBugAPathThatHasHealedIsSoonUsedAgainUnderJitter(t *testing.T) {
-	t.Parallel()
-	healingHall(2, 90).staysFair(t)
-}
-
 // Ten fans have paths of 28 Mbit/s to an idle link, and up to 96 ms are added to each round trip of 2 ms. Acknowledgements come in bunches.
 func TestBugSocketsDoNotRunDryUnderLongJitter(t *testing.T) {
 	t.Parallel()
