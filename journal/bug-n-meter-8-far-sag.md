@@ -27,4 +27,4 @@ That of [N-meter-10](bug-n-meter-10-sag-under-a-little-loss.md).
 
 ## Tests
 
-`TestBugASagIsSeenOverFarLossyPaths`, on ten networks. About half of them failed before.
+`TestBugASagIsSeenOverFarLossyPaths`, on 100 networks. About half of them failed before.
