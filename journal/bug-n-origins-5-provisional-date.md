@@ -28,6 +28,3 @@ if that would lose the start of its play from the window.
 
 `TestBugTwoCutsGiveOneSegmentOneDate`, `TestBugACutWaitsUntilItsFootageIsDatedForGood`, `TestBugADateThatIsFinalNeverMoves`, `TestBugACutOfTheNewestSegmentsGrowsNoLongerByALaterDate`
 and `TestACutWaitsForNoDateWhileItsStartLeavesTheWindow`.
-
-`TestBugACameraWhoseSoundStopsIsStillDatedRightly` looked at one seq, and so also failed when the encoder was short of processor time just then. It now wants the same 250 ms of any seq from the 10th to the 24th.
-Without the mend of [D15](bug-d15-camera-dates.md) all of those are 0.53 s late.

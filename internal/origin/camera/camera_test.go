@@ -317,22 +317,11 @@ func TestBugACameraWhoseSoundStopsIsStillDatedRightly(t *testing.T) {
 	}
 	h.film(file)
 	first := h.waitFor(feed.Name, 1)[0].Seq
+	time.Sleep(20 * time.Second)
 
-	// An encoder that is short of processor time dates late too, but only until it has caught up. The sound returns at seq 30.
-	var late time.Duration
-	var d media.Description
-	for seq := first + 10; seq < first+25; seq++ {
-		rig.Eventually(t, func() error {
-			if listed := h.link.Listing(feed.Name).Entries; len(listed) == 0 || listed[len(listed)-1].Seq < seq {
-				return fmt.Errorf("seq %d has not begun", seq)
-			}
-			return nil
-		})
-		d, _ = h.link.Describe(feed.Name)
-		from, to := media.Position(0).Until(media.PositionOf(first, 0)), media.Position(0).Until(media.PositionOf(seq, 0))
-		if late = d.Dates.FilmedAt(to).Sub(d.Dates.FilmedAt(from)) - (to - from); late <= 250*time.Millisecond {
-			return
-		}
+	d, _ := h.link.Describe(feed.Name)
+	from, to := media.Position(0).Until(media.PositionOf(first, 0)), media.Position(0).Until(media.PositionOf(first+10, 0))
+	if late := d.Dates.FilmedAt(to).Sub(d.Dates.FilmedAt(from)) - (to - from); late > 250*time.Millisecond {
+		t.Errorf("its pictures are now dated %v too late, so every angle that is cut from it is that far off: %v", late, d.Dates)
 	}
-	t.Errorf("its pictures are now dated %v too late, so every angle that is cut from it is that far off: %v", late, d.Dates)
 }
