@@ -21,10 +21,21 @@ Never to move a date would also give one answer, but a wrong one, for the first 
 A cut of a play in which some camera came on the air waits until that camera has filmed 8 s, and 10 s at most. Naming only the other `angles` avoids that.
 A description has one more number on the wire. If an encoder is short of processor time for over 10 s, its dates stay late for the seqs before it recovers. Before, the newest of those dates could be put right.
 
-What is live still goes by the best date so far: in a camera's first seconds, the desk and a change of angle can be off by what the date has yet to move. And a cut does not wait
-if that would lose the start of its play from the window.
+What is live still goes by the best date so far: in a camera's first seconds, the desk and a change of angle can be off by what the date has yet to move ([N-origins-7](bug-n-origins-7-first-seconds.md)).
+A cut does not wait if that would lose the start of its play from the window. Its angle from the young camera can then end early by as much, and the answer warns of that.
 
 ## Tests
 
 `TestBugTwoCutsGiveOneSegmentOneDate`, `TestBugACutWaitsUntilItsFootageIsDatedForGood`, `TestBugADateThatIsFinalNeverMoves`, `TestBugACutOfTheNewestSegmentsGrowsNoLongerByALaterDate`
 and `TestACutWaitsForNoDateWhileItsStartLeavesTheWindow`.
+
+## Attacked
+
+An independent review found two faults, and mended them.
+
+- A cut that could not wait kept the late date for good, and gave no warning. So did one that named its footage. An origin now passes each move of a camera's date on to the replays that it has cut by that date, and the answer names the camera.
+  While two links differ on those dates, a page lists the replay twice. `TestBugAReplayThatCouldNotWaitGetsItsCamerasFinalDate` and `TestBugACutThatCannotWaitForADateWarnsOfThatCamera`.
+- A cut that should have been refused crashed, beside a young camera whose encoder's clock read under 10 s of Unix time. `TestBugACutOfNoCameraIsRefusedBesideOneWhoseClockWasNeverSet`.
+
+`TestBugACameraWhoseSoundStopsIsStillDatedRightly` had been changed to pass if any of 15 seqs was dated rightly. That is looser, so it is back as it was.
+Outside the camera's own package, no test of `make test` cuts a camera that declares `final_at`, so none waits longer.

@@ -21,3 +21,8 @@ With `window_seconds` over 30, a camera that drops again and again, or whose enc
 ## Tests
 
 `TestBugFootageThatHasLostItsDateIsNotOfferedUnderAnother`.
+
+## Attacked
+
+An independent review found that a cut which was settled just before its footage left was still made, with the wrong date. It now gets the dates that the origin remembers: `TestBugFootageThatLeavesDuringACutKeepsItsDate`.
+No confirmed replay is touched, since it has its own copy of the footage and of the dates.

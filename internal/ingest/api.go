@@ -96,7 +96,7 @@ type Replay struct {
 	To   media.Instant `json:"to,omitempty"`
 	// Angles names the other cameras that it was cut from.
 	Angles []string `json:"angles,omitempty"`
-	// Short names the cameras that filmed the play, and of which the replay lacks some or all of it.
+	// Short names the cameras that filmed the play, and of which the replay lacks some or all of it, or may.
 	Short []string `json:"short,omitempty"`
 	// SavedOn names the origins that have it safely on disk, with all of those.
 	SavedOn []string `json:"saved_on"`

@@ -38,8 +38,8 @@ func LongestDelay(v *venue.Venue) (longest time.Duration) {
 // SettleWhenFilmed is Settle for a play that may still be on its way. look lists the cameras of each origin that answers, and delay is
 // the venue's LongestDelay. It also names the cameras whose footage lacks some of the play all the same.
 func (c Cut) SettleWhenFilmed(ctx context.Context, delay time.Duration, look func() ([][]Camera, error)) (_ Cut, short []string, err error) {
-	var settled Cut // by the last look that had the lead, whose encoder may restart meanwhile
-	var filmed bool // only dates were still awaited at the last look
+	var settled Cut     // by the last look that had the lead, whose encoder may restart meanwhile
+	var unsure []string // the cameras whose dates were all that was still awaited at the last look
 	for asked, began := c, time.Now(); ; {
 		views, err := look()
 		shareDates(views)
@@ -48,8 +48,9 @@ func (c Cut) SettleWhenFilmed(ctx context.Context, delay time.Duration, look fun
 			c = asked.pinnedTo(best.own, c.newest)
 			best = c.bestOffer(views)
 		}
-		if filmed && settled.FirstSeq != nil && settled.isLeaving(best.cameras) { // to wait on would cost the start of the play
-			return settled, short, nil
+		if unsure != nil && settled.FirstSeq != nil && settled.isLeaving(best.cameras) { // to wait on would cost the start of the play
+			// Footage that is dated too late ends before the mark.
+			return settled, slices.Compact(slices.Sorted(slices.Values(append(short, unsure...)))), nil
 		}
 		from, to := c.play(best)
 		if err = cmp.Or(err, best.err); err == nil {
@@ -59,9 +60,10 @@ func (c Cut) SettleWhenFilmed(ctx context.Context, delay time.Duration, look fun
 			return settled, short, nil
 		}
 		waited := time.Since(began)
-		filmed = !c.awaits(views, best, to, delay+arrivalTime-waited)
-		if filmed && (waited >= DatingTime || !c.awaitsDates(views, from, to)) {
-			return settled, short, err
+		if unsure = nil; !c.awaits(views, best, to, delay+arrivalTime-waited) {
+			if unsure = c.unsure(views, from, to); unsure == nil || waited >= DatingTime {
+				return settled, short, err
+			}
 		}
 		if c.To == 0 {
 			c = asked.pinnedTo(best.own, best.Lead())
@@ -105,17 +107,23 @@ func shareDates(views [][]Camera) {
 	}
 }
 
-// awaitsDates tells whether any camera's footage of a play may yet be dated anew.
-func (c Cut) awaitsDates(views [][]Camera, from, to media.Instant) bool {
+// unsure names the cameras whose footage of a play may yet be dated anew.
+func (c Cut) unsure(views [][]Camera, from, to media.Instant) (names []string) {
+	if to == 0 {
+		return nil
+	}
 	all := slices.Concat(views...)
-	return slices.ContainsFunc(all, func(camera Camera) bool {
+	for _, camera := range all {
 		isFinal := func(view Camera) bool {
 			return view.FullName == camera.FullName && !view.provisional() && view.End >= camera.End
 		}
 		// A date moves by less than the video that it is judged by.
-		return c.wants(camera) && camera.provisional() && !slices.ContainsFunc(all, isFinal) &&
-			from < camera.newest() && camera.Dates[len(camera.Dates)-1].Filmed.Add(-DatingTime) < to
-	})
+		if c.wants(camera) && camera.provisional() && !slices.ContainsFunc(all, isFinal) &&
+			from < camera.newest() && camera.Dates[len(camera.Dates)-1].Filmed.Add(-DatingTime) < to {
+			names = append(names, media.ParseID(camera.FullName).Feed)
+		}
+	}
+	return names
 }
 
 // provisional tells whether the newest date may still move. A camera that is in the middle of a seq may have just returned.

@@ -158,3 +158,24 @@ func TestBugACutOfTheNewestSegmentsGrowsNoLongerByALaterDate(t *testing.T) {
 		}
 	})
 }
+
+// side's date is 700 ms late, so its angle ends that much before the mark.
+func TestBugACutThatCannotWaitForADateWarnsOfThatCamera(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		_, short, err := Cut{Feed: "main", From: 1, To: testNow}.SettleWhenFilmed(t.Context(), 0, func() ([][]Camera, error) {
+			return [][]Camera{{arriving("main", began, 0, time.Hour), returning("side", began, time.Hour)}}, nil
+		})
+		if err != nil || !slices.Equal(short, []string{"side"}) {
+			t.Errorf("it warns of %v: %v", short, err)
+		}
+	})
+}
+
+func TestBugACutOfNoCameraIsRefusedBesideOneWhoseClockWasNeverSet(t *testing.T) {
+	side := returning("side", time.Now(), 0)
+	side.Dates = media.Dates{{Seq: 99, Filmed: 5000}}
+	if _, _, err := (Cut{Feed: "main", Seconds: 2}).SettleWhenFilmed(t.Context(), 0, func() ([][]Camera, error) { return [][]Camera{{side}}, nil }); err == nil {
+		t.Error("it was settled")
+	}
+}

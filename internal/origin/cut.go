@@ -61,7 +61,14 @@ func (o *origin) cut(ctx context.Context, cut ingest.Cut) (_ ingest.Replay, err 
 	for _, a := range slices.Backward(angles) { // the lead last, so that links list it once, with all of its angles
 		takes, longest = append(takes, a.Description), max(longest, a.Length)
 	}
-	if o.update(func(now time.Time) { err = o.catalog.Declare(now, takes...) }); err != nil {
+	o.update(func(now time.Time) {
+		if err = o.catalog.Declare(now, takes...); err == nil {
+			for _, a := range angles {
+				o.catalog.Follow(a.ID(), a.footage)
+			}
+		}
+	})
+	if err != nil {
 		return ingest.Replay{}, err
 	}
 	// In the order in which they play, and to the end even if the caller has gone, since fans have been told of it.

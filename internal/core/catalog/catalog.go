@@ -94,6 +94,7 @@ type take struct {
 	cramped bool
 	// lostDates has the dates of seqs in the window for which its description no longer has room.
 	lostDates media.Dates
+	followers []follower
 	// leaving has the last seqs that have left the window, the oldest first. A cut is settled in one call and made in the next, and the
 	// window may move on between them. Their used is when they left.
 	leaving []*set
@@ -229,6 +230,7 @@ func (c *Catalog) raise(t *take, to media.Description) {
 	if to.Broken = t.Broken; t.Merge(to) {
 		t.dropMisdated(c.time.now, dates)
 		c.changed(t)
+		c.redate(t)
 	}
 }
 

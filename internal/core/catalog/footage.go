@@ -55,6 +55,9 @@ func (c *Catalog) Footage(name media.ID, first, parts int) (Footage, error) {
 		return Footage{}, refuse(ErrConflict, "%v is not a live feed", name)
 	}
 	f := Footage{From: t.Description, First: first}
+	if first < t.floor { // it may have left for the loss of its date
+		f.From.Dates = slices.Concat(t.lostDates, t.Dates)
+	}
 	for seq := first; parts > 0; seq, parts = seq+1, parts-media.Parts {
 		var a media.Announcement
 		s, begun := t.sets[seq], t.begun[seq]
@@ -71,6 +74,32 @@ func (c *Catalog) Footage(name media.ID, first, parts int) (Footage, error) {
 		f.End = media.PositionOf(seq-first, min(parts, a.Filled()))
 	}
 	return f, nil
+}
+
+// follower is a replay that was cut from a camera, from its seq first on.
+type follower struct {
+	replay media.ID
+	first  int
+}
+
+// Follow is for a replay that has just been declared. If its footage has a provisional date, it is dated anew whenever that moves.
+func (c *Catalog) Follow(replay media.ID, f Footage) {
+	if camera := c.find(f.From.ID()); camera != nil && f.From.FinalAt > 0 && f.First <= f.From.FinalAt {
+		camera.followers = append(camera.followers, follower{replay, f.First})
+		c.redate(camera)
+	}
+}
+
+// redate passes a camera's dates on to its followers, for as long as it has the date of their first seq.
+func (c *Catalog) redate(camera *take) {
+	camera.followers = slices.DeleteFunc(camera.followers, func(f follower) bool {
+		t := c.find(f.replay)
+		if t == nil || !isKept(t) || len(camera.Dates) == 0 || f.first < camera.Dates[0].Seq {
+			return true
+		}
+		c.raise(t, media.Description{Dates: camera.Dates.Cut(f.first, t.Length)})
+		return false
+	})
 }
 
 // MayHold tells whether a cut may keep one seq of its footage from fans, for a disk that is far behind. Not once the seq has left the

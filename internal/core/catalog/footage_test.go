@@ -185,3 +185,20 @@ func TestBugFootageThatHasLostItsDateIsNotOfferedUnderAnother(t *testing.T) {
 		}
 	}
 }
+
+// The camera dropped for 7 s after its first seq. That seq's date is pushed out between the two calls that make a cut.
+func TestBugFootageThatLeavesDuringACutKeepsItsDate(t *testing.T) {
+	const began = media.Instant(1e12)
+	c, d := alone(), media.Description{Take: 1}
+	limits := c.config.Limits
+	limits.WindowSeqs, limits.WindowBytes = 300, 1<<30
+	c.Tick(now, limits)
+	for seq := range media.MaxDates + 1 {
+		d.Dates = d.Dates.Merge(media.Dates{{Seq: seq, Filmed: began + media.Instant(2020*seq+7000*min(seq, 1))}})
+		filmSeq(t, c, d, seq)
+	}
+	f, err := c.Footage(c.Cameras()[0].ID(), 0, 2*media.Parts)
+	if dates := f.From.Dates.Cut(0, 2); err != nil || !slices.Equal(dates, media.Dates{{Seq: 0, Filmed: began}, {Seq: 1, Filmed: began + 9020}}) {
+		t.Errorf("the replay is dated %v: %v", dates, err)
+	}
+}
