@@ -74,7 +74,8 @@ max_replays: 200
 replays_mb: 12000
 
 # The most video that a link holds in memory. It uses three fifths of this while its fans watch 12 feeds or fewer. The whole
-# process takes about 65 MB more, or 100 MB with many feeds. 0 means 80 for each 300 Mbit/s of the link's kbps, and at least 80.
+# process takes about 65 MB more, or 100 MB with many feeds, and an eighth of any video over 270 MB.
+# 0 means 80 for each 300 Mbit/s of the link's kbps, and at least 80.
 # With less, a full link whose fans watch many feeds drops segments that it is still sending, and they stall.
 cache_mb: 0
 

@@ -21,3 +21,8 @@ A link of over 300 Mbit/s may take more memory: up to 267 MB of video for each G
 ## Tests
 
 `TestBugAFastLinkKeepsTheSegmentsThatItIsSending`.
+
+## Attacked
+
+An independent review reckoned the memory from the code, and did not measure it. The heap may grow by 12% between collections, which over 270 MB of video is more than the venue file allowed for. It now says so.
+The sizes in docs/operating.md cover that, with about 0.1 GB to spare, and the installed unit has no limit on memory.
