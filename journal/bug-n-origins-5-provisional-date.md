@@ -39,3 +39,4 @@ An independent review found two faults, and mended them.
 
 `TestBugACameraWhoseSoundStopsIsStillDatedRightly` had been changed to pass if any of 15 seqs was dated rightly. That is looser, so it is back as it was.
 Outside the camera's own package, no test of `make test` cuts a camera that declares `final_at`, so none waits longer.
+The tests of that package need about a core between them, and one of them failed for dropped segments when they shared two cores with a compiler. `make test` now gives each a lane of its own.
