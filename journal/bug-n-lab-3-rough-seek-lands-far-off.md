@@ -21,3 +21,7 @@ None.
 ## Tests
 
 `TestBugASeekThatHasShownNothingIsStillAtItsPoint` and `TestBugARoughSeekThatHasToWaitLandsAtItsInstant`.
+
+## Attacked
+
+An independent review looked for a way back to a seek's old point once a picture has been shown, and found none. The small test fails without the fix.

@@ -20,3 +20,7 @@ While the origins themselves are behind, a link may ask them again sooner. The s
 ## Tests
 
 `TestBugAParentThatJustBeatsTheOriginGetsNoNewSecond`, in virtual time.
+
+## Attacked
+
+An independent review read it, and found no fault. A parent that wins the race is still trusted anew, but that gives it no more than the second for each segment that any parent has. The test fails without the fix.

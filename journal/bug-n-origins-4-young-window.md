@@ -21,3 +21,7 @@ None beyond a dissent's own. Statements are as long as before.
 ## Tests
 
 `TestBugASeekFindsFootageThatOnlyARestartedOriginHolds`, `TestBugASeekFindsTheOldestFootageOfTwoYoungWindows` and `TestBugAnOriginStatesHowLongItsWindowIs`.
+
+## Attacked
+
+An independent review read the change, and found no fault. The test of two young windows fails if the stated length is ignored.
