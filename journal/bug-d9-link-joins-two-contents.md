@@ -74,7 +74,29 @@ These are the longest still pictures in seconds, with each run listed. Other wor
 
 The runs before had the busier cores, so the table shows no loss, and not a gain. After a restart Shaka keeps asking for the rest of the segment that it was in, which the link must refuse, until that is no longer listed.
 
-It costs a steered player its parts for as long as it is away, and so for good if its link stays down. With a `live_delay_s` of 2 or less, it must fall back to over 2 s behind the camera. That was not measured.
+It costs a steered player its parts for as long as it is away, and so for good if its link stays down. With a `live_delay_s` of 2 or less, it must fall back to over 2 s behind the camera.
+
+### Attacked
+
+An independent review ran hls.js and Shaka through drains, kills and rolling restarts, and cut off Shaka's first part of a segment after a handover. No player was sent parts of one segment by two links.
+Taking out any of the four rules, or the playlist of whole segments, fails a test. But the new name [made hls.js give up its link](bug-n-players-7-renamed-segments.md), which is mended.
+
+The review also measured the cost to hls.js. Each cell has the longest wait of each of two players, in seconds, by the video element's events. The machine was heavily loaded, and the players began
+up to 1.7 s further back than they were told to.
+
+| `live_delay_s` | Its link is | Before the handover | With it |
+|---|---|---|---|
+| 1 | Killed | 0, 0 | 2.01, 2.14 |
+| 2.5 | Killed | 0.70, 0.65 | 0, 0 |
+| 0.6 | Drained | 0, 0.29 | 0, 0 |
+| 0.6 | Put back after that | 0, 3.07 | 0.49, 2.03 |
+| 2 | Drained | 0, 0.07 | 0, 0 |
+| 2 | Put back after that | 0, 0 | 0.61, 0.48 |
+
+So a move can cost one wait, more often than before, after which the player stays 3 to 4.5 s behind the camera. None of these waited again while it was away. With or without the handover, hls.js can take
+2 to 4 s to ask a new link for video if its buffer ends with a segment, and one that is sent whole segments is always in that state.
+
+ffplay, mpv and GStreamer take whole segments anyway, and their redirects are as they were. They played on through two drains, with stills of up to 1.14 s, the longest of which came before the first.
 
 An independent review checked the replacement of `TestBugAStockPlayerIsNotSentTheRestOfAnothersContent`. The old test gave its second link the very calls of one honest player with no name, which another test requires it to serve. The new one
 fails if `ladder.m3u8` names nobody. It does not cover two players with no name whom an app, or a balancer of its own, moves between links.

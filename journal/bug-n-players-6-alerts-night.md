@@ -14,6 +14,10 @@ strikes those few milliseconds. The fault is the night's: the alert is for a slo
 For the same 100 s, strace holds up every sync of every controller by 120 ms, as slow disks would. Of 185 plans, 123 then took over 250 ms, where the alert needs one in ten. The alert fired, as did the other 12, with no change to the product.
 The leader changed twice meanwhile, which is too few to fire `KestrelLeaderFlapping` before its own fault.
 
+## Attacked
+
+An independent review read the change, and did not run the night again. The alert, its threshold, the 100 s and the assertion are the same, and a slow disk is the fault that the alert's advice names.
+
 ## Cost
 
 The night needs strace, which `make promises` installs.

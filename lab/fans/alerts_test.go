@@ -163,8 +163,12 @@ func TestNightAlerts(t *testing.T) {
 			rig.Must(t, n.console().Drain(n.ctx, "L3", true))
 			n.wait(42)
 		})
-		n.until(125)                                                                                         // a change of leader would restart the minute that KestrelLinkDegraded waits
-		during("SlotsSlow", func() { defer n.slowDisks(120*time.Millisecond, n.names('c'))(); n.wait(100) }) // a commit waits for two or three syncs
+		n.until(125) // a change of leader would restart the minute that KestrelLinkDegraded waits
+		during("SlotsSlow", func() {
+			mend := n.slowDisks(120*time.Millisecond, n.names('c')) // a commit waits for two or three syncs
+			defer mend()
+			n.wait(100)
+		})
 	})
 	during("LeaderFlapping", func() {
 		for range 8 {
