@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"slices"
 	"strings"
 	"testing"
 
@@ -47,6 +48,17 @@ func (h *fansHall) mover(link string, steered bool) *fansMover {
 		m.steering = base + "steering.json?folder=" + path.Dir(lines[len(lines)-1])
 	}
 	return m
+}
+
+// withQuery sets pairs of a key and a value in an address.
+func withQuery(address string, pairs ...string) string {
+	u, _ := url.Parse(address)
+	query := u.Query()
+	for pair := range slices.Chunk(pairs, 2) {
+		query.Set(pair[0], pair[1])
+	}
+	u.RawQuery = query.Encode()
+	return u.String()
 }
 
 // get gives the address that answered in the end, or nil unless the answer was a whole 200.
@@ -114,7 +126,7 @@ func (m *fansMover) askOthers(at *url.URL) {
 	}
 	for _, link := range m.h.venue.Links {
 		if link.Public != at.Host {
-			if status, _, _ := fansGet(m.h.ctx, m.web, "https://"+link.Public+at.Path+"?sent-on=1"); status == http.StatusOK {
+			if status, _, _ := fansGet(m.h.ctx, m.web, withQuery("https://"+link.Public+at.RequestURI(), "sent-on", "1")); status == http.StatusOK {
 				m.h.breach("P121", "%s at %.2f s: both %s and %s send %s", m.name, m.h.now(), at.Host, link.Public, path.Base(at.Path))
 			}
 		}
@@ -127,13 +139,11 @@ func (m *fansMover) reload() {
 		m.steered = m.h.now()
 		m.steer()
 	}
-	query := fmt.Sprintf("?_HLS_msn=%d&_HLS_part=%d", max(m.next, 0), m.index)
-	at, text := m.get(m.address + query)
+	at, text := m.get(withQuery(m.address, "_HLS_msn", fmt.Sprint(max(m.next, 0)), "_HLS_part", fmt.Sprint(m.index)))
 	if at == nil {
 		m.h.wait(0.3)
 		return
 	}
-	at.RawQuery = ""
 	m.address = at.String()
 	l := fansParsePlaylist(m.address, string(text))
 	end := l.first + len(l.segments)
