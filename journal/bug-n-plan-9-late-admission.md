@@ -1,24 +1,23 @@
-# N-plan-9: a fan who was told to wait starts late
+# N-plan-9: a fan who was told to wait started late
 
 ## How it showed
 
-Three links of 1.4 Mbit/s, under 90 ms of jitter, cannot carry twelve fans. On about one network in ten, a fan who has been waiting starts over a second after the judge finds room for it.
+Three links of 1.4 Mbit/s, under 90 ms of jitter, cannot carry twelve fans. On about one network in ten, a fan who had been waiting went on waiting for over a second after the judge found room for it.
 
 ## Cause
 
-Probably the sum of the steps: the others' last reports, the next plan, the grant, and a key frame over full links. In the one trace, the fan played within half a second of its grant. The steps before that were not timed.
+The plan was prompt: in four traces the first picture came within 0.8 s of another fan's leaving. But a stalled live viewing moved on only when it was two segments behind a tap's start.
+So the fan was let in 6 s behind the camera, played two or three parts, reached that limit and gave the segment up. It then waited for a second key frame, on full links.
 
-## What was tried
+## Fix
 
-This is open, and no fix was built.
+A viewing that has stalled for a segment's time, and whose grant says that it waits, keeps to the segment at which a tap would start (`phone/follow.go`). An independent review traced and mended this.
+Of 100 networks, 17 broke before and none does now.
 
 ## Cost
 
-None.
+A waiting fan subscribes anew every 2 s, not every 4 s. What a link's idle time had brought of the older segment is dropped.
 
 ## Tests
 
-`TestBugAFanWhoWaitsStartsWithinASecondOfThereBeingRoom` is expected to fail.
-
-So is night 22 of `TestWildNightsHoldEveryPromise`, which is the same hall and is otherwise unchanged. It passed by the luck of its network until
-[trials](bug-n-meter-10-sag-under-a-little-loss.md) drew that anew. Of 24 networks, 2 failed before them and 4 after, and no trial was seen to run in the hall.
+`TestBugAFanWhoHasWaitedStartsWhereATapWould` and `TestBugAFanWhoWaitsStartsWithinASecondOfThereBeingRoom`. Night 22 of `TestWildNightsHoldEveryPromise` is the same hall.

@@ -121,8 +121,10 @@ func (v *viewing) belongsAt(c *clock, ps *paths, stated *media.Statement, aim ti
 	if v.cued {
 		lag -= seekLag
 	}
+	// A fan who waits for a place keeps to where a tap would start. One let in on an older segment would soon give that up, and start twice.
+	queues := v.stalled(c.now) >= plan.SegmentTime && ps.granted(c.now).Grant.Waiting
 	switch {
-	case !stays && live > seq+1 && (stalled || lag > mostLag):
+	case !stays && (live > seq+1 && (stalled || lag > mostLag) || live > seq && queues):
 		return stated.HeldFrom(live)
 	case !stalled || len(v.segments) > 0 && v.segments[0].parts[v.next.Index()].Whole:
 	case stated.HeldFrom(seq) > seq:

@@ -201,6 +201,25 @@ func TestANewcomerIsToldToWaitAndStartsOnceThereIsRoom(t *testing.T) {
 	}
 }
 
+// Room comes at any moment of two segments' time.
+func TestBugAFanWhoHasWaitedStartsWhereATapWould(t *testing.T) {
+	t.Parallel()
+	for wait := 10 * time.Second; wait < 14*time.Second; wait += plan.Slot {
+		h := newHall(t, 1, live(1, 0, 0))
+		room := h.grant
+		h.grant, h.others = plan.Grant{Waiting: true}, 100_000
+		h.run(time.Second)
+		h.tap("main")
+		h.run(wait)
+		h.grant, h.others, h.played = room, 0, nil
+		h.tapped = h.now
+		h.run(2 * time.Second)
+		if behind := h.behind(h.played[0]); behind > liveDelay+plan.SegmentTime+plan.Slot {
+			t.Errorf("after a wait of %v it starts %v behind the camera", wait, behind)
+		}
+	}
+}
+
 func TestReportsGoThroughTheLinksInTurnAndEndWithTheViewing(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 3, live(1, 0, 0))

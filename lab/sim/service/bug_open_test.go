@@ -127,19 +127,6 @@ func TestBugWeakPathsAreNotReadTooHighUnderLongJitter(t *testing.T) {
 	}
 }
 
-// Three links of 1.4 Mbit/s, under long jitter, have room for eight fans of twelve. One waits until others leave.
-func TestBugAFanWhoWaitsStartsWithinASecondOfThereBeingRoom(t *testing.T) {
-	t.Parallel()
-	if knownbug.Fails(t, "N-plan-9") {
-		return
-	}
-	s, err := evening.Make(evening.WildNight, evening.Options{Seats: 12, Links: 3, DurationS: 40, Seed: 22})
-	rig.Must(t, err)
-	for network := uint64(1); network <= 200 && !t.Failed(); network++ { // about one in ten shows it
-		hall{s}.holds(t, network)
-	}
-}
-
 // Paths fade and heal under long jitter. A link that took that for a backlog would find their rates again only step by step.
 func TestBugAPathThatHasHealedIsSoonUsedAgainUnderJitter(t *testing.T) {
 	t.Parallel()

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 	"github.com/kestrel-fabric/kestrel/lab/scenario/evening"
 )
@@ -15,9 +14,6 @@ func TestWildNightsHoldEveryPromise(t *testing.T) {
 	for seed := range uint64(48) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			if seed == 22 && knownbug.Fails(t, "N-plan-9") {
-				return
-			}
 			night, err := Play(evening.WildNight, evening.Options{Seats: 12, Links: 1 + int(seed%5), DurationS: 40, Seed: seed})
 			rig.Must(t, err)
 			night.holds(t)

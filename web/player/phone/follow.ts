@@ -88,7 +88,10 @@ function belongsAt(v: Viewing, c: Clock, paths: Paths, stated: Statement, aim: D
   let lag = (positionOf(stated.front) - v.next) * PART_TIME + Math.max(0, v.due - c.now) - aim;
   if (v.started && !v.rewound && lag <= 0) v.cued = false;
   if (v.cued) lag -= SEEK_LAG;
-  if (!stays && live > seq + 1 && (stalled || lag > MOST_LAG)) return heldFrom(stated, live);
+  const queues = c.now - v.due >= SEGMENT_TIME && paths.granted(c.now).grant.waiting;
+  if (!stays && ((live > seq + 1 && (stalled || lag > MOST_LAG)) || (live > seq && queues))) {
+    return heldFrom(stated, live);
+  }
   if (!stalled || nextIsWhole(v)) return seq;
   if (heldFrom(stated, seq) > seq) return pastGap(v, c, paths, stated, live);
   const early = !v.started && seq > stated.front + 1 && paths.filming(c.now, v.feed.take);
