@@ -43,6 +43,13 @@ Links at first limited challenges by ticket. A thief has the fan's, and could us
 
 A link that hears no origin gets no statements, whatever its parent has, and answers no tap on a camera after 0.9 s. A tap that it has answered begins with the first statement after an origin's return (`TestATapThatFindsNoOriginBeginsOnceOneIsBack`).
 
+An independent review found four faults in the fix, all now mended: a thief could [take a fan's answer](bug-n-security-1-repeated-nonce.md) or [have it passed over](bug-n-security-3-answer-passed-over.md),
+a challenge could [reach no origin](bug-n-security-2-challenge-not-passed-on.md), and a tap could [ask the wrong link](bug-n-security-4-dealt-to-the-wrong-link.md). None showed wrong footage.
+
+It also played 2,000 taps amid links that died, hung, restarted, or heard the origins late or not at all, with encoders that restarted. They started and stalled as they did before the fix, but for one that took over 0.5 s.
+Beside a dead link, a tap does wait for as long as the origins' answers are late: 0.36 s where they are 0.3 s late, against 0.04 s before.
+By reading, it found the nonces sound in the Go client, the gateway and the page, and no way to pass an attestation off as a part, a statement or a withdrawal.
+
 ## Tests
 
 `TestBugALiarThatAnswersFirstShowsNothingWhileNoStatementCanExposeIt`, `TestBugATapShowsNothingOfAStandbyEncoder`, `TestBugALinkThatIsAwayBacksNoTake` and `TestAnAttestationCannotBeUsedAgain`.

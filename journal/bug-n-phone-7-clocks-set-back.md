@@ -25,6 +25,10 @@ An encoder may run on through the loss, so that the old footage is of the camera
 
 See [N-origins-2](bug-n-origins-2-first-answer.md), which has the same fix.
 
+## Attacked
+
+An independent review showed no old footage as live. [N-origins-2](bug-n-origins-2-first-answer.md#attacked) has what it found in the shared fix. The same loss still lets a thief [end a replay](bug-n-security-6-old-expiry.md).
+
 ## Tests
 
 Of the origins' time: `TestBugTheOriginsTimeOutlastsTheirDisksAndTheirClocks`, `TestBugAnOriginSignsNothingEarlierThanWhatItIsShown`, `TestBugATakeFromBeforeTheClocksWereSetBackKeepsNobodyFromTheCameraIfALinkRemembers`

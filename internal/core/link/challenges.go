@@ -12,12 +12,12 @@ import (
 // A phone doubts a camera's take that one of its links does not list, and then asks the origins (media.Attest). So a link keeps its
 // phones told of its cameras, and passes their challenges on. However many they send, the origins get one in each proto.ChallengeEvery.
 
-// A phone sends at most one challenge a slot, and one more for each tap.
+// A phone sends at most one challenge a slot, and one more for each tap. Beyond that only its newest counts, and waits its turn.
 const challengeBurst = 4
 
 // challenges are those that wait for the next batch, and the batches that origins may yet answer, the oldest first.
 type challenges struct {
-	waiting []challenge
+	waiting []*Path
 	batches []challengeBatch
 	nextAt  time.Duration
 }
@@ -28,33 +28,46 @@ type challenge struct {
 }
 
 type challengeBatch struct {
-	all    []challenge
-	tree   media.NonceTree
+	all  []challenge
+	tree media.NonceTree
+	// sentAt comes back as the answer's Stamp. The root is no name for it, since a thief can make another batch of the same nonce.
 	sentAt time.Duration
 }
 
-func (cs *challenges) add(now time.Duration, from *Path, m *proto.Challenge) {
-	if from.challenges.AllowN(dated(now), 1) {
-		cs.waiting = append(cs.waiting, challenge{proto.Challenge{Stamp: m.Stamp, Nonce: bytes.Clone(m.Nonce)}, from})
+func (cs *challenges) add(from *Path, m *proto.Challenge) {
+	if from.challenge == nil {
+		cs.waiting = append(cs.waiting, from)
+	}
+	from.challenge = &proto.Challenge{Stamp: m.Stamp, Nonce: bytes.Clone(m.Nonce)}
+}
+
+// send makes a batch of the challenges whose turn it is, if there are any.
+func (cs *challenges) send(now time.Duration, store Store) {
+	var all []challenge
+	var nonces [][]byte
+	for _, p := range cs.waiting {
+		if !p.closed && p.challenges.AllowN(dated(now), 1) {
+			all, nonces, p.challenge = append(all, challenge{*p.challenge, p}), append(nonces, p.challenge.Nonce), nil
+		}
+	}
+	cs.waiting = slices.DeleteFunc(cs.waiting, func(p *Path) bool { return p.closed || p.challenge == nil })
+	if all != nil {
+		batch := challengeBatch{all, media.NewNonceTree(nonces), now.Truncate(time.Millisecond)}
+		cs.batches, cs.nextAt = append(cs.batches, batch), now+proto.ChallengeEvery
+		store.Challenge(&proto.Challenge{Stamp: batch.sentAt, Nonce: batch.tree.Root()})
 	}
 }
 
 // advance sends a batch if one is due, and gives each origin's answer to the phones. An answer later than media.OffAir is of no use to them.
 func (cs *challenges) advance(now time.Duration, l *Link) {
-	if len(cs.waiting) > 0 && now >= cs.nextAt {
-		nonces := make([][]byte, len(cs.waiting))
-		for i, c := range cs.waiting {
-			nonces[i] = c.Nonce
-		}
-		batch := challengeBatch{cs.waiting, media.NewNonceTree(nonces), now}
-		cs.waiting, cs.batches, cs.nextAt = nil, append(cs.batches, batch), now+proto.ChallengeEvery
-		l.Store.Challenge(batch.tree.Root())
+	if now >= cs.nextAt {
+		cs.send(now, l.Store)
 	}
 	if len(cs.batches) == 0 {
 		return
 	}
 	for _, answer := range l.Store.Attestations() {
-		if i := slices.IndexFunc(cs.batches, func(b challengeBatch) bool { return bytes.Equal(b.tree.Root(), answer.Challenge.Nonce) }); i >= 0 {
+		if i := slices.IndexFunc(cs.batches, func(b challengeBatch) bool { return b.sentAt == answer.Challenge.Stamp }); i >= 0 {
 			cs.batches[i].answer(now, answer)
 		}
 	}

@@ -17,9 +17,9 @@ type countsChallenges struct {
 	challenges int
 }
 
-func (s *countsChallenges) Challenge(root []byte) {
+func (s *countsChallenges) Challenge(m *proto.Challenge) {
 	s.challenges++
-	s.Store.Challenge(root)
+	s.Store.Challenge(m)
 }
 
 // Each ticket sends ten a second, at its own phase.

@@ -48,7 +48,7 @@ type Store interface {
 	// Cameras lists the take that each camera's name stands for, in a fixed order.
 	Cameras() []proto.Camera
 	// Challenge sends a root to every origin, and Attestations returns the answers that have come since its last call.
-	Challenge(root []byte)
+	Challenge(*proto.Challenge)
 	Attestations() []*proto.Attestation
 	// Expects tells whether a segment can be fetched, and Weight how heavy it is against its rung's nominal bitrate.
 	Expects(media.Ref) bool

@@ -25,7 +25,7 @@ func (oneCamera) Fetch(time.Duration, media.Ref) bool { return true }
 func (oneCamera) Dissent(media.ID) []byte             { return nil }
 func (oneCamera) Latest() []byte                      { return nil }
 func (oneCamera) Cameras() []proto.Camera             { return nil }
-func (oneCamera) Challenge([]byte)                    {}
+func (oneCamera) Challenge(*proto.Challenge)          {}
 func (oneCamera) Attestations() []*proto.Attestation  { return nil }
 func (oneCamera) Offer([]byte)                        {}
 func (oneCamera) Statement(media.ID) []byte           { return nil }

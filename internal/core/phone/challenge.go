@@ -77,36 +77,51 @@ type challenger struct {
 	latest  *latest
 }
 
-// challenge is the message for every link, or nil. It asks again only after a further statement of a take that is in question.
-func (ch *challenger) challenge(c *clock, v *viewing) *proto.Challenge {
+// renew makes a new challenge, but only after a further statement of a take that is in question.
+func (ch *challenger) renew(c *clock, v *viewing) {
 	due := slices.ContainsFunc(v.takes.unasked, func(s *media.Statement) bool { return ch.inQuestion(c.now, v, s) })
 	if !due || !c.reached(v.challengeAt) {
-		return nil
+		return
 	}
-	v.takes.unasked, v.challengeAt = nil, c.now+plan.Slot
+	v.takes.unasked, v.challengeAt, v.challenge = nil, c.now+plan.Slot, &proto.Challenge{Stamp: c.now, Nonce: ch.nonce(c.now)}
 	for _, a := range ch.paths.all {
-		a.answers = mostAnswers
+		a.answers = 0
 	}
-	return &proto.Challenge{Stamp: c.now, Nonce: ch.nonce(c.now)}
 }
 
-// hear checks an attestation only if it confirms a take that is in question.
+// ask is the challenge for a link, or nil. Each connection gets it once, however late it opens, while a take is in question.
+func (ch *challenger) ask(now time.Duration, v *viewing, to *path) *proto.Challenge {
+	if v.challenge == nil || to.stage != connected || to.challenge == v.challenge {
+		return nil
+	}
+	for _, s := range v.takes.stated {
+		if ch.inQuestion(now, v, s) {
+			to.challenge = v.challenge
+			return v.challenge
+		}
+	}
+	return nil
+}
+
+// hear checks an attestation only if it confirms a take anew. It does not matter whether that is in question just now: a thief could
+// arrange that it is not, with an older answer or by dropping its dispute for a moment.
 func (ch *challenger) hear(now time.Duration, v *viewing, from *path, m *proto.Attestation) {
 	stamp := m.Challenge.Stamp
-	if from.answers == 0 || stamp > now {
+	if v.challenge == nil || from.answers == mostAnswers || stamp > now {
 		return
 	}
 	var news []attested
 	for _, s := range v.takes.stated {
 		filming, listed := media.FindFilming(m.List, s.ID)
-		if a := (attested{filming, stamp}); listed && v.takes.confirms(now, a, s) && ch.inQuestion(now, v, s) {
+		anew := !v.takes.confirmed(now, s.Take) || stamp > v.takes.attested[s.Take].at
+		if a := (attested{filming, stamp}); listed && anew && v.takes.confirms(now, a, s) {
 			news = append(news, a)
 		}
 	}
 	if news == nil {
 		return
 	}
-	from.answers--
+	from.answers++
 	if media.Attested(ch.checker, media.RootOf(ch.nonce(stamp), m.Siblings...), m.List, m.Signed) {
 		for _, a := range news {
 			v.takes.attested[a.Take] = a

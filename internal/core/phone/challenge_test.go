@@ -148,7 +148,7 @@ func TestBugATapShowsNothingOfAStandbyEncoder(t *testing.T) {
 		for _, idle := range []time.Duration{0, 9 * time.Second} {
 			standby := live(3, 0, 0)
 			h := newHall(t, 2, live(rightTake, time.Second, 0), standby, named("other", live(3, 500*ms, 0)))
-			h.lied, h.links[0].delay, h.links[1].delay = true, 0, 100*ms
+			h.lied, h.links[0].delay, h.links[1].delay = true, 0, 200*ms
 			h.start(h.links[0], standby)
 			h.now += phase * media.PartTime
 			h.run(idle)
@@ -296,5 +296,100 @@ func TestForgedAttestationsCostTwoChecksForEachChallenge(t *testing.T) {
 	checked := h.opened - opened
 	if h.run(time.Second); checked != 2 || len(h.played) > 0 {
 		t.Errorf("it checked %d signatures, and had %s", checked, h.story())
+	}
+}
+
+// The thief is sent the same nonce as the honest link, and is nearer to that than the phone is. It shows the fan's ticket there.
+func TestBugAThiefThatRepeatsTheFansNonceDoesNotTakeItsAnswer(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, 2, live(rightTake, 0, 0))
+	h.tells(1, "no cameras", "no feed", "no attestation")
+	h.links[0].delay = 20 * ms
+	h.run(time.Second)
+	honest := h.links[0].core
+	posing := honest.Open(h.now, 0, &proto.Hello{}, &conn{})
+	h.onChallenge(1, func(m *proto.Challenge) { _ = honest.Receive(h.now, posing, m) })
+	h.tap("main")
+	if h.run(5 * time.Second); h.startedIn() > 300*ms {
+		t.Error(h.story())
+	}
+}
+
+func (h *hall) onChallenge(link plan.LinkID, f func(*proto.Challenge)) {
+	h.watch = func(work phone.Work) {
+		for _, send := range work.Sends {
+			for _, message := range send.Messages {
+				if m, is := message.(*proto.Challenge); is && send.Link == link {
+					f(m)
+				}
+			}
+		}
+	}
+}
+
+// No link lies. One is dead, so every tap is a challenge, and they come faster than a link passes them on.
+func TestBugAFanWhoFlicksThroughCamerasBesideADeadLinkDoesNotWait(t *testing.T) {
+	t.Parallel()
+	for taps := 1; taps <= 16; taps++ {
+		h := newHall(t, 2, live(rightTake, 0, 0))
+		h.links[1].dead = true
+		h.run(time.Second)
+		for range taps {
+			h.tap("main")
+			h.run(200 * ms)
+		}
+		if h.run(3 * time.Second); h.startedIn() > plan.Slot+100*ms {
+			t.Errorf("after %d taps: %s", taps, h.story())
+		}
+	}
+}
+
+// The thief brings the camera's true statement, and then disputes it. The honest link connects after the challenge, and has no newer one.
+func TestBugALinkThatConnectsAfterAChallengeIsAskedToo(t *testing.T) {
+	t.Parallel()
+	for phase := range time.Duration(10) {
+		h := newHall(t, 2, live(rightTake, 0, 0))
+		h.tells(1, "no cameras", "no feed", "no attestation")
+		h.links[0].dead = true
+		h.run(time.Second + phase*media.PartTime)
+		h.tap("main")
+		h.run(50 * ms)
+		h.links[0].dead = false
+		if h.run(5 * time.Second); h.startedIn() > 500*ms {
+			t.Errorf("at phase %d: %s", phase, h.story())
+		}
+	}
+}
+
+// The thief has each challenge answered first, with an older nonce of the phone's. That is a true word, but lapses just after the honest
+// link's answer has come. Its statement from before the clocks were set back makes the camera seem old for good.
+func TestBugAnAnswerThatIsAboutToLapseDoesNotDisplaceAFreshOne(t *testing.T) {
+	t.Parallel()
+	camera, kept := live(rightTake, 0, 0), live(9, 0, 0)
+	camera.Order, kept.Ago = 1, -time.Hour
+	h := newHall(t, 2, camera)
+	h.takes, h.lied, h.links[0].delay = append(h.takes, kept), true, 0
+	h.start(h.links[0], kept)
+	var seen []*proto.Challenge
+	asked := false
+	h.onChallenge(0, func(m *proto.Challenge) { seen, asked = append(seen, m), true })
+	for range 20 { // the thief gathers nonces
+		h.tap("main")
+		h.run(520 * ms)
+	}
+	h.links[0].lie = withholds[*proto.Attestation]
+	for h.tap("main"); h.now < h.tapped+30*time.Second; {
+		if h.run(4 * ms); asked {
+			asked = false
+			for _, m := range seen {
+				if lapses := m.Stamp + media.OffAir; lapses > h.now+100*ms {
+					h.phone.Receive(h.now, 0, relaytest.Attest(h.now, m, camera))
+					break
+				}
+			}
+		}
+	}
+	if h.startedIn() > time.Second || h.longestStall() > 0 || !slices.Equal(h.takesPlayed(), []media.Take{rightTake}) {
+		t.Error(h.story())
 	}
 }

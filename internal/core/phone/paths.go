@@ -52,7 +52,7 @@ type path struct {
 	checkAt time.Duration
 	// offerAt is the earliest that it is next sent the phone's latest statement.
 	offerAt time.Duration
-	// answers is how many more of its attestations may be checked before the next challenge.
+	// answers is how many of its attestations have been checked since the last challenge.
 	answers int
 }
 
@@ -74,8 +74,9 @@ type connection struct {
 	// latest is likewise its Latest, of which only the first on a connection, and after a tap, counts.
 	latest  []byte
 	greeted bool
-	// cameras is its last list, or nil.
-	cameras *proto.Cameras
+	// cameras is its last list, and challenge the last that it was sent, or nil.
+	cameras   *proto.Cameras
+	challenge *proto.Challenge
 }
 
 // hear notes what a message says of the path, and is false if the link has not yet welcomed the phone.

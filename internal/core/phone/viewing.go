@@ -45,6 +45,7 @@ type viewing struct {
 	doubted bool
 	// trustedUntil is until when it plays on in a dispute, and challengeAt the earliest that it next asks the origins.
 	trustedUntil, challengeAt time.Duration
+	challenge                 *proto.Challenge // its last, or nil
 	// segments has those with a rung, from the playhead's on and with none left out.
 	segments []*segment
 	undealt  bool // some slice is neither in hand nor owed

@@ -39,7 +39,7 @@ func (m *Cameras) code(c *coder) {
 	})
 }
 
-// Challenge asks for an Attestation. A phone sends its links a nonce, and a link sends the origins the root of many, with no Stamp.
+// Challenge asks for an Attestation. A phone sends its links a nonce, and a link sends the origins the root of many, each with a Stamp of its own clock.
 type Challenge struct {
 	Stamp time.Duration
 	Nonce []byte

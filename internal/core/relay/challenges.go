@@ -5,8 +5,8 @@ import (
 )
 
 // Challenge asks every origin to attest a root.
-func (r *Relay) Challenge(root []byte) {
-	r.work.Challenges = append(r.work.Challenges, &proto.Challenge{Nonce: root})
+func (r *Relay) Challenge(m *proto.Challenge) {
+	r.work.Challenges = append(r.work.Challenges, m)
 }
 
 // Attested takes in an origin's answer. Only phones check it.

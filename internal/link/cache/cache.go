@@ -272,8 +272,8 @@ func (c *Cache) Cameras() []proto.Camera {
 }
 
 // Challenge implements link.Store.
-func (c *Cache) Challenge(root []byte) {
-	c.update(func(time.Duration) { c.core.Challenge(root) })
+func (c *Cache) Challenge(m *proto.Challenge) {
+	c.update(func(time.Duration) { c.core.Challenge(m) })
 }
 
 // Attestations implements link.Store.

@@ -25,7 +25,7 @@ func TestAnOriginAttestsTheTakeThatALinkLists(t *testing.T) {
 	rig.Must(t, r.Client(node.EncoderFolder, "o0").Put(t.Context(), ingest.Feed{Name: id.String()}, 7, r.Rungs(7, 0)))
 	listed := []proto.Camera{{ID: id, Front: 8}}
 	rig.Eventually(t, func() error {
-		l.Challenge(root)
+		l.Challenge(&proto.Challenge{Nonce: root})
 		for _, m := range l.Attestations() {
 			f, _ := media.FindFilming(m.List, id)
 			if media.Attested(media.Keys(r.Keys("L0").ManifestKeys()), root, m.List, m.Signed) && f.Named && f.Seq >= 7 && slices.Equal(l.Cameras(), listed) {

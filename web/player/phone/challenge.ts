@@ -29,25 +29,33 @@ export class Challenger {
     private readonly latest: Latest,
   ) {}
 
-  challenge(c: Clock, v: Viewing): Challenge | undefined {
+  renew(c: Clock, v: Viewing): void {
     const { unasked, stated } = v.takes;
     const due = [...unasked].some((take) => this.inQuestion(c.now, v, stated.get(take)!));
-    if (!due || !c.reached(v.challengeAt)) return undefined;
+    if (!due || !c.reached(v.challengeAt)) return;
     unasked.clear();
     v.challengeAt = c.now + SLOT;
-    for (const a of this.paths.all) a.answers = MOST_ANSWERS;
-    return { type: "challenge", stamp: c.now, nonce: this.nonce(c.now) };
+    v.challenge = { type: "challenge", stamp: c.now, nonce: this.nonce(c.now) };
+    for (const a of this.paths.all) a.answers = 0;
+  }
+
+  ask(now: Duration, v: Viewing, to: Path): Challenge[] {
+    if (!v.challenge || !to.connected || to.challenge === v.challenge) return [];
+    if (![...v.takes.stated.values()].some((s) => this.inQuestion(now, v, s))) return [];
+    to.challenge = v.challenge;
+    return [v.challenge];
   }
 
   hear(now: Duration, v: Viewing, from: Path, { challenge: { stamp }, siblings, list, signed }: Attestation): void {
-    if (from.answers === 0 || stamp > now) return;
+    if (!v.challenge || from.answers === MOST_ANSWERS || stamp > now) return;
     const news = [...v.takes.stated.values()].flatMap((s) => {
       const filming = findFilming(list, s.feed, s.take);
       const word = filming && { ...filming, take: s.take, at: stamp };
-      return word && v.takes.confirms(now, word, s) && this.inQuestion(now, v, s) ? [word] : [];
+      const anew = !v.takes.confirmed(now, s.take) || stamp > v.takes.attested.get(s.take)!.at;
+      return word && anew && v.takes.confirms(now, word, s) ? [word] : [];
     });
     if (news.length === 0) return;
-    from.answers--;
+    from.answers++;
     if (!attested(this.keys, rootOf(this.nonce(stamp), siblings), list, signed)) return;
     for (const word of news) v.takes.attested.set(word.take, word);
   }

@@ -2,6 +2,7 @@
 import {
   ALL_SLICES,
   type Cameras,
+  type Challenge,
   GRANT_LIFE,
   Grade,
   HANG_UP_AFTER,
@@ -89,6 +90,7 @@ export class Path {
   latest?: Uint8Array;
   greeted = false;
   cameras?: Cameras;
+  challenge?: Challenge;
   heard: Duration = 0;
   leastRoundTrip: Duration = 0;
   high: Kbps = 0;
@@ -127,7 +129,7 @@ export class Path {
   }
 
   forgetConnection(): void {
-    this.high = 0;
+    [this.high, this.challenge] = [0, undefined];
     [this.leastRoundTrip, this.latest, this.greeted, this.cameras] = [0, undefined, false, undefined];
     [this.ladder, this.status, this.seen, this.statements, this.heard, this.outdated] = [
       [],

@@ -278,7 +278,11 @@ export class Phone {
     aim.venue = paths.liveDelay() || aim.venue;
     const { take } = v.feed;
     if (follow(v, c, paths, aim.at(c.now))) paths.outdate();
-    if (v.feed.take !== take) v.doubted = this.doubts(c);
+    if (v.feed.take === take) return;
+    v.doubted = this.doubts(c);
+    if (v.started) return;
+    for (const a of paths.all) if (a.status.feed.take === take) a.status.lacks = true;
+    paths.grade(c, true);
   }
 
   private doubts(c: Clock): boolean {
@@ -356,12 +360,11 @@ export class Phone {
     const { viewing: v, paths, reporter } = this;
     const wants = v.wantsGrant(c);
     const carrier = reporter.carrier(c, paths, wants);
-    const challenge = this.challenger.challenge(c, v);
+    this.challenger.renew(c, v);
     for (const a of paths.all) {
       const messages: FromPhone[] = [];
       if (a.subscribes) messages.push(this.subscription(c.now, a));
-      messages.push(...this.latest.offer(c.now, v, a));
-      if (challenge && a.connected) messages.push(challenge);
+      messages.push(...this.latest.offer(c.now, v, a), ...this.challenger.ask(c.now, v, a));
       if (a === carrier) messages.push(reporter.report(c, wants, paths, v, this.chooser.top(paths.ladder())));
       if (messages.length > 0) this.work.sends.push({ link: a.link, messages });
     }

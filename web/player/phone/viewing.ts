@@ -1,6 +1,7 @@
 // What follows one tap, as in viewing.go.
 import {
   ALL_SLICES,
+  type Challenge,
   FEW_PARTS,
   Grade,
   Kind,
@@ -36,6 +37,7 @@ export class Viewing extends Playhead {
   doubted = false;
   trustedUntil: Duration = 0;
   challengeAt: Duration = 0;
+  challenge?: Challenge;
   segments: Segment[] = [];
   undealt = false;
   blind: Choice[] = [];
