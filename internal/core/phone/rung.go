@@ -94,13 +94,14 @@ func steady(now time.Duration, ps *paths, v *viewing, g plan.Grant, room plan.Ru
 	if carried < granted*7/8 { // the paths are fading faster than the plan follows, and their rates lag too
 		carried = carried * 7 / 8
 	}
-	for ; floor > 0; floor-- {
+	for least := -media.PartTime; floor > 0; floor-- {
 		needs := v.needs(ladder[floor])
-		wouldStall := heavy && needs > share && v.leftAfter(now, ladder[floor], share) < -media.PartTime
+		wouldStall := heavy && needs > share && v.leftAfter(now, ladder[floor], share) < least
 		pathsShort, linksShort := needs > carried && (stalled || inHand < aim/2), floor > room && (stalled || wouldStall)
 		if !pathsShort && !linksShort {
 			break
 		}
+		least = min(2*media.PartTime, aim/2) // it is under the floor now, so a stall would buy nothing, and parts come unevenly
 	}
 	rung := max(room, floor)
 	for rung > floor && drains(now, ps, v, g, ladder[rung], aim) {

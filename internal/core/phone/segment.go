@@ -31,12 +31,12 @@ func (s *segment) final(ladder plan.Ladder) bool {
 
 // lacks is about how many bytes are yet to come, and how long before the segment plays they must begin to, at some rate.
 func (s *segment) lacks(kbps plan.Kbps) (bytes int, lead time.Duration) {
-	return s.lacksAt(kbps, plan.FullSpeed)
+	return s.lacksAt(kbps, plan.FullSpeed, media.Parts)
 }
 
-// lacksAt is the same at any speed. In slow motion the later parts have longer to come.
-func (s *segment) lacksAt(kbps plan.Kbps, speed plan.Speed) (bytes int, lead time.Duration) {
-	for at := range media.Position(media.Parts) {
+// lacksAt is the same for the first few parts, at any speed. In slow motion the later parts have longer to come.
+func (s *segment) lacksAt(kbps plan.Kbps, speed plan.Speed, parts media.Position) (bytes int, lead time.Duration) {
+	for at := range parts {
 		bytes += s.bytes(at, ^s.parts[at].Have)
 		lead = max(lead, kbps.Time(bytes)+speed.Stretch(at.Until(0)))
 	}

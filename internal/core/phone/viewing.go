@@ -78,6 +78,11 @@ func (v *viewing) needs(bitrate plan.Kbps) plan.Kbps { return v.weight.of(v.spee
 // start is the first position of the segment at a place in segments.
 func (v *viewing) start(i int) media.Position { return media.PositionOf(v.next.Seq()+i, 0) }
 
+// kept is how many of that segment's parts are not cut.
+func (v *viewing) kept(i int) media.Position {
+	return media.Parts - v.leftOut(v.start(i+1)) + v.leftOut(v.start(i))
+}
+
 // pending yields the parts that the player has not been given, in order, with their segments.
 func (v *viewing) pending(yield func(at media.Position, s *segment) bool) {
 	for at, end := v.next, v.start(len(v.segments)); at < end; at++ {

@@ -326,13 +326,14 @@ export class Phone {
     if (v.inHand(now) >= div(2 * this.aim.at(now), 3) || paths.best === Grade.Down) return;
     const [most, ladder] = [paths.most((bitrate) => v.needs(bitrate)), paths.ladder()];
     v.segments.forEach((segment, i) => {
-      const needs = segment.lacks(most, v.speed).lead;
+      const lead = (s: Segment) => s.lacks(most, v.speed, v.kept(i)).lead;
+      const needs = lead(segment);
       if (v.start(i) < v.next || needs <= v.plays(now, v.start(i)) - now + LEAVE_AFTER) return;
       const fresh = this.choose(now);
       const { choice } = fresh;
       while (choice.rung > 0 && v.needs(choice.bitrate) > div(2 * paths.reach(), 3))
         choice.bitrate = ladder[--choice.rung];
-      if (fresh.rung >= segment.rung || segment.afresh(choice).lacks(most, v.speed).lead + LEAVE_AFTER >= needs) return;
+      if (fresh.rung >= segment.rung || lead(segment.afresh(choice)) + LEAVE_AFTER >= needs) return;
       v.set(i, fresh);
       paths.outdate();
     });

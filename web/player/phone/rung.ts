@@ -81,11 +81,12 @@ function steady(now: Duration, paths: Paths, v: Viewing, grant: Grant, room: Run
   const granted = Math.ceil(ladder[grant.rung] / 2 ** v.speed);
   const share = div(11 * granted, 10);
   const carried = paths.peak() < div(7 * granted, 8) ? div(7 * paths.peak(), 8) : paths.peak();
-  for (; floor > 0; floor--) {
+  for (let least = -PART_TIME; floor > 0; floor--) {
     const needs = v.needs(ladder[floor]);
-    const wouldStall = heavy && needs > share && leftAfter(now, v, ladder[floor], share) < -PART_TIME;
+    const wouldStall = heavy && needs > share && leftAfter(now, v, ladder[floor], share) < least;
     const pathsShort = needs > carried && (stalled || inHand < div(aim, 2));
     if (!pathsShort && !(floor > room && (stalled || wouldStall))) break;
+    least = Math.min(2 * PART_TIME, div(aim, 2));
   }
   let rung = Math.max(room, floor);
   while (rung > floor && drains(now, paths, v, grant, ladder[rung], aim)) rung--;

@@ -40,9 +40,9 @@ export class Segment {
     return this.weight.bytes(this.choice.bitrate, indexOf(at), some);
   }
 
-  lacks(kbps: Kbps, speed = Speed.FullSpeed): { bytes: number; lead: Duration } {
+  lacks(kbps: Kbps, speed = Speed.FullSpeed, parts = PARTS): { bytes: number; lead: Duration } {
     let [bytes, lead] = [0, 0];
-    this.parts.forEach((part, at) => {
+    this.parts.slice(0, parts).forEach((part, at) => {
       bytes += this.bytes(at, without(ALL_SLICES, part.have));
       lead = Math.max(lead, timeFor(kbps, bytes) - stretch(speed, at * PART_TIME));
     });

@@ -82,6 +82,11 @@ export class Viewing extends Playhead {
     return positionOf(seqOf(this.next) + i);
   }
 
+  /** How many of a segment's parts are not cut. */
+  kept(i: number): number {
+    return PARTS - this.leftOut(this.start(i + 1)) + this.leftOut(this.start(i));
+  }
+
   /** The parts that the player has not been given, in order. */
   pending(): { at: Position; segment: Segment; part: Fetch }[] {
     return this.segments
