@@ -112,7 +112,10 @@ func TestBugFansWhoNeedSeveralCrawlingPathsDoNotWait(t *testing.T) {
 	if knownbug.Fails(t, "N-phone-20") {
 		return
 	}
-	wildNight(t, 307).alwaysHolds(t)
+	h := wildNight(t, 307)
+	for network := uint64(1); network <= 8 && !t.Failed(); network++ { // about four in five show it
+		h.holds(t, network)
+	}
 }
 
 // Fans are 0.8 s behind the camera, on weak paths with 86 ms of jitter, and some scenes are nearly twice nominal.
