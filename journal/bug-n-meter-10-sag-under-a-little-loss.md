@@ -65,3 +65,19 @@ The paths of a slow wire are polled every 16 ms. The meter has no fewer rules th
 
 `TestBugASagIsSeenOverMixedPathsWithALittleLoss`, `TestBugATrialTellsASlowWireFromFadedPaths` and `TestBugAWireIsTriedThoughItsPathsSeemToExplainIt`.
 `TestBugAFewPhonesCannotSwayATrial` and `TestBugOnePhoneCannotHideASag` take the place of the tests of phones that outvote probes.
+
+## Attacked
+
+An independent review played the following in simulation, with probes and with trials.
+
+- **Deep sags got worse.** That is mended: see [N-meter-11](bug-n-meter-11-ordinary-evening-sag.md).
+- **Liars.** Two or three phones that know when a trial runs began none on a whole wire. Four of eight had it called slow once in an evening. On a slow wire, two could do more:
+  [N-meter-13](bug-n-meter-13-two-liars-keep-a-wire-slow.md) is mended, and [N-meter-12](bug-n-meter-12-a-liar-hides-a-sag.md) is open.
+- **A short sag was left too slowly.** On 14 networks of `TestLossCostsRoundTripsAndNoCollapse`, whose limit is 1.5 s, the slowest 1% waited 1.04 s on average with probes, and 1.25 s with trials.
+  In a sag's first 4 s the link now doubles its rate at each step, which makes that 1.14 s. One of the 14 is still over the limit, as with trials before. None was with probes.
+- **No fault.** The 16 halls on three networks each made 356 trials, of which 2 called a wire slow. Nine evenings broke, as with probes.
+- **Fades alone.** The 20 halls on three networks each made 351 trials, of which 1 did. Six evenings broke, against two, with 2 steady waits against none. That cost remains.
+- **Ordinary evenings.** Small halls of ten built-in evenings and seven standing crowds all held, with much the same waits and quality. The quiet night made 13 trials, and no wire was called slow.
+
+The tests of phones that outvote probes had one liar among 20. Their successors had a liar that hid a sag only by being slow, and none for the first fans of an evening. So
+`TestBugThreePhonesCannotSwayASmallLink`, `TestBugOnePhoneThatStallsInTrialsCannotHideASag` and `TestBugFirstFansOnWeakPathsDoNotMakeAWireSeemSlow` were added.

@@ -154,17 +154,6 @@ func TestBugFansOnWeakPathsShedNoMoreThanTheyMust(t *testing.T) {
 	}
 }
 
-// An ordinary evening of 410 fans on nine links, of which one silently falls to 12.7 Mbit/s for 16 s.
-func TestBugAnOrdinaryEveningOutlastsASilentSag(t *testing.T) {
-	t.Parallel()
-	if knownbug.MayFail(t, "N-meter-11") {
-		return
-	}
-	s, err := scenario.Load("testdata/any-night-31102.json.gz")
-	rig.Must(t, err)
-	hall{s}.holds(t, 1)
-}
-
 // A link restarts beside very weak paths, under 82 ms of jitter.
 func TestBugWeakPathsDoNotMakeARestartedLinkSeemSlow(t *testing.T) {
 	t.Parallel()

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 )
 
@@ -94,5 +95,15 @@ func TestBugFansWhoNeedAFarLinkOutlastItsSilentSag(t *testing.T) {
 	h.add(scenario.Event{AtS: 14, Do: scenario.Rate, Node: "L1", ForS: 21, Kbps: 7000, Silent: true})
 	for seed := uint64(1); seed <= 6 && !t.Failed(); seed++ {
 		h.holds(t, seed)
+	}
+}
+
+// An ordinary evening of 410 fans on nine links, of which one silently falls to 12.7 Mbit/s for 16 s.
+func TestBugAnOrdinaryEveningOutlastsASilentSag(t *testing.T) {
+	t.Parallel()
+	s, err := scenario.Load("testdata/any-night-31102.json.gz")
+	rig.Must(t, err)
+	for network := uint64(1); network <= 3; network++ { // a link that floods its wire holds on some by chance
+		hall{s}.holds(t, network)
 	}
 }

@@ -125,7 +125,7 @@ func (w *Wire) raise(now time.Duration) {
 	rate := max(w.rate, w.carried)
 	step := rate / 4
 	if now < w.wholeAt+2*plan.SegmentTime {
-		step *= 2
+		step = rate
 	}
 	w.rate, w.raiseAt = min(rate+step, 4*w.carried, w.pace), now+w.span()+w.flight.roundTrip()
 }

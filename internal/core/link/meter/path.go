@@ -125,7 +125,9 @@ func (p *Path) Resume(earlier *Path) {
 
 // feedKbps is the rate at which the socket must be refilled. It may be twice the estimate, so that one that is too low
 // is found out.
-func (p *Path) feedKbps() plan.Kbps { return min(max(p.kbps, p.reading.AllowedKbps), 2*p.kbps) }
+func (p *Path) feedKbps() plan.Kbps {
+	return min(max(p.kbps, p.reading.AllowedKbps), 2*p.kbps, p.Wire.mostFeed())
+}
 
 // roundTrip is the usual one when the path is calm, less what ticks and trains add. Where jitter is long the least is a rare stroke of luck, and a link that went by
 // that would keep too little in flight, and then find its wire slow.

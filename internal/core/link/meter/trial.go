@@ -108,6 +108,7 @@ func (w *Wire) try(now time.Duration, kbps, earlier plan.Kbps, before spell) {
 		w.rate = kbps * 7 / 10
 	}
 	w.rate = max(1, w.rate)
+	w.recent = min(w.recent, kbps.Bytes(measureTime/2)) // what arrived before a deep fall would seem to outrun the trial
 	w.trial = trial{kbps: kbps, earlier: earlier, before: before, from: now + w.drain() + w.flight.roundTrip()}
 }
 
@@ -129,6 +130,11 @@ func (w *Wire) observe(now time.Duration, tick spell) {
 		w.convict(now)
 	case w.drains():
 		t.during, t.drains, t.from = spell{}, t.drains+1, now+w.drain()+w.flight.roundTrip()
+	case w.carried == t.kbps && 3*t.kbps < t.earlier: // so deep a fall can leave the wire full of bytes sent twice, which hide any relief
+		w.trial = trial{}
+		w.hold(now)
+		w.found = 0
+		w.rise(now, 2*w.carried)
 	default:
 		w.acquit(now)
 	}

@@ -61,3 +61,79 @@ func TestBugOnePhoneCannotHideASag(t *testing.T) {
 	b.run(2 * time.Second)
 	within(t, "the wire", b.wire.Kbps(), 35_000, 44_000)
 }
+
+// What had arrived before the fall was still in the link's recent mean, and was taken for the wire's recovery.
+func TestBugTheTrialOfADeepFallIsNotGivenUpAtOnce(t *testing.T) {
+	b := newBench()
+	b.run(2 * time.Second)
+	b.wireKbps = 20_000
+	for !b.wire.trial.runs() && b.now < 3*time.Second {
+		b.run(2 * ms)
+	}
+	for range 100 {
+		b.run(2 * ms)
+		within(t, "the rate of writing", b.wire.rate, 10_000, 30_000)
+	}
+}
+
+// The first fans of the evening come one by one, and each has a weak path that cannot read its signal.
+func TestBugFirstFansOnWeakPathsDoNotMakeAWireSeemSlow(t *testing.T) {
+	b := newBench()
+	all := b.phones
+	for i := range 200 {
+		if b.phones = all[:min(i+1, 8)]; i < 8 {
+			all[i].trueKbps = plan.Kbps(400 + 200*i)
+			all[i].Signal(b.now, 0)
+		}
+		b.run(100 * ms)
+		within(t, "the wire", b.wire.Kbps(), 298_000, 300_000)
+	}
+}
+
+// Three phones of twenty acknowledge late on purpose, and at once whenever the link holds back.
+func TestBugThreePhonesCannotSwayASmallLink(t *testing.T) {
+	b := newBench()
+	b.phones = b.phones[:20]
+	for range 1000 {
+		for _, p := range b.phones[:3] {
+			if p.trueKbps = 200; b.wire.trial.runs() {
+				p.trueKbps = 100_000
+			}
+		}
+		b.run(10 * ms)
+		within(t, "the wire", b.wire.Kbps(), 298_000, 300_000)
+	}
+}
+
+// One phone takes all that it can, and next to nothing whenever the link holds back.
+func TestBugOnePhoneThatStallsInTrialsCannotHideASag(t *testing.T) {
+	b := newBench()
+	b.phones = b.phones[:20]
+	b.run(2 * time.Second)
+	b.wireKbps = 40_000
+	for range 200 {
+		if b.phones[0].trueKbps = 100_000; b.wire.trial.runs() {
+			b.phones[0].trueKbps = 200
+		}
+		b.run(10 * ms)
+	}
+	within(t, "the wire", b.wire.Kbps(), 35_000, 44_000)
+}
+
+// A sag is over, and the honest phones are at rest. Two others acknowledge late on purpose, and at once whenever the link holds back.
+func TestBugTwoPhonesCannotKeepAHealedWireSlow(t *testing.T) {
+	b := newBench()
+	b.run(2 * time.Second)
+	b.wireKbps = 60_000
+	b.run(2 * time.Second)
+	b.wireKbps, b.phones = 300_000, b.phones[:2]
+	for i := 0; i < 1000 && !t.Failed(); i++ {
+		for _, p := range b.phones {
+			if p.trueKbps = 1000; b.wire.trial.runs() {
+				p.trueKbps = 100_000
+			}
+		}
+		b.run(10 * ms)
+		within(t, "the wire", b.wire.Kbps(), 52_000, 300_000)
+	}
+}

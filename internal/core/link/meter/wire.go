@@ -1,6 +1,7 @@
 package meter
 
 import (
+	"math"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
@@ -9,6 +10,8 @@ import (
 const (
 	// burstTime is how much of the wire's time may be written at once, to make up for a late tick.
 	burstTime = 10 * time.Millisecond
+	// While a fall is being measured, a path is fed as if so many shared what the wire delivers.
+	fallShares = 32
 	// LeastWitnesses is how many phones may well be slow at once, however few a link has.
 	LeastWitnesses = 3
 )
@@ -45,6 +48,8 @@ type Wire struct {
 	// thrifty or looks for more on a slow wire.
 	// crowded says that the link delivers less than it did, and that those paths would take twice that.
 	busy, crowded bool
+	// It was last crowded at crowdedAt, and first so at fellAt, after a second without.
+	fellAt, crowdedAt time.Duration
 
 	// The wire was last whole at wholeAt. trickle is the bytes that have arrived since, but for those that were on their way then.
 	wholeAt time.Duration
@@ -93,6 +98,15 @@ func (w *Wire) holdsUp() bool {
 		return w.trial.during.time == 0
 	}
 	return w.mayTry(w.tickedAt, w.recentKbps()) && (w.crowded || w.slow() && w.busy && w.rate > w.carried && alike(w.carried, w.found))
+}
+
+// mostFeed bounds the rate at which any one socket is filled, until a fall has been measured. If it is the wire's, sockets that were all filled
+// at their paths' own rates would hold seconds of it, and TCP would time out and send them again. The bound lasts no longer, since it also slows strong paths in a crowd of weak ones.
+func (w *Wire) mostFeed() plan.Kbps {
+	if !w.crowded || w.tickedAt >= w.fellAt+measureTime+gapTime || w.thrifty || w.trial.runs() || !w.mayTry(w.tickedAt, w.recentKbps()) {
+		return math.MaxInt
+	}
+	return max(w.recentKbps()/fallShares, floorKbps)
 }
 
 // servesOthers tells whether a path on which nothing has long arrived is alone in that.
@@ -190,11 +204,7 @@ func (w *Wire) End(now time.Duration, held bool, liars int) {
 	if !held {
 		w.backlog = 0
 	}
-	doubted := LeastWitnesses
-	if w.slow() { // it is spared, so few paths fill it
-		doubted = 1
-	}
-	witnesses := max(0, f.backlogged-max(liars, doubted))
+	witnesses := max(0, f.backlogged-max(liars, LeastWitnesses))
 	wanted := f.wanted * plan.Kbps(witnesses) / plan.Kbps(max(1, f.backlogged))
 	tick := w.tick
 	tick.from, tick.time = w.endedAt, now-w.endedAt
@@ -211,6 +221,12 @@ func (w *Wire) End(now time.Duration, held bool, liars int) {
 	w.count(now, tick)
 	w.busy = witnesses > 0 && !w.thrifty || held && (w.thrifty || w.slow() && w.rate > w.carried)
 	w.crowded = witnesses > 0 && wanted >= 2*w.recentKbps() && 5*w.recentKbps() < 4*min(w.rate, w.latelyKbps())
+	if w.crowded {
+		if now > w.crowdedAt+time.Second {
+			w.fellAt = now
+		}
+		w.crowdedAt = now
+	}
 	w.estimate(now)
 }
 
