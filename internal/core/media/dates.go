@@ -98,7 +98,7 @@ func (ds Dates) Merge(other Dates) Dates {
 	return all[max(0, len(all)-MaxDates):]
 }
 
-// Cut dates a replay of so many seqs from the first on.
+// Cut dates a replay of so many seqs from the first on. Of more than MaxDates, it leaves out those that say least.
 func (ds Dates) Cut(first, length int) Dates {
 	if len(ds) == 0 {
 		return nil
@@ -108,6 +108,16 @@ func (ds Dates) Cut(first, length int) Dates {
 		if first < d.Seq && d.Seq < first+length {
 			cut = append(cut, Date{d.Seq - first, d.Filmed})
 		}
+	}
+	for len(cut) > MaxDates {
+		step := func(i int) time.Duration { return cut[:i].FilmedAt(cut[i].mediaTime()).Sub(cut[i].Filmed).Abs() }
+		least := 1
+		for i := 2; i < len(cut); i++ {
+			if step(i) < step(least) {
+				least = i
+			}
+		}
+		cut = slices.Delete(cut, least, least+1)
 	}
 	return cut
 }

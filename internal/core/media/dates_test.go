@@ -51,3 +51,17 @@ func TestDatesMergeAlikeInAnyOrder(t *testing.T) {
 		}
 	}
 }
+
+// An origin may know more of a camera's dates than a description holds. This camera dropped for 7 s after its first seq, and then drifted.
+func TestBugACutWithTooManyDatesLosesThoseThatMatterLeast(t *testing.T) {
+	var camera Dates
+	for seq := range MaxDates + 2 {
+		camera = append(camera, Date{seq, Instant(50_000 + 2020*seq + 7000*min(seq, 1))})
+	}
+	replay := Dates(nil).Merge(camera.Cut(0, len(camera))) // as a description takes them in
+	for _, d := range camera {
+		if by := replay.FilmedAt(d.mediaTime()).Sub(d.Filmed); by.Abs() > 20*time.Millisecond {
+			t.Errorf("seq %d is dated %v off", d.Seq, by)
+		}
+	}
+}
