@@ -25,3 +25,8 @@ the player then had its old name. Three times in three it got part 0 from the ol
 ## Tests
 
 `TestBugAPlaylistThatIsHandedOverKeepsItsAddressesButNotItsName`, with no clock.
+
+## Attacked
+
+An independent review found no fault, by reading and with small tests. A name in the query allows nothing that one in the folder did not, and only its number is written to a playlist:
+`TestOnlyANumberPassesFromAQueryIntoAPlaylist`. No real player was run.

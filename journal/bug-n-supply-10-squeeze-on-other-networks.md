@@ -44,5 +44,14 @@ A phone takes its path to such a link for down until the next status or piece. I
 
 ## Tests
 
-`TestBugALinkWithVeryLongTicksWritesToIdlePathsSeldom`. `TestBugASqueezedHallKeepsItsLeaderAndAnEighthOfItsFansOnEveryNetwork` plays 120 networks, and
+`TestBugALinkWithVeryLongTicksWritesToIdlePathsSeldom`. `TestBugASqueezedHallKeepsItsLeaderAndAnEighthOfItsFansOnEveryNetwork` plays 160 networks, and
 stays marked for what is left, since any change of a message draws them anew.
+
+## Attacked
+
+In an independent review, 2 of the networks 1 to 720 failed in the same way with 0.006 cores, and 2 of 40 with 0.005. None was among the test's 120, so it now plays those 40 too, with 0.005 cores.
+
+`Path.patient` was tried in halls whose fans have one link each, on 12 networks with each of 0.004 and 0.006 cores. With it, fans had 31% and 13% more stalls of over 0.5 s, none beginning over 18 s into the squeeze, and 2% and 6% less time
+without a picture. Where only one of two links was squeezed, on 3 networks, it cut the stalls from 25 to 4. It never applies to a stock player, which is sent no status.
+
+Three squeezes of 1.5 s to 0.002 cores changed the epoch on 10 of 12 networks, and on 11 without `Path.patient`. That is [N-supply-3](bug-n-supply-3-hardly-any-processor-time.md).

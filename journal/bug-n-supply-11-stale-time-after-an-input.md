@@ -27,3 +27,7 @@ One more reading of the clock for each input.
 ## Tests
 
 `TestBugAPhoneThatIsHeldUpByAnInputChoosesByTheTimeAfterIt`, in virtual time.
+
+## Attacked
+
+An independent review read the change, and found no fault. The test fails without it, and the witness allows what it did.

@@ -33,3 +33,7 @@ None was seen. Drills of 750 seats on 0.48 and on 0.7 cores, one each before and
 ## Tests
 
 `TestBugALinkThatIsUsuallyBusyRecoversFromAnOverload` and `TestBugALinkThatIsUsuallyNearlyFullLetsAllInWithinFiveSeconds`.
+
+## Attacked
+
+An independent review read the change, and found no fault. The second test fails without the rise by an eighth.

@@ -24,3 +24,10 @@ The link takes its lock once more for each controller in each slot. Nothing chan
 
 `TestBugACrawlingLinkTellsOfALostLeaderBeforeItsGrantsExpire`. Its link now sends its batches when they are due and reads the answers, and has 1.75 s where it had 2. Without answers
 its inputs were those of `TestBugALinkThatCouldNotReadItsPlansDoesNotBlameTheLeader`, which asks for silence. `TestAnAnswerDoesNotMakeALinkThatWasStoppedBlameTheLeader` holds the other side.
+
+## Attacked
+
+An independent review looked for needless epochs. In 84 simulated squeezes, steady or in bursts of 1.5 s, the fix changed neither the number of epochs nor that of stalls.
+`TestAnswersDoNotMakeACrawlingLinkBlameALeaderWhosePlansCome` now covers ticks of 50 to 700 ms. Real processes were not tried.
+
+The old test was wrong: its link sent no batch and read no answer, so it could not be told from one whose plans lie unread. The new one has less time, and fails without the fix.

@@ -24,3 +24,7 @@ In the simulation, 60 fans on two links with 0.012 to 0.05 cores had the same ru
 ## Tests
 
 `TestBugALinkThatIsAlwaysWokenALittleLateRecoversFromAnOverload`, and `TestALinkWhoseLatenessIsNotItsMachinesTriesAgainEverLessOften`.
+
+## Attacked
+
+An independent review found that the wait after repeated overloads still breaks the promise of 5 s. That is open as [N-supply-12](bug-n-supply-12-late-machine-recovers-slowly.md).

@@ -20,3 +20,7 @@ A fan who taps while no origin is heard, and whose rung will not come, turns to 
 ## Tests
 
 `TestBugALinkThatHearsNoOriginOffersTheRungsThatItsParentBrings`.
+
+## Attacked
+
+An independent review found no fault, but the test still passed with the 0.4 s set to nothing. `TestALinkThatHearsNoOriginWaitsForItsParentButNotForLong` holds that time from both sides.

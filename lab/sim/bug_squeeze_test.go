@@ -15,16 +15,20 @@ func TestBugSomeFansPlayOnLinksWithHardlyAnyProcessorTime(t *testing.T) {
 	squeezed(t, 1, 0.004, 0.003)
 }
 
-// This is the harder squeeze of TestBugFansWhoWaitStallNobodyAndAllRecover, which settles too late on about one network in 700.
-// Any change of a message draws them all anew, so the mark cannot count on one.
+// This is the harder squeeze of TestBugFansWhoWaitStallNobodyAndAllRecover, which settles too late on about one network in 500.
+// Any change of a message draws them all anew, so the mark cannot count on one. A slightly harder squeeze does so on about one in 20.
 func TestBugASqueezedHallKeepsItsLeaderAndAnEighthOfItsFansOnEveryNetwork(t *testing.T) {
 	if knownbug.MayFail(t, "N-supply-10") {
 		return
 	}
-	for network := uint64(41); network <= 160; network++ {
+	for network := uint64(1); network <= 160; network++ {
 		t.Run(fmt.Sprint("network ", network), func(t *testing.T) {
 			t.Parallel()
-			squeezed(t, network, 0.006)
+			if network <= 40 {
+				squeezed(t, network, 0.005)
+			} else {
+				squeezed(t, network, 0.006)
+			}
 		})
 	}
 }

@@ -447,3 +447,54 @@ func TestBugALinkWithVeryLongTicksWritesToIdlePathsSeldom(t *testing.T) {
 		}
 	}
 }
+
+func TestALinkRecoversWithinFiveSecondsFromEachOfSeveralOverloads(t *testing.T) {
+	t.Parallel()
+	recoversEachTime(t, 4*ms)
+}
+
+// recoversEachTime overloads a link four times, with 10 s of full service before each. Its machine always wakes it so late.
+func recoversEachTime(t *testing.T, late time.Duration) {
+	b := newBench(t)
+	b.govern(8, 0)
+	runUntil := func(done func() bool) {
+		for ; !done(); b.tick() {
+			b.Took(0)
+			b.now += b.NextTick() + late
+		}
+	}
+	for n := range 4 {
+		from := b.now + 10*time.Second
+		runUntil(func() bool { return b.now >= from })
+		b.grants[0] = plan.Grant{Waiting: true}
+		b.crawl(3*time.Second, func() {})
+		b.grants = grantsOf(8, 0)
+		ended := b.now
+		runUntil(func() bool {
+			s := b.Batch(b.now).Status
+			return !s.LowestOnly && s.BookableKbps >= benchKbps*9/10 || b.now > ended+2*time.Minute
+		})
+		if b.now > ended+5*time.Second {
+			t.Errorf("it offers all of its wire %v after overload %d", b.now-ended, n+1)
+		}
+	}
+}
+
+// Answers must not make a link say more than one that runs on time would. Each plan is read a tick after the answers to the batch before it.
+func TestAnswersDoNotMakeACrawlingLinkBlameALeaderWhosePlansCome(t *testing.T) {
+	t.Parallel()
+	for tick := 50 * ms; tick <= 700*ms; tick += 50 * ms {
+		b := newBench(t)
+		b.govern(8, 0)
+		for range 40 {
+			due := b.now >= b.BatchDue()
+			if due && b.Batch(b.now).Starved {
+				t.Fatalf("with ticks of %v it says that plans are overdue", tick)
+			}
+			b.now += tick
+			_ = b.Control(b.now, &proto.Heard{})
+			b.tick()
+			b.Took(tick)
+		}
+	}
+}

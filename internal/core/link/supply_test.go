@@ -100,3 +100,23 @@ func TestBugALinkThatHearsNoOriginOffersTheRungsThatItsParentBrings(t *testing.T
 		t.Errorf("it sent %d bytes of %d in time, and says %+v", e.video, bytesOf(2), e.status())
 	}
 }
+
+func TestALinkThatHearsNoOriginWaitsForItsParentButNotForLong(t *testing.T) {
+	t.Parallel()
+	for silence, planned := range map[time.Duration]bool{300 * ms: true, 500 * ms: false} {
+		b := newBench(t)
+		b.govern(1, 2)
+		b.Store = deafStore{b.Store}
+		b.wait(time.Second)
+		b.origin.Stopped = true
+		e := b.open(0).ask(0, 2, 2*time.Second)
+		b.wait(silence)
+		if e.status().Planned != planned || e.video > 0 {
+			t.Errorf("after %v it has sent %d bytes, and says %+v", silence, e.video, e.status())
+		}
+		b.origin.Stopped = false
+		if b.wait(time.Second); planned && !e.status().Planned {
+			t.Errorf("the video came after %v, and it says %+v", silence, e.status())
+		}
+	}
+}

@@ -82,3 +82,17 @@ func TestBugAPlaylistThatIsHandedOverKeepsItsAddressesButNotItsName(t *testing.T
 		}
 	}
 }
+
+func TestOnlyANumberPassesFromAQueryIntoAPlaylist(t *testing.T) {
+	const address = "good/camera/2_10000000a/index.m3u8"
+	m := &model{}
+	get := m.open()
+	m.publish(1, 5)
+	plain := get(address).Body.String()
+	for _, name := range []string{"", "0", "-1", "0x1f", "b%0A%23EXT-X-ENDLIST", "b%22,URI=%22//x", "1000000000000000b", "10000000a&as=10000000b"} {
+		get(address + "?as=10000000c") // another player's, which must not stay
+		if got := get(address + "?as=" + name).Body.String(); got != plain {
+			t.Errorf("as %q it is given\n%s", name, got)
+		}
+	}
+}
