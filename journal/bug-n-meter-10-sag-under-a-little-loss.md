@@ -78,6 +78,7 @@ An independent review played the following in simulation, with probes and with t
 - **No fault.** The 16 halls on three networks each made 356 trials, of which 2 called a wire slow. Nine evenings broke, as with probes.
 - **Fades alone.** The 20 halls on three networks each made 351 trials, of which 1 did. Six evenings broke, against two, with 2 steady waits against none. That cost remains.
 - **Ordinary evenings.** Small halls of ten built-in evenings and seven standing crowds all held, with much the same waits and quality. The quiet night made 13 trials, and no wire was called slow.
+- **Real sockets.** No trial ran in the tests of `internal/link`, in two of the drills of `cmd/kestrel-lab`, or among its hostile phones. One drill and the hostile phones were also run on cores that simulations kept full, with none either.
 
 The tests of phones that outvote probes had one liar among 20. Their successors had a liar that hid a sag only by being slow, and none for the first fans of an evening. So
 `TestBugThreePhonesCannotSwayASmallLink`, `TestBugOnePhoneThatStallsInTrialsCannotHideASag` and `TestBugFirstFansOnWeakPathsDoNotMakeAWireSeemSlow` were added.

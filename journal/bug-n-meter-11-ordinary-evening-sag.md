@@ -14,7 +14,7 @@ and bring nothing when they pass. With probes, the estimate so read 31, then 2, 
 
 - They took away the bound on the bytes in flight, so the flood was larger.
 - The first trial was given up at once. The mean of recent arrivals still held the time before the fall, and passed for a recovery.
-- The next showed no relief, since copies filled the wire. The link then took its wire for whole, and left it untried for up to 9 s.
+- The next showed no relief, since copies filled the wire. The link then took its wire for whole, and did not try it again in the 10 s that were left.
 
 ## Fix
 
