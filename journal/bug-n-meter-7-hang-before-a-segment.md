@@ -21,3 +21,11 @@ other link for the rest, which fills it for two seconds. A fan who has only four
 ## Tests
 
 `TestBugFansWhoseLinkHangsJustBeforeASegmentStallForUnderASecond`, marked as expected to fail.
+
+## Attacked
+
+An independent review played the twelve cases of `TestFansWhoLoseTheirMainPathStallForUnderASecond` on twenty other networks. One run of the 240 failed, and it was this bug's case.
+
+It also measured the one forecast again, with the mend of N-phone-51. That had no failure in those 240 runs, and passed the two tests that earlier versions had failed, though nothing had been done for them.
+On [16 hard wild nights](bug-n-phone-33-needless-shedding.md#attacked) it had 134 steady waits for 168, and 454 segments two rungs under fair for 420. Night 30524 went from 41 waits to 15, but 30046 from 50 to 67.
+On 90 new nights it broke two, as the present rules do, and long stalls at any time rose from 129 to 141. That is no clear gain, so it stays out.

@@ -19,6 +19,8 @@ Eight small simulated halls did not show the wait, so the test has one phone, an
 
 In the test as it now runs, the slow path is read at 40 kbit/s and carries 20. So it is dealt too much of a key frame, and the sum of the paths hides that a segment should begin again. That is [N-phone-20](../README.md#known-issues)'s error of estimate.
 
+The [one forecast](bug-n-meter-7-hang-before-a-segment.md#attacked) for the choice of rung, the deal and `forestall` was tried too. The test still failed with it, with a stall of 1.3 s where one path alone has 0.8.
+
 ## Cost
 
 None.

@@ -26,3 +26,18 @@ A scene that outlasts the buffers now costs a short stall before the rung falls.
 ## Tests
 
 `TestBugNobodyShedsForAHeavySceneThatBuffersOutlast`. `TestBugNobodyShedsAtTheEndOfAHeavyScene`.
+
+## Attacked
+
+An independent review found that the last fix doubled the waits of one night, which is [N-phone-51](bug-n-phone-51-under-the-floor-and-still-stalling.md). It played the same wild nights with each version, on one network:
+16 that were known to break, most in heavy scenes, and 23001 to 23090, which were new. Each cell has broken nights, steady waits, segments two rungs under fair, and those of them where more fitted.
+
+| | 16 hard nights | 90 new nights |
+|---|---|---|
+| Before the last fixes of this and N-phone-34 | 16, 135, 516, 141 | 2, 1, 1, 1 |
+| N-phone-34's alone | 15, 162, 437, 34 | not played |
+| Both | 14, 220, 403, 35 | 2, 1, 1, 1 |
+| Both, with N-phone-51 and 52 mended, as now | 14, 168, 420, 36 | 2, 1, 1, 1 |
+| That, with [one forecast](bug-n-meter-7-hang-before-a-segment.md#attacked), which was left out | 12, 134, 454, 45 | 2, 2, 1, 1 |
+
+So the hard nights have 33 more waits than before, and 105 fewer needless segments. `TestBugNobodyShedsAtTheEndOfAHeavyScene` fails without the fix.

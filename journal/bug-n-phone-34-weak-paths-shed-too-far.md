@@ -42,3 +42,8 @@ The margin also refilled buffers, so that night has more steady waits again, tho
 ## Tests
 
 `TestBugAFanOnAWeakSteadyPathKeepsToItsFloor`. `TestBugFansOnWeakPathsShedNoMoreThanTheyMust` shows what is left, and is marked as expected to fail.
+
+## Attacked
+
+An independent review played [16 hard wild nights](bug-n-phone-33-needless-shedding.md#attacked) with and without the fix. Needless segments fell from 141 to 34, of which 91 were on night 21158. Steady waits rose from 135 to 162:
+by 11 on that night, 9 on 30590 and 5 on 30064, which all have weak paths and were broken already. The fix was kept. `TestBugAFanOnAWeakSteadyPathKeepsToItsFloor` fails without it.
