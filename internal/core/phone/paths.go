@@ -54,6 +54,7 @@ type path struct {
 	offerAt time.Duration
 	// answers is how many of its attestations have been checked since the last challenge.
 	answers int
+	trial
 }
 
 // connection is what a link has said over the present one, and so ends with it.
@@ -93,6 +94,7 @@ func (a *path) hear(now time.Duration, message proto.Message, viewing int) bool 
 	switch m := message.(type) {
 	case *proto.Piece:
 		a.seen = m.Number
+		a.bring(len(m.Video))
 	case *proto.Cameras:
 		a.cameras = m
 	case *proto.Latest:
@@ -205,7 +207,7 @@ func (ps *paths) replace(reach []Reach, config Config) (left []*path) {
 			ps.all = append(ps.all, a)
 		}
 		if a.Reach != r {
-			a.Reach, a.status.PathKbps, a.outdated = r, 0, true
+			a.Reach, a.status.PathKbps, a.once, a.outdated = r, 0, 0, true
 		}
 	}
 	return left
@@ -370,7 +372,7 @@ func (ps *paths) liveDelay() (longest time.Duration) {
 func (ps *paths) describe() []plan.Path {
 	described := make([]plan.Path, len(ps.all))
 	for i, a := range ps.all {
-		described[i] = plan.Path{Link: a.Link, SignalKbps: a.SignalKbps}
+		described[i] = plan.Path{Link: a.Link, SignalKbps: cmp.Or(a.SignalKbps, a.assumed)}
 		if a.probe != nil {
 			described[i].State = plan.Corrupt
 		} else if a.grade == down && !a.rests {

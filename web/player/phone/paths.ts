@@ -12,6 +12,7 @@ import {
   OVERLOADED_HANG_UP,
   PEAK_TIME,
   PROBE_INDEX,
+  PROVEN_BYTES,
   PathState,
   RESTING_QUIET,
   SILENT_AFTER,
@@ -81,6 +82,9 @@ export class Path {
   checkAt: Duration = 0;
   offerAt: Duration = 0;
   answers = 0;
+  once: Kbps = 0;
+  assumed: Kbps = 0;
+  brought = 0;
 
   // These end with the connection.
   ladder: Kbps[] = [];
@@ -151,7 +155,10 @@ export class Path {
     }
     if (!this.connected) return false;
     this.heard = now;
-    if (m.type === "piece") this.seen = m.number;
+    if (m.type === "piece") {
+      [this.seen, this.brought] = [m.number, this.brought + m.video.length];
+      if (this.brought >= PROVEN_BYTES) this.assumed = 0;
+    }
     if (m.type === "cameras") this.cameras = m;
     if (m.type === "latest" && !this.greeted) [this.latest, this.greeted] = [m.statement, true];
     if (m.type === "status") {
@@ -210,7 +217,9 @@ export class Paths {
       while (this.all.some((a) => a.slot === slot)) slot++;
       const a = this.to(link);
       if (!a) this.all.push(new Path(link, signalKbps, slot, new Dialer(blind, seed + link)));
-      else if (a.signalKbps !== signalKbps) [a.signalKbps, a.status.pathKbps, a.outdated] = [signalKbps, 0, true];
+      else if (a.signalKbps !== signalKbps) {
+        [a.signalKbps, a.status.pathKbps, a.once, a.outdated] = [signalKbps, 0, 0, true];
+      }
     }
     return left;
   }
@@ -311,10 +320,10 @@ export class Paths {
   }
 
   describe(): PathReport[] {
-    return this.all.map(({ link, signalKbps, probe, grade, rests }) => {
+    return this.all.map(({ link, signalKbps, assumed, probe, grade, rests }) => {
       return {
         link,
-        signalKbps,
+        signalKbps: signalKbps || assumed,
         state: probe ? PathState.Corrupt : grade === Grade.Down && !rests ? PathState.Down : PathState.Up,
       };
     });

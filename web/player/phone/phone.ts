@@ -113,8 +113,12 @@ export class Phone {
 
   private trySpare(now: Duration): void {
     const ladder = this.paths.ladder();
-    const hold = this.spares.swap(now, this.paths, ladder.length > 0 ? ladder[this.chooser.top(ladder)] : UNLIMITED);
-    if (hold) this.hold(hold);
+    const wanted = ladder.length > 0 ? ladder[this.chooser.top(ladder)] : UNLIMITED;
+    const trial = this.spares.swap(now, this.paths, wanted, ladder[0] ?? 0);
+    if (!trial) return;
+    this.hold(trial.hold);
+    const a = this.paths.to(trial.hold[trial.hold.length - 1].link)!;
+    [a.once, a.assumed] = [trial.once, trial.assumed];
   }
 
   private hold(reach: Reach[]): void {

@@ -1,10 +1,16 @@
 // The links in reach to which a phone holds no path, as in spares.go.
-import { Grade, MAX_PATHS, SEGMENT_TIME } from "../generated";
-import { type Duration, type Kbps, ceiling } from "../plan";
+import { Grade, HEAL_TIME, MAX_PATHS, PROVEN_BYTES, SEGMENT_TIME } from "../generated";
+import { type Duration, type Kbps, ceiling, div } from "../plan";
 import type { Path, Paths, Reach } from "./paths";
 
+interface Spare extends Reach {
+  last: Kbps;
+  once: Kbps;
+  healsAt: Duration;
+}
+
 export class Spares {
-  private all: (Reach & { kbps: Kbps })[] = [];
+  private all: Spare[] = [];
   private tryAt: Duration = 0;
 
   /** Returns the links to hold, and keeps the others. */
@@ -15,22 +21,29 @@ export class Spares {
     for (const r of reach) {
       const known = before.find(({ link, signalKbps }) => link === r.link && signalKbps === r.signalKbps);
       if (paths.to(r.link) || free-- > 0) hold.push(r);
-      else this.all.push(known ?? { ...r, kbps: ceiling(r.signalKbps, 0) });
+      else this.all.push(known ?? { ...r, last: 0, once: 0, healsAt: 0 });
     }
     return hold;
   }
 
-  /** Returns the links to hold from now on, if they are to change. */
-  swap(now: Duration, paths: Paths, wanted: Kbps): Reach[] | undefined {
-    if (this.all.length === 0 || now < this.tryAt || paths.peak() >= wanted) return undefined;
-    if (paths.all.some((a) => a.status.overloaded)) return undefined;
+  /** Returns the links to hold from now on, if they are to change, and the trial of the last. */
+  swap(now: Duration, paths: Paths, wanted: Kbps, lowest: Kbps) {
+    if (this.all.length === 0 || now < this.tryAt) return undefined;
+    for (const a of paths.all)
+      if (a.brought >= PROVEN_BYTES || a.kbps !== ceiling(a.signalKbps, 0)) a.once = Math.max(a.once, a.kbps);
+    if (paths.peak() >= wanted || paths.all.some((a) => a.status.overloaded)) return undefined;
     const carries = (a: Path) => (a.grade === Grade.Down && !a.rests ? 0 : Math.max(a.high, a.kbps));
+    const promise = (s: Spare) => (now < s.healsAt ? s.last : ceiling(s.signalKbps, s.once));
     const weakest = paths.all.reduce((a, b) => (carries(b) < carries(a) ? b : a));
-    const best = this.all.reduce((a, b) => (b.kbps > a.kbps ? b : a));
-    if (best.kbps < 2 * carries(weakest)) return undefined;
-    const { link, signalKbps } = weakest;
-    this.all = [...this.all.filter((other) => other !== best), { link, signalKbps, kbps: carries(weakest) }];
+    const best = this.all.reduce((a, b) => (promise(b) > promise(a) ? b : a));
+    const [{ link, signalKbps, once }, last] = [weakest, carries(weakest)];
+    if (promise(best) < Math.max(1, 2 * last)) return undefined;
+    this.all = [
+      ...this.all.filter((other) => other !== best),
+      { link, signalKbps, last, once, healsAt: now + HEAL_TIME },
+    ];
     this.tryAt = now + SEGMENT_TIME;
-    return [...paths.all.filter((a) => a !== weakest), best];
+    const hold: Reach[] = [...paths.all.filter((a) => a !== weakest), best];
+    return { hold, once: best.once, assumed: Math.max(div(lowest * 9, 8), 2 * last) };
   }
 }

@@ -1,0 +1,61 @@
+package phone_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/phone"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+// Of six links in reach only one has a good path, and that fails or fades for a while.
+func TestBugAGoodPathThatWasGivenUpForASpareIsTakenUpAgain(t *testing.T) {
+	t.Parallel()
+	for name, fail := range map[string]func(*node){
+		"dies":  func(n *node) { n.dead = true },
+		"fades": func(n *node) { n.kbps = 2 },
+	} {
+		h := newHall(t, plan.MaxPaths+2, live(1, 0, 0))
+		h.grant.Split = []plan.Share{{Kbps: 240}}
+		h.move(2000, 60, 60, 60, 60, 60)
+		h.run(time.Second)
+		h.tap("main")
+		h.run(6 * time.Second)
+		good := h.links[0]
+		fail(good)
+		h.run(12 * time.Second)
+		good.dead, good.kbps = false, 1900
+		h.run(10 * time.Second)
+		before := len(h.played)
+		h.run(4 * time.Second)
+		if !slices.ContainsFunc(h.played[before:], func(p phone.Part) bool { return p.Pieces[0].Link == good.id }) {
+			t.Errorf("a path that %s brings nothing 10 s after it has healed, with %s", name, h.story())
+		}
+	}
+}
+
+// The fifth link's signal cannot be read. A plan that took it for the usual first guess would grant the top rung.
+func TestBugASpareIsNotReportedAsFastUntilItHasShownIt(t *testing.T) {
+	t.Parallel()
+	for kbps, fast := range map[plan.Kbps]bool{10: false, 2000: true} {
+		h := newHall(t, plan.MaxPaths+1, live(1, 0, 0))
+		h.grant = plan.Grant{}
+		h.move(40, 40, 40, 40, 0)
+		h.links[plan.MaxPaths].kbps = kbps
+		h.run(time.Second)
+		h.tap("main")
+		h.run(12 * time.Second)
+		var most plan.Kbps
+		for _, r := range h.reports {
+			for _, p := range r.Paths {
+				if p.Link == plan.MaxPaths {
+					most = max(most, p.Ceiling())
+				}
+			}
+		}
+		if most == 0 || most >= ladder[1] != fast {
+			t.Errorf("a spare of %d kbit/s is reported at up to %d", kbps, most)
+		}
+	}
+}
