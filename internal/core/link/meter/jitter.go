@@ -3,6 +3,8 @@ package meter
 import (
 	"slices"
 	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
 // Jitter and a weak path's own queue look alike: round trips are long, and acknowledgements come in bunches. But the first wants more bytes in the
@@ -12,14 +14,19 @@ import (
 // mostJitter is the longest that is allowed for. A round trip that is always later than that stands in a queue.
 const mostJitter = 12 * unsentTime
 
-// handshakes is by how much the wire's last ones were later than their paths' least round trips.
+// handshakes is by how much the wire's last ones were later than their paths' least round trips. A phone can hold up its own, so each viewer has only one.
 type handshakes struct {
-	late   []time.Duration
-	median time.Duration
+	viewers []plan.ViewerID
+	late    []time.Duration
+	median  time.Duration
 }
 
-func (h *handshakes) add(late time.Duration) {
+func (h *handshakes) add(viewer plan.ViewerID, late time.Duration) {
 	const kept = 9
+	if i := slices.Index(h.viewers, viewer); i >= 0 {
+		h.viewers, h.late = slices.Delete(h.viewers, i, i+1), slices.Delete(h.late, i, i+1)
+	}
+	h.viewers = append(h.viewers[max(0, len(h.viewers)+1-kept):], viewer)
 	h.late = append(h.late[max(0, len(h.late)+1-kept):], late)
 	h.median = slices.Sorted(slices.Values(h.late))[(len(h.late)-1)/2]
 }
@@ -34,7 +41,7 @@ func (p *Path) settle(r Reading, arrived int) {
 		p.calmRTT, p.delivered = r.RTT, p.delivered+arrived
 	}
 	if young && p.delivered >= 4*trainBytes {
-		p.Wire.handshakes.add(p.firstRTT - r.LeastRTT)
+		p.Wire.handshakes.add(p.Viewer, p.firstRTT-r.LeastRTT)
 	}
 }
 

@@ -65,9 +65,10 @@ func (r Reading) windowKbps() plan.Kbps {
 	return plan.RateOf(r.WindowBytes, r.LeastRTT)
 }
 
-// Path is the flow of bytes to one phone. Set Wire, and call Signal before anything else.
+// Path is the flow of bytes to one phone. Set Wire and Viewer, and call Signal before anything else.
 type Path struct {
-	Wire *Wire
+	Wire   *Wire
+	Viewer plan.ViewerID
 
 	guess, kbps plan.Kbps
 	measured    time.Duration // when kbps was last set
