@@ -27,3 +27,8 @@ Under real jitter a weak path shows a backlog less often, and can read higher: s
 ## Tests
 
 `TestBugAPathThatHasHealedIsSoonUsedAgainUnderJitter` is expected to fail. It plays the same hall on up to 40 networks, the first two among them.
+
+## Attacked
+
+One phone could move the wire's median: see [N-plan-12](bug-n-plan-12-one-phone-fakes-jitter.md). A busy machine did not, in an independent review's one trial: of 1,000 TLS handshakes over loopback, 200 at a time on one
+loaded core, none had a smoothed round trip over 0.1 ms above its least.

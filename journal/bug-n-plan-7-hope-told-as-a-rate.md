@@ -28,3 +28,23 @@ Letting the measurement follow the hope faster took back one of those, and doubl
 ## Tests
 
 `TestBugAPhoneIsNotToldWhatIsOnlyHopedOfAPath`, `TestBugAPathsMeasurementOutlastsAHangUpByAReport` and `TestBugAPathWhoseStatusesAreStaleIsDealtLittle`. `TestNoLinksPlanDrawsPartsFromAnHonestPath` has a link that dates its plan ahead, and one that has lost the leader.
+
+## Attacked
+
+An independent review turned each piece of this change off in turn, on the same simulated evenings and networks. The 60 wild nights are 23049 to 23108, which nobody had played.
+The last three columns are the covered wait's p99 in small halls, on two networks, two and one.
+
+| Off | Wild nights broken | Steady waits | All long stalls | Wait p99, geometric mean | Match night | Near live | Lossy night |
+|---|---|---|---|---|---|---|---|
+| Nothing | 0 | 0 | 76 | 0.344 s | 0.148 s | 0.144 s | 0.219 s |
+| Hope kept from phones | 2 | 2 | 65 | 0.340 s | 0.167 s | 0.154 s | 0.206 s |
+| Feeding by jitter | 0 | 0 | 81 | 0.350 s | 0.165 s | 0.146 s | 0.207 s |
+| Less in crawling sockets | 2 | 2 | 65 | 0.344 s | 0.150 s | 0.148 s | 0.219 s |
+| A stale plan as a queue | 2 | 2 | 77 | 0.328 s | 0.153 s | 0.157 s | 0.202 s |
+| Crawling paths do not count as planned | 0 | 0 | 78 | 0.347 s | 0.148 s | 0.144 s | 0.219 s |
+| All five | 3 | 4 | 79 | 0.336 s | 0.136 s | 0.143 s | 0.204 s |
+
+Ten small ordinary evenings held with all five on and with all off, at 0.187 s against 0.200 s. No piece does harm that these runs can tell from chance, so all stay. They cannot rule out some 10 ms more in the wait's p99. Feeding by jitter and the last piece show no gain here, and
+stay for the halls that they were made for. Blackouts are now [N-plan-14](bug-n-plan-14-after-a-blackout.md).
+
+A plan that is dated ahead is taken as born now, in both phones, so it makes an honest path's plan seem no older than it is.

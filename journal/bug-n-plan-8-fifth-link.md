@@ -21,3 +21,8 @@ A phone whose paths are fast and whose links are full tries none. The page holds
 ## Tests
 
 `TestBugAFanFindsItsOneGoodPathAmongMoreThanItCanHold` and `TestASpareIsTriedWithNoStallUnlessALinkIsOverloaded`.
+
+## Attacked
+
+An independent review saw the first test fail with spares turned off. It found that a good path could be given up for good, and that trials stalled fans: see [N-plan-11](bug-n-plan-11-good-path-given-up.md).
+By a reading of the code, a lying link can keep its own place and stop the trials, by claiming a high rate or overload. It cannot have any but the weakest path given up.
