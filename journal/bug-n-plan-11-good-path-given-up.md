@@ -13,8 +13,8 @@ A spare with no signal was reported like any such path, which the plan takes for
 
 ## Fix
 
-After 4 s, a path that was given up promises again the most that it has shown. The plan is told that a spare with no signal carries twice what the path that it replaced did, and at least the lowest rung,
-until it has brought 32 KB or its link has measured it. The 16 evenings now have 14 such segments, in 7 of them. N-plan-8's hall has a wait on 1 network of 48, against 16.
+After 4 s, a path that was given up promises again the most that it has shown. One that was connected and showed nothing is not tried again: doing so kept a slot in trial for ever, and fans waited. The plan is told that a spare with no signal carries twice what the path that it replaced did, and at least the lowest rung,
+until it has brought 32 KB or its link has measured it. The 16 evenings now have 4 such segments, one in each of four. N-plan-8's hall breaks on 2 networks of 48, against 16, and those two were not traced.
 
 Giving the link that low guess too was tried. Strong spares were then given up before they had shown their rates.
 

@@ -10,7 +10,7 @@ The first four paths must be measured before any is given up. Spares are then tr
 
 ## What was tried
 
-This is open. With spares reported at the usual first guess, 5 evenings of 8 broke, with 2 steady waits and 14 segments two rungs under fair. Since [N-plan-11](bug-n-plan-11-good-path-given-up.md)'s mend, all 8 do, with no wait and 35 segments.
+This is open. With spares reported at the usual first guess, 5 evenings of 8 broke, with 2 steady waits and 14 segments two rungs under fair. Since [N-plan-11](bug-n-plan-11-good-path-given-up.md)'s mend, all 8 do, with no wait and 32 segments.
 That mend stays, since these segments end within seconds, and it takes away stalls.
 
 ## Cost

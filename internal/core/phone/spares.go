@@ -102,6 +102,9 @@ func (s *spares) swap(now time.Duration, ps *paths, wanted, lowest plan.Kbps) (h
 	if best.promise(now) < max(1, 2*carries(weakest)) {
 		return nil, t
 	}
+	if weakest.stage == connected || weakest.brought > 0 { // it has had its trial, even if it crawls too much to tell of it
+		weakest.once = max(weakest.once, 1)
+	}
 	s.all = append(slices.DeleteFunc(s.all, func(other spare) bool { return other == best }), spare{weakest.Reach, carries(weakest), weakest.once, now + healTime})
 	s.tryAt = now + plan.SegmentTime
 	for _, a := range ps.all {
