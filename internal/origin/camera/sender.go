@@ -17,7 +17,6 @@ type sender struct {
 	feed  ingest.Feed
 	parts []ingest.Part // of the segment that is being filmed
 	dater dater
-	held  []parcel // one for each seq, while the source is catching up
 	queue chan parcel
 	done  chan struct{}
 	began time.Time // when the first picture of those parts was filmed
@@ -30,7 +29,6 @@ type parcel struct {
 	feed  ingest.Feed
 	seq   int
 	parts []ingest.Part
-	given int // how many of the parts were in earlier parcels
 	began time.Time
 }
 
@@ -38,7 +36,7 @@ func startSender(ctx context.Context, client *ingest.Client, feed ingest.Feed) *
 	s := &sender{next: media.PositionOf(firstSeq(ctx, client, feed.Name), 0), feed: feed, queue: make(chan parcel, queueLength), done: make(chan struct{})}
 	go func() {
 		defer close(s.done)
-		s.deliver(ctx, func(p parcel) error { return client.PutParts(ctx, p.feed, p.seq, p.parts, p.given) })
+		s.deliver(ctx, func(p parcel) error { return client.PutParts(ctx, p.feed, p.seq, p.parts, len(p.parts)-1) })
 	}()
 	return s
 }
@@ -87,7 +85,7 @@ func (s *sender) send(f *footage, filmed time.Time) error {
 			s.began = filmed.Add(-media.PartTime)
 		}
 		s.dater.see(s.next, media.InstantOf(filmed))
-		s.feed.Inits = f.inits
+		s.feed.Inits, s.feed.Dates = f.inits, s.dater.dates
 		if !s.punctual {
 			s.feed.FinalAt = s.dater.finalAt
 		}
@@ -107,37 +105,13 @@ func (s *sender) endShort() {
 	if len(s.parts) > 0 {
 		s.post(make(ingest.Part, len(s.parts[0])), media.PositionOf(s.next.Seq()+1, 0))
 	}
-	s.release()
 }
 
-// post adds a part to the segment that is being filmed. No picture leaves before its date can be trusted, since a fan may change
-// to it at once.
 func (s *sender) post(part ingest.Part, next media.Position) {
-	p := parcel{seq: s.next.Seq(), parts: append(s.parts, part), given: len(s.parts), began: s.began}
+	p := parcel{s.feed, s.next.Seq(), append(s.parts, part), s.began}
 	if s.next, s.parts = next, p.parts; next.Index() == 0 {
 		s.parts = nil
 	}
-	if last := len(s.held) - 1; last >= 0 && s.held[last].seq == p.seq {
-		s.held[last].parts = p.parts
-	} else {
-		s.held = append(s.held, p)
-	}
-	if s.punctual || !s.dater.catchingUp {
-		s.release()
-	}
-}
-
-// release queues what is held, with the dates as they are now.
-func (s *sender) release() {
-	s.feed.Dates = s.dater.dates
-	for _, p := range s.held {
-		p.feed = s.feed
-		s.enqueue(p)
-	}
-	s.held = nil
-}
-
-func (s *sender) enqueue(p parcel) {
 	for {
 		select {
 		case s.queue <- p:
