@@ -19,3 +19,7 @@ A few bytes in each challenge to an origin.
 ## Tests
 
 `TestBugAThiefThatRepeatsTheFansNonceDoesNotTakeItsAnswer`.
+
+## Attacked
+
+An independent review read how stamps are drawn and matched, and found no way for two batches to share one.

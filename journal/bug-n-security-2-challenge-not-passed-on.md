@@ -19,3 +19,7 @@ A link holds one challenge for each path. Beside a dead link, a fan who goes on 
 ## Tests
 
 `TestBugAFanWhoFlicksThroughCamerasBesideADeadLinkDoesNotWait` and `TestBugALinkThatConnectsAfterAChallengeIsAskedToo`.
+
+## Attacked
+
+An independent review read the deferral, for its bounds and for paths that close, and compared the TypeScript phone. It found nothing. 3,000 seeds of random lies passed, and 3,000 more with a lie about challenges.

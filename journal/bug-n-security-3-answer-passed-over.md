@@ -19,3 +19,7 @@ One check of a signature, where the links have come to agree before the answer a
 ## Tests
 
 `TestBugAnAnswerThatIsAboutToLapseDoesNotDisplaceAFreshOne`.
+
+## Attacked
+
+An independent review read the count of checks, with answers to older challenges and taps, and found no way for a thief to use up the honest link's.

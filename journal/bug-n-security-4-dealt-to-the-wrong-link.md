@@ -19,3 +19,7 @@ Such a link, if it is honest and has just had the news, is dealt nothing for up 
 ## Tests
 
 `TestBugATapShowsNothingOfAStandbyEncoder`.
+
+## Attacked
+
+An independent review tried 28 mixes of delays and orders, with and without the fix. It helps in most, and caused [N-security-7](bug-n-security-7-left-as-lacking.md).

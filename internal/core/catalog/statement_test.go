@@ -223,3 +223,16 @@ func TestAnAttestationSaysWhichTakeHasTheNameAndHowFarItShouldHaveGot(t *testing
 		t.Errorf("it attests %#v", got)
 	}
 }
+
+// Phones count on this when they wait to end a replay.
+func TestAnOriginThatIsShownAnExpiryOfAReplayThatItHoldsOutdoesIt(t *testing.T) {
+	c, link := heardByALink()
+	if err := put(c, "goal", 2, now, nil); err != nil {
+		t.Fatal(err)
+	}
+	expiry := &media.Statement{ID: link[1].ID, Kind: media.Replay, Removal: media.Expired, AsOf: media.InstantOf(now.Add(time.Hour))}
+	c.Shown(now, expiry)
+	if c.Tick(now.Add(100*time.Millisecond), c.config.Limits); !link[1].Outdates(expiry) {
+		t.Errorf("it expired at %d, and is held as of %d", expiry.AsOf, link[1].AsOf)
+	}
+}

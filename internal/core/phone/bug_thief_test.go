@@ -7,7 +7,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
-	"github.com/kestrel-fabric/kestrel/internal/core/relay/relaytest"
 	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
@@ -31,18 +30,50 @@ func TestBugAThiefWithTheFansTicketCannotPushItOffAnHonestLink(t *testing.T) {
 	}
 }
 
-// The replay expired. Then every node lost the origins' time with their clocks set back, and an origin holds it again, from an old disk.
-func TestBugAnExpiryFromBeforeTheClocksWereSetBackEndsNoReplay(t *testing.T) {
+// The thief needs only one connection. It asks there for old segments, with the fan's entitlement.
+func TestBugAThiefWithTheFansTicketCannotSpendItsShareOfAnHonestLink(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "N-security-5") {
+		return
+	}
+	h := newHall(t, 2, live(rightTake, 0, 0))
+	h.tells(1, "no bytes")
+	h.tap("main")
+	h.run(5 * time.Second)
+	honest, thief := h.links[0].core, &conn{}
+	posing := honest.Open(h.now, 0, &proto.Hello{Stamp: h.now}, thief)
+	for viewing := range 120 {
+		s := &proto.Subscription{Stamp: h.now, Viewing: viewing, Feed: "main", Take: rightTake, PartTime: media.PartTime, SignalKbps: 100_000, Rewound: true}
+		for i := range proto.MaxWishes {
+			w := proto.Wish{Seq: int(h.now/plan.SegmentTime) - 6 + i, Rung: 2, Plays: h.now}
+			for index := range w.Slices {
+				w.Slices[index] = media.AllSlices
+			}
+			s.Wishes = append(s.Wishes, w)
+		}
+		_ = honest.Receive(h.now, posing, s)
+		for range 25 {
+			thief.unsent = nil
+			h.run(20 * ms)
+		}
+	}
+	if _, total := h.stalls(); total > time.Second {
+		t.Error(h.story())
+	}
+}
+
+// The thief has kept an expiry from every ten seconds, and shows the next before the origins can have outdone the last.
+func TestBugAStockOfExpiriesFromBeforeTheClocksWereSetBackEndsNoReplay(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "N-security-6") {
 		return
 	}
 	take := replay(rightTake, 10)
-	expiry := relaytest.Sign(&media.Statement{ID: take.ID, Kind: media.Replay, Removal: media.Expired, AsOf: relaytest.AsOf(time.Hour)})
 	h := newHall(t, 2, take)
-	h.lied, h.links[0].lie = true, says(func(m *proto.Status) { m.Statements = [][]byte{expiry} })
 	h.tap("main")
-	if h.run(25 * time.Second); len(h.played) != 10*media.Parts {
+	h.run(3 * time.Second)
+	h.lied, h.links[0].lie = true, says(func(m *proto.Status) { m.Statements = expiryOf(take, time.Hour+100*h.now) })
+	if h.runRestating(30*time.Second, h.links[1], take); len(h.played) != 10*media.Parts {
 		t.Error(h.story())
 	}
 }

@@ -393,3 +393,20 @@ func TestBugAnAnswerThatIsAboutToLapseDoesNotDisplaceAFreshOne(t *testing.T) {
 		t.Error(h.story())
 	}
 }
+
+// The thief answers second, with a take of a higher order. The viewing goes to that while both are disputed, and comes back.
+func TestBugATapThatReturnsToTheCamerasTakeAsksTheLinkThatHasIt(t *testing.T) {
+	t.Parallel()
+	for phase := range time.Duration(10) {
+		kept := live(3, 0, 0)
+		kept.Order = 1 << 60
+		h := newHall(t, 2, live(rightTake, time.Second, 0))
+		h.takes, h.lied, h.links[0].delay, h.links[1].delay = append(h.takes, kept), true, 30*ms, 20*ms
+		h.start(h.links[0], kept)
+		h.run(3*time.Second + phase*media.PartTime)
+		h.tap("main")
+		if h.run(5 * time.Second); !slices.Equal(h.takesPlayed(), []media.Take{rightTake}) || h.startedIn() > 250*ms {
+			t.Errorf("at phase %d: %s", phase, h.story())
+		}
+	}
+}

@@ -91,6 +91,11 @@ func (ts *takes) removed(take media.Take) bool {
 	return s != nil && s.Removal != media.Kept
 }
 
+func (ts *takes) expired(take media.Take) bool {
+	s := ts.stated[take]
+	return s != nil && s.Removal == media.Expired
+}
+
 // supersedes tells whether the name stands for another take than this, and one that can be played.
 func (ts *takes) supersedes(take media.Take) bool {
 	return ts.current != 0 && ts.current != take && !ts.removed(ts.current)

@@ -285,7 +285,9 @@ export class Phone {
     if (v.feed.take === take) return;
     v.doubted = this.doubts(c);
     if (v.started) return;
-    for (const a of paths.all) if (a.status.feed.take === take) a.status.lacks = true;
+    for (const { status } of paths.all) {
+      status.lacks = status.feed.take === take || (status.lacks && status.feed.take !== v.feed.take);
+    }
     paths.grade(c, true);
   }
 

@@ -75,6 +75,10 @@ export class Takes {
     );
   }
 
+  expired(take: number): boolean {
+    return this.stated.get(take)?.removal === Removal.Expired;
+  }
+
   removed(take: number): boolean {
     return this.stated.has(take) && !this.kept(take);
   }
