@@ -24,3 +24,20 @@ To declare the date with every part of the burst should remove the 0.3 s, though
 ## Tests
 
 `TestBugACamerasFirstSecondsAreDatedRightlyForAFanWhoIsNearlyLive`, marked as expected to fail.
+
+## Attacked
+
+An independent review found by reading that any source starts, and that at most five seqs are kept. Only a part or a drop lets them go, so a source that falls silent adds the 5 s after which it is given up.
+
+It also restarted real encoders under two fans, with a ladder of two small rungs. The promise is a stall of up to about 3 s. That held with processor time to spare, but with less of a margin.
+On three cores that four to six halls shared, 4 of 8 restarts took over 3 s, against 1 of 8 before.
+
+| The longest stall of each of 3 or 4 restarts | Before | With the fix |
+|---|---|---|
+| The pattern | 0.1 to 1.4 s | 0.7 to 1.3 s |
+| A push by RTMP, with sound | 0.7 to 1.1 s | 0.9 to 1.6 s |
+| The same with no sound | 0.7 to 1.5 s | 1.0 to 2.0 s |
+| A push by SRT, with sound | 0.5 to 1.1 s | 1.3 to 2.9 s |
+| The last two, with four to six halls on three cores | 0.5 to 3.3 s | 1.3 to 4.9 s |
+
+The standard ladder was not tried. It catches up more slowly, so its stalls may be longer.
