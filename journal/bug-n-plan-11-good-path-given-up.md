@@ -13,7 +13,7 @@ A spare with no signal was reported like any such path, which the plan takes for
 
 ## Fix
 
-After 4 s, a path that was given up promises again the most that it has shown. One that was connected and showed nothing is not tried again: doing so kept a slot in trial for ever, and fans waited. The plan is told that a spare with no signal carries twice what the path that it replaced did, and at least the lowest rung,
+After 4 s, a path that was given up promises again the most that it has shown. A spare that was connected and showed nothing is not tried again: doing so kept a slot in trial for ever, and fans waited. The plan is told that a spare with no signal carries twice what the path that it replaced did, and at least the lowest rung,
 until it has brought 32 KB or its link has measured it. The 16 evenings now have 4 such segments, one in each of four. N-plan-8's hall breaks on 2 networks of 48, against 16, and those two were not traced.
 
 Giving the link that low guess too was tried. Strong spares were then given up before they had shown their rates.
@@ -26,3 +26,8 @@ The console shows a spare's assumed rate as its signal for that moment.
 ## Tests
 
 `TestBugAGoodPathThatWasGivenUpForASpareIsTakenUpAgain` and `TestBugASpareIsNotReportedAsFastUntilItHasShownIt`.
+
+## Attacked
+
+An independent review paused, cut off and killed the good link, before and after its paths were measured. It found [N-phone-60](bug-n-phone-60-silent-at-the-tap.md),
+and that the cost above can break promise 5: [N-phone-61](bug-n-phone-61-trials-of-a-dead-link.md).

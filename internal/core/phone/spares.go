@@ -102,7 +102,8 @@ func (s *spares) swap(now time.Duration, ps *paths, wanted, lowest plan.Kbps) (h
 	if best.promise(now) < max(1, 2*carries(weakest)) {
 		return nil, t
 	}
-	if weakest.stage == connected || weakest.brought > 0 { // it has had its trial, even if it crawls too much to tell of it
+	// A spare has had its trial, even if it crawls too much to tell of it. One of the first paths may only have lost its link, and so gets one.
+	if weakest.assumed > 0 && (weakest.stage == connected || weakest.brought > 0) {
 		weakest.once = max(weakest.once, 1)
 	}
 	s.all = append(slices.DeleteFunc(s.all, func(other spare) bool { return other == best }), spare{weakest.Reach, carries(weakest), weakest.once, now + healTime})

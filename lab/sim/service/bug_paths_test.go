@@ -57,3 +57,14 @@ func TestBugFansAreFairTenSecondsAfterABlackout(t *testing.T) {
 		h.holds(t, network)
 	}
 }
+
+// The fans' good link dies for good. They need all four of their other paths for the lowest rung.
+func TestBugTrialsOfADeadLinkDoNotStallAFan(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "N-phone-61") {
+		return
+	}
+	h := fiveLinks(60, 240)
+	h.add(scenario.Event{AtS: 12, Do: scenario.Kill, Node: "L0", Disk: scenario.DiskKept})
+	h.alwaysHolds(t)
+}

@@ -99,3 +99,25 @@ func TestBugAFanFindsItsOneGoodPathAmongMoreThanItCanHold(t *testing.T) {
 	}
 	h.alwaysHolds(t)
 }
+
+// fiveLinks seats four fans who read their signals. Each has a strong path to L0, and four weak ones.
+func fiveLinks(durationS float64, weak plan.Kbps) hall {
+	var links []scenario.Link
+	for _, id := range []string{"L0", "L1", "L2", "L3", "L4"} {
+		links = append(links, scenario.Link{ID: id, Kbps: 200_000, DelayMs: 15, JitterMs: 3})
+	}
+	h := newHall(durationS, links...)
+	h.PartShares = keyFrameFirst
+	for range 4 {
+		h.seat(scenario.Paths{"L0": 20_000, "L1": weak, "L2": weak, "L3": weak, "L4": weak}, 1)
+	}
+	return h
+}
+
+// The link goes silent after the fans have connected, and before their paths to it have shown any rate.
+func TestBugAGoodPathThatWasSilentAtTheTapIsTakenUpAgain(t *testing.T) {
+	t.Parallel()
+	h := fiveLinks(40, 500)
+	h.add(scenario.Event{AtS: 0.45, Do: scenario.Pause, Node: "L0", ForS: 3})
+	h.alwaysHolds(t)
+}

@@ -37,7 +37,8 @@ export class Spares {
     const weakest = paths.all.reduce((a, b) => (carries(b) < carries(a) ? b : a));
     const best = this.all.reduce((a, b) => (promise(b) > promise(a) ? b : a));
     const [{ link, signalKbps }, last] = [weakest, carries(weakest)];
-    const once = Math.max(weakest.once, weakest.connected || weakest.brought > 0 ? 1 : 0);
+    const tried = weakest.assumed > 0 && (weakest.connected || weakest.brought > 0);
+    const once = Math.max(weakest.once, tried ? 1 : 0);
     if (promise(best) < Math.max(1, 2 * last)) return undefined;
     this.all = [
       ...this.all.filter((other) => other !== best),
