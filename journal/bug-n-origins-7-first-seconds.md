@@ -16,7 +16,7 @@ In virtual time, every picture that the origins had was then dated within 100 ms
 A camera went on the air 0.6 s later from a file, 0.7 to 2.8 s later from a push, and 9 s later at most.
 
 It was taken out because `TestNightReturningCamera` failed in its one run, on two busy cores: after two of four returns by SRT, a phone stalled, for 5.7 s and 2.6 s.
-Whether the change caused that is not known. The next step is to run that night several times with and without it, on free cores.
+Whether the change caused that is not known, but it does lengthen the stall at an encoder's restart: see below.
 
 To list the camera as undated meanwhile would start the fan at live, which is no nearer.
 To declare the date with every part of the burst should remove the 0.3 s, though not the 2.3 s, for a dozen more changes on every page's list.
@@ -27,12 +27,14 @@ To declare the date with every part of the burst should remove the 0.3 s, though
 
 ## Attacked
 
-An independent review found by reading that any source starts, and that at most five seqs are kept. Only a part or a drop lets them go, so a source that falls silent adds the 5 s after which it is given up.
+An independent review tried the change that was taken out. By reading, any source starts with it, and at most five seqs are kept. Only a part or a drop lets them go, so a source that falls silent adds the 5 s after which it is given up.
 
-It also restarted real encoders under two fans, with a ladder of two small rungs. The promise is a stall of up to about 3 s. That held with processor time to spare, but with less of a margin.
-On three cores that four to six halls shared, 4 of 8 restarts took over 3 s, against 1 of 8 before.
+`TestNightReturningCamera` passed in one run with it and one without, side by side on three cores.
 
-| The longest stall of each of 3 or 4 restarts | Before | With the fix |
+The review also restarted real encoders under two fans, with a ladder of two small rungs. The promise is a stall of up to about 3 s. That held with processor time to spare, but with less of a margin.
+On three cores that four to six halls shared, 4 of 8 restarts took over 3 s, against 1 of 8 without it.
+
+| The longest stall of each of 3 or 4 restarts | Without the change | With it |
 |---|---|---|
 | The pattern | 0.1 to 1.4 s | 0.7 to 1.3 s |
 | A push by RTMP, with sound | 0.7 to 1.1 s | 0.9 to 1.6 s |
