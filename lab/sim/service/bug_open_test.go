@@ -47,6 +47,34 @@ func TestBugAFanWhoNeedsASlowWireStaysFairInAnOrdinaryHall(t *testing.T) {
 	hall{s}.alwaysHolds(t)
 }
 
+// Six nearly full links lose 1% of their packets, and one hangs for 25 s. Fans who do not use it must stay fair. Most networks show that they do not.
+func TestBugFansStayFairOnFullLossyLinksWhileAnotherHangs(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "N-check-8") {
+		return
+	}
+	s, err := scenario.Load("testdata/lossy-hall.json.gz")
+	rig.Must(t, err)
+	for network := uint64(1); network <= 12 && !t.Failed(); network++ {
+		hall{s}.holds(t, network)
+	}
+}
+
+// Each fan has one strong path to an idle link, with a round trip of 1 s or 1.4 s.
+func TestBugFansOnVeryFarPathsDoNotWait(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "N-check-9") {
+		return
+	}
+	for _, link := range []scenario.Link{{ID: "L0", Kbps: 60000, DelayMs: 500}, {ID: "L0", Kbps: 60000, DelayMs: 700}} {
+		h := newHall(60, link)
+		for range 2 {
+			h.seat(scenario.Paths{"L0": 20000}, 1)
+		}
+		h.holds(t, 1)
+	}
+}
+
 // Every path is weak, so each fan needs all of its own for its fair rung. The wires are so small that waiting for them makes a path
 // up to a quarter slower. Most networks show that.
 func TestBugPhonesThatNeedAllTheirWeakPathsStayFair(t *testing.T) {
