@@ -15,8 +15,8 @@ Those that are open, wholly or in part, are in [the README's known issues](../RE
 | [D6](bug-d6-saved-but-refused.md) | A cut was reported as not saved, though one origin had saved it | Mended |
 | [D7](bug-d7-withdrawn-footage.md) | A withdrawn camera's footage came back, and links did not sync their withdrawals | Mended |
 | [D8](bug-d8-two-players-one-ticket.md) | Two stock players on one ticket got the parts of one segment at two rungs | Mended |
-| [D9](bug-d9-link-joins-two-contents.md) | A link joined the parts of two contents into one segment | **Open** |
-| [D9](bug-d9-phone-joins-two-contents.md) | A phone joined the parts of two contents into one segment | **Open** |
+| [D9](bug-d9-link-joins-two-contents.md) | A link joined the parts of two contents into one segment | Mended |
+| [D9](bug-d9-phone-joins-two-contents.md) | A phone joined the parts of two contents into one segment | Mended |
 | [D10](bug-d10-page-drops-segments.md) | The page dropped whole segments of a replay | Mended |
 | [D11](bug-d11-stale-drains.md) | A controller's status gave wrong drains after a restart, a cut or a pause | Mended |
 | [D12](bug-d12-clock-put-back.md) | One old disk outranked two good ones after the clocks had been put back | Mended |
@@ -105,6 +105,8 @@ Those that are open, wholly or in part, are in [the README's known issues](../RE
 | [N-check-5](bug-n-check-5-cached-replay-stalls.md) | With no origin, a phone stalls on a replay that its links hold at the lowest rung | Mended |
 | [N-check-6](bug-n-check-6-seek-skips-a-gap.md) | A change of angle skipped footage that one origin still held | Mended |
 | [N-check-7](bug-n-check-7-slow-wire-in-an-ordinary-hall.md) | In an ordinary hall, a fan who needs a slow wire falls two rungs under fair | **Open** |
+| [N-check-8](bug-n-check-8-full-lossy-links.md) | On full, lossy links, a fan has a segment two rungs under fair while another link hangs | **Open** |
+| [N-check-9](bug-n-check-9-very-far-paths.md) | Over a round trip of a second or more, a live fan mostly waits | **Open** |
 | [N-controllers-1](bug-n-controllers-1-proof-left-behind.md) | A proof that was left behind vouched for a backup | Mended |
 | [N-controllers-2](bug-n-controllers-2-volume-snapshot.md) | A proof that was left behind vouches for a snapshot of the volume | Mended |
 | [N-controllers-3](bug-n-controllers-3-machine-snapshot.md) | A snapshot of a whole machine brings its proof back | **Open** |
@@ -112,9 +114,12 @@ Those that are open, wholly or in part, are in [the README's known issues](../RE
 | [N-deploy-1](bug-n-deploy-1-raced-phones.md) | The night in an installed venue failed now and then, on stalls in its first seconds | Mended |
 | [N-lab-1](bug-n-lab-1-fallen-grant.md) | A phone went on with a segment that its fallen grant could not bring | Mended |
 | [N-lab-2](bug-n-lab-2-restarts-waste.md) | Under loss, a phone threw away most of a segment to save a little | Mended |
-| [N-lab-3](bug-n-lab-3-rough-seek-lands-far-off.md) | A rough seek in a hall that was short of capacity landed 14 s from its instant | **Open** |
+| [N-lab-3](bug-n-lab-3-rough-seek-lands-far-off.md) | A rough seek in a hall that was short of capacity landed 14 s from its instant | Mended |
 | [N-lab-4](bug-n-lab-4-greeting-not-yet-sent.md) | The test of certificates looked for a greeting before the link was back | Mended |
 | [N-lab-5](bug-n-lab-5-edge-port-in-use.md) | A test's proxy could not listen on the port that had been found free for it | Mended |
+| [N-lab-6](bug-n-lab-6-slow-parent-wins-by-a-moment.md) | A slow relay that beat the origin by a moment got its whole second again | Mended |
+| [N-lab-7](bug-n-lab-7-a-thread-took-controllers-with-it.md) | The test of power cuts could kill the controllers of the tests beside it | Mended |
+| [N-lab-8](bug-n-lab-8-replay-ran-out-while-judged.md) | A test's replay ran out while the test waited for the origins' records | Mended |
 | [N-meter-1](bug-n-meter-1-wire-slow-from-the-start.md) | A slow wire that filled little by little was never seen | Mended |
 | [N-meter-2](bug-n-meter-2-slow-wire-far-paths.md) | A wire that is slow from the start was seen late, or never, where paths were far | Mended |
 | [N-meter-3](bug-n-meter-3-liar-on-a-small-link.md) | On a busy link with under 12 viewers, one lying phone lowered its neighbours' ceiling | Mended |
@@ -122,22 +127,27 @@ Those that are open, wholly or in part, are in [the README's known issues](../RE
 | [N-meter-5](bug-n-meter-5-strong-path-under-jitter.md) | Under long jitter a strong path delivers only a few Mbit/s | **Open** |
 | [N-meter-6](bug-n-meter-6-lost-link-skips.md) | Fans who lost their main link stalled, and then left out more picture than they had stalled | Mended |
 | [N-meter-7](bug-n-meter-7-hang-before-a-segment.md) | A link that hangs just before a segment plays can cost a fan just over a second | **Open** |
-| [N-meter-8](bug-n-meter-8-far-sag.md) | Over far, lossy paths a silent sag is blamed on the paths | **Open** |
+| [N-meter-8](bug-n-meter-8-far-sag.md) | Over far, lossy paths a silent sag is blamed on the paths | Mended |
 | [N-meter-9](bug-n-meter-9-restart-beside-weak-paths.md) | A link that restarts beside very weak paths takes its wire for slow | **Open** |
-| [N-meter-10](bug-n-meter-10-sag-under-a-little-loss.md) | Under a little loss, a link misses a silent sag for as long as it lasts | **Open** |
-| [N-meter-11](bug-n-meter-11-ordinary-evening-sag.md) | On an ordinary evening, a fan waited 1.8 s long after its link had silently sagged | **Open** |
+| [N-meter-10](bug-n-meter-10-sag-under-a-little-loss.md) | Under a little loss, a link misses a silent sag for as long as it lasts | Mended |
+| [N-meter-11](bug-n-meter-11-ordinary-evening-sag.md) | On an ordinary evening, a fan waited 1.8 s long after its link had silently sagged | Mended |
+| [N-meter-12](bug-n-meter-12-a-liar-hides-a-sag.md) | One or two phones can hide the sag of a very small link | **Open** |
+| [N-meter-13](bug-n-meter-13-two-liars-keep-a-wire-slow.md) | Two phones could keep a healed wire paced | Mended |
 | [N-origins-1](bug-n-origins-1-late-file-forgotten.md) | A confirmed replay whose file was read late did not play until the next restart | Mended |
 | [N-origins-1](bug-n-origins-1-tombstones-at-the-start.md) | An origin's start waited for its disk to take tombstones | Mended |
-| [N-origins-2](bug-n-origins-2-first-answer.md) | A stolen link that answers a tap first can start it with footage that no statement yet shows to be wrong | **Open** |
+| [N-origins-2](bug-n-origins-2-first-answer.md) | A stolen link that answers a tap first can start it with footage that no statement yet shows to be wrong | Mended |
 | [N-origins-3](bug-n-origins-3-time-at-its-limit.md) | A stolen origin key could stop every camera, beyond the cure of new keys | Mended |
-| [N-origins-4](bug-n-origins-4-young-window.md) | A seek skipped the oldest footage of an origin whose window was not yet full | **Open** |
+| [N-origins-4](bug-n-origins-4-young-window.md) | A seek skipped the oldest footage of an origin whose window was not yet full | Mended |
+| [N-origins-5](bug-n-origins-5-provisional-date.md) | Two cuts gave one segment two dates | Mended |
+| [N-origins-6](bug-n-origins-6-lost-dates.md) | In a long window, footage from before a drop was given the wrong date | Mended |
+| [N-origins-7](bug-n-origins-7-first-seconds.md) | In a camera's first seconds, a change of angle shows another instant | **Open** |
 | [N-phone-1](bug-n-phone-1-empty-probe.md) | A path that had been wrong once stayed down for good at a segment that ends short | Mended |
 | [N-phone-2](bug-n-phone-2-old-footage-in-a-break.md) | A stolen link filled a camera's break with old footage | Mended |
 | [N-phone-3](bug-n-phone-3-old-expiry.md) | A stolen link stopped every tap on a replay that had once expired | Mended |
 | [N-phone-4](bug-n-phone-4-lost-replay.md) | The Go client and the gateway waited without a word for a replay that the origins had lost | Mended |
 | [N-phone-5](bug-n-phone-5-first-segment.md) | A stolen link that answers a tap first can start it with old footage | Mended |
 | [N-phone-6](bug-n-phone-6-old-rival.md) | After the origins had restarted in turn, an old take outranked the camera's | Mended |
-| [N-phone-7](bug-n-phone-7-clocks-set-back.md) | After the origins lose everything with their clocks set back, a stolen link can keep a phone from the camera | **Open** |
+| [N-phone-7](bug-n-phone-7-clocks-set-back.md) | After the origins lose everything with their clocks set back, a stolen link can keep a phone from the camera | Mended |
 | [N-phone-8](bug-n-phone-8-one-link-holds-the-name.md) | One link can keep a feed's name from passing to a take of a lower order | Mended |
 | [N-phone-9](bug-n-phone-9-expired-replay-served.md) | A stolen link can go on serving a replay that has expired | Mended |
 | [N-phone-10](bug-n-phone-10-old-footage-goes-on.md) | Old footage that begins while no honest link answers goes on when one is back | Mended |
@@ -145,31 +155,55 @@ Those that are open, wholly or in part, are in [the README's known issues](../RE
 | [N-phone-12](bug-n-phone-12-statement-in-a-reused-buffer.md) | The Go client read a statement from a buffer that another message had taken | Mended |
 | [N-phone-20](bug-n-phone-20-crawling-paths.md) | Fans who need several crawling paths wait | **Open** |
 | [N-phone-30](bug-n-phone-30-picture-left-out-wrongly.md) | A viewing leaves out picture of a replay, or on one link's word | Mended |
-| [N-phone-31](bug-n-phone-31-far-link-sags.md) | A fan who needs a far link does not get its share after a silent sag | **Open** |
+| [N-phone-31](bug-n-phone-31-far-link-sags.md) | A fan who needs a far link does not get its share after a silent sag | Mended |
 | [N-phone-32](bug-n-phone-32-rescue-idles-main-path.md) | A rescue by an unmeasured path idles the main one | **Open** |
-| [N-phone-33](bug-n-phone-33-needless-shedding.md) | Fans go two rungs under fair in a heavy scene that their buffers would outlast | **Open** |
+| [N-phone-33](bug-n-phone-33-needless-shedding.md) | Fans go two rungs under fair in a heavy scene that their buffers would outlast | Mended |
 | [N-phone-34](bug-n-phone-34-weak-paths-shed-too-far.md) | Fans on weak paths go further under fair than they must | **Open** |
 | [N-phone-40](bug-n-phone-40-slow-motion-begins-again.md) | Slow motion threw away segments that would have come in time | Mended |
+| [N-phone-50](bug-n-phone-50-cache-too-small.md) | A fast link drops segments that it is still sending | Mended |
+| [N-phone-51](bug-n-phone-51-under-the-floor-and-still-stalling.md) | A fan who went under its floor went only to a rung that still stalled it | Mended |
+| [N-phone-52](bug-n-phone-52-restart-for-cut-parts.md) | A segment began again at a lower rung for the sake of parts that would not play | Mended |
+| [N-phone-60](bug-n-phone-60-silent-at-the-tap.md) | A good path that was silent at the tap was given up for good | Mended |
+| [N-phone-61](bug-n-phone-61-trials-of-a-dead-link.md) | Trials of a dead link stall a fan who needs all its other paths | **Open** |
 | [N-plan-1](bug-n-plan-1-paths-unmeasured-in-doubt.md) | A link that doubted its wire measured no path, and so never stopped doubting | Mended |
 | [N-plan-2](bug-n-plan-2-healed-under-jitter.md) | Under long jitter a healed path is found again too slowly | **Open** |
 | [N-plan-3](bug-n-plan-3-picture-left-out-on-busy-links.md) | On ordinary evenings, fans who had never stalled lost picture | Mended |
 | [N-plan-4](bug-n-plan-4-estimate-too-high.md) | Paths were measured about a tenth too high | Mended |
 | [N-plan-5](bug-n-plan-5-fade-on-a-slow-wire-with-room.md) | A fade was put down to a slow wire that had room | Mended |
-| [N-plan-6](bug-n-plan-6-fades-on-a-slow-wire.md) | Fans wait where paths fade on a wire that has sagged | **Open** |
+| [N-plan-6](bug-n-plan-6-fades-on-a-slow-wire.md) | Fans wait where paths fade on a wire that has sagged | Mended |
+| [N-plan-7](bug-n-plan-7-hope-told-as-a-rate.md) | Phones were told that a faded path had healed, and waited for it | Mended |
+| [N-plan-8](bug-n-plan-8-fifth-link.md) | A phone that reached more than four links never tried the others | Mended |
+| [N-plan-9](bug-n-plan-9-late-admission.md) | A fan who was told to wait started late | Mended |
+| [N-plan-10](bug-n-plan-10-weak-paths-under-jitter.md) | Under long jitter, weak paths read too high | **Open** |
+| [N-plan-11](bug-n-plan-11-good-path-given-up.md) | A good path that failed for a moment was given up for good | Mended |
+| [N-plan-12](bug-n-plan-12-one-phone-fakes-jitter.md) | One phone could make a wire seem to have jitter | Mended |
+| [N-plan-13](bug-n-plan-13-strong-spare-found-late.md) | A strong fifth or sixth path is found late | **Open** |
+| [N-plan-14](bug-n-plan-14-after-a-blackout.md) | Long after a blackout, a fan on a lossy link is two rungs under fair | **Open** |
 | [N-players-1](bug-n-players-1-statuses-repeat.md) | A link whose declaration rose again sent every phone 20 statuses a second | Mended |
 | [N-players-2](bug-n-players-2-shaka-on-a-drained-link.md) | Shaka stood still for as long as its link was drained | Mended |
 | [N-players-3](bug-n-players-3-grant-in-a-sleeping-phone.md) | A phone woke up with a grant that had run out while it slept | Mended |
 | [N-players-4](bug-n-players-4-sent-to-a-dead-neighbour.md) | A draining link sends stock players to a neighbour that is down | Mended |
 | [N-players-5](bug-n-players-5-webkit-hangs-in-a-seek.md) | WebKitGTK once took 12 s over a seek | **Open** |
+| [N-players-6](bug-n-players-6-alerts-night.md) | The night of alerts did not apply the fault of `KestrelSlotsSlow` | Mended |
+| [N-players-7](bug-n-players-7-renamed-segments.md) | Hls.js gave up its link when a drain redirected its playlist | Mended |
+| [N-security-1](bug-n-security-1-repeated-nonce.md) | A thief that repeated a fan's nonce took its answer, and kept it black | Mended |
+| [N-security-2](bug-n-security-2-challenge-not-passed-on.md) | A tap waited for up to 2 s, since its challenge had reached no origin | Mended |
+| [N-security-3](bug-n-security-3-answer-passed-over.md) | A thief could have a phone pass over the honest link's answer | Mended |
+| [N-security-4](bug-n-security-4-dealt-to-the-wrong-link.md) | A tap that left a thief's take asked the thief for the true one | Mended |
+| [N-security-5](bug-n-security-5-pushed-out.md) | A thief with a fan's ticket can keep the fan off an honest link | **Open** |
+| [N-security-6](bug-n-security-6-old-expiry.md) | After a total loss with the clocks set back, a thief's old expiry ends a replay | **Open** |
+| [N-security-7](bug-n-security-7-left-as-lacking.md) | A tap that came back to the camera's take counted the honest link as lacking it | Mended |
 | [N-supply-1](bug-n-supply-1-slow-link-tries-again.md) | A fan beside a link whose backhaul stayed slow could stall for over a second | Mended |
 | [N-supply-2](bug-n-supply-2-slow-return-of-the-origins.md) | Beside a link that is cut off, fans took nearly 5 s to play again after the origins had stopped | Mended |
 | [N-supply-3](bug-n-supply-3-hardly-any-processor-time.md) | On links with hardly any processor time, the few fans who play still stall | **Open** |
 | [N-supply-4](bug-n-supply-4-overloaded-links-keep-a-useless-leader.md) | Overloaded or stuttering links kept a useless leader in place | Mended |
-| [N-supply-5](bug-n-supply-5-busy-link-stays-at-the-lowest-rung.md) | A link that is usually busy stayed at the lowest rung after an overload | **Open** |
+| [N-supply-5](bug-n-supply-5-busy-link-stays-at-the-lowest-rung.md) | A link that is usually busy stayed at the lowest rung after an overload | Mended |
 | [N-supply-6](bug-n-supply-6-stock-player-neither-served-nor-refused.md) | A stock player that waited was neither served nor refused while the plan was late | Mended |
-| [N-supply-7](bug-n-supply-7-crawling-link-tells-late.md) | A badly overloaded link tells late of a leader that it has lost | **Open** |
-| [N-supply-8](bug-n-supply-8-late-machine-stays-at-the-lowest-rung.md) | On a machine that always wakes it late, a link stays at the lowest rung after an overload | **Open** |
-| [N-supply-9](bug-n-supply-9-deaf-link-fed-by-its-parent.md) | A link that hears no origin lowers a fan to whom it could send the higher rung | **Open** |
-| [N-supply-10](bug-n-supply-10-squeeze-on-other-networks.md) | A severe overload now and then has too many fans wait, or costs an epoch | **Open** |
+| [N-supply-7](bug-n-supply-7-crawling-link-tells-late.md) | A badly overloaded link tells late of a leader that it has lost | Mended |
+| [N-supply-8](bug-n-supply-8-late-machine-stays-at-the-lowest-rung.md) | On a machine that always wakes it late, a link stays at the lowest rung after an overload | Mended |
+| [N-supply-9](bug-n-supply-9-deaf-link-fed-by-its-parent.md) | A link that hears no origin lowers a fan to whom it could send the higher rung | Mended |
+| [N-supply-10](bug-n-supply-10-squeeze-on-other-networks.md) | A severe overload now and then had too many fans wait, or cost an epoch | **Open** |
+| [N-supply-11](bug-n-supply-11-stale-time-after-an-input.md) | A phone that was held up chose a rung by a grant that had expired meanwhile | Mended |
+| [N-supply-12](bug-n-supply-12-late-machine-recovers-slowly.md) | On a late machine, a link recovers ever more slowly from repeated overloads | **Open** |
 | [N-venue-1](bug-n-venue-1-edited-and-cut.md) | `init` takes a venue file that was edited and then cut short | **Open** |
 | [N-venue-2](bug-n-venue-2-older-file-cut.md) | A node's file of v0.3.0 loads though its last lines are cut off | Mended |

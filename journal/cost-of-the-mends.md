@@ -4,7 +4,7 @@ Each bug's file has its own cost. This page has them together, against `9105861`
 
 ## Match night
 
-Drilled at full size with `make bench SEATS=9000`, the two commits in turn, on an otherwise idle virtual machine of 32 cores. `217afed` has all the mends. `790405a` has those up to protocol 8, and `7dcd574` most of those.
+Drilled at full size with `make bench SEATS=9000`, the two commits in turn, on an otherwise idle virtual machine of 32 cores. `1e185c5` has the latest mends, and `217afed` those before the challenges and the trials of the wire. `790405a` has those up to protocol 8, and `7dcd574` most of those.
 Runs in which the machine fell behind show nothing about the wait or the quality.
 
 | Set | Commit | Wait p99, s | Quality | Stalls over 1 s | Links' cores | The machine |
@@ -31,8 +31,17 @@ Runs in which the machine fell behind show nothing about the wait or the quality
 | | `217afed` | 0.078 | 0.935 | 0 | 10.9 | Kept up |
 | | `9105861` | 0.067 | 0.937 | 0 | 10.5 | Kept up |
 | | `217afed` | 0.072 | 0.935 | 0 | 11.0 | Kept up |
+| Single run | `cac4ccf` | 0.080 | 0.935 | 0 | 11.3 | Kept up |
+| Fourth | `9105861` | 3.2 | 0.911 | 3,199 | 10.8 | Fell behind for 24 s |
+| | `1e185c5` | 0.99 | 0.928 | 343 | 11.3 | Fell behind for 10 s |
+| | `9105861` | 0.067 | 0.938 | 0 | 10.7 | Kept up |
+| | `1e185c5` | 0.078 | 0.935 | 0 | 11.1 | Kept up |
+| | `9105861` | 0.066 | 0.939 | 0 | 10.4 | Kept up |
+| | `1e185c5` | 0.078 | 0.935 | 0 | 11.0 | Kept up |
 
-By the medians of the third set, the mends cost 6 ms of wait, 0.002 of quality, and 2% of the links' processor time. The links and the crowd together take 4% more, so the drill falls behind sooner.
+By the runs of the fourth set that kept up, the mends cost 12 ms of wait, 0.004 of quality, and 5% of the links' processor time. The whole drill takes 7% more, so it falls behind sooner.
+
+`kestrel-lab hostile --seats 2250` held once each on `311e6cc` and `aca4b0e`, and the machine kept up. Honest fans waited 0.063 and 0.052 s, at 98.7% of their bitrate.
 
 Small halls lose more quality. With 90 seats, drilled once each, `34d1b8f` and `33f990c` had 0.825 and 0.815 on match night, and 0.760 and 0.734 on a lossy night. Simulated, 90 seats lose 0.005 and 0.012. Taking rules out one at a time, about half of that is the early choice of rung when a path idles (F-3), and up to a sixth is `drains`. The rest was not found in the phone.
 
@@ -54,14 +63,22 @@ Later mends were measured on other unseen seeds. The judge of the later commits 
 | | `1929439` or just before | 0 | 15 | 10 | 8 | 0.35 |
 | 30201 to 30600 | `9105861` | 3 | 44 | 29 | | 0.41 |
 | | `217afed` | 1 | 19 | 17 | 14 | 0.29 |
+| 40001 to 40400 | `217afed` | 0 | 22 | 16 | 13 | 0.33 |
+| | `dcc77b1` | 0 | 20 | 17 | 13 | 0.35 |
+| | `1e185c5` | 0 | 22 | 20 | 16 | 0.34 |
 
-So all the mends together about halve the broken evenings. Those since `34d1b8f` shorten the waits, but hardly change how many evenings break. Some evenings are worse for them: see N-meter-9, N-phone-33 and N-phone-34 in [the index](bugs.md).
+So all the mends together about halve the broken evenings. Those since `34d1b8f` shorten the waits, but hardly change how many evenings break. Those since `217afed` mend silent sags, which few of these evenings have, and show no gain here.
+Some evenings are worse for the mends: see N-meter-9, N-phone-34, N-phone-61, N-plan-10, N-plan-14 and N-check-9 in [the index](bugs.md).
 
 ## Availability and formats
 
 - With one of three controllers away, the restart of another's machine needs `kestrel resume` (D1).
 - The protocol went to version 8, and has since gone to 9, so all nodes and clients are upgraded together. Saved data is read as before.
 - A script that drains a link with no version must follow a redirect (D4).
+- Beside a link that is away, a tap on a camera waits for an origin's answer (N-origins-2).
+- A stock player that is steered to another link gets only whole segments there (D9).
+- A cut waits for up to 10 s if a camera has just come on the air (N-origins-5).
+- A link of over 300 Mbit/s has a larger cache by default (N-phone-50).
 - The hall plays the lowest rung for up to 4 s after the origins have stood still (H1).
 
 [The changelog](../CHANGELOG.md) has the rest.
