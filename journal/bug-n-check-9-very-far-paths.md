@@ -26,7 +26,15 @@ It moves a stalled viewing whose grant says to wait on to each newer segment (`b
 
 ## What was tried
 
-No fix. It was found after the last one.
+N-plan-9's rule was limited to phones with some round trip under 0.5 s. Six fans at a round trip of 1 s then played a minute on each of several networks. This is a smaller and simpler trial than the one above.
+
+| The rule | Segments that the judge counted, of all six together |
+|---|---|
+| As it is | 0 or 1 |
+| Only for near phones | 7 to 19 |
+| Taken out | 6 to 32 |
+
+They play next to nothing in any of the three, so the change was left out. The rule stays, since N-plan-9 met fans in ordinary reach of a link. What is left to trace is why a fan with 20 Mbit/s to an idle link is told to wait at all.
 
 ## Cost
 
