@@ -8,20 +8,26 @@ A replay expires, and a stolen link keeps the statement. Every node then loses t
 
 Of an expiry and a statement that the replay is held, the later counts. The origins' time has gone back, so that is the thief's. An origin that is shown a later time puts its own forward and tells of its replays again, but the viewing ended before it had shown anything.
 
+## What was tried first
+
+The phone showed the expiry to its links, and waited 3 s for an origin to outdo it. A thief with a series of expiries could show the next before the last was outdone.
+And no origin outdid an expiry that its time had passed by itself, or while the honest link was away. That wait is gone.
+
 ## Fix
 
-A phone at once offers its latest statement to each link that names a take which has expired. While a working link has the take, the viewing asks for no further segment, and ends only 3 s after it has run dry. An origin that holds the replay then outdoes the expiry, for every fan and for good.
+An expiry no longer counts by itself. The viewing plays on, and sends a [challenge](../docs/protocol.md#challenges) every 2 s. A link at which the replay has expired names it to the origins,
+and an origin that has let it expire says so in its attestation. That is signed with the phone's nonce, so nothing that a thief has kept can stand in for it.
 
-## What is left
-
-A thief that kept a series of expiries can show the next before the last is outdone, and so still end a viewing. Each that is offered puts the origins' time forward, so the series runs out. A longer wait would only turn the end into a stall.
-A full mend needs an origin's answer to a [challenge](../docs/protocol.md#challenges) about one replay. An attestation lists only cameras and serves a whole batch, so a challenge would have to name the take. That was not built.
+An attested time would not have done, since a thief can put the origins' time forward with the very expiry. A list of all replays would have made every attestation kilobytes long.
 
 ## Cost
 
-Where a link has not heard of a true expiry, or a thief goes on serving the replay, the viewing plays the segments that it had asked for, and ends up to 3 s later.
+- A true expiry ends a viewing one round trip to an origin later, or up to 2 s more if a thief showed an old one first.
+- If no origin is in reach or remembers the expiry, the viewing waits and says `Missing`, as for a lost replay. A thief that has the replay can serve it meanwhile.
+- Protocol 9 has one more message from links to origins, `Inquiry`. No other message has changed.
 
 ## Tests
 
-`TestBugAnOldExpiryEndsNoReplayWheneverItComes` failed in 19 of its 20 cases before. `TestBugAStockOfExpiriesFromBeforeTheClocksWereSetBackEndsNoReplay` is marked as expected to fail.
-`TestBugAnExpiryFromBeforeTheClocksWereSetBackEndsNoReplay`, the first case, failed only since its stand-in for an origin never put its time forward. It now does, and that case passes with or without the fix. `TestAnOriginThatIsShownAnExpiryOfAReplayThatItHoldsOutdoesIt` checks that the real catalog does so. All are in virtual time, and none was run with real origins.
+These fail without the fix, in virtual time: `TestBugAStockOfExpiriesFromBeforeTheClocksWereSetBackEndsNoReplay` and `TestBugAnOldExpiryEndsNoReplayThoughNoOriginOutdoesIt`.
+`TestBugAnOldExpiryEndsNoReplayWheneverItComes` has the cases that the first attempt mended. `TestATrueExpiryEndsAViewingOnceAnOriginAttestsIt` and `TestAnOldAttestationOfAnExpiryEndsNoReplay` guard the new rule.
+`TestAnOriginAttestsTheExpiryThatALinkAsksAbout` has a real origin and a real cache. The theft itself was not played with real origins.

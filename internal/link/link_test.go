@@ -44,7 +44,7 @@ func (*oneSegment) Latest() []byte { return nil }
 
 func (*oneSegment) Cameras() []proto.Camera { return nil }
 
-func (*oneSegment) Challenge(*proto.Challenge) {}
+func (*oneSegment) Challenge(*proto.Challenge, ...media.ID) {}
 
 func (*oneSegment) Attestations() []*proto.Attestation { return nil }
 

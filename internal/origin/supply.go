@@ -53,6 +53,10 @@ func (o *origin) accept(ctx context.Context, conn *relay.Conn) (hear func(proto.
 			if challenges.Allow() {
 				conn.Send(o.attest(m))
 			}
+		case *proto.Inquiry:
+			if challenges.Allow() {
+				conn.Send(o.attest(&m.Challenge, m.Replays...))
+			}
 		case *proto.Fetch:
 			if o.fetch(c, *m) != catalog.OnDisk {
 				return
@@ -169,9 +173,9 @@ func (o *origin) shown(signed []byte) {
 }
 
 // attest answers a challenge. It signs with no lock held.
-func (o *origin) attest(m *proto.Challenge) *proto.Attestation {
+func (o *origin) attest(m *proto.Challenge, replays ...media.ID) *proto.Attestation {
 	var takes []media.Filming
-	o.look(func(now time.Time) { takes = o.catalog.Filming(now) })
+	o.look(func(now time.Time) { takes = append(o.catalog.Filming(now), o.catalog.Expired(replays)...) })
 	answer := &proto.Attestation{Challenge: *m}
 	answer.List, answer.Signed = media.Attest(o.node.Keys.ManifestKey(), m.Nonce, takes)
 	return answer

@@ -75,7 +75,7 @@ func (l *linkNode) fetch() {
 	for _, m := range work.Challenges {
 		for _, o := range l.origins {
 			if together(&o.process, &l.process) {
-				o.later(backhaulTime, func() { o.attest(l, m) })
+				o.later(backhaulTime, func() { o.attest(l, &m.Challenge) })
 			}
 		}
 	}

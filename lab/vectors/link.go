@@ -145,10 +145,14 @@ func (l *link) attest(m proto.Challenge) {
 	for range l.IntN(4) {
 		feed, earlier := feedAt(camera, l.now), l.IntN(5) == 0
 		seq, answer := feed.End.Seq()+max(0, l.IntN(12)-8), &proto.Attestation{Challenge: m, Siblings: tree.Siblings(0)}
-		answer.List, answer.Signed = media.Attest(originKey, tree.Root(), []media.Filming{
+		list := []media.Filming{
 			{ID: media.ID{Feed: camera, Take: feed.Take - 1}, Seq: seq, Named: earlier},
 			{ID: media.ID{Feed: camera, Take: feed.Take}, Seq: seq, Named: !earlier},
-		})
+		}
+		if m := &l.call.subscription; !earlier {
+			list = append(list, media.ExpiredLine(media.ID{Feed: media.ParseID(m.Feed).Feed, Take: m.Take}))
+		}
+		answer.List, answer.Signed = media.Attest(originKey, tree.Root(), list)
 		switch l.fault {
 		case altersStatements:
 			answer.Signed[len(answer.Signed)-1] += byte(l.IntN(2))

@@ -144,6 +144,16 @@ func (c *Catalog) Filming(now time.Time) (all []media.Filming) {
 	return all
 }
 
+// Expired lists, for an attestation, those of some replays that have expired here. One that is not known may be held by a peer.
+func (c *Catalog) Expired(replays []media.ID) (all []media.Filming) {
+	for _, id := range replays {
+		if t := c.find(id); t != nil && t.Removal == media.Expired {
+			all = append(all, media.ExpiredLine(t.ID()))
+		}
+	}
+	return all
+}
+
 // announced is a take as links know it. They give it the name with its first part, before any seq is whole.
 type announced struct{ *take }
 

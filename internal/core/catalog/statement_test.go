@@ -224,7 +224,21 @@ func TestAnAttestationSaysWhichTakeHasTheNameAndHowFarItShouldHaveGot(t *testing
 	}
 }
 
-// Phones count on this when they wait to end a replay.
+func TestAnOriginAttestsTheExpiryOnlyOfAReplayThatHasExpiredThere(t *testing.T) {
+	c, link := heardByALink()
+	if err := put(c, "goal", 2, now, nil); err != nil {
+		t.Fatal(err)
+	}
+	asked := []media.ID{{Feed: "goal", Take: 99}, link[1].ID, {Feed: "none", Take: 1}}
+	if got := c.Expired(asked); got != nil {
+		t.Errorf("while it holds the replay it attests %v", got)
+	}
+	c.raise(c.find(asked[1]), media.Description{Removal: media.Expired})
+	if got := c.Expired(asked); !slices.Equal(got, []media.Filming{media.ExpiredLine(asked[1])}) {
+		t.Errorf("it attests %v", got)
+	}
+}
+
 func TestAnOriginThatIsShownAnExpiryOfAReplayThatItHoldsOutdoesIt(t *testing.T) {
 	c, link := heardByALink()
 	if err := put(c, "goal", 2, now, nil); err != nil {

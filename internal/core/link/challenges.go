@@ -41,20 +41,29 @@ func (cs *challenges) add(from *Path, m *proto.Challenge) {
 	from.challenge = &proto.Challenge{Stamp: m.Stamp, Nonce: bytes.Clone(m.Nonce)}
 }
 
-// send makes a batch of the challenges whose turn it is, if there are any.
+// send makes a batch of the challenges whose turn it is, if there are any. It names the replays that their phones watch, if those have expired here.
 func (cs *challenges) send(now time.Duration, store Store) {
 	var all []challenge
 	var nonces [][]byte
+	var replays []media.ID
 	for _, p := range cs.waiting {
-		if !p.closed && p.challenges.AllowN(dated(now), 1) {
-			all, nonces, p.challenge = append(all, challenge{*p.challenge, p}), append(nonces, p.challenge.Nonce), nil
+		if p.closed || p.challenges.TokensAt(dated(now)) < 1 {
+			continue
 		}
+		if s := media.ReadStatement(store.Statement(p.wishes.id())); s != nil && s.Removal == media.Expired && !slices.Contains(replays, s.ID) {
+			if len(replays) == proto.MaxInquired {
+				continue
+			}
+			replays = append(replays, s.ID)
+		}
+		p.challenges.AllowN(dated(now), 1)
+		all, nonces, p.challenge = append(all, challenge{*p.challenge, p}), append(nonces, p.challenge.Nonce), nil
 	}
 	cs.waiting = slices.DeleteFunc(cs.waiting, func(p *Path) bool { return p.closed || p.challenge == nil })
 	if all != nil {
 		batch := challengeBatch{all, media.NewNonceTree(nonces), now.Truncate(time.Millisecond)}
 		cs.batches, cs.nextAt = append(cs.batches, batch), now+proto.ChallengeEvery
-		store.Challenge(&proto.Challenge{Stamp: batch.sentAt, Nonce: batch.tree.Root()})
+		store.Challenge(&proto.Challenge{Stamp: batch.sentAt, Nonce: batch.tree.Root()}, replays...)
 	}
 }
 

@@ -17,9 +17,9 @@ type countsChallenges struct {
 	challenges int
 }
 
-func (s *countsChallenges) Challenge(m *proto.Challenge) {
+func (s *countsChallenges) Challenge(m *proto.Challenge, replays ...media.ID) {
 	s.challenges++
-	s.Store.Challenge(m)
+	s.Store.Challenge(m, replays...)
 }
 
 // Each ticket sends ten a second, at its own phase.

@@ -47,8 +47,8 @@ type Store interface {
 	Offer(signed []byte)
 	// Cameras lists the take that each camera's name stands for, in a fixed order.
 	Cameras() []proto.Camera
-	// Challenge sends a root to every origin, and Attestations returns the answers that have come since its last call.
-	Challenge(*proto.Challenge)
+	// Challenge sends a root to every origin, and asks whether some replays have expired. Attestations returns the answers that have come since its last call.
+	Challenge(root *proto.Challenge, replays ...media.ID)
 	Attestations() []*proto.Attestation
 	// Expects tells whether a segment can be fetched, and Weight how heavy it is against its rung's nominal bitrate.
 	Expects(media.Ref) bool

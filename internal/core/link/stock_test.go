@@ -16,20 +16,20 @@ import (
 // oneCamera is a store with one live take, whose camera began at time zero. It has ten segments, of 1 kB a part.
 type oneCamera struct{}
 
-func (oneCamera) Informed() bool                      { return true }
-func (oneCamera) Trouble() (deaf, slow bool)          { return false, false }
-func (oneCamera) Knows(media.ID) bool                 { return true }
-func (oneCamera) Expects(ref media.Ref) bool          { return ref.Seq < 10 }
-func (oneCamera) Weight(media.ID, int) float64        { return 1 }
-func (oneCamera) Fetch(time.Duration, media.Ref) bool { return true }
-func (oneCamera) Dissent(media.ID) []byte             { return nil }
-func (oneCamera) Latest() []byte                      { return nil }
-func (oneCamera) Cameras() []proto.Camera             { return nil }
-func (oneCamera) Challenge(*proto.Challenge)          {}
-func (oneCamera) Attestations() []*proto.Attestation  { return nil }
-func (oneCamera) Offer([]byte)                        {}
-func (oneCamera) Statement(media.ID) []byte           { return nil }
-func (oneCamera) Feed(string) proto.Feed              { return proto.Feed{Take: 1, Kind: media.Live} }
+func (oneCamera) Informed() bool                          { return true }
+func (oneCamera) Trouble() (deaf, slow bool)              { return false, false }
+func (oneCamera) Knows(media.ID) bool                     { return true }
+func (oneCamera) Expects(ref media.Ref) bool              { return ref.Seq < 10 }
+func (oneCamera) Weight(media.ID, int) float64            { return 1 }
+func (oneCamera) Fetch(time.Duration, media.Ref) bool     { return true }
+func (oneCamera) Dissent(media.ID) []byte                 { return nil }
+func (oneCamera) Latest() []byte                          { return nil }
+func (oneCamera) Cameras() []proto.Camera                 { return nil }
+func (oneCamera) Challenge(*proto.Challenge, ...media.ID) {}
+func (oneCamera) Attestations() []*proto.Attestation      { return nil }
+func (oneCamera) Offer([]byte)                            {}
+func (oneCamera) Statement(media.ID) []byte               { return nil }
+func (oneCamera) Feed(string) proto.Feed                  { return proto.Feed{Take: 1, Kind: media.Live} }
 
 func (oneCamera) Parts(_ time.Duration, ref media.Ref) (parts []*media.Part, fetched bool) {
 	for index := range media.Parts {

@@ -28,6 +28,11 @@ type Filming struct {
 	Named bool
 }
 
+// ExpiredLine is how an origin attests that a replay has expired: it lists the take under the name that its expiry has.
+func ExpiredLine(id ID) Filming {
+	return Filming{ID: ID{id.Feed + "/" + statementSuffixes[Expired], id.Take}}
+}
+
 // Attest lists the takes, a line each, and signs the root followed by that list. The root is hashed once more, so that whatever
 // a link sends has one length, and none of it can pass for a part of the list.
 func Attest(key ed25519.PrivateKey, root []byte, takes []Filming) (list, signed []byte) {

@@ -61,19 +61,3 @@ func TestBugAThiefWithTheFansTicketCannotSpendItsShareOfAnHonestLink(t *testing.
 		t.Error(h.story())
 	}
 }
-
-// The thief has kept an expiry from every ten seconds, and shows the next before the origins can have outdone the last.
-func TestBugAStockOfExpiriesFromBeforeTheClocksWereSetBackEndsNoReplay(t *testing.T) {
-	t.Parallel()
-	if knownbug.Fails(t, "N-security-6") {
-		return
-	}
-	take := replay(rightTake, 10)
-	h := newHall(t, 2, take)
-	h.tap("main")
-	h.run(3 * time.Second)
-	h.lied, h.links[0].lie = true, says(func(m *proto.Status) { m.Statements = expiryOf(take, time.Hour+100*h.now) })
-	if h.runRestating(30*time.Second, h.links[1], take); len(h.played) != 10*media.Parts {
-		t.Error(h.story())
-	}
-}

@@ -16,6 +16,8 @@ import (
 //
 // An honest link has live video only while it hears an origin, and so can get that answer. A thief can cause the question, which costs
 // a tap one more round trip. Where the links agree and the statement is fresh, nothing is asked.
+//
+// An expiry too may be from before such a loss, of a replay that is held again. So the viewing plays on, and asks until an origin attests it.
 
 const (
 	// mostAnswers is how many signatures one path may have checked for each challenge: one for each origin.
@@ -77,9 +79,10 @@ type challenger struct {
 	latest  *latest
 }
 
-// renew makes a new challenge, but only after a further statement of a take that is in question.
+// renew makes a new challenge, but only after a further statement of a take that is in question, or once a segment for an expiry.
 func (ch *challenger) renew(c *clock, v *viewing) {
 	due := slices.ContainsFunc(v.takes.unasked, func(s *media.Statement) bool { return ch.inQuestion(c.now, v, s) })
+	due = due || v.active() && v.takes.mayHaveExpired(v.feed.Take) && (v.challenge == nil || c.reached(v.challenge.Stamp+plan.SegmentTime))
 	if !due || !c.reached(v.challengeAt) {
 		return
 	}
@@ -94,16 +97,18 @@ func (ch *challenger) ask(now time.Duration, v *viewing, to *path) *proto.Challe
 	if v.challenge == nil || to.stage != connected || to.challenge == v.challenge {
 		return nil
 	}
+	open := v.takes.mayHaveExpired(v.feed.Take)
 	for _, s := range v.takes.stated {
-		if ch.inQuestion(now, v, s) {
-			to.challenge = v.challenge
-			return v.challenge
-		}
+		open = open || ch.inQuestion(now, v, s)
 	}
-	return nil
+	if !open {
+		return nil
+	}
+	to.challenge = v.challenge
+	return v.challenge
 }
 
-// hear checks an attestation only if it confirms a take anew. It does not matter whether that is in question just now: a thief could
+// hear checks an attestation only if it confirms a take anew, or the viewing's expiry. It does not matter whether that is in question just now: a thief could
 // arrange that it is not, with an older answer or by dropping its dispute for a moment.
 func (ch *challenger) hear(now time.Duration, v *viewing, from *path, m *proto.Attestation) {
 	stamp := m.Challenge.Stamp
@@ -118,13 +123,18 @@ func (ch *challenger) hear(now time.Duration, v *viewing, from *path, m *proto.A
 			news = append(news, a)
 		}
 	}
-	if news == nil {
+	_, listed := media.FindFilming(m.List, media.ExpiredLine(media.ID{Feed: v.takes.name.Feed, Take: v.feed.Take}).ID)
+	expired := listed && now < stamp+media.OffAir && v.takes.mayHaveExpired(v.feed.Take)
+	if news == nil && !expired {
 		return
 	}
 	from.answers++
 	if media.Attested(ch.checker, media.RootOf(ch.nonce(stamp), m.Siblings...), m.List, m.Signed) {
 		for _, a := range news {
 			v.takes.attested[a.Take] = a
+		}
+		if expired {
+			v.takes.add(v.takes.expiries[v.feed.Take])
 		}
 	}
 }

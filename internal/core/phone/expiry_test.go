@@ -63,3 +63,81 @@ func TestBugAnOldExpiryEndsNoReplayWheneverItComes(t *testing.T) {
 		}
 	}
 }
+
+// The thief has kept an expiry from every ten seconds, and shows the next before the origins can have outdone the last.
+func TestBugAStockOfExpiriesFromBeforeTheClocksWereSetBackEndsNoReplay(t *testing.T) {
+	t.Parallel()
+	take := replay(rightTake, 10)
+	h := newHall(t, 2, take)
+	h.tap("main")
+	h.run(3 * time.Second)
+	h.lied, h.links[0].lie = true, says(func(m *proto.Status) { m.Statements = expiryOf(take, time.Hour+100*h.now) })
+	if h.runRestating(30*time.Second, h.links[1], take); len(h.played) != 10*media.Parts {
+		t.Error(h.story())
+	}
+}
+
+// No origin outdoes this one: its time has passed the expiry's by itself, or the honest link is away and cannot show it.
+func TestBugAnOldExpiryEndsNoReplayThoughNoOriginOutdoesIt(t *testing.T) {
+	t.Parallel()
+	for _, away := range []time.Duration{0, 12 * time.Second} {
+		take := replay(rightTake, 10)
+		h := watching(t, take)
+		h.lied, h.links[0].lie = true, says(func(m *proto.Status) { m.Lacks, m.Statements = true, expiryOf(take, time.Second) })
+		h.links[1].dead = true
+		h.run(away)
+		h.links[1].dead = false
+		if h.run(30 * time.Second); len(h.played) != 10*media.Parts {
+			t.Errorf("away for %v: %s", away, h.story())
+		}
+	}
+}
+
+// One link is a thief's, and goes on serving the replay. It may have shown an old expiry first. The origin may be silent for a while.
+func TestATrueExpiryEndsAViewingOnceAnOriginAttestsIt(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		old            bool
+		silent, within time.Duration
+	}{{false, 0, time.Second}, {true, 0, 2500 * ms}, {false, 9 * time.Second, 2500 * ms}} {
+		take := replay(1, 40)
+		h := watching(t, take)
+		if h.lied = true; c.old {
+			h.links[1].lie = says(func(m *proto.Status) { m.Statements = expiryOf(take, time.Second) })
+		}
+		h.run(3 * time.Second)
+		h.expire(h.links[0])
+		h.links[0].origin.Stopped = true
+		h.run(c.silent)
+		h.links[0].origin.Stopped = false
+		if h.run(c.within); !h.status().Ended {
+			t.Errorf("%+v: %s", c, h.story())
+		}
+	}
+}
+
+// The thief had the expiry attested for this very phone, before the loss. It shows that answer under its own stamp, and under a new one.
+func TestAnOldAttestationOfAnExpiryEndsNoReplay(t *testing.T) {
+	t.Parallel()
+	take := replay(rightTake, 20)
+	h := watching(t, take)
+	var kept *proto.Attestation
+	h.watch = func(work phone.Work) {
+		for _, send := range work.Sends {
+			for _, message := range send.Messages {
+				if m, is := message.(*proto.Challenge); is && kept == nil {
+					kept = relaytest.AttestList(m, media.ExpiredLine(take.ID))
+				}
+			}
+		}
+	}
+	h.lied, h.links[0].lie = true, says(func(m *proto.Status) { m.Statements = expiryOf(take, time.Hour) })
+	h.run(media.OffAir + time.Second)
+	for _, stamp := range []time.Duration{kept.Challenge.Stamp, h.now} {
+		kept.Challenge.Stamp = stamp
+		h.phone.Receive(h.now, 0, kept)
+	}
+	if h.run(40 * time.Second); len(h.played) != 20*media.Parts {
+		t.Error(h.story())
+	}
+}

@@ -59,7 +59,7 @@ func (v *viewing) follow(c *clock, ps *paths, aim time.Duration) (dropped int, m
 		return dropped, true
 	case v.takes.removed(v.feed.Take): // a camera that is watched by its short name will have another take
 		final := stated.Removal == media.Withdrawn // a link that has yet to answer may have a later word than an expiry
-		v.ended = (stated.Kind == media.Replay || v.takes.name.Take != 0) && (final && v.started || v.informed(c, ps)) && (final || v.appealed(c, ps))
+		v.ended = (stated.Kind == media.Replay || v.takes.name.Take != 0) && (final && v.started || v.informed(c, ps))
 		if !final && !v.ended {
 			return 0, false
 		}
@@ -102,12 +102,6 @@ func (v *viewing) leaves(c *clock) bool {
 // camera has not got so far, or one of a take that is not the name's.
 func (v *viewing) informed(c *clock, ps *paths) bool {
 	return ps.answered() || c.reached(v.due+leaveAfter)
-}
-
-// appealed tells whether the links that still have an expired take have had time to show the expiry to their origins (latest.offer). It may
-// be from before those lost their time, and one that holds the take then gives a later word. Meanwhile no further segment is asked for.
-func (v *viewing) appealed(c *clock, ps *paths) bool {
-	return ps.best == down || c.reached(v.due+plan.SegmentTime+disputeTime)
 }
 
 // liveStart is the seq at which a tap would start, if it came when the player has played all that it has.

@@ -180,7 +180,7 @@ func (h *hall) expire(links ...*node) {
 	expired := media.Description{Feed: "main", Take: 1, Kind: media.Replay, Removal: media.Expired}
 	expired.Proof = relaytest.Sign(&media.Statement{ID: expired.ID(), Kind: media.Replay, Removal: media.Expired, AsOf: relaytest.AsOf(h.now)})
 	for _, n := range links {
-		n.origin.Takes = nil
+		n.origin.Takes, n.origin.Expired = nil, []media.ID{expired.ID()}
 		n.origin.Relay.Describe(h.now, "origin", expired)
 	}
 }

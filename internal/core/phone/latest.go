@@ -63,10 +63,10 @@ func (l *latest) doubts(now time.Duration, v *viewing) bool {
 }
 
 // offer is the message for a link whose take the fan is not being shown, once a segment, or nil. For a camera that seems to be off the
-// air, and for a take that seems to have expired, it goes at once, so that the buffer lasts until the answer.
+// air it goes at once, so that the buffer lasts until the answer.
 func (l *latest) offer(now time.Duration, v *viewing, to *path) *proto.Latest {
 	take := to.status.Feed.Take
-	due := v.isOffAir(l.asOf) || v.takes.expired(take) || take != v.takes.current && v.stalled(now) >= leaveAfter
+	due := v.isOffAir(l.asOf) || take != v.takes.current && v.stalled(now) >= leaveAfter
 	if l.signed == nil || take == 0 || !due || now < to.offerAt {
 		return nil
 	}

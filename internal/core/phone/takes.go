@@ -17,6 +17,8 @@ type takes struct {
 	stated map[media.Take]*media.Statement
 	// dissents has, for a take, one that had footage which the best lacked (media.Statement.Disputes).
 	dissents map[media.Take]*media.Statement
+	// expiries has those that no origin has attested. Until then one counts for nothing, since it may be from before the origins lost their time.
+	expiries map[media.Take]*media.Statement
 	// attested has the origins' answers to challenges, and unasked the best statements that have come since the last one (challenge.go).
 	attested map[media.Take]attested
 	unasked  []*media.Statement
@@ -29,18 +31,30 @@ type takes struct {
 func newTakes(name string) takes {
 	return takes{
 		name: media.ParseID(name), stated: map[media.Take]*media.Statement{}, dissents: map[media.Take]*media.Statement{},
-		attested: map[media.Take]attested{},
+		expiries: map[media.Take]*media.Statement{}, attested: map[media.Take]attested{},
 	}
 }
 
 // isNews tells whether a statement is worth checking.
 func (ts *takes) isNews(s *media.Statement) bool {
 	known := ts.stated[s.Take]
+	if expiry := ts.expiries[s.Take]; s.Removal == media.Expired && expiry != nil && !s.Outdates(expiry) {
+		return false
+	}
 	return s.Feed == ts.name.Feed && (ts.name.Take == 0 || ts.name.Take == s.Take) &&
 		(known == nil || s.Outdates(known) || s.IsDissent(known, ts.dissents[s.Take]))
 }
 
-// add takes in news that has been checked.
+// hear takes in news that has been checked.
+func (ts *takes) hear(s *media.Statement) {
+	if s.Removal == media.Expired {
+		ts.expiries[s.Take] = s
+	} else {
+		ts.add(s)
+	}
+}
+
+// add believes a statement.
 func (ts *takes) add(s *media.Statement) {
 	if known := ts.stated[s.Take]; known != nil {
 		if !s.Outdates(known) {
@@ -91,9 +105,10 @@ func (ts *takes) removed(take media.Take) bool {
 	return s != nil && s.Removal != media.Kept
 }
 
-func (ts *takes) expired(take media.Take) bool {
-	s := ts.stated[take]
-	return s != nil && s.Removal == media.Expired
+// mayHaveExpired tells whether the latest word on a take is an expiry that has yet to be attested.
+func (ts *takes) mayHaveExpired(take media.Take) bool {
+	expiry, known := ts.expiries[take], ts.stated[take]
+	return expiry != nil && (known == nil || expiry.Outdates(known))
 }
 
 // supersedes tells whether the name stands for another take than this, and one that can be played.

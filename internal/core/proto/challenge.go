@@ -9,14 +9,17 @@ import (
 const (
 	// ChallengeEvery is the least time between two challenges of one link to an origin.
 	ChallengeEvery = 50 * time.Millisecond
-	maxCameras     = 256
-	maxSiblings    = 20
-	maxListBytes   = 64 << 10
+	// MaxInquired is the most replays that one Inquiry names.
+	MaxInquired  = 16
+	maxCameras   = 256
+	maxSiblings  = 20
+	maxListBytes = 64 << 10
 )
 
 func init() {
 	register[Cameras]()
 	register[Challenge]()
+	register[Inquiry]()
 	register[Attestation]()
 }
 
@@ -49,6 +52,29 @@ func (*Challenge) kind() byte { return 10 }
 func (m *Challenge) code(c *coder) {
 	millis(c, &m.Stamp)
 	blob(c, &m.Nonce, media.NonceBytes)
+}
+
+// Inquiry is a link's Challenge that also asks whether some replays have expired.
+type Inquiry struct {
+	Challenge Challenge
+	Replays   []media.ID
+}
+
+// Shortest is the message to send for it.
+func (m *Inquiry) Shortest() Message {
+	if len(m.Replays) == 0 {
+		return &m.Challenge
+	}
+	return m
+}
+
+func (*Inquiry) kind() byte { return 89 }
+func (m *Inquiry) code(c *coder) {
+	m.Challenge.code(c)
+	list(c, &m.Replays, MaxInquired, func(c *coder, id *media.ID) {
+		text(c, &id.Feed, maxNameBytes)
+		take(c, &id.Take)
+	})
 }
 
 // Attestation answers a Challenge with what media.Attest made. Siblings lead from the challenge's nonce to the root that was signed.

@@ -25,6 +25,7 @@ var phoneMessages = []Message{
 	&Latest{Statement: []byte("signed")},
 	&Cameras{Takes: []Camera{{media.ID{Feed: "main", Take: 7}, 30}}},
 	&Challenge{Stamp: time.Second, Nonce: []byte("nonce")},
+	&Inquiry{Challenge{time.Second, []byte("nonce")}, []media.ID{{Feed: "goal", Take: 7}}},
 	&Attestation{Challenge: Challenge{time.Second, []byte("nonce")}, Siblings: [][]byte{[]byte("hash")}, List: []byte("list"), Signed: []byte("signed")},
 	&Subscription{
 		Stamp: time.Hour, Viewing: 3, Feed: "goal", Take: media.MaxTake, Behind: time.Second, SignalKbps: 40_000, Seen: 77, PartTime: 800 * time.Millisecond,

@@ -1,12 +1,13 @@
 package relay
 
 import (
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
-// Challenge asks every origin to attest a root.
-func (r *Relay) Challenge(m *proto.Challenge) {
-	r.work.Challenges = append(r.work.Challenges, m)
+// Challenge asks every origin to attest a root, and whether some replays have expired.
+func (r *Relay) Challenge(m *proto.Challenge, replays ...media.ID) {
+	r.work.Challenges = append(r.work.Challenges, &proto.Inquiry{Challenge: *m, Replays: replays})
 }
 
 // Attested takes in an origin's answer. Only phones check it.

@@ -64,7 +64,7 @@ type Work struct {
 	// Probes lists the links that are to be asked whether they are Working. For each that says so, call Answered.
 	Probes []Source
 	// Challenges go to every origin that is connected. For each answer, call Attested.
-	Challenges []*proto.Challenge
+	Challenges []*proto.Inquiry
 	// Grown lists the segments that have gained a part, for the link's core.
 	Grown []media.Ref
 }

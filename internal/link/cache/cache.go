@@ -168,7 +168,7 @@ func (c *Cache) carryOut() {
 		}
 		for _, m := range work.Challenges {
 			for _, origin := range c.origins() {
-				origin.Send(m)
+				origin.Send(m.Shortest())
 			}
 		}
 		for _, r := range work.Cancels {
@@ -272,8 +272,8 @@ func (c *Cache) Cameras() []proto.Camera {
 }
 
 // Challenge implements link.Store.
-func (c *Cache) Challenge(m *proto.Challenge) {
-	c.update(func(time.Duration) { c.core.Challenge(m) })
+func (c *Cache) Challenge(m *proto.Challenge, replays ...media.ID) {
+	c.update(func(time.Duration) { c.core.Challenge(m, replays...) })
 }
 
 // Attestations implements link.Store.

@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/relay"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
@@ -33,6 +34,29 @@ func TestAnOriginAttestsTheTakeThatALinkLists(t *testing.T) {
 			}
 		}
 		return fmt.Errorf("no origin has attested it, and the link lists %v", l.Cameras())
+	})
+}
+
+func TestAnOriginAttestsTheExpiryThatALinkAsksAbout(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 1, func(v *venue.Venue) { v.MaxReplays = 1 })
+	r.StartOrigins()
+	l, root := r.StartLink(0, nil), media.Nonce(nil)
+	old, held := media.ID{Feed: "foul", Take: 1}, media.ID{Feed: "goal", Take: 2}
+	for _, id := range []media.ID{old, held} {
+		rig.Must(t, r.Client(node.EncoderFolder, "o0").Put(t.Context(), ingest.Feed{Name: id.String(), Length: 1}, 0, r.Rungs(0, 0)))
+	}
+	rig.Eventually(t, func() error {
+		l.Challenge(&proto.Challenge{Nonce: root}, old, held)
+		for _, m := range l.Attestations() {
+			_, listed := media.FindFilming(m.List, media.ExpiredLine(old).ID)
+			_, wrong := media.FindFilming(m.List, media.ExpiredLine(held).ID)
+			s := media.ReadStatement(l.Statement(old))
+			if listed && !wrong && s != nil && s.Removal == media.Expired && media.Attested(media.Keys(r.Keys("L0").ManifestKeys()), root, m.List, m.Signed) {
+				return nil
+			}
+		}
+		return errors.New("no origin has attested it")
 	})
 }
 

@@ -1,6 +1,6 @@
 // Asks the origins about a take that is disputed, or seems old, as in challenge.go.
 import { attested, findFilming, nonce, rootOf } from "../attestation";
-import { type Attestation, type Challenge, MOST_ANSWERS, OFF_AIR, SLOT } from "../generated";
+import { type Attestation, type Challenge, MOST_ANSWERS, OFF_AIR, SEGMENT_TIME, SLOT } from "../generated";
 import type { Keys } from "../header";
 import { type Duration, div } from "../plan";
 import type { Statement } from "../statement";
@@ -31,7 +31,11 @@ export class Challenger {
 
   renew(c: Clock, v: Viewing): void {
     const { unasked, stated } = v.takes;
-    const due = [...unasked].some((take) => this.inQuestion(c.now, v, stated.get(take)!));
+    const due =
+      [...unasked].some((take) => this.inQuestion(c.now, v, stated.get(take)!)) ||
+      (v.active &&
+        v.takes.mayHaveExpired(v.feed.take) &&
+        (!v.challenge || c.reached(v.challenge.stamp + SEGMENT_TIME)));
     if (!due || !c.reached(v.challengeAt)) return;
     unasked.clear();
     v.challengeAt = c.now + SLOT;
@@ -41,7 +45,8 @@ export class Challenger {
 
   ask(now: Duration, v: Viewing, to: Path): Challenge[] {
     if (!v.challenge || !to.connected || to.challenge === v.challenge) return [];
-    if (![...v.takes.stated.values()].some((s) => this.inQuestion(now, v, s))) return [];
+    const open = [...v.takes.stated.values()].some((s) => this.inQuestion(now, v, s));
+    if (!open && !v.takes.mayHaveExpired(v.feed.take)) return [];
     to.challenge = v.challenge;
     return [v.challenge];
   }
@@ -54,10 +59,13 @@ export class Challenger {
       const anew = !v.takes.confirmed(now, s.take) || stamp > v.takes.attested.get(s.take)!.at;
       return word && anew && v.takes.confirms(now, word, s) ? [word] : [];
     });
-    if (news.length === 0) return;
+    const listed = findFilming(list, `${v.takes.name.feed}/expired`, v.feed.take) !== undefined;
+    const expired = listed && now < stamp + OFF_AIR && v.takes.mayHaveExpired(v.feed.take);
+    if (news.length === 0 && !expired) return;
     from.answers++;
     if (!attested(this.keys, rootOf(this.nonce(stamp), siblings), list, signed)) return;
     for (const word of news) v.takes.attested.set(word.take, word);
+    if (expired) v.takes.add(v.takes.expiries.get(v.feed.take)!);
   }
 
   private inQuestion(now: Duration, v: Viewing, s: Statement): boolean {

@@ -1,7 +1,6 @@
 // All the ways in which a viewing moves other than by playing, as in follow.go.
 import {
   DISPUTE_TIME,
-  Grade,
   Kind,
   LEAVE_AFTER,
   MAX_WISHES,
@@ -50,9 +49,7 @@ export function follow(v: Viewing, c: Clock, paths: Paths, aim: Duration): boole
   if (v.takes.removed(v.feed.take)) {
     const final = stated!.removal === Removal.Withdrawn;
     v.ended =
-      (stated!.kind === Kind.Replay || v.takes.name.take !== 0) &&
-      ((final && v.started) || informed(v, c, paths)) &&
-      (final || appealed(v, c, paths));
+      (stated!.kind === Kind.Replay || v.takes.name.take !== 0) && ((final && v.started) || informed(v, c, paths));
     if (!final && !v.ended) return false;
     v.segments = [];
     return n > 0;
@@ -80,9 +77,6 @@ function leaves(v: Viewing, c: Clock): boolean {
 }
 
 const informed = (v: Viewing, c: Clock, paths: Paths): boolean => paths.answered() || c.reached(v.due + LEAVE_AFTER);
-
-const appealed = (v: Viewing, c: Clock, paths: Paths): boolean =>
-  paths.best === Grade.Down || c.reached(v.due + SEGMENT_TIME + DISPUTE_TIME);
 
 const liveStart = (v: Viewing, now: Duration, aim: Duration) =>
   startAt(v.feed, now, Math.max(0, aim - Math.max(0, v.due - now)));

@@ -46,8 +46,7 @@ export class Latest {
 
   offer(now: Duration, v: Viewing, to: Path): LatestMessage[] {
     const { take } = to.status.feed;
-    const due =
-      isOffAir(v, this.asOf) || v.takes.expired(take) || (take !== v.takes.current && v.stalled(now) >= LEAVE_AFTER);
+    const due = isOffAir(v, this.asOf) || (take !== v.takes.current && v.stalled(now) >= LEAVE_AFTER);
     if (!this.signed || take === 0 || !due || now < to.offerAt) return [];
     to.offerAt = now + SEGMENT_TIME;
     return [{ type: "latest", statement: this.signed }];

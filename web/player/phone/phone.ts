@@ -245,7 +245,7 @@ export class Phone {
         break;
       }
       this.latest.hear(c.now, s, signed);
-      v.takes.add(s);
+      v.takes.hear(s);
       v.takes.choose(c.now, this.paths);
     }
     from.statements = [];

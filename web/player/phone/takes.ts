@@ -17,6 +17,7 @@ export class Takes {
   readonly name: { feed: string; take: number };
   readonly stated = new Map<number, Statement>();
   readonly dissents = new Map<number, Statement>();
+  readonly expiries = new Map<number, Statement>();
   readonly attested = new Map<number, Attested>();
   readonly unasked = new Set<number>();
   playing = 0;
@@ -29,7 +30,14 @@ export class Takes {
   isNews(s: Statement): boolean {
     const [{ feed, take }, known] = [this.name, this.stated.get(s.take)];
     if (s.feed !== feed || (take !== 0 && take !== s.take)) return false;
+    const expiry = this.expiries.get(s.take);
+    if (s.removal === Removal.Expired && expiry && !outdates(s, expiry)) return false;
     return !known || outdates(s, known) || isDissent(s, known, this.dissents.get(s.take));
+  }
+
+  hear(s: Statement): void {
+    if (s.removal === Removal.Expired) this.expiries.set(s.take, s);
+    else this.add(s);
   }
 
   add(s: Statement): void {
@@ -75,8 +83,9 @@ export class Takes {
     );
   }
 
-  expired(take: number): boolean {
-    return this.stated.get(take)?.removal === Removal.Expired;
+  mayHaveExpired(take: number): boolean {
+    const [expiry, known] = [this.expiries.get(take), this.stated.get(take)];
+    return expiry !== undefined && (!known || outdates(expiry, known));
   }
 
   removed(take: number): boolean {

@@ -197,6 +197,8 @@ type Origin struct {
 	Stopped bool
 	// Attests, if set, has the takes that it attests. Any others among its Takes are a thief's recordings.
 	Attests []*Take
+	// Expired has the replays that it has let expire.
+	Expired []media.ID
 	// Requests is all that the relay has asked for.
 	Requests []relay.Request
 
@@ -236,11 +238,11 @@ func (o *Origin) Supply(now time.Duration) (grown []media.Ref) {
 }
 
 type root struct {
-	*proto.Challenge
+	*proto.Inquiry
 	at time.Duration
 }
 
-func (o *Origin) attest(now time.Duration, challenges []*proto.Challenge) {
+func (o *Origin) attest(now time.Duration, challenges []*proto.Inquiry) {
 	for _, m := range challenges {
 		o.roots = append(o.roots, root{m, now})
 	}
@@ -249,22 +251,36 @@ func (o *Origin) attest(now time.Duration, challenges []*proto.Challenge) {
 		takes = o.Attests
 	}
 	for ; len(o.roots) > 0 && now >= o.roots[0].at+o.Lag; o.roots = o.roots[1:] {
-		o.Relay.Attested(Attest(o.roots[0].at, o.roots[0].Challenge, takes...))
+		m, all := o.roots[0].Inquiry, filming(o.roots[0].at, takes)
+		for _, id := range m.Replays {
+			if slices.Contains(o.Expired, id) {
+				all = append(all, media.ExpiredLine(id))
+			}
+		}
+		o.Relay.Attested(AttestList(&m.Challenge, all...))
 	}
 }
 
 // Attest is the answer of an origin that has some takes.
 func Attest(now time.Duration, m *proto.Challenge, takes ...*Take) *proto.Attestation {
+	return AttestList(m, filming(now, takes)...)
+}
+
+func filming(now time.Duration, takes []*Take) (all []media.Filming) {
 	feeds := map[string][]candidate{}
 	for _, t := range takes {
 		feeds[t.Feed] = append(feeds[t.Feed], candidate{t, now})
 	}
-	var all []media.Filming
 	for _, t := range takes {
 		if named, _ := media.Current(feeds[t.Feed]); t.Length == 0 && !t.Withdrawn && t.End(now) > 0 {
 			all = append(all, media.Filming{ID: t.ID, Seq: int((now - t.From) / plan.SegmentTime), Named: named.Take == t})
 		}
 	}
+	return all
+}
+
+// AttestList is an answer with any list.
+func AttestList(m *proto.Challenge, all ...media.Filming) *proto.Attestation {
 	answer := &proto.Attestation{Challenge: *m}
 	answer.List, answer.Signed = media.Attest(key, m.Nonce, all)
 	return answer
