@@ -7,17 +7,26 @@ overloaded four times for 3 s, with 10 s of full service before each. It offered
 
 ## Cause
 
-A link that is 8 to 32 ms late takes any overload within 30 s of a try for that try's fault, and waits four times as long before the next (`meter.Hold`).
+A link that is 8 to 32 ms late took any overload within 30 s of a try for that try's fault, and waited four times as long before the next (`meter.Hold`).
 
-## What was tried
+## Fix
 
-No fix was built. To try every few seconds would keep the promise, but a link whose core others keep full would then overload itself as often. A link could also count as on time once it is no later than it
-usually was at full service. But one whose shared core filled slowly is less late than that at the lowest rung, and would never wait. Either needs measuring on real shared cores, which the simulation does not model.
+A try ends once the link has offered all of its wire for 4 s, in which what it sends has not grown by an eighth. Its phones have then stopped climbing, so the link has carried all that the try brought.
+The next overload counts as a first one. A fixed time alone would not do, since phones climb a rung with each segment, and may reach the one that is too much only after 12 s.
+
+## What is left
+
+An overload that comes sooner still counts against the try. The link cannot tell it from one that the try has caused, as on a core that others keep full: its ticks are the same in both, and it could only find out by trying again.
+To try every few seconds would overload the link on a full core as often. With 3 s of full service between overloads the recoveries still take 7, 19 and 67 s. With 4, 5 or 20 s they take at most 5 s, when 9 or 20 ms late.
+At 30 ms late some take 5.014 s, as may the first, on which this fix has no bearing.
 
 ## Cost
 
-Nothing was changed.
+None was found. In the simulation, 60 fans on two links with 0.012 to 0.05 cores had the same rungs and stalls before and after, in 40 evenings of two minutes on four networks. Half of those had four squeezes each.
+The squeeze of `TestBugFansWhoWaitStallNobodyAndAllRecover` held on 20 more networks. A link on a shared core that only just carries full service, and is tipped over now and then, now tries again after 1 s each time.
+That was not measured on real shared cores, which the simulation does not model.
 
 ## Tests
 
-`TestBugALateMachineRecoversWithinFiveSecondsFromEachOfSeveralOverloads` is marked as expected to fail. `TestALinkRecoversWithinFiveSecondsFromEachOfSeveralOverloads` shows that a machine which is 4 ms late is not affected.
+`TestBugALateMachineRecoversWithinFiveSecondsFromEachOfSeveralOverloads` fails without the fix. `TestATryIsBlamedForAnOverloadThatComesOnlyAtTheTopOfTheClimb` checks that a link on a full core tries as seldom as before.
+`TestBugALateMachineRecoversWithinFiveSecondsFromOverloadsThatFollowEachTryAtOnce` is marked as expected to fail.

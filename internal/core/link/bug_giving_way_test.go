@@ -2,14 +2,15 @@ package link_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
-func TestBugALateMachineRecoversWithinFiveSecondsFromEachOfSeveralOverloads(t *testing.T) {
+func TestBugALateMachineRecoversWithinFiveSecondsFromOverloadsThatFollowEachTryAtOnce(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "N-supply-12") {
 		return
 	}
-	recoversEachTime(t, 10*ms)
+	recoversEachTime(t, 10*ms, 2*time.Second)
 }

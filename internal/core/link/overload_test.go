@@ -450,11 +450,16 @@ func TestBugALinkWithVeryLongTicksWritesToIdlePathsSeldom(t *testing.T) {
 
 func TestALinkRecoversWithinFiveSecondsFromEachOfSeveralOverloads(t *testing.T) {
 	t.Parallel()
-	recoversEachTime(t, 4*ms)
+	recoversEachTime(t, 4*ms, 10*time.Second)
 }
 
-// recoversEachTime overloads a link four times, with 10 s of full service before each. Its machine always wakes it so late.
-func recoversEachTime(t *testing.T, late time.Duration) {
+func TestBugALateMachineRecoversWithinFiveSecondsFromEachOfSeveralOverloads(t *testing.T) {
+	t.Parallel()
+	recoversEachTime(t, 10*ms, 10*time.Second)
+}
+
+// recoversEachTime overloads a link four times, with some time of full service before each. Its machine always wakes it so late.
+func recoversEachTime(t *testing.T, late, between time.Duration) {
 	b := newBench(t)
 	b.govern(8, 0)
 	runUntil := func(done func() bool) {
@@ -464,7 +469,7 @@ func recoversEachTime(t *testing.T, late time.Duration) {
 		}
 	}
 	for n := range 4 {
-		from := b.now + 10*time.Second
+		from := b.now + between
 		runUntil(func() bool { return b.now >= from })
 		b.grants[0] = plan.Grant{Waiting: true}
 		b.crawl(3*time.Second, func() {})

@@ -49,6 +49,8 @@ type processor struct {
 	failing        int           // the slots in which it has not kept up with the lowest rung, since it last ran on time
 	settling       time.Duration // until the last cut in places has shown
 	sent           plan.Kbps     // a moving average
+	plateau        plan.Kbps     // what it sent when it was last thrifty, or last sent an eighth more
+	steady         time.Duration // since then
 	slot, lastSlot usage
 }
 
@@ -155,6 +157,16 @@ func (p *processor) judge(slot usage) {
 	}
 }
 
+// acquit ends a try once the link has offered all its wire, and its phones have stopped climbing, for settleTime. It has then carried
+// all that the try brought, so the next overload has another cause.
+func (p *processor) acquit() {
+	if p.thrifty || p.sent > p.plateau+p.plateau/8 {
+		p.plateau, p.steady = p.sent, 0
+	} else if p.steady += plan.Slot; p.steady >= settleTime {
+		p.wary = Hold{}
+	}
+}
+
 // adjust is called once a slot. While a thrifty link runs late it offers a quarter less each time, down to floor. Once it runs on
 // time it offers half as much again, which is back from a tenth of the wire in 3 s.
 //
@@ -167,6 +179,7 @@ func (p *processor) adjust(granted, sent, floor, most plan.Kbps, turnsAway bool)
 	slot.sent, p.sent = sent, p.sent+(sent-p.sent)/3
 	p.slot, p.lastSlot = usage{}, slot
 	p.judge(slot)
+	p.acquit()
 	busy := max(time.Millisecond, (slot.busy+last.busy)/2)
 	// A full house takes about twice what the lowest rung does, so a link that can serve one may be busy for up to half of its time.
 	// That takes a plan: without one, it would let in all who wait.
