@@ -7,11 +7,11 @@ which allows about 55 such rounds at once, and then three in two seconds. It is 
 
 ## Cause
 
-A ticket is a bearer token, and every link in reach is shown it. A viewer has four paths on a link, and one more closes the oldest.
+A ticket was a bearer token, and every link in reach was shown it. A viewer has four paths on a link, and one more closes the oldest.
 
-## What was tried
+## What was tried first
 
-It is open. An independent review set out to change which path is closed, and first measured what a thief can do without closing any. These are the fan's stalls in a minute of virtual time, with no limit on dials:
+An independent review set out to change which path is closed, and first measured what a thief can do without closing any. These are the fan's stalls in a minute of virtual time, with no limit on dials:
 
 | The thief, at the honest link | Stalls |
 |---|---|
@@ -23,13 +23,30 @@ It is open. An independent review set out to change which path is closed, and fi
 So no rule for closing would mend it, and none was built. To give each connection or address its own entitlement would let a whole row watch on one ticket.
 
 To close the newest instead would let a thief who comes first keep the places. To go by address would stop only a thief that has fewer than four.
-The link has to tell the phone from the thief, which takes a key in the ticket, and a greeting that the phone signs for each link. That changes the tickets, and stock players could not follow.
-A cheaper form has the ticket hold the root of a hash tree of secrets, one for each link, and the phone show a link only its own. Either way a link must refuse such a ticket without its proof, also over HLS.
+The link has to tell the phone from the thief.
+
+## Fix
+
+A ticket is now `SECRET~JWT.KEY`, and its JWT names the key's public half. A phone keeps the key, and shows each link the key's signature of that link's ID. A link refuses such a JWT
+without its own proof or the key itself, on paths and over HLS alike. [The protocol](../docs/protocol.md#tickets) has the forms.
+
+A hash tree of secrets would need a leaf for each of 65,536 IDs, or a ticket that knows the venue's links. The proof has no date or nonce, since only the link that it is good at ever sees it.
+It names the link's ID and not its address, which a proxy may change. So the list of links is trusted, as the origins' keys that come with it are.
+
+These fans can still be posed as, and the table above then holds:
+
+- One whose ticket has no key, as none of v0.3.0 has. To refuse those would lock out tickets that have been sold.
+- One whose stock player has reached the stolen link. It can only repeat an address, and a link that sends it on must give it one that is good at the neighbour.
+- One who took the page or the list of links from the stolen link, which then also chose the code or the origins' keys.
 
 ## Cost
 
-None.
+A ticket is about 110 characters longer, and a greeting about 170 bytes before base64. A phone signs once for each dial. A link checks one more signature for each path, and derives one public key
+for each HLS request, in both cases only after the JWT has passed. The simulation's tickets keep their old length.
 
 ## Tests
 
-`TestBugAThiefWithTheFansTicketCannotPushItOffAnHonestLink` and `TestBugAThiefWithTheFansTicketCannotSpendItsShareOfAnHonestLink`, marked as expected to fail.
+`TestBugAThiefWithTheFansTicketCannotPushItOffAnHonestLink` and `TestBugAThiefWithTheFansTicketCannotSpendItsShareOfAnHonestLink`. They used to let the thief in unchecked. Now the phone has a real ticket, and the thief gets in
+if the honest link's check passes what the stolen link was shown, or that without its proof, or signed again. Both fail if the ticket has no key.
+
+`TestBugWhatOneLinkIsShownOfATicketIsNoGoodAtAnother` has each form, and `TestBugALinkRefusesWhatAPhoneHasShownAnother` a running link. The shared vectors hold the TypeScript phone to the same proofs.

@@ -58,7 +58,7 @@ const (
 
 // Path is the way to one link.
 type Path struct {
-	Link    LinkID
+	Link    LinkID // the address is shown a ticket that is good at this link alone
 	Address string // host:port, or the URL that a link's /v1/venue gives
 	// SignalKbps is the rate that the radio's signal allows. Zero means that it cannot be read.
 	SignalKbps Kbps

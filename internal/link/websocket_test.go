@@ -49,7 +49,7 @@ func newHall(t *testing.T) hall {
 
 func (h hall) hello(viewer int) *proto.Hello {
 	ticket, _ := h.authority.Ticket(strconv.Itoa(viewer), time.Hour)
-	return &proto.Hello{Version: proto.Version, Ticket: proto.Shown(ticket)}
+	return &proto.Hello{Version: proto.Version, Ticket: proto.Shown(ticket, h.core.ID)}
 }
 
 func dialer(subprotocols []string) *websocket.Dialer {
@@ -155,6 +155,24 @@ func TestTheGreetingAloneBringsVideoOrAReason(t *testing.T) {
 			t.Errorf("%s: it ended with %v", name, err)
 		}
 		_ = ws.Close()
+	}
+}
+
+func TestBugALinkRefusesWhatAPhoneHasShownAnother(t *testing.T) {
+	t.Parallel()
+	h := newHall(t)
+	ticket, _ := h.authority.Ticket("1", time.Hour)
+	seen := proto.Shown(ticket, h.core.ID+1)
+	ws, _, err := dialer(proto.Subprotocols(&proto.Hello{Version: proto.Version, Ticket: seen}, tap(1))).Dial(h.url, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer ws.Close()
+	if _, err := readVideo(ws, 1); !websocket.IsCloseError(err, websocket.ClosePolicyViolation) {
+		t.Errorf("the path ended with %v", err)
+	}
+	if _, err := h.Admit(nil, seen); err == nil {
+		t.Error("it is good for HLS")
 	}
 }
 

@@ -22,18 +22,25 @@ const ticketAudience = "kestrel"
 
 const maxTicketBytes = 4096
 
+type ticketClaims struct {
+	jwt.RegisteredClaims
+	// PublicHalf names the ticket's key, if it has one (see proto.Shown).
+	PublicHalf string `json:"kestrel_key,omitempty"`
+}
+
 // Ticket signs a ticket. All tickets of one subject are one viewer.
 func (a *Authority) Ticket(subject string, life time.Duration) (string, error) {
 	if !hasKey(a.ticketKeys, a.ticketKey.Public()) {
 		return "", fmt.Errorf("no link would take the ticket, since the public half of %s is not in %s: run kestrel init --new-ticket-key, and apply it",
 			ticketFile, ticketKeysFolder)
 	}
-	token, err := jwt.NewWithClaims(jwt.SigningMethodEdDSA, jwt.RegisteredClaims{
+	key := rand.Text()
+	token, err := jwt.NewWithClaims(jwt.SigningMethodEdDSA, ticketClaims{jwt.RegisteredClaims{
 		Subject:   subject,
 		Audience:  jwt.ClaimStrings{ticketAudience},
 		ExpiresAt: jwt.NewNumericDate(time.Now().Add(life)),
-	}).SignedString(a.ticketKey)
-	return proto.JoinTicket(proto.Secret(strings.TrimSpace(string(a.sealKey)), ViewerOf(subject)), token), err
+	}, proto.PublicHalf(key)}).SignedString(a.ticketKey)
+	return proto.JoinTicket(proto.Secret(strings.TrimSpace(string(a.sealKey)), ViewerOf(subject)), token+"."+key), err
 }
 
 // RotateSealKey gives the authority in dir a new key for the secrets of tickets. Older tickets' seals are then no good.
@@ -51,16 +58,17 @@ type Pass struct {
 	signer crypto.PublicKey
 }
 
-// CheckTicket wants a JWT with a sub, an exp and the aud "kestrel", signed by one of the ticket keys. It takes no heed of
-// a secret before that. Its errors never quote the token.
+// CheckTicket wants a JWT with a sub, an exp and the aud "kestrel", signed by one of the ticket keys. If that names a key,
+// the key or its proof for this link must follow. It takes no heed of a secret before the JWT. Its errors never quote the token.
 func (k *Keys) CheckTicket(token string, now time.Time) (pass Pass, err error) {
 	if len(token) > maxTicketBytes {
 		return pass, fmt.Errorf("bad ticket: longer than %d bytes", maxTicketBytes)
 	}
 	_, token = proto.SplitTicket(token)
+	token, ending := proto.SplitToken(token)
 	parser := jwt.NewParser(jwt.WithValidMethods([]string{"EdDSA", "ES256", "RS256"}), jwt.WithAudience(ticketAudience),
 		jwt.WithExpirationRequired(), jwt.WithStrictDecoding(), jwt.WithTimeFunc(func() time.Time { return now }))
-	var claims jwt.RegisteredClaims
+	var claims ticketClaims
 	for _, pass.signer = range k.current.Load().ticketKeys { // there is always one
 		_, err = parser.ParseWithClaims(token, &claims, func(*jwt.Token) (any, error) { return pass.signer, nil })
 		if !errors.Is(err, jwt.ErrTokenSignatureInvalid) {
@@ -72,6 +80,9 @@ func (k *Keys) CheckTicket(token string, now time.Time) (pass Pass, err error) {
 	}
 	if claims.Subject == "" {
 		return Pass{}, errors.New("bad ticket: it has no sub")
+	}
+	if keyed := claims.PublicHalf != ""; keyed != (ending != "") || keyed && !proto.Proves(ending, claims.PublicHalf, k.Identity().Link) {
+		return Pass{}, fmt.Errorf("bad ticket: it is cut short, or was not meant for link %d", k.Identity().Link)
 	}
 	// Counted from now, so that setting the machine's clock later ends no pass.
 	pass.Viewer, pass.until = ViewerOf(claims.Subject), now.Add(claims.ExpiresAt.Sub(now))

@@ -23,6 +23,7 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
 func must[T any](value T, err error) T {
@@ -227,6 +228,39 @@ func TestBadTicketsAreRefused(t *testing.T) {
 		} else if ticket != "" && strings.Contains(err.Error(), strings.Split(ticket, ".")[1]) {
 			t.Errorf("the error quotes the ticket: %v", err)
 		}
+	}
+}
+
+func TestBugWhatOneLinkIsShownOfATicketIsNoGoodAtAnother(t *testing.T) {
+	a := must(NewAuthority(t.TempDir()))
+	link, ticket := issue(t, a, Link), must(a.Ticket("42", time.Hour))
+	here := link.Identity().Link
+	_, token := proto.SplitTicket(ticket)
+	bare, key := proto.SplitToken(token)
+	keyless := sign(jwt.SigningMethodEdDSA, a.ticketKey, nil)
+	for name, shown := range map[string]string{
+		"whole": ticket, "a stock player's": token, "a phone's": proto.Shown(ticket, here), "read from a file": proto.Shown(ticket+"\n", here),
+		"with no secret": proto.Shown(token, here), "with no key": proto.Shown("secret~"+keyless, here+1),
+	} {
+		if viewer, err := link.VerifyTicket(shown, time.Now()); viewer != 42 || err != nil {
+			t.Errorf("a ticket that is %s is viewer %d, %v", name, viewer, err)
+		}
+	}
+	seen := proto.Shown(ticket, here+1)
+	_, others := proto.SplitToken(must(a.Ticket("42", time.Hour)))
+	_, proof := proto.SplitToken(proto.Shown(ticket, here))
+	for name, shown := range map[string]string{
+		"another link's": seen, "signed again": proto.Shown(seen, here), "bare": bare, "ended with nothing": bare + ".",
+		"ended with its public half": bare + "." + proto.PublicHalf(key), "ended with another's key": bare + "." + others,
+		"proved by another's key": proto.Shown(bare+"."+others, here), "ended with a key that it does not name": keyless + "." + key,
+		"naming half a key": sign(jwt.SigningMethodEdDSA, a.ticketKey, jwt.MapClaims{"kestrel_key": "AAAA"}) + "." + proof,
+	} {
+		if _, err := link.VerifyTicket(shown, time.Now()); err == nil {
+			t.Errorf("a ticket that is %s passed", name)
+		}
+	}
+	if strings.Contains(seen, key) {
+		t.Error("a phone shows its key")
 	}
 }
 

@@ -112,7 +112,7 @@ func TestNightForgedReports(t *testing.T) {
 	for _, viewer := range slices.Concat(victims, madeUp) {
 		ticket, err := n.authority.Ticket(fmt.Sprint(viewer), time.Hour)
 		rig.Must(t, err)
-		roster.Tickets = append(roster.Tickets, proto.Ticket{Viewer: viewer, Token: proto.Shown(ticket)})
+		roster.Tickets = append(roster.Tickets, proto.Ticket{Viewer: viewer, Token: proto.Shown(ticket, 3)})
 	}
 	batch := func(turn int) *proto.Batch {
 		b := &proto.Batch{Epoch: 1_000_000, Slot: 1, Signature: strings.Repeat("x", 64), Status: plan.Status{BookableKbps: 10_000, DeclaredKbps: 11_000}}

@@ -39,9 +39,15 @@ func (h *fansHall) applyChange() {
 	h.signal(syscall.SIGHUP, slices.Concat(h.names('c'), h.names('o'), h.names('L'))...)
 }
 
-// ownTicket follows the recipe of docs/operating.md, and uses none of Kestrel's code.
+// ownTicket follows the recipe of docs/operating.md, and uses none of Kestrel's code. Only a subject with a space in it gets a key.
 func (h *fansHall) ownTicket(method jwt.SigningMethod, key crypto.Signer, subject string, life time.Duration) string {
-	token, err := jwt.NewWithClaims(method, jwt.MapClaims{"aud": "kestrel", "sub": subject, "exp": time.Now().Add(life).Unix()}).SignedString(key)
+	claims, ending := jwt.MapClaims{"aud": "kestrel", "sub": subject, "exp": time.Now().Add(life).Unix()}, ""
+	if strings.Contains(subject, " ") {
+		ending = "." + rand.Text()
+		seed := sha256.Sum256([]byte(ending[1:]))
+		claims["kestrel_key"] = base64.RawURLEncoding.EncodeToString(ed25519.NewKeyFromSeed(seed[:]).Public().(ed25519.PublicKey))
+	}
+	token, err := jwt.NewWithClaims(method, claims).SignedString(key)
 	rig.Must(h.t, err)
 	sealKey, err := os.ReadFile(h.path(node.AuthorityFolder, "seal-key"))
 	rig.Must(h.t, err)
@@ -50,7 +56,7 @@ func (h *fansHall) ownTicket(method jwt.SigningMethod, key crypto.Signer, subjec
 		number = binary.BigEndian.Uint64(hash[:]) | 1<<63
 	}
 	secret := sha256.Sum256(fmt.Append([]byte(strings.TrimSuffix(string(sealKey), "\n")), number))
-	return base64.RawURLEncoding.EncodeToString(secret[:16]) + "~" + token
+	return base64.RawURLEncoding.EncodeToString(secret[:16]) + "~" + token + ending
 }
 
 // The venue's ticketing system signs and seals tickets with a key of each kind, which is added during the match and later removed.

@@ -102,7 +102,7 @@ func newEvening(seed uint64, out *json.Encoder) *evening {
 	}
 	key, rungs := originKey.Public().(ed25519.PublicKey), e.IntN(2*len(ladder))
 	config := phone.Config{
-		Ticket: []string{"token", "secret~token"}[seed%3%2], ZeroMs: zeroMs, Checker: checker{media.Keys{key}, opened},
+		Ticket: []string{"token", "secret~a.b.c.key", "a.b.c.key", "a.b.c", "secret~token", "token"}[seed%6], ZeroMs: zeroMs, Checker: checker{media.Keys{key}, opened},
 		Rungs: rungs, Seed: e.Uint32(), Entropy: "entropy", BlindDial: seed%4 == 0,
 	}
 	e.phone = phone.New(config)

@@ -134,3 +134,10 @@ export const message = <Type extends string, T>(type: Type, kind: number, body: 
   write: (out: number[], value: T & { type: Type }) => body.write(out, value),
   read: (from: Reader) => ({ ...body.read(from), type }),
 });
+
+/** With no padding. */
+export const toBase64URL = (bytes: Uint8Array) =>
+  btoa(String.fromCharCode(...bytes))
+    .replaceAll("+", "-")
+    .replaceAll("/", "_")
+    .replaceAll("=", "");

@@ -1,5 +1,5 @@
 // Frames of messages, as in internal/core/proto.
-import { type Codec, Malformed, Reader, blob } from "./coder";
+import { type Codec, Malformed, Reader, blob, toBase64URL } from "./coder";
 import {
   Attestation,
   Cameras,
@@ -47,6 +47,5 @@ export function* decode(frame: Uint8Array): Generator<FromLink> {
 
 /** What to offer in the WebSocket handshake, in order to send a greeting. See internal/core/proto/greeting.go. */
 export function subprotocols(greeting: FromPhone[]): string[] {
-  const base64 = btoa(String.fromCharCode(...encode(greeting)));
-  return [SUBPROTOCOL, base64.replaceAll("+", "-").replaceAll("/", "_").replaceAll("=", "")];
+  return [SUBPROTOCOL, toBase64URL(encode(greeting))];
 }

@@ -4,13 +4,12 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"strconv"
-	"strings"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
-// A phone shows its token to every link that it dials, so a stolen link can show that token too, and nothing that rests
-// on it alone tells the phone's report from the link's invention. So a ticket may be written SECRET~TOKEN. The phone
+// A phone's reports reach the controllers through links, and nothing that a stolen link has been shown can tell the
+// phone's report from that link's invention. So a ticket may be written SECRET~TOKEN. The phone
 // keeps the secret from the links, and seals each report with it. Controllers work the secret out from the venue's
 // seal key.
 //
@@ -18,7 +17,6 @@ import (
 // extended, and that makes it a message authentication code at a quarter of HMAC's cost.
 
 const (
-	secretEnd   = "~"
 	secretBytes = 16
 	maxDateMs   = 1 << 47
 )
@@ -29,23 +27,6 @@ func Secret(sealKey string, viewer plan.ViewerID) string {
 	var text [22]byte
 	base64.RawURLEncoding.Encode(text[:], sum[:secretBytes])
 	return string(text[:])
-}
-
-// JoinTicket makes a ticket with a secret.
-func JoinTicket(secret, token string) string { return secret + secretEnd + token }
-
-// SplitTicket takes a ticket apart. The secret is empty if it has none.
-func SplitTicket(ticket string) (secret, token string) {
-	if secret, token, found := strings.Cut(ticket, secretEnd); found {
-		return secret, token
-	}
-	return "", ticket
-}
-
-// Shown is what a phone shows of its ticket. That is all but the secret.
-func Shown(ticket string) string {
-	secret, _ := SplitTicket(ticket)
-	return ticket[len(secret):]
 }
 
 // SealOf is the seal of a report that is made at this date. It covers all that a plan is made from. It leaves out the

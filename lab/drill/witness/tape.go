@@ -143,6 +143,7 @@ func (r *Recorder) Open(config viewer.Config) (crowd.Phone, error) {
 	}
 	var claims jwt.RegisteredClaims
 	_, token := proto.SplitTicket(config.Ticket)
+	token, _ = proto.SplitToken(token)
 	if _, _, err := jwt.NewParser().ParseUnverified(token, &claims); err != nil {
 		return nil, err
 	}

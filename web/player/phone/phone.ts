@@ -153,7 +153,7 @@ export class Phone {
     const a = this.paths.to(link);
     if (a) a.heard = now;
     return [
-      { type: "hello", version: VERSION, ticket: shown(this.config.ticket), stamp: now },
+      { type: "hello", version: VERSION, ticket: shown(this.config.ticket, link), stamp: now },
       ...(a ? [this.subscription(now, a)] : []),
     ];
   }
