@@ -15,6 +15,9 @@ import (
 // the file, and nothing that is added after it goes unread.
 const EndMark = "# end of venue"
 
+// formerCacheMB are the defaults of cache_mb that older versions wrote into the nodes' files.
+var formerCacheMB = []int{48, 80}
+
 // IsWhole tells whether an operator's file shows that it was not cut short.
 func IsWhole(text []byte) bool {
 	return fitsChecksum(text) || bytes.HasSuffix(bytes.TrimSpace(text), []byte("\n"+EndMark))
@@ -36,6 +39,9 @@ func CheckWhole(text []byte, last *Venue, lastText []byte) error {
 	v, err := Parse(text)
 	if err != nil {
 		return err
+	}
+	if lastText == nil && v.CacheMB == 0 && slices.Contains(formerCacheMB, last.CacheMB) {
+		v.CacheMB = last.CacheMB // the file need never have had it, and no link's cache shrinks by its going
 	}
 	var written any
 	was, errWas := last.values()

@@ -76,3 +76,20 @@ links: [{name: L0, kbps: 1000, public: L0:1}]
 		}
 	}
 }
+
+// An older init wrote its default for cache_mb into the nodes' files, and kept no copy of the operator's.
+func TestBugAFileThatLeftTheCacheToAnOlderDefaultIsWhole(t *testing.T) {
+	const file = "controllers: [{name: c0, address: c0:1, peer: c0:2}]\norigins: [{name: o0, address: o0:1}]\nlinks: [{name: L0, kbps: 1000, public: L0:1}]\n"
+	for _, line := range []string{"cache_mb: 48\n", "cache_mb: 80\n"} {
+		last, err := Parse([]byte(file + line))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := CheckWhole([]byte(file), last, nil); err != nil {
+			t.Errorf("after the default of %s%v", line, err)
+		}
+		if CheckWhole([]byte(file), last, []byte(file+line)) == nil {
+			t.Errorf("a file may drop the operator's own %s", line)
+		}
+	}
+}
