@@ -122,7 +122,7 @@ func TestEveryMutantOfTheIncarnationsIsCaught(t *testing.T) {
 		{"new incarnations vouch for each other", "r.FirstStart && r.Name != s.Self", "false"},
 	} {
 		t.Run(m.name, func(t *testing.T) {
-			mutant.MustFail(t, "../../internal/core/controller/rejoin/incarnations.go", m.rule, m.without, "promise 3", "-run", "HiddenNote", "-seeds", "300")
+			mutant.MustFail(t, "../../internal/core/controller/rejoin/incarnations.go", m.rule, m.without, "promise 3", "HiddenNote", 300)
 		})
 	}
 }

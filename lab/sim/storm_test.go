@@ -162,7 +162,7 @@ func TestEveryMutantIsCaught(t *testing.T) {
 		{"a grant that never expires", core + "phone/paths.go", "now < g.Born+plan.GrantLife", "now < never", "promise 4"},
 	} {
 		t.Run(m.name, func(t *testing.T) {
-			mutant.MustFail(t, m.file, m.rule, m.without, m.breach, "-run", "Storm", "-seeds", "300")
+			mutant.MustFail(t, m.file, m.rule, m.without, m.breach, "Storm", 300)
 		})
 	}
 }

@@ -7,19 +7,28 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 )
 
-// MustFail runs the calling package's tests, with the given flags, on a build in which one file has the text without in
-// place of the text rule. Some seed must then fail with a message that starts with breach.
-func MustFail(t *testing.T, file, rule, without, breach string, flags ...string) {
-	output, err := exec.Command("go", append([]string{"test", "-overlay", overlay(t, file, rule, without), "."}, flags...)...).CombinedOutput()
-	verdict := regexp.MustCompile(`seed \d+: ` + breach + `.*`).Find(output)
-	if err == nil || verdict == nil {
-		t.Fatalf("want %q, got:\n%s", breach, output)
+// MustFail runs those of the calling package's tests that match tests, on a build in which one file has the text without in
+// place of the text rule. Some seed up to seeds must then fail with a message that starts with breach.
+func MustFail(t *testing.T, file, rule, without, breach, tests string, seeds int) {
+	binary := filepath.Join(t.TempDir(), "mutant.test")
+	if output, err := exec.Command("go", "test", "-c", "-o", binary, "-overlay", overlay(t, file, rule, without), ".").CombinedOutput(); err != nil {
+		t.Fatalf("the mutant does not build: %v\n%s", err, output)
 	}
-	t.Logf("%s; %s", regexp.MustCompile(`\d+ of \d+ seeds failed`).Find(output), verdict)
+	var output []byte
+	for _, count := range []int{seeds / 64, seeds / 16, seeds / 4, seeds} { // most mutants are caught by the first few
+		var err error
+		output, err = exec.Command(binary, "-test.run", tests, "-test.timeout", "30m", "-seeds", strconv.Itoa(count)).CombinedOutput()
+		if verdict := regexp.MustCompile(`seed \d+: ` + breach + `.*`).Find(output); err != nil && verdict != nil {
+			t.Logf("%s; %s", regexp.MustCompile(`\d+ of \d+ seeds failed`).Find(output), verdict)
+			return
+		}
+	}
+	t.Fatalf("want %q, got:\n%s", breach, output)
 }
 
 // overlay writes a file for go's -overlay flag.

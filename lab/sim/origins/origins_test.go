@@ -96,7 +96,7 @@ func TestEveryMutantIsCaught(t *testing.T) {
 			if strings.HasPrefix(m.name, "an angle") {
 				tests = "AnglesInAnyOrder"
 			}
-			mutant.MustFail(t, m.file, m.rule, m.without, m.breach, "-run", tests, "-seeds", "3000")
+			mutant.MustFail(t, m.file, m.rule, m.without, m.breach, tests, 3000)
 		})
 	}
 }
