@@ -20,6 +20,7 @@ Giving the link that low guess too was tried. Strong spares were then given up b
 
 ## Cost
 
+The first two of these have since been mended, and no spare is written off any more ([N-phone-62](bug-n-phone-62-spare-written-off.md)).
 While a good path stays dead or faded, it takes the weakest path's place for 2 s in every 6 or more. A strong spare is found a little later: see [N-plan-13](bug-n-plan-13-strong-spare-found-late.md).
 The console shows a spare's assumed rate as its signal for that moment.
 

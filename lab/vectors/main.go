@@ -27,7 +27,9 @@ const (
 	// The last of the evenings are calm, since a phone needs half a minute with no tap or fault to be stuck behind its camera.
 	evenings, calmEvenings = 80, 20
 	// Thin evenings follow those. Their paths carry about a bitrate, and their links hear an origin that has restarted.
-	thinEvenings  = 30
+	thinEvenings = 30
+	// The last are thin too, and the phone reaches more links than it can use.
+	spareEvenings = 20
 	eveningLength = 60 * time.Second
 	zeroMs        = 1_900_000_000_000
 	// stride is how often the world moves.
@@ -38,7 +40,7 @@ var opened = map[string]*media.Header{}
 
 func main() {
 	out := bufio.NewWriter(os.Stdout)
-	for seed := range uint64(evenings + thinEvenings) {
+	for seed := range uint64(evenings + thinEvenings + spareEvenings) {
 		newEvening(seed, json.NewEncoder(out)).run()
 	}
 	if err := out.Flush(); err != nil {
@@ -85,8 +87,8 @@ type evening struct {
 
 	liveDelay, faultEvery time.Duration
 	// lag is how long after its filming a part is sent. It is 0 unless the evening is calm.
-	lag  time.Duration
-	thin bool
+	lag          time.Duration
+	thin, spares bool
 	// No link sends a part with the index stuck before stuckUntil, as when the supply is held up.
 	stuck      int
 	stuckUntil time.Duration
@@ -106,7 +108,11 @@ func newEvening(seed uint64, out *json.Encoder) *evening {
 		Rungs: rungs, Seed: e.Uint32(), Entropy: "entropy", BlindDial: seed%4 == 0,
 	}
 	e.phone = phone.New(config)
-	for id := range plan.LinkID(plan.MaxPaths + 1) {
+	links := plan.LinkID(plan.MaxPaths + 1)
+	if e.spares = seed >= evenings+thinEvenings; e.spares {
+		links += 3
+	}
+	for id := range links {
 		e.links = append(e.links, &link{evening: e, id: id})
 		e.links[id].changeFault()
 	}
@@ -187,7 +193,11 @@ func (e *evening) seek(name string) {
 func (e *evening) walk() {
 	var to []phone.Reach
 	s := step{Do: "move"}
-	for _, id := range e.Perm(len(e.links))[:1+e.IntN(len(e.links))] {
+	ids, n := e.Perm(len(e.links)), 1+e.IntN(len(e.links))
+	if e.spares {
+		n = max(n, plan.MaxPaths+2)
+	}
+	for _, id := range ids[:n] {
 		r := phone.Reach{Link: plan.LinkID(id), SignalKbps: plan.Kbps(e.IntN(2) * e.IntN(6000))}
 		to, s.Reach = append(to, r), append(s.Reach, reach(r))
 	}

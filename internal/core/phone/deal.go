@@ -24,7 +24,7 @@ const inTheWay = 6 << 10
 type dealer struct {
 	// credit is by how many bytes each path is behind its share. Ten unequal parts follow a split only coarsely, so the
 	// remainder is carried over.
-	credit [plan.MaxPaths]int
+	credit [mostSlots]int
 }
 
 // hand is one path during a deal.
@@ -55,7 +55,7 @@ func handsOf(now time.Duration, ps *paths, started bool) (hands []*hand) {
 			onBest += grant.On(a.Link)
 		}
 	}
-	for _, a := range ps.all {
+	for _, a := range ps.used() {
 		h := &hand{path: a, free: now + a.status.RoundTrip, minor: 3*grant.On(a.Link) < granted, bySplit: onBest == granted}
 		if a.grade == benched {
 			h.free += now - a.heard
@@ -133,7 +133,7 @@ func (d *dealer) dealPart(p *part, left media.Slices, takers []*hand, sliceBytes
 	if h := d.taker(takers, 0, never); p.Doubted != nil || !key && h.share > 0 && h.arrival(bytes) <= by {
 		step = left.Len()
 	}
-	var counts [plan.MaxPaths]int
+	var counts [mostSlots]int
 	for range left.Len() / step {
 		h := d.taker(takers, step*sliceBytes, by)
 		counts[h.slot], d.credit[h.slot], h.free = counts[h.slot]+step, d.credit[h.slot]-step*sliceBytes, h.arrival(step*sliceBytes)

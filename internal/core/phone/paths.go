@@ -31,7 +31,7 @@ type grade int
 const (
 	good    grade = iota
 	benched       // it was late, or its link is jammed, has no plan or asks to be left: it gets what others have no room for
-	down          // it is silent, wrong or not connected, or its link lacks the take
+	down          // it is silent, wrong, not connected or only a candidate, or its link lacks the take
 )
 
 // path is the way to one link.
@@ -44,7 +44,7 @@ type path struct {
 	// rests says that it is down only because its link has no place for the viewer, and so still counts for the plan.
 	rests        bool
 	benchedUntil time.Duration
-	// probe is set once the path has sent bytes that no origin signed. Nothing from it is then played until it has brought
+	// probe is set once the path has sent bytes that no origin signed, and for some candidates. Nothing from it is then played until it has brought
 	// one part of the lowest rung intact. It is asked for that at probeAt, which is never once it has been.
 	probe   *media.Joiner
 	probeAt time.Duration
@@ -94,7 +94,7 @@ func (a *path) hear(now time.Duration, message proto.Message, viewing int) bool 
 	switch m := message.(type) {
 	case *proto.Piece:
 		a.seen = m.Number
-		a.bring(len(m.Video))
+		a.brought += len(m.Video)
 	case *proto.Cameras:
 		a.cameras = m
 	case *proto.Latest:
@@ -119,7 +119,7 @@ func (a *path) hear(now time.Duration, message proto.Message, viewing int) bool 
 		if a.status.Lacks { // which is why it was late
 			a.benchedUntil = 0
 		}
-		a.outdated = a.outdated || m.Resting
+		a.outdated = a.outdated || m.Resting || a.brought < a.toBring
 	}
 	return true
 }
@@ -181,9 +181,12 @@ func (a *path) serves(s *segment, index int) bool {
 
 // paths is all of a phone's.
 type paths struct {
-	all  []*path
-	best grade // of any of them
+	all  []*path // those in use, and then any candidate (spares.go)
+	best grade   // of any of them
 }
+
+// used is all but the candidate.
+func (ps *paths) used() []*path { return ps.all[:min(len(ps.all), plan.MaxPaths)] }
 
 func (ps *paths) to(link plan.LinkID) *path {
 	if i := slices.IndexFunc(ps.all, func(a *path) bool { return a.Link == link }); i >= 0 {
@@ -200,17 +203,22 @@ func (ps *paths) replace(reach []Reach, config Config) (left []*path) {
 	for _, r := range reach {
 		a := ps.to(r.Link)
 		if a == nil {
-			a = &path{Reach: r, grade: down, dialer: dialer{blind: config.BlindDial, seed: config.Seed + uint32(r.Link)}}
-			for slices.ContainsFunc(ps.all, func(other *path) bool { return other.slot == a.slot }) {
-				a.slot++
-			}
-			ps.all = append(ps.all, a)
+			a = ps.add(r, config)
 		}
 		if a.Reach != r {
 			a.Reach, a.status.PathKbps, a.once, a.outdated = r, 0, 0, true
 		}
 	}
 	return left
+}
+
+func (ps *paths) add(r Reach, config Config) *path {
+	a := &path{Reach: r, grade: down, dialer: dialer{blind: config.BlindDial, seed: config.Seed + uint32(r.Link)}}
+	for slices.ContainsFunc(ps.all, func(other *path) bool { return other.slot == a.slot }) {
+		a.slot++
+	}
+	ps.all = append(ps.all, a)
+	return a
 }
 
 func (ps *paths) outdate() {
@@ -225,7 +233,7 @@ func (ps *paths) grade(c *clock, watching bool) {
 		if a.probe != nil && c.reached(a.probeAt) {
 			a.probeAt, a.outdated = never, true
 		}
-		failed := a.stage != connected || a.probe != nil || a.status.Lacks || watching && c.reached(a.silentAt())
+		failed := a.stage != connected || a == ps.candidate() || a.probe != nil || a.status.Lacks || watching && c.reached(a.silentAt())
 		a.rests = !failed && a.status.Resting
 		switch {
 		case failed || a.rests:
@@ -345,14 +353,14 @@ func (ps *paths) granted(now time.Duration) (best proto.Granted) {
 
 // answered tells whether every link that works, or is about to, has spoken of the viewing's feed.
 func (ps *paths) answered() bool {
-	return !slices.ContainsFunc(ps.all, func(a *path) bool {
+	return !slices.ContainsFunc(ps.used(), func(a *path) bool {
 		return a.stage == handshaking || a.grade != down && (a.status.Feed.Take == 0 || a.statements != nil)
 	})
 }
 
 // allLack tells whether every link in reach says that it lacks the viewing's take, and has for missingAfter.
 func (ps *paths) allLack(now time.Duration) bool {
-	return len(ps.all) > 0 && !slices.ContainsFunc(ps.all, func(a *path) bool { return !a.status.Lacks || now < a.hadAt+missingAfter })
+	return len(ps.all) > 0 && !slices.ContainsFunc(ps.used(), func(a *path) bool { return !a.status.Lacks || now < a.hadAt+missingAfter })
 }
 
 // filming tells whether any link says that a take is still being filmed.
@@ -370,9 +378,9 @@ func (ps *paths) liveDelay() (longest time.Duration) {
 
 // describe is for the controller. A path that was merely late stays up, since its own link sees to that.
 func (ps *paths) describe() []plan.Path {
-	described := make([]plan.Path, len(ps.all))
-	for i, a := range ps.all {
-		described[i] = plan.Path{Link: a.Link, SignalKbps: cmp.Or(a.SignalKbps, a.assumed)}
+	described := make([]plan.Path, len(ps.used()))
+	for i, a := range ps.used() {
+		described[i] = plan.Path{Link: a.Link, SignalKbps: a.signal()}
 		if a.probe != nil {
 			described[i].State = plan.Corrupt
 		} else if a.grade == down && !a.rests {

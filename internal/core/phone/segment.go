@@ -47,7 +47,7 @@ func (s *segment) lacksAt(kbps plan.Kbps, speed plan.Speed, parts media.Position
 // its check is taken from one path alone.
 type part struct {
 	media.Joiner
-	owed        [plan.MaxPaths]media.Slices // by slot
+	owed        [mostSlots]media.Slices // by slot
 	dealt, done time.Duration
 }
 

@@ -5,13 +5,22 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
-// A phone holds plan.MaxPaths paths at most, and may reach more links. The one path that can carry its picture may be to any of them, and with
-// no signal only a trial shows which. So while its paths cannot carry the top rung, it gives up the weakest for a spare that promises twice as much.
+// A phone uses plan.MaxPaths paths at most, and may reach more links. The one path that can carry its picture may be to any of them, and with
+// no signal only a trial shows which. So while its paths cannot carry the top rung, it dials a spare that promises twice as much as the weakest.
+//
+// That path is a candidate: it is dealt nothing, and no report names it. It takes the weakest's place only once its link has answered, so
+// a dead link costs the fan nothing, and no spare need ever be written off. A spare that has fallen short of its promise, or that would be the
+// second on trial, must also bring some of the lowest rung, and intact. Not all must, since a full link has little for a fan with no share of it.
 
 const (
+	// mostSlots has room for the candidate.
+	mostSlots = plan.MaxPaths + 1
+	// answerTime is how long a candidate has to answer, and the first paths have to connect.
+	answerTime = plan.SegmentTime
 	// healTime is how long a path that was given up is taken to be as it then was.
 	healTime = 2 * plan.SegmentTime
 	// A path that has brought provenBytes has been measured, if it is weak.
@@ -24,13 +33,42 @@ type trial struct {
 	// assumed is the signal that the plan is told of a spare that has none, until it is proven. By the usual first guess each trial would
 	// raise the rung, and stall the fan.
 	assumed plan.Kbps
-	brought int
+	// It has brought so many bytes of video. A candidate is asked for the lowest rung, again with each status, until they come to toBring.
+	brought, toBring int
 }
 
-func (t *trial) bring(bytes int) {
-	if t.brought = min(t.brought+bytes, provenBytes); t.brought == provenBytes {
-		t.assumed = 0
+func (t *trial) proven() bool { return t.brought >= provenBytes }
+
+// shown tells whether the path's rate is more than a first guess.
+func (a *path) shown() bool {
+	return a.proven() || a.kbps() != (plan.Path{SignalKbps: a.SignalKbps}).Ceiling()
+}
+
+// onTrial tells whether the path was a spare, and nothing is known of its rate yet.
+func (a *path) onTrial() bool { return a.assumed > 0 && a.SignalKbps == 0 && !a.shown() }
+
+// signal is what the plan is told.
+func (a *path) signal() plan.Kbps {
+	if a.proven() {
+		return a.SignalKbps
 	}
+	return cmp.Or(a.SignalKbps, a.assumed)
+}
+
+// carries is what the fan would lose with the path.
+func (a *path) carries() plan.Kbps {
+	if a.grade == down && !a.rests {
+		return 0
+	}
+	return max(a.high, a.kbps())
+}
+
+// offers is what a candidate would carry, by its link's word.
+func (a *path) offers() plan.Kbps {
+	if a.status.Feed.Take == 0 || a.status.Lacks || a.status.Resting || a.probe != nil || a.brought < a.toBring {
+		return 0
+	}
+	return a.kbps()
 }
 
 // spare is a link in reach to which the phone holds no path.
@@ -38,7 +76,7 @@ type spare struct {
 	Reach
 	// Until healsAt it promises what its path last carried. From then on it promises the most that this has shown, or else the first guess.
 	last, once plan.Kbps
-	healsAt    time.Duration
+	healsAt    time.Duration // 0 if it has never been dialled
 }
 
 func (s spare) promise(now time.Duration) plan.Kbps {
@@ -53,7 +91,7 @@ type spares struct {
 	tryAt time.Duration
 }
 
-// sort returns the links to hold, which are those that are held and then the first, and keeps the others. A new path has a segment's time to show its rate.
+// sort returns the links to hold, which are those that are held and then the first, and keeps the others.
 func (s *spares) sort(now time.Duration, reach []Reach, ps *paths) (hold []Reach) {
 	free, before := plan.MaxPaths, s.all
 	for _, r := range reach {
@@ -61,7 +99,7 @@ func (s *spares) sort(now time.Duration, reach []Reach, ps *paths) (hold []Reach
 			free--
 		}
 	}
-	s.all, s.tryAt = nil, now+plan.SegmentTime
+	s.all, s.tryAt = nil, now+answerTime
 	for _, r := range reach {
 		switch known := slices.IndexFunc(before, func(old spare) bool { return old.Reach == r }); {
 		case ps.to(r.Link) != nil:
@@ -77,41 +115,69 @@ func (s *spares) sort(now time.Duration, reach []Reach, ps *paths) (hold []Reach
 	return hold
 }
 
-// swap returns the links to hold from now on, or nil for no change, and the trial of the last. wanted and lowest are the top rung and the lowest.
-func (s *spares) swap(now time.Duration, ps *paths, wanted, lowest plan.Kbps) (hold []Reach, t trial) {
+// begin dials the best spare, if that is worth it. wanted and lowest are the top rung and the lowest.
+func (s *spares) begin(now time.Duration, ps *paths, config Config, wanted, lowest plan.Kbps) {
 	if len(s.all) == 0 || now < s.tryAt {
-		return nil, t
+		return
 	}
+	var sum plan.Kbps
 	for _, a := range ps.all {
-		if a.brought == provenBytes || a.kbps() != (plan.Path{SignalKbps: a.SignalKbps}).Ceiling() {
+		if a.shown() {
 			a.once = max(a.once, a.kbps())
+		}
+		if a.onTrial() {
+			sum += min(a.carries(), a.assumed)
+		} else {
+			sum += a.carries()
 		}
 	}
 	// The paths to an overloaded link only seem weak, and handshakes are dear.
-	if ps.peak() >= wanted || slices.ContainsFunc(ps.all, func(a *path) bool { return a.status.Overloaded }) {
-		return nil, t
+	if sum >= wanted || slices.ContainsFunc(ps.all, func(a *path) bool { return a.status.Overloaded }) {
+		return
 	}
-	carries := func(a *path) plan.Kbps {
-		if a.grade == down && !a.rests {
-			return 0
-		}
-		return max(a.high, a.kbps())
-	}
-	weakest := slices.MinFunc(ps.all, func(a, b *path) int { return cmp.Compare(carries(a), carries(b)) })
+	least := ps.weakest().carries()
 	best := slices.MaxFunc(s.all, func(a, b spare) int { return cmp.Compare(a.promise(now), b.promise(now)) })
-	if best.promise(now) < max(1, 2*carries(weakest)) {
-		return nil, t
+	if best.promise(now) < max(1, 2*least) {
+		return
 	}
-	// A spare has had its trial, even if it crawls too much to tell of it. One of the first paths may only have lost its link, and so gets one.
-	if weakest.assumed > 0 && (weakest.stage == connected || weakest.brought > 0) {
-		weakest.once = max(weakest.once, 1)
+	s.all, s.tryAt = slices.DeleteFunc(s.all, func(other spare) bool { return other == best }), now+answerTime
+	a := ps.add(best.Reach, config)
+	a.trial = trial{once: best.once, assumed: max(lowest*9/8, 2*least)}
+	fellShort := best.healsAt != 0 && best.promise(now) > 2*best.last
+	if least > 0 && (fellShort || slices.ContainsFunc(ps.used(), (*path).onTrial)) {
+		a.probe, a.probeAt = &media.Joiner{}, never
+		// Half of provenBytes may pass even a slow path at once, and half of its time may go to the handshake.
+		a.toBring = min(provenBytes/2+(2*least).Bytes(answerTime/2), 2*provenBytes)
 	}
-	s.all = append(slices.DeleteFunc(s.all, func(other spare) bool { return other == best }), spare{weakest.Reach, carries(weakest), weakest.once, now + healTime})
-	s.tryAt = now + plan.SegmentTime
-	for _, a := range ps.all {
-		if a != weakest {
-			hold = append(hold, a.Reach)
-		}
+}
+
+// settle makes a spare of the weakest path if the candidate offers more, or of the candidate once its time is up. It returns that path, or nil.
+func (s *spares) settle(c *clock, ps *paths, candidate *path) *path {
+	if weakest := ps.weakest(); candidate.offers() > weakest.carries() {
+		candidate.outdated, s.tryAt = true, c.now
+		return s.giveUp(c.now, ps, weakest)
 	}
-	return append(hold, best.Reach), trial{once: best.once, assumed: max(lowest*9/8, 2*carries(weakest))}
+	if c.reached(s.tryAt) {
+		return s.giveUp(c.now, ps, candidate)
+	}
+	return nil
+}
+
+// giveUp makes a spare of a path, and returns that.
+func (s *spares) giveUp(now time.Duration, ps *paths, a *path) *path {
+	ps.all = slices.DeleteFunc(ps.all, func(other *path) bool { return other == a })
+	s.all = append(s.all, spare{a.Reach, a.carries(), a.once, now + healTime})
+	return a
+}
+
+// candidate is nil if there is none.
+func (ps *paths) candidate() *path {
+	if len(ps.all) > plan.MaxPaths {
+		return ps.all[plan.MaxPaths]
+	}
+	return nil
+}
+
+func (ps *paths) weakest() *path {
+	return slices.MinFunc(ps.used(), func(a, b *path) int { return cmp.Compare(a.carries(), b.carries()) })
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/phone"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
 // Of six links in reach only one has a good path, and that fails or fades for a while.
@@ -57,5 +58,44 @@ func TestBugASpareIsNotReportedAsFastUntilItHasShownIt(t *testing.T) {
 		if most == 0 || most >= ladder[1] != fast {
 			t.Errorf("a spare of %d kbit/s is reported at up to %d", kbps, most)
 		}
+	}
+}
+
+// The fifth link welcomes the phone, and stops for 5 s before it has sent any video.
+func TestBugASpareThatFailedBeforeItHadShownARateIsTriedAgain(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, plan.MaxPaths+1, live(1, 0, 0))
+	h.grant = plan.Grant{}
+	h.move(40, 40, 40, 40, 0)
+	good := h.links[plan.MaxPaths]
+	good.kbps = 2000
+	h.overhear = func(from plan.LinkID, _ proto.Message) { good.paused = good.paused || from == good.id }
+	h.tap("main")
+	if h.run(7 * time.Second); !good.paused {
+		t.Fatal("the spare was never dialled")
+	}
+	h.overhear, good.paused = nil, false
+	h.run(10 * time.Second)
+	if !slices.ContainsFunc(h.phone.Status(h.now).Paths, func(p plan.Path) bool { return p.Link == good.id && p.State == plan.Up }) {
+		t.Errorf("its path is not in use 10 s after it has healed, with %s", h.story())
+	}
+}
+
+// The fifth link has the best signal, and is dead.
+func TestBugNoPathIsGivenUpForASpareThatDoesNotAnswer(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, plan.MaxPaths+1, live(1, 0, 0))
+	h.grant = plan.Grant{}
+	h.move(40, 40, 40, 40, 2000)
+	dead, dials := h.links[plan.MaxPaths], 0
+	dead.dead = true
+	h.watch = func(w phone.Work) {
+		if dials += len(w.Dials); slices.ContainsFunc(w.Hangups, func(id plan.LinkID) bool { return id != dead.id }) {
+			t.Errorf("it hangs up on %v", w.Hangups)
+		}
+	}
+	h.tap("main")
+	if h.run(20 * time.Second); dials == 0 {
+		t.Error("it never dials the spare")
 	}
 }

@@ -257,7 +257,7 @@ func (v *viewing) withdraw(a *path, from media.Position) {
 	}
 }
 
-// wishes is what a path owes, or else its probe.
+// wishes is what a path owes, or else its probe, or what it is to bring as a candidate.
 func (v *viewing) wishes(now time.Duration, a *path) (wishes []proto.Wish) {
 	for i, s := range v.segments {
 		w := proto.Wish{Seq: v.start(i).Seq(), Rung: s.Rung, Plays: v.plays(now, v.start(i))}
@@ -266,6 +266,11 @@ func (v *viewing) wishes(now time.Duration, a *path) (wishes []proto.Wish) {
 		}
 		if i == 0 && a.probe != nil && a.probeAt == never {
 			*a.probe, w.Rung, w.Slices[probeIndex] = media.Joiner{}, 0, media.AllSlices
+		}
+		if a.brought < a.toBring {
+			for index := range w.Slices {
+				w.Rung, w.Slices[index] = 0, media.AllSlices
+			}
 		}
 		if w.Slices != [media.Parts]media.Slices{} {
 			wishes = append(wishes, w)

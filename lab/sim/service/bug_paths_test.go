@@ -9,31 +9,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 )
 
-// Each fan reaches six links, and cannot read its signal. Its one strong path is the fifth or the sixth, and the ladder is fine.
-func TestBugAStrongSpareIsFoundWithinTenSeconds(t *testing.T) {
-	t.Parallel()
-	if knownbug.Fails(t, "N-plan-13") {
-		return
-	}
-	var links []scenario.Link
-	for i := range 6 {
-		links = append(links, scenario.Link{ID: fmt.Sprint("L", i), Kbps: 200_000, DelayMs: 15, JitterMs: 3})
-	}
-	h := newHall(20, links...)
-	h.Ladder, h.PartShares = plan.Ladder{120, 240, 460, 900, 1800, 3500, 6800, 9500}, keyFrameFirst
-	for i := range 6 {
-		paths := scenario.Paths{}
-		for _, l := range links {
-			paths[l.ID] = 700
-		}
-		paths[links[4+i%2].ID] = 30_000
-		h.seat(paths, 0)
-	}
-	for network := uint64(1); network <= 20 && !t.Failed(); network++ { // most show it
-		h.holds(t, network)
-	}
-}
-
 // Every fan's good path all but stops for 1 to 2 s, on lossy links.
 func TestBugFansAreFairTenSecondsAfterABlackout(t *testing.T) {
 	t.Parallel()
@@ -58,13 +33,24 @@ func TestBugFansAreFairTenSecondsAfterABlackout(t *testing.T) {
 	}
 }
 
-// The fans' good link dies for good. They need all four of their other paths for the lowest rung.
-func TestBugTrialsOfADeadLinkDoNotStallAFan(t *testing.T) {
+// The fans cannot read their signals, and their first four paths carry little more than the lowest rung. Their other four crawl.
+func TestBugTheFirstTrialOfAWeakSpareDoesNotStallAFan(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-phone-61") {
+	if knownbug.Fails(t, "N-phone-63") {
 		return
 	}
-	h := fiveLinks(60, 240)
-	h.add(scenario.Event{AtS: 12, Do: scenario.Kill, Node: "L0", Disk: scenario.DiskKept})
-	h.alwaysHolds(t)
+	var links []scenario.Link
+	paths := scenario.Paths{}
+	for i, kbps := range []plan.Kbps{300, 300, 300, 300, 120, 120, 120, 120} {
+		links = append(links, scenario.Link{ID: fmt.Sprint("L", i), Kbps: 100_000, DelayMs: 15, JitterMs: 3})
+		paths[links[i].ID] = kbps
+	}
+	h := newHall(40, links...)
+	h.PartShares = keyFrameFirst
+	for range 4 {
+		h.seat(paths, 0)
+	}
+	for network := uint64(1); network <= 20 && !t.Failed(); network++ { // most show it
+		h.holds(t, network)
+	}
 }

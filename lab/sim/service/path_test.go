@@ -1,6 +1,7 @@
 package service
 
 import (
+	"fmt"
 	"math"
 	"testing"
 
@@ -119,5 +120,43 @@ func TestBugAGoodPathThatWasSilentAtTheTapIsTakenUpAgain(t *testing.T) {
 	t.Parallel()
 	h := fiveLinks(40, 500)
 	h.add(scenario.Event{AtS: 0.45, Do: scenario.Pause, Node: "L0", ForS: 3})
+	h.alwaysHolds(t)
+}
+
+// Each fan reaches six links, and cannot read its signal. Its one strong path is the fifth or the sixth, and the ladder is fine.
+func TestBugAStrongSpareIsFoundWithinTenSeconds(t *testing.T) {
+	t.Parallel()
+	var links []scenario.Link
+	for i := range 6 {
+		links = append(links, scenario.Link{ID: fmt.Sprint("L", i), Kbps: 200_000, DelayMs: 15, JitterMs: 3})
+	}
+	h := newHall(20, links...)
+	h.Ladder, h.PartShares = plan.Ladder{120, 240, 460, 900, 1800, 3500, 6800, 9500}, keyFrameFirst
+	for i := range 6 {
+		paths := scenario.Paths{}
+		for _, l := range links {
+			paths[l.ID] = 700
+		}
+		paths[links[4+i%2].ID] = 30_000
+		h.seat(paths, 0)
+	}
+	for network := uint64(1); network <= 20 && !t.Failed(); network++ { // most showed it
+		h.holds(t, network)
+	}
+}
+
+// The fans' good link dies for good. They need all four of their other paths for the lowest rung.
+func TestBugTrialsOfADeadLinkDoNotStallAFan(t *testing.T) {
+	t.Parallel()
+	h := fiveLinks(60, 240)
+	h.add(scenario.Event{AtS: 12, Do: scenario.Kill, Node: "L0", Disk: scenario.DiskKept})
+	h.alwaysHolds(t)
+}
+
+// The same, but the link still answers. It sends wrong bytes.
+func TestBugTrialsOfACorruptLinkDoNotStallAFan(t *testing.T) {
+	t.Parallel()
+	h := fiveLinks(60, 300)
+	h.add(scenario.Event{AtS: 12, Do: scenario.Corrupt, Node: "L0"})
 	h.alwaysHolds(t)
 }

@@ -6,6 +6,7 @@ import {
   GRANT_LIFE,
   Grade,
   HANG_UP_AFTER,
+  MAX_PATHS,
   MAX_RUNGS,
   MOST_QUIET,
   NO_CEILING,
@@ -85,6 +86,7 @@ export class Path {
   once: Kbps = 0;
   assumed: Kbps = 0;
   brought = 0;
+  toBring = 0;
 
   // These end with the connection.
   ladder: Kbps[] = [];
@@ -110,6 +112,10 @@ export class Path {
 
   get connected(): boolean {
     return this.dialer.stage === Stage.Connected;
+  }
+
+  get proven(): boolean {
+    return this.brought >= PROVEN_BYTES;
   }
 
   get kbps(): Kbps {
@@ -155,10 +161,7 @@ export class Path {
     }
     if (!this.connected) return false;
     this.heard = now;
-    if (m.type === "piece") {
-      [this.seen, this.brought] = [m.number, this.brought + m.video.length];
-      if (this.brought >= PROVEN_BYTES) this.assumed = 0;
-    }
+    if (m.type === "piece") [this.seen, this.brought] = [m.number, this.brought + m.video.length];
     if (m.type === "cameras") this.cameras = m;
     if (m.type === "latest" && !this.greeted) [this.latest, this.greeted] = [m.statement, true];
     if (m.type === "status") {
@@ -174,7 +177,7 @@ export class Path {
       if (m.viewing !== viewing) this.forgetViewing();
       else if (m.statements.length > 0) this.statements = m.statements;
       if (this.status.lacks) this.benchedUntil = 0;
-      this.outdated ||= m.resting;
+      this.outdated ||= m.resting || this.brought < this.toBring;
     }
     return true;
   }
@@ -204,6 +207,14 @@ export class Paths {
   all: Path[] = [];
   best = Grade.Good;
 
+  get used(): Path[] {
+    return this.all.slice(0, MAX_PATHS);
+  }
+
+  get candidate(): Path | undefined {
+    return this.all[MAX_PATHS];
+  }
+
   to(link: LinkID): Path | undefined {
     return this.all.find((a) => a.link === link);
   }
@@ -213,15 +224,21 @@ export class Paths {
     const left = this.all.filter((a) => !reach.some(({ link }) => link === a.link));
     this.all = this.all.filter((a) => !left.includes(a));
     for (const { link, signalKbps } of reach) {
-      let slot = 0;
-      while (this.all.some((a) => a.slot === slot)) slot++;
       const a = this.to(link);
-      if (!a) this.all.push(new Path(link, signalKbps, slot, new Dialer(blind, seed + link)));
+      if (!a) this.add({ link, signalKbps }, blind, seed);
       else if (a.signalKbps !== signalKbps) {
         [a.signalKbps, a.status.pathKbps, a.once, a.outdated] = [signalKbps, 0, 0, true];
       }
     }
     return left;
+  }
+
+  add({ link, signalKbps }: Reach, blind: boolean, seed: number): Path {
+    let slot = 0;
+    while (this.all.some((a) => a.slot === slot)) slot++;
+    const a = new Path(link, signalKbps, slot, new Dialer(blind, seed + link));
+    this.all.push(a);
+    return a;
   }
 
   outdate(): void {
@@ -232,7 +249,8 @@ export class Paths {
     for (const a of this.all) {
       if (a.probe && c.reached(a.probeAt)) [a.probeAt, a.outdated] = [Infinity, true];
       const { lacks, resting, planned, draining } = a.status;
-      const failed = !a.connected || a.probe !== undefined || lacks || (watching && c.reached(a.silentAt));
+      const failed =
+        !a.connected || a === this.candidate || a.probe !== undefined || lacks || (watching && c.reached(a.silentAt));
       a.rests = !failed && resting;
       if (failed || a.rests) a.grade = Grade.Down;
       else a.grade = !c.reached(a.benchedUntil) || !planned || draining || a.jammed ? Grade.Benched : Grade.Good;
@@ -308,7 +326,7 @@ export class Paths {
 
   answered(): boolean {
     const silent = (a: Path) => a.grade !== Grade.Down && (a.status.feed.take === 0 || a.statements.length > 0);
-    return !this.all.some((a) => a.dialer.stage === Stage.Handshaking || silent(a));
+    return !this.used.some((a) => a.dialer.stage === Stage.Handshaking || silent(a));
   }
 
   filming(now: Duration, take: number): boolean {
@@ -320,10 +338,10 @@ export class Paths {
   }
 
   describe(): PathReport[] {
-    return this.all.map(({ link, signalKbps, assumed, probe, grade, rests }) => {
+    return this.used.map(({ link, signalKbps, assumed, proven, probe, grade, rests }) => {
       return {
         link,
-        signalKbps: signalKbps || assumed,
+        signalKbps: signalKbps || (proven ? 0 : assumed),
         state: probe ? PathState.Corrupt : grade === Grade.Down && !rests ? PathState.Down : PathState.Up,
       };
     });

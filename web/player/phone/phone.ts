@@ -92,7 +92,7 @@ export class Phone {
   viewing = new Viewing(0, 0, "");
   private readonly latest = new Latest();
   private readonly aim = new Aim();
-  private readonly spares = new Spares();
+  private readonly spares: Spares;
   private readonly dealer = new Dealer();
   private readonly chooser: Chooser;
   private readonly reporter: Reporter;
@@ -101,31 +101,33 @@ export class Phone {
 
   constructor(private readonly config: Config) {
     this.chooser = new Chooser(config.rungs, config.seed);
+    this.spares = new Spares(config.blindDial, config.seed);
     this.reporter = new Reporter(config.ticket, config.zeroMs);
     this.challenger = new Challenger(config.entropy, config.keys, this.paths, this.latest);
     this.viewing.partTime = 0;
   }
 
   move(now: Duration, reach: Reach[]): void {
-    this.hold(this.spares.sort(now, reach, this.paths));
+    const { paths, spares, config } = this;
+    if (paths.candidate) this.hangUp(spares.giveUp(now, paths, paths.candidate));
+    for (const left of paths.replace(spares.sort(now, reach, paths), config.blindDial, config.seed)) this.hangUp(left);
     this.chooser.disturb(now);
   }
 
-  private trySpare(now: Duration): void {
-    const ladder = this.paths.ladder();
-    const wanted = ladder.length > 0 ? ladder[this.chooser.top(ladder)] : UNLIMITED;
-    const trial = this.spares.swap(now, this.paths, wanted, ladder[0] ?? 0);
-    if (!trial) return;
-    this.hold(trial.hold);
-    const a = this.paths.to(trial.hold[trial.hold.length - 1].link)!;
-    [a.once, a.assumed] = [trial.once, trial.assumed];
+  private trySpare(c: Clock): void {
+    const { paths, spares } = this;
+    if (paths.candidate) {
+      const loser = spares.settle(c, paths, paths.candidate);
+      if (loser) this.hangUp(loser);
+    } else if (this.viewing.active) {
+      const ladder = paths.ladder();
+      spares.begin(c.now, paths, ladder.length > 0 ? ladder[this.chooser.top(ladder)] : UNLIMITED, ladder[0] ?? 0);
+    }
   }
 
-  private hold(reach: Reach[]): void {
-    for (const left of this.paths.replace(reach, this.config.blindDial, this.config.seed)) {
-      this.work.hangups.push(left.link);
-      this.viewing.withdraw(left, 0);
-    }
+  private hangUp(a: Path): void {
+    this.work.hangups.push(a.link);
+    this.disconnected(a);
   }
 
   watch(now: Duration, name: string): void {
@@ -176,13 +178,10 @@ export class Phone {
   advance(now: Duration): Work {
     const { viewing: v, paths, work } = this;
     const [c, watching] = [new Clock(now), v.name !== ""];
-    if (v.active) this.trySpare(now);
+    this.trySpare(c);
     for (const a of paths.all) {
       a.heard = Math.min(now, a.heard + Math.max(0, now - work.wake));
-      if (a.dialer.giveUp(c, watching && a.connected && c.reached(a.hangUpAt))) {
-        work.hangups.push(a.link);
-        this.disconnected(a);
-      }
+      if (a.dialer.giveUp(c, watching && a.connected && c.reached(a.hangUpAt))) this.hangUp(a);
       if (a.dialer.dial(c)) work.dials.push(a.link);
       if (a.statements.length > 0) this.takeStatements(c, a);
       if (a.latest) this.latest.read(now, v, a, this.config.keys);

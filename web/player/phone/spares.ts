@@ -1,6 +1,8 @@
 // The links in reach to which a phone holds no path, as in spares.go.
-import { Grade, HEAL_TIME, MAX_PATHS, PROVEN_BYTES, SEGMENT_TIME } from "../generated";
-import { type Duration, type Kbps, ceiling, div } from "../plan";
+import { ANSWER_TIME, Grade, HEAL_TIME, MAX_PATHS, PROVEN_BYTES } from "../generated";
+import { Joiner } from "../joiner";
+import { type Duration, type Kbps, bytesIn, ceiling, div } from "../plan";
+import type { Clock } from "./clock";
 import type { Path, Paths, Reach } from "./paths";
 
 interface Spare extends Reach {
@@ -9,15 +11,30 @@ interface Spare extends Reach {
   healsAt: Duration;
 }
 
+const shown = (a: Path) => a.proven || a.kbps !== ceiling(a.signalKbps, 0);
+const onTrial = (a: Path) => a.assumed > 0 && a.signalKbps === 0 && !shown(a);
+const carries = (a: Path) => (a.grade === Grade.Down && !a.rests ? 0 : Math.max(a.high, a.kbps));
+const weakestOf = (paths: Paths) => paths.used.reduce((a, b) => (carries(b) < carries(a) ? b : a));
+
+function offers(a: Path): Kbps {
+  const { feed, lacks, resting } = a.status;
+  return feed.take === 0 || lacks || resting || a.probe || a.brought < a.toBring ? 0 : a.kbps;
+}
+
 export class Spares {
   private all: Spare[] = [];
   private tryAt: Duration = 0;
+
+  constructor(
+    private readonly blind: boolean,
+    private readonly seed: number,
+  ) {}
 
   /** Returns the links to hold, and keeps the others. */
   sort(now: Duration, reach: Reach[], paths: Paths): Reach[] {
     const [hold, before] = [[] as Reach[], this.all];
     let free = MAX_PATHS - reach.filter(({ link }) => paths.to(link)).length;
-    [this.all, this.tryAt] = [[], now + SEGMENT_TIME];
+    [this.all, this.tryAt] = [[], now + ANSWER_TIME];
     for (const r of reach) {
       const known = before.find(({ link, signalKbps }) => link === r.link && signalKbps === r.signalKbps);
       if (paths.to(r.link) || free-- > 0) hold.push(r);
@@ -26,26 +43,41 @@ export class Spares {
     return hold;
   }
 
-  /** Returns the links to hold from now on, if they are to change, and the trial of the last. */
-  swap(now: Duration, paths: Paths, wanted: Kbps, lowest: Kbps) {
-    if (this.all.length === 0 || now < this.tryAt) return undefined;
-    for (const a of paths.all)
-      if (a.brought >= PROVEN_BYTES || a.kbps !== ceiling(a.signalKbps, 0)) a.once = Math.max(a.once, a.kbps);
-    if (paths.peak() >= wanted || paths.all.some((a) => a.status.overloaded)) return undefined;
-    const carries = (a: Path) => (a.grade === Grade.Down && !a.rests ? 0 : Math.max(a.high, a.kbps));
+  /** Dials the best spare, if that is worth it. */
+  begin(now: Duration, paths: Paths, wanted: Kbps, lowest: Kbps): void {
+    if (this.all.length === 0 || now < this.tryAt) return;
+    let sum = 0;
+    for (const a of paths.all) {
+      if (shown(a)) a.once = Math.max(a.once, a.kbps);
+      sum += onTrial(a) ? Math.min(carries(a), a.assumed) : carries(a);
+    }
+    if (sum >= wanted || paths.all.some((a) => a.status.overloaded)) return;
     const promise = (s: Spare) => (now < s.healsAt ? s.last : ceiling(s.signalKbps, s.once));
-    const weakest = paths.all.reduce((a, b) => (carries(b) < carries(a) ? b : a));
+    const least = carries(weakestOf(paths));
     const best = this.all.reduce((a, b) => (promise(b) > promise(a) ? b : a));
-    const [{ link, signalKbps }, last] = [weakest, carries(weakest)];
-    const tried = weakest.assumed > 0 && (weakest.connected || weakest.brought > 0);
-    const once = Math.max(weakest.once, tried ? 1 : 0);
-    if (promise(best) < Math.max(1, 2 * last)) return undefined;
-    this.all = [
-      ...this.all.filter((other) => other !== best),
-      { link, signalKbps, last, once, healsAt: now + HEAL_TIME },
-    ];
-    this.tryAt = now + SEGMENT_TIME;
-    const hold: Reach[] = [...paths.all.filter((a) => a !== weakest), best];
-    return { hold, once: best.once, assumed: Math.max(div(lowest * 9, 8), 2 * last) };
+    if (promise(best) < Math.max(1, 2 * least)) return;
+    [this.all, this.tryAt] = [this.all.filter((other) => other !== best), now + ANSWER_TIME];
+    const a = paths.add(best, this.blind, this.seed);
+    [a.once, a.assumed] = [best.once, Math.max(div(lowest * 9, 8), 2 * least)];
+    const fellShort = best.healsAt !== 0 && promise(best) > 2 * best.last;
+    if (least > 0 && (fellShort || paths.used.some(onTrial))) {
+      [a.probe, a.probeAt] = [new Joiner(), Infinity];
+      a.toBring = Math.min(PROVEN_BYTES / 2 + bytesIn(2 * least, ANSWER_TIME / 2), 2 * PROVEN_BYTES);
+    }
+  }
+
+  /** Returns the path that has become a spare, if the candidate has won or its time is up. */
+  settle(c: Clock, paths: Paths, candidate: Path): Path | undefined {
+    const weakest = weakestOf(paths);
+    if (offers(candidate) <= carries(weakest))
+      return c.reached(this.tryAt) ? this.giveUp(c.now, paths, candidate) : undefined;
+    [candidate.outdated, this.tryAt] = [true, c.now];
+    return this.giveUp(c.now, paths, weakest);
+  }
+
+  giveUp(now: Duration, paths: Paths, a: Path): Path {
+    paths.all = paths.all.filter((other) => other !== a);
+    this.all.push({ link: a.link, signalKbps: a.signalKbps, last: carries(a), once: a.once, healsAt: now + HEAL_TIME });
+    return a;
   }
 }

@@ -203,6 +203,10 @@ export class Viewing extends Playhead {
       const slices = parts.map((part) => part.owed[a.slot]);
       if (i === 0 && a.probe && a.probeAt === Infinity)
         [a.probe, rung, slices[PROBE_INDEX]] = [new Joiner(), 0, ALL_SLICES];
+      if (a.brought < a.toBring) {
+        rung = 0;
+        slices.fill(ALL_SLICES);
+      }
       return slices.some(Boolean)
         ? { seq: seqOf(this.start(i)), rung, plays: this.plays(now, this.start(i)), slices }
         : [];
