@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strings"
@@ -22,7 +23,7 @@ import (
 // smallNight has one camera, and eight fans who stay on it.
 func smallNight(t *testing.T, s fansSetup) *night {
 	nightly(t)
-	n := &night{fansHall: fansOpen(t, s)}
+	n := &night{fansHall: fansOpen(t, s), rng: rand.New(rand.NewPCG(*seed, 8))}
 	n.main = n.film("main")
 	n.until(5)
 	n.live = n.seat(8, "main")

@@ -45,6 +45,8 @@ type fansSetup struct {
 	ladder   plan.Ladder
 	// liveDelay is the venue's setting, in seconds.
 	liveDelay float64
+	// window is the venue's window_seconds.
+	window int
 	// realVideo is for cameras that run ffmpeg, whose bytes the hall cannot make again.
 	realVideo bool
 	// dark leaves it to the test to start the nodes.
@@ -88,6 +90,7 @@ func fansOpen(t *testing.T, s fansSetup) *fansHall {
 	}
 	v := cluster.Venue(t, 3, s.links, s.linkKbps)
 	v.Ladder, v.LiveDelaySeconds = s.ladder, cmp.Or(s.liveDelay, v.LiveDelaySeconds)
+	v.WindowSeconds = cmp.Or(s.window, v.WindowSeconds)
 	c := cluster.New(t, cluster.Config{Venue: v, Records: true})
 	h := &fansHall{
 		fansSetup: s, Cluster: c, t: t, bin: c.Program(), venue: v, edges: map[[2]string]*fansEdge{}, zero: time.Now(),

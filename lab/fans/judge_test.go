@@ -23,12 +23,20 @@ const (
 // judge holds all that was recorded against the promises, by their ids in docs/promise-list.md. The night must have ended calmly.
 func (h *fansHall) judge() {
 	h.t.Helper()
+	// The hall plays on meanwhile. So the tapes are copied before the plans are read, or they could name plans that were made later.
+	end, viewings, answers := h.now(), map[*fansPhone][]fansViewing{}, map[*fansStock][]fansAnswer{}
+	for _, p := range h.phones {
+		viewings[p] = p.history()
+	}
+	for _, s := range h.stocks {
+		answers[s] = s.history()
+	}
 	plans := h.records("c", "plan")
 	h.judgeControl(plans)
 	var starts []float64
 	var parts, seeks, angles int
 	for _, p := range h.phones {
-		for _, v := range p.history() {
+		for _, v := range viewings[p] {
 			if v.feed == "" {
 				continue
 			}
@@ -45,7 +53,7 @@ func (h *fansHall) judge() {
 	}
 	h.judgeEnd()
 	for _, s := range h.stocks {
-		h.judgeStock(s, plans)
+		h.judgeStock(s, answers[s], end, plans)
 	}
 	for _, name := range slices.Concat(h.names('c'), h.names('o'), h.names('L')) {
 		if h.Gone(name) {
@@ -262,7 +270,7 @@ func (h *fansHall) judgeEnd() {
 	h.note("those who stayed on a camera end at rungs %v, and an even share is rung %d", rungs, fair)
 }
 
-func (h *fansHall) judgeStock(s *fansStock, plans []fansRecord) {
+func (h *fansHall) judgeStock(s *fansStock, answers []fansAnswer, end float64, plans []fansRecord) {
 	counts, lastVideo := map[string]int{}, -1.0
 	silence := func(to float64) {
 		had, _ := h.troubled(s.link, lastVideo, to)
@@ -270,7 +278,7 @@ func (h *fansHall) judgeStock(s *fansStock, plans []fansRecord) {
 			h.breach("P50", "%s on %s had no video from %.2f s to %.2f s", s.name, s.link, lastVideo, to)
 		}
 	}
-	for _, a := range s.history() {
+	for _, a := range answers {
 		if a.status != http.StatusOK || a.playlist {
 			counts[fmt.Sprintf("playlist=%v:%d", a.playlist, a.status)]++
 		}
@@ -288,7 +296,7 @@ func (h *fansHall) judgeStock(s *fansStock, plans []fansRecord) {
 			counts[fmt.Sprint("rung ", a.rung)]++
 		}
 	}
-	if silence(h.now()); lastVideo < h.now()-(5*time.Second).Seconds() {
+	if silence(end); lastVideo < end-(5*time.Second).Seconds() {
 		h.breach("P51", "%s has had no video since %.2f s", s.name, lastVideo)
 	}
 	h.note("%s on %s: %v", s.name, s.link, counts)
