@@ -331,17 +331,23 @@ func (h *hall) onChallenge(link plan.LinkID, f func(*proto.Challenge)) {
 func TestBugAFanWhoFlicksThroughCamerasBesideADeadLinkDoesNotWait(t *testing.T) {
 	t.Parallel()
 	for taps := 1; taps <= 16; taps++ {
-		h := newHall(t, 2, live(rightTake, 0, 0))
-		h.links[1].dead = true
-		h.run(time.Second)
-		for range taps {
-			h.tap("main")
-			h.run(200 * ms)
-		}
-		if h.run(3 * time.Second); h.startedIn() > plan.Slot+100*ms {
+		if h := flickBesideADeadLink(t, taps); h.startedIn() > plan.Slot+100*ms {
 			t.Errorf("after %d taps: %s", taps, h.story())
 		}
 	}
+}
+
+// flickBesideADeadLink has the fan tap five times a second, and then watch.
+func flickBesideADeadLink(t *testing.T, taps int) *hall {
+	h := newHall(t, 2, live(rightTake, 0, 0))
+	h.links[1].dead = true
+	h.run(time.Second)
+	for range taps {
+		h.tap("main")
+		h.run(200 * ms)
+	}
+	h.run(3 * time.Second)
+	return h
 }
 
 // The thief brings the camera's true statement, and then disputes it. The honest link connects after the challenge, and has no newer one.
