@@ -36,7 +36,7 @@ func TestBugAnExpiryFromBeforeTheClocksWereSetBackEndsNoReplay(t *testing.T) {
 	h := newHall(t, 2, take)
 	h.lied, h.links[0].lie = true, says(func(m *proto.Status) { m.Statements = expiry })
 	h.tap("main")
-	if h.runRestating(25*time.Second, h.links[1], take); len(h.played) != 10*media.Parts {
+	if h.run(25 * time.Second); len(h.played) != 10*media.Parts {
 		t.Error(h.story())
 	}
 }
