@@ -8,14 +8,14 @@ Fifteen fans had four weak paths and a strong fifth, whose link was paused for 3
 
 A spare that was connected and brought nothing is taken for one that crawls. [N-phone-60](bug-n-phone-60-silent-at-the-tap.md) spared only the first four paths that.
 
-## What was tried
+## Fix
 
-This is open. The cure is that of [N-phone-61](bug-n-phone-61-trials-of-a-dead-link.md): if a trial costs the fan no path, no spare need be written off.
+That of [N-phone-61](bug-n-phone-61-trials-of-a-dead-link.md): a trial now costs the fan no path, so no spare is written off.
 
 ## Cost
 
-None.
+That mend's.
 
 ## Tests
 
-`TestBugAGoodSpareWhoseLinkStopsDuringItsTrialIsTriedAgain` is expected to fail.
+`TestBugAGoodSpareWhoseLinkStopsDuringItsTrialIsTriedAgain`.

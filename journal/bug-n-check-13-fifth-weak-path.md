@@ -10,7 +10,7 @@ Each trial takes away a path that the fan needs. And a path that has brought 32 
 
 ## What was tried
 
-This is open, and no fix was built.
+This is open. [N-phone-61](bug-n-phone-61-trials-of-a-dead-link.md)'s mend dials a spare before it gives up a path, and leaves fewer such waits. Nothing else was built.
 
 ## Cost
 

@@ -55,21 +55,6 @@ func TestBugTheFirstTrialOfAWeakSpareDoesNotStallAFan(t *testing.T) {
 	}
 }
 
-// Each fan's good link is its fifth, and stops for 3 s while some of them have it on trial.
-func TestBugAGoodSpareWhoseLinkStopsDuringItsTrialIsTriedAgain(t *testing.T) {
-	t.Parallel()
-	if knownbug.Fails(t, "N-check-12") {
-		return
-	}
-	h := fiveLinks(40, 500)
-	h.Viewers, h.Events = nil, nil
-	for range 15 {
-		h.seat(scenario.Paths{"L0": 500, "L1": 500, "L2": 500, "L3": 500, "L4": 20_000}, 0)
-	}
-	h.add(scenario.Event{AtS: 4.2, Do: scenario.Pause, Node: "L4", ForS: 3})
-	h.alwaysHolds(t)
-}
-
 // The fans need four of their paths for the lowest rung, and have no steady wait if they reach only four.
 func TestBugAFifthWeakPathDoesNotStallAFan(t *testing.T) {
 	t.Parallel()

@@ -160,3 +160,15 @@ func TestBugTrialsOfACorruptLinkDoNotStallAFan(t *testing.T) {
 	h.add(scenario.Event{AtS: 12, Do: scenario.Corrupt, Node: "L0"})
 	h.alwaysHolds(t)
 }
+
+// Each fan's good link is its fifth, and stops for 3 s while some of them have it on trial.
+func TestBugAGoodSpareWhoseLinkStopsDuringItsTrialIsTriedAgain(t *testing.T) {
+	t.Parallel()
+	h := fiveLinks(40, 500)
+	h.Viewers, h.Events = nil, nil
+	for range 15 {
+		h.seat(scenario.Paths{"L0": 500, "L1": 500, "L2": 500, "L3": 500, "L4": 20_000}, 0)
+	}
+	h.add(scenario.Event{AtS: 4.2, Do: scenario.Pause, Node: "L4", ForS: 3})
+	h.alwaysHolds(t)
+}
