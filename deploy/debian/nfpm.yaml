@@ -20,6 +20,7 @@ contents:
   - { src: "${PROGRAM}", dst: /usr/bin/kestrel, expand: true }
   - { src: deploy/systemd/*.service, dst: /usr/lib/systemd/system/ }
   - { src: deploy/systemd/kestrel.sysusers, dst: /usr/lib/sysusers.d/kestrel.conf }
+  - { src: deploy/systemd/kestrel.rules, dst: /usr/lib/udev/rules.d/60-kestrel.rules }
   - { src: deploy/systemd/kestrel-link.sysctl, dst: /usr/share/kestrel/kestrel-link.sysctl }
   - { src: deploy/ansible, dst: /usr/share/kestrel/ansible, type: tree }
   - { src: deploy/prometheus, dst: /usr/share/kestrel/prometheus, type: tree }

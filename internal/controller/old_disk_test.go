@@ -271,6 +271,17 @@ func TestBugASnapshotOfAWholeMachineShowsAsALongStop(t *testing.T) {
 	wantTheDrainWaitedFor(putBackWholeMachine(t, func(_ string, proof []byte) []byte { return stoppedFor(time.Minute, proof) }), longStopLine)
 }
 
+// No clock shows it, but the hypervisor's counter is no longer the one in the proof.
+func TestBugASnapshotOfAWholeMachineShowsInItsGeneration(t *testing.T) {
+	t.Parallel()
+	wantTheDrainWaitedFor(putBackWholeMachine(t, func(name string, proof []byte) []byte {
+		if name != oldOne {
+			return proof
+		}
+		return withNumber(proof, "Generation", 1<<40)
+	}), "only 1 of the 3 controllers can prove")
+}
+
 func wantTheDrainWaitedFor(h *hall, why string) {
 	h.wantNoPlans(4 * time.Second)
 	h.awaitWaiting(behindOne, why)
@@ -279,7 +290,7 @@ func wantTheDrainWaitedFor(h *hall, why string) {
 	newConsoleAPI(h).wantDrains(h.names(), "L1")
 }
 
-// Here no clock shows it.
+// Here no clock shows it, and no hypervisor counts restores.
 func TestBugASnapshotOfAWholeMachineLosesNoDrain(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "N-controllers-3") {

@@ -110,6 +110,8 @@ func startMember(config config.ServerConfig, p *proof) (*member, error) {
 	}
 	log := private[storage.Storage](server, "r", "storage")
 	*log = &notedLog{Storage: *log, proof: p}
+	out := private[rafthttp.Transporter](server, "r", "transport")
+	*out = guardedTransport{Transporter: *out, proof: p}
 
 	database := server.Backend().BatchTx()
 	database.LockOutsideApply()

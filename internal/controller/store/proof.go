@@ -40,9 +40,10 @@ const sharedMemory = "/dev/shm"
 type proof struct {
 	path, self string
 
-	mu   sync.Mutex // guards the rest
-	note note
-	file *os.File // nil if the note is in this process alone
+	mu      sync.Mutex // guards the rest
+	note    note
+	file    *os.File // nil if the note is in this process alone
+	machine generation
 }
 
 // note is what a proof hands from one process to the next.
@@ -56,6 +57,8 @@ type note struct {
 	Term    uint64
 	// Stamp is the disk's, or zero while the replica itself replaces the folder.
 	Stamp int64
+	// Generation is the machine's, when the note was begun.
+	Generation uint64
 
 	// Incarnations is as in rejoin.Replica. The map is replaced, and never changed.
 	Incarnations rejoin.Incarnations
@@ -71,7 +74,7 @@ func proofPath(identity string) string {
 // openProof takes up what an earlier process has seen. identity tells this replica from all others that a machine may run, and
 // fellows has the identities of its cluster.
 func openProof(d disk, self, identity string, fellows ...string) *proof {
-	p := &proof{path: proofPath(identity), self: self}
+	p := &proof{path: proofPath(identity), self: self, machine: openGeneration()}
 	folder, err := filepath.Abs(filepath.Dir(string(d)))
 	if err = errors.Join(err, makeShelf(filepath.Dir(p.path))); err == nil {
 		sweep(folder, append(fellows, identity))
@@ -81,6 +84,9 @@ func openProof(d disk, self, identity string, fellows ...string) *proof {
 		p.note = readNote(p.path)
 	} else {
 		slog.Warn("a restart of this controller will count as a restart of its machine, since it cannot use shared memory", "error", err)
+	}
+	if p.note.Generation != p.machine.first {
+		p.note = note{Generation: p.machine.first}
 	}
 	p.note.Folder = folder
 	if p.note.Incarnations[self] == 0 {
@@ -133,6 +139,7 @@ func sweep(folder string, cluster []string) {
 func (p *proof) close() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.machine.close()
 	if p.file != nil {
 		p.file.Close()
 		p.file = nil
@@ -200,10 +207,14 @@ func (p *proof) replacing(nextLineage string) error {
 	return p.write(func(n *note) { n.Stamp, n.Lineage = 0, nextLineage })
 }
 
-// write fails only if an outdated note is left for the next process to find. The replica must then acknowledge nothing more.
+// write fails only if the machine has been put back, or an outdated note is left for the next process to find. The replica must then
+// acknowledge nothing more. Every vote, entry, answer to a survey and start of a member comes through here first.
 func (p *proof) write(change func(*note)) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if err := p.machine.check(); err != nil {
+		return err
+	}
 	before := p.note
 	if change(&p.note); p.file == nil || reflect.DeepEqual(p.note, before) {
 		return nil

@@ -131,6 +131,8 @@ func (r *replica) run(ctx context.Context) error {
 	close(r.opened)
 	var timekeeper sync.WaitGroup
 	defer timekeeper.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	timekeeper.Go(func() { r.proof.keepTime(ctx) })
 	for {
 		r.set(func() { r.turned = time.Now() })
@@ -140,6 +142,9 @@ func (r *replica) run(ctx context.Context) error {
 		}
 		if ctx.Err() != nil {
 			return nil
+		}
+		if errors.Is(err, errRestored) {
+			return err
 		}
 		r.waitFor(err)
 		if _, soon := errors.AsType[Waiting](err); soon {
