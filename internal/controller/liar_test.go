@@ -79,9 +79,10 @@ func TestForgedReportsTakeNoGrants(t *testing.T) {
 	for range 11 {
 		h.awaitPlans()
 		table := h.links[0].state().table
-		for _, seat := range h.crowd.seats[0] {
-			if g, _ := table.Grant(seat.Viewer); len(g.Split) == 0 {
-				t.Fatalf("viewer %d has the grant %+v", seat.Viewer, g)
+		for i := range h.crowd.seats[0] {
+			viewer := h.crowd.seats[0][i].Viewer // the link writes to the rest of a seat
+			if g, _ := table.Grant(viewer); len(g.Split) == 0 {
+				t.Fatalf("viewer %d has the grant %+v", viewer, g)
 			}
 		}
 		if len(table.Grants) > 30 {
