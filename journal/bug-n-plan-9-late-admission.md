@@ -17,7 +17,7 @@ Of 100 networks, 17 broke before and none does now.
 ## Cost
 
 A waiting fan subscribes anew every 2 s, not every 4 s. What a link's idle time had brought of the older segment is dropped.
-It made [N-check-9](bug-n-check-9-very-far-paths.md) worse, over round trips of a second or more.
+It seemed to make [N-check-9](bug-n-check-9-very-far-paths.md) worse, but did so only through a fault of the simulated TCP.
 
 ## Tests
 

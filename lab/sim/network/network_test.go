@@ -209,3 +209,16 @@ func TestAResetThatIsLostIsRepeatedWhenTheOtherEndSpeaks(t *testing.T) {
 		t.Errorf("reset: %v; the closed end received %v", c.atPhone.reset, c.atLink.at)
 	}
 }
+
+// The first segment is sent again after a second, and the first copy's acknowledgement comes just after that.
+func TestBugARoundTripLongerThanTheFirstTimeoutIsMeasured(t *testing.T) {
+	for _, roundTrip := range []time.Duration{firstTimeout, 1400 * ms} {
+		w := newWire(300_000, Weather{RoundTrip: roundTrip})
+		c := dial(t, w, 20_000)
+		c.link.Write(0, 100)
+		w.clock.RunUntil(5 * time.Second)
+		if least := c.link.Info().LeastRTT; least < roundTrip || least > roundTrip+50*ms {
+			t.Errorf("a round trip of %v is measured as %v", roundTrip, least)
+		}
+	}
+}

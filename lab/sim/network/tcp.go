@@ -89,6 +89,7 @@ type segment struct {
 	end, bytes                   int
 	order                        int           // counts transmissions
 	sentAt, due                  time.Duration // due is that of the packet that arrived
+	firstSentAt                  time.Duration
 	mark                         mark
 	arrived, acked, lost, resent bool
 }
@@ -205,7 +206,7 @@ func (s *Socket) pump() {
 func (s *Socket) cut(most int) int {
 	bytes := min(s.written-s.sent, most*packetBytes)
 	s.sent += bytes
-	s.segments.push(segment{end: s.sent, bytes: bytes})
+	s.segments.push(segment{end: s.sent, bytes: bytes, firstSentAt: s.clock.Now})
 	return s.segments.len() - 1
 }
 
@@ -340,6 +341,10 @@ func (s *Socket) acknowledged(count int) {
 		if g.order > newest.order {
 			newest = *g
 		}
+	}
+	if s.srtt == 0 && newest.resent && now-newest.sentAt < s.path.wire.RoundTrip {
+		// This can only answer the first copy, and no least round trip is known yet to show that. Linux goes by the timestamp that is echoed.
+		newest.sentAt = newest.firstSentAt
 	}
 	if rtt := now - newest.sentAt; !newest.resent || rtt >= s.leastRTT { // or it was the first copy that arrived
 		s.rackOrder, s.rackRTT = max(s.rackOrder, newest.order), rtt

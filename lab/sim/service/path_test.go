@@ -172,3 +172,17 @@ func TestBugAGoodSpareWhoseLinkStopsDuringItsTrialIsTriedAgain(t *testing.T) {
 	h.add(scenario.Event{AtS: 4.2, Do: scenario.Pause, Node: "L4", ForS: 3})
 	h.alwaysHolds(t)
 }
+
+// Each fan has one strong path to an idle link, with a round trip of 1 s. It takes them long to climb to their fair rung.
+func TestBugFansPlayOverARoundTripOfASecond(t *testing.T) {
+	t.Parallel()
+	h := newHall(60, scenario.Link{ID: "L0", Kbps: 60000, DelayMs: 500})
+	for range 3 {
+		h.seat(scenario.Paths{"L0": 20000}, 1)
+	}
+	for network := uint64(1); network <= 2; network++ {
+		if m := h.play(t, network).Measures; m["long_stalls_steady"] > 0 || m["segments"] < 3*25 {
+			t.Errorf("network %d: they play %v segments, with %v steady waits", network, m["segments"], m["long_stalls_steady"])
+		}
+	}
+}
