@@ -21,7 +21,7 @@ Never to move a date would also give one answer, but a wrong one, for the first 
 A cut of a play in which some camera came on the air waits until that camera has filmed 8 s, and 10 s at most. Naming only the other `angles` avoids that.
 A description has one more number on the wire. If an encoder is short of processor time for over 10 s, its dates stay late for the seqs before it recovers. Before, the newest of those dates could be put right.
 
-What is live still goes by the best date so far: in a camera's first seconds, the desk and a change of angle can be off by what the date has yet to move ([N-origins-7](bug-n-origins-7-first-seconds.md)).
+The desk and a change of angle wait for the final date too ([N-origins-7](bug-n-origins-7-first-seconds.md)).
 A cut does not wait if that would lose the start of its play from the window. Its angle from the young camera can then end early by as much, and the answer warns of that.
 
 ## Tests

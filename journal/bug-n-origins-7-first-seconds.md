@@ -9,21 +9,39 @@ A fan who is less than that far behind, and changes to the camera just then, is 
 
 A picture is dated by when it leaves ffmpeg. The first part of a source that was held back looks just like that of one that was not, and only the parts after it tell them apart. Origins hear of a date only with a seq's first part.
 
-## What was tried
+## Fix
 
-It is open. Commit d906f18 kept a source's first parts in the encoder until the source kept pace with the clock, and then sent them all with their date.
+Pictures flow as before, but nobody goes by a provisional date. Until the seq `final_at` has begun, a link lists the camera's dates as `provisional` and gives no `dates`.
+The page stays on the old camera while the instant on the screen, or the one that it would change to, is dated by the last of those. Older footage needs no wait. The desk hides such pictures.
+It takes both of a page's links to make it wait.
+
+A source that dropped before any seq had begun on time kept its late date for good. The encoder now dates it by all its parts when it drops, and tells the origins with the part that ends the seq short.
+
+## Cost
+
+A change to or from a camera that has just come waits until that has filmed 8 s, and the desk lacks its picture for as long. Its list changes once more on every page. No stall is longer, and no message between nodes has changed.
+If the camera drops again in that time, a change waits for 10 s, or until a live picture has stood still for 2 s, and then starts as for a feed with no dates. So does one in the moment in which a page's two links differ.
+`viewer.Across` takes such a camera for undated, and a Go program must wait by itself.
+
+A source that drops before ffmpeg has caught up with it is still dated too late, by as much as ffmpeg was behind. One that drops just at the end of a seq has its date put right only when it returns.
+
+## What was tried first
+
+Commit d906f18 kept a source's first parts in the encoder until the source kept pace with the clock, and then sent them all with their date.
 In virtual time, every picture that the origins had was then dated within 100 ms. With a real camera, five of six dates never moved after it was on the air, and one moved by 17 ms.
 A camera went on the air 0.6 s later from a file, 0.7 to 2.8 s later from a push, and 9 s later at most.
 
 It was taken out because `TestNightReturningCamera` failed in its one run, on two busy cores: after two of four returns by SRT, a phone stalled, for 5.7 s and 2.6 s.
 Whether the change caused that is not known, but it does lengthen the stall at an encoder's restart: see below.
 
-To list the camera as undated meanwhile would start the fan at live, which is no nearer.
+To date a source by its first byte would miss a backlog that the camera itself sends.
 To declare the date with every part of the burst should remove the 0.3 s, though not the 2.3 s, for a dozen more changes on every page's list.
 
 ## Tests
 
-`TestBugACamerasFirstSecondsAreDatedRightlyForAFanWhoIsNearlyLive`, marked as expected to fail.
+`TestBugACamerasFirstSecondsAreDatedRightlyForAFanWhoIsNearlyLive` used to read the date inside the encoder. It cannot be right there: after 1.6 s of the burst, nothing says how much more is to come.
+It now reads a link's list, with the same parts and the same 100 ms, and allows "wait" for the first 8 s. `TestBugAChangeOfCameraWaitsForAProvisionalDate` has the page's part,
+and `TestBugASourceThatDropsAtOnceIsDatedByAllItsParts` the short source.
 
 ## Attacked
 

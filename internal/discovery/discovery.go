@@ -83,6 +83,9 @@ type Feed struct {
 	Created time.Time `json:"created"`
 	// Dates says when it was filmed, so that a viewer can go to the same instant in another angle.
 	Dates media.Dates `json:"dates,omitempty"`
+	// Provisional stands in place of Dates for some seconds after a camera has come or returned. The last of them may be seconds late,
+	// so a viewer should wait before it changes to or from those pictures.
+	Provisional media.Dates `json:"provisional,omitempty"`
 
 	// The rest is only a replay's.
 

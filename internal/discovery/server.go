@@ -31,7 +31,7 @@ const (
 // Catalogue is what a link knows of the feeds.
 type Catalogue interface {
 	// Feeds yields each feed with the name to watch it by, in the order to show: the cameras, then the replays, the
-	// newest first, each just after its other angles.
+	// newest first, each just after its other angles. A camera has a FinalAt only until that seq has begun.
 	Feeds() iter.Seq2[string, media.Description]
 	Describe(feed string) (media.Description, bool)
 }
@@ -194,6 +194,9 @@ func (s *Server) feeds(yield func(Feed) bool) {
 		f := Feed{
 			Name: name, Take: d.Take, Title: cmp.Or(d.Title, d.Feed), Length: d.Length, Created: d.Created.UTC(), Dates: d.Dates,
 			EndMs: endMs, Camera: d.Shot.Camera, Picture: len(d.Shot.Picture) > 0, Angles: angles,
+		}
+		if d.FinalAt > 0 {
+			f.Dates, f.Provisional = nil, d.Dates
 		}
 		if playable && !yield(f) {
 			return

@@ -65,6 +65,7 @@ export interface Camera {
   end: number;
   silent_ms?: number;
   dates?: SeqDate[];
+  final_at?: number;
   codecs?: string;
   init?: string;
 }

@@ -1,6 +1,6 @@
 // One camera's picture at the replay desk. It holds the lowest rung of the origins' whole window, so scrubbing asks for
 // nothing. All times are in milliseconds, and an instant is Unix time.
-import { filmedAt, mediaTimeAt } from "../player/dates";
+import { filmedAt, isBeforeLast, mediaTimeAt } from "../player/dates";
 import { PARTS } from "../player/generated";
 import { indexOf, positionOf, seqOf } from "../player/media";
 import { type Camera, Refusal, send } from "./api";
@@ -101,6 +101,12 @@ export class Monitor {
     }
   }
 
+  /** Whether the camera has only just come, so that this media time may be of another instant than its date says. */
+  private isUnsure(mediaMs: number): boolean {
+    const { dates, end, final_at } = this.camera;
+    return Boolean(dates && final_at && end <= positionOf(final_at) && !isBeforeLast(dates, mediaMs));
+  }
+
   /** Shows the picture of an instant, or the nearest that it has. An undated camera can only show its newest. */
   show(instant: number, playing: boolean): void {
     const { video } = this;
@@ -109,8 +115,10 @@ export class Monitor {
     const wantedMs = this.dated ? mediaTimeAt(this.camera.dates!, instant) - this.zeroMs : heldMs - IN_HAND_MS;
     const atMs = nearestIn(buffered, wantedMs);
     const missing = !(Math.abs(atMs - wantedMs) < JUMP_MS) || (!this.dated && this.camera.silent_ms! > 2 * SEGMENT_MS);
-    const note = missing ? " · no picture" : this.dated ? "" : " · live only";
-    say(this.caption, this.title + note, missing ? "bad" : "");
+    const unsure = this.isUnsure(wantedMs + this.zeroMs);
+    const note = unsure ? " · not yet dated" : missing ? " · no picture" : this.dated ? "" : " · live only";
+    say(this.caption, this.title + note, missing || unsure ? "bad" : "");
+    video.style.visibility = unsure ? "hidden" : "";
     if (buffered.length === 0 || video.seeking) return;
     const lateMs = atMs - video.currentTime * 1000;
     const moving = !missing && (playing || !this.dated);

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { CameraChoice, withdrawn } from "./camera";
+import { CameraChoice, awaitsDate, withdrawn } from "./camera";
+import { across } from "../player/playback";
 
 const cameras = (...names: string[]) => names.map((name) => ({ name, take: 1, title: name, length: 0, created: "" }));
 
@@ -42,4 +43,23 @@ test("TestBugAnAngleIsGivenUpThoughItsLeadIsListed", () => {
   const replay = { ...cameras("goal")[0], length: 5 };
   assert.equal(withdrawn(angle, [replay], 2000), true);
   assert.equal(withdrawn(angle, [{ ...replay, angles: [angle] }], 2000), false);
+});
+
+// The side camera dropped in seq 19, and returned with seq 20 at the instant 47 000. Its encoder says 49 300 at first.
+test("TestBugAChangeOfCameraWaitsForAProvisionalDate", () => {
+  const [a, b] = cameras("main", "side");
+  const main = { ...a, dates: [{ seq: 0, filmed: 1000 }] };
+  const returned = (filmed: number) => [...main.dates, { seq: 20, filmed }];
+  const side = { ...b, provisional: returned(49_300) };
+  const at = (atMs: number) => ({ take: 1, atMs });
+  assert.ok(awaitsDate(at(47_500), main, side), "to it");
+  assert.ok(awaitsDate(at(41_500), side, main), "from it");
+  assert.ok(awaitsDate(at(45_000), main, { ...b, provisional: [{ seq: 20, filmed: 49_300 }] }), "at its start");
+  assert.ok(awaitsDate(at(47_500), main, { ...b, dates: [] }, 5000), "while its links differ");
+  assert.ok(!awaitsDate(at(47_500), main, side, 10_000), "for ever");
+  assert.ok(!awaitsDate(at(47_500), main, b), "for a camera that has no dates");
+  assert.ok(!awaitsDate(undefined, main, side), "with no picture");
+  assert.ok(!awaitsDate(at(30_000), main, side), "for footage from before the drop");
+  assert.deepEqual(across(at(30_000), main, side), at(30_000));
+  assert.ok(!awaitsDate(at(47_500), main, { ...b, dates: returned(47_000) }, 5000), "once it is final");
 });

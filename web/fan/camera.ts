@@ -3,9 +3,13 @@
 // Nobody signs the list of feeds, and an honest one lacks a camera while its encoder or the origins restart. So the list
 // only suggests where to start. A camera that the fan has picked, or that has played, is left only by a tap.
 import type { Angle, Feed } from "../player/main";
+import { type Point, across } from "../player/playback";
 
 /** How long a suggestion has to play. A start takes 1.5 s at most, even beside a link that holds it up. */
 const TRIAL_MS = 2000;
+
+/** The longest that a date is provisional while its camera stays on the air. */
+const DATING_MS = 10_000;
 
 export class CameraChoice {
   camera?: Feed;
@@ -40,3 +44,12 @@ export const withdrawn = (watched: Feed | Angle, listed: Feed[], waitedMs: numbe
   watched.length > 0 &&
   waitedMs >= TRIAL_MS &&
   !listed.some((feed) => [feed, ...(feed.angles ?? [])].some(({ name }) => name === watched.name));
+
+/**
+ * Whether a change of camera is to wait, since it cannot yet be told which picture shows the same instant. Links hear of the final date one
+ * after the other, and the camera is undated in between. So a wait that has begun goes on through that.
+ */
+export function awaitsDate(point: Point | undefined, from: Feed, to: Feed, waitedMs?: number): boolean {
+  if (point?.take !== from.take || across(point, from, to)) return false;
+  return waitedMs === undefined ? Boolean(from.provisional || to.provisional) : waitedMs < DATING_MS;
+}

@@ -2,7 +2,7 @@
 import { type Angle, type Cue, type Feed, type Playback, across } from "../player/main";
 import { identity } from "../player/programme";
 import { showBrand } from "./brand";
-import { CameraChoice, withdrawn } from "./camera";
+import { CameraChoice, awaitsDate, withdrawn } from "./camera";
 import { type Viewing, refreshControls, wireControls } from "./controls";
 import { byID, setText } from "./dom";
 import { lengthMs, markWatched, showAngles, showFeeds } from "./feeds";
@@ -14,6 +14,8 @@ import { type Span, inside } from "./timeline";
 const RETRY_MS = 1000;
 /** How much longer a replay that has begun is waited for. One that the origins have lost does not end, since none signs that. */
 const LOST_MS = 6000;
+/** A live picture that has stood still for this long has no instant worth waiting for. */
+const STOPPED_MS = 2000;
 
 const video = byID<HTMLVideoElement & { webkitEnterFullscreen?(): void }>("video");
 let screen: Screen;
@@ -24,6 +26,8 @@ let playback: Playback | undefined;
 let listed: Feed[] = [];
 /** Where the fan goes back to when a replay ends. */
 const choice = new CameraChoice();
+/** The camera that the fan has tapped, and when, while the change to it waits for a date. */
+let awaited: { camera: Feed; since: number } | undefined;
 /** When the picture last moved, or the fan last tapped. */
 let moved = { at: performance.now(), time: 0 };
 /** How to go on, while the page rests. */
@@ -62,7 +66,7 @@ function spanOf(replay: Feed, angle: Feed | Angle): Span {
 }
 
 function tap(feed: Feed, from: Feed | Angle = feed, cue?: Cue): void {
-  [watched, angle] = [feed, from];
+  [watched, angle, awaited] = [feed, from, undefined];
   playback = screen.play(from.name, cue);
   if (!playback) video.play().catch(() => {}); // the element then shows that it is paused
   setText("now", feed.title);
@@ -71,7 +75,7 @@ function tap(feed: Feed, from: Feed | Angle = feed, cue?: Cue): void {
 
 function showWatched(): void {
   if (watched) showAngles(watched, changeAngle);
-  markWatched(watched?.name ?? "", angle?.name ?? "");
+  markWatched((awaited?.camera ?? watched)?.name ?? "", angle?.name ?? "");
 }
 
 /** The cue for the instant on the screen, in another angle. */
@@ -89,9 +93,28 @@ function changeAngle(to: Feed | Angle): void {
 }
 
 function pick(feed: Feed): void {
+  if (feed.length === 0 && watched?.length === 0 && feed.name !== watched.name) return changeCamera(feed);
   if (feed.length === 0) choice.keep(feed);
-  const otherCamera = feed.length === 0 && watched?.length === 0 && feed.name !== watched.name;
-  tap(feed, feed, otherCamera ? sameInstant(feed) : undefined);
+  tap(feed);
+}
+
+/** The fan stays on the old camera until the same instant can be found in the new one. */
+function changeCamera(to: Feed, waitedMs?: number): void {
+  const stopped = viewing.live() && performance.now() - moved.at > STOPPED_MS;
+  if (stopped || !awaitsDate(playback?.showing(), watched!, to, waitedMs)) {
+    choice.keep(to);
+    tap(to, to, sameInstant(to));
+  } else if (waitedMs === undefined) {
+    awaited = { camera: to, since: performance.now() };
+    setText("now", `${to.title} in a moment…`);
+    showWatched();
+  }
+}
+
+function changeIfDated(): void {
+  if (!awaited) return;
+  const { camera, since } = awaited;
+  changeCamera(listed.find((feed) => identity(feed) === identity(camera)) ?? camera, performance.now() - since);
 }
 
 const pause = () => (playback ? playback.pause() : video.pause());
@@ -140,6 +163,7 @@ function refresh(): void {
   if (still || video.currentTime !== moved.time) moved = { at: performance.now(), time: video.currentTime };
   showNotice(screen.explain(performance.now() - moved.at));
   refreshControls(viewing);
+  changeIfDated();
   tryCameras();
   leaveIfWithdrawn();
   restWhileHidden(); // a page that was opened in a tab behind hears of no change

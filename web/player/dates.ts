@@ -9,6 +9,13 @@ export interface SeqDate {
   filmed: number;
 }
 
+/**
+ * Whether a media time is dated rightly though the last date is provisional. The seq before that date may have ended short, and the camera
+ * have returned before its time was up.
+ */
+export const isBeforeLast = (dates: SeqDate[], mediaMs: number): boolean =>
+  dates.length > 1 && mediaMs < (dates.at(-1)!.seq - 1) * SEGMENT_MS;
+
 /** The instant of a media time, or 0 if the take is undated. */
 export function filmedAt(dates: SeqDate[], mediaMs: number): number {
   const date = dates.filter(({ seq }, i) => i === 0 || seq * SEGMENT_MS <= mediaMs).at(-1);

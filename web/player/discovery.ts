@@ -34,6 +34,8 @@ export interface Feed {
   created: string;
   /** When it was filmed. There are none if that is not known. */
   dates?: SeqDate[];
+  /** In place of dates, for some seconds after a camera has come or returned. The last of them may be seconds late. */
+  provisional?: SeqDate[];
   /** The media time at which a replay ends, which may be inside its last segment. */
   endMs?: number;
   /** The title of the camera that a replay was cut from. */

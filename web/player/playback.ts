@@ -4,7 +4,7 @@
 // until the next key frame. So a pause or a change of speed keeps what the element has, and the phone is stopped or tapped
 // again only where that ends with a segment. The picture then goes on with no break, at the granted rung.
 import { now } from "./clock";
-import { type SeqDate, filmedAt, mediaTimeAt } from "./dates";
+import { type SeqDate, filmedAt, isBeforeLast, mediaTimeAt } from "./dates";
 import { Kind, MAX_SEQ, PARTS, PART_TIME, SEGMENT_TIME, Speed } from "./generated";
 import type { Player } from "./feeder";
 import type { Header } from "./header";
@@ -33,12 +33,16 @@ export interface Cue {
 interface Dated {
   take: number;
   dates?: SeqDate[];
+  provisional?: SeqDate[];
 }
 
-/** The same instant in another angle. It is undefined if the list of feeds does not tell when both were filmed. */
+/** The same instant in another angle. It is undefined if the list of feeds does not tell when both were filmed, or not yet. */
 export function across(point: Point | undefined, from: Dated, to: Dated): Point | undefined {
-  if (point?.take !== from.take || !from.dates?.length || !to.dates?.length) return undefined;
-  const atMs = mediaTimeAt(to.dates, filmedAt(from.dates, point.atMs));
+  const [here, there] = [from.provisional ?? from.dates, to.provisional ?? to.dates];
+  if (point?.take !== from.take || !here?.length || !there?.length) return undefined;
+  const atMs = mediaTimeAt(there, filmedAt(here, point.atMs));
+  if (from.provisional && !isBeforeLast(here, point.atMs)) return undefined;
+  if (to.provisional && !isBeforeLast(there, atMs)) return undefined;
   return Math.abs(atMs) < MAX_SEQ * SEGMENT_MS ? { take: to.take, atMs } : undefined;
 }
 

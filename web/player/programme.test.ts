@@ -111,3 +111,17 @@ test("each link suggests one camera, however many it lists", async () => {
   programme.follow([]);
   assert.deepEqual(suggested, ["fake", "a"]);
 });
+
+test("a camera is provisional only if both links say so", async () => {
+  const [camera, dates] = [{ ...feed("main"), length: 0 }, [{ seq: 0, filmed: 5000 }]];
+  const [young, moved] = [dates, [{ seq: 0, filmed: 4000 }]].map((provisional) => ({ ...camera, provisional }));
+  for (const [first, second, provisional] of [
+    [young, young, dates],
+    [young, moved, []],
+    [young, { ...camera, dates }, undefined],
+    [{ ...camera, dates }, young, undefined],
+  ] as const) {
+    const [shown] = await shownOf([[first], [second]]);
+    assert.deepEqual([shown.dates, shown.provisional], [[], provisional]);
+  }
+});

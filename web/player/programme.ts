@@ -1,5 +1,6 @@
 // Keeps the list of feeds up to date. Nobody signs it, so it is asked of more than one link, and has whatever any of
 // them lists. A link that lies can then add feeds for as long as it is followed, but can hide or change none.
+import type { SeqDate } from "./dates";
 import { type Angle, type Feed, type Link, type Part, getProgramme } from "./discovery";
 
 /** Two are enough against one bad link, and each holds a connection open on a link that has room for only so many. */
@@ -88,6 +89,7 @@ const short = (text: unknown) => String(text).slice(0, MOST_CHARACTERS);
 const checked = (feeds: Feed[]): Feed[] =>
   feeds.slice(0, MOST_FEEDS).map((feed) => ({
     ...checkedAngle(feed),
+    ...(feed.provisional && { provisional: checkedDates(feed.provisional) }),
     created: short(feed.created),
     camera: short(feed.camera ?? ""),
     picture: Boolean(feed.picture),
@@ -100,15 +102,23 @@ const checkedAngle = ({ name, take, title, length, endMs = 0, dates = [] }: Feed
   title: short(title),
   length: Number(length),
   endMs: Number(endMs),
-  dates: dates.slice(0, MOST_ITEMS).map(({ seq, filmed }) => ({ seq: Number(seq), filmed: Number(filmed) })),
+  dates: checkedDates(dates),
 });
 
-/** One feed as two links list it. A camera on whose take or dates they differ is undated, so that no change to it shows a wrong instant. */
-function join(first: Feed, second: Feed): Feed {
-  const dating = ({ take, dates }: Feed) => JSON.stringify([take, dates]);
+const checkedDates = (dates: SeqDate[]) =>
+  dates.slice(0, MOST_ITEMS).map(({ seq, filmed }) => ({ seq: Number(seq), filmed: Number(filmed) }));
+
+/**
+ * One feed as two links list it. A camera on whose take or dates they differ is undated, so that no change to it shows a wrong instant.
+ * It is provisional only if both say so, or one could make every change wait.
+ */
+function join({ provisional, ...first }: Feed, second: Feed): Feed {
+  const agreed = (a?: SeqDate[], b?: SeqDate[]) =>
+    first.take === second.take && JSON.stringify(a) === JSON.stringify(b) ? a : [];
   return {
     ...first,
-    dates: dating(first) === dating(second) ? first.dates : [],
+    dates: agreed(first.dates, second.dates),
+    ...(provisional && second.provisional && { provisional: agreed(provisional, second.provisional) }),
     picture: first.picture || second.picture,
     angles: merge([first.angles ?? [], second.angles ?? []], (angle) => angle),
   };

@@ -325,7 +325,7 @@ func (c *Cache) Feeds() iter.Seq2[string, media.Description] {
 	return func(yield func(string, media.Description) bool) {
 		defer c.lock()()
 		for _, t := range c.core.Shown() {
-			if !yield(c.core.Name(t), t.Description) {
+			if !yield(c.core.Name(t), t.Current()) {
 				return
 			}
 		}

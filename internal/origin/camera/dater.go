@@ -26,6 +26,7 @@ type dater struct {
 	// The source came with the seq first, at the instant came. Its date is final once the seq finalAt has begun.
 	first, finalAt int
 	came           media.Instant
+	moving         bool // that date was provisional at the last part
 }
 
 // see takes in that the part at a position had been filmed by an instant.
@@ -35,18 +36,29 @@ func (d *dater) see(at media.Position, by media.Instant) {
 	if fresh {
 		d.first, d.finalAt, d.came = at.Seq(), (at + datingParts - 1).Seq(), by
 	}
+	seq, young := at.Seq(), by.Sub(d.came) < movingTime
+	d.moving = young && seq < d.finalAt
 	if at.Index() > 0 { // origins are told of dates with a seq's first part
 		return
 	}
-	seq := at.Seq()
-	if seq <= d.finalAt && by.Sub(d.came) < movingTime {
+	if young && seq <= d.finalAt {
 		seq = d.first
 	}
+	d.date(seq, fresh)
+}
+
+// date dates a seq by the promptest of the last parts. A fresh source always gets a date, for later parts to move.
+func (d *dater) date(seq int, fresh bool) {
 	date := media.Date{Seq: seq, Filmed: slices.Min(d.zeros).Add(media.Position(0).Until(media.PositionOf(seq, 0)))}
 	if fresh || !d.dates.Explains(date) {
 		d.dates = d.dates.Merge(media.Dates{date})
 	}
 }
 
-// drop says that the source has gone, so what its parts showed no longer holds.
-func (d *dater) drop() { d.zeros = nil }
+// drop says that the source has gone, so what its parts showed no longer holds. A provisional date first moves by the last of them.
+func (d *dater) drop() {
+	if d.moving {
+		d.date(d.first, false)
+	}
+	d.zeros, d.moving = nil, false
+}

@@ -1,11 +1,17 @@
 package camera
 
 import (
+	"encoding/json"
+	"iter"
 	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/link/directory"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/discovery"
 )
 
 // An hour of a camera whose clock is 100 parts in a million slow, which begins each run with a burst of what ffmpeg has
@@ -70,6 +76,51 @@ func TestBugADateThatIsFinalNeverMoves(t *testing.T) {
 				if at.Seq() >= d.finalAt || by.Sub(came) >= movingTime {
 					final[seq] = filmed
 				}
+			}
+		}
+	}
+}
+
+// link knows of one camera.
+type link struct{ *directory.Directory }
+
+func (l link) Feeds() iter.Seq2[string, media.Description] {
+	return func(yield func(string, media.Description) bool) { yield("main", l.Find("main").Current()) }
+}
+
+func (link) Describe(string) (_ media.Description, found bool) { return }
+
+// listed takes in a part and the dates that go with it, and returns the camera as a fan's page is told of it.
+func (l link) listed(t *testing.T, d *dater, at media.Position) discovery.Feed {
+	camera := media.Description{Feed: "main", Take: 1, Kind: media.Live, Renditions: make([]media.Rendition, 1), Dates: d.dates, FinalAt: d.finalAt}
+	l.Directory.Describe(time.Time{}, "o0", camera)
+	l.Announce(time.Time{}, media.Announcement{ID: camera.ID(), Seq: at.Seq(), Sizes: []int{1}, Digests: make([]media.Digest, 1)})
+	mux, w := http.NewServeMux(), httptest.NewRecorder()
+	discovery.NewServer(nil, l).Mount(mux)
+	mux.ServeHTTP(w, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/v1/feeds", nil))
+	var p discovery.Programme
+	if err := json.Unmarshal(w.Body.Bytes(), &p); err != nil || len(p.Feeds) != 1 {
+		t.Fatalf("the link lists %s: %v", w.Body, err)
+	}
+	return p.Feeds[0]
+}
+
+// ffmpeg holds a camera's first 2.5 s back. A fan who is 1 s behind changes to it in the seconds after that, and should be shown the same instant.
+// Until its date is final the fan may be told to wait instead.
+func TestBugACamerasFirstSecondsAreDatedRightlyForAFanWhoIsNearlyLive(t *testing.T) {
+	const began, behind = media.Instant(1e12), time.Second
+	var d dater
+	l := link{directory.New(1)}
+	for at := range media.Position(datingParts) {
+		now := max(2500*time.Millisecond, media.Position(0).Until(at+1))
+		d.see(at, began.Add(now))
+		camera := l.listed(t, &d, at)
+		if waits := len(camera.Dates) == 0 && len(camera.Provisional) > 0; waits && now <= 8*time.Second {
+			continue
+		}
+		if shown := now - behind; shown < media.Position(0).Until(at+1) {
+			if off := camera.Dates.FilmedAt(shown).Sub(began.Add(shown)); off.Abs() > 100*time.Millisecond {
+				t.Errorf("after %v, the picture on the fan's screen is dated %v off", now, off)
 			}
 		}
 	}

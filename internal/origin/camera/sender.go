@@ -32,11 +32,19 @@ type parcel struct {
 	began time.Time
 }
 
+// sent is how many of the parts need not be put again. Dates go with a seq's first part, and the last of a source may have moved one.
+func (p parcel) sent() int {
+	if p.feed.FinalAt > p.seq && len(p.parts[len(p.parts)-1][0]) == 0 {
+		return 0
+	}
+	return len(p.parts) - 1
+}
+
 func startSender(ctx context.Context, client *ingest.Client, feed ingest.Feed) *sender {
 	s := &sender{next: media.PositionOf(firstSeq(ctx, client, feed.Name), 0), feed: feed, queue: make(chan parcel, queueLength), done: make(chan struct{})}
 	go func() {
 		defer close(s.done)
-		s.deliver(ctx, func(p parcel) error { return client.PutParts(ctx, p.feed, p.seq, p.parts, len(p.parts)-1) })
+		s.deliver(ctx, func(p parcel) error { return client.PutParts(ctx, p.feed, p.seq, p.parts, p.sent()) })
 	}()
 	return s
 }
@@ -102,6 +110,7 @@ func (s *sender) sendLive(f *footage, filmed time.Time) error {
 // endShort ends the segment that is being filmed, if there is one, so that the next part can have a key frame.
 func (s *sender) endShort() {
 	s.dater.drop()
+	s.feed.Dates = s.dater.dates
 	if len(s.parts) > 0 {
 		s.post(make(ingest.Part, len(s.parts[0])), media.PositionOf(s.next.Seq()+1, 0))
 	}

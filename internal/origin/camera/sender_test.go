@@ -81,3 +81,28 @@ func TestBugPicturesThatWereOnTheirWayWhenTheFeedWasWithdrawnAreDropped(t *testi
 		}
 	})
 }
+
+// ffmpeg holds a source's first 2.5 s back, and the source drops before a seq has begun on time.
+func TestBugASourceThatDropsAtOnceIsDatedByAllItsParts(t *testing.T) {
+	began := time.UnixMilli(1e12)
+	for parts := media.Position(13); parts < 2*media.Parts; parts++ {
+		s := &sender{queue: make(chan parcel, queueLength)}
+		for at := range parts {
+			f := &footage{frames: [][][]byte{slices.Repeat([][]byte{{1}}, partFrames)}, parameters: [][]byte{nil}}
+			if err := s.sendLive(f, began.Add(max(2500*time.Millisecond, media.Position(0).Until(at+1)))); err != nil {
+				t.Fatal(err)
+			}
+		}
+		s.endShort()
+		close(s.queue)
+		var told media.Dates
+		for p := range s.queue {
+			if p.sent() == 0 {
+				told = told.Merge(p.feed.Dates)
+			}
+		}
+		if off := told.FilmedAt(0).Sub(media.InstantOf(began)); off.Abs() > media.DateError {
+			t.Errorf("a source of %d parts is dated %v late", parts, off)
+		}
+	}
+}

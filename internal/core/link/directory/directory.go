@@ -124,6 +124,15 @@ func (t *Take) Entry(seq int) (media.Announcement, bool) {
 	return media.Announcement{}, false
 }
 
+// Current is the take's description, with a FinalAt only until that seq has begun. So it has one while its newest date is provisional.
+func (t *Take) Current() media.Description {
+	d := t.Description
+	if i, _ := t.search(d.FinalAt); i < len(t.Entries) {
+		d.FinalAt = 0
+	}
+	return d
+}
+
 // Listing is the take as phones are told of it, under the name that they asked for.
 func (t *Take) Listing(now time.Time, name string) media.Listing {
 	l := media.Listing{Feed: name, Take: t.Take, Kind: t.Kind, Length: t.Length, Entries: make([]media.Entry, len(t.Entries))}
