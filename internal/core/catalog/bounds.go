@@ -96,7 +96,11 @@ func (t *take) dropMisdated(now time.Time, before media.Dates) {
 	}
 	first := t.Dates[0].Seq
 	t.lostDates = append(t.lostDates, slices.DeleteFunc(slices.Clone(before), func(d media.Date) bool { return d.Seq >= first || d.Seq > t.front })...)
-	for len(t.lostDates) > 1 && t.lostDates[1].Seq <= t.floor {
+	oldest := t.floor
+	if len(t.leaving) > 0 { // they can still be cut
+		oldest = t.leaving[0].Seq
+	}
+	for len(t.lostDates) > 1 && t.lostDates[1].Seq <= oldest {
 		t.lostDates = t.lostDates[1:]
 	}
 	seqs := t.seqs()

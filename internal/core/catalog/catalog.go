@@ -92,7 +92,7 @@ type take struct {
 	floor int // a live take's seqs under this have left the window
 	// cramped says that the last of them left for its bytes or its date, before the window was full.
 	cramped bool
-	// lostDates has the dates of seqs in the window for which its description no longer has room.
+	// lostDates has the dates of seqs in the window, or leaving it, for which its description no longer has room.
 	lostDates media.Dates
 	followers []follower
 	// leaving has the last seqs that have left the window, the oldest first. A cut is settled in one call and made in the next, and the

@@ -73,7 +73,22 @@ func (c *Catalog) Footage(name media.ID, first, parts int) (Footage, error) {
 		}
 		f.End = media.PositionOf(seq-first, min(parts, a.Filled()))
 	}
+	if f.misdated() {
+		return Footage{}, refuse(ErrConflict, "%v dropped more often in that time than a replay's %d dates can tell: cut a shorter one", name, media.MaxDates)
+	}
 	return f, nil
+}
+
+// misdated tells whether the dates for which a replay has room would put any of the footage at another instant than its camera's do.
+func (f Footage) misdated() bool {
+	kept := f.From.Dates.Cut(f.First, len(f.Seqs))
+	for seq := range f.Seqs {
+		at := time.Duration(seq) * plan.SegmentTime
+		if kept.FilmedAt(at).Sub(f.From.Dates.FilmedAt(at+time.Duration(f.First)*plan.SegmentTime)).Abs() > mostMisdated {
+			return true
+		}
+	}
+	return false
 }
 
 // follower is a replay that was cut from a camera, from its seq first on.

@@ -202,3 +202,34 @@ func TestBugFootageThatLeavesDuringACutKeepsItsDate(t *testing.T) {
 		t.Errorf("the replay is dated %v: %v", dates, err)
 	}
 }
+
+// The window is a long one, and the camera drops for 7 s after every seq. Any of its footage may have been settled on for a cut.
+func TestBugACutOverMoreDropsThanItCanDateIsRefused(t *testing.T) {
+	filmed := func(seq int) media.Instant { return media.Instant(1e12 + 9000*seq) }
+	c, d := alone(), media.Description{Take: 1}
+	limits := c.config.Limits
+	limits.WindowSeqs, limits.WindowBytes = 300, 1<<30
+	c.Tick(now, limits)
+	for last := range media.MaxDates + 4 {
+		d.Dates = d.Dates.Merge(media.Dates{{Seq: last, Filmed: filmed(last)}})
+		filmSeq(t, c, d, last)
+		camera := c.Cameras()[0]
+		for first := range last + 1 {
+			for length := 1; first+length <= last+1; length++ {
+				f, err := c.Footage(camera.ID(), first, length*media.Parts)
+				if err != nil {
+					if !errors.Is(err, ErrConflict) || first >= camera.Seqs[0]-1 && length <= media.MaxDates {
+						t.Fatalf("at seq %d, %d seqs from %d are refused: %v", last, length, first, err)
+					}
+					continue
+				}
+				dates := f.From.Dates.Cut(first, length)
+				for seq := range length {
+					if off := dates.FilmedAt(media.Position(0).Until(media.PositionOf(seq, 0))).Sub(filmed(first + seq)); off != 0 {
+						t.Fatalf("at seq %d, a cut of %d seqs from %d has its seq %d dated %v off", last, length, first, seq, off)
+					}
+				}
+			}
+		}
+	}
+}
