@@ -55,6 +55,28 @@ func TestTheControls(t *testing.T) {
 	})
 }
 
+// A fan taps a camera as soon as it is listed, when its date is provisional.
+func TestTheControlsWaitForACameraThatHasJustCome(t *testing.T) {
+	if *shots == "" {
+		t.Skip("needs -shots, as make page gives")
+	}
+	h := openHall(t, camera.Pattern, demo.Config{Ladder: thin, LinkKbps: 30_000})
+	h.filmOneClock(t, "east")
+	f := fan{h, h.openBrowser(t)}
+	f.do(t, "goto", "https://"+h.public(0)+"/#ticket="+h.ticket(t))
+	f.do(t, "eval", "spy.wire = null, spy.clock = true")
+	f.watch(t, "east")
+	f.awaitPlay(t, 10)
+	d := f.openDesk(t)
+	h.filmOneClock(t, "west")
+	d.await(t, `monitors.innerText.includes("West · not yet dated")`)
+	last, first, ms := f.cut(t, "tap", "[data-feed=west]")
+	if t.Logf("the new angle began %.0f ms after the old one ended, and took %.0f ms to show", first.since(last), ms); math.Abs(first.since(last)) > 100 {
+		t.Error("that is over 0.1 s")
+	}
+	d.await(t, `!monitors.innerText.includes("not yet dated")`)
+}
+
 func (h *hall) filmOneClock(t *testing.T, cameras ...string) {
 	for _, name := range cameras {
 		url := "srt://" + freeport.Address(t)
