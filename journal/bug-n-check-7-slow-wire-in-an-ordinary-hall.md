@@ -11,15 +11,29 @@ With that fault alone, the same hall breaks promise 5b in simulation on each of 
 
 ## Cause
 
-Not traced in full. It is close to what is left of [F-B](bug-f-b-wire-stays-slow.md), but needs no unusual hall: only a tenth of the phones have weak paths. The records show two things.
+Two things go wrong in the seconds after the fall. The fan pays for them 10 s later, when the promise holds again.
 
-- **The plan gave the fan too little of the slow wire.** Its share there fell from 1,218 kbit/s to 448 and then 218, and its grant to rung 1. The phone went one rung under that.
-- **The wire's estimate does not stay down.** 11 s after the fall the link raised what it declared by half, and for 3.5 s the plan booked 11.3 Mbit/s of the 6. The fan's first two low segments then had only 3 and 10 kB from that link.
-  In simulation the plan books up to 18 Mbit/s, again and again. That is not the whole cause: on one network the breach came with 5 Mbit/s booked.
+- **The wire is overrated, for up to 12 s.** The first measurement is partly of the time before the fall, so the first trial writes several times what the wire carries, and shows no relief. Up to 2 MB are then in flight.
+  TCP times out and sends much of it again, so the next trial shows none either, and the estimate is doubled, to between 20 and 35 Mbit/s of the 6.
+- **The fan's path is blamed.** Its estimate falls from 1,680 kbit/s to between 57 and 120. The plan and the phone then give it so little that it is found again only step by step, and on some networks not within 15 s.
+  With the other path's 1,200 kbit/s the grant is rung 1 at most, and the phone goes one under that.
 
 ## What was tried
 
-No fix. It was found after the last one.
+Each of these was built, and played on 12 networks.
+
+| Change | Broken | Segments two rungs under |
+|---|---|---|
+| None | 9 | 44 |
+| A trial in which far less arrives than was written begins again at that rate | 9 | 39 |
+| The doubling starts from what was lately delivered | 9 | 38 |
+| The plan hears of a trial's rate at once, if that is under half of the estimate | 9 | 43 |
+| A path's silence is not held against it while a slow wire is unproven | 7 | 46 |
+| When a trial finds the wire slow, each path gets back the rate that it had before the fall | 6 | 35 |
+| That at every such trial, and not only the first | 5 | 31 |
+| The last, the first three, and [N-plan-14](bug-n-plan-14-after-a-blackout.md)'s attempt | 4 | 26 |
+
+None is a cure, and all were taken out. Giving the rates back did best alone. On 55 other halls with a sag it took the segments from 18 to 10, but the steady waits from 16 to 22.
 
 ## Cost
 

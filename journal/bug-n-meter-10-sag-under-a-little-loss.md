@@ -72,11 +72,11 @@ An independent review played the following in simulation, with probes and with t
 
 - **Deep sags got worse.** That is mended: see [N-meter-11](bug-n-meter-11-ordinary-evening-sag.md).
 - **Liars.** Two or three phones that know when a trial runs began none on a whole wire. Four of eight had it called slow once in an evening. On a slow wire, two could do more:
-  [N-meter-13](bug-n-meter-13-two-liars-keep-a-wire-slow.md) is mended, and [N-meter-12](bug-n-meter-12-a-liar-hides-a-sag.md) is open.
+  [N-meter-13](bug-n-meter-13-two-liars-keep-a-wire-slow.md) and [N-meter-12](bug-n-meter-12-a-liar-hides-a-sag.md) are both mended.
 - **A short sag was left too slowly.** On 14 networks of `TestLossCostsRoundTripsAndNoCollapse`, whose limit is 1.5 s, the slowest 1% waited 1.04 s on average with probes, and 1.25 s with trials.
   In a sag's first 4 s the link now doubles its rate at each step, which makes that 1.14 s. One of the 14 is still over the limit, as with trials before. None was with probes.
 - **No fault.** The 16 halls on three networks each made 356 trials, of which 2 called a wire slow. Nine evenings broke, as with probes.
-- **Fades alone.** The 20 halls on three networks each made 351 trials, of which 1 did. Six evenings broke, against two, with 2 steady waits against none. That cost remains.
+- **Fades alone.** The 20 halls on three networks each made 351 trials, of which 1 did. Six evenings broke, against two, with 2 steady waits against none. That cost remains, as [N-meter-14](bug-n-meter-14-trials-under-fades.md).
 - **Ordinary evenings.** Small halls of ten built-in evenings and seven standing crowds all held, with much the same waits and quality. The quiet night made 13 trials, and no wire was called slow.
 - **Real sockets.** No trial ran in the tests of `internal/link`, in two of the drills of `cmd/kestrel-lab`, or among its hostile phones. One drill and the hostile phones were also run on cores that simulations kept full, with none either.
 

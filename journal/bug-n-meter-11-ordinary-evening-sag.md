@@ -42,4 +42,4 @@ Where nearly all paths fade at once, the link underrates its wire for longer: fo
 ## Attacked
 
 A second review used the meter's bench. Of 14 sags that filled the wire, to between 1 and 60 Mbit/s, 13 were followed to within 4% throughout. With 60 phones on 1 Mbit/s, the estimate ended four times too high.
-Where every path faded to 75 or 300 kbit/s, a whole wire could stay underrated for as long as the fade, but was back at over 250 of its 300 Mbit/s within 0.5 s of the end.
+Where every path faded to 75 or 300 kbit/s, a whole wire could stay underrated for as long as the fade, but was back at over 250 of its 300 Mbit/s within 0.5 s of the end. Both are [N-meter-15](bug-n-meter-15-every-path-crawls.md).

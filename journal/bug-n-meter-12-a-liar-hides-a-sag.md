@@ -1,7 +1,5 @@
 # N-meter-12: one or two phones can hide the sag of a very small link
 
-**This is open.**
-
 ## How it showed
 
 An independent review simulated phones that stall exactly while their link makes a trial. On a link of eight viewers whose wire had fallen to a third, two of them hid the sag for nearly all of its length.
@@ -10,16 +8,29 @@ The liars were told when a trial ran. A real phone would have to guess, and none
 
 ## Cause
 
-A trial sums what the paths with a backlog deliver. A path that stops cancels the speeding up of several others, and adds to the backlogs.
+A trial summed what the paths with a backlog delivered. Honest paths soon lose their backlog when the wire has room, so few of their bytes are timed, and a path that stops is timed throughout.
+In one trial two honest paths sped up fourfold, and the sum said that the paths had slowed to about a half.
 
-## What was tried
+## Fix
 
-No fix was built. A cap on each path's weight would not do, since the liar has only an equal share of the wire. A median over the paths might.
+Each path's speeding up is worked out alone, and the median decides (`meter/trial.go`). Only a viewer's newest connection has a vote.
+
+On the meter's bench, a wire fell to a third under 6, 8, 10 or 14 phones, of which one or two stalled in each trial to one of five rates. The sag was hidden for most of its 10 s in 11 of those 40 cases, and now in none.
+Leaving the two slowest paths out of the sum still hid it in one. The halls with liars were not simulated again.
 
 ## Cost
 
-None.
+None that these runs can tell from chance. Each hall was simulated on one network, with no liar.
+
+| Halls | Broken before | After | Steady waits before | After | Two rungs under before | After |
+|---|---|---|---|---|---|---|
+| 65 with a sag | 5 | 5 | 16 | 16 | 18 | 17 |
+| 32 with a deep sag | 1 | 2 | 7 | 8 | 10 | 10 |
+| 46 with fades | 3 | 3 | 0 | 0 | 19 | 5 |
+| 16 with no fault | 3 | 3 | 0 | 0 | 8 | 8 |
+
+[N-check-8](bug-n-check-8-full-lossy-links.md) has the wild nights. Liars who are most of the paths that are timed in a trial still decide it.
 
 ## Tests
 
-`TestBugOnePhoneCannotHideTheSagOfAVerySmallLink` is expected to fail. `TestBugOnePhoneThatStallsInTrialsCannotHideASag` holds, with 20 viewers.
+`TestBugOnePhoneCannotHideTheSagOfAVerySmallLink` and `TestBugTwoPhonesCannotHideTheSagOfAVerySmallLink`.

@@ -10,10 +10,9 @@ import "github.com/kestrel-fabric/kestrel/internal/core/plan"
 const (
 	// A path may carry one part in pathDoubt more than it is planned with, which covers its meter's error and the damping of its readings.
 	pathDoubt = 5
-	// A link may carry one part in linkDoubt more than it lets a plan book, which covers its slack and what it sends twice.
-	linkDoubt = 16
-	// One that has refused nobody a rung can still pass load to its neighbours, though nothing says how much.
-	openDoubt = 8
+	// A link may serve one part in linkDoubt more than it lets a plan book. That covers its slack, what it sends twice, and the load that the
+	// optimum would pass to its neighbours. Even one that has refused a rung can pass some, since full links fill unevenly.
+	linkDoubt = 8
 )
 
 // mayCarry tells whether paths that are planned with so much in all might carry a rate.
@@ -62,11 +61,7 @@ func (n *sector) mayReach(l *link, hoped *[plan.MaxRungs]float64, top rung) rung
 		for hope, screens := range hoped[:top+1] {
 			load += screens * float64(n.rate[plan.FullSpeed][min(r, rung(hope))])
 		}
-		more := l.capacityKbps / linkDoubt
-		if l.closedAt[strained] > r {
-			more = l.capacityKbps / openDoubt
-		}
-		if load > float64(l.capacityKbps+more) {
+		if load > float64(l.capacityKbps+l.capacityKbps/linkDoubt) {
 			return r - 1
 		}
 	}

@@ -50,6 +50,7 @@ func TestBugAPlanThatOnlyJustMissesARungKeepsPhonesToTheirBase(t *testing.T) {
 		"paths just short":                                     {onPaths(1100, 300_000), 1},
 		"paths far short":                                      {onPaths(900, 300_000), 0},
 		"links just short":                                     {onPaths(50_000, 46_500), 1},
+		"links a tenth short":                                  {onPaths(50_000, 43_500), 1},
 		"links far short":                                      {onPaths(50_000, 40_000), 0},
 		"paths just short, and links far short":                {onPaths(1100, 40_000), 0},
 		"just short beside small screens":                      {besideSmallScreens(62_000), 1},

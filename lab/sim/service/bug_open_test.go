@@ -47,19 +47,6 @@ func TestBugAFanWhoNeedsASlowWireStaysFairInAnOrdinaryHall(t *testing.T) {
 	hall{s}.alwaysHolds(t)
 }
 
-// Six nearly full links lose 1% of their packets, and one hangs for 25 s. Fans who do not use it must stay fair. Most networks show that they do not.
-func TestBugFansStayFairOnFullLossyLinksWhileAnotherHangs(t *testing.T) {
-	t.Parallel()
-	if knownbug.Fails(t, "N-check-8") {
-		return
-	}
-	s, err := scenario.Load("testdata/lossy-hall.json.gz")
-	rig.Must(t, err)
-	for network := uint64(1); network <= 12 && !t.Failed(); network++ {
-		hall{s}.holds(t, network)
-	}
-}
-
 // Each fan has one strong path to an idle link, with a round trip of 1 s or 1.4 s.
 func TestBugFansOnVeryFarPathsDoNotWait(t *testing.T) {
 	t.Parallel()
@@ -191,5 +178,18 @@ func TestBugWeakPathsDoNotMakeARestartedLinkSeemSlow(t *testing.T) {
 	h := wildNight(t, 61)
 	for network := uint64(1); network <= 40 && !t.Failed(); network++ { // about half hold by chance
 		h.holds(t, network)
+	}
+}
+
+// Nearly every path of a lossy link fades within a second, to between 330 kbit/s and 3 Mbit/s. Its wire is whole, and with no trials the hall holds.
+func TestBugTrialsOfAWholeWireCostFadedFansNoRung(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "N-meter-14") {
+		return
+	}
+	s, err := scenario.Load("testdata/fading-hall.json.gz")
+	rig.Must(t, err)
+	for network := uint64(1); network <= 12 && !t.Failed(); network++ { // most show it
+		hall{s}.holds(t, network)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 )
 
@@ -134,5 +135,15 @@ func TestBugNobodyShedsAtTheEndOfAHeavyScene(t *testing.T) {
 		if n := wildNight(t, 21029).holds(t, seed)["two_under_fair"]; n > 0 {
 			t.Errorf("network %d: %v segments are two rungs under fair at nominal sizes", seed, n)
 		}
+	}
+}
+
+// Six nearly full links lose 1% of their packets, and one hangs for 25 s. Fans who do not use it must stay fair. With too little doubt of a full link, most networks showed that they did not.
+func TestBugFansStayFairOnFullLossyLinksWhileAnotherHangs(t *testing.T) {
+	t.Parallel()
+	s, err := scenario.Load("testdata/lossy-hall.json.gz")
+	rig.Must(t, err)
+	for network := uint64(1); network <= 12 && !t.Failed(); network++ {
+		hall{s}.holds(t, network)
 	}
 }

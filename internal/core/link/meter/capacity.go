@@ -57,8 +57,8 @@ type spell struct {
 	// delivered includes bytes that were sent again. Of those that arrived, late came over paths that had a backlog. Those paths wanted so many.
 	delivered, arrived, late, wanted int
 	backlogs                         time.Duration // summed over the paths
-	// In a trial, paths that had a backlog got so many bytes, where they would have got expected at their rates before it.
-	got, expected float64
+	// In a trial, so many bytes came over paths whose rates can be compared with those before it.
+	timed int
 }
 
 func (s *spell) add(tick spell) {
@@ -66,7 +66,7 @@ func (s *spell) add(tick spell) {
 		s.from = tick.from
 	}
 	s.time, s.delivered, s.arrived, s.late = s.time+tick.time, s.delivered+tick.delivered, s.arrived+tick.arrived, s.late+tick.late
-	s.wanted, s.backlogs, s.got, s.expected = s.wanted+tick.wanted, s.backlogs+tick.backlogs, s.got+tick.got, s.expected+tick.expected
+	s.wanted, s.backlogs, s.timed = s.wanted+tick.wanted, s.backlogs+tick.backlogs, s.timed+tick.timed
 }
 
 func (s *spell) kbps() plan.Kbps { return plan.RateOf(s.delivered, s.time) }

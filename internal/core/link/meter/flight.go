@@ -11,6 +11,7 @@ const longQueue = 6 * unsentTime
 
 // flight sums up the paths that have bytes on their way. It is counted afresh at each tick.
 type flight struct {
+	round            int // numbers the counts
 	waiting, pending int // how many they are, and their bytes
 	// These are of the paths that have more than they can carry. wanted is what they would deliver at the rates that they lately had.
 	backlogged int
@@ -21,12 +22,13 @@ type flight struct {
 }
 
 // Recount starts the count of a tick.
-func (w *Wire) Recount() { w.flight = flight{} }
+func (w *Wire) Recount() { w.flight = flight{round: w.flight.round + 1} }
 
 // Count adds a path, which must be the only one of its viewer. No one phone can fill the wire, nor take more than its
 // congestion window allows, and one that is not reading takes none of it.
 func (w *Wire) Count(p *Path) {
 	f, r := &w.flight, p.reading
+	p.countedIn = f.round
 	if r.Choked || r.Pending() == 0 {
 		return
 	}

@@ -83,6 +83,8 @@ type Path struct {
 	usualRTT time.Duration
 	lately   plan.Kbps // follows kbps down only over a second or so
 	pressed  stint
+	// countedIn is the wire's last count that had it. A viewer has one path in each, and so one vote in a trial.
+	countedIn int
 	sampler
 	hope      hope
 	progress  time.Duration // when bytes last arrived, or there were none to arrive
@@ -229,7 +231,7 @@ func (p *Path) Polled(now time.Duration, r Reading) {
 	}
 	backlogged := p.backlogged
 	p.measure(now, r, arrived)
-	if backlogged && p.backlogged && !r.Choked {
+	if backlogged && p.backlogged && !r.Choked && p.countedIn == p.Wire.flight.round {
 		p.Wire.timed(&p.pressed, now-p.polled, arrived)
 	}
 	p.reading, p.polled, p.read = r, now, true

@@ -2,6 +2,7 @@ package meter
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
@@ -12,7 +13,7 @@ import (
 //
 // So the link tries: it lets the queues empty, and writes a fifth less than it has been delivering. If the wire was the limit, it now has room:
 // the paths that are served speed up, and far fewer have a backlog. If the paths were, each is as slow as before. Each path is compared
-// with itself a moment earlier, and the results are summed, so loss, jitter and the round trip cancel out.
+// with itself a moment earlier, so loss, jitter and the round trip cancel out. The median path decides, so a phone that stalls on purpose has only its one vote.
 
 const (
 	// A relief over convicts shows that the wire is the limit. That of the trial before counts too, up to mostPrior, which is also what a conviction
@@ -34,6 +35,8 @@ type trial struct {
 	// Until from, what was written before is still on its way. The queues have been left to empty so many times.
 	from   time.Duration
 	drains int
+	// stints are of the paths that have had a backlog both before it and since from.
+	stints []*stint
 }
 
 // verdict is what trials have shown.
@@ -49,19 +52,42 @@ type verdict struct {
 type stint struct {
 	from, time time.Duration
 	bytes      int
+	// With a backlog in the trial that counts from triedFrom, it got so many bytes, where it would have got expected at that rate.
+	triedFrom     time.Duration
+	got, expected float64
 }
 
 // timed takes in what a path has delivered between two polls that both found a backlog.
 func (w *Wire) timed(s *stint, took time.Duration, bytes int) {
-	switch {
-	case !w.trial.runs():
+	switch t := &w.trial; {
+	case !t.runs():
 		if s.from != w.running.from {
 			*s = stint{from: w.running.from}
 		}
 		s.time, s.bytes = s.time+took, s.bytes+bytes
-	case s.from == w.trial.before.from && s.time >= leastSampleTime:
-		w.tick.got, w.tick.expected = w.tick.got+float64(bytes), w.tick.expected+float64(s.bytes)*float64(took)/float64(s.time)
+	case s.from == t.before.from && s.time >= leastSampleTime:
+		w.tick.timed += bytes
+		if w.tickedAt <= t.from {
+			return
+		}
+		if s.triedFrom != t.from {
+			s.triedFrom, s.got, s.expected, t.stints = t.from, 0, 0, append(t.stints, s)
+		}
+		s.got, s.expected = s.got+float64(bytes), s.expected+float64(s.bytes)*float64(took)/float64(s.time)
 	}
+}
+
+// faster is the factor by which the median path has sped up. A packet or two more or less say little.
+func (t *trial) faster() float64 {
+	if len(t.stints) == 0 {
+		return 1
+	}
+	factors := make([]float64, len(t.stints))
+	for i, s := range t.stints {
+		factors[i] = (s.got + 2*packetBytes) / (s.expected + 2*packetBytes)
+	}
+	slices.Sort(factors)
+	return factors[len(factors)/2]
 }
 
 func (t *trial) runs() bool { return t.kbps > 0 }
@@ -71,8 +97,8 @@ func (t *trial) runs() bool { return t.kbps > 0 }
 func (t *trial) relief() float64 {
 	before := t.before.backlogs.Seconds() / float64(max(1, t.before.delivered))
 	during := (t.during.backlogs + t.during.time/2).Seconds() / float64(max(1, t.during.delivered))
-	faster, fewer := (t.during.got+trainBytes)/(t.during.expected+trainBytes), math.Sqrt(1.1*before/during)
-	if 4*t.during.got > float64(t.during.arrived) { // many bytes were timed, so there is no relief unless they show some
+	faster, fewer := t.faster(), math.Sqrt(1.1*before/during)
+	if 4*t.during.timed > t.during.arrived { // many bytes were timed, so there is no relief unless they show some
 		fewer = min(fewer, max(1, faster*faster))
 	}
 	return faster * fewer
@@ -129,7 +155,7 @@ func (w *Wire) observe(now time.Duration, tick spell) {
 	case t.relief()*max(1, w.verdict.prior) > convicts:
 		w.convict(now)
 	case w.drains():
-		t.during, t.drains, t.from = spell{}, t.drains+1, now+w.drain()+w.flight.roundTrip()
+		t.during, t.stints, t.drains, t.from = spell{}, nil, t.drains+1, now+w.drain()+w.flight.roundTrip()
 	case w.carried == t.kbps && 3*t.kbps < t.earlier: // so deep a fall can leave the wire full of bytes sent twice, which hide any relief
 		w.trial = trial{}
 		w.hold(now)

@@ -137,3 +137,39 @@ func TestBugTwoPhonesCannotKeepAHealedWireSlow(t *testing.T) {
 		within(t, "the wire", b.wire.Kbps(), 52_000, 300_000)
 	}
 }
+
+// One phone of eight takes all that it can, and next to nothing whenever the link holds back.
+func TestBugOnePhoneCannotHideTheSagOfAVerySmallLink(t *testing.T) {
+	b := newBench()
+	b.phones = b.phones[:8]
+	b.wire.Tell(48_000)
+	b.run(2 * time.Second)
+	b.wireKbps = 16_000
+	for range 1000 {
+		if b.phones[0].trueKbps = 100_000; b.wire.trial.runs() {
+			b.phones[0].trueKbps = 100
+		}
+		b.run(10 * ms)
+	}
+	within(t, "the wire", b.wire.Kbps(), 14_000, 18_000)
+}
+
+// Two phones of six do likewise, and get more or less while they stall.
+func TestBugTwoPhonesCannotHideTheSagOfAVerySmallLink(t *testing.T) {
+	for _, stalled := range []plan.Kbps{100, 600, 1100} {
+		b := newBench()
+		b.phones = b.phones[:6]
+		b.wire.Tell(36_000)
+		b.run(2 * time.Second)
+		b.wireKbps = 12_000
+		for range 1000 {
+			for _, p := range b.phones[:2] {
+				if p.trueKbps = 100_000; b.wire.trial.runs() {
+					p.trueKbps = stalled
+				}
+			}
+			b.run(10 * ms)
+		}
+		within(t, "the wire", b.wire.Kbps(), 10_500, 13_500)
+	}
+}
