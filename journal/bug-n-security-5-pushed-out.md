@@ -35,14 +35,17 @@ It names the link's ID and not its address, which a proxy may change. So the lis
 
 These fans can still be posed as, and the table above then holds:
 
-- One whose ticket has no key, as none of v0.3.0 has. To refuse those would lock out tickets that have been sold.
-- One whose stock player has reached the stolen link. It can only repeat an address, and a link that sends it on must give it one that is good at the neighbour.
-- One who took the page or the list of links from the stolen link, which then also chose the code or the origins' keys.
+- One whose ticket has no key, as none of v0.3.0 has. That is [N-security-8](bug-n-security-8-ticket-with-no-key.md).
+- One whose stock player an honest link has sent on to the stolen one. That is [N-security-9](bug-n-security-9-stock-player-sent-on.md).
+- One who took the page, the list of links or a stock player's playlist from the stolen link. No fix is possible for the page or the list: the thief's page reads the whole ticket, and its list can leave out every honest link.
+  A stock player that began there has no way to another link but by the thief's word.
 
 ## Cost
 
 A ticket is about 110 characters longer, and a greeting about 170 bytes before base64. A phone signs once for each dial. A link checks one more signature for each path, and derives one public key
 for each HLS request, in both cases only after the JWT has passed. The simulation's tickets keep their old length.
+
+A link's check takes about 0.1 ms for a path and 0.07 ms for an HLS request, where both took 0.05 ms. A forged ticket costs what it did. In Node, the page's first proof takes 27 ms and each later one about 1 ms.
 
 ## Tests
 
@@ -50,3 +53,8 @@ for each HLS request, in both cases only after the JWT has passed. The simulatio
 if the honest link's check passes what the stolen link was shown, or that without its proof, or signed again. Both fail if the ticket has no key.
 
 `TestBugWhatOneLinkIsShownOfATicketIsNoGoodAtAnother` has each form, and `TestBugALinkRefusesWhatAPhoneHasShownAnother` a running link. The shared vectors hold the TypeScript phone to the same proofs.
+
+## Review
+
+An independent review tried 2,840 cuts and changes of what another link was shown, and none passed. The page's proofs need no WebCrypto. Both changed tests fail when the link skips the proof, and when the phone shows its key.
+It found that two of the three remainders could be mended, and so are bugs, and that an old ticket can be used against a fan who has a new one.

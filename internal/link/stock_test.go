@@ -12,6 +12,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
@@ -151,6 +152,25 @@ func TestBugAStockPlayerIsNotSentTheRestOfAnothersContent(t *testing.T) {
 	}
 	h.await(1, ticket, other[1])
 	h.await(1, ticket, linksFollow(h, 1, ticket, steered, linksVariant)[0])
+}
+
+// A player has begun at an honest link, which offers it link 1 as a spare. That one is stolen, and tries what the player would show it.
+func TestBugWhatAStockPlayerShowsASpareIsNoGoodAtItsFirstLink(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "N-security-9") {
+		return
+	}
+	h := linksOpenHall(t, 2, 2)
+	ticket := h.ticket(1)
+	linksOnAir(h, media.ID{Feed: "main", Take: 1}, ticket)
+	steering := linksFollow(h, 0, ticket, "main/ladder.m3u8", `SERVER-URI="(.*?)"`)[0]
+	_, body, err := h.get(0, ticket, steering)
+	rig.Must(t, err)
+	seen := string(regexp.MustCompile(`/hls/([^/]*)/`).FindSubmatch(body)[1])
+	h.await(1, seen, "main/ladder.m3u8")
+	if status, _, err := h.get(0, seen, "main/ladder.m3u8"); err != nil || status == http.StatusOK {
+		t.Errorf("the honest link answers the thief with %d (%v)", status, err)
+	}
 }
 
 // Promise 2: pieces are never mixed across rungs. A part that does not follow from the key frame that the player holds decodes

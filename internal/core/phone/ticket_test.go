@@ -1,8 +1,12 @@
 package phone_test
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
+
+	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
@@ -10,17 +14,19 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 // robbedHall is a fan with a real ticket, 5 s into a viewing. Link 1 is stolen, and sends no video. admitted tells whether
 // the check that link 0 makes of each greeting passes anything that the thief can make of what it was shown.
-func robbedHall(t *testing.T) (h *hall, admitted bool) {
+func robbedHall(t *testing.T, keyed bool) (h *hall, admitted bool) {
 	check := func(err error) {
 		if err != nil {
 			t.Fatal(err)
 		}
 	}
-	authority, err := trust.NewAuthority(t.TempDir())
+	safe := t.TempDir()
+	authority, err := trust.NewAuthority(safe)
 	check(err)
 	dir := t.TempDir()
 	check(authority.Issue(dir, trust.Identity{Role: trust.Link, Name: "L0"}, "hall.example"))
@@ -28,6 +34,16 @@ func robbedHall(t *testing.T) (h *hall, admitted bool) {
 	check(err)
 	ticket, err := authority.Ticket("0", time.Hour)
 	check(err)
+	if !keyed { // as v0.3.0 wrote it
+		text, err := os.ReadFile(filepath.Join(safe, "ticket-key.pem"))
+		check(err)
+		signer, err := jwt.ParseEdPrivateKeyFromPEM(text)
+		check(err)
+		token, err := jwt.NewWithClaims(jwt.SigningMethodEdDSA, jwt.MapClaims{"aud": "kestrel", "sub": "0", "exp": time.Now().Add(time.Hour).Unix()}).SignedString(signer)
+		check(err)
+		secret, _ := proto.SplitTicket(ticket)
+		ticket = proto.JoinTicket(secret, token)
+	}
 
 	h = newHall(t, 2, live(rightTake, 0, 0))
 	h.phone = phone.New(phone.Config{Ticket: ticket, Checker: countingChecker{opened: &h.opened}})
@@ -50,10 +66,22 @@ func robbedHall(t *testing.T) (h *hall, admitted bool) {
 	return h, admitted
 }
 
-// The thief sends nothing itself, and takes all of the ticket's places at the honest link whenever the phone has one.
 func TestBugAThiefWithTheFansTicketCannotPushItOffAnHonestLink(t *testing.T) {
 	t.Parallel()
-	h, admitted := robbedHall(t)
+	pushOff(t, true)
+}
+
+func TestBugAThiefCannotPushOffAFanWhoseTicketHasNoKey(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "N-security-8") {
+		return
+	}
+	pushOff(t, false)
+}
+
+// The thief sends nothing itself, and takes all of the ticket's places at the honest link whenever the phone has one.
+func pushOff(t *testing.T, keyed bool) {
+	h, admitted := robbedHall(t, keyed)
 	for honest := h.links[0]; h.now < h.tapped+25*time.Second; h.run(20 * ms) {
 		for i := 0; admitted && i < plan.MaxPaths && honest.conn != nil && honest.conn.path != nil; i++ {
 			honest.core.Open(h.now, 0, &proto.Hello{}, &conn{})
@@ -67,7 +95,7 @@ func TestBugAThiefWithTheFansTicketCannotPushItOffAnHonestLink(t *testing.T) {
 // The thief needs only one connection. It asks there for old segments, with the fan's entitlement.
 func TestBugAThiefWithTheFansTicketCannotSpendItsShareOfAnHonestLink(t *testing.T) {
 	t.Parallel()
-	h, admitted := robbedHall(t)
+	h, admitted := robbedHall(t, true)
 	honest, thief := h.links[0].core, &conn{}
 	var posing *link.Path
 	if admitted {
