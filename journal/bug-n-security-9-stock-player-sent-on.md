@@ -14,7 +14,7 @@ A stock player cannot sign, so its address holds the ticket's key. A link copies
 ## What was tried
 
 The fix of N-security-5 covers only players that can sign. Nothing more was built. The first link has the key, and could write each neighbour's proof in its place.
-But a neighbour could then not send the player on or back, so a player that had moved once would stop at the next drain. The gateway shows no link the key.
+But a neighbour could then not send the player on or back, so a player that had moved once could not leave at the next drain. The gateway shows no link the key.
 
 ## Tests
 

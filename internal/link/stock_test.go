@@ -168,7 +168,7 @@ func TestBugWhatAStockPlayerShowsASpareIsNoGoodAtItsFirstLink(t *testing.T) {
 	rig.Must(t, err)
 	seen := string(regexp.MustCompile(`/hls/([^/]*)/`).FindSubmatch(body)[1])
 	h.await(1, seen, "main/ladder.m3u8")
-	if status, _, err := h.get(0, seen, "main/ladder.m3u8"); err != nil || status == http.StatusOK {
+	if status, _, err := h.get(0, seen, "main/ladder.m3u8"); status != http.StatusUnauthorized {
 		t.Errorf("the honest link answers the thief with %d (%v)", status, err)
 	}
 }
