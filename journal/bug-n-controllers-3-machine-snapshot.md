@@ -25,10 +25,12 @@ That covers a run of v0.3.0 as well, if it and the rollback took over 12 s. A li
 | Signal | Finding |
 |---|---|
 | The generation counter in `/dev/vmclock0` | Used. It changes before the machine runs again, and not at a pause or a live migration. Firecracker gives it. |
+| The disruption marker in the same device | Used where there is no generation counter. QEMU's `-device vmclock` raises it whenever it loads a machine, so at a live migration too. |
+| The kernel's log line on a new VM generation ID | Not tried. Like the uevent, it comes after the machine runs again, and a service needs a privilege to read it. |
 | The uevent `NEW_VMGENID=1` | Linux 6.8 has it, and 6.9 took it out. It comes some time after the machine runs again, when the replica may have voted, and a process that is down misses it. The ID itself is not shown to programs. |
 | `/sys/firmware/qemu_fw_cfg` | It has the page that QEMU's firmware loads the ID from at boot. We found no promise that this follows a restore, and did not try it. |
 
-A note has the counter. A process whose counter changes sends nothing more to Raft's other members, answers no survey, and exits at its next write. The next one takes up no note, as after a boot.
+A note has the counter. A process whose counter changes sends nothing more to Raft's other members, writes nothing more to its log, answers no survey, and exits at its next write. The next one takes up no note, as after a boot.
 Unlike the clocks, this also stops a replica that was running in the snapshot.
 
 **No real restore was tried:** a file stood in for the device. With real processes, one controller was paused and another killed. If the counter had changed when the first woke, it exited within 0.9 s on busy cores, and no plan
@@ -62,7 +64,8 @@ To replay c1's drains when it returns would not mend it either. Until then plans
 
 ## Cost
 
-A machine that is saved and restored counts as restarted even if it never ran in between, where the hypervisor counts restores. There a replica also reads the device twice for each write of its log.
+A machine that is saved and restored counts as restarted even if it never ran in between, where the hypervisor counts restores. So does one that is migrated live, if there is only a disruption marker.
+With the device, a replica reads it three times for each write of its log.
 
 A step of a controller's wall clock counts as a restart of its machine until its replica next commits. One that runs in a majority does that within about a slot. One that is stopped or cut off does not,
 even while the others plan, and if one of those two then dies the rest wait.
@@ -84,3 +87,7 @@ is put back beside another that still runs, since neither then asks anything.
 
 A second review found the cost understated: it was said to arise only from a step while there is no majority. `TestAStepOfAStoppedControllersClockEndsItsProof` shows the wait after a step while plans flow.
 `TestStepsOfTheWallClocksStopNoPlansAndLoseNothing` passes with the mend, but it brings every controller back, and so never needs a proof.
+
+A third review checked the offsets against the published structure and the sources of Firecracker, QEMU and Linux's driver, but had no real device either. It found that a restored leader still
+[wrote to its log](bug-n-controllers-6-a-restored-leader-wrote.md), that [a count of zero passed for none](bug-n-controllers-7-generation-zero.md), and that QEMU's device was passed over, though it shows a restore.
+All three are mended. It agrees that nothing can close the rest, on a machine that gives no signal.

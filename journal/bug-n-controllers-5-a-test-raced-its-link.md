@@ -19,3 +19,7 @@ None.
 ## Tests
 
 `TestForgedReportsTakeNoGrants`, under `-race`. It checks what it did before.
+
+## Attacked
+
+An independent review found the test as strict as before: it checks the same viewers in the same way. No other test reads a seat while its link runs.

@@ -17,6 +17,7 @@ var vmclockPath = "/dev/vmclock0"
 
 const (
 	vmclockMagic           = "VCLK"
+	disruptionsAt          = 16
 	flagsAt, hasGeneration = 24, 1 << 8
 	generationAt           = 104
 )
@@ -30,17 +31,16 @@ var errRestored = errors.New("this machine may have been put back from a snapsho
 // as a restart of the machine: the process ends, and the next one takes up no note.
 type generation struct {
 	device *os.File // nil if the machine has no counter
-	// first is the counter at the start, or zero.
+	// first is what readGeneration gave at the start, or zero.
 	first uint64
 	ended error
 }
 
 func openGeneration() generation {
 	var first uint64
-	var counted bool
 	device, err := os.Open(vmclockPath)
 	if err == nil {
-		if first, counted, err = readGeneration(device); counted {
+		if first, err = readGeneration(device); first != 0 {
 			slog.Info("the hypervisor will say if a snapshot puts this machine back", "generation", first)
 			return generation{device: device, first: first}
 		}
@@ -52,19 +52,25 @@ func openGeneration() generation {
 	return generation{}
 }
 
-func readGeneration(device *os.File) (counter uint64, counted bool, err error) {
+// readGeneration is one more than the counter, so that zero means only that there is none. A page that does not count restores
+// alone, such as QEMU's, counts them together with live migrations, as disruptions.
+func readGeneration(device *os.File) (uint64, error) {
 	var page [generationAt + 8]byte
-	if _, err := device.ReadAt(page[:], 0); err != nil { // the kernel repeats a read that meets an update
-		return 0, false, err
+	_, err := device.ReadAt(page[:], 0) // the kernel repeats a read that meets an update
+	if err != nil || string(page[:len(vmclockMagic)]) != vmclockMagic {
+		return 0, err
 	}
-	counted = string(page[:len(vmclockMagic)]) == vmclockMagic && binary.LittleEndian.Uint64(page[flagsAt:])&hasGeneration != 0
-	return binary.LittleEndian.Uint64(page[generationAt:]), counted, nil
+	counterAt := disruptionsAt
+	if binary.LittleEndian.Uint64(page[flagsAt:])&hasGeneration != 0 {
+		counterAt = generationAt
+	}
+	return binary.LittleEndian.Uint64(page[counterAt:]) + 1, nil
 }
 
 // check fails from the first time that the counter has changed, or cannot be read.
 func (g *generation) check() error {
 	if g.device != nil && g.ended == nil {
-		if now, _, err := readGeneration(g.device); err != nil {
+		if now, err := readGeneration(g.device); err != nil {
 			g.ended = fmt.Errorf("%w: %w", errRestored, err)
 		} else if now != g.first {
 			g.ended = fmt.Errorf("%w: its generation was %d, and is %d", errRestored, g.first, now)
@@ -80,6 +86,12 @@ func (g *generation) close() {
 	}
 }
 
+func (p *proof) checkMachine() error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.machine.check()
+}
+
 // guardedTransport sends nothing after a restore. Raft's leader sends entries before it writes them, and so could otherwise give out
 // a second entry for a place in its log that it filled after the snapshot.
 type guardedTransport struct {
@@ -88,10 +100,7 @@ type guardedTransport struct {
 }
 
 func (t guardedTransport) Send(messages []*raftpb.Message) {
-	t.proof.mu.Lock()
-	err := t.proof.machine.check()
-	t.proof.mu.Unlock()
-	if err == nil {
+	if t.proof.checkMachine() == nil {
 		t.Transporter.Send(messages)
 	}
 }

@@ -48,9 +48,12 @@ func standInHypervisor(t *testing.T, page vmclock) (change func(func(*vmclock)))
 func restored(page *vmclock) { page.DisruptionMarker++; page.Generation++ }
 
 // willingLog takes every write.
-type willingLog struct{ storage.Storage }
+type willingLog struct {
+	storage.Storage
+	saves int
+}
 
-func (willingLog) Save(*raftpb.HardState, []*raftpb.Entry) error { return nil }
+func (l *willingLog) Save(*raftpb.HardState, []*raftpb.Entry) error { l.saves++; return nil }
 
 type countingTransport struct {
 	rafthttp.Transporter
@@ -67,7 +70,9 @@ func TestBugARestoreEndsAProofAndWhatItsMemberAcknowledges(t *testing.T) {
 	}{
 		"a restore":                  {1 << 8, restored, true},
 		"a live migration":           {1 << 8, func(page *vmclock) { page.DisruptionMarker++ }, false},
-		"a page that has no counter": {1 << 7, restored, false},
+		"a restore, with no counter": {1 << 7, func(page *vmclock) { page.DisruptionMarker++ }, true},
+		"a page that has no counter": {1 << 7, func(page *vmclock) { page.Generation++ }, false},
+		"news of the time":           {1 << 7, func(page *vmclock) { page.Sequence += 2; page.CounterAndTime[0]++ }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			change := standInHypervisor(t, vmclock{Flags: c.flags, Generation: 7})
@@ -89,8 +94,12 @@ func TestBugARestoreEndsAProofAndWhatItsMemberAcknowledges(t *testing.T) {
 			if (out.sends == 0) != c.ends {
 				t.Errorf("the member sends %d times", out.sends)
 			}
-			if err := (&notedLog{Storage: willingLog{}, proof: running}).Save(nil, nil); errors.Is(err, errRestored) != c.ends {
+			written := &willingLog{}
+			if err := (&notedLog{Storage: written, proof: running}).Save(nil, nil); errors.Is(err, errRestored) != c.ends {
 				t.Errorf("the member's next write ends with %v", err)
+			}
+			if (written.saves == 0) != c.ends {
+				t.Errorf("the disk takes %d writes", written.saves)
 			}
 			next := start()
 			if next.proves("lineage", log) == c.ends {
@@ -100,6 +109,26 @@ func TestBugARestoreEndsAProofAndWhatItsMemberAcknowledges(t *testing.T) {
 				t.Errorf("a note from after that proves nothing (%v)", err)
 			}
 		})
+	}
+}
+
+// A hypervisor counts from zero.
+func TestBugAProcessThatCannotReadTheCounterTakesUpNoNoteThatHasIt(t *testing.T) {
+	change := standInHypervisor(t, vmclock{Flags: 1 << 8})
+	d, log := disk(filepath.Join(t.TempDir(), "data")), rejoin.Log{End: rejoin.Position{Term: 1, Index: 1}}
+	first := openProof(d, "c0", string(d))
+	defer os.Remove(first.path)
+	if err := first.write(func(n *note) { n.Lineage, n.End = "lineage", log.End }); err != nil {
+		t.Fatal(err)
+	}
+	first.close()
+
+	change(restored)
+	vmclockPath += ".gone"
+	next := openProof(d, "c0", string(d))
+	defer next.close()
+	if next.proves("lineage", log) {
+		t.Errorf("the next process has the note %+v", next.note)
 	}
 }
 

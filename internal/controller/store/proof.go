@@ -57,7 +57,7 @@ type note struct {
 	Term    uint64
 	// Stamp is the disk's, or zero while the replica itself replaces the folder.
 	Stamp int64
-	// Generation is the machine's, when the note was begun.
+	// Generation is the machine's when the note was begun, or zero if that was not known.
 	Generation uint64
 
 	// Incarnations is as in rejoin.Replica. The map is replaced, and never changed.
@@ -250,7 +250,12 @@ func (l *notedLog) SaveSnap(s *raftpb.Snapshot) error {
 	return nil
 }
 
+// Save writes nothing after a restore. A leader would put a second entry in a place that it filled after the snapshot, and its log
+// could then be taken for the best, though it lacks the first.
 func (l *notedLog) Save(state *raftpb.HardState, entries []*raftpb.Entry) error {
+	if err := l.proof.checkMachine(); err != nil {
+		return err
+	}
 	if err := l.Storage.Save(state, entries); err != nil {
 		return err
 	}
