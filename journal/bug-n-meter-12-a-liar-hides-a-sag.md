@@ -13,14 +13,14 @@ In one trial two honest paths sped up fourfold, and the sum said that the paths 
 
 ## Fix
 
-Each path's speeding up is worked out alone, and the median decides (`meter/trial.go`). Only a viewer's newest connection has a vote.
+Each path's speeding up is worked out alone, and the median counts if it is more than the sum shows (`meter/trial.go`). Only a viewer's newest connection has a vote.
 
 On the meter's bench, a wire fell to a third under 6, 8, 10 or 14 phones, of which one or two stalled in each trial to one of five rates. The sag was hidden for most of its 10 s in 11 of those 40 cases, and now in none.
 Leaving the two slowest paths out of the sum still hid it in one. The halls with liars were not simulated again.
 
 ## Cost
 
-None that these runs can tell from chance. Each hall was simulated on one network, with no liar.
+None that these runs, in which the median alone decided, can tell from chance. Each hall was simulated on one network, with no liar.
 
 | Halls | Broken before | After | Steady waits before | After | Two rungs under before | After |
 |---|---|---|---|---|---|---|
@@ -34,3 +34,9 @@ None that these runs can tell from chance. Each hall was simulated on one networ
 ## Tests
 
 `TestBugOnePhoneCannotHideTheSagOfAVerySmallLink` and `TestBugTwoPhonesCannotHideTheSagOfAVerySmallLink`.
+
+## Attacked
+
+At first the median alone decided. An independent review found that this hid sags with no liar at all: see [N-meter-16](bug-n-meter-16-weak-paths-hide-a-sag.md).
+On the bench it then had one to three phones of 6, 8 or 14 stall in each trial, with two weak paths beside them or none. The sum alone missed 23 of those 36 sags, and the mend misses 10.
+In each of the 10, liars and weak paths together are at least half of the link's phones.

@@ -13,7 +13,7 @@ import (
 //
 // So the link tries: it lets the queues empty, and writes a fifth less than it has been delivering. If the wire was the limit, it now has room:
 // the paths that are served speed up, and far fewer have a backlog. If the paths were, each is as slow as before. Each path is compared
-// with itself a moment earlier, so loss, jitter and the round trip cancel out. The median path decides, so a phone that stalls on purpose has only its one vote.
+// with itself a moment earlier, so loss, jitter and the round trip cancel out.
 
 const (
 	// A relief over convicts shows that the wire is the limit. That of the trial before counts too, up to mostPrior, which is also what a conviction
@@ -77,17 +77,20 @@ func (w *Wire) timed(s *stint, took time.Duration, bytes int) {
 	}
 }
 
-// faster is the factor by which the median path has sped up. A packet or two more or less say little.
+// faster is the factor by which the paths have sped up: all together, or the median one if that is more. A phone that stalls on purpose can hide
+// it from the sum, and many weak paths, which a slow wire does not hold up, can hide it from the median. A packet or two more or less say little.
 func (t *trial) faster() float64 {
 	if len(t.stints) == 0 {
 		return 1
 	}
+	var got, expected float64
 	factors := make([]float64, len(t.stints))
 	for i, s := range t.stints {
+		got, expected = got+s.got, expected+s.expected
 		factors[i] = (s.got + 2*packetBytes) / (s.expected + 2*packetBytes)
 	}
 	slices.Sort(factors)
-	return factors[len(factors)/2]
+	return max((got+trainBytes)/(expected+trainBytes), factors[len(factors)/2])
 }
 
 func (t *trial) runs() bool { return t.kbps > 0 }

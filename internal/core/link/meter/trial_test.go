@@ -173,3 +173,25 @@ func TestBugTwoPhonesCannotHideTheSagOfAVerySmallLink(t *testing.T) {
 		within(t, "the wire", b.wire.Kbps(), 10_500, 13_500)
 	}
 }
+
+// Most paths are too weak for the slow wire to hold them up, so only the others speed up in a trial.
+func TestBugManyWeakPathsDoNotHideASag(t *testing.T) {
+	for _, c := range []struct {
+		phones, weak       int
+		weakKbps, wireKbps plan.Kbps
+	}{{8, 5, 800, 9600}, {20, 15, 300, 24_000}, {60, 33, 300, 150_000}, {60, 45, 800, 72_000}} {
+		b := newBench()
+		b.phones, b.wireKbps = b.phones[:c.phones], plan.Kbps(6000*c.phones)
+		b.wire.Tell(b.wireKbps)
+		for i, p := range b.phones {
+			if p.trueKbps = 20_000; i < c.weak {
+				p.trueKbps = c.weakKbps
+			}
+			p.Signal(0, p.trueKbps)
+		}
+		b.run(2 * time.Second)
+		b.wireKbps = c.wireKbps
+		b.run(10 * time.Second)
+		within(t, "the wire", b.wire.Kbps(), c.wireKbps*7/8, c.wireKbps*9/8)
+	}
+}
