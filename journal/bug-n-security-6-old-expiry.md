@@ -31,3 +31,9 @@ An attested time would not have done, since a thief can put the origins' time fo
 These fail without the fix, in virtual time: `TestBugAStockOfExpiriesFromBeforeTheClocksWereSetBackEndsNoReplay` and `TestBugAnOldExpiryEndsNoReplayThoughNoOriginOutdoesIt`.
 `TestBugAnOldExpiryEndsNoReplayWheneverItComes` has the cases that the first attempt mended. `TestATrueExpiryEndsAViewingOnceAnOriginAttestsIt` and `TestAnOldAttestationOfAnExpiryEndsNoReplay` guard the new rule.
 `TestAnOriginAttestsTheExpiryThatALinkAsksAbout` has a real origin and a real cache. The theft itself was not played with real origins.
+
+## Attacked
+
+An independent review found its mirror, [N-phone-64](bug-n-phone-64-old-statement-outdates-expiry.md), and no way to end a replay that both origins hold.
+With real processes and the Go client, a seek to an expired replay ended in 50 ms, also with a restarted link or a paused origin, and in 2 s just after the origins had restarted. With no origin it said `Missing` after 8 s.
+Seeks in quick succession took 0.5 s each, since a link limits a path's challenges. A tap that names no take in its cue neither plays nor ends, as before the fix: the gateway looks in the programme first.

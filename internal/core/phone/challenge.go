@@ -134,7 +134,7 @@ func (ch *challenger) hear(now time.Duration, v *viewing, from *path, m *proto.A
 			v.takes.attested[a.Take] = a
 		}
 		if expired {
-			v.takes.add(v.takes.expiries[v.feed.Take])
+			v.takes.expire(v.feed.Take)
 		}
 	}
 }

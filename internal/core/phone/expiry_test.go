@@ -141,3 +141,24 @@ func TestAnOldAttestationOfAnExpiryEndsNoReplay(t *testing.T) {
 		t.Error(h.story())
 	}
 }
+
+// Here the thief has kept a statement that the replay is held, from before the loss. The replay has expired since, at an earlier time.
+func TestBugAStatementFromBeforeTheClocksWereSetBackKeepsNoExpiredReplayPlaying(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{4 * ms, 300 * ms} {
+		take := replay(1, 40)
+		h := watching(t, take)
+		h.links[0].delay, h.lied = delay, true
+		h.links[1].lie = says(func(m *proto.Status) {
+			d := take.Description()
+			s := d.Statement()
+			s.AsOf = relaytest.AsOf(time.Hour + 100*h.now)
+			m.Statements = [][]byte{relaytest.Sign(s)}
+		})
+		h.run(2 * time.Second)
+		h.expire(h.links[0])
+		if h.run(2 * time.Second); !h.status().Ended {
+			t.Errorf("with a delay of %v: %s", delay, h.story())
+		}
+	}
+}

@@ -17,7 +17,7 @@ type takes struct {
 	stated map[media.Take]*media.Statement
 	// dissents has, for a take, one that had footage which the best lacked (media.Statement.Disputes).
 	dissents map[media.Take]*media.Statement
-	// expiries has those that no origin has attested. Until then one counts for nothing, since it may be from before the origins lost their time.
+	// expiries has the first of each take, which is only a reason to ask the origins. Its time says nothing, since they may have lost theirs.
 	expiries map[media.Take]*media.Statement
 	// attested has the origins' answers to challenges, and unasked the best statements that have come since the last one (challenge.go).
 	attested map[media.Take]attested
@@ -38,11 +38,13 @@ func newTakes(name string) takes {
 // isNews tells whether a statement is worth checking.
 func (ts *takes) isNews(s *media.Statement) bool {
 	known := ts.stated[s.Take]
-	if expiry := ts.expiries[s.Take]; s.Removal == media.Expired && expiry != nil && !s.Outdates(expiry) {
+	switch {
+	case s.Feed != ts.name.Feed || ts.name.Take != 0 && ts.name.Take != s.Take:
 		return false
+	case s.Removal == media.Expired:
+		return ts.expiries[s.Take] == nil
 	}
-	return s.Feed == ts.name.Feed && (ts.name.Take == 0 || ts.name.Take == s.Take) &&
-		(known == nil || s.Outdates(known) || s.IsDissent(known, ts.dissents[s.Take]))
+	return known == nil || s.Outdates(known) || s.IsDissent(known, ts.dissents[s.Take])
 }
 
 // hear takes in news that has been checked.
@@ -105,10 +107,18 @@ func (ts *takes) removed(take media.Take) bool {
 	return s != nil && s.Removal != media.Kept
 }
 
-// mayHaveExpired tells whether the latest word on a take is an expiry that has yet to be attested.
+// mayHaveExpired tells whether a take has an expiry that has yet to be attested.
 func (ts *takes) mayHaveExpired(take media.Take) bool {
-	expiry, known := ts.expiries[take], ts.stated[take]
-	return expiry != nil && (known == nil || expiry.Outdates(known))
+	return ts.expiries[take] != nil && !ts.removed(take)
+}
+
+// expire believes an expiry that an origin has just attested. That is a later word than the statement in hand, whatever their times.
+func (ts *takes) expire(take media.Take) {
+	expiry := ts.expiries[take]
+	if known := ts.stated[take]; known != nil {
+		expiry.AsOf = max(expiry.AsOf, known.AsOf+1)
+	}
+	ts.add(expiry)
 }
 
 // supersedes tells whether the name stands for another take than this, and one that can be played.

@@ -65,7 +65,7 @@ export class Challenger {
     from.answers++;
     if (!attested(this.keys, rootOf(this.nonce(stamp), siblings), list, signed)) return;
     for (const word of news) v.takes.attested.set(word.take, word);
-    if (expired) v.takes.add(v.takes.expiries.get(v.feed.take)!);
+    if (expired) v.takes.expire(v.feed.take);
   }
 
   private inQuestion(now: Duration, v: Viewing, s: Statement): boolean {

@@ -30,8 +30,7 @@ export class Takes {
   isNews(s: Statement): boolean {
     const [{ feed, take }, known] = [this.name, this.stated.get(s.take)];
     if (s.feed !== feed || (take !== 0 && take !== s.take)) return false;
-    const expiry = this.expiries.get(s.take);
-    if (s.removal === Removal.Expired && expiry && !outdates(s, expiry)) return false;
+    if (s.removal === Removal.Expired) return !this.expiries.has(s.take);
     return !known || outdates(s, known) || isDissent(s, known, this.dissents.get(s.take));
   }
 
@@ -84,8 +83,13 @@ export class Takes {
   }
 
   mayHaveExpired(take: number): boolean {
-    const [expiry, known] = [this.expiries.get(take), this.stated.get(take)];
-    return expiry !== undefined && (!known || outdates(expiry, known));
+    return this.expiries.has(take) && !this.removed(take);
+  }
+
+  expire(take: number): void {
+    const [expiry, known] = [this.expiries.get(take)!, this.stated.get(take)];
+    if (known) expiry.asOf = Math.max(expiry.asOf, known.asOf + 1);
+    this.add(expiry);
   }
 
   removed(take: number): boolean {
