@@ -17,16 +17,22 @@ The next overload counts as a first one. A fixed time alone would not do, since 
 ## What is left
 
 An overload that comes sooner still counts against the try. The link cannot tell it from one that the try has caused, as on a core that others keep full: its ticks are the same in both, and it could only find out by trying again.
-To try every few seconds would overload the link on a full core as often. With 3 s of full service between overloads the recoveries still take 7, 19 and 67 s. With 4, 5 or 20 s they take at most 5 s, when 9 or 20 ms late.
+To try every few seconds would overload the link on a full core as often. On a link that sends nothing, with 3 s of full service between overloads, the recoveries still take 7, 19 and 67 s. With 4, 5 or 20 s they take at most 5 s, when 9 or 20 ms late.
 At 30 ms late some take 5.014 s, as may the first, on which this fix has no bearing.
 
 ## Cost
 
-None was found. In the simulation, 60 fans on two links with 0.012 to 0.05 cores had the same rungs and stalls before and after, in 40 evenings of two minutes on four networks. Half of those had four squeezes each.
+In the simulation, 60 fans on two links with 0.012 to 0.05 cores had the same rungs and stalls before and after, in 40 evenings of two minutes on four networks. Half of those had four squeezes each.
 The squeeze of `TestBugFansWhoWaitStallNobodyAndAllRecover` held on 20 more networks. A link on a shared core that only just carries full service, and is tipped over now and then, now tries again after 1 s each time.
 That was not measured on real shared cores, which the simulation does not model.
 
 ## Tests
 
 `TestBugALateMachineRecoversWithinFiveSecondsFromEachOfSeveralOverloads` fails without the fix. `TestATryIsBlamedForAnOverloadThatComesOnlyAtTheTopOfTheClimb` checks that a link on a full core tries as seldom as before.
-`TestBugALateMachineRecoversWithinFiveSecondsFromOverloadsThatFollowEachTryAtOnce` is marked as expected to fail.
+`TestBugALateMachineRecoversWithinFiveSecondsFromOverloadsThatFollowEachTryAtOnce` and `TestBugALateMachineRecoversWithinFiveSecondsFromOverloadsThatComeWhileItsPhonesClimb` are marked as expected to fail.
+
+## Attacked
+
+An independent review found the mended test as strict as before, but its link has no phones. In a model with phones that climb six rungs, overloads 10 or 12 s after the wire is offered still take 7.5, 19.5 and 67.5 s, and 16 s is enough.
+It found no mend: such an overload comes at the same load each time, just as one that the try has caused.
+In that model the fix has a cost. A full core that only a heavy picture every 20 s tips over is overloaded 14 times in five minutes, not 6. With phones that climb only every 6 s it is up to 25 times, not 6.
