@@ -217,8 +217,7 @@ func TestBugInitRefusesTheFirstPartOfItsLastFile(t *testing.T) {
 		rig.Must(t, os.WriteFile(h.path("own.yaml"), []byte(text), 0o600))
 		return exec.Command(h.path("kestrel"), "init", h.path("own.yaml"), "--out", h.path("own")).Run()
 	}
-	rig.Must(t, run(file+"# the end\n"))
-	rig.Must(t, run(file)) // which has lost nothing that counts
+	rig.Must(t, run(file+venue.EndMark+"\n"))
 	oneLink, _, _ := strings.Cut(file, "  - {name: L1")
 	for _, cut := range []string{strings.TrimSuffix(file, "0\n"), oneLink} {
 		if run(cut) == nil {
@@ -243,9 +242,29 @@ func TestBugInitRefusesAFileThatWasEditedAndCutShort(t *testing.T) {
 		rig.Must(t, os.WriteFile(h.path("own.yaml"), []byte(text), 0o600))
 		return exec.Command(h.path("kestrel"), "init", h.path("own.yaml"), "--out", h.path("own")).Run()
 	}
-	rig.Must(t, run(start+"  - {name: L1, id: 1, kbps: 1000, public: L1:1}\n"))
+	rig.Must(t, run(start+"  - {name: L1, id: 1, kbps: 1000, public: L1:1}\n"+venue.EndMark+"\n"))
 	if run(strings.Replace(start, "1000", "2000", 1)) == nil {
 		t.Error("init takes an edited file that has lost its last link")
+	}
+}
+
+// The venue was made from a file with no mark of its end, as all of v0.3.0 were. An edit adds lines there, and a cut takes them off again.
+func TestBugNoPartOfAnUnmarkedFileLosesWhatAnEditAdded(t *testing.T) {
+	const before = "controllers: [{name: c0, address: c0:1, peer: c0:2}]\norigins: [{name: o0, address: o0:1}]\nlinks: [{name: L0, kbps: 1000, public: L0:1}]\n"
+	h := securityHall(t, nil)
+	v, err := venue.Parse([]byte(before))
+	rig.Must(t, err)
+	_, err = node.Init(v, h.path("older"))
+	rig.Must(t, err)
+	edited := before + "revoked:\n  - L7\n  - L8\n" + venue.EndMark
+	for _, out := range []string{"older", "new"} {
+		for end := len(before) - 1; end <= len(edited); end++ {
+			rig.Must(t, os.WriteFile(h.path("own.yaml"), []byte(edited[:end]), 0o600))
+			said, err := exec.Command(h.path("kestrel"), "init", h.path("own.yaml"), "--out", h.path(out)).CombinedOutput()
+			if (err == nil) != (end == len(edited)) {
+				t.Fatalf("into the %s folder, init of the first %d of %d bytes ends with %v: %s", out, end, len(edited), err, said)
+			}
+		}
 	}
 }
 

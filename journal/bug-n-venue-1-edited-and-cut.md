@@ -11,22 +11,20 @@ The cut file is, byte for byte, what an operator writes who means both changes.
 
 ## Fix
 
-The file says where it ends: its last line is `# end of venue` (`venue/whole.go`). The sample has that line, and its first line names it, so no part of the sample passes even at the first `init`. Once `init` has been given
-a file with the mark, it takes none without. The mark is a comment, and not YAML's `...`, since keys that were added after that would go unread.
+The file says where it ends: its last line is `# end of venue` (`venue/whole.go`). The sample has that line, and `init` takes no file without it. The mark is a comment, and not YAML's `...`, since keys that were added after that would go unread.
 
-Files of v0.3.0 have no mark, and are still taken, with a warning. But such a file may not drop a key that counted, shorten a list, or change and end within a line. So a cut loses nothing that the venue had.
-Until the mark is added, a cut can still lose lines that the same edit added at the end: that file is the one that the operator had before, or might have written.
+At first a file that had never had the mark was still taken, if it dropped nothing that the venue had. A cut could then lose lines that the same edit had added at the end, such as a newly revoked name.
 
 ## Cost
 
-To remove a node or a key, the operator adds the line once. The refusal says so.
+The format has changed. The operator adds the line once to a file of v0.3.0, which that version can still read. Until then `init` refuses it and says so, and the playbook stops at its first task, before it touches a node.
+Nodes still read their own files of v0.3.0.
 
 ## Tests
 
-`TestBugInitRefusesAFileThatWasEditedAndCutShort`, `TestBugNoPartOfAnEditedFileLosesWhatTheVenueHad` and `TestBugNoPartOfTheSamplePassesForWhole`.
-`TestBugInitRefusesTheFirstPartOfItsLastFile` took any comment for the end, and now takes only the mark.
+`TestBugInitRefusesAFileThatWasEditedAndCutShort`, `TestBugNoPartOfAnUnmarkedFileLosesWhatAnEditAdded`, `TestBugInitRefusesTheFirstPartOfItsLastFile` and `TestBugNoPartOfTheSamplePassesForWhole`.
 
 ## Attacked
 
-An independent review gave the rest a marked test, `TestBugNoPartOfAnUnmarkedFileLosesWhatAnEditAdded`. The cut file can be, byte for byte, the file that the venue already runs on. So the only
-fix is to refuse every file of v0.3.0 until it has the mark, and those must still be read.
+An independent review showed that the cut file can be, byte for byte, the file that the venue already runs on. So the only fix is to refuse every file that lacks the mark.
+A second review found one line at an upgrade a smaller harm than a revoked node that can still connect, and made that change.

@@ -20,8 +20,4 @@ At that first run, a file that is cut just before a last line of `cache_mb: 48` 
 
 ## Tests
 
-`TestBugAFileThatLeftTheCacheToAnOlderDefaultIsWhole`.
-
-## Review
-
-An independent review ran an older `init` and then this one twice, with a file that lacks `cache_mb`. Both runs passed after no value, 48 or 80, and both were refused after 96. No other default differs from that of v0.3.0.
+None is left. `init` now [refuses every file that lacks the mark](bug-n-venue-1-edited-and-cut.md), and says what to add, so the comparison and this exception to it are gone.

@@ -47,20 +47,17 @@ func (c *initCmd) Run() error {
 	if err != nil {
 		return err
 	}
+	if !venue.IsWhole(text) {
+		return fmt.Errorf("%s may be cut short. If it is whole, make %q its last line", c.Venue, venue.EndMark)
+	}
 	kept := filepath.Join(c.Out, node.AuthorityFolder, sourceCopy)
 	lastText, _ := os.ReadFile(kept) // there is none before this version's first init
 	last := node.LastVenue(v, c.Out)
 	if last == nil {
 		last, _ = venue.Parse(lastText) // with nothing to compare, init is how the folders are mended
 	}
-	if err := venue.CheckWhole(text, last, lastText); err != nil {
-		return fmt.Errorf("%s looks cut short: %w. If it is whole, make %q its last line", c.Venue, err, venue.EndMark)
-	}
 	if err := c.checkLosses(last, v); err != nil {
 		return err
-	}
-	if !venue.IsWhole(text) {
-		fmt.Printf("Warning: make %q the last line of %s, so that init can tell if it is ever cut short.\n", venue.EndMark, c.Venue)
 	}
 	for i, link := range v.Links {
 		if link.Kbps == 0 { // a running link may be told so, but here it is more likely forgotten
