@@ -10,6 +10,7 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -22,6 +23,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/discovery"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/relay"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
@@ -48,6 +50,7 @@ func TestNightManyDrops(t *testing.T) {
 	})
 	over()
 	n.wait(5)
+	n.cutOverManyDrops()
 	for round, away := range []string{"", "o0", "o1"} {
 		if away != "" {
 			n.kill(away)
@@ -104,6 +107,32 @@ func (n *night) cutAllOver(prefix string) (oldest float64) {
 		oldest = max(oldest, n.now()-n.filmedAt(source))
 	}
 	return oldest
+}
+
+// cutOverManyDrops asks for ever longer replays. Each may be refused, but one that is cut must have the right date for every segment.
+func (n *night) cutOverManyDrops() {
+	for seconds := 20; seconds < 70; seconds += 8 {
+		name := fmt.Sprint("long-", seconds)
+		err := n.cutReplay("main", name, seconds)
+		if n.note("a cut of %d s: %v", seconds, err); err != nil {
+			continue
+		}
+		n.wait(0.5)
+		_, ticket, from := n.newFan()
+		feeds, err := n.feeds(n.web(from), "L0")
+		rig.Must(n.t, err)
+		replay := feeds[slices.IndexFunc(feeds, func(f discovery.Feed) bool { return f.Name == name })]
+		for seq, web := 0, n.web(from); seq < replay.Length; seq++ {
+			status, video, _ := fansGet(n.ctx, web, fmt.Sprintf("%s/hls/%s/%s/0/%d.m4s", n.url("L0"), ticket, name, seq))
+			if status != http.StatusOK {
+				n.breach("P140", "segment %d of %s is answered with %d", seq, name, status)
+				continue
+			}
+			source, _, err := fansSourceOf([]byte(video))
+			rig.Must(n.t, err)
+			n.judgeDate(fmt.Sprint(name, ", segment ", seq), replay.Dates.FilmedAt(time.Duration(seq)*plan.SegmentTime), source)
+		}
+	}
 }
 
 func (n *night) judgeDate(of string, said media.Instant, s fansSource) {
@@ -246,27 +275,45 @@ func TestNightStarvedLink(t *testing.T) {
 	}
 	n.fail("kill", "L0", 0.3) // so that it dials again
 	n.wait(8)
-	overloaded := func(want int) func() bool {
-		return func() bool {
-			text, _ := n.Ops("L0", "/metrics")
-			return strings.Contains(text, fmt.Sprintf("\nkestrel_link_overloaded %d\n", want))
-		}
-	}
 	over, phase := n.trouble("L0"), n.rng.Float64()
 	together(func() { n.fail("starve", "L0", 20) }, func() {
-		n.within(3, "P126", "L0 is overloaded", overloaded(1))
+		n.within(3, "P126", "L0 is overloaded", n.overloaded("L0", 1))
 		n.wait(5 + phase)
 		before := told.Load()
 		defer n.cut([]string{"L0"}, []string{n.leader()})()
 		n.within(1.6, "P126", "L0 has told a standby of the lost leader", func() bool { return told.Load() > before })
 		n.wait(5)
 	})
+	n.recoverLate("P126", 15)
+	over()
+	n.end()
+}
+
+func (h *fansHall) overloaded(link string, want int) func() bool {
+	return func() bool {
+		text, _ := h.Ops(link, "/metrics")
+		return strings.Contains(text, fmt.Sprintf("\nkestrel_link_overloaded %d\n", want))
+	}
+}
+
+// recoverLate has L0's machine wake it a little late for so many seconds, in the first five of which its overload must end.
+func (n *night) recoverLate(promise string, seconds float64) {
 	together(func() {
-		for end := n.now() + 15; n.now() < end && n.wait(0.002); n.signal(syscall.SIGCONT, "L0") {
+		for end := n.now() + seconds; n.now() < end && n.wait(0.002); n.signal(syscall.SIGCONT, "L0") {
 			n.signal(syscall.SIGSTOP, "L0")
 			n.wait(0.024)
 		}
-	}, func() { n.within(5, "P126", "L0 is no longer overloaded", overloaded(0)) })
+	}, func() { n.within(5, promise, "L0 is no longer overloaded", n.overloaded("L0", 0)) })
+}
+
+// A link on a late machine is overloaded four times, each within 30 s of the last.
+func TestNightRepeatedOverloads(t *testing.T) {
+	n := smallNight(t, fansSetup{links: 2})
+	over := n.trouble("L0")
+	for range 4 {
+		together(func() { n.fail("starve", "L0", 4) }, func() { n.within(3, "P143", "L0 is overloaded", n.overloaded("L0", 1)) })
+		n.recoverLate("P143", 21+2*n.rng.Float64())
+	}
 	over()
 	n.end()
 }

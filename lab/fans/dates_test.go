@@ -33,6 +33,7 @@ func TestNightFinalDates(t *testing.T) {
 		}
 		return ingest.Camera{}
 	}
+	n.work.Go(n.watchListedDates)
 	n.wait(4)
 	for i, fault := range [][2]string{{}, {"kill", "o0"}, {"pause", "o1"}, {"cut", "o0"}, {"empty", "o1"}, {"pause", "encoder"}} {
 		name, before := fmt.Sprint("play-", i), camera().FinalAt
@@ -80,4 +81,29 @@ func (n *night) judgeDates(replay string, guess media.Date, final media.Dates) {
 		return
 	}
 	n.breach("P123", "%s is not listed", replay)
+}
+
+// watchListedDates reads a link's list all night. A date that it has once listed as final must never move.
+func (n *night) watchListedDates() {
+	type dated struct {
+		media.ID
+		seq int
+	}
+	web, listed, provisional := n.web(nil), map[dated]media.Instant{}, 0
+	for n.wait(0.1) {
+		feeds, _ := n.feeds(web, "L0")
+		for _, f := range feeds {
+			if len(f.Provisional) > 0 {
+				provisional++
+			}
+			for _, d := range f.Dates {
+				key := dated{media.ID{Feed: f.Name, Take: f.Take}, d.Seq}
+				if before, known := listed[key]; known && before != d.Filmed || len(f.Provisional) > 0 {
+					n.breach("P139", "at %.2f s the listed date of %v moved by %v, beside the provisional %v", n.now(), key, d.Filmed.Sub(before), f.Provisional)
+				}
+				listed[key] = d.Filmed
+			}
+		}
+	}
+	n.note("%d final dates were listed, and %d lists had a provisional one", len(listed), provisional)
 }

@@ -47,6 +47,8 @@ type fansSetup struct {
 	liveDelay float64
 	// window is the venue's window_seconds.
 	window int
+	// maxReplays is the venue's max_replays.
+	maxReplays int
 	// realVideo is for cameras that run ffmpeg, whose bytes the hall cannot make again.
 	realVideo bool
 	// dark leaves it to the test to start the nodes.
@@ -90,7 +92,7 @@ func fansOpen(t *testing.T, s fansSetup) *fansHall {
 	}
 	v := cluster.Venue(t, 3, s.links, s.linkKbps)
 	v.Ladder, v.LiveDelaySeconds = s.ladder, cmp.Or(s.liveDelay, v.LiveDelaySeconds)
-	v.WindowSeconds = cmp.Or(s.window, v.WindowSeconds)
+	v.WindowSeconds, v.MaxReplays = cmp.Or(s.window, v.WindowSeconds), cmp.Or(s.maxReplays, v.MaxReplays)
 	c := cluster.New(t, cluster.Config{Venue: v, Records: true})
 	h := &fansHall{
 		fansSetup: s, Cluster: c, t: t, bin: c.Program(), venue: v, edges: map[[2]string]*fansEdge{}, zero: time.Now(),

@@ -2,6 +2,8 @@ package fans
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -91,4 +93,48 @@ func TestNightHeldUpClients(t *testing.T) {
 		n.wait(5)
 	}
 	n.end()
+}
+
+// Fans wait at full links for longer than a viewing may fall behind. Those who were first then leave one by one, while the leader fails.
+func TestNightWaitingFans(t *testing.T) {
+	nightly(t)
+	n := &night{fansHall: fansOpen(t, fansSetup{links: 2, linkKbps: 8000, ladder: plan.Ladder{800, 1400}}), rng: rand.New(rand.NewPCG(*seed, 135))}
+	n.film("main")
+	n.until(5)
+	first := n.seat(16, "main")
+	n.until(18)
+	late := n.seat(12, "main")
+	n.until(40)
+	waiting, from := slices.DeleteFunc(late, func(p *fansPhone) bool { return !p.Status().Waiting }), n.now()
+	together(func() { n.wait(9); n.fail("kill", n.leader(), 3) }, func() {
+		for _, p := range first {
+			p.tap("")
+			n.wait(0.5 + 1.5*n.rng.Float64())
+		}
+	})
+	n.wait(10)
+	for _, p := range waiting {
+		v := p.history()[0]
+		waits := v.waits()
+		last := waits[0] // of those that are longer than a fan who has a place may wait
+		for _, w := range waits {
+			if w.to-w.from > 2 {
+				last = w
+			}
+		}
+		if last.before == len(v.parts) {
+			n.breach("P41", "%s still waits, though there is room", p.name)
+			continue
+		}
+		behind := last.to - n.filmedAt(v.parts[last.before].source) - v.parts[last.before].skip
+		again, _ := fansLongestStall([]*fansPhone{p}, last.to, n.now())
+		n.note("%s waited from %.2f s to %.2f s, started %.2f s behind the camera, and then stalled for %.2f s at most", p.name, last.from, last.to, behind, again)
+		if behind > 5.6 || again > 1 {
+			n.breach("P135", "%s started at %.2f s, %.2f s behind the camera, and then stalled for %.2f s", p.name, last.to, behind, again)
+		}
+	}
+	if len(waiting) < 6 {
+		t.Errorf("only %d fans waited at %.2f s, which is too few for the night to mean much", len(waiting), from)
+	}
+	n.verdict()
 }

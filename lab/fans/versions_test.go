@@ -3,6 +3,7 @@ package fans
 import (
 	"fmt"
 	"maps"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -31,8 +32,12 @@ func buildLastRelease(t *testing.T) string {
 }
 
 // fetchReplay is all that a stock player gets of a replay's lowest rung, or empty.
-func (h *fansHall) fetchReplay(link, name string) (video string) {
+func (h *fansHall) fetchReplay(link, name string) string {
 	_, ticket, from := h.newFan()
+	return h.fetchReplayWith(ticket, from, link, name)
+}
+
+func (h *fansHall) fetchReplayWith(ticket string, from net.IP, link, name string) (video string) {
 	web, address := h.web(from), h.url(link)+"/hls/"+ticket+"/"+name+"/0/index.m3u8"
 	status, text, _ := fansGet(h.ctx, web, address)
 	if status != http.StatusOK {
@@ -48,7 +53,7 @@ func (h *fansHall) fetchReplay(link, name string) (video string) {
 }
 
 // The last release founds a venue, which then goes to this version, back, and on again, each time with a stop of all nodes.
-// Each version films, cuts, withdraws and drains, and must find all that the others did.
+// Each version films, cuts, withdraws and drains, and must find all that the others did. The last release's tickets play on both, and this one's on this one alone.
 func TestNightVersions(t *testing.T) {
 	nightly(t)
 	older, h := buildLastRelease(t), fansOpen(t, fansSetup{links: 2, ladder: plan.Ladder{100, 180}, realVideo: true, dark: true})
@@ -69,6 +74,7 @@ func TestNightVersions(t *testing.T) {
 		return said
 	}
 	replays := map[string]string{} // the video of each, which is empty once it is withdrawn
+	tickets := map[string]string{} // by the program that made each
 	for round, program := range []string{older, newer, older, newer} {
 		rig.Must(t, os.Remove(h.bin))
 		rig.Must(t, os.Symlink(program, h.bin))
@@ -79,6 +85,11 @@ func TestNightVersions(t *testing.T) {
 		}
 		h.authority, err = trust.OpenAuthority(h.path(node.AuthorityFolder))
 		rig.Must(t, err)
+		if tickets[program] == "" {
+			said, err := exec.Command(h.bin, "ticket", "--authority", h.path(node.AuthorityFolder), fmt.Sprint(5000+round)).Output()
+			rig.Must(t, err)
+			tickets[program] = strings.TrimSpace(string(said))
+		}
 		h.start(all...)
 		h.launch("encoder", h.bin, "camera", "--dir", h.path(node.EncoderFolder), "main", "--source", "pattern")
 		h.within(20, "P87", fmt.Sprint("all are ready in round ", round), h.ready(slices.DeleteFunc(slices.Clone(all), func(name string) bool { return name == "L1" })...))
@@ -87,7 +98,7 @@ func TestNightVersions(t *testing.T) {
 			h.breach("P87", "in round %d the drain is not as it was left: %s", round, status)
 		}
 		for _, name := range slices.Sorted(maps.Keys(replays)) {
-			if video := h.fetchReplay("L0", name); video != replays[name] {
+			if video := h.fetchReplayWith(tickets[program], nil, "L0", name); video != replays[name] {
 				h.breach("P87", "in round %d %s has %d bytes, which are not the %d that it had", round, name, len(video), len(replays[name]))
 			}
 		}
@@ -96,15 +107,21 @@ func TestNightVersions(t *testing.T) {
 		run("replay", "main", wrong, "--seconds", "4")
 		run("withdraw", wrong)
 		run(append([]string{"drain", "L1"}, []string{"--undo"}[:round%2]...)...)
-		if replays[kept], replays[wrong] = h.fetchReplay("L0", kept), ""; replays[kept] == "" {
+		if replays[kept], replays[wrong] = h.fetchReplayWith(tickets[program], nil, "L0", kept), ""; replays[kept] == "" {
 			t.Fatalf("%s does not play", kept)
 		}
-		if program == newer {
-			h.keys = h.keysOf("L0").ManifestKeys()
-			p := h.phone("L0")
-			p.tap("kept-0")
-			h.within(10, "P87", "a phone has played the oldest replay", func() bool { v := p.history()[0]; return v.end > 0 && len(v.parts) == 20 })
-			p.Close()
+		for maker, ticket := range tickets {
+			status, _, _ := fansGet(h.ctx, h.web(nil), h.url("L0")+"/hls/"+ticket+"/kept-0/0/0.m4s")
+			if (status == http.StatusOK) != (program == newer || maker == older) {
+				h.breach("P137", "in round %d a stock player is answered %d, with a ticket of %s", round, status, maker)
+			}
+			if program == newer {
+				h.keys = h.keysOf("L0").ManifestKeys()
+				p, promise := h.phoneWith(ticket, "L0"), map[string]string{older: "P137", newer: "P87"}[maker]
+				p.tap("kept-0")
+				h.within(10, promise, "a phone has played the oldest replay", func() bool { v := p.history()[0]; return v.end > 0 && len(v.parts) == 20 })
+				p.Close()
+			}
 		}
 		h.kill("encoder")
 		h.end(syscall.SIGTERM, all...)
