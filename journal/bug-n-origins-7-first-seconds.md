@@ -45,7 +45,11 @@ and `TestBugASourceThatDropsAtOnceIsDatedByAllItsParts` the short source.
 
 ## Attacked
 
-An independent review tried the change that was taken out. By reading, any source starts with it, and at most five seqs are kept. Only a part or a drop lets them go, so a source that falls silent adds the 5 s after which it is given up.
+An independent review of the fix found that a tap on Live during the wait called the change off, and left the fan on the old camera. By reading, so did a restart of the player, or a return to a hidden page. Now only another pick does.
+`TestTheControlsWaitForACameraThatHasJustCome` shows it, in a browser. That test used to tap after 6 s, when the date has mostly stopped moving, and now taps as soon as the camera is listed.
+`TestACameraIsProvisionalUntilItsFinalSeqHasBegun` takes the date's state through a real origin and link. The review holds the new test of this bug to be as strict as the old, but for the bounded wait.
+
+An earlier review tried the change that was taken out. By reading, any source starts with it, and at most five seqs are kept. Only a part or a drop lets them go, so a source that falls silent adds the 5 s after which it is given up.
 
 `TestNightReturningCamera` passed in one run with it and one without, side by side on three cores.
 

@@ -22,3 +22,7 @@ Such a cut fails. If the camera is not the lead, its angle is left out and the a
 ## Tests
 
 `TestBugACutOverMoreDropsThanItCanDateIsRefused` tries every cut after every seq. It fails without either half of the fix.
+
+## Attacked
+
+An independent review saw the test fail with either half of the fix taken out, and `TestNightManyDrops` pass with both in. It found nothing wrong.

@@ -68,31 +68,54 @@ func TestTheControlsWaitForACameraThatHasJustCome(t *testing.T) {
 	f.watch(t, "east")
 	f.awaitPlay(t, 10)
 	d := f.openDesk(t)
-	h.filmOneClock(t, "west")
-	d.await(t, `monitors.innerText.includes("West · not yet dated")`)
-	last, first, ms := f.cut(t, "tap", "[data-feed=west]")
-	if t.Logf("the new angle began %.0f ms after the old one ended, and took %.0f ms to show", first.since(last), ms); math.Abs(first.since(last)) > 100 {
-		t.Error("that is over 0.1 s")
+	whole := t // a camera outlives the step that starts it
+	tapAtOnce := func(t *testing.T, name string) {
+		h.startFilming(whole, name)
+		f.await(t, `cameras.querySelector("[data-feed=%s]")`, name)
+		f.forget(t)
+		f.do(t, "tap", "[data-feed="+name+"]")
+		f.await(t, `now.innerText.endsWith("in a moment…")`)
 	}
-	d.await(t, `!monitors.innerText.includes("not yet dated")`)
+	f.tell(t, []step{
+		{"the change waits, and keeps the instant", func(t *testing.T) {
+			tapAtOnce(t, "west")
+			d.await(t, `monitors.innerText.includes("West · not yet dated")`)
+			last, first, ms := f.awaitCut(t)
+			if t.Logf("the new angle began %.0f ms after the old one ended, and took %.0f ms to show", first.since(last), ms); math.Abs(first.since(last)) > 100 {
+				t.Error("that is over 0.1 s")
+			}
+			d.await(t, `!monitors.innerText.includes("not yet dated")`)
+		}},
+		{"a tap on Live meanwhile goes to the camera that was picked", func(t *testing.T) {
+			f.do(t, "tap", "#pause")
+			tapAtOnce(t, "north")
+			f.do(t, "tap", "#live")
+			f.await(t, `now.innerText === "North" && live.ariaPressed === "true"`)
+			f.awaitPlay(t, 1)
+		}},
+	})
 }
 
 func (h *hall) filmOneClock(t *testing.T, cameras ...string) {
 	for _, name := range cameras {
-		url := "srt://" + freeport.Address(t)
-		h.Film(demo.Camera{Name: name, Title: strings.ToUpper(name[:1]) + name[1:], Source: strings.Replace(url, "127.0.0.1", "0.0.0.0", 1)})
-		time.Sleep(1300 * time.Millisecond)
-		push := exec.Command("ffmpeg", strings.Fields("-v error -probesize 32 -f rawvideo -pix_fmt gray -s 16x1 -r 30 -i - "+
-			"-vf scale=640:360:flags=neighbor,setsar=1,format=yuv420p -c:v libx264 -preset ultrafast -tune zerolatency -g 30 "+
-			"-muxdelay 0 -pes_payload_size 0 -flush_packets 1 -f mpegts "+url+"?latency=20000&passphrase="+h.CameraKey())...)
-		lens, err := push.StdinPipe()
-		rig.Must(t, err)
-		background(t, push)
-		go film(lens)
+		h.startFilming(t, name)
 	}
 	for _, name := range cameras {
 		h.awaitFeed(t, name)
 	}
+}
+
+func (h *hall) startFilming(t *testing.T, name string) {
+	url := "srt://" + freeport.Address(t)
+	h.Film(demo.Camera{Name: name, Title: strings.ToUpper(name[:1]) + name[1:], Source: strings.Replace(url, "127.0.0.1", "0.0.0.0", 1)})
+	time.Sleep(1300 * time.Millisecond)
+	push := exec.Command("ffmpeg", strings.Fields("-v error -probesize 32 -f rawvideo -pix_fmt gray -s 16x1 -r 30 -i - "+
+		"-vf scale=640:360:flags=neighbor,setsar=1,format=yuv420p -c:v libx264 -preset ultrafast -tune zerolatency -g 30 "+
+		"-muxdelay 0 -pes_payload_size 0 -flush_packets 1 -f mpegts "+url+"?latency=20000&passphrase="+h.CameraKey())...)
+	lens, err := push.StdinPipe()
+	rig.Must(t, err)
+	background(t, push)
+	go film(lens)
 }
 
 // film leaves out no frame when it is held up, and so gives each the time at which it was due.
@@ -130,6 +153,12 @@ func (f fan) cut(t *testing.T, command, argument string) (last, first frame, ms 
 	t.Helper()
 	f.forget(t)
 	f.do(t, command, argument)
+	return f.awaitCut(t)
+}
+
+// awaitCut is cut for a tap that has been made since forget.
+func (f fan) awaitCut(t *testing.T) (last, first frame, ms float64) {
+	t.Helper()
 	f.await(t, "spy.frames.at(-1).source !== spy.frames[0].source")
 	frames := f.frames(t)
 	i := slices.IndexFunc(frames, func(f frame) bool { return f.Source != frames[0].Source })

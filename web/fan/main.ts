@@ -26,7 +26,7 @@ let playback: Playback | undefined;
 let listed: Feed[] = [];
 /** Where the fan goes back to when a replay ends. */
 const choice = new CameraChoice();
-/** The camera that the fan has tapped, and when, while the change to it waits for a date. */
+/** The camera that the fan has tapped, and when, while the change to it waits for a date. Only another pick calls it off. */
 let awaited: { camera: Feed; since: number } | undefined;
 /** When the picture last moved, or the fan last tapped. */
 let moved = { at: performance.now(), time: 0 };
@@ -66,10 +66,10 @@ function spanOf(replay: Feed, angle: Feed | Angle): Span {
 }
 
 function tap(feed: Feed, from: Feed | Angle = feed, cue?: Cue): void {
-  [watched, angle, awaited] = [feed, from, undefined];
+  [watched, angle] = [feed, from];
   playback = screen.play(from.name, cue);
   if (!playback) video.play().catch(() => {}); // the element then shows that it is paused
-  setText("now", feed.title);
+  if (!awaited) setText("now", feed.title);
   showWatched();
 }
 
@@ -93,6 +93,7 @@ function changeAngle(to: Feed | Angle): void {
 }
 
 function pick(feed: Feed): void {
+  awaited = undefined;
   if (feed.length === 0 && watched?.length === 0 && feed.name !== watched.name) return changeCamera(feed);
   if (feed.length === 0) choice.keep(feed);
   tap(feed);
@@ -102,6 +103,7 @@ function pick(feed: Feed): void {
 function changeCamera(to: Feed, waitedMs?: number): void {
   const stopped = viewing.live() && performance.now() - moved.at > STOPPED_MS;
   if (stopped || !awaitsDate(playback?.showing(), watched!, to, waitedMs)) {
+    awaited = undefined;
     choice.keep(to);
     tap(to, to, sameInstant(to));
   } else if (waitedMs === undefined) {

@@ -78,6 +78,21 @@ func TestNewsIsPushedAndSegmentsAreFetchedOnce(t *testing.T) {
 	}
 }
 
+func TestACameraIsProvisionalUntilItsFinalSeqHasBegun(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 1, func(v *venue.Venue) { v.Origins = v.Origins[:1] })
+	r.Start("o0", origin.Run)
+	l, encoder, camera := r.StartLink(0, nil), r.Client(node.EncoderFolder), live
+	camera.Dates, camera.FinalAt = media.Dates{{Filmed: 1e12}}, 2
+	for seq, want := range []int{2, 2, 0, 0} {
+		rig.Must(t, encoder.Put(t.Context(), camera, seq, r.Rungs(seq, 0)))
+		waitListed(t, l, "main", seq)
+		if got := maps.Collect(l.Feeds())["main"].FinalAt; got != want {
+			t.Errorf("with seq %d its FinalAt is %d, want %d", seq, got, want)
+		}
+	}
+}
+
 func TestNothingThatARetiredKeySignedStaysHeld(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 1, nil)
