@@ -21,3 +21,8 @@ Where one origin has let a replay expire and the other, cut off from it, has sin
 ## Tests
 
 `TestBugAStatementFromBeforeTheClocksWereSetBackKeepsNoExpiredReplayPlaying` fails without the fix.
+
+## Attacked
+
+An independent review found that the thief could still outdate the expiry once it had been attested: [N-phone-67](bug-n-phone-67-attested-expiry-undone.md).
+By reading, it found no way to end a replay that both origins hold, and a phone checks only one good expiry of a take in each viewing.

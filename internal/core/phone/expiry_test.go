@@ -162,3 +162,44 @@ func TestBugAStatementFromBeforeTheClocksWereSetBackKeepsNoExpiredReplayPlaying(
 		}
 	}
 }
+
+// The thief has a stock of those, and shows the next as soon as the expiry has been attested. It never answers the tap, so the phone waits for its word.
+func TestBugAStockOfStatementsUndoesNoAttestedExpiry(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{4 * ms, 300 * ms} {
+		take := replay(1, 40)
+		h := watching(t, take)
+		h.links[0].delay, h.lied = delay, true
+		h.links[1].lie = says(func(m *proto.Status) {
+			d := take.Description()
+			s := d.Statement()
+			s.AsOf = relaytest.AsOf(time.Hour + 100*h.now)
+			m.Feed, m.Statements = proto.Feed{}, [][]byte{relaytest.Sign(s)}
+		})
+		h.run(2 * time.Second)
+		h.expire(h.links[0])
+		if h.run(40 * time.Second); !h.status().Ended {
+			t.Errorf("with a delay of %v: %s", delay, h.story())
+		}
+	}
+}
+
+// The thief keeps showing the expiry that ended the last viewing.
+func TestAReplayThatIsHeldAgainPlaysInANewViewing(t *testing.T) {
+	t.Parallel()
+	take := replay(1, 10)
+	h := watching(t, take)
+	h.expire(h.links...)
+	if h.run(2 * time.Second); !h.status().Ended {
+		t.Fatal(h.story())
+	}
+	for _, n := range h.links {
+		h.start(n, take)
+	}
+	h.lied, h.links[1].lie = true, says(func(m *proto.Status) { m.Statements = expiryOf(take, time.Hour) })
+	h.run(3 * time.Second)
+	h.tap("main")
+	if h.run(25 * time.Second); len(h.played) != 10*media.Parts || h.longestStall() > 0 {
+		t.Error(h.story())
+	}
+}

@@ -58,11 +58,7 @@ func (v *viewing) follow(c *clock, ps *paths, aim time.Duration) (dropped int, m
 		v.skip(max(v.liveStart(c.now, aim), (v.played + media.Parts - 1).Seq()))
 		return dropped, true
 	case v.takes.removed(v.feed.Take): // a camera that is watched by its short name will have another take
-		final := stated.Removal == media.Withdrawn // a link that has yet to answer may have a later word than an expiry
-		v.ended = (stated.Kind == media.Replay || v.takes.name.Take != 0) && (final && v.started || v.informed(c, ps))
-		if !final && !v.ended {
-			return 0, false
-		}
+		v.ended = (stated.Kind == media.Replay || v.takes.name.Take != 0) && (v.started || v.informed(c, ps))
 		return v.drop(0, n), n > 0
 	case stale >= 0: // stalls have put it further ahead than a buffer may reach
 		return v.set(stale, v.segments[stale].Choice), true

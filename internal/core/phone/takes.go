@@ -112,12 +112,11 @@ func (ts *takes) mayHaveExpired(take media.Take) bool {
 	return ts.expiries[take] != nil && !ts.removed(take)
 }
 
-// expire believes an expiry that an origin has just attested. That is a later word than the statement in hand, whatever their times.
+// expire believes an expiry that an origin has just attested. For this viewing it is as final as a withdrawal, since no statement's time
+// can show that the replay is held again.
 func (ts *takes) expire(take media.Take) {
 	expiry := ts.expiries[take]
-	if known := ts.stated[take]; known != nil {
-		expiry.AsOf = max(expiry.AsOf, known.AsOf+1)
-	}
+	expiry.Removal = media.Withdrawn
 	ts.add(expiry)
 }
 

@@ -9,7 +9,6 @@ import {
   MOST_QUIET,
   PARTS,
   PART_TIME,
-  Removal,
   SEEK_LAG,
   SEGMENT_TIME,
 } from "../generated";
@@ -47,10 +46,7 @@ export function follow(v: Viewing, c: Clock, paths: Paths, aim: Duration): boole
     return skip(v, Math.max(liveStart(v, c.now, aim), seqOf(v.played + PARTS - 1)));
   }
   if (v.takes.removed(v.feed.take)) {
-    const final = stated!.removal === Removal.Withdrawn;
-    v.ended =
-      (stated!.kind === Kind.Replay || v.takes.name.take !== 0) && ((final && v.started) || informed(v, c, paths));
-    if (!final && !v.ended) return false;
+    v.ended = (stated!.kind === Kind.Replay || v.takes.name.take !== 0) && (v.started || informed(v, c, paths));
     v.segments = [];
     return n > 0;
   }

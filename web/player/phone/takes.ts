@@ -87,9 +87,7 @@ export class Takes {
   }
 
   expire(take: number): void {
-    const [expiry, known] = [this.expiries.get(take)!, this.stated.get(take)];
-    if (known) expiry.asOf = Math.max(expiry.asOf, known.asOf + 1);
-    this.add(expiry);
+    this.add({ ...this.expiries.get(take)!, removal: Removal.Withdrawn });
   }
 
   removed(take: number): boolean {
