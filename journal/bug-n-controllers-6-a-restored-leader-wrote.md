@@ -22,3 +22,7 @@ One more read of the device for each write of the log.
 ## Tests
 
 `TestBugARestoreEndsAProofAndWhatItsMemberAcknowledges` counts the writes.
+
+## Attacked
+
+An independent review read etcd's loop for other ways out of a restored member. Raft's snapshots are saved and sent with no check before, but they hold only what was committed. It found no fault, and the test fails without the fix.

@@ -20,3 +20,7 @@ A controller that gains or loses the device between two runs counts once as if i
 ## Tests
 
 `TestBugAProcessThatCannotReadTheCounterTakesUpNoNoteThatHasIt`.
+
+## Attacked
+
+An independent review found no fault by reading, and the test fails without the fix. It had no real device.

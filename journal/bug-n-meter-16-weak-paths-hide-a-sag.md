@@ -21,3 +21,8 @@ Phones that speed up on purpose in a trial can again have a whole wire called sl
 ## Tests
 
 `TestBugManyWeakPathsDoNotHideASag`.
+
+## Attacked
+
+An independent review played 36 sags and 72 fades on the bench, with and without liars. The mend was never worse than the median alone, and its test fails without it.
+What liars can still do is open as [N-meter-17](bug-n-meter-17-a-liar-beside-weak-paths.md) and [N-meter-18](bug-n-meter-18-a-twelfth-sways-a-trial.md).

@@ -19,3 +19,22 @@ func TestBugEveryFastTapBesideADeadLinkTakesOnlyOneMoreRoundTrip(t *testing.T) {
 		}
 	}
 }
+
+// A seek that names the take ends at once. The Go client's Watch names none.
+func TestBugATapOnAReplayThatIsGoneEndsOrSaysSo(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "N-phone-68") {
+		return
+	}
+	for how, remove := range map[string]func(*hall, ...*node){"expired": (*hall).expire, "lost": (*hall).forget} {
+		for _, name := range []string{"main", replay(1, 40).ID.String()} {
+			h := newHall(t, 2, replay(1, 40))
+			h.run(time.Second)
+			remove(h, h.links...)
+			h.tap(name)
+			if h.run(20 * time.Second); !h.status().Ended && !h.status().Missing {
+				t.Errorf("a tap on %s, which is %s, still waits", name, how)
+			}
+		}
+	}
+}

@@ -21,3 +21,49 @@ func TestBugAWholeWireIsNotUnderratedWhileEveryPathCrawls(t *testing.T) {
 	b.run(10 * time.Second)
 	within(t, "the wire", b.wire.Kbps(), 250_000, 300_000)
 }
+
+// Half of the paths are weak. One phone of the others takes all that it can, and next to nothing whenever the link holds back.
+func TestBugOnePhoneBesideManyWeakPathsCannotHideASag(t *testing.T) {
+	if knownbug.Fails(t, "N-meter-17") {
+		return
+	}
+	b := newBench()
+	b.phones, b.wireKbps = b.phones[:24], 144_000
+	b.wire.Tell(b.wireKbps)
+	for _, p := range b.phones[12:] {
+		p.trueKbps = 300
+		p.Signal(0, p.trueKbps)
+	}
+	b.run(2 * time.Second)
+	b.wireKbps = 28_800
+	for range 1000 {
+		if b.phones[0].trueKbps = 100_000; b.wire.trial.runs() {
+			b.phones[0].trueKbps = 100
+		}
+		b.run(10 * ms)
+	}
+	within(t, "the wire", b.wire.Kbps(), 25_000, 32_400)
+}
+
+// Every path fades, and the wire is whole. A twelfth of the phones acknowledge late on purpose, and at once whenever the link holds back.
+func TestBugATwelfthOfThePhonesCannotSwayATrialOfFadedPaths(t *testing.T) {
+	if knownbug.Fails(t, "N-meter-18") {
+		return
+	}
+	b := newBench()
+	b.phones, b.wireKbps = b.phones[:24], 144_000
+	b.wire.Tell(b.wireKbps)
+	b.run(2 * time.Second)
+	for _, p := range b.phones {
+		p.trueKbps = 2000
+	}
+	for range 1000 {
+		for _, p := range b.phones[:2] {
+			if p.trueKbps = 200; b.wire.trial.runs() {
+				p.trueKbps = 100_000
+			}
+		}
+		b.run(10 * ms)
+	}
+	within(t, "the wire", b.wire.Kbps(), 126_000, 144_000)
+}
