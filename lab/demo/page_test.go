@@ -42,6 +42,17 @@ func TestBugAPageThatStartsHiddenGivesItsShareBack(t *testing.T) {
 	}
 }
 
+// A hidden page rests, and goes on when it is seen. If its button still said "Play" then, a tap on that would pause it.
+func TestBugThePauseButtonIsRightAsSoonAsThePageIsSeenAgain(t *testing.T) {
+	e := phonesOpen(t)
+	e.enter(t)
+	e.do(t, "eval", `window.away = true, Object.defineProperty(document, "hidden", { get: () => away }), 0`)
+	e.await(t, `pause.ariaLabel === "Play"`)
+	if label := eval[string](t, e.browser, `(away = false, document.dispatchEvent(new Event("visibilitychange")), pause.ariaLabel)`); label != "Pause" {
+		t.Errorf("it has gone on, and its button says %q", label)
+	}
+}
+
 // One link is slow to answer over HTTP, so each init segment comes from the next link, 250 ms late. A change of angle often
 // has one segment at a lower rung between two at the granted one, whose init segment the page has.
 func TestBugALateInitSegmentCostsAReplayNoSegment(t *testing.T) {

@@ -215,7 +215,7 @@ async function start(ticket: string): Promise<void> {
   wireVideo();
   wireControls(viewing);
   holdPictures(video, byID("still"));
-  document.onvisibilitychange = restWhileHidden;
+  document.onvisibilitychange = () => (restWhileHidden(), refreshControls(viewing));
   setInterval(refresh, 100);
 }
 
