@@ -1,5 +1,7 @@
 # N-check-14: beside a dead link, fast taps wait for up to half a second
 
+**This is open.**
+
 ## How it showed
 
 The test of [N-security-2](bug-n-security-2-challenge-not-passed-on.md) was written with a limit of 0.3 s, which became 0.6 s before it first passed. An independent review put the first limit back.
@@ -11,7 +13,18 @@ Each tap needs an answer to a challenge of its own while a link in reach is not 
 
 ## What was tried
 
-This is open, and no fix was built. A higher limit would let a hostile phone draw as many more answers from its link (P125). The cure is for a phone to keep an answer from one tap to the next, while that is fresh.
+A higher limit would let a hostile phone draw as many more answers from its link (P125).
+
+A phone that keeps an answer for 1 s, from one tap to the next, was built. The answer stood in only for links that had sent no list. These are the longest waits for the last of one to 16 taps, five a second.
+
+| Beside | A first tap, ms | As it is | With the answer kept |
+|---|---|---|---|
+| A dead link, at a round trip of 16 ms | 64 | 456 | 80 |
+| A dead link, at 120 ms | 260 | 576 | 564 |
+| A stolen link that disputes the take | 92 | 444 | 444 |
+
+It passes the test, but keeps the promise only near a link, and it shows a wrong picture. With the honest link away, a thief started taps on a standby encoder's take for 0.8 s longer after the name had passed from it (P118).
+Any answer from before the tap must allow that, and it is worse than the wait. The change was not taken.
 
 ## Cost
 

@@ -31,6 +31,8 @@ The simulated TCP now dates such an acknowledgement from the first copy. These a
 | 1.4 | 142 | 306 | 306 | 53 | 53 |
 | 1.93 | 67 | 232 | 232 | 86 | 86 |
 
+An independent review read the simulator's mend: it touches only a connection's first sample, and only one that is shorter than the wire allows. Both of its tests fail without it. Linux also has the handshake's sample, and would not resend at all, so the simulator remains the harsher.
+
 So N-plan-9's rule does no harm here, and stays. Limiting it to near phones had been tried earlier, and is not needed. Every one of these evenings still has segments two rungs under fair.
 
 No change to the product was built. A phone could ask earlier by its round trip, but it believes none over 0.5 s, and a weak path's queue is as long. A longer life for grants would weaken the promise on stale plans.

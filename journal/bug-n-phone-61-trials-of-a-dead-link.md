@@ -26,6 +26,9 @@ These are the evenings that broke promise 5, of 10 in which the fans read their 
 
 What is left is [N-phone-63](bug-n-phone-63-first-trial.md).
 
+An independent review found that a far spare was never taken ([N-phone-66](bug-n-phone-66-far-spare.md)). It found nothing in 300 runs of random moves, taps, faults and sleeps among five to seven links, with never a sixth connection or one left open.
+A spare that told any one of the tests' lies did no more harm than leaving the fan on four paths, or than before. Eight evenings with no spares gave the same figures as before.
+
 ## Cost
 
 A phone has a fifth connection for up to 2 s at a time. A spare that keeps failing is dialled for 2 s in every 6, and is sent what it can carry of the lowest rung meanwhile. None of that need be of use.

@@ -76,6 +76,9 @@ func (d *dialer) dial(c *clock) bool {
 	return due
 }
 
+// far tells whether TCP has answered, but not before a patient dial.
+func (d *dialer) far() bool { return d.stage >= handshaking && d.misses >= patientEvery-1 }
+
 func (d *dialer) giveUpAt() time.Duration {
 	switch {
 	case d.blind:

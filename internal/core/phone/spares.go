@@ -157,7 +157,11 @@ func (s *spares) settle(c *clock, ps *paths, candidate *path) *path {
 		candidate.outdated, s.tryAt = true, c.now
 		return s.giveUp(c.now, ps, weakest)
 	}
-	if c.reached(s.tryAt) {
+	due := s.tryAt
+	if candidate.far() { // its first dials were in vain, and its handshakes take three round trips
+		due += answerTime
+	}
+	if c.reached(due) {
 		return s.giveUp(c.now, ps, candidate)
 	}
 	return nil

@@ -55,7 +55,7 @@ func TestBugTheFirstTrialOfAWeakSpareDoesNotStallAFan(t *testing.T) {
 	}
 }
 
-// The fans need four of their paths for the lowest rung, and have no steady wait if they reach only four.
+// The fans need four of their paths for the lowest rung, and seldom have a steady wait if they reach only four.
 func TestBugAFifthWeakPathDoesNotStallAFan(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "N-check-13") {

@@ -186,3 +186,21 @@ func TestBugFansPlayOverARoundTripOfASecond(t *testing.T) {
 		}
 	}
 }
+
+// Each fan's only link that works is its fifth, and far away.
+func TestBugAFarSpareIsTaken(t *testing.T) {
+	t.Parallel()
+	for _, roundTripMs := range []float64{500, 900} {
+		h := fiveLinks(30, 500)
+		h.Viewers, h.Events, h.Links[4].DelayMs = nil, nil, roundTripMs/2
+		for range 2 {
+			h.seat(scenario.Paths{"L0": 500, "L1": 500, "L2": 500, "L3": 500, "L4": 20_000}, 0)
+		}
+		for _, l := range h.Links[:4] {
+			h.add(scenario.Event{AtS: 0.1, Do: scenario.Kill, Node: l.ID, Disk: scenario.DiskKept})
+		}
+		if played := h.play(t, 1).Measures["segments"]; played < 2*10 {
+			t.Errorf("at a round trip of %v ms they play %v segments", roundTripMs, played)
+		}
+	}
+}

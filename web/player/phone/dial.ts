@@ -26,6 +26,10 @@ export class Dialer {
     return this.stage === Stage.Connecting || this.stage === Stage.Handshaking;
   }
 
+  get far(): boolean {
+    return this.stage >= Stage.Handshaking && this.misses >= PATIENT_EVERY - 1;
+  }
+
   lost(now: Duration, rejected: boolean): void {
     const pause = rejected ? REJECTED_PAUSE : REDIAL_PAUSE;
     this.seed = (Math.imul(this.seed, 1664525) + 1013904223) >>> 0;

@@ -69,8 +69,8 @@ export class Spares {
   /** Returns the path that has become a spare, if the candidate has won or its time is up. */
   settle(c: Clock, paths: Paths, candidate: Path): Path | undefined {
     const weakest = weakestOf(paths);
-    if (offers(candidate) <= carries(weakest))
-      return c.reached(this.tryAt) ? this.giveUp(c.now, paths, candidate) : undefined;
+    const due = this.tryAt + (candidate.dialer.far ? ANSWER_TIME : 0);
+    if (offers(candidate) <= carries(weakest)) return c.reached(due) ? this.giveUp(c.now, paths, candidate) : undefined;
     [candidate.outdated, this.tryAt] = [true, c.now];
     return this.giveUp(c.now, paths, weakest);
   }
