@@ -24,7 +24,14 @@ The same doubling errs the other way on a wire that has fallen to 1 Mbit/s under
 ## What was tried
 
 Taking the wire for whole after such a trial is what the link did before N-meter-11. It was then underrated for 4% of the time in halls where nearly all paths fade, and not 10%. But 15 of 32 halls with a deep sag broke promise 5, and not one.
-No other fix was built.
+
+A second review built two more, on the bench. Each has all four whole wires of the table right after 10 s, and each takes the wire of 1 Mbit/s for one of 300.
+
+- **Doubling only if the trial saw bytes sent twice, or some speeding up**, and clearing the wire if not. The simulated tests of sags pass with it. But it lost 4 of 120 sags on the bench that are followed now,
+  and [N-check-7](bug-n-check-7-slow-wire-in-an-ordinary-hall.md)'s hall had 61 segments two rungs under on 12 networks, in place of 54.
+- **Doubling again each half segment** while the paths have backlogs and do not fill the estimate.
+
+Both were taken out: an overrated wire stalls fans, and no harm has been traced to one that is underrated while its paths crawl.
 
 ## Cost
 
