@@ -13,7 +13,7 @@ The promise allows one rung, and it was spent twice. Slow paths were also measur
 ## Fix
 
 Only the plan knows by how little it missed a rung, so it now says so. A grant is **tight** if the next rung would have fitted with a fifth more on the viewer's paths, and a sixteenth more on their links,
-or an eighth on a link that has refused nobody (`solver/floor.go`; since [N-check-8](bug-n-check-8-full-lossy-links.md) it is an eighth on all). That reckoning ignores the pace of climbing. A phone's floor is its base if the grant is tight, and one under it if not. No grant is larger than it was.
+or an eighth on a link that has refused nobody (`solver/floor.go`; since [N-check-8](bug-n-check-8-full-lossy-links.md) it is an eighth on all but small ones). That reckoning ignores the pace of climbing. A phone's floor is its base if the grant is tight, and one under it if not. No grant is larger than it was.
 
 Segments two rungs under fair, simulated:
 

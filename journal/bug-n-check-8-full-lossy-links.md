@@ -16,7 +16,7 @@ That leaves the splits, which the optimum may change among links that are all fu
 
 ## Fix
 
-Every link is given the doubt of an eighth, as those that had refused nobody already were (`solver/floor.go`). That removes a rule. No grant's rung or split is reckoned differently.
+Every link is given the doubt of an eighth, as those that had refused nobody already were (`solver/floor.go`). Small links have since been [left out](bug-n-plan-15-small-full-links.md). No grant's rung or split is reckoned differently.
 
 | The evening, simulated | Networks broken | Segments two rungs under |
 |---|---|---|
@@ -42,3 +42,8 @@ Two nights were mended and one, 40090, broke with one steady wait. Small halls o
 ## Tests
 
 `TestBugFansStayFairOnFullLossyLinksWhileAnotherHangs` plays that evening on 12 networks. `TestBugAPlanThatOnlyJustMissesARungKeepsPhonesToTheirBase` has a hall whose links are a tenth short.
+
+## Attacked
+
+An independent review played wild nights 42001 to 42180, on 70 against the code before both mends and on 110 against a sixteenth alone. Nineteen broke before and after. Segments two rungs under fell from 168 to 125,
+but steady waits rose from 77 to 94, most of them on two nights with small links: see [N-plan-15](bug-n-plan-15-small-full-links.md).

@@ -13,6 +13,9 @@ const (
 	// A link may serve one part in linkDoubt more than it lets a plan book. That covers its slack, what it sends twice, and the load that the
 	// optimum would pass to its neighbours. Even one that has refused a rung can pass some, since full links fill unevenly.
 	linkDoubt = 8
+	// A link that has refused a rung gets less doubt if that much of it would not carry one viewer. Its few viewers need
+	// the rung under their base, and stall without it.
+	smallLinkDoubt = 16
 )
 
 // mayCarry tells whether paths that are planned with so much in all might carry a rate.
@@ -61,7 +64,11 @@ func (n *sector) mayReach(l *link, hoped *[plan.MaxRungs]float64, top rung) rung
 		for hope, screens := range hoped[:top+1] {
 			load += screens * float64(n.rate[plan.FullSpeed][min(r, rung(hope))])
 		}
-		if load > float64(l.capacityKbps+l.capacityKbps/linkDoubt) {
+		more := l.capacityKbps / linkDoubt
+		if l.closedAt[strained] <= r && more < int64(n.rate[plan.FullSpeed][r]) {
+			more = l.capacityKbps / smallLinkDoubt
+		}
+		if load > float64(l.capacityKbps+more) {
 			return r - 1
 		}
 	}

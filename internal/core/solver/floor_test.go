@@ -65,3 +65,15 @@ func TestBugAPlanThatOnlyJustMissesARungKeepsPhonesToTheirBase(t *testing.T) {
 		}
 	}
 }
+
+// The link is a tenth short of the next rung, and an eighth of it would not carry one viewer.
+func TestBugPhonesOnASmallFullLinkKeepARungToGiveUp(t *testing.T) {
+	h := newHall(1, plan.Ladder{800, 1400, 2400}, 8700)
+	for range 4 {
+		h.add(2, []plan.Path{{MeasuredKbps: 50_000}})
+	}
+	h.run(t, 10)
+	if g := h.plan.Grants[0]; g.Base != 1 || g.Floor() != 0 {
+		t.Errorf("%+v has the floor %d, want 0 under a base of 1", g, g.Floor())
+	}
+}
