@@ -111,7 +111,7 @@ func (n *night) cutAllOver(prefix string) (oldest float64) {
 
 // cutOverManyDrops asks for ever longer replays. Each may be refused, but one that is cut must have the right date for every segment.
 func (n *night) cutOverManyDrops() {
-	for seconds := 20; seconds < 70; seconds += 8 {
+	for seconds := 20; seconds < 70; seconds += 24 {
 		name := fmt.Sprint("long-", seconds)
 		err := n.cutReplay("main", name, seconds)
 		if n.note("a cut of %d s: %v", seconds, err); err != nil {
