@@ -21,7 +21,7 @@ import (
 // fansMover is a named stock player that takes parts. It stays where its playlist is redirected, and may follow Content Steering.
 type fansMover struct {
 	h             *fansHall
-	name          string
+	name, ticket  string
 	web           *http.Client
 	home, address string
 	steering      string // empty if it follows none
@@ -38,7 +38,7 @@ type fansMover struct {
 
 func (h *fansHall) mover(link string, steered bool) *fansMover {
 	number, ticket, from := h.newFan()
-	m := &fansMover{h: h, name: fmt.Sprintf("player %d of %s (steered %v)", number, link, steered), web: h.web(from), next: -1, counts: map[string]int{}}
+	m := &fansMover{h: h, name: fmt.Sprintf("player %d of %s (steered %v)", number, link, steered), ticket: ticket, web: h.web(from), next: -1, counts: map[string]int{}}
 	base := h.url(link) + "/hls/" + ticket + "/main/"
 	_, text, err := fansGet(h.ctx, m.web, base+"index.m3u8")
 	rig.Must(h.t, err)
@@ -124,9 +124,10 @@ func (m *fansMover) askOthers(at *url.URL) {
 	if !strings.HasSuffix(at.Path, "0.0.m4s") {
 		return
 	}
+	_, file, _ := strings.Cut(strings.TrimPrefix(at.RequestURI(), "/hls/"), "/") // the ticket there may be good at that link alone
 	for _, link := range m.h.venue.Links {
 		if link.Public != at.Host {
-			if status, _, _ := fansGet(m.h.ctx, m.web, withQuery("https://"+link.Public+at.RequestURI(), "sent-on", "1")); status == http.StatusOK {
+			if status, _, _ := fansGet(m.h.ctx, m.web, withQuery("https://"+link.Public+"/hls/"+m.ticket+"/"+file, "sent-on", "1")); status == http.StatusOK {
 				m.h.breach("P121", "%s at %.2f s: both %s and %s send %s", m.name, m.h.now(), at.Host, link.Public, path.Base(at.Path))
 			}
 		}

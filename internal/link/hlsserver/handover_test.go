@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
 func TestBugAPlayerWithAnotherLinksNameIsOfferedOnlyWholeSegments(t *testing.T) {
@@ -51,6 +52,27 @@ func TestBugOnlyTheLinkThatMaySendAPlayerPartsHandsThatOver(t *testing.T) {
 				t.Errorf("%s is handed over as %+v", c.path, h)
 			}
 		}
+	}
+}
+
+// ffmpeg follows no steering and keeps its playlist at its first link, so these redirects are all that a neighbour sees of its ticket.
+func TestBugVideoThatIsSentOnShowsTheNeighbourOnlyItsOwnProof(t *testing.T) {
+	m := &model{standing: link.Standing{Draining: true, Spares: bothNeighbours}, refusal: link.ErrElsewhere}
+	get, public := m.open(), proto.PublicHalf("key")
+	m.publish(1, 5)
+	shown := func(file string) string {
+		there := get(keyedTicket + "/camera/2_10000000a/" + file).Header().Get("Location")
+		ticket, _, _ := strings.Cut(strings.TrimPrefix(there, "https://l2/hls/"), "/")
+		return ticket
+	}
+	for _, file := range []string{"5.m4s", "5.0.m4s"} {
+		jwt, ending := proto.SplitToken(shown(file))
+		if jwt != "a.b.c" || !proto.Proves(ending, public, 2) || proto.Proves(ending, public, 1) || proto.Proves(ending, public, 3) {
+			t.Errorf("with %s the neighbour is shown %s.%s", file, jwt, ending)
+		}
+	}
+	if ticket := shown("index.m3u8?_HLS_msn=5"); ticket != keyedTicket {
+		t.Errorf("the playlist goes on with %q, by which the neighbour cannot send it on again", ticket)
 	}
 }
 

@@ -29,6 +29,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
 	"github.com/kestrel-fabric/kestrel/internal/hls"
 )
@@ -271,10 +272,18 @@ func (s *Server) spare(c call, standing link.Standing) *discovery.Link {
 }
 
 // sendOn redirects a request to a neighbour, where the player has the given name.
+//
+// The neighbour may be stolen. A request for video goes no further, so it takes only a proof of the ticket that is good there alone.
+// A playlist's address keeps the key, which the neighbour needs to send the player on in its turn.
 func sendOn(w http.ResponseWriter, c call, spare *discovery.Link, name link.Player) {
 	query := c.named(name)
 	query.Set(sentOn, "1")
-	redirect(w, c, spare.URL+c.URL.EscapedPath(), query)
+	ticket, rest, _ := strings.Cut(strings.TrimPrefix(c.URL.EscapedPath(), "/hls/"), "/")
+	if c.PathValue("segment") != "" {
+		_, token := proto.SplitTicket(c.PathValue("ticket"))
+		ticket = proto.Shown(token, spare.ID)
+	}
+	redirect(w, c, spare.URL+"/hls/"+ticket+"/"+rest, query)
 }
 
 // handOver passes on this link's right to send a player parts, if it has that, and returns the player's name at the neighbour.

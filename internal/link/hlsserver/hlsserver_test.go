@@ -26,7 +26,9 @@ import (
 
 // Real players on a real link are tested in lab/demo.
 
-// model is link 1 of four, which knows one ticket and one feed.
+const keyedTicket = "secret~a.b.c.key"
+
+// model is link 1 of four, which knows two tickets and one feed.
 type model struct {
 	listing  media.Listing
 	refusal  error
@@ -49,7 +51,7 @@ func (m *model) Venue() discovery.Venue {
 }
 
 func (m *model) Admit(_ *http.Request, ticket string) (plan.ViewerID, error) {
-	if ticket != "good" {
+	if ticket != "good" && ticket != keyedTicket {
 		return 0, errors.New("bad ticket")
 	}
 	return 7, nil
