@@ -181,7 +181,7 @@ func (h *hall) wantInitRefused(why string, flags ...string) {
 	}
 }
 
-// Nothing shows that the operator's own file is whole, so a bound that has fallen must be meant.
+// A bound that has fallen may be a slip, so it must be meant.
 func TestBugInitLowersNoBoundOnReplaysUnasked(t *testing.T) {
 	h := securityHall(t, nil)
 	for _, bound := range []*int{&h.venue.MaxReplays, &h.venue.ReplaysMB} {

@@ -28,3 +28,6 @@ Nodes still read their own files of v0.3.0.
 
 An independent review showed that the cut file can be, byte for byte, the file that the venue already runs on. So the only fix is to refuse every file that lacks the mark.
 A second review found one line at an upgrade a smaller harm than a revoked node that can still connect, and made that change.
+
+A third review ran `init` on the sample, on that with CRLF and a byte order mark, on a node's copy with its checksum, and on the sample of v0.3.0 with the line added. All pass. A file in UTF-16, or whose lines end in CR alone, is now refused even with the line.
+The tests that expect `init` to refuse something else give it files with a checksum, so the new refusal passes none of them. The review found [N-venue-4](bug-n-venue-4-second-document.md).

@@ -75,8 +75,22 @@ func LoadSource(path string) (v *Venue, text []byte, err error) {
 	if text, err = os.ReadFile(path); err != nil {
 		return nil, nil, err
 	}
-	v, err = parse(text, (*Venue).Validate, (*Venue).checkRuns)
+	v, err = parse(text, (*Venue).Validate, (*Venue).checkRuns, func(*Venue) error { return checkOneDocument(text) })
 	return v, text, inFile(path, err)
+}
+
+// checkOneDocument fails if anything but comments follows the first YAML document, which is all that parse reads.
+func checkOneDocument(text []byte) error {
+	decoder := yaml.NewDecoder(bytes.NewReader(text))
+	_ = decoder.Decode(&yaml.Node{}) // parse reports any mistake in that
+	for {
+		var more any
+		if err := decoder.Decode(&more); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil || more != nil {
+			return errors.New(`what follows a line of "---" or "..." would go unread: take that line out`)
+		}
+	}
 }
 
 func inFile(path string, err error) error {
