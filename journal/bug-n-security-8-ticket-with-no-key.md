@@ -12,8 +12,25 @@ Such a ticket holds nothing by which a link can tell the phone from one who has 
 
 ## What was tried
 
-The fix of N-security-5 gave new tickets a key. Nothing more was built. To refuse the others would lock out tickets that have been sold, and every ticketing system that has not added the key.
-A controller could vouch for a path by the secret. But the thief could then come as a stock player, so a link would also need two shares for one viewer.
+The fix of N-security-5 gave new tickets a key. Two fixes for the old ones were built, and neither was kept.
+
+**A share for each form of the ticket.** A phone could add a key of its own making to what it shows. So the link was changed to keep places, messages and an entitlement for each different form that it is shown.
+That stops the thief. But no link can tell whose key is the fan's, so a row of phones on one ticket can each make one too:
+
+| In virtual time | As it is | With a share for each form |
+|---|---|---|
+| The thief takes the fan's places | The viewing stops | No stall over 1 s |
+| The thief asks for old segments: stalls in a minute | 29 s | 0 s |
+| Ten phones on one ticket, on a full link: bytes in 40 s | At most 7.7 MB | 55.8 MB, of a wire that 19 honest fans need |
+| Three phones on one ticket, on an idle link: bytes in 30 s | At most 6.0 MB | 31.5 MB |
+
+That gives every fan with an old ticket a way to starve a link, where the bug needs a stolen one. A bound on the number of forms is no help, since the thief fills them first.
+
+**Refusing tickets with no key.** The honest link then refuses the fan along with the thief, and three tests of `internal/trust` fail on good tickets. It locks out all that have been sold, and every ticketing system that has not added the key.
+An operator can already choose this, by removing the key that signed them.
+
+For a ticket that is a bare JWT no other fix is possible: the thief holds all that the fan does. For one with a secret, a controller could work out a key from that, and tell links its public half. That was not built.
+It changes the messages of phones, links and controllers, and fails while no controller is up. Links would still have to take the bare JWT from stock players, and so give each such ticket two shares.
 
 A venue is rid of it once [all its good tickets have keys](../docs/operating.md#tickets).
 

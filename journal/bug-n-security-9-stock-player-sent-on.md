@@ -5,17 +5,42 @@
 ## How it showed
 
 An honest link offers a stock player its neighbour by Content Steering. The ticket in that address is also good at the honest link. So a stolen neighbour to which the player turns can pose as the fan,
-and do all that [N-security-5](bug-n-security-5-pushed-out.md) lists. A draining link's redirect has the same ticket.
+and do all that [N-security-5](bug-n-security-5-pushed-out.md) lists. A draining link's redirect of a playlist has the same ticket.
 
 ## Cause
 
 A stock player cannot sign, so its address holds the ticket's key. A link copies that into the addresses that it gives for its neighbours.
 
+## What is mended
+
+A request for a segment or a part is sent on only once. So its redirect now has the neighbour's proof in place of the key, and no secret. A player that follows no steering and keeps its playlist at its first link,
+as ffmpeg does, thus shows a neighbour nothing that is good elsewhere. That costs a signature for each such redirect. The gateway shows no link the key.
+The night `Handovers` passes. Across a drain, hls.js, Shaka, ffmpeg, mpv and GStreamer play on. VLC stands for 1 s three times, as it does without the change.
+
 ## What was tried
 
-The fix of N-security-5 covers only players that can sign. Nothing more was built. The first link has the key, and could write each neighbour's proof in its place.
-But a neighbour could then not send the player on or back, so a player that had moved once could not leave at the next drain. The gateway shows no link the key.
+The same was built for every address: a link wrote each neighbour's proof in its steering manifest and in all redirects, and a link that was shown only a proof sent nobody on. The night `Handovers` then failed:
+
+| Players | Longest time without video, where 3 s are allowed | Answers of 503 |
+|---|---|---|
+| Six that stay where their playlist is redirected, as Shaka does | 5.1 to 11.2 s | 30 to 90 each |
+| Six that follow steering, as hls.js does | 2.1 to 2.3 s | 0 to 3 each |
+
+The first kind had moved once, and could not leave when their new link was drained. The second kind pass only because that night drains one link at a time, and their first link goes on steering them.
+With that link drained too, or switched off, they too depend on the neighbour's redirect. So proofs for steering alone were not kept either.
+
+No other form of address can do both. A thief has all of the neighbour's keys, and sees all that the player shows there. So it can make any redirect that an honest neighbour could, and follow it itself.
+
+| The neighbour sends the player on with | The thief then |
+|---|---|
+| A delegation that it signs | Signs one for itself. |
+| A handle, which the first link turns into a proof | Asks the first link with that handle. Besides, that link has just been drained, and may be off. |
+| A chain that is no good at the first link | Poses as the fan at the third, to which the first also steers. And in a hall of two links the player cannot go back. |
+
+What is left is something that the player keeps from the neighbour. Players send no cookie to another origin unless their page asks for it. The fan's IP address is no proof against a thief on the fan's own network.
+So a player that has moved its playlist either trusts that link with the ticket, or stalls when that link is drained. Drains come with every upgrade, and thefts seldom, so it keeps the key.
 
 ## Tests
 
-`TestBugWhatAStockPlayerShowsASpareIsNoGoodAtItsFirstLink`, marked as expected to fail.
+`TestBugWhatAStockPlayerShowsASpareIsNoGoodAtItsFirstLink`, marked as expected to fail. `TestBugVideoThatIsSentOnShowsTheNeighbourOnlyItsOwnProof` shows the mended part.
+The night `Handovers` asks other links for a part that one has sent. It now does so with the player's own ticket, since they would refuse the address for its proof alone.
