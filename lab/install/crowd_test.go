@@ -1,6 +1,7 @@
 package install
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -30,11 +31,27 @@ const (
 // fan is a phone that reaches two neighbouring links.
 type fan struct {
 	*viewer.Viewer
+	seat int
 
 	mu     sync.Mutex    // guards the rest
 	played []viewer.Part // the last part of each segment of the newest viewing, without its bytes
 	newest viewer.Part
-	stalls []time.Duration
+	stalls []stall
+}
+
+// stall is the time before a part in which there was nothing to play.
+type stall struct {
+	seat   int
+	length time.Duration
+	before viewer.Part
+}
+
+func (s stall) String() string {
+	return fmt.Sprintf("seat %d for %v until %s, before part %d of %v", s.seat, s.length, s.before.Plays.Format("15:04:05.000"), s.before.Index, s.before.Ref)
+}
+
+func longest(stalls []stall) stall {
+	return slices.MaxFunc(append(stalls, stall{}), func(a, b stall) int { return cmp.Compare(a.length, b.length) })
 }
 
 func (h *hall) newFan(seat int) *fan {
@@ -42,7 +59,7 @@ func (h *hall) newFan(seat int) *fan {
 	rig.Must(h.t, err)
 	ticket, err := authority.Ticket(fmt.Sprint(seat), time.Hour)
 	rig.Must(h.t, err)
-	f := new(fan)
+	f := &fan{seat: seat}
 	config := viewer.Config{Ticket: ticket, TLS: &tls.Config{RootCAs: authority.PhoneRoots()}, ManifestKeys: authority.ManifestKeys(), OnPart: f.play}
 	for i := range 2 {
 		link := h.venue.Links[(seat+i)%len(h.venue.Links)]
@@ -60,7 +77,7 @@ func (f *fan) play(p *viewer.Part) {
 	if f.newest.Viewing != p.Viewing {
 		f.played = nil
 	} else if gap := p.Plays.Sub(f.newest.Plays) - f.newest.PlayTime; gap > 0 {
-		f.stalls = append(f.stalls, gap)
+		f.stalls = append(f.stalls, stall{f.seat, gap, *p})
 	}
 	f.newest = *p
 	f.newest.Pieces = nil
@@ -160,7 +177,7 @@ func (c *crowd) awaitPlaying() {
 }
 
 // stalls are those since the last call.
-func (c *crowd) stalls() (all []time.Duration) {
+func (c *crowd) stalls() (all []stall) {
 	c.t.Helper()
 	c.awaitPlaying()
 	for _, f := range append(c.live, c.tapper) {
@@ -174,7 +191,7 @@ func (c *crowd) stalls() (all []time.Duration) {
 func (c *crowd) wantNoStall() {
 	c.t.Helper()
 	if stalls := c.stalls(); len(stalls) > 0 {
-		c.t.Errorf("%d stalls, the longest of %v", len(stalls), slices.Max(stalls))
+		c.t.Errorf("%d stalls, the longest of %v", len(stalls), longest(stalls))
 	}
 }
 

@@ -106,7 +106,7 @@ func TestUpgrade(t *testing.T) {
 	h.wantVersion(newer, camera)
 	time.Sleep(10 * time.Second) // until the fans have played what they had of its last run
 	stalls := c.stalls()
-	t.Logf("that made %d stalls, the longest of %v", len(stalls), slices.Max(append(stalls, 0)))
+	t.Logf("that made %d stalls, the longest of %v", len(stalls), longest(stalls).length)
 
 	t.Log("removing the package stops the node, and keeps its data")
 	o0 := h.hosts["o0"]
