@@ -34,7 +34,7 @@ test: deps build bin/golangci-lint bin/promtool ## Run the linters and the tests
 	tools/test test '$(ONLY)'
 
 bugs: deps build $(PLAYER_MODULES) ## Run the test of every bug, mended or open, with no mark excusing any, and print each verdict
-	@tools/install Xvfb vlc WebKitWebDriver
+	@tools/install Xvfb vlc WebKitWebDriver gst-play-1.0
 	tools/test bugs '$(ONLY)'
 
 simulate: ## Run the simulation on thousands of seeds, and check that it fails when a rule is taken out
