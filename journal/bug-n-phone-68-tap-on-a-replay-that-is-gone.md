@@ -1,6 +1,4 @@
-# N-phone-68: a tap on a replay that is gone neither ends nor says so
-
-**This is open.**
+# N-phone-68: a tap on a replay that is gone neither ended nor said so
 
 ## How it showed
 
@@ -11,15 +9,24 @@ by its short name or its full one. The protocol promises one or the other. Nothi
 
 A link says nothing about a tap until it has found a take that can be started: no statement, and not that it lacks one. A phone asks about a removal only once its viewing has a take.
 
-## What was tried
+## Fix
 
-No fix was built. A link that said `Lacks` of every tap that it cannot answer would say it of a camera that is off the air too. The phone would then put those paths down, and call the camera `Missing`.
-So a link has to send the statement of a removed replay for a tap, and the phone has to act on one while it has no take. That changes both, and still leaves a lost replay's short name, which no link can tell from a camera's that has yet to begin.
+Only the status's `Missing` is worked out differently. Links send what they did, and the phone plays and asks as it did. The page has no `Missing`, so its phone is unchanged.
+
+A viewing with no take is `Missing` once every link in reach has, for 8 s on one connection, had the tap and named no take for it. Three cases do not count:
+
+- A camera that has stopped. Links still have it in `Cameras`, which they send anyway.
+- A link that has yet to hear an origin. It has sent no `Cameras`.
+- A link that has no place for the fan, and says `Resting`. It is sent no new taps, so its word may be old.
+
+The viewing keeps tapping, so it plays if the name comes to stand for something.
 
 ## Cost
 
-None.
+Such a tap says `Missing`, and not `Ended`, even if the replay was removed: nothing signed has come. A name that no link knows is `Missing` too, and so is a camera's before it has begun, or once the origins have lost its last take.
+If a feed goes between the gateway's look in the programme and its tap, the gateway answers 404 after 8 s, where it answered 503 after 15 s.
 
 ## Tests
 
-`TestBugATapOnAReplayThatIsGoneEndsOrSaysSo` is marked as expected to fail.
+`TestBugATapOnAReplayThatIsGoneEndsOrSaysSo` and `TestATapIsMissingOnlyOnEveryLinksWordAndPlaysIfTheReplayReturns` fail without the fix. `TestATapOnAStoppedCameraOrWithNoPlaceIsNotMissing` holds it to its bounds.
+On real processes, a tap on a replay that the origins and links had lost said `Missing` after 8.0 s.

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/phone"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
@@ -23,10 +25,11 @@ func TestBugEveryFastTapBesideADeadLinkTakesOnlyOneMoreRoundTrip(t *testing.T) {
 // A seek that names the take ends at once. The Go client's Watch names none.
 func TestBugATapOnAReplayThatIsGoneEndsOrSaysSo(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-phone-68") {
-		return
+	withdraw := func(h *hall, _ ...*node) {
+		h.takes[0].Withdrawn = true
+		h.run(time.Second)
 	}
-	for how, remove := range map[string]func(*hall, ...*node){"expired": (*hall).expire, "lost": (*hall).forget} {
+	for how, remove := range map[string]func(*hall, ...*node){"expired": (*hall).expire, "lost": (*hall).forget, "withdrawn": withdraw} {
 		for _, name := range []string{"main", replay(1, 40).ID.String()} {
 			h := newHall(t, 2, replay(1, 40))
 			h.run(time.Second)
@@ -37,4 +40,61 @@ func TestBugATapOnAReplayThatIsGoneEndsOrSaysSo(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestATapIsMissingOnlyOnEveryLinksWordAndPlaysIfTheReplayReturns(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, 2, replay(1, 10))
+	want := func(after time.Duration, missing bool) {
+		t.Helper()
+		if h.run(after); h.status().Missing != missing || h.status().Ended {
+			t.Fatalf("at %v it says %+v, after %s", h.now-h.tapped, h.status(), h.story())
+		}
+	}
+	h.run(time.Second)
+	h.forget(h.links...)
+	h.tap("main")
+	want(7*time.Second, false)
+	want(2*time.Second, true)
+	h.tap("main")
+	want(7*time.Second, false)
+	h.links[1].dead = true
+	want(20*time.Second, false)
+	h.start(h.links[1])
+	h.forget(h.links[1])
+	want(5*time.Second, false)
+	want(5*time.Second, true)
+	h.start(h.links[1], h.takes...)
+	want(time.Second, false)
+	if h.run(time.Minute); len(h.segments()) != 10 {
+		t.Error(h.story())
+	}
+}
+
+func TestATapOnAStoppedCameraOrWithNoPlaceIsNotMissing(t *testing.T) {
+	t.Parallel()
+	never := func(h *hall) func(phone.Work) {
+		return func(phone.Work) {
+			if h.status().Missing {
+				t.Fatalf("at %v it says %+v", h.now-h.tapped, h.status())
+			}
+		}
+	}
+	camera := live(rightTake, 0, opens+2*time.Second)
+	for _, name := range []string{"main", camera.ID.String()} {
+		h := newHall(t, 2, live(rightTake, 0, opens+2*time.Second))
+		h.run(5 * time.Second)
+		h.watch = never(h)
+		h.tap(name)
+		if h.run(time.Minute); h.status().Kind != 0 {
+			t.Errorf("a link has answered the tap: %s", h.story())
+		}
+	}
+	h := newHall(t, 2, replay(1, 40))
+	h.grant, h.watch = plan.Grant{Waiting: true}, never(h)
+	h.crawl(5*time.Second, h.links...)
+	h.tap("main")
+	h.crawl(20*time.Second, h.links...)
+	h.tap("main")
+	h.crawl(20*time.Second, h.links...)
 }

@@ -64,6 +64,7 @@ type connection struct {
 	seen           int           // the Number of the last piece
 	heard          time.Duration // when anything last came, or the greeting left
 	hadAt          time.Duration // since when, at most, the link has lacked the viewing's take
+	blankSince     time.Duration // since when, unless it is 0, the link has heard the tap and named no take for it
 	leastRoundTrip time.Duration
 	// high is what the link said at highAt that the path carries. It follows a fall of over an eighth only after peakTime.
 	high   plan.Kbps
@@ -115,6 +116,11 @@ func (a *path) hear(now time.Duration, message proto.Message, viewing int) bool 
 			for i, signed := range m.Statements {
 				a.statements[i] = slices.Clone(signed)
 			}
+		}
+		if m.Feed.Take != 0 || m.Resting {
+			a.blankSince = 0
+		} else if m.Viewing == viewing {
+			a.blankSince = cmp.Or(a.blankSince, now)
 		}
 		if a.status.Lacks { // which is why it was late
 			a.benchedUntil = 0
@@ -361,6 +367,14 @@ func (ps *paths) answered() bool {
 // allLack tells whether every link in reach says that it lacks the viewing's take, and has for missingAfter.
 func (ps *paths) allLack(now time.Duration) bool {
 	return len(ps.all) > 0 && !slices.ContainsFunc(ps.used(), func(a *path) bool { return !a.status.Lacks || now < a.hadAt+missingAfter })
+}
+
+// allBlank is allLack for a tap that has no take. Links name none for a camera that has stopped either, but they still list that.
+func (ps *paths) allBlank(now time.Duration, name media.ID) bool {
+	named := func(c proto.Camera) bool { return c.Feed == name.Feed && (name.Take == 0 || c.Take == name.Take) }
+	return len(ps.all) > 0 && !slices.ContainsFunc(ps.used(), func(a *path) bool {
+		return a.blankSince == 0 || now < a.blankSince+missingAfter || a.cameras == nil || slices.ContainsFunc(a.cameras.Takes, named)
+	})
 }
 
 // filming tells whether any link says that a take is still being filmed.
