@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/link/directory"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 // An hour of a camera whose clock is 100 parts in a million slow, which begins each run with a burst of what ffmpeg has
@@ -123,5 +124,39 @@ func TestBugACamerasFirstSecondsAreDatedRightlyForAFanWhoIsNearlyLive(t *testing
 				t.Errorf("after %v, the picture on the fan's screen is dated %v off", now, off)
 			}
 		}
+	}
+}
+
+// A camera films for a moment and hangs up. ffmpeg has held all of that back, and encodes it at twice the speed of filming. The camera
+// returns for good 4 s later. Its first pictures should be dated rightly or not at all, in every list and in a replay.
+func TestBugASourceThatDropsBeforeFfmpegCatchesUpIsNotMisdated(t *testing.T) {
+	if knownbug.Fails(t, "N-origins-9") {
+		return
+	}
+	const hungUp, start = media.Instant(1e12), media.Position(0)
+	for _, c := range []struct {
+		parts   media.Position
+		backlog time.Duration // of the camera's own, which it would have caught up on
+	}{{5, 0}, {12, 0}, {12, time.Second}} {
+		var d dater
+		l, began, back := link{directory.New(1)}, hungUp.Add(c.parts.Until(0)-c.backlog), media.PositionOf(c.parts.Seq()+1, 0)
+		misdates := func(who string, dates media.Dates) bool {
+			off := dates.FilmedAt(0).Sub(began)
+			wrong := dates.FilmedAt(0) != 0 && off.Abs() > 100*time.Millisecond
+			if wrong {
+				t.Errorf("%s dates a source of %d parts, with a backlog of %v, %v off", who, c.parts, c.backlog, off)
+			}
+			return wrong
+		}
+		for at := range c.parts {
+			d.see(at, hungUp.Add(start.Until(at+1)/2))
+			misdates("an early list", l.listed(t, &d, at).Dates)
+		}
+		d.drop()
+		for at, shown := back, false; at < back+2*datingParts; at++ {
+			d.see(at, hungUp.Add(4*time.Second+back.Until(at+1)))
+			shown = shown || misdates("a list", l.listed(t, &d, at).Dates)
+		}
+		misdates("a replay", d.dates.Cut(0, back.Seq()))
 	}
 }
