@@ -13,7 +13,7 @@ A stock player cannot sign, so its address holds the ticket's key. A link copies
 
 ## What is mended
 
-A request for a segment or a part is sent on only once. So its redirect now has the neighbour's proof in place of the key, and no secret. A player that follows no steering and keeps its playlist at its first link,
+A request for a segment or a part is sent on only once. So its redirect now has the neighbour's proof in place of the key, and no secret. A player that follows no steering, sends no `Referer` and keeps its playlist at its first link,
 as ffmpeg does, thus shows a neighbour nothing that is good elsewhere. That costs a signature for each such redirect. The gateway shows no link the key.
 The night `Handovers` passes. Across a drain, hls.js, Shaka, ffmpeg, mpv and GStreamer play on. VLC stands for 1 s three times, as it does without the change.
 
@@ -44,3 +44,8 @@ So a player that has moved its playlist either trusts that link with the ticket,
 
 `TestBugWhatAStockPlayerShowsASpareIsNoGoodAtItsFirstLink`, marked as expected to fail. `TestBugVideoThatIsSentOnShowsTheNeighbourOnlyItsOwnProof` shows the mended part.
 The night `Handovers` asks other links for a part that one has sent. It now does so with the player's own ticket, since they would refuse the address for its proof alone.
+
+## Review
+
+An independent review found that `Handovers` asks the other links just what it asked before. It also sent real players' segments from one plain HTTP server to another, and read the headers there.
+ffmpeg, mpv and GStreamer's `playbin` showed no key. `playbin3` did: it sends its top playlist's address as `Referer`, which a redirect cannot take out. So the bug stays open for that player too.
