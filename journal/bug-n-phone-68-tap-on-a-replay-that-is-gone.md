@@ -13,7 +13,7 @@ A link says nothing about a tap until it has found a take that can be started: n
 
 Only the status's `Missing` is worked out differently. Links send what they did, and the phone plays and asks as it did. The page has no `Missing`, so its phone is unchanged.
 
-A viewing with no take is `Missing` once every link in reach has, for 8 s on one connection, had the tap and named no take for it. Three cases do not count:
+A viewing with no take is `Missing` once every link in reach has, for 8 s on one connection, had the tap and named no take for it. The 8 s begin again with each `Cameras`. Three cases do not count:
 
 - A camera that has stopped. Links still have it in `Cameras`, which they send anyway.
 - A link that has yet to hear an origin. It has sent no `Cameras`.
@@ -24,9 +24,15 @@ The viewing keeps tapping, so it plays if the name comes to stand for something.
 ## Cost
 
 Such a tap says `Missing`, and not `Ended`, even if the replay was removed: nothing signed has come. A name that no link knows is `Missing` too, and so is a camera's before it has begun, or once the origins have lost its last take.
-If a feed goes between the gateway's look in the programme and its tap, the gateway answers 404 after 8 s, where it answered 503 after 15 s.
+The gateway does not pass it on, since the name may be a camera's. If a feed goes between its look in the programme and its tap, it answers 503 after 15 s, as it did.
 
 ## Tests
 
 `TestBugATapOnAReplayThatIsGoneEndsOrSaysSo` and `TestATapIsMissingOnlyOnEveryLinksWordAndPlaysIfTheReplayReturns` fail without the fix. `TestATapOnAStoppedCameraOrWithNoPlaceIsNotMissing` holds it to its bounds.
 On real processes, a tap on a replay that the origins and links had lost said `Missing` after 8.0 s.
+
+## Review
+
+An independent review found that the 8 s ran while a link still listed the camera, or had yet to send `Cameras`. So a tap made while both origins were down said `Missing` the moment that they returned
+ahead of the encoder, and the gateway would have answered 404 for a camera that was about to play. Now the 8 s begin again with each `Cameras`, and the gateway answers 404 only for a viewing that it knows to be a replay's.
+`TestATapIsNotMissingUntilLongAfterALinkHasSaidWhichCamerasItHas` and `TestAPlayerWaitsForATapThatNoLinkHasAnswered` fail without these, and `TestATapIsNotMissingOnTheWordOfLinksThatRest` without the rule for `Resting`.

@@ -158,10 +158,27 @@ func TestBugAPlayerIsToldOfAReplayThatEveryLinkHasLost(t *testing.T) {
 	}
 }
 
+// Links list no camera from when both origins have restarted until its encoder is back.
+func TestAPlayerWaitsForATapThatNoLinkHasAnswered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := newViewing(1, "main")
+		v.describe(false, false)
+		v.setMissing(true)
+		time.AfterFunc(time.Second, func() {
+			v.add(0, []byte("a"))
+			v.describe(false, false)
+		})
+		if playlist, err := v.playlist(t.Context()); err != nil || playlist.Count != 1 {
+			t.Errorf("it got %+v, %v", playlist, err)
+		}
+	})
+}
+
 // The replay may have been cut again under its name, which only a new tap finds.
 func TestBugAPlayerThatKeepsAskingDoesNotHoldTheGatewayToALostReplay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v := newViewing(1, "goal")
+		v.describe(true, false)
 		v.setMissing(true)
 		for range patience/time.Second + 1 {
 			time.Sleep(time.Second)

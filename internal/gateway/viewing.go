@@ -83,10 +83,11 @@ func (v *viewing) describe(replay, ended bool) {
 	v.changed.Broadcast()
 }
 
+// setMissing follows describe. A tap that no link has answered may be for a camera that is about to return, and a player quits at a 404.
 func (v *viewing) setMissing(missing bool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.missing = missing
+	v.missing = missing && v.replay
 	v.changed.Broadcast()
 }
 

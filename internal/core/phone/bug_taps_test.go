@@ -98,3 +98,43 @@ func TestATapOnAStoppedCameraOrWithNoPlaceIsNotMissing(t *testing.T) {
 	h.tap("main")
 	h.crawl(20*time.Second, h.links...)
 }
+
+// A link that has just begun, or whose origins have, may be a moment from hearing of the camera.
+func TestATapIsNotMissingUntilLongAfterALinkHasSaidWhichCamerasItHas(t *testing.T) {
+	t.Parallel()
+	for how, deafen := range map[string]func(*hall, *node){"origins restart": func(*hall, *node) {}, "links too": func(h *hall, n *node) { h.start(n) }} {
+		h := newHall(t, 2, live(rightTake, 0, 0))
+		h.run(time.Second)
+		for _, n := range h.links {
+			deafen(h, n)
+			n.origin.Stopped = true
+		}
+		h.run(2 * time.Second)
+		h.tap("main")
+		want := func(after time.Duration, missing bool) {
+			if h.run(after); h.status().Missing != missing || h.status().Kind != 0 {
+				t.Errorf("%s: at %v it says %+v", how, h.now-h.tapped, h.status())
+			}
+		}
+		want(10*time.Second, false)
+		h.forget(h.links...)
+		for _, n := range h.links {
+			n.origin.Stopped = false
+		}
+		want(time.Second, false)
+		want(6*time.Second, false)
+		want(2*time.Second, true)
+	}
+}
+
+// Links that have no place for a fan are not told of the next tap, so they may never be asked for what they hold.
+func TestATapIsNotMissingOnTheWordOfLinksThatRest(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, 2, replay(1, 40))
+	h.grant = plan.Grant{Waiting: true}
+	h.forget(h.links...)
+	h.tap("main")
+	if h.crawl(20*time.Second, h.links...); h.status().Missing || !h.status().Waiting {
+		t.Errorf("it says %+v", h.status())
+	}
+}

@@ -64,7 +64,7 @@ type connection struct {
 	seen           int           // the Number of the last piece
 	heard          time.Duration // when anything last came, or the greeting left
 	hadAt          time.Duration // since when, at most, the link has lacked the viewing's take
-	blankSince     time.Duration // since when, unless it is 0, the link has heard the tap and named no take for it
+	blankSince     time.Duration // since when, unless it is 0, the link has heard the tap, named no take for it, and sent no new Cameras
 	leastRoundTrip time.Duration
 	// high is what the link said at highAt that the path carries. It follows a fall of over an eighth only after peakTime.
 	high   plan.Kbps
@@ -97,7 +97,7 @@ func (a *path) hear(now time.Duration, message proto.Message, viewing int) bool 
 		a.seen = m.Number
 		a.brought += len(m.Video)
 	case *proto.Cameras:
-		a.cameras = m
+		a.cameras, a.blankSince = m, 0
 	case *proto.Latest:
 		if !a.greeted {
 			a.latest, a.greeted = slices.Clone(m.Statement), true
