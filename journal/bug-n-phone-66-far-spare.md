@@ -21,3 +21,8 @@ At a round trip of 1.2 s a spare is still not taken, and was of next to no use b
 ## Tests
 
 `TestBugAFarSpareIsTaken`.
+
+## Attacked
+
+An independent review found that the vectors passed with the mend taken out of the TypeScript phone. They now have six evenings with far links, which fail without it, and on which the two phones agree.
+What the mend leaves is [N-phone-69](bug-n-phone-69-spare-slow-to-greet.md).

@@ -20,3 +20,7 @@ If an origin comes to hold the replay again just after one has attested its expi
 ## Tests
 
 `TestBugAStockOfStatementsUndoesNoAttestedExpiry` fails without the fix. `TestAReplayThatIsHeldAgainPlaysInANewViewing` guards its cost.
+
+## Attacked
+
+An independent review saw the test fail without the fix, and the vectors fail when the TypeScript phone's expiry was not final. By reading, no statement outdates a withdrawal, and only a fresh attestation makes an expiry one.

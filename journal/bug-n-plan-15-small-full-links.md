@@ -27,3 +27,8 @@ Small links lose what the eighth gained in fairness, as night 42028 shows. A sta
 ## Tests
 
 `TestBugPhonesOnASmallFullLinkKeepARungToGiveUp`.
+
+## Attacked
+
+An independent review played the unseen wild nights 43001 to 43195, with this rule and with the one from before N-check-8. The same 13 broke, with 17 segments two rungs under. Steady waits rose from 28 to 33, all on night 43013.
+So the two mends together cure N-check-8's evening, and show no gain on other nights.

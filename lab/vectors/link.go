@@ -55,6 +55,9 @@ type link struct {
 	status  proto.Status // what it says of itself
 	dial    dial
 	call    *call // nil while not connected
+
+	// A far link's dial takes a roundTrip for each step, of which the last was at steppedAt.
+	roundTrip, steppedAt time.Duration
 }
 
 // dial is how far the phone's dial has come.
@@ -296,7 +299,7 @@ func (l *link) welcome() {
 
 // tell gives the phone news of its connection.
 func (l *link) tell(do string, d dial) {
-	if l.dial, l.call = d, nil; do == "accepted" {
+	if l.dial, l.call, l.steppedAt = d, nil, l.now; do == "accepted" {
 		l.phone.Accepted(l.id)
 	} else {
 		l.phone.Lost(l.now, l.id, do == "rejected")
@@ -320,7 +323,7 @@ func (l *link) move() {
 		l.changeFault()
 	}
 	switch {
-	case l.dial == none || l.fault == silent:
+	case l.dial == none || l.fault == silent || l.now < l.steppedAt+l.roundTrip:
 	case l.fault == dead:
 		l.tell("lost", none)
 	case l.dial == ringing && l.about(100*time.Millisecond):

@@ -28,8 +28,9 @@ const (
 	evenings, calmEvenings = 80, 20
 	// Thin evenings follow those. Their paths carry about a bitrate, and their links hear an origin that has restarted.
 	thinEvenings = 30
-	// The last are thin too, and the phone reaches more links than it can use.
-	spareEvenings = 20
+	// The last are thin too, and the phone reaches more links than it can use. In the last of those, half of the links are far.
+	spareEvenings, farEvenings = 26, 6
+
 	eveningLength = 60 * time.Second
 	zeroMs        = 1_900_000_000_000
 	// stride is how often the world moves.
@@ -115,6 +116,9 @@ func newEvening(seed uint64, out *json.Encoder) *evening {
 	for id := range links {
 		e.links = append(e.links, &link{evening: e, id: id})
 		e.links[id].changeFault()
+		if seed >= evenings+thinEvenings+spareEvenings-farEvenings && id%2 == 1 {
+			e.links[id].roundTrip = e.between(200*time.Millisecond, time.Second)
+		}
 	}
 	e.print(step{Do: "new", Ticket: config.Ticket, Bytes: key, Rungs: rungs, Seed: config.Seed, Blind: config.BlindDial})
 	return e
@@ -264,7 +268,7 @@ func (e *evening) record(s step) {
 	}
 	for _, link := range out.Dials {
 		want("dial %d", link)
-		e.links[link].dial = ringing
+		e.links[link].dial, e.links[link].steppedAt = ringing, e.now
 	}
 	if e.wake = out.Wake; e.wake > 24*time.Hour {
 		want("wake never")

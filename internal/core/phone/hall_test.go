@@ -98,6 +98,8 @@ type node struct {
 	origin *relaytest.Origin
 	kbps   plan.Kbps     // that the path carries
 	delay  time.Duration // one way
+	// handshake is how long TLS and the WebSocket take, once TCP has answered.
+	handshake time.Duration
 	// A dead link refuses connections, and a paused one does nothing at all. An unplanned one is cut off from the controller.
 	dead, paused, unplanned, draining bool
 	// lie, if set, alters each message, and swallows keeps the reports from the controller.
@@ -109,6 +111,7 @@ type node struct {
 }
 
 type conn struct {
+	dialled  time.Duration
 	path     *link.Path // nil until the greeting has come
 	unsent   []frame    // in the link's socket
 	up, down []frame    // on their way to the link, and to the phone
@@ -184,7 +187,7 @@ func (h *hall) work() {
 		h.links[id].hangUp()
 	}
 	for _, id := range work.Dials {
-		h.links[id].conn = &conn{}
+		h.links[id].conn = &conn{dialled: h.now}
 	}
 	h.wake = work.Wake
 }
@@ -311,14 +314,16 @@ func (h *hall) serve(n *node) {
 	}
 }
 
-// read gives a link what the phone has sent. The handshake takes no time.
+// read gives a link what the phone has sent. TCP's handshake takes no time.
 func (h *hall) read(n *node) {
 	c := n.conn
 	if c == nil {
 		return
 	}
 	if c.path == nil {
-		h.phone.Accepted(n.id)
+		if h.phone.Accepted(n.id); h.now < c.dialled+n.handshake {
+			return
+		}
 		greeting := h.decode(encode(h.phone.Greeting(h.now, n.id)))
 		c.path = n.core.Open(h.now, 0, greeting[0].(*proto.Hello), c, greeting[1:]...)
 	}

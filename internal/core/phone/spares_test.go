@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/phone"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 // Of six links in reach only one has a good path, and that fails or fades for a while.
@@ -98,4 +99,31 @@ func TestBugNoPathIsGivenUpForASpareThatDoesNotAnswer(t *testing.T) {
 	if h.run(20 * time.Second); dials == 0 {
 		t.Error("it never dials the spare")
 	}
+}
+
+// slowToGreet has one link that works, whose handshakes take 2.5 s, and so many dead ones before it.
+func slowToGreet(t *testing.T, dead int) {
+	h := newHall(t, dead+1, live(1, 0, 0))
+	h.grant = plan.Grant{}
+	for _, n := range h.links[:dead] {
+		n.dead = true
+	}
+	h.links[dead].handshake = 2500 * ms
+	h.tap("main")
+	if h.run(30 * time.Second); len(h.played) == 0 {
+		t.Error("it plays nothing in 30 s")
+	}
+}
+
+func TestALinkThatIsSlowToGreetIsUsed(t *testing.T) {
+	t.Parallel()
+	slowToGreet(t, plan.MaxPaths-1)
+}
+
+func TestBugASpareThatIsSlowToGreetIsTaken(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "N-phone-69") {
+		return
+	}
+	slowToGreet(t, plan.MaxPaths)
 }
