@@ -19,3 +19,7 @@ None.
 ## Tests
 
 `TestBugThePauseButtonIsRightAsSoonAsThePageIsSeenAgain`, in Chromium.
+
+## Attacked
+
+An independent review saw the test fail without the fix, and pass six times of six with it, on busy cores.
