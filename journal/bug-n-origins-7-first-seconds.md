@@ -23,7 +23,7 @@ A change to or from a camera that has just come waits until that has filmed 8 s,
 If the camera drops again in that time, a change waits for 10 s, or until a live picture has stood still for 2 s, and then starts as for a feed with no dates. So does one in the moment in which a page's two links differ.
 `viewer.Across` takes such a camera for undated, and a Go program must wait by itself.
 
-A source that drops before ffmpeg has caught up with it is still dated too late, by as much as ffmpeg was behind ([N-origins-9](bug-n-origins-9-short-source.md)). One that drops just at the end of a seq has its date put right only when it returns.
+A source that drops before ffmpeg has caught up with it was still dated too late, and is now undated ([N-origins-9](bug-n-origins-9-short-source.md)). One that drops just at the end of a seq has its date put right only when it returns.
 
 ## What was tried first
 

@@ -1,7 +1,5 @@
 # N-origins-9: a source that drops before ffmpeg has caught up stays dated too late
 
-**This is open.**
-
 ## How it showed
 
 It is what [N-origins-7](bug-n-origins-7-first-seconds.md) left. In virtual time, a camera films 2.4 s and hangs up, and ffmpeg then encodes that at twice the speed of filming.
@@ -21,16 +19,21 @@ A picture is dated by when it leaves ffmpeg, and none of this source's left on t
 
 Neither was kept. Nor can any other rule in the dater give the right date: the test's last two sources were filmed 1 s apart, and their parts leave ffmpeg at the very same instants.
 
-## What is left to try
+## Fix
 
-Such footage can only be undated, or not be sent.
+Such footage is undated. A date whose `Filmed` is `media.Undated`, which is 1, says so for the seqs up to the next date. It is valid in every message and file, and holds in a `Merge`, since the earliest does.
+The dater gives it when a source drops while its date is provisional, if its last five parts gained a tenth of their length on the clock, or it had only one.
 
-- A date could say that it is in doubt, so that a change of angle, the desk and a cut all take its seqs for undated. That changes the messages between nodes, saved replays, the list of feeds and both players. It has not been tried.
-- The encoder could keep a source's parts until it keeps pace, and discard those of one that never does. Keeping them was tried for N-origins-7, and lengthened the stall at an encoder's restart to as much as 4.9 s.
+`FilmedAt` is 0 there, and `MediaTime` passes over those seqs as over a drop. `Across` and the page's `across` start as a tap would, and the desk hides the picture.
+A cut goes by the dated pictures of its footage. One by seconds alone, which waits for other cameras, is pinned to its seqs if either end is undated, since marks could not stand for them.
+
+## Cost and limits
+
+- No layout changes, but a player that does not know the value takes it for 1970.
+- Undated footage has no other angles, and cannot be found by marks. A short source whose date was nearly right may lose it.
+- Pace is all that the dater can see. A source that is behind, and gains less than a tenth in its last second, keeps a late date, as any does whose encoder is short of processor time.
 
 ## Tests
 
-`TestBugASourceThatDropsBeforeFfmpegCatchesUpIsNotMisdated` is marked as expected to fail. It allows the right date or none.
-
-`viewer.Across` was run both ways on a link's lists, after every part, for a camera that came once and for five that dropped and returned. While the camera was provisional, it always started as a tap would.
-After that, it was over 100 ms off only with the source of 2.4 s.
+`TestBugASourceThatDropsBeforeFfmpegCatchesUpIsNotMisdated` failed before. `TestAShortSourceThatKeptPaceKeepsItsDate`, `TestMarksPassOverUndatedFootage`, `TestACutKeepsFootageThatLosesItsDate`,
+`TestAcrossUndatedSeqs` and `dates.test.ts` cover the rest. The desk's change has not been seen in a browser.

@@ -165,12 +165,14 @@ func (v *Viewer) Pause() Cue {
 }
 
 // Across moves a cue to the same instant of another angle. The dates and the take are as a link's /v1/feeds lists them. If either
-// feed is undated, the cue starts where a tap would.
+// feed is undated there, the cue starts where a tap would.
 func Across(cue Cue, from, to Dates, take Take) Cue {
-	if cue.Take == 0 || len(from) == 0 || len(to) == 0 {
+	filmed := from.FilmedAt(cue.At)
+	at := to.MediaTime(filmed)
+	if cue.Take == 0 || filmed == 0 || to.FilmedAt(at) == 0 {
 		return Cue{Speed: cue.Speed, Live: true}
 	}
-	cue.Take, cue.At, cue.In = take, to.MediaTime(from.FilmedAt(cue.At)), 0
+	cue.Take, cue.At, cue.In = take, at, 0
 	return cue
 }
 

@@ -106,16 +106,23 @@ func (c Cut) spanOf(camera Camera) (span Span, err error) {
 		return Span{}, Refuse(http.StatusBadRequest, "the end must be after the start")
 	case len(camera.Seqs) == 0:
 		return Span{}, Refuse(http.StatusConflict, "%s has no segments yet", c.Feed)
+	case c.Seconds > 0 && c.newest.Feed == camera.FullName: // it is pinned to seqs, for want of dates
+		held := slices.DeleteFunc(slices.Clone(camera.Seqs), func(seq int) bool { return seq < c.newest.FirstSeq || seq >= c.newest.FirstSeq+c.newest.seqs() })
+		if len(held) == 0 {
+			return Span{}, Refuse(http.StatusConflict, "that footage of %s is not in the window", c.Feed)
+		}
+		first, length := media.NewestRun(held, len(held))
+		return Span{camera.FullName, first, length * media.Parts}, nil
 	case !marked:
 		first, length := media.NewestRun(camera.Seqs, c.seqs())
 		return Span{camera.FullName, first, length * media.Parts}, nil
-	case len(camera.Dates) == 0:
+	case len(camera.Dates) == 0 || camera.newest() == 0:
 		return Span{}, Refuse(http.StatusConflict, "the encoder of %s does not say when it films, so give only seconds", c.Feed)
 	}
 	newest := camera.newest()
 	from := cmp.Or(c.From, c.To-1000*media.Instant(min(c.Seconds, media.MaxSeq)))
 	if span = camera.between(from, cmp.Or(c.To, newest)); span.Parts == 0 {
-		oldest := camera.filmedAt(media.PositionOf(camera.Seqs[0], 0))
+		oldest, _ := camera.during(camera.window())
 		return Span{}, Refuse(http.StatusConflict, "%s has nothing between those marks: its window is from %v to %v", c.Feed, oldest, newest)
 	}
 	if left := (c.newest.FirstSeq-span.FirstSeq)*media.Parts + c.newest.Parts; c.newest.Feed == span.Feed && left > 0 {
@@ -128,10 +135,18 @@ func (c Cut) wants(camera Camera) bool {
 	return c.Angles == nil || camera.goesBy(c.Feed) || slices.ContainsFunc(c.Angles, camera.goesBy)
 }
 
-// during is when a span's first picture was filmed, and when it ends.
+// during is when a span's first dated picture was filmed, and when its last ends. Both are zero if it has none.
 func (c Camera) during(s Span) (from, to media.Instant) {
 	start := media.PositionOf(s.FirstSeq, 0)
-	return c.filmedAt(start), c.filmedAt(start + media.Position(s.Parts) - 1).Add(media.PartTime)
+	return c.Dates.During(media.Position(0).Until(start), media.Position(0).Until(start+media.Position(s.Parts)))
+}
+
+// window spans all that the camera has.
+func (c Camera) window() Span {
+	if len(c.Seqs) == 0 {
+		return Span{}
+	}
+	return Span{c.FullName, c.Seqs[0], int(c.End - media.PositionOf(c.Seqs[0], 0))}
 }
 
 func cameraOf(cameras []Camera, name string) (_ Camera, found bool) {
@@ -154,12 +169,15 @@ func (c Camera) between(from, to media.Instant) Span {
 	if len(c.Dates) == 0 || len(c.Seqs) == 0 {
 		return Span{}
 	}
-	from, to = max(from, c.filmedAt(media.PositionOf(c.Seqs[0], 0))), min(to, c.filmedAt(c.End))
+	from, to = max(from, c.filmedAt(media.PositionOf(c.Seqs[0], 0))), min(to, c.newest())
 	start, stop := c.Dates.MediaTime(from), c.Dates.MediaTime(to)
 	if to <= from || stop <= start {
 		return Span{}
 	}
 	end := min(c.End, media.Position((stop+media.PartTime-1)/media.PartTime))
+	for media.Position(0).Until(end-1) > start && c.filmedAt(end-1) == 0 {
+		end-- // undated pictures may be from after the end
+	}
 	last := (end - 1).Seq()
 	held := slices.DeleteFunc(slices.Clone(c.Seqs), func(seq int) bool { return seq < int(start/plan.SegmentTime) || seq > last })
 	if last == c.End.Seq() {

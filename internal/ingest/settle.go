@@ -78,7 +78,9 @@ func (c Cut) SettleWhenFilmed(ctx context.Context, delay time.Duration, look fun
 func (c Cut) pinnedTo(camera Camera, footage Span) Cut {
 	from, to := camera.during(footage)
 	c.To, c.newest = to, footage
-	if c.From == 0 {
+	// Marks cannot stand for undated footage at either end.
+	start := media.PositionOf(footage.FirstSeq, 0)
+	if c.From == 0 && camera.filmedAt(start) != 0 && camera.filmedAt(start+media.Position(footage.Parts)-1) != 0 {
 		c.From, c.Seconds = from.Add(media.PartTime/2), 0
 	}
 	return c
@@ -129,7 +131,7 @@ func (c Cut) unsure(views [][]Camera, from, to media.Instant) (names []string) {
 // provisional tells whether the newest date may still move. A camera that is in the middle of a seq may have just returned.
 func (c Camera) provisional() bool {
 	gone := time.Duration(c.SilentMs)*time.Millisecond >= DatingTime && c.End.Index() == 0
-	return len(c.Dates) > 0 && c.FinalAt > 0 && c.End <= media.PositionOf(c.FinalAt, 0) && !gone
+	return len(c.Dates) > 0 && c.Dates[len(c.Dates)-1].Filmed != media.Undated && c.FinalAt > 0 && c.End <= media.PositionOf(c.FinalAt, 0) && !gone
 }
 
 // offer is a cut as one origin could make it.
@@ -224,8 +226,14 @@ func (c Cut) awaits(views [][]Camera, best offer, to media.Instant, left time.Du
 	})
 }
 
-// newest is when the camera's newest picture ends, or zero if that is not known.
-func (c Camera) newest() media.Instant { return c.filmedAt(c.End) }
+// newest is when the camera's newest dated picture ends, or zero if that is not known.
+func (c Camera) newest() media.Instant {
+	if at := c.filmedAt(c.End); at != 0 || len(c.Dates) == 0 {
+		return at
+	}
+	_, to := c.during(c.window())
+	return to
+}
 
 // short names the cameras that have some of a play on any origin, or are on the air, and of which an offer lacks some.
 func (c Cut) short(views [][]Camera, o offer, from, to media.Instant) (names []string) {

@@ -83,8 +83,8 @@ func (o *origin) cut(ctx context.Context, cut ingest.Cut) (_ ingest.Replay, err 
 		}
 	}
 	replay := ingest.Replay{FirstSeq: lead.footage.First, Seconds: 2 * lead.Length, Short: short, SavedOn: []string{o.node.Name}}
-	if len(lead.Dates) > 0 {
-		replay.From, replay.To = lead.Dates.FilmedAt(0), lead.Dates.FilmedAt(media.Position(0).Until(lead.End()))
+	if from, to := lead.Dates.FilmedAt(0), lead.Dates.FilmedAt(media.Position(0).Until(lead.End())); from != 0 && to != 0 {
+		replay.From, replay.To = from, to
 	}
 	for _, a := range angles {
 		if err == nil {

@@ -1,6 +1,6 @@
 // One camera's picture at the replay desk. It holds the lowest rung of the origins' whole window, so scrubbing asks for
 // nothing. All times are in milliseconds, and an instant is Unix time.
-import { filmedAt, isBeforeLast, mediaTimeAt } from "../player/dates";
+import { during, filmedAt, isBeforeLast, mediaTimeAt } from "../player/dates";
 import { PARTS } from "../player/generated";
 import { indexOf, positionOf, seqOf } from "../player/media";
 import { type Camera, Refusal, send } from "./api";
@@ -35,7 +35,7 @@ export class Monitor {
   }
 
   get dated(): boolean {
-    return this.camera.dates !== undefined;
+    return this.window[1] !== 0;
   }
 
   /** Whether the browser has given up on its video. */
@@ -46,7 +46,7 @@ export class Monitor {
   /** The instants from which, and up to which, the origins can cut. */
   get window(): [oldest: number, newest: number] {
     const { dates = [], seqs, end } = this.camera;
-    return [filmedAt(dates, (seqs[0] ?? seqOf(end)) * SEGMENT_MS), filmedAt(dates, end * PART_MS)];
+    return during(dates, (seqs[0] ?? seqOf(end)) * SEGMENT_MS, end * PART_MS);
   }
 
   close(): void {
@@ -115,10 +115,11 @@ export class Monitor {
     const wantedMs = this.dated ? mediaTimeAt(this.camera.dates!, instant) - this.zeroMs : heldMs - IN_HAND_MS;
     const atMs = nearestIn(buffered, wantedMs);
     const missing = !(Math.abs(atMs - wantedMs) < JUMP_MS) || (!this.dated && this.camera.silent_ms! > 2 * SEGMENT_MS);
-    const unsure = this.isUnsure(wantedMs + this.zeroMs);
-    const note = unsure ? " · not yet dated" : missing ? " · no picture" : this.dated ? "" : " · live only";
-    say(this.caption, this.title + note, missing || unsure ? "bad" : "");
-    video.style.visibility = unsure ? "hidden" : "";
+    const undated = this.dated && filmedAt(this.camera.dates!, atMs + this.zeroMs) === 0;
+    const unsure = this.dated && !undated && this.isUnsure(wantedMs + this.zeroMs);
+    const note = unsure ? " · not yet dated" : missing || undated ? " · no picture" : this.dated ? "" : " · live only";
+    say(this.caption, this.title + note, missing || unsure || undated ? "bad" : "");
+    video.style.visibility = unsure || undated ? "hidden" : "";
     if (buffered.length === 0 || video.seeking) return;
     const lateMs = atMs - video.currentTime * 1000;
     const moving = !missing && (playing || !this.dated);

@@ -41,6 +41,7 @@ export function across(point: Point | undefined, from: Dated, to: Dated): Point 
   const [here, there] = [from.provisional ?? from.dates, to.provisional ?? to.dates];
   if (point?.take !== from.take || !here?.length || !there?.length) return undefined;
   const atMs = mediaTimeAt(there, filmedAt(here, point.atMs));
+  if (!filmedAt(here, point.atMs) || !filmedAt(there, atMs)) return undefined;
   if (from.provisional && !isBeforeLast(here, point.atMs)) return undefined;
   if (to.provisional && !isBeforeLast(there, atMs)) return undefined;
   return Math.abs(atMs) < MAX_SEQ * SEGMENT_MS ? { take: to.take, atMs } : undefined;

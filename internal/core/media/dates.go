@@ -35,6 +35,10 @@ type Date struct {
 	Filmed Instant `json:"filmed"`
 }
 
+// Undated is the Filmed of a date which says that nobody knows when the seqs from it up to the next date were filmed. It is earlier
+// than any instant, so it holds in a Merge.
+const Undated Instant = 1
+
 // Valid tells whether both fields are in range.
 func (d Date) Valid() bool {
 	return 0 <= d.Seq && d.Seq <= MaxSeq && 0 < d.Filmed && d.Filmed <= MaxInstant
@@ -55,30 +59,49 @@ const (
 	DateError = 16 * time.Millisecond
 )
 
-// FilmedAt is the instant of a media time, or zero if the take is undated.
+// FilmedAt is the instant of a media time, or zero if that is undated.
 func (ds Dates) FilmedAt(mediaTime time.Duration) Instant {
 	for i, d := range slices.Backward(ds) {
 		if i == 0 || d.mediaTime() <= mediaTime {
+			if d.Filmed == Undated {
+				return 0
+			}
 			return d.Filmed.Add(mediaTime - d.mediaTime())
 		}
 	}
 	return 0
 }
 
-// MediaTime undoes FilmedAt. If the camera was off at that instant, it is where the camera returned. It may lie outside
-// the take, and is zero if that is undated.
-func (ds Dates) MediaTime(filmed Instant) time.Duration {
-	for i, d := range slices.Backward(ds) {
-		if i > 0 && d.Filmed > filmed {
-			continue
-		}
-		at := d.mediaTime() + filmed.Sub(d.Filmed)
-		if i+1 < len(ds) {
-			at = min(at, ds[i+1].mediaTime())
-		}
-		return at
+// During is when the first dated picture between two media times was filmed, and when the last ends. Both are zero if there is none.
+func (ds Dates) During(start, stop time.Duration) (from, to Instant) {
+	for at := start; at < stop && from == 0; at += PartTime {
+		from = ds.FilmedAt(at)
 	}
-	return 0
+	for at := stop - PartTime; at >= start && from != 0; at -= PartTime {
+		if last := ds.FilmedAt(at); last != 0 {
+			return from, last.Add(PartTime)
+		}
+	}
+	return 0, 0
+}
+
+// MediaTime undoes FilmedAt. If the camera was off at that instant, or is undated there, it is where the camera returned with a date. If
+// it has not, it is an undated media time. It may lie outside the take, and is zero if that has no dates.
+func (ds Dates) MediaTime(filmed Instant) time.Duration {
+	if len(ds) == 0 {
+		return 0
+	}
+	i := len(ds) - 1
+	for i > 0 && (ds[i].Filmed > filmed || ds[i].Filmed == Undated) {
+		i--
+	}
+	if d := ds[i]; d.Filmed != Undated {
+		if at := d.mediaTime() + filmed.Sub(d.Filmed); i+1 == len(ds) || at < ds[i+1].mediaTime() {
+			return at
+		}
+		i++
+	}
+	return ds[i+max(0, slices.IndexFunc(ds[i:], func(d Date) bool { return d.Filmed != Undated }))].mediaTime()
 }
 
 // Explains tells whether a date adds nothing to these.
@@ -103,7 +126,7 @@ func (ds Dates) Cut(first, length int) Dates {
 	if len(ds) == 0 {
 		return nil
 	}
-	cut := Dates{{0, ds.FilmedAt(Date{Seq: first}.mediaTime())}}
+	cut := Dates{{0, cmp.Or(ds.FilmedAt(Date{Seq: first}.mediaTime()), Undated)}}
 	for _, d := range ds[1:] {
 		if first < d.Seq && d.Seq < first+length {
 			cut = append(cut, Date{d.Seq - first, d.Filmed})

@@ -160,7 +160,7 @@ func Loop(ctx context.Context, client *ingest.Client, feed ingest.Feed, dir stri
 	}
 	s := startSender(ctx, client, feed)
 	defer s.stop()
-	s.punctual = true
+	s.dater.punctual = true
 	for first := s.next; err == nil; {
 		end := s.next + media.PositionOf(seqs, 0)
 		err = cut(io.NewSectionReader(file, 0, 1<<62), func(f *footage) error {

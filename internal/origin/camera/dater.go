@@ -13,6 +13,8 @@ const (
 	datingParts = 5 * media.Parts
 	// movingTime is for how long a source's first date may move. It leaves a second in which to tell the origins.
 	movingTime = ingest.DatingTime - time.Second
+	// pacingParts is for how many parts a source must have kept pace with the clock, if it has so many, for its date to stand when it drops.
+	pacingParts = media.Parts / 2
 )
 
 // dater works out when a feed's seqs were filmed, from when its parts come. A part can be late but never early, so the
@@ -27,6 +29,8 @@ type dater struct {
 	first, finalAt int
 	came           media.Instant
 	moving         bool // that date was provisional at the last part
+	// punctual says that its parts keep to a timetable, so that their first date is final at once.
+	punctual bool
 }
 
 // see takes in that the part at a position had been filmed by an instant.
@@ -56,9 +60,19 @@ func (d *dater) date(seq int, fresh bool) {
 }
 
 // drop says that the source has gone, so what its parts showed no longer holds. A provisional date first moves by the last of them.
+// If they were still catching up, nothing tells how late they were, and the source is undated.
 func (d *dater) drop() {
-	if d.moving {
+	if d.moving && !d.punctual && !d.keptPace() {
+		d.dates = d.dates.Merge(media.Dates{{Seq: d.first, Filmed: media.Undated}})
+	} else if d.moving {
 		d.date(d.first, false)
 	}
 	d.zeros, d.moving = nil, false
+}
+
+// keptPace tells whether the last parts gained less than a tenth of their length on the clock. A single part shows no pace.
+func (d *dater) keptPace() bool {
+	last := min(pacingParts, len(d.zeros)-1)
+	gain := slices.Min(d.zeros[:len(d.zeros)-last]).Sub(slices.Min(d.zeros))
+	return gain < time.Duration(last)*media.PartTime/10
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/link/directory"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 // An hour of a camera whose clock is 100 parts in a million slow, which begins each run with a burst of what ffmpeg has
@@ -130,9 +129,6 @@ func TestBugACamerasFirstSecondsAreDatedRightlyForAFanWhoIsNearlyLive(t *testing
 // A camera films for a moment and hangs up. ffmpeg has held all of that back, and encodes it at twice the speed of filming. The camera
 // returns for good 4 s later. Its first pictures should be dated rightly or not at all, in every list and in a replay.
 func TestBugASourceThatDropsBeforeFfmpegCatchesUpIsNotMisdated(t *testing.T) {
-	if knownbug.Fails(t, "N-origins-9") {
-		return
-	}
 	const hungUp, start = media.Instant(1e12), media.Position(0)
 	for _, c := range []struct {
 		parts   media.Position
@@ -158,5 +154,18 @@ func TestBugASourceThatDropsBeforeFfmpegCatchesUpIsNotMisdated(t *testing.T) {
 			shown = shown || misdates("a list", l.listed(t, &d, at).Dates)
 		}
 		misdates("a replay", d.dates.Cut(0, back.Seq()))
+	}
+}
+
+func TestAShortSourceThatKeptPaceKeepsItsDate(t *testing.T) {
+	const began = media.Instant(1e12)
+	for parts, held := range map[media.Position]time.Duration{3: 0, 12: 0, 20: 2500 * time.Millisecond} {
+		var d dater
+		for at := range parts {
+			d.see(at, began.Add(max(held, media.Position(0).Until(at+1))))
+		}
+		if d.drop(); d.dates.FilmedAt(0) != began {
+			t.Errorf("a source of %d parts has the dates %v", parts, d.dates)
+		}
 	}
 }

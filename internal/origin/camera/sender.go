@@ -20,8 +20,6 @@ type sender struct {
 	queue chan parcel
 	done  chan struct{}
 	began time.Time // when the first picture of those parts was filmed
-	// punctual says that its parts keep to a timetable, so that their first date is final at once.
-	punctual bool
 }
 
 // parcel is a segment up to its newest part.
@@ -94,7 +92,7 @@ func (s *sender) send(f *footage, filmed time.Time) error {
 		}
 		s.dater.see(s.next, media.InstantOf(filmed))
 		s.feed.Inits, s.feed.Dates = f.inits, s.dater.dates
-		if !s.punctual {
+		if !s.dater.punctual {
 			s.feed.FinalAt = s.dater.finalAt
 		}
 		s.post(part, s.next+1)

@@ -1,0 +1,51 @@
+package ingest
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+)
+
+// Seqs 3, 4 and 7 are undated.
+func TestMarksPassOverUndatedFootage(t *testing.T) {
+	const t0 = media.Instant(1e12)
+	camera := Camera{End: media.PositionOf(8, 0), Dates: media.Dates{
+		{Seq: 0, Filmed: t0}, {Seq: 3, Filmed: media.Undated}, {Seq: 5, Filmed: t0 + 20_000}, {Seq: 7, Filmed: media.Undated},
+	}}
+	camera.Name, camera.FullName, camera.Seqs = "main", "main@1", []int{0, 1, 2, 3, 4, 5, 6, 7}
+	for _, c := range []struct {
+		cut          Cut
+		first, parts int
+	}{
+		{Cut{From: t0, To: t0 + 7000}, 0, 30},
+		{Cut{From: t0 + 7000}, 5, 20},
+		{Cut{From: t0, To: t0 + 21_000}, 0, 55},
+		{Cut{From: t0 + 7000, To: t0 + 9000}, 0, 0},
+		{Cut{Seconds: 8}, 4, 40},
+	} {
+		if span, _ := c.cut.spanOf(camera); span.FirstSeq != c.first || span.Parts != c.parts {
+			t.Errorf("%+v has %+v", c.cut, span)
+		}
+	}
+}
+
+// A cut of the last seconds waits for a provisional date, and the source turns out to be undated.
+func TestACutKeepsFootageThatLosesItsDate(t *testing.T) {
+	for _, seconds := range []int{2, 4, 6} {
+		synctest.Test(t, func(t *testing.T) {
+			const t0 = media.Instant(1e12)
+			camera := Camera{End: media.PositionOf(5, 3), FinalAt: 7, Dates: media.Dates{{Seq: 0, Filmed: t0}, {Seq: 3, Filmed: t0 + 20_000}}}
+			camera.Name, camera.FullName, camera.Seqs = "main", "main@1", []int{0, 1, 2, 3, 4}
+			cut, _, err := Cut{Feed: "main", Seconds: seconds}.SettleWhenFilmed(t.Context(), 0, func() ([][]Camera, error) {
+				view := camera
+				camera.Dates = camera.Dates.Merge(media.Dates{{Seq: 3, Filmed: media.Undated}})
+				camera.End, camera.Seqs = media.PositionOf(6, 0), []int{0, 1, 2, 3, 4, 5}
+				return [][]Camera{{view}}, nil
+			})
+			if want := (Span{"main@1", 5 - seconds/2, seconds / 2 * media.Parts}); err != nil || cut.Lead() != want {
+				t.Errorf("the last %d s are %+v: %v", seconds, cut, err)
+			}
+		})
+	}
+}
