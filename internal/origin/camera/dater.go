@@ -62,7 +62,7 @@ func (d *dater) date(seq int, fresh bool) {
 // drop says that the source has gone, so what its parts showed no longer holds. A provisional date first moves by the last of them.
 // If they were still catching up, nothing tells how late they were, and the source is undated.
 func (d *dater) drop() {
-	if d.moving && !d.punctual && !d.keptPace() {
+	if d.moving && !d.punctual && !d.keptPace() && !d.ranDry() {
 		d.dates = d.dates.Merge(media.Dates{{Seq: d.first, Filmed: media.Undated}})
 	} else if d.moving {
 		d.date(d.first, false)
@@ -75,4 +75,17 @@ func (d *dater) keptPace() bool {
 	last := min(pacingParts, len(d.zeros)-1)
 	gain := slices.Min(d.zeros[:len(d.zeros)-last]).Sub(slices.Min(d.zeros))
 	return gain < time.Duration(last)*media.PartTime/10
+}
+
+// ranDry tells whether the source's first burst was over: its last part took half its length to come, and three times as long as the
+// others did on average.
+func (d *dater) ranDry() bool {
+	last := len(d.zeros) - 1
+	if last < 2 {
+		return false
+	}
+	pace := func(from, to int) time.Duration {
+		return media.PartTime + d.zeros[to].Sub(d.zeros[from])/time.Duration(to-from)
+	}
+	return pace(last-1, last) >= max(media.PartTime/2, 3*pace(0, last-1))
 }
