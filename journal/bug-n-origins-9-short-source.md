@@ -4,7 +4,7 @@
 
 It is what [N-origins-7](bug-n-origins-7-first-seconds.md) left. In virtual time, a camera films 2.4 s and hangs up, and ffmpeg then encodes that at twice the speed of filming.
 Those pictures are dated 1.2 s late. Once the camera has returned and filmed 8 s, links list that date as final. A change of angle over them is then off by as much, until they leave the window, and a replay of them is for good.
-The footage before and after has dates of its own. It has not been run with a real ffmpeg.
+The footage before and after has dates of its own. The review below ran it with a real ffmpeg.
 
 ## Cause
 
@@ -32,9 +32,16 @@ A cut goes by the dated pictures of its footage. One by seconds alone, which wai
 
 - No layout changes, but a player that does not know the value takes it for 1970.
 - Undated footage has no other angles, and cannot be found by marks. A short source whose date was nearly right may lose it.
-- Pace is all that the dater can see. A source that is behind, and gains less than a tenth in its last second or stalls before its last part, keeps a late date, as any does whose encoder is short of processor time.
+- Pace is all that the dater can see. A source that is behind, and gains less than a tenth in its last second or stalls before its last part, keeps a late date, as any does whose encoder is short of processor time. That is [N-origins-10](bug-n-origins-10-seems-caught-up.md).
 
 ## Tests
 
 `TestBugASourceThatDropsBeforeFfmpegCatchesUpIsNotMisdated` failed before. `TestAShortSourceThatKeptPaceKeepsItsDate`, `TestMarksPassOverUndatedFootage`, `TestACutKeepsFootageThatLosesItsDate`,
 `TestAcrossUndatedSeqs` and `dates.test.ts` cover the rest. The desk's change has not been seen in a browser.
+
+## Review
+
+An independent review pushed sources of 1 to 5 s through a real ffmpeg, on a busy machine. Four of five were undated, that of 5 s too, so the cost is not rare among short sources. It found two faults.
+
+- The source of 2 s stayed about 2 s late. It ended with a whole segment, so no part was left to take its last date to the origins until the camera returned. Now that segment is put again, with the date. `TestBugOriginsHearThatASourceIsUndatedThoughItEndsWithAWholeSegment`
+- A cut did not name a camera that was undated for the play and had returned, nor any camera if its lead was all undated. Now it does. `TestBugACutNamesTheAnglesThatItLacksForWantOfDates`

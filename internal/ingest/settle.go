@@ -237,13 +237,13 @@ func (c Camera) newest() media.Instant {
 
 // short names the cameras that have some of a play on any origin, or are on the air, and of which an offer lacks some.
 func (c Cut) short(views [][]Camera, o offer, from, to media.Instant) (names []string) {
-	if to == 0 {
+	if len(o.own.Dates) == 0 {
 		return nil
 	}
 	spans := append([]Span{o.Lead()}, o.Also...)
 	for _, camera := range slices.Concat(views...) {
 		name := media.ParseID(camera.FullName).Feed
-		lacks := camera.between(from, to).Parts > 0 || camera.onAir() && camera.newest() < to
+		lacks := camera.between(from, to).Parts > 0 || camera.undatedBetween(from, to) || camera.onAir() && (to == 0 || camera.newest() < to)
 		if i := indexOf(spans, name); i >= 0 {
 			here, _ := cameraOf(o.cameras, spans[i].Feed)
 			first, last := here.during(spans[i])
@@ -254,6 +254,16 @@ func (c Cut) short(views [][]Camera, o offer, from, to media.Instant) (names []s
 		}
 	}
 	return names
+}
+
+// undatedBetween tells whether a camera that has since returned has undated footage that may be from between two instants.
+func (c Camera) undatedBetween(from, to media.Instant) bool {
+	for i, d := range c.Dates {
+		if d.Filmed == media.Undated && i+1 < len(c.Dates) && from < c.Dates[i+1].Filmed && c.filmedAt(media.PositionOf(d.Seq, 0)-1).Add(media.PartTime) < to {
+			return true
+		}
+	}
+	return false
 }
 
 func (c Camera) onAir() bool {

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 
@@ -45,6 +46,35 @@ func TestACutKeepsFootageThatLosesItsDate(t *testing.T) {
 			})
 			if want := (Span{"main@1", 5 - seconds/2, seconds / 2 * media.Parts}); err != nil || cut.Lead() != want {
 				t.Errorf("the last %d s are %+v: %v", seconds, cut, err)
+			}
+		})
+	}
+}
+
+// One of two cameras was undated for a play, and has since returned. Each has footage that the cut may lack.
+func TestBugACutNamesTheAnglesThatItLacksForWantOfDates(t *testing.T) {
+	const t0 = media.Instant(1e12)
+	dated := Camera{End: media.PositionOf(8, 0), Dates: media.Dates{{Seq: 0, Filmed: t0}}}
+	dated.Name, dated.FullName, dated.Seqs = "main", "main~000000000001", []int{0, 1, 2, 3, 4, 5, 6, 7}
+	dropped := Camera{End: media.PositionOf(6, 0), Dates: media.Dates{{Seq: 0, Filmed: t0}, {Seq: 2, Filmed: media.Undated}, {Seq: 4, Filmed: t0 + 12_000}}}
+	dropped.Name, dropped.FullName, dropped.Seqs = "goal", "goal~000000000001", []int{0, 1, 2, 3, 4, 5}
+	gone := dropped
+	gone.End, gone.Dates, gone.Seqs = media.PositionOf(4, 0), dropped.Dates[:2], dropped.Seqs[:4]
+	for _, c := range []struct {
+		cut   Cut
+		other Camera
+		short []string
+	}{
+		{Cut{Feed: "main", From: t0 + 6000, To: t0 + 10_000}, dropped, []string{"goal"}},
+		{Cut{Feed: "main", From: t0 + 6000, To: t0 + 10_000, Angles: []string{}}, dropped, nil},
+		{Cut{Feed: "main", From: t0, To: t0 + 4000}, dropped, nil},
+		{Cut{Feed: "main", From: t0 + 12_000, To: t0 + 14_000}, dropped, nil},
+		{Cut{Feed: "goal", Seconds: 4}, gone, []string{"main"}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			cut, short, err := c.cut.SettleWhenFilmed(t.Context(), 0, func() ([][]Camera, error) { return [][]Camera{{dated, c.other}}, nil })
+			if err != nil || !slices.Equal(short, c.short) {
+				t.Errorf("%+v has the angles %v and names %v: %v", c.cut, cut.Also, short, err)
 			}
 		})
 	}

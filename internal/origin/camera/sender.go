@@ -20,6 +20,7 @@ type sender struct {
 	queue chan parcel
 	done  chan struct{}
 	began time.Time // when the first picture of those parts was filmed
+	last  parcel    // the newest that was posted
 }
 
 // parcel is a segment up to its newest part.
@@ -28,11 +29,12 @@ type parcel struct {
 	seq   int
 	parts []ingest.Part
 	began time.Time
+	again bool // it has been posted before, with other dates
 }
 
 // sent is how many of the parts need not be put again. Dates go with a seq's first part, and the last of a source may have moved one.
 func (p parcel) sent() int {
-	if p.feed.FinalAt > p.seq && len(p.parts[len(p.parts)-1][0]) == 0 {
+	if p.again || p.feed.FinalAt > p.seq && len(p.parts[len(p.parts)-1][0]) == 0 {
 		return 0
 	}
 	return len(p.parts) - 1
@@ -108,17 +110,25 @@ func (s *sender) sendLive(f *footage, filmed time.Time) error {
 // endShort ends the segment that is being filmed, if there is one, so that the next part can have a key frame.
 func (s *sender) endShort() {
 	s.dater.drop()
+	moved := !slices.Equal(s.feed.Dates, s.dater.dates)
 	s.feed.Dates = s.dater.dates
 	if len(s.parts) > 0 {
 		s.post(make(ingest.Part, len(s.parts[0])), media.PositionOf(s.next.Seq()+1, 0))
+	} else if moved { // no part is left to take the date to the origins
+		s.last.feed, s.last.again = s.feed, true
+		s.enqueue(s.last)
 	}
 }
 
 func (s *sender) post(part ingest.Part, next media.Position) {
-	p := parcel{s.feed, s.next.Seq(), append(s.parts, part), s.began}
-	if s.next, s.parts = next, p.parts; next.Index() == 0 {
+	s.last = parcel{feed: s.feed, seq: s.next.Seq(), parts: append(s.parts, part), began: s.began}
+	if s.next, s.parts = next, s.last.parts; next.Index() == 0 {
 		s.parts = nil
 	}
+	s.enqueue(s.last)
+}
+
+func (s *sender) enqueue(p parcel) {
 	for {
 		select {
 		case s.queue <- p:

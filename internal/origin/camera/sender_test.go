@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 // The origins were out of reach for two and a half segments, and the feed was withdrawn meanwhile.
@@ -105,4 +106,47 @@ func TestBugASourceThatDropsAtOnceIsDatedByAllItsParts(t *testing.T) {
 			t.Errorf("a source of %d parts is dated %v late", parts, off)
 		}
 	}
+}
+
+// wantNoLateDate has ffmpeg hold all of a short source back for 2.5 s, and then take so long for each part, and longer for the last.
+// What the origins are told should date the source rightly or not at all.
+func wantNoLateDate(t *testing.T, parts media.Position, each, stall time.Duration) {
+	t.Helper()
+	began, s := time.UnixMilli(1e12), &sender{queue: make(chan parcel, queueLength)}
+	left := began.Add(2500 * time.Millisecond)
+	for at := range parts {
+		if left = left.Add(each); at == parts-1 {
+			left = left.Add(stall)
+		}
+		f := &footage{frames: [][][]byte{slices.Repeat([][]byte{{1}}, partFrames)}, parameters: [][]byte{nil}}
+		if err := s.sendLive(f, left); err != nil {
+			t.Fatal(err)
+		}
+	}
+	s.endShort()
+	close(s.queue)
+	var told media.Dates
+	for p := range s.queue {
+		if p.sent() == 0 {
+			told = told.Merge(p.feed.Dates)
+		}
+	}
+	if filmed := told.FilmedAt(0); filmed != 0 && filmed.Sub(media.InstantOf(began)).Abs() > media.DateError {
+		t.Errorf("a source of %d parts is dated %v late", parts, filmed.Sub(media.InstantOf(began)))
+	}
+}
+
+func TestBugOriginsHearThatASourceIsUndatedThoughItEndsWithAWholeSegment(t *testing.T) {
+	for parts := media.Position(1); parts <= 2*media.Parts; parts++ {
+		wantNoLateDate(t, parts, 100*time.Millisecond, 0)
+	}
+}
+
+// One source gains only a twentieth on the clock, and one stalls before its last part.
+func TestBugAShortSourceThatOnlySeemsToHaveCaughtUpIsNotMisdated(t *testing.T) {
+	if knownbug.Fails(t, "N-origins-10") {
+		return
+	}
+	wantNoLateDate(t, 12, 190*time.Millisecond, 0)
+	wantNoLateDate(t, 12, 100*time.Millisecond, 300*time.Millisecond)
 }
