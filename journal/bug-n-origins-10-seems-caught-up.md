@@ -1,6 +1,6 @@
-# N-origins-10: a short source that only seems to have caught up stays dated too late
+# N-origins-10: a short source that only seemed to have caught up stayed dated too late
 
-**This is open.** It is what [N-origins-9](bug-n-origins-9-short-source.md) left.
+It is what [N-origins-9](bug-n-origins-9-short-source.md) left.
 
 ## How it showed
 
@@ -10,14 +10,21 @@ In virtual time, ffmpeg holds a source of 2.4 s back, and the camera drops. If f
 
 The dater sees only when parts leave ffmpeg. Parts that leave at the pace of filming, or a burst and then a wait, are just what a source that has caught up gives.
 
-## What was tried
+## Fix
 
 N-origins-9 has three attempts, the last of which mended the sources that are plainly still catching up. No rule in the dater can mend the rest and keep right dates: for each of these sources there is
 one that was filmed later and is on time, whose parts leave at the very same instants.
 
-The one safe rule is to leave undated every source that drops within 8 s. It was not taken: a camera that keeps dropping would have no marks and no angles at all, though its dates are right,
-and `TestBugASourceThatDropsAtOnceIsDatedByAllItsParts` and `TestAShortSourceThatKeptPaceKeepsItsDate` ask for those dates. A true fix would date pictures as they enter ffmpeg, which takes the camera's connection itself. That has not been tried.
+So every source that drops while its date is provisional is now undated, unless its parts keep to a timetable. That takes out both guesses from the pace of its parts.
 
-## Test
+## Cost
 
-`TestBugAShortSourceThatOnlySeemsToHaveCaughtUpIsNotMisdated` is marked as expected to fail.
+A camera that drops within 8 s of coming has no marks and no other angles for those seconds, even if their date was right. With a real ffmpeg on a busy machine, most such sources were undated already.
+To keep right dates, pictures would have to be dated as they enter ffmpeg, which takes the camera's connection itself.
+
+## Tests
+
+`TestBugAShortSourceThatOnlySeemsToHaveCaughtUpIsNotMisdated` fails without the fix.
+
+Two tests asked for the dates of short sources, which no rule can give without giving wrong ones too. They have the same sources as before, and each still allows only one answer.
+`TestBugASourceThatDropsAtOnceKeepsNoLateDate`, which was `...IsDatedByAllItsParts`, wants the origins to be told that it is undated. `TestASourceThatDropsKeepsItsDateOnlyIfThatIsSure` replaces `TestAShortSourceThatKeptPaceKeepsItsDate`.

@@ -23,7 +23,7 @@ Neither was kept. Nor can any other rule in the dater give the right date: the t
 
 Such footage is undated. A date whose `Filmed` is `media.Undated`, which is 1, says so for the seqs up to the next date. It is valid in every message and file, and holds in a `Merge`, since the earliest does.
 The dater gives it when a source drops while its date is provisional, if its last five parts gained a tenth of their length on the clock, or it had only one.
-A source whose burst had plainly ended keeps its date: its last part took 100 ms or more to come, and three times as long as the others. Without that, `TestBugASourceThatDropsAtOnceIsDatedByAllItsParts` lost dates that were right.
+A source whose burst had plainly ended keeps its date: its last part took 100 ms or more to come, and three times as long as the others. Both guesses have [since been taken out](bug-n-origins-10-seems-caught-up.md).
 
 `FilmedAt` is 0 there, and `MediaTime` passes over those seqs as over a drop. `Across` and the page's `across` start as a tap would, and the desk hides the picture.
 A cut goes by the dated pictures of its footage. One by seconds alone, which waits for other cameras, is pinned to its seqs if either end is undated, since marks could not stand for them.
@@ -32,11 +32,11 @@ A cut goes by the dated pictures of its footage. One by seconds alone, which wai
 
 - No layout changes, but a player that does not know the value takes it for 1970.
 - Undated footage has no other angles, and cannot be found by marks. A short source whose date was nearly right may lose it.
-- Pace is all that the dater can see. A source that is behind, and gains less than a tenth in its last second or stalls before its last part, keeps a late date, as any does whose encoder is short of processor time. That is [N-origins-10](bug-n-origins-10-seems-caught-up.md).
+- Pace is all that the dater can see. A source that is behind, and gains less than a tenth in its last second or stalls before its last part, kept a late date. That is [N-origins-10](bug-n-origins-10-seems-caught-up.md).
 
 ## Tests
 
-`TestBugASourceThatDropsBeforeFfmpegCatchesUpIsNotMisdated` failed before. `TestAShortSourceThatKeptPaceKeepsItsDate`, `TestMarksPassOverUndatedFootage`, `TestACutKeepsFootageThatLosesItsDate`,
+`TestBugASourceThatDropsBeforeFfmpegCatchesUpIsNotMisdated` failed before. `TestMarksPassOverUndatedFootage`, `TestACutKeepsFootageThatLosesItsDate`,
 `TestAcrossUndatedSeqs` and `dates.test.ts` cover the rest. The desk's change has not been seen in a browser.
 
 ## Review

@@ -105,12 +105,20 @@ Those that are open, wholly or in part, are in [the README's known issues](../RE
 | [N-check-5](bug-n-check-5-cached-replay-stalls.md) | With no origin, a phone stalls on a replay that its links hold at the lowest rung | Mended |
 | [N-check-6](bug-n-check-6-seek-skips-a-gap.md) | A change of angle skipped footage that one origin still held | Mended |
 | [N-check-7](bug-n-check-7-slow-wire-in-an-ordinary-hall.md) | In an ordinary hall, a fan who needs a slow wire falls two rungs under fair | **Open** |
-| [N-check-8](bug-n-check-8-full-lossy-links.md) | On full, lossy links, a fan has a segment two rungs under fair while another link hangs | **Open** |
+| [N-check-8](bug-n-check-8-full-lossy-links.md) | On full, lossy links, a fan has a segment two rungs under fair while another link hangs | Mended |
 | [N-check-9](bug-n-check-9-very-far-paths.md) | Over a round trip of a second or more, a live fan mostly waits | **Open** |
+| [N-check-10](bug-n-check-10-expiry-never-outdone.md) | One old expiry ended every viewing, once the origins' time had passed it | Mended |
+| [N-check-11](bug-n-check-11-expiry-while-a-link-is-away.md) | One old expiry ended a viewing while the honest link was away for a moment | Mended |
+| [N-check-12](bug-n-check-12-spare-written-off.md) | A good spare whose link stopped during its trial was given up for good | Mended |
+| [N-check-13](bug-n-check-13-fifth-weak-path.md) | A fifth weak path makes a fan wait | **Open** |
+| [N-check-14](bug-n-check-14-fast-taps.md) | Beside a dead link, fast taps wait for up to half a second | **Open** |
 | [N-controllers-1](bug-n-controllers-1-proof-left-behind.md) | A proof that was left behind vouched for a backup | Mended |
 | [N-controllers-2](bug-n-controllers-2-volume-snapshot.md) | A proof that was left behind vouches for a snapshot of the volume | Mended |
 | [N-controllers-3](bug-n-controllers-3-machine-snapshot.md) | A snapshot of a whole machine brings its proof back | **Open** |
 | [N-controllers-4](bug-n-controllers-4-origin-spared-too-soon.md) | `kestrel can-stop` spared an origin while the other was taking stock | Mended |
+| [N-controllers-5](bug-n-controllers-5-a-test-raced-its-link.md) | A test raced with its own link | Mended |
+| [N-controllers-6](bug-n-controllers-6-a-restored-leader-wrote.md) | A restored leader wrote to its log before it exited | Mended |
+| [N-controllers-7](bug-n-controllers-7-generation-zero.md) | A hypervisor's count of zero passed for no count | Mended |
 | [N-deploy-1](bug-n-deploy-1-raced-phones.md) | The night in an installed venue failed now and then, on stalls in its first seconds | Mended |
 | [N-lab-1](bug-n-lab-1-fallen-grant.md) | A phone went on with a segment that its fallen grant could not bring | Mended |
 | [N-lab-2](bug-n-lab-2-restarts-waste.md) | Under loss, a phone threw away most of a segment to save a little | Mended |
@@ -131,8 +139,13 @@ Those that are open, wholly or in part, are in [the README's known issues](../RE
 | [N-meter-9](bug-n-meter-9-restart-beside-weak-paths.md) | A link that restarts beside very weak paths takes its wire for slow | **Open** |
 | [N-meter-10](bug-n-meter-10-sag-under-a-little-loss.md) | Under a little loss, a link misses a silent sag for as long as it lasts | Mended |
 | [N-meter-11](bug-n-meter-11-ordinary-evening-sag.md) | On an ordinary evening, a fan waited 1.8 s long after its link had silently sagged | Mended |
-| [N-meter-12](bug-n-meter-12-a-liar-hides-a-sag.md) | One or two phones can hide the sag of a very small link | **Open** |
+| [N-meter-12](bug-n-meter-12-a-liar-hides-a-sag.md) | One or two phones can hide the sag of a very small link | Mended |
 | [N-meter-13](bug-n-meter-13-two-liars-keep-a-wire-slow.md) | Two phones could keep a healed wire paced | Mended |
+| [N-meter-14](bug-n-meter-14-trials-under-fades.md) | Where most paths have faded, trials of a whole wire cost fans a rung | **Open** |
+| [N-meter-15](bug-n-meter-15-every-path-crawls.md) | A whole wire is underrated while every path over it crawls | **Open** |
+| [N-meter-16](bug-n-meter-16-weak-paths-hide-a-sag.md) | Where most paths are weak, a link misses a sag of its wire | Mended |
+| [N-meter-17](bug-n-meter-17-a-liar-beside-weak-paths.md) | Beside many weak paths, one lying phone can hide a sag | **Open** |
+| [N-meter-18](bug-n-meter-18-a-twelfth-sways-a-trial.md) | Where every path has faded, a twelfth of the phones can make a whole wire seem slow | **Open** |
 | [N-origins-1](bug-n-origins-1-late-file-forgotten.md) | A confirmed replay whose file was read late did not play until the next restart | Mended |
 | [N-origins-1](bug-n-origins-1-tombstones-at-the-start.md) | An origin's start waited for its disk to take tombstones | Mended |
 | [N-origins-2](bug-n-origins-2-first-answer.md) | A stolen link that answers a tap first can start it with footage that no statement yet shows to be wrong | Mended |
@@ -140,7 +153,10 @@ Those that are open, wholly or in part, are in [the README's known issues](../RE
 | [N-origins-4](bug-n-origins-4-young-window.md) | A seek skipped the oldest footage of an origin whose window was not yet full | Mended |
 | [N-origins-5](bug-n-origins-5-provisional-date.md) | Two cuts gave one segment two dates | Mended |
 | [N-origins-6](bug-n-origins-6-lost-dates.md) | In a long window, footage from before a drop was given the wrong date | Mended |
-| [N-origins-7](bug-n-origins-7-first-seconds.md) | In a camera's first seconds, a change of angle shows another instant | **Open** |
+| [N-origins-7](bug-n-origins-7-first-seconds.md) | In a camera's first seconds, a change of angle shows another instant | Mended |
+| [N-origins-8](bug-n-origins-8-more-drops-than-dates.md) | A replay that was cut over more than 16 drops was misdated | Mended |
+| [N-origins-9](bug-n-origins-9-short-source.md) | A source that drops before ffmpeg has caught up stays dated too late | Mended |
+| [N-origins-10](bug-n-origins-10-seems-caught-up.md) | A short source that only seemed to have caught up stayed dated too late | Mended |
 | [N-phone-1](bug-n-phone-1-empty-probe.md) | A path that had been wrong once stayed down for good at a segment that ends short | Mended |
 | [N-phone-2](bug-n-phone-2-old-footage-in-a-break.md) | A stolen link filled a camera's break with old footage | Mended |
 | [N-phone-3](bug-n-phone-3-old-expiry.md) | A stolen link stopped every tap on a replay that had once expired | Mended |
@@ -164,7 +180,14 @@ Those that are open, wholly or in part, are in [the README's known issues](../RE
 | [N-phone-51](bug-n-phone-51-under-the-floor-and-still-stalling.md) | A fan who went under its floor went only to a rung that still stalled it | Mended |
 | [N-phone-52](bug-n-phone-52-restart-for-cut-parts.md) | A segment began again at a lower rung for the sake of parts that would not play | Mended |
 | [N-phone-60](bug-n-phone-60-silent-at-the-tap.md) | A good path that was silent at the tap was given up for good | Mended |
-| [N-phone-61](bug-n-phone-61-trials-of-a-dead-link.md) | Trials of a dead link stall a fan who needs all its other paths | **Open** |
+| [N-phone-61](bug-n-phone-61-trials-of-a-dead-link.md) | Trials of a dead link stalled a fan who needed all its other paths | Mended |
+| [N-phone-62](bug-n-phone-62-spare-written-off.md) | A spare whose link failed before it had shown a rate was never tried again | Mended |
+| [N-phone-63](bug-n-phone-63-first-trial.md) | The first trial of a weak spare can stall a fan who needs all its paths | **Open** |
+| [N-phone-64](bug-n-phone-64-old-statement-outdates-expiry.md) | A statement from before the clocks were set back kept an expired replay playing | Mended |
+| [N-phone-66](bug-n-phone-66-far-spare.md) | A spare with a round trip of half a second or more was never taken | Mended |
+| [N-phone-67](bug-n-phone-67-attested-expiry-undone.md) | A stock of old statements undid an attested expiry | Mended |
+| [N-phone-68](bug-n-phone-68-tap-on-a-replay-that-is-gone.md) | A tap on a replay that is gone neither ended nor said so | Mended |
+| [N-phone-69](bug-n-phone-69-spare-slow-to-greet.md) | A spare that is slow to greet is never taken | **Open** |
 | [N-plan-1](bug-n-plan-1-paths-unmeasured-in-doubt.md) | A link that doubted its wire measured no path, and so never stopped doubting | Mended |
 | [N-plan-2](bug-n-plan-2-healed-under-jitter.md) | Under long jitter a healed path is found again too slowly | **Open** |
 | [N-plan-3](bug-n-plan-3-picture-left-out-on-busy-links.md) | On ordinary evenings, fans who had never stalled lost picture | Mended |
@@ -177,8 +200,9 @@ Those that are open, wholly or in part, are in [the README's known issues](../RE
 | [N-plan-10](bug-n-plan-10-weak-paths-under-jitter.md) | Under long jitter, weak paths read too high | **Open** |
 | [N-plan-11](bug-n-plan-11-good-path-given-up.md) | A good path that failed for a moment was given up for good | Mended |
 | [N-plan-12](bug-n-plan-12-one-phone-fakes-jitter.md) | One phone could make a wire seem to have jitter | Mended |
-| [N-plan-13](bug-n-plan-13-strong-spare-found-late.md) | A strong fifth or sixth path is found late | **Open** |
+| [N-plan-13](bug-n-plan-13-strong-spare-found-late.md) | A strong fifth or sixth path was found late | Mended |
 | [N-plan-14](bug-n-plan-14-after-a-blackout.md) | Long after a blackout, a fan on a lossy link is two rungs under fair | **Open** |
+| [N-plan-15](bug-n-plan-15-small-full-links.md) | Fans on small, full links stall with no fault | Mended |
 | [N-players-1](bug-n-players-1-statuses-repeat.md) | A link whose declaration rose again sent every phone 20 statuses a second | Mended |
 | [N-players-2](bug-n-players-2-shaka-on-a-drained-link.md) | Shaka stood still for as long as its link was drained | Mended |
 | [N-players-3](bug-n-players-3-grant-in-a-sleeping-phone.md) | A phone woke up with a grant that had run out while it slept | Mended |
@@ -186,13 +210,16 @@ Those that are open, wholly or in part, are in [the README's known issues](../RE
 | [N-players-5](bug-n-players-5-webkit-hangs-in-a-seek.md) | WebKitGTK once took 12 s over a seek | **Open** |
 | [N-players-6](bug-n-players-6-alerts-night.md) | The night of alerts did not apply the fault of `KestrelSlotsSlow` | Mended |
 | [N-players-7](bug-n-players-7-renamed-segments.md) | Hls.js gave up its link when a drain redirected its playlist | Mended |
+| [N-players-8](bug-n-players-8-stale-pause-button.md) | A page that was seen again said "Play" for a moment, while it played | Mended |
 | [N-security-1](bug-n-security-1-repeated-nonce.md) | A thief that repeated a fan's nonce took its answer, and kept it black | Mended |
 | [N-security-2](bug-n-security-2-challenge-not-passed-on.md) | A tap waited for up to 2 s, since its challenge had reached no origin | Mended |
 | [N-security-3](bug-n-security-3-answer-passed-over.md) | A thief could have a phone pass over the honest link's answer | Mended |
 | [N-security-4](bug-n-security-4-dealt-to-the-wrong-link.md) | A tap that left a thief's take asked the thief for the true one | Mended |
-| [N-security-5](bug-n-security-5-pushed-out.md) | A thief with a fan's ticket can keep the fan off an honest link | **Open** |
-| [N-security-6](bug-n-security-6-old-expiry.md) | After a total loss with the clocks set back, a thief's old expiry ends a replay | **Open** |
+| [N-security-5](bug-n-security-5-pushed-out.md) | A thief with a fan's ticket can keep the fan off an honest link | Mended |
+| [N-security-6](bug-n-security-6-old-expiry.md) | After a total loss with the clocks set back, a thief's old expiry ends a replay | Mended |
 | [N-security-7](bug-n-security-7-left-as-lacking.md) | A tap that came back to the camera's take counted the honest link as lacking it | Mended |
+| [N-security-8](bug-n-security-8-ticket-with-no-key.md) | A thief can pose as a fan whose ticket has no key | **Open** |
+| [N-security-9](bug-n-security-9-stock-player-sent-on.md) | A stock player that is sent on to a stolen link shows it the ticket's key | **Open** |
 | [N-supply-1](bug-n-supply-1-slow-link-tries-again.md) | A fan beside a link whose backhaul stayed slow could stall for over a second | Mended |
 | [N-supply-2](bug-n-supply-2-slow-return-of-the-origins.md) | Beside a link that is cut off, fans took nearly 5 s to play again after the origins had stopped | Mended |
 | [N-supply-3](bug-n-supply-3-hardly-any-processor-time.md) | On links with hardly any processor time, the few fans who play still stall | **Open** |
@@ -205,5 +232,7 @@ Those that are open, wholly or in part, are in [the README's known issues](../RE
 | [N-supply-10](bug-n-supply-10-squeeze-on-other-networks.md) | A severe overload now and then had too many fans wait, or cost an epoch | **Open** |
 | [N-supply-11](bug-n-supply-11-stale-time-after-an-input.md) | A phone that was held up chose a rung by a grant that had expired meanwhile | Mended |
 | [N-supply-12](bug-n-supply-12-late-machine-recovers-slowly.md) | On a late machine, a link recovers ever more slowly from repeated overloads | **Open** |
-| [N-venue-1](bug-n-venue-1-edited-and-cut.md) | `init` takes a venue file that was edited and then cut short | **Open** |
+| [N-venue-1](bug-n-venue-1-edited-and-cut.md) | `init` takes a venue file that was edited and then cut short | Mended |
 | [N-venue-2](bug-n-venue-2-older-file-cut.md) | A node's file of v0.3.0 loads though its last lines are cut off | Mended |
+| [N-venue-3](bug-n-venue-3-older-default.md) | `init` took a whole venue file of v0.3.0 for one that was cut short | Mended |
+| [N-venue-4](bug-n-venue-4-second-document.md) | `init` passes over what follows `---` in a venue file | Mended |

@@ -13,8 +13,6 @@ const (
 	datingParts = 5 * media.Parts
 	// movingTime is for how long a source's first date may move. It leaves a second in which to tell the origins.
 	movingTime = ingest.DatingTime - time.Second
-	// pacingParts is for how many parts a source must have kept pace with the clock, if it has so many, for its date to stand when it drops.
-	pacingParts = media.Parts / 2
 )
 
 // dater works out when a feed's seqs were filmed, from when its parts come. A part can be late but never early, so the
@@ -59,33 +57,13 @@ func (d *dater) date(seq int, fresh bool) {
 	}
 }
 
-// drop says that the source has gone, so what its parts showed no longer holds. A provisional date first moves by the last of them.
-// If they were still catching up, nothing tells how late they were, and the source is undated.
+// drop says that the source has gone, so what its parts showed no longer holds. If its date was still provisional, nothing tells how late
+// they were: parts that are all late leave ffmpeg at the same instants as those of a source that was filmed later. So it is undated.
 func (d *dater) drop() {
-	if d.moving && !d.punctual && !d.keptPace() && !d.ranDry() {
-		d.dates = d.dates.Merge(media.Dates{{Seq: d.first, Filmed: media.Undated}})
-	} else if d.moving {
+	if d.moving && d.punctual {
 		d.date(d.first, false)
+	} else if d.moving {
+		d.dates = d.dates.Merge(media.Dates{{Seq: d.first, Filmed: media.Undated}})
 	}
 	d.zeros, d.moving = nil, false
-}
-
-// keptPace tells whether the last parts gained less than a tenth of their length on the clock. A single part shows no pace.
-func (d *dater) keptPace() bool {
-	last := min(pacingParts, len(d.zeros)-1)
-	gain := slices.Min(d.zeros[:len(d.zeros)-last]).Sub(slices.Min(d.zeros))
-	return gain < time.Duration(last)*media.PartTime/10
-}
-
-// ranDry tells whether the source's first burst was over: its last part took half its length to come, and three times as long as the
-// others did on average.
-func (d *dater) ranDry() bool {
-	last := len(d.zeros) - 1
-	if last < 2 {
-		return false
-	}
-	pace := func(from, to int) time.Duration {
-		return media.PartTime + d.zeros[to].Sub(d.zeros[from])/time.Duration(to-from)
-	}
-	return pace(last-1, last) >= max(media.PartTime/2, 3*pace(0, last-1))
 }

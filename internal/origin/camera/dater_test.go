@@ -157,15 +157,25 @@ func TestBugASourceThatDropsBeforeFfmpegCatchesUpIsNotMisdated(t *testing.T) {
 	}
 }
 
-func TestAShortSourceThatKeptPaceKeepsItsDate(t *testing.T) {
+// Only a source whose parts keep to a timetable, or that outlasts the time in which its date may move, is known to be dated rightly.
+func TestASourceThatDropsKeepsItsDateOnlyIfThatIsSure(t *testing.T) {
 	const began = media.Instant(1e12)
-	for parts, held := range map[media.Position]time.Duration{3: 0, 12: 0, 20: 2500 * time.Millisecond} {
-		var d dater
-		for at := range parts {
-			d.see(at, began.Add(max(held, media.Position(0).Until(at+1))))
+	for _, c := range []struct {
+		parts    media.Position
+		held     time.Duration
+		punctual bool
+		want     media.Instant
+	}{
+		{3, 0, true, began}, {12, 0, true, began}, {20, 2500 * time.Millisecond, true, began},
+		{3, 0, false, 0}, {12, 0, false, 0}, {20, 2500 * time.Millisecond, false, 0},
+		{4*media.Parts + 1, 2500 * time.Millisecond, false, began},
+	} {
+		d := dater{punctual: c.punctual}
+		for at := range c.parts {
+			d.see(at, began.Add(max(c.held, media.Position(0).Until(at+1))))
 		}
-		if d.drop(); d.dates.FilmedAt(0) != began {
-			t.Errorf("a source of %d parts has the dates %v", parts, d.dates)
+		if d.drop(); d.dates.FilmedAt(0) != c.want {
+			t.Errorf("%+v has the dates %v", c, d.dates)
 		}
 	}
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 // The origins were out of reach for two and a half segments, and the feed was withdrawn meanwhile.
@@ -83,8 +82,9 @@ func TestBugPicturesThatWereOnTheirWayWhenTheFeedWasWithdrawnAreDropped(t *testi
 	})
 }
 
-// ffmpeg holds a source's first 2.5 s back, and the source drops before a seq has begun on time.
-func TestBugASourceThatDropsAtOnceIsDatedByAllItsParts(t *testing.T) {
+// ffmpeg holds a source's first 2.5 s back, and the source drops before a seq has begun on time. The origins hold its first date,
+// which is late, until they are told otherwise.
+func TestBugASourceThatDropsAtOnceKeepsNoLateDate(t *testing.T) {
 	began := time.UnixMilli(1e12)
 	for parts := media.Position(13); parts < 2*media.Parts; parts++ {
 		s := &sender{queue: make(chan parcel, queueLength)}
@@ -102,8 +102,8 @@ func TestBugASourceThatDropsAtOnceIsDatedByAllItsParts(t *testing.T) {
 				told = told.Merge(p.feed.Dates)
 			}
 		}
-		if off := told.FilmedAt(0).Sub(media.InstantOf(began)); off.Abs() > media.DateError {
-			t.Errorf("a source of %d parts is dated %v late", parts, off)
+		if want := (media.Dates{{Seq: 0, Filmed: media.Undated}}); !slices.Equal(told, want) {
+			t.Errorf("of a source of %d parts the origins are told %v", parts, told)
 		}
 	}
 }
@@ -144,9 +144,6 @@ func TestBugOriginsHearThatASourceIsUndatedThoughItEndsWithAWholeSegment(t *test
 
 // One source gains only a twentieth on the clock, and one stalls before its last part.
 func TestBugAShortSourceThatOnlySeemsToHaveCaughtUpIsNotMisdated(t *testing.T) {
-	if knownbug.Fails(t, "N-origins-10") {
-		return
-	}
 	wantNoLateDate(t, 12, 190*time.Millisecond, 0)
 	wantNoLateDate(t, 12, 100*time.Millisecond, 300*time.Millisecond)
 }
