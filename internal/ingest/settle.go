@@ -56,6 +56,8 @@ func (c Cut) SettleWhenFilmed(ctx context.Context, delay time.Duration, look fun
 		if err = cmp.Or(err, best.err); err == nil {
 			short = c.short(views, best, from, to)
 			settled = c.borrow(views, best.Cut, short)
+		} else if best.err != nil && (asked.From != 0 || asked.To != 0) && settled.lostDate(best.own) {
+			return Cut{}, nil, best.err
 		} else if settled.FirstSeq != nil {
 			return settled, short, nil
 		}
@@ -84,6 +86,11 @@ func (c Cut) pinnedTo(camera Camera, footage Span) Cut {
 		c.From, c.Seconds = from.Add(media.PartTime/2), 0
 	}
 	return c
+}
+
+// lostDate tells whether the end of a settled cut's lead has turned out to be undated, so that its marks may have chosen another moment.
+func (c Cut) lostDate(camera Camera) bool {
+	return c.FirstSeq != nil && camera.FullName == c.Feed && camera.filmedAt(media.PositionOf(*c.FirstSeq, 0)+media.Position(c.Parts)-1) == 0
 }
 
 // isLeaving tells whether some of a settled cut's footage has left the window. An origin keeps it for a moment more.

@@ -79,3 +79,23 @@ func TestBugACutNamesTheAnglesThatItLacksForWantOfDates(t *testing.T) {
 		})
 	}
 }
+
+// A cut by marks waits for a date that is 2 s late, and the source turns out to be undated. What that date chose is another moment.
+func TestBugMarksKeepNoFootageThatALostDateChose(t *testing.T) {
+	const t0 = media.Instant(1e12)
+	for _, marks := range []Cut{{From: t0 + 3000, To: t0 + 5000}, {From: t0 + 3000}, {To: t0 + 5000, Seconds: 2}} {
+		synctest.Test(t, func(t *testing.T) {
+			camera := Camera{End: media.PositionOf(3, 0), FinalAt: 4, Dates: media.Dates{{Seq: 0, Filmed: t0 + 2000}}}
+			camera.Name, camera.FullName, camera.Seqs = "main", "main~000000000001", []int{0, 1, 2}
+			marks.Feed = camera.Name
+			cut, _, err := marks.SettleWhenFilmed(t.Context(), 0, func() ([][]Camera, error) {
+				view := camera
+				camera.Dates = media.Dates{{Seq: 0, Filmed: media.Undated}}
+				return [][]Camera{{view}}, nil
+			})
+			if err == nil {
+				t.Errorf("%+v has %+v", marks, cut.Lead())
+			}
+		})
+	}
+}

@@ -1,0 +1,63 @@
+package camera
+
+import (
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/ingest"
+)
+
+// shortSource has ffmpeg hold the first 2.5 s of a source back. The source drops after so many parts, and then fails to come again.
+func shortSource(t *testing.T, parts media.Position) *sender {
+	t.Helper()
+	began, s := time.UnixMilli(1e12), &sender{queue: make(chan parcel, queueLength)}
+	for at := range parts {
+		f := &footage{frames: [][][]byte{slices.Repeat([][]byte{{1}}, partFrames)}, parameters: [][]byte{nil}}
+		if err := s.sendLive(f, began.Add(max(2500*time.Millisecond, media.Position(0).Until(at+1)))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	s.endShort()
+	s.endShort()
+	close(s.queue)
+	return s
+}
+
+func TestASegmentIsNotPutAgainForItsDateAfterAWithdrawal(t *testing.T) {
+	for refused := 1; refused <= media.Parts+1; refused++ {
+		puts := 0
+		shortSource(t, media.Parts).deliver(t.Context(), func(parcel) error {
+			if puts++; puts == refused {
+				return ingest.Refuse(http.StatusGone, "withdrawn")
+			}
+			return nil
+		})
+		if puts != refused {
+			t.Errorf("it made %d puts, though put %d was refused", puts, refused)
+		}
+	}
+}
+
+func TestOriginsEndWithTheCamerasDatesWheneverASourceDrops(t *testing.T) {
+	for parts := media.Position(1); parts <= 6*media.Parts; parts++ {
+		s, told, again := shortSource(t, parts), media.Dates(nil), 0
+		for p := range s.queue {
+			if p.sent() == 0 {
+				told = told.Merge(p.feed.Dates)
+			}
+			if p.again {
+				again++
+			}
+		}
+		want := media.Dates{{Seq: 0, Filmed: 1e12}}
+		if parts <= 4*media.Parts {
+			want[0].Filmed = media.Undated
+		}
+		if !slices.Equal(told, want) || again > 1 {
+			t.Errorf("of a source of %d parts the origins are told %v, with %d segments put again", parts, told, again)
+		}
+	}
+}
