@@ -37,3 +37,5 @@ Discounting bursts by the jitter, smaller rises, and a lower bar for a jam on a 
 ## With trials in place of probes
 
 With [N-meter-10](bug-n-meter-10-sag-under-a-little-loss.md)'s design, wild 232's links overrate their wires for about 1% of the time, in place of 6%. It still has a steady wait or two on some networks, so this stays open.
+
+Wild night 53099 shows the like with only 3 ms of jitter. A link of 5.4 Mbit/s misses a sag of a fifth, and reads a path of 7 Mbit/s at 0.3. Its fans are 0.7 s behind the camera, and have 12 steady waits on four networks, or 2 if the sags are told.

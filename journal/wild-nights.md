@@ -47,3 +47,26 @@ These are the ten worst of the last sweep, by breaches of promise 5 for each sea
 
 The rules of play that still break were not all traced. On five evenings a seek landed away from its instant. In the earlier sweep most such seeks were seconds late and on starved paths, where a live viewing
 catches up by design; but on seed 663 of that sweep two landed up to 0.2 s early in a replay's last segment. On two evenings a fan who was scrubbing held a part for over 6 s.
+
+## The last sweep, by cause
+
+Of 400 unseen wild nights, 53001 to 53400, none broke promises 1 to 4 and 24 broke promise 5: 22 by a steady wait, and two more only by segments needlessly two rungs under fair.
+Three others had segments two rungs under only where no more fitted, which is allowed.
+
+Each broken night was sorted by its oddities, and by the records of one or two of the fans whom the judge named first. Its other fans may have other causes.
+**Traced** means that such a phone's state was followed through the breach, and for most that the night was played again with one thing changed. **Alike** means only that the records fit the bug's description.
+
+| Cause | Nights | Traced | Alike |
+|---|---|---|---|
+| [N-phone-71](bug-n-phone-71-overtaken-by-the-window.md), new: the origins' window overtakes a rewound fan | 5 | 53056, 53083, 53255, 53305 | 53304 |
+| [N-phone-20](bug-n-phone-20-crawling-paths.md): the lowest rung needs several paths, of which some or all crawl | 5 | 53365 | 53165, 53183, 53293, 53358 |
+| [N-phone-70](bug-n-phone-70-small-full-links.md), new: a heavier picture on small, full links | 3 | 53032, 53166, 53379 | |
+| [N-phone-72](bug-n-phone-72-first-heavy-segment.md), new: the first segment of a heavy scene | 3 | 53035 | 53169, 53295 |
+| [F-5](bug-f-5-jitter.md): a small link misses its sag, here with little jitter | 1 | 53099 | |
+| [N-plan-10](bug-n-plan-10-weak-paths-under-jitter.md): a weak path reads too high near the camera, here under 24 ms of jitter | 1 | 53132 | |
+| [F-C](bug-f-c-thin-paths.md): a fan who needs all its weak paths is two rungs under | 1 | | 53172 |
+| [N-check-13](bug-n-check-13-fifth-weak-path.md): the fifth path, here the only good one, is taken late | 1 | | 53272 |
+| Cause not found | 4 | | 53080, 53242, 53248, 53259 |
+
+Those four have links of a few Mbit/s or less, and all but 53242 have weak paths. Night 53242 still broke when its sag was told to the link, and 53259 nearly held with segments of the usual size.
+One named fan's breach on each of 53083, 53169, 53272 and 53304 did not fit its night's row, and was not traced.

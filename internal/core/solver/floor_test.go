@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 // In each hall the base is rung 1, of 1,400 kbit/s. The next rung takes 2,400.
@@ -75,5 +76,24 @@ func TestBugPhonesOnASmallFullLinkKeepARungToGiveUp(t *testing.T) {
 	h.run(t, 10)
 	if g := h.plan.Grants[0]; g.Base != 1 || g.Floor() != 0 {
 		t.Errorf("%+v has the floor %d, want 0 under a base of 1", g, g.Floor())
+	}
+}
+
+// Two full links have 40 viewers each. The first just carries rung 2 for all of its own, and the second just misses that. Rung 3 is far out
+// of everyone's reach, so a viewer at rung 2 may go down to 1, whether or not it reaches the second link too.
+func TestBugALinkThatMissesALowerRungDoesNotMakeAGrantTight(t *testing.T) {
+	if knownbug.Fails(t, "N-plan-16") {
+		return
+	}
+	h := newHall(1, ladder, 100_000, 92_000)
+	h.add(ladder.Top(), []plan.Path{{Link: 0, MeasuredKbps: 50_000}, {Link: 1, MeasuredKbps: 50_000}})
+	for i := range 79 {
+		h.add(ladder.Top(), []plan.Path{{Link: plan.LinkID(1 - i%2), MeasuredKbps: 50_000}})
+	}
+	h.run(t, 10)
+	for _, g := range []plan.Grant{h.plan.Grants[0], h.plan.Grants[2]} { // with the second link, and without
+		if g.Base != 2 || g.Floor() != 1 {
+			t.Errorf("%+v has the floor %d, want 1 under a base of 2", g, g.Floor())
+		}
 	}
 }
