@@ -1,6 +1,6 @@
 # N-plan-16: a link that only just misses a lower rung makes higher grants tight
 
-**This is open.** A fix is known and is given below. It was found too late for this version.
+**This is open.** A change that mends its test is given below. It was found too late for this version, and may have a cost.
 
 ## How it showed
 
@@ -35,8 +35,13 @@ Cutting the hope only after it has been counted mends the test. It moves one lin
 | That evening: steady waits on three networks | 1 | 0 |
 | Its median time in hand, 10 s into the scene, on the first network | 0.4 s | 1.4 s |
 | Its quality there | 0.823 | 0.833 |
+| Wild nights 53001 to 53400 that break promise 5 | 24 | 27 |
+| Their steady waits | 152 | 156 |
+| Their segments needlessly two rungs under fair | 26 | 30 |
 
-The other tests of `solver/floor_test.go` pass with it, and so do seven simulated tests of floors and shedding, [N-check-8](bug-n-check-8-full-lossy-links.md)'s among them. The whole suite was not run with it, and nobody has reviewed it.
+So it mends that evening, but no wild night. Of the three more that break, 53033 and 53100 have one wait each, and 53021 has four such segments. Each is one run, and none was traced.
+
+The other tests in `solver/floor_test.go` pass with it, and so do seven simulated tests of floors and shedding, [N-check-8](bug-n-check-8-full-lossy-links.md)'s among them. The whole suite was not run with it, and nobody has reviewed it.
 
 ## Cost
 
