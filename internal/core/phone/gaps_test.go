@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/core/relay/relaytest"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 // These are about two origins that hold different seqs of a camera.
@@ -121,6 +122,28 @@ func TestBugARewoundViewingStallsUnderASecondForFootageThatAnOriginOnceHeld(t *t
 	take.Lost = []int{27, 28}
 	if h.run(16 * time.Second); h.longestStall() > 700*ms || h.last().Ref.Seq < 29 {
 		t.Error(h.story())
+	}
+}
+
+// Both origins restart and lose their windows, under a fan at half speed. Each of its paths alone could carry the lowest rung.
+func TestBugSlowMotionStallsUnderASecondWhenTheOriginsLoseTheirWindows(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "N-check-15") {
+		return
+	}
+	for _, kbps := range []plan.Kbps{80, 70, 60, 50} {
+		take := live(rightTake, 0, 0)
+		h := newHall(t, 2, take)
+		h.move(kbps, kbps)
+		h.run(time.Second)
+		h.seek(phone.Cue{Take: rightTake, At: 22 * plan.SegmentTime, Speed: plan.HalfSpeed})
+		h.run(11 * time.Second)
+		for seq := range take.End(h.now).Seq() {
+			take.Lost = append(take.Lost, seq)
+		}
+		if h.run(25 * time.Second); h.longestStall() > time.Second {
+			t.Errorf("on paths of %d kbit/s it stalled for %v", kbps, h.longestStall())
+		}
 	}
 }
 
