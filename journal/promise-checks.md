@@ -1,7 +1,28 @@
 # Checking the promises
 
 The promises were checked many times, each by someone new who wrote none of Kestrel. [docs/promises.md](../docs/promises.md) has the method, and the two
-checks of the newest version. Here are the earlier ones, and what they said then.
+newest checks. Here are the earlier ones, and what they said then.
+
+## The two checks that `65335c0` recorded
+
+Of the first 84 promises, 68 held, 15 were broken and one was not checked. Of the 48 that had been added, 33 held, eight were broken and seven were not checked.
+
+**The later one** had seed 64873 and 32 cores, whose host took up to 23% of their time. Each run but `herd` was made once.
+
+| Run | Result |
+|---|---|
+| 47 nights | All passed. |
+| Five drills of up to 120 seats | Promises 1 to 4 held in all, and promise 5 in four. **`lossy` broke 5b** with one segment: [N-check-8](bug-n-check-8-full-lossy-links.md), since mended. |
+| Six fans with round trips of 0.8, 1.4 and 1.93 s | All connected and played, but **the drill broke promise 5**, with waits of up to 35 s in a minute: [N-check-9](bug-n-check-9-very-far-paths.md). |
+| `herd`, with 450 seats on three cores | **Failed**, with 13 steady waits and stalls of up to 1.83 s. The machine fell behind for 83 s. |
+| The same evening again, on eight cores | Passed, with no stall over 0.3 s. |
+| The five drills of `make supply`, the histories of drains and replays, the page, the desk, the tests of `deploy` and of disks, and the lab's own | Passed. |
+| `kestrel-lab hostile --seats 2250`, on another machine and a slightly earlier build | Held. Honest fans waited 0.052 s, at 98.7% of their bitrate. |
+
+**The earlier one** ran on a few cores, on several builds, while the host took up to 47% of their time. It added P118 to P132, played 17 of the 47 nights, and blamed no breach on the product.
+
+- Eight nights **failed** while the machine was behind or its cores were full, and then passed. `FinalDates` **failed three times**, once by a mistake in the check, and then passed. `Taps` passed, and then **failed**.
+- The drill of far paths **broke promise 5**. Three of four runs of `kestrel-lab hostile` **missed its aim**, and three of four tests of the playbook **failed**, all on full cores.
 
 ## The two checks after the first round of mends, up to `34d1b8f`
 
