@@ -133,11 +133,33 @@ func (d desk) cutsWhatIsMarked(t *testing.T) {
 	to := d.clockOn(t, "West")
 	took := d.pressCut(t, 4)
 	d.fan.await(t, "spy.frames.at(-1).source !== %s[0].source", replayFrames)
-	frames := eval[[]frame](t, d.fan.browser, replayFrames)
+	frames := untilNextSource(eval[[]frame](t, d.fan.browser, replayFrames))
 	early, late := from.since(frames[0]), frames[len(frames)-1].since(to)
 	t.Logf("it came in %+.0f ms, began %.0f ms before its mark, and ended %.0f ms after the other", took, early, late)
 	if took.playing > 1000 || early < 0 || early >= 2000 || late < -math.Ceil(frameMs) || late > 200 { // the clock has whole ms
 		t.Error("it must play within 1 s, from the last key frame before one mark to the end of the other's part")
+	}
+}
+
+// untilNextSource leaves out what is already the next source's. Chromium can show a source's first picture before it says that it has
+// loaded that source, so that the picture has the last one's name. But its count of pictures has started again.
+func untilNextSource(frames []frame) []frame {
+	for i := 1; i < len(frames); i++ {
+		if frames[i].Presented < frames[i-1].Presented {
+			return frames[:i]
+		}
+	}
+	return frames
+}
+
+func TestTheCamerasFirstPictureIsNotTakenForAReplaysLast(t *testing.T) {
+	seen := []frame{{Clock: 14665, Presented: 99}, {Clock: 14698, Presented: 100}, {Clock: 39143, Presented: 1}}
+	if got := untilNextSource(seen); !slices.Equal(got, seen[:2]) {
+		t.Errorf("the replay is taken to be %v", got)
+	}
+	seen[2].Presented = 101
+	if got := untilNextSource(seen); !slices.Equal(got, seen) {
+		t.Errorf("a wrong picture in the replay itself is left out of %v", got)
 	}
 }
 

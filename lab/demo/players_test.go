@@ -195,6 +195,17 @@ func TestBugWebKitGTKPlaysOnAfterAnUnderrunOnFullCores(t *testing.T) {
 	underrunWebKitGTK(t, runtime.NumCPU())
 }
 
+// The page once stopped for good just after its first picture, before anything had happened to its links.
+func TestBugWebKitGTKPlaysOnAfterItsFirstPicture(t *testing.T) {
+	needPlayers(t, miniBrowser)
+	if knownbug.MayFail(t, "N-players-9") {
+		return
+	}
+	if seen := playAlone(t, "WebKitGTK", "", func(*hall) {}); seen.start == 0 || len(seen.breaks) > 0 {
+		t.Errorf("it started after %.1f s (0 is never): %s", seen.start.Seconds(), strings.Join(seen.breaks, "; "))
+	}
+}
+
 // underrunWebKitGTK keeps so many cores busy from when the links go.
 func underrunWebKitGTK(t *testing.T, busy int) {
 	seen := playAlone(t, "WebKitGTK", "", func(h *hall) {

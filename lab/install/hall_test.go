@@ -35,11 +35,15 @@ type hall struct {
 	runs    int
 }
 
-// install boots the hosts of a venue, and has the playbook install the older release on them.
-func install(t *testing.T) *hall {
+func needHosts(t *testing.T) {
 	if *work == "" {
 		t.Skip("it needs root and takes minutes: run `make test-install`")
 	}
+}
+
+// install boots the hosts of a venue, and has the playbook install the older release on them.
+func install(t *testing.T) *hall {
+	needHosts(t)
 	dir := filepath.Join(*work, "run", t.Name())
 	rig.Must(t, os.MkdirAll(dir, 0o755))
 	t.Log("the logs are in", dir)

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
+	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
@@ -80,6 +81,15 @@ func TestNewRoots(t *testing.T) {
 	h.wantRestarts(nil, func() { h.apply() })
 	c.wantNoStall()
 	c.wantEveryReplay()
+}
+
+// It is not named TestBug, since `make bugs` has no hosts to run it on.
+func TestFansWhoFillANewVenueAtOnceDoNotStall(t *testing.T) {
+	needHosts(t)
+	if knownbug.MayFail(t, "N-check-17") {
+		return
+	}
+	install(t).fill().wantNoStall()
 }
 
 func TestUpgrade(t *testing.T) {
