@@ -112,6 +112,9 @@ Those that are open, wholly or in part, are in [the README's known issues](../RE
 | [N-check-12](bug-n-check-12-spare-written-off.md) | A good spare whose link stopped during its trial was given up for good | Mended |
 | [N-check-13](bug-n-check-13-fifth-weak-path.md) | A fifth weak path makes a fan wait | **Open** |
 | [N-check-14](bug-n-check-14-fast-taps.md) | Beside a dead link, fast taps wait for up to half a second | **Open** |
+| [N-check-15](bug-n-check-15-lost-window.md) | A fan in slow motion stalls for over a second when both origins lose their windows | **Open** |
+| [N-check-16](bug-n-check-16-nights-in-the-wrong-folder.md) | `make promises` could not pass the nights `Alerts` and `Versions` | Mended |
+| [N-check-17](bug-n-check-17-stall-as-a-new-venue-fills.md) | A fan stalled for 38 ms as a new venue filled | **Open** |
 | [N-controllers-1](bug-n-controllers-1-proof-left-behind.md) | A proof that was left behind vouched for a backup | Mended |
 | [N-controllers-2](bug-n-controllers-2-volume-snapshot.md) | A proof that was left behind vouches for a snapshot of the volume | Mended |
 | [N-controllers-3](bug-n-controllers-3-machine-snapshot.md) | A snapshot of a whole machine brings its proof back | **Open** |
@@ -128,6 +131,7 @@ Those that are open, wholly or in part, are in [the README's known issues](../RE
 | [N-lab-6](bug-n-lab-6-slow-parent-wins-by-a-moment.md) | A slow relay that beat the origin by a moment got its whole second again | Mended |
 | [N-lab-7](bug-n-lab-7-a-thread-took-controllers-with-it.md) | The test of power cuts could kill the controllers of the tests beside it | Mended |
 | [N-lab-8](bug-n-lab-8-replay-ran-out-while-judged.md) | A test's replay ran out while the test waited for the origins' records | Mended |
+| [N-lab-9](bug-n-lab-9-camera-taken-for-the-replay.md) | The desk's test took the camera's first picture for a replay's last | Mended |
 | [N-meter-1](bug-n-meter-1-wire-slow-from-the-start.md) | A slow wire that filled little by little was never seen | Mended |
 | [N-meter-2](bug-n-meter-2-slow-wire-far-paths.md) | A wire that is slow from the start was seen late, or never, where paths were far | Mended |
 | [N-meter-3](bug-n-meter-3-liar-on-a-small-link.md) | On a busy link with under 12 viewers, one lying phone lowered its neighbours' ceiling | Mended |
@@ -188,6 +192,9 @@ Those that are open, wholly or in part, are in [the README's known issues](../RE
 | [N-phone-67](bug-n-phone-67-attested-expiry-undone.md) | A stock of old statements undid an attested expiry | Mended |
 | [N-phone-68](bug-n-phone-68-tap-on-a-replay-that-is-gone.md) | A tap on a replay that is gone neither ended nor said so | Mended |
 | [N-phone-69](bug-n-phone-69-spare-slow-to-greet.md) | A spare that is slow to greet is never taken | **Open** |
+| [N-phone-70](bug-n-phone-70-small-full-links.md) | On small, full links, fans wait when the picture grows heavier | **Open** |
+| [N-phone-71](bug-n-phone-71-overtaken-by-the-window.md) | A rewound fan whom the origins' window overtakes waits, or loses picture | **Open** |
+| [N-phone-72](bug-n-phone-72-first-heavy-segment.md) | The first segment of a much heavier scene stalls a fan whose path has little room | **Open** |
 | [N-plan-1](bug-n-plan-1-paths-unmeasured-in-doubt.md) | A link that doubted its wire measured no path, and so never stopped doubting | Mended |
 | [N-plan-2](bug-n-plan-2-healed-under-jitter.md) | Under long jitter a healed path is found again too slowly | **Open** |
 | [N-plan-3](bug-n-plan-3-picture-left-out-on-busy-links.md) | On ordinary evenings, fans who had never stalled lost picture | Mended |
@@ -203,6 +210,7 @@ Those that are open, wholly or in part, are in [the README's known issues](../RE
 | [N-plan-13](bug-n-plan-13-strong-spare-found-late.md) | A strong fifth or sixth path was found late | Mended |
 | [N-plan-14](bug-n-plan-14-after-a-blackout.md) | Long after a blackout, a fan on a lossy link is two rungs under fair | **Open** |
 | [N-plan-15](bug-n-plan-15-small-full-links.md) | Fans on small, full links stall with no fault | Mended |
+| [N-plan-16](bug-n-plan-16-tight-by-a-poorer-link.md) | A link that only just misses a lower rung makes higher grants tight | **Open** |
 | [N-players-1](bug-n-players-1-statuses-repeat.md) | A link whose declaration rose again sent every phone 20 statuses a second | Mended |
 | [N-players-2](bug-n-players-2-shaka-on-a-drained-link.md) | Shaka stood still for as long as its link was drained | Mended |
 | [N-players-3](bug-n-players-3-grant-in-a-sleeping-phone.md) | A phone woke up with a grant that had run out while it slept | Mended |
@@ -211,6 +219,7 @@ Those that are open, wholly or in part, are in [the README's known issues](../RE
 | [N-players-6](bug-n-players-6-alerts-night.md) | The night of alerts did not apply the fault of `KestrelSlotsSlow` | Mended |
 | [N-players-7](bug-n-players-7-renamed-segments.md) | Hls.js gave up its link when a drain redirected its playlist | Mended |
 | [N-players-8](bug-n-players-8-stale-pause-button.md) | A page that was seen again said "Play" for a moment, while it played | Mended |
+| [N-players-9](bug-n-players-9-webkit-stops-after-its-first-picture.md) | WebKitGTK once stopped just after its first picture | **Open** |
 | [N-security-1](bug-n-security-1-repeated-nonce.md) | A thief that repeated a fan's nonce took its answer, and kept it black | Mended |
 | [N-security-2](bug-n-security-2-challenge-not-passed-on.md) | A tap waited for up to 2 s, since its challenge had reached no origin | Mended |
 | [N-security-3](bug-n-security-3-answer-passed-over.md) | A thief could have a phone pass over the honest link's answer | Mended |
