@@ -9,7 +9,7 @@ import (
 	"github.com/gorilla/websocket"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
-	"github.com/kestrel-fabric/kestrel/internal/rawsock"
+	"github.com/kestrel-fabric/kestrel/internal/net/rawsock"
 )
 
 // mostUnframed leaves room for one frame, with all that TLS and WebSocket add to it.

@@ -3,7 +3,7 @@ package main
 import (
 	"context"
 
-	"github.com/kestrel-fabric/kestrel/internal/origin/camera"
+	"github.com/kestrel-fabric/kestrel/internal/camera"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
 

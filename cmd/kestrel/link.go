@@ -3,7 +3,7 @@ package main
 import (
 	"context"
 
-	"github.com/kestrel-fabric/kestrel/internal/link"
+	"github.com/kestrel-fabric/kestrel/internal/edge"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
 
@@ -11,4 +11,4 @@ func init() { program.Add("link", "Nodes", "Run a link, which serves phones.", &
 
 type linkCmd struct{ nodeFlags }
 
-func (c *linkCmd) Run(ctx context.Context) error { return c.run(ctx, trust.Link, link.Run) }
+func (c *linkCmd) Run(ctx context.Context) error { return c.run(ctx, trust.Link, edge.Run) }

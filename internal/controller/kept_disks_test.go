@@ -15,7 +15,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/link/uplink"
+	"github.com/kestrel-fabric/kestrel/internal/edge/uplink"
 )
 
 // stuckAfter is longer than every time limit in the store, so controllers that make no plan in it never will.

@@ -12,7 +12,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
-	"github.com/kestrel-fabric/kestrel/internal/link/uplink"
+	"github.com/kestrel-fabric/kestrel/internal/edge/uplink"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 )
 

@@ -18,7 +18,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
-	"github.com/kestrel-fabric/kestrel/internal/httpcall"
+	"github.com/kestrel-fabric/kestrel/internal/net/httpcall"
 )
 
 var (

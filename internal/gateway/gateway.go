@@ -21,8 +21,8 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
 	"github.com/kestrel-fabric/kestrel/internal/hls"
-	"github.com/kestrel-fabric/kestrel/internal/inbound"
-	"github.com/kestrel-fabric/kestrel/internal/inbound/greeting"
+	"github.com/kestrel-fabric/kestrel/internal/net/inbound"
+	"github.com/kestrel-fabric/kestrel/internal/net/inbound/greeting"
 	"github.com/kestrel-fabric/kestrel/viewer"
 )
 

@@ -31,8 +31,9 @@ var layers = map[string]int{
 	"internal/cmaf": pure,
 
 	"internal/controller": nodes,
-	"internal/link":       nodes,
+	"internal/edge":       nodes,
 	"internal/origin":     nodes,
+	"internal/camera":     nodes,
 	"cmd/kestrel":         product,
 
 	"lab":             lab,
@@ -73,12 +74,12 @@ func TestTheRulesCatchEachBreach(t *testing.T) {
 		from, to string
 		allowed  bool
 	}{
-		{"internal/link/cache", module + "internal/core/link/schedule", true},
-		{"internal/link", module + "internal/link/cache", true},
+		{"internal/edge/cache", module + "internal/core/link/schedule", true},
+		{"internal/edge", module + "internal/edge/cache", true},
 		{"lab/drill/crowd", module + "viewer", true},
-		{"internal/link/cache", module + "internal/origin", false},
+		{"internal/edge/cache", module + "internal/origin", false},
 		{"internal/controller/store", module + "lab/scenario", false},
-		{"viewer", module + "internal/link", false},
+		{"viewer", module + "internal/edge", false},
 		{"cmd/kestrel", module + "lab/drill", false},
 		{"cmd/kestrel-lab", module + "lab/drill", true},
 		{"internal/core/solver", module + "internal/venue", false},

@@ -12,7 +12,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	core "github.com/kestrel-fabric/kestrel/internal/core/relay"
-	"github.com/kestrel-fabric/kestrel/internal/relay"
+	"github.com/kestrel-fabric/kestrel/internal/net/relay"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )

@@ -8,7 +8,7 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/httpcall"
+	"github.com/kestrel-fabric/kestrel/internal/net/httpcall"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 )

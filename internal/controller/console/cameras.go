@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
-	"github.com/kestrel-fabric/kestrel/internal/httpcall"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
+	"github.com/kestrel-fabric/kestrel/internal/net/httpcall"
 )
 
 // The replay operator's pictures come from the origins over the production network. They take nothing from the links,

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/inbound"
+	"github.com/kestrel-fabric/kestrel/internal/net/inbound"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
 

@@ -13,8 +13,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/httpcall"
-	"github.com/kestrel-fabric/kestrel/internal/inbound"
+	"github.com/kestrel-fabric/kestrel/internal/net/httpcall"
+	"github.com/kestrel-fabric/kestrel/internal/net/inbound"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
-	"github.com/kestrel-fabric/kestrel/internal/rawsock"
+	"github.com/kestrel-fabric/kestrel/internal/net/rawsock"
 	"github.com/kestrel-fabric/kestrel/lab/drill/receiver"
 )
 

@@ -64,7 +64,7 @@ func (r *Receiver) Close() error { return errors.Join(r.timer.Close(), unix.Clos
 
 // run ticks until the timer is closed.
 //
-// The calls here and in conn.go never block, so they are made raw, for the reason that internal/rawsock gives.
+// The calls here and in conn.go never block, so they are made raw, for the reason that internal/net/rawsock gives.
 func (r *Receiver) run() {
 	raw, err := r.timer.SyscallConn()
 	for err == nil {

@@ -14,7 +14,7 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/kestrel-fabric/kestrel/internal/rawsock"
+	"github.com/kestrel-fabric/kestrel/internal/net/rawsock"
 	"github.com/kestrel-fabric/kestrel/viewer"
 )
 

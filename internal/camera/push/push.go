@@ -1,0 +1,163 @@
+// Package push signs in cameras that push by RTMP or RTSP. ffmpeg's own listeners take anyone, so this package
+// listens, and passes on over loopback only the video of a camera whose URL ends in the key.
+package push
+
+import (
+	"context"
+	"crypto/hmac"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/url"
+	"path"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/kestrel-fabric/kestrel/internal/net/inbound"
+)
+
+const (
+	// A caller has this long to sign in and get its turn, which outlasts a camera that has vanished without hanging up.
+	signInTime  = 10 * time.Second
+	signInBytes = 64 << 10
+	maxCallers  = 64
+)
+
+// A greeting reads a caller's first words. It returns the URL that the caller pushes to, and how to hand the rest to ffmpeg.
+type greeting func(camera io.ReadWriter) (*url.URL, relay, error)
+
+// A relay meets ffmpeg at the address of a listener, and runs until either end hangs up.
+type relay func(ctx context.Context, meeting net.Listener) error
+
+// protocols has, by scheme, the usual port and ffmpeg's options.
+var protocols = map[string]struct {
+	port  string
+	greet greeting
+	args  []string
+}{
+	"rtmp": {"1935", greetRTMP, nil},
+	"rtsp": {"554", greetRTSP, []string{"-rtsp_flags", "listen"}},
+}
+
+// Port is where one feed's camera calls. It has one camera on air at a time.
+type Port struct {
+	scheme   string
+	key      func() string
+	listener net.Listener
+	waiting  chan caller
+	refusals rate.Sometimes
+}
+
+// caller has signed in.
+type caller struct {
+	net.Conn
+	key   string // that it showed
+	relay relay
+}
+
+// Listen opens the port of an rtmp or rtsp URL until ctx ends. key is asked at each sign-in.
+func Listen(ctx context.Context, source *url.URL, key func() string) (*Port, error) {
+	protocol, ok := protocols[source.Scheme]
+	if !ok {
+		return nil, errors.New("only srt, rtmp and rtsp can wait for a camera, since no other has a sign-in")
+	}
+	port := source.Port()
+	if port == "" {
+		port = protocol.port
+	}
+	listener, err := inbound.Port{Strangers: maxCallers}.Listen(":" + port)
+	if err != nil {
+		return nil, err
+	}
+	p := &Port{
+		scheme: source.Scheme, key: key, listener: listener,
+		waiting: make(chan caller), refusals: rate.Sometimes{Interval: 10 * time.Second},
+	}
+	context.AfterFunc(ctx, func() { _ = p.listener.Close() })
+	go func() {
+		for conn, err := p.listener.Accept(); err == nil; conn, err = p.listener.Accept() {
+			go p.admit(ctx, conn)
+		}
+	}()
+	return p, nil
+}
+
+func (p *Port) admit(ctx context.Context, conn net.Conn) {
+	ctx, cancel := context.WithTimeout(ctx, signInTime)
+	defer cancel()
+	deadline, _ := ctx.Deadline()
+	_ = conn.SetDeadline(deadline) // a closed connection fails the greeting
+	key := p.key()
+	relay, err := signIn(conn, protocols[p.scheme].greet, key)
+	if err == nil {
+		inbound.SignedIn(conn)
+		select {
+		case p.waiting <- caller{conn, key, relay}:
+			return
+		case <-ctx.Done():
+			err = errors.New("another camera is on air")
+		}
+	}
+	p.refusals.Do(func() { slog.Warn("turned away a camera", "from", conn.RemoteAddr().String(), "why", err) })
+	_ = conn.Close()
+}
+
+// stranger is a caller that may send only so much. It also fails a read that could never be filled, since RTMP's
+// reader sets aside up to 10 MB on a chunk's word, and would hold that while it waits.
+type stranger struct{ io.LimitedReader }
+
+func (s *stranger) Read(b []byte) (int, error) {
+	if int64(len(b)) > max(s.N, signInBytes) {
+		return 0, io.ErrUnexpectedEOF
+	}
+	return s.LimitedReader.Read(b)
+}
+
+// signIn's errors never quote the caller, whose words may hold the key.
+func signIn(camera io.ReadWriter, greet greeting, key string) (relay, error) {
+	heard := &stranger{io.LimitedReader{R: camera, N: signInBytes}}
+	to, relay, err := greet(struct {
+		io.Reader
+		io.Writer
+	}{heard, camera})
+	switch {
+	case err != nil:
+		return nil, errors.New("it did not offer video in this port's protocol")
+	case key == "" || !hmac.Equal([]byte(path.Base(to.Path)), []byte(key)):
+		return nil, errors.New("its URL does not end in the cameras' key")
+	}
+	heard.N = 1 << 62
+	return relay, nil
+}
+
+// Next waits for a camera, and calls read with the options by which ffmpeg gets its video. It hangs up when read returns.
+func (p *Port) Next(ctx context.Context, read func(input []string) error) error {
+	var camera caller
+	select {
+	case camera = <-p.waiting:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	var relaying sync.WaitGroup
+	defer relaying.Wait()
+	defer camera.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+
+	if camera.key != p.key() {
+		return errors.New("the cameras' key was replaced while one signed in")
+	}
+	if err := camera.SetDeadline(time.Time{}); err != nil {
+		return err
+	}
+	meeting, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return err
+	}
+	defer meeting.Close()
+	relaying.Go(func() { _ = camera.relay(ctx, meeting) }) // however it ends, ffmpeg ends too, and read says so
+	return read(append(protocols[p.scheme].args, "-i", p.scheme+"://"+meeting.Addr().String()+"/live/camera"))
+}

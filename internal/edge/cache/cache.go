@@ -1,0 +1,342 @@
+// Package cache gives a link its video. It connects package core/relay, which decides what to fetch, from whom and how
+// long to keep it, to the origins and to other links.
+//
+// News comes from every origin directly, and the first to tell wins. Parts come down a tree of links. Each is checked
+// against its origin's signature, or the fingerprint in the news of it, once, by the connection that brought it and with no lock held. From then on phones
+// and other links are all sent the same bytes in memory.
+package cache
+
+import (
+	"context"
+	"crypto/ed25519"
+	"iter"
+	"net/http"
+	"reflect"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	core "github.com/kestrel-fabric/kestrel/internal/core/relay"
+	"github.com/kestrel-fabric/kestrel/internal/net/relay"
+	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+)
+
+// Cache is safe for concurrent use. Its times are readings of the link's clock.
+type Cache struct {
+	node      *node.Node
+	started   time.Time
+	changed   func(feed string)
+	work      sync.WaitGroup
+	server    relay.Server
+	fetched   *prometheus.CounterVec
+	withdrawn chan struct{}             // wakes the saving of withdrawals
+	heard     atomic.Pointer[time.Time] // see Heard
+
+	mu       sync.Mutex // guards the rest. It is never held across a digest, the disk or a socket.
+	core     *core.Relay
+	grown    []media.Ref
+	sources  map[core.Source]*source
+	children map[int]*relay.Conn // the links that fetch from this one, by their places in tree
+	tree     []venue.Link
+	venue    *venue.Venue        // that the sources were chosen from
+	keys     []ed25519.PublicKey // that what is held was checked with
+	shown    []byte              // the latest statement that the origins were shown
+	// The cameras' fingerprints are kept apart, or they would soon push out the replays', which are wanted for longer.
+	live, replays media.Fingerprints
+}
+
+// These are 5 s of 30 cameras, and half an hour of replays.
+const liveFingerprints, replayFingerprints = 4096, 49152
+
+// New makes an empty cache, for a link whose clock counts from started. It calls changed with a feed's short name, and no
+// lock held, whenever there is news of that feed.
+func New(n *node.Node, started time.Time, changed func(feed string)) *Cache {
+	c := &Cache{node: n, started: started, changed: changed, withdrawn: make(chan struct{}, 1), children: map[int]*relay.Conn{}}
+	c.core, c.server.Accept = core.New(core.Config{Ladder: n.Venue().Ladder, Links: 1}), c.acceptChild
+	c.live.Least, c.replays.Least = liveFingerprints, replayFingerprints
+	c.loadWithdrawals()
+	c.loadLatest()
+
+	metrics := promauto.With(n.Metrics)
+	c.fetched = metrics.NewCounterVec(prometheus.CounterOpts{Name: "kestrel_cache_fetched_bytes_total",
+		Help: "Bytes of video fetched, from an origin or from a link."}, []string{"from"})
+	metrics.NewCounterFunc(prometheus.CounterOpts{Name: "kestrel_cache_relayed_bytes_total", Help: "Bytes of video sent to other links."},
+		func() float64 { return float64(c.server.SentBytes.Load()) })
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "kestrel_cache_bytes", Help: "Bytes of video held."},
+		func() float64 { defer c.lock()(); return float64(c.core.Bytes()) })
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "kestrel_cache_healthy_origins", Help: "Origins that this link hears."},
+		func() float64 { defer c.lock()(); return float64(len(c.origins())) })
+	return c
+}
+
+// Run follows the origins and serves other links until ctx ends. It may be called once.
+func (c *Cache) Run(ctx context.Context) error {
+	defer c.work.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	failed := make(chan error, 1)
+	c.review(ctx) // so that the links that dial have their places
+	if self, _ := c.node.Venue().Link(c.node.Name); self.Address != "" {
+		listener, err := relay.Listen(venue.ListenOn(self.Address), c.node.Keys.ServerTLS(trust.Link))
+		if err != nil {
+			return err
+		}
+		listener.Follow(c.node.Keys)
+		mux := http.NewServeMux()
+		mux.Handle("GET "+relay.URL, &c.server)
+		c.work.Go(func() { failed <- relay.Serve(ctx, listener, mux) })
+	}
+	c.work.Go(func() { c.saveWithdrawals(ctx) })
+	c.work.Go(func() { c.saveLatest(ctx) })
+	for review := time.Tick(plan.Slot); ; {
+		for _, feed := range c.unlisted() {
+			c.changed(feed)
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case err := <-failed:
+			return err
+		case <-review:
+			c.review(ctx)
+		}
+	}
+}
+
+// review follows changes of the venue file and of the keys.
+func (c *Cache) review(ctx context.Context) {
+	v, keys := c.node.Venue(), c.node.Keys.ManifestKeys()
+	c.update(func(now time.Duration) {
+		if v != c.venue {
+			c.connect(ctx, now, v)
+		}
+		if !reflect.DeepEqual(keys, c.keys) {
+			c.keys = keys
+			c.core.DropAll()
+			if !c.counts(c.core.Latest()) {
+				c.core.ForgetLatest()
+			}
+		}
+		c.showLatest()
+		if c.core.Informed() && len(c.origins()) > 0 {
+			c.heard.Store(new(time.Now()))
+		}
+	})
+}
+
+func (c *Cache) unlisted() []string {
+	defer c.lock()()
+	return c.core.Unlisted()
+}
+
+func (c *Cache) lock() (unlock func()) {
+	c.mu.Lock()
+	return c.mu.Unlock
+}
+
+func (c *Cache) update(f func(now time.Duration)) {
+	defer c.lock()()
+	f(time.Since(c.started))
+	c.carryOut()
+}
+
+// carryOut does the core's work, which only queues messages. It needs the lock.
+func (c *Cache) carryOut() {
+	for again := true; again; {
+		work := c.core.Work()
+		c.grown, again = append(c.grown, work.Grown...), false
+		for _, r := range work.Replies {
+			if child := c.children[r.To]; child != nil && r.Part != nil {
+				child.Supply(r.Part)
+			} else if child != nil {
+				child.Send(&proto.Missing{Ref: r.Ref})
+			}
+		}
+		for _, parent := range work.Probes {
+			if conn := c.sources[parent].conn; conn != nil {
+				conn.Send(&proto.Probe{})
+			}
+		}
+		for _, m := range work.Challenges {
+			for _, origin := range c.origins() {
+				origin.Send(m.Shortest())
+			}
+		}
+		for _, r := range work.Cancels {
+			c.sources[r.To].cancel(r.Ref)
+		}
+		for _, r := range work.Requests {
+			if s := c.sources[r.To]; s.conn != nil {
+				s.ask(r)
+			} else {
+				c.core.Unsent(time.Since(c.started), r)
+				again = true
+			}
+		}
+	}
+}
+
+func (c *Cache) acceptChild(conn *relay.Conn) (hear func(proto.Message), ended func()) {
+	var place int
+	c.update(func(time.Duration) {
+		if place = slices.IndexFunc(c.tree, func(l venue.Link) bool { return l.Name == conn.Peer.Name }); place < 0 {
+			conn.Close() // it may be in a venue file that has yet to be read here
+			return
+		}
+		c.core.Gone(place)
+		c.children[place] = conn
+	})
+	hear = func(m proto.Message) {
+		c.update(func(now time.Duration) {
+			if c.children[place] != conn {
+				return
+			}
+			switch m := m.(type) {
+			case *proto.Fetch:
+				c.core.Serve(now, place, m.Ref, m.From)
+			case *proto.Cancel:
+				c.core.Cancelled(place, m.Ref)
+			case *proto.Probe:
+				if c.core.Working(now) {
+					conn.Send(&proto.Working{})
+				}
+			}
+		})
+	}
+	return hear, func() {
+		defer c.lock()()
+		if c.children[place] == conn {
+			delete(c.children, place)
+			c.core.Gone(place)
+		}
+	}
+}
+
+// Advance is called on each of the link's ticks. It returns the segments that have gained a part since the last.
+func (c *Cache) Advance(now time.Duration) (grown []media.Ref) {
+	defer c.lock()()
+	c.core.Advance(now)
+	c.carryOut()
+	grown, c.grown = c.grown, nil
+	return grown
+}
+
+// Heard is when the cache was last in touch with an origin. It is zero until one has told all that it has published.
+func (c *Cache) Heard() time.Time {
+	if at := c.heard.Load(); at != nil {
+		return *at
+	}
+	return time.Time{}
+}
+
+// Informed implements link.Store.
+func (c *Cache) Informed() bool { return c.heard.Load() != nil }
+
+// Trouble implements link.Store.
+func (c *Cache) Trouble() (deaf, slow bool) {
+	defer c.lock()()
+	return c.core.Trouble()
+}
+
+// Feed implements link.Store.
+func (c *Cache) Feed(name string) proto.Feed {
+	defer c.lock()()
+	return c.core.Feed(name)
+}
+
+// Statement implements link.Store.
+func (c *Cache) Statement(name media.ID) []byte {
+	defer c.lock()()
+	return c.core.Statement(name)
+}
+
+// Dissent implements link.Store.
+func (c *Cache) Dissent(id media.ID) []byte {
+	defer c.lock()()
+	return c.core.Dissent(id)
+}
+
+// Cameras implements link.Store.
+func (c *Cache) Cameras() []proto.Camera {
+	defer c.lock()()
+	return c.core.Cameras()
+}
+
+// Challenge implements link.Store.
+func (c *Cache) Challenge(m *proto.Challenge, replays ...media.ID) {
+	c.update(func(time.Duration) { c.core.Challenge(m, replays...) })
+}
+
+// Attestations implements link.Store.
+func (c *Cache) Attestations() []*proto.Attestation {
+	defer c.lock()()
+	return c.core.Attestations()
+}
+
+// Knows implements link.Store.
+func (c *Cache) Knows(id media.ID) bool {
+	defer c.lock()()
+	return c.core.Knows(id)
+}
+
+// Expects implements link.Store.
+func (c *Cache) Expects(ref media.Ref) bool {
+	defer c.lock()()
+	return c.core.Expects(ref)
+}
+
+// Weight implements link.Store.
+func (c *Cache) Weight(id media.ID, seq int) float64 {
+	defer c.lock()()
+	return c.core.Weight(id, seq)
+}
+
+// Parts implements link.Store.
+func (c *Cache) Parts(now time.Duration, ref media.Ref) ([]*media.Part, bool) {
+	defer c.lock()()
+	return c.core.Parts(now, ref)
+}
+
+// Fetch implements link.Store. The request leaves at once, since a fan who has tapped may be waiting.
+func (c *Cache) Fetch(now time.Duration, ref media.Ref) bool {
+	defer c.lock()()
+	defer c.carryOut()
+	return c.core.Fetch(now, ref)
+}
+
+// Listing lists the segments of the take that a short or a full name stands for.
+func (c *Cache) Listing(name string) media.Listing {
+	defer c.lock()()
+	return c.core.Listing(time.Since(c.started), name)
+}
+
+// Feeds yields what a fan can pick, each with the name to watch: the cameras by name, and then the replays, the
+// newest first, each just after its other angles. The loop runs under the cache's lock, so its body must neither wait nor call the cache.
+func (c *Cache) Feeds() iter.Seq2[string, media.Description] {
+	return func(yield func(string, media.Description) bool) {
+		defer c.lock()()
+		for _, t := range c.core.Shown() {
+			if !yield(c.core.Name(t), t.Current()) {
+				return
+			}
+		}
+	}
+}
+
+// Describe returns what a player must know of the take that a short or a full name stands for. It must not be changed.
+func (c *Cache) Describe(name string) (media.Description, bool) {
+	defer c.lock()()
+	if t := c.core.Find(name); t != nil {
+		return t.Description, true
+	}
+	return media.Description{}, false
+}

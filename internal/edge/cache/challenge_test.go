@@ -1,0 +1,100 @@
+package cache_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/ingest"
+	"github.com/kestrel-fabric/kestrel/internal/net/relay"
+	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
+)
+
+func TestAnOriginAttestsTheTakeThatALinkLists(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 1, nil)
+	r.StartOrigins()
+	l, id, root := r.StartLink(0, nil), media.ID{Feed: "main", Take: 1}, media.Nonce(nil)
+	rig.Must(t, r.Client(node.EncoderFolder, "o0").Put(t.Context(), ingest.Feed{Name: id.String()}, 7, r.Rungs(7, 0)))
+	listed := []proto.Camera{{ID: id, Front: 8}}
+	rig.Eventually(t, func() error {
+		l.Challenge(&proto.Challenge{Nonce: root})
+		for _, m := range l.Attestations() {
+			f, _ := media.FindFilming(m.List, id)
+			if media.Attested(media.Keys(r.Keys("L0").ManifestKeys()), root, m.List, m.Signed) && f.Named && f.Seq >= 7 && slices.Equal(l.Cameras(), listed) {
+				return nil
+			}
+		}
+		return fmt.Errorf("no origin has attested it, and the link lists %v", l.Cameras())
+	})
+}
+
+func TestAnOriginAttestsTheExpiryThatALinkAsksAbout(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 1, func(v *venue.Venue) { v.MaxReplays = 1 })
+	r.StartOrigins()
+	l, root := r.StartLink(0, nil), media.Nonce(nil)
+	old, held := media.ID{Feed: "foul", Take: 1}, media.ID{Feed: "goal", Take: 2}
+	for _, id := range []media.ID{old, held} {
+		rig.Must(t, r.Client(node.EncoderFolder, "o0").Put(t.Context(), ingest.Feed{Name: id.String(), Length: 1}, 0, r.Rungs(0, 0)))
+	}
+	rig.Eventually(t, func() error {
+		l.Challenge(&proto.Challenge{Nonce: root}, old, held)
+		for _, m := range l.Attestations() {
+			_, listed := media.FindFilming(m.List, media.ExpiredLine(old).ID)
+			_, wrong := media.FindFilming(m.List, media.ExpiredLine(held).ID)
+			s := media.ReadStatement(l.Statement(old))
+			if listed && !wrong && s != nil && s.Removal == media.Expired && media.Attested(media.Keys(r.Keys("L0").ManifestKeys()), root, m.List, m.Signed) {
+				return nil
+			}
+		}
+		return errors.New("no origin has attested it")
+	})
+}
+
+// The Missing shows that the origin has read all the challenges before it.
+func TestAStolenLinkGetsFewSignaturesOfAnOrigin(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 1, nil)
+	r.StartOrigins()
+	var answers, done atomic.Int64
+	began := time.Now()
+	thief := &relay.Peer{
+		Address: r.Venue.Origins[0].Address, TLS: r.Keys("L0").ClientTLS(trust.Origin),
+		Connected: func(conn *relay.Conn) func(proto.Message) error {
+			answers.Store(0)
+			for range 1500 {
+				conn.Send(&proto.Challenge{})
+			}
+			conn.Send(&proto.Fetch{Ref: media.Ref{Feed: "none", Take: 1}})
+			return func(m proto.Message) error {
+				switch m.(type) {
+				case *proto.Attestation:
+					answers.Add(1)
+				case *proto.Missing:
+					done.Store(answers.Load())
+				}
+				return nil
+			}
+		},
+		Lost: func() {},
+	}
+	go thief.Run(t.Context())
+	rig.Eventually(t, func() error {
+		if done.Load() == 0 {
+			return errors.New("the origin has not answered")
+		}
+		return nil
+	})
+	if most := (time.Since(began) + time.Second) / proto.ChallengeEvery; done.Load() > int64(most) {
+		t.Errorf("it signed %d, where %d are allowed", done.Load(), most)
+	}
+}

@@ -1,0 +1,80 @@
+package edge
+
+import (
+	"cmp"
+	"errors"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/net/rawsock"
+)
+
+// A socket holds what the kernel would not take. Over chokedBytes it gets no more video, and over maxHeldBytes,
+// which is far more than a path leaves unsent, it fails.
+const chokedBytes, maxHeldBytes = 128 << 10, 2 << 20
+
+var errNotReading = errors.New("the phone is not reading")
+
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// detachedSocket is a phone's socket, which only the tick touches, and which never blocks. TLS takes unix.EAGAIN for a
+// temporary error, and carries on with a half-read record at the next Read. Writes gather until flush, which makes all the
+// records of a frame one system call.
+type detachedSocket struct {
+	fd  rawsock.FD
+	bbr bool
+	// readable says that the kernel may have bytes. It saves the system call that would only find that it has no more.
+	readable bool
+	held     *[]byte // nil when there is nothing
+	written  int64   // all that the kernel has taken
+	writes   *int    // counts the system calls that gave it any
+	failed   error
+}
+
+func (s *detachedSocket) read(b []byte) (int, error) {
+	if !s.readable {
+		return 0, unix.EAGAIN
+	}
+	n, err := s.fd.Read(b)
+	s.readable = n == len(b)
+	return n, err
+}
+
+func (s *detachedSocket) gather(b []byte) (int, error) {
+	if s.held == nil {
+		s.held = buffers.Get().(*[]byte)
+	}
+	if len(*s.held)+len(b) > maxHeldBytes {
+		return 0, errNotReading
+	}
+	*s.held = append(*s.held, b...)
+	return len(b), nil
+}
+
+// flush hands the kernel what it will take.
+func (s *detachedSocket) flush() {
+	if s.held == nil {
+		return
+	}
+	n, err := s.fd.Offer(*s.held)
+	*s.writes += min(n, 1)
+	s.written, s.failed = s.written+int64(n), cmp.Or(s.failed, err)
+	if *s.held = (*s.held)[:copy(*s.held, (*s.held)[n:])]; len(*s.held) == 0 {
+		if cap(*s.held) <= maxHeldBytes/4 {
+			buffers.Put(s.held)
+		}
+		s.held = nil
+	}
+}
+
+func (s *detachedSocket) poll() (meter.Reading, error) {
+	s.flush()
+	r, err := readMeter(s.fd, s.written, s.bbr)
+	if s.held != nil {
+		r.Unsent += len(*s.held)
+		r.Choked = r.Choked || len(*s.held) > chokedBytes
+	}
+	return r, cmp.Or(s.failed, err)
+}

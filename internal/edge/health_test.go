@@ -1,0 +1,58 @@
+package edge
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/node"
+)
+
+// This runs on the real clock, since a fake one stands still while a goroutine waits for a mutex.
+func TestALinkWhoseLockIsStuckIsNotHealthy(t *testing.T) {
+	t.Parallel()
+	_ = benchNode(t).Run(t.Context(), func(ctx context.Context, n *node.Node) error {
+		await := func(healthy bool) {
+			for until := time.Now().Add(time.Minute); (n.Healthy() == nil) != healthy; time.Sleep(50 * time.Millisecond) {
+				if time.Now().After(until) {
+					t.Errorf("want healthy: %v, got %v", healthy, n.Healthy())
+					return
+				}
+			}
+		}
+		l := newLink(n, time.Now(), &oneSegment{})
+		l.mu.Lock()
+		go l.run(ctx)
+		await(false)
+		l.mu.Unlock()
+		await(true)
+		return nil
+	})
+}
+
+func TestALinkIsReadyOnlyWhileItHearsAnOrigin(t *testing.T) {
+	segments := &oneSegment{}
+	l := newLink(benchNode(t), time.Now(), segments)
+	for _, c := range []struct {
+		name  string
+		heard time.Time
+		why   string // that it is not ready
+	}{
+		{"never caught up", time.Time{}, "not caught up"},
+		{"an origin restarts", time.Now().Add(-unheardFor / 2), ""},
+		{"all origins are lost", time.Now().Add(-2 * unheardFor), "heard no origin"},
+	} {
+		segments.heard, l.started = c.heard, time.Now()
+		_ = l.core.Control(0, &proto.Fence{Epoch: 1})
+		_ = l.core.Control(0, &proto.Table{ID: plan.ID{Epoch: 1, Slot: 1}})
+		if err := l.ready(); (err == nil) != (c.why == "") || err != nil && !strings.Contains(err.Error(), c.why) {
+			t.Errorf("%s: ready says %v", c.name, err)
+		}
+		if status := l.Batch().Status; (status.BookableKbps == 0) != c.heard.IsZero() || status.Draining != c.heard.IsZero() {
+			t.Errorf("%s: the plan is told %+v", c.name, status)
+		}
+	}
+}

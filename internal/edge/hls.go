@@ -1,0 +1,89 @@
+package edge
+
+import (
+	"net/http"
+	"strings"
+	"time"
+
+	core "github.com/kestrel-fabric/kestrel/internal/core/link"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/discovery"
+	"github.com/kestrel-fabric/kestrel/internal/hls"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
+)
+
+// This is the link as stock HLS players see it.
+
+// Venue implements hlsserver.Link.
+func (l *link) Venue() discovery.Venue {
+	v := l.node.Venue()
+	g := discovery.Venue{Name: v.Name, Link: l.core.ID, ManifestKeys: l.node.Keys.ManifestKeys()}
+	g.Background, g.Accent, g.Logo = v.Brand.Background, v.Brand.Accent, v.Brand.Logo != ""
+	for _, link := range v.Links {
+		g.Links = append(g.Links, discovery.Link{ID: link.ID, Name: link.Name, URL: "https://" + link.Public})
+	}
+	return g
+}
+
+// Admit implements hlsserver.Link.
+func (l *link) Admit(r *http.Request, token string) (plan.ViewerID, error) {
+	pass, err := l.verify(token)
+	if err == nil {
+		s := socketOf(r)
+		s.ticketed.Store(l.admission.admit(s.caller, s.tcp, pass.Viewer))
+	}
+	return pass.Viewer, err
+}
+
+func (l *link) verify(token string) (trust.Pass, error) {
+	pass, err := l.node.Keys.CheckTicket(token, time.Now())
+	if err != nil {
+		l.metrics.refusedTickets.Inc()
+	}
+	return pass, err
+}
+
+// LiveDelay implements hlsserver.Link.
+func (l *link) LiveDelay() time.Duration { return l.node.Venue().LiveDelay() }
+
+// Standing implements hlsserver.Link.
+func (l *link) Standing(id plan.ViewerID) core.Standing {
+	return ask(l, func(now time.Duration) core.Standing { return l.core.Standing(now, id) })
+}
+
+// HandOver implements hlsserver.Link.
+func (l *link) HandOver(id plan.ViewerID, h core.Handover) core.Player {
+	return ask(l, func(now time.Duration) core.Player { return l.core.HandOver(now, id, h) })
+}
+
+// Serve implements hlsserver.Link.
+func (l *link) Serve(w http.ResponseWriter, r *http.Request, id plan.ViewerID, ticket string, d core.Download) (err error) {
+	s := socketOf(r)
+	l.arrive(id, func(now time.Duration) {
+		if c := s.stock; c == nil || c.viewer != id || c.path.Closed() {
+			l.closeStock(s)
+			s.stock = &stockConn{socket: s, viewer: id, wake: make(chan struct{}, 1)}
+			s.stock.path = l.core.OpenStock(now, id, strings.Clone(ticket), s.stock) // or it would keep a whole request in memory
+		}
+		d.Ref.Rung, err = l.core.Download(now, s.stock.path, d)
+	})
+	if err != nil {
+		return err
+	}
+	if d.Count < media.Parts {
+		return l.respond(r.Context(), w, s.stock, d.Count)
+	}
+	// ffmpeg asks for the next segment before it reads the last, and reads nothing until it has the headers. So those do not wait their turn.
+	l.tellBitrate(w, d.Ref.Rung)
+	_ = http.NewResponseController(w).Flush() // a failure ends the request's context
+	if l.respond(r.Context(), w, s.stock, d.Count) != nil {
+		return errCutShort
+	}
+	return nil
+}
+
+// tellBitrate does nothing once a response's headers have gone.
+func (l *link) tellBitrate(w http.ResponseWriter, rung plan.Rung) {
+	w.Header().Set(hls.BitrateHeader, hls.Bitrate(l.core.Ladder[rung]))
+}

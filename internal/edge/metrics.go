@@ -1,0 +1,38 @@
+package edge
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+// metrics are what only the link knows, or what is wanted most when no controller hears it.
+type metrics struct {
+	sentBytes, refusedTickets, floods prometheus.Counter
+}
+
+func (l *link) newMetrics() metrics {
+	with := promauto.With(l.node.Metrics)
+	gauge := func(name, help string, read func() float64) {
+		with.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, read)
+	}
+	counter := func(name, help string) prometheus.Counter {
+		return with.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	gauge("kestrel_link_phones", "Connections of phones and stock players that have a good ticket.", func() float64 { return float64(l.state().Paths) })
+	gauge("kestrel_link_slack_seconds", "How long before their deadlines the link is sending its pieces.", func() float64 { return l.state().Slack.Seconds() })
+	gauge("kestrel_link_overloaded", "1 while the link is short of processor time, and sheds bitrate.", func() float64 {
+		if l.state().Overloaded {
+			return 1
+		}
+		return 0
+	})
+	gauge("kestrel_link_behind_camera_median_seconds", "How far behind the camera the median phone on a live feed plays.",
+		func() float64 { return float64(l.state().Behind.MedianMs) / 1000 })
+	gauge("kestrel_link_behind_camera_p95_seconds", "How far behind the camera all but one in twenty of those phones play, at most.",
+		func() float64 { return float64(l.state().Behind.P95Ms) / 1000 })
+	return metrics{
+		sentBytes:      counter("kestrel_link_sent_bytes_total", "Bytes of video sent to phones."),
+		refusedTickets: counter("kestrel_link_refused_tickets_total", "Connections and HLS requests that showed a bad ticket."),
+		floods:         counter("kestrel_link_floods_total", "Connections closed for sending too many messages."),
+	}
+}

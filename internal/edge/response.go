@@ -1,0 +1,115 @@
+package edge
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	core "github.com/kestrel-fabric/kestrel/internal/core/link"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/net/rawsock"
+)
+
+// longestGap is how long a response waits for its next piece. HLS has a server hold a request for three segments' time at most.
+const longestGap = 3 * plan.SegmentTime
+
+var errCutShort = errors.New("the response was cut short")
+
+// stockConn is the conn to a stock player: one HTTP connection, which carries one response at a time.
+//
+// Any call on an http.ResponseWriter may wait for the player: the first write, for one, reads the rest of the request.
+// So the tick only leaves pieces here, and the handler's own goroutine writes them, holding no lock. They count as
+// unsent from the moment they are left, so a handler that is stuck is left no more than a socket would be.
+type stockConn struct {
+	socket *socket
+	viewer plan.ViewerID
+	path   *core.Path
+	wake   chan struct{} // holds a token when there may be news for the handler
+
+	// The link's lock guards these.
+	pieces     []*proto.Piece
+	unfinished bool // a body has begun, and has not all been written
+	closed     bool
+}
+
+func (c *stockConn) signal() {
+	select {
+	case c.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (c *stockConn) send(send core.Send) {
+	if send.Restart && c.socket.bbr {
+		_ = c.socket.Use(rawsock.FD.RestartBBR) // a connection that cannot is only slower now and then
+	}
+	for _, m := range send.Messages {
+		piece := m.(*proto.Piece)
+		c.pieces, c.unfinished = append(c.pieces, piece), true
+		c.socket.promise(len(piece.Video))
+	}
+	c.signal()
+}
+
+func (c *stockConn) poll() (meter.Reading, error) { return c.socket.poll() }
+
+// close keeps the connection for the player's next request, unless a body is unfinished.
+func (c *stockConn) close() {
+	if !c.closed && c.unfinished {
+		c.socket.abort()
+	}
+	c.closed = true
+	c.signal()
+}
+
+// closeStock ends the path of a connection, if it has one. It needs the lock.
+func (l *link) closeStock(s *socket) {
+	if c := s.stock; c != nil {
+		l.core.Closed(c.path)
+		c.close()
+	}
+}
+
+// respond writes the pieces of so many parts as they come. If it has written nothing, it fails with core.ErrNoSegment.
+func (l *link) respond(ctx context.Context, w http.ResponseWriter, c *stockConn, parts int) error {
+	gap := time.NewTimer(longestGap)
+	defer gap.Stop()
+	for left := parts * media.SlicesPerPart; left > 0; {
+		var pieces []*proto.Piece
+		var over, begun bool
+		var rung plan.Rung
+		select {
+		case <-c.wake:
+		case <-gap.C:
+			over = true
+		case <-ctx.Done():
+			over = true
+		}
+		l.tell(func(time.Duration) {
+			if over = over || c.closed; over {
+				l.closeStock(c.socket)
+			}
+			pieces, c.pieces, begun, rung = c.pieces, nil, c.unfinished, c.path.Rung()
+		})
+		if over && begun {
+			return errCutShort
+		} else if over {
+			return core.ErrNoSegment
+		}
+		l.tellBitrate(w, rung) // which may have been lowered since the request
+		for _, piece := range pieces {
+			_, _ = w.Write(piece.Video) // a failure ends ctx
+			left -= piece.Slices.Len()
+			gap.Reset(longestGap)
+		}
+		if len(pieces) > 0 && left > 0 {
+			_ = http.NewResponseController(w).Flush()
+		}
+	}
+	l.tell(func(time.Duration) { c.unfinished = false })
+	return nil
+}

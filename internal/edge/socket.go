@@ -1,0 +1,141 @@
+package edge
+
+import (
+	"net"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
+
+	core "github.com/kestrel-fabric/kestrel/internal/core/link"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/net/rawsock"
+)
+
+// An honest phone sends under a tenth of this. It bounds the floods that hold no message to count: empty
+// WebSocket frames, TLS's own records, and the bodies of requests.
+const heardBytesPerSecond, heardBurstBytes = 16 << 10, 128 << 10
+
+// sockets is a listener whose connections are sockets, and have passed admission.
+type sockets struct {
+	net.Listener
+	admission *admission
+	stopped   <-chan struct{}
+}
+
+func (l sockets) Accept() (net.Conn, error) {
+	for {
+		conn, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		s := &socket{tcp: conn.(*net.TCPConn), admission: l.admission, heard: rate.NewLimiter(heardBytesPerSecond, heardBurstBytes)}
+		if s.Conn, err = rawsock.Wrap(s.tcp); err == nil {
+			s.bbr = s.UsesBBR()
+			s.caller = l.admission.enter(conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr(), s.tcp)
+		}
+		if s.caller != nil {
+			select {
+			case l.admission.turns <- struct{}{}:
+			case <-l.stopped:
+			}
+			return s, nil
+		}
+		_ = s.tcp.SetLinger(0)
+		_ = s.tcp.Close()
+	}
+}
+
+// socket is a TCP connection under TLS. While it carries HTTP it blocks as any other does. The tick may call promise, poll
+// and abort meanwhile, so none of them waits for a Write.
+type socket struct {
+	*rawsock.Conn
+	tcp       *net.TCPConn
+	admission *admission
+	caller    *caller
+	heard     *rate.Limiter
+	bbr       bool
+
+	// written is all that the kernel has taken, or that a blocked Write has for it. promised is the video that the core has
+	// sent, and that Write has yet to be given.
+	written, promised atomic.Int64
+	ticketed          atomic.Pointer[rate.Limiter] // the allowance of the viewer whose ticket it last showed
+
+	// These are for whoever reads the socket.
+	stock    *stockConn      // nil until it has asked for video by HLS
+	detached *detachedSocket // takes over Read and Write once it is a phone's path
+}
+
+func (s *socket) leaveLobby() { s.admission.leave(s.caller, s.tcp) }
+
+func (s *socket) Close() error {
+	s.leaveLobby()
+	return s.Conn.Close()
+}
+
+func (s *socket) Read(b []byte) (n int, err error) {
+	if s.detached != nil {
+		n, err = s.detached.read(b)
+	} else {
+		n, err = s.Conn.Read(b)
+	}
+	if n > 0 && !s.heard.AllowN(time.Now(), n) {
+		return 0, core.ErrFlood
+	}
+	return n, err
+}
+
+func (s *socket) Write(b []byte) (int, error) {
+	if s.detached != nil {
+		return s.detached.gather(b)
+	}
+	before := s.written.Add(int64(len(b))) - int64(len(b)) // after a short write the connection is of no more use
+	if video := min(s.promised.Load(), int64(len(b))); video > 0 {
+		s.promised.Add(-video)
+	} else if !s.admission.spend(s.ticketed.Load(), len(b)) {
+		if err := s.admission.awaitTurn(s.caller, uint64(before), len(b)); err != nil {
+			return 0, err
+		}
+	}
+	return s.Conn.Write(b)
+}
+
+// promise says that so many bytes are about to be written, and that the link's budget has covered them.
+func (s *socket) promise(bytes int) { s.promised.Add(int64(bytes)) }
+
+func (s *socket) poll() (r meter.Reading, err error) {
+	err = s.Use(func(fd rawsock.FD) (err error) {
+		r, err = readMeter(fd, s.written.Load(), s.bbr)
+		return err
+	})
+	r.Unsent += int(s.promised.Load())
+	return r, err
+}
+
+// abort closes the connection. Video still in the kernel is dropped, as it would take wire time that no budget covers.
+func (s *socket) abort() {
+	_ = s.tcp.SetLinger(0)
+	_ = s.Close() // wakes whoever is reading or writing, and waits only for them to run
+}
+
+// readMeter asks the kernel about a connection that has been given so many bytes.
+func readMeter(fd rawsock.FD, written int64, bbr bool) (meter.Reading, error) {
+	var info unix.TCPInfo
+	if err := fd.Info(&info); err != nil {
+		return meter.Reading{}, err
+	}
+	unacked, unsent := max(0, int(written-int64(info.Bytes_acked))), int(info.Notsent_bytes)
+	r := meter.Reading{
+		Unsent: unsent, InFlight: max(0, unacked-unsent-int(info.Sacked*info.Snd_mss)), Resent: int(info.Bytes_retrans),
+		RTT:  min(time.Duration(info.Rtt)*time.Microsecond, time.Second),
+		Kbps: plan.Kbps(info.Delivery_rate / 125), LeastRTT: min(time.Duration(info.Min_rtt)*time.Microsecond, time.Second),
+		Choked: info.Notsent_bytes > 0 && info.Snd_wnd < 2*min(info.Snd_mss, 1500),
+	}
+	window := int(info.Snd_cwnd) * int(info.Snd_mss)
+	if r.AllowedKbps = min(plan.RateOf(window, r.RTT), plan.Kbps(info.Pacing_rate/125)); !bbr {
+		r.WindowBytes = window
+	}
+	return r, nil
+}

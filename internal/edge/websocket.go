@@ -1,0 +1,181 @@
+package edge
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/gorilla/websocket"
+
+	core "github.com/kestrel-fabric/kestrel/internal/core/link"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
+)
+
+var errClosedByPhone = errors.New("the phone has closed its WebSocket, or sent text")
+
+var upgrader = websocket.Upgrader{
+	ReadBufferSize: 512, WriteBufferSize: 1024, HandshakeTimeout: helloWithin, Subprotocols: []string{proto.Subprotocol},
+	// A page from one link opens paths to the others. The ticket is in no cookie, so another site has none to ride on.
+	CheckOrigin: func(*http.Request) bool { return true },
+}
+
+// servePath opens the WebSocket even for a bad ticket: a browser shows its page the reason for a close, and nothing of an
+// HTTP error.
+func (l *link) servePath(w http.ResponseWriter, r *http.Request) {
+	ws, err := upgrader.Upgrade(w, r, nil)
+	if err != nil {
+		return // Upgrade has answered
+	}
+	s, conn := socketOf(r), ws.NetConn()
+	pass, hello, rest, err := l.greet(proto.Greeting(websocket.Subprotocols(r)))
+	if err != nil {
+		reason := err.Error()
+		_ = ws.WriteControl(websocket.CloseMessage,
+			websocket.FormatCloseMessage(websocket.ClosePolicyViolation, reason[:min(len(reason), 120)]), time.Now().Add(time.Second))
+		_ = s.Close()
+		return
+	}
+	s.leaveLobby()
+	fd, err := s.Detach()
+	if err != nil {
+		return
+	}
+	s.detached = &detachedSocket{fd: fd, bbr: s.bbr, written: s.written.Load(), writes: &l.writes}
+	l.arrive(pass.Viewer, func(now time.Duration) {
+		if l.poller.Add(fd) != nil {
+			fd.Abort()
+			return
+		}
+		w := &webSocket{detachedSocket: s.detached, driver: &l.driver, tls: conn, pass: pass}
+		l.phones[fd], w.path = w, l.core.Open(now, pass.Viewer, hello, w, rest...)
+	})
+}
+
+// arrive is tell for an event that may bring a new viewer, whose dial is then given back, unless the plan has it waiting.
+func (l *link) arrive(id plan.ViewerID, event func(now time.Duration)) {
+	l.tell(func(now time.Duration) {
+		known := l.core.Knows(id)
+		event(now)
+		if !known && l.core.Knows(id) && !l.core.Standing(now, id).Grant.Waiting {
+			l.admission.refund()
+		}
+	})
+}
+
+func decode(frame []byte) (messages []proto.Message, err error) {
+	err = proto.Each(frame, func(m proto.Message) error {
+		messages = append(messages, m)
+		return nil
+	})
+	return messages, err
+}
+
+// greet checks the Hello that starts a phone's greeting, and returns the messages after it.
+func (l *link) greet(greeting []byte) (pass trust.Pass, hello *proto.Hello, rest []proto.Message, err error) {
+	messages, err := decode(greeting)
+	if len(messages) > 0 {
+		hello, _ = messages[0].(*proto.Hello)
+	}
+	if hello != nil && hello.Version != proto.Version {
+		return pass, nil, nil, fmt.Errorf("this link speaks version %d, and this client version %d: upgrade the older", proto.Version, hello.Version)
+	}
+	if err != nil || hello == nil {
+		return pass, nil, nil, fmt.Errorf("this link speaks version %d", proto.Version)
+	}
+	pass, err = l.verify(hello.Ticket)
+	return pass, hello, messages[1:], err
+}
+
+// endLapsedPaths closes the paths whose tickets are no longer good. A phone that dials again is told why.
+func (l *link) endLapsedPaths(time.Duration) {
+	now := time.Now()
+	for _, w := range l.phones {
+		if !l.node.Keys.Honours(w.pass, now) {
+			l.core.Closed(w.path)
+		}
+	}
+}
+
+// webSocket is the conn to a phone. The library opens it, but can read only by blocking and copies all that it writes, so
+// the frames are made and read in frames.go.
+type webSocket struct {
+	*detachedSocket
+	driver *driver
+	tls    net.Conn
+	pass   trust.Pass
+	path   *core.Path
+	frames frameReader
+}
+
+// read gives the core all that the phone has sent. The time is read after each frame, or a stop of this process in between would
+// make the phone's clock seem further on than it is, and its grants younger.
+func (w *webSocket) read() error {
+	w.readable = true
+	defer w.flush() // pongs, and TLS's own answers
+	return w.frames.read(w.tls, func(opcode byte, payload []byte) (err error) {
+		var messages []proto.Message
+		switch opcode {
+		case websocket.BinaryMessage:
+			messages, err = decode(payload)
+		case websocket.PingMessage:
+			_, err = w.tls.Write(append(appendHeader(nil, websocket.PongMessage, len(payload)), payload...))
+		case websocket.PongMessage:
+		default:
+			return errClosedByPhone
+		}
+		if err != nil {
+			return err
+		}
+		return w.driver.core.Receive(time.Since(w.driver.started), w.path, messages...)
+	})
+}
+
+// recordBytes is the most that one TLS record holds.
+const recordBytes = 16 << 10
+
+// send fills every TLS record of a frame but the last, since each costs both ends a call. Only the video that shares a record
+// with fields is copied for that. TLS gets the rest where it lies in the store.
+func (w *webSocket) send(send core.Send) {
+	if send.Restart && w.bbr {
+		_ = w.fd.RestartBBR() // a connection that cannot is only slower now and then
+	}
+	record := appendHeader(w.driver.scratch[:0], websocket.BinaryMessage, proto.Size(send.Messages...))
+	for i, m := range send.Messages {
+		var video []byte
+		record, video = proto.AppendFields(record, m)
+		head := min(len(video), -len(record)&(recordBytes-1))
+		if record, video = append(record, video[:head]...), video[head:]; len(video) == 0 {
+			continue
+		}
+		tail := len(video) % recordBytes
+		if i == len(send.Messages)-1 {
+			tail = 0
+		}
+		w.write(record)
+		w.write(video[:len(video)-tail])
+		record = append(record[:0], video[len(video)-tail:]...)
+	}
+	w.write(record)
+	w.driver.scratch = record
+	w.flush()
+}
+
+func (w *webSocket) write(b []byte) {
+	if len(b) == 0 {
+		return
+	}
+	if _, err := w.tls.Write(b); err != nil {
+		w.failed = err
+	}
+}
+
+// close drops the video that is still in the kernel, as it would take wire time that no budget covers.
+func (w *webSocket) close() {
+	delete(w.driver.phones, w.fd)
+	w.driver.poller.Remove(w.fd)
+	w.fd.Abort()
+}

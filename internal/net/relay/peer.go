@@ -1,0 +1,129 @@
+package relay
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	core "github.com/kestrel-fabric/kestrel/internal/core/relay"
+	"github.com/kestrel-fabric/kestrel/internal/net/inbound/greeting"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
+)
+
+const (
+	// dialTime bounds one attempt to connect, and answerTime its first step: TCP would repeat a lost SYN only after 1 s.
+	dialTime, answerTime = 2 * time.Second, 250 * time.Millisecond
+	// redial is the mean time from the start of one attempt to the start of the next, if it fails sooner.
+	redial = 200 * time.Millisecond
+	// framingBytes is more than a frame adds to the one part in it.
+	framingBytes = 16
+)
+
+// Peer is the dialling side of the connection to one node. Set its fields, then call Run.
+type Peer struct {
+	Name, Address string
+	TLS           *tls.Config
+	// Connected is called for each new connection, and returns who hears its messages. An error ends the connection.
+	Connected func(*Conn) (hear func(proto.Message) error)
+	// Lost is called when a connection, or an attempt at one, has ended.
+	Lost func()
+}
+
+// Run keeps the peer connected until ctx ends.
+func (p *Peer) Run(ctx context.Context) {
+	for logged := false; ; {
+		began := time.Now()
+		conn, in, err := p.connect(ctx)
+		if err == nil {
+			logged, err = false, p.use(ctx, conn, in)
+		}
+		if !logged && ctx.Err() == nil {
+			slog.Info("no connection to a peer", "peer", p.Name, "error", err)
+			logged = true
+		}
+		p.Lost()
+		if !sleep.For(ctx, redial/2+rand.N(redial)-time.Since(began)) {
+			return
+		}
+	}
+}
+
+func (p *Peer) use(ctx context.Context, conn *tls.Conn, in io.Reader) (err error) {
+	c, ctx := newConn(ctx, conn)
+	defer c.end()
+	go c.write(ctx, nil, nil)
+	for hear := p.Connected(c); err == nil; {
+		conn.SetReadDeadline(time.Now().Add(deadAfter))
+		err = c.readFrame(in, hear)
+	}
+	return err
+}
+
+// readFrame passes on the messages of the serving side's next frame. They may keep its bytes.
+func (c *Conn) readFrame(in io.Reader, hear func(proto.Message) error) error {
+	frame, err := proto.ReadFramed(in, nil, media.MaxBytes)
+	if err != nil {
+		return err
+	}
+	return proto.Each(frame, func(m proto.Message) error {
+		switch m := m.(type) {
+		case *proto.AskReceipt:
+			c.Send(&proto.Receipt{})
+			return nil
+		case *proto.Supplied:
+			if len(frame) > len(m.Signed)+len(m.Video)+framingBytes { // the part would keep all of the frame in memory
+				m.Signed, m.Video = bytes.Clone(m.Signed), bytes.Clone(m.Video)
+			}
+		}
+		return hear(m)
+	})
+}
+
+func (p *Peer) connect(ctx context.Context) (*tls.Conn, *bufio.Reader, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTime)
+	defer cancel()
+	tcp, err := (&net.Dialer{Timeout: answerTime}).DialContext(ctx, "tcp", p.Address)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer context.AfterFunc(ctx, func() { tcp.Close() })()
+	socket := newSocket(tcp)
+	socket.in = bufio.NewReaderSize(socket.in, core.BatchBytes)
+	conn := tls.Client(socket, p.TLS)
+	answer := &greeting.Conn{Conn: conn}
+	in := bufio.NewReaderSize(answer, 1024)
+	if err := upgrade(conn, in); err != nil {
+		tcp.Close()
+		return nil, nil, err
+	}
+	answer.Over()
+	return conn, in, nil
+}
+
+func upgrade(w io.Writer, in *bufio.Reader) error {
+	const request = "GET %s HTTP/1.1\r\nHost: kestrel\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n"
+	if _, err := fmt.Fprintf(w, request, URL, protocol); err != nil {
+		return err
+	}
+	response, err := http.ReadResponse(in, nil)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusSwitchingProtocols {
+		why, _ := io.ReadAll(io.LimitReader(response.Body, 256))
+		return errors.New(response.Status + ": " + string(why))
+	}
+	return nil
+}
