@@ -2,7 +2,6 @@ package controller_test
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -19,7 +18,7 @@ import (
 // crowd is viewers seated round a ring of links. Each reaches its own link, the next, and half of them a third.
 type crowd struct {
 	seats   [][]plan.Report // by the link that they report through
-	rosters []link.Roster   // by link; their tickets have no signature, which only a dispute would show
+	rosters []link.Roster   // by link
 	// watchingPercent of each link's seats are watching.
 	watchingPercent atomic.Int64
 	// kbps is each link's rate: Kestrel Hall's 2 Mbit/s a seat, or more.
@@ -39,7 +38,7 @@ func newCrowd(links, viewers int) *crowd {
 		for _, step := range []int{0, 1, 2 + random.IntN(20)}[:min(2+random.IntN(2), links)] {
 			if id := plan.LinkID((home + step) % links); step < 2 || int(id) != home && id != r.Paths[1].Link {
 				r.Paths = append(r.Paths, plan.Path{Link: id, SignalKbps: randomSignal(random.IntN)})
-				c.rosters[id][r.Viewer] = link.Member{Token: fmt.Sprintf("%200d", viewer)}
+				c.rosters[id][r.Viewer] = 0
 			}
 		}
 		c.seats[home] = append(c.seats[home], r)

@@ -3,6 +3,7 @@ package edge
 import (
 	"context"
 	"errors"
+	"maps"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -202,8 +203,8 @@ func TestAnHLSRequestWithATicketLeavesTheLobby(t *testing.T) {
 	if _, err := l.Admit(r, ticket); err != nil || l.admission.lobby.Len() != 0 {
 		t.Errorf("a good ticket: %v, and %d in the lobby", err, l.admission.lobby.Len())
 	}
-	if err := l.Serve(nil, r, 1, ticket, core.Download{Ref: media.Ref{Rung: 1}}); l.Roster()[1].Token != ticket {
-		t.Errorf("after a request for video (%v), the controllers are not told of the ticket", err)
+	if err := l.Serve(nil, r, 1, core.Download{Ref: media.Ref{Rung: 1}}); !maps.Equal(l.Roster(), core.Roster{1: 0}) {
+		t.Errorf("after a request for video (%v), the controllers are not told of the viewer", err)
 	}
 }
 
@@ -276,7 +277,7 @@ func TestAPlayerThatWaitsEarnsNoDials(t *testing.T) {
 		}
 		for range 3 {
 			r := httptest.NewRequestWithContext(context.WithValue(t.Context(), socketKey{}, &socket{}), http.MethodGet, "/", nil)
-			err := l.Serve(httptest.NewRecorder(), r, 7, "", wholeSegment)
+			err := l.Serve(httptest.NewRecorder(), r, 7, wholeSegment)
 			if !errors.Is(err, core.ErrWaiting) || l.admission.common.dials.Allow() {
 				t.Errorf("it earned a dial, or was not told to wait: %v", err)
 			}

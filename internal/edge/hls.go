@@ -2,7 +2,6 @@ package edge
 
 import (
 	"net/http"
-	"strings"
 	"time"
 
 	core "github.com/kestrel-fabric/kestrel/internal/core/link"
@@ -58,13 +57,13 @@ func (l *link) HandOver(id plan.ViewerID, h core.Handover) core.Player {
 }
 
 // Serve implements hlsserver.Link.
-func (l *link) Serve(w http.ResponseWriter, r *http.Request, id plan.ViewerID, ticket string, d core.Download) (err error) {
+func (l *link) Serve(w http.ResponseWriter, r *http.Request, id plan.ViewerID, d core.Download) (err error) {
 	s := socketOf(r)
 	l.arrive(id, func(now time.Duration) {
 		if c := s.stock; c == nil || c.viewer != id || c.path.Closed() {
 			l.closeStock(s)
 			s.stock = &stockConn{socket: s, viewer: id, wake: make(chan struct{}, 1)}
-			s.stock.path = l.core.OpenStock(now, id, strings.Clone(ticket), s.stock) // or it would keep a whole request in memory
+			s.stock.path = l.core.OpenStock(now, id, s.stock)
 		}
 		d.Ref.Rung, err = l.core.Download(now, s.stock.path, d)
 	})

@@ -51,7 +51,7 @@ func hlsLink(t *testing.T, writing chan struct{}) (send func(text string) *bufio
 	mux.HandleFunc("GET /{viewer}", func(w http.ResponseWriter, r *http.Request) {
 		_ = http.NewResponseController(w).SetReadDeadline(time.Time{}) // so that no time-out hides a wait
 		viewer, _ := strconv.Atoi(r.PathValue("viewer"))
-		_ = l.Serve(announced{w, writing}, r, plan.ViewerID(viewer), "", wholeSegment)
+		_ = l.Serve(announced{w, writing}, r, plan.ViewerID(viewer), wholeSegment)
 	})
 	address, _ := start(t, l, mux)
 	return func(text string) *bufio.Reader {
@@ -141,7 +141,7 @@ func TestAResponseThatHasBegunCannotBeRefused(t *testing.T) {
 			tcp := &net.TCPConn{}
 			s := &socket{Conn: &rawsock.Conn{Conn: tcp}, tcp: tcp, admission: l.admission, caller: &caller{}}
 			s.stock = &stockConn{socket: s, wake: make(chan struct{}, 1)}
-			s.stock.path = l.core.OpenStock(0, 1, "", s.stock)
+			s.stock.path = l.core.OpenStock(0, 1, s.stock)
 			for range pieces {
 				s.stock.send(core.Send{Messages: []proto.Message{&proto.Piece{Slices: 1, Video: []byte{1}}}})
 			}

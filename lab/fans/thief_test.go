@@ -101,7 +101,7 @@ func (h *fansHall) poseAs(link, address string, roster *proto.Roster, batch func
 	}
 }
 
-// The thief of L3 has the tokens of fans on L0 and L1, though not their secrets. He reports for them, makes up fans on their
+// The thief of L3 knows the numbers of fans on L0 and L1, though not their secrets. He reports for them, makes up fans on their
 // links, and claims a later epoch.
 func TestNightForgedReports(t *testing.T) {
 	n := begin(t, fansSetup{})
@@ -110,9 +110,7 @@ func TestNightForgedReports(t *testing.T) {
 	n.stocks = slices.DeleteFunc(n.stocks, func(s *fansStock) bool { return s.link == "L3" })
 	victims, madeUp, roster := []plan.ViewerID{1, 5, 9, 13}, []plan.ViewerID{7001, 7002, 7003}, new(proto.Roster)
 	for _, viewer := range slices.Concat(victims, madeUp) {
-		ticket, err := n.authority.Ticket(fmt.Sprint(viewer), time.Hour)
-		rig.Must(t, err)
-		roster.Tickets = append(roster.Tickets, proto.Ticket{Viewer: viewer, Token: proto.Shown(ticket, 3)})
+		roster.Joined = append(roster.Joined, viewer)
 	}
 	batch := func(turn int) *proto.Batch {
 		b := &proto.Batch{Epoch: 1_000_000, Slot: 1, Signature: strings.Repeat("x", 64), Status: plan.Status{BookableKbps: 10_000, DeclaredKbps: 11_000}}

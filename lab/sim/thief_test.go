@@ -64,7 +64,7 @@ func TestAStolenLinkDrawsNoShareFromFansWhoseTicketsItHolds(t *testing.T) {
 	wantUnharmed(t, scenario.Paths{"L0": 2000, "L1": 2000}, func(c *controller, b *proto.Batch) {
 		b.Status.BookableKbps = plan.Unlimited
 		for viewer := range plan.ViewerID(8) {
-			c.intake.TakeRoster(thief, &proto.Roster{Tickets: []proto.Ticket{{Viewer: viewer, Token: token}}}, 8)
+			c.intake.TakeRoster(thief, &proto.Roster{Joined: []plan.ViewerID{viewer}}, 8)
 			b.Reports = append(b.Reports, plan.Report{
 				Viewer: viewer, Phase: plan.Playing, MaxRung: 2, Held: 2, BufferMs: 4000, Paths: []plan.Path{{Link: thief}},
 			})

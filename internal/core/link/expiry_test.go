@@ -25,7 +25,7 @@ func TestBugAnOverloadedLinkLeadsAStockPlayerToTheLowestRung(t *testing.T) {
 		}
 	}
 	// The plan in force was made before the controller could hear of that.
-	path := b.OpenStock(b.now, 7, "a ticket", &ear{bench: b})
+	path := b.OpenStock(b.now, 7, &ear{bench: b})
 	rung, err := b.Download(b.now, path, link.Download{Ref: media.Ref{Feed: "main", Take: take, Seq: 3}, Count: media.Parts, Led: true})
 	if err != nil || rung != 0 {
 		t.Errorf("the player's next segment is at rung %d, with the error: %v", rung, err)
@@ -63,7 +63,7 @@ func TestBugADownloadThatWasAcceptedOutlastsThePlan(t *testing.T) {
 			b.grants = nil
 			b.wait(plan.GrantLife - 200*ms)
 			e := &ear{bench: b}
-			e.path = b.OpenStock(b.now, 0, "a ticket", e)
+			e.path = b.OpenStock(b.now, 0, e)
 			d := link.Download{Ref: media.Ref{Feed: "main", Take: take, Seq: 31, Rung: 2}, Count: count, Led: led}
 			for ; d.First < media.Parts; d.First += count {
 				if _, err := b.Download(b.now, e.path, d); err != nil {

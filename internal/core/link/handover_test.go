@@ -30,7 +30,7 @@ func TestBugAStockPlayerThatComesBackIsNotSentTheRestOfAnotherContent(t *testing
 func (b *stockBench) accepts(d Download) bool { return b.answer(d) == nil }
 
 func (b *stockBench) answer(d Download) error {
-	p := b.OpenStock(b.now, 0, "ticket", nil)
+	p := b.OpenStock(b.now, 0, nil)
 	defer b.Closed(p)
 	_, err := b.Download(b.now, p, d)
 	return err

@@ -327,7 +327,7 @@ func TestBugAStockPlayerThatWaitsIsToldSoThoughThePlanIsLate(t *testing.T) {
 	b.govern(8, 0)
 	b.grants[0] = plan.Grant{Waiting: true}
 	e := &ear{bench: b}
-	e.path = b.OpenStock(b.now, 0, "a ticket", e)
+	e.path = b.OpenStock(b.now, 0, e)
 	b.crawl(4*time.Second, func() {})
 	b.grants = nil
 	b.crawl(2*plan.GrantLife, func() {})

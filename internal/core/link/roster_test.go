@@ -1,23 +1,34 @@
 package link
 
 import (
+	"bytes"
 	"reflect"
 	"testing"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
 func TestAControllerIsSentOnlyWhatItLacksOfTheRoster(t *testing.T) {
-	before := Roster{1: {"stays", 900}, 3: {"leaves", 900}, 2: {"old", 900}, 4: {"slows", 900}, 5: {"moves", 900}}
-	after := Roster{1: {"stays", 900}, 2: {"new", 900}, 4: {"slows", 500}, 5: {"moves", 0}, 6: {"comes", 0}}
+	before := Roster{1: 900, 3: 900, 4: 900, 5: 900, 7: 0}
+	after := Roster{1: 900, 2: 900, 4: 500, 5: 0, 6: 0}
 	want := &proto.Roster{
-		Tickets:      []proto.Ticket{{Viewer: 3}, {Viewer: 2, Token: "new"}, {Viewer: 6, Token: "comes"}},
+		Left: []plan.ViewerID{3, 7}, Joined: []plan.ViewerID{2, 6},
 		Measurements: []proto.Measurement{{Viewer: 2, Kbps: 900}, {Viewer: 4, Kbps: 500}, {Viewer: 5}},
 	}
 	if got := after.Since(before); !reflect.DeepEqual(got, want) || after.Since(after) != nil {
 		t.Errorf("got %v, want %v", got, want)
 	}
-	if got := after.Since(nil); len(got.Tickets) != 5 || len(got.Measurements) != 3 {
+	if got := after.Since(nil); len(got.Joined) != 5 || len(got.Measurements) != 3 {
 		t.Errorf("a new controller is sent %v", got)
+	}
+}
+
+func TestBugControllersAreSentNoTickets(t *testing.T) {
+	const ticket = "header.claims.signature.proof"
+	l := New(0, Config{Ladder: plan.Ladder{800}}, Settings{Kbps: 10_000})
+	l.Open(0, 7, &proto.Hello{Ticket: ticket}, nil)
+	if sent := proto.AppendFramed(nil, l.Roster().Since(nil)); len(l.Roster()) != 1 || bytes.Contains(sent, []byte(ticket)) {
+		t.Errorf("the controllers are sent %q", sent)
 	}
 }

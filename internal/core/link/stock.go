@@ -113,8 +113,8 @@ func (p *player) asked(now time.Duration, d Download, ladder plan.Ladder) time.D
 }
 
 // OpenStock starts a path for a stock player's connection, on which a ticket has been checked. It is sent only pieces.
-func (l *Link) OpenStock(now time.Duration, id plan.ViewerID, ticket string, conn any) *Path {
-	p := l.open(now, id, ticket, conn, MaxStockPaths)
+func (l *Link) OpenStock(now time.Duration, id plan.ViewerID, conn any) *Path {
+	p := l.open(now, id, conn, MaxStockPaths)
 	p.stock = true
 	return p
 }

@@ -55,7 +55,7 @@ func newStockBench(t *testing.T, grants ...plan.Grant) *stockBench {
 			t.Fatal(err)
 		}
 	}
-	return &stockBench{Link: l, t: t, path: l.OpenStock(0, 0, "ticket", nil)}
+	return &stockBench{Link: l, t: t, path: l.OpenStock(0, 0, nil)}
 }
 
 func wholeSegment(seq int, rung plan.Rung, said Hints) Download {
@@ -229,7 +229,7 @@ func TestBugALinkThatMayHaveForgottenAnUnnamedPlayersRungRefusesItsParts(t *test
 		part := func(seq, index int) string {
 			d := wholeSegment(seq, 0, Hints{})
 			d.First, d.Count, d.Led = index, 1, true
-			p := b.OpenStock(b.now, 0, "ticket", nil)
+			p := b.OpenStock(b.now, 0, nil)
 			defer b.Closed(p)
 			rung, err := b.Download(b.now, p, d)
 			return fmt.Sprint(rung, " ", err)
@@ -272,14 +272,14 @@ func TestALinkTellsHowFarBehindTheCameraItsPhonesPlay(t *testing.T) {
 
 func TestAStockPlayersMeasurementOutlastsItsConnection(t *testing.T) {
 	b := newStockBench(t)
-	b.control.roster = Roster{0: {Token: "ticket", Kbps: 30_000}}
+	b.control.roster = Roster{0: 30_000}
 	for range 2 {
 		b.download(wholeSegment(0, 0, Hints{}))
-		during := b.Roster()[0].Kbps
-		if b.Closed(b.path); during != 30_000 || b.Roster()[0].Kbps != 30_000 {
+		during := b.Roster()[0]
+		if b.Closed(b.path); during != 30_000 || b.Roster()[0] != 30_000 {
 			t.Errorf("at %v it was %d during a download, and the roster after it is %v", b.now, during, b.Roster())
 		}
-		b.path = b.OpenStock(b.now, 0, "ticket", nil)
+		b.path = b.OpenStock(b.now, 0, nil)
 	}
 }
 
@@ -333,7 +333,7 @@ func TestBugAStockPlayersResponseIsNeverFinishedFromAnotherContent(t *testing.T)
 // ask has a player ask for one part on a new connection, and tells whether any of it is sent.
 func (b *stockBench) ask(d Download, index int) (sent bool) {
 	d.First, d.Count = index, 1
-	p := b.OpenStock(b.now, 0, "ticket", nil)
+	p := b.OpenStock(b.now, 0, nil)
 	defer b.Closed(p)
 	if _, err := b.Download(b.now, p, d); err != nil {
 		return false

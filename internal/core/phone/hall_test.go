@@ -95,6 +95,7 @@ type solved struct {
 type node struct {
 	id     plan.LinkID
 	core   *link.Link
+	shown  string // of the ticket, in the last greeting
 	origin *relaytest.Origin
 	kbps   plan.Kbps     // that the path carries
 	delay  time.Duration // one way
@@ -325,6 +326,7 @@ func (h *hall) read(n *node) {
 			return
 		}
 		greeting := h.decode(encode(h.phone.Greeting(h.now, n.id)))
+		n.shown = greeting[0].(*proto.Hello).Ticket
 		c.path = n.core.Open(h.now, 0, greeting[0].(*proto.Hello), c, greeting[1:]...)
 	}
 	for ; len(c.up) > 0 && c.up[0].arrives <= h.now; c.up = c.up[1:] {

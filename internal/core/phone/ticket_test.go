@@ -51,10 +51,10 @@ func robbedHall(t *testing.T, keyed bool) (h *hall, admitted bool) {
 	h.tells(1, "no bytes")
 	h.tap("main")
 	h.run(5 * time.Second)
-	_, err = honest.CheckTicket(h.links[0].core.Roster()[0].Token, time.Now())
+	_, err = honest.CheckTicket(h.links[0].shown, time.Now())
 	check(err)
 
-	seen := h.links[1].core.Roster()[0].Token
+	seen := h.links[1].shown
 	if seen == "" {
 		t.Fatal("the thief has been shown nothing")
 	}

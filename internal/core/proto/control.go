@@ -91,15 +91,10 @@ func (m *Batch) code(c *coder) {
 // Roster tells a controller what has changed among the link's viewers since the last Roster on this connection. It goes
 // ahead of a Batch.
 type Roster struct {
-	Tickets []Ticket
-	// Measurements count after Tickets, each of which voids the viewer's last measurement.
+	// Left counts first, so that those who have gone make room in the controller's quota.
+	Left, Joined []plan.ViewerID
+	// Measurements count last. A viewer that has just joined has none until then.
 	Measurements []Measurement
-}
-
-// Ticket is what a viewer has shown the link. Token is empty if the viewer has left.
-type Ticket struct {
-	Viewer plan.ViewerID
-	Token  string
 }
 
 // Measurement is the payload that the link's own path to a viewer carries, and zero if that is no longer known.
@@ -110,10 +105,9 @@ type Measurement struct {
 
 func (*Roster) kind() byte { return 34 }
 func (m *Roster) code(c *coder) {
-	list(c, &m.Tickets, MaxViewersPerLink, func(c *coder, t *Ticket) {
-		upTo(c, &t.Viewer, math.MaxUint64)
-		text(c, &t.Token, 4096)
-	})
+	viewer := func(c *coder, id *plan.ViewerID) { upTo(c, id, math.MaxUint64) }
+	list(c, &m.Left, MaxViewersPerLink, viewer)
+	list(c, &m.Joined, MaxViewersPerLink, viewer)
 	list(c, &m.Measurements, MaxViewersPerLink, func(c *coder, p *Measurement) {
 		upTo(c, &p.Viewer, math.MaxUint64)
 		count(c, &p.Kbps)

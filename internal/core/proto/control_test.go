@@ -15,7 +15,7 @@ func controlStream() (messages []Message, stream []byte) {
 	id := plan.ID{Epoch: 3, Slot: 1 << 40}
 	messages = []Message{
 		&Join{Version: Version, Clock: time.Hour, WantsFence: true},
-		&Roster{Tickets: []Ticket{{Viewer: 2}, {Viewer: 1 << 63, Token: "shown"}}, Measurements: []Measurement{{Viewer: 1 << 63, Kbps: 900}}},
+		&Roster{Left: []plan.ViewerID{2}, Joined: []plan.ViewerID{1 << 63}, Measurements: []Measurement{{Viewer: 1 << 63, Kbps: 900}}},
 		&Batch{
 			Clock: time.Second, Epoch: 4, Slot: 8, Signature: "signed", Starved: true, Lapsed: true,
 			Status:  plan.Status{BookableKbps: 1, DeclaredKbps: 2, GrantedKbps: 3, SentKbps: 4, Accepted: id, Phones: 5, Draining: true},

@@ -93,7 +93,7 @@ type Link interface {
 	HandOver(plan.ViewerID, link.Handover) link.Player
 	LiveDelay() time.Duration
 	// Serve sends video as the response, in its turn. After one of package link's refusals it has written nothing.
-	Serve(w http.ResponseWriter, r *http.Request, viewer plan.ViewerID, ticket string, d link.Download) error
+	Serve(w http.ResponseWriter, r *http.Request, viewer plan.ViewerID, d link.Download) error
 }
 
 // Catalogue is what the link knows of the feeds.
@@ -393,7 +393,7 @@ func (s *Server) serveSegment(w http.ResponseWriter, c call) {
 	if c.Method == http.MethodHead {
 		return
 	}
-	switch err := s.link.Serve(w, c.Request, c.viewer, c.PathValue("ticket"), download); {
+	switch err := s.link.Serve(w, c.Request, c.viewer, download); {
 	case err == nil:
 	case errors.Is(err, link.ErrElsewhere) && isPart:
 		sendOn(w, c, spare, s.handOver(c, spare, false))

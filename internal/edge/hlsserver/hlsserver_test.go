@@ -67,7 +67,7 @@ func (m *model) HandOver(_ plan.ViewerID, h link.Handover) link.Player {
 
 func (*model) LiveDelay() time.Duration { return time.Second }
 
-func (m *model) Serve(_ http.ResponseWriter, _ *http.Request, _ plan.ViewerID, _ string, d link.Download) error {
+func (m *model) Serve(_ http.ResponseWriter, _ *http.Request, _ plan.ViewerID, d link.Download) error {
 	m.last, m.served = d, append(m.served, d.Ref)
 	if errors.Is(m.refusal, link.ErrElsewhere) && !d.Movable {
 		return nil

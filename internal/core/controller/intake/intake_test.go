@@ -25,7 +25,7 @@ func (in *Intake) from(link plan.LinkID, sent time.Duration, connected ...plan.V
 }
 
 func (in *Intake) connect(link plan.LinkID, viewer plan.ViewerID) {
-	in.TakeRoster(link, &proto.Roster{Tickets: []proto.Ticket{{Viewer: viewer, Token: "a ticket"}}}, leastQuota)
+	in.TakeRoster(link, &proto.Roster{Joined: []plan.ViewerID{viewer}}, leastQuota)
 }
 
 func TestReportsMatchAPlainMap(t *testing.T) {

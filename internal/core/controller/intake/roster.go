@@ -21,12 +21,16 @@ func (in *Intake) TakeRoster(link plan.LinkID, changes *proto.Roster, quota int)
 		in.rosters[link] = map[plan.ViewerID]plan.Kbps{}
 	}
 	roster := in.rosters[link]
-	for _, t := range changes.Tickets[:min(len(changes.Tickets), 2*quota)] { // all may have left, and as many come
-		delete(roster, t.Viewer)
-		if t.Token != "" && len(roster) < quota {
-			roster[t.Viewer] = 0
+	for _, viewer := range changes.Left[:min(len(changes.Left), quota)] {
+		delete(roster, viewer)
+		in.remeasure(link, viewer, 0)
+	}
+	for _, viewer := range changes.Joined[:min(len(changes.Joined), quota)] {
+		delete(roster, viewer)
+		if len(roster) < quota {
+			roster[viewer] = 0
 		}
-		in.remeasure(link, t.Viewer, 0)
+		in.remeasure(link, viewer, 0)
 	}
 	for _, m := range changes.Measurements[:min(len(changes.Measurements), quota)] {
 		if in.connected(link, m.Viewer) {

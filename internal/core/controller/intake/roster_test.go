@@ -25,9 +25,11 @@ func TestAPathIsMeasuredByItsOwnLinkAlone(t *testing.T) {
 		p := path{plan.LinkID(random.IntN(4)), plan.ViewerID(random.IntN(20))}
 		switch random.IntN(8) {
 		case 0:
-			token := []string{"", "a ticket", "a ticket"}[random.IntN(3)]
-			in.TakeRoster(p.link, &proto.Roster{Tickets: []proto.Ticket{{Viewer: p.viewer, Token: token}}}, leastQuota)
-			if delete(plain, p); token != "" {
+			if random.IntN(3) == 0 {
+				in.TakeRoster(p.link, &proto.Roster{Left: []plan.ViewerID{p.viewer}}, leastQuota)
+				delete(plain, p)
+			} else {
+				in.TakeRoster(p.link, &proto.Roster{Joined: []plan.ViewerID{p.viewer}}, leastQuota)
 				plain[p] = 0
 			}
 		case 1, 2, 3:
