@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// reloadEvery is how often the files that could not be read at the start are tried again.
+	// reloadEvery is how often the files that could not be read at the start are tried again, and the disk is probed.
 	reloadEvery = 2 * time.Second
 	// checkPause lies between two checks of saved seqs. With the standard ladder they read 14 MB a second.
 	checkPause = 500 * time.Millisecond
@@ -74,7 +74,18 @@ func (o *origin) keepDisk(ctx context.Context) {
 			o.update(func(now time.Time) { o.catalog.Wrote(now, w, err) })
 		}
 		cancel()
+		o.probeDisk(ctx)
 	}
+}
+
+// probeDisk finds out whether a replay could be saved now.
+func (o *origin) probeDisk(ctx context.Context) {
+	if ctx.Err() != nil {
+		return
+	}
+	o.look(o.catalog.Probing)
+	freeBytes, err := o.replays.Probe()
+	o.look(func(time.Time) { o.catalog.Probed(freeBytes, err) })
 }
 
 func (o *origin) write(w catalog.Write) error {

@@ -197,3 +197,19 @@ func TestBugFetchesThatWaitForAHungDiskHoldUpNoLiveVideo(t *testing.T) {
 		t.Errorf("the link gets no more live video: %v", err)
 	}
 }
+
+func TestBugAnOriginThatCanSaveNothingSaysSoBeforeACutHasFailed(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 0, oneOrigin)
+	var full atomic.Bool
+	o0 := r.Start("o0", origin.On(originsDisk{write: func() error {
+		if full.Load() {
+			return syscall.ENOSPC
+		}
+		return nil
+	}}))
+	full.Store(true)
+	waitFor(t, "it names the full disk", func() bool { return errors.Is(o0.Ready(), syscall.ENOSPC) })
+	full.Store(false)
+	rig.Eventually(t, o0.Ready)
+}

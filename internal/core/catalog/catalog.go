@@ -82,6 +82,7 @@ type Catalog struct {
 	writing    time.Time // when the write that is under way began; zero if there is none
 	early      []*take   // pending replays that were stamped before all of the disk was known
 	expireAt   time.Time
+	probe      probe
 }
 
 type take struct {

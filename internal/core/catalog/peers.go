@@ -236,8 +236,11 @@ func (c *Catalog) Missing(from int, a media.Announcement) {
 }
 
 // Ready is nil while this origin has on its disk all that it knows any origin to have saved, and has the live video
-// that they had when it met them. Another origin's disk can then be taken away. Otherwise it says what is lacking.
+// that they had when it met them, and can save more. Another origin's disk can then be taken away. Otherwise it says what is lacking.
 func (c *Catalog) Ready() error {
+	if err := c.cannotSave(); err != nil {
+		return err
+	}
 	if err := c.behind(); err != nil && (c.complete || !errors.Is(err, errAsking)) { // a new disk says more than that
 		return err
 	}

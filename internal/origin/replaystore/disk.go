@@ -3,7 +3,9 @@ package replaystore
 import (
 	"errors"
 	"io"
+	"math"
 	"os"
+	"syscall"
 )
 
 // Disk is what a Store needs of a file system. Tests put one that drops unsynced writes in its place.
@@ -46,6 +48,15 @@ func (OS) List(dir string) ([]string, error) {
 		names[i] = entry.Name()
 	}
 	return names, err
+}
+
+// FreeBytes is the room that a user other than root has left in a folder.
+func (OS) FreeBytes(dir string) (int64, error) {
+	var stat syscall.Statfs_t
+	if err := syscall.Statfs(dir, &stat); err != nil || stat.Blocks == 0 { // some file systems state no size
+		return math.MaxInt64, err
+	}
+	return int64(stat.Bavail * uint64(stat.Bsize)), nil
 }
 
 func syncAndClose(f File) error { return errors.Join(f.Sync(), f.Close()) }
