@@ -63,8 +63,12 @@ type Status struct {
 	Seqs     []int  `json:"seqs"` // published, in rising order
 	// Saved says that a replay is whole on this origin's disk.
 	Saved bool `json:"saved,omitempty"`
-	// SilentMs is the age of a live take's newest seq.
-	SilentMs int64 `json:"silent_ms,omitempty"`
+	// OnAir says that the take is a camera's whose video keeps coming, by the rule of catalog.OnAir.
+	OnAir bool `json:"on_air"`
+	// LastOnAir is when a live take's newest part was published, by the origin's wall clock, and SilentMs how long ago that is. Both are
+	// zero if it has none.
+	LastOnAir media.Instant `json:"last_on_air,omitempty"`
+	SilentMs  int64         `json:"silent_ms,omitempty"`
 	// AngleOf is the full name of the replay that this one is shown with.
 	AngleOf string `json:"angle_of,omitempty"`
 }

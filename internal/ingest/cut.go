@@ -192,13 +192,7 @@ func (c Camera) between(from, to media.Instant) Span {
 func (c *Client) Cut(ctx context.Context, cut Cut) (_ Replay, err error) {
 	var short []string
 	if cut.FirstSeq == nil {
-		// One origin may be cut off from a camera, or still catching up.
-		cut, short, err = cut.SettleWhenFilmed(ctx, c.delay, func() ([][]Camera, error) {
-			return ask(ctx, c, glance, func(ctx context.Context, o venue.Origin) (cameras []Camera, err error) {
-				err = c.callJSON(ctx, o, http.MethodGet, "/v1/cameras", nil, &cameras)
-				return cameras, err
-			})
-		})
+		cut, short, err = cut.SettleWhenFilmed(ctx, c.delay, func() ([][]Camera, error) { return c.views(ctx) })
 		if err != nil {
 			return Replay{}, err
 		}

@@ -219,6 +219,7 @@ func statusOf(now time.Time, s catalog.Status) ingest.Status {
 	}
 	if !s.Newest.IsZero() {
 		status.SilentMs = now.Sub(s.Newest).Milliseconds()
+		status.OnAir, status.LastOnAir = s.OnAir(now), media.InstantOf(now).Add(s.Newest.Sub(now))
 	}
 	return status
 }

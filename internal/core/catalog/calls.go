@@ -255,7 +255,7 @@ type Status struct {
 	Seqs    []int
 	// Saved says that it is a replay, and whole on the disk.
 	Saved bool
-	// Newest is when a live take's newest seq was published.
+	// Newest is when a live take's newest part was published, by any origin. It is zero if there is none.
 	Newest time.Time
 	// Filmed is the position after a live take's newest part, which may be in a seq that is not yet whole.
 	Filmed media.Position
@@ -272,7 +272,8 @@ func (c *Catalog) Status(name media.ID) (Status, error) {
 
 func (c *Catalog) status(t *take) Status {
 	current := c.find(media.ID{Feed: t.Feed}) == t
-	s := Status{Description: t.Description, Current: current, Seqs: t.heldSeqs(), Saved: t.whole(), Newest: t.newest}
+	s := Status{Description: t.Description, Current: current, Seqs: t.heldSeqs(), Saved: t.whole()}
+	_, s.Newest = announced{t}.Candidacy()
 	if begun := t.begun[t.front]; begun != nil {
 		s.Filmed = media.PositionOf(t.front, begun.Parts())
 	} else if len(s.Seqs) > 0 {

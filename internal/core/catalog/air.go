@@ -1,0 +1,22 @@
+package catalog
+
+import (
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+// A camera is on the air while its video keeps coming. Cuts, the status, the console and the fan page all go by this one rule.
+//
+// Its silence runs from when its newest part was first published, on any origin. So an origin that restarts, and copies a dead
+// camera's window from its peer, does not take that for new video. Nor does an encoder that only declares its feed count.
+
+// OffAirAfter is the silence that takes a camera off the air. An encoder that sends whole segments is silent for a segment's time, and
+// may be a second late.
+const OffAirAfter = plan.SegmentTime + time.Second
+
+// OnAir tells whether a camera is on the air, whose newest video was published so long ago.
+func OnAir(silence time.Duration) bool { return silence < OffAirAfter }
+
+// OnAir tells whether the take is a camera's that is on the air.
+func (s Status) OnAir(now time.Time) bool { return !s.Newest.IsZero() && OnAir(now.Sub(s.Newest)) }

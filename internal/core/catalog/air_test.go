@@ -1,0 +1,46 @@
+package catalog
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+)
+
+func TestACameraIsOnTheAirWhileItsPartsKeepComing(t *testing.T) {
+	c, d := alone(), media.Description{Feed: "main", Take: 1, Kind: media.Live}
+	want := func(when string, at time.Time, onAir bool) {
+		t.Helper()
+		if err := c.Declare(at, d); err != nil || c.Cameras()[0].OnAir(at) != onAir {
+			t.Errorf("%s, on the air is %v: %v", when, !onAir, err)
+		}
+	}
+	want("with no video", now, false)
+	for seq, at := range []time.Time{now, now.Add(time.Minute)} {
+		rungs := oneRung(d.ID().Ref(seq, 0), make([]byte, seqBytes))
+		rungs[0].Parts = rungs[0].Parts[:1]
+		if err := c.Publish(at, rungs); err != nil {
+			t.Fatal(err)
+		}
+		want("with a first part", at, true)
+		want("just in time", at.Add(OffAirAfter-1), true)
+		want("after a silence", at.Add(OffAirAfter), false)
+	}
+}
+
+func TestADeadCameraIsNotOnTheAirForAnOriginThatHasJustCopiedIt(t *testing.T) {
+	config := alone().config
+	config.Peers = []string{"o1"}
+	c, d := loaded(config), media.Description{Feed: "main", Take: 1, Kind: media.Live}
+	rungs := oneRung(d.ID().Ref(0, 0), make([]byte, seqBytes))
+	a := media.Announce(rungs)
+	a.Born = now.Add(-time.Minute)
+	c.Connected(0)
+	if err := errors.Join(c.Described(now, 0, d, false), c.Announced(now, 0, a), c.Publish(now, rungs)); err != nil {
+		t.Fatal(err)
+	}
+	if camera := c.Cameras()[0]; camera.OnAir(now) || !camera.Newest.Equal(a.Born) {
+		t.Errorf("it was last on the air %v ago", now.Sub(camera.Newest))
+	}
+}
