@@ -72,8 +72,10 @@ func (c *drainCmd) Run(ctx context.Context) error {
 	if err == nil {
 		err = client.Drain(ctx, c.Link, !c.Undo)
 	}
-	if err == nil {
-		fmt.Println("Done. kestrel status shows how much the link still sends.")
+	if err == nil && c.Undo {
+		fmt.Println("Done. Viewers may use the link again.")
+	} else if err == nil {
+		fmt.Println("Done. kestrel status says when the link is safe to stop.")
 	}
 	return err
 }

@@ -42,6 +42,7 @@ type Controller struct {
 	slot     Slot      // the last that this controller led
 	plan     plan.Plan // the newest that it made or read
 	others   []Replica // what the other controllers last said of themselves
+	askedAt  time.Time // when they were asked for that
 }
 
 // New makes a controller that does nothing until Run.
@@ -129,9 +130,10 @@ func (c storeHost) Links() rejoin.Links {
 // keepHouse does what a standby needs done too, once a second.
 func (c *Controller) keepHouse(ctx context.Context) {
 	for sleep.For(ctx, time.Second) {
+		asked := time.Now()
 		others := peer.AskAll[Replica](ctx, c.peers, replicaPath, time.Second)
 		c.mu.Lock()
-		if c.others = others; !c.leading {
+		if c.others, c.askedAt = others, asked; !c.leading {
 			c.intake.Sweep(c.now())
 		}
 		c.mu.Unlock()

@@ -8,11 +8,16 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/controller/store"
+	"github.com/kestrel-fabric/kestrel/internal/core/controller/intake"
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/leadership"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
-const replicaPath = "/kestrel/replica"
+const (
+	replicaPath = "/kestrel/replica"
+	// othersLife is longer than a running controller ever keeps the others' word: a round of asking, a pause and the next round.
+	othersLife = 3*time.Second + plan.Slot
+)
 
 // Snapshot is what one controller knows, whether it leads or not. Its plan and its reports' paths are shared, and must
 // not be changed.
@@ -27,7 +32,15 @@ type Snapshot struct {
 	Links []Link
 	// Reports is sorted by viewer, with one for each viewer that is watching.
 	Reports []plan.Report
-	Plan    plan.Plan
+	// CutOff counts the viewers that were watching when they lost their last link. They have no report.
+	CutOff int
+	Plan   plan.Plan
+	// Planned says that most of the links that it hears are getting plans, from whomever.
+	Planned bool
+	// Deaf is as in its own Replica.
+	Deaf bool
+	// Returning says that it has just started or woken, and has yet to ask the others. They are listed as not answering.
+	Returning bool
 }
 
 // Slot is how one slot went.
@@ -44,6 +57,8 @@ type Replica struct {
 	// Answers is false for a controller that is down or out of reach. The rest is then zero.
 	Answers bool
 	Leading bool
+	// Deaf says that it hears no link, or has not heard them for long enough to have every viewer's report.
+	Deaf bool
 	// Waiting says why it could not lead now, and is empty if it could.
 	Waiting string
 	// Loss says why acknowledged plans may have been lost within the last hour, and is otherwise empty.
@@ -77,12 +92,22 @@ func (c *Controller) Snapshot(ctx context.Context) Snapshot {
 	c.mu.Lock()
 	now := c.now()
 	s.Reports = c.intake.Reports(now)
+	s.CutOff, s.Planned = c.intake.CutOff(), mostArePlanned(now, c.intake.Links())
+	s.Deaf, s.Returning = self.Deaf, time.Since(c.askedAt) > othersLife
 	for _, l := range c.intake.Links() {
 		links[l.Link] = Link{Name: c.callers[l.Link].name, Status: l.Status, Alive: l.Alive(now), Lapsed: l.Lapsed, Drain: state.Draining[l.Link]}
 	}
-	answers := append([]Replica{self}, c.others...)
+	answers := []Replica{self}
+	if !s.Returning {
+		answers = append(answers, c.others...)
+	}
 	c.mu.Unlock()
 
+	for _, r := range answers {
+		if r.Leading && r.Slot.Plan.Epoch > s.Epoch { // this replica is behind
+			s.Epoch, s.Leader = r.Slot.Plan.Epoch, r.Name
+		}
+	}
 	s.Links = slices.SortedFunc(maps.Values(links), func(a, b Link) int { return cmp.Compare(a.Status.Link, b.Status.Link) })
 	for _, name := range c.peers.Names() {
 		r := Replica{Name: name}
@@ -94,6 +119,20 @@ func (c *Controller) Snapshot(ctx context.Context) Snapshot {
 		}
 	}
 	return s
+}
+
+func mostArePlanned(now time.Duration, links []intake.Link) bool {
+	lead := 0
+	for _, l := range links {
+		switch {
+		case !l.Alive(now):
+		case l.Starved:
+			lead--
+		default:
+			lead++
+		}
+	}
+	return lead > 0
 }
 
 // Drains is the links that operators have drained. It fails unless a majority confirms them, since this replica alone may be behind.
@@ -122,9 +161,10 @@ func (c *Controller) replica() Replica {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	r := Replica{Name: c.node.Name, Answers: true, Leading: c.leading && err == nil, Loss: c.loss.recent(), Slot: c.slot}
+	r.Deaf = !c.intake.Summary(c.now(), 0).Settled
 	if err != nil {
 		r.Waiting = err.Error()
-	} else if !c.intake.Summary(c.now(), 0).Settled {
+	} else if r.Deaf {
 		r.Waiting = "waiting to hear from the links"
 	}
 	return r

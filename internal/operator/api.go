@@ -8,13 +8,22 @@ import "github.com/kestrel-fabric/kestrel/internal/core/plan"
 // console shows its public certificate and wants the password, so that no browser is asked for a certificate.
 const ServerName = "mutual.kestrel.invalid"
 
+// NotKnown is the state of a controller that has yet to be asked.
+const NotKnown = "not known yet"
+
 // Status is how the night is going.
 type Status struct {
 	Venue  string      `json:"venue"`
 	Ladder plan.Ladder `json:"ladder_kbps"`
 	// Via is the controller that was asked. Leader is empty if it knows of none that is making plans.
-	Via         string    `json:"via"`
-	Leader      string    `json:"leader"`
+	Via    string `json:"via"`
+	Leader string `json:"leader"`
+	// LeaderUnknown says that there may be one all the same.
+	LeaderUnknown bool `json:"leader_unknown,omitempty"`
+	// HallUnknown, unless empty, is why Via cannot vouch for Viewers and Links.
+	HallUnknown string `json:"hall_unknown,omitempty"`
+	// Verdict is what Judge makes of the rest.
+	Verdict     Verdict   `json:"verdict"`
 	Slot        Slot      `json:"slot"`
 	Viewers     Viewers   `json:"viewers"`
 	Links       []Link    `json:"links"`
@@ -38,8 +47,12 @@ type Slot struct {
 type Viewers struct {
 	Total  int   `json:"total"`
 	ByRung []int `json:"by_rung"`
-	// NoCapacity are told to wait, since not even the lowest rung fits.
+	// CutOff were watching when they lost their last link. They cannot report, so no other figure counts them.
+	CutOff int `json:"cut_off"`
+	// The plan has no room for these, even at the lowest rung. NoCapacity are without video. Ungranted play that rung all the
+	// same, on what a link can spare, and are in ByRung.
 	NoCapacity int `json:"no_capacity"`
+	Ungranted  int `json:"ungranted"`
 	// Waited were without video for a part of the last slot, mostly after a tap. Stalled had been playing, and were
 	// without it for the whole slot.
 	Waited  int `json:"waited"`
@@ -77,6 +90,20 @@ type Link struct {
 	GrantedKbps  plan.Kbps `json:"granted_kbps"`
 	SentKbps     plan.Kbps `json:"sent_kbps"`
 	Phones       int       `json:"phones"`
+	// Dependents counts the viewers that a link which is Draining still has to serve, since no other does.
+	Dependents int `json:"dependents,omitempty"`
+	// SafeToStop says that an operator's drain has finished: the link has heard of it, and has no Dependents.
+	SafeToStop bool `json:"safe_to_stop,omitempty"`
+}
+
+const drained = "drained, safe to stop"
+
+// Condition is the State, but tells a drain that has finished from one that has not.
+func (l Link) Condition() string {
+	if l.SafeToStop {
+		return drained
+	}
+	return string(l.State)
 }
 
 // SetDrain adds the operators' wish to what the link has said of itself.
@@ -118,7 +145,7 @@ type Feed struct {
 // Viewer explains one viewer's rung.
 type Viewer struct {
 	ID plan.ViewerID `json:"id,string"`
-	// Kbps is the granted rung's bitrate, and 0 while the viewer waits for capacity.
+	// Kbps is the granted rung's bitrate. With no grant it is the lowest while the viewer plays, and 0 while it waits for capacity.
 	Kbps     plan.Kbps `json:"kbps"`
 	Rung     plan.Rung `json:"rung"`
 	BufferMs int       `json:"buffer_ms"`

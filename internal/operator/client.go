@@ -38,7 +38,7 @@ func NewClient(n *node.Node) *Client {
 // Close drops the connections that are kept for later calls.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 
-// Status asks every controller in turn until one knows of a leader, and the drains. Failing that, it gives the best answer.
+// Status asks every controller in turn until one knows of a leader, the hall and the drains. Failing that, it gives the best answer.
 func (c *Client) Status(ctx context.Context) (Status, error) {
 	var first *Status
 	var led Status
@@ -47,10 +47,10 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 		if err := c.call(ctx, console, http.MethodGet, "/api/v1/status", nil, &status); err != nil {
 			return err
 		}
-		if led = status; status.Leader != "" && status.knowsDrains() {
+		if led = status; status.Leader != "" && status.HallUnknown == "" && status.knowsDrains() {
 			return nil
 		}
-		if first == nil || first.Leader == "" && status.Leader != "" {
+		if first == nil || status.knowledge() > first.knowledge() {
 			first = &status
 		}
 		return errors.New("no leader")
@@ -59,6 +59,16 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 		return *first, nil
 	}
 	return led, err
+}
+
+// knowledge ranks answers that each lack something.
+func (s Status) knowledge() (rank int) {
+	for _, knows := range []bool{s.Leader != "", !s.LeaderUnknown, s.HallUnknown == ""} {
+		if knows {
+			rank++
+		}
+	}
+	return rank
 }
 
 // Viewer explains the rung of the viewer whose ticket has this subject.

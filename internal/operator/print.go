@@ -17,12 +17,20 @@ const shownLinks = 8
 // Print writes the status for a terminal. Unless allLinks is set it leaves out the quieter of the healthy links.
 func (s Status) Print(out io.Writer, allLinks bool) error {
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	verdict := s.Judge()
 	if s.Leader == "" {
-		fmt.Fprintf(w, "%s: NO LEADER. Viewers fall to the lowest rung. This is what %s knows.\n\n", s.Venue, s.Via)
+		fmt.Fprintf(w, "%s: %s. This is what %s knows.\n", s.Venue, verdict.Lead, s.Via)
 	} else {
-		fmt.Fprintf(w, "%s: %s leads epoch %d. Slot %d took %.1f ms (solve %.1f, commit %.1f).\n\n",
-			s.Venue, s.Leader, s.Slot.Epoch, s.Slot.Number, s.Slot.TotalMs, s.Slot.SolveMs, s.Slot.CommitMs)
+		fmt.Fprintf(w, "%s: %s. Slot %d took %.1f ms (solve %.1f, commit %.1f).\n",
+			s.Venue, verdict.Lead, s.Slot.Number, s.Slot.TotalMs, s.Slot.SolveMs, s.Slot.CommitMs)
 	}
+	if verdict.Level == Good {
+		fmt.Fprintln(w, "All is well.")
+	}
+	for _, trouble := range verdict.Troubles {
+		fmt.Fprintf(w, "  ! %s\n", trouble)
+	}
+	fmt.Fprintln(w)
 	if !s.knowsDrains() {
 		fmt.Fprintf(w, "WARNING: %s reaches no majority of the controllers, so it cannot say which links are drained.\n", s.Via)
 	}
@@ -35,14 +43,19 @@ func (s Status) Print(out io.Writer, allLinks bool) error {
 	for _, o := range s.Origins {
 		fmt.Fprintf(w, "origin\t%s\t%s\n", o.Name, o.State)
 	}
-	s.printViewers(w)
-	s.printLinks(w, allLinks)
+	if s.HallUnknown == "" {
+		s.printViewers(w)
+		s.printLinks(w, allLinks)
+	}
 	return w.Flush()
 }
 
 func (s Status) printViewers(w io.Writer) {
 	v := s.Viewers
 	fmt.Fprintf(w, "\n%d viewers. In the last slot %d waited, %d stalled and %d had no capacity.\n", v.Total, v.Waited, v.Stalled, v.NoCapacity)
+	if v.CutOff > 0 {
+		fmt.Fprintf(w, "%d more are cut off: they were watching when they lost their last link.\n", v.CutOff)
+	}
 	if v.BehindMs > 0 {
 		fmt.Fprintf(w, "Live feeds play %.1f s behind the camera, and up to %.1f s.\n", float64(v.BehindMs)/1000, float64(v.FurthestMs)/1000)
 	}
@@ -73,10 +86,15 @@ func (s Status) printLinks(w io.Writer, all bool) {
 	}
 	fmt.Fprintln(w, "\nLINK\tSTATE\tPHONES\tDECLARED\tGRANTED\tSENT (Mbit/s)")
 	for _, l := range append([]Link{total}, shown...) {
-		fmt.Fprintf(w, "%s\t%s\t%d\t%s\t%s\t%s\n", l.Name, l.State, l.Phones, mbps(l.DeclaredKbps), mbps(l.GrantedKbps), mbps(l.SentKbps))
+		fmt.Fprintf(w, "%s\t%s\t%d\t%s\t%s\t%s\n", l.Name, l.Condition(), l.Phones, mbps(l.DeclaredKbps), mbps(l.GrantedKbps), mbps(l.SentKbps))
 	}
 	if hidden := len(s.Links) - len(shown); hidden > 0 {
 		fmt.Fprintf(w, "and %d more that are up; --links shows all\n", hidden)
+	}
+	for _, l := range s.Links {
+		if l.Dependents > 0 {
+			fmt.Fprintf(w, "%s.\n", l.stillNeeded())
+		}
 	}
 }
 

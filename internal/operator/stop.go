@@ -20,6 +20,12 @@ func (c *Client) CanStop(ctx context.Context, name string, away []string) error 
 	return status.canStop(c.node.Venue(), name, away)
 }
 
+func (l Link) isDrained() bool { return l.Drain != nil && *l.Drain }
+
+func (l Link) stillNeeded() string {
+	return fmt.Sprintf("%s is not safe to stop: no other link serves %d of its viewers", l.Name, l.Dependents)
+}
+
 func (s Status) canStop(v *venue.Venue, name string, away []string) error {
 	var reasons []error
 	refuse := func(format string, args ...any) { reasons = append(reasons, fmt.Errorf(format, args...)) }
@@ -51,6 +57,9 @@ func (s Status) canStop(v *venue.Venue, name string, away []string) error {
 	for _, l := range s.Links {
 		if _, listed := v.Link(l.Name); listed { // controllers remember a link that has left the venue
 			links += remains(l.Name, l.State == Up || l.State == Degraded, string(l.State))
+		}
+		if l.Name == name && l.isDrained() && l.Dependents > 0 {
+			refuse("%s", l.stillNeeded())
 		}
 	}
 

@@ -175,7 +175,7 @@ func TestNightSetAside(t *testing.T) {
 	n.wait(3)
 	p.tap("goal")
 	for end := n.now() + 12; n.now() < end; n.wait(0.5) {
-		if status, _ := console.Status(n.ctx); status.Viewers.NoCapacity > 0 {
+		if status, _ := console.Status(n.ctx); status.Viewers.NoCapacity+status.Viewers.Ungranted > 0 {
 			n.breach("P99", "at %.2f s, with no origin, fans are told to wait: %+v", n.now(), status.Links)
 		}
 	}

@@ -1,6 +1,8 @@
 // The operator's API. docs/api.md describes it, and internal/operator/api.go defines it.
 import type { SeqDate } from "../player/dates";
 
+export const NOT_KNOWN = "not known yet";
+
 export interface Link {
   name: string;
   state: "up" | "degraded" | "no plan" | "draining" | "down";
@@ -11,6 +13,8 @@ export interface Link {
   granted_kbps: number;
   sent_kbps: number;
   phones: number;
+  dependents?: number;
+  safe_to_stop?: boolean;
 }
 
 export interface Health {
@@ -24,11 +28,17 @@ export interface Status {
   ladder_kbps: number[];
   via: string;
   leader: string;
+  leader_unknown?: boolean;
+  /** Why the figures on viewers and links cannot be trusted, if they cannot. */
+  hall_unknown?: string;
+  verdict: { level: "good" | "warn" | "bad" | "unknown"; lead: string; troubles: string[] };
   slot: { epoch: number; number: number; solve_ms: number; commit_ms: number; total_ms: number };
   viewers: {
     total: number;
     by_rung: number[];
+    cut_off: number;
     no_capacity: number;
+    ungranted: number;
     waited: number;
     stalled: number;
     wait_ms: number;

@@ -1,5 +1,5 @@
 // The row of figures, each with its last two minutes, and the count of viewers on each rung.
-import type { Link, Status } from "./api";
+import { type Link, NOT_KNOWN, type Status } from "./api";
 import { count, find, make, rate, say, stretch } from "./dom";
 
 const SAMPLES = 240;
@@ -32,7 +32,7 @@ const FIGURES: Figure[] = [
     value: (s) => s.viewers.total,
     format: count,
     scale: 1,
-    note: (s) => (s.leader ? `${rate(meanKbps(s))} on average` : "on the lowest rung"),
+    note: (s) => `${rate(meanKbps(s))} on average`,
   },
   {
     title: "Sent",
@@ -56,11 +56,11 @@ const FIGURES: Figure[] = [
     note: (s) => `${Math.round(s.viewers.wait_ms / (s.viewers.waited || 1))} ms each`,
   },
   {
-    title: "Stalled",
-    value: (s) => s.viewers.stalled,
+    title: "Stalled or cut off",
+    value: (s) => s.viewers.stalled + s.viewers.cut_off,
     format: count,
     scale: 10,
-    note: (s) => `${count(s.viewers.no_capacity)} wait for capacity`,
+    note: (s) => `${count(s.viewers.cut_off)} cut off, ${count(s.viewers.no_capacity)} wait for capacity`,
   },
   {
     title: "Slot time",
@@ -80,6 +80,10 @@ function card(figure: Figure): (status: Status) => void {
   find("#figures").append(make("div", "card", make("h2", "", figure.title), value, note, chart));
   let history: number[] = [];
   return (status) => {
+    if (status.hall_unknown) {
+      say(value, "–");
+      return say(note, NOT_KNOWN);
+    }
     const now = figure.value(status);
     history = [...history.slice(-SAMPLES), now];
     const top = Math.max(figure.scale, ...history);
@@ -96,7 +100,11 @@ export function showFigures(status: Status) {
   const rows = status.viewers.by_rung.map((viewers, rung) => {
     const bar = make("i");
     stretch(bar, viewers / status.viewers.total);
-    return [make("span", "dim", rate(status.ladder_kbps[rung])), bar, make("span", "", count(viewers))];
+    return [
+      make("span", "dim", rate(status.ladder_kbps[rung])),
+      bar,
+      make("span", "", status.hall_unknown ? "–" : count(viewers)),
+    ];
   });
   find("#rungs").replaceChildren(...rows.reverse().flat());
 }

@@ -1,20 +1,6 @@
 // The verdict at the top of the page, and the table of controllers and origins.
-import { type Health, type Status } from "./api";
-import { count, find, make, say } from "./dom";
-
-/** What is wrong, the worst first. */
-function troubles(s: Status): string[] {
-  const links = (state: string) => {
-    const names = s.links.filter((link) => link.state === state).map((link) => link.name);
-    return names.length > 3 ? `${names.length} links` : names.join(", ");
-  };
-  return [
-    s.viewers.stalled && `${count(s.viewers.stalled)} stalled`,
-    s.viewers.no_capacity && `${count(s.viewers.no_capacity)} waiting for capacity`,
-    ...[...s.controllers, ...s.origins].map((node) => !node.healthy && `${node.name} unwell`),
-    ...["down", "no plan", "degraded", "draining"].map((state) => links(state) && `${state}: ${links(state)}`),
-  ].filter((trouble): trouble is string => Boolean(trouble));
-}
+import { type Health, NOT_KNOWN, type Status } from "./api";
+import { find, make, say } from "./dom";
 
 function row(role: string, node: Health): HTMLElement {
   return make(
@@ -22,16 +8,14 @@ function row(role: string, node: Health): HTMLElement {
     "",
     make("td", "dim", role),
     make("td", "", node.name),
-    make("td", node.healthy ? "good" : "bad", node.state),
+    make("td", node.healthy ? "good" : node.state === NOT_KNOWN ? "unknown" : "bad", node.state),
   );
 }
 
 export function showHealth(s: Status) {
-  const found = troubles(s);
-  const lead = s.leader ? `${s.leader} leads epoch ${s.slot.epoch}` : "No leader: viewers fall to the lowest rung";
-  const tone = !s.leader ? "bad" : found.length ? "warn" : "good";
+  const { level, lead, troubles } = s.verdict;
   say(find("#venue"), s.venue);
-  say(find("#verdict"), [lead, ...(tone === "good" ? ["all is well"] : found)].join(" · "), tone);
+  say(find("#verdict"), [lead, ...(level === "good" ? ["all is well"] : troubles)].join(" · "), level);
   find("#nodes table").replaceChildren(
     ...s.controllers.map((node) => row("controller", node)),
     ...s.origins.map((node) => row("origin", node)),
@@ -39,9 +23,10 @@ export function showHealth(s: Status) {
 }
 
 /** Says that the page's own controller has stopped answering, and offers the others. */
-export function showSilence(last: Status) {
-  const others = last.controllers.filter((c) => c.name !== last.via && c.console);
+export function showSilence(last: Status | undefined) {
   const verdict = find("#verdict");
+  if (!last) return say(verdict, "This controller does not answer. The page keeps trying.", "bad");
+  const others = last.controllers.filter((c) => c.name !== last.via && c.console);
   say(verdict, `${last.via} does not answer, so these figures are old. Try: `, "bad");
   for (const other of others) {
     verdict.append(Object.assign(make("a", "", other.name), { href: `https://${other.console}/` }), " ");

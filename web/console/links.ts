@@ -1,6 +1,6 @@
 // The map of the links, and the one that the operator has chosen. Tiles are made once and only their bars move, which
 // keeps a stadium's worth cheap.
-import { type Link, type Status, call } from "./api";
+import { type Link, NOT_KNOWN, type Status, call } from "./api";
 import { count, find, make, rate, report, say, stretch } from "./dom";
 
 const map = find("#map");
@@ -8,6 +8,12 @@ const output = find("#chosen output");
 let tiles = new Map<string, (link: Link) => void>();
 let latest: Status;
 let chosen = "";
+
+function condition(link: Link): string {
+  if (latest.hall_unknown) return NOT_KNOWN;
+  if (link.safe_to_stop) return "drained, safe to stop";
+  return link.dependents ? `draining, still needed by ${count(link.dependents)}` : link.state;
+}
 
 function tile(name: string) {
   const [declared, granted, sent] = ["declared", "granted", "sent"].map((kind) => make("i", kind));
@@ -23,10 +29,11 @@ function tile(name: string) {
   };
   map.append(button);
   return (link: Link) => {
-    if (button.dataset.state !== link.state) {
-      button.dataset.state = link.state;
-      button.title = button.ariaLabel = `${name}: ${link.state}`;
-      say(label, link.state === "up" ? name : `${name} ${link.state}`);
+    const words = condition(link);
+    if (button.title !== `${name}: ${words}`) {
+      button.dataset.state = latest.hall_unknown ? "unknown" : link.state;
+      button.title = button.ariaLabel = `${name}: ${words}`;
+      say(label, words === "up" ? name : `${name} ${words}`);
     }
     const widestKbps = Math.max(link.wire_kbps, link.declared_kbps);
     stretch(declared, link.declared_kbps / widestKbps);
@@ -53,15 +60,25 @@ function showChosen() {
   drain.hidden = link?.drain === undefined;
   if (!link) return say(text, "Choose a link for its figures, or to drain it.", "dim");
   const rates = `declared ${rate(link.declared_kbps)}, granted ${rate(link.granted_kbps)}, sent ${rate(link.sent_kbps)}`;
-  say(text, `${link.name} (${link.state}): ${count(link.phones)} phones, ${rates}`, "");
+  say(text, `${link.name} (${condition(link)}): ${count(link.phones)} phones, ${rates}`, "");
   const draining = link.drain;
   say(drain, draining ? "Use again" : "Drain");
-  drain.onclick = () =>
-    report(output, async () => {
+  drain.onclick = () => {
+    if (!draining && isLast(link) && !confirm(`${link.name} is the last link in service. Drain it all the same?`))
+      return;
+    void report(output, async () => {
       // With the version, a call that is held up on its way cannot overwrite a later wish.
       const path = `links/${link.name}/drain`;
       const { version } = await call<{ version: number }>("GET", path);
       await call("PUT", path, { drain: !draining, version });
-      return draining ? `${link.name} is in use again.` : `Viewers are moving off ${link.name}.`;
+      return draining
+        ? `${link.name} is in use again.`
+        : `The drain is stored. ${link.name} will say when it is safe to stop.`;
     });
+  };
+}
+
+function isLast(link: Link): boolean {
+  const inService = latest.links.filter(({ state }) => state !== "down" && state !== "draining");
+  return inService.length === 1 && inService[0].name === link.name;
 }

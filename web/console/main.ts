@@ -33,7 +33,8 @@ async function refresh() {
     last = await call<Status>("GET", "status");
   } catch (error) {
     if (error instanceof Refusal && error.status === 401) return showSignIn(true);
-    if (last && !page.classList.contains("stale")) showSilence(last);
+    showSignIn(false);
+    if (!page.classList.contains("stale")) showSilence(last);
     return page.classList.add("stale");
   }
   showSignIn(false);

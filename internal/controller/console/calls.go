@@ -27,22 +27,31 @@ func (c *console) status(_ http.ResponseWriter, r *http.Request) (any, error) {
 		found = c.survey(r.Context())
 	}
 	status := found.status
-	if err == nil {
-		status.Links = slices.Clone(status.Links)
-		for i, id := range found.links {
-			status.Links[i].SetDrain(drains[id])
+	status.Links = slices.Clone(status.Links)
+	for i, id := range found.links {
+		link := &status.Links[i]
+		if err == nil {
+			link.SetDrain(drains[id])
 		}
+		link.SafeToStop = link.SafeToStop && drains[id] // otherwise viewers may be on their way to it
 	}
+	status.Verdict = status.Judge()
 	return status, nil
 }
 
 func (c *console) viewer(_ http.ResponseWriter, r *http.Request) (any, error) {
 	s := c.snapshot(r.Context())
-	if s.leader() == "" {
+	if why := s.hallUnknown(); why != "" {
+		return nil, fmt.Errorf("viewers are %s: %s", operator.NotKnown, why)
+	} else if s.leaderUnknown() {
+		return nil, errors.New("the leader is " + operator.NotKnown)
+	} else if s.leader() == "" {
 		return nil, errNoLeader
 	}
 	viewer, ok := s.explain(trust.ViewerOf(r.PathValue("subject")))
-	if !ok {
+	if !ok && s.CutOff > 0 {
+		return nil, refuse(http.StatusNotFound, "viewer %q is not watching, or is among the %d cut off", r.PathValue("subject"), s.CutOff)
+	} else if !ok {
 		return nil, refuse(http.StatusNotFound, "viewer %q is not watching", r.PathValue("subject"))
 	}
 	return viewer, nil

@@ -28,21 +28,12 @@ func (c *console) snapshot(ctx context.Context) snapshot {
 	})
 }
 
-// leader is the holder of the epoch, if it says that it leads, or last spoke before it had made a plan in this epoch.
-func (s snapshot) leader() string {
-	if slices.ContainsFunc(s.Replicas, func(r controller.Replica) bool {
-		return r.Name == s.Leader && r.Answers && r.Waiting == "" && (r.Leading || r.Slot.Plan.Epoch < s.Epoch)
-	}) {
-		return s.Leader
-	}
-	return ""
-}
-
 func (s snapshot) status() operator.Status {
 	return operator.Status{
-		Venue: s.venue.Name, Ladder: s.venue.Ladder, Leader: s.leader(),
+		Venue: s.venue.Name, Ladder: s.venue.Ladder, Leader: s.leader(), LeaderUnknown: s.leaderUnknown(), HallUnknown: s.hallUnknown(),
 		Slot: operator.Slot{
-			Epoch: s.Epoch, Number: s.Plan.ID.Slot, SolveMs: millis(s.Slot.Solve), CommitMs: millis(s.Slot.Commit), TotalMs: millis(s.Slot.Whole),
+			Epoch: s.Epoch, Number: max(s.Plan.ID.Slot, s.Slot.Plan.Slot),
+			SolveMs: millis(s.Slot.Solve), CommitMs: millis(s.Slot.Commit), TotalMs: millis(s.Slot.Whole),
 		},
 		Viewers: s.viewers(), Links: s.links(), Controllers: s.replicas(),
 	}
@@ -55,6 +46,8 @@ func (s snapshot) replicas() (all []operator.Replica) {
 		listed, _ := s.venue.Controller(r.Name)
 		replica := operator.Replica{Name: r.Name, Console: listed.Console, Healthy: r.Answers && r.Waiting == ""}
 		switch {
+		case !r.Answers && s.Returning:
+			replica.State = operator.NotKnown
 		case !r.Answers:
 			replica.State = silent
 		case r.Waiting != "":
@@ -75,7 +68,7 @@ func (s snapshot) replicas() (all []operator.Replica) {
 // viewers counts the rungs that phones say they hold, which is the truth with or without a leader.
 func (s snapshot) viewers() operator.Viewers {
 	ladder := s.venue.Ladder
-	all := operator.Viewers{Total: len(s.Reports), ByRung: make([]int, len(ladder))}
+	all := operator.Viewers{Total: len(s.Reports), CutOff: s.CutOff, ByRung: make([]int, len(ladder))}
 	for _, r := range s.Reports {
 		if r.WaitedMs > 0 {
 			all.Waited++
@@ -84,10 +77,13 @@ func (s snapshot) viewers() operator.Viewers {
 		if controller.Stalled(r) {
 			all.Stalled++
 		}
-		if grant, _ := s.Plan.Grant(r.Viewer); grant.Waiting {
+		grant, _ := s.Plan.Grant(r.Viewer)
+		if grant.Waiting && !plays(r) {
 			all.NoCapacity++
-		} else {
-			all.ByRung[min(r.Held, ladder.Top())]++
+			continue
+		}
+		if all.ByRung[min(r.Held, ladder.Top())]++; grant.Waiting {
+			all.Ungranted++
 		}
 	}
 	var phones int
@@ -101,12 +97,38 @@ func (s snapshot) viewers() operator.Viewers {
 	return all
 }
 
+// plays tells whether a viewer has video. One that the plan has no room for may: a link with bytes to spare, such as a drained
+// one, still sends it the lowest rung.
+func plays(r plan.Report) bool { return r.BufferMs > 0 && r.WaitedMs == 0 }
+
+// dependents counts, for each link that is draining, the viewers that it would take video from if it stopped: those that reach
+// it, and to which the plan has not given all that they need on links in service.
+func (s snapshot) dependents() map[plan.LinkID]int {
+	draining, inService := map[plan.LinkID]bool{}, map[plan.LinkID]bool{}
+	for _, l := range s.Links {
+		draining[l.Status.Link], inService[l.Status.Link] = l.Alive && l.Status.Draining, l.Alive && !l.Status.Draining
+	}
+	moved := func(viewer plan.ViewerID) bool {
+		grant, _ := s.Plan.Grant(viewer)
+		return len(grant.Split) > 0 && !slices.ContainsFunc(grant.Split, func(share plan.Share) bool { return !inService[share.Link] })
+	}
+	counts := map[plan.LinkID]int{}
+	for _, r := range s.Reports {
+		for _, p := range r.Paths {
+			if draining[p.Link] && p.State == plan.Up && !moved(r.Viewer) {
+				counts[p.Link]++
+			}
+		}
+	}
+	return counts
+}
+
 func (s snapshot) links() []operator.Link {
 	wires := make(map[plan.LinkID]plan.Kbps, len(s.venue.Links))
 	for _, l := range s.venue.Links {
 		wires[l.ID] = l.Kbps
 	}
-	led := s.leader() != ""
+	led, known, dependents := s.leader() != "" || s.leaderUnknown(), s.hallUnknown() == "", s.dependents()
 	links := make([]operator.Link, len(s.Links))
 	for i, l := range s.Links {
 		link := operator.Link{Name: l.Name, State: operator.Up, WireKbps: wires[l.Status.Link]}
@@ -118,7 +140,8 @@ func (s snapshot) links() []operator.Link {
 		case !l.Alive:
 			link.State = operator.Down
 		case l.Status.Draining:
-			link.State = operator.Draining
+			link.State, link.Dependents = operator.Draining, dependents[l.Status.Link]
+			link.SafeToStop = known && link.Dependents == 0
 		case !led || l.Status.Accepted.Slot+uint64(plan.GrantLife/plan.Slot) < s.Plan.ID.Slot:
 			link.State = operator.NoPlan
 		case link.DeclaredKbps <= link.WireKbps.Payload()*4/5:
@@ -149,6 +172,8 @@ func (s snapshot) explain(id plan.ViewerID) (operator.Viewer, bool) {
 	viewer := operator.Viewer{ID: id, Rung: grant.Rung, BufferMs: report.BufferMs, Why: string(why.Cause), Paths: []operator.Path{}}
 	if !grant.Waiting {
 		viewer.Kbps = ladder[min(grant.Rung, ladder.Top())]
+	} else if plays(report) {
+		viewer.Kbps = ladder[0]
 	}
 	for _, p := range report.Paths {
 		viewer.Paths = append(viewer.Paths, operator.Path{

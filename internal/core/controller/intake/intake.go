@@ -60,6 +60,7 @@ type Intake struct {
 	viewers           map[plan.ViewerID]*entry
 	sorted, newcomers []*entry
 	taken             int
+	cutOff            map[plan.ViewerID]*absence
 	// ahead and touched are prefetch's.
 	ahead   []*entry
 	touched plan.Kbps

@@ -167,14 +167,17 @@ func (in *Intake) Reports(now time.Duration) []plan.Report {
 // Sweep forgets the viewers that have stopped reporting. A controller that never asks for Reports must call it.
 func (in *Intake) Sweep(now time.Duration) {
 	in.sortNewcomers()
+	var gone []*entry
 	in.sorted = slices.DeleteFunc(in.sorted, func(e *entry) bool {
 		expired := now-e.sent > reportLife
 		if expired {
 			in.link(e.via).reporting--
 			delete(in.viewers, e.viewer)
+			gone = append(gone, e)
 		}
 		return expired
 	})
+	in.noteAbsences(now, gone)
 }
 
 // sortNewcomers merges from the back, in place, so that a slot with few newcomers sorts few.

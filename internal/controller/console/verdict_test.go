@@ -1,0 +1,100 @@
+package console
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/kestrel-fabric/kestrel/internal/controller"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+)
+
+// wellHall is what the standby c1 knows while all is well. Viewer 0 reaches L0 and L1, and viewer 1 only L1.
+func wellHall() snapshot {
+	id := plan.ID{Epoch: 3, Slot: 100}
+	s := snapshot{venue: venue.Default()}
+	s.Epoch, s.Leader, s.Planned, s.Plan.ID = id.Epoch, "c0", true, id
+	s.Replicas = []controller.Replica{{Name: "c0", Answers: true, Leading: true}, {Name: "c1", Answers: true}, {Name: "c2", Answers: true}}
+	for i, name := range []string{"L0", "L1"} {
+		link, viewer := plan.LinkID(i), plan.ViewerID(i)
+		s.Links = append(s.Links, controller.Link{Name: name, Alive: true, Status: plan.Status{Link: link, Accepted: id, DeclaredKbps: 30_000}})
+		s.Reports = append(s.Reports, plan.Report{Viewer: viewer, Phase: plan.Playing, BufferMs: 2000, Paths: []plan.Path{{Link: 0}, {Link: 1}}[i:]})
+		s.Plan.Grants = append(s.Plan.Grants, plan.Grant{Viewer: viewer, Split: []plan.Share{{Link: link, Kbps: 800}}})
+	}
+	return s
+}
+
+func (s *snapshot) hearsNoLink() {
+	s.Deaf, s.Planned, s.Replicas[1].Deaf, s.Reports, s.CutOff = true, false, true, nil, 2
+	s.Links[0].Alive, s.Links[1].Alive = false, false
+}
+
+func (s *snapshot) hearsNoController() {
+	s.Replicas[0], s.Replicas[2] = controller.Replica{Name: "c0"}, controller.Replica{Name: "c2"}
+}
+
+func (s *snapshot) drainAll() {
+	for i := range s.Links {
+		s.Links[i].Status.Draining, s.Plan.Grants[i] = true, plan.Grant{Viewer: plan.ViewerID(i), Waiting: true}
+	}
+}
+
+func TestBugTheVerdictIsTrueInAFault(t *testing.T) {
+	const unknown = "viewers and links are not known yet: this controller "
+	for _, c := range []struct {
+		fault func(*snapshot)
+		want  string
+	}{
+		{func(*snapshot) {}, "good; c0 leads epoch 3"},
+		{func(s *snapshot) { s.Links[1].Alive, s.Reports, s.CutOff = false, s.Reports[:1], 1 }, "bad; c0 leads epoch 3; 1 cut off; down: L1"},
+		{func(s *snapshot) { s.Links[0].Status.Draining = true }, "warn; c0 leads epoch 3; draining: L0"},
+		{func(s *snapshot) { s.Links[0].Status.Draining, s.Plan.Grants[0].Split[0].Link = true, 1 }, "warn; c0 leads epoch 3; drained, safe to stop: L0"},
+		{
+			func(s *snapshot) {
+				s.Links[0].Status.Draining, s.Plan.Grants[0].Split[0].Link, s.Links[1].Alive = true, 1, false
+			},
+			"warn; c0 leads epoch 3; down: L1; draining: L0",
+		},
+		{(*snapshot).drainAll, "warn; c0 leads epoch 3; 2 playing without a grant; draining: L0, L1"},
+		{
+			func(s *snapshot) { s.drainAll(); s.Reports[0].BufferMs = 0 },
+			"bad; c0 leads epoch 3; 1 waiting for capacity; 1 playing without a grant; draining: L0, L1",
+		},
+		{
+			func(s *snapshot) { s.hearsNoLink(); s.hearsNoController(); s.Returning = true },
+			"unknown; The leader is not known yet; " + unknown + "has only just started or woken",
+		},
+		{
+			func(s *snapshot) { s.hearsNoLink(); s.hearsNoController() },
+			"unknown; The leader is not known yet; " + unknown + "hears no link and no majority, so it may be the one that is cut off; c0 unwell; c2 unwell",
+		},
+		{(*snapshot).hearsNoLink, "unknown; c0 leads epoch 3; " + unknown + "does not hear the links, though another does"},
+		{(*snapshot).hearsNoController, "unknown; The leader is not known yet; c0 unwell; c2 unwell"},
+		{
+			func(s *snapshot) { s.hearsNoController(); s.Planned = false },
+			"bad; No leader: viewers fall to the lowest rung; no plan: L0, L1; c0 unwell; c2 unwell",
+		},
+		{
+			func(s *snapshot) { s.hearsNoLink(); s.Leader, s.Replicas[0].Deaf, s.Replicas[2].Deaf = "", true, true },
+			"bad; No leader: viewers fall to the lowest rung; 2 cut off; down: L0, L1",
+		},
+	} {
+		s := wellHall()
+		c.fault(&s)
+		v := s.status().Judge()
+		if got := strings.Join(append([]string{string(v.Level), v.Lead}, v.Troubles...), "; "); got != c.want {
+			t.Errorf("got  %s\nwant %s", got, c.want)
+		}
+	}
+}
+
+func TestBugAFanWhoPlaysIsNotSaidToWaitForCapacity(t *testing.T) {
+	s := wellHall()
+	s.drainAll()
+	s.Reports[1].BufferMs = 0
+	playing, _ := s.explain(0)
+	waiting, _ := s.explain(1)
+	if onLowest := s.viewers().ByRung[0]; playing.Kbps != s.venue.Ladder[0] || waiting.Kbps != 0 || onLowest != 1 {
+		t.Errorf("one plays %d kbit/s and the other %d, and %d are on the lowest rung", playing.Kbps, waiting.Kbps, onLowest)
+	}
+}

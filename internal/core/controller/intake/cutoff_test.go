@@ -1,0 +1,76 @@
+package intake
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+// evening has viewer 7 watching over links 0 and 1. Link 2 is elsewhere.
+type evening struct {
+	Intake
+	now time.Duration
+}
+
+func newEvening() *evening {
+	e := new(evening)
+	e.connect(0, 7)
+	e.connect(1, 7)
+	e.pass(time.Second, 0, 1, 2)
+	e.report(7, plan.Playing)
+	return e
+}
+
+func (e *evening) report(viewer plan.ViewerID, phase plan.Phase) {
+	r := plan.Report{Viewer: viewer, Phase: phase, Paths: []plan.Path{{Link: 0}, {Link: 1}}, Seal: plan.Seal{DateMs: e.now.Milliseconds()}}
+	e.Take(e.now, Link{Sent: e.now}, []plan.Report{r})
+}
+
+// pass lets time go by, in which only some links speak.
+func (e *evening) pass(d time.Duration, alive ...plan.LinkID) {
+	for end := e.now + d; e.now < end; {
+		e.now += plan.Slot
+		for _, link := range alive {
+			e.Take(e.now, Link{Status: plan.Status{Link: link}, Sent: e.now}, nil)
+		}
+		e.Sweep(e.now)
+	}
+}
+
+func TestBugFansWhoLoseEveryLinkAreCounted(t *testing.T) {
+	for name, c := range map[string]struct {
+		then func(*evening)
+		want int
+	}{
+		"its links die":           {func(e *evening) { e.pass(5*time.Minute, 2) }, 1},
+		"every link dies":         {func(e *evening) { e.pass(time.Minute) }, 1},
+		"its links' radios die":   {func(e *evening) { e.pass(time.Minute, 0, 1, 2) }, 1},
+		"it gives up in the end":  {func(e *evening) { e.pass(givesUpAfter+time.Minute, 2) }, 0},
+		"it had stopped watching": {func(e *evening) { e.report(7, plan.Idle); e.pass(5*time.Second, 2) }, 0},
+		"it closes the page":      {func(e *evening) { e.ForgetRoster(0); e.ForgetRoster(1); e.pass(5*time.Second, 0, 1, 2) }, 0},
+		"it leaves as one dies":   {func(e *evening) { e.ForgetRoster(1); e.pass(5*time.Second, 1, 2) }, 0},
+		"it returns":              {func(e *evening) { e.pass(time.Minute, 2); e.report(7, plan.Playing); e.pass(plan.Slot, 0) }, 0},
+		"its link has just come":  {func(e *evening) { e.pass(time.Minute, 2); e.pass(time.Second, 0, 2) }, 1},
+		"it does not return":      {func(e *evening) { e.pass(time.Minute, 2); e.pass(returnsWithin+time.Second, 0, 2) }, 0},
+		"it alone walks away": {func(e *evening) {
+			for range 30 {
+				e.report(8, plan.Playing)
+				e.pass(time.Second, 0, 1, 2)
+			}
+		}, 0},
+		"a link makes viewers up": {func(e *evening) {
+			for viewer := range plan.ViewerID(3 * leastQuota) {
+				e.connect(0, viewer)
+				if e.report(viewer, plan.Playing); viewer%1024 == 1023 {
+					e.pass(5*time.Second, 2)
+				}
+			}
+		}, leastQuota},
+	} {
+		e := newEvening()
+		if c.then(e); e.CutOff() != c.want {
+			t.Errorf("%s: %d are cut off, want %d", name, e.CutOff(), c.want)
+		}
+	}
+}

@@ -1,0 +1,111 @@
+package operator
+
+import (
+	"fmt"
+	"strings"
+)
+
+// Level is how bad a Verdict is.
+type Level string
+
+// The levels.
+const (
+	Good    Level = "good"
+	Warn    Level = "warn"    // something is wrong, but fans watch and replays can be cut
+	Bad     Level = "bad"     // fans are without video or plans, or no origin is ready
+	Unknown Level = "unknown" // the controller that was asked cannot tell
+)
+
+// Verdict is a Status in a few words. The API, the console and the terminal all show this one.
+type Verdict struct {
+	Level Level `json:"level"`
+	// Lead says who makes the plans.
+	Lead string `json:"lead"`
+	// Troubles has all that is wrong, with what fans feel first. Only a Good verdict says that all is well.
+	Troubles []string `json:"troubles"`
+}
+
+// Judge makes the verdict from the rest of the status.
+func (s Status) Judge() Verdict {
+	v := Verdict{Level: Good, Lead: fmt.Sprintf("%s leads epoch %d", s.Leader, s.Slot.Epoch), Troubles: []string{}}
+	if s.LeaderUnknown {
+		v.Level, v.Lead = Unknown, "The leader is not known yet"
+	} else if s.Leader == "" {
+		v.Level, v.Lead = Bad, "No leader: viewers fall to the lowest rung"
+	}
+	if s.HallUnknown != "" {
+		v.add(Unknown, "viewers and links are not known yet: %s", s.HallUnknown)
+	} else {
+		v.judgeViewers(s.Viewers)
+		v.judgeLinks(s.Links)
+	}
+	v.judgeOrigins(s.Origins)
+	for _, c := range s.Controllers {
+		if !c.Healthy && c.State != NotKnown {
+			v.add(Warn, "%s unwell", c.Name)
+		}
+	}
+	if len(s.Certificates) > 0 {
+		v.add(Warn, "certificates are outside their dates")
+	}
+	return v
+}
+
+var severity = map[Level]int{Good: 0, Warn: 1, Unknown: 2, Bad: 3}
+
+func (v *Verdict) add(level Level, format string, args ...any) {
+	v.Troubles = append(v.Troubles, fmt.Sprintf(format, args...))
+	if severity[level] > severity[v.Level] {
+		v.Level = level
+	}
+}
+
+// mostNamed is how many things of one kind a trouble names. More are only counted.
+const mostNamed = 3
+
+// addAll adds one trouble for all the named things of a kind, if there are any.
+func (v *Verdict) addAll(level Level, trouble, kind string, names []string) {
+	if len(names) > mostNamed {
+		v.add(level, "%s: %d %s", trouble, len(names), kind)
+	} else if len(names) > 0 {
+		v.add(level, "%s: %s", trouble, strings.Join(names, ", "))
+	}
+}
+
+func (v *Verdict) judgeViewers(viewers Viewers) {
+	count := func(level Level, n int, what string) {
+		if n > 0 {
+			v.add(level, "%d %s", n, what)
+		}
+	}
+	count(Bad, viewers.CutOff, "cut off")
+	count(Bad, viewers.Stalled, "stalled")
+	count(Bad, viewers.NoCapacity, "waiting for capacity")
+	count(Warn, viewers.Ungranted, "playing without a grant")
+}
+
+func (v *Verdict) judgeLinks(links []Link) {
+	names := map[string][]string{}
+	for _, l := range links {
+		names[l.Condition()] = append(names[l.Condition()], l.Name)
+	}
+	for _, condition := range []string{string(Down), string(NoPlan), string(Degraded), string(Draining), drained} {
+		v.addAll(Warn, condition, "links", names[condition])
+	}
+}
+
+func (v *Verdict) judgeOrigins(origins []Origin) {
+	level := Bad
+	for _, o := range origins {
+		if o.Healthy {
+			level = Warn
+		}
+	}
+	for _, o := range origins {
+		if o.Unready != "" {
+			v.add(level, "%s not ready", o.Name)
+		} else if !o.Healthy {
+			v.add(level, "%s unwell", o.Name)
+		}
+	}
+}
