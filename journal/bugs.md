@@ -33,6 +33,7 @@ Those that are open, wholly or in part, are in [the README's known issues](../RE
 | [D21](bug-d21-angle-expires-alone.md) | While its lead's file was unreadable, an angle expired alone | Mended |
 | [D22](bug-d22-links-forget.md) | A loss went unreported if the links restarted too, and adding controllers raised a false alert | Mended |
 | [D23](bug-d23-mended-replay-hidden.md) | A link that reconnected to a cut-off origin hid a replay that the other had mended | Mended |
+| [W10](bugs/W10-full-disks-called-absent.md) | Controllers with full disks were called absent, with advice that would have wiped a majority | Mended |
 
 ## Crashes and hangs
 

@@ -16,7 +16,7 @@ groups:
           summary: >-
             The controllers wait for {{ $labels.missing }}, which may hold the only copy of a plan or a drain, since they
             cannot prove that their own disks are not old, as after a restart of a machine or a long stop of them all.
-            Start it, with an empty disk if need be.
+            Bring it back, and erase no disk.
             Or, if a majority is running, switch it off and run `kestrel resume` on one of them.
 
       - alert: KestrelPlansMayBeLost

@@ -131,7 +131,7 @@ func (c storeHost) Links() rejoin.Links {
 func (c *Controller) keepHouse(ctx context.Context) {
 	for sleep.For(ctx, time.Second) {
 		asked := time.Now()
-		others := peer.AskAll[Replica](ctx, c.peers, replicaPath, time.Second)
+		others, _ := peer.AskAll[Replica](ctx, c.peers, replicaPath, time.Second)
 		c.mu.Lock()
 		if c.others, c.askedAt = others, asked; !c.leading {
 			c.intake.Sweep(c.now())

@@ -114,7 +114,7 @@ func TestControllersSayWhatTheyWaitForAndAnOperatorCanOverruleThem(t *testing.T)
 	h.start("c0", "c1")
 
 	const why = "no answer from c2, and only 0 of the 3 controllers can prove that their disks are not old: " +
-		"start c2, with an empty disk if need be, or switch it off and run `kestrel resume` here"
+		"bring c2 back and erase no disk, since one may hold the only copy of a plan. Failing that, switch c2 off and run `kestrel resume` here"
 	h.awaitWaiting("c0", why)
 	h.awaitStatus(why)
 	h.wantNoPlans(2 * time.Second)
@@ -206,5 +206,27 @@ func TestBugLinksThatRestartStillShowWhatTheControllersHaveLost(t *testing.T) {
 			}
 			h.wantEpochsAbove(lost)
 		})
+	}
+}
+
+// Such a replica tries to start once a second, and fails. The third must either count it, or give its reason.
+func TestBugAReplicaThatCannotWriteItsStoreStillSaysWhatItHolds(t *testing.T) {
+	h := smallHall(t, 3).open()
+	h.kill(h.names()...)
+	for _, name := range h.names("c0") { // no file may grow past 4 KB
+		h.spawn(name, "prlimit", "--fsize=4096", "sh", "-c", `exec "$@" 2>/dev/null`, "sh", os.Args[0], "controller", filepath.Join(h.dir, name), "")
+	}
+	h.start("c0")
+	for _, name := range h.names("c0") {
+		h.awaitWaiting(name, "file too large")
+	}
+	for range 3 {
+		h.kill("c0")
+		before := h.logged("no answer from")
+		h.start("c0")
+		h.awaitWaiting("c0", "waits for an election")
+		if h.logged("no answer from") > before {
+			t.Fatal("c0 called a running controller absent")
+		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/gob"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -121,6 +122,9 @@ func handle[Answer any](p *Peers, path string, answer func(context.Context, url.
 	})
 }
 
+// refusal is an error that the other controller gave, which shows that it is running.
+type refusal struct{ error }
+
 // Ask puts a question to one controller.
 func Ask[Answer any](ctx context.Context, p *Peers, name, path string, limit time.Duration) (a Answer, err error) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
@@ -131,6 +135,9 @@ func Ask[Answer any](ctx context.Context, p *Peers, name, path string, limit tim
 	}
 	if err := checkAnswerer(response.Response, name); err != nil {
 		return a, err
+	}
+	if err := response.Err(); err != nil {
+		return a, refusal{err}
 	}
 	err = response.Decode(&a)
 	return a, err
@@ -181,7 +188,9 @@ func (r watchedReader) Read(b []byte) (int, error) {
 }
 
 // AskAll puts a question to all other controllers at once, and returns the answers that came in time, in any order.
-func AskAll[Answer any](ctx context.Context, p *Peers, path string, limit time.Duration) (answers []Answer) {
+// refusals has the reason of each that is running but would not answer.
+func AskAll[Answer any](ctx context.Context, p *Peers, path string, limit time.Duration) (answers []Answer, refusals map[string]string) {
+	refusals = map[string]string{}
 	var asking sync.WaitGroup
 	var mu sync.Mutex
 	for _, name := range p.Names() {
@@ -189,13 +198,16 @@ func AskAll[Answer any](ctx context.Context, p *Peers, path string, limit time.D
 			continue
 		}
 		asking.Go(func() {
-			if a, err := Ask[Answer](ctx, p, name, path, limit); err == nil {
-				mu.Lock()
-				defer mu.Unlock()
+			a, err := Ask[Answer](ctx, p, name, path, limit)
+			mu.Lock()
+			defer mu.Unlock()
+			if err == nil {
 				answers = append(answers, a)
+			} else if refused, ok := errors.AsType[refusal](err); ok {
+				refusals[name] = refused.Error()
 			}
 		})
 	}
 	asking.Wait()
-	return answers
+	return answers, refusals
 }

@@ -150,6 +150,7 @@ func (r *replica) run(ctx context.Context) error {
 		if _, soon := errors.AsType[Waiting](err); soon {
 			sleep.For(ctx, askEvery)
 		} else {
+			_ = r.readDisk() // so that it can answer the others while it rests; comeBack reports a failure
 			sleep.For(ctx, restAfterFailure)
 		}
 	}
@@ -160,7 +161,7 @@ func (r *replica) comeBack(ctx context.Context) (*member, error) {
 	if err := r.readDisk(); err != nil {
 		return nil, err
 	}
-	others, err := r.survey(ctx)
+	others, faulty, err := r.survey(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -169,7 +170,8 @@ func (r *replica) comeBack(ctx context.Context) (*member, error) {
 		return nil, err
 	}
 	d := rejoin.Decide(rejoin.Survey{
-		Self: self.Name, Controllers: r.cluster.names(), Present: append(others, self), Uptime: time.Since(r.started), Date: time.Now(), Telling: r.telling,
+		Self: self.Name, Controllers: r.cluster.names(), Present: append(others, self), Faulty: faulty,
+		Uptime: time.Since(r.started), Date: time.Now(), Telling: r.telling,
 	})
 	confirmed := d.Loss == r.suspected
 	if r.suspected = d.Loss; d.Action == rejoin.Wait {
@@ -193,11 +195,11 @@ func (r *replica) comeBack(ctx context.Context) (*member, error) {
 }
 
 // survey asks the others what they hold. The question tells them this replica's incarnation, and the answers tell it everyone's.
-func (r *replica) survey(ctx context.Context) ([]rejoin.Replica, error) {
+func (r *replica) survey(ctx context.Context) (others []rejoin.Replica, faulty map[string]string, err error) {
 	r.telling += min(time.Since(r.surveyed), rejoin.BeatTime) // a process that stands still tells nobody
 	r.surveyed = time.Now()
 	query := url.Values{r.cluster.self: {fmt.Sprint(r.proof.read().Incarnations[r.cluster.self])}}
-	others := peer.AskAll[rejoin.Replica](ctx, r.peers, r.path(surveyPath)+"?"+query.Encode(), askTime)
+	others, faulty = peer.AskAll[rejoin.Replica](ctx, r.peers, r.path(surveyPath)+"?"+query.Encode(), askTime)
 	var told rejoin.Incarnations
 	for _, other := range others {
 		told = told.Merged(other.Incarnations)
@@ -208,7 +210,7 @@ func (r *replica) survey(ctx context.Context) ([]rejoin.Replica, error) {
 		r.telling = 0
 		r.set(func() { r.proven = false })
 	}
-	return others, errors.Join(err, r.proof.learn(told))
+	return others, faulty, errors.Join(err, r.proof.learn(told))
 }
 
 // answerSurvey notes the asker's incarnation before it answers.

@@ -93,6 +93,8 @@ type Survey struct {
 	// Controllers is the venue's. Present is those that answered, Self among them.
 	Controllers []string
 	Present     []Replica
+	// Faulty has the controllers that are running but cannot say what they hold, each with its reason. They count as not present.
+	Faulty map[string]string
 	// Uptime is the age of the process, and Date is by the wall clock.
 	Uptime time.Duration
 	Date   time.Time
@@ -171,13 +173,30 @@ func (s Survey) chooseLog() Decision {
 	case doubt == "":
 		return d
 	case !s.majority(s.names(func(Replica) bool { return true })):
-		return Decision{Missing: missing, Why: fmt.Sprintf("no answer from %s, and the rest are no majority: start them, with empty disks if need be", list(missing))}
+		return Decision{Missing: missing, Why: s.advice("the rest are no majority")}
 	case s.overruled():
 		d.Loss = "an operator went on without " + list(missing)
 		return d
 	}
-	return Decision{Missing: missing, Why: fmt.Sprintf("no answer from %[1]s, and %[2]s: start %[1]s, with an empty disk if need be, "+
-		"or switch it off and run `kestrel resume` here, which may lose the newest plans", list(missing), doubt)}
+	return Decision{Missing: missing, Why: s.advice(doubt) +
+		fmt.Sprintf(". Failing that, switch %s off and run `kestrel resume` here, which may lose the newest plans", list(missing))}
+}
+
+// advice tells the operator whom the replica waits for, and why. It never suggests an empty disk: a replica waits only when a
+// missing disk may hold the only copy of something, and it cannot know which disks have been emptied already.
+func (s Survey) advice(why string) string {
+	var facts, silent []string
+	for _, name := range s.missing() {
+		if fault, running := s.Faulty[name]; running {
+			facts = append(facts, fmt.Sprintf("%s runs but cannot say what it holds (%s)", name, fault))
+		} else {
+			silent = append(silent, name)
+		}
+	}
+	if len(silent) > 0 {
+		facts = append(facts, "no answer from "+list(silent))
+	}
+	return fmt.Sprintf("%s, and %s: bring %s back and erase no disk, since one may hold the only copy of a plan", list(facts), why, list(s.missing()))
 }
 
 // best is the log that Raft would elect. That one has every acknowledged plan, unless it is from before a loss and the clocks have

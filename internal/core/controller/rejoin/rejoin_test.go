@@ -177,3 +177,45 @@ func TestBugOneOldDiskNeverOutranksTheNewestPlanWhateverTheClockSaid(t *testing.
 		t.Error("it chooses before the links can have called")
 	}
 }
+
+// Each of the others is silent, running with a fault, or present with an empty, an unproven or a proven disk.
+func TestBugNoAdviceEmptiesADiskOrCallsARunningControllerAbsent(t *testing.T) {
+	const states = 5
+	waits := 0
+	for hall := range states * states * states * states {
+		s := survey("abcde", Links{}, holding("a", 9))
+		s.Faulty = map[string]string{}
+		var silent []string
+		for _, name := range s.Controllers[1:] {
+			switch state := hall % states; state {
+			case 0:
+				silent = append(silent, name)
+			case 1:
+				s.Faulty[name] = "no space left on " + name
+			default:
+				s.Present = append(s.Present, []Replica{holding(name, 0), holding(name, 9), kept(name, 9)}[state-2])
+			}
+			hall /= states
+		}
+		d := Decide(s)
+		if len(d.Missing) == 0 {
+			continue
+		}
+		waits++
+		_, absent, _ := strings.Cut(d.Why, "no answer from ")
+		if absent, _, _ = strings.Cut(absent, ", and "); absent != list(silent) {
+			t.Fatalf("only %v are silent: %s", silent, d.Why)
+		}
+		if strings.Contains(d.Why, "empty") || !strings.Contains(d.Why, "erase no disk") {
+			t.Fatalf("an operator might empty a disk: %s", d.Why)
+		}
+		for _, fault := range s.Faulty {
+			if !strings.Contains(d.Why, fault) {
+				t.Fatalf("%q is left out: %s", fault, d.Why)
+			}
+		}
+	}
+	if waits == 0 {
+		t.Error("no replica waited")
+	}
+}
