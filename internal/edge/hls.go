@@ -1,7 +1,9 @@
 package edge
 
 import (
+	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	core "github.com/kestrel-fabric/kestrel/internal/core/link"
@@ -37,11 +39,21 @@ func (l *link) Admit(r *http.Request, token string) (plan.ViewerID, error) {
 
 func (l *link) verify(token string) (trust.Pass, error) {
 	pass, err := l.node.Keys.CheckTicket(token, time.Now())
+	if err == nil && pass.Sponsor != nil && !l.hasNeighbour(*pass.Sponsor) {
+		err = fmt.Errorf("bad ticket: link %d, which vouches for it, is no neighbour", *pass.Sponsor)
+	}
 	if err != nil {
 		l.metrics.refusedTickets.Inc()
 	}
 	return pass, err
 }
+
+func (l *link) hasNeighbour(id plan.LinkID) bool {
+	return slices.ContainsFunc(l.Venue().Nearby(), func(near discovery.Link) bool { return near.ID == id })
+}
+
+// Vouch implements hlsserver.Link.
+func (l *link) Vouch(jwt string, at plan.LinkID) (string, error) { return l.node.Keys.Vouch(jwt, at) }
 
 // LiveDelay implements hlsserver.Link.
 func (l *link) LiveDelay() time.Duration { return l.node.Venue().LiveDelay() }

@@ -12,7 +12,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
@@ -157,9 +157,6 @@ func TestBugAStockPlayerIsNotSentTheRestOfAnothersContent(t *testing.T) {
 // A player has begun at an honest link, which offers it link 1 as a spare. That one is stolen, and tries what the player would show it.
 func TestBugWhatAStockPlayerShowsASpareIsNoGoodAtItsFirstLink(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-security-9") {
-		return
-	}
 	h := linksOpenHall(t, 2, 2)
 	ticket := h.ticket(1)
 	linksOnAir(h, media.ID{Feed: "main", Take: 1}, ticket)
@@ -197,6 +194,22 @@ func TestBugALedPlayerGetsAllPartsOfASegmentAtOneRung(t *testing.T) {
 			if next := linksRungOf(h, id, 1, 1, body); status == http.StatusOK && next != first {
 				t.Errorf("the first player got part 0 at rung %d, and part 1 at rung %d", first, next)
 			}
+		})
+	}
+}
+
+func TestALinkTakesOnlyItsNeighboursGuests(t *testing.T) {
+	t.Parallel()
+	h := linksOpenHall(t, 4, 0)
+	jwt, _ := proto.SplitToken(strings.TrimPrefix(h.ticket(1), "~"))
+	for sponsor, want := range map[string]int{"L1": http.StatusNotFound, "L2": http.StatusUnauthorized, "L3": http.StatusNotFound} {
+		ticket, err := h.Keys(sponsor).Vouch(jwt, h.Venue.Links[0].ID)
+		rig.Must(t, err)
+		rig.Eventually(t, func() error {
+			if status, body, err := h.get(0, ticket, "no-such-feed/index.m3u8"); status != want {
+				return fmt.Errorf("a guest of %s is answered with %d %s: %w", sponsor, status, body, err)
+			}
+			return nil
 		})
 	}
 }

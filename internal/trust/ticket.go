@@ -24,7 +24,7 @@ const maxTicketBytes = 4096
 
 type ticketClaims struct {
 	jwt.RegisteredClaims
-	// PublicHalf names the ticket's key, if it has one (see proto.Shown).
+	// PublicHalf names the ticket's key (see proto.Shown).
 	PublicHalf string `json:"kestrel_key,omitempty"`
 }
 
@@ -54,12 +54,14 @@ func (k *Keys) SealKey() string { return k.current.Load().sealKey }
 // Pass is a ticket that was found good.
 type Pass struct {
 	Viewer plan.ViewerID
-	until  time.Time
-	signer crypto.PublicKey
+	// Sponsor is the link whose guest the viewer is, or nil if the fan showed the ticket's key or its proof.
+	Sponsor *plan.LinkID
+	until   time.Time
+	signer  crypto.PublicKey
 }
 
-// CheckTicket wants a JWT with a sub, an exp and the aud "kestrel", signed by one of the ticket keys. If that names a key,
-// the key or its proof for this link must follow. It takes no heed of a secret before the JWT. Its errors never quote the token.
+// CheckTicket wants a JWT with a sub, an exp, a kestrel_key and the aud "kestrel", signed by one of the ticket keys. The key, or
+// a proof or a voucher for this link, must follow. It takes no heed of a secret before the JWT. Its errors never quote the token.
 func (k *Keys) CheckTicket(token string, now time.Time) (pass Pass, err error) {
 	if len(token) > maxTicketBytes {
 		return pass, fmt.Errorf("bad ticket: longer than %d bytes", maxTicketBytes)
@@ -81,12 +83,25 @@ func (k *Keys) CheckTicket(token string, now time.Time) (pass Pass, err error) {
 	if claims.Subject == "" {
 		return Pass{}, errors.New("bad ticket: it has no sub")
 	}
-	if keyed := claims.PublicHalf != ""; keyed != (ending != "") || keyed && !proto.Proves(ending, claims.PublicHalf, k.Identity().Link) {
-		return Pass{}, fmt.Errorf("bad ticket: it is cut short, or was not meant for link %d", k.Identity().Link)
+	if claims.PublicHalf == "" {
+		return Pass{}, errors.New("bad ticket: it has no kestrel_key, so ask the venue for a new one")
 	}
 	// Counted from now, so that setting the machine's clock later ends no pass.
 	pass.Viewer, pass.until = ViewerOf(claims.Subject), now.Add(claims.ExpiresAt.Sub(now))
+	if voucher, isGuest := strings.CutPrefix(ending, voucherPrefix); isGuest {
+		sponsor, err := k.checkVoucher(token, voucher)
+		if err != nil {
+			return Pass{}, fmt.Errorf("bad ticket: %w", err)
+		}
+		pass.Viewer, pass.Sponsor = guestOf(sponsor, pass.Viewer), &sponsor
+	} else if !proto.Proves(ending, claims.PublicHalf, k.Identity().Link) {
+		return Pass{}, fmt.Errorf("bad ticket: %w", k.notMeantForHere())
+	}
 	return pass, nil
+}
+
+func (k *Keys) notMeantForHere() error {
+	return fmt.Errorf("it is cut short, or was not meant for link %d", k.Identity().Link)
 }
 
 // VerifyTicket is CheckTicket for a request that is over at once. It tells which viewer holds the ticket.

@@ -194,13 +194,13 @@ func TestKeysArePrivateAndGoOnlyWhereTheyAreNeeded(t *testing.T) {
 }
 
 func sign(method jwt.SigningMethod, key any, change jwt.MapClaims) string {
-	claims := jwt.MapClaims{"sub": "42", "aud": ticketAudience, "exp": time.Now().Add(time.Hour).Unix()}
+	claims := jwt.MapClaims{"sub": "42", "aud": ticketAudience, "exp": time.Now().Add(time.Hour).Unix(), "kestrel_key": proto.PublicHalf("key")}
 	for name, value := range change {
 		if claims[name] = value; value == nil {
 			delete(claims, name)
 		}
 	}
-	return must(jwt.NewWithClaims(method, claims).SignedString(key))
+	return must(jwt.NewWithClaims(method, claims).SignedString(key)) + ".key"
 }
 
 func TestBadTicketsAreRefused(t *testing.T) {
@@ -218,7 +218,7 @@ func TestBadTicketsAreRefused(t *testing.T) {
 		"of the manifests' key":      sign(jwt.SigningMethodEdDSA, a.generations[0].manifestKey, nil),
 		"unsigned":                   sign(jwt.SigningMethodNone, jwt.UnsafeAllowNoneSignatureType, nil),
 		"hashed with the public key": sign(jwt.SigningMethodHS256, encodePublic(a.ticketKeys[0]), nil),
-		"with another's claims":      parts[0] + "." + others[1] + "." + parts[2],
+		"with another's claims":      parts[0] + "." + others[1] + "." + parts[2] + "." + others[3],
 		"endless":                    sign(jwt.SigningMethodEdDSA, a.ticketKey, jwt.MapClaims{"exp": nil}),
 		"for nobody":                 sign(jwt.SigningMethodEdDSA, a.ticketKey, jwt.MapClaims{"sub": nil}),
 		"for another service":        sign(jwt.SigningMethodEdDSA, a.ticketKey, jwt.MapClaims{"aud": "shop"}),
@@ -237,10 +237,10 @@ func TestBugWhatOneLinkIsShownOfATicketIsNoGoodAtAnother(t *testing.T) {
 	here := link.Identity().Link
 	_, token := proto.SplitTicket(ticket)
 	bare, key := proto.SplitToken(token)
-	keyless := sign(jwt.SigningMethodEdDSA, a.ticketKey, nil)
+	keyless := jwtOf(sign(jwt.SigningMethodEdDSA, a.ticketKey, jwt.MapClaims{"kestrel_key": nil}))
 	for name, shown := range map[string]string{
 		"whole": ticket, "a stock player's": token, "a phone's": proto.Shown(ticket, here), "read from a file": proto.Shown(ticket+"\n", here),
-		"with no secret": proto.Shown(token, here), "with no key": proto.Shown("secret~"+keyless, here+1),
+		"with no secret": proto.Shown(token, here),
 	} {
 		if viewer, err := link.VerifyTicket(shown, time.Now()); viewer != 42 || err != nil {
 			t.Errorf("a ticket that is %s is viewer %d, %v", name, viewer, err)
@@ -253,7 +253,8 @@ func TestBugWhatOneLinkIsShownOfATicketIsNoGoodAtAnother(t *testing.T) {
 		"another link's": seen, "signed again": proto.Shown(seen, here), "bare": bare, "ended with nothing": bare + ".",
 		"ended with its public half": bare + "." + proto.PublicHalf(key), "ended with another's key": bare + "." + others,
 		"proved by another's key": proto.Shown(bare+"."+others, here), "ended with a key that it does not name": keyless + "." + key,
-		"naming half a key": sign(jwt.SigningMethodEdDSA, a.ticketKey, jwt.MapClaims{"kestrel_key": "AAAA"}) + "." + proof,
+		"naming half a key": jwtOf(sign(jwt.SigningMethodEdDSA, a.ticketKey, jwt.MapClaims{"kestrel_key": "AAAA"})) + "." + proof,
+		"with no key":       keyless, "a phone's, with no key": proto.Shown("secret~"+keyless, here),
 	} {
 		if _, err := link.VerifyTicket(shown, time.Now()); err == nil {
 			t.Errorf("a ticket that is %s passed", name)
@@ -325,13 +326,13 @@ func TestSessionsHoldOnEveryControllerUntilThePasswordChanges(t *testing.T) {
 func FuzzVerifyTicket(f *testing.F) {
 	a := must(NewAuthority(f.TempDir()))
 	link := issue(f, a, Link)
-	f.Add([]byte(`{"alg":"EdDSA"}`), []byte(`{"sub":"1","aud":["kestrel"],"exp":4e9}`), "x")
+	f.Add([]byte(`{"alg":"EdDSA"}`), []byte(`{"sub":"1","aud":["kestrel"],"exp":4e9,"kestrel_key":"`+proto.PublicHalf("key")+`"}`), "x")
 	f.Fuzz(func(t *testing.T, header, claims []byte, signature string) {
 		var token jwt.Token
 		body := token.EncodeSegment(header) + "." + token.EncodeSegment(claims)
 		good := token.EncodeSegment(must(jwt.SigningMethodEdDSA.Sign(body, a.ticketKey)))
-		_, _ = link.VerifyTicket(body+"."+good, time.Now())
-		for _, forged := range []string{signature, body + "." + signature} {
+		_, _ = link.VerifyTicket(body+"."+good+"."+signature, time.Now())
+		for _, forged := range []string{signature, body + "." + signature, body + "." + signature + ".key"} {
 			if _, err := link.VerifyTicket(forged, time.Now()); err == nil {
 				t.Errorf("%q passed", forged)
 			}

@@ -108,10 +108,8 @@ func TestNightForgedReports(t *testing.T) {
 	n.trouble("L3")
 	n.kill("L3")
 	n.stocks = slices.DeleteFunc(n.stocks, func(s *fansStock) bool { return s.link == "L3" })
-	victims, madeUp, roster := []plan.ViewerID{1, 5, 9, 13}, []plan.ViewerID{7001, 7002, 7003}, new(proto.Roster)
-	for _, viewer := range slices.Concat(victims, madeUp) {
-		roster.Joined = append(roster.Joined, viewer)
-	}
+	victims, madeUp := []plan.ViewerID{1, 5, 9, 13}, []plan.ViewerID{7001, 7002, 7003}
+	roster := &proto.Roster{Joined: slices.Concat(victims, madeUp)}
 	batch := func(turn int) *proto.Batch {
 		b := &proto.Batch{Epoch: 1_000_000, Slot: 1, Signature: strings.Repeat("x", 64), Status: plan.Status{BookableKbps: 10_000, DeclaredKbps: 11_000}}
 		for i, viewer := range slices.Concat(victims, madeUp) {

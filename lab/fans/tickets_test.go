@@ -39,14 +39,11 @@ func (h *fansHall) applyChange() {
 	h.signal(syscall.SIGHUP, slices.Concat(h.names('c'), h.names('o'), h.names('L'))...)
 }
 
-// ownTicket follows the recipe of docs/operating.md, and uses none of Kestrel's code. Only a subject with a space in it gets a key.
+// ownTicket follows the recipe of docs/operating.md, and uses none of Kestrel's code.
 func (h *fansHall) ownTicket(method jwt.SigningMethod, key crypto.Signer, subject string, life time.Duration) string {
-	claims, ending := jwt.MapClaims{"aud": "kestrel", "sub": subject, "exp": time.Now().Add(life).Unix()}, ""
-	if strings.Contains(subject, " ") {
-		ending = "." + rand.Text()
-		seed := sha256.Sum256([]byte(ending[1:]))
-		claims["kestrel_key"] = base64.RawURLEncoding.EncodeToString(ed25519.NewKeyFromSeed(seed[:]).Public().(ed25519.PublicKey))
-	}
+	claims, ending := jwt.MapClaims{"aud": "kestrel", "sub": subject, "exp": time.Now().Add(life).Unix()}, "."+rand.Text()
+	seed := sha256.Sum256([]byte(ending[1:]))
+	claims["kestrel_key"] = base64.RawURLEncoding.EncodeToString(ed25519.NewKeyFromSeed(seed[:]).Public().(ed25519.PublicKey))
 	token, err := jwt.NewWithClaims(method, claims).SignedString(key)
 	rig.Must(h.t, err)
 	sealKey, err := os.ReadFile(h.path(node.AuthorityFolder, "seal-key"))

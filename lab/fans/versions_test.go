@@ -53,7 +53,7 @@ func (h *fansHall) fetchReplayWith(ticket string, from net.IP, link, name string
 }
 
 // The last release founds a venue, which then goes to this version, back, and on again, each time with a stop of all nodes.
-// Each version films, cuts, withdraws and drains, and must find all that the others did. The last release's tickets play on both, and this one's on this one alone.
+// Each version films, cuts, withdraws and drains, and must find all that the others did. The last release's tickets have no key, so each version takes only its own.
 func TestNightVersions(t *testing.T) {
 	nightly(t)
 	older, h := buildLastRelease(t), fansOpen(t, fansSetup{links: 2, ladder: plan.Ladder{100, 180}, realVideo: true, dark: true})
@@ -112,14 +112,14 @@ func TestNightVersions(t *testing.T) {
 		}
 		for maker, ticket := range tickets {
 			status, _, _ := fansGet(h.ctx, h.web(nil), h.url("L0")+"/hls/"+ticket+"/kept-0/0/0.m4s")
-			if (status == http.StatusOK) != (program == newer || maker == older) {
+			if (status == http.StatusOK) != (program == maker) {
 				h.breach("P137", "in round %d a stock player is answered %d, with a ticket of %s", round, status, maker)
 			}
-			if program == newer {
+			if program == newer && maker == newer {
 				h.keys = h.keysOf("L0").ManifestKeys()
-				p, promise := h.phoneWith(ticket, "L0"), map[string]string{older: "P137", newer: "P87"}[maker]
+				p := h.phoneWith(ticket, "L0")
 				p.tap("kept-0")
-				h.within(10, promise, "a phone has played the oldest replay", func() bool { v := p.history()[0]; return v.end > 0 && len(v.parts) == 20 })
+				h.within(10, "P87", "a phone has played the oldest replay", func() bool { v := p.history()[0]; return v.end > 0 && len(v.parts) == 20 })
 				p.Close()
 			}
 		}

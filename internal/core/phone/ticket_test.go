@@ -14,7 +14,6 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
-	"github.com/kestrel-fabric/kestrel/lab/knownbug"
 )
 
 // robbedHall is a fan with a real ticket, 5 s into a viewing. Link 1 is stolen, and sends no video. admitted tells whether
@@ -34,7 +33,7 @@ func robbedHall(t *testing.T, keyed bool) (h *hall, admitted bool) {
 	check(err)
 	ticket, err := authority.Ticket("0", time.Hour)
 	check(err)
-	if !keyed { // as v0.3.0 wrote it
+	if !keyed {
 		text, err := os.ReadFile(filepath.Join(safe, "ticket-key.pem"))
 		check(err)
 		signer, err := jwt.ParseEdPrivateKeyFromPEM(text)
@@ -51,8 +50,9 @@ func robbedHall(t *testing.T, keyed bool) (h *hall, admitted bool) {
 	h.tells(1, "no bytes")
 	h.tap("main")
 	h.run(5 * time.Second)
-	_, err = honest.CheckTicket(h.links[0].shown, time.Now())
-	check(err)
+	if _, err = honest.CheckTicket(h.links[0].shown, time.Now()); (err == nil) != keyed {
+		t.Fatalf("the fan's ticket has a key: %v, and the honest link says: %v", keyed, err)
+	}
 
 	seen := h.links[1].shown
 	if seen == "" {
@@ -73,9 +73,6 @@ func TestBugAThiefWithTheFansTicketCannotPushItOffAnHonestLink(t *testing.T) {
 
 func TestBugAThiefCannotPushOffAFanWhoseTicketHasNoKey(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-security-8") {
-		return
-	}
 	pushOff(t, false)
 }
 

@@ -11,12 +11,13 @@ import (
 )
 
 // Any link that a phone dials may be stolen, so what it is shown must be worth nothing at another. A ticket is therefore
-// written SECRET~JWT.KEY. The JWT names the public half of KEY, and a link takes such a JWT only with one of two endings:
+// written SECRET~JWT.KEY. The JWT names the public half of KEY, and a link takes it as the fan's only with one of two endings:
 //
 //   - ~JWT.PROOF is what a phone shows. PROOF is KEY's signature of the link's ID, so it is good at that link alone.
-//   - JWT.KEY is good at every link. It is for stock players, which cannot sign, and which links send on to each other.
+//   - JWT.KEY is good at every link. A stock player, which cannot sign, shows it to the link at which it starts. That link
+//     passes on only proofs, and one that has only a proof passes on a voucher (see trust.Keys.Vouch).
 //
-// A ticket may lack the secret (see seal.go), the key, or both. One with no key is good wherever it is shown.
+// A ticket may lack the secret (see seal.go), but no link takes one that lacks the key.
 
 const (
 	secretEnd = "~"
@@ -47,7 +48,7 @@ func SplitToken(token string) (jwt, ending string) {
 func Shown(ticket string, link plan.LinkID) string {
 	secret, _ := SplitTicket(ticket)
 	jwt, key := SplitToken(ticket[len(secret):])
-	if key == "" {
+	if key == "" { // the link refuses it, and says why
 		return jwt
 	}
 	return jwt + "." + base64.RawURLEncoding.EncodeToString(ed25519.Sign(signerOf(key), proven(link)))
@@ -60,12 +61,24 @@ func PublicHalf(key string) string {
 
 // Proves tells whether what follows a JWT is a proof for this link by the key that the JWT names, or is that key itself.
 func Proves(ending, publicHalf string, link plan.LinkID) bool {
-	proof, err := base64.RawURLEncoding.DecodeString(ending)
-	if err != nil || len(proof) != ed25519.SignatureSize {
+	proof := decodeProof(ending)
+	if proof == nil {
 		return PublicHalf(ending) == publicHalf
 	}
 	public, err := base64.RawURLEncoding.DecodeString(publicHalf)
 	return err == nil && len(public) == ed25519.PublicKeySize && ed25519.Verify(public, proven(link), proof)
+}
+
+// IsKey tells whether what follows a good JWT is the key itself, and not a proof or a voucher.
+func IsKey(ending string) bool { return decodeProof(ending) == nil && !strings.Contains(ending, ".") }
+
+// decodeProof returns nil for what is no proof.
+func decodeProof(ending string) []byte {
+	proof, err := base64.RawURLEncoding.DecodeString(ending)
+	if err != nil || len(proof) != ed25519.SignatureSize {
+		return nil
+	}
+	return proof
 }
 
 // signerOf overlooks white space, such as the newline after a ticket that was read from a file.

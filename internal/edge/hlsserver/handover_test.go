@@ -55,7 +55,6 @@ func TestBugOnlyTheLinkThatMaySendAPlayerPartsHandsThatOver(t *testing.T) {
 	}
 }
 
-// ffmpeg follows no steering and keeps its playlist at its first link, so these redirects are all that a neighbour sees of its ticket.
 func TestBugVideoThatIsSentOnShowsTheNeighbourOnlyItsOwnProof(t *testing.T) {
 	m := &model{standing: link.Standing{Draining: true, Spares: bothNeighbours}, refusal: link.ErrElsewhere}
 	get, public := m.open(), proto.PublicHalf("key")
@@ -65,14 +64,33 @@ func TestBugVideoThatIsSentOnShowsTheNeighbourOnlyItsOwnProof(t *testing.T) {
 		ticket, _, _ := strings.Cut(strings.TrimPrefix(there, "https://l2/hls/"), "/")
 		return ticket
 	}
-	for _, file := range []string{"5.m4s", "5.0.m4s"} {
+	for _, file := range []string{"5.m4s", "5.0.m4s", "index.m3u8?_HLS_msn=5"} {
 		jwt, ending := proto.SplitToken(shown(file))
 		if jwt != "a.b.c" || !proto.Proves(ending, public, 2) || proto.Proves(ending, public, 1) || proto.Proves(ending, public, 3) {
 			t.Errorf("with %s the neighbour is shown %s.%s", file, jwt, ending)
 		}
 	}
-	if ticket := shown("index.m3u8?_HLS_msn=5"); ticket != keyedTicket {
-		t.Errorf("the playlist goes on with %q, by which the neighbour cannot send it on again", ticket)
+}
+
+func TestBugALinkThatWasShownNoKeyPassesOnOnlyAVoucher(t *testing.T) {
+	m := &model{standing: link.Standing{Draining: true, Spares: bothNeighbours}, refusal: link.ErrElsewhere}
+	get := m.open()
+	m.publish(1, 5)
+	for _, shown := range []string{proto.Shown("a.b.c.key", 1), "a.b.c.guest.1"} {
+		for _, file := range []string{"2_10000000a/5.m4s", "2_10000000a/index.m3u8?_HLS_msn=5", "steering.json?folder=2_10000000a"} {
+			answer := get(shown + "/camera/" + file)
+			if got := answer.Header().Get("Location") + answer.Body.String(); !strings.Contains(got, "https://l2/hls/a.b.c.guest.2/") || strings.Contains(got, shown) {
+				t.Errorf("%s with %s is answered with %s", file, shown, got)
+			}
+		}
+	}
+}
+
+// A guest is one more viewer, with a share of its own.
+func TestAFanCannotAskForVouchers(t *testing.T) {
+	m := &model{}
+	if got := m.open()(proto.Shown("a.b.c.key", 1) + "/camera/steering.json?folder=2_10000000a").Body.String(); strings.Contains(got, "guest") || !strings.Contains(got, `["link-1"]`) {
+		t.Errorf("a link that is not draining answers %s", got)
 	}
 }
 

@@ -89,6 +89,8 @@ type Link interface {
 	Venue() discovery.Venue
 	// Admit checks the ticket that a request has shown.
 	Admit(r *http.Request, ticket string) (plan.ViewerID, error)
+	// Vouch returns a ticket with which a player is this link's guest at another.
+	Vouch(jwt string, at plan.LinkID) (string, error)
 	Standing(plan.ViewerID) link.Standing
 	HandOver(plan.ViewerID, link.Handover) link.Player
 	LiveDelay() time.Duration
@@ -234,18 +236,27 @@ func (s *Server) serveSteering(w http.ResponseWriter, c call) {
 	if player != 0 { // another link could take one with no name for another
 		variants = append(s.variants(c.feed, player), hls.Variant{ID: granted, Folder: folderOf(granted, player)})
 	}
-	for _, link := range s.link.Venue().Nearby() {
+	standing, nearby := s.link.Standing(c.viewer), s.link.Venue().Nearby()
+	if !c.hasKey() && !standing.Draining { // a guest is one more viewer, so a fan cannot have one for the asking
+		nearby = nearby[:min(1, len(nearby))]
+	}
+	for _, link := range nearby {
 		if steering.Priority = append(steering.Priority, pathway(link.ID)); link.ID == s.id {
 			continue
+		}
+		ticket, err := s.ticketAt(link.ID, c)
+		if err != nil {
+			tryLater(w, err.Error())
+			return
 		}
 		clone := hls.Clone{Of: pathway(s.id), ID: pathway(link.ID)}
 		clone.Replacement.URIs = map[string]string{}
 		for _, v := range variants {
-			clone.Replacement.URIs[v.ID] = fmt.Sprintf("%s/hls/%s/%s/%s/index.m3u8", link.URL, c.PathValue("ticket"), c.PathValue("feed"), v.Folder)
+			clone.Replacement.URIs[v.ID] = fmt.Sprintf("%s/hls/%s/%s/%s/index.m3u8", link.URL, ticket, c.PathValue("feed"), v.Folder)
 		}
 		steering.Clones = append(steering.Clones, clone)
 	}
-	if standing := s.link.Standing(c.viewer); standing.Draining || standing.Grant.Waiting {
+	if standing.Draining || standing.Grant.Waiting {
 		steering.Priority = slices.Concat(steering.Priority[min(1, len(steering.Priority)):], []string{pathway(s.id)})
 	}
 	w.Header().Set("Content-Type", "application/json")
@@ -271,18 +282,32 @@ func (s *Server) spare(c call, standing link.Standing) *discovery.Link {
 	return nil
 }
 
+func (c call) hasKey() bool {
+	_, token := proto.SplitTicket(c.PathValue("ticket"))
+	_, ending := proto.SplitToken(token)
+	return proto.IsKey(ending)
+}
+
+// ticketAt is what the call's player is to show another link. That may be stolen, so it is good there alone, and has no secret.
+func (s *Server) ticketAt(other plan.LinkID, c call) (string, error) {
+	_, token := proto.SplitTicket(c.PathValue("ticket"))
+	if c.hasKey() {
+		return proto.Shown(token, other), nil
+	}
+	jwt, _ := proto.SplitToken(token)
+	return s.link.Vouch(jwt, other)
+}
+
 // sendOn redirects a request to a neighbour, where the player has the given name.
-//
-// The neighbour may be stolen. A request for video goes no further, so it takes only a proof of the ticket that is good there alone.
-// A playlist's address keeps the key, which the neighbour needs to send the player on in its turn.
-func sendOn(w http.ResponseWriter, c call, spare *discovery.Link, name link.Player) {
+func (s *Server) sendOn(w http.ResponseWriter, c call, spare *discovery.Link, name link.Player) {
+	ticket, err := s.ticketAt(spare.ID, c)
+	if err != nil {
+		tryLater(w, err.Error())
+		return
+	}
 	query := c.named(name)
 	query.Set(sentOn, "1")
-	ticket, rest, _ := strings.Cut(strings.TrimPrefix(c.URL.EscapedPath(), "/hls/"), "/")
-	if c.PathValue("segment") != "" {
-		_, token := proto.SplitTicket(c.PathValue("ticket"))
-		ticket = proto.Shown(token, spare.ID)
-	}
+	_, rest, _ := strings.Cut(strings.TrimPrefix(c.URL.EscapedPath(), "/hls/"), "/")
 	redirect(w, c, spare.URL+"/hls/"+ticket+"/"+rest, query)
 }
 
@@ -313,7 +338,7 @@ func (s *Server) movePlaylist(w http.ResponseWriter, c call) bool {
 	case !standing.Draining && query.Has(sentOn):
 		redirect(w, c, "index.m3u8", c.named(c.player))
 	case standing.Draining && !standing.Downloading && spare != nil && query.Has("_HLS_msn") && s.media(c).Shift == 0:
-		sendOn(w, c, spare, s.handOver(c, spare, true))
+		s.sendOn(w, c, spare, s.handOver(c, spare, true))
 	default:
 		return false
 	}
@@ -396,9 +421,9 @@ func (s *Server) serveSegment(w http.ResponseWriter, c call) {
 	switch err := s.link.Serve(w, c.Request, c.viewer, download); {
 	case err == nil:
 	case errors.Is(err, link.ErrElsewhere) && isPart:
-		sendOn(w, c, spare, s.handOver(c, spare, false))
+		s.sendOn(w, c, spare, s.handOver(c, spare, false))
 	case errors.Is(err, link.ErrElsewhere):
-		sendOn(w, c, spare, c.player)
+		s.sendOn(w, c, spare, c.player)
 	case errors.Is(err, link.ErrWaiting):
 		tryLater(w, err.Error())
 	case errors.Is(err, link.ErrNoPlan): // players retry after a 5xx, but change down after a 4xx

@@ -51,10 +51,14 @@ func (m *model) Venue() discovery.Venue {
 }
 
 func (m *model) Admit(_ *http.Request, ticket string) (plan.ViewerID, error) {
-	if ticket != "good" && ticket != keyedTicket {
+	if ticket != "good" && !strings.Contains(ticket, "a.b.c.") {
 		return 0, errors.New("bad ticket")
 	}
 	return 7, nil
+}
+
+func (*model) Vouch(jwt string, at plan.LinkID) (string, error) {
+	return fmt.Sprint(jwt, ".guest.", at), nil
 }
 
 func (m *model) Standing(plan.ViewerID) link.Standing { return m.standing }

@@ -1,0 +1,67 @@
+package trust
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+// A stock player that has been sent to a link shows it only that link's proof. If that link is drained in its turn, it
+// has no key to prove the ticket to the next. And whatever it can give the player, it can use itself once it is stolen.
+//
+// So it vouches for the player, under its own certificate, and the next link serves the player as its guest. The invariants:
+//
+//   - A voucher is good at one link, and only while its signer is trusted and the ticket's JWT is good.
+//   - A guest is not the ticket's viewer. Nothing that is done with a voucher takes the fan's connections or share.
+//   - A link has one guest for each viewer whose JWT it has seen, so it cannot make viewers up.
+//
+// A guest's ticket is written JWT.guest.CERTIFICATE.SIGNATURE.
+
+const voucherPrefix = "guest."
+
+// Vouch returns a ticket with which a player is this link's guest at another.
+func (k *Keys) Vouch(token string, at plan.LinkID) (string, error) {
+	node, encode := k.current.Load().node, base64.RawURLEncoding.EncodeToString
+	signature, err := jwt.SigningMethodES256.Sign(vouched(token, at), node.PrivateKey)
+	if err != nil {
+		return "", fmt.Errorf("vouching for a player: %w", err)
+	}
+	return token + "." + voucherPrefix + encode(node.Leaf.Raw) + "." + encode(signature), nil
+}
+
+// checkVoucher tells which link has vouched for a JWT here.
+func (k *Keys) checkVoucher(token, voucher string) (plan.LinkID, error) {
+	certificateText, signatureText, _ := strings.Cut(voucher, ".")
+	der, _ := base64.RawURLEncoding.DecodeString(certificateText) // what does not decode fails below
+	signature, _ := base64.RawURLEncoding.DecodeString(signatureText)
+	certificate, err := x509.ParseCertificate(der)
+	if err != nil {
+		return 0, errors.New("its voucher has no certificate")
+	}
+	if jwt.SigningMethodES256.Verify(vouched(token, k.Identity().Link), signature, certificate.PublicKey) != nil {
+		return 0, k.notMeantForHere()
+	}
+	if err := k.StillTrusts(tls.ConnectionState{PeerCertificates: []*x509.Certificate{certificate}}); err != nil {
+		return 0, err
+	}
+	sponsor, err := identityOf(certificate)
+	if err != nil || sponsor.Role != Link {
+		return 0, errors.New("its voucher is not a link's")
+	}
+	return sponsor.Link, nil
+}
+
+func vouched(token string, at plan.LinkID) string {
+	return fmt.Sprintf("kestrel guest at link %d: %s", at, token)
+}
+
+func guestOf(sponsor plan.LinkID, viewer plan.ViewerID) plan.ViewerID {
+	return ViewerOf(fmt.Sprintf("%d, guest of link %d", viewer, sponsor))
+}
