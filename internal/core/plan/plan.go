@@ -68,7 +68,7 @@ func (s Speed) Of(bitrate Kbps) Kbps { return (bitrate + 1<<s - 1) >> s }
 // ViewerID names a viewer. It comes from the viewer's ticket.
 type ViewerID uint64
 
-// LinkID names a link. It comes from the link's certificate.
+// LinkID names a link. It comes from the venue file.
 type LinkID uint16
 
 // Epoch counts leaders, from 1. Zero means none.
@@ -154,7 +154,8 @@ func (g Grant) On(link LinkID) Kbps {
 type Plan struct {
 	ID ID
 	// Grants is sorted by viewer, with one grant for each viewer that is watching.
-	Grants []Grant
+	Grants  []Grant
+	Senders Senders
 }
 
 // Grant finds one viewer's grant.

@@ -44,6 +44,8 @@ const (
 	Down
 	// Corrupt paths have lately served a piece that failed its check.
 	Corrupt
+	// Elsewhere paths answer, but from an edge that the plan has not made their link's sender.
+	Elsewhere
 )
 
 // Path is what is known of a viewer's way to one link.
@@ -92,6 +94,16 @@ type Status struct {
 	// Unsupplied says that it hears no origin, or gets even the lowest rung too slowly.
 	Unsupplied bool
 	Behind     Behind
+}
+
+// EdgeStatus is what an edge says of itself every slot.
+type EdgeStatus struct {
+	// Accepted is a plan that all its links have taken in, so that none holds a grant of an older one, or ever will.
+	Accepted ID
+	// Leaving says that it is stopping, or has yet to catch up with an origin.
+	Leaving bool
+	// Overloaded says that the process is short of processor time, and Deaf that it hears no origin.
+	Overloaded, Deaf bool
 }
 
 // Behind is how far behind the camera some phones play: the time from a picture's reaching an origin to its being on screen.

@@ -1,0 +1,120 @@
+package placement
+
+import (
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+// fitness says how well an edge could send. The lowest is the best.
+type fitness int
+
+const (
+	fit        fitness = iota
+	recovering         // it keeps its links, but gets more only if no edge is fit
+	impaired           // it runs, and fails its phones
+	leaving            // it is stopping or drained, or knows of no video yet
+	absent
+)
+
+const (
+	// doubtFor is how long an edge seems impaired before it loses its links. If the cause is common, the others say so meanwhile.
+	doubtFor = 2 * plan.Slot
+	// An edge that has been unfit recovers for leastRest. An empty edge may only seem well, and each failure costs its phones a
+	// handshake and some bitrate. So the rest doubles with each, up to mostRest, until the edge has been fit for that long.
+	leastRest, mostRest = plan.GrantLife, time.Minute
+	// leastDeserters is how many paths may fail at once through no fault of their edge.
+	leastDeserters = 3
+)
+
+// health has each edge's history in this epoch.
+type health map[plan.EdgeID]*history
+
+type history struct {
+	fitness fitness
+	// It last seemed well at wellAt, and was last unfit at unfitAt.
+	wellAt, unfitAt time.Duration
+	rest            time.Duration // 0 if it has never been unfit
+}
+
+// review judges every edge. settled tells whether a link's phones should by now be with its sender.
+func (h health) review(now time.Duration, in Input, settled func(plan.LinkID) bool) {
+	deserted, troubled := deserted(in, settled), 0
+	for _, id := range in.Topology.Edges() {
+		if e := in.Edges[id]; !e.Alive || e.Leaving || e.Overloaded {
+			troubled++
+		}
+	}
+	for _, id := range in.Topology.Edges() {
+		if h[id] == nil {
+			h[id] = &history{wellAt: now}
+		}
+		switch e := in.Edges[id]; {
+		case !e.Alive:
+			h[id].seems(now, absent)
+		case e.Leaving:
+			h[id].seems(now, leaving)
+		// A venue has room for the loss of one edge. To empty a second that is only overloaded would overload the rest.
+		case e.Deaf, deserted[id], e.Overloaded && troubled == 1:
+			h[id].seems(now, impaired)
+		default:
+			h[id].seems(now, fit)
+		}
+	}
+}
+
+func (h *history) seems(now time.Duration, seen fitness) {
+	if seen == fit {
+		h.wellAt = now
+	}
+	switch {
+	case seen == fit && now >= h.unfitAt+h.rest:
+		h.fitness = fit
+	case seen == fit, seen == impaired && now < h.wellAt+doubtFor:
+		h.fitness = recovering
+	default:
+		if h.fitness < impaired {
+			h.rest = h.nextRest(now, seen)
+		}
+		h.fitness, h.unfitAt = seen, now
+	}
+}
+
+func (h *history) nextRest(now time.Duration, seen fitness) time.Duration {
+	if seen == leaving || now > h.unfitAt+h.rest+mostRest {
+		return leastRest
+	}
+	return min(max(2*h.rest, leastRest), mostRest)
+}
+
+// deserted finds the edges that most of their phones have left for another, as when one serves wrong bytes or has lost its way to
+// them. It cannot tell that itself. A link whose wire is dead counts for nothing, since no other edge reaches its phones either.
+func deserted(in Input, settled func(plan.LinkID) bool) map[plan.EdgeID]bool {
+	type tally struct{ stayed, left int }
+	if len(in.Last) == 0 {
+		return nil
+	}
+	byLink := make([]tally, int(in.Last[len(in.Last)-1].Link)+1)
+	for i := range in.Reports {
+		if in.Reports[i].Seal.DateMs == 0 { // another edge may have made it up
+			continue
+		}
+		for _, p := range in.Reports[i].Paths {
+			switch {
+			case int(p.Link) >= len(byLink):
+			case p.State == plan.Up:
+				byLink[p.Link].stayed++
+			case p.State == plan.Elsewhere:
+				byLink[p.Link].left++
+			}
+		}
+	}
+	byEdge, found := map[plan.EdgeID]tally{}, map[plan.EdgeID]bool{}
+	for _, s := range in.Last {
+		if !s.Pending && settled(s.Link) {
+			sum := tally{byEdge[s.Edge].stayed + byLink[s.Link].stayed, byEdge[s.Edge].left + byLink[s.Link].left}
+			byEdge[s.Edge], found[s.Edge] = sum, sum.left > max(sum.stayed, leastDeserters)
+		}
+	}
+	return found
+}

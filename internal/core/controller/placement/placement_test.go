@@ -1,0 +1,247 @@
+package placement
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/topology"
+)
+
+// leader makes one plan a slot for a ring of links, whose numbers say nothing of their places. Each viewer reaches two neighbours.
+type leader struct {
+	*Placer
+	Input
+	now   time.Duration
+	moves int
+}
+
+func newLeader(edges, links, viewersPerLink int, seed uint64) *leader {
+	l := &leader{Placer: New(0), Input: Input{Plan: plan.ID{Epoch: 1}, Edges: map[plan.EdgeID]Edge{}}}
+	var ids []plan.EdgeID
+	for id := range plan.EdgeID(edges) {
+		ids, l.Edges[id] = append(ids, id), Edge{Alive: true}
+	}
+	var all []topology.Link
+	ring := rand.New(rand.NewPCG(seed, 0)).Perm(links)
+	for i, id := range ring {
+		all = append(all, topology.Link{ID: plan.LinkID(id), Edges: ids, Shared: true})
+		for range viewersPerLink {
+			paths := []plan.Path{{Link: plan.LinkID(id)}, {Link: plan.LinkID(ring[(i+1)%links])}}
+			l.Reports = append(l.Reports, plan.Report{Viewer: plan.ViewerID(len(l.Reports)), Paths: paths, Seal: plan.Seal{DateMs: 1}})
+		}
+	}
+	l.Topology = topology.New(all...)
+	return l
+}
+
+// run has every edge that is alive accept each plan.
+func (l *leader) run(d time.Duration) {
+	for end := l.now + d; l.now < end; {
+		l.now, l.Plan.Slot = l.now+plan.Slot, l.Plan.Slot+1
+		next := l.Next(l.now, l.Input)
+		for i := range l.Last {
+			if next[i].Edge != l.Last[i].Edge {
+				l.moves++
+			}
+		}
+		l.Last = next
+		for id, e := range l.Edges {
+			if e.Alive {
+				e.Accepted = l.Plan
+				l.Edges[id] = e
+			}
+		}
+	}
+}
+
+func (l *leader) change(edge plan.EdgeID, change func(*Edge)) {
+	e := l.Edges[edge]
+	change(&e)
+	l.Edges[edge] = e
+}
+
+func (l *leader) count(is func(plan.Sender) bool) (n int) {
+	for _, s := range l.Last {
+		if is(s) {
+			n++
+		}
+	}
+	return n
+}
+
+func (l *leader) on(edge plan.EdgeID) int {
+	return l.count(func(s plan.Sender) bool { return s.Edge == edge })
+}
+
+func (l *leader) pending() int { return l.count(func(s plan.Sender) bool { return s.Pending }) }
+
+// exposed is the share of viewers whose paths are all at one edge.
+func (l *leader) exposed() float64 {
+	n := 0
+	for _, r := range l.Reports {
+		if l.Last[r.Paths[0].Link].Edge == l.Last[r.Paths[1].Link].Edge {
+			n++
+		}
+	}
+	return float64(n) / float64(len(l.Reports))
+}
+
+func TestLinksAreSpreadEvenlyAndPhonesPathsPartedHoweverTheyAreNumbered(t *testing.T) {
+	for seed := range uint64(20) {
+		l := newLeader(3, 60, 150, seed)
+		l.run(30 * time.Second)
+		moves := l.moves
+		if l.run(time.Minute); l.moves != moves || l.pending() > 0 {
+			t.Errorf("seed %d: %d links moved while the crowd stood still, and %d are pending", seed, l.moves-moves, l.pending())
+		}
+		if loads := []int{l.on(0), l.on(1), l.on(2)}; slices.Max(loads) > 22 || l.exposed() > 0.07 {
+			t.Errorf("seed %d: the edges have %v links, and %.2f of the viewers depend on one edge", seed, loads, l.exposed())
+		}
+	}
+}
+
+func TestADeadEdgesLinksSpreadOverTheirBackupsAndWaitForItsGrantsToExpire(t *testing.T) {
+	for _, edges := range []int{2, 3, 6} {
+		l := newLeader(edges, 120, 40, 1)
+		l.run(time.Minute)
+		before, lastGranted := l.Last, l.now
+		l.change(1, func(e *Edge) { e.Alive = false })
+		for l.run(plan.Slot); l.now <= lastGranted+plan.GrantLife; l.run(plan.Slot) {
+			for i, was := range before {
+				if is := l.Last[i]; was.Edge == 1 && (!is.Pending || l.now == lastGranted+plan.Slot && is.Edge != was.Backup) {
+					t.Fatalf("%d edges: %v after its last grants, %+v has become %+v", edges, l.now-lastGranted, was, is)
+				}
+			}
+		}
+		for i, was := range before {
+			if was.Edge == 1 && l.Last[i].Pending && l.Last[i].Edge == was.Backup {
+				t.Errorf("%d edges: %+v still waits", edges, l.Last[i])
+			}
+		}
+		for edge := range plan.EdgeID(edges) {
+			if even := 120 / (edges - 1); l.on(edge) > even+even/7 {
+				t.Errorf("%d edges: e%d has %d links", edges, edge, l.on(edge))
+			}
+		}
+		l.change(1, func(e *Edge) { e.Alive = true })
+		if l.run(10 * time.Second); l.on(1) < 120/edges*4/5 {
+			t.Errorf("%d edges: 10 s after its return it has %d links", edges, l.on(1))
+		}
+	}
+}
+
+func TestAnEdgeThatStopsGivesItsLinksBackInOneSlot(t *testing.T) {
+	l := newLeader(3, 12, 100, 1)
+	l.run(time.Minute)
+	l.change(2, func(e *Edge) { e.Leaving = true })
+	before := l.Last
+	if l.run(plan.Slot); l.on(2) > 0 || l.pending() == 0 {
+		t.Fatalf("it keeps %d links, and %d are pending", l.on(2), l.pending())
+	}
+	l.run(plan.Slot)
+	for i, was := range before {
+		if was.Edge == 2 && l.Last[i].Pending {
+			t.Errorf("%+v still waits, though its edge has accepted the plan", l.Last[i])
+		}
+	}
+}
+
+func TestANewLeaderWaitsOutAHandoverThatItFindsOrCannotKnowOf(t *testing.T) {
+	for name, lost := range map[string]bool{"the plan is stored": false, "the store has lost it": true} {
+		l := newLeader(3, 12, 100, 1)
+		l.run(time.Minute)
+		l.change(1, func(e *Edge) { e.Alive = false })
+		before := l.Last
+		l.run(plan.Slot)
+		claimed := l.now
+		if l.Placer, l.Plan.Epoch = New(claimed), 2; lost {
+			l.Last = nil
+		}
+		for l.run(plan.Slot); l.now <= claimed+plan.GrantLife; l.run(plan.Slot) {
+			for i, was := range before {
+				if was.Edge == 1 && !l.Last[i].Pending {
+					t.Fatalf("%s: %+v is granted %v after the claim", name, l.Last[i], l.now-claimed)
+				}
+			}
+		}
+		if l.run(10 * time.Second); l.pending() > 0 {
+			t.Errorf("%s: %d links still wait", name, l.pending())
+		}
+	}
+}
+
+func TestAnImpairedEdgeLosesItsLinksOnlyIfOthersCanDoBetter(t *testing.T) {
+	overload, deafen, kill := func(e *Edge) { e.Overloaded = true }, func(e *Edge) { e.Deaf = true }, func(e *Edge) { e.Alive = false }
+	well := func(*Edge) {}
+	for name, c := range map[string]struct {
+		befall [3]func(*Edge)
+		keeps  bool
+	}{
+		"it alone is overloaded":               {[3]func(*Edge){overload, well, well}, false},
+		"two are overloaded":                   {[3]func(*Edge){overload, overload, well}, true},
+		"it is overloaded and another is dead": {[3]func(*Edge){overload, kill, well}, true},
+		"it alone hears no origin":             {[3]func(*Edge){deafen, well, well}, false},
+		"none hears an origin":                 {[3]func(*Edge){deafen, deafen, deafen}, true},
+	} {
+		l := newLeader(3, 12, 100, 1)
+		l.run(time.Minute)
+		for id, befall := range c.befall {
+			l.change(plan.EdgeID(id), befall)
+		}
+		if l.run(2 * time.Second); (l.on(0) > 0) != c.keeps {
+			t.Errorf("%s: it has %d links", name, l.on(0))
+		}
+	}
+}
+
+func TestAnEdgeThatItsPhonesLeaveLosesItsLinksOnlyOnTheirSealedWord(t *testing.T) {
+	for _, sealed := range []bool{true, false} {
+		l := newLeader(3, 12, 100, 1)
+		l.run(time.Minute)
+		for i, r := range l.Reports {
+			for j, p := range r.Paths {
+				if l.Last[p.Link].Edge == 0 {
+					r.Paths[j].State = plan.Elsewhere
+				}
+			}
+			if !sealed {
+				l.Reports[i].Seal = plan.Seal{}
+			}
+		}
+		if l.run(3 * plan.Slot); (l.on(0) == 0) != sealed {
+			t.Errorf("with seals %v it has %d links", sealed, l.on(0))
+		}
+	}
+}
+
+func TestAnEdgeThatKeepsFailingIsGivenLinksEverMoreRarely(t *testing.T) {
+	l, failures := newLeader(3, 12, 100, 1), 0
+	l.run(time.Minute)
+	for end := l.now + 5*time.Minute; l.now < end; l.run(plan.Slot) {
+		if l.on(0) > 0 {
+			failures++
+		}
+		l.change(0, func(e *Edge) { e.Alive = l.on(0) == 0 })
+	}
+	if failures < 5 || failures > 12 {
+		t.Errorf("it was tried %d times in five minutes", failures)
+	}
+}
+
+func TestALinkWithAnEdgeOfItsOwnNeverWaits(t *testing.T) {
+	in := Input{Plan: plan.ID{Epoch: 1, Slot: 1}, Topology: topology.New(topology.Own(7, 1000), topology.Own(3, 1000))}
+	if got, want := New(0).Next(0, in), (plan.Senders{{Link: 3, Edge: 3, Backup: 3}, {Link: 7, Edge: 7, Backup: 7}}); !slices.Equal(got, want) {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func BenchmarkStadium(b *testing.B) {
+	l := newLeader(8, 2500, 40, 1)
+	l.run(30 * time.Second)
+	for b.Loop() {
+		l.run(plan.Slot)
+	}
+}

@@ -1,0 +1,84 @@
+package topology
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+// Crowd is where the viewers are: how many reach each link, and how many reach each pair. Two links are neighbours if somebody
+// reaches both. The zero Crowd is empty.
+type Crowd struct {
+	viewers    map[plan.LinkID]int
+	neighbours map[plan.LinkID][]Neighbour
+}
+
+// Neighbour is a link that so many viewers reach besides another.
+type Neighbour struct {
+	Link    plan.LinkID
+	Viewers int
+}
+
+// Add counts one viewer. A path that is down counts too, since its link may be the one that has just lost its edge.
+func (c *Crowd) Add(paths []plan.Path) {
+	if c.viewers == nil {
+		c.viewers, c.neighbours = map[plan.LinkID]int{}, map[plan.LinkID][]Neighbour{}
+	}
+	for _, p := range paths {
+		c.viewers[p.Link]++
+		for _, other := range paths {
+			if other.Link != p.Link {
+				c.join(p.Link, other.Link)
+			}
+		}
+	}
+}
+
+// mostNeighbours is far more than a link has in any building. It bounds the work that phones with made-up paths can cause.
+const mostNeighbours = 64
+
+func (c *Crowd) join(link, other plan.LinkID) {
+	all := c.neighbours[link]
+	if i := slices.IndexFunc(all, func(n Neighbour) bool { return n.Link == other }); i >= 0 {
+		all[i].Viewers++
+	} else if len(all) < mostNeighbours {
+		c.neighbours[link] = append(all, Neighbour{other, 1})
+	}
+}
+
+// Viewers counts those who reach a link.
+func (c *Crowd) Viewers(link plan.LinkID) int { return c.viewers[link] }
+
+// Neighbours lists a link's, in no order. The list must not be changed.
+func (c *Crowd) Neighbours(link plan.LinkID) []Neighbour { return c.neighbours[link] }
+
+// Nearest lists a link's neighbours, the one that shares the most viewers first.
+func (c *Crowd) Nearest(link plan.LinkID) []Neighbour {
+	return slices.SortedFunc(slices.Values(c.neighbours[link]), func(a, b Neighbour) int {
+		return cmp.Or(b.Viewers-a.Viewers, cmp.Compare(a.Link, b.Link))
+	})
+}
+
+// surveySlots spreads a count of the crowd over so many slots, since it takes as long as a solve. Crowds move more slowly.
+const surveySlots = 8
+
+// Survey keeps a Crowd up to date from the reports of each slot. The zero Survey is ready for use.
+type Survey struct {
+	// Crowd is the last count that was finished.
+	Crowd
+	next Crowd
+	turn plan.ViewerID
+}
+
+// Take counts a part of one slot's reports.
+func (s *Survey) Take(reports []plan.Report) {
+	for i := range reports {
+		if reports[i].Viewer%surveySlots == s.turn {
+			s.next.Add(reports[i].Paths)
+		}
+	}
+	if s.turn++; s.turn == surveySlots {
+		*s = Survey{Crowd: s.next}
+	}
+}

@@ -1,0 +1,67 @@
+// Package topology is the venue's network as data: the links, the edges that may send on each, and which links are neighbours.
+// Nothing in it follows from the order or the numbers of the links.
+package topology
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+// Link is one bottleneck between the edges and some phones.
+type Link struct {
+	ID plan.LinkID
+	// Kbps is the rate that its wire is said to carry.
+	Kbps plan.Kbps
+	// Edges may send on it, one at a time. The list is sorted and never empty. Links may share one.
+	Edges []plan.EdgeID
+	// Shared is false for a link that has an edge of its own.
+	Shared bool
+}
+
+// Own is a link with a public address of its own, and so an edge of its own.
+func Own(id plan.LinkID, kbps plan.Kbps) Link {
+	return Link{ID: id, Kbps: kbps, Edges: []plan.EdgeID{plan.EdgeID(id)}}
+}
+
+// AllEdges is a copy of Edges.
+func (l Link) AllEdges() []plan.EdgeID { return slices.Clone(l.Edges) }
+
+// Topology does not change, and is safe for concurrent use.
+type Topology struct {
+	links []Link
+	edges []plan.EdgeID
+}
+
+// New takes links with distinct IDs, in any order.
+func New(links ...Link) *Topology {
+	t := &Topology{links: slices.SortedFunc(slices.Values(links), func(a, b Link) int { return cmp.Compare(a.ID, b.ID) })}
+	for _, l := range links {
+		t.edges = append(t.edges, l.Edges...)
+	}
+	slices.Sort(t.edges)
+	t.edges = slices.Clone(slices.Compact(t.edges))
+	return t
+}
+
+// Links is sorted by ID, and must not be changed.
+func (t *Topology) Links() []Link { return t.links }
+
+// Edges is sorted, and must not be changed.
+func (t *Topology) Edges() []plan.EdgeID { return t.edges }
+
+// Link finds one. Nodes read a changed venue file at different times, so one that is not listed is taken for a link with an
+// edge of its own, for which that edge's certificate vouches, and whose rate is not known.
+func (t *Topology) Link(id plan.LinkID) Link {
+	i, listed := slices.BinarySearchFunc(t.links, id, func(l Link, id plan.LinkID) int { return cmp.Compare(l.ID, id) })
+	if !listed {
+		return Own(id, 0)
+	}
+	return t.links[i]
+}
+
+// MayServe tells whether an edge may send on a link, and so be believed about it.
+func (t *Topology) MayServe(edge plan.EdgeID, link plan.LinkID) bool {
+	return slices.Contains(t.Link(link).Edges, edge)
+}
