@@ -38,7 +38,17 @@ origins:
     ops: o0.hall.example:7209
   - { name: o1, address: o1.hall.example:7200, ops: o1.hall.example:7209 }
 
-# One for each edge link. The console lays them out by id, so number neighbours in a row.
+# The servers that phones dial. The plan spreads the links over them, and moves the links of one that fails to the others.
+edges:
+  - name: e0
+    id: 100 # 0 to 65535; its certificate has it, so it never changes
+    public: e0.hall.example:443 # phones dial it, and the certificate that they see must name this host
+    address: e0.hall.example:7300 # other edges fetch segments from it
+    ops: e0.hall.example:7309
+  - { name: e1, id: 101, public: e1.hall.example:443, address: e1.hall.example:7300, ops: e1.hall.example:7309 }
+
+# One for each bottleneck on the way to the phones. A link has either the subnets of its phones, and is served by the edges, or
+# addresses of its own, which make it an edge of that one link.
 links:
   - name: north-1
     id: 0 # 0 to 65535; plans name the link by it, so it never changes
@@ -47,6 +57,7 @@ links:
     address: north-1.hall.example:7300 # other links fetch segments from it
     ops: north-1.hall.example:7309
   - { name: north-2, id: 1, kbps: 300000, public: north-2.hall.example:443, address: north-2.hall.example:7300, ops: north-2.hall.example:7309 }
+  - { name: south-1, id: 2, kbps: 300000, subnets: [10.20.8.0/22, "2001:db8:8::/64"] }
 
 # The cameras. `kestrel camera` runs all that have a source, and `kestrel camera NAME` one.
 feeds:

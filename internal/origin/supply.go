@@ -134,7 +134,7 @@ func (o *origin) routesOf(peer trust.Identity) func(*proto.Fetch) core.Route {
 		if v := o.node.Venue(); v != known {
 			tree := v.Tree()
 			_, listed = v.Link(peer.Name)
-			known, place, links = v, slices.IndexFunc(tree, func(l venue.Link) bool { return l.Name == peer.Name }), len(tree)
+			known, place, links = v, slices.IndexFunc(tree, func(l venue.Edge) bool { return l.Name == peer.Name }), len(tree)
 		}
 		switch {
 		case !listed:

@@ -25,6 +25,9 @@ func (v *Venue) checkRuns() error {
 	for i, o := range v.Origins {
 		m.checkPorts(fmt.Sprintf("origins[%d].", i), "address", o.Address, "ops", o.Ops)
 	}
+	for i, e := range v.Edges {
+		m.checkPorts(fmt.Sprintf("edges[%d].", i), "public", e.Public, "address", e.Address, "ops", e.Ops)
+	}
 	for i, l := range v.Links {
 		m.checkPorts(fmt.Sprintf("links[%d].", i), "public", l.Public, "address", l.Address, "ops", l.Ops)
 	}

@@ -67,7 +67,7 @@ func (m *mistakes) checkLadder(ladder plan.Ladder) {
 func (m *mistakes) checkNodes(v *Venue) {
 	// Each node gets a folder of its name, beside these.
 	names := taken{"authority": "a folder of kestrel init", "operator": "a folder of kestrel init", "encoder": "a folder of kestrel init"}
-	addresses, ids := taken{}, taken{}
+	addresses := taken{}
 	for i, name := range v.Revoked {
 		m.checkName(fmt.Sprintf("revoked[%d]", i), name, names)
 	}
@@ -91,19 +91,12 @@ func (m *mistakes) checkNodes(v *Venue) {
 		m.checkAddress(key+"address", o.Address, addresses)
 		m.checkOptionalAddress(key+"ops", o.Ops, addresses)
 	}
-	if len(v.Links) == 0 {
-		m.add("links", "has none, want at least one")
-	}
-	for i, l := range v.Links {
-		key := fmt.Sprintf("links[%d].", i)
-		m.checkName(key+"name", l.Name, names)
-		m.claim(key+"id", strconv.Itoa(int(l.ID)), ids)
-		if l.Kbps < 0 || l.Kbps > maxKbps {
-			m.add(key+"kbps", "is %d, want 0 to %d", l.Kbps, maxKbps)
-		}
-		m.checkAddress(key+"public", l.Public, addresses)
-		m.checkOptionalAddress(key+"address", l.Address, addresses)
-		m.checkOptionalAddress(key+"ops", l.Ops, addresses)
+	m.checkEdgesAndLinks(v, names, addresses)
+}
+
+func (m *mistakes) checkRate(key string, kbps plan.Kbps, _ plan.Ladder) {
+	if kbps < 0 || kbps > maxKbps {
+		m.add(key, "is %d, want 0 to %d", kbps, maxKbps)
 	}
 }
 

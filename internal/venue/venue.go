@@ -22,6 +22,7 @@ type Venue struct {
 	Ladder      plan.Ladder  `yaml:"ladder_kbps,omitempty,flow"`
 	Controllers []Controller `yaml:"controllers"`
 	Origins     []Origin     `yaml:"origins"`
+	Edges       []Edge       `yaml:"edges,omitempty"`
 	Links       []Link       `yaml:"links"`
 	Feeds       []Feed       `yaml:"feeds,omitempty"`
 
@@ -108,16 +109,6 @@ type Origin struct {
 	Name    string `yaml:"name"`
 	Address string `yaml:"address"` // links, encoders and operators dial it
 	Ops     string `yaml:"ops,omitempty"`
-}
-
-// Link is one edge node.
-type Link struct {
-	Name    string      `yaml:"name"`
-	ID      plan.LinkID `yaml:"id"`
-	Kbps    plan.Kbps   `yaml:"kbps"`              // on the wire
-	Public  string      `yaml:"public"`            // phones dial it
-	Address string      `yaml:"address,omitempty"` // other links dial it
-	Ops     string      `yaml:"ops,omitempty"`
 }
 
 // Feed is one camera.

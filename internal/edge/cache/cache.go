@@ -46,7 +46,7 @@ type Cache struct {
 	grown    []media.Ref
 	sources  map[core.Source]*source
 	children map[int]*relay.Conn // the links that fetch from this one, by their places in tree
-	tree     []venue.Link
+	tree     []venue.Edge
 	venue    *venue.Venue        // that the sources were chosen from
 	keys     []ed25519.PublicKey // that what is held was checked with
 	shown    []byte              // the latest statement that the origins were shown
@@ -188,7 +188,7 @@ func (c *Cache) carryOut() {
 func (c *Cache) acceptChild(conn *relay.Conn) (hear func(proto.Message), ended func()) {
 	var place int
 	c.update(func(time.Duration) {
-		if place = slices.IndexFunc(c.tree, func(l venue.Link) bool { return l.Name == conn.Peer.Name }); place < 0 {
+		if place = slices.IndexFunc(c.tree, func(l venue.Edge) bool { return l.Name == conn.Peer.Name }); place < 0 {
 			conn.Close() // it may be in a venue file that has yet to be read here
 			return
 		}

@@ -60,11 +60,11 @@ func (c *Cache) connect(ctx context.Context, now time.Duration, v *venue.Venue) 
 	tree := v.Tree()
 	self, _ := v.Link(c.node.Name)
 	config := core.Config{Links: 1, Origins: len(v.Origins), Ladder: v.Ladder, MaxBytes: v.CacheBytes(self.Kbps)}
-	if place := slices.IndexFunc(tree, func(l venue.Link) bool { return l.Name == c.node.Name }); place >= 0 {
+	if place := slices.IndexFunc(tree, func(l venue.Edge) bool { return l.Name == c.node.Name }); place >= 0 {
 		config.Place, config.Links = place, len(tree)
 	}
 	c.core.Configure(now, config)
-	if !slices.EqualFunc(tree, c.tree, func(a, b venue.Link) bool { return a.Name == b.Name }) {
+	if !slices.EqualFunc(tree, c.tree, func(a, b venue.Edge) bool { return a.Name == b.Name }) {
 		for place, child := range c.children { // its place may now be another's, so it has to dial and ask again
 			child.Close()
 			c.core.Gone(place)
