@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"maps"
 	"reflect"
 	"strings"
 	"testing"
@@ -15,7 +16,7 @@ func TestTheVenueFileShowsTheDefaults(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	shown.Controllers, shown.Origins, shown.Links, shown.Feeds = nil, nil, nil, nil
+	shown.Controllers, shown.Origins, shown.Edges, shown.Links, shown.Feeds = nil, nil, nil, nil, nil
 	got, _ := shown.Text()
 	want, _ := venue.Default().Text()
 	if string(got) != string(want) {
@@ -31,10 +32,15 @@ func TestTheVenueFileShowsEveryKey(t *testing.T) {
 	wantKeys(t, "", reflect.TypeFor[venue.Venue](), shown)
 }
 
-// wantKeys looks for every field of typ in shown. The first item of a list speaks for the list.
+// wantKeys looks for every field of typ in shown. The items of a list count together, since some keys exclude each other.
 func wantKeys(t *testing.T, prefix string, typ reflect.Type, shown any) {
 	if list, ok := shown.([]any); ok && len(list) > 0 {
-		shown = list[0]
+		together := map[string]any{}
+		for _, item := range list {
+			values, _ := item.(map[string]any)
+			maps.Copy(together, values)
+		}
+		shown = together
 	}
 	if typ.Kind() == reflect.Slice || typ.Kind() == reflect.Pointer {
 		typ = typ.Elem()
