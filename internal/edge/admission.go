@@ -28,10 +28,9 @@ const (
 	// A low-latency player loads a playlist of about 2 kB for every part. A viewer has an allowance for that, on top of its address's.
 	playlistBytesPerSecond, playlistBurstBytes = 24 << 10, 32 << 10
 
-	// An address may connect so often, and be sent so much that is not video. The bursts cover a stock player's start
-	// and the fan page.
-	dialsPerSecond, dialBurst       = 1, 20
-	answerBytesPerSecond, pageBytes = 8 << 10, 256 << 10
+	// An address may connect so often, and be sent so much that is neither video nor a page. The bursts cover a player's start.
+	dialsPerSecond, dialBurst              = 1, 20
+	answerBytesPerSecond, answerBurstBytes = 8 << 10, 256 << 10
 	// Beyond that, addresses share one more allowance, which lets a link's phones come through one router.
 	commonDialsPerSecond, commonDialBurst        = 5, 200
 	commonBytesPerSecond, commonAnswerBurstBytes = 160 << 10, 1 << 20
@@ -39,6 +38,10 @@ const (
 	// looks like a crowd. Their own allowances together have a ceiling, far above what a link's fans need.
 	ipv6DialsPerSecond, ipv6DialBurst        = 200, 2000
 	ipv6BytesPerSecond, ipv6AnswerBurstBytes = 2 << 20, 8 << 20
+
+	// visitsPerSecond is how many dials are given back to connections that ask for a page or a list, as a crowd behind one
+	// router does. That is a fifth of the handshakes that a link lets begin, so one address cannot keep others waiting for theirs.
+	visitsPerSecond = handshakesPerTick * int(time.Second/core.TickEvery) / 5
 
 	// handshakesPerTick take about as long as a tick lasts. Go runs goroutines in turn, so without a bound a storm of them would keep
 	// the tick from running, and the silence would make more phones dial.
@@ -57,9 +60,12 @@ var errGreedy = errors.New("the address has asked for too much")
 // admission bounds what one address can cost a link without a ticket: handshakes, open connections and bytes on the wire.
 // Whoever goes over a limit meets only the others who have. It has a lock of its own, and is never behind the link's.
 type admission struct {
-	unpaced atomic.Int64  // bytes on the wire that the link's pace has yet to allow for
-	places  atomic.Int64  // in the lobby
-	turns   chan struct{} // holds a token for each handshake that has begun since the last tick
+	unpaced    atomic.Int64  // bytes on the wire that the link's pace has yet to allow for
+	places     atomic.Int64  // in the lobby
+	turns      chan struct{} // holds a token for each handshake that has begun since the last tick
+	visits     *rate.Limiter
+	overloaded atomic.Bool
+	*refusals
 
 	mu      sync.Mutex // guards the rest, and every caller's ticketed
 	common  allowance
@@ -80,8 +86,8 @@ type caller struct {
 	allowance
 	ipv6     bool
 	ticketed int // its connections among the holders
-	// Each holds a token while one of its connections waits for the budget that all pages share, or all pictures.
-	pageTurn, pictureTurn chan struct{}
+	// Each is held while one of its connections waits for the budget that all pages share, or all pictures.
+	pageTurn, pictureTurn *turn
 }
 
 type holder struct {
@@ -95,6 +101,7 @@ func newAdmission() *admission {
 		ipv6:    allowance{rate.NewLimiter(ipv6DialsPerSecond, ipv6DialBurst), rate.NewLimiter(ipv6BytesPerSecond, ipv6AnswerBurstBytes)},
 		callers: map[netip.Addr]*caller{}, holders: map[net.Conn]holder{}, held: map[plan.ViewerID][]net.Conn{},
 		playlists: map[plan.ViewerID]*rate.Limiter{}, turns: make(chan struct{}, handshakesPerTick),
+		visits: rate.NewLimiter(rate.Limit(visitsPerSecond), visitsPerSecond), refusals: newRefusals(),
 	}
 	a.expect(0)
 	return a
@@ -102,6 +109,7 @@ func newAdmission() *admission {
 
 // tick lets more handshakes begin. An overloaded link's ticks would go on little else, so it lets only one.
 func (a *admission) tick(overloaded bool) {
+	a.overloaded.Store(overloaded)
 	for len(a.turns) > 0 {
 		<-a.turns
 		if overloaded {
@@ -123,15 +131,17 @@ func (a *admission) enter(from netip.Addr, conn net.Conn) *caller {
 	a.sweep()
 	c := a.callers[from]
 	if c == nil {
-		c = &caller{allowance: allowance{rate.NewLimiter(dialsPerSecond, dialBurst), rate.NewLimiter(answerBytesPerSecond, pageBytes)}}
-		c.ipv6, c.pageTurn, c.pictureTurn = from.Unmap().Is6(), make(chan struct{}, 1), make(chan struct{}, 1)
+		c = &caller{allowance: allowance{rate.NewLimiter(dialsPerSecond, dialBurst), rate.NewLimiter(answerBytesPerSecond, answerBurstBytes)}}
+		c.ipv6, c.pageTurn, c.pictureTurn = from.Unmap().Is6(), newTurn(), newTurn()
 	}
 	if own := c.dials.Allow() && (!c.ipv6 || a.ipv6.dials.Allow()); !own && !a.common.dials.Allow() {
+		a.refuse(refusedDial)
 		return nil
 	}
 	a.callers[from] = c
 	if a.lobby.Len() >= int(a.places.Load()) {
 		surplus := a.lobby.Surplus()
+		a.refuse(refusedPlace)
 		_ = surplus.Close()
 		a.lobby.Leave(surplus)
 	}
@@ -211,28 +221,55 @@ func (a *admission) spend(playlists *rate.Limiter, bytes int) bool {
 // refund gives back a dial that has brought a new viewer, so that any number of phones can come through one router.
 func (a *admission) refund() { a.common.dials.AllowN(time.Now(), -1) }
 
+// visit gives back the dial of a connection that has asked for a page or a list, while the link has time for more handshakes.
+func (a *admission) visit() {
+	if !a.overloaded.Load() && a.visits.Allow() {
+		a.refund()
+	}
+}
+
 // awaitTurn waits until some bytes may be sent on a connection that has had so many before.
 func (a *admission) awaitTurn(c *caller, before uint64, bytes int) error {
 	if before+uint64(bytes) > handshakeBytes {
-		now, counted := time.Now(), max(bytes, leastAnswerBytes)
-		sooner, later := c.bytes.ReserveN(now, counted), a.common.bytes.ReserveN(now, counted)
-		if later.DelayFrom(now) < sooner.DelayFrom(now) {
-			sooner, later = later, sooner
-		}
-		later.CancelAt(now)
-		turns := []*rate.Reservation{sooner}
-		if c.ipv6 {
-			turns = append(turns, a.ipv6.bytes.ReserveN(now, counted))
-		}
-		wait := max(sooner.DelayFrom(now), turns[len(turns)-1].DelayFrom(now))
-		if wait > longestAnswerWait {
-			for _, turn := range turns {
-				turn.CancelAt(now)
-			}
+		wait, ok := a.reserve(c, bytes, longestAnswerWait)
+		if !ok {
+			a.refuse(refusedBytes)
 			return errGreedy
 		}
 		time.Sleep(wait)
 	}
 	a.unpaced.Add(int64(meter.Cost(bytes)))
 	return nil
+}
+
+// allowNow takes some bytes from an address's allowance if they need not wait.
+func (a *admission) allowNow(c *caller, bytes int) bool {
+	_, ok := a.reserve(c, bytes, 0)
+	if ok {
+		a.unpaced.Add(int64(meter.Cost(bytes)))
+	}
+	return ok
+}
+
+// reserve takes some bytes from an address's allowance or the common one, unless they would have to wait for longer than patience.
+func (a *admission) reserve(c *caller, bytes int, patience time.Duration) (wait time.Duration, ok bool) {
+	a.mu.Lock() // a reservation is given back in full only if none was made after it
+	defer a.mu.Unlock()
+	now, counted := time.Now(), max(bytes, leastAnswerBytes)
+	sooner, later := c.bytes.ReserveN(now, counted), a.common.bytes.ReserveN(now, counted)
+	if later.DelayFrom(now) < sooner.DelayFrom(now) {
+		sooner, later = later, sooner
+	}
+	later.CancelAt(now)
+	taken := []*rate.Reservation{sooner}
+	if c.ipv6 {
+		taken = append(taken, a.ipv6.bytes.ReserveN(now, counted))
+	}
+	if wait = max(sooner.DelayFrom(now), taken[len(taken)-1].DelayFrom(now)); wait <= patience {
+		return wait, true
+	}
+	for _, reservation := range taken {
+		reservation.CancelAt(now)
+	}
+	return 0, false
 }

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/time/rate"
 
 	core "github.com/kestrel-fabric/kestrel/internal/core/link"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
@@ -211,12 +212,15 @@ func TestAnHLSRequestWithATicketLeavesTheLobby(t *testing.T) {
 func TestAddressesTakeTurnsAtThePagesBudget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const chunk, chunks = 32 << 10, 5
-		d, limit := newAdmission(), rate.NewLimiter(10*chunk, chunk)
-		writer := func(from netip.Addr) pageWriter {
-			return pageWriter{&httptest.ResponseRecorder{}, t.Context(), limit, d.enter(from, &closable{})}
+		d, allowance := newAdmission(), newPageAllowance(0)
+		allowance.bytes = rate.NewLimiter(rate.Limit(10*meter.Cost(chunk+answerHeadBytes)), meter.Cost(chunk+answerHeadBytes))
+		writer := func(from netip.Addr) *pageWriter {
+			s := &socket{admission: d, caller: d.enter(from, &closable{})}
+			return &pageWriter{ResponseWriter: &httptest.ResponseRecorder{}, request: t.Context(), allowance: allowance, socket: s, patience: longestFileWait}
 		}
+		t.Cleanup(func() { time.Sleep(time.Minute) }) // for the first in line
 		for range 200 {
-			go func(w pageWriter) {
+			go func(w *pageWriter) {
 				for t.Context().Err() == nil {
 					_, _ = w.Write(benchBytes[:chunk])
 				}

@@ -77,6 +77,7 @@ func (l *link) run(ctx context.Context) {
 			took := l.now() - began
 			l.core.Took(took)
 			overloaded = l.core.Overloaded()
+			l.pages.observe(began, l.core.Use())
 			// After a long tick the next is not taken at once, or parts and plans would never be read.
 			if next := l.core.NextTick(); next != every || took > 4*core.TickEvery {
 				every = next

@@ -44,6 +44,7 @@ type link struct {
 	node      *node.Node
 	store     store
 	admission *admission
+	pages     *pageAllowance
 	metrics   metrics
 	driver
 }
@@ -59,6 +60,8 @@ func Run(ctx context.Context, n *node.Node) error {
 	})
 	l := newLink(n, started, store)
 	players, programme = hlsserver.New(l, store, n.Venue().Ladder), discovery.NewServer(l.Venue, store)
+	site := l.site(programme.Mount, programme.ServePicture)
+	players.Mount(site)
 	n.ReadyWhen(l.ready)
 
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
@@ -66,7 +69,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	group, running := errgroup.WithContext(running)
 	group.Go(func() error { return store.Run(running) })
 	group.Go(func() error { return uplink.Run(running, n, l) })
-	group.Go(func() error { return l.serve(running, l.site(programme, players)) })
+	group.Go(func() error { return l.serve(running, site) })
 	group.Go(func() error { l.run(running); return nil })
 	go paceCollector(running)
 	select {
@@ -87,7 +90,7 @@ func Run(ctx context.Context, n *node.Node) error {
 func newLink(n *node.Node, started time.Time, store store) *link {
 	l := &link{node: n, store: store, admission: newAdmission(), driver: driver{started: started, phones: map[rawsock.FD]*webSocket{}}}
 	l.core = core.New(0, core.Config{ID: n.Keys.Identity().Link, Ladder: n.Venue().Ladder, Store: store}, l.settle())
-	l.metrics = l.newMetrics()
+	l.pages, l.metrics = newPageAllowance(l.told()), l.newMetrics()
 	return l
 }
 

@@ -30,6 +30,11 @@ func (l *link) newMetrics() metrics {
 		func() float64 { return float64(l.state().Behind.MedianMs) / 1000 })
 	gauge("kestrel_link_behind_camera_p95_seconds", "How far behind the camera all but one in twenty of those phones play, at most.",
 		func() float64 { return float64(l.state().Behind.P95Ms) / 1000 })
+	for why, name := range refusalNames {
+		with.NewCounterFunc(prometheus.CounterOpts{
+			Name: "kestrel_link_refused_visitors_total", Help: "Requests and connections with no ticket that were turned away.", ConstLabels: prometheus.Labels{"reason": name},
+		}, func() float64 { return float64(l.admission.refusals[why].count.Load()) })
+	}
 	return metrics{
 		sentBytes:      counter("kestrel_link_sent_bytes_total", "Bytes of video sent to phones."),
 		refusedTickets: counter("kestrel_link_refused_tickets_total", "Connections and HLS requests that showed a bad ticket."),

@@ -54,7 +54,9 @@ func (l *link) serveOn(ctx context.Context, listener net.Listener, mux *http.Ser
 
 // connChanged ends a stock player's path once its connection carries HTTP no more.
 func (l *link) connChanged(conn net.Conn, state http.ConnState) {
-	if s := socketUnder(conn); (state == http.StateClosed || state == http.StateHijacked) && s.stock != nil {
+	s := socketUnder(conn)
+	s.paid.Store(false) // any answer is over
+	if (state == http.StateClosed || state == http.StateHijacked) && s.stock != nil {
 		l.tell(func(time.Duration) { l.closeStock(s) })
 	}
 }

@@ -2,7 +2,6 @@ package edge
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"net/http"
 	"time"
@@ -10,46 +9,32 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
-	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/discovery"
-	"github.com/kestrel-fabric/kestrel/internal/edge/hlsserver"
 	"github.com/kestrel-fabric/kestrel/web"
 )
-
-// Pages take no ticket, so together they get no more than this part of the wire, after a burst of a few.
-const pagesPercent, pagesBurstBytes = 5, 512 << 10
 
 // Every page wants a new replay's picture just when the house taps that replay, so pictures have a smaller part and hardly
 // any burst. On a wire of 300 Mbit/s, its 150 pages all have the picture in 0.6 s.
 const picturesPercent, picturesBurstBytes = 2, 16 << 10
 
-// pictureHeadBytes is about what HTTP and TLS add to a picture.
-const pictureHeadBytes = 256
+// answerHeadBytes is about what HTTP and TLS add to an answer.
+const answerHeadBytes = 256
 
-// share is a part of the wire as the venue file now has it, in bytes a second. A link that carries no video still serves a few
-// pages, as if it had leastWire: at a rate of zero they would wait for ever.
-func (l *link) share(percent int) rate.Limit {
-	const leastWire plan.Kbps = 1000
-	return rate.Limit(cmp.Or(l.told(), leastWire).Bytes(time.Second) * percent / 100)
-}
+// site is all that a link serves without a ticket: the fan page, the player library and discovery.
+func (l *link) site(mountLists func(*http.ServeMux), servePicture http.HandlerFunc) *http.ServeMux {
+	files, lists := http.NewServeMux(), http.NewServeMux()
+	files.Handle("/", web.Bundle("fan"))
+	files.HandleFunc("/v1/logo", l.serveLogo)
+	files.Handle("/player/", http.StripPrefix("/player", web.Bundle("player")))
+	mountLists(lists)
 
-// site is all that a link serves to phones besides their paths: the fan page, the player library, discovery and HLS.
-func (l *link) site(programme *discovery.Server, players *hlsserver.Server) *http.ServeMux {
-	pages := http.NewServeMux()
-	pages.Handle("/", web.Bundle("fan"))
-	pages.HandleFunc("/v1/logo", l.serveLogo)
-	pages.Handle("/player/", http.StripPrefix("/player", web.Bundle("player")))
-	limit := rate.NewLimiter(l.share(pagesPercent), pagesBurstBytes)
-
+	const urgent = true // those who watch need the lists, and must not wait behind those who arrive
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET /", func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Access-Control-Allow-Origin", "*") // a venue's own page may import the library
-		limit.SetLimit(l.share(pagesPercent))
-		pages.ServeHTTP(pageWriter{w, r.Context(), limit, socketOf(r).caller}, r)
-	})
-	mux.Handle(discovery.PicturePattern, l.pictures(programme.ServePicture))
-	programme.Mount(mux)
-	players.Mount(mux)
+	mux.Handle("GET /{$}", l.ifRoom(l.paced(files, longestAnswerWait, !urgent)))
+	mux.Handle("GET /", l.paced(files, longestFileWait, !urgent))
+	mux.Handle("GET /v1/logo", l.paced(files, longestFileWait, !urgent))
+	mux.Handle("GET /v1/", l.paced(lists, longestFileWait, urgent))
+	mux.Handle(discovery.PicturePattern, l.pictures(servePicture))
 	return mux
 }
 
@@ -65,39 +50,13 @@ func (l *link) serveLogo(w http.ResponseWriter, r *http.Request) {
 	http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(picture))
 }
 
-// pageWriter holds a page to the limit. The limit serves its waiters in order, so an address may have only one of
-// them: addresses then take turns, however many connections each has.
-type pageWriter struct {
-	http.ResponseWriter
-	request context.Context
-	limit   *rate.Limiter
-	caller  *caller
-}
-
-func (w pageWriter) Write(b []byte) (int, error) {
-	if err := takeTurn(w.request, w.caller.pageTurn, w.limit, len(b)); err != nil {
-		return 0, err
-	}
-	return w.ResponseWriter.Write(b)
-}
-
-func takeTurn(request context.Context, turn chan struct{}, limit *rate.Limiter, bytes int) error {
-	select {
-	case turn <- struct{}{}:
-		defer func() { <-turn }()
-		return limit.WaitN(request, bytes)
-	case <-request.Done():
-		return request.Err()
-	}
-}
-
 // pictures holds the replays' pictures to their part of the wire, at which addresses take turns. They are not taken from an
 // address's allowance as well, or behind one router they would hold up the news of the next replay.
 func (l *link) pictures(serve http.HandlerFunc) http.HandlerFunc {
-	limit := rate.NewLimiter(l.share(picturesPercent), picturesBurstBytes)
+	limit := rate.NewLimiter(partOf(l.told(), picturesPercent), picturesBurstBytes)
 	return func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodGet {
-			limit.SetLimit(l.share(picturesPercent))
+			limit.SetLimit(partOf(l.told(), picturesPercent))
 			w = pictureWriter{w, r.Context(), limit, socketOf(r)}
 		}
 		serve(w, r)
@@ -112,8 +71,8 @@ type pictureWriter struct {
 }
 
 func (w pictureWriter) Write(b []byte) (int, error) {
-	cost := meter.Cost(max(len(b)+pictureHeadBytes, leastAnswerBytes))
-	if err := takeTurn(w.request, w.socket.caller.pictureTurn, w.limit, cost); err != nil {
+	cost := meter.Cost(max(len(b)+answerHeadBytes, leastAnswerBytes))
+	if err := w.socket.caller.pictureTurn.take(w.request, func() error { return w.limit.WaitN(w.request, cost) }); err != nil {
 		return 0, err
 	}
 	w.socket.admission.unpaced.Add(int64(cost))

@@ -62,13 +62,22 @@ type socket struct {
 	// sent, and that Write has yet to be given.
 	written, promised atomic.Int64
 	ticketed          atomic.Pointer[rate.Limiter] // the allowance of the viewer whose ticket it last showed
+	paid              atomic.Bool                  // the answer that is being written has had its turn in a pageWriter
 
 	// These are for whoever reads the socket.
+	visited  bool            // it has asked for a page or a list
 	stock    *stockConn      // nil until it has asked for video by HLS
 	detached *detachedSocket // takes over Read and Write once it is a phone's path
 }
 
 func (s *socket) leaveLobby() { s.admission.leave(s.caller, s.tcp) }
+
+func (s *socket) visit() {
+	if !s.visited {
+		s.visited = true
+		s.admission.visit()
+	}
+}
 
 func (s *socket) Close() error {
 	s.leaveLobby()
@@ -94,7 +103,7 @@ func (s *socket) Write(b []byte) (int, error) {
 	before := s.written.Add(int64(len(b))) - int64(len(b)) // after a short write the connection is of no more use
 	if video := min(s.promised.Load(), int64(len(b))); video > 0 {
 		s.promised.Add(-video)
-	} else if !s.admission.spend(s.ticketed.Load(), len(b)) {
+	} else if !s.paid.Load() && !s.admission.spend(s.ticketed.Load(), len(b)) {
 		if err := s.admission.awaitTurn(s.caller, uint64(before), len(b)); err != nil {
 			return 0, err
 		}

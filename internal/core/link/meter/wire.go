@@ -58,6 +58,7 @@ type Wire struct {
 	arrivedAt, flowedAt, stoppedAt time.Duration
 
 	handshakes handshakes
+	written    int64 // bytes, since the link started
 
 	granted       plan.Kbps // in the last slot
 	overheadBytes int       // in this slot, other than in frames of video sent for the first time
@@ -81,6 +82,9 @@ func (w *Wire) Tell(told plan.Kbps) {
 
 // Kbps is what the link carries, as phones and plans are to hear it.
 func (w *Wire) Kbps() plan.Kbps { return w.announced }
+
+// Written is all the bytes that the link has put on the wire.
+func (w *Wire) Written() int64 { return w.written }
 
 func (w *Wire) slow() bool { return w.carried < w.pace }
 
@@ -163,6 +167,7 @@ func (w *Wire) MostBytes() int { return max(w.rate.Bytes((burstTime+w.Late())/2)
 // Video counts a frame that costs so much on the wire.
 func (w *Wire) Video(cost int) {
 	w.tick.delivered += cost
+	w.written += int64(cost)
 	w.tokens, w.tickBytes, w.spent = w.tokens-cost, w.tickBytes-cost, w.spent+cost
 }
 
