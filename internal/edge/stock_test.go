@@ -111,7 +111,8 @@ func linksFollow(h *linksHall, link int, ticket, file, pattern string) (all []st
 	for _, match := range regexp.MustCompile(pattern).FindAllSubmatch(body, -1) {
 		next, err := from.Parse(string(match[1]))
 		rig.Must(h.t, err)
-		all = append(all, strings.TrimPrefix(next.RequestURI(), "/hls/"+ticket+"/"))
+		_, rest, _ := strings.Cut(strings.TrimPrefix(next.RequestURI(), "/hls/"), "/") // each link has its own form of the ticket
+		all = append(all, rest)
 	}
 	if all == nil {
 		h.t.Fatalf("no %s in\n%s", pattern, body)
