@@ -58,6 +58,7 @@ Those that are open, wholly or in part, are in [the README's known issues](../RE
 | [H16](bug-h16-venues-that-cannot-run.md) | A link hung on the fan page after a reload, and `init` accepted venues that cannot run | Mended |
 | [H17](bug-h17-window-and-abandoned-upload.md) | `window_mb` counted nominal sizes, and an abandoned upload stayed listed | Mended |
 | [H18](bug-h18-vlc-and-webkit.md) | VLC loses a second at each change of rung, and WebKitGTK waited for a tap after an underrun | **Open** |
+| [X1](bugs/X1-slow-takeovers.md) | Controllers on too few cores evicted each other, and sent no plan | Mended |
 
 ## Security
 

@@ -8,6 +8,7 @@ package controller
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"sync"
 	"time"
 
@@ -31,8 +32,9 @@ type Controller struct {
 	loss    *lossNote
 	started time.Time // the zero of the controller's monotonic clock
 
-	// queue is where the links' messages wait for mu. Hundreds come together, and a plan that is ready must not wait behind them.
-	queue sync.Mutex
+	inbox inbox
+	// reportTurns has a place for each core, which a connection holds while its reports are taken in.
+	reportTurns chan struct{}
 
 	mu       sync.Mutex // guards the rest
 	intake   intake.Intake
@@ -49,7 +51,7 @@ type Controller struct {
 func New(n *node.Node) (*Controller, error) {
 	c := &Controller{
 		node: n, peers: peer.New(n), metrics: newMetrics(n.Metrics), loss: openLossNote(n.DataDir), started: time.Now(),
-		sessions: map[plan.LinkID]*session{}, callers: map[plan.LinkID]caller{},
+		sessions: map[plan.LinkID]*session{}, callers: map[plan.LinkID]caller{}, reportTurns: make(chan struct{}, runtime.GOMAXPROCS(0)),
 	}
 	c.intake.SealKey = n.Keys.SealKey
 	peer.Handle(c.peers, replicaPath, func(context.Context) (Replica, error) { return c.replica(), nil })
@@ -93,16 +95,6 @@ func (c *Controller) Run(ctx context.Context) error {
 }
 
 func (c *Controller) now() time.Duration { return time.Since(c.started) }
-
-// lockInTurn takes mu after the links' messages that are already waiting for it.
-func (c *Controller) lockInTurn() (unlock func()) {
-	c.queue.Lock()
-	c.mu.Lock()
-	return func() {
-		c.mu.Unlock()
-		c.queue.Unlock()
-	}
-}
 
 func (c *Controller) isLeading() bool {
 	c.mu.Lock()

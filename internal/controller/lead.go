@@ -57,8 +57,12 @@ func (c *Controller) lead(ctx context.Context) {
 	finishing := context.WithoutCancel(ctx)
 	for sleep.For(ctx, l.pause()) {
 		view := l.view()
-		for step := l.machine.Tick(c.now(), view); step.Action != leadership.Wait; {
-			step = l.do(finishing, step)
+		if step := l.machine.Tick(c.now(), view); step.Action != leadership.Wait {
+			stop := c.pulse(finishing, step.Head.Epoch)
+			for ; step.Action != leadership.Wait; loop.Turn() {
+				step = l.do(finishing, step)
+			}
+			stop()
 		}
 		l.noteLeading()
 		loop.Turn()
@@ -78,12 +82,11 @@ func (l *leader) pause() time.Duration {
 }
 
 func (l *leader) view() leadership.View {
+	unlock := l.lockCaughtUp() // first, since the wait for it may be long, and a Head from before that would seem to have stood still
+	links := l.intake.Summary(l.now(), len(l.node.Venue().Links))
+	unlock()
 	state, err := l.store.State()
-	v := leadership.View{StoreReady: err == nil, Head: state.Head, WonTerm: l.store.WonTerm(), Tired: l.node.Tired()}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	v.Links = l.intake.Summary(l.now(), len(l.node.Venue().Links))
-	return v
+	return leadership.View{StoreReady: err == nil, Head: state.Head, Pulse: state.Pulse, WonTerm: l.store.WonTerm(), Links: links, Tired: l.node.Tired()}
 }
 
 func (l *leader) noteLeading() {
@@ -99,7 +102,7 @@ func (l *leader) noteLeading() {
 }
 
 func (l *leader) do(ctx context.Context, step leadership.Step) (next leadership.Step) {
-	ctx, cancel := context.WithTimeout(ctx, leadership.CallTime)
+	ctx, cancel := context.WithTimeout(ctx, l.machine.CallTime())
 	defer cancel()
 	switch step.Action {
 	case leadership.Claim:
@@ -114,7 +117,7 @@ func (l *leader) do(ctx context.Context, step leadership.Step) (next leadership.
 		l.draft.committed = l.now()
 		next = l.machine.Committed(l.draft.committed, outcome("commit", err))
 	case leadership.Send:
-		l.send(step.Born)
+		l.send(step.Born, step.Dated)
 	case leadership.Campaign:
 		l.store.Campaign(ctx)
 	}
@@ -150,17 +153,19 @@ func (l *leader) claim(ctx context.Context, step leadership.Step) error {
 	} else if found.ID.Before(acknowledged) {
 		l.loss.write(fmt.Sprintf("a link has accepted plan %v, but the store ended at plan %v", acknowledged, found.ID))
 	}
-	l.node.Records.Write(record.Takeover{
-		T: l.node.Records.Seconds(time.Now()), Node: l.node.Name, Epoch: step.Head.Epoch,
-		FromEpoch: found.ID.Epoch, FromSlot: found.ID.Slot, FromDigest: store.Digest(found),
-	})
+	if l.node.Records != nil { // the digest is a pass over every grant
+		l.node.Records.Write(record.Takeover{
+			T: l.node.Records.Seconds(time.Now()), Node: l.node.Name, Epoch: step.Head.Epoch,
+			FromEpoch: found.ID.Epoch, FromSlot: found.ID.Slot, FromDigest: store.Digest(found),
+		})
+	}
 	l.metrics.takeovers.Inc()
 	slog.Info("leading", "epoch", step.Head.Epoch, "from", found.ID.String(), "why", step.Why)
 	return nil
 }
 
 func (l *leader) solve(id plan.ID) {
-	unlock := l.lockInTurn() // so that the plan has every batch that came in time
+	unlock := l.lockCaughtUp() // so that the plan has every batch that came in time
 	began := l.now()
 	reports, links, taken := l.intake.Reports(began), l.intake.Statuses(began), l.intake.Taken()
 	unlock()
@@ -187,7 +192,7 @@ func (l *leader) spares(now time.Duration, drained map[plan.LinkID]bool) map[pla
 	return spares
 }
 
-func (l *leader) send(born time.Duration) {
+func (l *leader) send(born, dated time.Duration) {
 	d := l.draft
 	slot := Slot{Plan: d.plan.ID, Solve: d.solved - born, Commit: d.committed - d.solved, CommitBytes: d.receipt.Bytes, Reports: d.taken - l.counted}
 	l.counted = d.taken
@@ -204,7 +209,7 @@ func (l *leader) send(born time.Duration) {
 	spares := l.spares(born, state.Draining)
 	for link, s := range l.sessions {
 		s.offer(part{
-			id: d.plan.ID, signature: signature, of: divided, born: s.clock.OnPeer(born),
+			id: d.plan.ID, signature: signature, of: divided, born: s.clock.OnPeer(dated),
 			drain: state.Draining[link], setAside: l.intake.SetAside(born, link), spares: spares[link],
 		})
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -42,6 +43,9 @@ type session struct {
 	clock   proto.Clock // guarded by the Controller's mu
 	parts   chan part   // holds the newest only
 	answers chan proto.Message
+
+	reports  atomic.Pointer[[]plan.Report] // that wait to be taken in
+	reported chan struct{}                 // is sent to when reports ceases to be nil
 }
 
 // part is what one link is yet to be sent.
@@ -84,7 +88,7 @@ func (c *Controller) serveLink(ctx context.Context, conn *tls.Conn) {
 	context.AfterFunc(ctx, func() { socket.Close() })
 	backhaul.Tune(socket)
 
-	s := &session{conn: conn, end: end, parts: make(chan part, 1), answers: make(chan proto.Message, 2)}
+	s := &session{conn: conn, end: end, parts: make(chan part, 1), answers: make(chan proto.Message, 2), reported: make(chan struct{}, 1)}
 	err := s.identify()
 	if err != nil {
 		slog.Debug("refused a connection", "from", socket.RemoteAddr().String(), "error", err)
@@ -104,6 +108,7 @@ func (c *Controller) serveLink(ctx context.Context, conn *tls.Conn) {
 			}
 			joined = true
 			helpers.Go(func() { s.write(ctx) })
+			helpers.Go(func() { c.takeReports(ctx, s) })
 			if c.join(s, m); m.WantsFence {
 				helpers.Go(func() { c.fence(ctx, s) })
 			}
@@ -183,10 +188,11 @@ func (c *Controller) serves(s *session) int {
 
 func (c *Controller) takeRoster(s *session, m *proto.Roster) {
 	quota := intake.Quota(c.serves(s))
-	defer c.lockInTurn()()
-	if c.sessions[s.link.Link] == s {
-		c.intake.TakeRoster(s.link.Link, m, quota)
-	}
+	c.post(func(time.Duration) {
+		if c.sessions[s.link.Link] == s {
+			c.intake.TakeRoster(s.link.Link, m, quota)
+		}
+	})
 }
 
 func (c *Controller) take(s *session, b *proto.Batch) {
@@ -198,21 +204,20 @@ func (c *Controller) take(s *session, b *proto.Batch) {
 	link := intake.Link{Status: b.Status, Starved: b.Starved, Lapsed: b.Lapsed, Serves: c.serves(s)}
 	reports := b.Reports[:min(len(b.Reports), intake.Quota(link.Serves))]
 	c.metrics.take(reports)
-	c.intake.CheckSeals(reports)
 	newest := plan.ID{Epoch: b.Epoch, Slot: b.Slot}
+	signature, clock := b.Signature, b.Clock // so that the inbox does not hold on to the reports
 
-	unlock := c.lockInTurn()
-	genuine := c.intake.Repeat(newest, func() bool { return c.node.Keys.CheckPlan(newest, b.Signature) })
-	if now := c.now(); c.sessions[s.link.Link] == s {
-		link.Sent = s.clock.Observe(now, b.Clock)
-		c.intake.Take(now, link, reports)
-	}
-	unlock()
-
-	if !genuine && !s.forged {
-		s.forged = true
-		slog.Warn("a link names a plan that no trusted key has signed: restart it, and revoke it if this goes on", "link", s.link.Name, "plan", newest.String())
-	}
+	c.post(func(arrived time.Duration) {
+		if genuine := c.intake.Repeat(newest, func() bool { return c.node.Keys.CheckPlan(newest, signature) }); !genuine && !s.forged {
+			s.forged = true
+			slog.Warn("a link names a plan that no trusted key has signed: restart it, and revoke it if this goes on", "link", s.link.Name, "plan", newest.String())
+		}
+		if c.sessions[s.link.Link] == s {
+			link.Sent = s.clock.Observe(arrived, clock)
+			c.intake.Take(arrived, link, nil)
+		}
+	})
+	s.offerReports(reports)
 }
 
 // fence tells a link that has just started the epoch, as soon as there is one and a majority confirms it.

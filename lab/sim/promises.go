@@ -72,11 +72,11 @@ func (p *promises) fail(format string, args ...any) {
 	}
 }
 
-func (p *promises) solved(made plan.Plan) {
+func (p *promises) solved(made plan.Plan, at time.Duration) {
 	if p.plans[made.ID] != nil {
 		p.fail("promise 3: two plans are named %v", made.ID)
 	}
-	judged := &judgedPlan{rungs: make([]uint8, len(p.viewers)), solved: p.world.Now}
+	judged := &judgedPlan{rungs: make([]uint8, len(p.viewers)), solved: at}
 	for _, g := range made.Grants {
 		judged.rungs[g.Viewer] = uint8(g.Rung)
 	}

@@ -29,9 +29,10 @@ const (
 
 // state is what a log adds up to.
 type state struct {
-	log  rejoin.Log
-	head leadership.Head
-	plan plan.Plan
+	log   rejoin.Log
+	head  leadership.Head
+	plan  plan.Plan
+	pulse int64
 	// entries counts all that were ever added, in whatever term.
 	entries uint64
 }

@@ -154,7 +154,7 @@ func TestEveryMutantIsCaught(t *testing.T) {
 		{"a budget for each epoch", ledger, "l.table, l.born, ",
 			"if part.ID.Epoch != l.table.ID.Epoch { l.slot.SentBytes = 0 }; l.table, l.born, ", "promise 1: over the budget"},
 		{"send without commit", leadership, "Step{Action: Commit, Head: m.mine}",
-			"Step{Action: Send, Head: m.mine, Born: m.born}", "promise 1: not acknowledged"},
+			"Step{Action: Send, Head: m.mine, Born: m.born, Dated: m.dated}", "promise 1: not acknowledged"},
 		{"send whatever the commit's outcome", leadership, "switch {\n\tcase outcome == Refused:",
 			"switch outcome = Acknowledged; {\n\tcase outcome == Refused:", "promise 1: not acknowledged"},
 		{"age counted from arrival", ledger, "part, min(born, now),", "part, now,", "promise 4"},

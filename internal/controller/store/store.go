@@ -3,6 +3,7 @@
 // Under its prefix it has these keys:
 //
 //	state/head                    the leadership.Head; every write of a leader is conditional on it
+//	state/pulse                   empty; a leader that is at work for long writes it again and again
 //	state/drain/LINK              one for each link that an operator is draining
 //	wishes/LINK                   written with every wish about that link, so that etcd's count of its versions numbers them
 //	plan/EPOCH.SLOT/PART          a plan's record (see package delta), in parts that each fit one request
@@ -57,6 +58,7 @@ type backend interface {
 // State is the small part of the store. It is shared, and must not be changed.
 type State struct {
 	Head     leadership.Head
+	Pulse    int64 // see leadership.View
 	Draining map[plan.LinkID]bool
 }
 
@@ -76,6 +78,7 @@ func newStore(etcd backend, prefix string) *Store {
 }
 
 func (s *Store) headKey() string     { return s.prefix + headName }
+func (s *Store) pulseKey() string    { return s.prefix + "state/pulse" }
 func (s *Store) drainPrefix() string { return s.prefix + "state/drain/" }
 
 // Run keeps the way to etcd open and State fresh, until ctx ends.
@@ -173,6 +176,13 @@ func (s *Store) Drain(ctx context.Context, link plan.LinkID, wish Wish) error {
 	return err
 }
 
+// Pulse changes State.Pulse, if the epoch is still the current one.
+func (s *Store) Pulse(ctx context.Context, epoch plan.Epoch) error {
+	afterItsPlans := leadership.Head{Epoch: epoch, Plan: plan.ID{Epoch: epoch + 1}}
+	_, err := s.transact(ctx, s.headPrecedes(afterItsPlans), clientv3.OpPut(s.pulseKey(), ""))
+	return err
+}
+
 // Resign lets a standby take over at once from the leader that last wrote mine.
 func (s *Store) Resign(ctx context.Context, mine leadership.Head) error {
 	s.etcd.yield(ctx)
@@ -252,6 +262,8 @@ func (s *Store) parseState(keys *pb.RangeResponse) (state State, err error) {
 			if state.Head, err = parseHead(kv.Value); err != nil {
 				return State{}, err
 			}
+		} else if string(kv.Key) == s.pulseKey() {
+			state.Pulse = kv.ModRevision
 		} else if link, err := strconv.ParseUint(strings.TrimPrefix(string(kv.Key), s.drainPrefix()), 10, 16); err == nil {
 			if state.Draining == nil {
 				state.Draining = map[plan.LinkID]bool{}

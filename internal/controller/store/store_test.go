@@ -220,3 +220,17 @@ func FuzzParseHead(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyTheLeadersPulseIsSeen(t *testing.T) {
+	s, _, _ := openStore(t)
+	claim(t, s)
+	reign, epoch := claim(t, s)
+	must(commit(t, reign, makePlan(epoch, 9, 5)))
+	for from, want := range map[plan.Epoch]error{epoch - 1: ErrRefused, epoch: nil, epoch + 1: ErrRefused} {
+		before, _ := s.State()
+		err := s.Pulse(t.Context(), from)
+		if after, _ := s.State(); !errors.Is(err, want) || (after.Pulse != before.Pulse) != (want == nil) {
+			t.Errorf("in epoch %d, a pulse of %d: %v, from %d to %d", epoch, from, err, before.Pulse, after.Pulse)
+		}
+	}
+}

@@ -138,7 +138,7 @@ type Table struct {
 	ID plan.ID
 	// Signature is the controller's, of ID. The link only hands it back.
 	Signature string
-	// Born is a time on the link's own clock at which the plan's solve had not begun.
+	// Born is a time on the link's own clock at which the plan had not been acknowledged.
 	Born  time.Duration
 	Drain bool
 	// SetAside says that the link gets no video while most do, and is given only the viewers who have no other link.

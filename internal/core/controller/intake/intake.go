@@ -88,9 +88,15 @@ func (in *Intake) Take(now time.Duration, link Link, reports []plan.Report) {
 	link.reporting = in.links[i].reporting
 	in.noteSupply(now, &link, &in.links[i])
 	in.links[i] = link
+	in.TakeReports(link.Link, reports)
+}
+
+// TakeReports takes in the reports of a link's newest batch, if Take was not given them.
+func (in *Intake) TakeReports(link plan.LinkID, reports []plan.Report) {
+	via := in.link(link)
 	in.prefetch(reports)
 	for _, r := range reports {
-		in.takeReport(r, &in.links[i])
+		in.takeReport(r, via)
 	}
 	in.taken += len(reports)
 }

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// CallTime is the longest wait for the store. A plan acknowledged later than this is too stale to send.
+	// CallTime is the longest wait for the store, unless the controller itself is slow: see Machine.CallTime.
 	CallTime = 2 * plan.Slot
 	// lateAfter is how long the Head may stand still before a standby claims.
 	lateAfter = plan.Slot + 350*time.Millisecond
@@ -66,6 +66,8 @@ type View struct {
 	StoreReady bool
 	// Head may be out of date.
 	Head Head
+	// Pulse changes whenever the leader says that it is still at work.
+	Pulse int64
 	// WonTerm is the Raft term in which this controller's own replica leads the store, and otherwise 0.
 	WonTerm uint64
 	Links   Links
@@ -108,8 +110,8 @@ const (
 type Step struct {
 	Action     Action
 	Over, Head Head
-	// Born is when the solve began, for Send.
-	Born time.Duration
+	// Born is when the solve began, and Dated is when the plan's grants count from. They are for Send.
+	Born, Dated time.Duration
 	// Why is the reason for a Claim.
 	Why string
 }
@@ -124,7 +126,11 @@ type Machine struct {
 	leading bool
 	mine    Head          // what it last tried to write
 	born    time.Duration // when mine.Plan's solve began
+	dated   time.Duration // see Step.Dated
+	slow    bool          // its last solve took over a slot
 	due     time.Duration // it starts nothing before this
+
+	progress progress
 
 	seen       Head
 	headMoved  time.Duration // when seen last changed
@@ -165,6 +171,14 @@ func (m *Machine) Leading() (Head, bool) { return m.mine, m.leading }
 
 // Due is the earliest time at which Tick can start anything.
 func (m *Machine) Due() time.Duration { return m.due }
+
+// CallTime is the longest wait for the store. If the controller itself is slow, that is for as long as a plan could still be of use.
+func (m *Machine) CallTime() time.Duration {
+	if m.mine.Tired {
+		return plan.GrantLife
+	}
+	return CallTime
+}
 
 // Tick is called often, whenever no step is under way.
 func (m *Machine) Tick(now time.Duration, v View) Step {
@@ -210,6 +224,7 @@ func (m *Machine) allowForSilence(now time.Duration, settled bool) {
 }
 
 func (m *Machine) observe(now time.Duration, v View) {
+	m.progress.observe(now, v, m.seen, now-m.headMoved)
 	if v.Head != m.seen {
 		m.headMoved, m.silent, m.allowed = now, false, false
 	}
@@ -235,17 +250,23 @@ func (m *Machine) reasonToClaim(now time.Duration, links Links) string {
 	if !wellPlaced {
 		patience += deferFor
 	}
-	resting, tired := now < m.restUntil, now < m.tiredUntil
-	if m.seen.Tired && (tired || resting) { // its own plans would be as late, so it replaces only a leader that has stopped
+	resting, tired := now < max(m.restUntil, m.progress.backOffUntil), now < m.tiredUntil
+	silence, slow := now-m.headMoved, m.seen.Tired || now < m.progress.slowUntil
+	if tired || resting || m.progress.onTrial(m.seen) { // its own next plan would come no sooner
+		silence = min(silence, now-m.progress.pulsedAt)
+	}
+	bothSlow := slow && (tired || resting)
+	if bothSlow { // pulses may be late too, so it replaces only a leader that has stopped
 		patience = plan.GrantLife
 	}
+	atWork := bothSlow && silence <= 2*PulseEvery
 	tried := now-m.epochMoved > trialTime
 	switch {
 	case links.Heard == 0:
 		return ""
 	case m.seen.Epoch == 0:
 		return "nobody has led yet"
-	case now-m.headMoved > patience:
+	case silence > patience:
 		return "plans are late"
 	case !wellPlaced:
 		return ""
@@ -253,14 +274,15 @@ func (m *Machine) reasonToClaim(now time.Duration, links Links) string {
 		return "the leader resigned"
 	case m.seen.Leader == m.name:
 		return "the epoch is this controller's, from an earlier life or a claim that timed out"
-	case now < m.wonUntil:
+	// Replicas that are short of processor time hold elections all the time.
+	case now < m.wonUntil && (!bothSlow || silence > lateAfter):
 		return "its replica won the store's election"
-	case resting && (tired || m.seen.Tired):
+	case resting && (tired || slow):
 		return ""
 	case m.seen.Tired && !tired:
 		return "the leader is short of processor time"
 	// Two leaders cannot take turns under the rules that follow: majorities of links overlap, and the count only rises.
-	case tried && links.Starved*2 > max(links.Listed, links.Heard):
+	case tried && !atWork && links.Starved*2 > max(links.Listed, links.Heard):
 		return "most links get no plans"
 	case !tried || links.Starved*10 <= links.Heard || links.Heard*10 <= m.seen.Links*11:
 		return ""
@@ -294,8 +316,16 @@ func (m *Machine) Claimed(now time.Duration, outcome Outcome) {
 }
 
 // Solved ends a Solve. A leader that needed more than a slot for it is tired, however promptly it is woken.
+//
+// Grants count from the start of the solve, so a pause does not lengthen their life. But if one solve after another is slow they
+// would be spent before they left. They then count from its end, which is still before the store acknowledges them.
 func (m *Machine) Solved(now time.Duration) Step {
-	if m.mine.Tired = m.mine.Tired || now-m.born > plan.Slot; m.mine.Tired {
+	slowBefore := m.slow
+	m.slow, m.dated = now-m.born > plan.Slot, m.born
+	if m.slow && slowBefore {
+		m.dated = now
+	}
+	if m.mine.Tired = m.mine.Tired || m.slow; m.mine.Tired {
 		if now-m.freshSince > provenAfter {
 			m.rests = 0
 		}
@@ -312,11 +342,11 @@ func (m *Machine) Committed(now time.Duration, outcome Outcome) Step {
 	switch {
 	case outcome == Refused:
 		m.leading, m.due = false, now+retryAfter
-	case outcome == Unknown || now-m.born > CallTime:
+	case outcome == Unknown || now-m.dated >= plan.GrantLife:
 		m.due = now + retryAfter
 	default:
 		m.sent = true
-		return Step{Action: Send, Head: m.mine, Born: m.born}
+		return Step{Action: Send, Head: m.mine, Born: m.born, Dated: m.dated}
 	}
 	return Step{}
 }
