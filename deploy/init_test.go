@@ -78,7 +78,7 @@ func TestBugALinkServesTheFanPageOnceItsKbpsIsReloaded(t *testing.T) {
 
 // The pages' share of 100 kbit/s would take minutes for these, and that of 300 Mbit/s takes about a second.
 func TestBugThePagesShareFollowsAReload(t *testing.T) {
-	h := securityHall(t, func(v *venue.Venue) { v.Links[0].Kbps = 100 })
+	h := securityHall(t, func(v *venue.Venue) { v.Ladder, v.Links[0].Kbps = plan.Ladder{80}, 100 })
 	securityStart(h, "L0")
 	h.venue.Links[0].Kbps = 300_000
 	h.init()
@@ -168,6 +168,13 @@ func TestBugInitRefusesAVenueThatCannotRun(t *testing.T) {
 		if exec.Command(h.path("kestrel"), "init", h.path("spoilt.yaml"), "--out", t.TempDir()).Run() == nil {
 			t.Errorf("init finds no mistake though %s", name)
 		}
+	}
+}
+
+func TestBugTheVersionIsAlsoAFlag(t *testing.T) {
+	out, err := exec.Command(securityHall(t, nil).path("kestrel"), "--version").CombinedOutput()
+	if err != nil || strings.TrimSpace(string(out)) != node.Version {
+		t.Errorf("it says %s, %v", out, err)
 	}
 }
 

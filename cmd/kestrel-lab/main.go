@@ -2,8 +2,11 @@
 // Each of this package's other files adds subcommands.
 package main
 
-import "github.com/kestrel-fabric/kestrel/internal/cli"
+import (
+	"github.com/kestrel-fabric/kestrel/internal/cli"
+	"github.com/kestrel-fabric/kestrel/internal/node"
+)
 
-var lab = cli.Program{Name: "kestrel-lab", Description: "Simulates, drills and judges Kestrel."}
+var lab = cli.Program{Name: "kestrel-lab", Version: node.Version, Description: "Simulates, drills and judges Kestrel."}
 
 func main() { lab.Main() }

@@ -2,8 +2,11 @@
 // Each of this package's other files adds subcommands.
 package main
 
-import "github.com/kestrel-fabric/kestrel/internal/cli"
+import (
+	"github.com/kestrel-fabric/kestrel/internal/cli"
+	"github.com/kestrel-fabric/kestrel/internal/node"
+)
 
-var program = cli.Program{Name: "kestrel", Description: "A streaming fabric for arenas."}
+var program = cli.Program{Name: "kestrel", Version: node.Version, Description: "A streaming fabric for arenas."}
 
 func main() { program.Main() }

@@ -12,8 +12,8 @@ import (
 
 // Program is a set of subcommands.
 type Program struct {
-	Name, Description string
-	commands          []kong.Option
+	Name, Version, Description string
+	commands                   []kong.Option
 }
 
 // Add registers a subcommand. Its Run method may take a context.Context, which ends on SIGINT or SIGTERM.
@@ -25,8 +25,12 @@ func (p *Program) Add(name, group, help string, cmd any, tags ...string) {
 func (p *Program) Main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	line := kong.Parse(&struct{}{}, append(p.commands,
+	var flags struct {
+		Version kong.VersionFlag `help:"Print this program's version."`
+	}
+	line := kong.Parse(&flags, append(p.commands,
 		kong.Name(p.Name),
+		kong.Vars{"version": p.Version},
 		kong.Description(p.Description),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.BindTo(ctx, (*context.Context)(nil)),

@@ -135,7 +135,7 @@ func (m *mistakes) checkEdgesAndLinks(v *Venue, names, addresses taken) {
 		key, id := fmt.Sprintf("links[%d].", i), strconv.Itoa(int(l.ID))
 		m.checkName(key+"name", l.Name, names)
 		m.claim(key+"id", id, linkIDs)
-		m.checkRate(key+"kbps", l.Kbps, v.Ladder)
+		m.checkRate(key+"kbps", l.Kbps)
 		switch {
 		case l.Shared():
 			m.checkSharedLink(key, l, len(v.Edges), subnets)

@@ -8,11 +8,14 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"reflect"
 	"regexp"
 	"slices"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"github.com/kestrel-fabric/kestrel/internal/atomicfile"
 )
@@ -75,14 +78,23 @@ func LoadSource(path string) (v *Venue, text []byte, err error) {
 	if text, err = os.ReadFile(path); err != nil {
 		return nil, nil, err
 	}
-	v, err = parse(text, (*Venue).Validate, (*Venue).checkRuns, func(*Venue) error { return checkOneDocument(text) })
-	return v, text, inFile(path, err)
+	if text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), text); err != nil {
+		return nil, nil, inFile(path, err)
+	}
+	v, r, err := read(text)
+	if err == nil {
+		err = errors.Join(errors.Join(r.mistakes...), errors.Join(r.doubts...), v.Validate(), v.checkRuns(), checkOneDocument(text))
+	}
+	if err != nil {
+		return nil, nil, inFile(path, err)
+	}
+	return v, text, nil
 }
 
-// checkOneDocument fails if anything but comments follows the first YAML document, which is all that parse reads.
+// checkOneDocument fails if anything but comments follows the first YAML document, which is all that is read.
 func checkOneDocument(text []byte) error {
 	decoder := yaml.NewDecoder(bytes.NewReader(text))
-	_ = decoder.Decode(&yaml.Node{}) // parse reports any mistake in that
+	_ = decoder.Decode(&yaml.Node{}) // read reports any mistake in that
 	for {
 		var more any
 		if err := decoder.Decode(&more); errors.Is(err, io.EOF) {
@@ -101,27 +113,28 @@ func inFile(path string, err error) error {
 }
 
 // Parse decodes a venue file and fills in the defaults. Its error lists every mistake, one a line.
-func Parse(text []byte) (*Venue, error) { return parse(text, (*Venue).Validate) }
-
-func parse(text []byte, checks ...func(*Venue) error) (*Venue, error) {
-	v := Default()
-	decoder := yaml.NewDecoder(bytes.NewReader(text))
-	decoder.KnownFields(true)
-	var m mistakes
-	var mistyped *yaml.TypeError
-	switch err := decoder.Decode(v); {
-	case errors.As(err, &mistyped):
-		m.addMistyped(text, mistyped)
-	case err != nil && !errors.Is(err, io.EOF):
-		return nil, err
+func Parse(text []byte) (*Venue, error) {
+	v, r, err := read(text)
+	if err == nil {
+		err = errors.Join(append(r.mistakes, v.Validate())...)
 	}
-	for _, check := range checks {
-		m = append(m, check(v))
-	}
-	if err := errors.Join(m...); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	return v, nil
+}
+
+// read fails only if the text is not YAML. The reader has all else that is wrong with it.
+func read(text []byte) (v *Venue, r reader, err error) {
+	var document yaml.Node
+	if err := yaml.Unmarshal(text, &document); err != nil {
+		return nil, r, explainSyntax(text, err)
+	}
+	v = Default()
+	for _, root := range document.Content { // an empty file has none
+		r.read(entryOf("", root), reflect.ValueOf(v).Elem())
+	}
+	return v, r, nil
 }
 
 // Text is the venue as a node's copy of the file.

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/url"
 	"slices"
 )
 
@@ -30,6 +29,9 @@ func (v *Venue) checkRuns() error {
 	}
 	for i, l := range v.Links {
 		m.checkPorts(fmt.Sprintf("links[%d].", i), "public", l.Public, "address", l.Address, "ops", l.Ops)
+		if l.Kbps > 0 && len(v.Ladder) > 0 && l.Kbps.Payload() < v.Ladder[0] {
+			m.add(fmt.Sprintf("links[%d].kbps", i), "is %d, which cannot carry the lowest rung, of %d and its headers: 300 Mbit/s is written 300000", l.Kbps, v.Ladder[0])
+		}
 	}
 	waiting := taken{}
 	for i, f := range v.Feeds {
@@ -53,19 +55,5 @@ func (m *mistakes) checkPorts(node string, keysAndAddresses ...string) {
 			addresses[pair[1]] = true
 			m.claim(node+pair[0]+"'s port", port, ports)
 		}
-	}
-}
-
-// checkSource looks at a source that waits for its camera. It quotes no other, whose URL may hold a password.
-func (m *mistakes) checkSource(key string, f Feed, waiting taken) {
-	source, err := url.Parse(f.Source)
-	switch {
-	case err != nil || source.Hostname() != "0.0.0.0":
-	case !slices.Contains([]string{"srt", "rtmp", "rtsp"}, source.Scheme):
-		m.add(key, "waits for a camera by %s, and only srt, rtmp and rtsp can", source.Scheme)
-	case source.Scheme == "srt" && source.Port() == "":
-		m.add(key, "has no port, which srt needs")
-	case f.Host != "": // or else it is not known which feeds share a machine
-		m.claim(key, fmt.Sprintf("%s on %s:%s", source.Scheme, f.Host, source.Port()), waiting)
 	}
 }

@@ -4,12 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"regexp"
 	"slices"
 	"strconv"
-	"strings"
-
-	"go.yaml.in/yaml/v3"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
@@ -94,7 +90,7 @@ func (m *mistakes) checkNodes(v *Venue) {
 	m.checkEdgesAndLinks(v, names, addresses)
 }
 
-func (m *mistakes) checkRate(key string, kbps plan.Kbps, _ plan.Ladder) {
+func (m *mistakes) checkRate(key string, kbps plan.Kbps) {
 	if kbps < 0 || kbps > maxKbps {
 		m.add(key, "is %d, want 0 to %d", kbps, maxKbps)
 	}
@@ -145,44 +141,4 @@ func (m *mistakes) checkOptionalAddress(key, address string, addresses taken) {
 	if address != "" {
 		m.checkAddress(key, address, addresses)
 	}
-}
-
-var (
-	unknownField = regexp.MustCompile(`^line (\d+): field (.*) not found in type`)
-	wrongType    = regexp.MustCompile("^line (\\d+): cannot unmarshal \\S+(?: `(.*?)(?:\\.\\.\\.)?`)? into")
-)
-
-// addMistyped rewords the decoder's complaints, which name lines and Go types, so that they name keys.
-func (m *mistakes) addMistyped(text []byte, mistyped *yaml.TypeError) {
-	var root yaml.Node
-	_ = yaml.Unmarshal(text, &root) // it has just been decoded once
-	for _, complaint := range mistyped.Errors {
-		if found := unknownField.FindStringSubmatch(complaint); found != nil {
-			m.add(keyOf(&root, "", found[1], found[2]), "no such key (line %s)", found[1])
-		} else if found := wrongType.FindStringSubmatch(complaint); found != nil {
-			m.add(keyOf(&root, "", found[1], found[2]), "cannot be %q (line %s)", found[2], found[1])
-		} else {
-			*m = append(*m, errors.New(complaint))
-		}
-	}
-}
-
-// keyOf is the key of the first node under n, on the given line, whose text starts with prefix.
-func keyOf(n *yaml.Node, key, line, prefix string) string {
-	if key != "" && strconv.Itoa(n.Line) == line && strings.HasPrefix(n.Value, prefix) {
-		return strings.TrimPrefix(key, ".")
-	}
-	for i, child := range n.Content {
-		childKey := key
-		switch n.Kind {
-		case yaml.MappingNode:
-			childKey += "." + n.Content[i&^1].Value
-		case yaml.SequenceNode:
-			childKey += fmt.Sprintf("[%d]", i)
-		}
-		if found := keyOf(child, childKey, line, prefix); found != "" {
-			return found
-		}
-	}
-	return ""
 }

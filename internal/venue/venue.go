@@ -17,7 +17,7 @@ import (
 // Venue is the whole file. Addresses are host:port: others dial the host, and the node listens on the port on all
 // interfaces. An empty Ops turns that node's metrics and health endpoint off.
 type Venue struct {
-	Name        string       `yaml:"name,omitempty"`
+	Name        string       `yaml:"name,omitempty" venue:"prose"`
 	Brand       Brand        `yaml:"brand,omitempty"`
 	Ladder      plan.Ladder  `yaml:"ladder_kbps,omitempty,flow"`
 	Controllers []Controller `yaml:"controllers"`
@@ -114,10 +114,10 @@ type Origin struct {
 // Feed is one camera.
 type Feed struct {
 	Name   string `yaml:"name"`
-	Title  string `yaml:"title,omitempty"`  // what fans see
-	Host   string `yaml:"host,omitempty"`   // where the playbook installs its encoder
-	Source string `yaml:"source,omitempty"` // what `kestrel camera` reads
-	Preset string `yaml:"preset,omitempty"` // x264's; empty picks one by the machine's cores
+	Title  string `yaml:"title,omitempty" venue:"prose"` // what fans see
+	Host   string `yaml:"host,omitempty"`                // where the playbook installs its encoder
+	Source string `yaml:"source,omitempty"`              // what `kestrel camera` reads
+	Preset string `yaml:"preset,omitempty"`              // x264's; empty picks one by the machine's cores
 	// DelayMs is how long its pictures take to reach the encoder, which dates them that much earlier.
 	DelayMs int `yaml:"delay_ms,omitempty"`
 }
