@@ -33,6 +33,10 @@ Those that are open, wholly or in part, are in [the README's known issues](../RE
 | [D21](bug-d21-angle-expires-alone.md) | While its lead's file was unreadable, an angle expired alone | Mended |
 | [D22](bug-d22-links-forget.md) | A loss went unreported if the links restarted too, and adding controllers raised a false alert | Mended |
 | [D23](bug-d23-mended-replay-hidden.md) | A link that reconnected to a cut-off origin hid a replay that the other had mended | Mended |
+| [W9](bugs/W9-all-is-well.md) | The status and the console said that all was well with full disks or dead cameras | Mended |
+| [W11](bugs/W11-figures-in-a-fault.md) | The console's figures misled in a fault | Mended |
+| [W12](bugs/W12-live-but-behind.md) | The page said "Live" while seconds behind, skipped with no word, and lost places and tickets | Mended |
+| [X3](bugs/X3-first-camera.md) | New fans opened on a dead camera | Mended |
 | [W10](bugs/W10-full-disks-called-absent.md) | Controllers with full disks were called absent, with advice that would have wiped a majority | Mended |
 
 ## Crashes and hangs

@@ -47,7 +47,7 @@ func (v Venue) Nearby() []Link {
 // with the venue's archive.
 const NewestReplays = 30
 
-// Programme is the answer to GET /v1/feeds: the cameras by name, then the NewestReplays, the newest first. With ?all it
+// Programme is the answer to GET /v1/feeds: the cameras in the venue file's order, then the NewestReplays, the newest first. With ?all it
 // has every replay.
 //
 // With ?after=VERSION the link holds the answer back until its programme differs from that version, or for some
@@ -86,6 +86,8 @@ type Feed struct {
 	// Provisional stands in place of Dates for some seconds after a camera has come or returned. The last of them may be seconds late,
 	// so a viewer should wait before it changes to or from those pictures.
 	Provisional media.Dates `json:"provisional,omitempty"`
+	// OffAir says that no video of the camera has reached the link for some seconds. What it filmed before can still be sought.
+	OffAir bool `json:"offAir,omitempty"`
 
 	// The rest is only a replay's.
 

@@ -193,7 +193,7 @@ func (s *Server) feeds(yield func(Feed) bool) {
 		}
 		f := Feed{
 			Name: name, Take: d.Take, Title: cmp.Or(d.Title, d.Feed), Length: d.Length, Created: d.Created.UTC(), Dates: d.Dates,
-			EndMs: endMs, Camera: d.Shot.Camera, Picture: len(d.Shot.Picture) > 0, Angles: angles,
+			EndMs: endMs, Camera: d.Shot.Camera, Picture: len(d.Shot.Picture) > 0, Angles: angles, OffAir: d.OffAir,
 		}
 		if d.FinalAt > 0 {
 			f.Dates, f.Provisional = nil, d.Dates

@@ -30,6 +30,8 @@ type Status struct {
 	Controllers []Replica `json:"controllers"`
 	Origins     []Origin  `json:"origins"`
 	Feeds       []Feed    `json:"feeds"`
+	// Cameras is nil if no origin answers.
+	Cameras []Camera `json:"cameras"`
 	// Certificates names those that are outside their dates: Via's own, and those of peers that it has lately refused.
 	Certificates []string `json:"certificates,omitempty"`
 }
@@ -90,6 +92,10 @@ type Link struct {
 	GrantedKbps  plan.Kbps `json:"granted_kbps"`
 	SentKbps     plan.Kbps `json:"sent_kbps"`
 	Phones       int       `json:"phones"`
+	// Unsupplied says that it hears no origin, or gets video too slowly. LowestOnly says that it has the supply or the
+	// processor time for no more than the lowest rung.
+	Unsupplied bool `json:"unsupplied,omitempty"`
+	LowestOnly bool `json:"lowest_only,omitempty"`
 	// Dependents counts the viewers that a link which is Draining still has to serve, since no other does.
 	Dependents int `json:"dependents,omitempty"`
 	// SafeToStop says that an operator's drain has finished: the link has heard of it, and has no Dependents.
@@ -122,6 +128,8 @@ type Replica struct {
 	Console string `json:"console"`
 	Healthy bool   `json:"healthy"`
 	State   string `json:"state"`
+	// Loss says why plans and drains may have been lost within the last hour.
+	Loss string `json:"loss,omitempty"`
 }
 
 // Origin is one origin.
@@ -131,8 +139,19 @@ type Origin struct {
 	State   string `json:"state"`
 	// SoleCopies counts the replays that no other origin that answers has saved.
 	SoleCopies int `json:"sole_copies,omitempty"`
-	// Unready is why an origin that serves could not yet do without the others.
+	// Unready is why an origin that answers is not Healthy: it cannot save, or could not yet do without the others.
 	Unready string `json:"unready,omitempty"`
+}
+
+// Answers tells whether the origin runs and can be reached, ready or not.
+func (o Origin) Answers() bool { return o.Healthy || o.Unready != "" }
+
+// Camera is one that the venue file names, or an origin holds.
+type Camera struct {
+	Name  string `json:"name"`
+	Title string `json:"title"`
+	OnAir bool   `json:"on_air"`
+	State string `json:"state"`
 }
 
 // Feed is a camera or a replay.

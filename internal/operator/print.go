@@ -43,6 +43,9 @@ func (s Status) Print(out io.Writer, allLinks bool) error {
 	for _, o := range s.Origins {
 		fmt.Fprintf(w, "origin\t%s\t%s\n", o.Name, o.State)
 	}
+	for _, c := range s.Cameras {
+		fmt.Fprintf(w, "camera\t%s\t%s\n", c.Name, c.State)
+	}
 	if s.HallUnknown == "" {
 		s.printViewers(w)
 		s.printLinks(w, allLinks)

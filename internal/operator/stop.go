@@ -46,6 +46,7 @@ func (s Status) canStop(v *venue.Venue, name string, away []string) error {
 		controllers += remains(c.Name, c.Healthy, c.State)
 	}
 	for _, o := range s.Origins {
+		o.Healthy = o.Answers() // its readiness matters only if it must take over
 		if isOrigin && o.Unready != "" {
 			o.Healthy, o.State = false, "it is not ready to take over: "+o.Unready
 		}

@@ -39,10 +39,14 @@ func (s Status) Judge() Verdict {
 		v.judgeViewers(s.Viewers)
 		v.judgeLinks(s.Links)
 	}
+	v.judgeCameras(s.Cameras)
 	v.judgeOrigins(s.Origins)
 	for _, c := range s.Controllers {
 		if !c.Healthy && c.State != NotKnown {
 			v.add(Warn, "%s unwell", c.Name)
+		}
+		if c.Loss != "" {
+			v.add(Warn, "%s may have lost drains", c.Name)
 		}
 	}
 	if len(s.Certificates) > 0 {
@@ -85,12 +89,32 @@ func (v *Verdict) judgeViewers(viewers Viewers) {
 }
 
 func (v *Verdict) judgeLinks(links []Link) {
+	const unsupplied, lowestOnly = "short of video", "lowest rung only"
 	names := map[string][]string{}
 	for _, l := range links {
 		names[l.Condition()] = append(names[l.Condition()], l.Name)
+		if l.Unsupplied {
+			names[unsupplied] = append(names[unsupplied], l.Name)
+		} else if l.LowestOnly {
+			names[lowestOnly] = append(names[lowestOnly], l.Name)
+		}
 	}
-	for _, condition := range []string{string(Down), string(NoPlan), string(Degraded), string(Draining), drained} {
+	for _, condition := range []string{string(Down), string(NoPlan), unsupplied, lowestOnly, string(Degraded), string(Draining), drained} {
 		v.addAll(Warn, condition, "links", names[condition])
+	}
+}
+
+func (v *Verdict) judgeCameras(cameras []Camera) {
+	var off []string
+	for _, c := range cameras {
+		if !c.OnAir {
+			off = append(off, c.Name)
+		}
+	}
+	if cameras != nil && len(off) == len(cameras) {
+		v.add(Bad, "no camera is on the air")
+	} else {
+		v.addAll(Warn, "off the air", "cameras", off)
 	}
 }
 

@@ -58,7 +58,7 @@ type Config struct {
 	Cameras []Camera
 }
 
-// Camera plays a Clip, which camera.Encode has made, or else encodes a Source as it comes.
+// Camera plays a Clip, which camera.Encode has made, or else encodes a Source as it comes. With neither it is only listed in the venue file.
 type Camera struct {
 	Name, Title  string
 	Clip, Source string
@@ -92,6 +92,10 @@ func Open(ctx context.Context, config Config) (_ *Demo, err error) {
 		Scenario: config.scenario(), Dir: config.Dir, Programs: config.Programs, Loopback: config.Loopback, OwnFeeds: true,
 		Edit: func(v *venue.Venue) error {
 			v.Name, v.Brand = cmp.Or(config.Name, v.Name), cmp.Or(config.Brand, v.Brand)
+			v.Feeds = nil
+			for _, c := range config.Cameras {
+				v.Feeds = append(v.Feeds, venue.Feed{Name: c.Name, Title: c.Title})
+			}
 			return nil
 		},
 	})
@@ -108,7 +112,9 @@ func Open(ctx context.Context, config Config) (_ *Demo, err error) {
 	d.Encoder, d.CameraKey = encoder, keys.CameraKey
 	began := time.Now()
 	for _, c := range config.Cameras {
-		d.film(c, began)
+		if c.Clip != "" || c.Source != "" {
+			d.film(c, began)
+		}
 	}
 	d.run(d.Play)
 	return d, nil

@@ -48,6 +48,9 @@ export interface Status {
   links: Link[];
   controllers: (Health & { console: string })[];
   origins: Health[];
+  /** Null if no origin answers. */
+  cameras: { name: string; on_air: boolean; state: string }[] | null;
+  certificates?: string[];
   feeds: { name: string; title: string; live: boolean }[];
 }
 
@@ -73,6 +76,7 @@ export interface Camera {
   origin: string;
   seqs: number[];
   end: number;
+  on_air: boolean;
   silent_ms?: number;
   dates?: SeqDate[];
   final_at?: number;

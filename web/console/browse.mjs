@@ -22,6 +22,7 @@ await page.getByLabel("Password").fill(password);
 await press("Sign in");
 await sees("c0 leads epoch 3");
 await sees("down: L1 · degraded: L2");
+await sees("L9 has a certificate that is outside its dates");
 assert.equal(await page.locator("#map button").count(), 666);
 assert.equal(await page.evaluate(() => document.cookie), "", "scripts can read the session");
 

@@ -1,4 +1,4 @@
-// The verdict at the top of the page, and the table of controllers and origins.
+// The verdict at the top of the page, and the table of controllers, origins and cameras.
 import { type Health, NOT_KNOWN, type Status } from "./api";
 import { find, make, say } from "./dom";
 
@@ -19,7 +19,11 @@ export function showHealth(s: Status) {
   find("#nodes table").replaceChildren(
     ...s.controllers.map((node) => row("controller", node)),
     ...s.origins.map((node) => row("origin", node)),
+    ...(s.cameras?.map((camera) => row("camera", { ...camera, healthy: camera.on_air })) ?? [
+      row("cameras", { name: "", healthy: false, state: NOT_KNOWN }),
+    ]),
   );
+  say(find("#certificates"), (s.certificates ?? []).map((warning) => `${warning}.`).join("\n"));
 }
 
 /** Says that the page's own controller has stopped answering, and offers the others. */

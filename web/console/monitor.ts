@@ -12,6 +12,8 @@ const SEGMENT_MS = PARTS * PART_MS;
 export const IN_HAND_MS = 3 * PART_MS;
 /** A playing picture that is further than this from where it should be jumps. A nearer one changes its speed. */
 const JUMP_MS = 500;
+/** The origins are asked several times a second, so a word on a camera that is this old says nothing of it now. */
+const STALE_MS = 2000;
 
 export class Monitor {
   readonly element = Object.assign(make("button", "monitor"), { type: "button" });
@@ -22,6 +24,7 @@ export class Monitor {
   private readonly zeroMs: number;
   private next: number;
   private fetching = false;
+  private heardAt = performance.now();
 
   constructor(public camera: Camera) {
     const first = camera.seqs[0] ?? seqOf(camera.end);
@@ -36,6 +39,12 @@ export class Monitor {
 
   get dated(): boolean {
     return this.window[1] !== 0;
+  }
+
+  /** Why its newest picture is not of now, or "" if it is. */
+  get outage(): string {
+    if (performance.now() - this.heardAt > STALE_MS) return "no word from the origins";
+    return this.camera.on_air ? "" : "off the air";
   }
 
   /** Whether the browser has given up on its video. */
@@ -69,7 +78,7 @@ export class Monitor {
 
   /** Takes in the origins' latest word on the camera, and fetches what is new. */
   async follow(camera: Camera): Promise<void> {
-    this.camera = camera;
+    [this.camera, this.heardAt] = [camera, performance.now()];
     if (!this.buffer || this.fetching) return;
     this.fetching = true;
     try {
@@ -114,12 +123,18 @@ export class Monitor {
     const heldMs = buffered.length > 0 ? buffered.end(buffered.length - 1) * 1000 : 0;
     const wantedMs = this.dated ? mediaTimeAt(this.camera.dates!, instant) - this.zeroMs : heldMs - IN_HAND_MS;
     const atMs = nearestIn(buffered, wantedMs);
-    const missing = !(Math.abs(atMs - wantedMs) < JUMP_MS) || (!this.dated && this.camera.silent_ms! > 2 * SEGMENT_MS);
+    // Its last picture could pass for live, so that is shown only to an operator who has stopped on it.
+    const ranOut = Boolean(this.outage) && (playing || !this.dated) && wantedMs > heldMs - IN_HAND_MS - SEGMENT_MS;
+    const missing = ranOut || !(Math.abs(atMs - wantedMs) < JUMP_MS);
     const undated = this.dated && filmedAt(this.camera.dates!, atMs + this.zeroMs) === 0;
     const unsure = this.dated && !undated && this.isUnsure(wantedMs + this.zeroMs);
     const note = unsure ? " · not yet dated" : missing || undated ? " · no picture" : this.dated ? "" : " · live only";
-    say(this.caption, this.title + note, missing || unsure || undated ? "bad" : "");
-    video.style.visibility = unsure || undated ? "hidden" : "";
+    say(
+      this.caption,
+      this.title + (this.outage ? ` · ${this.outage}` : note),
+      this.outage || missing || unsure || undated ? "bad" : "",
+    );
+    video.style.visibility = ranOut || unsure || undated ? "hidden" : "";
     if (buffered.length === 0 || video.seeking) return;
     const lateMs = atMs - video.currentTime * 1000;
     const moving = !missing && (playing || !this.dated);

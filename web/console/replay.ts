@@ -24,13 +24,16 @@ let motion: "live" | "playing" | "paused" = "live";
 let marks: { from?: number; to?: number } = {};
 let drawnAt = 0;
 
-const lead = () => monitors.get(chosen) ?? [...monitors.values()][0];
+/** Until the operator picks one, it is the first that is on the air. */
+let usual = "";
+const lead = () => monitors.get(chosen) ?? monitors.get(usual) ?? [...monitors.values()][0];
 const inUse = () => desk.open && !document.hidden && !find("main").hidden;
 const timeOfDay = (instant: number) =>
   new Date(instant).toLocaleTimeString("en-GB", { timeStyle: "medium" }) + `.${Math.floor((instant % 1000) / 100)}`;
 const seconds = (ms: number) => `${(ms / 1000).toFixed(1)} s`;
 
 function follow(cameras: Camera[]) {
+  usual = cameras.find((camera) => camera.on_air)?.name ?? usual;
   for (const [name, monitor] of monitors) {
     if (!monitor.failed && cameras.some((camera) => camera.full_name === monitor.camera.full_name)) continue;
     monitor.close();
@@ -76,7 +79,10 @@ function draw() {
   Object.assign(find("#timeline i").style, { left: `${100 * share(from)}%`, right: `${100 - 100 * share(to)}%` });
   slider.ariaValueText = motion === "live" ? "live" : timeOfDay(shown);
   say(find("#play"), motion === "paused" ? "Play" : "Pause");
-  find("#live").setAttribute("aria-pressed", String(motion === "live"));
+  find("#live").setAttribute(
+    "aria-pressed",
+    String(motion === "live" && [...monitors.values()].some((m) => !m.outage)),
+  );
   say(find("#clock"), camera.dated ? timeOfDay(shown) : "");
   if (!camera.dated) return say(find("#marked"), `The last ${USUAL_S} s. This camera's encoder gives no dates.`, "dim");
   const lost = marks.from !== undefined && marks.from < oldest;

@@ -14,6 +14,7 @@ export interface Viewing {
   /** Undefined if the browser cannot seek. */
   playback(): Playback | undefined;
   span(): Span | undefined;
+  /** Whether the picture is, by measure, that of now. */
   live(): boolean;
   paused(): boolean;
   toggle(): void;
@@ -80,7 +81,7 @@ export function wireControls(viewing: Viewing): void {
   byID("forward").onclick = act(() => step(viewing, 1));
   byID("speed").onclick = act(() => {
     const playback = viewing.playback();
-    playback?.resume(playback.speed === Speed.QuarterSpeed ? Speed.FullSpeed : playback.speed + 1);
+    playback?.setSpeed(playback.speed === Speed.QuarterSpeed ? Speed.FullSpeed : playback.speed + 1);
   });
   scrubber.oninput = () => {
     held ??= viewing.span();

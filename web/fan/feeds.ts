@@ -2,7 +2,8 @@
 import type { Angle, Feed } from "../player/main";
 import { SEGMENT_MS } from "../player/playback";
 import { identity } from "../player/programme";
-import { byID, element, setText } from "./dom";
+import { byID, element } from "./dom";
+import { remark } from "./notice";
 import { Pictures } from "./pictures";
 
 /** By the feed's identity. A button outlives a change of the list, so that a new replay cannot swallow a tap. */
@@ -16,6 +17,12 @@ function newButton(feed: Feed): HTMLButtonElement {
   const image = element("img");
   image.alt = "";
   return element("button", image, element("span", feed.title), element("small"));
+}
+
+function labelCamera(button: HTMLElement, { title, offAir = false }: Feed): void {
+  if (button.classList.contains("off-air") === offAir) return;
+  button.classList.toggle("off-air", offAir);
+  button.textContent = offAir ? `Off air: ${title}` : title;
 }
 
 function describe(replay: Feed): string {
@@ -34,12 +41,14 @@ export function showFeeds(feeds: Feed[], tap: (feed: Feed) => void, picture: (fe
   for (const feed of feeds) {
     const button = buttons.get(identity(feed))!;
     [button.dataset.feed, button.onclick] = [feed.name, () => tap(feed)];
+    if (feed.length === 0) labelCamera(button, feed);
     if (feed.length > 0) button.lastChild!.textContent = describe(feed);
     if (feed.length > 0 && feed.picture) pictures.fill(button.querySelector("img")!, () => picture(feed));
   }
+  document.body.classList.add("listed");
   place(byID("cameras"), cameras);
   place(byID("replays"), replays);
-  if (old.size > 0 && replays[0] && !old.has(identity(replays[0]))) setText("news", `New replay: ${replays[0].title}`);
+  if (old.size > 0 && replays[0] && !old.has(identity(replays[0]))) remark(`New replay: ${replays[0].title}`);
 }
 
 function place(list: HTMLElement, feeds: Feed[]): void {

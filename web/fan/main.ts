@@ -1,4 +1,4 @@
-// The fan page. It is opened as https://LINK/#ticket=TICKET, and plays the first camera without a tap.
+// The fan page. It is opened as https://LINK/#ticket=TICKET, and plays the first camera that is on the air without a tap.
 import { type Angle, type Cue, type Feed, type Playback, across } from "../player/main";
 import { identity } from "../player/programme";
 import { showBrand } from "./brand";
@@ -6,9 +6,12 @@ import { CameraChoice, awaitsDate, withdrawn } from "./camera";
 import { type Viewing, refreshControls, wireControls } from "./controls";
 import { byID, setText } from "./dom";
 import { lengthMs, markWatched, showAngles, showFeeds } from "./feeds";
-import { NO_TICKET, OFFLINE, showNotice } from "./notice";
+import { wireFullScreen } from "./fullscreen";
+import { NO_TICKET, OFFLINE, QUIET_MS, remark, showNotice } from "./notice";
 import { type Screen, openScreen } from "./screen";
 import { holdPictures } from "./still";
+import { forGood, forThisTab } from "./storage";
+import { Tickets } from "./ticket";
 import { type Span, inside } from "./timeline";
 
 const RETRY_MS = 1000;
@@ -17,7 +20,7 @@ const LOST_MS = 6000;
 /** A live picture that has stood still for this long has no instant worth waiting for. */
 const STOPPED_MS = 2000;
 
-const video = byID<HTMLVideoElement & { webkitEnterFullscreen?(): void }>("video");
+const video = byID<HTMLVideoElement>("video");
 let screen: Screen;
 /** The camera or replay that the fan has picked, and the angle of it that is on the screen, which is at first the same. */
 let watched: Feed | undefined;
@@ -36,27 +39,47 @@ let wake: (() => void) | undefined;
 const viewing: Viewing = {
   playback: () => playback,
   span: () => (watched?.length ? spanOf(watched, angle!) : windowOf(playback)),
-  live: () => watched?.length === 0 && (playback?.live ?? !video.paused),
+  live: isLive,
   paused: () => playback?.paused ?? video.paused,
   toggle: () => (viewing.paused() ? resume() : pause()),
-  goLive: () => void (viewing.live() || backToCamera()),
+  goLive: () => (playback && isLive() ? playback.catchUp() : backToCamera()),
 };
 
-/** Takes the ticket out of the address bar, where it would be shared along with the page. */
-function takeTicket(): string | null {
-  const ticket = new URLSearchParams(location.hash.slice(1)).get("ticket");
-  try {
-    if (ticket) localStorage.setItem("ticket", ticket);
-    history.replaceState(null, "", location.pathname);
-    return localStorage.getItem("ticket");
-  } catch {
-    return ticket; // the browser keeps nothing for this page, so the address bar must
-  }
+/** Whether the fan wants a camera live, which the picture may or may not be. */
+const following = () => watched?.length === 0 && (playback?.live ?? !video.paused);
+const stillMs = () => performance.now() - moved.at;
+
+function isLive(): boolean {
+  if (!following() || stillMs() > QUIET_MS) return false;
+  const behindMs = playback?.behindMs();
+  if (behindMs === undefined) return !watched!.offAir;
+  return behindMs <= playback!.liveWithinMs();
+}
+
+/** Whether the fan has seen all that there is of a camera that is off the air. Nobody signs the list, so a live picture overrules it. */
+function ranOut(): boolean {
+  return Boolean(watched?.offAir) && (stillMs() > QUIET_MS || (following() && !isLive()));
+}
+
+/** Takes the ticket out of the address bar, where it would be shared along with the page, unless the browser keeps nothing. */
+function takeTickets(): Tickets {
+  const scanned = new URLSearchParams(location.hash.slice(1)).get("ticket");
+  if (forGood) history.replaceState(null, "", location.pathname);
+  if (scanned) forThisTab?.removeItem("camera");
+  return new Tickets(scanned, forGood);
+}
+
+function settleTicket(): void {
+  if (!tickets.givesUp(screen.ticket(), performance.now())) return;
+  forThisTab?.setItem("remark", "That ticket was not accepted, so your earlier one is used.");
+  location.reload();
 }
 
 function windowOf(playback: Playback | undefined): Span | undefined {
   const window = playback?.window();
-  return window && window.take === playback!.showing()?.take ? { ...window, camera: true } : undefined;
+  return window && window.take === playback!.showing()?.take
+    ? { ...window, camera: true, liveMs: playback!.liveWithinMs() }
+    : undefined;
 }
 
 /** The part of an angle that shows the same play as its replay. */
@@ -94,18 +117,22 @@ function changeAngle(to: Feed | Angle): void {
 
 function pick(feed: Feed): void {
   awaited = undefined;
-  if (feed.length === 0 && watched?.length === 0 && feed.name !== watched.name) return changeCamera(feed);
-  if (feed.length === 0) choice.keep(feed);
-  tap(feed);
+  if (feed.length > 0) return tap(feed);
+  forThisTab?.setItem("camera", feed.name);
+  if (watched?.length === 0 && feed.name !== watched.name) return changeCamera(feed);
+  choice.keep(feed);
+  if (watched?.length !== 0) return tap(feed);
+  setText("now", feed.title); // it is on the screen already, and keeps its place
+  showWatched();
 }
 
 /** The fan stays on the old camera until the same instant can be found in the new one. */
 function changeCamera(to: Feed, waitedMs?: number): void {
-  const stopped = viewing.live() && performance.now() - moved.at > STOPPED_MS;
-  if (stopped || !awaitsDate(playback?.showing(), watched!, to, waitedMs)) {
+  const afresh = following() && (stillMs() > STOPPED_MS || watched!.offAir || to.offAir);
+  if (afresh || !awaitsDate(playback?.showing(), watched!, to, waitedMs)) {
     awaited = undefined;
     choice.keep(to);
-    tap(to, to, sameInstant(to));
+    tap(to, to, afresh ? undefined : sameInstant(to));
   } else if (waitedMs === undefined) {
     awaited = { camera: to, since: performance.now() };
     setText("now", `${to.title} in a moment…`);
@@ -127,7 +154,7 @@ function resume(): void {
 }
 
 function restart(): void {
-  if (watched) tap(watched, angle, viewing.live() ? undefined : playback?.cue());
+  if (watched) tap(watched, angle, following() ? undefined : playback?.cue());
 }
 
 function takeFeeds(feeds: Feed[], firstCameras: Feed[]): void {
@@ -138,14 +165,17 @@ function takeFeeds(feeds: Feed[], firstCameras: Feed[]): void {
   showFeeds(feeds, pick, screen.picture);
   showWatched();
   choice.suggest(firstCameras);
-  if (!watched && choice.camera) tap(choice.camera);
+  if (watched) return;
+  const picked = feeds.find(({ name, length }) => length === 0 && name === forThisTab?.getItem("camera")); // before a reload
+  if (picked && !picked.offAir) choice.keep(picked);
+  if (choice.camera) backToCamera();
 }
 
 function tryCameras(): void {
-  if (!watched || !viewing.live()) return;
-  if (screen.live()) return choice.keep(watched);
-  choice.waited(performance.now() - moved.at);
-  if (choice.camera!.name !== watched.name) tap(choice.camera!);
+  if (!watched || !following()) return;
+  if (screen.live() && !watched.offAir) return choice.keep(watched);
+  choice.waited(stillMs());
+  if (choice.camera!.name !== watched.name) backToCamera();
 }
 
 function backToCamera(): void {
@@ -157,13 +187,22 @@ function backToCamera(): void {
 function leaveIfWithdrawn(): void {
   const begun = video.readyState > video.HAVE_NOTHING;
   if (viewing.paused() || !angle || (begun && listed.length === 0)) return;
-  if (withdrawn(angle, listed, performance.now() - moved.at - (begun ? LOST_MS : 0))) backToCamera();
+  if (withdrawn(angle, listed, stillMs() - (begun ? LOST_MS : 0))) backToCamera();
+}
+
+function remarkOnSkips(): void {
+  const skippedMs = playback?.skippedMs();
+  if (!skippedMs || following()) return;
+  const much = skippedMs === Infinity ? "ahead" : `${Math.round(skippedMs / 1000)} s`;
+  remark(`Skipped ${much}: that part is ${watched?.length ? "missing" : "no longer available"}.`);
 }
 
 function refresh(): void {
   const still = viewing.paused() && video.readyState >= video.HAVE_CURRENT_DATA;
   if (still || video.currentTime !== moved.time) moved = { at: performance.now(), time: video.currentTime };
-  showNotice(screen.explain(performance.now() - moved.at));
+  showNotice(screen.explain(stillMs(), ranOut()));
+  remarkOnSkips();
+  settleTicket();
   refreshControls(viewing);
   changeIfDated();
   tryCameras();
@@ -177,7 +216,7 @@ function restWhileHidden(): void {
     wake?.();
     wake = undefined;
   } else if (watched && video.muted && !viewing.paused()) {
-    wake = viewing.live() ? backToCamera : resume;
+    wake = following() ? backToCamera : resume;
     pause();
   }
 }
@@ -190,16 +229,11 @@ function wireVideo(): void {
   video.onpause = () => video.paused && !video.ended && !video.error && video.readyState > 0 && playback?.pause();
   video.onplay = () => !video.paused && playback?.resume();
   video.onratechange = () => (video.volume = video.defaultPlaybackRate < 1 ? 0 : 1);
-  byID("picture").onclick = () => document.body.classList.toggle("bare");
   byID("sound").onclick = () => {
     video.muted = !video.muted;
     byID("sound").setAttribute("aria-pressed", String(!video.muted));
   };
-  byID("full").onclick = () => {
-    if (document.fullscreenElement) void document.exitFullscreen();
-    else if (document.fullscreenEnabled) void document.documentElement.requestFullscreen();
-    else video.webkitEnterFullscreen?.();
-  };
+  wireFullScreen(video);
 }
 
 async function start(ticket: string): Promise<void> {
@@ -220,6 +254,9 @@ async function start(ticket: string): Promise<void> {
 }
 
 window.onhashchange = () => location.reload(); // the fan has scanned another ticket
-const ticket = takeTicket();
-if (ticket) void start(ticket);
+const tickets = takeTickets();
+if (tickets.current) void start(tickets.current);
 else showNotice(NO_TICKET);
+const leftToSay = forThisTab?.getItem("remark");
+if (leftToSay) remark(leftToSay);
+forThisTab?.removeItem("remark");

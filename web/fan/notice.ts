@@ -1,23 +1,29 @@
-// What the page says over the picture when there is none.
+// What the page says over the picture when there is none, and in passing.
 import { PathState, type Status } from "../player/main";
 import { byID, setText } from "./dom";
 
 /** A shorter wait is not worth a word. */
-const QUIET_MS = 700;
+export const QUIET_MS = 700;
 const LONG_MS = 6000;
+/** How long a remark takes to read. */
+const REMARK_MS = 5000;
 
 export type Notice = [title: string, text: string];
 
 export const NO_TICKET: Notice = ["You need a ticket", "Scan the QR code on your ticket or at your seat."];
 export const OFFLINE: Notice = ["You are offline", "Check that you are on the venue’s Wi-Fi. We keep trying."];
+export const REFUSED: Notice = ["This ticket was not accepted", "It may have expired. Scan your QR code again."];
+export const OFF_AIR: Notice = ["This camera is off the air", "It plays again by itself when it returns."];
 
 /** Says why a fan has been waiting for a picture so long, if it is time to say anything. */
-export function explain(status: Status, waitedMs: number): Notice | undefined {
-  if (status.refusal) return ["This ticket was not accepted", "It may have expired. Scan your QR code again."];
+export function explain(status: Status, waitedMs: number, offAir: boolean): Notice | undefined {
+  if (status.refusal) return REFUSED;
+  const offline = status.paths.every((path) => path.state !== PathState.Up);
+  if (offAir && !offline) return OFF_AIR;
   if (waitedMs < QUIET_MS) return undefined;
   if (status.waiting)
     return ["Waiting for capacity", "It is busy where you are. The video starts as soon as there is room."];
-  if (status.paths.every((path) => path.state !== PathState.Up)) return OFFLINE;
+  if (offline) return OFFLINE;
   return waitedMs < LONG_MS ? ["Loading…", ""] : ["No picture yet", "It starts by itself when the camera is on."];
 }
 
@@ -25,4 +31,14 @@ export function showNotice(notice: Notice | undefined): void {
   byID("notice").hidden = !notice;
   setText("notice-title", notice?.[0] ?? "");
   setText("notice-text", notice?.[1] ?? "");
+}
+
+let remarkTimer = 0;
+
+/** Says something at the picture's foot, for a moment. */
+export function remark(text: string): void {
+  setText("news", text);
+  clearTimeout(remarkTimer);
+  byID("news").classList.add("shown");
+  remarkTimer = window.setTimeout(() => byID("news").classList.remove("shown"), REMARK_MS);
 }

@@ -4,7 +4,12 @@ import { byID, element, setText } from "./dom";
 
 const ROWS = 6;
 const COLOURS = ["#4cb8f5", "#f5a341", "#6fd68a", "#e080d8", "#f0e060", "#f07070"];
-const STATES = { [PathState.Up]: "up", [PathState.Down]: "no answer", [PathState.Corrupt]: "sent bad bytes" };
+const STATES = {
+  [PathState.Up]: "up",
+  [PathState.Down]: "no answer",
+  [PathState.Corrupt]: "sent bad bytes",
+  [PathState.Elsewhere]: "standing by",
+};
 
 const mbit = (kbps = 0) => `${(kbps / 1000).toFixed(1)} Mbit/s`;
 

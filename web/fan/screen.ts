@@ -12,9 +12,10 @@ import {
 } from "../player/main";
 import { Programme } from "../player/programme";
 import { tokenOf } from "../player/seal";
-import { type Notice, OFFLINE, explain } from "./notice";
+import { type Notice, OFFLINE, OFF_AIR, REFUSED, explain } from "./notice";
 import { runPanel } from "./panel";
 import { byID } from "./dom";
+import type { Answer } from "./ticket";
 
 export interface Screen {
   venue: Venue;
@@ -23,7 +24,9 @@ export interface Screen {
   picture(feed: Feed): string | undefined;
   /** Whether the feed has given a camera's video since it was tapped. */
   live(): boolean;
-  explain(waitedMs: number): Notice | undefined;
+  explain(waitedMs: number, offAir: boolean): Notice | undefined;
+  /** What the links have made of the ticket, if anything. */
+  ticket(): Answer;
 }
 
 export interface Events {
@@ -45,7 +48,11 @@ async function multipath(video: HTMLVideoElement, options: Options, on: Events):
     play: (feed, cue) => kestrel.play(video, feed, cue),
     picture: (feed) => kestrel.picture(feed),
     live: () => kestrel.status().kind === Kind.Live && video.readyState > video.HAVE_NOTHING,
-    explain: (waitedMs) => explain(kestrel.status(), waitedMs),
+    explain: (waitedMs, offAir) => explain(kestrel.status(), waitedMs, offAir),
+    ticket() {
+      const { admitted, refusal } = kestrel.status();
+      return admitted ? "taken" : refusal ? "refused" : undefined;
+    },
   };
 }
 
@@ -56,13 +63,24 @@ async function native(video: HTMLVideoElement, options: Options, on: Events): Pr
   const programme = new Programme(on.feeds);
   programme.follow([link]);
   byID("panel").hidden = true;
-  video.onerror = on.failed;
+  let ticket: Answer;
+  video.addEventListener("loadeddata", () => (ticket = "taken"));
+  video.onerror = async () => {
+    on.failed();
+    const response = await fetch(video.src).catch(() => undefined); // the element does not say why
+    if (response?.status === 401 || response?.status === 403) ticket = "refused";
+  };
   return {
     venue,
     play: (feed) =>
       void (video.src = `${link.url}/hls/${tokenOf(options.ticket)}/${encodeURIComponent(feed)}/ladder.m3u8`),
     picture: (feed) => pictureURL(link, feed),
     live: () => video.readyState >= video.HAVE_CURRENT_DATA,
-    explain: (waitedMs) => (waitedMs < 1000 ? undefined : programme.online() ? ["Loading…", ""] : OFFLINE),
+    explain(waitedMs, offAir) {
+      if (ticket === "refused") return REFUSED;
+      if (offAir && programme.online()) return OFF_AIR;
+      return waitedMs < 1000 ? undefined : programme.online() ? ["Loading…", ""] : OFFLINE;
+    },
+    ticket: () => ticket,
   };
 }

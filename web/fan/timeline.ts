@@ -1,14 +1,13 @@
 // What the scrubber stands for, and where letting go of it leads. All times are media times of the take on the screen.
 import { SEGMENT_MS } from "../player/playback";
 
-/** A camera's screen is 2.5 s behind by default, and starts up to a segment further back. Anything nearer is live. */
-const LIVE_WITHIN_MS = 4000;
-
 /** The origins' window of a camera, or a replay. */
 export interface Span {
   fromMs: number;
   toMs: number;
   camera: boolean;
+  /** How much of a camera's end counts as live. */
+  liveMs?: number;
 }
 
 const clamp = (n: number, least: number, most: number) => Math.max(least, Math.min(n, most));
@@ -20,7 +19,7 @@ export const timeOf = ({ fromMs, toMs }: Span, share: number) => fromMs + share 
 /** The nearest time that has a picture. */
 export const inside = ({ fromMs, toMs }: Span, atMs: number) => clamp(atMs, fromMs, toMs - 1);
 
-export const isLive = (span: Span, atMs: number) => span.camera && atMs > span.toMs - LIVE_WITHIN_MS;
+export const isLive = (span: Span, atMs: number) => span.camera && atMs > span.toMs - (span.liveMs ?? 0);
 
 /**
  * Where a scrub from one time to another starts to play: at the nearest key frame, which is as quick as a tap. It always

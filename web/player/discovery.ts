@@ -36,6 +36,8 @@ export interface Feed {
   dates?: SeqDate[];
   /** In place of dates, for some seconds after a camera has come or returned. The last of them may be seconds late. */
   provisional?: SeqDate[];
+  /** No video of the camera has come for some seconds. */
+  offAir?: boolean;
   /** The media time at which a replay ends, which may be inside its last segment. */
   endMs?: number;
   /** The title of the camera that a replay was cut from. */

@@ -20,6 +20,7 @@ export enum PathState {
   Up = 0,
   Down = 1,
   Corrupt = 2,
+  Elsewhere = 3,
 }
 export const UNLIMITED = 1000000;
 export const GUESS = 20000;

@@ -35,6 +35,8 @@ export interface Options {
 export interface Status extends PhoneStatus {
   /** Why a link has turned the ticket away, if one has and none has taken it. */
   refusal: string;
+  /** Whether a link that has taken the ticket is connected. */
+  admitted: boolean;
 }
 
 const sleep = (ms: number) => new Promise<undefined>((wake) => setTimeout(wake, ms));
@@ -44,7 +46,8 @@ export class Kestrel {
   readonly hlsConfig: Partial<HlsConfig> = hlsConfig((url, opening) => this.answer(url, opening));
   /**
    * Called with the cameras and the newest replays, the newest first: at the start, and at every change. `firstCameras`
-   * has the first camera of each link that is followed. They differ if a link is behind, or has made one up.
+   * has the first camera that is on the air, or else the first, of each link that is followed.
+   * They differ if a link is behind, or has made one up.
    */
   onFeeds: (feeds: Feed[], firstCameras: Feed[]) => void = () => {};
   /** Called when a part has been checked, and goes to the player. */
@@ -129,7 +132,7 @@ export class Kestrel {
   }
 
   status(): Status {
-    return { ...this.viewer.status(), refusal: this.viewer.refusal() };
+    return { ...this.viewer.status(), refusal: this.viewer.refusal(), admitted: this.viewer.admitted() };
   }
 
   private watch(feed: string, player?: Player, cue?: PhoneCue, playback?: Playback): void {
@@ -158,7 +161,7 @@ export class Kestrel {
     }
     const { name, feed, segments, ended } = viewing;
     if (ended) this.feeder?.end();
-    this.playback?.heard(feed);
+    this.playback?.heard(feed, this.viewer.phone.paths.liveDelay());
     // An init segment that is not here is asked for as soon as its rung is chosen, so that it travels beside the video.
     const id = { feed: parseID(name).feed, take: feed.take || parseID(name).take || this.listedTake(name) };
     if (id.take > 0) for (const { rung } of segments) this.inits.get({ ...id, rung });

@@ -2,11 +2,12 @@ import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import { now } from "./clock";
 import type { Chunk, Player } from "./feeder";
-import { PARTS, PART_TIME } from "./generated";
+import { Kind, PARTS, PART_TIME } from "./generated";
 import type { Header } from "./header";
+import { NO_FEED } from "./phone/feed";
 import type { Cue } from "./phone/seek";
 import { SECOND } from "./plan";
-import { Playback } from "./playback";
+import { type Cue as PageCue, Playback } from "./playback";
 
 Object.assign(globalThis, {
   MediaSource: class extends Blob {
@@ -59,4 +60,48 @@ test("TestBugAReplaySkipsNothingWhenThePageSleeps", (t) => {
 
 test("a camera leaves behind what it had in hand when the page slept", (t) => {
   assert.deepEqual(sleepThrough(t, 0), { atS: 4, taps: [] });
+});
+
+/** A page whose clock the test moves, on a camera whose media time is that clock. */
+function onCamera(t: TestContext) {
+  const page = { ms: 100_000, video: new Video(), player: undefined as unknown as Player };
+  const [awakeMs, wallMs] = [performance.now(), Date.now()];
+  t.mock.method(performance, "now", () => awakeMs + page.ms);
+  t.mock.method(Date, "now", () => wallMs + page.ms);
+  const play = (cue: PageCue, heard: boolean) => {
+    page.player?.close();
+    const start = (player: Player) => (page.player = player);
+    const playback = new Playback(page.video as unknown as HTMLVideoElement, { start, goOn() {}, rest() {} });
+    playback.start(cue);
+    const word = { take: 1, kind: Kind.Live, start: 0, oldest: 0, end: page.ms / 200, endAt: now() };
+    playback.heard(heard ? word : NO_FEED, 2.5 * SECOND);
+    return playback;
+  };
+  return { page, play };
+}
+
+for (const heard of [true, false]) {
+  test(`TestBugQuickChangesOfCameraStayLive, ${heard ? "after" : "before"} a link answers`, (t) => {
+    const { page, play } = onCamera(t);
+    let playback = play({ point: { take: 1, atMs: page.ms - 2500 }, live: true }, true);
+    const behindMs = [];
+    for (let change = 0; change < 20; change++) {
+      page.ms += 400;
+      playback = play(playback.cue(), heard);
+      behindMs.push(Math.round(page.ms - playback.showing()!.atMs));
+    }
+    assert.deepEqual(behindMs, [2900, 3300, ...Array(18).fill(3500)]);
+    playback.catchUp();
+    assert.equal(Math.round(page.ms - playback.showing()!.atMs), 2500);
+  });
+}
+
+test("TestBugAnInstantThatIsGoneIsSaidToBeSkipped", (t) => {
+  const { page, play } = onCamera(t);
+  const playback = play({ point: { take: 1, atMs: 60_000 } }, true);
+  page.ms += 20_000;
+  assert.deepEqual([playback.cue().point?.atMs, playback.skippedMs()], [60_000, 0]);
+  const [header, init] = [{ take: 1, seq: 45, index: 0 } as Header, new Uint8Array()];
+  page.player.add({ header, init, bytes: init, plays: now(), partTime: PART_TIME, skip: 0 } as Chunk);
+  assert.deepEqual([playback.skippedMs(), playback.skippedMs()], [30_000, 0]);
 });

@@ -5,13 +5,14 @@
 // again only where that ends with a segment. The picture then goes on with no break, at the granted rung.
 import { now } from "./clock";
 import { type SeqDate, filmedAt, isBeforeLast, mediaTimeAt } from "./dates";
+import { type Distance, delayMsOf, excessMs, liveWithinMs } from "./distance";
 import { Kind, MAX_SEQ, PARTS, PART_TIME, SEGMENT_TIME, Speed } from "./generated";
 import type { Player } from "./feeder";
 import type { Header } from "./header";
 import { MediaSourcePlayer, type Point } from "./mediasource";
 import type { Feed } from "./phone/feed";
 import type { Cue as PhoneCue } from "./phone/seek";
-import { MILLISECOND, SECOND, stretch } from "./plan";
+import { type Duration, MILLISECOND, SECOND, stretch } from "./plan";
 
 export type { Point };
 
@@ -20,6 +21,8 @@ export const SEGMENT_MS = SEGMENT_TIME / MILLISECOND;
 const FRAME_MS = 1000 / 30;
 /** A paused viewing fetches until it has this much ahead, for its steps and for when it goes on. */
 const RESERVE_S = 1;
+/** A smaller jump than this is not worth a word, nor a new start. */
+const NOTABLE_MS = 500;
 
 /** Where to start, and how. With no point, it is where a tap starts. */
 export interface Cue {
@@ -28,6 +31,8 @@ export interface Cue {
   paused?: boolean;
   /** Whether to keep up with the camera from the point on. */
   live?: boolean;
+  /** How far behind the camera the point is. Only `Playback.cue` knows that. */
+  distance?: Distance;
 }
 
 interface Dated {
@@ -58,7 +63,7 @@ export interface Fetcher {
 export class Playback {
   speed = Speed.FullSpeed;
   paused = false;
-  /** Whether it keeps up with its camera, if it has one. */
+  /** Whether it is meant to keep up with its camera, if it has one. `behindMs` tells whether it does. */
   live = true;
 
   private player!: MediaSourcePlayer;
@@ -69,6 +74,12 @@ export class Playback {
   /** Whether the phone's times are those at which the element plays. */
   private timed = true;
   private word?: Feed;
+  private delayMs = delayMsOf(0);
+  /** When the sought picture was filmed, by the page's clock, if the cue told that. */
+  private soughtFilmedMs?: number;
+  private leastMs = Infinity;
+  /** The picture from which `skippedMs` counts, and when it was on the screen. */
+  private seen?: { point: Point; whenMs: number };
 
   constructor(
     private readonly video: HTMLVideoElement,
@@ -80,9 +91,49 @@ export class Playback {
     return this.player.showing() ?? this.sought;
   }
 
-  /** The cue that goes on from there. */
+  /** The cue that goes on from there. If it is to be live, and has fallen too far behind for that, it is of a later picture. */
   cue(): Cue {
-    return { point: this.showing(), speed: this.speed, paused: this.paused, live: this.live };
+    const [point, behindMs] = [this.showing(), this.behindMs()];
+    const cue = { point, speed: this.speed, paused: this.paused, live: this.live };
+    if (!this.live || !point || behindMs === undefined) return cue;
+    const leastMs = Math.min(this.leastMs, behindMs);
+    const skipMs = excessMs({ behindMs, leastMs }, this.delayMs);
+    return {
+      ...cue,
+      point: { ...point, atMs: point.atMs + skipMs },
+      distance: { behindMs: behindMs - skipMs, leastMs },
+    };
+  }
+
+  /** How long ago the picture on the screen reached an origin. It is undefined for a replay, and until that is known. */
+  behindMs(): number | undefined {
+    const [point, window] = [this.showing(), this.window()];
+    if (point && point.take === window?.take) return window.toMs - point.atMs;
+    return this.last || this.soughtFilmedMs === undefined ? undefined : nowMs() - this.soughtFilmedMs;
+  }
+
+  /** The furthest behind that counts as live in this venue. */
+  liveWithinMs(): number {
+    return liveWithinMs(this.delayMs);
+  }
+
+  /** Skips to the venue's delay behind the camera, unless it is about there. */
+  catchUp(): void {
+    const [point, lateMs] = [this.showing(), (this.behindMs() ?? 0) - this.delayMs];
+    if (point && lateMs > NOTABLE_MS) this.start({ point: { ...point, atMs: point.atMs + lateMs }, live: true });
+  }
+
+  /**
+   * How much has been left out unasked since the last call, as when a paused instant has left the origins' window. It is
+   * Infinity if the viewing has had to go on in another take.
+   */
+  skippedMs(): number {
+    const [seen, point] = [this.seen, this.showing()];
+    this.see(point);
+    if (!seen || !point) return 0;
+    const playedMs = this.paused ? 0 : nowMs() - seen.whenMs;
+    const skippedMs = point.take === seen.point.take ? point.atMs - seen.point.atMs - playedMs : Infinity;
+    return skippedMs > NOTABLE_MS ? skippedMs : 0;
   }
 
   /** The media times of a camera that can be sought. The origins are about to drop the oldest segment, so that is left out. */
@@ -113,6 +164,12 @@ export class Playback {
     this.play();
   }
 
+  /** Leaves a pause as it is. */
+  setSpeed(speed: Speed): void {
+    if (this.paused) this.speed = speed;
+    else this.resume(speed);
+  }
+
   /** Pauses, and moves by so many frames. */
   step(frames: number): void {
     this.pause();
@@ -122,14 +179,20 @@ export class Playback {
 
   /** It is quickest, and sharpest, to a multiple of 2 s, where the key frames are. */
   seek(point: Point): void {
+    this.see(point);
     if (this.paused && this.player.show(point)) this.settle();
-    else this.start({ ...this.cue(), point, live: false });
+    else this.start({ ...this.cue(), point, live: false, distance: undefined });
   }
 
   /** Starts afresh. */
-  start({ point, speed = Speed.FullSpeed, paused = false, live = !point }: Cue): void {
+  start({ point, speed = Speed.FullSpeed, paused = false, live = !point, distance }: Cue): void {
     this.sought = point && { take: point.take, atMs: Math.max(0, Math.round(point.atMs)) };
     [this.speed, this.paused, this.live] = [speed, paused, live && !paused && speed === Speed.FullSpeed];
+    [this.soughtFilmedMs, this.leastMs] = [
+      point && distance && nowMs() - distance.behindMs,
+      (point && distance?.leastMs) ?? Infinity,
+    ];
+    this.see(this.sought);
     [this.last, this.fetching, this.timed] = [undefined, speed, !paused];
     this.player = new MediaSourcePlayer(this.video, () => this.live && !this.last?.length);
     this.player.setRate(2 ** -speed);
@@ -142,12 +205,18 @@ export class Playback {
   /** Hears of each part that has gone to the player. */
   handed(header: Header): void {
     this.last = header;
+    this.leastMs = Math.min(this.leastMs, this.behindMs() ?? Infinity);
     this.settle();
   }
 
-  /** Hears what the links say of the feed. */
-  heard(word: Feed): void {
+  /** Hears what the links say of the feed, and of the venue's delay. */
+  heard(word: Feed, liveDelay: Duration): void {
     if (word.kind === Kind.Live) this.word = word;
+    if (liveDelay > 0) this.delayMs = delayMsOf(liveDelay);
+  }
+
+  private see(point: Point | undefined): void {
+    this.seen = point && { point, whenMs: nowMs() };
   }
 
   private play(): void {
@@ -184,6 +253,8 @@ export class Playback {
     this.phone.goOn({ take: last.take, atMs: (last.seq + 1) * SEGMENT_MS, speed, live: false, in: within });
   }
 }
+
+const nowMs = () => now() / MILLISECOND;
 
 /** The middle of a frame, so many after the one at a point. */
 const frameOf = ({ take, atMs }: Point, frames: number): Point => ({

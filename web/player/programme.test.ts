@@ -125,3 +125,18 @@ test("a camera is provisional only if both links say so", async () => {
     assert.deepEqual([shown.dates, shown.provisional], [[], provisional]);
   }
 });
+
+test("TestBugTheFirstCameraIsOneThatIsOnTheAir", async () => {
+  const camera = (name: string, offAir: boolean) => ({ name, take: 1, title: name, length: 0, created: "", offAir });
+  const links = [0, 1].map((id) => ({ id, name: "", url: "" }));
+  let told: string[][] = [];
+  const programme = new Programme(
+    (feeds, first) =>
+      (told = [feeds.filter(({ offAir }) => offAir), first].map((list) => list.map(({ name }) => name))),
+    async ({ id }) => ({ version: "1", feeds: [camera("dead", true), camera("main", id === 0)] }), // link 0 hears no origin
+  );
+  programme.follow(links);
+  await new Promise((wake) => setImmediate(wake));
+  programme.follow([]);
+  assert.deepEqual(told, [["dead"], ["main", "dead"]]);
+});

@@ -72,13 +72,17 @@ export class Programme {
   private show(): void {
     const lists = [...this.sources.values()].flatMap((source) => (source.feeds ? [source.feeds] : []));
     const feeds = merge(lists, join);
-    const firstCameras = lists.flatMap((list) => list.find((feed) => feed.length === 0) ?? []);
+    const firstCameras = onAirFirst(
+      lists.flatMap((list) => onAirFirst(list.filter((feed) => feed.length === 0))[0] ?? []),
+    );
     const text = JSON.stringify([feeds, firstCameras]);
     if (lists.length === 0 || text === this.shown) return;
     this.shown = text;
     this.changed(feeds, firstCameras);
   }
 }
+
+const onAirFirst = (cameras: Feed[]) => cameras.sort((a, b) => Number(a.offAir ?? false) - Number(b.offAir ?? false));
 
 const apply = (parts: Part[], old: Feed[]) =>
   parts.slice(0, MOST_FEEDS).flatMap(({ feed, from = 0, count = 0 }) => feed ?? old.slice(from, from + count));
@@ -90,6 +94,7 @@ const checked = (feeds: Feed[]): Feed[] =>
   feeds.slice(0, MOST_FEEDS).map((feed) => ({
     ...checkedAngle(feed),
     ...(feed.provisional && { provisional: checkedDates(feed.provisional) }),
+    ...(feed.offAir && { offAir: true }),
     created: short(feed.created),
     camera: short(feed.camera ?? ""),
     picture: Boolean(feed.picture),
@@ -110,15 +115,16 @@ const checkedDates = (dates: SeqDate[]) =>
 
 /**
  * One feed as two links list it. A camera on whose take or dates they differ is undated, so that no change to it shows a wrong instant.
- * It is provisional only if both say so, or one could make every change wait.
+ * It is provisional or off the air only if both say so, or one could make every change wait, or hide the camera.
  */
-function join({ provisional, ...first }: Feed, second: Feed): Feed {
+function join({ provisional, offAir, ...first }: Feed, second: Feed): Feed {
   const agreed = (a?: SeqDate[], b?: SeqDate[]) =>
     first.take === second.take && JSON.stringify(a) === JSON.stringify(b) ? a : [];
   return {
     ...first,
     dates: agreed(first.dates, second.dates),
     ...(provisional && second.provisional && { provisional: agreed(provisional, second.provisional) }),
+    ...(offAir && second.offAir && { offAir }),
     picture: first.picture || second.picture,
     angles: merge([first.angles ?? [], second.angles ?? []], (angle) => angle),
   };

@@ -70,9 +70,13 @@ export class Viewer {
     return this.phone.status(now());
   }
 
+  admitted(): boolean {
+    return this.phone.paths.all.some((path) => path.connected);
+  }
+
   /** Why a link has turned the ticket away, if one has and none has taken it. */
   refusal(): string {
-    if (this.phone.paths.all.some((path) => path.connected)) return "";
+    if (this.admitted()) return "";
     return [...this.routes.values()].find((route) => route.refusal)?.refusal ?? "";
   }
 

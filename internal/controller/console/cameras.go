@@ -31,7 +31,8 @@ type camera struct {
 func (c *console) cameras(_ http.ResponseWriter, r *http.Request) (any, error) {
 	ctx, cancel := context.WithTimeout(r.Context(), surveyTime)
 	defer cancel()
-	origins := c.node.Venue().Origins
+	v := c.node.Venue()
+	origins := v.Origins
 	lists, errs := make([][]ingest.Camera, len(origins)), make([]error, len(origins))
 	var asking sync.WaitGroup
 	for i, origin := range origins {
@@ -54,7 +55,7 @@ func (c *console) cameras(_ http.ResponseWriter, r *http.Request) (any, error) {
 		if a.FullName == b.FullName {
 			return cmp.Compare(b.End, a.End)
 		}
-		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.SilentMs, b.SilentMs))
+		return cmp.Or(v.CompareCameras(a.Name, b.Name), ingest.BySilence(a.Status, b.Status))
 	})
 	return slices.CompactFunc(all, func(a, b camera) bool { return a.Name == b.Name }), nil
 }

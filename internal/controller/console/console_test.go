@@ -101,6 +101,7 @@ func TestBugAnOriginIsNotSparedWhileTheOtherTakesStock(t *testing.T) {
 
 func TestThePageInABrowser(t *testing.T) {
 	s := serveStadium(t, 666, 20_000)
+	s.stadium.snapshot.Links[9].Lapsed = true
 	authority, err := trust.OpenAuthority(s.Dir(node.AuthorityFolder))
 	rig.Must(t, err)
 	pictures := t.ArtifactDir()

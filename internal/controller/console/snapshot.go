@@ -57,7 +57,7 @@ func (s snapshot) replicas() (all []operator.Replica) {
 		default:
 			replica.State = "standing by"
 		}
-		if r.Loss != "" {
+		if replica.Loss = r.Loss; r.Loss != "" {
 			replica.State += "; plans and drains may have been lost: " + r.Loss
 		}
 		all = append(all, replica)
@@ -134,7 +134,7 @@ func (s snapshot) links() []operator.Link {
 		link := operator.Link{Name: l.Name, State: operator.Up, WireKbps: wires[l.Status.Link]}
 		if l.Alive {
 			link.DeclaredKbps, link.GrantedKbps, link.SentKbps = l.Status.DeclaredKbps, l.Status.GrantedKbps, l.Status.SentKbps
-			link.Phones = l.Status.Phones
+			link.Phones, link.Unsupplied, link.LowestOnly = l.Status.Phones, l.Status.Unsupplied, l.Status.LowestOnly
 		}
 		switch {
 		case !l.Alive:
@@ -152,7 +152,7 @@ func (s snapshot) links() []operator.Link {
 	return links
 }
 
-var pathStates = map[plan.PathState]string{plan.Up: "up", plan.Down: "down", plan.Corrupt: "corrupt"}
+var pathStates = map[plan.PathState]string{plan.Up: "up", plan.Down: "down", plan.Corrupt: "corrupt", plan.Elsewhere: "elsewhere"}
 
 func (s snapshot) explain(id plan.ViewerID) (operator.Viewer, bool) {
 	i, reported := slices.BinarySearchFunc(s.Reports, id, func(r plan.Report, id plan.ViewerID) int { return cmp.Compare(r.Viewer, id) })

@@ -1,11 +1,14 @@
 package console
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/internal/controller"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/ingest"
+	"github.com/kestrel-fabric/kestrel/internal/operator"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
@@ -96,5 +99,17 @@ func TestBugAFanWhoPlaysIsNotSaidToWaitForCapacity(t *testing.T) {
 	waiting, _ := s.explain(1)
 	if onLowest := s.viewers().ByRung[0]; playing.Kbps != s.venue.Ladder[0] || waiting.Kbps != 0 || onLowest != 1 {
 		t.Errorf("one plays %d kbit/s and the other %d, and %d are on the lowest rung", playing.Kbps, waiting.Kbps, onLowest)
+	}
+}
+
+func TestBugTheStatusTellsOfCamerasThatAreOffTheAir(t *testing.T) {
+	status := wellHall().status()
+	status.Cameras = camerasOf(&venue.Venue{Feeds: []venue.Feed{{Name: "main"}, {Name: "absent"}}}, [][]ingest.Status{
+		{{Name: "bench", LastOnAir: 1, SilentMs: 90_400}, {Name: "main", LastOnAir: 1, SilentMs: 9000}, {Name: "goal", Length: 8}},
+		{{Name: "bench"}, {Name: "main", OnAir: true, LastOnAir: 1}},
+	})
+	want := []operator.Camera{{Name: "main", OnAir: true, State: "on the air"}, {Name: "absent", State: "off the air"}, {Name: "bench", State: "off the air for 1m30s"}}
+	if troubles := status.Judge().Troubles; !slices.Equal(status.Cameras, want) || !slices.Equal(troubles, []string{"off the air: absent, bench"}) {
+		t.Errorf("got %+v, and the verdict %q", status.Cameras, troubles)
 	}
 }

@@ -30,6 +30,8 @@ type Description struct {
 	// Broken says that the replay has a seq that no origin can read, so fans are not offered it. Damage can pass, so
 	// unlike the rest this is not saved, and each origin's latest word on it holds.
 	Broken bool `json:"-"`
+	// OffAir says that no video of the camera has come lately. Only a link sets it, in what it lists for fans.
+	OffAir bool `json:"-"`
 	// Proof is the signed Statement of a replay, or of any take that has been removed. With it a link can pass a withdrawal on.
 	Proof []byte `json:"-"`
 	// Renditions is by rung. It is nil for opaque bytes, and once the take is removed.

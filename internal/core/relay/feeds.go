@@ -70,6 +70,7 @@ func (f *feeds) Hear(now time.Duration, n News) {
 	f.heardAt = now
 	f.State(take, n.Statement)
 	at, end := now-n.Age, media.PositionOf(n.Seq, n.Index+1)
+	f.Published(dated(now), take, dated(at))
 	if _, listed := take.Entry(n.Seq); !listed {
 		f.Announce(dated(now), media.Announcement{ID: n.ID, Seq: n.Seq, Born: dated(at), Sizes: n.Sizes, Digests: make([]media.Digest, len(n.Sizes))})
 	}

@@ -118,6 +118,7 @@ func (c *Cache) review(ctx context.Context) {
 	c.update(func(now time.Duration) {
 		if v != c.venue {
 			c.connect(ctx, now, v)
+			c.core.OrderCameras(v.CompareCameras)
 		}
 		if !reflect.DeepEqual(keys, c.keys) {
 			c.keys = keys
@@ -319,7 +320,7 @@ func (c *Cache) Listing(name string) media.Listing {
 	return c.core.Listing(time.Since(c.started), name)
 }
 
-// Feeds yields what a fan can pick, each with the name to watch: the cameras by name, and then the replays, the
+// Feeds yields what a fan can pick, each with the name to watch: the cameras in the venue's order, and then the replays, the
 // newest first, each just after its other angles. The loop runs under the cache's lock, so its body must neither wait nor call the cache.
 func (c *Cache) Feeds() iter.Seq2[string, media.Description] {
 	return func(yield func(string, media.Description) bool) {

@@ -30,6 +30,7 @@ const commands = {
   resize: (size) => page.setViewportSize({ width: parseInt(size), height: parseInt(size.split("x")[1]) }),
   shot: async (path) => void (await page.screenshot({ path })),
   aria: (selector) => page.locator(selector).ariaSnapshot(),
+  see: async (text) => void (await page.getByText(text).first().waitFor()),
   eval: (expression) => page.evaluate(expression),
   load: async (module) => void (await page.addScriptTag({ path: web.resolve(module) })),
 };

@@ -31,9 +31,11 @@ type Take struct {
 	// described says that an origin has described it since, and so may have started again with another key.
 	described bool
 
-	origins map[string]bool // that have described it
-	heard   time.Time       // when it was last described, or gained a seq
-	broken  bool            // it is a replay that has stopped short of its length
+	origins   map[string]bool // that have described it
+	heard     time.Time       // when it was last described, or gained a seq
+	broken    bool            // it is a replay that has stopped short of its length
+	published time.Time       // when its newest part reached an origin
+	offAir    bool            // it is a camera whose video has stopped, or has yet to come
 	// callsBroken has the last word of each origin on whether the replay is Broken. A word that it is not lasts only as long as
 	// its connection.
 	callsBroken map[string]bool
@@ -124,9 +126,10 @@ func (t *Take) Entry(seq int) (media.Announcement, bool) {
 	return media.Announcement{}, false
 }
 
-// Current is the take's description, with a FinalAt only until that seq has begun. So it has one while its newest date is provisional.
+// Current is the take's description, with OffAir, and with a FinalAt only until that seq has begun. So it has one while its newest date is provisional.
 func (t *Take) Current() media.Description {
 	d := t.Description
+	d.OffAir = t.offAir
 	if i, _ := t.search(d.FinalAt); i < len(t.Entries) {
 		d.FinalAt = 0
 	}
@@ -144,12 +147,13 @@ func (t *Take) Listing(now time.Time, name string) media.Listing {
 
 // Directory is one link's. It is not safe for concurrent use.
 type Directory struct {
-	rungs    int
-	feeds    map[string][]*Take // every take, removed or not
-	kept     map[media.ID]*Take
-	unlisted map[string]bool
-	cameras  []string // the feeds that have had a live take since they were last without any take, sorted
-	shown    []*Take  // what Shown last returned; nil after a change
+	rungs          int
+	feeds          map[string][]*Take // every take, removed or not
+	kept           map[media.ID]*Take
+	unlisted       map[string]bool
+	cameras        []string // the feeds that have had a live take since they were last without any take, sorted
+	shown          []*Take  // what Shown last returned; nil after a change
+	compareCameras func(a, b string) int
 	// latest is the statement with the latest time, of any take. It outlasts its take.
 	latest     []byte
 	latestAsOf media.Instant
@@ -157,7 +161,7 @@ type Directory struct {
 
 // New returns an empty directory for a ladder of so many rungs.
 func New(rungs int) *Directory {
-	return &Directory{rungs: rungs, feeds: map[string][]*Take{}, kept: map[media.ID]*Take{}, unlisted: map[string]bool{}}
+	return &Directory{rungs: rungs, feeds: map[string][]*Take{}, kept: map[media.ID]*Take{}, unlisted: map[string]bool{}, compareCameras: cmp.Compare[string]}
 }
 
 // Take finds a take by its full name. It returns nil if that is unknown or removed.
@@ -185,14 +189,14 @@ func (d *Directory) Name(t *Take) string {
 	return t.ID().String()
 }
 
-// Shown lists what a fan can pick: each camera's current take by name, and then the replays, the newest first.
+// Shown lists what a fan can pick: each camera's current take (see OrderCameras), and then the replays, the newest first.
 // A replay's other angles come just before it, and are not shown without it.
 func (d *Directory) Shown() []*Take {
 	if d.shown == nil {
 		d.shown = slices.DeleteFunc(slices.Collect(maps.Values(d.kept)), func(t *Take) bool { return t.broken || t.Kind == media.Live && d.Find(t.Feed) != t })
 		slices.SortFunc(d.shown, func(a, b *Take) int {
 			if a.Kind != b.Kind || a.Kind == media.Live {
-				return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Feed, b.Feed))
+				return cmp.Or(cmp.Compare(a.Kind, b.Kind), d.compareCameras(a.Feed, b.Feed))
 			}
 			// A replay is pending while an origin is away, and its stamps may be low if the other has an empty disk.
 			return cmp.Or(cmp.Compare(min(a.Claim, media.Rivalled), min(b.Claim, media.Rivalled)), b.Compare(a.Description))
@@ -244,7 +248,7 @@ func (d *Directory) Describe(now time.Time, origin string, desc media.Descriptio
 		known = false
 	}
 	if !known {
-		t = &Take{Description: desc, origins: map[string]bool{}, callsBroken: map[string]bool{}}
+		t = &Take{Description: desc, offAir: desc.Kind == media.Live, origins: map[string]bool{}, callsBroken: map[string]bool{}}
 		d.feeds[desc.Feed], d.kept[desc.ID()] = append(d.feeds[desc.Feed], t), t
 	}
 	if i, listed := slices.BinarySearch(d.cameras, desc.Feed); !listed && desc.Kind == media.Live {
@@ -292,7 +296,7 @@ func (d *Directory) Disconnected(origin string) {
 	}
 }
 
-// Unlisted names the feeds that fans have ceased to be offered since the last call, though no origin had news of them.
+// Unlisted names the feeds whose place in the list for fans has changed since the last call, though no origin had news of them.
 func (d *Directory) Unlisted() []string {
 	defer clear(d.unlisted)
 	return slices.Sorted(maps.Keys(d.unlisted))
@@ -339,6 +343,7 @@ func (d *Directory) Sweep(origin string, has map[media.ID]bool) (gone []media.ID
 // abandoned, since a fan would be stuck at its first missing seq. What there is of it still plays by name.
 func (d *Directory) Tidy(now time.Time) (gone []media.ID) {
 	for _, t := range d.kept {
+		d.checkAir(now, t)
 		if !t.broken && len(t.Entries) < t.Length && now.Sub(t.heard) > media.Abandoned {
 			t.broken, d.shown, d.unlisted[t.Feed] = true, nil, true
 		}

@@ -1,0 +1,128 @@
+package console
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/ingest"
+	"github.com/kestrel-fabric/kestrel/internal/net/httpcall"
+	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/operator"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+)
+
+// askAgainAfter lets an origin finish what makes it unready only for a moment, such as saving a replay.
+const askAgainAfter = surveyTime / 5
+
+func newOriginClient(n *node.Node) *http.Client {
+	return &http.Client{Transport: &http.Transport{
+		TLSClientConfig: n.Keys.ClientTLS(trust.Origin), TLSHandshakeTimeout: 3 * surveyTime, IdleConnTimeout: 30 * time.Second,
+		MaxIdleConnsPerHost: 16, // or the cameras' video would cost a handshake for each part
+	}}
+}
+
+// askOrigins gives each origin's health, and what it holds.
+func (c *console) askOrigins(ctx context.Context, origins []venue.Origin) ([]operator.Origin, [][]ingest.Status) {
+	ctx, cancel := context.WithTimeout(ctx, surveyTime)
+	defer cancel()
+	health, lists := make([]operator.Origin, len(origins)), make([][]ingest.Status, len(origins))
+	var asking sync.WaitGroup
+	for i, origin := range origins {
+		asking.Go(func() { health[i], lists[i] = c.askOrigin(ctx, origin) })
+	}
+	asking.Wait()
+	allAnswer := !slices.ContainsFunc(health, func(o operator.Origin) bool { return !o.Answers() })
+	for i, sole := range soleCopies(lists) {
+		health[i].SoleCopies = sole
+		if sole > 0 && allAnswer && len(origins) > 1 {
+			health[i].State += fmt.Sprintf("; keep its disk, which has the only copy of %d of the replays", sole)
+		}
+	}
+	return health, lists
+}
+
+func (c *console) askOrigin(ctx context.Context, origin venue.Origin) (_ operator.Origin, list []ingest.Status) {
+	get := func(path string, answer any) error {
+		return httpcall.Get(ctx, c.origins, "https://"+origin.Address+path, ingest.MaxAnswerBytes, answer)
+	}
+	unready := func() string {
+		var ready operator.Origin
+		if get("/v1/ready", &ready) != nil {
+			return "it does not say whether it is"
+		}
+		return ready.Unready
+	}
+	if get("/v1/feeds", &list) != nil {
+		return operator.Origin{Name: origin.Name, State: silent + "; keep its disk, which may have the only copy of a replay"}, nil
+	}
+	why := unready()
+	if why != "" && sleep.For(ctx, askAgainAfter) {
+		why = unready()
+	}
+	if why != "" {
+		return operator.Origin{Name: origin.Name, State: "not ready: " + why, Unready: why}, list
+	}
+	return operator.Origin{Name: origin.Name, Healthy: true, State: "serving"}, list
+}
+
+// feedsOf goes by the origin that holds the most.
+func feedsOf(lists [][]ingest.Status) []operator.Feed {
+	feeds := []operator.Feed{}
+	for _, f := range slices.MaxFunc(lists, func(a, b []ingest.Status) int { return len(a) - len(b) }) {
+		if f.AngleOf == "" {
+			feeds = append(feeds, operator.Feed{Name: f.Name, Title: f.Title, Live: f.Length == 0})
+		}
+	}
+	return feeds
+}
+
+// camerasOf lists the cameras of the venue file and any others that the origins hold, each by its newest video on any origin.
+func camerasOf(v *venue.Venue, lists [][]ingest.Status) []operator.Camera {
+	takes := slices.DeleteFunc(slices.Concat(lists...), func(s ingest.Status) bool { return s.Length > 0 })
+	for i := range takes {
+		takes[i].Name = media.ParseID(takes[i].Name).Feed
+	}
+	for _, f := range v.Feeds {
+		takes = append(takes, ingest.Status{Name: f.Name, Title: f.Title})
+	}
+	slices.SortStableFunc(takes, func(a, b ingest.Status) int { return cmp.Or(v.CompareCameras(a.Name, b.Name), ingest.BySilence(a, b)) })
+	cameras := []operator.Camera{}
+	for _, s := range slices.CompactFunc(takes, func(a, b ingest.Status) bool { return a.Name == b.Name }) {
+		camera := operator.Camera{Name: s.Name, Title: s.Title, OnAir: s.OnAir, State: "off the air"}
+		if s.OnAir {
+			camera.State = "on the air"
+		} else if s.SilentMs > 0 {
+			camera.State += fmt.Sprint(" for ", time.Duration(s.SilentMs/1000)*time.Second)
+		}
+		cameras = append(cameras, camera)
+	}
+	return cameras
+}
+
+// soleCopies counts, for each origin's list, the replays that no other origin has saved. An origin cannot know this of
+// itself while it is cut off from the others.
+func soleCopies(lists [][]ingest.Status) []int {
+	savedOn := map[string][]int{}
+	for i, list := range lists {
+		for _, s := range list {
+			if s.Saved {
+				savedOn[s.FullName] = append(savedOn[s.FullName], i)
+			}
+		}
+	}
+	sole := make([]int, len(lists))
+	for _, origins := range savedOn {
+		if len(origins) == 1 {
+			sole[origins[0]]++
+		}
+	}
+	return sole
+}

@@ -1,0 +1,130 @@
+package demo_test
+
+import (
+	"fmt"
+	"math"
+	"path/filepath"
+	"testing"
+	"time"
+)
+
+// picture keeps a screenshot among the test's artifacts.
+func (b *browser) picture(t *testing.T, name string) {
+	b.do(t, "shot", filepath.Join(t.ArtifactDir(), name+".png"))
+}
+
+// Two cameras film one clock, so how far behind the screen is can be read from its pixels.
+func TestBugThePageSaysWhereInTimeItIs(t *testing.T) {
+	h := openFarHall(t)
+	h.filmOneClock(t, "east", "west")
+	f := fan{h, h.openBrowser(t)}
+	f.do(t, "goto", "https://"+h.public(0)+"/#ticket="+h.ticket(t))
+	f.do(t, "eval", "spy.wire = null, spy.clock = true")
+	f.awaitPlay(t, 15)
+	usualMs := f.behindMs(t) // the venue's delay, and the encoder's
+	f.tell(t, []step{
+		{"quick changes of camera stay live", func(t *testing.T) { f.hopsAndStaysLive(t, usualMs) }},
+		{"a picture that has fallen behind is not called live", func(t *testing.T) { f.fallsBehind(t, usualMs) }},
+		{"a double tap on a camera keeps the rewound place", f.tapsTwice},
+		{"it says so when a paused instant has left the window", f.outstaysTheWindow},
+		{"a damaged ticket leaves the good one", f.scansDamagedTickets},
+	})
+}
+
+// liveSlackMs is how much further behind than usual the page may call live, with a little for the measuring.
+const liveSlackMs = 1500 + 200
+
+func (f fan) hopsAndStaysLive(t *testing.T, usualMs float64) {
+	for _, c := range []struct{ taps, apartMs int }{{10, 300}, {10, 600}, {30, 150}, {100, 30}} {
+		f.do(t, "eval", fmt.Sprintf(`(async () => {
+			for (let i = 0; i < %d; i++) {
+				cameras.querySelector("[aria-pressed=false]").click();
+				await new Promise((wake) => setTimeout(wake, %d));
+			}
+		})()`, c.taps, c.apartMs))
+		f.awaitPlay(t, 1)
+		lostMs := f.behindMs(t) - usualMs
+		if t.Logf("%+v lost %.0f ms", c, lostMs); lostMs > liveSlackMs {
+			t.Error("that is not live")
+		}
+		f.do(t, "tap", "#live")
+		f.awaitPlay(t, 2)
+		if lostMs := f.behindMs(t) - usualMs; lostMs > liveSlackMs {
+			t.Errorf("after a tap on Live it has still lost %.0f ms", lostMs)
+		}
+	}
+}
+
+// fallsBehind has the element play at half speed and heed no seek, as on a phone that cannot keep up.
+func (f fan) fallsBehind(t *testing.T, usualMs float64) {
+	f.do(t, "eval", `video.playbackRate = 0.5, ["playbackRate", "currentTime"].forEach((name) => Object.defineProperty(video, name,
+		{ configurable: true, get: Object.getOwnPropertyDescriptor(HTMLMediaElement.prototype, name).get, set() {} }))`)
+	for f.behindMs(t)-usualMs < liveSlackMs+300 {
+		time.Sleep(100 * time.Millisecond)
+	}
+	if says := eval[string](t, f.browser, "time.innerText"); says == "Live" {
+		t.Errorf("it says %s, %.0f ms behind the camera", says, f.behindMs(t))
+	}
+	f.picture(t, "behind")
+	f.do(t, "eval", "delete video.playbackRate, delete video.currentTime, live.click()")
+	f.awaitPlay(t, 1)
+	if lostMs := f.behindMs(t) - usualMs; lostMs > liveSlackMs {
+		t.Errorf("after a tap on Live it has still lost %.0f ms", lostMs)
+	}
+	f.await(t, `time.innerText === "Live"`)
+}
+
+func (f fan) tapsTwice(t *testing.T) {
+	f.cut(t, "touch", "#scrubber 0.5")
+	before := f.behindMs(t)
+	f.watch(t, "west")
+	f.watch(t, "west")
+	f.awaitPlay(t, 1)
+	if after := f.behindMs(t); math.Abs(after-before) > 2000 {
+		t.Errorf("it was %.0f ms behind, and is %.0f", before, after)
+	}
+}
+
+func (f fan) outstaysTheWindow(t *testing.T) {
+	f.cut(t, "touch", "#scrubber 0.05")
+	f.do(t, "tap", "#pause")
+	for range 3 {
+		f.do(t, "tap", "#speed")
+	}
+	time.Sleep(16 * time.Second)
+	if said := eval[string](t, f.browser, "news.textContent + pause.ariaLabel"); said != "Play" {
+		t.Errorf("nothing has been skipped, and it should be paused, but it says %q", said)
+	}
+	f.forget(t)
+	f.do(t, "tap", "#pause")
+	f.await(t, `news.matches(".shown") && news.textContent.startsWith("Skipped")`)
+	saidMs := 1000 * eval[float64](t, f.browser, `Number(news.textContent.match(/\d+/))`)
+	f.picture(t, "skipped")
+	f.awaitPlay(t, 1)
+	var jumpMs float64
+	for frames := f.frames(t); len(frames) > 1; frames = frames[1:] {
+		jumpMs = max(jumpMs, frames[1].since(frames[0]))
+	}
+	if math.Abs(jumpMs-saidMs) > 1000 {
+		t.Errorf("it jumped by %.0f ms, and said %.0f", jumpMs, saidMs)
+	}
+}
+
+func (f fan) scansDamagedTickets(t *testing.T) {
+	page, ticket := "https://"+f.public(0)+"/", f.ticket(t)
+	open := func(address string) {
+		f.do(t, "goto", "about:blank")
+		f.do(t, "goto", address)
+	}
+	open(page)
+	f.await(t, `now.innerText === "West"`) // as before the reload
+	open(page + "#ticket=" + ticket[:len(ticket)/2])
+	f.awaitNotice(t, "This ticket was not accepted")
+	open(page)
+	f.awaitPlay(t, 1)
+
+	open(page + "#ticket=" + ticket + "%E2%80%9D")
+	f.do(t, "see", "your earlier one is used")
+	f.awaitPlay(t, 1)
+	f.picture(t, "ticket")
+}

@@ -1,0 +1,39 @@
+// Which ticket the page shows. It keeps one, so that a fan need scan only once. Only a link can tell a good ticket from a
+// damaged one, so a ticket that was scanned replaces the kept one only when a link has taken it.
+
+const KEY = "ticket";
+/** How long links must have refused a ticket. One link's refusal may be a lie, which another's welcome soon ends. */
+const REFUSED_MS = 1500;
+
+export type Answer = "taken" | "refused" | undefined;
+type Store = Pick<Storage, "getItem" | "setItem">;
+
+export class Tickets {
+  readonly current: string | null;
+  /** The kept ticket, while the current one is another and has yet to be taken. */
+  private spare: string | null = null;
+  private refusedAt?: number;
+
+  constructor(
+    scanned: string | null,
+    private readonly store?: Store,
+  ) {
+    const kept = store?.getItem(KEY) ?? null;
+    this.current = scanned?.trim() || kept;
+    if (kept && kept !== this.current) this.spare = kept;
+    else if (this.current) store?.setItem(KEY, this.current);
+  }
+
+  /** Takes in the links' answer so far, and tells whether to start again with the kept ticket. */
+  givesUp(answer: Answer, nowMs: number): boolean {
+    if (!this.spare) return false;
+    if (answer === "taken") {
+      this.spare = null;
+      this.store?.setItem(KEY, this.current!);
+    }
+    this.refusedAt = answer === "refused" ? (this.refusedAt ?? nowMs) : undefined;
+    if (this.refusedAt === undefined || nowMs - this.refusedAt < REFUSED_MS) return false;
+    this.spare = null;
+    return true;
+  }
+}
