@@ -1,7 +1,5 @@
 # N-security-8: a thief can pose as a fan whose ticket has no key
 
-**This is open.**
-
 ## How it showed
 
 The first test of [N-security-5](bug-n-security-5-pushed-out.md) still fails with a ticket as v0.3.0 wrote it. The stolen link shows it at the honest one, takes all four of its places, and the viewing stops.
@@ -32,8 +30,11 @@ An operator can already choose this, by removing the key that signed them.
 For a ticket that is a bare JWT no other fix is possible: the thief holds all that the fan does. For one with a secret, a controller could work out a key from that, and tell links its public half. That was not built.
 It changes the messages of phones, links and controllers, and fails while no controller is up. Links would still have to take the bare JWT from stock players, and so give each such ticket two shares.
 
-A venue is rid of it once [all its good tickets have keys](../docs/operating.md#tickets).
+## The fix
+
+The review of v0.4.0 weighed this again: a default that leaves every careless venue open is worse than one upgrade step. So the second fix above was taken. A link refuses a JWT that has no `kestrel_key`, and says so.
+Links of v0.4.0 take tickets with keys, so a venue can replace its tickets first and lock nobody out.
 
 ## Tests
 
-`TestBugAThiefCannotPushOffAFanWhoseTicketHasNoKey`, marked as expected to fail.
+`TestBugAThiefCannotPushOffAFanWhoseTicketHasNoKey`. It used to require that the honest link takes the fan's keyless ticket, which cannot hold beside refusing the thief's copy of it. It now requires that both are refused.

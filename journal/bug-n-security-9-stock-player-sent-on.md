@@ -1,6 +1,6 @@
 # N-security-9: a stock player that is sent on to a stolen link shows it the ticket's key
 
-**This is open.**
+This stayed open in v0.4.0, and is mended by [guests](#guests).
 
 ## How it showed
 
@@ -11,7 +11,7 @@ and do all that [N-security-5](bug-n-security-5-pushed-out.md) lists. A draining
 
 A stock player cannot sign, so its address holds the ticket's key. A link copies that into the addresses that it gives for its neighbours.
 
-## What is mended
+## What v0.4.0 mended
 
 A request for a segment or a part is sent on only once. So its redirect now has the neighbour's proof in place of the key, and no secret. A player that follows no steering, sends no `Referer` and keeps its playlist at its first link,
 as ffmpeg does, thus shows a neighbour nothing that is good elsewhere. That costs a signature for each such redirect. The gateway shows no link the key.
@@ -42,10 +42,37 @@ So a player that has moved its playlist either trusts that link with the ticket,
 
 ## Tests
 
-`TestBugWhatAStockPlayerShowsASpareIsNoGoodAtItsFirstLink`, marked as expected to fail. `TestBugVideoThatIsSentOnShowsTheNeighbourOnlyItsOwnProof` shows the mended part.
+`TestBugWhatAStockPlayerShowsASpareIsNoGoodAtItsFirstLink`. `TestBugVideoThatIsSentOnShowsTheNeighbourOnlyItsOwnProof` shows the mended part.
 The night `Handovers` asks other links for a part that one has sent. It now does so with the player's own ticket, since they would refuse the address for its proof alone.
 
 ## Review
 
 An independent review found that `Handovers` asks the other links just what it asked before. It also sent real players' segments from one plain HTTP server to another, and read the headers there.
 ffmpeg, mpv and GStreamer's `playbin` showed no key. `playbin3` did: it sends its top playlist's address as `Referer`, which a redirect cannot take out. So the bug stays open for that player too.
+
+## Guests
+
+The review of v0.4.0 asked for it to be closed. The argument above is right: whatever a link can give a player, its thief can use. The wrong guess was that the next link must then take it *as the fan*.
+The harm is only that the thief shares the fan's connections and entitlement.
+
+So every address that a link gives out now has the neighbour's proof, as was tried above. A link that has only a proof signs a voucher, and the next link serves its holder as another viewer, the signer's guest (`internal/trust/guest.go`).
+
+| In the night `Handovers`, where 3 s are allowed | Players that stay where they are redirected | Players that follow steering |
+|---|---|---|
+| Proofs alone | 5.1 to 11.2 s without video | 2.1 to 2.3 s |
+| Proofs and vouchers, one run | 1.4 to 2.2 s | 2.3 to 2.5 s |
+
+These were thought through, and not built:
+
+| Option | Why not |
+|---|---|
+| A voucher that carries the signer's proof | The next link cuts that out, and is the fan at the signer. |
+| A mark that needs no signature | Any fan could be three viewers at each link. For the same reason, steering offers vouchers only during a drain. |
+| One secret that all links share | Addresses would be shorter, but it cannot be revoked for one link. |
+| Keep the playlist at the first link | Shaka would stop when that link is switched off, which is what a drain is for. |
+
+What is left is in the threat model. A thief is a guest at its two neighbours until it is revoked. Through a draining neighbour it can become the same guest as a fan's player that has moved twice.
+And the first link still sees the key if the player's address has it, as does any link to which `playbin3` sends its `Referer`. `kestrel ticket --for` closes that, at the price of steering's spares while the link is well.
+The console does not find a guest under its ticket's `sub`.
+
+Tests: `TestBugALinkThatHasNoKeyCanSendOnOnlyAGuest`, `TestBugALinkThatWasShownNoKeyPassesOnOnlyAVoucher`, `TestALinkTakesOnlyItsNeighboursGuests`.

@@ -233,8 +233,10 @@ Those that are open, wholly or in part, are in [the README's known issues](../RE
 | [N-security-5](bug-n-security-5-pushed-out.md) | A thief with a fan's ticket can keep the fan off an honest link | Mended |
 | [N-security-6](bug-n-security-6-old-expiry.md) | After a total loss with the clocks set back, a thief's old expiry ends a replay | Mended |
 | [N-security-7](bug-n-security-7-left-as-lacking.md) | A tap that came back to the camera's take counted the honest link as lacking it | Mended |
-| [N-security-8](bug-n-security-8-ticket-with-no-key.md) | A thief can pose as a fan whose ticket has no key | **Open** |
-| [N-security-9](bug-n-security-9-stock-player-sent-on.md) | A stock player that is sent on to a stolen link shows it the ticket's key | **Open** |
+| [N-security-8](bug-n-security-8-ticket-with-no-key.md) | A thief can pose as a fan whose ticket has no key | Mended |
+| [N-security-9](bug-n-security-9-stock-player-sent-on.md) | A stock player that is sent on to a stolen link shows it the ticket's key | Mended |
+| [X2](bugs/X2-rush-for-the-page.md) | A rush for the page failed on an idle link | Mended |
+| [X4](bugs/X4-tickets-at-the-controllers.md) | Controllers were sent whole tickets | Mended |
 | [N-supply-1](bug-n-supply-1-slow-link-tries-again.md) | A fan beside a link whose backhaul stayed slow could stall for over a second | Mended |
 | [N-supply-2](bug-n-supply-2-slow-return-of-the-origins.md) | Beside a link that is cut off, fans took nearly 5 s to play again after the origins had stopped | Mended |
 | [N-supply-3](bug-n-supply-3-hardly-any-processor-time.md) | On links with hardly any processor time, the few fans who play still stall | **Open** |
@@ -247,6 +249,7 @@ Those that are open, wholly or in part, are in [the README's known issues](../RE
 | [N-supply-10](bug-n-supply-10-squeeze-on-other-networks.md) | A severe overload now and then had too many fans wait, or cost an epoch | **Open** |
 | [N-supply-11](bug-n-supply-11-stale-time-after-an-input.md) | A phone that was held up chose a rung by a grant that had expired meanwhile | Mended |
 | [N-supply-12](bug-n-supply-12-late-machine-recovers-slowly.md) | On a late machine, a link recovers ever more slowly from repeated overloads | **Open** |
+| [W14](bugs/W14-misread-venue-file.md) | `init` silently misread numbers, colours and titles | Mended |
 | [N-venue-1](bug-n-venue-1-edited-and-cut.md) | `init` takes a venue file that was edited and then cut short | Mended |
 | [N-venue-2](bug-n-venue-2-older-file-cut.md) | A node's file of v0.3.0 loads though its last lines are cut off | Mended |
 | [N-venue-3](bug-n-venue-3-older-default.md) | `init` took a whole venue file of v0.3.0 for one that was cut short | Mended |

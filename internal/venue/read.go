@@ -121,7 +121,7 @@ func splitsNumber(a, b *yaml.Node) bool {
 // readKeys reads a mapping, after those that it takes in with "<<". merged keeps it from reading one of them twice.
 func (r *reader) readKeys(e entry, into reflect.Value, merged map[*yaml.Node]bool) {
 	if e.Kind != yaml.MappingNode {
-		r.mistakes.addAt(e, `has no keys, want "key: value", with a space after the colon`)
+		r.mistakes.addAt(e, `has no keys, want "key: value", with a space after the colon, and not a no-break one`)
 		return
 	}
 	merged[e.Node] = true

@@ -60,7 +60,7 @@ func TestBugAFileIsReadAsItWasMeant(t *testing.T) {
 	for _, c := range [][2]string{
 		{"300000", `"300000"`}, {"300000", "300_000"}, {"300000", "300000.0"}, {"100000", "1e5"}, {"16", "0x10"}, {"id: 9", "id: 09"},
 		{"1.5", "'1.5'"}, {"true", "yes"}, {"true", `"true"`}, {`"no"`, "no"}, {`"on"`, "on"}, {`"010"`, "010"},
-		{"\n", "\r\n"}, {typed, "\ufeff" + typed}, {typed, wide}, {"feeds:", "revoked:\nfeeds:"}, {"l0:443", "l0:443 #fans\n    ops:"},
+		{"\n", "\r\n"}, {"\n", "\r"}, {typed, "\ufeff" + typed}, {typed, wide}, {"feeds:", "revoked:\nfeeds:"}, {"l0:443", "l0:443 #fans\n    ops:"},
 		{"id: 9, kbps: 100000", "id: 9, <<: [{kbps: 100000}, {id: 3, kbps: 5}]"}, {"id: 9,", "<<: &self {id: 9, <<: *self},"},
 	} {
 		if got, err := loadTyped(t, retyped(t, c[0], c[1])); err != nil || !reflect.DeepEqual(got, want) {
@@ -104,6 +104,7 @@ func TestBugWhatWouldBeMisreadIsRefusedWithItsKeyAndCause(t *testing.T) {
 		{"Hall #", "H\xe4ll #", "not in UTF-8"},
 		{"id: 16", "id: 16\n    id: 17", "links[0].id: is given twice, first on line 11 (line 12)"},
 		{"id: 16", "id:16", "line 11 has no space after its colon"},
+		{"name: Hall", "```yaml\nname: Hall", "line 1 is a Markdown fence"},
 		{"  accent", "\taccent", "line 3 is indented with a tab"},
 		{"    id", "\u00a0\u00a0\u00a0\u00a0id", "line 11 has a no-break space"},
 		{"srt://0.0.0.0:1935", "rtsp://0.0.0.0:1935", "feeds[1].source: waits on TCP port 1935, and so does feeds[0].source"},

@@ -19,6 +19,7 @@ var slips = []struct {
 	{regexp.MustCompile(`^[^#"']*[“”„‘]`), `has curly quotes: use straight ones (")`},
 	{regexp.MustCompile(`^[^#]*\{[^}]* #.*\}`), "has a # within { }, where it starts a comment: put the value in quotes"},
 	{regexp.MustCompile(`^[ -]*\w+: +[^\s"'{\[#&][^#]*: `), `has ": " within a value: put the value in quotes`},
+	{regexp.MustCompile("^```"), "is a Markdown fence: take it out, and the one at the end"},
 	{regexp.MustCompile(`^ *\w+:[^\s\x{a0}]`), "has no space after its colon"},
 }
 

@@ -9,5 +9,7 @@ const EndMark = "# end of venue"
 // IsWhole tells whether an operator's file shows that it was not cut short. Nothing else can show that: what a cut leaves may be,
 // byte for byte, the file that the venue already runs on.
 func IsWhole(text []byte) bool {
-	return fitsChecksum(text) || bytes.HasSuffix(bytes.TrimSpace(text), []byte("\n"+EndMark))
+	trimmed := bytes.TrimSpace(text)
+	lastLine := trimmed[bytes.LastIndexAny(trimmed, "\r\n")+1:]
+	return fitsChecksum(text) || string(lastLine) == EndMark
 }
