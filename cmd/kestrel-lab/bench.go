@@ -17,8 +17,10 @@ func init() {
 }
 
 type benchCmd struct {
-	Out      string `required:"" placeholder:"DIR" help:"Where the records, the logs and the report go."`
-	Seats    int    `help:"Play a hall of this size instead, whether it fits or not."`
+	Out   string `required:"" placeholder:"DIR" help:"Where the records, the logs and the report go."`
+	Seats int    `help:"Play a hall of this size instead, whether it fits or not."`
+	// Baseline gives the figures to compare with: on match night a wait of 1.8 s at quality 0.82. It is off because it tests nginx and
+	// not Kestrel. Turn it on to make that comparison on your own machine (journal/drill-baseline.md).
 	Baseline bool   `help:"Play it with nginx and tuned stock-style players, to compare."`
 	Seed     uint64 `default:"1" help:"The same seed and size give the same evening."`
 }

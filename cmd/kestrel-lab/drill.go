@@ -24,32 +24,50 @@ func init() {
 }
 
 type drillCmd struct {
-	Scenario    string   `arg:"" type:"existingfile" help:"A scenario, as kestrel-lab scenario writes."`
-	Out         string   `required:"" placeholder:"DIR" help:"Where the records, the logs and the report go."`
-	Baseline    bool     `xor:"baseline,disks,hostile" help:"Play it with nginx on each link and players that choose for themselves, to compare."`
-	Players     string   `enum:"tuned,one-path,all-paths" default:"tuned" help:"The baseline's players: ${enum}."`
-	NoDelay     bool     `xor:"delay" help:"Leave out the links' delay, jitter and loss."`
+	Scenario string `arg:"" type:"existingfile" help:"A scenario, as kestrel-lab scenario writes."`
+	Out      string `required:"" placeholder:"DIR" help:"Where the records, the logs and the report go."`
+	// Baseline gives this scenario's figures to compare with, and has no gain of its own. It is off because it tests nginx and not
+	// Kestrel. Turn it on before you claim that Kestrel does better (journal/drill-baseline.md).
+	Baseline bool   `xor:"baseline,disks,hostile" help:"Play it with nginx on each link and players that choose for themselves, to compare."`
+	Players  string `enum:"tuned,one-path,all-paths" default:"tuned" help:"The baseline's players: ${enum}."`
+	// NoDelay saves the cores that delay packets. It is off because waits with no round trip flatter the system. Turn it on where only
+	// processor time is in question (journal/drill-delay.md has the cost of delay).
+	NoDelay bool `xor:"delay" help:"Leave out the links' delay, jitter and loss."`
+	// LinkCores shows what links shed when they lack processor time, and has no gain to measure. It is off because it spoils the waits
+	// on purpose. Turn it on after a change to how links handle overload (journal/overload.md).
 	LinkCores   float64  `placeholder:"N" help:"Squeeze all links onto so many cores, such as 2 or 0.5."`
 	SqueezeFrom float64  `placeholder:"SECONDS" help:"When that begins."`
 	SqueezeTo   float64  `placeholder:"SECONDS" help:"When it ends."`
 	Set         []string `sep:"none" placeholder:"KEY=VALUE" help:"Change a key of the venue file. May be repeated."`
-	Witness     int      `placeholder:"N" help:"Tape the phones that reach every Nth link, for kestrel-lab witness."`
-	CrowdSize   int      `default:"500" help:"The most viewers in one process."`
-	Profile     bool     `help:"Write profiles of the controllers, the origins, a link and a crowd process to DIR/profiles."`
-	ProfileFrom float64  `default:"25" placeholder:"SECONDS" help:"When the profiles' 20 s begin."`
-	RestartFrom float64  `placeholder:"SECONDS" help:"From then on, restart every node in turn, as an upgrade does."`
-	Disks       string   `xor:"disks" placeholder:"DIR" help:"Keep the nodes' folders there instead."`
+	// Witness checks the phones' records against the bytes that they were sent. It is off because taping takes processor time and disk,
+	// which were not measured. Turn it on to check a promise, and not to time a run (journal/lab-hooks.md).
+	Witness   int `placeholder:"N" help:"Tape the phones that reach every Nth link, for kestrel-lab witness."`
+	CrowdSize int `default:"500" help:"The most viewers in one process."`
+	// Profile shows where the time goes. It is off because it takes some itself, which was not measured. Turn it on before you optimize
+	// (journal/cpu-cost.md).
+	Profile     bool    `help:"Write profiles of the controllers, the origins, a link and a crowd process to DIR/profiles."`
+	ProfileFrom float64 `default:"25" placeholder:"SECONDS" help:"When the profiles' 20 s begin."`
+	// RestartFrom shows what an upgrade costs the fans, and has no gain to measure. It is off because those faults are not the
+	// scenario's. Turn it on after a change to how nodes stop or start (journal/controller-restarts.md).
+	RestartFrom float64 `placeholder:"SECONDS" help:"From then on, restart every node in turn, as an upgrade does."`
+	Disks       string  `xor:"disks" placeholder:"DIR" help:"Keep the nodes' folders there instead."`
 
+	// Hostile shows what honest fans keep under attack: 97.9% of their bitrate at 5%, with 4,500 seats. It is off because the attack
+	// nearly doubles the links' processor time. Turn it on after a change to a link's limits (journal/bug-s11-hostile-drill.md).
 	Hostile      float64  `xor:"hostile" group:"With hostile phones" placeholder:"PERCENT" help:"Replace so many of the viewers, and judge the rest. Compare with kestrel-lab check --against."`
 	HostileKinds []string `group:"With hostile phones" placeholder:"KIND" help:"Only these kinds. A wrong name lists them."`
 
-	Hosts         []string  `xor:"baseline" group:"On many machines" and:"machines" help:"Every machine, in the same order on each. The first one judges."`
-	Place         int       `group:"On many machines" and:"machines" help:"This machine's place in the list, from 0."`
-	Start         time.Time `group:"On many machines" placeholder:"RFC3339" help:"The scenario's time 0 by the first machine's clock, about a minute ahead. The others learn it from there."`
-	Authority     string    `group:"On many machines" and:"machines" type:"existingdir" placeholder:"DIR" help:"A copy of one authority folder from kestrel init."`
-	CrowdHosts    int       `group:"On many machines" placeholder:"N" help:"How many of the last hosts run viewers."`
-	NetworkDelays bool      `xor:"delay" group:"On many machines" help:"The network between the machines has the scenario's delay, jitter and loss: mark the run as delayed."`
-	PowerCuts     bool      `group:"On many machines" help:"You will apply the scenario's kills, by cutting the power of the node's machine."`
+	Hosts      []string  `xor:"baseline" group:"On many machines" and:"machines" help:"Every machine, in the same order on each. The first one judges."`
+	Place      int       `group:"On many machines" and:"machines" help:"This machine's place in the list, from 0."`
+	Start      time.Time `group:"On many machines" placeholder:"RFC3339" help:"The scenario's time 0 by the first machine's clock, about a minute ahead. The others learn it from there."`
+	Authority  string    `group:"On many machines" and:"machines" type:"existingdir" placeholder:"DIR" help:"A copy of one authority folder from kestrel init."`
+	CrowdHosts int       `group:"On many machines" placeholder:"N" help:"How many of the last hosts run viewers."`
+	// NetworkDelays saves the cores that delay packets; that gain was not measured on many machines. It is off because the run is
+	// mislabelled unless the network does delay them. Turn it on once you have set that up (journal/drill-delay.md).
+	NetworkDelays bool `xor:"delay" group:"On many machines" help:"The network between the machines has the scenario's delay, jitter and loss: mark the run as delayed."`
+	// PowerCuts tests the loss of unsynced writes, which a kill does not, and has no gain to measure. It is off because the drill then
+	// kills nothing itself. Turn it on where you can cut the machines' power (journal/drill-clocks.md).
+	PowerCuts bool `group:"On many machines" help:"You will apply the scenario's kills, by cutting the power of the node's machine."`
 }
 
 func (c *drillCmd) Run(ctx context.Context) error {

@@ -12,7 +12,9 @@ import (
 
 // nodeFlags are the flags of every node's subcommand.
 type nodeFlags struct {
-	Dir     string `required:"" type:"existingdir" help:"The node's folder, as made by kestrel init."`
+	Dir string `required:"" type:"existingdir" help:"The node's folder, as made by kestrel init."`
+	// Records lets the lab judge a run by the promises; its cost was not measured by itself. It is off because the files grow for as
+	// long as the node runs. Turn it on for a drill or a rehearsal (journal/drill-judge.md).
 	Records string `placeholder:"DIR" help:"Write records there for kestrel-lab check."`
 }
 

@@ -13,6 +13,8 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
 )
 
+// etcdProgram tests a venue's own version of etcd; no gain was measured. It is off because that must be installed first. Turn it on
+// before you use that version (journal/controller-restarts.md).
 var etcdProgram = flag.String("etcd", "", "an etcd to test against, in place of the one in this module")
 
 // startEtcd runs a stock etcd cluster of three processes, which wants a client certificate.

@@ -35,6 +35,8 @@ import (
 // patience is how long anything that must happen may take on a slow machine.
 const patience = 60 * time.Second
 
+// slow adds the long faults; no gain was measured. It is off because go test should stay quick. Turn it on after a change to the
+// store or to failover (journal/test-time.md).
 var slow = flag.Bool("slow", false, "also run the tests that take a minute or more, as make faults does")
 
 func skipUnlessSlow(t *testing.T) {

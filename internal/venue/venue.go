@@ -45,9 +45,13 @@ type Venue struct {
 	// Revoked names nodes that were lost or stolen. No other node connects with them.
 	Revoked []string `yaml:"revoked,omitempty"`
 	// Etcd, if it has endpoints, is the controllers' store instead of the one that they embed.
+	// It leaves the store to those who already run one; no gain was measured. It is off because the embedded store needs no other
+	// machines. Set it if the venue must run its own etcd (journal/controller-restarts.md).
 	Etcd Etcd `yaml:"etcd,omitempty"`
 
 	// Profiling serves Go's profiles under /debug/pprof/ on every Ops endpoint.
+	// They show where a running node's time and memory go; no gain or cost was measured. It is off because Ops has no sign-in, and
+	// taking a profile costs processor time. Turn it on while you look into a slow node (journal/cpu-cost.md).
 	Profiling bool `yaml:"profiling,omitempty"`
 }
 

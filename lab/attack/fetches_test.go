@@ -19,6 +19,8 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
+// slow adds the long tests; no gain was measured. It is off because go test should stay quick. Turn it on before a change lands
+// (journal/test-time.md).
 var slow = flag.Bool("slow", false, "also run the tests that take over a minute, as make test does")
 
 // cutReplays makes replays of a camera's whole window.

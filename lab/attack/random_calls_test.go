@@ -15,6 +15,8 @@ import (
 	"github.com/kestrel-fabric/kestrel/viewer"
 )
 
+// randomUse looks for races between calls; no gain was measured. It is off because go test should stay quick. Turn it on after a
+// change to package viewer (journal/promise-checks.md).
 var randomUse = flag.Bool("random", false, "run the test of random calls of the Go client, best with -race")
 
 // Several goroutines call one viewer at once, with sense and nonsense, and close it meanwhile. It must hand on only the

@@ -19,6 +19,8 @@ import (
 	"github.com/kestrel-fabric/kestrel/viewer"
 )
 
+// slow adds a real expiry; no gain was measured. It is off because go test should stay quick. Turn it on before a change lands
+// (journal/test-time.md).
 var slow = flag.Bool("slow", false, "run the test that waits two minutes for certificates to run out, as make test does")
 
 // TestCertificatesRunOut is one story, of one page that is opened from L0 and never loaded again, beside an app.

@@ -22,6 +22,8 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
 )
 
+// shots tries every control in a browser; no gain was measured. It is off because it needs several free cores. Turn it on after a
+// change to the fan page (journal/seeking.md).
 var shots = flag.String("shots", "", "run the test of the fan page's controls, as make page does, and put its screenshots in this folder")
 
 const frameMs = 1000.0 / 30

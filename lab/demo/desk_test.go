@@ -16,6 +16,8 @@ import (
 )
 
 var (
+	// testDesk cuts replays in a browser; no gain was measured. It is off because it needs several free cores. Turn it on after a change
+	// to the desk or to cuts (journal/angles.md).
 	testDesk = flag.Bool("desk", false, "run the test of the replay desk, as make desk does")
 	cameras  = flag.Int("cameras", 6, "how many cameras BenchmarkCutToScreen cuts")
 )

@@ -13,6 +13,8 @@ import (
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 )
 
+// pageFaults fails nodes under a real browser; no gain was measured. It is off because go test should stay quick. Turn it on after a
+// change to the player (journal/promise-checks.md).
 var pageFaults = flag.Bool("page-faults", false, "run TestThePageAmidFaults, which takes three minutes")
 
 // away kills or pauses some nodes for a while.

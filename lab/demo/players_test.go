@@ -35,6 +35,8 @@ import (
 )
 
 var (
+	// whichPlayers tests real stock players; no gain was measured. It is off because they take 6 cores and many packages. Turn it on
+	// after a change to HLS (journal/players-stock.md).
 	whichPlayers = flag.String("players", "", "run the players whose names match this, as `make players` does")
 	playFor      = flag.Duration("play-for", 2*time.Minute, "how long each plays")
 	playerLogs   = flag.String("player-logs", os.TempDir(), "the folder for what each says and asks for, and its last picture")

@@ -136,6 +136,8 @@ func (h *fansHall) close(stop func()) {
 	stop()
 	h.Close()
 	h.work.Wait()
+	// KESTREL_KEEP saves a hall's files for reading; no gain was measured. It is off because nothing removes them. Turn it on to trace a
+	// night that failed (journal/promise-checks.md).
 	if keep := os.Getenv("KESTREL_KEEP"); keep != "" {
 		_ = os.CopyFS(filepath.Join(keep, h.t.Name()), os.DirFS(h.path("records")))
 	}

@@ -17,6 +17,8 @@ import (
 )
 
 var (
+	// nights checks the promises against real processes; no gain was measured. It is off because each night takes minutes. Turn it on
+	// before a release (journal/promise-checks.md).
 	nights = flag.Bool("nights", false, "play the nights, which take a few minutes and two cores each, as make promises does")
 	seed   = flag.Uint64("seed", 1, "draws the fans' moves in the nights, the moments of faults, and all of the random night")
 )

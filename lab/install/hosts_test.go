@@ -14,6 +14,8 @@ import (
 )
 
 var (
+	// work runs the playbook on booted hosts; no gain was measured. It is off because that needs root and built packages. Turn it on by
+	// make test-install, after a change to deploy (journal/installing.md).
 	work    = flag.String("work", "", "the folder with the hosts' Debian and the packages; tools/test-install gives it")
 	cgroups = flag.String("cgroups", "", "control groups, with spaces between them, under which each host gets its own")
 )

@@ -23,6 +23,8 @@ import (
 )
 
 // Unmarked is the environment variable under which marks do nothing, so that the tests of open bugs fail. `make bugs` sets it.
+// That shows how each fails; no gain was measured. It is off because the suite must pass. Turn it on while you mend one
+// (journal/bugs.md).
 const Unmarked = "KESTREL_BUGS_FAIL"
 
 // Fails marks a test that fails every time while its bug is open. Once it passes, the mark fails the build, so that the mark

@@ -11,6 +11,8 @@ skip: ""
 # Nodes to restart even if nothing has changed: names, or controllers, origins, links, cameras or nodes.
 restart: ""
 # Stops the whole venue first. It is for changes that cannot be made one node at a time.
+# It has no gain to measure, and is off because every fan loses the picture. Turn it on between events, when the playbook asks for
+# it (journal/installing.md).
 stop_all: false
 # How long a node may take to be ready, and how long the venue may take to be able to spare one.
 ready_seconds: 120

@@ -26,6 +26,8 @@ const (
 	liveDelay = 2500 * ms
 )
 
+// slow adds the remaining cases; no gain was measured. It is off because go test should stay quick. Turn it on after a change to the
+// phone (journal/test-time.md).
 var slow = flag.Bool("slow", false, "run every case of the longer tests, as make faults does")
 
 var (

@@ -19,6 +19,8 @@ import (
 
 var (
 	randomFirst = flag.Uint64("random-first", 0, "the first seed of TestRandomUseOfThePhone")
+	// These add random taps and seeks, also over short segments; no gain was measured. It is off because go test should stay quick. Turn
+	// it on after a change to the phone (journal/promise-checks.md).
 	randomSeeds = flag.Uint64("random-seeds", 0, "how many seeds it runs")
 	randomShort = flag.Bool("random-short", false, "give its feeds some segments that end short")
 )
