@@ -14,7 +14,7 @@ import (
 )
 
 // etcdProgram tests a venue's own version of etcd; no gain was measured. It is off because that must be installed first. Turn it on
-// before you use that version (journal/controller-restarts.md).
+// before you use that version (journal/controller-restarts.md is about the embedded one).
 var etcdProgram = flag.String("etcd", "", "an etcd to test against, in place of the one in this module")
 
 // startEtcd runs a stock etcd cluster of three processes, which wants a client certificate.

@@ -46,7 +46,7 @@ type Venue struct {
 	Revoked []string `yaml:"revoked,omitempty"`
 	// Etcd, if it has endpoints, is the controllers' store instead of the one that they embed.
 	// It leaves the store to those who already run one; no gain was measured. It is off because the embedded store needs no other
-	// machines. Set it if the venue must run its own etcd (journal/controller-restarts.md).
+	// machines. Set it if the venue must run its own etcd (journal/controller-restarts.md is about the embedded one).
 	Etcd Etcd `yaml:"etcd,omitempty"`
 
 	// Profiling serves Go's profiles under /debug/pprof/ on every Ops endpoint.
