@@ -59,6 +59,8 @@ type Replica struct {
 	Leading bool
 	// Deaf says that it hears no link, or has not heard them for long enough to have every viewer's report.
 	Deaf bool
+	// CutOff is its own count of the viewers that are.
+	CutOff int
 	// Waiting says why it could not lead now, and is empty if it could.
 	Waiting string
 	// Loss says why acknowledged plans may have been lost within the last hour, and is otherwise empty.
@@ -97,6 +99,7 @@ func (c *Controller) Snapshot(ctx context.Context) Snapshot {
 	for _, l := range c.intake.Links() {
 		links[l.Link] = Link{Name: c.callers[l.Link].name, Status: l.Status, Alive: l.Alive(now), Lapsed: l.Lapsed, Drain: state.Draining[l.Link]}
 	}
+	missedLinks := len(links) > len(c.intake.Links())
 	answers := []Replica{self}
 	if !s.Returning {
 		answers = append(answers, c.others...)
@@ -106,6 +109,9 @@ func (c *Controller) Snapshot(ctx context.Context) Snapshot {
 	for _, r := range answers {
 		if r.Leading && r.Slot.Plan.Epoch > s.Epoch { // this replica is behind
 			s.Epoch, s.Leader = r.Slot.Plan.Epoch, r.Name
+		}
+		if missedLinks && r.Deaf == s.Deaf { // only the others know the viewers of a link that died before this one started
+			s.CutOff = max(s.CutOff, r.CutOff)
 		}
 	}
 	s.Links = slices.SortedFunc(maps.Values(links), func(a, b Link) int { return cmp.Compare(a.Status.Link, b.Status.Link) })
@@ -161,7 +167,7 @@ func (c *Controller) replica() Replica {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	r := Replica{Name: c.node.Name, Answers: true, Leading: c.leading && err == nil, Loss: c.loss.recent(), Slot: c.slot}
-	r.Deaf = !c.intake.Summary(c.now(), 0).Settled
+	r.Deaf, r.CutOff = !c.intake.Summary(c.now(), 0).Settled, c.intake.CutOff()
 	if err != nil {
 		r.Waiting = err.Error()
 	} else if r.Deaf {

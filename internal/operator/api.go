@@ -59,6 +59,8 @@ type Viewers struct {
 	// without it for the whole slot.
 	Waited  int `json:"waited"`
 	Stalled int `json:"stalled"`
+	// WithoutVideo has the IDs of the first few that are Stalled or have NoCapacity.
+	WithoutVideo []string `json:"without_video,omitempty"`
 	// WaitMs is the sum of their waits.
 	WaitMs int `json:"wait_ms"`
 	// BehindMs is how far behind the camera those on live feeds play: the mean of the links' medians, by their phones.

@@ -15,7 +15,7 @@ sign of a finished drain, since it sends in bursts and rescues. A new link state
 documented ones, so it is a field.
 
 **What stays unknown.** Nobody sees a fan leave while it is cut off, so it counts for 15 minutes at most. A controller that starts during the
-fault never heard of those fans, and counts none.
+fault never heard of those fans, and takes the others' count. If all restart, it is lost.
 
 The verdict was made in TypeScript, and the command had none. `Status.Judge` now makes it for all three.
 

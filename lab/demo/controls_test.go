@@ -304,7 +304,7 @@ func (f fan) looksRight(t *testing.T) {
 		getComputedStyle(document.body).backgroundColor === "rgb(244, 241, 232)" &&
 		getComputedStyle(angles.querySelector("[aria-pressed=true]")).backgroundColor === "rgb(138, 21, 56)"`)
 	f.do(t, "load", "axe-core/axe.min.js")
-	for _, size := range []string{"390x844", "320x568", "844x390", "568x320"} {
+	for _, size := range []string{"390x844", "320x568", "844x390", "568x320", "667x320"} {
 		f.do(t, "resize", size)
 		f.do(t, "shot", filepath.Join(*shots, size+".png"))
 		// Upright, the controls must be in the lowest third. Cameras have no captions.

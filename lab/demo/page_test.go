@@ -94,3 +94,16 @@ func TestBugThePagePlaysOnAfterTheDecoderFails(t *testing.T) {
 	e.await(t, "video.error")
 	e.wantPicture(t, 10*time.Second)
 }
+
+func TestBugThePageFitsAPhoneThatIsTurned(t *testing.T) {
+	e := phonesOpen(t)
+	e.enter(t)
+	e.cutGoal(t, "goal", 4)
+	e.await(t, `news.matches(".shown") && news.textContent === "New replay: Goal"`)
+	e.do(t, "tap", "#picture")
+	e.do(t, "resize", "667x320")
+	e.await(t, `controls.checkVisibility() && replays.querySelector("span").getBoundingClientRect().bottom <= shelf.getBoundingClientRect().bottom`)
+	e.picture(t, "turned")
+	e.do(t, "tap", "#full")
+	e.await(t, `full.ariaPressed === "true" && picture.clientWidth === innerWidth`)
+}

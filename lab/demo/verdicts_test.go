@@ -2,6 +2,7 @@ package demo_test
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
@@ -168,6 +169,14 @@ func (s *screens) losesLinks(t *testing.T) {
 		rig.Must(t, s.Kill(link))
 	}
 	s.awaitVerdict(t, "1 cut off")
+	rig.Must(t, s.Kill("c0"))
+	rig.Must(t, s.Start("c0"))
+	rig.Eventually(t, func() error {
+		if status, _ := s.operator.Status(t.Context()); status.Via != "c0" || status.Viewers.CutOff != 1 {
+			return fmt.Errorf("after c0's restart, %s counts %+v", status.Via, status.Viewers)
+		}
+		return nil
+	})
 	rig.Must(t, s.Kill("L2"))
 	s.awaitVerdict(t, "down: 4 links")
 	s.console.await(t, `figures.innerText.includes("1 cut off")`)

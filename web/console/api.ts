@@ -41,6 +41,7 @@ export interface Status {
     ungranted: number;
     waited: number;
     stalled: number;
+    without_video?: string[];
     wait_ms: number;
     behind_ms: number;
     furthest_ms: number;

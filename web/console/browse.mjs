@@ -37,6 +37,8 @@ await sees('viewer "<img src=x>" is not watching');
 await page.getByLabel("Viewer").fill("7");
 await press("Explain");
 await sees("its signal allows no more (L3, L4)");
+await press("1"); // the one that is stalled
+await sees("Viewer 1 has");
 
 await page.getByLabel("Title").fill("Goal, 1-0");
 await press("Cut");

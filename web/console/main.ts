@@ -5,7 +5,7 @@ import { showFigures } from "./figures";
 import { showHealth, showSilence } from "./health";
 import { showLinks } from "./links";
 import { runDesk, showFeeds } from "./replay";
-import { followViewer } from "./search";
+import { followViewer, showViewers } from "./search";
 
 const SLOT_MS = 500;
 const page = find("main");
@@ -40,7 +40,7 @@ async function refresh() {
   showSignIn(false);
   smooth(last);
   page.classList.remove("stale");
-  for (const show of [showHealth, showFigures, showLinks, showFeeds]) show(last);
+  for (const show of [showHealth, showFigures, showLinks, showFeeds, showViewers]) show(last);
   await followViewer();
 }
 

@@ -1,5 +1,5 @@
 // The search for one viewer, which then follows it.
-import { type Viewer, call } from "./api";
+import { type Status, type Viewer, call } from "./api";
 import { find, make, rate, say } from "./dom";
 
 const form = find<HTMLFormElement>("#search");
@@ -11,6 +11,17 @@ form.onsubmit = (event) => {
   subject = String(new FormData(form).get("subject")).trim();
   void followViewer();
 };
+
+let offered = "";
+
+/** Offers the viewers that have no video. The buttons hold still under the pointer. */
+export function showViewers({ viewers: { without_video: ids = [] } }: Status) {
+  const list = find("#without-video");
+  if (offered === ids.join() || (ids.length > 0 && list.matches(":hover"))) return;
+  [offered, list.hidden] = [ids.join(), ids.length === 0];
+  const buttons = ids.map((id) => Object.assign(make("button", "", id), { onclick: () => (form.subject.value = id) }));
+  list.replaceChildren(make("span", "bad", "Without video:"), ...buttons);
+}
 
 function row(cell: string, className: string, texts: string[]): HTMLElement {
   return make("tr", className, ...texts.map((text) => make(cell, "", text)));

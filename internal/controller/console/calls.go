@@ -49,6 +49,9 @@ func (c *console) viewer(_ http.ResponseWriter, r *http.Request) (any, error) {
 		return nil, errNoLeader
 	}
 	viewer, ok := s.explain(trust.ViewerOf(r.PathValue("subject")))
+	if id, err := strconv.ParseUint(r.PathValue("subject"), 10, 64); !ok && err == nil { // the status lists IDs, of which some are hashes
+		viewer, ok = s.explain(plan.ViewerID(id))
+	}
 	if !ok && s.CutOff > 0 {
 		return nil, refuse(http.StatusNotFound, "viewer %q is not watching, or is among the %d cut off", r.PathValue("subject"), s.CutOff)
 	} else if !ok {

@@ -65,6 +65,9 @@ func (s snapshot) replicas() (all []operator.Replica) {
 	return all
 }
 
+// listedViewers is enough examples from which to find what stalled viewers have in common.
+const listedViewers = 10
+
 // viewers counts the rungs that phones say they hold, which is the truth with or without a leader.
 func (s snapshot) viewers() operator.Viewers {
 	ladder := s.venue.Ladder
@@ -78,7 +81,11 @@ func (s snapshot) viewers() operator.Viewers {
 			all.Stalled++
 		}
 		grant, _ := s.Plan.Grant(r.Viewer)
-		if grant.Waiting && !plays(r) {
+		waits := grant.Waiting && !plays(r)
+		if starved := waits || controller.Stalled(r); starved && len(all.WithoutVideo) < listedViewers {
+			all.WithoutVideo = append(all.WithoutVideo, fmt.Sprint(r.Viewer))
+		}
+		if waits {
 			all.NoCapacity++
 			continue
 		}
