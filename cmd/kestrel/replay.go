@@ -61,13 +61,10 @@ func (c *replayCmd) Run(ctx context.Context) error {
 		if replay.From != 0 {
 			what = fmt.Sprintf("%v to %v", replay.From, replay.To)
 		}
-		cameras := append([]string{c.Feed}, replay.Angles...)
+		cameras := append([]string{replay.Feed}, replay.Angles...)
 		fmt.Printf("%s: %s of %s, saved on %s\n", replay.Name, what, strings.Join(cameras, ", "), strings.Join(replay.SavedOn, " and "))
-		if from != 0 && replay.From > from {
-			fmt.Fprintf(os.Stderr, "warning: it starts %v late, since the origins hold nothing older\n", replay.From.Sub(from))
-		}
-		for _, camera := range replay.Short {
-			fmt.Fprintf(os.Stderr, "warning: not all of the play has come from %s\n", camera)
+		for _, lack := range replay.Lacks {
+			fmt.Fprintln(os.Stderr, "warning:", lack)
 		}
 		for _, camera := range c.Angles {
 			if !slices.Contains(cameras, camera) && !slices.Contains(replay.Short, camera) {

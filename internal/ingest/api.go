@@ -6,8 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/cut"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 )
 
@@ -31,7 +31,7 @@ type Feed struct {
 }
 
 // DatingTime is the longest that a date may be provisional.
-const DatingTime = 10 * time.Second
+const DatingTime = cut.DatingTime
 
 // Declared answers a declaration.
 type Declared struct {
@@ -80,6 +80,10 @@ type Camera struct {
 	End     media.Position `json:"end"`
 	Dates   media.Dates    `json:"dates,omitempty"`
 	FinalAt int            `json:"final_at,omitempty"`
+	// Partial has the number of parts with video in each seq that ended short, or is unfinished.
+	Partial map[int]int `json:"partial,omitempty"`
+	// OtherTakes has the footage from before the encoder restarted, and that of any second encoder.
+	OtherTakes []Camera `json:"other_takes,omitempty"`
 	// Codecs and Init are those of the lowest rung, whose parts GET /v1/cameras/FULL-NAME/SEQ?part=INDEX gives.
 	Codecs string `json:"codecs,omitempty"`
 	Init   []byte `json:"init,omitempty"`
@@ -92,7 +96,9 @@ const PartsHeader = "Kestrel-Parts"
 type Replay struct {
 	// Name stands for this replay for ever. It is the full name if an origin was away, since that one may have given the
 	// short name to another replay. The short name plays this one unless that turns out to be so.
-	Name     string `json:"name"`
+	Name string `json:"name"`
+	// Feed is the camera that fans see first. It is the one that was asked for, unless that has none of the play.
+	Feed     string `json:"feed"`
 	FirstSeq int    `json:"first_seq"`
 	Seconds  int    `json:"seconds"`
 	// From and To are when its first picture was filmed and when it ends, if the camera is dated.
@@ -100,7 +106,8 @@ type Replay struct {
 	To   media.Instant `json:"to,omitempty"`
 	// Angles names the other cameras that it was cut from.
 	Angles []string `json:"angles,omitempty"`
-	// Short names the cameras that filmed the play, and of which the replay lacks some or all of it, or may.
+	// Lacks says what each camera's angle lacks of the play, and why. Short names those cameras.
+	Lacks []Lack   `json:"lacks,omitempty"`
 	Short []string `json:"short,omitempty"`
 	// SavedOn names the origins that have it safely on disk, with all of those.
 	SavedOn []string `json:"saved_on"`

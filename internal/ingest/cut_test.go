@@ -23,7 +23,7 @@ func filming(name string, end media.Position, ago time.Duration) Camera {
 
 func (c Camera) instants(s Span) (from, to media.Instant) {
 	start := media.PositionOf(s.FirstSeq, 0)
-	return c.filmedAt(start), c.filmedAt(start + media.Position(s.Parts))
+	return c.Dates.FilmedAt(media.Position(0).Until(start)), c.Dates.FilmedAt(media.Position(0).Until(start + media.Position(s.Parts)))
 }
 
 func TestEveryAngleCoversTheMarksWhereverItsKeyFramesAre(t *testing.T) {

@@ -119,7 +119,11 @@ func TestBugACutWaitsUntilItsFootageIsDatedForGood(t *testing.T) {
 				cutOff := returning(c.young, began, 0)
 				return [][]Camera{{cutOff}, {returning(c.young, began, c.stops), arriving(other, began, 0, never)}}, nil
 			})
-			if err != nil || short != nil || time.Since(began) != c.waits {
+			var provisional []string
+			if c.stops != never { // its date never becomes final
+				provisional = []string{c.young}
+			}
+			if err != nil || !slices.Equal(short, provisional) || time.Since(began) != c.waits {
 				t.Fatalf("%s: after %v it settled on %+v, with %v short: %v", name, time.Since(began), cut, short, err)
 			}
 			for _, span := range append(cut.Also, cut.Lead()) {
@@ -163,7 +167,8 @@ func TestBugACutOfTheNewestSegmentsGrowsNoLongerByALaterDate(t *testing.T) {
 func TestBugACutThatCannotWaitForADateWarnsOfThatCamera(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
-		_, short, err := Cut{Feed: "main", From: 1, To: testNow}.SettleWhenFilmed(t.Context(), 0, func() ([][]Camera, error) {
+		oldest := testNow - 31_000 // where both windows begin
+		_, short, err := Cut{Feed: "main", From: oldest, To: testNow}.SettleWhenFilmed(t.Context(), 0, func() ([][]Camera, error) {
 			return [][]Camera{{arriving("main", began, 0, time.Hour), returning("side", began, time.Hour)}}, nil
 		})
 		if err != nil || !slices.Equal(short, []string{"side"}) {

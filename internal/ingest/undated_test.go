@@ -25,7 +25,12 @@ func TestMarksPassOverUndatedFootage(t *testing.T) {
 		{Cut{From: t0 + 7000, To: t0 + 9000}, 0, 0},
 		{Cut{Seconds: 8}, 4, 40},
 	} {
-		if span, _ := c.cut.spanOf(camera); span.FirstSeq != c.first || span.Parts != c.parts {
+		var span Span
+		c.cut.Feed = camera.Name
+		if settled, err := c.cut.Settle([]Camera{camera}); err == nil {
+			span = settled.Lead()
+		}
+		if span.FirstSeq != c.first || span.Parts != c.parts {
 			t.Errorf("%+v has %+v", c.cut, span)
 		}
 	}

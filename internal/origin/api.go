@@ -41,6 +41,7 @@ func (o *origin) handler() http.Handler {
 	mux.Handle("GET /v1/ready", only(o.answer(informed, o.serveReady), operators...))
 	mux.Handle("GET /v1/cameras", only(o.answer(informed, o.serveCameras), anyone...))
 	mux.Handle("GET /v1/cameras/{feed}/{seq}", only(http.HandlerFunc(o.servePreview), operators...))
+	mux.Handle("GET /v1/replays", only(o.answer(informed, o.serveRecall), anyone...))
 	mux.Handle("POST /v1/replays", only(o.answer(informed, o.serveCut), anyone...))
 	mux.Handle("DELETE /v1/feeds/{feed}", only(o.answer(informed, o.serveWithdraw), operators...))
 	return http.NewCrossOriginProtection().Handler(mux) // a browser may have been given an operator's certificate
@@ -262,6 +263,15 @@ func (o *origin) servePreview(w http.ResponseWriter, r *http.Request) {
 	for _, part := range segment.Parts[first:] {
 		_, _ = w.Write(part.Video) // it fails only if the caller has gone
 	}
+}
+
+// serveRecall lists the settled cut that has a name and a key, if there is one.
+func (o *origin) serveRecall(r *http.Request) (int, any, error) {
+	found := []ingest.Cut{}
+	if settled, _, ok := o.settledAs(r.URL.Query().Get("name"), r.URL.Query().Get("key")); ok {
+		found = append(found, settled)
+	}
+	return http.StatusOK, found, nil
 }
 
 func (o *origin) serveCut(r *http.Request) (int, any, error) {

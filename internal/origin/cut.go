@@ -3,14 +3,18 @@ package origin
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/cmaf"
 	"github.com/kestrel-fabric/kestrel/internal/core/catalog"
+	"github.com/kestrel-fabric/kestrel/internal/core/cut"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
@@ -21,43 +25,78 @@ import (
 // full name alone.
 const settleTime = time.Second
 
-func (o *origin) cameras() []ingest.Camera {
-	all := []ingest.Camera{}
-	o.look(func(now time.Time) {
-		for _, s := range o.catalog.Cameras() {
-			camera := ingest.Camera{Status: statusOf(now, s), End: s.Filmed, Dates: s.Dates, FinalAt: s.FinalAt}
-			if s.Renditions != nil {
-				camera.Codecs, camera.Init = s.Renditions[0].Codecs, s.Renditions[0].Init
-			}
-			all = append(all, camera)
-		}
-	})
-	return all
-}
-
 // angle is one replay of a cut, and what it is made from.
 type angle struct {
 	media.Description
-	footage catalog.Footage
+	footage catalog.Splice
 }
 
 // cut makes a replay and its other angles. Each seq is published as soon as it is made, and the call returns once all are
-// on disk. The same settled cut gives the same bytes on every origin.
-func (o *origin) cut(ctx context.Context, cut ingest.Cut) (_ ingest.Replay, err error) {
-	var short []string
-	if cut.FirstSeq == nil {
-		look := func() ([][]ingest.Camera, error) { return [][]ingest.Camera{o.cameras()}, nil }
-		if cut, short, err = cut.SettleWhenFilmed(ctx, ingest.LongestDelay(o.node.Venue()), look); err != nil {
+// on disk. The same settled cut gives the same bytes on every origin. A repeat goes by how the request was first settled.
+func (o *origin) cut(ctx context.Context, request ingest.Cut) (_ ingest.Replay, err error) {
+	request = request.Keyed()
+	if _, _, repeated := o.settledAs(request.Name, request.Key); !repeated {
+		settled, lead, err := o.settleAndMake(ctx, request)
+		if err == nil {
+			return o.confirmCut(ctx, settled, lead)
+		}
+		// A repeat may have overtaken it.
+		if _, _, repeated = o.settledAs(request.Name, request.Key); !repeated || !errors.Is(err, catalog.ErrConflict) {
 			return ingest.Replay{}, err
 		}
 	}
-	angles, err := o.anglesOf(cut)
-	if err != nil {
-		return ingest.Replay{}, err
+	return o.repeat(ctx, request)
+}
+
+func (o *origin) settleAndMake(ctx context.Context, c ingest.Cut) (settled ingest.Cut, lead media.ID, err error) {
+	if c.FirstSeq == nil {
+		look := func() ([][]ingest.Camera, error) { return [][]ingest.Camera{o.cameras()}, nil }
+		if c, _, err = c.SettleWhenFilmed(ctx, ingest.LongestDelay(o.node.Venue()), look); err != nil {
+			return c, lead, err
+		}
 	}
-	lead := angles[0]
+	lead, err = o.makeReplays(ctx, c)
+	return c, lead, err
+}
+
+// settledAs finds the replay that a request has made, here or on a peer, and how it was settled.
+func (o *origin) settledAs(name, key string) (settled ingest.Cut, lead media.ID, found bool) {
+	var d media.Description
+	o.look(func(time.Time) { d, found = o.catalog.CutAs(name, key) })
+	found = found && json.Unmarshal([]byte(d.Shot.Cut), &settled) == nil && settled.FirstSeq != nil
+	return settled, d.ID(), found
+}
+
+// repeat finishes and confirms a cut that was begun before.
+func (o *origin) repeat(ctx context.Context, request ingest.Cut) (ingest.Replay, error) {
+	settled, lead, found := o.settledAs(request.Name, request.Key)
+	if !found {
+		return ingest.Replay{}, ingest.Refuse(http.StatusGone, "%s has been withdrawn", request.Name)
+	}
+	_, _ = o.makeReplays(ctx, settled) // its footage may have left the window, which matters only if the replay is not whole
+	replay, err := o.confirmCut(ctx, settled, lead)
+	if errors.Is(err, catalog.ErrNotSaved) && !o.holds(lead) {
+		err = ingest.Refuse(http.StatusConflict, "%v was begun, but this origin has neither all of it nor its footage", lead)
+	}
+	return replay, err
+}
+
+// holds tells whether all of a replay's seqs are here.
+func (o *origin) holds(replay media.ID) bool {
+	var s catalog.Status
+	var err error
+	o.look(func(time.Time) { s, err = o.catalog.Status(replay) })
+	return err == nil && len(s.Seqs) == s.Length
+}
+
+// makeReplays declares and publishes the replays of a settled cut, and returns the lead's full name.
+func (o *origin) makeReplays(ctx context.Context, settled ingest.Cut) (media.ID, error) {
+	angles, err := o.anglesOf(settled)
+	if err != nil {
+		return media.ID{}, err
+	}
 	var takes []media.Description
-	longest := 0
+	lead, longest := angles[0].ID(), 0
 	for _, a := range slices.Backward(angles) { // the lead last, so that links list it once, with all of its angles
 		takes, longest = append(takes, a.Description), max(longest, a.Length)
 	}
@@ -69,77 +108,123 @@ func (o *origin) cut(ctx context.Context, cut ingest.Cut) (_ ingest.Replay, err 
 		}
 	})
 	if err != nil {
-		return ingest.Replay{}, err
+		return lead, err
 	}
+	angles = slices.DeleteFunc(angles, func(a angle) bool { return o.holds(a.ID()) })
 	// In the order in which they play, and to the end even if the caller has gone, since fans have been told of it.
 	began := time.Now()
 	for seq := range longest {
 		for _, a := range angles {
 			if seq < a.Length {
-				o.awaitDisk(context.WithoutCancel(ctx), func(now time.Time) bool { return o.catalog.MayHold(now, began, a.footage, seq) })
-				err = cmp.Or(err, o.cutSeq(a, seq))
-				a.footage.Seqs[seq] = nil // or it would stay in memory for as long as the disk takes
+				run, i := a.footage.Source(seq)
+				o.awaitDisk(context.WithoutCancel(ctx), func(now time.Time) bool { return o.catalog.MayHold(now, began, run, i) })
+				err = cmp.Or(err, o.cutSeq(a.Description, seq, run.Seqs[i], int(run.End-media.PositionOf(i, 0))))
+				run.Seqs[i] = nil // or it would stay in memory for as long as the disk takes
 			}
 		}
 	}
-	replay := ingest.Replay{FirstSeq: lead.footage.First, Seconds: 2 * lead.Length, Short: short, SavedOn: []string{o.node.Name}}
-	if from, to := lead.Dates.FilmedAt(0), lead.Dates.FilmedAt(media.Position(0).Until(lead.End())); from != 0 && to != 0 {
-		replay.From, replay.To = from, to
-	}
-	for _, a := range angles {
-		if err == nil {
-			err = o.await(ctx, func(time.Time) (bool, error) { return o.catalog.Saved(a.ID(), 0, a.Length) })
-		}
-		if a.IsAngle() {
-			replay.Angles = append(replay.Angles, a.footage.From.Feed)
-		}
-	}
-	if err != nil {
+	return lead, err
+}
+
+// confirmCut answers once a replay is on the disk, with each of its angles that is here.
+func (o *origin) confirmCut(ctx context.Context, settled ingest.Cut, lead media.ID) (_ ingest.Replay, err error) {
+	var play []catalog.Status
+	if o.look(func(time.Time) { play, err = o.catalog.Play(lead) }); err != nil {
 		return ingest.Replay{}, err
 	}
-	name, err := o.settledName(ctx, lead.ID())
-	replay.Name = name.String()
+	first, d := settled.Footage()[0][0], play[0].Description
+	replay := ingest.Replay{Feed: first.Camera(), FirstSeq: first.FirstSeq, Seconds: 2 * d.Length, Lacks: settled.Lacks, SavedOn: []string{o.node.Name}}
+	if from, to := d.Dates.FilmedAt(0), d.Dates.FilmedAt(d.Duration()); from != 0 && to != 0 {
+		replay.From, replay.To = from, to
+	}
+	for _, a := range play {
+		if a.IsAngle() && len(a.Seqs) < a.Length {
+			continue
+		}
+		if err := o.await(ctx, func(time.Time) (bool, error) { return o.catalog.Saved(a.ID(), 0, a.Length) }); err != nil {
+			return ingest.Replay{}, err
+		}
+		if a.IsAngle() {
+			replay.Angles = append(replay.Angles, strings.TrimPrefix(a.Feed, lead.Feed+"."))
+		}
+	}
+	for _, span := range settled.Also {
+		if !slices.Contains(replay.Angles, span.Camera()) {
+			replay.Lacks = append(replay.Lacks, ingest.Lack{Camera: span.Camera(), Why: cut.NotSaved})
+		}
+	}
+	name, err := o.settledName(ctx, lead)
+	replay.Name, replay.Short = name.String(), ingest.CamerasOf(replay.Lacks)
 	return replay, err
 }
 
 // anglesOf describes the replays of a settled cut, the lead first. It leaves out any other whose footage is not here,
 // since a camera that has failed must not cost the play. If a peer has that footage, this origin copies the angle from it.
-func (o *origin) anglesOf(cut ingest.Cut) ([]angle, error) {
-	if len(cut.Also) > ingest.MaxAngles {
+func (o *origin) anglesOf(settled ingest.Cut) (angles []angle, _ error) {
+	text, _ := json.Marshal(settled) // it cannot fail
+	switch {
+	case len(settled.Also) > ingest.MaxAngles:
 		return nil, ingest.Refuse(http.StatusBadRequest, "a replay has at most %d other angles", ingest.MaxAngles)
+	case len(settled.Key) > media.MaxKeyBytes || len(text) > media.MaxCutBytes:
+		return nil, ingest.Refuse(http.StatusBadRequest, "a cut has at most %d bytes, and its key %d", media.MaxCutBytes, media.MaxKeyBytes)
 	}
-	lead, err := o.angleOf(cut.Name, cut.Title, cut.Lead(), media.ID{})
-	if err != nil {
-		return nil, err
-	}
-	lead.Shot.Picture = picture(lead)
-	angles := []angle{lead}
-	for _, span := range cut.Also {
-		a, err := o.angleOf(cut.Name+"."+media.ParseID(span.Feed).Feed, cut.Title, span, lead.ID())
-		if _, refused := errors.AsType[*ingest.Refusal](err); refused { // for its name, not for its footage
+	var lead media.ID
+	for _, spans := range settled.Footage() {
+		splices, err := o.splicesOf(spans)
+		if err != nil && angles == nil {
 			return nil, err
 		} else if err != nil {
-			slog.Warn("leaving out an angle", "replay", cut.Name, "camera", span.Feed, "error", err)
-		} else if !slices.ContainsFunc(angles, func(other angle) bool { return other.Feed == a.Feed }) {
-			angles = append(angles, a)
+			slog.Warn("leaving out an angle", "replay", settled.Name, "camera", spans[0].Camera(), "error", err)
+		}
+		for i, footage := range splices {
+			a, err := o.angleOf(angleName(settled.Name, footage[0].From.Feed, i, lead), settled.Title, footage, lead)
+			if err != nil {
+				return nil, err
+			}
+			if angles == nil {
+				lead, a.Shot.Picture, a.Shot.Key, a.Shot.Cut = a.ID(), picture(a), settled.Key, string(text)
+			}
+			if !slices.ContainsFunc(angles, func(other angle) bool { return other.Feed == a.Feed }) {
+				angles = append(angles, a)
+			}
 		}
 	}
 	return angles, nil
 }
 
-func (o *origin) angleOf(name, title string, span ingest.Span, lead media.ID) (_ angle, err error) {
-	var f catalog.Footage
-	o.look(func(time.Time) { f, err = o.catalog.Footage(media.ParseID(span.Feed), span.FirstSeq, span.Parts) })
-	if err != nil {
-		return angle{}, err
+// angleName names one of a camera's splices, by its index. lead is zero for the lead itself.
+func angleName(replay, camera string, index int, lead media.ID) string {
+	switch {
+	case lead.Take == 0:
+		return replay
+	case index == 0:
+		return replay + "." + camera
 	}
-	feed := ingest.Feed{Title: title, Length: len(f.Seqs), Dates: f.From.Dates.Cut(f.First, len(f.Seqs))}
-	for _, r := range f.From.Renditions {
+	return fmt.Sprintf("%s.%s.%d", replay, camera, index+1)
+}
+
+// splicesOf finds all of one camera's spans, or none.
+func (o *origin) splicesOf(spans []ingest.Span) ([]catalog.Splice, error) {
+	runs, errs := make([]catalog.Footage, len(spans)), make([]error, len(spans))
+	o.look(func(time.Time) {
+		for i, span := range spans {
+			runs[i], errs[i] = o.catalog.Footage(media.ParseID(span.Feed), span.FirstSeq, span.Parts)
+		}
+	})
+	if err := cmp.Or(errs...); err != nil {
+		return nil, err
+	}
+	return catalog.Splices(runs)
+}
+
+func (o *origin) angleOf(name, title string, footage catalog.Splice, lead media.ID) (angle, error) {
+	camera, feed := footage[0].From, ingest.Feed{Title: title, Length: footage.Length(), Dates: footage.Dates()}
+	for _, r := range camera.Renditions {
 		feed.Inits = append(feed.Inits, r.Init)
 	}
-	d, err := o.description(media.ID{Feed: name, Take: f.Take(lead)}, feed)
-	d.Shot = media.Shot{Camera: cmp.Or(f.From.Title, f.From.Feed), End: f.End, Lead: lead}
-	return angle{d, f}, err
+	d, err := o.description(media.ID{Feed: name, Take: footage.Take(lead)}, feed)
+	d.Shot = media.Shot{Camera: cmp.Or(camera.Title, camera.Feed), End: footage.End(), Lead: lead}
+	return angle{d, footage}, err
 }
 
 // picture is made from a key frame in the second half of a replay, where its play mostly is. A replay does without one
@@ -148,31 +233,32 @@ func picture(a angle) []byte {
 	if a.Renditions == nil {
 		return nil
 	}
-	jpeg, err := thumbnail.Of(a.Renditions[0].Init, a.footage.Seqs[a.Length*2/3][0].Parts[0].Video)
+	run, i := a.footage.Source(a.Length * 2 / 3)
+	jpeg, err := thumbnail.Of(a.Renditions[0].Init, run.Seqs[i][0].Parts[0].Video)
 	if err != nil {
 		slog.Warn("cannot make a replay's picture", "replay", a.Feed, "error", err)
 	}
 	return jpeg
 }
 
-// cutSeq moves one seq of a camera to its time in the replay, and publishes it. The last may end short.
-func (o *origin) cutSeq(a angle, seq int) error {
+// cutSeq moves one seq of a camera to its time in the replay, and publishes it. It ends after so many parts.
+func (o *origin) cutSeq(a media.Description, seq int, source []*media.Segment, parts int) error {
 	rungs, err := o.eachRung(func(rung plan.Rung) (_ *media.Segment, err error) {
 		var header *cmaf.Header
 		if a.Renditions != nil {
 			header, err = cmaf.ParseHeader(a.Renditions[rung].Init)
 		}
 		videos := make([][]byte, media.Parts)
-		for i, part := range a.footage.Seqs[seq][rung].Parts {
+		for i, part := range source[rung].Parts {
 			switch {
-			case err != nil || media.PositionOf(seq, i) >= a.End():
+			case err != nil || i >= parts:
 			case header == nil:
 				videos[i] = part.Video
 			default:
 				videos[i], err = header.Move(part.Video, seq-part.Ref.Seq)
 			}
 		}
-		return o.sign(a.Description, seq, rung, nil, videos), err
+		return o.sign(a, seq, rung, nil, videos), err
 	})
 	if err != nil {
 		return err

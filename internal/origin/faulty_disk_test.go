@@ -149,7 +149,9 @@ func TestBugWithAHungDiskACutFromSixCamerasIsPublishedAsFastAsItPlays(t *testing
 	hung.Lock()
 	defer hung.Unlock()
 	for _, name := range []string{"first", "second", "third"} {
-		operators.Go(func() { _, _ = c.Cut(t.Context(), ingest.Cut{Name: name, Feed: "camera0", Seconds: 2 * seqs}) }) // none is confirmed
+		operators.Go(func() {
+			_, _ = c.Cut(t.Context(), ingest.Cut{Name: name, Feed: "camera0", To: kickOff + 2000*seqs, Seconds: 2 * seqs})
+		}) // none is confirmed
 		var listed time.Time
 		for seq := range seqs {
 			waitFor(t, "it has another segment", func() bool { return len(seqsOf(t, c, name)) > seq })

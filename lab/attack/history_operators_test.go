@@ -97,7 +97,10 @@ func (h *originsHall) cutByConsole(random *rand.Rand, who string) {
 	var replay ingest.Replay
 	err := h.console(http.MethodPost, "/api/v1/replays", cut, &replay)
 	if h.tell(fmt.Sprint("console, confirmed: ", err == nil), "%s is told: %+v, %v", who, replay, err); err == nil {
-		h.confirm(play, originsPlay{name: replay.Name, from: replay.From.String(), to: replay.To.String(), cameras: append([]string{cut.Feed}, replay.Angles...)})
+		if replay.Feed != cut.Feed && !slices.Contains(replay.Short, cut.Feed) {
+			h.t.Errorf("%s was asked of %s, and is confirmed of %s with no word of why", name, cut.Feed, replay.Feed)
+		}
+		h.confirm(play, originsPlay{name: replay.Name, from: replay.From.String(), to: replay.To.String(), cameras: append([]string{replay.Feed}, replay.Angles...)})
 	}
 }
 

@@ -46,7 +46,7 @@ func (c *Catalog) Tick(now time.Time, limits Limits) {
 	c.putForward(now, media.InstantOf(now))
 	c.inform(now)
 	for _, t := range slices.Clone(c.kept) {
-		if t.Kind == media.Live && now.Sub(t.active) > media.Abandoned && c.find(media.ID{Feed: t.Feed}) != t {
+		if c.forgettable(now, t) {
 			c.release(t)
 			c.feeds[t.Feed] = slices.DeleteFunc(c.feeds[t.Feed], func(other *take) bool { return other == t })
 		}
@@ -63,6 +63,16 @@ func (c *Catalog) Tick(now time.Time, limits Limits) {
 		c.expireAt = now.Add(time.Second)
 		c.expire()
 	}
+}
+
+// forgettable tells whether a take is a camera's that has been replaced, and whose footage is all older than a window. An encoder that
+// restarts without end must not use up maxLiveTakes, so when there are many they go sooner.
+func (c *Catalog) forgettable(now time.Time, t *take) bool {
+	silence := now.Sub(t.active)
+	if !isLive(t) || silence <= media.Abandoned || c.find(media.ID{Feed: t.Feed}) == t {
+		return false
+	}
+	return silence > time.Duration(c.window())*plan.SegmentTime || c.liveTakes() > maxLiveTakes/2
 }
 
 func (c *Catalog) liveTakes() (n int) {

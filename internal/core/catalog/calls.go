@@ -53,13 +53,21 @@ func (c *Catalog) checkDeclaration(d media.Description) error {
 		return refuse(ErrConflict, "%v has other headers, or another length: declare a new take", d.ID())
 	case t != nil:
 	case rival >= 0:
-		return refuse(ErrConflict, "the name %s is taken, by %v", d.Feed, rivals[rival].ID())
+		return refuse(ErrConflict, "the name %s is taken, by %v%s", d.Feed, rivals[rival].ID(), rivals[rival].summary())
 	case d.Kind == media.Replay && slices.ContainsFunc(c.unread, func(u Unread) bool { return u.Feed == d.Feed }):
 		return refuse(ErrConflict, "the name %s is taken, by a file that cannot be read", d.Feed)
 	case d.Kind == media.Live && c.liveTakes() >= maxLiveTakes:
 		return refuse(ErrConflict, "there are %d live feeds already: withdraw one", maxLiveTakes)
 	}
 	return nil
+}
+
+// summary lets an operator whose cut had no answer see whether a replay is that cut. It is empty for any other take.
+func (t *take) summary() string {
+	if t.Shot.Camera == "" {
+		return ""
+	}
+	return fmt.Sprintf(", which was cut from %s at %v", t.Shot.Camera, media.InstantOf(t.Created))
 }
 
 func (c *Catalog) declare(now time.Time, d media.Description) {
@@ -200,7 +208,7 @@ func (c *Catalog) Withdraw(now time.Time, name media.ID) (removed []media.ID, er
 	}
 	takes := slices.Clone(c.feeds[name.Feed])
 	if t := c.find(name); t != nil && (name.Take != 0 || t.Kind == media.Replay) {
-		takes = []*take{t}
+		takes = slices.DeleteFunc(takes, func(other *take) bool { return other != t && !t.SameCut(other.Description) })
 	} else if t != nil {
 		takes = slices.DeleteFunc(takes, isReplay)
 	} else if name.Take != 0 || slices.ContainsFunc(takes, isKept) {
@@ -259,6 +267,8 @@ type Status struct {
 	Newest time.Time
 	// Filmed is the position after a live take's newest part, which may be in a seq that is not yet whole.
 	Filmed media.Position
+	// Partial has the number of parts with video in each of a live take's seqs that ended short, or is unfinished.
+	Partial map[int]int
 }
 
 // Status describes a take, by its short or its full name.
@@ -274,6 +284,9 @@ func (c *Catalog) status(t *take) Status {
 	current := c.find(media.ID{Feed: t.Feed}) == t
 	s := Status{Description: t.Description, Current: current, Seqs: t.heldSeqs(), Saved: t.whole()}
 	_, s.Newest = announced{t}.Candidacy()
+	if isLive(t) {
+		s.Partial = t.partial()
+	}
 	if begun := t.begun[t.front]; begun != nil {
 		s.Filmed = media.PositionOf(t.front, begun.Parts())
 	} else if len(s.Seqs) > 0 {

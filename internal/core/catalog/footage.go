@@ -22,6 +22,33 @@ func (c *Catalog) Cameras() (all []Status) {
 	return all
 }
 
+// OtherTakes lists a camera's takes besides its current one, the latest first. It leaves out any that would be gone before a cut of it came.
+func (c *Catalog) OtherTakes(now time.Time, current media.ID) (all []Status) {
+	for _, t := range c.feeds[current.Feed] {
+		if isLive(t) && isKept(t) && t.ID() != current && !c.forgettable(now.Add(leavingTime), t) {
+			all = append(all, c.status(t))
+		}
+	}
+	slices.SortFunc(all, func(a, b Status) int { return b.Compare(a.Description) })
+	return all
+}
+
+// partial counts the parts with video in each of a live take's seqs that ended short, or is unfinished.
+func (t *take) partial() map[int]int {
+	parts := map[int]int{}
+	for seq, begun := range t.begun {
+		if seq >= t.floor {
+			parts[seq] = begun.Filled()
+		}
+	}
+	for seq, s := range t.sets {
+		if s.held() && s.Filled() < media.Parts {
+			parts[seq] = s.Filled()
+		}
+	}
+	return parts
+}
+
 // Footage is some seqs of a live take, to cut a replay from.
 type Footage struct {
 	From  media.Description
@@ -73,48 +100,10 @@ func (c *Catalog) Footage(name media.ID, first, parts int) (Footage, error) {
 		}
 		f.End = media.PositionOf(seq-first, min(parts, a.Filled()))
 	}
-	if f.misdated() {
-		return Footage{}, refuse(ErrConflict, "%v dropped more often in that time than a replay's %d dates can tell: cut a shorter one", name, media.MaxDates)
+	if misdated(f.From.Dates, first, len(f.Seqs)) {
+		return Footage{}, tooManyDrops(name)
 	}
 	return f, nil
-}
-
-// misdated tells whether the dates for which a replay has room would put any of the footage at another instant than its camera's do.
-func (f Footage) misdated() bool {
-	kept := f.From.Dates.Cut(f.First, len(f.Seqs))
-	for seq := range f.Seqs {
-		at := time.Duration(seq) * plan.SegmentTime
-		if kept.FilmedAt(at).Sub(f.From.Dates.FilmedAt(at+time.Duration(f.First)*plan.SegmentTime)).Abs() > mostMisdated {
-			return true
-		}
-	}
-	return false
-}
-
-// follower is a replay that was cut from a camera, from its seq first on.
-type follower struct {
-	replay media.ID
-	first  int
-}
-
-// Follow is for a replay that has just been declared. If its footage has a provisional date, it is dated anew whenever that moves.
-func (c *Catalog) Follow(replay media.ID, f Footage) {
-	if camera := c.find(f.From.ID()); camera != nil && f.From.FinalAt > 0 && f.First <= f.From.FinalAt {
-		camera.followers = append(camera.followers, follower{replay, f.First})
-		c.redate(camera)
-	}
-}
-
-// redate passes a camera's dates on to its followers, for as long as it has the date of their first seq.
-func (c *Catalog) redate(camera *take) {
-	camera.followers = slices.DeleteFunc(camera.followers, func(f follower) bool {
-		t := c.find(f.replay)
-		if t == nil || !isKept(t) || len(camera.Dates) == 0 || f.first < camera.Dates[0].Seq {
-			return true
-		}
-		c.raise(t, media.Description{Dates: camera.Dates.Cut(f.first, t.Length)})
-		return false
-	})
 }
 
 // MayHold tells whether a cut may keep one seq of its footage from fans, for a disk that is far behind. Not once the seq has left the

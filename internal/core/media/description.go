@@ -13,7 +13,7 @@ import (
 // Description is what is known of a take besides its segments. In a take of video, seq N covers the media time from
 // 2N to 2N+2 seconds, so a take has no discontinuity and one Rendition serves a rung throughout.
 //
-// Stamps only ever widen, Dates only grow, and FinalAt, Claim and Removal only rise. So nodes that Merge what they hear come to agree, in whatever
+// Stamps only ever widen, Dates only grow, an End is set once, and FinalAt, Claim and Removal only rise. So nodes that Merge what they hear come to agree, in whatever
 // order they hear it, and a node with old knowledge can undo nothing.
 type Description struct {
 	Feed  string
@@ -50,13 +50,24 @@ type Description struct {
 type Shot struct {
 	// Camera is that camera's title.
 	Camera string
-	// End is the position after the last part that has bytes.
-	End Position
+	// End is the position after the last part that has bytes, and Shortfall is by how much that part is shorter than PartTime. An
+	// upload that ends short has these two as well, from when its last seq has come.
+	End       Position
+	Shortfall time.Duration `json:",omitempty"`
 	// Lead is zero in the lead itself.
 	Lead ID `json:",omitzero"`
 	// Picture is a small JPEG. Only a lead has one.
 	Picture []byte `json:",omitempty"`
+	// Key stands for the request that made a lead, and Cut is how that was settled, as JSON. By them any origin can answer a repeat.
+	Key string `json:",omitempty"`
+	Cut string `json:",omitempty"`
 }
+
+// MaxKeyBytes and MaxCutBytes bound a Shot's Key and Cut. A usual cut takes 70 bytes a camera, and 200 more for each hole.
+const (
+	MaxKeyBytes = 128
+	MaxCutBytes = 64 << 10
+)
 
 // MaxPictureBytes bounds a Shot's Picture, which every page of a full house may ask for at once.
 const MaxPictureBytes = 3000
@@ -64,8 +75,16 @@ const MaxPictureBytes = 3000
 // IsAngle tells whether the take is one of a lead's other angles.
 func (d Description) IsAngle() bool { return d.Shot.Lead.Take != 0 }
 
+// SameCut tells whether two takes were made for one request. Origins that were apart may each have been asked, and had other footage.
+func (d Description) SameCut(other Description) bool {
+	return d.Shot.Key != "" && d.Shot.Key == other.Shot.Key && d.Feed == other.Feed
+}
+
 // End is the position at which a replay ends.
 func (d Description) End() Position { return cmp.Or(d.Shot.End, PositionOf(d.Length, 0)) }
+
+// Duration is the media time at which a replay ends.
+func (d Description) Duration() time.Duration { return Position(0).Until(d.End()) - d.Shot.Shortfall }
 
 // Stamps date a replay on the origins' logical clocks. An origin stamps a new one above every stamp that it knows, so the
 // origins all give the same stamp unless they were apart. These are the lowest and the highest that it was given.
@@ -148,6 +167,9 @@ func (d *Description) Merge(other Description) (changed bool) {
 	if d.Removal != Kept {
 		d.Title, d.Renditions, d.Dates, d.FinalAt, d.Shot = "", nil, nil, 0, Shot{}
 		return changed
+	}
+	if d.Shot.End == 0 && other.Shot.End != 0 {
+		d.Shot.End, d.Shot.Shortfall, changed = other.Shot.End, other.Shot.Shortfall, true
 	}
 	if other.FinalAt > d.FinalAt {
 		d.FinalAt, changed = other.FinalAt, true

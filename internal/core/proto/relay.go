@@ -122,6 +122,12 @@ func (m *Described) code(c *coder) {
 	text(c, &d.Shot.Lead.Feed, maxNameBytes)
 	take(c, &d.Shot.Lead.Take)
 	blob(c, &d.Shot.Picture, media.MaxPictureBytes)
+	if c.reading && len(c.b) == 0 || !c.reading && d.Shot.End == 0 { // the rest is left out of a take that has no end
+		return
+	}
+	upTo(c, &d.Shot.Shortfall, media.PartTime)
+	text(c, &d.Shot.Key, media.MaxKeyBytes)
+	text(c, &d.Shot.Cut, media.MaxCutBytes)
 }
 
 // Announced carries an announcement, which was made At a reading of the origin's clock.

@@ -194,6 +194,7 @@ func (d *Directory) Name(t *Take) string {
 func (d *Directory) Shown() []*Take {
 	if d.shown == nil {
 		d.shown = slices.DeleteFunc(slices.Collect(maps.Values(d.kept)), func(t *Take) bool { return t.broken || t.Kind == media.Live && d.Find(t.Feed) != t })
+		d.shown = slices.DeleteFunc(d.shown, d.repeats)
 		slices.SortFunc(d.shown, func(a, b *Take) int {
 			if a.Kind != b.Kind || a.Kind == media.Live {
 				return cmp.Or(cmp.Compare(a.Kind, b.Kind), d.compareCameras(a.Feed, b.Feed))
@@ -204,6 +205,14 @@ func (d *Directory) Shown() []*Take {
 		d.shown = byPlay(d.shown)
 	}
 	return d.shown
+}
+
+// repeats tells whether a replay was made twice, and the other take is the one to show: the longer.
+func (d *Directory) repeats(t *Take) bool {
+	return slices.ContainsFunc(d.feeds[t.Feed], func(other *Take) bool {
+		plays := !other.broken && !other.Broken
+		return plays && t.SameCut(other.Description) && cmp.Or(cmp.Compare(other.End(), t.End()), cmp.Compare(other.Take, t.Take)) > 0
+	})
 }
 
 // Live is the cameras' part of Shown. It takes no longer however many replays there are.

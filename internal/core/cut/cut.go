@@ -1,0 +1,169 @@
+// Package cut decides which footage a replay is made of. It does no I/O: what the origins hold and how long the cut has waited go in, and
+// the footage, what it lacks and whether to look again come out.
+//
+// A cut is of an interval of the venue's time, the play. Any camera may have holes in it, and several takes, and each origin may hold
+// something else. A replay can never be made longer afterwards, and the window soon drops the rest. So:
+//
+//   - The play is what was asked for, whatever any camera holds. With no end it runs up to now, even if the lead has died (now.go).
+//   - An angle has all that one origin holds of the play, from every take of its camera, in the order filmed (splice.go).
+//   - That origin is the one with the most of it, among those that can make the lead. A lead that has none of the play gives its place
+//     to the camera that has the most (decide.go).
+//   - Every instant of the play is, for every camera, either in its angle or in a Lack, which says why. Footage that is kept by a
+//     provisional date is in both (lack.go).
+//   - The cut waits, for a bounded time, while that can give it more of the play or a better date, and costs it none of the play.
+package cut
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+const (
+	// MaxAngles is the most cameras that a replay is cut from, besides its own.
+	MaxAngles = 15
+	// DatingTime is the longest that a date may be provisional.
+	DatingTime = 10 * time.Second
+	// arrivalTime is the longest that pictures are waited for, beyond a request's Delay. An encoder that sends whole segments to one
+	// origin needs a segment's time, and so may the copy to the other.
+	arrivalTime = 2*plan.SegmentTime + copyTime
+	// copyTime is how long origins that are in touch take to copy what only one of them has.
+	copyTime = time.Second
+)
+
+// The kinds of refusal. Each error of this package is one of them, by errors.Is.
+var (
+	ErrInvalid   = errors.New("invalid")
+	ErrUnknown   = errors.New("unknown")
+	ErrNoFootage = errors.New("no footage")
+)
+
+type refusal struct {
+	error
+	text string
+}
+
+func (r refusal) Error() string { return r.text }
+func (r refusal) Unwrap() error { return r.error }
+
+func refuse(kind error, format string, args ...any) error {
+	return refusal{kind, fmt.Sprintf(format, args...)}
+}
+
+// Request asks for a play.
+type Request struct {
+	// Feed is the camera that fans are to see first, and Angles the others. Nil means all.
+	Feed   string
+	Angles []string
+	// Without From the play starts Seconds before its end, and without To it ends now.
+	From, To media.Instant
+	Seconds  int
+	// Delay is how long the pictures of the venue's slowest camera take to reach their encoder.
+	Delay time.Duration
+}
+
+func (r Request) check() error {
+	switch {
+	case (r.From == 0) != (r.Seconds > 0), r.Seconds < 0, min(r.From, r.To) < 0, max(r.From, r.To) > media.MaxInstant:
+		return refuse(ErrInvalid, "give either from, in milliseconds of Unix time, or 1 or more seconds")
+	case r.To != 0 && r.To <= r.From:
+		return refuse(ErrInvalid, "the end must be after the start")
+	}
+	return nil
+}
+
+// Decision is the best cut that can be made so far.
+type Decision struct {
+	// Angles has each camera's footage in the order in which it plays. The lead's is first.
+	Angles [][]Span
+	Lacks  []Lack
+	// Err says why there are no Angles.
+	Err error
+	// Wait says that a later look may do better.
+	Wait bool
+}
+
+// Cutter follows one request from look to look.
+type Cutter struct {
+	Request
+	end *end // nil until a look has had the lead
+	// last is the choice at the last look, which so many origins answered.
+	last     choice
+	answered int
+}
+
+// Look decides by what each origin that has answered holds, so long after the request was made.
+func (c *Cutter) Look(origins []Origin, waited time.Duration) Decision {
+	if err := c.check(); err != nil {
+		return Decision{Err: err}
+	}
+	l, err := newLook(c.Request, origins)
+	if err != nil {
+		return Decision{Err: err}
+	}
+	if c.To != 0 {
+		c.end = &end{instant: c.To}
+	} else if c.end == nil {
+		c.end = new(l.findNow())
+	}
+	chosen, err := l.choose(*c.end)
+	arriving := func(camera string) bool { return l.arriving(chosen, camera, c.Delay+arrivalTime-waited) }
+	leaving := len(origins) >= c.answered && l.leaving(c.last) // and not just missing with its origin
+	if leaving && !arriving(l.lead) {                          // the end of the play from the lead is worth more than its start
+		return c.last.decision()
+	}
+	c.last, c.answered = chosen, len(origins)
+	copying := waited < copyTime && slices.ContainsFunc(chosen.lacks, func(lack Lack) bool { return lack.Why == Apart })
+	dating := waited < DatingTime && l.dating(chosen)
+	d := chosen.decision()
+	d.Err, d.Wait = err, copying || dating || slices.ContainsFunc(l.cameras, arriving)
+	return d
+}
+
+func (c choice) decision() Decision {
+	d := Decision{Lacks: c.lacks}
+	for _, camera := range c.cameras {
+		if spans := c.angles[camera].spans(); camera == c.lead {
+			d.Angles = slices.Insert(d.Angles, 0, spans)
+		} else if spans != nil {
+			d.Angles = append(d.Angles, spans)
+		}
+	}
+	return d
+}
+
+// arriving tells whether a camera is on the air and can, in the time that is left, bring the chosen origin the end of the play. That origin
+// can then confirm every angle.
+func (l look) arriving(c choice, camera string, left time.Duration) bool {
+	takes := l.all.of(camera)
+	if left <= 0 || c.origin.of(camera).footage().extent().to >= c.play.to {
+		return false
+	}
+	return slices.ContainsFunc(takes, Take.onAir) && c.play.to <= takes.footage().extent().to.Add(left)
+}
+
+// dating tells whether a choice depends on a provisional date that an encoder may still make final.
+func (l look) dating(c choice) bool {
+	return slices.ContainsFunc(l.all, func(t Take) bool {
+		replaced := !t.onAir() && l.all.of(t.Camera).filming().FullName != t.FullName
+		return slices.Contains(l.cameras, t.Camera) && t.Silence < DatingTime && !replaced && c.dependsOnGuess(t)
+	})
+}
+
+// leaving tells whether some of the play that an earlier choice has is no longer in the window. An origin keeps it for a moment more.
+func (l look) leaving(c choice) bool {
+	for _, t := range l.all {
+		held := t.footage()
+		left := func(old clip) bool {
+			return old.take == t.FullName && old.seq < held[0].seq && old.time().overlaps(c.play)
+		}
+		if len(held) > 0 && slices.ContainsFunc(c.angles[t.Camera], left) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,132 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptrace"
+	"net/url"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/cut"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+)
+
+// A cut is made in two steps. It is settled first, so that all origins cut the same footage, however late one of them hears of it.
+//
+// Settling twice may give other footage, since the window moves. So the origins save a settled cut with its replay, and a repeat of the
+// request goes by that: it finishes the same replay, or only confirms it. The caller keeps nothing, so any other may repeat it.
+
+// Cut makes a replay, and returns once it is safely on an origin's disk. After a Refusal with a status under 500 it has made none.
+func (c *Client) Cut(ctx context.Context, request Cut) (_ Replay, err error) {
+	request = request.Keyed()
+	if request.FirstSeq == nil {
+		if request, err = c.settleOnce(ctx, request); err != nil {
+			return Replay{}, err
+		}
+	}
+	replays, err := c.post(ctx, request)
+	if err != nil {
+		return Replay{}, err
+	}
+	replay := slices.MaxFunc(replays, func(a, b Replay) int { return len(a.Angles) - len(b.Angles) })
+	replay.SavedOn = nil
+	for _, r := range replays {
+		if slices.Equal(r.Angles, replay.Angles) {
+			replay.SavedOn = append(replay.SavedOn, r.SavedOn...)
+		}
+		if r.From < replay.From { // dates only ever move earlier, and the other origin has yet to hear of it
+			replay.From, replay.To = r.From, r.To
+		}
+		if r.Name == request.Name {
+			replay.Name = r.Name
+		}
+	}
+	return replay, nil
+}
+
+// settleOnce settles a request, unless an origin knows how it was settled before. It asks that meanwhile, since fans are waiting.
+func (c *Client) settleOnce(ctx context.Context, request Cut) (Cut, error) {
+	settling, stop := context.WithCancel(ctx)
+	defer stop()
+	recalled := make(chan *Cut, 1)
+	go func() {
+		first := c.recall(ctx, request)
+		if recalled <- first; first != nil {
+			stop()
+		}
+	}()
+	settled, _, err := request.SettleWhenFilmed(settling, c.delay, func() ([][]Camera, error) { return c.views(settling, request.needsMoreThan) })
+	if first := <-recalled; first != nil {
+		return *first, nil
+	}
+	return settled, err
+}
+
+// needsMoreThan tells whether one origin lacks footage that another may have. That one's answer is then worth a longer wait.
+func (c Cut) needsMoreThan(cameras []Camera) bool {
+	settled, err := c.Settle(cameras)
+	return err != nil || slices.ContainsFunc(settled.Lacks, func(l Lack) bool { return l.Why != cut.Late && l.Why != cut.Provisional })
+}
+
+// recall is how a request was settled before, or nil if no origin that answers knows.
+func (c *Client) recall(ctx context.Context, request Cut) *Cut {
+	path := "/v1/replays?" + url.Values{"name": {request.Name}, "key": {request.Key}}.Encode()
+	answers, _ := ask(ctx, c, glance, func(ctx context.Context, o venue.Origin) (found []Cut, err error) {
+		err = c.callJSON(ctx, o, http.MethodGet, path, nil, &found)
+		return found, err
+	})
+	if found := slices.Concat(answers...); len(found) > 0 {
+		return &found[0]
+	}
+	return nil
+}
+
+// post gives a settled cut to every origin, and returns the confirmations.
+func (c *Client) post(ctx context.Context, settled Cut) ([]Replay, error) {
+	p := patience[Replay]{
+		limit: callTime + time.Duration(len(settled.Also))*angleTime, linger: grace, saves: true,
+		partial: func(r Replay) bool {
+			return slices.ContainsFunc(r.Lacks, func(l Lack) bool { return l.Why == cut.NotSaved })
+		},
+	}
+	var undecided sync.Map // the origins that have been sent the cut, and have not refused it
+	began := time.Now()
+	replays, err := askFor(ctx, c, p, func(ctx context.Context, o venue.Origin) (r Replay, err error) {
+		// Every client asks the origins in the same order. So of two cuts under one name at once, the first origin takes
+		// one, and has told the others before they are asked. Otherwise both would lose the short name.
+		sleep.For(ctx, time.Until(began.Add(time.Duration(slices.Index(c.origins, o))*glance)))
+		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteHeaders: func() { undecided.Store(o.Name, true) }})
+		err = c.callJSON(ctx, o, http.MethodPost, "/v1/replays", settled, &r)
+		if refusal, ok := errors.AsType[*Refusal](err); ok && refusal.final() {
+			undecided.Delete(o.Name)
+		}
+		return r, err
+	})
+	if err == nil {
+		return replays, nil
+	}
+	for origin := range undecided.Range {
+		return nil, Refuse(http.StatusGatewayTimeout, "%v has not answered, and may have cut %s. Ask again under that name, which cannot make a second replay (%v)", origin, settled.Name, err)
+	}
+	return nil, gravestFirst(err)
+}
+
+// gravestFirst orders the origins' joined refusals. One that could not save a replay shows it to fans all the same, and that outweighs
+// another's plain no.
+func gravestFirst(err error) error {
+	joined, ok := err.(interface{ Unwrap() []error })
+	if !ok {
+		return err
+	}
+	status := func(err error) int {
+		if refusal, ok := errors.AsType[*Refusal](err); ok && refusal.final() {
+			return refusal.Status
+		}
+		return 0
+	}
+	return errors.Join(slices.SortedStableFunc(slices.Values(joined.Unwrap()), func(a, b error) int { return status(b) - status(a) })...)
+}

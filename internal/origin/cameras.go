@@ -1,0 +1,30 @@
+package origin
+
+import (
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/catalog"
+	"github.com/kestrel-fabric/kestrel/internal/ingest"
+)
+
+// cameras lists all the footage that a replay can be cut from here.
+func (o *origin) cameras() []ingest.Camera {
+	all := []ingest.Camera{}
+	o.look(func(now time.Time) {
+		for _, s := range o.catalog.Cameras() {
+			camera := cameraOf(now, s)
+			if s.Renditions != nil {
+				camera.Codecs, camera.Init = s.Renditions[0].Codecs, s.Renditions[0].Init
+			}
+			for _, other := range o.catalog.OtherTakes(now, s.ID()) {
+				camera.OtherTakes = append(camera.OtherTakes, cameraOf(now, other))
+			}
+			all = append(all, camera)
+		}
+	})
+	return all
+}
+
+func cameraOf(now time.Time, s catalog.Status) ingest.Camera {
+	return ingest.Camera{Status: statusOf(now, s), End: s.Filmed, Partial: s.Partial, Dates: s.Dates, FinalAt: s.FinalAt}
+}
