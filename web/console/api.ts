@@ -81,14 +81,23 @@ export interface Camera {
   silent_ms?: number;
   dates?: SeqDate[];
   final_at?: number;
+  other_takes?: Camera[];
   codecs?: string;
   init?: string;
 }
 
-export interface Replay {
+/** A stretch of a play that one camera's angle does not show, or may not. */
+export interface Lack {
+  camera: string;
   from?: number;
+  to?: number;
+  why: string;
+}
+
+export interface Replay {
+  feed: string;
   angles?: string[];
-  short?: string[];
+  lacks?: Lack[];
   saved_on: string[];
 }
 

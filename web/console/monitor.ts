@@ -15,6 +15,9 @@ const JUMP_MS = 500;
 /** The origins are asked several times a second, so a word on a camera that is this old says nothing of it now. */
 const STALE_MS = 2000;
 
+export const windowOf = ({ dates = [], seqs, end }: Camera) =>
+  during(dates, (seqs[0] ?? seqOf(end)) * SEGMENT_MS, end * PART_MS);
+
 export class Monitor {
   readonly element = Object.assign(make("button", "monitor"), { type: "button" });
   private readonly video = Object.assign(document.createElement("video"), { muted: true, playsInline: true });
@@ -54,8 +57,7 @@ export class Monitor {
 
   /** The instants from which, and up to which, the origins can cut. */
   get window(): [oldest: number, newest: number] {
-    const { dates = [], seqs, end } = this.camera;
-    return during(dates, (seqs[0] ?? seqOf(end)) * SEGMENT_MS, end * PART_MS);
+    return windowOf(this.camera);
   }
 
   close(): void {

@@ -1,19 +1,22 @@
 // The replay desk: every camera at one instant, two marks, and the button that cuts. Times are as in monitor.ts.
-import { type Camera, type Replay, type Status, call } from "./api";
-import { find, report, say } from "./dom";
-import { IN_HAND_MS, Monitor } from "./monitor";
+import { type Camera, type Status, call } from "./api";
+import { Cuts, USUAL_S, seconds, timeOfDay } from "./cuts";
+import { find, say } from "./dom";
+import { IN_HAND_MS, Monitor, windowOf } from "./monitor";
 
 const ASK_MS = 200;
 const DRAW_MS = 50;
 const FRAME_MS = 1000 / 30;
-/** How long a replay is if its start is not marked. */
-const USUAL_S = 16;
+/** A live picture that is this far behind the venue's time has stopped. One that comes in whole segments is up to 2.6 s behind. */
+const STOPPED_MS = 3000;
 /** A camera that is this far behind the others is taken to be off air, and they do not wait for it. */
 const OFF_AIR_MS = 1500;
 
 const desk = find<HTMLDetailsElement>("#desk");
 const form = find<HTMLFormElement>("#replay");
 const slider = find<HTMLInputElement>("#timeline input");
+const caption = find<HTMLInputElement>("#replay [name=caption]");
+const cuts = new Cuts(find("#replay output"));
 const monitors = new Map<string, Monitor>();
 
 /** The camera that fans see first. */
@@ -23,17 +26,16 @@ let shown = 0;
 let motion: "live" | "playing" | "paused" = "live";
 let marks: { from?: number; to?: number } = {};
 let drawnAt = 0;
+let listedAt = 0;
 
 /** Until the operator picks one, it is the first that is on the air. */
 let usual = "";
 const lead = () => monitors.get(chosen) ?? monitors.get(usual) ?? [...monitors.values()][0];
 const inUse = () => desk.open && !document.hidden && !find("main").hidden;
-const timeOfDay = (instant: number) =>
-  new Date(instant).toLocaleTimeString("en-GB", { timeStyle: "medium" }) + `.${Math.floor((instant % 1000) / 100)}`;
-const seconds = (ms: number) => `${(ms / 1000).toFixed(1)} s`;
 
 function follow(cameras: Camera[]) {
   usual = cameras.find((camera) => camera.on_air)?.name ?? usual;
+  listedAt = performance.now();
   for (const [name, monitor] of monitors) {
     if (!monitor.failed && cameras.some((camera) => camera.full_name === monitor.camera.full_name)) continue;
     monitor.close();
@@ -56,6 +58,32 @@ function newest(): number {
   return Math.min(...ends.filter((end) => end > Math.max(...ends) - OFF_AIR_MS)) - IN_HAND_MS;
 }
 
+/** Where a play ends if that is not marked: at the picture on the screen, or now if the live pictures have stopped. */
+function unmarkedEnd(): number {
+  const listed = [...monitors.values()].map(({ window, camera }) => window[1] + (camera.silent_ms ?? 0));
+  const now = Math.max(...listed) + performance.now() - listedAt;
+  return motion === "live" && now - shown > STOPPED_MS ? now : shown;
+}
+
+/** The oldest instant that the origins hold, of any take of the cameras that have filmed since another. */
+function oldestBefore(instant: number): number {
+  const windows = [...monitors.values()]
+    .filter(({ window }) => window[1] >= instant)
+    .flatMap(({ camera }) => [camera, ...(camera.other_takes ?? [])].map(windowOf));
+  return Math.min(...windows.map(([oldest]) => oldest || Infinity));
+}
+
+/** Says what a press of Cut would give. */
+function offer(from: number, to: number) {
+  const held = Math.max(from, oldestBefore(from));
+  if (held >= to) return say(find("#marked"), "No camera has pictures of that time.", "warn");
+  const length = marks.from || held > from ? seconds(to - held) : `${USUAL_S} s`;
+  const end = marks.to || to !== shown ? timeOfDay(to) : "this picture";
+  const words = marks.from ? `${timeOfDay(held)} up to ${end}: ${length}` : `${length} up to ${end}`;
+  if (held > from) say(find("#marked"), `${words}. The origins hold nothing older.`, "warn");
+  else say(find("#marked"), words, "");
+}
+
 function draw() {
   const [elapsed, camera] = [performance.now() - drawnAt, lead()];
   drawnAt += elapsed;
@@ -63,7 +91,8 @@ function draw() {
   find<HTMLButtonElement>("#cut").disabled = !camera;
   if (!camera) return say(find("#marked"), "No camera is on air.");
 
-  const [oldest, now] = [camera.window[0], newest()];
+  const now = newest();
+  const oldest = Math.min(camera.window[0], oldestBefore(now));
   if (motion !== "paused") shown += elapsed;
   if (motion === "playing" && shown >= now) motion = "live";
   if (motion === "live") shown = Math.abs(now - shown) > IN_HAND_MS ? now : shown + (now - shown) / 50;
@@ -74,7 +103,8 @@ function draw() {
   }
 
   const share = (instant: number) => Math.max(0, Math.min((instant - oldest) / (now - oldest), 1));
-  const [from, to] = [marks.from ?? (marks.to ?? shown) - 1000 * USUAL_S, marks.to ?? shown];
+  const to = marks.to ?? unmarkedEnd();
+  const from = marks.from ?? to - 1000 * USUAL_S;
   Object.assign(slider, { min: oldest, max: now }).value = String(shown);
   Object.assign(find("#timeline i").style, { left: `${100 * share(from)}%`, right: `${100 - 100 * share(to)}%` });
   slider.ariaValueText = motion === "live" ? "live" : timeOfDay(shown);
@@ -85,15 +115,7 @@ function draw() {
   );
   say(find("#clock"), camera.dated ? timeOfDay(shown) : "");
   if (!camera.dated) return say(find("#marked"), `The last ${USUAL_S} s. This camera's encoder gives no dates.`, "dim");
-  const lost = marks.from !== undefined && marks.from < oldest;
-  const start = marks.from ? timeOfDay(from) : `${USUAL_S} s`;
-  const end = marks.to ? timeOfDay(to) : "this picture";
-  const length = marks.from ? `: ${seconds(to - from)}` : "";
-  say(
-    find("#marked"),
-    `${start} up to ${end}${length}${lost ? ". Its start has left the window." : ""}`,
-    lost ? "warn" : "",
-  );
+  offer(from, to);
 }
 
 function goTo(instant: number) {
@@ -135,25 +157,20 @@ document.addEventListener("keydown", (event) => {
   act(event.shiftKey);
 });
 
-let cutting = false;
+// A double click, or a key that is held, is one press. The first may be done, and have cleared the title, before the second.
+let pressedTitle = "";
+const sameTitle = () => ["", pressedTitle].includes(caption.value);
+find("#cut").onclick = (event) => event.detail < 2 || !sameTitle();
+form.onkeydown = (event) => event.key !== "Enter" || !event.repeat;
 
 form.onsubmit = async (event) => {
   event.preventDefault();
-  if (cutting) return;
-  cutting = true;
-  const [camera, cutMarks] = [lead(), marks];
-  const title = String(new FormData(form).get("caption")) || "Replay";
-  const { from, to = Math.round(shown) } = camera.dated ? marks : { from: undefined, to: 0 };
-  const cut = { name: `replay-${Date.now().toString(36)}`, title, feed: camera.camera.name, from, to };
-  await report(find("#replay output"), async () => {
-    const replay = await call<Replay>("POST", "replays", { ...cut, seconds: from ? 0 : USUAL_S });
-    if (marks === cutMarks) [marks, motion] = [{}, "live"]; // unless the next play is being marked
-    const angles = replay.angles ? ` from ${1 + replay.angles.length} angles` : "";
-    const late = from && replay.from! > from ? ` It starts ${seconds(replay.from! - from)} after the mark.` : "";
-    const short = replay.short ? ` Not all of the play has come from ${replay.short.join(" and ")}.` : "";
-    return `“${title}” is on fans' screens${angles}, and saved on ${replay.saved_on.join(" and ")}.${late}${short}`;
-  });
-  cutting = false;
+  const [camera, cutMarks, typed] = [lead(), marks, (pressedTitle = caption.value)];
+  const play = { title: typed.trim() || "Replay", feed: camera.camera.name };
+  const times = camera.dated ? { from: marks.from, to: marks.to ?? Math.round(unmarkedEnd()) } : {};
+  if (!(await cuts.press({ ...play, ...times }, marks.to !== undefined || motion === "paused"))) return;
+  if (marks === cutMarks) [marks, motion] = [{}, "live"]; // unless the next play is being marked
+  if (caption.value === typed) caption.value = "";
 };
 
 export function showFeeds({ feeds }: Status) {

@@ -12,7 +12,7 @@ import { type Screen, openScreen } from "./screen";
 import { holdPictures } from "./still";
 import { forGood, forThisTab } from "./storage";
 import { Tickets } from "./ticket";
-import { type Span, inside } from "./timeline";
+import { type Span, angleSpan, inside } from "./timeline";
 
 const RETRY_MS = 1000;
 /** How much longer a replay that has begun is waited for. One that the origins have lost does not end, since none signs that. */
@@ -84,8 +84,7 @@ function windowOf(playback: Playback | undefined): Span | undefined {
 
 /** The part of an angle that shows the same play as its replay. */
 function spanOf(replay: Feed, angle: Feed | Angle): Span {
-  const fromMs = Math.max(0, across({ take: replay.take, atMs: 0 }, replay, angle)?.atMs ?? 0);
-  return { fromMs, toMs: Math.min(fromMs + lengthMs(replay), lengthMs(angle)), camera: false };
+  return angleSpan(across({ take: replay.take, atMs: 0 }, replay, angle)?.atMs ?? 0, lengthMs(angle));
 }
 
 function tap(feed: Feed, from: Feed | Angle = feed, cue?: Cue): void {

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { across } from "../player/playback";
-import { keyFrameFor } from "./timeline";
+import { angleSpan, keyFrameFor } from "./timeline";
 
 test("a scrub goes to a key frame, always the way that it was moved, and stays inside", () => {
   const angle = { fromMs: 700, toMs: 12_700, camera: false };
@@ -23,4 +23,9 @@ test("another angle has the same instant only if both are dated, and the take is
   assert.equal(across({ take: 3, atMs: 25_000 }, a, b), undefined);
   assert.equal(across({ take: 1, atMs: 25_000 }, a, { take: 2, dates: [] }), undefined);
   assert.equal(across({ take: 1, atMs: 25_000 }, a, { take: 2, dates: [{ seq: 0, filmed: NaN }] }), undefined);
+});
+
+test("a fan can reach all of an angle that has more of the play than its lead", () => {
+  assert.deepEqual(angleSpan(700, 16_700), { fromMs: 700, toMs: 16_700, camera: false });
+  assert.deepEqual(angleSpan(13_000, 16_700), { fromMs: 0, toMs: 16_700, camera: false });
 });

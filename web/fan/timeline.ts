@@ -10,6 +10,16 @@ export interface Span {
   liveMs?: number;
 }
 
+/**
+ * An angle is all of the play that its camera filmed, which may be more than its lead has. Only the run-up from its key frame to the
+ * lead's first picture is left out.
+ */
+export const angleSpan = (leadStartMs: number, lengthMs: number): Span => ({
+  fromMs: leadStartMs < Math.min(SEGMENT_MS, lengthMs) ? Math.max(0, leadStartMs) : 0,
+  toMs: lengthMs,
+  camera: false,
+});
+
 const clamp = (n: number, least: number, most: number) => Math.max(least, Math.min(n, most));
 
 export const shareOf = ({ fromMs, toMs }: Span, atMs: number) => clamp((atMs - fromMs) / (toMs - fromMs || 1), 0, 1);
