@@ -75,21 +75,26 @@ func ParseHeader(init []byte) (*Header, error) {
 // Check tells why some video cannot be so many parts from a position on: each track must run for just that time, and a
 // segment must open with a key frame. It returns the video's start in seconds, on which all rungs must agree.
 func (h *Header) Check(video []byte, at media.Position, parts int) (start float64, err error) {
+	return h.check(video, at, parts, false)
+}
+
+func (h *Header) check(video []byte, at media.Position, parts int, mayEnd bool) (start float64, err error) {
 	tracks, err := h.tracks(video)
 	if err != nil {
 		return 0, fmt.Errorf("%w segment: %w", ErrMalformed, err)
+	} else if len(tracks) < len(h.scales) && !mayEnd {
+		return 0, fmt.Errorf("%w segment: its sound track has no samples", ErrMalformed)
 	}
 	wantFrom, wantLength := float64(at)*media.PartTime.Seconds(), float64(parts)*media.PartTime.Seconds()
 	var first []byte
 	for _, track := range tracks {
-		scale := float64(h.scales[track.ID])
-		from, length := float64(track.BaseTime)/scale, 0.0
-		for _, sample := range track.Samples {
-			length += float64(sample.Duration) / scale
+		from, length := float64(track.BaseTime)/float64(h.scales[track.ID]), h.seconds(track)
+		if mayEnd {
+			length = max(length, wantLength)
 		}
 		if far(from, wantFrom) || far(length, wantLength) {
 			return 0, fmt.Errorf("%w segment: track %d runs from %.3f s for %.3f s, and must run from %.1f s for %.1f s",
-				ErrMisaligned, track.ID, from, length, wantFrom, wantLength)
+				ErrMisaligned, track.ID, from, h.seconds(track), wantFrom, wantLength)
 		}
 		if track.ID == h.video {
 			start, first = from, track.Samples[0].Payload
@@ -113,13 +118,17 @@ func (h *Header) KeyFrame(video []byte) ([][]byte, error) {
 		return nil, err
 	}
 	var frame h264.AVCC
-	err = frame.Unmarshal(tracks[slices.IndexFunc(tracks, func(t *fmp4.PartTrack) bool { return t.ID == h.video })].Samples[0].Payload)
+	err = frame.Unmarshal(h.pictures(tracks).Samples[0].Payload)
 	return slices.Concat(h.parameters, frame), err
+}
+
+func (h *Header) pictures(tracks []*fmp4.PartTrack) *fmp4.PartTrack {
+	return tracks[slices.IndexFunc(tracks, func(t *fmp4.PartTrack) bool { return t.ID == h.video })]
 }
 
 func far(a, b float64) bool { return max(a-b, b-a) > tolerance.Seconds() }
 
-// tracks joins the fragments of each of the header's tracks, and returns them in the order of their IDs.
+// tracks joins the fragments of each of the header's tracks, and returns them in the order of their IDs. Only the sound may be missing.
 func (h *Header) tracks(video []byte) (tracks []*fmp4.PartTrack, err error) {
 	fragments, err := ReadFragments(video)
 	if err != nil {
@@ -143,29 +152,34 @@ func (h *Header) tracks(video []byte) (tracks []*fmp4.PartTrack, err error) {
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(h.scales)) {
-		if joined[id] == nil {
+		if joined[id] != nil {
+			tracks = append(tracks, joined[id])
+		} else if id == h.video {
 			return nil, fmt.Errorf("track %d has no samples", id)
 		}
-		tracks = append(tracks, joined[id])
 	}
 	return tracks, nil
 }
 
 // Split puts the samples of a whole segment, which has passed Check, into a chunk for each part. Origins that split the
 // same segment must get the same bytes, so the outcome can change only in a version that all origins take up together.
-func (h *Header) Split(segment []byte, seq int) (parts [][]byte, err error) {
+func (h *Header) Split(segment []byte, seq int) ([][]byte, error) {
+	return h.split(segment, seq, media.Parts)
+}
+
+func (h *Header) split(segment []byte, seq, count int) (parts [][]byte, err error) {
 	tracks, err := h.tracks(segment)
 	for _, track := range tracks {
 		if track.ID == h.video {
 			markKeyFrames(track)
 		}
 	}
-	for index := 0; index < media.Parts && err == nil; index++ {
+	for index := 0; index < count && err == nil; index++ {
 		var chunk []*fmp4.PartTrack
 		for _, rest := range tracks {
 			scale, taken := h.scales[rest.ID], &fmp4.PartTrack{ID: rest.ID, BaseTime: rest.BaseTime}
 			end := uint64(int64(media.PositionOf(seq, index+1)) * scale / int64(time.Second/media.PartTime))
-			for ; len(rest.Samples) > 0 && (rest.BaseTime < end || index == media.Parts-1); rest.Samples = rest.Samples[1:] {
+			for ; len(rest.Samples) > 0 && (rest.BaseTime < end || index == count-1); rest.Samples = rest.Samples[1:] {
 				taken.Samples, rest.BaseTime = append(taken.Samples, rest.Samples[0]), rest.BaseTime+uint64(rest.Samples[0].Duration)
 			}
 			if len(taken.Samples) > 0 {

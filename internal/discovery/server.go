@@ -184,7 +184,7 @@ func (s *Server) replyTo(version string) reply {
 func (s *Server) feeds(yield func(Feed) bool) {
 	var angles []Angle
 	for name, d := range s.catalogue.Feeds() {
-		playable, endMs := len(d.Renditions) > 0 && !d.Broken, int(media.Position(0).Until(d.End()).Milliseconds())
+		playable, endMs := len(d.Renditions) > 0 && !d.Broken, int(d.Duration().Milliseconds())
 		if d.IsAngle() {
 			if playable {
 				angles = append(angles, Angle{Name: d.ID().String(), Take: d.Take, Title: d.Shot.Camera, Length: d.Length, EndMs: endMs, Dates: d.Dates})

@@ -114,6 +114,11 @@ func (v *viewing) playlist(ctx context.Context) (playlist hls.Media, err error) 
 			v.asked = time.Now()
 		}
 		playlist = hls.Media{First: v.first, Count: len(v.segments), Suffix: ".ts", FromStart: v.replay, Ended: v.ended}
+		for i, parts := range v.segments {
+			if v.ended || i < len(v.segments)-1 {
+				playlist.Filled = append(playlist.Filled, len(parts))
+			}
+		}
 		return v.ready || missing
 	})
 	if missing {

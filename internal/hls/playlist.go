@@ -73,13 +73,20 @@ type Media struct {
 	FromStart bool
 	Ended     bool
 
+	// Filled has, for each segment that is over, how many of its parts have video. If the playlist has Ended, the very last of those is
+	// shorter than the others by Shortfall.
+	Filled    []int
+	Shortfall time.Duration
+	// MarksGaps puts a discontinuity after each segment that ends short, where the time stamps jump to the next segment's. A camera's
+	// playlists cannot: links that started at different times would count them differently, and players are moved between links.
+	MarksGaps bool
+
 	// HoldBack, unless it is zero, makes this a low-latency playlist, and is how far from its end a player should stay. Parts
 	// are called NUMBER.INDEX+Suffix.
 	HoldBack time.Duration
-	// Filled has, for each segment, how many of its parts have video. Begun is that for the next, which is being filmed.
-	Filled []int
-	Begun  int
-	whole  bool
+	// Begun is how many parts there are of the next segment, which is being filmed.
+	Begun int
+	whole bool
 }
 
 // Whole lists each segment of a low-latency playlist as one part, whose address is the segment's. With no parts at all, hls.js would pass
@@ -106,6 +113,18 @@ func (m Media) partURI(number, index int) string {
 // End is the position after the playlist's last part, by media sequence number.
 func (m Media) End() media.Position { return media.PositionOf(m.First+m.Shift+m.Count, m.Begun) }
 
+// duration is that of the segment at an index.
+func (m Media) duration(i int) time.Duration {
+	if i >= len(m.Filled) {
+		return plan.SegmentTime
+	}
+	length := time.Duration(m.Filled[i]) * media.PartTime
+	if m.Ended && i == m.Count-1 {
+		length -= m.Shortfall
+	}
+	return length
+}
+
 // partsListed is for how many whole segments a low-latency playlist also lists the parts. Further back a player takes whole ones.
 const partsListed = 2
 
@@ -128,10 +147,13 @@ func (m Media) String() string {
 		fmt.Fprintf(&b, "#EXT-X-MAP:URI=%q\n", m.Folder+m.InitURI)
 	}
 	for i := range m.Count {
+		if m.MarksGaps && i > 0 && m.duration(i-1) < plan.SegmentTime {
+			b.WriteString("#EXT-X-DISCONTINUITY\n")
+		}
 		if m.HoldBack > 0 && i >= m.Count-partsListed {
 			m.listParts(&b, m.First+i, int(plan.SegmentTime/m.partTime()), m.Filled[i])
 		}
-		fmt.Fprintf(&b, "#EXTINF:%.3f,\n%s%d%s\n", plan.SegmentTime.Seconds(), m.Folder, m.First+i, m.Suffix)
+		fmt.Fprintf(&b, "#EXTINF:%.3f,\n%s%d%s\n", m.duration(i).Seconds(), m.Folder, m.First+i, m.Suffix)
 	}
 	if next := m.First + m.Count; m.HoldBack > 0 {
 		m.listParts(&b, next, m.Begun, m.Begun)

@@ -153,12 +153,13 @@ func (o *origin) refOf(r *http.Request) (media.Ref, error) {
 // drain reads the rest of a body only to drop it: a sender that is cut off in mid-flow never sees the reason.
 func drain(r *http.Request) { _, _ = io.CopyN(io.Discard, r.Body, media.MaxBytes) }
 
-func (o *origin) servePut(r *http.Request) (int, any, error) {
+func (o *origin) servePut(r *http.Request) (_ int, _ any, err error) {
 	defer drain(r)
 	ref, err := o.refOf(r)
 	if err != nil {
 		return 0, nil, err
 	}
+	defer func() { o.noteRefusal(ref, err) }()
 	bytes, err := readVideo(r, ref, o.maxBytes(ref.Rung))
 	if err != nil {
 		return 0, nil, err
@@ -169,12 +170,13 @@ func (o *origin) servePut(r *http.Request) (int, any, error) {
 	return status, nil, err
 }
 
-func (o *origin) servePutParts(r *http.Request) (int, any, error) {
+func (o *origin) servePutParts(r *http.Request) (_ int, _ any, err error) {
 	defer drain(r)
 	ref, err := o.refOf(r)
 	if err != nil {
 		return 0, nil, err
 	}
+	defer func() { o.noteRefusal(ref, err) }()
 	query := r.URL.Query()
 	var sizes []int
 	first, err := strconv.Atoi(query.Get("part"))

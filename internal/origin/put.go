@@ -77,7 +77,7 @@ func (o *origin) putParts(ctx context.Context, ref media.Ref, first int, parts [
 		var videos [][]byte
 		for _, part := range parts {
 			if (len(part[rung]) == 0) != (len(part[0]) == 0) {
-				return nil, ingest.Refuse(http.StatusUnprocessableEntity, "%v: all rungs must end at the same part", ref)
+				return nil, uneven(ref)
 			}
 			videos = append(videos, part[rung])
 		}
@@ -122,6 +122,8 @@ func (o *origin) checkParts(d media.Description, parts []*media.Part, first int)
 			err = errors.New("it follows a part with no bytes")
 		case part.Offset%media.PartAlign != 0:
 			err = fmt.Errorf("the parts before it must each be a multiple of %d bytes long", media.PartAlign)
+		case header != nil && ref.Seq == d.Length-1 && part.Index == filled(parts)-1:
+			start, err = header.CheckLast(part.Video, part.Position(), 1)
 		case header != nil:
 			start, err = header.Check(part.Video, part.Position(), 1)
 		}
@@ -130,6 +132,44 @@ func (o *origin) checkParts(d media.Description, parts []*media.Part, first int)
 		}
 	}
 	return start, nil
+}
+
+// filled counts the parts that have bytes.
+func filled(parts []*media.Part) int {
+	if i := slices.IndexFunc(parts, func(p *media.Part) bool { return p.Bytes == 0 }); i >= 0 {
+		return i
+	}
+	return len(parts)
+}
+
+func uneven(ref media.Ref) error {
+	return ingest.Refuse(http.StatusUnprocessableEntity, "%v: all rungs must end at the same part", ref)
+}
+
+// noteEnd takes in an upload's last seq, and tells the catalog if that ends short.
+func (o *origin) noteEnd(d media.Description, rungs []*media.Segment) error {
+	ref, parts := rungs[0].Parts[0].Ref, filled(rungs[0].Parts)
+	if slices.ContainsFunc(rungs, func(s *media.Segment) bool { return filled(s.Parts) != parts }) {
+		return uneven(ref)
+	}
+	header, err := cmaf.ParseHeader(d.Renditions[0].Init)
+	if err != nil {
+		return err
+	}
+	length, err := header.PlayingTime(slices.Concat(rungs[0].Runs...))
+	if err == nil && length < plan.SegmentTime {
+		shortfall := min(max(0, time.Duration(parts)*media.PartTime-length), media.PartTime)
+		o.update(func(time.Time) { o.catalog.Ends(d.ID(), media.PositionOf(ref.Seq, parts), shortfall) })
+	}
+	return err
+}
+
+// noteRefusal tells the catalog of a seq that was refused for what it holds.
+func (o *origin) noteRefusal(ref media.Ref, err error) {
+	refusal, ok := errors.AsType[*ingest.Refusal](err)
+	if ok && (refusal.Status == http.StatusUnprocessableEntity || refusal.Status == http.StatusRequestEntityTooLarge) {
+		o.update(func(time.Time) { o.catalog.Refused(ref) })
+	}
 }
 
 // aligned checks where each rung's video starts, in seconds.
@@ -148,11 +188,15 @@ func split(d media.Description, ref media.Ref, bytes []byte) (videos [][]byte, s
 		return append(videos, make([][]byte, media.Parts-len(videos))...), 0, nil
 	}
 	header, err := cmaf.ParseHeader(d.Renditions[ref.Rung].Init)
-	if err == nil {
-		start, err = header.Check(bytes, media.PositionOf(ref.Seq, 0), media.Parts)
+	check, split := header.Check, header.Split
+	if ref.Seq == d.Length-1 {
+		check, split = header.CheckLast, header.SplitLast
 	}
 	if err == nil {
-		videos, err = header.Split(bytes, ref.Seq)
+		start, err = check(bytes, media.PositionOf(ref.Seq, 0), media.Parts)
+	}
+	if err == nil {
+		videos, err = split(bytes, ref.Seq)
 	}
 	if err != nil {
 		return nil, 0, ingest.Refuse(http.StatusUnprocessableEntity, "%v: %v", ref, err)
@@ -195,7 +239,12 @@ func (o *origin) confirm(ctx context.Context, d media.Description, seq int, rung
 		if d.Kind == media.Replay {
 			o.awaitDisk(ctx, func(time.Time) bool { return true })
 		}
-		err = o.publish(rungs)
+		if seq == d.Length-1 && d.Renditions != nil {
+			err = o.noteEnd(d, rungs)
+		}
+		if err == nil {
+			err = o.publish(rungs)
+		}
 	}
 	if err != nil || d.Kind == media.Live {
 		return http.StatusOK, err

@@ -9,6 +9,8 @@ func (c *Catalog) findBroken() {
 	for _, t := range c.kept {
 		if t.Broken && t.playable() {
 			c.setBroken(t, false)
+		} else if c.informed && t.abandoned(c.time.now) {
+			c.setBroken(t, true)
 		}
 	}
 	if !c.loaded || !c.inTouch() {

@@ -100,6 +100,7 @@ func (s *Server) media(c call) hls.Media {
 	defer s.mu.Unlock()
 	l := s.follow(name)
 	m, take := playable(l), l.Take
+	m.Shortfall = c.feed.Shot.Shortfall
 	if t, followed := s.timelines[name]; followed && l.Kind != media.Replay {
 		m, take = t.show(l)
 		t.described = c.feed
@@ -139,7 +140,7 @@ func (t *timeline) show(l media.Listing) (hls.Media, media.Take) {
 
 // playable is the unbroken run of a listing that a playlist can show: a live feed's newest, or a replay's first.
 func playable(l media.Listing) hls.Media {
-	m := hls.Media{Suffix: ".m4s", InitURI: "init.mp4", FromStart: l.Kind == media.Replay}
+	m := hls.Media{Suffix: ".m4s", InitURI: "init.mp4", FromStart: l.Kind == media.Replay, MarksGaps: l.Kind == media.Replay}
 	for i, e := range l.Entries {
 		if e.Seq != m.First+m.Count && l.Kind == media.Live {
 			m.First, m.Count, m.Filled = e.Seq, 0, nil

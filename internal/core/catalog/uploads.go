@@ -1,0 +1,42 @@
+package catalog
+
+import (
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+)
+
+// An upload is offered to fans from its declaration, which says only how many seqs it has. Its last seq tells where it ends.
+//
+// One that stops short of that would leave fans stuck. It is called broken as soon as one of its seqs is refused, or when none has come for
+// media.Abandoned, and stays so until it is whole. That goes with its description, so a link that starts later does not list it either.
+
+// Ends says where an upload ends. It comes before the last seq is published, so that it is on the disk before that is.
+func (c *Catalog) Ends(id media.ID, end media.Position, shortfall time.Duration) {
+	if t := c.find(id); t != nil && t.sets[t.Length-1] == nil {
+		c.raise(t, media.Description{Shot: media.Shot{End: end, Shortfall: shortfall}})
+	}
+}
+
+// Refused says that an encoder has sent a seq that cannot be published.
+func (c *Catalog) Refused(ref media.Ref) {
+	if t := c.find(ref.ID()); t != nil && ref.Seq < t.Length && t.sets[ref.Seq] == nil {
+		c.setBroken(t, true)
+	}
+}
+
+// abandoned tells whether a replay is unfinished, and has long gained no seq on any origin.
+func (t *take) abandoned(now time.Time) bool {
+	if len(t.sets) >= t.Length {
+		return false
+	}
+	if len(t.sets) == 0 {
+		return now.Sub(t.active) > media.Abandoned
+	}
+	for _, s := range t.sets {
+		if now.Sub(s.Born) <= media.Abandoned {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,30 @@
+package catalog
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+)
+
+func TestBugAnAbandonedUploadIsDescribedAsBrokenUntilItIsFinished(t *testing.T) {
+	c, d := alone(), media.Description{Feed: "clip", Take: 1, Kind: media.Replay, Length: 2}
+	upload := func(seq int) {
+		if err := errors.Join(c.Declare(now, d), c.Publish(now, oneRung(d.ID().Ref(seq, 0), make([]byte, seqBytes)))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	want := func(after time.Duration, broken bool) {
+		t.Helper()
+		c.Tick(now.Add(after), c.config.Limits)
+		if got, err := c.Description(d.ID()); err != nil || got.Broken != broken {
+			t.Errorf("after %v, broken is %v: %v", after, got.Broken, err)
+		}
+	}
+	upload(0)
+	want(media.Abandoned, false)
+	want(media.Abandoned+time.Second, true)
+	upload(1)
+	want(time.Hour, false)
+}
