@@ -142,7 +142,7 @@ func (h *hall) loot() map[string]func() bool {
 		rig.Must(t, err)
 		as := func(role trust.Role) *trust.Keys {
 			dir := t.TempDir()
-			rig.Must(t, authority.Issue(dir, trust.Identity{Role: role, Name: "thief", Link: 99}, "127.0.0.1"))
+			rig.Must(t, authority.Issue(dir, trust.Identity{Role: role, Name: "thief", Edge: 99}, "127.0.0.1"))
 			keys, err := trust.Load(dir)
 			rig.Must(t, err)
 			return keys

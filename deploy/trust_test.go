@@ -174,7 +174,7 @@ func (h *hall) forgePlans(t *testing.T) {
 	conn, err := listener.Accept()
 	rig.Must(t, err)
 	defer conn.Close()
-	if _, err := conn.Write(proto.AppendFramed(nil, &proto.Table{ID: plan.ID{Epoch: 99, Slot: 1}})); err == nil {
+	if _, err := conn.Write(proto.AppendFramed(nil, &proto.Orders{ID: plan.ID{Epoch: 99, Slot: 1}, Tables: []proto.Table{{}}})); err == nil {
 		t.Error("a link shook hands with another link that posed as its controller")
 	}
 }

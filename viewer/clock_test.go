@@ -20,7 +20,7 @@ func TestBugAGrantAgesWhileThePhoneSleeps(t *testing.T) {
 			defer v.Close()
 			var slept, born time.Duration
 			receive := func(m proto.Message) {
-				v.do(func(now time.Duration) { v.phone.Receive(now, 0, m) })
+				v.do(func(now time.Duration) { v.phone.Receive(now, phone.Route{}, m) })
 			}
 			grant := func(slot uint64) {
 				receive(&proto.Status{Planned: true, Granted: proto.Granted{Plan: plan.ID{Epoch: 1, Slot: slot}, Born: born, Grant: plan.Grant{Rung: 1}}})
@@ -63,9 +63,9 @@ func TestBugAPhoneThatIsHeldUpByAnInputChoosesByTheTimeAfterIt(t *testing.T) {
 			v.phone.Move(now, []phone.Reach{{Link: 0, SignalKbps: 100_000}}) // with no route, so nothing is dialled
 		})
 		v.do(func(now time.Duration) {
-			v.phone.Receive(now, 0, &proto.Welcome{Version: proto.Version, Ladder: plan.Ladder{800, 1400}})
+			v.phone.Receive(now, phone.Route{}, &proto.Welcome{Version: proto.Version, Ladder: plan.Ladder{800, 1400}})
 			grant := plan.Grant{Rung: 1, Split: []plan.Share{{Kbps: 1400}}}
-			v.phone.Receive(now, 0, &proto.Status{
+			v.phone.Receive(now, phone.Route{}, &proto.Status{
 				Planned: true, PathKbps: 100_000, Ceiling: proto.NoCeiling, Granted: proto.Granted{Plan: plan.ID{Epoch: 1, Slot: 1}, Born: now, Grant: grant},
 			})
 		})
@@ -74,7 +74,7 @@ func TestBugAPhoneThatIsHeldUpByAnInputChoosesByTheTimeAfterIt(t *testing.T) {
 			heldUp = plan.GrantLife
 		})
 		v.do(func(now time.Duration) {
-			for _, w := range v.phone.Greeting(now, 0)[1].(*proto.Subscription).Wishes {
+			for _, w := range v.phone.Greeting(now, phone.Route{})[1].(*proto.Subscription).Wishes {
 				if w.Rung > 0 {
 					t.Errorf("it has asked for rung %d", w.Rung)
 				}

@@ -9,11 +9,13 @@ import (
 	"io"
 	"net"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/gorilla/websocket"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/phone"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
@@ -22,17 +24,18 @@ const catchUpEvery = 20 * time.Millisecond
 
 var errHungUp = errors.New("no good answer in time")
 
-// route is a Path and its present connection. The Viewer's lock guards it.
+// route is a Path and its present connections. The Viewer's lock guards it.
 type route struct {
 	Path
-	conn *conn // nil between connections
-	err  error // why the last connection ended, until the next brings a frame
+	conns map[EdgeID]*conn
+	err   error // why the last connection ended, until the next brings a frame
 }
 
 // conn is one connection, from its dial on. The phone decides when it begins and ends. The Viewer's lock guards ws and caughtUp.
 type conn struct {
 	viewer *Viewer
-	path   Path
+	path   Path // with the edge's Address
+	name   phone.Route
 	route  *route
 	cancel context.CancelFunc // makes serve return
 	ws     *websocket.Conn    // nil until it is open
@@ -44,31 +47,58 @@ type conn struct {
 	frame  []*buffer
 }
 
-func (v *Viewer) dial(r *route) {
-	r.hangUp(net.ErrClosed)
-	ctx, cancel := context.WithCancel(context.Background())
-	c := &conn{viewer: v, path: r.Path, route: r, cancel: cancel}
-	r.conn = c
+func (v *Viewer) dial(r *route, name phone.Route) {
+	r.hangUp(name.Edge, net.ErrClosed)
+	ctx, cancel := context.WithCancel(context.WithValue(context.Background(), pathKey{}, r.Path))
+	c := &conn{viewer: v, path: r.Path, name: name, route: r, cancel: cancel}
+	if i := slices.IndexFunc(v.config.Edges, func(e Edge) bool { return e.ID == name.Edge }); i >= 0 && r.Address == "" {
+		c.path.Address = v.config.Edges[i].Address
+	}
+	r.conns[name.Edge] = c
 	go func() {
 		err := c.serve(ctx)
 		c.report(func(now time.Duration) {
-			r.hangUp(err)
-			v.phone.Lost(now, r.Link, websocket.IsCloseError(err, websocket.ClosePolicyViolation))
+			r.hangUp(name.Edge, err)
+			v.phone.Lost(now, name, websocket.IsCloseError(err, websocket.ClosePolicyViolation))
 		})
 	}()
 }
 
-func (r *route) hangUp(why error) {
-	if r.conn != nil {
-		r.conn.cancel()
-		r.conn, r.err = nil, fmt.Errorf("link %d: %w", r.Link, why)
+type pathKey struct{}
+
+// PathOf tells Config.DialContext which path it is to connect. The address alone does not, since paths may share an edge.
+func PathOf(ctx context.Context) Path {
+	p, _ := ctx.Value(pathKey{}).(Path)
+	return p
+}
+
+func (r *route) hangUp(edge EdgeID, why error) {
+	if c := r.conns[edge]; c != nil {
+		c.cancel()
+		delete(r.conns, edge)
+		r.err = fmt.Errorf("link %d: %w", r.Link, why)
 	}
+}
+
+func (r *route) close() {
+	for edge := range r.conns {
+		r.hangUp(edge, net.ErrClosed)
+	}
+}
+
+func (r *route) behind(now time.Duration) bool {
+	for _, c := range r.conns {
+		if c.behind(now) {
+			return true
+		}
+	}
+	return false
 }
 
 // report gives the phone one input about this connection, unless it has been hung up on.
 func (c *conn) report(input func(now time.Duration)) (current bool) {
 	c.viewer.do(func(now time.Duration) {
-		if current = c.route.conn == c; current {
+		if current = c.route.conns[c.name.Edge] == c; current {
 			input(now)
 		}
 	})
@@ -106,7 +136,7 @@ func (c *conn) connect(ctx context.Context, to *url.URL) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.report(func(time.Duration) { v.phone.Accepted(c.path.Link) })
+	c.report(func(time.Duration) { v.phone.Accepted(c.name) })
 	if plain {
 		return socket, nil
 	}
@@ -132,7 +162,7 @@ func (c *conn) serve(ctx context.Context) error {
 	made := func(context.Context, string, string) (net.Conn, error) { return socket, nil }
 	dialer := websocket.Dialer{NetDialContext: made, NetDialTLSContext: made, ReadBufferSize: 1024, WriteBufferSize: 512}
 	if !c.report(func(now time.Duration) {
-		dialer.Subprotocols = proto.Subprotocols(c.viewer.phone.Greeting(now, c.path.Link)...)
+		dialer.Subprotocols = proto.Subprotocols(c.viewer.phone.Greeting(now, c.name)...)
 	}) {
 		return net.ErrClosed
 	}
@@ -186,7 +216,7 @@ func (c *conn) receive(now time.Duration) error {
 			if piece, ok := m.(*proto.Piece); ok {
 				videoBytes = len(piece.Video)
 			}
-			c.viewer.phone.Receive(now, c.path.Link, m)
+			c.viewer.phone.Receive(now, c.name, m)
 			return nil
 		})
 		if err != nil {
@@ -199,7 +229,7 @@ func (c *conn) receive(now time.Duration) error {
 
 // behind tells whether the path has seemed quiet only because its reader has not had its turn.
 func (c *conn) behind(now time.Duration) bool {
-	if c == nil || c.ws == nil || now < c.caughtUp+catchUpEvery {
+	if c.ws == nil || now < c.caughtUp+catchUpEvery {
 		return false
 	}
 	if socketOf(c.ws).Unread() {

@@ -87,8 +87,8 @@ func TestAFloodWithNoFrameInItEndsTheConnection(t *testing.T) {
 	must(t, err)
 	defer v.Close()
 	r := &route{}
-	r.conn = &conn{viewer: v, path: Path{Address: link.URL}, route: r}
-	if err := r.conn.serve(t.Context()); !errors.Is(err, errNoFrames) {
+	r.conns = map[EdgeID]*conn{0: {viewer: v, path: Path{Address: link.URL}, route: r}}
+	if err := r.conns[0].serve(t.Context()); !errors.Is(err, errNoFrames) {
 		t.Errorf("the connection ended with %v", err)
 	}
 }

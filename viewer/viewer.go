@@ -33,6 +33,8 @@ import (
 type (
 	// LinkID names a link, as in the venue file.
 	LinkID = plan.LinkID
+	// EdgeID names an edge, as in the venue file.
+	EdgeID = plan.EdgeID
 	// Kbps is a rate in kbit/s.
 	Kbps = plan.Kbps
 	// Rung is an index into the ladder of bitrates. Rung 0 is the lowest.
@@ -58,13 +60,21 @@ const (
 
 // Path is the way to one link.
 type Path struct {
-	Link    LinkID // the address is shown a ticket that is good at this link alone
-	Address string // host:port, or the URL that a link's /v1/venue gives
+	// Link is that of Address, which is shown a ticket that is good there alone. With no Address, it need only differ from the other paths'.
+	Link LinkID
+	// Address is the link's own, as host:port or as the URL that /v1/venue gives. If it is empty, the link is reached at Config.Edges.
+	Address string
 	// SignalKbps is the rate that the radio's signal allows. Zero means that it cannot be read.
 	SignalKbps Kbps
 	// LocalAddress and Interface, if set, bind the path to one of the phone's radios.
 	LocalAddress netip.Addr
 	Interface    string
+}
+
+// Edge is a server that sends on the links which have no address of their own.
+type Edge struct {
+	ID      EdgeID // the address is shown a ticket that is good at this edge alone
+	Address string // host:port, or the URL that /v1/venue gives
 }
 
 // Config is what Open needs.
@@ -77,10 +87,12 @@ type Config struct {
 	// Rungs is how many of the lowest rungs the screen wants. Zero means all.
 	Rungs int
 	Paths []Path
+	Edges []Edge
 	// DialContext, if set, makes the connections in place of Path.DialContext, as in an http.Transport: for an app that
 	// keeps its sockets out of a VPN, say, or goes through a proxy. A *net.TCPConn costs the least. Anything else should
 	// have a NetConn method, as tls.Conn has, that leads to one. Or it may answer for itself, with the methods
 	// Offer([]byte) (int, error), which writes what there is room for without waiting, and Unread() bool.
+	// PathOf(ctx) tells which path the connection is for.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	// OnPart gets each part when it is whole and checked, in order. The Part and its bytes are good only during the call,
 	// which must not block, or call the Viewer.
@@ -120,12 +132,19 @@ func Open(config Config) (*Viewer, error) {
 			return nil, fmt.Errorf("viewer: a manifest key has %d bytes, not %d", len(key), ed25519.PublicKeySize)
 		}
 	}
+	var edges []EdgeID
+	for _, e := range config.Edges {
+		if slices.Contains(edges, e.ID) || e.Address == "" {
+			return nil, fmt.Errorf("viewer: edge %d is listed twice, or has no Address", e.ID)
+		}
+		edges = append(edges, e.ID)
+	}
 	clock := newClock()
 	v := &Viewer{
 		config: config, clock: clock,
 		phone: phone.New(phone.Config{
 			Ticket: config.Ticket, Checker: checker{config.ManifestKeys}, Rungs: config.Rungs, Seed: rand.Uint32(), ZeroMs: clock.zero.UnixMilli(),
-			Entropy: cryptorand.Text(),
+			Entropy: cryptorand.Text(), Edges: edges,
 		}),
 	}
 	v.timer = time.AfterFunc(time.Hour, func() { v.do(func(time.Duration) { v.timerAt = 0 }) })
@@ -188,20 +207,22 @@ func (v *Viewer) Move(paths []Path) {
 			if slices.ContainsFunc(routes, func(r *route) bool { return r.Link == p.Link }) {
 				continue
 			}
-			reach = append(reach, phone.Reach{Link: p.Link, SignalKbps: p.SignalKbps})
+			reach = append(reach, phone.Reach{Link: p.Link, SignalKbps: p.SignalKbps, Shared: p.Address == "" && len(v.config.Edges) > 0})
 			p.SignalKbps = 0
 			r := v.route(p.Link)
 			if r == nil {
-				r = &route{}
+				r = &route{conns: map[EdgeID]*conn{}}
 			} else if r.Path != p { // the link has another address
-				r.hangUp(net.ErrClosed)
-				v.phone.Lost(now, r.Link, false)
+				for _, c := range r.conns {
+					v.phone.Lost(now, c.name, false)
+				}
+				r.close()
 			}
 			r.Path, routes = p, append(routes, r)
 		}
 		for _, r := range v.routes {
 			if !slices.Contains(routes, r) {
-				r.hangUp(net.ErrClosed)
+				r.close()
 			}
 		}
 		v.routes = routes
@@ -247,7 +268,7 @@ func (v *Viewer) Close() {
 	v.closed = true
 	v.timer.Stop()
 	for _, r := range v.routes {
-		r.hangUp(net.ErrClosed)
+		r.close()
 	}
 }
 
@@ -272,7 +293,7 @@ func (v *Viewer) do(input func(now time.Duration)) {
 	// Only playing falls due while a path has bytes waiting. A phone that is short of processor time would otherwise take its
 	// links for late, ask others for the same bytes, and fall further behind.
 	next := now + time.Millisecond
-	if now < v.wake || !slices.ContainsFunc(v.routes, func(r *route) bool { return r.conn.behind(now) }) {
+	if now < v.wake || !slices.ContainsFunc(v.routes, func(r *route) bool { return r.behind(now) }) {
 		v.carryOut(v.phone.Advance(now))
 		next = v.wake
 	} else {
@@ -288,19 +309,21 @@ func (v *Viewer) do(input func(now time.Duration)) {
 
 func (v *Viewer) carryOut(work phone.Work) {
 	for _, send := range work.Sends {
-		if r := v.route(send.Link); r != nil && r.conn != nil {
-			v.frame = r.conn.send(send.Messages, v.frame[:0])
+		if r := v.route(send.Link); r != nil && r.conns[send.Edge] != nil {
+			v.frame = r.conns[send.Edge].send(send.Messages, v.frame[:0])
 		}
 	}
 	for _, part := range work.Parts {
 		v.handOver(part)
 	}
-	for _, r := range v.routes {
-		if slices.Contains(work.Hangups, r.Link) {
-			r.hangUp(errHungUp)
+	for _, name := range work.Hangups {
+		if r := v.route(name.Link); r != nil {
+			r.hangUp(name.Edge, errHungUp)
 		}
-		if slices.Contains(work.Dials, r.Link) {
-			v.dial(r)
+	}
+	for _, name := range work.Dials {
+		if r := v.route(name.Link); r != nil {
+			v.dial(r, name)
 		}
 	}
 	v.wake = work.Wake

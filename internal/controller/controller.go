@@ -38,8 +38,8 @@ type Controller struct {
 
 	mu       sync.Mutex // guards the rest
 	intake   intake.Intake
-	sessions map[plan.LinkID]*session // the connections that are open
-	callers  map[plan.LinkID]caller   // all links that ever connected
+	sessions map[plan.EdgeID]*session // the connections that are open
+	callers  map[plan.EdgeID]caller   // all edges that ever connected
 	leading  bool
 	slot     Slot      // the last that this controller led
 	plan     plan.Plan // the newest that it made or read
@@ -51,7 +51,7 @@ type Controller struct {
 func New(n *node.Node) (*Controller, error) {
 	c := &Controller{
 		node: n, peers: peer.New(n), metrics: newMetrics(n.Metrics), loss: openLossNote(n.DataDir), started: time.Now(),
-		sessions: map[plan.LinkID]*session{}, callers: map[plan.LinkID]caller{}, reportTurns: make(chan struct{}, runtime.GOMAXPROCS(0)),
+		sessions: map[plan.EdgeID]*session{}, callers: map[plan.EdgeID]caller{}, reportTurns: make(chan struct{}, runtime.GOMAXPROCS(0)),
 	}
 	c.intake.SealKey = n.Keys.SealKey
 	peer.Handle(c.peers, replicaPath, func(context.Context) (Replica, error) { return c.replica(), nil })
@@ -88,7 +88,7 @@ func (c *Controller) Run(ctx context.Context) error {
 	parts.Go(func() error { return c.peers.Serve(lasting) })
 	parts.Go(func() error { defer stopPeers(); return c.store.Run(storing) })
 	parts.Go(func() error { defer stopStore(); c.lead(ctx); return nil })
-	parts.Go(func() error { return c.serveLinks(ctx) })
+	parts.Go(func() error { return c.serveEdges(ctx) })
 	parts.Go(func() error { c.store.Compact(ctx, c.isLeading); return nil })
 	parts.Go(func() error { c.keepHouse(ctx); return nil })
 	return parts.Wait()

@@ -177,6 +177,7 @@ func TestALinkLearnsTheEpochOnlyFromAMajority(t *testing.T) {
 	h.pause(others...)
 	h.links[0] = startLink(t, filepath.Join(h.dir, "L0"), h.crowd)
 	h.wantNoPlans(time.Second)
+	time.Sleep(plan.Slot) // for the batch that would show it
 	if fence := h.links[0].state().fence; fence != 0 {
 		t.Fatalf("one replica of three fenced the link at %d", fence)
 	}

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/controller/intake"
 )
 
 // A controller that falls behind its sockets loses its connections, takes every link for dead, and makes no plan at all. So a
@@ -42,7 +42,7 @@ func (c *Controller) lockCaughtUp() (unlock func()) {
 }
 
 // offerReports replaces any that are still waiting. Only the connection's reader calls it, after it has posted their batch's status.
-func (s *session) offerReports(reports []plan.Report) {
+func (s *session) offerReports(reports []intake.LinkReports) {
 	if len(reports) > 0 && s.reports.Swap(&reports) == nil {
 		s.reported <- struct{}{}
 	}
@@ -58,10 +58,12 @@ func (c *Controller) takeReports(ctx context.Context, s *session) {
 		}
 		c.reportTurns <- struct{}{}
 		reports := *s.reports.Swap(nil)
-		c.intake.CheckSeals(reports)
+		for _, link := range reports {
+			c.intake.CheckSeals(link.Reports)
+		}
 		unlock := c.lockCaughtUp()
-		if c.sessions[s.link.Link] == s {
-			c.intake.TakeReports(s.link.Link, reports)
+		if c.sessions[s.peer.Edge] == s {
+			c.intake.TakeReports(s.peer.Edge, reports)
 		}
 		unlock()
 		<-c.reportTurns

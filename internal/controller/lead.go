@@ -11,8 +11,10 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/controller/store"
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/leadership"
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/parts"
+	"github.com/kestrel-fabric/kestrel/internal/core/controller/placement"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/solver"
+	"github.com/kestrel-fabric/kestrel/internal/core/topology"
 	"github.com/kestrel-fabric/kestrel/internal/record"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
@@ -30,6 +32,7 @@ type leader struct {
 
 	// These are set by a claim, and last as long as its epoch.
 	reign  *store.Reign
+	placer *placement.Placer
 	solver *solver.Solver
 
 	draft      draft
@@ -41,6 +44,7 @@ type leader struct {
 // draft is the plan under way.
 type draft struct {
 	plan    plan.Plan
+	venue   *topology.Topology
 	parts   func() parts.Parts // ready by the time that the commit is
 	taken   int
 	receipt store.Receipt
@@ -83,7 +87,7 @@ func (l *leader) pause() time.Duration {
 
 func (l *leader) view() leadership.View {
 	unlock := l.lockCaughtUp() // first, since the wait for it may be long, and a Head from before that would seem to have stood still
-	links := l.intake.Summary(l.now(), len(l.node.Venue().Links))
+	links := l.intake.Summary(l.now(), len(l.node.Topology().Edges()))
 	unlock()
 	state, err := l.store.State()
 	return leadership.View{StoreReady: err == nil, Head: state.Head, Pulse: state.Pulse, WonTerm: l.store.WonTerm(), Links: links, Tired: l.node.Tired()}
@@ -95,7 +99,7 @@ func (l *leader) noteLeading() {
 	defer l.mu.Unlock()
 	if l.leading && !leading {
 		slog.Info("no longer leading", "epoch", mine.Epoch)
-		l.reign, l.solver, l.draft = nil, nil, draft{}
+		l.reign, l.placer, l.solver, l.draft = nil, nil, nil, draft{}
 	}
 	l.leading = leading
 	l.metrics.setLeading(leading)
@@ -148,6 +152,7 @@ func (l *leader) claim(ctx context.Context, step leadership.Step) error {
 	l.counted = l.intake.Taken() - l.intake.Viewers() // the earlier ones were the last leader's to count
 	l.mu.Unlock()
 	found := reign.Last()
+	l.placer = placement.New(l.now(), reign.Unreadable != nil || found.ID.Before(acknowledged))
 	if reign.Unreadable != nil {
 		l.loss.write(reign.Unreadable.Error())
 	} else if found.ID.Before(acknowledged) {
@@ -167,11 +172,13 @@ func (l *leader) claim(ctx context.Context, step leadership.Step) error {
 func (l *leader) solve(id plan.ID) {
 	unlock := l.lockCaughtUp() // so that the plan has every batch that came in time
 	began := l.now()
-	reports, links, taken := l.intake.Reports(began), l.intake.Statuses(began), l.intake.Taken()
+	venue := l.node.Topology()
+	problem, taken := l.placer.Pose(began, id, &l.intake, venue, l.reign.Last().Senders), l.intake.Taken()
 	unlock()
 	l.solver.Late = func() bool { return l.now()-began > searchTime }
-	p := l.solver.Next(id, reports, links, l.reign.Last())
-	l.draft = draft{plan: p, taken: taken, solved: l.now(), parts: sync.OnceValue(func() parts.Parts { return parts.Divide(p, reports) })}
+	p := l.solver.Next(id, problem.Reports, problem.Links, l.reign.Last())
+	p.Senders = problem.Senders
+	l.draft = draft{plan: p, venue: venue, taken: taken, solved: l.now(), parts: sync.OnceValue(func() parts.Parts { return parts.Divide(p, problem.Reports) })}
 	go l.draft.parts()
 }
 
@@ -192,7 +199,17 @@ func (l *leader) spares(now time.Duration, drained map[plan.LinkID]bool) map[pla
 	return spares
 }
 
+// notes has each link's. The caller holds mu.
+func (l *leader) notes(now time.Duration, drained map[plan.LinkID]bool) map[plan.LinkID]note {
+	notes, spares := map[plan.LinkID]note{}, l.spares(now, drained)
+	for _, link := range l.node.Venue().Links {
+		notes[link.ID] = note{drain: drained[link.ID], setAside: l.intake.SetAside(now, link.ID), spares: spares[link.ID]}
+	}
+	return notes
+}
+
 func (l *leader) send(born, dated time.Duration) {
+	l.placer.Sending(dated)
 	d := l.draft
 	slot := Slot{Plan: d.plan.ID, Solve: d.solved - born, Commit: d.committed - d.solved, CommitBytes: d.receipt.Bytes, Reports: d.taken - l.counted}
 	l.counted = d.taken
@@ -206,12 +223,9 @@ func (l *leader) send(born, dated time.Duration) {
 	state, _ := l.store.State()
 
 	l.mu.Lock()
-	spares := l.spares(born, state.Draining)
-	for link, s := range l.sessions {
-		s.offer(part{
-			id: d.plan.ID, signature: signature, of: divided, born: s.clock.OnPeer(dated),
-			drain: state.Draining[link], setAside: l.intake.SetAside(born, link), spares: spares[link],
-		})
+	notes := l.notes(born, state.Draining)
+	for _, s := range l.sessions {
+		s.offer(part{of: divided, venue: d.venue, signature: signature, born: s.clock.OnPeer(dated), notes: notes})
 	}
 	slot.Whole = l.now() - born
 	l.slot, l.plan = slot, d.plan

@@ -13,7 +13,9 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 )
 
-var thief = trust.Identity{Role: trust.Link, Name: "stolen", Link: 9}
+var thief = trust.Identity{Role: trust.Link, Name: "stolen", Edge: stolenLink}
+
+const stolenLink = 9
 
 // lie has a stolen link send every controller this batch until the test ends. Its beat drifts against the slots, so
 // in some of them it has the last word.
@@ -43,7 +45,10 @@ func (h *hall) lie(b proto.Batch) {
 func TestAFalseEpochStopsNeitherFoundingNorReturn(t *testing.T) {
 	h := smallHall(t, 3)
 	huge := plan.ID{Epoch: 1 << 40, Slot: 1 << 40}
-	h.lie(proto.Batch{Epoch: huge.Epoch, Slot: huge.Slot, Signature: string(make([]byte, 64)), Starved: true, Status: plan.Status{Accepted: huge}})
+	h.lie(proto.Batch{
+		Epoch: huge.Epoch, Slot: huge.Slot, Signature: string(make([]byte, 64)), Starved: true,
+		Status: plan.EdgeStatus{Accepted: huge}, Links: []proto.LinkBatch{{Status: plan.Status{Link: stolenLink, Accepted: huge}}},
+	})
 	h.open()
 	h.kill(h.names()...)
 	h.open()
@@ -63,9 +68,9 @@ func TestAFalseEpochStopsNeitherFoundingNorReturn(t *testing.T) {
 
 func TestForgedReportsTakeNoGrants(t *testing.T) {
 	h := smallHall(t, 1).open()
-	var forged proto.Batch
+	forged := proto.LinkBatch{Status: plan.Status{Link: stolenLink}}
 	for viewer := range plan.ViewerID(6000) { // the first 30 are real
-		r := plan.Report{Viewer: viewer, Phase: plan.Playing, MaxRung: 5, Paths: []plan.Path{{Link: thief.Link}, {Link: 0}}}
+		r := plan.Report{Viewer: viewer, Phase: plan.Playing, MaxRung: 5, Paths: []plan.Path{{Link: stolenLink}, {Link: 0}}}
 		if viewer < 30 {
 			r.Phase = plan.Idle
 		}
@@ -74,7 +79,7 @@ func TestForgedReportsTakeNoGrants(t *testing.T) {
 		}
 		forged.Reports = append(forged.Reports, r)
 	}
-	h.lie(forged)
+	h.lie(proto.Batch{Links: []proto.LinkBatch{forged}})
 	h.await("the lies are in the plan", func() bool { return h.metric("c0", "kestrel_controller_viewers") > 1000 })
 	for range 11 {
 		h.awaitPlans()
@@ -106,7 +111,7 @@ func TestALinkHasOneConnectionAndIsReadAtAPace(t *testing.T) {
 
 	before, began, flood := h.metric("c0", "kestrel_controller_reports_total"), time.Now(), join
 	for range 5000 {
-		flood = proto.AppendFramed(flood, &proto.Batch{Reports: make([]plan.Report, 1)})
+		flood = proto.AppendFramed(flood, &proto.Batch{Links: []proto.LinkBatch{{Status: plan.Status{Link: stolenLink}, Reports: make([]plan.Report, 1)}}})
 	}
 	conn := h.dialAs(thief, "c0")
 	go func() { _, _ = conn.Write(flood) }()

@@ -17,6 +17,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/parts"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/core/topology"
 	"github.com/kestrel-fabric/kestrel/internal/net/backhaul"
 	"github.com/kestrel-fabric/kestrel/internal/net/inbound"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
@@ -25,17 +26,17 @@ import (
 )
 
 const (
-	// strangers allows for the handshakes of every link at once, after a restart.
+	// strangers allows for the handshakes of every edge at once, after a restart.
 	strangers = 1024
 	joinTime  = 5 * time.Second
-	// Each message takes the controller's lock, so a link that sends more than this is read no faster. An honest one
+	// Each message takes the controller's lock, so an edge that sends more than this is read no faster. An honest one
 	// sends up to four a second, and two more when it falls into step with a new leader.
 	messagesPerSecond, messageBurst = 10, 20
 )
 
-// session is one connection of one link. Each has a writer of its own, so a stuck link holds up nobody else.
+// session is one connection of one edge. Each has a writer of its own, so a stuck edge holds up nobody else.
 type session struct {
-	link   trust.Identity
+	peer   trust.Identity
 	conn   *tls.Conn
 	end    context.CancelFunc
 	forged bool // it has sent a bad signature, and that has been logged
@@ -44,22 +45,38 @@ type session struct {
 	parts   chan part   // holds the newest only
 	answers chan proto.Message
 
-	reports  atomic.Pointer[[]plan.Report] // that wait to be taken in
-	reported chan struct{}                 // is sent to when reports ceases to be nil
+	reports  atomic.Pointer[[]intake.LinkReports] // that wait to be taken in
+	reported chan struct{}                        // is sent to when reports ceases to be nil
 }
 
-// part is what one link is yet to be sent.
+// part is what one edge is yet to be sent.
 type part struct {
-	id        plan.ID
-	signature string
 	of        parts.Parts
-	born      time.Duration // on the link's clock
-	drain     bool
-	setAside  bool
-	spares    []plan.LinkID
+	venue     *topology.Topology // that the plan was made for
+	signature string
+	born      time.Duration // on the edge's clock
+	// notes has what each link is told besides the plan.
+	notes map[plan.LinkID]note
 }
 
-func (c *Controller) serveLinks(ctx context.Context) error {
+// note is as in proto.Table.
+type note struct {
+	drain, setAside bool
+	spares          []plan.LinkID
+}
+
+// orders uses the memory of spent ones again.
+func (p part) orders(edge plan.EdgeID, spent *proto.Orders) *proto.Orders {
+	orders := p.of.Orders(edge, p.venue, spent)
+	orders.Signature, orders.Born = p.signature, p.born
+	for i := range orders.Tables {
+		t := &orders.Tables[i]
+		t.Drain, t.SetAside, t.Spares = p.notes[t.Link].drain, p.notes[t.Link].setAside, p.notes[t.Link].spares
+	}
+	return orders
+}
+
+func (c *Controller) serveEdges(ctx context.Context) error {
 	self, _ := c.node.Venue().Controller(c.node.Name)
 	port := inbound.Port{Strangers: strangers, TLS: c.node.Keys.ServerTLS(trust.Link)}
 	listener, err := port.Listen(venue.ListenOn(self.Address))
@@ -75,11 +92,11 @@ func (c *Controller) serveLinks(ctx context.Context) error {
 		if err != nil {
 			return nil // ctx has ended
 		}
-		sessions.Go(func() { c.serveLink(ctx, conn.(*tls.Conn)) })
+		sessions.Go(func() { c.serveEdge(ctx, conn.(*tls.Conn)) })
 	}
 }
 
-func (c *Controller) serveLink(ctx context.Context, conn *tls.Conn) {
+func (c *Controller) serveEdge(ctx context.Context, conn *tls.Conn) {
 	socket := conn.NetConn()
 	ctx, end := context.WithCancel(ctx)
 	var helpers sync.WaitGroup
@@ -112,8 +129,8 @@ func (c *Controller) serveLink(ctx context.Context, conn *tls.Conn) {
 			if c.join(s, m); m.WantsFence {
 				helpers.Go(func() { c.fence(ctx, s) })
 			}
-		case *proto.Roster:
-			c.takeRoster(s, m)
+		case *proto.Rosters:
+			c.takeRosters(s, m)
 		case *proto.Batch:
 			if !joined {
 				return errors.New("it sent a batch before it joined")
@@ -123,7 +140,7 @@ func (c *Controller) serveLink(ctx context.Context, conn *tls.Conn) {
 		return s.conn.SetReadDeadline(time.Now().Add(proto.ControlSilence))
 	})
 	if ctx.Err() == nil {
-		slog.Info("lost a link", "link", s.link.Name, "error", err)
+		slog.Info("lost an edge", "edge", s.peer.Name, "error", err)
 	}
 }
 
@@ -131,66 +148,62 @@ func (s *session) identify() (err error) {
 	if err := s.conn.SetDeadline(time.Now().Add(joinTime)); err != nil {
 		return err
 	}
-	s.link, err = trust.PeerOf(s.conn.ConnectionState())
+	s.peer, err = trust.PeerOf(s.conn.ConnectionState())
 	return err
 }
 
-// caller is what outlasts one link's connections, so that dialling again earns it nothing.
+// caller is what outlasts one edge's connections, so that dialling again earns it nothing.
 type caller struct {
 	name   string
 	newest *session
 	pace   *rate.Limiter
 }
 
-// admit ends the link's earlier connection before a byte is read from this one, since each may hold a frame of megabytes.
+// admit ends the edge's earlier connection before a byte is read from this one, since each may hold a frame of megabytes.
 func (c *Controller) admit(s *session) *rate.Limiter {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	link, known := c.callers[s.link.Link]
+	edge, known := c.callers[s.peer.Edge]
 	if known {
-		link.newest.end()
+		edge.newest.end()
 	} else {
-		link.pace = rate.NewLimiter(messagesPerSecond, messageBurst)
+		edge.pace = rate.NewLimiter(messagesPerSecond, messageBurst)
 	}
-	link.name, link.newest = s.link.Name, s
-	c.callers[s.link.Link] = link
-	return link.pace
+	edge.name, edge.newest = s.peer.Name, s
+	c.callers[s.peer.Edge] = edge
+	return edge.pace
 }
 
 func (c *Controller) join(s *session, m *proto.Join) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.callers[s.link.Link].newest != s {
+	if c.callers[s.peer.Edge].newest != s {
 		return
 	}
 	s.clock.Observe(c.now(), m.Clock)
-	c.sessions[s.link.Link] = s
-	c.intake.ForgetRoster(s.link.Link)
+	c.sessions[s.peer.Edge] = s
+	c.intake.ForgetRosters(s.peer.Edge)
 	c.metrics.links.Set(float64(len(c.sessions)))
 }
 
 func (c *Controller) leave(s *session) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.sessions[s.link.Link] == s {
-		delete(c.sessions, s.link.Link)
-		c.intake.Drop(s.link.Link)
+	if c.sessions[s.peer.Edge] == s {
+		delete(c.sessions, s.peer.Edge)
+		c.intake.Drop(s.peer.Edge)
 		c.metrics.links.Set(float64(len(c.sessions)))
 	}
 }
 
-// serves is how many viewers a link's wire can serve at the lowest rung.
-func (c *Controller) serves(s *session) int {
-	v := c.node.Venue()
-	listed, _ := v.Link(s.link.Name)
-	return int(listed.Kbps / v.Ladder[0])
+func (c *Controller) venue() intake.Venue {
+	return intake.Venue{Topology: c.node.Topology(), Ladder: c.node.Venue().Ladder}
 }
 
-func (c *Controller) takeRoster(s *session, m *proto.Roster) {
-	quota := intake.Quota(c.serves(s))
+func (c *Controller) takeRosters(s *session, m *proto.Rosters) {
 	c.post(func(time.Duration) {
-		if c.sessions[s.link.Link] == s {
-			c.intake.TakeRoster(s.link.Link, m, quota)
+		if c.sessions[s.peer.Edge] == s {
+			c.intake.TakeRosters(s.peer.Edge, m, c.venue())
 		}
 	})
 }
@@ -200,27 +213,26 @@ func (c *Controller) take(s *session, b *proto.Batch) {
 	case s.answers <- &proto.Heard{}:
 	default:
 	}
-	b.Status.Link = s.link.Link
-	link := intake.Link{Status: b.Status, Starved: b.Starved, Lapsed: b.Lapsed, Serves: c.serves(s)}
-	reports := b.Reports[:min(len(b.Reports), intake.Quota(link.Serves))]
-	c.metrics.take(reports)
+	venue := c.venue()
+	reports := venue.Vet(s.peer.Edge, b)
+	for _, link := range reports {
+		c.metrics.take(link.Reports)
+	}
 	newest := plan.ID{Epoch: b.Epoch, Slot: b.Slot}
-	signature, clock := b.Signature, b.Clock // so that the inbox does not hold on to the reports
 
 	c.post(func(arrived time.Duration) {
-		if genuine := c.intake.Repeat(newest, func() bool { return c.node.Keys.CheckPlan(newest, signature) }); !genuine && !s.forged {
+		if genuine := c.intake.Repeat(newest, func() bool { return c.node.Keys.CheckPlan(newest, b.Signature) }); !genuine && !s.forged {
 			s.forged = true
-			slog.Warn("a link names a plan that no trusted key has signed: restart it, and revoke it if this goes on", "link", s.link.Name, "plan", newest.String())
+			slog.Warn("an edge names a plan that no trusted key has signed: restart it, and revoke it if this goes on", "edge", s.peer.Name, "plan", newest.String())
 		}
-		if c.sessions[s.link.Link] == s {
-			link.Sent = s.clock.Observe(arrived, clock)
-			c.intake.Take(arrived, link, nil)
+		if c.sessions[s.peer.Edge] == s {
+			c.intake.TakeBatch(arrived, s.clock.Observe(arrived, b.Clock), s.peer.Edge, b, venue)
 		}
 	})
 	s.offerReports(reports)
 }
 
-// fence tells a link that has just started the epoch, as soon as there is one and a majority confirms it.
+// fence tells an edge that has just started the epoch, as soon as there is one and a majority confirms it.
 func (c *Controller) fence(ctx context.Context, s *session) {
 	for ok := true; ok; ok = sleep.For(ctx, 20*time.Millisecond) {
 		if state, err := c.store.State(); err != nil || state.Head.Epoch == 0 {
@@ -239,7 +251,7 @@ func (c *Controller) fence(ctx context.Context, s *session) {
 	}
 }
 
-// offer replaces any part that the link has not been sent yet. Only the leader's loop calls it.
+// offer replaces any part that the edge has not been sent yet. Only the leader's loop calls it.
 func (s *session) offer(p part) {
 	select {
 	case <-s.parts:
@@ -251,7 +263,7 @@ func (s *session) offer(p part) {
 func (s *session) write(ctx context.Context) {
 	defer s.end()
 	var frame []byte
-	last, next := &proto.Table{}, &proto.Table{} // the two swap their memory
+	last, next := &proto.Orders{}, &proto.Orders{} // the two swap their memory
 	for {
 		select {
 		case <-ctx.Done():
@@ -259,10 +271,7 @@ func (s *session) write(ctx context.Context) {
 		case m := <-s.answers:
 			frame = proto.AppendFramed(frame[:0], m)
 		case p := <-s.parts:
-			*next = proto.Table{
-				ID: p.id, Signature: p.signature, Born: p.born, Drain: p.drain, SetAside: p.setAside, Spares: p.spares,
-				Grants: p.of.Append(next.Grants[:0], s.link.Link),
-			}
+			next = p.orders(s.peer.Edge, next)
 			frame, last, next = proto.AppendFramed(frame[:0], next.ChangeFrom(last)), next, last
 		}
 		if s.conn.SetWriteDeadline(time.Now().Add(proto.ControlSilence)) != nil {

@@ -111,8 +111,8 @@ func TestOnlyLinksOfThisVersionAreHeard(t *testing.T) {
 		heard   bool
 	}{
 		{trust.Identity{Role: trust.Origin, Name: "impostor"}, proto.Version, false},
-		{trust.Identity{Role: trust.Link, Name: "future", Link: 8}, proto.Version + 1, false},
-		{trust.Identity{Role: trust.Link, Name: "unlisted", Link: 9}, proto.Version, true},
+		{trust.Identity{Role: trust.Link, Name: "future", Edge: 8}, proto.Version + 1, false},
+		{trust.Identity{Role: trust.Link, Name: "unlisted", Edge: 9}, proto.Version, true},
 	} {
 		conn := h.dialAs(c.id, "c0")
 		_, _ = conn.Write(proto.AppendFramed(proto.AppendFramed(nil, &proto.Join{Version: c.version}), &proto.Batch{}))

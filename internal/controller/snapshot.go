@@ -97,7 +97,7 @@ func (c *Controller) Snapshot(ctx context.Context) Snapshot {
 	s.CutOff, s.Planned = c.intake.CutOff(), mostArePlanned(now, c.intake.Links())
 	s.Deaf, s.Returning = self.Deaf, time.Since(c.askedAt) > othersLife
 	for _, l := range c.intake.Links() {
-		links[l.Link] = Link{Name: c.callers[l.Link].name, Status: l.Status, Alive: l.Alive(now), Lapsed: l.Lapsed, Drain: state.Draining[l.Link]}
+		links[l.Link] = Link{Name: links[l.Link].Name, Status: l.Status, Alive: l.Alive(now), Lapsed: l.Lapsed, Drain: state.Draining[l.Link]}
 	}
 	missedLinks := len(links) > len(c.intake.Links())
 	answers := []Replica{self}
@@ -199,8 +199,10 @@ func (c *Controller) linkNames() map[plan.LinkID]string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	names := map[plan.LinkID]string{}
-	for id, link := range c.callers {
-		names[id] = link.name
+	for id, edge := range c.callers {
+		if own := plan.LinkID(id); !slices.Contains(c.node.Topology().Edges(), id) && c.node.Topology().MayServe(id, own) {
+			names[own] = edge.name
+		}
 	}
 	for _, l := range c.node.Venue().Links {
 		names[l.ID] = l.Name

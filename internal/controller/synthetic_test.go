@@ -1,12 +1,15 @@
 package controller_test
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/edge"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
@@ -82,11 +85,11 @@ func startLink(t testing.TB, dir string, crowd *crowd) *syntheticLink {
 	if err != nil {
 		t.Fatal(err)
 	}
-	l := &syntheticLink{id: n.Keys.Identity().Link, node: n, crowd: crowd, started: time.Now()}
+	l := &syntheticLink{id: plan.LinkID(n.Keys.Identity().Edge), node: n, crowd: crowd, started: time.Now()}
 	l.core = link.New(0, link.Config{ID: l.id, Ladder: n.Venue().Ladder, Store: informed{}}, link.Settings{Kbps: 2 * crowd.kbps})
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
-	running.Go(func() { _ = uplink.Run(ctx, n, l) })
+	running.Go(func() { _ = uplink.Run(ctx, n, l.started, l) })
 	l.stop = func() {
 		cancel()
 		running.Wait()
@@ -104,7 +107,7 @@ func (l *syntheticLink) state() linkState {
 	return l.seen
 }
 
-func (l *syntheticLink) Batch() *proto.Batch {
+func (l *syntheticLink) Report(batch *proto.Batch, rosters edge.Rosters) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	seats := l.crowd.seats[l.id]
@@ -118,42 +121,24 @@ func (l *syntheticLink) Batch() *proto.Batch {
 	l.batches = [2]time.Time{time.Now(), l.batches[0]}
 	b := l.core.Batch(time.Since(l.started))
 	b.Status.BookableKbps, b.Status.DeclaredKbps, b.Reports = l.crowd.kbps.Payload(), l.crowd.kbps, reports
-	return b
+	batch.Links, rosters[l.id], l.seen.fence = append(batch.Links, b), l.crowd.rosters[l.id], cmp.Or(l.seen.fence, batch.Epoch)
 }
 
-func (l *syntheticLink) Roster() link.Roster { return l.crowd.rosters[l.id] }
-
-func (l *syntheticLink) Join() *proto.Join {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.core.Join(time.Since(l.started))
-}
-
-func (l *syntheticLink) UntilBatch() time.Duration {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.core.BatchDue() - time.Since(l.started)
-}
-
-func (l *syntheticLink) Control(m proto.Message) error {
+func (l *syntheticLink) Obey(orders *proto.Orders) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := time.Since(l.started)
-	err := l.core.Control(now, m)
+	l.core.Follow(now, orders)
 	standing := l.core.Standing(now, 0)
 	l.seen.draining, l.seen.spares = standing.Draining, standing.Spares
-	if fence, ok := m.(*proto.Fence); ok && l.seen.fence == 0 {
-		l.seen.fence = fence.Epoch
-	}
-	if part, ok := m.(*proto.Table); ok && err == nil {
-		l.seen.table, l.seen.born = plan.Plan{ID: part.ID, Grants: part.Grants}, l.started.Add(min(part.Born, now))
-		a := arrival{id: part.ID, batched: l.batches[0], at: time.Now()}
+	if l.core.State(now).Accepted == orders.ID {
+		l.seen.table, l.seen.born = plan.Plan{ID: orders.ID, Grants: orders.Table(l.id).Grants}, l.started.Add(min(orders.Born, now))
+		a := arrival{id: orders.ID, batched: l.batches[0], at: time.Now()}
 		if a.batched.After(l.seen.born) {
 			a.batched = l.batches[1]
 		}
 		l.seen.arrivals = append(l.seen.arrivals, a)
 	}
-	return err
 }
 
 // informed is a cache that has heard its origins, and is asked for nothing.

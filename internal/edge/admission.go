@@ -43,9 +43,6 @@ const (
 	// router does. That is a fifth of the handshakes that a link lets begin, so one address cannot keep others waiting for theirs.
 	visitsPerSecond = handshakesPerTick * int(time.Second/core.TickEvery) / 5
 
-	// handshakesPerTick take about as long as a tick lasts. Go runs goroutines in turn, so without a bound a storm of them would keep
-	// the tick from running, and the silence would make more phones dial.
-	handshakesPerTick = 8
 	// handshakeBytes are paid for with the dial.
 	handshakeBytes = 6 << 10
 	// leastAnswerBytes is what the shortest answer counts for, since it costs as much work as a longer one.
@@ -60,9 +57,8 @@ var errGreedy = errors.New("the address has asked for too much")
 // admission bounds what one address can cost a link without a ticket: handshakes, open connections and bytes on the wire.
 // Whoever goes over a limit meets only the others who have. It has a lock of its own, and is never behind the link's.
 type admission struct {
-	unpaced    atomic.Int64  // bytes on the wire that the link's pace has yet to allow for
-	places     atomic.Int64  // in the lobby
-	turns      chan struct{} // holds a token for each handshake that has begun since the last tick
+	unpaced    atomic.Int64 // bytes on the wire that the link's pace has yet to allow for
+	places     atomic.Int64 // in the lobby
 	visits     *rate.Limiter
 	overloaded atomic.Bool
 	*refusals
@@ -95,27 +91,16 @@ type holder struct {
 	viewer plan.ViewerID
 }
 
-func newAdmission() *admission {
+func newAdmission(refusals *refusals) *admission {
 	a := &admission{
 		common:  allowance{rate.NewLimiter(commonDialsPerSecond, commonDialBurst), rate.NewLimiter(commonBytesPerSecond, commonAnswerBurstBytes)},
 		ipv6:    allowance{rate.NewLimiter(ipv6DialsPerSecond, ipv6DialBurst), rate.NewLimiter(ipv6BytesPerSecond, ipv6AnswerBurstBytes)},
 		callers: map[netip.Addr]*caller{}, holders: map[net.Conn]holder{}, held: map[plan.ViewerID][]net.Conn{},
-		playlists: map[plan.ViewerID]*rate.Limiter{}, turns: make(chan struct{}, handshakesPerTick),
-		visits: rate.NewLimiter(rate.Limit(visitsPerSecond), visitsPerSecond), refusals: newRefusals(),
+		playlists: map[plan.ViewerID]*rate.Limiter{},
+		visits:    rate.NewLimiter(rate.Limit(visitsPerSecond), visitsPerSecond), refusals: refusals,
 	}
 	a.expect(0)
 	return a
-}
-
-// tick lets more handshakes begin. An overloaded link's ticks would go on little else, so it lets only one.
-func (a *admission) tick(overloaded bool) {
-	a.overloaded.Store(overloaded)
-	for len(a.turns) > 0 {
-		<-a.turns
-		if overloaded {
-			return
-		}
-	}
 }
 
 // expect sizes the lobby for the pages of so many viewers.

@@ -38,7 +38,7 @@ var fanAddress, strangerAddress = netip.MustParseAddr("192.0.2.1"), netip.MustPa
 
 func TestASquatterCrowdsOutOnlyItself(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		d, fan := newAdmission(), &closable{}
+		d, fan := newAdmission(newRefusals()), &closable{}
 		d.enter(fanAddress, fan)
 		var let []*closable
 		for range 120_000 {
@@ -64,7 +64,7 @@ func TestASquatterCrowdsOutOnlyItself(t *testing.T) {
 
 func TestChangingAddressEarnsNoMoreThanTheCeiling(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		d, address := newAdmission(), netip.MustParseAddr("2001:db8::")
+		d, address := newAdmission(newRefusals()), netip.MustParseAddr("2001:db8::")
 		var let, known int
 		var scrapers sync.WaitGroup
 		for range 60_000 {
@@ -89,7 +89,7 @@ func TestChangingAddressEarnsNoMoreThanTheCeiling(t *testing.T) {
 func TestAnyNumberOfViewersCanShareAnAddress(t *testing.T) {
 	n := benchNode(t)
 	synctest.Test(t, func(t *testing.T) {
-		l := newLink(n, time.Now(), &oneSegment{})
+		l := newOwnLink(n, time.Now(), &oneSegment{})
 		for id := range plan.ViewerID(1000) {
 			conn := &closable{}
 			caller := l.admission.enter(fanAddress, conn)
@@ -105,7 +105,7 @@ func TestAnyNumberOfViewersCanShareAnAddress(t *testing.T) {
 func TestAScraperWaitsAndAFanDoesNot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const record = 16 << 10
-		d, began := newAdmission(), time.Now()
+		d, began := newAdmission(newRefusals()), time.Now()
 		var scrapers sync.WaitGroup
 		scraper := d.enter(strangerAddress, &closable{})
 		for range 100 {
@@ -130,7 +130,7 @@ func TestAScraperWaitsAndAFanDoesNot(t *testing.T) {
 
 func TestAdmissionForgetsAddresses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		d, conn := newAdmission(), &closable{}
+		d, conn := newAdmission(newRefusals()), &closable{}
 		d.leave(d.enter(strangerAddress, conn), conn)
 		time.Sleep(sweepEvery)
 		if d.enter(fanAddress, conn); len(d.callers) != 1 || d.lobby.Len() != 1 {
@@ -157,7 +157,7 @@ func crowd(d *admission, pages int) (closed int) {
 func TestTheLobbyHoldsThePagesOfAllWhomALinkCanServe(t *testing.T) {
 	n := benchNode(t)
 	n.Venue().Links[0].Kbps = 1000 * n.Venue().Ladder[0]
-	l := newLink(n, time.Now(), &oneSegment{})
+	l := newOwnLink(n, time.Now(), &oneSegment{})
 	if closed := crowd(l.admission, 2*1000); closed > 0 {
 		t.Errorf("%d pages lost their place", closed)
 	}
@@ -165,7 +165,7 @@ func TestTheLobbyHoldsThePagesOfAllWhomALinkCanServe(t *testing.T) {
 
 func TestOnlyItsOwnViewerCanPushOutAConnectionThatHasShownATicket(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		d, conns := newAdmission(), make([]closable, maxHLSPerViewer+1)
+		d, conns := newAdmission(newRefusals()), make([]closable, maxHLSPerViewer+1)
 		var c *caller
 		for i := range maxHLSPerViewer {
 			c = d.enter(fanAddress, &conns[i])
@@ -189,7 +189,7 @@ func TestOnlyItsOwnViewerCanPushOutAConnectionThatHasShownATicket(t *testing.T) 
 
 func TestAnHLSRequestWithATicketLeavesTheLobby(t *testing.T) {
 	dir := t.TempDir()
-	l := newLink(benchNodeIn(t, dir), time.Now(), &oneSegment{})
+	l := newOwnLink(benchNodeIn(t, dir), time.Now(), &oneSegment{})
 	authority, err := node.Init(l.node.Venue(), dir) // which keeps the keys that are there
 	if err != nil {
 		t.Fatal(err)
@@ -198,13 +198,13 @@ func TestAnHLSRequestWithATicketLeavesTheLobby(t *testing.T) {
 	s := &socket{tcp: &net.TCPConn{}}
 	s.caller = l.admission.enter(fanAddress, s.tcp)
 	r := httptest.NewRequestWithContext(context.WithValue(t.Context(), socketKey{}, s), http.MethodGet, "/", nil)
-	if _, err := l.Admit(r, "forged"); err == nil || l.admission.lobby.Len() != 1 || len(l.Roster()) != 0 {
+	if _, err := l.Admit(r, "forged"); err == nil || l.admission.lobby.Len() != 1 || len(l.roster()) != 0 {
 		t.Errorf("a forged ticket: %v, and %d in the lobby", err, l.admission.lobby.Len())
 	}
 	if _, err := l.Admit(r, ticket); err != nil || l.admission.lobby.Len() != 0 {
 		t.Errorf("a good ticket: %v, and %d in the lobby", err, l.admission.lobby.Len())
 	}
-	if err := l.Serve(nil, r, 1, core.Download{Ref: media.Ref{Rung: 1}}); !maps.Equal(l.Roster(), core.Roster{1: 0}) {
+	if err := l.Serve(nil, r, 1, core.Download{Ref: media.Ref{Rung: 1}}); !maps.Equal(l.roster(), core.Roster{1: 0}) {
 		t.Errorf("after a request for video (%v), the controllers are not told of the viewer", err)
 	}
 }
@@ -212,10 +212,10 @@ func TestAnHLSRequestWithATicketLeavesTheLobby(t *testing.T) {
 func TestAddressesTakeTurnsAtThePagesBudget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const chunk, chunks = 32 << 10, 5
-		d, allowance := newAdmission(), newPageAllowance(0)
+		d, allowance := newAdmission(newRefusals()), newPageAllowance(0)
 		allowance.bytes = rate.NewLimiter(rate.Limit(10*meter.Cost(chunk+answerHeadBytes)), meter.Cost(chunk+answerHeadBytes))
 		writer := func(from netip.Addr) *pageWriter {
-			s := &socket{admission: d, caller: d.enter(from, &closable{})}
+			s := &socket{link: &link{admission: d}, caller: d.enter(from, &closable{})}
 			return &pageWriter{ResponseWriter: &httptest.ResponseRecorder{}, request: t.Context(), allowance: allowance, socket: s, patience: longestFileWait}
 		}
 		t.Cleanup(func() { time.Sleep(time.Minute) }) // for the first in line
@@ -242,13 +242,13 @@ func TestPicturesStayInsideTheirPartOfTheWire(t *testing.T) {
 	n := benchNode(t)
 	for name, next := range map[string]func(netip.Addr) netip.Addr{"each with an address": netip.Addr.Next, "behind one router": netip.Addr.Unmap} {
 		synctest.Test(t, func(t *testing.T) {
-			l := &link{node: n, admission: newAdmission()}
+			l := newOwnLink(n, time.Now(), &oneSegment{})
 			l.admission.expect(9000)
 			pictures := l.pictures(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(benchBytes[:media.MaxPictureBytes]) })
 			var served atomic.Int64
 			var last *caller
 			for address, page := fanAddress, 0; page < 9000; address, page = next(address), page+1 {
-				s := &socket{admission: l.admission, caller: l.admission.enter(address, &closable{})}
+				s := &socket{link: l, caller: l.admission.enter(address, &closable{})}
 				l.admission.refund()
 				last = s.caller
 				go func() {
@@ -274,9 +274,8 @@ func TestPicturesStayInsideTheirPartOfTheWire(t *testing.T) {
 func TestAPlayerThatWaitsEarnsNoDials(t *testing.T) {
 	n := benchNode(t)
 	synctest.Test(t, func(t *testing.T) {
-		l := newLink(n, time.Now(), &oneSegment{heard: time.Now()})
-		_ = l.Control(&proto.Fence{Epoch: 1})
-		_ = l.Control(&proto.Table{ID: plan.ID{Epoch: 1, Slot: 1}, Grants: []plan.Grant{{Viewer: 7, Waiting: true}}})
+		l := newOwnLink(n, time.Now(), &oneSegment{heard: time.Now()})
+		l.Obey(&proto.Orders{ID: plan.ID{Epoch: 1, Slot: 1}, Tables: []proto.Table{{Grants: []plan.Grant{{Viewer: 7, Waiting: true}}}}})
 		for l.admission.common.dials.Allow() {
 		}
 		for range 3 {
@@ -291,7 +290,7 @@ func TestAPlayerThatWaitsEarnsNoDials(t *testing.T) {
 
 func TestAViewerHasOneAllowanceForPlaylists(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		d := newAdmission()
+		d := newAdmission(newRefusals())
 		for range 600 {
 			conn := &closable{}
 			c := d.enter(fanAddress, conn)
@@ -308,12 +307,12 @@ func TestAViewerHasOneAllowanceForPlaylists(t *testing.T) {
 
 func TestBugAnOverloadedLinkBeginsOneHandshakeForEachTick(t *testing.T) {
 	for overloaded, want := range map[bool]int{false: handshakesPerTick, true: 1} {
-		a := newAdmission()
+		turns := newHandshakes(1)
 		for range handshakesPerTick {
-			a.turns <- struct{}{}
+			turns <- struct{}{}
 		}
-		if a.tick(overloaded); cap(a.turns)-len(a.turns) != want {
-			t.Errorf("overloaded: %v, and %d may begin", overloaded, cap(a.turns)-len(a.turns))
+		if turns.allow(overloaded); cap(turns)-len(turns) != want {
+			t.Errorf("overloaded: %v, and %d may begin", overloaded, cap(turns)-len(turns))
 		}
 	}
 }

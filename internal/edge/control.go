@@ -3,36 +3,23 @@ package edge
 import (
 	"time"
 
-	core "github.com/kestrel-fabric/kestrel/internal/core/link"
+	coreedge "github.com/kestrel-fabric/kestrel/internal/core/edge"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
-	"github.com/kestrel-fabric/kestrel/internal/record"
 )
 
-// Join implements uplink.Link.
-func (l *link) Join() *proto.Join { return ask(l, l.core.Join) }
-
-// UntilBatch implements uplink.Link.
-func (l *link) UntilBatch() time.Duration {
-	return ask(l, func(now time.Duration) time.Duration { return l.core.BatchDue() - now })
-}
-
-// Batch implements uplink.Link.
-func (l *link) Batch() *proto.Batch { return ask(l, l.core.Batch) }
-
-// Roster implements uplink.Link.
-func (l *link) Roster() core.Roster {
-	return ask(l, func(time.Duration) core.Roster { return l.core.Roster() })
-}
-
-// Control implements uplink.Link.
-func (l *link) Control(m proto.Message) (err error) {
-	var at time.Time
-	l.tell(func(now time.Duration) { at, err = time.Now(), l.core.Control(now, m) })
-	if part, ok := m.(*proto.Table); ok && err == nil {
-		l.node.Records.Write(record.Accepted{
-			T: l.node.Records.Seconds(at), Link: l.node.Name, Epoch: part.ID.Epoch, Slot: part.ID.Slot,
-			AgeMs: max(0, at.Sub(l.started)-part.Born).Seconds() * 1000,
-		})
+// Obey implements uplink.Workers.
+func (e *edge) Obey(orders *proto.Orders) {
+	e.eachWorker(func(now time.Duration, w *coreedge.Worker) { w.Obey(now, orders) })
+	e.deal.Follow(orders, e.node.Topology(), len(e.workers))
+	for id, worker := range e.deal {
+		l := e.link(id)
+		l.moveTo(e.workers[worker])
+		l.wake()
 	}
-	return err
+	e.orders.Store(orders)
+}
+
+// Report implements uplink.Workers.
+func (e *edge) Report(b *proto.Batch, rosters coreedge.Rosters) {
+	e.eachWorker(func(now time.Duration, w *coreedge.Worker) { w.Report(now, b, rosters) })
 }

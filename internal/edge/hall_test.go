@@ -76,7 +76,7 @@ func (h *linksHall) control(conn net.Conn) {
 			answer = &proto.Fence{Epoch: 1}
 		case *proto.Batch:
 			peer, _ := trust.PeerOf(conn.(*tls.Conn).ConnectionState())
-			if table := h.plan(peer.Link, m.Clock); table != nil {
+			if table := h.plan(plan.LinkID(peer.Edge), m.Clock); table != nil {
 				answer = table
 			}
 		}
@@ -85,16 +85,16 @@ func (h *linksHall) control(conn net.Conn) {
 	})
 }
 
-func (h *linksHall) plan(on plan.LinkID, born time.Duration) *proto.Table {
+func (h *linksHall) plan(on plan.LinkID, born time.Duration) *proto.Orders {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.stopped {
 		return nil
 	}
 	h.slot, h.lastPlan = h.slot+1, time.Now()
-	table := &proto.Table{ID: plan.ID{Epoch: 1, Slot: h.slot}, Born: born}
+	table := &proto.Orders{ID: plan.ID{Epoch: 1, Slot: h.slot}, Born: born, Tables: []proto.Table{{Link: on}}}
 	for id := range plan.ViewerID(linksViewers) {
-		table.Grants = append(table.Grants, plan.Grant{Viewer: id + 1, Rung: h.rung, Base: h.rung, Split: []plan.Share{{Link: on, Kbps: h.Venue.Ladder[h.rung]}}})
+		table.Tables[0].Grants = append(table.Tables[0].Grants, plan.Grant{Viewer: id + 1, Rung: h.rung, Base: h.rung, Split: []plan.Share{{Link: on, Kbps: h.Venue.Ladder[h.rung]}}})
 	}
 	return table
 }

@@ -23,11 +23,11 @@ func TestALinkWhoseLockIsStuckIsNotHealthy(t *testing.T) {
 				}
 			}
 		}
-		l := newLink(n, time.Now(), &oneSegment{})
-		l.mu.Lock()
+		l := newOwnLink(n, time.Now(), &oneSegment{})
+		l.workers[0].mu.Lock()
 		go l.run(ctx)
 		await(false)
-		l.mu.Unlock()
+		l.workers[0].mu.Unlock()
 		await(true)
 		return nil
 	})
@@ -35,7 +35,7 @@ func TestALinkWhoseLockIsStuckIsNotHealthy(t *testing.T) {
 
 func TestALinkIsReadyOnlyWhileItHearsAnOrigin(t *testing.T) {
 	segments := &oneSegment{}
-	l := newLink(benchNode(t), time.Now(), segments)
+	l := newOwnLink(benchNode(t), time.Now(), segments)
 	for _, c := range []struct {
 		name  string
 		heard time.Time
@@ -46,12 +46,11 @@ func TestALinkIsReadyOnlyWhileItHearsAnOrigin(t *testing.T) {
 		{"all origins are lost", time.Now().Add(-2 * unheardFor), "heard no origin"},
 	} {
 		segments.heard, l.started = c.heard, time.Now()
-		_ = l.core.Control(0, &proto.Fence{Epoch: 1})
-		_ = l.core.Control(0, &proto.Table{ID: plan.ID{Epoch: 1, Slot: 1}})
+		l.Obey(&proto.Orders{ID: plan.ID{Epoch: 1, Slot: 1}, Tables: []proto.Table{{}}})
 		if err := l.ready(); (err == nil) != (c.why == "") || err != nil && !strings.Contains(err.Error(), c.why) {
 			t.Errorf("%s: ready says %v", c.name, err)
 		}
-		if status := l.Batch().Status; (status.BookableKbps == 0) != c.heard.IsZero() || status.Draining != c.heard.IsZero() {
+		if status := ask(l, l.core.Batch).Status; (status.BookableKbps == 0) != c.heard.IsZero() || status.Draining != c.heard.IsZero() {
 			t.Errorf("%s: the plan is told %+v", c.name, status)
 		}
 	}

@@ -17,12 +17,12 @@ import (
 // This is the link as stock HLS players see it.
 
 // Venue implements hlsserver.Link.
-func (l *link) Venue() discovery.Venue {
-	v := l.node.Venue()
-	g := discovery.Venue{Name: v.Name, Link: l.core.ID, ManifestKeys: l.node.Keys.ManifestKeys()}
+func (e *edge) Venue() discovery.Venue {
+	v := e.node.Venue()
+	g := discovery.Venue{Name: v.Name, Link: plan.LinkID(e.id), ManifestKeys: e.node.Keys.ManifestKeys()}
 	g.Background, g.Accent, g.Logo = v.Brand.Background, v.Brand.Accent, v.Brand.Logo != ""
-	for _, link := range v.Links {
-		g.Links = append(g.Links, discovery.Link{ID: link.ID, Name: link.Name, URL: "https://" + link.Public})
+	for _, link := range v.AllEdges() {
+		g.Links = append(g.Links, discovery.Link{ID: plan.LinkID(link.ID), Name: link.Name, URL: "https://" + link.Public})
 	}
 	return g
 }
@@ -48,12 +48,14 @@ func (l *link) verify(token string) (trust.Pass, error) {
 	return pass, err
 }
 
-func (l *link) hasNeighbour(id plan.LinkID) bool {
-	return slices.ContainsFunc(l.Venue().Nearby(), func(near discovery.Link) bool { return near.ID == id })
+func (l *link) hasNeighbour(id plan.EdgeID) bool {
+	return slices.ContainsFunc(l.Venue().Nearby(), func(near discovery.Link) bool { return plan.EdgeID(near.ID) == id })
 }
 
 // Vouch implements hlsserver.Link.
-func (l *link) Vouch(jwt string, at plan.LinkID) (string, error) { return l.node.Keys.Vouch(jwt, at) }
+func (l *link) Vouch(jwt string, at plan.LinkID) (string, error) {
+	return l.node.Keys.Vouch(jwt, plan.EdgeID(at))
+}
 
 // LiveDelay implements hlsserver.Link.
 func (l *link) LiveDelay() time.Duration { return l.node.Venue().LiveDelay() }
@@ -96,5 +98,5 @@ func (l *link) Serve(w http.ResponseWriter, r *http.Request, id plan.ViewerID, d
 
 // tellBitrate does nothing once a response's headers have gone.
 func (l *link) tellBitrate(w http.ResponseWriter, rung plan.Rung) {
-	w.Header().Set(hls.BitrateHeader, hls.Bitrate(l.core.Ladder[rung]))
+	w.Header().Set(hls.BitrateHeader, hls.Bitrate(l.node.Venue().Ladder[rung]))
 }

@@ -1,125 +1,150 @@
-// Package edge is the edge node. It gives package core/link, which makes every decision, a clock and sockets: to phones
-// (websocket.go), to stock players (hls.go), to the controllers (control.go, uplink) and to the origins (cache).
-//
-// All video is sent on one tick (driver.go), in which nothing waits for a peer: bytes for a phone go to a socket that never
-// blocks, and bytes for a stock player are left for its HTTP handler to write.
 package edge
 
 import (
-	"context"
-	"errors"
-	"fmt"
+	"net/http"
+	"net/netip"
+	"sync"
+	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	core "github.com/kestrel-fabric/kestrel/internal/core/link"
-	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
-	"github.com/kestrel-fabric/kestrel/internal/discovery"
-	"github.com/kestrel-fabric/kestrel/internal/edge/cache"
-	"github.com/kestrel-fabric/kestrel/internal/edge/hlsserver"
-	"github.com/kestrel-fabric/kestrel/internal/edge/uplink"
-	"github.com/kestrel-fabric/kestrel/internal/net/rawsock"
-	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
-const (
-	// drainTime is how long a link that has been told to stop goes on serving, so that phones and plan can leave it.
-	drainTime = 2 * time.Second
-	// unheardFor is how long a link may be out of touch with every origin and still be ready. It outlasts a reconnection.
-	unheardFor = 10 * time.Second
-)
-
-// store is where a link gets its video.
-type store interface {
-	core.Store
-	// Advance is called on every tick, and lists the segments that have gained a part.
-	Advance(now time.Duration) []media.Ref
-	// Heard is when it was last in touch with an origin, and zero until it has caught up with one.
-	Heard() time.Time
-}
-
+// link is the way in to one of an edge's links. It lasts from that link's first use until the edge stops. What it lets strangers
+// take goes by the link's wire, so a rush on one link costs the others nothing.
 type link struct {
-	node      *node.Node
-	store     store
+	*edge
+	id        plan.LinkID
 	admission *admission
 	pages     *pageAllowance
-	metrics   metrics
-	driver
+	// worker changes only while both the old and the new one are locked. It is nil for the addresses that are on no link.
+	worker atomic.Pointer[worker]
+
+	mounted sync.Once
+	handler http.Handler
+
+	// The worker's lock guards these. The worker may drop a link that is idle, so core is good only within tell.
+	core   *core.Link
+	writes int // to phones' sockets in this slot
 }
 
-// Run runs a link until ctx ends and it has drained.
-func Run(ctx context.Context, n *node.Node) error {
-	var players *hlsserver.Server
-	var programme *discovery.Server
-	started := time.Now()
-	store := cache.New(n, started, func(feed string) {
-		players.Published(feed)
-		programme.Changed()
-	})
-	l := newLink(n, started, store)
-	players, programme = hlsserver.New(l, store, n.Venue().Ladder), discovery.NewServer(l.Venue, store)
-	site := l.site(programme.Mount, programme.ServePicture)
-	players.Mount(site)
-	n.ReadyWhen(l.ready)
+// links has those of one edge.
+type links struct {
+	unplaced *link
 
-	running, stop := context.WithCancel(context.WithoutCancel(ctx))
-	defer stop()
-	group, running := errgroup.WithContext(running)
-	group.Go(func() error { return store.Run(running) })
-	group.Go(func() error { return uplink.Run(running, n, l) })
-	group.Go(func() error { return l.serve(running, site) })
-	group.Go(func() error { l.run(running); return nil })
-	go paceCollector(running)
-	select {
-	case <-running.Done():
-	case <-ctx.Done():
-		l.tell(func(time.Duration) { l.core.Stop() })
-		if l.state().Paths > 0 {
-			time.Sleep(drainTime)
-		}
-		stop()
-	}
-	if err := group.Wait(); !errors.Is(err, context.Canceled) {
-		return err
-	}
-	return nil
+	mu      sync.Mutex // guards the rest, and is never held with a worker's lock outside it
+	byID    map[plan.LinkID]*link
+	venue   *venue.Venue // that subnets is of
+	subnets *venue.Subnets
 }
 
-func newLink(n *node.Node, started time.Time, store store) *link {
-	l := &link{node: n, store: store, admission: newAdmission(), driver: driver{started: started, phones: map[rawsock.FD]*webSocket{}}}
-	l.core = core.New(0, core.Config{ID: n.Keys.Identity().Link, Ladder: n.Venue().Ladder, Store: store}, l.settle())
-	l.pages, l.metrics = newPageAllowance(l.told()), l.newMetrics()
+func newLink(e *edge, id plan.LinkID, w *worker) *link {
+	l := &link{edge: e, id: id, admission: newAdmission(e.refusals)}
+	l.worker.Store(w)
+	l.pages = newPageAllowance(l.told())
+	l.settle()
 	return l
 }
 
-// settle applies the venue file to admission, and returns what the core needs of it.
-func (l *link) settle() core.Settings {
-	v := l.node.Venue()
-	l.admission.expect(int(l.told() / v.Ladder[0]))
-	return core.Settings{Kbps: l.told(), BookPercent: v.BookPercent, LiveDelay: v.LiveDelay()}
+// link finds one, or makes it.
+func (e *edge) link(id plan.LinkID) *link {
+	all := &e.links
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.byID == nil {
+		all.byID = map[plan.LinkID]*link{}
+	}
+	if all.byID[id] == nil {
+		all.byID[id] = newLink(e, id, e.workers[int(id)%len(e.workers)])
+	}
+	return all.byID[id]
 }
 
+// ownLink is the only link of an edge that is a link's own.
+func (e *edge) ownLink() (*link, bool) {
+	if len(e.node.Topology().SharedBy(e.id)) > 0 {
+		return nil, false
+	}
+	return e.link(plan.LinkID(e.id)), true
+}
+
+// linkOf is the one that a phone's packets cross.
+func (e *edge) linkOf(phone netip.Addr) *link {
+	if own, has := e.ownLink(); has {
+		return own
+	}
+	if id, placed := e.subnets().LinkOf(phone); placed {
+		return e.link(id)
+	}
+	return e.links.unplaced
+}
+
+func (e *edge) subnets() *venue.Subnets {
+	all := &e.links
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if v := e.node.Venue(); v != all.venue {
+		all.venue, all.subnets = v, v.Subnets()
+	}
+	return all.subnets
+}
+
+func (l *link) placed() bool { return l.worker.Load() != nil }
+
+// told is the link's rate in the venue file.
 func (l *link) told() plan.Kbps {
-	me, _ := l.node.Venue().Link(l.node.Name)
-	return me.Kbps
+	if !l.placed() {
+		return 0
+	}
+	return l.node.Topology().Link(l.id).Kbps
 }
 
-func (l *link) state() core.State { return ask(l, l.core.State) }
+// settle applies the venue file to admission.
+func (l *link) settle() { l.admission.expect(int(l.told() / l.node.Venue().Ladder[0])) }
 
-func (l *link) ready() error {
-	var planned, informed error
-	state := l.state()
-	if !state.Fresh {
-		planned = fmt.Errorf("no fresh plan (the last was %v): serving the lowest rung", state.Accepted)
+// tell gives the link's core an event.
+func (l *link) tell(event func(now time.Duration)) {
+	for told := false; !told; {
+		w := l.worker.Load()
+		w.tell(func(now time.Duration) {
+			if told = l.worker.Load() == w; told {
+				l.core, w.links[l.id] = w.core.Link(now, l.id), l
+				event(now)
+			}
+		})
 	}
-	if heard := l.store.Heard(); heard.IsZero() {
-		informed = errors.New("it has not caught up with any origin: offering nothing")
-	} else if since := time.Since(heard); since > unheardFor {
-		informed = fmt.Errorf("it has heard no origin for %v: serving what it and other links hold", since.Round(time.Second))
-	} else if state.ShortOfSupply {
-		informed = errors.New("video reaches it slower than it plays: serving the lowest rung")
+}
+
+// wake makes the link's core, if the worker has none.
+func (l *link) wake() { l.tell(func(time.Duration) {}) }
+
+// ask is tell for a call that has an answer.
+func ask[T any](l *link, question func(now time.Duration) T) (answer T) {
+	l.tell(func(now time.Duration) { answer = question(now) })
+	return answer
+}
+
+// moveTo hands the link to a worker, with its phones. Only one goroutine calls it, so no other holds two workers' locks.
+func (l *link) moveTo(to *worker) {
+	from := l.worker.Load()
+	if from == to {
+		return
 	}
-	return errors.Join(informed, planned)
+	from.mu.Lock()
+	defer from.mu.Unlock()
+	to.mu.Lock()
+	defer to.mu.Unlock()
+	from.core.Give(l.id, to.core)
+	for fd, phone := range from.phones {
+		if phone.link == l {
+			from.unwatch(fd)
+			if to.watch(phone) != nil {
+				phone.core.Closed(phone.path)
+			}
+		}
+	}
+	to.links[l.id] = l
+	l.worker.Store(to)
 }

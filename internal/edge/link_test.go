@@ -13,6 +13,7 @@ import (
 
 	core "github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
@@ -29,14 +30,14 @@ type oneSegment struct{ heard time.Time }
 
 const segmentBytes = 200_000
 
-func (s *oneSegment) Heard() time.Time                  { return s.heard }
-func (s *oneSegment) Informed() bool                    { return !s.heard.IsZero() }
-func (*oneSegment) Advance(time.Duration) []media.Ref   { return nil }
-func (*oneSegment) Trouble() (deaf, slow bool)          { return false, false }
-func (*oneSegment) Knows(media.ID) bool                 { return true }
-func (*oneSegment) Expects(media.Ref) bool              { return true }
-func (*oneSegment) Weight(media.ID, int) float64        { return 1 }
-func (*oneSegment) Fetch(time.Duration, media.Ref) bool { return true }
+func (s *oneSegment) Heard() time.Time                     { return s.heard }
+func (s *oneSegment) Informed() bool                       { return !s.heard.IsZero() }
+func (*oneSegment) Advance(time.Duration, int) []media.Ref { return nil }
+func (*oneSegment) Trouble() (deaf, slow bool)             { return false, false }
+func (*oneSegment) Knows(media.ID) bool                    { return true }
+func (*oneSegment) Expects(media.Ref) bool                 { return true }
+func (*oneSegment) Weight(media.ID, int) float64           { return 1 }
+func (*oneSegment) Fetch(time.Duration, media.Ref) bool    { return true }
 
 func (*oneSegment) Dissent(media.ID) []byte { return nil }
 
@@ -44,9 +45,9 @@ func (*oneSegment) Latest() []byte { return nil }
 
 func (*oneSegment) Cameras() []proto.Camera { return nil }
 
-func (*oneSegment) Challenge(*proto.Challenge, ...media.ID) {}
+func (*oneSegment) Challenge(time.Duration, plan.LinkID, proto.Inquiry) {}
 
-func (*oneSegment) Attestations() []*proto.Attestation { return nil }
+func (*oneSegment) Attestations(plan.LinkID) []*proto.Attestation { return nil }
 
 func (*oneSegment) Offer([]byte) {}
 
@@ -75,7 +76,7 @@ func start(t *testing.T, l *link, mux *http.ServeMux) (address string, stop func
 	ctx, cancel := context.WithCancel(t.Context())
 	var ticking sync.WaitGroup
 	ticking.Go(func() { l.run(ctx) })
-	go func() { _ = l.serveOn(t.Context(), listener, mux) }()
+	go func() { _ = l.serveOn(t.Context(), listener, always(mux)) }()
 	return listener.Addr().String(), func() { cancel(); ticking.Wait() }
 }
 

@@ -110,7 +110,7 @@ func (w *pageWriter) Write(b []byte) (written int, err error) {
 }
 
 func (w *pageWriter) pay(ctx context.Context, bytes int) error {
-	admission, caller := w.socket.admission, w.socket.caller
+	admission, caller := w.socket.link.admission, w.socket.caller
 	if w.urgent && admission.allowNow(caller, bytes) {
 		return nil
 	}

@@ -12,13 +12,14 @@ import (
 type refusal int
 
 const (
-	refusedAnswer refusal = iota // with 503, since the wire had no room for it in time
-	refusedDial                  // before its handshake, since its address connects too often
-	refusedPlace                 // the lobby was full
-	refusedBytes                 // its address has used up even the allowance for errors
+	refusedAnswer  refusal = iota // with 503, since the wire had no room for it in time
+	refusedDial                   // before its handshake, since its address connects too often
+	refusedPlace                  // the lobby was full
+	refusedBytes                  // its address has used up even the allowance for errors
+	refusedAddress                // it is in no link's subnets
 )
 
-var refusalNames = [...]string{refusedAnswer: "busy", refusedDial: "dials", refusedPlace: "places", refusedBytes: "bytes"}
+var refusalNames = [...]string{refusedAnswer: "busy", refusedDial: "dials", refusedPlace: "places", refusedBytes: "bytes", refusedAddress: "unplaced"}
 
 // refusalLogEvery keeps strangers from filling the log.
 const refusalLogEvery = 10 * time.Second

@@ -46,7 +46,7 @@ func (w announced) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 // hlsLink runs a link that answers GET /VIEWER with a segment. It returns a way to send it text on a new connection.
 func hlsLink(t *testing.T, writing chan struct{}) (send func(text string) *bufio.Reader) {
-	l := newLink(benchNode(t), time.Now(), &oneSegment{})
+	l := newOwnLink(benchNode(t), time.Now(), &oneSegment{})
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /{viewer}", func(w http.ResponseWriter, r *http.Request) {
 		_ = http.NewResponseController(w).SetReadDeadline(time.Time{}) // so that no time-out hides a wait
@@ -106,7 +106,7 @@ func TestABlockedWriteHoldsUpNothingThatTheLinkCalls(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer peer.Close()
-	conn, err := sockets{listener, newAdmission(), nil}.Accept()
+	conn, err := sockets{listener, newEdge(benchNode(t), time.Now(), &oneSegment{}, 1), nil}.Accept()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -136,10 +136,10 @@ func TestABlockedWriteHoldsUpNothingThatTheLinkCalls(t *testing.T) {
 func TestAResponseThatHasBegunCannotBeRefused(t *testing.T) {
 	n := benchNode(t)
 	synctest.Test(t, func(t *testing.T) {
-		l := newLink(n, time.Now(), &oneSegment{})
+		l := newOwnLink(n, time.Now(), &oneSegment{})
 		for pieces, want := range []error{core.ErrNoSegment, errCutShort} {
 			tcp := &net.TCPConn{}
-			s := &socket{Conn: &rawsock.Conn{Conn: tcp}, tcp: tcp, admission: l.admission, caller: &caller{}}
+			s := &socket{Conn: &rawsock.Conn{Conn: tcp}, tcp: tcp, link: l, caller: &caller{}}
 			s.stock = &stockConn{socket: s, wake: make(chan struct{}, 1)}
 			s.stock.path = l.core.OpenStock(0, 1, s.stock)
 			for range pieces {

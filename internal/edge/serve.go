@@ -23,41 +23,65 @@ const helloWithin = 10 * time.Second
 var idleProbes = net.KeepAliveConfig{Enable: true, Idle: 20 * time.Second, Interval: 5 * time.Second, Count: 4}
 
 // serve accepts phones until ctx ends.
-func (l *link) serve(ctx context.Context, mux *http.ServeMux) error {
-	me, _ := l.node.Venue().Link(l.node.Name)
+func (e *edge) serve(ctx context.Context, siteOf func(*link) *http.ServeMux) error {
+	me, _ := e.node.Venue().Edge(e.node.Name)
 	listener, err := (&net.ListenConfig{KeepAliveConfig: idleProbes}).Listen(ctx, "tcp", venue.ListenOn(me.Public))
 	if err != nil {
 		return fmt.Errorf("listening for phones: %w", err)
 	}
-	wanted := l.node.Venue().CongestionControl
+	wanted := e.node.Venue().CongestionControl
 	if err := rawsock.Choose(listener.(*net.TCPListener), wanted); err != nil {
-		slog.Warn("the kernel does not offer this congestion control, so the link uses the machine's default. "+
+		slog.Warn("the kernel does not offer this congestion control, so the edge uses the machine's default. "+
 			"With Cubic, a path that loses 2% of its packets over a round trip of 70 ms carries only about 1.4 Mbit/s",
 			"wanted", wanted, "remedy", "install kestrel-link.sysctl", "error", err)
 	}
-	return l.serveOn(ctx, listener, mux)
+	return e.serveOn(ctx, listener, siteOf)
 }
 
-func (l *link) serveOn(ctx context.Context, listener net.Listener, mux *http.ServeMux) error {
-	mux.HandleFunc("GET "+proto.PathURL, l.servePath)
+func (e *edge) serveOn(ctx context.Context, listener net.Listener, siteOf func(*link) *http.ServeMux) error {
+	byLink := func(w http.ResponseWriter, r *http.Request) {
+		l := socketOf(r).link
+		l.mounted.Do(func() { l.mount(siteOf) })
+		l.handler.ServeHTTP(w, r)
+	}
 	server := &http.Server{
-		Handler: mux, ConnContext: withSocket, ConnState: l.connChanged, ReadTimeout: helloWithin, IdleTimeout: time.Minute,
+		Handler: http.HandlerFunc(byLink), ConnContext: withSocket, ConnState: connChanged, ReadTimeout: helloWithin, IdleTimeout: time.Minute,
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	config := l.node.Keys.PhoneTLS().Clone()
+	config := e.node.Keys.PhoneTLS().Clone()
 	config.DynamicRecordSizingDisabled = true
-	if err := inbound.Serve(server, tls.NewListener(sockets{listener, l.admission, ctx.Done()}, config)); !errors.Is(err, http.ErrServerClosed) {
+	if err := inbound.Serve(server, tls.NewListener(sockets{listener, e, ctx.Done()}, config)); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
 }
 
+func (l *link) mount(siteOf func(*link) *http.ServeMux) {
+	mux := http.NewServeMux()
+	if l.placed() {
+		mux = siteOf(l)
+	} else {
+		mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+			http.Error(w, l.refuseUnplaced(r).Error(), http.StatusForbidden)
+		})
+	}
+	mux.HandleFunc("GET "+proto.PathURL, l.servePath)
+	l.handler = mux
+}
+
+// refuseUnplaced is for an address that no plan could make room for.
+func (l *link) refuseUnplaced(r *http.Request) error {
+	l.refusals.refuse(refusedAddress)
+	host, _, _ := net.SplitHostPort(r.RemoteAddr)
+	return fmt.Errorf("join the venue's network to watch: %s is in no link's subnets", host)
+}
+
 // connChanged ends a stock player's path once its connection carries HTTP no more.
-func (l *link) connChanged(conn net.Conn, state http.ConnState) {
+func connChanged(conn net.Conn, state http.ConnState) {
 	s := socketUnder(conn)
 	s.paid.Store(false) // any answer is over
 	if (state == http.StateClosed || state == http.StateHijacked) && s.stock != nil {
-		l.tell(func(time.Duration) { l.closeStock(s) })
+		s.link.tell(func(time.Duration) { s.link.closeStock(s) })
 	}
 }
 

@@ -20,7 +20,7 @@ func TestBugAnIdlePhoneThatHasVanishedIsDropped(t *testing.T) {
 	t.Parallel()
 	h := newHall(t)
 	h.tell(func(time.Duration) { h.node.Venue().Links[0].Public = freeport.Address(t) })
-	go func() { _ = h.serve(t.Context(), http.NewServeMux()) }() // so that it listens as it does in a venue
+	go func() { _ = h.serve(t.Context(), always(http.NewServeMux())) }() // so that it listens as it does in a venue
 
 	var tcp *net.TCPConn
 	d := dialer(proto.Subprotocols(h.hello(1), tap(1)))
@@ -62,7 +62,7 @@ func TestBugAnIdlePhoneThatHasVanishedIsDropped(t *testing.T) {
 	const patience = 45 * time.Second
 	for began := time.Now(); h.state().Paths > 0; time.Sleep(100 * time.Millisecond) {
 		keptAlive := ask(h.link, func(time.Duration) (yes bool) {
-			for fd := range h.phones {
+			for fd := range h.workers[0].phones {
 				on, _ := unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_KEEPALIVE)
 				yes = on != 0
 			}
@@ -72,7 +72,7 @@ func TestBugAnIdlePhoneThatHasVanishedIsDropped(t *testing.T) {
 			return
 		}
 		if time.Since(began) > patience {
-			t.Fatalf("%v after the phone vanished the link has %d paths, %d viewers in its roster, and no keep-alive", patience, h.state().Paths, len(h.Roster()))
+			t.Fatalf("%v after the phone vanished the link has %d paths, %d viewers in its roster, and no keep-alive", patience, h.state().Paths, len(h.roster()))
 		}
 	}
 }

@@ -75,7 +75,7 @@ func (w pictureWriter) Write(b []byte) (int, error) {
 	if err := w.socket.caller.pictureTurn.take(w.request, func() error { return w.limit.WaitN(w.request, cost) }); err != nil {
 		return 0, err
 	}
-	w.socket.admission.unpaced.Add(int64(cost))
+	w.socket.link.admission.unpaced.Add(int64(cost))
 	w.socket.promise(len(b))
 	return w.ResponseWriter.Write(b)
 }

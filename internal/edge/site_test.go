@@ -38,7 +38,8 @@ type rush struct {
 }
 
 func newRush(t *testing.T, n *node.Node, videoPercent int64) *rush {
-	r := &rush{link: &link{node: n, admission: newAdmission(), pages: newPageAllowance(rushWire)}, t: t}
+	r := &rush{link: newOwnLink(n, time.Now(), &oneSegment{}), t: t}
+	r.pages, r.admission = newPageAllowance(rushWire), newAdmission(r.refusals)
 	r.mux = r.site(mountLists, http.NotFound)
 	r.videoPercent.Store(videoPercent)
 	ticks := time.Tick(core.TickEvery)
@@ -60,7 +61,7 @@ func newRush(t *testing.T, n *node.Node, videoPercent int64) *rush {
 // visit returns the first answer that is not a 200, or else the last.
 func (r *rush) visit(from netip.Addr) (w *httptest.ResponseRecorder) {
 	conn := &closable{}
-	s := &socket{admission: r.admission, caller: r.admission.enter(from, conn)}
+	s := &socket{link: r.link, caller: r.admission.enter(from, conn)}
 	if s.caller == nil {
 		return &httptest.ResponseRecorder{}
 	}
@@ -165,7 +166,7 @@ func TestBugFansBehindOneAddressAllGetThePage(t *testing.T) {
 	t.Parallel()
 	n := benchNode(t)
 	n.Venue().Links[0].Kbps = rushWire
-	l := newLink(n, time.Now(), &oneSegment{heard: time.Now()})
+	l := newOwnLink(n, time.Now(), &oneSegment{heard: time.Now()})
 	address, stop := start(t, l, l.site(mountLists, http.NotFound))
 	defer stop()
 	var fans sync.WaitGroup
@@ -192,8 +193,8 @@ func TestBugFansBehindOneAddressAllGetThePage(t *testing.T) {
 func TestVisitsEarnOnlySoManyDials(t *testing.T) {
 	for overloaded, want := range map[bool]int{false: commonDialBurst + visitsPerSecond, true: commonDialBurst} {
 		synctest.Test(t, func(t *testing.T) {
-			a, let := newAdmission(), 0
-			for a.tick(overloaded); let < 10_000 && a.enter(strangerAddress, &closable{}) != nil; let++ {
+			a, let := newAdmission(newRefusals()), 0
+			for a.overloaded.Store(overloaded); let < 10_000 && a.enter(strangerAddress, &closable{}) != nil; let++ {
 				a.visit()
 			}
 			if let < want || let > want+dialBurst {

@@ -21,8 +21,8 @@ const heardBytesPerSecond, heardBurstBytes = 16 << 10, 128 << 10
 // sockets is a listener whose connections are sockets, and have passed admission.
 type sockets struct {
 	net.Listener
-	admission *admission
-	stopped   <-chan struct{}
+	edge    *edge
+	stopped <-chan struct{}
 }
 
 func (l sockets) Accept() (net.Conn, error) {
@@ -31,14 +31,15 @@ func (l sockets) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		s := &socket{tcp: conn.(*net.TCPConn), admission: l.admission, heard: rate.NewLimiter(heardBytesPerSecond, heardBurstBytes)}
+		from := conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()
+		s := &socket{tcp: conn.(*net.TCPConn), link: l.edge.linkOf(from), heard: rate.NewLimiter(heardBytesPerSecond, heardBurstBytes)}
 		if s.Conn, err = rawsock.Wrap(s.tcp); err == nil {
 			s.bbr = s.UsesBBR()
-			s.caller = l.admission.enter(conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr(), s.tcp)
+			s.caller = s.link.admission.enter(from, s.tcp)
 		}
 		if s.caller != nil {
 			select {
-			case l.admission.turns <- struct{}{}:
+			case l.edge.handshakes <- struct{}{}:
 			case <-l.stopped:
 			}
 			return s, nil
@@ -52,11 +53,11 @@ func (l sockets) Accept() (net.Conn, error) {
 // and abort meanwhile, so none of them waits for a Write.
 type socket struct {
 	*rawsock.Conn
-	tcp       *net.TCPConn
-	admission *admission
-	caller    *caller
-	heard     *rate.Limiter
-	bbr       bool
+	tcp    *net.TCPConn
+	link   *link
+	caller *caller
+	heard  *rate.Limiter
+	bbr    bool
 
 	// written is all that the kernel has taken, or that a blocked Write has for it. promised is the video that the core has
 	// sent, and that Write has yet to be given.
@@ -70,12 +71,12 @@ type socket struct {
 	detached *detachedSocket // takes over Read and Write once it is a phone's path
 }
 
-func (s *socket) leaveLobby() { s.admission.leave(s.caller, s.tcp) }
+func (s *socket) leaveLobby() { s.link.admission.leave(s.caller, s.tcp) }
 
 func (s *socket) visit() {
 	if !s.visited {
 		s.visited = true
-		s.admission.visit()
+		s.link.admission.visit()
 	}
 }
 
@@ -103,8 +104,8 @@ func (s *socket) Write(b []byte) (int, error) {
 	before := s.written.Add(int64(len(b))) - int64(len(b)) // after a short write the connection is of no more use
 	if video := min(s.promised.Load(), int64(len(b))); video > 0 {
 		s.promised.Add(-video)
-	} else if !s.paid.Load() && !s.admission.spend(s.ticketed.Load(), len(b)) {
-		if err := s.admission.awaitTurn(s.caller, uint64(before), len(b)); err != nil {
+	} else if !s.paid.Load() && !s.link.admission.spend(s.ticketed.Load(), len(b)) {
+		if err := s.link.admission.awaitTurn(s.caller, uint64(before), len(b)); err != nil {
 			return 0, err
 		}
 	}

@@ -204,7 +204,7 @@ func TestALinkTakesOnlyItsNeighboursGuests(t *testing.T) {
 	h := linksOpenHall(t, 4, 0)
 	jwt, _ := proto.SplitToken(strings.TrimPrefix(h.ticket(1), "~"))
 	for sponsor, want := range map[string]int{"L1": http.StatusNotFound, "L2": http.StatusUnauthorized, "L3": http.StatusNotFound} {
-		ticket, err := h.Keys(sponsor).Vouch(jwt, h.Venue.Links[0].ID)
+		ticket, err := h.Keys(sponsor).Vouch(jwt, plan.EdgeID(h.Venue.Links[0].ID))
 		rig.Must(t, err)
 		rig.Eventually(t, func() error {
 			if status, body, err := h.get(0, ticket, "no-such-feed/index.m3u8"); status != want {

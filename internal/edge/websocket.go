@@ -32,6 +32,9 @@ func (l *link) servePath(w http.ResponseWriter, r *http.Request) {
 	}
 	s, conn := socketOf(r), ws.NetConn()
 	pass, hello, rest, err := l.greet(proto.Greeting(websocket.Subprotocols(r)))
+	if err == nil && !l.placed() {
+		err = l.refuseUnplaced(r)
+	}
 	if err != nil {
 		reason := err.Error()
 		_ = ws.WriteControl(websocket.CloseMessage,
@@ -46,12 +49,12 @@ func (l *link) servePath(w http.ResponseWriter, r *http.Request) {
 	}
 	s.detached = &detachedSocket{fd: fd, bbr: s.bbr, written: s.written.Load(), writes: &l.writes}
 	l.arrive(pass.Viewer, func(now time.Duration) {
-		if l.poller.Add(fd) != nil {
+		w := &webSocket{detachedSocket: s.detached, link: l, core: l.core, tls: conn, pass: pass}
+		if l.worker.Load().watch(w) != nil {
 			fd.Abort()
 			return
 		}
-		w := &webSocket{detachedSocket: s.detached, driver: &l.driver, tls: conn, pass: pass}
-		l.phones[fd], w.path = w, l.core.Open(now, pass.Viewer, hello, w, rest...)
+		w.path = l.core.Open(now, pass.Viewer, hello, w, rest...)
 	})
 }
 
@@ -90,21 +93,12 @@ func (l *link) greet(greeting []byte) (pass trust.Pass, hello *proto.Hello, rest
 	return pass, hello, messages[1:], err
 }
 
-// endLapsedPaths closes the paths whose tickets are no longer good. A phone that dials again is told why.
-func (l *link) endLapsedPaths(time.Duration) {
-	now := time.Now()
-	for _, w := range l.phones {
-		if !l.node.Keys.Honours(w.pass, now) {
-			l.core.Closed(w.path)
-		}
-	}
-}
-
 // webSocket is the conn to a phone. The library opens it, but can read only by blocking and copies all that it writes, so
 // the frames are made and read in frames.go.
 type webSocket struct {
 	*detachedSocket
-	driver *driver
+	link   *link
+	core   *core.Link // which stays for as long as it has a path
 	tls    net.Conn
 	pass   trust.Pass
 	path   *core.Path
@@ -130,7 +124,7 @@ func (w *webSocket) read() error {
 		if err != nil {
 			return err
 		}
-		return w.driver.core.Receive(time.Since(w.driver.started), w.path, messages...)
+		return w.core.Receive(w.link.now(), w.path, messages...)
 	})
 }
 
@@ -143,7 +137,8 @@ func (w *webSocket) send(send core.Send) {
 	if send.Restart && w.bbr {
 		_ = w.fd.RestartBBR() // a connection that cannot is only slower now and then
 	}
-	record := appendHeader(w.driver.scratch[:0], websocket.BinaryMessage, proto.Size(send.Messages...))
+	worker := w.link.worker.Load()
+	record := appendHeader(worker.scratch[:0], websocket.BinaryMessage, proto.Size(send.Messages...))
 	for i, m := range send.Messages {
 		var video []byte
 		record, video = proto.AppendFields(record, m)
@@ -160,7 +155,7 @@ func (w *webSocket) send(send core.Send) {
 		record = append(record[:0], video[len(video)-tail:]...)
 	}
 	w.write(record)
-	w.driver.scratch = record
+	worker.scratch = record
 	w.flush()
 }
 
@@ -175,7 +170,6 @@ func (w *webSocket) write(b []byte) {
 
 // close drops the video that is still in the kernel, as it would take wire time that no budget covers.
 func (w *webSocket) close() {
-	delete(w.driver.phones, w.fd)
-	w.driver.poller.Remove(w.fd)
+	w.link.worker.Load().unwatch(w.fd)
 	w.fd.Abort()
 }

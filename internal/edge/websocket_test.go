@@ -38,7 +38,7 @@ type hall struct {
 
 func newHall(t *testing.T) hall {
 	dir := t.TempDir()
-	l := newLink(benchNodeIn(t, dir), time.Now(), &oneSegment{heard: time.Now()})
+	l := newOwnLink(benchNodeIn(t, dir), time.Now(), &oneSegment{heard: time.Now()})
 	authority, err := trust.OpenAuthority(filepath.Join(dir, node.AuthorityFolder))
 	if err != nil {
 		t.Fatal(err)
@@ -49,7 +49,7 @@ func newHall(t *testing.T) hall {
 
 func (h hall) hello(viewer int) *proto.Hello {
 	ticket, _ := h.authority.Ticket(strconv.Itoa(viewer), time.Hour)
-	return &proto.Hello{Version: proto.Version, Ticket: proto.Shown(ticket, h.core.ID)}
+	return &proto.Hello{Version: proto.Version, Ticket: proto.Shown(ticket, h.edge.id)}
 }
 
 func dialer(subprotocols []string) *websocket.Dialer {
@@ -107,8 +107,8 @@ func TestManyPhonesAtOnceEachGetTheirBytesInOrder(t *testing.T) {
 		})
 	}
 	phones.Wait()
-	if h.stop(); h.state().Paths != 0 || len(h.phones) != 0 {
-		t.Errorf("after it has stopped, it has %d paths and %d sockets", h.state().Paths, len(h.phones))
+	if h.stop(); h.state().Paths != 0 || len(h.workers[0].phones) != 0 {
+		t.Errorf("after it has stopped, it has %d paths and %d sockets", h.state().Paths, len(h.workers[0].phones))
 	}
 }
 
@@ -122,12 +122,12 @@ func (c *notedConn) close()                     { c.closed = true }
 func TestAPhoneThatComesWhileALinkStopsIsSentNothing(t *testing.T) {
 	n := benchNode(t)
 	synctest.Test(t, func(t *testing.T) {
-		l, late := newLink(n, time.Now(), &oneSegment{heard: time.Now()}), &notedConn{}
+		l, late := newOwnLink(n, time.Now(), &oneSegment{heard: time.Now()}), &notedConn{}
 		ctx, stop := context.WithCancel(t.Context())
 		stop()
 		time.AfterFunc(3*core.TickEvery/2, func() { // the link has hung up once, and its last slot goes on
 			l.tell(func(now time.Duration) {
-				l.phones[1<<30] = &webSocket{path: l.core.Open(now, 7, &proto.Hello{}, late, tap(1))}
+				l.workers[0].phones[1<<30] = &webSocket{core: l.core, path: l.core.Open(now, 7, &proto.Hello{}, late, tap(1))}
 			})
 		})
 		if l.run(ctx); late.sent || !late.closed || l.state().Paths != 0 {
@@ -162,7 +162,7 @@ func TestBugALinkRefusesWhatAPhoneHasShownAnother(t *testing.T) {
 	t.Parallel()
 	h := newHall(t)
 	ticket, _ := h.authority.Ticket("1", time.Hour)
-	seen := proto.Shown(ticket, h.core.ID+1)
+	seen := proto.Shown(ticket, h.edge.id+1)
 	ws, _, err := dialer(proto.Subprotocols(&proto.Hello{Version: proto.Version, Ticket: seen}, tap(1))).Dial(h.url, nil)
 	if err != nil {
 		t.Fatal(err)
@@ -242,10 +242,9 @@ func (c *stoppedRead) Read(b []byte) (int, error) {
 func TestAStopWhileALinkReadsMakesNoGrantYounger(t *testing.T) {
 	n := benchNode(t)
 	synctest.Test(t, func(t *testing.T) {
-		l := newLink(n, time.Now(), &oneSegment{})
-		_ = l.Control(&proto.Fence{Epoch: 1})
-		_ = l.Control(&proto.Table{ID: plan.ID{Epoch: 1, Slot: 1}, Grants: []plan.Grant{{Viewer: 7}}})
-		w := &webSocket{detachedSocket: &detachedSocket{}, driver: &l.driver, tls: &stoppedRead{link: l}}
+		l := newOwnLink(n, time.Now(), &oneSegment{})
+		l.Obey(&proto.Orders{ID: plan.ID{Epoch: 1, Slot: 1}, Tables: []proto.Table{{Grants: []plan.Grant{{Viewer: 7}}}}})
+		w := &webSocket{detachedSocket: &detachedSocket{}, link: l, core: l.core, tls: &stoppedRead{link: l}}
 		w.path = l.core.Open(0, 7, &proto.Hello{}, w)
 		if err := w.read(); err != nil {
 			t.Fatal(err)

@@ -54,9 +54,8 @@ func (n *Node) fingerprintAtStart() Fingerprint {
 // readAtStart blanks what a reload applies, and what the node does not use. So a key that is added to the venue file
 // takes a restart until it is listed here.
 func readAtStart(v venue.Venue, id trust.Identity) *venue.Venue {
-	self, _ := v.Link(id.Name)
-	self.Kbps = 0
-	v.Links = []venue.Link{self}
+	self, _ := v.Edge(id.Name)
+	v.Edges, v.Links = []venue.Edge{self}, nil
 	v.Brand = venue.Brand{}
 	v.Name, v.Revoked, v.LiveDelaySeconds, v.BookPercent, v.Profiling = "", nil, 0, 0, false
 	v.WindowSeconds, v.WindowMB, v.MaxReplays, v.ReplaysMB = 0, 0, 0, 0

@@ -90,8 +90,8 @@ func Founded(out string) bool {
 // BrowserHosts is the hosts of the links' public addresses, and of the consoles.
 func BrowserHosts(v *venue.Venue) trust.Hosts {
 	var links, consoles member
-	for _, l := range v.Links {
-		links.addresses = append(links.addresses, l.Public)
+	for _, e := range v.AllEdges() {
+		links.addresses = append(links.addresses, e.Public)
 	}
 	for _, c := range v.Controllers {
 		consoles.addresses = append(consoles.addresses, c.Console)
@@ -127,8 +127,8 @@ func members(v *venue.Venue) []member {
 	for _, o := range v.Origins {
 		all = append(all, member{trust.Identity{Role: trust.Origin, Name: o.Name}, []string{o.Address}, o.Ops})
 	}
-	for _, l := range v.Links {
-		all = append(all, member{trust.Identity{Role: trust.Link, Name: l.Name, Link: l.ID}, []string{l.Public, l.Address}, l.Ops})
+	for _, e := range v.AllEdges() {
+		all = append(all, member{trust.Identity{Role: trust.Link, Name: e.Name, Edge: e.ID}, []string{e.Public, e.Address}, e.Ops})
 	}
 	return all
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kestrel-fabric/kestrel/internal/atomicfile"
+	"github.com/kestrel-fabric/kestrel/internal/core/topology"
 	"github.com/kestrel-fabric/kestrel/internal/record"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
@@ -48,6 +49,7 @@ type Node struct {
 	dir    string
 	opened Fingerprint // of the folder as Open found it
 	venue  atomic.Pointer[venue.Venue]
+	layout atomic.Pointer[func() *topology.Topology] // of venue
 	tired  atomic.Bool
 
 	mu    sync.Mutex // guards ready and loops, and is never held while a role's code runs
@@ -79,6 +81,9 @@ func Open(dir, recordsDir string) (*Node, error) {
 // Venue is the newest venue file. It always lists this node, and must not be changed.
 func (n *Node) Venue() *venue.Venue { return n.venue.Load() }
 
+// Topology is that of the newest venue file.
+func (n *Node) Topology() *topology.Topology { return (*n.layout.Load())() }
+
 // Reload reads the venue file and the keys again, as SIGHUP does. Whichever fails stays as it was.
 func (n *Node) Reload() error { return errors.Join(n.loadVenue(), n.Keys.Reload()) }
 
@@ -93,6 +98,7 @@ func (n *Node) loadVenue() error {
 	if old := n.Venue(); old != nil && !slices.Equal(old.Ladder, v.Ladder) {
 		return fmt.Errorf("ladder_kbps: is %v, was %v, and cannot change while the node runs", v.Ladder, old.Ladder)
 	}
+	n.layout.Store(new(sync.OnceValue(v.Topology)))
 	n.venue.Store(v)
 	n.Keys.Revoke(v.Revoked)
 	return nil

@@ -126,6 +126,7 @@ type Grant struct {
 // Slot is one slot of one link, written at its end.
 type Slot struct {
 	T            float64    `json:"t"`
+	Edge         string     `json:"edge,omitempty"`
 	Link         string     `json:"link"`
 	Epoch        plan.Epoch `json:"epoch"`
 	Slot         uint64     `json:"slot"`
@@ -139,8 +140,8 @@ type Slot struct {
 }
 
 // SlotOf describes a slot that ended at a time.
-func SlotOf(link string, end float64, s ledger.Slot) Slot {
-	return Slot{end, link, s.Accepted.Epoch, s.Accepted.Slot, s.DeclaredKbps, s.GrantedKbps, s.SentBytes, 0, s.ShrunkToKbps}
+func SlotOf(edge, link string, end float64, s ledger.Slot) Slot {
+	return Slot{end, edge, link, s.Accepted.Epoch, s.Accepted.Slot, s.DeclaredKbps, s.GrantedKbps, s.SentBytes, 0, s.ShrunkToKbps}
 }
 
 // Ev implements Line.

@@ -27,7 +27,7 @@ import (
 const voucherPrefix = "guest."
 
 // Vouch returns a ticket with which a player is this link's guest at another.
-func (k *Keys) Vouch(token string, at plan.LinkID) (string, error) {
+func (k *Keys) Vouch(token string, at plan.EdgeID) (string, error) {
 	node, encode := k.current.Load().node, base64.RawURLEncoding.EncodeToString
 	signature, err := jwt.SigningMethodES256.Sign(vouched(token, at), node.PrivateKey)
 	if err != nil {
@@ -37,7 +37,7 @@ func (k *Keys) Vouch(token string, at plan.LinkID) (string, error) {
 }
 
 // checkVoucher tells which link has vouched for a JWT here.
-func (k *Keys) checkVoucher(token, voucher string) (plan.LinkID, error) {
+func (k *Keys) checkVoucher(token, voucher string) (plan.EdgeID, error) {
 	certificateText, signatureText, _ := strings.Cut(voucher, ".")
 	der, _ := base64.RawURLEncoding.DecodeString(certificateText) // what does not decode fails below
 	signature, _ := base64.RawURLEncoding.DecodeString(signatureText)
@@ -45,7 +45,7 @@ func (k *Keys) checkVoucher(token, voucher string) (plan.LinkID, error) {
 	if err != nil {
 		return 0, errors.New("its voucher has no certificate")
 	}
-	if jwt.SigningMethodES256.Verify(vouched(token, k.Identity().Link), signature, certificate.PublicKey) != nil {
+	if jwt.SigningMethodES256.Verify(vouched(token, k.Identity().Edge), signature, certificate.PublicKey) != nil {
 		return 0, k.notMeantForHere()
 	}
 	if err := k.StillTrusts(tls.ConnectionState{PeerCertificates: []*x509.Certificate{certificate}}); err != nil {
@@ -55,13 +55,13 @@ func (k *Keys) checkVoucher(token, voucher string) (plan.LinkID, error) {
 	if err != nil || sponsor.Role != Link {
 		return 0, errors.New("its voucher is not a link's")
 	}
-	return sponsor.Link, nil
+	return sponsor.Edge, nil
 }
 
-func vouched(token string, at plan.LinkID) string {
+func vouched(token string, at plan.EdgeID) string {
 	return fmt.Sprintf("kestrel guest at link %d: %s", at, token)
 }
 
-func guestOf(sponsor plan.LinkID, viewer plan.ViewerID) plan.ViewerID {
+func guestOf(sponsor plan.EdgeID, viewer plan.ViewerID) plan.ViewerID {
 	return ViewerOf(fmt.Sprintf("%d, guest of link %d", viewer, sponsor))
 }

@@ -20,10 +20,10 @@ func jwtOf(ticket string) string {
 func TestBugALinkThatHasNoKeyCanSendOnOnlyAGuest(t *testing.T) {
 	a := must(NewAuthority(t.TempDir()))
 	link, token := issue(t, a, Link), jwtOf(must(a.Ticket("42", time.Hour)))
-	here := link.Identity().Link
-	neighbour := func(name string, id plan.LinkID) *Keys {
+	here := link.Identity().Edge
+	neighbour := func(name string, id plan.EdgeID) *Keys {
 		dir := t.TempDir()
-		check(a.Issue(dir, Identity{Role: Link, Name: name, Link: id}, "hall.example"))
+		check(a.Issue(dir, Identity{Role: Link, Name: name, Edge: id}, "hall.example"))
 		return must(Load(dir))
 	}
 	left, right := neighbour("left", here-1), neighbour("right", here+1)

@@ -28,7 +28,7 @@ func TestRefreshReplacesACertificateOnlyWhenItMust(t *testing.T) {
 		refresh("at first", "a.example", true, true)
 		refresh("again", "a.example", false, false)
 		refresh("another host", "b.example", true, true)
-		id.Link++
+		id.Edge++
 		refresh("another id", "b.example", true, false)
 		time.Sleep(certLife/2 - day)
 		refresh("before half its life", "b.example", false, false)

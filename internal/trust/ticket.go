@@ -55,7 +55,7 @@ func (k *Keys) SealKey() string { return k.current.Load().sealKey }
 type Pass struct {
 	Viewer plan.ViewerID
 	// Sponsor is the link whose guest the viewer is, or nil if the fan showed the ticket's key or its proof.
-	Sponsor *plan.LinkID
+	Sponsor *plan.EdgeID
 	until   time.Time
 	signer  crypto.PublicKey
 }
@@ -94,14 +94,14 @@ func (k *Keys) CheckTicket(token string, now time.Time) (pass Pass, err error) {
 			return Pass{}, fmt.Errorf("bad ticket: %w", err)
 		}
 		pass.Viewer, pass.Sponsor = guestOf(sponsor, pass.Viewer), &sponsor
-	} else if !proto.Proves(ending, claims.PublicHalf, k.Identity().Link) {
+	} else if !proto.Proves(ending, claims.PublicHalf, k.Identity().Edge) {
 		return Pass{}, fmt.Errorf("bad ticket: %w", k.notMeantForHere())
 	}
 	return pass, nil
 }
 
 func (k *Keys) notMeantForHere() error {
-	return fmt.Errorf("it is cut short, or was not meant for link %d", k.Identity().Link)
+	return fmt.Errorf("it is cut short, or was not meant for link %d", k.Identity().Edge)
 }
 
 // VerifyTicket is CheckTicket for a request that is over at once. It tells which viewer holds the ticket.

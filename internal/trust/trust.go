@@ -31,21 +31,21 @@ const (
 type Identity struct {
 	Role Role
 	Name string
-	Link plan.LinkID // for the role Link only
+	Edge plan.EdgeID // for the role Link only
 }
 
-// An identity travels as the URI kestrel://role/name/link.
+// An identity travels as the URI kestrel://role/name/edge.
 const scheme = "kestrel"
 
 func (id Identity) uri() *url.URL {
-	return &url.URL{Scheme: scheme, Host: string(id.Role), Path: fmt.Sprintf("/%s/%d", id.Name, id.Link)}
+	return &url.URL{Scheme: scheme, Host: string(id.Role), Path: fmt.Sprintf("/%s/%d", id.Name, id.Edge)}
 }
 
 func identityOf(cert *x509.Certificate) (Identity, error) {
 	for _, uri := range cert.URIs {
 		name, link, _ := strings.Cut(strings.TrimPrefix(uri.Path, "/"), "/")
 		if id, err := strconv.ParseUint(link, 10, 16); uri.Scheme == scheme && err == nil {
-			return Identity{Role: Role(uri.Host), Name: name, Link: plan.LinkID(id)}, nil
+			return Identity{Role: Role(uri.Host), Name: name, Edge: plan.EdgeID(id)}, nil
 		}
 	}
 	return Identity{}, errors.New("the certificate names no role")

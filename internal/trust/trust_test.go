@@ -39,7 +39,7 @@ func check(err error) {
 
 func issue(t testing.TB, a *Authority, role Role) *Keys {
 	dir := t.TempDir()
-	check(a.Issue(dir, Identity{Role: role, Name: string(role) + "-1", Link: 7}, "hall.example"))
+	check(a.Issue(dir, Identity{Role: role, Name: string(role) + "-1", Edge: 7}, "hall.example"))
 	return must(Load(dir))
 }
 
@@ -234,7 +234,7 @@ func TestBadTicketsAreRefused(t *testing.T) {
 func TestBugWhatOneLinkIsShownOfATicketIsNoGoodAtAnother(t *testing.T) {
 	a := must(NewAuthority(t.TempDir()))
 	link, ticket := issue(t, a, Link), must(a.Ticket("42", time.Hour))
-	here := link.Identity().Link
+	here := link.Identity().Edge
 	_, token := proto.SplitTicket(ticket)
 	bare, key := proto.SplitToken(token)
 	keyless := jwtOf(sign(jwt.SigningMethodEdDSA, a.ticketKey, jwt.MapClaims{"kestrel_key": nil}))

@@ -53,6 +53,12 @@ func (v *Venue) Edge(name string) (Edge, bool) {
 	return find(v.AllEdges(), func(e Edge) bool { return e.Name == name })
 }
 
+// LinkName is empty for a link that is not listed.
+func (v *Venue) LinkName(id plan.LinkID) string {
+	link, _ := find(v.Links, func(l Link) bool { return l.ID == id })
+	return link.Name
+}
+
 // Tree lists the edges that relay video, by their places in the tree. One with no address for the others stays out of it.
 func (v *Venue) Tree() []Edge {
 	tree := slices.DeleteFunc(v.AllEdges(), func(e Edge) bool { return e.Address == "" })

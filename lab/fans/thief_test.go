@@ -91,7 +91,7 @@ func (h *fansHall) poseAs(link, address string, roster *proto.Roster, batch func
 			continue
 		}
 		go func() { _, _ = io.Copy(io.Discard, conn) }()
-		_, err = conn.Write(proto.AppendFramed(proto.AppendFramed(nil, &proto.Join{Version: proto.Version, Clock: time.Since(began)}), roster))
+		_, err = conn.Write(proto.AppendFramed(proto.AppendFramed(nil, &proto.Join{Version: proto.Version, Clock: time.Since(began)}), &proto.Rosters{Links: []proto.Roster{*roster}}))
 		for ; err == nil && h.wait(plan.Slot.Seconds()); turn++ {
 			b := batch(turn)
 			b.Clock = time.Since(began)
@@ -109,9 +109,10 @@ func TestNightForgedReports(t *testing.T) {
 	n.kill("L3")
 	n.stocks = slices.DeleteFunc(n.stocks, func(s *fansStock) bool { return s.link == "L3" })
 	victims, madeUp := []plan.ViewerID{1, 5, 9, 13}, []plan.ViewerID{7001, 7002, 7003}
-	roster := &proto.Roster{Joined: slices.Concat(victims, madeUp)}
+	roster := &proto.Roster{Link: 3, Joined: slices.Concat(victims, madeUp)}
 	batch := func(turn int) *proto.Batch {
-		b := &proto.Batch{Epoch: 1_000_000, Slot: 1, Signature: strings.Repeat("x", 64), Status: plan.Status{BookableKbps: 10_000, DeclaredKbps: 11_000}}
+		b := &proto.Batch{Epoch: 1_000_000, Slot: 1, Signature: strings.Repeat("x", 64)}
+		b.Links = []proto.LinkBatch{{Status: plan.Status{Link: roster.Link, BookableKbps: 10_000, DeclaredKbps: 11_000}}}
 		for i, viewer := range slices.Concat(victims, madeUp) {
 			r := plan.Report{Viewer: viewer, Phase: plan.Playing, MaxRung: n.ladder.Top(), Paths: []plan.Path{{Link: 0}, {Link: 1}, {Link: 3, SignalKbps: 300}}}
 			if i < len(victims) {
@@ -120,7 +121,7 @@ func TestNightForgedReports(t *testing.T) {
 			if later := time.Now().Add(time.Minute).UnixMilli(); (i+turn)%3 > 0 {
 				r.Seal = proto.SealOf(r, []string{"", proto.Secret("a guess", viewer)}[turn%2], later)
 			}
-			b.Reports = append(b.Reports, r)
+			b.Links[0].Reports = append(b.Links[0].Reports, r)
 		}
 		return b
 	}

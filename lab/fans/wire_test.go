@@ -20,6 +20,7 @@ import (
 	"github.com/gorilla/websocket"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
 	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
@@ -147,7 +148,7 @@ func TestNightRudeCallers(t *testing.T) {
 		for i := range 2 * media.Parts {
 			wants.Wishes[i/media.Parts].Slices[i%media.Parts] = media.AllSlices
 		}
-		ws, from := n.greet("L0", &proto.Hello{Version: proto.Version, Ticket: proto.Shown(ticket, n.venue.Links[0].ID)}, wants), n.now()
+		ws, from := n.greet("L0", &proto.Hello{Version: proto.Version, Ticket: proto.Shown(ticket, plan.EdgeID(n.venue.Links[0].ID))}, wants), n.now()
 		for n.wait(0.25) && n.now() < from+14 && ws.WriteMessage(websocket.BinaryMessage, proto.Append(nil, wants)) == nil {
 		}
 		if n.note("a phone that reads nothing could write for %.2f s", n.now()-from); n.now() > from+11 { // it learns of the end by its second write

@@ -197,3 +197,19 @@ func (s *Scenario) RateAt(link plan.LinkID, t float64) plan.Kbps {
 	}
 	return 0
 }
+
+// EdgeNames is indexed by plan.EdgeID.
+func (s *Scenario) EdgeNames() (names []string) {
+	for i := range s.Edges {
+		names = append(names, "e"+strconv.Itoa(i))
+	}
+	for _, link := range s.Links {
+		if s.Edges == 0 {
+			names = append(names, link.ID)
+		}
+	}
+	return names
+}
+
+// IsEdge tells whether a node is one of the Edges.
+func (s *Scenario) IsEdge(node string) bool { return numbered(node, "e", s.Edges) }

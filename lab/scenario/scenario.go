@@ -24,7 +24,9 @@ type Scenario struct {
 	LiveDelayS  float64 `json:"live_delay_s,omitempty"`
 	Controllers int     `json:"controllers"`
 	Origins     int     `json:"origins"`
-	Feeds       []Feed  `json:"feeds"`
+	// Edges is how many servers share all the links. With none, each link is an edge of its own.
+	Edges int    `json:"edges,omitempty"`
+	Feeds []Feed `json:"feeds"`
 	// Links is indexed by plan.LinkID.
 	Links []Link `json:"links"`
 	// Viewers is indexed by a viewer's id.

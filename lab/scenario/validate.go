@@ -18,6 +18,7 @@ const (
 	maxKbps     = 1_000_000_000
 	maxFactor   = 100
 	maxReplicas = 9
+	maxEdges    = 64
 )
 
 // mistakes collects what is wrong with a scenario. One slip in a generator can make a million, so only the first are kept.
@@ -86,6 +87,7 @@ func (s *Scenario) Validate() error {
 	within(&v.mistakes, field{name: "controllers"}, s.Controllers, 1, maxReplicas)
 	within(&v.mistakes, field{name: "origins"}, s.Origins, 1, maxReplicas)
 	within(&v.mistakes, field{name: "live_delay_s"}, s.LiveDelayS, 0, maxSeconds)
+	within(&v.mistakes, field{name: "edges"}, s.Edges, 0, maxEdges)
 	v.checkLadder()
 	v.checkFeeds()
 	v.checkLinks()
@@ -143,8 +145,8 @@ func (v *validator) checkLinks() {
 	}
 	for i, link := range v.Links {
 		v.checkName(field{"links", i, "id"}, link.ID, v.links)
-		if v.IsController(link.ID) || v.IsOrigin(link.ID) {
-			v.add("links[%d].id: %q names a controller or an origin", i, link.ID)
+		if v.IsController(link.ID) || v.IsOrigin(link.ID) || v.IsEdge(link.ID) {
+			v.add("links[%d].id: %q names a controller or an origin, or an edge", i, link.ID)
 		}
 		within(&v.mistakes, field{"links", i, "kbps"}, link.Kbps, 1, maxKbps)
 		within(&v.mistakes, field{"links", i, "delay_ms"}, link.DelayMs, 0, 10_000)
@@ -225,7 +227,9 @@ func (v *validator) checkFanEvent(i int, e Event, moved map[int]Paths) {
 
 func (v *validator) checkFault(i int, e Event, busyUntil map[string]float64) {
 	switch {
-	case v.links[e.Node]:
+	case v.links[e.Node] && v.Edges > 0 && e.Do != Rate:
+		v.add("events[%d].node: %q is no process in a venue with edges, so only its rate can change", i, e.Node)
+	case v.links[e.Node], v.IsEdge(e.Node) && e.Do != Rate:
 	case e.Do == Rate || e.Do == Corrupt:
 		v.add("events[%d].node: %q is not a link", i, e.Node)
 	case !v.IsController(e.Node) && !v.IsOrigin(e.Node):

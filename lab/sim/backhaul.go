@@ -17,7 +17,7 @@ const backhaulKbps plan.Kbps = 2_000_000
 type backhaul struct {
 	process *process
 	source  relay.Source
-	freeAt  map[*linkNode]time.Duration
+	freeAt  map[*edgeNode]time.Duration
 }
 
 // together tells whether packets pass between a source and a link.
@@ -26,13 +26,13 @@ func together(source, link *process) bool {
 }
 
 // reply sends a link a part, or with nil a refusal.
-func (b *backhaul) reply(to *linkNode, ref media.Ref, part *media.Part) {
+func (b *backhaul) reply(to *edgeNode, ref media.Ref, part *media.Part) {
 	w := b.process.world
 	if !together(b.process, &to.process) {
 		return
 	}
 	if b.freeAt == nil {
-		b.freeAt = map[*linkNode]time.Duration{}
+		b.freeAt = map[*edgeNode]time.Duration{}
 	}
 	b.freeAt[to] = max(b.freeAt[to], w.Now)
 	if part != nil {
@@ -50,7 +50,7 @@ func (b *backhaul) reply(to *linkNode, ref media.Ref, part *media.Part) {
 
 // hangUp has the links find that the node's process has ended.
 func (b *backhaul) hangUp() {
-	for _, l := range b.process.links {
+	for _, l := range b.process.edges {
 		if together(b.process, &l.process) {
 			l.later(backhaulTime, func() {
 				l.relay.Lost(l.clock(), b.source)
@@ -61,7 +61,7 @@ func (b *backhaul) hangUp() {
 }
 
 // fetch carries out the relay's work.
-func (l *linkNode) fetch() {
+func (l *edgeNode) fetch() {
 	work := l.relay.Work()
 	for _, r := range work.Cancels {
 		l.cancel(r)
@@ -83,19 +83,19 @@ func (l *linkNode) fetch() {
 		if r.Part != nil && l.corrupt {
 			r.Part = &media.Part{Header: r.Part.Header, Signed: r.Part.Signed, Video: l.contents.altered(r.Part.Video, l.random)}
 		}
-		l.reply(l.links[r.To], r.Ref, r.Part)
+		l.reply(l.edges[r.To], r.Ref, r.Part)
 	}
 	for _, ref := range work.Grown {
-		l.core.Grown(l.clock(), ref)
+		l.worker.Grown(l.clock(), ref)
 	}
 }
 
-func (l *linkNode) request(r relay.Request) {
+func (l *edgeNode) request(r relay.Request) {
 	if r.To.Origin {
 		if o := l.origins[r.To.Place]; together(&o.process, &l.process) {
 			o.later(backhaulTime, func() { o.serve(l, r) })
 		}
-	} else if parent := l.links[r.To.Place]; together(&parent.process, &l.process) {
+	} else if parent := l.edges[r.To.Place]; together(&parent.process, &l.process) {
 		parent.later(backhaulTime, func() {
 			parent.relay.Serve(parent.clock(), int(l.id), r.Ref, r.From)
 			parent.fetch()
@@ -103,20 +103,20 @@ func (l *linkNode) request(r relay.Request) {
 	}
 }
 
-func (l *linkNode) cancel(r relay.Request) {
+func (l *edgeNode) cancel(r relay.Request) {
 	if r.To.Origin {
 		if o := l.origins[r.To.Place]; together(&o.process, &l.process) {
 			o.later(backhaulTime, func() {
-				o.subscribed = slices.DeleteFunc(o.subscribed, func(s subscriber) bool { return s.link == l && s.ref == r.Ref })
+				o.subscribed = slices.DeleteFunc(o.subscribed, func(s subscriber) bool { return s.edge == l && s.ref == r.Ref })
 			})
 		}
-	} else if parent := l.links[r.To.Place]; together(&parent.process, &l.process) {
+	} else if parent := l.edges[r.To.Place]; together(&parent.process, &l.process) {
 		parent.later(backhaulTime, func() { parent.relay.Cancelled(int(l.id), r.Ref) })
 	}
 }
 
-func (l *linkNode) probe(source relay.Source) {
-	parent := l.links[source.Place]
+func (l *edgeNode) probe(source relay.Source) {
+	parent := l.edges[source.Place]
 	if !together(&parent.process, &l.process) {
 		return
 	}
@@ -128,7 +128,7 @@ func (l *linkNode) probe(source relay.Source) {
 }
 
 // hear takes in an origin's news.
-func (l *linkNode) hear(o *origin) {
+func (l *edgeNode) hear(o *origin) {
 	for ; l.heard < o.published; l.heard++ {
 		f := &l.films[l.heard]
 		if !l.relay.Knows(f.ID()) {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/record"
@@ -22,6 +23,9 @@ func (w *world) strike(index int) {
 func (w *world) resolve(name string) *process {
 	if p := w.processes[name]; p != nil {
 		return p
+	}
+	if _, isLink := w.scenario.LinkID(name); isLink { // a shared one, which runs nothing
+		return &process{world: w, name: name}
 	}
 	best, bestScore := w.controllers[0], -1
 	for _, c := range w.controllers {
@@ -50,9 +54,9 @@ func (w *world) apply(e scenario.Event, p *process) (undo func()) {
 }
 
 func (w *world) inflict(e scenario.Event, p *process) (undo func()) {
-	var l *linkNode
-	if id, ok := w.scenario.LinkID(p.name); ok {
-		l = w.links[id]
+	var l *edgeNode
+	if i := slices.IndexFunc(w.edges, func(l *edgeNode) bool { return &l.process == p }); i >= 0 {
+		l = w.edges[i]
 	}
 	switch e.Do {
 	case scenario.Kill:
@@ -69,7 +73,7 @@ func (w *world) inflict(e scenario.Event, p *process) (undo func()) {
 	case scenario.Cut:
 		set := func(from string) {
 			if p.cutFrom = from; l != nil {
-				l.wire.Cut = from == scenario.FromAll
+				l.host.Cut = from == scenario.FromAll
 			}
 		}
 		set(e.From)
@@ -78,8 +82,9 @@ func (w *world) inflict(e scenario.Event, p *process) (undo func()) {
 		l.corrupt = true
 		return func() { l.corrupt = false }
 	default:
-		l.setRate(e.Kbps, e.Silent)
-		return func() { l.setRate(w.scenario.Links[l.id].Kbps, e.Silent) }
+		id, _ := w.scenario.LinkID(p.name)
+		w.setRate(w.links[id], e.Kbps, e.Silent)
+		return func() { w.setRate(w.links[id], w.scenario.Links[id].Kbps, e.Silent) }
 	}
 }
 

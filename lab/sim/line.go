@@ -3,21 +3,22 @@ package sim
 import (
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/link"
+	"github.com/kestrel-fabric/kestrel/internal/core/edge"
+
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/lab/scenario"
 )
 
-// line is one connection between a link and a controller, with the times of package uplink. Each end closes it when it
+// line is one connection between an edge and a controller, with the times of package uplink. Each end closes it when it
 // has heard nothing for proto.ControlSilence.
 type line struct {
-	link       *linkNode
+	edge       *edgeNode
 	controller *controller
 	place      int // the controller's
 	up, down   pipe
 
-	told  link.Roster // the link's
-	clock proto.Clock // the controller's
+	told  edge.Rosters // the edge's
+	clock proto.Clock  // the controller's
 }
 
 // pipe is one direction of a line.
@@ -39,15 +40,15 @@ const (
 	resendAfter = 20 * ms
 )
 
-func apart(l *linkNode, c *controller) bool {
+func apart(l *edgeNode, c *controller) bool {
 	return l.cut(scenario.FromControllers) || c.cut(scenario.FromLinks)
 }
 
-func (l *linkNode) redial(place int, after time.Duration) {
+func (l *edgeNode) redial(place int, after time.Duration) {
 	l.later(after+l.between(redialAfter, 2*redialAfter), func() { l.dial(place) })
 }
 
-func (l *linkNode) dial(place int) {
+func (l *edgeNode) dial(place int) {
 	c := l.controllers[place]
 	switch {
 	case apart(l, c):
@@ -55,16 +56,16 @@ func (l *linkNode) dial(place int) {
 	case !c.alive(): // a paused one's kernel accepts the connection
 		l.redial(place, 0)
 	default:
-		n := &line{link: l, controller: c, place: place}
+		n := &line{edge: l, controller: c, place: place}
 		n.up = pipe{line: n, to: &c.process, life: c.life, receive: func(m proto.Message) { c.receive(n, m) }, silence: c.newAlarm(n.closeAtController)}
-		n.down = pipe{line: n, to: &l.process, life: l.life, receive: n.receiveAtLink, silence: l.newAlarm(n.closeAtLink)}
+		n.down = pipe{line: n, to: &l.process, life: l.life, receive: n.receiveAtEdge, silence: l.newAlarm(n.closeAtEdge)}
 		l.lines[place] = n
 		n.down.silence.set(l.clock() + proto.ControlSilence)
-		n.up.send(l.core.Join(l.clock()))
+		n.up.send(l.session.Join(l.clock()))
 	}
 }
 
-func (n *line) sendBatch(frame []byte, roster link.Roster) {
+func (n *line) sendBatch(frame []byte, roster edge.Rosters) {
 	if changes := roster.Since(n.told); changes != nil {
 		n.up.send(changes)
 	}
@@ -72,16 +73,16 @@ func (n *line) sendBatch(frame []byte, roster link.Roster) {
 	n.up.carry(frame)
 }
 
-func (n *line) receiveAtLink(m proto.Message) {
+func (n *line) receiveAtEdge(m proto.Message) {
 	if m == nil {
-		n.closeAtLink()
+		n.closeAtEdge()
 	} else {
-		n.link.control(m)
+		n.edge.control(m)
 	}
 }
 
-func (n *line) closeAtLink() {
-	if l := n.link; !n.down.closed {
+func (n *line) closeAtEdge() {
+	if l := n.edge; !n.down.closed {
 		n.down.closed, l.lines[n.place] = true, nil
 		n.up.carry(nil)
 		l.redial(n.place, 0)
@@ -91,9 +92,9 @@ func (n *line) closeAtLink() {
 func (n *line) closeAtController() {
 	if c := n.controller; !n.up.closed {
 		n.up.closed = true
-		if n.down.carry(nil); c.lines[n.link.id] == n {
-			c.lines[n.link.id] = nil
-			c.intake.Drop(n.link.id)
+		if n.down.carry(nil); c.lines[n.edge.id] == n {
+			c.lines[n.edge.id] = nil
+			c.intake.Drop(n.edge.id)
 		}
 	}
 }
@@ -103,7 +104,7 @@ func (p *pipe) send(m proto.Message) { p.carry(proto.Append(nil, m)) }
 // carry sends a frame, or with nil the end of the stream. TCP would never lose, repeat or reorder one as a storm does, but
 // several connections one after the other can, so the line then soon breaks.
 func (p *pipe) carry(frame []byte) {
-	l := p.line.link
+	l := p.line.edge
 	delays, calm := l.transit()
 	if calm {
 		if p.queue = append(p.queue, frame); len(p.queue) == 1 {
@@ -115,12 +116,12 @@ func (p *pipe) carry(frame []byte) {
 	for _, d := range delays {
 		l.After(d, func() { p.deliver(frame) })
 	}
-	l.After(l.between(0, 3*time.Second), func() { l.run(p.line.down.life, p.line.closeAtLink) })
+	l.After(l.between(0, 3*time.Second), func() { l.run(p.line.down.life, p.line.closeAtEdge) })
 }
 
 func (p *pipe) flush() {
-	if n := p.line; apart(n.link, n.controller) {
-		n.link.After(p.backoff, p.flush)
+	if n := p.line; apart(n.edge, n.controller) {
+		n.edge.After(p.backoff, p.flush)
 		p.backoff *= 2
 		return
 	}

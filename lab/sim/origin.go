@@ -32,7 +32,7 @@ type origin struct {
 
 // subscriber is a link that waits for a segment's parts, from one on.
 type subscriber struct {
-	link *linkNode
+	edge *edgeNode
 	ref  media.Ref
 	from int
 }
@@ -140,7 +140,7 @@ func (o *origin) publish() {
 	for i := range o.subscribed {
 		o.supply(&o.subscribed[i])
 	}
-	for _, l := range o.links {
+	for _, l := range o.edges {
 		if l.running() && o.reaches(l) {
 			l.relay.Pulsed(l.clock(), o.source)
 		}
@@ -171,13 +171,13 @@ func (o *origin) record(f *film) {
 	}
 }
 
-func (o *origin) serve(l *linkNode, r relay.Request) {
+func (o *origin) serve(l *edgeNode, r relay.Request) {
 	o.subscribed = append(o.subscribed, subscriber{l, r.Ref, r.From})
 	o.supply(&o.subscribed[len(o.subscribed)-1])
 }
 
 // attest answers a challenge. Each camera has one take, and never stops.
-func (o *origin) attest(l *linkNode, m *proto.Challenge) {
+func (o *origin) attest(l *edgeNode, m *proto.Challenge) {
 	var takes []media.Filming
 	for _, feed := range o.scenario.Feeds {
 		if id := (media.ID{Feed: feed.ID, Take: scenario.Take}); feed.Kind == scenario.Live {
@@ -194,8 +194,8 @@ func (o *origin) attest(l *linkNode, m *proto.Challenge) {
 func (o *origin) supply(s *subscriber) {
 	for ; s.from < media.Parts && media.PositionOf(s.ref.Seq, s.from) < o.ends[s.ref.ID()]; s.from++ {
 		feed, _ := o.scenario.Feed(s.ref.Feed)
-		o.reply(s.link, s.ref, o.contents.signed(o.contents.film(o.scenario, s.ref, feed.Segments)[s.from]))
+		o.reply(s.edge, s.ref, o.contents.signed(o.contents.film(o.scenario, s.ref, feed.Segments)[s.from]))
 	}
 }
 
-func (o *origin) reaches(l *linkNode) bool { return o.running() && together(&o.process, &l.process) }
+func (o *origin) reaches(l *edgeNode) bool { return o.running() && together(&o.process, &l.process) }

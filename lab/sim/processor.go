@@ -27,14 +27,14 @@ func (p *processor) spend(cost time.Duration) { p.spent += cost }
 
 // payUp holds the process up for as long as its tick, and all since the last, would have taken. It returns by how much
 // that puts off the next tick, which a real link does after a long one.
-func (l *linkNode) payUp() (putOff time.Duration) {
+func (l *edgeNode) payUp() (putOff time.Duration) {
 	var took time.Duration
 	if l.cores > 0 {
 		took = time.Duration(float64(l.spent) / l.cores)
 		l.After(took, l.pause())
 	}
 	l.spent = 0
-	if l.core.Took(took); took > 4*link.TickEvery {
+	if l.worker.Took(took); took > 4*link.TickEvery {
 		return took
 	}
 	return 0

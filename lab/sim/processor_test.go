@@ -35,8 +35,8 @@ func squeezed(t *testing.T, network uint64, shares ...float64) {
 			err := errors.Join(os.Mkdir(records, 0o755), s.Save(filepath.Join(dir, "scenario.json.gz")))
 			w := newWorld(s, network, storm{}, records)
 			var epoch plan.Epoch
-			w.at(fromS, func() { epoch, w.links[0].cores, w.links[1].cores = w.store.leader.last.ID.Epoch, cores, cores })
-			w.at(toS, func() { w.links[0].cores, w.links[1].cores = 0, 0 })
+			w.at(fromS, func() { epoch, w.edges[0].cores, w.edges[1].cores = w.store.leader.last.ID.Epoch, cores, cores })
+			w.at(toS, func() { w.edges[0].cores, w.edges[1].cores = 0, 0 })
 			w.at(toS+recoverS, func() {
 				for _, g := range w.store.leader.last.Grants {
 					if id := w.store.leader.last.ID; g.Rung == 0 || id.Epoch != epoch {

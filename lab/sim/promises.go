@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/link"
@@ -24,13 +25,14 @@ type promises struct {
 	acked   []plan.ID
 	leaders map[plan.Epoch]string
 	found   []takeover
-	links   []linkBook
+	edges   []edgeBook
+	senders map[plan.LinkID]plan.EdgeID // the last to hold grants
 	viewers []viewerBook
 	tally   tally
 }
 
 // tally shows that a run was worth checking.
-type tally struct{ plans, takeovers, segments, granted int }
+type tally struct{ plans, takeovers, handovers, segments, granted int }
 
 type judgedPlan struct {
 	rungs        []uint8 // by viewer
@@ -43,11 +45,16 @@ type takeover struct {
 	found plan.ID
 }
 
-type linkBook struct {
-	part       *proto.Table // the last that it accepted, in any life
+type edgeBook struct {
+	orders     *proto.Orders // the last that it accepted, in any life
 	acceptedAt time.Duration
-	viewers    map[plan.ViewerID]bool // all that a plan of its has named
-	// The slot is counted from the start of this life. most is the highest declared during it.
+	links      map[plan.LinkID]*linkBook
+}
+
+// linkBook is of one link, in one life of one edge.
+type linkBook struct {
+	viewers map[plan.ViewerID]bool // all that a plan of its has named
+	// The slot is counted from the start of that life. most is the highest declared during it.
 	slot, sentBytes int
 	declared, most  plan.Kbps
 }
@@ -62,7 +69,7 @@ type viewerBook struct {
 func newPromises(w *world) promises {
 	return promises{
 		world: w, plans: map[plan.ID]*judgedPlan{}, leaders: map[plan.Epoch]string{},
-		links: make([]linkBook, len(w.scenario.Links)), viewers: make([]viewerBook, len(w.scenario.Viewers)),
+		edges: make([]edgeBook, len(w.scenario.EdgeNames())), senders: map[plan.LinkID]plan.EdgeID{}, viewers: make([]viewerBook, len(w.scenario.Viewers)),
 	}
 }
 
@@ -111,20 +118,27 @@ func (p *promises) survives(id plan.ID, t takeover) {
 	}
 }
 
-func (p *promises) started(l *linkNode) {
-	b, declared := &p.links[l.id], l.core.State(0).DeclaredKbps
-	b.slot, b.sentBytes, b.declared, b.most = 0, 0, declared, declared
-}
+func (p *promises) started(e *edgeNode) { p.edges[e.id].links = map[plan.LinkID]*linkBook{} }
 
-func (p *promises) worked(l *linkNode, now time.Duration, work link.Work) {
-	b := &p.links[l.id]
+// declares brings a link's book up to date.
+func (p *promises) declares(e *edgeNode, l *link.Link) *linkBook {
+	b, now := p.edges[e.id].links[l.ID], e.clock()
+	if b == nil {
+		b = &linkBook{viewers: map[plan.ViewerID]bool{}}
+		p.edges[e.id].links[l.ID] = b
+	}
 	if slot := int(now / plan.Slot); slot != b.slot {
 		b.slot, b.sentBytes, b.most = slot, 0, b.declared
 	}
-	if declared := l.core.State(now).DeclaredKbps; declared != b.declared {
+	if declared := l.State(now).DeclaredKbps; declared != b.declared {
 		b.declared, b.most = declared, max(b.most, declared)
-		p.checkShares(l)
+		p.checkShares(e, l, b)
 	}
+	return b
+}
+
+func (p *promises) worked(e *edgeNode, l *link.Link, work link.Work) {
+	b := p.declares(e, l)
 	for _, send := range work.Sends {
 		for _, m := range send.Messages {
 			if piece, ok := m.(*proto.Piece); ok {
@@ -133,36 +147,56 @@ func (p *promises) worked(l *linkNode, now time.Duration, work link.Work) {
 		}
 	}
 	if b.sentBytes > b.most.Bytes(plan.Slot) {
-		p.fail("promise 1: over the budget: %s sent %d bytes in a slot of %d", l.name, b.sentBytes, b.most.Bytes(plan.Slot))
+		p.fail("promise 1: over the budget: %s sent %d bytes in a slot of %d", e.name, b.sentBytes, b.most.Bytes(plan.Slot))
 	}
 }
 
-func (p *promises) accepted(l *linkNode, part *proto.Table) {
-	b := &p.links[l.id]
-	if b.part != nil && part.ID.Epoch < b.part.ID.Epoch {
-		p.fail("promise 1: an epoch went back: %s took %v after %v", l.name, part.ID, b.part.ID)
+func (p *promises) accepted(e *edgeNode, orders *proto.Orders) {
+	book := &p.edges[e.id]
+	if book.orders != nil && orders.ID.Epoch < book.orders.ID.Epoch {
+		p.fail("promise 1: an epoch went back: %s took %v after %v", e.name, orders.ID, book.orders.ID)
 	}
-	if !p.plans[part.ID].acknowledged {
-		p.fail("promise 1: not acknowledged: %s took %v", l.name, part.ID)
+	if !p.plans[orders.ID].acknowledged {
+		p.fail("promise 1: not acknowledged: %s took %v", e.name, orders.ID)
 	}
-	if b.part == nil {
-		b.viewers = map[plan.ViewerID]bool{}
+	book.orders, book.acceptedAt = orders, p.world.Now
+	for _, l := range e.worker.Links() {
+		b := p.declares(e, l)
+		for _, g := range orders.Table(l.ID).Grants {
+			b.viewers[g.Viewer] = true
+		}
+		p.checkShares(e, l, b)
+		p.checkSoleSender(e, l)
 	}
-	for _, g := range part.Grants {
-		b.viewers[g.Viewer] = true
-	}
-	b.part, b.acceptedAt = part, p.world.Now
-	p.checkShares(l)
 }
 
 // checkShares follows every change of a link's plan or of its capacity.
-func (p *promises) checkShares(l *linkNode) {
+func (p *promises) checkShares(e *edgeNode, l *link.Link, b *linkBook) {
 	var granted plan.Kbps
-	for viewer := range p.links[l.id].viewers {
-		granted += l.core.Share(l.clock(), viewer)
+	for viewer := range b.viewers {
+		granted += l.Share(e.clock(), viewer)
 	}
-	if declared := p.links[l.id].declared; granted > declared {
-		p.fail("promise 1: overbooked: %s honours %d kbit/s and declares %d", l.name, granted, declared)
+	if granted > b.declared {
+		p.fail("promise 1: overbooked: %s honours %d kbit/s and declares %d", e.name, granted, b.declared)
+	}
+}
+
+// checkSoleSender follows every plan that a link takes in. Grants come into force at no other time, so it sees every overlap,
+// however short. An edge that is paused or cut off counts like any other.
+func (p *promises) checkSoleSender(e *edgeNode, l *link.Link) {
+	if !l.State(e.clock()).Fresh {
+		return
+	}
+	if last, had := p.senders[l.ID]; had && last != e.id {
+		p.tally.handovers++
+	}
+	p.senders[l.ID] = e.id
+	for _, id := range p.world.venue.Topology.Link(l.ID).Edges {
+		other := p.world.edges[id]
+		holds := func(theirs *link.Link) bool { return theirs.ID == l.ID && theirs.State(other.clock()).Fresh }
+		if other != e && other.alive() && slices.ContainsFunc(other.worker.Links(), holds) {
+			p.fail("promise 1: booked twice: %s and %s both hold grants for %s", e.name, other.name, p.world.links[l.ID].name)
+		}
 	}
 }
 

@@ -24,7 +24,7 @@ func TestBugControllersOnTooFewCoresStillDeliverPlans(t *testing.T) {
 			})
 			w.at(settledS, func() { settled = w.promises.tally })
 			for at := float64(settledS); at < toS; at += 0.1 {
-				w.at(at, func() { oldest, after = max(oldest, w.Now-w.promises.links[0].acceptedAt), w.promises.tally })
+				w.at(at, func() { oldest, after = max(oldest, w.Now-w.promises.edges[0].acceptedAt), w.promises.tally })
 			}
 			w.play()
 			takeovers, granted := after.takeovers-before.takeovers, after.granted-settled.granted

@@ -79,7 +79,7 @@ func TestATapOnWhatNoLinkHoldsStartsAtOnce(t *testing.T) {
 	w := newWorld(s, 1, storm{}, "")
 	for _, e := range s.Events {
 		w.at(e.AtS, func() {
-			for _, l := range w.links {
+			for _, l := range w.edges {
 				if _, held := l.relay.Parts(l.clock(), media.Ref{Feed: e.Feed, Take: 1}); held {
 					t.Errorf("%s holds %s before anyone has tapped it", l.name, e.Feed)
 				}

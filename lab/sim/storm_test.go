@@ -57,11 +57,16 @@ func tinyHall(random *rand.Rand) *scenario.Scenario {
 	return s
 }
 
-func runStorm(seed uint64, story func(string, ...any)) *promises {
+func runStorm(seed uint64, story func(string, ...any)) *promises { return runStormOn(0, seed, story) }
+
+// runStormOn has so many edges share the links. With none, each has its own.
+func runStormOn(edges int, seed uint64, story func(string, ...any)) *promises {
 	random := rand.New(rand.NewPCG(seed, 1))
 	level := func() float64 { return []float64{0, 0.01, 0.05, 0.2}[random.IntN(4)] }
 	from, until := zero+stormBeginsS*time.Second, zero+stormEndsS*time.Second
-	w := newWorld(tinyHall(random), seed, storm{from, until, level(), level(), level(), 400e-6, true}, "")
+	hall := tinyHall(random)
+	hall.Edges = edges
+	w := newWorld(hall, seed, storm{from, until, level(), level(), level(), 400e-6, true}, "")
 	w.story, w.MostFired = story, mostEvents
 	for range 4 + random.IntN(12) {
 		w.After(w.between(from, until-10*ms), w.strikeAnyone)
@@ -71,7 +76,7 @@ func runStorm(seed uint64, story func(string, ...any)) *promises {
 	if w.Fired > mostEvents {
 		w.promises.fail("no rest: messages are going round in circles")
 	}
-	for i, b := range w.promises.links {
+	for i, b := range w.promises.edges {
 		if w.Now-b.acceptedAt > 2*plan.Slot {
 			w.promises.fail("no recovery: link %d has had no plan since %v", i, b.acceptedAt-zero)
 		}
@@ -107,15 +112,20 @@ func (w *world) strikeAnyone() {
 	case n < 6:
 		faults = append(faults, cut(scenario.FromControllers), cut(scenario.FromLinks))
 	case n < 9:
-		victim = &w.links[w.random.IntN(len(w.links))].process
+		victim = &w.edges[w.random.IntN(len(w.edges))].process
 		faults = append(faults, cut(scenario.FromControllers), scenario.Event{Do: scenario.Corrupt},
 			scenario.Event{Do: scenario.Rate, Kbps: plan.Kbps(100 + w.random.IntN(300)), Silent: w.random.IntN(2) == 0})
+		if w.scenario.Edges > 0 {
+			faults = append(faults, cut(scenario.FromAll))
+		}
 	default:
 		victim = &w.fans[w.random.IntN(len(w.fans))].process
 	}
 	lasts := min(w.between(10*ms, []time.Duration{300 * ms, 4 * time.Second}[w.random.IntN(2)]), w.storm.until-w.Now)
 	fault := faults[w.random.IntN(len(faults))]
-	fault.ForS = lasts.Seconds()
+	if fault.ForS = lasts.Seconds(); fault.Do == scenario.Rate && w.scenario.Edges > 0 {
+		victim = w.resolve(w.links[w.random.IntN(len(w.links))].name)
+	}
 	w.After(lasts, w.apply(fault, victim))
 }
 
@@ -130,13 +140,15 @@ func TestASeedIsOneStorm(t *testing.T) {
 	}
 }
 
+func (a tally) plus(b tally) tally {
+	return tally{a.plans + b.plans, a.takeovers + b.takeovers, a.handovers + b.handovers, a.segments + b.segments, a.granted + b.granted}
+}
+
 func TestPromisesHoldInEveryStorm(t *testing.T) {
 	sum := seeds.Run(t, *first, *count, func(seed uint64, story seeds.Story) (tally, error) {
 		p := runStorm(seed, story)
 		return p.tally, p.broken
-	}, func(a, b tally) tally {
-		return tally{a.plans + b.plans, a.takeovers + b.takeovers, a.segments + b.segments, a.granted + b.granted}
-	})
+	}, tally.plus)
 	if *count >= 10 && (sum.takeovers < 2**count || sum.granted*10 < sum.segments) {
 		t.Error("too little happened for the checks to mean much")
 	}

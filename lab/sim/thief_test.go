@@ -13,7 +13,7 @@ const thief = 2
 
 // robbed plays 30 s in which eight fans with these paths fill the honest links L0 and L1, and forge edits every batch of
 // the stolen link L2. It returns what the honest links sent, and the sum of their shares in the plan of each second.
-func robbed(t *testing.T, paths scenario.Paths, forge func(*controller, *proto.Batch)) (sentBytes int, shares plan.Kbps) {
+func robbed(t *testing.T, paths scenario.Paths, forge func(*controller, *proto.LinkBatch)) (sentBytes int, shares plan.Kbps) {
 	s := &scenario.Scenario{
 		DurationS: 30, Ladder: plan.Ladder{200, 400, 800}, SizeFactors: []float64{1}, Origins: 2, Controllers: 3,
 		Feeds: []scenario.Feed{{ID: "main", Kind: scenario.Live}},
@@ -26,7 +26,7 @@ func robbed(t *testing.T, paths scenario.Paths, forge func(*controller, *proto.B
 		s.Events = append(s.Events, scenario.Event{Do: scenario.Watch, Viewer: i, Feed: "main"})
 	}
 	w := newWorld(s, 1, storm{}, "")
-	w.tamper = func(c *controller, b *proto.Batch) {
+	w.tamper = func(c *controller, b *proto.LinkBatch) {
 		if b.Status.Link == thief {
 			forge(c, b)
 		}
@@ -48,8 +48,8 @@ func robbed(t *testing.T, paths scenario.Paths, forge func(*controller, *proto.B
 	return int(w.links[0].wire.SentBytes + w.links[1].wire.SentBytes), shares
 }
 
-func wantUnharmed(t *testing.T, paths scenario.Paths, forge func(*controller, *proto.Batch)) {
-	wantBytes, wantShares := robbed(t, paths, func(*controller, *proto.Batch) {})
+func wantUnharmed(t *testing.T, paths scenario.Paths, forge func(*controller, *proto.LinkBatch)) {
+	wantBytes, wantShares := robbed(t, paths, func(*controller, *proto.LinkBatch) {})
 	bytes, shares := robbed(t, paths, forge)
 	t.Logf("the honest links sent %d bytes on shares of %d, and with no thief %d on %d", bytes, shares, wantBytes, wantShares)
 	if wantShares == 0 || bytes < wantBytes*9/10 || shares < wantShares*9/10 {
@@ -61,10 +61,10 @@ func wantUnharmed(t *testing.T, paths scenario.Paths, forge func(*controller, *p
 // each of them has a fine path to it.
 func TestAStolenLinkDrawsNoShareFromFansWhoseTicketsItHolds(t *testing.T) {
 	t.Parallel()
-	wantUnharmed(t, scenario.Paths{"L0": 2000, "L1": 2000}, func(c *controller, b *proto.Batch) {
+	wantUnharmed(t, scenario.Paths{"L0": 2000, "L1": 2000}, func(c *controller, b *proto.LinkBatch) {
 		b.Status.BookableKbps = plan.Unlimited
 		for viewer := range plan.ViewerID(8) {
-			c.intake.TakeRoster(thief, &proto.Roster{Joined: []plan.ViewerID{viewer}}, 8)
+			c.intake.TakeRosters(thief, &proto.Rosters{Links: []proto.Roster{{Link: thief, Joined: []plan.ViewerID{viewer}}}}, c.venue)
 			b.Reports = append(b.Reports, plan.Report{
 				Viewer: viewer, Phase: plan.Playing, MaxRung: 2, Held: 2, BufferMs: 4000, Paths: []plan.Path{{Link: thief}},
 			})
@@ -75,7 +75,7 @@ func TestAStolenLinkDrawsNoShareFromFansWhoseTicketsItHolds(t *testing.T) {
 // The thief has the best signal, so the phones report through it, and it says that their other paths are down, and have next to none.
 func TestAStolenHomeLinkCannotRewriteReports(t *testing.T) {
 	t.Parallel()
-	wantUnharmed(t, scenario.Paths{"L0": 2000, "L1": 2000, "L2": 2200}, func(_ *controller, b *proto.Batch) {
+	wantUnharmed(t, scenario.Paths{"L0": 2000, "L1": 2000, "L2": 2200}, func(_ *controller, b *proto.LinkBatch) {
 		for _, r := range b.Reports {
 			for i, p := range r.Paths {
 				if p.Link != thief {

@@ -11,7 +11,7 @@ import (
 // A message's code method lists its fields as calls, such as millis(c, &m.Stamp). Each call is to a primitive, which
 // web/player/coder.ts has too, or to another function of the same form. Any other statement stops the generator.
 
-var primitives = map[string]bool{"upTo": true, "count": true, "millis": true, "flag": true, "blob": true, "text": true, "list": true, "seal": true}
+var primitives = map[string]bool{"upTo": true, "count": true, "millis": true, "flag": true, "blob": true, "text": true, "list": true, "trailing": true, "seal": true}
 
 // field is a value's place in a message, as a chain of names, and its codec.
 type field struct {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/phone"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
@@ -300,9 +301,9 @@ func (l *link) welcome() {
 // tell gives the phone news of its connection.
 func (l *link) tell(do string, d dial) {
 	if l.dial, l.call, l.steppedAt = d, nil, l.now; do == "accepted" {
-		l.phone.Accepted(l.id)
+		l.phone.Accepted(phone.OwnRoute(l.id))
 	} else {
-		l.phone.Lost(l.now, l.id, do == "rejected")
+		l.phone.Lost(l.now, phone.OwnRoute(l.id), do == "rejected")
 	}
 	l.record(step{Do: do, Link: l.id})
 }
@@ -310,7 +311,7 @@ func (l *link) tell(do string, d dial) {
 func (l *link) greet() {
 	l.dial, l.call = open, &call{}
 	s := step{Do: "greet", Link: l.id}
-	for _, m := range l.phone.Greeting(l.now, l.id) {
+	for _, m := range l.phone.Greeting(l.now, phone.OwnRoute(l.id)) {
 		s.Want = append(s.Want, fmt.Sprintf("greet %x", proto.Append(nil, m)))
 		l.hear(m)
 	}

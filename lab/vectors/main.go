@@ -203,7 +203,7 @@ func (e *evening) walk() {
 	}
 	for _, id := range ids[:n] {
 		r := phone.Reach{Link: plan.LinkID(id), SignalKbps: plan.Kbps(e.IntN(2) * e.IntN(6000))}
-		to, s.Reach = append(to, r), append(s.Reach, reach(r))
+		to, s.Reach = append(to, r), append(s.Reach, reach{r.Link, r.SignalKbps})
 	}
 	for _, l := range e.links {
 		i := slices.IndexFunc(to, func(r phone.Reach) bool { return r.Link == l.id })
@@ -237,7 +237,7 @@ func (e *evening) replan() {
 
 func (e *evening) deliver(from plan.LinkID, frame []byte) {
 	must(proto.Each(frame, func(m proto.Message) error {
-		e.phone.Receive(e.now, from, m)
+		e.phone.Receive(e.now, phone.OwnRoute(from), m)
 		return nil
 	}))
 	e.record(step{Do: "receive", Link: from, Bytes: frame})
@@ -262,11 +262,13 @@ func (e *evening) record(s step) {
 			want("piece %d %x", piece.Link, sha256.Sum256(piece.Video))
 		}
 	}
-	for _, link := range out.Hangups {
+	for _, route := range out.Hangups {
+		link := route.Link
 		want("hangup %d", link)
 		e.links[link].dial, e.links[link].call = none, nil
 	}
-	for _, link := range out.Dials {
+	for _, route := range out.Dials {
+		link := route.Link
 		want("dial %d", link)
 		e.links[link].dial, e.links[link].steppedAt = ringing, e.now
 	}

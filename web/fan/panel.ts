@@ -8,6 +8,7 @@ const STATES = {
   [PathState.Up]: "up",
   [PathState.Down]: "no answer",
   [PathState.Corrupt]: "sent bad bytes",
+  [PathState.Elsewhere]: "at a backup server",
   [PathState.Elsewhere]: "standing by",
 };
 

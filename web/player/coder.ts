@@ -107,6 +107,14 @@ export const list = <T>(most: number, item: Codec<T>): Codec<T[]> => ({
   read: (from) => array(from.upTo(most), item).read(from),
 });
 
+/** A message's last field, which takes no bytes if it is undefined. */
+export const trailing = <T>(field: Codec<T>): Codec<T | undefined> => ({
+  write(out, value) {
+    if (value !== undefined) field.write(out, value);
+  },
+  read: (from) => (from.left > 0 ? field.read(from) : undefined),
+});
+
 /** The fields go in the order in which they are listed. */
 export function record<T>(fields: { [Name in keyof T]: Codec<T[Name]> }): Codec<T> {
   const names = Object.keys(fields) as (keyof T)[];

@@ -49,7 +49,7 @@ export const RESTATED = 4000000000;
 export const MAX_TAKE = 281474976710655;
 export const OFF_AIR = 6000000000;
 
-export const VERSION = 9;
+export const VERSION = 10;
 export const SUBPROTOCOL = "kestrel";
 export const PATH_URL = "/v1/path";
 export const MAX_PHONE_FRAME = 8192;
@@ -130,7 +130,7 @@ export const Report = c.message(
       held: c.upTo(15),
       bufferMs: c.count,
       waitedMs: c.count,
-      paths: c.list(4, c.record({ link: c.upTo(65535), state: c.upTo(2), signalKbps: c.count })),
+      paths: c.list(4, c.record({ link: c.upTo(65535), state: c.upTo(3), signalKbps: c.count })),
       seal: c.seal,
     }),
   }),
@@ -183,7 +183,7 @@ export const Attestation = c.message(
   28,
   c.record({
     challenge: c.record({ stamp: c.millis, nonce: c.blob(16) }),
-    siblings: c.list(20, c.blob(16)),
+    siblings: c.list(32, c.blob(16)),
     list: c.blob(65536),
     signed: c.blob(2048),
   }),
@@ -225,6 +225,7 @@ export const Status = c.message(
       oldest: c.upTo(1073741824),
     }),
     statements: c.list(2, c.blob(2048)),
+    placement: c.trailing(c.record({ edge: c.upTo(65535), backup: c.upTo(65535), born: c.millis })),
   }),
 );
 export type Status = c.Value<typeof Status>;

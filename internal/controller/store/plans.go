@@ -136,12 +136,13 @@ func (s *Store) rebuild(a answer) (plan.Plan, error) {
 		}
 		way, id = append(way, record), base
 	}
-	p := plan.Plan{ID: a.state.Head.Plan}
+	var p plan.Plan
 	for _, record := range slices.Backward(way) {
 		var err error
-		if p.Grants, err = delta.Apply(p.Grants, record); err != nil {
-			return plan.Plan{}, fmt.Errorf("the store's records of plan %v: %w", p.ID, err)
+		if p, err = delta.Apply(p, record); err != nil {
+			return plan.Plan{}, fmt.Errorf("the store's records of plan %v: %w", a.state.Head.Plan, err)
 		}
 	}
+	p.ID = a.state.Head.Plan
 	return p, nil
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/edge/edgetest"
 	"github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
@@ -29,7 +30,7 @@ func bytesOf(rung plan.Rung) int { return ladder[rung].Bytes(plan.SegmentTime) }
 // bench drives a link and its relay in virtual time. It fails the test if a piece is not what was filmed, or if a slot has
 // more video than the link declared for it.
 type bench struct {
-	*link.Link
+	*edgetest.Link
 	t      testing.TB
 	origin *relaytest.Origin
 	now    time.Duration
@@ -46,7 +47,7 @@ func newBench(t testing.TB, takes ...*relaytest.Take) *bench {
 		takes = append(takes, relaytest.Replay(take, length))
 	}
 	b := &bench{t: t, origin: relaytest.NewOrigin(ladder, takes...)}
-	b.Link = link.New(0, link.Config{Ladder: ladder, Store: b.origin.Relay}, settings(benchKbps))
+	b.Link = edgetest.New(0, link.Config{Ladder: ladder, Store: b.origin.Relay}, settings(benchKbps))
 	return b
 }
 
@@ -57,7 +58,7 @@ func settings(kbps plan.Kbps) link.Settings {
 func (b *bench) tick() {
 	if b.grants != nil && b.now >= b.planAt {
 		b.slot, b.planAt = b.slot+1, b.now+plan.Slot
-		_ = b.Control(b.now, &proto.Table{ID: plan.ID{Epoch: 1, Slot: b.slot}, Born: b.now, Grants: b.grants})
+		_ = b.Control(b.now, &proto.Orders{ID: plan.ID{Epoch: 1, Slot: b.slot}, Born: b.now, Tables: []proto.Table{{Grants: b.grants}}})
 	}
 	for _, ref := range b.origin.Supply(b.now) {
 		b.Grown(b.now, ref)

@@ -42,7 +42,7 @@ func (cs *challenges) add(from *Path, m *proto.Challenge) {
 }
 
 // send makes a batch of the challenges whose turn it is, if there are any. It names the replays that their phones watch, if those have expired here.
-func (cs *challenges) send(now time.Duration, store Store) {
+func (cs *challenges) send(now time.Duration, l *Link) {
 	var all []challenge
 	var nonces [][]byte
 	var replays []media.ID
@@ -50,7 +50,7 @@ func (cs *challenges) send(now time.Duration, store Store) {
 		if p.closed || p.challenges.TokensAt(dated(now)) < 1 {
 			continue
 		}
-		if s := media.ReadStatement(store.Statement(p.wishes.id())); s != nil && s.Removal == media.Expired && !slices.Contains(replays, s.ID) {
+		if s := media.ReadStatement(l.Store.Statement(p.wishes.id())); s != nil && s.Removal == media.Expired && !slices.Contains(replays, s.ID) {
 			if len(replays) == proto.MaxInquired {
 				continue
 			}
@@ -63,19 +63,19 @@ func (cs *challenges) send(now time.Duration, store Store) {
 	if all != nil {
 		batch := challengeBatch{all, media.NewNonceTree(nonces), now.Truncate(time.Millisecond)}
 		cs.batches, cs.nextAt = append(cs.batches, batch), now+proto.ChallengeEvery
-		store.Challenge(&proto.Challenge{Stamp: batch.sentAt, Nonce: batch.tree.Root()}, replays...)
+		l.Store.Challenge(now, l.ID, proto.Inquiry{Challenge: proto.Challenge{Stamp: batch.sentAt, Nonce: batch.tree.Root()}, Replays: replays})
 	}
 }
 
 // advance sends a batch if one is due, and gives each origin's answer to the phones. An answer later than media.OffAir is of no use to them.
 func (cs *challenges) advance(now time.Duration, l *Link) {
 	if now >= cs.nextAt {
-		cs.send(now, l.Store)
+		cs.send(now, l)
 	}
 	if len(cs.batches) == 0 {
 		return
 	}
-	for _, answer := range l.Store.Attestations() {
+	for _, answer := range l.Store.Attestations(l.ID) {
 		if i := slices.IndexFunc(cs.batches, func(b challengeBatch) bool { return b.sentAt == answer.Challenge.Stamp }); i >= 0 {
 			cs.batches[i].answer(now, answer)
 		}
@@ -86,7 +86,8 @@ func (cs *challenges) advance(now time.Duration, l *Link) {
 func (b *challengeBatch) answer(now time.Duration, m *proto.Attestation) {
 	for place, c := range b.all {
 		if p := c.from; !p.closed {
-			p.link.Overhead(p.write(now, &proto.Attestation{Challenge: c.Challenge, Siblings: b.tree.Siblings(place), List: m.List, Signed: m.Signed}))
+			siblings := append(b.tree.Siblings(place), m.Siblings...)
+			p.link.Overhead(p.write(now, &proto.Attestation{Challenge: c.Challenge, Siblings: siblings, List: m.List, Signed: m.Signed}))
 		}
 	}
 }

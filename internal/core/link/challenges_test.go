@@ -17,9 +17,9 @@ type countsChallenges struct {
 	challenges int
 }
 
-func (s *countsChallenges) Challenge(m *proto.Challenge, replays ...media.ID) {
+func (s *countsChallenges) Challenge(now time.Duration, from plan.LinkID, m proto.Inquiry) {
 	s.challenges++
-	s.Store.Challenge(m, replays...)
+	s.Store.Challenge(now, from, m)
 }
 
 // Each ticket sends ten a second, at its own phase.

@@ -16,13 +16,13 @@ func TestBatchesFallIntoStepWithTheLeader(t *testing.T) {
 	for phase := time.Duration(0); phase < plan.Slot; phase += 7 * ms {
 		b, born := newBench(t), phase-time.Hour
 		_ = b.Control(0, &proto.Fence{Epoch: 1})
-		_ = b.Control(0, &proto.Table{ID: plan.ID{Epoch: 1, Slot: 1}, Born: born})
-		next := b.BatchDue()
+		_ = b.Control(0, &proto.Orders{ID: plan.ID{Epoch: 1, Slot: 1}, Born: born, Tables: []proto.Table{{}}})
+		next := b.Session.BatchDue()
 		if next < lead || next >= plan.Slot+lead || (next+lead-born)%plan.Slot != 0 {
 			t.Errorf("with solves at %v, the next batch is at %v", phase, next)
 		}
-		if b.Batch(next + ms); b.BatchDue()-next != plan.Slot {
-			t.Errorf("once in step, batches are %v apart", b.BatchDue()-next)
+		if b.Batch(next + ms); b.Session.BatchDue()-next != plan.Slot {
+			t.Errorf("once in step, batches are %v apart", b.Session.BatchDue()-next)
 		}
 	}
 }
@@ -32,17 +32,17 @@ func TestWhatALinkRepeatsToTheControllers(t *testing.T) {
 	b := newBench(t)
 	b.wait(time.Second)
 	for _, m := range []proto.Message{
-		&proto.Table{ID: plan.ID{Epoch: 4, Slot: 1}}, // before the fence
+		&proto.Orders{ID: plan.ID{Epoch: 4, Slot: 1}, Tables: []proto.Table{{}}}, // before the fence
 		&proto.Fence{Epoch: 3},
 		&proto.Fence{Epoch: 3}, // from another controller
-		&proto.Table{ID: plan.ID{Epoch: 3, Slot: 2}, Signature: "of 3.2", Born: 900 * ms, Drain: true},
-		&proto.Table{ID: plan.ID{Epoch: 2, Slot: 9}, Born: time.Hour}, // its wish is stale
+		&proto.Orders{ID: plan.ID{Epoch: 3, Slot: 2}, Signature: "of 3.2", Born: 900 * ms, Tables: []proto.Table{{Drain: true}}},
+		&proto.Orders{ID: plan.ID{Epoch: 2, Slot: 9}, Born: time.Hour, Tables: []proto.Table{{}}}, // its wish is stale
 	} {
 		_ = b.Control(b.now, m)
 	}
 	want := plan.ID{Epoch: 3, Slot: 2}
 	if got := b.Batch(b.now); got.Starved || got.Epoch != 3 || got.Slot != 2 || got.Signature != "of 3.2" ||
-		got.Status.Accepted != want || !got.Status.Draining || b.Join(b.now).WantsFence {
+		got.Status.Accepted != want || !got.Status.Draining || b.Session.Join(b.now).WantsFence {
 		t.Errorf("just after a plan: %+v", got)
 	}
 	if b.wait(2 * plan.Slot); !b.Batch(b.now).Starved {
@@ -120,8 +120,8 @@ func TestTheRosterHasAViewerWhileItIsThereWithWhatWasMeasuredAndNoGuess(t *testi
 func TestALinkNeverHonoursTwoLeadersAtOnce(t *testing.T) {
 	t.Parallel()
 	b := newBench(t)
-	part := func(epoch plan.Epoch, slot uint64, age time.Duration, grants []plan.Grant) *proto.Table {
-		return &proto.Table{ID: plan.ID{Epoch: epoch, Slot: slot}, Born: -age, Grants: grants}
+	part := func(epoch plan.Epoch, slot uint64, age time.Duration, grants []plan.Grant) *proto.Orders {
+		return &proto.Orders{ID: plan.ID{Epoch: epoch, Slot: slot}, Born: -age, Tables: []proto.Table{{Grants: grants}}}
 	}
 	for _, step := range []struct {
 		name    string

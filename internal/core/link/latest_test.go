@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/edge/edgetest"
 	"github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
@@ -20,7 +21,7 @@ func TestATicketMayOfferOneStatementASecond(t *testing.T) {
 	t.Parallel()
 	b := newBench(t)
 	store := &countsOffers{Store: b.origin.Relay}
-	b.Link = link.New(0, link.Config{Ladder: ladder, Store: store}, settings(benchKbps))
+	b.Link = edgetest.New(0, link.Config{Ladder: ladder, Store: store}, settings(benchKbps))
 	for range 50 {
 		e := b.open(0)
 		_ = b.Receive(b.now, e.path, &proto.Latest{Statement: []byte("forged")})

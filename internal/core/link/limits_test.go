@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/edge/edgetest"
 	"github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
@@ -377,7 +378,7 @@ func TestGreedyPhonesPushOutNothingThatAFanIsWatching(t *testing.T) {
 	camera, goal := relaytest.Live(take, -time.Minute, 0), &relaytest.Take{ID: media.ID{Feed: "goal", Take: 2}, Length: 40}
 	b := newBench(t, camera, goal)
 	b.origin.Relay = relay.New(relay.Config{Links: 1, Origins: 1, Ladder: ladder, Checker: relaytest.Checker{}, MaxBytes: mostBytes})
-	b.Link = link.New(0, link.Config{Ladder: ladder, Store: b.origin.Relay}, settings(300_000))
+	b.Link = edgetest.New(0, link.Config{Ladder: ladder, Store: b.origin.Relay}, settings(300_000))
 	b.govern(11, ladder.Top())
 	fan, greedy := b.open(10), make([]*ear, 10)
 	for id := range greedy {
@@ -416,7 +417,7 @@ func TestBugPartsWithNoBytesEarnATicketNoMoreOfTheWire(t *testing.T) {
 		goal := relaytest.Replay(take, length)
 		goal.Short = map[int]int{length - 1: 1}
 		origin := relaytest.NewOrigin(ladder, goal)
-		l := link.New(0, link.Config{Ladder: ladder, Store: origin.Relay}, settings(benchKbps))
+		l := edgetest.New(0, link.Config{Ladder: ladder, Store: origin.Relay}, settings(benchKbps))
 		_ = l.Control(0, &proto.Fence{Epoch: 1})
 		var paths []*link.Path
 		for id := range fans + 1 {
@@ -431,7 +432,7 @@ func TestBugPartsWithNoBytesEarnATicketNoMoreOfTheWire(t *testing.T) {
 		}
 		for now := time.Duration(0); now < span; now += link.TickEvery {
 			if now%plan.Slot == 0 {
-				_ = l.Control(now, &proto.Table{ID: plan.ID{Epoch: 1, Slot: uint64(1 + now/plan.Slot)}, Born: now, Grants: grantsOf(fans+1, 0)})
+				_ = l.Control(now, &proto.Orders{ID: plan.ID{Epoch: 1, Slot: uint64(1 + now/plan.Slot)}, Born: now, Tables: []proto.Table{{Grants: grantsOf(fans+1, 0)}}})
 			}
 			for id := range fans { // each wishes for a segment 2 s before it plays
 				if now%plan.SegmentTime == time.Duration(id)*100*ms {

@@ -59,7 +59,7 @@ func TestNoPlanOrEpochRefillsTheBudget(t *testing.T) {
 		ears = append(ears, b.open(id))
 	}
 	for step := range 60 {
-		_ = b.Control(b.now, &proto.Table{ID: plan.ID{Epoch: plan.Epoch(1 + step), Slot: 1}, Born: b.now, Grants: grantsOf(8, 3)})
+		_ = b.Control(b.now, &proto.Orders{ID: plan.ID{Epoch: plan.Epoch(1 + step), Slot: 1}, Born: b.now, Tables: []proto.Table{{Grants: grantsOf(8, 3)}}})
 		ears[step%8].ask(step/8, 3, 0)
 		if step == 30 {
 			b.Set(settings(benchKbps / 2))
@@ -280,7 +280,7 @@ func TestAGrantIsDatedOnThePhonesClock(t *testing.T) {
 		_ = e.say(&proto.Subscription{Stamp: time.Hour, Feed: "main"})
 		b.now = stamped
 		_ = b.Control(b.now, &proto.Fence{Epoch: 1})
-		_ = b.Control(b.now, &proto.Table{ID: plan.ID{Epoch: 1, Slot: 1}, Born: b.now - 300*ms, Grants: []plan.Grant{{Rung: 2}}})
+		_ = b.Control(b.now, &proto.Orders{ID: plan.ID{Epoch: 1, Slot: 1}, Born: b.now - 300*ms, Tables: []proto.Table{{Grants: []plan.Grant{{Rung: 2}}}}})
 		b.wait(100 * ms)
 		solved := stamped - 300*ms
 		if got, onPhone := e.status().Granted.Born, time.Hour+solved-solved/20_000; got > onPhone || got < onPhone-margin {

@@ -348,7 +348,7 @@ func TestBugACrawlingLinkTellsOfALostLeaderBeforeItsGrantsExpire(t *testing.T) {
 	b.Batch(b.now)
 	starved := false
 	b.crawl(plan.GrantLife-plan.Slot/2, func() {
-		if b.now >= b.BatchDue() {
+		if b.now >= b.Session.BatchDue() {
 			starved = b.Batch(b.now).Starved
 		} else { // a standby's answer is read a tick later
 			_ = b.Control(b.now, &proto.Heard{})
@@ -492,7 +492,7 @@ func TestAnswersDoNotMakeACrawlingLinkBlameALeaderWhosePlansCome(t *testing.T) {
 		b := newBench(t)
 		b.govern(8, 0)
 		for range 40 {
-			due := b.now >= b.BatchDue()
+			due := b.now >= b.Session.BatchDue()
 			if due && b.Batch(b.now).Starved {
 				t.Fatalf("with ticks of %v it says that plans are overdue", tick)
 			}

@@ -28,7 +28,7 @@ func TestBugControllersAreSentNoTickets(t *testing.T) {
 	const ticket = "header.claims.signature.proof"
 	l := New(0, Config{Ladder: plan.Ladder{800}}, Settings{Kbps: 10_000})
 	l.Open(0, 7, &proto.Hello{Ticket: ticket}, nil)
-	if sent := proto.AppendFramed(nil, l.Roster().Since(nil)); len(l.Roster()) != 1 || bytes.Contains(sent, []byte(ticket)) {
+	if sent := proto.AppendFramed(nil, &proto.Rosters{Links: []proto.Roster{*l.Roster().Since(nil)}}); len(l.Roster()) != 1 || bytes.Contains(sent, []byte(ticket)) {
 		t.Errorf("the controllers are sent %q", sent)
 	}
 }

@@ -16,20 +16,20 @@ import (
 // oneCamera is a store with one live take, whose camera began at time zero. It has ten segments, of 1 kB a part.
 type oneCamera struct{}
 
-func (oneCamera) Informed() bool                          { return true }
-func (oneCamera) Trouble() (deaf, slow bool)              { return false, false }
-func (oneCamera) Knows(media.ID) bool                     { return true }
-func (oneCamera) Expects(ref media.Ref) bool              { return ref.Seq < 10 }
-func (oneCamera) Weight(media.ID, int) float64            { return 1 }
-func (oneCamera) Fetch(time.Duration, media.Ref) bool     { return true }
-func (oneCamera) Dissent(media.ID) []byte                 { return nil }
-func (oneCamera) Latest() []byte                          { return nil }
-func (oneCamera) Cameras() []proto.Camera                 { return nil }
-func (oneCamera) Challenge(*proto.Challenge, ...media.ID) {}
-func (oneCamera) Attestations() []*proto.Attestation      { return nil }
-func (oneCamera) Offer([]byte)                            {}
-func (oneCamera) Statement(media.ID) []byte               { return nil }
-func (oneCamera) Feed(string) proto.Feed                  { return proto.Feed{Take: 1, Kind: media.Live} }
+func (oneCamera) Informed() bool                                      { return true }
+func (oneCamera) Trouble() (deaf, slow bool)                          { return false, false }
+func (oneCamera) Knows(media.ID) bool                                 { return true }
+func (oneCamera) Expects(ref media.Ref) bool                          { return ref.Seq < 10 }
+func (oneCamera) Weight(media.ID, int) float64                        { return 1 }
+func (oneCamera) Fetch(time.Duration, media.Ref) bool                 { return true }
+func (oneCamera) Dissent(media.ID) []byte                             { return nil }
+func (oneCamera) Latest() []byte                                      { return nil }
+func (oneCamera) Cameras() []proto.Camera                             { return nil }
+func (oneCamera) Challenge(time.Duration, plan.LinkID, proto.Inquiry) {}
+func (oneCamera) Attestations(plan.LinkID) []*proto.Attestation       { return nil }
+func (oneCamera) Offer([]byte)                                        {}
+func (oneCamera) Statement(media.ID) []byte                           { return nil }
+func (oneCamera) Feed(string) proto.Feed                              { return proto.Feed{Take: 1, Kind: media.Live} }
 
 func (oneCamera) Parts(_ time.Duration, ref media.Ref) (parts []*media.Part, fetched bool) {
 	for index := range media.Parts {
@@ -50,10 +50,7 @@ type stockBench struct {
 func newStockBench(t *testing.T, grants ...plan.Grant) *stockBench {
 	l := New(0, Config{Ladder: plan.Ladder{800, 1400, 2400, 4000}, Store: oneCamera{}}, Settings{Kbps: 100_000, BookPercent: 98})
 	if grants != nil {
-		_ = l.Control(0, &proto.Fence{Epoch: 1})
-		if err := l.Control(0, &proto.Table{ID: plan.ID{Epoch: 1, Slot: 1}, Grants: grants}); err != nil {
-			t.Fatal(err)
-		}
+		l.Follow(0, &proto.Orders{ID: plan.ID{Epoch: 1, Slot: 1}, Tables: []proto.Table{{Grants: grants}}})
 	}
 	return &stockBench{Link: l, t: t, path: l.OpenStock(0, 0, nil)}
 }
@@ -178,9 +175,7 @@ func TestALedPlayerBeginsEachSegmentAtItsGrantAndFinishesItAtThatRung(t *testing
 		if b.now += step.after; step.grant != none {
 			slot++
 			grants := []plan.Grant{{Rung: step.grant, Split: []plan.Share{{Kbps: b.Ladder[step.grant]}}}}
-			if err := b.Control(b.now, &proto.Table{ID: plan.ID{Epoch: 1, Slot: slot}, Grants: grants}); err != nil {
-				t.Fatal(err)
-			}
+			b.Follow(b.now, &proto.Orders{ID: plan.ID{Epoch: 1, Slot: slot}, Tables: []proto.Table{{Grants: grants}}})
 		}
 		d := wholeSegment(step.seq, 0, Hints{})
 		d.First, d.Count, d.Led, d.Player = step.index, 1, true, 1
@@ -235,8 +230,7 @@ func TestBugALinkThatMayHaveForgottenAnUnnamedPlayersRungRefusesItsParts(t *test
 			return fmt.Sprint(rung, " ", err)
 		}
 		b.now = filmed + media.PartTime
-		_ = b.Control(b.now, &proto.Fence{Epoch: 1})
-		_ = b.Control(b.now, &proto.Table{ID: plan.ID{Epoch: 1, Slot: 1}, Born: b.now, Grants: []plan.Grant{{Rung: 2, Split: []plan.Share{{Kbps: 2400}}}}})
+		b.Follow(b.now, &proto.Orders{ID: plan.ID{Epoch: 1, Slot: 1}, Born: b.now, Tables: []proto.Table{{Grants: []plan.Grant{{Rung: 2, Split: []plan.Share{{Kbps: 2400}}}}}}})
 		if b.Closed(b.path); part(3, 0) != "2 <nil>" || part(3, 1) != "2 <nil>" {
 			t.Fatalf("%s: the first player did not get its granted rung", name)
 		}
@@ -396,10 +390,8 @@ func TestBugADrainingLinkFinishesAPlayersSegmentAndSendsItOnForTheNext(t *testin
 	b, slot := newStockBench(t, plan.Grant{Split: []plan.Share{{Kbps: 800}}}), uint64(1)
 	drain := func(on bool) {
 		slot++
-		table := &proto.Table{ID: plan.ID{Epoch: 1, Slot: slot}, Born: b.now, Drain: on, Grants: []plan.Grant{{Waiting: on}}}
-		if err := b.Control(b.now, table); err != nil {
-			t.Fatal(err)
-		}
+		table := &proto.Orders{ID: plan.ID{Epoch: 1, Slot: slot}, Born: b.now, Tables: []proto.Table{{Drain: on, Grants: []plan.Grant{{Waiting: on}}}}}
+		b.Follow(b.now, table)
 	}
 	part := func(seq, index int) Download {
 		return Download{Ref: media.Ref{Feed: "main", Take: 1, Seq: seq}, First: index, Count: 1, Player: 1, Movable: true}
@@ -434,10 +426,8 @@ func TestBugAWholeSegmentIsSentOnForJustAsLongAsTheLinkDrains(t *testing.T) {
 		seq   int
 		want  error
 	}{{false, 0, nil}, {true, 0, ErrElsewhere}, {true, 1, ErrElsewhere}, {false, 1, nil}, {false, 0, nil}} {
-		table := &proto.Table{ID: plan.ID{Epoch: 1, Slot: uint64(2 + slot)}, Drain: step.drain, Grants: []plan.Grant{{Waiting: step.drain}}}
-		if err := b.Control(0, table); err != nil {
-			t.Fatal(err)
-		}
+		table := &proto.Orders{ID: plan.ID{Epoch: 1, Slot: uint64(2 + slot)}, Tables: []proto.Table{{Drain: step.drain, Grants: []plan.Grant{{Waiting: step.drain}}}}}
+		b.Follow(0, table)
 		d := wholeSegment(step.seq, 0, Hints{})
 		d.Player, d.Movable = 1, true
 		if _, err := b.Download(0, b.path, d); !errors.Is(err, step.want) {
@@ -448,9 +438,7 @@ func TestBugAWholeSegmentIsSentOnForJustAsLongAsTheLinkDrains(t *testing.T) {
 
 func TestBugALinkKnowsItsSparesForAsLongAsItsPlanIsFresh(t *testing.T) {
 	b := newStockBench(t, plan.Grant{})
-	if err := b.Control(0, &proto.Table{ID: plan.ID{Epoch: 1, Slot: 2}, Drain: true, Spares: []plan.LinkID{3}}); err != nil {
-		t.Fatal(err)
-	}
+	b.Follow(0, &proto.Orders{ID: plan.ID{Epoch: 1, Slot: 2}, Tables: []proto.Table{{Drain: true, Spares: []plan.LinkID{3}}}})
 	if fresh, stale := b.Standing(0, 0).Spares, b.Standing(plan.GrantLife+1, 0).Spares; len(fresh) != 1 || stale != nil {
 		t.Errorf("it knows of %v, and of %v once the plan has expired", fresh, stale)
 	}

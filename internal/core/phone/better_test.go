@@ -12,7 +12,7 @@ import (
 // The lower rung takes a third of the bytes, and the fan is pressed.
 func TestBugASegmentThatIsHalfInHandIsNotThrownAwayToSaveLess(t *testing.T) {
 	status := proto.Status{Planned: true, PathKbps: 20_000, RoundTrip: 100 * time.Millisecond}
-	ps := &paths{all: []*path{{grade: good, connection: connection{status: status}}}}
+	ps := &paths{all: []*path{{grade: good, leg: leg{connection: connection{status: status}}}}}
 	for _, c := range []struct {
 		parts  int // that have come
 		inHand time.Duration
@@ -32,7 +32,7 @@ func TestBugASegmentThatIsHalfInHandIsNotThrownAwayToSaveLess(t *testing.T) {
 func TestBugASegmentDoesNotBeginAgainForPartsThatAreCut(t *testing.T) {
 	for cut, again := range map[media.Position]bool{0: true, 2: false} {
 		p, status := New(Config{}), proto.Status{Planned: true, PathKbps: 1000, Ceiling: proto.NoCeiling}
-		p.paths.all = []*path{{connection: connection{ladder: plan.Ladder{300, 2000}, status: status}}}
+		p.paths.all = []*path{{leg: leg{connection: connection{ladder: plan.Ladder{300, 2000}, status: status}}}}
 		p.aim.venue, p.viewing = 3*time.Second, newViewing(0, 1, "main")
 		v := &p.viewing
 		v.due, v.cut = time.Second, cut
@@ -46,7 +46,7 @@ func TestBugASegmentDoesNotBeginAgainForPartsThatAreCut(t *testing.T) {
 // The picture is 2.3 times as heavy as usual, and the link is full. Rung 4 would still stall the fan a little, and rung 3 fits its share.
 func TestBugAFanWhoGoesUnderItsFloorGoesFarEnoughNotToStall(t *testing.T) {
 	ladder, status := plan.Ladder{390, 460, 630, 700, 920, 1100, 1630}, proto.Status{Planned: true, PathKbps: 20_000}
-	ps := &paths{all: []*path{{connection: connection{ladder: ladder, status: status}}}}
+	ps := &paths{all: []*path{{leg: leg{connection: connection{ladder: ladder, status: status}}}}}
 	g := plan.Grant{Rung: 6, Base: 6, Split: []plan.Share{{Kbps: ladder[6]}}}
 	for inHand, want := range map[time.Duration]plan.Rung{time.Second: 5, media.PartTime: 3} {
 		v := newViewing(0, 1, "main")

@@ -291,7 +291,7 @@ func TestForgedAttestationsCostTwoChecksForEachChallenge(t *testing.T) {
 	h.run(200 * ms)
 	opened := h.opened
 	for range 100 {
-		h.phone.Receive(h.now, 0, relaytest.Attest(h.now, &proto.Challenge{Stamp: h.now}, kept))
+		h.phone.Receive(h.now, phone.OwnRoute(0), relaytest.Attest(h.now, &proto.Challenge{Stamp: h.now}, kept))
 	}
 	checked := h.opened - opened
 	if h.run(time.Second); checked != 2 || len(h.played) > 0 {
@@ -389,7 +389,7 @@ func TestBugAnAnswerThatIsAboutToLapseDoesNotDisplaceAFreshOne(t *testing.T) {
 			asked = false
 			for _, m := range seen {
 				if lapses := m.Stamp + media.OffAir; lapses > h.now+100*ms {
-					h.phone.Receive(h.now, 0, relaytest.Attest(h.now, m, camera))
+					h.phone.Receive(h.now, phone.OwnRoute(0), relaytest.Attest(h.now, m, camera))
 					break
 				}
 			}

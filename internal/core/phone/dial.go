@@ -36,22 +36,27 @@ const (
 
 // dialer is the stage of one path's connection.
 type dialer struct {
-	blind bool
-	seed  uint32
-	stage stage
+	blind  bool
+	seed   uint32
+	stage  stage
+	failed bool // the last dial or connection did
 	// misses counts the dials that TCP did not answer in time. An answer leaves it alone, so a path that needed patience has it at once the next time.
 	misses int
 	dialAt time.Duration // when to dial if it is idle, and otherwise when it did
 }
 
-// lost waits for between a half and one and a half of the pause, so that a link's phones do not all return at once.
 func (d *dialer) lost(now time.Duration, rejected bool) {
 	pause := redialPause
 	if rejected {
 		pause = rejectedPause
 	}
 	d.seed = d.seed*1664525 + 1013904223 // a generator that a browser can follow, in 32 bits
-	d.stage, d.dialAt = idle, now+pause/2+pause*time.Duration(d.seed>>22)/(1<<10)
+	d.stage, d.failed, d.dialAt = idle, true, now+d.spread(pause)
+}
+
+// spread is between a half and one and a half of a pause, so that a link's phones do not all dial at once.
+func (d *dialer) spread(pause time.Duration) time.Duration {
+	return pause/2 + pause*time.Duration(d.seed>>22)/(1<<10)
 }
 
 // giveUp tells whether to hang up now, on a dial that has taken too long or a connection that is dead. That wait was pause enough.
@@ -61,7 +66,7 @@ func (d *dialer) giveUp(c *clock, dead bool) bool {
 		d.misses++
 	}
 	if over {
-		d.stage, d.dialAt = idle, c.now
+		d.stage, d.failed, d.dialAt = idle, true, c.now
 	}
 	return over
 }

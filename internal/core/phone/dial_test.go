@@ -43,17 +43,17 @@ func TestHowSoonAPhoneDialsAgain(t *testing.T) {
 		answer      func(*phone.Phone, time.Duration)
 		least, most time.Duration
 	}{
-		"a refused dial":     {false, func(p *phone.Phone, now time.Duration) { p.Lost(now, 3, false) }, 50 * ms, 250 * ms},
-		"a bad ticket":       {false, func(p *phone.Phone, now time.Duration) { p.Lost(now, 3, true) }, time.Second, 5 * time.Second},
+		"a refused dial":     {false, func(p *phone.Phone, now time.Duration) { p.Lost(now, phone.OwnRoute(3), false) }, 50 * ms, 250 * ms},
+		"a bad ticket":       {false, func(p *phone.Phone, now time.Duration) { p.Lost(now, phone.OwnRoute(3), true) }, time.Second, 5 * time.Second},
 		"a lost SYN":         {false, nil, 200 * ms, time.Second - ms}, // before TCP would repeat it
 		"a lost SYN, unseen": {true, nil, time.Second, 4 * time.Second},
-		"a slow handshake":   {false, func(p *phone.Phone, _ time.Duration) { p.Accepted(3) }, 4 * time.Second, 10 * time.Second},
+		"a slow handshake":   {false, func(p *phone.Phone, _ time.Duration) { p.Accepted(phone.OwnRoute(3)) }, 4 * time.Second, 10 * time.Second},
 		"silence": {false, func(p *phone.Phone, now time.Duration) {
-			p.Greeting(now, 3)
-			p.Receive(now, 3, &proto.Welcome{Link: 3, Ladder: ladder})
+			p.Greeting(now, phone.OwnRoute(3))
+			p.Receive(now, phone.OwnRoute(3), &proto.Welcome{Link: 3, Ladder: ladder})
 		}, proto.HangUpAfter, proto.HangUpAfter},
 		"another link's welcome": {false, func(p *phone.Phone, now time.Duration) {
-			p.Receive(now, 3, &proto.Welcome{Link: 4, Ladder: ladder})
+			p.Receive(now, phone.OwnRoute(3), &proto.Welcome{Link: 4, Ladder: ladder})
 		}, 200 * ms, time.Second - ms},
 	} {
 		at := dials(t, phone.Config{BlindDial: c.blind}, c.answer)
@@ -68,7 +68,7 @@ func TestHowSoonAPhoneDialsAgain(t *testing.T) {
 
 func TestPhonesDoNotDialAgainInStep(t *testing.T) {
 	t.Parallel()
-	refuse := func(p *phone.Phone, now time.Duration) { p.Lost(now, 3, false) }
+	refuse := func(p *phone.Phone, now time.Duration) { p.Lost(now, phone.OwnRoute(3), false) }
 	if one, other := dials(t, phone.Config{Seed: 1}, refuse), dials(t, phone.Config{Seed: 2}, refuse); slices.Equal(one, other) {
 		t.Errorf("both dial at %v", one)
 	}
@@ -92,11 +92,11 @@ func TestTheGreetingShowsNoSecretAndCarriesTheTap(t *testing.T) {
 	p.Advance(0)
 	p.Watch(ms, "main") // during the handshake
 	p.Advance(ms)
-	greeting := p.Greeting(2*ms, 3)
+	greeting := p.Greeting(2*ms, phone.OwnRoute(3))
 	if hello, tap := greeting[0].(*proto.Hello), greeting[1].(*proto.Subscription); hello.Ticket != "~token" || tap.Feed != "main" || len(tap.Wishes) == 0 {
 		t.Errorf("it greets with %+v and %+v", hello, tap)
 	}
-	p.Receive(3*ms, 3, &proto.Welcome{Link: 3, Ladder: ladder})
+	p.Receive(3*ms, phone.OwnRoute(3), &proto.Welcome{Link: 3, Ladder: ladder})
 	sent := p.Advance(3 * ms).Sends[0].Messages
 	r := sent[len(sent)-1].(*proto.Report).Report
 	if r.Phase != plan.Starting || r.Seal != proto.SealOf(r, "secret", 3) {

@@ -135,7 +135,7 @@ func TestAnOldAttestationOfAnExpiryEndsNoReplay(t *testing.T) {
 	h.run(media.OffAir + time.Second)
 	for _, stamp := range []time.Duration{kept.Challenge.Stamp, h.now} {
 		kept.Challenge.Stamp = stamp
-		h.phone.Receive(h.now, 0, kept)
+		h.phone.Receive(h.now, phone.OwnRoute(0), kept)
 	}
 	if h.run(40 * time.Second); len(h.played) != 20*media.Parts {
 		t.Error(h.story())

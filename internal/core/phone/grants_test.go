@@ -33,7 +33,7 @@ func TestADelayedGrantIsNotFresh(t *testing.T) {
 	h := newHall(t, 1, replay(1, 10))
 	h.run(time.Second)
 	for age, want := range map[time.Duration]plan.Rung{plan.GrantLife: 0, plan.GrantLife - ms: 2} {
-		h.phone.Receive(h.now, 0, &proto.Status{Planned: true, Granted: proto.Granted{Plan: plan.ID{Epoch: 1, Slot: 1}, Born: h.now - age, Grant: h.grant}})
+		h.phone.Receive(h.now, phone.OwnRoute(0), &proto.Status{Planned: true, Granted: proto.Granted{Plan: plan.ID{Epoch: 1, Slot: 1}, Born: h.now - age, Grant: h.grant}})
 		if got := h.status().Grant; got.Rung != want {
 			t.Errorf("at an age of %v it holds %+v", age, got)
 		}

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/edge/edgetest"
 	"github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
@@ -96,7 +97,7 @@ type solved struct {
 // node is one link, and the phone's path to it.
 type node struct {
 	id     plan.LinkID
-	core   *link.Link
+	core   *edgetest.Link
 	shown  string // of the ticket, in the last greeting
 	origin *relaytest.Origin
 	kbps   plan.Kbps     // that the path carries
@@ -146,7 +147,7 @@ func newHall(t *testing.T, links int, takes ...*relaytest.Take) *hall {
 func (h *hall) start(n *node, takes ...*relaytest.Take) {
 	h.disconnect(n)
 	n.dead, n.origin = false, relaytest.NewOrigin(ladder, takes...)
-	n.core = link.New(h.now, link.Config{ID: n.id, Ladder: ladder, Store: n.origin.Relay}, h.settings())
+	n.core = edgetest.New(h.now, link.Config{ID: n.id, Ladder: ladder, Store: n.origin.Relay}, h.settings())
 }
 
 func (h *hall) settings() link.Settings {
@@ -187,10 +188,10 @@ func (h *hall) work() {
 		h.played = append(h.played, part)
 	}
 	for _, id := range work.Hangups {
-		h.links[id].hangUp()
+		h.links[id.Link].hangUp()
 	}
 	for _, id := range work.Dials {
-		h.links[id].conn = &conn{dialled: h.now}
+		h.links[id.Link].conn = &conn{dialled: h.now}
 	}
 	h.wake = work.Wake
 }
@@ -280,7 +281,7 @@ func (h *hall) plan() {
 	}
 	for _, n := range reached {
 		_ = n.core.Control(h.now, &proto.Fence{Epoch: h.epoch})
-		_ = n.core.Control(h.now, &proto.Table{ID: id, Born: h.now, Grants: grants, Drain: n.draining})
+		_ = n.core.Control(h.now, &proto.Orders{ID: id, Born: h.now, Tables: []proto.Table{{Link: n.id, Grants: grants, Drain: n.draining}}})
 	}
 }
 
@@ -311,7 +312,7 @@ func (h *hall) serve(n *node) {
 			if h.overhear != nil {
 				h.overhear(n.id, m)
 			}
-			h.phone.Receive(h.now, n.id, m)
+			h.phone.Receive(h.now, phone.OwnRoute(n.id), m)
 		}
 		h.work()
 	}
@@ -324,10 +325,10 @@ func (h *hall) read(n *node) {
 		return
 	}
 	if c.path == nil {
-		if h.phone.Accepted(n.id); h.now < c.dialled+n.handshake {
+		if h.phone.Accepted(phone.OwnRoute(n.id)); h.now < c.dialled+n.handshake {
 			return
 		}
-		greeting := h.decode(encode(h.phone.Greeting(h.now, n.id)))
+		greeting := h.decode(encode(h.phone.Greeting(h.now, phone.OwnRoute(n.id))))
 		n.shown = greeting[0].(*proto.Hello).Ticket
 		c.path = n.core.Open(h.now, 0, greeting[0].(*proto.Hello), c, greeting[1:]...)
 	}
@@ -383,7 +384,7 @@ func (n *node) hangUp() {
 func (h *hall) disconnect(n *node) {
 	if n.conn != nil {
 		n.hangUp()
-		h.phone.Lost(h.now, n.id, false)
+		h.phone.Lost(h.now, phone.OwnRoute(n.id), false)
 		h.work()
 	}
 }

@@ -288,7 +288,7 @@ func TestALinksLatestStatementCostsOneCheckAndCountsOnlyIfSigned(t *testing.T) {
 	h.links[1].delay = 200 * ms
 	h.run(time.Second)
 	for range 100 {
-		h.phone.Receive(h.now, 0, &proto.Latest{Statement: forged})
+		h.phone.Receive(h.now, phone.OwnRoute(0), &proto.Latest{Statement: forged})
 		h.run(20 * ms)
 	}
 	opened := h.opened

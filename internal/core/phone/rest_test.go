@@ -56,7 +56,7 @@ func TestAPhoneThatRestsStillNoticesADeadLink(t *testing.T) {
 	t.Parallel()
 	h, _ := turnedAway(t)
 	hungUp := false
-	h.watch = func(w phone.Work) { hungUp = hungUp || len(w.Hangups) == 1 && w.Hangups[0] == 0 }
+	h.watch = func(w phone.Work) { hungUp = hungUp || len(w.Hangups) == 1 && w.Hangups[0].Link == 0 }
 	h.links[0].paused = true
 	if h.crawl(5*time.Second, h.links[1]); h.status().Paths[0].State != plan.Down {
 		t.Errorf("after 5 s of silence it is %+v", h.status())

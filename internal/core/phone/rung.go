@@ -128,7 +128,7 @@ func (c *chooser) ceiling(now time.Duration, ps *paths, g plan.Grant, bitrate pl
 		return a.grade == good && a.status.Ceiling == proto.NoCeiling && a.kbps() > bitrate
 	})
 	for _, a := range ps.all {
-		share, ceiling := proto.Ceiling(g.On(a.Link)), min(a.status.Ceiling, proto.CeilingAt(g.Rung))
+		share, ceiling := proto.Ceiling(g.On(a.crosses)), min(a.status.Ceiling, proto.CeilingAt(g.Rung))
 		if a.grade == down && roomy {
 			ceiling = proto.CeilingAt(g.Rung)
 		} else if a.grade == down {

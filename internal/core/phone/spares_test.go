@@ -91,7 +91,7 @@ func TestBugNoPathIsGivenUpForASpareThatDoesNotAnswer(t *testing.T) {
 	dead, dials := h.links[plan.MaxPaths], 0
 	dead.dead = true
 	h.watch = func(w phone.Work) {
-		if dials += len(w.Dials); slices.ContainsFunc(w.Hangups, func(id plan.LinkID) bool { return id != dead.id }) {
+		if dials += len(w.Dials); slices.ContainsFunc(w.Hangups, func(r phone.Route) bool { return r.Link != dead.id }) {
 			t.Errorf("it hangs up on %v", w.Hangups)
 		}
 	}

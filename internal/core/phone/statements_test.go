@@ -206,7 +206,7 @@ func TestBugNoFloodMakesAPhoneCheckManySignatures(t *testing.T) {
 		h := watching(t, take)
 		h.lied, h.opened = true, 0
 		for i := range 1000 {
-			h.phone.Receive(h.now, 0, flood(take.End(h.now), i))
+			h.phone.Receive(h.now, phone.OwnRoute(0), flood(take.End(h.now), i))
 			if h.work(); i%10 == 0 {
 				h.run(20 * ms)
 			}
@@ -307,7 +307,7 @@ func TestBugAStatementOutlastsTheBufferThatItWasReadFrom(t *testing.T) {
 	for _, front := range []int{ahead, ahead + 5} { // the second comes too soon after the first
 		buffer := slices.Clone(take.Statement(media.PositionOf(front, 0)))
 		status.Statements = [][]byte{buffer}
-		h.phone.Receive(h.now, 0, &status)
+		h.phone.Receive(h.now, phone.OwnRoute(0), &status)
 		clear(buffer)
 	}
 	h.run(2 * media.PartTime)

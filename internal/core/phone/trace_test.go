@@ -121,10 +121,10 @@ func (s *script) printWork(work phone.Work) {
 		}
 	}
 	for _, link := range work.Hangups {
-		s.say("hang up on %d", link)
+		s.say("hang up on %d", link.Link)
 	}
 	for _, link := range work.Dials {
-		s.say("dial %d", link)
+		s.say("dial %d", link.Link)
 	}
 }
 

@@ -223,7 +223,7 @@ func (v *viewing) idles(now time.Duration, ps *paths) bool {
 	s, g := v.segments[0], ps.granted(now).Grant
 	return slices.ContainsFunc(ps.all, func(a *path) bool {
 		owes := slices.ContainsFunc(s.parts[:], func(p part) bool { return p.owed[a.slot] != 0 })
-		return !owes && a.grade != down && 3*g.On(a.Link) > s.bitrate
+		return !owes && a.grade != down && 3*g.On(a.crosses) > s.bitrate
 	})
 }
 
@@ -255,6 +255,17 @@ func (v *viewing) withdraw(a *path, from media.Position) {
 			*owed, a.outdated, v.undealt = 0, true, true
 		}
 	}
+}
+
+// disown drops the parts that have unchecked pieces from a path, and returns their bytes.
+func (v *viewing) disown(a *path) (dropped int) {
+	from := func(piece media.Piece) bool { return piece.Link == a.Link }
+	for at, s := range v.pending {
+		if p := &s.parts[at.Index()]; !p.Whole && slices.ContainsFunc(slices.Concat(p.Pieces, p.Doubted), from) {
+			dropped, p.Joiner, v.undealt = dropped+p.Bytes(), media.Joiner{}, true
+		}
+	}
+	return dropped
 }
 
 // wishes is what a path owes, or else its probe, or what it is to bring as a candidate.

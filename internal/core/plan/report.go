@@ -78,7 +78,7 @@ func (p Path) Ceiling() Kbps {
 	return Guess
 }
 
-// Status is what a link says of itself every slot.
+// Status is what an edge says of one link every slot.
 type Status struct {
 	Link LinkID
 	// BookableKbps is the most that a plan may grant on the link, with the link's own slack already taken off.
@@ -93,7 +93,9 @@ type Status struct {
 	Draining bool
 	// Unsupplied says that it hears no origin, or gets even the lowest rung too slowly.
 	Unsupplied bool
-	Behind     Behind
+	// Guest says that the edge which speaks is not, as far as it knows, the one to send on the link.
+	Guest  bool
+	Behind Behind
 }
 
 // EdgeStatus is what an edge says of itself every slot.

@@ -12,7 +12,7 @@ const (
 	// MaxInquired is the most replays that one Inquiry names.
 	MaxInquired  = 16
 	maxCameras   = 256
-	maxSiblings  = 20
+	maxSiblings  = 32
 	maxListBytes = 64 << 10
 )
 

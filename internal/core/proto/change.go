@@ -2,60 +2,86 @@ package proto
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
 func init() { register[Change]() }
 
-// ErrMisfit is returned for a Change that does not follow from the Table before it.
+// ErrMisfit is returned for a Change that does not follow from the Orders before it.
 var ErrMisfit = errors.New("the change does not fit the part before it")
 
-// Change is a Table, told as its differences from the one before it on the same connection. Few grants change in a
-// slot, and a leader that sent a stadium's links all of theirs at once would overflow its own interface.
+// Change is Orders, told as their differences from those before them on the same connection. Few grants change in a
+// slot, and a leader that sent a stadium's edges all of theirs at once would overflow its own interface.
 type Change struct {
-	// Table has only the grants that are new or differ.
-	Table
-	// Since names the part before.
+	// Orders has only the grants that are new or differ, and no Senders if SameSenders.
+	Orders
+	SameSenders bool
+	// Since names the plan before.
 	Since plan.ID
-	// Gone is sorted, and lists the viewers who no longer have a grant here.
-	Gone []plan.ViewerID
+	// Gone lists, for each of the Tables and in order, the viewers who no longer have a grant there.
+	Gone [][]plan.ViewerID
 }
 
 func (*Change) kind() byte { return 51 }
 func (m *Change) code(c *coder) {
-	m.Table.code(c)
+	m.Orders.code(c)
+	flag(c, &m.SameSenders)
 	planID(c, &m.Since)
-	viewers(c, &m.Gone)
+	list(c, &m.Gone, maxLinks, viewers)
 }
 
 // ChangeFrom is the Change that turns last into m.
-func (m *Table) ChangeFrom(last *Table) *Change {
-	change := &Change{Table: *m, Since: last.ID}
-	change.Grants = nil
-	plan.Diff(last.Grants, m.Grants,
-		func(g *plan.Grant) { change.Grants = append(change.Grants, *g) },
-		func(v plan.ViewerID) { change.Gone = append(change.Gone, v) })
+func (m *Orders) ChangeFrom(last *Orders) *Change {
+	change := &Change{Orders: *m, SameSenders: slices.Equal(m.Senders, last.Senders), Since: last.ID, Gone: make([][]plan.ViewerID, len(m.Tables))}
+	if change.Tables = slices.Clone(m.Tables); change.SameSenders {
+		change.Senders = nil
+	}
+	for i, whole := range m.Tables {
+		t := &change.Tables[i]
+		t.Grants = nil
+		plan.Diff(last.Table(t.Link).Grants, whole.Grants,
+			func(g *plan.Grant) { t.Grants = append(t.Grants, *g) },
+			func(v plan.ViewerID) { change.Gone[i] = append(change.Gone[i], v) })
+	}
 	return change
 }
 
-// Apply returns the whole Table. It leaves last as it is.
-func (m *Change) Apply(last *Table) (*Table, error) {
-	whole, changed, gone := m.Table, m.Grants, m.Gone
-	whole.Grants = make([]plan.Grant, 0, len(last.Grants)+len(changed))
-	for _, g := range last.Grants {
+// Apply returns the whole Orders. It leaves last as they are.
+func (m *Change) Apply(last *Orders) (*Orders, error) {
+	if m.Since != last.ID || len(m.Gone) != len(m.Tables) {
+		return nil, ErrMisfit
+	}
+	whole := m.Orders
+	if whole.Tables = slices.Clone(m.Tables); m.SameSenders {
+		whole.Senders = last.Senders
+	}
+	for i, t := range m.Tables {
+		if i > 0 && t.Link <= m.Tables[i-1].Link {
+			return nil, ErrMisfit
+		}
+		var fits bool
+		if whole.Tables[i].Grants, fits = merge(last.Table(t.Link).Grants, t.Grants, m.Gone[i]); !fits {
+			return nil, ErrMisfit
+		}
+	}
+	return &whole, nil
+}
+
+func merge(last, changed []plan.Grant, gone []plan.ViewerID) (grants []plan.Grant, fits bool) {
+	grants = make([]plan.Grant, 0, len(last)+len(changed))
+	for _, g := range last {
 		for ; len(changed) > 0 && changed[0].Viewer < g.Viewer; changed = changed[1:] {
-			whole.Grants = append(whole.Grants, changed[0])
+			grants = append(grants, changed[0])
 		}
 		switch {
 		case len(gone) > 0 && gone[0] == g.Viewer:
 			gone = gone[1:]
 		case len(changed) == 0 || changed[0].Viewer != g.Viewer:
-			whole.Grants = append(whole.Grants, g)
+			grants = append(grants, g)
 		}
 	}
-	if whole.Grants = append(whole.Grants, changed...); m.Since != last.ID || len(gone) > 0 || len(whole.Grants) > MaxViewersPerLink {
-		return nil, ErrMisfit
-	}
-	return &whole, nil
+	grants = append(grants, changed...)
+	return grants, len(gone) == 0 && len(grants) <= MaxViewersPerLink
 }

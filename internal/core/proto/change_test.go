@@ -11,8 +11,27 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
-func randomTable(random *rand.Rand, slot uint64) *Table {
-	part := &Table{ID: plan.ID{Epoch: 2, Slot: slot}, Born: time.Duration(slot) * plan.Slot, Drain: slot%2 == 0}
+// randomOrders has some of three links, which come and go.
+func randomOrders(random *rand.Rand, slot uint64) *Orders {
+	orders := &Orders{ID: plan.ID{Epoch: 2, Slot: slot}, Born: time.Duration(slot) * plan.Slot}
+	for link := range plan.LinkID(3) {
+		sender := plan.Sender{Link: link, Edge: plan.EdgeID(random.IntN(5) / 4)}
+		if orders.Senders = append(orders.Senders, sender); sender.Edge == 0 {
+			orders.Tables = append(orders.Tables, randomTable(random, link))
+		}
+	}
+	return orders
+}
+
+func grantsIn(m *Orders) (count int) {
+	for _, t := range m.Tables {
+		count += len(t.Grants)
+	}
+	return count
+}
+
+func randomTable(random *rand.Rand, link plan.LinkID) Table {
+	part := Table{Link: link, Drain: random.IntN(2) == 0}
 	for viewer := range plan.ViewerID(6) {
 		g := plan.Grant{Viewer: viewer, Rung: 2, Base: 1, Split: []plan.Share{{Link: 7, Kbps: 2400}}}
 		switch random.IntN(8) {
@@ -32,10 +51,10 @@ func randomTable(random *rand.Rand, slot uint64) *Table {
 
 func TestChangesRebuildEveryPart(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	sent, held := &Table{}, &Table{}
+	sent, held := &Orders{}, &Orders{}
 	for slot := range uint64(2000) {
-		next := randomTable(random, slot)
-		before, kept := held, slices.Clone(held.Grants)
+		next := randomOrders(random, slot)
+		before, kept := held, Append(nil, held)
 		err := Each(Append(nil, next.ChangeFrom(sent)), func(m Message) (err error) {
 			held, err = m.(*Change).Apply(held)
 			return err
@@ -43,21 +62,22 @@ func TestChangesRebuildEveryPart(t *testing.T) {
 		if sent = next; err != nil || !bytes.Equal(Append(nil, held), Append(nil, sent)) {
 			t.Fatalf("slot %d: got %+v, %v, want %+v", slot, held, err, sent)
 		}
-		if !slices.EqualFunc(before.Grants, kept, plan.Grant.Equal) {
+		if !bytes.Equal(Append(nil, before), kept) {
 			t.Fatalf("slot %d: the part before, which a ledger may still hold, was altered", slot)
 		}
-		if change := sent.ChangeFrom(held); len(change.Grants)+len(change.Gone) > 0 {
+		if change := sent.ChangeFrom(held); grantsIn(&change.Orders)+len(slices.Concat(change.Gone...))+len(change.Senders) > 0 {
 			t.Fatalf("slot %d: nothing changed, yet %+v", slot, change)
 		}
 	}
 }
 
 func TestAChangeFitsOnlyThePartBeforeIt(t *testing.T) {
-	last := &Table{ID: plan.ID{Epoch: 2, Slot: 5}, Grants: []plan.Grant{{Viewer: 3}}}
+	last := &Orders{ID: plan.ID{Epoch: 2, Slot: 5}, Tables: []Table{{Grants: []plan.Grant{{Viewer: 3}}}}}
 	for name, change := range map[string]*Change{
-		"another plan":      {Since: plan.ID{Epoch: 2, Slot: 4}},
-		"an unknown viewer": {Since: last.ID, Gone: []plan.ViewerID{4}},
-		"too many grants":   {Since: last.ID, Table: Table{Grants: make([]plan.Grant, MaxViewersPerLink)}},
+		"another plan":                     {Since: plan.ID{Epoch: 2, Slot: 4}},
+		"an unknown viewer":                {Since: last.ID, Orders: Orders{Tables: []Table{{}}}, Gone: [][]plan.ViewerID{{4}}},
+		"a table with no list of the gone": {Since: last.ID, Orders: Orders{Tables: []Table{{}}}},
+		"too many grants":                  {Since: last.ID, Orders: Orders{Tables: []Table{{Grants: make([]plan.Grant, MaxViewersPerLink)}}}, Gone: [][]plan.ViewerID{nil}},
 	} {
 		if _, err := change.Apply(last); !errors.Is(err, ErrMisfit) {
 			t.Errorf("%s: %v", name, err)
@@ -67,12 +87,12 @@ func TestAChangeFitsOnlyThePartBeforeIt(t *testing.T) {
 
 func FuzzChange(f *testing.F) {
 	random := rand.New(rand.NewPCG(3, 4))
-	last := randomTable(random, 1)
-	f.Add(Append(nil, randomTable(random, 2).ChangeFrom(last)))
+	last := randomOrders(random, 1)
+	f.Add(Append(nil, randomOrders(random, 2).ChangeFrom(last)))
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		_ = Each(frame, func(m Message) error {
 			if change, ok := m.(*Change); ok {
-				if whole, err := change.Apply(last); err == nil && len(whole.Grants) > len(last.Grants)+len(change.Grants) {
+				if whole, err := change.Apply(last); err == nil && grantsIn(whole) > grantsIn(last)+grantsIn(&change.Orders) {
 					t.Errorf("%+v made grants out of nothing", change)
 				}
 			}

@@ -16,7 +16,7 @@ import (
 )
 
 // Version is sent in the first message of every connection. Peers of different versions refuse each other.
-const Version = 9
+const Version = 10
 
 // ErrMalformed is returned for bytes that are not a message.
 var ErrMalformed = errors.New("malformed message")
@@ -221,5 +221,15 @@ func list[T any](c *coder, items *[]T, most int, item func(*coder, *T)) {
 	}
 	for i := range length {
 		item(c, &(*items)[i])
+	}
+}
+
+// trailing codes a message's last field, which takes no bytes if it is nil.
+func trailing[T any](c *coder, field **T, code func(*coder, *T)) {
+	if c.reading && len(c.b) > 0 {
+		*field = new(T)
+	}
+	if *field != nil {
+		code(c, *field)
 	}
 }

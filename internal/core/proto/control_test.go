@@ -15,15 +15,18 @@ func controlStream() (messages []Message, stream []byte) {
 	id := plan.ID{Epoch: 3, Slot: 1 << 40}
 	messages = []Message{
 		&Join{Version: Version, Clock: time.Hour, WantsFence: true},
-		&Roster{Left: []plan.ViewerID{2}, Joined: []plan.ViewerID{1 << 63}, Measurements: []Measurement{{Viewer: 1 << 63, Kbps: 900}}},
+		&Rosters{Links: []Roster{{Link: 7, Left: []plan.ViewerID{2}, Joined: []plan.ViewerID{1 << 63}, Measurements: []Measurement{{Viewer: 1 << 63, Kbps: 900}}}}},
 		&Batch{
 			Clock: time.Second, Epoch: 4, Slot: 8, Signature: "signed", Starved: true, Lapsed: true,
-			Status:  plan.Status{BookableKbps: 1, DeclaredKbps: 2, GrantedKbps: 3, SentKbps: 4, Accepted: id, Phones: 5, Draining: true},
-			Reports: []plan.Report{{Viewer: 1 << 63, Phase: plan.Playing, Paths: []plan.Path{{Link: 7, SignalKbps: 9000}}}},
+			Status: plan.EdgeStatus{Accepted: id, Leaving: true, Deaf: true},
+			Links: []LinkBatch{{
+				Status:  plan.Status{Link: 7, Guest: true, BookableKbps: 1, DeclaredKbps: 2, GrantedKbps: 3, SentKbps: 4, Accepted: id, Phones: 5, Draining: true},
+				Reports: []plan.Report{{Viewer: 1 << 63, Phase: plan.Playing, Paths: []plan.Path{{Link: 7, SignalKbps: 9000}}}},
+			}},
 		},
 		&Heard{},
 		&Fence{Epoch: 3, Signature: "signed"},
-		&Table{ID: id, Signature: "signed", Born: -time.Second, Drain: true, SetAside: true, Spares: []plan.LinkID{8, 6}, Grants: []plan.Grant{{Viewer: 9, Rung: 2, Base: 1, Split: []plan.Share{{Link: 7, Kbps: 2400}}}}},
+		&Orders{ID: id, Signature: "signed", Born: -time.Second, Senders: plan.Senders{{Link: 7, Edge: 1, Backup: 2, Pending: true}}, Tables: []Table{{Link: 7, Drain: true, SetAside: true, Spares: []plan.LinkID{8, 6}, Grants: []plan.Grant{{Viewer: 9, Rung: 2, Base: 1, Split: []plan.Share{{Link: 7, Kbps: 2400}}}}}}},
 	}
 	for _, m := range messages {
 		stream = AppendFramed(stream, m)

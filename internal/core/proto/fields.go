@@ -19,6 +19,8 @@ func take(c *coder, t *media.Take) { upTo(c, t, media.MaxTake) }
 
 func linkID(c *coder, id *plan.LinkID) { upTo(c, id, math.MaxUint16) }
 
+func edgeID(c *coder, id *plan.EdgeID) { upTo(c, id, math.MaxUint16) }
+
 func planID(c *coder, id *plan.ID) {
 	upTo(c, &id.Epoch, math.MaxUint64)
 	upTo(c, &id.Slot, math.MaxUint64)
@@ -34,7 +36,7 @@ func report(c *coder, r *plan.Report) {
 	count(c, &r.WaitedMs)
 	list(c, &r.Paths, plan.MaxPaths, func(c *coder, p *plan.Path) {
 		linkID(c, &p.Link)
-		upTo(c, &p.State, plan.Corrupt)
+		upTo(c, &p.State, plan.Elsewhere)
 		count(c, &p.SignalKbps)
 	})
 	seal(c, &r.Seal)

@@ -122,6 +122,16 @@ type Status struct {
 	// Statements are signed media.Statements: of the subscription's take, and of the Feed's if that is another, or else a dissent. They are sent with
 	// a viewing's first status and whenever either changes, and are otherwise left out.
 	Statements [][]byte
+
+	// Placement is nil unless the link is shared between edges, and a plan has named its sender.
+	Placement *Placement
+}
+
+// Placement tells a phone which edge sends on a path's link, and which will if that one fails. They are the same if no other would.
+type Placement struct {
+	Edge, Backup plan.EdgeID
+	// Born is a time on the phone's own clock at which the plan that says so had not yet been made.
+	Born time.Duration
 }
 
 // MaxStatements is the most in a Status.
@@ -192,4 +202,9 @@ func (m *Status) code(c *coder) {
 	millis(c, &m.Feed.EndAt)
 	upTo(c, &m.Feed.Oldest, media.MaxSeq)
 	list(c, &m.Statements, MaxStatements, func(c *coder, signed *[]byte) { blob(c, signed, media.MaxSignedBytes) })
+	trailing(c, &m.Placement, func(c *coder, p *Placement) {
+		edgeID(c, &p.Edge)
+		edgeID(c, &p.Backup)
+		millis(c, &p.Born)
+	})
 }

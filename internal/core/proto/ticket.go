@@ -45,13 +45,13 @@ func SplitToken(token string) (jwt, ending string) {
 }
 
 // Shown is what a phone shows one link of its ticket: no secret, and a proof in place of the key.
-func Shown(ticket string, link plan.LinkID) string {
+func Shown(ticket string, edge plan.EdgeID) string {
 	secret, _ := SplitTicket(ticket)
 	jwt, key := SplitToken(ticket[len(secret):])
 	if key == "" { // the link refuses it, and says why
 		return jwt
 	}
-	return jwt + "." + base64.RawURLEncoding.EncodeToString(ed25519.Sign(signerOf(key), proven(link)))
+	return jwt + "." + base64.RawURLEncoding.EncodeToString(ed25519.Sign(signerOf(key), proven(edge)))
 }
 
 // PublicHalf is how a JWT names its ticket's key.
@@ -60,13 +60,13 @@ func PublicHalf(key string) string {
 }
 
 // Proves tells whether what follows a JWT is a proof for this link by the key that the JWT names, or is that key itself.
-func Proves(ending, publicHalf string, link plan.LinkID) bool {
+func Proves(ending, publicHalf string, edge plan.EdgeID) bool {
 	proof := decodeProof(ending)
 	if proof == nil {
 		return PublicHalf(ending) == publicHalf
 	}
 	public, err := base64.RawURLEncoding.DecodeString(publicHalf)
-	return err == nil && len(public) == ed25519.PublicKeySize && ed25519.Verify(public, proven(link), proof)
+	return err == nil && len(public) == ed25519.PublicKeySize && ed25519.Verify(public, proven(edge), proof)
 }
 
 // IsKey tells whether what follows a good JWT is the key itself, and not a proof or a voucher.
@@ -87,4 +87,4 @@ func signerOf(key string) ed25519.PrivateKey {
 	return ed25519.NewKeyFromSeed(seed[:])
 }
 
-func proven(link plan.LinkID) []byte { return fmt.Appendf(nil, "kestrel link %d", link) }
+func proven(edge plan.EdgeID) []byte { return fmt.Appendf(nil, "kestrel link %d", edge) }

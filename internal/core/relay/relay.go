@@ -76,8 +76,8 @@ type Relay struct {
 	sources sources
 	health  health
 	// allowances bound what each link below, by its place, can have fetched.
-	allowances   map[int]*rate.Limiter
-	attestations []*proto.Attestation
+	allowances map[int]*rate.Limiter
+	challenges challenges
 
 	segments map[media.Ref]*segment
 	held     []*segment // the same, in the order in which they were first wanted
@@ -120,8 +120,9 @@ func byUse(a, b *segment) int {
 func New(config Config) *Relay {
 	return &Relay{
 		config: config, segments: map[media.Ref]*segment{}, allowances: map[int]*rate.Limiter{},
-		feeds:   feeds{Directory: directory.New(len(config.Ladder)), ladder: config.Ladder, edges: map[media.ID]*edge{}},
-		sources: sources{config: config, benched: map[Source]time.Duration{}, answers: map[Source]answers{}},
+		challenges: challenges{answers: map[plan.LinkID][]*proto.Attestation{}},
+		feeds:      feeds{Directory: directory.New(len(config.Ladder)), ladder: config.Ladder, edges: map[media.ID]*edge{}},
+		sources:    sources{config: config, benched: map[Source]time.Duration{}, answers: map[Source]answers{}},
 	}
 }
 
@@ -366,6 +367,7 @@ func (r *Relay) Advance(now time.Duration) {
 		r.many = len(feeds) > fewFeeds
 	}
 	r.reviewHealth(now)
+	r.askOrigins(now)
 	for _, s := range r.held {
 		switch {
 		case s.whole():

@@ -30,15 +30,22 @@ func (l Link) AllEdges() []plan.EdgeID { return slices.Clone(l.Edges) }
 
 // Topology does not change, and is safe for concurrent use.
 type Topology struct {
-	links []Link
-	edges []plan.EdgeID
+	links  []Link
+	edges  []plan.EdgeID
+	shared map[plan.EdgeID][]plan.LinkID
 }
 
 // New takes links with distinct IDs, in any order.
 func New(links ...Link) *Topology {
 	t := &Topology{links: slices.SortedFunc(slices.Values(links), func(a, b Link) int { return cmp.Compare(a.ID, b.ID) })}
-	for _, l := range links {
+	t.shared = map[plan.EdgeID][]plan.LinkID{}
+	for _, l := range t.links {
 		t.edges = append(t.edges, l.Edges...)
+		for _, edge := range l.Edges {
+			if l.Shared {
+				t.shared[edge] = append(t.shared[edge], l.ID)
+			}
+		}
 	}
 	slices.Sort(t.edges)
 	t.edges = slices.Clone(slices.Compact(t.edges))
@@ -50,6 +57,19 @@ func (t *Topology) Links() []Link { return t.links }
 
 // Edges is sorted, and must not be changed.
 func (t *Topology) Edges() []plan.EdgeID { return t.edges }
+
+// SharedBy lists the shared links that an edge may serve. The list is sorted, and must not be changed.
+func (t *Topology) SharedBy(edge plan.EdgeID) []plan.LinkID { return t.shared[edge] }
+
+// Carried is about the most that an edge has to send: its own link, or an even part of those that it shares once another edge has failed.
+func (t *Topology) Carried(edge plan.EdgeID) (kbps plan.Kbps) {
+	for _, l := range t.links {
+		if slices.Contains(l.Edges, edge) {
+			kbps += l.Kbps / plan.Kbps(max(1, len(l.Edges)-1))
+		}
+	}
+	return kbps
+}
 
 // Link finds one. Nodes read a changed venue file at different times, so one that is not listed is taken for a link with an
 // edge of its own, for which that edge's certificate vouches, and whose rate is not known.

@@ -41,15 +41,16 @@ type Cache struct {
 	withdrawn chan struct{}             // wakes the saving of withdrawals
 	heard     atomic.Pointer[time.Time] // see Heard
 
-	mu       sync.Mutex // guards the rest. It is never held across a digest, the disk or a socket.
-	core     *core.Relay
-	grown    []media.Ref
-	sources  map[core.Source]*source
-	children map[int]*relay.Conn // the links that fetch from this one, by their places in tree
-	tree     []venue.Edge
-	venue    *venue.Venue        // that the sources were chosen from
-	keys     []ed25519.PublicKey // that what is held was checked with
-	shown    []byte              // the latest statement that the origins were shown
+	mu         sync.Mutex // guards the rest. It is never held across a digest, the disk or a socket.
+	core       *core.Relay
+	grown      [][]media.Ref // by worker
+	advancedAt time.Duration
+	sources    map[core.Source]*source
+	children   map[int]*relay.Conn // the links that fetch from this one, by their places in tree
+	tree       []venue.Edge
+	venue      *venue.Venue        // that the sources were chosen from
+	keys       []ed25519.PublicKey // that what is held was checked with
+	shown      []byte              // the latest statement that the origins were shown
 	// The cameras' fingerprints are kept apart, or they would soon push out the replays', which are wanted for longer.
 	live, replays media.Fingerprints
 }
@@ -57,10 +58,14 @@ type Cache struct {
 // These are 5 s of 30 cameras, and half an hour of replays.
 const liveFingerprints, replayFingerprints = 4096, 49152
 
-// New makes an empty cache, for a link whose clock counts from started. It calls changed with a feed's short name, and no
+// advanceEvery keeps the relay's work from growing with the workers. It is under a tick.
+const advanceEvery = 2 * time.Millisecond
+
+// New makes an empty cache, for so many workers, whose clock counts from started. It calls changed with a feed's short name, and no
 // lock held, whenever there is news of that feed.
-func New(n *node.Node, started time.Time, changed func(feed string)) *Cache {
+func New(n *node.Node, started time.Time, workers int, changed func(feed string)) *Cache {
 	c := &Cache{node: n, started: started, changed: changed, withdrawn: make(chan struct{}, 1), children: map[int]*relay.Conn{}}
+	c.grown = make([][]media.Ref, workers)
 	c.core, c.server.Accept = core.New(core.Config{Ladder: n.Venue().Ladder, Links: 1}), c.acceptChild
 	c.live.Least, c.replays.Least = liveFingerprints, replayFingerprints
 	c.loadWithdrawals()
@@ -85,7 +90,7 @@ func (c *Cache) Run(ctx context.Context) error {
 	defer stop()
 	failed := make(chan error, 1)
 	c.review(ctx) // so that the links that dial have their places
-	if self, _ := c.node.Venue().Link(c.node.Name); self.Address != "" {
+	if self, _ := c.node.Venue().Edge(c.node.Name); self.Address != "" {
 		listener, err := relay.Listen(venue.ListenOn(self.Address), c.node.Keys.ServerTLS(trust.Link))
 		if err != nil {
 			return err
@@ -154,7 +159,10 @@ func (c *Cache) update(f func(now time.Duration)) {
 func (c *Cache) carryOut() {
 	for again := true; again; {
 		work := c.core.Work()
-		c.grown, again = append(c.grown, work.Grown...), false
+		again = false
+		for i := 0; len(work.Grown) > 0 && i < len(c.grown); i++ {
+			c.grown[i] = append(c.grown[i], work.Grown...)
+		}
 		for _, r := range work.Replies {
 			if child := c.children[r.To]; child != nil && r.Part != nil {
 				child.Supply(r.Part)
@@ -222,12 +230,15 @@ func (c *Cache) acceptChild(conn *relay.Conn) (hear func(proto.Message), ended f
 	}
 }
 
-// Advance is called on each of the link's ticks. It returns the segments that have gained a part since the last.
-func (c *Cache) Advance(now time.Duration) (grown []media.Ref) {
+// Advance is called on each tick of each worker. It returns the segments that have gained a part since that worker's last.
+func (c *Cache) Advance(now time.Duration, worker int) (grown []media.Ref) {
 	defer c.lock()()
-	c.core.Advance(now)
-	c.carryOut()
-	grown, c.grown = c.grown, nil
+	if now >= c.advancedAt+advanceEvery {
+		c.advancedAt = now
+		c.core.Advance(now)
+		c.carryOut()
+	}
+	grown, c.grown[worker] = c.grown[worker], nil
 	return grown
 }
 
@@ -273,14 +284,14 @@ func (c *Cache) Cameras() []proto.Camera {
 }
 
 // Challenge implements link.Store.
-func (c *Cache) Challenge(m *proto.Challenge, replays ...media.ID) {
-	c.update(func(time.Duration) { c.core.Challenge(m, replays...) })
+func (c *Cache) Challenge(now time.Duration, from plan.LinkID, root proto.Inquiry) {
+	c.update(func(time.Duration) { c.core.Challenge(now, from, root) })
 }
 
 // Attestations implements link.Store.
-func (c *Cache) Attestations() []*proto.Attestation {
+func (c *Cache) Attestations(link plan.LinkID) []*proto.Attestation {
 	defer c.lock()()
-	return c.core.Attestations()
+	return c.core.Attestations(link)
 }
 
 // Knows implements link.Store.

@@ -25,11 +25,12 @@ func TestAnOriginAttestsTheTakeThatALinkLists(t *testing.T) {
 	l, id, root := r.StartLink(0, nil), media.ID{Feed: "main", Take: 1}, media.Nonce(nil)
 	rig.Must(t, r.Client(node.EncoderFolder, "o0").Put(t.Context(), ingest.Feed{Name: id.String()}, 7, r.Rungs(7, 0)))
 	listed := []proto.Camera{{ID: id, Front: 8}}
+	began := time.Now()
 	rig.Eventually(t, func() error {
-		l.Challenge(&proto.Challenge{Nonce: root})
-		for _, m := range l.Attestations() {
+		l.Challenge(time.Since(began), 0, proto.Inquiry{Challenge: proto.Challenge{Nonce: root}})
+		for _, m := range l.Attestations(0) {
 			f, _ := media.FindFilming(m.List, id)
-			if media.Attested(media.Keys(r.Keys("L0").ManifestKeys()), root, m.List, m.Signed) && f.Named && f.Seq >= 7 && slices.Equal(l.Cameras(), listed) {
+			if media.Attested(media.Keys(r.Keys("L0").ManifestKeys()), media.RootOf(root, m.Siblings...), m.List, m.Signed) && f.Named && f.Seq >= 7 && slices.Equal(l.Cameras(), listed) {
 				return nil
 			}
 		}
@@ -41,18 +42,18 @@ func TestAnOriginAttestsTheExpiryThatALinkAsksAbout(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, 1, func(v *venue.Venue) { v.MaxReplays = 1 })
 	r.StartOrigins()
-	l, root := r.StartLink(0, nil), media.Nonce(nil)
+	l, began, root := r.StartLink(0, nil), time.Now(), media.Nonce(nil)
 	old, held := media.ID{Feed: "foul", Take: 1}, media.ID{Feed: "goal", Take: 2}
 	for _, id := range []media.ID{old, held} {
 		rig.Must(t, r.Client(node.EncoderFolder, "o0").Put(t.Context(), ingest.Feed{Name: id.String(), Length: 1}, 0, r.Rungs(0, 0)))
 	}
 	rig.Eventually(t, func() error {
-		l.Challenge(&proto.Challenge{Nonce: root}, old, held)
-		for _, m := range l.Attestations() {
+		l.Challenge(time.Since(began), 0, proto.Inquiry{Challenge: proto.Challenge{Nonce: root}, Replays: []media.ID{old, held}})
+		for _, m := range l.Attestations(0) {
 			_, listed := media.FindFilming(m.List, media.ExpiredLine(old).ID)
 			_, wrong := media.FindFilming(m.List, media.ExpiredLine(held).ID)
 			s := media.ReadStatement(l.Statement(old))
-			if listed && !wrong && s != nil && s.Removal == media.Expired && media.Attested(media.Keys(r.Keys("L0").ManifestKeys()), root, m.List, m.Signed) {
+			if listed && !wrong && s != nil && s.Removal == media.Expired && media.Attested(media.Keys(r.Keys("L0").ManifestKeys()), media.RootOf(root, m.Siblings...), m.List, m.Signed) {
 				return nil
 			}
 		}

@@ -58,8 +58,7 @@ func (s *source) brought(h *media.Header) {
 // connect finds this link's place in a venue, and keeps the connections that it still needs. It needs the lock.
 func (c *Cache) connect(ctx context.Context, now time.Duration, v *venue.Venue) {
 	tree := v.Tree()
-	self, _ := v.Link(c.node.Name)
-	config := core.Config{Links: 1, Origins: len(v.Origins), Ladder: v.Ladder, MaxBytes: v.CacheBytes(self.Kbps)}
+	config := core.Config{Links: 1, Origins: len(v.Origins), Ladder: v.Ladder, MaxBytes: v.CacheBytes(c.node.Topology().Carried(c.node.Keys.Identity().Edge))}
 	if place := slices.IndexFunc(tree, func(l venue.Edge) bool { return l.Name == c.node.Name }); place >= 0 {
 		config.Place, config.Links = place, len(tree)
 	}

@@ -111,6 +111,11 @@ type Server struct {
 	id        plan.LinkID
 	ladder    plan.Ladder
 
+	*feeds
+}
+
+// feeds is what the servers of an edge's links share.
+type feeds struct {
 	mu        sync.Mutex               // guards the rest
 	timelines map[string]timeline      // of live feeds, by short name
 	awaited   map[string]chan struct{} // the same, for those whose next change a request has waited for
@@ -130,8 +135,15 @@ type call struct {
 func New(link Link, catalogue Catalogue, ladder plan.Ladder) *Server {
 	return &Server{
 		link: link, catalogue: catalogue, id: link.Venue().Link, ladder: ladder,
-		timelines: map[string]timeline{}, awaited: map[string]chan struct{}{},
+		feeds: &feeds{timelines: map[string]timeline{}, awaited: map[string]chan struct{}{}},
 	}
+}
+
+// For returns the server of another link of the same edge, which hears all that this one does.
+func (s *Server) For(link Link) *Server {
+	other := *s
+	other.link = link
+	return &other
 }
 
 const mediaRoute = "{rung}/index.m3u8"
@@ -292,7 +304,7 @@ func (c call) hasKey() bool {
 func (s *Server) ticketAt(other plan.LinkID, c call) (string, error) {
 	_, token := proto.SplitTicket(c.PathValue("ticket"))
 	if c.hasKey() {
-		return proto.Shown(token, other), nil
+		return proto.Shown(token, plan.EdgeID(other)), nil
 	}
 	jwt, _ := proto.SplitToken(token)
 	return s.link.Vouch(jwt, other)

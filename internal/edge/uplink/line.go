@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/link"
+	"github.com/kestrel-fabric/kestrel/internal/core/edge"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/net/backhaul"
 	"github.com/kestrel-fabric/kestrel/internal/net/rawsock"
@@ -54,8 +54,8 @@ func (ls *lines) follow(ctx context.Context) {
 
 // batch is one slot's news. The frame is the same for every controller, and each is sent what it lacks of the roster.
 type batch struct {
-	frame  []byte
-	roster link.Roster
+	frame   []byte
+	rosters edge.Rosters
 }
 
 // send never waits: a controller that is behind misses the batch.
@@ -125,7 +125,7 @@ func (l *line) talk(ctx context.Context, conn *tls.Conn) error {
 		l.write(ctx, conn)
 	})
 	conn.SetReadDeadline(time.Now().Add(proto.ControlSilence))
-	last := &proto.Table{} // whether the ledger took it or not
+	last := &proto.Orders{} // whether the fence passed them or not
 	return proto.ReadControl(conn, func(m proto.Message) (err error) {
 		if change, ok := m.(*proto.Change); ok {
 			if last, err = change.Apply(last); err != nil {
@@ -142,8 +142,8 @@ func (l *line) write(ctx context.Context, conn *tls.Conn) {
 	for len(l.batches) > 0 { // these waited while the line was down
 		<-l.batches
 	}
-	var told link.Roster
-	for frame := proto.AppendFramed(nil, l.uplink.link.Join()); ; {
+	var told edge.Rosters
+	for frame := proto.AppendFramed(nil, l.uplink.join()); ; {
 		if _, err := conn.Write(frame); err != nil {
 			return
 		}
@@ -152,8 +152,8 @@ func (l *line) write(ctx context.Context, conn *tls.Conn) {
 			return
 		case b := <-l.batches:
 			frame = b.frame
-			if changes := b.roster.Since(told); changes != nil {
-				frame, told = append(proto.AppendFramed(nil, changes), frame...), b.roster
+			if changes := b.rosters.Since(told); changes != nil {
+				frame, told = append(proto.AppendFramed(nil, changes), frame...), b.rosters
 			}
 		}
 	}

@@ -60,7 +60,7 @@ func (s *savedPlan) show(b *proto.Batch) {
 }
 
 // admit is false for a plan that is older than the earlier life's, and has a newer one saved. It never waits for the disk.
-func (s *savedPlan) admit(t *proto.Table) bool {
+func (s *savedPlan) admit(t *proto.Orders) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.newest.id.Before(t.ID) {

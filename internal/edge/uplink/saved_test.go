@@ -35,7 +35,7 @@ func TestBugALinkThatRestartsRefusesOlderPlansIfItCanProveItsOwn(t *testing.T) {
 		if s.show(fenced); (signedPlan{plan.ID{Epoch: fenced.Epoch, Slot: fenced.Slot}, fenced.Signature} == signedPlan{id, signature}) != proven {
 			t.Errorf("having saved %v, it shows %d.%d", saved.id, fenced.Epoch, fenced.Slot)
 		}
-		if s.admit(&proto.Table{ID: plan.ID{Epoch: 4, Slot: 200}}) == proven || !s.admit(&proto.Table{ID: plan.ID{Epoch: 8, Slot: 1}}) {
+		if s.admit(&proto.Orders{ID: plan.ID{Epoch: 4, Slot: 200}}) == proven || !s.admit(&proto.Orders{ID: plan.ID{Epoch: 8, Slot: 1}}) {
 			t.Errorf("having saved %v, it takes or refuses the wrong plans", saved.id)
 		}
 	}

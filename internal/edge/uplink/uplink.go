@@ -1,45 +1,55 @@
-// Package uplink keeps a link's connections to the controllers. It sends each of them every batch, and hands the link
-// what any of them says.
+// Package uplink keeps an edge's connections to the controllers. It sends each of them every batch, and hands the edge
+// the plans that pass its fence.
 package uplink
 
 import (
 	"context"
 	"log/slog"
+	"sync"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/link"
+	"github.com/kestrel-fabric/kestrel/internal/core/edge"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/record"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
-// Link is a core/link.Link with a lock and a clock.
-type Link interface {
-	Join() *proto.Join
-	// UntilBatch is how long it is until Batch is due.
-	UntilBatch() time.Duration
-	Batch() *proto.Batch
-	// Roster returns a map that the caller may keep, and will not change.
-	Roster() link.Roster
-	Control(proto.Message) error
+// Workers is all of an edge's. Its methods are as edge.Worker's, and are called one at a time.
+type Workers interface {
+	Obey(*proto.Orders)
+	Report(*proto.Batch, edge.Rosters)
 }
 
 type uplink struct {
 	node    *node.Node
-	link    Link
+	started time.Time
+	workers Workers
 	saved   *savedPlan
 	planned chan struct{} // wakes the batch loop, since a plan may move the next batch
+
+	// mu guards session. It is held while the workers obey, so that no batch tells of a plan that some have yet to follow.
+	mu      sync.Mutex
+	session *edge.Session
 }
 
-// Run talks to the venue's controllers until ctx ends.
-func Run(ctx context.Context, n *node.Node, link Link) error {
-	u := &uplink{node: n, link: link, saved: openSavedPlan(n), planned: make(chan struct{}, 1)}
+// Run talks to the venue's controllers until ctx ends, for an edge whose clock counts from started.
+func Run(ctx context.Context, n *node.Node, started time.Time, workers Workers) error {
+	u := &uplink{
+		node: n, started: started, workers: workers, saved: openSavedPlan(n), planned: make(chan struct{}, 1), session: edge.NewSession(time.Since(started)),
+	}
 	saving := make(chan struct{})
 	go func() { defer close(saving); u.saved.keep(ctx) }()
 	defer func() {
 		select {
 		case <-saving:
-		case <-time.After(plan.Slot): // a disk that hangs does not keep the link from stopping
+		case <-time.After(plan.Slot): // a disk that hangs does not keep the edge from stopping
+		}
+	}()
+	go func() {
+		for sleep.For(ctx, edge.PulseEvery*3/4) {
+			u.with(u.session.Pulse)
 		}
 	}()
 	lines := lines{uplink: u, open: map[string]*line{}}
@@ -48,35 +58,66 @@ func Run(ctx context.Context, n *node.Node, link Link) error {
 	loop := n.Loop("the loop that sends batches")
 	defer loop.Rest()
 	for ; u.waitForBatch(ctx); loop.Turn() {
-		b := link.Batch()
-		u.saved.show(b)
-		b.Lapsed = n.Keys.Valid(time.Now()) != nil
-		lines.send(batch{frame: proto.AppendFramed(nil, b), roster: link.Roster()})
+		lines.send(u.batch())
 		lines.follow(ctx)
 	}
 	return nil
 }
 
+// with lets a function use the session.
+func (u *uplink) with(use func(now time.Duration)) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	use(time.Since(u.started))
+}
+
 // waitForBatch returns when a batch is due, or false when ctx ends.
 func (u *uplink) waitForBatch(ctx context.Context) bool {
 	for {
+		var until time.Duration
+		u.with(func(now time.Duration) { until = u.session.BatchDue() - now })
 		select {
 		case <-ctx.Done():
 			return false
 		case <-u.planned:
-		case <-time.After(u.link.UntilBatch()):
+		case <-time.After(until):
 			return true
 		}
 	}
 }
 
+func (u *uplink) batch() batch {
+	var b *proto.Batch
+	rosters := edge.Rosters{}
+	u.with(func(now time.Duration) {
+		b = u.session.Batch(now)
+		u.workers.Report(b, rosters)
+	})
+	u.saved.show(b)
+	b.Lapsed, b.Status.Overloaded = u.node.Keys.Valid(time.Now()) != nil, u.node.Tired()
+	return batch{frame: proto.AppendFramed(nil, b), rosters: rosters}
+}
+
+func (u *uplink) join() (m *proto.Join) {
+	u.with(func(now time.Duration) { m = u.session.Join(now) })
+	return m
+}
+
 func (u *uplink) receive(m proto.Message) {
-	if table, ok := m.(*proto.Table); ok && !u.saved.admit(table) {
+	orders, isPlan := m.(*proto.Orders)
+	if isPlan && !u.saved.admit(orders) {
 		slog.Warn("refused a plan", "error", "the link had a newer one before it restarted")
 		return
 	}
-	if err := u.link.Control(m); err != nil {
+	var err error
+	u.with(func(now time.Duration) { err = u.session.Receive(now, m, u.workers.Obey) })
+	if at := time.Now(); err != nil {
 		slog.Warn("refused a plan", "error", err)
+	} else if isPlan {
+		u.node.Records.Write(record.Accepted{
+			T: u.node.Records.Seconds(at), Link: u.node.Name, Epoch: orders.ID.Epoch, Slot: orders.ID.Slot,
+			AgeMs: max(0, at.Sub(u.started)-orders.Born).Seconds() * 1000,
+		})
 	}
 	select {
 	case u.planned <- struct{}{}:

@@ -29,6 +29,7 @@ type Handler interface {
 
 // Socket is one end of a connection.
 type Socket struct {
+	Host    *Host // nil at a phone
 	Handler Handler
 
 	path    *Path

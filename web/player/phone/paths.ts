@@ -72,6 +72,7 @@ const noStatus = (): Status => ({
   lacks: false,
   feed: NO_FEED,
   statements: [],
+  placement: undefined,
 });
 
 export class Path {

@@ -3,14 +3,18 @@
 // A record is the ID of its base, then one change for each viewer whose grant differs, in the viewers' order. A whole
 // plan is its changes from the empty plan, whose ID is zero. A change is the gap from the last viewer, a tag, and
 // unless the grant is gone, its rung and base in one byte and its shares. Numbers are varints.
+//
+// If the senders differ from the base's, all of them come first, under a tag of their own.
 package delta
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
@@ -21,6 +25,7 @@ const (
 	waiting   = 0x10
 	gone      = 0x20
 	tight     = 0x40
+	senders   = 0x80
 )
 
 // ErrMalformed is returned for bytes that are not a record.
@@ -30,6 +35,9 @@ var ErrMalformed = errors.New("malformed plan record")
 func Encode(base, next plan.Plan) []byte {
 	w := writer{b: make([]byte, 0, 32+16*max(len(next.Grants)-len(base.Grants), 0))}
 	w.b = binary.AppendUvarint(binary.AppendUvarint(w.b, uint64(base.ID.Epoch)), base.ID.Slot)
+	if !slices.Equal(base.Senders, next.Senders) {
+		w.senders(next.Senders)
+	}
 	plan.Diff(base.Grants, next.Grants, w.grant, func(v plan.ViewerID) { w.tag(v, gone) })
 	return w.b
 }
@@ -50,6 +58,20 @@ type writer struct {
 
 func (w *writer) tag(viewer plan.ViewerID, tag byte) {
 	w.b, w.last = append(binary.AppendUvarint(w.b, uint64(viewer-w.last)), tag), viewer
+}
+
+func (w *writer) senders(all plan.Senders) {
+	w.tag(0, senders)
+	w.b = binary.AppendUvarint(w.b, uint64(len(all)))
+	for _, s := range all {
+		var pending uint16
+		if s.Pending {
+			pending = 1
+		}
+		for _, n := range []uint16{uint16(s.Link), uint16(s.Edge), uint16(s.Backup), pending} {
+			w.b = binary.AppendUvarint(w.b, uint64(n))
+		}
+	}
 }
 
 func (w *writer) grant(g *plan.Grant) {
@@ -73,10 +95,28 @@ func Base(record []byte) (plan.ID, error) {
 	return r.base(), r.err
 }
 
-// Apply is the grants of a record's plan, given those of its base, which it leaves as they are.
-func Apply(base []plan.Grant, record []byte) ([]plan.Grant, error) {
+// Apply is a record's plan but for its ID, given its base, which it leaves as it is.
+func Apply(base plan.Plan, record []byte) (next plan.Plan, err error) {
 	r := reader{b: record}
 	r.base()
+	next.Senders = r.senders(base.Senders)
+	next.Grants, err = r.grants(base.Grants)
+	return next, err
+}
+
+func (r *reader) senders(base plan.Senders) (all plan.Senders) {
+	var differ bool
+	if r.b, differ = bytes.CutPrefix(r.b, []byte{0, senders}); !differ {
+		return base
+	}
+	for range r.number(uint64(len(r.b))) {
+		link, edge, backup := r.number(math.MaxUint16), r.number(math.MaxUint16), r.number(math.MaxUint16)
+		all = append(all, plan.Sender{Link: plan.LinkID(link), Edge: plan.EdgeID(edge), Backup: plan.EdgeID(backup), Pending: r.number(1) == 1})
+	}
+	return all
+}
+
+func (r *reader) grants(base []plan.Grant) ([]plan.Grant, error) {
 	next := make([]plan.Grant, 0, len(base))
 	for viewer, first := plan.ViewerID(0), true; len(r.b) > 0; first = false {
 		gap := plan.ViewerID(r.number(math.MaxUint64 - uint64(viewer)))

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
@@ -30,7 +31,7 @@ func TestChangesRebuildThePlan(t *testing.T) {
 		next := randomPlan(random, slot)
 		record := Encode(base, next)
 		id, _ := Base(record)
-		if got, err := Apply(base.Grants, record); err != nil || id != base.ID || !reflect.DeepEqual(got, next.Grants) {
+		if got, err := Apply(base, record); err != nil || id != base.ID || !reflect.DeepEqual(got.Grants, next.Grants) || !slices.Equal(got.Senders, next.Senders) {
 			t.Fatalf("got %+v on %v, %v; want %+v", got, id, err, next.Grants)
 		}
 		base = next
@@ -45,13 +46,29 @@ func FuzzApply(f *testing.F) {
 	base := randomPlan(random, 1)
 	f.Add(Encode(base, randomPlan(random, 2)))
 	f.Fuzz(func(t *testing.T, record []byte) {
-		grants, err := Apply(base.Grants, record)
+		next, err := Apply(base, record)
 		if err != nil {
 			return
 		}
-		whole := Whole(plan.Plan{Grants: grants})
-		if again, err := Apply(nil, whole); err != nil || !bytes.Equal(Whole(plan.Plan{Grants: again}), whole) {
-			t.Errorf("%+v does not survive being stored: %v", grants, err)
+		whole := Whole(next)
+		if again, err := Apply(plan.Plan{}, whole); err != nil || !bytes.Equal(Whole(again), whole) {
+			t.Errorf("%+v does not survive being stored: %v", next, err)
 		}
 	})
+}
+
+func TestSendersAreStoredOnlyWhenTheyChange(t *testing.T) {
+	grants := []plan.Grant{{Viewer: 0, Rung: 1, Split: []plan.Share{{Link: 300, Kbps: 1400}}}}
+	var base plan.Plan
+	for _, senders := range []plan.Senders{{{Link: 300, Edge: 2, Backup: 65535}}, {{Link: 300, Edge: 65535, Backup: 1, Pending: true}, {Link: 301}}, nil} {
+		next := plan.Plan{Grants: grants, Senders: senders}
+		got, err := Apply(base, Encode(base, next))
+		if err != nil || !reflect.DeepEqual(got, next) {
+			t.Fatalf("got %+v, %v, want %+v", got, err, next)
+		}
+		same := Encode(next, next)
+		if base, err = Apply(got, same); err != nil || !reflect.DeepEqual(base, next) || len(same) > 2 {
+			t.Fatalf("a record of no change has %d bytes, and gives %+v, %v", len(same), base, err)
+		}
+	}
 }

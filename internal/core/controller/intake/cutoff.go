@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -25,7 +26,7 @@ const (
 
 // absence is a viewer that is cut off.
 type absence struct {
-	via   plan.LinkID // brought its last report
+	via   route // brought its last report
 	since time.Duration
 	// unreachableAt is when that link last seemed out of phones' reach.
 	unreachableAt time.Duration
@@ -46,7 +47,7 @@ func (in *Intake) hasLeft(now time.Duration, e *entry) bool {
 		}
 		return !sealed(e.report) || !in.connected(id, e.viewer) // a stock player that has stopped may keep its connection
 	}
-	return e.report.Phase == plan.Idle || sawHangUp(e.via) ||
+	return e.report.Phase == plan.Idle || sawHangUp(e.via.link) ||
 		slices.ContainsFunc(e.report.Paths, func(p plan.Path) bool { return p.State == plan.Up && sawHangUp(p.Link) })
 }
 
@@ -58,16 +59,16 @@ func (in *Intake) noteAbsences(now time.Duration, expired []*entry) {
 	}
 	byLink := map[plan.LinkID]int{}
 	maps.DeleteFunc(in.cutOff, func(viewer plan.ViewerID, a *absence) bool {
-		a.follow(now, in.link(a.via))
+		a.follow(now, cmp.Or(in.link(a.via.link), in.word(a.via)))
 		over := in.viewers[viewer] != nil || now-a.unreachableAt > returnsWithin || now-a.since > givesUpAfter
 		if !over {
-			byLink[a.via]++
+			byLink[a.via.link]++
 		}
 		return over
 	})
 	for _, e := range expired {
-		if via := in.link(e.via); byLink[e.via] < Quota(via.Serves) && !in.hasLeft(now, e) {
-			byLink[e.via]++
+		if via := in.word(e.via); byLink[e.via.link] < Quota(via.Serves) && !in.hasLeft(now, e) {
+			byLink[e.via.link]++
 			in.cutOff[e.viewer] = &absence{via: e.via, since: now, unreachableAt: now, died: !via.Alive(now)}
 		}
 	}

@@ -24,7 +24,7 @@ func newEvening() *evening {
 
 func (e *evening) report(viewer plan.ViewerID, phase plan.Phase) {
 	r := plan.Report{Viewer: viewer, Phase: phase, Paths: []plan.Path{{Link: 0}, {Link: 1}}, Seal: plan.Seal{DateMs: e.now.Milliseconds()}}
-	e.Take(e.now, Link{Sent: e.now}, []plan.Report{r})
+	e.take(e.now, Link{Contact: Contact{Sent: e.now}}, []plan.Report{r})
 }
 
 // pass lets time go by, in which only some links speak.
@@ -32,7 +32,7 @@ func (e *evening) pass(d time.Duration, alive ...plan.LinkID) {
 	for end := e.now + d; e.now < end; {
 		e.now += plan.Slot
 		for _, link := range alive {
-			e.Take(e.now, Link{Status: plan.Status{Link: link}, Sent: e.now}, nil)
+			e.take(e.now, Link{Status: plan.Status{Link: link}, Contact: Contact{Sent: e.now}}, nil)
 		}
 		e.Sweep(e.now)
 	}
@@ -48,8 +48,8 @@ func TestBugFansWhoLoseEveryLinkAreCounted(t *testing.T) {
 		"its links' radios die":   {func(e *evening) { e.pass(time.Minute, 0, 1, 2) }, 1},
 		"it gives up in the end":  {func(e *evening) { e.pass(givesUpAfter+time.Minute, 2) }, 0},
 		"it had stopped watching": {func(e *evening) { e.report(7, plan.Idle); e.pass(5*time.Second, 2) }, 0},
-		"it closes the page":      {func(e *evening) { e.ForgetRoster(0); e.ForgetRoster(1); e.pass(5*time.Second, 0, 1, 2) }, 0},
-		"it leaves as one dies":   {func(e *evening) { e.ForgetRoster(1); e.pass(5*time.Second, 1, 2) }, 0},
+		"it closes the page":      {func(e *evening) { e.ForgetRosters(0); e.ForgetRosters(1); e.pass(5*time.Second, 0, 1, 2) }, 0},
+		"it leaves as one dies":   {func(e *evening) { e.ForgetRosters(1); e.pass(5*time.Second, 1, 2) }, 0},
 		"it returns":              {func(e *evening) { e.pass(time.Minute, 2); e.report(7, plan.Playing); e.pass(plan.Slot, 0) }, 0},
 		"its link has just come":  {func(e *evening) { e.pass(time.Minute, 2); e.pass(time.Second, 0, 2) }, 1},
 		"it does not return":      {func(e *evening) { e.pass(time.Minute, 2); e.pass(returnsWithin+time.Second, 0, 2) }, 0},

@@ -1,16 +1,16 @@
-// Package intake keeps what the links' batches say: each link's status, each viewer's newest report, and what it
+// Package intake keeps what the edges' batches say: each edge's and link's status (edges.go), each viewer's newest report, and what it
 // has measured of its paths (roster.go). It is pure. Times are on the controller's monotonic clock.
 //
-// Any one link may be stolen, so a link is believed only about itself. What it says of epochs and plans counts if a
+// Any one edge may be stolen, so it is believed only about the links that it may serve. What it says of epochs and plans counts if a
 // controller has signed it, and a viewer's report counts for other links only if the phone has sealed it (viewers.go).
 package intake
 
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/controller/leadership"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
@@ -27,32 +27,37 @@ const (
 	longSilence, longSettling   = 3 * plan.Slot, 2*plan.Slot + 100*time.Millisecond
 )
 
-// Link is a link's last word.
+// Link is one edge's last word on one link.
 type Link struct {
 	plan.Status
-	// Sent is when the link said it.
-	Sent            time.Duration
-	Starved, Lapsed bool
+	Edge plan.EdgeID
+	// Contact is the edge's, as of that word.
+	Contact
 	// Serves is how many viewers its wire can serve at the lowest rung, by the venue file.
 	Serves int
-	// Gone says that its connection has closed since.
-	Gone bool
 
-	late       bool          // its plans would be half spent when they came
 	reporting  int           // how many of the reports that are held came through it
 	suppliedAt time.Duration // when it was last supplied, or first said that it was not
 }
 
-// Alive tells whether a plan may use the link.
-func (l Link) Alive(now time.Duration) bool { return !l.Gone && !l.late && now-l.Sent < overdueAfter }
+// route names a Link.
+type route struct {
+	link plan.LinkID
+	edge plan.EdgeID
+}
+
+func (l *Link) route() route { return route{l.Link, l.Edge} }
 
 // Intake is ready to use once it has a SealKey.
 type Intake struct {
 	SealKey func() string
-	// rosters has each link's viewers, and what its path to each was measured to carry, or zero.
-	rosters map[plan.LinkID]map[plan.ViewerID]plan.Kbps
+	edges   map[plan.EdgeID]Edge
+	rosters map[plan.LinkID]map[plan.EdgeID]roster
+	senders map[plan.LinkID]sender
+	// Until placedUntil the senders are those of this controller's own plan.
+	placedUntil time.Duration
 
-	links []Link // sorted
+	links []Link // sorted by link, and then by edge
 	// These are the newest that any link has shown a signature for: a plan or the start of an epoch, and a plan.
 	newest, newestPlan plan.ID
 
@@ -69,36 +74,29 @@ type Intake struct {
 	commonUntil          time.Duration // most links have lately been unsupplied
 }
 
-// Take takes in a batch that arrived at now and has been through CheckSeals. It keeps its reports' paths.
-func (in *Intake) Take(now time.Duration, link Link, reports []plan.Report) {
-	switch silence := now - in.lastBatch; {
-	case in.viewers == nil:
-		in.viewers, in.settledAt = map[plan.ViewerID]*entry{}, now+longSettling
-	case silence > longSilence:
-		in.settledAt = now + longSettling
-	case silence > shortSilence:
-		in.settledAt = max(in.settledAt, now+shortSettling)
-	}
-	in.lastBatch, link.late = now, now-link.Sent >= lateAfter
-
-	i, known := in.find(link.Link)
+// takeLink takes in one link's part of the batch that its edge was last heard with.
+func (in *Intake) takeLink(now time.Duration, link Link) {
+	link.Contact = in.edges[link.Edge].Contact
+	in.noteClaim(now, &link)
+	i, known := in.find(link.route())
 	if !known {
 		in.links = slices.Insert(in.links, i, Link{})
 	}
 	link.reporting = in.links[i].reporting
 	in.noteSupply(now, &link, &in.links[i])
 	in.links[i] = link
-	in.TakeReports(link.Link, reports)
 }
 
-// TakeReports takes in the reports of a link's newest batch, if Take was not given them.
-func (in *Intake) TakeReports(link plan.LinkID, reports []plan.Report) {
-	via := in.link(link)
-	in.prefetch(reports)
-	for _, r := range reports {
-		in.takeReport(r, via)
+// TakeReports takes in those of an edge's newest batch, after CheckSeals and TakeBatch. It keeps their paths.
+func (in *Intake) TakeReports(edge plan.EdgeID, all []LinkReports) {
+	for _, link := range all {
+		via := in.word(route{link.Link, edge})
+		in.prefetch(link.Reports)
+		for _, r := range link.Reports {
+			in.takeReport(r, via)
+		}
+		in.taken += len(link.Reports)
 	}
-	in.taken += len(reports)
 }
 
 // Repeat takes in the newest plan that a link has been sent or, with slot 0, the epoch that it was fenced at. It is
@@ -121,55 +119,47 @@ func (in *Intake) Repeat(id plan.ID, signed func() bool) bool {
 // NewestPlan is the newest that any link has shown to be acknowledged.
 func (in *Intake) NewestPlan() plan.ID { return in.newestPlan }
 
-// link is nil for one that has never spoken, and otherwise good until the next Take.
-func (in *Intake) link(id plan.LinkID) *Link {
-	if i, known := in.find(id); known {
+// link is the word of a link's sender. It is nil if that has never spoken of the link, and otherwise good until the next batch.
+func (in *Intake) link(id plan.LinkID) *Link { return in.word(route{id, in.sender(id).Edge}) }
+
+func (in *Intake) word(r route) *Link {
+	if i, known := in.find(r); known {
 		return &in.links[i]
 	}
 	return nil
 }
 
-func (in *Intake) find(link plan.LinkID) (int, bool) {
-	return slices.BinarySearchFunc(in.links, link, func(l Link, id plan.LinkID) int { return cmp.Compare(l.Link, id) })
+func (in *Intake) find(r route) (int, bool) {
+	return sort.Find(len(in.links), func(i int) int {
+		return cmp.Or(cmp.Compare(r.link, in.links[i].Link), cmp.Compare(r.edge, in.links[i].Edge))
+	})
 }
 
-// Drop notes that a link's connection has closed.
-func (in *Intake) Drop(link plan.LinkID) {
-	if l := in.link(link); l != nil {
-		l.Gone = true
+// Links is the last word of each link's sender, if it has spoken of that link, sorted.
+func (in *Intake) Links() (all []Link) {
+	for l := range in.sent {
+		all = append(all, *l)
+	}
+	return all
+}
+
+// sent yields the same.
+func (in *Intake) sent(yield func(*Link) bool) {
+	for i := range in.links {
+		if l := &in.links[i]; in.sends(l) && !yield(l) {
+			return
+		}
 	}
 }
-
-// Links is the last word of every link that has ever spoken, sorted. It is good until the next Take.
-func (in *Intake) Links() []Link { return in.links }
 
 // Statuses is those of the links that a plan may use, sorted.
 func (in *Intake) Statuses(now time.Duration) []plan.Status {
 	statuses, recovering := make([]plan.Status, 0, len(in.links)), in.recovering(now)
-	for _, l := range in.links {
-		if l.Alive(now) {
-			l.LowestOnly = l.LowestOnly || l.Unsupplied && recovering
-			statuses = append(statuses, l.Status)
+	for l := range in.sent {
+		if status := l.Status; l.Alive(now) && !in.sender(l.Link).Pending {
+			status.LowestOnly = l.LowestOnly || l.Unsupplied && recovering
+			statuses = append(statuses, status)
 		}
 	}
 	return statuses
-}
-
-// Summary is what leadership needs to know. listed is the number of links in the venue file.
-func (in *Intake) Summary(now time.Duration, listed int) leadership.Links {
-	s := leadership.Links{Listed: listed, Newest: in.newest}
-	alive := false
-	for _, l := range in.links {
-		if !l.Alive(now) {
-			continue
-		}
-		if alive = true; now-l.Sent < heardFor {
-			s.Heard++
-			if l.Starved {
-				s.Starved++
-			}
-		}
-	}
-	s.Settled = alive && now >= in.settledAt && now-in.lastBatch <= shortSilence
-	return s
 }

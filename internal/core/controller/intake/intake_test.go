@@ -17,15 +17,15 @@ const ms = time.Millisecond
 
 // from is a link's word, once it has these viewers connected and no others.
 func (in *Intake) from(link plan.LinkID, sent time.Duration, connected ...plan.ViewerID) Link {
-	in.ForgetRoster(link)
+	in.ForgetRosters(plan.EdgeID(link))
 	for _, viewer := range connected {
 		in.connect(link, viewer)
 	}
-	return Link{Status: plan.Status{Link: link}, Sent: sent}
+	return Link{Status: plan.Status{Link: link}, Contact: Contact{Sent: sent}}
 }
 
 func (in *Intake) connect(link plan.LinkID, viewer plan.ViewerID) {
-	in.TakeRoster(link, &proto.Roster{Joined: []plan.ViewerID{viewer}}, leastQuota)
+	in.list(link, &proto.Roster{Joined: []plan.ViewerID{viewer}}, leastQuota)
 }
 
 func TestReportsMatchAPlainMap(t *testing.T) {
@@ -37,7 +37,7 @@ func TestReportsMatchAPlainMap(t *testing.T) {
 			batch[i] = plan.Report{Viewer: plan.ViewerID(random.IntN(200)), Phase: plan.Phase(random.IntN(3)), BufferMs: int(now)}
 			plain[batch[i].Viewer] = entry{report: batch[i], sent: now}
 		}
-		if in.Take(now, in.from(0, now), batch); random.IntN(4) > 0 {
+		if in.take(now, in.from(0, now), batch); random.IntN(4) > 0 {
 			continue
 		}
 		want := []plan.Report{}
@@ -58,8 +58,8 @@ func TestReportsMatchAPlainMap(t *testing.T) {
 
 func TestADelayedBatchIsOldNews(t *testing.T) {
 	var in Intake
-	in.Take(2000*ms, in.from(0, 2000*ms), []plan.Report{{Viewer: 7, Phase: plan.Idle}})
-	in.Take(2001*ms, in.from(1, 900*ms, 7), []plan.Report{{Viewer: 7, Phase: plan.Playing}})
+	in.take(2000*ms, in.from(0, 2000*ms), []plan.Report{{Viewer: 7, Phase: plan.Idle}})
+	in.take(2001*ms, in.from(1, 900*ms, 7), []plan.Report{{Viewer: 7, Phase: plan.Playing}})
 	if reports, links := in.Reports(2002*ms), in.Statuses(2002*ms); len(reports) != 0 || len(links) != 1 {
 		t.Errorf("got %+v and %+v", reports, links)
 	}
@@ -78,8 +78,8 @@ func TestAShortStopDoesNotReachThePlan(t *testing.T) {
 		{corrupt, corrupt},
 	} {
 		now := time.Minute + time.Duration(slot)*plan.Slot
-		in.Take(now, in.from(1, now, 0), nil)
-		in.Take(now, in.from(0, now, 0), []plan.Report{sealedAt(now, plan.Report{Phase: plan.Playing, Paths: []plan.Path{{Link: 0}, {Link: 1, State: c.reported}}})})
+		in.take(now, in.from(1, now, 0), nil)
+		in.take(now, in.from(0, now, 0), []plan.Report{sealedAt(now, plan.Report{Phase: plan.Playing, Paths: []plan.Path{{Link: 0}, {Link: 1, State: c.reported}}})})
 		if got := in.Reports(now)[0].Paths[1].State; got != c.planned {
 			t.Errorf("in slot %d the path is %v, want %v", slot, got, c.planned)
 		}
@@ -102,10 +102,23 @@ func TestSettling(t *testing.T) {
 	} {
 		now := time.Duration(c.atMs) * ms
 		if c.batch {
-			in.Take(now, in.from(0, now), nil)
+			in.take(now, in.from(0, now), nil)
 		}
 		if got := in.Summary(now, 1).Settled; got != c.settled {
 			t.Errorf("at %d ms settled is %v", c.atMs, got)
 		}
 	}
+}
+
+// take and list are for a link that is an edge of its own.
+func (in *Intake) take(now time.Duration, link Link, reports []plan.Report) {
+	link.Edge = plan.EdgeID(link.Link)
+	in.hear(now, link.Edge, Edge{Contact: link.Contact})
+	in.takeLink(now, link)
+	in.TakeReports(link.Edge, []LinkReports{{link.Link, reports}})
+}
+
+func (in *Intake) list(link plan.LinkID, changes *proto.Roster, quota int) {
+	changes.Link = link
+	in.takeRoster(plan.EdgeID(link), *changes, quota)
 }

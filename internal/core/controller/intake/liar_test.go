@@ -38,7 +38,7 @@ func TestOnlyASignedPlanIsBelieved(t *testing.T) {
 	}
 	liar := in.from(9, 0)
 	liar.Accepted = plan.ID{Epoch: 1 << 40, Slot: 1}
-	in.Take(0, liar, nil)
+	in.take(0, liar, nil)
 	if newest := in.Summary(0, 1).Newest; newest != (plan.ID{Epoch: 5}) || in.NewestPlan() != (plan.ID{Epoch: 4, Slot: 90}) || checks != 4 {
 		t.Errorf("the newest is %v, and the newest plan %v, after %d checks", newest, in.NewestPlan(), checks)
 	}
@@ -47,7 +47,7 @@ func TestOnlyASignedPlanIsBelieved(t *testing.T) {
 // passOn takes in one report from a link that has the viewer connected.
 func (in *Intake) passOn(via plan.LinkID, at time.Duration, r plan.Report) {
 	r.Paths = slices.Clone(r.Paths)
-	in.Take(at, in.from(via, at, r.Viewer), []plan.Report{r})
+	in.take(at, in.from(via, at, r.Viewer), []plan.Report{r})
 }
 
 const liar = 9
@@ -96,15 +96,15 @@ func TestAPlayerMayTurnToAnotherLink(t *testing.T) {
 	}{
 		"by choice":            {Link{}, 3 * time.Second, 4 * time.Second},
 		"when its link hangs":  {Link{}, 0, 1500 * ms},
-		"when its link dies":   {Link{Gone: true}, 0, plan.Slot},
+		"when its link dies":   {Link{Contact: Contact{Gone: true}}, 0, plan.Slot},
 		"when its link drains": {Link{Status: plan.Status{Draining: true}}, 3 * time.Second, plan.Slot},
 	} {
 		var in Intake
-		in.Take(0, c.old, []plan.Report{watching(7, 0)})
+		in.take(0, c.old, []plan.Report{watching(7, 0)})
 		for now := plan.Slot; now < 5*time.Second; now += plan.Slot {
 			in.passOn(1, now, watching(7, 1))
 			if c.old.Sent = now; now < c.lingers {
-				in.Take(now, c.old, []plan.Report{watching(7, 0)})
+				in.take(now, c.old, []plan.Report{watching(7, 0)})
 			}
 			if got := in.Reports(now); len(got) != 1 || now >= c.moved && !reflect.DeepEqual(got[0], watching(7, 1)) {
 				t.Errorf("%s: after %v the plan has %+v", name, now, got)
@@ -118,15 +118,15 @@ func TestAPlayerMayTurnToAnotherLink(t *testing.T) {
 
 func TestMadeUpViewersAreFewAndBookNoOtherLink(t *testing.T) {
 	var in Intake
-	in.Take(0, in.from(0, 0, 5), nil)
+	in.take(0, in.from(0, 0, 5), nil)
 	for batch := range 100 {
 		reports := make([]plan.Report, 1000)
 		for i := range reports {
 			reports[i] = watching(plan.ViewerID(10+batch*1000+i), 9, 0, 60_000)
 		}
-		in.Take(0, in.from(9, 0), reports)
+		in.take(0, in.from(9, 0), reports)
 	}
-	in.Take(0, in.from(1, 0, 5), []plan.Report{sealedAt(0, watching(5, 1, 0))})
+	in.take(0, in.from(1, 0, 5), []plan.Report{sealedAt(0, watching(5, 1, 0))})
 	reports := in.Reports(0)
 	if len(reports) != leastQuota+1 {
 		t.Errorf("%d viewers, want the liar's %d and one more", len(reports), leastQuota)
@@ -159,7 +159,7 @@ func BenchmarkSlot(b *testing.B) {
 	}
 	take := func() {
 		for link, reports := range batches {
-			in.Take(0, Link{Status: plan.Status{Link: plan.LinkID(link)}}, reports)
+			in.take(0, Link{Status: plan.Status{Link: plan.LinkID(link)}}, reports)
 		}
 	}
 	check := func() {
@@ -172,7 +172,7 @@ func BenchmarkSlot(b *testing.B) {
 			for i := range rosters[link].Measurements {
 				rosters[link].Measurements[i].Kbps++
 			}
-			in.TakeRoster(plan.LinkID(link), &rosters[link], leastQuota)
+			in.list(plan.LinkID(link), &rosters[link], leastQuota)
 		}
 	}
 	take()

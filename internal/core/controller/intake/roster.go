@@ -7,45 +7,77 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
-// What a path carries is the word of its own link, and of no other. It is kept in that link's roster, so it counts against
-// the link's quota and goes when the viewer leaves. The solver reads it from the viewer's report. To look it up for every
+// What a path carries is the word of its link's sender, and of no other. It is kept in that edge's roster of the link, so it counts
+// against the link's quota and goes when the viewer leaves. The solver reads it from the viewer's report. To look it up for every
 // path in every slot would cost more than all else that is done with a report, so a report takes it over from the one
 // before, and a new measurement is written into the report that is held.
 
-// TakeRoster takes in the changes among a link's viewers, of whom it keeps no more than quota.
-func (in *Intake) TakeRoster(link plan.LinkID, changes *proto.Roster, quota int) {
-	if in.rosters == nil {
-		in.rosters = map[plan.LinkID]map[plan.ViewerID]plan.Kbps{}
+// roster has the viewers of one link at one edge, and what the path to each was measured to carry, or zero.
+type roster map[plan.ViewerID]plan.Kbps
+
+// TakeRosters takes in the changes among the viewers of an edge's links.
+func (in *Intake) TakeRosters(edge plan.EdgeID, m *proto.Rosters, v Venue) {
+	for _, changes := range once(m.Links, func(r proto.Roster) plan.LinkID { return r.Link }) {
+		if v.Topology.MayServe(edge, changes.Link) {
+			in.takeRoster(edge, changes, Quota(v.serves(changes.Link)))
+		}
 	}
-	if in.rosters[link] == nil {
-		in.rosters[link] = map[plan.ViewerID]plan.Kbps{}
+}
+
+// takeRoster keeps no more viewers than quota.
+func (in *Intake) takeRoster(edge plan.EdgeID, changes proto.Roster, quota int) {
+	roster, remeasure := in.roster(edge, changes.Link), in.remeasure
+	if in.sender(changes.Link).Edge != edge {
+		remeasure = func(plan.LinkID, plan.ViewerID, plan.Kbps) {}
 	}
-	roster := in.rosters[link]
 	for _, viewer := range changes.Left[:min(len(changes.Left), quota)] {
 		delete(roster, viewer)
-		in.remeasure(link, viewer, 0)
+		remeasure(changes.Link, viewer, 0)
 	}
 	for _, viewer := range changes.Joined[:min(len(changes.Joined), quota)] {
 		delete(roster, viewer)
 		if len(roster) < quota {
 			roster[viewer] = 0
 		}
-		in.remeasure(link, viewer, 0)
+		remeasure(changes.Link, viewer, 0)
 	}
 	for _, m := range changes.Measurements[:min(len(changes.Measurements), quota)] {
-		if in.connected(link, m.Viewer) {
+		if _, listed := roster[m.Viewer]; listed {
 			roster[m.Viewer] = m.Kbps
-			in.remeasure(link, m.Viewer, m.Kbps)
+			remeasure(changes.Link, m.Viewer, m.Kbps)
 		}
 	}
 }
 
-// ForgetRoster is for a link that has connected again, and will send all of it anew.
-func (in *Intake) ForgetRoster(link plan.LinkID) { delete(in.rosters, link) }
+// roster finds one, or begins it.
+func (in *Intake) roster(edge plan.EdgeID, link plan.LinkID) roster {
+	if in.rosters == nil {
+		in.rosters = map[plan.LinkID]map[plan.EdgeID]roster{}
+	}
+	if in.rosters[link] == nil {
+		in.rosters[link] = map[plan.EdgeID]roster{}
+	}
+	if in.rosters[link][edge] == nil {
+		in.rosters[link][edge] = roster{}
+	}
+	return in.rosters[link][edge]
+}
 
+// ForgetRosters is for an edge that has connected again, and will send all of them anew.
+func (in *Intake) ForgetRosters(edge plan.EdgeID) {
+	for _, byEdge := range in.rosters {
+		delete(byEdge, edge)
+	}
+}
+
+// connected tells whether a link's sender has a viewer on it.
 func (in *Intake) connected(link plan.LinkID, viewer plan.ViewerID) bool {
-	_, listed := in.rosters[link][viewer]
+	_, listed := in.sendersRoster(link)[viewer]
 	return listed
+}
+
+func (in *Intake) sendersRoster(link plan.LinkID) roster {
+	return in.rosters[link][in.sender(link).Edge]
 }
 
 // remeasure changes a copy of the report's paths, since a solve may be reading them.
@@ -62,13 +94,24 @@ func (in *Intake) remeasure(link plan.LinkID, viewer plan.ViewerID, kbps plan.Kb
 	}
 }
 
+// remeasureAll is for links that have a new sender.
+func (in *Intake) remeasureAll(moved map[plan.LinkID]bool) {
+	for viewer, e := range in.viewers {
+		for _, p := range e.report.Paths {
+			if moved[p.Link] {
+				in.remeasure(p.Link, viewer, in.sendersRoster(p.Link)[viewer])
+			}
+		}
+	}
+}
+
 // fillMeasured completes a new report, given the paths of the one that is held for the same viewer.
 func (in *Intake) fillMeasured(r plan.Report, held []plan.Path) {
 	for i := range r.Paths {
 		if p := &r.Paths[i]; i < len(held) && held[i].Link == p.Link {
 			p.MeasuredKbps = held[i].MeasuredKbps
 		} else {
-			p.MeasuredKbps = in.rosters[p.Link][r.Viewer]
+			p.MeasuredKbps = in.sendersRoster(p.Link)[r.Viewer]
 		}
 	}
 }

@@ -26,15 +26,15 @@ func TestAPathIsMeasuredByItsOwnLinkAlone(t *testing.T) {
 		switch random.IntN(8) {
 		case 0:
 			if random.IntN(3) == 0 {
-				in.TakeRoster(p.link, &proto.Roster{Left: []plan.ViewerID{p.viewer}}, leastQuota)
+				in.list(p.link, &proto.Roster{Left: []plan.ViewerID{p.viewer}}, leastQuota)
 				delete(plain, p)
 			} else {
-				in.TakeRoster(p.link, &proto.Roster{Joined: []plan.ViewerID{p.viewer}}, leastQuota)
+				in.list(p.link, &proto.Roster{Joined: []plan.ViewerID{p.viewer}}, leastQuota)
 				plain[p] = 0
 			}
 		case 1, 2, 3:
 			kbps := plan.Kbps(1000 * random.IntN(9))
-			in.TakeRoster(p.link, &proto.Roster{Measurements: []proto.Measurement{{Viewer: p.viewer, Kbps: kbps}}}, leastQuota)
+			in.list(p.link, &proto.Roster{Measurements: []proto.Measurement{{Viewer: p.viewer, Kbps: kbps}}}, leastQuota)
 			if _, shown := plain[p]; shown {
 				plain[p] = kbps
 			}

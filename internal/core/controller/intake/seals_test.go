@@ -30,7 +30,7 @@ func (in *Intake) carry(via plan.LinkID, at time.Duration, r plan.Report) {
 	r.Paths = slices.Clone(r.Paths)
 	batch := []plan.Report{r}
 	in.CheckSeals(batch)
-	in.Take(at, Link{Status: plan.Status{Link: via}, Sent: at}, batch)
+	in.take(at, Link{Status: plan.Status{Link: via}, Contact: Contact{Sent: at}}, batch)
 }
 
 func (in *Intake) wantOnly(t *testing.T, now time.Duration, want ...plan.Report) {
@@ -99,7 +99,7 @@ func TestTheNewestSealedReportStandsAtOnceWhoeverCarriesIt(t *testing.T) {
 func TestALinkCannotAgeASealedReport(t *testing.T) {
 	in, r := sealing(0, liar), sealedAt(time.Minute, watching(7, 0, liar))
 	in.carry(0, time.Minute, r)
-	in.Take(time.Minute, Link{Status: plan.Status{Link: liar}, Sent: 0}, []plan.Report{r})
+	in.take(time.Minute, Link{Status: plan.Status{Link: liar}, Contact: Contact{Sent: 0}}, []plan.Report{r})
 	in.wantOnly(t, time.Minute, r)
 }
 

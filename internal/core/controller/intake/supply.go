@@ -31,7 +31,7 @@ func (in *Intake) noteSupply(now time.Duration, link, last *Link) {
 
 func (in *Intake) mostUnsupplied(now time.Duration) bool {
 	lead := 0 // of the unsupplied links over those that could take their fans
-	for _, l := range in.links {
+	for l := range in.sent {
 		if l.Alive(now) && l.Unsupplied {
 			lead++
 		} else if l.Alive(now) && !l.Draining {
@@ -56,7 +56,7 @@ func (in *Intake) SetAside(now time.Duration, id plan.LinkID) bool {
 // avoidSetAside takes down the paths to links that are set aside, in the reports that have a path to a better one.
 func (in *Intake) avoidSetAside(now time.Duration, reports []plan.Report) {
 	aside, good := map[plan.LinkID]bool{}, map[plan.LinkID]bool{}
-	for _, l := range in.links {
+	for l := range in.sent {
 		if in.SetAside(now, l.Link) && l.Alive(now) {
 			aside[l.Link] = true
 		} else if l.Alive(now) && !l.Draining && !l.Unsupplied {

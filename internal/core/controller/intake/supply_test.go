@@ -14,7 +14,7 @@ func setAside(unsupplied func(link plan.LinkID, now time.Duration) bool) []time.
 	spans := make([]time.Duration, 6)
 	for now := plan.Slot; now <= time.Minute; now += plan.Slot {
 		for link := range plan.LinkID(len(spans)) {
-			in.Take(now, Link{Status: plan.Status{Link: link, Unsupplied: unsupplied(link, now)}, Sent: now}, nil)
+			in.take(now, Link{Status: plan.Status{Link: link, Unsupplied: unsupplied(link, now)}, Contact: Contact{Sent: now}}, nil)
 		}
 		for link := range plan.LinkID(len(spans)) {
 			if in.SetAside(now, link) {
@@ -43,11 +43,11 @@ func TestBugALinkThatIsSetAsideKeepsOnlyTheViewersWhoHaveNoOther(t *testing.T) {
 	in := Intake{SealKey: func() string { return "key" }}
 	paths := func(unsupplied bool, fromS, toS time.Duration) (states []plan.PathState) {
 		for now := fromS * time.Second; now <= toS*time.Second; now += plan.Slot {
-			in.Take(now, in.from(1, now, 0), nil)
-			in.Take(now, in.from(2, now), nil)
+			in.take(now, in.from(1, now, 0), nil)
+			in.take(now, in.from(2, now), nil)
 			link := in.from(0, now, 0, 1)
 			link.Unsupplied = unsupplied
-			in.Take(now, link, []plan.Report{
+			in.take(now, link, []plan.Report{
 				{Viewer: 0, Phase: plan.Playing, Paths: []plan.Path{{Link: 0}, {Link: 1}}, Seal: plan.Seal{DateMs: 1}},
 				{Viewer: 1, Phase: plan.Playing, Paths: []plan.Path{{Link: 0}}},
 			})
@@ -72,7 +72,7 @@ func TestBugALinkThatIsStillCutOffIsGrantedNoMoreThanThoseThatCatchUp(t *testing
 	for now := plan.Slot; now < 14*time.Second; now += plan.Slot {
 		back := now > 10*time.Second
 		for link := range plan.LinkID(4) {
-			in.Take(now, Link{Status: plan.Status{Link: link, Unsupplied: link == 0 || !back, LowestOnly: link > 0 && back}, Sent: now}, nil)
+			in.take(now, Link{Status: plan.Status{Link: link, Unsupplied: link == 0 || !back, LowestOnly: link > 0 && back}, Contact: Contact{Sent: now}}, nil)
 		}
 		if s := in.Statuses(now)[0]; s.LowestOnly != back {
 			t.Fatalf("at %v the origins are back: %v, and the plan takes it for %+v", now, back, s)

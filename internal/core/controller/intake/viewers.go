@@ -38,15 +38,14 @@ func Quota(serves int) int { return max(crowding*serves, leastQuota) }
 type entry struct {
 	viewer plan.ViewerID
 	report plan.Report
-	via    plan.LinkID
+	via    route
 	sent   time.Duration
 	downAt time.Duration // when the paths that are still taken to be up were first reported down; 0 if there are none
 }
 
 func sealed(r plan.Report) bool { return r.Seal.DateMs > 0 }
 
-// CheckSeals takes the bad seals off a batch's reports, which must be done before Take. It is most of a batch's cost, and
-// uses nothing but SealKey, so that many batches can be checked at once.
+// CheckSeals takes the bad seals off some reports.
 func (in *Intake) CheckSeals(reports []plan.Report) {
 	key := in.SealKey()
 	for i, r := range reports {
@@ -88,8 +87,8 @@ func (in *Intake) takeReport(r plan.Report, via *Link) {
 		in.viewers[r.Viewer], in.newcomers = e, append(in.newcomers, e)
 	case e != nil && in.givesWay(e, r, via):
 		holder := via
-		if e.via != via.Link {
-			holder = in.link(e.via)
+		if e.via != via.route() {
+			holder = in.word(e.via)
 		}
 		holder.reporting--
 	default:
@@ -106,13 +105,14 @@ func (in *Intake) takeReport(r plan.Report, via *Link) {
 	}
 	in.fillMeasured(r, e.report.Paths)
 	e.outlastStops(r, sent)
+	sends := in.sends(via)
 	for i, p := range r.Paths {
 		// A phone that seals may still be hostile, so it books only links that have it connected.
-		if p.Link != via.Link && p.State != plan.Down && !(sealed(r) && (e.isUp(p.Link) || in.connected(p.Link, r.Viewer))) {
+		if !(sends && p.Link == via.Link) && p.State != plan.Down && p.State != plan.Elsewhere && !(sealed(r) && (e.isUp(p.Link) || in.connected(p.Link, r.Viewer))) {
 			r.Paths[i].State = plan.Down
 		}
 	}
-	e.report, e.via, e.sent = r, via.Link, sent
+	e.report, e.via, e.sent = r, via.route(), sent
 }
 
 // givesWay tells whether a viewer's report is replaced by another.
@@ -120,12 +120,12 @@ func (in *Intake) givesWay(e *entry, r plan.Report, via *Link) bool {
 	switch {
 	case sealed(r) || sealed(e.report):
 		return r.Seal.DateMs >= e.report.Seal.DateMs
-	case e.via == via.Link:
+	case e.via == via.route():
 		return true
 	case via.late && via.Sent < e.sent || via.reporting >= Quota(via.Serves):
 		return false
 	}
-	holder := in.link(e.via)
+	holder := in.word(e.via)
 	better := !via.Draining && (holder.Draining || holder.Unsupplied && !via.Unsupplied)
 	return e.report.Phase == plan.Idle || holder.Gone || better || in.lastBatch-e.sent > keptFor
 }
@@ -135,7 +135,7 @@ func (e *entry) outlastStops(r plan.Report, sent time.Duration) {
 	since := cmp.Or(e.downAt, sent)
 	e.downAt = 0
 	for i, p := range r.Paths {
-		if p.State == plan.Down && sent-since < downAfter && e.isUp(p.Link) {
+		if (p.State == plan.Down || p.State == plan.Elsewhere) && sent-since < downAfter && e.isUp(p.Link) {
 			r.Paths[i].State, e.downAt = plan.Up, since
 		}
 	}
@@ -171,7 +171,7 @@ func (in *Intake) Sweep(now time.Duration) {
 	in.sorted = slices.DeleteFunc(in.sorted, func(e *entry) bool {
 		expired := now-e.sent > reportLife
 		if expired {
-			in.link(e.via).reporting--
+			in.word(e.via).reporting--
 			delete(in.viewers, e.viewer)
 			gone = append(gone, e)
 		}

@@ -1,16 +1,19 @@
-// Package parts divides a plan into the part that each link is sent.
+// Package parts divides a plan into the part that each edge is sent.
 package parts
 
 import (
 	"slices"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/core/topology"
 )
 
-// Parts is a divided plan. It does not change, so each link's part can be gathered when its connection is ready for it.
+// Parts is a divided plan. It does not change, so each edge's part can be gathered when its connection is ready for it.
 type Parts struct {
-	grants []plan.Grant
-	places [][]int32 // by link: the positions of its grants
+	plan.Plan
+	links  map[plan.EdgeID][]plan.LinkID // that each sends on
+	places [][]int32                     // by link: the positions of its grants
 }
 
 // Divide gives a viewer's grant to every link among its paths, share or no share, so that any one of them can tell it.
@@ -25,7 +28,7 @@ func Divide(p plan.Plan, reports []plan.Report) Parts {
 			break
 		}
 		for _, path := range reports[0].Paths {
-			if g.Waiting && path.State == plan.Down { // a link turns newcomers away while it has viewers who wait
+			if g.Waiting && (path.State == plan.Down || path.State == plan.Elsewhere) { // a link turns newcomers away while it has viewers who wait
 				continue
 			}
 			if missing := int(path.Link) + 1 - len(places); missing > 0 {
@@ -36,7 +39,33 @@ func Divide(p plan.Plan, reports []plan.Report) Parts {
 			}
 		}
 	}
-	return Parts{p.Grants, places}
+	links := map[plan.EdgeID][]plan.LinkID{}
+	for _, s := range p.Senders {
+		links[s.Edge] = append(links[s.Edge], s.Link)
+	}
+	return Parts{p, links, places}
+}
+
+// Orders is an edge's part, as far as the plan has it. It uses the memory of spent orders again.
+func (ps Parts) Orders(edge plan.EdgeID, venue *topology.Topology, spent *proto.Orders) *proto.Orders {
+	orders, links := &proto.Orders{ID: ps.ID}, ps.links[edge]
+	own := venue.Link(plan.LinkID(edge))
+	if _, listed := slices.BinarySearch(venue.Edges(), edge); !listed && !own.Shared {
+		links = []plan.LinkID{own.ID}
+	}
+	for _, link := range links {
+		sender, _ := ps.Senders.Of(link)
+		table := proto.Table{Link: link, Withheld: sender.Pending}
+		if !sender.Pending {
+			table.Grants = ps.Append(spent.Table(link).Grants[:0], link)
+		}
+		orders.Tables = append(orders.Tables, table)
+	}
+	for _, link := range venue.SharedBy(edge) {
+		sender, _ := ps.Senders.Of(link)
+		orders.Senders = append(orders.Senders, sender)
+	}
+	return orders
 }
 
 // Append adds a link's part to some grants.
@@ -44,7 +73,7 @@ func (ps Parts) Append(grants []plan.Grant, link plan.LinkID) []plan.Grant {
 	if int(link) < len(ps.places) {
 		grants = slices.Grow(grants, len(ps.places[link]))
 		for _, i := range ps.places[link] {
-			grants = append(grants, ps.grants[i])
+			grants = append(grants, ps.Grants[i])
 		}
 	}
 	return grants

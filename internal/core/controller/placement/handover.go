@@ -37,8 +37,10 @@ type handover struct {
 // handovers has the last of each link. One that is over stays, since the plan that ended it may fail to be stored.
 type handovers struct {
 	all map[plan.LinkID]handover
-	// solvedAt is a time by which every earlier plan had been born.
-	solvedAt time.Duration
+	// datedBy is the latest time from which the grants of any plan that has been sent count.
+	datedBy time.Duration
+	// Until lostUntil, plans that the store has lost may be in force, with senders that nobody knows.
+	lostUntil time.Duration
 }
 
 // fence marks the senders that must wait.
@@ -48,18 +50,19 @@ func (hs *handovers) fence(now time.Duration, in Input, senders plan.Senders) {
 		last, known := in.Last.Of(link.ID)
 		h, begun := hs.all[link.ID]
 		switch {
+		case link.Shared && now < hs.lostUntil:
+			h = handover{nil, in.Plan, hs.lostUntil}
 		case known && !last.Pending && last.Edge == next.Edge:
 			continue
 		case known && !last.Pending:
-			h = handover{[]plan.EdgeID{last.Edge}, in.Plan, hs.solvedAt + expiry}
+			h = handover{[]plan.EdgeID{last.Edge}, in.Plan, hs.datedBy + expiry}
 		case known && !begun: // an earlier leader began it, maybe from an edge that the venue no longer lists
-			h = handover{nil, in.Plan, hs.solvedAt + expiry}
+			h = handover{nil, in.Plan, hs.datedBy + expiry}
 		case !known:
-			h = handover{link.Edges, in.Plan, hs.solvedAt + expiry}
+			h = handover{link.Edges, in.Plan, hs.datedBy + expiry}
 		}
 		hs.all[link.ID], next.Pending = h, !h.over(now, next.Edge, in.Edges)
 	}
-	hs.solvedAt = now
 }
 
 // over tells whether no edge but one can hold grants. If nobody knows which might, only their expiry shows that.

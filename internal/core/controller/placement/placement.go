@@ -12,6 +12,7 @@ package placement
 import (
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/controller/intake"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/topology"
 )
@@ -30,7 +31,7 @@ type Input struct {
 	// Edges lacks those that have never been heard.
 	Edges   map[plan.EdgeID]Edge
 	Reports []plan.Report
-	// Last is from the newest plan that is known to be stored. It is nil if the store may have lost a newer one.
+	// Last is from the newest plan that is known to be stored.
 	Last plan.Senders
 }
 
@@ -41,9 +42,13 @@ type Placer struct {
 	handovers handovers
 }
 
-// New is for a leader whose claim has been acknowledged by now.
-func New(now time.Duration) *Placer {
-	return &Placer{health: health{}, handovers: handovers{solvedAt: now, all: map[plan.LinkID]handover{}}}
+// New is for a leader whose claim has been acknowledged by now. behind says that an edge has shown a newer plan than the store had.
+func New(now time.Duration, behind bool) *Placer {
+	p := &Placer{health: health{}, handovers: handovers{datedBy: now, all: map[plan.LinkID]handover{}}}
+	if behind {
+		p.handovers.lostUntil = now + expiry
+	}
+	return p
 }
 
 // Next returns the senders of a plan whose solve has begun by now. It has one for every link of the topology.
@@ -55,5 +60,26 @@ func (p *Placer) Next(now time.Duration, in Input) plan.Senders {
 	return senders
 }
 
+// Sending must be called before a plan leaves, with the time from which its grants count.
+func (p *Placer) Sending(dated time.Duration) { p.handovers.datedBy = max(p.handovers.datedBy, dated) }
+
 // Crowd is where the viewers were when they were last counted.
 func (p *Placer) Crowd() *topology.Crowd { return &p.survey.Crowd }
+
+// Problem is what the solver is given, and the senders that its plan is to have.
+type Problem struct {
+	Reports []plan.Report
+	Links   []plan.Status
+	Senders plan.Senders
+}
+
+// Pose is Next for what an intake holds. It tells the intake of the senders, and so leaves out the links that are pending.
+func (p *Placer) Pose(now time.Duration, id plan.ID, in *intake.Intake, venue *topology.Topology, last plan.Senders) Problem {
+	input := Input{Plan: id, Topology: venue, Edges: map[plan.EdgeID]Edge{}, Reports: in.Reports(now), Last: last}
+	for id, e := range in.Edges() {
+		input.Edges[id] = Edge{e.EdgeStatus, e.Alive(now)}
+	}
+	senders := p.Next(now, input)
+	in.Place(now, senders)
+	return Problem{input.Reports, in.Statuses(now), senders}
+}

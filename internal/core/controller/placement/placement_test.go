@@ -19,7 +19,7 @@ type leader struct {
 }
 
 func newLeader(edges, links, viewersPerLink int, seed uint64) *leader {
-	l := &leader{Placer: New(0), Input: Input{Plan: plan.ID{Epoch: 1}, Edges: map[plan.EdgeID]Edge{}}}
+	l := &leader{Placer: New(0, false), Input: Input{Plan: plan.ID{Epoch: 1}, Edges: map[plan.EdgeID]Edge{}}}
 	var ids []plan.EdgeID
 	for id := range plan.EdgeID(edges) {
 		ids, l.Edges[id] = append(ids, id), Edge{Alive: true}
@@ -48,6 +48,7 @@ func (l *leader) run(d time.Duration) {
 			}
 		}
 		l.Last = next
+		l.Sending(l.now)
 		for id, e := range l.Edges {
 			if e.Alive {
 				e.Accepted = l.Plan
@@ -157,8 +158,11 @@ func TestANewLeaderWaitsOutAHandoverThatItFindsOrCannotKnowOf(t *testing.T) {
 		before := l.Last
 		l.run(plan.Slot)
 		claimed := l.now
-		if l.Placer, l.Plan.Epoch = New(claimed), 2; lost {
-			l.Last = nil
+		if l.Placer, l.Plan.Epoch = New(claimed, lost), 2; lost {
+			l.Last = slices.Clone(before)
+			for i := range l.Last {
+				l.Last[i].Edge = 0
+			}
 		}
 		for l.run(plan.Slot); l.now <= claimed+plan.GrantLife; l.run(plan.Slot) {
 			for i, was := range before {
@@ -233,7 +237,7 @@ func TestAnEdgeThatKeepsFailingIsGivenLinksEverMoreRarely(t *testing.T) {
 
 func TestALinkWithAnEdgeOfItsOwnNeverWaits(t *testing.T) {
 	in := Input{Plan: plan.ID{Epoch: 1, Slot: 1}, Topology: topology.New(topology.Own(7, 1000), topology.Own(3, 1000))}
-	if got, want := New(0).Next(0, in), (plan.Senders{{Link: 3, Edge: 3, Backup: 3}, {Link: 7, Edge: 7, Backup: 7}}); !slices.Equal(got, want) {
+	if got, want := New(0, false).Next(0, in), (plan.Senders{{Link: 3, Edge: 3, Backup: 3}, {Link: 7, Edge: 7, Backup: 7}}); !slices.Equal(got, want) {
 		t.Errorf("got %+v", got)
 	}
 }

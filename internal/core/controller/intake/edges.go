@@ -1,0 +1,172 @@
+package intake
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/controller/leadership"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/core/topology"
+)
+
+// Several edges may speak of one link, since any that shares it takes its phones. Their reports all count, but what the link and
+// its paths carry is the word of its sender alone. A leader knows the senders from its own plan. A standby goes by what the edges say.
+
+// Edge is an edge's last word.
+type Edge struct {
+	plan.EdgeStatus
+	Contact
+}
+
+// Contact is how things stand between an edge and this controller.
+type Contact struct {
+	// Sent is when the edge last spoke.
+	Sent            time.Duration
+	Starved, Lapsed bool
+	// Gone says that its connection has closed since.
+	Gone bool
+	late bool // its plans would be half spent when they came
+}
+
+// Alive tells whether a plan may use the edge.
+func (c Contact) Alive(now time.Duration) bool {
+	return !c.Gone && !c.late && now-c.Sent < overdueAfter
+}
+
+// Venue is what the intake needs of the venue file.
+type Venue struct {
+	Topology *topology.Topology
+	Ladder   plan.Ladder
+}
+
+// serves is how many viewers a link's wire can serve at the lowest rung.
+func (v Venue) serves(link plan.LinkID) int { return int(v.Topology.Link(link).Kbps / v.Ladder[0]) }
+
+// LinkReports are those that came over one link.
+type LinkReports struct {
+	Link    plan.LinkID
+	Reports []plan.Report
+}
+
+// Vet takes from a batch the links that its edge may not serve. It also takes out the reports, which are most of its cost, and
+// returns each link's quota of them.
+func (v Venue) Vet(edge plan.EdgeID, b *proto.Batch) (reports []LinkReports) {
+	b.Links = slices.DeleteFunc(b.Links, func(l proto.LinkBatch) bool { return !v.Topology.MayServe(edge, l.Status.Link) })
+	b.Links = once(b.Links, func(l proto.LinkBatch) plan.LinkID { return l.Status.Link })
+	for i, l := range b.Links {
+		if b.Links[i].Reports = nil; len(l.Reports) > 0 {
+			reports = append(reports, LinkReports{l.Status.Link, l.Reports[:min(len(l.Reports), Quota(v.serves(l.Status.Link)))]})
+		}
+	}
+	return reports
+}
+
+// once keeps the first word on each link, or an edge could have a link's quota many times over.
+func once[T any](words []T, linkOf func(T) plan.LinkID) []T {
+	seen := map[plan.LinkID]bool{}
+	return slices.DeleteFunc(words, func(word T) (again bool) {
+		again, seen[linkOf(word)] = seen[linkOf(word)], true
+		return again
+	})
+}
+
+// TakeBatch takes in a batch that has been through Vet. It was sent at some time and arrived at now.
+func (in *Intake) TakeBatch(now, sent time.Duration, edge plan.EdgeID, b *proto.Batch, v Venue) {
+	contact := Contact{Sent: sent, Starved: b.Starved, Lapsed: b.Lapsed}
+	in.hear(now, edge, Edge{b.Status, contact})
+	for _, l := range b.Links {
+		in.takeLink(now, Link{Status: l.Status, Edge: edge, Serves: v.serves(l.Status.Link)})
+	}
+}
+
+func (in *Intake) hear(now time.Duration, id plan.EdgeID, edge Edge) {
+	switch silence := now - in.lastBatch; {
+	case in.viewers == nil:
+		in.viewers, in.edges, in.settledAt = map[plan.ViewerID]*entry{}, map[plan.EdgeID]Edge{}, now+longSettling
+	case silence > longSilence:
+		in.settledAt = now + longSettling
+	case silence > shortSilence:
+		in.settledAt = max(in.settledAt, now+shortSettling)
+	}
+	in.lastBatch, edge.late = now, now-edge.Sent >= lateAfter
+	in.edges[id] = edge
+}
+
+// Drop notes that an edge's connection has closed.
+func (in *Intake) Drop(id plan.EdgeID) {
+	if edge, known := in.edges[id]; known {
+		edge.Gone = true
+		in.edges[id] = edge
+	}
+	for i := range in.links {
+		in.links[i].Gone = in.links[i].Gone || in.links[i].Edge == id
+	}
+}
+
+// Edges is the last word of every edge that has ever spoken. It must not be changed, and is good until the next batch.
+func (in *Intake) Edges() map[plan.EdgeID]Edge { return in.edges }
+
+// Summary is what leadership needs to know. listed is the number of edges in the venue file.
+func (in *Intake) Summary(now time.Duration, listed int) leadership.Links {
+	s := leadership.Links{Listed: listed, Newest: in.newest}
+	alive := false
+	for _, e := range in.edges {
+		if !e.Alive(now) {
+			continue
+		}
+		if alive = true; now-e.Sent < heardFor {
+			s.Heard++
+			if e.Starved {
+				s.Starved++
+			}
+		}
+	}
+	s.Settled = alive && now >= in.settledAt && now-in.lastBatch <= shortSilence
+	return s
+}
+
+// Place takes in the senders of the plan that is being made.
+func (in *Intake) Place(now time.Duration, senders plan.Senders) {
+	moved := map[plan.LinkID]bool{}
+	for _, s := range senders {
+		if was := in.sender(s.Link); was.Edge != s.Edge || was.disputed {
+			moved[s.Link] = true
+		}
+		in.setSender(sender{Sender: s})
+	}
+	if in.placedUntil = now + plan.GrantLife; len(moved) > 0 {
+		in.remeasureAll(moved)
+	}
+}
+
+// sender is who the controller takes to send on a link.
+type sender struct {
+	plan.Sender
+	// disputed says that another edge has claimed the link since the last plan, so that some measurements may be that one's.
+	disputed bool
+}
+
+// sender is at first the link's own edge, which only a link that is not shared has.
+func (in *Intake) sender(link plan.LinkID) sender {
+	if s, known := in.senders[link]; known {
+		return s
+	}
+	return sender{Sender: plan.Sender{Link: link, Edge: plan.EdgeID(link)}}
+}
+
+func (in *Intake) setSender(s sender) {
+	if in.senders == nil {
+		in.senders = map[plan.LinkID]sender{}
+	}
+	in.senders[s.Link] = s
+}
+
+// noteClaim is for a link's new word.
+func (in *Intake) noteClaim(now time.Duration, l *Link) {
+	if !l.Guest && now >= in.placedUntil && !in.sends(l) && !l.Starved {
+		in.setSender(sender{plan.Sender{Link: l.Link, Edge: l.Edge}, true})
+	}
+}
+
+func (in *Intake) sends(l *Link) bool { return in.sender(l.Link).Edge == l.Edge }

@@ -1,0 +1,140 @@
+package edge
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/link"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/core/topology"
+)
+
+// Config is what stays the same for one life of a worker.
+type Config struct {
+	Edge   plan.EdgeID
+	Ladder plan.Ladder
+	Store  link.Store
+}
+
+// Settings are from the venue file, and may change.
+type Settings struct {
+	Topology    *topology.Topology
+	BookPercent int
+	LiveDelay   time.Duration
+}
+
+func (s Settings) of(id plan.LinkID) link.Settings {
+	listed := s.Topology.Link(id)
+	return link.Settings{Kbps: listed.Kbps, Shared: listed.Shared, BookPercent: s.BookPercent, LiveDelay: s.LiveDelay}
+}
+
+// Worker has some of an edge's links. It is not safe for concurrent use.
+//
+// An edge may be allowed thousands of links, so one exists only while the plan has the edge send on it, or a phone uses it. Every link
+// has followed the worker's newest orders, and all their slots end together.
+type Worker struct {
+	config   Config
+	settings Settings
+	links    []*link.Link
+	orders   *proto.Orders // nil before the first
+	stopping bool
+}
+
+// NewWorker has no links.
+func NewWorker(config Config, settings Settings) *Worker {
+	return &Worker{config: config, settings: settings}
+}
+
+// Links lists them. The caller ticks each as package link says. The list is good until the next call of any other method.
+func (w *Worker) Links() []*link.Link { return w.links }
+
+// Link finds one, or makes it. The caller sees to it that no other worker has the same.
+func (w *Worker) Link(now time.Duration, id plan.LinkID) *link.Link {
+	if i := w.index(id); i >= 0 {
+		return w.links[i]
+	}
+	l := link.New(now, link.Config{ID: id, Edge: w.config.Edge, Ladder: w.config.Ladder, Store: w.config.Store}, w.settings.of(id))
+	if w.stopping {
+		l.Stop()
+	}
+	if w.orders != nil {
+		l.Follow(now, w.orders)
+	}
+	w.links = append(w.links, l)
+	return l
+}
+
+func (w *Worker) index(id plan.LinkID) int {
+	return slices.IndexFunc(w.links, func(l *link.Link) bool { return l.ID == id })
+}
+
+// Give moves a link, if it exists, to another worker that has obeyed the same orders.
+func (w *Worker) Give(id plan.LinkID, to *Worker) {
+	if i := w.index(id); i >= 0 {
+		to.links = append(to.links, w.links[i])
+		w.links = slices.Delete(w.links, i, i+1)
+	}
+}
+
+// Obey has every link follow orders that have passed the session's fence. The caller then makes the links that they add.
+func (w *Worker) Obey(now time.Duration, orders *proto.Orders) {
+	w.orders = orders
+	for _, l := range w.links {
+		l.Follow(now, orders)
+	}
+	w.links = slices.DeleteFunc(w.links, func(l *link.Link) bool { return l.Idle(now) })
+}
+
+// Set changes the settings.
+func (w *Worker) Set(settings Settings) {
+	w.settings = settings
+	for _, l := range w.links {
+		l.Set(settings.of(l.ID))
+	}
+}
+
+// Stop asks phones and plan to leave, for good. The links go on serving.
+func (w *Worker) Stop() {
+	w.stopping = true
+	for _, l := range w.links {
+		l.Stop()
+	}
+}
+
+// Grown says that the store has another part of a segment.
+func (w *Worker) Grown(now time.Duration, ref media.Ref) {
+	for _, l := range w.links {
+		l.Grown(now, ref)
+	}
+}
+
+// NextTick is how long after the last tick the next is due.
+func (w *Worker) NextTick() time.Duration {
+	next := PulseEvery
+	for _, l := range w.links {
+		next = min(next, l.NextTick())
+	}
+	return next
+}
+
+// Took says how long the last tick of all the links lasted, with its reads and writes.
+func (w *Worker) Took(tick time.Duration) {
+	for _, l := range w.links {
+		l.Took(tick)
+	}
+}
+
+// Overloaded tells whether the worker is short of processor time.
+func (w *Worker) Overloaded() bool { return slices.ContainsFunc(w.links, (*link.Link).Overloaded) }
+
+// Report adds the worker's links to a batch, and their rosters to the edge's.
+func (w *Worker) Report(now time.Duration, b *proto.Batch, rosters Rosters) {
+	b.Status.Leaving = w.stopping || !w.config.Store.Informed()
+	b.Status.Deaf, _ = w.config.Store.Trouble()
+	for _, l := range w.links {
+		b.Links = append(b.Links, l.Batch(now))
+		rosters[l.ID] = l.Roster()
+	}
+}

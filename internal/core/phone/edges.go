@@ -1,0 +1,222 @@
+package phone
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+)
+
+// A shared link can be reached at any of the venue's edges, and the plan names the one that is to send on it. So a path follows that
+// sender, and leaves it for the backup if it fails. Every move is made in the same way: the path opens a second connection, its
+// standby, and changes over once that has been welcomed. Until then it keeps what it has, so no word of an edge can cost it a
+// connection that works. A standby subscribes to nothing, and is told only of changes of the sender.
+
+const (
+	// answerWithin is how long a first dial has to itself.
+	answerWithin = proto.MostQuiet
+	// shunFor is how long a path stays away from an edge that has sent it wrong bytes. The plan moves the link sooner, if most phones agree.
+	shunFor = 5 * plan.SegmentTime
+	// unhurried is the mean delay of a dial that can wait. It outlasts the slot by which edges may hear of one plan apart.
+	unhurried = 3 * plan.Slot
+)
+
+// Standing says when a path that is well keeps a standby nonetheless.
+type Standing int
+
+// The choices.
+const (
+	StandNever Standing = iota
+	StandWhenAlone
+	StandAlways
+)
+
+// Route names one connection: the path, by its Reach's Link, and the edge that it leads to.
+type Route struct {
+	Link plan.LinkID
+	Edge plan.EdgeID
+}
+
+// OwnRoute is the only one to a link that is not shared.
+func OwnRoute(link plan.LinkID) Route { return Route{link, plan.EdgeID(link)} }
+
+// leg is a path's connection to one edge, from its dial on.
+type leg struct {
+	edge plan.EdgeID
+	dialer
+	connection
+}
+
+// steering is what a path keeps in order to choose its edge.
+type steering struct {
+	standby *leg
+	// placement is the youngest that any edge has told, or nil.
+	placement *proto.Placement
+	// wantedAt is since when a standby has been wanted, if one is, and turn counts its dials since the path's own edge last answered.
+	wantedAt time.Duration
+	wanted   bool
+	turn     int
+
+	shunned      plan.EdgeID
+	shunnedUntil time.Duration
+}
+
+func (a *path) route() Route { return Route{a.Link, a.edge} }
+
+// legTo is nil if the path has no connection to an edge.
+func (a *path) legTo(edge plan.EdgeID) *leg {
+	switch {
+	case a.edge == edge:
+		return &a.leg
+	case a.standby != nil && a.standby.edge == edge:
+		return a.standby
+	}
+	return nil
+}
+
+// find gives no leg for a route that the phone has left.
+func (ps *paths) find(r Route) (*path, *leg) {
+	if a := ps.to(r.Link); a != nil {
+		return a, a.legTo(r.Edge)
+	}
+	return nil, nil
+}
+
+// welcome takes in a leg's first message. An edge knows a shared link by the phone's address, so its word on which one counts.
+func (a *path) welcome(now time.Duration, l *leg, m *proto.Welcome) {
+	if (a.Shared || m.Link == a.Link) && len(m.Ladder) > 0 && l.stage != idle && l.stage != connected {
+		l.stage, l.failed, l.ladder, l.status.RoundTrip, a.crosses = connected, false, m.Ladder, now-l.heard, m.Link
+	}
+}
+
+func (a *path) hearPlacement(now time.Duration, told *proto.Placement) {
+	if told != nil && (a.placement == nil || told.Born >= a.placement.Born) {
+		a.placement = &proto.Placement{Edge: told.Edge, Backup: told.Backup, Born: min(told.Born, now)}
+	}
+}
+
+// hearStandby keeps what the path will need if it changes over.
+func (a *path) hearStandby(now time.Duration, message proto.Message) {
+	switch s := a.standby; m := message.(type) {
+	case *proto.Welcome:
+		a.welcome(now, s, m)
+	case *proto.Cameras:
+		s.cameras = m
+	case *proto.Latest:
+		s.latest = slices.Clone(m.Statement)
+	case *proto.Status:
+		s.hearStatus(now, m)
+		a.hearPlacement(now, m.Placement)
+	}
+}
+
+// steer sees to the standby of a path to a shared link. The paths must have been graded, and are again if it changes over.
+func (p *Phone) steer(c *clock, a *path, watching bool) {
+	failing := a.failing(c, watching)
+	if !failing {
+		a.turn = 0
+	}
+	if s := a.standby; s != nil && s.stage == connected && (failing || a.belongsAt(c.now, s.edge)) {
+		p.changeOver(c.now, a)
+		p.paths.grade(c, watching)
+		failing = false
+	}
+	delay, wanted := p.standbyDelay(c, a, failing)
+	if wanted && !a.wanted {
+		a.wantedAt = c.now
+	}
+	a.wanted = wanted
+	if !wanted && a.standby == nil {
+		return
+	}
+	others := a.otherEdges(c.now, p.config.Edges)
+	if s := a.standby; s != nil && (!wanted || !failing && s.edge != others[0]) {
+		p.work.Hangups, a.standby = append(p.work.Hangups, Route{a.Link, s.edge}), nil
+	}
+	if wanted && a.standby == nil && c.reached(a.wantedAt+a.spread(delay)) {
+		a.standby = &leg{edge: others[0], dialer: dialer{blind: a.blind, seed: a.seed + 1, misses: a.misses}}
+	}
+	s := a.standby
+	if s != nil && s.giveUp(c, false) {
+		p.work.Hangups = append(p.work.Hangups, Route{a.Link, s.edge})
+	}
+	if s != nil && s.dial(c) {
+		s.edge, s.connection, a.turn = others[a.turn%len(others)], connection{}, a.turn+1
+		p.work.Dials = append(p.work.Dials, Route{a.Link, s.edge})
+	}
+}
+
+// failing tells whether the path's edge does not answer, or answers wrongly.
+func (a *path) failing(c *clock, watching bool) bool {
+	if a.stage != connected {
+		return a.failed || c.reached(a.dialAt+answerWithin)
+	}
+	return a.blamed || watching && c.reached(a.silentAt())
+}
+
+// belongsAt tells whether the plan has an edge send on the path's link, and the path is willing.
+func (a *path) belongsAt(now time.Duration, edge plan.EdgeID) bool {
+	return a.placement != nil && a.placement.Edge == edge && !a.shuns(now, edge)
+}
+
+func (a *path) shuns(now time.Duration, edge plan.EdgeID) bool {
+	return edge == a.shunned && now < a.shunnedUntil
+}
+
+// standbyDelay tells whether the path wants a standby, and about how long it can wait for one. When an edge fails, a third of the hall
+// may dial at once, so those who have other paths let the rest go first.
+func (p *Phone) standbyDelay(c *clock, a *path, failing bool) (_ time.Duration, wanted bool) {
+	astray := a.placement != nil && a.placement.Edge != a.edge && slices.Contains(p.config.Edges, a.placement.Edge) &&
+		(a.placement.Edge != a.shunned || c.reached(a.shunnedUntil))
+	switch {
+	case (failing || astray) && p.paths.best == good:
+		return redialPause, true
+	case failing || astray:
+		return 0, true
+	}
+	alone := !slices.ContainsFunc(p.paths.all, func(other *path) bool { return other.edge != a.edge })
+	stands := p.config.Standing == StandAlways || p.config.Standing == StandWhenAlone && alone && a == p.paths.all[0]
+	if stands && a.placement != nil && a.placement.Backup != a.edge {
+		return unhurried, true
+	}
+	return unhurried, a.missesPlans() && (alone || slices.ContainsFunc(p.paths.all, (*path).hearsPlans))
+}
+
+// missesPlans tells whether the path's edge has lost the controllers. It then cannot say who has its link now.
+func (a *path) missesPlans() bool { return a.stage == connected && !a.hearsPlans() }
+
+func (a *path) hearsPlans() bool {
+	return a.status.Placement != nil && a.statusAt < a.status.Placement.Born+plan.GrantLife
+}
+
+// otherEdges lists those that a standby could go to: first the sender, then the backup, and a shunned one last.
+func (a *path) otherEdges(now time.Duration, all []plan.EdgeID) []plan.EdgeID {
+	rank := func(edge plan.EdgeID) int {
+		switch {
+		case a.shuns(now, edge):
+			return 3
+		case a.belongsAt(now, edge):
+			return 0
+		case a.placement != nil && a.placement.Backup == edge:
+			return 1
+		}
+		return 2
+	}
+	own := slices.Index(all, a.edge)
+	others := slices.Concat(all[own+1:], all[:own])
+	slices.SortStableFunc(others, func(x, y plan.EdgeID) int { return rank(x) - rank(y) })
+	return others
+}
+
+// changeOver makes the standby the path's connection.
+func (p *Phone) changeOver(now time.Duration, a *path) {
+	if a.blamed {
+		a.shunned, a.shunnedUntil, a.probe, a.blamed = a.edge, now+shunFor, nil, false
+		p.wasted += p.viewing.disown(a) // or the new edge would be blamed for them
+	}
+	p.hangUp(a)
+	a.leg, a.standby, a.wanted, a.benchedUntil = *a.standby, nil, false, 0
+	a.heard, a.hadAt, a.outdated = now, now, true
+	a.forgetViewing()
+}

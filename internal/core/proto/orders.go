@@ -1,0 +1,73 @@
+package proto
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+)
+
+func init() { register[Orders]() }
+
+// Orders is one edge's part of an acknowledged plan.
+type Orders struct {
+	ID plan.ID
+	// Signature is the controller's, of ID. The edge only hands it back.
+	Signature string
+	// Born is a time on the edge's own clock at which the plan had not been acknowledged.
+	Born time.Duration
+	// Senders has those of the links that the edge shares with others.
+	Senders plan.Senders
+	// Tables is sorted by link, and has those that the edge is to send on.
+	Tables []Table
+}
+
+func (*Orders) kind() byte { return 50 }
+func (m *Orders) code(c *coder) {
+	planID(c, &m.ID)
+	text(c, &m.Signature, signatureBytes)
+	millis(c, &m.Born)
+	list(c, (*[]plan.Sender)(&m.Senders), maxLinks, func(c *coder, s *plan.Sender) {
+		linkID(c, &s.Link)
+		edgeID(c, &s.Edge)
+		edgeID(c, &s.Backup)
+		flag(c, &s.Pending)
+	})
+	list(c, &m.Tables, maxLinks, func(c *coder, t *Table) { t.code(c) })
+}
+
+// Table finds one link's. A link that has none is Withheld.
+func (m *Orders) Table(link plan.LinkID) Table {
+	i, found := slices.BinarySearchFunc(m.Tables, link, func(t Table, link plan.LinkID) int { return cmp.Compare(t.Link, link) })
+	if !found {
+		return Table{Link: link, Withheld: true}
+	}
+	return m.Tables[i]
+}
+
+// Table is one link's part of a plan.
+type Table struct {
+	Link plan.LinkID
+	// Withheld says that the edge may hold no grants for the link, and is to serve it as if there were no plan.
+	Withheld bool
+	Drain    bool
+	// SetAside says that the link gets no video while most do, and is given only the viewers who have no other link.
+	SetAside bool
+	// Spares are those of the link's two neighbours that are up, and neither draining nor set aside.
+	Spares []plan.LinkID
+	Grants []plan.Grant // sorted by viewer
+}
+
+func (t *Table) code(c *coder) {
+	linkID(c, &t.Link)
+	flag(c, &t.Withheld)
+	flag(c, &t.Drain)
+	flag(c, &t.SetAside)
+	list(c, &t.Spares, 2, linkID)
+	list(c, &t.Grants, MaxViewersPerLink, func(c *coder, g *plan.Grant) {
+		upTo(c, &g.Viewer, math.MaxUint64)
+		grant(c, g)
+	})
+}

@@ -1,0 +1,186 @@
+// Package edge is the server that phones dial. It gives packages core/edge and core/link, which make every decision, a clock and
+// sockets: to phones (websocket.go), to stock players (hls.go), to the controllers (control.go, uplink) and to the origins (cache).
+//
+// A connection belongs to the link of its address (link.go), and a link to one worker. All video is sent on the workers' ticks
+// (worker.go), in which nothing waits for a peer: bytes for a phone go to a socket that never blocks, and bytes for a stock player are
+// left for its HTTP handler to write.
+package edge
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	coreedge "github.com/kestrel-fabric/kestrel/internal/core/edge"
+	core "github.com/kestrel-fabric/kestrel/internal/core/link"
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/proto"
+	"github.com/kestrel-fabric/kestrel/internal/discovery"
+	"github.com/kestrel-fabric/kestrel/internal/edge/cache"
+	"github.com/kestrel-fabric/kestrel/internal/edge/hlsserver"
+	"github.com/kestrel-fabric/kestrel/internal/edge/uplink"
+	"github.com/kestrel-fabric/kestrel/internal/node"
+)
+
+const (
+	// An edge that has been told to stop goes on serving for drainTime, so that phones and plan can leave it. Those of shared links hang
+	// up once they have, so it waits for them, but no longer than mostDrainTime.
+	drainTime, mostDrainTime = 2 * time.Second, 8 * time.Second
+	// unheardFor is how long an edge may be out of touch with every origin and still be ready. It outlasts a reconnection.
+	unheardFor = 10 * time.Second
+)
+
+// store is where an edge gets its video.
+type store interface {
+	core.Store
+	// Advance is called on every tick of a worker, and lists the segments that have gained a part since its last.
+	Advance(now time.Duration, worker int) []media.Ref
+	// Heard is when it was last in touch with an origin, and zero until it has caught up with one.
+	Heard() time.Time
+}
+
+type edge struct {
+	node       *node.Node
+	id         plan.EdgeID
+	started    time.Time // the zero of its clock
+	store      store
+	workers    []*worker
+	handshakes handshakes
+	refusals   *refusals
+	metrics    metrics
+	links      links
+
+	orders atomic.Pointer[proto.Orders] // the newest that the workers have obeyed
+	deal   coreedge.Deal                // only Obey uses it
+}
+
+// Run runs an edge until ctx ends and it has drained.
+func Run(ctx context.Context, n *node.Node) error {
+	var players *hlsserver.Server
+	var programme *discovery.Server
+	started, workers := time.Now(), workersFor(n)
+	store := cache.New(n, started, workers, func(feed string) {
+		players.Published(feed)
+		programme.Changed()
+	})
+	e := newEdge(n, started, store, workers)
+	players, programme = hlsserver.New(e.links.unplaced, store, n.Venue().Ladder), discovery.NewServer(e.Venue, store)
+	n.ReadyWhen(e.ready)
+	e.checkFiles()
+	siteOf := func(l *link) *http.ServeMux {
+		site := l.site(programme.Mount, programme.ServePicture)
+		players.For(l).Mount(site)
+		return site
+	}
+
+	running, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	group, running := errgroup.WithContext(running)
+	group.Go(func() error { return store.Run(running) })
+	group.Go(func() error { return uplink.Run(running, n, started, e) })
+	group.Go(func() error { return e.serve(running, siteOf) })
+	group.Go(func() error { e.run(running); return nil })
+	go paceCollector(running)
+	select {
+	case <-running.Done():
+	case <-ctx.Done():
+		e.drain()
+		stop()
+	}
+	if err := group.Wait(); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}
+
+// workersFor is one for each core, unless the edge could never have links for them all.
+func workersFor(n *node.Node) int {
+	return min(runtime.GOMAXPROCS(0), max(1, len(n.Topology().SharedBy(n.Keys.Identity().Edge))))
+}
+
+func newEdge(n *node.Node, started time.Time, store store, workers int) *edge {
+	e := &edge{
+		node: n, id: n.Keys.Identity().Edge, started: started, store: store,
+		handshakes: newHandshakes(workers), refusals: newRefusals(), deal: coreedge.Deal{},
+	}
+	for index := range workers {
+		e.workers = append(e.workers, newWorker(e, index))
+	}
+	e.metrics, e.links.unplaced = e.newMetrics(), newLink(e, 0, nil)
+	if own, has := e.ownLink(); has {
+		own.wake() // it has no sender to wait for
+	}
+	return e
+}
+
+func (e *edge) now() time.Duration { return time.Since(e.started) }
+
+// run runs the workers until ctx ends.
+func (e *edge) run(ctx context.Context) {
+	var running sync.WaitGroup
+	for _, w := range e.workers {
+		running.Go(func() { w.run(ctx) })
+	}
+	running.Wait()
+}
+
+// eachWorker gives the workers an event, one after the other.
+func (e *edge) eachWorker(event func(now time.Duration, w *coreedge.Worker)) {
+	for _, w := range e.workers {
+		w.tell(func(now time.Duration) { event(now, w.core) })
+	}
+}
+
+// states describes the links that the edge sends on, or has phones of.
+func (e *edge) states() (all []core.State) {
+	e.eachWorker(func(now time.Duration, w *coreedge.Worker) {
+		for _, l := range w.Links() {
+			all = append(all, l.State(now))
+		}
+	})
+	return all
+}
+
+func (e *edge) paths() (count int) {
+	for _, s := range e.states() {
+		count += s.Paths
+	}
+	return count
+}
+
+func (e *edge) drain() {
+	e.eachWorker(func(_ time.Duration, w *coreedge.Worker) { w.Stop() })
+	until := time.Now().Add(mostDrainTime)
+	if e.paths() > 0 {
+		time.Sleep(drainTime)
+	}
+	for _, own := e.ownLink(); !own && e.paths() > 0 && time.Now().Before(until); {
+		time.Sleep(plan.Slot / 5)
+	}
+}
+
+func (e *edge) ready() error {
+	var planned, informed error
+	states := e.states() // which also finds a worker that is stuck
+	if last := e.orders.Load(); last == nil || e.now() >= last.Born+plan.GrantLife {
+		planned = fmt.Errorf("no fresh plan (the last was %v): serving the lowest rung", cmp.Or(last, &proto.Orders{}).ID)
+	}
+	if heard := e.store.Heard(); heard.IsZero() {
+		informed = errors.New("it has not caught up with any origin: offering nothing")
+	} else if since := time.Since(heard); since > unheardFor {
+		informed = fmt.Errorf("it has heard no origin for %v: serving what it and other links hold", since.Round(time.Second))
+	} else if slices.ContainsFunc(states, func(s core.State) bool { return s.ShortOfSupply }) {
+		informed = errors.New("video reaches it slower than it plays: serving the lowest rung")
+	}
+	return errors.Join(informed, planned)
+}

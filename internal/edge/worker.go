@@ -1,0 +1,189 @@
+package edge
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	coreedge "github.com/kestrel-fabric/kestrel/internal/core/edge"
+	core "github.com/kestrel-fabric/kestrel/internal/core/link"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/ledger"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/net/rawsock"
+	"github.com/kestrel-fabric/kestrel/internal/record"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+)
+
+// conn is the way to one phone or stock player. Its methods need its worker's lock, and none of them waits for the peer.
+type conn interface {
+	// If send fails, so does the next poll.
+	send(core.Send)
+	poll() (meter.Reading, error)
+	close()
+}
+
+// worker gives some links their events and carries out their work.
+//
+// Waking a thread costs more than most messages do. So a phone has no goroutine, and its socket wakes nothing. One
+// goroutine runs on a tick: it reads the sockets that have bytes, and writes each path's frame in one system call. It holds
+// the lock throughout, which is safe because nothing in a tick can wait. Other goroutines only leave events for the next tick.
+type worker struct {
+	*edge
+	index int
+
+	mu      sync.Mutex // guards the rest, and every conn of its links
+	core    *coreedge.Worker
+	links   map[plan.LinkID]*link // at least those of core
+	poller  rawsock.Poller
+	phones  map[rawsock.FD]*webSocket
+	scratch []byte // for a record that is being filled
+}
+
+func newWorker(e *edge, index int) *worker {
+	config := coreedge.Config{Edge: e.id, Ladder: e.node.Venue().Ladder, Store: e.store}
+	return &worker{edge: e, index: index, core: coreedge.NewWorker(config, e.settings()), links: map[plan.LinkID]*link{}, phones: map[rawsock.FD]*webSocket{}}
+}
+
+func (e *edge) settings() coreedge.Settings {
+	v := e.node.Venue()
+	return coreedge.Settings{Topology: e.node.Topology(), BookPercent: v.BookPercent, LiveDelay: v.LiveDelay()}
+}
+
+// tell gives the worker's core an event.
+func (w *worker) tell(event func(now time.Duration)) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	event(w.now())
+}
+
+func (w *worker) watch(phone *webSocket) error {
+	err := w.poller.Add(phone.fd)
+	if err == nil {
+		w.phones[phone.fd] = phone
+	}
+	return err
+}
+
+func (w *worker) unwatch(fd rawsock.FD) {
+	delete(w.phones, fd)
+	w.poller.Remove(fd)
+}
+
+// endedSlot is one link's.
+type endedSlot struct {
+	ledger.Slot
+	link   *link
+	writes int
+}
+
+// run ticks until ctx ends. It then hangs up on the phones, and goes on until the slot has ended and been recorded, so that
+// the next life's first slot does not overlap it.
+func (w *worker) run(ctx context.Context) {
+	loop := w.node.Loop("the loop that sends video")
+	defer loop.Rest()
+	ticker := time.NewTicker(core.TickEvery)
+	defer ticker.Stop()
+	var settled *venue.Venue
+	for every, slot, over := core.TickEvery, w.now()/plan.Slot, false; !over; loop.Turn() {
+		<-ticker.C
+		var slots []endedSlot
+		w.tell(func(began time.Duration) {
+			if v := w.node.Venue(); v != settled {
+				settled = v
+				w.settle()
+			}
+			turned, stopping := began/plan.Slot > slot, ctx.Err() != nil
+			if slot, over = began/plan.Slot, turned && stopping; turned || stopping {
+				w.endPaths(stopping)
+			}
+			slots = w.tick()
+			took := w.now() - began
+			w.core.Took(took)
+			w.handshakes.allow(w.core.Overloaded())
+			// After a long tick the next is not taken at once, or parts and plans would never be read.
+			if next := w.core.NextTick(); next != every || took > 4*core.TickEvery {
+				every = next
+				ticker.Reset(every)
+			}
+		})
+		for _, s := range slots {
+			w.record(s)
+		}
+	}
+}
+
+func (w *worker) settle() {
+	w.core.Set(w.settings())
+	for _, l := range w.links {
+		l.settle()
+	}
+}
+
+// endPaths closes all, or else those whose tickets are no longer good. A phone that dials again is told why.
+func (w *worker) endPaths(all bool) {
+	now := time.Now()
+	for _, phone := range w.phones {
+		if all || !w.node.Keys.Honours(phone.pass, now) {
+			phone.core.Closed(phone.path)
+		}
+	}
+}
+
+// tick returns the slots that have ended. The process may be stopped at any point in it, so whatever comes from a socket is
+// dated after it has been read.
+func (w *worker) tick() (slots []endedSlot) {
+	for _, fd := range w.poller.Ready() {
+		phone := w.phones[fd]
+		if err := phone.read(); err != nil {
+			phone.core.Closed(phone.path)
+			if errors.Is(err, core.ErrFlood) {
+				w.metrics.floods.Inc()
+			}
+		}
+	}
+	now := w.now()
+	for _, ref := range w.store.Advance(now, w.index) {
+		w.core.Grown(now, ref)
+	}
+	for _, c := range w.core.Links() {
+		l := w.links[c.ID]
+		for _, slot := range w.serve(l, c) {
+			slots, l.writes = append(slots, endedSlot{slot, l, l.writes}), 0
+		}
+	}
+	return slots
+}
+
+// serve is one link's part of a tick.
+func (w *worker) serve(l *link, c *core.Link) []ledger.Slot {
+	c.Overhead(int(l.admission.unpaced.Swap(0)))
+	for _, p := range c.Polls(w.now()) {
+		if reading, err := p.Conn.(conn).poll(); err == nil {
+			c.Polled(w.now(), p, reading)
+		} else {
+			c.Closed(p)
+		}
+	}
+	now := w.now()
+	work := c.Advance(now)
+	for _, send := range work.Sends {
+		send.Path.Conn.(conn).send(send)
+	}
+	for _, p := range work.Closes {
+		p.Conn.(conn).close()
+	}
+	l.pages.observe(now, c.Use())
+	l.admission.overloaded.Store(c.Overloaded())
+	return work.Slots
+}
+
+func (w *worker) record(s endedSlot) {
+	w.metrics.sentBytes.Add(float64(s.SentBytes))
+	if records := w.node.Records; records != nil {
+		line := record.SlotOf(w.node.Name, w.node.Venue().LinkName(s.link.id), records.Seconds(w.started.Add(s.End)), s.Slot)
+		line.Writes = s.writes
+		records.Write(line)
+	}
+}

@@ -1,0 +1,40 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/kestrel-fabric/kestrel/lab/sim/mutant"
+	"github.com/kestrel-fabric/kestrel/lab/sim/seeds"
+)
+
+// Two or three edges share the links, so every fault of an edge, and many of the controllers', has links change hands.
+func TestNoHandoverBooksALinkTwice(t *testing.T) {
+	sum := seeds.Run(t, *first, *count, func(seed uint64, story seeds.Story) (tally, error) {
+		p := runStormOn(2+int(seed%2), seed, story)
+		return p.tally, p.broken
+	}, tally.plus)
+	if *count >= 10 && (sum.handovers < 2**count || sum.granted*10 < sum.segments) {
+		t.Errorf("too little happened for the checks to mean much: %+v", sum)
+	}
+}
+
+func TestEveryMutantOfTheHandoverIsCaught(t *testing.T) {
+	if !*mutants {
+		t.Skip("needs -mutants, as make simulate gives")
+	}
+	const core = "../../internal/core/"
+	const handover = core + "controller/placement/handover.go"
+	for _, m := range []struct{ name, file, rule, without string }{
+		{"no wait", handover, "!h.over(now, next.Edge, in.Edges)", "false"},
+		{"a wait that is a slot short", handover, "plan.GrantLife + plan.GrantLife/100", "plan.GrantLife - plan.Slot"},
+		{"a silent edge is taken for dead", handover, "edge != to &&", "edge != to && edges[edge].Alive &&"},
+		{"any plan counts as a release", handover, "edges[edge].Accepted.Before(h.since)", "edges[edge].Accepted.Epoch == 0"},
+		{"a new leader ends a handover at once", handover, "handover{nil, in.Plan, hs.datedBy + expiry}", "handover{}"},
+		{"grants are dated from the claim", core + "controller/placement/placement.go", "max(p.handovers.datedBy, dated)", "min(p.handovers.datedBy, dated)"},
+		{"an edge that lets a link go keeps its grants", core + "link/control.go", "	l.turn(now)\n	l.ledger.Fence(", "	if table.Withheld { return }; l.turn(now)\n	l.ledger.Fence("},
+	} {
+		t.Run(m.name, func(t *testing.T) {
+			mutant.MustFail(t, m.file, m.rule, m.without, "promise 1: booked twice", "NoHandover", 500)
+		})
+	}
+}
