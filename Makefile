@@ -39,7 +39,7 @@ bugs: deps build $(PLAYER_MODULES) ## Run the test of every bug, mended or open,
 
 simulate: ## Run the simulation on thousands of seeds, and check that it fails when a rule is taken out
 	@tools/install go
-	go test ./lab/sim ./lab/sim/origins -v -timeout 30m -seeds 5000 -mutants
+	go test ./lab/sim ./lab/sim/origins ./lab/sim/registers -v -timeout 30m -seeds 5000 -mutants
 
 faults: deps ## Run the slow tests of real processes, and 500 rounds of random faults on three controllers and on five
 	go test -race ./lab/demo -count=1 -run CertificatesRunOut -slow

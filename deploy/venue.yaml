@@ -102,6 +102,10 @@ etcd:
   cert: ""
   key: ""
 
+# Controllers dial it on the fourth machine that witnesses drains, if controllers and origins have only three: an encoder's, or else an edge's.
+# A controller with no `peer` listens on it too.
+witness_port: 7400
+
 # Serves Go's profiles under /debug/pprof/ on every `ops` port. A reload applies a change.
 profiling: false
 

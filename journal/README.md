@@ -52,6 +52,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 - [Failover](controller-failover.md): every controller hears every link, so a standby plans at once.
 - [Restarts](controller-restarts.md): the members never change, and a replica that returns copies a log before it votes.
 - [Empty and old disks](controller-disks.md) (replaced by the entry above): a replica rejoined as a learner.
+- [Witnesses](witnesses.md): drains are chosen by quorums that share two machines, so one restored snapshot loses none.
 - [Their scale](controller-scale.md): the slot at 100,000 viewers, and where it is first missed.
 - [Real machines](real-machines.md): every run with packets of 1,500 bytes, two collapses of the origins, and where a stadium's slot goes.
 - [Stops of the network](network-stops.md): link, plan and phone all wait a second before they give up rungs.

@@ -1,5 +1,7 @@
 # N-controllers-3: a snapshot of a whole machine brings its proof back
 
+Drains are now kept by [witnesses](witnesses.md), and "Why the rest cannot be mended" below was wrong about them. What is left is [N-controllers-8](bugs/N-controllers-8-snapshot-loses-plans.md).
+
 ## How it showed
 
 By reasoning about [N-controllers-2](bug-n-controllers-2-volume-snapshot.md), and then on real processes. c2 is down or cut off. A snapshot is taken of c0's machine, with its memory. c0 and c1 store a drain.

@@ -123,7 +123,8 @@ Those that are open, wholly or in part, are in [the README's known issues](../RE
 | [N-check-17](bug-n-check-17-stall-as-a-new-venue-fills.md) | A fan stalled for 38 ms as a new venue filled | **Open** |
 | [N-controllers-1](bug-n-controllers-1-proof-left-behind.md) | A proof that was left behind vouched for a backup | Mended |
 | [N-controllers-2](bug-n-controllers-2-volume-snapshot.md) | A proof that was left behind vouches for a snapshot of the volume | Mended |
-| [N-controllers-3](bug-n-controllers-3-machine-snapshot.md) | A snapshot of a whole machine brings its proof back | **Open** |
+| [N-controllers-3](bug-n-controllers-3-machine-snapshot.md) | A snapshot of a whole machine brings its proof back, and lost a drain | Mended by [witnesses](witnesses.md), given four machines |
+| [N-controllers-8](bugs/N-controllers-8-snapshot-loses-plans.md) | The same snapshot loses acknowledged plans | **Open** |
 | [N-controllers-4](bug-n-controllers-4-origin-spared-too-soon.md) | `kestrel can-stop` spared an origin while the other was taking stock | Mended |
 | [N-controllers-5](bug-n-controllers-5-a-test-raced-its-link.md) | A test raced with its own link | Mended |
 | [N-controllers-6](bug-n-controllers-6-a-restored-leader-wrote.md) | A restored leader wrote to its log before it exited | Mended |

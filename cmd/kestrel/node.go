@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
+	"github.com/kestrel-fabric/kestrel/internal/witness"
 )
 
 // nodeFlags are the flags of every node's subcommand.
@@ -27,5 +28,5 @@ func (f *nodeFlags) run(ctx context.Context, want trust.Role, role func(context.
 	if got := n.Keys.Identity().Role; got != want {
 		return fmt.Errorf("%s is the folder of a %s, not of a %s", f.Dir, got, want)
 	}
-	return n.Run(ctx, role)
+	return n.Run(ctx, witness.Beside(role))
 }

@@ -24,6 +24,12 @@ groups:
         labels: { severity: warn }
         annotations: { summary: "The controllers went on from a store that may have lost plans. Check the drains." }
 
+      - alert: KestrelWitnessDown
+        expr: min by (witness) (kestrel_controller_witness_failing) == 1
+        for: 2m
+        labels: { severity: warn }
+        annotations: { summary: "No controller reaches the witness {{ $labels.witness }}. If another machine fails, drains may be refused." }
+
       - alert: KestrelFansStalled
         # Every controller hears every report, hence max. One stalled viewer adds 2 a second.
         expr: max(rate(kestrel_controller_stalls_total[30s])) / 2 > 0.01 * clamp_min(sum(kestrel_controller_viewers), 100)

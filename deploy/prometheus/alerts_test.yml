@@ -160,3 +160,16 @@ tests:
           - exp_labels: { severity: warn }
             exp_annotations: { summary: "The controllers went on from a store that may have lost plans. Check the drains." }
       - { alertname: KestrelPlansMayBeLost, eval_time: 65m }
+
+  - interval: 1m
+    input_series:
+      - { series: 'kestrel_controller_witness_failing{instance="c0",witness="o0"}', values: 0+0x6 }
+      - { series: 'kestrel_controller_witness_failing{instance="c1",witness="o0"}', values: 1+0x6 }
+      - { series: 'kestrel_controller_witness_failing{instance="c0",witness="encoder"}', values: 0 0 1+0x4 }
+    alert_rule_test:
+      - { alertname: KestrelWitnessDown, eval_time: 2m }
+      - alertname: KestrelWitnessDown
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { witness: encoder, severity: warn }
+            exp_annotations: { summary: "No controller reaches the witness encoder. If another machine fails, drains may be refused." }

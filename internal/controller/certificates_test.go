@@ -28,7 +28,7 @@ func (h *hall) expireFile(base, root string, names ...string) {
 }
 
 // withConsoles gives a hall what awaitStatus needs.
-func withConsoles(t *testing.T) func(*venue.Venue) {
+func withConsoles(t testing.TB) func(*venue.Venue) {
 	return func(v *venue.Venue) {
 		v.Origins[0].Address = freeport.Address(t)
 		for i := range v.Controllers {

@@ -21,6 +21,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
+	"github.com/kestrel-fabric/kestrel/internal/witness"
 )
 
 // Controller is one replica.
@@ -59,6 +60,8 @@ func New(n *node.Node) (*Controller, error) {
 	if c.store, err = c.openStore(); err != nil {
 		return nil, err
 	}
+	c.store.Witnesses = witness.NewPanel(n)
+	c.peers.Mux.Handle(witness.Route, witness.Open(n.DataDir))
 	n.ReadyWhen(c.waiting)
 	n.Metrics.MustRegister(storeTrouble{c})
 	return c, nil
@@ -91,6 +94,7 @@ func (c *Controller) Run(ctx context.Context) error {
 	parts.Go(func() error { return c.serveEdges(ctx) })
 	parts.Go(func() error { c.store.Compact(ctx, c.isLeading); return nil })
 	parts.Go(func() error { c.keepHouse(ctx); return nil })
+	parts.Go(func() error { c.keepWitnesses(ctx); return nil })
 	return parts.Wait()
 }
 

@@ -37,21 +37,25 @@ func (h *hall) startEtcd() {
 	}
 }
 
-func TestAnExistingEtcdCluster(t *testing.T) {
-	t.Parallel()
-	h := newHall(t, 3, 3, 30)
+func (h *hall) useExternalEtcd() {
 	keys, err := node.Open(filepath.Join(h.dir, "c0"), "")
 	h.must(err)
 	etcd := &h.venue.Etcd
-	etcd.Cert, etcd.Key, etcd.CA, err = keys.Keys.StoreFiles(t.TempDir())
+	etcd.Cert, etcd.Key, etcd.CA, err = keys.Keys.StoreFiles(h.t.TempDir())
 	h.must(err)
 	for range 3 {
-		etcd.Endpoints = append(etcd.Endpoints, "https://"+freeport.Address(t))
+		etcd.Endpoints = append(etcd.Endpoints, "https://"+freeport.Address(h.t))
 	}
 	for _, name := range h.names() {
 		h.must(h.venue.Save(filepath.Join(h.dir, name, node.VenueFile)))
 	}
 	h.startEtcd()
+}
+
+func TestAnExistingEtcdCluster(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, 3, 3, 30)
+	h.useExternalEtcd()
 	h.open()
 
 	h.signal(syscall.SIGSTOP, "etcd0") // the one that every controller tries first

@@ -73,13 +73,14 @@ type hall struct {
 	dir       string
 	venue     *venue.Venue
 	processes map[string]*exec.Cmd
+	embedded  map[string]func() // stops a node that runs in this process
 	links     []*syntheticLink
 	crowd     *crowd
 }
 
 // newHall starts the links, but no controller. When the test ends it holds the records against promise 3.
 func newHall(t testing.TB, controllers, links, viewers int, edits ...func(*venue.Venue)) *hall {
-	h := &hall{t: t, dir: t.TempDir(), venue: venue.Default(), processes: map[string]*exec.Cmd{}, crowd: newCrowd(links, viewers)}
+	h := &hall{t: t, dir: t.TempDir(), venue: venue.Default(), processes: map[string]*exec.Cmd{}, embedded: map[string]func(){}, crowd: newCrowd(links, viewers)}
 	h.venue.Origins = []venue.Origin{{Name: "o0", Address: "unused:1"}}
 	for i := range controllers {
 		h.venue.Controllers = append(h.venue.Controllers,

@@ -23,11 +23,24 @@ func TestHistoryOfDrainsUnderRandomFaults(t *testing.T) {
 		for seed := *firstSeed; seed < *firstSeed+*halls; seed++ {
 			t.Run(fmt.Sprintf("%d/seed-%d", controllers, seed), func(t *testing.T) {
 				t.Parallel()
-				history := playHistory(t, controllers, seed)
+				history := playHistory(t, newHall(t, controllers, 7, 1400, withConsoles(t)), seed)
 				t.Run("every plan has the drains that were confirmed", func(t *testing.T) { history.check(t, history.plans) })
 				t.Run("no status is stale", func(t *testing.T) { history.check(t, history.statuses) })
 			})
 		}
+	}
+}
+
+// The same with five witnesses, three of which meet the faults.
+func TestHistoryOfDrainsWithWitnesses(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*halls; seed++ {
+		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
+			t.Parallel()
+			history := playHistory(t, ownMachines.hall(t, 7, 1400), seed)
+			history.check(t, history.plans)
+			history.check(t, history.statuses)
+		})
 	}
 }
 
@@ -54,8 +67,8 @@ func (h *drainHistory) add(to *[]drainEvent, e drainEvent) {
 	*to = append(*to, e)
 }
 
-func playHistory(t *testing.T, controllers int, seed uint64) *drainHistory {
-	s := newSiege(newHall(t, controllers, 7, 1400, withConsoles(t)), seed, uint64(controllers))
+func playHistory(t *testing.T, h *hall, seed uint64) *drainHistory {
+	s := newSiege(h, seed, uint64(len(h.names())))
 	history, api, names := &drainHistory{}, newConsoleAPI(s.hall), s.names()
 	watched := s.links[4:] // the siege restarts only the others
 	s.links = s.links[:4:4]

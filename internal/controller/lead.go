@@ -113,7 +113,9 @@ func (l *leader) do(ctx context.Context, step leadership.Step) (next leadership.
 		err := l.claim(ctx, step)
 		l.machine.Claimed(l.now(), outcome("claim", err))
 	case leadership.Solve:
+		recovered := l.recoverRecords(ctx)
 		l.solve(step.Head.Plan)
+		<-recovered
 		next = l.machine.Solved(l.now())
 	case leadership.Commit:
 		var err error

@@ -75,6 +75,8 @@ var (
 		"When this controller last found that acknowledged plans may have been lost; 0 if it never has.", nil, nil)
 	missingMetric = prometheus.NewDesc(metricPrefix+"waiting_for",
 		"1 while this controller's replica of the store cannot start without an answer from another.", []string{"missing"}, nil)
+	witnessMetric = prometheus.NewDesc(metricPrefix+"witness_failing",
+		"1 if this node is a witness of the drains, and the last call to it failed.", []string{"witness"}, nil)
 )
 
 // storeTrouble gives the metrics that say what is wrong with the store.
@@ -83,10 +85,20 @@ type storeTrouble struct{ *Controller }
 func (storeTrouble) Describe(descriptions chan<- *prometheus.Desc) {
 	descriptions <- lossMetric
 	descriptions <- missingMetric
+	descriptions <- witnessMetric
 }
 
 func (c storeTrouble) Collect(samples chan<- prometheus.Metric) {
 	samples <- prometheus.MustNewConstMetric(lossMetric, prometheus.GaugeValue, float64(max(c.loss.read().At.Unix(), 0)))
+	failing := map[string]float64{c.node.Name: 0} // so that a venue with no witnesses has the metric too
+	for name, failure := range c.store.Witnesses.Failures() {
+		if failing[name] = 0; failure != nil {
+			failing[name] = 1
+		}
+	}
+	for name, value := range failing {
+		samples <- prometheus.MustNewConstMetric(witnessMetric, prometheus.GaugeValue, value, name)
+	}
 	waiting, _ := errors.AsType[store.Waiting](c.waiting())
 	for _, name := range c.peers.Names() {
 		missing := 0.0

@@ -220,6 +220,13 @@ func TestBugAControllerRemembersThatAnotherHasRunWithoutItsProof(t *testing.T) {
 // memory and all, beside the third. setClocks edits their proofs, since a test cannot set a machine's clocks.
 func putBackWholeMachine(t *testing.T, setClocks func(name string, proof []byte) []byte) *hall {
 	h := newHall(t, 3, 3, 30, withConsoles(t)).open()
+	return putBack(h, func() { confirmDrain(h, "L1", true) }, setClocks)
+}
+
+func sameClocks(_ string, proof []byte) []byte { return proof }
+
+// putBack is that in any hall, with anything done between the snapshot and its restore.
+func putBack(h *hall, meanwhile func(), setClocks func(name string, proof []byte) []byte) *hall {
 	for _, l := range h.links {
 		l.stop()
 	}
@@ -227,7 +234,7 @@ func putBackWholeMachine(t *testing.T, setClocks func(name string, proof []byte)
 	h.kill(behindOne, oldOne)
 	restore := h.copyMachine(oldOne)
 	h.start(oldOne)
-	confirmDrain(h, "L1", true)
+	meanwhile()
 	h.kill(oldOne, awayOne)
 	restore()
 	var uptime unix.Timespec
@@ -293,14 +300,32 @@ func wantTheDrainWaitedFor(h *hall, why string) {
 // Here no clock shows it, and no hypervisor counts restores.
 func TestBugASnapshotOfAWholeMachineLosesNoDrain(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "N-controllers-3") {
-		return
-	}
-	h := putBackWholeMachine(t, func(_ string, proof []byte) []byte { return proof })
+	h := ownMachines.hall(t, 3, 30).open()
+	putBack(h, func() { confirmDrain(h, "L1", true) }, sameClocks)
 	plansFlow(h, stuckAfter)
 	h.start(awayOne)
 	h.awaitPlans()
 	newConsoleAPI(h).wantDrains(h.names(), "L1")
+}
+
+// Here plans are made after the snapshot, and the one link that had them loses its disk. The hall holds the records against promise 3.
+func TestBugASnapshotOfAWholeMachineLosesNoPlan(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "N-controllers-8") {
+		return
+	}
+	h := ownMachines.hall(t, 3, 30).open()
+	putBack(h, func() {
+		unaware := h.links[0]
+		h.restartLink(0)
+		h.awaitPlans()
+		h.links[0].stop()
+		h.wipe("L0")
+		h.links[0] = unaware
+	}, sameClocks)
+	plansFlow(h, stuckAfter)
+	h.start(awayOne)
+	h.awaitPlans()
 }
 
 // A controller that has run throughout would have been told of any other run, so it takes a proof however old that is.

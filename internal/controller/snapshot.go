@@ -141,7 +141,7 @@ func mostArePlanned(now time.Duration, links []intake.Link) bool {
 	return lead > 0
 }
 
-// Drains is the links that operators have drained. It fails unless a majority confirms them, since this replica alone may be behind.
+// Drains is the links that operators have drained. It fails unless the store and the witnesses confirm them, since this replica alone may be behind.
 func (c *Controller) Drains(ctx context.Context) (map[plan.LinkID]bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, leadership.CallTime)
 	defer cancel()
@@ -152,14 +152,15 @@ func (c *Controller) Drains(ctx context.Context) (map[plan.LinkID]bool, error) {
 func (c *Controller) Wish(ctx context.Context, link plan.LinkID) (store.Wish, error) {
 	ctx, cancel := context.WithTimeout(ctx, leadership.CallTime)
 	defer cancel()
-	return c.store.Wish(ctx, link)
+	wish, err := c.store.Wish(ctx, link)
+	return wish, c.nameWitnesses(err)
 }
 
-// StoreWish asks a link to shed its viewers, or to take them again. A nil error means that a majority has stored the wish.
+// StoreWish asks a link to shed its viewers, or to take them again. A nil error means that the store and the witnesses have the wish.
 func (c *Controller) StoreWish(ctx context.Context, link plan.LinkID, wish store.Wish) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*leadership.CallTime)
 	defer cancel()
-	return c.store.Drain(ctx, link, wish)
+	return c.nameWitnesses(c.store.Drain(ctx, link, wish))
 }
 
 func (c *Controller) replica() Replica {

@@ -20,7 +20,7 @@ import (
 const (
 	AuthorityFolder = "authority"
 	OperatorFolder  = "operator"
-	EncoderFolder   = "encoder"
+	EncoderFolder   = venue.EncoderName
 )
 
 // Init fills out with the authority, and with a folder for each node, for the operator and for an encoder.

@@ -18,6 +18,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/net/relay"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
+	"github.com/kestrel-fabric/kestrel/internal/witness"
 )
 
 // An origin has one port. docs/video-in.md describes its calls.
@@ -44,6 +45,7 @@ func (o *origin) handler() http.Handler {
 	mux.Handle("GET /v1/replays", only(o.answer(informed, o.serveRecall), anyone...))
 	mux.Handle("POST /v1/replays", only(o.answer(informed, o.serveCut), anyone...))
 	mux.Handle("DELETE /v1/feeds/{feed}", only(o.answer(informed, o.serveWithdraw), operators...))
+	mux.Handle(witness.Route, only(witness.Open(o.node.DataDir), trust.Controller))
 	return http.NewCrossOriginProtection().Handler(mux) // a browser may have been given an operator's certificate
 }
 

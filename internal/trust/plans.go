@@ -45,8 +45,25 @@ func (k *Keys) SignPlan(id plan.ID) string {
 
 // CheckPlan tells whether a controller of this venue made the signature, under any roots that are still trusted.
 func (k *Keys) CheckPlan(id plan.ID, signature string) bool {
+	return k.controllerSigned(planBytes(id), []byte(signature))
+}
+
+// proposalContext is longer than planBytes, so that neither kind of signature can pass for the other.
+const proposalContext = "kestrel register proposal\n"
+
+// SignProposal is a controller's word that it has made this proposal to the witnesses.
+func (k *Keys) SignProposal(text string) []byte {
+	return ed25519.Sign(k.current.Load().planKey, []byte(proposalContext+text))
+}
+
+// CheckProposal is CheckPlan for such a signature.
+func (k *Keys) CheckProposal(text string, signature []byte) bool {
+	return k.controllerSigned([]byte(proposalContext+text), signature)
+}
+
+func (k *Keys) controllerSigned(message, signature []byte) bool {
 	return slices.ContainsFunc(k.current.Load().planKeys, func(key crypto.PublicKey) bool {
 		public, ok := key.(ed25519.PublicKey)
-		return ok && ed25519.Verify(public, planBytes(id), []byte(signature))
+		return ok && ed25519.Verify(public, message, signature)
 	})
 }

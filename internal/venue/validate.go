@@ -24,6 +24,7 @@ func (v *Venue) Validate() error {
 	if v.BookPercent != 0 && (v.BookPercent < 50 || v.BookPercent > 100) {
 		m.add("book_percent", "is %d, want 50 to 100", v.BookPercent)
 	}
+	m.checkRange("witness_port", v.WitnessPort, 1, 65535)
 	m.checkRange("window_seconds", v.WindowSeconds, 8, 600)
 	m.checkRange("max_replays", v.MaxReplays, 1, 10_000)
 	m.checkRange("window_mb", v.WindowMB, 1, 1<<20)

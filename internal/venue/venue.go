@@ -26,6 +26,8 @@ type Venue struct {
 	Links       []Link       `yaml:"links"`
 	Feeds       []Feed       `yaml:"feeds,omitempty"`
 
+	// WitnessPort is where controllers reach a witness that has no other port for them. See Witnesses.
+	WitnessPort int `yaml:"witness_port,omitempty"`
 	// LiveDelaySeconds is how far behind the camera screens aim to be.
 	LiveDelaySeconds float64 `yaml:"live_delay_s,omitempty"`
 	// BookPercent is how much of each link's payload a plan may grant.
@@ -63,6 +65,7 @@ func Default() *Venue {
 		Ladder:            plan.Ladder{800, 1400, 2400, 4000, 7000, 12000},
 		Etcd:              Etcd{Prefix: "/kestrel/"},
 		LiveDelaySeconds:  2.5,
+		WitnessPort:       7400,
 		BookPercent:       100,
 		CongestionControl: "bbr",
 		WindowSeconds:     30,

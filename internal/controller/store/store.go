@@ -5,7 +5,8 @@
 //	state/head                    the leadership.Head; every write of a leader is conditional on it
 //	state/pulse                   empty; a leader that is at work for long writes it again and again
 //	state/drain/LINK              one for each link that an operator is draining
-//	wishes/LINK                   written with every wish about that link, so that etcd's count of its versions numbers them
+//	records/KEY                   a register.Record; state/drain follows those of the links
+//	wishes/LINK                   only read: v0.4.0 numbered a link's wishes by etcd's count of this key's versions
 //	plan/EPOCH.SLOT/PART          a plan's record (see package delta), in parts that each fit one request
 //	held/CONTROLLER               how much of the log that controller's disk has held, in the embedded store only
 //
@@ -29,6 +30,7 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/controller/leadership"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
+	"github.com/kestrel-fabric/kestrel/internal/witness"
 )
 
 const (
@@ -39,9 +41,6 @@ const (
 
 // ErrRefused means that the Head was not the one that the call required, and nothing was written.
 var ErrRefused = errors.New("another controller has written the head")
-
-// ErrOvertaken means that another wish about a link has been stored since the one that the call followed, and nothing was written.
-var ErrOvertaken = errors.New("the link has been drained or used again since that version was read")
 
 // backend is the way to etcd.
 type backend interface {
@@ -64,6 +63,9 @@ type State struct {
 
 // Store is safe for concurrent use.
 type Store struct {
+	// Witnesses is set before Run, if at all.
+	Witnesses *witness.Panel
+
 	etcd   backend
 	prefix string
 
@@ -128,52 +130,6 @@ func (s *Store) Campaign(ctx context.Context) { s.etcd.campaign(ctx) }
 func (s *Store) Epoch(ctx context.Context) (plan.Epoch, error) {
 	answer, err := s.transact(ctx, nil)
 	return answer.state.Head.Epoch, err
-}
-
-// Drains is the links that are drained, as confirmed by a majority after the call began. It must not be changed.
-func (s *Store) Drains(ctx context.Context) (map[plan.LinkID]bool, error) {
-	if err := s.etcd.waiting(); err != nil {
-		return nil, err
-	}
-	answer, err := s.transact(ctx, nil)
-	return answer.state.Draining, err
-}
-
-// Wish is an operator's word on one link. Version counts the wishes about that link that were stored before.
-type Wish struct {
-	Drain   bool
-	Version int64
-}
-
-func (s *Store) wishesKey(link plan.LinkID) string { return fmt.Sprint(s.prefix, "wishes/", link) }
-
-// Wish is what stands for a link, as confirmed by a majority after the call began, with the version for the next.
-func (s *Store) Wish(ctx context.Context, link plan.LinkID) (Wish, error) {
-	answer, err := s.transact(ctx, nil, clientv3.OpGet(s.wishesKey(link)))
-	if err != nil {
-		return Wish{}, err
-	}
-	wish := Wish{Drain: answer.state.Draining[link]}
-	for _, kv := range answer.results[0].GetResponseRange().GetKvs() {
-		wish.Version = kv.Version
-	}
-	return wish, nil
-}
-
-// Drain records a wish, which outlives any leader and any restart of the link. A try that timed out may land at any time. So each
-// wish uses its version up, even if it changes nothing, and no try that began before it was stored can overwrite it.
-func (s *Store) Drain(ctx context.Context, link plan.LinkID, wish Wish) error {
-	key := s.drainPrefix() + strconv.Itoa(int(link))
-	op := clientv3.OpDelete(key)
-	if wish.Drain {
-		op = clientv3.OpPut(key, "")
-	}
-	isNext := clientv3.Compare(clientv3.Version(s.wishesKey(link)), "=", wish.Version)
-	_, err := s.transact(ctx, []clientv3.Cmp{isNext}, op, clientv3.OpPut(s.wishesKey(link), ""))
-	if errors.Is(err, ErrRefused) {
-		return ErrOvertaken
-	}
-	return err
 }
 
 // Pulse changes State.Pulse, if the epoch is still the current one.

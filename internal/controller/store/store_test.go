@@ -234,3 +234,21 @@ func TestOnlyTheLeadersPulseIsSeen(t *testing.T) {
 		}
 	}
 }
+
+// That version wrote wishes/LINK with each wish, and state/drain/LINK while the link was drained.
+func TestTheWishesOfVersion040KeepTheirVersions(t *testing.T) {
+	s, _, _ := openStore(t)
+	for _, key := range []string{"wishes/1", "wishes/1", "wishes/1", "state/drain/1", "wishes/2", "wishes/2"} {
+		must(s.transact(t.Context(), nil, clientv3.OpPut(s.prefix+key, "")))
+	}
+	for link, old := range map[plan.LinkID]Wish{1: {true, 3}, 2: {false, 2}} {
+		if got := must(s.Wish(t.Context(), link)); got != old {
+			t.Errorf("link %d has %+v, want %+v", link, got, old)
+		}
+		late, next := s.Drain(t.Context(), link, Wish{!old.Drain, old.Version - 1}), s.Drain(t.Context(), link, Wish{!old.Drain, old.Version})
+		state, _ := s.State()
+		if !errors.Is(late, ErrOvertaken) || next != nil || state.Draining[link] == old.Drain {
+			t.Errorf("link %d: a late try gives %v, the next wish %v, and the drains are %v", link, late, next, state.Draining)
+		}
+	}
+}

@@ -1,0 +1,175 @@
+package register
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+)
+
+// ErrOvertaken means that a write did not follow the key's newest version, and another record stands.
+var ErrOvertaken = errors.New("it has been changed again since that version was read")
+
+// mostRounds ends a contest between proposers. Each round takes two syncs, whose times vary enough to end most in one.
+const mostRounds = 8
+
+// Store is the controllers' replicated store. Its answers are confirmed by a majority.
+type Store interface {
+	Records(ctx context.Context) (map[string]Record, error)
+	// Advance stores a record unless the key has reached its version. It returns the one that then stands.
+	Advance(ctx context.Context, key string, r Record) (Record, error)
+}
+
+// Client is a controller's way to the records, for one call. After an error other than ErrOvertaken, a write may yet take effect.
+type Client struct {
+	Store Store
+	// Witnesses is how many there are. With none, the store decides alone.
+	Witnesses int
+	// Ask sends every witness a message, and yields the answers as they come, without any proposal that is not genuine.
+	Ask  func(ctx context.Context, message Votes) iter.Seq[Votes]
+	Sign func(key string, p Proposal) string
+	// FirstRound should rise with time, so that it passes proposals whose signatures are no longer trusted. Safety does not need that.
+	FirstRound int64
+}
+
+// Read returns, for every key, a record that is no older than any that was confirmed before the call. The store then has them all.
+func (c Client) Read(ctx context.Context) (map[string]Record, error) {
+	seen, err := c.survey(ctx)
+	if err != nil {
+		return nil, err
+	}
+	records, err := c.Store.Records(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, key := range slices.Sorted(maps.Keys(seen)) {
+		newest := seen[key].Accepted
+		if newest.Version <= records[key].Version {
+			continue
+		}
+		// The store has lost it, or its write has not ended. To repeat that write's last step does not disturb it.
+		chosen := newest.Record
+		if _, accepted := c.poll(ctx, key, Vote{newest, newest}); !accepted {
+			if chosen, err = c.choose(ctx, key, chosen); err != nil {
+				return nil, err
+			}
+		}
+		if records[key], err = c.Store.Advance(ctx, key, chosen); err != nil {
+			return nil, err
+		}
+	}
+	return records, nil
+}
+
+// Write gives a key a value, if after is its newest version. So a try that was given up cannot overwrite a later write.
+func (c Client) Write(ctx context.Context, key string, after int64, value string) error {
+	records, err := c.Read(ctx)
+	if err != nil {
+		return err
+	}
+	if records[key].Version != after {
+		return ErrOvertaken
+	}
+	next := Record{after + 1, value}
+	chosen, err := c.choose(ctx, key, next)
+	if err != nil {
+		return err
+	}
+	stands, err := c.Store.Advance(ctx, key, chosen)
+	if err == nil && stands != next {
+		return ErrOvertaken
+	}
+	return err
+}
+
+// Repair gives the store's records to the witnesses that lack them: those that were away, have forgotten, or are new.
+func (c Client) Repair(ctx context.Context) error {
+	records, err := c.Read(ctx)
+	if err != nil {
+		return err
+	}
+	answers, seen, resend := slices.Collect(c.Ask(ctx, nil)), Votes{}, Votes{}
+	for _, answer := range answers {
+		seen.raise(answer)
+	}
+	for _, key := range slices.Sorted(maps.Keys(records)) {
+		lacks := func(v Votes) bool { return v[key].Accepted.Version < records[key].Version }
+		if !slices.ContainsFunc(answers, lacks) {
+			continue
+		}
+		c.FirstRound = max(c.FirstRound, seen[key].Promised.Round+1) // so that every witness can accept, and not only a quorum
+		if best := seen[key]; !lacks(seen) && best.Accepted == best.Promised {
+			resend[key] = best // which costs the others no write
+		} else if _, err := c.choose(ctx, key, records[key]); err != nil {
+			return err
+		}
+	}
+	if len(resend) > 0 {
+		_ = slices.Collect(c.Ask(ctx, resend)) // the next call sees who has taken them
+	}
+	return nil
+}
+
+// survey is the highest votes of a read quorum.
+func (c Client) survey(ctx context.Context) (Votes, error) {
+	seen := Votes{}
+	if c.Witnesses == 0 {
+		return seen, nil
+	}
+	quorum, _ := Quorums(c.Witnesses)
+	answered := 0
+	for answer := range c.Ask(ctx, nil) {
+		seen.raise(answer)
+		if answered++; answered == quorum {
+			return seen, nil
+		}
+	}
+	return nil, fmt.Errorf("only %d of the %d witnesses answer, and a read needs %d", answered, c.Witnesses, quorum)
+}
+
+// choose has a write quorum accept a record. If another of that version or a later one may have been chosen, it takes that instead.
+func (c Client) choose(ctx context.Context, key string, r Record) (Record, error) {
+	if c.Witnesses == 0 {
+		return r, nil
+	}
+	p := Proposal{Round: c.FirstRound, Record: r}
+	for range mostRounds {
+		p.Signature = c.Sign(key, p)
+		seen, granted := c.poll(ctx, key, Vote{Promised: p})
+		if rival := seen.Accepted.Record; granted && rival.Version >= p.Version && rival != p.Record {
+			p = Proposal{Round: p.Round + 1, Record: rival}
+			continue
+		}
+		if granted {
+			seen, granted = c.poll(ctx, key, Vote{p, p})
+		}
+		if granted {
+			return p.Record, nil
+		}
+		if seen.Promised.compare(p) <= 0 {
+			_, quorum := Quorums(c.Witnesses)
+			return Record{}, fmt.Errorf("a write needs %d of the %d witnesses, and fewer could store it", quorum, c.Witnesses)
+		}
+		p.Round = seen.Promised.Round + 1
+	}
+	return Record{}, errors.New("other controllers are writing the same record")
+}
+
+// poll asks for a vote until a write quorum has given it, or one witness has promised more. seen is the highest of their answers.
+func (c Client) poll(ctx context.Context, key string, asked Vote) (seen Vote, granted bool) {
+	_, lacking := Quorums(c.Witnesses)
+	highest := Votes{}
+	for answer := range c.Ask(ctx, Votes{key: asked}) {
+		highest.raise(Votes{key: answer[key]})
+		order := answer[key].Promised.compare(asked.Promised)
+		if order == 0 {
+			lacking--
+		}
+		if order > 0 || lacking == 0 {
+			break
+		}
+	}
+	return highest[key], lacking == 0
+}

@@ -1,0 +1,59 @@
+package venue
+
+import (
+	"cmp"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/register"
+)
+
+// EncoderName is the name that all encoders have in their certificate.
+const EncoderName = "encoder"
+
+// Witness is the node that votes for its machine on the records of package register.
+type Witness struct {
+	Node, Address string
+	// OwnPort says that it listens on WitnessPort. The others answer on a port that controllers dial anyway.
+	OwnPort bool
+}
+
+// Witnesses has one for each host of a controller or an origin, since a machine is restored with all its nodes. If that is one too
+// few, an encoder's host or else an edge's makes up the number. A venue that still has too few has none.
+func (v *Venue) Witnesses() (all []Witness) {
+	hosts := map[string]bool{"": true}
+	add := func(node, host, address string) {
+		if machine := strings.ToLower(host); !hosts[machine] && !slices.Contains(v.Revoked, node) {
+			hosts[machine] = true
+			all = append(all, Witness{node, cmp.Or(address, net.JoinHostPort(host, strconv.Itoa(v.WitnessPort))), address == ""})
+		}
+	}
+	host := func(address string) string { name, _, _ := net.SplitHostPort(address); return name }
+	for _, c := range v.Controllers {
+		add(c.Name, host(c.Address), c.Peer)
+		hosts[strings.ToLower(host(c.Peer))] = true
+	}
+	for _, o := range v.Origins {
+		add(o.Name, host(o.Address), o.Address)
+	}
+	if len(all) < register.LeastWitnesses-1 {
+		return nil
+	}
+	for _, f := range v.Feeds {
+		if len(all) < register.LeastWitnesses {
+			add(EncoderName, f.Host, "")
+		}
+	}
+	for _, e := range v.AllEdges() {
+		// An edge may have a public name of its own on a machine that is already counted.
+		if len(all) < register.LeastWitnesses && !hosts[strings.ToLower(host(e.Public))] {
+			add(e.Name, host(cmp.Or(e.Address, e.Ops)), "")
+		}
+	}
+	if len(all) < register.LeastWitnesses {
+		return nil
+	}
+	return all
+}

@@ -1,0 +1,185 @@
+package witness
+
+import (
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"iter"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/register"
+	"github.com/kestrel-fabric/kestrel/internal/net/httpcall"
+	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+)
+
+const (
+	// askTime allows for a handshake and a slow sync.
+	askTime = 2 * time.Second
+	// A compromised witness could have a controller check signatures without end. It gets a twentieth of a core, after one full answer.
+	checksPerSecond, checksAtOnce = 1000, 50_000
+)
+
+// Panel is a controller's connections to the venue's witnesses. It is safe for concurrent use.
+type Panel struct {
+	node *node.Node
+
+	mu      sync.Mutex // guards remotes, and what each has last said
+	remotes map[venue.Witness]*remote
+}
+
+type remote struct {
+	venue.Witness
+	http   *http.Client
+	checks *rate.Limiter
+
+	last    state // with only its genuine votes
+	failure error // of the last call
+}
+
+// NewPanel dials nobody yet.
+func NewPanel(n *node.Node) *Panel { return &Panel{node: n, remotes: map[venue.Witness]*remote{}} }
+
+// Client has the witnesses that the venue file now lists.
+func (p *Panel) Client(store register.Store) register.Client {
+	remotes := p.current()
+	return register.Client{
+		Store: store, Witnesses: len(remotes), FirstRound: time.Now().UnixMilli(),
+		Ask: func(ctx context.Context, message register.Votes) iter.Seq[register.Votes] {
+			return p.askAll(ctx, remotes, message)
+		},
+		Sign: func(key string, proposal register.Proposal) string {
+			return base64.StdEncoding.EncodeToString(p.node.Keys.SignProposal(signedText(key, proposal)))
+		},
+	}
+}
+
+// Failures has every witness by its node's name, with the error of the last call to it or nil.
+func (p *Panel) Failures() map[string]error {
+	failures, remotes := map[string]error{}, p.current()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, r := range remotes {
+		failures[r.Node] = r.failure
+	}
+	return failures
+}
+
+// Close ends the connections that are idle.
+func (p *Panel) Close() {
+	for _, r := range p.current() {
+		r.http.CloseIdleConnections()
+	}
+}
+
+func (p *Panel) current() (remotes []*remote) {
+	v := p.node.Venue()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, w := range v.Witnesses() {
+		if p.remotes[w] == nil {
+			transport := &http.Transport{
+				TLSClientConfig: p.node.Keys.ClientTLS(roleOf(v, w.Node)), DialContext: (&net.Dialer{Timeout: askTime}).DialContext,
+				TLSHandshakeTimeout: askTime, MaxIdleConnsPerHost: 16, IdleConnTimeout: 30 * time.Second,
+			}
+			p.remotes[w] = &remote{Witness: w, http: &http.Client{Transport: transport, Timeout: askTime}, checks: rate.NewLimiter(checksPerSecond, checksAtOnce)}
+		}
+		remotes = append(remotes, p.remotes[w])
+	}
+	return remotes
+}
+
+func roleOf(v *venue.Venue, name string) trust.Role {
+	if _, ok := v.Controller(name); ok {
+		return trust.Controller
+	}
+	if _, ok := v.Origin(name); ok {
+		return trust.Origin
+	}
+	if name == venue.EncoderName {
+		return trust.Encoder
+	}
+	return trust.Link
+}
+
+// askAll lets each call run on after its caller has a quorum, so that the slowest witness is written to as well and keeps its connection.
+func (p *Panel) askAll(ctx context.Context, remotes []*remote, message register.Votes) iter.Seq[register.Votes] {
+	body, answers := stateOf(message).text, make(chan register.Votes, len(remotes))
+	for _, r := range remotes {
+		go func() { answers <- p.ask(context.WithoutCancel(ctx), r, body) }()
+	}
+	return func(yield func(register.Votes) bool) {
+		for range remotes {
+			select {
+			case <-ctx.Done():
+				return
+			case votes := <-answers:
+				if votes != nil && !yield(votes) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// ask is nil if the call fails.
+func (p *Panel) ask(ctx context.Context, r *remote, body []byte) register.Votes {
+	p.mu.Lock()
+	known := r.last
+	p.mu.Unlock()
+	said, err := p.call(ctx, r, body, known)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if r.failure = err; err != nil {
+		return nil
+	}
+	r.last = said
+	return said.votes
+}
+
+func (p *Panel) call(ctx context.Context, r *remote, body []byte, known state) (state, error) {
+	answer, err := httpcall.Do(ctx, r.http, http.MethodPost, "https://"+r.Address+path+"?known="+known.tag, body, maxBytes)
+	if err != nil {
+		return state{}, err
+	}
+	if from, err := trust.PeerOf(*answer.TLS); err != nil || from.Name != r.Node {
+		return state{}, fmt.Errorf("%q answers at %s", from.Name, r.Address)
+	}
+	if answer.StatusCode == http.StatusNoContent {
+		return known, nil
+	}
+	var votes register.Votes
+	if err := answer.Decode(&votes); err != nil {
+		return state{}, err
+	}
+	for key, vote := range votes {
+		if vote == known.votes[key] {
+			continue
+		}
+		if !r.checks.AllowN(time.Now(), 2) {
+			return state{}, errors.New("its votes change faster than any controller writes")
+		}
+		votes[key] = register.Vote{Promised: p.genuine(key, vote.Promised), Accepted: p.genuine(key, vote.Accepted)}
+	}
+	return state{votes: votes, tag: tagOf(answer.Bytes)}, nil
+}
+
+// genuine is the zero Proposal in place of one that no controller has signed.
+func (p *Panel) genuine(key string, proposal register.Proposal) register.Proposal {
+	signature, err := base64.StdEncoding.DecodeString(proposal.Signature)
+	if err != nil || !p.node.Keys.CheckProposal(signedText(key, proposal), signature) {
+		return register.Proposal{}
+	}
+	return proposal
+}
+
+func signedText(key string, p register.Proposal) string {
+	return fmt.Sprintf("%d %d %d %s%s", p.Round, p.Version, len(key), key, p.Value)
+}

@@ -1,0 +1,86 @@
+package witness
+
+import (
+	"bytes"
+	"crypto/tls"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/register"
+	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/trust"
+	"github.com/kestrel-fabric/kestrel/internal/venue"
+	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func TestAWitnessAnswersOnlyWithWhatIsOnItsDisk(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "data")
+	p := register.Proposal{Round: 1, Record: register.Record{Version: 1, Value: "drained"}}
+	message := stateOf(register.Votes{"drain/1": {Promised: p, Accepted: p}}).text
+	ask := func(w *Witness, body []byte) *httptest.ResponseRecorder {
+		answer := httptest.NewRecorder()
+		w.ServeHTTP(answer, httptest.NewRequest(http.MethodPost, path, bytes.NewReader(body)))
+		return answer
+	}
+	holds := func(w *Witness) bool { return bytes.Equal(ask(w, []byte("{}")).Body.Bytes(), message) }
+
+	w := Open(dir)
+	if ask(w, message).Code != http.StatusInsufficientStorage || holds(w) {
+		t.Error("it gives a vote that it could not write")
+	}
+	if os.Mkdir(dir, 0o700) != nil || ask(w, message).Code != http.StatusOK || !holds(Open(dir)) {
+		t.Error("a vote does not outlast a restart")
+	}
+	if os.Truncate(w.file, 30) != nil || ask(Open(dir), message).Code != http.StatusOK || !holds(Open(dir)) {
+		t.Error("a damaged file is not replaced")
+	}
+}
+
+func TestAWitnessCannotInventOrAlterARecord(t *testing.T) {
+	server := httptest.NewUnstartedServer(Open(t.TempDir()))
+	defer server.Close()
+	dir, v := t.TempDir(), venue.Default()
+	for name, host := range map[string]string{"c0": "127.0.0.2", "c1": "127.0.0.3", "c2": "127.0.0.4"} {
+		v.Controllers = append(v.Controllers, venue.Controller{Name: name, Address: host + ":1", Peer: host + venue.ListenOn(freeport.Address(t))})
+	}
+	v.Origins, v.Links = []venue.Origin{{Name: "o0", Address: server.Listener.Addr().String()}}, []venue.Link{{Name: "L0", Kbps: 100_000, Public: "unused:1"}}
+	must(node.Init(v, dir))
+	server.Listener = tls.NewListener(server.Listener, must(node.Open(filepath.Join(dir, "o0"), "")).Keys.ServerTLS(trust.Controller))
+	server.Start()
+	panel := NewPanel(must(node.Open(filepath.Join(dir, "c0"), "")))
+	defer panel.Close()
+	client := panel.Client(nil)
+
+	sent := register.Votes{}
+	for key, alter := range map[string]func(*register.Proposal){
+		"genuine":     func(*register.Proposal) {},
+		"round":       func(p *register.Proposal) { p.Round++ },
+		"version":     func(p *register.Proposal) { p.Version++ },
+		"value":       func(p *register.Proposal) { p.Value = "" },
+		"another key": func(p *register.Proposal) { p.Signature = client.Sign("genuine", *p) },
+		"unsigned":    func(p *register.Proposal) { p.Signature = "" },
+	} {
+		p := register.Proposal{Round: 1, Record: register.Record{Version: 1, Value: "drained"}}
+		p.Signature = client.Sign(key, p)
+		alter(&p)
+		sent[key] = register.Vote{Promised: p, Accepted: p}
+	}
+	want := register.Votes{"genuine": sent["genuine"], "round": {}, "version": {}, "value": {}, "another key": {}, "unsigned": {}}
+	for _, message := range []register.Votes{sent, nil} { // the second answer has no content
+		if got := slices.Collect(client.Ask(t.Context(), message)); !reflect.DeepEqual(got, []register.Votes{want}) {
+			t.Errorf("the controller believes %+v (%v)", got, panel.Failures())
+		}
+	}
+}

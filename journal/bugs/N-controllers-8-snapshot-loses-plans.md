@@ -1,0 +1,20 @@
+# N-controllers-8: a snapshot of a whole machine loses acknowledged plans
+
+This is what is left of [N-controllers-3](../bug-n-controllers-3-machine-snapshot.md), split off by the author while giving drains their [witnesses](../witnesses.md).
+c2 is away, c0's machine is saved, and c0 and c1 go on planning. Then c1 goes, c0 is put back with no sign of it, and c2 returns.
+
+- **Promise 3 is broken** if no link that they hear has one of the later plans. In the test, epoch 6 found plan 3.1 though 4.2 was acknowledged. The next plan is solved from
+  fresh reports, so no fan needs the lost ones.
+- **Promise 1 holds**, by reasoning. A link has one table and one budget, and takes only a higher plan. c0 may use one of its own epochs or plan numbers again, but a link that has seen that number
+  refuses it, and its signature makes the leader climb. Epochs are dealt by name, so no other controller uses it.
+
+## Why witnesses do not mend it
+
+These were reasoned, and not built.
+
+- To keep the plans, each would have to reach four machines of five before it is sent. Plans would then stop while both origins are down, or one server and the encoder.
+- To keep only each plan's name has the same cost if a plan waits for it. If it does not wait, it is the evidence that the links already give, and the only use of it is to stop planning until c1 returns.
+
+Both give up plans in common faults for data that is recomputed twice a second.
+
+`TestBugASnapshotOfAWholeMachineLosesNoPlan` is marked as expected to fail.
