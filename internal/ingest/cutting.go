@@ -59,7 +59,15 @@ func (c *Client) settleOnce(ctx context.Context, request Cut) (Cut, error) {
 			stop()
 		}
 	}()
-	settled, _, err := request.SettleWhenFilmed(settling, c.delay, func() ([][]Camera, error) { return c.views(settling, request.needsMoreThan) })
+	partial := request.needsMoreThan
+	settled, _, err := request.SettleWhenFilmed(settling, c.delay, func() ([][]Camera, error) {
+		began := time.Now()
+		views, err := c.views(settling, partial)
+		if time.Since(began) >= grace { // an origin is away. To wait for it at each look would let the footage leave the window
+			partial = nil
+		}
+		return views, err
+	})
 	if first := <-recalled; first != nil {
 		return *first, nil
 	}
