@@ -99,6 +99,7 @@ Figures are from the commit and machine that the entry names, and are not kept u
 
 - [Scale](scale-whole-segments.md): the hall on 90 machines and the stadium on 728, with large packets.
 - [The protocol](protocol.md): 32 pieces, reports over one path, news on ticks.
+- [What a cut is of](cut-of-an-interval.md): an interval of the venue's time, spliced from every take, and made once.
 - [The first rung](first-rung.md): the lowest, the granted, or the highest that comes in 70 ms.
 - [Time in hand](time-in-hand.md): a live viewing that is too near the camera for its rung pauses once.
 - [Booking](booking.md): how much of a link a plan may grant, and what each point costs.
