@@ -97,7 +97,7 @@ func (h *originsHall) replaceDisk(random *rand.Rand, name, other string) {
 			return err
 		}
 		for _, o := range status.Origins {
-			if !o.Healthy || o.Name == name && strings.Contains(o.State, "keep its disk") {
+			if !o.Answers() || o.Name == name && strings.Contains(o.State, "keep its disk") {
 				return fmt.Errorf("%s: %s", o.Name, o.State)
 			}
 		}
