@@ -80,6 +80,9 @@ func readLog(dir string) (raftLog, error) {
 	}
 	l := raftLog{Base: rejoin.Position{Term: base.GetTerm(), Index: base.GetIndex()}, Term: state.GetTerm(), Commit: state.GetCommit()}
 	for _, e := range entries {
+		if changesMembers(e) {
+			e = &raftpb.Entry{Term: e.Term, Index: e.Index}
+		}
 		if e.GetType() != raftpb.EntryNormal { // members never change. The kind of a record is not under its checksum
 			return raftLog{}, fmt.Errorf("entry %d of the log is damaged", e.GetIndex())
 		}
@@ -88,6 +91,13 @@ func readLog(dir string) (raftLog, error) {
 		}
 	}
 	return l, nil
+}
+
+// changesMembers tells whether an entry adds, promotes or removes a member, as in the logs of v0.2.0 and earlier. Members now follow
+// from the venue file, so such an entry only keeps its position. No other kind of record, misread as an entry, names a member.
+func changesMembers(e *raftpb.Entry) bool {
+	var change raftpb.ConfChange
+	return e.GetType() == raftpb.EntryConfChange && proto.Unmarshal(e.GetData(), &change) == nil && change.GetNodeId() != 0
 }
 
 // meet fits the log to a database that has applied the entries up to a position. etcd applies an entry while it is still
