@@ -136,7 +136,7 @@ func (o *origin) serveDeclare(r *http.Request) (int, any, error) {
 }
 
 // refOf reads the segment in a call's path. Its rung is 0 if the path has none.
-func (o *origin) refOf(r *http.Request) (media.Ref, error) {
+func refOf(r *http.Request, top plan.Rung) (media.Ref, error) {
 	id := media.ParseID(r.PathValue("feed"))
 	if id.Take == 0 {
 		return media.Ref{}, ingest.Refuse(http.StatusBadRequest, "a segment goes to the full name that declaring the feed gave, not to %q", id.Feed)
@@ -146,7 +146,7 @@ func (o *origin) refOf(r *http.Request) (media.Ref, error) {
 		return media.Ref{}, ingest.Refuse(http.StatusBadRequest, "the seq must be from 0 to %d, not %q", media.MaxSeq-1, r.PathValue("seq"))
 	}
 	rung, err := strconv.Atoi(cmp.Or(r.PathValue("rung"), "0"))
-	if top := int(o.ladder.Top()); err != nil || rung < 0 || rung > top {
+	if err != nil || rung < 0 || rung > int(top) {
 		return media.Ref{}, ingest.Refuse(http.StatusBadRequest, "the rung must be from 0 to %d, not %q", top, r.PathValue("rung"))
 	}
 	return id.Ref(seq, plan.Rung(rung)), nil
@@ -157,7 +157,7 @@ func drain(r *http.Request) { _, _ = io.CopyN(io.Discard, r.Body, media.MaxBytes
 
 func (o *origin) servePut(r *http.Request) (_ int, _ any, err error) {
 	defer drain(r)
-	ref, err := o.refOf(r)
+	ref, err := refOf(r, o.ladder.Top())
 	if err != nil {
 		return 0, nil, err
 	}
@@ -174,7 +174,7 @@ func (o *origin) servePut(r *http.Request) (_ int, _ any, err error) {
 
 func (o *origin) servePutParts(r *http.Request) (_ int, _ any, err error) {
 	defer drain(r)
-	ref, err := o.refOf(r)
+	ref, err := refOf(r, o.ladder.Top())
 	if err != nil {
 		return 0, nil, err
 	}
@@ -251,7 +251,7 @@ func (o *origin) serveCameras(*http.Request) (int, any, error) {
 
 // servePreview gives an operator the lowest rung of a seq, from one part on and as far as it has been filmed.
 func (o *origin) servePreview(w http.ResponseWriter, r *http.Request) {
-	ref, err := o.refOf(r)
+	ref, err := refOf(r, o.ladder.Top())
 	if err != nil {
 		http.Error(w, err.Error(), httpStatus(err))
 		return

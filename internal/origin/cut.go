@@ -243,7 +243,7 @@ func picture(a angle) []byte {
 
 // cutSeq moves one seq of a camera to its time in the replay, and publishes it. It ends after so many parts.
 func (o *origin) cutSeq(a media.Description, seq int, source []*media.Segment, parts int) error {
-	rungs, err := o.eachRung(func(rung plan.Rung) (_ *media.Segment, err error) {
+	rungs, err := eachRung(len(o.ladder), func(rung plan.Rung) (_ *media.Segment, err error) {
 		var header *cmaf.Header
 		if a.Renditions != nil {
 			header, err = cmaf.ParseHeader(a.Renditions[rung].Init)

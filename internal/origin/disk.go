@@ -16,7 +16,7 @@ import (
 const (
 	// reloadEvery is how often the files that could not be read at the start are tried again, and the disk is probed.
 	reloadEvery = 2 * time.Second
-	// checkPause lies between two checks of saved seqs. With the standard ladder they read 14 MB a second.
+	// checkPause lies between two routine checks of saved seqs. With the standard ladder they read 14 MB a second.
 	checkPause = 500 * time.Millisecond
 	// maxReads bounds the memory of the reads that links have asked for.
 	maxReads = 8
@@ -100,7 +100,7 @@ func (o *origin) write(w catalog.Write) error {
 
 // checkDisk reads saved seqs back, until ctx ends.
 func (o *origin) checkDisk(ctx context.Context) {
-	for logged := ""; sleep.For(ctx, checkPause); {
+	for logged := ""; o.awaitCheck(ctx); {
 		var a media.Announcement
 		var due bool
 		if o.look(func(now time.Time) { a, due = o.catalog.NextCheck(now) }); !due {
@@ -116,6 +116,14 @@ func (o *origin) checkDisk(ctx context.Context) {
 		}
 		o.update(func(now time.Time) { o.catalog.Checked(now, a.ID, a.Seq, err) })
 	}
+}
+
+// awaitCheck pauses before a routine check, but not before one that readiness waits for. It returns false once ctx has ended.
+func (o *origin) awaitCheck(ctx context.Context) bool {
+	pause, cancel := context.WithTimeout(ctx, checkPause)
+	defer cancel()
+	_ = o.await(pause, func(time.Time) (bool, error) { return o.catalog.Unchecked() > 0, nil })
+	return ctx.Err() == nil
 }
 
 // get finds a whole segment for a link or a peer.

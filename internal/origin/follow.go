@@ -57,7 +57,7 @@ type follower struct {
 func (f *follower) Describe(d media.Description, saved bool) {
 	o := f.origin
 	_, err := o.describe(d.ID())
-	if d.Kind == media.Replay && !o.limits().Fits(d) { // it cannot be played, but its name is taken
+	if d.Kind == media.Replay && !o.limits().Fits(d) { // it cannot be played, but is kept
 		err = nil
 	} else if err != nil { // it is new here
 		err = o.signRenditions(&d)
@@ -88,11 +88,11 @@ func (f *follower) CaughtUp(whole bool) {
 
 // copy fetches a seq and publishes it. If that fails, the catalog asks for it again later.
 func (o *origin) copy(ctx context.Context, index int, client *http.Client, from venue.Origin, a media.Announcement) {
-	d, err := o.describeFitting(a.ID)
+	d, err := o.describe(a.ID)
 	if err != nil {
 		return
 	}
-	rungs, err := o.eachRung(func(rung plan.Rung) (*media.Segment, error) {
+	rungs, err := eachRung(len(a.Sizes), func(rung plan.Rung) (*media.Segment, error) {
 		address := fmt.Sprintf("https://%s/v1/feeds/%v", from.Address, a.Ref(a.Seq, rung))
 		answer, err := httpcall.Do(ctx, client, http.MethodGet, address, nil, media.MaxBytes)
 		if err != nil {
@@ -103,7 +103,10 @@ func (o *origin) copy(ctx context.Context, index int, client *http.Client, from 
 		return o.signSaved(d, a, rung, answer.Bytes)
 	})
 	if err == nil {
-		_ = o.publish(rungs)
+		o.update(func(now time.Time) {
+			_ = o.catalog.Copied(now, rungs)
+			o.supplyWaiting(now)
+		})
 	} else if errors.Is(err, catalog.ErrUnknown) {
 		o.update(func(time.Time) { o.catalog.Missing(index, a) })
 	}
@@ -111,7 +114,7 @@ func (o *origin) copy(ctx context.Context, index int, client *http.Client, from 
 
 // serveCopy gives a peer a segment as it is saved.
 func (o *origin) serveCopy(w http.ResponseWriter, r *http.Request) {
-	ref, err := o.refOf(r)
+	ref, err := refOf(r, plan.MaxRungs-1) // it may be of an earlier ladder
 	var segment *media.Segment
 	if err == nil {
 		segment, err = o.get(r.Context(), ref)

@@ -38,3 +38,25 @@ func TestBugAnEmptyDiskLearnsTheNamesOfAnEarlierLadderWhoseReplaysReturnWithIt(t
 	r.StartOrigins()
 	waitForSaved(t, r, "o1", "goal")
 }
+
+func TestBugAReplayOfAnotherLadderOutlastsBothDisks(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, 1, nil)
+	ladder := r.Venue.Ladder
+	feed := ingest.Feed{Name: "goal", Length: 1, Inits: slices.Repeat([][]byte{cmaftest.Header()}, len(ladder))}
+	r.StartOrigins()
+	rig.Must(t, r.Client(node.EncoderFolder).Put(t.Context(), feed, 0, slices.Repeat([][]byte{cmaftest.Segment{}.Bytes()}, len(ladder))))
+	waitForSaved(t, r, "o0", "goal")
+	for _, step := range []struct {
+		wiped string
+		rungs int
+	}{{"o1", 2}, {"o0", 2}, {"o1", len(ladder)}} {
+		r.Stop("o0")
+		r.Stop("o1")
+		r.Wipe(step.wiped)
+		r.Venue.Ladder = ladder[:step.rungs]
+		r.StartOrigins()
+		waitForSaved(t, r, step.wiped, "goal")
+	}
+	waitForSeqs(t, r, "o1", "goal", 0)
+}

@@ -68,7 +68,7 @@ func (o *origin) putParts(ctx context.Context, ref media.Ref, first int, parts [
 		parts = append(parts, parts[len(parts)-1])
 	}
 	starts := make([]float64, len(o.ladder))
-	rungs, err := o.eachRung(func(rung plan.Rung) (*media.Segment, error) {
+	rungs, err := eachRung(len(o.ladder), func(rung plan.Rung) (*media.Segment, error) {
 		ref := ref.ID().Ref(ref.Seq, rung)
 		before, err := o.partsBefore(ref, first)
 		if err != nil {
@@ -222,8 +222,8 @@ func (o *origin) sign(d media.Description, seq int, rung plan.Rung, before []*me
 }
 
 // eachRung makes a seq's segments side by side, since digests take most of the time.
-func (o *origin) eachRung(build func(plan.Rung) (*media.Segment, error)) ([]*media.Segment, error) {
-	rungs, errs := make([]*media.Segment, len(o.ladder)), make([]error, len(o.ladder))
+func eachRung(count int, build func(plan.Rung) (*media.Segment, error)) ([]*media.Segment, error) {
+	rungs, errs := make([]*media.Segment, count), make([]error, count)
 	var building sync.WaitGroup
 	for rung := range rungs {
 		building.Go(func() { rungs[rung], errs[rung] = build(plan.Rung(rung)) })

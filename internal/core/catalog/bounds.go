@@ -187,7 +187,7 @@ func (c *Catalog) fitLeaving(now time.Time, live []*take, over int) {
 // as one, and go together. Angles whose lead is not known, as when its file is damaged, push nothing out.
 func (c *Catalog) expire() {
 	replays, angleBytes := c.plays()
-	uncounted := slices.DeleteFunc(slices.Clone(replays), func(t *take) bool { return !t.fills() || t.IsAngle() })
+	uncounted := slices.DeleteFunc(slices.Clone(replays), func(t *take) bool { return !t.whole() || t.IsAngle() })
 	slices.SortFunc(replays, byOrder)
 	slices.SortFunc(uncounted, func(a, b *take) int { return cmp.Compare(b.Stamps.Low, a.Stamps.Low) })
 	type tally struct{ replays, bytes int }
@@ -217,7 +217,7 @@ func (c *Catalog) Room(id media.ID) error {
 		return nil
 	}
 	unfinished := slices.DeleteFunc(slices.Clone(c.kept), func(t *take) bool {
-		return len(t.sets) >= t.Length || !c.config.Limits.Fits(t.Description) || len(t.outdated) > 0
+		return len(t.sets) >= t.Length || !c.config.Limits.Fits(t.Description) || t.otherLadder
 	})
 	seqs := 0
 	for _, t := range unfinished {
@@ -234,14 +234,8 @@ func (t *take) bytes() (sum int) {
 	for _, s := range t.sets {
 		sum += s.Bytes()
 	}
-	for _, bytes := range t.outdated {
-		sum += bytes
-	}
 	return sum
 }
-
-// fills tells whether the take is a replay that is all on the disk, at this ladder or an earlier one.
-func (t *take) fills() bool { return t.whole() || len(t.outdated) > 0 && len(t.outdated) >= t.Length }
 
 // Fits tells whether a take's headers, if it has any, are for this ladder. A replay of an earlier one keeps its name and its
 // place in the order of expiry, and plays again if that ladder returns.

@@ -106,7 +106,7 @@ func (c *Catalog) Admits(now time.Time, segment *media.Segment) (published bool,
 		return false, err
 	}
 	switch s := t.sets[ref.Seq]; {
-	case len(t.outdated) > 0:
+	case t.otherLadder:
 		return false, refuse(ErrConflict, "%v was saved with another ladder", t.ID())
 	case !t.agrees(segment) || s != nil && whole && s.Digests[ref.Rung] != segment.Digest:
 		return false, refuse(ErrConflict, "%v is already published, with other bytes", ref)
@@ -133,12 +133,17 @@ func (c *Catalog) Publish(now time.Time, rungs []*media.Segment) (err error) {
 			return err
 		}
 	}
+	if published {
+		return nil
+	}
+	return c.publish(now, rungs)
+}
+
+func (c *Catalog) publish(now time.Time, rungs []*media.Segment) error {
 	a := media.Announce(rungs)
 	a.Born = now
 	t := c.find(a.ID)
 	switch {
-	case published:
-		return nil
 	case a.Parts() < media.Parts:
 		c.extend(now, t, a, rungs)
 		return nil
@@ -177,7 +182,7 @@ func (c *Catalog) Saved(id media.ID, first, length int) (bool, error) {
 			return false, refuse(ErrNotSaved, "%v/%d was lost before the disk took it, so it is not saved", id, seq)
 		case s.state == inMemory && s.write.err != nil:
 			return false, s.write.failure()
-		case s.state == inMemory:
+		case s.state == inMemory, s.unchecked:
 			done = false
 		}
 	}
@@ -282,7 +287,10 @@ func (c *Catalog) Status(name media.ID) (Status, error) {
 
 func (c *Catalog) status(t *take) Status {
 	current := c.find(media.ID{Feed: t.Feed}) == t
-	s := Status{Description: t.Description, Current: current, Seqs: t.heldSeqs(), Saved: t.whole()}
+	s := Status{Description: t.Description, Current: current, Saved: t.whole()}
+	if !t.otherLadder {
+		s.Seqs = t.heldSeqs()
+	}
 	_, s.Newest = announced{t}.Candidacy()
 	if isLive(t) {
 		s.Partial = t.partial()

@@ -62,11 +62,12 @@ type Catalog struct {
 
 	feeds map[string][]*take // every take, removed or not
 	kept  []*take            // those that are not removed
-	// These four lists keep the work for each event from growing with the catalog. Each is a superset, pruned on use.
+	// These lists keep the work for each event from growing with the catalog. Each is a superset, pruned on use.
 	dirty   []*take // those whose description must be written
 	own     []*take // pending replays that were made here, or read from the disk
 	lacking []*set  // those that are absent or unreadable
 	hot     []*set  // replays' seqs with bytes in memory
+	toCheck []*set  // those that are unchecked, the newest first
 
 	peers         []*peer
 	subscriptions []*subscription
@@ -104,9 +105,10 @@ type take struct {
 	// filmed is when a live take last gained video, in the origins' time as it then stood. So putting that forward makes no old take seem new.
 	filmed media.Instant
 
-	// outdated has the size of each seq that is on the disk with another ladder's rungs. Those are not served, but take room.
-	outdated map[int]int
-	stated   stated
+	// otherLadder says that it is a replay with a seq of another number of rungs. It is kept, checked and copied like any other, but links
+	// hear of none of its seqs, and it takes no more from an encoder.
+	otherLadder bool
+	stated      stated
 
 	named   bool     // some description of it is on the disk
 	write   write    // of the present description
@@ -145,6 +147,8 @@ type set struct {
 	write   write
 	checkAt time.Time // when to read it back from the disk; zero if it has never been there
 	copyAt  time.Time // the earliest that it is fetched from a peer
+	// unchecked says that an earlier process saved it, and that only its label has been read. It plays, but nothing rests on it.
+	unchecked bool
 	// heldBy is, for each peer, the number of the connection on which it announced the seq, or 0.
 	heldBy []int
 	// failedAt tells, for each peer, whether it has failed to give a replay's seq since it last announced it.
@@ -203,7 +207,7 @@ func (c *Catalog) add(now time.Time, d media.Description) *take {
 	t := &take{Description: d, active: now, savedBy: make([]saving, len(c.peers))}
 	c.feeds[d.Feed] = append(c.feeds[d.Feed], t)
 	if isKept(t) {
-		t.sets, t.begun, t.outdated, c.kept = map[int]*set{}, map[int]*begunSeq{}, map[int]int{}, append(c.kept, t)
+		t.sets, t.begun, c.kept = map[int]*set{}, map[int]*begunSeq{}, append(c.kept, t)
 		if isReplay(t) && t.Claim == media.Pending && !c.knowsDisk() {
 			c.early = append(c.early, t)
 		}
@@ -254,12 +258,12 @@ func (c *Catalog) release(t *take) {
 	for _, s := range t.sets {
 		s.drop()
 	}
-	t.sets, t.begun, t.leaving, t.outdated, c.kept = nil, nil, nil, nil, slices.DeleteFunc(c.kept, func(other *take) bool { return other == t })
+	t.sets, t.begun, t.leaving, c.kept = nil, nil, nil, slices.DeleteFunc(c.kept, func(other *take) bool { return other == t })
 }
 
 func (s *set) drop() {
 	delete(s.take.sets, s.Seq)
-	s.state, s.rungs = dropped, nil
+	s.state, s.rungs, s.unchecked = dropped, nil, false
 }
 
 // seqs lists, in rising order, a take's seqs that are known of.
@@ -278,6 +282,7 @@ func (c *Catalog) know(now time.Time, t *take, a media.Announcement) *set {
 	}
 	s = &set{Announcement: a, take: t, rungs: make([]*media.Segment, len(a.Sizes)), heldBy: make([]int, len(c.peers)), failedAt: make([]bool, len(c.peers))}
 	t.sets[a.Seq], c.lacking = s, append(c.lacking, s)
+	t.otherLadder = t.otherLadder || len(a.Sizes) != len(c.config.Limits.Ladder)
 	if t.Kind == media.Live {
 		if c.stir(now, t, a); a.Born.After(t.newest) {
 			t.newest = a.Born

@@ -142,6 +142,7 @@ type Unread struct {
 // anew. complete says that the disk has the mark of a Write. No Write is asked for before the first call.
 func (c *Catalog) Loaded(now time.Time, complete bool, unread []Unread) {
 	knew := c.knowsDisk()
+	slices.SortFunc(c.toCheck, sooner)
 	c.loaded, c.complete, c.unread = true, c.complete || complete, unread
 	if !knew && c.knowsDisk() {
 		c.early = nil
@@ -188,11 +189,9 @@ func (c *Catalog) RestoreSet(now time.Time, a media.Announcement) bool {
 		return false
 	case !isKept(t):
 		c.rewrite(t) // which deletes it
-	case len(a.Sizes) != len(c.config.Limits.Ladder):
-		t.outdated[a.Seq] = a.Bytes()
 	default:
 		if s := c.know(now, t, a); s.state == absent && slices.Equal(s.Digests, a.Digests) {
-			s.state, s.checkAt = saved, now
+			s.state, s.checkAt, s.unchecked, c.toCheck = saved, now, true, append(c.toCheck, s)
 			c.announce(s.Announcement)
 		} else if s.state == inMemory && slices.Equal(s.Digests, a.Digests) {
 			s.checkAt = now // so that the file stands in, if this copy is given up
@@ -201,8 +200,20 @@ func (c *Catalog) RestoreSet(now time.Time, a media.Announcement) bool {
 	return true
 }
 
+// Unchecked is about how many of the seqs that were found on the disk have yet to be read back, and is 0 once all have been. The disk may be
+// from a bad backup, so the origin is not ready until then, and those checks should not pause.
+func (c *Catalog) Unchecked() int {
+	for len(c.toCheck) > 0 && !c.toCheck[0].unchecked {
+		c.toCheck = c.toCheck[1:]
+	}
+	return len(c.toCheck)
+}
+
 // NextCheck picks a saved seq to read back at every rung. The outcome goes to Checked.
 func (c *Catalog) NextCheck(now time.Time) (media.Announcement, bool) {
+	if c.Unchecked() > 0 {
+		return c.toCheck[0].Announcement, true
+	}
 	var best *set
 	for _, t := range c.kept {
 		for _, s := range t.sets {
@@ -238,9 +249,9 @@ func (c *Catalog) Checked(now time.Time, id media.ID, seq int, err error) {
 			c.announce(s.Announcement)
 			c.describe(s.take)
 		}
-		s.state, s.checkAt = saved, now.Add(checkEvery)
+		s.state, s.checkAt, s.unchecked = saved, now.Add(checkEvery), false
 	default:
-		s.checkAt = now.Add(retryAfter)
+		s.checkAt, s.unchecked = now.Add(retryAfter), false
 		c.lack(s, unreadable)
 	}
 }

@@ -34,15 +34,18 @@ const (
 // Find returns as much of a segment as is in memory, or nil.
 func (c *Catalog) Find(now time.Time, ref media.Ref) (*media.Segment, Whereabouts) {
 	t := c.find(ref.ID())
-	if t == nil || ref.Take == 0 || !isKept(t) || ref.Rung > c.config.Limits.Ladder.Top() {
+	if t == nil || ref.Take == 0 || !isKept(t) {
 		return nil, Nowhere
 	}
 	s := t.sets[ref.Seq]
-	if s.held() {
+	if s.held() && int(ref.Rung) < len(s.rungs) { // they may be those of another ladder
 		if s.used = now; s.rungs[ref.Rung] == nil {
 			return nil, OnDisk
 		}
 		return s.rungs[ref.Rung], InMemory
+	}
+	if ref.Rung > c.config.Limits.Ladder.Top() {
+		return nil, Nowhere
 	}
 	var segment *media.Segment
 	if begun := t.begun[ref.Seq]; begun != nil {

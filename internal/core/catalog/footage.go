@@ -141,7 +141,7 @@ func (c *Catalog) plays() (leads []*take, angleBytes map[*take]int) {
 			leads = append(leads, t)
 		case !isKept(lead):
 			c.raise(t, media.Description{Removal: lead.Removal})
-		case t.fills():
+		case t.whole():
 			angleBytes[lead] += t.bytes()
 		}
 	}

@@ -108,7 +108,7 @@ func (c *Catalog) tellFeed(s *subscription, takes []*take) {
 		statement := c.statement(t)
 		announce := func(a media.Announcement) {
 			a.Statement = statement
-			s.Announce(a)
+			s.announce(t, a)
 		}
 		if begun := t.begun[t.front]; begun != nil && s.link {
 			announce(begun.Announcement)
@@ -135,8 +135,15 @@ func (c *Catalog) describe(t *take) {
 }
 
 func (c *Catalog) announce(a media.Announcement) {
-	a.Statement = c.statement(c.find(a.ID))
+	t := c.find(a.ID)
+	a.Statement = c.statement(t)
 	for _, s := range c.told(a.Feed) {
+		s.announce(t, a)
+	}
+}
+
+func (s *subscription) announce(t *take, a media.Announcement) {
+	if !s.link || !t.otherLadder {
 		s.Announce(a)
 	}
 }

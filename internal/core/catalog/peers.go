@@ -61,7 +61,7 @@ func (c *Catalog) Described(now time.Time, from int, d media.Description, saved 
 	if d.Kind == media.Replay && d.Removal == media.Kept && c.peers[from].listing && c.find(d.ID()) == nil {
 		// It may be older than those that were made here meanwhile. The peer stamps those above it, unless it loses its disk first.
 		for _, t := range c.ownPending() {
-			if t.Stamps.High < d.Stamps.Low {
+			if t.Stamps.High < d.Stamps.Low && !t.savedBy[from].name { // or else the peer has already put it in order
 				c.postpone(t.Feed) // every replay in the list may raise it again
 				c.raise(t, media.Description{Stamps: media.Stamps{High: d.Stamps.Low}})
 			}
@@ -119,7 +119,7 @@ func (c *Catalog) Announced(now time.Time, from int, a media.Announcement) error
 	if t == nil || !isKept(t) || a.Seq < t.floor {
 		return nil
 	}
-	if len(a.Sizes) != len(c.config.Limits.Ladder) {
+	if len(a.Sizes) == 0 || isLive(t) && len(a.Sizes) != len(c.config.Limits.Ladder) {
 		if s := t.sets[a.Seq]; s != nil {
 			s.heldBy[from] = 0
 		}
@@ -194,7 +194,7 @@ func (c *Catalog) lacks() []*set {
 	return c.lacking
 }
 
-// NextCopy picks a seq to fetch from a peer and Publish: live video first, and then the newest replay from its start.
+// NextCopy picks a seq to fetch from a peer, for Copied: live video first, and then the newest replay from its start.
 func (c *Catalog) NextCopy(now time.Time, from int) (media.Announcement, bool) {
 	if !c.peers[from].inTouch {
 		return media.Announcement{}, false
@@ -216,6 +216,18 @@ func (c *Catalog) NextCopy(now time.Time, from int) (media.Announcement, bool) {
 	}
 	best.copyAt = now.Add(copyAgain)
 	return best.Announcement, true
+}
+
+// Copied is Publish for a seq that NextCopy asked for, and that matches its announcement.
+func (c *Catalog) Copied(now time.Time, rungs []*media.Segment) error {
+	ref := rungs[0].Parts[0].Ref
+	switch s := c.setOf(ref.ID(), ref.Seq); {
+	case s == nil || !s.take.otherLadder:
+		return c.Publish(now, rungs)
+	case s.state == absent || s.state == unreadable:
+		return c.publish(now, rungs)
+	}
+	return nil
 }
 
 func sooner(a, b *set) int {
@@ -279,6 +291,9 @@ func (c *Catalog) behind() error {
 		if s.state == unreadable {
 			return fmt.Errorf("cannot read %v/%d, and knows of no other copy", s.ID, s.Seq)
 		}
+	}
+	if seqs := c.Unchecked(); seqs > 0 {
+		return fmt.Errorf("checking the saved replays: %d files are left", seqs)
 	}
 	for _, t := range c.unwritten() {
 		return cmp.Or(t.write.failure(), fmt.Errorf("saving %v", t.ID()))

@@ -13,7 +13,7 @@ import (
 // Description is what is known of a take besides its segments. In a take of video, seq N covers the media time from
 // 2N to 2N+2 seconds, so a take has no discontinuity and one Rendition serves a rung throughout.
 //
-// Stamps only ever widen, Dates only grow, an End is set once, and FinalAt, Claim and Removal only rise. So nodes that Merge what they hear come to agree, in whatever
+// Stamps only widen, and a decided claim's replace a pending one's. Dates only grow, an End is set once, and FinalAt, Claim and Removal only rise. So nodes that Merge what they hear come to agree, in whatever
 // order they hear it, and a node with old knowledge can undo nothing.
 type Description struct {
 	Feed  string
@@ -161,7 +161,7 @@ func (d Description) SameMedia(other Description) bool {
 
 // Merge adds what another description of the same take knows, and tells whether that was anything new.
 func (d *Description) Merge(other Description) (changed bool) {
-	stamps := Stamps{min(d.Stamps.Low, cmp.Or(other.Stamps.Low, d.Stamps.Low)), max(d.Stamps.High, other.Stamps.High)}
+	stamps := d.mergedStamps(other)
 	changed = stamps != d.Stamps || other.Claim > d.Claim || other.Removal > d.Removal || other.Broken != d.Broken
 	d.Stamps, d.Claim, d.Removal, d.Broken = stamps, max(d.Claim, other.Claim), max(d.Removal, other.Removal), other.Broken
 	if d.Removal != Kept {
@@ -178,6 +178,18 @@ func (d *Description) Merge(other Description) (changed bool) {
 		d.Dates, changed = dates, true
 	}
 	return changed
+}
+
+// mergedStamps widens the stamps, unless only one side's claim is decided. The origin that decided it had heard every origin's stamps.
+// Any others come from a disk that has gone back to before that, and would make an old replay seem new.
+func (d Description) mergedStamps(other Description) Stamps {
+	switch {
+	case d.Claim != Pending && other.Claim == Pending:
+		return d.Stamps
+	case d.Claim == Pending && other.Claim != Pending:
+		return cmp.Or(other.Stamps, d.Stamps)
+	}
+	return Stamps{min(d.Stamps.Low, cmp.Or(other.Stamps.Low, d.Stamps.Low)), max(d.Stamps.High, other.Stamps.High)}
 }
 
 // Compare orders takes by their highest stamps.

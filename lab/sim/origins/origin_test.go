@@ -158,7 +158,7 @@ func (o *origin) step() {
 			break
 		}
 	}
-	if o.chance(0.2) {
+	if o.chance(0.2) || o.catalog.Unchecked() > 0 {
 		if a, ok := o.catalog.NextCheck(o.now); ok {
 			_, err := o.read(a.Ref(a.Seq, 0))
 			o.catalog.Checked(o.now, a.ID, a.Seq, err)
@@ -234,7 +234,7 @@ func (o *origin) copy(from int, l *line) {
 	if slices.Contains(wholes, nil) {
 		o.catalog.Missing(from, a)
 	} else {
-		_ = o.catalog.Publish(o.now, wholes)
+		_ = o.catalog.Copied(o.now, wholes)
 	}
 }
 

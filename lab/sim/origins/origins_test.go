@@ -81,7 +81,7 @@ func TestEveryMutantIsCaught(t *testing.T) {
 		{"links are answered before peers are heard", catalog + "news.go", "{Subscriber: to, link: link,", "{Subscriber: to,", "withdrawn, and back"},
 		{"links' word of a withdrawal is ignored", catalog + "peers.go", "c.learn(now, withdrawn)", "_ = now", "withdrawn, and back"},
 		{"unsaved replays have no bound", catalog + "calls.go", "&& !c.makeRoom(t, a.Bytes())", "&& false", "unbounded"},
-		{"unfinished replays push others out", catalog + "bounds.go", "return !t.fills()", "return false", "lost"},
+		{"unfinished replays push others out", catalog + "bounds.go", "return !t.whole()", "return false", "lost"},
 		{"uploads always have room", catalog + "bounds.go", "len(unfinished) > limits.Replays", "false", "unbounded"},
 		{"an encoder's stamp is ignored", catalog + "calls.go", "else if d.Stamps.High == 0 {", "else {", "the wrong encoder"},
 		{"a new encoder's stamp has no floor", catalog + "calls.go", "uint64(max(1, d.Created.UnixMilli()))", "1", "the wrong encoder"},
