@@ -1,4 +1,4 @@
-// Package discovery is what a link tells anyone who asks over plain HTTPS: the venue's links, its feeds, and what a
+// Package discovery is what an edge tells anyone who asks over plain HTTPS: the venue's servers, its feeds, and what a
 // decoder needs before a feed's first segment. None of it is video, so it takes no ticket.
 package discovery
 
@@ -19,13 +19,24 @@ type Venue struct {
 	Background string `json:"background,omitempty"`
 	Accent     string `json:"accent,omitempty"`
 	Logo       bool   `json:"logo,omitempty"`
-	// Link is the one that answered.
-	Link         plan.LinkID         `json:"link"`
-	Links        []Link              `json:"links"`
+	// Link is the asker's, and Edge is the server that answered.
+	Link plan.LinkID `json:"link"`
+	Edge plan.EdgeID `json:"edge"`
+	// Links are those with an address of their own. The shared ones may be thousands, and no phone is told of them.
+	Links []Link `json:"links"`
+	// Edges serve the shared links. The sender of the asker's link is first, and then its backup.
+	Edges        []Edge              `json:"edges"`
 	ManifestKeys []ed25519.PublicKey `json:"manifestKeys"`
 }
 
-// Link is where phones find one link.
+// Edge is where phones find one server.
+type Edge struct {
+	ID   plan.EdgeID `json:"id"`
+	Name string      `json:"name"`
+	URL  string      `json:"url"` // without a slash at the end
+}
+
+// Link is where phones find a link that has an address of its own.
 type Link struct {
 	ID   plan.LinkID `json:"id"`
 	Name string      `json:"name"`
@@ -33,7 +44,7 @@ type Link struct {
 }
 
 // Nearby is the link that answered, then its neighbours: the best guess at what a phone reaches, since a venue
-// lists its links in their order round the hall.
+// lists its links in their order round the hall. It is empty for a phone on a shared link.
 func (v Venue) Nearby() []Link {
 	here := slices.IndexFunc(v.Links, func(l Link) bool { return l.ID == v.Link })
 	if here < 0 {

@@ -69,7 +69,7 @@ type mounted struct {
 }
 
 func mount(c Catalogue) mounted {
-	s, mux := NewServer(func() Venue { return Venue{} }, c), http.NewServeMux()
+	s, mux := NewServer(func(*http.Request) Venue { return Venue{} }, c), http.NewServeMux()
 	s.Mount(mux)
 	return mounted{s, mux}
 }

@@ -39,7 +39,7 @@ type Catalogue interface {
 // Server serves one link's descriptions of the venue and its feeds. It reads the catalogue only after a change, and then only as far as a programme
 // goes, unless somebody asks for all of it.
 type Server struct {
-	venue     func() Venue
+	venue     func(asker *http.Request) Venue
 	catalogue Catalogue
 	due       atomic.Bool // a reading is on its way
 	archive   archiveCopy
@@ -66,7 +66,7 @@ type archiveCopy struct {
 }
 
 // NewServer returns a server, which must then hear whenever the catalogue has Changed.
-func NewServer(venue func() Venue, catalogue Catalogue) *Server {
+func NewServer(venue func(asker *http.Request) Venue, catalogue Catalogue) *Server {
 	s := &Server{venue: venue, catalogue: catalogue, outdated: make(chan struct{}), replies: map[string]reply{}}
 	s.past = []Programme{programmeOf(s.feeds)}
 	return s
@@ -74,7 +74,7 @@ func NewServer(venue func() Venue, catalogue Catalogue) *Server {
 
 // Mount adds the routes to mux.
 func (s *Server) Mount(mux *http.ServeMux) {
-	mux.HandleFunc("GET /v1/venue", func(w http.ResponseWriter, _ *http.Request) { answer(w, s.venue()) })
+	mux.HandleFunc("GET /v1/venue", func(w http.ResponseWriter, r *http.Request) { answer(w, s.venue(r)) })
 	mux.HandleFunc("GET /v1/feeds", s.serveProgramme)
 	mux.HandleFunc("GET /v1/feeds/{feed}/{rung}", s.serveRendition)
 }

@@ -74,7 +74,7 @@ func Run(ctx context.Context, n *node.Node) error {
 		programme.Changed()
 	})
 	e := newEdge(n, started, store, workers)
-	players, programme = hlsserver.New(e.links.unplaced, store, n.Venue().Ladder), discovery.NewServer(e.Venue, store)
+	players, programme = hlsserver.New(e.links.unplaced, store, n.Venue().Ladder), discovery.NewServer(venueFor, store)
 	n.ReadyWhen(e.ready)
 	e.checkFiles()
 	siteOf := func(l *link) *http.ServeMux {

@@ -16,17 +16,6 @@ import (
 
 // This is the link as stock HLS players see it.
 
-// Venue implements hlsserver.Link.
-func (e *edge) Venue() discovery.Venue {
-	v := e.node.Venue()
-	g := discovery.Venue{Name: v.Name, Link: plan.LinkID(e.id), ManifestKeys: e.node.Keys.ManifestKeys()}
-	g.Background, g.Accent, g.Logo = v.Brand.Background, v.Brand.Accent, v.Brand.Logo != ""
-	for _, link := range v.AllEdges() {
-		g.Links = append(g.Links, discovery.Link{ID: plan.LinkID(link.ID), Name: link.Name, URL: "https://" + link.Public})
-	}
-	return g
-}
-
 // Admit implements hlsserver.Link.
 func (l *link) Admit(r *http.Request, token string) (plan.ViewerID, error) {
 	pass, err := l.verify(token)

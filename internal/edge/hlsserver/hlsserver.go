@@ -134,7 +134,7 @@ type call struct {
 // New returns a server, which must then hear of all that is Published.
 func New(link Link, catalogue Catalogue, ladder plan.Ladder) *Server {
 	return &Server{
-		link: link, catalogue: catalogue, id: link.Venue().Link, ladder: ladder,
+		link: link, catalogue: catalogue, id: plan.LinkID(link.Venue().Edge), ladder: ladder,
 		feeds: &feeds{timelines: map[string]timeline{}, awaited: map[string]chan struct{}{}},
 	}
 }

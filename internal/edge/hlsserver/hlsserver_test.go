@@ -43,7 +43,7 @@ type model struct {
 }
 
 func (m *model) Venue() discovery.Venue {
-	v := discovery.Venue{Link: 1}
+	v := discovery.Venue{Link: 1, Edge: 1}
 	for id := range plan.LinkID(4) {
 		v.Links = append(v.Links, discovery.Link{ID: id, URL: fmt.Sprint("https://l", id)})
 	}
