@@ -1,9 +1,11 @@
-// Package camera turns a source of video into a live feed: a supervised ffmpeg encodes it once into every rung, and
-// the same bytes go to every origin.
+// Package camera turns a source of video into a live feed. It is encoded once into every rung, and the same bytes go to every origin.
 //
-// ffmpeg only encodes. It writes all rungs and the sound into one stream, and this package cuts that into parts
-// by counting frames. So the rungs are aligned, the headers stay the same, and each seq has its own media time, however
-// often the source drops and whatever it sends. A drop in the middle of a segment ends that one short.
+//	source → tracks → decode → core/timeline → decode.Converter → encoder → cut → sender
+//
+// ffmpeg speaks the protocols, decodes, converts and encodes, in a process for each. Every decision lies between those: which
+// tracks to take, what a stamp means, and what a picture's shape and colours are. So the encoder gets one unbroken format
+// whatever the source does, and its stream is cut into parts by counting frames. The rungs are aligned, the headers stay
+// the same, and each seq has its own media time. A drop in the middle of a segment ends that one short.
 package camera
 
 import (
@@ -15,8 +17,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -40,11 +40,12 @@ const (
 // 0.0.0.0 waits for the camera to push, and to show the key.
 func Run(ctx context.Context, client *ingest.Client, ladder plan.Ladder, feed venue.Feed, key func() string, loop *node.Loop) error {
 	loop.Rest()
-	take, err := open(ctx, feed.Source, ladder, key)
+	log := slog.With("feed", feed.Name)
+	take, err := open(ctx, feed.Source, ladder, key, log)
 	if err != nil {
 		return err
 	}
-	output := outputArgs(ladder, cmp.Or(feed.Preset, presetFor(1)))
+	t := transcoder{ladder: ladder, preset: cmp.Or(feed.Preset, presetFor(1)), log: log}
 	s := startSender(ctx, client, ingest.Feed{Name: feed.Name, Title: feed.Title})
 	defer s.stop()
 	send := func(f *footage) error {
@@ -52,37 +53,19 @@ func Run(ctx context.Context, client *ingest.Client, ladder plan.Ladder, feed ve
 	}
 	for logged := ""; ; {
 		first, shown := s.next, key()
-		err := take(ctx, func(input []string) error {
+		err := take(ctx, func(in input) error {
 			defer loop.Rest()
 			defer s.endShort()
-			ctx, stop := context.WithCancelCause(ctx)
-			defer stop(nil)
-			waiting, onAir := context.WithCancel(ctx)
-			defer onAir()
-			if slices.Contains(input, passphraseFlag) {
-				go stopOnNewKey(waiting, shown, key, stop)
-			}
-			return ffmpeg(ctx, slices.Concat(input, output), func(stream io.Reader) error {
-				return cut(resting{stream, loop}, func(f *footage) error { onAir(); return send(f) })
-			})
+			return t.run(ctx, in, func(stream io.Reader) error { return cut(resting{stream, loop}, send) })
 		})
 		if ctx.Err() != nil {
 			return nil
 		}
 		if why := strings.NewReplacer(shown, "KEY", key(), "KEY").Replace(redact(err, feed.Source)); s.next != first || why != logged {
-			slog.Warn("no picture from the camera", "feed", feed.Name, "why", why)
+			log.Warn("no picture from the camera", "why", why)
 			logged = why
 		}
 		sleep.For(ctx, restartPause)
-	}
-}
-
-// stopOnNewKey stops an ffmpeg that is still waiting for a camera when the key is replaced, since it would take the old one.
-func stopOnNewKey(waiting context.Context, old string, key func() string, stop context.CancelCauseFunc) {
-	for sleep.For(waiting, restartPause) {
-		if key() != old {
-			stop(errors.New("the cameras' key has been replaced"))
-		}
 	}
 }
 
@@ -103,7 +86,7 @@ func clipPath(dir string) string { return filepath.Join(dir, "ladder.mp4") }
 
 // Encode writes the first seconds of a source into dir, at every rung, for Loop. The clip appears whole or not at all.
 func Encode(ctx context.Context, source string, seconds int, ladder plan.Ladder, dir string) error {
-	input, err := inputArgs(source, ladder)
+	in, err := inputOf(source, ladder)
 	if err != nil {
 		return err
 	}
@@ -116,8 +99,8 @@ func Encode(ctx context.Context, source string, seconds int, ladder plan.Ladder,
 	}
 	defer os.Remove(file.Name())
 	var seqs int
-	args := slices.Concat(input, []string{"-t", strconv.Itoa(seconds)}, outputArgs(ladder, presetFor(1)))
-	err = ffmpeg(ctx, args, func(stream io.Reader) (err error) {
+	t := transcoder{ladder: ladder, preset: presetFor(1), log: slog.Default(), frames: max(1, seconds*frameRate)}
+	err = t.run(ctx, in, func(stream io.Reader) (err error) {
 		seqs, err = wholeSegments(io.TeeReader(stream, file))
 		return err
 	})

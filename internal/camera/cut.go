@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/kestrel-fabric/kestrel/internal/cmaf"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/timeline"
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 )
 
@@ -27,8 +29,9 @@ const (
 	videoScale    = 90_000
 	soundRate     = 48_000
 	soundFrame    = mpeg4audio.SamplesPerAccessUnit
-	// soundWait is how many frames of video may pass while a part waits for its sound, before silence stands in.
-	soundWait = frameRate / 2
+	// soundWait is how many frames of video may pass while a part waits for its sound, before silence stands in. The timeline
+	// gives every frame its sound a second sooner, so this bounds only what the encoder itself holds back.
+	soundWait = int((timeline.MaxWait + time.Second) * frameRate / time.Second)
 	// maxSoundFrames bounds the sound that is held while no picture comes: about 20 s.
 	maxSoundFrames = 1000
 	maxBoxBytes    = 64 << 20

@@ -5,35 +5,95 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 	"github.com/kestrel-fabric/kestrel/internal/node"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 )
 
 // Role runs feeds from the encoder's folder: the named one, or else all that have a source in the venue file. A
-// source, unless empty, stands in for the named feed's own.
+// source, unless empty, stands in for the named feed's own. It follows the venue file as that is reloaded.
 func Role(name, source string) func(context.Context, *node.Node) error {
 	return func(ctx context.Context, n *node.Node) error {
 		v := n.Venue()
-		feeds, err := choose(v, name, source)
-		if err != nil {
+		if _, err := choose(v, name, source); err != nil {
 			return err
 		}
 		client := ingest.New(v, n.Keys.ClientTLS(trust.Origin))
 		defer client.Close()
 		n.ReadyWhen(func() error { return nil }) // a camera may arrive at any time
-		group, ctx := errgroup.WithContext(ctx)
-		for _, f := range feeds {
-			f.Preset = cmp.Or(f.Preset, presetFor(len(feeds)))
-			group.Go(func() error { return Run(ctx, client, v.Ladder, f, n.Keys.CameraKey, n.Loop("the feed "+f.Name)) })
+		wanted := func() []venue.Feed {
+			feeds, _ := choose(n.Venue(), name, source) // a reload may leave none
+			return feeds
 		}
-		return group.Wait()
+		return runFeeds(ctx, wanted, func(ctx context.Context, f venue.Feed) error {
+			f.Preset = cmp.Or(f.Preset, presetFor(len(wanted())))
+			return Run(ctx, client, v.Ladder, f, n.Keys.CameraKey, n.Loop("the feed "+f.Name))
+		})
 	}
+}
+
+// running is a feed that has been started.
+type running struct {
+	venue.Feed
+	stop func() // returns once it has ended
+}
+
+// runFeeds keeps the wanted feeds running until ctx ends. It fails if one of the first cannot start. One that is wanted
+// later is tried until it does start, since the others are on the air by then.
+//
+// A restart takes a camera off the air, and puts its footage out of a cut's reach. So only a new source restarts a feed.
+func runFeeds(ctx context.Context, wanted func() []venue.Feed, run func(context.Context, venue.Feed) error) error {
+	all, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	feeds := map[string]running{}
+	for _, f := range wanted() {
+		feeds[f.Name] = startFeed(all, f, run, fail)
+	}
+	for sleep.For(all, restartPause) {
+		now := wanted()
+		for name, old := range feeds {
+			if !slices.ContainsFunc(now, func(f venue.Feed) bool { return f.Name == name && f.Source == old.Source }) {
+				slog.Info("stopping a feed whose source has left the venue file", "feed", name)
+				old.stop()
+				delete(feeds, name)
+			}
+		}
+		for _, f := range now {
+			if old, ok := feeds[f.Name]; !ok {
+				slog.Info("starting a feed", "feed", f.Name)
+				feeds[f.Name] = startFeed(all, f, run, func(err error) { slog.Error("cannot start a feed", "feed", f.Name, "error", err) })
+			} else if old.Feed != f {
+				slog.Warn("a feed keeps its old settings until the encoder is restarted", "feed", f.Name)
+				feeds[f.Name] = running{f, old.stop}
+			}
+		}
+	}
+	for _, f := range feeds {
+		f.stop()
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	return context.Cause(all)
+}
+
+func startFeed(ctx context.Context, f venue.Feed, run func(context.Context, venue.Feed) error, failed func(error)) running {
+	ctx, cancel := context.WithCancel(ctx)
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		for ; ctx.Err() == nil; sleep.For(ctx, warnEvery) {
+			if err := run(ctx, f); err != nil {
+				failed(err)
+			}
+		}
+	}()
+	return running{f, func() { cancel(); <-ended }}
 }
 
 func choose(v *venue.Venue, name, source string) ([]venue.Feed, error) {

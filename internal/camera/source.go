@@ -1,87 +1,149 @@
 package camera
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"log/slog"
 	"net/url"
 	"os"
 	"os/exec"
+	"path"
 	"slices"
 	"strings"
 
+	"github.com/kestrel-fabric/kestrel/internal/camera/decode"
+	"github.com/kestrel-fabric/kestrel/internal/camera/ffmpeg"
 	"github.com/kestrel-fabric/kestrel/internal/camera/push"
+	"github.com/kestrel-fabric/kestrel/internal/camera/tracks"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
 
 // Pattern is the source that needs no camera: moving bars with a clock, and a beep every second.
 const Pattern = "pattern"
 
-// liveArgs' queue has ffmpeg read on while its encoders are behind. SRT drops whatever is unread when a camera hangs up.
-// The decoder's threads share a frame, since otherwise each would hold one back.
-var liveArgs = []string{"-thread_type", "slice", "-analyzeduration", "2500000", "-thread_queue_size", "512"}
+// queueArgs has ffmpeg read on while what follows is behind. SRT drops whatever is unread when a camera hangs up.
+var queueArgs = []string{"-thread_queue_size", "512"}
 
-const passphraseFlag = "-passphrase"
+// input is a source from when it comes until it drops.
+type input struct {
+	live   bool // it sends at its own pace
+	decode func(context.Context, *decode.Decoder) error
+}
 
-// A take reads a source once, from when it comes until it drops, by giving read the options for ffmpeg's input.
-type take func(ctx context.Context, read func(input []string) error) error
+// A take waits for a source to come, and gives it to read.
+type take func(ctx context.Context, read func(input) error) error
 
 // open prepares a source for any number of takes, until ctx ends. A camera that pushes must show the key.
-func open(ctx context.Context, source string, ladder plan.Ladder, key func() string) (take, error) {
-	input, err := inputArgs(source, ladder, "-re")
+func open(ctx context.Context, source string, ladder plan.Ladder, key func() string, log *slog.Logger) (take, error) {
+	in, err := inputOf(source, ladder)
 	if err != nil {
 		return nil, err
 	}
 	u, err := url.Parse(source)
 	switch {
 	case err != nil || u.Hostname() != "0.0.0.0":
-		return func(_ context.Context, read func([]string) error) error { return read(input) }, nil
 	case u.Scheme == "srt":
-		return func(_ context.Context, read func([]string) error) error {
-			// SRT takes the longer of the two ends' latencies, so a short one here leaves the choice to the camera.
-			return read(slices.Concat([]string{"-mode", "listener", "-latency", "20000", passphraseFlag, key()}, input))
-		}, nil
+		in = input{live: true, decode: newSRTPort(u, key, log).decode}
+	default:
+		port, err := push.Listen(ctx, u, key)
+		return func(ctx context.Context, read func(input) error) error {
+			return port.Next(ctx, func(args []string) error {
+				if u.Scheme == "rtsp" {
+					return read(rtspInput(args...))
+				}
+				return read(streamInput(true, args...))
+			})
+		}, err
 	}
-	port, err := push.Listen(ctx, u, key)
-	return func(ctx context.Context, read func([]string) error) error {
-		return port.Next(ctx, func(input []string) error { return read(slices.Concat(liveArgs, input)) })
-	}, err
+	return func(_ context.Context, read func(input) error) error { return read(in) }, nil
 }
 
-// inputArgs says how ffmpeg reads a source. Pacing is for one that is not live by nature.
-func inputArgs(source string, ladder plan.Ladder, pacing ...string) ([]string, error) {
+// inputOf says how to fetch a source.
+func inputOf(source string, ladder plan.Ladder) (input, error) {
 	if _, err := exec.LookPath("ffmpeg"); err != nil {
-		return nil, fmt.Errorf("cameras need ffmpeg: %w", err)
+		return input{}, fmt.Errorf("cameras need ffmpeg: %w", err)
 	}
 	if source == Pattern {
-		top := sizeAt(ladder[ladder.Top()])
-		graph := fmt.Sprintf("testsrc2=size=%dx%d:rate=%d[out0];sine=220:beep_factor=4:sample_rate=%d[out1]", top.width, top.height, frameRate, soundRate)
-		return append(pacing, "-f", "lavfi", "-i", graph), nil
+		top := topSize(ladder)
+		graph := fmt.Sprintf("testsrc2=size=%dx%d:rate=%d[out0];sine=220:beep_factor=4:sample_rate=%d[out1]", top.Width, top.Height, frameRate, soundRate)
+		return ffmpegInput(false, "-colorspace", "bt709", "-f", "lavfi", "-i", graph), nil
 	}
 	if !strings.Contains(source, "://") {
 		_, err := os.Stat(source)
-		return append(pacing, "-stream_loop", "-1", "-i", "file:"+source), err
+		return fileInput(source), err
 	}
 	u, err := url.Parse(source)
+	switch {
+	case err != nil:
+		return input{}, errors.New("the source is not a well-formed URL")
+	case slices.Contains([]string{"rtsp", "rtsps"}, u.Scheme):
+		return rtspInput("-rtsp_transport", "tcp", "-i", source), nil
+	case slices.Contains([]string{"srt", "rtmp", "rtmps", "udp", "rist"}, u.Scheme):
+		return streamInput(true, "-i", source), nil
+	case u.Scheme == "tcp", slices.Contains([]string{".ts", ".flv"}, path.Ext(u.Path)):
+		return streamInput(false, "-i", source), nil
+	}
+	return ffmpegInput(false, "-i", source), nil
+}
+
+// ffmpegInput is for a source whose tracks are fixed at its start, and which ffmpeg opens with some options.
+func ffmpegInput(live bool, args ...string) input {
+	return input{live, func(ctx context.Context, d *decode.Decoder) error { return d.Input(ctx, args) }}
+}
+
+func rtspInput(args ...string) input {
+	return ffmpegInput(true, slices.Concat(queueArgs, []string{"-analyzeduration", "2500000"}, args)...)
+}
+
+// streamInput is for a protocol that carries a stream of bytes.
+func streamInput(live bool, args ...string) input {
+	return input{live, func(ctx context.Context, d *decode.Decoder) error {
+		return receive(ctx, args, nil, func(stream io.Reader) error { return d.Stream(ctx, stream) })
+	}}
+}
+
+// receive has an ffmpeg speak a protocol, and gives read the bytes as they come.
+func receive(ctx context.Context, args []string, log func(string), read func(io.Reader) error) error {
+	const packetBytes = "65536" // holds any datagram
+	receiver, err := ffmpeg.Start(ctx, slices.Concat(queueArgs, strings.Fields("-f data -probesize 32 -raw_packet_size "+packetBytes), args,
+		strings.Fields("-map 0 -c copy -flush_packets 1 -f data "+ffmpeg.Out)), log)
 	if err != nil {
-		return nil, errors.New("the source is not a well-formed URL")
+		return err
 	}
-	switch u.Scheme {
-	case "rtsp", "rtsps":
-		return slices.Concat(liveArgs, []string{"-rtsp_transport", "tcp", "-i", source}), nil
-	case "srt", "rtmp", "rtmps", "udp":
-		return slices.Concat(liveArgs, []string{"-i", source}), nil
+	defer receiver.Close()
+	ffmpeg.Fit(receiver.Out, ffmpeg.MaxPipeBytes)
+	if err := read(receiver.Out); err != nil {
+		return err
 	}
-	return append(pacing, "-i", source), nil
+	return receiver.Wait()
+}
+
+// fileInput plays a file on a loop.
+func fileInput(name string) input {
+	return input{decode: func(ctx context.Context, d *decode.Decoder) error {
+		if info, err := os.Stat(name); err == nil && info.Mode().IsRegular() {
+			file, err := os.Open(name)
+			if err != nil {
+				return err
+			}
+			defer file.Close()
+			start := make([]byte, tracks.SniffBytes)
+			if _, err := file.ReadAt(start, 0); err == nil && tracks.Splits(start) {
+				return d.Loop(ctx, file)
+			}
+		}
+		return d.Input(ctx, []string{"-stream_loop", "-1", "-i", "file:" + name})
+	}}
 }
 
 // redact words why a source ended, without its URL, which may hold a password.
 func redact(err error, source string) string {
-	switch {
-	case err == nil:
-		return "the source ended"
-	case strings.Contains(source, "://"):
-		return strings.ReplaceAll(err.Error(), source, "the source")
+	why := cmp.Or(err, errors.New("the source ended")).Error()
+	if strings.Contains(source, "://") {
+		return strings.ReplaceAll(why, source, "the source")
 	}
-	return err.Error()
+	return why
 }

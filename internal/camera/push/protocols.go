@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/url"
@@ -13,6 +14,7 @@ import (
 	"github.com/bluenviron/gortmplib"
 	"github.com/bluenviron/gortmplib/pkg/message"
 
+	"github.com/kestrel-fabric/kestrel/internal/camera/tracks"
 	"github.com/kestrel-fabric/kestrel/internal/sleep"
 )
 
@@ -90,13 +92,30 @@ func relayRTMP(in *gortmplib.ServerConn, meeting net.Listener) error {
 	for {
 		m, err := in.Read()
 		if err != nil {
-			return err
+			return nameCodec(err)
 		}
 		switch m.(type) {
-		case *message.Video, *message.Audio, *message.DataAMF0:
+		case *message.Video, *message.VideoExSequenceStart, *message.VideoExCodedFrames, *message.VideoExFramesX,
+			*message.Audio, *message.AudioExSequenceStart, *message.AudioExCodedFrames, *message.DataAMF0:
 			if err := out.Write(m); err != nil {
 				return err
 			}
 		}
 	}
+}
+
+var errCodec = errors.New("set the camera to H.264 and AAC")
+
+// nameCodec puts a name to the number of a codec that the RTMP library refuses.
+func nameCodec(err error) error {
+	var id byte
+	body, kind := make([]byte, tracks.FLVCodecBytes), tracks.Picture
+	if n, _ := fmt.Sscanf(err.Error(), "unsupported video codec: %d", &id); n == 1 {
+		body[0] = id
+	} else if n, _ := fmt.Sscanf(err.Error(), "unsupported audio codec: %d", &id); n == 1 {
+		body[0], kind = id<<4, tracks.Sound
+	} else {
+		return err
+	}
+	return fmt.Errorf("%s cannot be pushed by RTMP: %w", tracks.FLVCodec(kind, body), errCodec)
 }

@@ -134,7 +134,7 @@ func signIn(camera io.ReadWriter, greet greeting, key string) (relay, error) {
 }
 
 // Next waits for a camera, and calls read with the options by which ffmpeg gets its video. It hangs up when read returns.
-func (p *Port) Next(ctx context.Context, read func(input []string) error) error {
+func (p *Port) Next(ctx context.Context, read func(input []string) error) (err error) {
 	var camera caller
 	select {
 	case camera = <-p.waiting:
@@ -142,7 +142,12 @@ func (p *Port) Next(ctx context.Context, read func(input []string) error) error 
 		return ctx.Err()
 	}
 	var relaying sync.WaitGroup
-	defer relaying.Wait()
+	var relayed error
+	defer func() {
+		if relaying.Wait(); errors.Is(relayed, errCodec) { // any other end of the relay, read tells better
+			err = relayed
+		}
+	}()
 	defer camera.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -158,6 +163,6 @@ func (p *Port) Next(ctx context.Context, read func(input []string) error) error 
 		return err
 	}
 	defer meeting.Close()
-	relaying.Go(func() { _ = camera.relay(ctx, meeting) }) // however it ends, ffmpeg ends too, and read says so
+	relaying.Go(func() { relayed = camera.relay(ctx, meeting) })
 	return read(append(protocols[p.scheme].args, "-i", p.scheme+"://"+meeting.Addr().String()+"/live/camera"))
 }

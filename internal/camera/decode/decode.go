@@ -1,0 +1,234 @@
+// Package decode turns a source into raw pictures and sound of one fixed format, each with the source's own stamp.
+//
+// ffmpeg decodes, and decides nothing: it keeps the stamps as they are, stretches each picture to one size, and logs what
+// every frame was. A picture whose shape or colours are not yet the feed's then goes through a Converter.
+package decode
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/camera/ffmpeg"
+	"github.com/kestrel-fabric/kestrel/internal/camera/tracks"
+	"github.com/kestrel-fabric/kestrel/internal/core/timeline"
+)
+
+const (
+	// queuedPictures lets the decoder work on while the encoder is busy with a key frame.
+	queuedPictures = 4
+	// queuedFrames is how many frames of sound, or lines of the log, may wait: more than the pipes can hold.
+	queuedFrames = 4096
+)
+
+// Size is a picture's, in pixels.
+type Size struct{ Width, Height int }
+
+// Bytes is how much a raw picture takes, as 8-bit 4:2:0.
+func (s Size) Bytes() int { return s.Width * s.Height * 3 / 2 }
+
+// Frame is a picture, or some sound as package timeline takes it.
+type Frame struct {
+	Stamp   time.Duration
+	Arrived time.Time
+	Format  Format // of a picture
+	Bytes   []byte
+}
+
+// Decoder decodes one source. Its user must take from both channels.
+type Decoder struct {
+	Pictures, Sound chan Frame
+
+	size   Size
+	live   bool
+	log    *slog.Logger
+	unused chan []byte
+}
+
+// New makes a Decoder for pictures of a size. A live source must never be kept waiting, and a recording is read no sooner than needed.
+func New(size Size, live bool, log *slog.Logger) *Decoder {
+	return &Decoder{
+		Pictures: make(chan Frame, queuedPictures), Sound: make(chan Frame, queuedFrames),
+		size: size, live: live, log: log, unused: make(chan []byte, queuedPictures),
+	}
+}
+
+// Recycle takes back the bytes of a picture.
+func (d *Decoder) Recycle(picture []byte) {
+	select {
+	case d.unused <- picture:
+	default:
+	}
+}
+
+// Input decodes what ffmpeg opens with some options, to its end. Its tracks are those that it has at the start.
+func (d *Decoder) Input(ctx context.Context, input []string) error {
+	return d.whole(ctx, input, strings.NewReader(""))
+}
+
+// Stream decodes a stream of bytes to its end, and follows its tracks if its format lets them change.
+func (d *Decoder) Stream(ctx context.Context, stream io.Reader) error {
+	in := bufio.NewReader(stream)
+	start, err := in.Peek(tracks.SniffBytes)
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	if !tracks.Splits(start) {
+		return d.whole(ctx, []string{"-i", ffmpeg.In}, in)
+	}
+	return tracks.Split(in, d.opener(ctx))
+}
+
+// Loop decodes a file that package tracks takes, over and over, until ctx ends.
+func (d *Decoder) Loop(ctx context.Context, file io.ReadSeeker) error {
+	return tracks.Loop(ctx, file, d.opener(ctx))
+}
+
+func (d *Decoder) opener(ctx context.Context) tracks.Open {
+	return func(t tracks.Track) (io.WriteCloser, error) {
+		// The track is known, so there is nothing to wait and probe for.
+		input := strings.Fields("-probesize 32 -correct_ts_overflow 0 -f " + t.Format + " -i " + ffmpeg.In)
+		output := d.pictureArgs()
+		if t.Kind == tracks.Sound {
+			// The demuxer would stamp the further frames of a packet by the first sample rate that it saw.
+			input, output = append([]string{"-fflags", "nofillin"}, input...), soundArgs("-map 0:a:0")
+		}
+		p, err := d.start(ctx, input, output)
+		return &track{process: p, Track: t, log: d.log}, err
+	}
+}
+
+func (d *Decoder) whole(ctx context.Context, input []string, stdin io.Reader) error {
+	// ffmpeg refuses an output with no track. So that of the sound also gets a copy of the picture, of which every packet is dropped.
+	p, err := d.start(ctx, input, slices.Concat(d.pictureArgs(), soundArgs("-map 0:a:0? -map 0:V:0 -c:v copy -bsf:v noise=dropamount=1")))
+	if err != nil {
+		return err
+	}
+	_, _ = io.Copy(p.In, stdin) // if it fails, ffmpeg tells why
+	return p.finish()
+}
+
+// pictureArgs leaves the values of a picture as they are, whatever their range.
+//
+// HEVC codes each field as a picture of its own, at half the height. Those are told by their shape and not deinterlaced.
+// So they alone are still marked as interlaced in the log.
+func (d *Decoder) pictureArgs() []string {
+	return strings.Fields(fmt.Sprintf("-map 0:V:0 -vf yadif=deint=interlaced:enable='lt(w/h,%v)+gt(h,%d)',settb=AVTB,showinfo=checksum=0,"+
+		"scale=%d:%d:in_range=tv:out_range=tv:flags=bicubic+accurate_rnd,format=yuv420p %s passthrough -bsf:v setts=ts=N -threads 1 -f rawvideo -avioflags direct %s",
+		widestFrame, sdHeight, d.size.Width, d.size.Height, ffmpeg.FrameRateOption(), ffmpeg.Out))
+}
+
+// soundArgs uses the muxer rawvideo, which writes any packet as it is. Here as for pictures, setts hides the jumps from the muxer.
+func soundArgs(maps string) []string {
+	return strings.Fields(fmt.Sprintf("%s -af aresample=%[2]d,aformat=s16:%[2]d:stereo,asettb=AVTB,ashowinfo -c:a pcm_s16le"+
+		" -bsf:a setts=ts=N -max_interleave_delta 1 -flush_packets 1 -f rawvideo %s", maps, timeline.SampleRate, ffmpeg.Extra))
+}
+
+// process is an ffmpeg whose frames are being passed to a Decoder's channels.
+type process struct {
+	*ffmpeg.Process
+	passing sync.WaitGroup
+}
+
+func (d *Decoder) start(ctx context.Context, input, output []string) (*process, error) {
+	args := []string{"-copyts", "-max_error_rate", "1"}
+	if d.live { // the decoder's threads share a frame, since otherwise each would hold one back
+		args = append(args, "-thread_type", "slice")
+	}
+	pictures, sound := make(chan entry, queuedFrames), make(chan entry, queuedFrames)
+	log := frameLog{picture: func(e entry) { send(ctx, pictures, e) }, sound: func(e entry) { send(ctx, sound, e) }}
+	running, err := ffmpeg.Start(ctx, slices.Concat(args, input, output), log.read)
+	if err != nil {
+		return nil, err
+	}
+	p := &process{Process: running}
+	if ffmpeg.Fit(p.In, 0); d.live {
+		ffmpeg.Fit(p.In, ffmpeg.MaxPipeBytes)
+	}
+	ffmpeg.Fit(p.Out, d.size.Bytes())
+	p.passing.Go(func() { pass(ctx, pictures, p.Out, d.Pictures, d.pictureBytes) })
+	p.passing.Go(func() {
+		pass(ctx, sound, p.Extra, d.Sound, func(e entry) []byte { return make([]byte, e.samples*timeline.SampleBytes) })
+	})
+	p.passing.Go(func() {
+		_ = p.Wait() // finish reports it
+		close(pictures)
+		close(sound)
+	})
+	return p, nil
+}
+
+func (d *Decoder) pictureBytes(entry) []byte {
+	select {
+	case bytes := <-d.unused:
+		return bytes
+	default:
+		return make([]byte, d.size.Bytes())
+	}
+}
+
+// pass joins each entry of the log with its bytes.
+func pass(ctx context.Context, entries <-chan entry, raw io.Reader, to chan<- Frame, bytesFor func(entry) []byte) {
+	for e := range entries {
+		bytes := bytesFor(e)
+		if _, err := io.ReadFull(raw, bytes); err == nil {
+			send(ctx, to, Frame{e.stamp, time.Now(), e.format, bytes})
+		}
+	}
+}
+
+func send[T any](ctx context.Context, to chan<- T, value T) {
+	select {
+	case to <- value:
+	case <-ctx.Done():
+	}
+}
+
+// finish waits until all that ffmpeg was given has been passed on.
+func (p *process) finish() error {
+	defer p.Close()
+	_ = p.In.Close() // it may be closed already
+	p.passing.Wait()
+	return p.Wait()
+}
+
+// track is the process for one track of a stream. A source fails with its picture, but goes on without its sound.
+type track struct {
+	*process
+	tracks.Track
+	log    *slog.Logger
+	closed bool
+}
+
+func (t *track) Write(b []byte) (int, error) {
+	if _, err := t.In.Write(b); err != nil {
+		if why := t.Close(); t.Kind == tracks.Picture {
+			return 0, cmp.Or(why, err)
+		}
+	}
+	return len(b), nil
+}
+
+func (t *track) Close() error {
+	if t.closed {
+		return nil
+	}
+	t.closed = true
+	err := t.finish()
+	switch {
+	case !ffmpeg.Failed(err):
+		return err
+	case t.Kind == tracks.Picture:
+		return fmt.Errorf("cannot decode its picture, which is %s: %w", t.Codec, err)
+	}
+	t.log.Warn("cannot decode the camera's sound, so the feed is silent", "codec", t.Codec, "why", err)
+	return nil
+}

@@ -1,0 +1,153 @@
+package camera
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"os/exec"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
+	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
+)
+
+// The tests in this file have a real ffmpeg stand in for a camera, over each protocol.
+
+const testKey = "the-key-of-the-cameras"
+
+// logbook keeps what is logged.
+type logbook struct {
+	mu   sync.Mutex
+	text bytes.Buffer
+}
+
+func (l *logbook) Write(b []byte) (int, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.text.Write(b)
+}
+
+func (l *logbook) wantSaid(t *testing.T, words string) {
+	t.Helper()
+	rig.Eventually(t, func() error {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if !strings.Contains(l.text.String(), words) {
+			return fmt.Errorf("the log does not say %q: %s", words, &l.text)
+		}
+		return nil
+	})
+}
+
+// film runs a camera's command, again whenever it ends, until one take of a source has lasted for so many seconds. PORT and KEY are filled in.
+func film(t *testing.T, source, camera string, seconds int) (<-chan movie, *logbook) {
+	_, port, err := net.SplitHostPort(freeport.Address(t))
+	rig.Must(t, err)
+	fill := strings.NewReplacer("PORT", port, "KEY", testKey).Replace
+	book, filmed := new(logbook), make(chan movie, 1)
+	log := slog.New(slog.NewTextHandler(book, nil))
+	take, err := open(t.Context(), fill(source), oneRung, func() string { return testKey }, log)
+	rig.Must(t, err)
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	again := func(try func(context.Context) (done bool)) {
+		running.Go(func() {
+			for !try(t.Context()) && sleep.For(t.Context(), restartPause) {
+				continue
+			}
+		})
+	}
+	again(func(ctx context.Context) bool {
+		said, err := exec.CommandContext(ctx, "ffmpeg", strings.Fields("-nostdin -v error "+fill(camera))...).CombinedOutput()
+		log.Info("the camera ended", "error", err, "said", said)
+		return false
+	})
+	again(func(ctx context.Context) bool {
+		var m movie
+		err := take(ctx, func(in input) error {
+			return transcoder{ladder: oneRung, preset: "ultrafast", log: log}.run(ctx, in, m.record(seconds))
+		})
+		if log.Info("a take ended", "why", err); errors.Is(err, errEnough) {
+			filmed <- m
+		}
+		return errors.Is(err, errEnough)
+	})
+	return filmed, book
+}
+
+// The camera paces itself by its true time, and its stamps jump after that.
+func TestBugALiveSourceKeepsItsPaceAndItsSoundOverAJump(t *testing.T) {
+	const camera = flashes + beeps + "-t 80 -vf realtime,setpts='PTS+60/TB*gte(T,2)' -af asetpts='PTS+60/TB*gte(T,2)' -fps_mode passthrough" +
+		x264 + "-tune zerolatency -pix_fmt yuv420p -c:a aac "
+	for name, c := range map[string]struct{ source, output string }{
+		"SRT pushed":    {"srt://0.0.0.0:PORT", "-f mpegts srt://127.0.0.1:PORT?passphrase=KEY"},
+		"SRT over IPv6": {"srt://0.0.0.0:PORT", "-f mpegts srt://[::1]:PORT?passphrase=KEY"},
+		"SRT pulled":    {"srt://127.0.0.1:PORT", "-f mpegts srt://127.0.0.1:PORT?mode=listener"},
+		"RTMP pushed":   {"rtmp://0.0.0.0:PORT", "-f flv rtmp://127.0.0.1:PORT/live/KEY"},
+		"RTMP pulled":   {"rtmp://127.0.0.1:PORT/live/main", "-f flv -listen 1 rtmp://127.0.0.1:PORT/live/main"},
+		"RTSP pushed":   {"rtsp://0.0.0.0:PORT", "-f rtsp -rtsp_transport tcp rtsp://127.0.0.1:PORT/KEY"},
+		"HTTP pulled":   {"http://127.0.0.1:PORT/main.ts", "-f mpegts -listen 1 http://127.0.0.1:PORT/main.ts"},
+		"NUT over SRT":  {"srt://127.0.0.1:PORT", "-f nut srt://127.0.0.1:PORT?mode=listener"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if strings.Contains(c.output, "[::1]") {
+				probe, err := net.ListenPacket("udp6", "[::1]:0")
+				if err != nil {
+					t.Skip("this machine has no IPv6:", err)
+				}
+				rig.Must(t, probe.Close())
+			}
+			filmed, book := film(t, c.source, camera+c.output, 4)
+			select {
+			case m := <-filmed:
+				m.wantInStep(t, 4, 0)
+			case <-time.After(time.Minute):
+				book.wantSaid(t, errEnough.Error())
+			}
+		})
+	}
+}
+
+// enhanced relabels an FLV file's pictures as a codec of Enhanced RTMP.
+func enhanced(t *testing.T, name, fourCC string) string {
+	flv, err := os.ReadFile(name)
+	rig.Must(t, err)
+	for tag := flv[13:]; len(tag) > 0; tag = tag[15+binary.BigEndian.Uint32(tag)&0xffffff:] {
+		if tag[0] == 9 {
+			copy(tag[11:], "\x91"+fourCC)
+		}
+	}
+	rig.Must(t, os.WriteFile(name, flv, 0o600))
+	return name
+}
+
+func TestBugTheLogSaysWhyACameraIsTurnedAway(t *testing.T) {
+	const (
+		srt, rtmp = "srt://0.0.0.0:PORT", "rtmp://0.0.0.0:PORT"
+		camera    = "-re" + flashes + beeps + "-t 5" + x264
+		toRTMP    = " rtmp://127.0.0.1:PORT/live/KEY"
+	)
+	for words, c := range map[string]struct{ source, camera string }{
+		"passphrase is not the cameras' key": {srt, camera + "-f mpegts srt://127.0.0.1:PORT?passphrase=another-passphrase"},
+		"no SRT passphrase":                  {srt, camera + "-f mpegts srt://127.0.0.1:PORT"},
+		"Sorenson":                           {rtmp, camera + "-c:v flv -f flv" + toRTMP},
+		"Nellymoser":                         {rtmp, camera + "-c:a nellymoser -ar 44100 -f flv" + toRTMP},
+		"AV1":                                {rtmp, "-f data -i " + enhanced(t, fileOf(t, "flv", flashes+"-t 5"+x264), "av01") + " -map 0 -c copy -f data" + toRTMP},
+	} {
+		t.Run(words, func(t *testing.T) {
+			t.Parallel()
+			_, book := film(t, c.source, c.camera, 4)
+			book.wantSaid(t, words)
+		})
+	}
+}

@@ -1,0 +1,80 @@
+package camera
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/url"
+	"strings"
+
+	"golang.org/x/time/rate"
+
+	"github.com/kestrel-fabric/kestrel/internal/camera/decode"
+	"github.com/kestrel-fabric/kestrel/internal/camera/ffmpeg"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
+)
+
+// srtRefusals gives, by the words in libsrt's log, why it turned a caller away.
+var srtRefusals = map[string]string{
+	"BADSECRET":                              "its SRT passphrase is not the cameras' key",
+	"declares encryption, but Peer does not": "it has no SRT passphrase, which must be the cameras' key",
+}
+
+// srtPort waits for a camera that pushes by SRT. The port is ffmpeg's, and takes one caller.
+type srtPort struct {
+	source   url.URL
+	key      func() string
+	log      *slog.Logger
+	refusals rate.Sometimes
+}
+
+func newSRTPort(source *url.URL, key func() string, log *slog.Logger) *srtPort {
+	return &srtPort{*source, key, log, rate.Sometimes{Interval: warnEvery}}
+}
+
+// decode listens on IPv6 and IPv4 at once, or on IPv4 alone where the machine or its libsrt cannot do that.
+func (p *srtPort) decode(ctx context.Context, d *decode.Decoder) error {
+	both := p.source
+	both.Host = net.JoinHostPort("::", p.source.Port())
+	called, err := p.listen(ctx, both.String(), d)
+	if !called && ffmpeg.Failed(err) {
+		_, err = p.listen(ctx, p.source.String(), d)
+	}
+	if err != nil {
+		return errors.New(redact(err, both.String()))
+	}
+	return nil
+}
+
+func (p *srtPort) listen(ctx context.Context, address string, d *decode.Decoder) (called bool, err error) {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	waiting, onAir := context.WithCancel(ctx)
+	defer onAir()
+	key := p.key()
+	go func() { // an ffmpeg that is still waiting would take the old key
+		for sleep.For(waiting, restartPause) {
+			if p.key() != key {
+				stop(errors.New("the cameras' key has been replaced"))
+			}
+		}
+	}()
+	log := func(line string) {
+		if strings.Contains(line, "Input #0") {
+			called = true
+			onAir()
+		}
+		for words, why := range srtRefusals {
+			if strings.Contains(line, words) {
+				p.refusals.Do(func() { p.log.Warn("turned away a camera", "why", why) })
+			}
+		}
+	}
+	// SRT takes the longer of the two ends' latencies, so a short one here leaves the choice to the camera.
+	args := []string{"-mode", "listener", "-latency", "20000", "-passphrase", key, "-i", address}
+	err = receive(ctx, args, log, func(stream io.Reader) error { return d.Stream(ctx, stream) })
+	return called, cmp.Or(context.Cause(ctx), err)
+}

@@ -1,0 +1,94 @@
+package tracks
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"slices"
+)
+
+const (
+	flvHeaderBytes  = 13
+	tagHeaderBytes  = 11
+	tagTrailerBytes = 4
+	soundTag        = 8
+	pictureTag      = 9
+)
+
+// flvHeaders each declare one kind of track.
+var flvHeaders = [kinds]string{
+	Picture: "FLV\x01\x01\x00\x00\x00\x09\x00\x00\x00\x00",
+	Sound:   "FLV\x01\x04\x00\x00\x00\x09\x00\x00\x00\x00",
+}
+
+var flvCodecs = [kinds]map[byte]string{
+	Picture: {2: "Sorenson H.263", 3: "Screen Video", 4: "VP6", 5: "VP6 with alpha", 6: "Screen Video 2", 7: "H.264", 9: "MPEG-4", 12: "HEVC"},
+	Sound:   {1: "ADPCM", 2: "MP3", 3: "PCM", 4: "Nellymoser 16k", 5: "Nellymoser 8k", 6: "Nellymoser", 7: "G.711 A-law", 8: "G.711 mu-law", 10: "AAC", 11: "Speex"},
+}
+
+var fourCCs = map[string]string{"avc1": "H.264", "hvc1": "HEVC", "av01": "AV1", "vp09": "VP9"}
+
+// splitFLV goes by the tags, since a header need not tell the truth about which tracks will come.
+func splitFLV(in *bufio.Reader, out *outputs) error {
+	if _, err := in.Discard(flvHeaderBytes); err != nil {
+		return err
+	}
+	var codecs [kinds]string
+	for tag := []byte(nil); ; {
+		head, err := in.Peek(tagHeaderBytes)
+		if err != nil {
+			return err
+		}
+		size := int(binary.BigEndian.Uint32(head) & 0xffffff)
+		length := tagHeaderBytes + size + tagTrailerBytes
+		tag = slices.Grow(tag[:0], length)[:length]
+		if _, err := io.ReadFull(in, tag); err != nil {
+			return err
+		}
+		kind, ok := kindOfTag(tag[0])
+		if !ok || size == 0 {
+			continue
+		}
+		codec := FLVCodec(kind, tag[tagHeaderBytes:])
+		if codec == "" {
+			continue
+		}
+		if codec != codecs[kind] {
+			if err := out.start(Track{kind, "flv", codec}, []byte(flvHeaders[kind])); err != nil {
+				return err
+			}
+			codecs[kind] = codec
+		}
+		if _, err := out.buffers[kind].Write(tag); err != nil {
+			return err
+		}
+	}
+}
+
+func kindOfTag(tag byte) (Kind, bool) {
+	if tag == soundTag {
+		return Sound, true
+	}
+	return Picture, tag == pictureTag
+}
+
+// FLVCodecBytes is how much of a tag's body FLVCodec needs.
+const FLVCodecBytes = 5
+
+// FLVCodec names the codec of a tag by the start of its body. It is empty for a tag of Enhanced RTMP that does not begin with one.
+func FLVCodec(kind Kind, body []byte) string {
+	id, enhanced := body[0]&0x0f, body[0]&0x80 != 0
+	if kind == Sound {
+		id, enhanced = body[0]>>4, body[0]>>4 == 9
+	}
+	const lastPlainPacket = 4 // those above it wrap further tracks
+	switch fourCC := string(body[1:FLVCodecBytes]); {
+	case !enhanced:
+		return cmp.Or(flvCodecs[kind][id], fmt.Sprint("FLV codec ", id))
+	case body[0]&0x0f <= lastPlainPacket:
+		return cmp.Or(fourCCs[fourCC], fmt.Sprintf("%q", fourCC))
+	}
+	return ""
+}

@@ -1,0 +1,134 @@
+package tracks
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/binary"
+	"io"
+
+	"github.com/asticode/go-astits"
+)
+
+const (
+	packetBytes = astits.MpegTsPacketSize
+	syncByte    = 0x47
+	// trackPID is the PID of every track that is handed on, since its own could be that of the new tables.
+	trackPID = 0x100
+)
+
+// packet is one of MPEG-TS.
+type packet []byte
+
+func (p packet) pid() uint16      { return binary.BigEndian.Uint16(p[1:]) & 0x1fff }
+func (p packet) startsUnit() bool { return p[1]&0x40 != 0 }
+
+func (p packet) setPID(pid uint16) { p[1], p[2] = p[1]&0xe0|byte(pid>>8), byte(pid) }
+
+func (p packet) payload() []byte {
+	if hasAdaptation := p[3]&0x20 != 0; hasAdaptation {
+		return p[min(5+int(p[4]), len(p)):]
+	}
+	return p[4:]
+}
+
+// hideWrap clears the top bit of the 33 in a packet's stamps. ffmpeg counts on past a wrap of all 33, so two decoders
+// would disagree if only one had seen it. A wrap of 32 it reports as the jump that it is.
+func (p packet) hideWrap() {
+	const flagsAt, ptsAt, dtsAt, topBit = 7, 9, 14, 0x08
+	pes := p.payload()
+	if !p.startsUnit() || len(pes) <= dtsAt {
+		return
+	}
+	if pes[flagsAt]&0x80 != 0 {
+		pes[ptsAt] &^= topBit
+	}
+	if pes[flagsAt]&0x40 != 0 {
+		pes[dtsAt] &^= topBit
+	}
+}
+
+// isTS looks for three packets in a row, since a stream may be joined in the middle of one.
+func isTS(start []byte) bool {
+	for at := 0; at < packetBytes && at+2*packetBytes < len(start); at++ {
+		if [3]byte{start[at], start[at+packetBytes], start[at+2*packetBytes]} == [3]byte{syncByte, syncByte, syncByte} {
+			return true
+		}
+	}
+	return false
+}
+
+// readPacket skips whatever is no packet. After any such byte, it takes two packets in a row to be sure of the next.
+func readPacket(in *bufio.Reader, p packet) error {
+	for need := 1; ; need = packetBytes + 1 {
+		next, err := in.Peek(need)
+		if err != nil {
+			return err
+		}
+		if next[0] == syncByte && next[need-1] == syncByte {
+			_, err := io.ReadFull(in, p)
+			return err
+		}
+		_, _ = in.Discard(1) // it has been peeked at
+	}
+}
+
+func splitTS(in *bufio.Reader, out *outputs) error {
+	var tables tables
+	var playing [kinds]stream
+	for p := make(packet, packetBytes); ; {
+		if err := readPacket(in, p); err != nil {
+			return err
+		}
+		if tables.read(p) {
+			chosen, err := tables.choose(playing)
+			if err != nil {
+				return err
+			}
+			for kind, s := range chosen {
+				if err := out.follow(Kind(kind), playing[kind], s); err != nil {
+					return err
+				}
+			}
+			playing = chosen
+		}
+		for kind, s := range playing {
+			if s.codec == "" || s.ElementaryPID != p.pid() {
+				continue
+			}
+			p.hideWrap()
+			p.setPID(trackPID)
+			if _, err := out.buffers[kind].Write(p); err != nil {
+				return err
+			}
+			break
+		}
+	}
+}
+
+// follow moves a kind of track from one stream to another. The new track opens with tables that list it alone.
+func (o *outputs) follow(kind Kind, from, to stream) error {
+	switch {
+	case to.is(from):
+		return nil
+	case to.codec == "":
+		return o.end(kind)
+	}
+	var header bytes.Buffer
+	to.ElementaryPID = trackPID
+	mux := astits.NewMuxer(context.Background(), &header)
+	if err := mux.AddElementaryStream(to.PMTElementaryStream); err != nil {
+		return err
+	}
+	mux.SetPCRPID(trackPID)
+	if _, err := mux.WriteTables(); err != nil {
+		return err
+	}
+	// ffmpeg reads this much before it begins, which is seconds of quiet sound.
+	const probedBytes = 8192
+	filler := append(packet{syncByte, 0x1f, 0xff, 0x10}, make([]byte, packetBytes-4)...)
+	for header.Len() < probedBytes {
+		header.Write(filler)
+	}
+	return o.start(Track{kind, "mpegts", to.codec}, header.Bytes())
+}

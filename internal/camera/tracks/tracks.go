@@ -1,0 +1,123 @@
+// Package tracks picks a picture and its sound out of MPEG-TS or FLV, and follows them for as long as the stream lasts.
+//
+// In these two formats a track can appear, move or change its codec at any time, and ffmpeg picks its tracks only once.
+// So each track is handed on as a stream of its own, in the same format, which ends when another track takes its place.
+// Packets pass as they come, so this adds no delay.
+package tracks
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+)
+
+// Kind tells pictures from sound.
+type Kind int
+
+// The kinds of track.
+const (
+	Picture Kind = iota
+	Sound
+	kinds
+)
+
+// Track describes a stream of one track.
+type Track struct {
+	Kind   Kind
+	Format string // ffmpeg's name for the container
+	Codec  string // for people
+}
+
+// Open starts whatever takes a track. The last track of that kind has been closed by then.
+type Open func(Track) (io.WriteCloser, error)
+
+// SniffBytes is how much of a stream Splits needs.
+const SniffBytes = 4 * packetBytes
+
+// Splits tells whether a stream that begins with some bytes is in a format that Split takes.
+func Splits(start []byte) bool { return isFLV(start) || isTS(start) }
+
+func isFLV(start []byte) bool { return bytes.HasPrefix(start, []byte("FLV")) }
+
+// Split reads a stream to its end, and closes every track that it has opened.
+func Split(stream io.Reader, open Open) error {
+	out := &outputs{open: open}
+	return out.finish(split(stream, out))
+}
+
+// Loop is Split for a file that is read over and over until ctx ends. Its tracks stay open from one round to the next.
+func Loop(ctx context.Context, file io.ReadSeeker, open Open) (err error) {
+	out := &outputs{open: open}
+	for err == nil && ctx.Err() == nil {
+		if _, err = file.Seek(0, io.SeekStart); err == nil {
+			err = split(file, out)
+		}
+		if err == nil && out.tracks[Picture] == nil {
+			err = errors.New("the file has no picture in a known codec")
+		}
+	}
+	return out.finish(err)
+}
+
+func split(stream io.Reader, out *outputs) error {
+	in := bufio.NewReader(flushing{stream, out})
+	format := splitTS
+	if start, _ := in.Peek(flvHeaderBytes); isFLV(start) {
+		format = splitFLV
+	}
+	if err := format(in, out); !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
+		return err
+	}
+	return nil
+}
+
+// outputs is the open track of each kind.
+type outputs struct {
+	open    Open
+	tracks  [kinds]io.WriteCloser
+	buffers [kinds]bufio.Writer
+}
+
+func (o *outputs) start(t Track, header []byte) error {
+	if err := o.end(t.Kind); err != nil {
+		return err
+	}
+	track, err := o.open(t)
+	if err != nil {
+		return err
+	}
+	o.tracks[t.Kind] = track
+	o.buffers[t.Kind].Reset(track)
+	_, err = o.buffers[t.Kind].Write(header)
+	return err
+}
+
+func (o *outputs) end(k Kind) error {
+	track := o.tracks[k]
+	if track == nil {
+		return nil
+	}
+	o.tracks[k] = nil
+	_ = o.buffers[k].Flush() // Close tells why it failed
+	o.buffers[k].Reset(io.Discard)
+	return track.Close()
+}
+
+// finish ends the sound first, so that the last pictures have theirs.
+func (o *outputs) finish(err error) error { return cmp.Or(err, o.end(Sound), o.end(Picture)) }
+
+// flushing passes on what the outputs hold before it waits for more of the stream.
+type flushing struct {
+	stream io.Reader
+	out    *outputs
+}
+
+func (f flushing) Read(b []byte) (int, error) {
+	if err := errors.Join(f.out.buffers[Sound].Flush(), f.out.buffers[Picture].Flush()); err != nil {
+		return 0, err
+	}
+	return f.stream.Read(b)
+}

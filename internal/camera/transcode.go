@@ -1,0 +1,186 @@
+package camera
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/kestrel-fabric/kestrel/internal/camera/decode"
+	"github.com/kestrel-fabric/kestrel/internal/camera/ffmpeg"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/internal/core/timeline"
+	"github.com/kestrel-fabric/kestrel/internal/sleep"
+)
+
+const (
+	// A source is given up when nothing has come of it for this long: at first, and once it has begun. That finds a
+	// camera that vanished without closing its connection, whatever the protocol, and an ffmpeg that hangs.
+	startTime = time.Minute
+	stallTime = 5 * time.Second
+	// pictureTime is for how long sound alone keeps a source: two of the longest usual intervals between key frames.
+	pictureTime = 20 * time.Second
+	// warnEvery keeps a lasting fault from filling the log.
+	warnEvery = 10 * time.Second
+)
+
+// transcoder makes an input into the stream that cut reads.
+type transcoder struct {
+	ladder plan.Ladder
+	preset string
+	log    *slog.Logger
+	// frames, unless 0, is how many to encode, as fast as can be. Otherwise a recording is played at its own pace.
+	frames int
+}
+
+// run gives read the encoded stream, until the input ends or anything fails.
+func (t transcoder) run(ctx context.Context, in input, read func(io.Reader) error) error {
+	var stages sync.WaitGroup
+	defer stages.Wait()
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	watchdog := time.AfterFunc(startTime, func() { fail(errors.New("nothing arrives")) })
+	defer watchdog.Stop()
+
+	size := topSize(t.ladder)
+	encoder, err := ffmpeg.Start(ctx, encoderArgs(t.ladder, t.preset), nil)
+	if err != nil {
+		return err
+	}
+	defer encoder.Close()
+	ffmpeg.Fit(encoder.In, size.Bytes())
+	f := &feeder{
+		transcoder: t, watchdog: watchdog, out: matroska{to: encoder.In},
+		decoder: decode.New(size, in.live, t.log), converter: decode.Converter{Size: size},
+		timeline: timeline.Timeline{FrameRate: frameRate, Live: in.live},
+		jumps:    rate.Sometimes{Interval: warnEvery}, refusals: rate.Sometimes{Interval: warnEvery},
+	}
+	defer f.converter.Close()
+
+	// However the input ends, all that came before goes through the encoder.
+	decoded, encoded := make(chan error, 1), make(chan error, 1)
+	stages.Go(func() {
+		decoded <- in.decode(ctx, f.decoder)
+		close(f.decoder.Pictures)
+	})
+	stages.Go(func() {
+		err := read(encoder.Out)
+		if err != nil && !errors.Is(err, io.EOF) {
+			fail(err)
+		}
+		encoded <- encoder.Wait()
+	})
+	err = f.feed(ctx, decoded)
+	if f.out.frames == 0 {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	_ = encoder.In.Close() // which tells it to finish
+	encoding := <-encoded
+	return cmp.Or(context.Cause(ctx), encoding, err)
+}
+
+// feeder passes decoded frames to the encoder, as the timeline lays them out.
+type feeder struct {
+	transcoder
+	decoder   *decode.Decoder
+	timeline  timeline.Timeline
+	converter decode.Converter
+	out       matroska
+	watchdog  *time.Timer
+
+	shown           decode.Frame // the picture of the last frame
+	field           decode.Field // of the last picture
+	began           time.Time    // when the first frame was written
+	jumps, refusals rate.Sometimes
+}
+
+// feed runs until the decoder has ended, and then returns what that did.
+func (f *feeder) feed(ctx context.Context, decoded <-chan error) (err error) {
+	defer func() { err = cmp.Or(err, f.out.sound(f.timeline.Finish())) }()
+	for err = f.out.begin(f.converter.Size); err == nil && (f.frames == 0 || f.out.frames < f.frames); {
+		select {
+		case sound := <-f.decoder.Sound:
+			err = f.hear(sound)
+		case picture, more := <-f.decoder.Pictures:
+			if f.hearTheRest(); !more {
+				return <-decoded
+			}
+			err = f.see(ctx, picture)
+		}
+		if f.out.frames > 0 {
+			f.watchdog.Reset(stallTime)
+		}
+	}
+	return err
+}
+
+func (f *feeder) hear(sound decode.Frame) error {
+	if f.out.frames > 0 && f.timeline.Live && sound.Arrived.Sub(f.shown.Arrived) > pictureTime {
+		return errors.New("sound, but no picture")
+	}
+	if f.timeline.Sound(sound.Stamp, sound.Bytes, sound.Arrived); f.timeline.SoundRefused() {
+		f.refusals.Do(func() {
+			f.log.Warn("the camera's sound is left out, since its time stamps are too far from the picture's", "limit", timeline.MaxSkew)
+		})
+	}
+	return f.out.sound(f.timeline.Play(f.out.frames))
+}
+
+// hearTheRest takes in all the sound that has come, so that no silence stands in for it.
+func (f *feeder) hearTheRest() {
+	for range len(f.decoder.Sound) {
+		sound := <-f.decoder.Sound
+		f.timeline.Sound(sound.Stamp, sound.Bytes, sound.Arrived)
+	}
+}
+
+func (f *feeder) see(ctx context.Context, picture decode.Frame) error {
+	// A frame's two fields are a line apart, so showing both in turn would make the picture shake.
+	var placing timeline.Placing
+	if f.field != decode.TopField || picture.Format.Field != decode.BottomField {
+		placing = f.timeline.Picture(picture.Stamp, picture.Arrived)
+	}
+	if f.field = picture.Format.Field; placing.Jump != 0 && f.timeline.Live {
+		f.jumps.Do(func() {
+			f.log.Info("the camera's time stamps jumped, and the feed goes on by the clock", "by", placing.Jump)
+		})
+	}
+	for range placing.Repeats {
+		if err := f.show(ctx); err != nil {
+			return err
+		}
+	}
+	if !placing.Shown {
+		f.decoder.Recycle(picture.Bytes)
+		return nil
+	}
+	if err := f.converter.Convert(ctx, picture); err != nil {
+		return err
+	}
+	if f.out.frames > 0 {
+		f.decoder.Recycle(f.shown.Bytes)
+	}
+	f.shown = picture
+	return f.show(ctx)
+}
+
+// show writes the next frame, and the sound that is known up to its end.
+func (f *feeder) show(ctx context.Context) error {
+	if f.out.frames == 0 {
+		f.began = time.Now()
+	}
+	if !f.timeline.Live && f.frames == 0 {
+		sleep.For(ctx, time.Until(f.began.Add(time.Duration(f.out.frames)*time.Second/frameRate)))
+	}
+	f.watchdog.Reset(stallTime)
+	if err := f.out.picture(f.shown.Bytes); err != nil {
+		return err
+	}
+	f.hearTheRest()
+	return f.out.sound(f.timeline.Play(f.out.frames))
+}

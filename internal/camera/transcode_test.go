@@ -1,0 +1,277 @@
+package camera
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"image"
+	"io"
+	"log/slog"
+	"math"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-fabric/kestrel/internal/core/media"
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
+	"github.com/kestrel-fabric/kestrel/lab/rig"
+)
+
+// The tests in this file put files through real ffmpegs as fast as those go, and measure what a player would get.
+
+const (
+	// flashes is white, and beeps sounds, for 0.2 s from each odd second.
+	pulse   = "between(mod(t,2)-1,-0.001,0.199)"
+	flashes = " -f lavfi -i color=black:320x180:r=30,drawbox=c=white:t=fill:enable='" + pulse + "' "
+	beeps   = " -f lavfi -i aevalsrc='0.5*sin(2*PI*1000*t)*" + pulse + "':s=48000 "
+	x264    = " -c:v libx264 -preset ultrafast -g 30 "
+	x265    = " -c:v libx265 -preset ultrafast -x265-params log-level=none:pools=1"
+)
+
+var oneRung = plan.Ladder{500} // of 416 by 234
+
+// ff runs ffmpeg, and returns its output.
+func ff(t *testing.T, stdin []byte, args string) []byte {
+	t.Helper()
+	var stderr bytes.Buffer
+	cmd := exec.CommandContext(t.Context(), "ffmpeg", strings.Fields("-v error "+args)...)
+	cmd.Stdin, cmd.Stderr = bytes.NewReader(stdin), &stderr
+	out, err := cmd.Output()
+	if err != nil {
+		t.Fatalf("ffmpeg %s: %v: %s", args, err, &stderr)
+	}
+	return out
+}
+
+// fileOf has ffmpeg make a file with each of some arguments, and joins their bytes.
+func fileOf(t *testing.T, suffix string, pieces ...string) string {
+	t.Helper()
+	var joined []byte
+	name := filepath.Join(t.TempDir(), "source."+suffix)
+	for _, args := range pieces {
+		ff(t, nil, args+" -y "+name)
+		piece, err := os.ReadFile(name)
+		rig.Must(t, err)
+		joined = append(joined, piece...)
+	}
+	rig.Must(t, os.WriteFile(name, joined, 0o600))
+	return name
+}
+
+// movie is a feed's init segment and its first parts.
+type movie []byte
+
+var errEnough = errors.New("enough")
+
+// record gathers so many seconds of an encoded stream.
+func (m *movie) record(seconds int) func(io.Reader) error {
+	var at media.Position
+	return func(stream io.Reader) error {
+		return cut(stream, func(f *footage) error {
+			if at == 0 {
+				*m = slices.Clone(f.inits[0])
+			}
+			part, err := f.take(at)
+			if err != nil {
+				return err
+			}
+			if *m, at = append(*m, part[0]...), at+1; int(at)*partFrames == seconds*frameRate {
+				return errEnough
+			}
+			return nil
+		})
+	}
+}
+
+func transcodeFile(ctx context.Context, name string, seconds int) (m movie, err error) {
+	t := transcoder{ladder: oneRung, preset: "ultrafast", log: slog.Default(), frames: (seconds + 1) * frameRate}
+	err = t.run(ctx, fileInput(name), m.record(seconds))
+	return m, err
+}
+
+func movieOf(t *testing.T, name string, seconds int) movie {
+	t.Helper()
+	m, err := transcodeFile(t.Context(), name, seconds)
+	if !errors.Is(err, errEnough) {
+		t.Fatalf("the source ended early: %v", err)
+	}
+	return m
+}
+
+// onsets gives the seconds at which something comes on after a while.
+func onsets(count, rate int, on func(int) bool) (seconds []float64) {
+	last := -rate
+	for i := range count {
+		if on(i) {
+			if i-last > rate/4 {
+				seconds = append(seconds, float64(i)/float64(rate))
+			}
+			last = i
+		}
+	}
+	return seconds
+}
+
+// wantInStep checks that there is a flash at each odd second, and that all but the first few have their beep.
+func (m movie) wantInStep(t *testing.T, seconds, silent int) {
+	t.Helper()
+	grey, sound := ff(t, m, "-i - -vf scale=1:1 -pix_fmt gray -f rawvideo -"), ff(t, m, "-i - -ac 1 -ar 8000 -f s16le -")
+	seen := onsets(len(grey), frameRate, func(i int) bool { return grey[i] > 50 })
+	heard := onsets(len(sound)/2, 8000, func(i int) bool { return int16(binary.LittleEndian.Uint16(sound[2*i:])) > 2000 })
+	right := len(seen) == seconds/2 && len(heard) == len(seen)-silent
+	for i := 0; right && i < len(seen); i++ {
+		right = math.Abs(seen[i]-float64(2*i+1)) <= 0.1 && (i < silent || math.Abs(heard[i-silent]-seen[i]) <= 0.045)
+	}
+	if !right {
+		t.Errorf("flashes at %.3f, and beeps at %.3f", seen, heard)
+	}
+}
+
+func TestBugAFileKeepsItsPaceAndItsSound(t *testing.T) {
+	const (
+		both  = flashes + beeps + x264 + "-c:a aac "
+		jump  = " -bsf setts=ts='TS+60000*gte(TS,2000)'"
+		first = both + "-t 2 -output_ts_offset 100"
+		then  = both + "-t 6 -output_ts_offset "
+	)
+	for name, c := range map[string]struct {
+		suffix string
+		pieces []string
+		silent int
+	}{
+		"a jump ahead":        {suffix: "ts", pieces: []string{first, then + "162"}},
+		"a short jump ahead":  {suffix: "ts", pieces: []string{first, then + "105"}},
+		"a jump back":         {suffix: "ts", pieces: []string{first, then + "40"}},
+		"a short jump back":   {suffix: "ts", pieces: []string{first, then + "101"}},
+		"a wrap":              {suffix: "ts", pieces: []string{then + "95440"}},
+		"a jump in FLV":       {suffix: "flv", pieces: []string{both + "-t 8" + jump}},
+		"a jump in Matroska":  {suffix: "mkv", pieces: []string{both + "-t 8" + jump}},
+		"a loop of MPEG-TS":   {suffix: "ts", pieces: []string{first}},
+		"a loop of FLV":       {suffix: "flv", pieces: []string{first}},
+		"a loop of MP4":       {suffix: "mp4", pieces: []string{both + "-t 2"}},
+		"a short gap":         {suffix: "flv", pieces: []string{both + "-t 8 -bsf:a noise=drop='between(n,80,83)'"}},
+		"a long gap":          {suffix: "mkv", pieces: []string{both + "-t 8 -bsf:a noise=drop='between(n,20,200)'"}, silent: 2},
+		"more channels":       {suffix: "ts", pieces: []string{first, then + "102.021 -ac 6"}},
+		"another sample rate": {suffix: "ts", pieces: []string{first, then + "102.021 -ar 32000"}},
+		"other codecs":        {suffix: "ts", pieces: []string{first, then + "102 -c:a ac3 -c:v mpeg2video"}},
+		"other PIDs":          {suffix: "ts", pieces: []string{first, then + "102 -mpegts_start_pid 600 -mpegts_service_id 7"}},
+		"Opus":                {suffix: "ts", pieces: []string{then + "0 -c:a libopus"}},
+		"SMPTE 302M":          {suffix: "ts", pieces: []string{then + "0 -ac 2 -c:a s302m -strict -2"}},
+		"a late track":        {suffix: "ts", pieces: []string{first + " -an", then + "102"}, silent: 1},
+		"one after a wrap":    {suffix: "ts", pieces: []string{both + "-t 2 -an -output_ts_offset 95441", then + "95443"}, silent: 1},
+		"two programmes": {suffix: "ts", pieces: []string{flashes + beeps + "-f lavfi -i sine" + x264 +
+			"-t 8 -map 2 -map 0 -map 1 -program st=0 -program st=1:st=2"}},
+		"another's sound": {suffix: "ts", pieces: []string{both + "-t 8 -program st=0 -program st=1"}, silent: 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			movieOf(t, fileOf(t, c.suffix, c.pieces...), 6).wantInStep(t, 6, c.silent)
+		})
+	}
+}
+
+var barColours = [][3]int{{200, 30, 30}, {40, 160, 50}, {30, 60, 200}, {224, 172, 140}, {235, 235, 235}}
+
+// bars is a second of upright barColours, through some filters.
+func bars(width, height int, filters string) (args string) {
+	for i, c := range barColours {
+		args += fmt.Sprintf("color=0x%02x%02x%02x:%dx%d:r=30,format=gbrp[c%d];", c[0], c[1], c[2], width/len(barColours), height, i)
+	}
+	return "-f lavfi -i " + args + "[c0][c1][c2][c3][c4]hstack=5,trim=end_frame=1 -vf " + filters + ",loop=29:1,setpts=N/30/TB -r 30 "
+}
+
+func TestBugColoursComeOutAsTheyWereFilmed(t *testing.T) {
+	const (
+		from     = "zscale=tin=bt709:pin=bt709:min=gbr:rin=pc:npl=203:t=bt709:p=bt709:"
+		untagged = ",format=yuv420p,setparams=colorspace=unknown:range=unknown:color_primaries=unknown:color_trc=unknown"
+		wide     = ":p=bt2020:m=2020_ncl:r=tv,format=yuv420p10le"
+	)
+	hd, sd := bars(1280, 720, from+"m=bt709:r=tv"+untagged)+x264, bars(720, 576, from+"m=170m:r=tv"+untagged)+x264
+	pq := bars(640, 360, from+"t=smpte2084"+wide) + x265
+	for name, c := range map[string]struct {
+		suffix string
+		pieces []string
+		within int
+	}{
+		"untagged HD":        {"ts", []string{hd}, 5},
+		"untagged SD":        {"ts", []string{sd + "-aspect 16:9"}, 5},
+		"HD that is BT.601":  {"mp4", []string{bars(1280, 720, from+"m=170m:r=tv,format=yuv420p") + x264}, 5},
+		"full range":         {"ts", []string{bars(640, 360, from+"m=bt709:r=pc,format=yuv420p") + x264}, 5},
+		"10 bits of it":      {"ts", []string{bars(640, 360, from+"m=bt709:r=pc,format=yuv422p10le") + x265}, 5},
+		"JPEG":               {"avi", []string{bars(1280, 720, "format=yuvj422p") + "-c:v mjpeg"}, 5},
+		"RGB":                {"mov", []string{bars(1280, 720, "format=rgb24") + "-c:v qtrle"}, 5},
+		"BT.2020":            {"ts", []string{bars(640, 360, from+"t=2020_10"+wide) + x265}, 8},
+		"PQ":                 {"ts", []string{pq}, 14},
+		"HLG":                {"mkv", []string{bars(640, 360, from+"t=arib-std-b67"+wide) + x265}, 14},
+		"SD, HD and then PQ": {"ts", []string{sd + "-aspect 16:9", hd, pq}, 14},
+		"only the tags change": {"ts", []string{
+			bars(640, 360, from+"m=bt709:r=tv,format=yuv420p10le") + x265, pq, bars(640, 360, from+"m=170m:r=pc,format=yuv420p10le") + x265,
+		}, 14},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := movieOf(t, fileOf(t, c.suffix, c.pieces...), len(c.pieces))
+			rgb := ff(t, m, "-i - -vf scale=80:16:in_color_matrix=bt709:flags=area+accurate_rnd+full_chroma_int -pix_fmt rgb24 -f rawvideo -")
+			for frame := partFrames; frame < len(c.pieces)*frameRate; frame++ { // the encoder's first are coarse
+				for bar, want := range barColours {
+					got := rgb[3*((frame*16+8)*80+16*bar+8):][:3]
+					if !slices.EqualFunc(got, want[:], func(g byte, w int) bool { return max(int(g)-w, w-int(g)) <= c.within }) {
+						t.Fatalf("in frame %d, %v comes out as %v", frame, want, got)
+					}
+				}
+			}
+		})
+	}
+}
+
+func TestBugASquareStaysSquare(t *testing.T) {
+	const (
+		square     = "-f lavfi -i color=black:640x360:r=25:d=1,drawbox=230:90:180:180:white:fill -vf "
+		fields     = square + "setfield=tff,separatefields,setsar=1" + x265 + ":interlace=tff"
+		interlaced = " -flags +ildct+ilme"
+	)
+	turned := filepath.Join(t.TempDir(), "turned.mp4")
+	ff(t, nil, "-i "+fileOf(t, "mp4", square+"scale=480:360,transpose"+x264)+" -c copy -metadata:s:v rotate=90 "+turned)
+	changing := []string{
+		fields,
+		square + "null" + x265,
+		square + "setfield=tff,separatefields,setsar=1/2" + x265 + ":interlace=bff",
+		square + "scale=720:576,setfield=tff,separatefields" + x265 + ":interlace=tff",
+		square + "setfield=tff" + x264 + interlaced,
+		square + "scale=720:576" + x264,
+		square + "crop=480:360,scale=720:576" + x264,
+		square + "scale=720:576,setfield=tff -c:v mpeg2video" + interlaced,
+		square + "crop=202:360" + x264,
+	}
+	for file, seconds := range map[string]int{turned: 1, fileOf(t, "ts", changing...): len(changing)} {
+		size := topSize(oneRung)
+		grey := ff(t, movieOf(t, file, seconds), "-i - -pix_fmt gray -f rawvideo -")
+		for frame := range seconds * frameRate {
+			var white image.Rectangle
+			for i, level := range grey[frame*size.Width*size.Height:][:size.Width*size.Height] {
+				if x, y := i%size.Width, i/size.Width; level > 128 {
+					white = white.Union(image.Rect(x, y, x+1, y+1))
+				}
+			}
+			if want := image.Rect(150, 58, 267, 175); !white.In(want.Inset(-2)) || !want.Inset(2).In(white) {
+				t.Fatalf("frame %d of %s has it at %v, want %v", frame, filepath.Base(file), white, want)
+			}
+		}
+	}
+}
+
+func TestBugWhatCannotBeShownRightlyIsRefusedByName(t *testing.T) {
+	for name, file := range map[string]string{
+		"transfer log100": fileOf(t, "ts", flashes+x264+"-t 1 -vf setparams=color_trc=log100"),
+		"MPEG1 Audio":     fileOf(t, "ts", beeps+"-t 20"),
+	} {
+		if _, err := transcodeFile(t.Context(), file, 1); err == nil || !strings.Contains(err.Error(), name) {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}

@@ -1,0 +1,115 @@
+package timeline
+
+import (
+	"slices"
+	"time"
+)
+
+// This file decides which run of pictures a chunk of sound belongs to. The two tracks need not reach a jump together:
+// either may come first, by as much as the mux keeps them apart.
+
+type verdict int
+
+const (
+	matched   verdict = iota
+	undecided         // the pictures may be about to jump as the sound has
+	refused           // nothing relates it to any picture
+)
+
+// match finds the run whose offset a chunk takes. The chunk must be the next after the last that was placed.
+func (t *Timeline) match(c chunk) (run, verdict) {
+	s := &t.sound
+	if s.last.samples == nil {
+		return t.matchFirst(c)
+	}
+	step := c.stamp + s.offset - s.end()
+	if step.Abs() <= s.tolerance() {
+		return t.matchUnbroken(c), matched
+	}
+	return t.matchAfterStep(c, step)
+}
+
+func (t *Timeline) matchFirst(c chunk) (run, verdict) {
+	if r, ok := t.nearest(c, 0, c.beside); ok && (c.stamp+r.offset-c.beside).Abs() <= MaxSkew {
+		return r, matched
+	}
+	return run{}, refused
+}
+
+// matchUnbroken keeps sound at its offset, unless the pictures left that long ago. So no wrong guess lasts.
+func (t *Timeline) matchUnbroken(c chunk) run {
+	s := &t.sound
+	for _, r := range slices.Backward(t.runs) {
+		if r.from > s.end()-usualSkew {
+			continue
+		}
+		if r.number < s.run {
+			break
+		}
+		if !t.credible(c, r, usualSkew) { // only the pictures have jumped
+			r.offset = s.offset
+		}
+		return r
+	}
+	return run{number: s.run, offset: s.offset}
+}
+
+// matchAfterStep is for sound that has had a gap or a jump.
+func (t *Timeline) matchAfterStep(c chunk, step time.Duration) (run, verdict) {
+	s := &t.sound
+	back, picturesJumped := step < -maxJitter, t.lastRun().number > s.run
+	oldest, skew := s.run, usualSkew
+	if picturesJumped {
+		skew = MaxSkew // it may be another mux from here on
+		if back {
+			oldest++
+		}
+	}
+	byClock := s.end() + t.pause(s.last.arrived, c.arrived)
+	r, ok := t.nearest(c, oldest, byClock)
+	if !picturesJumped && (c.stamp+s.offset-byClock).Abs() < (c.stamp+r.offset-byClock).Abs() {
+		r.offset = s.offset // which differs only if one track has jumped alone
+	}
+	var patience time.Duration
+	switch {
+	case !ok || !t.credible(c, r, skew):
+		r, patience = run{number: s.run, offset: byClock - c.stamp}, hiccup
+		if !t.Live {
+			patience = MaxSkew
+		}
+	case back && !picturesJumped:
+		patience = hiccup
+	default:
+		return r, matched
+	}
+	if t.timeOf(t.frames) < max(c.beside, byClock)+patience {
+		return run{}, undecided
+	}
+	return r, matched
+}
+
+// nearest finds, from a number on, the run that puts a chunk nearest to some time, and not long after the run's own end.
+func (t *Timeline) nearest(c chunk, oldest int, to time.Duration) (best run, ok bool) {
+	for i, r := range t.runs {
+		over := i+1 < len(t.runs) && c.stamp+r.offset > t.runs[i+1].from+usualSkew
+		if r.number < oldest || over {
+			continue
+		}
+		if !ok || (c.stamp+r.offset-to).Abs() <= (c.stamp+best.offset-to).Abs() {
+			best, ok = r, true
+		}
+	}
+	return best, ok
+}
+
+// credible holds the place that a run gives a chunk against the clock. It must be within some skew of the pictures that
+// arrived with the chunk, or else follow on the sound before it.
+func (t *Timeline) credible(c chunk, r run, skew time.Duration) bool {
+	s := &t.sound
+	at, ahead := c.stamp+r.offset, skew
+	if !t.Live {
+		ahead = MaxSkew // a recording's sound is read early
+	}
+	within := func(from, to time.Duration) bool { return from <= at && at <= to }
+	return within(c.beside-skew, c.beside+ahead) || within(s.end()-usualSkew, s.end()+t.pause(s.last.arrived, c.arrived)+usualSkew)
+}

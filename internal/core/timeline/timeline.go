@@ -1,0 +1,154 @@
+// Package timeline lays a source's pictures and sound on a feed's own time, which has a constant frame rate and no gaps.
+//
+// A source's stamps cannot be trusted to tell how much time has passed. They jump when a camera's clock is set, when an
+// encoder restarts behind a relay, and when a counter wraps. Nor can they be ignored, since only they tell where frames
+// were lost, and which sound goes with which picture. So they are followed as far as the clock bears them out:
+//
+//   - The pictures set the feed's time. They form runs, in each of which a stamp plus one offset is that time. A jump
+//     starts a new run where the last one ended. So a jump of any size takes no time, and loses no picture.
+//   - Time that really passed is kept: the last picture and silence fill a gap. So the feed keeps to the clock.
+//   - Sound takes the offset of its picture's run. Only where its stamps have lost all relation to the pictures' does it go
+//     on by the clock instead.
+//   - Sound is given out once and in order, never ahead of the pictures, and never more than MaxWait behind them.
+package timeline
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// clockMemory is for how long the promptest picture sets the standard. In that time a camera's clock drifts by 1 ms at most.
+	clockMemory = 10 * time.Second
+	// burstTime is for how long a new source may be sending what it had buffered, so that the clock says nothing.
+	burstTime = time.Second
+	// hiccup is the longest that a sound network or mux holds a track back. MPEG-TS gathers up to 0.35 s of sound in a packet.
+	hiccup = 500 * time.Millisecond
+	// maxStill is the longest that a recording with no sound is believed to show each of its pictures.
+	maxStill = 10 * time.Second
+	// rounding is how far the difference of two stamps can be off, since FLV's are whole milliseconds.
+	rounding = 2 * time.Millisecond
+	// maxRuns is how many runs are kept for sound that trails: one for each picture of MaxWait, at 60 a second.
+	maxRuns = int(MaxWait * 60 / time.Second)
+)
+
+// Timeline follows one source from when it comes until it drops. Set the exported fields before its first use.
+type Timeline struct {
+	FrameRate int
+	// Live says that the source sends at its own pace, so that when something arrives tells when it was made. A recording
+	// is read at the feed's pace.
+	Live bool
+
+	runs   []run // the oldest first; empty until the first picture
+	frames int   // how many of the feed's frames have a picture
+
+	// Of the last picture:
+	stamp   time.Duration
+	step    time.Duration // from the stamp before it
+	arrived time.Time
+
+	usual   time.Duration // the source's time for one picture
+	began   time.Time     // when the first picture arrived
+	prompts []prompt      // of the last clockMemory, those that no later one beats: the promptest first
+
+	sound sound
+}
+
+// run is a stretch of pictures with no jump.
+type run struct {
+	number int
+	from   time.Duration // the feed's time of its first picture
+	offset time.Duration // from a stamp to the feed's time
+}
+
+// prompt tells when the feed's time 0 was, if a picture that arrived at some time had no delay.
+type prompt struct{ arrived, zero time.Time }
+
+// Placing says what becomes of a picture.
+type Placing struct {
+	Repeats int           // so many frames repeat the picture that was shown last
+	Shown   bool          // then one frame has this picture
+	Jump    time.Duration // by how much its stamp was found to have jumped, if at all
+}
+
+// Picture takes in the source's next picture.
+func (t *Timeline) Picture(stamp time.Duration, arrived time.Time) (p Placing) {
+	if len(t.runs) == 0 {
+		t.runs, t.began, t.usual = []run{{offset: -stamp}}, arrived, t.timeOf(1)
+	} else {
+		p.Jump = t.follow(stamp, arrived)
+	}
+	t.stamp, t.arrived = stamp, arrived
+	at := t.newest()
+	t.remember(prompt{arrived, arrived.Add(-at)})
+
+	// A picture gets the nearest frame. The margins keep a source at 29.97 from wavering between two.
+	frame := t.timeOf(1)
+	for at > t.timeOf(t.frames)+frame/2+rounding {
+		p.Repeats++
+		t.frames++
+	}
+	if p.Shown = at >= t.timeOf(t.frames)-min(frame, t.usual)/2-rounding; p.Shown {
+		t.frames++
+	}
+	return p
+}
+
+// follow judges the step to a picture's stamp, and starts a new run if that has jumped.
+func (t *Timeline) follow(stamp time.Duration, arrived time.Time) (jump time.Duration) {
+	step, before := stamp-t.stamp, t.step
+	t.step = step
+	regular := (step - before).Abs() <= rounding
+	if t.passed(step, regular, arrived) {
+		if regular && step > 0 {
+			t.usual = step
+		}
+		return 0
+	}
+	passed := t.usual
+	if pause := t.pause(t.arrived, arrived); pause > 0 {
+		passed = max(passed, pause.Round(t.timeOf(1)))
+	}
+	from := t.newest() + passed
+	t.runs = append(t.runs[max(0, len(t.runs)+1-maxRuns):], run{t.lastRun().number + 1, from, from - stamp})
+	return step - passed
+}
+
+// passed tells whether as much time has passed since the last picture as a step of the stamps says.
+func (t *Timeline) passed(step time.Duration, regular bool, arrived time.Time) bool {
+	switch {
+	case step < 0:
+		return false
+	case step <= t.usual+t.timeOf(1):
+		return true
+	case t.Live && arrived.Sub(t.began) >= burstTime:
+		// A picture can be late, but never early.
+		return t.newest()+step <= arrived.Sub(t.prompts[0].zero)+t.timeOf(1)
+	case step <= hiccup, t.sound.fills(t.stamp, t.stamp+step):
+		return true
+	}
+	return !t.Live && regular && step <= maxStill
+}
+
+// pause is for how long a track stood still between two arrivals, or 0 if the clock cannot tell that it did.
+func (t *Timeline) pause(from, to time.Time) time.Duration {
+	if pause := to.Sub(from); t.Live && pause > hiccup {
+		return pause
+	}
+	return 0
+}
+
+func (t *Timeline) remember(p prompt) {
+	t.prompts = append(slices.DeleteFunc(t.prompts, func(old prompt) bool {
+		return !old.zero.Before(p.zero) || p.arrived.Sub(old.arrived) > clockMemory
+	}), p)
+}
+
+func (t *Timeline) lastRun() run { return t.runs[len(t.runs)-1] }
+
+// newest is the feed's time of the last picture.
+func (t *Timeline) newest() time.Duration { return t.stamp + t.lastRun().offset }
+
+func (t *Timeline) timeOf(frames int) time.Duration {
+	return time.Duration(frames) * time.Second / time.Duration(t.FrameRate)
+}
