@@ -30,7 +30,7 @@ const (
 	flashes = " -f lavfi -i color=black:320x180:r=30,drawbox=c=white:t=fill:enable='" + pulse + "' "
 	beeps   = " -f lavfi -i aevalsrc='0.5*sin(2*PI*1000*t)*" + pulse + "':s=48000 "
 	x264    = " -c:v libx264 -preset ultrafast -g 30 "
-	x265    = " -c:v libx265 -preset ultrafast -x265-params log-level=none:pools=1"
+	x265    = " -c:v libx265 -preset ultrafast -x265-params log-level=none:pools=1:lossless=1"
 )
 
 var oneRung = plan.Ladder{500} // of 416 by 234

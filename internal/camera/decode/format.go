@@ -50,16 +50,6 @@ var (
 	widePrimaries = []string{"bt2020", "smpte431", "smpte432", "film"}
 )
 
-// filters gives ffmpeg's filters that make such a picture, stretched to a size, into BT.709 of the right shape. There
-// are none if it is that already.
-func (f Format) filters(to Size) (string, error) {
-	colours, err := f.colourFilters()
-	if fit := f.fit(to); fit != to {
-		colours = slices.Concat([]string{fmt.Sprintf("scale=%d:%d", fit.Width, fit.Height)}, colours, []string{fmt.Sprintf("pad=%d:%d:-1:-1", to.Width, to.Height)})
-	}
-	return strings.Join(colours, ","), err
-}
-
 // fit is the largest picture of the right shape within a size.
 func (f Format) fit(within Size) Size {
 	shape := float64(f.Width) / float64(f.Height)
@@ -100,30 +90,33 @@ func (f Format) assumed() Format {
 
 func (f Format) hdr() bool { return slices.Contains(hdrTransfers, f.Transfer) }
 
-func (f Format) colourFilters() ([]string, error) {
+// colourFilters gives ffmpeg's filters that make such colours into those of BT.709, or none if they are that already.
+func (f Format) colourFilters() (string, error) {
 	f = f.assumed()
 	switch {
 	case !slices.Contains(matrices, f.Matrix):
-		return nil, unconvertible("matrix", f.Matrix)
+		return "", unconvertible("matrix", f.Matrix)
 	case f.Primaries != "bt709" && !slices.Contains(widePrimaries, f.Primaries):
-		return nil, unconvertible("primaries", f.Primaries)
+		return "", unconvertible("primaries", f.Primaries)
 	case f.Transfer != "bt709" && !f.hdr():
-		return nil, unconvertible("transfer", f.Transfer)
+		return "", unconvertible("transfer", f.Transfer)
 	}
-	levels := "tv"
+	span := "tv"
 	if f.FullRange {
-		levels = "pc"
+		span = "pc"
 	}
-	from := fmt.Sprintf("setparams=range=%s:colorspace=%s:color_primaries=%s:color_trc=%s", levels, f.Matrix, f.Primaries, f.Transfer)
-	const to = "zscale=r=tv:m=bt709:p=bt709:t=bt709,format=yuv420p"
+	from := fmt.Sprintf("setparams=range=%s:colorspace=%s:color_primaries=%s:color_trc=%s", span, f.Matrix, f.Primaries, f.Transfer)
+	const to = ",zscale=r=tv:m=bt709:p=bt709:t=bt709"
 	switch {
 	case from == Tags:
-		return nil, nil
+		return "", nil
 	case f.hdr():
-		return []string{from, fmt.Sprintf("zscale=t=linear:p=bt709:npl=%d,format=gbrpf32le,tonemap=mobius:param=%v:peak=%.2f:desat=0",
-			whiteNits, knee, float64(peakNits)/whiteNits), to}, nil
+		return from + fmt.Sprintf(",zscale=t=linear:p=bt709:npl=%d,format=gbrpf32le,tonemap=mobius:param=%v:peak=%.2f:desat=0",
+			whiteNits, knee, float64(peakNits)/whiteNits) + to, nil
+	case f.Primaries == "bt709": // which every build of ffmpeg can do, while some lack zscale
+		return from + ",colorspace=all=bt709:range=tv", nil
 	}
-	return []string{from, to}, nil
+	return from + to, nil
 }
 
 // Tags is the filter that marks a picture with the colours that a Converter gives it.

@@ -2,6 +2,7 @@ package decode
 
 import (
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -9,13 +10,17 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/core/timeline"
 )
 
-// The lines that ffmpeg's filters showinfo and ashowinfo log for each frame. Another thread's words may come before them.
+// What ffmpeg's filters showinfo and ashowinfo log for each frame. Each pattern is what one call of its logger writes,
+// since another thread's words may come directly before and after it.
 var (
-	pictureLine = regexp.MustCompile(`n: *\d+ pts: *(\S+) pts_time:.* fmt:(\S+) .*sar:(\d+)/(\d+) s:(\d+)x(\d+) i:([PTB]) `)
-	colourLine  = regexp.MustCompile(`color_range:(\S+) color_space:(\S+) color_primaries:(\S+) color_trc:([a-z0-9_-]+)`)
-	soundLine   = regexp.MustCompile(`n:\d+ pts:(\S+) pts_time:.* nb_samples:(\d{1,7}) `)
-	hevcLine    = regexp.MustCompile(`Stream #.* -> #0:0 \(hevc `)
+	pictureWords = regexp.MustCompile(`n: *\d+ pts: *(\S+) pts_time:\S+ +(?:(?:pos|duration|duration_time): *\S+ +)*fmt:(\S+) (?:cl:\S+ )?sar:(\d+)/(\d+) s:(\d+)x(\d+) i:([PTB]) `)
+	soundWords   = regexp.MustCompile(`n:\d+ pts:(\S+) pts_time:\S+ (?:pos:\S+ )?fmt:s16 .*? nb_samples:(\d{1,7}) `)
+	hevcWords    = regexp.MustCompile(` -> #0:0 \(hevc `)
 )
+
+// tags are all of ffmpeg's names for colours. Nothing need follow one in the log to mark its end.
+var tags = slices.Concat(matrices, sdrTransfers, sdrPrimaries, hdrTransfers, widePrimaries, strings.Fields(
+	"gbr smpte2085 chroma-derived-nc chroma-derived-c ictcp ipt-c2 linear log100 log316 vlog smpte428"))
 
 // entry is what the log says of a frame.
 type entry struct {
@@ -34,7 +39,7 @@ type frameLog struct {
 }
 
 func (l *frameLog) read(line string) {
-	if m := pictureLine.FindStringSubmatch(line); m != nil {
+	if m := pictureWords.FindStringSubmatch(line); m != nil {
 		const unstampedStep = time.Second / 25 // what ffmpeg itself takes a stream with no rate for
 		l.lastPicture, l.colourless = entry{stamp: stampOr(m[1], l.lastPicture.stamp+unstampedStep), format: Format{
 			Size: Size{number(m[5]), number(m[6])}, Pixel: Size{number(m[3]), number(m[4])}, Layout: m[2],
@@ -43,17 +48,35 @@ func (l *frameLog) read(line string) {
 			l.lastPicture.format.Field = Field(strings.Index("PTB", m[7]))
 		}
 	}
-	if m := colourLine.FindStringSubmatch(line); m != nil && l.colourless {
-		f := &l.lastPicture.format
-		f.FullRange, f.Matrix, f.Primaries, f.Transfer, l.colourless = m[1] == "pc", tag(m[2]), tag(m[3]), tag(m[4]), false
-		l.picture(l.lastPicture)
+	if l.colourless {
+		l.readColours(line)
 	}
-	if m := soundLine.FindStringSubmatch(line); m != nil {
+	if m := soundWords.FindStringSubmatch(line); m != nil {
 		end := l.lastSound.stamp + time.Duration(l.lastSound.samples)*time.Second/timeline.SampleRate
 		l.lastSound = entry{stamp: stampOr(m[1], end), samples: number(m[2])}
 		l.sound(l.lastSound)
 	}
-	l.hevc = l.hevc || hevcLine.MatchString(line)
+	l.hevc = l.hevc || hevcWords.MatchString(line)
+}
+
+func (l *frameLog) readColours(line string) {
+	read := func(key string, tag *string) bool {
+		_, rest, found := strings.Cut(line, key)
+		for _, name := range tags {
+			if len(name) > len(*tag) && strings.HasPrefix(rest, name) {
+				*tag = name
+			}
+		}
+		return found
+	}
+	f := &l.lastPicture.format
+	f.FullRange = f.FullRange || strings.Contains(line, "color_range:pc")
+	read("color_space:", &f.Matrix)
+	read("color_primaries:", &f.Primaries)
+	if read("color_trc:", &f.Transfer) {
+		l.colourless = false
+		l.picture(l.lastPicture)
+	}
 }
 
 func stampOr(microseconds string, otherwise time.Duration) time.Duration {
@@ -66,11 +89,4 @@ func stampOr(microseconds string, otherwise time.Duration) time.Duration {
 func number(digits string) int {
 	n, _ := strconv.Atoi(digits) // the pattern has matched digits
 	return n
-}
-
-func tag(name string) string {
-	if name == "unknown" || name == "reserved" {
-		return ""
-	}
-	return name
 }

@@ -1,0 +1,77 @@
+package decode
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+var hd = Size{1920, 1080}
+
+func TestTheLogsOfOldAndNewFfmpegsTellTheSameFrames(t *testing.T) {
+	for version, log := range map[string]string{
+		"5": `[info]   Stream #0:0 -> #0:0 (hevc (native) -> rawvideo (native))
+[Parsed_showinfo_2 @ 0x1] [info] n:   0 pts:-40000 pts_time:-0.04    pos:      564 fmt:yuv420p sar:1/1 s:640x180 i:B iskey:1 type:I 
+[Parsed_ashowinfo_1 @ 0x2] [info] n:0 pts:1000 pts_time:0.001 pos:3948 fmt:s16 channels:2 chlayout:stereo rate:48000 nb_samples:480 checksum:5605B04E
+[Parsed_showinfo_2 @ 0x1] [info] color_range:pc color_space:bt709 color_primaries:unknown color_trc:arib-std-b67
+[Parsed_ashowinfo_1 @ 0x2] [info] n:1 pts:NOPTS pts_time:NOPTS pos:-1 fmt:s16 channels:2 chlayout:stereo rate:48000 nb_samples:48 checksum:5605B04E`,
+		"9": `[info]   Stream #0:0 -> #0:0 (hevc (native) -> rawvideo (native))
+[Parsed_showinfo_2 @ 0x1] [info] n:   0 pts: -40000 pts_time:-0.04 duration:  20000 duration_time:0.02    fmt:yuv420p cl:left sar:1/1 s:640x180 i:B iskey:1 type:I ` +
+			`n:0 pts:1000 pts_time:0.001 fmt:s16 channels:2 chlayout:stereo rate:48000 nb_samples:480 checksum:5605B04E
+[Parsed_showinfo_2 @ 0x1] [info] color_range:pc color_space:bt709 color_primaries:unknown color_trc:arib-std-b67
+[Parsed_ashowinfo_1 @ 0x2] [info] n:1 pts:11000 pts_time:0.011 fmt:s16 channels:2 chlayout:stereo rate:48000 nb_samples:48 checksum:5605B04E`,
+		"9, when threads interrupt each other": `[info]   Stream #0:0 -> #0:0 (hevc (native) -> rawvideo (native))
+[Parsed_showinfo_2 @ 0x1] [info] n:   0 pts: -40000 pts_time:-0.04 fmt:yuv420p cl:left sar:1/1 s:640x180 i:B iskey:1 type:I 
+[Parsed_showinfo_2 @ 0x1] [info] color_range:pcn:0 pts:1000 pts_time:0.001 fmt:s16 channels:2 chlayout:stereo rate:48000 nb_samples:480 checksum:5605B04E
+[Parsed_showinfo_2 @ 0x1] [info]  color_space:bt709plane_checksums: [  color_primaries:unknown color_trc:arib-std-b675605B04E ]
+[Parsed_ashowinfo_1 @ 0x2] [info] n:1 pts:11000 pts_time:0.011 fmt:s16 channels:2 chlayout:stereo rate:48000 nb_samples:48 checksum:5605B04E`,
+	} {
+		var got []entry
+		keep := func(e entry) { got = append(got, e) }
+		l := frameLog{picture: keep, sound: keep}
+		for line := range strings.SplitSeq(log, "\n") {
+			l.read(line)
+		}
+		format := Format{Size: Size{640, 180}, Pixel: Size{1, 1}, Field: BottomField, Layout: "yuv420p", FullRange: true, Matrix: "bt709", Transfer: "arib-std-b67"}
+		if want := []entry{{stamp: time.Millisecond, samples: 480}, {stamp: -40 * time.Millisecond, format: format}, {stamp: 11 * time.Millisecond, samples: 48}}; !slices.Equal(got, want) {
+			t.Errorf("ffmpeg %s: got %+v", version, got)
+		}
+	}
+}
+
+func TestAnOrdinaryCameraNeedsNoConversion(t *testing.T) {
+	for _, f := range []Format{
+		{Size: Size{1280, 720}},
+		{Size: Size{1440, 1080}, Pixel: Size{4, 3}, Matrix: "bt709", Primaries: "bt709", Transfer: "iec61966-2-1"},
+		{Size: Size{1920, 540}, Field: TopField},
+	} {
+		if filters, err := f.colourFilters(); filters != "" || err != nil || f.fit(hd) != hd {
+			t.Errorf("%+v gets %q at %v: %v", f, filters, f.fit(hd), err)
+		}
+	}
+}
+
+// The picture is noise, within the range of colours that a camera sees, so that few look-ups share a cache line.
+func BenchmarkToneMappingAnHDPicture(b *testing.B) {
+	noise, c := make([]byte, hd.Bytes()), Converter{Size: hd}
+	defer c.Close()
+	for i := range noise {
+		noise[i] = byte(96 + rand.IntN(64))
+	}
+	picture := Frame{Format: Format{Size: hd, Transfer: "arib-std-b67"}, Bytes: slices.Clone(noise)}
+	convert := func() {
+		copy(picture.Bytes, noise)
+		if err := c.Convert(b.Context(), picture); err != nil {
+			b.Fatal(err)
+		}
+	}
+	began := time.Now()
+	convert()
+	first := time.Since(began)
+	for b.Loop() {
+		convert()
+	}
+	b.ReportMetric(first.Seconds(), "s/first")
+}
