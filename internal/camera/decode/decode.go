@@ -6,7 +6,6 @@ package decode
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -90,20 +89,6 @@ func (d *Decoder) Stream(ctx context.Context, stream io.Reader) error {
 // Loop decodes a file that package tracks takes, over and over, until ctx ends.
 func (d *Decoder) Loop(ctx context.Context, file io.ReadSeeker) error {
 	return tracks.Loop(ctx, file, d.opener(ctx))
-}
-
-func (d *Decoder) opener(ctx context.Context) tracks.Open {
-	return func(t tracks.Track) (io.WriteCloser, error) {
-		// The track is known, so there is nothing to wait and probe for.
-		input := strings.Fields("-probesize 32 -correct_ts_overflow 0 -f " + t.Format + " -i " + ffmpeg.In)
-		output := d.pictureArgs()
-		if t.Kind == tracks.Sound {
-			// The demuxer would stamp the further frames of a packet by the first sample rate that it saw.
-			input, output = append([]string{"-fflags", "nofillin"}, input...), soundArgs("-map 0:a:0")
-		}
-		p, err := d.start(ctx, input, output)
-		return &track{process: p, Track: t, log: d.log}, err
-	}
 }
 
 func (d *Decoder) whole(ctx context.Context, input []string, stdin io.Reader) error {
@@ -198,37 +183,4 @@ func (p *process) finish() error {
 	_ = p.In.Close() // it may be closed already
 	p.passing.Wait()
 	return p.Wait()
-}
-
-// track is the process for one track of a stream. A source fails with its picture, but goes on without its sound.
-type track struct {
-	*process
-	tracks.Track
-	log    *slog.Logger
-	closed bool
-}
-
-func (t *track) Write(b []byte) (int, error) {
-	if _, err := t.In.Write(b); err != nil {
-		if why := t.Close(); t.Kind == tracks.Picture {
-			return 0, cmp.Or(why, err)
-		}
-	}
-	return len(b), nil
-}
-
-func (t *track) Close() error {
-	if t.closed {
-		return nil
-	}
-	t.closed = true
-	err := t.finish()
-	switch {
-	case !ffmpeg.Failed(err):
-		return err
-	case t.Kind == tracks.Picture:
-		return fmt.Errorf("cannot decode its picture, which is %s: %w", t.Codec, err)
-	}
-	t.log.Warn("cannot decode the camera's sound, so the feed is silent", "codec", t.Codec, "why", err)
-	return nil
 }

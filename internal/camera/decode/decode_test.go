@@ -1,11 +1,15 @@
 package decode
 
 import (
+	"log/slog"
 	"math/rand/v2"
+	"os/exec"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/kestrel-fabric/kestrel/internal/camera/tracks"
 )
 
 var hd = Size{1920, 1080}
@@ -50,6 +54,29 @@ func TestAnOrdinaryCameraNeedsNoConversion(t *testing.T) {
 		if filters, err := f.colourFilters(); filters != "" || err != nil || f.fit(hd) != hd {
 			t.Errorf("%+v gets %q at %v: %v", f, filters, f.fit(hd), err)
 		}
+	}
+}
+
+func TestSoundGoesOnAfterItsDecoderHasEnded(t *testing.T) {
+	ts, err := exec.Command("ffmpeg", strings.Fields("-v error -f lavfi -i sine=d=1 -f mpegts -")...).Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	d := New(hd, true, slog.Default())
+	opened, err := d.opener(t.Context())(tracks.Track{Kind: tracks.Sound, Format: "mpegts", Resume: ts[:3*188]})
+	if err != nil {
+		t.Fatal(err)
+	}
+	sound := opened.(*track)
+	sound.running.Close()
+	sound.started = sound.started.Add(-restartEvery)
+	for some := range slices.Chunk(ts, 1000) {
+		if _, err := sound.Write(some); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := sound.Close(); err != nil || len(d.Sound) < 30 {
+		t.Errorf("%d frames of about 39: %v", len(d.Sound), err)
 	}
 }
 

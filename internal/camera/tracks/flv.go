@@ -56,7 +56,7 @@ func splitFLV(in *bufio.Reader, out *outputs) error {
 			continue
 		}
 		if codec != codecs[kind] {
-			if err := out.start(Track{kind, "flv", codec}, []byte(flvHeaders[kind])); err != nil {
+			if err := out.start(Track{kind, "flv", codec, nil}, []byte(flvHeaders[kind])); err != nil {
 				return err
 			}
 			codecs[kind] = codec

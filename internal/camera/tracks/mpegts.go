@@ -130,5 +130,5 @@ func (o *outputs) follow(kind Kind, from, to stream) error {
 	for header.Len() < probedBytes {
 		header.Write(filler)
 	}
-	return o.start(Track{kind, "mpegts", to.codec}, header.Bytes())
+	return o.start(Track{kind, "mpegts", to.codec, header.Bytes()}, header.Bytes())
 }

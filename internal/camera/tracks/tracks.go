@@ -29,6 +29,8 @@ type Track struct {
 	Kind   Kind
 	Format string // ffmpeg's name for the container
 	Codec  string // for people
+	// Resume, unless nil, is the header after which a new reader can join the stream at any byte.
+	Resume []byte
 }
 
 // Open starts whatever takes a track. The last track of that kind has been closed by then.

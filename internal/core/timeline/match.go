@@ -1,9 +1,6 @@
 package timeline
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // This file decides which run of pictures a chunk of sound belongs to. The two tracks need not reach a jump together:
 // either may come first, by as much as the mux keeps them apart.
@@ -23,6 +20,9 @@ func (t *Timeline) match(c chunk) (run, verdict) {
 		return t.matchFirst(c)
 	}
 	step := c.stamp + s.offset - s.end()
+	if stuck := (c.stamp - s.last.stamp).Abs() < min(rounding, s.last.length()/2); stuck {
+		return run{number: s.run, offset: s.offset - step}, matched
+	}
 	if step.Abs() <= s.tolerance() {
 		return t.matchUnbroken(c), matched
 	}
@@ -39,19 +39,14 @@ func (t *Timeline) matchFirst(c chunk) (run, verdict) {
 // matchUnbroken keeps sound at its offset, unless the pictures left that long ago. So no wrong guess lasts.
 func (t *Timeline) matchUnbroken(c chunk) run {
 	s := &t.sound
-	for _, r := range slices.Backward(t.runs) {
-		if r.from > s.end()-usualSkew {
-			continue
-		}
-		if r.number < s.run {
-			break
-		}
-		if !t.credible(c, r, usualSkew) { // only the pictures have jumped
-			r.offset = s.offset
-		}
-		return r
+	r := t.lastRun()
+	if r.from > s.end()-usualSkew {
+		return run{number: s.run, offset: s.offset}
 	}
-	return run{number: s.run, offset: s.offset}
+	if !t.credible(c, r, usualSkew) { // one track has jumped alone
+		r.offset = s.offset
+	}
+	return r
 }
 
 // matchAfterStep is for sound that has had a gap or a jump.

@@ -27,7 +27,7 @@ const (
 	slipEvery = 500
 	// maxJitter is how far stamps may scatter, as they do if a camera stamps sound when it gets round to it.
 	maxJitter = 100 * time.Millisecond
-	// memory is over how many chunks jitter is averaged, as in RTP, and how many times slower than time a trail is forgotten.
+	// memory is over how many frames steps and jitter are averaged, as in RTP, and how many times slower than time a trail is forgotten.
 	memory = 16
 	// maxQueued bounds the bytes of sound that wait for their pictures, to a minute.
 	maxQueued = 60 * SampleRate * SampleBytes

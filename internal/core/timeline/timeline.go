@@ -28,6 +28,8 @@ const (
 	maxStill = 10 * time.Second
 	// rounding is how far the difference of two stamps can be off, since FLV's are whole milliseconds.
 	rounding = 2 * time.Millisecond
+	// stuckTime is for how much of the picture stamps may stand still. A camera that stamps in batches catches up within it.
+	stuckTime = 2 * maxJitter
 	// maxRuns is how many runs are kept for sound that trails: one for each picture of MaxWait, at 60 a second.
 	maxRuns = int(MaxWait * 60 / time.Second)
 )
@@ -48,6 +50,7 @@ type Timeline struct {
 	arrived time.Time
 
 	usual   time.Duration // the source's time for one picture
+	stuck   time.Duration // how much of the picture has come since the stamps last moved
 	began   time.Time     // when the first picture arrived
 	prompts []prompt      // of the last clockMemory, those that no later one beats: the promptest first
 
@@ -98,16 +101,24 @@ func (t *Timeline) Picture(stamp time.Duration, arrived time.Time) (p Placing) {
 func (t *Timeline) follow(stamp time.Duration, arrived time.Time) (jump time.Duration) {
 	step, before := stamp-t.stamp, t.step
 	t.step = step
-	regular := (step - before).Abs() <= rounding
-	if t.passed(step, regular, arrived) {
-		if regular && step > 0 {
+	regular, passed := (step-before).Abs() <= rounding, t.usual
+	switch {
+	case step.Abs() <= rounding: // as when a muxer has hidden a step back
+		if t.stuck += t.usual; t.stuck < stuckTime {
+			return 0
+		}
+		if t.stuck-t.usual < stuckTime {
+			passed = t.stuck
+		}
+	case t.passed(step, regular, arrived):
+		if t.stuck = 0; (step - t.usual).Abs() <= rounding {
+			t.usual += (step - t.usual) / memory
+		} else if regular {
 			t.usual = step
 		}
 		return 0
-	}
-	passed := t.usual
-	if pause := t.pause(t.arrived, arrived); pause > 0 {
-		passed = max(passed, pause.Round(t.timeOf(1)))
+	default:
+		t.stuck, passed = 0, max(passed, t.pause(t.arrived, arrived).Round(t.timeOf(1)))
 	}
 	from := t.newest() + passed
 	t.runs = append(t.runs[max(0, len(t.runs)+1-maxRuns):], run{t.lastRun().number + 1, from, from - stamp})

@@ -28,11 +28,12 @@ type jump struct{ at, by time.Duration }
 type track struct {
 	jumps []jump
 	lost  span
+	stuck span          // in which its stamps stand still, as a muxer makes of a step back
 	delay time.Duration // in the mux
 }
 
 func (k track) stamp(made time.Duration) time.Duration {
-	stamp := made + time.Hour
+	stamp := made + time.Hour - (min(max(made, k.stuck.from), k.stuck.to) - k.stuck.from)
 	for _, j := range k.jumps {
 		if made >= j.at {
 			stamp += j.by
@@ -204,6 +205,8 @@ func TestBugSoundStaysWithItsPicture(t *testing.T) {
 		"a gap in both":             {source: source{picture: track{lost: gap}, sound: track{lost: gap}}},
 		"a jump in a gap":           {source: both(jump{11 * s, -time.Minute}).with(func(c *source) { c.picture.lost, c.sound.lost = gap, gap })},
 		"a jump while sound is off": {source: both(jump{15 * s, -3 * s}).with(func(c *source) { c.sound.lost = span{7 * s, 17 * s} })},
+		"stamps stand still":        {source: source{picture: track{stuck: span{10 * s, 20 * s}}, sound: track{stuck: span{10 * s, 20 * s}}}},
+		"only the pictures' do":     {source: source{recording: true, picture: track{stuck: span{10 * s, length}}}},
 		"a stall":                   {source: source{stall: gap}},
 		"a jump in a stall":         {source: both(jump{11 * s, time.Minute}).with(func(c *source) { c.stall = gap })},
 		"sound trails":              {source: source{sound: track{delay: 1200 * ms}}},
