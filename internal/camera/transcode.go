@@ -159,6 +159,9 @@ func (f *feeder) see(ctx context.Context, picture decode.Frame) error {
 		f.decoder.Recycle(picture.Bytes)
 		return nil
 	}
+	if picture.Format != f.shown.Format {
+		f.watchdog.Reset(startTime) // a busy machine takes seconds to prepare for new colours
+	}
 	if err := f.converter.Convert(ctx, picture); err != nil {
 		return err
 	}

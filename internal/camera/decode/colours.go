@@ -20,7 +20,15 @@ type colourTable [levels][3][levels * levels]byte
 // colourTables are shared by all feeds and kept, by their filters. Each takes 50 MB.
 var colourTables sync.Map
 
+// filling is held while a table is made, so that cameras that come together make it once.
+var filling sync.Mutex
+
 func colourTableFor(ctx context.Context, filters string) (*colourTable, error) {
+	if table, ok := colourTables.Load(filters); ok {
+		return table.(*colourTable), nil
+	}
+	filling.Lock()
+	defer filling.Unlock()
 	if table, ok := colourTables.Load(filters); ok {
 		return table.(*colourTable), nil
 	}
@@ -43,8 +51,8 @@ func colourTableFor(ctx context.Context, filters string) (*colourTable, error) {
 			return nil, cmp.Or(mapper.Wait(), err)
 		}
 	}
-	kept, _ := colourTables.LoadOrStore(filters, table)
-	return kept.(*colourTable), nil
+	colourTables.Store(filters, table)
+	return table, nil
 }
 
 // apply changes a picture in place. Each square of four pixels shares a U and a V, which go by its mean Y.
