@@ -49,9 +49,14 @@ func (d *dater) see(at media.Position, by media.Instant) {
 	d.date(seq, fresh)
 }
 
-// date dates a seq by the promptest of the last parts. A fresh source always gets a date, for later parts to move.
+// filmed is when a seq began, by the promptest of the last parts.
+func (d *dater) filmed(seq int) media.Instant {
+	return slices.Min(d.zeros).Add(media.Position(0).Until(media.PositionOf(seq, 0)))
+}
+
+// date dates a seq. A fresh source always gets a date, for later parts to move.
 func (d *dater) date(seq int, fresh bool) {
-	date := media.Date{Seq: seq, Filmed: slices.Min(d.zeros).Add(media.Position(0).Until(media.PositionOf(seq, 0)))}
+	date := media.Date{Seq: seq, Filmed: d.filmed(seq)}
 	if fresh || !d.dates.Explains(date) {
 		d.dates = d.dates.Merge(media.Dates{date})
 	}

@@ -151,3 +151,15 @@ func TestBugTheLogSaysWhyACameraIsTurnedAway(t *testing.T) {
 		})
 	}
 }
+
+// A source has startTime for its first picture from when it is given to be read.
+func TestBugAnSRTCamerasTimeBeginsWhenItCalls(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	source := "srt://" + strings.Replace(freeport.Address(t), "127.0.0.1", "0.0.0.0", 1)
+	take, err := open(ctx, source, oneRung, func() string { return testKey }, slog.Default())
+	rig.Must(t, err)
+	if err := take(ctx, func(input) error { return errors.New("it is read, though nobody has called") }); !errors.Is(err, context.DeadlineExceeded) {
+		t.Error(err)
+	}
+}

@@ -11,6 +11,9 @@ import (
 	"github.com/kestrel-fabric/kestrel/internal/ingest"
 )
 
+// transitTime bounds how long a prompt picture takes from the camera through ffmpeg. Every date is later than the truth by that.
+const transitTime = 500 * time.Millisecond
+
 // sender numbers a feed's parts and puts them to the origins, in order.
 type sender struct {
 	next  media.Position
@@ -19,7 +22,7 @@ type sender struct {
 	dater dater
 	queue chan parcel
 	done  chan struct{}
-	began time.Time // when the first picture of those parts was filmed
+	began time.Time // the earliest at which the first picture of those parts can have been filmed
 	last  parcel    // the newest that was posted
 }
 
@@ -89,10 +92,10 @@ func firstSeq(ctx context.Context, client *ingest.Client, name string) int {
 func (s *sender) send(f *footage, filmed time.Time) error {
 	part, err := f.take(s.next)
 	if err == nil {
-		if len(s.parts) == 0 {
-			s.began = filmed.Add(-media.PartTime)
+		by := media.InstantOf(filmed)
+		if s.dater.see(s.next, by); len(s.parts) == 0 {
+			s.began = filmed.Add(s.dater.filmed(s.next.Seq()).Sub(by) - transitTime)
 		}
-		s.dater.see(s.next, media.InstantOf(filmed))
 		s.feed.Inits, s.feed.Dates = f.inits, s.dater.dates
 		if !s.dater.punctual {
 			s.feed.FinalAt = s.dater.finalAt

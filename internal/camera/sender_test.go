@@ -147,3 +147,38 @@ func TestBugAShortSourceThatOnlySeemsToHaveCaughtUpIsNotMisdated(t *testing.T) {
 	wantNoLateDate(t, 12, 190*time.Millisecond, 0)
 	wantNoLateDate(t, 12, 100*time.Millisecond, 300*time.Millisecond)
 }
+
+// The camera's wire stalls from 11 s to 15.8 s, and the feed is withdrawn meanwhile. Every part takes 0.3 s through ffmpeg.
+func TestBugPicturesThatAStallHeldUpOverAWithdrawalAreDropped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const stalled, healed, transit = 11 * time.Second, 15800 * time.Millisecond, 300 * time.Millisecond
+		began, s := time.Now(), &sender{queue: make(chan parcel, queueLength)}
+		go func() {
+			defer close(s.queue)
+			for at := range media.PositionOf(11, 0) {
+				leaves := media.Position(0).Until(at + 1)
+				if leaves > stalled {
+					leaves = max(leaves, healed)
+				}
+				time.Sleep(max(10*time.Millisecond, time.Until(began.Add(leaves+transit))))
+				f := &footage{frames: [][][]byte{slices.Repeat([][]byte{{1}}, partFrames)}, parameters: [][]byte{nil}}
+				if err := s.sendLive(f, time.Now()); err != nil {
+					t.Error(err)
+				}
+			}
+		}()
+		var gone bool
+		var seqs []int
+		s.deliver(t.Context(), func(p parcel) error {
+			if gone {
+				seqs = append(seqs, p.seq)
+			} else if gone = time.Since(began) >= healed; gone {
+				return ingest.Refuse(http.StatusGone, "withdrawn")
+			}
+			return nil
+		})
+		if seqs = slices.Compact(seqs); !slices.Equal(seqs, []int{9, 10}) {
+			t.Errorf("the new take has the seqs %v", seqs)
+		}
+	})
+}

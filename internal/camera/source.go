@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net/url"
 	"os"
@@ -46,7 +45,7 @@ func open(ctx context.Context, source string, ladder plan.Ladder, key func() str
 	switch {
 	case err != nil || u.Hostname() != "0.0.0.0":
 	case u.Scheme == "srt":
-		in = input{live: true, decode: newSRTPort(u, key, log).decode}
+		return newSRTPort(u, key, log).take, nil
 	default:
 		port, err := push.Listen(ctx, u, key)
 		return func(ctx context.Context, read func(input) error) error {
@@ -101,21 +100,21 @@ func rtspInput(args ...string) input {
 // streamInput is for a protocol that carries a stream of bytes.
 func streamInput(live bool, args ...string) input {
 	return input{live, func(ctx context.Context, d *decode.Decoder) error {
-		return receive(ctx, args, nil, func(stream io.Reader) error { return d.Stream(ctx, stream) })
+		return receive(ctx, args, nil, func(receiver *ffmpeg.Process) error { return d.Stream(ctx, receiver.Out) })
 	}}
 }
 
-// receive has an ffmpeg speak a protocol, and gives read the bytes as they come.
-func receive(ctx context.Context, args []string, log func(string), read func(io.Reader) error) error {
+// receive has an ffmpeg speak a protocol, and write the bytes as they come.
+func receive(ctx context.Context, args []string, log func(string), read func(*ffmpeg.Process) error) error {
 	const packetBytes = "65536" // holds any datagram
-	receiver, err := ffmpeg.Start(ctx, slices.Concat(queueArgs, strings.Fields("-f data -probesize 32 -raw_packet_size "+packetBytes), args,
+	receiver, err := ffmpeg.Start(ctx, slices.Concat(queueArgs, strings.Fields("-f data -nofind_stream_info -raw_packet_size "+packetBytes), args,
 		strings.Fields("-map 0 -c copy -flush_packets 1 -f data "+ffmpeg.Out)), log)
 	if err != nil {
 		return err
 	}
 	defer receiver.Close()
 	ffmpeg.Fit(receiver.Out, ffmpeg.MaxPipeBytes)
-	if err := read(receiver.Out); err != nil {
+	if err := read(receiver); err != nil {
 		return err
 	}
 	return receiver.Wait()

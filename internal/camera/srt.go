@@ -1,10 +1,8 @@
 package camera
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"io"
 	"log/slog"
 	"net"
 	"net/url"
@@ -35,21 +33,21 @@ func newSRTPort(source *url.URL, key func() string, log *slog.Logger) *srtPort {
 	return &srtPort{*source, key, log, rate.Sometimes{Interval: warnEvery}}
 }
 
-// decode listens on IPv6 and IPv4 at once, or on IPv4 alone where the machine or its libsrt cannot do that.
-func (p *srtPort) decode(ctx context.Context, d *decode.Decoder) error {
+// take listens on IPv6 and IPv4 at once, or on IPv4 alone where the machine or its libsrt cannot do that.
+func (p *srtPort) take(ctx context.Context, read func(input) error) error {
 	both := p.source
 	both.Host = net.JoinHostPort("::", p.source.Port())
-	called, err := p.listen(ctx, both.String(), d)
+	called, err := p.listen(ctx, both.String(), read)
 	if !called && ffmpeg.Failed(err) {
-		_, err = p.listen(ctx, p.source.String(), d)
+		_, err = p.listen(ctx, p.source.String(), read)
 	}
-	if err != nil {
+	if ffmpeg.Failed(err) {
 		return errors.New(redact(err, both.String()))
 	}
-	return nil
+	return err
 }
 
-func (p *srtPort) listen(ctx context.Context, address string, d *decode.Decoder) (called bool, err error) {
+func (p *srtPort) listen(ctx context.Context, address string, read func(input) error) (called bool, err error) {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	waiting, onAir := context.WithCancel(ctx)
@@ -64,7 +62,6 @@ func (p *srtPort) listen(ctx context.Context, address string, d *decode.Decoder)
 	}()
 	log := func(line string) {
 		if strings.Contains(line, "Input #0") {
-			called = true
 			onAir()
 		}
 		for words, why := range srtRefusals {
@@ -75,6 +72,19 @@ func (p *srtPort) listen(ctx context.Context, address string, d *decode.Decoder)
 	}
 	// SRT takes the longer of the two ends' latencies, so a short one here leaves the choice to the camera.
 	args := []string{"-mode", "listener", "-latency", "20000", "-passphrase", key, "-i", address}
-	err = receive(ctx, args, log, func(stream io.Reader) error { return d.Stream(ctx, stream) })
-	return called, cmp.Or(context.Cause(ctx), err)
+	err = receive(ctx, args, log, func(receiver *ffmpeg.Process) error {
+		select {
+		case <-receiver.Done():
+		case <-waiting.Done():
+		}
+		if waiting.Err() == nil || ctx.Err() != nil { // nobody has called
+			return context.Cause(ctx)
+		}
+		called = true
+		return read(input{true, func(ctx context.Context, d *decode.Decoder) error {
+			defer context.AfterFunc(ctx, receiver.Close)()
+			return d.Stream(ctx, receiver.Out)
+		}})
+	})
+	return called, err
 }

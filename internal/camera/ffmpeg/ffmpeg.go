@@ -103,6 +103,9 @@ func readLog(stderr io.Reader, log func(string)) (complaints []string) {
 	}
 }
 
+// Done is closed when Wait would return.
+func (p *Process) Done() <-chan struct{} { return p.done }
+
 // Wait waits until ffmpeg has exited and its log has been read. The error has what it complained of.
 func (p *Process) Wait() error {
 	<-p.done
