@@ -187,10 +187,10 @@ func (s *Scenario) FaultAt(link plan.LinkID, t float64) (Event, bool) {
 	return Event{}, false
 }
 
-// RateAt is the link's true rate on the wire at t. A link under any fault but a change of rate counts as 0.
+// RateAt is the link's true rate on the wire at t. A link under any fault but a change of rate or interference counts as 0.
 func (s *Scenario) RateAt(link plan.LinkID, t float64) plan.Kbps {
 	switch fault, ok := s.FaultAt(link, t); {
-	case !ok:
+	case !ok, fault.Do == Busy:
 		return s.Links[link].Kbps
 	case fault.Do == Rate:
 		return fault.Kbps

@@ -25,8 +25,10 @@ type Scenario struct {
 	Controllers int     `json:"controllers"`
 	Origins     int     `json:"origins"`
 	// Edges is how many servers share all the links. With none, each link is an edge of its own.
-	Edges int    `json:"edges,omitempty"`
-	Feeds []Feed `json:"feeds"`
+	Edges int `json:"edges,omitempty"`
+	// Locator matters only if there are radios.
+	Locator Locator `json:"locator,omitzero"`
+	Feeds   []Feed  `json:"feeds"`
 	// Links is indexed by plan.LinkID.
 	Links []Link `json:"links"`
 	// Viewers is indexed by a viewer's id.
@@ -65,6 +67,21 @@ type Link struct {
 	DelayMs     float64   `json:"delay_ms,omitempty"`     // one way
 	JitterMs    float64   `json:"jitter_ms,omitempty"`    // the most that is added at random to a round trip
 	LossPercent float64   `json:"loss_percent,omitempty"` // of packets, each way
+	// Air makes the link a radio, and is the share of all time in which that can send. Kbps is then only the wire behind it.
+	Air float64 `json:"air,omitempty"`
+	// BusyPercent is how much of all time other traffic takes on a radio, on average.
+	BusyPercent float64 `json:"busy_percent,omitempty"`
+}
+
+// IsRadio tells whether the link shares time, and not bytes.
+func (l Link) IsRadio() bool { return l.Air > 0 }
+
+// Locator is what the Wi-Fi tells the system. It gives each phone's radio before the start, and AfterS after each move.
+type Locator struct {
+	AfterS float64 `json:"after_s"`
+	// RateEveryS, unless it is 0, has it give each path's ceiling too, then and so often, times a log-normal error whose sigma is RateError.
+	RateEveryS float64 `json:"rate_every_s,omitempty"`
+	RateError  float64 `json:"rate_error,omitempty"`
 }
 
 // Paths names the links that a phone reaches, each with the ceiling that its signal allows.
@@ -80,6 +97,8 @@ type Viewer struct {
 	SignalFactor *float64 `json:"signal_factor,omitempty"`
 	// Cold is a phone that opens no connection until its first tap.
 	Cold bool `json:"cold,omitempty"`
+	// Unlocated is a phone that the locator never mentions.
+	Unlocated bool `json:"unlocated,omitempty"`
 }
 
 // Signal is the rate that the phone's radio reports for a path with this ceiling. Zero means that it reports none.
@@ -107,6 +126,7 @@ const (
 	Starve  Action = "starve"
 	Cut     Action = "cut"
 	Corrupt Action = "corrupt"
+	Busy    Action = "busy"
 )
 
 // StarvePeriod is the time of which a starved process runs for Event.Percent. It is stopped for the rest.
@@ -147,7 +167,9 @@ type Event struct {
 	Silent  bool      `json:"silent,omitempty"`  // move, rate
 	Disk    string    `json:"disk,omitempty"`    // kill
 	From    string    `json:"from,omitempty"`    // cut
-	Percent float64   `json:"percent,omitempty"` // starve
+	Percent float64   `json:"percent,omitempty"` // starve, busy
+	// NewAddress says that a move ends the phone's connections, with no word to either end.
+	NewAddress bool `json:"new_address,omitempty"`
 	// ForS is how long a fault lasts. Zero means to the end.
 	ForS float64 `json:"for_s,omitempty"`
 }

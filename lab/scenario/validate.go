@@ -77,12 +77,12 @@ func oneOf[T ~string](m *mistakes, f field, value T, allowed ...T) {
 type validator struct {
 	mistakes
 	*Scenario
-	links, feeds map[string]bool
+	links, radios, feeds map[string]bool
 }
 
 // Validate reports every mistake at once, each with its field and its value.
 func (s *Scenario) Validate() error {
-	v := &validator{Scenario: s, links: map[string]bool{}, feeds: map[string]bool{}}
+	v := &validator{Scenario: s, links: map[string]bool{}, radios: map[string]bool{}, feeds: map[string]bool{}}
 	within(&v.mistakes, field{name: "duration_s"}, s.DurationS, 0.001, maxSeconds)
 	within(&v.mistakes, field{name: "controllers"}, s.Controllers, 1, maxReplicas)
 	within(&v.mistakes, field{name: "origins"}, s.Origins, 1, maxReplicas)
@@ -91,6 +91,7 @@ func (s *Scenario) Validate() error {
 	v.checkLadder()
 	v.checkFeeds()
 	v.checkLinks()
+	v.checkLocator()
 	v.checkViewers()
 	v.checkEvents()
 	return v.err()
@@ -152,6 +153,7 @@ func (v *validator) checkLinks() {
 		within(&v.mistakes, field{"links", i, "delay_ms"}, link.DelayMs, 0, 10_000)
 		within(&v.mistakes, field{"links", i, "jitter_ms"}, link.JitterMs, 0, 10_000)
 		within(&v.mistakes, field{"links", i, "loss_percent"}, link.LossPercent, 0, 100)
+		v.checkRadio(i, link)
 	}
 }
 
@@ -177,6 +179,8 @@ func (v *validator) checkPaths(f field, paths Paths) {
 	for _, link := range slices.Sorted(maps.Keys(paths)) {
 		if !v.links[link] {
 			v.add("%v: %q is not a link", f, link)
+		} else if v.radios[link] && len(paths) > 1 {
+			v.add("%v: %q is a radio, so it must be the only path", f, link)
 		}
 		within(&v.mistakes, field{f.list, f.index, f.name + "." + link}, paths[link], 0, maxKbps)
 	}
@@ -196,10 +200,11 @@ func (v *validator) checkEvents() {
 		case Seek:
 			v.checkFanEvent(i, e, moved)
 			v.checkSeek(i, e, watched[e.Viewer])
-		case Rate, Kill, Pause, Starve, Cut, Corrupt:
+		case Rate, Kill, Pause, Starve, Cut, Corrupt, Busy:
 			v.checkFault(i, e, busyUntil)
+			v.checkRadioFault(i, e)
 		default:
-			oneOf(&v.mistakes, field{"events", i, "do"}, e.Do, Watch, Seek, Leave, Move, Rate, Kill, Pause, Starve, Cut, Corrupt)
+			oneOf(&v.mistakes, field{"events", i, "do"}, e.Do, Watch, Seek, Leave, Move, Rate, Kill, Pause, Starve, Cut, Corrupt, Busy)
 		}
 	}
 }
@@ -227,7 +232,7 @@ func (v *validator) checkFanEvent(i int, e Event, moved map[int]Paths) {
 
 func (v *validator) checkFault(i int, e Event, busyUntil map[string]float64) {
 	switch {
-	case v.links[e.Node] && v.Edges > 0 && e.Do != Rate:
+	case v.links[e.Node] && v.Edges > 0 && e.Do != Rate && e.Do != Busy:
 		v.add("events[%d].node: %q is no process in a venue with edges, so only its rate can change", i, e.Node)
 	case v.links[e.Node], v.IsEdge(e.Node) && e.Do != Rate:
 	case e.Do == Rate || e.Do == Corrupt:
