@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/edge"
+	"github.com/kestrel-fabric/kestrel/internal/core/edge/overload"
 
 	"github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
@@ -86,7 +87,7 @@ func startLink(t testing.TB, dir string, crowd *crowd) *syntheticLink {
 		t.Fatal(err)
 	}
 	l := &syntheticLink{id: plan.LinkID(n.Keys.Identity().Edge), node: n, crowd: crowd, started: time.Now()}
-	l.core = link.New(0, link.Config{ID: l.id, Ladder: n.Venue().Ladder, Store: informed{}}, link.Settings{Kbps: 2 * crowd.kbps})
+	l.core = link.New(0, link.Config{ID: l.id, Ladder: n.Venue().Ladder, Store: informed{}, Governor: overload.New(0)}, link.Settings{Kbps: 2 * crowd.kbps})
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { _ = uplink.Run(ctx, n, l.started, l) })

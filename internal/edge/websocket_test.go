@@ -249,7 +249,7 @@ func TestAStopWhileALinkReadsMakesNoGrantYounger(t *testing.T) {
 		if err := w.read(); err != nil {
 			t.Fatal(err)
 		}
-		granted := l.core.Advance(l.now()).Sends[0].Messages[1].(*proto.Status).Granted
+		granted := l.core.Advance(l.now(), meter.Ticks{}).Sends[0].Messages[1].(*proto.Status).Granted
 		if granted.Plan.Epoch != 1 || granted.Born > 0 {
 			t.Errorf("a plan of time 0 was passed on as %+v", granted)
 		}

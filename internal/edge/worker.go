@@ -43,7 +43,7 @@ type worker struct {
 
 func newWorker(e *edge, index int) *worker {
 	config := coreedge.Config{Edge: e.id, Ladder: e.node.Venue().Ladder, Store: e.store}
-	return &worker{edge: e, index: index, core: coreedge.NewWorker(config, e.settings()), links: map[plan.LinkID]*link{}, phones: map[rawsock.FD]*webSocket{}}
+	return &worker{edge: e, index: index, core: coreedge.NewWorker(e.now(), config, e.settings()), links: map[plan.LinkID]*link{}, phones: map[rawsock.FD]*webSocket{}}
 }
 
 func (e *edge) settings() coreedge.Settings {
@@ -100,10 +100,10 @@ func (w *worker) run(ctx context.Context) {
 			}
 			slots = w.tick()
 			took := w.now() - began
-			w.core.Took(took)
-			w.handshakes.allow(w.core.Overloaded())
+			w.core.Governor.Took(took)
+			w.handshakes.allow(w.core.Governor.Overloaded())
 			// After a long tick the next is not taken at once, or parts and plans would never be read.
-			if next := w.core.NextTick(); next != every || took > 4*core.TickEvery {
+			if next := w.core.Governor.NextTick(); next != every || took > 4*core.TickEvery {
 				every = next
 				ticker.Reset(every)
 			}
@@ -147,9 +147,10 @@ func (w *worker) tick() (slots []endedSlot) {
 	for _, ref := range w.store.Advance(now, w.index) {
 		w.core.Grown(now, ref)
 	}
+	ticks := w.core.Begin(w.now())
 	for _, c := range w.core.Links() {
 		l := w.links[c.ID]
-		for _, slot := range w.serve(l, c) {
+		for _, slot := range w.serve(l, c, ticks) {
 			slots, l.writes = append(slots, endedSlot{slot, l, l.writes}), 0
 		}
 	}
@@ -157,7 +158,7 @@ func (w *worker) tick() (slots []endedSlot) {
 }
 
 // serve is one link's part of a tick.
-func (w *worker) serve(l *link, c *core.Link) []ledger.Slot {
+func (w *worker) serve(l *link, c *core.Link, ticks meter.Ticks) []ledger.Slot {
 	c.Overhead(int(l.admission.unpaced.Swap(0)))
 	for _, p := range c.Polls(w.now()) {
 		if reading, err := p.Conn.(conn).poll(); err == nil {
@@ -167,7 +168,7 @@ func (w *worker) serve(l *link, c *core.Link) []ledger.Slot {
 		}
 	}
 	now := w.now()
-	work := c.Advance(now)
+	work := c.Advance(now, ticks)
 	for _, send := range work.Sends {
 		send.Path.Conn.(conn).send(send)
 	}
@@ -175,7 +176,7 @@ func (w *worker) serve(l *link, c *core.Link) []ledger.Slot {
 		p.Conn.(conn).close()
 	}
 	l.pages.observe(now, c.Use())
-	l.admission.overloaded.Store(c.Overloaded())
+	l.admission.overloaded.Store(c.Governor.Overloaded())
 	return work.Slots
 }
 

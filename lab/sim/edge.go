@@ -64,7 +64,7 @@ func (l *edgeNode) begin() {
 	l.relay = relay.New(relay.Config{
 		Place: int(l.id), Links: len(l.edges), Origins: len(l.origins), Ladder: ladder, Checker: &l.contents, MaxBytes: venue.Default().CacheBytes(l.venue.Topology.Carried(l.id)),
 	})
-	l.worker = edge.NewWorker(edge.Config{Edge: l.id, Ladder: ladder, Store: l.relay}, l.settings())
+	l.worker = edge.NewWorker(0, edge.Config{Edge: l.id, Ladder: ladder, Store: l.relay}, l.settings())
 	if l.promises.started(l); l.scenario.Edges == 0 {
 		l.worker.Link(0, plan.LinkID(l.id))
 	}
@@ -96,21 +96,22 @@ func (l *edgeNode) work() {
 		l.relay.Advance(now)
 	}
 	l.session.Pulse(now)
+	ticks := l.worker.Begin(now)
 	for _, core := range l.worker.Links() {
-		l.serve(now, core)
+		l.serve(now, core, ticks)
 	}
 	l.fetch()
-	l.tick.set(now + l.payUp() + l.worker.NextTick() - vtime.Tick/2)
+	l.tick.set(now + l.payUp() + l.worker.Governor.NextTick() - vtime.Tick/2)
 }
 
 // serve is one link's part of a tick.
-func (l *edgeNode) serve(now time.Duration, core *link.Link) {
+func (l *edgeNode) serve(now time.Duration, core *link.Link, ticks meter.Ticks) {
 	for _, p := range core.Polls(now) {
 		l.spend(pollCost)
 		core.Polled(now, p, p.Conn.(*edgeConn).socket.Info())
 	}
 	l.promises.declares(l, core)
-	work := core.Advance(now)
+	work := core.Advance(now, ticks)
 	l.promises.worked(l, core, work)
 	for _, send := range work.Sends {
 		for _, m := range send.Messages {

@@ -34,7 +34,7 @@ func (l *edgeNode) payUp() (putOff time.Duration) {
 		l.After(took, l.pause())
 	}
 	l.spent = 0
-	if l.worker.Took(took); took > 4*link.TickEvery {
+	if l.worker.Governor.Took(took); took > 4*link.TickEvery {
 		return took
 	}
 	return 0

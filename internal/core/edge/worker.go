@@ -4,7 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/edge/overload"
 	"github.com/kestrel-fabric/kestrel/internal/core/link"
+	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
@@ -35,6 +37,10 @@ func (s Settings) of(id plan.LinkID) link.Settings {
 // An edge may be allowed thousands of links, so one exists only while the plan has the edge send on it, or a phone uses it. Every link
 // has followed the worker's newest orders, and all their slots end together.
 type Worker struct {
+	// Governor says when the next tick is due, and is to be told how long each took.
+	Governor *overload.Governor
+
+	slotEnd  time.Duration
 	config   Config
 	settings Settings
 	links    []*link.Link
@@ -43,8 +49,8 @@ type Worker struct {
 }
 
 // NewWorker has no links.
-func NewWorker(config Config, settings Settings) *Worker {
-	return &Worker{config: config, settings: settings}
+func NewWorker(now time.Duration, config Config, settings Settings) *Worker {
+	return &Worker{Governor: overload.New(now), slotEnd: now.Truncate(plan.Slot) + plan.Slot, config: config, settings: settings}
 }
 
 // Links lists them. The caller ticks each as package link says. The list is good until the next call of any other method.
@@ -55,7 +61,7 @@ func (w *Worker) Link(now time.Duration, id plan.LinkID) *link.Link {
 	if i := w.index(id); i >= 0 {
 		return w.links[i]
 	}
-	l := link.New(now, link.Config{ID: id, Edge: w.config.Edge, Ladder: w.config.Ladder, Store: w.config.Store}, w.settings.of(id))
+	l := link.New(now, link.Config{ID: id, Edge: w.config.Edge, Ladder: w.config.Ladder, Store: w.config.Store, Governor: w.Governor}, w.settings.of(id))
 	if w.stopping {
 		l.Stop()
 	}
@@ -63,6 +69,7 @@ func (w *Worker) Link(now time.Duration, id plan.LinkID) *link.Link {
 		l.Follow(now, w.orders)
 	}
 	w.links = append(w.links, l)
+	w.turn(now)
 	return l
 }
 
@@ -80,6 +87,7 @@ func (w *Worker) Give(id plan.LinkID, to *Worker) {
 
 // Obey has every link follow orders that have passed the session's fence. The caller then makes the links that they add.
 func (w *Worker) Obey(now time.Duration, orders *proto.Orders) {
+	w.turn(now)
 	w.orders = orders
 	for _, l := range w.links {
 		l.Follow(now, orders)
@@ -110,27 +118,28 @@ func (w *Worker) Grown(now time.Duration, ref media.Ref) {
 	}
 }
 
-// NextTick is how long after the last tick the next is due.
-func (w *Worker) NextTick() time.Duration {
-	next := PulseEvery
-	for _, l := range w.links {
-		next = min(next, l.NextTick())
-	}
-	return next
+// Begin begins a tick, and returns what each link's Advance is to be given in it.
+func (w *Worker) Begin(now time.Duration) meter.Ticks {
+	w.turn(now)
+	return w.Governor.Woke(now)
 }
 
-// Took says how long the last tick of all the links lasted, with its reads and writes.
-func (w *Worker) Took(tick time.Duration) {
+// turn brings the governor up to now.
+func (w *Worker) turn(now time.Duration) {
+	var most plan.Kbps
 	for _, l := range w.links {
-		l.Took(tick)
+		l.Turn(now)
+		most += l.Pace()
+	}
+	if w.Governor.Carry(most); now >= w.slotEnd {
+		w.Governor.EndSlot()
+		w.slotEnd = now.Truncate(plan.Slot) + plan.Slot
 	}
 }
-
-// Overloaded tells whether the worker is short of processor time.
-func (w *Worker) Overloaded() bool { return slices.ContainsFunc(w.links, (*link.Link).Overloaded) }
 
 // Report adds the worker's links to a batch, and their rosters to the edge's.
 func (w *Worker) Report(now time.Duration, b *proto.Batch, rosters Rosters) {
+	w.turn(now)
 	b.Status.Leaving = w.stopping || !w.config.Store.Informed()
 	b.Status.Deaf, _ = w.config.Store.Trouble()
 	for _, l := range w.links {

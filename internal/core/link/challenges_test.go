@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/edge/edgetest"
 	"github.com/kestrel-fabric/kestrel/internal/core/link"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
@@ -28,7 +29,7 @@ func TestManyChallengesCostTheOriginsFewSignatures(t *testing.T) {
 	const tickets, span = 100, 5 * time.Second
 	origin := relaytest.NewOrigin(ladder, relaytest.Live(1, 0, 0))
 	store := &countsChallenges{Store: origin.Relay}
-	l := link.New(0, link.Config{Ladder: ladder, Store: store}, settings(benchKbps))
+	l := edgetest.New(0, link.Config{Ladder: ladder, Store: store}, settings(benchKbps))
 	var paths []*link.Path
 	for id := range plan.ViewerID(tickets) {
 		paths = append(paths, l.Open(0, id, &proto.Hello{}, id))

@@ -3,6 +3,7 @@ package link
 import (
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
 
@@ -13,23 +14,24 @@ import (
 const (
 	// gatherLead is the deadline under which a piece does not wait. It leaves a phone the time for a rescue.
 	gatherLead = proto.MostQuiet + 3*proto.RepairTime
-	// thriftyTick takes the place of TickEvery.
-	thriftyTick = 4 * TickEvery
 )
 
-// NextTick is how long after the last Advance the next is due.
-func (l *Link) NextTick() time.Duration {
-	if l.wire.Thrifty() && !l.wire.Swamped() {
-		return thriftyTick
+// bookable is the most that a plan may grant, by the wire and by the processor. At the lowest rung, places go by the processor alone.
+func (l *Link) bookable() plan.Kbps {
+	pace, percent := l.wire.Pace(), l.settings.BookPercent
+	if l.Governor.LowestOnly() {
+		return min(pace.Payload()*plan.Kbps(percent)/100, l.wire.Declarable(), l.Governor.Limit(pace))
 	}
-	return TickEvery
+	return min(l.wire.Bookable(percent), l.Governor.Limit(pace))
 }
 
-// Took says how long the last tick lasted, with its reads and writes.
-func (l *Link) Took(tick time.Duration) { l.wire.Took(tick) }
-
-// Overloaded tells whether the link is short of processor time.
-func (l *Link) Overloaded() bool { return l.wire.Overloaded() }
+// Pace is what the link adds to its worker's work when it is full.
+func (l *Link) Pace() plan.Kbps {
+	if l.Guest() {
+		return 0
+	}
+	return l.wire.Pace()
+}
 
 // servesAllRungs is what stock players are held to. An overloaded link still sends what a phone goes on asking for, since it may have no other source.
 func (l *Link) servesAllRungs(now time.Duration) bool { return l.isSound(now) && !l.supply.catchingUp }
@@ -37,7 +39,7 @@ func (l *Link) servesAllRungs(now time.Duration) bool { return l.isSound(now) &&
 // isSound is what phones are told, and they shun a link that is not. One that is only catching up is better than one that is still cut off, so it
 // lowers them by its ceiling alone.
 func (l *Link) isSound(now time.Duration) bool {
-	return l.ledger.Fresh(now) && !l.wire.LowestOnly() && !l.supply.lowestOnly.On()
+	return l.ledger.Fresh(now) && !l.Governor.LowestOnly() && !l.supply.lowestOnly.On()
 }
 
 // quiet tells whether the path must be written to before the next review. A thrifty link takes all the time that a phone waits,
@@ -47,19 +49,19 @@ func (p *Path) quiet(now time.Duration) bool {
 	if p.patient() {
 		return p.wishes.feed != "" && now >= p.restsUntil()
 	}
-	if l.wire.Thrifty() {
-		most = proto.SilentAfter - l.wire.Lateness()
+	if l.Governor.Thrifty() {
+		most = proto.SilentAfter - l.Governor.Lateness()
 	}
-	return p.wishes.feed != "" && now+reviewEvery+l.NextTick() > p.told.wroteAt+most
+	return p.wishes.feed != "" && now+reviewEvery+l.Governor.NextTick() > p.told.wroteAt+most
 }
 
 // gathers tells whether a piece that is due at some time should wait for the path's next write.
 func (p *Path) gathers(now, due time.Duration) bool {
-	return p.link.wire.Thrifty() && !p.stock && p.frame == 0 && due > now+gatherLead && !p.quiet(now+reviewEvery)
+	return p.link.Governor.Thrifty() && !p.stock && p.frame == 0 && due > now+gatherLead && !p.quiet(now+reviewEvery)
 }
 
 // unplaced tells whether the viewer is sent no video. At a thrifty link, an idle wire is no idle capacity.
-func (p *Path) unplaced() bool { return p.viewer.account.share == 0 && p.link.wire.Thrifty() }
+func (p *Path) unplaced() bool { return p.viewer.account.share == 0 && p.link.Governor.Thrifty() }
 
 // rests tells whether the phone is to keep quiet and expect silence. A fan who waits would otherwise cost as many writes as one who plays.
 func (p *Path) rests() bool { return p.unplaced() && !p.stock && p.wishes.feed != "" }
@@ -73,4 +75,4 @@ func (p *Path) restsUntil() time.Duration {
 
 // patient tells whether the path is written to only as often as one that rests, unless there is video for it. A link that crawls cannot keep its
 // paths from seeming down, and to try would leave it no time for batches and plans. A phone that has heard of the overload stays connected meanwhile.
-func (p *Path) patient() bool { return p.link.wire.Crawling() && p.told.overloaded }
+func (p *Path) patient() bool { return p.link.Governor.Crawling() && p.told.overloaded }

@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/edge/overload"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/core/proto"
 )
@@ -26,7 +27,7 @@ func TestAControllerIsSentOnlyWhatItLacksOfTheRoster(t *testing.T) {
 
 func TestBugControllersAreSentNoTickets(t *testing.T) {
 	const ticket = "header.claims.signature.proof"
-	l := New(0, Config{Ladder: plan.Ladder{800}}, Settings{Kbps: 10_000})
+	l := New(0, Config{Ladder: plan.Ladder{800}, Governor: overload.New(0)}, Settings{Kbps: 10_000})
 	l.Open(0, 7, &proto.Hello{Ticket: ticket}, nil)
 	if sent := proto.AppendFramed(nil, &proto.Rosters{Links: []proto.Roster{*l.Roster().Since(nil)}}); len(l.Roster()) != 1 || bytes.Contains(sent, []byte(ticket)) {
 		t.Errorf("the controllers are sent %q", sent)

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-fabric/kestrel/internal/core/edge/overload"
 	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
@@ -48,7 +49,7 @@ type stockBench struct {
 }
 
 func newStockBench(t *testing.T, grants ...plan.Grant) *stockBench {
-	l := New(0, Config{Ladder: plan.Ladder{800, 1400, 2400, 4000}, Store: oneCamera{}}, Settings{Kbps: 100_000, BookPercent: 98})
+	l := New(0, Config{Ladder: plan.Ladder{800, 1400, 2400, 4000}, Store: oneCamera{}, Governor: overload.New(0)}, Settings{Kbps: 100_000, BookPercent: 98})
 	if grants != nil {
 		l.Follow(0, &proto.Orders{ID: plan.ID{Epoch: 1, Slot: 1}, Tables: []proto.Table{{Grants: grants}}})
 	}
@@ -70,7 +71,7 @@ func (b *stockBench) download(d Download) time.Duration {
 		for _, p := range b.Polls(b.now) {
 			b.Polled(b.now, p, meter.Reading{})
 		}
-		for _, send := range b.Advance(b.now).Sends {
+		for _, send := range b.tick(b.now).Sends {
 			for _, m := range send.Messages {
 				video += len(m.(*proto.Piece).Video) // a stock player is sent nothing else
 			}
@@ -88,7 +89,7 @@ func TestTheLinkReportsForAPlayerUntilItHasGone(t *testing.T) {
 	b.Closed(b.path)
 	var reports []plan.Report
 	for ; b.now < time.Minute; b.now += plan.Slot {
-		b.Advance(b.now)
+		b.tick(b.now)
 		batch := b.Batch(b.now)
 		if reports = append(reports, batch.Reports...); len(b.Roster()) != len(batch.Reports) {
 			t.Errorf("at %v it has %d reports, and the roster %v", b.now, len(batch.Reports), b.Roster())
@@ -125,7 +126,7 @@ func TestWhyADownloadIsRefused(t *testing.T) {
 		{newStockBench(t), wholeSegment(10, 0, Hints{}), ErrNoSegment},
 		{newStockBench(t, plan.Grant{Waiting: true}), wholeSegment(0, 0, Hints{}), ErrWaiting},
 	} {
-		if _, err := c.bench.Download(0, c.bench.path, c.Download); !errors.Is(err, c.want) || len(c.bench.Advance(TickEvery).Sends) > 0 {
+		if _, err := c.bench.Download(0, c.bench.path, c.Download); !errors.Is(err, c.want) || len(c.bench.tick(TickEvery).Sends) > 0 {
 			t.Errorf("got %v, want %v and nothing sent", err, c.want)
 		}
 	}
@@ -235,7 +236,7 @@ func TestBugALinkThatMayHaveForgottenAnUnnamedPlayersRungRefusesItsParts(t *test
 			t.Fatalf("%s: the first player did not get its granted rung", name)
 		}
 		for until := b.now + c.pause; b.now < until; b.now += media.PartTime {
-			b.Advance(b.now)
+			b.tick(b.now)
 		}
 		if c.restarts {
 			b.Link = New(b.now, b.Config, b.settings)
@@ -279,10 +280,10 @@ func TestAStockPlayersMeasurementOutlastsItsConnection(t *testing.T) {
 
 // A phone that hangs up on a faded path needs a while for its next handshake, and the first guess would choke the path again.
 func TestAViewerThatHasHungUpIsRememberedWhileItDialsAgain(t *testing.T) {
-	l := New(0, Config{Ladder: plan.Ladder{800}, Store: oneCamera{}}, Settings{Kbps: 100_000, BookPercent: 100})
+	l := New(0, Config{Ladder: plan.Ladder{800}, Store: oneCamera{}, Governor: overload.New(0)}, Settings{Kbps: 100_000, BookPercent: 100})
 	l.Closed(l.Open(0, 7, &proto.Hello{}, nil))
 	for now := time.Duration(0); now < returnsWithin+proto.HangUpAfter; now += reviewEvery {
-		l.Advance(now)
+		l.tick(now)
 		if now < returnsWithin && !l.Knows(7) {
 			t.Fatalf("it is forgotten at %v", now)
 		}
@@ -316,10 +317,10 @@ func TestBugAStockPlayersResponseIsNeverFinishedFromAnotherContent(t *testing.T)
 	if _, err := b.Download(0, b.path, d); err != nil {
 		t.Fatal(err)
 	}
-	b.Advance(TickEvery)
+	b.tick(TickEvery)
 	second = true
 	b.Grown(TickEvery, d.Ref)
-	if b.Advance(2 * TickEvery); !b.path.Closed() {
+	if b.tick(2 * TickEvery); !b.path.Closed() {
 		t.Error("the response goes on")
 	}
 }
@@ -336,7 +337,7 @@ func (b *stockBench) ask(d Download, index int) (sent bool) {
 		for _, p := range b.Polls(b.now) {
 			b.Polled(b.now, p, meter.Reading{})
 		}
-		sent = len(b.Advance(b.now).Sends) > 0 || sent
+		sent = len(b.tick(b.now).Sends) > 0 || sent
 	}
 	return sent
 }
@@ -355,7 +356,7 @@ func TestBugAStockPlayerIsNeverSentPartsOfTwoContents(t *testing.T) {
 				t.Errorf("%+v is sent part %d of another content", d, index)
 			}
 		}
-		if _, err := b.Download(b.now, b.path, wholeSegment(0, 0, Hints{})); err != nil || len(b.Advance(b.now).Sends) == 0 {
+		if _, err := b.Download(b.now, b.path, wholeSegment(0, 0, Hints{})); err != nil || len(b.tick(b.now).Sends) == 0 {
 			t.Errorf("it cannot have the other content whole: %v", err)
 		}
 		other := newStockBench(t)
@@ -375,7 +376,7 @@ func TestBugALinkThatMayHaveForgottenAnUnnamedPlayersContentRefusesItsParts(t *t
 		}
 		for until := b.now + pause; b.now < until; b.now += media.PartTime {
 			b.Closed(b.path)
-			b.Advance(b.now)
+			b.tick(b.now)
 		}
 		if second = true; pause == 0 {
 			b.Link = New(b.now, b.Config, b.settings)
@@ -442,4 +443,9 @@ func TestBugALinkKnowsItsSparesForAsLongAsItsPlanIsFresh(t *testing.T) {
 	if fresh, stale := b.Standing(0, 0).Spares, b.Standing(plan.GrantLife+1, 0).Spares; len(fresh) != 1 || stale != nil {
 		t.Errorf("it knows of %v, and of %v once the plan has expired", fresh, stale)
 	}
+}
+
+func (l *Link) tick(now time.Duration) Work {
+	l.Governor.Carry(l.Pace())
+	return l.Advance(now, l.Governor.Woke(now))
 }

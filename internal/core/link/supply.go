@@ -3,7 +3,7 @@ package link
 import (
 	"time"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/link/meter"
+	"github.com/kestrel-fabric/kestrel/internal/core/hold"
 	"github.com/kestrel-fabric/kestrel/internal/core/media"
 	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 )
@@ -26,7 +26,7 @@ const (
 
 // supply is how far the link has given way.
 type supply struct {
-	lowestOnly, tooSlow meter.Hold
+	lowestOnly, tooSlow hold.Hold
 	allRungsAt          time.Duration // when it last served them
 	heardAt, caughtUpAt time.Duration
 	deaf, catchingUp    bool
@@ -53,7 +53,7 @@ func (s *supply) unsupplied() bool { return s.deaf || s.tooSlow.On() }
 
 // lowestOnly tells whether the link lacks the processor time or the supply for more than the lowest rung.
 func (l *Link) lowestOnly() bool {
-	return l.wire.LowestOnly() || l.supply.lowestOnly.On() || l.supply.catchingUp
+	return l.Governor.LowestOnly() || l.supply.lowestOnly.On() || l.supply.catchingUp
 }
 
 // reviewCache finds whether the phone is better off at the lowest rung. A link that hears no origin goes on serving any rung that it holds, or

@@ -94,9 +94,9 @@ func (l *Link) entitle(now time.Duration, v *viewer) {
 	} else if granted {
 		v.level = 1 + int(g.Rung)
 	}
-	v.waits = l.wire.LowestOnly() && (g.Waiting || !granted && v.waits)
+	v.waits = l.Governor.LowestOnly() && (g.Waiting || !granted && v.waits)
 	var share plan.Kbps
-	full := l.ledger.TurnsAway(now) && l.ledger.Granted(now) >= l.wire.Bookable(l.settings.BookPercent)*9/10
+	full := l.ledger.TurnsAway(now) && l.ledger.Granted(now) >= l.bookable()*9/10
 	if granted && !g.Waiting {
 		v.keptUntil = now + plan.SegmentTime
 	}

@@ -94,7 +94,7 @@ func (w *Wire) count(now time.Duration, tick spell) {
 		return
 	}
 	w.levels, w.last, w.announcedAt = 0, w.carried, now
-	if !w.slow() || w.rate <= w.carried || w.thrifty { // a slow wire is spared, so it may be full only in short bursts, which add up
+	if !w.slow() || w.rate <= w.carried || w.ticks.Thrifty { // a slow wire is spared, so it may be full only in short bursts, which add up
 		w.running = spell{}
 	}
 }
@@ -102,7 +102,7 @@ func (w *Wire) count(now time.Duration, tick spell) {
 // estimate is called at the end of each tick that is not a trial's.
 func (w *Wire) estimate(now time.Duration) {
 	switch {
-	case w.running.time >= w.span()+4*w.Late():
+	case w.running.time >= w.span()+4*w.ticks.Late:
 		w.measure(now)
 	case w.slow() && w.outruns(w.carried): // a burst, too short to measure, has passed faster than it could have
 		w.rise(now, w.recentKbps()*3/2)
@@ -120,7 +120,7 @@ func (w *Wire) raise(now time.Duration) {
 	if w.rate <= w.carried { // what arrives in the next round trip was written before
 		roundTrip := w.flight.roundTrip()
 		w.running, w.countFrom = spell{}, now+roundTrip
-		w.mostPending = max(w.flight.pending, w.carried.Bytes(roundTrip)) + w.carried.Bytes(roundTrip*3/4+2*unsentTime)
+		w.mostPending = max(w.flight.pending, w.carried.Bytes(roundTrip)) + w.carried.Bytes(roundTrip*3/4+2*UnsentTime)
 	}
 	rate := max(w.rate, w.carried)
 	step := rate / 4
@@ -164,7 +164,7 @@ func (w *Wire) rest(now time.Duration) {
 func (w *Wire) measure(now time.Duration) {
 	m, earlier, least := w.running, w.announced, max(1, w.pace/50)
 	kbps, dead := min(max(m.kbps(), least), w.pace), plan.RateOf(m.arrived, m.time) < least/20
-	if !dead && !w.thrifty {
+	if !dead && !w.ticks.Thrifty {
 		kbps = min(max(m.kbps(), 1), w.pace)
 	}
 	w.compare(kbps)
@@ -172,14 +172,14 @@ func (w *Wire) measure(now time.Duration) {
 	switch proven := now < w.verdict.provenUntil; {
 	case kbps > w.pace*keepUpPercent/100:
 		w.forget()
-	case w.thrifty && w.slow() && alike(kbps, w.carried):
+	case w.ticks.Thrifty && w.slow() && alike(kbps, w.carried):
 		w.carried, w.settledAt = (3*w.carried+kbps)/4, now
-	case kbps > w.carried && (w.thrifty || kbps > 2*w.last):
+	case kbps > w.carried && (w.ticks.Thrifty || kbps > 2*w.last):
 		w.rise(now, kbps*3/2)
 	case kbps > w.carried && !alike(kbps, w.carried):
 		w.rise(now, kbps)
-	case w.thrifty: // one low measurement proves nothing, since what is written at its end arrives in the next
-		if w.settledAt = now; w.overloaded && (max(kbps, w.last) < w.carried*keepUpPercent/100 || kbps < w.carried*2/3) {
+	case w.ticks.Thrifty: // one low measurement proves nothing, since what is written at its end arrives in the next
+		if w.settledAt = now; w.ticks.Overloaded && (max(kbps, w.last) < w.carried*keepUpPercent/100 || kbps < w.carried*2/3) {
 			w.carried = kbps
 		}
 	case dead && m.starved() && !proven: // there is nothing to try
@@ -195,7 +195,7 @@ func (w *Wire) measure(now time.Duration) {
 	case w.mayTry(now, kbps):
 		suspected = w.suspect(now, kbps)
 	}
-	w.passing = w.thrifty || now > w.wholeAt+plan.Slot && plan.RateOf(w.trickle, now-w.wholeAt) < least/10
+	w.passing = w.ticks.Thrifty || now > w.wholeAt+plan.Slot && plan.RateOf(w.trickle, now-w.wholeAt) < least/10
 	// A deep fall may be a short stop of the network, and a plan that followed every one would give up rungs for seconds.
 	// So one that follows a gap waits until two measurements agree that bytes still flow, or it has lasted too long for a stop.
 	if now > w.stoppedAt+stopTime || 3*w.carried >= 2*w.announced || alike(kbps, w.last) && kbps > 2*least || now >= w.announcedAt+stopTime+2*measureTime {

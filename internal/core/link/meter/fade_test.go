@@ -35,7 +35,7 @@ func TestBugAPathThatPassesNothingIsNotGivenAsMuchAgain(t *testing.T) {
 		other.Signal(0, 0)
 		p.Wrote(0, p.Room())
 		for now := 10 * ms; now < 2*time.Second; now += 10 * ms {
-			w.Begin(now, now)
+			w.Begin(now, onTime)
 			r := Reading{RTT: 10 * ms, LeastRTT: 10 * ms}
 			if wireIsDead {
 				r.InFlight = other.Pending()

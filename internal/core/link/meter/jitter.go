@@ -12,7 +12,7 @@ import (
 // the jitter, and may be a lucky one, so the wire's last few connections speak for each other.
 
 // mostJitter is the longest that is allowed for. A round trip that is always later than that stands in a queue.
-const mostJitter = 12 * unsentTime
+const mostJitter = 12 * UnsentTime
 
 // handshakes is by how much the wire's last ones were later than their paths' least round trips. A phone can hold up its own, so each viewer has only one.
 type handshakes struct {
@@ -49,7 +49,7 @@ func (p *Path) settle(r Reading, arrived int) {
 // a usual handshake, which counts as far as the path's own round trips bear it out. What a few packets take at the path's best is put down to itself.
 func (p *Path) jitter() time.Duration {
 	least, usual := p.reading.LeastRTT, p.Wire.handshakes.median
-	if max(p.firstRTT-least, usual) <= unsentTime/2 {
+	if max(p.firstRTT-least, usual) <= UnsentTime/2 {
 		return 0
 	}
 	late := max(p.roundTrip()-least, min(usual, p.usualRTT-least))

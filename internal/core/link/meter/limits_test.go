@@ -10,7 +10,7 @@ import (
 func TestAWireOpensAfterALongRest(t *testing.T) {
 	for told, rest := range map[plan.Kbps]time.Duration{10_000_000: 14 * 24 * time.Hour, 100_000_000: 30 * time.Hour} {
 		w := NewWire(0, told)
-		if w.Begin(rest, rest); !w.Open() {
+		if w.Begin(rest, Ticks{Most: rest}); !w.Open() {
 			t.Errorf("a wire of %d kbit/s is shut after %v with no video", told, rest)
 		}
 	}
@@ -25,7 +25,7 @@ func TestOneViewerCannotHideOtherPathsFades(t *testing.T) {
 		p.Signal(0, 20_000)
 		for now := 10 * ms; now < 5*time.Second; now += 10 * ms {
 			p.Polled(now, Reading{Unsent: max(0, p.Pending()-plan.Kbps(1000).Bytes(10*ms))})
-			w.Begin(now, now)
+			w.Begin(now, onTime)
 			w.Video(Cost(p.Room()))
 			p.Wrote(now, p.Room())
 			w.Recount()

@@ -9,10 +9,19 @@ import (
 
 const ms = time.Millisecond
 
+type Governor interface {
+	Woke(now time.Duration) Ticks
+	Overloaded() bool
+}
+
+var NewGovernor func() Governor
+
+var onTime = Ticks{Most: 3 * UnsentTime}
+
 // bench is a link whose phones always want more, behind a wire that its paths share equally.
 type bench struct {
+	governor Governor
 	now      time.Duration
-	dueAt    time.Duration
 	wire     *Wire
 	wireKbps plan.Kbps
 	phones   []*phone
@@ -31,7 +40,7 @@ type phone struct {
 }
 
 func newBench() *bench {
-	b := &bench{wire: NewWire(0, 300_000), wireKbps: 300_000}
+	b := &bench{governor: NewGovernor(), wire: NewWire(0, 300_000), wireKbps: 300_000}
 	for i := range 120 {
 		p := &phone{Path: Path{Wire: b.wire}, trueKbps: plan.Kbps(5000 + 500*i)}
 		p.Signal(0, p.trueKbps)
@@ -56,8 +65,7 @@ func (b *bench) run(span time.Duration) {
 		if b.now%(20*ms) == 0 {
 			b.first += 37
 		}
-		b.wire.Begin(b.now, b.dueAt)
-		b.dueAt = b.now + 2*ms
+		b.wire.Begin(b.now, b.governor.Woke(b.now))
 		held, before := false, b.sent
 		for i := 0; i < len(b.phones) && !held; {
 			p := b.phones[(b.first/37+i*37)%len(b.phones)]
@@ -207,8 +215,8 @@ func TestALinkThatRunsSeldomWritesMoreAtATime(t *testing.T) {
 	b.starve(3*time.Second, 1<<30)
 	b.sent, b.writes = 0, 0
 	b.starve(time.Second, 1<<30)
-	if kbps := plan.RateOf(b.sent, time.Second); !b.wire.Overloaded() || kbps < 200_000 || b.sent/b.writes < 48<<10 {
-		t.Errorf("overloaded is %v, and it sends %d kbit/s in %d writes", b.wire.Overloaded(), kbps, b.writes)
+	if kbps := plan.RateOf(b.sent, time.Second); !b.governor.Overloaded() || kbps < 200_000 || b.sent/b.writes < 48<<10 {
+		t.Errorf("overloaded is %v, and it sends %d kbit/s in %d writes", b.governor.Overloaded(), kbps, b.writes)
 	}
 }
 
@@ -217,7 +225,7 @@ func TestALinkThatIsShortOfTimeOffersWhatItSends(t *testing.T) {
 	b.run(time.Second)
 	b.starve(4*time.Second, 500_000)
 	within(t, "the starved link", b.wire.Kbps(), 35_000, 50_000)
-	if b.run(3 * time.Second); b.wire.Overloaded() {
+	if b.run(3 * time.Second); b.governor.Overloaded() {
 		t.Error("it is still overloaded")
 	}
 	within(t, "the link when it has time again", b.wire.Kbps(), 298_000, 300_000)
@@ -232,8 +240,8 @@ func TestAWireThatIsToldToCarryNothingOffersNothing(t *testing.T) {
 }
 
 func TestOneStopIsNoOverload(t *testing.T) {
-	w := NewWire(0, 300_000)
-	if w.Begin(5*time.Second, 0); w.Overloaded() {
+	g := NewGovernor()
+	if g.Woke(5 * time.Second); g.Overloaded() {
 		t.Error("it is overloaded")
 	}
 }

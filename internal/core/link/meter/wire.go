@@ -28,7 +28,7 @@ const AckCost = headerBytes
 // that share would pass for the path's rate. So once a wire has been found slow, the link writes just under what it carries. Every few
 // seconds it writes more, to see whether more arrives.
 type Wire struct {
-	processor
+	ticks Ticks
 	capacity
 	// pace is what the link was told, and rate what it writes at. That is raised at raiseAt.
 	pace, rate plan.Kbps
@@ -75,7 +75,7 @@ func NewWire(now time.Duration, told plan.Kbps) *Wire {
 // Tell sets the rate that the wire is said to carry. A change voids the measurement.
 func (w *Wire) Tell(told plan.Kbps) {
 	if pace := told * 995 / 1000; pace != w.pace { // just under, so that a backlog in the network always shrinks
-		w.pace, w.places, w.allowance = pace, pace, pace
+		w.pace = pace
 		w.forget()
 	}
 }
@@ -107,7 +107,7 @@ func (w *Wire) holdsUp() bool {
 // mostFeed bounds the rate at which any one socket is filled, until a fall has been measured. If it is the wire's, sockets that were all filled
 // at their paths' own rates would hold seconds of it, and TCP would time out and send them again. The bound lasts no longer, since it also slows strong paths in a crowd of weak ones.
 func (w *Wire) mostFeed() plan.Kbps {
-	if !w.crowded || w.tickedAt >= w.fellAt+measureTime+gapTime || w.thrifty || w.trial.runs() || !w.mayTry(w.tickedAt, w.recentKbps()) {
+	if !w.crowded || w.tickedAt >= w.fellAt+measureTime+gapTime || w.ticks.Thrifty || w.trial.runs() || !w.mayTry(w.tickedAt, w.recentKbps()) {
 		return math.MaxInt
 	}
 	return max(w.recentKbps()/fallShares, floorKbps)
@@ -128,33 +128,40 @@ func (w *Wire) outruns(kbps plan.Kbps) bool {
 // one sends in fewer slots than there are, and needs twice that.
 func (w *Wire) Declarable() plan.Kbps {
 	kbps := w.Kbps() * 3 / 2
-	if w.overloaded {
+	if w.ticks.Overloaded {
 		kbps *= 2
 	}
 	return min(w.pace*98/100, kbps)
 }
 
-// Begin starts a tick, which was due at due.
-func (w *Wire) Begin(now, due time.Duration) {
-	wasThrifty := w.thrifty
+// Ticks is how a link's worker is running. Readings and writes that come seldom must be taken and sized differently.
+type Ticks struct {
+	// Late is how long the worker may well be kept from running, and Most how much of the wire's time this tick may write.
+	Late, Most time.Duration
+	// Thrifty says that it makes fewer and longer writes, and Overloaded that it is late even so.
+	Thrifty, Overloaded bool
+}
+
+// Begin starts a tick.
+func (w *Wire) Begin(now time.Duration, ticks Ticks) {
+	wasThrifty := w.ticks.Thrifty
 	if !w.slow() {
 		w.wholeAt = now
 	}
 	if now <= w.wholeAt+measureTime {
 		w.trickle = 0
 	}
-	w.woke(now, now-w.tickedAt, now-due)
-	if w.thrifty && !wasThrifty { // late polls have made it seem crowded and slow
+	if w.ticks = ticks; w.ticks.Thrifty && !wasThrifty { // late polls have made it seem crowded and slow
 		w.forget()
 	}
-	w.tickBytes = w.pace.Bytes(min(w.tickTime(now-w.tickedAt), time.Second))
+	w.tickBytes = w.pace.Bytes(min(ticks.Most, time.Second))
 	w.recent, w.tickedAt = int(time.Duration(w.recent)*(measureTime/2)/(measureTime/2+now-w.tickedAt)), now
 	rate := w.rate
 	if now < w.verdict.provenUntil && w.flight.pending > w.mostPending { // writing more has only built a queue
 		rate = min(rate, w.carried*99/100)
 	}
 	if more := rate.Bytes(min(now-w.filledAt, time.Second)); more > 0 {
-		w.tokens, w.filledAt = min(w.tokens+more, w.rate.Bytes(burstTime+w.Late())+packetBytes), now
+		w.tokens, w.filledAt = min(w.tokens+more, w.rate.Bytes(burstTime+w.ticks.Late)+packetBytes), now
 	}
 }
 
@@ -162,7 +169,7 @@ func (w *Wire) Begin(now, due time.Duration) {
 func (w *Wire) Open() bool { return min(w.tokens, w.tickBytes) > 0 }
 
 // MostBytes is the longest write that keeps the pace smooth.
-func (w *Wire) MostBytes() int { return max(w.rate.Bytes((burstTime+w.Late())/2), 2*packetBytes) }
+func (w *Wire) MostBytes() int { return max(w.rate.Bytes((burstTime+w.ticks.Late)/2), 2*packetBytes) }
 
 // Video counts a frame that costs so much on the wire.
 func (w *Wire) Video(cost int) {
@@ -206,9 +213,6 @@ func (w *Wire) End(now time.Duration, held bool, liars int) {
 	} else if now > w.flowedAt+gapTime {
 		w.stoppedAt = now
 	}
-	if !held {
-		w.backlog = 0
-	}
 	witnesses := max(0, f.backlogged-max(liars, LeastWitnesses))
 	wanted := f.wanted * plan.Kbps(witnesses) / plan.Kbps(max(1, f.backlogged))
 	tick := w.tick
@@ -224,7 +228,7 @@ func (w *Wire) End(now time.Duration, held bool, liars int) {
 		return
 	}
 	w.count(now, tick)
-	w.busy = witnesses > 0 && !w.thrifty || held && (w.thrifty || w.slow() && w.rate > w.carried)
+	w.busy = witnesses > 0 && !w.ticks.Thrifty || held && (w.ticks.Thrifty || w.slow() && w.rate > w.carried)
 	w.crowded = witnesses > 0 && wanted >= 2*w.recentKbps() && 5*w.recentKbps() < 4*min(w.rate, w.latelyKbps())
 	if w.crowded {
 		if now > w.crowdedAt+time.Second {
@@ -244,23 +248,21 @@ func (w *Wire) hold(now time.Duration) {
 
 // drain stops writes until the bytes that stand in queues have passed, or for a measureTime if that is less, and returns for how long.
 func (w *Wire) drain() time.Duration {
-	queued := max(0, w.flight.pending-w.rate.Bytes(w.flight.roundTrip()+unsentTime))
+	queued := max(0, w.flight.pending-w.rate.Bytes(w.flight.roundTrip()+UnsentTime))
 	w.tokens = -min(queued, w.rate.Bytes(measureTime))
 	return w.rate.Time(-w.tokens)
 }
 
-// EndSlot is called once a slot, with the rates that were granted and sent, and the lowest rung for all who reach the link. A phone has
-// two links or more, so half of that is about what they need of this one. turnsAway says that the plan has some of them waiting.
-func (w *Wire) EndSlot(granted, sent, lowest plan.Kbps, turnsAway bool) {
-	w.adjust(granted, sent, max(lowest/2, w.pace/10), w.pace, turnsAway)
+// EndSlot is called once a slot, with the rate that was granted.
+func (w *Wire) EndSlot(granted plan.Kbps) {
 	w.overheadKbps += (plan.RateOf(w.overheadBytes, plan.Slot) - w.overheadKbps) / 8
 	w.overheadBytes, w.granted = 0, granted
 }
 
+// Pace is just under what the wire is said to carry.
+func (w *Wire) Pace() plan.Kbps { return w.pace }
+
 // Bookable is so many percent of what a plan could grant, allowing for what else the wire carries.
 func (w *Wire) Bookable(percent int) plan.Kbps {
-	if w.lowestOnly {
-		return min(w.pace.Payload()*plan.Kbps(percent)/100, w.Declarable(), w.places)
-	}
-	return min(max(0, w.Kbps()-w.overheadKbps).Payload()*plan.Kbps(percent)/100, w.Declarable(), w.allowance)
+	return min(max(0, w.Kbps()-w.overheadKbps).Payload()*plan.Kbps(percent)/100, w.Declarable())
 }

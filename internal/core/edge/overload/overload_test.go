@@ -1,4 +1,4 @@
-package meter
+package overload
 
 import (
 	"testing"
@@ -13,23 +13,23 @@ func TestATryIsBlamedForAnOverloadThatComesOnlyAtTheTopOfTheClimb(t *testing.T) 
 	const fans, most = 100, 1_000_000
 	ladder := plan.Ladder{800, 1100, 1500, 2200, 3000, 4200, 6000}
 	for tooHigh := plan.Rung(1); tooHigh <= ladder.Top(); tooHigh++ {
-		p, rung, overloads := processor{allowance: most, places: most}, plan.Rung(0), 0
+		g, rung, overloads := Governor{allowance: most, places: most}, plan.Rung(0), 0
 		for now := time.Duration(0); now < 5*time.Minute; now += 20 * ms {
-			late, was := 20*ms, p.overloaded
+			late, was := 20*ms, g.overloaded
 			if rung >= tooHigh {
 				late = 60 * ms
 			}
-			if p.woke(now, 20*ms, late); p.overloaded && !was {
+			if g.woke(now, 20*ms, late); g.overloaded && !was {
 				overloads++
 			}
-			if p.Behind(p.overloaded && rung > 0); now%plan.Slot == 0 {
-				p.adjust(fans*ladder[rung], fans*ladder[rung], most/10, most, false)
+			if g.Behind(g.overloaded && rung > 0); now%plan.Slot == 0 {
+				g.adjust(fans*ladder[rung], fans*ladder[rung], most/10, most, false)
 			}
 			switch {
 			case now%plan.SegmentTime != 0:
-			case p.lowestOnly:
+			case g.lowestOnly:
 				rung = 0
-			case rung < ladder.Top() && fans*ladder[rung+1] <= p.allowance:
+			case rung < ladder.Top() && fans*ladder[rung+1] <= g.allowance:
 				rung++
 			}
 		}
@@ -46,18 +46,18 @@ func TestBugALateMachineRecoversWithinFiveSecondsFromOverloadsThatComeWhileItsPh
 	}
 	const fans, most = 100, 1_000_000
 	ladder := plan.Ladder{800, 1100, 1500, 2200, 3000, 4200, 6000}
-	p, rung, now := processor{allowance: most, places: most}, plan.Rung(0), time.Duration(0)
+	g, rung, now := Governor{allowance: most, places: most}, plan.Rung(0), time.Duration(0)
 	run := func(span, late time.Duration) {
 		for end := now + span; now < end; now += 20 * ms {
-			p.woke(now, 20*ms, late)
-			if p.Behind(late > overloadedAbove); now%plan.Slot == 0 {
-				p.adjust(fans*ladder[rung], fans*ladder[rung], most/10, most, false)
+			g.woke(now, 20*ms, late)
+			if g.Behind(late > overloadedAbove); now%plan.Slot == 0 {
+				g.adjust(fans*ladder[rung], fans*ladder[rung], most/10, most, false)
 			}
 			switch {
 			case now%plan.SegmentTime != 0:
-			case p.lowestOnly:
+			case g.lowestOnly:
 				rung = 0
-			case rung < ladder.Top() && fans*ladder[rung+1] <= p.allowance:
+			case rung < ladder.Top() && fans*ladder[rung+1] <= g.allowance:
 				rung++
 			}
 		}
@@ -66,7 +66,7 @@ func TestBugALateMachineRecoversWithinFiveSecondsFromOverloadsThatComeWhileItsPh
 		run(10*time.Second, 10*ms)
 		run(3*time.Second, 100*ms)
 		ended := now
-		for (p.lowestOnly || p.allowance < most*9/10) && now < ended+2*time.Minute {
+		for (g.lowestOnly || g.allowance < most*9/10) && now < ended+2*time.Minute {
 			run(20*ms, 10*ms)
 		}
 		if now > ended+5*time.Second {
@@ -74,3 +74,5 @@ func TestBugALateMachineRecoversWithinFiveSecondsFromOverloadsThatComeWhileItsPh
 		}
 	}
 }
+
+const ms = time.Millisecond

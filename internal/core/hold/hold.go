@@ -1,4 +1,5 @@
-package meter
+// Package hold keeps a state on for a while after its cause has gone, and for longer each time that the cause soon returns.
+package hold
 
 import "time"
 
