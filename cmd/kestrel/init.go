@@ -80,12 +80,12 @@ func (c *initCmd) Run() error {
 	if err := atomicfile.WriteDurably(kept, text); err != nil {
 		return err
 	}
-	fmt.Printf("%s: %d controllers, %d origins and %d links, each with a folder in %s.\n",
-		v.Name, len(v.Controllers), len(v.Origins), len(v.Links), c.Out)
+	fmt.Printf("%s has %d links. Its %d controllers, %d origins and %d edges each have a folder in %s.\n",
+		v.Name, len(v.Links), len(v.Controllers), len(v.Origins), len(v.AllEdges()), c.Out)
 	if founded {
 		then := "reload it"
 		if c.NewRoots {
-			then = "restart it, the origins before the links"
+			then = "restart it, the origins before the edges"
 		}
 		fmt.Printf("To a node that is already installed, copy venue.yaml and keys/, never data/, and %s.\n", then)
 		return nil

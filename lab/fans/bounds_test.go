@@ -227,7 +227,7 @@ func TestNightChallengeFloods(t *testing.T) {
 
 // overhear stands between a link and a controller or an origin, for the connections that the link makes from now on, and shows what the link says.
 func (h *fansHall) overhear(link, other string, hear func(proto.Message)) {
-	edge, address := h.edges[[2]string{link, other}], freeport.Address(h.t)
+	edge, address := h.hops[[2]string{link, other}], freeport.Address(h.t)
 	behind := *edge.behind.Load()
 	listener, err := tls.Listen("tcp", address, h.keysOf(other).ServerTLS(trust.Link))
 	rig.Must(h.t, err)

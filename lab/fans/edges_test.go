@@ -1,126 +1,51 @@
 package fans
 
 import (
-	"context"
-	"net"
-	"sync/atomic"
-	"syscall"
-	"time"
-
-	"golang.org/x/time/rate"
-
-	"github.com/kestrel-fabric/kestrel/internal/core/plan"
-	"github.com/kestrel-fabric/kestrel/internal/sleep"
-	"github.com/kestrel-fabric/kestrel/lab/rig"
+	"maps"
+	"slices"
+	"testing"
 )
 
-// fansEdge carries one node's connections to another.
-type fansEdge struct {
-	address string
-	behind  atomic.Pointer[string]       // where its next connection leads
-	shut    atomic.Bool                  // nothing moves, and nothing closes
-	limit   atomic.Pointer[rate.Limiter] // on what is sent back to the node that dialled
-	carried atomic.Int64                 // the same bytes
+// senders has, for each link, the edges that sent granted video on it between two times.
+func (h *fansHall) senders(from, to float64) map[string][]string {
+	byLink := map[string][]string{}
+	for _, s := range h.records("e", "slot") {
+		if s.T >= from && s.T <= to && s.Granted > 0 && s.Sent > 0 && !slices.Contains(byLink[s.Link], s.Edge) {
+			byLink[s.Link] = append(byLink[s.Link], s.Edge)
+		}
+	}
+	return byLink
 }
 
-func (h *fansHall) newEdge(behind string) *fansEdge {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	rig.Must(h.t, err)
-	e := &fansEdge{address: listener.Addr().String()}
-	e.behind.Store(&behind)
-	context.AfterFunc(h.ctx, func() { listener.Close() })
-	// With loopback's huge packets and buffers, a slow edge would hold seconds of video that no real wire does.
-	dialer := net.Dialer{Control: func(_, _ string, c syscall.RawConn) error {
-		return c.Control(func(fd uintptr) {
-			_ = syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, syscall.TCP_MAXSEG, 1460)
-			_ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 32<<10)
-		})
-	}}
-	go func() {
-		for {
-			front, err := listener.Accept()
-			if err != nil {
-				return
-			}
-			go func() {
-				defer front.Close()
-				if back, err := dialer.DialContext(h.ctx, "tcp", *e.behind.Load()); err == nil {
-					go e.carry(h.ctx, back, front, false)
-					e.carry(h.ctx, front, back, true)
-				}
-			}()
-		}
-	}()
-	return e
-}
-
-func (e *fansEdge) carry(ctx context.Context, to, from net.Conn, limited bool) {
-	defer to.Close()
-	for buffer := make([]byte, 64<<10); ; {
-		n, err := from.Read(buffer)
-		for e.shut.Load() && sleep.For(ctx, 5*time.Millisecond) {
-		}
-		for rest := buffer[:n]; len(rest) > 0; {
-			some := rest
-			if limit := e.limit.Load(); limited && limit != nil {
-				some = rest[:min(len(rest), 4<<10)]
-				_ = limit.WaitN(ctx, len(some))
-			}
-			if _, err := to.Write(some); err != nil {
-				return
-			}
-			if rest = rest[len(some):]; limited {
-				e.carried.Add(int64(len(some)))
-			}
-		}
-		if err != nil {
-			return
-		}
+// wantSenders checks that in the last 2 s each link has had one sender, and that those are the given edges.
+func (h *fansHall) wantSenders(edges ...string) {
+	h.t.Helper()
+	byLink := h.senders(h.now()-2, h.now())
+	all := slices.Concat(slices.Collect(maps.Values(byLink))...)
+	if slices.Sort(all); len(byLink) != h.links || len(all) != h.links || !slices.Equal(slices.Compact(all), edges) {
+		h.t.Errorf("at %.1f s the links' senders are %v, want one each, and all of %v", h.now(), byLink, edges)
 	}
 }
 
-func (h *fansHall) between(dialling, dialled []string) (edges []*fansEdge) {
-	for _, a := range dialling {
-		for _, b := range dialled {
-			if e := h.edges[[2]string{a, b}]; e != nil {
-				edges = append(edges, e)
-			}
-		}
-	}
-	return edges
+// fansOpenOnEdges returns once 24 fans have watched for some seconds, on six links of three edges.
+func fansOpenOnEdges(t *testing.T) (*fansHall, []*fansPhone) {
+	h := fansOpen(t, fansSetup{edges: 3, links: 6, linkKbps: 6000})
+	h.film("main")
+	h.until(3)
+	fans := h.seat(24, "main")
+	h.until(11)
+	h.wantSenders("e0", "e1", "e2")
+	return h, fans
 }
 
-// cut stops all that passes between some nodes and others that they dial, and returns what mends it.
-func (h *fansHall) cut(dialling, dialled []string) (mend func()) {
-	set := func(shut bool) {
-		for _, e := range h.between(dialling, dialled) {
-			e.shut.Store(shut)
-		}
-	}
-	set(true)
-	return func() { set(false) }
-}
-
-// narrow has all that some nodes fetch from others share one wire of a given rate.
-func (h *fansHall) narrow(dialling, dialled []string, kbps plan.Kbps) (mend func()) {
-	set := func(limit *rate.Limiter) {
-		for _, e := range h.between(dialling, dialled) {
-			e.limit.Store(limit)
-		}
-	}
-	set(rate.NewLimiter(rate.Limit(kbps.Bytes(time.Second)), max(4<<10, kbps.Bytes(10*time.Millisecond))))
-	return func() { set(nil) }
-}
-
-// originKbps waits for so many seconds, and tells the rate at which the origins sent to the links meanwhile.
-func (h *fansHall) originKbps(seconds float64) plan.Kbps {
-	sum := func() (bytes int) {
-		for _, e := range h.between(h.names('L'), h.names('o')) {
-			bytes += int(e.carried.Load())
-		}
-		return bytes
-	}
-	before := sum()
-	h.wait(seconds)
-	return plan.Kbps(float64(sum()-before) / 125 / seconds)
+func TestTheLinksOfAKilledEdgeMoveAndReturn(t *testing.T) {
+	h, _ := fansOpenOnEdges(t)
+	h.kill("e1")
+	h.wait(8)
+	h.wantSenders("e0", "e2")
+	h.start("e1")
+	h.AwaitReady("e1")
+	h.wait(12)
+	h.wantSenders("e0", "e1", "e2")
+	h.judge()
 }

@@ -1,5 +1,5 @@
 // Package fans runs a small venue with every node as a process of its own, on loopback, and records what phones, stock
-// players and the gateway are given while it fails. Every connection between nodes passes an edge that can be cut or slowed.
+// players and the gateway are given while it fails. Every connection between nodes passes a hop that can be cut or slowed.
 package fans
 
 import (
@@ -43,6 +43,8 @@ type fansSetup struct {
 	links    int
 	linkKbps plan.Kbps
 	ladder   plan.Ladder
+	// edges share the links. With none, each link is an edge of its own.
+	edges int
 	// liveDelay is the venue's setting, in seconds.
 	liveDelay float64
 	// window is the venue's window_seconds.
@@ -66,9 +68,9 @@ type fansHall struct {
 	venue     *venue.Venue // with the addresses on which the nodes listen
 	authority *trust.Authority
 	keys      []ed25519.PublicKey
-	edges     map[[2]string]*fansEdge // by who dials whom
-	detours   map[string]string       // by link: where new phones dial in place of its public address
-	linksLost int                     // how many are gone for good
+	hops      map[[2]string]*fansHop // by who dials whom
+	detours   map[string]string      // by link: where new phones dial in place of its public address
+	linksLost int                    // how many are gone for good
 	zero      time.Time
 	tickets   atomic.Int32
 
@@ -91,11 +93,14 @@ func fansOpen(t *testing.T, s fansSetup) *fansHall {
 		s.ladder = plan.Ladder{200, 350, 600, 1000, 1750}
 	}
 	v := cluster.Venue(t, 3, s.links, s.linkKbps)
+	if s.edges > 0 {
+		v = cluster.EdgeVenue(t, 3, s.edges, s.links, s.linkKbps)
+	}
 	v.Ladder, v.LiveDelaySeconds = s.ladder, cmp.Or(s.liveDelay, v.LiveDelaySeconds)
 	v.WindowSeconds, v.MaxReplays = cmp.Or(s.window, v.WindowSeconds), cmp.Or(s.maxReplays, v.MaxReplays)
 	c := cluster.New(t, cluster.Config{Venue: v, Records: true})
 	h := &fansHall{
-		fansSetup: s, Cluster: c, t: t, bin: c.Program(), venue: v, edges: map[[2]string]*fansEdge{}, zero: time.Now(),
+		fansSetup: s, Cluster: c, t: t, bin: c.Program(), venue: v, hops: map[[2]string]*fansHop{}, zero: time.Now(),
 		detours: map[string]string{},
 		lastSeq: map[string]int{}, filmed: map[fansSource]float64{}, short: map[fansSource]bool{},
 		takes: map[media.ID]fansSource{}, sound: map[fansChecked]fansSource{}, breaches: map[string][]string{},
@@ -103,12 +108,12 @@ func fansOpen(t *testing.T, s fansSetup) *fansHall {
 	var err error
 	h.authority, err = node.Init(v, h.path())
 	rig.Must(t, err)
-	h.keys = h.keysOf("L0").ManifestKeys()
+	h.keys = h.keysOf(h.servers()[0]).ManifestKeys()
 
 	var stop context.CancelFunc
 	h.ctx, stop = context.WithCancel(context.Background())
 	t.Cleanup(func() { h.close(stop) })
-	for _, name := range slices.Concat(h.names('o'), h.names('L'), []string{node.EncoderFolder}) {
+	for _, name := range slices.Concat(h.names('o'), h.servers(), []string{node.EncoderFolder}) {
 		rig.Must(t, h.venueOf(name).Save(h.path(name, node.VenueFile)))
 	}
 	if !s.dark {
@@ -147,30 +152,41 @@ func (h *fansHall) path(names ...string) string { return h.Path(names...) }
 
 func (h *fansHall) keysOf(folder string) *trust.Keys { return h.Keys(folder) }
 
-// names lists the controllers (c), the origins (o) or the links (L).
+// names lists the controllers (c), the origins (o), the edges (e) or the links (L).
 func (h *fansHall) names(kind byte) (all []string) {
-	for i := range map[byte]int{'c': 3, 'o': 2, 'L': h.links}[kind] {
+	for i := range map[byte]int{'c': 3, 'o': 2, 'e': h.edges, 'L': h.links}[kind] {
 		all = append(all, fmt.Sprintf("%c%d", kind, i))
 	}
 	return all
 }
 
-// venueOf is the venue as one node sees it: with an edge before each of the others.
+// servers lists the processes that phones dial.
+func (h *fansHall) servers() []string {
+	if h.edges > 0 {
+		return h.names('e')
+	}
+	return h.names('L')
+}
+
+// venueOf is the venue as one node sees it: with a hop before each of the others.
 func (h *fansHall) venueOf(name string) *venue.Venue {
 	v := *h.venue
-	v.Controllers, v.Origins, v.Links = slices.Clone(v.Controllers), slices.Clone(v.Origins), slices.Clone(v.Links)
+	v.Controllers, v.Origins, v.Edges, v.Links = slices.Clone(v.Controllers), slices.Clone(v.Origins), slices.Clone(v.Edges), slices.Clone(v.Links)
 	via := func(other string, address *string) {
-		if key := [2]string{name, other}; other != name {
-			if h.edges[key] == nil {
-				h.edges[key] = h.newEdge(*address)
+		if key := [2]string{name, other}; other != name && *address != "" {
+			if h.hops[key] == nil {
+				h.hops[key] = h.newHop(*address)
 			}
-			*address = h.edges[key].address
+			*address = h.hops[key].address
 		}
 	}
 	for i := range v.Origins {
 		via(v.Origins[i].Name, &v.Origins[i].Address)
 	}
-	if name[0] == 'L' {
+	if name != node.EncoderFolder && name[0] != 'o' {
+		for i := range v.Edges {
+			via(v.Edges[i].Name, &v.Edges[i].Address)
+		}
 		for i := range v.Controllers {
 			via(v.Controllers[i].Name, &v.Controllers[i].Address)
 		}
@@ -249,9 +265,9 @@ func (h *fansHall) web(from net.IP) *http.Client {
 	return &http.Client{Transport: transport, Timeout: 10 * time.Second}
 }
 
-func (h *fansHall) url(link string) string {
-	l, _ := h.venue.Link(link)
-	return "https://" + l.Public
+func (h *fansHall) url(server string) string {
+	e, _ := h.venue.Edge(server)
+	return "https://" + e.Public
 }
 
 // feeds is the list of the first of some links to answer.
@@ -287,15 +303,15 @@ func (h *fansHall) withdraw(name string) error {
 
 // fansRecord has the fields of the nodes' records that are checked.
 type fansRecord struct {
-	Ev, Node, Link, Digest string
-	T                      float64
-	Epoch                  plan.Epoch
-	Slot                   uint64
-	FromEpoch              plan.Epoch `json:"from_epoch"`
-	FromSlot               uint64     `json:"from_slot"`
-	Declared               plan.Kbps  `json:"declared_kbps"`
-	Granted                plan.Kbps  `json:"granted_kbps"`
-	Sent                   int        `json:"sent_bytes"`
+	Ev, Node, Edge, Link, Digest string
+	T                            float64
+	Epoch                        plan.Epoch
+	Slot                         uint64
+	FromEpoch                    plan.Epoch `json:"from_epoch"`
+	FromSlot                     uint64     `json:"from_slot"`
+	Declared                     plan.Kbps  `json:"declared_kbps"`
+	Granted                      plan.Kbps  `json:"granted_kbps"`
+	Sent                         int        `json:"sent_bytes"`
 }
 
 func (r fansRecord) plan() plan.ID { return plan.ID{Epoch: r.Epoch, Slot: r.Slot} }

@@ -55,7 +55,7 @@ func (h *fansHall) judge() {
 	for _, s := range h.stocks {
 		h.judgeStock(s, answers[s], end, plans)
 	}
-	for _, name := range slices.Concat(h.names('c'), h.names('o'), h.names('L')) {
+	for _, name := range slices.Concat(h.names('c'), h.names('o'), h.servers()) {
 		if h.Gone(name) {
 			h.breach("P78", "%s ended by itself", name)
 		}
@@ -91,12 +91,12 @@ func (h *fansHall) judgeControl(plans []fansRecord) {
 		}
 	}
 	epochs := map[string]plan.Epoch{}
-	for _, s := range h.records("L", "slot") {
-		if s.Epoch != 0 && (s.Epoch < epochs[s.Link] || !acknowledged[s.plan()] && s.T < plans[len(plans)-1].T) ||
+	for _, s := range h.records("[Le]", "slot") {
+		if s.Epoch != 0 && (s.Epoch < epochs[s.Edge+s.Link] || !acknowledged[s.plan()] && s.T < plans[len(plans)-1].T) ||
 			s.Granted > s.Declared || s.Declared > h.linkKbps || s.Sent > s.Declared.Bytes(plan.Slot) {
-			h.breach("P1", "%+v follows epoch %d", s, epochs[s.Link])
+			h.breach("P1", "%+v follows epoch %d", s, epochs[s.Edge+s.Link])
 		}
-		epochs[s.Link] = max(epochs[s.Link], s.Epoch)
+		epochs[s.Edge+s.Link] = max(epochs[s.Edge+s.Link], s.Epoch)
 	}
 }
 

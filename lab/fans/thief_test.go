@@ -23,7 +23,7 @@ import (
 
 // tamper has a stolen link alter a third of the parts that it passes to another, in the video or in the header.
 func (h *fansHall) tamper(parent, child string, altered *atomic.Int64) {
-	edge, address := h.edges[[2]string{child, parent}], freeport.Address(h.t)
+	edge, address := h.hops[[2]string{child, parent}], freeport.Address(h.t)
 	behind, asChild := *edge.behind.Load(), h.keysOf(child).ClientTLS(trust.Link)
 	listener, err := tls.Listen("tcp", address, h.keysOf(parent).ServerTLS(trust.Link))
 	rig.Must(h.t, err)

@@ -22,12 +22,10 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/kestrel-fabric/kestrel/internal/core/plan"
 	"github.com/kestrel-fabric/kestrel/internal/node"
 	"github.com/kestrel-fabric/kestrel/internal/trust"
 	"github.com/kestrel-fabric/kestrel/internal/venue"
 	"github.com/kestrel-fabric/kestrel/lab/rig"
-	"github.com/kestrel-fabric/kestrel/lab/rig/freeport"
 )
 
 // built is the environment variable that names the program. A test that lab/knownbug runs again inherits it. Set it yourself
@@ -49,28 +47,6 @@ func Main(m *testing.M) {
 		os.Setenv(built, filepath.Join(dir, "kestrel"))
 	}
 	m.Run()
-}
-
-// Venue has the default settings, the controllers c0..., the origins o0 and o1, and the links L0..., all on ports that no
-// other test will take.
-func Venue(t testing.TB, controllers, links int, linkKbps plan.Kbps) *venue.Venue {
-	v, free := venue.Default(), func() string { return freeport.Address(t) }
-	for i := range controllers {
-		v.Controllers = append(v.Controllers, venue.Controller{Name: fmt.Sprint("c", i), Address: free(), Peer: free(), Console: free(), Ops: free()})
-	}
-	v.Origins = []venue.Origin{{Name: "o0", Address: free(), Ops: free()}, {Name: "o1", Address: free(), Ops: free()}}
-	for range links {
-		AddLink(t, v, linkKbps)
-	}
-	return v
-}
-
-// AddLink lists one more link in a venue.
-func AddLink(t testing.TB, v *venue.Venue, kbps plan.Kbps) {
-	id := plan.LinkID(len(v.Links))
-	v.Links = append(v.Links, venue.Link{
-		Name: fmt.Sprint("L", id), ID: id, Kbps: kbps, Public: freeport.Address(t), Address: freeport.Address(t), Ops: freeport.Address(t),
-	})
 }
 
 // Config says what a cluster runs.
@@ -139,7 +115,7 @@ func (c *Cluster) Wipe(name string) {
 // Node is one of the venue's nodes. Its role is the subcommand that runs it.
 type Node struct{ Name, Role, Ops string }
 
-// Nodes lists the controllers, the origins and then the links.
+// Nodes lists the controllers, the origins, the edges, and then the links that are edges of their own.
 func (c *Cluster) Nodes() (all []Node) {
 	for _, n := range c.config.Venue.Controllers {
 		all = append(all, Node{n.Name, "controller", n.Ops})
@@ -147,8 +123,13 @@ func (c *Cluster) Nodes() (all []Node) {
 	for _, n := range c.config.Venue.Origins {
 		all = append(all, Node{n.Name, "origin", n.Ops})
 	}
+	for _, n := range c.config.Venue.Edges {
+		all = append(all, Node{n.Name, "edge", n.Ops})
+	}
 	for _, n := range c.config.Venue.Links {
-		all = append(all, Node{n.Name, "link", n.Ops})
+		if !n.Shared() {
+			all = append(all, Node{n.Name, "link", n.Ops})
+		}
 	}
 	return all
 }
