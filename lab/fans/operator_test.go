@@ -105,7 +105,7 @@ func TestNightResume(t *testing.T) {
 			_, second := n.Ops(names[2], "/readyz")
 			status, _ := n.command(node.OperatorFolder, "status")
 			return !slices.ContainsFunc([]string{fmt.Sprint(first), fmt.Sprint(second), status}, func(said string) bool {
-				return !strings.Contains(said, "start "+absent) || !strings.Contains(said, "kestrel resume")
+				return !strings.Contains(said, "bring "+absent+" back") || !strings.Contains(said, "kestrel resume")
 			})
 		})
 		if _, err := n.Ops("L0", "/readyz"); err == nil {

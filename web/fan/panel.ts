@@ -9,7 +9,6 @@ const STATES = {
   [PathState.Down]: "no answer",
   [PathState.Corrupt]: "sent bad bytes",
   [PathState.Elsewhere]: "at a backup server",
-  [PathState.Elsewhere]: "standing by",
 };
 
 const mbit = (kbps = 0) => `${(kbps / 1000).toFixed(1)} Mbit/s`;
